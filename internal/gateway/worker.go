@@ -134,6 +134,9 @@ func (w *worker) receive(encoded []byte) error {
 		return err
 	}
 	w.heard.Store(true)
+	if evictions := m.GetEvictions(); evictions != nil {
+		go w.g.passOn(evictions)
+	}
 	if l := w.route(m); l != nil {
 		l.hear(m)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/actor"
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -38,8 +39,8 @@ type eviction struct {
 
 type evictionNotice struct {
 	request *clusterpb.HandoffRequest
-	// asked says that it has an open stream.
-	asked bool
+	// asked says that it has an open stream, and tried that it has ever had one.
+	asked, tried bool
 }
 
 // startServing stops the room's failed owners, once a gateway has reached this one or the meeting has ended.
@@ -105,11 +106,15 @@ func (all *evictions) tell(e *eviction) {
 	if e.link == nil || e.link.isClosed() {
 		e.link = all.worker.dialHandoffLink(e.of)
 	}
+	overdue := &clusterpb.Evictions{Of: e.of}
 	for _, n := range e.notices {
+		if n.tried && n.request.Notice == nil {
+			overdue.Requests = append(overdue.Requests, n.request)
+		}
 		if n.asked {
 			continue
 		}
-		n.asked = true
+		n.asked, n.tried = true, true
 		s := &handoffStream{post: all.inbox.Post, handle: declineHandoff}
 		s.gone = func(conn) {
 			// A notice that stops nothing is repeated, for gateways that find a way here later.
@@ -118,6 +123,18 @@ func (all *evictions) tell(e *eviction) {
 			}
 		}
 		e.link.ask(s, n.request)
+	}
+	if len(overdue.Requests) > 0 {
+		all.worker.viaGateway(overdue)
+	}
+}
+
+// takeEvictions takes those that a gateway has passed on.
+func (w *worker) takeEvictions(m *clusterpb.Evictions) {
+	for _, request := range m.Requests {
+		if o := w.owner(request.Room, uint64(room.Before(request.Claim))); o != nil {
+			o.post(func() { o.superseded(request.Claim, true) })
+		}
 	}
 }
 

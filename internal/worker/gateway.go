@@ -70,6 +70,8 @@ func (w *worker) fromGateway(g *gateway, m *clusterpb.ToWorker) {
 		}
 	case *clusterpb.ToWorker_Command:
 		w.route(g.open(&session{id: m.Session, room: kind.Command.Room, epoch: kind.Command.Epoch, storeHint: m.StoreAvailable, command: kind.Command}))
+	case *clusterpb.ToWorker_Evictions:
+		w.takeEvictions(kind.Evictions)
 	case *clusterpb.ToWorker_Detach:
 		if s := g.session(m.Session); s != nil {
 			s.abandon()

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -64,6 +65,15 @@ func (k *keepalives) answer(w *worker, c *link.Conn, asked bool) {
 	k.asks[c] = asked
 	k.linked.Store(true)
 	k.send(w.keepalive(), func(to *link.Conn, _ bool) bool { return to == c })
+}
+
+// carry adds evictions to a keepalive for any one gateway. An older build would take another kind of message for an empty keepalive.
+func (k *keepalives) carry(w *worker, evictions *clusterpb.Evictions) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	m, skip := w.keepalive(), rand.IntN(max(len(k.asks), 1))
+	m.Evictions = evictions
+	k.send(m, func(*link.Conn, bool) bool { skip--; return skip == -1 })
 }
 
 // send gives a keepalive to the links that it is due on, or to all if it has news.

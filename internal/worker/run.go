@@ -97,6 +97,7 @@ func Run(ctx context.Context, cfg Config) error {
 	w.dialWorker = func(l *handoffLink) {
 		background.Go(func() { l.dial(life, cfg.Credentials.ClientTLS(credentials.Worker)) })
 	}
+	w.viaGateway = func(m *clusterpb.Evictions) { w.keepalives.carry(w, m) }
 	// The callbacks take w.mu before they use w.store, so they wait for it to be set.
 	var stores *shards.Set
 	agent := w.newAgent(func(m *clusterpb.ToStore) { stores.Broadcast(m) })

@@ -81,7 +81,7 @@ func (w *world) addWorker() {
 	sw.launch = func(o *owner) { sw.actors = append(sw.actors, &simOwner{owner: o}) }
 	sw.admissionQueue = newAdmissionQueue(1)
 	sw.resends = make([]resendQueue, 1)
-	sw.dialWorker = sw.dial
+	sw.dialWorker, sw.viaGateway = sw.dial, sw.askGateway
 	sw.background = func(task func()) { w.after(w.upTo(4*ms), &sw.process, task) }
 	if number%2 == 0 {
 		sw.smallPrecopy = 0 // As for a room with heavy media.
@@ -214,6 +214,20 @@ func (sw *simWorker) dial(l *handoffLink) {
 		})
 	})
 	w.after(0, &sw.process, func() { l.connected(tap) })
+}
+
+// askGateway stands for the gateway that passes evictions on. One that has lost the store is taken to have lost this worker too.
+func (sw *simWorker) askGateway(m *clusterpb.Evictions) {
+	w := sw.w
+	g := w.gateways[int(w.now/ms)%len(w.gateways)]
+	old := w.workerOf(m.Of)
+	if g.shards.isolated || g.far != sw.far {
+		return
+	}
+	near, far := w.link(&g.process, &old.process, ms)
+	old.serve(far)
+	w.after(5*ms, &g.process, func() { near.Send(&clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Evictions{Evictions: m}}) })
+	w.after(3*time.Second, &g.process, near.Close)
 }
 
 // handoffTap notes the requests on a successor's end of a link.

@@ -66,7 +66,7 @@ type worker struct {
 	// stopping is set once the worker has been told to stop.
 	stopping atomic.Bool
 
-	// now is monotonic. It and the next four are all that an owner knows of the
+	// now is monotonic. It and the next five are all that an owner knows of the
 	// world, so that tests can run owners in virtual time.
 	now func() time.Duration
 	// wall is the clock that tokens are dated by.
@@ -77,6 +77,8 @@ type worker struct {
 	background func(task func())
 	// dialWorker connects a link to another worker, in the background.
 	dialWorker func(l *handoffLink)
+	// viaGateway asks some gateway, not always the same, to pass evictions on.
+	viaGateway func(*clusterpb.Evictions)
 
 	handoffLinks handoffLinks
 	precopies    precopyQueue

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
 // No client of the simulation carries a proof, as no browser does.
@@ -84,6 +85,20 @@ func TestAnOwnerHearsFromALaterOneIfItsSuccessorDies(t *testing.T) {
 	}, "CAUSE_FAILED")
 }
 
+func TestAGatewayTellsAnOwnerThatNoWorkerCanReach(t *testing.T) {
+	schedule(t, shortBlocks, func(w *world, r *simRoom) {
+		zombie := r.owner()
+		zombie.hideFromWorkers(func() bool { return true })
+		for _, sw := range w.workers {
+			sw.viaGateway = sw.askGateway
+		}
+		leave(8*second, r.clients[:2]...)
+		zombie.isolate(8 * second)
+		w.run(2500 * ms)
+		w.require(r.owner() != zombie && len(zombie.owners[r.name]) == 0, "expectation", "the zombie still runs the room")
+	}, "CAUSE_FAILED")
+}
+
 // Nobody has signalling, so no gateway comes to the third owner.
 func TestAnOwnerIsStoppedForWhatADeadSuccessorDecided(t *testing.T) {
 	schedule(t, index.DefaultSettings(), func(w *world, r *simRoom) {
@@ -125,9 +140,14 @@ func (r *simRoom) mustHearFor(length time.Duration) {
 	}
 }
 
-// hideFromWorkers fails other workers' dials while something holds, so that no successor can stop it.
+// hideFromWorkers fails other workers' dials, and what they ask of gateways, while something holds, so that no successor can stop it.
 func (sw *simWorker) hideFromWorkers(while func() bool) {
 	for _, other := range sw.w.workers {
+		other.viaGateway = func(m *clusterpb.Evictions) {
+			if m.Of.Id != sw.self.Id || !while() {
+				other.askGateway(m)
+			}
+		}
 		other.dialWorker = func(l *handoffLink) {
 			if l.peer.Id == sw.self.Id && while() {
 				sw.w.after(0, &other.process, l.lost)

@@ -42,6 +42,7 @@ type ToWorker struct {
 	//	*ToWorker_Resumes
 	//	*ToWorker_Lossy
 	//	*ToWorker_ReadThrough
+	//	*ToWorker_Evictions
 	Kind isToWorker_Kind `protobuf_oneof:"kind"`
 	// With a join, a request or a command: the gateway has no reason to think that the
 	// room's shard is down. A worker that has lately lost the store then holds it.
@@ -184,6 +185,15 @@ func (x *ToWorker) GetReadThrough() uint64 {
 	return 0
 }
 
+func (x *ToWorker) GetEvictions() *Evictions {
+	if x != nil {
+		if x, ok := x.Kind.(*ToWorker_Evictions); ok {
+			return x.Evictions
+		}
+	}
+	return nil
+}
+
 func (x *ToWorker) GetStoreAvailable() bool {
 	if x != nil {
 		return x.StoreAvailable
@@ -240,6 +250,11 @@ type ToWorker_ReadThrough struct {
 	ReadThrough uint64 `protobuf:"varint,40,opt,name=read_through,json=readThrough,proto3,oneof"`
 }
 
+type ToWorker_Evictions struct {
+	// From another worker. It has no session, and no answer.
+	Evictions *Evictions `protobuf:"bytes,90,opt,name=evictions,proto3,oneof"`
+}
+
 func (*ToWorker_Attach) isToWorker_Kind() {}
 
 func (*ToWorker_Detach) isToWorker_Kind() {}
@@ -259,6 +274,8 @@ func (*ToWorker_Resumes) isToWorker_Kind() {}
 func (*ToWorker_Lossy) isToWorker_Kind() {}
 
 func (*ToWorker_ReadThrough) isToWorker_Kind() {}
+
+func (*ToWorker_Evictions) isToWorker_Kind() {}
 
 type FromWorker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -286,7 +303,9 @@ type FromWorker struct {
 	TakesBatches bool `protobuf:"varint,12,opt,name=takes_batches,json=takesBatches,proto3" json:"takes_batches,omitempty"`
 	// With a join's Attached: its roster lacks the participants and tracks, which
 	// the gateway adds from this subscription's copy.
-	Subscription  uint64 `protobuf:"varint,13,opt,name=subscription,proto3" json:"subscription,omitempty"`
+	Subscription uint64 `protobuf:"varint,13,opt,name=subscription,proto3" json:"subscription,omitempty"`
+	// In a keepalive: for the gateway to pass on, if it can.
+	Evictions     *Evictions `protobuf:"bytes,90,opt,name=evictions,proto3" json:"evictions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -433,6 +452,13 @@ func (x *FromWorker) GetSubscription() uint64 {
 	return 0
 }
 
+func (x *FromWorker) GetEvictions() *Evictions {
+	if x != nil {
+		return x.Evictions
+	}
+	return nil
+}
+
 type isFromWorker_Kind interface {
 	isFromWorker_Kind()
 }
@@ -490,6 +516,59 @@ func (*FromWorker_Welcomes) isFromWorker_Kind() {}
 
 func (*FromWorker_Roster) isFromWorker_Kind() {}
 
+// Evictions stop a failed worker's rooms, when their new owner cannot reach it.
+type Evictions struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Of            *logpb.Worker          `protobuf:"bytes,1,opt,name=of,proto3" json:"of,omitempty"`
+	Requests      []*HandoffRequest      `protobuf:"bytes,2,rep,name=requests,proto3" json:"requests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Evictions) Reset() {
+	*x = Evictions{}
+	mi := &file_clusterpb_worker_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Evictions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Evictions) ProtoMessage() {}
+
+func (x *Evictions) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_worker_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Evictions.ProtoReflect.Descriptor instead.
+func (*Evictions) Descriptor() ([]byte, []int) {
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Evictions) GetOf() *logpb.Worker {
+	if x != nil {
+		return x.Of
+	}
+	return nil
+}
+
+func (x *Evictions) GetRequests() []*HandoffRequest {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
 // Attach may outrun the store's Assign, so a worker holds one for an epoch that
 // it does not run yet for up to a second.
 type Attach struct {
@@ -523,7 +602,7 @@ type Attach struct {
 
 func (x *Attach) Reset() {
 	*x = Attach{}
-	mi := &file_clusterpb_worker_proto_msgTypes[2]
+	mi := &file_clusterpb_worker_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +614,7 @@ func (x *Attach) String() string {
 func (*Attach) ProtoMessage() {}
 
 func (x *Attach) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[2]
+	mi := &file_clusterpb_worker_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +627,7 @@ func (x *Attach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attach.ProtoReflect.Descriptor instead.
 func (*Attach) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{2}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Attach) GetRoom() string {
@@ -647,7 +726,7 @@ type Resumes struct {
 
 func (x *Resumes) Reset() {
 	*x = Resumes{}
-	mi := &file_clusterpb_worker_proto_msgTypes[3]
+	mi := &file_clusterpb_worker_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +738,7 @@ func (x *Resumes) String() string {
 func (*Resumes) ProtoMessage() {}
 
 func (x *Resumes) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[3]
+	mi := &file_clusterpb_worker_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +751,7 @@ func (x *Resumes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resumes.ProtoReflect.Descriptor instead.
 func (*Resumes) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{3}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Resumes) GetRoom() string {
@@ -713,7 +792,7 @@ type Resumption struct {
 
 func (x *Resumption) Reset() {
 	*x = Resumption{}
-	mi := &file_clusterpb_worker_proto_msgTypes[4]
+	mi := &file_clusterpb_worker_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +804,7 @@ func (x *Resumption) String() string {
 func (*Resumption) ProtoMessage() {}
 
 func (x *Resumption) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[4]
+	mi := &file_clusterpb_worker_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -738,7 +817,7 @@ func (x *Resumption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resumption.ProtoReflect.Descriptor instead.
 func (*Resumption) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{4}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Resumption) GetSession() uint64 {
@@ -810,7 +889,7 @@ type Welcomes struct {
 
 func (x *Welcomes) Reset() {
 	*x = Welcomes{}
-	mi := &file_clusterpb_worker_proto_msgTypes[5]
+	mi := &file_clusterpb_worker_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +901,7 @@ func (x *Welcomes) String() string {
 func (*Welcomes) ProtoMessage() {}
 
 func (x *Welcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[5]
+	mi := &file_clusterpb_worker_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +914,7 @@ func (x *Welcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcomes.ProtoReflect.Descriptor instead.
 func (*Welcomes) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{5}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Welcomes) GetEpoch() uint64 {
@@ -870,7 +949,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_clusterpb_worker_proto_msgTypes[6]
+	mi := &file_clusterpb_worker_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +961,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[6]
+	mi := &file_clusterpb_worker_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +974,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{6}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Welcome) GetSession() uint64 {
@@ -935,7 +1014,7 @@ type RosterUpdate struct {
 
 func (x *RosterUpdate) Reset() {
 	*x = RosterUpdate{}
-	mi := &file_clusterpb_worker_proto_msgTypes[7]
+	mi := &file_clusterpb_worker_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1026,7 @@ func (x *RosterUpdate) String() string {
 func (*RosterUpdate) ProtoMessage() {}
 
 func (x *RosterUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[7]
+	mi := &file_clusterpb_worker_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1039,7 @@ func (x *RosterUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterUpdate.ProtoReflect.Descriptor instead.
 func (*RosterUpdate) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{7}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RosterUpdate) GetSubscription() uint64 {
@@ -1003,7 +1082,7 @@ type RosterItem struct {
 
 func (x *RosterItem) Reset() {
 	*x = RosterItem{}
-	mi := &file_clusterpb_worker_proto_msgTypes[8]
+	mi := &file_clusterpb_worker_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1094,7 @@ func (x *RosterItem) String() string {
 func (*RosterItem) ProtoMessage() {}
 
 func (x *RosterItem) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[8]
+	mi := &file_clusterpb_worker_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1107,7 @@ func (x *RosterItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterItem.ProtoReflect.Descriptor instead.
 func (*RosterItem) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{8}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RosterItem) GetId() uint32 {
@@ -1076,7 +1155,7 @@ type Admission struct {
 
 func (x *Admission) Reset() {
 	*x = Admission{}
-	mi := &file_clusterpb_worker_proto_msgTypes[9]
+	mi := &file_clusterpb_worker_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1167,7 @@ func (x *Admission) String() string {
 func (*Admission) ProtoMessage() {}
 
 func (x *Admission) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[9]
+	mi := &file_clusterpb_worker_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1180,7 @@ func (x *Admission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admission.ProtoReflect.Descriptor instead.
 func (*Admission) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{9}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Admission) GetParticipant() *signalpb.Participant {
@@ -1199,7 +1278,7 @@ type Detach struct {
 
 func (x *Detach) Reset() {
 	*x = Detach{}
-	mi := &file_clusterpb_worker_proto_msgTypes[10]
+	mi := &file_clusterpb_worker_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1290,7 @@ func (x *Detach) String() string {
 func (*Detach) ProtoMessage() {}
 
 func (x *Detach) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[10]
+	mi := &file_clusterpb_worker_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1303,7 @@ func (x *Detach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detach.ProtoReflect.Descriptor instead.
 func (*Detach) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{10}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Detach) GetSuccessor() *logpb.Claim {
@@ -1245,7 +1324,7 @@ type Keepalive struct {
 
 func (x *Keepalive) Reset() {
 	*x = Keepalive{}
-	mi := &file_clusterpb_worker_proto_msgTypes[11]
+	mi := &file_clusterpb_worker_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1336,7 @@ func (x *Keepalive) String() string {
 func (*Keepalive) ProtoMessage() {}
 
 func (x *Keepalive) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[11]
+	mi := &file_clusterpb_worker_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1349,7 @@ func (x *Keepalive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keepalive.ProtoReflect.Descriptor instead.
 func (*Keepalive) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{11}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Keepalive) GetAsk() bool {
@@ -1292,7 +1371,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_clusterpb_worker_proto_msgTypes[12]
+	mi := &file_clusterpb_worker_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1383,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[12]
+	mi := &file_clusterpb_worker_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1396,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{12}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Delivery) GetPosition() uint64 {
@@ -1374,7 +1453,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_clusterpb_worker_proto_msgTypes[13]
+	mi := &file_clusterpb_worker_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1465,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[13]
+	mi := &file_clusterpb_worker_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1478,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{13}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Command) GetRoom() string {
@@ -1511,7 +1590,7 @@ var File_clusterpb_worker_proto protoreflect.FileDescriptor
 
 const file_clusterpb_worker_proto_rawDesc = "" +
 	"\n" +
-	"\x16clusterpb/worker.proto\x12\x0flantern.cluster\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x15signalpb/signal.proto\"\xda\x04\n" +
+	"\x16clusterpb/worker.proto\x12\x0flantern.cluster\x1a\x17clusterpb/handoff.proto\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x15signalpb/signal.proto\"\x96\x05\n" +
 	"\bToWorker\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x121\n" +
 	"\x06attach\x18\x02 \x01(\v2\x17.lantern.cluster.AttachH\x00R\x06attach\x121\n" +
@@ -1524,9 +1603,10 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\aresumes\x18\t \x01(\v2\x18.lantern.cluster.ResumesH\x00R\aresumes\x124\n" +
 	"\x05lossy\x18\n" +
 	" \x01(\v2\x1c.lantern.signal.LossyMessageH\x00R\x05lossy\x12#\n" +
-	"\fread_through\x18( \x01(\x04H\x00R\vreadThrough\x12'\n" +
+	"\fread_through\x18( \x01(\x04H\x00R\vreadThrough\x12:\n" +
+	"\tevictions\x18Z \x01(\v2\x1a.lantern.cluster.EvictionsH\x00R\tevictions\x12'\n" +
 	"\x0fstore_available\x18\x0f \x01(\bR\x0estoreAvailableB\x06\n" +
-	"\x04kind\"\xe5\x04\n" +
+	"\x04kind\"\x9f\x05\n" +
 	"\n" +
 	"FromWorker\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\x04R\bsessions\x129\n" +
@@ -1542,8 +1622,12 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\baudience\x18\b \x01(\rR\baudience\x12\x16\n" +
 	"\x06worker\x18\t \x01(\x06R\x06worker\x12#\n" +
 	"\rtakes_batches\x18\f \x01(\bR\ftakesBatches\x12\"\n" +
-	"\fsubscription\x18\r \x01(\x04R\fsubscriptionB\x06\n" +
-	"\x04kind\"\x8d\x03\n" +
+	"\fsubscription\x18\r \x01(\x04R\fsubscription\x128\n" +
+	"\tevictions\x18Z \x01(\v2\x1a.lantern.cluster.EvictionsR\tevictionsB\x06\n" +
+	"\x04kind\"m\n" +
+	"\tEvictions\x12#\n" +
+	"\x02of\x18\x01 \x01(\v2\x13.lantern.log.WorkerR\x02of\x12;\n" +
+	"\brequests\x18\x02 \x03(\v2\x1f.lantern.cluster.HandoffRequestR\brequests\"\x8d\x03\n" +
 	"\x06Attach\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -1638,73 +1722,80 @@ func file_clusterpb_worker_proto_rawDescGZIP() []byte {
 	return file_clusterpb_worker_proto_rawDescData
 }
 
-var file_clusterpb_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_clusterpb_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_clusterpb_worker_proto_goTypes = []any{
 	(*ToWorker)(nil),               // 0: lantern.cluster.ToWorker
 	(*FromWorker)(nil),             // 1: lantern.cluster.FromWorker
-	(*Attach)(nil),                 // 2: lantern.cluster.Attach
-	(*Resumes)(nil),                // 3: lantern.cluster.Resumes
-	(*Resumption)(nil),             // 4: lantern.cluster.Resumption
-	(*Welcomes)(nil),               // 5: lantern.cluster.Welcomes
-	(*Welcome)(nil),                // 6: lantern.cluster.Welcome
-	(*RosterUpdate)(nil),           // 7: lantern.cluster.RosterUpdate
-	(*RosterItem)(nil),             // 8: lantern.cluster.RosterItem
-	(*Admission)(nil),              // 9: lantern.cluster.Admission
-	(*Detach)(nil),                 // 10: lantern.cluster.Detach
-	(*Keepalive)(nil),              // 11: lantern.cluster.Keepalive
-	(*Delivery)(nil),               // 12: lantern.cluster.Delivery
-	(*Command)(nil),                // 13: lantern.cluster.Command
-	(*signalpb.Request)(nil),       // 14: lantern.signal.Request
-	(*signalpb.Confirm)(nil),       // 15: lantern.signal.Confirm
-	(*signalpb.Report)(nil),        // 16: lantern.signal.Report
-	(*signalpb.LossyMessage)(nil),  // 17: lantern.signal.LossyMessage
-	(*signalpb.ServerMessage)(nil), // 18: lantern.signal.ServerMessage
-	(*signalpb.Event)(nil),         // 19: lantern.signal.Event
-	(*signalpb.Connections)(nil),   // 20: lantern.signal.Connections
-	(*signalpb.Attached)(nil),      // 21: lantern.signal.Attached
-	(*signalpb.Route)(nil),         // 22: lantern.signal.Route
-	(*signalpb.Participant)(nil),   // 23: lantern.signal.Participant
-	(*signalpb.Grants)(nil),        // 24: lantern.signal.Grants
-	(*signalpb.Transport)(nil),     // 25: lantern.signal.Transport
-	(*signalpb.PreviousStay)(nil),  // 26: lantern.signal.PreviousStay
-	(*logpb.Claim)(nil),            // 27: lantern.log.Claim
-	(*signalpb.Change)(nil),        // 28: lantern.signal.Change
+	(*Evictions)(nil),              // 2: lantern.cluster.Evictions
+	(*Attach)(nil),                 // 3: lantern.cluster.Attach
+	(*Resumes)(nil),                // 4: lantern.cluster.Resumes
+	(*Resumption)(nil),             // 5: lantern.cluster.Resumption
+	(*Welcomes)(nil),               // 6: lantern.cluster.Welcomes
+	(*Welcome)(nil),                // 7: lantern.cluster.Welcome
+	(*RosterUpdate)(nil),           // 8: lantern.cluster.RosterUpdate
+	(*RosterItem)(nil),             // 9: lantern.cluster.RosterItem
+	(*Admission)(nil),              // 10: lantern.cluster.Admission
+	(*Detach)(nil),                 // 11: lantern.cluster.Detach
+	(*Keepalive)(nil),              // 12: lantern.cluster.Keepalive
+	(*Delivery)(nil),               // 13: lantern.cluster.Delivery
+	(*Command)(nil),                // 14: lantern.cluster.Command
+	(*signalpb.Request)(nil),       // 15: lantern.signal.Request
+	(*signalpb.Confirm)(nil),       // 16: lantern.signal.Confirm
+	(*signalpb.Report)(nil),        // 17: lantern.signal.Report
+	(*signalpb.LossyMessage)(nil),  // 18: lantern.signal.LossyMessage
+	(*signalpb.ServerMessage)(nil), // 19: lantern.signal.ServerMessage
+	(*signalpb.Event)(nil),         // 20: lantern.signal.Event
+	(*signalpb.Connections)(nil),   // 21: lantern.signal.Connections
+	(*logpb.Worker)(nil),           // 22: lantern.log.Worker
+	(*HandoffRequest)(nil),         // 23: lantern.cluster.HandoffRequest
+	(*signalpb.Attached)(nil),      // 24: lantern.signal.Attached
+	(*signalpb.Route)(nil),         // 25: lantern.signal.Route
+	(*signalpb.Participant)(nil),   // 26: lantern.signal.Participant
+	(*signalpb.Grants)(nil),        // 27: lantern.signal.Grants
+	(*signalpb.Transport)(nil),     // 28: lantern.signal.Transport
+	(*signalpb.PreviousStay)(nil),  // 29: lantern.signal.PreviousStay
+	(*logpb.Claim)(nil),            // 30: lantern.log.Claim
+	(*signalpb.Change)(nil),        // 31: lantern.signal.Change
 }
 var file_clusterpb_worker_proto_depIdxs = []int32{
-	2,  // 0: lantern.cluster.ToWorker.attach:type_name -> lantern.cluster.Attach
-	10, // 1: lantern.cluster.ToWorker.detach:type_name -> lantern.cluster.Detach
-	14, // 2: lantern.cluster.ToWorker.request:type_name -> lantern.signal.Request
-	15, // 3: lantern.cluster.ToWorker.confirm:type_name -> lantern.signal.Confirm
-	16, // 4: lantern.cluster.ToWorker.report:type_name -> lantern.signal.Report
-	13, // 5: lantern.cluster.ToWorker.command:type_name -> lantern.cluster.Command
-	11, // 6: lantern.cluster.ToWorker.keepalive:type_name -> lantern.cluster.Keepalive
-	3,  // 7: lantern.cluster.ToWorker.resumes:type_name -> lantern.cluster.Resumes
-	17, // 8: lantern.cluster.ToWorker.lossy:type_name -> lantern.signal.LossyMessage
-	18, // 9: lantern.cluster.FromWorker.message:type_name -> lantern.signal.ServerMessage
-	12, // 10: lantern.cluster.FromWorker.delivery:type_name -> lantern.cluster.Delivery
-	10, // 11: lantern.cluster.FromWorker.detach:type_name -> lantern.cluster.Detach
-	19, // 12: lantern.cluster.FromWorker.outcome:type_name -> lantern.signal.Event
-	20, // 13: lantern.cluster.FromWorker.connections:type_name -> lantern.signal.Connections
-	5,  // 14: lantern.cluster.FromWorker.welcomes:type_name -> lantern.cluster.Welcomes
-	7,  // 15: lantern.cluster.FromWorker.roster:type_name -> lantern.cluster.RosterUpdate
-	9,  // 16: lantern.cluster.Attach.admission:type_name -> lantern.cluster.Admission
-	9,  // 17: lantern.cluster.Attach.expired:type_name -> lantern.cluster.Admission
-	4,  // 18: lantern.cluster.Resumes.items:type_name -> lantern.cluster.Resumption
-	21, // 19: lantern.cluster.Welcomes.common:type_name -> lantern.signal.Attached
-	6,  // 20: lantern.cluster.Welcomes.items:type_name -> lantern.cluster.Welcome
-	22, // 21: lantern.cluster.Welcome.route:type_name -> lantern.signal.Route
-	8,  // 22: lantern.cluster.RosterUpdate.items:type_name -> lantern.cluster.RosterItem
-	23, // 23: lantern.cluster.Admission.participant:type_name -> lantern.signal.Participant
-	24, // 24: lantern.cluster.Admission.grants:type_name -> lantern.signal.Grants
-	25, // 25: lantern.cluster.Admission.transport:type_name -> lantern.signal.Transport
-	26, // 26: lantern.cluster.Admission.previous:type_name -> lantern.signal.PreviousStay
-	27, // 27: lantern.cluster.Detach.successor:type_name -> lantern.log.Claim
-	28, // 28: lantern.cluster.Command.change:type_name -> lantern.signal.Change
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	3,  // 0: lantern.cluster.ToWorker.attach:type_name -> lantern.cluster.Attach
+	11, // 1: lantern.cluster.ToWorker.detach:type_name -> lantern.cluster.Detach
+	15, // 2: lantern.cluster.ToWorker.request:type_name -> lantern.signal.Request
+	16, // 3: lantern.cluster.ToWorker.confirm:type_name -> lantern.signal.Confirm
+	17, // 4: lantern.cluster.ToWorker.report:type_name -> lantern.signal.Report
+	14, // 5: lantern.cluster.ToWorker.command:type_name -> lantern.cluster.Command
+	12, // 6: lantern.cluster.ToWorker.keepalive:type_name -> lantern.cluster.Keepalive
+	4,  // 7: lantern.cluster.ToWorker.resumes:type_name -> lantern.cluster.Resumes
+	18, // 8: lantern.cluster.ToWorker.lossy:type_name -> lantern.signal.LossyMessage
+	2,  // 9: lantern.cluster.ToWorker.evictions:type_name -> lantern.cluster.Evictions
+	19, // 10: lantern.cluster.FromWorker.message:type_name -> lantern.signal.ServerMessage
+	13, // 11: lantern.cluster.FromWorker.delivery:type_name -> lantern.cluster.Delivery
+	11, // 12: lantern.cluster.FromWorker.detach:type_name -> lantern.cluster.Detach
+	20, // 13: lantern.cluster.FromWorker.outcome:type_name -> lantern.signal.Event
+	21, // 14: lantern.cluster.FromWorker.connections:type_name -> lantern.signal.Connections
+	6,  // 15: lantern.cluster.FromWorker.welcomes:type_name -> lantern.cluster.Welcomes
+	8,  // 16: lantern.cluster.FromWorker.roster:type_name -> lantern.cluster.RosterUpdate
+	2,  // 17: lantern.cluster.FromWorker.evictions:type_name -> lantern.cluster.Evictions
+	22, // 18: lantern.cluster.Evictions.of:type_name -> lantern.log.Worker
+	23, // 19: lantern.cluster.Evictions.requests:type_name -> lantern.cluster.HandoffRequest
+	10, // 20: lantern.cluster.Attach.admission:type_name -> lantern.cluster.Admission
+	10, // 21: lantern.cluster.Attach.expired:type_name -> lantern.cluster.Admission
+	5,  // 22: lantern.cluster.Resumes.items:type_name -> lantern.cluster.Resumption
+	24, // 23: lantern.cluster.Welcomes.common:type_name -> lantern.signal.Attached
+	7,  // 24: lantern.cluster.Welcomes.items:type_name -> lantern.cluster.Welcome
+	25, // 25: lantern.cluster.Welcome.route:type_name -> lantern.signal.Route
+	9,  // 26: lantern.cluster.RosterUpdate.items:type_name -> lantern.cluster.RosterItem
+	26, // 27: lantern.cluster.Admission.participant:type_name -> lantern.signal.Participant
+	27, // 28: lantern.cluster.Admission.grants:type_name -> lantern.signal.Grants
+	28, // 29: lantern.cluster.Admission.transport:type_name -> lantern.signal.Transport
+	29, // 30: lantern.cluster.Admission.previous:type_name -> lantern.signal.PreviousStay
+	30, // 31: lantern.cluster.Detach.successor:type_name -> lantern.log.Claim
+	31, // 32: lantern.cluster.Command.change:type_name -> lantern.signal.Change
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_worker_proto_init() }
@@ -1712,6 +1803,7 @@ func file_clusterpb_worker_proto_init() {
 	if File_clusterpb_worker_proto != nil {
 		return
 	}
+	file_clusterpb_handoff_proto_init()
 	file_clusterpb_worker_proto_msgTypes[0].OneofWrappers = []any{
 		(*ToWorker_Attach)(nil),
 		(*ToWorker_Detach)(nil),
@@ -1723,6 +1815,7 @@ func file_clusterpb_worker_proto_init() {
 		(*ToWorker_Resumes)(nil),
 		(*ToWorker_Lossy)(nil),
 		(*ToWorker_ReadThrough)(nil),
+		(*ToWorker_Evictions)(nil),
 	}
 	file_clusterpb_worker_proto_msgTypes[1].OneofWrappers = []any{
 		(*FromWorker_Message)(nil),
@@ -1739,7 +1832,7 @@ func file_clusterpb_worker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_worker_proto_rawDesc), len(file_clusterpb_worker_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
