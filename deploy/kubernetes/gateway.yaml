@@ -54,7 +54,9 @@ spec:
             timeoutSeconds: 5
           readinessProbe:
             httpGet: {path: /readyz, port: ops}
-            periodSeconds: 2
+            # A Service has no fallback, so one slow answer must not take a gateway out.
+            periodSeconds: 1
+            failureThreshold: 2
           resources:
             requests: {cpu: "2", memory: 2Gi}
           securityContext:

@@ -46,7 +46,12 @@ livenessProbe:
   timeoutSeconds: 5
 readinessProbe:
   httpGet: {path: /readyz, port: ops}
+{{- if eq .role "gateway" }}
+  periodSeconds: 1
+  failureThreshold: 2
+{{- else }}
   periodSeconds: 2
+{{- end }}
 resources: {{ toJson $values.resources }}
 securityContext:
   allowPrivilegeEscalation: false
