@@ -54,4 +54,4 @@ The first draft passed `1 - w` to an inline whose parameter was `w`. Spin expand
 - A lost history and the present one may skip alike, with a chance of about 1 in 4,000 for each claim. SSRCs must rise, so 32 bits cannot keep every branch of a tree of histories apart. The model takes skips to differ.
 - Rooms of versions 1 and 2 freeze and do not skip, since a worker of 024a566 would count their ranges otherwise. A claim that names no history, and that its worker first hears of in a later one, freezes nothing.
 - A machine that is restored with its memory compares no logs, and so begins no history.
-- A worker of 024a566 that takes a room over ignores a break.
+- A worker of 024a566 ignores a break, so after a crash [the leader shows it one](bugs/224-restore-in-an-upgrade.md). Its own snapshots name no history.

@@ -26,7 +26,9 @@ func (f *fleet) elect() {
 		}
 	})
 	for _, move := range f.moves {
-		commit(move.at, func() { batch.ClaimAfter(move.Crashes, move.Room, move.To, move.Cause) })
+		commit(move.at, func() {
+			batch.PutClaim(move.Room, &logpb.Claim{Owner: move.To, Cause: move.Cause, Crashes: move.Crashes})
+		})
 	}
 	commit(f.time, func() { batch.Header.Draining = f.Drained() })
 	f.Placer = New(f.time, table, 0)

@@ -79,6 +79,8 @@ func (s *State) absorb(entry *logpb.Entry) {
 		if s.settings = detail.Opened; !s.Remembers() {
 			s.meeting.lostFrom = 0
 		}
+	case *logpb.Entry_Broken:
+		s.breakLog(s.epoch, s.position-1)
 	case *logpb.Entry_Vouched:
 		s.carryKeysInto(detail.Vouched)
 	case *logpb.Entry_Notified:

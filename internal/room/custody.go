@@ -39,6 +39,31 @@ func (s *State) Vouch(history uint64) *logpb.Entry {
 	return &logpb.Entry{Detail: &logpb.Entry_Vouched{Vouched: history}}
 }
 
+// Break returns the entry with which a successor drops the keys after a crash, or nil if they are good. It is
+// for a claim that names no history, as an older build's. History is the store's, or 0 if such a build leads.
+func (s *State) Break(history uint64) *logpb.Entry {
+	if !s.doubts(history) {
+		return nil
+	}
+	return &logpb.Entry{Detail: &logpb.Entry_Broken{Broken: true}}
+}
+
+// doubts spares a log that names no history, which is no worse off than under the older build that wrote it. A new era has left no keys.
+func (s *State) doubts(history uint64) bool {
+	c := &s.custody
+	return !s.Interrupted() && c.history != 0 && (c.history != history || c.unvouched)
+}
+
+// breakLog takes the claim that found the log in doubt.
+func (s *State) breakLog(epoch Epoch, position uint64) {
+	c := &s.custody
+	c.unvouched = false
+	c.breaks = append(c.breaks[max(0, len(c.breaks)+1-rememberedBreaks):], &logpb.Break{Epoch: uint64(epoch), Position: position})
+	for _, m := range s.members {
+		m.SealedKeys, m.Progress = nil, nil
+	}
+}
+
 // Lost reports whether somebody who was last served under an epoch, and read
 // through a position, has read records that are no longer in the log.
 func (s *State) Lost(served Epoch, position uint64) bool {
@@ -57,11 +82,7 @@ func (s *State) enterHistory(claim *logpb.Claim) {
 		// A build that vouches for nothing leaves no history either.
 		c.unvouched = c.unvouched || c.history != 0 && c.history != claim.History
 	case c.unvouched || c.history != claim.History:
-		c.unvouched = false
-		c.breaks = append(c.breaks[max(0, len(c.breaks)+1-rememberedBreaks):], &logpb.Break{Epoch: claim.Epoch, Position: s.position})
-		for _, m := range s.members {
-			m.SealedKeys, m.Progress = nil, nil
-		}
+		s.breakLog(Epoch(claim.Epoch), s.position)
 	}
 	s.carryKeysInto(claim.History)
 	for _, m := range s.members {

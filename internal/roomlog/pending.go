@@ -41,8 +41,6 @@ type Writer struct {
 type PendingBatch struct {
 	// Header starts as the last batch's. The caller may change Shard, Shards and Draining.
 	Header Header
-	// History is the store's, for the claims.
-	History uint64
 
 	table *Table
 	// inFlight has the batches that have ended and that the table lacks, oldest first.
@@ -142,19 +140,19 @@ func (d *PendingBatch) Holds(w Writer) bool { return d.head(w.Room).heldBy(w) }
 
 // Claim gives a room to an owner under the next epoch, and creates the room if need be.
 func (d *PendingBatch) Claim(room string, owner *logpb.Worker, cause logpb.Claim_Cause) *logpb.Claim {
-	return d.ClaimAfter(nil, room, owner, cause)
+	return d.PutClaim(room, &logpb.Claim{Owner: owner, Cause: cause})
 }
 
-// ClaimAfter is Claim for a room that has met crashes, which the claim records.
-func (d *PendingBatch) ClaimAfter(crashes *logpb.Crashes, room string, owner *logpb.Worker, cause logpb.Claim_Cause) *logpb.Claim {
+// PutClaim is Claim for one that says more. It fills in the epoch, the time and the previous owner.
+func (d *PendingBatch) PutClaim(room string, claim *logpb.Claim) *logpb.Claim {
 	h := d.head(room)
-	claim := &logpb.Claim{Epoch: d.Header.Floor + 1, Cause: cause, Owner: owner, TimeUs: d.Header.Time, Crashes: crashes, History: d.History}
+	claim.Epoch, claim.TimeUs = d.Header.Floor+1, d.Header.Time
 	if h.claim != nil {
 		claim.Epoch, claim.Previous = h.epoch+1, h.claim.GetOwner()
 	}
 	d.op(opClaim, room, h)
 	d.ops = appendString(d.ops, encode(claim))
-	h.claim, h.epoch, h.owner = claim, claim.GetEpoch(), owner.GetId()
+	h.claim, h.epoch, h.owner = claim, claim.GetEpoch(), claim.GetOwner().GetId()
 	h.end++
 	d.heads[room] = h
 	return claim

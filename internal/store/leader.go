@@ -201,8 +201,7 @@ func (l *leader) startRound(writer *batchlog.Writer) {
 	}
 	var batch []byte
 	if mustPlace || !l.term.OnlyWrites() {
-		l.term.SetQuorum(l.member.Quorum())
-		l.placed, batch = now, l.term.Seal(l.observer.view(), heartbeat)
+		l.placed, batch = now, l.term.Seal(l.observer.view(), l.member.Quorum(), heartbeat)
 	} else {
 		batch = l.term.SealWrites(heartbeat)
 	}

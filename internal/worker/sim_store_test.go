@@ -33,6 +33,8 @@ type simStore struct {
 	slowness time.Duration
 	// history rises when the nodes have compared logs. Nothing is lost by that here, but no worker can know it.
 	history uint64
+	// olderClaims name no history, as when an older build began it.
+	olderClaims bool
 
 	// term is nil while there is no leader, as there has been none since fell.
 	term   *lead.Term
@@ -99,7 +101,11 @@ func (s *simStore) elect() {
 	}
 	s.commit(roomlog.Fence(s.table, 1, s.micros()))
 	s.number++
-	s.term = lead.New(s.w.clock(), s.table, lead.Config{Quorum: 1, Outage: s.w.now - s.fell, Retention: 5 * time.Second, History: s.history})
+	cfg := lead.Config{Outage: s.w.now - s.fell, Retention: 5 * time.Second, History: s.history}
+	if s.olderClaims {
+		cfg.History = 0
+	}
+	s.term = lead.New(s.w.clock(), s.table, cfg)
 	s.w.tell("the store has a leader")
 	s.w.upset(0)
 	for _, c := range s.clients {
@@ -152,7 +158,7 @@ func (s *simStore) round(term *lead.Term) {
 	if leaderHeartbeat {
 		s.nextLeaderHeartbeat = w.now + 100*ms
 	}
-	batch := term.Seal(s.view(), leaderHeartbeat)
+	batch := term.Seal(s.view(), 1, leaderHeartbeat)
 	if batch == nil {
 		rest = placement.TickEvery
 		return

@@ -38,6 +38,8 @@ func (o *owner) load(assign *clusterpb.Assign, prepared *preparation) error {
 	if drained {
 		// The old owner takes about as long to stop and export as the rest of this does.
 		o.predecessor.ask()
+	} else if entry := o.state.Break(o.worker.store.History(o.shard)); entry != nil && o.claim.History == 0 {
+		o.journal.propose(entry)
 	}
 	o.restore(&loaded.keyring, drained)
 	if drained {

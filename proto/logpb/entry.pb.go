@@ -45,6 +45,7 @@ type Entry struct {
 	//	*Entry_Created
 	//	*Entry_WebhooksLost
 	//	*Entry_Vouched
+	//	*Entry_Broken
 	//	*Entry_Override
 	//	*Entry_Guest
 	//	*Entry_KeepsLosses
@@ -217,6 +218,15 @@ func (x *Entry) GetVouched() uint64 {
 		}
 	}
 	return 0
+}
+
+func (x *Entry) GetBroken() bool {
+	if x != nil {
+		if x, ok := x.Detail.(*Entry_Broken); ok {
+			return x.Broken
+		}
+	}
+	return false
 }
 
 func (x *Entry) GetOverride() *Override {
@@ -393,6 +403,11 @@ type Entry_Vouched struct {
 	Vouched uint64 `protobuf:"varint,65,opt,name=vouched,proto3,oneof"`
 }
 
+type Entry_Broken struct {
+	// The claim just before named no history, and is a break.
+	Broken bool `protobuf:"varint,66,opt,name=broken,proto3,oneof"`
+}
+
 type Entry_Override struct {
 	// With a granted event, and without its time.
 	Override *Override `protobuf:"bytes,30,opt,name=override,proto3,oneof"`
@@ -444,6 +459,8 @@ func (*Entry_Created) isEntry_Detail() {}
 func (*Entry_WebhooksLost) isEntry_Detail() {}
 
 func (*Entry_Vouched) isEntry_Detail() {}
+
+func (*Entry_Broken) isEntry_Detail() {}
 
 func (*Entry_Override) isEntry_Detail() {}
 
@@ -2690,7 +2707,7 @@ var File_logpb_entry_proto protoreflect.FileDescriptor
 
 const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\"\xc8\b\n" +
+	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\"\xe2\b\n" +
 	"\x05Entry\x12+\n" +
 	"\x05event\x18\x01 \x01(\v2\x15.lantern.signal.EventR\x05event\x12/\n" +
 	"\x06opened\x18\x02 \x01(\v2\x15.lantern.log.SettingsH\x00R\x06opened\x12<\n" +
@@ -2705,7 +2722,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\bpresence\x18\f \x01(\v2\x15.lantern.log.PresenceH\x00R\bpresence\x12\x1a\n" +
 	"\acreated\x18\r \x01(\bH\x00R\acreated\x12%\n" +
 	"\rwebhooks_lost\x18\x0e \x01(\x04H\x00R\fwebhooksLost\x12\x1a\n" +
-	"\avouched\x18A \x01(\x04H\x00R\avouched\x123\n" +
+	"\avouched\x18A \x01(\x04H\x00R\avouched\x12\x18\n" +
+	"\x06broken\x18B \x01(\bH\x00R\x06broken\x123\n" +
 	"\boverride\x18\x1e \x01(\v2\x15.lantern.log.OverrideH\x00R\boverride\x12*\n" +
 	"\x05guest\x18\x1f \x01(\v2\x12.lantern.log.GuestH\x00R\x05guest\x12#\n" +
 	"\fkeeps_losses\x18< \x01(\bH\x00R\vkeepsLosses\x12'\n" +
@@ -3093,6 +3111,7 @@ func file_logpb_entry_proto_init() {
 		(*Entry_Created)(nil),
 		(*Entry_WebhooksLost)(nil),
 		(*Entry_Vouched)(nil),
+		(*Entry_Broken)(nil),
 		(*Entry_Override)(nil),
 		(*Entry_Guest)(nil),
 		(*Entry_KeepsLosses)(nil),

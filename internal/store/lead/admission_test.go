@@ -69,7 +69,7 @@ func TestWorkersHearThatTheShardMakesNoRooms(t *testing.T) {
 
 func TestTheFirstWorkersOfANewEraAreToldOfIt(t *testing.T) {
 	s := newService(t)
-	s.term, s.step = New(s.now, s.table, Config{Quorum: 1, NewEra: true}), newEraNotice
+	s.term, s.step = New(s.now, s.table, Config{NewEra: true}), newEraNotice
 	s.term.Begin(s.now, s.now.UnixMicro())
 	s.commit()
 	k := s.keep(s.worker())

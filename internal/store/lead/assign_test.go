@@ -33,7 +33,7 @@ func TestALargeLogWaitsWhileItsOwnersLinkIsBackedUp(t *testing.T) {
 func TestAClaimForAnOlderWorkerNamesNoHistory(t *testing.T) {
 	for version, want := range map[uint32]uint64{2: 0, room.Version: 7} {
 		s, _, w2, _ := withRoom(t)
-		s.term.cfg.History, s.term.pendingBatch.History, w2.Hello.Version = 7, 7, version
+		s.term.cfg.History, w2.Hello.Version = 7, version
 		s.view[0].Silence = s.step
 		s.commit("g: directory -w1 r=w2/2", "w1: revoke r/1 for w2/2", "w2: assign r w2/2 CAUSE_FAILED, 2 records")
 		if got := s.table.Room("r").Claim.GetHistory(); got != want {

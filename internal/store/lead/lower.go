@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -23,8 +24,8 @@ const lowerBatch = 1 << 20
 
 var errChanging = errors.New("its log is changing")
 
-// lowerRooms serves the rooms that are too new for every worker. It is the one place where the
-// store reads entries: no worker that is left could, and a store is at least as new as any.
+// lowerRooms serves the rooms that are too new for every worker. Only in this file does the
+// store read entries: no worker that is left could, and a store is at least as new as any.
 func (t *Term) lowerRooms() {
 	t.tooNew = append(t.tooNew, t.round.TooNew...)
 	for ; len(t.tooNew) > 0 && t.pendingBatch.Size() < lowerBatch; t.tooNew = t.tooNew[1:] {
@@ -40,7 +41,7 @@ func (t *Term) lower(name string, version uint32) (err error) {
 	if stored == nil {
 		return errChanging
 	}
-	lowered, err := replayLowered(stored.Log(0, true), version, time.Duration(t.pendingBatch.Header.Time)*time.Microsecond)
+	lowered, err := t.replayLowered(stored.Log(0, true), stored.End, version)
 	if err != nil {
 		return err
 	}
@@ -52,8 +53,21 @@ func (t *Term) lower(name string, version uint32) (err error) {
 	return nil
 }
 
+// showBreak is for a worker that knows of no breaks, and takes a room over after a crash. If the log has
+// one, it returns a snapshot without the keys, of the position before the claim. Otherwise it returns nil.
+func (t *Term) showBreak(stored *roomlog.Room, version uint32) []byte {
+	if room.HeedsBreaks(version) || t.cfg.History == 0 || stored.Claim.GetPrevious() == nil || stored.Claim.GetCause() == logpb.Claim_CAUSE_DRAINED {
+		return nil
+	}
+	// The worker could not load a log that fails here either.
+	if lowered, err := t.replayLowered(stored.Log(stored.End, true), stored.End-1, version); err == nil && lowered.Broken {
+		return lowered.Snapshot
+	}
+	return nil
+}
+
 // replayLowered takes a log whose records are still encoded. One that has killed its owners must not kill the leader.
-func replayLowered(sent *logpb.Log, version uint32, now time.Duration) (_ room.Lowered, err error) {
+func (t *Term) replayLowered(sent *logpb.Log, through uint64, version uint32) (_ room.Lowered, err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = actor.Panicked(cause)
@@ -64,5 +78,6 @@ func replayLowered(sent *logpb.Log, version uint32, now time.Duration) (_ room.L
 	if err = errors.Join(err, proto.Unmarshal(encoded, log)); err != nil {
 		return room.Lowered{}, err
 	}
-	return room.Lower(log, version, now)
+	log.Records = log.Records[:through+1-log.First]
+	return room.Lower(log, version, t.cfg.History, time.Duration(t.pendingBatch.Header.Time)*time.Microsecond)
 }

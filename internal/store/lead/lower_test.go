@@ -152,3 +152,45 @@ func encoded(t *testing.T, m proto.Message) []byte {
 	}
 	return b
 }
+
+func TestAnOlderWorkerIsGivenNoKeysFromBeforeABreak(t *testing.T) {
+	for name, c := range map[string]struct {
+		opened  uint32
+		vouched uint64
+		kept    bool
+	}{
+		"vouched for":                 {2, 7, true},
+		"run only by older workers":   {2, 0, true},
+		"of another history":          {2, 6, false},
+		"too new, of another history": {3, 6, false},
+	} {
+		s, w1, w2, _ := withRoom(t)
+		w2.Hello.Version = 2
+		m := &clusterpb.Append{Room: "r", Epoch: 1, Position: 2, Version: c.opened}
+		for _, entry := range []*logpb.Entry{
+			room.Open(c.opened), {Detail: &logpb.Entry_Vouched{Vouched: c.vouched}},
+			{Event: &signalpb.Event{Kind: &signalpb.Event_Joined{Joined: &signalpb.Participant{Id: 1, Identity: "ada"}}}},
+			{Detail: &logpb.Entry_Keys{Keys: &logpb.Keys{Participant: 1, Sealed: []byte("keys")}}},
+		} {
+			m.Entries = append(m.Entries, encoded(t, entry))
+		}
+		s.term.Handle(w1, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Append{Append: m}})
+		s.commit("w1: ack r@5")
+		s.view = s.view[1:]
+		s.elect()
+		s.term.cfg.History = 7
+		k := s.keep(w2)
+		s.term.Placer.Release(s.now, "r", false)
+		for range 8 {
+			s.commit()
+		}
+		at, log := slices.IndexFunc(k.got, func(m *clusterpb.FromStore) bool { return m.GetAssign() != nil }), new(logpb.Log)
+		if at < 0 || proto.Unmarshal(encoded(t, k.got[at].GetAssign().GetLog()), log) != nil {
+			t.Fatalf("%s: the worker was sent %v", name, k.got)
+		}
+		state, err := room.Load(log)
+		if err != nil || log.Claim.GetHistory() != 0 || (state.Member(1).GetSealedKeys() != nil) != c.kept {
+			t.Errorf("%s: %v, under the claim %v: %v", name, state.Member(1), log.Claim, err)
+		}
+	}
+}

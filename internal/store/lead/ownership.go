@@ -118,7 +118,10 @@ func (t *Term) assign(to sender, owner *clusterpb.Hello, room *roomlog.Room, loa
 		return
 	}
 	m := &clusterpb.Assign{TimeUs: clock}
-	if loaded > 0 && room.Keeps(loaded+1) {
+	if snapshot := t.showBreak(room, owner.GetVersion()); snapshot != nil {
+		m.Log, m.HistoryFrom = logToLoad(owner, room)
+		m.Log.Snapshot, m.Log.SnapshotPosition = snapshot, room.End-1
+	} else if loaded > 0 && room.Keeps(loaded+1) {
 		m.Log, m.Prepared = room.Log(loaded+1, false), loaded
 	} else {
 		m.Log, m.HistoryFrom = logToLoad(owner, room)

@@ -84,13 +84,12 @@ func (r *round) failed(worker *logpb.Worker) bool {
 func (t *Term) claim(move placement.Move, loaded uint64) {
 	r := &t.round
 	delete(t.preparing, move.Room)
-	r.Moves, r.loaded = append(r.Moves, move), append(r.loaded, loaded)
-	// An older worker goes on with the keys, and a later replay must agree with it.
+	claim := &logpb.Claim{Owner: move.To, Cause: move.Cause, Crashes: move.Crashes, History: t.cfg.History}
+	// An older worker goes on with the keys that it finds, and a later replay must agree with it.
 	if successor := t.workers[move.To.GetId()]; successor != nil && !room.HeedsBreaks(successor.hello.GetVersion()) {
-		t.pendingBatch.History = 0
-		defer func() { t.pendingBatch.History = t.cfg.History }()
+		claim.History = 0
 	}
-	r.Claims = append(r.Claims, t.pendingBatch.ClaimAfter(move.Crashes, move.Room, move.To, move.Cause))
+	r.Moves, r.loaded, r.Claims = append(r.Moves, move), append(r.loaded, loaded), append(r.Claims, t.pendingBatch.PutClaim(move.Room, claim))
 }
 
 func (t *Term) sendPrepare(p *preparation, clock int64) {

@@ -27,8 +27,6 @@ const fullBatch = 512 << 10
 type Config struct {
 	// Number is the term's, as in its heartbeats.
 	Number uint64
-	// Quorum is how many observers make a majority.
-	Quorum int
 	// Outage is how long the shard went without a commit before the term's fence.
 	Outage time.Duration
 	// Retention is the age at which a room's data is copied forward, so that
@@ -115,7 +113,6 @@ type Report struct {
 // New starts a term on a table that ends with the term's fence.
 func New(now time.Time, table *roomlog.Table, cfg Config) *Term {
 	queue, pendingBatch := bulk.NewQueue(), roomlog.NewPendingBatch(table)
-	pendingBatch.History = cfg.History
 	return &Term{
 		directory:    newDirectory(table, queue),
 		Placer:       placement.New(now, table, cfg.Outage),
@@ -193,17 +190,14 @@ func (t *Term) Handle(from *Peer, m *clusterpb.ToStore) {
 	}
 }
 
-// SetQuorum changes Config.Quorum, as when the store grows.
-func (t *Term) SetQuorum(quorum int) { t.cfg.Quorum = quorum }
-
-// Seal places rooms by the leader's view of the workers, and returns the round's
-// batch. If nobody waits for that and it is not forced, the round is dropped, with nil.
-func (t *Term) Seal(view []placement.Observation, force bool) []byte {
+// Seal places rooms by the leader's view of the workers, and returns the round's batch. Quorum is how
+// many observers make a majority. If nobody waits for the batch and it is not forced, the round is dropped, with nil.
+func (t *Term) Seal(view []placement.Observation, quorum int, force bool) []byte {
 	r := &t.round
 	t.recordEnds()
 	t.notice.renew(t.now, view)
 	t.Placer.SetGateways(t.directory.countGateways(t.now))
-	r.Plan = t.Placer.Step(t.now, view, t.cfg.Quorum)
+	r.Plan = t.Placer.Step(t.now, view, quorum)
 	t.claimMoves()
 	t.sendStandbys(r.Standbys)
 	t.lowerRooms()

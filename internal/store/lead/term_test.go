@@ -107,14 +107,14 @@ func newService(t testing.TB) *service {
 }
 
 func (s *service) elect() {
-	s.term = New(s.now, s.table, Config{Quorum: 1, Retention: time.Minute})
+	s.term = New(s.now, s.table, Config{Retention: time.Minute})
 	s.term.Begin(s.now, s.now.UnixMicro())
 }
 
 // seal ends the round, but commits nothing.
 func (s *service) seal() {
 	s.Helper()
-	if batch := s.term.Seal(s.view, false); batch != nil {
+	if batch := s.term.Seal(s.view, 1, false); batch != nil {
 		s.inFlight = append(s.inFlight, batch)
 	}
 	if len(s.transcript) > 0 {
@@ -257,7 +257,7 @@ func TestDeadGatewaysCannotBlockAVerdict(t *testing.T) {
 	s.view[0].Silence, s.view[2].Silence = time.Second, time.Second
 	for _, want := range []string{"w1", "w2"} {
 		s.term.Handle(g, &clusterpb.ToStore{Kind: &clusterpb.ToStore_ReachReport{ReachReport: &clusterpb.ReachReport{Worker: 1, LinkLost: true}}})
-		batch := s.term.Seal(s.view, true)
+		batch := s.term.Seal(s.view, 1, true)
 		if err := s.table.Apply(batch); err != nil || s.table.Room("r").Claim.GetOwner().GetName() != want {
 			t.Fatalf("the room is with %v, not %s (%v)", s.table.Room("r").Claim, want, err)
 		}
