@@ -79,6 +79,8 @@ func (s *State) Late(secret []byte, life Epoch, admission *clusterpb.Admission, 
 		return refusal
 	}
 	switch {
+	case asked != 0 && overtaken > clockSpread+time.Duration(admission.GetAskedSlackUs())*time.Microsecond && (life == 0 || s.succeeds(life, now)):
+		return joinedElsewhere()
 	case s.Over(life) && s.succeeds(life, now):
 		return refuse(signalpb.Error_CODE_REJOIN, "the store began a new era")
 	case s.Over(life), s.Outlived(secret), slices.Contains(s.arrivals.GetEnded(), guestHash(secret, admission)):
@@ -87,8 +89,6 @@ func (s *State) Late(secret []byte, life Epoch, admission *clusterpb.Admission, 
 	case admission.GetCarriedOver() && s.meeting.endedIn.Era() == s.epoch.Era() && s.meeting.endReason != signalpb.End_REASON_STORE_RESET:
 		return roomEnded()
 	case asked == 0:
-	case overtaken > clockSpread+time.Duration(admission.GetAskedSlackUs())*time.Microsecond:
-		return joinedElsewhere()
 	// Clocks cannot tell which of the two is the later, but only a client that is still there joins again.
 	case overtaken > 0:
 		return refuse(signalpb.Error_CODE_REJOIN, "the identity has just joined on another connection")
@@ -149,6 +149,9 @@ func (s *State) trackArrivals(entry *logpb.Entry) {
 	switch a, event := s.arrivals, entry.Event; {
 	case event.GetJoined() != nil:
 		a.Guests = slice.Without(a.Guests, entry.GuestSecret)
+		if entry.GetCredentials().GetContinues() != 0 && s.meeting.lostFrom != 0 && s.epoch.Early(time.Duration(entry.TimeUs)*time.Microsecond) {
+			s.awaitSleepers(entry.TimeUs)
+		}
 	case entry.GuestSecret != 0:
 		a.Guests = newest(append(a.Guests, entry.GuestSecret), rememberedGuests)
 		a.GuestsExpireUs = max(a.GuestsExpireUs, entry.GuestExpiresUs)

@@ -71,7 +71,7 @@ func (s *State) Admit(secret []byte, admission *clusterpb.Admission, now time.Du
 	}
 	former := s.lastStay(who.Identity)
 	grants, override := s.carriedGrants(former, admission)
-	if wait, refusal := s.screen(admission, grants, former); refusal != nil {
+	if wait, refusal := s.screen(secret, admission, grants, former); refusal != nil {
 		return nil, refusal
 	} else if wait {
 		return s.enterWaitingRoom(secret, admission)
@@ -84,7 +84,7 @@ func (s *State) Admit(secret []byte, admission *clusterpb.Admission, now time.Du
 	}
 	credentials := &logpb.Credentials{
 		SecretHash: HashSecret(secret), Grants: grants, Override: override, Transport: s.usable(admission.Transport),
-		IssuedUs: admission.IssuedUs, ExpiresUs: admission.ExpiresUs, AskedUs: admission.AskedUs, Continues: admission.Previous.GetParticipant(),
+		IssuedUs: admission.IssuedUs, ExpiresUs: admission.ExpiresUs, AskedUs: admission.AskedUs, Continues: continued(admission.Previous),
 		SignedKeys: slices.Sorted(maps.Keys(who.Attributes)),
 	}
 	who.Id, who.Grants = s.lastID+1, cmp.Or(grants, &signalpb.Grants{})

@@ -82,7 +82,7 @@ func (s *State) checkCap(identity string) *signalpb.Error {
 }
 
 // screen applies the policy to a join with some grants, and reports whether it must wait.
-func (s *State) screen(admission *clusterpb.Admission, grants *signalpb.Grants, former *logpb.Former) (wait bool, refusal *signalpb.Error) {
+func (s *State) screen(secret []byte, admission *clusterpb.Admission, grants *signalpb.Grants, former *logpb.Former) (wait bool, refusal *signalpb.Error) {
 	identity := admission.Participant.Identity
 	policy, guest := s.entrance.policy, s.entrance.find(identity).GetGuest()
 	exempt := grants.GetModerate() || grants.GetHidden()
@@ -92,7 +92,7 @@ func (s *State) screen(admission *clusterpb.Admission, grants *signalpb.Grants, 
 	switch {
 	case !known && !exempt && policy.GetLocked() && guest == nil && !returning:
 		return false, refuse(signalpb.Error_CODE_FORBIDDEN, "the room is locked")
-	case !known && (grants.GetWait() || s.unplaced(admission) || !exempt && (policy.GetWaitingRoom() || policy.GetLocked())):
+	case !known && (grants.GetWait() || s.unplaced(secret, admission) || !exempt && (policy.GetWaitingRoom() || policy.GetLocked())):
 		return true, nil
 	case exempt || admitted || s.byIdentity[identity] != 0:
 		return false, nil
@@ -100,14 +100,19 @@ func (s *State) screen(admission *clusterpb.Admission, grants *signalpb.Grants, 
 	return false, s.checkCap(identity)
 }
 
-// unplaced reports a guest of an earlier era whom the log has no place for. It may lack the policy that held her, too.
-func (s *State) unplaced(admission *clusterpb.Admission) bool {
+// unplaced reports a guest who was held by a policy that the log may have lost: one from an earlier
+// era whom it has no place for, or one who has waited in a meeting that has none.
+func (s *State) unplaced(secret []byte, admission *clusterpb.Admission) bool {
 	identity, previous := admission.Participant.Identity, admission.Previous
 	if listed := s.entrance.find(identity); listed != nil {
 		return listed.Unplaced
 	}
+	wasGuest := previous != nil && previous.Participant == 0
+	if s.entrance.policy == nil && !admission.Grants.GetWait() && (wasGuest || slices.Contains(s.arrivals.GetGuests(), guestHash(secret, admission))) {
+		return true
+	}
 	_, returning := s.entrance.returning[identity]
-	return !returning && (admission.CarriedOver || previous != nil && previous.Participant == 0 && Epoch(previous.Life).Era() < s.epoch.Era())
+	return !returning && (admission.CarriedOver || wasGuest && Epoch(previous.Life).Era() < s.epoch.Era())
 }
 
 func (e *entrance) setPolicy(policy *signalpb.Policy) {
@@ -129,7 +134,7 @@ func (s *State) enterWaitingRoom(secret []byte, admission *clusterpb.Admission) 
 		return nil, refuse(signalpb.Error_CODE_LIMIT, "the waiting room is at its limit of %d guests", MaxGuests)
 	}
 	entry := guestEntry(&signalpb.Guest{Identity: who.Identity, Name: who.Name}, signalpb.Guest_STATE_WAITING)
-	entry.Detail = &logpb.Entry_Guest{Guest: &logpb.Guest{IssuedUs: admission.IssuedUs, ExpiresUs: admission.ExpiresUs, Unplaced: s.unplaced(admission)}}
+	entry.Detail = &logpb.Entry_Guest{Guest: &logpb.Guest{IssuedUs: admission.IssuedUs, ExpiresUs: admission.ExpiresUs, Unplaced: s.unplaced(secret, admission)}}
 	return s.noteGuest(secret, admission, []*logpb.Entry{s.withSkew(entry, admission)}), nil
 }
 

@@ -32,7 +32,7 @@ func (s *State) addFormer(m *logpb.Member) *logpb.Former {
 	excess := max(0, len(s.formers)+1-rememberedDepartures)
 	added := formerOf(m)
 	if s.Remembers() {
-		added.Participant, added.Continues = m.Participant.GetId(), m.Credentials.GetContinues()
+		added.Life, added.Participant, added.Continues = uint64(s.Life()), m.Participant.GetId(), m.Credentials.GetContinues()
 		for _, former := range s.formers[:excess] { // There are several after a lowering.
 			s.bygones.add(former)
 		}

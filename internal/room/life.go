@@ -81,8 +81,10 @@ func (s *State) enterEpoch(claim *logpb.Claim) {
 	switch {
 	case s.position == 1:
 		s.meeting.life, s.meeting.lostFrom = Life(epoch), s.meeting.lostBefore(epoch, time.Duration(claim.TimeUs)*time.Microsecond)
-	case epoch.Era() > s.epoch.Era() && !s.meeting.ended:
-		s.interrupt()
+	case epoch.Era() > s.epoch.Era():
+		if s.awaitSleepers(claim.TimeUs); !s.meeting.ended {
+			s.interrupt()
+		}
 	}
 	s.epoch = epoch
 }
@@ -115,7 +117,7 @@ func (s *State) endMeeting(reason signalpb.End_Reason) {
 	if reason != signalpb.End_REASON_STORE_RESET {
 		// The next meeting's first join is decided before that meeting starts.
 		s.formers, s.bygones, s.entrance = nil, bygones{}, entrance{}
-	} else if s.Remembers() {
+	} else {
 		s.meeting.first, s.meeting.lostFrom = first, lostFrom
 	}
 	s.dropEverybody()

@@ -86,7 +86,7 @@ func lowerPeople(state *logpb.State) {
 			}
 		}
 		f.Override, f.Rulings, f.Silenced = lowerOverride(f.Override), nil, nil
-		f.Participant, f.Continues, f.Interrupted = 0, 0, 0
+		f.Life, f.Participant, f.Continues, f.Interrupted = 0, 0, 0, 0
 	}
 }
 

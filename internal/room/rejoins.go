@@ -2,6 +2,7 @@ package room
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -74,26 +75,48 @@ func (s *State) Invites(secret []byte, life Epoch, now time.Duration) bool {
 	return !s.Remembers() && s.Continues() || !s.Spent(secret) && !s.Outlived(secret)
 }
 
+// continued returns what a join's credentials say of the stay that it continues.
+func continued(previous *signalpb.PreviousStay) uint32 {
+	if previous == nil {
+		return 0
+	}
+	return cmp.Or(previous.Participant, math.MaxUint32)
+}
+
 // checkPrevious refuses a join that would continue a stay which has been put an end to.
 func (s *State) checkPrevious(identity string, previous *signalpb.PreviousStay, now time.Duration) *signalpb.Error {
-	life, id := Epoch(previous.GetLife()), previous.GetParticipant()
-	former := s.former(identity)
-	last, continues := former.GetParticipant(), former.GetContinues()
-	if m := s.Identified(identity); m != nil {
-		last, continues = m.Participant.Id, m.Credentials.GetContinues()
+	if previous == nil {
+		return nil
 	}
-	// A log's ids rise, even past a history that it has lost. A stay in a lost log came before all of them.
-	later := last > id || last != 0 && life != 0 && s.firstLife().Follows(life)
+	last := s.former(identity)
+	if m := s.Identified(identity); m != nil {
+		last = &logpb.Former{Life: uint64(s.Life()), Participant: m.Participant.Id, Continues: m.Credentials.GetContinues()}
+	}
+	// Ids rise only within a meeting. The log may have lost hers, and have an earlier one. 0 is for what is not known.
+	order := 0
+	if last.GetLife() != 0 && previous.Life != 0 {
+		order = cmp.Compare(last.Life, previous.Life)
+	}
+	if order == 0 && last.GetParticipant() != 0 && previous.Participant != 0 {
+		order = cmp.Compare(last.Participant, previous.Participant)
+	}
 	switch {
-	case life != 0 && !s.succeeds(life, now):
+	case previous.Life != 0 && !s.succeeds(Epoch(previous.Life), now):
 		return roomEnded()
-	case id == 0:
-	case former.GetRemoved() && s.removals[identity] != nil:
+	// A guest came with a token that any removal before her wait had let pass.
+	case last.GetRemoved() && s.removals[identity] != nil && (order > 0 || order == 0 && previous.Participant != 0):
 		return refuse(signalpb.Error_CODE_FORBIDDEN, "%q was removed from the room", identity)
-	case later && continues != id:
+	case order > 0 && last.Continues != continued(previous):
 		return joinedElsewhere()
 	}
 	return nil
+}
+
+// awaitSleepers keeps the log of a meeting that has come through an era. A log that took its place so soon would be taken for its heir.
+func (s *State) awaitSleepers(nowUs int64) {
+	if s.arrivals != nil {
+		s.arrivals.GuestsUntilUs = max(s.arrivals.GuestsUntilUs, nowUs+lostMeetingLife.Microseconds())
+	}
 }
 
 // OwnersInvite reports whether the workers of a fleet's version know whom to invite into a log that a new era has lost. 0 is no fleet.

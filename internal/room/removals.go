@@ -86,15 +86,17 @@ func (s *State) bar(identity string, held heldToken, nowUs int64) {
 	s.removals[identity] = removal
 	delete(s.entrance.returning, identity)
 	if i := s.formers.index(identity); i >= 0 {
-		s.formers[i] = putOut(s.formers[i])
+		s.formers[i] = s.putOut(s.formers[i])
 	} else if former := s.bygones.take(identity); former != nil {
-		s.bygones.add(putOut(former))
+		s.bygones.add(s.putOut(former))
 	}
 }
 
-func putOut(former *logpb.Former) *logpb.Former {
+func (s *State) putOut(former *logpb.Former) *logpb.Former {
 	former = proto.CloneOf(former)
-	former.Removed, former.Override = true, nil
+	if former.Removed, former.Override = true, nil; s.Remembers() {
+		former.Life = uint64(s.Life())
+	}
 	return former
 }
 

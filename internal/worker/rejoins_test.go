@@ -62,11 +62,15 @@ func TestOnlyAStayThatNothingHasEndedIsContinued(t *testing.T) {
 		"nothing":          {func(*desk) {}, codeRejoin, 0},
 		"the end":          {func(d *desk) { d.admin(`end {}`) }, codeGone, codeGone},
 		"the next meeting": {func(d *desk) { d.admin(`end {}`); d.join(d.pass("carol")) }, codeGone, codeGone},
+		"a later meeting":  {func(d *desk) { d.admin(`end {}`); d.w.run(45 * time.Second); d.join(d.pass("carol")) }, codeGone, codeGone},
 		"her phone":        {func(d *desk) { d.join(d.pass("ada")) }, codeGone, codeGone},
 		"her phone, gone":  {func(d *desk) { d.join(d.pass("ada")).ask(`leave {}`) }, codeGone, codeGone},
 		"her removal":      {func(d *desk) { d.about("ada", `leave {}`) }, codeGone, forbidden},
 	} {
 		for when, interrupt := range interruptions {
+			if what == "a later meeting" && when == "before an era" {
+				continue // Its log goes before the era, as if that had lost it.
+			}
 			t.Run(what+", "+when, func(t *testing.T) {
 				atDesk(t, func(d *desk) {
 					d.join(d.pass("host"))
@@ -173,6 +177,10 @@ func TestAGuestWaitsOnInARoomThatHasLostItsPolicy(t *testing.T) {
 		held.Admission.CarriedOver = false
 		gus := knock(held)
 		expect(t, "he gets in under the next owner", gus.attached != nil, false)
+		gus.hangUp()
+		d.w.run(3 * guestWindow)
+		gus = knock(held)
+		expect(t, "he gets in once he has been off the list", gus.attached != nil, false)
 		d.admin(`policy {waiting_room: false}`)
 		d.w.run(300 * ms)
 		expect(t, "he gets in by the policy", gus.attached != nil, true)
@@ -215,5 +223,59 @@ func TestARemovalThatANewEraOvertookFollowsTheMeeting(t *testing.T) {
 		d.admin(`end {}`)
 		d.join(d.pass("eve"))
 		expect(t, "that one, in the next meeting", remove(true), signalpb.Error_CODE_NOT_FOUND)
+	})
+}
+
+func TestWhatTheLogHasOfAnEarlierStayKeepsNobodyOut(t *testing.T) {
+	for name, c := range map[string]struct {
+		before     string
+		laterLife  uint64
+		id         uint32
+		afterwards signalpb.Error_Code
+	}{
+		"in a lost meeting, with a lower id": {laterLife: 5, id: 1},
+		"let back after a removal":           {before: `leave {}`, id: 3},
+		"removed after the era":              {id: 3, afterwards: forbidden},
+	} {
+		t.Run(name, func(t *testing.T) {
+			atDesk(t, func(d *desk) {
+				d.join(d.pass("host"))
+				ada := d.arrive(d.asking("ada"))
+				if c.before != "" {
+					d.about("ada", c.before)
+				}
+				ada.attached.Life, ada.attached.Participant = ada.attached.Life+c.laterLife, c.id
+				if d.newEra(false); c.afterwards != 0 {
+					d.about("ada", `leave {}`)
+					d.w.run(time.Second)
+				}
+				expect(t, "her join", d.arrive(ada.again("ada")).closed.GetCode(), c.afterwards)
+			})
+		})
+	}
+}
+
+func TestAGuestsSleepingLaptopReplacesNoPhoneInANewEra(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		life := d.join(d.pass("host")).attached.GetLife()
+		laptop := d.asking("ada")
+		d.wait(laptop).hangUp()
+		d.newEra(false)
+		d.arrive(d.asking("ada"))
+		again := d.asking("ada")
+		laptop.Life, again.Admission.Previous = life, &signalpb.PreviousStay{Life: life}
+		expect(t, "her repeated join", d.arrive(laptop).closed.GetCode(), codeGone)
+		expect(t, "one after a REJOIN", d.arrive(again).closed.GetCode(), codeGone)
+	})
+}
+
+func TestAnOlderLogInvitesNobodyFromAnEarlierMeetingInANewEra(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.fleetAt(2)
+		ada := d.arrive(d.asking("ada"))
+		d.admin(`end {}`)
+		d.join(d.pass("carol"))
+		d.newEra(false)
+		expect(t, "her resume", ada.wake().closed.GetCode(), codeGone)
 	})
 }

@@ -19,3 +19,13 @@ The first draft sent people away if the log had gone back to the end of the meet
 **Cost.** After an era each client's `REJOIN` waits for its room's owner. A call whose room is lost, and which cannot join again for 10 minutes, ends.
 
 **Limits.** While a worker of an older room version runs, gateways answer as before, since it would take a lost log for another meeting. In those 10 minutes nothing tells a meeting that was lost from one whose log had been deleted.
+
+**A model that tested the fix** found five holes.
+
+| Hole | Cure | Test that failed before |
+| --- | --- | --- |
+| The fix threw out people who were in their call, if the disks had gone back to an earlier meeting, or to a removal that had been overtaken. Ids begin again in each log | Stays are ordered by meeting, and then by id | `TestWhatTheLogHasOfAnEarlierStayKeepsNobodyOut` |
+| A guest's laptop replaced her phone | Her age is looked at before she is told to join again, and her next join is ordered too | `TestAGuestsSleepingLaptopReplacesNoPhoneInANewEra` |
+| A guest got in once she had been off the list | Whoever has waited in a meeting with no policy waits again | `TestAGuestWaitsOnInARoomThatHasLostItsPolicy` |
+| A meeting ended in the new era, its log went, and the next was taken for its heir | A log that has come through an era, or had a rejoin in a young one, stays for 10 minutes | `TestOnlyAStayThatNothingHasEndedIsContinued` |
+| A log of version 2 took any earlier meeting for its own | It too remembers which it continues | `TestAnOlderLogInvitesNobodyFromAnEarlierMeetingInANewEra` |

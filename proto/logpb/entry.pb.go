@@ -581,7 +581,7 @@ type Arrivals struct {
 	Guests []uint64 `protobuf:"fixed64,4,rep,packed,name=guests,proto3" json:"guests,omitempty"`
 	// Those of the participants and guests of meetings that have ended.
 	Ended []uint64 `protobuf:"fixed64,5,rep,packed,name=ended,proto3" json:"ended,omitempty"`
-	// Until when such a guest, or a copy of a refused join, may come.
+	// Until when such a guest, a copy of a refused join, or somebody from an earlier era may come.
 	GuestsUntilUs int64 `protobuf:"varint,6,opt,name=guests_until_us,json=guestsUntilUs,proto3" json:"guests_until_us,omitempty"`
 	// Those of the repeated joins that were refused last. Each counts as a departure for the horizon.
 	Refused []uint64 `protobuf:"fixed64,80,rep,packed,name=refused,proto3" json:"refused,omitempty"`
@@ -840,7 +840,7 @@ type Credentials struct {
 	SignedKeys []string `protobuf:"bytes,6,rep,name=signed_keys,json=signedKeys,proto3" json:"signed_keys,omitempty"`
 	// When the join was first asked for, on the shard's clock, or 0.
 	AskedUs int64 `protobuf:"varint,50,opt,name=asked_us,json=askedUs,proto3" json:"asked_us,omitempty"`
-	// The participant whose client made this join after a REJOIN, or 0.
+	// The participant whose client made this join after a REJOIN, 2^32-1 for a guest, or 0.
 	Continues uint32 `protobuf:"varint,51,opt,name=continues,proto3" json:"continues,omitempty"`
 	// In a joined entry: the changes of grants that carry over from an earlier stay.
 	Override      *Override `protobuf:"bytes,30,opt,name=override,proto3" json:"override,omitempty"`
@@ -1774,7 +1774,7 @@ type State struct {
 	Returning []*signalpb.Guest `protobuf:"bytes,81,rep,name=returning,proto3" json:"returning,omitempty"`
 	// The last few, oldest first. No decision depends on them.
 	Predecessors []*Predecessor `protobuf:"bytes,90,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
-	// Where new eras have ended one meeting after another: the life of the first, or 0 if that is not known. From version 3.
+	// Where new eras have ended one meeting after another: the life of the first, or 0 if that is not known.
 	FirstLife uint64 `protobuf:"varint,91,opt,name=first_life,json=firstLife,proto3" json:"first_life,omitempty"`
 	// If set, that first one began early in its era, and may continue a lost meeting of an earlier era, from this epoch on. From version 3.
 	LostFrom uint64 `protobuf:"varint,92,opt,name=lost_from,json=lostFrom,proto3" json:"lost_from,omitempty"`
@@ -2213,7 +2213,9 @@ type Former struct {
 	Participant uint32 `protobuf:"varint,51,opt,name=participant,proto3" json:"participant,omitempty"`
 	Continues   uint32 `protobuf:"varint,52,opt,name=continues,proto3" json:"continues,omitempty"`
 	// In place of timed_out, once a new era has begun: it had timed out, or the era put it out. From version 3.
-	Interrupted   uint64             `protobuf:"fixed64,53,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
+	Interrupted uint64 `protobuf:"fixed64,53,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
+	// The meeting that it was in, or was removed from. From version 3.
+	Life          uint64             `protobuf:"varint,54,opt,name=life,proto3" json:"life,omitempty"`
 	Rulings       map[string]*Ruling `protobuf:"bytes,70,rep,name=rulings,proto3" json:"rulings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2329,6 +2331,13 @@ func (x *Former) GetContinues() uint32 {
 func (x *Former) GetInterrupted() uint64 {
 	if x != nil {
 		return x.Interrupted
+	}
+	return 0
+}
+
+func (x *Former) GetLife() uint64 {
+	if x != nil {
+		return x.Life
 	}
 	return 0
 }
@@ -2908,7 +2917,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\toverruled\x18\x05 \x01(\bR\toverruled\"9\n" +
 	"\x05Break\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\xa8\x05\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\xbc\x05\n" +
 	"\x06Former\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x1b\n" +
 	"\tissued_us\x18\x02 \x01(\x03R\bissuedUs\x12\x1d\n" +
@@ -2923,7 +2932,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\bsilenced\x182 \x03(\x0e2\x16.lantern.signal.SourceR\bsilenced\x12 \n" +
 	"\vparticipant\x183 \x01(\rR\vparticipant\x12\x1c\n" +
 	"\tcontinues\x184 \x01(\rR\tcontinues\x12 \n" +
-	"\vinterrupted\x185 \x01(\x06R\vinterrupted\x12:\n" +
+	"\vinterrupted\x185 \x01(\x06R\vinterrupted\x12\x12\n" +
+	"\x04life\x186 \x01(\x04R\x04life\x12:\n" +
 	"\arulings\x18F \x03(\v2 .lantern.log.Former.RulingsEntryR\arulings\x1aB\n" +
 	"\x14AdminAttributesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
