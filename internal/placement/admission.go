@@ -125,7 +125,7 @@ func (p *Placer) loadWithGrowth(most float64) float64 {
 	for _, w := range p.workers {
 		if w.alive() {
 			growth := float64(w.participants+w.elsewhere) / max(w.reported, 1)
-			used += w.load * min(growth, most) * float64(w.capacity())
+			used += w.load * min(p.reserve.influx.project(growth), most) * float64(w.capacity())
 		}
 	}
 	return used / float64(max(p.reserve.usable(), 1))

@@ -169,20 +169,28 @@ func (r *reach) countLost() {
 	}
 }
 
-// rescueRooms moves the rooms whose people cannot reach their worker, if possible to another zone or host.
-func (p *Placer) rescueRooms(from *worker) {
-	if !from.losing.lasted(p.now, rescuePatience) {
-		return
+// stranded returns a worker's rooms that have no media, and are due a rescue. Most of their people
+// cannot reach it, or it got them when no gateway could, so that nobody has been given its route.
+func (p *Placer) stranded(from *worker) (rooms []*room) {
+	losing := from.losing.lasted(p.now, rescuePatience)
+	walled := from.unlinked.lasted(p.now, cutOffAfter) && len(slices.Collect(from.lostBy)) >= p.evidence.gateways
+	if !losing && !walled {
+		return nil
 	}
-	var stranded []*room
-	for name, lost := range from.lostIn {
-		r := from.rooms[name]
-		if r != nil && lost >= fewestLostInRoom && 2*lost > int(r.Participants) && !r.released && p.now.Sub(r.rescuedAt) >= r.rescueWait {
-			stranded = append(stranded, r)
+	for name, r := range from.rooms {
+		lost := from.lostIn[name]
+		silent := losing && lost >= fewestLostInRoom && 2*lost > int(r.Participants) || walled && r.claimed.After(from.unlinked.began)
+		if silent && !r.released && p.now.Sub(r.rescuedAt) >= r.rescueWait {
+			rooms = append(rooms, r)
 		}
 	}
-	slices.SortFunc(stranded, largestFirst)
-	for _, r := range stranded {
+	slices.SortFunc(rooms, largestFirst)
+	return rooms
+}
+
+// rescueRooms moves a worker's stranded rooms, if possible to another zone or host.
+func (p *Placer) rescueRooms(from *worker) {
+	for _, r := range p.stranded(from) {
 		if !p.rescues.idle(p.now.Add(rescueBurst)) {
 			return
 		}

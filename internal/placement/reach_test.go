@@ -221,3 +221,21 @@ func TestAHaltedDrainTriesTheUnreachedWorkerAgain(t *testing.T) {
 	f.until(func() bool { return !fresh.unreached })
 	f.expectWithin(f.emptied(old), 0, 10*time.Second)
 }
+
+// Its people cannot have been told of the new owner, so they have no media to lose.
+func TestARoomThatWentToAWorkerThatNoGatewayReachesLeavesItWhenItCan(t *testing.T) {
+	f := newFleet(t, 3)
+	f.populate(9, 3)
+	only := f.members[0]
+	f.members[1].unlinked, f.members[2].unlinked = true, true
+	f.run(3 * time.Second)
+	had := f.roomsOn(only)
+	only.cutOff(true)
+	f.emptied(only)
+	f.run(5 * time.Second)
+	only.cutOff(false)
+	f.expectWithin(f.until(func() bool { return f.roomsOn(only) == had }), 0, firstProbation+time.Second)
+	if f.run(time.Minute); f.roomsOn(only) != had {
+		t.Errorf("it has %d rooms, and the others' calls had media", f.roomsOn(only))
+	}
+}

@@ -16,6 +16,25 @@ type influx struct {
 	// weighed is how many people the workers' loads were due to, at a time.
 	weighed float64
 	at      time.Time
+	// rush holds while people come in one. It began with so many weighed, and so much load.
+	rush                     spell
+	peopleBefore, usedBefore float64
+	// discount is the share of the mean person's load that the rush's people have been seen not to bring.
+	discount float64
+}
+
+// project scales a growth of the head count to one of the load.
+func (in *influx) project(growth float64) float64 { return growth - in.discount*max(growth-1, 0) }
+
+// appraise finds what the people of a rush cost, once the first of them have weighed.
+func (in *influx) appraise(now time.Time, rushing bool, used float64) {
+	if in.rush.track(now, rushing); !rushing {
+		in.peopleBefore, in.usedBefore = in.weighed, used
+	}
+	expected := (in.weighed - in.peopleBefore) * in.usedBefore / max(in.peopleBefore, 1)
+	if in.discount = 0; in.rush.lasted(now, rushMemory) && expected > 0 {
+		in.discount = min(max(1-(used-in.usedBefore)/expected, 0), 1)
+	}
 }
 
 // rushLoad is the fleetLoad that the people who have come will bring, or 0 unless they come in a rush.
@@ -31,8 +50,10 @@ func (p *Placer) rushLoad() float64 {
 	if in.at = p.now; p.now.Sub(p.evidence.began) < loadMemory {
 		in.weighed = people // A new leader is still hearing of other shards' people.
 	}
-	if people < leastRush*in.weighed || people < rushPeople*workers {
+	rushing := people >= leastRush*in.weighed
+	// After a failure the load dips, which would pass for a discount.
+	if in.appraise(p.now, rushing && !p.storming(), used); !rushing || people < rushPeople*workers {
 		return 0
 	}
-	return used / float64(max(p.reserve.usable(), 1)) * min(people/max(in.weighed, 1), mostRush)
+	return used / float64(max(p.reserve.usable(), 1)) * min(in.project(people/max(in.weighed, 1)), mostRush)
 }

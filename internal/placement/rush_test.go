@@ -45,3 +45,49 @@ func TestARushThatFillsAnIdleFleetBeforeItsMediaShowsKeepsTheReserve(t *testing.
 		t.Errorf("with %d people, two survivors would have a load of %.2f", people, load)
 	}
 }
+
+// rushInto brings people to a fleet of one worker and 20 people at a load of 0.59, as fast as a held worker lets them in.
+// It returns how many got in, and when the last did or joins were refused.
+func rushInto(t *testing.T, crowd int, cheap bool) (f *fleet, in int, took time.Duration) {
+	const cost = 0.59 / 20
+	f = newFleet(t, 1)
+	m := f.members[0]
+	m.lag = int(time.Second / TickEvery)
+	f.populate(1, 20)
+	m.cost = cost
+	f.run(3 * rushMemory)
+	f.eachTick = func() {
+		if cheap {
+			m.cost = cost * 20 / float32(m.past[1])
+		}
+	}
+	for began := f.time; in < crowd; took = f.time.Sub(began) {
+		full, rushed := f.admission()
+		if len(full) > 0 || took > time.Minute {
+			break
+		}
+		if len(rushed) > 0 {
+			f.run(FullLife - fullEvery)
+			continue
+		}
+		in += 5
+		f.resize("room-0", 20+in)
+	}
+	return f, in, took
+}
+
+func TestARushThatHasShownItselfCheapIsHeldNoLonger(t *testing.T) {
+	f, in, took := rushInto(t, 150, true)
+	if t.Log(took); in < 150 || took > 7*time.Second {
+		t.Errorf("%d got in, in %v", in, took)
+	}
+	if !f.create("another", 2, 0) {
+		t.Errorf("a new room is refused, at a load of %.2f", f.Census().Load)
+	}
+}
+
+func TestARushThatCostsAsMuchAsTheRestGetsNoSuchCredit(t *testing.T) {
+	if _, in, _ := rushInto(t, 150, false); in > 15 {
+		t.Errorf("%d got in, and 15 do with no discount", in)
+	}
+}

@@ -18,3 +18,7 @@ A new room cannot be held, so it is still refused by a load that counts people w
 
 **The review,** on real processes, saw 300 listeners get in with no refusal in 8 s, where 233 were refused over 27 s before. A rush with audio overshot to 0.80, and to 0.90 before.
 It still saw refusals in a steeper rush, and suspected that second projection. That now only holds joins too (`TestPeopleWhomNoWorkerHasReportedGetNobodyRefused` failed before).
+
+**Later,** a model that tested the fix brought 150 viewers to ten cameras at a load of 0.59, and the last waited 22 s: each was still taken to cost the mean. From its third second a rush is now projected by what its people
+have been seen to cost, except just after a failure. `TestARushThatHasShownItselfCheapIsHeldNoLonger` took 15 s before, and takes 6. On real processes the last waited 7 s, and 34 were told once to try again.
+In those first seconds a new room can still get `FULL`, as two of nine did.
