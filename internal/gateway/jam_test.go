@@ -46,6 +46,7 @@ func TestAFeedThatWaitedThroughADrainComesUnderTheNewEpoch(t *testing.T) {
 		c, old := r.enter("r", 5)
 		time.Sleep(2 * jam)
 		old.deliver(11, "a")
+		old.tell(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Talkers{Talkers: &signalpb.Talkers{}}})
 		time.Sleep(jam / 10)
 		r.store.move([]string{"r"}, r.workers[1])
 		r.workers[1].next().tell(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Attached{
@@ -54,6 +55,8 @@ func TestAFeedThatWaitedThroughADrainComesUnderTheNewEpoch(t *testing.T) {
 		if m := c.until(func(m *signalpb.ServerMessage) bool { return m.GetFeed() != nil }); m.GetEpoch() != firstEpoch+1 || len(c.events) != 1 {
 			t.Errorf("the client got %v", m)
 		}
-		c.attached()
+		if m, err := c.receive(); m.GetAttached() == nil {
+			t.Errorf("after that came %v and %v", m, err)
+		}
 	})
 }

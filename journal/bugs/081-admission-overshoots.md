@@ -28,7 +28,7 @@ These are all the runs on real processes, on four shared cores. All but the firs
 **Cost.** In a rush, some joins get `FULL` for a few seconds though they might have fitted: from a load of 0.32 in the steepest, and most of all if they bring no media.
 So do joins that had been waiting in the queue.
 
-**The scenario** passed three runs of three on an idle machine, with bystanders' gaps of up to 62, 91 and 121 ms. After the change below it passed three more, with 1,206, 1,339 and 1,385 people and gaps of up to 112, 119 and 89 ms.
+**The scenario** passed three runs of three on an idle machine, with bystanders' gaps of up to 62, 91 and 121 ms. After the change below it passed three more, with 1,206, 1,339 and 1,385 people and gaps of up to 112, 119 and 89 ms. With a rush projected by its cost it passed three more, with 1,220, 1,548 and 1,202 people and gaps of up to 143, 79 and 55 ms.
 
 **Later.** That cost was a wrong answer, and is [bug 260](260-full-on-a-guess.md). A rush now waits.
 

@@ -13,5 +13,5 @@ While 150 rooms send their first keyframes a round takes some 60 ms, and a bysta
 
 **Cost.** The crashed rooms' first pictures wait for the others' video. That was not measured.
 
-**Open.** The scenario keeps 32 cores 75% busy. With the fix it passed once in three runs, with 2% of the CPU stolen and a bystanders' gap of 130 ms at most. The others had 5% stolen, and gaps of up to 455 and 245 ms. None was traced. Checks, probes and the owners' own work still share the cores with bystanders.
+**Open.** The scenario keeps 32 cores 75% busy. With the fix it passed once in three runs, with 2% of the CPU stolen and a bystanders' gap of 130 ms at most. The others had 5% stolen, and gaps of up to 455 and 245 ms. A later build passed once and failed once, with 1% stolen and 219 gaps of up to 271 ms. Most began 4 s after the pause, as a core lost 50 ms, but 13 began within 1.2 s. None was traced. Checks, probes and the owners' own work still share the cores with bystanders.
 No test is marked for that: on one machine the gaps come now and then, and only when the generator is late too.

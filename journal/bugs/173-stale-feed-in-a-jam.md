@@ -12,4 +12,7 @@
 
 **Test.** `TestAFeedThatWaitedThroughADrainComesUnderTheNewEpoch` failed without it. The scenario then passed three runs of three, with a gap p99 of 906, 987 and 1,102 ms. No CPU was stolen in those, so they do not show this fix.
 
-**Left.** A feed whose turn comes between the cut and the `Attached` is still stale. That is a link's round trip out of the seconds that a turn takes.
+A model that tested the fix saw epochs go back on one connection, as the old owner's other messages followed those feeds. The feeds now go last, and the test failed without that.
+
+**Left.** A feed whose turn comes between the cut and the `Attached` is still stale, and its client resumes as the protocol says. Where turns take seconds, that is few of them. Behind a gateway that is stopped for up to 100 ms at a time
+but keeps up, it was 272 and 398 of 900 moves, as before the fix. Such a gateway takes them back at once, and nothing was lost. Stamping at the claim would cure it, but would make clients drop the media of an owner whose successor never comes.

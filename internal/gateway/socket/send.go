@@ -94,13 +94,19 @@ func (s *Socket) Account(epoch, first, last uint64, event []byte) {
 	o.backlog += len(event)
 }
 
-// Restamp gives an epoch to the Feeds that have not left yet.
+// Restamp gives an epoch to the Feeds that have not left yet, and puts them last, so that no older epoch follows them.
 func (s *Socket) Restamp(epoch uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for i := range s.output.queue {
-		s.output.queue[i].feed.epoch = epoch
-	}
+	var feeds []item
+	s.output.queue = slices.DeleteFunc(s.output.queue, func(i item) bool {
+		moves := i.feed.last != 0 || i.op == ws.OpPing // A mark vouches for the feeds before it.
+		if i.feed.epoch = epoch; moves {
+			feeds = append(feeds, i)
+		}
+		return moves
+	})
+	s.output.queue = append(s.output.queue, feeds...)
 }
 
 // Flush has all that is queued leave.
