@@ -179,3 +179,18 @@ func TestRetriesFollowTheAppToANewAddress(t *testing.T) {
 		wantProgress(t, q, 2, 0)
 	})
 }
+
+// A rollout can stop the worker within seconds.
+func TestANoticeThatTheAppHasNotTakenIsOverdueWithinASecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, e := start(t, http.StatusBadGateway, &logpb.Log{}, 0)
+		q.sender.AnnounceLoss()
+		if time.Sleep(time.Second); !q.sender.NoticeOverdue() {
+			t.Error("it is not overdue")
+		}
+		e.recover()
+		if time.Sleep(time.Minute); q.sender.NoticeOverdue() {
+			t.Error("it is overdue after its delivery")
+		}
+	})
+}

@@ -30,12 +30,15 @@ func (s *Sender) AnnounceLoss() {
 	q.wake()
 }
 
+// overdueAfter is longer than a sound endpoint takes, and shorter than a rollout.
+const overdueAfter = 500 * time.Millisecond
+
 // NoticeOverdue reports that the app has failed to take the notice of AnnounceLoss.
 func (s *Sender) NoticeOverdue() bool {
 	q := s.orphans.queue
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return q.backlog.loss != nil && time.Since(q.backlog.loss.since) > requestTimeout
+	return q.backlog.loss != nil && time.Since(q.backlog.loss.since) > overdueAfter
 }
 
 // KeepsLosses takes whether the room's log has a committed mark, and returns whether it should have one.

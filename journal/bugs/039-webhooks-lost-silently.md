@@ -35,6 +35,8 @@ can be needless: if webhooks are turned on under running calls, or an owner dies
 
 That notice was in the workers' memory alone, so a rollout while the endpoint was dead lost it, as a model that checked a record of requests showed. A worker's heartbeat now says that its notice is overdue,
 and any leader then has each worker that starts send one too, until five minutes after the last such word (`TestWorkersThatStartAreToldOfANewEraUntilTheAppHasHeardOfIt`).
+It is overdue after half a second: with ten, a quick rollout still lost it (`TestANoticeThatTheAppHasNotTakenIsOverdueWithinASecond`).
 
-**No fix.** If every disk is gone too, or the leader falls while no worker that owes the notice runs, nothing that runs has seen the old era. The app learns of it from the `era` of the next event.
+**Open.** If the leader falls while no worker that owes the notice runs, the next does not know of it (`TestTheNextLeaderTellsOfANewEraThatNoWorkerHasSeen` is expected to fail). No fix was tried: a bit in the header would do.
+If every disk and every worker is gone, the founding looks like a first one, and a notice at each of those would greet every new cluster's app with a loss. The app learns of it from the `era` of the next event.
 A room of version 2 cannot tell a gap from a trim after a second takeover, since its older owners log nothing before they trim.

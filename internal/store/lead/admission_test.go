@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
@@ -78,6 +79,23 @@ func TestTheFirstWorkersOfANewEraAreToldOfIt(t *testing.T) {
 		if s.term.TellStandings(); k.last().GetStanding() == nil || k.last().GetStanding().GetNewEra() != want {
 			t.Errorf("the worker is told %v, want a new era: %v", k.last(), want)
 		}
+	}
+}
+
+func TestTheNextLeaderTellsOfANewEraThatNoWorkerHasSeen(t *testing.T) {
+	knownbug.Expect(t, "the worker is told of no new era")
+	s := newService(t)
+	if err := s.table.Apply(roomlog.Fence(s.table, 7, s.now.UnixMicro())); err != nil {
+		t.Fatal(err)
+	}
+	if err := s.table.Apply(roomlog.Fence(s.table, 8, s.now.UnixMicro())); err != nil {
+		t.Fatal(err)
+	}
+	s.elect()
+	k := s.keep(s.worker())
+	s.commit()
+	if s.term.TellStandings(); !k.last().GetStanding().GetNewEra() {
+		t.Errorf("the worker is told of no new era: %v", k.last())
 	}
 }
 
