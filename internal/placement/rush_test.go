@@ -91,3 +91,16 @@ func TestARushThatCostsAsMuchAsTheRestGetsNoSuchCredit(t *testing.T) {
 		t.Errorf("%d got in, and 15 do with no discount", in)
 	}
 }
+
+func TestANewRoomThatFitsIsMadeAtTheStartOfARush(t *testing.T) {
+	knownbug.Expect(t, "refused at a load of")
+	f := newFleet(t, 1)
+	f.populate(1, 20)
+	f.members[0].cost = 0.6 / 20
+	f.run(3 * rushMemory)
+	f.resize("room-0", 40)
+	f.members[0].cost /= 2
+	if f.tick(); !f.create("another", 2, 0) {
+		t.Error("refused at a load of 0.6")
+	}
+}
