@@ -1,6 +1,8 @@
 package worker
 
 import (
+	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -29,11 +31,12 @@ type evictions struct {
 
 // eviction is what one failed worker has yet to answer.
 type eviction struct {
-	of      *logpb.Worker
-	notices []*evictionNotice
+	of *logpb.Worker
+	// notices is by epoch and room. Tick shares a goroutine with the heartbeats, and there may be thousands.
+	notices map[string]*evictionNotice
 	// link is its own, so that no drain waits for a dial that may hang.
 	link *handoffLink
-	// Nothing is sent before grace.
+	// Nothing is sent before grace, however many rooms come meanwhile.
 	grace, due, wait, until time.Duration
 }
 
@@ -67,20 +70,20 @@ func (o *ownership) tellFailedOwners() {
 	}
 }
 
-// add replaces any notice that lets the same owner go on. Any goroutine may call it.
+// add replaces any earlier notice to the same owner, unless that one stops it. Any goroutine may call it.
 func (all *evictions) add(request *clusterpb.HandoffRequest) {
 	now, claim := all.worker.now(), claimIn(request)
 	all.inbox.Post(func() {
 		i := slices.IndexFunc(all.pending, func(e *eviction) bool { return e.of.Id == claim.Previous.Id })
 		if i < 0 {
-			i, all.pending = len(all.pending), append(all.pending, &eviction{of: claim.Previous, grace: now + firstEvictionWait})
+			i, all.pending = len(all.pending), append(all.pending, &eviction{of: claim.Previous, notices: map[string]*evictionNotice{}, grace: now + firstEvictionWait})
 		}
 		e := all.pending[i]
 		e.due, e.wait, e.until = max(now, e.grace), firstEvictionWait, now+evictionLife
-		e.notices = slices.DeleteFunc(e.notices, func(n *evictionNotice) bool {
-			return n.request.Room == request.Room && n.request.Notice.GetPreviousEpoch() == claim.PreviousEpoch
-		})
-		e.notices = append(e.notices, &evictionNotice{request: request})
+		key := fmt.Sprint(claim.PreviousEpoch, " ", request.Room)
+		if earlier := e.notices[key]; earlier == nil || earlier.request.Notice != nil || request.Notice == nil {
+			e.notices[key] = &evictionNotice{request: request}
+		}
 	})
 }
 
@@ -95,7 +98,7 @@ func (all *evictions) tick() {
 		case over && e.link != nil:
 			e.link.lost()
 		case !over && now >= e.due:
-			e.due, e.wait = now+e.wait, min(2*e.wait, maxEvictionWait)
+			e.grace, e.due, e.wait = now+firstEvictionWait/2, now+e.wait, min(2*e.wait, maxEvictionWait)
 			all.tell(e)
 		}
 		return over
@@ -107,7 +110,8 @@ func (all *evictions) tell(e *eviction) {
 		e.link = all.worker.dialHandoffLink(e.of)
 	}
 	overdue := &clusterpb.Evictions{Of: e.of}
-	for _, n := range e.notices {
+	for _, key := range slices.Sorted(maps.Keys(e.notices)) {
+		n := e.notices[key]
 		if n.tried && n.request.Notice == nil {
 			overdue.Requests = append(overdue.Requests, n.request)
 		}
@@ -119,7 +123,7 @@ func (all *evictions) tell(e *eviction) {
 		s.gone = func(conn) {
 			// A notice that stops nothing is repeated, for gateways that find a way here later.
 			if n.asked = false; s.heard && n.request.Notice == nil {
-				e.notices = slices.DeleteFunc(e.notices, func(other *evictionNotice) bool { return other == n })
+				delete(e.notices, key)
 			}
 		}
 		e.link.ask(s, n.request)

@@ -3,12 +3,14 @@
 package worker
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
 )
 
 // No client of the simulation carries a proof, as no browser does.
@@ -155,5 +157,19 @@ func (sw *simWorker) hideFromWorkers(while func() bool) {
 				other.dial(l)
 			}
 		}
+	}
+}
+
+func TestRoomsThatComeOneByOneShareTheirDialsOfAFailedWorker(t *testing.T) {
+	w := newWorld(1)
+	sw, dials := w.workers[0], 0
+	sw.dialWorker, sw.viaGateway = func(l *handoffLink) { dials++; w.after(0, &sw.process, l.lost) }, func(*clusterpb.Evictions) {}
+	for i := range 200 {
+		claim := &logpb.Claim{Epoch: 2, Cause: logpb.Claim_CAUSE_FAILED, Previous: w.workers[1].self, PreviousEpoch: 1}
+		sw.evictions.add(&clusterpb.HandoffRequest{Room: strconv.Itoa(i), Claim: claim})
+		w.run(25 * ms)
+	}
+	if dials == 0 || dials > 20 {
+		t.Errorf("%d dials in 5 s", dials)
 	}
 }
