@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -277,5 +278,33 @@ func TestAnOlderLogInvitesNobodyFromAnEarlierMeetingInANewEra(t *testing.T) {
 		d.join(d.pass("carol"))
 		d.newEra(false)
 		expect(t, "her resume", ada.wake().closed.GetCode(), codeGone)
+	})
+}
+
+// The store has no more of her meeting than of one that it has lost.
+func TestAMeetingWhoseLogWentBeforeAnEraIsNotTakenUpAgain(t *testing.T) {
+	knownbug.Expect(t, "she is in the next meeting")
+	atDesk(t, func(d *desk) {
+		ada := d.arrive(d.asking("ada"))
+		d.admin(`end {}`)
+		d.w.until(func() bool { return d.claim() == nil })
+		d.newEra(false)
+		d.join(d.pass("carol"))
+		expect(t, "she is in the next meeting", d.arrive(ada.again("ada")).attached != nil, false)
+	})
+}
+
+// Her join names no earlier stay, so it is that of a reload.
+func TestAReleasedClientsRejoinStaysInItsMeeting(t *testing.T) {
+	knownbug.Expect(t, "she is in the next meeting")
+	atDesk(t, func(d *desk) {
+		d.join(d.pass("host"))
+		ada := d.join(d.pass("ada"))
+		ada.hangUp()
+		d.w.run(resumeWindow + 3*tickInterval)
+		expect(t, "her resume", ada.wake().closed.GetCode(), codeRejoin)
+		d.admin(`end {}`)
+		d.join(d.pass("carol"))
+		expect(t, "she is in the next meeting", d.join(d.pass("ada")).attached != nil, false)
 	})
 }

@@ -13,4 +13,4 @@ It has a room made only if a [new era](201-new-era-invites-everybody.md) may hav
 
 **Cost.** A few bytes for each of the last 1,024 departures.
 
-**No fix** for released clients, whose join after a `REJOIN` is byte for byte a reload's. Their window is from that answer to the join.
+**No fix** for released clients, whose join after a `REJOIN` is byte for byte a reload's. Their window is from that answer to the join. `TestAReleasedClientsRejoinStaysInItsMeeting` is marked as expected to fail.

@@ -18,7 +18,7 @@ The first draft sent people away if the log had gone back to the end of the meet
 
 **Cost.** After an era each client's `REJOIN` waits for its room's owner. A call whose room is lost, and which cannot join again for 10 minutes, ends.
 
-**Limits.** While a worker of an older room version runs, gateways answer as before, since it would take a lost log for another meeting. In those 10 minutes nothing tells a meeting that was lost from one whose log had been deleted.
+**Limits.** While a worker of an older room version runs, gateways answer as before, since it would take a lost log for another meeting. In those 10 minutes nothing tells a meeting that was lost from one whose log had been deleted. `TestAMeetingWhoseLogWentBeforeAnEraIsNotTakenUpAgain` is marked as expected to fail.
 
 **A model that tested the fix** found five holes.
 
