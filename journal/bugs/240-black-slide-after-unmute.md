@@ -6,9 +6,11 @@
 
 **Cause.** The fix for [75](075-still-screen-on-another-loop.md) repeats a canvas's last frame, and a disabled track gives black for what is drawn meanwhile.
 
-**Fix.** A canvas is read through a clone of its track that stays enabled, and nothing of it is passed on while the track itself is disabled or stopped.
-Taking a picture of the canvas at the unmute would give black for WebGL, whose buffer is cleared once shown.
+**Fix.** If the last frame came while the track was disabled, the canvas itself is read in its place, once the track is enabled again.
 
-**Test.** "a slide that changes while it is muted is shown after the unmute, and not before", in `pictures.test.ts`, failed before.
+**What failed.** We first read the canvas through a clone of its track that stayed enabled. A model that tested that fix had a picture sent which had existed only during the mute, in 6 of 14 rounds:
+with a frame rate, Chromium skips a drawing that comes too soon, so the last frame was not what the canvas showed. Nothing that is captured during a mute is kept now.
 
-**Cost.** One more track for each canvas.
+**Test.** "a slide that changes while it is muted is shown after the unmute, and not before", in `pictures.test.ts`, failed before, and with the clone.
+
+**Cost.** A WebGL canvas that was drawn on while muted, and does not preserve its buffer, stays black until it is drawn on again. That was not run.

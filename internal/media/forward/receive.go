@@ -180,6 +180,10 @@ func (l *layer) arrived(in *inbound, p *Packet, now time.Duration) {
 		l.restart(l.run + 1)
 	}
 	if l.next == 0 {
+		// Sound that was overtaken may be from before an unmute, or have been recovered then.
+		if l.track.audio() && p.Index < indexBase+in.indexes.Highest() {
+			return
+		}
 		l.in, l.first = in, p.Index
 		l.recallParameterSets()
 	}

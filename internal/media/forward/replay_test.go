@@ -138,3 +138,20 @@ func TestAWordBetweenTwoMutesIsNotPlayedAgain(t *testing.T) {
 		})
 	}
 }
+
+// Its index is still free in the replay window, and a mute ends the run that knew of it.
+func TestAFrameThatWasRecoveredIsNotForwardedAgainAfterAMute(t *testing.T) {
+	b := &browser{bench: newBench(t)}
+	b.speak(10 * frame)
+	late := b.next(microphone)
+	b.sequences[microphone]--
+	b.forwards(must(b.seal.EncryptRTP(nil, b.redundant(), nil)))
+	b.mute(true)
+	b.mute(false)
+	if b.forwards(late) {
+		t.Error("the frame is forwarded twice")
+	}
+	if lost := b.speak(10 * frame); lost > 0 {
+		t.Errorf("%d packets are lost", lost)
+	}
+}

@@ -20,8 +20,6 @@ export class Upright {
   /** What to send: the source's own track, until a frame has had to be turned or repeated. */
   track: MediaStreamTrack;
   readonly #frames;
-  /** A disabled track gives black for what is drawn meanwhile, so a canvas is read through a clone that stays enabled. */
-  #clone: MediaStreamTrack | undefined;
   #writer: WritableStreamDefaultWriter<VideoFrame> | undefined;
   #last: VideoFrame | undefined;
   #repeating: ReturnType<typeof setInterval> | undefined;
@@ -32,8 +30,7 @@ export class Upright {
   ) {
     this.track = source;
     if (typeof MediaStreamTrackProcessor === "undefined") return;
-    if (isCanvas(source)) this.#clone = Object.assign(source.clone(), { enabled: true });
-    this.#frames = new MediaStreamTrackProcessor({ track: this.#clone ?? source }).readable.getReader();
+    this.#frames = new MediaStreamTrackProcessor({ track: source }).readable.getReader();
     // The streams fail only when a track ends, which the publication sees for itself.
     this.#follow().catch(() => {});
   }
@@ -47,9 +44,8 @@ export class Upright {
     let canvas: OffscreenCanvas | undefined;
     try {
       for (let frame = await next(); frame; frame = await next()) {
-        if (this.#clone) this.#keep(frame.clone());
-        if (this.#clone && !this.#showing) frame.close();
-        else if (frame.rotation) {
+        if (isCanvas(this.source)) this.#keep(frame.clone());
+        if (frame.rotation) {
           canvas ??= new OffscreenCanvas(1, 1);
           await this.#write(redraw(frame, canvas));
         } else if (this.#writer) await this.#write(frame);
@@ -57,13 +53,8 @@ export class Upright {
       }
     } finally {
       this.#keep(undefined);
-      this.#clone?.stop();
       if (this.#writer) this.track.stop();
     }
-  }
-
-  get #showing(): boolean {
-    return this.source.enabled && this.source.readyState === "live";
   }
 
   /** Repeats a frame until the next one comes. */
@@ -73,9 +64,16 @@ export class Upright {
     this.#last = frame;
     if (!frame) return;
     const at = performance.now();
+    // A disabled track gives black for what is drawn meanwhile, so the canvas itself is read once it is enabled.
+    const black = !this.source.enabled;
     this.#repeating = setInterval(() => {
+      if (!this.source.enabled) return;
       const timestamp = frame.timestamp + Math.round((performance.now() - at) * 1000);
-      if (this.#showing) this.#write(new VideoFrame(frame, { timestamp })).catch(() => {});
+      const repeat = async () => {
+        const image = black ? (this.source as CanvasCaptureMediaStreamTrack).canvas : frame;
+        await this.#write(new VideoFrame(image, { timestamp, alpha: "discard" }));
+      };
+      repeat().catch(() => {});
     }, repeatMs);
   }
 

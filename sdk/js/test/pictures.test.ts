@@ -67,23 +67,29 @@ test("a slide that changes while it is muted is shown after the unmute, and not 
     const pen = canvas.getContext("2d") as CanvasRenderingContext2D;
     const draw = (fillStyle: string) => Object.assign(pen, { fillStyle }).fillRect(0, 0, 300, 150);
     draw("red");
-    const [track] = canvas.captureStream().getTracks() as [MediaStreamTrack];
+    const [track] = canvas.captureStream(2).getTracks() as [MediaStreamTrack];
     return { draw, publication: await probe.room.publish(track, { source: "screen" }) };
   });
   const colour = () =>
     bob.page.evaluate(() => {
       const [pen, video] = [new OffscreenCanvas(1, 1).getContext("2d"), probe.videos["ada screen"]];
       if (video) pen?.drawImage(video, 0, 0, 1, 1);
-      const [red = 0, , blue = 0] = pen?.getImageData(0, 0, 1, 1).data ?? [];
-      return red > 200 ? "red" : blue > 200 ? "blue" : "black";
+      const [red = 0, green = 0, blue = 0] = pen?.getImageData(0, 0, 1, 1).data ?? [];
+      return red > 200 ? "red" : blue > 200 ? "blue" : green > 200 ? "lime" : "black";
     });
   await expect.poll(colour).toBe("red");
-  await slides.evaluate(({ publication, draw }) => {
+  await slides.evaluate(async ({ publication, draw }) => {
+    await new Promise((resolve) => setTimeout(resolve, 1000));
     publication.setMuted(true);
+    // At this frame rate the browser captures the first of these, and never the second.
+    draw("lime");
+    await new Promise((resolve) => setTimeout(resolve, 50));
     draw("blue");
   });
   await sleep(1200);
   expect(await colour()).not.toBe("blue");
   await slides.evaluate(({ publication }) => publication.setMuted(false));
-  await expect.poll(colour, { timeout: 10_000 }).toBe("blue");
+  const seen = new Set<string>();
+  await expect.poll(async () => seen.add(await colour()), { timeout: 10_000 }).toContain("blue");
+  expect(seen).not.toContain("lime");
 });
