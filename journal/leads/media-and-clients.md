@@ -6,3 +6,8 @@
 - **`replaceTrack` that never settles, a broken negotiation that is kept, MIDs that are used up.** See [bug 51](../bugs/051-firefox-swaps-mids.md).
 - **Stale talkers, an outdated `Participant`, `Captured` after a suspend, a leftover `reconnect`.** See [bug 95](../bugs/095-go-client-leftovers.md). The recorder's are in [96](../bugs/096-recorder.md).
 - **Talkers on several loops, a pinned slot's rolls, keyframes by subscribing again, relays that never end.** See bugs [73](../bugs/073-lone-recorder.md) and [74](../bugs/074-two-drains.md).
+
+## Not settled
+
+The example's long test, which is no part of CI, once found a recorded tab's picture and sound 490 ms apart at the 90th percentile, where it allows 125. The next run had 72.
+Both had three browsers on four cores. It was not traced, nor compared with a build from before [sound passed a sender's transform](../bugs/048-unmute-after-a-crash.md).
