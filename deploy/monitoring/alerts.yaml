@@ -65,7 +65,7 @@ groups:
         expr: increase(lantern_store_rooms_refused_total[5m]) > 0
         labels: {severity: page}
         annotations:
-          summary: New rooms are being refused for want of workers.
+          summary: New rooms are being refused for want of workers, or of space on the store's disks.
 
       - alert: LanternGatewayCannotReachStore
         expr: lantern_gateway_shards_unavailable > 0

@@ -37,18 +37,6 @@ func (m *meeting) begin() {
 	}
 }
 
-// awaitProgress counts the workers' acknowledgements together. They live in this process,
-// so a stall of it can fail one and leave it without rooms, which is no fault of the store's.
-func (m *meeting) awaitProgress(workers ...*fakeWorker) {
-	m.Helper()
-	takeWaits(workers...)
-	acks := 0
-	m.await("acknowledgements", func() bool {
-		acks += len(takeWaits(workers...))
-		return acks >= 50*len(workers)
-	})
-}
-
 func (m *meeting) write() {
 	m.Helper()
 	stop := keepChanging(m.Context(), m.workers...)

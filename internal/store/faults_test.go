@@ -163,3 +163,18 @@ func TestFollowerThatHasCopiedTheLogCanLead(t *testing.T) {
 	s.await("every change", func() bool { return pending(workers...) == 0 })
 	s.checkAcknowledged(workers...)
 }
+
+func TestANodeThatLoadsTheRoomsAgainIsUnready(t *testing.T) {
+	s, nodes := startLocal(t, 3, 100*time.Millisecond)
+	s.awaitVoters(3)
+	r, _ := nodes["s1"].restart(t)
+	behind := r.batchlog.Revision()
+	s.await("a trim past its place", func() bool { return r.member.Raft().Status().File.Terms().First() > uint64(behind)+1 })
+	r.setLoading(false)
+	var ready []bool
+	r.cfg.beforeLoad = func(r *replica) { ready = append(ready, r.ready.Load()) }
+	must(r.catchUp(t.Context()))
+	if ready = append(ready, r.ready.Load()); !slices.Equal(ready, []bool{false, true}) {
+		t.Errorf("during and after the load, ready was %v", ready)
+	}
+}

@@ -9,20 +9,25 @@ import (
 	"github.com/lanternwork/lantern/internal/disk/disktest"
 )
 
+func startOnSmallDisks(t *testing.T, size int) (*shard, *cluster.Cluster) {
+	s, c := startProcesses(t)
+	for _, p := range c.Processes(cluster.Store) {
+		check(p.Kill())
+		check(p.EmptyDisk())
+		disktest.Mount(t, p.Disk(), size)
+		check(p.Restart(t.Context()))
+		check(p.Ready(t.Context()))
+	}
+	return s, c
+}
+
 // Once the disks are mounted nothing here restarts a node, and one that exits fails the test.
 func TestDisksFillUnderRunningNodes(t *testing.T) {
 	if !disktest.MayMount(t) {
 		return
 	}
-	s, c := startProcesses(t)
+	s, c := startOnSmallDisks(t, 1<<30)
 	nodes := c.Processes(cluster.Store)
-	for _, p := range nodes {
-		check(p.Kill())
-		check(p.EmptyDisk())
-		disktest.Mount(t, p.Disk(), 1<<30)
-		check(p.Restart(t.Context()))
-		check(p.Ready(t.Context()))
-	}
 	workers := s.populate(3, 12)
 	stop := keepChanging(t.Context(), workers...)
 	era := s.inspect().GetEra()

@@ -31,6 +31,7 @@ type leader struct {
 	raftTerm uint64
 	pipeline pipeline
 	writeGap writeGap
+	space    spacePlan
 	// placed is when the last round began that ran the placer, whether or not it needed a commit.
 	placed, nextHeartbeat time.Time
 	// asked means that requests have come since the last round, and alarmed that a worker may have failed.
@@ -151,7 +152,7 @@ func (l *leader) fence(ctx context.Context) error {
 		now := time.Now()
 		previous := l.table.Header()
 		l.raftTerm = l.member.Term()
-		batch := roomlog.Fence(l.table, max(l.member.Era(), previous.Era), l.clock.at(now))
+		batch := roomlog.Fence(l.table, l.member.EraOfFence(previous.Era, uint64(l.batchlog.Revision())), l.clock.at(now))
 		switch err := l.commit(ctx, batch); {
 		case errors.Is(err, batchlog.ErrFenced):
 			continue
@@ -269,6 +270,7 @@ func (l *leader) finish(result batchlog.Result) error {
 	report := l.term.Conclude(l.clock.at(committed))
 	if l.writeGap.note(report.Writers, committed.Sub(flight.began)); flight.heartbeat {
 		l.sendHeartbeat()
+		l.tendSpace()
 		l.term.TellStandings()
 		recordCensus(l.term.Placer.Census())
 		recordQueues(len(l.writes)+l.links.writes.len(), l.links.calls.len(), l.term.Bulk.Size())

@@ -31,7 +31,7 @@ var (
 	entries        = counter("entries_total", "Log entries acknowledged.")
 	commitBytes    = counter("commit_bytes_total", "Bytes of batches committed.")
 	fenced         = counter("writes_fenced_total", "Writes refused for a stale epoch.")
-	roomsRefused   = counter("rooms_refused_total", "New rooms refused because the fleet was full.")
+	roomsRefused   = counter("rooms_refused_total", "New rooms refused because the fleet, or most of the store's disks, were full.")
 	pushBacks      = counter("push_backs_total", "Times that a link had to wait for a full queue.")
 	linksRefused   = counter("links_refused_total", "Links refused for their role, their shard or a forbidden message.")
 

@@ -17,8 +17,8 @@ import (
 const (
 	// choresEvery is how often the table is shown to the observer, the links and the metrics.
 	choresEvery = 100 * time.Millisecond
-	// trimStep is how many revisions one trim drops.
-	trimStep = 256
+	// trimStep is how much of the log one trim drops.
+	trimStep = 500 * time.Millisecond
 )
 
 // replica keeps a table up to date for one run of the member. One goroutine
@@ -52,7 +52,6 @@ func (r *replica) run(ctx context.Context) error {
 	defer background.Wait()
 	defer cancel()
 	defer r.batchlog.Close()
-	r.member.SetLoading(true)
 	background.Go(func() { r.watch(ctx) })
 	background.Go(func() { r.avoidStarving(ctx) })
 	err := r.serve(ctx, &background)
@@ -60,25 +59,32 @@ func (r *replica) run(ctx context.Context) error {
 		return err
 	}
 	// The table has all the batches before the bad one, but can go no further.
-	r.ready.Store(false)
-	r.member.SetLoading(true)
+	r.setLoading(true)
 	r.member.ReportDamage(err)
 	<-ctx.Done()
 	return nil
 }
 
-func (r *replica) serve(ctx context.Context, background *sync.WaitGroup) error {
+// load reads all the batches that this node keeps into a new table.
+func (r *replica) load(ctx context.Context) error {
+	r.setLoading(true)
+	r.table, r.milestones = roomlog.NewTable(), nil
 	if r.cfg.beforeLoad != nil {
 		r.cfg.beforeLoad(r)
 	}
-
 	began := time.Now()
 	if _, err := r.catchUp(ctx); err != nil {
 		return err
 	}
 	slog.Info("loaded the room logs", "rooms", r.table.Len(), "bytes", r.table.Size(), "took", time.Since(began))
-	r.ready.Store(true)
-	r.member.SetLoading(false)
+	r.setLoading(false)
+	return nil
+}
+
+func (r *replica) serve(ctx context.Context, background *sync.WaitGroup) error {
+	if err := r.load(ctx); err != nil {
+		return err
+	}
 	background.Go(func() { r.reportSuspicions(ctx) })
 
 	ticker := time.NewTicker(placement.RestEvery)
@@ -103,6 +109,12 @@ func (r *replica) serve(ctx context.Context, background *sync.WaitGroup) error {
 		}
 	}
 	return nil
+}
+
+// setLoading keeps rollouts and the lead away from a node whose table is incomplete.
+func (r *replica) setLoading(loading bool) {
+	r.ready.Store(!loading)
+	r.member.SetLoading(loading)
 }
 
 // watch runs the watchdog. A node that is elected while it loads the rooms does not wait for that.
@@ -144,8 +156,7 @@ func (r *replica) catchUp(ctx context.Context) (applied bool, err error) {
 		switch {
 		case errors.Is(err, batchlog.ErrTrimmed):
 			slog.Warn("this node fell behind the oldest batch kept, and loads the room logs again")
-			r.table, r.milestones = roomlog.NewTable(), nil
-			continue
+			return true, r.load(ctx)
 		case batch == nil:
 			return applied, err
 		}
@@ -167,7 +178,7 @@ func (r *replica) apply(batch []byte) error {
 	}
 	reached := milestone{r.batchlog.Revision(), r.table.Header().Time}
 	r.clock.raise(time.Now(), reached.time)
-	if n := len(r.milestones); n == 0 || reached.revision-r.milestones[n-1].revision >= trimStep {
+	if n := len(r.milestones); n == 0 || reached.time-r.milestones[n-1].time >= trimStep.Microseconds() {
 		r.milestones = append(r.milestones, reached)
 	}
 	return nil

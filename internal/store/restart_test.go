@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"testing"
 	"time"
+
+	"github.com/lanternwork/lantern/internal/knownbug"
 )
 
 func TestCleanRestartWithANodeDownServesAgain(t *testing.T) {
@@ -64,4 +66,19 @@ func TestNodeIsReadyOnlyOnceItsPeersReachIt(t *testing.T) {
 		}
 	}()
 	s.await("it to be ready", func() bool { status, _ := ask("/readyz"); return status == http.StatusOK })
+}
+
+// Holding each node's load stands for a log of a gigabyte, which would take a test minutes to write.
+func TestAShardServesWithinTwoSecondsOfItsQuorumHoweverLongItsLog(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "no answer while the nodes load")
+	s, nodes := startLocal(t, 1, 0)
+	s.inspect()
+	nodes["s1"].restart(t)
+	for began := time.Now(); time.Since(began) < 2*time.Second; time.Sleep(10 * time.Millisecond) {
+		if _, err := s.gateway.Call(t.Context(), 0, locate("r", false)); err == nil {
+			return
+		}
+	}
+	t.Error("no answer while the nodes load")
 }

@@ -156,3 +156,26 @@ func TestRecoverTellsOfAnEraThatWitnessesStart(t *testing.T) {
 		t.Errorf("era %d follows %d, and recover says: %s", now, m.era, said)
 	}
 }
+
+// An era that lies in the future is what a clock leaves when it is set back.
+func TestLosingMostDisksStartsAnEraThoughTheClockHasGoneBack(t *testing.T) {
+	t.Parallel()
+	s, c := startProcesses(t)
+	m := &meeting{shard: s, cluster: c}
+	future := uint64(m.inspect().GetEra()+86400) << eraShift
+	m.await("the witness to be heard", func() bool {
+		m.gateway.Send(0, &clusterpb.ToStore{Kind: &clusterpb.ToStore_LastLeaderHeartbeat{LastLeaderHeartbeat: &clusterpb.LeaderHeartbeat{Term: future, Progress: future}}})
+		return uint64(m.inspect().GetEra())<<eraShift > future
+	})
+	era, nodes := m.inspect().GetEra(), m.nodes()
+	// The one disk that is left must have all that the gateway has heard, or that would start the era.
+	m.kill(nodes[1:]...)
+	m.await("the outage", func() bool { return !m.gateway.Available(0) })
+	m.kill(nodes[0])
+	check(nodes[1].EmptyDisk())
+	check(nodes[2].EmptyDisk())
+	m.start(nodes...)
+	if now := m.inspect().GetEra(); now != era+1 {
+		t.Errorf("era %d follows %d", now, era)
+	}
+}

@@ -41,7 +41,7 @@ type Config struct {
 	retention time.Duration
 	// wallError lets tests set the node's wall clock wrong.
 	wallError time.Duration
-	// beforeLoad lets tests hold up a node that has just got its vote.
+	// beforeLoad lets tests hold up a node that is about to load the rooms.
 	beforeLoad func(*replica)
 }
 

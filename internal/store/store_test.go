@@ -33,10 +33,7 @@ func (s *shard) awaitProgress(workers ...*fakeWorker) {
 func (s *shard) checkNoRoomMoved() {
 	s.Helper()
 	for _, room := range s.inspect().GetRooms() {
-		claim := room.GetClaim()
-		if deserved(claim) {
-			s.Logf("its worker stood still, so a room moved: %v", room)
-		} else if claim.GetCause() != logpb.Claim_CAUSE_CREATED {
+		if room.GetClaim().GetCause() != logpb.Claim_CAUSE_CREATED {
 			s.Fatalf("a room moved: %v", room)
 		}
 	}

@@ -44,34 +44,6 @@ type fakeRoom struct {
 	covered uint64
 }
 
-// stall is a time in which a worker's goroutine was not run for as long as a verdict takes.
-// The workers live in the test's process, which can hold one up as it starts another process.
-type stall struct {
-	worker   uint64
-	from, to time.Time
-}
-
-// stalls has a key for each.
-var stalls sync.Map
-
-func awaitTick(ticks <-chan time.Time, worker uint64) {
-	from := time.Now()
-	if <-ticks; time.Since(from) >= placement.FailAfter {
-		stalls.Store(stall{worker, from, time.Now()}, true)
-	}
-}
-
-// deserved reports whether a claim failed a worker during a stall of its own.
-func deserved(claim *logpb.Claim) bool {
-	at := time.UnixMicro(claim.GetTimeUs())
-	for key := range stalls.Range {
-		if s := key.(stall); s.worker == claim.GetPrevious().GetId() && at.After(s.from) && at.Before(s.to.Add(placement.HeartbeatEvery)) {
-			return claim.GetCause() == logpb.Claim_CAUSE_FAILED
-		}
-	}
-	return false
-}
-
 func (s *shard) startWorker(name string) *fakeWorker {
 	ctx, kill := context.WithCancel(s.Context())
 	w := &fakeWorker{id: rand.Uint64(), kill: kill, rooms: map[string]*fakeRoom{}, acked: map[string]uint64{}}
@@ -85,7 +57,7 @@ func (s *shard) startWorker(name string) *fakeWorker {
 		every = placement.WatchedHeartbeatEvery
 	}
 	go func() {
-		for ticks := time.Tick(every); ctx.Err() == nil; awaitTick(ticks, w.id) {
+		for ticks := time.Tick(every); ctx.Err() == nil; <-ticks {
 			if !w.silent.Load() {
 				heartbeat := &clusterpb.Heartbeat{Capacity: 5000, Stopping: w.stopping.Load(), Observers: s.observers}
 				w.store.Broadcast(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Heartbeat{Heartbeat: heartbeat}})

@@ -12,4 +12,17 @@
 
 **Cost.** For the seconds that a copy takes, a takeover replays from an older snapshot.
 
-**Left.** Nothing bounds the log by the disk's free space. A node whose disk fills waits for the operator, and loses nothing.
+## The log could fill its own disks
+
+**Showed as** a shard that waited for an operator. The log held two minutes of writes whatever the disks had, and only a commit can trim it.
+
+**Fix.** Nodes tell their free space. If any voter has under twice the rooms' bytes and 256 MB, the leader copies every room forward and trims, whenever that frees as much as it writes.
+If no quorum has space for one copy and 64 MB, new rooms get `FULL` until it has, and meetings go on.
+
+**Rejected.** Holding writes back during the copy, which is an outage that the store makes itself. Copying whenever a disk is short: one disk that stays so would bring back the endless copy.
+
+**Test.** `TestTheLogKeepsWithinSmallDisks` writes 256 MB to disks of that size. Without the fix the shard stops.
+
+**Cost.** While a disk is short, at most twice the writes. One `statfs` a second. Trims come twice a second, and not every 256 commits.
+
+**Left.** Running meetings can still grow, and another program can take the rest. Such a node waits, says why on `/readyz`, loses nothing, and joins by itself when there is space.

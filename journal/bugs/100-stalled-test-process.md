@@ -19,6 +19,9 @@ The 268 ms came with a pause of the collector of about 230 ms, which has to wait
 **Wrong guesses.** The heap's huge pages: a node in the test's process never asks for them. A real `fork` for a user namespace: it takes 28 ms, and not in this phase.
 On the way we found a second cause of failures: the slow disk took `POLLERR` for the end of its filter, and every later sync then failed.
 
-**Left.** We do not know what holds up the collector for the 100 ms that remain. So the excuse for a worker's own measured stall, `deserved`, is still there.
+The excuse for a worker's own measured stall is gone, and so is the wait that summed all workers' progress for the same reason. In two runs of the whole package under the race detector,
+on four cores that also built and ran other tests, no worker's heartbeat was over 110 ms from its last. A verdict takes 300. We still do not know what held up the collector for the 100 ms in the table.
+
+Tests also drew their ports at random, and one could take the port of another's node while that was down. They now count.
 
 **Cost.** The package's tests take about 10 s longer.

@@ -70,6 +70,9 @@ func (t *Term) create(from *Peer, l *clusterpb.Locate) bool {
 		if !t.sharesLayout(from.Hello) {
 			return false // Its link is about to be refused for its layout.
 		}
+		if t.noSpace {
+			return false
+		}
 		owner := t.Placer.Create(name, expected)
 		if owner == nil {
 			return false

@@ -83,7 +83,7 @@ type standing struct {
 
 // TellStandings sends each worker and gateway its standing, if that is news to it.
 func (t *Term) TellStandings() {
-	era, newEra, crowded := t.table.Header().Era, t.notice.due(t.now, len(t.workers) > 0), t.Placer.Crowded()
+	era, newEra, crowded := t.table.Header().Era, t.notice.due(t.now, len(t.workers) > 0), t.noSpace || t.Placer.Crowded()
 	for _, id := range slices.Sorted(maps.Keys(t.workers)) {
 		if !t.Placer.Knows(id) {
 			continue

@@ -79,6 +79,8 @@ type Term struct {
 	rest time.Duration
 
 	upkeep upkeep
+	// noSpace means that the store's disks take no new rooms.
+	noSpace bool
 }
 
 // round is what waits for the commit.
@@ -130,6 +132,11 @@ func New(now time.Time, table *roomlog.Table, cfg Config) *Term {
 		// The first moments of a term belong to the rooms that lost their owner.
 		upkeep: upkeep{nextSurvey: now.Add(surveyEvery)},
 	}
+}
+
+// SetSpace changes Config.Retention, and says whether new rooms are refused for lack of disk space.
+func (t *Term) SetSpace(retention time.Duration, refuse bool) {
+	t.cfg.Retention, t.noSpace = retention, refuse
 }
 
 // Horizon returns the time, on the shard's clock, before which no batch is needed.

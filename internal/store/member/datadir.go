@@ -135,14 +135,19 @@ func (d *dataDir) examine() (stored, error) {
 	return own, nil
 }
 
+func (d *dataDir) free() (bytes int64, err error) {
+	var disk syscall.Statfs_t
+	err = syscall.Statfs(d.path, &disk)
+	return int64(disk.Bavail * uint64(disk.Bsize)), err
+}
+
 // checkSpace fails unless the disk has space for a log to run, and to gain some bytes first.
 func (d *dataDir) checkSpace(bytes int64) error {
-	var disk syscall.Statfs_t
-	if err := syscall.Statfs(d.path, &disk); err != nil {
+	free, err := d.free()
+	if err != nil {
 		return err
 	}
-	free, needed := disk.Bavail*uint64(disk.Bsize), uint64(bytes+logfile.SpareSpace())
-	if free < needed {
+	if needed := bytes + logfile.SpareSpace(); free < needed {
 		return fmt.Errorf("%w: %s has %d MB free, and needs %d", syscall.ENOSPC, d.path, free/1e6, needed/1e6)
 	}
 	return nil

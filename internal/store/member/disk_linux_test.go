@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -84,4 +85,23 @@ func TestFullDiskKeepsItsCopyWhileTheOthersAreDamaged(t *testing.T) {
 	if _, err := logfile.Open(own); err != nil {
 		t.Errorf("the only good copy is gone: %v", err)
 	}
+}
+
+func TestANodeThatCannotJoinForItsFullDiskSaysSo(t *testing.T) {
+	if !disktest.MayMount(t) {
+		return
+	}
+	s := newStore(t, 3)
+	n := s.nodes[0]
+	disktest.Mount(t, n.cfg.Data, 96<<20)
+	t.Cleanup(func() { kill(n) })
+	start(s.nodes...)
+	s.await(s.nodes...)
+	kill(n)
+	s.write(1)
+	defer disktest.Fill(t, n.cfg.Data)()
+	var said atomic.Bool
+	n.cfg.OnWaiting = func(obstacle error) { said.Store(said.Load() || isDiskFull(obstacle)) }
+	start(n)
+	s.eventually("it names its disk", said.Load)
 }

@@ -73,6 +73,16 @@ func (m *Member) Includes(term, revision uint64) bool {
 	return term < from.Term && from.Past.includes(logfile.Position{Term: term, Index: revision})
 }
 
+// EraOfFence returns the era for a batch that follows one of an era and a revision. A witness may have begun
+// that, which no stamp shows. If the clock has gone back since, the comparison's own new era is no higher.
+func (m *Member) EraOfFence(era uint32, revision uint64) uint32 {
+	from := m.running().origin
+	if from.NewEra && len(from.Past) > 0 && revision <= from.Past[len(from.Past)-1].After.Index {
+		era++
+	}
+	return max(from.Era, era)
+}
+
 // NoteEra says that a witness knew of a commit which the log lacks, and that this node has begun an era.
 func (m *Member) NoteEra() {
 	m.mu.Lock()

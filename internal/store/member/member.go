@@ -184,7 +184,9 @@ func (m *Member) becomeVoter(ctx context.Context) error {
 		if ctx.Err() != nil || errors.Is(err, errForeign) || isSuperseded(err) {
 			return err
 		}
-		m.log.Warn("store node could not join; trying again", "cause", err)
+		if m.log.Warn("store node could not join; trying again", "cause", err); isDiskFull(err) {
+			m.explain(fmt.Errorf("the disk is full: %w", err))
+		}
 		if !errors.Is(err, errNoQuorum) && !errors.Is(err, errWritable) {
 			pause(ctx, retryPause)
 		}

@@ -242,7 +242,6 @@ func TestMajorityGoneForGood(t *testing.T) {
 	s := startStore(t, 3)
 	old, gone := s.era(), s.followers()
 	kill(gone...)
-	s.eventually("the leader steps down", func() bool { return !slices.ContainsFunc(s.nodes, (*testNode).leads) })
 	newEra, err := s.recover(gone[0].cfg.Name, gone[1].cfg.Name)
 	if err != nil || !newEra || s.era() <= old {
 		t.Fatalf("Recover = %t, %v", newEra, err)

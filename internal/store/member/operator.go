@@ -12,8 +12,13 @@ import (
 	"github.com/lanternwork/lantern/internal/credentials"
 )
 
-// witnessesWithin is how long running workers and gateways take to find a new leader, with time to spare.
-const witnessesWithin = 1500 * time.Millisecond
+// Both have time to spare.
+const (
+	// stepsDownWithin is how long a leader takes to notice that it has lost its quorum.
+	stepsDownWithin = time.Second
+	// witnessesWithin is how long running workers and gateways take to find a new one.
+	witnessesWithin = 1500 * time.Millisecond
+)
 
 // Recover tells the nodes of a store without a quorum to go on without those
 // that are gone for good, and waits until they have a leader. If that leaves
@@ -31,6 +36,9 @@ func Recover(ctx context.Context, set *credentials.Set, addresses map[string]str
 	leads := func(s status) bool { return s.Leading }
 
 	before, err := surveyDisks(ctx, p, gone)
+	if _, led := before.find(leads); led && pause(ctx, stepsDownWithin) {
+		before, err = surveyDisks(ctx, p, gone)
+	}
 	if err != nil {
 		return false, err
 	}

@@ -16,6 +16,8 @@ type origin struct {
 	Term uint64
 	// Past ends with the comparison that began the cluster, unless an older build has dropped it.
 	Past ancestry
+	// NewEra means that this comparison began the era.
+	NewEra bool
 }
 
 // run is the life of one Raft member, under one ID.

@@ -47,6 +47,9 @@ type status struct {
 	SlowDisk bool
 	// Starvation is the share of the time in which its machine does not run it.
 	Starvation float64
+	// Free is the bytes left on its disk, or nil until that is known, and LogSize those that its log takes.
+	Free    *int64
+	LogSize int64
 	// Deposits are the receipts that it keeps for peers.
 	Deposits []deposit
 	// Applied is how far its disk has the committed log, and Committed how far it knows that to go.
