@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -47,6 +48,17 @@ func TestAnOwnerLeavesTheBlocksOfASuccessorThatTheStoreMayHaveLost(t *testing.T)
 		w.run(30 * second)
 		check()
 	}, "rolls")
+}
+
+// A node of an older build wins the comparison, and names no history, as it named none before.
+func TestAnOwnerLeavesThoseBlocksUnderAnOlderLeaderToo(t *testing.T) {
+	knownbug.Expect(t, "P4")
+	schedule(t, newestShortBlocks(), func(w *world, r *simRoom) {
+		check := restoreDisks(w, r)
+		w.store.history, w.store.olderClaims = 0, true
+		w.run(30 * second)
+		check()
+	})
 }
 
 func TestADrainHandsFrozenCeilingsOn(t *testing.T) {

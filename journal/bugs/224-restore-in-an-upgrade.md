@@ -14,6 +14,6 @@
 
 **Cost.** On the takeover path: the leader replays each crashed room that goes to an old worker, unless an old build began the history. While an old node leads new workers, which the runbook's order avoids, a crash costs a handshake.
 
-**Left.** A log that was written while an old node led, which names no history. Doubting that would cost a handshake at every crash under such a store.
+**Left.** A log that was written while an old node led, which names no history. Doubting that would cost a handshake at every crash under such a store. `TestAnOwnerLeavesThoseBlocksUnderAnOlderLeaderToo` is expected to fail, and shows it for an owner that runs on. The finder's wrong run, after a crash, has no test.
 An old worker ends the call of a client who has read past the restored log, and does not have her join again. An old worker together with an old leader, or with a history that an old node began. A log whose snapshot an old worker wrote, which names no history: doubting those is bug 153.
 And a drain to an old worker in the 30 s between a break and the next snapshot, for somebody who has no new keys yet.
