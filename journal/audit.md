@@ -146,3 +146,8 @@ packet was one that the audit had held, so it would also have excused a drain th
 
 A drain's successor was also blamed for any fault in the 50 ms before clients heard of it. The log has the
 time of its claim, on the same machine's clock, so it now answers for exactly the faults since then.
+
+## Two runs on starved cores
+
+While the fixes after aacd9fb went in, two full audits were broken on four and on eight shared cores, with clients that lagged by seconds. P1 to P5 held, promises of time did not, and neither record was traced.
+Their seeds passed on an idle machine of 32 cores, once each: 3188197311 with `HOSTS=1` at 3d8de5e, and 3713896901 at c3bddc3. The code had changed in between.

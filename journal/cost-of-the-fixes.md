@@ -14,4 +14,18 @@
 The kills are the first six of `scenarios/bench/recovery-light-kill.yaml`, the peak is `BenchmarkPeak` in `internal/store`, and the packets are `scenarios/shape-meetings.yaml`.
 
 The takeovers are not like for like. That scenario kills each of two workers every few seconds, so a restarted one is probably taken for a [crash loop](bugs/055-crash-loop-is-fed.md), and gets no rooms for balance.
-Each kill hits 45% more people, which was [bug 262](bugs/262-crash-records-heap-rooms.md). The scenario has not been timed since its fix. The packet path's ranges overlap, though its worst run is 5% below the old build's worst.
+Each kill hits 45% more people, which was [bug 262](bugs/262-crash-records-heap-rooms.md). The packet path's ranges overlap, though its worst run is 5% below the old build's worst.
+
+## At c3bddc3
+
+The same method, but the peak ran for 24 s and not 80. The old build's first kills had 2% of the CPU stolen.
+
+| Path | Measure | 024a566 | With the fixes |
+| --- | --- | --- | --- |
+| Takeover | Gap, p99, ms | 161, 138, 151 | 167, 154, 162 |
+| | People on the killed worker, on average | 2,360 | 2,740 |
+| Commit | Ack p99 with those kills, ms | 31, 21, 22 | 30, 24, 28 |
+| | Ack p99 at 200,000 changes a second, ms | 27.4, 25.6, 23.6 | 24.7, 24.9, 31.9 |
+| Packet | Thousands for each CPU-second | 158, 181, 191 | 179, 170, 182 |
+
+Each takeover was 6 to 16 ms slower than the run before it, and a kill still hits 16% more people. The other ranges overlap. The peak's 31.9 ms was not traced.
