@@ -9,6 +9,9 @@ In that run 5,876 drained people and 971 bystanders passed 200 ms. On one machin
 
 **Open.** The cure is a second route in the protocol, which clients check while the old owner still runs the room. It changes both clients, the gateway and the handoff, and could not have been measured at the size that needs it. It was not attempted.
 
-**No test shows it.** The time goes in queues for CPU and in a network between hundreds of machines. Virtual time has neither. On one machine it takes some 27 busy cores,
+**Test.** `TestEverybodyBehindBusyGatewaysReachesTheNewOwnerAsSoon` is expected to fail. It shows the cause, in virtual time: behind gateways that take up to 50 ms for an event, the last of ten people reaches the new owner 588 ms after the cut.
+Their media is relayed meanwhile. A room of 300 among servers that took up to 2 ms for each event moved in 131 ms, so that model does not show the effect of size.
+
+No test shows the gaps of a busy machine. That time goes in queues for CPU and in a network between hundreds of machines. On one machine it takes some 27 busy cores,
 and then clients, gateways and workers wait for each other's cores, so a test would fail by the machine's load. Nor can one machine show the delay of a first packet between two hosts, or 105 gateways' links to one worker.
 `scenarios/fleet-short.yaml` shows it on separate machines.
