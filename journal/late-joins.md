@@ -23,6 +23,8 @@ that name trust everything younger. A gateway has a room made only for a join un
 **The end remembers** the secrets of its people and guests, and its entry lists each stay, so that any owner can finish their feeds. A released client's guest
 names no meeting on a new connection, so for her sake the log stays while her token lasts, for 10 minutes at least and a day at most.
 
+**Stragglers.** A released client says of no join how old it is. So the log lists those that may have had [no answer](bugs/013-guests-reopen.md), and those that were [told to join again](bugs/200-rejoin-bound-to-nothing.md), and stays for them too.
+
 ## What was turned down
 
 | Idea | Why not |

@@ -149,7 +149,7 @@ func TestALateCopyOfAJoinReplacesNobody(t *testing.T) {
 	late := l.dial()
 	late.secret = first.secret
 	late.join(l.sign(token.Claims{Room: "r", Identity: "ada"}), false)
-	late.closed(signalpb.Error_CODE_REJOIN)
+	late.closed(signalpb.Error_CODE_GONE)
 	second.quiet()
 }
 

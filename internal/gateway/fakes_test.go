@@ -82,6 +82,8 @@ type fakeStore struct {
 	workers []*logpb.Worker
 	rooms   map[string]*logpb.Claim
 	conns   []*link.Conn
+	// endedThrough is what it says of the era before.
+	endedThrough uint64
 	// quarantine is when the rooms get their next owners, if they are held back.
 	quarantine time.Time
 	tooNew     bool
@@ -150,7 +152,7 @@ func (s *fakeStore) handle(conn *link.Conn, m *clusterpb.ToStore) {
 }
 
 func (s *fakeStore) whole() *clusterpb.Directory {
-	d := &clusterpb.Directory{Whole: true, Era: s.era, Workers: s.workers}
+	d := &clusterpb.Directory{Whole: true, Era: s.era, EndedThrough: s.endedThrough, Workers: s.workers}
 	for name, claim := range s.rooms {
 		d.Rooms = append(d.Rooms, &clusterpb.Ownership{Room: name, Epoch: claim.GetEpoch(), Worker: claim.GetOwner().GetId()})
 	}

@@ -98,14 +98,14 @@ func (c *client) resume(m *signalpb.Resume) (name string, hello session.Hello, p
 	if m.GetProbe() && !c.g.store.Available(c.g.store.For(m.GetRoom())) {
 		return "", hello, session.Failure(signalpb.Error_CODE_RESUME, cutOffMessage)
 	}
-	ticket, foreign := c.g.openTicket(m.GetRoom(), m.GetTicket())
-	if ticket != nil {
+	hello = session.Hello{
+		Secret: m.GetSecret(), Life: m.GetLife(), Participant: m.GetParticipant(), Position: m.GetPosition(),
+		SSRCs: m.GetSsrcs(), Sequence: m.GetTransportSequence(),
+	}
+	if c.g.openTicket(m.GetRoom(), m.GetTicket(), &hello); hello.Ticket != nil {
 		c.g.connections.prove(c.conn)
 	}
-	return m.GetRoom(), session.Hello{
-		Secret: m.GetSecret(), Life: m.GetLife(), Participant: m.GetParticipant(), Position: m.GetPosition(),
-		SSRCs: m.GetSsrcs(), Sequence: m.GetTransportSequence(), Ticket: ticket, Foreign: foreign,
-	}, nil
+	return m.GetRoom(), hello, nil
 }
 
 func checkHello(name string, secret []byte) *signalpb.Error {

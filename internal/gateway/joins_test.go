@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/gateway"
 	"github.com/lanternwork/lantern/proto/signalpb"
 	"github.com/lanternwork/lantern/token"
 )
@@ -139,6 +140,45 @@ func TestARejoinMakesOnlyARoomThatANewEraHasJustLost(t *testing.T) {
 		if got := r.workers[0].next().GetAttach(); got.GetAdmission().GetPrevious().GetParticipant() != 1 {
 			t.Errorf("the owner gets %v", got)
 		}
+	})
+}
+
+func TestANewEraInvitesNobodyWhoseMeetingIsKnownToHaveEnded(t *testing.T) {
+	for name, end := range map[string]func(*rig){
+		"the gateway saw it, and every disk is lost": func(r *rig) { r.store.delete("r") },
+		"only the store's copy has it": func(r *rig) {
+			r.store.delete("r")
+			r.store.mu.Lock()
+			r.store.endedThrough = firstEpoch
+			r.store.mu.Unlock()
+			r.startGateway()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inRig(t, 1, func(_ *testing.T, r *rig) {
+				ended, _ := r.enter("r", 1)
+				lost, _ := r.enter("lost", 1)
+				end(r)
+				time.Sleep(time.Second)
+				r.store.newEra()
+				time.Sleep(time.Second)
+				lost.resume(r.url).closed(signalpb.Error_CODE_REJOIN)
+				ended.resume(r.url).closed(signalpb.Error_CODE_GONE)
+				r.retry(r.dial(), &signalpb.Join{Previous: &signalpb.PreviousStay{Life: firstEpoch, Participant: 1}}).closed(signalpb.Error_CODE_GONE)
+				r.wantNoRoom()
+			})
+		})
+	}
+}
+
+// The room's new shard was founded just now, as one is that has lost every disk.
+func TestAChangeOfShardsInvitesNobody(t *testing.T) {
+	inRig(t, 1, func(_ *testing.T, r *rig) {
+		c, _ := r.enter("r", 1)
+		r.store.newEra()
+		r.startGateway(func(cfg *gateway.Config) { cfg.Shards = append(cfg.Shards, cfg.Shards[0]) })
+		time.Sleep(time.Second)
+		c.resume(r.url).closed(signalpb.Error_CODE_GONE)
 	})
 }
 

@@ -74,7 +74,7 @@ func (r *localRoom) Store() session.Store {
 	v, available := h.verdict(r.shard), r.g.store.Available(r.shard)
 	// Until the gateway finds the store down, it may be cut off together with the worker, and the client will move.
 	store := session.Store{Expected: available || h.judging.Load() && !v.refuses(), EraStart: r.g.rooms.eraStart[r.shard].Load()}
-	store.RoomVersion = r.g.store.RoomVersion(r.shard)
+	store.RoomVersion, store.Past = r.g.store.RoomVersion(r.shard), r.g.rooms.past[r.shard].Load()
 	if store.EraStart != 0 { // Otherwise the store has never been heard.
 		store.Clock = r.g.store.Time(r.shard)
 	}

@@ -12,7 +12,7 @@ import (
 // credential. It is sealed so that no client can point a gateway at an address of its choice, and
 // so that it is a gateway's word, which may outlast every server, that the commit was made.
 func (g *gateway) sealTicket(name string, claim *logpb.Claim) []byte {
-	ticket := &clusterpb.Ticket{Epoch: claim.GetEpoch(), Owner: claim.GetOwner()}
+	ticket := &clusterpb.Ticket{Epoch: claim.GetEpoch(), Owner: claim.GetOwner(), Shards: uint32(g.store.Count())}
 	if c := g.store.Furthest(g.store.For(name)); c != nil {
 		ticket.Commit = &clusterpb.LeaderHeartbeat{
 			Term: c.Term, Progress: c.Progress, Store: c.Store, Era: c.Era, History: c.History, RaftTerm: c.RaftTerm,
@@ -21,14 +21,15 @@ func (g *gateway) sealTicket(name string, claim *logpb.Claim) []byte {
 	return g.credentials.Seal(session.Encode(ticket), []byte(name))
 }
 
-// openTicket holds the store to a ticket's commit, and returns its claim. It returns nil for a ticket
+// openTicket holds the store to a ticket's commit, and adds what it says to a hello. It ignores a ticket
 // that it cannot open. A call can outlive a sealing key, and with the store up a resume needs no ticket.
-func (g *gateway) openTicket(name string, sealed []byte) (_ *logpb.Claim, foreign bool) {
+func (g *gateway) openTicket(name string, sealed []byte, hello *session.Hello) {
 	ticket := new(clusterpb.Ticket)
 	plain, err := g.credentials.Open(sealed, []byte(name))
 	if err != nil || proto.Unmarshal(plain, ticket) != nil {
-		return nil, false
+		return
 	}
-	foreign = g.store.Testify(g.store.For(name), ticket.GetCommit())
-	return &logpb.Claim{Epoch: ticket.GetEpoch(), Owner: ticket.GetOwner()}, foreign
+	hello.Ticket = &logpb.Claim{Epoch: ticket.GetEpoch(), Owner: ticket.GetOwner()}
+	hello.Foreign = g.store.Testify(g.store.For(name), ticket.GetCommit())
+	hello.Resharded = ticket.GetShards() != 0 && int(ticket.GetShards()) != g.store.Count()
 }

@@ -79,6 +79,8 @@ func (s *State) Late(secret []byte, life Epoch, admission *clusterpb.Admission, 
 		return refusal
 	}
 	switch {
+	case s.straggles(secret, admission, now):
+		return refuse(signalpb.Error_CODE_GONE, "the join is for a stay that is over")
 	case asked != 0 && overtaken > clockSpread+time.Duration(admission.GetAskedSlackUs())*time.Microsecond && (life == 0 || s.succeeds(life, now)):
 		return joinedElsewhere()
 	case s.Over(life) && s.succeeds(life, now):
@@ -179,4 +181,4 @@ func (s *State) trackArrivals(entry *logpb.Entry) {
 	}
 }
 
-func newest(all []uint64, most int) []uint64 { return all[max(len(all)-most, 0):] }
+func newest[T any](all []T, most int) []T { return all[max(len(all)-most, 0):] }

@@ -85,7 +85,7 @@ func (s *State) Admit(secret []byte, admission *clusterpb.Admission, now time.Du
 	credentials := &logpb.Credentials{
 		SecretHash: HashSecret(secret), Grants: grants, Override: override, Transport: s.usable(admission.Transport),
 		IssuedUs: admission.IssuedUs, ExpiresUs: admission.ExpiresUs, AskedUs: admission.AskedUs, Continues: continued(admission.Previous),
-		SignedKeys: slices.Sorted(maps.Keys(who.Attributes)),
+		ContinuesLife: admission.Previous.GetLife(), DatesJoins: admission.TakesMissed, SignedKeys: slices.Sorted(maps.Keys(who.Attributes)),
 	}
 	who.Id, who.Grants = s.lastID+1, cmp.Or(grants, &signalpb.Grants{})
 	_, imposed := carriedRulings(former, credentials, who.Attributes)

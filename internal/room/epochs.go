@@ -31,6 +31,12 @@ func (e Epoch) Early(now time.Duration) bool {
 	return e.Era() >= EraAt(time.Unix(0, int64(now-lostMeetingLife)))
 }
 
+// Covers reports whether a meeting without a log has ended, if this was the highest epoch of any deleted room when an era began.
+// The era before may have lost meetings itself, which have their time too.
+func (e Epoch) Covers(life Epoch, now time.Duration) bool {
+	return life <= e && (life.Era() == e.Era() || !e.Early(now))
+}
+
 // Era is the incarnation of the store that issued the epoch.
 func (e Epoch) Era() uint32 { return uint32(e >> eraShift) }
 

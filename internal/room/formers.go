@@ -32,7 +32,7 @@ func (s *State) addFormer(m *logpb.Member) *logpb.Former {
 	excess := max(0, len(s.formers)+1-rememberedDepartures)
 	added := formerOf(m)
 	if s.Remembers() {
-		added.Life, added.Participant, added.Continues = uint64(s.Life()), m.Participant.GetId(), m.Credentials.GetContinues()
+		s.placed(added, m)
 		for _, former := range s.formers[:excess] { // There are several after a lowering.
 			s.bygones.add(former)
 		}

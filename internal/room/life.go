@@ -32,9 +32,9 @@ type succession struct {
 	endReason signalpb.End_Reason
 	// interrupted is set from a claim in a new era until the end that it causes is logged.
 	interrupted bool
-	// first and lostFrom are as in logpb.State.
-	first    Life
-	lostFrom Epoch
+	// These are as in logpb.State.
+	first                  Life
+	lostFrom, endedThrough Epoch
 }
 
 // Life is that of the present meeting, or of the last if it has ended.
@@ -59,10 +59,10 @@ func (s *State) HasSuccessors() bool { return s.settings.GetVersion() >= success
 // own, since requests name their meeting by an epoch.
 func (s *State) CanStart() bool { return s.HasSuccessors() && s.epoch > s.meeting.endedIn }
 
-// NeededUntil is when, on the room's clock, the last repeat of a command or of a guest's
+// NeededUntil is when, on the room's clock, the last repeat of a command or of a
 // join, or the last removed participant's token stops depending on the log.
 func (s *State) NeededUntil() time.Duration {
-	return time.Duration(max(s.commands.repeatableUntilUs, s.arrivals.GetGuestsUntilUs(), s.removals.untilUs())) * time.Microsecond
+	return time.Duration(max(s.commands.repeatableUntilUs, s.arrivals.GetGuestsUntilUs(), s.stragglersUntilUs(), s.removals.untilUs())) * time.Microsecond
 }
 
 // End returns the entry that ends the meeting.
@@ -80,9 +80,12 @@ func (s *State) enterEpoch(claim *logpb.Claim) {
 	epoch := Epoch(claim.Epoch)
 	switch {
 	case s.position == 1:
-		s.meeting.life, s.meeting.lostFrom = Life(epoch), s.meeting.lostBefore(epoch, time.Duration(claim.TimeUs)*time.Microsecond)
+		era := FirstEpoch(cmp.Or(claim.Era, epoch.Era()))
+		s.meeting.life, s.meeting.endedThrough = Life(epoch), Epoch(claim.EndedThrough)
+		s.meeting.lostFrom = s.meeting.lostBefore(era, time.Duration(claim.TimeUs)*time.Microsecond)
 	case epoch.Era() > s.epoch.Era():
 		if s.awaitSleepers(claim.TimeUs); !s.meeting.ended {
+			s.noteUnanswered(s.Members(), claim.TimeUs)
 			s.interrupt()
 		}
 	}
@@ -113,7 +116,7 @@ func (s *State) interrupt() {
 
 func (s *State) endMeeting(reason signalpb.End_Reason) {
 	first, lostFrom := s.firstLife(), s.meeting.lostFrom
-	s.meeting = succession{life: s.meeting.life, ended: true, endedIn: s.epoch, endReason: reason}
+	s.meeting = succession{life: s.meeting.life, ended: true, endedIn: s.epoch, endReason: reason, endedThrough: s.meeting.endedThrough}
 	if reason != signalpb.End_REASON_STORE_RESET {
 		// The next meeting's first join is decided before that meeting starts.
 		s.formers, s.bygones, s.entrance = nil, bygones{}, entrance{}

@@ -73,6 +73,7 @@ func lowerPeople(state *logpb.State) {
 		m.Rulings, m.ReadChanges, m.Silenced, m.SilencedBefore, m.RepublishedUs, m.FeedLost = nil, nil, nil, nil, 0, false
 		if m.Credentials != nil {
 			m.Credentials.AskedUs, m.Credentials.Continues, m.Credentials.Override = 0, 0, nil
+			m.Credentials.ContinuesLife, m.Credentials.DatesJoins = 0, false
 		}
 	}
 	state.Formers, state.Decided, state.Attended = slices.Concat(state.Decided, state.Formers), nil, nil
@@ -87,6 +88,7 @@ func lowerPeople(state *logpb.State) {
 		}
 		f.Override, f.Rulings, f.Silenced = lowerOverride(f.Override), nil, nil
 		f.Life, f.Participant, f.Continues, f.Interrupted = 0, 0, 0, 0
+		f.ContinuesLife, f.DatesJoins, f.MayContinue = 0, false, false
 	}
 }
 

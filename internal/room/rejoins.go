@@ -39,7 +39,7 @@ func (s *State) succeeds(life Epoch, now time.Duration) bool {
 	if s.Ended() || !s.Remembers() {
 		first, lostFrom = s.epoch, s.meeting.lostBefore(s.epoch, now)
 	}
-	return lostFrom != 0 && life >= lostFrom && life.Era() < first.Era()
+	return lostFrom != 0 && life >= lostFrom && life.Era() < first.Era() && !s.meeting.endedThrough.Covers(life, now)
 }
 
 // Forked reports whether a resume may come from somebody who has read records that are no longer in the log.
@@ -63,16 +63,23 @@ func (s *State) Forked(resume *clusterpb.Resumption) bool {
 
 // Invites reports whether a secret's holder, whose feed is lost, may be told to join again.
 func (s *State) Invites(secret []byte, life Epoch, now time.Duration) bool {
-	hash := hashStart(HashSecret(secret))
-	i := slices.IndexFunc(s.formers, func(f *logpb.Former) bool { return f.TimedOut == hash || f.Interrupted == hash })
-	switch {
+	switch stay := s.putOff(HashSecret(secret)); {
 	case !s.succeeds(life, now):
 		return false
-	case i >= 0:
-		return !s.formers[i].Removed
+	case stay != nil:
+		return !stay.Removed
 	}
 	// An older log forgets at a new era who had only timed out.
 	return !s.Remembers() && s.Continues() || !s.Spent(secret) && !s.Outlived(secret)
+}
+
+// putOff returns a secret's stay, if only a time-out or a new era has ended that.
+func (s *State) putOff(secretHash []byte) *logpb.Former {
+	hash := hashStart(secretHash)
+	if i := slices.IndexFunc(s.formers, func(f *logpb.Former) bool { return f.TimedOut == hash || f.Interrupted == hash }); i >= 0 {
+		return s.formers[i]
+	}
+	return nil
 }
 
 // continued returns what a join's credentials say of the stay that it continues.
@@ -83,6 +90,23 @@ func continued(previous *signalpb.PreviousStay) uint32 {
 	return cmp.Or(previous.Participant, math.MaxUint32)
 }
 
+// placed gives the record of a stay its place among the identity's others.
+func (s *State) placed(f *logpb.Former, m *logpb.Member) *logpb.Former {
+	held := m.GetCredentials()
+	f.Life, f.Participant, f.DatesJoins = uint64(s.Life()), m.Participant.GetId(), held.GetDatesJoins()
+	f.Continues, f.ContinuesLife, f.MayContinue = held.GetContinues(), held.GetContinuesLife(), held.GetAskedUs() == 0 && unanswered(m)
+	return f
+}
+
+// yields reports whether a stay gives way to a join that continues an earlier one. It does if it may be that
+// client's own, whose answer was lost, or if it continues one from a still earlier meeting. Ids begin again in each log.
+func yields(stay *logpb.Former, previous *signalpb.PreviousStay) bool {
+	if stay.ContinuesLife != 0 && previous.Life != 0 && stay.ContinuesLife != previous.Life {
+		return stay.ContinuesLife < previous.Life
+	}
+	return stay.MayContinue || stay.Continues == continued(previous)
+}
+
 // checkPrevious refuses a join that would continue a stay which has been put an end to.
 func (s *State) checkPrevious(identity string, previous *signalpb.PreviousStay, now time.Duration) *signalpb.Error {
 	if previous == nil {
@@ -90,7 +114,7 @@ func (s *State) checkPrevious(identity string, previous *signalpb.PreviousStay, 
 	}
 	last := s.former(identity)
 	if m := s.Identified(identity); m != nil {
-		last = &logpb.Former{Life: uint64(s.Life()), Participant: m.Participant.Id, Continues: m.Credentials.GetContinues()}
+		last = s.placed(&logpb.Former{}, m)
 	}
 	// Ids rise only within a meeting. The log may have lost hers, and have an earlier one. 0 is for what is not known.
 	order := 0
@@ -106,7 +130,7 @@ func (s *State) checkPrevious(identity string, previous *signalpb.PreviousStay, 
 	// A guest came with a token that any removal before her wait had let pass.
 	case last.GetRemoved() && s.removals[identity] != nil && (order > 0 || order == 0 && previous.Participant != 0):
 		return refuse(signalpb.Error_CODE_FORBIDDEN, "%q was removed from the room", identity)
-	case order > 0 && last.Continues != continued(previous):
+	case order > 0 && !yields(last, previous):
 		return joinedElsewhere()
 	}
 	return nil

@@ -73,7 +73,7 @@ func restore(from *logpb.State) *State {
 		budgetUntilUs: from.BudgetUntilUs, departed: from.Departed, arrivals: from.Arrivals, formers: from.Formers,
 		meeting: succession{
 			life: Life(from.Life), ended: from.Ended, endedIn: Epoch(from.EndedIn), endReason: from.EndReason, interrupted: from.Interrupted,
-			first: Life(from.FirstLife), lostFrom: Epoch(from.LostFrom),
+			first: Life(from.FirstLife), lostFrom: Epoch(from.LostFrom), endedThrough: Epoch(from.EndedThrough),
 		},
 		clockSkewUs: from.ClockSkewUs, issuerAheadUs: from.IssuerAheadUs,
 		custody: restoreCustody(from), predecessors: from.Predecessors,
@@ -120,7 +120,7 @@ func (s *State) Snapshot() *logpb.State {
 		Policy: s.entrance.policy, Guests: s.entrance.guests, IssuerAheadUs: s.issuerAheadUs, Decided: s.bygones.sorted(), Attended: s.bygones.attended,
 		History: s.custody.history, Unvouched: s.custody.unvouched, Breaks: s.custody.breaks, Predecessors: s.predecessors,
 		BudgetUntilUs: s.budgetUntilUs, ClockSkewUs: s.clockSkewUs, Returning: s.entrance.returning.sorted(),
-		Members: s.Members(), Tracks: s.Tracks(),
+		EndedThrough: uint64(s.meeting.endedThrough), Members: s.Members(), Tracks: s.Tracks(),
 	}
 }
 

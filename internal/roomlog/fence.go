@@ -24,6 +24,9 @@ func Fence(t *Table, era uint32, time int64) []byte {
 	d.Header.Time = max(time, t.header.Time+1)
 	if era != t.header.Era {
 		era = max(era, uint32(t.header.Floor>>eraShift)+1) // A change of shards lifts the floor past its era.
+		if uint32(t.header.Floor) != 0 {                   // Otherwise it is where an era's epochs start, and no room's.
+			d.Header.EndedThrough = t.header.Floor
+		}
 		d.Header.Era, d.Header.Floor = era, uint64(era)<<eraShift
 		for _, name := range slices.Sorted(maps.Keys(t.rooms)) {
 			d.claimInNewEra(name)

@@ -61,6 +61,9 @@ type Header struct {
 	Time int64
 	// Floor is the highest epoch of any room that was deleted.
 	Floor uint64
+	// EndedThrough is the highest epoch of any room that was deleted before the era. One that the era lost had
+	// higher epochs. Its halves lie above the 32 bits of Era and of Shard, where older builds drop them.
+	EndedThrough uint64
 	// Shard and Shards say how rooms were hashed; Shards is 0 before the first room.
 	Shard, Shards uint32
 	// Draining lists the workers that an operator is draining.
@@ -77,7 +80,8 @@ func (h *Header) appendTo(b []byte, format uint64) []byte {
 	if age := h.Time - h.Refused; h.Refused != 0 && age < refusalMemory {
 		shards |= uint64(age+1) << refusalShift
 	}
-	b = appendNumbers(b, format, uint64(h.Era), uint64(h.Time), h.Floor, uint64(h.Shard), shards, uint64(len(h.Draining)))
+	era, shard := h.EndedThrough>>32<<32|uint64(h.Era), h.EndedThrough<<32|uint64(h.Shard)
+	b = appendNumbers(b, format, era, uint64(h.Time), h.Floor, shard, shards, uint64(len(h.Draining)))
 	return appendNumbers(b, h.Draining...)
 }
 
@@ -85,8 +89,8 @@ func readHeader(r *reader) (_ Header, format uint64, _ error) {
 	if format = r.number(); format < plainFormat || format > newEraFormat {
 		return Header{}, 0, fmt.Errorf("the stored log has format %d, and this build reads only up to format %d", format, compressedFormat)
 	}
-	h := Header{Era: uint32(r.number()), Time: int64(r.number()), Floor: r.number(), Shard: uint32(r.number())}
-	shards := r.number()
+	era, time, floor, shard, shards := r.number(), r.number(), r.number(), r.number(), r.number()
+	h := Header{Era: uint32(era), Time: int64(time), Floor: floor, Shard: uint32(shard), EndedThrough: era>>32<<32 | shard>>32}
 	if h.Shards = uint32(shards); shards>>refusalShift != 0 {
 		h.Refused = h.Time + 1 - int64(shards>>refusalShift)
 	}

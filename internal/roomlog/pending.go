@@ -149,6 +149,8 @@ func (d *PendingBatch) PutClaim(room string, claim *logpb.Claim) *logpb.Claim {
 	claim.Epoch, claim.TimeUs = d.Header.Floor+1, d.Header.Time
 	if h.claim != nil {
 		claim.Epoch, claim.Previous = h.epoch+1, h.claim.GetOwner()
+	} else {
+		claim.Era, claim.EndedThrough = d.Header.Era, d.Header.EndedThrough
 	}
 	d.op(opClaim, room, h)
 	d.ops = appendString(d.ops, encode(claim))

@@ -1,7 +1,7 @@
 package worker
 
 import (
-	"fmt"
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -32,12 +32,22 @@ type evictions struct {
 // eviction is what one failed worker has yet to answer.
 type eviction struct {
 	of *logpb.Worker
-	// notices is by epoch and room. Tick shares a goroutine with the heartbeats, and there may be thousands.
-	notices map[string]*evictionNotice
+	// notices is a map since tick shares a goroutine with the heartbeats, and there may be thousands.
+	notices map[tenure]*evictionNotice
 	// link is its own, so that no drain waits for a dial that may hang.
 	link *handoffLink
 	// Nothing is sent before grace, however many rooms come meanwhile.
 	grace, due, wait, until time.Duration
+}
+
+// tenure is one epoch of one room.
+type tenure struct {
+	room  string
+	epoch uint64
+}
+
+func (t tenure) compare(other tenure) int {
+	return cmp.Or(cmp.Compare(t.epoch, other.epoch), cmp.Compare(t.room, other.room))
 }
 
 type evictionNotice struct {
@@ -76,11 +86,11 @@ func (all *evictions) add(request *clusterpb.HandoffRequest) {
 	all.inbox.Post(func() {
 		i := slices.IndexFunc(all.pending, func(e *eviction) bool { return e.of.Id == claim.Previous.Id })
 		if i < 0 {
-			i, all.pending = len(all.pending), append(all.pending, &eviction{of: claim.Previous, notices: map[string]*evictionNotice{}, grace: now + firstEvictionWait})
+			i, all.pending = len(all.pending), append(all.pending, &eviction{of: claim.Previous, notices: map[tenure]*evictionNotice{}, grace: now + firstEvictionWait})
 		}
 		e := all.pending[i]
 		e.due, e.wait, e.until = max(now, e.grace), firstEvictionWait, now+evictionLife
-		key := fmt.Sprint(claim.PreviousEpoch, " ", request.Room)
+		key := tenure{request.Room, claim.PreviousEpoch}
 		if earlier := e.notices[key]; earlier == nil || earlier.request.Notice != nil || request.Notice == nil {
 			e.notices[key] = &evictionNotice{request: request}
 		}
@@ -110,7 +120,7 @@ func (all *evictions) tell(e *eviction) {
 		e.link = all.worker.dialHandoffLink(e.of)
 	}
 	overdue := &clusterpb.Evictions{Of: e.of}
-	for _, key := range slices.Sorted(maps.Keys(e.notices)) {
+	for _, key := range slices.SortedFunc(maps.Keys(e.notices), tenure.compare) {
 		n := e.notices[key]
 		if n.tried && n.request.Notice == nil {
 			overdue.Requests = append(overdue.Requests, n.request)

@@ -10,7 +10,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -294,16 +293,28 @@ func TestNoCopyOfAJoinGetsIntoARoomThatWasRefusedSince(t *testing.T) {
 	})
 }
 
-// Her repeat says neither its age nor a meeting, so it is that of a newcomer whose first attempt was lost.
-func TestAReleasedClientsJoinStartsNoMeetingOnceTheLogHasGone(t *testing.T) {
-	knownbug.Expect(t, "she starts a meeting")
-	atDesk(t, func(d *desk) {
-		join := d.asking("ada")
-		join.Admission.TakesMissed = false
-		d.arrive(join).hangUp() // The answer is lost.
-		d.admin(`end {}`)
-		d.w.until(func() bool { return d.claim() == nil })
-		join.Admission.AskedUs = d.w.clock().UnixMicro()
-		expect(t, "she starts a meeting", d.arrive(join).attached != nil, false)
-	})
+// Her repeat says neither its age nor a meeting.
+func TestAReleasedClientsUnansweredJoinStaysInItsMeeting(t *testing.T) {
+	for name, meanwhile := range map[string]func(*desk){
+		"the end":             func(d *desk) { d.admin(`end {}`) },
+		"a time-out":          func(*desk) {},
+		"an era, and the end": func(d *desk) { d.newEra(false); d.admin(`end {}`) },
+		"the next meeting":    func(d *desk) { d.arrive(d.asking("bo")); d.timeOut(); d.admin(`end {}`); d.arrive(d.asking("cy")) },
+		"her phone":           func(d *desk) { d.arrive(d.asking("ada")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			atDesk(t, func(d *desk) {
+				join := d.asking("ada")
+				join.Admission.TakesMissed, join.Admission.ExpiresUs = false, d.w.clock().Add(15*time.Minute).UnixMicro()
+				d.arrive(join).hangUp() // The answer is lost.
+				meanwhile(d)
+				d.w.run(12 * time.Minute)
+				join.Admission.AskedUs = d.w.clock().UnixMicro()
+				expect(t, "her repeat", d.arrive(join).closed.GetCode(), codeGone)
+				d.command(&clusterpb.Command{Change: changeOf(`end {}`)})
+				d.w.run(4 * time.Minute)
+				expect(t, "the log has gone with her token", d.claim() == nil, true)
+			})
+		})
+	}
 }

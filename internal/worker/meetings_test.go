@@ -61,7 +61,7 @@ func TestACommandNeverReachesTheNextMeeting(t *testing.T) {
 
 func TestAMeetingEndsOnceAndThenTakesNoChange(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.join(d.pass("ada"))
+		d.arrive(d.asking("ada"))
 		var calls []*deskSession
 		for i, change := range []string{`end {}`, `end {}`, `message {}`} {
 			command := &clusterpb.Command{Room: d.room, Epoch: d.claim().Epoch, Id: uint64(i + 1), Change: changeOf(change)}

@@ -14,20 +14,35 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
+func (s *simStore) betweenLeaders(work func()) {
+	s.depose(time.Second)
+	s.w.run(time.Second - ms/2)
+	work()
+	s.w.run(5 * time.Second)
+}
+
+func (s *simStore) commitChange(change func(*roomlog.PendingBatch)) {
+	batch := roomlog.NewPendingBatch(s.table)
+	batch.Begin(s.micros())
+	change(batch)
+	s.commit(batch.Batch())
+}
+
 // newEra has the store begin one. If that loses the room, its owner dies too.
 func (d *desk) newEra(losesRoom bool) {
 	s := d.w.store
-	s.depose(time.Second)
-	d.w.run(time.Second - ms/2)
-	if losesRoom {
-		batch := roomlog.NewPendingBatch(s.table)
-		batch.Begin(s.micros())
-		d.w.require(batch.Delete(roomlog.Writer{Room: d.room, Epoch: d.claim().Epoch, Worker: d.claim().Owner.Id}) == nil, "schedule", "the room stays")
-		d.owner().kill()
-		s.commit(batch.Batch())
-	}
-	s.commit(roomlog.Fence(s.table, room.EraAt(d.w.clock()), s.micros()))
-	d.w.run(5 * time.Second)
+	s.betweenLeaders(func() {
+		if losesRoom {
+			writer := roomlog.Writer{Room: d.room, Epoch: d.claim().Epoch, Worker: d.claim().Owner.Id}
+			d.owner().kill()
+			s.commitChange(func(b *roomlog.PendingBatch) {
+				floor := b.Header.Floor
+				d.w.require(b.Delete(writer) == nil, "schedule", "the room stays")
+				b.Header.Floor = floor // A copy that lacks a room lacks its deletion too.
+			})
+		}
+		s.commit(roomlog.Fence(s.table, room.EraAt(d.w.clock()), s.micros()))
+	})
 }
 
 // wake is a resume with the ticket of the join.
@@ -64,14 +79,11 @@ func TestOnlyAStayThatNothingHasEndedIsContinued(t *testing.T) {
 		"the end":          {func(d *desk) { d.admin(`end {}`) }, codeGone, codeGone},
 		"the next meeting": {func(d *desk) { d.admin(`end {}`); d.join(d.pass("carol")) }, codeGone, codeGone},
 		"a later meeting":  {func(d *desk) { d.admin(`end {}`); d.w.run(45 * time.Second); d.join(d.pass("carol")) }, codeGone, codeGone},
-		"her phone":        {func(d *desk) { d.join(d.pass("ada")) }, codeGone, codeGone},
+		"her phone":        {func(d *desk) { d.arrive(d.asking("ada")) }, codeGone, codeGone},
 		"her phone, gone":  {func(d *desk) { d.join(d.pass("ada")).ask(`leave {}`) }, codeGone, codeGone},
 		"her removal":      {func(d *desk) { d.about("ada", `leave {}`) }, codeGone, forbidden},
 	} {
 		for when, interrupt := range interruptions {
-			if what == "a later meeting" && when == "before an era" {
-				continue // Its log goes before the era, as if that had lost it.
-			}
 			t.Run(what+", "+when, func(t *testing.T) {
 				atDesk(t, func(d *desk) {
 					d.join(d.pass("host"))
@@ -104,7 +116,7 @@ func TestOnlyTheFirstMeetingOfAYoungEraContinuesOneThatWasLost(t *testing.T) {
 				ada, eve := d.arrive(d.asking("ada")), d.arrive(d.asking("eve"))
 				d.newEra(true)
 				c.meanwhile(d)
-				d.join(d.pass("eve"))
+				d.arrive(d.asking("eve"))
 				expect(t, "Ada is invited", ada.wake().closed.GetCode() == codeRejoin, c.welcome)
 				expect(t, "she gets in", d.arrive(ada.again("ada")).attached != nil, c.welcome)
 				expect(t, "Eve's laptop, after her phone", d.arrive(eve.again("eve")).closed.GetCode(), codeGone)
@@ -281,28 +293,135 @@ func TestAnOlderLogInvitesNobodyFromAnEarlierMeetingInANewEra(t *testing.T) {
 	})
 }
 
-// The store has no more of her meeting than of one that it has lost.
 func TestAMeetingWhoseLogWentBeforeAnEraIsNotTakenUpAgain(t *testing.T) {
-	knownbug.Expect(t, "she is in the next meeting")
 	atDesk(t, func(d *desk) {
 		ada := d.arrive(d.asking("ada"))
 		d.admin(`end {}`)
 		d.w.until(func() bool { return d.claim() == nil })
 		d.newEra(false)
 		d.join(d.pass("carol"))
+		d.w.run(snapshotInterval + time.Second)
+		d.move((*simWorker).kill)
+		expect(t, "her resume", ada.wake().closed.GetCode(), codeGone)
 		expect(t, "she is in the next meeting", d.arrive(ada.again("ada")).attached != nil, false)
 	})
 }
 
-// Her join names no earlier stay, so it is that of a reload.
-func TestAReleasedClientsRejoinStaysInItsMeeting(t *testing.T) {
+// Nothing that is left has heard of the end, so the store is as it would be if the meeting had run until the era.
+func TestAMeetingWhoseEndWasLostIsNotTakenUpAgain(t *testing.T) {
 	knownbug.Expect(t, "she is in the next meeting")
 	atDesk(t, func(d *desk) {
-		d.join(d.pass("host"))
-		ada := d.join(d.pass("ada"))
-		ada.hangUp()
-		d.w.run(resumeWindow + 3*tickInterval)
-		expect(t, "her resume", ada.wake().closed.GetCode(), codeRejoin)
+		ada := d.arrive(d.asking("ada"))
+		d.admin(`end {}`)
+		d.newEra(true)
+		d.join(d.pass("carol"))
+		expect(t, "she is in the next meeting", d.arrive(ada.again("ada")).attached != nil, false)
+	})
+}
+
+func TestAMeetingThatOneEraLostGoesOnInTheNext(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		ada := d.arrive(d.asking("ada"))
+		d.newEra(true)
+		d.newEra(false)
+		expect(t, "she gets in", d.arrive(ada.again("ada")).attached != nil, true)
+	})
+}
+
+func TestAChangeOfShardsLosesNoMeeting(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		ada := d.arrive(d.asking("ada"))
+		d.admin(`end {}`)
+		d.w.until(func() bool { return d.claim() == nil })
+		lift := func(b *roomlog.PendingBatch) { b.Header.Floor = uint64(room.FirstEpoch(room.EraAt(d.w.clock()))) }
+		d.w.store.betweenLeaders(func() { d.w.store.commitChange(lift) })
+		d.join(d.pass("carol"))
+		expect(t, "her resume", ada.wake().closed.GetCode(), codeGone)
+		expect(t, "her join", d.arrive(ada.again("ada")).closed.GetCode(), codeGone)
+	})
+}
+
+func TestStaysOfTwoLostLogsAreToldApartThoughTheirIdsAreAlike(t *testing.T) {
+	for name, laptopFirst := range map[string]bool{"her phone first": false, "her laptop first": true} {
+		t.Run(name, func(t *testing.T) {
+			atDesk(t, func(d *desk) {
+				laptop := d.arrive(d.asking("ada"))
+				d.newEra(true)
+				phone := d.arrive(d.asking("ada"))
+				d.newEra(true)
+				if laptopFirst {
+					d.arrive(laptop.again("ada"))
+				}
+				expect(t, "her phone gets in", d.arrive(phone.again("ada")).attached != nil, true)
+				expect(t, "her laptop", d.arrive(laptop.again("ada")).closed.GetCode(), codeGone)
+			})
+		})
+	}
+}
+
+func TestARejoinWhoseAnswerAnOlderGatewayLostKeepsNobodyOut(t *testing.T) {
+	for name, away := range map[string]time.Duration{"at once": 0, "after a time-out": 2 * resumeWindow} {
+		t.Run(name, func(t *testing.T) {
+			atDesk(t, func(d *desk) {
+				d.join(d.pass("host"))
+				ada := d.arrive(d.asking("ada"))
+				d.join(d.pass("ada")).hangUp() // Such a gateway passes on neither the age nor the last stay.
+				d.w.run(away)
+				expect(t, "her next try gets in", d.arrive(ada.again("ada")).attached != nil, true)
+			})
+		})
+	}
+}
+
+// invited returns a released client that has been told to join again.
+func (d *desk) invited(t *testing.T, interrupt func()) *deskSession {
+	host, ada := d.arrive(d.asking("host")), d.join(d.pass("ada"))
+	ada.ask(`message {}`)
+	ada.hangUp()
+	interrupt()
+	d.arrive(host.again("host"))
+	expect(t, "her resume", ada.wake().closed.GetCode(), codeRejoin)
+	return ada
+}
+
+func (d *desk) timeOut() { d.w.run(resumeWindow + 3*tickInterval) }
+
+func TestAReleasedClientsRejoinStaysInItsMeeting(t *testing.T) {
+	for what, c := range map[string]struct {
+		meanwhile func(*desk, *deskSession)
+		want      signalpb.Error_Code
+	}{
+		"nothing":          {func(*desk, *deskSession) {}, 0},
+		"the end":          {func(d *desk, _ *deskSession) { d.admin(`end {}`); d.w.run(2 * time.Minute) }, codeGone},
+		"the next meeting": {func(d *desk, _ *deskSession) { d.admin(`end {}`); d.join(d.pass("carol")) }, codeGone},
+		"her phone":        {func(d *desk, _ *deskSession) { d.arrive(d.asking("ada")) }, codeGone},
+		// In these the client does not join by itself, so the join is her own wish.
+		"she was back":         {func(d *desk, _ *deskSession) { d.join(d.pass("ada")); d.admin(`end {}`) }, 0},
+		"she heard of the end": {func(d *desk, ada *deskSession) { d.admin(`end {}`); ada.wake() }, 0},
+	} {
+		for when, interrupt := range map[string]func(*desk){"a time-out": (*desk).timeOut, "an era": func(d *desk) { d.newEra(false) }} {
+			t.Run(what+", after "+when, func(t *testing.T) {
+				atDesk(t, func(d *desk) {
+					ada := d.invited(t, func() { interrupt(d) })
+					join := &clusterpb.Attach{Secret: d.asking("").Secret, Admission: d.pass("ada")}
+					c.meanwhile(d, ada)
+					if d.claim() != nil {
+						d.move((*simWorker).kill)
+					}
+					expect(t, "her join", d.arrive(join).closed.GetCode(), c.want)
+					expect(t, "its copy", d.arrive(join).closed.GetCode(), c.want)
+					expect(t, "a reload with that token gets in", d.join(join.Admission).attached != nil, true)
+				})
+			})
+		}
+	}
+}
+
+// Her join is that of somebody whom the app has just sent to the next meeting.
+func TestAReleasedClientThatFetchesItsTokenAfterTheEndStaysOut(t *testing.T) {
+	knownbug.Expect(t, "she is in the next meeting")
+	atDesk(t, func(d *desk) {
+		d.invited(t, d.timeOut)
 		d.admin(`end {}`)
 		d.join(d.pass("carol"))
 		expect(t, "she is in the next meeting", d.join(d.pass("ada")).attached != nil, false)

@@ -16,5 +16,6 @@ is known by her secret, which the log now has, and keeps for 10 minutes past the
 **Later.** A released client's guest who was offline for over 10 minutes still looked like a newcomer. The log now stays until her token expires, after which she is refused anyway, or for a day
 (`TestAnEndedMeetingRemembersAReleasedClientsGuestWhileHerTokenLasts`). Beyond that no fix is possible: her join is then byte for byte that of a newcomer whose first attempt was lost, and only a log that is kept for ever could tell them apart.
 
-The same holds for a released client whose join is unanswered, and which sleeps until the log has gone. `REJOIN` would only make it join afresh, and a final refusal would keep out every released client whose first attempt
-at a new room meets a gateway's crash. `TestAReleasedClientsJoinStartsNoMeetingOnceTheLogHasGone` is marked as expected to fail.
+A released client whose join committed and went unanswered had the same fate, and we first called that hopeless too. But the log can see who may be such a one: a stay that ends with no keys and no request.
+Its secret is now kept, with the log, while its token lasts and for a day at most (`room/stragglers.go`). After the meeting's end, or a later join of its identity, the repeat gets `GONE`, where `REJOIN` would bring it in afresh.
+`TestAReleasedClientsUnansweredJoinStaysInItsMeeting` failed before. A join that never reached an owner was in no meeting, and is a newcomer's however late it comes.

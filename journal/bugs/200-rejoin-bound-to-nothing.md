@@ -13,4 +13,9 @@ It has a room made only if a [new era](201-new-era-invites-everybody.md) may hav
 
 **Cost.** A few bytes for each of the last 1,024 departures.
 
-**No fix** for released clients, whose join after a `REJOIN` is byte for byte a reload's. Their window is from that answer to the join. `TestAReleasedClientsRejoinStaysInItsMeeting` is marked as expected to fail.
+**Released clients** name no stay, so the owner logs that it has told one to join again. Its next join clears that. If the meeting ends first, or a newer client takes the identity, one join is refused:
+the identity's next from such a client, with a token that was issued before. `TestAReleasedClientsRejoinStaysInItsMeeting` failed before.
+The log then stays for a day. Somebody whose page closed between the `REJOIN` and its join, and who comes to the next meeting with that old token, is refused once.
+
+**No fix** if the client fetches its token only after the end. That join is byte for byte one that the app has sent to the next meeting, and refusing it would turn away the app's own word.
+`TestAReleasedClientThatFetchesItsTokenAfterTheEndStaysOut` is marked as expected to fail. Nor is anything logged when a gateway answers for a log that is lost.

@@ -18,7 +18,7 @@ The first draft sent people away if the log had gone back to the end of the meet
 
 **Cost.** After an era each client's `REJOIN` waits for its room's owner. A call whose room is lost, and which cannot join again for 10 minutes, ends.
 
-**Limits.** While a worker of an older room version runs, gateways answer as before, since it would take a lost log for another meeting. In those 10 minutes nothing tells a meeting that was lost from one whose log had been deleted. `TestAMeetingWhoseLogWentBeforeAnEraIsNotTakenUpAgain` is marked as expected to fail.
+**Limits.** While a worker of an older room version runs, gateways answer as before, since it would take a lost log for another meeting.
 
 **A model that tested the fix** found five holes.
 
@@ -29,3 +29,15 @@ The first draft sent people away if the log had gone back to the end of the meet
 | A guest got in once she had been off the list | Whoever has waited in a meeting with no policy waits again | `TestAGuestWaitsOnInARoomThatHasLostItsPolicy` |
 | A meeting ended in the new era, its log went, and the next was taken for its heir | A log that has come through an era, or had a rejoin in a young one, stays for 10 minutes | `TestOnlyAStayThatNothingHasEndedIsContinued` |
 | A log of version 2 took any earlier meeting for its own | It too remembers which it continues | `TestAnOlderLogInvitesNobodyFromAnEarlierMeetingInANewEra` |
+
+**A meeting that had ended before the era** was taken for lost too, which we first thought could not be told. A new room's epochs start above those of every deleted one.
+So in any list of rooms, a meeting that is missing has ended if its epoch is no higher than some deletion's, and is too new for the list otherwise. Two parties have such a list:
+
+- The store's copy. The batch header keeps the highest deleted epoch from before the era, in bits that older builds drop. A new log's first claim and the directory carry it.
+- A gateway that lives through the era (`directory/past.go`). That covers the loss of every disk.
+
+`TestAMeetingWhoseLogWentBeforeAnEraIsNotTakenUpAgain` and `TestANewEraInvitesNobodyWhoseMeetingIsKnownToHaveEnded` failed before. A batch grows by up to 10 bytes.
+A restored store that runs with no witness can delete rooms, and so pass a lost meeting's epoch. That takes 30 s in which none of its people came, which ends any meeting.
+
+**No fix** if the copy lacks the log's deletion, and the client's gateway did not see it either. All that is left is then as it would be had the meeting run until the era, when its people must be let back.
+The client needs a fresh token in that case, which its app can deny. `TestAMeetingWhoseEndWasLostIsNotTakenUpAgain` is marked as expected to fail.

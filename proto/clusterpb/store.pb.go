@@ -1485,7 +1485,9 @@ type Ticket struct {
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Owner *logpb.Worker          `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
 	// The furthest commit that the gateway had heard of.
-	Commit        *LeaderHeartbeat `protobuf:"bytes,60,opt,name=commit,proto3" json:"commit,omitempty"`
+	Commit *LeaderHeartbeat `protobuf:"bytes,60,opt,name=commit,proto3" json:"commit,omitempty"`
+	// How many shards the store had, or 0 from an older build.
+	Shards        uint32 `protobuf:"varint,61,opt,name=shards,proto3" json:"shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1539,6 +1541,13 @@ func (x *Ticket) GetCommit() *LeaderHeartbeat {
 		return x.Commit
 	}
 	return nil
+}
+
+func (x *Ticket) GetShards() uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return 0
 }
 
 // Sync lists the rooms that a worker runs. The leader answers with an Assign
@@ -2626,8 +2635,10 @@ type Directory struct {
 	CopyFollows bool `protobuf:"varint,9,opt,name=copy_follows,json=copyFollows,proto3" json:"copy_follows,omitempty"`
 	// Rooms is a part of the list as it was at revision. Pages are paced, and later
 	// changes overtake them, so a gateway applies those over the finished copy.
-	Page          bool `protobuf:"varint,10,opt,name=page,proto3" json:"page,omitempty"`
-	LastPage      bool `protobuf:"varint,11,opt,name=last_page,json=lastPage,proto3" json:"last_page,omitempty"`
+	Page     bool `protobuf:"varint,10,opt,name=page,proto3" json:"page,omitempty"`
+	LastPage bool `protobuf:"varint,11,opt,name=last_page,json=lastPage,proto3" json:"last_page,omitempty"`
+	// With answer: as in a new room's Claim.
+	EndedThrough  uint64 `protobuf:"varint,12,opt,name=ended_through,json=endedThrough,proto3" json:"ended_through,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2737,6 +2748,13 @@ func (x *Directory) GetLastPage() bool {
 		return x.LastPage
 	}
 	return false
+}
+
+func (x *Directory) GetEndedThrough() uint64 {
+	if x != nil {
+		return x.EndedThrough
+	}
+	return 0
 }
 
 type Ownership struct {
@@ -3688,11 +3706,12 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x03era\x18\a \x01(\rR\x03era\x12\x18\n" +
 	"\ahistory\x18\b \x01(\x04R\ahistory\x12\x1b\n" +
 	"\traft_term\x18\t \x01(\x04R\braftTerm\x12!\n" +
-	"\froom_version\x18F \x01(\rR\vroomVersion\"\x83\x01\n" +
+	"\froom_version\x18F \x01(\rR\vroomVersion\"\x9b\x01\n" +
 	"\x06Ticket\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12)\n" +
 	"\x05owner\x18\x03 \x01(\v2\x13.lantern.log.WorkerR\x05owner\x128\n" +
-	"\x06commit\x18< \x01(\v2 .lantern.cluster.LeaderHeartbeatR\x06commit\"|\n" +
+	"\x06commit\x18< \x01(\v2 .lantern.cluster.LeaderHeartbeatR\x06commit\x12\x16\n" +
+	"\x06shards\x18= \x01(\rR\x06shards\"|\n" +
 	"\x04Sync\x124\n" +
 	"\bholdings\x18\x01 \x03(\v2\x18.lantern.cluster.HoldingR\bholdings\x12>\n" +
 	"\tdirectory\x18\x02 \x01(\v2 .lantern.cluster.DirectoryCursorR\tdirectory\"Y\n" +
@@ -3769,7 +3788,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fREASON_ENDED\x10\x01\x12\x12\n" +
 	"\x0eREASON_RECLAIM\x10\x02\x12\x13\n" +
-	"\x0fREASON_PANICKED\x10\x03\"\xd5\x02\n" +
+	"\x0fREASON_PANICKED\x10\x03\"\xfa\x02\n" +
 	"\tDirectory\x12\x14\n" +
 	"\x05whole\x18\x01 \x01(\bR\x05whole\x12-\n" +
 	"\aworkers\x18\x02 \x03(\v2\x13.lantern.log.WorkerR\aworkers\x12!\n" +
@@ -3782,7 +3801,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\fcopy_follows\x18\t \x01(\bR\vcopyFollows\x12\x12\n" +
 	"\x04page\x18\n" +
 	" \x01(\bR\x04page\x12\x1b\n" +
-	"\tlast_page\x18\v \x01(\bR\blastPage\"M\n" +
+	"\tlast_page\x18\v \x01(\bR\blastPage\x12#\n" +
+	"\rended_through\x18\f \x01(\x04R\fendedThrough\"M\n" +
 	"\tOwnership\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +

@@ -52,6 +52,7 @@ type Entry struct {
 	//	*Entry_RefusedSecret
 	//	*Entry_FeedLost
 	//	*Entry_PlacesLapsed
+	//	*Entry_Straggler
 	Detail isEntry_Detail `protobuf_oneof:"detail"`
 	// With a room's first entry: as in Assign. A copy of a join that was asked for before may have been refused.
 	RefusedUs int64 `protobuf:"varint,85,opt,name=refused_us,json=refusedUs,proto3" json:"refused_us,omitempty"`
@@ -283,6 +284,15 @@ func (x *Entry) GetPlacesLapsed() bool {
 	return false
 }
 
+func (x *Entry) GetStraggler() *Straggler {
+	if x != nil {
+		if x, ok := x.Detail.(*Entry_Straggler); ok {
+			return x.Straggler
+		}
+	}
+	return nil
+}
+
 func (x *Entry) GetRefusedUs() int64 {
 	if x != nil {
 		return x.RefusedUs
@@ -438,6 +448,11 @@ type Entry_PlacesLapsed struct {
 	PlacesLapsed bool `protobuf:"varint,82,opt,name=places_lapsed,json=placesLapsed,proto3,oneof"`
 }
 
+type Entry_Straggler struct {
+	// An identity is invited, or else its invitation is answered. Without its times. From version 3.
+	Straggler *Straggler `protobuf:"bytes,87,opt,name=straggler,proto3,oneof"`
+}
+
 func (*Entry_Opened) isEntry_Detail() {}
 
 func (*Entry_Credentials) isEntry_Detail() {}
@@ -473,6 +488,8 @@ func (*Entry_RefusedSecret) isEntry_Detail() {}
 func (*Entry_FeedLost) isEntry_Detail() {}
 
 func (*Entry_PlacesLapsed) isEntry_Detail() {}
+
+func (*Entry_Straggler) isEntry_Detail() {}
 
 // Stay is what it takes to send a participant who is out the rest of its feed. The fields are as in Member.
 type Stay struct {
@@ -587,8 +604,10 @@ type Arrivals struct {
 	Refused []uint64 `protobuf:"fixed64,80,rep,packed,name=refused,proto3" json:"refused,omitempty"`
 	// The latest guest_expires_us of the meeting.
 	GuestsExpireUs int64 `protobuf:"varint,81,opt,name=guests_expire_us,json=guestsExpireUs,proto3" json:"guests_expire_us,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Oldest first.
+	Stragglers    []*Straggler `protobuf:"bytes,82,rep,name=stragglers,proto3" json:"stragglers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Arrivals) Reset() {
@@ -677,6 +696,94 @@ func (x *Arrivals) GetGuestsExpireUs() int64 {
 	return 0
 }
 
+func (x *Arrivals) GetStragglers() []*Straggler {
+	if x != nil {
+		return x.Stragglers
+	}
+	return nil
+}
+
+// Straggler is a client that names no meeting in its joins, and may yet send one for this meeting.
+type Straggler struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The starts of the hashes.
+	Identity uint64 `protobuf:"fixed64,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	Secret   uint64 `protobuf:"fixed64,2,opt,name=secret,proto3" json:"secret,omitempty"`
+	// It was told to join again, which it does with a new secret. Otherwise it may repeat the join that had this one.
+	Invited bool `protobuf:"varint,3,opt,name=invited,proto3" json:"invited,omitempty"`
+	// Until when it may come, in microseconds since 1970.
+	UntilUs int64 `protobuf:"varint,4,opt,name=until_us,json=untilUs,proto3" json:"until_us,omitempty"`
+	// Set once its meeting has ended or its identity has joined elsewhere: the latest iat of any token by then.
+	CutoffUs      int64 `protobuf:"varint,5,opt,name=cutoff_us,json=cutoffUs,proto3" json:"cutoff_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Straggler) Reset() {
+	*x = Straggler{}
+	mi := &file_logpb_entry_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Straggler) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Straggler) ProtoMessage() {}
+
+func (x *Straggler) ProtoReflect() protoreflect.Message {
+	mi := &file_logpb_entry_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Straggler.ProtoReflect.Descriptor instead.
+func (*Straggler) Descriptor() ([]byte, []int) {
+	return file_logpb_entry_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Straggler) GetIdentity() uint64 {
+	if x != nil {
+		return x.Identity
+	}
+	return 0
+}
+
+func (x *Straggler) GetSecret() uint64 {
+	if x != nil {
+		return x.Secret
+	}
+	return 0
+}
+
+func (x *Straggler) GetInvited() bool {
+	if x != nil {
+		return x.Invited
+	}
+	return false
+}
+
+func (x *Straggler) GetUntilUs() int64 {
+	if x != nil {
+		return x.UntilUs
+	}
+	return 0
+}
+
+func (x *Straggler) GetCutoffUs() int64 {
+	if x != nil {
+		return x.CutoffUs
+	}
+	return 0
+}
+
 // Presence lists those for whom Member.media_only is set, and cleared.
 type Presence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -688,7 +795,7 @@ type Presence struct {
 
 func (x *Presence) Reset() {
 	*x = Presence{}
-	mi := &file_logpb_entry_proto_msgTypes[3]
+	mi := &file_logpb_entry_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +807,7 @@ func (x *Presence) String() string {
 func (*Presence) ProtoMessage() {}
 
 func (x *Presence) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[3]
+	mi := &file_logpb_entry_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +820,7 @@ func (x *Presence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Presence.ProtoReflect.Descriptor instead.
 func (*Presence) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{3}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Presence) GetMediaOnly() []uint32 {
@@ -750,7 +857,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_logpb_entry_proto_msgTypes[4]
+	mi := &file_logpb_entry_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -762,7 +869,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[4]
+	mi := &file_logpb_entry_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -775,7 +882,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{4}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Settings) GetVersion() uint32 {
@@ -842,6 +949,10 @@ type Credentials struct {
 	AskedUs int64 `protobuf:"varint,50,opt,name=asked_us,json=askedUs,proto3" json:"asked_us,omitempty"`
 	// The participant whose client made this join after a REJOIN, 2^32-1 for a guest, or 0.
 	Continues uint32 `protobuf:"varint,51,opt,name=continues,proto3" json:"continues,omitempty"`
+	// That one's meeting.
+	ContinuesLife uint64 `protobuf:"varint,52,opt,name=continues_life,json=continuesLife,proto3" json:"continues_life,omitempty"`
+	// The client says how old its joins are, and which stay they continue.
+	DatesJoins bool `protobuf:"varint,53,opt,name=dates_joins,json=datesJoins,proto3" json:"dates_joins,omitempty"`
 	// In a joined entry: the changes of grants that carry over from an earlier stay.
 	Override      *Override `protobuf:"bytes,30,opt,name=override,proto3" json:"override,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -850,7 +961,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_logpb_entry_proto_msgTypes[5]
+	mi := &file_logpb_entry_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +973,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[5]
+	mi := &file_logpb_entry_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +986,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{5}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Credentials) GetSecretHash() []byte {
@@ -934,6 +1045,20 @@ func (x *Credentials) GetContinues() uint32 {
 	return 0
 }
 
+func (x *Credentials) GetContinuesLife() uint64 {
+	if x != nil {
+		return x.ContinuesLife
+	}
+	return 0
+}
+
+func (x *Credentials) GetDatesJoins() bool {
+	if x != nil {
+		return x.DatesJoins
+	}
+	return false
+}
+
 func (x *Credentials) GetOverride() *Override {
 	if x != nil {
 		return x.Override
@@ -957,7 +1082,7 @@ type Override struct {
 
 func (x *Override) Reset() {
 	*x = Override{}
-	mi := &file_logpb_entry_proto_msgTypes[6]
+	mi := &file_logpb_entry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1094,7 @@ func (x *Override) String() string {
 func (*Override) ProtoMessage() {}
 
 func (x *Override) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[6]
+	mi := &file_logpb_entry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1107,7 @@ func (x *Override) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Override.ProtoReflect.Descriptor instead.
 func (*Override) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{6}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Override) GetSigned() *signalpb.Grants {
@@ -1034,7 +1159,7 @@ type Superseded struct {
 
 func (x *Superseded) Reset() {
 	*x = Superseded{}
-	mi := &file_logpb_entry_proto_msgTypes[7]
+	mi := &file_logpb_entry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1171,7 @@ func (x *Superseded) String() string {
 func (*Superseded) ProtoMessage() {}
 
 func (x *Superseded) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[7]
+	mi := &file_logpb_entry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1184,7 @@ func (x *Superseded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Superseded.ProtoReflect.Descriptor instead.
 func (*Superseded) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{7}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Superseded) GetDenials() *signalpb.GrantsChange {
@@ -1097,7 +1222,7 @@ type Ruling struct {
 
 func (x *Ruling) Reset() {
 	*x = Ruling{}
-	mi := &file_logpb_entry_proto_msgTypes[8]
+	mi := &file_logpb_entry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1234,7 @@ func (x *Ruling) String() string {
 func (*Ruling) ProtoMessage() {}
 
 func (x *Ruling) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[8]
+	mi := &file_logpb_entry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1247,7 @@ func (x *Ruling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ruling.ProtoReflect.Descriptor instead.
 func (*Ruling) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{8}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Ruling) GetValue() string {
@@ -1160,7 +1285,7 @@ type Guest struct {
 
 func (x *Guest) Reset() {
 	*x = Guest{}
-	mi := &file_logpb_entry_proto_msgTypes[9]
+	mi := &file_logpb_entry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1297,7 @@ func (x *Guest) String() string {
 func (*Guest) ProtoMessage() {}
 
 func (x *Guest) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[9]
+	mi := &file_logpb_entry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1310,7 @@ func (x *Guest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guest.ProtoReflect.Descriptor instead.
 func (*Guest) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{9}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Guest) GetGuest() *signalpb.Guest {
@@ -1230,7 +1355,7 @@ type Keys struct {
 
 func (x *Keys) Reset() {
 	*x = Keys{}
-	mi := &file_logpb_entry_proto_msgTypes[10]
+	mi := &file_logpb_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1242,7 +1367,7 @@ func (x *Keys) String() string {
 func (*Keys) ProtoMessage() {}
 
 func (x *Keys) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[10]
+	mi := &file_logpb_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1255,7 +1380,7 @@ func (x *Keys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keys.ProtoReflect.Descriptor instead.
 func (*Keys) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{10}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Keys) GetParticipant() uint32 {
@@ -1289,7 +1414,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_logpb_entry_proto_msgTypes[11]
+	mi := &file_logpb_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1426,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[11]
+	mi := &file_logpb_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1439,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{11}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Checkpoint) GetProgress() []*Progress {
@@ -1342,7 +1467,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_logpb_entry_proto_msgTypes[12]
+	mi := &file_logpb_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1479,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[12]
+	mi := &file_logpb_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1492,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{12}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Progress) GetParticipant() uint32 {
@@ -1437,7 +1562,7 @@ type Slot struct {
 
 func (x *Slot) Reset() {
 	*x = Slot{}
-	mi := &file_logpb_entry_proto_msgTypes[13]
+	mi := &file_logpb_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1574,7 @@ func (x *Slot) String() string {
 func (*Slot) ProtoMessage() {}
 
 func (x *Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[13]
+	mi := &file_logpb_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1587,7 @@ func (x *Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slot.ProtoReflect.Descriptor instead.
 func (*Slot) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{13}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Slot) GetNumber() uint32 {
@@ -1556,7 +1681,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_logpb_entry_proto_msgTypes[14]
+	mi := &file_logpb_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1568,7 +1693,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[14]
+	mi := &file_logpb_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1581,7 +1706,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{14}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Block) GetFloor() uint64 {
@@ -1628,7 +1753,7 @@ type Inbound struct {
 
 func (x *Inbound) Reset() {
 	*x = Inbound{}
-	mi := &file_logpb_entry_proto_msgTypes[15]
+	mi := &file_logpb_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1640,7 +1765,7 @@ func (x *Inbound) String() string {
 func (*Inbound) ProtoMessage() {}
 
 func (x *Inbound) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[15]
+	mi := &file_logpb_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1653,7 +1778,7 @@ func (x *Inbound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inbound.ProtoReflect.Descriptor instead.
 func (*Inbound) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{15}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Inbound) GetSsrc() uint32 {
@@ -1779,14 +1904,16 @@ type State struct {
 	// If set, that first one began early in its era, and may continue a lost meeting of an earlier era, from this epoch on. From version 3.
 	LostFrom uint64 `protobuf:"varint,92,opt,name=lost_from,json=lostFrom,proto3" json:"lost_from,omitempty"`
 	// As in the last entry that could have one.
-	ClockSkewUs   int64 `protobuf:"varint,93,opt,name=clock_skew_us,json=clockSkewUs,proto3" json:"clock_skew_us,omitempty"`
+	ClockSkewUs int64 `protobuf:"varint,93,opt,name=clock_skew_us,json=clockSkewUs,proto3" json:"clock_skew_us,omitempty"`
+	// As in the log's first claim.
+	EndedThrough  uint64 `protobuf:"varint,94,opt,name=ended_through,json=endedThrough,proto3" json:"ended_through,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_logpb_entry_proto_msgTypes[16]
+	mi := &file_logpb_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1798,7 +1925,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[16]
+	mi := &file_logpb_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1811,7 +1938,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{16}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *State) GetPosition() uint64 {
@@ -2059,6 +2186,13 @@ func (x *State) GetClockSkewUs() int64 {
 	return 0
 }
 
+func (x *State) GetEndedThrough() uint64 {
+	if x != nil {
+		return x.EndedThrough
+	}
+	return 0
+}
+
 // Predecessor is an earlier owner that may still be forwarding.
 type Predecessor struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2076,7 +2210,7 @@ type Predecessor struct {
 
 func (x *Predecessor) Reset() {
 	*x = Predecessor{}
-	mi := &file_logpb_entry_proto_msgTypes[17]
+	mi := &file_logpb_entry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +2222,7 @@ func (x *Predecessor) String() string {
 func (*Predecessor) ProtoMessage() {}
 
 func (x *Predecessor) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[17]
+	mi := &file_logpb_entry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +2235,7 @@ func (x *Predecessor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Predecessor.ProtoReflect.Descriptor instead.
 func (*Predecessor) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{17}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Predecessor) GetWorker() *Worker {
@@ -2150,7 +2284,7 @@ type Break struct {
 
 func (x *Break) Reset() {
 	*x = Break{}
-	mi := &file_logpb_entry_proto_msgTypes[18]
+	mi := &file_logpb_entry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2162,7 +2296,7 @@ func (x *Break) String() string {
 func (*Break) ProtoMessage() {}
 
 func (x *Break) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[18]
+	mi := &file_logpb_entry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2175,7 +2309,7 @@ func (x *Break) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Break.ProtoReflect.Descriptor instead.
 func (*Break) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{18}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Break) GetEpoch() uint64 {
@@ -2215,7 +2349,12 @@ type Former struct {
 	// In place of timed_out, once a new era has begun: it had timed out, or the era put it out. From version 3.
 	Interrupted uint64 `protobuf:"fixed64,53,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
 	// The meeting that it was in, or was removed from. From version 3.
-	Life          uint64             `protobuf:"varint,54,opt,name=life,proto3" json:"life,omitempty"`
+	Life uint64 `protobuf:"varint,54,opt,name=life,proto3" json:"life,omitempty"`
+	// As in Credentials. From version 3.
+	ContinuesLife uint64 `protobuf:"varint,55,opt,name=continues_life,json=continuesLife,proto3" json:"continues_life,omitempty"`
+	DatesJoins    bool   `protobuf:"varint,56,opt,name=dates_joins,json=datesJoins,proto3" json:"dates_joins,omitempty"`
+	// An older server may have dropped what its join continued, and its client may not know of it. From version 3.
+	MayContinue   bool               `protobuf:"varint,57,opt,name=may_continue,json=mayContinue,proto3" json:"may_continue,omitempty"`
 	Rulings       map[string]*Ruling `protobuf:"bytes,70,rep,name=rulings,proto3" json:"rulings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2223,7 +2362,7 @@ type Former struct {
 
 func (x *Former) Reset() {
 	*x = Former{}
-	mi := &file_logpb_entry_proto_msgTypes[19]
+	mi := &file_logpb_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2235,7 +2374,7 @@ func (x *Former) String() string {
 func (*Former) ProtoMessage() {}
 
 func (x *Former) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[19]
+	mi := &file_logpb_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2248,7 +2387,7 @@ func (x *Former) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Former.ProtoReflect.Descriptor instead.
 func (*Former) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{19}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Former) GetIdentity() string {
@@ -2342,6 +2481,27 @@ func (x *Former) GetLife() uint64 {
 	return 0
 }
 
+func (x *Former) GetContinuesLife() uint64 {
+	if x != nil {
+		return x.ContinuesLife
+	}
+	return 0
+}
+
+func (x *Former) GetDatesJoins() bool {
+	if x != nil {
+		return x.DatesJoins
+	}
+	return false
+}
+
+func (x *Former) GetMayContinue() bool {
+	if x != nil {
+		return x.MayContinue
+	}
+	return false
+}
+
 func (x *Former) GetRulings() map[string]*Ruling {
 	if x != nil {
 		return x.Rulings
@@ -2367,7 +2527,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_logpb_entry_proto_msgTypes[20]
+	mi := &file_logpb_entry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2379,7 +2539,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[20]
+	mi := &file_logpb_entry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2392,7 +2552,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{20}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Removal) GetIdentity() string {
@@ -2444,7 +2604,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_logpb_entry_proto_msgTypes[21]
+	mi := &file_logpb_entry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2456,7 +2616,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[21]
+	mi := &file_logpb_entry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2469,7 +2629,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{21}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Command) GetId() uint64 {
@@ -2544,7 +2704,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_logpb_entry_proto_msgTypes[22]
+	mi := &file_logpb_entry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2556,7 +2716,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[22]
+	mi := &file_logpb_entry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2569,7 +2729,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{22}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Member) GetParticipant() *signalpb.Participant {
@@ -2716,7 +2876,7 @@ var File_logpb_entry_proto protoreflect.FileDescriptor
 
 const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\"\xe2\b\n" +
+	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\"\x9a\t\n" +
 	"\x05Entry\x12+\n" +
 	"\x05event\x18\x01 \x01(\v2\x15.lantern.signal.EventR\x05event\x12/\n" +
 	"\x06opened\x18\x02 \x01(\v2\x15.lantern.log.SettingsH\x00R\x06opened\x12<\n" +
@@ -2738,7 +2898,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\fkeeps_losses\x18< \x01(\bH\x00R\vkeepsLosses\x12'\n" +
 	"\x0erefused_secret\x18P \x01(\x06H\x00R\rrefusedSecret\x12\x1d\n" +
 	"\tfeed_lost\x18Q \x01(\rH\x00R\bfeedLost\x12%\n" +
-	"\rplaces_lapsed\x18R \x01(\bH\x00R\fplacesLapsed\x12\x1d\n" +
+	"\rplaces_lapsed\x18R \x01(\bH\x00R\fplacesLapsed\x126\n" +
+	"\tstraggler\x18W \x01(\v2\x16.lantern.log.StragglerH\x00R\tstraggler\x12\x1d\n" +
 	"\n" +
 	"refused_us\x18U \x01(\x03R\trefusedUs\x12\"\n" +
 	"\rclock_skew_us\x18V \x01(\x03R\vclockSkewUs\x12&\n" +
@@ -2760,7 +2921,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
 	"reads_from\x18\x05 \x01(\x04R\treadsFrom\x12!\n" +
 	"\fread_changes\x18\x06 \x03(\x04R\vreadChanges\x12\x12\n" +
-	"\x04life\x18\a \x01(\x04R\x04life\"\x96\x02\n" +
+	"\x04life\x18\a \x01(\x04R\x04life\"\xce\x02\n" +
 	"\bArrivals\x12\x1d\n" +
 	"\n" +
 	"horizon_us\x18\x01 \x01(\x03R\thorizonUs\x12&\n" +
@@ -2770,7 +2931,16 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x05ended\x18\x05 \x03(\x06R\x05ended\x12&\n" +
 	"\x0fguests_until_us\x18\x06 \x01(\x03R\rguestsUntilUs\x12\x18\n" +
 	"\arefused\x18P \x03(\x06R\arefused\x12(\n" +
-	"\x10guests_expire_us\x18Q \x01(\x03R\x0eguestsExpireUs\"O\n" +
+	"\x10guests_expire_us\x18Q \x01(\x03R\x0eguestsExpireUs\x126\n" +
+	"\n" +
+	"stragglers\x18R \x03(\v2\x16.lantern.log.StragglerR\n" +
+	"stragglers\"\x91\x01\n" +
+	"\tStraggler\x12\x1a\n" +
+	"\bidentity\x18\x01 \x01(\x06R\bidentity\x12\x16\n" +
+	"\x06secret\x18\x02 \x01(\x06R\x06secret\x12\x18\n" +
+	"\ainvited\x18\x03 \x01(\bR\ainvited\x12\x19\n" +
+	"\buntil_us\x18\x04 \x01(\x03R\auntilUs\x12\x1b\n" +
+	"\tcutoff_us\x18\x05 \x01(\x03R\bcutoffUs\"O\n" +
 	"\bPresence\x12\x1d\n" +
 	"\n" +
 	"media_only\x18\x01 \x03(\rR\tmediaOnly\x12$\n" +
@@ -2786,7 +2956,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"rtcp_block\x18\x05 \x01(\rR\trtcpBlock\x12\x14\n" +
 	"\x05guard\x18\x06 \x01(\rR\x05guard\x12\x1f\n" +
 	"\vfirst_index\x18\a \x01(\rR\n" +
-	"firstIndex\"\xe0\x02\n" +
+	"firstIndex\"\xa8\x03\n" +
 	"\vCredentials\x12\x1f\n" +
 	"\vsecret_hash\x18\x01 \x01(\fR\n" +
 	"secretHash\x12.\n" +
@@ -2798,7 +2968,10 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\vsigned_keys\x18\x06 \x03(\tR\n" +
 	"signedKeys\x12\x19\n" +
 	"\basked_us\x182 \x01(\x03R\aaskedUs\x12\x1c\n" +
-	"\tcontinues\x183 \x01(\rR\tcontinues\x121\n" +
+	"\tcontinues\x183 \x01(\rR\tcontinues\x12%\n" +
+	"\x0econtinues_life\x184 \x01(\x04R\rcontinuesLife\x12\x1f\n" +
+	"\vdates_joins\x185 \x01(\bR\n" +
+	"datesJoins\x121\n" +
 	"\boverride\x18\x1e \x01(\v2\x15.lantern.log.OverrideR\boverride\"\xfb\x01\n" +
 	"\bOverride\x12.\n" +
 	"\x06signed\x18\x01 \x01(\v2\x16.lantern.signal.GrantsR\x06signed\x124\n" +
@@ -2867,7 +3040,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\ttimestamp\x18\x06 \x01(\rR\ttimestamp\x12\x17\n" +
 	"\atime_us\x18\a \x01(\x03R\x06timeUs\x12\x16\n" +
 	"\x06paused\x18\b \x01(\bR\x06paused\x12%\n" +
-	"\x0eparameter_sets\x18\t \x01(\fR\rparameterSets\"\xc5\n" +
+	"\x0eparameter_sets\x18\t \x01(\fR\rparameterSets\"\xea\n" +
 	"\n" +
 	"\x05State\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
@@ -2907,7 +3080,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
 	"first_life\x18[ \x01(\x04R\tfirstLife\x12\x1b\n" +
 	"\tlost_from\x18\\ \x01(\x04R\blostFrom\x12\"\n" +
-	"\rclock_skew_us\x18] \x01(\x03R\vclockSkewUs\"\xb2\x01\n" +
+	"\rclock_skew_us\x18] \x01(\x03R\vclockSkewUs\x12#\n" +
+	"\rended_through\x18^ \x01(\x04R\fendedThrough\"\xb2\x01\n" +
 	"\vPredecessor\x12+\n" +
 	"\x06worker\x18\x01 \x01(\v2\x13.lantern.log.WorkerR\x06worker\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
@@ -2917,7 +3091,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\toverruled\x18\x05 \x01(\bR\toverruled\"9\n" +
 	"\x05Break\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\xbc\x05\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\xa7\x06\n" +
 	"\x06Former\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x1b\n" +
 	"\tissued_us\x18\x02 \x01(\x03R\bissuedUs\x12\x1d\n" +
@@ -2933,7 +3107,11 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\vparticipant\x183 \x01(\rR\vparticipant\x12\x1c\n" +
 	"\tcontinues\x184 \x01(\rR\tcontinues\x12 \n" +
 	"\vinterrupted\x185 \x01(\x06R\vinterrupted\x12\x12\n" +
-	"\x04life\x186 \x01(\x04R\x04life\x12:\n" +
+	"\x04life\x186 \x01(\x04R\x04life\x12%\n" +
+	"\x0econtinues_life\x187 \x01(\x04R\rcontinuesLife\x12\x1f\n" +
+	"\vdates_joins\x188 \x01(\bR\n" +
+	"datesJoins\x12!\n" +
+	"\fmay_continue\x189 \x01(\bR\vmayContinue\x12:\n" +
 	"\arulings\x18F \x03(\v2 .lantern.log.Former.RulingsEntryR\arulings\x1aB\n" +
 	"\x14AdminAttributesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -2997,110 +3175,113 @@ func file_logpb_entry_proto_rawDescGZIP() []byte {
 	return file_logpb_entry_proto_rawDescData
 }
 
-var file_logpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_logpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_logpb_entry_proto_goTypes = []any{
 	(*Entry)(nil),                 // 0: lantern.log.Entry
 	(*Stay)(nil),                  // 1: lantern.log.Stay
 	(*Arrivals)(nil),              // 2: lantern.log.Arrivals
-	(*Presence)(nil),              // 3: lantern.log.Presence
-	(*Settings)(nil),              // 4: lantern.log.Settings
-	(*Credentials)(nil),           // 5: lantern.log.Credentials
-	(*Override)(nil),              // 6: lantern.log.Override
-	(*Superseded)(nil),            // 7: lantern.log.Superseded
-	(*Ruling)(nil),                // 8: lantern.log.Ruling
-	(*Guest)(nil),                 // 9: lantern.log.Guest
-	(*Keys)(nil),                  // 10: lantern.log.Keys
-	(*Checkpoint)(nil),            // 11: lantern.log.Checkpoint
-	(*Progress)(nil),              // 12: lantern.log.Progress
-	(*Slot)(nil),                  // 13: lantern.log.Slot
-	(*Block)(nil),                 // 14: lantern.log.Block
-	(*Inbound)(nil),               // 15: lantern.log.Inbound
-	(*State)(nil),                 // 16: lantern.log.State
-	(*Predecessor)(nil),           // 17: lantern.log.Predecessor
-	(*Break)(nil),                 // 18: lantern.log.Break
-	(*Former)(nil),                // 19: lantern.log.Former
-	(*Removal)(nil),               // 20: lantern.log.Removal
-	(*Command)(nil),               // 21: lantern.log.Command
-	(*Member)(nil),                // 22: lantern.log.Member
-	nil,                           // 23: lantern.log.Former.AdminAttributesEntry
-	nil,                           // 24: lantern.log.Former.RulingsEntry
-	nil,                           // 25: lantern.log.Member.RulingsEntry
-	(*signalpb.Event)(nil),        // 26: lantern.signal.Event
-	(*signalpb.Transport)(nil),    // 27: lantern.signal.Transport
-	(*signalpb.Grants)(nil),       // 28: lantern.signal.Grants
-	(*signalpb.GrantsChange)(nil), // 29: lantern.signal.GrantsChange
-	(*signalpb.Guest)(nil),        // 30: lantern.signal.Guest
-	(*signalpb.Track)(nil),        // 31: lantern.signal.Track
-	(signalpb.End_Reason)(0),      // 32: lantern.signal.End.Reason
-	(*signalpb.Policy)(nil),       // 33: lantern.signal.Policy
-	(*Worker)(nil),                // 34: lantern.log.Worker
-	(signalpb.Source)(0),          // 35: lantern.signal.Source
-	(*signalpb.Participant)(nil),  // 36: lantern.signal.Participant
-	(*signalpb.Subscription)(nil), // 37: lantern.signal.Subscription
+	(*Straggler)(nil),             // 3: lantern.log.Straggler
+	(*Presence)(nil),              // 4: lantern.log.Presence
+	(*Settings)(nil),              // 5: lantern.log.Settings
+	(*Credentials)(nil),           // 6: lantern.log.Credentials
+	(*Override)(nil),              // 7: lantern.log.Override
+	(*Superseded)(nil),            // 8: lantern.log.Superseded
+	(*Ruling)(nil),                // 9: lantern.log.Ruling
+	(*Guest)(nil),                 // 10: lantern.log.Guest
+	(*Keys)(nil),                  // 11: lantern.log.Keys
+	(*Checkpoint)(nil),            // 12: lantern.log.Checkpoint
+	(*Progress)(nil),              // 13: lantern.log.Progress
+	(*Slot)(nil),                  // 14: lantern.log.Slot
+	(*Block)(nil),                 // 15: lantern.log.Block
+	(*Inbound)(nil),               // 16: lantern.log.Inbound
+	(*State)(nil),                 // 17: lantern.log.State
+	(*Predecessor)(nil),           // 18: lantern.log.Predecessor
+	(*Break)(nil),                 // 19: lantern.log.Break
+	(*Former)(nil),                // 20: lantern.log.Former
+	(*Removal)(nil),               // 21: lantern.log.Removal
+	(*Command)(nil),               // 22: lantern.log.Command
+	(*Member)(nil),                // 23: lantern.log.Member
+	nil,                           // 24: lantern.log.Former.AdminAttributesEntry
+	nil,                           // 25: lantern.log.Former.RulingsEntry
+	nil,                           // 26: lantern.log.Member.RulingsEntry
+	(*signalpb.Event)(nil),        // 27: lantern.signal.Event
+	(*signalpb.Transport)(nil),    // 28: lantern.signal.Transport
+	(*signalpb.Grants)(nil),       // 29: lantern.signal.Grants
+	(*signalpb.GrantsChange)(nil), // 30: lantern.signal.GrantsChange
+	(*signalpb.Guest)(nil),        // 31: lantern.signal.Guest
+	(*signalpb.Track)(nil),        // 32: lantern.signal.Track
+	(signalpb.End_Reason)(0),      // 33: lantern.signal.End.Reason
+	(*signalpb.Policy)(nil),       // 34: lantern.signal.Policy
+	(*Worker)(nil),                // 35: lantern.log.Worker
+	(signalpb.Source)(0),          // 36: lantern.signal.Source
+	(*signalpb.Participant)(nil),  // 37: lantern.signal.Participant
+	(*signalpb.Subscription)(nil), // 38: lantern.signal.Subscription
 }
 var file_logpb_entry_proto_depIdxs = []int32{
-	26, // 0: lantern.log.Entry.event:type_name -> lantern.signal.Event
-	4,  // 1: lantern.log.Entry.opened:type_name -> lantern.log.Settings
-	5,  // 2: lantern.log.Entry.credentials:type_name -> lantern.log.Credentials
-	27, // 3: lantern.log.Entry.transport:type_name -> lantern.signal.Transport
-	10, // 4: lantern.log.Entry.keys:type_name -> lantern.log.Keys
-	11, // 5: lantern.log.Entry.checkpoint:type_name -> lantern.log.Checkpoint
-	3,  // 6: lantern.log.Entry.presence:type_name -> lantern.log.Presence
-	6,  // 7: lantern.log.Entry.override:type_name -> lantern.log.Override
-	9,  // 8: lantern.log.Entry.guest:type_name -> lantern.log.Guest
-	1,  // 9: lantern.log.Entry.stays:type_name -> lantern.log.Stay
-	28, // 10: lantern.log.Stay.grants:type_name -> lantern.signal.Grants
-	28, // 11: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
-	27, // 12: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
-	6,  // 13: lantern.log.Credentials.override:type_name -> lantern.log.Override
-	28, // 14: lantern.log.Override.signed:type_name -> lantern.signal.Grants
-	29, // 15: lantern.log.Override.change:type_name -> lantern.signal.GrantsChange
-	28, // 16: lantern.log.Override.decided_for:type_name -> lantern.signal.Grants
-	7,  // 17: lantern.log.Override.superseded:type_name -> lantern.log.Superseded
-	29, // 18: lantern.log.Superseded.denials:type_name -> lantern.signal.GrantsChange
-	28, // 19: lantern.log.Superseded.decided_for:type_name -> lantern.signal.Grants
-	30, // 20: lantern.log.Guest.guest:type_name -> lantern.signal.Guest
-	12, // 21: lantern.log.Checkpoint.progress:type_name -> lantern.log.Progress
-	13, // 22: lantern.log.Progress.slots:type_name -> lantern.log.Slot
-	15, // 23: lantern.log.Progress.inbound:type_name -> lantern.log.Inbound
-	14, // 24: lantern.log.Slot.media:type_name -> lantern.log.Block
-	14, // 25: lantern.log.Slot.rtx:type_name -> lantern.log.Block
-	14, // 26: lantern.log.Slot.rtcp:type_name -> lantern.log.Block
-	4,  // 27: lantern.log.State.settings:type_name -> lantern.log.Settings
-	22, // 28: lantern.log.State.members:type_name -> lantern.log.Member
-	31, // 29: lantern.log.State.tracks:type_name -> lantern.signal.Track
-	21, // 30: lantern.log.State.commands:type_name -> lantern.log.Command
-	32, // 31: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
-	20, // 32: lantern.log.State.removals:type_name -> lantern.log.Removal
-	19, // 33: lantern.log.State.formers:type_name -> lantern.log.Former
-	33, // 34: lantern.log.State.policy:type_name -> lantern.signal.Policy
-	9,  // 35: lantern.log.State.guests:type_name -> lantern.log.Guest
-	2,  // 36: lantern.log.State.arrivals:type_name -> lantern.log.Arrivals
-	18, // 37: lantern.log.State.breaks:type_name -> lantern.log.Break
-	19, // 38: lantern.log.State.decided:type_name -> lantern.log.Former
-	30, // 39: lantern.log.State.returning:type_name -> lantern.signal.Guest
-	17, // 40: lantern.log.State.predecessors:type_name -> lantern.log.Predecessor
-	34, // 41: lantern.log.Predecessor.worker:type_name -> lantern.log.Worker
-	23, // 42: lantern.log.Former.admin_attributes:type_name -> lantern.log.Former.AdminAttributesEntry
-	6,  // 43: lantern.log.Former.override:type_name -> lantern.log.Override
-	35, // 44: lantern.log.Former.silenced:type_name -> lantern.signal.Source
-	24, // 45: lantern.log.Former.rulings:type_name -> lantern.log.Former.RulingsEntry
-	26, // 46: lantern.log.Command.outcome:type_name -> lantern.signal.Event
-	36, // 47: lantern.log.Member.participant:type_name -> lantern.signal.Participant
-	5,  // 48: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
-	37, // 49: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
-	12, // 50: lantern.log.Member.progress:type_name -> lantern.log.Progress
-	6,  // 51: lantern.log.Member.override:type_name -> lantern.log.Override
-	35, // 52: lantern.log.Member.silenced:type_name -> lantern.signal.Source
-	35, // 53: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
-	25, // 54: lantern.log.Member.rulings:type_name -> lantern.log.Member.RulingsEntry
-	8,  // 55: lantern.log.Former.RulingsEntry.value:type_name -> lantern.log.Ruling
-	8,  // 56: lantern.log.Member.RulingsEntry.value:type_name -> lantern.log.Ruling
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	27, // 0: lantern.log.Entry.event:type_name -> lantern.signal.Event
+	5,  // 1: lantern.log.Entry.opened:type_name -> lantern.log.Settings
+	6,  // 2: lantern.log.Entry.credentials:type_name -> lantern.log.Credentials
+	28, // 3: lantern.log.Entry.transport:type_name -> lantern.signal.Transport
+	11, // 4: lantern.log.Entry.keys:type_name -> lantern.log.Keys
+	12, // 5: lantern.log.Entry.checkpoint:type_name -> lantern.log.Checkpoint
+	4,  // 6: lantern.log.Entry.presence:type_name -> lantern.log.Presence
+	7,  // 7: lantern.log.Entry.override:type_name -> lantern.log.Override
+	10, // 8: lantern.log.Entry.guest:type_name -> lantern.log.Guest
+	3,  // 9: lantern.log.Entry.straggler:type_name -> lantern.log.Straggler
+	1,  // 10: lantern.log.Entry.stays:type_name -> lantern.log.Stay
+	29, // 11: lantern.log.Stay.grants:type_name -> lantern.signal.Grants
+	3,  // 12: lantern.log.Arrivals.stragglers:type_name -> lantern.log.Straggler
+	29, // 13: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
+	28, // 14: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
+	7,  // 15: lantern.log.Credentials.override:type_name -> lantern.log.Override
+	29, // 16: lantern.log.Override.signed:type_name -> lantern.signal.Grants
+	30, // 17: lantern.log.Override.change:type_name -> lantern.signal.GrantsChange
+	29, // 18: lantern.log.Override.decided_for:type_name -> lantern.signal.Grants
+	8,  // 19: lantern.log.Override.superseded:type_name -> lantern.log.Superseded
+	30, // 20: lantern.log.Superseded.denials:type_name -> lantern.signal.GrantsChange
+	29, // 21: lantern.log.Superseded.decided_for:type_name -> lantern.signal.Grants
+	31, // 22: lantern.log.Guest.guest:type_name -> lantern.signal.Guest
+	13, // 23: lantern.log.Checkpoint.progress:type_name -> lantern.log.Progress
+	14, // 24: lantern.log.Progress.slots:type_name -> lantern.log.Slot
+	16, // 25: lantern.log.Progress.inbound:type_name -> lantern.log.Inbound
+	15, // 26: lantern.log.Slot.media:type_name -> lantern.log.Block
+	15, // 27: lantern.log.Slot.rtx:type_name -> lantern.log.Block
+	15, // 28: lantern.log.Slot.rtcp:type_name -> lantern.log.Block
+	5,  // 29: lantern.log.State.settings:type_name -> lantern.log.Settings
+	23, // 30: lantern.log.State.members:type_name -> lantern.log.Member
+	32, // 31: lantern.log.State.tracks:type_name -> lantern.signal.Track
+	22, // 32: lantern.log.State.commands:type_name -> lantern.log.Command
+	33, // 33: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
+	21, // 34: lantern.log.State.removals:type_name -> lantern.log.Removal
+	20, // 35: lantern.log.State.formers:type_name -> lantern.log.Former
+	34, // 36: lantern.log.State.policy:type_name -> lantern.signal.Policy
+	10, // 37: lantern.log.State.guests:type_name -> lantern.log.Guest
+	2,  // 38: lantern.log.State.arrivals:type_name -> lantern.log.Arrivals
+	19, // 39: lantern.log.State.breaks:type_name -> lantern.log.Break
+	20, // 40: lantern.log.State.decided:type_name -> lantern.log.Former
+	31, // 41: lantern.log.State.returning:type_name -> lantern.signal.Guest
+	18, // 42: lantern.log.State.predecessors:type_name -> lantern.log.Predecessor
+	35, // 43: lantern.log.Predecessor.worker:type_name -> lantern.log.Worker
+	24, // 44: lantern.log.Former.admin_attributes:type_name -> lantern.log.Former.AdminAttributesEntry
+	7,  // 45: lantern.log.Former.override:type_name -> lantern.log.Override
+	36, // 46: lantern.log.Former.silenced:type_name -> lantern.signal.Source
+	25, // 47: lantern.log.Former.rulings:type_name -> lantern.log.Former.RulingsEntry
+	27, // 48: lantern.log.Command.outcome:type_name -> lantern.signal.Event
+	37, // 49: lantern.log.Member.participant:type_name -> lantern.signal.Participant
+	6,  // 50: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
+	38, // 51: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
+	13, // 52: lantern.log.Member.progress:type_name -> lantern.log.Progress
+	7,  // 53: lantern.log.Member.override:type_name -> lantern.log.Override
+	36, // 54: lantern.log.Member.silenced:type_name -> lantern.signal.Source
+	36, // 55: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
+	26, // 56: lantern.log.Member.rulings:type_name -> lantern.log.Member.RulingsEntry
+	9,  // 57: lantern.log.Former.RulingsEntry.value:type_name -> lantern.log.Ruling
+	9,  // 58: lantern.log.Member.RulingsEntry.value:type_name -> lantern.log.Ruling
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_logpb_entry_proto_init() }
@@ -3128,6 +3309,7 @@ func file_logpb_entry_proto_init() {
 		(*Entry_RefusedSecret)(nil),
 		(*Entry_FeedLost)(nil),
 		(*Entry_PlacesLapsed)(nil),
+		(*Entry_Straggler)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3135,7 +3317,7 @@ func file_logpb_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_logpb_entry_proto_rawDesc), len(file_logpb_entry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

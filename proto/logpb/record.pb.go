@@ -153,7 +153,11 @@ type Claim struct {
 	// Unset for most claims.
 	Crashes *Crashes `protobuf:"bytes,7,opt,name=crashes,proto3" json:"crashes,omitempty"`
 	// The store's history in which the claim was made, or 0 if an older build made it.
-	History       uint64 `protobuf:"varint,60,opt,name=history,proto3" json:"history,omitempty"`
+	History uint64 `protobuf:"varint,60,opt,name=history,proto3" json:"history,omitempty"`
+	// Set for a new room: the shard's era, which a change of shards leaves behind its epochs, and the
+	// highest epoch of any room that had been deleted in the copy from which that era began.
+	Era           uint32 `protobuf:"varint,61,opt,name=era,proto3" json:"era,omitempty"`
+	EndedThrough  uint64 `protobuf:"varint,62,opt,name=ended_through,json=endedThrough,proto3" json:"ended_through,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -240,6 +244,20 @@ func (x *Claim) GetCrashes() *Crashes {
 func (x *Claim) GetHistory() uint64 {
 	if x != nil {
 		return x.History
+	}
+	return 0
+}
+
+func (x *Claim) GetEra() uint32 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *Claim) GetEndedThrough() uint64 {
+	if x != nil {
+		return x.EndedThrough
 	}
 	return 0
 }
@@ -492,7 +510,7 @@ const file_logpb_record_proto_rawDesc = "" +
 	"\x12logpb/record.proto\x12\vlantern.log\"H\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x12(\n" +
-	"\x05claim\x18\x02 \x01(\v2\x12.lantern.log.ClaimR\x05claim\"\x9f\x03\n" +
+	"\x05claim\x18\x02 \x01(\v2\x12.lantern.log.ClaimR\x05claim\"\xd6\x03\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12.\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x18.lantern.log.Claim.CauseR\x05cause\x12)\n" +
@@ -501,7 +519,9 @@ const file_logpb_record_proto_rawDesc = "" +
 	"\atime_us\x18\x05 \x01(\x03R\x06timeUs\x12%\n" +
 	"\x0eprevious_epoch\x18\x06 \x01(\x04R\rpreviousEpoch\x12.\n" +
 	"\acrashes\x18\a \x01(\v2\x14.lantern.log.CrashesR\acrashes\x12\x18\n" +
-	"\ahistory\x18< \x01(\x04R\ahistory\"j\n" +
+	"\ahistory\x18< \x01(\x04R\ahistory\x12\x10\n" +
+	"\x03era\x18= \x01(\rR\x03era\x12#\n" +
+	"\rended_through\x18> \x01(\x04R\fendedThrough\"j\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rCAUSE_CREATED\x10\x01\x12\x10\n" +

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -27,6 +28,10 @@ type Shard struct {
 	asking bool
 	// copying is the copy that is under way, or nil.
 	copying *copying
+	// whole is set from the end of a copy to the start of the next. deleted is the highest epoch of any deletion since a start.
+	whole   bool
+	deleted room.Epoch
+	past    Past
 }
 
 // copying is a copy of the list of rooms that comes in pages, while changes go on.
@@ -54,7 +59,7 @@ type Update struct {
 func New() *Shard { return &Shard{rooms: map[string]Owner{}, workers: map[uint64]bool{}} }
 
 // Owner looks up a room. The answer may be out of date, but was once true.
-func (s *Shard) Owner(room string) Owner { return s.rooms[room] }
+func (s *Shard) Owner(name string) Owner { return s.rooms[name] }
 
 // Era returns the era of the list, or 0 before the first answer.
 func (s *Shard) Era() uint32 { return s.era }
@@ -74,6 +79,9 @@ func (s *Shard) Sync() *clusterpb.ToStore {
 // Apply takes the next message from the shard's leader.
 func (s *Shard) Apply(m *clusterpb.Directory) (u Update) {
 	follows := m.GetAfter() == s.revision && (m.GetEra() == s.era || m.GetEra() == 0)
+	if m.GetAnswer() || m.GetWhole() {
+		s.past.through = room.Epoch(m.GetEndedThrough())
+	}
 	switch {
 	case m.GetWhole(): // From a store that has no revisions.
 		s.beginCopy(m)
@@ -100,7 +108,7 @@ func (s *Shard) Apply(m *clusterpb.Directory) (u Update) {
 
 // beginCopy keeps the old list in use meanwhile, unless it is of another era.
 func (s *Shard) beginCopy(m *clusterpb.Directory) {
-	if m.GetEra() != s.era {
+	if s.keepList(); m.GetEra() != s.era {
 		clear(s.rooms)
 	}
 	s.era, s.asking = m.GetEra(), false
@@ -124,8 +132,8 @@ func (s *Shard) page(m *clusterpb.Directory) (u Update) {
 }
 
 func (s *Shard) endCopy(u *Update) {
-	maps.DeleteFunc(s.rooms, func(room string, _ Owner) bool { return !s.copying.current[room] })
-	s.copying, s.complete, u.Replaced = nil, true, true
+	maps.DeleteFunc(s.rooms, func(name string, _ Owner) bool { return !s.copying.current[name] })
+	s.copying, s.complete, s.whole, u.Replaced = nil, true, true, true
 }
 
 // change applies a message's rooms and workers.
@@ -154,6 +162,7 @@ func (s *Shard) list(m *clusterpb.Directory, gone []uint64) Update {
 func (s *Shard) set(entry *clusterpb.Ownership) {
 	if entry.GetWorker() == 0 {
 		delete(s.rooms, entry.GetRoom())
+		s.deleted = max(s.deleted, room.Epoch(entry.GetEpoch()))
 	} else {
 		s.rooms[entry.GetRoom()] = Owner{entry.GetEpoch(), entry.GetWorker()}
 	}

@@ -15,7 +15,22 @@ func newEra() *signalpb.Error {
 
 // mayHaveLost reports whether a meeting that has no room may have been lost with the store, and not have ended.
 func (store Store) mayHaveLost(life uint64) bool {
-	return life < store.EraStart && room.Epoch(store.EraStart).Early(store.Clock)
+	return life < store.EraStart && room.Epoch(store.EraStart).Early(store.Clock) && !store.Past.Covers(room.Epoch(life), store.Clock)
+}
+
+// outlived reports a session whose meeting an owner might take for lost, though the gateway knows that it has ended.
+func (s *Session) outlived(store Store) bool {
+	life := cmp.Or(s.life, s.admission.GetPrevious().GetLife())
+	if life == 0 || life >= s.room.eraStart(store) {
+		return false
+	}
+	// The number of shards changes only while there are no rooms.
+	return s.resharded || store.Past.Outlasts(s.room.name, room.Epoch(life))
+}
+
+// eraStart is the first epoch of the newest era that the store or the room is known to be in.
+func (r *Room) eraStart(store Store) uint64 {
+	return max(store.EraStart, uint64(room.FirstEpoch(room.Epoch(r.claim.GetEpoch()).Era())))
 }
 
 // forgotten reports that the session dates from an earlier era, and is not being carried over.
@@ -26,7 +41,7 @@ func (s *Session) forgotten(store Store) bool {
 
 // endIfLost takes word that there is no room, and sends the client to join again if its meeting may have been lost.
 func (s *Session) endIfLost(store Store) bool {
-	lost := s.forgotten(store) && store.mayHaveLost(s.life)
+	lost := s.forgotten(store) && store.mayHaveLost(s.life) && !s.outlived(store)
 	if lost {
 		s.End(newEra())
 	}
@@ -36,8 +51,7 @@ func (s *Session) endIfLost(store Store) bool {
 // carryOver takes a guest into a new era, once the room is in that or has no owner. Her connection
 // has held, so she was neither denied nor sent away, and her token needs no second check.
 func (s *Session) carryOver(store Store) {
-	claim := s.room.claim
-	start := max(store.EraStart, uint64(room.FirstEpoch(room.Epoch(claim.GetEpoch()).Era())))
+	claim, start := s.room.claim, s.room.eraStart(store)
 	if s.joining() && s.waited && s.life != 0 && s.life < start && (claim.GetOwner() == nil || claim.GetEpoch() >= start) {
 		s.detach()
 		s.life, s.expired, s.admission.CarriedOver = 0, false, true

@@ -9,6 +9,7 @@ package session
 import (
 	"time"
 
+	"github.com/lanternwork/lantern/internal/gateway/directory"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -44,6 +45,8 @@ type Store struct {
 	Expected bool
 	// EraStart is the first epoch of the shard's present era, or 0 if that is not known.
 	EraStart uint64
+	// Past says which meetings of earlier eras have ended.
+	Past *directory.Past
 	// Clock is the shard's time since 1970, or 0 if that is not known.
 	Clock time.Duration
 	// RoomVersion is the newest that every worker can run, or 0 if that is not known.

@@ -35,8 +35,8 @@ func (s *Session) wait() {
 
 // whyNotStart returns the answer to a join that finds no room, or nil if it may have one made.
 func (s *Session) whyNotStart(now time.Time) *signalpb.Error {
-	switch previous := s.admission.GetPrevious().GetLife(); {
-	case s.life != 0, previous != 0 && !s.room.host.Store().mayHaveLost(previous):
+	switch previous, store := s.admission.GetPrevious().GetLife(), s.room.host.Store(); {
+	case s.life != 0, previous != 0 && (!store.mayHaveLost(previous) || s.outlived(store)):
 		return gone()
 	case s.expired:
 		return room.TokenExpired()

@@ -86,7 +86,7 @@ func (r *Room) Enter(now time.Time, client Client, hello Hello) *Session {
 		tokenGuard:  guardOf(hello.Admission),
 		participant: hello.Participant, position: hello.Position, began: hello.Position,
 		route: routeMemory{ssrcs: hello.SSRCs, sequence: hello.Sequence},
-		epoch: hello.Ticket.GetEpoch(), served: hello.Ticket, foreign: hello.Foreign,
+		epoch: hello.Ticket.GetEpoch(), served: hello.Ticket, foreign: hello.Foreign, resharded: hello.Resharded,
 	}
 	r.sessions = append(r.sessions, s)
 	r.connect(now, s)
@@ -132,6 +132,9 @@ func (r *Room) connect(now time.Time, s *Session) {
 		s.detach()
 	}
 	switch forgotten := s.forgotten(store); {
+	case s.outlived(store):
+		s.End(gone())
+		return
 	case forgotten && !room.OwnersInvite(store.RoomVersion):
 		s.End(newEra())
 		return

@@ -57,14 +57,16 @@ type Hello struct {
 	Ticket *logpb.Claim
 	// Foreign means that the ticket is of another history of the store, whose log may lack what the client knows.
 	Foreign bool
+	// Resharded means that the ticket is from when the store had another number of shards.
+	Resharded bool
 }
 
 // Session is a client's place in a room, and all that it takes to attach the client to the next owner.
 type Session struct {
 	// foreign is set until the store has answered a question that followed the session's ticket.
 	foreign bool
-	// probe is that of the session's Hello.
-	probe bool
+	// These are as in the session's Hello.
+	probe, resharded bool
 
 	room   *Room
 	client Client

@@ -118,7 +118,7 @@ func (d *directory) subscribe(gateway *Peer, cursor *clusterpb.DirectoryCursor, 
 		gateway.Send(whole())
 		return
 	}
-	answer := &clusterpb.Directory{Answer: true, Era: d.table.Header().Era, Revision: d.revision}
+	answer := &clusterpb.Directory{Answer: true, Era: d.table.Header().Era, EndedThrough: d.table.Header().EndedThrough, Revision: d.revision}
 	answer.Workers, answer.WorkersGone = d.workersSince(cursor.GetWorkers())
 	if d.knows(cursor) {
 		changes, _ := d.table.ChangesAfter(cursor.GetRevision())
