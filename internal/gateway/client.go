@@ -16,6 +16,7 @@ import (
 	"github.com/lanternwork/lantern/internal/enum"
 	"github.com/lanternwork/lantern/internal/gateway/session"
 	"github.com/lanternwork/lantern/internal/gateway/socket"
+	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -54,6 +55,8 @@ type client struct {
 	sender     *sender
 	unattached *rate.Limiter
 
+	// shown is the commit in a resume's ticket, until the room has it.
+	shown *clusterpb.LeaderHeartbeat
 	// The first message sets room. Its lock guards session.
 	room        atomic.Pointer[localRoom]
 	session     *session.Session

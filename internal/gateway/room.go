@@ -25,6 +25,8 @@ type localRoom struct {
 	sessions *session.Room
 	// epoch is that of the last owner that the sessions followed, or 0 if the room has none.
 	epoch uint64
+	// shown is the furthest commit in its clients' tickets.
+	shown *clusterpb.LeaderHeartbeat
 	// timer is set for due, unless that is zero.
 	timer *time.Timer
 	due   time.Time
@@ -116,7 +118,7 @@ func (r *localRoom) Subscribe(owner *logpb.Worker) session.Channel {
 
 func (r *localRoom) Lost(owner *logpb.Worker) bool { return r.g.fleet.worker(owner).lost() }
 
-func (r *localRoom) Ticket(claim *logpb.Claim) []byte { return r.g.sealTicket(r.name, claim) }
+func (r *localRoom) Ticket(claim *logpb.Claim) []byte { return r.g.sealTicket(r.name, claim, r.shown) }
 
 func (r *localRoom) Relays(participant uint32) []*signalpb.IceServer {
 	return r.g.relay.servers(r.name, participant, time.Now())

@@ -11,9 +11,11 @@ import (
 // A ticket is a room's claim and a commit of the store, sealed with the room's name. It is no
 // credential. It is sealed so that no client can point a gateway at an address of its choice, and
 // so that it is a gateway's word, which may outlast every server, that the commit was made.
-func (g *gateway) sealTicket(name string, claim *logpb.Claim) []byte {
+//
+// Shown is the furthest commit in the tickets of the room's clients. A gateway without the store has the claim from those.
+func (g *gateway) sealTicket(name string, claim *logpb.Claim, shown *clusterpb.LeaderHeartbeat) []byte {
 	ticket := &clusterpb.Ticket{Epoch: claim.GetEpoch(), Owner: claim.GetOwner(), Shards: uint32(g.store.Count())}
-	if c := g.store.Furthest(g.store.For(name)); c != nil {
+	if c := further(g.store.Furthest(g.store.For(name)), shown); c != nil {
 		ticket.Commit = &clusterpb.LeaderHeartbeat{
 			Term: c.Term, Progress: c.Progress, Store: c.Store, Era: c.Era, History: c.History, RaftTerm: c.RaftTerm,
 		}
@@ -21,15 +23,24 @@ func (g *gateway) sealTicket(name string, claim *logpb.Claim) []byte {
 	return g.credentials.Seal(session.Encode(ticket), []byte(name))
 }
 
-// openTicket holds the store to a ticket's commit, and adds what it says to a hello. It ignores a ticket
+// further returns the later of two commits, or the first if they are of different stores. Either may be nil.
+func further(a, b *clusterpb.LeaderHeartbeat) *clusterpb.LeaderHeartbeat {
+	if a == nil || b.GetStore() == a.GetStore() && b.GetProgress() > a.GetProgress() {
+		return b
+	}
+	return a
+}
+
+// openTicket holds the store to a ticket's commit, which it returns, and adds what it says to a hello. It ignores a ticket
 // that it cannot open. A call can outlive a sealing key, and with the store up a resume needs no ticket.
-func (g *gateway) openTicket(name string, sealed []byte, hello *session.Hello) {
+func (g *gateway) openTicket(name string, sealed []byte, hello *session.Hello) *clusterpb.LeaderHeartbeat {
 	ticket := new(clusterpb.Ticket)
 	plain, err := g.credentials.Open(sealed, []byte(name))
 	if err != nil || proto.Unmarshal(plain, ticket) != nil {
-		return
+		return nil
 	}
 	hello.Ticket = &logpb.Claim{Epoch: ticket.GetEpoch(), Owner: ticket.GetOwner()}
 	hello.Foreign = g.store.Testify(g.store.For(name), ticket.GetCommit())
 	hello.Resharded = ticket.GetShards() != 0 && int(ticket.GetShards()) != g.store.Count()
+	return ticket.GetCommit()
 }

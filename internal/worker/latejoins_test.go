@@ -125,6 +125,24 @@ func TestAResumeStaysInItsMeeting(t *testing.T) {
 	})
 }
 
+func TestAResumeStaysOutOfAMeetingWhoseEndIsYetToCommit(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		join := d.asking("ada")
+		join.Admission.AskedUs = 0
+		ada := d.arrive(join)
+		d.admin(`end {}`)
+		d.w.until(func() bool { return d.claim() == nil })
+		d.arrive(join).ask(`message {topic: "of the next meeting"}`)
+		d.w.store.depose(400 * ms)
+		end := &clusterpb.Command{Room: d.room, Epoch: d.claim().Epoch, Id: 1, Change: changeOf(`end {}`)}
+		d.send(d.claim(), &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Command{Command: end}, StoreAvailable: true})
+		d.w.run(20 * ms)
+		again := ada.wake()
+		expect(t, "her resume", again.closed.GetCode(), codeGone)
+		expect(t, "the events that it brings", len(again.events), 0)
+	})
+}
+
 func TestGuestsReopenNoMeeting(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		d.arrive(d.asking("host"))

@@ -190,7 +190,7 @@ func (r *reception) resume(s *session) bool {
 	switch {
 	case r.state.Forked(resume):
 		r.inviteBack(s, "the store has lost changes that this client may have seen")
-	case p == nil || !p.holds(resume.Secret) || r.state.Member(p.id) != nil && r.state.Over(room.Epoch(resume.Life)):
+	case p == nil || !p.holds(resume.Secret) || resume.Life != 0 && r.state.Life().Follows(room.Epoch(resume.Life)):
 		r.turnAway(s)
 	case r.state.Member(p.id) == nil && r.state.TimedOut(resume.Secret):
 		r.park(s) // Its own departure in the feed would end the client, which is to join again.

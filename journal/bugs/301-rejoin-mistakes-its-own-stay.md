@@ -1,6 +1,6 @@
 # 301. A rejoin took its own stay for a phone's, and a phone's for its own
 
-**Found by** a model that read the fix of [200](200-rejoin-bound-to-nothing.md), as two leads. Both were reproduced in virtual time, and not on real processes.
+**Found by** a model that read the fix of [200](200-rejoin-bound-to-nothing.md), as two leads. The seeded simulation of eras found the second too. Both were reproduced in virtual time, and not on real processes.
 
 **Showed as**
 

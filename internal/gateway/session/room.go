@@ -86,7 +86,8 @@ func (r *Room) Enter(now time.Time, client Client, hello Hello) *Session {
 		tokenGuard:  guardOf(hello.Admission),
 		participant: hello.Participant, position: hello.Position, began: hello.Position,
 		route: routeMemory{ssrcs: hello.SSRCs, sequence: hello.Sequence},
-		epoch: hello.Ticket.GetEpoch(), served: hello.Ticket, foreign: hello.Foreign, resharded: hello.Resharded,
+		epoch: hello.Ticket.GetEpoch(), served: hello.Ticket, resharded: hello.Resharded,
+		foreign: hello.Foreign || contradicts(hello.Ticket, r.claim),
 	}
 	r.sessions = append(r.sessions, s)
 	r.connect(now, s)
@@ -142,6 +143,8 @@ func (r *Room) connect(now time.Time, s *Session) {
 		if s.detach(); store.Outage == nil {
 			r.Locate(now)
 		}
+	case !forgotten && !s.disowned.IsZero():
+		s.endIfDisowned(now)
 	case s.state != detached:
 	case r.claim.GetOwner() == nil, s.foreign && store.Outage == nil:
 		if store.Outage == nil {
@@ -265,6 +268,9 @@ func (r *Room) Located(now time.Time, reply *clusterpb.Reply) {
 	switch {
 	case reply == nil: // The next retry asks again, or refuses.
 	case reply.GetClaim() != nil:
+		if r.claim == r.known {
+			r.fallBackTo(now, reply.GetClaim())
+		}
 		r.Follow(now, reply.GetClaim())
 		// The first answer about each wait is kept, so that clients are told once.
 		wait := time.Duration(reply.GetQuarantineMs()) * time.Millisecond

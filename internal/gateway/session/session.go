@@ -68,6 +68,9 @@ type Session struct {
 	// These are as in the session's Hello.
 	probe, resharded bool
 
+	// disowned is when the store was found to lack the claim that served the session, or zero.
+	disowned time.Time
+
 	room   *Room
 	client Client
 	// index is its place in the room's list.

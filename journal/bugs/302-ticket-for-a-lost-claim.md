@@ -1,0 +1,17 @@
+# 302. After a restore, calls hung for good on a claim that the store had lost
+
+**Found by** a model that tested the store.
+
+**Showed as** 12 clients without media or an answer for as long as anybody watched, and newcomers to their rooms too, in 4 runs of 4. The gateways had restarted in the outage before the restore.
+The same followed when a store that had been founded again came back on its first disks.
+
+**Cause.** A gateway that had never heard the store replaced each ticket by one with no commit, so nobody was left to start an era. And a room followed a ticket's claim above anything that the store said.
+
+**Fix.** A new ticket keeps the furthest commit of those that the room's clients showed. The store's answer outranks any claim that was known before the question (`session/rollback.go`).
+Whoever was served under a claim that it lacks waits 2 s for an era. She is then told to join again, or gets `GONE` if the room's epoch is below hers, since her gate would drop all that came.
+
+**Rejected.** Starting an era for such a claim. A ticket of another store with the same keys could then end every meeting.
+
+**Tests.** `TestAGatewayWithoutTheStorePassesOnATicketsCommit` and `TestATicketForALostClaimStallsNobody` failed before. On real processes all 12 are back in a new era, and in the second case the three calls end with that reason.
+
+**Cost.** None in a sound store.
