@@ -82,7 +82,7 @@ through the production gateways' sessions, for about two minutes of virtual time
 
 | It draws | How |
 | --- | --- |
-| Late and repeated copies | A link is held up for as much as 85 s. Its sender gives it up and repeats everything on another, and the first still delivers. That is done to clients, the app, gateways toward workers, and both toward the store. Nothing is copied between workers |
+| Late and repeated copies | A link is held up for as much as 85 s. Its sender gives it up and repeats everything on another, and the first still delivers. That is done to clients, the app, gateways toward workers, and both toward the store |
 | Names that are used again | The app ends the meeting, and somebody calls within 30 ms. Four identities are shared by all |
 | Guests, grants, sleepers | The app admits, denies, removes and changes grants while its subject is away, often just before she is back |
 | Older builds | A quarter of the clients state no age and no meeting. In a third of the seeds the gateways state no age |
@@ -92,6 +92,16 @@ Two of those need half a minute in which nothing else happens, and 200 seeds of 
 
 `TestRandomSchedulesOfPolicies` adds locks, waiting rooms and caps that change while copies of joins are on their way. Its checker holds each join to the policy, and a refusal to be final.
 It found nothing in 1,500 seeds. A cap that is off by one, a lock that knows the removed, and a late copy of a refused join each pass the random meetings, and fail here.
+
+Three more tests each add draws of their own, so that the seeds above stay as they were.
+
+| `TestRandomSchedulesOf` | Adds | And checks |
+| --- | --- | --- |
+| `Eras` | The store goes back to a copy of its disks, or to none, and begins an era, often while somebody sleeps. Its nodes also restart with no loss | The checker's truth goes back with the disks. No stay or feed crosses an era. A client is invited back, and gets in, unless its meeting's end, a removal or another page came between |
+| `Repeats` | Tokens that last 200 ms to 20 s, and calls that are repeated under a key for 85 s, through either gateway | A call is decided once, in its own meeting, and always gets the log's answer. Only a guest outlasts a token |
+| `LateCopies` | With media: a drain's request, state and relay, an eviction or a worker's writes come up to 15 s late, on a link that was given up | All seven promises. Only the wait excuses a gap, and not the late arrival |
+
+They found half of [bug 301](bugs/301-rejoin-mistakes-its-own-stay.md), and [bug 381](bugs/381-resume-into-an-ending-meeting.md). They restore no room that has media, and every era is announced at once.
 
 The random meetings found [bug 170](bugs/170-removal-told-before-its-commit.md). It also met a limit: a released client that sleeps through its meeting's end and the log's, with a join unanswered, starts the next meeting when it repeats that join.
 Two seeds in fifty did not replay exactly: a meeting's end told its people in a map's order, and the app's sessions shared a number.
@@ -156,7 +166,7 @@ found no natural schedule that assigns an epoch twice.
 
 | Rule or fault | Why not | Held by |
 | --- | --- | --- |
-| The fence key, reads after a fenced commit, disks and eras | etcd is a list of batches here, with one leader at a time | `internal/store`, `ledger` and `member` |
+| The fence key, reads after a fenced commit, disks, and what starts an era | etcd is a list of batches here, with one leader at a time | `internal/store`, `ledger` and `member` |
 | Epochs never repeat after a deletion | It is not checked where rooms end | `TestEpochsNeverRepeat` |
 | The epoch gate and its 60 ms hold; what a gateway refuses | Clients and gateways are models | `client`, `sdk/js`, `internal/gateway` |
 | The guard of 2,048 | It breaks no promise: the index histories also pass with a guard of 0. It spares NACKs | |

@@ -78,6 +78,11 @@ var mutants = []mutant{
 	{"the removed are not invited back", "RandomSchedulesOfMeetings", "P1", []string{"room/formers.go", "former != nil && !former.Removed", "former != nil"}},
 	{"no copy of a refused join gets in later", "RandomSchedulesOfPolicies", "P1", []string{"worker/requests.go", "refusal == nil && r.state.Refused(secret)", "false"}},
 	{"only a real refusal turns earlier joins away", "RandomSchedules", "P1", []string{"store/lead/ownership.go", "t.refusals.latest(room.Name)", "clock"}},
+	{"a rejoin names its last stay", "RandomSchedulesOfEras", "P1", []string{"room/arrivals.go", "admission.GetPrevious(), now)", "nil, now)"}},
+	{"an era invites nobody who was removed", "RandomSchedulesOfEras", "P1", []string{"room/rejoins.go", "return !stay.Removed", "return true"}},
+	{"a policy outlasts an era", "RandomSchedulesOfEras", "P1", []string{"room/life.go", "entrance{policy: s.entrance.policy, ", "entrance{"}},
+	{"a key outlasts its meeting", "RandomSchedulesOfRepeats", "P1", []string{"room/commands.go", "c.UntilUs = nowUs + appRepeats.Microseconds()", "c.UntilUs = nowUs"}},
+	{"an expired token admits no newcomer", "RandomSchedulesOfRepeats", "P1", []string{"worker/requests.go", "case s.join.Expired != nil:", "case false:"}},
 
 	// Indexes.
 	{"a crash claim brings new blocks", "EveryWorkerDies", "P4", []string{"room/apply.go", "index.Advance(s.settings, m.Progress)", ""}},

@@ -22,6 +22,8 @@ type caller struct {
 	guest          bool
 	// A released client names no meeting and no age, and cannot play missed messages.
 	released bool
+	// keepsToken has it join again with the token that it has, as one does that cannot fetch another.
+	keepsToken bool
 
 	conn       *simConn
 	dialled    time.Duration
@@ -43,18 +45,25 @@ type caller struct {
 
 func (v *venue) call(identity string, guest bool, late time.Duration) *caller {
 	c := &caller{v: v, name: fmt.Sprint(identity, "#", len(v.callers)+1), identity: identity, guest: guest, released: v.w.chance(0.25), late: late}
+	c.keepsToken = v.tokenLives != nil && v.w.chance(0.4)
 	v.w.tell("%s calls (guest: %v, released: %v)", c.name, guest, c.released)
 	v.callers = append(v.callers, c)
-	c.begin()
+	c.begin(&askedJoin{})
 	c.dial()
 	return c
 }
 
-// begin takes a fresh token and secret.
-func (c *caller) begin() {
+// begin takes a fresh secret, and a token. Of the last join it keeps the stay that it was to continue.
+func (c *caller) begin(last *askedJoin) {
 	w := c.v.w
 	c.secret = binary.BigEndian.AppendUint64(make([]byte, room.SecretSize-8), w.random.Uint64())
-	c.join = &askedJoin{identity: c.identity, issued: w.now, guest: c.guest}
+	c.join = &askedJoin{identity: c.identity, caller: c, token: last.token, guest: c.guest, previous: last.previous, previousLife: last.previousLife}
+	if last.token == nil || !c.keepsToken {
+		c.join.token = &heldToken{issued: w.now, expires: w.now + time.Hour}
+		if c.v.tokenLives != nil {
+			c.join.token.expires = w.now + pick(w, c.v.tokenLives...)
+		}
+	}
 	c.v.asked[joinKey(room.HashSecret(c.secret))] = c.join
 	c.sent, c.life, c.stay, c.counter, c.undecided = false, 0, nil, 0, nil
 }
@@ -93,11 +102,17 @@ func (c *caller) hello() *signalpb.ClientMessage {
 	} else if c.released {
 		c.join.renewed = w.now
 	}
-	issued := simOrigin + c.join.issued
-	pass := fmt.Sprintf("grants {message: true wait: %v} issued_us: %d expires_us: %d", c.guest, issued.Microseconds(), (issued + time.Hour).Microseconds())
+	issued, expires := simOrigin+c.join.token.issued, simOrigin+c.join.token.expires
+	pass := fmt.Sprintf("grants {message: true wait: %v} issued_us: %d expires_us: %d", c.guest, issued.Microseconds(), expires.Microseconds())
 	join := &signalpb.Join{
 		Token: pass, Secret: c.secret, Retry: c.sent, Life: c.life,
 		Transport: &signalpb.Transport{Fingerprint: make([]byte, 32)},
+	}
+	if c.join.previousLife != 0 {
+		join.Previous = &signalpb.PreviousStay{Life: c.join.previousLife}
+		if c.join.previous != nil {
+			join.Previous.Participant = c.join.previous.id
+		}
 	}
 	if c.sent = true; !c.released {
 		join.AgeMs = new(uint32((w.now - c.join.at).Milliseconds()))
@@ -216,24 +231,51 @@ func (c *caller) closed(why *signalpb.Error) {
 		if s == nil {
 			w.require(c.v.stays[joinKey(room.HashSecret(c.secret))] == nil || c.v.undated, "P1", "the join of %s has committed, and is refused: %v", c.name, why)
 			c.join.refused = true
-			c.begin()
+			c.begin(c.join)
 		}
 	case signalpb.Error_CODE_REJOIN:
 		// The client now fetches a fresh token, which would lift a removal.
-		w.require(s == nil || s.removedAt == 0 || c.dialled < s.removedAt, "P1", "%s was removed, and is invited back", c.name)
-		w.require(s == nil || s.until != 0, "P2", "%s is in the room, and must join again: %v", c.name, why)
+		w.require(s == nil || !c.v.removedBy(s, c.dialled), "P1", "%s was removed, and is invited back", c.name)
+		w.require(s == nil || s.until != 0 || s.meeting.interrupted, "P2", "%s is in the room, and must join again: %v", c.name, why)
 		w.tell("%s joins again: %s", c.name, why.Message)
 		w.seen["rejoins"]++
-		c.begin()
+		c.rejoin()
 	default:
-		w.require(s == nil || s.until != 0, "P1", "%s is in the room, and is told %v", c.name, why)
-		if s == nil && (why.Code == signalpb.Error_CODE_FORBIDDEN || why.Code == signalpb.Error_CODE_LIMIT) {
-			w.seen["joins refused for good"]++
-			c.join.refused = true
+		w.require(s == nil || s.until != 0 || s.meeting.interrupted && c.v.whyOver(s) != "", "P1", "%s is in the room, and is told %v", c.name, why)
+		if s == nil && why.Code != signalpb.Error_CODE_GONE {
+			c.turnedAway(why)
 		}
 		c.end(why.Message)
 	}
 	c.conn.Close()
+}
+
+// rejoin names the last stay that the client was told of, or its wait as a guest.
+func (c *caller) rejoin() {
+	last := *c.join
+	switch {
+	case c.released:
+	case c.stay != nil:
+		last.previous, last.previousLife = c.stay, c.life
+	case last.previousLife == 0:
+		last.previousLife = c.life
+	}
+	c.begin(&last)
+}
+
+// turnedAway takes the refusal of a join, for good.
+func (c *caller) turnedAway(why *signalpb.Error) {
+	w, join := c.v.w, c.join
+	w.seen["joins refused for good"]++
+	if join.refused = true; why.Code != signalpb.Error_CODE_UNAUTHENTICATED {
+		return
+	}
+	w.seen["joins refused for their token"]++
+	w.require(w.now > join.token.expires, "P1", "the token of %s is refused before it expires", c.name)
+	s := c.v.stays[joinKey(room.HashSecret(c.secret))]
+	w.require(s == nil || s.until != 0 || s.meeting.interrupted, "P1", "%s is in the room, and its token is refused", c.name)
+	m := join.waitedIn
+	w.require(m == nil || m.ended || m.interrupted || c.v.lastStay(c.identity) != nil, "P1", "the token of %s expires while it waits", c.name)
 }
 
 func (c *caller) end(why string) {
@@ -268,13 +310,13 @@ func (c *caller) chat() {
 
 // settled reports that nothing is owed to it.
 func (c *caller) settled() bool {
-	if c.over || c.stay == nil {
-		return c.over || c.join.waitedIn != nil && !c.join.waitedIn.ended && !c.join.waitedIn.admitted[c.identity]
+	if m := c.join.waitedIn; c.over || c.stay == nil {
+		return c.over || m != nil && !m.ended && !m.admitted[c.identity]
 	}
 	for position := range c.stay.feed {
 		if position > c.position {
 			return false
 		}
 	}
-	return len(c.undecided) == 0
+	return len(c.undecided) == 0 && !c.stay.meeting.interrupted
 }

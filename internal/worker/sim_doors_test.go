@@ -1,10 +1,6 @@
 package worker
 
-import (
-	"fmt"
-
-	"github.com/lanternwork/lantern/proto/signalpb"
-)
+import "fmt"
 
 // lapseAtTheDoor draws a change of policy, or any other lapse.
 func (v *venue) lapseAtTheDoor() {
@@ -30,21 +26,26 @@ func (v *venue) lapseAtTheDoor() {
 	}
 }
 
-// checkDoor holds a join at a position to the meeting's policy, by the checker's own reading of docs/api.md.
-func (v *venue) checkDoor(m *venueMeeting, s *stay, position uint64) {
+// checkDoor holds a join to the meeting's policy, by the checker's own reading of docs/api.md. Last is the identity's stay before it, or nil.
+func (v *venue) checkDoor(m *venueMeeting, s, last *stay) {
 	var present uint32
-	var last *stay
 	for _, other := range m.stays {
 		if other.until == 0 {
 			present++
 		}
-		if other.identity == s.identity && (last == nil || other.from > last.from) {
-			last = other
-		}
 	}
-	known := m.admitted[s.identity] || last != nil && last.left != signalpb.Leave_REASON_REMOVED
-	seated := m.admitted[s.identity] || last != nil && last.left == signalpb.Leave_REASON_REPLACED && last.until+1 == position
+	known := m.admitted[s.identity] || last != nil && v.removed[s.identity].committed < last.entered
+	putOutByAnEra := last != nil && last.meeting != m && last.until == 0
+	seated := m.admitted[s.identity] || last.replacedAt(m, s.from) || putOutByAnEra
 	most := m.policy.GetMaxParticipants()
 	v.w.require(known || !m.policy.GetLocked() && !m.policy.GetWaitingRoom(), "P1", "%s walks in past {%v}", s.identity, m.policy)
 	v.w.require(seated || most == 0 || present < most, "P1", "%s gets in beside %d others, past {%v}", s.identity, present, m.policy)
+}
+
+// checkToken lets a token outlast its expiry only for a join that a gateway had in time, or for a guest who waited with it.
+func (v *venue) checkToken(join *askedJoin) {
+	v.w.require(join.timely || join.token.waited, "P1", "%s gets in with a token that had expired", join.identity)
+	if v.w.now > join.token.expires {
+		v.w.seen["joins that outlasted their token"]++
+	}
 }

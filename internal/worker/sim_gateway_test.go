@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/gateway/directory"
 	gatewaysession "github.com/lanternwork/lantern/internal/gateway/session"
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -36,6 +37,8 @@ type simGateway struct {
 	undated bool
 	// strained is when it last was slow or cut off, or will be.
 	strained time.Duration
+	// era is the last that the store has told it of.
+	era uint32
 	// only is the one worker that it can reach, if it is set.
 	only *simWorker
 }
@@ -67,6 +70,7 @@ func (g *simGateway) next() uint64 {
 func (g *simGateway) answer(call uint64, reply *clusterpb.Reply) {
 	if waiting := g.calls[call]; waiting != nil {
 		delete(g.calls, call)
+		g.era = cmp.Or(reply.GetEra(), g.era)
 		waiting(reply)
 	}
 }
@@ -78,6 +82,7 @@ func (g *simGateway) receive(m *clusterpb.Directory) {
 	g.w.seen[entriesSent] += len(m.Rooms) + len(m.Workers) + len(m.WorkersGone)
 	update := g.directory.Apply(m)
 	g.w.require(!update.Gap, "P6", "a gateway's directory misses the changes before revision %d", m.After)
+	g.era = cmp.Or(g.directory.Era(), g.era)
 	// A copy lists rooms in no fixed order, and a seed must replay exactly.
 	slices.SortStableFunc(update.Rooms, func(a, b *clusterpb.Ownership) int { return cmp.Compare(a.Room, b.Room) })
 	for _, o := range update.Rooms {
@@ -89,6 +94,11 @@ func (g *simGateway) receive(m *clusterpb.Directory) {
 			default:
 				r.do(func(now time.Time) { r.Follow(now, claimOf(directory.Owner{Epoch: o.Epoch, Worker: o.Worker})) })
 			}
+		}
+	}
+	for _, r := range g.rooms {
+		if update.Replaced && g.directory.Owner(r.name) == (directory.Owner{}) {
+			r.do(r.Locate)
 		}
 	}
 }
@@ -175,10 +185,27 @@ func (g *simGateway) accept(c *simConn, name, identity string) {
 			if g.undated {
 				hello.Asked = now
 			}
+			if !g.checkToken(&hello, now) {
+				client.End(gatewaysession.Goodbye(room.TokenExpired()))
+				c.receive = func([]byte) {}
+				return
+			}
 			s = r.Enter(now, client, hello)
 			client.ping()
 		})
 	})
+}
+
+// checkToken reports false for a join whose token has expired, unless it is a repeat. Only the owner can decide that one.
+func (g *simGateway) checkToken(hello *gatewaysession.Hello, now time.Time) bool {
+	expires := hello.Admission.GetExpiresUs()
+	hello.Expired = expires != 0 && now.UnixMicro() >= expires
+	for _, v := range g.w.store.venues {
+		if join := v.asked[joinKey(room.HashSecret(hello.Secret))]; join != nil && hello.Admission != nil && !hello.Expired {
+			join.timely = true
+		}
+	}
+	return !hello.Expired || hello.Admission.Retry
 }
 
 // helloOf takes a token for the text of an Admission. Without one, the client is of this build and may do all that a speaker may.
@@ -189,7 +216,7 @@ func helloOf(m *signalpb.ClientMessage, identity string, accepted time.Time) gat
 			panic(err)
 		}
 		pass.Participant, pass.Transport, pass.Retry = &signalpb.Participant{Identity: identity}, join.Transport, join.Retry
-		pass.TakesMissed = pass.TakesMissed || join.AgeMs != nil
+		pass.TakesMissed, pass.Previous = pass.TakesMissed || join.AgeMs != nil, join.Previous
 		return gatewaysession.Hello{Secret: join.Secret, Life: join.Life, Asked: accepted.Add(-time.Duration(join.GetAgeMs()) * ms), Admission: pass}
 	}
 	resume, ticket := m.GetResume(), &logpb.Claim{}
@@ -224,7 +251,7 @@ type simHost struct{ r *simLocalRoom }
 
 func (h simHost) Store() gatewaysession.Store {
 	g := h.r.g
-	store := gatewaysession.Store{Expected: g.shards.Available(0), Clock: g.shards.Time(0)}
+	store := gatewaysession.Store{Expected: g.shards.Available(0), Clock: g.shards.Time(0), EraStart: uint64(room.FirstEpoch(g.era))}
 	if g.w.store.term == nil && !store.Expected && g.w.now-g.shards.heardLeader >= 750*ms+g.patience {
 		store.Outage = gatewaysession.Failure(signalpb.Error_CODE_UNAVAILABLE, "the store has no quorum")
 	}

@@ -4,47 +4,9 @@ import (
 	"fmt"
 	"slices"
 	"time"
-
-	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
 var identities = []string{"ada", "bob", "cy", "dee"}
-
-// command has the app make a change in the meeting that is running. It repeats it until an owner
-// has answered, and some of its copies arrive late.
-func (v *venue) command(identity, change string) {
-	w := v.w
-	if v.claim() == nil {
-		return
-	}
-	w.tell("the app asks for {%s} %s", change, identity)
-	v.orders++
-	m := &clusterpb.Command{Room: v.name, Id: v.orders, Life: v.meetings[len(v.meetings)-1].life, Identity: identity, Change: changeOf(change)}
-	answered := false
-	var try func()
-	try = func() {
-		claim := v.claim()
-		if answered || claim == nil {
-			return
-		}
-		if sw := w.workerOf(claim.Owner); !sw.dead {
-			near, far := w.link(&process{}, &sw.process, ms)
-			sw.serve(far)
-			listen(near, func(reply *clusterpb.FromWorker) {
-				answered = answered || reply.GetOutcome() != nil
-				near.Close()
-			})
-			if w.chance(0.15) {
-				near.holdUp(w.delay(), 300*ms)
-			}
-			m.Epoch = claim.Epoch
-			near.Send(&clusterpb.ToWorker{Session: w.events, Kind: &clusterpb.ToWorker_Command{Command: m}})
-		}
-		m.Retry = true
-		w.after(400*ms, nil, try)
-	}
-	try()
-}
 
 // delay draws how long a message is held up, or a client sleeps: within a meeting, past a time-out, or past a log's end.
 func (w *world) delay() time.Duration {
@@ -59,7 +21,7 @@ func (v *venue) someone() *caller {
 	return nil
 }
 
-func (v *venue) announce() { v.command("", fmt.Sprintf(`message {topic: "notice %d"}`, v.orders)) }
+func (v *venue) announce() { v.command("", fmt.Sprintf(`message {topic: "notice %d"}`, len(v.orders))) }
 
 // lapse draws one thing that people, their app or the network do.
 func (v *venue) lapse() {
@@ -149,29 +111,6 @@ func (v *venue) timeOut(length time.Duration) {
 	c.sleep(length)
 	v.w.run(length - time.Second)
 	v.moderate(c.identity)
-}
-
-// holdUpALink delays what a gateway sends to a worker, or either to the store. The sender gives that link up for another.
-func (w *world) holdUpALink() {
-	length, g, sw := w.delay(), pick(w, w.gateways...), pick(w, w.workers...)
-	if w.chance(0.6) {
-		w.tell("the links of %s are held up for %v", g.shards.hello.Gateway, length)
-		for _, sw := range w.workers {
-			g.links[sw].holdUp(length, gatewayGivesUp)
-		}
-		return
-	}
-	if c := pick(w, g.shards, sw.shards); c.leader.open() && c.leader.other == c.served {
-		w.tell("a link to the store is held up for %v", length)
-		old := c.served
-		c.leader.holdUp(length, 750*ms)
-		c.leader.closed = func() {
-			if c.served == old {
-				c.served = nil
-				c.dial()
-			}
-		}
-	}
 }
 
 // randomMeetings plays the meetings of a seed under one name.

@@ -20,6 +20,8 @@ type simConn struct {
 	receive   func([]byte)
 	closed    func()
 	done      chan struct{}
+	// lingers has a Close lose nothing, as when the network has taken all that was sent.
+	lingers bool
 
 	// rate is how many bytes a second the network takes, or 0 for all at once.
 	// The rest waits in the production queue, from which one write at a time is on its way.
@@ -131,10 +133,13 @@ func (c *simConn) carry(data []byte) {
 func (c *simConn) Done() <-chan struct{} { return c.done }
 
 func (c *simConn) Close() {
-	if !c.open() {
-		return
+	switch {
+	case !c.open():
+	case c.lingers:
+		c.giveUp()
+	default:
+		c.closeAfter(c.w.upTo(2 * c.latency))
 	}
-	c.closeAfter(c.w.upTo(2 * c.latency))
 }
 
 // giveUp is a Close that loses nothing: what was sent arrives, however late, and the end as much as a second after that.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/placement"
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/internal/shards"
 	"github.com/lanternwork/lantern/internal/store/lead"
@@ -35,6 +36,8 @@ type simStore struct {
 	history uint64
 	// olderClaims name no history, as when an older build began it.
 	olderClaims bool
+	// restore puts old batches in place before the next term, which then begins a new era.
+	restore func()
 
 	// term is nil while there is no leader, as there has been none since fell.
 	term   *lead.Term
@@ -89,17 +92,27 @@ func (s *simStore) commit(batch []byte) {
 	}
 }
 
-// elect starts a term on a node that has only the batches since the last trim.
-func (s *simStore) elect() {
+// load reads the batches since the last trim, which are all that a node has.
+func (s *simStore) load() {
 	s.table = roomlog.NewTable()
 	for _, batch := range s.batches {
 		err := s.table.Apply(batch.data)
 		s.w.require(err == nil, "P1", "a stored batch does not apply: %v", err)
 	}
+}
+
+// elect starts a term.
+func (s *simStore) elect() {
+	era := s.table.Header().Era
+	if restore := s.restore; restore != nil {
+		s.restore, era = nil, max(era+1, room.EraAt(s.w.clock()))
+		restore()
+	}
+	s.load()
 	for _, r := range s.w.rooms {
 		r.compare(s.table.Room(r.name))
 	}
-	s.commit(roomlog.Fence(s.table, 1, s.micros()))
+	s.commit(roomlog.Fence(s.table, era, s.micros()))
 	s.number++
 	cfg := lead.Config{Outage: s.w.now - s.fell, Retention: 5 * time.Second, History: s.history}
 	if s.olderClaims {

@@ -42,11 +42,23 @@ func TestRandomSchedules(t *testing.T) { playFaults(t, (*world).inject) }
 
 func TestRandomSchedulesUnderStrain(t *testing.T) { playFaults(t, (*world).strain) }
 
+func TestRandomSchedulesOfLateCopies(t *testing.T) { playFaults(t, (*world).lateCopy) }
+
 func TestRandomSchedulesOfMeetings(t *testing.T) { playSeeds(t, randomMeetings, "meetings") }
 
 // These are the random meetings, with a policy that changes while copies of joins are on their way.
 func TestRandomSchedulesOfPolicies(t *testing.T) {
 	playSeeds(t, func(seed uint64) *world { return playMeetings(seed, (*venue).lapseAtTheDoor) }, "meetings")
+}
+
+// These add tokens that expire within the run, and an app that repeats its calls under a key.
+func TestRandomSchedulesOfRepeats(t *testing.T) {
+	playSeeds(t, func(seed uint64) *world { return playMeetings(seed, (*venue).lapseOfTheApp) }, "meetings")
+}
+
+// These add a store that goes back to an earlier moment, or loses everything, and begins a new era.
+func TestRandomSchedulesOfEras(t *testing.T) {
+	playSeeds(t, func(seed uint64) *world { return playMeetings(seed, (*venue).lapseOfTheStore) }, "meetings")
 }
 
 func playFaults(t *testing.T, inject func(*world)) {

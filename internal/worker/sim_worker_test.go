@@ -37,6 +37,9 @@ type simWorker struct {
 	firewalled bool
 	// hurt is when a fault on it last ended, or will.
 	hurt time.Duration
+	// dialled has its ends of links to other workers, and late how long the next holds up what it sends.
+	dialled []*simConn
+	late    time.Duration
 	// left holds the transports that had moved on when it woke from a stall.
 	left map[*simTransport]uint64
 }
@@ -196,6 +199,8 @@ func (sw *simWorker) dial(l *handoffLink) {
 	w, old := sw.w, sw.w.workerOf(l.peer)
 	w.seen["links between workers"]++
 	near, far := w.link(&sw.process, &old.process, 2*ms)
+	sw.dialled = append(sw.dialled, near)
+	sw.holdUpIfLate(near)
 	tap := &handoffTap{simConn: near, rooms: map[uint32]string{}}
 	near.closed = l.lost
 	listen(near, func(m *clusterpb.Handoff) {
@@ -226,6 +231,7 @@ func (sw *simWorker) askGateway(m *clusterpb.Evictions) {
 	}
 	near, far := w.link(&g.process, &old.process, ms)
 	old.serve(far)
+	sw.holdUpIfLate(near)
 	w.after(5*ms, &g.process, func() { near.Send(&clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Evictions{Evictions: m}}) })
 	w.after(3*time.Second, &g.process, near.Close)
 }
