@@ -76,7 +76,7 @@ func (p *Placer) keepReserve() {
 	}
 	r.nextFull = p.now.Add(fullEvery)
 	// Those who were refused all try again, and would flood in at every dip of the load.
-	load := p.loadWithGrowth(1) + p.margin()
+	load := p.usableShare(func(w *worker) float64 { return p.projected(w, 1) }) + p.margin()
 	// A failure is such a dip, since successors are slow to report the load that they have taken over.
 	r.calm.track(p.now, load < maxLoad)
 	dip := p.storming() && !r.calm.lasted(p.now, stormTime)
@@ -84,7 +84,7 @@ func (p *Placer) keepReserve() {
 		r.exhaustedAt = p.now
 	}
 	// A rush may yet fit, so it only waits until its load shows.
-	rushing := max(p.rushLoad(), p.fleetLoad())+p.margin() >= fullLoad && serving > 0
+	rushing := max(p.rushLoad(), p.usableShare(func(w *worker) float64 { return p.projected(w, maxGrowth) }))+p.margin() >= fullLoad && serving > 0
 	for _, w := range p.workers {
 		switch {
 		case !w.alive():
@@ -117,18 +117,26 @@ func (p *Placer) plannedLoss(serving int) int {
 }
 
 // fleetLoad is the load that the workers would have if only the usable part of the fleet were left.
-func (p *Placer) fleetLoad() float64 { return p.loadWithGrowth(maxGrowth) }
+// Rooms are refused by it, so it is projected no further than a report has shown.
+func (p *Placer) fleetLoad() float64 {
+	return p.usableShare(func(w *worker) float64 { return min(p.projected(w, maxGrowth), max(w.load, w.lastLoad)) })
+}
 
-// loadWithGrowth projects each worker's load to its head count, by a factor of most at most.
-func (p *Placer) loadWithGrowth(most float64) float64 {
+// usableShare is what the live workers' loads take of the usable part of the fleet.
+func (p *Placer) usableShare(load func(*worker) float64) float64 {
 	var used float64
 	for _, w := range p.workers {
 		if w.alive() {
-			growth := float64(w.participants+w.elsewhere) / max(w.reported, 1)
-			used += w.load * min(p.reserve.influx.project(growth), most) * float64(w.capacity())
+			used += load(w) * float64(w.capacity())
 		}
 	}
 	return used / float64(max(p.reserve.usable(), 1))
+}
+
+// projected scales a worker's load to its head count, by a factor of most at most.
+func (p *Placer) projected(w *worker, most float64) float64 {
+	growth := float64(w.participants+w.elsewhere) / max(w.reported, 1)
+	return w.load * min(p.reserve.influx.project(growth), most)
 }
 
 func (p *Placer) storming() bool { return p.now.Sub(p.reserve.stormAt) < stormTime }

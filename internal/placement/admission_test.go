@@ -199,10 +199,7 @@ func TestAFailedWorkersPeopleCountOnce(t *testing.T) {
 // As in scenarios/full-fleet-kill.yaml: 200 people come each second, and their media weighs a second later.
 func TestARushLetsInNoMoreThanTheSurvivorsCanCarry(t *testing.T) {
 	const cost = 0.0018
-	f := newFleet(t, 3)
-	for _, m := range f.members {
-		m.cost, m.lag = cost, int(time.Second/TickEvery)
-	}
+	f := laggingFleet(t, cost)
 	f.populate(30, 8)
 	people := 240
 	for ; f.letsIn(); people += 20 {
@@ -217,10 +214,7 @@ func TestARushLetsInNoMoreThanTheSurvivorsCanCarry(t *testing.T) {
 }
 
 func TestARushThatFitsIsNotStopped(t *testing.T) {
-	f := newFleet(t, 3)
-	for _, m := range f.members {
-		m.cost, m.lag = 0.0002, int(time.Second/TickEvery)
-	}
+	f := laggingFleet(t, 0.0002)
 	for room := range 600 {
 		if !f.create(fmt.Sprint(room), 10, 0) {
 			t.Fatalf("room %d was refused", room)
@@ -248,18 +242,7 @@ func TestATakeoverIsNoRush(t *testing.T) {
 
 // Listeners cost next to nothing, which no report can show until they are in.
 func TestARushOfCheapPeopleIsNeverRefused(t *testing.T) {
-	f := newFleet(t, 3)
-	f.populate(30, 10)
-	for _, m := range f.members {
-		m.cost = 0.003
-	}
-	f.run(3 * rushMemory)
-	for room := range 30 {
-		f.resize(fmt.Sprint("room-", room), 20)
-	}
-	for _, m := range f.members {
-		m.cost /= 2
-	}
+	f := busyFleet(t, 0.003)
 	for range 50 {
 		if len(f.refusing()) > 0 {
 			t.Fatalf("joins are refused, and the survivors of a loss would have a load of %.2f", f.members[0].cost*600/2)

@@ -57,13 +57,14 @@ type member struct {
 	drainedIn                []uint32
 	stolen                   float32
 	patienceMs, stallMs      uint32
+	heavyCapacity            uint32
 	// lost is how many people of each room cannot reach the worker.
 	lost func(room string) int
 	// A worker that has observers sends a heartbeat only now and then.
 	observers int
 	lastBeat  time.Time
-	// cost is the load of each participant.
-	cost float32
+	// cost is the load of each participant, and idleLoad that of nobody.
+	cost, idleLoad float32
 	// A load that lags is that of the people whom it had so many ticks ago.
 	lag  int
 	past []int
@@ -227,8 +228,8 @@ func (f *fleet) report() {
 		m.past = append(m.past[max(len(m.past)-m.lag, 0):], people[i])
 		heartbeat := &clusterpb.Heartbeat{
 			Stopping: m.stopping, Unreached: m.unreached, Impaired: m.impaired, Stutters: m.stutters, Stolen: m.stolen, PatienceMs: m.patienceMs, StallMs: m.stallMs, Capacity: testCapacity,
-			NeverLinked: m.neverLinked, DrainedIn: m.drainedIn,
-			Observers: uint32(m.observers), Participants: uint32(people[i]), LargeRooms: uint32(large[i]), Load: m.cost * float32(m.past[0]),
+			NeverLinked: m.neverLinked, DrainedIn: m.drainedIn, HeavyCapacity: m.heavyCapacity,
+			Observers: uint32(m.observers), Participants: uint32(people[i]), LargeRooms: uint32(large[i]), Load: m.idleLoad + m.cost*float32(m.past[0]),
 		}
 		due := m.observers == 0 || f.time.Sub(m.lastBeat) >= WatchedHeartbeatEvery
 		if due && !m.unheard[0] {

@@ -94,8 +94,8 @@ type worker struct {
 	participants, seats, weight, large, quarantined int
 	// elsewhere and largeElsewhere count the worker's participants and large rooms in other shards.
 	elsewhere, largeElsewhere int
-	// load and reported are the smoothed load and participants of its heartbeats.
-	load, reported float64
+	// load and reported are the smoothed load and participants of its heartbeats, and lastLoad is the last one's.
+	load, reported, lastLoad float64
 
 	// arriving is the weight of the rooms moved here in this step.
 	arriving int
@@ -209,7 +209,8 @@ func (p *Placer) observe(now time.Time, view []Observation) {
 			}
 		}
 		if reported := float64(o.Heartbeat.GetLoad()); reported >= 0 { // Not NaN.
-			w.load += weight * (min(reported, 1) - w.load)
+			w.lastLoad = min(reported, 1)
+			w.load += weight * (w.lastLoad - w.load)
 		}
 		w.reported += weight * (float64(o.Heartbeat.GetParticipants()) - w.reported)
 		if w.alive() {

@@ -31,7 +31,7 @@ func (in *influx) appraise(now time.Time, rushing bool, used float64) {
 	if in.rush.track(now, rushing); !rushing {
 		in.peopleBefore, in.usedBefore = in.weighed, used
 	}
-	expected := (in.weighed - in.peopleBefore) * in.usedBefore / max(in.peopleBefore, 1)
+	expected := (in.weighed - in.peopleBefore) * used / max(in.weighed, 1)
 	if in.discount = 0; in.rush.lasted(now, rushMemory) && expected > 0 {
 		in.discount = min(max(1-(used-in.usedBefore)/expected, 0), 1)
 	}
@@ -55,5 +55,26 @@ func (p *Placer) rushLoad() float64 {
 	if in.appraise(p.now, rushing && !p.storming(), used); !rushing || people < rushPeople*workers {
 		return 0
 	}
-	return used / float64(max(p.reserve.usable(), 1)) * min(in.project(people/max(in.weighed, 1)), mostRush)
+	growth := in.project(people / max(in.weighed, 1))
+	load := used / float64(max(p.reserve.usable(), 1)) * min(growth, mostRush)
+	if growth > mostRush { // Too few of them have weighed to say what the rest cost.
+		return max(load, p.heavyLoad(people))
+	}
+	return load
+}
+
+// heavyLoad is the fleetLoad of so many people who all watch HD video. It is 0 while
+// a worker is of a build that does not say what those cost, and might refuse the joins that it should hold.
+func (p *Placer) heavyLoad(people float64) float64 {
+	var seats float64
+	for _, w := range p.workers {
+		if !w.serving() {
+			continue
+		}
+		if w.Heartbeat.GetHeavyCapacity() == 0 {
+			return 0
+		}
+		seats += float64(w.Heartbeat.GetHeavyCapacity())
+	}
+	return people / max(seats*float64(p.reserve.usable())/float64(max(p.reserve.serving, 1)), 1)
 }

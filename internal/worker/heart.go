@@ -11,7 +11,6 @@ import (
 	"github.com/lanternwork/lantern/internal/ops"
 	"github.com/lanternwork/lantern/internal/placement"
 	"github.com/lanternwork/lantern/internal/shards"
-	"github.com/lanternwork/lantern/internal/usage"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
@@ -29,10 +28,10 @@ const (
 
 // heart sends a worker's heartbeats, and decides when it is ready and when it has drained.
 type heart struct {
-	worker   *worker
-	capacity uint32
-	agent    *liveness.Agent
-	load     loadMeter
+	worker                  *worker
+	capacity, heavyCapacity uint32
+	agent                   *liveness.Agent
+	load                    loadMeter
 	// pinged has a value if the store wants a heartbeat at once.
 	pinged chan struct{}
 	// These are when the worker last had any, or was not stopping.
@@ -45,7 +44,6 @@ func (h *heart) run(stores *shards.Set) {
 	ticker := time.NewTicker(heartbeatInterval)
 	defer ticker.Stop()
 	w := h.worker
-	h.load.cpu.Limit = usage.Cores()
 	var sent *clusterpb.Heartbeat
 	for skipped := time.Duration(0); ; {
 		select {
@@ -130,7 +128,7 @@ func (h *heart) firstAvailable(shard int) bool {
 
 func (h *heart) next() (beat *clusterpb.Heartbeat, drained bool) {
 	w, now := h.worker, h.worker.now()
-	beat = &clusterpb.Heartbeat{Stopping: w.stopping.Load(), Rooms: uint32(w.rooms()), Capacity: h.capacity, Impaired: w.plane.Impaired()}
+	beat = &clusterpb.Heartbeat{Stopping: w.stopping.Load(), Rooms: uint32(w.rooms()), Capacity: h.capacity, HeavyCapacity: h.heavyCapacity, Impaired: w.plane.Impaired()}
 	if !beat.Stopping || beat.Rooms > 0 {
 		h.hadRooms = now
 	}

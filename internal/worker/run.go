@@ -20,6 +20,7 @@ import (
 	"github.com/lanternwork/lantern/internal/ops"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/shards"
+	"github.com/lanternwork/lantern/internal/usage"
 	"github.com/lanternwork/lantern/internal/webhook"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -102,7 +103,8 @@ func Run(ctx context.Context, cfg Config) error {
 	var stores *shards.Set
 	agent := w.newAgent(func(m *clusterpb.ToStore) { stores.Broadcast(m) })
 	heart := &heart{worker: w, agent: agent, capacity: uint32(cfg.Capacity), pinged: make(chan struct{}, 1)}
-	heart.load.bandwidth.Limit = cfg.Bandwidth
+	heart.load.cpu.Limit, heart.load.bandwidth.Limit = usage.Cores(), cfg.Bandwidth
+	heart.heavyCapacity = heavyCapacity(cfg.Loops, heart.load.cpu.Limit, cfg.Bandwidth)
 	w.mu.Lock()
 	stores = shards.Dial(life, shards.Config{
 		Shards: cfg.Shards, TLS: cfg.Credentials.ClientTLS(credentials.Store),

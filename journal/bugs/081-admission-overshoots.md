@@ -32,7 +32,24 @@ So do joins that had been waiting in the queue.
 
 **Later.** That cost was a wrong answer, and is [bug 260](260-full-on-a-guess.md). A rush now waits.
 
-**Still open: a rush into an idle fleet.** A model that reviewed the fix brought 200 people a second to three workers with room for 320. The load ended at 0.90 to 0.99 in seven runs of eight.
-The fleet is full before the first one's media shows, so there is nothing to project. We tried two things in virtual time. With no cap on the projection, 460 got in, in place of 480.
-Holding whenever the head count outruns that cap kept the reserve, but stopped a rush that fits at its 100th person (`TestARushThatFitsIsNotStopped`), as it would each all-hands in a quiet fleet.
-`TestARushThatFillsAnIdleFleetBeforeItsMediaShowsKeepsTheReserve` is expected to fail. Repeated joins are not held either, so a gateway's restart lets its share of a held rush in, until the real load refuses them.
+## A rush into an idle fleet
+
+A model that reviewed the fix brought 200 people a second to three workers with room for 320. The load ended at 0.90 to 0.99 in seven runs of eight.
+
+**Causes.** The fleet is full before the first one's media shows, so there is nothing to project. And the discount for cheap people of [bug 260](260-full-on-a-guess.md) compared them with the mean person from before the rush.
+In an idle fleet that is the idle load over almost nobody, so everybody looked cheap, and from the third second nothing was projected at all.
+
+**Fix.** A worker reports how many people it could carry if each watched a page of HD video: 150 for a core, and one for each 4 Mbit/s. That is nine tiles at about 550 packets a second, against the 85,000 that a core forwards in meetings.
+While the head count outruns the projection's cap, everybody counts as such a person. The discount now compares with the present mean, which is what it is applied to.
+
+**Why it is safe.** It only holds newcomers. A takeover or a drain does not change the fleet's head count, a new leader takes the count as it finds it, and no join commits in an outage.
+It is off while any serving worker reports no such figure, since an older one refuses where it should hold.
+
+**What failed.** With no cap on the projection, 460 got in, in place of 480. Holding whenever the head count outruns the cap stopped a rush that fits at its 100th person, however large the machines.
+
+**Tests.** `TestARushThatFillsAnIdleFleetBeforeItsMediaShowsKeepsTheReserve` had 480 people. `TestARushIntoAnIdleFleetEndsAtTheLimitWhateverItsPaceAndCost` plays twelve rushes to their end:
+with the first half of the fix alone they ended at loads of 0.90 to 1.38, and now under 0.88. The review's script on real processes ended at 0.87 before and at 0.79 after, in one run each.
+
+**Cost.** A small idle fleet is slower to take a crowd. In virtual time 1,500 people who come within 1.5 s to three workers of one core are in after about 8 s. With eight cores each nobody waits.
+
+**Limits.** A growth of under a tenth is no rush, so the load can end that much over 0.8. Repeated joins are not held, so a gateway's restart lets its share of a held rush in, until the real load refuses them.

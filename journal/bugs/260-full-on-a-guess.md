@@ -14,11 +14,13 @@ With no bound, joins in `full-fleet-kill` took up to 28 s at p99. One that has w
 **Test.** `TestARushOfCheapPeopleIsNeverRefused` failed before. `TestAHeldRushWaitsAndIsRefusedOnlyOnceTheFleetIsFull` and `TestARushIsPacedUntilItsLastJoinAndHoldsUpNoRepeat` are for the worker.
 
 **Cost.** A join that will be refused in the end waits some seconds for that. `Full` has a new field, and an older worker refuses where it should hold.
-A new room cannot be held, so it is still refused by a load that counts people whom a worker has yet to report: for about a second, and by half at most.
 
 **The review,** on real processes, saw 300 listeners get in with no refusal in 8 s, where 233 were refused over 27 s before. A rush with audio overshot to 0.80, and to 0.90 before.
 It still saw refusals in a steeper rush, and suspected that second projection. That now only holds joins too (`TestPeopleWhomNoWorkerHasReportedGetNobodyRefused` failed before).
 
 **Later,** a model that tested the fix brought 150 viewers to ten cameras at a load of 0.59, and the last waited 22 s: each was still taken to cost the mean. From its third second a rush is now projected by what its people
 have been seen to cost, except just after a failure. `TestARushThatHasShownItselfCheapIsHeldNoLonger` took 15 s before, and takes 6. On real processes the last waited 7 s, and 34 were told once to try again.
-In those first seconds a new room can still get `FULL`, as two of nine did.
+
+**New rooms** still got `FULL` in those first seconds, two of nine, from a load that was projected by up to half. It is now projected no further than the worker's last report, which only makes up for the smoothing.
+`TestANewRoomThatFitsIsMadeAtTheStartOfARush` failed before. Joins are held by the whole projection as before, so the reserve is no smaller.
+With no projection at all, a rush of new rooms would have taken the tenth that is kept for meetings to fill.

@@ -61,6 +61,8 @@ type Heartbeat struct {
 	DrainedIn []uint32 `protobuf:"varint,18,rep,packed,name=drained_in,json=drainedIn,proto3" json:"drained_in,omitempty"`
 	// The app has yet to take its events.lost for all rooms. Workers that start meanwhile must send one too, as it may stop first.
 	NoticeOverdue bool `protobuf:"varint,19,opt,name=notice_overdue,json=noticeOverdue,proto3" json:"notice_overdue,omitempty"`
+	// How many people it could carry if each watched a page of HD video. Older builds do not say.
+	HeavyCapacity uint32 `protobuf:"varint,20,opt,name=heavy_capacity,json=heavyCapacity,proto3" json:"heavy_capacity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -212,6 +214,13 @@ func (x *Heartbeat) GetNoticeOverdue() bool {
 		return x.NoticeOverdue
 	}
 	return false
+}
+
+func (x *Heartbeat) GetHeavyCapacity() uint32 {
+	if x != nil {
+		return x.HeavyCapacity
+	}
+	return 0
 }
 
 // Watch tells a worker where to send its UDP heartbeats. The first shard's leader
@@ -628,7 +637,7 @@ var File_clusterpb_liveness_proto protoreflect.FileDescriptor
 
 const file_clusterpb_liveness_proto_rawDesc = "" +
 	"\n" +
-	"\x18clusterpb/liveness.proto\x12\x0flantern.cluster\"\xfc\x03\n" +
+	"\x18clusterpb/liveness.proto\x12\x0flantern.cluster\"\xa3\x04\n" +
 	"\tHeartbeat\x12\x1a\n" +
 	"\bstopping\x18\x01 \x01(\bR\bstopping\x12\"\n" +
 	"\fparticipants\x18\x02 \x01(\rR\fparticipants\x12\x14\n" +
@@ -650,7 +659,8 @@ const file_clusterpb_liveness_proto_rawDesc = "" +
 	"\fnever_linked\x18\x11 \x01(\bR\vneverLinked\x12\x1d\n" +
 	"\n" +
 	"drained_in\x18\x12 \x03(\rR\tdrainedIn\x12%\n" +
-	"\x0enotice_overdue\x18\x13 \x01(\bR\rnoticeOverdue\"%\n" +
+	"\x0enotice_overdue\x18\x13 \x01(\bR\rnoticeOverdue\x12%\n" +
+	"\x0eheavy_capacity\x18\x14 \x01(\rR\rheavyCapacity\"%\n" +
 	"\x05Watch\x12\x1c\n" +
 	"\tobservers\x18\x01 \x03(\tR\tobservers\"\x06\n" +
 	"\x04Ping\"[\n" +
