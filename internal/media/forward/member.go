@@ -118,7 +118,7 @@ func (m *Member) Begin(logged *logpb.Member, now time.Duration) {
 		}
 	}
 	if logged.Claims > 0 {
-		m.prober.left, m.out.announcement.awaited = maxProbes, true
+		m.prober.left, m.out.announcement.awaited, m.uplink.inherited = maxProbes, true, true
 	}
 	for i, from := range slots {
 		s := &m.slots.all[i]

@@ -42,6 +42,8 @@ type uplink struct {
 	member    *Member
 	receiver  *index.Receiver
 	sequences sequences
+	// inherited says that a crashed owner had these keys, and may have forwarded streams that the log never heard of.
+	inherited bool
 	// ntpOffset takes the member's wall clock to the room's; 0 until its first report.
 	ntpOffset time.Duration
 	// unknown is the index state of any SSRC that is not among the member's sources.
@@ -85,7 +87,7 @@ func (u *uplink) receiveRTP(datagram []byte, now time.Duration) bool {
 	if !ok {
 		return false
 	}
-	if _, err := header.Unmarshal(datagram); err != nil || in != nil && u.replayed(in, header, payload, now) {
+	if _, err := header.Unmarshal(datagram); err != nil || u.replayed(in, header, payload, now) {
 		return false
 	}
 	if header.Padding && len(payload) > 0 {
@@ -95,8 +97,7 @@ func (u *uplink) receiveRTP(datagram []byte, now time.Duration) bool {
 		in = &inbound{ssrc: ssrc}
 		m.sources.remember(in)
 	}
-	// Only a stream's first packet, just after a takeover. What precedes any other start may have been muted.
-	resumed := !in.indexes.Locked() && now-m.room.started < eagerSpan
+	first := !in.indexes.Locked()
 	in.indexes.Accept(at)
 	m.Hear(now)
 	if sequence, ok := u.sequenceOf(header); ok {
@@ -108,6 +109,9 @@ func (u *uplink) receiveRTP(datagram []byte, now time.Duration) bool {
 	}
 	if in.layer == nil {
 		m.sources.readLabels(in, header)
+	}
+	if first && u.inherited && !in.rtx {
+		in.indexes.CloseHoles()
 	}
 	in.sight(at, header.Timestamp, len(payload) > 0, now)
 	l := in.layer
@@ -137,7 +141,8 @@ func (u *uplink) receiveRTP(datagram []byte, now time.Duration) bool {
 	} else {
 		l.arrived(in, p, now)
 	}
-	if resumed && !l.track.wasMuted {
+	// What precedes any other start than a takeover's may have been muted.
+	if first && now-m.room.started < eagerSpan && !l.track.wasMuted {
 		l.reachDue = now + answerTime
 	}
 	return true

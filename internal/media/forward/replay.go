@@ -32,15 +32,20 @@ type replayGuard struct {
 	refusedSince, refusedAt time.Duration
 }
 
-// replayed judges an authentic packet that no replay window covers.
+// replayed judges an authentic packet that no replay window covers. in is nil for an unknown stream.
 func (u *uplink) replayed(in *inbound, header *rtp.Header, payload []byte, now time.Duration) bool {
 	// A retransmission can only fill a hole of this owner's.
-	if !in.unproven || in.rtx || in.layer == nil {
+	logged := in != nil && in.unproven && !in.rtx && in.layer != nil
+	unlogged := u.inherited && (in == nil || !in.unproven && !in.indexes.Locked())
+	if !logged && !unlogged {
 		return false
 	}
 	// Whatever was sent before a packet that this owner has accepted went to an earlier one.
 	if sequence, ok := u.sequenceOf(header); ok && u.sequences.precedes(sequence) {
 		return true
+	}
+	if !logged {
+		return false
 	}
 	fence := u.member.room.started + maxEarly
 	if info := codec.Inspect(in.layer.track.info.Codec, payload); info.Key || info.Units.Has(codec.SPS) {

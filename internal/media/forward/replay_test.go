@@ -98,6 +98,32 @@ func TestAStreamThatBeganJustBeforeACrashIsNotPlayedAgain(t *testing.T) {
 	}
 }
 
+func TestAStreamThatTheLogMissedIsNotPlayedAgainAfterALivePacket(t *testing.T) {
+	const undeclared = 0x100
+	for name, c := range map[string]struct{ missed, live uint32 }{
+		"of another stream":           {camera, microphone},
+		"of its own":                  {camera, camera},
+		"though its SSRC was unknown": {undeclared, microphone},
+		"of its own, and unknown":     {undeclared, undeclared},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newBench(t)
+			b.talk(time.Second, microphone)
+			recorded := [][]byte{b.next(c.missed), b.next(c.missed)}
+			if !b.forwards(recorded[0]) || !b.forwards(recorded[1]) {
+				t.Fatal("a live packet is refused")
+			}
+			b.handOff(logpb.Claim_CAUSE_FAILED)
+			b.wait(frame)
+			b.talk(frame, c.live)
+			if i := slices.IndexFunc(recorded, b.forwards); i >= 0 {
+				t.Errorf("packet %d is forwarded twice", i)
+			}
+			b.talk(frame, c.missed)
+		})
+	}
+}
+
 func TestAnUnmuteTooShortForAPacketDoesNotSpoilTheNextCrash(t *testing.T) {
 	b := newMutedBrowser(t)
 	b.handOff(logpb.Claim_CAUSE_FAILED)

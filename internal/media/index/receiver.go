@@ -91,6 +91,9 @@ func (s *Source) Accept(index uint64) {
 	s.take(index)
 }
 
+// CloseHoles refuses from now on every index below the highest.
+func (s *Source) CloseHoles() { s.window = startingAt(s.next) }
+
 // Open authenticates an RTP packet of at least 12 bytes, and appends all after
 // its header to dst, decrypted. It fails for a forgery or a replay. dst must
 // not overlap packet, because a wrong guess at the index would destroy it.
