@@ -1,10 +1,15 @@
 package media_test
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
+	"github.com/pion/rtp"
+
 	"github.com/lanternwork/lantern/internal/media/linktest"
+
+	"github.com/lanternwork/lantern/internal/media/red"
 )
 
 // conversation has a talker and a listener, whose links lose these shares each way.
@@ -155,4 +160,38 @@ func TestHeavyLossStillGetsRedundancy(t *testing.T) {
 	c.run(10 * time.Second)
 	c.run(20 * time.Second)
 	listener.check(t, 960)
+}
+
+// Each packet repeats the frame before it, so a late one may be a copy of what was recovered.
+func TestRedundantAudioThatIsOvertakenIsAllHeardOnce(t *testing.T) {
+	const frames = 1000
+	s := newStudio(t)
+	voice, listener := s.join(0).publish(microphone), s.join(0)
+	voice.payloadType = redundant
+	random, arriving := rand.New(rand.NewPCG(1, 2)), map[int][][]byte{}
+	var previous red.Frame
+	for i := range frames + 25 {
+		if at := i; i < frames {
+			if i > 0 && random.IntN(10) < 3 {
+				at += 1 + random.IntN(21)
+			}
+			frame := red.Frame{Timestamp: s.ticks(48), Data: []byte{0xf8, byte(i >> 8), byte(i)}}
+			if i == 0 {
+				previous = red.Frame{Timestamp: frame.Timestamp - 960}
+			}
+			header := rtp.Header{Timestamp: frame.Timestamp}
+			_ = header.SetExtension(levelID, []byte{loud})
+			arriving[at], previous = append(arriving[at], voice.next(header, red.Append(nil, opus, previous, frame))), frame
+		}
+		voice.send(arriving[i]...)
+		s.wait(20 * ms)
+	}
+	heard := map[string]bool{}
+	for _, p := range listener.from(voice) {
+		heard[string(p.Payload)] = true
+	}
+	if packets := len(listener.from(voice)); len(heard) != frames || packets != frames {
+		t.Errorf("%d frames of %d are heard, in %d packets", len(heard), frames, packets)
+	}
+	listener.checkOrder()
 }

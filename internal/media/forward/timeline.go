@@ -73,7 +73,10 @@ func (t *timeline) remember(index uint64, timestamp uint32) {
 		t.sounds = new([soundMemory]sound)
 	}
 	s := &t.sounds[index%soundMemory]
-	t.forget(s.neighbour())
+	// A frame comes twice if it was recovered from redundancy.
+	if s.index != index {
+		t.forget(s.neighbour())
+	}
 	*s = sound{index, timestamp}
 }
 
