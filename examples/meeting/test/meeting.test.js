@@ -130,9 +130,11 @@ test("a recorded meeting with a waiting room, a promotion and a shared tab outla
   const flashes = detect(screen, "-vf", "blackdetect=d=0.3:pic_th=0.8", /black_end:([\d.]+)/g);
   const tones = detect(sound, "-af", "silencedetect=d=0.5:n=0.05", /silence_end: ([\d.]+)/g);
   // Chromium captures a tab at intervals of up to 400 ms, so a flash happened somewhere between two frames.
+  // When it is that slow, each frame shows the page as it was drawn just after the frame before.
   const frames = detect(screen, "-vf", "showinfo", /pts_time:([\d.]+)/g);
   const offset = (flash) => {
-    const before = Math.max(flash - 0.4, frames.findLast((frame) => frame < flash - 0.001));
+    const [earlier, last] = [0, 0, ...frames.filter((frame) => frame < flash - 0.001)].slice(-2);
+    const before = last - earlier > 0.2 ? Math.max(flash - 0.8, earlier) : Math.max(flash - 0.4, last);
     return Math.min(...tones.map((tone) => Math.max(before - tone, tone - flash, 0)));
   };
   const offsets = flashes.map(offset).sort((a, b) => a - b);
