@@ -35,23 +35,31 @@ func TestASilentSlotRotatesBeforeItsPictureIDSeemsToGoBack(t *testing.T) {
 	}
 }
 
+// filmThroughACrash sends a frame each millisecond, and one more after a crash. All must reach the viewer.
+func filmThroughACrash(t *testing.T, frames int, reports bool) (viewer *guest, got []*rtp.Packet) {
+	t.Helper()
+	s := newStudio(t)
+	camera, viewer := s.join(0).publish(vp8Camera), s.join(0)
+	viewer.watch(0, camera)
+	viewer.mute = !reports
+	for frame := range frames {
+		viewer.member.Checked(false, s.now)
+		camera.send(camera.frame(s.ticks(90), uint16(frame), frame == 0))
+		s.wait(ms)
+	}
+	s.crash(100 * ms)
+	s.wait(20 * ms)
+	camera.send(camera.frame(s.ticks(90), uint16(frames), true))
+	s.wait(20 * ms)
+	if got = viewer.from(camera); len(got) != frames+1 {
+		t.Fatalf("%d frames of %d came", len(got), frames+1)
+	}
+	return viewer, got
+}
+
 func TestPictureIDsOfAFastSourceMoveForwardAcrossACrash(t *testing.T) {
 	for _, frames := range []int{2000, 3000, 6000} {
-		s := newStudio(t)
-		camera, viewer := s.join(0).publish(vp8Camera), s.join(0)
-		viewer.watch(0, camera)
-		for frame := range frames {
-			camera.send(camera.frame(s.ticks(90), uint16(frame), frame == 0))
-			s.wait(ms)
-		}
-		s.crash(100 * ms)
-		s.wait(20 * ms)
-		camera.send(camera.frame(s.ticks(90), uint16(frames), true))
-		s.wait(20 * ms)
-		got := viewer.from(camera)
-		if len(got) != frames+1 {
-			t.Fatalf("%d frames of %d came", len(got), frames+1)
-		}
+		_, got := filmThroughACrash(t, frames, true)
 		if step := pictureStep(got[frames-1], got[frames]); step <= 0 {
 			t.Errorf("after %d frames the id moves by %d", frames, step)
 		}

@@ -132,27 +132,13 @@ func TestAViewerThatSendsNoReceiverReportsKeepsItsVideo(t *testing.T) {
 	}
 }
 
-// Nobody knows how far it has counted, so a crash may move it to a new SSRC, which its route names.
-func TestAViewerThatSendsNoReportsHasItsPictureAfterACrash(t *testing.T) {
-	for _, frames := range []int{1000, 20_000} {
-		s := newStudio(t)
-		camera, viewer := s.join(0).publish(signalpb.Codec_CODEC_VP8), s.join(0)
-		viewer.watch(0, camera)
-		viewer.mute = true
-		for i := range frames {
-			viewer.member.Checked(false, s.now)
-			camera.send(camera.frame(s.ticks(90), uint16(i), i == 0))
-			s.wait(ms)
-		}
-		s.crash(100 * ms)
-		s.wait(20 * ms)
-		camera.send(camera.frame(s.ticks(90), uint16(frames), true))
-		s.wait(20 * ms)
-		got := viewer.from(camera)
-		last := got[len(got)-1]
+// It confirms no SSRC either, and so may be unable to follow one.
+func TestAViewerThatSendsNoReportsKeepsItsSSRCAtACrash(t *testing.T) {
+	for _, frames := range []int{1000, 12_000, 14_000, 20_000, 29_000, 50_000} {
+		viewer, got := filmThroughACrash(t, frames, false)
 		ssrcs, confirm := viewer.member.SSRCs()
-		if len(got) != frames+1 || confirm || !slices.Contains(ssrcs, last.SSRC) || (last.SSRC != got[0].SSRC) != (frames > 16_000) {
-			t.Errorf("after %d frames and a crash, %d came, the last on SSRC %d of %v", frames, len(got), last.SSRC, ssrcs)
+		if last := got[frames]; confirm || !slices.Contains(ssrcs, last.SSRC) || last.SSRC != got[0].SSRC {
+			t.Errorf("after %d frames and a crash, SSRC %d is followed by %d, of %v", frames, got[0].SSRC, last.SSRC, ssrcs)
 		}
 	}
 }

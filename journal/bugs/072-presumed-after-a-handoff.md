@@ -12,4 +12,4 @@ The report proposed to log that a member reports. That would have left out those
 
 **Test.** `TestAViewerWhoseDownlinkIsOutAcrossADrainGetsHerPictureBack` failed before.
 
-**Cost.** A client that confirms SSRCs and sends no reports has a slot roll every 30,000 packets.
+**Cost.** A client that confirms SSRCs and sends no reports has its slots roll [now and then](343-new-ssrc-without-reports.md).

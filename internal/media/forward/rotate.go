@@ -85,7 +85,7 @@ func (r *rotator) service(now time.Duration) {
 			s.indexes.Presume()
 		}
 		switch {
-		case s.indexes.Newest() != s.indexes.SSRC() || !s.indexes.Low() && !s.outrunsLog(now):
+		case s.indexes.Newest() != s.indexes.SSRC() || !s.indexes.Low() && !s.outrunsLog(now) && (!presumed || !s.indexes.Unreported()):
 			s.lowSince = 0
 		case s.ready(now):
 			news = s.indexes.Reserve() != s.indexes.SSRC() || news
