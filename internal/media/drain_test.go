@@ -9,7 +9,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/media/red"
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 func TestAHandoffStateHoldsOnlyWhatNoPrecopyHad(t *testing.T) {
@@ -89,9 +91,17 @@ func TestATileThatAwaitsItsKeyframeOnAThinLinkStartsAfterADrain(t *testing.T) {
 }
 
 // Its place in the listener's stream is below indexes of the old epoch, and audio has no RTX.
-func TestAudioThatIsHeldUpAcrossADrainIsStillHeard(t *testing.T) {
+func TestAudioThatIsHeldUpAcrossADrainIsStillHeard(t *testing.T) { holdAudioUpAcrossADrain(t) }
+
+// Firefox takes no redundant audio.
+func TestAudioThatIsHeldUpAcrossADrainIsHeardWithoutRedundancy(t *testing.T) {
+	knownbug.Expect(t, "10 frames of 12 are heard")
+	holdAudioUpAcrossADrain(t, func(t *signalpb.Transport) { t.RedPayloadType = 0 })
+}
+
+func holdAudioUpAcrossADrain(t *testing.T, listeners ...func(*signalpb.Transport)) {
 	s := newStudio(t)
-	voice, listener := s.join(0).publish(microphone), s.join(0)
+	voice, listener := s.join(0).publish(microphone), s.join(0, listeners...)
 	var held [][]byte
 	for frame := range 12 {
 		if frame == 10 {

@@ -20,7 +20,7 @@ That packet has a new index and the slot's newest timestamp. Empty blocks put th
 It costs one comparison for a late packet.
 
 For Firefox, which takes no redundancy, **no fix is possible** within the promises. A packet of its own has an index below the old epoch's last or above it, and an epoch that is old or new: the first three rows are all the cases.
-The old owner could hold the later frames instead, but cannot know whether the missing one will ever come.
+The old owner could hold the later frames instead, but cannot know whether the missing one will ever come. `TestAudioThatIsHeldUpAcrossADrainIsHeardWithoutRedundancy` is expected to fail.
 
 **A repair after a drain can cost a browser a keyframe, and we found no fix that keeps P3.** The SDK's gate sees whole frames, with the epoch of their first packet, and must drop one that is completed after a newer epoch has passed.
 
