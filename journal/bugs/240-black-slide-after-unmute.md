@@ -9,8 +9,16 @@
 **Fix.** If the last frame came while the track was disabled, the canvas itself is read in its place, once the track is enabled again.
 
 **What failed.** We first read the canvas through a clone of its track that stayed enabled. A model that tested that fix had a picture sent which had existed only during the mute, in 6 of 14 rounds:
-with a frame rate, Chromium skips a drawing that comes too soon, so the last frame was not what the canvas showed. Nothing that is captured during a mute is kept now.
+with a frame rate, Chromium skips a drawing that comes too soon, so the last frame was not what the canvas showed.
 
 **Test.** "a slide that changes while it is muted is shown after the unmute, and not before", in `pictures.test.ts`, failed before, and with the clone.
 
-**Cost.** A WebGL canvas that was drawn on while muted, and does not preserve its buffer, stays black until it is drawn on again. That was not run.
+## WebGL
+
+A WebGL canvas forgets a drawing once the page has shown it, so reading it gave black. During a mute the SDK now has a capture of its own, with no frame rate, which skips no drawing. Its last frame is sent 500 ms after the unmute.
+A 2D canvas is still read itself.
+
+That capture at first sent a picture which had existed only during the mute: a new size, or a lost context, clears a canvas and makes no frame. It now starts afresh at either.
+The test's `webgl` case failed before the fix, and without the restart at a new size. A lost context has no test.
+
+**Cost.** Each drawing of a muted canvas is captured.

@@ -159,6 +159,7 @@ export class Outlet implements Publication {
   #applyMuted(muted: boolean): void {
     this.muted = muted;
     this.track.enabled = !muted;
+    this.#upright?.toggled();
     this.#tune();
   }
 

@@ -1,80 +1,55 @@
-// Only Chromium has these on a page, and only Chromium needs them here.
-declare const MediaStreamTrackProcessor:
-  | (new (init: {
-      track: MediaStreamTrack;
-    }) => { readable: ReadableStream<VideoFrame & { rotation?: number }> })
-  | undefined;
+import { canReadFrames, readFrames } from "./frames.js";
+import { Repeater } from "./repeater.js";
+
 declare const MediaStreamTrackGenerator: new (init: {
   kind: "video";
 }) => MediaStreamTrack & { writable: WritableStream<VideoFrame> };
 
-// A page is not told when a keyframe is wanted, and an encoder makes one only of a new frame.
-const repeatMs = 500;
-
 /**
  * Upright turns the frames of a camera that marks them as rotated, as a phone's may. Chromium encodes
  * such frames only if it can pass the mark on, and Firefox or a recorder would show them sideways.
- * It also repeats the last frame of a canvas, which makes none while nobody draws on it.
+ * It also sends what a canvas's Repeater makes.
  */
 export class Upright {
   /** What to send: the source's own track, until a frame has had to be turned or repeated. */
   track: MediaStreamTrack;
-  readonly #frames;
+  readonly #stop: (() => void) | undefined;
+  #repeater: Repeater | undefined;
   #writer: WritableStreamDefaultWriter<VideoFrame> | undefined;
-  #last: VideoFrame | undefined;
-  #repeating: ReturnType<typeof setInterval> | undefined;
 
   constructor(
     private readonly source: MediaStreamTrack,
     private readonly changed: () => void,
   ) {
     this.track = source;
-    if (typeof MediaStreamTrackProcessor === "undefined") return;
-    this.#frames = new MediaStreamTrackProcessor({ track: source }).readable.getReader();
-    // The streams fail only when a track ends, which the publication sees for itself.
-    this.#follow().catch(() => {});
+    if (!canReadFrames()) return;
+    if (isCanvas(source)) this.#repeater = new Repeater(source, (frame) => this.#write(frame));
+    this.toggled();
+    let canvas: OffscreenCanvas | undefined;
+    this.#stop = readFrames(source, async (frame) => {
+      if (!frame) return this.#end();
+      this.#repeater?.keep(frame.clone());
+      if (frame.rotation) {
+        canvas ??= new OffscreenCanvas(1, 1);
+        await this.#write(redraw(frame, canvas));
+      } else if (this.#writer) await this.#write(frame);
+      else frame.close();
+    });
+  }
+
+  /** Call it when the source has been enabled or disabled. */
+  toggled(): void {
+    this.#repeater?.toggled();
   }
 
   close(): void {
-    this.#frames?.cancel().catch(() => {});
+    this.#stop?.();
   }
 
-  async #follow(): Promise<void> {
-    const next = async () => (await this.#frames?.read())?.value;
-    let canvas: OffscreenCanvas | undefined;
-    try {
-      for (let frame = await next(); frame; frame = await next()) {
-        if (isCanvas(this.source)) this.#keep(frame.clone());
-        if (frame.rotation) {
-          canvas ??= new OffscreenCanvas(1, 1);
-          await this.#write(redraw(frame, canvas));
-        } else if (this.#writer) await this.#write(frame);
-        else frame.close();
-      }
-    } finally {
-      this.#keep(undefined);
-      if (this.#writer) this.track.stop();
-    }
-  }
-
-  /** Repeats a frame until the next one comes. */
-  #keep(frame: VideoFrame | undefined): void {
-    clearInterval(this.#repeating);
-    this.#last?.close();
-    this.#last = frame;
-    if (!frame) return;
-    const at = performance.now();
-    // A disabled track gives black for what is drawn meanwhile, so the canvas itself is read once it is enabled.
-    const black = !this.source.enabled;
-    this.#repeating = setInterval(() => {
-      if (!this.source.enabled) return;
-      const timestamp = frame.timestamp + Math.round((performance.now() - at) * 1000);
-      const repeat = async () => {
-        const image = black ? (this.source as CanvasCaptureMediaStreamTrack).canvas : frame;
-        await this.#write(new VideoFrame(image, { timestamp, alpha: "discard" }));
-      };
-      repeat().catch(() => {});
-    }, repeatMs);
+  #end(): void {
+    this.#repeater?.close();
+    this.#repeater = undefined;
+    if (this.#writer) this.track.stop();
   }
 
   #write(frame: VideoFrame): Promise<void> {
@@ -88,7 +63,7 @@ export class Upright {
   }
 }
 
-export function isCanvas(track: MediaStreamTrack): boolean {
+export function isCanvas(track: MediaStreamTrack): track is CanvasCaptureMediaStreamTrack {
   return "canvas" in track;
 }
 

@@ -56,20 +56,32 @@ test.each(["chromium", "firefox"] as const)(
   },
 );
 
-test("a slide that changes while it is muted is shown after the unmute, and not before", async () => {
+const slideTest = "a %s slide that changes while it is muted is shown after the unmute, and not before";
+test.each(["2d", "webgl"])(slideTest, async (kind) => {
   const [ada, bob] = await Promise.all([
-    Participant.join(rig, "chromium", "slides", "ada"),
-    Participant.join(rig, "chromium", "slides", "bob"),
+    Participant.join(rig, "chromium", kind, "ada"),
+    Participant.join(rig, "chromium", kind, "bob"),
   ]);
   onTestFinished(async () => void (await Promise.all([ada.leave(), bob.leave()])));
-  const slides = await ada.page.evaluateHandle(async () => {
-    const canvas = document.createElement("canvas");
-    const pen = canvas.getContext("2d") as CanvasRenderingContext2D;
-    const draw = (fillStyle: string) => Object.assign(pen, { fillStyle }).fillRect(0, 0, 300, 150);
+  const slides = await ada.page.evaluateHandle(async (kind) => {
+    // WebGL clears a drawing once the page has shown it.
+    const pen = document.body.appendChild(document.createElement("canvas")).getContext(kind);
+    const draw = (fillStyle: string) => {
+      if (pen instanceof CanvasRenderingContext2D) Object.assign(pen, { fillStyle }).fillRect(0, 0, 300, 150);
+      if (!(pen instanceof WebGLRenderingContext)) return;
+      pen.clearColor(
+        Number(fillStyle === "red"),
+        Number(fillStyle === "lime"),
+        Number(fillStyle === "blue"),
+        1,
+      );
+      pen.clear(pen.COLOR_BUFFER_BIT);
+    };
+    const { canvas } = pen as CanvasRenderingContext2D;
     draw("red");
     const [track] = canvas.captureStream(2).getTracks() as [MediaStreamTrack];
-    return { draw, publication: await probe.room.publish(track, { source: "screen" }) };
-  });
+    return { canvas, draw, publication: await probe.room.publish(track, { source: "screen" }) };
+  }, kind);
   const colour = () =>
     bob.page.evaluate(() => {
       const [pen, video] = [new OffscreenCanvas(1, 1).getContext("2d"), probe.videos["ada screen"]];
@@ -91,5 +103,14 @@ test("a slide that changes while it is muted is shown after the unmute, and not 
   await slides.evaluate(({ publication }) => publication.setMuted(false));
   const seen = new Set<string>();
   await expect.poll(async () => seen.add(await colour()), { timeout: 10_000 }).toContain("blue");
+  // A new size clears it, and makes no frame.
+  await slides.evaluate(async ({ publication, canvas, draw }) => {
+    publication.setMuted(true);
+    draw("lime");
+    await new Promise((resolve) => setTimeout(resolve, 200));
+    canvas.width += 2;
+    publication.setMuted(false);
+  });
+  for (const until = Date.now() + 1500; Date.now() < until; await sleep(20)) seen.add(await colour());
   expect(seen).not.toContain("lime");
 });

@@ -1,0 +1,60 @@
+import { Witness } from "./witness.js";
+
+// A page is not told when a keyframe is wanted, and an encoder makes one only of a new frame.
+const repeatMs = 500;
+
+/** Repeater repeats the last frame of a canvas, which makes none while nobody draws on it. */
+export class Repeater {
+  /** A disabled track gives black for what is drawn meanwhile. */
+  #last: { frame: VideoFrame; at: number; black: boolean } | undefined;
+  #witness: Witness | undefined;
+  #toggledAt = 0;
+  #timer: ReturnType<typeof setInterval> | undefined;
+
+  constructor(
+    private readonly source: CanvasCaptureMediaStreamTrack,
+    private readonly write: (frame: VideoFrame) => Promise<void>,
+  ) {}
+
+  /** Takes the source's newest frame. */
+  keep(frame: VideoFrame): void {
+    const [at, { enabled }] = [performance.now(), this.source];
+    // Just after an unmute, a frame may still be from before it.
+    if (enabled && at - this.#toggledAt > repeatMs) this.#dismissWitness();
+    this.#last?.frame.close();
+    this.#last = { frame, at, black: !enabled || this.#witness !== undefined };
+    this.#restart();
+  }
+
+  /** Call it when the source has been enabled or disabled. The wait lets the witness catch up. */
+  toggled(): void {
+    this.#toggledAt = performance.now();
+    if (!this.source.enabled) this.#witness ??= new Witness(this.source.canvas);
+    this.#restart();
+  }
+
+  close(): void {
+    clearInterval(this.#timer);
+    this.#dismissWitness();
+    this.#last?.frame.close();
+    this.#last = undefined;
+  }
+
+  #dismissWitness(): void {
+    this.#witness?.close();
+    this.#witness = undefined;
+  }
+
+  #restart(): void {
+    clearInterval(this.#timer);
+    this.#timer = setInterval(() => this.#repeat().catch(() => {}), repeatMs);
+  }
+
+  async #repeat(): Promise<void> {
+    if (!this.#last || !this.source.enabled) return;
+    const { frame, at, black } = this.#last;
+    const image = black ? (this.#witness?.image ?? this.source.canvas) : frame;
+    const timestamp = frame.timestamp + Math.round((performance.now() - at) * 1000);
+    await this.write(new VideoFrame(image, { timestamp, alpha: "discard" }));
+  }
+}
