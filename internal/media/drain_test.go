@@ -8,8 +8,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/knownbug"
+	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/media/red"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )

@@ -1,19 +1,20 @@
 // Bundles the SDK (`node build.js sdk`) or the meeting page (`node build.js page [DIR]`).
 import { buildSync } from "esbuild";
 
-const common = { absWorkingDir: import.meta.dirname, bundle: true, target: "es2022", format: "esm" };
+const common = { bundle: true, target: "es2022", format: "esm" };
 
 /** Runs esbuild with the gate's worker inlined as text, so that no application has to serve it. */
-export function bundle(options) {
+export function bundle({ absWorkingDir = import.meta.dirname, ...options }) {
   const worker = buildSync({
     ...common,
+    absWorkingDir,
     entryPoints: ["src/gate/worker.ts"],
     format: "iife",
     minify: true,
     write: false,
   });
   const define = { GATE_WORKER: JSON.stringify(worker.outputFiles[0].text) };
-  return buildSync({ ...common, define, ...options });
+  return buildSync({ ...common, absWorkingDir, define, ...options });
 }
 
 if (process.argv[1] === import.meta.filename) {

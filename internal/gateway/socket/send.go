@@ -87,10 +87,11 @@ func (s *Socket) Account(epoch, first, last uint64, event []byte) {
 	if !o.admit() {
 		return
 	}
-	if n := len(o.queue); n == 0 || !o.queue[n-1].feed.continues(epoch, first) {
+	kind := kindOf(event)
+	if n := len(o.queue); n == 0 || !o.queue[n-1].feed.takes(epoch, first, kind) {
 		o.push(item{op: ws.OpBinary, feed: feed{epoch: epoch, first: first}})
 	}
-	o.queue[len(o.queue)-1].feed.add(last, event)
+	o.queue[len(o.queue)-1].feed.add(last, event, kind)
 	o.backlog += len(event)
 }
 

@@ -52,8 +52,7 @@ function start(engine: Engine): Promise<Browser> {
 /** Browsers starts each stock browser once, and opens windows in it. */
 export class Browsers {
   readonly #running = new Map<Engine, Promise<Browser>>();
-  readonly #script: string =
-    bundle({ entryPoints: ["test/probe.ts"], write: false }).outputFiles?.[0]?.text ?? "";
+  readonly #script: string;
   readonly #server = createServer((request, response) => {
     const script = request.url === "/probe.js";
     response.setHeader("Content-Type", script ? "text/javascript" : "text/html");
@@ -61,6 +60,12 @@ export class Browsers {
       script ? this.#script : '<!doctype html><body><script type="module" src="probe.js"></script>',
     );
   }).listen(0, "127.0.0.1");
+
+  /** `absWorkingDir` holds another version of the SDK and its probe. */
+  constructor(absWorkingDir?: string) {
+    this.#script =
+      bundle({ absWorkingDir, entryPoints: ["test/probe.ts"], write: false }).outputFiles?.[0]?.text ?? "";
+  }
 
   /** Opens a window of its own, since a tab behind another pauses its video. The default is the probe. */
   async open(engine: Engine, url?: string): Promise<Page> {
