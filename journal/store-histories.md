@@ -12,7 +12,7 @@ Bugs [2](bugs/002-unnoticed-rollback.md) and [3](bugs/003-rollback-without-a-wit
 | Witnesses | Workers and gateways keep the furthest commit of each history, and tell every leader all of them. A ticket has one too, and a gateway passes it on. One that the log lacks starts an era |
 | Keys | A claim names its history. An owner that runs into a new one logs `vouched`. A crash claim that finds no such entry is a *break*: every key is dropped, and clients make a handshake |
 | Blocks | An owner that finds itself in a new history *freezes* its ceilings, and a drain hands that on. Each slot uses up its block and rotates, as in an outage |
-| Ranges | Keys that go on in a new history skip 1,024 ranges of SSRCs, and up to 4,095 more by its name. A crash successor rotates every slot from before the skip. From room version 3 |
+| Ranges | Keys that go on in a new history skip from range *c* of SSRCs to 1,024 + 16*c*, and are dropped when their claims would leave that run of 16. So one sequence of claims and skips leads to each range. A crash successor rotates every slot from before the skip |
 | Feeds | Whoever was last served before a break, and has read past it, gets `REJOIN` |
 
 No batch format changed, so nodes of 024a566 share a cluster with these. Its workers and gateways echo fields that they do not know, and so are witnesses as they are.
@@ -31,7 +31,8 @@ So whatever keeps it out of its successor's blocks must happen after every compa
 - **New keys for everybody** is a gap for all, each time that a quorum is lost.
 - **Trusting the ticket** of a client that met the successor. A gateway that is cut off seals tickets with an older commit than their claim's.
 - **Going on once the client confirms** that it still obeys this owner. The lost successor may still run, and meet her afterwards.
-- **A fixed skip.** The lost successor may have skipped too, in a comparison of its own, and would land on the same ranges.
+- **A fixed skip.** The lost successor may have skipped too, in a comparison of its own, and would land on the same ranges. A random one does so once in 4,000 times.
+- **A handshake at the first crash after a comparison.** It needs no skip, but everybody pays, and a drain still needs fresh SSRCs.
 
 ## The review
 
@@ -46,12 +47,12 @@ The first real run found a race that the design had accepted: a client whose tic
 
 `testdata/history.pml` has one room, two workers, and a store that may go back to any copy at each comparison. It claims that no key, SSRC and index is used twice, and that no witness is served by a log that lacks its commit.
 Spin breaks it if an index alone names a commit, if an owner or a drain's successor raises a frozen ceiling, or if either half of the skip is left out. `rejoin.pml` gained the lent log of [bug 7](bugs/007-full-disk-wins.md). `make test` runs both.
+With three histories it broke the tree, which a review had passed: a drain's claim skipped just as the owner's word had in a lost history. Such an owner now hands nothing over.
 The first draft passed `1 - w` to an inline whose parameter was `w`. Spin expands that until memory ends, with no message.
 
 ## What is left
 
 - With no witness, a lost change cannot be told from a plain restart. Keys and feeds are safe, but no era announces it.
-- A lost history and the present one may skip alike, with a chance of about 1 in 4,000 for each claim. SSRCs must rise, so 32 bits cannot keep every branch of a tree of histories apart. The model takes skips to differ.
-- Rooms of versions 1 and 2 freeze and do not skip, since a worker of 024a566 would count their ranges otherwise. A claim that names no history, and that its worker first hears of in a later one, freezes nothing.
+- SSRCs must rise, so 32 bits cannot keep every branch of a tree of histories apart. Keys end at its fourth level.
 - A machine that is restored with its memory compares no logs, and so begins no history.
-- A worker of 024a566 ignores a break, so after a crash [the leader shows it one](bugs/224-restore-in-an-upgrade.md). Its own snapshots name no history.
+- [Older builds](bugs/224-restore-in-an-upgrade.md) know of no histories, so the leader and the newer workers stand in for them where they can.

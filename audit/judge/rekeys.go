@@ -9,19 +9,21 @@ import (
 
 // checkRekeys allows a new handshake only where docs/store.md asks for one: most store nodes were
 // restarting at once, so their disks may have gone back, and the room's owner failed before it could
-// vouch for its log. Each such takeover allows one, if it dropped the keys.
+// vouch for its log. Each such takeover allows one, if it dropped the keys. So does one that finds them worn out.
 func (t *trial) checkRekeys(s *session) {
 	var spent uint64
+	keyed := s.joinedAt
 	for _, at := range slices.Sorted(slices.Values(s.rekeyed)) {
 		i := slices.IndexFunc(s.room.epochSpans, func(e epochSpan) bool {
-			return e.epoch > spent && s.joinedAt < e.From && e.From <= at && at < t.servedAfter(e.To)+recoveryLimit && t.unvouched(s.room, e) && s.lostKeys(e.epoch)
+			return e.epoch > spent && s.joinedAt < e.From && e.From <= at && at < t.servedAfter(e.To)+recoveryLimit &&
+				(t.unvouched(s.room, e) || t.wornOut(s.room, keyed, e)) && s.lostKeys(e.epoch)
 		})
 		if i < 0 {
 			t.fail(CallKept, at, "%v had to make a new handshake", s)
 			continue
 		}
-		spent = s.room.epochSpans[i].epoch
-		t.count("handshakes after an owner failed with most of the store", 1)
+		spent, keyed = s.room.epochSpans[i].epoch, at
+		t.count("handshakes after most of the store restarted", 1)
 	}
 }
 
@@ -44,6 +46,13 @@ func (t *trial) unvouched(r *room, claim epochSpan) bool {
 			return t.explains(t.faults[i], claim) && t.faults[i].From < passed
 		})
 	})
+}
+
+// wornOut reports that keys have had all that docs/limits.md gives them: three restarts of most store nodes, and 15 moves after one.
+func (t *trial) wornOut(r *room, keyed moment, claim epochSpan) bool {
+	doubts := slices.DeleteFunc(t.twoAtOnce(restarting), func(doubt span) bool { return t.servedAfter(doubt.From) < keyed || doubt.From > claim.claimed })
+	first := r.epochSpan(claim.epoch - 15)
+	return len(doubts) > 3 || len(doubts) > 0 && first != nil && first.claimed > doubts[0].From
 }
 
 // restarting returns when a store node was not back from a restart. One that crashed must catch up, and one that was stopped only start.

@@ -1,6 +1,7 @@
 package room
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lanternwork/lantern/internal/media/index"
@@ -22,6 +23,8 @@ type custody struct {
 	// unvouched means that a drain came before the old owner's word. No later owner can give that.
 	unvouched bool
 	breaks    []*logpb.Break
+	// dropped means that these rules have dropped a key since the snapshot. An older worker's replay would keep it.
+	dropped bool
 }
 
 func restoreCustody(from *logpb.State) custody {
@@ -39,8 +42,7 @@ func (s *State) Vouch(history uint64) *logpb.Entry {
 	return &logpb.Entry{Detail: &logpb.Entry_Vouched{Vouched: history}}
 }
 
-// Break returns the entry with which a successor drops the keys after a crash, or nil if they are good. It is
-// for a claim that names no history, as an older build's. History is the store's, or 0 if such a build leads.
+// Break returns the entry with which a successor drops the keys, or nil if they are good. It is for a claim that names no history.
 func (s *State) Break(history uint64) *logpb.Entry {
 	if !s.doubts(history) {
 		return nil
@@ -48,7 +50,7 @@ func (s *State) Break(history uint64) *logpb.Entry {
 	return &logpb.Entry{Detail: &logpb.Entry_Broken{Broken: true}}
 }
 
-// doubts spares a log that names no history, which is no worse off than under the older build that wrote it. A new era has left no keys.
+// doubts spares a log that names no history: only the store's leader can tell whether that is whole. A new era has left no keys.
 func (s *State) doubts(history uint64) bool {
 	c := &s.custody
 	return !s.Interrupted() && c.history != 0 && (c.history != history || c.unvouched)
@@ -59,9 +61,34 @@ func (s *State) breakLog(epoch Epoch, position uint64) {
 	c := &s.custody
 	c.unvouched = false
 	c.breaks = append(c.breaks[max(0, len(c.breaks)+1-rememberedBreaks):], &logpb.Break{Epoch: uint64(epoch), Position: position})
+	s.dropKeys(func(uint32) bool { return true })
+}
+
+// dropKeys picks by the count of claims that keys have had.
+func (s *State) dropKeys(picks func(claims uint32) bool) {
 	for _, m := range s.members {
-		m.SealedKeys, m.Progress = nil, nil
+		if m.Progress != nil && picks(m.Claims) {
+			m.SealedKeys, m.Progress, s.custody.dropped = nil, nil, true
+		}
 	}
+}
+
+// Evidence is what the store's leader knows of a log, apart from its records.
+type Evidence struct {
+	// History is the store's.
+	History uint64
+	// Unheard means that the room failed, and that a worker which may have run it last has not been a witness since.
+	Unheard bool
+}
+
+// withholdKeys precedes the claim of a worker that knows of no histories. Besides any keys
+// that are in doubt, it drops those that have skipped: that worker would use a lost claim's blocks.
+func (s *State) withholdKeys(e Evidence) {
+	if s.doubts(e.History) || s.custody.history == 0 && e.Unheard {
+		s.breakLog(s.epoch+1, s.position+1)
+		s.custody.history = e.History
+	}
+	s.dropKeys(index.Skipped)
 }
 
 // Lost reports whether somebody who was last served under an epoch, and read
@@ -75,29 +102,24 @@ func (s *State) Lost(served Epoch, position uint64) bool {
 func (s *State) enterHistory(claim *logpb.Claim) {
 	c := &s.custody
 	switch {
-	case claim.History == 0:
-		return
-	case s.position == 1:
+	case claim.History == 0, s.position == 1:
 	case claim.Cause == logpb.Claim_CAUSE_DRAINED:
 		// A build that vouches for nothing leaves no history either.
 		c.unvouched = c.unvouched || c.history != 0 && c.history != claim.History
 	case c.unvouched || c.history != claim.History:
 		s.breakLog(Epoch(claim.Epoch), s.position)
 	}
-	s.carryKeysInto(claim.History)
-	for _, m := range s.members {
-		if index.Exhausted(m.Claims) {
-			m.SealedKeys, m.Progress = nil, nil
-		}
+	if s.carryKeysInto(cmp.Or(claim.History, c.history)); c.history != 0 {
+		s.dropKeys(index.Exhausted)
 	}
 }
 
 // carryKeysInto keeps later owners clear of what no owner can vouch for: that it was not replaced in a history which was lost.
 func (s *State) carryKeysInto(history uint64) {
-	if s.custody.history != history && s.Remembers() {
+	if s.custody.history != history && s.custody.history != 0 {
 		for _, m := range s.members {
 			if m.Progress != nil {
-				m.Claims = index.Skip(m.Claims, history)
+				m.Claims = index.Skip(m.Claims)
 			}
 		}
 	}

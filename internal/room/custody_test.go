@@ -47,22 +47,20 @@ func TestKeysOutliveAHistoryOnlyIfTheirOwnerVouchedForTheLog(t *testing.T) {
 }
 
 func TestKeysSkipRangesInEachHistoryUntilNoneIsLeft(t *testing.T) {
-	s := meeting()
-	s.Add(s.Vouch(1))
-	id := s.Members()[0].Participant.Id
-	s.Add(&logpb.Entry{Detail: &logpb.Entry_Keys{Keys: &logpb.Keys{Participant: id, Sealed: []byte("keys")}}})
-	history := uint64(2)
-	for ; s.Member(id).SealedKeys != nil; history++ {
-		before := s.Member(id).Claims
-		if history%2 == 0 {
-			s.Add(s.Vouch(history))
+	for _, c := range []struct{ histories, moves int }{{0, 1023}, {1, 15}, {3, 15}, {4, 0}, {40, 0}} {
+		s := meeting()
+		s.Add(s.Vouch(1))
+		id := s.Members()[0].Participant.Id
+		s.Add(&logpb.Entry{Detail: &logpb.Entry_Keys{Keys: &logpb.Keys{Participant: id, Sealed: []byte("keys")}}})
+		for i := range c.histories {
+			s.Add(s.Vouch(uint64(i + 2)))
 		}
-		s.Claim(&logpb.Claim{Epoch: uint64(s.epoch) + 1, Cause: logpb.Claim_CAUSE_DRAINED, History: history})
-		if claims := s.Member(id).Claims; claims < before+1000 || s.Member(id).SealedKeys != nil && claims >= 1<<20-256 {
-			t.Fatalf("in history %d the claims went from %d to %d", history, before, claims)
+		moves := -1
+		for ; s.Member(id).SealedKeys != nil && moves < 2000; moves++ {
+			s.Claim(&logpb.Claim{Epoch: uint64(s.epoch) + 1, Cause: logpb.Claim_CAUSE_DRAINED})
 		}
-	}
-	if history < 200 {
-		t.Errorf("the keys lasted for %d histories", history)
+		if moves != c.moves {
+			t.Errorf("after %d new histories the keys lasted for %d moves, want %d", c.histories, moves, c.moves)
+		}
 	}
 }

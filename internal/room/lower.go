@@ -19,23 +19,19 @@ type Lowered struct {
 	Version  uint32
 	// KeepFrom is the oldest record that such a worker may be given.
 	KeepFrom uint64
-	// Broken means that the log has a break, which such a worker would miss without the snapshot.
-	Broken bool
+	// DropsKeys means that such a worker's own replay would find keys which the snapshot lacks.
+	DropsKeys bool
 }
 
 // Lower makes a room fit for workers of a version. They replay nothing, so a new era or a break
-// in the log has its effect on the keys, though they know of neither. History is the store's, or 0 if that is no cause for doubt.
-func Lower(log *logpb.Log, version uint32, history uint64, now time.Duration) (Lowered, error) {
+// in the log has its effect on the keys, though they know of neither.
+func Lower(log *logpb.Log, version uint32, evidence Evidence, now time.Duration) (Lowered, error) {
 	s, err := Load(log)
 	if err != nil {
 		return Lowered{}, err
 	}
-	if history != 0 && s.doubts(history) {
-		s.breakLog(s.epoch+1, s.position+1)
-		s.custody.history = history
-	}
-	broken := slices.ContainsFunc(s.custody.breaks, func(b *logpb.Break) bool { return b.Position > log.GetSnapshotPosition() })
-	lowered := Lowered{Version: min(version, s.settings.GetVersion()), KeepFrom: log.GetFirst(), Broken: broken}
+	s.withholdKeys(evidence)
+	lowered := Lowered{Version: min(version, s.settings.GetVersion()), KeepFrom: log.GetFirst(), DropsKeys: s.custody.dropped}
 	if version < rolesVersion {
 		if s.holdsDecisions(now) {
 			return Lowered{}, ErrWouldForget

@@ -15,7 +15,7 @@ import (
 
 func lowered(s *State) *State {
 	log := &logpb.Log{Snapshot: must(proto.Marshal(s.Snapshot())), SnapshotPosition: s.Position()}
-	log.Snapshot = must(Lower(log, rolesVersion, 0, 0)).Snapshot
+	log.Snapshot = must(Lower(log, rolesVersion, Evidence{}, 0)).Snapshot
 	return must(Load(log))
 }
 
@@ -75,7 +75,7 @@ func TestARoomThatIsLoweredToTheFirstVersionInANewEraIsNoLongerInterrupted(t *te
 	s.Claim(&logpb.Claim{Epoch: uint64(FirstEpoch(1)), PreviousEpoch: 1})
 	for version, want := range map[uint32]bool{1: false, rolesVersion: true} {
 		log := &logpb.Log{Snapshot: must(proto.Marshal(s.Snapshot())), SnapshotPosition: s.Position()}
-		log.Snapshot = must(Lower(log, version, 0, 0)).Snapshot
+		log.Snapshot = must(Lower(log, version, Evidence{}, 0)).Snapshot
 		if now := must(Load(log)); now.Interrupted() != want || now.Life().Follows(1) == want {
 			t.Errorf("version %d: %v", version, now.Snapshot())
 		}

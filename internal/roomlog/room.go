@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -75,6 +76,9 @@ func (r *Room) Log(from uint64, withSnapshot bool) *logpb.Log {
 	return r.Excerpt(from, withSnapshot).Log()
 }
 
+// Snapshot returns the encoded snapshot, which must not be modified.
+func (r *Room) Snapshot() []byte { return r.snapshot }
+
 // SnapshotPosition returns the last position that the snapshot covers, or 0.
 func (r *Room) SnapshotPosition() uint64 { return r.snapshotPosition }
 
@@ -94,13 +98,34 @@ func (r *Room) UnwrittenAfter(epoch uint64) bool {
 		return false
 	}
 	for rest := r.from(r.End + 1 - claims); len(rest) > 0; rest = skipRecords(rest, 1) {
-		_, _, tag := protowire.ConsumeTag(rest)
-		record, _ := protowire.ConsumeBytes(rest[max(tag, 0):])
-		if field, _, _ := protowire.ConsumeTag(record); field != fieldRecordClaim {
+		if firstClaim(rest) == nil {
 			return false
 		}
 	}
 	return true
+}
+
+// Deposed returns the workers that have lost the room since its last entry and its snapshot.
+func (r *Room) Deposed() (workers []uint64) {
+	for rest := r.from(max(r.first, r.snapshotPosition+1)); len(rest) > 0; rest = skipRecords(rest, 1) {
+		encoded := firstClaim(rest)
+		if encoded == nil {
+			workers = workers[:0]
+		} else if record := new(logpb.Record); proto.Unmarshal(encoded, record) == nil && record.GetClaim().GetPrevious() != nil {
+			workers = append(workers, record.GetClaim().GetPrevious().GetId())
+		}
+	}
+	return workers
+}
+
+// firstClaim returns the first of some records if that is a claim, and else nil.
+func firstClaim(records []byte) []byte {
+	_, _, tag := protowire.ConsumeTag(records)
+	record, _ := protowire.ConsumeBytes(records[max(tag, 0):])
+	if field, _, _ := protowire.ConsumeTag(record); field != fieldRecordClaim {
+		return nil
+	}
+	return record
 }
 
 // Size returns the bytes of the snapshot and records.

@@ -93,8 +93,19 @@ func (s *Set) Furthest(shard int) *clusterpb.LeaderHeartbeat {
 	return s.shards[shard].witness.furthest()
 }
 
-// History names the history that a shard's leader is in, or is 0 if that is not known.
-func (s *Set) History(shard int) uint64 { return s.Furthest(shard).GetHistory() }
+// History names the history that a shard's leader is in, or is 0 if no leader has been heard.
+func (s *Set) History(shard int) uint64 {
+	w := &s.shards[shard].witness
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return HistoryOf(w.greeted)
+}
+
+// HistoryOf names a heartbeat's history. A leader of an older build names none, and any of its terms may follow
+// a comparison of logs, so each counts as one. A log that names a term has that term's fence, so no later term has the same number.
+func HistoryOf(beat *clusterpb.LeaderHeartbeat) uint64 {
+	return cmp.Or(beat.GetHistory(), beat.GetTerm())
+}
 
 // Testify takes what another process's Furthest returned, and holds this and every later leader to it.
 // It reports whether that is of another history. Any later Call is then answered only by a log that has it, or in a new era.

@@ -168,7 +168,7 @@ func (l *leader) fence(ctx context.Context) error {
 		if l.table.Len() > 0 {
 			cfg.Outage = now.Sub(l.clock.when(previous.Time))
 		}
-		cfg.History = l.member.Comparison()
+		_, cfg.History = l.member.History()
 		cfg.NewEra, cfg.EraAfter = l.beganEra || previous.Era != 0 && previous.Era < l.table.Header().Era, member.EraAfter
 		l.beganEra = false
 		l.term = lead.New(now, l.table, cfg)

@@ -3,11 +3,11 @@
 package worker
 
 import (
+	"fmt"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -19,13 +19,22 @@ func newestShortBlocks() *logpb.Settings {
 	return settings
 }
 
+func inRoomsOldAndNew(t *testing.T, script func(*world, *simRoom), reached ...string) {
+	t.Parallel()
+	for _, settings := range []*logpb.Settings{shortBlocks, newestShortBlocks()} {
+		t.Run(fmt.Sprint("version ", settings.Version), func(t *testing.T) { schedule(t, settings, script, reached...) })
+	}
+}
+
 // restoreDisks begins a history, and returns a check that the log's next blocks, and the SSRCs of its next claims, stay
 // unused. No owner can tell whether a successor had them, in a history that the store has lost.
 func restoreDisks(w *world, r *simRoom) (check func()) {
 	w.until(func() bool { return r.running().media.Checkpointing() }) // That proposal is sent again.
 	w.store.pipeline = nil
 	w.store.depose(second)
-	w.store.history++
+	if w.store.history != 0 {
+		w.store.history++
+	}
 	logged := r.replay(uint64(len(r.records)))
 	lost := struct{ from, to uint32 }{index.InitialSSRC(0) + 1<<12, index.InitialSSRC(0) + 1000<<12}
 	return func() {
@@ -52,17 +61,17 @@ func TestAnOwnerLeavesTheBlocksOfASuccessorThatTheStoreMayHaveLost(t *testing.T)
 
 // A node of an older build wins the comparison, and names no history, as it named none before.
 func TestAnOwnerLeavesThoseBlocksUnderAnOlderLeaderToo(t *testing.T) {
-	knownbug.Expect(t, "P4")
 	schedule(t, newestShortBlocks(), func(w *world, r *simRoom) {
+		leadByOlderBuild(w)
+		w.run(30 * second)
 		check := restoreDisks(w, r)
-		w.store.history, w.store.olderClaims = 0, true
 		w.run(30 * second)
 		check()
 	})
 }
 
 func TestADrainHandsFrozenCeilingsOn(t *testing.T) {
-	schedule(t, newestShortBlocks(), func(w *world, r *simRoom) {
+	inRoomsOldAndNew(t, func(w *world, r *simRoom) {
 		check := restoreDisks(w, r)
 		w.run(2 * second)
 		r.owner().drain()
@@ -82,7 +91,7 @@ func TestAnOwnerLearnsOfAHistoryFromItsSuccessor(t *testing.T) {
 }
 
 func TestASuccessorLeavesTheBlocksAndSSRCsOfOneThatTheStoreMayHaveLost(t *testing.T) {
-	schedule(t, newestShortBlocks(), func(w *world, r *simRoom) {
+	inRoomsOldAndNew(t, func(w *world, r *simRoom) {
 		check := restoreDisks(w, r)
 		w.run(1500 * ms)
 		transport := r.clients[0].transport

@@ -47,8 +47,8 @@ var mutants = []mutant{
 	{"ceilings freeze in a new history", "AnOwnerLeavesTheBlocksOfASuccessorThatTheStoreMayHaveLost", "P4", []string{senderGo, " || s.frozen {", " {"}},
 	{"a drain keeps them frozen", "ADrainHandsFrozenCeilingsOn", "P4", []string{senderGo, "len(handoffState.Frozen) == int(kinds)", "false"}},
 	{"a drain's claim tells of its history", "AnOwnerLearnsOfAHistoryFromItsSuccessor", "P4", []string{"worker/successor.go", "o.transports.enterHistory(claim.GetHistory())", ""}},
-	{"a new history skips ranges", "ADrainHandsFrozenCeilingsOn", "P4", []string{blocksGo, " + lostClaims + uint32(history%skipSpread)", ""}},
-	{"a successor rotates from before a skip", "ASuccessorLeavesTheBlocksAndSSRCsOfOneThatTheStoreMayHaveLost", "P4", []string{senderGo, "first > uint64(slot.ssrc)+lostClaims*ssrcsPerEpoch", "first == 0"}},
+	{"a new history skips ranges", "ADrainHandsFrozenCeilingsOn", "P4", []string{blocksGo, "firstRanges+claims*laterRanges", "claims"}},
+	{"a successor rotates from before a skip", "ASuccessorLeavesTheBlocksAndSSRCsOfOneThatTheStoreMayHaveLost", "P4", []string{senderGo, "first > uint64(slot.ssrc)+firstRanges*ssrcsPerEpoch", "first == 0"}},
 	{"keys commit before the handshake ends", "AnOwnerDiesBeforeItsKeysCommit", "P1", []string{"worker/transports.go", "t.journal.after(func() {\n\t\tp.keyed", "func(f func()) { f() }(func() {\n\t\tp.keyed"}},
 	{"a stream's name commits before it is reported on", "AnOwnerDiesBeforeItLogsAStreamsName", "P6", []string{"media/forward/reports.go", "in.committed && ", ""}},
 

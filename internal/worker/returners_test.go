@@ -85,7 +85,7 @@ func TestAnEndedMeetingsKeysKeepItsLogFromTheFirstVersion(t *testing.T) {
 				d.command(&clusterpb.Command{Digest: 1, Change: changeOf(keyed)})
 				d.w.run(3 * resumeWindow)
 				expect(t, "the version", d.version(), 2)
-				_, err := room.Lower(d.log(), 1, 0, time.Duration(d.w.clock().UnixNano()))
+				_, err := room.Lower(d.log(), 1, room.Evidence{}, time.Duration(d.w.clock().UnixNano()))
 				expect(t, "lowering it", err, room.ErrWouldForget)
 			})
 		})
@@ -136,24 +136,4 @@ func TestSomebodyWhoWasThereKeepsHerPlaceThroughABreak(t *testing.T) {
 		d.w.run(cutOffWindow)
 		expect(t, "she has it for good", d.claim() != nil && d.state().Member(id) != nil, false)
 	})
-}
-
-// An older build began the store's history, so claims name none. Nor does a leader of that build.
-func TestASuccessorDoubtsALogWhoseHistoryTheStoreDoesNotName(t *testing.T) {
-	for history, want := range map[uint64]bool{0: true, 7: false} {
-		d := newDesk()
-		d.w.store.history, d.w.store.olderClaims = 7, true
-		d.w.store.depose(time.Second)
-		d.w.run(2 * time.Second)
-		ada := d.join(d.pass("ada"))
-		served := d.claim().Epoch
-		d.owner().kill()
-		d.w.store.history = history
-		d.w.store.depose(time.Second)
-		d.w.run(6 * time.Second)
-		state := orPanic(room.Load(d.log()))
-		expect(t, "a break", state.Lost(room.Epoch(served), state.Position()), want)
-		expect(t, "her own position is lost", state.Lost(room.Epoch(served), ada.position), false)
-		d.w.verdict(t)
-	}
 }

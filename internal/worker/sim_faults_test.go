@@ -34,7 +34,7 @@ func newWorld(seed uint64, settings ...*logpb.Settings) *world {
 		if owner := w.workers[i%4].self; s != nil {
 			writer := roomlog.Writer{Room: r.name, Epoch: pendingBatch.Claim(r.name, owner, logpb.Claim_CAUSE_CREATED).Epoch, Worker: owner.Id}
 			orPanic(pendingBatch.Append(writer, 2, [][]byte{mustMarshal(&logpb.Entry{Detail: &logpb.Entry_Opened{Opened: s}})}, roomlog.Traits{Version: 1}))
-			pendingBatch.Claim(r.name, owner, logpb.Claim_CAUSE_RELEASED)
+			pendingBatch.PutClaim(r.name, &logpb.Claim{Owner: owner, Cause: logpb.Claim_CAUSE_RELEASED, History: w.store.history})
 		}
 	}
 	w.store.commit(pendingBatch.Batch())

@@ -33,9 +33,8 @@ type simStore struct {
 	// slowness is the most that a commit takes beyond the usual.
 	slowness time.Duration
 	// history rises when the nodes have compared logs. Nothing is lost by that here, but no worker can know it.
+	// It is 0 under a leader of an older build.
 	history uint64
-	// olderClaims name no history, as when an older build began it.
-	olderClaims bool
 	// restore puts old batches in place before the next term, which then begins a new era.
 	restore func()
 
@@ -57,7 +56,7 @@ type simBatch struct {
 }
 
 func newStore(w *world) *simStore {
-	s := &simStore{w: w, table: roomlog.NewTable(), observer: placement.NewObserver(w.clock())}
+	s := &simStore{w: w, table: roomlog.NewTable(), observer: placement.NewObserver(w.clock()), history: 1}
 	s.commit(roomlog.Fence(s.table, 1, s.micros()))
 	w.every(placement.RestEvery, nil, func() { s.view() })
 	w.every(1700*ms, nil, func() {
@@ -115,9 +114,6 @@ func (s *simStore) elect() {
 	s.commit(roomlog.Fence(s.table, era, s.micros()))
 	s.number++
 	cfg := lead.Config{Outage: s.w.now - s.fell, Retention: 5 * time.Second, History: s.history}
-	if s.olderClaims {
-		cfg.History = 0
-	}
 	s.term = lead.New(s.w.clock(), s.table, cfg)
 	s.w.tell("the store has a leader")
 	s.w.upset(0)
@@ -266,7 +262,7 @@ func (c *simShards) dial() {
 		switch {
 		case m.GetLeaderHeartbeat() != nil:
 			c.clock.Observe(m.GetLeaderHeartbeat().TimeUs, s.w.now)
-			c.roomVersion, c.history = m.GetLeaderHeartbeat().RoomVersion, m.GetLeaderHeartbeat().History
+			c.roomVersion, c.history = m.GetLeaderHeartbeat().RoomVersion, shards.HistoryOf(m.GetLeaderHeartbeat())
 			if c.heardLeader = s.w.now; c.leader != near {
 				c.leader = near
 				c.onLeader(0)

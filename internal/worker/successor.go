@@ -38,6 +38,9 @@ type successor struct {
 	// precopy is nil except from the successor's request until the cut. rounds counts the pre-copies made.
 	precopy *precopy
 	rounds  int
+	// vouched says that this owner has vouched for a history. It hands nothing over before the log has committed through heldUntil.
+	vouched   bool
+	heldUntil uint64
 }
 
 func (s *successor) close() {
@@ -107,7 +110,7 @@ func (s *successor) asked(stream conn, request *clusterpb.HandoffRequest) {
 		stream.Close()
 		return
 	}
-	if !o.forwarding() || s.stream != nil {
+	if !o.forwarding() || s.stream != nil || !s.mayHandOver(claim) {
 		stream.Close()
 		return
 	}
@@ -117,6 +120,13 @@ func (s *successor) asked(stream conn, request *clusterpb.HandoffRequest) {
 	s.stream, o.reception.next = stream, claim
 	s.precopy, s.heard = &precopy{stream: stream}, o.clock()
 	o.media.Precopy()
+}
+
+// mayHandOver reports that a claim's log is sure to have what this owner did to the keys. Without its break, the successor
+// would find keys that were dropped. Without its word for an earlier history, it would skip to SSRCs that a lost claim may have had.
+func (s *successor) mayHandOver(claim *logpb.Claim) bool {
+	o := s.owner
+	return o.journal.Committed() >= s.heldUntil && (!s.vouched || o.state.Vouch(claim.GetHistory()) == nil)
 }
 
 // precopied sends recent packets ahead of the handoff state, whose size is part of the gap.

@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -38,8 +37,9 @@ func (o *owner) load(assign *clusterpb.Assign, prepared *preparation) error {
 	if drained {
 		// The old owner takes about as long to stop and export as the rest of this does.
 		o.predecessor.ask()
-	} else if entry := o.state.Break(o.worker.store.History(o.shard)); entry != nil && o.claim.History == 0 {
-		o.journal.propose(entry)
+	}
+	if o.transports.history = o.claim.History; o.claim.History == 0 {
+		o.doubt()
 	}
 	o.restore(&loaded.keyring, drained)
 	if drained {
@@ -51,10 +51,18 @@ func (o *owner) load(assign *clusterpb.Assign, prepared *preparation) error {
 	return nil
 }
 
+// doubt does what a claim that names a history does by itself: it drops the keys if the log is of another.
+func (o *owner) doubt() {
+	o.transports.history = o.worker.store.History(o.shard)
+	if entry := o.state.Break(o.transports.history); entry != nil {
+		o.journal.propose(entry)
+		o.successor.heldUntil = o.journal.Last()
+	}
+}
+
 // restore adds the log's participants and tracks, as their entries did under earlier owners.
 func (o *owner) restore(keyring *keyring, drained bool) {
 	o.transports.proof = o.successionProof()
-	o.transports.history = cmp.Or(o.claim.History, o.worker.store.History(o.shard))
 	var keyed []plane.Keyed
 	for _, member := range o.state.Members() {
 		p := o.addPerson(member)
@@ -96,7 +104,10 @@ func (o *owner) vouch() {
 	history := o.worker.store.History(o.shard)
 	o.transports.enterHistory(history)
 	if entry := o.state.Vouch(history); entry != nil {
-		o.journal.propose(entry)
+		if o.journal.propose(entry); o.successor.vouched {
+			o.successor.heldUntil = o.journal.Last()
+		}
+		o.successor.vouched = true
 	}
 }
 

@@ -18,4 +18,7 @@ The four tests in `worker/frozen_test.go` fail with the five mutants of those la
 A resume with a ticket of an earlier history waits for one commit. A ticket is about 50 bytes longer, and each join seals its own.
 After a comparison each slot in use rolls once within about a minute, which is a keyframe, and in a browser a round trip of silence. Somebody with no signalling loses the slot until she has it. The next crash moves the other slots.
 
-**Not fixed.** The design's file lists what is left.
+**Later.** The skip was random, so two histories met with a chance of 1 in 4,000, and rooms of versions 1 and 2 did not skip. The ranges now form a [tree](../store-histories.md), in rooms of every version
+(`TestOneSequenceOfClaimsAndSkipsLeadsToEachRange`, and `frozen_test.go` for version 1). Keys therefore last for three comparisons, and 15 moves after each. The next move is a handshake, even if it is a drain.
+
+**Not fixed.** [What older builds decide](224-restore-in-an-upgrade.md).

@@ -6,12 +6,11 @@
 
 **Cause.** A claim after a crash is a break unless the log names the claim's history. Logs that 024a566 has written name none.
 
-**Fix.** Claims name no history while the store's cluster is one that an older build began. The first comparison by this build is then the first cause for doubt, as it should be.
-Nor does a claim name one if its new owner is an old worker, which keeps the keys regardless. The finder showed that this was still needed where the upgrade itself compares logs.
+**Fix.** A claim names no history if the room comes from an old worker that this leader has heard, or goes to an old worker, which keeps the keys regardless.
+At first no claim named one while an older build had begun the cluster. [That trusted too much](224-restore-in-an-upgrade.md).
 
 **What was rejected.** Trusting every log that names no history. A restore just after the upgrade would then have kept its keys.
 
-**Test.** `TestAClusterThatAnOlderBuildBeganIsNoCauseForDoubt`, `TestAClaimForAnOlderWorkerNamesNoHistory`, and the finder's two scripts with the released binary.
+**Test.** `TestKeysGoOnInAMixedFleetOnlyWithProof`, and the finder's two scripts with the released binary.
 
-**Cost.** A store that is upgraded by restarting most nodes together, as one of a single node must be, still renews the keys of an old worker that then crashes.
-A node that has copied its log from an old one does not know who began the cluster, and doubts nothing until the next comparison.
+**Cost.** An old worker that dies across a change of leader still costs a handshake.

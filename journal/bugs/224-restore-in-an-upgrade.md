@@ -4,16 +4,34 @@
 
 **Showed as** some 600 indexes on two packets each, if the worker that took the rooms over, or the store node that won the comparison, was of 024a566.
 
-**Cause.** In both cases the claim names no history, so it was no break, though the log named an earlier one.
+**Cause.** Keys went on unless something showed a doubt, and older builds show none: their leaders name no history, and their workers neither log one nor heed a break.
 
-**Fix.** A log that names another history than the store's is broken, whatever the claim says. A new worker logs that itself. For an old one the leader replays the log, and sends it a snapshot without the keys. Lowering a room does the same.
+**Fix.** Keys go on only with proof that the log is whole.
 
-**Wrong guess.** Committing that snapshot with the claim. It cannot be done while the room has changes in flight, and did not cure the finder's case.
+| Older | The proof, or what happens without it |
+| --- | --- |
+| The leader | Each of its terms counts as a history, since a comparison always begins one. A successor whose claim names none checks the log itself, after a drain too |
+| The last owner | This leader has had a `Sync` from every worker that may have run the room since its last entry. Otherwise the claim names the history, and is a break |
+| The successor | The leader replays the log. If keys must go, it commits a snapshot without them before it sends the room. That includes keys which have skipped ranges |
 
-**Tests.** `TestAnOlderWorkerIsGivenNoKeysFromBeforeABreak`, `TestASuccessorDoubtsALogWhoseHistoryTheStoreDoesNotName`, and the finder's script. With an old worker it is right. With an old node it was right once and wrong once.
+**Wrong guesses.** The first fix doubted only logs that named another history, and was right in one run of two with an old node: a log that was written under that node named none.
+It sent its snapshot without committing it, so a drain to a second old worker brought the keys back. We had also tried to commit it with the claim, which changes in flight prevent.
 
-**Cost.** On the takeover path: the leader replays each crashed room that goes to an old worker, unless an old build began the history. While an old node leads new workers, which the runbook's order avoids, a crash costs a handshake.
+**Tests.** `TestKeysGoOnInAMixedFleetOnlyWithProof`, `TestAnOwnerLeavesThoseBlocksUnderAnOlderLeaderToo` and those in `worker/doubt_test.go`.
+On real processes the finder's script is right with an old worker, and in four runs of four with an old node. A restore among old workers, followed by a drain, left four of six people with replayed indexes before, and none now.
+A drain that drops keys was run toward both releases: a gap of 125 ms on loopback, against 25 ms for one that keeps them.
 
-**Left.** A log that was written while an old node led, which names no history. Doubting that would cost a handshake at every crash under such a store. `TestAnOwnerLeavesThoseBlocksUnderAnOlderLeaderToo` is expected to fail, and shows it for an owner that runs on. The finder's wrong run, after a crash, has no test.
-An old worker ends the call of a client who has read past the restored log, and does not have her join again. An old worker together with an old leader, or with a history that an old node began. A log whose snapshot an old worker wrote, which names no history: doubting those is bug 153.
-And a drain to an old worker in the 30 s between a break and the next snapshot, for somebody who has no new keys yet.
+**Cost.** On the takeover path, the leader replays each room that goes to an old worker, unless it comes from one that has been heard.
+There is a handshake if an old worker dies across a change of leader, or takes a room that has been through a comparison. A plain crash or drain has none, now under an old leader too.
+While an old node leads new workers, which the runbook's order avoids, each election costs what a comparison does.
+
+**Where the line is.** These are decided by released binaries alone. The runbook's step, to empty all restored disks but one, covers them all: it was run with every process at 024a566.
+
+- An old leader gives a room to an old worker. Neither knows of breaks.
+- An old leader gives a new worker a log that an old one wrote. The successor sees exactly what it would after a plain crash, and doubting that is [bug 153](153-crash-in-the-upgrade-drops-keys.md).
+  `TestKeysDoNotOutliveAnOlderOwnerAndAnOlderLeaderTogether` is expected to fail.
+- An old owner that was replaced in the lost history returns, and raises its own ceilings.
+- An old worker remembers only the last commit that it heard of. If a leader greets it and falls before listening, it is a witness of nothing.
+- An old leader starts twice from one cold copy, and so repeats its term. That matters only to an owner that was replaced after the first start, and had not heard its own word commit.
+
+An old worker also ends the call of a client who has read past the restored log, and does not have her join again.

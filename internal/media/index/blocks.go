@@ -24,9 +24,9 @@ const (
 	ssrcsPerEpoch = 1 << 12
 	ranges        = (1<<32 - firstSSRC) / ssrcsPerEpoch
 
-	// A new history of the store skips at least lostClaims ranges, and fewer than skipSpread more.
-	lostClaims = 1 << 10
-	skipSpread = 1 << 12
+	// Keys have firstRanges until the store begins a new history, and laterRanges in each one after that.
+	firstRanges = 1 << 10
+	laterRanges = 1 << 4
 
 	// RFC 3711 section 9.2.
 	rtpLimit  = 1 << 48
@@ -120,13 +120,18 @@ func Advance(settings *logpb.Settings, progress *logpb.Progress) {
 }
 
 // Skip returns the count of claims with which keys go on in a new history of the store. The log may have lost
-// claims, whose owners had the next ranges. They may have skipped too, but by another amount, since a history's name is random.
-func Skip(claims uint32, history uint64) uint32 {
-	return claims + lostClaims + uint32(history%skipSpread)
+// claims, whose owners had the next ranges, and they may have skipped too. So each count has a run of ranges
+// to itself, and only one sequence of claims and skips leads to any range.
+func Skip(claims uint32) uint32 { return min(firstRanges+claims*laterRanges, ranges) }
+
+// Exhausted reports whether keys that have had so many claims leave the next no range of SSRCs in their run.
+func Exhausted(claims uint32) bool {
+	next := claims + 1
+	return next >= ranges || Skipped(next) && next%laterRanges == 0
 }
 
-// Exhausted reports whether keys that have had so many claims leave the next no range of SSRCs.
-func Exhausted(claims uint32) bool { return claims+1 >= ranges }
+// Skipped reports whether a count of claims is past the first run of ranges.
+func Skipped(claims uint32) bool { return claims >= firstRanges }
 
 // Raise records an owner's news of some slots, which become part of progress.
 // A slot never goes back to an earlier SSRC, and a ceiling never falls.

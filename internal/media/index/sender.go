@@ -79,7 +79,7 @@ func (s *Sender) Begin(logged []*logpb.Slot) {
 		for k, block := range blocksOf(logged[i]) {
 			slot.streams[k].window = startingAt((*block).GetFloor())
 		}
-		if slot.Low() || first > uint64(slot.ssrc)+lostClaims*ssrcsPerEpoch {
+		if slot.Low() || first > uint64(slot.ssrc)+firstRanges*ssrcsPerEpoch {
 			slot.Rotate()
 		}
 	}

@@ -1,10 +1,6 @@
 package lead
 
-import (
-	"testing"
-
-	"github.com/lanternwork/lantern/internal/room"
-)
+import "testing"
 
 // backedUp is a link with a backlog that a test sets.
 type backedUp struct {
@@ -27,19 +23,6 @@ func TestALargeLogWaitsWhileItsOwnersLinkIsBackedUp(t *testing.T) {
 	s.term.Begin(s.now, s.now.UnixMicro())
 	s.sent("w2: assign r w2/2 CAUSE_FAILED, 3 records")
 	s.commit()
-}
-
-// Such a worker keeps the keys whatever the claim says. A later one would drop them on replay, in the middle of a drain.
-func TestAClaimForAnOlderWorkerNamesNoHistory(t *testing.T) {
-	for version, want := range map[uint32]uint64{2: 0, room.Version: 7} {
-		s, _, w2, _ := withRoom(t)
-		s.term.cfg.History, w2.Hello.Version = 7, version
-		s.view[0].Silence = s.step
-		s.commit("g: directory -w1 r=w2/2", "w1: revoke r/1 for w2/2", "w2: assign r w2/2 CAUSE_FAILED, 2 records")
-		if got := s.table.Room("r").Claim.GetHistory(); got != want {
-			t.Errorf("for version %d the claim names %d, want %d", version, got, want)
-		}
-	}
 }
 
 // A link whose path is gone stays open for long, and never drains.

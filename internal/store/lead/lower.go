@@ -8,7 +8,6 @@ import (
 
 	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/internal/room"
-	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -41,7 +40,7 @@ func (t *Term) lower(name string, version uint32) (err error) {
 	if stored == nil {
 		return errChanging
 	}
-	lowered, err := t.replayLowered(stored.Log(0, true), stored.End, version)
+	lowered, err := t.replayLowered(stored.Log(0, true), stored.End, version, false)
 	if err != nil {
 		return err
 	}
@@ -53,21 +52,8 @@ func (t *Term) lower(name string, version uint32) (err error) {
 	return nil
 }
 
-// showBreak is for a worker that knows of no breaks, and takes a room over after a crash. If the log has
-// one, it returns a snapshot without the keys, of the position before the claim. Otherwise it returns nil.
-func (t *Term) showBreak(stored *roomlog.Room, version uint32) []byte {
-	if room.HeedsBreaks(version) || t.cfg.History == 0 || stored.Claim.GetPrevious() == nil || stored.Claim.GetCause() == logpb.Claim_CAUSE_DRAINED {
-		return nil
-	}
-	// The worker could not load a log that fails here either.
-	if lowered, err := t.replayLowered(stored.Log(stored.End, true), stored.End-1, version); err == nil && lowered.Broken {
-		return lowered.Snapshot
-	}
-	return nil
-}
-
 // replayLowered takes a log whose records are still encoded. One that has killed its owners must not kill the leader.
-func (t *Term) replayLowered(sent *logpb.Log, through uint64, version uint32) (_ room.Lowered, err error) {
+func (t *Term) replayLowered(sent *logpb.Log, through uint64, version uint32, unheard bool) (_ room.Lowered, err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = actor.Panicked(cause)
@@ -79,5 +65,5 @@ func (t *Term) replayLowered(sent *logpb.Log, through uint64, version uint32) (_
 		return room.Lowered{}, err
 	}
 	log.Records = log.Records[:through+1-log.First]
-	return room.Lower(log, version, t.cfg.History, time.Duration(t.pendingBatch.Header.Time)*time.Microsecond)
+	return room.Lower(log, version, room.Evidence{History: t.cfg.History, Unheard: unheard}, time.Duration(t.pendingBatch.Header.Time)*time.Microsecond)
 }

@@ -63,6 +63,7 @@ func (t *Term) Subscribe(from *Peer, m *clusterpb.ToStore, now time.Time, clock 
 
 func (t *Term) assignMissing(worker *Peer, sync *clusterpb.Sync, clock int64) {
 	t.workers.add(worker)
+	t.witnesses.add(worker.Hello)
 	held := map[string]bool{}
 	for _, h := range sync.GetHoldings() {
 		if held[h.GetRoom()] = t.owns(worker, h); held[h.GetRoom()] && h.GetEnded() {
@@ -117,11 +118,11 @@ func (t *Term) assign(to sender, owner *clusterpb.Hello, room *roomlog.Room, loa
 		s.owed = append(s.owed, owedAssign{room.Name, room.Claim.GetEpoch(), loaded})
 		return
 	}
+	if t.withhold(room, owner.GetVersion()) {
+		return
+	}
 	m := &clusterpb.Assign{TimeUs: clock}
-	if snapshot := t.showBreak(room, owner.GetVersion()); snapshot != nil {
-		m.Log, m.HistoryFrom = logToLoad(owner, room)
-		m.Log.Snapshot, m.Log.SnapshotPosition = snapshot, room.End-1
-	} else if loaded > 0 && room.Keeps(loaded+1) {
+	if loaded > 0 && room.Keeps(loaded+1) {
 		m.Log, m.Prepared = room.Log(loaded+1, false), loaded
 	} else {
 		m.Log, m.HistoryFrom = logToLoad(owner, room)

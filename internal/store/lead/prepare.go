@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/placement"
-	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -84,16 +83,12 @@ func (r *round) failed(worker *logpb.Worker) bool {
 func (t *Term) claim(move placement.Move, loaded uint64) {
 	r := &t.round
 	delete(t.preparing, move.Room)
-	claim := &logpb.Claim{Owner: move.To, Cause: move.Cause, Crashes: move.Crashes, History: t.cfg.History}
-	// An older worker goes on with the keys that it finds, and a later replay must agree with it.
-	if successor := t.workers[move.To.GetId()]; successor != nil && !room.HeedsBreaks(successor.hello.GetVersion()) {
-		claim.History = 0
-	}
+	claim := &logpb.Claim{Owner: move.To, Cause: move.Cause, Crashes: move.Crashes, History: t.historyFor(move)}
 	r.Moves, r.loaded, r.Claims = append(r.Moves, move), append(r.loaded, loaded), append(r.Claims, t.pendingBatch.PutClaim(move.Room, claim))
 }
 
 func (t *Term) sendPrepare(p *preparation, clock int64) {
-	if successor, room := t.workers[p.To.GetId()], t.table.Room(p.Room); successor != nil && room != nil {
+	if successor, room := t.workers[p.To.GetId()], t.table.Room(p.Room); successor != nil && room != nil && t.withheld[p.Room] == nil {
 		successor.prepare(room, clock, false)
 	}
 }

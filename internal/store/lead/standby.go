@@ -52,7 +52,8 @@ func (t *Term) sendStandbys(plan []placement.Standby) {
 	}
 	for _, s := range plan {
 		to, room := t.workers[s.Worker.GetId()], t.table.Room(s.Room)
-		if to != nil && to.hello.GetPrepares() && room != nil && t.preparing[s.Room] == nil && t.standbys.send(to, room, t.now, t.pendingBatch.Header.Time) {
+		settled := t.preparing[s.Room] == nil && t.withheld[s.Room] == nil
+		if to != nil && to.hello.GetPrepares() && room != nil && settled && t.standbys.send(to, room, t.now, t.pendingBatch.Header.Time) {
 			t.standbys.unreported++
 		}
 	}

@@ -32,7 +32,7 @@ type Config struct {
 	// Retention is the age at which a room's data is copied forward, so that
 	// the batches that held it can go.
 	Retention time.Duration
-	// History is the store's, which every claim names, or 0 if an older build began it.
+	// History is the store's, which claims name.
 	History uint64
 	// NewEra says that the term's fence put a new era in the place of another.
 	NewEra bool
@@ -57,7 +57,10 @@ type Term struct {
 
 	directory directory
 	workers   subscribers
-	notice    eraNotice
+	witnesses witnesses
+	// withheld has the rooms whose Assigns wait for a snapshot without keys.
+	withheld map[string]*withholding
+	notice   eraNotice
 	// heldEnded has the rooms whose meetings are over by a Sync, with no Append since.
 	heldEnded map[string]roomlog.Writer
 	// tooNew has the rooms that wait their turn to be lowered.
@@ -123,6 +126,8 @@ func New(now time.Time, table *roomlog.Table, cfg Config) *Term {
 		pendingBatch: pendingBatch,
 		refusals:     refusals{inherited: table.Header().Refused},
 		workers:      subscribers{},
+		witnesses:    witnesses{versions: map[uint64]uint32{}},
+		withheld:     map[string]*withholding{},
 		notice:       eraNotice{owed: cfg.NewEra},
 		heldEnded:    map[string]roomlog.Writer{},
 		routes:       map[uint64]uint64{},
@@ -144,7 +149,7 @@ func (t *Term) Horizon() int64 { return t.upkeep.horizon }
 
 // Rest returns how long after the last Seal the next can wait, if no news comes.
 func (t *Term) Rest() time.Duration {
-	if t.pendingBatch.Chunking() || len(t.upkeep.stale) > 0 {
+	if t.pendingBatch.Chunking() || len(t.upkeep.stale) > 0 || len(t.withheld) > 0 {
 		return min(t.rest, rewriteEvery)
 	}
 	return t.rest
@@ -160,6 +165,7 @@ func (t *Term) Begin(now time.Time, clock int64) {
 	t.pendingBatch.Begin(clock)
 	t.releaseFull()
 	t.assignOwed(clock)
+	t.assignWithheld(clock)
 	t.upkeep.run(t.pendingBatch, now, clock-t.cfg.Retention.Microseconds())
 }
 

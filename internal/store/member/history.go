@@ -55,15 +55,6 @@ func (m *Member) History() (store, history uint64) {
 	return from.Store, from.Term
 }
 
-// Comparison is the history's name if this build began it, or else 0. Until then
-// a room has no more cause to doubt its log than the older build that ran it had.
-func (m *Member) Comparison() uint64 {
-	if from := m.running().origin; len(from.Past) > 0 && from.Past[len(from.Past)-1].Term == from.Term {
-		return from.Term
-	}
-	return 0
-}
-
 // Term is at most the Raft term of any entry that this node goes on to propose.
 func (m *Member) Term() uint64 { return m.Raft().Status().File.Vote().Term }
 

@@ -50,15 +50,3 @@ func TestALogKnowsWhichCommitsItHasLost(t *testing.T) {
 		}
 	}
 }
-
-// Rooms that an older build has run name no history, so a claim that named one would drop their keys.
-func TestAClusterThatAnOlderBuildBeganIsNoCauseForDoubt(t *testing.T) {
-	for _, c := range []struct {
-		past ancestry
-		want uint64
-	}{{nil, 0}, {ancestry{{Term: 5}}, 0}, {ancestry{{Term: 5}, {Term: 9}}, 9}} {
-		if got := (&Member{run: &run{origin: origin{Term: 9, Past: c.past}}}).Comparison(); got != c.want {
-			t.Errorf("after %v it is %d, want %d", c.past, got, c.want)
-		}
-	}
-}

@@ -8,9 +8,14 @@
  * The claims: no key, SSRC and index is used twice, and no witness is served by a log that lacks a commit
  * which it has heard of, unless a new era has begun. Each FLAW_ takes one rule out, and must break one.
  *
- * There is one slot, and each claim's range has one SSRC. No two histories skip to the same ranges.
+ * There is one slot, and each claim's range has one SSRC.
  */
 #define WORKERS 2
+#if defined(FLAW_EVERY_SKIP_IS_ALIKE) || defined(FLAW_AN_OWNER_HANDS_OVER_AFTER_A_LOST_VOUCH)
+/* These need a comparison in the history that is lost. */
+#undef COMMITS
+#undef HISTORIES
+#endif
 #ifndef COMMITS
 #define COMMITS 6
 #endif
@@ -19,8 +24,9 @@
 #endif
 #define KEYS 4
 #define INDEXES 4
-/* A history's ranges begin at its name times this. */
-#define SKIP (COMMITS + 1)
+/* blocks.go: a run has so many ranges, and the runs that two skips can reach end here. */
+#define RUN 3
+#define RANGES (RUN * (1 + RUN * (1 + RUN)))
 
 typedef Log {
 	/* Each entry is the name of its history. */
@@ -41,11 +47,11 @@ inline copy(to, from) {
 }
 
 /* An owner, and the last commit that it has heard of. A block is one index, which it uses at once. It last ran in the history ranIn. */
-typedef Worker { bool runs, frozen; byte epoch, key, ssrc, fresh, next, ranIn, greeted, era, history, index }
+typedef Worker { bool runs, frozen; byte epoch, key, ssrc, fresh, next, ranIn, vouched, greeted, era, history, index }
 Worker worker[WORKERS];
 /* Each has a bit for each index. */
-byte used[KEYS * SKIP * (HISTORIES + 1)];
-#define stream(w) used[worker[w].key * SKIP * (HISTORIES + 1) + worker[w].ssrc]
+byte used[KEYS * RANGES];
+#define stream(w) used[worker[w].key * RANGES + worker[w].ssrc]
 
 #define mayCommit (commits < COMMITS)
 #define mayRekey (keys + 1 < KEYS)
@@ -55,7 +61,7 @@ inline commit() { commits++; log.length++; log.entry[log.length] = history }
 inline hear(x) { worker[x].era = log.era; worker[x].history = history; worker[x].index = log.length; worker[x].greeted = history }
 inline stop(x) {
 	worker[x].runs = false; worker[x].frozen = false; worker[x].epoch = 0; worker[x].key = 0; worker[x].ssrc = 0; worker[x].fresh = 0;
-	worker[x].next = 0; worker[x].ranIn = 0; worker[x].greeted = 0; worker[x].era = 0; worker[x].history = 0; worker[x].index = 0
+	worker[x].next = 0; worker[x].ranIn = 0; worker[x].vouched = 0; worker[x].greeted = 0; worker[x].era = 0; worker[x].history = 0; worker[x].index = 0
 }
 inline newKeys() { keys++; log.key = keys; log.ssrc = 0; log.ceiling = 0; log.claims = 0 }
 inline use(x) { assert(!(stream(x) & 1 << worker[x].next)); stream(x) = stream(x) | 1 << worker[x].next; worker[x].next++ }
@@ -67,13 +73,19 @@ inline enterHistory(x) {
 	worker[x].ranIn = history
 }
 inline carryKeys() {
+#ifdef FLAW_EVERY_SKIP_IS_ALIKE
+	log.claims = (log.whole != history -> (log.claims / RUN + 1) * RUN : log.claims);
+#else
 #ifndef FLAW_RANGES_GO_ON_IN_A_NEW_HISTORY
-	log.claims = (log.whole != history -> history * SKIP : log.claims);
+	log.claims = (log.whole != history -> (log.claims + 1) * RUN : log.claims);
+#endif
 #endif
 	log.whole = history
 }
 inline claim(y) {
-	commit(); carryKeys(); log.epoch++; log.owner = y; log.claims++;
+	commit(); carryKeys();
+	if :: log.claims % RUN == RUN - 1 -> newKeys() :: else fi;
+	log.epoch++; log.owner = y; log.claims++;
 	worker[y].runs = true; worker[y].epoch = log.epoch; worker[y].key = log.key; worker[y].fresh = log.claims; worker[y].ranIn = history; hear(y)
 }
 
@@ -84,13 +96,19 @@ inline claim(y) {
 #define lacks(w) (worker[w].era > log.era || lost(w))
 #endif
 
-/* A break. In a room of version 3 the skip would do without it. */
+/* A break. For the indexes alone, the skip would do without it. */
 #define doubted (log.whole != history || log.unvouched)
 
 #ifdef FLAW_A_SUCCESSOR_KEEPS_AN_EARLIER_HISTORYS_SSRC
 #define skipped false
 #else
-#define skipped (log.ssrc / SKIP < log.claims / SKIP)
+#define skipped (log.ssrc / RUN < log.claims / RUN)
+#endif
+
+#ifdef FLAW_AN_OWNER_HANDS_OVER_AFTER_A_LOST_VOUCH
+#define handsOver(w) true
+#else
+#define handsOver(w) (worker[w].vouched == 0 || worker[w].vouched == history)
 #endif
 
 proctype own(byte w) {
@@ -99,7 +117,7 @@ end:	do
 	:: d_step { mayCommit && owns(w) && worker[w].next < INDEXES ->
 		enterHistory(w); commit(); hear(w); log.ssrc = worker[w].ssrc; log.ceiling = worker[w].next + 1;
 		if :: !worker[w].frozen -> use(w) :: else fi }
-	:: d_step { mayCommit && owns(w) && log.whole != history -> enterHistory(w); commit(); carryKeys(); hear(w) }
+	:: d_step { mayCommit && owns(w) && log.whole != history -> enterHistory(w); commit(); carryKeys(); hear(w); worker[w].vouched = history }
 	:: d_step { worker[w].runs -> stop(w) }
 
 	/* rollback.go: a leader holds its log to a peer's word before it serves that peer. */
@@ -117,15 +135,19 @@ end:	do
 		use(w) }
 
 	/* A drain's claim needs no word from the old owner, which hands its place over if it runs. */
-	:: d_step { mayCommit && !worker[w].runs && log.owner == 1 - w ->
+	:: d_step { mayCommit && !worker[w].runs && log.owner == 1 - w && mayRekey ->
 		log.unvouched = log.unvouched || log.whole != history;
 		if
-		:: holds(1 - w) ->
+		:: holds(1 - w) && handsOver(1 - w) ->
 			enterHistory(1 - w); claim(w);
-			worker[w].key = worker[1 - w].key; worker[w].ssrc = worker[1 - w].ssrc; worker[w].next = worker[1 - w].next;
+			if
+			:: log.key == worker[1 - w].key ->
 #ifndef FLAW_A_DRAIN_THAWS
-			worker[w].frozen = worker[1 - w].frozen;
+				worker[w].frozen = worker[1 - w].frozen;
 #endif
+				worker[w].ssrc = worker[1 - w].ssrc; worker[w].next = worker[1 - w].next
+			:: else
+			fi;
 			stop(1 - w)
 		:: else -> claim(w); stop(w)
 		fi }
