@@ -25,19 +25,30 @@ type dialer struct {
 	// These count from the last connection that settled.
 	failures, refusals, unanswered int
 	lastDial                       time.Duration // how long the last successful dial took
+	refusedAt                      time.Duration // when the first of those refusals came
 }
 
 // pause counts a failure, and returns the wait before the next dial. Each
 // gateway gets one try without a wait, unless a refusal asks for one.
-func (d *dialer) pause(err error) time.Duration {
+func (d *dialer) pause(err error, now time.Duration) time.Duration {
 	if refusal, ok := errors.AsType[*Error](err); ok && refusal.Temporary() {
-		d.refusals++
+		if d.refusals++; d.refusals == 1 {
+			d.refusedAt = now
+		}
+		if refusal == errPassedOn && d.refusals <= joinProbes {
+			return 0
+		}
 		return Backoff(d.refusals, err)
 	}
 	if d.failures++; d.failures > len(d.urls) {
 		return Backoff(d.failures-len(d.urls), err)
 	}
 	return 0
+}
+
+// probing reports whether a join would still rather try another gateway than be refused.
+func (d *dialer) probing(now time.Duration) bool {
+	return d.refusals == 0 || d.refusals < joinProbes && now-d.refusedAt < joinProbing
 }
 
 // settle forgets past failures if conn has worked for long enough.
@@ -201,6 +212,6 @@ func (c *Client) ended(conn *connection, err error, now time.Duration) {
 		if now-conn.began < dialTimeout {
 			s.unanswered = max(s.unanswered-1, 0)
 		}
-		c.alarm.set(&s.dialAt, now+s.pause(err))
+		c.alarm.set(&s.dialAt, now+s.pause(err, now))
 	}
 }

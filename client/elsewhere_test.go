@@ -152,8 +152,22 @@ func TestAJoinThatIsPassedOnStaysAFirstAttemptAndAsksForAnAnswerInTheEnd(t *test
 				r.t.Error("it dialled the same gateway")
 			}
 		}
-		if join := r.one().GetJoin(); join.GetProbe() || join.GetRetry() || time.Since(began) > 1550*time.Millisecond || r.Stats().JoinsRefused > 0 {
+		if join := r.one().GetJoin(); join.GetProbe() || join.GetRetry() || time.Since(began) > 100*time.Millisecond || r.Stats().JoinsRefused > 0 {
 			r.t.Errorf("after %v, got %v", time.Since(began), join)
+		}
+	})
+}
+
+func TestAJoinOnASlowLinkAsksForAnAnswerWithinASecond(t *testing.T) {
+	inRig(t, func(r *rig) {
+		began := time.Now()
+		for conn := r.conn(); r.one().GetJoin().GetProbe(); conn = r.conn() {
+			time.Sleep(280 * time.Millisecond)
+			r.say(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_TryElsewhere{TryElsewhere: &signalpb.TryElsewhere{}}})
+			r.until(func() bool { return r.conn() != conn })
+		}
+		if took := time.Since(began); took > time.Second {
+			r.t.Errorf("it took %v", took)
 		}
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -61,6 +62,19 @@ func TestADrainGivesUpOnALostPacket(t *testing.T) {
 		r.wantGiven("epoch 2 frame 3")
 		r.arrive(lost)
 		r.wantGiven()
+	})
+}
+
+// A gateway that stalls across a drain sends the last owner's feed after the successor's media.
+func TestAFeedThatADrainsMediaOvertookCostsNoConnection(t *testing.T) {
+	knownbug.Expect(t, "it hung up")
+	inCall(t, func(r *rig) {
+		conn := r.conn()
+		r.arrive(r.audio(2, 1))
+		r.feed(1, 11, 11, &signalpb.Event{Position: 11})
+		if time.Sleep(10 * time.Millisecond); r.conn() != conn {
+			t.Error("it hung up")
+		}
 	})
 }
 

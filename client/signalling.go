@@ -102,7 +102,7 @@ func (c *Client) greet(conn *connection, now time.Duration) {
 		c.sendOn(conn, &signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Join{Join: &signalpb.Join{
 			Token: strings.TrimSpace(c.cfg.Token), Secret: s.secret[:], Transport: c.transport.description, Retry: s.joinUnanswered,
 			AgeMs: new(uint32((now - s.asked).Milliseconds())), Life: s.waitedIn, Previous: s.previous,
-			Probe: c.signal.refusals < joinProbes,
+			Probe: c.signal.probing(now),
 		}}})
 		return
 	}
@@ -117,7 +117,7 @@ func (c *Client) hangUp(why error, now time.Duration) {
 	if s := &c.signal; s.conn != nil {
 		c.release(why, now)
 		c.setWaiting(nil)
-		c.alarm.set(&s.dialAt, now+s.pause(why))
+		c.alarm.set(&s.dialAt, now+s.pause(why, now))
 	}
 }
 
@@ -309,7 +309,7 @@ func (c *Client) tickConnection(conn *connection, now time.Duration) {
 	if by := conn.pongBy; c.alarm.due(&conn.pongBy, now) {
 		if s := &c.signal; now-by < ownStall {
 			s.settle(conn, now)
-			conn.silent, s.lastErr, s.dialAt = true, errGatewaySilent, now+s.pause(errGatewaySilent)
+			conn.silent, s.lastErr, s.dialAt = true, errGatewaySilent, now+s.pause(errGatewaySilent, now)
 			s.next = (conn.index + 1) % len(s.urls)
 		} else {
 			c.awaitPong(conn, now) // the pong may be waiting unread

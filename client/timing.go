@@ -36,8 +36,8 @@ const (
 	longestGap = 30 * time.Second
 )
 
-// joinProbes is how often a join may be passed on by gateways that are in doubt, before it asks for their answer.
-const joinProbes = 4
+// A join may be passed on by gateways that are in doubt joinProbes times, within joinProbing. Then it asks for their answer.
+const joinProbes, joinProbing = 4, 500 * time.Millisecond
 
 // Backoff is how long to wait after a number of failures in a row, the last of
 // which was err: 100 ms doubling to 2 s, or the service's hint if that is

@@ -152,6 +152,19 @@ func TestAnOwnerGoesOnWhileItsSuccessorHasLostTheStore(t *testing.T) {
 	}
 }
 
+// The gateways have the store, so for them this is no outage.
+func TestSlotsRollWhileADrainsSuccessorHasLostTheStore(t *testing.T) {
+	schedule(t, shortBlocks, func(w *world, r *simRoom) {
+		old := r.owner()
+		r.at(claimCommitted, func() { r.isolateAllBut(old, 62*second) })
+		old.drain()
+		r.mustHearFor(60 * second)
+		w.require(r.running() == nil, "schedule", "the successor runs the room")
+		w.run(4 * second)
+		w.require(r.running() != nil, "P6", "nobody runs the room once the cut has healed")
+	}, "rolls", "CAUSE_DRAINED")
+}
+
 // isolateAllBut cuts the other workers off from the store, and those that start meanwhile too.
 func (r *simRoom) isolateAllBut(spared *simWorker, length time.Duration) {
 	for _, other := range r.w.workers {

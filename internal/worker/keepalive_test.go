@@ -70,5 +70,10 @@ func TestKeepalivesComeUnaskedOnlyUntilTheFirstAskOrWithNews(t *testing.T) {
 		shard.down.Store(true)
 		expect(100*time.Millisecond, 1, 0)
 		expect(time.Second, 0, 0)
+
+		w.keepalives.carry(w, &clusterpb.Evictions{Requests: []*clusterpb.HandoffRequest{{Room: "r"}}})
+		if time.Sleep(time.Millisecond); len(received) != 1 || len((<-received).GetEvictions().GetRequests()) != 1 {
+			t.Error("no keepalive carries the evictions")
+		}
 	})
 }

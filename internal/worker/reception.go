@@ -79,9 +79,9 @@ func (r *reception) serve() {
 		}
 		s := r.queue[0]
 		r.queue[0], r.queue = nil, r.queue[1:]
-		// An outage may have kept a drain's successor from hearing of its claim. Slots
+		// An outage or a partition may have kept a drain's successor from hearing of its claim. Slots
 		// must then go on rotating here, which takes a way to the clients.
-		fallback := r.phase == replaced && s.resume != nil && !r.storeUp()
+		fallback := r.phase == replaced && s.resume != nil && (s.resume.Fallback || !r.storeUp())
 		if r.phase == running && !s.command.GetInspect() {
 			r.startServing()
 		}

@@ -86,7 +86,11 @@ func sendToAll(sessions []*session, m *clusterpb.FromWorker, wait time.Duration)
 // detach ends some of a room's sessions, and has their gateways look for its owner again.
 // successor is nil unless the room was handed over.
 func detach(sessions []*session, successor *logpb.Claim) {
-	m := &clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Detach{Detach: &clusterpb.Detach{Successor: successor}}}
+	detachWith(sessions, &clusterpb.Detach{Successor: successor})
+}
+
+func detachWith(sessions []*session, why *clusterpb.Detach) {
+	m := &clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Detach{Detach: why}}
 	for _, together := range byGateway(sessions) {
 		sendToAll(slices.DeleteFunc(together, func(s *session) bool { return !s.end() }), m, 0)
 	}

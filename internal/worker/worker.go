@@ -309,7 +309,7 @@ func (w *worker) expire() {
 		w.dropEarly(room, func(early earlySessions) bool {
 			late := now-early.since > attachPatience
 			if late {
-				detach(early.sessions, nil)
+				detachWith(early.sessions, &clusterpb.Detach{Unassigned: true})
 			}
 			return late
 		})

@@ -23,7 +23,7 @@ Stopping it after 3 s caused [171](171-stranded-owner-stops.md). The log now lis
 Another found that the fix silenced a call whose gateways were cut off with the owner. The owner stopped, and they could not learn of its successor. It now passes the claim on to them, as in a drain
 (`TestGatewaysThatAreCutOffWithAnOwnerLearnOfItsSuccessorFromIt`, which failed before).
 
-An owner that only gateways can reach is told through one of them (`TestAGatewayTellsAnOwnerThatNoWorkerCanReach`, `TestAGatewayPassesEvictionsOn`).
+An owner that only gateways can reach is told through one of them (`TestAGatewayTellsAnOwnerThatNoWorkerCanReach`, `TestAGatewayPassesEvictionsOn`, and the end of the keepalives' test). The last two were each seen to fail with their half of the relay taken out.
 
 **What is left has no fix.** Take an owner that nothing reaches which knows of the new claim, and the same owner in an outage of the store with its other links down. It is sent the same bytes at the same times in both,
 so it does the same in both, and P7 says that it forwards in the second. Nor can the removal wait until the old owner has stopped: a dead worker looks the same from outside, so no room could remove anybody after a crash.

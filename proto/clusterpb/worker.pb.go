@@ -595,7 +595,9 @@ type Attach struct {
 	// holds only for somebody whom the meeting has already, as a participant or a guest.
 	Expired *Admission `protobuf:"bytes,41,opt,name=expired,proto3" json:"expired,omitempty"`
 	// For a resume: the epoch of the client's last Attached, or 0 if that is not known.
-	Served        uint64 `protobuf:"varint,60,opt,name=served,proto3" json:"served,omitempty"`
+	Served uint64 `protobuf:"varint,60,opt,name=served,proto3" json:"served,omitempty"`
+	// For a resume: the gateway knows of a later claim, whose owner does not serve it.
+	Fallback      bool `protobuf:"varint,61,opt,name=fallback,proto3" json:"fallback,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -714,6 +716,13 @@ func (x *Attach) GetServed() uint64 {
 	return 0
 }
 
+func (x *Attach) GetFallback() bool {
+	if x != nil {
+		return x.Fallback
+	}
+	return false
+}
+
 // Resumes is an Attach for each of several participants of one room.
 type Resumes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -786,6 +795,7 @@ type Resumption struct {
 	TransportSequence uint32                 `protobuf:"varint,6,opt,name=transport_sequence,json=transportSequence,proto3" json:"transport_sequence,omitempty"`
 	Life              uint64                 `protobuf:"varint,40,opt,name=life,proto3" json:"life,omitempty"`
 	Served            uint64                 `protobuf:"varint,60,opt,name=served,proto3" json:"served,omitempty"`
+	Fallback          bool                   `protobuf:"varint,61,opt,name=fallback,proto3" json:"fallback,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -874,6 +884,13 @@ func (x *Resumption) GetServed() uint64 {
 		return x.Served
 	}
 	return 0
+}
+
+func (x *Resumption) GetFallback() bool {
+	if x != nil {
+		return x.Fallback
+	}
+	return false
 }
 
 // Welcomes is an Attached for each of several sessions of one room.
@@ -1271,7 +1288,9 @@ type Detach struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From a worker that has handed the room over: its successor's claim. The
 	// store may have lost its quorum before it told the gateway.
-	Successor     *logpb.Claim `protobuf:"bytes,1,opt,name=successor,proto3" json:"successor,omitempty"`
+	Successor *logpb.Claim `protobuf:"bytes,1,opt,name=successor,proto3" json:"successor,omitempty"`
+	// The worker has waited in vain to hear of the epoch from the store.
+	Unassigned    bool `protobuf:"varint,2,opt,name=unassigned,proto3" json:"unassigned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1311,6 +1330,13 @@ func (x *Detach) GetSuccessor() *logpb.Claim {
 		return x.Successor
 	}
 	return nil
+}
+
+func (x *Detach) GetUnassigned() bool {
+	if x != nil {
+		return x.Unassigned
+	}
+	return false
 }
 
 type Keepalive struct {
@@ -1627,7 +1653,7 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\x04kind\"m\n" +
 	"\tEvictions\x12#\n" +
 	"\x02of\x18\x01 \x01(\v2\x13.lantern.log.WorkerR\x02of\x12;\n" +
-	"\brequests\x18\x02 \x03(\v2\x1f.lantern.cluster.HandoffRequestR\brequests\"\x8d\x03\n" +
+	"\brequests\x18\x02 \x03(\v2\x1f.lantern.cluster.HandoffRequestR\brequests\"\xa9\x03\n" +
 	"\x06Attach\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -1640,11 +1666,12 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\fsubscription\x18\t \x01(\x04R\fsubscription\x12\x12\n" +
 	"\x04life\x18( \x01(\x04R\x04life\x124\n" +
 	"\aexpired\x18) \x01(\v2\x1a.lantern.cluster.AdmissionR\aexpired\x12\x16\n" +
-	"\x06served\x18< \x01(\x04R\x06served\"f\n" +
+	"\x06served\x18< \x01(\x04R\x06served\x12\x1a\n" +
+	"\bfallback\x18= \x01(\bR\bfallback\"f\n" +
 	"\aResumes\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x121\n" +
-	"\x05items\x18\x03 \x03(\v2\x1b.lantern.cluster.ResumptionR\x05items\"\xed\x01\n" +
+	"\x05items\x18\x03 \x03(\v2\x1b.lantern.cluster.ResumptionR\x05items\"\x89\x02\n" +
 	"\n" +
 	"Resumption\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
@@ -1654,7 +1681,8 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\x05ssrcs\x18\x05 \x03(\rR\x05ssrcs\x12-\n" +
 	"\x12transport_sequence\x18\x06 \x01(\rR\x11transportSequence\x12\x12\n" +
 	"\x04life\x18( \x01(\x04R\x04life\x12\x16\n" +
-	"\x06served\x18< \x01(\x04R\x06served\"\x82\x01\n" +
+	"\x06served\x18< \x01(\x04R\x06served\x12\x1a\n" +
+	"\bfallback\x18= \x01(\bR\bfallback\"\x82\x01\n" +
 	"\bWelcomes\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x120\n" +
 	"\x06common\x18\x02 \x01(\v2\x18.lantern.signal.AttachedR\x06common\x12.\n" +
@@ -1685,9 +1713,12 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\fcarried_over\x18P \x01(\bR\vcarriedOver\x12$\n" +
 	"\x0easked_slack_us\x18Q \x01(\x03R\faskedSlackUs\x128\n" +
 	"\bprevious\x18Z \x01(\v2\x1c.lantern.signal.PreviousStayR\bprevious\x12\"\n" +
-	"\rclock_skew_us\x18[ \x01(\x03R\vclockSkewUs\":\n" +
+	"\rclock_skew_us\x18[ \x01(\x03R\vclockSkewUs\"Z\n" +
 	"\x06Detach\x120\n" +
-	"\tsuccessor\x18\x01 \x01(\v2\x12.lantern.log.ClaimR\tsuccessor\"\x1d\n" +
+	"\tsuccessor\x18\x01 \x01(\v2\x12.lantern.log.ClaimR\tsuccessor\x12\x1e\n" +
+	"\n" +
+	"unassigned\x18\x02 \x01(\bR\n" +
+	"unassigned\"\x1d\n" +
 	"\tKeepalive\x12\x10\n" +
 	"\x03ask\x18\x01 \x01(\bR\x03ask\"<\n" +
 	"\bDelivery\x12\x1a\n" +

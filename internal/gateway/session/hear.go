@@ -67,6 +67,9 @@ func (r *Room) hear(now time.Time, m *clusterpb.FromWorker) {
 		}
 	case *clusterpb.FromWorker_Detach:
 		for s := range r.recipients(m) {
+			if kind.Detach.GetUnassigned() && !s.outdated() {
+				s.fallbackUntil = now.Add(fallbackFor)
+			}
 			if s.state == closing || !r.Follow(now, kind.Detach.GetSuccessor()) {
 				s.lose(now)
 			}

@@ -19,6 +19,9 @@ const (
 	// but does not serve it. The first waits until the retries have slowed to
 	// lastRetry: a failover is normally over by then, and has cost the store no reads.
 	locateEvery = time.Second
+	// fallbackFor is how long a session stays with the last owner before it tries the next again. That
+	// one normally sends it on as soon as the next has started.
+	fallbackFor = 10 * time.Second
 	// lastEventsGrace is how long the directory may outrun a deleted room's last events.
 	lastEventsGrace = 2 * time.Second
 )
@@ -117,7 +120,7 @@ func (r *Room) Follow(now time.Time, claim *logpb.Claim) bool {
 	r.followed, r.backoff, r.quarantinedUntil, r.tooNewUntil = now, 0, time.Time{}, time.Time{}
 	for _, s := range r.all() {
 		if s.state != closing {
-			s.handedOff = moving
+			s.handedOff, s.fallbackUntil = moving, time.Time{}
 			s.detach()
 			r.connect(now, s)
 		}
@@ -129,7 +132,8 @@ func (r *Room) Follow(now time.Time, claim *logpb.Claim) bool {
 // connect does what can be done now for a session that is not live with the room's owner.
 func (r *Room) connect(now time.Time, s *Session) {
 	store := r.host.Store()
-	if s.carryOver(store); store.Outage == nil && s.outdated() {
+	fallsBack := store.Outage != nil || now.Before(s.fallbackUntil)
+	if s.carryOver(store); !fallsBack && s.outdated() {
 		s.detach()
 	}
 	switch forgotten := s.forgotten(store); {
@@ -150,7 +154,7 @@ func (r *Room) connect(now time.Time, s *Session) {
 		if store.Outage == nil {
 			r.Locate(now)
 		}
-	case store.Outage == nil:
+	case store.Outage == nil && (!fallsBack || s.joining()):
 		// A meeting that starts in the last one's log has had no say in the room's size.
 		if s.joining() && s.expectedSize > r.announced && s.whyNotStart(now) == nil {
 			r.Locate(now)
@@ -166,8 +170,8 @@ func (r *Room) connect(now time.Time, s *Session) {
 	r.retryLater(now)
 }
 
-// fallback returns the claim to try in an outage. The store may have fallen before
-// it told the room's new owner, while the last one forwards on and needs its clients
+// fallback returns the claim to try if the room's new owner may not know that it is. The store may
+// have fallen, or been cut off from it, while the last one forwards on and needs its clients
 // to roll slots. So attempts alternate between the two.
 func (r *Room) fallback(s *Session, store Store) *logpb.Claim {
 	if last := s.served; s.tried == r.claim && last != nil && !s.forgotten(store) && last.GetEpoch() < r.claim.GetEpoch() && !r.host.Lost(last.GetOwner()) {

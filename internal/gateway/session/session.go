@@ -105,6 +105,8 @@ type Session struct {
 	epoch        uint64
 	// served is the claim of the last Attached, and tried that of the last attempt to attach.
 	served, tried *logpb.Claim
+	// fallbackUntil is how long the session may stay with the last owner, since the next has not heard of its claim.
+	fallbackUntil time.Time
 	// handedOff is set from a change of epoch until the next Attached.
 	handedOff bool
 	// lingering is set while news for a crowd waits in the client's queue.

@@ -8,6 +8,7 @@ import {
   dialPatienceMs,
   dialTimeoutMs,
   joinProbes,
+  joinProbingMs,
   pongPatience,
   settledAfterMs,
   silenceMs,
@@ -72,6 +73,8 @@ export class Gateways {
    */
   #unproven = 0;
   #lastDialMs: number | undefined;
+  /** When the run's first refusal came. */
+  #refusedAt = 0;
 
   constructor(
     private readonly urls: readonly string[],
@@ -93,10 +96,12 @@ export class Gateways {
   }
 
   /** Ends the current connection, and dials another: at once, unless it was refused or told to wait. */
-  hangUp(refused = false, retryAfterMs = 0): void {
+  hangUp(refused = false, retryAfterMs = 0, passedOn = false): void {
     this.#settle();
     this.#release(refused);
-    this.#dialAfter(refused || retryAfterMs ? backoffMs(++this.#run.refusals, retryAfterMs) : this.#pause());
+    if (!this.#run.refusals) this.#refusedAt = performance.now();
+    const waitMs = refused || retryAfterMs ? backoffMs(++this.#run.refusals, retryAfterMs) : this.#pause();
+    this.#dialAfter(passedOn ? 0 : waitMs);
     this.listener.waiting(undefined);
     this.listener.served(false);
   }
@@ -116,6 +121,12 @@ export class Gateways {
 
   get #inNeed(): boolean {
     return !this.#current || this.#current.socket.silent;
+  }
+
+  /** Whether a join would still rather try another gateway than be refused. */
+  get #probing(): boolean {
+    const { refusals } = this.#run;
+    return !refusals || (refusals < joinProbes && performance.now() - this.#refusedAt < joinProbingMs);
   }
 
   /** Counts a failure. Each gateway gets one try without a wait. */
@@ -187,7 +198,7 @@ export class Gateways {
       this.#adopt(connection);
     }
     const greeting = this.listener.greeting(connection.probe);
-    if (greeting.case === "join") greeting.value.probe = this.#run.refusals < joinProbes;
+    if (greeting.case === "join") greeting.value.probe = this.#probing;
     connection.socket.send(greeting);
   }
 
@@ -275,7 +286,7 @@ export class Gateways {
     if (this.listener.greeting(true).case === "join") {
       // That is as good as a refusal for this connection's join, which reached no worker.
       this.obstacle = new LanternError("unavailable", "the gateway cannot reach the store");
-      this.hangUp(true);
+      this.hangUp(true, 0, this.#run.refusals < joinProbes);
       return;
     }
     const age = performance.now() - (this.#candidates.at(-1)?.began ?? Number.NEGATIVE_INFINITY);

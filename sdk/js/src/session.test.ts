@@ -217,8 +217,18 @@ test("a join that is passed on stays a first attempt, and asks for an answer in 
     const wire = Wire.newest;
     expect(wire).toMatchObject({ url, heard: [{ value: { probe: true, retry: false } }] });
     wire.say({ case: "tryElsewhere", value: {} }, 0n);
-    vi.advanceTimersByTime(800);
+    vi.advanceTimersByTime(40);
   }
+  expect(Wire.newest.heard).toMatchObject([{ value: { probe: false, retry: false } }]);
+});
+
+test("a join on a slow link asks for an answer within a second", () => {
+  setUp();
+  for (let passed = 0; passed < 3; passed++) {
+    vi.advanceTimersByTime(280);
+    Wire.newest.say({ case: "tryElsewhere", value: {} }, 0n);
+  }
+  vi.advanceTimersByTime(40);
   expect(Wire.newest.heard).toMatchObject([{ value: { probe: false, retry: false } }]);
 });
 

@@ -23,8 +23,9 @@ export const lostAfterMs = 600;
 /** How long after a handoff a stream is still waited for. */
 export const longestGapMs = 30_000;
 
-/** How often a join may be passed on by gateways that are in doubt, before it asks for their answer. */
+/** How often, and for how long, a join may be passed on by gateways that are in doubt, before it asks for their answer. */
 export const joinProbes = 4;
+export const joinProbingMs = 500;
 
 /** The wait after a number of failures in a row, spread so that a crowd does not come back together. */
 export function backoffMs(failures: number, hintMs = 0): number {
