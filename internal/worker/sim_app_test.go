@@ -131,10 +131,13 @@ func (v *venue) lapseOfTheApp() {
 		pick(w, v.lapse, v.lapseAtTheDoor)()
 		return
 	}
-	switch w.random.IntN(4) {
-	case 0:
-		v.commandWithKey(c.identity, pick(w, `leave {}`, `grants {message: false}`))
+	switch w.random.IntN(5) {
+	case 0: // A guest waits for longer than her token lasts, and has to come back.
+		guest := v.call(pick(w, identities...), true, 0)
+		w.after(3*time.Second, nil, func() { guest.conn.Close() })
 	case 1:
+		v.commandWithKey(c.identity, pick(w, `leave {}`, `grants {message: false}`))
+	case 2:
 		v.commandWithKey("", fmt.Sprintf(`message {topic: "notice %d"}`, len(v.orders)))
 	default:
 		v.commandWithKey("", `end {}`)

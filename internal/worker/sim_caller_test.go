@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -25,9 +26,11 @@ type caller struct {
 	// keepsToken has it join again with the token that it has, as one does that cannot fetch another.
 	keepsToken bool
 
-	conn       *simConn
-	dialled    time.Duration
-	attachment uint32
+	conn    *simConn
+	dialled time.Duration
+	// began is when it first called, and entered when a join of its last took effect.
+	began, entered time.Duration
+	attachment     uint32
 	// sleeps is until when it has no network, and late how long its next connection holds up what it sends.
 	sleeps, late time.Duration
 	over         bool
@@ -37,14 +40,16 @@ type caller struct {
 	sent           bool
 	life, mark     uint64
 	// stay is nil until it is attached.
-	stay      *stay
+	stay *stay
+	// last is its stay before that, if it was told to join again.
+	last      *stay
 	position  uint64
 	counter   uint64
 	undecided []*simRequest
 }
 
 func (v *venue) call(identity string, guest bool, late time.Duration) *caller {
-	c := &caller{v: v, name: fmt.Sprint(identity, "#", len(v.callers)+1), identity: identity, guest: guest, released: v.w.chance(0.25), late: late}
+	c := &caller{v: v, name: fmt.Sprint(identity, "#", len(v.callers)+1), identity: identity, guest: guest, released: v.w.chance(0.25), late: late, began: v.w.now}
 	c.keepsToken = v.tokenLives != nil && v.w.chance(0.4)
 	v.w.tell("%s calls (guest: %v, released: %v)", c.name, guest, c.released)
 	v.callers = append(v.callers, c)
@@ -241,8 +246,8 @@ func (c *caller) closed(why *signalpb.Error) {
 		w.seen["rejoins"]++
 		c.rejoin()
 	default:
-		w.require(s == nil || s.until != 0 || s.meeting.interrupted && c.v.whyOver(s) != "", "P1", "%s is in the room, and is told %v", c.name, why)
-		if s == nil && why.Code != signalpb.Error_CODE_GONE {
+		w.require(s == nil || s.until != 0 || s.meeting.interrupted && c.v.mayBeOver(s), "P1", "%s is in the room, and is told %v", c.name, why)
+		if s == nil {
 			c.turnedAway(why)
 		}
 		c.end(why.Message)
@@ -253,7 +258,7 @@ func (c *caller) closed(why *signalpb.Error) {
 // rejoin names the last stay that the client was told of, or its wait as a guest.
 func (c *caller) rejoin() {
 	last := *c.join
-	switch {
+	switch c.last = cmp.Or(c.stay, c.last); {
 	case c.released:
 	case c.stay != nil:
 		last.previous, last.previousLife = c.stay, c.life
@@ -261,21 +266,6 @@ func (c *caller) rejoin() {
 		last.previousLife = c.life
 	}
 	c.begin(&last)
-}
-
-// turnedAway takes the refusal of a join, for good.
-func (c *caller) turnedAway(why *signalpb.Error) {
-	w, join := c.v.w, c.join
-	w.seen["joins refused for good"]++
-	if join.refused = true; why.Code != signalpb.Error_CODE_UNAUTHENTICATED {
-		return
-	}
-	w.seen["joins refused for their token"]++
-	w.require(w.now > join.token.expires, "P1", "the token of %s is refused before it expires", c.name)
-	s := c.v.stays[joinKey(room.HashSecret(c.secret))]
-	w.require(s == nil || s.until != 0 || s.meeting.interrupted, "P1", "%s is in the room, and its token is refused", c.name)
-	m := join.waitedIn
-	w.require(m == nil || m.ended || m.interrupted || c.v.lastStay(c.identity) != nil, "P1", "the token of %s expires while it waits", c.name)
 }
 
 func (c *caller) end(why string) {

@@ -1,6 +1,12 @@
 package worker
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
 
 // lapseAtTheDoor draws a change of policy, or any other lapse.
 func (v *venue) lapseAtTheDoor() {
@@ -48,4 +54,34 @@ func (v *venue) checkToken(join *askedJoin) {
 	if v.w.now > join.token.expires {
 		v.w.seen["joins that outlasted their token"]++
 	}
+}
+
+// turnedAway takes the refusal of a join for good, which needs a reason.
+func (c *caller) turnedAway(why *signalpb.Error) {
+	v, w, join := c.v, c.v.w, c.join
+	w.seen["joins refused for good"]++
+	own := v.stays[joinKey(room.HashSecret(c.secret))]
+	w.require(own == nil || own.until != 0 || own.meeting.interrupted, "P1", "the join of %s is in the room, and is told %v", c.name, why)
+	if why.Code == signalpb.Error_CODE_GONE {
+		w.require(own != nil || c.overtaken(), "P1", "%s is told %v, and nothing has come between", c.name, why)
+		return
+	}
+	if join.refused = true; why.Code == signalpb.Error_CODE_UNAUTHENTICATED {
+		w.seen["joins refused for their token"]++
+		m := join.waitedIn
+		w.require(w.now > join.token.expires, "P1", "the token of %s is refused before it expires", c.name)
+		w.require(m == nil || m.ended || m.interrupted || v.lastStay(c.identity) != nil, "P1", "the token of %s expires while it waits", c.name)
+	}
+}
+
+// overtaken reports a meeting's end, or another page's join, that may have come after what the caller's join is for.
+func (c *caller) overtaken() bool {
+	v, since := c.v, c.began
+	if c.last != nil {
+		since = c.last.at
+	}
+	return slices.ContainsFunc(v.meetings, func(m *venueMeeting) bool { return m.over && m.endedAt > since }) ||
+		slices.ContainsFunc(v.callers, func(other *caller) bool {
+			return other != c && other.identity == c.identity && max(other.join.at, other.join.renewed, other.entered) > since-lateness
+		})
 }

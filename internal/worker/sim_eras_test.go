@@ -18,10 +18,7 @@ func (c *chronicle) fork() chronicle {
 		lastEnd: c.lastEnd, stays: maps.Clone(c.stays), latest: map[string]*stay{},
 		removed: maps.Clone(c.removed), topics: maps.Clone(c.topics), outcomes: maps.Clone(c.outcomes),
 	}
-	// A meeting that has no log is taken for lost, even if it had ended: see the README's known issues.
 	if c.log == nil {
-		f.lastEnd = 0
-		clear(f.outcomes)
 		return f
 	}
 	for identity, s := range c.latest {

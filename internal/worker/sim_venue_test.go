@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/room"
@@ -59,9 +60,9 @@ type venueMeeting struct {
 	log     *venueLog
 	ended   bool
 	endedAt time.Duration
-	// interrupted says that a new era has put its people out.
-	interrupted bool
-	stays       map[uint32]*stay
+	// interrupted says that a new era has put its people out, and over that it has ended otherwise.
+	interrupted, over bool
+	stays             map[uint32]*stay
 	// admitted has the guests who were let in, until their place lapses.
 	admitted map[string]bool
 	policy   *signalpb.Policy
@@ -200,6 +201,13 @@ func (c *chronicle) removedBy(s *stay, by time.Duration) bool {
 	return s.entered < at && at <= by
 }
 
+const joinElsewhere = "a join elsewhere"
+
+// mayBeOver is whyOver with the ends that the store has lost, since a gateway may have seen them.
+func (v *venue) mayBeOver(s *stay) bool {
+	return v.whyOver(s) != "" || slices.ContainsFunc(v.meetings, func(m *venueMeeting) bool { return m.over && m.life >= s.meeting.life })
+}
+
 // whyOver returns what has put an end to a stay for good, or "" if its client may join again by itself.
 func (c *chronicle) whyOver(s *stay) string {
 	switch last := c.lastStay(s.identity); {
@@ -208,7 +216,7 @@ func (c *chronicle) whyOver(s *stay) string {
 	case c.removed[s.identity].committed > s.entered:
 		return "a removal"
 	case last != nil && last.caller != s.caller && last.entered > s.entered:
-		return "a join elsewhere"
+		return joinElsewhere
 	}
 	return ""
 }
@@ -264,7 +272,7 @@ func (v *venue) apply(m *venueMeeting, e *signalpb.Event, entry *logpb.Entry) {
 		v.topics[kind.Message.Topic] = true
 	case *signalpb.Event_Ended:
 		if m.ended, m.endedAt = true, w.now; kind.Ended.Reason != signalpb.End_REASON_STORE_RESET {
-			v.lastEnd = m.life
+			v.lastEnd, m.over = m.life, true
 		}
 		for _, s := range m.stays {
 			if s.until == 0 {
@@ -288,6 +296,7 @@ func (s *stay) sees(e *signalpb.Event) bool {
 func (v *venue) enter(m *venueMeeting, e *signalpb.Event, credentials *logpb.Credentials) {
 	w, key := v.w, joinKey(credentials.SecretHash)
 	join, first := v.asked[key], v.stays[key]
+	last := v.lastStay(join.identity)
 	s := &stay{
 		askedJoin: join, meeting: m, id: e.GetJoined().Id, entered: w.now, from: e.Position, grants: credentials.Grants,
 		feed: map[uint64]bool{}, decided: map[uint64]bool{}, refusals: map[uint64]bool{},
@@ -299,16 +308,17 @@ func (v *venue) enter(m *venueMeeting, e *signalpb.Event, credentials *logpb.Cre
 	w.require(join.waitedIn == nil || v.goesOn(join.waitedIn.life) || v.undated, "P1", "%s waited for one meeting, and enters another", s.identity)
 	w.require(join.previousLife == 0 || v.goesOn(join.previousLife), "P1", "%s joins again by itself, in another meeting", s.identity)
 	if join.previous != nil {
+		// Through an older gateway, another page's stay looks like its own until that has made a request.
 		why := v.whyOver(join.previous)
-		w.require(why == "", "P1", "%s joins again by itself, after %s", s.identity, why)
+		w.require(why == "" || why == joinElsewhere && v.undated && len(last.decided) == 0, "P1", "%s joins again by itself, after %s", s.identity, why)
 		w.seen["stays that were continued"]++
 	}
-	last := v.lastStay(s.identity)
 	if last.replacedAt(m, e.Position) {
 		w.require(last.at < max(join.at, join.renewed)+lateness || v.undated, "P1", "an earlier join of %s replaces a later one", s.identity)
 	}
 	w.require(!join.guest || m.admitted[s.identity] || last != nil, "P1", "%s enters, and was never admitted", s.identity)
 	v.checkToken(join)
+	join.caller.entered = w.now
 	v.checkDoor(m, s, last)
 	if m.stays[s.id], v.latest[s.identity] = s, s; first == nil {
 		v.stays[key] = s
