@@ -101,7 +101,7 @@ Three more tests each add draws of their own, so that the seeds above stay as th
 | `Repeats` | Tokens that last 200 ms to 20 s, and calls that are repeated under a key for 85 s, through either gateway | A call is decided once, in its own meeting, and always gets the log's answer. Only a guest outlasts a token |
 | `LateCopies` | With media: a drain's request, state and relay, an eviction or a worker's writes come up to 15 s late, on a link that was given up | All seven promises. Only the wait excuses a gap, and not the late arrival |
 
-They found half of [bug 301](bugs/301-rejoin-mistakes-its-own-stay.md), and [bug 381](bugs/381-resume-into-an-ending-meeting.md). They restore no room that has media, and every era is announced at once.
+They found half of [bug 301](bugs/301-rejoin-mistakes-its-own-stay.md), [bug 380](bugs/380-era-on-an-unopened-log.md) and [bug 381](bugs/381-resume-into-an-ending-meeting.md). They restore no room that has media, and every era is announced at once.
 
 The random meetings found [bug 170](bugs/170-removal-told-before-its-commit.md). It also met a limit: a released client that sleeps through its meeting's end and the log's, with a join unanswered, starts the next meeting when it repeats that join.
 Two seeds in fifty did not replay exactly: a meeting's end told its people in a map's order, and the app's sessions shared a number.

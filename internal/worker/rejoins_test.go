@@ -11,6 +11,7 @@ import (
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -425,5 +426,16 @@ func TestAReleasedClientThatFetchesItsTokenAfterTheEndStaysOut(t *testing.T) {
 		d.admin(`end {}`)
 		d.join(d.pass("carol"))
 		expect(t, "she is in the next meeting", d.join(d.pass("ada")).attached != nil, false)
+	})
+}
+
+func TestALogThatAnEraFindsUnopenedTakesNoLateJoin(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		late, s := d.asking("ada"), d.w.store
+		s.betweenLeaders(func() {
+			s.commitChange(func(b *roomlog.PendingBatch) { b.Claim(d.room, d.w.workers[0].self, logpb.Claim_CAUSE_CREATED) })
+			s.commit(roomlog.Fence(s.table, room.EraAt(d.w.clock()), s.micros()))
+		})
+		expect(t, "a join from before the era", d.arrive(late).closed.GetCode(), codeRejoin)
 	})
 }

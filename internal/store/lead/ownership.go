@@ -127,8 +127,9 @@ func (t *Term) assign(to sender, owner *clusterpb.Hello, room *roomlog.Room, loa
 	} else {
 		m.Log, m.HistoryFrom = logToLoad(owner, room)
 	}
-	if room.Version == 0 {
-		m.Version, m.RefusedUs = max(t.Placer.CommonVersion(), 1), t.refusals.latest(room.Name)
+	// A new era gives a room a version even if no owner has opened it yet.
+	if m.Version = max(t.Placer.CommonVersion(), 1); room.Version == 0 {
+		m.RefusedUs = t.refusals.latest(room.Name)
 	}
 	to.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Assign{Assign: m}})
 }
