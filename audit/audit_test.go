@@ -197,6 +197,13 @@ var doctorings = []struct {
 		d.Storms = []record.Span{{From: kill, To: kill}}
 		d.silence(kill, 4100*ms)
 	}},
+	{"a room is silent in a storm that has struck only its worker", judge.Recovery, func(d doctor) {
+		kill := d.fault(record.Worker, record.Kill).From
+		d.Faults = slices.DeleteFunc(d.Faults, func(f record.Fault) bool { return f.From != kill })
+		d.Faults[0].To = kill
+		d.Storms = []record.Span{{From: kill, To: d.End}}
+		d.silence(kill, 2500*ms)
+	}},
 	{"a server exits", judge.ServersUp, func(d doctor) { d.Incidents = append(d.Incidents, record.Incident{Text: "w1 exited"}) }},
 }
 

@@ -191,9 +191,7 @@ func (r *receiver) judgeGap(g gap, starting bool) {
 				since = max(since, o.served)
 			}
 		}
-		if storm, found := r.stormIn(g.span); found {
-			since = max(since, min(storm.To, g.To))
-		}
+		since = max(since, min(r.heldUpUntil(g.span), g.To))
 		if g.charged = g.To - since; !starting || g.charged > recoveryLimit {
 			r.charge(last, g)
 		}

@@ -51,3 +51,29 @@ func (v *Verdict) weathered(wait span) bool {
 	_, stormy := v.stormIn(wait)
 	return stormy && slices.ContainsFunc(v.dire, func(dire span) bool { return dire.Overlaps(wait) && wait.To <= dire.To+recoveryLimit })
 }
+
+// heldUpUntil returns the last moment at which a storm can have set a recovery back: a fault's start or
+// end, a dire time, or a hindrance in the store. Without a storm it is 0.
+func (v *Verdict) heldUpUntil(recovery span) (until moment) {
+	storm, stormy := v.stormIn(recovery)
+	if !stormy {
+		return 0
+	}
+	for _, f := range v.faults {
+		switch {
+		case !feltFor(f).Overlaps(recovery):
+		case f.Action == record.Hinder:
+			until = max(until, feltFor(f).To)
+		case f.To < recovery.To:
+			until = max(until, f.To)
+		default:
+			until = max(until, f.From)
+		}
+	}
+	for _, dire := range v.dire {
+		if dire.Overlaps(recovery) {
+			until = max(until, dire.To)
+		}
+	}
+	return min(until, storm.To)
+}

@@ -11,7 +11,7 @@
 | The audit | Two "false alarms" | They are [bug 87](087-losses-around-handoffs.md) | |
 | `TestKilledLeaderIsReplacedWithoutATimeout` | Nine slow elections of ten | Two of seven. Beside other load, none of 75 was slow | |
 
-A model that reviewed the checkers found five more. Each test passed the checker unnoticed before.
+A model that reviewed the checkers found eight more. Each test passed the checker unnoticed before.
 
 | Where | It excused | Now | Test |
 | --- | --- | --- | --- |
@@ -20,9 +20,11 @@ A model that reviewed the checkers found five more. Each test passed the checker
 | The audit | One handshake at any time under an owner that came in a doubt about the log | Only if that owner dropped the keys | A doctored record |
 | The audit | Lower SSRCs for good, after a route without keys | Only in routes without keys | A doctored record |
 | The seeded simulation | `REJOIN` whenever the log told of a refused room | The store must have refused one | A mutant |
+| The audit | A slow recovery until 4 s after a storm's end | It counts from the last fault that began or ended meanwhile, a dire time, or a hindrance | A doctored record |
+| `lantern sim` | A refused join while any gateway was throttled | The one that refused it | Two plots in `storePlots` |
+| `lantern sim` | A drain that cost all video on lossy links a keyframe | Not if three quarters of a room's tiles stop at once | A plot in `recoveryPlots` |
 
-**Still wide.** The audit counts a recovery from a storm's end, since it cannot tell when a drawn fault let a client through. `lantern sim` does not record which gateway refused a join. Video on a lossy link is not held to a
-drain's 200 ms, since chance alone can cost it a keyframe.
+**Still wide.** One lossy tile is not held to a drain's 200 ms, since chance alone can cost it a keyframe. In a storm any node's fault restarts a recovery's clock, since the judge does not know which path a client had.
 
 **One excuse is new.** [Bug 3](003-rollback-without-a-witness.md)'s fix asks for a handshake when an owner dies while most store nodes restart, and the audit forbade every one. It now allows one for each such takeover. A model that reviewed this found that any earlier
 fault of that owner would do, and that a rolling restart counted. Both are mended, and each has a doctored record.

@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/sim/scenario"
@@ -62,12 +63,50 @@ func (t *trial) blame(g gap) (fault int, limit time.Duration) {
 		return fault, Never // The warm-up has its own patience.
 	case network.Narrow() && (!g.audio() || fault == noFault), network.Loss > heavyLoss:
 		return fault, Never
-	case network.Lossy() && !g.audio():
+	case network.Lossy() && !g.audio() && !slices.ContainsFunc(t.frozen, g.holdsUp):
 		return fault, recoveryLimit // A frame that is lost for good costs a keyframe, and that may be lost too.
 	case fault != noFault:
 		return fault, noticeableGap
 	}
 	return fault, unexplainedGap
+}
+
+// findFrozenMoves looks for planned moves at which three quarters of the room's tiles had a gap, among two viewers and
+// two tracks at least. A lossy link stops one person's tiles, or one track, and not all at once.
+func (t *trial) findFrozenMoves() {
+	for i, f := range t.timeline.Faults {
+		for _, b := range t.injections[i] {
+			if f.Do.Planned() && b.next != nil && t.mostlyFrozen(b.next.since()) {
+				t.frozen = append(t.frozen, b.next.since())
+			}
+		}
+	}
+}
+
+func (t *trial) mostlyFrozen(move time.Duration) bool {
+	type tile struct {
+		viewer *Participant
+		slot   int
+	}
+	all, frozen, viewers, tracks := 0, map[tile]bool{}, map[*Participant]bool{}, map[uint32]bool{}
+	for _, p := range t.room.everybody {
+		p.mu.Lock()
+		for _, g := range p.gaps.all {
+			if !g.audio() && !g.first && !g.swapped && g.holdsUp(move) {
+				frozen[tile{p, g.slot}], viewers[p], tracks[g.track] = true, true, true
+			}
+		}
+		if p.session.Contains(move) {
+			all += len(p.tiles)
+		}
+		p.mu.Unlock()
+	}
+	return len(viewers) > 1 && len(tracks) > 1 && 4*len(frozen) >= 3*all
+}
+
+// holdsUp reports a gap at a move that is too long for a drain.
+func (g gap) holdsUp(move time.Duration) bool {
+	return g.length >= noticeableGap && g.touches(Span{move, move + exactGap})
 }
 
 // owners says who had the room during a span.

@@ -127,6 +127,15 @@ func (p *Participant) Uses(url string, now time.Duration) {
 	})
 }
 
+// ClosedAt records the gateway that is about to bring a Closed, which may refuse a join.
+func (p *Participant) ClosedAt(url string) {
+	p.control(func() {
+		if p.id == 0 && p.pending > 0 {
+			p.requests[len(p.requests)-1].refusedAt = url
+		}
+	})
+}
+
 // Detached records the end of the connection that the participant was attached on.
 func (p *Participant) Detached(now time.Duration) {
 	p.control(func() { p.detached = append(p.detached, Span{now, Never}) })

@@ -64,9 +64,10 @@ func (t *trial) starves(fault int, r *Request) bool {
 		return f.hits(scenario.Worker) // Admission goes by the whole fleet's load.
 	case slices.Contains(f.Shards, t.shard):
 		return true
+	case f.hits(scenario.Gateway) && r.join:
+		return slices.Contains(f.Gateways, r.refusedAt)
 	case f.hits(scenario.Gateway):
-		// Which gateway refused a join is not recorded.
-		return r.join || slices.Contains(f.Gateways, r.p.gatewayAt(r.sent)) || slices.Contains(f.Gateways, r.p.gatewayAt(r.decided))
+		return slices.Contains(f.Gateways, r.p.gatewayAt(r.sent)) || slices.Contains(f.Gateways, r.p.gatewayAt(r.decided))
 	}
 	return len(t.injections[fault]) > 0
 }

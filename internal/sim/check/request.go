@@ -18,6 +18,8 @@ type Request struct {
 	counter            uint64
 	outcome            outcome
 	refusal            *signalpb.Error
+	// refusedAt is the gateway that brought a join's refusal.
+	refusedAt string
 }
 
 type outcome uint8

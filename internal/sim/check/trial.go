@@ -29,6 +29,8 @@ type trial struct {
 	// struck has the windows of the faults that hit the room's owner or its people, and
 	// failed those of them that were not planned.
 	struck, failed []Span
+	// frozen has the moves at which most of the room's tiles stood still.
+	frozen []time.Duration
 }
 
 // aroundMove is how long before and after a move its lost packets and keyframes are counted.
@@ -66,6 +68,7 @@ func (r *Room) judge(timeline Timeline, stalls []Span, summary *Summary) {
 	r.judgeMeetings()
 	t.judgeMoves()
 	t.countRoom()
+	t.findFrozenMoves()
 	for _, p := range r.everybody {
 		p.mu.Lock()
 		t.judgeRequests(p)

@@ -158,6 +158,10 @@ var storePlots = []plot{
 	{"a change is refused while another shard is throttled", kinds(check.RefusedWithQuorum), func(s *stage) { throttledShard(s, 1) }},
 	{"the fleet is full while a worker is throttled", nil, func(s *stage) { full(s, scenario.Worker, "w9") }},
 	{"the fleet is full while a gateway is throttled", kinds(check.RefusedWithQuorum), func(s *stage) { full(s, scenario.Gateway, "g1") }},
+	{"a throttled gateway refuses a join", nil, func(s *stage) { refuseJoin(s, scenario.Gateway, "g1", signalpb.Error_CODE_UNAVAILABLE) }},
+	{"a gateway refuses a join while another is throttled", kinds(check.RefusedWithQuorum), func(s *stage) {
+		refuseJoin(s, scenario.Gateway, "g2", signalpb.Error_CODE_UNAVAILABLE)
+	}},
 	{"a message is refused beyond the room's budget", nil, func(s *stage) { refuseMessage(s, 20) }},
 	{"a message is refused within it", kinds(check.RefusedWithQuorum), func(s *stage) { refuseMessage(s, 10) }},
 	{"a change from the start of an outage waits it out", nil, func(s *stage) { waitOut(s, 900*ms) }},
@@ -180,10 +184,15 @@ func throttledShard(s *stage, shard int) {
 }
 
 func full(s *stage, throttled scenario.Role, name string) {
+	refuseJoin(s, throttled, name, signalpb.Error_CODE_FULL)
+}
+
+func refuseJoin(s *stage, throttled scenario.Role, name string, code signalpb.Error_Code) {
 	s.fault(scenario.Throttle, throttled, name, time.Second)
 	p := s.room.Arrive("late", s.now)
 	p.Dials(s.now)
-	p.Admitted(closed(signalpb.Error_CODE_FULL), s.now)
+	p.ClosedAt("g1")
+	p.Admitted(closed(code), s.now)
 }
 
 func closed(code signalpb.Error_Code) *signalpb.ServerMessage {
@@ -366,6 +375,25 @@ var recoveryPlots = []plot{
 	{"a drain on a lossy link stops the picture", kinds(check.SlowDrain), func(s *stage) {
 		s.scenario.Groups[0].Network.Loss = 0.02
 		drain(s, 2100*ms)
+	}},
+	{"a drain on a lossy link costs every tile a keyframe", kinds(check.SlowDrain), func(s *stage) {
+		s.scenario.Groups[0].Network.Loss = 0.02
+		const second = 7
+		s.change(bob, &signalpb.Event{Kind: &signalpb.Event_Published{Published: &signalpb.Track{Id: second, Participant: bob}}})
+		source := s.people[bob].Captures(second, true, cadence)
+		source.Capture(true, s.now)
+		s.change(ann, subscription(second, 0))
+		f := s.frame(cadence.Next(s.now), true)
+		f.Track = second
+		s.play(f.Sent + latency - s.now)
+		for _, payload := range packets(f) {
+			s.people[ann].Receives(check.Packet{Epoch: s.epoch, Track: second, Video: true, Payload: payload}, s.now)
+		}
+		s.fault(scenario.Drain, scenario.Worker, s.worker, time.Second)
+		s.now += 500 * ms
+		s.move("w2", logpb.Claim_CAUSE_DRAINED)
+		s.play(100 * ms)
+		source.Capture(false, s.now)
 	}},
 	{"a drain on a lossy link silences a talker", kinds(check.SlowDrain), func(s *stage) {
 		s.scenario.Groups[0].Network.Loss = 0.02

@@ -59,9 +59,12 @@ func (p *person) dial(ctx context.Context, url string) (client.Conn, error) {
 // admitted is the client's Trace.Admitted.
 func (p *person) admitted(m *signalpb.ServerMessage) {
 	now := p.room.g.now()
-	if conn := p.line.heard.Load(); m.GetAttached() != nil && p.line.attached.Swap(conn) != conn {
+	switch conn := p.line.heard.Load(); {
+	case m.GetAttached() != nil && p.line.attached.Swap(conn) != conn:
 		conn.attached.Store(true)
 		p.record.Uses(conn.gateway, now)
+	case m.GetClosed() != nil:
+		p.record.ClosedAt(conn.gateway)
 	}
 	p.record.Admitted(m, now)
 }

@@ -34,7 +34,8 @@ func TestMessagesSurviveBeingCutAnywhere(t *testing.T) {
 			stream.Write(ws.MustCompileFrame(ws.NewBinaryFrame(message)))
 		}
 		for _, frame := range []ws.Frame{
-			ws.NewFrame(ws.OpBinary, false, []byte("in two ")), ws.NewPongFrame(nil), ws.NewFrame(ws.OpContinuation, true, []byte("parts")),
+			ws.NewFrame(ws.OpBinary, false, []byte("in two ")), ws.NewPongFrame(nil), ws.NewPingFrame([]byte("mark")),
+			ws.NewFrame(ws.OpContinuation, true, []byte("parts")),
 			ws.NewCloseFrame(nil), ws.NewBinaryFrame([]byte("after the close")),
 		} {
 			stream.Write(ws.MustCompileFrame(frame))
