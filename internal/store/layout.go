@@ -24,7 +24,7 @@ type layoutError struct {
 }
 
 func (e *layoutError) Error() string {
-	return fmt.Sprintf("%s shard %v, not %v: give every process the same --store flags, one for each shard and in the same order", e.ground, e.right, e.sent)
+	return fmt.Sprintf("%s shard %v, not %v: give every process the same --store flags, one for each shard and in the same order, or wipe the shard if its disks are from before a change of shards", e.ground, e.right, e.sent)
 }
 
 // checkRooms holds a Hello to the layout of the shard's rooms, which is nil if it has none.

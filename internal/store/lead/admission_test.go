@@ -125,7 +125,7 @@ func TestEpochsPassThoseOfOtherShardsOnceTheLayoutHasChanged(t *testing.T) {
 	s.keep(w)
 	s.release(w, 1, clusterpb.Release_REASON_ENDED)
 	s.commit()
-	g.Hello.Shards = 3
+	w.Hello.Shards, g.Hello.Shards = 3, 3
 	s.locate(g, true)
 	s.commit(fmt.Sprint("g: reply w1/", room.FirstEpoch(5)+1))
 }

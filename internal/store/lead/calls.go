@@ -5,7 +5,6 @@ import (
 	"sync"
 
 	"github.com/lanternwork/lantern/internal/placement"
-	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -68,7 +67,7 @@ func (t *Term) create(from *Peer, l *clusterpb.Locate) bool {
 	traits, exists := t.pendingBatch.Traits(name)
 	if !exists {
 		if !t.sharesLayout(from.Hello) {
-			return false // Its link is about to be refused for its layout.
+			return false // Its link is refused for its layout once the shard has a room.
 		}
 		if t.noSpace {
 			return false
@@ -87,25 +86,6 @@ func (t *Term) create(from *Peer, l *clusterpb.Locate) bool {
 	}
 	return true
 }
-
-// adoptLayout records how rooms are hashed. After a change, names come here that had their epochs from
-// other shards. A name's epochs must rise, since webhooks' ids do, so they go on from an era's of now.
-func (t *Term) adoptLayout(hello *clusterpb.Hello) {
-	h := &t.pendingBatch.Header
-	added := h.Shards == 0 && hello.GetShards() > 1 && t.empty()
-	if added || h.Shards != 0 && (h.Shard != hello.GetShard() || h.Shards != hello.GetShards()) {
-		h.Floor = max(h.Floor, uint64(room.FirstEpoch(t.cfg.EraAfter(0, t.now))))
-	}
-	h.Shard, h.Shards = hello.GetShard(), hello.GetShards()
-}
-
-// sharesLayout reports whether a peer hashes rooms as the shard's rooms were hashed, if there are any.
-func (t *Term) sharesLayout(hello *clusterpb.Hello) bool {
-	h := &t.pendingBatch.Header
-	return h.Shards == 0 || t.empty() || h.Shard == hello.GetShard() && h.Shards == hello.GetShards()
-}
-
-func (t *Term) empty() bool { return t.table.Len() == 0 && !t.pendingBatch.ChangesRooms() }
 
 func (t *Term) answer(r *round) {
 	whole, rooms := sync.OnceValue(t.directory.whole), sync.OnceValue(t.roomStatus)

@@ -58,6 +58,10 @@ func (s *subscriber) backedUp() bool {
 	return !slices.ContainsFunc(s.links, func(p *Peer) bool { return !p.gone() && p.Backlog() <= maxLogBacklog })
 }
 
+func (s *subscriber) linked() bool {
+	return slices.ContainsFunc(s.links, func(p *Peer) bool { return !p.gone() })
+}
+
 func (s *subscriber) Send(m proto.Message) {
 	for _, link := range s.links {
 		if !link.gone() {
@@ -77,7 +81,5 @@ func (ss subscribers) add(link *Peer) {
 		links = append(links, slices.DeleteFunc(old.links, func(other *Peer) bool { return other == link || other.gone() })...)
 	}
 	ss[link.worker()] = &subscriber{hello: link.Hello, links: links}
-	maps.DeleteFunc(ss, func(_ uint64, s *subscriber) bool {
-		return !slices.ContainsFunc(s.links, func(p *Peer) bool { return !p.gone() })
-	})
+	maps.DeleteFunc(ss, func(_ uint64, s *subscriber) bool { return !s.linked() })
 }

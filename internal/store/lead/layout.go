@@ -1,0 +1,40 @@
+package lead
+
+import (
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+)
+
+// adoptLayout records how rooms are hashed. After a change, names come here that had their epochs from
+// other shards. A name's epochs must rise, since webhooks' ids do, so they go on from an era's of now.
+func (t *Term) adoptLayout(hello *clusterpb.Hello) {
+	h := &t.pendingBatch.Header
+	added := h.Shards == 0 && hello.GetShards() > 1 && t.empty()
+	if added || h.Shards != 0 && (h.Shard != hello.GetShard() || h.Shards != hello.GetShards()) {
+		h.Floor = max(h.Floor, uint64(room.FirstEpoch(t.cfg.EraAfter(0, t.now))))
+	}
+	h.Shard, h.Shards = hello.GetShard(), hello.GetShards()
+}
+
+// sharesLayout reports whether a gateway hashes rooms as the shard's rooms were hashed. If there are none, it must agree with
+// at least half of the workers: one that missed a change of shards would make a room that has every other process refused.
+func (t *Term) sharesLayout(hello *clusterpb.Hello) bool {
+	is := func(shard, shards uint32) bool { return shard == hello.GetShard() && shards == hello.GetShards() }
+	workers, agreeing := 0, 0
+	if t.empty() {
+		for _, s := range t.workers {
+			if !s.linked() {
+				continue
+			}
+			if workers++; is(s.hello.GetShard(), s.hello.GetShards()) {
+				agreeing++
+			}
+		}
+	}
+	if h := &t.pendingBatch.Header; workers == 0 {
+		return h.Shards == 0 || is(h.Shard, h.Shards)
+	}
+	return 2*agreeing >= workers
+}
+
+func (t *Term) empty() bool { return t.table.Len() == 0 && !t.pendingBatch.ChangesRooms() }
