@@ -15,7 +15,7 @@ var (
 	metrics = promauto.With(prometheus.WrapRegistererWithPrefix("lantern_store_", prometheus.DefaultRegisterer))
 	seconds = prometheus.ExponentialBuckets(0.0005, 2, 14)
 
-	roomsHeld      = gauge("rooms", "Rooms in this node's copy of the shard.")
+	roomsHeld      = gauge("rooms", "Rooms' logs in this node's copy of the shard, those of ended meetings too.")
 	roomBytes      = gauge("room_bytes", "Bytes of those rooms' snapshots and records.")
 	leadingNow     = gauge("leading", "1 while this node runs the log service.")
 	tunnelsCarried = gauge("tunnels", "Links that this node carries to the leader, for processes that cannot reach it.")

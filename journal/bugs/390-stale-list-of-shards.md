@@ -19,3 +19,6 @@
 
 **Old disks from before such a change** have rooms under the old list, so that shard refuses everybody, and they then leave the other shards too. The store cannot tell this from a fleet with a wrong list, and in both cases serving would split rooms.
 A model that tested restores found it, and the refusal's advice misleading. It and the runbook now name this cause and its cure.
+
+**Taking out a shard that still has logs** drops its removals and idempotency keys, as the first finder also showed. The runbook forbade it, but did not say how to see those logs. It now names the metric.
+The other shards could refuse only if they knew of them, and must not wait for a shard that is taken out because it is lost. So no guard was added, and this has no test.
