@@ -17,7 +17,7 @@ func (t *Term) adoptLayout(hello *clusterpb.Hello) {
 }
 
 // sharesLayout reports whether a gateway hashes rooms as the shard's rooms were hashed. If there are none, it must agree with
-// at least half of the workers: one that missed a change of shards would make a room that has every other process refused.
+// most of the workers: one that missed a change of shards would make a room that has every other process refused.
 func (t *Term) sharesLayout(hello *clusterpb.Hello) bool {
 	is := func(shard, shards uint32) bool { return shard == hello.GetShard() && shards == hello.GetShards() }
 	workers, agreeing := 0, 0
@@ -34,7 +34,7 @@ func (t *Term) sharesLayout(hello *clusterpb.Hello) bool {
 	if h := &t.pendingBatch.Header; workers == 0 {
 		return h.Shards == 0 || is(h.Shard, h.Shards)
 	}
-	return 2*agreeing >= workers
+	return 2*agreeing > workers
 }
 
 func (t *Term) empty() bool { return t.table.Len() == 0 && !t.pendingBatch.ChangesRooms() }
