@@ -156,9 +156,11 @@ func TestEpochsRiseAfterALayoutInWhichTheShardMadeNoRoom(t *testing.T) {
 	s, g := vacated(t, 1)
 	for _, shards := range []uint32{2, 1} {
 		w := s.worker()
-		w.Hello.Shards = shards
-		s.keep(w)
-		s.commit()
+		link := closable{w.Link.(recorder), make(chan struct{})}
+		w.Link, w.Hello.Shards = link, shards
+		s.sync(w)
+		s.commit(w.Hello.GetWorker().GetName() + ": synced")
+		close(link.done)
 	}
 	s.view = s.view[:1]
 	s.expectLifted(g)
