@@ -144,6 +144,9 @@ func (c *Client) setPaused(tracks []uint32) {
 
 func (c *Client) applyFeed(feed *signalpb.Feed, now time.Duration) {
 	s := &c.session
+	if s.Participant == 0 {
+		return // It is of a stay that the client never heard of, and a Closed follows.
+	}
 	if feed.First > s.Position+1 {
 		c.hangUp(errFeedGap, now)
 		return

@@ -259,3 +259,16 @@ func TestARouteWithoutKeysCallsForANewTransport(t *testing.T) {
 		}
 	})
 }
+
+// A worker of the second version sends one to a repeated join whose participant has left.
+func TestAFeedAheadOfTheFirstAttachedIsIgnored(t *testing.T) {
+	inRig(t, func(r *rig) {
+		r.feed(1, 1, 7, &signalpb.Event{Position: 7, Kind: &signalpb.Event_Left{Left: &signalpb.Leave{Participant: self}}})
+		time.Sleep(drainHold)
+		r.wantGiven()
+		r.closeWith(signalpb.Error_CODE_GONE, 0)
+		if why, ok := errors.AsType[*Error](r.Err()); !ok || why.Code != signalpb.Error_CODE_GONE {
+			r.t.Errorf("the client ends with %v", r.Err())
+		}
+	})
+}

@@ -111,6 +111,12 @@ test("a hole in the feed is fetched by a resume, and not skipped", () => {
   ]);
 });
 
+test("a feed ahead of the first attachment is ignored", () => {
+  const { listener } = setUp();
+  Wire.newest.say({ case: "feed", value: { first: 1n, last: 7n, events: [{ position: 7n }] } });
+  expect(listener.event).not.toHaveBeenCalled();
+});
+
 test("a gateway that does not answer a probe is left", () => {
   const { session } = seat();
   session.probe();

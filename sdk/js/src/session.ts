@@ -236,6 +236,8 @@ export class Session {
   }
 
   #feed({ first, last, events }: Feed): void {
+    // It is of a stay that the client never heard of, and a `Closed` follows.
+    if (!this.#attachment) return;
     if (first > this.#position + 1n) {
       this.#gateways.hangUp();
       return;
