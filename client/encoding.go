@@ -79,14 +79,15 @@ func (e *encoding) bind(t *transport) {
 	e.packets, e.octets, e.reportAt, e.history = 0, 0, 0, nil
 }
 
-func (e *encoding) send(s Sample, now time.Duration) {
+// send takes a sample that was written at some time, and may have been held since.
+func (e *encoding) send(s Sample, written, now time.Duration) {
 	perMillisecond, lasts := int64(videoRate/1000), time.Duration(0)
 	if !e.track.video {
 		perMillisecond, lasts = audioRate/1000, opusDuration(s.Data)
 	}
-	at, guessed := e.timeline.place(s.Time, lasts, now)
+	at, guessed := e.timeline.place(s.Time, lasts, written)
 	if t := e.track; guessed || s.Time != t.captured || t.capturedAt == 0 {
-		t.captured, t.capturedAt = s.Time, now
+		t.captured, t.capturedAt = s.Time, written
 	}
 	ticks := uint32(at.Microseconds() * perMillisecond / 1000)
 	if !e.started {
@@ -95,6 +96,10 @@ func (e *encoding) send(s Sample, now time.Duration) {
 	timestamp := e.timestamp + ticks
 
 	b := e.track.c.transport.newBurst()
+	if written < now {
+		// A worker would take it for live, and drop the sound that then runs ahead of its clock.
+		e.report(b, now, timestamp+uint32((now-e.track.capturedAt).Microseconds()*perMillisecond/1000), now)
+	}
 	switch {
 	case e.track.cfg.H264:
 		e.addH264Frame(b, s.Data, timestamp, now)
@@ -103,11 +108,16 @@ func (e *encoding) send(s Sample, now time.Duration) {
 	default:
 		e.addSound(b, red.Frame{Timestamp: timestamp, Data: s.Data}, s.level())
 	}
+	e.report(b, e.track.capturedAt, timestamp, now)
+	b.send()
+}
+
+// report ties a timestamp to a time, if a sender report is due.
+func (e *encoding) report(b *burst, at time.Duration, timestamp uint32, now time.Duration) {
 	if now >= e.reportAt {
 		e.reportAt = now + reportInterval
-		b.addRTCP(feedback.AppendSenderReport(b.buffer(), e.media.ssrc, feedback.NTP(e.track.capturedAt), timestamp, e.packets, e.octets))
+		b.addRTCP(feedback.AppendSenderReport(b.buffer(), e.media.ssrc, feedback.NTP(at), timestamp, e.packets, e.octets))
 	}
-	b.send()
 }
 
 // addSound repeats the last frame too (RFC 2198), as audio is never sent again.

@@ -29,7 +29,7 @@ func (t *Track) dropStale(now time.Duration) {
 func (t *Track) sendHeld(now time.Duration) {
 	if t.dropStale(now); !t.silent() {
 		for _, s := range t.held {
-			t.encodings[s.Layer].send(s.Sample, s.written)
+			t.encodings[s.Layer].send(s.Sample, s.written, now)
 		}
 	}
 	t.held = nil

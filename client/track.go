@@ -134,7 +134,8 @@ func (t *Track) Write(s Sample) error {
 	switch {
 	case c.err != nil || t.stopped || t.id == 0 || t.silent() || s.Data == nil:
 	case t.live:
-		e.send(s, clock())
+		now := clock()
+		e.send(s, now, now)
 	case !e.started:
 		t.hold(s, clock())
 	}

@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/pion/rtcp"
 	"github.com/pion/rtp/codecs"
 
+	"github.com/lanternwork/lantern/internal/media/feedback"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -229,6 +231,25 @@ func TestWhatIsWrittenOnceAcknowledgedWaitsForTheHandshake(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A worker would take the first for live, and drop those that then run ahead of its clock.
+func TestAReportDatesHeldSamplesBeforeTheyLeave(t *testing.T) {
+	inRig(t, func(r *rig) {
+		r.step(func(time.Duration) { r.transport.certificate = nil })
+		r.attach(1, false)
+		r.answerCheck(1)
+		r.write(r.publish(microphone), Sample{Data: []byte{0xf8}, Time: time.Minute})
+		time.Sleep(400 * time.Millisecond)
+		r.transport.finishHandshake(testKeys)
+		synctest.Wait()
+		ahead := slices.IndexFunc(r.datagrams, func(d sentDatagram) bool { return isRTCP(d.data) }) <
+			slices.IndexFunc(r.datagrams, func(d sentDatagram) bool { return isRTP(d.data) })
+		reports, sent := takeRTCP[*rtcp.SenderReport](r), r.takeRTP()
+		if !ahead || len(reports) != 1 || reports[0].RTPTime-sent[0].Timestamp != 48*400 || reports[0].NTPTime != feedback.NTP(clock()) {
+			r.t.Errorf("%v is dated by %v, which comes first: %v", sent, reports, ahead)
+		}
+	})
 }
 
 func TestNoCallbackFollowsOnClose(t *testing.T) {

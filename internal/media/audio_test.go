@@ -7,7 +7,9 @@ import (
 
 	"github.com/pion/rtp"
 
+	"github.com/lanternwork/lantern/internal/media/feedback"
 	"github.com/lanternwork/lantern/internal/media/linktest"
+	"github.com/lanternwork/lantern/proto/signalpb"
 
 	"github.com/lanternwork/lantern/internal/media/red"
 )
@@ -192,6 +194,29 @@ func TestRedundantAudioThatIsOvertakenIsAllHeardOnce(t *testing.T) {
 	}
 	if packets := len(listener.from(voice)); len(heard) != frames || packets != frames {
 		t.Errorf("%d frames of %d are heard, in %d packets", len(heard), frames, packets)
+	}
+	listener.checkOrder()
+}
+
+// The Go client sends what it has held for its handshake at once.
+func TestAFirstBurstThatAReportDatesIsAllHeard(t *testing.T) {
+	const held, frames = 40, 100
+	s := newStudio(t)
+	publisher, listener := s.join(0, func(t *signalpb.Transport) { t.MidExtension = 9 }), s.join(0)
+	voice := publisher.publish(microphone)
+	voice.ssrc += 1000 // Only its packets name it.
+	s.wait(time.Second)
+	publisher.send(must(publisher.seal.EncryptRTCP(nil, feedback.AppendSenderReport(nil, voice.ssrc, feedback.NTP(s.now), 960*held, 0, 0), nil)))
+	for i := range frames {
+		header := rtp.Header{Timestamp: uint32(960 * i)}
+		_ = header.SetExtension(levelID, []byte{loud})
+		_ = header.SetExtension(9, []byte(s.tracks[0].Mid))
+		if voice.send(voice.next(header, []byte{0xf8, byte(i)})); i >= held {
+			s.wait(20 * ms)
+		}
+	}
+	if heard := len(listener.from(voice)); heard != frames {
+		t.Errorf("%d frames of %d are heard", heard, frames)
 	}
 	listener.checkOrder()
 }

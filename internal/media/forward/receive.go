@@ -46,6 +46,9 @@ type uplink struct {
 	inherited bool
 	// ntpOffset takes the member's wall clock to the room's; 0 until its first report.
 	ntpOffset time.Duration
+	// early is what the last report on an unknown SSRC said. It dates the stream's first packets, if they follow.
+	early     clock
+	earlySSRC uint32
 	// unknown is the index state of any SSRC that is not among the member's sources.
 	unknown index.Source
 }
@@ -189,6 +192,9 @@ func (l *layer) arrived(in *inbound, p *Packet, now time.Duration) {
 		if l.track.audio() && p.Index < indexBase+in.indexes.Highest() {
 			return
 		}
+		if u := &l.track.publisher.uplink; u.earlySSRC == in.ssrc {
+			l.clock, u.earlySSRC = u.early, 0
+		}
 		l.in, l.first = in, p.Index
 		l.recallParameterSets()
 	}
@@ -254,12 +260,7 @@ func (u *uplink) repair(now time.Duration) {
 }
 
 func (u *uplink) senderReport(packet feedback.Packet, now time.Duration) {
-	in := u.member.sources.find(packet.Sender())
-	if in == nil {
-		return
-	}
 	ntp, timestamp := packet.SenderInfo()
-	in.reception.SenderReport(ntp, now)
 	// One offset serves all of the member's tracks, which is what aligns them.
 	// The report with the least delay gives the best one.
 	sent := feedback.FromNTP(ntp)
@@ -268,6 +269,12 @@ func (u *uplink) senderReport(packet feedback.Packet, now time.Duration) {
 	} else {
 		u.ntpOffset = min(offset, u.ntpOffset+ntpCreep)
 	}
+	in := u.member.sources.find(packet.Sender())
+	if in == nil {
+		u.early, u.earlySSRC = clock{timestamp, sent + u.ntpOffset}, packet.Sender()
+		return
+	}
+	in.reception.SenderReport(ntp, now)
 	if l := in.layer; l != nil && l.in == in {
 		l.clock = clock{timestamp + l.timeline.shift.timestamp, sent + u.ntpOffset}
 	}
