@@ -1,3 +1,4 @@
+import { readFrames } from "./frames.js";
 import { Witness } from "./witness.js";
 
 // A page is not told when a keyframe is wanted, and an encoder makes one only of a new frame.
@@ -8,36 +9,52 @@ export class Repeater {
   /** A disabled track gives black for what is drawn meanwhile. */
   #last: { frame: VideoFrame; at: number; black: boolean } | undefined;
   #witness: Witness | undefined;
+  /** Set for a canvas that is captured only on request. Its other drawings are drafts, so it is never read itself. */
+  readonly #requested: MediaStreamTrack | undefined;
   #toggledAt = 0;
   #timer: ReturnType<typeof setInterval> | undefined;
 
   constructor(
     private readonly source: CanvasCaptureMediaStreamTrack,
     private readonly write: (frame: VideoFrame) => Promise<void>,
-  ) {}
+  ) {
+    if (source.getSettings().frameRate !== 0) return;
+    const clone = Object.assign(source.clone(), { enabled: true });
+    this.#requested = clone;
+    readFrames(
+      clone,
+      (frame) => frame && (clone.readyState === "live" ? this.#hold(frame, false) : frame.close()),
+    );
+  }
 
   /** Takes the source's newest frame. */
   keep(frame: VideoFrame): void {
-    const [at, { enabled }] = [performance.now(), this.source];
+    if (this.#requested) return;
+    const { enabled } = this.source;
     // Just after an unmute, a frame may still be from before it.
-    if (enabled && at - this.#toggledAt > repeatMs) this.#dismissWitness();
-    this.#last?.frame.close();
-    this.#last = { frame, at, black: !enabled || this.#witness !== undefined };
-    this.#restart();
+    if (enabled && performance.now() - this.#toggledAt > repeatMs) this.#dismissWitness();
+    this.#hold(frame.clone(), !enabled || this.#witness !== undefined);
   }
 
   /** Call it when the source has been enabled or disabled. The wait lets the witness catch up. */
   toggled(): void {
     this.#toggledAt = performance.now();
-    if (!this.source.enabled) this.#witness ??= new Witness(this.source.canvas);
+    if (!this.source.enabled && !this.#requested) this.#witness ??= new Witness(this.source.canvas);
     this.#restart();
   }
 
   close(): void {
     clearInterval(this.#timer);
+    this.#requested?.stop();
     this.#dismissWitness();
     this.#last?.frame.close();
     this.#last = undefined;
+  }
+
+  #hold(frame: VideoFrame, black: boolean): void {
+    this.#last?.frame.close();
+    this.#last = { frame, at: performance.now(), black };
+    this.#restart();
   }
 
   #dismissWitness(): void {

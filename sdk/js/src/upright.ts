@@ -28,7 +28,7 @@ export class Upright {
     let canvas: OffscreenCanvas | undefined;
     this.#stop = readFrames(source, async (frame) => {
       if (!frame) return this.#end();
-      this.#repeater?.keep(frame.clone());
+      this.#repeater?.keep(frame);
       if (frame.rotation) {
         canvas ??= new OffscreenCanvas(1, 1);
         await this.#write(redraw(frame, canvas));

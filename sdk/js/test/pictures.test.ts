@@ -56,6 +56,14 @@ test.each(["chromium", "firefox"] as const)(
   },
 );
 
+const colourAt = (viewer: Participant) =>
+  viewer.page.evaluate(() => {
+    const [pen, video] = [new OffscreenCanvas(1, 1).getContext("2d"), probe.videos["ada screen"]];
+    if (video) pen?.drawImage(video, 0, 0, 1, 1);
+    const [red = 0, green = 0, blue = 0] = pen?.getImageData(0, 0, 1, 1).data ?? [];
+    return red > 200 ? "red" : blue > 200 ? "blue" : green > 200 ? "lime" : "black";
+  });
+
 const slideTest = "a %s slide that changes while it is muted is shown after the unmute, and not before";
 test.each(["2d", "webgl"])(slideTest, async (kind) => {
   const [ada, bob] = await Promise.all([
@@ -82,13 +90,7 @@ test.each(["2d", "webgl"])(slideTest, async (kind) => {
     const [track] = canvas.captureStream(2).getTracks() as [MediaStreamTrack];
     return { canvas, draw, publication: await probe.room.publish(track, { source: "screen" }) };
   }, kind);
-  const colour = () =>
-    bob.page.evaluate(() => {
-      const [pen, video] = [new OffscreenCanvas(1, 1).getContext("2d"), probe.videos["ada screen"]];
-      if (video) pen?.drawImage(video, 0, 0, 1, 1);
-      const [red = 0, green = 0, blue = 0] = pen?.getImageData(0, 0, 1, 1).data ?? [];
-      return red > 200 ? "red" : blue > 200 ? "blue" : green > 200 ? "lime" : "black";
-    });
+  const colour = () => colourAt(bob);
   await expect.poll(colour).toBe("red");
   await slides.evaluate(async ({ publication, draw }) => {
     await new Promise((resolve) => setTimeout(resolve, 1000));
@@ -113,4 +115,30 @@ test.each(["2d", "webgl"])(slideTest, async (kind) => {
   });
   for (const until = Date.now() + 1500; Date.now() < until; await sleep(20)) seen.add(await colour());
   expect(seen).not.toContain("lime");
+});
+
+test("a canvas that is captured only on request sends no draft after an unmute", async () => {
+  const [ada, bob] = await Promise.all([
+    Participant.join(rig, "chromium", "drafts", "ada"),
+    Participant.join(rig, "chromium", "drafts", "bob"),
+  ]);
+  onTestFinished(async () => void (await Promise.all([ada.leave(), bob.leave()])));
+  await ada.page.evaluate(async () => {
+    const pen = document.createElement("canvas").getContext("2d") as CanvasRenderingContext2D;
+    const draw = (fillStyle: string) => {
+      Object.assign(pen, { fillStyle }).fillRect(0, 0, 300, 150);
+      return new Promise((resolve) => setTimeout(resolve, 300));
+    };
+    const [track] = pen.canvas.captureStream(0).getTracks() as [CanvasCaptureMediaStreamTrack];
+    const publication = await probe.room.publish(track, { source: "screen" });
+    await draw("red");
+    await publication.setMuted(true);
+    track.requestFrame();
+    await draw("blue");
+    await draw("lime");
+    await publication.setMuted(false);
+  });
+  await expect.poll(() => colourAt(bob)).toMatch(/blue|lime/);
+  await sleep(1200);
+  expect(await colourAt(bob)).toBe("blue");
 });
