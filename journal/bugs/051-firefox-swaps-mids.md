@@ -14,6 +14,6 @@ Two leads of the same report went with it, by reading and with no test of their 
 So is `sdk/publish-alone`, with lost UDP in place of bug 48, which it had used to get a new connection.
 
 **Cost.** A rebuilt connection has one or two local negotiations for each track, where it had one for all.
-Each publish still uses up a MID: Chromium rebuilt in 0.6 s after 150 of them, and in 3.7 s after 600. Firefox was not tried.
+Each publish still uses up a MID: Chromium rebuilt in 0.6 s after 150 of them, and in 3.7 s after 600. For Firefox see [345](345-firefox-after-many-publishes.md).
 
 **A wrong guess.** The new test failed at times, and we suspected Firefox. It was Chromium, which often gathers no candidate on a machine whose only interface is loopback.

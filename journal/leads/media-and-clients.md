@@ -1,6 +1,6 @@
 # Suspicions about media and clients that did not hold
 
 - **A late frame that is carried across a drain lands in another talker's stream.** An audio slot forgets its segments when it changes hands, and a late packet never takes a slot.
-- **`replaceTrack` that never settles, a broken negotiation that is kept, MIDs that are used up.** See [bug 51](../bugs/051-firefox-swaps-mids.md).
+- **`replaceTrack` that never settles, and a broken negotiation that is kept.** See [bug 51](../bugs/051-firefox-swaps-mids.md).
 - **Stale talkers, an outdated `Participant`, `Captured` after a suspend, a leftover `reconnect`.** See [bug 95](../bugs/095-go-client-leftovers.md). The recorder's are in [96](../bugs/096-recorder.md).
 - **Talkers on several loops, a pinned slot's rolls, keyframes by subscribing again, relays that never end.** See bugs [73](../bugs/073-lone-recorder.md) and [74](../bugs/074-two-drains.md).

@@ -15,6 +15,8 @@ import {
 import type { Codec } from "./types.js";
 
 const arrivalPollMs = 10;
+// Firefox cannot connect with some 128 sections. Stopped ones are used again.
+const mostIdleSections = 24;
 
 /** What the worker is told of a connection before it exists. */
 export interface Blueprint {
@@ -98,7 +100,8 @@ export class Peer {
   });
   #version = 0;
   #answeredUfrag: string;
-  #sections: number;
+  /** How many MIDs have been used. */
+  #mids: number;
   #hurried = false;
   #regather = false;
 
@@ -118,7 +121,7 @@ export class Peer {
     });
     this.#useRelays(route);
     this.receivers = addSlots(this.connection, transport);
-    this.#sections = this.receivers.length;
+    this.#mids = this.receivers.length;
     this.connection.onconnectionstatechange = () => {
       if (this.connection.connectionState === "connected") {
         this.secured = true;
@@ -166,8 +169,7 @@ export class Peer {
   }
 
   /**
-   * Adds a sender under the given MID, which must be above all earlier ones. Browsers count MIDs up,
-   * so idle sections stand in for those that an earlier connection used. Firefox numbers one offer's
+   * Adds a sender under the given MID, which must be above all earlier ones. Firefox numbers one offer's
    * new sections in any order once it has stopped ones to reuse, so the sender gets an offer of its own.
    */
   addSender(mid: number, codec: Codec, layers: readonly Encoding[], stereo: boolean): Promise<void> {
@@ -178,10 +180,8 @@ export class Peer {
       ...(codec !== "opus" && { scaleResolutionDownBy: scale }),
     }));
     return this.#enqueue(async () => {
-      const idle = mid - this.#sections;
-      this.#sections = mid + 1;
-      for (let n = 0; n < idle; n++) add(this.connection, ["opus"], { direction: "inactive" });
-      if (idle) await this.#exchange();
+      await this.#skipMids(mid - this.#mids);
+      this.#mids = mid + 1;
       const transceiver = add(this.connection, [codec], { direction: "sendonly", sendEncodings });
       const valve = codec === "opus" ? this.listener.valve(transceiver.sender) : undefined;
       await this.#exchange();
@@ -217,6 +217,18 @@ export class Peer {
     this.#senders.clear();
     this.#abandon();
     this.connection.close();
+  }
+
+  /** Browsers count MIDs up, so idle sections use up those that an earlier connection did. */
+  async #skipMids(count: number): Promise<void> {
+    for (let left = count; left > 0; left -= mostIdleSections) {
+      const idle = Array.from({ length: Math.min(left, mostIdleSections) }, () =>
+        add(this.connection, ["opus"], { direction: "inactive" }),
+      );
+      await this.#exchange();
+      for (const transceiver of idle) transceiver.stop();
+      await this.#exchange();
+    }
   }
 
   /** Runs a step when no negotiation is under way, unless the connection has closed by then. */

@@ -100,6 +100,30 @@ test("Firefox sends tracks that are published together after an unpublish", asyn
   await Promise.all([host.sees("ada camera"), host.hears(1)]);
 });
 
+test("Firefox builds a new connection after it has published 150 times", async () => {
+  const link = new Link();
+  const ada = await Participant.join(rig, "firefox", "many", "ada", { link });
+  onTestFinished(() => ada.leave().then(() => link.close()));
+  await ada.page.evaluate(async () => {
+    const [microphone] = (await navigator.mediaDevices.getUserMedia({ audio: true })).getTracks();
+    const sending = () => probe.connections[0]?.getSenders().some(({ track }) => track);
+    for (let n = 0; microphone && n < 150; n++) {
+      const publication = await probe.room.publish(microphone);
+      while (!sending()) await new Promise((resolve) => setTimeout(resolve));
+      await publication.unpublish();
+    }
+    await probe.speak();
+  });
+  const bob = await Participant.join(rig, "chromium", "many", "bob");
+  onTestFinished(() => bob.leave());
+  await bob.hears(1);
+  link.cut = true;
+  await expect.poll(async () => (await ada.connections())[0], { timeout: 40_000 }).toBe(2);
+  link.cut = false;
+  await bob.hears(1);
+  expect(await ada.events(/^error/)).toEqual([]);
+});
+
 test("a rejoin with a token that forbids the microphone keeps it, muted", async () => {
   const page = await rig.browsers.open("chromium");
   onTestFinished(() => page.browserContext().close());
