@@ -75,10 +75,13 @@ func (p *Placer) cost(w *worker, r *room) float64 {
 	return cost
 }
 
-// sound reports whether a worker is in reach and has served its probation.
-func (p *Placer) sound(w *worker) bool {
-	return !w.suspected() && !w.Heartbeat.GetUnreached() && !w.Heartbeat.GetNeverLinked() && !w.outOfReach && !p.now.Before(w.trustedAt)
+// inReach reports whether the store, gateways and clients all get through to a worker, for all that is known.
+func (w *worker) inReach() bool {
+	return !w.suspected() && !w.Heartbeat.GetUnreached() && !w.Heartbeat.GetNeverLinked() && !w.outOfReach
 }
+
+// sound reports whether a worker is in reach and has served its probation.
+func (p *Placer) sound(w *worker) bool { return w.inReach() && !p.now.Before(w.trustedAt) }
 
 // trusted reports whether a worker is sound, and not sick either.
 func (p *Placer) trusted(w *worker) bool { return p.sound(w) && !p.unwell(w) }

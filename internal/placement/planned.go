@@ -37,6 +37,7 @@ func (p *Placer) drain() {
 		if w.leaving.track(p.now, w.draining()); !w.alive() || w.suspected() {
 			continue
 		}
+		p.recallRooms(w)
 		switch p.rescueRooms(w); {
 		case w.draining() && halted:
 			w.waiting = waitsForReach

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -33,6 +34,8 @@ type reach struct {
 	reports map[string]reachReport
 	// changed means that the counts below are out of date.
 	changed bool
+	// lostLinks counts the gateways that have no link to the worker.
+	lostLinks int
 	// lostIn counts, for each room of any shard, the people who cannot reach the worker. LostPeople is the sum.
 	lostIn     map[string]int
 	lostPeople int
@@ -40,6 +43,8 @@ type reach struct {
 	losing, unlinked spell
 	// outOfReach is unlinked without the word of gateways that reach no worker at all.
 	outOfReach bool
+	// nextRecall is when to look again for a worker that could take its untold rooms.
+	nextRecall time.Time
 }
 
 // rescue is a room's history of moves for being out of reach.
@@ -50,6 +55,8 @@ type rescue struct {
 	rescueWait time.Duration
 	// strandedAt is when it was last on a worker that was found unreachable.
 	strandedAt time.Time
+	// recalledAt is when it last left a worker that nobody had been told of.
+	recalledAt time.Time
 }
 
 // Sight records a gateway's view of a worker.
@@ -70,13 +77,13 @@ func (p *Placer) SetGateways(count int) { p.evidence.gateways = count }
 
 // assess brings the counts up to date, and reports whether most gateways have long lost the worker.
 func (r *reach) assess(now time.Time, gateways int) (cutOff bool) {
-	unlinked := 0
+	r.lostLinks = 0
 	for gateway, report := range r.reports {
 		if now.After(report.expires) {
 			delete(r.reports, gateway)
 			r.changed = true
 		} else if report.GetLinkLost() {
-			unlinked++
+			r.lostLinks++
 		}
 	}
 	if r.changed {
@@ -84,8 +91,8 @@ func (r *reach) assess(now time.Time, gateways int) (cutOff bool) {
 	}
 	r.losing.track(now, r.lostPeople > 0)
 	// Half is enough to confirm a silence, since the other half may have failed too.
-	r.unlinked.track(now, unlinked > 0 && 2*unlinked >= gateways)
-	return 2*unlinked > gateways && r.unlinked.lasted(now, cutOffAfter)
+	r.unlinked.track(now, r.lostLinks > 0 && 2*r.lostLinks >= gateways)
+	return 2*r.lostLinks > gateways && r.unlinked.lasted(now, cutOffAfter)
 }
 
 // weighGateways finds the gateways that have lost every worker. The fault is then on their
@@ -169,23 +176,63 @@ func (r *reach) countLost() {
 	}
 }
 
-// stranded returns a worker's rooms that have no media, and are due a rescue. Most of their people
-// cannot reach it, or it got them when no gateway could, so that nobody has been given its route.
+// stranded returns a worker's rooms that most of their people cannot reach, and that are due a rescue.
 func (p *Placer) stranded(from *worker) (rooms []*room) {
-	losing := from.losing.lasted(p.now, rescuePatience)
-	walled := from.unlinked.lasted(p.now, cutOffAfter) && len(slices.Collect(from.lostBy)) >= p.evidence.gateways
-	if !losing && !walled {
+	if !from.losing.lasted(p.now, rescuePatience) {
 		return nil
 	}
-	for name, r := range from.rooms {
-		lost := from.lostIn[name]
-		silent := losing && lost >= fewestLostInRoom && 2*lost > int(r.Participants) || walled && r.claimed.After(from.unlinked.began)
-		if silent && !r.released && p.now.Sub(r.rescuedAt) >= r.rescueWait {
+	for name, lost := range from.lostIn {
+		r := from.rooms[name]
+		if r != nil && lost >= fewestLostInRoom && 2*lost > int(r.Participants) && !r.released && p.now.Sub(r.rescuedAt) >= r.rescueWait {
 			rooms = append(rooms, r)
 		}
 	}
 	slices.SortFunc(rooms, largestFirst)
 	return rooms
+}
+
+// untold returns the rooms that a worker got when no gateway could reach it, so that nobody has been given their route.
+func (p *Placer) untold(from *worker) (rooms []*room) {
+	if !from.unlinked.lasted(p.now, cutOffAfter) || from.lostLinks < p.evidence.gateways {
+		return nil
+	}
+	for _, r := range from.rooms {
+		since := from.unlinked.began
+		if r.claimed.Equal(r.recalledAt) { // Gateways may not have tried this worker yet.
+			since = since.Add(-2 * cutOffAfter)
+		}
+		if r.claimed.After(since) && !r.released {
+			rooms = append(rooms, r)
+		}
+	}
+	slices.SortFunc(rooms, largestFirst)
+	return rooms
+}
+
+// recallRooms moves a worker's untold rooms to one that gateways reach. Nobody hears anything meanwhile,
+// so as in a takeover, a worker that is on probation or sick will do.
+func (p *Placer) recallRooms(from *worker) {
+	if p.now.Before(from.nextRecall) {
+		return
+	}
+	for _, r := range p.untold(from) {
+		if !p.rescues.idle(p.now.Add(rescueBurst)) {
+			return
+		}
+		to := p.cheapest(r, func(w *worker) float64 {
+			if !w.serving() || !w.inReach() || w.unlinked.holds() {
+				return math.Inf(1)
+			}
+			return p.cost(w, r) + w.crowding(r)
+		})
+		if to == nil {
+			from.nextRecall = p.now.Add(stuckRetry)
+			continue
+		}
+		r.recalledAt = p.now
+		p.rescues.spend(p.now, handoffTime(r)/rescuePace)
+		p.move(r, to, logpb.Claim_CAUSE_DRAINED, WhyUnreachable)
+	}
 }
 
 // rescueRooms moves a worker's stranded rooms, if possible to another zone or host.

@@ -230,12 +230,33 @@ func TestARoomThatWentToAWorkerThatNoGatewayReachesLeavesItWhenItCan(t *testing.
 	f.members[1].unlinked, f.members[2].unlinked = true, true
 	f.run(3 * time.Second)
 	had := f.roomsOn(only)
-	only.cutOff(true)
-	f.emptied(only)
-	f.run(5 * time.Second)
-	only.cutOff(false)
-	f.expectWithin(f.until(func() bool { return f.roomsOn(only) == had }), 0, firstProbation+time.Second)
+	for range 2 { // Its probation doubles.
+		only.cutOff(true)
+		f.emptied(only)
+		f.run(5 * time.Second)
+		only.cutOff(false)
+		f.expectWithin(f.until(func() bool { return f.roomsOn(only) == had }), 0, stuckRetry+2*TickEvery)
+	}
 	if f.run(time.Minute); f.roomsOn(only) != had {
 		t.Errorf("it has %d rooms, and the others' calls had media", f.roomsOn(only))
 	}
+}
+
+// Gateways say nothing of a worker while it is failed, so it may turn out to be no better.
+func TestARoomThatNobodyWasToldOfMovesOnUntilAGatewayReachesIt(t *testing.T) {
+	f := newFleet(t, 3)
+	f.populate(9, 3)
+	first, second := f.members[0], f.members[1]
+	second.unlinked, f.members[2].unlinked = true, true
+	f.run(3 * time.Second)
+	first.cutOff(true)
+	f.emptied(first)
+	f.run(5 * time.Second)
+	first.cutOff(false)
+	f.until(func() bool { return f.roomsOn(first) == 3 })
+	f.run(time.Second)
+	first.unlinked = true
+	f.run(10 * time.Second)
+	second.unlinked = false
+	f.expectWithin(f.emptied(first), 0, time.Second)
 }
