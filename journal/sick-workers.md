@@ -36,7 +36,7 @@ keeps rooms from coming back, and covers the machine that had earned a longer wa
   The first worker to be emptied looked well and idle, and got the rooms of the other three, which then waited for their second try. Such a worker now gets no rooms
   for a minute, however many there are, and a rescue waits 150 ms for the other gateways' reports.
 - **Believing clients twice.** In a sixth of the fleet, a room of 1,500 was given more media than its clients' machines could take. Each of its workers in turn looked
-  impaired and was emptied: five moves of that room, and 1,029 of others. A room that has fled once now stays, and does not count against its next worker.
+  impaired and was emptied: five moves of that room, and 1,029 of others. A room that has fled once now stays, and does not count against its next worker, until it has fared well there for a minute.
 - **Counting only those that are sick now.** An emptied worker looks well, so on noisy machines they would all have been emptied one after another.
   Those that are being kept empty count toward the fifth. We found that by reasoning, and it has a test.
 

@@ -38,7 +38,9 @@ const (
 	// A neighbour that holds up a forwarding loop hardly delays the heartbeats, whose thread mostly sleeps.
 	// So a worker also stutters if its loops were harmfulDelay late maxDelays times in delayWindow.
 	harmfulDelay           = 150 * time.Millisecond
-	maxDelays, delayWindow = 3, time.Minute
+	maxDelays, delayWindow = 3, 5 * time.Minute
+	// Fewer are reported for loneDelayMemory only, or they would hide another worker's stutter.
+	loneDelayMemory = time.Minute
 	// Delays within sameDelay of each other, or of a failure, have one cause.
 	sameDelay = time.Second
 )
@@ -114,6 +116,9 @@ func (s *steadiness) tick(now time.Time, delay time.Duration, watchedFromAfar bo
 	_, longestDelay := recent(&s.delays, now, delayWindow)
 	sum, longestStall := recent(&s.stalls, now, stutterWindow)
 	stutters := sum-longestStall >= stutterLimit || len(s.delays) >= maxDelays
+	if !stutters && now.Sub(s.counted) > loneDelayMemory {
+		longestDelay = 0
+	}
 	return Steadiness{patience, max(s.longest.At(now), longestDelay), stutters, float32(s.stolen)}
 }
 

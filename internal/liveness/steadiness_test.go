@@ -6,7 +6,6 @@ import (
 
 	"github.com/shirou/gopsutil/v4/cpu"
 
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/placement"
 )
 
@@ -96,7 +95,8 @@ func TestLoopsThatAreHeldUpAgainAndAgainAreAStutter(t *testing.T) {
 	}{
 		"a neighbour's bursts": {250 * ms, beatEvery, 9 * time.Second, 3},
 		"harmless ones":        {100 * ms, beatEvery, 3 * time.Second, 0},
-		"rare ones":            {250 * ms, beatEvery, 40 * time.Second, 0},
+		"rare ones":            {250 * ms, beatEvery, 40 * time.Second, 3},
+		"isolated ones":        {250 * ms, beatEvery, 3 * time.Minute, 0},
 		"failures":             {time.Second, time.Second, 6 * time.Second, 0},
 	} {
 		m, found := machine{now: time.Unix(1e9, 0)}, 0
@@ -116,7 +116,6 @@ func TestLoopsThatAreHeldUpAgainAndAgainAreAStutter(t *testing.T) {
 }
 
 func TestLoopsThatAreHeldUpEveryFortySecondsAreFoundInTheEnd(t *testing.T) {
-	knownbug.Expect(t, "were no stutter")
 	m := machine{now: time.Unix(1e9, 0)}
 	for range 90 {
 		m.run(40 * time.Second)
@@ -125,4 +124,12 @@ func TestLoopsThatAreHeldUpEveryFortySecondsAreFoundInTheEnd(t *testing.T) {
 		}
 	}
 	t.Error("an hour of gaps were no stutter")
+}
+
+// A stutterer's longest stall is compared with the median worker's, which an old mishap must not raise.
+func TestADelayThatIsNoStutterIsReportedForAMinute(t *testing.T) {
+	m := machine{now: time.Unix(1e9, 0), delay: 250 * ms}
+	if first, later := m.run(time.Minute).Longest, m.run(time.Second).Longest; first != 250*ms || later != 0 {
+		t.Errorf("the longest stall is %v, and later %v", first, later)
+	}
 }

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -121,6 +122,9 @@ func (p *Placer) rehome() {
 			}
 			return p.cost(w, r)
 		})
+		if to != nil && r.owner.failed != "" && p.overloads(r, to) {
+			to = cmp.Or(p.standIn(r), to)
+		}
 		if to != nil {
 			p.move(r, to, cause, why)
 		} else {

@@ -179,8 +179,19 @@ func (w *worker) crowding(r *room) float64 {
 // seats or by load, whichever is more. The load is projected from the last
 // reports, so that a room counts from the moment that it is placed.
 func (p *Placer) fill(w *worker, extra int) float64 {
-	people, capacity := float64(w.weight+w.elsewhere+extra), float64(w.capacity())
-	return max(people/capacity, w.load+p.intensity*(people-w.reported)/capacity)
+	people := w.weight + w.elsewhere + extra
+	return max(float64(people)/float64(w.capacity()), p.loadWith(w, people))
+}
+
+// loadWith is the load that a worker would have with so many people.
+func (p *Placer) loadWith(w *worker, people int) float64 {
+	return w.load + p.intensity*(float64(people)-w.reported)/float64(w.capacity())
+}
+
+// overloads reports whether a room would bring a worker that has other people to maxLoad.
+func (p *Placer) overloads(r *room, w *worker) bool {
+	others := w.participants + w.elsewhere
+	return others > 0 && p.loadWith(w, others+r.present()) >= maxLoad
 }
 
 func (p *Placer) observe(now time.Time, view []Observation) {

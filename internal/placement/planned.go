@@ -100,6 +100,8 @@ func (p *Placer) refuge(r *room) (to *worker, wait bool) {
 	}
 	best := p.destination(r, youngFirst)
 	switch {
+	case best != nil && p.sidelined(r.owner) && !r.owner.draining() && p.overloads(r, best):
+		return nil, false // It would take its trouble to the healthy.
 	case best == nil || best.idle(p.now):
 		return best, false
 	case !best.warm(p.now) && r.owner.leaving.holds() && !r.owner.leaving.lasted(p.now, warmUp):

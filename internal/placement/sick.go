@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -22,7 +23,8 @@ const (
 	// fewestLostPeople keeps one household's bad network from emptying a quiet worker.
 	fewestLostPeople = 3
 	// Clients may bring their trouble with them. For fledMemory after a room has moved for theirs, it is not evacuated for that again.
-	fledMemory = 5 * time.Minute
+	// But a room that has fared well on its next worker for provenAfter has brought nothing along.
+	fledMemory, provenAfter = 5 * time.Minute, time.Minute
 )
 
 // sickness is a worker's state in this respect.
@@ -35,6 +37,9 @@ type sickness struct {
 	sidelinedFor   string
 	// One that clients cannot reach loses its rooms one by one even if it is not sidelined, and gets none until shunnedUntil.
 	shunnedUntil time.Time
+	// untroubled holds while its clients fare well, and provenAt is when that had last lasted for provenAfter.
+	untroubled spell
+	provenAt   time.Time
 }
 
 func (p *Placer) sidelined(w *worker) bool { return p.now.Before(w.sidelinedUntil) }
@@ -55,6 +60,9 @@ func (p *Placer) diagnose() {
 			fleet++
 			w.ailment = p.symptom(w, usualStall, usualStolen)
 		}
+		if w.untroubled.track(p.now, w.alive() && !w.mostlyLost() && !w.Heartbeat.GetImpaired()); w.untroubled.lasted(p.now, provenAfter) {
+			w.provenAt = p.now
+		}
 		if w.ailment == WhyUnreachable {
 			w.shunnedUntil = p.now.Add(maxProbation)
 		}
@@ -62,9 +70,7 @@ func (p *Placer) diagnose() {
 			sick = append(sick, w)
 		}
 	}
-	// A cause that many workers share would follow their rooms, unless it is their zone's or host's.
-	if len(sick) == 0 || mass(len(sick), fleet) && !oneDomain(sick) ||
-		!p.canCarry(fullLoad, func(w *worker) bool { return !p.unwell(w) }) {
+	if len(sick) == 0 || !p.canSideline(sick, fleet) {
 		return
 	}
 	for _, w := range sick {
@@ -74,9 +80,40 @@ func (p *Placer) diagnose() {
 	}
 }
 
+// canSideline reports whether rooms would be better off on the other workers. A cause
+// that many share would follow them, unless it is their zone's or host's, or their machines' own.
+func (p *Placer) canSideline(sick []*worker, fleet int) bool {
+	well := func(w *worker) bool { return !p.unwell(w) }
+	if !mass(len(sick), fleet) || oneDomain(sick) {
+		return p.canCarry(fullLoad, well)
+	}
+	// Machines that measure their own trouble count as one. One that looks well when it is empty is no proof of that.
+	unexplained := 0
+	for _, w := range sick {
+		if w.ailment == "" || fromClients(w.ailment) {
+			unexplained++
+		}
+	}
+	return 2*len(sick) < fleet && !mass(unexplained+1, fleet) && p.canCarry(maxLoad-stormMargin, well)
+}
+
+// standIn returns a sick worker that can carry a room which would overload the healthy ones, or nil.
+func (p *Placer) standIn(r *room) *worker {
+	return p.cheapest(r, func(w *worker) float64 {
+		if !p.unwell(w) || p.now.Before(w.shunnedUntil) || !p.sound(w) || w.draining() || p.overloads(r, w) {
+			return math.Inf(1)
+		}
+		return p.cost(w, r)
+	})
+}
+
+func (w *worker) mostlyLost() bool {
+	return w.lostPeople >= fewestLostPeople && 2*w.lostPeople > int(w.Heartbeat.GetParticipants())
+}
+
 func (p *Placer) symptom(w *worker, usualStall func() uint32, usualStolen func() float32) string {
 	switch {
-	case w.lostPeople >= fewestLostPeople && 2*w.lostPeople > int(w.Heartbeat.GetParticipants()) && !p.broughtIn(w):
+	case w.mostlyLost() && !p.broughtIn(w):
 		return WhyUnreachable
 	case w.Heartbeat.GetImpaired() && !p.broughtIn(w):
 		return WhyImpaired
@@ -91,7 +128,9 @@ func (p *Placer) symptom(w *worker, usualStall func() uint32, usualStolen func()
 // fromClients reports whether a reason for a move rests on how clients fare.
 func fromClients(why string) bool { return why == WhyImpaired || why == WhyUnreachable }
 
-func (p *Placer) fled(r *room) bool { return p.now.Sub(r.fledAt) < fledMemory }
+func (p *Placer) fled(r *room) bool {
+	return p.now.Sub(r.fledAt) < fledMemory && r.owner.provenAt.Sub(r.claimed) < provenAfter
+}
 
 // broughtIn reports whether a third of a worker's people fared badly on their last worker too. Then they say little of this one.
 func (p *Placer) broughtIn(w *worker) bool {

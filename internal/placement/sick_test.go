@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -101,7 +100,6 @@ func TestTroubleThatFollowsARoomMovesItOnce(t *testing.T) {
 }
 
 func TestAWorkerWhoseNetworkFillsUnderARoomThatHasFledIsDrained(t *testing.T) {
-	knownbug.Expect(t, "is still on the full network")
 	f := newFleet(t, 10)
 	f.populate(20, 10)
 	f.create("all-hands", 400, 400)
@@ -118,7 +116,6 @@ func TestAWorkerWhoseNetworkFillsUnderARoomThatHasFledIsDrained(t *testing.T) {
 }
 
 func TestWorkersWithNoisyNeighboursAreDrainedIfTheRestHaveRoom(t *testing.T) {
-	knownbug.Expect(t, "still stutters under")
 	f := newFleet(t, 10)
 	f.populate(100, 10)
 	for _, m := range f.members[:3] {
@@ -129,5 +126,41 @@ func TestWorkersWithNoisyNeighboursAreDrainedIfTheRestHaveRoom(t *testing.T) {
 		if rooms := f.roomsOn(m); rooms > 0 {
 			t.Errorf("worker %d still stutters under %d rooms", m.id(), rooms)
 		}
+	}
+}
+
+func TestOverAFifthOfTheFleetIsNotEmptiedIntoTheReserve(t *testing.T) {
+	f := newFleet(t, 10)
+	f.populate(100, 10)
+	for _, m := range f.members {
+		m.cost = 0.0055
+	}
+	f.run(5 * loadMemory)
+	for _, m := range f.members[:3] {
+		m.stutters = true
+	}
+	f.run(10 * time.Second)
+	f.expectCalm()
+}
+
+func TestATakeoverUsesASickWorkerRatherThanOverloadAHealthyOne(t *testing.T) {
+	const cost = 0.0015
+	f := newFleet(t, 3)
+	f.populate(90, 10)
+	for _, m := range f.members {
+		m.cost = cost
+	}
+	f.run(5 * loadMemory)
+	sick, dead, healthy := f.members[0], f.members[1], f.members[2]
+	sick.stutters = true
+	f.emptied(sick)
+	f.run(5 * loadMemory)
+	f.kill(dead)
+	f.emptied(dead)
+	for range 2 * maxProbation / time.Second {
+		if load := float64(f.people()[healthy]) * cost; load > fullLoad {
+			t.Fatalf("the healthy worker has a load of %.2f, and the sick one %d rooms", load, f.roomsOn(sick))
+		}
+		f.run(time.Second)
 	}
 }
