@@ -302,3 +302,19 @@ func TestAWorkerIsNotFailedForItsFirstShortStall(t *testing.T) {
 	f.stall(f.members[0], 150*time.Millisecond)
 	f.expectCalm()
 }
+
+// Those that took their observers along are missed only when their next heartbeat is due.
+func TestTheGuardCountsWorkersWhoseHeartbeatHadJustCome(t *testing.T) {
+	for first := range 5 {
+		for age := time.Duration(0); age < WatchedHeartbeatEvery; age += TickEvery {
+			f := newWatchedFleet(t, 5, 1)
+			victims := []*member{f.members[first], f.members[(first+1)%5], f.members[(first+3)%5]}
+			f.run(age)
+			victims[0].lastBeat = time.Time{}
+			f.tick()
+			f.stop(victims...)
+			f.run(1500 * time.Millisecond)
+			f.expectCalm()
+		}
+	}
+}

@@ -17,6 +17,9 @@ const (
 	// counts toward a mass silence. Workers that go quiet together reach
 	// FailAfter a heartbeat apart, and the first must not be judged alone.
 	doubtAfter = FailAfter / 2
+	// A watched worker's heartbeats are rarer, so it may be only lateAfter overdue
+	// when another that went quiet with it is lost. It counts from then.
+	lateAfter = FailAfter - WatchedHeartbeatEvery
 	// guardLinger covers the stragglers after a partition heals: links come
 	// back over the next two seconds or so, as TCP retries and workers redial.
 	guardLinger = 3 * time.Second
@@ -128,7 +131,8 @@ func (p *Placer) Isolated() bool {
 func (p *Placer) judge(quorum int) {
 	var fleet, doubted, unlinked int
 	var unreachable []*worker
-	var foundUnreachable, justFailed int
+	var foundUnreachable, justFailed, late int
+	anyLost := false
 	for _, w := range p.workers {
 		if w.failed == Unreachable {
 			foundUnreachable++
@@ -139,6 +143,9 @@ func (p *Placer) judge(quorum int) {
 			continue
 		}
 		fleet++
+		if anyLost = anyLost || w.Lost(); !w.doubted() && w.Silence >= lateAfter {
+			late++
+		}
 		if cutOff := w.assess(p.now, p.evidence.gateways); w.doubted() {
 			doubted++
 		} else if w.unlinked.holds() {
@@ -149,7 +156,11 @@ func (p *Placer) judge(quorum int) {
 		}
 	}
 	p.weighGateways()
-	if doubted > 0 && mass(doubted+justFailed, fleet+justFailed) {
+	quiet := doubted + justFailed
+	if anyLost {
+		quiet += late
+	}
+	if doubted > 0 && mass(quiet, fleet+justFailed) {
 		p.evidence.guardUntil = p.now.Add(guardLinger)
 	}
 

@@ -14,6 +14,10 @@
 
 **Cost.** One faulty observer can turn a quick verdict into an ordinary one, of 300 to 450 ms.
 
+**Later,** the same script failed one worker in 2 blips of 12, by the slow rules. Its observers had missed it at once, but the other two had taken theirs along, and their last heartbeats had only just come.
+So they were 125 ms overdue at its verdict, and the guard counted from 150. Once any worker is lost, it now counts from 100. `TestTheGuardCountsWorkersWhoseHeartbeatHadJustCome` failed before, and the script passed 30 blips of 30.
+A real crash is no slower for it, since gateways confirm that.
+
 **Left.** A worker that really dies under the guard, while no gateway reaches the store, is not replaced until one does. Nothing then tells it from the living, since a partition closes links too.
 A wrong verdict would stop a call that has media, and a right one would gain nothing: gateways learn of a new owner only from the store, so nobody could be told the route.
 Other witnesses do not help: the workers that observe it, and a reset from its machine, say the same of one behind a firewall that rejects. A successor on its address is proof, and is heeded already.

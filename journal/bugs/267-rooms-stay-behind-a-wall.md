@@ -12,6 +12,6 @@
 Both guard a call that has something to lose, and this one has nothing. It now goes as in a takeover, to any worker in reach.
 Gateways say nothing of a worker while it is failed, so that one may prove to be behind the wall too. The room then moves on.
 
-**Tests.** `TestARoomThatWentToAWorkerThatNoGatewayReachesLeavesItWhenItCan` took 2 s before, and `TestARoomThatNobodyWasToldOfMovesOnUntilAGatewayReachesIt` is for the wrong choice.
+**Tests.** `TestARoomThatWentToAWorkerThatNoGatewayReachesLeavesItWhenItCan` took 2 s before, and `TestARoomThatNobodyWasToldOfMovesOnUntilAGatewayReachesIt` is for the wrong choice. The script's longest gap is now 0.10 s.
 
 **Cost.** None. A new leader does not know since when a worker has been lost, so it leaves such rooms where they are.
