@@ -81,8 +81,12 @@ type workload struct {
 			Metadata struct{ Annotations map[string]string }
 			Spec     struct {
 				Containers []struct {
-					Name string
-					Env  []struct{ Name, Value string }
+					Name      string
+					Env       []struct{ Name, Value string }
+					Readiness struct {
+						Period   int `yaml:"periodSeconds"`
+						Failures int `yaml:"failureThreshold"`
+					} `yaml:"readinessProbe"`
 				}
 			}
 		}
@@ -131,12 +135,28 @@ func checkWorkerPod(t *testing.T, w workload, config string) {
 	}
 }
 
-func TestTheKubernetesWorkerStartsOnNodesOfEitherFamily(t *testing.T) {
-	manifests, err := os.ReadFile("../../deploy/kubernetes/worker.yaml")
+func shippedDeployment(t *testing.T, role string) workload {
+	manifests, err := os.ReadFile("../../deploy/kubernetes/" + role + ".yaml")
 	if err != nil {
 		t.Fatal(err)
 	}
-	checkWorkerPod(t, workloads(t, manifests)["Deployment/worker"], "../../deploy/kubernetes/lantern.yaml")
+	return workloads(t, manifests)["Deployment/"+role]
+}
+
+func TestTheKubernetesWorkerStartsOnNodesOfEitherFamily(t *testing.T) {
+	checkWorkerPod(t, shippedDeployment(t, "worker"), "../../deploy/kubernetes/lantern.yaml")
+}
+
+// Kubernetes' defaults are 10 s and 3 failures.
+func checkGatewayPod(t *testing.T, w workload) {
+	probe := w.Spec.Template.Spec.Containers[0].Readiness
+	if period, failures := cmp.Or(probe.Period, 10), cmp.Or(probe.Failures, 3); period*failures > 2 || failures < 2 {
+		t.Errorf("a gateway leaves its Service after %d failures %d s apart", failures, period)
+	}
+}
+
+func TestAnUnreadyGatewayLeavesItsServiceInTwoSecondsButNotForOneSlowAnswer(t *testing.T) {
+	checkGatewayPod(t, shippedDeployment(t, "gateway"))
 }
 
 func TestTheHelmChart(t *testing.T) {
@@ -170,6 +190,7 @@ func TestTheHelmChart(t *testing.T) {
 		}
 	})
 	before, after := workloads(t, helm("template", everything...)), workloads(t, helm("template", append(everything, "worker.flags.capacity=900")...))
+	checkGatewayPod(t, before["Deployment/gateway"])
 	for role, name := range map[string]string{"store": "StatefulSet/store", "gateway": "Deployment/gateway", "worker": "Deployment/worker"} {
 		t.Run(role, func(t *testing.T) {
 			config := filepath.Join(t.TempDir(), "lantern.yaml")
