@@ -24,6 +24,7 @@ type channel struct {
 	conn         *link.Conn
 	id           uint64
 	takesBatches bool
+	takesExpired bool
 
 	mu sync.Mutex
 	// inbox has the worker's messages that the room has yet to hear. While helped is set, a goroutine sees to them.
@@ -38,13 +39,14 @@ func (w *worker) subscribe(r *localRoom) session.Channel {
 	if w.conn == nil {
 		return nil
 	}
-	c := &channel{room: r, worker: w, conn: w.conn, takesBatches: w.takesBatches}
+	c := &channel{room: r, worker: w, conn: w.conn, takesBatches: w.takesBatches, takesExpired: w.takesExpired}
 	c.id = w.listenLocked(c)
 	return c
 }
 
 func (c *channel) ID() uint64         { return c.id }
 func (c *channel) TakesBatches() bool { return c.takesBatches }
+func (c *channel) TakesExpired() bool { return c.takesExpired }
 func (c *channel) Full() bool         { return c.conn.Full(c.room.name) }
 
 func (c *channel) Send(m *clusterpb.ToWorker) {

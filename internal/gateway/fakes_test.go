@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"context"
 	"crypto/tls"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -97,8 +98,9 @@ type fakeStore struct {
 
 func startStore(t testing.TB, listener net.Listener, set *credentials.Set, workers []*logpb.Worker) *fakeStore {
 	s := &fakeStore{reachReports: make(chan *clusterpb.ReachReport, 10000), era: 1, next: firstEpoch, workers: workers, rooms: map[string]*logpb.Claim{}}
+	id := rand.Uint64()
 	leaderHeartbeat := func(conn *link.Conn) {
-		conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_LeaderHeartbeat{LeaderHeartbeat: &clusterpb.LeaderHeartbeat{Term: 1, TimeUs: time.Now().UnixMicro()}}})
+		conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_LeaderHeartbeat{LeaderHeartbeat: &clusterpb.LeaderHeartbeat{Term: 1, Progress: 1, Store: id, TimeUs: time.Now().UnixMicro()}}})
 	}
 	s.serve(t, listener, set.ServerTLS(), leaderHeartbeat, func(conn *link.Conn) {
 		for m := new(clusterpb.ToStore); conn.Receive(m) == nil; m = new(clusterpb.ToStore) {
@@ -214,6 +216,8 @@ type fakeWorker struct {
 	// takesBatches is told to new links. While deaf is full, the worker reads nothing.
 	takesBatches atomic.Bool
 	deaf         chan struct{}
+	// ignoresExpired makes it a worker of the second version to new links.
+	ignoresExpired atomic.Bool
 }
 
 // session is a gateway's message, and the means to answer it.
@@ -231,7 +235,7 @@ func startWorker(t testing.TB, listener net.Listener, set *credentials.Set, id u
 		if conn == w.stuck.Load() {
 			return
 		}
-		m, hint := &clusterpb.FromWorker{Worker: id, TakesBatches: w.takesBatches.Load()}, w.shardHints.Load()
+		m, hint := &clusterpb.FromWorker{Worker: id, TakesBatches: w.takesBatches.Load(), TakesExpired: !w.ignoresExpired.Load()}, w.shardHints.Load()
 		if hint {
 			m.ShardsAvailable = []uint32{0}
 		}

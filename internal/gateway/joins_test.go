@@ -1,11 +1,15 @@
 package gateway_test
 
 import (
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/gateway"
+	"github.com/lanternwork/lantern/internal/knownbug"
+	"github.com/lanternwork/lantern/internal/shards"
 	"github.com/lanternwork/lantern/proto/signalpb"
 	"github.com/lanternwork/lantern/token"
 )
@@ -171,14 +175,55 @@ func TestANewEraInvitesNobodyWhoseMeetingIsKnownToHaveEnded(t *testing.T) {
 	}
 }
 
+// reshard starts a gateway whose list has a second shard, in some era, and returns a client whose room hashes to that.
+func (r *rig) reshard(era uint32, firstIsLost bool) *caller {
+	name := "r"
+	for shards.Of(name, 2) == 0 {
+		name += "r"
+	}
+	c, _ := r.enter(name, 1)
+	set, err := credentials.Load(filepath.Join(r.secrets, string(credentials.Store)))
+	must(r.t, err)
+	stores := []*fakeStore{r.store, startStore(r.t, r.network.Listen(), set, r.store.workers)}
+	if firstIsLost {
+		stores[0] = startStore(r.t, r.network.Listen(), set, r.store.workers)
+	}
+	for range era - 1 {
+		stores[1].newEra()
+	}
+	r.startGateway(func(cfg *gateway.Config) { cfg.Shards = [][]string{{stores[0].address}, {stores[1].address}} })
+	time.Sleep(time.Second)
+	return c
+}
+
 // The room's new shard was founded just now, as one is that has lost every disk.
-func TestAChangeOfShardsInvitesNobody(t *testing.T) {
+func TestAChangeOfShardsInvitesNobodyUnlessAShardWasLost(t *testing.T) {
+	for lost, want := range map[bool]signalpb.Error_Code{false: signalpb.Error_CODE_GONE, true: signalpb.Error_CODE_REJOIN} {
+		t.Run(want.String(), func(t *testing.T) {
+			inRig(t, 1, func(_ *testing.T, r *rig) { r.reshard(2, lost).resume(r.url).closed(want) })
+		})
+	}
+}
+
+// The gateway sees just what it would if the meeting had ended, and its shard had been taken out.
+func TestAMeetingOfALostShardGoesOnInOneThatIsOlder(t *testing.T) {
+	knownbug.Expect(t, "CODE_GONE")
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		if got := r.reshard(1, true).resume(r.url).next().GetClosed().GetCode(); got != signalpb.Error_CODE_REJOIN {
+			t.Errorf("her resume gets %v", got)
+		}
+	})
+}
+
+// Such a worker would take the join for a resume, and end her call for good or send her a feed.
+func TestAnExpiredTokenIsRefusedInPlaceOfAnOlderOwner(t *testing.T) {
 	inRig(t, 1, func(_ *testing.T, r *rig) {
-		c, _ := r.enter("r", 1)
-		r.store.newEra()
-		r.startGateway(func(cfg *gateway.Config) { cfg.Shards = append(cfg.Shards, cfg.Shards[0]) })
-		time.Sleep(time.Second)
-		c.resume(r.url).closed(signalpb.Error_CODE_GONE)
+		r.workers[0].ignoresExpired.Store(true)
+		r.startGateway()
+		r.enter("r", 1)
+		brief := r.sign(token.Claims{Room: "r", Identity: "ada", Expires: time.Now().Add(2 * time.Second)})
+		time.Sleep(3 * time.Second)
+		r.retry(r.dial(), &signalpb.Join{Token: brief}).closed(signalpb.Error_CODE_UNAUTHENTICATED)
 	})
 }
 

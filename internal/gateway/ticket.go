@@ -14,7 +14,7 @@ import (
 //
 // Shown is the furthest commit in the tickets of the room's clients. A gateway without the store has the claim from those.
 func (g *gateway) sealTicket(name string, claim *logpb.Claim, shown *clusterpb.LeaderHeartbeat) []byte {
-	ticket := &clusterpb.Ticket{Epoch: claim.GetEpoch(), Owner: claim.GetOwner(), Shards: uint32(g.store.Count())}
+	ticket := &clusterpb.Ticket{Epoch: claim.GetEpoch(), Owner: claim.GetOwner()}
 	if c := further(g.store.Furthest(g.store.For(name)), shown); c != nil {
 		ticket.Commit = &clusterpb.LeaderHeartbeat{
 			Term: c.Term, Progress: c.Progress, Store: c.Store, Era: c.Era, History: c.History, RaftTerm: c.RaftTerm,
@@ -41,6 +41,18 @@ func (g *gateway) openTicket(name string, sealed []byte, hello *session.Hello) *
 	}
 	hello.Ticket = &logpb.Claim{Epoch: ticket.GetEpoch(), Owner: ticket.GetOwner()}
 	hello.Foreign = g.store.Testify(g.store.For(name), ticket.GetCommit())
-	hello.Resharded = ticket.GetShards() != 0 && int(ticket.GetShards()) != g.store.Count()
+	if commit := ticket.GetCommit(); commit.GetStore() != 0 && g.store.Count() > 1 {
+		hello.Resharded = func() bool { return g.hasLeft(name, commit) }
+	}
 	return ticket.GetCommit()
+}
+
+// hasLeft reports whether a room's name has gone from the shard of a commit, which has lost nothing since.
+func (g *gateway) hasLeft(name string, commit *clusterpb.LeaderHeartbeat) bool {
+	for shard := range g.store.Count() {
+		if now := g.store.Furthest(shard); now.GetStore() == commit.GetStore() && now.GetEra() == commit.GetEra() {
+			return shard != g.store.For(name)
+		}
+	}
+	return false
 }

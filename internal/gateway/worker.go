@@ -52,6 +52,7 @@ type worker struct {
 	mu           sync.Mutex
 	conn         *link.Conn // nil while the link is down.
 	takesBatches bool
+	takesExpired bool
 	listeners    map[uint64]listener
 	reach        reachReporter
 	// broken is why the last link or dial failed, and nil while there is a link.
@@ -124,7 +125,7 @@ func (w *worker) connected(conn *link.Conn, greeting *clusterpb.FromWorker) {
 	defer w.mu.Unlock()
 	w.conn, w.broken, w.silence = conn, nil, silence{}
 	w.g.health.everLinked.Store(true)
-	w.shardHints, w.takesBatches = greeting.GetShardsAvailable(), greeting.GetTakesBatches()
+	w.shardHints, w.takesBatches, w.takesExpired = greeting.GetShardsAvailable(), greeting.GetTakesBatches(), greeting.GetTakesExpired()
 	w.askLocked() // This stops the keepalives that nobody asked for.
 }
 

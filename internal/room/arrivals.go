@@ -94,7 +94,7 @@ func (s *State) Late(secret []byte, life Epoch, admission *clusterpb.Admission, 
 	// Clocks cannot tell which of the two is the later, but only a client that is still there joins again.
 	case overtaken > 0:
 		return refuse(signalpb.Error_CODE_REJOIN, "the identity has just joined on another connection")
-	case asked < s.arrivals.GetHorizonUs() && !admission.GetCarriedOver() && (life == 0 || s.entrance.find(identity) == nil):
+	case asked < s.arrivals.GetHorizonUs() && !admission.GetCarriedOver() && (life == 0 || s.entrance.find(identity) == nil && !s.Waited(secret, admission)):
 		return JoinTooOld()
 	}
 	return nil

@@ -1,12 +1,14 @@
 package room
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -14,24 +16,30 @@ import (
 const (
 	// maxAttended is how many identities a lock and a removal still know, beyond the formers.
 	maxAttended = 100_000
+	// maxSleepers is how many of the bygones may be invited back, and how many are known to have been removed.
+	maxSleepers = MaxRemovals
 	// maxDecided is the size of the bygones' decisions at which a meeting takes no further attributes
 	// from the admin API. Changes of grants have a reserve beyond it, so that nobody is safe from a demotion.
 	maxDecided, grantsReserve = 4 << 20, 2 << 20
 )
 
-// bygones holds those who left before the formers. A decision about one is never
-// dropped. Of anybody else it keeps only that they were in the meeting.
+// bygones holds those who left before the formers. A decision about one is never dropped. It also keeps
+// those who were removed or may be invited back. Of anybody else it keeps only that they were in the meeting.
 type bygones struct {
 	decided map[string]*logpb.Former
 	// size is that of decided, encoded.
 	size int
+	// These have the others, oldest first.
+	removed, away formers
+	// bySecret has those of all three who may resume.
+	bySecret map[uint64]*logpb.Former
 	// attended has the start of each identity's hash, oldest first.
 	attended []uint64
 }
 
 func restoreBygones(from *logpb.State) bygones {
 	b := bygones{attended: from.Attended}
-	for _, f := range from.Decided {
+	for _, f := range slices.Concat(from.Decided, from.Sleepers) {
 		b.add(f)
 	}
 	return b
@@ -42,24 +50,51 @@ func decided(f *logpb.Former) bool {
 	return f.Override != nil || len(f.AdminAttributes)+len(f.Rulings)+len(f.Silenced) > 0
 }
 
+// awaySecret returns 0 unless only a time-out or a new era ended the stay.
+func awaySecret(f *logpb.Former) uint64 { return cmp.Or(f.TimedOut, f.Interrupted) }
+
 func identityHash(identity string) uint64 { return hashStart(HashSecret([]byte(identity))) }
 
 func (b *bygones) add(f *logpb.Former) {
-	if decided(f) {
-		if b.decided == nil {
-			b.decided = map[string]*logpb.Former{}
-		}
+	if b.decided == nil {
+		b.decided, b.bySecret = map[string]*logpb.Former{}, map[uint64]*logpb.Former{}
+	}
+	if awaySecret(f) != 0 {
+		b.bySecret[awaySecret(f)] = f
+	}
+	switch {
+	case decided(f):
 		b.decided[f.Identity], b.size = f, b.size+proto.Size(f)
-	} else if hash := identityHash(f.Identity); !f.Removed && !slices.Contains(b.attended, hash) {
+	case f.Removed:
+		b.enqueue(&b.removed, f)
+	case awaySecret(f) != 0:
+		b.enqueue(&b.away, f)
+	default:
+		b.forget(f)
+	}
+}
+
+func (b *bygones) enqueue(queue *formers, f *logpb.Former) {
+	if len(*queue) == maxSleepers {
+		b.forget((*queue)[0])
+		*queue = (*queue)[1:]
+	}
+	*queue = append(*queue, f)
+}
+
+func (b *bygones) forget(f *logpb.Former) {
+	delete(b.bySecret, awaySecret(f))
+	if hash := identityHash(f.Identity); !f.Removed && !slices.Contains(b.attended, hash) {
 		b.attended = append(b.attended[max(0, len(b.attended)+1-maxAttended):], hash)
 	}
 }
 
 // find returns nil if the identity is not listed.
 func (b *bygones) find(identity string) *logpb.Former {
-	f := b.decided[identity]
+	f := cmp.Or(b.decided[identity], b.removed.find(identity), b.away.find(identity))
 	if f == nil && len(b.attended) > 0 && slices.Contains(b.attended, identityHash(identity)) {
-		return &logpb.Former{Identity: identity, ExpiresUs: math.MaxInt64} // Its token may last for any time.
+		// Its token may last for any time, and its stay may follow any other.
+		return &logpb.Former{Identity: identity, ExpiresUs: math.MaxInt64, Life: math.MaxUint64}
 	}
 	return f
 }
@@ -67,15 +102,28 @@ func (b *bygones) find(identity string) *logpb.Former {
 // take is find for an identity that is back, or whose record is about to change.
 func (b *bygones) take(identity string) *logpb.Former {
 	f := b.find(identity)
+	if f == nil {
+		return nil
+	}
 	if b.decided[identity] != nil {
 		b.size -= proto.Size(f)
-		delete(b.decided, identity)
-	} else if f != nil {
-		i := slices.Index(b.attended, identityHash(identity))
-		b.attended = slices.Delete(b.attended, i, i+1)
 	}
+	delete(b.decided, identity)
+	delete(b.bySecret, awaySecret(f))
+	b.removed, b.away, b.attended = slice.Without(b.removed, f), slice.Without(b.away, f), slice.Without(b.attended, identityHash(identity))
 	return f
 }
+
+// replaced returns a copy in which each whole record has been changed.
+func (b *bygones) replaced(change func(*logpb.Former) *logpb.Former) bygones {
+	next := bygones{attended: b.attended}
+	for _, f := range slices.Concat(b.sorted(), b.sleepers()) {
+		next.add(change(f))
+	}
+	return next
+}
+
+func (b *bygones) sleepers() []*logpb.Former { return slices.Concat(b.removed, b.away) }
 
 func (b *bygones) sorted() (all []*logpb.Former) {
 	for _, identity := range slices.Sorted(maps.Keys(b.decided)) {

@@ -91,9 +91,8 @@ func (s *State) TimedOut(secret []byte) bool {
 func (s *State) RemovedWhileAway(secret []byte) bool { return s.away(secret).GetRemoved() }
 
 func (s *State) away(secret []byte) *logpb.Former {
-	hash := hashStart(HashSecret(secret))
-	if i := slices.IndexFunc(s.formers, func(f *logpb.Former) bool { return f.TimedOut == hash }); i >= 0 && !s.Ended() {
-		return s.formers[i]
+	if former := s.putOff(HashSecret(secret)); former.GetTimedOut() != 0 && !s.Ended() {
+		return former
 	}
 	return nil
 }

@@ -33,8 +33,8 @@ type succession struct {
 	// interrupted is set from a claim in a new era until the end that it causes is logged.
 	interrupted bool
 	// These are as in logpb.State.
-	first                  Life
-	lostFrom, endedThrough Epoch
+	first                             Life
+	lostFrom, lostUntil, endedThrough Epoch
 }
 
 // Life is that of the present meeting, or of the last if it has ended.
@@ -81,7 +81,7 @@ func (s *State) enterEpoch(claim *logpb.Claim) {
 	switch {
 	case s.position == 1:
 		era := FirstEpoch(cmp.Or(claim.Era, epoch.Era()))
-		s.meeting.life, s.meeting.endedThrough = Life(epoch), Epoch(claim.EndedThrough)
+		s.meeting.life, s.meeting.lostUntil, s.meeting.endedThrough = Life(epoch), era, Epoch(claim.EndedThrough)
 		s.meeting.lostFrom = s.meeting.lostBefore(era, time.Duration(claim.TimeUs)*time.Microsecond)
 	case epoch.Era() > s.epoch.Era():
 		if s.awaitSleepers(claim.TimeUs); !s.meeting.ended {
@@ -96,18 +96,24 @@ func (s *State) enterEpoch(claim *logpb.Claim) {
 func (s *State) interrupt() {
 	s.meeting.interrupted = true
 	// It may lack a removal too, so it vouches for nobody.
-	for i, former := range s.formers {
-		s.formers[i] = proto.CloneOf(former)
-		if s.formers[i].TimedOut = 0; s.Remembers() {
-			s.formers[i].Interrupted = cmp.Or(former.TimedOut, former.Interrupted)
+	unvouched := func(former *logpb.Former) *logpb.Former {
+		if former = proto.CloneOf(former); s.Remembers() {
+			former.Interrupted = awaySecret(former)
 		}
+		former.TimedOut = 0
+		return former
 	}
+	for i, former := range s.formers {
+		s.formers[i] = unvouched(former)
+	}
+	s.bygones = s.bygones.replaced(unvouched)
 	for _, m := range s.Members() {
 		if former := s.addFormer(m); former != nil && s.Remembers() {
 			former.Silenced, former.Interrupted = silencedSources(m), hashStart(m.Credentials.GetSecretHash())
 		}
 	}
 	if s.Remembers() {
+		s.interruptions = newest(append(s.interruptions, &logpb.Former{Life: uint64(s.Life()), Participant: s.lastID}), rememberedBreaks)
 		s.lastID += lostIDs
 	}
 	s.keepPlaces()
@@ -115,13 +121,13 @@ func (s *State) interrupt() {
 }
 
 func (s *State) endMeeting(reason signalpb.End_Reason) {
-	first, lostFrom := s.firstLife(), s.meeting.lostFrom
+	first, lostFrom, lostUntil := s.firstLife(), s.meeting.lostFrom, s.meeting.lostUntil
 	s.meeting = succession{life: s.meeting.life, ended: true, endedIn: s.epoch, endReason: reason, endedThrough: s.meeting.endedThrough}
 	if reason != signalpb.End_REASON_STORE_RESET {
 		// The next meeting's first join is decided before that meeting starts.
 		s.formers, s.bygones, s.entrance = nil, bygones{}, entrance{}
 	} else {
-		s.meeting.first, s.meeting.lostFrom = first, lostFrom
+		s.meeting.first, s.meeting.lostFrom, s.meeting.lostUntil = first, lostFrom, lostUntil
 	}
 	s.dropEverybody()
 }

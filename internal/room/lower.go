@@ -73,6 +73,7 @@ func lowerPeople(state *logpb.State) {
 		}
 	}
 	state.Formers, state.Decided, state.Attended = slices.Concat(state.Decided, state.Formers), nil, nil
+	state.Sleepers, state.Interruptions = nil, nil
 	for _, f := range state.Formers {
 		if f.AdminAttributes == nil {
 			f.AdminAttributes = map[string]string{}
@@ -84,7 +85,7 @@ func lowerPeople(state *logpb.State) {
 		}
 		f.Override, f.Rulings, f.Silenced = lowerOverride(f.Override), nil, nil
 		f.Life, f.Participant, f.Continues, f.Interrupted = 0, 0, 0, 0
-		f.ContinuesLife, f.DatesJoins, f.MayContinue = 0, false, false
+		f.ContinuesLife, f.DatesJoins, f.MayContinue, f.Unanswered = 0, false, false, false
 	}
 }
 

@@ -39,7 +39,7 @@ func (s *State) succeeds(life Epoch, now time.Duration) bool {
 	if s.Ended() || !s.Remembers() {
 		first, lostFrom = s.epoch, s.meeting.lostBefore(s.epoch, now)
 	}
-	return lostFrom != 0 && life >= lostFrom && life.Era() < first.Era() && !s.meeting.endedThrough.Covers(life, now)
+	return lostFrom != 0 && life >= lostFrom && life.Era() < cmp.Or(s.meeting.lostUntil, first).Era() && !s.meeting.endedThrough.Covers(life, now)
 }
 
 // Forked reports whether a resume may come from somebody who has read records that are no longer in the log.
@@ -62,12 +62,18 @@ func (s *State) Forked(resume *clusterpb.Resumption) bool {
 }
 
 // Invites reports whether a secret's holder, whose feed is lost, may be told to join again.
-func (s *State) Invites(secret []byte, life Epoch, now time.Duration) bool {
+func (s *State) Invites(resume *clusterpb.Resumption, now time.Duration) bool {
+	secret, life := resume.Secret, Epoch(resume.Life)
 	switch stay := s.putOff(HashSecret(secret)); {
 	case !s.succeeds(life, now):
 		return false
 	case stay != nil:
 		return !stay.Removed
+	// The log had that stay, and has no more of it because something put an end to it.
+	case slices.ContainsFunc(s.interruptions, func(last *logpb.Former) bool {
+		return last.Life == resume.Life && resume.Participant <= last.Participant
+	}):
+		return false
 	}
 	// An older log forgets at a new era who had only timed out.
 	return !s.Remembers() && s.Continues() || !s.Spent(secret) && !s.Outlived(secret)
@@ -76,10 +82,10 @@ func (s *State) Invites(secret []byte, life Epoch, now time.Duration) bool {
 // putOff returns a secret's stay, if only a time-out or a new era has ended that.
 func (s *State) putOff(secretHash []byte) *logpb.Former {
 	hash := hashStart(secretHash)
-	if i := slices.IndexFunc(s.formers, func(f *logpb.Former) bool { return f.TimedOut == hash || f.Interrupted == hash }); i >= 0 {
+	if i := slices.IndexFunc(s.formers, func(f *logpb.Former) bool { return awaySecret(f) == hash }); i >= 0 {
 		return s.formers[i]
 	}
-	return nil
+	return s.bygones.bySecret[hash]
 }
 
 // continued returns what a join's credentials say of the stay that it continues.
@@ -94,7 +100,7 @@ func continued(previous *signalpb.PreviousStay) uint32 {
 func (s *State) placed(f *logpb.Former, m *logpb.Member) *logpb.Former {
 	held := m.GetCredentials()
 	f.Life, f.Participant, f.DatesJoins = uint64(s.Life()), m.Participant.GetId(), held.GetDatesJoins()
-	f.Continues, f.ContinuesLife, f.MayContinue = held.GetContinues(), held.GetContinuesLife(), held.GetAskedUs() == 0 && unanswered(m)
+	f.Continues, f.ContinuesLife, f.MayContinue, f.Unanswered = held.GetContinues(), held.GetContinuesLife(), held.GetAskedUs() == 0, unanswered(m)
 	return f
 }
 
@@ -104,7 +110,7 @@ func yields(stay *logpb.Former, previous *signalpb.PreviousStay) bool {
 	if stay.ContinuesLife != 0 && previous.Life != 0 && stay.ContinuesLife != previous.Life {
 		return stay.ContinuesLife < previous.Life
 	}
-	return stay.MayContinue || stay.Continues == continued(previous)
+	return stay.Unanswered && (stay.MayContinue || stay.Continues == continued(previous))
 }
 
 // checkPrevious refuses a join that would continue a stay which has been put an end to.
@@ -124,13 +130,15 @@ func (s *State) checkPrevious(identity string, previous *signalpb.PreviousStay, 
 	if order == 0 && last.GetParticipant() != 0 && previous.Participant != 0 {
 		order = cmp.Compare(last.Participant, previous.Participant)
 	}
+	// A guest has no id. Whoever had been in the meeting, and was not removed, would not have waited.
+	afterWait := order == 0 && previous.Participant == 0 && last.GetParticipant() != 0
 	switch {
 	case previous.Life != 0 && !s.succeeds(Epoch(previous.Life), now):
 		return roomEnded()
 	// A guest came with a token that any removal before her wait had let pass.
-	case last.GetRemoved() && s.removals[identity] != nil && (order > 0 || order == 0 && previous.Participant != 0):
+	case last.GetRemoved() && s.removals[identity] != nil && (order > 0 || order == 0 && previous.Participant != 0 || afterWait && last.Unanswered):
 		return refuse(signalpb.Error_CODE_FORBIDDEN, "%q was removed from the room", identity)
-	case order > 0 && !yields(last, previous):
+	case order > 0 && !yields(last, previous), afterWait && !last.Removed && !last.Unanswered:
 		return joinedElsewhere()
 	}
 	return nil

@@ -46,6 +46,8 @@ type State struct {
 	commands      commandMemory
 	removals      removals
 	departed      []uint64
+	// interruptions has the last id of each of the last meetings that a new era ended.
+	interruptions []*logpb.Former
 	// arrivals is nil unless the log Remembers.
 	arrivals *logpb.Arrivals
 	formers  formers
@@ -73,9 +75,9 @@ func restore(from *logpb.State) *State {
 		budgetUntilUs: from.BudgetUntilUs, departed: from.Departed, arrivals: from.Arrivals, formers: from.Formers,
 		meeting: succession{
 			life: Life(from.Life), ended: from.Ended, endedIn: Epoch(from.EndedIn), endReason: from.EndReason, interrupted: from.Interrupted,
-			first: Life(from.FirstLife), lostFrom: Epoch(from.LostFrom), endedThrough: Epoch(from.EndedThrough),
+			first: Life(from.FirstLife), lostFrom: Epoch(from.LostFrom), lostUntil: Epoch(from.LostUntil), endedThrough: Epoch(from.EndedThrough),
 		},
-		clockSkewUs: from.ClockSkewUs, issuerAheadUs: from.IssuerAheadUs,
+		interruptions: from.Interruptions, clockSkewUs: from.ClockSkewUs, issuerAheadUs: from.IssuerAheadUs,
 		custody: restoreCustody(from), predecessors: from.Predecessors,
 		entrance: entrance{policy: from.Policy, guests: from.Guests, returning: restorePlaces(from.Returning)}, bygones: restoreBygones(from),
 		commands: commandMemory{byID: map[uint64]*logpb.Command{}, repeatableUntilUs: from.RepeatableUntilUs}, removals: removals{},
@@ -120,7 +122,8 @@ func (s *State) Snapshot() *logpb.State {
 		Policy: s.entrance.policy, Guests: s.entrance.guests, IssuerAheadUs: s.issuerAheadUs, Decided: s.bygones.sorted(), Attended: s.bygones.attended,
 		History: s.custody.history, Unvouched: s.custody.unvouched, Breaks: s.custody.breaks, Predecessors: s.predecessors,
 		BudgetUntilUs: s.budgetUntilUs, ClockSkewUs: s.clockSkewUs, Returning: s.entrance.returning.sorted(),
-		EndedThrough: uint64(s.meeting.endedThrough), Members: s.Members(), Tracks: s.Tracks(),
+		EndedThrough: uint64(s.meeting.endedThrough), LostUntil: uint64(s.meeting.lostUntil), Sleepers: s.bygones.sleepers(), Interruptions: s.interruptions,
+		Members: s.Members(), Tracks: s.Tracks(),
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -335,4 +336,18 @@ func TestAReleasedClientsUnansweredJoinStaysInItsMeeting(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAChangeOfShardsInAYoungEraLosesNoMeetingOfThatEra(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.newEra(false)
+		ada := d.arrive(d.asking("ada"))
+		d.admin(`end {}`)
+		d.w.until(func() bool { return d.claim() == nil })
+		d.w.store.betweenLeaders(func() {
+			d.w.store.commitChange(func(b *roomlog.PendingBatch) { b.Header.Floor = uint64(room.FirstEpoch(room.EraAt(d.w.clock()))) })
+		})
+		d.arrive(d.asking("carol"))
+		expect(t, "her resume", ada.wake().closed.GetCode(), codeGone)
+	})
 }

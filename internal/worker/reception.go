@@ -242,7 +242,7 @@ func (r *reception) turnAway(s *session) {
 			})
 			r.audience.hangUp(s, gone("the participant is not in the room"))
 		})
-	case !r.state.Continues():
+	case !r.state.Continues(), resume.Life != 0 && !over:
 		r.audience.hangUp(s, gone("the participant is not in the room"))
 	default:
 		r.inviteBack(s, "the store began a new era")
@@ -253,7 +253,7 @@ func (r *reception) turnAway(s *session) {
 func (r *reception) inviteBack(s *session, why string) {
 	// Without an epoch, this tells the client that the store may have forgotten a removal.
 	last := closed(0, rejoin(why))
-	if !r.state.Invites(s.resume.Secret, room.Epoch(s.resume.Life), r.clock()) {
+	if !r.state.Invites(s.resume, r.clock()) {
 		last = closed(r.epoch, gone("the participant is not in the room"))
 	}
 	r.audience.loseFeed(s, r.state.Holder(s.resume.Secret), last)

@@ -296,6 +296,7 @@ type simChannel struct {
 
 func (c *simChannel) ID() uint64               { return c.id }
 func (*simChannel) TakesBatches() bool         { return true }
+func (*simChannel) TakesExpired() bool         { return true }
 func (c *simChannel) Full() bool               { return c.conn.Full(c.room.name) }
 func (c *simChannel) Forget(number uint64)     { delete(c.room.g.channels, number) }
 func (*simChannel) Reach(uint64, uint32, bool) {}

@@ -1485,9 +1485,7 @@ type Ticket struct {
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Owner *logpb.Worker          `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
 	// The furthest commit that the gateway had heard of.
-	Commit *LeaderHeartbeat `protobuf:"bytes,60,opt,name=commit,proto3" json:"commit,omitempty"`
-	// How many shards the store had, or 0 from an older build.
-	Shards        uint32 `protobuf:"varint,61,opt,name=shards,proto3" json:"shards,omitempty"`
+	Commit        *LeaderHeartbeat `protobuf:"bytes,60,opt,name=commit,proto3" json:"commit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1541,13 +1539,6 @@ func (x *Ticket) GetCommit() *LeaderHeartbeat {
 		return x.Commit
 	}
 	return nil
-}
-
-func (x *Ticket) GetShards() uint32 {
-	if x != nil {
-		return x.Shards
-	}
-	return 0
 }
 
 // Sync lists the rooms that a worker runs. The leader answers with an Assign
@@ -3706,12 +3697,11 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x03era\x18\a \x01(\rR\x03era\x12\x18\n" +
 	"\ahistory\x18\b \x01(\x04R\ahistory\x12\x1b\n" +
 	"\traft_term\x18\t \x01(\x04R\braftTerm\x12!\n" +
-	"\froom_version\x18F \x01(\rR\vroomVersion\"\x9b\x01\n" +
+	"\froom_version\x18F \x01(\rR\vroomVersion\"\x83\x01\n" +
 	"\x06Ticket\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12)\n" +
 	"\x05owner\x18\x03 \x01(\v2\x13.lantern.log.WorkerR\x05owner\x128\n" +
-	"\x06commit\x18< \x01(\v2 .lantern.cluster.LeaderHeartbeatR\x06commit\x12\x16\n" +
-	"\x06shards\x18= \x01(\rR\x06shards\"|\n" +
+	"\x06commit\x18< \x01(\v2 .lantern.cluster.LeaderHeartbeatR\x06commit\"|\n" +
 	"\x04Sync\x124\n" +
 	"\bholdings\x18\x01 \x03(\v2\x18.lantern.cluster.HoldingR\bholdings\x12>\n" +
 	"\tdirectory\x18\x02 \x01(\v2 .lantern.cluster.DirectoryCursorR\tdirectory\"Y\n" +

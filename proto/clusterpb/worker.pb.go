@@ -301,6 +301,8 @@ type FromWorker struct {
 	Worker uint64 `protobuf:"fixed64,9,opt,name=worker,proto3" json:"worker,omitempty"`
 	// In a keepalive: the worker understands Resumes.
 	TakesBatches bool `protobuf:"varint,12,opt,name=takes_batches,json=takesBatches,proto3" json:"takes_batches,omitempty"`
+	// In a keepalive: the worker understands Attach.expired.
+	TakesExpired bool `protobuf:"varint,91,opt,name=takes_expired,json=takesExpired,proto3" json:"takes_expired,omitempty"`
 	// With a join's Attached: its roster lacks the participants and tracks, which
 	// the gateway adds from this subscription's copy.
 	Subscription uint64 `protobuf:"varint,13,opt,name=subscription,proto3" json:"subscription,omitempty"`
@@ -441,6 +443,13 @@ func (x *FromWorker) GetWorker() uint64 {
 func (x *FromWorker) GetTakesBatches() bool {
 	if x != nil {
 		return x.TakesBatches
+	}
+	return false
+}
+
+func (x *FromWorker) GetTakesExpired() bool {
+	if x != nil {
+		return x.TakesExpired
 	}
 	return false
 }
@@ -1632,7 +1641,7 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\fread_through\x18( \x01(\x04H\x00R\vreadThrough\x12:\n" +
 	"\tevictions\x18Z \x01(\v2\x1a.lantern.cluster.EvictionsH\x00R\tevictions\x12'\n" +
 	"\x0fstore_available\x18\x0f \x01(\bR\x0estoreAvailableB\x06\n" +
-	"\x04kind\"\x9f\x05\n" +
+	"\x04kind\"\xc4\x05\n" +
 	"\n" +
 	"FromWorker\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\x04R\bsessions\x129\n" +
@@ -1647,7 +1656,8 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\x10shards_available\x18\x06 \x03(\rR\x0fshardsAvailable\x12\x1a\n" +
 	"\baudience\x18\b \x01(\rR\baudience\x12\x16\n" +
 	"\x06worker\x18\t \x01(\x06R\x06worker\x12#\n" +
-	"\rtakes_batches\x18\f \x01(\bR\ftakesBatches\x12\"\n" +
+	"\rtakes_batches\x18\f \x01(\bR\ftakesBatches\x12#\n" +
+	"\rtakes_expired\x18[ \x01(\bR\ftakesExpired\x12\"\n" +
 	"\fsubscription\x18\r \x01(\x04R\fsubscription\x128\n" +
 	"\tevictions\x18Z \x01(\v2\x1a.lantern.cluster.EvictionsR\tevictionsB\x06\n" +
 	"\x04kind\"m\n" +

@@ -1906,7 +1906,13 @@ type State struct {
 	// As in the last entry that could have one.
 	ClockSkewUs int64 `protobuf:"varint,93,opt,name=clock_skew_us,json=clockSkewUs,proto3" json:"clock_skew_us,omitempty"`
 	// As in the log's first claim.
-	EndedThrough  uint64 `protobuf:"varint,94,opt,name=ended_through,json=endedThrough,proto3" json:"ended_through,omitempty"`
+	EndedThrough uint64 `protobuf:"varint,94,opt,name=ended_through,json=endedThrough,proto3" json:"ended_through,omitempty"`
+	// With lost_from, in a log's first meeting: where the shard's era starts, which a change of shards leaves below first_life.
+	LostUntil uint64 `protobuf:"varint,95,opt,name=lost_until,json=lostUntil,proto3" json:"lost_until,omitempty"`
+	// Those who left before the formers and are not among the decided, if they were removed or may be invited back. From version 3.
+	Sleepers []*Former `protobuf:"bytes,96,rep,name=sleepers,proto3" json:"sleepers,omitempty"`
+	// For each of the last meetings that a new era ended: only its life, and the last id that the log has of it. From version 3.
+	Interruptions []*Former `protobuf:"bytes,97,rep,name=interruptions,proto3" json:"interruptions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2193,6 +2199,27 @@ func (x *State) GetEndedThrough() uint64 {
 	return 0
 }
 
+func (x *State) GetLostUntil() uint64 {
+	if x != nil {
+		return x.LostUntil
+	}
+	return 0
+}
+
+func (x *State) GetSleepers() []*Former {
+	if x != nil {
+		return x.Sleepers
+	}
+	return nil
+}
+
+func (x *State) GetInterruptions() []*Former {
+	if x != nil {
+		return x.Interruptions
+	}
+	return nil
+}
+
 // Predecessor is an earlier owner that may still be forwarding.
 type Predecessor struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2353,8 +2380,10 @@ type Former struct {
 	// As in Credentials. From version 3.
 	ContinuesLife uint64 `protobuf:"varint,55,opt,name=continues_life,json=continuesLife,proto3" json:"continues_life,omitempty"`
 	DatesJoins    bool   `protobuf:"varint,56,opt,name=dates_joins,json=datesJoins,proto3" json:"dates_joins,omitempty"`
-	// An older server may have dropped what its join continued, and its client may not know of it. From version 3.
-	MayContinue   bool               `protobuf:"varint,57,opt,name=may_continue,json=mayContinue,proto3" json:"may_continue,omitempty"`
+	// An older server passed its join on, and dropped any stay that it continued. From version 3.
+	MayContinue bool `protobuf:"varint,57,opt,name=may_continue,json=mayContinue,proto3" json:"may_continue,omitempty"`
+	// Nothing shows that its client had the answer to its join. From version 3.
+	Unanswered    bool               `protobuf:"varint,58,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
 	Rulings       map[string]*Ruling `protobuf:"bytes,70,rep,name=rulings,proto3" json:"rulings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2498,6 +2527,13 @@ func (x *Former) GetDatesJoins() bool {
 func (x *Former) GetMayContinue() bool {
 	if x != nil {
 		return x.MayContinue
+	}
+	return false
+}
+
+func (x *Former) GetUnanswered() bool {
+	if x != nil {
+		return x.Unanswered
 	}
 	return false
 }
@@ -3040,8 +3076,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\ttimestamp\x18\x06 \x01(\rR\ttimestamp\x12\x17\n" +
 	"\atime_us\x18\a \x01(\x03R\x06timeUs\x12\x16\n" +
 	"\x06paused\x18\b \x01(\bR\x06paused\x12%\n" +
-	"\x0eparameter_sets\x18\t \x01(\fR\rparameterSets\"\xea\n" +
-	"\n" +
+	"\x0eparameter_sets\x18\t \x01(\fR\rparameterSets\"\xf5\v\n" +
 	"\x05State\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x121\n" +
@@ -3081,7 +3116,11 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"first_life\x18[ \x01(\x04R\tfirstLife\x12\x1b\n" +
 	"\tlost_from\x18\\ \x01(\x04R\blostFrom\x12\"\n" +
 	"\rclock_skew_us\x18] \x01(\x03R\vclockSkewUs\x12#\n" +
-	"\rended_through\x18^ \x01(\x04R\fendedThrough\"\xb2\x01\n" +
+	"\rended_through\x18^ \x01(\x04R\fendedThrough\x12\x1d\n" +
+	"\n" +
+	"lost_until\x18_ \x01(\x04R\tlostUntil\x12/\n" +
+	"\bsleepers\x18` \x03(\v2\x13.lantern.log.FormerR\bsleepers\x129\n" +
+	"\rinterruptions\x18a \x03(\v2\x13.lantern.log.FormerR\rinterruptions\"\xb2\x01\n" +
 	"\vPredecessor\x12+\n" +
 	"\x06worker\x18\x01 \x01(\v2\x13.lantern.log.WorkerR\x06worker\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
@@ -3091,7 +3130,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\toverruled\x18\x05 \x01(\bR\toverruled\"9\n" +
 	"\x05Break\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\xa7\x06\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\xc7\x06\n" +
 	"\x06Former\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x1b\n" +
 	"\tissued_us\x18\x02 \x01(\x03R\bissuedUs\x12\x1d\n" +
@@ -3111,7 +3150,10 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x0econtinues_life\x187 \x01(\x04R\rcontinuesLife\x12\x1f\n" +
 	"\vdates_joins\x188 \x01(\bR\n" +
 	"datesJoins\x12!\n" +
-	"\fmay_continue\x189 \x01(\bR\vmayContinue\x12:\n" +
+	"\fmay_continue\x189 \x01(\bR\vmayContinue\x12\x1e\n" +
+	"\n" +
+	"unanswered\x18: \x01(\bR\n" +
+	"unanswered\x12:\n" +
 	"\arulings\x18F \x03(\v2 .lantern.log.Former.RulingsEntryR\arulings\x1aB\n" +
 	"\x14AdminAttributesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -3261,27 +3303,29 @@ var file_logpb_entry_proto_depIdxs = []int32{
 	20, // 40: lantern.log.State.decided:type_name -> lantern.log.Former
 	31, // 41: lantern.log.State.returning:type_name -> lantern.signal.Guest
 	18, // 42: lantern.log.State.predecessors:type_name -> lantern.log.Predecessor
-	35, // 43: lantern.log.Predecessor.worker:type_name -> lantern.log.Worker
-	24, // 44: lantern.log.Former.admin_attributes:type_name -> lantern.log.Former.AdminAttributesEntry
-	7,  // 45: lantern.log.Former.override:type_name -> lantern.log.Override
-	36, // 46: lantern.log.Former.silenced:type_name -> lantern.signal.Source
-	25, // 47: lantern.log.Former.rulings:type_name -> lantern.log.Former.RulingsEntry
-	27, // 48: lantern.log.Command.outcome:type_name -> lantern.signal.Event
-	37, // 49: lantern.log.Member.participant:type_name -> lantern.signal.Participant
-	6,  // 50: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
-	38, // 51: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
-	13, // 52: lantern.log.Member.progress:type_name -> lantern.log.Progress
-	7,  // 53: lantern.log.Member.override:type_name -> lantern.log.Override
-	36, // 54: lantern.log.Member.silenced:type_name -> lantern.signal.Source
-	36, // 55: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
-	26, // 56: lantern.log.Member.rulings:type_name -> lantern.log.Member.RulingsEntry
-	9,  // 57: lantern.log.Former.RulingsEntry.value:type_name -> lantern.log.Ruling
-	9,  // 58: lantern.log.Member.RulingsEntry.value:type_name -> lantern.log.Ruling
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	20, // 43: lantern.log.State.sleepers:type_name -> lantern.log.Former
+	20, // 44: lantern.log.State.interruptions:type_name -> lantern.log.Former
+	35, // 45: lantern.log.Predecessor.worker:type_name -> lantern.log.Worker
+	24, // 46: lantern.log.Former.admin_attributes:type_name -> lantern.log.Former.AdminAttributesEntry
+	7,  // 47: lantern.log.Former.override:type_name -> lantern.log.Override
+	36, // 48: lantern.log.Former.silenced:type_name -> lantern.signal.Source
+	25, // 49: lantern.log.Former.rulings:type_name -> lantern.log.Former.RulingsEntry
+	27, // 50: lantern.log.Command.outcome:type_name -> lantern.signal.Event
+	37, // 51: lantern.log.Member.participant:type_name -> lantern.signal.Participant
+	6,  // 52: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
+	38, // 53: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
+	13, // 54: lantern.log.Member.progress:type_name -> lantern.log.Progress
+	7,  // 55: lantern.log.Member.override:type_name -> lantern.log.Override
+	36, // 56: lantern.log.Member.silenced:type_name -> lantern.signal.Source
+	36, // 57: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
+	26, // 58: lantern.log.Member.rulings:type_name -> lantern.log.Member.RulingsEntry
+	9,  // 59: lantern.log.Former.RulingsEntry.value:type_name -> lantern.log.Ruling
+	9,  // 60: lantern.log.Member.RulingsEntry.value:type_name -> lantern.log.Ruling
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_logpb_entry_proto_init() }

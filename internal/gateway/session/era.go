@@ -25,7 +25,7 @@ func (s *Session) outlived(store Store) bool {
 		return false
 	}
 	// The number of shards changes only while there are no rooms.
-	return s.resharded || store.Past.Outlasts(s.room.name, room.Epoch(life))
+	return s.resharded != nil && s.resharded() || store.Past.Outlasts(s.room.name, room.Epoch(life))
 }
 
 // eraStart is the first epoch of the newest era that the store or the room is known to be in.

@@ -60,6 +60,8 @@ type Channel interface {
 	ID() uint64
 	// TakesBatches reports that the worker understands Resumes.
 	TakesBatches() bool
+	// TakesExpired reports that the worker understands a join whose token has expired.
+	TakesExpired() bool
 	// Full reports that the room has used up its budget on the link.
 	Full() bool
 	Send(*clusterpb.ToWorker)

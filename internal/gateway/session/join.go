@@ -19,7 +19,6 @@ func (s *Session) join(now time.Time, store Store) *clusterpb.Attach {
 		s.admission.AskedUs = (store.Clock - now.Sub(s.asked)).Microseconds()
 		s.admission.ClockSkewUs = now.UnixMicro() - store.Clock.Microseconds()
 	}
-	// An owner that does not know the field turns the session away, as a stranger's resume.
 	if s.expired {
 		return &clusterpb.Attach{Secret: s.secret, Life: s.life, Expired: s.admission}
 	}

@@ -57,8 +57,8 @@ type Hello struct {
 	Ticket *logpb.Claim
 	// Foreign means that the ticket is of another history of the store, whose log may lack what the client knows.
 	Foreign bool
-	// Resharded means that the ticket is from when the store had another number of shards.
-	Resharded bool
+	// Resharded, unless it is nil, reports whether the ticket is from another shard, which has lost nothing since.
+	Resharded func() bool
 }
 
 // Session is a client's place in a room, and all that it takes to attach the client to the next owner.
@@ -66,7 +66,8 @@ type Session struct {
 	// foreign is set until the store has answered a question that followed the session's ticket.
 	foreign bool
 	// These are as in the session's Hello.
-	probe, resharded bool
+	probe     bool
+	resharded func() bool
 
 	// disowned is when the store was found to lack the claim that served the session, or zero.
 	disowned time.Time

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -62,6 +63,12 @@ func (r *Room) attach(now time.Time, s *Session, claim *logpb.Claim, store Store
 	if sub == nil {
 		return
 	}
+	// An older owner would take such a join for a resume. The client can fetch a fresh token, and repeat the join with that.
+	if s.joining() && s.expired && !sub.TakesExpired() {
+		r.dropIfUnused(sub)
+		s.End(room.TokenExpired())
+		return
+	}
 	if s.joining() && (sub.Full() || !sub.TakesBatches() && !s.prepareForFirstVersion()) {
 		r.dropIfUnused(sub)
 		return
@@ -98,13 +105,13 @@ func (r *Room) sendResumes() {
 	}
 }
 
-func resumeMessage(room string, epoch uint64, batch []*clusterpb.Resumption) *clusterpb.ToWorker {
+func resumeMessage(name string, epoch uint64, batch []*clusterpb.Resumption) *clusterpb.ToWorker {
 	if len(batch) > 1 {
-		return &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Resumes{Resumes: &clusterpb.Resumes{Room: room, Epoch: epoch, Items: batch}}}
+		return &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Resumes{Resumes: &clusterpb.Resumes{Room: name, Epoch: epoch, Items: batch}}}
 	}
 	one := batch[0]
 	return &clusterpb.ToWorker{Session: one.GetSession(), Kind: &clusterpb.ToWorker_Attach{Attach: &clusterpb.Attach{
-		Room: room, Epoch: epoch, Secret: one.GetSecret(), Life: one.GetLife(), Participant: one.GetParticipant(),
+		Room: name, Epoch: epoch, Secret: one.GetSecret(), Life: one.GetLife(), Participant: one.GetParticipant(),
 		Position: one.GetPosition(), Served: one.GetServed(), Fallback: one.GetFallback(), Ssrcs: one.GetSsrcs(), TransportSequence: one.GetTransportSequence(),
 	}}}
 }

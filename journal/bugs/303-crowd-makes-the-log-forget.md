@@ -1,0 +1,14 @@
+# 303. After 1,024 departures a room forgot who may come back, and who may not
+
+**Found by** a model that recorded clients' requests.
+
+**Showed as** 476 of 1,500 people ended with `GONE` after 40 s offline. And a removed sleeper came back by herself with a live microphone, while a guest with an expired token lost her place.
+
+**Cause.** Beyond the last 1,024 the log kept only that somebody had attended. A time-out was lost with that, and so was a removal, and an unknown secret in a continued meeting counted as one that the era had lost.
+
+**Fix.** The bygones keep whole records of the last 10,000 who may be invited, and of as many who were removed. Of anybody else no stay can be continued. A new era notes the last id that the log had,
+so only a higher one can have been lost. A guest whom the log knows is not told that her join is too old.
+
+**Tests.** `TestACrowdMakesTheLogForgetNoSleeper` and `TestAGuestWithAnExpiredTokenOutwaitsACrowd` failed before.
+
+**Cost.** About 100 bytes of snapshot for each such person. Somebody who left over 1,024 departures before a copy of the store, and came back in what an era lost, gets `GONE`.
