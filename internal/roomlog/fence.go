@@ -27,6 +27,9 @@ func Fence(t *Table, era uint32, time int64) []byte {
 		if uint32(t.header.Floor) != 0 {                   // Otherwise it is where an era's epochs start, and no room's.
 			d.Header.EndedThrough = t.header.Floor
 		}
+		if d.Header.Notice = NoticeOwed; t.header.Era == 0 {
+			d.Header.Notice = NoticeIfWitnessed
+		}
 		d.Header.Era, d.Header.Floor = era, uint64(era)<<eraShift
 		for _, name := range slices.Sorted(maps.Keys(t.rooms)) {
 			d.claimInNewEra(name)

@@ -70,13 +70,29 @@ type Header struct {
 	Draining []uint64
 	// Refused is when a room last could not be made. A batch has it for refusalMemory, and otherwise 0.
 	Refused int64
+	// Notice says whether the app must be told that the era began.
+	Notice Notice
 }
+
+// Notice is kept in the bits above a refusal's age.
+type Notice uint8
+
+const (
+	// NoticeNone is also what an older build leaves.
+	NoticeNone Notice = iota
+	// NoticeOwed follows a new era, until workers have had time to tell the app.
+	NoticeOwed
+	// NoticeIfWitnessed follows a founding, which only somebody who knew an earlier store can tell from the first.
+	NoticeIfWitnessed
+
+	noticeShift = 60
+)
 
 // refusalMemory is in microseconds. The age of a refusal lies above the 32 bits of Shards, where older builds drop it.
 const refusalMemory, refusalShift = 60_000_000, 32
 
 func (h *Header) appendTo(b []byte, format uint64) []byte {
-	shards := uint64(h.Shards)
+	shards := uint64(h.Notice)<<noticeShift | uint64(h.Shards)
 	if age := h.Time - h.Refused; h.Refused != 0 && age < refusalMemory {
 		shards |= uint64(age+1) << refusalShift
 	}
@@ -91,6 +107,7 @@ func readHeader(r *reader) (_ Header, format uint64, _ error) {
 	}
 	era, time, floor, shard, shards := r.number(), r.number(), r.number(), r.number(), r.number()
 	h := Header{Era: uint32(era), Time: int64(time), Floor: floor, Shard: uint32(shard), EndedThrough: era>>32<<32 | shard>>32}
+	h.Notice, shards = Notice(shards>>noticeShift), shards&(1<<noticeShift-1)
 	if h.Shards = uint32(shards); shards>>refusalShift != 0 {
 		h.Refused = h.Time + 1 - int64(shards>>refusalShift)
 	}

@@ -152,8 +152,8 @@ func (r *Room) firstWithout(bytes int) uint64 {
 	return first
 }
 
-// since returns the time of the oldest batch that a reload needs for this room.
-func (r *Room) since() int64 {
+// Since returns the time of the oldest batch that a reload needs for this room.
+func (r *Room) Since() int64 {
 	since := int64(math.MaxInt64)
 	if r.snapshotTime != 0 {
 		since = r.snapshotTime

@@ -74,14 +74,14 @@ func (t *Table) survey(cutoff int64) (horizon int64, stale []string) {
 	horizon = t.header.Time
 	var old []*Room
 	for _, room := range t.rooms {
-		since := room.since()
+		since := room.Since()
 		horizon = min(horizon, since)
 		if since < cutoff {
 			old = append(old, room)
 		}
 	}
 	slices.SortFunc(old, func(a, b *Room) int {
-		return cmp.Or(cmp.Compare(a.since(), b.since()), cmp.Compare(a.Name, b.Name))
+		return cmp.Or(cmp.Compare(a.Since(), b.Since()), cmp.Compare(a.Name, b.Name))
 	})
 	for _, room := range old {
 		stale = append(stale, room.Name)

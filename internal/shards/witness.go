@@ -78,6 +78,8 @@ func (w *witness) tellShown(commit *clusterpb.LeaderHeartbeat) {
 	if w.foreign(commit) {
 		w.tell(commit, 0)
 		w.leader.Hurry()
+	} else if store := w.greeted.GetStore(); store != 0 && store != commit.GetStore() {
+		w.tell(&clusterpb.LeaderHeartbeat{Store: commit.GetStore()}, 0) // That starts no era, but shows that a founding was not the first.
 	}
 }
 

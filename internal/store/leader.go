@@ -31,7 +31,7 @@ type leader struct {
 	raftTerm uint64
 	pipeline pipeline
 	writeGap writeGap
-	space    spacePlan
+	space    lead.Space
 	// placed is when the last round began that ran the placer, whether or not it needed a commit.
 	placed, nextHeartbeat time.Time
 	// asked means that requests have come since the last round, and alarmed that a worker may have failed.
@@ -169,8 +169,7 @@ func (l *leader) fence(ctx context.Context) error {
 			cfg.Outage = now.Sub(l.clock.when(previous.Time))
 		}
 		_, cfg.History = l.member.History()
-		cfg.NewEra, cfg.EraAfter = l.beganEra || previous.Era != 0 && previous.Era < l.table.Header().Era, member.EraAfter
-		l.beganEra = false
+		cfg.LastCommit, cfg.EraAfter = l.clock.when(previous.Time), member.EraAfter
 		l.term = lead.New(now, l.table, cfg)
 		l.number, l.writeGap = l.progress(), newWriteGap(now, l.table.OwnerCount())
 		terms.Inc()
@@ -233,6 +232,9 @@ func (l *leader) greet() {
 	for _, greeting := range l.links.greetings.take() {
 		if heard := greeting.message.GetLastLeaderHeartbeat(); heard != nil {
 			l.forgot = l.forgot || l.lacks(heard)
+			if store, _ := l.member.History(); heard.GetStore() != 0 && heard.GetStore() != store {
+				l.term.HearOfAnotherStore()
+			}
 			// This node's copy was behind the last leader's by the time that a batch takes to reach it.
 			l.clock.raise(time.Now(), greeting.message.GetTimeUs())
 		} else if now := time.Now(); !l.forgot {

@@ -33,8 +33,6 @@ type replica struct {
 	nextChores time.Time
 	// latestEra is the highest that a worker or gateway has heard of.
 	latestEra uint32
-	// beganEra is set from a term that began an era until the next.
-	beganEra bool
 	// commits counts the batches applied since the rooms were loaded, for the watchdog.
 	commits atomic.Uint64
 }

@@ -88,7 +88,6 @@ func (l *leader) startEra(ctx context.Context) error {
 		return nil
 	}
 	slog.Error("the store has lost acknowledged changes, as most of its disks are old; starting a new era", "era", era)
-	l.beganEra = true
 	l.member.NoteEra()
 	return l.apply(batch)
 }

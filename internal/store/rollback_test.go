@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -9,7 +10,9 @@ import (
 	"github.com/lanternwork/lantern/internal/cluster/clustertest"
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/link"
+	"github.com/lanternwork/lantern/internal/shards"
 	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
 )
 
 // The disks agree with each other, and only the workers know that there was a later era.
@@ -177,5 +180,44 @@ func TestLosingMostDisksStartsAnEraThoughTheClockHasGoneBack(t *testing.T) {
 	m.start(nodes...)
 	if now := m.inspect().GetEra(); now != era+1 {
 		t.Errorf("era %d follows %d", now, era)
+	}
+}
+
+func TestAFoundingIsAnnouncedOnceATicketNamesAnotherStore(t *testing.T) {
+	t.Parallel()
+	s, _ := startLocal(t, 1, time.Minute)
+	standings := make(chan *clusterpb.Standing, 16)
+	var worker *shards.Set
+	dialled := make(chan struct{})
+	cfg := s.config(credentials.Worker, &clusterpb.Hello{Worker: &logpb.Worker{Id: 1, Name: "w1"}})
+	cfg.OnLeader = func(int) {
+		<-dialled
+		worker.Send(0, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Sync{Sync: &clusterpb.Sync{}}})
+	}
+	cfg.OnMessage = func(_ int, m *clusterpb.FromStore) {
+		if m.GetStanding() != nil {
+			standings <- m.GetStanding()
+		}
+	}
+	worker = shards.Dial(t.Context(), cfg)
+	close(dialled)
+	next := func() *clusterpb.Standing {
+		for deadline := time.Now().Add(10 * time.Second); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+			if worker.Broadcast(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Heartbeat{Heartbeat: &clusterpb.Heartbeat{Capacity: 100}}}); len(standings) > 0 {
+				return <-standings
+			}
+		}
+		t.Fatal("the worker is told nothing")
+		return nil
+	}
+	first := next()
+	if first.GetNewEra() {
+		t.Fatal("a first founding is announced")
+	}
+	s.gateway.Testify(0, &clusterpb.LeaderHeartbeat{Store: 1, History: 2, Term: math.MaxUint64, Progress: math.MaxUint64})
+	for standing := first; !standing.GetNewEra(); {
+		if standing = next(); standing.GetEra() != first.GetEra() {
+			t.Fatalf("another store's ticket began era %d", standing.GetEra())
+		}
 	}
 }

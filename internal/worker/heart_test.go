@@ -34,4 +34,7 @@ func TestAWorkerThatStartsInANewEraTellsTheAppOnce(t *testing.T) {
 	if standing := (&clusterpb.Standing{Era: 5, NewEra: true}); !s.note(1, standing) || s.note(1, standing) {
 		t.Error("a new era should be announced once")
 	}
+	if !s.note(0, &clusterpb.Standing{Era: 5, NewEra: true}) {
+		t.Error("an era that the store finds to be new only later is not announced")
+	}
 }

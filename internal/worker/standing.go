@@ -18,18 +18,23 @@ var (
 type standings struct {
 	mu      sync.Mutex
 	byShard map[int]*clusterpb.Standing
+	// announced is the last era of each shard that note has reported.
+	announced map[int]uint32
 }
 
-// note reports whether the shard has begun a new era since the last, or just before the first.
+// note reports whether the shard has begun a new era since the last, or says for the first time that the app is owed word of one.
 func (s *standings) note(shard int, standing *clusterpb.Standing) (newEra bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.byShard == nil {
-		s.byShard = map[int]*clusterpb.Standing{}
+		s.byShard, s.announced = map[int]*clusterpb.Standing{}, map[int]uint32{}
 	}
 	before := s.byShard[shard].GetEra()
 	s.byShard[shard] = standing
-	return (before != 0 || standing.NewEra) && standing.Era > before
+	if newEra = (standing.NewEra || before != 0 && standing.Era > before) && standing.Era > s.announced[shard]; newEra {
+		s.announced[shard] = standing.Era
+	}
+	return newEra
 }
 
 func (s *standings) heard(shard int) bool {

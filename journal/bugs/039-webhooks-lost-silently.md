@@ -37,6 +37,10 @@ That notice was in the workers' memory alone, so a rollout while the endpoint wa
 and any leader then has each worker that starts send one too, until five minutes after the last such word (`TestWorkersThatStartAreToldOfANewEraUntilTheAppHasHeardOfIt`).
 It is overdue after half a second: with ten, a quick rollout still lost it (`TestANoticeThatTheAppHasNotTakenIsOverdueWithinASecond`).
 
-**Open.** If the leader falls while no worker that owes the notice runs, the next does not know of it (`TestTheNextLeaderTellsOfANewEraThatNoWorkerHasSeen` is expected to fail). No fix was tried: a bit in the header would do.
-If every disk and every worker is gone, the founding looks like a first one, and a notice at each of those would greet every new cluster's app with a loss. The app learns of it from the `era` of the next event.
+If the leader fell while no worker that owed the notice ran, the next did not know of it. Two bits of each batch's header now keep it (`TestTheNextLeaderTellsOfANewEraThatNoWorkerHasSeen`).
+A store that was founded again looked like a first one. It now owes the notice once a worker, a gateway or a client's ticket names another store (`TestAFoundingIsAnnouncedOnceATicketNamesAnotherStore`).
+With every disk emptied and every server restarted, real processes sent no notice before, and do now.
+
+**Open.** If no client with a ticket returns either, nothing differs from a first founding, so no test can ask for a notice there. One at each of those would greet every new cluster's app with a loss.
+The app learns of it from the `era` of the next event. A leader of 024a566 drops the two bits.
 A room of version 2 cannot tell a gap from a trim after a second takeover, since its older owners log nothing before they trim.

@@ -25,4 +25,7 @@ If no quorum has space for one copy and 64 MB, new rooms get `FULL` until it has
 
 **Cost.** While a disk is short, at most twice the writes. One `statfs` a second. Trims come twice a second, and not every 256 commits.
 
+**Later,** a model that tested the store filled disks of 260 MiB all the same. A trim was priced at a copy of every room, so the refusal came first and turned it off, while one ended room of a few kilobytes pinned the log.
+The leader now copies as many of the oldest rooms as free twice their size, refusal or not (`TestWhereSpaceIsShortTheRoomsThatPinTheLogAreCopiedIfThatPays`, and the finder's script).
+
 **Left.** Running meetings can still grow, and another program can take the rest. Such a node waits, says why on `/readyz`, loses nothing, and joins by itself when there is space.

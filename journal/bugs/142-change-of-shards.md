@@ -17,6 +17,8 @@
 **Later,** a model that read the fix undid a change of shards on real processes, and ids went back again. A shard saw a layout only when it made a room under it.
 It now adopts one from any worker while it is empty, and lifts its epochs when it is first used as one of several (`TestEpochsRiseAfterALayoutInWhichTheShardMadeNoRoom`, `TestEpochsRiseInAShardThatWaitedToBeAdded`).
 
-**Open.** A shard that is left out of the list hears nothing, and its return looks like any election while it is empty. We designed a lift after each of those. The review broke it: a paused owner, and a gateway with a guest,
-take a claim of a later era for a lost store, so an ordinary election could end a meeting twice or carry a guest into the next. Released workers do the first, too.
-The runbook says to wipe such a shard, and `TestEpochsRiseInAShardThatWasLeftOutForAWhile` is expected to fail.
+**A shard that was left out** hears nothing of that. But it has then had no worker, and all that come back have started since. An empty shard of several now lifts its epochs when it sees that
+(`TestEpochsRiseInAShardThatWasLeftOutForAWhile`, `TestEpochsGoOnThroughAnElectionAndARollout`, and the finder's script). So the `era` of its webhooks also rises if all workers are stopped and started while it is empty.
+
+We first designed a lift after each election. The review broke it: a paused owner, and a gateway with a guest, take a claim of a later era for a lost store.
+The rule does not help a shard that was taken out while it had logs, which the runbook forbids.

@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -68,10 +67,20 @@ func TestWorkersHearThatTheShardMakesNoRooms(t *testing.T) {
 	}
 }
 
+// enterEras commits a fence for each, and elects a leader.
+func (s *service) enterEras(eras ...uint32) {
+	for _, era := range eras {
+		if err := s.table.Apply(roomlog.Fence(s.table, era, s.now.UnixMicro())); err != nil {
+			s.Fatal(err)
+		}
+	}
+	s.elect()
+}
+
 func TestTheFirstWorkersOfANewEraAreToldOfIt(t *testing.T) {
 	s := newService(t)
-	s.term, s.step = New(s.now, s.table, Config{NewEra: true}), newEraNotice
-	s.term.Begin(s.now, s.now.UnixMicro())
+	s.step = newEraNotice
+	s.enterEras(7, 8)
 	s.commit()
 	k := s.keep(s.worker())
 	for _, want := range []bool{true, false} {
@@ -83,19 +92,20 @@ func TestTheFirstWorkersOfANewEraAreToldOfIt(t *testing.T) {
 }
 
 func TestTheNextLeaderTellsOfANewEraThatNoWorkerHasSeen(t *testing.T) {
-	knownbug.Expect(t, "the worker is told of no new era")
 	s := newService(t)
-	if err := s.table.Apply(roomlog.Fence(s.table, 7, s.now.UnixMicro())); err != nil {
-		t.Fatal(err)
-	}
-	if err := s.table.Apply(roomlog.Fence(s.table, 8, s.now.UnixMicro())); err != nil {
-		t.Fatal(err)
-	}
-	s.elect()
-	k := s.keep(s.worker())
-	s.commit()
-	if s.term.TellStandings(); !k.last().GetStanding().GetNewEra() {
-		t.Errorf("the worker is told of no new era: %v", k.last())
+	s.step = newEraNotice
+	s.enterEras(7, 8, 8)
+	for _, want := range []bool{true, false} {
+		k := s.keep(s.worker())
+		s.commit()
+		if s.term.TellStandings(); k.last().GetStanding().GetNewEra() != want {
+			t.Errorf("the worker is told %v, want a new era: %v", k.last(), want)
+		}
+		s.commit()
+		s.term.TellStandings() // Its time is up.
+		s.keep(s.worker())
+		s.commit()
+		s.enterEras(8)
 	}
 }
 
@@ -174,9 +184,25 @@ func TestEpochsRiseInAShardThatWaitedToBeAdded(t *testing.T) {
 	s.expectLifted(g)
 }
 
-// To the shard that looks like any election while it is empty.
 func TestEpochsRiseInAShardThatWasLeftOutForAWhile(t *testing.T) {
-	knownbug.Expect(t, "g: reply w1/2")
+	for _, sameTerm := range []bool{false, true} {
+		s, g := vacated(t, 2)
+		if sameTerm {
+			s.commit()
+			s.view[0].Closed = true
+			s.commit()
+		}
+		s.view[0].Closed, s.view[0].Started = false, s.now
+		s.expectLifted(g)
+	}
+}
+
+func TestEpochsGoOnThroughAnElectionAndARollout(t *testing.T) {
 	s, g := vacated(t, 2)
-	s.expectLifted(g)
+	s.worker()
+	s.view[1].Started = s.now
+	s.commit()
+	s.view[0].Started = s.now
+	s.locate(g, true)
+	s.commit("g: reply w2/2")
 }

@@ -69,7 +69,7 @@ func (t *Term) create(from *Peer, l *clusterpb.Locate) bool {
 		if !t.sharesLayout(from.Hello) {
 			return false // Its link is refused for its layout once the shard has a room.
 		}
-		if t.noSpace {
+		if t.space.Refuses {
 			return false
 		}
 		owner := t.Placer.Create(name, expected)

@@ -1,19 +1,46 @@
 package lead
 
 import (
+	"github.com/lanternwork/lantern/internal/placement"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
-// adoptLayout records how rooms are hashed. After a change, names come here that had their epochs from
-// other shards. A name's epochs must rise, since webhooks' ids do, so they go on from an era's of now.
+// adoptLayout records how rooms are hashed.
 func (t *Term) adoptLayout(hello *clusterpb.Hello) {
 	h := &t.pendingBatch.Header
 	added := h.Shards == 0 && hello.GetShards() > 1 && t.empty()
 	if added || h.Shards != 0 && (h.Shard != hello.GetShard() || h.Shards != hello.GetShards()) {
-		h.Floor = max(h.Floor, uint64(room.FirstEpoch(t.cfg.EraAfter(0, t.now))))
+		t.liftEpochs()
 	}
 	h.Shard, h.Shards = hello.GetShard(), hello.GetShards()
+}
+
+// liftEpochs is for a shard to which names may come that had their epochs from other shards.
+// A name's epochs must rise, since webhooks' ids do, so they go on from an era's of now.
+func (t *Term) liftEpochs() {
+	h := &t.pendingBatch.Header
+	h.Floor = max(h.Floor, uint64(room.FirstEpoch(t.cfg.EraAfter(0, t.now))))
+}
+
+// noteReturn finds a shard that may have been left out of the list for a while. It hears nothing of that, but
+// it has then had no worker, and all that come back have started since. An election or a rollout leaves some running.
+func (t *Term) noteReturn(view []placement.Observation) {
+	returned := false
+	for i := range view {
+		if o := &view[i]; o.Hello != nil && !o.Closed {
+			if returned = o.Started.After(t.attended); !returned {
+				t.attended = t.now
+				return
+			}
+		}
+	}
+	if !returned {
+		return
+	}
+	if t.attended = t.now; t.pendingBatch.Header.Shards > 1 && t.empty() {
+		t.liftEpochs()
+	}
 }
 
 // sharesLayout reports whether a gateway hashes rooms as the shard's rooms were hashed. If there are none, it must agree with

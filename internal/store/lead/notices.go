@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/placement"
+	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -49,30 +50,39 @@ func (t *Term) tellSuccessors(failed uint64) {
 // newEraNotice outlasts the workers' restart.
 const newEraNotice = 5 * time.Minute
 
-// eraNotice times how long workers that start must tell the app to read every room again. No log keeps that
+// eraNotice times how long workers that start must tell the app to read every room again. No room's log keeps that
 // notice, so it passes from worker to worker: for newEraNotice after the era began, or one last failed to deliver it.
 type eraNotice struct {
-	owed bool
+	// state goes into each batch, for the next leader.
+	state roomlog.Notice
 	// since is zero while there is no worker to tell.
 	since time.Time
 }
 
 func (n *eraNotice) renew(now time.Time, view []placement.Observation) {
 	if slices.ContainsFunc(view, func(o placement.Observation) bool { return o.Heartbeat.GetNoticeOverdue() }) {
-		n.owed, n.since = true, now
+		n.state, n.since = roomlog.NoticeOwed, now
 	}
 }
 
 func (n *eraNotice) due(now time.Time, anyWorker bool) bool {
-	if !anyWorker {
+	switch {
+	case n.state != roomlog.NoticeOwed:
+	case !anyWorker:
 		n.since = time.Time{}
-		return n.owed
-	}
-	if n.since.IsZero() {
+	case n.since.IsZero():
 		n.since = now
+	case now.Sub(n.since) >= newEraNotice:
+		n.state = roomlog.NoticeNone
 	}
-	n.owed = n.owed && now.Sub(n.since) < newEraNotice
-	return n.owed
+	return n.state == roomlog.NoticeOwed
+}
+
+// HearOfAnotherStore takes a peer's or a ticket's word that this store is not the cluster's first.
+func (t *Term) HearOfAnotherStore() {
+	if t.notice.state == roomlog.NoticeIfWitnessed {
+		t.notice.state = roomlog.NoticeOwed
+	}
 }
 
 // standing has the fields of clusterpb.Standing.
@@ -83,7 +93,7 @@ type standing struct {
 
 // TellStandings sends each worker and gateway its standing, if that is news to it.
 func (t *Term) TellStandings() {
-	era, newEra, crowded := t.table.Header().Era, t.notice.due(t.now, len(t.workers) > 0), t.noSpace || t.Placer.Crowded()
+	era, newEra, crowded := t.table.Header().Era, t.notice.due(t.now, len(t.workers) > 0), t.space.Refuses || t.Placer.Crowded()
 	for _, id := range slices.Sorted(maps.Keys(t.workers)) {
 		if !t.Placer.Knows(id) {
 			continue

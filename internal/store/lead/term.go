@@ -34,8 +34,8 @@ type Config struct {
 	Retention time.Duration
 	// History is the store's, which claims name.
 	History uint64
-	// NewEra says that the term's fence put a new era in the place of another.
-	NewEra bool
+	// LastCommit is when the batch before the term's fence was made.
+	LastCommit time.Time
 	// EraAfter returns an era above a given one, and above any that a shard can have begun before a time.
 	EraAfter func(uint32, time.Time) uint32
 	// Describe returns what Inspect says of the shard's nodes.
@@ -61,6 +61,8 @@ type Term struct {
 	// withheld has the rooms whose Assigns wait for a snapshot without keys.
 	withheld map[string]*withholding
 	notice   eraNotice
+	// attended is when the shard last had a worker, as far as this term knows.
+	attended time.Time
 	// heldEnded has the rooms whose meetings are over by a Sync, with no Append since.
 	heldEnded map[string]roomlog.Writer
 	// tooNew has the rooms that wait their turn to be lowered.
@@ -82,8 +84,7 @@ type Term struct {
 	rest time.Duration
 
 	upkeep upkeep
-	// noSpace means that the store's disks take no new rooms.
-	noSpace bool
+	space  Space
 }
 
 // round is what waits for the commit.
@@ -128,7 +129,8 @@ func New(now time.Time, table *roomlog.Table, cfg Config) *Term {
 		workers:      subscribers{},
 		witnesses:    witnesses{versions: map[uint64]uint32{}},
 		withheld:     map[string]*withholding{},
-		notice:       eraNotice{owed: cfg.NewEra},
+		notice:       eraNotice{state: table.Header().Notice},
+		attended:     cfg.LastCommit,
 		heldEnded:    map[string]roomlog.Writer{},
 		routes:       map[uint64]uint64{},
 		preparing:    map[string]*preparation{},
@@ -139,10 +141,8 @@ func New(now time.Time, table *roomlog.Table, cfg Config) *Term {
 	}
 }
 
-// SetSpace changes Config.Retention, and says whether new rooms are refused for lack of disk space.
-func (t *Term) SetSpace(retention time.Duration, refuse bool) {
-	t.cfg.Retention, t.noSpace = retention, refuse
-}
+// SetSpace says what the store's disks allow.
+func (t *Term) SetSpace(space Space) { t.space = space }
 
 // Horizon returns the time, on the shard's clock, before which no batch is needed.
 func (t *Term) Horizon() int64 { return t.upkeep.horizon }
@@ -166,7 +166,7 @@ func (t *Term) Begin(now time.Time, clock int64) {
 	t.releaseFull()
 	t.assignOwed(clock)
 	t.assignWithheld(clock)
-	t.upkeep.run(t.pendingBatch, now, clock-t.cfg.Retention.Microseconds())
+	t.upkeep.run(t.pendingBatch, now, t.survey)
 }
 
 // Full reports whether further writes should wait for the next round.
@@ -209,6 +209,7 @@ func (t *Term) Seal(view []placement.Observation, quorum int, force bool) []byte
 	r := &t.round
 	t.recordEnds()
 	t.notice.renew(t.now, view)
+	t.noteReturn(view)
 	t.Placer.SetGateways(t.directory.countGateways(t.now))
 	r.Plan = t.Placer.Step(t.now, view, quorum)
 	t.claimMoves()
@@ -217,6 +218,7 @@ func (t *Term) Seal(view []placement.Observation, quorum int, force bool) []byte
 	for i := range r.calls {
 		t.decide(&r.calls[i])
 	}
+	t.pendingBatch.Header.Notice = t.notice.state
 	t.pendingBatch.Header.Draining, t.rest = t.Placer.Drained(), r.Rest
 	return t.SealWrites(force)
 }

@@ -8,10 +8,44 @@ import (
 
 const (
 	surveyEvery = time.Second
+	// shortRetention is the least age at which a room is copied for lack of space.
+	shortRetention = 500 * time.Millisecond
 	// Stale rooms and large snapshots are written at about 13 MB/s at most.
 	rewriteEvery = 10 * time.Millisecond
 	rewriteSize  = 128 << 10
 )
+
+// Space is what the store's disks allow.
+type Space struct {
+	// Refuses means that they take no new rooms.
+	Refuses bool
+	// While one is short, Log is the bytes that a trim could free at most, and Spare those that copies may take.
+	Log, Spare int64
+}
+
+// survey lists the rooms that are past their retention. Where space is short it adds as many of the next oldest as free
+// twice their size, so a disk that stays short costs little. It takes the log to have grown evenly.
+func (t *Term) survey() (horizon int64, stale []string) {
+	clock := t.pendingBatch.Header.Time
+	cutoff := clock - t.cfg.Retention.Microseconds()
+	if t.space.Log <= 0 {
+		return t.pendingBatch.Survey(cutoff)
+	}
+	horizon, old := t.pendingBatch.Survey(max(cutoff, clock-shortRetention.Microseconds()))
+	var copied int64
+	for i, name := range old {
+		room, next := t.table.Room(name), clock
+		if i+1 < len(old) {
+			next = t.table.Room(old[i+1]).Since()
+		}
+		copied += int64(room.Size())
+		freed := float64(t.space.Log) * float64(next-horizon) / float64(clock-horizon)
+		if room.Since() < cutoff || copied <= t.space.Spare && float64(2*copied) < freed {
+			stale = old[:i+1]
+		}
+	}
+	return horizon, stale
+}
 
 // upkeep paces the writes that nobody waits for: pieces of large snapshots, and
 // copies of the rooms that keep old batches from being trimmed.
@@ -21,11 +55,11 @@ type upkeep struct {
 	nextSurvey, nextRewrite time.Time
 }
 
-// run adds its share to a batch that has just begun. Rooms that need a batch from before cutoff are stale.
-func (u *upkeep) run(batch *roomlog.PendingBatch, now time.Time, cutoff int64) {
+// run adds its share to a batch that has just begun.
+func (u *upkeep) run(batch *roomlog.PendingBatch, now time.Time, survey func() (horizon int64, stale []string)) {
 	if len(u.stale) == 0 && !now.Before(u.nextSurvey) {
 		u.nextSurvey = now.Add(surveyEvery)
-		u.horizon, u.stale = batch.Survey(cutoff)
+		u.horizon, u.stale = survey()
 	}
 	if now.Before(u.nextRewrite) {
 		return
