@@ -57,17 +57,23 @@ func TestFullDisks(t *testing.T) {
 	s.checkWhole(era, s.nodes...)
 }
 
-// A node with no room for two copies deletes its own only once a peer has verified the other.
-func TestFullDiskKeepsItsCopyWhileTheOthersAreDamaged(t *testing.T) {
-	if !disktest.MayMount(t) {
-		return
-	}
+// startWithASmallDisk returns a store, and its node that has such a disk.
+func startWithASmallDisk(t *testing.T) (*testStore, *testNode) {
 	s := newStore(t, 3)
 	n := s.nodes[0]
 	disktest.Mount(t, n.cfg.Data, 96<<20)
 	t.Cleanup(func() { kill(n) })
 	start(s.nodes...)
 	s.await(s.nodes...)
+	return s, n
+}
+
+// A node with no room for two copies deletes its own only once a peer has verified the other.
+func TestFullDiskKeepsItsCopyWhileTheOthersAreDamaged(t *testing.T) {
+	if !disktest.MayMount(t) {
+		return
+	}
+	s, n := startWithASmallDisk(t)
 	s.appendBatches(20, 5000)
 	want, own := n.batches(), n.logDir()
 	kill(n)
@@ -91,12 +97,7 @@ func TestANodeThatCannotJoinForItsFullDiskSaysSo(t *testing.T) {
 	if !disktest.MayMount(t) {
 		return
 	}
-	s := newStore(t, 3)
-	n := s.nodes[0]
-	disktest.Mount(t, n.cfg.Data, 96<<20)
-	t.Cleanup(func() { kill(n) })
-	start(s.nodes...)
-	s.await(s.nodes...)
+	s, n := startWithASmallDisk(t)
 	kill(n)
 	s.write(1)
 	defer disktest.Fill(t, n.cfg.Data)()
