@@ -55,13 +55,15 @@ type Set struct {
 	failure string // The last failure to reload, so that it is logged once.
 }
 
-// contents is one reading of a folder. It never changes.
+// contents is one reading of a folder. What it has read never changes.
 type contents struct {
 	role     Role
 	identity tls.Certificate
 	trusted  *x509.CertPool
 	sealing  ring
 	tokens   ring
+	// verified has the encoded certificates that trusted has accepted, as keys.
+	verified sync.Map
 }
 
 // Load reads one role's folder.

@@ -1,6 +1,7 @@
 package credentials
 
 import (
+	"cmp"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -78,9 +79,20 @@ func roleOf(certificate *x509.Certificate) Role {
 	return ""
 }
 
-// verify checks a chain's first certificate. There are no intermediates.
+// verify checks a chain's first certificate. There are no intermediates. Every open link
+// asks each second, so it remembers those that have passed. An unknown authority outranks an expiry.
 func (c *contents) verify(chain []*x509.Certificate) error {
-	_, err := chain[0].Verify(x509.VerifyOptions{Roots: c.trusted})
+	leaf, now := chain[0], time.Now()
+	if _, passed := c.verified.Load(string(leaf.Raw)); passed && now.Before(leaf.NotAfter) {
+		return nil
+	}
+	_, err := leaf.Verify(x509.VerifyOptions{Roots: c.trusted})
+	if err == nil {
+		c.verified.Store(string(leaf.Raw), nil)
+	} else if now.After(leaf.NotAfter) {
+		_, worse := leaf.Verify(x509.VerifyOptions{Roots: c.trusted, CurrentTime: leaf.NotAfter})
+		err = cmp.Or(worse, err)
+	}
 	return err
 }
 

@@ -42,17 +42,23 @@ func Dial(ctx context.Context, address string, config *tls.Config) (*Conn, error
 
 // Open is Dial over a connection that the caller has made. It closes that if it fails.
 func Open(ctx context.Context, raw net.Conn, config *tls.Config) (*Conn, error) {
-	return handshake(ctx, tls.Client(raw, config))
+	return handshake(ctx, tls.Client, raw, &trust{config: config})
 }
 
-func handshake(ctx context.Context, conn *tls.Conn) (*Conn, error) {
+func handshake(ctx context.Context, secure func(net.Conn, *tls.Config) *tls.Conn, raw net.Conn, t *trust) (*Conn, error) {
+	if own := t.identity(); own != nil {
+		t.shown = own.Leaf
+	}
+	config := t.config.Clone()
+	config.NextProtos = []string{renewalProtocol}
+	conn := secure(raw, config)
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	if err := conn.HandshakeContext(ctx); err != nil {
 		_ = conn.NetConn().Close()
 		return nil, err
 	}
-	return start(conn), nil
+	return start(conn, t), nil
 }
 
 // Serve runs handle on its own goroutine for each peer that passes the
@@ -77,7 +83,7 @@ func Serve(ctx context.Context, listener net.Listener, config *tls.Config, handl
 
 // ServeConn is Serve for one connection, which it closes before it returns.
 func ServeConn(ctx context.Context, raw net.Conn, config *tls.Config, handle func(*Conn)) {
-	c, err := handshake(ctx, tls.Server(raw, config))
+	c, err := handshake(ctx, tls.Server, raw, &trust{config: config, server: true})
 	if err != nil {
 		return
 	}

@@ -33,6 +33,12 @@ type Conn struct {
 	// inbuf is the frame that is being read, which lacks its last missing bytes.
 	inbuf   []byte
 	missing int
+	// renewing means that the frame is a renewal.
+	renewing bool
+
+	trust *trust
+	// streaming means that the link no longer carries frames.
+	streaming atomic.Bool
 
 	// backedUp means that rooms are waiting for their turns.
 	backedUp atomic.Bool
@@ -46,8 +52,9 @@ type Conn struct {
 	driver *driver
 }
 
-func start(conn *tls.Conn) *Conn {
+func start(conn *tls.Conn, t *trust) *Conn {
 	c := &Conn{
+		trust: t,
 		conn:  conn,
 		input: input{conn: conn, opened: time.Now()},
 		wake:  make(chan struct{}, 1),
@@ -56,6 +63,7 @@ func start(conn *tls.Conn) *Conn {
 	limitUnsent(conn.NetConn())
 	c.reader = bufio.NewReaderSize(&c.input, 16<<10)
 	go c.write()
+	time.AfterFunc(trustEvery, c.checkTrust)
 	return c
 }
 
@@ -104,12 +112,24 @@ func (c *Conn) ReceiveEncoded() ([]byte, error) {
 
 // read can go on where a temporary error stopped it.
 func (c *Conn) read() ([]byte, error) {
+	frame, err := c.readFrame()
+	for ; err == nil && c.renewing; frame, err = c.readFrame() {
+		if err := c.takeRenewal(frame); err != nil {
+			return nil, err
+		}
+	}
+	return frame, err
+}
+
+func (c *Conn) readFrame() ([]byte, error) {
 	if c.missing == 0 {
 		header, err := c.reader.Peek(headerSize)
 		if err != nil {
 			return nil, err
 		}
-		size := headerSize + int(binary.BigEndian.Uint32(header))
+		length := binary.BigEndian.Uint32(header)
+		c.renewing = length&renewalBit != 0
+		size := headerSize + int(length&^renewalBit)
 		if size > headerSize+MaxMessage {
 			return nil, fmt.Errorf("link: a message of %d bytes is over the limit of %d", size, MaxMessage)
 		}
@@ -134,7 +154,10 @@ func (c *Conn) State() tls.ConnectionState { return c.conn.ConnectionState() }
 
 // Stream gives up messages, and returns the connection for the caller's own
 // bytes. Both ends must have agreed on that. Closing it ends the link.
-func (c *Conn) Stream() net.Conn { return stream{c.conn, c} }
+func (c *Conn) Stream() net.Conn {
+	c.streaming.Store(true)
+	return stream{c.conn, c}
+}
 
 type stream struct {
 	net.Conn

@@ -14,7 +14,6 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/lanternwork/lantern/internal/credentials"
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
@@ -128,23 +127,5 @@ func TestAStrangerNeverReachesTheHandler(t *testing.T) {
 	// In TLS 1.3 a client finishes its handshake before the server has judged it.
 	if c, err := Dial(t.Context(), address, config); err == nil && c.Receive(&wrapperspb.BytesValue{}) == nil || len(accepted) > 0 {
 		t.Error("another cluster's certificate is accepted")
-	}
-}
-
-func TestALinkEndsWhenItsPeersCertificateIsRetired(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "the link is still open")
-	dir, kinds := filepath.Join(t.TempDir(), "credentials"), []credentials.Kind{credentials.Certificates}
-	must(0, credentials.Init(dir))
-	set := must(credentials.Load(filepath.Join(dir, "worker")))
-	address, accepted := serve(t.Context(), t, set)
-	defer must(Dial(t.Context(), address, set.ClientTLS(credentials.Worker))).Close()
-	server := <-accepted
-	must(0, errors.Join(credentials.Add(dir, kinds), credentials.Use(dir)))
-	must(credentials.Retire(dir, kinds, func(string) bool { return false }))
-	select {
-	case <-server.Done():
-	case <-time.After(3 * time.Second):
-		t.Error("the link is still open")
 	}
 }

@@ -49,6 +49,11 @@ func (q *Queue) Add(m proto.Message) (err error) {
 	return err
 }
 
+// addMarked queues a control frame that is no message.
+func (q *Queue) addMarked(mark uint32, frame []byte) {
+	q.next = append(binary.BigEndian.AppendUint32(q.next, mark|uint32(len(frame))), frame...)
+}
+
 // AddFor queues a room's message.
 func (q *Queue) AddFor(room string, m proto.Message) (err error) {
 	if q.held == 0 && len(q.next) < writeSize {

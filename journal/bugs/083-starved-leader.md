@@ -30,4 +30,4 @@ The heir takes back CPU that the throttle had left to the clients and workers, w
 Nothing is served, or taken over, until one node has loaded the rooms: 9 s at the peak's 1.1 GB, and 27 s with an import on a busy machine. A node that kept running is handed the lead, if it is not far behind.
 One goroutine reads and applies the log. [Splitting the table by room](../store-engine.md) might save half or more, which is still over 2 s, and serving before the log is read needs an index on disk. Neither was tried.
 
-A second reading found no idle wait in it. `TestAShardServesWithinTwoSecondsOfItsQuorumHoweverLongItsLog`, a known failure, holds the load in place of writing a gigabyte. `BenchmarkNodeFaults` reports the real time, as that until a restarted node is ready.
+A second reading found no idle wait in it, and a third no cure short of that index, which is a new stored format. `TestAShardServesWithinTwoSecondsOfItsQuorumHoweverLongItsLog`, a known failure, holds the load in place of writing a gigabyte. `BenchmarkNodeFaults` reports the real time, as that until a restarted node is ready.

@@ -3,6 +3,7 @@ package member
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/link"
 	"github.com/lanternwork/lantern/internal/tcp"
 )
 
@@ -46,16 +48,29 @@ type peers struct {
 }
 
 func newPeers(addresses map[string]string, set *credentials.Set) *peers {
+	config := set.ClientTLS(credentials.Store)
 	return &peers{addresses: addresses, client: &http.Client{Transport: &http.Transport{
-		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-			ctx, cancel := context.WithTimeout(ctx, 2*answerTimeout)
-			defer cancel()
-			return tcp.Dial(ctx, network, address)
-		},
-		TLSClientConfig:     set.ClientTLS(credentials.Store),
-		TLSHandshakeTimeout: 2 * answerTimeout,
-		IdleConnTimeout:     idleTimeout / 2,
+		DialTLSContext:  func(ctx context.Context, _, address string) (net.Conn, error) { return dialPeer(ctx, address, config) },
+		IdleConnTimeout: idleTimeout / 2,
 	}}}
+}
+
+func dialPeer(ctx context.Context, address string, config *tls.Config) (net.Conn, error) {
+	dialling, cancel := context.WithTimeout(ctx, 2*answerTimeout)
+	defer cancel()
+	raw, err := tcp.Dial(dialling, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	shaking, cancel := context.WithTimeout(ctx, 2*answerTimeout)
+	defer cancel()
+	conn := tls.Client(raw, config)
+	if err := conn.HandshakeContext(shaking); err != nil {
+		_ = raw.Close()
+		return nil, err
+	}
+	link.CloseWhenRetired(conn, config)
+	return conn, nil
 }
 
 // known returns every node's address, by name.

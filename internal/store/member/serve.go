@@ -1,6 +1,7 @@
 package member
 
 import (
+	"context"
 	"crypto/tls"
 	"encoding/json"
 	"log/slog"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/link"
 	"github.com/lanternwork/lantern/internal/store/replication"
 )
 
@@ -51,14 +53,18 @@ func (m *Member) listen() error {
 	if m.cfg.Tunnel != nil {
 		mux.Handle("POST "+TunnelPath, m.cfg.Tunnel)
 	}
+	config := m.cfg.Credentials.ServerTLS(credentials.Store)
 	m.server = &http.Server{
 		Handler:           mux,
 		ReadHeaderTimeout: idleTimeout,
 		IdleTimeout:       idleTimeout,
-		ConnContext:       withSocket,
-		ErrorLog:          slog.NewLogLogger(m.log.Handler(), slog.LevelDebug),
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			link.CloseWhenRetired(conn.(*tls.Conn), config)
+			return withSocket(ctx, conn)
+		},
+		ErrorLog: slog.NewLogLogger(m.log.Handler(), slog.LevelDebug),
 	}
-	go func() { _ = m.server.Serve(tls.NewListener(listener, m.cfg.Credentials.ServerTLS(credentials.Store))) }()
+	go func() { _ = m.server.Serve(tls.NewListener(listener, config)) }()
 	return nil
 }
 
