@@ -149,7 +149,11 @@ func TestBehindDialledConnectionsComeFirstAndNewOnesLast(t *testing.T) {
 	}
 }
 
-func TestDialsThatWereGivenUpWhileTheyWaitedAreSkipped(t *testing.T) {
+func TestDialsThatWereGivenUpWhileTheyWaitedAreSkipped(t *testing.T) { skipDials(t, false) }
+
+func TestDialsThatWereGivenUpPauseOnlyOnceWhileMediaWaits(t *testing.T) { skipDials(t, true) }
+
+func skipDials(t *testing.T, mediaWaits bool) {
 	must := func(err error) {
 		t.Helper()
 		if err != nil {
@@ -173,7 +177,17 @@ func TestDialsThatWereGivenUpWhileTheyWaitedAreSkipped(t *testing.T) {
 	must(err)
 	p := &Poller{epoll: epoll, queue: newQueue(1), accepts: make(chan struct{}, 1), conns: map[int32]*conn{}}
 	defer p.stop()
-	time.AfterFunc(200*time.Millisecond, func() { signal(p.accepts) })
+	turns := 1
+	if mediaWaits {
+		p.queue = stopped()
+		p.queue.add(&job{server: serveFunc(func() {})}, Urgent)
+		turns++
+	}
+	time.AfterFunc(200*time.Millisecond, func() {
+		for range turns {
+			p.accepts <- struct{}{}
+		}
+	})
 	conn, err := p.accept(listener)
 	must(err)
 	got := make([]byte, 4)

@@ -21,4 +21,7 @@ A real crash is no slower for it, since gateways confirm that.
 **Left.** A worker that really dies under the guard, while no gateway reaches the store, is not replaced until one does. Nothing then tells it from the living, since a partition closes links too.
 A wrong verdict would stop a call that has media, and a right one would gain nothing: gateways learn of a new owner only from the store, so nobody could be told the route.
 Other witnesses do not help: the workers that observe it, and a reset from its machine, say the same of one behind a firewall that rejects. A successor on its address is proof, and is heeded already.
-So the only harm is a takeover that starts when a gateway is back, and not before. We left the rule as it is. `TestAWorkerThatDiesUnderTheGuardIsReplacedWithNoGateway` is marked as expected to fail, and `TestAWorkerThatDiedUnderTheGuardIsReplacedOnceGatewaysAreBack` bounds the wait.
+So the only harm is a takeover that starts when a gateway is back, and not before. On real processes, with three workers of five and both gateways cut off, a killed worker's sound was back 1.7 to 1.8 s after the heal.
+With only the gateways cut off, so that no guard held the verdict, it took 1.5 to 1.9 s (three runs each). A wrong verdict would silence a live call from when its worker has the store again until the gateways do.
+
+We left the rule as it is. `TestAWorkerThatDiesUnderTheGuardIsReplacedWithNoGateway` is marked as expected to fail, and `TestAWorkerThatDiedUnderTheGuardIsReplacedOnceGatewaysAreBack` bounds the wait.

@@ -11,6 +11,8 @@ but a browser may not, and it would feed [bug 82](082-redials-in-a-jam.md). ngin
 it needed 2.7 s and seven dials, in place of 1.8 s and three: each dial was cut short by the next. A browser has one handshake with a server at a time, so it cannot have both.
 
 For nginx no fix exists outside its configuration. It shuts a gateway out for 10 s after one refused connection, so two restarts within that time leave it none, and it answers 502 by itself.
+In front of two stub servers that restarted in turn, it answered 502 for 9.7 s with both up, and sent them no request, so there is nothing that a gateway could answer differently.
+Keeping the port open to the end of a drain would not help either, since any newcomer between the two processes is refused.
 A gateway that closed its first WebSocket would end the trial sooner, but not those 10 s.
 
 **Test.** `TestABalancerThatKeepsPickingASilentGatewayCostsUnderTwoSeconds` is expected to fail, and so is `TestGatewaysRestartInTurnBehindNginxWithItsDefaults`, which runs nginx.

@@ -24,3 +24,8 @@ have been seen to cost, except just after a failure. `TestARushThatHasShownItsel
 **New rooms** still got `FULL` in those first seconds, two of nine, from a load that was projected by up to half. It is now projected no further than the worker's last report, which only makes up for the smoothing.
 `TestANewRoomThatFitsIsMadeAtTheStartOfARush` failed before. Joins are held by the whole projection as before, so the reserve is no smaller.
 With no projection at all, a rush of new rooms would have taken the tenth that is kept for meetings to fill.
+
+The finder's script counts every refusal, and still sees one now and then. Its worker has 10 Mbit/s, and reports peaks of 0.75 to 0.84 in the rush, so those are refusals at the documented limit.
+From a load of 0.51, with four rooms asked for each second in three runs each, 9 of 94 were refused before and 1 of 93 after.
+
+**Joins of 37 s** in `full-fleet-kill` are no hold. By reading, `join_ms` runs from a person's first try through all her refusals, and that fleet is full on purpose. No first try is held for over 4 s.
