@@ -69,17 +69,20 @@ type parameterSets struct {
 // complete takes every sample, sent or not. It returns the frame to send, or nil if there is no picture.
 func (p *parameterSets) complete(sample []byte) []byte {
 	var all codec.Units
+	brought := 1 // The size of an aggregate of its own parameter sets.
 	for unit := range bytes.SplitSeq(sample, []byte{0, 0, 1}) {
 		unit = bytes.TrimRight(unit, "\x00")
 		units := h264Units(unit)
 		p.known.Observe(unit, units)
-		all |= units
+		if all |= units; units&(codec.SPS|codec.PPS) != 0 {
+			brought += 2 + len(unit)
+		}
 	}
 	if !all.Has(codec.Slice) {
 		p.owed = p.owed || all != 0
 		return nil
 	}
-	lacking := p.owed || all.Has(codec.IDR) && !all.Has(h264Keyframe)
+	lacking := p.owed || all.Has(codec.IDR) && (!all.Has(h264Keyframe) || brought < len(p.known.Payload()))
 	if p.owed = false; !lacking {
 		return sample
 	}

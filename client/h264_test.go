@@ -93,6 +93,7 @@ func TestEveryKeyframeIsSentWithAllItsParameterSets(t *testing.T) {
 		"two PPSs":                 {nil, []string{sps + pps + otherPPS + idr}, []string{sps + pps + otherPPS + idr}},
 		"a PPS with a later frame": {nil, []string{sps + pps + idr, otherPPS + delta}, []string{sps + pps + idr, otherPPS + delta}},
 		"a PPS between frames":     {nil, []string{sps + pps + idr, otherPPS, delta}, []string{sps + pps + idr, sps + pps + otherPPS + delta}},
+		"one of two PPSs":          {nil, []string{sps + pps + otherPPS + idr, sps + pps + idr}, []string{sps + pps + otherPPS + idr, sps + otherPPS + pps + sps + pps + idr}},
 		"once, while muted":        {[]string{sps + pps + idr}, []string{idr, delta, idr}, []string{sps + pps + idr, delta, sps + pps + idr}},
 	} {
 		t.Run(name, func(t *testing.T) {
