@@ -107,7 +107,7 @@ export class Call {
     check(typeof token === "string", "what the token function returns", "a string", token);
     const media = new Media(session, blueprint, iceTransportPolicy, {
       peer: (peer) => this.#connect(peer),
-      valve: (sender) => this.#gate.valve(sender),
+      valve: (...args) => this.#gate.valve(...args),
       stateChanged: () => this.#setAttached(this.#attached),
       rescued: () => this.publisher.forceKeyframes(),
       error: this.#warn,

@@ -9,7 +9,7 @@ import { idleIntervalMs } from "./timing.js";
 export interface MediaListener {
   /** A new connection takes the place of any earlier one. It has not negotiated yet. */
   peer(peer: Peer): void;
-  valve(sender: RTCRtpSender): Valve;
+  valve(sender: RTCRtpSender, needsKeyframe: () => void): Valve;
   stateChanged(): void;
   /** Media has begun to reach the successor of a crashed worker, which has no keyframe. */
   rescued(): void;
@@ -171,7 +171,7 @@ export class Media {
     const peer = new Peer(blueprint, route, this.policy, {
       stateChanged: () => this.#watch(peer),
       warn: (error) => this.listener.error(error),
-      valve: (sender) => this.listener.valve(sender),
+      valve: (...args) => this.listener.valve(...args),
       broken: (cause) => {
         this.listener.error(new LanternError("unsupported", `the browser refused a negotiation: ${cause}`));
         this.#broken = true;

@@ -12,6 +12,7 @@ import {
   talkerSlots,
   writeAnswer,
 } from "./sdp.js";
+import { isFirefox } from "./socket.js";
 import type { Codec } from "./types.js";
 
 const arrivalPollMs = 10;
@@ -27,7 +28,7 @@ export interface Blueprint {
 export interface PeerListener {
   stateChanged(): void;
   warn(error: LanternError): void;
-  valve(sender: RTCRtpSender): Valve;
+  valve(sender: RTCRtpSender, needsKeyframe: () => void): Valve;
   /** A negotiation failed, so this connection is of no more use. */
   broken(cause: unknown): void;
 }
@@ -172,7 +173,13 @@ export class Peer {
    * Adds a sender under the given MID, which must be above all earlier ones. Firefox numbers one offer's
    * new sections in any order once it has stopped ones to reuse, so the sender gets an offer of its own.
    */
-  addSender(mid: number, codec: Codec, layers: readonly Encoding[], stereo: boolean): Promise<void> {
+  addSender(
+    mid: number,
+    codec: Codec,
+    layers: readonly Encoding[],
+    stereo: boolean,
+    needsKeyframe: () => void,
+  ): Promise<void> {
     if (stereo) this.#stereo.add(mid);
     const sendEncodings = layers.map(({ rid, scale, bitrate }) => ({
       maxBitrate: bitrate,
@@ -183,7 +190,9 @@ export class Peer {
       await this.#skipMids(mid - this.#mids);
       this.#mids = mid + 1;
       const transceiver = add(this.connection, [codec], { direction: "sendonly", sendEncodings });
-      const valve = codec === "opus" ? this.listener.valve(transceiver.sender) : undefined;
+      // Firefox disables a track on another thread, too late for a picture that is drawn right after a mute.
+      const valve =
+        codec === "opus" || isFirefox() ? this.listener.valve(transceiver.sender, needsKeyframe) : undefined;
       await this.#exchange();
       if (transceiver.mid !== String(mid)) throw new Error(`a sender got MID ${transceiver.mid}, not ${mid}`);
       this.#senders.set(mid, { transceiver, valve });
@@ -193,12 +202,13 @@ export class Peer {
   removeSender(mid: number): void {
     this.#enqueue(async () => {
       this.#senders.get(mid)?.transceiver.stop();
+      this.#senders.get(mid)?.valve?.close();
       this.#senders.delete(mid);
       await this.#exchange();
     });
   }
 
-  /** Gives a track, or none, to a sender that has been added. It does not wait for a negotiation. Muted sound is not sent. */
+  /** Gives a track, or none, to a sender that has been added. It does not wait for a negotiation. Nothing muted is sent. */
   async send(mid: number, track: MediaStreamTrack | null, muted: boolean): Promise<void> {
     const { transceiver: { sender } = {}, valve } = this.#senders.get(mid) ?? {};
     if (valve) valve.open = !muted;
@@ -214,6 +224,7 @@ export class Peer {
   }
 
   close(): void {
+    for (const { valve } of this.#senders.values()) valve?.close();
     this.#senders.clear();
     this.#abandon();
     this.connection.close();

@@ -140,9 +140,12 @@ export class Outlet implements Publication {
 
   connect(peer: Peer): void {
     this.#link = { peer, mid: this.mid };
-    peer.addSender(this.mid, this.codec, this.#layers, this.source === "screen_audio").then(() => {
-      this.#tune();
-    });
+    const stereo = this.source === "screen_audio";
+    peer
+      .addSender(this.mid, this.codec, this.#layers, stereo, () => this.forceKeyframe())
+      .then(() => {
+        this.#tune();
+      });
   }
 
   async setMuted(muted: boolean): Promise<void> {

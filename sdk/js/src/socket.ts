@@ -45,12 +45,16 @@ export function signalUrl(address: string): string {
   return url.href;
 }
 
+export function isFirefox(): boolean {
+  return !!globalThis.navigator?.userAgent.includes("Firefox");
+}
+
 /**
  * Firefox delays a WebSocket by up to a minute after failures at the same path, on top of our own back-off.
  * So after a few it is given other spellings of the path. Every fourth is plain, for a proxy that knows no other.
  */
 export function respell(url: string, failures: number): string {
-  if (failures < 3 || failures % 4 === 1 || !globalThis.navigator?.userAgent.includes("Firefox")) return url;
+  if (failures < 3 || failures % 4 === 1 || !isFirefox()) return url;
   const spell = (letter: string, place: number) =>
     (((failures % 63) + 1) >> place) & 1 ? `%${letter.charCodeAt(0).toString(16)}` : letter;
   return url.replace(/signal(?=\?|$)/, (word) => Array.from(word, spell).join(""));

@@ -100,6 +100,30 @@ test("Firefox sends tracks that are published together after an unpublish", asyn
   await Promise.all([host.sees("ada camera"), host.hears(1)]);
 });
 
+test("Firefox sends no picture from after a mute, however late it disables the track", async () => {
+  const { link, ada, host } = await call("firefox");
+  await ada.page.evaluate((camera) => probe.film(camera), large);
+  await host.sees("ada camera");
+  link.signallingCut = true;
+  const muted = await ada.page.evaluate(async () => {
+    // Here neither the track nor the encoder hears of it at all.
+    const camera = probe.publications.get("camera");
+    Object.defineProperty(camera?.track, "enabled", { set() {} });
+    const { setParameters } = RTCRtpSender.prototype;
+    RTCRtpSender.prototype.setParameters = async () => {};
+    camera?.setMuted(true);
+    const from = Date.now();
+    await new Promise((resolve) => setTimeout(resolve, 600));
+    RTCRtpSender.prototype.setParameters = setParameters;
+    camera?.setMuted(false);
+    return { from, until: Date.now() - 300 };
+  });
+  await host.sees("ada camera");
+  link.signallingCut = false;
+  const shown = (await host.shown(muted.from))["ada camera"] ?? [];
+  expect(shown.filter(({ captured = 0 }) => captured > muted.from && captured < muted.until)).toEqual([]);
+});
+
 test("Firefox builds a new connection after it has published 150 times", async () => {
   const link = new Link();
   const ada = await Participant.join(rig, "firefox", "many", "ada", { link });

@@ -42,8 +42,8 @@ export class GateThread {
     });
   }
 
-  valve(sender: RTCRtpSender): Valve {
-    return new Valve(this.#worker, sender);
+  valve(sender: RTCRtpSender, needsKeyframe: () => void): Valve {
+    return new Valve(this.#worker, sender, needsKeyframe);
   }
 
   /** Names the track that a video slot is about to be asked for. It may change to no other. */

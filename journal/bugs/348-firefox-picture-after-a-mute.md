@@ -1,0 +1,13 @@
+# 348. Firefox sent a picture that was drawn right after a mute
+
+**Found by** a model that tested the clients. 024a566's SDK has it too.
+
+**Showed as** a private picture that stayed in viewers' tiles, after 13 of 820 mutes on busy cores.
+
+**Cause,** by reading: Firefox disables a track, and stops an encoder, on other threads and a moment later.
+
+**Fix.** In Firefox video too passes the valve that drops muted sound. A layer that has lost a frame there goes on only from a keyframe, and asks for one.
+
+**Test.** "Firefox sends no picture from after a mute, however late it disables the track" failed before. `valve.test.ts` holds the rule for keyframes.
+
+**Cost.** Each frame that Firefox sends passes the SDK's worker thread.

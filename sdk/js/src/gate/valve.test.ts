@@ -1,0 +1,29 @@
+import { expect, test, vi } from "vitest";
+import { throughValve } from "./valve.js";
+
+test("a layer that lost a frame goes on from a keyframe, which is asked for once", async () => {
+  const port = { postMessage: vi.fn(), onmessage: (_: { data: boolean }) => {} };
+  const frame = (type: string, synchronizationSource: number) => ({
+    type,
+    getMetadata: () => ({ synchronizationSource }),
+  });
+  const { readable, writable } = throughValve<ReturnType<typeof frame>>(port as unknown as MessagePort);
+  const passed: string[] = [];
+  const write = ({ type, getMetadata }: ReturnType<typeof frame>) =>
+    void passed.push(`${type} ${getMetadata().synchronizationSource}`);
+  const done = readable.pipeTo(new WritableStream({ write }));
+  const writer = writable.getWriter();
+  await writer.write(frame("key", 1));
+  port.onmessage({ data: true });
+  for (const [type, layer] of [
+    ["delta", 1],
+    ["delta", 2],
+    ["delta", 1],
+    ["key", 1],
+    ["delta", 1],
+  ] as const)
+    await writer.write(frame(type, layer));
+  await Promise.all([writer.close(), done]);
+  expect(passed).toEqual(["delta 2", "key 1", "delta 1"]);
+  expect(port.postMessage).toHaveBeenCalledOnce();
+});
