@@ -19,3 +19,5 @@
 | Locked and Waiting room were ticked before the room had agreed, which in an outage can be long | The boxes follow the room | `door.test.ts` |
 
 The last two were found by a model that read the page's code.
+
+Each fix to the page and to `lantern dev` was later taken out, and its test then failed. The refusal of a fault during a wait, and the README, were not tried that way.
