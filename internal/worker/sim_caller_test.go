@@ -235,7 +235,7 @@ func (c *caller) closed(why *signalpb.Error) {
 	case signalpb.Error_CODE_UNAVAILABLE, signalpb.Error_CODE_FULL:
 		if s == nil {
 			w.require(c.v.stays[joinKey(room.HashSecret(c.secret))] == nil || c.v.undated, "P1", "the join of %s has committed, and is refused: %v", c.name, why)
-			c.join.refused = true
+			c.join.refused = w.now
 			c.begin(c.join)
 		}
 	case signalpb.Error_CODE_REJOIN:

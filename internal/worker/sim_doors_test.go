@@ -63,10 +63,10 @@ func (c *caller) turnedAway(why *signalpb.Error) {
 	own := v.stays[joinKey(room.HashSecret(c.secret))]
 	w.require(own == nil || own.until != 0 || own.meeting.interrupted, "P1", "the join of %s is in the room, and is told %v", c.name, why)
 	if why.Code == signalpb.Error_CODE_GONE {
-		w.require(own != nil || c.overtaken(), "P1", "%s is told %v, and nothing has come between", c.name, why)
+		w.require(own != nil || c.overtaken() || v.haunted(c), "P1", "%s is told %v, and nothing has come between", c.name, why)
 		return
 	}
-	if join.refused = true; why.Code == signalpb.Error_CODE_UNAUTHENTICATED {
+	if join.refused = w.now; why.Code == signalpb.Error_CODE_UNAUTHENTICATED {
 		w.seen["joins refused for their token"]++
 		m := join.waitedIn
 		w.require(w.now > join.token.expires, "P1", "the token of %s is refused before it expires", c.name)

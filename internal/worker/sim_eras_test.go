@@ -9,6 +9,8 @@ import (
 // venueBackup is a copy of the store's disks, and of what was true when it was made.
 type venueBackup struct {
 	batches []simBatch
+	// newest is the life of the last meeting that had begun.
+	newest uint64
 	chronicle
 }
 
@@ -24,14 +26,17 @@ func (c *chronicle) fork() chronicle {
 	for identity, s := range c.latest {
 		f.latest[identity] = new(*s)
 	}
-	f.log = &venueLog{events: slices.Clone(c.log.events)}
+	f.log = &venueLog{events: slices.Clone(c.log.events), firstLife: c.log.firstLife}
 	f.meeting = &venueMeeting{life: c.meeting.life, log: f.log, ended: c.meeting.ended, policy: c.meeting.policy, admitted: map[string]bool{}}
 	return f
 }
 
 func (v *venue) backUp() {
 	v.w.tell("the store's disks are copied")
-	v.backup = &venueBackup{slices.Clone(v.w.store.batches), v.fork()}
+	v.backup = &venueBackup{batches: slices.Clone(v.w.store.batches), chronicle: v.fork()}
+	if len(v.meetings) > 0 {
+		v.backup.newest = v.meetings[len(v.meetings)-1].life
+	}
 }
 
 // newEra stops the store, which comes back on the last copy of its disks, or else on its own.
@@ -48,6 +53,7 @@ func (v *venue) newEra(fromBackup bool) {
 		w.tell("the store begins a new era on the copy")
 		w.seen["eras"]++
 		for _, m := range v.meetings {
+			m.lost = m.lost || m.life > v.backup.newest
 			if !m.ended && !m.interrupted {
 				m.interrupted, m.endedAt = true, w.now
 			}

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -52,7 +53,8 @@ type removal struct{ decided, committed time.Duration }
 
 type venueLog struct {
 	// events is by position.
-	events []*signalpb.Event
+	events    []*signalpb.Event
+	firstLife uint64
 }
 
 type venueMeeting struct {
@@ -62,7 +64,9 @@ type venueMeeting struct {
 	endedAt time.Duration
 	// interrupted says that a new era has put its people out, and over that it has ended otherwise.
 	interrupted, over bool
-	stays             map[uint32]*stay
+	// lost says that the store went back to before it.
+	lost  bool
+	stays map[uint32]*stay
 	// admitted has the guests who were let in, until their place lapses.
 	admitted map[string]bool
 	policy   *signalpb.Policy
@@ -80,7 +84,8 @@ type askedJoin struct {
 	// It was first sent at at. Each repeat by a released client looks new, and the last was sent at renewed.
 	at, renewed time.Duration
 	guest       bool
-	refused     bool
+	// refused is when it was, or 0.
+	refused time.Duration
 	// waitedIn is the meeting whose waiting room its client was told of.
 	waitedIn *venueMeeting
 }
@@ -97,6 +102,8 @@ type stay struct {
 	meeting *venueMeeting
 	id      uint32
 	entered time.Duration
+	// ghost says that its client had gone on to another join, or was in by an earlier copy.
+	ghost bool
 	// Its feed has the positions after from, through until, which is 0 while it lasts.
 	from, until uint64
 	left        signalpb.Leave_Reason
@@ -168,6 +175,7 @@ func (v *venue) follow() {
 
 func (v *venue) begin(life uint64) {
 	last := v.meeting
+	v.log.firstLife = cmp.Or(v.log.firstLife, life)
 	v.meeting = &venueMeeting{life: life, log: v.log, stays: map[uint32]*stay{}, admitted: map[string]bool{}}
 	if last != nil && last.log == v.log && v.goesOn(last.life) {
 		v.meeting.policy = last.policy
@@ -205,7 +213,19 @@ const joinElsewhere = "a join elsewhere"
 
 // mayBeOver is whyOver with the ends that the store has lost, since a gateway may have seen them.
 func (v *venue) mayBeOver(s *stay) bool {
-	return v.whyOver(s) != "" || slices.ContainsFunc(v.meetings, func(m *venueMeeting) bool { return m.over && m.life >= s.meeting.life })
+	return v.whyOver(s) != "" || v.haunted(s.caller) || slices.ContainsFunc(v.meetings, func(m *venueMeeting) bool { return m.over && m.life >= s.meeting.life })
+}
+
+// haunted reports that a late copy of one of a caller's joins has got in, as it can through an older gateway.
+func (v *venue) haunted(c *caller) bool {
+	last := v.lastStay(c.identity)
+	return v.undated && last != nil && last.caller == c && last.ghost
+}
+
+// mayContinue is goesOn for a client that joins again by itself. If the store has lost
+// its meeting, only the log of a later one can show that the name has had an end since.
+func (v *venue) mayContinue(life uint64) bool {
+	return v.goesOn(life) || v.meetingOf(life).lost && v.lastEnd < v.log.firstLife
 }
 
 // whyOver returns what has put an end to a stay for good, or "" if its client may join again by itself.
@@ -298,16 +318,19 @@ func (v *venue) enter(m *venueMeeting, e *signalpb.Event, credentials *logpb.Cre
 	join, first := v.asked[key], v.stays[key]
 	last := v.lastStay(join.identity)
 	s := &stay{
-		askedJoin: join, meeting: m, id: e.GetJoined().Id, entered: w.now, from: e.Position, grants: credentials.Grants,
+		askedJoin: join, meeting: m, id: e.GetJoined().Id, entered: w.now, ghost: join != join.caller.join || join.caller.stay != nil,
+		from: e.Position, grants: credentials.Grants,
 		feed: map[uint64]bool{}, decided: map[uint64]bool{}, refusals: map[uint64]bool{},
 	}
 	// A new log can tell an old join only by its age.
 	w.require(first == nil || first.meeting.log != m.log && (v.undated || join.renewed > first.meeting.endedAt), "P1", "%s of %s takes effect twice", key, s.identity)
-	w.require(!join.refused || v.undated, "P1", "%s of %s was refused, and then commits", key, s.identity)
+	w.require(join.refused <= v.eraBegan || v.undated, "P1", "%s of %s was refused, and then commits", key, s.identity)
 	w.require(v.removed[s.identity].decided < join.token.issued, "P1", "%s gets in with a token from before a removal", s.identity)
-	w.require(join.waitedIn == nil || v.goesOn(join.waitedIn.life) || v.undated, "P1", "%s waited for one meeting, and enters another", s.identity)
-	w.require(join.previousLife == 0 || v.goesOn(join.previousLife), "P1", "%s joins again by itself, in another meeting", s.identity)
-	if join.previous != nil {
+	// A released client's guest names no meeting, and a new era forgets her.
+	unbound := join.waitedIn == nil || v.undated || join.caller.released && join.waitedIn.interrupted
+	w.require(unbound || v.goesOn(join.waitedIn.life), "P1", "%s waited for one meeting, and enters another", s.identity)
+	w.require(join.previousLife == 0 || v.mayContinue(join.previousLife), "P1", "%s joins again by itself, in another meeting", s.identity)
+	if join.previous != nil && v.goesOn(join.previousLife) {
 		// Through an older gateway, another page's stay looks like its own until that has made a request.
 		why := v.whyOver(join.previous)
 		w.require(why == "" || why == joinElsewhere && v.undated && len(last.decided) == 0, "P1", "%s joins again by itself, after %s", s.identity, why)
