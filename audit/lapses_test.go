@@ -15,7 +15,7 @@ func TestLapsesChangeNoOutcome(t *testing.T) {
 	for _, breach := range r.Breaches {
 		t.Error(breach.Text)
 	}
-	for _, lapse := range []string{"late-join", "repeated-join", "lost-grant", "absent-guest"} {
+	for _, lapse := range []string{"late-join", "late-request", "late-call", "repeated-join", "lost-grant", "absent-guest"} {
 		if !slices.Contains(r.Lapses, lapse) {
 			t.Errorf("no %s came to its check", lapse)
 		}

@@ -1,6 +1,7 @@
 package crowd
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -20,6 +21,8 @@ import (
 // whether it came to its check: a fault of the servers may take that moment away, but never change the outcome.
 var lapses = map[string]func(*lapse) bool{
 	"late-join":     (*lapse).lateJoin,
+	"late-request":  (*lapse).lateRequest,
+	"late-call":     (*lapse).lateCall,
 	"repeated-join": (*lapse).repeatedJoin,
 	"lost-grant":    (*lapse).lostGrant,
 	"absent-guest":  (*lapse).absentGuest,
@@ -141,7 +144,7 @@ func (l *lapse) finish(host *traveller) { l.want(l.decide(host.EndRoom), 0, "end
 
 // lateJoin lets Ada's first try arrive after her meeting has ended, and her resume after the next has begun.
 func (l *lapse) lateJoin() bool {
-	ada := l.arrive("ada", chatter, func(line *line) { line.holdsNext = true })
+	ada := l.arrive("ada", chatter, (*line).holdNext)
 	bob := l.arrive("bob", moderator, sound)
 	ada.cut()
 	l.finish(bob)
@@ -163,6 +166,54 @@ func (l *lapse) lateJoin() bool {
 		l.breach("a late copy of ada's join entered the next meeting: {%v}", roster)
 	}
 	l.finish(carol)
+	return true
+}
+
+// lateRequest lets Hal's first copies of two requests, and a resume that he gave up, arrive after he has undone one of them.
+func (l *lapse) lateRequest() bool {
+	host := l.arrive("host", moderator, sound)
+	defer l.finish(host)
+	hal := l.arrive("hal", chatter, sound)
+	hand := func(value string) *client.Request { return hal.SetAttributes(map[string]string{"hand": value}) }
+	hal.holdNext()
+	hal.stall()
+	hand("up")
+	outcome := hal.SendMessage(0, "once", nil).Wait(l.ctx)
+	if l.decide(func() *client.Request { return hand("down") }) != nil {
+		return false
+	}
+	hal.deliver()
+	sleep(l.ctx, 300*time.Millisecond)
+	l.say(hal, "afterwards")
+	if !l.within(longerThanAnyStorm, func() bool { return host.heard("afterwards") || host.invited.Load() }) {
+		l.breach("hal's message was acknowledged, and the host never got it")
+	}
+	if host.invited.Load() || hal.invited.Load() {
+		return false // One of them timed out.
+	}
+	heard, last := 0, ""
+	host.saw(func(e *signalpb.Event) bool {
+		if last = cmp.Or(e.GetAttributes().GetValues()["hand"], last); e.GetMessage().GetTopic() == "once" {
+			heard++
+		}
+		return false
+	})
+	if last != "down" || heard > 1 || (heard == 1) != (outcome == nil) {
+		l.breach("after late copies hal's hand is %s, and a message that gave %v came %d times", last, outcome, heard)
+	}
+	return true
+}
+
+// lateCall repeats the call that ended a meeting, under its key, once the next has begun.
+func (l *lapse) lateCall() bool {
+	l.arrive("host", moderator, sound)
+	first := l.call(http.MethodDelete, "", "")
+	sleep(l.ctx, rand.N(2*time.Second))
+	ivy := l.arrive("ivy", moderator, sound)
+	if again := l.call(http.MethodDelete, "", ""); again != first {
+		l.breach("ending gave %s, and its repeat in the next meeting %s", first, again)
+	}
+	l.finish(ivy)
 	return true
 }
 

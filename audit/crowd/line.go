@@ -1,6 +1,7 @@
 package crowd
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"net"
@@ -17,7 +18,7 @@ type line struct {
 	offline, deaf atomic.Bool
 
 	mu    sync.Mutex
-	conns []client.Conn
+	conns []*lossyConn
 	// holdsNext keeps the next hello back, and held is that one, on a connection that stays open.
 	holdsNext bool
 	held      *heldConn
@@ -29,7 +30,7 @@ func (l *line) cut() {
 	defer l.mu.Unlock()
 	l.offline.Store(true)
 	for _, c := range l.conns {
-		_ = c.Close()
+		_ = c.Conn.Close()
 	}
 	l.conns = nil
 }
@@ -58,14 +59,37 @@ func (l *line) dial(ctx context.Context, url string) (client.Conn, error) {
 		l.holdsNext, l.held = false, &heldConn{late: conn, hello: make(chan []byte, 1), closed: make(chan struct{})}
 		return l.held, nil
 	}
-	l.conns = append(l.conns, conn)
-	return lossyConn{conn, l}, nil
+	c := &lossyConn{Conn: conn, line: l}
+	l.conns = append(l.conns, c)
+	return c, nil
 }
 
-// deliver lets the hello that was held arrive. Its connection ends at the next cut.
+// stall holds back all that the client sends on the connections that it has, and their close.
+func (l *line) stall() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, c := range l.conns {
+		c.stalled = true
+	}
+}
+
+// holdNext keeps the next connection's hello back.
+func (l *line) holdNext() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.holdsNext = true
+}
+
+// deliver lets what was held back arrive. Those connections end at the next cut.
 func (l *line) deliver() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	for _, c := range l.conns {
+		for _, message := range c.backlog {
+			_ = c.Conn.Write(message) // The gateway may have given up.
+		}
+		c.backlog = nil
+	}
 	if l.held == nil {
 		return
 	}
@@ -74,15 +98,42 @@ func (l *line) deliver() {
 		_ = l.held.late.Write(hello) // The gateway may have given up.
 	default:
 	}
-	l.conns, l.held = append(l.conns, l.held.late), nil
+	l.conns, l.held = append(l.conns, &lossyConn{Conn: l.held.late}), nil
 }
 
 type lossyConn struct {
 	client.Conn
 	line *line
+	// These are guarded by the line's lock.
+	stalled bool
+	backlog [][]byte
 }
 
-func (c lossyConn) Read() ([]byte, error) {
+// holds reports whether the connection is stalled, and if so keeps any message.
+func (c *lossyConn) holds(message []byte) bool {
+	c.line.mu.Lock()
+	defer c.line.mu.Unlock()
+	if c.stalled && message != nil {
+		c.backlog = append(c.backlog, bytes.Clone(message))
+	}
+	return c.stalled
+}
+
+func (c *lossyConn) Write(message []byte) error {
+	if c.holds(message) {
+		return nil
+	}
+	return c.Conn.Write(message)
+}
+
+func (c *lossyConn) Close() error {
+	if c.holds(nil) {
+		return nil
+	}
+	return c.Conn.Close()
+}
+
+func (c *lossyConn) Read() ([]byte, error) {
 	for {
 		if message, err := c.Conn.Read(); err != nil || !c.line.deaf.Load() {
 			return message, err

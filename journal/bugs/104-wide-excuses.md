@@ -32,4 +32,5 @@ fault of that owner would do, and that a rolling restart counted. Both are mende
 The first route after such a takeover has no keys, and its SSRCs begin again, against the comment on `Route.ssrcs`. No packet is sent under it, so the judge lets that one pass.
 It also knows `Attached.missed` now, and so holds every taped person to [bug 16](016-repeated-join-misses-messages.md)'s fix.
 
-**The audit's lapses** are five scripted meetings in which a client's own network fails. With the second release's binary they found bugs 10, 16, 17 and 21, each in its first meeting.
+**The audit's lapses** are seven scripted meetings in which a client's own network fails. With the second release's binary they found bugs 10, 16, 17 and 21, each in its first meeting.
+Those of late requests and of a repeated call each caught a build without the rule that it tests.
