@@ -18,7 +18,7 @@ const (
 
 // planSpace takes the bytes of all rooms.
 func planSpace(s member.Space, rooms int64) lead.Space {
-	plan := lead.Space{Refuses: s.Quorum < rooms+segmentSlack}
+	plan := lead.Space{Refuses: s.Quorum < rooms+segmentSlack, Sheds: s.Quorum < min(rooms, segmentSlack)}
 	if s.Least < 2*rooms+spaceMargin {
 		plan.Log, plan.Spare = s.Log-segmentSlack, max(s.Quorum-segmentSlack, s.Quorum/8)
 	}
@@ -35,6 +35,9 @@ func (l *leader) tendSpace() {
 		slog.Error("most of the store's disks are nearly full, so new rooms are refused", "free_mb", space.Quorum>>20, "rooms_mb", l.table.Size()>>20)
 	} else if l.space.Refuses && !plan.Refuses {
 		slog.Info("new rooms are no longer refused for lack of disk space")
+	}
+	if plan.Sheds && !l.space.Sheds {
+		slog.Error("the rooms are about to fill most of the store's disks, so their oldest history gives way", "free_mb", space.Quorum>>20, "rooms_mb", l.table.Size()>>20)
 	}
 	l.space = plan
 	l.term.SetSpace(plan)

@@ -28,4 +28,9 @@ If no quorum has space for one copy and 64 MB, new rooms get `FULL` until it has
 **Later,** a model that tested the store filled disks of 260 MiB all the same. A trim was priced at a copy of every room, so the refusal came first and turned it off, while one ended room of a few kilobytes pinned the log.
 The leader now copies as many of the oldest rooms as free twice their size, refusal or not (`TestWhereSpaceIsShortTheRoomsThatPinTheLogAreCopiedIfThatPays`, and the finder's script).
 
-**Left.** Running meetings can still grow, and another program can take the rest. Such a node waits, says why on `/readyz`, loses nothing, and joins by itself when there is space.
+Running meetings' history could also outgrow the disks. With under 64 MB free on most, and less than the rooms take, each snapshot now leaves its room 1 MiB of it (`TestOnlyLongHistoriesGiveWayToFullDisks`).
+The owner keeps its own copy, so that shows only after a move, to a client who was away. Eighteen chatty rooms stopped a shard on disks of 150 MiB in 50 s. They now ran for two minutes, and drained with no rejoin.
+The review warned that dropping all history would have connected clients join again at the next move.
+
+**Left.** Rooms' states, and up to that much history in each, can still grow past the disks: `TestRunningMeetingsTakeNoMoreThanTheDisksHave` is expected to fail. Only holding writes back would stop it, and ceilings and the ends of meetings are writes too.
+A node with a full disk waits, says why on `/readyz`, loses nothing, and joins by itself when there is space.

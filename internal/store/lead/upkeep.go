@@ -10,6 +10,8 @@ const (
 	surveyEvery = time.Second
 	// shortRetention is the least age at which a room is copied for lack of space.
 	shortRetention = 500 * time.Millisecond
+	// scantHistory is several seconds of the busiest room, and so what connected clients need to follow a move.
+	scantHistory = 1 << 20
 	// Stale rooms and large snapshots are written at about 13 MB/s at most.
 	rewriteEvery = 10 * time.Millisecond
 	rewriteSize  = 128 << 10
@@ -19,6 +21,8 @@ const (
 type Space struct {
 	// Refuses means that they take no new rooms.
 	Refuses bool
+	// Sheds means that the rooms are about to fill them, so each keeps only scantHistory.
+	Sheds bool
 	// While one is short, Log is the bytes that a trim could free at most, and Spare those that copies may take.
 	Log, Spare int64
 }

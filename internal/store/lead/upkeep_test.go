@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/roomlog"
+	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -38,5 +40,38 @@ func TestWhereSpaceIsShortTheRoomsThatPinTheLogAreCopiedIfThatPays(t *testing.T)
 		if _, stale := s.term.survey(); !slices.Equal(stale, c.want) {
 			t.Errorf("%s, %v are copied", name, stale)
 		}
+	}
+}
+
+func TestOnlyLongHistoriesGiveWayToFullDisks(t *testing.T) {
+	const records = 8
+	for name, c := range map[string]struct {
+		each  int
+		sheds bool
+		first uint64
+	}{"with space": {scantHistory / 2, false, 1}, "a quiet room": {100, true, 1}, "a busy room": {scantHistory/2 - 100, true, records}} {
+		s, w, _, _ := withRoom(t)
+		s.keep(w)
+		for i := range uint64(records) {
+			s.append(w, 1, 2+i, make([]byte, c.each))
+			s.commit()
+		}
+		s.term.SetSpace(Space{Sheds: c.sheds})
+		s.term.Handle(w, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Snapshot{Snapshot: &clusterpb.Snapshot{Room: "r", Epoch: 1, Position: records + 1, KeepFrom: 1}}})
+		if s.commit(); s.table.Room("r").First() != c.first {
+			t.Errorf("%s keeps its history from %d, want %d", name, s.table.Room("r").First(), c.first)
+		}
+	}
+}
+
+func TestRunningMeetingsTakeNoMoreThanTheDisksHave(t *testing.T) {
+	knownbug.Expect(t, "bytes to spare")
+	s, w, _, _ := withRoom(t)
+	s.keep(w)
+	space, before := Space{Refuses: true, Sheds: true, Spare: 1 << 10}, s.table.Size()
+	s.term.SetSpace(space)
+	s.append(w, 1, 2, make([]byte, 100<<10))
+	if s.commit(); int64(s.table.Size()-before) > space.Spare {
+		t.Errorf("a room grew by %d, with %d bytes to spare", s.table.Size()-before, space.Spare)
 	}
 }

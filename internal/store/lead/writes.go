@@ -55,8 +55,12 @@ func (t *Term) append(from *Peer, a *clusterpb.Append) {
 
 func (t *Term) snapshot(from *Peer, s *clusterpb.Snapshot) {
 	w := roomlog.Writer{Room: s.GetRoom(), Epoch: s.GetEpoch(), Worker: from.worker()}
+	keepFrom := s.GetKeepFrom()
+	if room := t.table.Room(w.Room); room != nil && t.space.Sheds {
+		keepFrom = max(keepFrom, room.FirstWithin(scantHistory))
+	}
 	// Nobody waits for a snapshot, so one that does not fit is only dropped.
-	if err := t.pendingBatch.Snapshot(w, s.GetPosition(), s.GetState(), s.GetKeepFrom()); errors.Is(err, roomlog.ErrFenced) {
+	if err := t.pendingBatch.Snapshot(w, s.GetPosition(), s.GetState(), keepFrom); errors.Is(err, roomlog.ErrFenced) {
 		t.refuse(from, w, err)
 	}
 }
