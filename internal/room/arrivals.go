@@ -167,6 +167,7 @@ func (s *State) trackArrivals(entry *logpb.Entry) {
 		}
 	case event.GetEnded().GetReason() == signalpb.End_REASON_STORE_RESET:
 		// The meeting goes on in another, which its people are to join afresh.
+		s.noteInterruptedGuests(entry.TimeUs)
 		a.HorizonUs, a.NextHorizonUs, a.Guests = entry.TimeUs, 0, nil
 	case event.GetEnded() != nil:
 		if len(a.Guests) > 0 {

@@ -65,9 +65,12 @@ func answers(straggler *logpb.Straggler, admission *clusterpb.Admission, now tim
 
 // straggles reports whether a join is for a meeting that has ended, or for a stay that another has replaced.
 func (s *State) straggles(secret []byte, admission *clusterpb.Admission, now time.Duration) bool {
-	hash := hashStart(HashSecret(secret))
-	return s.Remembers() && slices.ContainsFunc(s.arrivals.GetStragglers(), func(straggler *logpb.Straggler) bool {
-		return straggler.Secret == hash && straggler.CutoffUs != 0 || answers(straggler, admission, now)
+	if !s.Remembers() || len(s.arrivals.GetStragglers()) == 0 {
+		return false
+	}
+	hash, asGuest := hashStart(HashSecret(secret)), guestHash(secret, admission)
+	return slices.ContainsFunc(s.arrivals.Stragglers, func(straggler *logpb.Straggler) bool {
+		return (straggler.Secret == hash || straggler.Secret == asGuest) && straggler.CutoffUs != 0 || answers(straggler, admission, now)
 	})
 }
 
@@ -107,6 +110,13 @@ func (s *State) noteUnanswered(members []*logpb.Member, nowUs int64) {
 			untilUs := min(held.GetExpiresUs()-s.clockSkewUs, nowUs+longestGuestMemory.Microseconds())
 			s.addStraggler(&logpb.Straggler{Identity: identityHash(m.Participant.GetIdentity()), Secret: hashStart(held.GetSecretHash()), UntilUs: untilUs}, nowUs)
 		}
+	}
+}
+
+// noteInterruptedGuests takes a new era's end of the meeting, after which a released client's guest would be a newcomer to any.
+func (s *State) noteInterruptedGuests(nowUs int64) {
+	for _, hash := range s.arrivals.Guests {
+		s.addStraggler(&logpb.Straggler{Secret: hash, UntilUs: min(s.arrivals.GuestsExpireUs, nowUs+longestGuestMemory.Microseconds())}, nowUs)
 	}
 }
 

@@ -278,6 +278,25 @@ func TestAnEndedMeetingRemembersAReleasedClientsGuestWhileHerTokenLasts(t *testi
 	})
 }
 
+func TestAReleasedClientsGuestWhoSleptThroughAnEraWaitsForNoOtherMeeting(t *testing.T) {
+	for name, want := range map[string]signalpb.Error_Code{"it goes on": 0, "it has ended": codeGone} {
+		t.Run(name, func(t *testing.T) {
+			atDesk(t, func(d *desk) {
+				d.arrive(d.asking("host"))
+				guest := d.asking("eve")
+				guest.Admission.TakesMissed, guest.Admission.ExpiresUs = false, d.w.clock().Add(time.Hour).UnixMicro()
+				d.wait(guest).hangUp()
+				if d.newEra(false); want != 0 {
+					d.admin(`end {}`)
+				}
+				d.arrive(d.asking("carol"))
+				guest.Admission.AskedUs = d.w.clock().UnixMicro()
+				expect(t, "her repeat", d.wait(guest).closed.GetCode(), want)
+			})
+		})
+	}
+}
+
 func TestNoMeetingStartsInAnEndedLogWhileTheFleetMakesNoRooms(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		crowd := func(crowded bool) {

@@ -19,3 +19,6 @@ is known by her secret, which the log now has, and keeps for 10 minutes past the
 A released client whose join committed and went unanswered had the same fate, and we first called that hopeless too. But the log can see who may be such a one: a stay that ends with no keys and no request.
 Its secret is now kept, with the log, while its token lasts and for a day at most (`room/stragglers.go`). After the meeting's end, or a later join of its identity, the repeat gets `GONE`, where `REJOIN` would bring it in afresh.
 `TestAReleasedClientsUnansweredJoinStaysInItsMeeting` failed before. A join that never reached an owner was in no meeting, and is a newcomer's however late it comes.
+
+The seeded simulation of eras found that a new era dropped the guests' secrets, so such a guest could wait in the meeting after the one that continued hers. They are now kept in the same list
+(`TestAReleasedClientsGuestWhoSleptThroughAnEraWaitsForNoOtherMeeting` failed before).
