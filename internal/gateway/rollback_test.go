@@ -83,3 +83,12 @@ func TestAGatewayWithoutTheStorePassesOnATicketsCommit(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOwnerIsToldWhoServedAResume(t *testing.T) {
+	inRig(t, 2, func(t *testing.T, r *rig) {
+		r.restore(3).resume(r.url)
+		if got := r.workers[0].next().GetAttach(); got.GetServed() != firstEpoch+2 || got.GetServedBy() != r.workers[1].who.GetId() {
+			t.Errorf("the owner gets %v", got)
+		}
+	})
+}

@@ -23,7 +23,7 @@ func (s *State) Claim(claim *logpb.Claim) {
 	s.position++
 	s.enterEpoch(claim)
 	s.enterHistory(claim)
-	s.predecessors = s.predecessors.after(claim)
+	s.predecessors, s.tenures = s.predecessors.after(claim), s.tenures.after(claim)
 	for _, m := range s.members {
 		if m.Progress == nil {
 			continue

@@ -58,7 +58,7 @@ func (s *State) Forked(resume *clusterpb.Resumption) bool {
 		}
 	}
 	// A position in an earlier meeting may be of an earlier log.
-	return s.Lost(served, resume.Position) && (life == 0 || !s.Life().Follows(life))
+	return (s.Lost(served, resume.Position) || s.tenures.deny(resume.Served, resume.ServedBy)) && (life == 0 || !s.Life().Follows(life))
 }
 
 // Invites reports whether a secret's holder, whose feed is lost, may be told to join again.

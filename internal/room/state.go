@@ -46,6 +46,7 @@ type State struct {
 	commands      commandMemory
 	removals      removals
 	departed      []uint64
+	tenures       tenures
 	// interruptions has the last id of each of the last meetings that a new era ended.
 	interruptions []*logpb.Former
 	// arrivals is nil unless the log Remembers.
@@ -77,7 +78,7 @@ func restore(from *logpb.State) *State {
 			life: Life(from.Life), ended: from.Ended, endedIn: Epoch(from.EndedIn), endReason: from.EndReason, interrupted: from.Interrupted,
 			first: Life(from.FirstLife), lostFrom: Epoch(from.LostFrom), lostUntil: Epoch(from.LostUntil), endedThrough: Epoch(from.EndedThrough),
 		},
-		interruptions: from.Interruptions, clockSkewUs: from.ClockSkewUs, issuerAheadUs: from.IssuerAheadUs,
+		interruptions: from.Interruptions, tenures: from.Tenures, clockSkewUs: from.ClockSkewUs, issuerAheadUs: from.IssuerAheadUs,
 		custody: restoreCustody(from), predecessors: from.Predecessors,
 		entrance: entrance{policy: from.Policy, guests: from.Guests, returning: restorePlaces(from.Returning)}, bygones: restoreBygones(from),
 		commands: commandMemory{byID: map[uint64]*logpb.Command{}, repeatableUntilUs: from.RepeatableUntilUs}, removals: removals{},
@@ -123,7 +124,7 @@ func (s *State) Snapshot() *logpb.State {
 		History: s.custody.history, Unvouched: s.custody.unvouched, Breaks: s.custody.breaks, Predecessors: s.predecessors,
 		BudgetUntilUs: s.budgetUntilUs, ClockSkewUs: s.clockSkewUs, Returning: s.entrance.returning.sorted(),
 		EndedThrough: uint64(s.meeting.endedThrough), LostUntil: uint64(s.meeting.lostUntil), Sleepers: s.bygones.sleepers(), Interruptions: s.interruptions,
-		Members: s.Members(), Tracks: s.Tracks(),
+		Tenures: s.tenures, Members: s.Members(), Tracks: s.Tracks(),
 	}
 }
 

@@ -20,13 +20,19 @@ const (
 // lack changes that were acknowledged, so it claims every room again, for the same
 // owner, under the era's first epoch.
 func Fence(t *Table, era uint32, time int64) []byte {
+	return FenceCopy(t, era, time, era != t.header.Era)
+}
+
+// FenceCopy is Fence for a caller that knows whether the log may have gone back to where it ends now. A witness
+// can show that much later, when rooms have been deleted that passed the epochs of those which were lost.
+func FenceCopy(t *Table, era uint32, time int64, copyEnds bool) []byte {
 	d := &PendingBatch{table: t, Header: t.header, format: plainFormat}
 	d.Header.Time = max(time, t.header.Time+1)
+	if copyEnds && uint32(t.header.Floor) != 0 { // Otherwise it is where an era's epochs start, and no room's.
+		d.Header.EndedThrough = t.header.Floor
+	}
 	if era != t.header.Era {
 		era = max(era, uint32(t.header.Floor>>eraShift)+1) // A change of shards lifts the floor past its era.
-		if uint32(t.header.Floor) != 0 {                   // Otherwise it is where an era's epochs start, and no room's.
-			d.Header.EndedThrough = t.header.Floor
-		}
 		if d.Header.Notice = NoticeOwed; t.header.Era == 0 {
 			d.Header.Notice = NoticeIfWitnessed
 		}

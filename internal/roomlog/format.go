@@ -61,7 +61,7 @@ type Header struct {
 	Time int64
 	// Floor is the highest epoch of any room that was deleted.
 	Floor uint64
-	// EndedThrough is the highest epoch of any room that was deleted before the era. One that the era lost had
+	// EndedThrough is the highest epoch of any room that was deleted before the log could last go back. A lost one had
 	// higher epochs. Its halves lie above the 32 bits of Era and of Shard, where older builds drop them.
 	EndedThrough uint64
 	// Shard and Shards say how rooms were hashed; Shards is 0 before the first room.

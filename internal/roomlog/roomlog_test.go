@@ -194,6 +194,25 @@ func TestEpochsNeverRepeat(t *testing.T) {
 	}
 }
 
+func TestAnEraThatAWitnessStartsLateTakesNoLostRoomForDeleted(t *testing.T) {
+	s := newShard(t)
+	deleteOne := func() uint64 {
+		w := s.claim("r", 7)
+		s.expect(s.Delete(w), nil)
+		s.commit()
+		return w.Epoch
+	}
+	inCopy := deleteOne()
+	s.apply(FenceCopy(s.table, 1, 0, true))
+	deleteOne()
+	s.apply(FenceCopy(s.table, 2, 0, false))
+	s.claim("r", 7)
+	s.commit()
+	if got := s.table.Room("r").Claim.GetEndedThrough(); got != inCopy {
+		t.Errorf("rooms count as deleted through epoch %d, and not %d", got, inCopy)
+	}
+}
+
 // Disks hold batches like this, in which a new era was the end of every room.
 func TestStoredEraOfFormatOneDropsTheRooms(t *testing.T) {
 	s := newShard(t)

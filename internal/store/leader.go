@@ -152,7 +152,8 @@ func (l *leader) fence(ctx context.Context) error {
 		now := time.Now()
 		previous := l.table.Header()
 		l.raftTerm = l.member.Term()
-		batch := roomlog.Fence(l.table, l.member.EraOfFence(previous.Era, uint64(l.batchlog.Revision())), l.clock.at(now))
+		revision := uint64(l.batchlog.Revision())
+		batch := roomlog.FenceCopy(l.table, l.member.EraOfFence(previous.Era, revision), l.clock.at(now), l.member.Kept(revision))
 		switch err := l.commit(ctx, batch); {
 		case errors.Is(err, batchlog.ErrFenced):
 			continue

@@ -82,7 +82,7 @@ func isAhead(heard *clusterpb.LeaderHeartbeat, term, progress uint64) bool {
 func (l *leader) startEra(ctx context.Context) error {
 	now := time.Now()
 	era := member.EraAfter(max(l.table.Header().Era, l.latestEra), now)
-	batch := roomlog.Fence(l.table, era, l.clock.at(now))
+	batch := roomlog.FenceCopy(l.table, era, l.clock.at(now), false)
 	if err := l.commit(ctx, batch); err != nil {
 		slog.Warn("a commit failed, which ends the term", "term", l.number, "error", err)
 		return nil

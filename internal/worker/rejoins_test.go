@@ -173,6 +173,24 @@ func TestAResumeWithoutATicketCrossesNoBreak(t *testing.T) {
 	})
 }
 
+// The lost history had the break's epoch too, and the room has since moved past it.
+func TestAResumeFromALostClaimCrossesNoBreak(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		host, ada := d.join(d.pass("host")), d.join(d.pass("ada"))
+		d.breakLog()
+		claim := d.claim()
+		host, _ = host.resume(), ada.resume()
+		host.ask(`message {}`)
+		d.w.run(snapshotInterval + time.Second)
+		d.move((*simWorker).drain)
+		resume := func(worker uint64) *deskSession {
+			return d.attach(&clusterpb.Attach{Secret: ada.secret, Participant: ada.attached.GetParticipant(), Position: host.position, Served: claim.Epoch, ServedBy: worker})
+		}
+		expect(t, "one from this log's claim", resume(claim.Owner.Id).attached != nil, true)
+		expect(t, "one from the lost claim", resume(claim.Owner.Id+100).closed.GetCode(), codeRejoin)
+	})
+}
+
 func TestAGuestWaitsOnInARoomThatHasLostItsPolicy(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		life := d.join(d.pass("host")).attached.GetLife()

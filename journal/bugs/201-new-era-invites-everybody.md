@@ -37,7 +37,8 @@ So in any list of rooms, a meeting that is missing has ended if its epoch is no 
 - A gateway that lives through the era (`directory/past.go`). That covers the loss of every disk.
 
 `TestAMeetingWhoseLogWentBeforeAnEraIsNotTakenUpAgain` and `TestANewEraInvitesNobodyWhoseMeetingIsKnownToHaveEnded` failed before. A batch grows by up to 10 bytes.
-A restored store that runs with no witness can delete rooms, and so pass a lost meeting's epoch. That takes 30 s in which none of its people came, which ends any meeting.
+A model that reviewed this saw that a restored store can run with no witness, and delete rooms until it has passed a lost meeting's epoch. So the number is taken when the nodes have compared logs,
+and not when a witness starts the era (`TestAnEraThatAWitnessStartsLateTakesNoLostRoomForDeleted`).
 
 **No fix** if the copy lacks the log's deletion, and the client's gateway did not see it either. All that is left is then as it would be had the meeting run until the era, when its people must be let back.
 The client needs a fresh token in that case, which its app can deny. `TestAMeetingWhoseEndWasLostIsNotTakenUpAgain` is marked as expected to fail.

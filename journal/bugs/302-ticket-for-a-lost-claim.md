@@ -14,4 +14,8 @@ Whoever was served under a claim that it lacks waits 2 s for an era. She is then
 
 **Tests.** `TestAGatewayWithoutTheStorePassesOnATicketsCommit` and `TestATicketForALostClaimStallsNobody` failed before. On real processes all 12 are back in a new era, and in the second case the three calls end with that reason.
 
-**Cost.** None in a sound store.
+**Later.** Once the room's epoch had passed the lost one, such clients resumed, and their feeds went on in another log. A model that tested the fix showed that with a gateway that was cut off across a drain,
+and with tickets of 024a566, whose commit is older than their claim or missing. Epochs alone cannot tell two histories apart, but their workers can: one that lived in both would have started an era.
+The log now lists who had its last 16 epochs, and a resume says who served it (`room/owners.go`). `TestAResumeFromALostClaimCrossesNoBreak` failed before. It needs the resume's gateway and worker upgraded.
+
+**Cost.** Up to 350 bytes in a room's snapshot, and 10 in each resume.

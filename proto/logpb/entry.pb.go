@@ -1913,6 +1913,8 @@ type State struct {
 	Sleepers []*Former `protobuf:"bytes,96,rep,name=sleepers,proto3" json:"sleepers,omitempty"`
 	// For each of the last meetings that a new era ended: only its life, and the last id that the log has of it. From version 3.
 	Interruptions []*Former `protobuf:"bytes,97,rep,name=interruptions,proto3" json:"interruptions,omitempty"`
+	// Those of the last claims, oldest first. No entry depends on them.
+	Tenures       []*Tenure `protobuf:"bytes,98,rep,name=tenures,proto3" json:"tenures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2220,6 +2222,66 @@ func (x *State) GetInterruptions() []*Former {
 	return nil
 }
 
+func (x *State) GetTenures() []*Tenure {
+	if x != nil {
+		return x.Tenures
+	}
+	return nil
+}
+
+// Tenure says which worker had an epoch.
+type Tenure struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Worker        uint64                 `protobuf:"fixed64,2,opt,name=worker,proto3" json:"worker,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tenure) Reset() {
+	*x = Tenure{}
+	mi := &file_logpb_entry_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tenure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tenure) ProtoMessage() {}
+
+func (x *Tenure) ProtoReflect() protoreflect.Message {
+	mi := &file_logpb_entry_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tenure.ProtoReflect.Descriptor instead.
+func (*Tenure) Descriptor() ([]byte, []int) {
+	return file_logpb_entry_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Tenure) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Tenure) GetWorker() uint64 {
+	if x != nil {
+		return x.Worker
+	}
+	return 0
+}
+
 // Predecessor is an earlier owner that may still be forwarding.
 type Predecessor struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2237,7 +2299,7 @@ type Predecessor struct {
 
 func (x *Predecessor) Reset() {
 	*x = Predecessor{}
-	mi := &file_logpb_entry_proto_msgTypes[18]
+	mi := &file_logpb_entry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2249,7 +2311,7 @@ func (x *Predecessor) String() string {
 func (*Predecessor) ProtoMessage() {}
 
 func (x *Predecessor) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[18]
+	mi := &file_logpb_entry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2262,7 +2324,7 @@ func (x *Predecessor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Predecessor.ProtoReflect.Descriptor instead.
 func (*Predecessor) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{18}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Predecessor) GetWorker() *Worker {
@@ -2311,7 +2373,7 @@ type Break struct {
 
 func (x *Break) Reset() {
 	*x = Break{}
-	mi := &file_logpb_entry_proto_msgTypes[19]
+	mi := &file_logpb_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2323,7 +2385,7 @@ func (x *Break) String() string {
 func (*Break) ProtoMessage() {}
 
 func (x *Break) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[19]
+	mi := &file_logpb_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2336,7 +2398,7 @@ func (x *Break) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Break.ProtoReflect.Descriptor instead.
 func (*Break) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{19}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Break) GetEpoch() uint64 {
@@ -2391,7 +2453,7 @@ type Former struct {
 
 func (x *Former) Reset() {
 	*x = Former{}
-	mi := &file_logpb_entry_proto_msgTypes[20]
+	mi := &file_logpb_entry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2403,7 +2465,7 @@ func (x *Former) String() string {
 func (*Former) ProtoMessage() {}
 
 func (x *Former) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[20]
+	mi := &file_logpb_entry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2416,7 +2478,7 @@ func (x *Former) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Former.ProtoReflect.Descriptor instead.
 func (*Former) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{20}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Former) GetIdentity() string {
@@ -2563,7 +2625,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_logpb_entry_proto_msgTypes[21]
+	mi := &file_logpb_entry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2575,7 +2637,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[21]
+	mi := &file_logpb_entry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2588,7 +2650,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{21}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Removal) GetIdentity() string {
@@ -2640,7 +2702,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_logpb_entry_proto_msgTypes[22]
+	mi := &file_logpb_entry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2652,7 +2714,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[22]
+	mi := &file_logpb_entry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2665,7 +2727,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{22}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Command) GetId() uint64 {
@@ -2740,7 +2802,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_logpb_entry_proto_msgTypes[23]
+	mi := &file_logpb_entry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2752,7 +2814,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[23]
+	mi := &file_logpb_entry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2765,7 +2827,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{23}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Member) GetParticipant() *signalpb.Participant {
@@ -3076,7 +3138,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\ttimestamp\x18\x06 \x01(\rR\ttimestamp\x12\x17\n" +
 	"\atime_us\x18\a \x01(\x03R\x06timeUs\x12\x16\n" +
 	"\x06paused\x18\b \x01(\bR\x06paused\x12%\n" +
-	"\x0eparameter_sets\x18\t \x01(\fR\rparameterSets\"\xf5\v\n" +
+	"\x0eparameter_sets\x18\t \x01(\fR\rparameterSets\"\xa4\f\n" +
 	"\x05State\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x121\n" +
@@ -3120,7 +3182,11 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
 	"lost_until\x18_ \x01(\x04R\tlostUntil\x12/\n" +
 	"\bsleepers\x18` \x03(\v2\x13.lantern.log.FormerR\bsleepers\x129\n" +
-	"\rinterruptions\x18a \x03(\v2\x13.lantern.log.FormerR\rinterruptions\"\xb2\x01\n" +
+	"\rinterruptions\x18a \x03(\v2\x13.lantern.log.FormerR\rinterruptions\x12-\n" +
+	"\atenures\x18b \x03(\v2\x13.lantern.log.TenureR\atenures\"6\n" +
+	"\x06Tenure\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x06worker\x18\x02 \x01(\x06R\x06worker\"\xb2\x01\n" +
 	"\vPredecessor\x12+\n" +
 	"\x06worker\x18\x01 \x01(\v2\x13.lantern.log.WorkerR\x06worker\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
@@ -3217,7 +3283,7 @@ func file_logpb_entry_proto_rawDescGZIP() []byte {
 	return file_logpb_entry_proto_rawDescData
 }
 
-var file_logpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_logpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_logpb_entry_proto_goTypes = []any{
 	(*Entry)(nil),                 // 0: lantern.log.Entry
 	(*Stay)(nil),                  // 1: lantern.log.Stay
@@ -3237,33 +3303,34 @@ var file_logpb_entry_proto_goTypes = []any{
 	(*Block)(nil),                 // 15: lantern.log.Block
 	(*Inbound)(nil),               // 16: lantern.log.Inbound
 	(*State)(nil),                 // 17: lantern.log.State
-	(*Predecessor)(nil),           // 18: lantern.log.Predecessor
-	(*Break)(nil),                 // 19: lantern.log.Break
-	(*Former)(nil),                // 20: lantern.log.Former
-	(*Removal)(nil),               // 21: lantern.log.Removal
-	(*Command)(nil),               // 22: lantern.log.Command
-	(*Member)(nil),                // 23: lantern.log.Member
-	nil,                           // 24: lantern.log.Former.AdminAttributesEntry
-	nil,                           // 25: lantern.log.Former.RulingsEntry
-	nil,                           // 26: lantern.log.Member.RulingsEntry
-	(*signalpb.Event)(nil),        // 27: lantern.signal.Event
-	(*signalpb.Transport)(nil),    // 28: lantern.signal.Transport
-	(*signalpb.Grants)(nil),       // 29: lantern.signal.Grants
-	(*signalpb.GrantsChange)(nil), // 30: lantern.signal.GrantsChange
-	(*signalpb.Guest)(nil),        // 31: lantern.signal.Guest
-	(*signalpb.Track)(nil),        // 32: lantern.signal.Track
-	(signalpb.End_Reason)(0),      // 33: lantern.signal.End.Reason
-	(*signalpb.Policy)(nil),       // 34: lantern.signal.Policy
-	(*Worker)(nil),                // 35: lantern.log.Worker
-	(signalpb.Source)(0),          // 36: lantern.signal.Source
-	(*signalpb.Participant)(nil),  // 37: lantern.signal.Participant
-	(*signalpb.Subscription)(nil), // 38: lantern.signal.Subscription
+	(*Tenure)(nil),                // 18: lantern.log.Tenure
+	(*Predecessor)(nil),           // 19: lantern.log.Predecessor
+	(*Break)(nil),                 // 20: lantern.log.Break
+	(*Former)(nil),                // 21: lantern.log.Former
+	(*Removal)(nil),               // 22: lantern.log.Removal
+	(*Command)(nil),               // 23: lantern.log.Command
+	(*Member)(nil),                // 24: lantern.log.Member
+	nil,                           // 25: lantern.log.Former.AdminAttributesEntry
+	nil,                           // 26: lantern.log.Former.RulingsEntry
+	nil,                           // 27: lantern.log.Member.RulingsEntry
+	(*signalpb.Event)(nil),        // 28: lantern.signal.Event
+	(*signalpb.Transport)(nil),    // 29: lantern.signal.Transport
+	(*signalpb.Grants)(nil),       // 30: lantern.signal.Grants
+	(*signalpb.GrantsChange)(nil), // 31: lantern.signal.GrantsChange
+	(*signalpb.Guest)(nil),        // 32: lantern.signal.Guest
+	(*signalpb.Track)(nil),        // 33: lantern.signal.Track
+	(signalpb.End_Reason)(0),      // 34: lantern.signal.End.Reason
+	(*signalpb.Policy)(nil),       // 35: lantern.signal.Policy
+	(*Worker)(nil),                // 36: lantern.log.Worker
+	(signalpb.Source)(0),          // 37: lantern.signal.Source
+	(*signalpb.Participant)(nil),  // 38: lantern.signal.Participant
+	(*signalpb.Subscription)(nil), // 39: lantern.signal.Subscription
 }
 var file_logpb_entry_proto_depIdxs = []int32{
-	27, // 0: lantern.log.Entry.event:type_name -> lantern.signal.Event
+	28, // 0: lantern.log.Entry.event:type_name -> lantern.signal.Event
 	5,  // 1: lantern.log.Entry.opened:type_name -> lantern.log.Settings
 	6,  // 2: lantern.log.Entry.credentials:type_name -> lantern.log.Credentials
-	28, // 3: lantern.log.Entry.transport:type_name -> lantern.signal.Transport
+	29, // 3: lantern.log.Entry.transport:type_name -> lantern.signal.Transport
 	11, // 4: lantern.log.Entry.keys:type_name -> lantern.log.Keys
 	12, // 5: lantern.log.Entry.checkpoint:type_name -> lantern.log.Checkpoint
 	4,  // 6: lantern.log.Entry.presence:type_name -> lantern.log.Presence
@@ -3271,18 +3338,18 @@ var file_logpb_entry_proto_depIdxs = []int32{
 	10, // 8: lantern.log.Entry.guest:type_name -> lantern.log.Guest
 	3,  // 9: lantern.log.Entry.straggler:type_name -> lantern.log.Straggler
 	1,  // 10: lantern.log.Entry.stays:type_name -> lantern.log.Stay
-	29, // 11: lantern.log.Stay.grants:type_name -> lantern.signal.Grants
+	30, // 11: lantern.log.Stay.grants:type_name -> lantern.signal.Grants
 	3,  // 12: lantern.log.Arrivals.stragglers:type_name -> lantern.log.Straggler
-	29, // 13: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
-	28, // 14: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
+	30, // 13: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
+	29, // 14: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
 	7,  // 15: lantern.log.Credentials.override:type_name -> lantern.log.Override
-	29, // 16: lantern.log.Override.signed:type_name -> lantern.signal.Grants
-	30, // 17: lantern.log.Override.change:type_name -> lantern.signal.GrantsChange
-	29, // 18: lantern.log.Override.decided_for:type_name -> lantern.signal.Grants
+	30, // 16: lantern.log.Override.signed:type_name -> lantern.signal.Grants
+	31, // 17: lantern.log.Override.change:type_name -> lantern.signal.GrantsChange
+	30, // 18: lantern.log.Override.decided_for:type_name -> lantern.signal.Grants
 	8,  // 19: lantern.log.Override.superseded:type_name -> lantern.log.Superseded
-	30, // 20: lantern.log.Superseded.denials:type_name -> lantern.signal.GrantsChange
-	29, // 21: lantern.log.Superseded.decided_for:type_name -> lantern.signal.Grants
-	31, // 22: lantern.log.Guest.guest:type_name -> lantern.signal.Guest
+	31, // 20: lantern.log.Superseded.denials:type_name -> lantern.signal.GrantsChange
+	30, // 21: lantern.log.Superseded.decided_for:type_name -> lantern.signal.Grants
+	32, // 22: lantern.log.Guest.guest:type_name -> lantern.signal.Guest
 	13, // 23: lantern.log.Checkpoint.progress:type_name -> lantern.log.Progress
 	14, // 24: lantern.log.Progress.slots:type_name -> lantern.log.Slot
 	16, // 25: lantern.log.Progress.inbound:type_name -> lantern.log.Inbound
@@ -3290,42 +3357,43 @@ var file_logpb_entry_proto_depIdxs = []int32{
 	15, // 27: lantern.log.Slot.rtx:type_name -> lantern.log.Block
 	15, // 28: lantern.log.Slot.rtcp:type_name -> lantern.log.Block
 	5,  // 29: lantern.log.State.settings:type_name -> lantern.log.Settings
-	23, // 30: lantern.log.State.members:type_name -> lantern.log.Member
-	32, // 31: lantern.log.State.tracks:type_name -> lantern.signal.Track
-	22, // 32: lantern.log.State.commands:type_name -> lantern.log.Command
-	33, // 33: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
-	21, // 34: lantern.log.State.removals:type_name -> lantern.log.Removal
-	20, // 35: lantern.log.State.formers:type_name -> lantern.log.Former
-	34, // 36: lantern.log.State.policy:type_name -> lantern.signal.Policy
+	24, // 30: lantern.log.State.members:type_name -> lantern.log.Member
+	33, // 31: lantern.log.State.tracks:type_name -> lantern.signal.Track
+	23, // 32: lantern.log.State.commands:type_name -> lantern.log.Command
+	34, // 33: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
+	22, // 34: lantern.log.State.removals:type_name -> lantern.log.Removal
+	21, // 35: lantern.log.State.formers:type_name -> lantern.log.Former
+	35, // 36: lantern.log.State.policy:type_name -> lantern.signal.Policy
 	10, // 37: lantern.log.State.guests:type_name -> lantern.log.Guest
 	2,  // 38: lantern.log.State.arrivals:type_name -> lantern.log.Arrivals
-	19, // 39: lantern.log.State.breaks:type_name -> lantern.log.Break
-	20, // 40: lantern.log.State.decided:type_name -> lantern.log.Former
-	31, // 41: lantern.log.State.returning:type_name -> lantern.signal.Guest
-	18, // 42: lantern.log.State.predecessors:type_name -> lantern.log.Predecessor
-	20, // 43: lantern.log.State.sleepers:type_name -> lantern.log.Former
-	20, // 44: lantern.log.State.interruptions:type_name -> lantern.log.Former
-	35, // 45: lantern.log.Predecessor.worker:type_name -> lantern.log.Worker
-	24, // 46: lantern.log.Former.admin_attributes:type_name -> lantern.log.Former.AdminAttributesEntry
-	7,  // 47: lantern.log.Former.override:type_name -> lantern.log.Override
-	36, // 48: lantern.log.Former.silenced:type_name -> lantern.signal.Source
-	25, // 49: lantern.log.Former.rulings:type_name -> lantern.log.Former.RulingsEntry
-	27, // 50: lantern.log.Command.outcome:type_name -> lantern.signal.Event
-	37, // 51: lantern.log.Member.participant:type_name -> lantern.signal.Participant
-	6,  // 52: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
-	38, // 53: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
-	13, // 54: lantern.log.Member.progress:type_name -> lantern.log.Progress
-	7,  // 55: lantern.log.Member.override:type_name -> lantern.log.Override
-	36, // 56: lantern.log.Member.silenced:type_name -> lantern.signal.Source
-	36, // 57: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
-	26, // 58: lantern.log.Member.rulings:type_name -> lantern.log.Member.RulingsEntry
-	9,  // 59: lantern.log.Former.RulingsEntry.value:type_name -> lantern.log.Ruling
-	9,  // 60: lantern.log.Member.RulingsEntry.value:type_name -> lantern.log.Ruling
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	20, // 39: lantern.log.State.breaks:type_name -> lantern.log.Break
+	21, // 40: lantern.log.State.decided:type_name -> lantern.log.Former
+	32, // 41: lantern.log.State.returning:type_name -> lantern.signal.Guest
+	19, // 42: lantern.log.State.predecessors:type_name -> lantern.log.Predecessor
+	21, // 43: lantern.log.State.sleepers:type_name -> lantern.log.Former
+	21, // 44: lantern.log.State.interruptions:type_name -> lantern.log.Former
+	18, // 45: lantern.log.State.tenures:type_name -> lantern.log.Tenure
+	36, // 46: lantern.log.Predecessor.worker:type_name -> lantern.log.Worker
+	25, // 47: lantern.log.Former.admin_attributes:type_name -> lantern.log.Former.AdminAttributesEntry
+	7,  // 48: lantern.log.Former.override:type_name -> lantern.log.Override
+	37, // 49: lantern.log.Former.silenced:type_name -> lantern.signal.Source
+	26, // 50: lantern.log.Former.rulings:type_name -> lantern.log.Former.RulingsEntry
+	28, // 51: lantern.log.Command.outcome:type_name -> lantern.signal.Event
+	38, // 52: lantern.log.Member.participant:type_name -> lantern.signal.Participant
+	6,  // 53: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
+	39, // 54: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
+	13, // 55: lantern.log.Member.progress:type_name -> lantern.log.Progress
+	7,  // 56: lantern.log.Member.override:type_name -> lantern.log.Override
+	37, // 57: lantern.log.Member.silenced:type_name -> lantern.signal.Source
+	37, // 58: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
+	27, // 59: lantern.log.Member.rulings:type_name -> lantern.log.Member.RulingsEntry
+	9,  // 60: lantern.log.Former.RulingsEntry.value:type_name -> lantern.log.Ruling
+	9,  // 61: lantern.log.Member.RulingsEntry.value:type_name -> lantern.log.Ruling
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_logpb_entry_proto_init() }
@@ -3361,7 +3429,7 @@ func file_logpb_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_logpb_entry_proto_rawDesc), len(file_logpb_entry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -79,7 +79,8 @@ func (r *Room) attach(now time.Time, s *Session, claim *logpb.Claim, store Store
 	if !s.joining() {
 		sub.resumes = append(sub.resumes, &clusterpb.Resumption{
 			Session: s.number, Secret: s.secret, Life: s.life, Participant: s.participant,
-			Position: s.position, Served: s.served.GetEpoch(), Fallback: claim != r.claim, Ssrcs: s.route.ssrcs, TransportSequence: s.route.sequence,
+			Position: s.position, Served: s.served.GetEpoch(), ServedBy: s.served.GetOwner().GetId(), Fallback: claim != r.claim,
+			Ssrcs: s.route.ssrcs, TransportSequence: s.route.sequence,
 		})
 		return
 	}
@@ -112,7 +113,8 @@ func resumeMessage(name string, epoch uint64, batch []*clusterpb.Resumption) *cl
 	one := batch[0]
 	return &clusterpb.ToWorker{Session: one.GetSession(), Kind: &clusterpb.ToWorker_Attach{Attach: &clusterpb.Attach{
 		Room: name, Epoch: epoch, Secret: one.GetSecret(), Life: one.GetLife(), Participant: one.GetParticipant(),
-		Position: one.GetPosition(), Served: one.GetServed(), Fallback: one.GetFallback(), Ssrcs: one.GetSsrcs(), TransportSequence: one.GetTransportSequence(),
+		Position: one.GetPosition(), Served: one.GetServed(), ServedBy: one.GetServedBy(), Fallback: one.GetFallback(),
+		Ssrcs: one.GetSsrcs(), TransportSequence: one.GetTransportSequence(),
 	}}}
 }
 

@@ -64,11 +64,17 @@ func (m *Member) Includes(term, revision uint64) bool {
 	return term < from.Term && from.Past.includes(logfile.Position{Term: term, Index: revision})
 }
 
+// Kept reports whether a revision is of the log that the nodes kept when they last compared theirs.
+func (m *Member) Kept(revision uint64) bool {
+	past := m.running().origin.Past
+	return len(past) > 0 && revision <= past[len(past)-1].After.Index
+}
+
 // EraOfFence returns the era for a batch that follows one of an era and a revision. A witness may have begun
 // that, which no stamp shows. If the clock has gone back since, the comparison's own new era is no higher.
 func (m *Member) EraOfFence(era uint32, revision uint64) uint32 {
 	from := m.running().origin
-	if from.NewEra && len(from.Past) > 0 && revision <= from.Past[len(from.Past)-1].After.Index {
+	if from.NewEra && m.Kept(revision) {
 		era++
 	}
 	return max(from.Era, era)
