@@ -47,7 +47,9 @@ func filmThroughACrash(t *testing.T, frames int, reports bool) (viewer *guest, g
 		camera.send(camera.frame(s.ticks(90), uint16(frame), frame == 0))
 		s.wait(ms)
 	}
+	named, _ := viewer.member.SSRCs()
 	s.crash(100 * ms)
+	viewer.member.RotatePast(named)
 	s.wait(20 * ms)
 	camera.send(camera.frame(s.ticks(90), uint16(frames), true))
 	s.wait(20 * ms)

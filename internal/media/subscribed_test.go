@@ -143,8 +143,16 @@ func TestAViewerThatSendsNoReportsKeepsItsSSRCAtACrash(t *testing.T) {
 	}
 }
 
-// No successor can tell her from a viewer that never reports.
+// A successor must not take her for a viewer that never reports.
 func TestAViewerWhoseDownlinkIsOutAcrossADrainGetsHerPictureBack(t *testing.T) {
+	loseTheDownlinkAcross(t, (*studio).drain)
+}
+
+func TestAViewerWhoseDownlinkIsOutAcrossACrashGetsHerPictureBack(t *testing.T) {
+	loseTheDownlinkAcross(t, func(s *studio) { s.crash(100 * ms) })
+}
+
+func loseTheDownlinkAcross(t *testing.T, handoff func(*studio)) {
 	s := newStudio(t)
 	camera, viewer := s.join(0).publish(signalpb.Codec_CODEC_VP8), s.join(0)
 	viewer.watch(0, camera)
@@ -157,7 +165,7 @@ func TestAViewerWhoseDownlinkIsOutAcrossADrainGetsHerPictureBack(t *testing.T) {
 	}
 	film(1000)
 	viewer.cutOff = true
-	s.drain()
+	handoff(s)
 	film(36_000)
 	viewer.cutOff = false
 	before := len(viewer.from(camera))

@@ -6,10 +6,6 @@
 
 **Cause.** An owner that has had no report from a member presumes that it has everything, for stacks that send none. She had nothing to report to the new owner, so her slot ran on past where she could count.
 
-**Fix.** A slot of such a member is offered a new SSRC when it nears that point, like any other. It is presumed only while that offer stands unconfirmed. So whoever confirms
-recovers, whether or not it ever reports, which also mends that item of [77](077-numbers-go-back.md). A stack that does neither goes on as before.
-The report proposed to log that a member reports. That would have left out those who had yet to be sent anything.
+**Fix.** A successor knows whether she has ever reported. The first fix offered a new SSRC to every member without reports, which caused [343](343-new-ssrc-without-reports.md).
 
 **Test.** `TestAViewerWhoseDownlinkIsOutAcrossADrainGetsHerPictureBack` failed before.
-
-**Cost.** A client that confirms SSRCs and sends no reports has its slots roll [now and then](343-new-ssrc-without-reports.md).

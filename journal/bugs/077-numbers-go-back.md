@@ -8,7 +8,7 @@
 | A recorder's transport-wide number went back in 10 of 60 takeovers | It was logged every 500 ms, once it had moved by 4,096, and a successor skips 6,144 | One that is 4,608 ahead is logged and announced at once, in a checkpoint that holds nothing else |
 | Picture ids went back above 120 frames a second | A successor skips by the time since they were logged | A slot that outruns that is logged |
 | H.264 whose parameter sets came once had no picture | They died with the owner | The log has them, up to 128 bytes |
-| A receiver that sends no reports stayed broken | See [72](072-presumed-after-a-handoff.md) | |
+| A receiver that sends no reports stayed broken | It is presumed to have what it lost | None: see [343](343-new-ssrc-without-reports.md) |
 
 Each of those old frames needs a segment, and a slot kept 24, so the first fix alone would have left a lost packet of the keyframe beyond repair. A screen's slot keeps them while their packets are cached.
 We did not hurry whole checkpoints: a large room would have made 30 a second, each with too short a sample of its publishers' delays. A regular checkpoint that finds another in flight now waits for it, and is not skipped.

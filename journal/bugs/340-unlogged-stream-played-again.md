@@ -12,6 +12,8 @@ P4 allows that for a stream that began just before a crash, but only until her f
 **Test.** `TestAStreamThatTheLogMissedIsNotPlayedAgainAfterALivePacket` failed before. It was not run on real processes.
 
 **What failed.** The second rule at first took in RTX streams, whose packets come in bursts and out of order, and a lost keyframe was no longer repaired.
+And a model that tested the fix lost 33,500 of a publisher's packets after a crash. Her live numbers then seemed to precede the first, and her next microphone was refused with no way out.
+The span now follows such a jump, and refusals that go on ask for new keys. `TestANewStreamIsHeardAfterACrashAndALongLoss` failed before.
 
 **Cost.** Two comparisons a packet. After a crash, a layer whose very first packet is overtaken needs another keyframe.
 

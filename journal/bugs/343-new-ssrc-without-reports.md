@@ -1,13 +1,16 @@
-# 343. A viewer that sends no reports was given a new SSRC at its first crash
+# 343. A viewer that sends no reports got a new SSRC at its first crash, or lost its picture
 
-**Found by** a model that compared the promises with 024a566's.
+**Found by** a model that compared the promises with 024a566's, and one that tested our first fix.
 
-**Showed as** a new SSRC at a crash once a slot had had 16,000 packets. At 1,000 packets a second the slot also stopped at 31,768, until the next keyframe.
+**Showed as** a new SSRC at a crash once a slot had had 16,000 packets. After 30,000, a viewer that confirms no SSRC lost its picture for good at any handoff.
 
-**Cause.** Since [72](072-presumed-after-a-handoff.md), such a viewer is presumed to have everything only while an offer of a new SSRC stands unconfirmed. That offer came at 30,000 packets, too late for a crash's jump, and for the wait for a keyframe.
+**Cause.** The fix for [72](072-presumed-after-a-handoff.md) offered such a viewer a new SSRC. A gateway names the highest SSRC that was offered, so a successor took the offer for a lost rotation, and waited for a `Confirm`.
 
-**Fix.** It comes while a jump still fits, at about 12,000 video packets.
+**Fix.** The log and the handoff state say whether a member has ever reported, as the known index of the worker's own RTCP, which older builds carry too. One that never has is presumed to have everything, as in 024a566,
+and is offered nothing. One that has is never presumed.
 
-**Test.** `TestAViewerThatSendsNoReportsKeepsItsSSRCAtACrash` failed before, in both ways. It was not run on real processes.
+**What failed.** We first made the offer sooner, so that it stood before a crash could force a rotation. That lost the picture sooner too. Its test had left out the SSRCs that a gateway names.
 
-**Cost.** A client that confirms SSRCs and sends no reports has a video slot roll every 12,000 packets.
+**Test.** `TestAViewerThatSendsNoReportsKeepsItsSSRCAtACrash` failed before.
+
+**Cost.** One more slot in one checkpoint of each member. A viewer who loses 32,768 packets before her first report needs a new transport, as P5 says.

@@ -10,4 +10,6 @@
 
 **Test.** "Firefox sends no picture from after a mute, however late it disables the track" failed before. `valve.test.ts` holds the rule for keyframes.
 
+With three copies of the tester's script on three cores, 1 of 360 mutes still did.
+
 **Cost.** Each frame that Firefox sends passes the SDK's worker thread.

@@ -48,6 +48,7 @@ type downlink struct {
 func (d *downlink) transportFeedback(packet feedback.Packet, now time.Duration) {
 	m := d.member
 	m.departure.fedBack = now
+	m.out.sender.NoteReport()
 	before, lost := d.Estimate(), d.Lost()
 	changed := d.Feedback(packet, now)
 	m.suffering.observe(d)

@@ -42,6 +42,8 @@ type uplink struct {
 	member    *Member
 	receiver  *index.Receiver
 	sequences sequences
+	// preceding are the refusals of packets from before that span.
+	preceding refusals
 	// inherited says that a crashed owner had these keys, and may have forwarded streams that the log never heard of.
 	inherited bool
 	// ntpOffset takes the member's wall clock to the room's; 0 until its first report.
@@ -106,7 +108,7 @@ func (u *uplink) receiveRTP(datagram []byte, now time.Duration) bool {
 	if sequence, ok := u.sequenceOf(header); ok {
 		// An old packet's number may seem to lie ahead, so only a timely one starts the span.
 		if u.sequences.first != 0 || in.layer != nil && !in.rtx && in.lateBy(header.Timestamp, now).Abs() <= 2*farLate {
-			u.sequences.add(sequence)
+			u.sequences.add(sequence, !first && !in.rtx && at == in.indexes.Highest())
 		}
 		m.acks.arrived(sequence, now)
 	}

@@ -27,9 +27,23 @@ const (
 type replayGuard struct {
 	unproven bool
 	// trusted says that the log had the stream's last index.
-	trusted bool
-	// The first and the last of a run of refusals.
-	refusedSince, refusedAt time.Duration
+	trusted  bool
+	refusals refusals
+}
+
+// refusals is the first and the last of a run.
+type refusals struct{ since, at time.Duration }
+
+func (r *refusals) add(connected, now time.Duration) {
+	// What came right after the takeover may have been on its way to the old owner.
+	if now-r.at > refusalPatience && r.at-connected < refusalPatience {
+		r.since = now
+	}
+	r.at = now
+}
+
+func (r *refusals) persist(now time.Duration) bool {
+	return r.at-r.since >= refusalPatience && now-r.at <= 2*refusalPatience
 }
 
 // replayed judges an authentic packet that no replay window covers. in is nil for an unknown stream.
@@ -42,6 +56,8 @@ func (u *uplink) replayed(in *inbound, header *rtp.Header, payload []byte, now t
 	}
 	// Whatever was sent before a packet that this owner has accepted went to an earlier one.
 	if sequence, ok := u.sequenceOf(header); ok && u.sequences.precedes(sequence) {
+		// After a long loss a live number seems so too.
+		u.preceding.add(u.member.connected, now)
 		return true
 	}
 	if !logged {
@@ -54,11 +70,7 @@ func (u *uplink) replayed(in *inbound, header *rtp.Header, payload []byte, now t
 		fence = u.member.room.started - maxLate
 	}
 	if in.unproven = now-in.lateBy(header.Timestamp, now) <= fence; in.unproven {
-		// What came right after the takeover may have been on its way to the old owner.
-		if now-in.refusedAt > refusalPatience && in.refusedAt-u.member.connected < refusalPatience {
-			in.refusedSince = now
-		}
-		in.refusedAt = now
+		in.refusals.add(u.member.connected, now)
 	}
 	return in.unproven
 }
@@ -77,20 +89,24 @@ func (u *uplink) trustPauses() {
 // Under new keys there is nothing to replay, so the member should make a new transport.
 func (m *Member) NeedsKeys(now time.Duration) bool {
 	for _, in := range m.sources.inbound {
-		if in.unproven && in.refusedAt-in.refusedSince >= refusalPatience && now-in.refusedAt <= 2*refusalPatience {
+		if in.unproven && in.refusals.persist(now) {
 			return true
 		}
 	}
-	return false
+	return m.uplink.preceding.persist(now)
 }
 
 // sequences is the span of transport-wide sequence numbers that a member has
 // sent to this owner. It is 0 to 0 before the first.
 type sequences struct{ first, newest uint64 }
 
-func (s *sequences) add(sequence uint16) {
+// add takes a packet's number. One that leads its stream and seems long before the first has followed a long loss.
+func (s *sequences) add(sequence uint16, leads bool) {
+	const overtaken = 512
 	if s.first == 0 {
 		s.first = indexBase + uint64(sequence)
+	} else if leads && s.precedes(sequence+overtaken) {
+		s.newest += uint64(sequence - uint16(s.newest))
 	}
 	s.newest = max(s.newest, index.Extend(max(s.newest, s.first), sequence))
 }

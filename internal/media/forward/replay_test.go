@@ -124,6 +124,27 @@ func TestAStreamThatTheLogMissedIsNotPlayedAgainAfterALivePacket(t *testing.T) {
 	}
 }
 
+func TestANewStreamIsHeardAfterACrashAndALongLoss(t *testing.T) {
+	for name, live := range map[string][]uint32{"at once beside a live one": {microphone}, "alone, under new keys": nil} {
+		t.Run(name, func(t *testing.T) {
+			b := newBench(t)
+			b.talk(time.Second, microphone)
+			b.handOff(logpb.Claim_CAUSE_FAILED)
+			b.wait(frame)
+			b.talk(time.Second, microphone)
+			b.sequences[0] += 33_500
+			b.talk(time.Second, live...)
+			lost := 0
+			for ; lost < 40 && !b.forwards(b.next(camera)); lost++ {
+				b.wait(frame)
+			}
+			if lost > 0 && live != nil || lost > 0 != b.members[0].NeedsKeys(b.now) {
+				t.Errorf("%d packets are lost, and it needs keys: %v", lost, b.members[0].NeedsKeys(b.now))
+			}
+		})
+	}
+}
+
 func TestAnUnmuteTooShortForAPacketDoesNotSpoilTheNextCrash(t *testing.T) {
 	b := newMutedBrowser(t)
 	b.handOff(logpb.Claim_CAUSE_FAILED)

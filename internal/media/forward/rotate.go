@@ -77,15 +77,14 @@ func (r *rotator) service(now time.Duration) {
 		return
 	}
 	news := false
-	// Some stacks send no receiver reports, and confirm no SSRC. Such a member is presumed to have had
-	// all, but is offered a rotation first: it may only have had nothing to report on to this owner.
-	presumed := !m.responder.reports && m.departure.fedBack == 0 && now-m.connected > consentTimeout
+	// Some stacks send no receiver reports, and confirm no SSRC. Such a member is presumed to have had all.
+	presumed := !m.out.sender.Reports() && now-m.connected > consentTimeout
 	for s := range m.slots.media() {
-		if presumed && s.indexes.Newest() != s.indexes.SSRC() {
+		if presumed {
 			s.indexes.Presume()
 		}
 		switch {
-		case s.indexes.Newest() != s.indexes.SSRC() || !s.indexes.Low() && !s.outrunsLog(now) && (!presumed || !s.indexes.Unreported()):
+		case s.indexes.Newest() != s.indexes.SSRC() || !s.indexes.Low() && !s.outrunsLog(now):
 			s.lowSince = 0
 		case s.ready(now):
 			news = s.indexes.Reserve() != s.indexes.SSRC() || news

@@ -33,8 +33,6 @@ type refresh struct {
 type responder struct {
 	member                    *Member
 	messages, nacked, resends budget
-	// reports says that the member has reported on some slot.
-	reports bool
 }
 
 func (r *responder) receiveRTCP(datagram []byte, now time.Duration) bool {
@@ -76,7 +74,7 @@ func (r *responder) reportBlocks(packet feedback.Packet, now time.Duration) {
 		if s == nil {
 			continue
 		}
-		if r.reports = true; block.SSRC != s.indexes.SSRC() {
+		if m.out.sender.NoteReport(); block.SSRC != s.indexes.SSRC() {
 			s.indexes.RTX().Acknowledge(uint16(block.Highest))
 			continue
 		}

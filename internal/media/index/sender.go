@@ -151,8 +151,11 @@ func (s *Slot) Low() bool {
 }
 
 // Stale reports that the log should hear of this slot: it has rotated, used a
-// quarter of a block, or learned that the receiver followed a jump.
+// quarter of a block, or learned that the receiver followed a jump, or that it reports at all.
 func (s *Slot) Stale() bool {
+	if rtcp := &s.streams[kindRTCP]; rtcp.known > rtcp.proposedKnown {
+		return true
+	}
 	for k := range s.streams {
 		stream := &s.streams[k]
 		size := stream.blockSize()
@@ -284,6 +287,13 @@ func (s *Stream) Acknowledge(sequence uint16) {
 		s.known = max(s.known, index)
 	}
 }
+
+// NoteReport records that the receiver is one that reports. Successors learn of it as the
+// known index of the worker's RTCP, which no limit depends on.
+func (s *Sender) NoteReport() { s.slots[ControlSlot].streams[kindRTCP].known = 1 }
+
+// Reports says whether the receiver has ever reported, to this owner or an earlier one.
+func (s *Sender) Reports() bool { return s.slots[ControlSlot].streams[kindRTCP].known > 0 }
 
 // Presume takes the receiver to have had all that the slot has sent. If it has not, only its own streams can break.
 func (s *Slot) Presume() {
