@@ -78,7 +78,7 @@ test-libsrtp:
 
 # Spin checks the store's models, and that each fails without any one of its rules. It needs cc, which test-libsrtp installs.
 test-model:
-	go test -count 1 -run TestModel ./internal/store/member -member.model '-DSTOPS=2 -DTERMS=3 -DCOMMITS=5 -DHISTORIES=2'
+	go test -count 1 -run TestModel ./internal/store/member -member.model '-DSTOPS=2 -DTERMS=3 -DCOMMITS=5 -DHISTORIES=3'
 
 # These three take minutes each, and are not part of `make test`.
 test-seeds:

@@ -11,14 +11,10 @@
  * There is one slot, and each claim's range has one SSRC.
  */
 #define WORKERS 2
-#if defined(FLAW_EVERY_SKIP_IS_ALIKE) || defined(FLAW_AN_OWNER_HANDS_OVER_AFTER_A_LOST_VOUCH)
-/* These need a comparison in the history that is lost. */
-#undef COMMITS
-#undef HISTORIES
-#endif
 #ifndef COMMITS
-#define COMMITS 6
+#define COMMITS 5
 #endif
+/* With fewer, no history that is lost has a comparison. */
 #ifndef HISTORIES
 #define HISTORIES 3
 #endif
