@@ -40,13 +40,13 @@ func checkAddress(flag, address string) error {
 	return nil
 }
 
-// checkListen refuses what no machine could bind. With no host, that is every address.
+// checkListen refuses what no machine could bind, and an empty port, which would be a random one. No host is every address.
 func checkListen(flag, address string) error {
 	_, port, err := net.SplitHostPort(address)
 	if err == nil {
 		_, err = net.DefaultResolver.LookupPort(context.Background(), "tcp", port)
 	}
-	if err != nil {
+	if err != nil || port == "" {
 		return fmt.Errorf("%s: %q is not [HOST]:PORT", flag, address)
 	}
 	return nil

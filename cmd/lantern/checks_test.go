@@ -40,24 +40,29 @@ func TestAWorkerThatNobodyCouldReachDoesNotStart(t *testing.T) {
 func TestMistakesInSettingsAreUsageErrors(t *testing.T) {
 	const (
 		store   = "store --credentials c --name a --data d --listen :1 --peer-listen :2 --peers a=a:1 "
-		worker  = "worker --credentials c --name w --store s:1 --listen 127.0.0.1:1 --media 127.0.0.1:20000 --loops 2 "
-		gateway = "gateway --credentials c --name g --store s:1 --listen :1 "
+		worker  = "worker --credentials c --name w --listen 127.0.0.1:1 --media 127.0.0.1:20000 --loops 2 "
+		gateway = "gateway --credentials c --name g --listen :1 "
 	)
-	for command, mistakes := range map[string][]string{
-		store:   {"--name b", "--peers b=b:1", "--data=", "--listen 7000", "--listen=", "--peer-listen=", "--ops 7009"},
-		worker:  {"--name=", "--listen 7100", "--listen :1", "--media :20000", "--media 0.0.0.0:20000 --media-advertise ::1", "--media 127.0.0.1:6000", "--media 127.0.0.1:65535", "--webhook-url app/hooks --webhook-secret-file s"},
-		gateway: {"--name=", "--listen 443", "--listen=", "--ops :99999"},
-	} {
-		for _, flags := range append(mistakes, "") {
-			parsed, err := kong.Must(new(commandLine)).Parse(strings.Fields(command + flags))
-			if err != nil {
-				t.Fatal(err)
-			}
-			parsed.BindTo(t.Context(), (*context.Context)(nil))
-			var exit kong.ExitCoder
-			if err = parsed.Run(); (errors.As(err, &exit) && exit.ExitCode() == exitUsage) != (flags != "") {
-				t.Errorf("%s: got %v", command+flags, err)
-			}
+	check := func(line string, mistaken bool) {
+		parsed, err := kong.Must(new(commandLine)).Parse(strings.Fields(line))
+		if err != nil {
+			t.Fatal(err)
+		}
+		parsed.BindTo(t.Context(), (*context.Context)(nil))
+		var exit kong.ExitCoder
+		if err = parsed.Run(); (errors.As(err, &exit) && exit.ExitCode() == exitUsage) != mistaken {
+			t.Errorf("%s: got %v", line, err)
 		}
 	}
+	for command, mistakes := range map[string][]string{
+		store:                    {"--name b", "--peers b=b:1", "--data=", "--listen 7000", "--listen=", "--peer-listen=", "--ops 7009", "--peer-listen :", "--credentials=", "--name= --peers =b:1,c=c:1"},
+		worker + "--store s:1 ":  {"--listen 127.0.0.1:", "--credentials=", "--store s:1", "--name=", "--listen 7100", "--listen :1", "--media :20000", "--media 0.0.0.0:20000 --media-advertise ::1", "--media 127.0.0.1:6000", "--media 127.0.0.1:65535", "--webhook-url app/hooks --webhook-secret-file s"},
+		gateway + "--store s:1 ": {"--listen :", "--ops 127.0.0.1:", "--credentials=", "--store t:1,s:1", "--name=", "--listen 443", "--listen=", "--ops :99999"},
+	} {
+		for _, flags := range append(mistakes, "") {
+			check(command+flags, flags != "")
+		}
+	}
+	check(worker+"--store=", true)
+	check(gateway+"--store=", true)
 }

@@ -35,7 +35,8 @@ func (c *gatewayCommand) Validate() error {
 
 func (c *gatewayCommand) Run(ctx context.Context) (err error) {
 	cfg := gateway.Config{Name: c.Name, Build: ops.Version(), Ops: c.Ops}
-	if err := mistakes(checkName(c.Name), checkListen("--listen", c.Listen), checkOps(c.Ops)); err != nil {
+	if err := mistakes(checkGiven("--credentials", c.Credentials), checkName(c.Name), c.checkShards(),
+		checkListen("--listen", c.Listen), checkOps(c.Ops)); err != nil {
 		return err
 	}
 	if cfg.Shards, err = c.shards(); err != nil {

@@ -1,6 +1,9 @@
 package main
 
 import (
+	"cmp"
+	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -23,6 +26,19 @@ func (f shardFlags) shards() ([][]string, error) {
 		shards = append(shards, nodes)
 	}
 	return shards, nil
+}
+
+// checkShards refuses an empty list, and a node that is in two shards.
+func (f shardFlags) checkShards() error {
+	shards, err := f.shards()
+	for i, nodes := range shards {
+		for _, node := range slices.Concat(shards[:i]...) {
+			if slices.Contains(nodes, node) {
+				return fmt.Errorf("--store: %s is in two shards", node)
+			}
+		}
+	}
+	return cmp.Or(err, checkGiven("--store", strings.Join(f.Store, "")))
 }
 
 // Validate makes a bad address a usage error.

@@ -22,7 +22,7 @@ type storeCommand struct {
 func (c *storeCommand) Validate() error { return checkPeers(c.Peers) }
 
 func (c *storeCommand) Run(ctx context.Context) error {
-	if err := mistakes(member.CheckPeers(c.Name, c.Peers), checkGiven("--data", c.Data),
+	if err := mistakes(checkGiven("--credentials", c.Credentials), checkGiven("--name", c.Name), member.CheckPeers(c.Name, c.Peers), checkGiven("--data", c.Data),
 		checkListen("--listen", c.Listen), checkListen("--peer-listen", c.PeerListen), checkOps(c.Ops)); err != nil {
 		return err
 	}

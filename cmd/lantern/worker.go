@@ -89,7 +89,7 @@ func (c *workerCommand) Validate() error {
 func (c *workerCommand) check(media plane.Ports) error {
 	_, badMedia := media.Public()
 	found := []error{
-		checkName(c.Name), checkText("--host", c.Host), checkText("--zone", c.Zone),
+		checkGiven("--credentials", c.Credentials), c.checkShards(), checkName(c.Name), checkText("--host", c.Host), checkText("--zone", c.Zone),
 		checkListen("--listen", c.Listen), checkOps(c.Ops), checkMediaPorts(c.Media.port, media.Loops), badMedia,
 	}
 	if host, _, err := net.SplitHostPort(c.Listen); err == nil && c.Advertise == "" && (host == "" || net.ParseIP(host).IsUnspecified()) {
