@@ -28,4 +28,15 @@ The fifth row would slow the recovery from a crash after any slow dial, so the f
 **Cost.** An idle client misses its feed behind a frozen gateway for 10 s, and not 5. On a path with a round trip of over 300 ms, a request waits 5 s there.
 
 **Left.** Half of the redials. A jam's first late pong looks like a frozen gateway to a client with a request, and every client in this jam has one. `TestARequestThatMeetsTheStartOfAJamAddsNoDial` is expected to fail.
+It and `TestAPongThatCouldWaitIsDueAsSoonAsTheClientNeedsItsGateway` show a client the same things for 600 ms, and want opposite answers. Three more rules were tried, one run each, and none was kept:
+
+| Client | Redials | Calm again |
+| --- | --- | --- |
+| The fix, on that day | 592 | 81 |
+| Stays if the other gateway's dial is slow too | 528 | 82 |
+| Gives every pong 5 s while it hears its worker | 383 | 79 |
+| Gives it 15 s | 166 | 63 |
+
+Only the last shortens the jam, and it would hold every request behind a frozen gateway for 15 s, where it now waits about 0.6 s.
+
 The slow takeover is [bug 172](172-routes-in-a-jam.md), and the gaps are mostly [bug 173](173-stale-feed-in-a-jam.md).
