@@ -10,6 +10,7 @@
 
 **Test.** "Firefox sends no picture from after a mute, however late it disables the track" failed before. `valve.test.ts` holds the rule for keyframes.
 
-With three copies of the tester's script on three cores, 1 of 360 mutes still did.
+**What failed.** The valve was at first shut through a `MessagePort`, and 1 of 360 mutes still leaked, with three copies of the tester's script on three cores.
+It is now shut in the mute's own call, by a message to the worker thread itself, and none of 660 did.
 
 **Cost.** Each frame that Firefox sends passes the SDK's worker thread.

@@ -215,6 +215,12 @@ export class Peer {
     if (sender && sender.track !== track) await Promise.race([sender.replaceTrack(track), this.#closed]);
   }
 
+  /** Drops a sender's frames at once, until the next `send`. */
+  shut(mid: number): void {
+    const valve = this.#senders.get(mid)?.valve;
+    if (valve) valve.open = false;
+  }
+
   /** Changes a sender when no negotiation is under way, if it is there by then. */
   adjust(mid: number, step: (sender: RTCRtpSender) => Promise<void>): Promise<void> {
     return this.#whenStable(async () => {

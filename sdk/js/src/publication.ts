@@ -162,6 +162,7 @@ export class Outlet implements Publication {
   #applyMuted(muted: boolean): void {
     this.muted = muted;
     this.track.enabled = !muted;
+    if (muted) this.#link?.peer.shut(this.#link.mid);
     this.#upright?.toggled();
     this.#tune();
   }

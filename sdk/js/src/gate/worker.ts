@@ -15,6 +15,7 @@ export type Order =
   | { kind: "expect"; slot: number; track: number }
   | { kind: "keyframe"; slot: number }
   | { kind: "hushed"; hushed: boolean }
+  | { kind: "valve"; valve: number; open: boolean }
   | { kind: "stopped"; track: number };
 
 export type Finding =
@@ -32,7 +33,7 @@ export type Finding =
 type Frame = RTCEncodedAudioFrame | RTCEncodedVideoFrame;
 
 interface Transformer extends ReadableWritablePair<Frame, Frame> {
-  options: { slot: number; video: boolean } | { valve: MessagePort };
+  options: { slot: number; video: boolean } | { valve: number; port: MessagePort };
   sendKeyFrameRequest?(): Promise<void>;
 }
 
@@ -51,6 +52,7 @@ interface Slot {
 }
 
 const slots: Slot[] = [];
+const openValves = new Set<number>();
 let lastAudioTrack = 0;
 const gate = new Gate();
 const meter = new Meter((gap) => scope.postMessage({ kind: "gap", gap }));
@@ -113,6 +115,10 @@ scope.onmessage = ({ data: order }) => {
     case "hushed":
       meter.hushed = order.hushed;
       break;
+    case "valve":
+      if (order.open) openValves.add(order.valve);
+      else openValves.delete(order.valve);
+      break;
     case "stopped":
       if (order.track === lastAudioTrack) meter.stopped("audio", now);
       for (const [index, slot] of slots.entries()) {
@@ -123,9 +129,12 @@ scope.onmessage = ({ data: order }) => {
 
 scope.onrtctransform = ({ transformer }) => {
   const { options, readable, writable } = transformer;
-  if ("valve" in options)
-    readable.pipeThrough(throughValve(options.valve)).pipeTo(writable).catch(ignoreClosed);
-  else guard(transformer, options.slot, options.video);
+  if ("slot" in options) return guard(transformer, options.slot, options.video);
+  const valve = throughValve<Frame>(
+    () => openValves.has(options.valve),
+    () => options.port.postMessage("keyframe"),
+  );
+  readable.pipeThrough(valve).pipeTo(writable).catch(ignoreClosed);
 };
 
 function guard(transformer: Transformer, index: number, video: boolean): void {
