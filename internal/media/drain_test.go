@@ -91,20 +91,27 @@ func TestATileThatAwaitsItsKeyframeOnAThinLinkStartsAfterADrain(t *testing.T) {
 }
 
 // Its place in the listener's stream is below indexes of the old epoch, and audio has no RTX.
-func TestAudioThatIsHeldUpAcrossADrainIsStillHeard(t *testing.T) { holdAudioUpAcrossADrain(t) }
+func TestAudioThatIsHeldUpAcrossADrainIsStillHeard(t *testing.T) { holdAudioUpAcrossADrain(t, 12) }
 
 // Firefox takes no redundant audio.
 func TestAudioThatIsHeldUpAcrossADrainIsHeardWithoutRedundancy(t *testing.T) {
 	knownbug.Expect(t, "10 frames of 12 are heard")
-	holdAudioUpAcrossADrain(t, func(t *signalpb.Transport) { t.RedPayloadType = 0 })
+	holdAudioUpAcrossADrain(t, 12, func(t *signalpb.Transport) { t.RedPayloadType = 0 })
 }
 
-func holdAudioUpAcrossADrain(t *testing.T, listeners ...func(*signalpb.Transport)) {
+// RFC 2198 reaches back 341 ms.
+func TestAudioThatIsHeldUpFor400msAcrossADrainIsStillHeard(t *testing.T) {
+	knownbug.Expect(t, "27 frames of 29 are heard")
+	holdAudioUpAcrossADrain(t, 29)
+}
+
+// holdAudioUpAcrossADrain holds two frames up until just before the last two.
+func holdAudioUpAcrossADrain(t *testing.T, frames int, listeners ...func(*signalpb.Transport)) {
 	s := newStudio(t)
 	voice, listener := s.join(0).publish(microphone), s.join(0, listeners...)
 	var held [][]byte
-	for frame := range 12 {
-		if frame == 10 {
+	for frame := range frames {
+		if frame == frames-2 {
 			s.drain()
 			voice.send(held...)
 		}
@@ -127,8 +134,8 @@ func holdAudioUpAcrossADrain(t *testing.T, listeners ...func(*signalpb.Transport
 			t.Errorf("packet %d of the new epoch is below one of the old", packets[i-1].SequenceNumber)
 		}
 	}
-	if len(heard) != 12 {
-		t.Fatalf("%d frames of 12 are heard", len(heard))
+	if len(heard) != frames {
+		t.Fatalf("%d frames of %d are heard", len(heard), frames)
 	}
 	for i, sequence := range slices.Sorted(maps.Keys(heard)) {
 		frame := heard[sequence]

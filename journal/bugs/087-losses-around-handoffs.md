@@ -22,6 +22,9 @@ It costs one comparison for a late packet.
 For Firefox, which takes no redundancy, **no fix is possible** within the promises. A packet of its own has an index below the old epoch's last or above it, and an epoch that is old or new: the first three rows are all the cases.
 The old owner could hold the later frames instead, but cannot know whether the missing one will ever come. `TestAudioThatIsHeldUpAcrossADrainIsHeardWithoutRedundancy` is expected to fail.
 
+So it is, in any client, for a frame that is over 341 ms older than the newest, as far as RFC 2198's offset reaches. A model that tested the media path lost 20 such frames in 113 drains.
+Only a packet whose timestamp goes back could carry one. `TestAudioThatIsHeldUpFor400msAcrossADrainIsStillHeard` is expected to fail.
+
 **A repair after a drain can cost a browser a keyframe, and we found no fix that keeps P3.** The SDK's gate sees whole frames, with the epoch of their first packet, and must drop one that is completed after a newer epoch has passed.
 
 - It cannot tell that frame from one that the old owner sent whole and the network delayed.

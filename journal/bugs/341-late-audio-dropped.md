@@ -6,7 +6,7 @@
 
 **Cause.** A layer keeps its last 32 frames, and refuses what is older than one that has left them. A frame that was recovered from redundancy, and then came itself, pushed its own copy out. Every earlier frame that was still on its way was then too late.
 
-**Fix.** A frame does not push out its copy. That run now loses none of 3,009, and one with 20 drains none of 6,206, where it lost 96.
+**Fix.** A frame does not push out its copy. That run now loses none of 3,009, and one with 20 drains and hold-ups of up to 225 ms none of 6,206, where it lost 96.
 
 **Test.** `TestRedundantAudioThatIsOvertakenIsAllHeardOnce` had 957 frames of 1,000 before.
 
