@@ -6,9 +6,10 @@
 
 **Cause.** An empty shard exempts a process that says that every shard has accepted its list, since it may have calls in the others. The stale gateway said so truly. Then the shard took the layout of whoever made its first room.
 
-**Fix.** An empty shard makes a room only for a gateway that hashes names as most of its workers do. In a tie it makes none. Until one has synced with a new leader, the header's layout decides.
+**Fix.** An empty shard makes a room only for a gateway that hashes names as most of its workers do, or as the one that started last. Until one has synced with a new leader, the header's layout decides.
 
 **What failed.** We first had the nodes refuse any link whose layout differs from the one that a worker last synced under. The review broke that: one worker with a wrong list, first back after the nodes' restart, would have had a fleet with calls refused.
+Then we asked for a majority alone. A model that tested the fix left one worker of two stale, and every new meeting got `FULL` for good.
 
 **Test.** `TestAProcessThatMissedAChangeOfShardsDecidesNoEmptyShardsLayout`. With the finder's probe all other processes now serve, with a shard added and with one taken out.
 
@@ -16,7 +17,7 @@
 
 **Open.** Until that shard has a room, the stale gateway is ready and answers joins with `FULL`, so the probe still says that it is wrong. Refusing it sooner needs to know that it has nothing to lose, which a hello does not say.
 `TestAGatewayThatMissedAChangeOfShardsIsToldSoByAnEmptyShard` is expected to fail.
-And if a worker is stale too, and is the first to sync with a new leader of the empty shard, a join in those milliseconds still makes the room. The review found that by reading.
+And if a worker is stale too, and is the first to sync with a new leader of the empty shard, a join in those milliseconds still makes the room. So does any join if most workers are stale. Both are by reading.
 
 **Old disks from before such a change** have rooms under the old list, so that shard refuses everybody, and they then leave the other shards too. The store cannot tell this from a fleet with a wrong list, and in both cases serving would split rooms.
 A model that tested restores found it, and the refusal's advice misleading. It and the runbook now name this cause and its cure.

@@ -1,6 +1,8 @@
 package lead
 
 import (
+	"time"
+
 	"github.com/lanternwork/lantern/internal/placement"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -43,18 +45,20 @@ func (t *Term) noteReturn(view []placement.Observation) {
 	}
 }
 
-// sharesLayout reports whether a gateway hashes rooms as the shard's rooms were hashed. If there are none, it must agree with
-// most of the workers: one that missed a change of shards would make a room that has every other process refused.
+// sharesLayout reports whether a gateway hashes rooms as the shard's rooms were hashed. If there are none, it must agree with most of
+// the workers, or with the one that started last. One that missed a change of shards would make a room that has every other process refused.
 func (t *Term) sharesLayout(hello *clusterpb.Hello) bool {
 	is := func(shard, shards uint32) bool { return shard == hello.GetShard() && shards == hello.GetShards() }
 	workers, agreeing := 0, 0
 	if t.empty() {
-		for _, s := range t.workers {
+		for id, s := range t.workers {
 			if !s.linked() {
 				continue
 			}
 			if workers++; is(s.hello.GetShard(), s.hello.GetShards()) {
-				agreeing++
+				if agreeing++; id == t.youngest {
+					return true
+				}
 			}
 		}
 	}
@@ -62,6 +66,16 @@ func (t *Term) sharesLayout(hello *clusterpb.Hello) bool {
 		return h.Shards == 0 || is(h.Shard, h.Shards)
 	}
 	return 2*agreeing > workers
+}
+
+// noteYoungest finds the worker that started last, of those that have synced. All shards have accepted its list.
+func (t *Term) noteYoungest(view []placement.Observation) {
+	var started time.Time
+	for i := range view {
+		if o := &view[i]; t.workers[o.ID] != nil && !o.Closed && o.Started.After(started) {
+			t.youngest, started = o.ID, o.Started
+		}
+	}
 }
 
 func (t *Term) empty() bool { return t.table.Len() == 0 && !t.pendingBatch.ChangesRooms() }

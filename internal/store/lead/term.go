@@ -63,6 +63,8 @@ type Term struct {
 	notice   eraNotice
 	// attended is when the shard last had a worker, as far as this term knows.
 	attended time.Time
+	// youngest is the worker that started last. It is kept up only while the shard is empty.
+	youngest uint64
 	// heldEnded has the rooms whose meetings are over by a Sync, with no Append since.
 	heldEnded map[string]roomlog.Writer
 	// tooNew has the rooms that wait their turn to be lowered.
@@ -209,7 +211,9 @@ func (t *Term) Seal(view []placement.Observation, quorum int, force bool) []byte
 	r := &t.round
 	t.recordEnds()
 	t.notice.renew(t.now, view)
-	t.noteReturn(view)
+	if t.noteReturn(view); t.empty() {
+		t.noteYoungest(view)
+	}
 	t.Placer.SetGateways(t.directory.countGateways(t.now))
 	r.Plan = t.Placer.Step(t.now, view, quorum)
 	t.claimMoves()
