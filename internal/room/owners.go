@@ -24,3 +24,7 @@ func (all tenures) after(claim *logpb.Claim) tenures {
 func (all tenures) deny(epoch, worker uint64) bool {
 	return worker != 0 && slices.ContainsFunc(all, func(t *logpb.Tenure) bool { return t.Epoch == epoch && t.Worker != worker })
 }
+
+func (all tenures) has(epoch Epoch) bool {
+	return slices.ContainsFunc(all, func(t *logpb.Tenure) bool { return Epoch(t.Epoch) == epoch })
+}

@@ -107,10 +107,18 @@ func (s *State) placed(f *logpb.Former, m *logpb.Member) *logpb.Former {
 // yields reports whether a stay gives way to a join that continues an earlier one. It does if it may be that
 // client's own, whose answer was lost, or if it continues one from a still earlier meeting. Ids begin again in each log.
 func yields(stay *logpb.Former, previous *signalpb.PreviousStay) bool {
-	if stay.ContinuesLife != 0 && previous.Life != 0 && stay.ContinuesLife != previous.Life {
+	// A guest's epoch may be above the life of her own meeting.
+	alike := stay.ContinuesLife == previous.Life || previous.Participant == 0 && Epoch(stay.ContinuesLife).Era() == Epoch(previous.Life).Era()
+	if stay.ContinuesLife != 0 && previous.Life != 0 && !alike {
 		return stay.ContinuesLife < previous.Life
 	}
 	return stay.Unanswered && (stay.MayContinue || stay.Continues == continued(previous))
+}
+
+// waitedIn reports whether a guest was one of a meeting's. She names it by any of its epochs.
+func (s *State) waitedIn(previous *signalpb.PreviousStay, life Life) bool {
+	epoch := Epoch(previous.Life)
+	return previous.Participant == 0 && !life.Follows(epoch) && Epoch(life).Era() == epoch.Era() && (life == s.Life() || s.tenures.has(epoch))
 }
 
 // checkPrevious refuses a join that would continue a stay which has been put an end to.
@@ -124,7 +132,7 @@ func (s *State) checkPrevious(identity string, previous *signalpb.PreviousStay, 
 	}
 	// Ids rise only within a meeting. The log may have lost hers, and have an earlier one. 0 is for what is not known.
 	order := 0
-	if last.GetLife() != 0 && previous.Life != 0 {
+	if last.GetLife() != 0 && previous.Life != 0 && !s.waitedIn(previous, Life(last.Life)) {
 		order = cmp.Compare(last.Life, previous.Life)
 	}
 	if order == 0 && last.GetParticipant() != 0 && previous.Participant != 0 {

@@ -81,13 +81,23 @@ func TestAGuestWhoMissedHerAdmissionRejoinsOnlyAsHerself(t *testing.T) {
 		meanwhile func(*desk)
 		want      signalpb.Error_Code
 	}{
-		"nothing":     {func(*desk) {}, 0},
-		"her phone":   {func(d *desk) { d.arrive(d.asking("ada")).ask(`message {}`) }, codeGone},
+		"nothing":               {func(*desk) {}, 0},
+		"her phone":             {func(d *desk) { d.arrive(d.asking("ada")).ask(`message {}`) }, codeGone},
+		"her phone, and an era": {func(d *desk) { d.arrive(d.asking("ada")).ask(`message {}`); d.newEra(false) }, codeGone},
+		"her phone, back after an era": {func(d *desk) {
+			phone := d.arrive(d.asking("ada"))
+			d.newEra(false)
+			d.arrive(phone.again("ada")).ask(`message {}`)
+		}, codeGone},
+		"an era":      {func(d *desk) { d.newEra(false); d.admin(`policy {waiting_room: false}`) }, 0},
 		"her removal": {func(d *desk) { d.about("ada", `leave {}`); d.w.run(time.Second) }, forbidden},
 	} {
 		t.Run(name, func(t *testing.T) {
 			atDesk(t, func(d *desk) {
-				life := d.arrive(d.asking("host")).attached.GetLife()
+				host := d.arrive(d.asking("host"))
+				d.move((*simWorker).drain)
+				host.resume()
+				life := d.claim().Epoch
 				laptop := d.wait(d.asking("ada"))
 				d.admin(`admit {identity: "ada"}`)
 				d.w.run(300 * ms)

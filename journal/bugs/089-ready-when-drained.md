@@ -17,3 +17,6 @@ Nor can it wait, unready, for a resume to show it an outage: behind a Kubernetes
 
 It can tell the two apart once a resume leads it to a worker that has the store, and a rollout sends it resumes at once. It then turned unready, but forgot why 3 s after that client had left,
 so the rollout went on. It now stays unready until a store node answers (`TestAGatewayThatAloneHasNeverHadTheStoreStaysUnready` failed before).
+
+Two more ideas only move the harm. A file that notes which `--store` has once answered is missing on a new machine, which must still take resumes in an outage. And a stricter `/readyz` on `--ops`
+would be the one that Kubernetes both rolls out and routes by.
