@@ -18,6 +18,8 @@ func TestASuccessorThatNobodyCanReachSaysSo(t *testing.T) {
 		})
 		first := r.owner()
 		first.drain()
+		// The drain may wait for the worker that has just started to warm up.
+		w.until(func() bool { return successor != nil })
 		r.flows(reachPatience)
 		expect(t, "it says so early", successor.lastBeat.Unreached, false)
 		expect(t, "the old owner has exited", first.dead, false)
