@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -91,4 +92,36 @@ func TestAnOwnerIsToldWhoServedAResume(t *testing.T) {
 			t.Errorf("the owner gets %v", got)
 		}
 	})
+}
+
+func TestAClientThatReadPastABreakIsKeptFromAnOlderWorker(t *testing.T) {
+	for name, forked := range map[string]bool{"as far as the log": false, "further": true} {
+		t.Run(name, func(t *testing.T) {
+			inRig(t, 2, func(t *testing.T, r *rig) {
+				c, _ := r.enter("r", 1)
+				plain, err := r.set.Open(c.last.GetTicket(), []byte("r"))
+				ticket := new(clusterpb.Ticket)
+				must(t, errors.Join(err, proto.Unmarshal(plain, ticket)))
+				ticket.Commit.History = 2
+				r.stop()
+				r.store.mu.Lock()
+				r.store.claim("r", r.workers[1].who)
+				claim := r.store.rooms["r"]
+				if claim.BreakEpoch, claim.BreakPosition = claim.GetEpoch(), c.position+1; forked {
+					claim.BreakPosition = c.position
+				}
+				r.store.mu.Unlock()
+				r.startGateway()
+				r.noticesDue = true
+				time.Sleep(time.Second)
+				back := c.resume(r.url, func(m *signalpb.Resume) { m.Ticket = r.set.Seal(marshal(ticket), []byte("r")) })
+				if forked {
+					back.closed(signalpb.Error_CODE_REJOIN)
+					return
+				}
+				r.workers[1].next().accept(1)
+				back.attached()
+			})
+		})
+	}
 }

@@ -68,7 +68,7 @@ func (s *State) breakLog(epoch Epoch, position uint64) {
 func (s *State) dropKeys(picks func(claims uint32) bool) {
 	for _, m := range s.members {
 		if m.Progress != nil && picks(m.Claims) {
-			m.SealedKeys, m.Progress, s.custody.dropped = nil, nil, true
+			m.KeyedBefore, m.SealedKeys, m.Progress, s.custody.dropped = m.Progress.KeyedAt, nil, nil, true
 		}
 	}
 }

@@ -3,7 +3,9 @@ package room
 import (
 	"testing"
 
+	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 func TestKeysOutliveAHistoryOnlyIfTheirOwnerVouchedForTheLog(t *testing.T) {
@@ -62,5 +64,23 @@ func TestKeysSkipRangesInEachHistoryUntilNoneIsLeft(t *testing.T) {
 		if moves != c.moves {
 			t.Errorf("after %d new histories the keys lasted for %d moves, want %d", c.histories, moves, c.moves)
 		}
+	}
+}
+
+// An older gateway does not say who served her.
+func TestSomebodyWhoWasKeyedAfterOneBreakIsNotHeldToItAtTheNext(t *testing.T) {
+	s, secret := meeting(), []byte("secret")
+	joined := &signalpb.Event{Kind: &signalpb.Event_Joined{Joined: &signalpb.Participant{Id: 99, Identity: "zoe"}}}
+	s.Add(&logpb.Entry{Event: joined, Detail: &logpb.Entry_Credentials{Credentials: &logpb.Credentials{SecretHash: HashSecret(secret)}}})
+	s.Claim(&logpb.Claim{Epoch: uint64(s.epoch) + 1, Cause: logpb.Claim_CAUSE_FAILED})
+	var read uint64
+	for history := range uint64(2) {
+		s.Add(&logpb.Entry{Detail: &logpb.Entry_Keys{Keys: &logpb.Keys{Participant: 99, Sealed: []byte("keys")}}})
+		read = s.Position()
+		s.Claim(&logpb.Claim{Epoch: uint64(s.epoch) + 1, Cause: logpb.Claim_CAUSE_FAILED, History: history + 1})
+	}
+	s = viaSnapshot(s)
+	if s.Forked(&clusterpb.Resumption{Secret: secret, Position: read}) || !s.Forked(&clusterpb.Resumption{Secret: secret, Position: read + 1}) {
+		t.Errorf("she has read through %d, and the breaks are %v", read, s.custody.breaks)
 	}
 }

@@ -65,7 +65,7 @@ func lowerPeople(state *logpb.State) {
 			}
 		}
 		m.ReadsFrom = slices.Max(append(m.ReadChanges, m.ReadsFrom))
-		m.Override = lowerOverride(m.Override)
+		m.Override, m.KeyedBefore = lowerOverride(m.Override), 0
 		m.Rulings, m.ReadChanges, m.Silenced, m.SilencedBefore, m.RepublishedUs, m.FeedLost = nil, nil, nil, nil, 0, false
 		if m.Credentials != nil {
 			m.Credentials.AskedUs, m.Credentials.Continues, m.Credentials.Override = 0, 0, nil

@@ -52,7 +52,7 @@ func (s *State) Forked(resume *clusterpb.Resumption) bool {
 	if m := s.members[s.Holder(resume.Secret)]; served == 0 {
 		served = 1
 		for _, b := range s.custody.breaks {
-			if max(m.GetJoinedAt(), m.GetProgress().GetKeyedAt()) > b.Position {
+			if max(m.GetJoinedAt(), m.GetKeyedBefore(), m.GetProgress().GetKeyedAt()) > b.Position {
 				served = Epoch(b.Epoch)
 			}
 		}

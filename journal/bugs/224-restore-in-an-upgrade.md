@@ -34,4 +34,9 @@ While an old node leads new workers, which the runbook's order avoids, each elec
 - An old worker remembers only the last commit that it heard of. If a leader greets it and falls before listening, it is a witness of nothing.
 - An old leader starts twice from one cold copy, and so repeats its term. That matters only to an owner that was replaced after the first start, and had not heard its own word commit.
 
-An old worker also ends the call of a client who has read past the restored log, and does not have her join again.
+An old worker also goes on with the feed of a client who has read past the restored log, unless both the leader and her gateway are new.
+
+**Later,** a model that tried to break the fix showed that fork with only the workers old. A claim for an old worker whose predecessor was not heard now names its own position, and a gateway tells
+whoever read that far to join again (`TestAClientThatReadPastABreakIsKeptFromAnOlderWorker`, and the finder's script). The Claim has two more fields.
+It also showed people behind an old gateway joining again at a second break, with nothing lost. Such a gateway does not say who served them, so their keys date them, and the break had dropped that date
+(`TestSomebodyWhoWasKeyedAfterOneBreakIsNotHeldToItAtTheNext`).

@@ -2794,7 +2794,9 @@ type Member struct {
 	// With those: when it first published a track, in microseconds since 1970, or 0.
 	RepublishedUs int64 `protobuf:"varint,53,opt,name=republished_us,json=republishedUs,proto3" json:"republished_us,omitempty"`
 	// It was told to join again without the rest of its feed. From version 3.
-	FeedLost      bool               `protobuf:"varint,80,opt,name=feed_lost,json=feedLost,proto3" json:"feed_lost,omitempty"`
+	FeedLost bool `protobuf:"varint,80,opt,name=feed_lost,json=feedLost,proto3" json:"feed_lost,omitempty"`
+	// The position of the last Keys entry whose keys were dropped.
+	KeyedBefore   uint64             `protobuf:"varint,81,opt,name=keyed_before,json=keyedBefore,proto3" json:"keyed_before,omitempty"`
 	Rulings       map[string]*Ruling `protobuf:"bytes,70,rep,name=rulings,proto3" json:"rulings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2961,6 +2963,13 @@ func (x *Member) GetFeedLost() bool {
 		return x.FeedLost
 	}
 	return false
+}
+
+func (x *Member) GetKeyedBefore() uint64 {
+	if x != nil {
+		return x.KeyedBefore
+	}
+	return 0
 }
 
 func (x *Member) GetRulings() map[string]*Ruling {
@@ -3239,7 +3248,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12/\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x15.lantern.signal.EventR\aoutcome\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12\x19\n" +
-	"\buntil_us\x18F \x01(\x03R\auntilUs\"\xb2\a\n" +
+	"\buntil_us\x18F \x01(\x03R\auntilUs\"\xd5\a\n" +
 	"\x06Member\x12=\n" +
 	"\vparticipant\x18\x01 \x01(\v2\x1b.lantern.signal.ParticipantR\vparticipant\x12:\n" +
 	"\vcredentials\x18\x02 \x01(\v2\x18.lantern.log.CredentialsR\vcredentials\x12\x18\n" +
@@ -3265,7 +3274,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\bsilenced\x183 \x03(\x0e2\x16.lantern.signal.SourceR\bsilenced\x12?\n" +
 	"\x0fsilenced_before\x184 \x03(\x0e2\x16.lantern.signal.SourceR\x0esilencedBefore\x12%\n" +
 	"\x0erepublished_us\x185 \x01(\x03R\rrepublishedUs\x12\x1b\n" +
-	"\tfeed_lost\x18P \x01(\bR\bfeedLost\x12:\n" +
+	"\tfeed_lost\x18P \x01(\bR\bfeedLost\x12!\n" +
+	"\fkeyed_before\x18Q \x01(\x04R\vkeyedBefore\x12:\n" +
 	"\arulings\x18F \x03(\v2 .lantern.log.Member.RulingsEntryR\arulings\x1aO\n" +
 	"\fRulingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +

@@ -156,8 +156,12 @@ type Claim struct {
 	History uint64 `protobuf:"varint,60,opt,name=history,proto3" json:"history,omitempty"`
 	// Set for a new room: the shard's era, which a change of shards leaves behind its epochs, and the
 	// highest epoch of any room that had been deleted in the copy from which that era began.
-	Era           uint32 `protobuf:"varint,61,opt,name=era,proto3" json:"era,omitempty"`
-	EndedThrough  uint64 `protobuf:"varint,62,opt,name=ended_through,json=endedThrough,proto3" json:"ended_through,omitempty"`
+	Era          uint32 `protobuf:"varint,61,opt,name=era,proto3" json:"era,omitempty"`
+	EndedThrough uint64 `protobuf:"varint,62,opt,name=ended_through,json=endedThrough,proto3" json:"ended_through,omitempty"`
+	// The last claim that gave the room to an older worker though its owner had not been heard. That worker would
+	// serve a client who has read past the log, so gateways turn her away. Later claims repeat it.
+	BreakEpoch    uint64 `protobuf:"varint,63,opt,name=break_epoch,json=breakEpoch,proto3" json:"break_epoch,omitempty"`
+	BreakPosition uint64 `protobuf:"varint,64,opt,name=break_position,json=breakPosition,proto3" json:"break_position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -258,6 +262,20 @@ func (x *Claim) GetEra() uint32 {
 func (x *Claim) GetEndedThrough() uint64 {
 	if x != nil {
 		return x.EndedThrough
+	}
+	return 0
+}
+
+func (x *Claim) GetBreakEpoch() uint64 {
+	if x != nil {
+		return x.BreakEpoch
+	}
+	return 0
+}
+
+func (x *Claim) GetBreakPosition() uint64 {
+	if x != nil {
+		return x.BreakPosition
 	}
 	return 0
 }
@@ -510,7 +528,7 @@ const file_logpb_record_proto_rawDesc = "" +
 	"\x12logpb/record.proto\x12\vlantern.log\"H\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x12(\n" +
-	"\x05claim\x18\x02 \x01(\v2\x12.lantern.log.ClaimR\x05claim\"\xd6\x03\n" +
+	"\x05claim\x18\x02 \x01(\v2\x12.lantern.log.ClaimR\x05claim\"\x9e\x04\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12.\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x18.lantern.log.Claim.CauseR\x05cause\x12)\n" +
@@ -521,7 +539,10 @@ const file_logpb_record_proto_rawDesc = "" +
 	"\acrashes\x18\a \x01(\v2\x14.lantern.log.CrashesR\acrashes\x12\x18\n" +
 	"\ahistory\x18< \x01(\x04R\ahistory\x12\x10\n" +
 	"\x03era\x18= \x01(\rR\x03era\x12#\n" +
-	"\rended_through\x18> \x01(\x04R\fendedThrough\"j\n" +
+	"\rended_through\x18> \x01(\x04R\fendedThrough\x12\x1f\n" +
+	"\vbreak_epoch\x18? \x01(\x04R\n" +
+	"breakEpoch\x12%\n" +
+	"\x0ebreak_position\x18@ \x01(\x04R\rbreakPosition\"j\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rCAUSE_CREATED\x10\x01\x12\x10\n" +

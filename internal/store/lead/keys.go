@@ -57,6 +57,19 @@ func (t *Term) historyFor(move placement.Move) uint64 {
 	return t.cfg.History
 }
 
+// breakFor returns the break that a move's claim shows to gateways, if any. A new room has no holder.
+func (t *Term) breakFor(move placement.Move) (epoch, position uint64) {
+	if !t.witnesses.anyOlder {
+		return 0, 0
+	}
+	holder := t.pendingBatch.Holder(move.Room)
+	_, older, _ := t.witnesses.count([]uint64{move.To.GetId()})
+	if _, heard := t.witnesses.versions[holder.GetOwner().GetId()]; holder != nil && older > 0 && !heard {
+		return holder.GetEpoch() + 1, t.pendingBatch.NextPosition(move.Room)
+	}
+	return holder.GetBreakEpoch(), holder.GetBreakPosition()
+}
+
 // withholding is a snapshot of the position before a claim, without the keys that the claim's owner must not use.
 // It is committed before that owner runs, or the next one would find them again.
 type withholding struct {

@@ -95,6 +95,9 @@ func TestKeysGoOnInAMixedFleetOnlyWithProof(t *testing.T) {
 			if c.to == older && sent.GetClaim().GetHistory() != 0 {
 				t.Errorf("an older worker's claim is %v", sent.GetClaim())
 			}
+			if claim := sent.GetClaim(); (claim.GetBreakEpoch() == claim.GetEpoch() && claim.GetBreakPosition() == s.table.Room("r").End) != (c.to == older && !c.heard) {
+				t.Errorf("gateways are shown the claim %v", claim)
+			}
 			if kept := hasKeys(t, sent); kept != c.kept {
 				t.Errorf("the successor has the keys: %t", kept)
 			}

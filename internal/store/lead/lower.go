@@ -40,7 +40,8 @@ func (t *Term) lower(name string, version uint32) (err error) {
 	if stored == nil {
 		return errChanging
 	}
-	lowered, err := t.replayLowered(stored.Log(0, true), stored.End, version, false)
+	unheard, _, _ := t.witnesses.count(stored.Deposed()) // The snapshot hides these from withhold.
+	lowered, err := t.replayLowered(stored.Log(0, true), stored.End, version, unheard > 0)
 	if err != nil {
 		return err
 	}

@@ -84,6 +84,7 @@ func (t *Term) claim(move placement.Move, loaded uint64) {
 	r := &t.round
 	delete(t.preparing, move.Room)
 	claim := &logpb.Claim{Owner: move.To, Cause: move.Cause, Crashes: move.Crashes, History: t.historyFor(move)}
+	claim.BreakEpoch, claim.BreakPosition = t.breakFor(move)
 	r.Moves, r.loaded, r.Claims = append(r.Moves, move), append(r.loaded, loaded), append(r.Claims, t.pendingBatch.PutClaim(move.Room, claim))
 }
 
