@@ -54,6 +54,8 @@ type client struct {
 	// sender is set by the first message. Until the client is attached, it is read at the rate of unattached.
 	sender     *sender
 	unattached *rate.Limiter
+	// joinSecret is set if the first message is a join.
+	joinSecret senderKey
 
 	// shown is the commit in a resume's ticket, until the room has it.
 	shown *clusterpb.LeaderHeartbeat
@@ -213,6 +215,7 @@ func (c *client) Offer(encoded []byte) {
 func (c *client) Attached(participant uint32, handoff time.Duration) {
 	if c.participant.Swap(participant) == 0 {
 		c.g.connections.prove(c.conn)
+		c.g.clients.senders.attached(c)
 	}
 	if handoff > 0 {
 		reattachSeconds.Observe(handoff.Seconds())

@@ -29,7 +29,7 @@ type sender struct {
 
 	// The lock of all senders guards the rest. clients has the oldest first.
 	clients []*client
-	// secret is that of her last join here, by which her resumes find her.
+	// secret is that of her last join that got in here, by which her resumes find her.
 	secret senderKey
 	left   time.Time
 }
@@ -63,9 +63,9 @@ func (ss *senders) admit(c *client, room string, hello session.Hello) (pause tim
 
 // add returns the sender's connection that must go, if any.
 func (ss *senders) add(c *client, room string, hello session.Hello) (surplus *client) {
-	secret := senderKey{room: room, secret: string(hello.Secret)}
-	key := secret
+	key := senderKey{room: room, secret: string(hello.Secret)}
 	if hello.Admission != nil {
+		c.joinSecret = key
 		key = senderKey{room: room, identity: hello.Admission.GetParticipant().GetIdentity(), expired: hello.Expired}
 	}
 	ss.mu.Lock()
@@ -74,19 +74,26 @@ func (ss *senders) add(c *client, room string, hello session.Hello) (surplus *cl
 	if s == nil {
 		s = &sender{limits: newLimits(), hellos: rate.NewLimiter(helloRate, helloBurst)}
 	}
-	if key != secret {
-		delete(ss.known, s.secret)
-		s.secret = secret
-	}
 	if ss.known == nil {
 		ss.known = map[senderKey]*sender{}
 	}
-	ss.known[key], ss.known[secret] = s, s
+	ss.known[key] = s
 	if len(s.clients) == maxConnections {
 		surplus = s.leastNeeded()
 	}
 	c.sender, s.clients = s, append(slice.Without(s.clients, surplus), c)
 	return surplus
+}
+
+// attached makes a join's secret its sender's. That of a join which is refused must not displace the one that she can resume with.
+func (ss *senders) attached(c *client) {
+	if c.joinSecret == (senderKey{}) {
+		return
+	}
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	delete(ss.known, c.sender.secret)
+	c.sender.secret, ss.known[c.joinSecret] = c.joinSecret, c.sender
 }
 
 // leastNeeded returns the oldest connection that is closing, or else that is not attached, or else the oldest.

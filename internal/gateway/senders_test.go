@@ -67,3 +67,22 @@ func TestOneTokenOpensConnectionsSlowlyAndKeepsFew(t *testing.T) {
 		bystander.quiet()
 	})
 }
+
+func TestARefusedJoinBringsHerResumesNoNewAllowance(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		signed := r.sign(token.Claims{Room: "r", Identity: "her"})
+		first := r.enterAs(signed)
+		refused := r.dial()
+		refused.join(signed, false)
+		r.workers[0].next().tell(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Closed{Closed: &signalpb.Error{Code: signalpb.Error_CODE_LIMIT}}})
+		refused.closed(signalpb.Error_CODE_LIMIT)
+		var resumes []*caller
+		for range 8 {
+			resumes = append(resumes, first.resume(r.url))
+			synctest.Wait()
+		}
+		if m, err := resumes[0].receive(); err == nil {
+			t.Fatalf("she has nine connections, and the oldest that is not attached got %v", m)
+		}
+	})
+}
