@@ -251,3 +251,25 @@ func TestAPublisherIsNotToldOfAPauseThatHasBeenCalledOff(t *testing.T) {
 		}
 	})
 }
+
+func TestASlowModeratorGetsOnlyTheNewestGuestList(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		c, s := r.enter("r", 1)
+		s.deliver(11, strings.Repeat("x", 1<<20)) // What follows has to wait.
+		for _, identity := range []string{"ada", "bob", "eve"} {
+			s.tell(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Guests{Guests: &signalpb.Guests{Guests: []*signalpb.Guest{{Identity: identity}}}}})
+		}
+		s.deliver(12, "news")
+		time.Sleep(time.Second)
+		var got []string
+		c.until(func(m *signalpb.ServerMessage) bool {
+			for _, guest := range m.GetGuests().GetGuests() {
+				got = append(got, guest.GetIdentity())
+			}
+			return c.position == 12
+		})
+		if !slices.Equal(got, []string{"eve"}) {
+			t.Errorf("got the lists %v", got)
+		}
+	})
+}

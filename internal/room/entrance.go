@@ -81,20 +81,26 @@ func (s *State) checkCap(identity string) *signalpb.Error {
 	return refuse(signalpb.Error_CODE_LIMIT, "the room is at its limit of %d participants", most)
 }
 
+func exempt(grants *signalpb.Grants) bool { return grants.GetModerate() || grants.GetHidden() }
+
+// MakesWait reports whether a policy keeps a guest with some grants in the waiting room.
+func MakesWait(policy *signalpb.Policy, grants *signalpb.Grants) bool {
+	return grants.GetWait() || !exempt(grants) && (policy.GetWaitingRoom() || policy.GetLocked())
+}
+
 // screen applies the policy to a join with some grants, and reports whether it must wait.
 func (s *State) screen(secret []byte, admission *clusterpb.Admission, grants *signalpb.Grants, former *logpb.Former) (wait bool, refusal *signalpb.Error) {
 	identity := admission.Participant.Identity
 	policy, guest := s.entrance.policy, s.entrance.find(identity).GetGuest()
-	exempt := grants.GetModerate() || grants.GetHidden()
 	place, returning := s.entrance.returning[identity]
 	admitted := guest.GetState() == signalpb.Guest_STATE_ADMITTED || place == signalpb.Guest_STATE_ADMITTED
 	known := former != nil && !former.Removed || admitted
 	switch {
-	case !known && !exempt && policy.GetLocked() && guest == nil && !returning:
+	case !known && !exempt(grants) && policy.GetLocked() && guest == nil && !returning:
 		return false, refuse(signalpb.Error_CODE_FORBIDDEN, "the room is locked")
-	case !known && (grants.GetWait() || s.unplaced(secret, admission) || !exempt && (policy.GetWaitingRoom() || policy.GetLocked())):
+	case !known && (MakesWait(policy, grants) || s.unplaced(secret, admission)):
 		return true, nil
-	case exempt || admitted || s.byIdentity[identity] != 0:
+	case exempt(grants) || admitted || s.byIdentity[identity] != 0:
 		return false, nil
 	}
 	return false, s.checkCap(identity)

@@ -36,6 +36,7 @@ type owner struct {
 	audience    *audience
 	talkers     *talkers
 	qualities   *qualities
+	guestList   *guestList
 	waitingRoom *waitingRoom
 	demands     *demands
 	transports  *transports
@@ -67,7 +68,8 @@ func newOwner(w *worker, assign *clusterpb.Assign, prepared *preparation) *owner
 	o.audience = &audience{ownership: shared, journal: o.journal, history: o.history, people: o.people, sessions: map[*session]bool{}}
 	o.talkers = &talkers{ownership: shared, audience: o.audience}
 	o.qualities = &qualities{ownership: shared, people: o.people, audience: o.audience}
-	o.waitingRoom = &waitingRoom{ownership: shared, journal: o.journal, people: o.people, audience: o.audience}
+	o.guestList = &guestList{ownership: shared, journal: o.journal, audience: o.audience}
+	o.waitingRoom = &waitingRoom{ownership: shared, journal: o.journal, audience: o.audience, list: o.guestList}
 	o.demands = &demands{ownership: shared, people: o.people, byTrack: map[uint32]*demand{}}
 	o.transports = &transports{ownership: shared, journal: o.journal, people: o.people, media: o.media}
 	o.attendance = &attendance{ownership: shared, journal: o.journal, people: o.people}
@@ -99,6 +101,7 @@ func (o *owner) tick() {
 		o.audience.catchUp(func(sessions ...*session) {
 			o.talkers.tell(sessions...)
 			o.qualities.tell(sessions...)
+			o.guestList.tell(sessions...)
 		})
 		o.reception.tick()
 	}
@@ -157,7 +160,7 @@ func (o *owner) apply(entry *logpb.Entry) {
 		p := o.people[kind.Granted.Participant]
 		p.reader.Grant(kind.Granted.Grants, event.Position)
 		p.peer.Listen(p.grants().Subscribe)
-		o.waitingRoom.tell(p)
+		o.guestList.granted(p)
 	case *signalpb.Event_Published:
 		o.addTrack(kind.Published)
 	case *signalpb.Event_Unpublished:

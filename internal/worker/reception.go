@@ -298,8 +298,8 @@ func (r *reception) greet(sessions []*session, tellTalkers bool) {
 	if len(r.qualities.listed()) > 0 {
 		r.qualities.tell(sessions...)
 	}
+	r.waitingRoom.list.tell(sessions...)
 	for _, s := range sessions {
-		r.waitingRoom.tell(s.person)
 		if len(s.person.paused) > 0 {
 			s.send(r.transports.pausedMessage(s.person))
 		}

@@ -34,6 +34,8 @@ type session struct {
 	// A session that is behind gets its feed from a sweep, and has had it through position.
 	behind   bool
 	position uint64
+	// guestList is the one that its client shows, or nil if that is empty.
+	guestList *clusterpb.FromWorker
 }
 
 func (s *session) unbound() bool { return s.person == nil }

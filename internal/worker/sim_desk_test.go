@@ -43,6 +43,9 @@ type deskSession struct {
 	position uint64
 	lossy    []*signalpb.LossyMessage
 	refusals []*signalpb.Refusal
+	// guestLists has the length of each list, and held counts the times that a guest was told to wait.
+	guestLists []int
+	held       int
 
 	secret  []byte
 	counter uint64
@@ -120,6 +123,10 @@ func (s *deskSession) handle(m *clusterpb.FromWorker) {
 		s.position = max(s.position, s.attached.GetRoster().GetPosition())
 	case message.GetRefusal() != nil:
 		s.refusals = append(s.refusals, message.GetRefusal())
+	case message.GetGuests() != nil:
+		s.guestLists = append(s.guestLists, len(message.GetGuests().Guests))
+	case message.GetWaitingRoom() != nil:
+		s.held++
 	case message.GetLossy() != nil:
 		s.lossy = append(s.lossy, message.GetLossy())
 	case message.GetClosed() != nil:

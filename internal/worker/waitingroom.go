@@ -7,32 +7,24 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/room"
-	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-const (
-	// guestWindow is how long a guest who waits may be without a connection. It covers a
-	// change of gateway or owner. One who was admitted has resumeWindow to come back.
-	guestWindow = 5 * time.Second
-	// guestListInterval bounds how often moderators are sent the list during a rush.
-	guestListInterval = 200 * time.Millisecond
-)
+// guestWindow is how long a guest who waits may be without a connection. It covers a
+// change of gateway or owner. One who was admitted has resumeWindow to come back.
+const guestWindow = 5 * time.Second
 
-// waitingRoom holds the joins of guests until the log decides them, and shows moderators who waits.
+// waitingRoom holds the joins of guests until the log decides them.
 // The log has the list of guests, so a successor only needs their gateways to repeat the joins.
 type waitingRoom struct {
 	*ownership
 	journal  *journal
-	people   people
 	audience *audience
+	list     *guestList
 
 	held []*session
 	// seen is when each guest last had a session, on the awake clock.
 	seen map[string]time.Duration
-	// list is what moderators were last sent, or nil. stale says that it has changed since.
-	list  *clusterpb.FromWorker
-	stale bool
 }
 
 func identityOf(join *session) string { return join.join.Admission.GetParticipant().GetIdentity() }
@@ -80,9 +72,9 @@ func (w *waitingRoom) leave(s *session) {
 func (w *waitingRoom) apply(event *signalpb.Event) (again []*session) {
 	switch kind := event.GetKind().(type) {
 	case *signalpb.Event_Policy:
-		again, w.held = w.held, nil
+		again = w.takeIf(func(s *session) bool { return !room.MakesWait(kind.Policy, s.join.Admission.Grants) })
 	case *signalpb.Event_Guest:
-		w.changed()
+		w.list.changed()
 		switch kind.Guest.State {
 		// A join that came just as its guest was dropped is listed anew.
 		case signalpb.Guest_STATE_ADMITTED, signalpb.Guest_STATE_LEFT:
@@ -92,13 +84,13 @@ func (w *waitingRoom) apply(event *signalpb.Event) (again []*session) {
 		default:
 		}
 	case *signalpb.Event_Joined:
-		if w.list != nil || len(w.held) > 0 {
-			w.changed()
+		if w.list.message != nil || len(w.held) > 0 {
+			w.list.changed()
 			w.hangUp(w.take(kind.Joined.Identity), gone("the identity has joined on another connection"))
 		}
 	case *signalpb.Event_Ended:
 		w.hangUp(w.held, gone("the room has ended"))
-		w.held, w.seen, w.list = nil, nil, nil
+		w.held, w.seen, w.list.message = nil, nil, nil
 	}
 	return newestFirst(again)
 }
@@ -119,9 +111,13 @@ func newestFirst(joins []*session) []*session {
 	return joins
 }
 
-func (w *waitingRoom) take(identity string) (taken []*session) {
+func (w *waitingRoom) take(identity string) []*session {
+	return w.takeIf(func(s *session) bool { return identityOf(s) == identity })
+}
+
+func (w *waitingRoom) takeIf(matches func(*session) bool) (taken []*session) {
 	w.held = slices.DeleteFunc(w.held, func(s *session) bool {
-		match := identityOf(s) == identity
+		match := matches(s)
 		if match {
 			taken = append(taken, s)
 		}
@@ -136,31 +132,13 @@ func (w *waitingRoom) hangUp(sessions []*session, why *signalpb.Error) {
 	}
 }
 
-func (w *waitingRoom) changed() {
-	w.stale = true
-	w.tickWithin(guestListInterval)
-}
-
 // tick drops the guests who have gone, and brings moderators up to date.
 func (w *waitingRoom) tick() {
 	guests := w.state.Guests()
 	if len(guests)+len(w.held)+len(w.seen) > 0 {
 		w.dropAbsent(guests)
 	}
-	if !w.stale && (w.list != nil || len(guests) == 0) {
-		return
-	}
-	w.stale = false
-	waiting := slices.DeleteFunc(w.state.Guests(), func(g *signalpb.Guest) bool { return g.State != signalpb.Guest_STATE_WAITING })
-	w.journal.after(func() {
-		w.list = w.forClient(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Guests{Guests: &signalpb.Guests{Guests: waiting}}})
-		for _, p := range w.people {
-			w.tell(p)
-		}
-		if len(waiting) == 0 {
-			w.list = nil
-		}
-	})
+	w.list.tick(guests)
 }
 
 func (w *waitingRoom) dropAbsent(guests []*signalpb.Guest) {
@@ -185,12 +163,5 @@ func (w *waitingRoom) dropAbsent(guests []*signalpb.Guest) {
 		} else {
 			w.seen[guest.Identity] = seen
 		}
-	}
-}
-
-// tell sends a participant the list, if it is a moderator.
-func (w *waitingRoom) tell(p *person) {
-	if w.list != nil && p.grants().GetModerate() {
-		p.tell(w.list)
 	}
 }

@@ -3,6 +3,7 @@ package session
 import (
 	"cmp"
 	"iter"
+	"math"
 	"slices"
 	"time"
 
@@ -21,6 +22,9 @@ const (
 	lingerEach = 100 * time.Microsecond
 	maxLinger  = 150 * time.Millisecond
 )
+
+// guestListKey lets a list of guests replace one that has not left yet. The other keys are tracks' ids.
+const guestListKey = math.MaxUint32
 
 // Numbers yields the sessions and subscriptions that a worker's message names. All are
 // of one room, so any that is still in use leads to it.
@@ -180,9 +184,12 @@ func (r *Room) tell(now time.Time, m *clusterpb.FromWorker, message *signalpb.Se
 			if encoded == nil {
 				encoded = Encode(message)
 			}
-			if message.GetLossy() != nil {
+			switch {
+			case message.GetLossy() != nil:
 				s.client.Offer(encoded)
-			} else {
+			case message.GetGuests() != nil:
+				s.client.Replace(guestListKey, encoded)
+			default:
 				s.client.Queue(encoded, nil)
 			}
 			if s.lingering = true; !lingers {
