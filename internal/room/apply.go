@@ -185,6 +185,7 @@ func (s *State) applyJoin(who *signalpb.Participant, entry *logpb.Entry) {
 		s.arrivals.Ended = newest(append(s.arrivals.Ended, hash), rememberedEnded)
 	}
 	s.inherit(m, former)
+	s.decidedSize += decidedSize(who.Identity, m) - decidedSize(who.Identity, former)
 	s.add(m)
 	s.noteToken(credentials, entry.TimeUs)
 }

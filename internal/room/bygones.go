@@ -6,11 +6,8 @@ import (
 	"math"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/logpb"
-	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 const (
@@ -18,17 +15,12 @@ const (
 	maxAttended = 100_000
 	// maxSleepers is how many of the bygones may be invited back, and how many are known to have been removed.
 	maxSleepers = MaxRemovals
-	// maxDecided is the size of the bygones' decisions at which a meeting takes no further attributes
-	// from the admin API. Changes of grants have a reserve beyond it, so that nobody is safe from a demotion.
-	maxDecided, grantsReserve = 4 << 20, 2 << 20
 )
 
 // bygones holds those who left before the formers. A decision about one is never dropped. It also keeps
 // those who were removed or may be invited back. Of anybody else it keeps only that they were in the meeting.
 type bygones struct {
 	decided map[string]*logpb.Former
-	// size is that of decided, encoded.
-	size int
 	// These have the others, oldest first.
 	removed, away formers
 	// bySecret has those of all three who may resume.
@@ -64,7 +56,7 @@ func (b *bygones) add(f *logpb.Former) {
 	}
 	switch {
 	case decided(f):
-		b.decided[f.Identity], b.size = f, b.size+proto.Size(f)
+		b.decided[f.Identity] = f
 	case f.Removed:
 		b.enqueue(&b.removed, f)
 	case awaySecret(f) != 0:
@@ -105,9 +97,6 @@ func (b *bygones) take(identity string) *logpb.Former {
 	if f == nil {
 		return nil
 	}
-	if b.decided[identity] != nil {
-		b.size -= proto.Size(f)
-	}
 	delete(b.decided, identity)
 	delete(b.bySecret, awaySecret(f))
 	b.removed, b.away, b.attended = slice.Without(b.removed, f), slice.Without(b.away, f), slice.Without(b.attended, identityHash(identity))
@@ -130,12 +119,4 @@ func (b *bygones) sorted() (all []*logpb.Former) {
 		all = append(all, b.decided[identity])
 	}
 	return all
-}
-
-// checkSpace refuses a decision about a participant if the meeting could not remember it.
-func (b *bygones) checkSpace(most int) *signalpb.Error {
-	if b.size < most {
-		return nil
-	}
-	return refuse(signalpb.Error_CODE_LIMIT, "the changed grants and attributes of those who have left the meeting are at their limit of %d MiB", most>>20)
 }

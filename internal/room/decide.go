@@ -327,7 +327,7 @@ func (d decision) attributes(change *signalpb.Attributes) *signalpb.Error {
 			return refuse(signalpb.Error_CODE_LIMIT, "%v", err)
 		}
 	}
-	if refusal := d.bygones.checkSpace(maxDecided); refusal != nil && d.actor == nil {
+	if refusal := d.checkSpace(maxDecided); refusal != nil && id != d.self && addsRulings(d.members[id], change.GetValues(), d.actor == nil) {
 		return refusal
 	}
 	if key, found := lockedKey(d.actor, change.GetValues()); found && id == d.self {

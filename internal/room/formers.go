@@ -33,8 +33,12 @@ func (s *State) addFormer(m *logpb.Member) *logpb.Former {
 	added := formerOf(m)
 	if s.Remembers() {
 		s.placed(added, m)
-		for _, former := range s.formers[:excess] { // There are several after a lowering.
+	}
+	for _, former := range s.formers[:excess] { // There are several after a lowering.
+		if s.Remembers() {
 			s.bygones.add(former)
+		} else {
+			s.decidedSize -= decidedSize(former.Identity, former)
 		}
 	}
 	s.formers = append(s.formers[excess:], added)

@@ -159,4 +159,5 @@ func (s *State) dropEverybody() {
 	clear(s.viewers)
 	clear(s.byIdentity)
 	clear(s.bySecret)
+	s.countDecided()
 }

@@ -93,10 +93,12 @@ func (s *State) bar(identity string, held heldToken, nowUs int64) {
 }
 
 func (s *State) putOut(former *logpb.Former) *logpb.Former {
+	s.decidedSize -= decidedSize(former.Identity, former)
 	former = proto.CloneOf(former)
 	if former.Removed, former.Override = true, nil; s.Remembers() {
 		former.Life = uint64(s.Life())
 	}
+	s.decidedSize += decidedSize(former.Identity, former)
 	return former
 }
 

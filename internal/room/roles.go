@@ -87,7 +87,7 @@ func changed(g *signalpb.Grants, change *signalpb.GrantsChange) *signalpb.Grants
 
 func (d decision) setGrants(change *signalpb.GrantsChange) *signalpb.Error {
 	id, refusal := d.subject(change.GetParticipant())
-	if refusal = cmp.Or(needs(d.grants.GetModerate(), "moderate"), d.needsRoles(), refusal, d.notHidden(id), d.bygones.checkSpace(maxDecided+grantsReserve)); refusal != nil {
+	if refusal = cmp.Or(needs(d.grants.GetModerate(), "moderate"), d.needsRoles(), refusal, d.notHidden(id), d.checkSpace(maxDecided+grantsReserve)); refusal != nil {
 		return refusal
 	}
 	override := overridden(d.members[id], change)
@@ -110,11 +110,13 @@ func (s *State) applyGrants(granted *signalpb.Granted, entry *logpb.Entry) {
 		return
 	}
 	s.trackReading(m, granted.Grants)
-	m.Participant, m.Credentials, m.Override = shallowCopy(m.Participant), proto.CloneOf(m.Credentials), proto.CloneOf(entry.GetOverride())
-	m.Participant.Grants, m.Credentials.Grants, m.Override.TimeUs = granted.Grants, granted.Grants, entry.TimeUs
+	override := proto.CloneOf(entry.GetOverride())
+	m.Participant, m.Credentials = shallowCopy(m.Participant), proto.CloneOf(m.Credentials)
+	m.Participant.Grants, m.Credentials.Grants, override.TimeUs = granted.Grants, granted.Grants, entry.TimeUs
 	if s.Remembers() {
-		m.Override.TimeUs = s.cutoff(m.Credentials, entry.TimeUs)
+		override.TimeUs = s.cutoff(m.Credentials, entry.TimeUs)
 	}
+	s.redecide(m, m.Rulings, override)
 	if !granted.Grants.GetSubscribe() {
 		m.Subscriptions = nil
 	}

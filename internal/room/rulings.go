@@ -28,7 +28,17 @@ func (s *State) rule(m *logpb.Member, changes map[string]string, byAdmin bool, n
 			rulings[key] = &logpb.Ruling{Value: value, CutoffUs: max(rulings[key].GetCutoffUs(), m.AdminSetUs, m.Credentials.GetIssuedUs())}
 		}
 	}
-	m.Rulings = rulings
+	s.redecide(m, rulings, m.Override)
+}
+
+// addsRulings reports whether rule would make or lengthen a ruling.
+func addsRulings(m *logpb.Member, changes map[string]string, byAdmin bool) bool {
+	for key, value := range changes {
+		if ruling := m.Rulings[key]; ruling == nil && byAdmin || ruling != nil && len(value) > len(ruling.Value) {
+			return true
+		}
+	}
+	return false
 }
 
 // carriedRulings returns an identity's rulings once it has joined with a token, and the values that they impose.

@@ -54,6 +54,8 @@ type State struct {
 	formers  formers
 	bygones  bygones
 	entrance entrance
+	// decidedSize is the sum of the function of that name over members, formers and bygones.
+	decidedSize int
 	// These are how far wall time, and the app's clock, are known to run ahead of the room's.
 	clockSkewUs, issuerAheadUs int64
 
@@ -100,6 +102,7 @@ func restore(from *logpb.State) *State {
 	for _, t := range from.Tracks {
 		s.publish(t)
 	}
+	s.countDecided()
 	return s
 }
 

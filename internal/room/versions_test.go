@@ -10,7 +10,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -33,11 +32,7 @@ func TestLogsOfEarlierVersionsReplayAsTheyDid(t *testing.T) {
 
 func TestDecisionsAreRefusedOnceTheyCouldNotBeKept(t *testing.T) {
 	s, value := meeting(), strings.Repeat("x", MaxAttributes-1)
-	about := func(identity, change string) signalpb.Error_Code {
-		entry := s.Command(&clusterpb.Command{Identity: identity, Change: parse(change)})
-		s.Add(entry)
-		return entry.Event.GetRejected().GetCode()
-	}
+	about := func(identity, change string) signalpb.Error_Code { return decideAbout(s, identity, parse(change)) }
 	label, people := fmt.Sprintf(`attributes {values {key: "k" value: %q}}`, value), 0
 	for ; join(s, fmt.Sprint(people), 10+people, nil) == accepted && about(fmt.Sprint(people), label) == accepted && people < 5000; people++ {
 		s.Add(s.Dismiss(s.lastID, signalpb.Leave_REASON_LEFT))
