@@ -94,7 +94,7 @@ func (c *call) open(m *adminpb.CreateRoom) (*signalpb.Event, error) {
 	return event, nil
 }
 
-func (c *call) create(m *adminpb.CreateRoom) (*adminpb.Room, error) {
+func (c *call) create(m *adminpb.CreateRoom) (proto.Message, error) {
 	event, err := c.open(m)
 	if err != nil && !tooOldToCreate(err) {
 		return nil, err
@@ -104,7 +104,10 @@ func (c *call) create(m *adminpb.CreateRoom) (*adminpb.Room, error) {
 		// The room was made and has already ended, as is likely if this call repeats an old one.
 		roster := &signalpb.Roster{Position: event.GetPosition(), Metadata: m.GetMetadata(), Policy: m.GetPolicy()}
 		return &adminpb.Room{Name: c.room, Position: event.GetPosition(), Roster: roster}, nil
-	} else if err != nil {
+	} else if err == nil {
+		_, err = c.encodeInTurn(created, nil)
+	}
+	if err != nil {
 		return nil, pending("the room was made, and could not then be read", err)
 	}
 	return created, nil
@@ -116,11 +119,20 @@ func (c *call) showRoom() (proto.Message, error) {
 		return nil, refusal(signalpb.Error_CODE_INVALID, "include may only be connections")
 	}
 	r, err := c.rooms.describe(c.Context(), c.room)
-	if err == nil && include != "" {
-		r = proto.CloneOf(r)
-		r.Connections = c.connections("")
+	if err != nil {
+		return nil, err
 	}
-	return r, err
+	if include == "" {
+		return c.encodeInTurn(r, nil)
+	}
+	return c.encodeInTurn(r, func() proto.Message {
+		whole := &adminpb.Room{Connections: c.connections("")}
+		r.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+			whole.ProtoReflect().Set(field, value) // A clone would copy everybody.
+			return true
+		})
+		return whole
+	})
 }
 
 func (c *call) showPerson() (proto.Message, error) {
@@ -175,7 +187,7 @@ func (c *call) readLog() (proto.Message, error) {
 			return nil, err
 		}
 	}
-	return &adminpb.Log{Entries: entries}, nil
+	return c.encodeInTurn(&adminpb.Log{Entries: entries}, nil)
 }
 
 // logEntry copies only what is known to hold no secret.

@@ -54,14 +54,18 @@ type Config struct {
 type call struct {
 	Config
 	*http.Request
-	route  route
-	rooms  *roomReader
-	claims token.Claims
-	query  url.Values
-	room   string
+	route   route
+	rooms   *roomReader
+	answers *answers
+	claims  token.Claims
+	query   url.Values
+	room    string
 	// body is set by decode, from rawBody.
 	body    proto.Message
 	rawBody []byte
+	// answer is set by encodeInTurn, with what to call once it has been written.
+	answer  []byte
+	written func()
 }
 
 type route struct {
@@ -99,10 +103,10 @@ var routes = map[string]route{
 
 // Handler serves the API under /v1/.
 func Handler(cfg Config) http.Handler {
-	mux, rooms := http.NewServeMux(), newRoomReader(cfg.read)
+	mux, rooms, answers := http.NewServeMux(), newRoomReader(cfg.read), new(answers)
 	add := func(pattern string, to route) {
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-			serve(&call{Config: cfg, Request: r, route: to, rooms: rooms}, w)
+			serve(&call{Config: cfg, Request: r, route: to, rooms: rooms, answers: answers}, w)
 		})
 	}
 	for pattern, to := range routes {
@@ -143,7 +147,18 @@ func serve(c *call, w http.ResponseWriter) {
 	}
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(status)
-	_, _ = w.Write(JSON(body))
+	if c.answer == nil {
+		c.answer = JSON(body)
+	} else {
+		defer c.written()
+	}
+	_, _ = w.Write(c.answer)
+}
+
+// encodeInTurn ends a handler whose answer grows with the room.
+func (c *call) encodeInTurn(m proto.Message, complete func() proto.Message) (_ proto.Message, err error) {
+	c.answer, c.written, err = c.answers.encode(c.Context(), c.room, m, complete)
+	return m, err
 }
 
 func (c *call) authenticate() (err error) {

@@ -1,0 +1,143 @@
+package admin
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/proto/adminpb"
+)
+
+const (
+	// After each answer a room rests for as long as its bytes take at answerRate
+	// a second, or for restFactor times what it took to encode, if that is more.
+	answerRate, restFactor = 64 << 20, 3
+	// answerPatience is how long a call waits for its room's turn.
+	answerPatience = 5 * time.Second
+	// A room's callers may have maxUnread bytes yet to read, or only sparedUnread once all rooms' have maxUnreadInAll.
+	maxUnread, sparedUnread, maxUnreadInAll = 64 << 20, 1 << 20, 256 << 20
+)
+
+// answers encodes what grows with a room: its description and its log. A room's calls take
+// turns, so that one token takes little of the gateway's time and memory. Its zero value is ready.
+type answers struct {
+	mu     sync.Mutex
+	rooms  map[string]*roomAnswers
+	unread int
+}
+
+type roomAnswers struct {
+	turn chan struct{}
+
+	// The lock of all rooms guards these. users counts the calls, their writes and a rest.
+	users, unread int
+	// newest is the latest description that a call has brought. It does for those ahead of that call too.
+	newest *adminpb.Room
+
+	// Whoever has the turn may use these: the last description that was encoded, and its JSON.
+	encoded *adminpb.Room
+	json    []byte
+}
+
+// covers reports whether one description is of the same log as another, and no older.
+func covers(a, b *adminpb.Room) bool {
+	return a.GetEpoch() != 0 && a.GetEpoch() == b.GetEpoch() && a.GetPosition() >= b.GetPosition()
+}
+
+// encode waits for a room's turn, and returns an answer's JSON, which counts as unread until written
+// is called. If complete is not nil, it runs in that turn and returns the whole answer.
+func (all *answers) encode(ctx context.Context, name string, m proto.Message, complete func() proto.Message) (json []byte, written func(), err error) {
+	r := all.enter(name, m)
+	defer all.leave(name, r)
+	if !r.takeTurn(ctx) {
+		return nil, nil, busy("too many reads of the room are waiting", time.Second)
+	}
+	newest, fits := all.look(r)
+	if !fits {
+		<-r.turn
+		return nil, nil, busy("too many of the room's answers have yet to be read", time.Second)
+	}
+	if complete != nil {
+		m = complete()
+	}
+	began := time.Now()
+	if described, _ := m.(*adminpb.Room); described != nil && complete == nil {
+		json = r.share(described, newest)
+	} else {
+		json = JSON(m)
+	}
+	all.hold(r, len(json))
+	all.enter(name, nil) // For the rest.
+	time.AfterFunc(max(restFactor*time.Since(began), time.Duration(len(json))*time.Second/answerRate), func() {
+		<-r.turn
+		all.leave(name, r)
+	})
+	all.enter(name, nil) // For the write.
+	return json, func() {
+		all.hold(r, -len(json))
+		all.leave(name, r)
+	}, nil
+}
+
+func (r *roomAnswers) takeTurn(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, answerPatience)
+	defer cancel()
+	select {
+	case r.turn <- struct{}{}:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// share returns the JSON of a description or a newer one, so that all the calls that are waiting need one encoding.
+func (r *roomAnswers) share(described, newest *adminpb.Room) []byte {
+	if !covers(r.encoded, described) {
+		if r.encoded = described; covers(newest, described) {
+			r.encoded = newest
+		}
+		r.json = JSON(r.encoded)
+	}
+	return r.json
+}
+
+func (all *answers) enter(name string, m proto.Message) *roomAnswers {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.rooms == nil {
+		all.rooms = map[string]*roomAnswers{}
+	}
+	r := all.rooms[name]
+	if r == nil {
+		r = &roomAnswers{turn: make(chan struct{}, 1)}
+		all.rooms[name] = r
+	}
+	if described, _ := m.(*adminpb.Room); described != nil && !covers(r.newest, described) {
+		r.newest = described
+	}
+	r.users++
+	return r
+}
+
+func (all *answers) leave(name string, r *roomAnswers) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if r.users--; r.users == 0 {
+		delete(all.rooms, name)
+	}
+}
+
+// look returns a room's newest description, and whether there is space for another answer.
+func (all *answers) look(r *roomAnswers) (newest *adminpb.Room, fits bool) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return r.newest, r.unread < sparedUnread || r.unread < maxUnread && all.unread < maxUnreadInAll
+}
+
+func (all *answers) hold(r *roomAnswers, size int) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	r.unread, all.unread = r.unread+size, all.unread+size
+}
