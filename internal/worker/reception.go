@@ -31,7 +31,7 @@ type reception struct {
 	transports  *transports
 	requests    *requests
 
-	// queue holds the sessions that wait for their turn, and parked those that wait for history or a link, or for the next tick.
+	// queue holds the sessions that wait for their turn, and parked those that wait for history, a link or the store, or for the next tick.
 	queue, parked []*session
 	// seamless says that the room began with a handoff state, and next is the claim that it was handed over to.
 	seamless bool
@@ -93,6 +93,9 @@ func (r *reception) serve() {
 		case s.command.GetInspect():
 			r.audience.close(s)
 			s.finish(r.qualities.inspect(s.command.Identity))
+		// A repeat cannot be refused for the backlog, since an earlier copy may yet take effect.
+		case (s.command.GetRetry() || s.join.GetAdmission().GetRetry()) && r.journal.backlogged():
+			r.park(s)
 		case s.command != nil:
 			r.command(s)
 		case s.join != nil:

@@ -18,6 +18,10 @@ type requests struct {
 	meeting *meeting
 }
 
+func (r *requests) commitsSoon(storeHint bool) bool {
+	return r.expectsStore(storeHint) && !r.journal.backlogged()
+}
+
 // request decides a participant's change. Even a retry can be refused here: copies sent to
 // earlier owners are in the log or fenced, those sent to this one meet the same refusal,
 // and a client that has sent one to a later owner drops this epoch's messages.
@@ -27,7 +31,7 @@ func (r *requests) request(s *session, request *signalpb.Request, storeHint, she
 	if !r.state.Undecided(p.id, request.Counter) {
 		return
 	}
-	if request.Counter > p.refused && r.expectsStore(storeHint) && !r.journal.backlogged() && !shed {
+	if request.Counter > p.refused && r.commitsSoon(storeHint) && !shed {
 		entry := r.state.Request(p.id, request.Counter, request.Change)
 		r.budget.charge(&p.allowance, entry)
 		r.meeting.propose(entry)
@@ -50,7 +54,7 @@ func (r *requests) join(s *session) (logged bool, refusal *signalpb.Error) {
 	if r.state.Holder(secret) != 0 {
 		return true, nil
 	}
-	if !admission.Retry && !r.expectsStore(s.storeHint) {
+	if !admission.Retry && !r.commitsSoon(s.storeHint) {
 		return false, r.outage(s.storeHint)
 	}
 	admission.AskedUs = min(admission.AskedUs, r.clock().Microseconds())
@@ -85,7 +89,7 @@ func (r *requests) join(s *session) (logged bool, refusal *signalpb.Error) {
 func (r *requests) command(command *clusterpb.Command, storeHint bool, answer func(outcome *signalpb.Event)) bool {
 	outcome := r.state.Answer(command, r.clock())
 	if outcome == nil {
-		if !command.Retry && !r.expectsStore(storeHint) {
+		if !command.Retry && !r.commitsSoon(storeHint) {
 			answer(room.Rejection(r.outage(storeHint)))
 			return true
 		}
