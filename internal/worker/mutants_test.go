@@ -39,7 +39,7 @@ var mutants = []mutant{
 	{"a join that was passed on is never refused", "ARetriedJoinOvertakesItsFirstAttempt", "P1", []string{"worker/requests.go", "!admission.Retry && ", "",
 		"room/decide.go", "AskedUs: admission.AskedUs, ", ""}},
 	{"an owner stands by its refusals", "ARetriedChangeOvertakesItsFirstAttempt", "P1", []string{"worker/requests.go", "request.Counter > p.refused && ", ""}},
-	{"changes are refused in an outage", "AnOutageOutlastsEveryBlockAndTimeout", "P7", []string{"worker/requests.go", "p.refused && r.expectsStore(storeHint)", "p.refused"}},
+	{"changes are refused in an outage", "AnOutageOutlastsEveryBlockAndTimeout", "P7", []string{"worker/requests.go", "p.refused && r.commitsSoon(storeHint)", "p.refused && !r.journal.backlogged()"}},
 	{"timeouts stop in an outage", "TimeoutsStopInAnOutage", "P1", []string{"worker/ownership.go", "if o.storeUp() {\n\t\t// A long", "{\n\t\t// A long"}},
 	{"history outlives a snapshot", "AClientIsAwayAcrossASnapshotAndACrash", "P2", []string{"worker/history.go", "\treturn j.First()", "return snapshot + 1"}},
 	{"a resume brings an idle feed up to date", "AnIdleClientIsBrieflyAwayAtEverySnapshot", "P2", []string{"worker/catchup.go", "if s.position < through {", "if false {"}},
