@@ -222,6 +222,12 @@ func (v *venue) haunted(c *caller) bool {
 	return v.undated && last != nil && last.caller == c && last.ghost
 }
 
+// yields reports whether another page's stay may give way to a join that continues one. It may if it continues one of a
+// still earlier meeting. Through an older gateway, it also looks like the joiner's own until it has made a request.
+func (v *venue) yields(s *stay, join *askedJoin) bool {
+	return s.previousLife != 0 && s.previousLife < join.previousLife || v.undated && len(s.decided) == 0
+}
+
 // mayContinue is goesOn for a client that joins again by itself. If the store has lost
 // its meeting, only the log of a later one can show that the name has had an end since.
 func (v *venue) mayContinue(life uint64) bool {
@@ -331,9 +337,8 @@ func (v *venue) enter(m *venueMeeting, e *signalpb.Event, credentials *logpb.Cre
 	w.require(unbound || v.goesOn(join.waitedIn.life), "P1", "%s waited for one meeting, and enters another", s.identity)
 	w.require(join.previousLife == 0 || v.mayContinue(join.previousLife), "P1", "%s joins again by itself, in another meeting", s.identity)
 	if join.previous != nil && v.goesOn(join.previousLife) {
-		// Through an older gateway, another page's stay looks like its own until that has made a request.
 		why := v.whyOver(join.previous)
-		w.require(why == "" || why == joinElsewhere && v.undated && len(last.decided) == 0, "P1", "%s joins again by itself, after %s", s.identity, why)
+		w.require(why == "" || why == joinElsewhere && v.yields(last, join), "P1", "%s joins again by itself, after %s", s.identity, why)
 		w.seen["stays that were continued"]++
 	}
 	if last.replacedAt(m, e.Position) {
