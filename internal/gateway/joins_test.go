@@ -215,6 +215,22 @@ func TestAMeetingOfALostShardGoesOnInOneThatIsOlder(t *testing.T) {
 	})
 }
 
+// A join has no ticket, and the new shard is just like one that has lost every disk.
+func TestARejoinMakesNoRoomInAShardThatWasJustAdded(t *testing.T) {
+	knownbug.Expect(t, "it reaches an owner")
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		c := r.reshard(2, false)
+		signed := r.sign(token.Claims{Room: c.last.GetRoom(), Identity: "ada"})
+		for len(r.workers[0].inbox) > 0 {
+			<-r.workers[0].inbox
+		}
+		r.retry(r.dial(), &signalpb.Join{Token: signed, Previous: &signalpb.PreviousStay{Life: firstEpoch, Participant: 1}})
+		if time.Sleep(time.Second); len(r.workers[0].inbox) > 0 {
+			t.Error("it reaches an owner")
+		}
+	})
+}
+
 // Such a worker would take the join for a resume, and end her call for good or send her a feed.
 func TestAnExpiredTokenIsRefusedInPlaceOfAnOlderOwner(t *testing.T) {
 	inRig(t, 1, func(_ *testing.T, r *rig) {

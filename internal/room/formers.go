@@ -26,7 +26,7 @@ func formerOf(m *logpb.Member) *logpb.Former {
 // addFormer returns nil if there is nothing to remember.
 func (s *State) addFormer(m *logpb.Member) *logpb.Former {
 	// Older builds logged nothing of the token.
-	if m.Credentials.GetExpiresUs() == 0 && len(m.AdminKeys)+len(m.Rulings) == 0 && m.Override == nil {
+	if !s.Remembers() && m.Credentials.GetExpiresUs() == 0 && len(m.AdminKeys)+len(m.Rulings) == 0 && m.Override == nil {
 		return nil
 	}
 	excess := max(0, len(s.formers)+1-rememberedDepartures)

@@ -94,6 +94,10 @@ func (s *State) enterEpoch(claim *logpb.Claim) {
 
 // interrupt puts everybody out. This copy of the log may lack index ceilings that were used, so no key may be used again.
 func (s *State) interrupt() {
+	// A second era can come before any owner has run, when the last id is no longer one that was given out.
+	if s.Remembers() && !s.meeting.interrupted {
+		s.interruptions = newest(append(s.interruptions, &logpb.Former{Life: uint64(s.Life()), Participant: s.lastID}), rememberedBreaks)
+	}
 	s.meeting.interrupted = true
 	// It may lack a removal too, so it vouches for nobody.
 	unvouched := func(former *logpb.Former) *logpb.Former {
@@ -113,7 +117,6 @@ func (s *State) interrupt() {
 		}
 	}
 	if s.Remembers() {
-		s.interruptions = newest(append(s.interruptions, &logpb.Former{Life: uint64(s.Life()), Participant: s.lastID}), rememberedBreaks)
 		s.lastID += lostIDs
 	}
 	s.keepPlaces()

@@ -347,6 +347,29 @@ func TestAMeetingThatOneEraLostGoesOnInTheNext(t *testing.T) {
 	})
 }
 
+func TestTwoErasBeforeAnyOwnerRunsInviteThoseWhoseJoinsWereLost(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		life, s := d.arrive(d.asking("host")).attached.GetLife(), d.w.store
+		s.betweenLeaders(func() {
+			for range 2 {
+				s.commit(roomlog.Fence(s.table, max(room.EraAt(d.w.clock()), s.table.Header().Era+1), s.micros()))
+			}
+		})
+		lost := &deskSession{d: d, secret: d.asking("").Secret, attached: &signalpb.Attached{Life: life, Participant: 2}, position: 20}
+		expect(t, "her resume", lost.wake().closed.GetCode(), codeRejoin)
+	})
+}
+
+func TestANewEraInvitesSomebodyWhoJoinedUnderTheFirstVersion(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		pass := d.pass("ada")
+		pass.IssuedUs, pass.ExpiresUs = 0, 0 // It logged nothing of a token.
+		ada := d.join(pass)
+		d.newEra(false)
+		expect(t, "her resume", ada.wake().closed.GetCode(), codeRejoin)
+	})
+}
+
 func TestAChangeOfShardsLosesNoMeeting(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		ada := d.arrive(d.asking("ada"))

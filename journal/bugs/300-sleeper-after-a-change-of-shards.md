@@ -13,7 +13,8 @@ That is said only in place of "lost": a gateway with a wrong list of shards must
 
 **Tests.** `TestAChangeOfShardsLosesNoMeeting`, `TestAChangeOfShardsInAYoungEraLosesNoMeetingOfThatEra` and `TestAChangeOfShardsInvitesNobodyUnlessAShardWasLost` failed before. On real processes no sleeper of four came back, with a shard added or taken out.
 
-**Limits.** An older gateway's ticket has no commit, and a client that was told `REJOIN` before the change shows no ticket. On a new shard those are as after a total loss.
+**Limits.** An older gateway's ticket has no commit, and a client that was told `REJOIN` before the change shows no ticket. On a new shard those are as after a total loss, for 10 minutes from its founding.
+A model that tested the fix showed that in 4 of 4 names that moved. `TestARejoinMakesNoRoomInAShardThatWasJustAdded` is marked as expected to fail.
 
 **No fix** for the reverse, which a model that tested the store found. A shard is lost, the list changes in the same restart, and a room goes to a shard whose era is older than its meeting. Its people get `GONE`.
 The servers see what they would if the meeting had ended and its shard had been taken out, where `GONE` is right. `TestAMeetingOfALostShardGoesOnInOneThatIsOlder` is marked as expected to fail.

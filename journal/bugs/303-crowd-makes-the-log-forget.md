@@ -11,4 +11,7 @@ so only a higher one can have been lost. A guest whom the log knows is not told 
 
 **Tests.** `TestACrowdMakesTheLogForgetNoSleeper` and `TestAGuestWithAnExpiredTokenOutwaitsACrowd` failed before.
 
+The fix ended two kinds of call at an era, as a model that tested it found. The log kept no record of somebody who had joined under the first version, and a second era before any owner had run noted an id that the first had skipped to.
+`TestANewEraInvitesSomebodyWhoJoinedUnderTheFirstVersion` and `TestTwoErasBeforeAnyOwnerRunsInviteThoseWhoseJoinsWereLost` failed before their cures.
+
 **Cost.** About 100 bytes of snapshot for each such person. Somebody who left over 1,024 departures before a copy of the store, and came back in what an era lost, gets `GONE`.
