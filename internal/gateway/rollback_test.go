@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -51,6 +52,16 @@ func TestATicketForALostClaimStallsNobody(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Her gate drops all that comes under a lower epoch, so only an era could take her along.
+func TestAClientThatHasSeenAHigherEpochThanTheLogJoinsAgain(t *testing.T) {
+	knownbug.Expect(t, "CODE_GONE")
+	inRig(t, 2, func(t *testing.T, r *rig) {
+		if got := r.restore(1).resume(r.url).next().GetClosed().GetCode(); got != signalpb.Error_CODE_REJOIN {
+			t.Errorf("her resume gets %v", got)
+		}
+	})
 }
 
 func TestATicketForALostClaimWaitsForAnEra(t *testing.T) {
