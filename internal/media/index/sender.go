@@ -130,6 +130,7 @@ func (s *Slot) Rotate() {
 
 func (s *Slot) restart(ssrc uint32) {
 	s.ssrc, s.unlogged, s.frozen = ssrc, true, false
+	reports := s.streams[kindRTCP].known
 	for k := range s.streams {
 		stream := &s.streams[k]
 		*stream = Stream{slot: s, kind: kind(k), window: startingAt(uint64(s.sender.settings.FirstIndex))}
@@ -137,6 +138,7 @@ func (s *Slot) restart(ssrc uint32) {
 			stream.ceiling = rtpLimit
 		}
 	}
+	s.streams[kindRTCP].known = reports
 }
 
 // Low reports that a stream is about to run out, so the slot should rotate.

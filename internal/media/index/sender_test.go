@@ -152,3 +152,12 @@ func TestAWindowGivesEachRecentIndexOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestAReceiverStillReportsOnceTheControlSlotHasRotated(t *testing.T) {
+	sender, _ := begun(&Keys{}, DefaultSettings())
+	sender.NoteReport()
+	control := sender.Slot(ControlSlot)
+	if control.Rotate(); control.SSRC() == InitialSSRC(ControlSlot) || !sender.Reports() {
+		t.Errorf("on SSRC %d it is known to report: %v", control.SSRC(), sender.Reports())
+	}
+}
