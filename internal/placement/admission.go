@@ -14,7 +14,7 @@ const (
 	// costs more than the calls do afterwards. The margin is there to be used: it is waived while
 	// a worker is missing, and for stormTime after a failure.
 	stormMargin, stormTime = 0.1, 5 * time.Second
-	// It is not waived within crowdMemory of refusing joins, or the crowd that waits would take it.
+	// It is not waived within crowdMemory of refusing joins or rooms, or the crowd that waits would take it.
 	crowdMemory = time.Minute
 	// While others have room, a worker at fullLoad refuses joins once no room has left it for fullPatience.
 	fullPatience = 2 * time.Second
@@ -41,9 +41,10 @@ type reserve struct {
 	allowed   int
 	allowedAt time.Time
 	// exhausted means that joins are refused everywhere.
-	exhausted   bool
-	exhaustedAt time.Time
-	nextFull    time.Time
+	exhausted bool
+	// crowdAt is when newcomers were last refused to keep the margin, and noRoomAt when a room last was for the fleet's load.
+	crowdAt, noRoomAt time.Time
+	nextFull          time.Time
 	// stormAt is when a worker last failed with people on it, and calm holds while the load would let joins in.
 	stormAt time.Time
 	calm    spell
@@ -81,7 +82,7 @@ func (p *Placer) keepReserve() {
 	r.calm.track(p.now, load < maxLoad)
 	dip := p.storming() && !r.calm.lasted(p.now, stormTime)
 	if r.exhausted = serving > 0 && (load >= fullLoad || r.exhausted && (load >= maxLoad || dip)); r.exhausted {
-		r.exhaustedAt = p.now
+		r.crowdAt = p.now
 	}
 	// A rush may yet fit, so it only waits until its load shows.
 	rushing := max(p.rushLoad(), p.usableShare(func(w *worker) float64 { return p.projected(w, maxGrowth) }))+p.margin() >= fullLoad && serving > 0
@@ -142,7 +143,7 @@ func (p *Placer) projected(w *worker, most float64) float64 {
 func (p *Placer) storming() bool { return p.now.Sub(p.reserve.stormAt) < stormTime }
 
 func (p *Placer) margin() float64 {
-	if r := &p.reserve; (r.afterLoss < r.allowed || p.storming()) && p.now.Sub(r.exhaustedAt) > crowdMemory {
+	if r := &p.reserve; (r.afterLoss < r.allowed || p.storming()) && p.now.Sub(r.crowdAt) > crowdMemory {
 		return 0
 	}
 	return stormMargin
@@ -152,11 +153,20 @@ func (p *Placer) margin() float64 {
 func (p *Placer) Crowded() bool { return !p.hasSpace(&room{}) }
 
 func (p *Placer) hasSpace(r *room) bool {
-	return p.hasSeats(r) && !p.reserve.exhausted && p.fleetLoad()+p.margin() < maxLoad
+	// The load dips after a failure, so a fleet that had no space just before it has none until the storm is over.
+	dip := p.storming() && p.reserve.stormAt.Sub(p.reserve.noRoomAt) < stormTime
+	return p.hasSeats(r) && !p.reserve.exhausted && !p.tooLoadedForRooms() && !dip
 }
+
+func (p *Placer) tooLoadedForRooms() bool { return p.fleetLoad()+p.margin() >= maxLoad }
 
 // admit returns the owner for a new room, or nil if the fleet is full.
 func (p *Placer) admit(r *room) *worker {
+	if p.tooLoadedForRooms() {
+		if p.reserve.noRoomAt = p.now; p.margin() > 0 {
+			p.reserve.crowdAt = p.now
+		}
+	}
 	if !p.hasSpace(r) {
 		return nil
 	}

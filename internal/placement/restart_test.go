@@ -24,7 +24,6 @@ func youngFleet(t *testing.T, people int) *fleet {
 }
 
 func TestATakeoverUsesARestartedWorkerRatherThanOverloadAnother(t *testing.T) {
-	knownbug.Expect(t, "has a load of")
 	f := youngFleet(t, 1380)
 	f.restart(f.members[0], time.Second).cost = 0.001
 	f.run(11 * time.Second)
@@ -38,7 +37,6 @@ func TestATakeoverUsesARestartedWorkerRatherThanOverloadAnother(t *testing.T) {
 }
 
 func TestACrashLetsInNoCrowdThatWasBeingRefusedRooms(t *testing.T) {
-	knownbug.Expect(t, "rooms were made")
 	f := youngFleet(t, 1500)
 	if f.create("before", 10, 0) {
 		t.Fatal("the fleet has space")
@@ -53,5 +51,44 @@ func TestACrashLetsInNoCrowdThatWasBeingRefusedRooms(t *testing.T) {
 	}
 	if made := len(f.owners) - 150; made > 0 {
 		t.Errorf("%d rooms were made", made)
+	}
+}
+
+func TestAFleetThatHasEmptiedTakesRoomsThoughAWorkerKeepsCrashing(t *testing.T) {
+	f := youngFleet(t, 1500)
+	if f.create("before", 10, 0) {
+		t.Fatal("the fleet has space")
+	}
+	for _, m := range f.members {
+		m.cost = 0
+	}
+	for range 3 {
+		f.restart(f.owners["room-0"], 2*time.Second)
+		f.run(time.Second)
+		f.create(fmt.Sprint("meanwhile-", len(f.members)), 2, 0)
+	}
+	if !f.create("after", 2, 0) {
+		t.Errorf("refused at a load of %.2f", f.Census().Load)
+	}
+}
+
+// The joins that a dead worker was holding come again as repeats, which only a refusal stops.
+func TestACrashDuringAHeldRushKeepsTheReserve(t *testing.T) {
+	knownbug.Expect(t, "two survivors have a load of")
+	f := youngFleet(t, 1300)
+	people, room := 1300, 0
+	join := func() {
+		f.resize(fmt.Sprint("room-", room), 60)
+		people, room = people+50, room+1
+	}
+	for f.letsIn() {
+		join()
+	}
+	f.kill(f.members[0])
+	for repeats := 0; repeats < 300 && len(f.refusing()) == 0; repeats += 50 {
+		join()
+	}
+	if load := float64(people) * 0.001 / 2; load > leastRush*(fullLoad-stormMargin) {
+		t.Errorf("with %d people, two survivors have a load of %.2f", people, load)
 	}
 }

@@ -97,10 +97,11 @@ func (p *Placer) canSideline(sick []*worker, fleet int) bool {
 	return 2*len(sick) < fleet && !mass(unexplained+1, fleet) && p.canCarry(maxLoad-stormMargin, well)
 }
 
-// standIn returns a sick worker that can carry a room which would overload the healthy ones, or nil.
+// standIn returns a sick or unproven worker that can carry a room which would overload the others, or nil. Admission counts on both.
 func (p *Placer) standIn(r *room) *worker {
 	return p.cheapest(r, func(w *worker) float64 {
-		if !p.unwell(w) || p.now.Before(w.shunnedUntil) || !p.sound(w) || w.draining() || p.overloads(r, w) {
+		onlyUnproven := p.unproven(w) && w.quarantined == 0 && !r.quarantined && !p.avoided(w, r)
+		if !p.unwell(w) && !onlyUnproven || p.now.Before(w.shunnedUntil) || !p.sound(w) || w.draining() || p.overloads(r, w) {
 			return math.Inf(1)
 		}
 		return p.cost(w, r)
