@@ -69,8 +69,8 @@ func (s *State) Invites(resume *clusterpb.Resumption, now time.Duration) bool {
 		return false
 	case stay != nil:
 		return !stay.Removed
-	// The log had that stay, and has no more of it because something put an end to it.
-	case slices.ContainsFunc(s.interruptions, func(last *logpb.Former) bool {
+	// The log had that stay, and has no more of it because something put an end to it. After a break an id proves nothing.
+	case !s.Lost(Epoch(resume.Served), resume.Position) && slices.ContainsFunc(s.interruptions, func(last *logpb.Former) bool {
 		return last.Life == resume.Life && resume.Participant <= last.Participant
 	}):
 		return false

@@ -360,6 +360,18 @@ func TestTwoErasBeforeAnyOwnerRunsInviteThoseWhoseJoinsWereLost(t *testing.T) {
 	})
 }
 
+// The store has gone back to before her join, and gives her id to a newcomer before her ticket starts an era.
+func TestALateEraInvitesSomebodyWhoseIDWasGivenOutAgain(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		life := d.arrive(d.asking("host")).attached.GetLife()
+		d.breakLog()
+		id := d.arrive(d.asking("newcomer")).attached.GetParticipant()
+		d.newEra(false)
+		lost := &deskSession{d: d, secret: d.asking("").Secret, attached: &signalpb.Attached{Life: life, Participant: id}, position: 20}
+		expect(t, "her resume", lost.wake().closed.GetCode(), codeRejoin)
+	})
+}
+
 func TestANewEraInvitesSomebodyWhoJoinedUnderTheFirstVersion(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		pass := d.pass("ada")

@@ -13,5 +13,7 @@ so only a higher one can have been lost. A guest whom the log knows is not told 
 
 The fix ended two kinds of call at an era, as a model that tested it found. The log kept no record of somebody who had joined under the first version, and a second era before any owner had run noted an id that the first had skipped to.
 `TestANewEraInvitesSomebodyWhoJoinedUnderTheFirstVersion` and `TestTwoErasBeforeAnyOwnerRunsInviteThoseWhoseJoinsWereLost` failed before their cures.
+A model that recorded requests across restores found a third: until a late era begins, the restored log gives the lost ids out again. So an id proves nothing about somebody who has read past a break
+(`TestALateEraInvitesSomebodyWhoseIDWasGivenOutAgain`, and the finder's script is right). If her stay was ended before that break and the log has forgotten her, she is now invited.
 
 **Cost.** About 100 bytes of snapshot for each such person. Somebody who left over 1,024 departures before a copy of the store, and came back in what an era lost, gets `GONE`.
