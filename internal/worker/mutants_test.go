@@ -87,9 +87,9 @@ var mutants = []mutant{
 	{"an expired token admits no newcomer", "RandomSchedulesOfRepeats", "P1", []string{"worker/requests.go", "case s.join.Expired != nil:", "case false:"}},
 
 	// Indexes.
-	{"a crash claim brings new blocks", "EveryWorkerDies", "P4", []string{"room/apply.go", "index.Advance(s.settings, m.Progress)", ""}},
+	{"a crash claim brings new blocks", "EveryWorkerDies", "P4", keepingFloors("room/apply.go", "index.Advance(s.settings, m.Progress)", "")},
 	{"a stream stays below its ceiling", "AnOwnerDiesWithItsBlocksUsedUp", "P4|P5", []string{senderGo, "min(s.ceiling, s.known+reach, rtpLimit)", "min(s.known+reach, rtpLimit)"}},
-	{"SRTCP has blocks too", "EveryWorkerDies", "P4", []string{blocksGo, "if b := *block; b != nil {\n\t\t\t\tb.Floor", "if b := *block; b != nil && kind(k) != kindRTCP {\n\t\t\t\tb.Floor"}},
+	{"SRTCP has blocks too", "EveryWorkerDies", "P4", keepingFloors(blocksGo, "if b := *block; b != nil {\n\t\t\t\tb.Floor", "if b := *block; b != nil && kind(k) != kindRTCP {\n\t\t\t\tb.Floor")},
 	{"a raise is not used before it commits", "AnOwnerDiesWithItsBlocksUsedUp", "P4|P5", []string{senderGo, "if s.unlogged {", "{"}},
 	{"the jump stays within reach", "TakeoversThatAClientMissesAddUp", "P5", []string{senderGo, "s.known+reach, ", ""}},
 	{"the log keeps what the receiver has", "TakeoversThatAClientFollowsNeverRotate", "P5", []string{senderGo, ", Known: stream.known}", "}"}},
@@ -125,10 +125,10 @@ var mutants = []mutant{
 		senderGo, "stream.window = startingAt(rtpLimit)", "",
 		senderGo, "s.ssrc = math.MaxUint32", "",
 	}},
-	{"a successor starts where the handoff state says", "ADrainLosesNoFrameAndNeedsNoKeyframe", "P4", []string{
+	{"a successor starts where the handoff state says", "ADrainLosesNoFrameAndNeedsNoKeyframe", "P4", keepingFloors(
 		"worker/takeover.go", "if drained {\n\t\to.predecessor.heard", "if drained && false {\n\t\to.predecessor.heard",
 		"media/plane/room.go", "; !drained {", "; true {",
-	}},
+	)},
 	{"the old owner forwards until it is asked", "ADrainLosesNoFrameAndNeedsNoKeyframe", "P6", []string{"worker/owner.go", "o.enter(replaced)", "o.stop()"}},
 	{"the old owner serves resumes in an outage", "AnOutageBeginsBeforeADrainsSuccessorHearsOfIt", "P7", []string{"worker/reception.go", "s.resume != nil && ", "false && "}},
 	{"the old owner relays to clients", "ADrainLosesNoFrameAndNeedsNoKeyframe", "P6", []string{"media/plane/peer.go", "relay.add(p.id, datagram)", ""}},
@@ -143,6 +143,11 @@ var mutants = []mutant{
 }
 
 // TestEachRuleIsNeeded builds each mutant with an overlay, and changes no file.
+// keepingFloors is for a mutant that starts at a block's floor. A checkpoint logs none, so it would start at indexes that nobody has used.
+func keepingFloors(edits ...string) []string {
+	return append(edits, senderGo, "&logpb.Block{Ceiling:", "&logpb.Block{Floor: uint64(s.sender.settings.FirstIndex), Ceiling:")
+}
+
 func TestEachRuleIsNeeded(t *testing.T) {
 	for _, m := range mutants {
 		t.Run(m.rule, func(t *testing.T) {
