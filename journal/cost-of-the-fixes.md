@@ -29,3 +29,17 @@ The same method, but the peak ran for 24 s and not 80. The old build's first kil
 | Packet | Thousands for each CPU-second | 158, 181, 191 | 179, 170, 182 |
 
 Each takeover was 6 to 16 ms slower than the run before it, and a kill still hits 16% more people. The other ranges overlap. The peak's 31.9 ms was not traced.
+
+## At dcf1765
+
+As at c3bddc3. The second run with the fixes had 1.4% of the CPU stolen during its kills, and no other more than 0.5%.
+
+| Path | Measure | 024a566 | With the fixes |
+| --- | --- | --- | --- |
+| Takeover | Gap, p99, ms | 168, 142, 146 | 177, 178, 166 |
+| | People on the killed worker, on average | 2,360 | 2,760 |
+| Commit | Ack p99 with those kills, ms | 27, 23, 22 | 26, 33, 27 |
+| | Ack p99 at 200,000 changes a second, ms | 29.0, 28.6, 26.3 | 26.4, 27.5, 29.8 |
+| Packet | Thousands for each CPU-second | 165, 155, 164 | 162, 163, 148 |
+
+Each takeover was 8 to 36 ms slower than the run before it, with 17% more people hit. The other ranges overlap, though the packet path's worst run is 4% below the old build's worst.
