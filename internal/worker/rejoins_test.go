@@ -372,6 +372,22 @@ func TestALateEraInvitesSomebodyWhoseIDWasGivenOutAgain(t *testing.T) {
 	})
 }
 
+// The store has gone back to before her meeting, and a newcomer begins another before her ticket starts an era.
+func TestALateEraInvitesSomebodyWhoseNameHasBegunAnotherMeeting(t *testing.T) {
+	knownbug.Expect(t, "her resume: got CODE_GONE")
+	atDesk(t, func(d *desk) {
+		ada, s := d.arrive(d.asking("ada")), d.w.store
+		s.betweenLeaders(func() {
+			writer := roomlog.Writer{Room: d.room, Epoch: d.claim().Epoch, Worker: d.claim().Owner.Id}
+			d.owner().kill()
+			s.commitChange(func(b *roomlog.PendingBatch) { d.w.require(b.Delete(writer) == nil, "schedule", "the room stays") })
+		})
+		d.arrive(d.asking("newcomer"))
+		d.newEra(false)
+		expect(t, "her resume", ada.wake().closed.GetCode(), codeRejoin)
+	})
+}
+
 func TestANewEraInvitesSomebodyWhoJoinedUnderTheFirstVersion(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		pass := d.pass("ada")

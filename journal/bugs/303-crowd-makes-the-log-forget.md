@@ -17,3 +17,6 @@ A model that recorded requests across restores found a third: until a late era b
 (`TestALateEraInvitesSomebodyWhoseIDWasGivenOutAgain`, and the finder's script is right). If her stay was ended before that break and the log has forgotten her, she is now invited.
 
 **Cost.** About 100 bytes of snapshot for each such person. Somebody who left over 1,024 departures before a copy of the store, and came back in what an era lost, gets `GONE`.
+
+**Open.** If the restore lost her whole meeting, and a newcomer begins another before the era, she gets `GONE`: the log looks as if hers had ended. Only her ticket shows otherwise, and the owner is not told what that lacks.
+A soak of twelve blackouts ended 14 calls so, before the third cure. Six were traced to this, and the others not at all. `TestALateEraInvitesSomebodyWhoseNameHasBegunAnotherMeeting` is expected to fail. No fix was tried.
