@@ -2,7 +2,8 @@ import { LanternError } from "./errors.js";
 import type { Handoff, Verdict } from "./gate/gate.js";
 import { Error_Code } from "./gen/signalpb/room_pb.js";
 import type { ServerMessage, Waiting } from "./gen/signalpb/signal_pb.js";
-import { type Outgoing, respell, Socket } from "./socket.js";
+import { type Outgoing, Socket } from "./socket.js";
+import { Spelling } from "./spelling.js";
 import {
   backoffMs,
   dialPatienceMs,
@@ -167,16 +168,24 @@ export class Gateways {
       this.#dialAfter(dialPatienceMs(++this.#run.unanswered, lastDialMs));
     }
     const url = this.urls[index] ?? "";
-    const socket = new Socket(respell(url, Math.floor(this.#run.failures / length)), {
-      opened: () => this.#opened(connection),
+    const spelling = Spelling.of(url);
+    const address = spelling.next();
+    const socket = new Socket(address, {
+      opened: () => {
+        spelling.opened(address);
+        this.#opened(connection);
+      },
       position: () => this.listener.position(),
       message: (message) => this.#admit(connection, message),
       pong: () => {
         if (connection.attached || connection.guest) [this.#unproven, socket.patience] = [0, 1];
       },
       silent: (silent) => connection === this.#current && this.#silent(connection, silent),
-      // The gate may still hold this connection's last messages.
-      lost: (why) => this.gate.admit(0n, undefined, () => this.#lost(connection, `${why} at ${url}`)),
+      lost: (why) => {
+        spelling.failed(address);
+        // The gate may still hold this connection's last messages.
+        this.gate.admit(0n, undefined, () => this.#lost(connection, `${why} at ${url}`));
+      },
     });
     const connection: Connection = { index, began: performance.now(), socket, probe, attached: false };
     this.#candidates.push(connection);

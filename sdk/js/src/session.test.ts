@@ -1,10 +1,11 @@
 import { create, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
-import { afterEach, beforeEach, expect, onTestFinished, test, vi } from "vitest";
+import { afterEach, beforeEach, describe, expect, onTestFinished, test, vi } from "vitest";
 import { gone } from "./errors.js";
 import { Error_Code, TransportSchema } from "./gen/signalpb/room_pb.js";
 import { ClientMessageSchema, ServerMessageSchema, Waiting_Reason } from "./gen/signalpb/signal_pb.js";
 import { Session, type Stay } from "./session.js";
 import { signalUrl } from "./socket.js";
+import { lastBackoffMs } from "./timing.js";
 
 /** Stands in for the browser's WebSocket, and plays the gateway. */
 class Wire {
@@ -412,21 +413,66 @@ test("a guest's leave is sent at once", () => {
   });
 });
 
-test("Firefox meets few failures at any one spelling of a gateway's path", () => {
-  vi.stubGlobal("navigator", { userAgent: "Firefox/153" });
-  onTestFinished(() => void vi.unstubAllGlobals());
-  const url = signalUrl("wss://signal.example");
-  seat([url]);
-  Wire.dialsMs = Array(20).fill(never);
-  const dialled = Array.from({ length: 20 }, () => {
-    const last = Wire.newest;
-    last.onclose?.();
-    while (Wire.newest === last) vi.advanceTimersByTime(10);
-    return Wire.newest.url;
+/**
+ * Refuses every dial for some time, and returns them. Firefox holds a dial back after a failure at its path:
+ * for up to 400 ms, and half as long again after each. It forgets a path a minute after that.
+ */
+function refuseFirefox(ms: number) {
+  const dials: { url: string; at: number; heldMs: number }[] = [];
+  const paths = new Map<string, { holdMs: number; until: number }>();
+  const end = performance.now() + ms;
+  Wire.dialsMs = Array(1000).fill(never);
+  for (let wire = Wire.newest; performance.now() < end; vi.advanceTimersByTime(50)) {
+    const at = performance.now();
+    const known = paths.get(Wire.newest.url);
+    const path = known && at < known.until + 60_000 ? known : undefined;
+    const heldMs = Math.max((path?.until ?? 0) - at, 0);
+    if (wire !== Wire.newest) dials.push({ url: Wire.newest.url, at, heldMs });
+    wire = Wire.newest;
+    if (heldMs || wire.closed) continue;
+    const holdMs = path ? Math.min(path.holdMs * 1.5, 60_000) : 400;
+    paths.set(wire.url, { holdMs, until: at + holdMs });
+    wire.onclose?.();
+  }
+  return dials;
+}
+
+describe("after failures at a gateway's path, Firefox", () => {
+  beforeEach(() => {
+    vi.stubGlobal("navigator", { userAgent: "Firefox/153" });
+    onTestFinished(() => void vi.unstubAllGlobals());
   });
-  expect(new Set(dialled.map(decodeURIComponent))).toEqual(new Set([url]));
-  expect(new Set(dialled).size).toBeGreaterThan(12);
-  expect(dialled.slice(-4)).toContain(url);
+
+  test("holds no dial back but the first few", () => {
+    const url = signalUrl("wss://held.example");
+    seat([url]);
+    const dials = refuseFirefox(300_000);
+    expect(dials.filter(({ at, heldMs }) => heldMs && at > (dials[0]?.at ?? 0) + 2000)).toEqual([]);
+    expect(dials.length).toBeGreaterThan(150);
+    expect(new Set(dials.map((dial) => decodeURIComponent(dial.url)))).toEqual(new Set([url]));
+  });
+
+  test("is given the plain path again once it is free", () => {
+    const url = signalUrl("wss://free.example");
+    seat([url]);
+    const plain = refuseFirefox(300_000).filter((dial) => dial.url === url);
+    const times = [...plain.map(({ at }) => at), performance.now()];
+    expect(plain.length).toBeGreaterThan(10);
+    for (const [n, { at }] of plain.entries()) {
+      const holdMs = Math.min(400 * 1.5 ** (n + 1), 60_000);
+      expect((times[n + 1] ?? 0) - at).toBeLessThan(holdMs + lastBackoffMs + 150);
+    }
+  });
+
+  test("is spared the plain path in a rejoin too", () => {
+    const url = signalUrl("wss://rejoin.example");
+    const { session } = seat([url]);
+    refuseFirefox(60_000);
+    while (Wire.newest.url !== url) refuseFirefox(100);
+    session.close(gone("left"));
+    setUp([url]);
+    expect(Wire.newest.url).not.toBe(url);
+  });
 });
 
 test("a guest leaves each silent gateway as quickly as the first", () => {

@@ -49,17 +49,6 @@ export function isFirefox(): boolean {
   return !!globalThis.navigator?.userAgent.includes("Firefox");
 }
 
-/**
- * Firefox delays a WebSocket by up to a minute after failures at the same path, on top of our own back-off.
- * So after a few it is given other spellings of the path. Every fourth is plain, for a proxy that knows no other.
- */
-export function respell(url: string, failures: number): string {
-  if (failures < 3 || failures % 4 === 1 || !isFirefox()) return url;
-  const spell = (letter: string, place: number) =>
-    (((failures % 63) + 1) >> place) & 1 ? `%${letter.charCodeAt(0).toString(16)}` : letter;
-  return url.replace(/signal(?=\?|$)/, (word) => Array.from(word, spell).join(""));
-}
-
 /** Socket is one connection to one gateway, with the pings that show whether it is alive. */
 export class Socket {
   silent = false;
