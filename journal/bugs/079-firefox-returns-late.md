@@ -5,13 +5,18 @@
 **Cause.** Firefox delays a WebSocket after each failure, half as long again each time, on top of the SDK's back-off. Seven dials to a closed port took 18, 272, 400, 620, 894, 1,342 and 2,161 ms.
 With a new query each time they took as long, and with a new path about 15 ms each.
 
-**Fix.** From the fourth failure the SDK in Firefox percent-encodes letters of `signal`, differently each time. Released gateways take that. Every fourth dial is plain, for a proxy that does not.
+**Fix.** From the fourth failure the SDK in Firefox percent-encodes letters of `signal`, differently each time. Released gateways take that. For a proxy that does not, a dial is plain whenever Firefox would not hold it.
 
 Asking by `fetch` first fails under a policy that allows only `wss:`, and says nothing behind a proxy.
 
-**Test.** "Firefox meets few failures at any one spelling" fails without it. The probe `calls/outage firefox 28` is right: 1.3 s, in one run.
+**What failed.** At first every fourth dial was plain. The probe passed most runs, and took 3.2 s and 6 s in two, which we suspected of being a regression. It was the same bug, four times slower:
+a log of the dials showed Firefox holding the plain ones after half a minute, and a held dial was repeated at the same path. After an outage of 100 s the call came back in 26 s.
+The next try kept its count for each session, so the rejoin that follows a long outage began with a plain dial, which was held for 2 s. The count is now the page's.
+The first test had no model of Firefox's delay, and so could not see any of this.
 
-**Cost.** Behind a proxy that matches the raw path, only every fourth dial can succeed.
+**Test.** The three of "after failures at a gateway's path, Firefox" play five minutes against such a model. Two failed with every fourth dial plain.
+
+**Cost.** Behind a proxy that matches the raw path, Firefox returns no sooner than its own delay allows. Other tabs' failures are not counted, so a plain dial can still be held, until the next replaces it.
 
 ## Two more, found by reading
 

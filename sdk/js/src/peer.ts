@@ -12,7 +12,6 @@ import {
   talkerSlots,
   writeAnswer,
 } from "./sdp.js";
-import { isFirefox } from "./socket.js";
 import type { Codec } from "./types.js";
 
 const arrivalPollMs = 10;
@@ -93,7 +92,7 @@ export class Peer {
   #negotiations: Promise<void> = Promise.resolve();
   readonly #stereo = new Set<number>();
   /** By MID. */
-  readonly #senders = new Map<number, { transceiver: RTCRtpTransceiver; valve?: Valve }>();
+  readonly #senders = new Map<number, { transceiver: RTCRtpTransceiver; valve: Valve }>();
   #abandon = () => {};
   /** A call that is under way when the connection closes never settles, so this is raced against it. */
   readonly #closed = new Promise<void>((resolve) => {
@@ -190,9 +189,8 @@ export class Peer {
       await this.#skipMids(mid - this.#mids);
       this.#mids = mid + 1;
       const transceiver = add(this.connection, [codec], { direction: "sendonly", sendEncodings });
-      // Firefox disables a track on another thread, too late for a picture that is drawn right after a mute.
-      const valve =
-        codec === "opus" || isFirefox() ? this.listener.valve(transceiver.sender, needsKeyframe) : undefined;
+      // Taking a track away waits for negotiations, and Firefox disables one late, on another thread.
+      const valve = this.listener.valve(transceiver.sender, needsKeyframe);
       await this.#exchange();
       if (transceiver.mid !== String(mid)) throw new Error(`a sender got MID ${transceiver.mid}, not ${mid}`);
       this.#senders.set(mid, { transceiver, valve });
@@ -202,7 +200,7 @@ export class Peer {
   removeSender(mid: number): void {
     this.#enqueue(async () => {
       this.#senders.get(mid)?.transceiver.stop();
-      this.#senders.get(mid)?.valve?.close();
+      this.#senders.get(mid)?.valve.close();
       this.#senders.delete(mid);
       await this.#exchange();
     });
@@ -230,7 +228,7 @@ export class Peer {
   }
 
   close(): void {
-    for (const { valve } of this.#senders.values()) valve?.close();
+    for (const { valve } of this.#senders.values()) valve.close();
     this.#senders.clear();
     this.#abandon();
     this.connection.close();

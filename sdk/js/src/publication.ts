@@ -194,6 +194,7 @@ export class Outlet implements Publication {
   stop(): void {
     if (this.stopped) return;
     this.stopped = true;
+    this.#link?.peer.shut(this.#link.mid);
     clearInterval(this.#sizeCheck);
     this.#letGo();
     this.owner.forget();
@@ -253,7 +254,7 @@ export class Outlet implements Publication {
       if (!this.#link) return;
       const { peer, mid } = this.#link;
       const track = this.id && !this.stopped ? (this.#upright?.track ?? this.track) : null;
-      await peer.send(mid, track, this.muted);
+      await peer.send(mid, track, this.muted || this.stopped);
       // Chromium sets each layer's state from an answer, which repeats the state at its offer.
       if (track && this.codec !== "opus")
         peer.adjust(mid, (sender) => this.#switchLayers(sender)).catch(this.#report);

@@ -45,10 +45,6 @@ export function signalUrl(address: string): string {
   return url.href;
 }
 
-export function isFirefox(): boolean {
-  return !!globalThis.navigator?.userAgent.includes("Firefox");
-}
-
 /** Socket is one connection to one gateway, with the pings that show whether it is alive. */
 export class Socket {
   silent = false;

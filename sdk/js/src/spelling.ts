@@ -1,5 +1,3 @@
-import { isFirefox } from "./socket.js";
-
 /** So many failures cost less than a dial that a proxy may not understand. */
 const cheapFailures = 3;
 
@@ -30,7 +28,8 @@ export class Spelling {
   /** The address for the next dial. */
   next(): string {
     const now = performance.now();
-    if (!isFirefox() || this.#failures < cheapFailures || now >= this.#heldUntil) {
+    const firefox = globalThis.navigator?.userAgent.includes("Firefox");
+    if (!firefox || this.#failures < cheapFailures || now >= this.#heldUntil) {
       this.#heldUntil = now + holdMs(this.#failures + 1);
       return this.plain;
     }

@@ -124,6 +124,31 @@ test("Firefox sends no picture from after a mute, however late it disables the t
   expect(shown.filter(({ captured = 0 }) => captured > muted.from && captured < muted.until)).toEqual([]);
 });
 
+test.each(["chromium", "firefox"] as const)(
+  "%s sends no picture from after an unpublish, however long a negotiation takes",
+  async (engine) => {
+    const { link, ada, host } = await call(engine);
+    await ada.page.evaluate((camera) => probe.film(camera), large);
+    await ada.page.evaluate(() => probe.speak());
+    await Promise.all([host.sees("ada camera"), host.hears(1)]);
+    link.signallingCut = true;
+    const from = await ada.page.evaluate(async () => {
+      // The first unpublish starts a negotiation, which never ends. A browser queues replaceTrack behind that.
+      RTCPeerConnection.prototype.createOffer = () => new Promise<never>(() => {});
+      RTCRtpSender.prototype.replaceTrack = () => new Promise<never>(() => {});
+      probe.publications.get("microphone")?.unpublish();
+      probe.publications.get("camera")?.unpublish();
+      const from = Date.now();
+      await new Promise((resolve) => setTimeout(resolve, 1000));
+      return from;
+    });
+    const shown = (await host.shown(from - 1000))["ada camera"] ?? [];
+    link.signallingCut = false;
+    expect(shown).not.toEqual([]);
+    expect(shown.filter(({ captured = 0 }) => captured > from)).toEqual([]);
+  },
+);
+
 test("Firefox builds a new connection after it has published 150 times", async () => {
   const link = new Link();
   const ada = await Participant.join(rig, "firefox", "many", "ada", { link });
