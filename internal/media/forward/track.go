@@ -171,7 +171,7 @@ func (t *track) speak(l *layer, p *Packet, now time.Duration) {
 
 // talk reports whether the track holds one of the talkers' slots, and plays the packet there if so.
 func (t *track) talk(l *layer, p *Packet, now time.Duration) bool {
-	talkerSlot, selected := t.room.speakers.Observe(t.info.Id, speaker.Sound{Level: p.Level, Captured: p.Captured, Duration: audioLength(p.duration)}, now)
+	talkerSlot, selected := t.room.speakers.Observe(t.info.Id, speaker.Sound{Sender: t.info.Participant, Level: p.Level, Captured: p.Captured, Duration: audioLength(p.duration)}, now)
 	if !selected {
 		return false
 	}

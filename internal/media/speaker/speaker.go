@@ -48,6 +48,7 @@ type Selector struct {
 
 type talkerSlot struct {
 	track    uint32
+	sender   uint32        // 0 until its next packet, if another Selector chose it
 	peak     int           // in the window that holds heard
 	lastPeak int           // in the window before it
 	heard    time.Duration // its last audible packet
@@ -63,6 +64,8 @@ type contender struct {
 
 // Sound is what one packet holds.
 type Sound struct {
+	// Sender is the participant whose track it is on.
+	Sender uint32
 	// Level is in -dBov, where 127 is silence.
 	Level uint8
 	// Captured is when it begins, on the same scale as its arrival.
@@ -121,6 +124,7 @@ func (s *Selector) Observe(track uint32, sound Sound, now time.Duration) (int, b
 				own.peak, own.lastPeak = own.peaks(now)
 				own.peak, own.heard = max(own.peak, loudness), now
 			}
+			own.sender = sound.Sender
 			own.observe(sound, now)
 			return i, true
 		}
@@ -129,6 +133,14 @@ func (s *Selector) Observe(track uint32, sound Sound, now time.Duration) (int, b
 		return 0, false
 	}
 	i, held := s.quietest(now)
+	// Levels are the sender's word, so nobody's tracks keep every slot from somebody who speaks.
+	switch holder := s.talkerSlots[i].sender; {
+	case holder == sound.Sender:
+	case s.holdsTheRest(holder, i) && loudness >= speech:
+		held = 0
+	case s.holdsTheRest(sound.Sender, i) && held >= speech:
+		return 0, false
+	}
 	if loudness < held+margin {
 		return 0, false
 	}
@@ -136,8 +148,18 @@ func (s *Selector) Observe(track uint32, sound Sound, now time.Duration) (int, b
 	if (held >= speech || loudness < held+clearMargin) && c.spoken < contest {
 		return 0, false
 	}
-	s.talkerSlots[i] = talkerSlot{track: track, peak: loudness, heard: now, cadence: c.cadence}
+	s.talkerSlots[i] = talkerSlot{track: track, sender: sound.Sender, peak: loudness, heard: now, cadence: c.cadence}
 	return i, true
+}
+
+// holdsTheRest reports whether sender has every slot but the one at place.
+func (s *Selector) holdsTheRest(sender uint32, place int) bool {
+	for i := range s.talkerSlots {
+		if i != place && s.talkerSlots[i].sender != sender {
+			return false
+		}
+	}
+	return sender != 0
 }
 
 func (s *Selector) quietest(now time.Duration) (place, loudness int) {

@@ -120,5 +120,41 @@ func TestAnOpenMicrophoneIsSeatedButNotSpeaking(t *testing.T) {
 
 // hear takes a packet of 20 ms that had no delay.
 func (s *Selector) hear(track uint32, level uint8, now time.Duration) (int, bool) {
-	return s.Observe(track, Sound{level, now, 20 * ms}, now)
+	return s.Observe(track, Sound{Level: level, Captured: now, Duration: 20 * ms}, now)
+}
+
+func TestOneParticipantsMicrophonesLeaveASlotToAnybodyWhoSpeaks(t *testing.T) {
+	const hog, other = 1, 2
+	for name, c := range map[string]struct {
+		level            uint8
+		otherGot, hogGot int
+	}{
+		"a talker":           {30, 500, 2 * 500},
+		"an open microphone": {70, 0, 3 * 500},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var s Selector
+			got := map[uint32]int{}
+			send := func(sender, track uint32, level uint8, at time.Duration) {
+				if _, selected := s.Observe(track, Sound{Sender: sender, Level: level, Captured: at, Duration: 20 * ms}, at); selected {
+					got[sender]++
+				}
+			}
+			for n := -50; n < 500; n++ {
+				at := start + time.Duration(n)*20*ms
+				if n == 0 {
+					clear(got)
+				}
+				if n >= 0 {
+					send(other, 9, c.level, at)
+				}
+				for track := range uint32(TalkerSlots) {
+					send(hog, track+1, 0, at)
+				}
+			}
+			if got[other] != c.otherGot || got[hog] != c.hogGot {
+				t.Errorf("%d of the other's packets and %d of hers were heard, want %d and %d", got[other], got[hog], c.otherGot, c.hogGot)
+			}
+		})
+	}
 }
