@@ -15,7 +15,9 @@ const (
 	repairPatience   = time.Second
 	keyframePatience = 200 * time.Millisecond
 	// maxPartials bounds the frames that wait for a missing one. A still screen's may be all that a worker caches.
-	maxPartials   = 1024
+	maxPartials = 1024
+	// maxHeld bounds their packets. It is over five seconds of the most that a track may send.
+	maxHeld       = 8192
 	pictureIDMask = 1<<15 - 1
 )
 
@@ -64,6 +66,7 @@ type assembler struct {
 	emit     func(*Frame)
 	frame    Frame
 	partials []*partial
+	parts    int // of all partials
 	spares   []*partial
 	joined   []byte
 
@@ -176,11 +179,13 @@ func (a *assembler) decodable(head *Packet) bool {
 }
 
 func (a *assembler) add(p *Packet) {
+	for a.parts >= maxHeld {
+		a.discardOldest()
+	}
 	i := slices.IndexFunc(a.partials, func(f *partial) bool { return f.head.PictureID == p.PictureID && f.head.Timestamp == p.Timestamp })
 	if i < 0 {
 		if len(a.partials) == maxPartials {
-			oldest := a.partials[0]
-			a.discard(func(f *partial) bool { return f == oldest })
+			a.discardOldest()
 		}
 		if len(a.spares) == 0 {
 			a.spares = append(a.spares, new(partial))
@@ -205,6 +210,7 @@ func (a *assembler) add(p *Packet) {
 		f.data = append(f.data, p.Payload...)
 	}
 	f.parts = append(f.parts, part{p.Index, start, len(f.data)})
+	a.parts++
 }
 
 // ready returns the earliest frame that can be released.
@@ -252,12 +258,18 @@ func (a *assembler) hand(head *Packet, data []byte) {
 	a.frame.Data = nil
 }
 
+func (a *assembler) discardOldest() {
+	oldest := a.partials[0]
+	a.discard(func(f *partial) bool { return f == oldest })
+}
+
 // discard keeps a few frames' buffers for reuse.
 func (a *assembler) discard(unwanted func(*partial) bool) {
 	a.partials = slices.DeleteFunc(a.partials, func(f *partial) bool {
 		if !unwanted(f) {
 			return false
 		}
+		a.parts -= len(f.parts)
 		if len(a.spares) < 4 {
 			*f = partial{parts: f.parts[:0], data: f.data[:0]}
 			a.spares = append(a.spares, f)

@@ -27,3 +27,35 @@ func TestAllThatAWorkerCachesCanWaitForOneRepair(t *testing.T) {
 		t.Errorf("%d frames of %d were released", released, frames)
 	}
 }
+
+func TestFramesThatNeverEndAreGivenUp(t *testing.T) {
+	for name, c := range map[string]struct {
+		perFrame uint64
+		emit     func(*Frame)
+	}{
+		"one frame":             {1 << 30, func(*Frame) {}},
+		"many frames":           {500, func(*Frame) {}},
+		"one frame, no OnFrame": {1 << 30, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, payload := &assembler{emit: c.emit}, make([]byte, 1200)
+			push := func(p *Packet) {
+				p.Origin, p.Payload = Origin{SSRC: 1, Video: true}, payload
+				a.follow(p)
+				a.push(p, time.Second)
+			}
+			const packets = 5 * maxHeld
+			for i := range uint64(packets) {
+				push(&Packet{Index: i, Timestamp: uint32(i / c.perFrame), First: i%c.perFrame == 0, Keyframe: i == 0})
+			}
+			if held := len(a.held()); held > maxHeld {
+				t.Errorf("%d packets are held", held)
+			}
+			released := false
+			a.emit = func(*Frame) { released = true }
+			if push(&Packet{Index: packets, Timestamp: 1 << 20, First: true, Last: true, Keyframe: true}); !released {
+				t.Error("the next keyframe was not released")
+			}
+		})
+	}
+}
