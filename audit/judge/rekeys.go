@@ -48,11 +48,14 @@ func (t *trial) unvouched(r *room, claim epochSpan) bool {
 	})
 }
 
-// wornOut reports that keys have had all that docs/limits.md gives them: three restarts of most store nodes, and 15 moves after one.
+// wornOut reports that keys have had all that docs/limits.md gives them: three restarts of most store nodes, and 15 moves after the last.
 func (t *trial) wornOut(r *room, keyed moment, claim epochSpan) bool {
-	doubts := slices.DeleteFunc(t.twoAtOnce(restarting), func(doubt span) bool { return t.servedAfter(doubt.From) < keyed || doubt.From > claim.claimed })
+	down := func(f record.Fault) span { // With the time to catch up, restarts in a row would count as one.
+		return common(restarting(f), f.Span)
+	}
+	doubts := slices.DeleteFunc(t.twoAtOnce(down), func(doubt span) bool { return t.servedAfter(doubt.From) < keyed || doubt.From > claim.claimed })
 	first := r.epochSpan(claim.epoch - 15)
-	return len(doubts) > 3 || len(doubts) > 0 && first != nil && first.claimed > doubts[0].From
+	return len(doubts) > 3 || len(doubts) > 0 && first != nil && first.claimed > doubts[len(doubts)-1].From
 }
 
 // restarting returns when a store node was not back from a restart. One that crashed must catch up, and one that was stopped only start.
