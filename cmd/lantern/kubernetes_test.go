@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"net"
@@ -73,9 +74,12 @@ func TestOnlyEvictionsReplaceStorePods(t *testing.T) {
 // workload is as much of a Deployment, StatefulSet or ConfigMap as the tests read.
 type workload struct {
 	Kind     string
-	Metadata struct{ Name string }
-	Data     map[string]string
-	Spec     struct {
+	Metadata struct {
+		Name        string
+		Annotations map[string]string
+	}
+	Data map[string]string
+	Spec struct {
 		Replicas int
 		Template struct {
 			Metadata struct{ Annotations map[string]string }
@@ -179,16 +183,24 @@ func TestTheHelmChart(t *testing.T) {
 		"worker.webhook.url=https://app.example/hooks", "worker.webhook.secret=hooks",
 	}
 	helm("lint", everything...)
-	t.Run("the store grows in two steps", func(t *testing.T) {
-		named, grown := workloads(t, helm("template", "store.peers=5")), workloads(t, helm("template", "store.peers=5", "store.replicas=5"))
-		const config, set = "ConfigMap/lantern-store", "StatefulSet/store"
-		if !strings.Contains(named[config].Data["lantern.yaml"], "store-4:") || named[set].Spec.Replicas != 3 {
-			t.Error("the first step must name five nodes, and start no more")
-		}
-		if !reflect.DeepEqual(named[set].Spec.Template, grown[set].Spec.Template) || grown[set].Spec.Replicas != 5 {
-			t.Error("the second step must start two nodes, and restart none")
-		}
-	})
+	for name, size := range map[string]struct{ from, to int }{"grows": {3, 5}, "shrinks": {5, 3}} {
+		t.Run("the store "+name+" in two steps", func(t *testing.T) {
+			render := func(peers, replicas int) map[string]workload {
+				return workloads(t, helm("template", fmt.Sprint("store.peers=", peers), fmt.Sprint("store.replicas=", replicas)))
+			}
+			running, named, resized := render(0, size.from), render(size.to, size.from), render(size.to, size.to)
+			const config, set = "ConfigMap/lantern-store", "StatefulSet/store"
+			if strings.Contains(named[config].Data["lantern.yaml"], "store-4:") != (size.to == 5) || named[set].Spec.Replicas != size.from {
+				t.Error("the first step must name the nodes that are wanted, and start or stop none")
+			}
+			if reflect.DeepEqual(running[set].Spec.Template, named[set].Spec.Template) || named[set].Metadata.Annotations["peers"] != fmt.Sprint(size.to) {
+				t.Error("the first step must tell roll-store.sh which pods to replace")
+			}
+			if !reflect.DeepEqual(named[set].Spec.Template, resized[set].Spec.Template) || resized[set].Spec.Replicas != size.to {
+				t.Error("the second step must start or stop two nodes, and restart none")
+			}
+		})
+	}
 	before, after := workloads(t, helm("template", everything...)), workloads(t, helm("template", append(everything, "worker.flags.capacity=900")...))
 	checkGatewayPod(t, before["Deployment/gateway"])
 	for role, name := range map[string]string{"store": "StatefulSet/store", "gateway": "Deployment/gateway", "worker": "Deployment/worker"} {

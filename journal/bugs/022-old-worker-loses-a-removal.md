@@ -11,6 +11,7 @@ A moderator's retry cannot be refused, since a copy may have committed. It is pa
 
 **Test.** `TestARoomOfTheFirstVersionRisesForWhatThatWouldIgnore`, `TestAWorkerOfTheFirstVersionIsAskedNothingThatItCannotEnforce`. `leads/upgrade-removal-moved` was wrong, and is right.
 `leads/upgrade-removal` needs a 200 from an old worker, and can no longer run. `TestUpgradeFromTheFirstReleaseRefusesWhatItCannotKeep` plays it with both real builds, and asks for a 503 that changes nothing.
+A model that had written neither found that test as strict. Its copy of the probe, which takes such a 503 and then wants the repeat to hold through a crash, is wrong at 024a566 and right at b017cd2.
 
 **Cost.** Nobody can be removed from a room between the gateways' upgrade and its worker's. A room with a removal cannot go back to the first version, and waits for an upgraded worker if the only one crashes.
 

@@ -12,6 +12,7 @@ and lists them in the grants, which the old worker keeps without understanding t
 
 **Test.** `TestAWorkerOfTheFirstVersionIsAskedNothingThatItCannotEnforce`, `TestKeysThatOnlyTheGrantsRecordAreLocked`. `leads/upgrade-message` was wrong, and is right.
 `leads/upgrade-attribute` needs a 200 from an old worker, and can no longer run. `TestUpgradeFromTheFirstReleaseRefusesWhatItCannotKeep` takes its place.
+A model that had written neither found that test as strict. Its copy of the probe, which takes a 503 that changes nothing and then wants every key locked, is wrong at 024a566 and right at b017cd2.
 
 **Cost.** 503 for the API's attributes, and a wait for those joins, until the room's worker is upgraded.
 

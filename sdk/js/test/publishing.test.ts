@@ -2,7 +2,7 @@
 import { expect, onTestFinished, test } from "vitest";
 import type { Engine } from "./browsers.js";
 import { Link } from "./link.js";
-import { Participant } from "./participant.js";
+import { Participant, sleep } from "./participant.js";
 import { useRig } from "./rig.js";
 
 const rig = useRig();
@@ -98,6 +98,31 @@ test("Firefox sends tracks that are published together after an unpublish", asyn
     await Promise.all([microphone && probe.room.publish(microphone), probe.film(camera)]);
   }, small);
   await Promise.all([host.sees("ada camera"), host.hears(1)]);
+});
+
+test("Firefox sends a camera that is published again on a connection that was rebuilt", async () => {
+  const link = new Link();
+  const ada = await Participant.join(rig, "firefox", "rebuilt", "ada", { link });
+  onTestFinished(() => ada.leave().then(() => link.close()));
+  const bob = await Participant.join(rig, "chromium", "rebuilt", "bob", { host: true });
+  onTestFinished(() => bob.leave());
+  await ada.page.evaluate(async (camera) => {
+    await probe.speak();
+    await probe.film(camera);
+    await probe.film({ ...camera, source: "screen" });
+  }, small);
+  await bob.sees("ada screen");
+  await ada.page.evaluate(() => probe.publications.get("screen")?.unpublish());
+  link.cut = true;
+  await expect.poll(async () => (await ada.connections())[0], { timeout: 40_000 }).toBe(2);
+  link.cut = false;
+  await bob.sees("ada camera");
+  await ada.page.evaluate(() => probe.publications.get("camera")?.unpublish());
+  await expect.poll(() => tracksSeenBy(bob)).toHaveLength(1);
+  await sleep(1500); // Her sender must have stopped.
+  await ada.page.evaluate((camera) => probe.film(camera), small);
+  await Promise.all([bob.sees("ada camera"), bob.hears(1)]);
+  expect(await ada.events(/^error/)).toEqual([]);
 });
 
 test("Firefox sends no picture from after a mute, however late it disables the track", async () => {
