@@ -142,13 +142,20 @@ var mutants = []mutant{
 	{"old deaths are no mass failure", "ANewLeaderDoesNotTakeOldDeathsForAMassFailure", "P6", []string{"placement/verdict.go", " || p.judgedBefore(w) {", " {"}},
 }
 
-// TestEachRuleIsNeeded builds each mutant with an overlay, and changes no file.
 // keepingFloors is for a mutant that starts at a block's floor. A checkpoint logs none, so it would start at indexes that nobody has used.
 func keepingFloors(edits ...string) []string {
 	return append(edits, senderGo, "&logpb.Block{Ceiling:", "&logpb.Block{Floor: uint64(s.sender.settings.FirstIndex), Ceiling:")
 }
 
+// TestEachRuleIsNeeded builds each mutant with an overlay, and changes no file.
 func TestEachRuleIsNeeded(t *testing.T) {
+	t.Run("keepingFloors alone breaks nothing", func(t *testing.T) {
+		t.Parallel()
+		binary := mutant{edits: keepingFloors()}.build(t)
+		if out, err := exec.Command(binary, "-test.run=^Test(EveryWorkerDies|ADrainLosesNoFrameAndNeedsNoKeyframe)$", "-seeds=100").CombinedOutput(); err != nil {
+			t.Fatalf("%v\n%s", err, out)
+		}
+	})
 	for _, m := range mutants {
 		t.Run(m.rule, func(t *testing.T) {
 			t.Parallel()
