@@ -39,7 +39,8 @@ type Config struct {
 	// its tracks are then published anew, but every id has changed and its
 	// slots are empty. Between the two stays, requests are refused with CODE_REJOIN.
 	OnJoined func(self uint32, roster *signalpb.Roster)
-	// OnEvent brings the room's changes, each once and in the log's order.
+	// OnEvent brings the room's changes, each once and in the log's order. After a join that had to be
+	// repeated, it begins with the messages since that join, whose positions are not past the roster's.
 	OnEvent func(*signalpb.Event)
 	// OnLossy brings what others pass to SendLossy. The sender may not be in the roster yet, or any more.
 	OnLossy func(*signalpb.LossyMessage)

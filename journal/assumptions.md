@@ -17,7 +17,7 @@ Firefox ESR 153. [store-review.md](store-review.md) did the same for etcd.
 | Of over 64 SSRCs, the longest silent has ended | It may be a muted camera, while screen shares come and go. A browser never names it again, so it stayed dead | Ended tracks go first, in memory and in the log. `TestAPausedStreamIsRememberedWhileOthersComeAndGo` |
 | An application's change can be sent | Over 64 KiB the gateway ended the call. One that did not encode threw again at every resume | The SDK refuses both. `requests.test.ts` |
 | A late pong means a dead gateway | It can queue behind a large roster, on every gateway in turn. Only the Go client allowed for that | Patience grows. `session.test.ts` |
-| A socket bound to every address answers from the one that was asked | The route picks the source, and ICE takes no answer from another | `IP_PKTINFO`. `TestAnUnboundSocketSendsFromTheAddressThatItIsGiven` |
+| A socket bound to every address answers from the one that was asked | The route picks the source, and ICE takes no answer from another | `IP_PKTINFO`. `TestAnUnboundSocketAnswersFromTheAddressThatWasAsked` |
 | Browsers send to any port | libwebrtc's `VerifyCandidate` refuses those below 1024 but 80 and 443, and Firefox's `IsForbiddenAddress` its unsafe ports, such as 10080 | The worker does not start. `TestAWorkerThatNobodyCouldReachDoesNotStart` |
 | TURN credentials matter only when a relay opens | So it is in coturn (its issue 774). A server that checks at each refresh cuts the call (LiveKit's pull request 4526) | A day, not an hour. `TestRoutesCarryRelayCredentials` |
 | `exp` is in seconds | The JWT library takes milliseconds as a date 55,000 years away | Refused. `TestTokensFromOtherLibraries` |

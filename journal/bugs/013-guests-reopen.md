@@ -9,7 +9,7 @@
 **Fix.** [A join that has waited is for that meeting alone.](../late-joins.md) The owner, the gateway and the client each keep the epoch, so no list has to be complete. A released client on a new connection
 is known by her secret, which the log now has, and keeps for 10 minutes past the end.
 
-**Tests.** `TestGuestsReopenNoMeeting`, `TestAGuestOrAnOldJoinStartsNoMeeting` and `TestANewEraSendsAGuestToJoinAgain` fail without it. The probes `api/guests-reopen` and `api/guests-reopen-offline` were wrong and are right.
+**Tests.** `TestGuestsReopenNoMeeting` and `TestAGuestOrAnOldJoinStartsNoMeeting` fail without it. The probes `api/guests-reopen` and `api/guests-reopen-offline` were wrong and are right.
 
 **Cost.** One small entry when a guest reloads, and a log that stays longer. In a new era a guest joined afresh, which was bug [113](113-guest-in-a-new-era.md).
 

@@ -30,6 +30,7 @@ The leader now copies as many of the oldest rooms as free twice their size, refu
 
 Running meetings' history could also outgrow the disks. With under 64 MB free on most, and less than the rooms take, each snapshot now leaves its room 1 MiB of it (`TestOnlyLongHistoriesGiveWayToFullDisks`).
 The owner keeps its own copy, so that shows only after a move, to a client who was away. Eighteen chatty rooms stopped a shard on disks of 150 MiB in 50 s. They now ran for two minutes, and drained with no rejoin.
+That is a weaker promise, and no fix: the README lists it.
 The review warned that dropping all history would have connected clients join again at the next move.
 
 **Left.** Rooms' states, and up to that much history in each, can still grow past the disks: `TestRunningMeetingsTakeNoMoreThanTheDisksHave` is expected to fail. Only holding writes back would stop it, and ceilings and the ends of meetings are writes too.
