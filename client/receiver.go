@@ -167,8 +167,8 @@ func (r *receiver) describe(s source, rate int, now time.Duration) {
 	if len(p.Payload) == 0 {
 		return
 	}
-	if p.Captured = s.clock.captured(p, rate); r.recovered.Recovered {
-		r.recovered.Captured = s.clock.captured(&r.recovered, rate)
+	if p.Captured = s.clock.captured(p, rate, now); r.recovered.Recovered {
+		r.recovered.Captured = s.clock.captured(&r.recovered, rate, now)
 	}
 	from := p.Origin
 	if !s.video {

@@ -1,0 +1,15 @@
+# 473. The talker after one with a fast clock was dated seconds in the future
+
+**Found by** a model that tested the recorder. 024a566 has it too.
+
+**Showed as** `Frame.Captured` 5.2 s ahead for a talker's first frames, after a bot whose audio ran 8.8% fast had used the slot for a minute. The recorder held her later frames above that, so 273 of 500 were 1 ms apart.
+
+**Cause.** An audio slot [keeps a long lead](../timestamps.md#a-fast-clock) for its next track. The Go client took the skew to be 0 from a change of track until the next sender report.
+
+**Fix.** It keeps as much of the last skew as would put the frame in the future, going by the last report and the time since.
+
+**Rejected.** A prompt report from the worker still comes after the first frame. Holding every frame to the estimated present would misdate honest talkers after one delayed report.
+
+**Test.** `TestTheNextTalkerIsNotDatedByTheLeadThatASlotHasKept` fails if the skew is dropped.
+
+**Cost.** Until the next report such a talker is dated late by her uplink's delay.
