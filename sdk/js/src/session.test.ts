@@ -464,6 +464,16 @@ describe("after failures at a gateway's path, Firefox", () => {
     }
   });
 
+  test("starts afresh once it has forgotten them", () => {
+    const url = signalUrl("wss://forgotten.example");
+    const { session } = seat([url]);
+    refuseFirefox(60_000);
+    session.close(gone("left"));
+    vi.advanceTimersByTime(180_000);
+    setUp([url]);
+    expect(refuseFirefox(1000)[0]?.url).toBe(url);
+  });
+
   test("is spared the plain path in a rejoin too", () => {
     const url = signalUrl("wss://rejoin.example");
     const { session } = seat([url]);

@@ -1,5 +1,7 @@
 /** So many failures cost less than a dial that a proxy may not understand. */
 const cheapFailures = 3;
+/** Firefox forgets a path's failures this long after it would last have held a dial. */
+const forgottenAfterMs = 60_000;
 
 /** The longest that Firefox holds a WebSocket back after so many failures at its path. */
 function holdMs(failures: number): number {
@@ -28,6 +30,7 @@ export class Spelling {
   /** The address for the next dial. */
   next(): string {
     const now = performance.now();
+    if (now > this.#heldUntil + forgottenAfterMs) this.#failures = 0;
     const firefox = globalThis.navigator?.userAgent.includes("Firefox");
     if (!firefox || this.#failures < cheapFailures || now >= this.#heldUntil) {
       this.#heldUntil = now + holdMs(this.#failures + 1);
