@@ -32,7 +32,7 @@ We thought that this made the slots' output ordered by construction. The fuzzer 
 | A loss inside a dropped frame counted that frame twice, and the picture id stepped back | **Yes: any loss at a reduced frame rate** | Count by timestamp alone |
 | Packets of one frame named different temporal layers | No | A frame has its first packet's |
 
-The first cap gave a late frame the very timestamp of the next, which a real-process test with 75% loss noticed. It now stays one tick below.
+The first cap gave a late frame the very timestamp of the next, which a real-process test with 75% loss noticed. It now stays below, and [several keep apart](bugs/474-repairs-under-one-timestamp.md).
 
 Two more came from taking the newest index for the newest frame. A frame that arrived late, behind padding, was merged into the one before. And after a drain from a release
 with no timeline, a repair was taken for the newest frame, so every later picture id was one too low and the camera stayed undecodable. An outside check of a rolling upgrade found the second

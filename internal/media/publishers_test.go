@@ -9,6 +9,7 @@ import (
 
 	"github.com/pion/rtp"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -325,6 +326,47 @@ func TestALateFrameKeepsItsOwnNumbers(t *testing.T) {
 				t.Errorf("%d frames, up to picture id %d", len(packets), last.Payload[3])
 			}
 		})
+	}
+}
+
+func TestFramesThatAreRepairedAfterAQueueWasFlushedKeepTimestampsOfTheirOwn(t *testing.T) {
+	repairAfterAFlush(t, 12)
+}
+
+func TestOverASecondOfRepairedFramesKeepTimestampsOfTheirOwn(t *testing.T) {
+	knownbug.Expect(t, "is stamped 0 after the last")
+	repairAfterAFlush(t, 40)
+}
+
+// The frames after the hole come sooner than the viewer's clock allows, so the slot steps back and leaves the hole no time.
+func repairAfterAFlush(t *testing.T, queued uint16) {
+	const flushedAt = 30
+	frames := flushedAt + queued + 3
+	s := newStudio(t)
+	publisher, viewer := s.join(0), s.join(0)
+	camera := publisher.publish(vp8Camera)
+	viewer.watch(0, camera)
+	var lost [][]byte
+	for frame := range frames {
+		datagram := camera.frame(3000*uint32(frame), frame, frame == 0)
+		if frame >= flushedAt && frame < flushedAt+queued {
+			lost = append(lost, datagram)
+			continue
+		}
+		publisher.send(datagram)
+		s.wait(33 * ms)
+	}
+	publisher.send(lost...)
+	s.wait(33 * ms)
+	packets := slices.DeleteFunc(viewer.from(camera), func(p *rtp.Packet) bool { return p.PayloadType != vp8 })
+	slices.SortFunc(packets, func(a, b *rtp.Packet) int { return int(a.Payload[3]) - int(b.Payload[3]) })
+	if len(packets) != int(frames) {
+		t.Fatalf("%d frames of %d arrived", len(packets), frames)
+	}
+	for i, p := range packets[1:] {
+		if step := int32(p.Timestamp - packets[i].Timestamp); step <= 0 {
+			t.Errorf("frame %d is stamped %d after the last", i+1, step)
+		}
 	}
 }
 

@@ -940,9 +940,11 @@ type Segment struct {
 	Temporal        uint32                 `protobuf:"varint,11,opt,name=temporal,proto3" json:"temporal,omitempty"`
 	// If capped, no packet is stamped past ceiling, where a later segment began
 	// with the frame that came as ceiling_frame.
-	Ceiling       uint32 `protobuf:"varint,12,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
-	Capped        bool   `protobuf:"varint,13,opt,name=capped,proto3" json:"capped,omitempty"`
-	CeilingFrame  uint32 `protobuf:"varint,14,opt,name=ceiling_frame,json=ceilingFrame,proto3" json:"ceiling_frame,omitempty"`
+	Ceiling      uint32 `protobuf:"varint,12,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
+	Capped       bool   `protobuf:"varint,13,opt,name=capped,proto3" json:"capped,omitempty"`
+	CeilingFrame uint32 `protobuf:"varint,14,opt,name=ceiling_frame,json=ceilingFrame,proto3" json:"ceiling_frame,omitempty"`
+	// How many ticks just below the ceiling are free for late frames. Under 256.
+	Unused        uint32 `protobuf:"varint,15,opt,name=unused,proto3" json:"unused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1071,6 +1073,13 @@ func (x *Segment) GetCapped() bool {
 func (x *Segment) GetCeilingFrame() uint32 {
 	if x != nil {
 		return x.CeilingFrame
+	}
+	return 0
+}
+
+func (x *Segment) GetUnused() uint32 {
+	if x != nil {
+		return x.Unused
 	}
 	return 0
 }
@@ -1577,7 +1586,7 @@ const file_clusterpb_handoff_proto_rawDesc = "" +
 	"\x06frozen\x18\x04 \x03(\x04R\x06frozen\"0\n" +
 	"\x06Window\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x12\n" +
-	"\x04used\x18\x02 \x03(\x06R\x04used\"\xf9\x02\n" +
+	"\x04used\x18\x02 \x03(\x06R\x04used\"\x91\x03\n" +
 	"\aSegment\x12\x14\n" +
 	"\x05track\x18\x01 \x01(\rR\x05track\x12\x14\n" +
 	"\x05layer\x18\x02 \x01(\rR\x05layer\x12\x0e\n" +
@@ -1594,7 +1603,8 @@ const file_clusterpb_handoff_proto_rawDesc = "" +
 	"\btemporal\x18\v \x01(\rR\btemporal\x12\x18\n" +
 	"\aceiling\x18\f \x01(\rR\aceiling\x12\x16\n" +
 	"\x06capped\x18\r \x01(\bR\x06capped\x12#\n" +
-	"\rceiling_frame\x18\x0e \x01(\rR\fceilingFrame\"\x89\x01\n" +
+	"\rceiling_frame\x18\x0e \x01(\rR\fceilingFrame\x12\x16\n" +
+	"\x06unused\x18\x0f \x01(\rR\x06unused\"\x89\x01\n" +
 	"\fInboundState\x12\x12\n" +
 	"\x04ssrc\x18\x01 \x01(\rR\x04ssrc\x12\x10\n" +
 	"\x03mid\x18\x02 \x01(\tR\x03mid\x12\x10\n" +

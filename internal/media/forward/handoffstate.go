@@ -247,7 +247,7 @@ func (s *slot) exportState(now time.Duration) *clusterpb.SlotState {
 		if g.current() && i >= len(s.segments)-maxSegments && (i == len(s.segments)-1 || !g.layer.stale(g.end-1, now)) {
 			state.Segments = append(state.Segments, &clusterpb.Segment{
 				Track: g.layer.track.info.Id, Layer: uint32(g.layer.number), In: g.in, End: g.end, Out: g.out,
-				TimestampOffset: g.offset, Origin: g.origin, Lag: g.lag, Ceiling: g.ceiling, CeilingFrame: g.ceilingFrame, Capped: g.capped,
+				TimestampOffset: g.offset, Origin: g.origin, Lag: g.lag, Ceiling: g.ceiling, CeilingFrame: g.ceilingFrame, Capped: g.capped, Unused: uint32(g.unused),
 				PictureOffset: uint32(g.picture), BaseOffset: uint32(g.base), Temporal: uint32(g.temporal),
 			})
 		}
@@ -275,7 +275,7 @@ func (s *slot) importState(state *clusterpb.SlotState) {
 		}
 		s.push(segment{
 			layer: l, run: l.run, in: g.In, end: g.End, out: g.Out,
-			offset: g.TimestampOffset, origin: g.Origin, lag: g.Lag, ceiling: g.Ceiling, ceilingFrame: g.CeilingFrame, capped: g.Capped,
+			offset: g.TimestampOffset, origin: g.Origin, lag: g.Lag, ceiling: g.Ceiling, ceilingFrame: g.CeilingFrame, capped: g.Capped, unused: uint8(g.Unused),
 			picture: uint16(g.PictureOffset), base: uint8(g.BaseOffset), temporal: uint8(g.Temporal),
 		})
 	}

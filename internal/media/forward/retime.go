@@ -1,6 +1,9 @@
 package forward
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// A slot that was idle this long is sure to be behind the room's clock.
@@ -41,6 +44,8 @@ func (s *slot) retime(g *segment, p *Packet, skew, now time.Duration) {
 			earlier.capped, earlier.ceiling, earlier.ceilingFrame = true, g.stamp(p.Timestamp), p.Timestamp
 			if earlier.layer != g.layer || p.Index < earlier.end {
 				earlier.ceilingFrame = earlier.origin - 1<<31 // None of its packets is of that frame.
+			} else {
+				earlier.unused = uint8(min(max(int32(earlier.ceiling-s.timestamp)-1, 0), math.MaxUint8))
 			}
 		}
 	}

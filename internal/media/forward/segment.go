@@ -8,6 +8,8 @@ const (
 	// squeeze is how much faster than real time a slot replays frames whose own
 	// timestamps it has already passed.
 	squeeze = 32
+	// lateSqueeze is the same for repairs that must fit below a ceiling: a second of them takes under a millisecond.
+	lateSqueeze = 1024
 	// allTemporal is above every temporal layer.
 	allTemporal = 3
 )
@@ -25,8 +27,10 @@ type segment struct {
 	offset, origin, lag uint32
 	// A segment is capped once a later one has begun at ceiling, with the frame that came
 	// as ceilingFrame. A late packet of an earlier frame is stamped before that.
+	// unused is how many ticks just below the ceiling no frame had been sent with.
 	ceiling, ceilingFrame uint32
 	capped                bool
+	unused                uint8
 
 	// Added to the VP8 counters.
 	picture uint16
@@ -48,8 +52,11 @@ func (g *segment) stamp(timestamp uint32) uint32 {
 	case !g.capped:
 	case timestamp == g.ceilingFrame:
 		return g.ceiling
-	case int32(stamp-g.ceiling) >= 0:
-		return g.ceiling - 1
+	default:
+		below := min((g.ceilingFrame-timestamp)/lateSqueeze+1, uint32(g.unused))
+		if latest := g.ceiling - max(below, 1); int32(stamp-latest) > 0 {
+			return latest
+		}
 	}
 	return stamp
 }
