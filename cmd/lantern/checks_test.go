@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
+	"os"
 	"strings"
 	"testing"
 
@@ -44,13 +46,7 @@ func TestMistakesInSettingsAreUsageErrors(t *testing.T) {
 		gateway = "gateway --credentials c --name g --listen :1 "
 	)
 	check := func(line string, mistaken bool) {
-		parsed, err := kong.Must(new(commandLine)).Parse(strings.Fields(line))
-		if err != nil {
-			t.Fatal(err)
-		}
-		parsed.BindTo(t.Context(), (*context.Context)(nil))
-		var exit kong.ExitCoder
-		if err = parsed.Run(); (errors.As(err, &exit) && exit.ExitCode() == exitUsage) != mistaken {
+		if usage, err := runLine(t, strings.Fields(line)); usage != mistaken {
 			t.Errorf("%s: got %v", line, err)
 		}
 	}
@@ -65,4 +61,33 @@ func TestMistakesInSettingsAreUsageErrors(t *testing.T) {
 	}
 	check(worker+"--store=", true)
 	check(gateway+"--store=", true)
+}
+
+func TestAShortSecretIsAUsageErrorAndAMissingFileIsNot(t *testing.T) {
+	dir := t.TempDir()
+	if err := os.WriteFile(dir+"/short", []byte("fifteen letters\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for _, line := range []string{
+		workerLine + " --advertise w:1 --loops 1 --webhook-url http://app --webhook-secret-file ",
+		gatewayLine + " --turn-url turn:relay --turn-secret-file ",
+	} {
+		for file, mistaken := range map[string]bool{"short": true, "missing": false} {
+			if usage, err := runLine(t, append(strings.Fields(line), dir+"/"+file)); usage != mistaken || !strings.Contains(fmt.Sprint(err), dir) {
+				t.Errorf("%s%s: got %v, as a usage error: %t", line, file, err, usage)
+			}
+		}
+	}
+}
+
+// runLine runs a command, and reports whether its error gives exitUsage.
+func runLine(t *testing.T, words []string) (usage bool, _ error) {
+	parsed, err := kong.Must(new(commandLine)).Parse(words)
+	if err != nil {
+		t.Fatal(err)
+	}
+	parsed.BindTo(t.Context(), (*context.Context)(nil))
+	var exit kong.ExitCoder
+	err = parsed.Run()
+	return errors.As(err, &exit) && exit.ExitCode() == exitUsage, err
 }

@@ -42,16 +42,16 @@ func (c *gatewayCommand) Run(ctx context.Context) (err error) {
 	if cfg.Shards, err = c.shards(); err != nil {
 		return err
 	}
+	if len(c.TurnURL) > 0 {
+		if cfg.Relay, err = gateway.NewRelay(c.TurnURL, c.TurnSecretFile); err != nil {
+			return secretError(err)
+		}
+	}
 	if cfg.Credentials, err = credentials.LoadRole(c.Credentials, credentials.Gateway); err != nil {
 		return err
 	}
 	if c.TLSCert != "" {
 		if cfg.TLS, err = credentials.SiteTLS(c.TLSCert, c.TLSKey); err != nil {
-			return err
-		}
-	}
-	if len(c.TurnURL) > 0 {
-		if cfg.Relay, err = gateway.NewRelay(c.TurnURL, c.TurnSecretFile); err != nil {
 			return err
 		}
 	}

@@ -17,6 +17,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/logging"
 	"github.com/lanternwork/lantern/internal/ops"
+	"github.com/lanternwork/lantern/internal/secret"
 	"github.com/lanternwork/lantern/internal/settings"
 )
 
@@ -38,6 +39,14 @@ func mistakes(found ...error) error {
 		return usageError{err}
 	}
 	return nil
+}
+
+// secretError tells a secret that is unfit, which is a mistake, from a file that cannot be read.
+func secretError(err error) error {
+	if errors.Is(err, secret.ErrUnfit) {
+		return usageError{err}
+	}
+	return err
 }
 
 type commandLine struct {

@@ -76,6 +76,8 @@ func TestAnEmptyFlagWidensNothing(t *testing.T) {
 		"LANTERN_ROOM= " + mint:                 "--room",
 		"credentials rotate add dir --only=":    "--only",
 		gatewayLine + " --tls-cert= --tls-key=": "--tls-cert",
+		gatewayLine + " --config=":              "--config",
+		"LANTERN_CONFIG= " + gatewayLine:        "",
 		"LANTERN_ZONE= " + workerLine:           "",
 	})
 }

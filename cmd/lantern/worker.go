@@ -115,13 +115,13 @@ func (c *workerCommand) Run(ctx context.Context) (err error) {
 	if cfg.Shards, err = c.shards(); err != nil {
 		return err
 	}
-	if cfg.Credentials, err = credentials.LoadRole(c.Credentials, credentials.Worker); err != nil {
-		return err
-	}
 	if c.WebhookURL != "" {
 		if cfg.Webhooks, err = webhook.NewSender(c.WebhookURL, c.WebhookSecretFile); err != nil {
-			return err
+			return secretError(err)
 		}
+	}
+	if cfg.Credentials, err = credentials.LoadRole(c.Credentials, credentials.Worker); err != nil {
+		return err
 	}
 	return worker.Run(ctx, cfg)
 }

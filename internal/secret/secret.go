@@ -10,6 +10,9 @@ import (
 // MinSize is the length of the shortest secret.
 const MinSize = 16
 
+// ErrUnfit is for a file that can be read, but holds no usable secret.
+var ErrUnfit = fmt.Errorf("must hold one line of at least %d characters", MinSize)
+
 // Read returns a file's text, less any byte-order mark and the white space around it.
 func Read(path string) ([]byte, error) {
 	text, err := os.ReadFile(path)
@@ -18,7 +21,7 @@ func Read(path string) ([]byte, error) {
 	}
 	text = bytes.TrimSpace(bytes.TrimPrefix(text, []byte("\uFEFF")))
 	if len(text) < MinSize || bytes.ContainsAny(text, "\r\n\x00") {
-		return nil, fmt.Errorf("%s must hold one line of at least %d characters", path, MinSize)
+		return nil, fmt.Errorf("%s %w", path, ErrUnfit)
 	}
 	return text, nil
 }

@@ -65,10 +65,11 @@ func (Flags) BeforeResolve(ctx *kong.Context) error {
 	return nil
 }
 
-// AfterApply is called by kong, once every source has given its values.
+// AfterApply is called by kong, once every source has given its values. An empty --config would
+// drop a whole file of them. It has no nonEmptyTag, since its variable may be empty like any other.
 func (Flags) AfterApply(ctx *kong.Context) error {
 	for _, step := range ctx.Path {
-		if flag := step.Flag; flag != nil && flag.Tag.Has(nonEmptyTag) && flag.Target.Len() == 0 {
+		if flag := step.Flag; flag != nil && (flag.Tag.Has(nonEmptyTag) || flag.Name == "config") && flag.Target.Len() == 0 {
 			return fmt.Errorf("--%s is empty: give it a value, or leave it out", flag.Name)
 		}
 	}
