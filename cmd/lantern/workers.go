@@ -58,20 +58,24 @@ func (c *workersDrainCommand) Run(ctx context.Context, parent *workersCommand) e
 		verb = "cordon"
 	}
 	var chosen adminpb.Workers
+	var absent error
 	for _, name := range c.Names {
 		var named adminpb.Workers
 		if err := parent.call(ctx, method, admin.Path("workers", name, verb), nil, &named); err != nil {
-			return err
+			return errors.Join(absent, err)
 		}
 		if c.Cordon && len(named.GetWorkers()) == 0 {
-			return fmt.Errorf("no live worker is named %q; any that starts under that name is cordoned until --undo", name)
+			absent = errors.Join(absent, fmt.Errorf("no live worker is named %q; any that starts under that name is cordoned until --undo", name))
 		}
 		chosen.Workers = append(chosen.Workers, named.GetWorkers()...)
 	}
-	if c.Undo {
+	switch {
+	case c.Undo:
 		return parent.showWorkers(&chosen)
+	case absent != nil && len(chosen.GetWorkers()) == 0:
+		return absent
 	}
-	return c.await(ctx, parent, &chosen)
+	return errors.Join(c.await(ctx, parent, &chosen), absent)
 }
 
 // await reports progress until the workers are empty. It rides out a store

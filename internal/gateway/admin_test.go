@@ -239,9 +239,10 @@ func TestACordonOutlastsRestartsUntilItIsUndone(t *testing.T) {
 	l.cli("workers", "drain", "--undo", bad.Name)
 	eventually(t, states("2 ready, 0 draining"))
 	must(t, bad.Ready(t.Context()))
-	if out, err := l.try("workers", "drain", "--cordon", "not running"); err == nil || !strings.Contains(out, "no live worker") {
+	if out, err := l.try("workers", "drain", "--cordon", "not running", bad.Name); err == nil || !strings.Contains(out, "no live worker") {
 		t.Errorf("a cordon of a name that nobody has: %v, %s", err, out)
 	}
+	eventually(t, states("1 ready, 1 draining"))
 	l.cli("workers", "drain", "--undo", "not running")
 }
 
