@@ -99,7 +99,8 @@ func compare(v view, names []string, rule ruling, now time.Time) (verdict, error
 	}
 	quorum := majority(len(best.Disk.Holders))
 	if unaccounted >= quorum {
-		return verdict{}, fmt.Errorf("the data is from a store of %s, and --peers leaves out most of it", strings.Join(best.Disk.Holders, ", "))
+		return verdict{}, fmt.Errorf("the data is from a store of %s, and --peers leaves out most of it; "+
+			"if those nodes are gone for good, run `lantern recover` with them added to its --peers, and in --gone", strings.Join(best.Disk.Holders, ", "))
 	}
 	if len(best.Disk.Holders)-kept >= quorum || rule.NewEra || best.Disk.Era < result.lineage.Era {
 		result.lineage.Era = nextEra

@@ -64,7 +64,14 @@ func TestCompare(t *testing.T) {
 		"shrinking to three": {
 			disks: disks{"a": log(2, 8, five...), "b": log(2, 9, five...), "c": log(2, 7, five...)}, leader: "b", era: era, term: 3, members: 3,
 		},
-		"shrinking to one":  {names: []string{"a"}, disks: disks{"a": log(2, 9)}, refusal: "leaves out most"},
+		"shrinking to one": {names: []string{"a"}, disks: disks{"a": log(2, 9)}, refusal: "leaves out most"},
+		"two new names at once": {
+			names: []string{"a", "d", "e"}, disks: disks{"a": log(2, 9), "d": {}, "e": {}}, refusal: "`lantern recover` with them added to its --peers",
+		},
+		"two new names, once the old ones are said to be gone": {
+			names: []string{"a", "d", "e"}, disks: disks{"a": log(2, 9), "d": {}, "e": {}}, rule: ruling{Gone: []string{"b", "c"}},
+			leader: "a", era: clock, term: 3, members: 3,
+		},
 		"only damaged logs": {names: []string{"a"}, disks: disks{"a": {Damaged: true}}, refusal: "damaged"},
 		"two stores": {
 			disks: disks{"a": {}, "b": log(2, 9), "c": with(log(2, 9), func(e *evidence) { e.Store = 2 })}, refusal: "different stores",
