@@ -28,3 +28,24 @@ func TestEpochsRiseAfterARestoreThatNobodyWitnessed(t *testing.T) {
 		t.Errorf("epoch %d is given out again", epochs[1])
 	}
 }
+
+// Nothing tells this store from a cluster's first, whose app must be told of no loss.
+func TestAFoundingAfterALossThatNobodyWitnessedIsAnnounced(t *testing.T) {
+	knownbug.Expect(t, "is told of no loss")
+	announced := func(era uint32) bool {
+		s := newService(t)
+		s.enterEras(era)
+		k := s.keep(s.worker())
+		s.commit()
+		if s.term.TellStandings(); k.last().GetStanding().GetEra() != era {
+			t.Fatalf("the worker is told %v", k.last())
+		}
+		return k.last().GetStanding().GetNewEra()
+	}
+	if announced(7) {
+		t.Fatal("a first founding is announced")
+	}
+	if !announced(8) {
+		t.Error("the app knew an earlier store, and is told of no loss")
+	}
+}

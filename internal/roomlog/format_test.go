@@ -1,0 +1,65 @@
+package roomlog
+
+import (
+	"math"
+	"reflect"
+	"testing"
+)
+
+// Disks hold headers like these, so they must never be regenerated. Each string is one number.
+func TestAHeadersBytes(t *testing.T) {
+	const (
+		now   = 1 << 28
+		time  = "\x80\x80\x80\x80\x01"
+		ones  = "\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01"
+		start = "\x01" + "\x02" + time + "\x03" + "\x04"
+	)
+	plain := func(change func(*Header)) Header {
+		h := Header{Era: 2, Time: now, Floor: 3, Shard: 4, Shards: 5}
+		change(&h)
+		return h
+	}
+	for name, c := range map[string]struct {
+		Header
+		stored string
+	}{
+		"as released": {plain(func(h *Header) { h.Draining = []uint64{6, 7} }), start + "\x05" + "\x02\x06\x07"},
+		"ended rooms": {
+			plain(func(h *Header) { h.EndedThrough = 6<<32 | 7 }),
+			"\x01" + "\x82\x80\x80\x80\x60" + time + "\x03" + "\x84\x80\x80\x80\x70" + "\x05" + "\x00",
+		},
+		"a fresh refusal": {plain(func(h *Header) { h.Refused = now }), start + "\x85\x80\x80\x80\x10" + "\x00"},
+		"a notice":        {plain(func(h *Header) { h.Notice = NoticeOwed }), start + "\x85\x80\x80\x80\x80\x80\x80\x80\x10" + "\x00"},
+		"the most of each": {
+			Header{
+				Era: math.MaxUint32, Time: now, Floor: math.MaxUint64, EndedThrough: math.MaxUint64, Shard: math.MaxUint32, Shards: math.MaxUint32,
+				Refused: now - refusalMemory + 1, Notice: NoticeIfWitnessed,
+			},
+			"\x01" + ones + time + ones + ones + "\xff\xff\xff\xff\x8f\xe0\xe1\xc9\x23" + "\x00",
+		},
+	} {
+		if got := string(c.appendTo(nil, plainFormat)); got != c.stored {
+			t.Errorf("%s is written as %q", name, got)
+		}
+		r := &reader{rest: []byte(c.stored)}
+		if got, _, err := readHeader(r); err != nil || len(r.rest) > 0 || !reflect.DeepEqual(got, c.Header) {
+			t.Errorf("%s is read as %+v: %v", name, got, err)
+		}
+	}
+	old := plain(func(h *Header) { h.Refused = now - refusalMemory })
+	if got := string(old.appendTo(nil, plainFormat)); got != start+"\x05"+"\x00" {
+		t.Errorf("a refusal that is too old is written as %q", got)
+	}
+}
+
+func TestTheBytesOfARoomsTraits(t *testing.T) {
+	for stored, traits := range map[string]Traits{
+		"\x01" + "\x02" + "\x03":                 {Participants: 1, Version: 2, Expected: 3},
+		"\x81\x80\x80\x80\x10" + "\x02" + "\x03": {Participants: 1, Version: 2, Expected: 3, Ended: true},
+		"\xff\xff\xff\xff\x0f" + "\x00" + "\x00": {Participants: math.MaxUint32},
+	} {
+		if written, read := string(traits.appendTo(nil)), readTraits(&reader{rest: []byte(stored)}); written != stored || read != traits {
+			t.Errorf("%+v is written as %q, and read as %+v", traits, written, read)
+		}
+	}
+}
