@@ -49,6 +49,7 @@ The first real run found a race that the design had accepted: a client whose tic
 Spin breaks it if an index alone names a commit, if an owner or a drain's successor raises a frozen ceiling, or if either half of the skip is left out. `rejoin.pml` gained the lent log of [bug 7](bugs/007-full-disk-wins.md). `make test` runs both.
 With three histories it broke the tree, which a review had passed: a drain's claim skipped just as the owner's word had in a lost history. Such an owner now hands nothing over.
 `make test` therefore searches three histories and five commits, which is 11 million states. Six commits passed once, with hashed states: 85 million.
+All its workers and leaders are of this build. The rules for older ones ([bug 224](bugs/224-restore-in-an-upgrade.md)) are not modelled, and rest on tests alone.
 The first draft passed `1 - w` to an inline whose parameter was `w`. Spin expands that until memory ends, with no message.
 
 ## What is left

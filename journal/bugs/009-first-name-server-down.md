@@ -10,7 +10,7 @@
 Every dial still asks, and takes the last addresses if no answer comes within 50 ms. A name that no longer exists is forgotten. A name's addresses are tried 100 ms apart, so a dead first one cannot use up the limit.
 A longer limit would have cost 5 s for every dial, and slowed the return from each partition.
 
-**Tests.** `TestImpatientDialsGetPastASlowNameServer` and `TestDialTriesEveryAddressOfAName` test new code, so there was nothing to see them fail on.
+**Tests.** `TestImpatientDialsGetPastASlowNameServer` and `TestDialTriesEveryAddressOfAName` hold this. The first fails if a look-up ends with its dial, or the last addresses are forgotten, and the second if only one address is tried.
 The probes `hosts/dns-first-down` and `hosts/dns-first-down-roll` were wrong, and are right.
 
 **Cost.** While DNS is slow, the first dial after a move goes to the old address. A process's first link to each name still takes the resolver's 5 s.

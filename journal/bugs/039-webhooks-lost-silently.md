@@ -27,6 +27,8 @@ can no longer be read at the last position notified; marks would have gathered w
 **Test.** `TestWebhooksThatTheStoreDropsWithTheHistoryAreAnnounced`, `TestALogThatKeepsOthersLossesOutlivesItsOwner`, `TestTheAppHearsOfANewEraThatNoOwnerSurvived`, and
 `TestAQuietRoomRestsAndItsSuccessorAnnouncesNoLoss` against false notices. The probes `api/silent-loss` and `leads/lost-notice` are now right.
 
+Each rule here was taken out in turn, and its test failed. The rule that a room marks its own log is held by `TestTheLossOfAnEndedRoomOutlivesItsLog`, since the worker's test sets the mark itself.
+
 **Cost.** One small entry before each snapshot of a room that has changed, and about one ended log for each worker while the endpoint is dead. A new era brings one notice from each worker. A notice
 can be needless: if webhooks are turned on under running calls, or an owner dies just after its log has risen to version 3.
 
@@ -41,6 +43,7 @@ If the leader fell while no worker that owed the notice ran, the next did not kn
 A store that was founded again looked like a first one. It now owes the notice once a worker, a gateway or a client's ticket names another store (`TestAFoundingIsAnnouncedOnceATicketNamesAnotherStore`).
 With every disk emptied and every server restarted, real processes sent no notice before, and do now.
 
-**Open.** If no client with a ticket returns either, nothing differs from a first founding, so no test can ask for a notice there. One at each of those would greet every new cluster's app with a loss.
-The app learns of it from the `era` of the next event. A leader of 024a566 drops the two bits.
+**Open.** If no client with a ticket returns either, no fix is possible. The disks are empty, the flags and credentials are those of a first founding, and the clock may show any time at either.
+So a rule that announces this loss also tells every new cluster's app of a loss that never was. `TestAFoundingAfterALossThatNobodyWitnessedIsAnnounced` is expected to fail.
+Ids still rise, so no event is skipped, and the app learns of it from the `era` of the next. A leader of 024a566 drops the two bits.
 A room of version 2 cannot tell a gap from a trim after a second takeover, since its older owners log nothing before they trim.

@@ -11,7 +11,8 @@
 
 The changelog had the new manifests applied first, though the first version's pods refuse their settings and its store nodes must restart together. It now has the images changed first, in the runbook's order. That order was not run.
 
-**Test.** `TestTheHelmChart/the_store_grows_in_two_steps`, which needs `helm`. The probe `operator/helm_three_to_five` plays the one step, which the chart now refuses.
+**Test.** `TestTheHelmChart/the_store_grows_in_two_steps`, which needs `helm`. With Helm 4.2 it fails if `--peers` follows the replicas again. The chart's refusal needs an API server, and has only the probe.
+The probe `operator/helm_three_to_five` plays the one step, which the chart now refuses.
 A copy of it with the documented steps went from three nodes to five and back, and then rolled a new tag.
 A reviewing model's own copy did the same at b017cd2, and is wrong at 024a566. It found the test less strict: that did not go back to three, or ask that the first step outdates the pods. It now does both.
 It still only renders the chart. `TestMoveANodeAndGrowToFive` and `TestShrinkToThree` resize running nodes, and no test has an API server.

@@ -8,7 +8,7 @@
 
 **Fix.** A snapshot that comes during its room's copy waits behind it, as a large one always did. It does not if the room is near its limit, and needs the trimming.
 
-**Test.** `TestACopyEndsThoughItsRoomKeepsTakingSnapshots`.
+**Test.** Without the fix `TestACopyEndsThoughItsRoomKeepsTakingSnapshots` fails: "the room was never copied".
 
 **Cost.** For the seconds that a copy takes, a takeover replays from an older snapshot.
 
@@ -32,6 +32,8 @@ Running meetings' history could also outgrow the disks. With under 64 MB free on
 The owner keeps its own copy, so that shows only after a move, to a client who was away. Eighteen chatty rooms stopped a shard on disks of 150 MiB in 50 s. They now ran for two minutes, and drained with no rejoin.
 That is a weaker promise, and no fix: the README lists it.
 The review warned that dropping all history would have connected clients join again at the next move.
+
+Each of those two tests fails with its rule taken out.
 
 **Left.** Rooms' states, and up to that much history in each, can still grow past the disks: `TestRunningMeetingsTakeNoMoreThanTheDisksHave` is expected to fail. Only holding writes back would stop it, and ceilings and the ends of meetings are writes too.
 A node with a full disk waits, says why on `/readyz`, loses nothing, and joins by itself when there is space.

@@ -9,7 +9,7 @@
 | A bot that wrote once its publish was acknowledged lost 6 frames | The acknowledgement can come before the handshake ends | The last second's samples are held until then. A mute drops them | `TestWhatIsWrittenOnceAcknowledgedWaitsForTheHandshake` |
 | `Captured` 13 hours off after a suspend of 7, until a sender report (a lead) | The rollover was guessed from a clock that stands still | From the time of day | `TestCaptureTimesAreRightAfterTheSystemWasSuspended` |
 
-Each test fails without its fix. The probes `client/stale-lists` and `client/after-close` are right.
+Each test fails without its fix, and the first also if only the talkers are kept, which is 112. The probes `client/stale-lists` and `client/after-close` are right.
 
 An error from `Write` would have ended programs that treat it as fatal, and an acknowledgement that waited for media would never come with UDP blocked.
 

@@ -8,7 +8,8 @@ The two agree on that in the handshake. Store nodes' own HTTP connections are si
 
 We rejected closing links one by one: under a store of one node, each would fail a worker.
 
-`TestALinkEndsWhenItsPeersCertificateIsRetiredUnlessItHasANewOne` and the others in `link/trust_test.go` hold this. On real processes, a worker and a store node that kept their old files were cut off,
+`TestALinkEndsWhenItsPeersCertificateIsRetiredUnlessItHasANewOne` and the others in `link/trust_test.go` hold this. They fail without the check, the renewal, its signature, its agreement in the handshake, or the closing of HTTP connections.
+On real processes, a worker and a store node that kept their old files were cut off,
 while calls had no gap, resume or new leader. Before, the worker stayed. The cost is a timer for each link, and one reading of the credentials a second. An older build cannot prove a new certificate, so `retire` closes its links.
 
 **Scrubbing** would find nothing. The log turns over in two minutes, so a running node's reads come from the page cache. Every start and every copy verifies all of it.

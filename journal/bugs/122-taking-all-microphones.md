@@ -8,6 +8,6 @@
 
 **Fix.** It looks only at its subject's tracks. A takeover still looks at all.
 
-**Test.** `TestAChangeOfGrantsLooksOnlyAtItsSubjectsTracks` holds the rule. On real processes none was refused, in one run.
+**Test.** `TestAChangeOfGrantsLooksOnlyAtItsSubjectsTracks` holds the rule, and fails if `OwedAfter` looks at every track. No test shows that the owner calls it, as only the time would differ. On real processes none was refused, in one run.
 
 **Cost.** None.

@@ -21,4 +21,5 @@ It now adopts one from any worker while it is empty, and lifts its epochs when i
 (`TestEpochsRiseInAShardThatWasLeftOutForAWhile`, `TestEpochsGoOnThroughAnElectionAndARollout`, and the finder's script). So the `era` of its webhooks also rises if all workers are stopped and started while it is empty.
 
 We first designed a lift after each election. The review broke it: a paused owner, and a gateway with a guest, take a claim of a later era for a lost store.
+Each of the three lifts was taken out in turn, and its test failed. With a lift at every look, so did the one for an election.
 The rule does not help a shard that was taken out while it had logs, which the runbook forbids.

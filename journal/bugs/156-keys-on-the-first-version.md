@@ -8,6 +8,6 @@
 
 **Fix.** It rises as a meeting with keyed calls ends, and is not lowered to the first version until they have lapsed.
 
-**Test.** `TestAnEndedMeetingsKeysKeepItsLogFromTheFirstVersion`. Its first form, for a keyed end, failed without the fix.
+**Test.** `TestAnEndedMeetingsKeysKeepItsLogFromTheFirstVersion`. It fails without the rise, and without the refusal to lower.
 
 **Cost.** With no newer worker left, that name is held for up to 10 minutes.

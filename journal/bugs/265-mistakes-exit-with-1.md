@@ -13,4 +13,7 @@
 **Cost.** None. A name that is twice in `--peers` still takes its last address, and is refused only if that leaves an even number.
 
 **Later.** A model that tested what a client can cost found more. An empty `store` started a gateway with no shards, whose handlers panicked, and `HOST:` bound a random port.
-Those, a node in two shards, a store node with no name and an empty `credentials` now give 2, and the same test failed for each. A secret that is too short is a file's fault, and still gives 1.
+Those, a node in two shards, a store node with no name and an empty `credentials` now give 2, and the same test failed for each.
+
+A secret that is too short gave 1, and an empty `--config` started a server without its file. Both now give 2 (`TestAShortSecretIsAUsageErrorAndAMissingFileIsNot` and `TestAnEmptyFlagWidensNothing` failed before).
+A `--name` of only spaces still starts: no document forbids it, and both releases take it.

@@ -6,7 +6,30 @@
 
 **Cause.** An id is an epoch and a position, and the restored log gives out both again. With no witness no era starts.
 
-**Not fixed.** No fix was built. Nothing tells this from a plain restart of the site, so epochs would have to leap at every break, and workers and gateways of each release rely on a claim adding one.
-An `events.lost` alone would not stop the app from skipping what follows. The runbook's step after a restore starts an era, whose epochs are higher.
+**What a fix must be.** With no witness, every process has the inputs of a plain restart of the site. Only the clock differs from the lost run, so ids must follow it at every such restart.
+
+| Idea | Why not |
+| --- | --- |
+| The time in the id | Workers of 024a566 may own a room before and after ours, so ids must sort by epoch. Otherwise a plain rollback makes them fall |
+| An era whenever no witness comes | A power cut would end every meeting, and so would a slow redial |
+| The app as the witness | Its answer is only a status, and existing apps would give no more |
+| `events.lost` alone | The app still skips what follows |
+| Epochs that follow the clock | Built, and dropped |
+
+**The attempt** had two halves. The first fence after a comparison lifted the floor to one epoch for each second of its era. And a room's first crash claim in a new history leapt above that floor.
+On real processes a room moved twice, and the site was restarted on an earlier copy:
+
+| Did the next event's id rise? | As it is | With the lift | With both |
+| --- | --- | --- | --- |
+| The room is not in the copy | No | Yes | Yes |
+| It is in the copy | No | No | Yes |
+
+- **The lift ends calls,** as a model that reviewed the design showed. A meeting is named by its first epoch. If a newcomer reopens a lost room before a returning client starts the era, his is then always the higher,
+  which reads as the next meeting. In the seeded simulation she got `GONE`, where she gets `REJOIN` without it. By reading, two restarts early in an era would also move `EndedThrough`, and let a sleeper reopen an ended meeting.
+- **The leap breaks "each claim adds one"** after every power cut. Both releases document that, and their audits check it.
+- Neither half sends `events.lost`, or passes an era that began in the lost history.
+
+That harms supported cases for the sake of a restore that the manual forbids. The runbook's step after a restore starts an era, whose epochs are higher.
+In each of those runs the event's `time` was later than any before it, so an app can tell it from a repeat.
 
 **Test.** `TestEpochsRiseAfterARestoreThatNobodyWitnessed` is expected to fail.

@@ -8,7 +8,8 @@
  * The claims: no key, SSRC and index is used twice, and no witness is served by a log that lacks a commit
  * which it has heard of, unless a new era has begun. Each FLAW_ takes one rule out, and must break one.
  *
- * There is one slot, and each claim's range has one SSRC.
+ * There is one slot, and each claim's range has one SSRC. Workers and leaders are of this
+ * build: the rules for older ones, in lead/keys.go, are not modelled.
  */
 #define WORKERS 2
 #ifndef COMMITS
