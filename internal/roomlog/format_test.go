@@ -47,7 +47,7 @@ func TestAHeadersBytes(t *testing.T) {
 		}
 	}
 	old := plain(func(h *Header) { h.Refused = now - refusalMemory })
-	if got := string(old.appendTo(nil, plainFormat)); got != start+"\x05"+"\x00" {
+	if got := string(old.appendTo([]byte{}, plainFormat)); got != start+"\x05"+"\x00" {
 		t.Errorf("a refusal that is too old is written as %q", got)
 	}
 }
