@@ -105,9 +105,7 @@ func TestAdmissionKeepsTheLoadOfALostHostSpare(t *testing.T) {
 
 func TestTheReserveIsSpentOnALostWorkerBeforeAnybodyIsRefused(t *testing.T) {
 	f := newFleet(t, 3)
-	for _, m := range f.members {
-		m.cost = 0.001
-	}
+	f.setCost(0.001)
 	f.populate(140, 10)
 	f.kill(f.members[0])
 	if f.run(time.Minute); len(f.refusing()) > 0 || !f.create("more", 1, 0) {
@@ -121,10 +119,7 @@ func TestTheReserveIsSpentOnALostWorkerBeforeAnybodyIsRefused(t *testing.T) {
 func TestAFailureLetsInNobodyWhoWasBeingRefused(t *testing.T) {
 	f := newFleet(t, 3)
 	f.populate(162, 10)
-	for _, m := range f.members {
-		m.cost = 0.001
-	}
-	f.run(5 * loadMemory)
+	f.settleAt(0.001)
 	f.kill(f.members[0])
 	for range 20 {
 		if f.run(time.Second / 2); len(f.refusing()) == 0 || f.create("more", 1, 0) {
@@ -146,9 +141,7 @@ func TestAWorkerThatKeepsFailingDoesNotKeepAnIdleFleetFull(t *testing.T) {
 	for _, withRooms := range []bool{false, true} {
 		f := newFleet(t, 3)
 		f.populate(30, 100)
-		for _, m := range f.members {
-			m.cost = 0.001
-		}
+		f.setCost(0.001)
 		f.until(func() bool { return f.reserve.exhausted })
 		for cycle := range 4 {
 			flapper := f.add()
@@ -157,9 +150,7 @@ func TestAWorkerThatKeepsFailingDoesNotKeepAnIdleFleetFull(t *testing.T) {
 				f.move(f.rooms[fmt.Sprint("room-", cycle)], f.worker(flapper.id()), logpb.Claim_CAUSE_DRAINED, WhyDrain)
 			}
 			f.kill(flapper)
-			for _, m := range f.members {
-				m.cost = 0
-			}
+			f.setCost(0)
 		}
 		if f.tick(); !f.create("new", 2, 0) {
 			t.Errorf("with rooms %v: a fleet at load %.2f is full", withRooms, f.fleetLoad())
@@ -228,9 +219,7 @@ func TestARushThatFitsIsNotStopped(t *testing.T) {
 func TestATakeoverIsNoRush(t *testing.T) {
 	f := newFleet(t, 3)
 	f.populate(150, 10)
-	for _, m := range f.members {
-		m.cost = 0.001
-	}
+	f.setCost(0.001)
 	f.run(3 * rushMemory)
 	f.kill(f.members[0])
 	for range 50 {

@@ -148,6 +148,19 @@ func (f *fleet) populate(rooms, size int) {
 	f.run(restTime)
 }
 
+// setCost gives everybody the same load.
+func (f *fleet) setCost(cost float32) {
+	for _, m := range f.members {
+		m.cost = cost
+	}
+}
+
+// settleAt sets that cost, and waits until the smoothed loads show it.
+func (f *fleet) settleAt(cost float32) {
+	f.setCost(cost)
+	f.run(5 * loadMemory)
+}
+
 func (f *fleet) people() map[*member]int {
 	people := map[*member]int{}
 	for name, owner := range f.owners {

@@ -59,9 +59,7 @@ func TestAFleetThatHasEmptiedTakesRoomsThoughAWorkerKeepsCrashing(t *testing.T) 
 	if f.create("before", 10, 0) {
 		t.Fatal("the fleet has space")
 	}
-	for _, m := range f.members {
-		m.cost = 0
-	}
+	f.setCost(0)
 	for range 3 {
 		f.restart(f.owners["room-0"], 2*time.Second)
 		f.run(time.Second)

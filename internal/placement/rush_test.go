@@ -115,9 +115,7 @@ func TestNoRushIsHeldOnAGuessWhileAWorkerMightRefuseIt(t *testing.T) {
 func busyFleet(t *testing.T, cost float32) *fleet {
 	f := newFleet(t, 3)
 	f.populate(30, 10)
-	for _, m := range f.members {
-		m.cost = cost
-	}
+	f.setCost(cost)
 	f.run(3 * rushMemory)
 	for room := range 30 {
 		f.resize(fmt.Sprint("room-", room), 20)

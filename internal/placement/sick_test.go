@@ -51,8 +51,7 @@ func TestSicknessThatGoesRoundSidelinesAFifthOfTheFleet(t *testing.T) {
 func TestASickWorkerKeepsRoomsThatWouldOverloadTheRest(t *testing.T) {
 	f := newFleet(t, 2)
 	f.populate(100, 10)
-	f.members[0].cost, f.members[1].cost = 0.001, 0.001
-	f.run(5 * loadMemory)
+	f.settleAt(0.001)
 	f.members[0].stutters = true
 	f.run(5 * time.Second)
 	f.expectCalm()
@@ -132,10 +131,7 @@ func TestWorkersWithNoisyNeighboursAreDrainedIfTheRestHaveRoom(t *testing.T) {
 func TestOverAFifthOfTheFleetIsNotEmptiedIntoTheReserve(t *testing.T) {
 	f := newFleet(t, 10)
 	f.populate(100, 10)
-	for _, m := range f.members {
-		m.cost = 0.0055
-	}
-	f.run(5 * loadMemory)
+	f.settleAt(0.0055)
 	for _, m := range f.members[:3] {
 		m.stutters = true
 	}
@@ -147,10 +143,7 @@ func TestATakeoverUsesASickWorkerRatherThanOverloadAHealthyOne(t *testing.T) {
 	const cost = 0.0015
 	f := newFleet(t, 3)
 	f.populate(90, 10)
-	for _, m := range f.members {
-		m.cost = cost
-	}
-	f.run(5 * loadMemory)
+	f.settleAt(cost)
 	sick, dead, healthy := f.members[0], f.members[1], f.members[2]
 	sick.stutters = true
 	f.emptied(sick)

@@ -135,9 +135,7 @@ func TestLongPartitionDoesNotOverloadTheRest(t *testing.T) {
 	}{"seats": {testCapacity / 20, 0}, "load": {5, 0.01}} {
 		t.Run(name, func(t *testing.T) {
 			f := newFleet(t, 10)
-			for _, m := range f.members {
-				m.cost = c.cost
-			}
+			f.setCost(c.cost)
 			f.populate(100, c.size)
 			f.run(5 * loadMemory)
 			f.moves = nil

@@ -69,15 +69,14 @@ func (all *answers) encode(ctx context.Context, name string, m proto.Message, co
 		json = JSON(m)
 	}
 	all.hold(r, len(json))
-	all.enter(name, nil) // For the rest.
+	rested, sent := all.retain(name, r), all.retain(name, r)
 	time.AfterFunc(max(restFactor*time.Since(began), time.Duration(len(json))*time.Second/answerRate), func() {
 		<-r.turn
-		all.leave(name, r)
+		rested()
 	})
-	all.enter(name, nil) // For the write.
 	return json, func() {
 		all.hold(r, -len(json))
-		all.leave(name, r)
+		sent()
 	}, nil
 }
 
@@ -119,6 +118,14 @@ func (all *answers) enter(name string, m proto.Message) *roomAnswers {
 	}
 	r.users++
 	return r
+}
+
+// retain keeps a room that has been entered until release is called.
+func (all *answers) retain(name string, r *roomAnswers) (release func()) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	r.users++
+	return func() { all.leave(name, r) }
 }
 
 func (all *answers) leave(name string, r *roomAnswers) {

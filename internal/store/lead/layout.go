@@ -25,22 +25,26 @@ func (t *Term) liftEpochs() {
 	h.Floor = max(h.Floor, uint64(room.FirstEpoch(t.cfg.EraAfter(0, t.now))))
 }
 
-// noteReturn finds a shard that may have been left out of the list for a while. It hears nothing of that, but
-// it has then had no worker, and all that come back have started since. An election or a rollout leaves some running.
-func (t *Term) noteReturn(view []placement.Observation) {
-	returned := false
+// noteStarts finds the youngest worker, and a shard that may have been left out of the list for a while. It hears nothing of that,
+// but it has then had no worker, and all that come back have started since. An election or a rollout leaves some running.
+func (t *Term) noteStarts(view []placement.Observation) {
+	var latest time.Time
+	open, returned, empty := false, true, t.empty()
 	for i := range view {
-		if o := &view[i]; o.Hello != nil && !o.Closed {
-			if returned = o.Started.After(t.attended); !returned {
-				t.attended = t.now
-				return
-			}
+		o := &view[i]
+		if o.Hello == nil || o.Closed {
+			continue
+		}
+		open, returned = true, returned && o.Started.After(t.attended)
+		// All shards have accepted the list of one that has synced.
+		if empty && t.workers[o.ID] != nil && o.Started.After(latest) {
+			t.youngest, latest = o.ID, o.Started
 		}
 	}
-	if !returned {
+	if !open {
 		return
 	}
-	if t.attended = t.now; t.pendingBatch.Header.Shards > 1 && t.empty() {
+	if t.attended = t.now; returned && empty && t.pendingBatch.Header.Shards > 1 {
 		t.liftEpochs()
 	}
 }
@@ -66,16 +70,6 @@ func (t *Term) sharesLayout(hello *clusterpb.Hello) bool {
 		return h.Shards == 0 || is(h.Shard, h.Shards)
 	}
 	return 2*agreeing > workers
-}
-
-// noteYoungest finds the worker that started last, of those that have synced. All shards have accepted its list.
-func (t *Term) noteYoungest(view []placement.Observation) {
-	var started time.Time
-	for i := range view {
-		if o := &view[i]; t.workers[o.ID] != nil && !o.Closed && o.Started.After(started) {
-			t.youngest, started = o.ID, o.Started
-		}
-	}
 }
 
 func (t *Term) empty() bool { return t.table.Len() == 0 && !t.pendingBatch.ChangesRooms() }

@@ -211,9 +211,7 @@ func (t *Term) Seal(view []placement.Observation, quorum int, force bool) []byte
 	r := &t.round
 	t.recordEnds()
 	t.notice.renew(t.now, view)
-	if t.noteReturn(view); t.empty() {
-		t.noteYoungest(view)
-	}
+	t.noteStarts(view)
 	t.Placer.SetGateways(t.directory.countGateways(t.now))
 	r.Plan = t.Placer.Step(t.now, view, quorum)
 	t.claimMoves()
