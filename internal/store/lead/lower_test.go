@@ -1,6 +1,7 @@
 package lead
 
 import (
+	"errors"
 	"slices"
 	"strconv"
 	"strings"
@@ -124,6 +125,40 @@ func TestALogThatCannotBeReplayedIsKept(t *testing.T) {
 	}
 	if stored := s.table.Room("0"); stored == nil || stored.Version != 3 {
 		t.Errorf("the room is %v", stored)
+	}
+}
+
+// The first owner's successor wrote nothing, and the snapshot hides its claim from whoever assigns the room.
+func TestALoweredRoomKeepsItsKeysOnlyIfEveryDeposedOwnerWasHeard(t *testing.T) {
+	for _, heard := range []bool{true, false} {
+		s := newService(t)
+		last, first, second := s.worker(), s.worker(), s.worker()
+		last.Hello.Version, first.Hello.Version, second.Hello.Version = older, room.Version, room.Version
+		batch := roomlog.NewPendingBatch(s.table)
+		batch.Begin(s.now.UnixMicro())
+		claim := batch.Claim("r", first.Hello.Worker, logpb.Claim_CAUSE_CREATED)
+		joined := &signalpb.Event{Kind: &signalpb.Event_Joined{Joined: &signalpb.Participant{Id: 1, Identity: "ada"}}}
+		keys := &logpb.Entry{Detail: &logpb.Entry_Keys{Keys: &logpb.Keys{Participant: 1, Sealed: []byte("keys")}}}
+		entries := [][]byte{encoded(t, room.Open(3)), encoded(t, &logpb.Entry{Event: joined}), encoded(t, keys)}
+		_, err := batch.Append(roomlog.Writer{Room: "r", Epoch: claim.GetEpoch(), Worker: claim.GetOwner().GetId()}, 2, entries, roomlog.Traits{Version: 3})
+		batch.Claim("r", second.Hello.Worker, logpb.Claim_CAUSE_FAILED)
+		if err = errors.Join(err, s.table.Apply(batch.Batch())); err != nil {
+			t.Fatal(err)
+		}
+		s.view = s.view[:1]
+		s.elect()
+		if s.keep(second); heard {
+			s.keep(first)
+		}
+		s.keep(last)
+		s.term.Placer.Release(s.now, "r", false)
+		for range 8 {
+			s.commit()
+		}
+		stored := s.table.Room("r")
+		if kept := hasKeys(t, stored.Log(0, true)); stored.Version != older || kept != heard {
+			t.Errorf("the first owner was heard: %t, and version %d has the keys: %t", heard, stored.Version, kept)
+		}
 	}
 }
 
