@@ -2,6 +2,7 @@ package placement
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -39,6 +40,7 @@ func (p *Placer) balance() {
 		return
 	}
 	p.nextBalance = p.now.Add(balanceEvery)
+	p.appraiseMoves()
 	lightest, mayMove := math.Inf(1), time.Time{}
 	for _, w := range p.workers {
 		if fill := p.fill(w, 0); fill < lightest && p.mayReceive(w) {
@@ -59,6 +61,15 @@ func (p *Placer) balance() {
 	}
 }
 
+// appraiseMoves finds the rooms that are the load: within reversalTime, their move has reversed the gap.
+func (p *Placer) appraiseMoves() {
+	p.balanced = slices.DeleteFunc(p.balanced, func(r *room) bool {
+		movedOn := r.claimed.After(r.balancedAt)
+		r.broughtLoad = !movedOn && r.previous.serving() && p.heavy(p.fill(r.owner, 0), p.fill(r.previous, 0))
+		return r.broughtLoad || movedOn || p.now.Sub(r.balancedAt) >= reversalTime
+	})
+}
+
 func (p *Placer) mayReceive(w *worker) bool {
 	return p.welcoming(w) && !p.unproven(w) && w.quarantined == 0 && p.now.Sub(w.shedAt) >= reversalTime
 }
@@ -73,8 +84,8 @@ func (p *Placer) shed(from *worker, lightest float64, mayMove time.Time) {
 	anchor := p.largest(from, 0, func(*room) bool { return true })
 	narrows := func(r *room) bool {
 		after := p.fill(from, -r.weight())
-		// If this worker is as full as the one that the room left, the room is the load.
-		isLoad := r.leftFill > 0 && math.Abs(p.fill(from, 0)-r.leftFill) < evenMargin
+		// A steady room's load swings too, so only a hot worker that is far fuller is worth another try.
+		isLoad := r.broughtLoad && p.fill(from, 0) < max(hotFill, r.leftFill+hotGap)
 		return r != anchor && !isLoad && !r.Ended && !r.quarantined && r.balancedAt.Before(mayMove) && after-lightest >= p.fill(from, 0)-after
 	}
 	r := p.largest(from, restTime, func(r *room) bool { return r.seats() <= smallRoom && narrows(r) })
@@ -92,6 +103,7 @@ func (p *Placer) shed(from *worker, lightest float64, mayMove time.Time) {
 	})
 	if to != nil && to.idle(p.now) && p.fill(to, r.weight()) <= min(p.fill(from, -r.weight()), fullLoad) {
 		from.shedAt, r.balancedAt, r.leftFill = p.now, p.now, p.fill(from, 0)
+		p.balanced = append(p.balanced, r)
 		p.handOver(r, to, WhyBalance, balanceSlowdown)
 	}
 }

@@ -295,21 +295,48 @@ func TestADrainWithNowhereToGoCostsLittleAndSaysWhy(t *testing.T) {
 	}
 }
 
-func TestARoomThatIsItsWorkersWholeLoadStopsMoving(t *testing.T) {
+// videoFleet has quiet rooms, and one that brings its worker a load.
+func videoFleet(t *testing.T, load func(now time.Time) float32) *fleet {
 	f := newFleet(t, 3)
 	f.populate(12, 3)
 	f.create("video", 2, 0)
 	f.eachTick = func() {
-		for _, m := range f.members {
-			m.cost = 0
-		}
+		f.setCost(0)
 		owner := f.owners["video"]
-		owner.cost = 0.4 / float32(f.people()[owner])
+		owner.cost = load(f.time) / float32(f.people()[owner])
 	}
 	f.run(40 * time.Second)
 	f.moves = nil
-	f.run(3 * time.Minute)
-	f.expectCalm()
+	return f
+}
+
+func TestARoomThatIsItsWorkersWholeLoadStopsMoving(t *testing.T) {
+	for name, peak := range map[string]float32{"steady": 0.4, "with small bursts": 0.55, "with large ones": 0.8} {
+		t.Run(name, func(t *testing.T) {
+			f := videoFleet(t, func(now time.Time) float32 {
+				if now.Unix()%4 == 0 {
+					return peak
+				}
+				return 0.4
+			})
+			f.run(3 * time.Minute)
+			f.expectCalm()
+		})
+	}
+}
+
+func TestAWorkerThatBalanceHasFilledShedsRoomsOnceItIsHot(t *testing.T) {
+	f := newFleet(t, 1)
+	f.populate(75, 10)
+	f.settleAt(0.001)
+	fresh := f.add()
+	fresh.cost = 0.001
+	f.run(2 * reversalTime)
+	before := f.roomsOn(fresh)
+	f.members[0].cost, fresh.cost = 0, 0.075/float32(before)
+	if f.run(5 * time.Second); f.roomsOn(fresh) == before {
+		t.Errorf("it keeps all of its %d rooms", before)
+	}
 }
 
 func TestRoomsThatStartTogetherDoNotAllGoToAFreshWorker(t *testing.T) {

@@ -39,8 +39,9 @@ type room struct {
 	lowerAt time.Time
 	// These are when it was last moved for balance, and for what its clients suffered.
 	balancedAt, fledAt time.Time
-	// leftFill is the fill of the worker that it last left for balance.
-	leftFill float64
+	// leftFill is the fill of the worker that it last left for balance, and broughtLoad means that the move reversed the gap.
+	leftFill    float64
+	broughtLoad bool
 	crashHistory
 	rescue
 }

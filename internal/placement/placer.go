@@ -85,6 +85,8 @@ type Placer struct {
 	growing map[*room]struct{}
 	// quarantine holds the rooms that keep killing their owners.
 	quarantine map[*room]struct{}
+	// balanced holds the rooms that have just moved for balance, and may yet prove to be the load.
+	balanced []*room
 
 	// cordons is sorted.
 	cordons []uint64

@@ -14,3 +14,18 @@ With five workers or more, one gets at most two of five unannounced rooms that b
 **Test.** `TestAFailedWorkersPeopleCountOnce`, `TestARoomThatIsItsWorkersWholeLoadStopsMoving`, `TestRoomsThatStartTogetherDoNotAllGoToAFreshWorker`.
 
 **Cost.** A fresh worker fills more slowly in a rush. A heavy room still moves once.
+
+## On a busy machine it still moved
+
+The probe was wrong once while the machine was busy. We suspected the rules of [86](086-neighbours-bursts.md) or [361](361-restart-spends-the-reserve.md), but it is no regression: 515e93a and b017cd2 were each wrong in three runs of four, beside four busy loops on four cores.
+
+**Cause.** "As full" meant within 0.05, at every step. A trace showed a steady room's fill swinging from 0.38 to 0.47 every few seconds, and the fill that it had left was often taken on the way up, at 0.34.
+
+**Fix.** The move is judged once. If within 30 s the new worker is heavy beside the old one, the room is the load. It then stays until its worker is at 0.7, and 0.2 above the fill that it left.
+
+**Test.** The two cases with bursts in `TestARoomThatIsItsWorkersWholeLoadStopsMoving` failed before. `TestAWorkerThatBalanceHasFilledShedsRoomsOnceItIsHot` bounds the price. Under the same load the probe is right in eight runs of eight.
+
+**What failed.** Asking only whether the new worker had become as full: a takeover does that too, and `TestWorkersThatHaveAllDiedYoungStillShareTheRooms` failed. A band of 0.2 either way did not hold through larger bursts.
+
+**Cost.** Small rooms that moved together with a heavy one stay with it. A new leader knows none of this, so the room moves once more. So it does after a burst that passes 0.7:
+on cores so overloaded that clients ran seconds late, three runs of eight had one or two late moves, probably for those two reasons.
