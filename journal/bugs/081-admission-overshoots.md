@@ -55,4 +55,4 @@ with the first half of the fix alone they ended at loads of 0.90 to 1.38, and no
 **Limits.** A growth of under a tenth is no rush, so the load can end that much over 0.8. Repeated joins are not held, so a gateway's restart lets its share of a held rush in, until the real load refuses them.
 
 **At d9e4e08** `full-fleet-kill` passed 22 of 24 runs on an idle machine. One failure was a single `refused_with_quorum`, and neither's text was kept.
-A guess, by reading: a join that is in flight at the kill and then refused gets [`REJOIN`](060-retry-when-full.md) once there is room, which costs its client a round trip and which the simulator does not excuse. Six runs with five kills each did not show it.
+That was probably [a false alarm](440-rejoin-taken-for-a-refusal.md). The other failure is not explained.

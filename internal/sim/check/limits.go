@@ -20,6 +20,8 @@ const (
 	refusalLimit = time.Second
 	// refusalGrace is how long after its reason has passed a request may still be refused.
 	refusalGrace = 2 * time.Second
+	// clockLag is how far a gateway's copy of a shard's clock may be behind.
+	clockLag = 250 * time.Millisecond
 	// unexplainedGap is too long where no fault is near.
 	unexplainedGap = 300 * time.Millisecond
 	// longAbsence is the 30 s after which somebody times out, less what a client may take to notice that it is away.

@@ -108,7 +108,7 @@ func (p *Participant) TurnedAway() bool {
 func (p *Participant) Dials(now time.Duration) {
 	p.control(func() {
 		if p.id == 0 && p.pending == 0 {
-			p.open(&Request{join: true, due: p.arrived, sent: now})
+			p.open(&Request{p: p, join: true, due: p.arrived, sent: now})
 		}
 		if !p.feed.dialling {
 			p.feed.dialling, p.feed.dialledAt = true, p.feed.position

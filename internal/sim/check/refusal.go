@@ -32,12 +32,33 @@ func (t *trial) excused(r *Request) bool {
 	case code == signalpb.Error_CODE_LIMIT && r.message:
 		return t.overloaded(r, recently)
 	case code == signalpb.Error_CODE_REJOIN && r.join:
-		return r.decided-r.sent >= longAbsence // Its meeting may be over.
+		// After a long wait its meeting may be over.
+		return r.decided-r.sent >= longAbsence || t.mayBeRefusedCopy(r)
 	}
 	// A subscription is not valid once its track has gone.
 	gone, ok := r.p.meeting.gone[r.p.meeting.publishers[r.subscription.GetTrack()]]
 	return ok && gone <= r.decided
 }
+
+// mayBeRefusedCopy reports whether an owner could not tell a join from a late copy of one that was refused as FULL.
+// Either its secret was refused, or the store refused to make its room while it was on its way.
+func (t *trial) mayBeRefusedCopy(r *Request) bool {
+	for _, earlier := range slices.Backward(r.p.requests[:slices.Index(r.p.requests, r)]) {
+		if earlier.refusal.GetCode() == signalpb.Error_CODE_REJOIN {
+			break // That brought a new secret.
+		} else if earlier.foundFull() {
+			return true
+		}
+	}
+	onItsWay := Span{r.sent - clockLag, r.decided}
+	return slices.ContainsFunc(t.room.everybody, func(other *Participant) bool {
+		return other != r.p && slices.ContainsFunc(other.requests, func(o *Request) bool {
+			return o.foundFull() && onItsWay.touches(Span{o.sent, o.decided})
+		})
+	})
+}
+
+func (r *Request) foundFull() bool { return r.join && r.refusal.GetCode() == signalpb.Error_CODE_FULL }
 
 // overloaded reports whether the scenario asked for more than the service had to give.
 func (t *trial) overloaded(r *Request, recently Span) bool {

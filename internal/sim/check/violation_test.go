@@ -162,6 +162,10 @@ var storePlots = []plot{
 	{"a gateway refuses a join while another is throttled", kinds(check.RefusedWithQuorum), func(s *stage) {
 		refuseJoin(s, scenario.Gateway, "g2", signalpb.Error_CODE_UNAVAILABLE)
 	}},
+	{"a join that was refused must start afresh once there is room", nil, func(s *stage) { rejoinAfterFull(s, true, 5*time.Second, 1) }},
+	{"and then must again", kinds(check.RefusedWithQuorum), func(s *stage) { rejoinAfterFull(s, true, 5*time.Second, 2) }},
+	{"a join must start afresh as another is refused its room", nil, func(s *stage) { rejoinAfterFull(s, false, 0, 1) }},
+	{"a join must start afresh long after another was refused", kinds(check.RefusedWithQuorum), func(s *stage) { rejoinAfterFull(s, false, time.Second, 1) }},
 	{"a message is refused beyond the room's budget", nil, func(s *stage) { refuseMessage(s, 20) }},
 	{"a message is refused within it", kinds(check.RefusedWithQuorum), func(s *stage) { refuseMessage(s, 10) }},
 	{"a change from the start of an outage waits it out", nil, func(s *stage) { waitOut(s, 900*ms) }},
@@ -193,6 +197,21 @@ func refuseJoin(s *stage, throttled scenario.Role, name string, code signalpb.Er
 	p.Dials(s.now)
 	p.ClosedAt("g1")
 	p.Admitted(closed(code), s.now)
+}
+
+// rejoinAfterFull has a join refused with good reason. After a wait, the same person or another is told REJOIN some times.
+func rejoinAfterFull(s *stage, same bool, wait time.Duration, times int) {
+	s.fault(scenario.Throttle, scenario.Worker, "w9", time.Second)
+	p := s.room.Arrive("late", s.now)
+	p.Dials(s.now)
+	p.Admitted(closed(signalpb.Error_CODE_FULL), s.now)
+	if s.play(wait); !same {
+		p = s.room.Arrive("later", s.now)
+	}
+	for range times {
+		p.Dials(s.now)
+		p.Admitted(closed(signalpb.Error_CODE_REJOIN), s.now)
+	}
 }
 
 func closed(code signalpb.Error_Code) *signalpb.ServerMessage {
