@@ -77,3 +77,24 @@ func TestARoomsAnswersLeaveAtALimitedRate(t *testing.T) {
 		}
 	})
 }
+
+func TestAWorkerThatIsSlowToTellOfConnectionsHoldsUpNoOtherRead(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		r.enter("r", 1)
+		r.storeLargeRooms(1)
+		var calls sync.WaitGroup
+		for range 20 {
+			for path, limit := range map[string]time.Duration{"/rooms/r?include=connections": 1100 * time.Millisecond, "/rooms/r": 100 * time.Millisecond} {
+				calls.Go(func() {
+					began := time.Now()
+					response := r.get(path)
+					if _ = response.Body.Close(); response.StatusCode != http.StatusOK || time.Since(began) > limit {
+						t.Errorf("%s gets %d after %v", path, response.StatusCode, time.Since(began))
+					}
+				})
+			}
+			time.Sleep(300 * time.Millisecond)
+		}
+		calls.Wait()
+	})
+}

@@ -47,9 +47,13 @@ func covers(a, b *adminpb.Room) bool {
 }
 
 // encode waits for a room's turn, and returns an answer's JSON, which counts as unread until written
-// is called. If complete is not nil, it runs in that turn and returns the whole answer.
-func (all *answers) encode(ctx context.Context, name string, m proto.Message, complete func() proto.Message) (json []byte, written func(), err error) {
-	r := all.enter(name, m)
+// is called.
+func (all *answers) encode(ctx context.Context, name string, m proto.Message) (json []byte, written func(), err error) {
+	described, _ := m.(*adminpb.Room)
+	if len(described.GetConnections()) > 0 {
+		described = nil // It can neither stand for another call's answer, nor have one stand for it.
+	}
+	r := all.enter(name, described)
 	defer all.leave(name, r)
 	if !r.takeTurn(ctx) {
 		return nil, nil, busy("too many reads of the room are waiting", time.Second)
@@ -59,11 +63,8 @@ func (all *answers) encode(ctx context.Context, name string, m proto.Message, co
 		<-r.turn
 		return nil, nil, busy("too many of the room's answers have yet to be read", time.Second)
 	}
-	if complete != nil {
-		m = complete()
-	}
 	began := time.Now()
-	if described, _ := m.(*adminpb.Room); described != nil && complete == nil {
+	if described != nil {
 		json = r.share(described, newest)
 	} else {
 		json = JSON(m)
@@ -102,7 +103,7 @@ func (r *roomAnswers) share(described, newest *adminpb.Room) []byte {
 	return r.json
 }
 
-func (all *answers) enter(name string, m proto.Message) *roomAnswers {
+func (all *answers) enter(name string, described *adminpb.Room) *roomAnswers {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if all.rooms == nil {
@@ -113,7 +114,7 @@ func (all *answers) enter(name string, m proto.Message) *roomAnswers {
 		r = &roomAnswers{turn: make(chan struct{}, 1)}
 		all.rooms[name] = r
 	}
-	if described, _ := m.(*adminpb.Room); described != nil && !covers(r.newest, described) {
+	if described != nil && !covers(r.newest, described) {
 		r.newest = described
 	}
 	r.users++

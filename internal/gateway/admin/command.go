@@ -89,8 +89,8 @@ func (c *call) commandID(parts ...any) uint64 {
 
 // connections asks the room's owner what it has measured: of one identity, or of everybody for "".
 // It returns none if no owner answers soon, since the rest of a read is most needed just then.
-func (c *call) connections(identity string) []*signalpb.Connection {
-	ctx, cancel := context.WithTimeout(c.Context(), inspectTimeout)
+func (c *call) connections(ctx context.Context, identity string) []*signalpb.Connection {
+	ctx, cancel := context.WithTimeout(ctx, inspectTimeout)
 	defer cancel()
 	reply, _ := c.Command(ctx, &clusterpb.Command{Room: c.room, Identity: identity, Inspect: true})
 	return reply.GetConnections().GetConnections()

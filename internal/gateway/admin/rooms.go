@@ -105,7 +105,7 @@ func (c *call) create(m *adminpb.CreateRoom) (proto.Message, error) {
 		roster := &signalpb.Roster{Position: event.GetPosition(), Metadata: m.GetMetadata(), Policy: m.GetPolicy()}
 		return &adminpb.Room{Name: c.room, Position: event.GetPosition(), Roster: roster}, nil
 	} else if err == nil {
-		_, err = c.encodeInTurn(created, nil)
+		_, err = c.encodeInTurn(created)
 	}
 	if err != nil {
 		return nil, pending("the room was made, and could not then be read", err)
@@ -123,16 +123,16 @@ func (c *call) showRoom() (proto.Message, error) {
 		return nil, err
 	}
 	if include == "" {
-		return c.encodeInTurn(r, nil)
+		return c.encodeInTurn(r)
 	}
-	return c.encodeInTurn(r, func() proto.Message {
-		whole := &adminpb.Room{Connections: c.connections("")}
-		r.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
-			whole.ProtoReflect().Set(field, value) // A clone would copy everybody.
-			return true
-		})
-		return whole
+	connections, _, _ := c.inspections.Do(c.room, func() (any, error) { return c.connections(context.WithoutCancel(c.Context()), ""), nil })
+	whole := new(adminpb.Room)
+	r.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		whole.ProtoReflect().Set(field, value) // A clone would copy everybody.
+		return true
 	})
+	whole.Connections, _ = connections.([]*signalpb.Connection)
+	return c.encodeInTurn(whole)
 }
 
 func (c *call) showPerson() (proto.Message, error) {
@@ -140,7 +140,7 @@ func (c *call) showPerson() (proto.Message, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, connection := range c.connections(c.PathValue("identity")) {
+	for _, connection := range c.connections(c.Context(), c.PathValue("identity")) {
 		if connection.GetParticipant() == person.GetParticipant().GetId() {
 			person.Connection = connection
 		}
@@ -187,7 +187,7 @@ func (c *call) readLog() (proto.Message, error) {
 			return nil, err
 		}
 	}
-	return c.encodeInTurn(&adminpb.Log{Entries: entries}, nil)
+	return c.encodeInTurn(&adminpb.Log{Entries: entries})
 }
 
 // logEntry copies only what is known to hold no secret.

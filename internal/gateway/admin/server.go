@@ -17,6 +17,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/singleflight"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
@@ -57,9 +58,11 @@ type call struct {
 	route   route
 	rooms   *roomReader
 	answers *answers
-	claims  token.Claims
-	query   url.Values
-	room    string
+	// inspections lets the calls for a room share one question to its owner.
+	inspections *singleflight.Group
+	claims      token.Claims
+	query       url.Values
+	room        string
 	// body is set by decode, from rawBody.
 	body    proto.Message
 	rawBody []byte
@@ -103,10 +106,10 @@ var routes = map[string]route{
 
 // Handler serves the API under /v1/.
 func Handler(cfg Config) http.Handler {
-	mux, rooms, answers := http.NewServeMux(), newRoomReader(cfg.read), new(answers)
+	mux, rooms, answers, inspections := http.NewServeMux(), newRoomReader(cfg.read), new(answers), new(singleflight.Group)
 	add := func(pattern string, to route) {
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-			serve(&call{Config: cfg, Request: r, route: to, rooms: rooms, answers: answers}, w)
+			serve(&call{Config: cfg, Request: r, route: to, rooms: rooms, answers: answers, inspections: inspections}, w)
 		})
 	}
 	for pattern, to := range routes {
@@ -156,8 +159,8 @@ func serve(c *call, w http.ResponseWriter) {
 }
 
 // encodeInTurn ends a handler whose answer grows with the room.
-func (c *call) encodeInTurn(m proto.Message, complete func() proto.Message) (_ proto.Message, err error) {
-	c.answer, c.written, err = c.answers.encode(c.Context(), c.room, m, complete)
+func (c *call) encodeInTurn(m proto.Message) (_ proto.Message, err error) {
+	c.answer, c.written, err = c.answers.encode(c.Context(), c.room, m)
 	return m, err
 }
 
