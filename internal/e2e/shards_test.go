@@ -17,6 +17,7 @@ import (
 	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/cluster/clustertest"
 	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/shards"
 	"github.com/lanternwork/lantern/internal/sim/scenario"
 	"github.com/lanternwork/lantern/token"
@@ -97,6 +98,24 @@ func TestAProcessWithAnExtraShardServesNothing(t *testing.T) {
 			c.awaitWithin(recovery, func() error { return errors.Join(gateway.blamesItsFlags(), worker.blamesItsFlags()) })
 			c.join("cy")
 		})
+	}
+}
+
+func TestAListThatLeavesOutAShardWithLogsIsRefused(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "it is not refused")
+	c := &call{clustertest.Start(t, cluster.Config{StoreNodes: 6, Gateways: 1, Workers: 1, Loops: 1}), t}
+	c.join("ada")
+	c.check(errors.Join(c.Process("g1").Kill(), c.Process("w1").Kill()))
+	var empty []string
+	for _, node := range c.Shards()[1-shards.Of("standup", 2)] {
+		empty = append(empty, node.Listen.String())
+	}
+	gateway := c.startStray(cluster.Gateway, strings.Join(empty, ","))
+	c.startStray(cluster.Worker, strings.Join(empty, ","))
+	time.Sleep(3 * time.Second)
+	if err := gateway.blamesItsFlags(); err != nil {
+		t.Errorf("it is not refused: %v", err)
 	}
 }
 

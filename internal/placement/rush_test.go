@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/lanternwork/lantern/internal/knownbug"
 )
 
 func TestPeopleWhomNoWorkerHasReportedGetNobodyRefused(t *testing.T) {
@@ -172,14 +174,22 @@ func TestARushThatCostsAsMuchAsTheRestGetsNoSuchCredit(t *testing.T) {
 	}
 }
 
-func TestANewRoomThatFitsIsMadeAtTheStartOfARush(t *testing.T) {
+// expectRoomInARush doubles the people of a worker at a load of 0.6, and asks for a room after its next report.
+func expectRoomInARush(t *testing.T, report float32) {
 	f := newFleet(t, 1)
 	f.populate(1, 20)
 	f.members[0].cost = 0.6 / 20
 	f.run(3 * rushMemory)
 	f.resize("room-0", 40)
-	f.members[0].cost /= 2
+	f.members[0].cost = report / 40
 	if f.tick(); !f.create("another", 2, 0) {
 		t.Error("refused at a load of 0.6")
 	}
+}
+
+func TestANewRoomThatFitsIsMadeAtTheStartOfARush(t *testing.T) { expectRoomInARush(t, 0.6) }
+
+func TestOnePeakInARushGetsNoRoomRefused(t *testing.T) {
+	knownbug.Expect(t, "refused at a load of 0.6")
+	expectRoomInARush(t, 0.8)
 }

@@ -27,5 +27,6 @@ With no projection at all, a rush of new rooms would have taken the tenth that i
 
 The finder's script counts every refusal, and still sees one now and then. Its worker has 10 Mbit/s, and reports peaks of 0.75 to 0.84 in the rush, so those are refusals at the documented limit.
 From a load of 0.51, with four rooms asked for each second in three runs each, 9 of 94 were refused before and 1 of 93 after.
+That stays open, since one report cannot show whether it is a peak or the rush's own load, and waiting for the smoothing gives the rush the tenth that is kept for meetings. `TestOnePeakInARushGetsNoRoomRefused` is expected to fail.
 
 **Joins of 37 s** in `full-fleet-kill` are no hold. By reading, `join_ms` runs from a person's first try through all her refusals, and that fleet is full on purpose. No first try is held for over 4 s.

@@ -31,3 +31,4 @@ Joins were being held for most of that time. So these were probably the ones tha
 
 **Ideas.** Hold a repeat too, once its room's log shows that it did not commit. Keep a hold going through the dip.
 Counting the dead worker's load for some seconds was rejected: one that spins and dies would make an idle pair `FULL`.
+Refusing joins for some seconds after a crash in a held rush would pass the test, but it gives `FULL` on a guess, which is bug 260 again. A held repeat has no safe answer after 4 s but the owner's, so that idea needs a second queue behind the log. Neither was built.
