@@ -36,7 +36,6 @@ func (t *Term) noteStarts(view []placement.Observation) {
 			continue
 		}
 		open, returned = true, returned && o.Started.After(t.attended)
-		// All shards have accepted the list of one that has synced.
 		if empty && t.workers[o.ID] != nil && o.Started.After(latest) {
 			t.youngest, latest = o.ID, o.Started
 		}
@@ -50,26 +49,24 @@ func (t *Term) noteStarts(view []placement.Observation) {
 }
 
 // sharesLayout reports whether a gateway hashes rooms as the shard's rooms were hashed. If there are none, it must agree with most of
-// the workers, or with the one that started last. One that missed a change of shards would make a room that has every other process refused.
+// the workers, or in a tie with the one that started last. One that missed a change of shards would make a room that has every other process refused.
 func (t *Term) sharesLayout(hello *clusterpb.Hello) bool {
 	is := func(shard, shards uint32) bool { return shard == hello.GetShard() && shards == hello.GetShards() }
-	workers, agreeing := 0, 0
+	workers, agreeing, youngestAgrees := 0, 0, false
 	if t.empty() {
 		for id, s := range t.workers {
 			if !s.linked() {
 				continue
 			}
 			if workers++; is(s.hello.GetShard(), s.hello.GetShards()) {
-				if agreeing++; id == t.youngest {
-					return true
-				}
+				agreeing, youngestAgrees = agreeing+1, youngestAgrees || id == t.youngest
 			}
 		}
 	}
 	if h := &t.pendingBatch.Header; workers == 0 {
 		return h.Shards == 0 || is(h.Shard, h.Shards)
 	}
-	return 2*agreeing > workers
+	return 2*agreeing > workers || 2*agreeing == workers && youngestAgrees
 }
 
 func (t *Term) empty() bool { return t.table.Len() == 0 && !t.pendingBatch.ChangesRooms() }
