@@ -19,7 +19,7 @@ Then the youngest worker won against any majority. Another such model booted a m
 **Open.** Until that shard has a room, the stale gateway is ready and answers joins with `FULL`, so the probe still says that it is wrong. Refusing it sooner needs to know that it has nothing to lose, which a hello does not say.
 `TestAGatewayThatMissedAChangeOfShardsIsToldSoByAnEmptyShard` is expected to fail.
 And if a worker is stale too, and is the first to sync with a new leader of the empty shard, a join in those milliseconds still makes the room. That is by reading.
-So does any join through a stale gateway if most workers are stale, or half with the youngest. An empty shard has nothing but its workers to go by, and no list says when it was written. `TestMostWorkersThatMissedAChangeOfShardsDecideNoEmptyShardsLayout` is expected to fail.
+So does any join through a stale gateway if most of the workers that reach the shard are stale, or half with the youngest. With a stale majority the right gateways get `FULL` too, which the youngest had spared them. An empty shard has nothing but its workers to go by, and no list says when it was written. `TestMostWorkersThatMissedAChangeOfShardsDecideNoEmptyShardsLayout` is expected to fail.
 
 **Old disks from before such a change** have rooms under the old list, so that shard refuses everybody, and they then leave the other shards too. The store cannot tell this from a fleet with a wrong list, and in both cases serving would split rooms.
 A model that tested restores found it, and the refusal's advice misleading. It and the runbook now name this cause and its cure.

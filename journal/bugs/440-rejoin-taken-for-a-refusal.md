@@ -13,12 +13,12 @@
 
 We had guessed only the first. The second is the commoner, and needs no crash. Both are what `docs/protocol.md` says: the client joins again by itself, and its app sees no refusal.
 
-**Fix.** The checker takes `REJOIN` as true once after the same client's `FULL`, or if another's join to that room got `FULL` while this one was on its way, give or take 250 ms of a gateway's clock. Each `FULL` is still judged itself.
+**Fix.** The checker takes `REJOIN` as true once after the same client's `FULL`, or if another's join to that room, with nobody in it, got `FULL` while this one was on its way, give or take 250 ms of a gateway's clock. Each `FULL` is still judged itself.
 A join's record also lacked its participant, so a join that was refused with a code such as `GONE` would have crashed the checker.
 
 **Why the servers stay as they are.** An owner cannot tell a live join from a late copy but by asking its client, which is what `REJOIN` does. A new secret after each `FULL` would spare only the first case a round trip.
 
-**Test.** Four plots in `TestPlantedBugs`: two that were flagged before, and two that must still be. The owner's side is `TestNoCopyOfARefusedJoinGetsInLater` and `TestNoCopyOfAJoinGetsIntoARoomThatWasRefusedSince`.
+**Test.** Five plots in `TestPlantedBugs`: two that were flagged before, and three that must still be. The owner's side is `TestNoCopyOfARefusedJoinGetsInLater` and `TestNoCopyOfAJoinGetsIntoARoomThatWasRefusedSince`.
 In eight more such runs owners logged ten of these refusals, and there was no `refused_with_quorum`.
 
 **Cost.** None outside the simulator.

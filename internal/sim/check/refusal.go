@@ -3,6 +3,7 @@ package check
 import (
 	"regexp"
 	"slices"
+	"time"
 
 	"github.com/lanternwork/lantern/internal/sim/scenario"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -53,9 +54,13 @@ func (t *trial) mayBeRefusedCopy(r *Request) bool {
 	onItsWay := Span{r.sent - clockLag, r.decided}
 	return slices.ContainsFunc(t.room.everybody, func(other *Participant) bool {
 		return other != r.p && slices.ContainsFunc(other.requests, func(o *Request) bool {
-			return o.foundFull() && onItsWay.touches(Span{o.sent, o.decided})
+			return o.foundFull() && onItsWay.touches(Span{o.sent, o.decided}) && !t.room.occupied(o.sent)
 		})
 	})
+}
+
+func (r *Room) occupied(at time.Duration) bool {
+	return slices.ContainsFunc(r.everybody, func(p *Participant) bool { return p.session.Contains(at) })
 }
 
 func (r *Request) foundFull() bool { return r.join && r.refusal.GetCode() == signalpb.Error_CODE_FULL }

@@ -162,10 +162,11 @@ var storePlots = []plot{
 	{"a gateway refuses a join while another is throttled", kinds(check.RefusedWithQuorum), func(s *stage) {
 		refuseJoin(s, scenario.Gateway, "g2", signalpb.Error_CODE_UNAVAILABLE)
 	}},
-	{"a join that was refused must start afresh once there is room", nil, func(s *stage) { rejoinAfterFull(s, true, 5*time.Second, 1) }},
-	{"and then must again", kinds(check.RefusedWithQuorum), func(s *stage) { rejoinAfterFull(s, true, 5*time.Second, 2) }},
-	{"a join must start afresh as another is refused its room", nil, func(s *stage) { rejoinAfterFull(s, false, 0, 1) }},
-	{"a join must start afresh long after another was refused", kinds(check.RefusedWithQuorum), func(s *stage) { rejoinAfterFull(s, false, time.Second, 1) }},
+	{"a join that was refused must start afresh once there is room", nil, func(s *stage) { s.rejoins(s.turnAway(s.room, 5*time.Second), 1) }},
+	{"and then must again", kinds(check.RefusedWithQuorum), func(s *stage) { s.rejoins(s.turnAway(s.room, 5*time.Second), 2) }},
+	{"a join must start afresh as another is refused a new room", nil, func(s *stage) { rejoinBeside(s, s.emptyRoom(), 0) }},
+	{"or long after that", kinds(check.RefusedWithQuorum), func(s *stage) { rejoinBeside(s, s.emptyRoom(), time.Second) }},
+	{"or as another is refused a place in a meeting", kinds(check.RefusedWithQuorum), func(s *stage) { rejoinBeside(s, s.room, 0) }},
 	{"a message is refused beyond the room's budget", nil, func(s *stage) { refuseMessage(s, 20) }},
 	{"a message is refused within it", kinds(check.RefusedWithQuorum), func(s *stage) { refuseMessage(s, 10) }},
 	{"a change from the start of an outage waits it out", nil, func(s *stage) { waitOut(s, 900*ms) }},
@@ -199,19 +200,28 @@ func refuseJoin(s *stage, throttled scenario.Role, name string, code signalpb.Er
 	p.Admitted(closed(code), s.now)
 }
 
-// rejoinAfterFull has a join refused with good reason. After a wait, the same person or another is told REJOIN some times.
-func rejoinAfterFull(s *stage, same bool, wait time.Duration, times int) {
+func (s *stage) emptyRoom() *check.Room { return s.run.NewRoom(scenario.Room{Name: "new", Size: 2}) }
+
+// turnAway has a join refused as FULL with good reason, and plays on.
+func (s *stage) turnAway(room *check.Room, wait time.Duration) *check.Participant {
 	s.fault(scenario.Throttle, scenario.Worker, "w9", time.Second)
-	p := s.room.Arrive("late", s.now)
+	p := room.Arrive("late", s.now)
 	p.Dials(s.now)
 	p.Admitted(closed(signalpb.Error_CODE_FULL), s.now)
-	if s.play(wait); !same {
-		p = s.room.Arrive("later", s.now)
-	}
+	s.play(wait)
+	return p
+}
+
+func (s *stage) rejoins(p *check.Participant, times int) {
 	for range times {
 		p.Dials(s.now)
 		p.Admitted(closed(signalpb.Error_CODE_REJOIN), s.now)
 	}
+}
+
+func rejoinBeside(s *stage, room *check.Room, wait time.Duration) {
+	s.turnAway(room, wait)
+	s.rejoins(room.Arrive("later", s.now), 1)
 }
 
 func closed(code signalpb.Error_Code) *signalpb.ServerMessage {
