@@ -117,6 +117,17 @@ func (a *audience) hangUp(s *session, reason *signalpb.Error) {
 	s.finish(closed(a.epoch, reason))
 }
 
+// sendAway is hangUp for an answer that the log must hear of. It leaves to when the time for the farewell and the hang-up.
+func (a *audience) sendAway(s *session, reason *signalpb.Error, when func(func()), farewell func()) {
+	a.noteAnswer(s, reason.Code)
+	when(func() {
+		farewell()
+		a.hangUp(s, reason)
+	})
+}
+
+func atOnce(f func()) { f() }
+
 // loseFeed ends a session whose participant must join again without the rest of its
 // feed. The log hears of that first, so that the next stay inherits a moderator's mutes.
 func (a *audience) loseFeed(s *session, id uint32, last *clusterpb.FromWorker) {

@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -93,6 +92,10 @@ func (l *guestList) tell(sessions ...*session) int {
 	for _, s := range to {
 		s.guestList = l.message
 	}
-	sendToAll(to, cmp.Or(l.message, l.encode(nil)), 0)
+	list := l.message
+	if list == nil {
+		list = l.encode(nil)
+	}
+	sendToAll(to, list, 0)
 	return len(to)
 }

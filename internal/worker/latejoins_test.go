@@ -58,8 +58,7 @@ func TestALateCopyOfAJoinNeverReachesTheNextMeeting(t *testing.T) {
 		d.w.run(snapshotInterval + time.Second)
 		d.move((*simWorker).kill)
 		late("after a crash")
-		d.admin(`end {}`)
-		d.w.until(func() bool { return d.claim() == nil })
+		d.endAndForget()
 		d.arrive(d.asking("cy"))
 		expect(t, "a copy in a new log", d.arrive(served).closed.GetCode(), codeRejoin)
 	})
@@ -112,8 +111,7 @@ func TestAResumeStaysInItsMeeting(t *testing.T) {
 		join.Admission.AskedUs = 0
 		ada := d.arrive(join)
 		resume := &clusterpb.Attach{Secret: join.Secret, Participant: ada.attached.GetParticipant(), Position: ada.position, Life: ada.attached.GetLife()}
-		d.admin(`end {}`)
-		d.w.until(func() bool { return d.claim() == nil })
+		d.endAndForget()
 		ghost := d.arrive(join)
 		ghost.ask(`message {topic: "of the next meeting"}`)
 		for range 2 {
@@ -131,8 +129,7 @@ func TestAResumeStaysOutOfAMeetingWhoseEndIsYetToCommit(t *testing.T) {
 		join := d.asking("ada")
 		join.Admission.AskedUs = 0
 		ada := d.arrive(join)
-		d.admin(`end {}`)
-		d.w.until(func() bool { return d.claim() == nil })
+		d.endAndForget()
 		d.arrive(join).ask(`message {topic: "of the next meeting"}`)
 		d.w.store.depose(400 * ms)
 		end := &clusterpb.Command{Room: d.room, Epoch: d.claim().Epoch, Id: 1, Change: changeOf(`end {}`)}
@@ -361,8 +358,7 @@ func TestAChangeOfShardsInAYoungEraLosesNoMeetingOfThatEra(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		d.newEra(false)
 		ada := d.arrive(d.asking("ada"))
-		d.admin(`end {}`)
-		d.w.until(func() bool { return d.claim() == nil })
+		d.endAndForget()
 		d.w.store.betweenLeaders(func() {
 			d.w.store.commitChange(func(b *roomlog.PendingBatch) { b.Header.Floor = uint64(room.FirstEpoch(room.EraAt(d.w.clock()))) })
 		})

@@ -177,12 +177,10 @@ func (r *reception) refuse(s *session, why *signalpb.Error) {
 	if entry := r.state.Refuse(s.join.Secret); entry != nil && repeated && mayLift && s.join.Expired == nil {
 		r.journal.propose(entry)
 	}
-	r.audience.noteAnswer(s, why.Code)
-	r.journal.after(func() {
+	r.audience.sendAway(s, why, r.journal.after, func() {
 		if !passing { // The others are only counted, since they come in floods.
 			r.log.Info("join refused", "identity", identityOf(s), "why", why.Message)
 		}
-		r.audience.hangUp(s, why)
 	})
 }
 
@@ -228,14 +226,13 @@ func (r *reception) turnAway(s *session) {
 	case stayed && (r.history.awaits(resume.Position) || s.gateway.conn.Full(r.name)):
 		r.park(s)
 	case timedOut:
-		r.audience.noteAnswer(s, signalpb.Error_CODE_REJOIN)
-		r.audience.finishFeed(s, resume, func(*signalpb.Event) *signalpb.Event { return nil })
-		r.audience.hangUp(s, rejoin("the participant was away for too long"))
+		r.audience.sendAway(s, rejoin("the participant was away for too long"), atOnce, func() {
+			r.audience.finishFeed(s, resume, func(*signalpb.Event) *signalpb.Event { return nil })
+		})
 	case stayed:
 		removed := r.state.RemovedWhileAway(resume.Secret)
-		r.audience.noteAnswer(s, signalpb.Error_CODE_GONE)
 		// Her removal, or the meeting's end, may be yet to commit.
-		r.journal.after(func() {
+		r.audience.sendAway(s, gone("the participant is not in the room"), r.journal.after, func() {
 			r.audience.finishFeed(s, resume, func(last *signalpb.Event) *signalpb.Event {
 				// An app may join again after a time-out, so it is told the reason that holds now.
 				if left := last.GetLeft(); left != nil && removed {
@@ -243,7 +240,6 @@ func (r *reception) turnAway(s *session) {
 				}
 				return last
 			})
-			r.audience.hangUp(s, gone("the participant is not in the room"))
 		})
 	case !r.state.Continues(), resume.Life != 0 && !over:
 		r.audience.hangUp(s, gone("the participant is not in the room"))

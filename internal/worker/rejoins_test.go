@@ -315,8 +315,7 @@ func TestAnOlderLogInvitesNobodyFromAnEarlierMeetingInANewEra(t *testing.T) {
 func TestAMeetingWhoseLogWentBeforeAnEraIsNotTakenUpAgain(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		ada := d.arrive(d.asking("ada"))
-		d.admin(`end {}`)
-		d.w.until(func() bool { return d.claim() == nil })
+		d.endAndForget()
 		d.newEra(false)
 		d.join(d.pass("carol"))
 		d.w.run(snapshotInterval + time.Second)
@@ -401,8 +400,7 @@ func TestANewEraInvitesSomebodyWhoJoinedUnderTheFirstVersion(t *testing.T) {
 func TestAChangeOfShardsLosesNoMeeting(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		ada := d.arrive(d.asking("ada"))
-		d.admin(`end {}`)
-		d.w.until(func() bool { return d.claim() == nil })
+		d.endAndForget()
 		lift := func(b *roomlog.PendingBatch) { b.Header.Floor = uint64(room.FirstEpoch(room.EraAt(d.w.clock()))) }
 		d.w.store.betweenLeaders(func() { d.w.store.commitChange(lift) })
 		d.join(d.pass("carol"))

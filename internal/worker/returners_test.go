@@ -113,8 +113,7 @@ func TestABreakInvitesNoSleeperIntoTheNextMeeting(t *testing.T) {
 		}
 		life := bo.attached.GetLife()
 		bo.hangUp()
-		d.admin(`end {}`)
-		d.w.until(func() bool { return d.claim() == nil })
+		d.endAndForget()
 		d.join(d.pass("ada"))
 		d.breakLog()
 		resume := &clusterpb.Attach{Secret: bo.secret, Participant: bo.attached.GetParticipant(), Position: bo.position, Life: life, Served: life}

@@ -184,6 +184,12 @@ func (d *desk) admin(change string) {
 	d.w.require(outcome.GetRejected() == nil, "schedule", "%s is answered with %v", change, outcome)
 }
 
+// endAndForget ends the meeting, and waits until its log has gone.
+func (d *desk) endAndForget() {
+	d.admin(`end {}`)
+	d.w.until(func() bool { return d.claim() == nil })
+}
+
 // pass is a token that was issued just now.
 func (d *desk) pass(identity string) *clusterpb.Admission {
 	return &clusterpb.Admission{
