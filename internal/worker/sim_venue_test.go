@@ -332,8 +332,7 @@ func (v *venue) enter(m *venueMeeting, e *signalpb.Event, credentials *logpb.Cre
 	w.require(first == nil || first.meeting.log != m.log && (v.undated || join.renewed > first.meeting.endedAt), "P1", "%s of %s takes effect twice", key, s.identity)
 	w.require(join.refused <= v.eraBegan || v.undated, "P1", "%s of %s was refused, and then commits", key, s.identity)
 	w.require(v.removed[s.identity].decided < join.token.issued, "P1", "%s gets in with a token from before a removal", s.identity)
-	// A released client's guest names no meeting, and a new era forgets her.
-	unbound := join.waitedIn == nil || v.undated || join.caller.released && join.waitedIn.interrupted
+	unbound := join.waitedIn == nil || v.undated
 	w.require(unbound || v.goesOn(join.waitedIn.life), "P1", "%s waited for one meeting, and enters another", s.identity)
 	w.require(join.previousLife == 0 || v.mayContinue(join.previousLife), "P1", "%s joins again by itself, in another meeting", s.identity)
 	if join.previous != nil && v.goesOn(join.previousLife) {
