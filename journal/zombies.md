@@ -33,7 +33,7 @@ Two things must hold at once. A removed person is not heard through a replaced o
 - Each new owner sends them a notice, from half a second on. They only pass its claim to their gateways, which may be cut off too. A gateway in an outage that cannot reach the new owner comes back.
 - The notice becomes an order to stop once a gateway has brought the new owner a join, a resume or a change, or the meeting has ended. Nobody is removed or muted without one of those.
   The list also marks the owners that a later event has overruled, so that the next owner gives the order at once. A model that reviewed the design found that gap.
-- An order that is not answered is also given to one gateway at each attempt, to pass on. It may have a way there that workers lack.
+- An order that is not answered is also given to 8 gateways at each attempt, to pass on. They may have a way there that workers lack.
 - A drained owner with no handoff under way repeats a `Release`, which the store answers with the newest claim. It stops if that is not its drain's, and some later owner has written an entry. This covers workers that cannot reach each other.
 
 Time-outs do not count as decisions, since they are what an owner that no gateway reaches does to a healthy call.

@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"context"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
@@ -9,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/link"
 	"github.com/lanternwork/lantern/internal/link/memnet"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -21,36 +21,44 @@ type switchedStore struct {
 
 func (s *switchedStore) Available(int) bool { return !s.down.Load() }
 
-func TestKeepalivesComeUnaskedOnlyUntilTheFirstAskOrWithNews(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		dir, network, shard, start := t.TempDir(), new(memnet.Network), new(switchedStore), time.Now()
-		if err := credentials.Init(dir); err != nil {
+// linkGateways starts a worker, and returns the last of some gateways' links to it, and what comes on all of them.
+func linkGateways(t *testing.T, shard store, gateways int) (w *worker, last *link.Conn, received chan *clusterpb.FromWorker) {
+	dir, network, start := t.TempDir(), new(memnet.Network), time.Now()
+	if err := credentials.Init(dir); err != nil {
+		t.Fatal(err)
+	}
+	load := func(role credentials.Role) *credentials.Set {
+		set, err := credentials.Load(filepath.Join(dir, string(role)))
+		if err != nil {
 			t.Fatal(err)
 		}
-		load := func(role credentials.Role) *credentials.Set {
-			set, err := credentials.Load(filepath.Join(dir, string(role)))
-			if err != nil {
-				t.Fatal(err)
-			}
-			return set
-		}
-		w := &worker{id: 7, store: shard, shards: 1, now: func() time.Duration { return time.Since(start) }}
-		ctx, stop := context.WithCancel(link.WithDialer(t.Context(), network))
-		defer stop()
-		listener := network.Listen()
-		go w.keepalives.run(ctx, w)
-		go link.Serve(ctx, listener, load(credentials.Worker).ServerTLS(), w.serveGateway)
+		return set
+	}
+	w = &worker{id: 7, store: shard, shards: 1, now: func() time.Duration { return time.Since(start) }}
+	ctx, listener := link.WithDialer(t.Context(), network), network.Listen()
+	go w.keepalives.run(ctx, w)
+	go link.Serve(ctx, listener, load(credentials.Worker).ServerTLS(), w.serveGateway)
+	received = make(chan *clusterpb.FromWorker, 100)
+	for range gateways {
 		conn, err := link.Dial(ctx, listener.Addr().String(), load(credentials.Gateway).ClientTLS(credentials.Worker))
 		if err != nil {
 			t.Fatal(err)
 		}
-		defer conn.Close()
-		received := make(chan *clusterpb.FromWorker, 100)
+		t.Cleanup(conn.Close)
 		go func() {
 			for m := new(clusterpb.FromWorker); conn.Receive(m) == nil; m = new(clusterpb.FromWorker) {
 				received <- m
 			}
 		}()
+		last = conn
+	}
+	return w, last, received
+}
+
+func TestKeepalivesComeUnaskedOnlyUntilTheFirstAskOrWithNews(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shard := new(switchedStore)
+		_, conn, received := linkGateways(t, shard, 1)
 		expect := func(within time.Duration, count, shards int) {
 			t.Helper()
 			if time.Sleep(within); len(received) != count {
@@ -70,10 +78,28 @@ func TestKeepalivesComeUnaskedOnlyUntilTheFirstAskOrWithNews(t *testing.T) {
 		shard.down.Store(true)
 		expect(100*time.Millisecond, 1, 0)
 		expect(time.Second, 0, 0)
+	})
+}
 
+// Any one of them may be the only one that reaches the failed worker.
+func expectEveryGatewayIsAsked(t *testing.T, gateways int) {
+	synctest.Test(t, func(t *testing.T) {
+		w, _, received := linkGateways(t, new(switchedStore), gateways)
+		time.Sleep(time.Millisecond)
 		w.keepalives.carry(w, &clusterpb.Evictions{Requests: []*clusterpb.HandoffRequest{{Room: "r"}}})
-		if time.Sleep(time.Millisecond); len(received) != 1 || len((<-received).GetEvictions().GetRequests()) != 1 {
-			t.Error("no keepalive carries the evictions")
+		asked := 0
+		for time.Sleep(time.Millisecond); len(received) > 0; {
+			asked += len((<-received).GetEvictions().GetRequests())
+		}
+		if asked != gateways {
+			t.Errorf("%d of %d gateways are asked", asked, gateways)
 		}
 	})
+}
+
+func TestEveryGatewayIsAskedToPassEvictionsOn(t *testing.T) { expectEveryGatewayIsAsked(t, 8) }
+
+func TestEveryGatewayOfALargeFleetIsAskedToPassEvictionsOn(t *testing.T) {
+	knownbug.Expect(t, "8 of 20 gateways are asked")
+	expectEveryGatewayIsAsked(t, 20)
 }

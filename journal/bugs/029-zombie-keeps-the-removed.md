@@ -23,10 +23,12 @@ Stopping it after 3 s caused [171](171-stranded-owner-stops.md). The log now lis
 Another found that the fix silenced a call whose gateways were cut off with the owner. The owner stopped, and they could not learn of its successor. It now passes the claim on to them, as in a drain
 (`TestGatewaysThatAreCutOffWithAnOwnerLearnOfItsSuccessorFromIt`, which failed before).
 
-An owner that only gateways can reach is told through one of them (`TestAGatewayTellsAnOwnerThatNoWorkerCanReach`, `TestAGatewayPassesEvictionsOn`, and the end of the keepalives' test). The last two were each seen to fail with their half of the relay taken out.
+An owner that only gateways can reach is told through one of them (`TestAGatewayTellsAnOwnerThatNoWorkerCanReach`, `TestAGatewayPassesEvictionsOn`, `TestEveryGatewayIsAskedToPassEvictionsOn`). The last two were each seen to fail with their half of the relay taken out.
+At first one gateway was picked at each attempt, and it could take many to find the one with a way there. Now 8 are. To ask all would have 150 successors and 100 gateways dial one worker 15,000 times in every 4 s,
+so `TestEveryGatewayOfALargeFleetIsAskedToPassEvictionsOn` is marked as expected to fail.
 
 **What is left has no fix.** Take an owner that nothing reaches which knows of the new claim, and the same owner in an outage of the store with its other links down. It is sent the same bytes at the same times in both,
 so it does the same in both, and P7 says that it forwards in the second. Nor can the removal wait until the old owner has stopped: a dead worker looks the same from outside, so no room could remove anybody after a crash.
 `TestAnOwnerThatNoServerCanReachStops` is marked as expected to fail.
 
-**Cost.** Each successor of a dead worker dials its address some 150 times, and has gateways do so as often. Somebody without signalling loses media half a second after such a takeover, as after a crash.
+**Cost.** Each successor of a dead worker dials its address some 150 times, and has gateways do so up to 8 times as often. Somebody without signalling loses media half a second after such a takeover, as after a crash.
