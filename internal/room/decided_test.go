@@ -2,10 +2,12 @@ package room
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -44,6 +46,29 @@ func TestThoseWhoHaveLeftLeaveTheRoomItsSpace(t *testing.T) {
 		if decideAbout(s, "guest", parse(`attributes {values {key: "k" value: "longer"}}`)) != limit {
 			t.Error("a change that takes more space is not refused")
 		}
+	}
+}
+
+// A join is not refused for this, so a newer token's value takes the place of a ruling's unchecked.
+func TestNewerTokensLeaveTheRoomItsSpace(t *testing.T) {
+	knownbug.Expect(t, "decisions take")
+	s, signed := meeting(), map[string]string{"k": strings.Repeat("v", MaxAttributes-1)}
+	for i := range 4000 {
+		identity := fmt.Sprint(i)
+		if join(s, identity, 10+2*i, nil) != accepted || decideAbout(s, identity, parse(`attributes {values {key: "k" value: "v"}}`)) != accepted {
+			break
+		}
+		s.Add(s.Dismiss(s.lastID, signalpb.Leave_REASON_LEFT))
+	}
+	for i := range 4000 {
+		newer := &clusterpb.Admission{Participant: &signalpb.Participant{Identity: fmt.Sprint(i), Attributes: signed}, Transport: transport(), IssuedUs: 1e15}
+		if entries, refusal := s.Admit(secretOf(11+2*i), newer, 0); refusal == nil {
+			s.Add(entries[0])
+			s.Add(s.Dismiss(s.lastID, signalpb.Leave_REASON_LEFT))
+		}
+	}
+	if s.decidedSize > maxDecided+grantsReserve {
+		t.Errorf("decisions take %d bytes", s.decidedSize)
 	}
 }
 

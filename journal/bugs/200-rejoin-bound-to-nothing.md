@@ -19,3 +19,5 @@ The log then stays for a day. Somebody whose page closed between the `REJOIN` an
 
 **No fix** if the client fetches its token only after the end. That join is byte for byte one that the app has sent to the next meeting, and refusing it would turn away the app's own word.
 `TestAReleasedClientThatFetchesItsTokenAfterTheEndStaysOut` is marked as expected to fail. Nor is anything logged when a gateway answers for a log that is lost.
+Marked tests also show a token fetched after a removal, a room that an era lost, and a phone with such a client. Nor can an owner tell a rejoin from a newcomer's join once a released gateway has dropped
+its last stay (`TestAFreshTokenPassesNothingBehindAReleasedGateway`, marked too).

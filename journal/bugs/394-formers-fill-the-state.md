@@ -14,3 +14,4 @@ At 10 MiB the next attribute is refused, unless it takes no more space than the 
 **Cost.** Those who have left can take half of a room's 20 MiB. One person's decisions are measured twice at each decision about her and at her join, and all of them when a snapshot is loaded.
 
 **What is left.** A newer token's value replaces a ruling's unchecked, since a join is not refused for this. An app would have to sign 4 KiB for a key that its API had set, for thousands of identities, to fill a room so.
+`TestNewerTokensLeaveTheRoomItsSpace` is marked as expected to fail.
