@@ -22,13 +22,13 @@ var eraZero = time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
 // EraAt returns the lowest era that a store begins at a time.
 func EraAt(now time.Time) uint32 { return uint32(max(0, now.Sub(eraZero)/time.Second)) }
 
-// lostMeetingLife is how long into an era a meeting that the store has lost may be taken up again. If
+// LostMeetingLife is how long into an era a meeting that the store has lost may be taken up again. If
 // it had been kept, it would have ended by then. Later, a room that is missing has more likely ended since.
-const lostMeetingLife = 10 * time.Minute
+const LostMeetingLife = 10 * time.Minute
 
 // Early reports whether the epoch's era is young enough for lost meetings, at a time on the shard's clock.
 func (e Epoch) Early(now time.Duration) bool {
-	return e.Era() >= EraAt(time.Unix(0, int64(now-lostMeetingLife)))
+	return e.Era() >= EraAt(time.Unix(0, int64(now-LostMeetingLife)))
 }
 
 // Covers reports whether a meeting without a log has ended, if this was the highest epoch of any deleted room when an era began.

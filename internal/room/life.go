@@ -86,14 +86,28 @@ func (s *State) enterEpoch(claim *logpb.Claim) {
 	case epoch.Era() > s.epoch.Era():
 		if s.awaitSleepers(claim.TimeUs); !s.meeting.ended {
 			s.noteUnanswered(s.Members(), claim.TimeUs)
-			s.interrupt()
+			s.standForLost(Epoch(claim.HeirFrom))
+			s.interrupt(claim)
 		}
 	}
 	s.epoch = epoch
 }
 
+// standForLost has a meeting that a late era finds continue the name's meetings that the restore lost. Those had
+// the epochs between the name's last end and this meeting's start. heirFrom is as in the era's claim.
+func (s *State) standForLost(heirFrom Epoch) {
+	m := &s.meeting
+	if heirFrom == 0 || m.interrupted || s.Continues() || s.settings != nil && !s.Remembers() {
+		return
+	}
+	if m.endedIn != 0 {
+		heirFrom = m.endedIn + 1
+	}
+	m.first = min(m.life, Life(max(heirFrom, FirstEpoch(Epoch(m.life).Era()))))
+}
+
 // interrupt puts everybody out. This copy of the log may lack index ceilings that were used, so no key may be used again.
-func (s *State) interrupt() {
+func (s *State) interrupt(claim *logpb.Claim) {
 	// A second era can come before any owner has run, when the last id is no longer one that was given out.
 	if s.Remembers() && !s.meeting.interrupted {
 		s.interruptions = newest(append(s.interruptions, &logpb.Former{Life: uint64(s.Life()), Participant: s.lastID}), rememberedBreaks)
@@ -103,6 +117,10 @@ func (s *State) interrupt() {
 	unvouched := func(former *logpb.Former) *logpb.Former {
 		if former = proto.CloneOf(former); s.Remembers() {
 			former.Interrupted = awaySecret(former)
+		}
+		// A removal since the restore follows every stay that was lost, whatever its life and id.
+		if former.Removed && claim.ComparedUs != 0 && s.removals.since(former.Identity, claim.ComparedUs) {
+			former.Life = uint64(FirstEpoch(Epoch(claim.Epoch).Era()))
 		}
 		former.TimedOut = 0
 		return former

@@ -14,9 +14,9 @@ import (
 // A client that is told to join again does so by itself, with its microphone as it was. So it is told that only while
 // its stay is the identity's last in a meeting that goes on. Any time can pass before the join, so that is checked again.
 
-// firstLife is that of the earliest meeting in this log that the present one is or continues, or 0 if that is not known.
+// firstLife is that of the earliest meeting that the present one is or continues, or 0 if that is not known.
 func (s *State) firstLife() Life {
-	if s.Continues() {
+	if s.Continues() || s.meeting.first != 0 {
 		return s.meeting.first
 	}
 	return s.meeting.life
@@ -58,7 +58,7 @@ func (s *State) Forked(resume *clusterpb.Resumption) bool {
 		}
 	}
 	// A position in an earlier meeting may be of an earlier log.
-	return (s.Lost(served, resume.Position) || s.tenures.deny(resume.Served, resume.ServedBy)) && (life == 0 || !s.Life().Follows(life))
+	return (s.Lost(served, resume.Position) || s.tenures.later().deny(resume.Served, resume.ServedBy)) && (life == 0 || !s.Life().Follows(life))
 }
 
 // Invites reports whether a secret's holder, whose feed is lost, may be told to join again.
@@ -69,14 +69,21 @@ func (s *State) Invites(resume *clusterpb.Resumption, now time.Duration) bool {
 		return false
 	case stay != nil:
 		return !stay.Removed
-	// The log had that stay, and has no more of it because something put an end to it. After a break an id proves nothing.
-	case !s.Lost(Epoch(resume.Served), resume.Position) && slices.ContainsFunc(s.interruptions, func(last *logpb.Former) bool {
-		return last.Life == resume.Life && resume.Participant <= last.Participant
-	}):
+	// The log had that stay, and has no more of it because something put an end to it. In a lost history an id proves nothing.
+	case !s.servedInLostHistory(resume) && s.gaveOut(resume.Life, resume.Participant):
 		return false
 	}
 	// An older log forgets at a new era who had only timed out.
 	return !s.Remembers() && s.Continues() || !s.Spent(secret) && !s.Outlived(secret)
+}
+
+// gaveOut reports whether the log had given out an id in a meeting when a new era ended that.
+func (s *State) gaveOut(life uint64, id uint32) bool {
+	return slices.ContainsFunc(s.interruptions, func(last *logpb.Former) bool { return last.Life == life && id <= last.Participant })
+}
+
+func (s *State) servedInLostHistory(resume *clusterpb.Resumption) bool {
+	return s.Lost(Epoch(resume.Served), resume.Position) || s.tenures.lack(resume.Served, resume.ServedBy)
 }
 
 // putOff returns a secret's stay, if only a time-out or a new era has ended that.
@@ -155,7 +162,7 @@ func (s *State) checkPrevious(identity string, previous *signalpb.PreviousStay, 
 // awaitSleepers keeps the log of a meeting that has come through an era. A log that took its place so soon would be taken for its heir.
 func (s *State) awaitSleepers(nowUs int64) {
 	if s.arrivals != nil {
-		s.arrivals.GuestsUntilUs = max(s.arrivals.GuestsUntilUs, nowUs+lostMeetingLife.Microseconds())
+		s.arrivals.GuestsUntilUs = max(s.arrivals.GuestsUntilUs, nowUs+LostMeetingLife.Microseconds())
 	}
 }
 

@@ -128,6 +128,11 @@ func carriedOver(removal *logpb.Removal, nowUs int64) *logpb.Removal {
 	return nil
 }
 
+// since reports whether an identity was removed at some time or later. Before version 3 that is not known.
+func (r removals) since(identity string, us int64) bool {
+	return r[identity].GetUntilUs()-removalCarriesFor.Microseconds() >= us
+}
+
 func (r removals) hasRoomFor(identity string) bool { return len(r) < MaxRemovals || r[identity] != nil }
 
 func (r removals) expire(nowUs int64) {

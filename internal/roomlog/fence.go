@@ -26,6 +26,15 @@ func Fence(t *Table, era uint32, time int64) []byte {
 // FenceCopy is Fence for a caller that knows whether the log may have gone back to where it ends now. A witness
 // can show that much later, when rooms have been deleted that passed the epochs of those which were lost.
 func FenceCopy(t *Table, era uint32, time int64, copyEnds bool) []byte {
+	return fence(t, era, time, copyEnds, func(string, *logpb.Claim) {})
+}
+
+// LateFence starts an era after the log has grown over what it lost. It has each room's claim completed by the caller.
+func LateFence(t *Table, era uint32, time int64, complete func(room string, claim *logpb.Claim)) []byte {
+	return fence(t, era, time, false, complete)
+}
+
+func fence(t *Table, era uint32, time int64, copyEnds bool, complete func(string, *logpb.Claim)) []byte {
 	d := &PendingBatch{table: t, Header: t.header, format: plainFormat}
 	d.Header.Time = max(time, t.header.Time+1)
 	if copyEnds && uint32(t.header.Floor) != 0 { // Otherwise it is where an era's epochs start, and no room's.
@@ -38,19 +47,21 @@ func FenceCopy(t *Table, era uint32, time int64, copyEnds bool) []byte {
 		}
 		d.Header.Era, d.Header.Floor = era, uint64(era)<<eraShift
 		for _, name := range slices.Sorted(maps.Keys(t.rooms)) {
-			d.claimInNewEra(name)
+			d.claimInNewEra(name, complete)
 		}
 	}
 	return append(d.Header.appendTo(nil, d.format), d.ops...)
 }
 
-func (d *PendingBatch) claimInNewEra(room string) {
+func (d *PendingBatch) claimInNewEra(room string, complete func(string, *logpb.Claim)) {
 	h := d.head(room)
 	h.traits.Version = max(h.traits.Version, eraVersion)
 	d.format = newEraFormat
 	d.op(opClaim, room, h)
-	d.ops = appendString(d.ops, encode(&logpb.Claim{
+	claim := &logpb.Claim{
 		Epoch: d.Header.Floor + 1, PreviousEpoch: h.epoch, Cause: logpb.Claim_CAUSE_FAILED,
 		Owner: h.claim.GetOwner(), Previous: h.claim.GetOwner(), TimeUs: d.Header.Time,
-	}))
+	}
+	complete(room, claim)
+	d.ops = appendString(d.ops, encode(claim))
 }

@@ -153,7 +153,8 @@ func (l *leader) fence(ctx context.Context) error {
 		previous := l.table.Header()
 		l.raftTerm = l.member.Term()
 		revision := uint64(l.batchlog.Revision())
-		batch := roomlog.FenceCopy(l.table, l.member.EraOfFence(previous.Era, revision), l.clock.at(now), l.member.Kept(revision))
+		compared := l.member.Kept(revision)
+		batch := roomlog.FenceCopy(l.table, l.member.EraOfFence(previous.Era, revision), l.clock.at(now), compared)
 		switch err := l.commit(ctx, batch); {
 		case errors.Is(err, batchlog.ErrFenced):
 			continue
@@ -171,7 +172,9 @@ func (l *leader) fence(ctx context.Context) error {
 		}
 		_, cfg.History = l.member.History()
 		cfg.LastCommit, cfg.EraAfter = l.clock.when(previous.Time), member.EraAfter
-		l.term = lead.New(now, l.table, cfg)
+		if l.term = lead.New(now, l.table, cfg); compared {
+			l.term.FollowComparison(now)
+		}
 		l.number, l.writeGap = l.progress(), newWriteGap(now, l.table.OwnerCount())
 		terms.Inc()
 		slog.Info("leading", "term", l.number, "era", l.table.Header().Era, "rooms", l.table.Len(), "since_last_commit", cfg.Outage, "took", time.Since(began))

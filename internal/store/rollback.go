@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/link"
-	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/internal/store/member"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
@@ -82,7 +81,7 @@ func isAhead(heard *clusterpb.LeaderHeartbeat, term, progress uint64) bool {
 func (l *leader) startEra(ctx context.Context) error {
 	now := time.Now()
 	era := member.EraAfter(max(l.table.Header().Era, l.latestEra), now)
-	batch := roomlog.FenceCopy(l.table, era, l.clock.at(now), false)
+	batch := l.term.LateFence(era, now, l.clock.at(now))
 	if err := l.commit(ctx, batch); err != nil {
 		slog.Warn("a commit failed, which ends the term", "term", l.number, "error", err)
 		return nil

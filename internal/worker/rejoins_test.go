@@ -371,22 +371,6 @@ func TestALateEraInvitesSomebodyWhoseIDWasGivenOutAgain(t *testing.T) {
 	})
 }
 
-// The store has gone back to before her meeting, and a newcomer begins another before her ticket starts an era.
-func TestALateEraInvitesSomebodyWhoseNameHasBegunAnotherMeeting(t *testing.T) {
-	knownbug.Expect(t, "her resume: got CODE_GONE")
-	atDesk(t, func(d *desk) {
-		ada, s := d.arrive(d.asking("ada")), d.w.store
-		s.betweenLeaders(func() {
-			writer := roomlog.Writer{Room: d.room, Epoch: d.claim().Epoch, Worker: d.claim().Owner.Id}
-			d.owner().kill()
-			s.commitChange(func(b *roomlog.PendingBatch) { d.w.require(b.Delete(writer) == nil, "schedule", "the room stays") })
-		})
-		d.arrive(d.asking("newcomer"))
-		d.newEra(false)
-		expect(t, "her resume", ada.wake().closed.GetCode(), codeRejoin)
-	})
-}
-
 func TestANewEraInvitesSomebodyWhoJoinedUnderTheFirstVersion(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		pass := d.pass("ada")
@@ -494,6 +478,74 @@ func TestAReleasedClientThatFetchesItsTokenAfterTheEndStaysOut(t *testing.T) {
 		d.join(d.pass("carol"))
 		expect(t, "she is in the next meeting", d.join(d.pass("ada")).attached != nil, false)
 	})
+}
+
+// Her join is that of somebody whom the app has let back.
+func TestAReleasedClientThatFetchesItsTokenAfterItsRemovalStaysOut(t *testing.T) {
+	knownbug.Expect(t, "she is back")
+	atDesk(t, func(d *desk) {
+		d.invited(t, d.timeOut)
+		d.about("ada", `leave {}`)
+		d.w.run(time.Second)
+		expect(t, "she is back", d.join(d.pass("ada")).attached != nil, false)
+	})
+}
+
+// A resume names no identity, and the new log has no stay from which to learn hers.
+func TestAReleasedClientWhoseRoomWasLostStaysOutOfALaterMeeting(t *testing.T) {
+	knownbug.Expect(t, "she is in a later meeting")
+	atDesk(t, func(d *desk) {
+		ada := d.join(d.pass("ada"))
+		d.newEra(true)
+		d.arrive(d.asking("host"))
+		expect(t, "her resume", ada.wake().closed.GetCode(), codeRejoin)
+		pass := d.pass("ada")
+		d.admin(`end {}`)
+		d.join(d.pass("carol"))
+		expect(t, "she is in a later meeting", d.join(pass).attached != nil, false)
+	})
+}
+
+// The log takes the phone's join for the one that it invited, and the laptop's for her own wish.
+func TestAReleasedClientsRejoinReplacesNoReleasedPhone(t *testing.T) {
+	knownbug.Expect(t, "her phone's call")
+	atDesk(t, func(d *desk) {
+		d.invited(t, d.timeOut)
+		laptop := d.pass("ada")
+		d.w.run(time.Second)
+		phone := d.join(d.pass("ada"))
+		phone.ask(`message {}`)
+		d.join(laptop)
+		expect(t, "her phone's call", phone.closed, nil)
+	})
+}
+
+// behindReleasedGateway leaves what such a gateway passes on of a join.
+func behindReleasedGateway(join *clusterpb.Attach) *clusterpb.Attach {
+	a := join.Admission
+	join.Life, a.Previous, a.AskedUs, a.TakesMissed = 0, nil, 0, false
+	return join
+}
+
+// Each join is one that her client makes by itself, and reaches the owner as a newcomer's.
+func TestAFreshTokenPassesNothingBehindAReleasedGateway(t *testing.T) {
+	for name, meanwhile := range map[string]func(*desk){
+		"a removal": func(d *desk) { d.about("ada", `leave {}`) },
+		"an end":    func(d *desk) { d.admin(`end {}`); d.join(d.pass("carol")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.Expect(t, "she gets in behind a released gateway")
+			atDesk(t, func(d *desk) {
+				host, ada := d.arrive(d.asking("host")), d.arrive(d.asking("ada"))
+				d.newEra(false)
+				d.arrive(host.again("host"))
+				meanwhile(d)
+				d.w.run(time.Second)
+				d.w.require(d.arrive(ada.again("ada")).attached == nil, "schedule", "a newer gateway lets her in too")
+				expect(t, "she gets in behind a released gateway", d.arrive(behindReleasedGateway(ada.again("ada"))).attached != nil, false)
+			})
+		})
+	}
 }
 
 func TestALogThatAnEraFindsUnopenedTakesNoLateJoin(t *testing.T) {

@@ -18,5 +18,21 @@ A model that recorded requests across restores found a third: until a late era b
 
 **Cost.** About 100 bytes of snapshot for each such person. Somebody who left over 1,024 departures before a copy of the store, and came back in what an era lost, gets `GONE`.
 
-**Open.** If the restore lost her whole meeting, and a newcomer begins another before the era, she gets `GONE`: the log looks as if hers had ended. Only her ticket shows otherwise, and the owner is not told what that lacks.
-A soak of twelve blackouts ended 14 calls so, before the third cure. Six were traced to this, and the others not at all. `TestALateEraInvitesSomebodyWhoseNameHasBegunAnotherMeeting` is expected to fail. No fix was tried.
+## A meeting that was lost whole
+
+If a newcomer began another meeting under its name before the era, its people got `GONE`: the log looked as if theirs had ended. A soak of twelve blackouts had ended 14 calls, six of them so.
+The other eight cannot be traced, since that record is gone. The soak was run again with every `GONE` at an owner's resume logged, once on that build and twice after the third cure.
+Of 103, one was wrong, on that build: an id that was given out again. The others followed an end, a departure or a removal in the surviving log. A fourth run, without the logging, had none wrong either.
+So the soak rarely meets these cases, and a script that does showed three on real processes: a higher life than hers, and her own life in the last meeting's log or in a new one.
+
+**Fix.** The leader whose term follows a comparison notes which logs it deletes, for 10 minutes. If it starts an era, each other room's claim says from which epoch on the name has lost no log (`lead/heirs.go`).
+The meeting then continues all lives between that, or its log's last end, and its own. Where two histories gave out the same life, an id proves nothing unless the log has the claim that served her.
+
+**Tests.** The five cases of `TestALateEraInvitesSomebodyWhoseNameHasBegunAnotherMeeting` failed before, and the script's three calls now go on.
+`TestALateEraInvitesNobodyPastWhatTheStoreStillHas` holds the other side. A model that did not write the design found no way in past an end.
+
+**Cost.** The names of 10 minutes' deletions in one leader's memory, and 20 bytes in a snapshot. As after any era, a meeting whose end was lost is continued, and a repeated admin call for the lost meeting reaches its heir.
+
+**Open.** A later leader does not know what was deleted, and 10 minutes on nobody does. And a gateway that sees any room with a higher epoch go before the era takes her meeting for ended.
+It cannot tell whether its list is of a history that had her ticket's commit, and to assume not would let sleepers in after a plain restart.
+`TestALateEraUnderASecondLeaderInvitesSomebodyWhoseMeetingWasLost` and `TestADeletionBeforeALateEraEndsNoMeetingThatWasLost` are marked as expected to fail.

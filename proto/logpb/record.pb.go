@@ -162,6 +162,11 @@ type Claim struct {
 	// serve a client who has read past the log, so gateways turn her away. Later claims repeat it.
 	BreakEpoch    uint64 `protobuf:"varint,63,opt,name=break_epoch,json=breakEpoch,proto3" json:"break_epoch,omitempty"`
 	BreakPosition uint64 `protobuf:"varint,64,opt,name=break_position,json=breakPosition,proto3" json:"break_position,omitempty"`
+	// May be set on a room's claim in an era that a witness starts soon after a restore:
+	// no log of this name has been deleted that had this epoch or a higher one.
+	HeirFrom uint64 `protobuf:"varint,65,opt,name=heir_from,json=heirFrom,proto3" json:"heir_from,omitempty"`
+	// May be set on such a claim: when the nodes compared logs, on the shard's clock. All that was lost came before.
+	ComparedUs    int64 `protobuf:"varint,66,opt,name=compared_us,json=comparedUs,proto3" json:"compared_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -276,6 +281,20 @@ func (x *Claim) GetBreakEpoch() uint64 {
 func (x *Claim) GetBreakPosition() uint64 {
 	if x != nil {
 		return x.BreakPosition
+	}
+	return 0
+}
+
+func (x *Claim) GetHeirFrom() uint64 {
+	if x != nil {
+		return x.HeirFrom
+	}
+	return 0
+}
+
+func (x *Claim) GetComparedUs() int64 {
+	if x != nil {
+		return x.ComparedUs
 	}
 	return 0
 }
@@ -528,7 +547,7 @@ const file_logpb_record_proto_rawDesc = "" +
 	"\x12logpb/record.proto\x12\vlantern.log\"H\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x12(\n" +
-	"\x05claim\x18\x02 \x01(\v2\x12.lantern.log.ClaimR\x05claim\"\x9e\x04\n" +
+	"\x05claim\x18\x02 \x01(\v2\x12.lantern.log.ClaimR\x05claim\"\xdc\x04\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12.\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x18.lantern.log.Claim.CauseR\x05cause\x12)\n" +
@@ -542,7 +561,10 @@ const file_logpb_record_proto_rawDesc = "" +
 	"\rended_through\x18> \x01(\x04R\fendedThrough\x12\x1f\n" +
 	"\vbreak_epoch\x18? \x01(\x04R\n" +
 	"breakEpoch\x12%\n" +
-	"\x0ebreak_position\x18@ \x01(\x04R\rbreakPosition\"j\n" +
+	"\x0ebreak_position\x18@ \x01(\x04R\rbreakPosition\x12\x1b\n" +
+	"\their_from\x18A \x01(\x04R\bheirFrom\x12\x1f\n" +
+	"\vcompared_us\x18B \x01(\x03R\n" +
+	"comparedUs\"j\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rCAUSE_CREATED\x10\x01\x12\x10\n" +

@@ -61,6 +61,7 @@ type Term struct {
 	// withheld has the rooms whose Assigns wait for a snapshot without keys.
 	withheld map[string]*withholding
 	notice   eraNotice
+	heirs    heirs
 	// attended is when the shard last had a worker, as far as this term knows.
 	attended time.Time
 	// youngest is the worker that started last. It is kept up only while the shard is empty.

@@ -83,6 +83,7 @@ func (t *Term) delete(w roomlog.Writer) {
 	if t.pendingBatch.Delete(w) == nil {
 		t.Placer.Delete(w.Room)
 		delete(t.preparing, w.Room)
+		t.heirs.noteDeleted(t.now, w.Room)
 	}
 }
 
