@@ -74,6 +74,8 @@ type fakeStore struct {
 	locates      atomic.Int32
 	// expected is the size in the last question.
 	expected atomic.Uint32
+	// lost is the epoch that the last question said was lost.
+	lost atomic.Uint64
 	// read is its answer to reads. Without one it gives none.
 	read atomic.Pointer[clusterpb.Reply]
 
@@ -133,6 +135,7 @@ func (s *fakeStore) handle(conn *link.Conn, m *clusterpb.ToStore) {
 	case m.GetLocate() != nil:
 		s.locates.Add(1)
 		s.expected.Store(m.GetLocate().GetExpectedSize())
+		s.lost.Store(m.GetLocate().GetLostEpoch())
 		name, reply := m.GetLocate().GetRoom(), &clusterpb.Reply{Call: m.GetCall()}
 		switch {
 		case s.rooms[name] != nil:

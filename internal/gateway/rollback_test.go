@@ -56,9 +56,32 @@ func TestATicketForALostClaimStallsNobody(t *testing.T) {
 
 // Her gate drops all that comes under a lower epoch, so only an era could take her along.
 func TestAClientThatHasSeenAHigherEpochThanTheLogJoinsAgain(t *testing.T) {
-	knownbug.Expect(t, "CODE_GONE")
 	inRig(t, 2, func(t *testing.T, r *rig) {
-		if got := r.restore(1).resume(r.url).next().GetClosed().GetCode(); got != signalpb.Error_CODE_REJOIN {
+		stale := r.restore(1).resume(r.url)
+		if time.Sleep(1500 * time.Millisecond); r.store.lost.Load() != firstEpoch+2 {
+			t.Fatalf("the store is told that it has lost epoch %d", r.store.lost.Load())
+		}
+		r.store.newEra()
+		stale.closed(signalpb.Error_CODE_REJOIN)
+	})
+}
+
+// The gateway has seen just what it would have if her meeting had ended before it started.
+func TestADeletionBeforeALateEraEndsNoMeetingThatWasLost(t *testing.T) {
+	knownbug.Expect(t, "CODE_GONE")
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		lost, _ := r.enter("r", 1)
+		r.stop()
+		r.store.mu.Lock()
+		clear(r.store.rooms)
+		r.store.claim("another", r.workers[0].who)
+		r.store.mu.Unlock()
+		r.startGateway()
+		time.Sleep(time.Second)
+		r.store.delete("another")
+		r.store.newEra()
+		time.Sleep(time.Second)
+		if got := lost.resume(r.url).next().GetClosed().GetCode(); got != signalpb.Error_CODE_REJOIN {
 			t.Errorf("her resume gets %v", got)
 		}
 	})

@@ -281,6 +281,7 @@ func (l *leader) finish(result batchlog.Result) error {
 		recordCensus(l.term.Placer.Census())
 		recordQueues(len(l.writes)+l.links.writes.len(), l.links.calls.len(), l.term.Bulk.Size())
 	}
+	l.forgot = report.LacksClaim
 	recordRound(&report, flight.size, committed.Sub(flight.began), time.Since(committed))
 	return nil
 }

@@ -136,6 +136,30 @@ func TestALogThatHasGrownOverALostCommitIsFoundOut(t *testing.T) {
 	}
 }
 
+func TestAClaimThatTheLogLacksStartsAnEra(t *testing.T) {
+	t.Parallel()
+	s, c := startProcessesOf(t, 1)
+	m := &meeting{shard: s, cluster: c}
+	m.begin()
+	m.kill(c.Processes(cluster.Store)...)
+	m.start(c.Processes(cluster.Store)...)
+	show := func(name string, epoch uint64) *logpb.Claim {
+		question := locate(name, false)
+		question.GetLocate().LostEpoch = epoch
+		m.call(question)
+		return m.call(locate("room-0", false)).GetClaim()
+	}
+	epoch := show("room-0", 0).GetEpoch()
+	show("room-0", epoch)
+	show("room-0", epoch+1<<eraShift)
+	if show("none", epoch+100); m.inspect().GetEra() != m.era {
+		t.Fatal("an era began for a claim that the log has, or for one of another era or room")
+	}
+	if claim := show("room-0", epoch+100); claim.GetEpoch()>>eraShift <= uint64(m.era) || claim.GetHeirFrom() == 0 || claim.GetComparedUs() == 0 {
+		t.Errorf("the room's claim is %v", claim)
+	}
+}
+
 func TestRecoverTellsOfAnEraThatWitnessesStart(t *testing.T) {
 	t.Parallel()
 	m := startMeeting(t)

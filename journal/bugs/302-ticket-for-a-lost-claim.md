@@ -10,8 +10,10 @@ The same followed when a store that had been founded again came back on its firs
 **Fix.** A new ticket keeps the furthest commit of those that the room's clients showed. The store's answer outranks any claim that was known before the question (`session/rollback.go`).
 Whoever was served under a claim that it lacks waits 2 s for an era. She is then told to join again, or gets `GONE` if the room's epoch is below hers, since her gate would drop all that came.
 
-**Rejected.** Starting an era for such a claim. A ticket of another store with the same keys could then end every meeting. One that names this store could safely start one, which was not built.
-`TestAClientThatHasSeenAHigherEpochThanTheLogJoinsAgain` is marked as expected to fail.
+Meanwhile the gateway tells the store of her claim. If its epoch is above the room's, that starts an era, so `GONE` is left for a leader or gateway of an older build.
+We had first rejected this, since a ticket of another store with the same keys could end every meeting. But the claim must be of the room's era, whose number is the second in which it began, and of no other listed shard.
+What is left is a store that was founded in the same second and shares the keys. Its ticket would cost one era.
+`TestAClientThatHasSeenAHigherEpochThanTheLogJoinsAgain` and `TestAClaimThatTheLogLacksStartsAnEra` failed before. On real processes, with a ticket of 024a566, she got `GONE` before, and was back in 3 runs of 3 after.
 
 **Tests.** `TestAGatewayWithoutTheStorePassesOnATicketsCommit` and `TestATicketForALostClaimStallsNobody` failed before. On real processes all 12 are back in a new era, and in the second case the three calls end with that reason.
 

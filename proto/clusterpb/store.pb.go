@@ -2816,7 +2816,10 @@ type Locate struct {
 	Room   string                 `protobuf:"bytes,1,opt,name=room,proto3" json:"room,omitempty"`
 	Create bool                   `protobuf:"varint,2,opt,name=create,proto3" json:"create,omitempty"`
 	// How many people the app expects; 0 if it did not say.
-	ExpectedSize  uint32 `protobuf:"varint,3,opt,name=expected_size,json=expectedSize,proto3" json:"expected_size,omitempty"`
+	ExpectedSize uint32 `protobuf:"varint,3,opt,name=expected_size,json=expectedSize,proto3" json:"expected_size,omitempty"`
+	// The epoch of a claim in a client's ticket that an earlier answer lacked, or 0. If it is
+	// above the room's, and of the same era, the log has gone back, and the store starts an era.
+	LostEpoch     uint64 `protobuf:"varint,60,opt,name=lost_epoch,json=lostEpoch,proto3" json:"lost_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2868,6 +2871,13 @@ func (x *Locate) GetCreate() bool {
 func (x *Locate) GetExpectedSize() uint32 {
 	if x != nil {
 		return x.ExpectedSize
+	}
+	return 0
+}
+
+func (x *Locate) GetLostEpoch() uint64 {
+	if x != nil {
+		return x.LostEpoch
 	}
 	return 0
 }
@@ -3796,11 +3806,13 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\tOwnership\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06worker\x18\x03 \x01(\x06R\x06worker\"Y\n" +
+	"\x06worker\x18\x03 \x01(\x06R\x06worker\"x\n" +
 	"\x06Locate\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x16\n" +
 	"\x06create\x18\x02 \x01(\bR\x06create\x12#\n" +
-	"\rexpected_size\x18\x03 \x01(\rR\fexpectedSize\"|\n" +
+	"\rexpected_size\x18\x03 \x01(\rR\fexpectedSize\x12\x1d\n" +
+	"\n" +
+	"lost_epoch\x18< \x01(\x04R\tlostEpoch\"|\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12#\n" +

@@ -3,6 +3,7 @@ package session
 import (
 	"time"
 
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -10,7 +11,7 @@ import (
 // A ticket can name a claim that the store has lost, and no commit that would start an era. The store answers
 // only after a commit, so it has gone back if it lacks a claim that was known before the question.
 
-// eraPatience is how long such a session waits for another's ticket to start an era, which takes everybody along.
+// eraPatience is how long such a session waits for an era, which takes everybody along. The room's next question asks for one.
 const eraPatience = 2 * time.Second
 
 // contradicts reports whether a claim cannot have come before the newest.
@@ -38,6 +39,15 @@ func (r *Room) fallBackTo(now time.Time, newest *logpb.Claim) {
 	if lost {
 		r.claim = nil
 	}
+}
+
+// lostEpoch returns that of a claim which the store has lost, or 0. A ticket of another era or shard shows no loss.
+func (s *Session) lostEpoch() uint64 {
+	epoch := s.served.GetEpoch()
+	if s.disowned.IsZero() || room.Epoch(epoch).Era() != room.Epoch(s.room.claim.GetEpoch()).Era() || s.resharded != nil && s.resharded() {
+		return 0
+	}
+	return epoch
 }
 
 // endIfDisowned ends a session whose claim the store has lost, once it has waited in vain for an era.

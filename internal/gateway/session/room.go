@@ -258,6 +258,7 @@ func (r *Room) Locate(now time.Time) {
 		if s.joining() && s.whyNotStart(now) == nil {
 			question.Create, question.ExpectedSize = true, max(question.GetExpectedSize(), s.expectedSize)
 		}
+		question.LostEpoch = max(question.GetLostEpoch(), s.lostEpoch())
 	}
 	r.announced = max(r.announced, question.GetExpectedSize())
 	r.host.Locate(question)

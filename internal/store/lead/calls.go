@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/lanternwork/lantern/internal/placement"
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -35,6 +36,7 @@ func (t *Term) overtaken(attempt *clusterpb.Attempt) bool {
 func (t *Term) decide(c *call) {
 	switch kind := c.request.GetKind().(type) {
 	case *clusterpb.ToStore_Locate:
+		t.round.LacksClaim = t.round.LacksClaim || t.lacksClaim(kind.Locate)
 		if kind.Locate.GetCreate() && !t.create(c.from, kind.Locate) {
 			c.failure = clusterpb.Reply_FAILURE_FULL
 			t.round.RoomsFull++
@@ -52,6 +54,12 @@ func (t *Term) decide(c *call) {
 			c.failure = clusterpb.Reply_FAILURE_NOT_FOUND
 		}
 	}
+}
+
+// lacksClaim reports whether a gateway knows of a later claim than the log's. Nobody is told of one before its commit.
+func (t *Term) lacksClaim(l *clusterpb.Locate) bool {
+	lost, last := room.Epoch(l.GetLostEpoch()), room.Epoch(t.pendingBatch.Holder(l.GetRoom()).GetEpoch())
+	return last != 0 && lost > last && lost.Era() == last.Era()
 }
 
 func (t *Term) drain(m *clusterpb.Drain) (found bool) {

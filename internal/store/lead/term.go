@@ -113,6 +113,8 @@ type Report struct {
 	// Oversized names the rooms whose logs are full.
 	Oversized                                []string
 	Entries, Fenced, RoomsFull, ReadsRefused int
+	// LacksClaim means that a ticket has shown that the log has gone back.
+	LacksClaim bool
 	// Writers counts the links that were sent Acks.
 	Writers int
 	// StandbysSent counts the rooms sent ahead of a verdict, and StandbysUsed the claims that built on one.
