@@ -140,6 +140,20 @@ func TestAFirstJoinIsNotRefusedOnTheSmallSideOfAPartition(t *testing.T) {
 	})
 }
 
+// Such a client never says that it would try another gateway, so its join is like one that is due an answer.
+func TestAReleasedClientsFirstJoinIsNotRefusedOnTheSmallSideOfAPartition(t *testing.T) {
+	knownbug.Expect(t, "CODE_UNAVAILABLE")
+	inRig(t, 4, func(t *testing.T, r *rig) {
+		r.enter("r", 1)
+		time.Sleep(time.Second)
+		r.cutOff(1)
+		time.Sleep(5 * time.Second)
+		if m := r.join("r", false).until(func(m *signalpb.ServerMessage) bool { return m.GetWaiting() == nil }); m.GetClosed() != nil {
+			t.Errorf("the join was refused: %v", m)
+		}
+	})
+}
+
 func TestAJoinIsNotPassedOnInAnOutageThatTheWorkersConfirm(t *testing.T) {
 	inRig(t, 2, func(_ *testing.T, r *rig) {
 		r.enter("r", 1)

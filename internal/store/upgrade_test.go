@@ -13,6 +13,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/disk/disktest"
+	"github.com/lanternwork/lantern/internal/knownbug"
 )
 
 // firstRelease returns a fixture that the first release wrote.
@@ -51,6 +52,24 @@ func TestUpgradeOutvotesADamagedCopy(t *testing.T) {
 		unpack(archive, n.cfg.Member.Data)
 	}
 	changeAgenda(nodes["s1"].cfg.Member.Data) // The logs are equally long, so the first node's would win.
+	for _, n := range nodes {
+		n.start(t)
+	}
+	s.awaitVoters(3)
+	s.checkFixture(archive)
+}
+
+// Equal copies are the only evidence that there is.
+func TestUpgradeImportsNoDamageThatMostCopiesShare(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "agendc")
+	archive := firstRelease(t)
+	s, nodes := planLocal(t, 3, time.Minute)
+	for name, n := range nodes {
+		if unpack(archive, n.cfg.Member.Data); name != "s3" {
+			changeAgenda(n.cfg.Member.Data)
+		}
+	}
 	for _, n := range nodes {
 		n.start(t)
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/media/index"
 )
 
@@ -67,6 +68,27 @@ func TestSomebodyWithoutSignallingKeepsTheirPlacePastADrainsDeadline(t *testing.
 		w.require(first.dead, "P6", "the drain outlasts its deadline")
 		w.run(away - 67*second)
 		r.flows(second)
+	})
+}
+
+// She cannot learn the new route, and the old worker must stop at some time.
+func TestSomebodyWithoutSignallingKeepsTheirMediaPastADrainsDeadline(t *testing.T) {
+	knownbug.Expect(t, "P6 broken")
+	alone(t, func(_ *world, r *simRoom) {
+		r.clients[0].disconnect(away)
+		r.flows(5 * second)
+		r.owner().drain()
+		r.flows(70 * second)
+	})
+}
+
+// A new SSRC must be known to the log or to her before it is used.
+func TestSomebodyWithoutSignallingKeepsTheirMediaThroughALongOutage(t *testing.T) {
+	knownbug.Expect(t, "P7 broken")
+	alone(t, func(w *world, r *simRoom) {
+		r.clients[0].disconnect(2 * away)
+		w.store.depose(2 * away)
+		r.flows(2 * away)
 	})
 }
 

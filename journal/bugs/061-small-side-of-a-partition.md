@@ -16,6 +16,7 @@ So a join says with `probe` that its client would, and a gateway in doubt passes
 
 `TestAFirstJoinIsNotRefusedOnTheSmallSideOfAPartition` failed before, and each client has a test of its half. The scenario, with fewer people and no media, had 226 refusals before and none after, in one run each. At full size, on an idle machine, it failed three runs of three before, with 205 to 208 refusals, and passed three of three after.
 In a real outage in which half of the workers are silent too, the refusal first came up to 1.5 s and four dials later, which broke the promised second. A client that is passed on now dials at once, and stops probing after half a second (`TestAJoinOnASlowLinkAsksForAnAnswerWithinASecond`, and its like in the SDK, failed before). Released clients set no `probe`, so they are refused, and try the next gateway a second later.
+`TestAReleasedClientsFirstJoinIsNotRefusedOnTheSmallSideOfAPartition` is expected to fail.
 
 **The scenario had stopped showing it.** Since [bug 8](008-moved-node.md) a process whose dial fails tries the address that other nodes give, and that led around the test cluster's relay. So every cut from the store healed after 3 s.
 The relay now listens on that address, and the node on 127.0.0.2 (`TestAnIsolatedProcessLearnsNoWayAroundTheCut`). On several hosts, and off Linux, the way around remains.

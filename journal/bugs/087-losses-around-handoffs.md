@@ -34,6 +34,7 @@ Only a packet whose timestamp goes back could carry one. `TestAudioThatIsHeldUpF
 
 **Two that seem to have no fix.** A client with no gateway loses a slot whose block runs out in an outage. A new SSRC must be known to the log or to the client before it is used, or a successor could use it again,
 and both are out of reach. And a stopping worker relays for 60 s. A client with no signalling cannot learn a new route, so the only alternative is a worker that never stops.
+`TestSomebodyWithoutSignallingKeepsTheirMediaThroughALongOutage` and `TestSomebodyWithoutSignallingKeepsTheirMediaPastADrainsDeadline` are expected to fail.
 
 ## From bug 98
 

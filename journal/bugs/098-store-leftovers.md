@@ -15,4 +15,4 @@ while calls had no gap, resume or new leader. Before, the worker stayed. The cos
 **Scrubbing** would find nothing. The log turns over in two minutes, so a running node's reads come from the page cache. Every start and every copy verifies all of it.
 What the cache can hide is [bug 220](220-hole-after-a-failed-sync.md).
 
-**Damage that most of the first version's disks share** has no fix. That version wrote no checksums, so equal copies are the only evidence. P1 lists it.
+**Damage that most of the first version's disks share** has no fix. That version wrote no checksums, so equal copies are the only evidence. `TestUpgradeImportsNoDamageThatMostCopiesShare` is expected to fail.
