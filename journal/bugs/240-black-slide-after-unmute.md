@@ -22,3 +22,11 @@ That capture at first sent a picture which had existed only during the mute: a n
 The test's `webgl` case failed before the fix, and without the restart at a new size. A lost context has no test.
 
 **Cost.** Each drawing of a muted canvas is captured.
+
+## Open: a WebGL slide that was drawn before the SDK had its track
+
+A model that tested the clients saw black after the unmute in 10 of 10 tries, until the next drawing, if the track was published muted or swapped in during a mute. 024a566 showed the swapped one.
+The SDK's own capture starts too late to have that drawing, and the canvas has forgotten it.
+
+The only copy is the track's last frame. That is what the first failed fix read, and it can be a picture which the canvas no longer shows: a skipped drawing or a new size leaves it stale, and the SDK was not there to see either.
+Black is the safer mistake, so no code was tried. "is shown at the unmute", in `pictures.test.ts`, is expected to fail.

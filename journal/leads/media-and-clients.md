@@ -4,3 +4,4 @@
 - **`replaceTrack` that never settles, and a broken negotiation that is kept.** See [bug 51](../bugs/051-firefox-swaps-mids.md).
 - **Stale talkers, an outdated `Participant`, `Captured` after a suspend, a leftover `reconnect`.** See [bug 95](../bugs/095-go-client-leftovers.md). The recorder's are in [96](../bugs/096-recorder.md).
 - **Talkers on several loops, a pinned slot's rolls, keyframes by subscribing again, relays that never end.** See bugs [73](../bugs/073-lone-recorder.md) and [74](../bugs/074-two-drains.md).
+- **Two replayed packets may force a new transport** after a crash (`refusals.persist`). A model read that in the code, and nobody has run it. It takes recorded packets and a forged address, and would cost a handshake.

@@ -10,3 +10,4 @@
 - **A worker's name is resolved once for each link.** If that fails it is judged by the slower rule, which is 300 ms.
 - **`Assign`s of over 128 MiB, a late `Locate`, a winner that cannot write, a moved node, a client past the restored log.** See `lead.maxLogBacklog`, and bugs [15](../bugs/015-late-call.md), [7](../bugs/007-full-disk-wins.md), [114](../bugs/114-moved-leader-unreachable.md) and [3](../bugs/003-rollback-without-a-witness.md).
 - **A withheld room is never assigned, because its snapshot is refused.** The store refuses one only if the room has moved on, its owner has already written one, or its state is over 48 MiB, which no owner lets it reach.
+- **`data: ~/x` in a settings file makes a folder named `~`,** and `capacity: 0500` is taken, seemingly as octal. Both are as released. Expanding the first would start an upgraded node on an empty folder, so neither was changed.

@@ -1,5 +1,5 @@
 // A tile must never show anybody but the person whose track it was given.
-import { expect, onTestFinished, test } from "vitest";
+import { beforeAll, describe, expect, onTestFinished, test, vi } from "vitest";
 import { Link } from "./link.js";
 import { Participant, sleep } from "./participant.js";
 import { useRig } from "./rig.js";
@@ -115,6 +115,40 @@ test.each(["2d", "webgl"])(slideTest, async (kind) => {
   });
   for (const until = Date.now() + 1500; Date.now() < until; await sleep(20)) seen.add(await colour());
   expect(seen).not.toContain("lime");
+});
+
+describe("a still WebGL slide that was drawn before it was published muted", () => {
+  let shown = "";
+  beforeAll(async () => {
+    const [ada, bob] = await Promise.all([
+      Participant.join(rig, "chromium", "still", "ada"),
+      Participant.join(rig, "chromium", "still", "bob"),
+    ]);
+    const slides = await ada.page.evaluateHandle(async () => {
+      const canvas = document.body.appendChild(document.createElement("canvas"));
+      const pen = canvas.getContext("webgl") as WebGLRenderingContext;
+      const [track] = canvas.captureStream().getTracks() as [MediaStreamTrack];
+      const draw = async () => {
+        pen.clearColor(1, 0, 0, 1);
+        pen.clear(pen.COLOR_BUFFER_BIT);
+        await new Promise((resolve) => setTimeout(resolve, 400));
+      };
+      await draw();
+      track.enabled = false;
+      const publication = await probe.room.publish(track, { source: "screen" });
+      await new Promise((resolve) => setTimeout(resolve, 500));
+      await publication.setMuted(false);
+      return { draw };
+    });
+    await sleep(2500);
+    shown = await colourAt(bob);
+    await slides.evaluate(({ draw }) => draw());
+    await vi.waitUntil(async () => (await colourAt(bob)) === "red", 20_000);
+    await Promise.all([ada.leave(), bob.leave()]);
+  });
+
+  // Bug 240: see "Known issues" in README.md.
+  test.fails("is shown at the unmute", () => expect(shown).toBe("red"));
 });
 
 test("a canvas that is captured only on request sends no draft after an unmute", async () => {
