@@ -85,6 +85,20 @@ func TestALateEraInvitesSomebodyWhoseNameHasBegunAnotherMeeting(t *testing.T) {
 	}
 }
 
+func TestALateEraInvitesSomebodyWhoseIDAndEpochWereGivenOutAgain(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.arrive(d.asking("host"))
+		restore := d.backUp()
+		d.move((*simWorker).kill)
+		resume := d.arrive(d.asking("ada")).ticketed()
+		restore()
+		d.arrive(d.asking("newcomer"))
+		expect(t, "the epoch", d.claim().Epoch, resume.Served)
+		d.lateEra()
+		expect(t, "her resume", d.arrive(resume).closed.GetCode(), codeRejoin)
+	})
+}
+
 // Only the leader that followed the comparison knows that no log of the name has been deleted since.
 func TestALateEraUnderASecondLeaderInvitesSomebodyWhoseMeetingWasLost(t *testing.T) {
 	knownbug.Expect(t, "her resume: got CODE_GONE")

@@ -144,8 +144,11 @@ func (w *waitingRoom) tick() {
 func (w *waitingRoom) dropAbsent(guests []*signalpb.Guest) {
 	w.held = slices.DeleteFunc(w.held, func(s *session) bool { return s.ended.Load() })
 	present := map[string]bool{}
-	for _, s := range w.held {
-		present[identityOf(s)] = true
+	// A repeated join is held only after a commit, which a slow store can put off for longer than guestWindow.
+	for s := range w.audience.sessions {
+		if s.join != nil && !s.ended.Load() {
+			present[identityOf(s)] = true
+		}
 	}
 	before := w.seen
 	w.seen = map[string]time.Duration{}

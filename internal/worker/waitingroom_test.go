@@ -97,6 +97,24 @@ func TestGuestListsWaitForAFullLink(t *testing.T) {
 	})
 }
 
+func TestAGuestWhoseRepeatedJoinWaitsForTheStoreKeepsHerPlace(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		host, join := d.addModerators(1)[0], d.asking("gus")
+		d.wait(join).hangUp()
+		d.owner().shards.served.other.rate = 20 << 10
+		for range 12 { // These take twice the guest's window to reach the store.
+			host.submit(messageOf(room.MaxMessage))
+		}
+		host.submit(changeOf(`policy {locked: true}`))
+		d.w.run(100 * ms)
+		gus := d.wait(join)
+		d.w.run(3 * guestWindow)
+		expect(t, "her admission", host.ask(`admit {identity: "gus"}`), 0)
+		d.w.run(300 * ms)
+		expect(t, "she is in", gus.attached != nil, true)
+	})
+}
+
 func TestAChangeOfPolicyDoesNotDisturbTheGuestsWhoMustStillWait(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		d.command(&clusterpb.Command{Create: true, Change: changeOf(`policy {waiting_room: true}`)})

@@ -29,6 +29,7 @@ So the soak rarely meets these cases, and a script that does showed three on rea
 The meeting then continues all lives between that, or its log's last end, and its own. Where two histories gave out the same life, an id proves nothing unless the log has the claim that served her.
 
 **Tests.** The five cases of `TestALateEraInvitesSomebodyWhoseNameHasBegunAnotherMeeting` failed before, and the script's three calls now go on. In three more soaks none of 105 was wrong.
+A model that tested the third cure found the same for a join under an epoch that was given out again (`TestALateEraInvitesSomebodyWhoseIDAndEpochWereGivenOutAgain`, which fails without this).
 `TestALateEraInvitesNobodyPastWhatTheStoreStillHas` holds the other side. A model that did not write the design found no way in past an end.
 
 **Cost.** The names of 10 minutes' deletions in one leader's memory, and 20 bytes in a snapshot. As after any era, a meeting whose end was lost is continued, and a repeated admin call for the lost meeting reaches its heir.
