@@ -3,6 +3,11 @@ package client
 import (
 	"testing"
 	"time"
+
+	"github.com/pion/rtcp"
+
+	"github.com/lanternwork/lantern/internal/media/feedback"
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 func TestTheNextTalkerIsNotDatedByTheLeadThatASlotHasKept(t *testing.T) {
@@ -24,4 +29,22 @@ func TestTheNextTalkerIsNotDatedByTheLeadThatASlotHasKept(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestASlotsLeadIsKnownAcrossARoll(t *testing.T) {
+	var captured time.Time
+	inCall(t, func(r *rig) {
+		const rolled, lead = 300, 48000
+		roomTime := clock().Truncate(time.Second)
+		stamp := uint32(roomTime.Milliseconds()*48) + lead
+		r.arrive(r.stamped(audioSSRC, opusType, 1, stamp, false, 1))
+		r.sendRTCP(&rtcp.SenderReport{SSRC: audioSSRC, NTPTime: feedback.NTP(roomTime), RTPTime: stamp})
+		route := routeOf(1)
+		route.Ssrcs[0] = rolled
+		r.say(&signalpb.ServerMessage{Epoch: 1, Kind: &signalpb.ServerMessage_Route{Route: route}})
+		r.arrive(r.stamped(rolled, opusType, 1, stamp+960, false, 1))
+		if got := captured.Sub(time.Unix(0, int64(roomTime))); got != 20*time.Millisecond {
+			t.Errorf("the next frame is %v later, want 20ms", got)
+		}
+	}, func(cfg *Config) { cfg.OnFrame = func(f *Frame) { captured = f.Captured } })
 }

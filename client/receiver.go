@@ -53,7 +53,6 @@ type streams struct {
 	media, repair inbound
 	seen          window // of media, whichever way it came
 	losses        feedback.Losses
-	clock         captureClock
 	codec         signalpb.Codec // of the last packet that had a payload
 }
 
@@ -167,8 +166,9 @@ func (r *receiver) describe(s source, rate int, now time.Duration) {
 	if len(p.Payload) == 0 {
 		return
 	}
-	if p.Captured = s.clock.captured(p, rate, now); r.recovered.Recovered {
-		r.recovered.Captured = s.clock.captured(&r.recovered, rate, now)
+	clock := &r.slots[s.slot].clock
+	if p.Captured = clock.captured(p, rate, now); r.recovered.Recovered {
+		r.recovered.Captured = clock.captured(&r.recovered, rate, now)
 	}
 	from := p.Origin
 	if !s.video {

@@ -130,7 +130,7 @@ func (t *transport) receiveRTCP(d []byte, now time.Duration) bool {
 func (t *transport) receiveReport(p feedback.Packet, now time.Duration) {
 	if s := t.receiver.find(p.Sender()); p.Kind() == feedback.SenderReport && s != nil && s.streams != nil && s.ssrc == p.Sender() {
 		ntp, timestamp := p.SenderInfo()
-		s.clock.report(timestamp, feedback.FromNTP(ntp), now)
+		t.receiver.slots[s.slot].clock.report(timestamp, feedback.FromNTP(ntp), now)
 		s.media.reception.SenderReport(ntp, now)
 	}
 	for block := range p.Blocks() {

@@ -25,6 +25,7 @@ const (
 type slot struct {
 	r      *receiver
 	newest uint32 // SSRC
+	clock  captureClock
 
 	frames *assembler // made at the first packet; belongs to the turn
 }

@@ -10,6 +10,10 @@
 
 **Rejected.** A prompt report from the worker still comes after the first frame. Holding every frame to the estimated present would misdate honest talkers after one delayed report.
 
-**Test.** `TestTheNextTalkerIsNotDatedByTheLeadThatASlotHasKept` fails if the skew is dropped.
+**What failed.** The clock belonged to an SSRC, and the lead belongs to the slot. The same model showed the bug again at a roll, where seven crashes alone had built a lead of 250 ms. The clock is now the slot's.
+
+**Test.** `TestTheNextTalkerIsNotDatedByTheLeadThatASlotHasKept` fails if the skew is dropped, and `TestASlotsLeadIsKnownAcrossARoll` failed with a clock for each SSRC.
 
 **Cost.** Until the next report such a talker is dated late by her uplink's delay.
+
+The finder's script for the roll still says WRONG: no frame is 200 ms ahead, but ten crashes leave 19 to 23 of 2,498 recorded frames 1 ms apart, where there were 30 to 214. That rest is [a lead](../leads/media-and-clients.md).
