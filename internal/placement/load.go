@@ -21,6 +21,8 @@ const (
 	headroomHalfLife = time.Second
 	// loadMemory smooths a worker's reports, so that a burst of keyframes moves nothing.
 	loadMemory = time.Second
+	// idleNoise is a load that says nothing of what people cost.
+	idleNoise = 0.05
 )
 
 type room struct {
@@ -181,18 +183,18 @@ func (w *worker) crowding(r *room) float64 {
 // reports, so that a room counts from the moment that it is placed.
 func (p *Placer) fill(w *worker, extra int) float64 {
 	people := w.weight + w.elsewhere + extra
-	return max(float64(people)/float64(w.capacity()), p.loadWith(w, people))
+	return max(float64(people)/float64(w.capacity()), w.loadWith(people, p.intensity))
 }
 
 // loadWith is the load that a worker would have with so many people.
-func (p *Placer) loadWith(w *worker, people int) float64 {
-	return w.load + p.intensity*(float64(people)-w.reported)/float64(w.capacity())
+func (w *worker) loadWith(people int, intensity float64) float64 {
+	return w.load + intensity*(float64(people)-w.reported)/float64(w.capacity())
 }
 
 // overloads reports whether a room would bring a worker that has other people to maxLoad.
 func (p *Placer) overloads(r *room, w *worker) bool {
 	others := w.participants + w.elsewhere
-	return others > 0 && p.loadWith(w, others+r.present()) >= maxLoad
+	return others > 0 && w.loadWith(others+r.present(), max(p.intensity, p.busyIntensity)) >= maxLoad
 }
 
 func (p *Placer) observe(now time.Time, view []Observation) {
@@ -201,8 +203,7 @@ func (p *Placer) observe(now time.Time, view []Observation) {
 	for _, w := range p.workers {
 		w.observed, w.arriving = false, 0
 	}
-	// The starting values keep an idle fleet's noise out of the ratio.
-	load, seats := 0.05, 0.05
+	var load, busyLoad, seats float64
 	var headroom, homes int
 	for _, o := range view {
 		w := p.worker(o.ID)
@@ -226,13 +227,16 @@ func (p *Placer) observe(now time.Time, view []Observation) {
 		}
 		w.reported += weight * (float64(o.Heartbeat.GetParticipants()) - w.reported)
 		if w.alive() {
-			load, seats = load+w.load, seats+w.reported/float64(w.capacity())
+			load, busyLoad, seats = load+w.load, busyLoad+max(w.load-idleNoise, 0), seats+w.reported/float64(w.capacity())
 		}
 		if w.alive() && w.home() {
 			headroom, homes = headroom+w.weight-w.participants, homes+1
 		}
 	}
-	p.intensity, p.homeHeadroom = max(load/seats, 1), headroom/max(homes, 1)
+	p.intensity, p.homeHeadroom = max((load+idleNoise)/(seats+idleNoise), 1), headroom/max(homes, 1)
+	if p.busyIntensity = 0; seats > 0 {
+		p.busyIntensity = busyLoad / seats
+	}
 	var fill, serving float64
 	for _, w := range p.workers {
 		if w.alive() {

@@ -108,8 +108,8 @@ type Placer struct {
 	anyProven bool
 	// deaths counts the workers that closed or went silent in this term.
 	deaths int
-	// intensity is the fleet's load for each share of its seats in use.
-	intensity float64
+	// intensity is the fleet's load for each share of its seats in use. It stays low while few are, and busyIntensity does not.
+	intensity, busyIntensity float64
 	// homeHeadroom is how many people a home worker expects beyond those it has, on average.
 	homeHeadroom int
 	// lastDrain is when a worker was last seen draining, and lastEvacuation when rooms last had to leave one for any reason.

@@ -24,13 +24,19 @@ func youngFleet(t *testing.T, people int) *fleet {
 }
 
 func TestATakeoverUsesARestartedWorkerRatherThanOverloadAnother(t *testing.T) {
-	f := youngFleet(t, 1380)
-	f.restart(f.members[0], time.Second).cost = 0.001
+	t.Run("many light people", func(t *testing.T) { crashBesideARestartedWorker(t, 1380, 0.001) })
+	t.Run("few heavy ones", func(t *testing.T) { crashBesideARestartedWorker(t, 60, 0.022) })
+}
+
+func crashBesideARestartedWorker(t *testing.T, people int, cost float64) {
+	f := youngFleet(t, people)
+	f.settleAt(float32(cost))
+	f.restart(f.members[0], time.Second).cost = float32(cost)
 	f.run(11 * time.Second)
 	f.kill(f.members[1])
 	f.emptied(f.members[1])
 	for m, people := range f.people() {
-		if load := float64(people) * 0.001; load > maxLoad+0.01 {
+		if load := float64(people) * cost; load > maxLoad+0.01 {
 			t.Errorf("worker %d has a load of %.2f", m.id(), load)
 		}
 	}

@@ -140,9 +140,13 @@ func TestOverAFifthOfTheFleetIsNotEmptiedIntoTheReserve(t *testing.T) {
 }
 
 func TestATakeoverUsesASickWorkerRatherThanOverloadAHealthyOne(t *testing.T) {
-	const cost = 0.0015
+	t.Run("many light people", func(t *testing.T) { crashBesideASickWorker(t, 90, 10, 0.0015) })
+	t.Run("few heavy ones", func(t *testing.T) { crashBesideASickWorker(t, 12, 4, 0.028) })
+}
+
+func crashBesideASickWorker(t *testing.T, rooms, size int, cost float32) {
 	f := newFleet(t, 3)
-	f.populate(90, 10)
+	f.populate(rooms, size)
 	f.settleAt(cost)
 	sick, dead, healthy := f.members[0], f.members[1], f.members[2]
 	sick.stutters = true
@@ -151,7 +155,7 @@ func TestATakeoverUsesASickWorkerRatherThanOverloadAHealthyOne(t *testing.T) {
 	f.kill(dead)
 	f.emptied(dead)
 	for range 2 * maxProbation / time.Second {
-		if load := float64(f.people()[healthy]) * cost; load > fullLoad {
+		if load := float32(f.people()[healthy]) * cost; load > fullLoad {
 			t.Fatalf("the healthy worker has a load of %.2f, and the sick one %d rooms", load, f.roomsOn(sick))
 		}
 		f.run(time.Second)

@@ -1,0 +1,15 @@
+# 442. With few and heavy people, a takeover still overloaded one worker beside an empty one
+
+**Found by** a model that tested the fixes of [360](360-takeover-past-a-sick-worker.md) and [361](361-restart-spends-the-reserve.md) with the default `--capacity`. 024a566 keeps no worker empty, and passed.
+
+**Showed as** all 13 rooms on one survivor, and 43 to 68% of frames for everybody, while a sick or restarted worker had none.
+
+**Cause.** Whether a room would overload a worker went by the fleet's load for each seat. That ratio starts from a twentieth of a worker's seats, to keep an idle fleet's noise out: 250 people who cost almost nothing.
+For 52 people it gave a sixth of their real cost, so no room seemed to overload anybody. Those fixes had been tried with over 900 light people.
+
+**Fix.** That question also takes the load above 0.05 on each worker, over the people who are really there, and goes by the higher figure. The ranking of workers is as before, so that no other choice changes.
+
+**Test.** The cases "few heavy ones" of `TestATakeoverUsesASickWorkerRatherThanOverloadAHealthyOne` and `TestATakeoverUsesARestartedWorkerRatherThanOverloadAnother` saw loads of 1.34 and 1.10.
+The finder's probe was wrong in five runs of five, and is right in four of four, with every frame delivered.
+
+**Cost.** One sum in each step of the placer. If a small fleet's few people cost far more than a dead worker's did, a room may go to a sick or restarted worker though a healthy one had space.
