@@ -19,17 +19,27 @@ const (
 )
 
 // roster is a shard's nodes: those that the flags give, and those that they tell of.
-// So nodes that were added or moved later are reached without a restart.
+// So nodes that were added or moved later are reached without a restart, and whoever gets an address that one has left is not.
 type roster struct {
 	given []*node
-	// all is given and then learnt. Its slices never change.
+	// all is current and then learnt. Its slices never change.
 	all atomic.Pointer[[]*node]
 
-	mu     sync.Mutex
-	learnt map[string]*learntNode
+	mu sync.Mutex
+	// current has the given nodes whose addresses the store has not given up.
+	current []*givenNode
+	learnt  map[string]*learntNode
 	// ctx and links are those of the present connection. The ctx is nil if there is none.
 	ctx   context.Context
 	links sync.WaitGroup
+}
+
+type givenNode struct {
+	*node
+	// listedAs is the name for which the store last gave this very address, if it ever has, and names has all that it had then.
+	listedAs string
+	names    []string
+	hangUp   context.CancelFunc
 }
 
 type learntNode struct {
@@ -43,11 +53,11 @@ func (r *roster) nodes() []*node { return *r.all.Load() }
 // connect keeps a link to every node until ctx ends.
 func (r *roster) connect(ctx context.Context) {
 	r.mu.Lock()
-	r.ctx, r.learnt = ctx, map[string]*learntNode{}
-	r.publish()
+	r.ctx, r.current, r.learnt = ctx, nil, map[string]*learntNode{}
 	for _, n := range r.given {
-		r.links.Go(func() { n.keep(ctx) })
+		r.current = append(r.current, &givenNode{node: n, hangUp: r.keep(n)})
 	}
+	r.publish()
 	r.mu.Unlock()
 
 	<-ctx.Done()
@@ -57,10 +67,20 @@ func (r *roster) connect(ctx context.Context) {
 	r.links.Wait()
 }
 
+// keep holds a link to a node until the connection ends, or hangUp is called.
+func (r *roster) keep(n *node) (hangUp context.CancelFunc) {
+	ctx, hangUp := context.WithCancel(r.ctx)
+	r.links.Go(func() { n.keep(ctx) })
+	return hangUp
+}
+
 // hear takes what a node says of itself and of the others.
 func (r *roster) hear(from *node, state *clusterpb.NodeState) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if !slices.Contains(r.nodes(), from) {
+		return // Its last dial was under way when it was dropped.
+	}
 	from.name, from.others = state.GetName(), state.GetOthers()
 	r.follow(from)
 }
@@ -84,12 +104,13 @@ func (r *roster) follow(from *node) {
 	if r.ctx == nil {
 		return
 	}
+	r.retire(from)
 	// The flags may give a node under another address than the store does. Until each
 	// has said its name or failed to, only a longer list shows that one is missing.
 	missing := len(from.others) >= len(r.given) || !r.gives("")
 	for _, other := range from.others {
 		switch known := r.learnt[other.GetName()]; {
-		case known != nil && known.address == other.GetAddress():
+		case known != nil && (known.address == other.GetAddress() || other.GetAddress() == ""):
 			known.named = time.Now()
 		case !missing || other.GetAddress() == "" || r.gives(other.GetName()) || r.dials(other.GetAddress()):
 		case known == nil || known.failing && time.Since(known.began) > relearnAfter:
@@ -97,15 +118,59 @@ func (r *roster) follow(from *node) {
 		}
 	}
 	for name, n := range r.learnt {
-		if r.gives(name) || time.Since(n.named) > forgetAfter && n.failing {
+		if r.gives(name) || len(from.others) > 0 && time.Since(n.named) > forgetAfter && n.failing {
 			r.forget(name)
 		}
 	}
 }
 
+// retire stops dialling the given addresses that a node shows the store to have left. Whatever answers
+// there later is another store or a replaced node. If the store goes back to one, that is learnt like any other.
+func (r *roster) retire(from *node) {
+	before := len(r.current)
+	r.current = slices.DeleteFunc(r.current, func(g *givenNode) bool {
+		if name := from.nameAt(g.address); name != "" {
+			g.listedAs, g.names = name, from.names()
+		}
+		if !g.failing || !slices.Contains(g.names, from.name) || !from.displaces(g.listedAs) ||
+			slices.ContainsFunc(r.nodes(), func(n *node) bool { return n.nameAt(g.address) != "" }) {
+			return false
+		}
+		slog.Info("the store has left an address that --store has", "shard", from.shard.index, "node", g.listedAs, "address", g.address)
+		g.hangUp()
+		g.objects.Store(false)
+		return true
+	})
+	if len(r.current) < before {
+		r.publish()
+	}
+}
+
+func (n *node) names() []string {
+	names := []string{n.name}
+	for _, other := range n.others {
+		names = append(names, other.GetName())
+	}
+	return names
+}
+
+// nameAt returns which of the others a node has at an address, if any.
+func (n *node) nameAt(address string) string {
+	if i := slices.IndexFunc(n.others, func(o *clusterpb.NodeAddress) bool { return o.GetAddress() == address }); i >= 0 {
+		return n.others[i].GetName()
+	}
+	return ""
+}
+
+// displaces reports whether a node's list, in lacking an address, shows that a name has left it. One that has restarted has none for a peer that is down.
+func (n *node) displaces(name string) bool {
+	unheard := func(o *clusterpb.NodeAddress) bool { return o.GetName() == name && o.GetAddress() == "" }
+	return n.hasQuorum.Load() && len(n.others) > 0 && !slices.ContainsFunc(n.others, unheard)
+}
+
 // gives reports whether the flags have an address for a name that has not stopped working.
 func (r *roster) gives(name string) bool {
-	return slices.ContainsFunc(r.given, func(n *node) bool { return n.name == name && !n.failing })
+	return slices.ContainsFunc(r.current, func(n *givenNode) bool { return n.name == name && !n.failing })
 }
 
 func (r *roster) dials(address string) bool {
@@ -115,10 +180,8 @@ func (r *roster) dials(address string) bool {
 func (r *roster) learn(s *shard, other *clusterpb.NodeAddress) {
 	slog.Info("the store has a node that --store lacks", "shard", s.index, "node", other.GetName(), "address", other.GetAddress())
 	r.forget(other.GetName())
-	ctx, hangUp := context.WithCancel(r.ctx)
-	n := &learntNode{&node{shard: s, address: other.GetAddress(), learnt: true}, time.Now(), time.Now(), hangUp}
-	r.learnt[other.GetName()] = n
-	r.links.Go(func() { n.keep(ctx) })
+	n := &node{shard: s, address: other.GetAddress(), learnt: true}
+	r.learnt[other.GetName()] = &learntNode{n, time.Now(), time.Now(), r.keep(n)}
 	r.publish()
 }
 
@@ -131,7 +194,10 @@ func (r *roster) forget(name string) {
 }
 
 func (r *roster) publish() {
-	all := slices.Clone(r.given)
+	var all []*node
+	for _, n := range r.current {
+		all = append(all, n.node)
+	}
 	for _, n := range r.learnt {
 		all = append(all, n.node)
 	}

@@ -1,6 +1,8 @@
 package shards
 
 import (
+	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -66,6 +68,107 @@ func TestANodeIsFollowedToANewAddress(t *testing.T) {
 					s.expect("leader")
 				case <-time.After(3 * time.Second):
 					t.Fatal("the new address is never dialled")
+				}
+			})
+		})
+	}
+}
+
+// move plays the flags' second node, b, going down while the first goes from one list of the others to another.
+type move struct {
+	*script
+	first *link.Conn
+	// old is b's address in the flags, and fresh another that answers.
+	old, fresh string
+	oldDials   atomic.Int32
+}
+
+func newMove(t *testing.T, s *script) *move {
+	listener := s.network.Listen()
+	m := &move{script: s, first: s.accept(0), old: s.shards[0].roster.given[1].address, fresh: listener.Addr().String()}
+	go link.Serve(t.Context(), listener, s.serverTLS, func(conn *link.Conn) {
+		for conn.Receive(&clusterpb.ToStore{}) == nil {
+			conn.Send(&clusterpb.FromStore{})
+		}
+	})
+	go s.turnAway(1, &m.oldDials)
+	return m
+}
+
+// turnAway fails every dial to a node, and counts them.
+func (s *script) turnAway(node int, dials *atomic.Int32) {
+	for {
+		select {
+		case conn := <-s.links[node]:
+			dials.Add(1)
+			conn.Close()
+		case <-s.Context().Done():
+			return
+		}
+	}
+}
+
+// tell has the first node repeat for two seconds that a name is at an address.
+func (m *move) tell(hasQuorum bool, name, address string) {
+	keepAlive(m.first, &clusterpb.NodeState{Name: "a", HasQuorum: hasQuorum, Others: []*clusterpb.NodeAddress{{Name: name, Address: address}}}, 2*time.Second)
+}
+
+func (m *move) dialsOld() bool {
+	before := m.oldDials.Load()
+	time.Sleep(2 * maxRedial)
+	return m.oldDials.Load() > before
+}
+
+// Whoever got that address next would be taken for the shard.
+func TestAnAddressThatTheStoreHasLeftIsDialledNoMore(t *testing.T) {
+	for name, c := range map[string]struct {
+		play    func(*move)
+		dialled bool
+	}{
+		"the node has moved": {func(m *move) { m.tell(true, "b", m.old); m.tell(true, "b", m.fresh) }, false},
+		"its name has gone":  {func(m *move) { m.tell(true, "b", m.old); m.tell(true, "c", "") }, false},
+		"another store says so": {func(m *move) {
+			m.tell(true, "b", m.old)
+			keepAlive(m.first, &clusterpb.NodeState{Name: "x", HasQuorum: true, Others: []*clusterpb.NodeAddress{{Name: "y"}}}, 2*time.Second)
+		}, true},
+		"it is only down":       {func(m *move) { m.tell(true, "b", m.old) }, true},
+		"it has not been heard": {func(m *move) { m.tell(true, "b", m.old); m.tell(true, "b", "") }, true},
+		"there is no quorum":    {func(m *move) { m.tell(true, "b", m.old); m.tell(false, "b", m.fresh) }, true},
+		"it has two spellings":  {func(m *move) { m.tell(true, "b", m.fresh) }, true},
+		"the store goes back":   {func(m *move) { m.tell(true, "b", m.old); m.tell(true, "c", ""); m.tell(true, "b", m.old) }, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(t *testing.T, s *script) {
+				m := newMove(t, s)
+				if c.play(m); m.dialsOld() != c.dialled {
+					t.Errorf("the old address is dialled: %t", !c.dialled)
+				}
+			})
+		})
+	}
+}
+
+func TestALearntAddressIsKeptWhileNobodyKnowsBetter(t *testing.T) {
+	const down, outage = "192.0.2.1:7000", forgetAfter + 2*time.Second
+	for name, wait := range map[string]func(*move){
+		"every node is down": func(m *move) {
+			m.first.Close()
+			go m.turnAway(0, new(atomic.Int32))
+			time.Sleep(outage)
+		},
+		"the other has restarted": func(m *move) {
+			for began := time.Now(); time.Since(began) < outage; {
+				m.tell(false, "b", "")
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(t *testing.T, s *script) {
+				m := newMove(t, s)
+				m.tell(true, "b", m.old)
+				m.tell(true, "b", down)
+				if wait(m); !slices.ContainsFunc(s.shards[0].roster.nodes(), func(n *node) bool { return n.address == down }) {
+					t.Error("the only address that b has is forgotten")
 				}
 			})
 		})

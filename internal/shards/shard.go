@@ -45,7 +45,7 @@ func newShard(set *Set, index int, addresses []string) *shard {
 	for _, address := range addresses {
 		s.roster.given = append(s.roster.given, &node{shard: s, address: address})
 	}
-	s.roster.publish()
+	s.roster.all.Store(&s.roster.given)
 	return s
 }
 
