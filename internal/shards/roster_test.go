@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/link"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
@@ -173,4 +174,19 @@ func TestALearntAddressIsKeptWhileNobodyKnowsBetter(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The flags were out of date when the process started, so the store never listed their second address.
+func TestAnotherStoreAtAStaleAddressIsNotFollowed(t *testing.T) {
+	knownbug.Expect(t, "follows another store")
+	play(t, func(t *testing.T, s *script) {
+		for node := range s.links {
+			beat := &clusterpb.LeaderHeartbeat{Store: uint64(node + 1), Term: uint64(node + 1)}
+			s.accept(node).Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_LeaderHeartbeat{LeaderHeartbeat: beat}})
+			time.Sleep(10 * time.Millisecond)
+		}
+		if s.expect("leader"); len(s.events) > 0 {
+			t.Error("it follows another store, while its own leader is prompt")
+		}
+	})
 }
