@@ -84,8 +84,8 @@ func (p *Placer) shed(from *worker, lightest float64, mayMove time.Time) {
 	anchor := p.largest(from, 0, func(*room) bool { return true })
 	narrows := func(r *room) bool {
 		after := p.fill(from, -r.weight())
-		// A steady room's load swings too, so only a hot worker that is far fuller is worth another try.
-		isLoad := r.broughtLoad && p.fill(from, 0) < max(hotFill, r.leftFill+hotGap)
+		// A steady room's load swings too, so only a hot worker that is far fuller is worth another try. No load is over 1.
+		isLoad := r.broughtLoad && p.fill(from, 0) <= max(hotFill, r.leftFill+min(hotGap, max(1-r.leftFill, 0)/2))
 		return r != anchor && !isLoad && !r.Ended && !r.quarantined && r.balancedAt.Before(mayMove) && after-lightest >= p.fill(from, 0)-after
 	}
 	r := p.largest(from, restTime, func(r *room) bool { return r.seats() <= smallRoom && narrows(r) })

@@ -325,6 +325,18 @@ func TestARoomThatIsItsWorkersWholeLoadStopsMoving(t *testing.T) {
 	}
 }
 
+func TestAHeavyRoomMovesAgainOnceItsWorkerIsSaturated(t *testing.T) {
+	load := float32(0.85)
+	f := videoFleet(t, func(time.Time) float32 { return load })
+	f.run(time.Minute)
+	f.expectCalm()
+	from := f.owners["video"]
+	load = 1
+	if f.run(time.Minute); !slices.ContainsFunc(f.moves, func(m timedMove) bool { return m.Room == "video" }) {
+		t.Errorf("it stays on worker %d", from.id())
+	}
+}
+
 func TestAWorkerThatBalanceHasFilledShedsRoomsOnceItIsHot(t *testing.T) {
 	f := newFleet(t, 1)
 	f.populate(75, 10)

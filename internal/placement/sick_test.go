@@ -144,6 +144,28 @@ func TestATakeoverUsesASickWorkerRatherThanOverloadAHealthyOne(t *testing.T) {
 	t.Run("few heavy ones", func(t *testing.T) { crashBesideASickWorker(t, 12, 4, 0.028) })
 }
 
+func TestALightRoomLeavesASickWorkerThoughTheOthersPeopleAreHeavy(t *testing.T) {
+	f := newFleet(t, 3)
+	f.create("hall", 82, 0)
+	f.populate(10, 4)
+	f.eachTick = func() {
+		people := f.people()
+		for _, m := range f.members {
+			heavy := people[m]
+			if f.owners["hall"] == m {
+				heavy -= 82
+			}
+			m.cost = (0.03*float32(heavy) + 0.001*float32(people[m]-heavy)) / float32(max(people[m], 1))
+		}
+	}
+	f.run(5 * loadMemory)
+	sick := f.owners["hall"]
+	sick.stutters = true
+	if f.run(time.Minute); f.owners["hall"] == sick {
+		t.Error("the hall stays")
+	}
+}
+
 func crashBesideASickWorker(t *testing.T, rooms, size int, cost float32) {
 	f := newFleet(t, 3)
 	f.populate(rooms, size)
