@@ -66,6 +66,35 @@ func TestAClientThatHasSeenAHigherEpochThanTheLogJoinsAgain(t *testing.T) {
 	})
 }
 
+// resumeWithoutACommit shows a ticket as the first two versions sealed it.
+func (r *rig) resumeWithoutACommit(t *testing.T, c *caller) *caller {
+	plain, err := r.set.Open(c.last.GetTicket(), []byte("r"))
+	must(t, err)
+	ticket := new(clusterpb.Ticket)
+	must(t, proto.Unmarshal(plain, ticket))
+	ticket.Commit = nil
+	return c.resume(r.url, func(m *signalpb.Resume) { m.Ticket = r.set.Seal(marshal(ticket), []byte("r")) })
+}
+
+// It may be from a shard that was founded in the same second.
+func TestATicketThatNamesNoStoreStartsNoEra(t *testing.T) {
+	inRig(t, 2, func(t *testing.T, r *rig) {
+		r.resumeWithoutACommit(t, r.restore(1))
+		if time.Sleep(1500 * time.Millisecond); r.store.lost.Load() != 0 {
+			t.Errorf("the store is told that it has lost epoch %d", r.store.lost.Load())
+		}
+	})
+}
+
+func TestAClientWithAnOlderTicketForALostClaimJoinsAgain(t *testing.T) {
+	knownbug.Expect(t, "CODE_GONE")
+	inRig(t, 2, func(t *testing.T, r *rig) {
+		if got := r.resumeWithoutACommit(t, r.restore(1)).next().GetClosed().GetCode(); got != signalpb.Error_CODE_REJOIN {
+			t.Errorf("her resume gets %v", got)
+		}
+	})
+}
+
 // The gateway has seen just what it would have if her meeting had ended before it started.
 func TestADeletionBeforeALateEraEndsNoMeetingThatWasLost(t *testing.T) {
 	knownbug.Expect(t, "CODE_GONE")

@@ -41,8 +41,11 @@ func (g *gateway) openTicket(name string, sealed []byte, hello *session.Hello) *
 	}
 	hello.Ticket = &logpb.Claim{Epoch: ticket.GetEpoch(), Owner: ticket.GetOwner()}
 	hello.Foreign = g.store.Testify(g.store.For(name), ticket.GetCommit())
-	if commit := ticket.GetCommit(); commit.GetStore() != 0 && g.store.Count() > 1 {
-		hello.Resharded = func() bool { return g.hasLeft(name, commit) }
+	if commit := ticket.GetCommit(); commit.GetStore() != 0 {
+		hello.FromThisShard = func() bool { return g.store.Furthest(g.store.For(name)).GetStore() == commit.GetStore() }
+		if g.store.Count() > 1 {
+			hello.Resharded = func() bool { return g.hasLeft(name, commit) }
+		}
 	}
 	return ticket.GetCommit()
 }

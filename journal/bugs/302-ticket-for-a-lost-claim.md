@@ -11,9 +11,10 @@ The same followed when a store that had been founded again came back on its firs
 Whoever was served under a claim that it lacks waits 2 s for an era. She is then told to join again, or gets `GONE` if the room's epoch is below hers, since her gate would drop all that came.
 
 Meanwhile the gateway tells the store of her claim. If its epoch is above the room's, that starts an era, so `GONE` is left for a leader or gateway of an older build.
-We had first rejected this, since a ticket of another store with the same keys could end every meeting. But the claim must be of the room's era, whose number is the second in which it began, and of no other listed shard.
-What is left is a store that was founded in the same second and shares the keys. Its ticket would cost one era.
-`TestAClientThatHasSeenAHigherEpochThanTheLogJoinsAgain` and `TestAClaimThatTheLogLacksStartsAnEra` failed before. On real processes, with a ticket of 024a566, she got `GONE` before, and was back in 3 runs of 3 after.
+We had first rejected this, since a ticket of another store with the same keys could end every meeting. But the claim must be of the room's era, whose number is the second in which it began, and the ticket must name this store.
+At first it only had to be of no other listed shard. A model that tested that started a needless era with one sleeper's ticket, after a change of shards under 024a566, and she entered the name's next meeting: shards that start together have the same era.
+So a released gateway's ticket, which names no store, starts none (`TestATicketThatNamesNoStoreStartsNoEra`), and `TestAClientWithAnOlderTicketForALostClaimJoinsAgain` is expected to fail.
+`TestAClientThatHasSeenAHigherEpochThanTheLogJoinsAgain` and `TestAClaimThatTheLogLacksStartsAnEra` failed before. The runs on real processes used a ticket of 024a566, so what is left of this rule has not had one.
 
 **Tests.** `TestAGatewayWithoutTheStorePassesOnATicketsCommit` and `TestATicketForALostClaimStallsNobody` failed before. On real processes all 12 are back in a new era, and in the second case the three calls end with that reason.
 

@@ -41,10 +41,11 @@ func (r *Room) fallBackTo(now time.Time, newest *logpb.Claim) {
 	}
 }
 
-// lostEpoch returns that of a claim which the store has lost, or 0. A ticket of another era or shard shows no loss.
+// lostEpoch returns that of a claim which the store has lost, or 0. A ticket of another era or shard shows no loss,
+// and shards that were founded together have the same era.
 func (s *Session) lostEpoch() uint64 {
 	epoch := s.served.GetEpoch()
-	if s.disowned.IsZero() || room.Epoch(epoch).Era() != room.Epoch(s.room.claim.GetEpoch()).Era() || s.resharded != nil && s.resharded() {
+	if s.disowned.IsZero() || room.Epoch(epoch).Era() != room.Epoch(s.room.claim.GetEpoch()).Era() || s.fromThisShard == nil || !s.fromThisShard() {
 		return 0
 	}
 	return epoch

@@ -89,7 +89,7 @@ func (r *Room) Enter(now time.Time, client Client, hello Hello) *Session {
 		tokenGuard:  guardOf(hello.Admission),
 		participant: hello.Participant, position: hello.Position, began: hello.Position,
 		route: routeMemory{ssrcs: hello.SSRCs, sequence: hello.Sequence},
-		epoch: hello.Ticket.GetEpoch(), served: hello.Ticket, resharded: hello.Resharded,
+		epoch: hello.Ticket.GetEpoch(), served: hello.Ticket, resharded: hello.Resharded, fromThisShard: hello.FromThisShard,
 		foreign: hello.Foreign || contradicts(hello.Ticket, r.claim),
 	}
 	r.sessions = append(r.sessions, s)

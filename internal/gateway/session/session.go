@@ -59,6 +59,8 @@ type Hello struct {
 	Foreign bool
 	// Resharded, unless it is nil, reports whether the ticket is from another shard, which has lost nothing since.
 	Resharded func() bool
+	// FromThisShard reports whether the ticket names the store that has the room. It is nil if the ticket names none.
+	FromThisShard func() bool
 }
 
 // Session is a client's place in a room, and all that it takes to attach the client to the next owner.
@@ -66,8 +68,8 @@ type Session struct {
 	// foreign is set until the store has answered a question that followed the session's ticket.
 	foreign bool
 	// These are as in the session's Hello.
-	probe     bool
-	resharded func() bool
+	probe                    bool
+	resharded, fromThisShard func() bool
 
 	// disowned is when the store was found to lack the claim that served the session, or zero.
 	disowned time.Time
