@@ -1,9 +1,11 @@
 package placement
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -144,7 +146,8 @@ func TestATakeoverUsesASickWorkerRatherThanOverloadAHealthyOne(t *testing.T) {
 	t.Run("few heavy ones", func(t *testing.T) { crashBesideASickWorker(t, 12, 4, 0.028) })
 }
 
-func TestALightRoomLeavesASickWorkerThoughTheOthersPeopleAreHeavy(t *testing.T) {
+// mixedFleet has a hall of light people, and ten rooms of heavy ones.
+func mixedFleet(t *testing.T) *fleet {
 	f := newFleet(t, 3)
 	f.create("hall", 82, 0)
 	f.populate(10, 4)
@@ -159,10 +162,32 @@ func TestALightRoomLeavesASickWorkerThoughTheOthersPeopleAreHeavy(t *testing.T) 
 		}
 	}
 	f.run(5 * loadMemory)
+	return f
+}
+
+func TestALightRoomLeavesASickWorkerThoughTheOthersPeopleAreHeavy(t *testing.T) {
+	f := mixedFleet(t)
 	sick := f.owners["hall"]
 	sick.stutters = true
 	if f.run(time.Minute); f.owners["hall"] == sick {
 		t.Error("the hall stays")
+	}
+}
+
+func TestATakeoverInAMixedFleetOverloadsNoHealthyWorker(t *testing.T) {
+	knownbug.Expect(t, "the healthy worker has a load of")
+	f := mixedFleet(t)
+	dead := f.owners["hall"]
+	others := slices.DeleteFunc(slices.Clone(f.members), func(m *member) bool { return m == dead })
+	sick, healthy := others[0], others[1]
+	sick.stutters = true
+	f.emptied(sick)
+	f.run(5 * loadMemory)
+	f.kill(dead)
+	f.emptied(dead)
+	f.run(5 * loadMemory)
+	if load := float32(f.people()[healthy]) * healthy.cost; load > fullLoad {
+		t.Errorf("the healthy worker has a load of %.2f, and the sick one %d rooms", load, f.roomsOn(sick))
 	}
 }
 

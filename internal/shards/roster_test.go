@@ -82,6 +82,8 @@ type move struct {
 	// old is b's address in the flags, and fresh another that answers.
 	old, fresh string
 	oldDials   atomic.Int32
+	// freshSays is the answer at fresh.
+	freshSays atomic.Pointer[clusterpb.NodeState]
 }
 
 func newMove(t *testing.T, s *script) *move {
@@ -89,7 +91,7 @@ func newMove(t *testing.T, s *script) *move {
 	m := &move{script: s, first: s.accept(0), old: s.shards[0].roster.given[1].address, fresh: listener.Addr().String()}
 	go link.Serve(t.Context(), listener, s.serverTLS, func(conn *link.Conn) {
 		for conn.Receive(&clusterpb.ToStore{}) == nil {
-			conn.Send(&clusterpb.FromStore{})
+			conn.Send(&clusterpb.FromStore{Node: m.freshSays.Load()})
 		}
 	})
 	go s.turnAway(1, &m.oldDials)
@@ -111,7 +113,15 @@ func (s *script) turnAway(node int, dials *atomic.Int32) {
 
 // tell has the first node repeat for two seconds that a name is at an address.
 func (m *move) tell(hasQuorum bool, name, address string) {
-	keepAlive(m.first, &clusterpb.NodeState{Name: "a", HasQuorum: hasQuorum, Others: []*clusterpb.NodeAddress{{Name: name, Address: address}}}, 2*time.Second)
+	m.list(hasQuorum, &clusterpb.NodeAddress{Name: name, Address: address})
+}
+
+func (m *move) list(hasQuorum bool, others ...*clusterpb.NodeAddress) {
+	keepAlive(m.first, &clusterpb.NodeState{Name: "a", HasQuorum: hasQuorum, Others: others}, 2*time.Second)
+}
+
+func (m *move) dials(address string) bool {
+	return slices.ContainsFunc(m.shards[0].roster.nodes(), func(n *node) bool { return n.address == address })
 }
 
 func (m *move) dialsOld() bool {
@@ -168,7 +178,7 @@ func TestALearntAddressIsKeptWhileNobodyKnowsBetter(t *testing.T) {
 				m := newMove(t, s)
 				m.tell(true, "b", m.old)
 				m.tell(true, "b", down)
-				if wait(m); !slices.ContainsFunc(s.shards[0].roster.nodes(), func(n *node) bool { return n.address == down }) {
+				if wait(m); !m.dials(down) {
 					t.Error("the only address that b has is forgotten")
 				}
 			})
@@ -187,6 +197,83 @@ func TestAnotherStoreAtAStaleAddressIsNotFollowed(t *testing.T) {
 		}
 		if s.expect("leader"); len(s.events) > 0 {
 			t.Error("it follows another store, while its own leader is prompt")
+		}
+	})
+}
+
+// shrink takes b and c out of the store. The first has stopped, and c goes on with its old list until stop is called.
+func shrink(t *testing.T, s *script) (m *move, removed string, stop func()) {
+	m = newMove(t, s)
+	listener := s.network.Listen()
+	a := &clusterpb.NodeAddress{Name: "a", Address: s.shards[0].roster.given[0].address}
+	b, c := &clusterpb.NodeAddress{Name: "b", Address: m.old}, &clusterpb.NodeAddress{Name: "c", Address: listener.Addr().String()}
+	var stopped atomic.Bool
+	go link.Serve(t.Context(), listener, s.serverTLS, func(conn *link.Conn) {
+		for conn.Receive(&clusterpb.ToStore{}) == nil && !stopped.Load() {
+			conn.Send(&clusterpb.FromStore{Node: &clusterpb.NodeState{Name: "c", Others: []*clusterpb.NodeAddress{a, b}}})
+		}
+		conn.Close()
+	})
+	if m.list(true, b, c); !m.dials(c.Address) {
+		t.Fatal("c is not learnt")
+	}
+	m.tell(true, "d", m.fresh)
+	return m, c.Address, func() { stopped.Store(true) }
+}
+
+// stay has the store keep its list for a time.
+func (m *move) stay(span time.Duration) {
+	for began := time.Now(); time.Since(began) < span; {
+		m.tell(true, "d", m.fresh)
+	}
+}
+
+// The runbook's rule for using such an address again rests on this.
+func TestNoRemovedNodeIsDialledAMinuteAfterAllHaveStopped(t *testing.T) {
+	play(t, func(t *testing.T, s *script) {
+		m, learnt, stop := shrink(t, s)
+		stop()
+		if m.stay(time.Minute); m.dials(m.old) || m.dials(learnt) {
+			t.Errorf("the given address is dialled: %t, and the learnt one: %t", m.dials(m.old), m.dials(learnt))
+		}
+	})
+}
+
+func TestARemovedNodesListKeepsNoAddress(t *testing.T) {
+	knownbug.Expect(t, "on a removed node's word")
+	play(t, func(t *testing.T, s *script) {
+		m, _, _ := shrink(t, s)
+		if m.stay(5 * time.Second); m.dialsOld() {
+			t.Error("an address that the store has left is dialled on a removed node's word")
+		}
+	})
+}
+
+func TestALearntAddressThatTheStoreHasLeftIsDialledNoMore(t *testing.T) {
+	knownbug.Expect(t, "10 s after its node stopped")
+	play(t, func(t *testing.T, s *script) {
+		m, learnt, stop := shrink(t, s)
+		stop()
+		if m.stay(10 * time.Second); m.dials(learnt) {
+			t.Error("an address that the store has left is dialled 10 s after its node stopped")
+		}
+	})
+}
+
+func TestANewNodeIsLearntUnderTheNameThatARenamedOneHad(t *testing.T) {
+	knownbug.Expect(t, "the new b is never dialled")
+	play(t, func(t *testing.T, s *script) {
+		m := newMove(t, s)
+		m.freshSays.Store(&clusterpb.NodeState{Name: "b"})
+		m.tell(true, "b", m.old)
+		m.tell(true, "b", m.fresh)
+		m.freshSays.Store(&clusterpb.NodeState{Name: "c"})
+		m.tell(true, "c", m.fresh)
+		for began := time.Now(); time.Since(began) < 2*forgetAfter; {
+			m.list(true, &clusterpb.NodeAddress{Name: "c", Address: m.fresh}, &clusterpb.NodeAddress{Name: "b", Address: m.old})
+		}
+		if !m.dialsOld() {
+			t.Error("the new b is never dialled")
 		}
 	})
 }

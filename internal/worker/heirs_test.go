@@ -210,3 +210,33 @@ func TestARemovalBeforeALateEraUnderASecondLeaderHolds(t *testing.T) {
 		expect(t, "she is back", d.arrive(ada.again("ada")).attached != nil, false)
 	})
 }
+
+// Her lost meeting has a higher life than the one that ends, so the end seems to have come before her stay.
+func TestAnEndBeforeALateEraHoldsForAStayThatWasLost(t *testing.T) {
+	for name, c := range map[string]struct{ removed, next bool }{
+		"she reopens the room":               {false, false},
+		"she enters the next meeting":        {false, true},
+		"she reopens it past a removal":      {true, false},
+		"she enters the next past a removal": {true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.Expect(t, "she is back")
+			atDesk(t, func(d *desk) {
+				restore := d.backUp()
+				d.arrive(d.asking("bo"))
+				d.admin(`end {}`)
+				ada := d.arrive(d.asking("ada"))
+				restore()
+				if d.arrive(d.asking("newcomer")); c.removed {
+					d.arrive(d.asking("ada"))
+					d.about("ada", `leave {}`)
+				}
+				if d.admin(`end {}`); c.next {
+					d.arrive(d.asking("newcomer"))
+				}
+				d.lateEra()
+				expect(t, "she is back", d.arrive(ada.again("ada")).attached != nil, false)
+			})
+		})
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -352,6 +353,27 @@ func TestADrainLosesNoFrameAndNeedsNoKeyframe(t *testing.T) {
 		}
 		w.require(w.seen["keyframes"] == keyframes && w.seen["rolls"] == 0, "P6", "a drain cost a keyframe or a roll")
 	}, "CAUSE_DRAINED")
+}
+
+// A client that is sent to a worker without its keys fails the schedule.
+func TestADrainAfterRestartsOfMostStoreNodesNeedsNoHandshake(t *testing.T) {
+	drainAfter := func(restarts int) func(*testing.T) {
+		return func(t *testing.T) {
+			if restarts > 3 {
+				knownbug.Expect(t, "finished a handshake whose keys are not in the log")
+			}
+			schedule(t, newestShortBlocks(), func(w *world, r *simRoom) {
+				for range restarts {
+					restoreDisks(w, r)
+					w.run(5 * second)
+				}
+				r.owner().drain()
+				w.run(2 * second)
+			}, "CAUSE_DRAINED")
+		}
+	}
+	t.Run("three", drainAfter(3))
+	t.Run("four", drainAfter(4))
 }
 
 func TestEveryMishapAtEveryStepOfAHandoff(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/webhook"
 	"github.com/lanternwork/lantern/proto/adminpb"
@@ -144,5 +145,27 @@ func TestALogThatKeepsOthersLossesOutlivesItsOwner(t *testing.T) {
 		d.move((*simWorker).kill)
 		a.waitUntil("the notice for all rooms", func() bool { return a.has(":events.lost") })
 		a.waitUntil("the log to go", func() bool { d.w.run(time.Second); return d.claim() == nil })
+	})
+}
+
+// Her ticket is from before the copy, so it starts no era. Only the owner sees that she has read past the log.
+func TestALossThatOnlyAResumeShowsIsAnnounced(t *testing.T) {
+	knownbug.Expect(t, "the loss is announced")
+	atDesk(t, func(d *desk) {
+		a := d.listen(t)
+		ada := d.arrive(d.asking("ada"))
+		restore := d.backUp()
+		d.arrive(d.asking("bo"))
+		resume := ada.ticketed()
+		a.settle(d)
+		restore()
+		d.w.run(6 * time.Second)
+		if code := d.arrive(resume).closed.GetCode(); code != codeRejoin {
+			t.Fatalf("her resume gets %v", code)
+		}
+		d.w.run(2 * tickInterval)
+		a.settle(d)
+		time.Sleep(200 * ms) // A notice for every room is in no room's queue.
+		expect(t, "the loss is announced", a.has("desk:events.lost") || a.has(":events.lost"), true)
 	})
 }

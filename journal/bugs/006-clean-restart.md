@@ -19,3 +19,4 @@ The probes `store/stuck-restart`, `store/link-restart`, `store/busy-restart` and
 **Cost.** One reading of the clock for each sync. Beside a broken link the shard is still down for a second or two after the node has read its disk (1.3 s in the probe). A stop may take 4 s longer if peers hang.
 
 **Left.** A node that has been admitted under a new ID has given up its receipt. If another node fails before it has its vote, the shard waits for that one.
+No fix was tried. `TestCleanRestartWhileAnotherNodeFails` is expected to fail.

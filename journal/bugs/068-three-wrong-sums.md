@@ -21,7 +21,7 @@ The probe was wrong once while the machine was busy. We suspected the rules of [
 
 **Cause.** "As full" meant within 0.05, at every step. A trace showed a steady room's fill swinging from 0.38 to 0.47 every few seconds, and the fill that it had left was often taken on the way up, at 0.34.
 
-**Fix.** The move is judged once. If within 30 s the new worker is heavy beside the old one, the room is the load. It then stays until its worker is at 0.7, and 0.2 above the fill that it left.
+**Fix.** The move is judged once. If within 30 s the new worker is heavy beside the old one, the room is the load. It then stays until its worker is at 0.7, and 0.2 above the fill that it left, or halfway from that fill to 1 if that is less.
 
 **Test.** The two cases with bursts in `TestARoomThatIsItsWorkersWholeLoadStopsMoving` failed before. `TestAWorkerThatBalanceHasFilledShedsRoomsOnceItIsHot` bounds the price. Under the same load the probe is right in eight runs of eight.
 
@@ -29,3 +29,13 @@ The probe was wrong once while the machine was busy. We suspected the rules of [
 
 **Cost.** Small rooms that moved together with a heavy one stay with it. A new leader knows none of this, so the room moves once more. So it does after a burst that passes 0.7:
 on cores so overloaded that clients ran seconds late, three runs of eight had one or two late moves, probably for those two reasons.
+
+## That fix kept a room on a saturated worker
+
+**Found by** a model that tested it, in two runs of two. b017cd2 was right.
+
+**Showed as** loads of 1.00, 0.03 and 0.03 for the 54 s watched, and a join that got `FULL`. A meeting had left a worker at 0.87, and the hall beside it on the next had then started video.
+
+**Cause.** At first the threshold was always 0.2 above the fill that the room had left. No load is over 1, so from 0.8 on it could not be met. Hence the halfway mark.
+
+**Test.** `TestAHeavyRoomMovesAgainOnceItsWorkerIsSaturated` failed without it. The finder's two scripts for balance were right in one run each.

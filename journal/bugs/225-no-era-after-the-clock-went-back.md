@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**Left.** If the nodes compare logs again before that fence commits, they have forgotten why.
+**Left.** If the nodes compare logs again before that fence commits, they have forgotten why, and the fence stays in the log's era.
+No fix was tried. `TestASecondComparisonKeepsTheEraThatLostDisksCalledFor` is expected to fail.

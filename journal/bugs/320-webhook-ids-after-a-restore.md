@@ -2,7 +2,11 @@
 
 **Found by** a model that tried to break the fixes to rooms.
 
-**Showed as** new events with ids below delivered ones, which an app skips, and no `events.lost`. Every disk had been restored, and every server and client had died.
+**Showed as** new events with ids below delivered ones, which an app skips, and no `events.lost`. Every disk had been restored, and every server had died.
+
+We had written that every client must die too. A model that tested webhooks showed otherwise, in four runs of four, and in one on 024a566. A client is a witness only by its ticket.
+If that is from before the copy and she has read past it, her room's owner tells her that changes were lost and has her join again, but tells neither the store nor the app.
+No `events.lost` came in 150 s, and somebody who had left was back in a roster with no webhook. A later ticket that returns late starts an era and brings `events.lost`, after ids have gone back.
 
 **Cause.** An id is an epoch and a position, and the restored log gives out both again. With no witness no era starts.
 
@@ -32,4 +36,6 @@ On real processes a room moved twice, and the site was restarted on an earlier c
 That harms supported cases for the sake of a restore that the manual forbids. The runbook's step after a restore starts an era, whose epochs are higher.
 In each of those runs the event's `time` was later than any before it, so an app can tell it from a repeat.
 
-**Test.** `TestEpochsRiseAfterARestoreThatNobodyWitnessed` is expected to fail.
+**Not tried,** for lack of time: the second finder's hint, that an owner announce a loss when such a client resumes. The app would read the room again, but still skip ids until they pass the old ones.
+
+**Tests.** `TestEpochsRiseAfterARestoreThatNobodyWitnessed` and `TestALossThatOnlyAResumeShowsIsAnnounced` are expected to fail.

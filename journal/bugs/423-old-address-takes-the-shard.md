@@ -20,3 +20,21 @@ Ignoring another store's leader would not have stopped the old machines, whose s
 
 **Left.** An address is still believed if it is used again before every node has the new `--peers`, if a process starts with it after the move, or if `--peers` spells it otherwise. Such an address looks like a node that
 has two spellings, and another store like one that was founded again. The runbook says what to avoid. `TestAnotherStoreAtAStaleAddressIsNotFollowed` is expected to fail.
+
+## Machines that a shrink leaves over. Open
+
+**Found by** a model that tested the fix, within the rule that the runbook then had.
+
+**Showed as** every worker and gateway leaving a healthy shard for an empty one, with 12 people joining again and acknowledged metadata gone. Five nodes had gone back to three, and the two spare machines became part of a new shard.
+Two scenes each failed in three runs of three.
+
+| Scene | Cause | Test that is expected to fail |
+| --- | --- | --- |
+| The spares are converted one after the other | An address is kept while any node lists it, and the second spare still lists the first | `TestARemovedNodesListKeepsNoAddress` |
+| Both were learnt, and are used again 10 s after they stop | A learnt address is dialled until 30 s after it was last named, and removed nodes name each other | `TestALearntAddressThatTheStoreHasLeftIsDialledNoMore` |
+
+**No fix was tried.** The finder had two hints: count only the lists of nodes that one with a quorum still names, and forget a failing learnt node at once by the same test.
+No time was left to have an outsider try to break such a fix. The runbook now says to stop every removed node and wait a minute, which `TestNoRemovedNodeIsDialledAMinuteAfterAllHaveStopped` holds.
+The finder's controls, which stop both spares first or wait 35 s, were right.
+
+The same model showed the cost above on real processes, and the runbook now has that step. It also found [480](480-renamed-node-hides-a-new-one.md).

@@ -1,6 +1,10 @@
 package member
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/lanternwork/lantern/internal/knownbug"
+)
 
 type commit struct{ term, index uint64 }
 
@@ -48,5 +52,31 @@ func TestALogKnowsWhichCommitsItHasLost(t *testing.T) {
 				t.Errorf("%s: includes %+v is not %t", n.cfg.Name, c, want)
 			}
 		}
+	}
+}
+
+// A witness had begun an era that is ahead of the clock. No fence commits between the two comparisons.
+func TestASecondComparisonKeepsTheEraThatLostDisksCalledFor(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "the fence stays in the old era")
+	s := startStore(t, 3)
+	logged, last := s.era()+86400, s.commit().index
+	rises := func() bool {
+		start(s.nodes...)
+		s.await(s.nodes...)
+		var era uint32
+		s.eventually("an era", func() bool {
+			return s.nodes[0].use(func(m *Member) bool { era = m.EraOfFence(logged, last); return true })
+		})
+		return era > logged
+	}
+	kill(s.nodes...)
+	s.nodes[1].setDisk("")
+	s.nodes[2].setDisk("")
+	if !rises() {
+		t.Fatal("losing most disks starts no era")
+	}
+	if kill(s.nodes...); !rises() {
+		t.Error("the fence stays in the old era")
 	}
 }

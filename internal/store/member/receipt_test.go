@@ -1,10 +1,14 @@
 package member
 
 import (
+	"context"
 	"log/slog"
+	"maps"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/lanternwork/lantern/internal/knownbug"
 )
 
 func TestCleanRestartWithANodeDown(t *testing.T) {
@@ -172,4 +176,45 @@ func TestANodeThatIsStoppedAsItResumesLeavesAnotherReceipt(t *testing.T) {
 	})
 	start(n)
 	s.checkWhole(era, keeper, n)
+}
+
+// admit takes a node that has stopped cleanly through Start, up to where it has a new ID and has yet to ask for its vote.
+func (n *testNode) admit() *Member {
+	t, cfg := n.store.t, n.cfg
+	for {
+		data, err := openDataDir(cfg.Data)
+		must(t, err)
+		m := &Member{
+			cfg: cfg, names: slices.Sorted(maps.Keys(cfg.Peers)), log: slog.Default(), data: data,
+			peers: newPeers(cfg.Peers, cfg.Credentials), badSources: map[uint64]bool{},
+		}
+		must(t, m.listen())
+		must(t, m.join(t.Context()))
+		if !m.running().resumed {
+			t.Cleanup(m.release)
+			return m
+		}
+		m.retire(true) // The leader was slow, so it has used its receipt.
+		m.release()
+	}
+}
+
+// Had the other failed a moment sooner, the node would have used its receipt.
+func TestCleanRestartWhileAnotherNodeFails(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "it gets no vote")
+	s := startStore(t, 3)
+	n := s.followers()[0]
+	stopCleanly(n)
+	m := n.admit()
+	kill(s.nodes[slices.IndexFunc(s.nodes, func(other *testNode) bool {
+		return other.use(func(m *Member) bool { return len(m.status().Deposits) == 0 })
+	})])
+	ctx, cancel := context.WithTimeout(t.Context(), 3*admitWithin)
+	defer cancel()
+	if m.watch(ctx, m.settled) != nil {
+		if m.stopRun(); m.becomeVoter(ctx) != nil {
+			t.Error("it gets no vote, and the store has no quorum")
+		}
+	}
 }
