@@ -43,3 +43,17 @@ As at c3bddc3. The second run with the fixes had 1.4% of the CPU stolen during i
 | Packet | Thousands for each CPU-second | 165, 155, 164 | 162, 163, 148 |
 
 Each takeover was 8 to 36 ms slower than the run before it, with 17% more people hit. The other ranges overlap, though the packet path's worst run is 4% below the old build's worst.
+
+## At 7b60415
+
+As at c3bddc3. During the kills, 0.2, 2.4 and 0.4% of the CPU was stolen from the old build, and 0.1, 2.9 and 1.9% from the new.
+
+| Path | Measure | 024a566 | With the fixes |
+| --- | --- | --- | --- |
+| Takeover | Gap, p99, ms | 167, 186, 155 | 163, 204, 201 |
+| | People on the killed worker, on average | 2,370 | 2,690 |
+| Commit | Ack p99 with those kills, ms | 24, 27, 25 | 23, 33, 30 |
+| | Ack p99 at 200,000 changes a second, ms | 26.2, 26.7, 25.2 | 30.7, 26.0, 39.7 |
+| Packet | Thousands for each CPU-second | 166, 161, 164 | 155, 157, 152 |
+
+The packet path is 6% slower at the median, and this time the ranges do not overlap. Neither that nor the peak's 39.7 ms was traced. The second run of kills with the fixes failed its scenario, for one bystander's gap.

@@ -56,3 +56,6 @@ with the first half of the fix alone they ended at loads of 0.90 to 1.38, and no
 
 **At d9e4e08** `full-fleet-kill` passed 22 of 24 runs on an idle machine. One failure was a single `refused_with_quorum`, and neither's text was kept.
 That was probably [a false alarm](440-rejoin-taken-for-a-refusal.md). The other failure is not explained.
+
+**At 11d975f** it passed five of six, with gap p99s of 183, 188, 190, 132, 178 and 203 ms. The second failed, with 10 bystanders hit: those that were printed had a gap of 257 ms on a survivor, 2.6 s after the kill.
+Almost no CPU was stolen in that run, so theft does not explain it. It was not traced, and has no test of its own.
