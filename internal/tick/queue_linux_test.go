@@ -21,6 +21,12 @@ func (f serveFunc) serve() { f() }
 // stopped returns a queue whose jobs wait until the test runs them.
 func stopped() *queue { return newQueue(0) }
 
+// serveAll makes the test a runner. One that ended without being counted would let the next job start another.
+func serveAll(q *queue) {
+	q.runners++
+	q.run()
+}
+
 func TestJobsAreServedOnceInTurnAndEachLineGetsItsShare(t *testing.T) {
 	q, order := stopped(), ""
 	jobs := map[rune]*job{}
@@ -37,7 +43,7 @@ func TestJobsAreServedOnceInTurnAndEachLineGetsItsShare(t *testing.T) {
 		q.add(jobs[name], Link)
 	}
 	q.add(jobs['a'], Bulk)
-	if q.run(); order != "1a2b3c4X5defYZ" {
+	if serveAll(q); order != "1a2b3c4X5defYZ" {
 		t.Errorf("they ran in the order %s", order)
 	}
 }
@@ -52,7 +58,7 @@ func TestWhatMediaWaitsForComesAfterLinksAndAheadOfNearlyAllElse(t *testing.T) {
 	add(Prompt, "p", 2)
 	add(Urgent, "u", 20)
 	add(Link, "L", 1)
-	if q.run(); order != "Luuuuuuuuuuuuuuupuuuuup" {
+	if serveAll(q); order != "Luuuuuuuuuuuuuuupuuuuup" {
 		t.Errorf("they ran in the order %s", order)
 	}
 }
@@ -78,7 +84,7 @@ func TestOnlyAClientsFirstMessageIsUrgent(t *testing.T) {
 		if p.queue.lines[want].first != &c.job {
 			t.Errorf("turn %d has priority %d, want %d", turn, c.job.priority, want)
 		}
-		p.queue.run()
+		serveAll(p.queue)
 		c.notify(unix.EPOLLIN)
 	}
 }
@@ -143,7 +149,7 @@ func TestBehindDialledConnectionsComeFirstAndNewOnesLast(t *testing.T) {
 	if p.allowAccepts(now.Add(acceptAtLeastEvery)); len(p.accepts) != 1 {
 		t.Errorf("after a while behind, %d new connections may come", len(p.accepts))
 	}
-	p.queue.run()
+	serveAll(p.queue)
 	if p.allowAccepts(now); len(accepted.in.wake) == 0 || len(p.accepts) != cap(p.accepts) {
 		t.Errorf("with nobody waiting, %d new connections may come", len(p.accepts))
 	}
