@@ -8,7 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -45,15 +45,17 @@ type Vote struct{ Term, For uint64 }
 type File struct {
 	dir      string
 	appended atomic.Int64
+	// lacksSpare has the next Append reopen the library's log.
+	lacksSpare atomic.Bool
 
 	mu    sync.Mutex
 	terms Terms
 	vote  Vote
 	// trimmed is what the last batch allows.
 	trimmed uint64
-	// wal is nil until the first write.
+	// wal is nil until a write opens it.
 	wal *wal.WAL
-	// last is the last segment as it was verified, or nil for a new log.
+	// last is the last segment as it was verified, or nil for a log that is new or has been written since.
 	last   *outline
 	closed bool
 }
@@ -111,6 +113,11 @@ func (f *File) Size() (size int64) {
 // Append returns once a vote and some entries are on the disk. Each entry replaces any
 // from its index on. After an error the File can only be closed.
 func (f *File) Append(vote Vote, entries []*raftpb.Entry) (err error) {
+	if f.lacksSpare.Swap(false) {
+		if err := f.closeWAL(); err != nil {
+			return err
+		}
+	}
 	f.mu.Lock()
 	w, terms, trimmed, known := f.wal, f.terms, f.trimmed, f.vote
 	f.mu.Unlock()
@@ -139,16 +146,25 @@ func (f *File) Append(vote Vote, entries []*raftpb.Entry) (err error) {
 	return err
 }
 
+// EnsureSpare is for when the disk has space. The library makes each segment ahead
+// of need. If it cannot, it never tries again, and fails the write that needs it.
+func (f *File) EnsureSpare() {
+	f.lacksSpare.Store(!slices.ContainsFunc(spares(f.dir), func(path string) bool {
+		info, err := os.Stat(path)
+		return err == nil && info.Size() >= wal.SegmentSizeBytes
+	}))
+}
+
 // reopen prepares a verified log for writing.
 func (f *File) reopen() (*wal.WAL, error) {
 	if f.last != nil {
 		if err := f.last.rewrite(); err != nil {
 			return nil, err
 		}
+		f.last = nil
 	}
 	// The library would take what a crash left in these for empty space.
-	unused, _ := filepath.Glob(filepath.Join(f.dir, "*.tmp"))
-	for _, path := range unused {
+	for _, path := range spares(f.dir) {
 		if err := os.Remove(path); err != nil {
 			return nil, err
 		}
@@ -200,10 +216,18 @@ func (f *File) Trim(through uint64) error {
 // Close follows the last Append and Trim. Cursors that are open go on working.
 func (f *File) Close() {
 	f.mu.Lock()
-	w := f.wal
-	f.wal, f.closed = nil, true
+	f.closed = true
 	f.mu.Unlock()
-	if w != nil {
-		_ = w.Close() // All that counts has been synced.
+	_ = f.closeWAL() // All that counts has been synced.
+}
+
+func (f *File) closeWAL() error {
+	f.mu.Lock()
+	w := f.wal
+	f.wal = nil
+	f.mu.Unlock()
+	if w == nil {
+		return nil
 	}
+	return w.Close()
 }

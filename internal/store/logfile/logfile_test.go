@@ -67,7 +67,8 @@ func TestLogMatchesASlice(t *testing.T) {
 				committed = len(want)
 				check(f.Trim(trimmed))
 			},
-			"reopen": func(*rapid.T) { f.Close(); f = must(Open(dir)) },
+			"reopen":         func(*rapid.T) { f.Close(); f = must(Open(dir)) },
+			"lose the spare": func(*rapid.T) { f.lacksSpare.Store(true) },
 			"": func(t *rapid.T) {
 				from := rapid.Uint64Range(trimmed+1, uint64(len(want))).Draw(t, "from")
 				if got := readAll(f, from); !slices.EqualFunc(got, want[from-1:], func(a, b *raftpb.Entry) bool { return proto.Equal(a, b) }) {

@@ -32,6 +32,12 @@ func listSegments(dir string) (segments []segment, err error) {
 	return segments, err
 }
 
+// spares returns the files that the library has made for segments to come.
+func spares(dir string) []string {
+	paths, _ := filepath.Glob(filepath.Join(dir, "*.tmp"))
+	return paths
+}
+
 // segmentOf returns the segment from which to read for an entry, or -1. All later ones were begun after it was written.
 func segmentOf(segments []segment, index uint64) int {
 	for i, s := range slices.Backward(segments) {

@@ -106,3 +106,43 @@ func TestANodeThatCannotJoinForItsFullDiskSaysSo(t *testing.T) {
 	start(n)
 	s.eventually("it names its disk", said.Load)
 }
+
+func TestADiskThatWasFullFailsNoLaterWrite(t *testing.T) {
+	if !disktest.MayMount(t) {
+		return
+	}
+	s, n := startWithASmallDisk(t)
+	s.write(1)
+	segments := func() int {
+		paths, _ := filepath.Glob(filepath.Join(n.logDir(), "*.wal"))
+		return len(paths)
+	}
+	spareSize := func() int64 {
+		paths, _ := filepath.Glob(filepath.Join(n.logDir(), "*.tmp"))
+		if len(paths) == 1 {
+			if info, err := os.Stat(paths[0]); err == nil {
+				return info.Size()
+			}
+		}
+		return -1
+	}
+	s.eventually("a spare segment", func() bool { return spareSize() > 0 })
+	runs := n.runs.Load()
+
+	// That leaves space for a batch past a segment's end, and none for the next spare.
+	slack := filepath.Join(n.cfg.Data, "slack")
+	must(t, os.WriteFile(slack, make([]byte, 512<<10), 0o600))
+	free := disktest.Fill(t, n.cfg.Data)
+	must(t, os.Remove(slack))
+	for first := segments(); segments() == first; {
+		s.appendBatches(1, 8<<10)
+	}
+	s.eventually("an empty spare", func() bool { return spareSize() == 0 })
+	free()
+
+	s.eventually("a new spare", func() bool { return s.tryWrite() && spareSize() > 0 })
+	s.appendBatches(64, 32<<10)
+	if s.checkWhole(s.era(), s.nodes...); n.runs.Load() != runs {
+		t.Error("the node started over")
+	}
+}

@@ -54,11 +54,13 @@ func verify(at replication.Status) error {
 	})
 }
 
-// tendDisk measures the disk, and checks the stamp and keeps its holders up to date, until ctx ends. The log
-// needs no such check: it turns over in two minutes, and whatever reads it verifies it.
+// tendDisk measures the disk, sees to a spare segment, and checks the stamp and keeps its holders up to date, until ctx ends.
+// The log needs no such check: it turns over in two minutes, and whatever reads it verifies it.
 func (m *Member) tendDisk(ctx context.Context, r *run) {
 	for ; ctx.Err() == nil; pause(ctx, time.Second) {
-		m.measureDisk(r)
+		if m.measureDisk(r); m.data.checkSpace(0) == nil {
+			r.Status().File.EnsureSpare()
+		}
 		err := m.data.reviseHolders(func(earlier []string) []string { return holders(earlier, r.Status().Members, m.names) })
 		if errors.Is(err, logfile.ErrDamaged) {
 			m.ReportDamage(err)
