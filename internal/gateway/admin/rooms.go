@@ -237,7 +237,7 @@ func (cfg Config) ask(ctx context.Context, room string, m *clusterpb.ToStore) (*
 	case reply.GetFailure() == clusterpb.Reply_FAILURE_NOT_FOUND:
 		return nil, ErrNoRoom
 	case reply.GetFailure() == clusterpb.Reply_FAILURE_FULL:
-		return nil, refusal(signalpb.Error_CODE_FULL, "no worker has room for another meeting")
+		return nil, refusal(signalpb.Error_CODE_FULL, "the cluster has no room for another meeting")
 	}
 	return reply, nil
 }

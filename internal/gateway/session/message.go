@@ -24,7 +24,7 @@ func Failure(code signalpb.Error_Code, format string, args ...any) *signalpb.Err
 
 // FleetFull is the answer to whoever would start a meeting that the store cannot place.
 func FleetFull() *signalpb.Error {
-	return Failure(signalpb.Error_CODE_FULL, "no worker has room for another meeting")
+	return Failure(signalpb.Error_CODE_FULL, "the cluster has no room for another meeting")
 }
 
 func gone() *signalpb.Error { return Failure(signalpb.Error_CODE_GONE, "the room has ended") }
