@@ -44,6 +44,8 @@ type network struct {
 	tracing sync.Mutex
 	// traced is when traceIsolated last began a look-up.
 	traced time.Time
+	// sockets lists a process's, or all for 0. While others come and go, it skips one now and then.
+	sockets func(kind string, pid int32) ([]sockets.ConnectionStat, error)
 }
 
 // ends are a link's ports as its dialler sees them.
@@ -64,7 +66,7 @@ type relay struct {
 
 func newNetwork() *network {
 	n := &network{links: map[ends]*relay{}, isolated: map[*Process]isolation{}, senders: map[netip.AddrPort]*Process{}}
-	n.changed.L = &n.mu
+	n.changed.L, n.sockets = &n.mu, sockets.ConnectionsPidWithoutUids
 	return n
 }
 
@@ -144,7 +146,7 @@ func (n *network) trace(processes ...*Process) error {
 	} else if len(running) > 1 {
 		only = 0 // One look at every process's sockets is quicker than several at one's.
 	}
-	open, err := sockets.ConnectionsPidWithoutUids("tcp4", only)
+	open, err := n.sockets("tcp4", only)
 	n.set(func() {
 		for _, socket := range open {
 			link := n.links[ends{uint16(socket.Laddr.Port), uint16(socket.Raddr.Port)}]
@@ -193,6 +195,7 @@ func (n *network) serve(near net.Conn, link *relay, behind netip.AddrPort) {
 	defer n.set(func() { delete(n.links, key) })
 	if suspect {
 		n.traceIsolated()
+		go n.traceIsolated() // For a link that the first look skipped.
 	}
 	n.await(link)
 	splice(near, behind, func() { n.await(link) })
