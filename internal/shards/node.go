@@ -36,10 +36,11 @@ type node struct {
 	address string
 	// learnt means that the address came from the store.
 	learnt bool
-	// The roster's lock guards what it last said of itself and the others, and whether the last dial failed.
+	// The roster's lock guards what it last said of itself and the others, whether the last dial failed, and whether the store has removed it.
 	name    string
 	others  []*clusterpb.NodeAddress
 	failing bool
+	removed bool
 	conn    atomic.Pointer[link.Conn]
 	// hasQuorum is the node's last word, and counts while its link is not quiet.
 	hasQuorum atomic.Bool

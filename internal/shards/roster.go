@@ -27,14 +27,15 @@ type roster struct {
 
 	mu sync.Mutex
 	// current has the given nodes whose addresses the store has not given up.
-	current []*givenNode
+	current []*contact
 	learnt  map[string]*learntNode
 	// ctx and links are those of the present connection. The ctx is nil if there is none.
 	ctx   context.Context
 	links sync.WaitGroup
 }
 
-type givenNode struct {
+// contact is a node that is being dialled.
+type contact struct {
 	*node
 	// listedAs is the name for which the store last gave this very address, if it ever has, and names has all that it had then.
 	listedAs string
@@ -43,9 +44,8 @@ type givenNode struct {
 }
 
 type learntNode struct {
-	*node
+	contact
 	began, named time.Time
-	hangUp       context.CancelFunc
 }
 
 func (r *roster) nodes() []*node { return *r.all.Load() }
@@ -55,7 +55,7 @@ func (r *roster) connect(ctx context.Context) {
 	r.mu.Lock()
 	r.ctx, r.current, r.learnt = ctx, nil, map[string]*learntNode{}
 	for _, n := range r.given {
-		r.current = append(r.current, &givenNode{node: n, hangUp: r.keep(n)})
+		r.current = append(r.current, &contact{node: n, hangUp: r.keep(n)})
 	}
 	r.publish()
 	r.mu.Unlock()
@@ -104,7 +104,11 @@ func (r *roster) follow(from *node) {
 	if r.ctx == nil {
 		return
 	}
-	r.retire(from)
+	r.markRemoved()
+	if r.retire(from); from.removed {
+		return
+	}
+	r.rename(from)
 	// The flags may give a node under another address than the store does. Until each
 	// has said its name or failed to, only a longer list shows that one is missing.
 	missing := len(from.others) >= len(r.given) || !r.gives("")
@@ -114,26 +118,37 @@ func (r *roster) follow(from *node) {
 			known.named = time.Now()
 		case !missing || other.GetAddress() == "" || r.gives(other.GetName()) || r.dials(other.GetAddress()):
 		case known == nil || known.failing && time.Since(known.began) > relearnAfter:
-			r.learn(from.shard, other)
+			r.learn(from, other)
 		}
 	}
 	for name, n := range r.learnt {
-		if r.gives(name) || len(from.others) > 0 && time.Since(n.named) > forgetAfter && n.failing {
+		if r.gives(name) || len(from.others) > 0 && time.Since(n.named) > forgetAfter && n.failsBeside(from) {
 			r.forget(name)
 		}
 	}
 }
 
-// retire stops dialling the given addresses that a node shows the store to have left. Whatever answers
+// markRemoved finds the nodes that still run with the list of a store that no longer names them.
+// The mark outlasts an outage, or such a list would then bring back the addresses that the store has left.
+func (r *roster) markRemoved() {
+	for _, n := range r.nodes() {
+		named, disowned := false, false
+		for _, other := range r.nodes() {
+			if other.speaksForStore() {
+				named = named || other == n || other.lists(n.name)
+				disowned = disowned || n.lists(other.name)
+			}
+		}
+		n.removed = !named && (disowned || n.removed)
+	}
+}
+
+// retire stops dialling the addresses that a node shows the store to have left. Whatever answers
 // there later is another store or a replaced node. If the store goes back to one, that is learnt like any other.
 func (r *roster) retire(from *node) {
 	before := len(r.current)
-	r.current = slices.DeleteFunc(r.current, func(g *givenNode) bool {
-		if name := from.nameAt(g.address); name != "" {
-			g.listedAs, g.names = name, from.names()
-		}
-		if !g.failing || !slices.Contains(g.names, from.name) || !from.displaces(g.listedAs) ||
-			slices.ContainsFunc(r.nodes(), func(n *node) bool { return n.nameAt(g.address) != "" }) {
+	r.current = slices.DeleteFunc(r.current, func(g *contact) bool {
+		if g.note(from); !r.hasLeft(g, from) {
 			return false
 		}
 		slog.Info("the store has left an address that --store has", "shard", from.shard.index, "node", g.listedAs, "address", g.address)
@@ -144,6 +159,40 @@ func (r *roster) retire(from *node) {
 	if len(r.current) < before {
 		r.publish()
 	}
+	for name, n := range r.learnt {
+		if n.note(from); r.hasLeft(&n.contact, from) {
+			r.forget(name)
+		}
+	}
+}
+
+// note remembers a list that has this address.
+func (c *contact) note(from *node) {
+	if name := from.nameAt(c.address); name != "" {
+		c.listedAs, c.names = name, from.names()
+	}
+}
+
+// failsBeside reports whether a node's last dial failed, and it is another that speaks.
+// An old link can speak before a dial gets through, and no list has its own node's address.
+func (n *node) failsBeside(speaker *node) bool { return n.failing && n != speaker }
+
+// hasLeft reports whether a node shows the store to have left an address.
+func (r *roster) hasLeft(c *contact, from *node) bool {
+	keeps := func(n *node) bool { return !n.removed && n.nameAt(c.address) != "" }
+	return c.failsBeside(from) && slices.Contains(c.names, from.name) && from.displaces(c.listedAs) && !slices.ContainsFunc(r.nodes(), keeps)
+}
+
+// rename frees a learnt node's name for another, once both it and a list give it a new one.
+func (r *roster) rename(from *node) {
+	for was, n := range r.learnt {
+		taken := r.learnt[n.name]
+		if n.name != was && n.name != "" && n.name == from.nameAt(n.address) && (taken == nil || taken.failing) {
+			r.forget(n.name)
+			delete(r.learnt, was)
+			r.learnt[n.name] = n
+		}
+	}
 }
 
 func (n *node) names() []string {
@@ -153,6 +202,13 @@ func (n *node) names() []string {
 	}
 	return names
 }
+
+func (n *node) lists(name string) bool {
+	return slices.ContainsFunc(n.others, func(o *clusterpb.NodeAddress) bool { return o.GetName() == name })
+}
+
+// speaksForStore reports whether a node has a quorum and a list. A failed dial takes its list away.
+func (n *node) speaksForStore() bool { return n.hasQuorum.Load() && len(n.others) > 0 }
 
 // nameAt returns which of the others a node has at an address, if any.
 func (n *node) nameAt(address string) string {
@@ -165,23 +221,24 @@ func (n *node) nameAt(address string) string {
 // displaces reports whether a node's list, in lacking an address, shows that a name has left it. One that has restarted has none for a peer that is down.
 func (n *node) displaces(name string) bool {
 	unheard := func(o *clusterpb.NodeAddress) bool { return o.GetName() == name && o.GetAddress() == "" }
-	return n.hasQuorum.Load() && len(n.others) > 0 && !slices.ContainsFunc(n.others, unheard)
+	return n.speaksForStore() && !slices.ContainsFunc(n.others, unheard)
 }
 
 // gives reports whether the flags have an address for a name that has not stopped working.
 func (r *roster) gives(name string) bool {
-	return slices.ContainsFunc(r.current, func(n *givenNode) bool { return n.name == name && !n.failing })
+	return slices.ContainsFunc(r.current, func(n *contact) bool { return n.name == name && !n.failing })
 }
 
 func (r *roster) dials(address string) bool {
 	return slices.ContainsFunc(r.nodes(), func(n *node) bool { return n.address == address })
 }
 
-func (r *roster) learn(s *shard, other *clusterpb.NodeAddress) {
-	slog.Info("the store has a node that --store lacks", "shard", s.index, "node", other.GetName(), "address", other.GetAddress())
+func (r *roster) learn(from *node, other *clusterpb.NodeAddress) {
+	slog.Info("the store has a node that --store lacks", "shard", from.shard.index, "node", other.GetName(), "address", other.GetAddress())
 	r.forget(other.GetName())
-	n := &node{shard: s, address: other.GetAddress(), learnt: true}
-	r.learnt[other.GetName()] = &learntNode{n, time.Now(), time.Now(), r.keep(n)}
+	n := &node{shard: from.shard, address: other.GetAddress(), learnt: true}
+	r.learnt[other.GetName()] = &learntNode{contact{node: n, hangUp: r.keep(n)}, time.Now(), time.Now()}
+	r.learnt[other.GetName()].note(from)
 	r.publish()
 }
 

@@ -167,6 +167,15 @@ func TestALearntAddressIsKeptWhileNobodyKnowsBetter(t *testing.T) {
 			go m.turnAway(0, new(atomic.Int32))
 			time.Sleep(outage)
 		},
+		"the other has a quorum, and has not heard it": func(m *move) {
+			for began := time.Now(); time.Since(began) < outage; {
+				m.tell(true, "b", "")
+			}
+		},
+		"one without a quorum lacks it": func(m *move) { m.tell(false, "c", "") },
+		"another store lacks it": func(m *move) {
+			keepAlive(m.first, &clusterpb.NodeState{Name: "x", HasQuorum: true, Others: []*clusterpb.NodeAddress{{Name: "y"}}}, 2*time.Second)
+		},
 		"the other has restarted": func(m *move) {
 			for began := time.Now(); time.Since(began) < outage; {
 				m.tell(false, "b", "")
@@ -186,6 +195,29 @@ func TestALearntAddressIsKeptWhileNobodyKnowsBetter(t *testing.T) {
 	}
 }
 
+// When a partition heals, a node's old link can speak before a dial has got through. No list has its own address.
+func TestANodeIsNotDroppedOnItsOwnWord(t *testing.T) {
+	for name, learnt := range map[string]bool{"given": false, "learnt": true} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(t *testing.T, s *script) {
+				m, r := newMove(t, s), &s.shards[0].roster
+				address := m.old
+				if learnt {
+					address = "192.0.2.1:7000"
+				}
+				m.tell(true, "b", address)
+				m.first.Close()
+				go m.turnAway(0, new(atomic.Int32))
+				time.Sleep(forgetAfter + 2*time.Second)
+				b := r.nodes()[slices.IndexFunc(r.nodes(), func(n *node) bool { return n.address == address })]
+				if b.hear(&clusterpb.NodeState{Name: "b", HasQuorum: true, Others: []*clusterpb.NodeAddress{{Name: "a", Address: r.given[0].address}}}); !m.dials(address) {
+					t.Error("the only node within reach is dropped")
+				}
+			})
+		})
+	}
+}
+
 // The flags were out of date when the process started, so the store never listed their second address.
 func TestAnotherStoreAtAStaleAddressIsNotFollowed(t *testing.T) {
 	knownbug.Expect(t, "follows another store")
@@ -197,6 +229,27 @@ func TestAnotherStoreAtAStaleAddressIsNotFollowed(t *testing.T) {
 		}
 		if s.expect("leader"); len(s.events) > 0 {
 			t.Error("it follows another store, while its own leader is prompt")
+		}
+	})
+}
+
+// Neither store can be told to be the right one, so a process must not hold on to the one that it has.
+func TestAProcessThatStartsInAnOutageLeavesAnotherStoreForItsOwn(t *testing.T) {
+	play(t, func(t *testing.T, s *script) {
+		beat := func(conn *link.Conn, store, term uint64) {
+			conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_LeaderHeartbeat{LeaderHeartbeat: &clusterpb.LeaderHeartbeat{Store: store, Term: term}}})
+		}
+		own, other := s.accept(0), s.accept(1)
+		for tick := range 100 {
+			if beat(other, 2, 1); tick < 50 {
+				own.Send(&clusterpb.FromStore{})
+			} else {
+				beat(own, 1, 2)
+			}
+			time.Sleep(200 * time.Millisecond)
+		}
+		if term := s.History(0); term != 2 {
+			t.Errorf("it stays with the other store, in term %d", term)
 		}
 	})
 }
@@ -240,7 +293,6 @@ func TestNoRemovedNodeIsDialledAMinuteAfterAllHaveStopped(t *testing.T) {
 }
 
 func TestARemovedNodesListKeepsNoAddress(t *testing.T) {
-	knownbug.Expect(t, "on a removed node's word")
 	play(t, func(t *testing.T, s *script) {
 		m, _, _ := shrink(t, s)
 		if m.stay(5 * time.Second); m.dialsOld() {
@@ -249,8 +301,37 @@ func TestARemovedNodesListKeepsNoAddress(t *testing.T) {
 	})
 }
 
+func TestARemovedNodesListBringsNoAddressBackInAnOutage(t *testing.T) {
+	play(t, func(t *testing.T, s *script) {
+		m, _, _ := shrink(t, s)
+		m.stay(5 * time.Second)
+		m.first.Close()
+		go m.turnAway(0, new(atomic.Int32))
+		if time.Sleep(5 * time.Second); m.dialsOld() || !m.dials(m.fresh) {
+			t.Errorf("the address that was left is dialled: %t, and the store's own: %t", m.dials(m.old), m.dials(m.fresh))
+		}
+	})
+}
+
+// The store may be recovered or founded again from a machine that it had removed.
+func TestARemovedNodeIsBelievedOnceItHasAQuorum(t *testing.T) {
+	play(t, func(t *testing.T, s *script) {
+		const next = "192.0.2.1:7000"
+		m := newMove(t, s)
+		a := &clusterpb.NodeAddress{Name: "a", Address: s.shards[0].roster.given[0].address}
+		m.freshSays.Store(&clusterpb.NodeState{Name: "c", Others: []*clusterpb.NodeAddress{a}})
+		m.tell(true, "c", m.fresh)
+		m.tell(true, "b", m.old)
+		m.first.Close()
+		go m.turnAway(0, new(atomic.Int32))
+		m.freshSays.Store(&clusterpb.NodeState{Name: "c", HasQuorum: true, Others: []*clusterpb.NodeAddress{{Name: "d", Address: next}}})
+		if time.Sleep(2 * time.Second); !m.dials(next) {
+			t.Error("the store's new node is not dialled")
+		}
+	})
+}
+
 func TestALearntAddressThatTheStoreHasLeftIsDialledNoMore(t *testing.T) {
-	knownbug.Expect(t, "10 s after its node stopped")
 	play(t, func(t *testing.T, s *script) {
 		m, learnt, stop := shrink(t, s)
 		stop()
@@ -261,7 +342,6 @@ func TestALearntAddressThatTheStoreHasLeftIsDialledNoMore(t *testing.T) {
 }
 
 func TestANewNodeIsLearntUnderTheNameThatARenamedOneHad(t *testing.T) {
-	knownbug.Expect(t, "the new b is never dialled")
 	play(t, func(t *testing.T, s *script) {
 		m := newMove(t, s)
 		m.freshSays.Store(&clusterpb.NodeState{Name: "b"})
