@@ -5,7 +5,7 @@ import { Error_Code, TransportSchema } from "./gen/signalpb/room_pb.js";
 import { ClientMessageSchema, ServerMessageSchema, Waiting_Reason } from "./gen/signalpb/signal_pb.js";
 import { Session, type Stay } from "./session.js";
 import { signalUrl } from "./socket.js";
-import { lastBackoffMs } from "./timing.js";
+import { dialTimeoutMs, lastBackoffMs } from "./timing.js";
 
 /** Stands in for the browser's WebSocket, and plays the gateway. */
 class Wire {
@@ -482,6 +482,55 @@ describe("after failures at a gateway's path, Firefox", () => {
     session.close(gone("left"));
     setUp([url]);
     expect(Wire.newest.url).not.toBe(url);
+  });
+});
+
+/**
+ * Leaves dials unanswered for some time, and returns how long after that the client has a connection, up to a minute.
+ * A dial that is closed keeps its connection, as in Firefox, and none gets through while `limit` are kept.
+ */
+function hangDials(host: string, ms: number, limit: number): number {
+  const { session } = seat([signalUrl(`wss://${host}`)]);
+  const end = performance.now() + ms;
+  let kept = 0;
+  class Dial extends Wire {
+    constructor(url: string) {
+      const answered = performance.now() >= end && kept < limit;
+      if (!answered) kept++;
+      Wire.dialsMs = [answered ? 100 : never];
+      super(url);
+    }
+  }
+  vi.stubGlobal("WebSocket", Dial);
+  Wire.newest.onclose?.();
+  vi.advanceTimersByTime(ms);
+  const greeted = () => Wire.newest instanceof Dial && Wire.newest.heard.length > 0;
+  while (!greeted() && performance.now() < end + 60_000) vi.advanceTimersByTime(10);
+  session.close(gone("left"));
+  return performance.now() - end;
+}
+
+describe("after dials that nobody answered, Firefox", () => {
+  beforeEach(() => {
+    vi.stubGlobal("navigator", { userAgent: "Firefox/153" });
+    const random = vi.spyOn(Math, "random").mockReturnValue(0.5);
+    onTestFinished(() => {
+      random.mockRestore();
+      vi.unstubAllGlobals();
+    });
+  });
+
+  test("is back at the next dial if the outage was short", () => {
+    expect(hangDials("short.example", 2000, 6)).toBeLessThan(1000);
+  });
+
+  test("would be back within a dial's time if it had connections to spare", () => {
+    expect(hangDials("spare.example", 20_000, 200)).toBeLessThan(dialTimeoutMs);
+  });
+
+  // journal/bugs/500-firefox-runs-out-of-connections.md
+  test.fails("is back as soon with its six connections to a server", () => {
+    expect(hangDials("six.example", 20_000, 6)).toBeLessThan(dialTimeoutMs);
   });
 });
 
