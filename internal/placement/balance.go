@@ -17,6 +17,8 @@ const (
 	warmFill = 0.3
 	hotFill  = 0.7
 	hotGap   = 0.2
+	// loadSwing is how much the load of a steady, heavy room varies.
+	loadSwing = 0.05
 	// waveQuiet is how long after a drain only hot workers shed rooms. Evening
 	// out a rolling upgrade would send rooms back to workers that are next to go.
 	waveQuiet = 30 * time.Second
@@ -85,7 +87,7 @@ func (p *Placer) shed(from *worker, lightest float64, mayMove time.Time) {
 	narrows := func(r *room) bool {
 		after := p.fill(from, -r.weight())
 		// A steady room's load swings too, so only a hot worker that is far fuller is worth another try. No load is over 1.
-		isLoad := r.broughtLoad && p.fill(from, 0) <= max(hotFill, r.leftFill+min(hotGap, max(1-r.leftFill, 0)/2))
+		isLoad := r.broughtLoad && p.fill(from, 0) <= max(hotFill, r.leftFill+min(max((1-r.leftFill)/2, loadSwing), hotGap))
 		return r != anchor && !isLoad && !r.Ended && !r.quarantined && r.balancedAt.Before(mayMove) && after-lightest >= p.fill(from, 0)-after
 	}
 	r := p.largest(from, restTime, func(r *room) bool { return r.seats() <= smallRoom && narrows(r) })

@@ -325,6 +325,15 @@ func TestARoomThatIsItsWorkersWholeLoadStopsMoving(t *testing.T) {
 	}
 }
 
+func TestARoomThatAllButSaturatesAnyWorkerStopsMoving(t *testing.T) {
+	load := float32(0.96)
+	f := videoFleet(t, func(time.Time) float32 { return load })
+	f.run(time.Minute)
+	load = 0.995
+	f.run(time.Minute)
+	f.expectCalm()
+}
+
 func TestAHeavyRoomMovesAgainOnceItsWorkerIsSaturated(t *testing.T) {
 	load := float32(0.85)
 	f := videoFleet(t, func(time.Time) float32 { return load })

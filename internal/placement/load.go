@@ -194,8 +194,11 @@ func (w *worker) loadWith(people int, intensity float64) float64 {
 // overloads reports whether a room would bring a worker that has other people to maxLoad.
 func (p *Placer) overloads(r *room, w *worker) bool {
 	others := w.participants + w.elsewhere
-	// However heavy the fleet's other people are, the room costs no more than all that its owner carries.
-	seats := min(p.busyIntensity*float64(r.present()), r.owner.load*float64(r.owner.capacity()))
+	seats := p.busyIntensity * float64(r.present())
+	// The room costs no more than all that its owner carries. One that has failed may not have reported that yet.
+	if r.owner.failed == "" {
+		seats = min(seats, r.owner.load*float64(r.owner.capacity()))
+	}
 	heavy := w.loadWith(others, p.busyIntensity) + seats/float64(w.capacity())
 	return others > 0 && max(w.loadWith(others+r.present(), p.intensity), heavy) >= maxLoad
 }

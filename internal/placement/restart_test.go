@@ -42,6 +42,25 @@ func crashBesideARestartedWorker(t *testing.T, people int, cost float64) {
 	}
 }
 
+func TestARoomIsNotCheapBecauseItsOwnerDiedBeforeItsLoadShowed(t *testing.T) {
+	const people, cost = 11, 0.047
+	f := youngFleet(t, 0)
+	f.restart(f.members[0], time.Second)
+	f.setCost(cost)
+	f.create("old", people, 0)
+	f.run(8 * time.Second)
+	f.create("rush", people, 0)
+	f.run(100 * time.Millisecond)
+	dead := f.owners["rush"]
+	if dead == f.owners["old"] {
+		t.Fatal("the rooms began on one worker")
+	}
+	f.kill(dead)
+	if f.emptied(dead); f.owners["rush"] == f.owners["old"] {
+		t.Errorf("one worker has a load of %.2f, and another no room", 2*people*cost)
+	}
+}
+
 func TestACrashLetsInNoCrowdThatWasBeingRefusedRooms(t *testing.T) {
 	f := youngFleet(t, 1500)
 	if f.create("before", 10, 0) {

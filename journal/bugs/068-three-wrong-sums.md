@@ -39,3 +39,13 @@ on cores so overloaded that clients ran seconds late, three runs of eight had on
 **Cause.** At first the threshold was always 0.2 above the fill that the room had left. No load is over 1, so from 0.8 on it could not be met. Hence the halfway mark.
 
 **Test.** `TestAHeavyRoomMovesAgainOnceItsWorkerIsSaturated` failed without it. The finder's two scripts for balance were right in one run each.
+
+## The halfway mark brought the moves back
+
+**Found by** a model that tested it, in three runs of three, with a room that loads any worker to 0.95 or more. It moved 4 or 5 times in 240 s, and once before that mark.
+
+**Cause.** Near a full load the margin shrinks to nothing, so noise passed it.
+
+**Fix.** The margin is at least 0.05. So a room that left a worker at 0.95 or more is not tried again, and that worker's other rooms must go.
+
+**Test.** `TestARoomThatAllButSaturatesAnyWorkerStopsMoving` failed before.

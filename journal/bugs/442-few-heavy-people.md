@@ -25,3 +25,13 @@ The finder's probe was wrong in five runs of five, and is right in four of four,
 **Test.** `TestALightRoomLeavesASickWorkerThoughTheOthersPeopleAreHeavy` failed without the cap. The finder's script was right in the one run that it had since.
 
 **Open.** A takeover in such a fleet is still wrong: see [482](482-takeover-in-a-mixed-fleet.md).
+
+## The cap made a dead owner's room cheap
+
+**Found by** a model that tested the cap, in three runs of three. The commit before it was right.
+
+**Showed as** a healthy worker at 1.00 for over a minute, beside a restarted one that stayed empty. The room's owner had been killed within half a second of a rush, when its smoothed load was 0.02 to 0.2 and its real one 0.52.
+
+**Fix.** The cap holds only while the owner lives. It was needed for planned moves off a sick worker, and had not helped 482.
+
+**Test.** `TestARoomIsNotCheapBecauseItsOwnerDiedBeforeItsLoadShowed` saw a load of 1.03.

@@ -6,7 +6,7 @@
 The third worker had been killed while the sick one was empty. b017cd2 put all eleven rooms on the healthy worker, at 1.00.
 
 **Cause,** by reading. The placer knows the load of workers, and not of rooms. It prices everybody at the fleet's mean, which is too high for the hall and too low for the meetings.
-The cap is the dead worker's whole load, which included meetings.
+A cap at the dead worker's whole load did not help, since that included meetings.
 
 **No fix was tried** beyond that cap, for lack of time.
 
