@@ -268,6 +268,7 @@ func (l *Loop) receive(d udp.Datagram) {
 		return
 	}
 	l.heard = l.now
+	p.received++
 	p.partition.burden.packets++
 	switch first := d.Data[0]; {
 	case first >= 128 && first < 192:

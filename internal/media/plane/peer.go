@@ -20,6 +20,8 @@ type peer struct {
 	handle *Peer
 	// heard is what the handle was last told.
 	heard time.Duration
+	// received counts its datagrams in this load window.
+	received int
 
 	// path is where to send. A client takes datagrams only from the address that it
 	// sent to (RFC 8445 section 7.2.5.2.1), so that is part of it.

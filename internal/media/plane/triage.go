@@ -94,6 +94,7 @@ func (t *triage) observe(partitions []*partition, w window) {
 			behind = w.behind
 		}
 		next := func(steps int) int { return part.media.NextShed(max(steps, t.shedder.steps)) }
+		part.burden.packets -= part.takeFloods(w)
 		shedding = part.burden.observe(int(part.handle.roomPeople.Load()), behind, why, w, next) || shedding
 		if part.burden.shedder.shed == w.end && why != everyone {
 			t.singled = w.end
@@ -146,6 +147,17 @@ func nextShed(partitions []*partition, steps int) int {
 		next = min(next, part.media.NextShed(steps))
 	}
 	return next
+}
+
+// takeFloods returns how many datagrams its people have sent in a window beyond their own shares of
+// the cap. Shedding the others' video would stop none of those.
+func (part *partition) takeFloods(w window) (excess int) {
+	share := int(maxRoomRate * w.length.Seconds())
+	for _, p := range part.peers {
+		excess += max(p.received-share, 0)
+		p.received = 0
+	}
+	return excess
 }
 
 // observe ends a partition's window, with the share of it that it must answer for the loop's

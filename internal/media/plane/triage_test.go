@@ -34,6 +34,8 @@ type slowLoop struct {
 	overflows uint32
 	meetings  []*meeting
 	byPort    []*meeting
+	// junk is how many datagrams each host sends a second, besides her media.
+	junk int
 }
 
 type meeting struct {
@@ -117,6 +119,9 @@ func (s *slowLoop) capture(m *meeting) {
 			}
 			s.input = append(s.input, udp.Datagram{Data: orPanic(m.seal.EncryptRTP(nil, orPanic(packet.Marshal()), nil)), From: m.host.path.Remote})
 		}
+	}
+	for range time.Duration(s.junk) * frameTime / time.Second {
+		s.input = append(s.input, udp.Datagram{Data: []byte{0xff}, From: m.host.path.Remote})
 	}
 	m.frames++
 }
@@ -231,6 +236,15 @@ func TestARoomOverItsCapShedsOnAnIdleLoop(t *testing.T) {
 	if full := run(maxRoomRate + 10); b.shedder.steps != 1 || full {
 		t.Errorf("over its cap it has %d steps, and the loop is full: %v", b.shedder.steps, full)
 	}
+}
+
+func TestOneSendersFloodDoesNotPutHerRoomOverItsCap(t *testing.T) {
+	s := newSlowLoop()
+	m := s.open(1, 2, 3, false)
+	s.run(time.Second)
+	s.junk = 4 * maxRoomRate
+	s.run(5 * time.Second)
+	expect(t, "her room", m, 0.99, 0.99, 0.99)
 }
 
 // Each room has more video than its share of a pass, so none of them is to blame.
