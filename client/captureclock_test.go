@@ -6,6 +6,7 @@ import (
 
 	"github.com/pion/rtcp"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/media/feedback"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -28,6 +29,21 @@ func TestTheNextTalkerIsNotDatedByTheLeadThatASlotHasKept(t *testing.T) {
 				t.Errorf("her first frame is %v off", off)
 			}
 		})
+	}
+}
+
+func TestSpeechAfterAPauseIsNotDatedByTheLeadThatASlotHasDropped(t *testing.T) {
+	knownbug.Expect(t, "her first frame is")
+	const lead, pause = 200 * time.Millisecond, 3 * time.Second
+	roomTime := time.Duration(time.Now().Unix()) * time.Second
+	frame := func(at time.Duration) *Packet {
+		return &Packet{Origin: Origin{Track: 1}, Timestamp: uint32(at.Milliseconds() * 48)}
+	}
+	var clock captureClock
+	clock.captured(frame(roomTime+lead), 48000, 0)
+	clock.report(frame(roomTime+lead).Timestamp, roomTime, 0)
+	if off := clock.captured(frame(roomTime+pause), 48000, pause).Sub(time.Unix(0, int64(roomTime+pause))); off != 0 {
+		t.Errorf("her first frame is %v off", off)
 	}
 }
 

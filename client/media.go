@@ -47,7 +47,7 @@ type Frame struct {
 	// Timestamp runs at 90 kHz for video and 48 kHz for audio.
 	Timestamp uint32
 	// Captured is when the publisher captured it, on the room's clock, which all tracks
-	// share and which outlasts handoffs. It may step back by some milliseconds at a correction.
+	// share and which outlasts handoffs. It may step at a correction: by some milliseconds, or by more after crashes.
 	Captured  time.Time
 	Keyframe  bool
 	PictureID uint16

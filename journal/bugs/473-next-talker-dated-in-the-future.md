@@ -17,3 +17,15 @@
 **Cost.** Until the next report such a talker is dated late by her uplink's delay.
 
 The finder's script for the roll still says WRONG: no frame is 200 ms ahead, but ten crashes leave 19 to 23 of 2,498 recorded frames 1 ms apart, where there were 30 to 214. That rest is [a lead](../leads/media-and-clients.md).
+
+## Speech after a pause is dated early. Open
+
+**Found by** a model that tested that fix, in the recorder's files. It is older than the fix.
+
+**Showed as** frames dated 70 ms early after two crashes and 208 ms after ten, for up to a second after each pause. With no fault the error was under 7 ms. No frame was lost or doubled.
+
+**Cause,** by reading. A crash gives an audio slot a lead, and a pause drops it. The client goes by the old lead until the next sender report.
+
+**No fix was tried.** The client cannot tell such a frame from one that the network has held up, so the worker would have to send a report ahead of it.
+
+**Test.** `TestSpeechAfterAPauseIsNotDatedByTheLeadThatASlotHasDropped` is expected to fail.
