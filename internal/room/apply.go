@@ -152,7 +152,7 @@ func (s *State) happen(event *signalpb.Event, entry *logpb.Entry) {
 	case *signalpb.Event_Metadata:
 		s.metadata = kind.Metadata.Value
 	case *signalpb.Event_Ended:
-		s.endMeeting(kind.Ended.Reason)
+		s.endMeeting(kind.Ended.Reason, entry.TimeUs)
 	case *signalpb.Event_Moved:
 		s.startMeeting(entry.TimeUs)
 	case *signalpb.Event_Subscribed:

@@ -33,8 +33,9 @@ type succession struct {
 	// interrupted is set from a claim in a new era until the end that it causes is logged.
 	interrupted bool
 	// These are as in logpb.State.
-	first                             Life
-	lostFrom, lostUntil, endedThrough Epoch
+	first                                          Life
+	lostFrom, lostUntil, endedThrough, wholeBefore Epoch
+	endedUs                                        int64
 }
 
 // Life is that of the present meeting, or of the last if it has ended.
@@ -84,20 +85,34 @@ func (s *State) enterEpoch(claim *logpb.Claim) {
 		s.meeting.life, s.meeting.lostUntil, s.meeting.endedThrough = Life(epoch), era, Epoch(claim.EndedThrough)
 		s.meeting.lostFrom = s.meeting.lostBefore(era, time.Duration(claim.TimeUs)*time.Microsecond)
 	case epoch.Era() > s.epoch.Era():
+		if claim.ComparedUs != 0 && s.meeting.endedUs >= claim.ComparedUs {
+			s.meeting.outliveLost(FirstEpoch(epoch.Era()))
+		} else {
+			s.standForLost(Epoch(claim.HeirFrom))
+		}
 		if s.awaitSleepers(claim.TimeUs); !s.meeting.ended {
 			s.noteUnanswered(s.Members(), claim.TimeUs)
-			s.standForLost(Epoch(claim.HeirFrom))
 			s.interrupt(claim)
 		}
 	}
 	s.epoch = epoch
 }
 
+// outliveLost is for a late era that finds an end since the restore. That follows every meeting that was lost, whatever
+// its life, as an end in the era would. A meeting that has begun since has lost nothing.
+func (m *succession) outliveLost(eraStart Epoch) {
+	if m.ended {
+		m.endedIn = eraStart
+	} else {
+		m.wholeBefore = eraStart
+	}
+}
+
 // standForLost has a meeting that a late era finds continue the name's meetings that the restore lost. Those had
 // the epochs between the name's last end and this meeting's start. heirFrom is as in the era's claim.
 func (s *State) standForLost(heirFrom Epoch) {
 	m := &s.meeting
-	if heirFrom == 0 || m.interrupted || s.Continues() || s.settings != nil && !s.Remembers() {
+	if heirFrom == 0 || m.ended || m.interrupted || s.Continues() || s.settings != nil && !s.Remembers() {
 		return
 	}
 	if m.endedIn != 0 {
@@ -141,14 +156,20 @@ func (s *State) interrupt(claim *logpb.Claim) {
 	s.dropEverybody()
 }
 
-func (s *State) endMeeting(reason signalpb.End_Reason) {
-	first, lostFrom, lostUntil := s.firstLife(), s.meeting.lostFrom, s.meeting.lostUntil
+func (s *State) endMeeting(reason signalpb.End_Reason, nowUs int64) {
+	first, last := s.firstLife(), s.meeting
 	s.meeting = succession{life: s.meeting.life, ended: true, endedIn: s.epoch, endReason: reason, endedThrough: s.meeting.endedThrough}
 	if reason != signalpb.End_REASON_STORE_RESET {
 		// The next meeting's first join is decided before that meeting starts.
 		s.formers, s.bygones, s.entrance = nil, bygones{}, entrance{}
+		if reason == signalpb.End_REASON_EMPTY { // Nobody decided that, but the records of removed stays go with it.
+			nowUs = s.removals.lastUs()
+		}
+		if s.Remembers() {
+			s.meeting.endedUs = max(last.endedUs, nowUs)
+		}
 	} else {
-		s.meeting.first, s.meeting.lostFrom, s.meeting.lostUntil = first, lostFrom, lostUntil
+		s.meeting.first, s.meeting.lostFrom, s.meeting.lostUntil, s.meeting.wholeBefore = first, last.lostFrom, last.lostUntil, last.wholeBefore
 	}
 	s.dropEverybody()
 }

@@ -73,7 +73,7 @@ func lowerPeople(state *logpb.State) {
 		}
 	}
 	state.Formers, state.Decided, state.Attended = slices.Concat(state.Decided, state.Formers), nil, nil
-	state.Sleepers, state.Interruptions = nil, nil
+	state.Sleepers, state.Interruptions, state.EndedUs, state.WholeBefore = nil, nil, 0, 0
 	for _, f := range state.Formers {
 		if f.AdminAttributes == nil {
 			f.AdminAttributes = map[string]string{}

@@ -69,12 +69,23 @@ func (s *State) Invites(resume *clusterpb.Resumption, now time.Duration) bool {
 		return false
 	case stay != nil:
 		return !stay.Removed
+	case s.wouldHave(cmp.Or(life, Epoch(resume.Served))):
+		return false
 	// The log had that stay, and has no more of it because something put an end to it. In a lost history an id proves nothing.
 	case !s.servedInLostHistory(resume) && s.gaveOut(resume.Life, resume.Participant):
 		return false
 	}
 	// An older log forgets at a new era who had only timed out.
 	return !s.Remembers() && s.Continues() || !s.Spent(secret) && !s.Outlived(secret)
+}
+
+// wouldHave reports whether the log has every stay under some epoch that the meeting continues.
+func (s *State) wouldHave(epoch Epoch) bool { return epoch != 0 && epoch < s.meeting.wholeBefore }
+
+// disowns reports that a stay was in none of the meetings that go on, though its life may be theirs or higher. Listed says
+// whether the log has the identity's stay with that id, or a later one. It has none of a guest, who must wait again anyway.
+func (s *State) disowns(previous *signalpb.PreviousStay, listed bool) bool {
+	return previous.Participant != 0 && s.wouldHave(Epoch(previous.Life)) && (!listed || Life(previous.Life) != s.firstLife())
 }
 
 // gaveOut reports whether the log had given out an id in a meeting when a new era ended that.
@@ -148,7 +159,7 @@ func (s *State) checkPrevious(identity string, previous *signalpb.PreviousStay, 
 	// A guest has no id. Whoever had been in the meeting, and was not removed, would not have waited.
 	afterWait := order == 0 && previous.Participant == 0 && last.GetParticipant() != 0
 	switch {
-	case previous.Life != 0 && !s.succeeds(Epoch(previous.Life), now):
+	case previous.Life != 0 && !s.succeeds(Epoch(previous.Life), now), s.disowns(previous, last != nil && order >= 0):
 		return roomEnded()
 	// A guest came with a token that any removal before her wait had let pass.
 	case last.GetRemoved() && s.removals[identity] != nil && (order > 0 || order == 0 && previous.Participant != 0 || afterWait && last.Unanswered):

@@ -79,6 +79,7 @@ func restore(from *logpb.State) *State {
 		meeting: succession{
 			life: Life(from.Life), ended: from.Ended, endedIn: Epoch(from.EndedIn), endReason: from.EndReason, interrupted: from.Interrupted,
 			first: Life(from.FirstLife), lostFrom: Epoch(from.LostFrom), lostUntil: Epoch(from.LostUntil), endedThrough: Epoch(from.EndedThrough),
+			wholeBefore: Epoch(from.WholeBefore), endedUs: from.EndedUs,
 		},
 		interruptions: from.Interruptions, tenures: from.Tenures, clockSkewUs: from.ClockSkewUs, issuerAheadUs: from.IssuerAheadUs,
 		custody: restoreCustody(from), predecessors: from.Predecessors,
@@ -127,7 +128,7 @@ func (s *State) Snapshot() *logpb.State {
 		History: s.custody.history, Unvouched: s.custody.unvouched, Breaks: s.custody.breaks, Predecessors: s.predecessors,
 		BudgetUntilUs: s.budgetUntilUs, ClockSkewUs: s.clockSkewUs, Returning: s.entrance.returning.sorted(),
 		EndedThrough: uint64(s.meeting.endedThrough), LostUntil: uint64(s.meeting.lostUntil), Sleepers: s.bygones.sleepers(), Interruptions: s.interruptions,
-		Tenures: s.tenures, Members: s.Members(), Tracks: s.Tracks(),
+		WholeBefore: uint64(s.meeting.wholeBefore), EndedUs: s.meeting.endedUs, Tenures: s.tenures, Members: s.Members(), Tracks: s.Tracks(),
 	}
 }
 

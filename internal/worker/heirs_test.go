@@ -3,6 +3,7 @@
 package worker
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -211,29 +212,143 @@ func TestARemovalBeforeALateEraUnderASecondLeaderHolds(t *testing.T) {
 	})
 }
 
+// loseALaterMeeting restores a copy from before Ada's meeting, whose life is above that of the name's next one by some number.
+func (d *desk) loseALaterMeeting(above int) (ada *deskSession, resume *clusterpb.Attach) {
+	restore := d.backUp()
+	for range above {
+		d.arrive(d.asking("bo"))
+		d.admin(`end {}`)
+	}
+	ada = d.arrive(d.asking("ada"))
+	resume = ada.ticketed()
+	restore()
+	return ada, resume
+}
+
+// endEmpty has the meeting's last participant leave, and waits for its end.
+func (d *desk) endEmpty(identity string) {
+	d.arrive(d.asking(identity)).ask(`leave {}`)
+	d.w.run(resumeWindow + 5*tickInterval)
+	d.w.until(func() bool { return d.state().Ended() })
+}
+
 // Her lost meeting has a higher life than the one that ends, so the end seems to have come before her stay.
 func TestAnEndBeforeALateEraHoldsForAStayThatWasLost(t *testing.T) {
-	for name, c := range map[string]struct{ removed, next bool }{
-		"she reopens the room":               {false, false},
-		"she enters the next meeting":        {false, true},
-		"she reopens it past a removal":      {true, false},
-		"she enters the next past a removal": {true, true},
+	nothing, end := func(*desk) {}, func(d *desk) { d.admin(`end {}`) }
+	removal := func(d *desk) { d.arrive(d.asking("ada")); d.about("ada", `leave {}`); end(d) }
+	next := func(d *desk) { d.arrive(d.asking("newcomer")) }
+	crash := func(d *desk) { d.w.run(snapshotInterval + time.Second); d.move((*simWorker).kill) }
+	for name, c := range map[string]struct{ ends, beforeEra, afterEra func(*desk) }{
+		"she reopens the room":               {end, nothing, nothing},
+		"she enters the next meeting":        {end, next, nothing},
+		"she reopens it past a removal":      {removal, nothing, nothing},
+		"she enters the next past a removal": {removal, next, nothing},
+		"the next begins after the era":      {removal, nothing, next},
+		"she replaces her phone in the next": {end, func(d *desk) { next(d); d.arrive(d.asking("ada")) }, nothing},
+		"a removal, and it ends empty":       {func(d *desk) { d.arrive(d.asking("ada")); d.about("ada", `leave {}`); d.endEmpty("newcomer") }, nothing, nothing},
+		"the next one ends empty":            {removal, func(d *desk) { next(d); d.endEmpty("newcomer") }, nothing},
+		"a crash before the era":             {removal, func(d *desk) { next(d); crash(d) }, nothing},
+		"a crash after it":                   {removal, next, func(d *desk) { next(d); crash(d) }},
+		"a second era":                       {removal, next, func(d *desk) { d.newEra(false) }},
+	} {
+		// At 1 the next meeting has the life of hers.
+		for _, above := range []int{1, 3} {
+			t.Run(fmt.Sprint(name, " ", above), func(t *testing.T) {
+				atDesk(t, func(d *desk) {
+					ada, resume := d.loseALaterMeeting(above)
+					next(d)
+					c.ends(d)
+					c.beforeEra(d)
+					d.lateEra()
+					c.afterEra(d)
+					expect(t, "her resume", d.arrive(resume).closed.GetCode(), codeGone)
+					// A join has no secret, so it cannot be told from that of a phone with the same life and id.
+					if name != "she replaces her phone in the next" || above > 1 {
+						expect(t, "she is back", d.arrive(ada.again("ada")).attached != nil, false)
+					}
+				})
+			})
+		}
+	}
+}
+
+// She waits to be admitted to the next meeting.
+func TestAnEndBeforeALateEraHoldsForAGuestWhoWasLost(t *testing.T) {
+	knownbug.Expect(t, "her join: got CODE_UNSPECIFIED")
+	atDesk(t, func(d *desk) {
+		ada, _ := d.loseALaterMeeting(3)
+		ada.attached.Participant = 0
+		d.arrive(d.asking("newcomer"))
+		d.admin(`end {}`)
+		d.arrive(d.asking("newcomer"))
+		d.lateEra()
+		expect(t, "her join", d.wait(ada.again("ada")).closed.GetCode(), codeGone)
+	})
+}
+
+func TestTheMeetingAfterAnEndGoesOnThroughALateEra(t *testing.T) {
+	for name, meanwhile := range map[string]func(*desk){
+		"at once":          func(*desk) {},
+		"after a time-out": func(d *desk) { d.w.run(resumeWindow + 3*tickInterval) },
+		"after a drain":    func(d *desk) { d.move((*simWorker).drain) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			atDesk(t, func(d *desk) {
+				d.loseALaterMeeting(1)
+				d.arrive(d.asking("newcomer"))
+				d.admin(`end {}`)
+				eve := d.arrive(d.asking("eve"))
+				eve.hangUp()
+				meanwhile(d)
+				guest := &deskSession{d: d, attached: &signalpb.Attached{Life: d.claim().Epoch}}
+				d.lateEra()
+				for range 2 {
+					expect(t, "her resume", eve.wake().closed.GetCode(), codeRejoin)
+					eve = d.arrive(eve.again("eve"))
+					expect(t, "she gets in", eve.attached != nil, true)
+					d.newEra(false)
+				}
+				expect(t, "a guest is turned away", d.wait(guest.again("guest")).closed != nil, false)
+			})
+		})
+	}
+}
+
+func TestAnEndInTheCopyEndsNoLaterMeetingThatWasLost(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.arrive(d.asking("bo"))
+		d.admin(`end {}`)
+		ada, _ := d.loseALaterMeeting(1)
+		d.lateEra()
+		expect(t, "she gets in", d.arrive(ada.again("ada")).attached != nil, true)
+	})
+}
+
+// The removal in the copy keeps the log.
+func TestAMeetingThatEndsEmptyBeforeALateEraEndsNoLaterOneThatWasLost(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.arrive(d.asking("mallory"))
+		d.about("mallory", `leave {}`)
+		ada, _ := d.loseALaterMeeting(3)
+		d.endEmpty("newcomer")
+		d.lateEra()
+		expect(t, "she gets in", d.arrive(ada.again("ada")).attached != nil, true)
+	})
+}
+
+// No log has the end, or no leader the time of the comparison.
+func TestAnEndThatALateEraCannotDateHoldsForAStayThatWasLost(t *testing.T) {
+	for name, end := range map[string]func(*desk){
+		"its log is deleted": (*desk).endAndForget,
+		"a second leader":    func(d *desk) { d.admin(`end {}`); d.w.store.betweenLeaders(func() {}) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			knownbug.Expect(t, "she is back")
 			atDesk(t, func(d *desk) {
-				restore := d.backUp()
-				d.arrive(d.asking("bo"))
-				d.admin(`end {}`)
-				ada := d.arrive(d.asking("ada"))
-				restore()
-				if d.arrive(d.asking("newcomer")); c.removed {
-					d.arrive(d.asking("ada"))
-					d.about("ada", `leave {}`)
-				}
-				if d.admin(`end {}`); c.next {
-					d.arrive(d.asking("newcomer"))
-				}
+				ada, _ := d.loseALaterMeeting(3)
+				d.arrive(d.asking("newcomer"))
+				end(d)
+				d.arrive(d.asking("newcomer"))
 				d.lateEra()
 				expect(t, "she is back", d.arrive(ada.again("ada")).attached != nil, false)
 			})

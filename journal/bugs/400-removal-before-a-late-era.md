@@ -13,4 +13,4 @@
 **Test.** The first two cases of `TestOnlyARemovalSinceTheRestoreHoldsForAStayThatWasLost` fail without the fix. The third is the soak's.
 
 **Open.** Only the leader that followed the comparison knows its time, since no batch has it. `TestARemovalBeforeALateEraUnderASecondLeaderHolds` is marked as expected to fail.
-An end after the removal, and before the era, undoes the fix too: see [481](481-end-before-a-late-era.md).
+An end after the removal, and before the era, undid the fix too: see [481](481-end-before-a-late-era.md).

@@ -1914,7 +1914,11 @@ type State struct {
 	// For each of the last meetings that a new era ended: only its life, and the last id that the log has of it. From version 3.
 	Interruptions []*Former `protobuf:"bytes,97,rep,name=interruptions,proto3" json:"interruptions,omitempty"`
 	// Those of the last claims, oldest first. No entry depends on them.
-	Tenures       []*Tenure `protobuf:"bytes,98,rep,name=tenures,proto3" json:"tenures,omitempty"`
+	Tenures []*Tenure `protobuf:"bytes,98,rep,name=tenures,proto3" json:"tenures,omitempty"`
+	// When somebody last ended a meeting, or removed anybody from one that has since ended. A new era's end clears it. From version 3.
+	EndedUs int64 `protobuf:"varint,99,opt,name=ended_us,json=endedUs,proto3" json:"ended_us,omitempty"`
+	// The log has every stay from before this epoch that the meeting continues. From version 3.
+	WholeBefore   uint64 `protobuf:"varint,100,opt,name=whole_before,json=wholeBefore,proto3" json:"whole_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2227,6 +2231,20 @@ func (x *State) GetTenures() []*Tenure {
 		return x.Tenures
 	}
 	return nil
+}
+
+func (x *State) GetEndedUs() int64 {
+	if x != nil {
+		return x.EndedUs
+	}
+	return 0
+}
+
+func (x *State) GetWholeBefore() uint64 {
+	if x != nil {
+		return x.WholeBefore
+	}
+	return 0
 }
 
 // Tenure says which worker had an epoch.
@@ -3147,7 +3165,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\ttimestamp\x18\x06 \x01(\rR\ttimestamp\x12\x17\n" +
 	"\atime_us\x18\a \x01(\x03R\x06timeUs\x12\x16\n" +
 	"\x06paused\x18\b \x01(\bR\x06paused\x12%\n" +
-	"\x0eparameter_sets\x18\t \x01(\fR\rparameterSets\"\xa4\f\n" +
+	"\x0eparameter_sets\x18\t \x01(\fR\rparameterSets\"\xe2\f\n" +
 	"\x05State\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x121\n" +
@@ -3192,7 +3210,9 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"lost_until\x18_ \x01(\x04R\tlostUntil\x12/\n" +
 	"\bsleepers\x18` \x03(\v2\x13.lantern.log.FormerR\bsleepers\x129\n" +
 	"\rinterruptions\x18a \x03(\v2\x13.lantern.log.FormerR\rinterruptions\x12-\n" +
-	"\atenures\x18b \x03(\v2\x13.lantern.log.TenureR\atenures\"6\n" +
+	"\atenures\x18b \x03(\v2\x13.lantern.log.TenureR\atenures\x12\x19\n" +
+	"\bended_us\x18c \x01(\x03R\aendedUs\x12!\n" +
+	"\fwhole_before\x18d \x01(\x04R\vwholeBefore\"6\n" +
 	"\x06Tenure\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\x06R\x06worker\"\xb2\x01\n" +
