@@ -355,3 +355,15 @@ func TestAnEndThatALateEraCannotDateHoldsForAStayThatWasLost(t *testing.T) {
 		})
 	}
 }
+
+// Her lost meeting has the higher life, so her phone's stay seems to be the earlier.
+func TestAStayThatWasLostReplacesNoPhoneThatJoinedBeforeALateEra(t *testing.T) {
+	knownbug.Expect(t, "her laptop is back")
+	atDesk(t, func(d *desk) {
+		laptop, _ := d.loseALaterMeeting(1)
+		phone := d.arrive(d.asking("ada"))
+		d.lateEra()
+		d.arrive(phone.again("ada"))
+		expect(t, "her laptop is back", d.arrive(laptop.again("ada")).attached != nil, false)
+	})
+}

@@ -16,7 +16,7 @@ If the end is the later and the room is still ended, it counts as an end in the 
 Lives alone would not do there: the next meeting often has the very life of hers.
 
 **Wrong guesses.** A model that read the first fix found two ways in which it ended calls. It counted a meeting that ended for being empty, which the copy's does by itself: now that counts only after a removal since the restore.
-And it refused a guest whose epoch the log did not list, but that list skips the claim of a room that had no owner.
+And it refused a guest whose epoch the log did not list, but that list has only the last 17.
 
 **Tests.** 21 of the 22 cases of `TestAnEndBeforeALateEraHoldsForAStayThatWasLost` fail without the fix.
 `TestTheMeetingAfterAnEndGoesOnThroughALateEra`, `TestAnEndInTheCopyEndsNoLaterMeetingThatWasLost` and `TestAMeetingThatEndsEmptyBeforeALateEraEndsNoLaterOneThatWasLost` hold the other side.
