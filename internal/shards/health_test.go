@@ -123,6 +123,47 @@ func TestAFollowerCarriesTheLinkOnlyWhileTheLeaderCommitsUnheard(t *testing.T) {
 	})
 }
 
+func TestALeaderIsSoughtThoughTheOneBeforeItStillAnswers(t *testing.T) {
+	play(t, func(t *testing.T, s *script) {
+		// The link is busy while its node follows another, and again once that node leads.
+		former, follower := s.accept(0), s.accept(1)
+		chatter := func(followedUs int64) {
+			for range 5 {
+				former.Send(&clusterpb.FromStore{Node: &clusterpb.NodeState{HasQuorum: true, FollowedUs: followedUs}})
+				follower.Send(&clusterpb.FromStore{})
+				time.Sleep(200 * time.Millisecond)
+			}
+		}
+		leaderHeartbeat(former, 1)
+		chatter(100_000)
+		leaderHeartbeat(former, 2)
+		chatter(0)
+		follower.Send(&clusterpb.FromStore{Node: &clusterpb.NodeState{HasQuorum: true, FollowedUs: 1_000_000}})
+		time.Sleep(time.Millisecond)
+		if chatter(0); len(s.links[0])+len(s.links[1]) > 0 {
+			t.Fatal("a leader that answers was sought")
+		}
+		if chatter(1_000_000); len(s.links[0]) == 0 {
+			t.Error("the new leader is not sought")
+		}
+	})
+}
+
+func TestALeaderIsSoughtThoughTheOneBeforeItAnswersWithoutAQuorum(t *testing.T) {
+	play(t, func(t *testing.T, s *script) {
+		former, follower := s.accept(0), s.accept(1)
+		leaderHeartbeat(former, 1)
+		for range 5 {
+			former.Send(&clusterpb.FromStore{Node: &clusterpb.NodeState{Name: "a"}})
+			follower.Send(&clusterpb.FromStore{Node: &clusterpb.NodeState{HasQuorum: true, FollowedUs: 1_000_000}})
+			time.Sleep(200 * time.Millisecond)
+		}
+		if len(s.links[1]) == 0 {
+			t.Error("the new leader is not sought")
+		}
+	})
+}
+
 func TestARefusedSetHoldsNoLinkUntilItIsAccepted(t *testing.T) {
 	play(t, func(t *testing.T, s *script) {
 		willing := s.accept(0)

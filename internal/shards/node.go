@@ -138,6 +138,9 @@ func (n *node) read(conn *link.Conn, tunnelled bool) {
 		}
 		switch m.GetKind().(type) {
 		case nil:
+			if deniesLeading(m.GetNode()) && conn == n.shard.leader.Load() {
+				n.shard.tunnel.deposed.Store(conn)
+			}
 			if !tunnelled {
 				n.hear(m.GetNode())
 				n.shard.tunnel.consider(n, m.GetNode().GetFollowedUs())

@@ -172,6 +172,7 @@ func (s *shard) heartbeat(from *link.Conn, beat *clusterpb.LeaderHeartbeat) bool
 	s.clock.Observe(beat.GetTimeUs(), now)
 	s.roomVersion.Store(beat.GetRoomVersion())
 	s.heardLeader.Store(int64(max(now, 1)))
+	s.tunnel.deposed.Store(nil)
 	if s.set.cfg.Hello.GetWorker() != nil {
 		from.Pace(max(MinWriteGap, time.Duration(beat.GetWriteGapUs())*time.Microsecond))
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/link"
+	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
 const (
@@ -19,14 +20,16 @@ const (
 )
 
 // tunnel is a link to the leader that a follower carries, for as long as the
-// direct one is silent. A leader that fails or is only slow never causes one,
-// since its followers then see no commits either.
+// direct one is silent, or its node leads no more. A leader that fails or is only slow
+// never causes one, since its followers then see no commits either.
 type tunnel struct {
 	shard *shard
 	// offers has a follower whose log is well ahead of the last heartbeat heard here.
 	offers     chan *node
 	conn       atomic.Pointer[link.Conn]
 	heartbeats heartbeats
+	// deposed is the leader's link, if its node has said since its last heartbeat that it does not lead.
+	deposed atomic.Pointer[link.Conn]
 }
 
 // consider takes the time of a follower's newest commit.
@@ -37,6 +40,10 @@ func (t *tunnel) consider(via *node, followedUs int64) {
 		default:
 		}
 	}
+}
+
+func deniesLeading(state *clusterpb.NodeState) bool {
+	return state != nil && (state.GetFollowedUs() != 0 || !state.GetHasQuorum())
 }
 
 // keep opens a tunnel whenever one is needed, until ctx ends.
@@ -57,7 +64,7 @@ func (t *tunnel) keep(ctx context.Context) {
 
 // needed looks twice, since a process that was itself stopped has yet to read what the leader sent meanwhile.
 func (t *tunnel) needed(ctx context.Context) bool {
-	unheard := func() bool { return silent(t.shard.leader.Load()) && silent(t.conn.Load()) }
+	unheard := func() bool { return t.silent(t.shard.leader.Load()) && t.silent(t.conn.Load()) }
 	if !unheard() {
 		return false
 	}
@@ -65,7 +72,10 @@ func (t *tunnel) needed(ctx context.Context) bool {
 	return unheard()
 }
 
-func silent(conn *link.Conn) bool { return conn == nil || conn.Quiet() > tunnelAfter }
+// silent reports whether a link brings no word from a leader. One that was deposed still answers.
+func (t *tunnel) silent(conn *link.Conn) bool {
+	return conn == nil || conn.Quiet() > tunnelAfter || conn == t.deposed.Load()
+}
 
 func (t *tunnel) open(ctx context.Context, via *node) {
 	conn, err := via.dialLeader(ctx)
