@@ -1,0 +1,61 @@
+package member
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/knownbug"
+)
+
+// loseQuorumInAReplacement leaves the leader running with the old --peers. Of its followers, one has
+// restarted with the new list and no receipt, and the other is replaced by the empty node that replace returns.
+func (s *testStore) loseQuorumInAReplacement(replace func(old *testNode) *testNode) (stale *testNode, restarted []*testNode) {
+	stale, followers := s.roles()
+	kill(followers...)
+	restarted = []*testNode{followers[0], replace(followers[1])}
+	start(restarted...)
+	return stale, restarted
+}
+
+func atANewAddress(old *testNode) *testNode {
+	old.setDisk("")
+	old.move()
+	return old
+}
+
+func underANewName(old *testNode) *testNode {
+	s := old.store
+	s.drop(old)
+	n := s.addNode()
+	s.t.Cleanup(func() { kill(n) }) // Ahead of the removal of its disk.
+	return n
+}
+
+func TestAQuorumLostInAReplacementReturnsByItself(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "the shard waits for the node with the old --peers")
+	s := startStore(t, 3)
+	_, restarted := s.loseQuorumInAReplacement(atANewAddress)
+	for deadline := time.Now().Add(3 * time.Second); !slices.ContainsFunc(restarted, (*testNode).serves); time.Sleep(pollEvery) {
+		if time.Now().After(deadline) {
+			t.Fatal("the shard waits for the node with the old --peers")
+		}
+	}
+}
+
+// This is the runbook's way out.
+func TestAQuorumLostInAReplacementReturnsOnceAllHaveTheNewPeers(t *testing.T) {
+	t.Parallel()
+	for name, replace := range map[string]func(*testNode) *testNode{"address": atANewAddress, "name": underANewName} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startStore(t, 3)
+			era := s.era()
+			stale, restarted := s.loseQuorumInAReplacement(replace)
+			stopCleanly(stale)
+			start(stale)
+			s.checkWhole(era, append(restarted, stale)...)
+		})
+	}
+}
