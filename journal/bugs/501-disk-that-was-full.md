@@ -13,6 +13,9 @@ The node stayed ready until its next change of segment, which can be hours later
 
 **A trap.** Opening the log rewrites its last segment as that was verified at the start, and cuts a torn record off it. A second time, that would have cut off everything since. The outline is now dropped once it is used.
 
+**What failed.** At first we looked for the spare with `filepath.Glob`, which hides errors. A node that was out of file descriptors saw none, closed a healthy log, and lost its vote.
+The finder showed that in four runs of six. `TestALogGoesOnWhileItsProcessCanOpenNoFile` holds it.
+
 **Tests.** `TestADiskThatWasFullFailsNoLaterWrite` failed before. `TestLogMatchesASlice` now also reopens in this way, among trims and replaced ends.
 
 **Cost.** One write waits while at most a segment is read, once after each such episode. A node whose disk gets space within a second of its next change of segment still starts over.

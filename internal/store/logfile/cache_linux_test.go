@@ -35,3 +35,16 @@ func TestTheLastSegmentIsWrittenAgainBeforeItIsExtended(t *testing.T) {
 		t.Errorf("%d bytes of %d went to the disk", again, size)
 	}
 }
+
+func TestALogGoesOnWhileItsProcessCanOpenNoFile(t *testing.T) {
+	f := must(Create(filepath.Join(t.TempDir(), "log")))
+	defer f.Close()
+	var usual syscall.Rlimit
+	check(syscall.Getrlimit(syscall.RLIMIT_NOFILE, &usual))
+	check(syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Max: usual.Max}))
+	f.EnsureSpare()
+	err := f.Append(Vote{Term: 2}, []*raftpb.Entry{batchAt(2, 1, 0, 1)})
+	if check(syscall.Setrlimit(syscall.RLIMIT_NOFILE, &usual)); err != nil {
+		t.Error(err)
+	}
+}

@@ -149,10 +149,12 @@ func (f *File) Append(vote Vote, entries []*raftpb.Entry) (err error) {
 // EnsureSpare is for when the disk has space. The library makes each segment ahead
 // of need. If it cannot, it never tries again, and fails the write that needs it.
 func (f *File) EnsureSpare() {
-	f.lacksSpare.Store(!slices.ContainsFunc(spares(f.dir), func(path string) bool {
+	whole := func(path string) bool {
 		info, err := os.Stat(path)
 		return err == nil && info.Size() >= wal.SegmentSizeBytes
-	}))
+	}
+	paths, err := spares(f.dir) // If the folder cannot be opened, nor could the log be again.
+	f.lacksSpare.Store(err == nil && !slices.ContainsFunc(paths, whole))
 }
 
 // reopen prepares a verified log for writing.
@@ -164,7 +166,11 @@ func (f *File) reopen() (*wal.WAL, error) {
 		f.last = nil
 	}
 	// The library would take what a crash left in these for empty space.
-	for _, path := range spares(f.dir) {
+	unused, err := spares(f.dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, path := range unused {
 		if err := os.Remove(path); err != nil {
 			return nil, err
 		}

@@ -33,9 +33,14 @@ func listSegments(dir string) (segments []segment, err error) {
 }
 
 // spares returns the files that the library has made for segments to come.
-func spares(dir string) []string {
-	paths, _ := filepath.Glob(filepath.Join(dir, "*.tmp"))
-	return paths
+func spares(dir string) (paths []string, err error) {
+	files, err := os.ReadDir(dir)
+	for _, file := range files {
+		if strings.HasSuffix(file.Name(), ".tmp") {
+			paths = append(paths, filepath.Join(dir, file.Name()))
+		}
+	}
+	return paths, err
 }
 
 // segmentOf returns the segment from which to read for an entry, or -1. All later ones were begun after it was written.
