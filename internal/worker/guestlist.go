@@ -53,11 +53,12 @@ func (l *guestList) tick(guests []*signalpb.Guest) {
 		return
 	}
 	l.stale, l.next = false, l.clock()+guestListInterval
-	waiting := slices.DeleteFunc(guests, func(g *signalpb.Guest) bool { return g.State != signalpb.Guest_STATE_WAITING })
-	l.journal.after(func() { l.show(waiting) })
+	l.journal.after(func() { l.show(guests) })
 }
 
-func (l *guestList) show(waiting []*signalpb.Guest) {
+// show lists those who wait, of guests whose states have committed.
+func (l *guestList) show(guests []*signalpb.Guest) {
+	waiting := slices.DeleteFunc(guests, func(g *signalpb.Guest) bool { return g.State != signalpb.Guest_STATE_WAITING })
 	if len(waiting) == 0 {
 		l.message = nil
 	} else if !slices.Equal(waiting, l.message.GetMessage().GetGuests().GetGuests()) { // The state never changes a guest in place.

@@ -60,7 +60,7 @@ func (o *owner) doubt() {
 	}
 }
 
-// restore adds the log's participants and tracks, as their entries did under earlier owners.
+// restore adds the log's participants, tracks and guests, as their entries did under earlier owners.
 func (o *owner) restore(keyring *keyring, drained bool) {
 	o.transports.proof = o.successionProof()
 	var keyed []plane.Keyed
@@ -77,6 +77,7 @@ func (o *owner) restore(keyring *keyring, drained bool) {
 	}
 	o.media.Restore(keyed, drained)
 	o.demands.restore()
+	o.guestList.show(o.state.Guests())
 }
 
 // begin starts the media, and with that the clients are told.

@@ -58,6 +58,22 @@ func TestAModeratorIsSentOnlyTheGuestListsThatSheLacks(t *testing.T) {
 	})
 }
 
+func TestANewOwnerShowsTheGuestsWhileItsCommitsWait(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		ada := d.addModerators(1)[0]
+		d.addGuests(3)
+		d.w.run(time.Second)
+		dead := d.owner()
+		dead.kill()
+		d.w.until(func() bool { return d.owner() != dead })
+		d.owner().shards.served.other.rate = 1 << 10
+		ada = ada.resume()
+		ada.submit(messageOf(room.MaxMessage))
+		d.w.run(time.Second)
+		expect(t, "her lists", fmt.Sprint(ada.guestLists), "[3]")
+	})
+}
+
 func TestAGuestListCrossesALinkOnceAndLessOftenTheMoreItCosts(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		moderators := d.addModerators(100)

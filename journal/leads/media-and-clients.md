@@ -7,4 +7,4 @@
 - **Two replayed packets may force a new transport** after a crash (`refusals.persist`). A model read that in the code, and nobody has run it. It takes recorded packets and a forged address, and would cost a handshake.
 - **Each crash puts about two recorded audio frames 1 ms apart.** By reading: a successor starts a slot 35 ms and a frame ahead (`takeover.go`), and the client learns that from its next report. That is the step back which `Frame.Captured` documents, and the recorder keeps both frames.
 - **Seen once or not ruled out, and not followed up:** an unreadable picture after 3 of 32 mutes of Firefox's simulcast, which may have been the tester's reader; a canvas under `transferControlToOffscreen` that is drawn once is published black, where 024a566 shows nothing.
-- **Seen by a model that tested floods and slow stores, and not followed up:** a flood of 400,000 packets a second followed another room to its next worker, once; a moderator's guest list was empty for 18 to 89 s on a throttled store while guests waited, it seemed after a new attach.
+- **Seen by a model that tested floods, and not followed up:** a flood of 400,000 packets a second followed another room to its next worker, once. Such a flood also gets joins refused as `FULL` in a fleet of two workers.
