@@ -57,3 +57,17 @@ As at c3bddc3. During the kills, 0.2, 2.4 and 0.4% of the CPU was stolen from th
 | Packet | Thousands for each CPU-second | 166, 161, 164 | 155, 157, 152 |
 
 The packet path is 6% slower at the median, and this time the ranges do not overlap. Neither that nor the peak's 39.7 ms was traced. The second run of kills with the fixes failed its scenario, for one bystander's gap.
+
+## At 7388b81
+
+As at c3bddc3, with under 1% of the CPU stolen in the kills. Every run passed its scenarios.
+
+| Path | Measure | 024a566 | With the fixes |
+| --- | --- | --- | --- |
+| Takeover | Gap, p99, ms | 156, 157, 146 | 182, 159, 175 |
+| | People on the killed worker, on average | 2,370 | 2,720 |
+| Commit | Ack p99 with those kills, ms | 24, 21, 21 | 28, 23, 27 |
+| | Ack p99 at 200,000 changes a second, ms | 26.2, 24.9, 27.9 | 26.6, 25.9, 35.3 |
+| Packet | Thousands for each CPU-second | 190, 173, 152 | 170, 159, 165 |
+
+Each takeover was 2 to 29 ms slower than the run before it, with 15% more people hit. The packet path is 4% slower at the median, within the old build's range. The peak's 35.3 ms was not traced.
