@@ -23,3 +23,6 @@ It now adopts one from any worker while it is empty, and lifts its epochs when i
 We first designed a lift after each election. The review broke it: a paused owner, and a gateway with a guest, take a claim of a later era for a lost store.
 Each of the three lifts was taken out in turn, and its test failed. With a lift at every look, so did the one for an election.
 The rule does not help a shard that was taken out while it had logs, which the runbook forbids.
+
+**A shard that is left out with logs. Open.** No fix was built. The shards that stay could remember that another had logs, but they cannot tell one that was left out from one that is lost for good.
+Refusing the list would then keep the whole cluster down after such a loss, unless the operator got a new command. `TestAListThatLeavesOutAShardWithLogsIsRefused` is expected to fail.
