@@ -19,6 +19,9 @@ The finder showed that in four runs of six. `TestALogGoesOnWhileItsProcessCanOpe
 **Tests.** `TestADiskThatWasFullFailsNoLaterWrite` failed before. `TestLogMatchesASlice` now also reopens in this way, among trims and replaced ends.
 
 **Cost.** One write waits while at most a segment is read, once after each such episode. A node whose disk gets space within a second of its next change of segment still starts over.
+By reading, a disk that has bytes but no inodes or quota has its log opened again each second, until the node starts over.
+
+The finder's scripts are right since, and so were 48 rounds of fills, frees and kills. It also saw a full node delete its copy though the new one could not fit, which leaves two disks of three. That was not followed up.
 
 ## A refusal blamed the workers
 
