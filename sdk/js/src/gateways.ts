@@ -2,7 +2,6 @@ import { LanternError } from "./errors.js";
 import type { Handoff, Verdict } from "./gate/gate.js";
 import { Error_Code } from "./gen/signalpb/room_pb.js";
 import type { ServerMessage, Waiting } from "./gen/signalpb/signal_pb.js";
-import { Scout } from "./scout.js";
 import { type Outgoing, Socket } from "./socket.js";
 import { Spelling } from "./spelling.js";
 import {
@@ -66,7 +65,6 @@ export class Gateways {
   #candidates: Connection[] = [];
   /** Until `start`, a connection that has opened waits here for its greeting. */
   #early: { connection?: Connection } | undefined = {};
-  readonly #scout = new Scout();
   #next = 0;
   #redial: ReturnType<typeof setTimeout> | undefined;
   #run = { failures: 0, refusals: 0, unanswered: 0 };
@@ -149,7 +147,6 @@ export class Gateways {
 
   #stopDialling(unwanted: (candidate: Connection) => boolean): void {
     clearTimeout(this.#redial);
-    this.#scout.stop();
     this.#abandon(unwanted);
   }
 
@@ -164,24 +161,18 @@ export class Gateways {
     const avoided = probe ? this.#current : this.#candidates[0];
     const index = (this.#next + Number(this.#next === avoided?.index)) % length;
     this.#next = (index + 1) % length;
+    // A browser holds a handshake back until the last one to that server is over (RFC 6455, section 4.1).
+    this.#abandon((each, place) => place > 0 || each.index === index);
     if (!probe) {
       const lastDialMs = this.#lastDialMs ?? (length > 1 ? 0 : assumedDialMs);
       this.#dialAfter(dialPatienceMs(++this.#run.unanswered, lastDialMs));
     }
     const url = this.urls[index] ?? "";
-    const back = () => {
-      this.#next = index;
-      this.#dial(false);
-    };
-    if (!probe && !this.#scout.allows(url, back)) return;
-    // A browser holds a handshake back until the last one to that server is over (RFC 6455, section 4.1).
-    this.#abandon((each, place) => place > 0 || each.index === index);
     const spelling = Spelling.of(url);
     const address = spelling.next();
     const socket = new Socket(address, {
       opened: () => {
         spelling.opened(address);
-        this.#scout.opened();
         this.#opened(connection);
       },
       position: () => this.listener.position(),
@@ -260,10 +251,7 @@ export class Gateways {
     if (dialled) {
       // A refusal is an answer. A dial that timed out still makes the next ones rarer.
       const timedOut = performance.now() - connection.began >= dialTimeoutMs;
-      if (!timedOut) {
-        this.#run.unanswered = Math.max(this.#run.unanswered - 1, 0);
-        this.#scout.refused(this.urls[connection.index] ?? "");
-      }
+      if (!timedOut) this.#run.unanswered = Math.max(this.#run.unanswered - 1, 0);
       this.#dialAfter(this.#pause());
     } else {
       this.hangUp();

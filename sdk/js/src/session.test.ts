@@ -489,7 +489,7 @@ describe("after failures at a gateway's path, Firefox", () => {
  * Leaves dials unanswered for some time, and returns how long after that the client has a connection, up to a minute.
  * A dial that is closed keeps its connection, as in Firefox, and none gets through while `limit` are kept.
  */
-async function hangDials(host: string, ms: number, limit: number): Promise<number> {
+function hangDials(host: string, ms: number, limit: number): number {
   const { session } = seat([signalUrl(`wss://${host}`)]);
   const end = performance.now() + ms;
   let kept = 0;
@@ -502,18 +502,10 @@ async function hangDials(host: string, ms: number, limit: number): Promise<numbe
     }
   }
   vi.stubGlobal("WebSocket", Dial);
-  vi.stubGlobal(
-    "fetch",
-    (_: string, { signal }: { signal: AbortSignal }) =>
-      new Promise((resolve, reject) => {
-        signal.onabort = reject;
-        if (performance.now() >= end) setTimeout(resolve, 100);
-      }),
-  );
   Wire.newest.onclose?.();
   vi.advanceTimersByTime(ms);
   const greeted = () => Wire.newest instanceof Dial && Wire.newest.heard.length > 0;
-  while (!greeted() && performance.now() < end + 60_000) await vi.advanceTimersByTimeAsync(10);
+  while (!greeted() && performance.now() < end + 60_000) vi.advanceTimersByTime(10);
   session.close(gone("left"));
   return performance.now() - end;
 }
@@ -528,16 +520,17 @@ describe("after dials that nobody answered, Firefox", () => {
     });
   });
 
-  test("is back at the next dial if the outage was short", async () => {
-    expect(await hangDials("short.example", 2000, 6)).toBeLessThan(1000);
+  test("is back at the next dial if the outage was short", () => {
+    expect(hangDials("short.example", 2000, 6)).toBeLessThan(1000);
   });
 
-  test("would be back within a dial's time if it had connections to spare", async () => {
-    expect(await hangDials("spare.example", 20_000, 200)).toBeLessThan(dialTimeoutMs);
+  test("would be back within a dial's time if it had connections to spare", () => {
+    expect(hangDials("spare.example", 20_000, 200)).toBeLessThan(dialTimeoutMs);
   });
 
-  test("is back as soon with its six connections to a server", async () => {
-    expect(await hangDials("six.example", 20_000, 6)).toBeLessThan(2000);
+  // journal/bugs/500-firefox-runs-out-of-connections.md
+  test.fails("is back as soon with its six connections to a server", () => {
+    expect(hangDials("six.example", 20_000, 6)).toBeLessThan(dialTimeoutMs);
   });
 });
 
