@@ -30,6 +30,13 @@ type ports struct {
 
 func newPorts(first int) *ports { return &ports{first: first, used: map[netip.Addr]int{}} }
 
+// ReservePorts returns n ports on loopback, which no cluster or other caller gets until release is called.
+func ReservePorts(n int) (run []netip.AddrPort, release func(), err error) {
+	p := newPorts(0)
+	run, err = p.take(loopback, n)
+	return run, p.release, err
+}
+
 // take returns n consecutive ports.
 func (p *ports) take(ip netip.Addr, n int) ([]netip.AddrPort, error) {
 	if p.first != 0 {

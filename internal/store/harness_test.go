@@ -7,13 +7,10 @@ import (
 	"crypto/sha256"
 	"flag"
 	"fmt"
-	"net"
-	"os"
 	"path/filepath"
 	"runtime"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -123,17 +120,13 @@ func (n *localNode) start(t testing.TB) {
 	t.Cleanup(n.stop)
 }
 
-var nextPort atomic.Int32
-
-// freeAddresses gives out no port twice, since a node that is down will want its own again. It avoids those
-// of the member package's tests, and those that the system gives to outgoing connections.
+// freeAddresses keeps them for the test, since a node that is down will want its own again.
 func freeAddresses(t testing.TB, count int) (addresses []string) {
-	for len(addresses) < count {
-		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", fmt.Sprint("127.0.0.1:", 2000+(os.Getpid()*200+int(nextPort.Add(1)))%3000))
-		if err == nil {
-			defer func() { _ = listener.Close() }()
-			addresses = append(addresses, listener.Addr().String())
-		}
+	ports, release, err := cluster.ReservePorts(count)
+	check(err)
+	t.Cleanup(release)
+	for _, port := range ports {
+		addresses = append(addresses, port.String())
 	}
 	return addresses
 }

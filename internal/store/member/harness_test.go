@@ -18,6 +18,7 @@ import (
 
 	"go.etcd.io/etcd/server/v3/storage/wal"
 
+	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/store/batchlog"
 )
@@ -105,20 +106,13 @@ func startStore(t testing.TB, size int) *testStore {
 	return s
 }
 
-var nextPort atomic.Int32
-
-// freeAddress is below the ephemeral range, so that it stays free while its node is down.
+// freeAddress stays free while its node is down.
 func freeAddress(t testing.TB) string {
 	t.Helper()
-	for range 1000 {
-		address := fmt.Sprintf("127.0.0.1:%d", 5000+(os.Getpid()*200+int(nextPort.Add(1)))%5000)
-		if l, err := net.Listen("tcp", address); err == nil {
-			must(t, l.Close())
-			return address
-		}
-	}
-	t.Fatal("no free port")
-	return ""
+	ports, release, err := cluster.ReservePorts(1)
+	must(t, err)
+	t.Cleanup(release)
+	return ports[0].String()
 }
 
 func (s *testStore) proxy(target string) string {

@@ -21,6 +21,8 @@ import (
 const (
 	// quickSurvey bounds a survey whose silent peers are simply taken for absent.
 	quickSurvey = 200 * time.Millisecond
+	// keeperSurveys is how often a node looks for a keeper. A dial that outlasts one survey serves the next.
+	keeperSurveys = 3
 	// keepTimeout bounds the one attempt to hand a receipt over.
 	keepTimeout = 3 * time.Second
 	// admitWithin is how long a node with a receipt tries for a new ID. Voters that
@@ -69,10 +71,12 @@ func (m *Member) chooseKeeper(cluster uint64) (string, error) {
 	votes := func(s status) bool { return s.Cluster == cluster && s.Members.Votes(s.ID) }
 	works := func(s status) bool { return s.canVote(cluster, s.Members) && !s.Damaged }
 	follows := func(s status) bool { return works(s) && s.Follows != 0 }
-	v := m.peers.survey(context.Background(), m.cfg.Name, follows)
-	for _, fit := range []func(status) bool{follows, works, votes} {
-		if keeper, ok := v.find(fit); ok {
-			return keeper.Name, nil
+	for range keeperSurveys {
+		v := m.peers.survey(context.Background(), m.cfg.Name, follows)
+		for _, fit := range []func(status) bool{follows, works, votes} {
+			if keeper, ok := v.find(fit); ok {
+				return keeper.Name, nil
+			}
 		}
 	}
 	return "", errors.New("no other voter answers")

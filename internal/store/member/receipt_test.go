@@ -112,16 +112,21 @@ func TestANodeThatResumedAtANewAddressIsReachedThereInTheEnd(t *testing.T) {
 
 func TestAReceiptIsLeftWithAPeerThatIsSlowToReach(t *testing.T) {
 	t.Parallel()
-	s := startStore(t, 3)
-	keeper, followers := s.roles()
-	era, down, n := s.era(), followers[0], followers[1]
-	kill(down)
-	n.use(func(m *Member) bool { m.peers.client.CloseIdleConnections(); return true })
-	s.dialDelay.Store(int64(450 * time.Millisecond))
-	stopCleanly(n)
-	s.dialDelay.Store(0)
-	start(n)
-	s.checkWhole(era, keeper, n)
+	for _, delay := range []time.Duration{450 * time.Millisecond, answerTimeout} {
+		t.Run(delay.String(), func(t *testing.T) {
+			t.Parallel()
+			s := startStore(t, 3)
+			keeper, followers := s.roles()
+			era, down, n := s.era(), followers[0], followers[1]
+			kill(down)
+			n.use(func(m *Member) bool { m.peers.client.CloseIdleConnections(); return true })
+			s.dialDelay.Store(int64(delay))
+			stopCleanly(n)
+			s.dialDelay.Store(0)
+			start(n)
+			s.checkWhole(era, keeper, n)
+		})
+	}
 }
 
 // The moved node has the longer log, so it leads, and the other must copy from it.
