@@ -18,6 +18,9 @@ import (
 // commandRecheck is how often a command that waits looks for a new owner.
 const commandRecheck = 50 * time.Millisecond
 
+// noMeeting is a life that every meeting follows.
+const noMeeting = 1
+
 // command has a room's owner decide a change. It is for the meeting that is running when the room is first
 // found, or that this gateway knew of at an earlier try under its key. The owner of a later meeting refuses it.
 func (g *gateway) command(ctx context.Context, m *clusterpb.Command) (*clusterpb.FromWorker, error) {
@@ -26,7 +29,7 @@ func (g *gateway) command(ctx context.Context, m *clusterpb.Command) (*clusterpb
 		return g.pursue(ctx, m)
 	}
 	earlier := g.undecided.meeting(m.GetId())
-	m.Life = earlier
+	m.Life, m.LifeImplied = earlier, earlier != noMeeting
 	g.undecided.remember(m.GetId(), cmp.Or(earlier, g.rooms.epoch(m.GetRoom())))
 	reply, err := g.pursue(ctx, m)
 	failed, _ := errors.AsType[*admin.Error](err)
@@ -35,6 +38,8 @@ func (g *gateway) command(ctx context.Context, m *clusterpb.Command) (*clusterpb
 		if m.GetLife() != 0 {
 			g.undecided.remember(m.GetId(), m.GetLife())
 		}
+	case earlier == 0 && (errors.Is(err, admin.ErrNoRoom) || outcome.GetPosition() == 0 && outcome.GetRejected().GetCode() == signalpb.Error_CODE_NOT_FOUND):
+		g.undecided.remember(m.GetId(), noMeeting) // No log has this answer.
 	case earlier == 0, outcome.GetPosition() != 0 && outcome.GetRejected().GetRetryAfterMs() == 0:
 		g.undecided.forget(m.GetId())
 	}

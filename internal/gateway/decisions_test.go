@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -83,11 +84,39 @@ func TestAnOlderOwnerGetsARoomsMetadataForTheSameMeeting(t *testing.T) {
 	})
 }
 
+// secondVersionID is the id that version gives to a part of a POST under the key "key".
+func secondVersionID(path, part string) uint64 {
+	sum := sha256.Sum256([]byte(`"POST" "/v1` + path + `" "key"` + part))
+	return binary.BigEndian.Uint64(sum[:]) | 1
+}
+
+func TestACallThatTheSecondVersionMadeByAPersonsIdIsNotMadeAgain(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		r.store.move([]string{"r"}, r.workers[0])
+		eve := &logpb.Member{Participant: &signalpb.Participant{Id: 7, Identity: "eve"}}
+		r.store.read.Store(&clusterpb.Reply{Log: &logpb.Log{SnapshotPosition: 9, Snapshot: marshal(&logpb.State{Position: 9, Members: []*logpb.Member{eve}})}})
+		for _, wasMade := range []bool{true, false} {
+			status := r.call("POST", "/rooms/r/messages", `{"to": "eve", "text": "hello"}`, "key")
+			nobody := rejected(signalpb.Error_CODE_NOT_FOUND, "there is no participant 4294967295")
+			r.workers[0].next().decide(nobody)
+			s := r.workers[0].next()
+			if c := s.GetCommand(); c.GetId() != secondVersionID("/rooms/r/messages", "7") || c.GetChange().GetMessage().GetTo() == 7 {
+				t.Fatalf("it could take effect twice: %v", c)
+			}
+			if !wasMade {
+				s.decide(nobody)
+				if s = r.workers[0].next(); s.GetCommand().GetChange().GetMessage().GetTo() != 7 {
+					t.Fatalf("the owner got %v", s.GetCommand())
+				}
+			}
+			s.decide(&signalpb.Event{Position: 5, Kind: &signalpb.Event_Message{Message: &signalpb.AppMessage{To: 7}}})
+			wantStatus(t, status, http.StatusOK)
+		}
+	})
+}
+
 func TestAKeyedRoomIsMadeUnderTheIdsOfTheSecondVersion(t *testing.T) {
-	id := func(part string) uint64 {
-		sum := sha256.Sum256([]byte(`"POST" "/v1/rooms" "key"` + part))
-		return binary.BigEndian.Uint64(sum[:]) | 1
-	}
+	id := func(part string) uint64 { return secondVersionID("/rooms", part) }
 	inRig(t, 1, func(t *testing.T, r *rig) {
 		r.call("POST", "/rooms", `{"name": "r", "policy": {"locked": true}}`, "key")
 		first := r.workers[0].next()
@@ -206,4 +235,32 @@ func (r *rig) enterWithRole() (*caller, session) {
 
 func setAttribute(key string) *signalpb.Change {
 	return &signalpb.Change{Kind: &signalpb.Change_Attributes{Attributes: &signalpb.Attributes{Values: map[string]string{key: "new"}}}}
+}
+
+func TestTheRepeatOfACallThatFoundNoMeetingIsForNoLaterOne(t *testing.T) {
+	for name, refuse := range map[string]func(*rig) <-chan int{
+		"no log": func(r *rig) <-chan int { return r.call("DELETE", "/rooms/r", "", "key") },
+		"an ended meeting": func(r *rig) <-chan int {
+			r.store.move([]string{"r"}, r.workers[0])
+			status := r.call("DELETE", "/rooms/r", "", "key")
+			r.workers[0].next().decide(rejected(signalpb.Error_CODE_NOT_FOUND, "the room has ended"))
+			return status
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inRig(t, 1, func(t *testing.T, r *rig) {
+				wantStatus(t, refuse(r), http.StatusNotFound)
+				r.store.move([]string{"r"}, r.workers[0])
+				for range 2 {
+					status := r.call("DELETE", "/rooms/r", "", "key")
+					s := r.workers[0].next()
+					if c := s.GetCommand(); c.GetLife() == 0 || !room.Life(firstEpoch).Follows(room.Epoch(c.GetLife())) || c.GetLifeImplied() {
+						t.Errorf("a later meeting would take %v", c)
+					}
+					s.decide(rejected(signalpb.Error_CODE_NOT_FOUND, "the room has ended"))
+					wantStatus(t, status, http.StatusNotFound)
+				}
+			})
+		})
+	}
 }

@@ -10,7 +10,7 @@ import (
 const generationAge, generationSize = 30 * time.Minute, 1 << 16
 
 // undecidedCalls has the meeting of each admin call with an idempotency key that no log is known to
-// have. Only that keeps its repeat out of the next meeting, if the first try reached no owner.
+// have. Only that keeps its repeat out of the next meeting, if the first try reached no owner or found no meeting.
 type undecidedCalls struct {
 	mu sync.Mutex
 	// These give an epoch of the meeting, by the command's id.

@@ -34,9 +34,11 @@ func (c *call) changePerson(identity string, change func(participant uint32) *si
 	// In a rolling upgrade the owner may be too old to know of identities. It must
 	// then find nobody, rather than take 0 for everybody.
 	const nobody = math.MaxUint32
-	foundNobody := fmt.Sprint("there is no participant ", uint32(nobody))
+	foundNobody := func(err error) bool {
+		return err != nil && err.Error() == fmt.Sprint("there is no participant ", uint32(nobody))
+	}
 	event, err := c.submit(&clusterpb.Command{Identity: identity, Change: change(nobody)})
-	if err == nil || err.Error() != foundNobody {
+	if !foundNobody(err) {
 		return event, err
 	}
 	// It is asked even if the person has gone, since this may repeat a call that took effect.
@@ -44,8 +46,15 @@ func (c *call) changePerson(identity string, change func(participant uint32) *si
 	if absent != nil && explain(absent).Status != http.StatusNotFound {
 		return nil, absent
 	}
-	event, err = c.submit(&clusterpb.Command{Change: change(cmp.Or(person.GetParticipant().GetId(), nobody))}, "by id")
-	if err != nil && err.Error() == foundNobody {
+	id := person.GetParticipant().GetId()
+	if id != 0 && c.Header.Get(keyHeader) != "" {
+		// A gateway of the second version would have made the call under this part. Ask what became of that.
+		if event, err = c.submit(&clusterpb.Command{Change: change(nobody)}, id); !foundNobody(err) {
+			return event, err
+		}
+	}
+	event, err = c.submit(&clusterpb.Command{Change: change(cmp.Or(id, nobody))}, "by id")
+	if foundNobody(err) {
 		return nil, absent
 	}
 	return event, err
