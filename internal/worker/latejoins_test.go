@@ -238,6 +238,20 @@ func TestAGuestLeavesTheListWithHerLastPage(t *testing.T) {
 	})
 }
 
+func TestNoCopyOfAJoinBringsBackAGuestWhoHasLeft(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		host, ada := d.arrive(d.asking("host")), d.asking("ada")
+		d.wait(ada).submit(changeOf(`leave {}`))
+		d.w.run(100 * ms)
+		d.move((*simWorker).kill)
+		host.resume()
+		expect(t, "the copy", d.wait(ada).closed.GetCode(), codeRejoin)
+		expect(t, "the list", d.guests(), "")
+		d.wait(d.asking("ada"))
+		expect(t, "the list, after a new join", d.guests(), "ada waiting")
+	})
+}
+
 func TestNoCopyOfARefusedJoinGetsInLater(t *testing.T) {
 	for name, shut := range map[string]func(*desk, bool){
 		"a lock": func(d *desk, on bool) { d.admin(fmt.Sprintf(`policy {locked: %v}`, on)) },

@@ -65,6 +65,10 @@ func (w *waitingRoom) leave(s *session) {
 			w.journal.propose(room.GuestLeft(guest))
 		}
 	}
+	// A copy of her join may still be on its way.
+	if entry := w.state.Refuse(s.join.Secret); entry != nil {
+		w.journal.propose(entry)
+	}
 	w.journal.after(func() { w.hangUp(leaving, gone("the guest has left")) })
 }
 
