@@ -79,6 +79,8 @@ func (s *State) absorb(entry *logpb.Entry) {
 	case *logpb.Entry_Opened:
 		if s.settings = detail.Opened; !s.Remembers() {
 			s.meeting.lostFrom = 0
+		} else {
+			s.prolongRemovals(entry.TimeUs)
 		}
 	case *logpb.Entry_Broken:
 		s.breakLog(s.epoch, s.position-1)

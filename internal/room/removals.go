@@ -92,6 +92,17 @@ func (s *State) bar(identity string, held heldToken, nowUs int64) {
 	}
 }
 
+// prolongRemovals gives their day to those from before the log rose. Each was made no later than its cutoff.
+func (s *State) prolongRemovals(nowUs int64) {
+	for identity, removal := range s.removals {
+		if removal.UntilUs == 0 {
+			removal = proto.CloneOf(removal)
+			removal.UntilUs = min(removal.CutoffUs-s.clockSkewUs, nowUs) + removalCarriesFor.Microseconds()
+			s.removals[identity] = removal
+		}
+	}
+}
+
 func (s *State) putOut(former *logpb.Former) *logpb.Former {
 	s.decidedSize -= decidedSize(former.Identity, former)
 	former = proto.CloneOf(former)

@@ -19,7 +19,8 @@ func (s *State) Raise(before *logpb.Entry, fleet uint32) *logpb.Entry {
 		event.GetAttributes() != nil && event.Actor == 0, forbidsMessages(event.GetJoined().GetGrants()),
 		event.GetEnded() != nil && (before.Digest != 0 || len(s.commands.keyed) > 0):
 		return s.raiseTo(max(fleet, rolesVersion))
-	case event.GetMoved().GetStarted(), event.GetGranted() != nil, event.GetPolicy() != nil, event.GetGuest() != nil, before.Digest != 0:
+	case event.GetMoved().GetStarted(), event.GetGranted() != nil, event.GetPolicy() != nil, event.GetGuest() != nil, before.Digest != 0,
+		event.GetEnded() != nil && len(s.removals) > 0:
 		return s.raiseTo(fleet)
 	}
 	return nil

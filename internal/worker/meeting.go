@@ -51,6 +51,7 @@ func (m *meeting) open() {
 func (m *meeting) propose(entry *logpb.Entry) {
 	if raise := m.state.Raise(entry, m.worker.store.RoomVersion(m.shard)); raise != nil {
 		m.journal.propose(raise)
+		m.webhooks.vouch() // For the history that the older version trimmed.
 	}
 	m.journal.propose(entry)
 	m.enforce(m.state.OwedAfter(entry.Event))

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -82,5 +83,38 @@ func TestKeysThatOnlyTheGrantsRecordAreLocked(t *testing.T) {
 		expect(t, "her change", d.join(pass).ask(`attributes {values {key: "role" value: "host"}}`), signalpb.Error_CODE_FORBIDDEN)
 		d.about("eve", `grants {publish: false}`)
 		expect(t, "after a reload she may publish", d.join(d.pass("eve")).attached.GetGrants().GetPublish(), false)
+	})
+}
+
+// removeInTheSecondVersion removes Eve, whose token is about to expire, and returns another that she has.
+func (d *desk) removeInTheSecondVersion() (spare *clusterpb.Admission) {
+	d.fleetAt(2)
+	spare, used := d.pass("eve"), d.pass("eve")
+	used.ExpiresUs = used.IssuedUs + 5e6
+	d.join(d.pass("ada"))
+	d.join(used)
+	d.about("eve", `leave {}`)
+	return spare
+}
+
+func TestARemovalFromBeforeAnUpgradeBarsOlderTokensForADay(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		spare := d.removeInTheSecondVersion()
+		d.fleetAt(room.Version)
+		d.admin(`end {}`)
+		d.w.run(time.Minute)
+		expect(t, "an older token that lasts longer", d.join(spare).closed.GetCode(), forbidden)
+		expect(t, "a new token gets in", d.join(d.pass("eve")).attached != nil, true)
+	})
+}
+
+func TestARemovalBarsOlderTokensThoughItsMeetingEndsInAnUpgrade(t *testing.T) {
+	knownbug.Expect(t, "an older token that lasts longer")
+	atDesk(t, func(d *desk) {
+		spare := d.removeInTheSecondVersion()
+		d.admin(`end {}`)
+		d.w.run(time.Minute)
+		d.fleetAt(room.Version)
+		expect(t, "an older token that lasts longer", d.join(spare).closed.GetCode(), forbidden)
 	})
 }

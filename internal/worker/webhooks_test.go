@@ -134,6 +134,27 @@ func TestAQuietRoomRestsAndItsSuccessorAnnouncesNoLoss(t *testing.T) {
 	})
 }
 
+func TestACrashJustAfterARoomHasRisenAnnouncesNoLoss(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		a := d.listen(t)
+		d.fleetAt(2)
+		ada := d.join(d.pass("ada"))
+		a.settle(d)
+		d.w.run(2 * tickInterval)
+		for end := d.w.now + historyWindow + 3*snapshotInterval; d.w.now < end; d.w.run(time.Second) {
+			ada.ask(`message {}`)
+		}
+		expect(t, "the log is trimmed past its last webhook", d.log().First > d.state().Notified()+1, true)
+		d.fleetAt(room.Version)
+		d.w.run(400 * ms) // So that no tick comes between the call and the crash.
+		d.command(&clusterpb.Command{Digest: 1, Change: changeOf(`message {}`)})
+		d.move((*simWorker).kill)
+		d.join(d.pass("bob"))
+		a.settle(d)
+		expect(t, "a loss is announced", a.has("desk:events.lost"), false)
+	})
+}
+
 func TestALogThatKeepsOthersLossesOutlivesItsOwner(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		d.join(d.pass("ada"))
