@@ -16,8 +16,11 @@ func cordonID(name string) uint64 { return xxhash.Sum64String(name)&^1 | 1<<63 }
 func isCordon(id uint64) bool { return id&1 == 0 && id>>63 == 1 }
 
 // Cordon starts or stops the drain of every worker of a name, those yet to start included.
-// It reports false for a cordon too many, and for lifting one that is not there.
-func (p *Placer) Cordon(name string, on bool) bool { return p.cordon(cordonID(name), on) }
+// Stopping also ends the drains of those that are absent. It reports false for a cordon too many, and if there is nothing to stop.
+func (p *Placer) Cordon(name string, on bool) bool {
+	recalled := !on && p.dropAbsent(func(a absentee) bool { return a.name == name })
+	return p.cordon(cordonID(name), on) || recalled
+}
 
 func (p *Placer) cordon(id uint64, on bool) bool {
 	switch i, found := slices.BinarySearch(p.cordons, id); {
@@ -49,7 +52,10 @@ func (p *Placer) Drain(id uint64, on bool) bool {
 
 // Drained lists the workers that an operator is draining, and the cordons.
 func (p *Placer) Drained() []uint64 {
-	ids := slices.Concat(p.cordons, p.absent)
+	ids := slices.Clone(p.cordons)
+	for _, a := range p.absent {
+		ids = append(ids, a.id)
+	}
 	for _, w := range p.workers {
 		if w.drained {
 			ids = append(ids, w.ID)
@@ -58,14 +64,24 @@ func (p *Placer) Drained() []uint64 {
 	return ids
 }
 
+// absentee is a drained worker that has been forgotten and may come back. Its name is not stored, so a later leader lacks it.
+type absentee struct {
+	id   uint64
+	name string
+}
+
 // rememberDrain keeps the drain of a worker that is out of touch, as in the maintenance that it was drained for.
-func (p *Placer) rememberDrain(id uint64) {
-	p.absent = append(p.absent[max(len(p.absent)+1-maxCordons, 0):], id)
+func (p *Placer) rememberDrain(a absentee) {
+	p.absent = append(p.absent[max(len(p.absent)+1-maxCordons, 0):], a)
 }
 
 // recallDrain takes back what rememberDrain has kept, and reports whether it had the worker.
 func (p *Placer) recallDrain(id uint64) bool {
+	return p.dropAbsent(func(a absentee) bool { return a.id == id })
+}
+
+func (p *Placer) dropAbsent(matches func(absentee) bool) bool {
 	before := len(p.absent)
-	p.absent = slices.DeleteFunc(p.absent, func(other uint64) bool { return other == id })
+	p.absent = slices.DeleteFunc(p.absent, matches)
 	return len(p.absent) < before
 }

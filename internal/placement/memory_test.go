@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -96,21 +97,55 @@ func TestACordonHoldsForEveryWorkerOfItsName(t *testing.T) {
 
 func TestADrainOutlastsALongSilence(t *testing.T) {
 	f := newFleet(t, 3)
+	away := f.drainedAndAway(func(*member) {
+		f.elect()
+		f.run(time.Minute)
+	})
+	if f.populate(9, 5); f.roomsOn(away) > 0 || !f.Status()[0].GetDraining() {
+		t.Errorf("it has %d rooms, and its status is %v", f.roomsOn(away), f.Status()[0])
+	}
+}
+
+// drainedAndAway drains the first worker, and has it silent for a minute and then while something happens.
+func (f *fleet) drainedAndAway(meanwhile func(*member)) (away *member) {
+	away = f.members[0]
+	away.hello.Worker.Name = "away"
 	f.populate(9, 5)
-	away := f.members[0]
 	f.Drain(away.id(), true)
 	f.emptied(away)
 	f.kill(away)
 	f.run(time.Minute)
-	f.elect()
-	f.run(time.Minute)
+	meanwhile(away)
 	away.dead, away.unlinked = false, false
 	for _, w := range f.observers {
 		w.Opened(f.time, away.hello)
 	}
 	f.run(time.Second)
-	if f.populate(9, 5); f.roomsOn(away) > 0 || !f.Status()[0].GetDraining() {
-		t.Errorf("it has %d rooms, and its status is %v", f.roomsOn(away), f.Status()[0])
+	return away
+}
+
+func (f *fleet) undoByName(m *member) {
+	if !f.Cordon(m.hello.GetWorker().GetName(), false) {
+		f.Error("the undo found nothing")
+	}
+}
+
+func TestAnUndoByNameReachesAWorkerThatIsAway(t *testing.T) {
+	f := newFleet(t, 3)
+	if f.drainedAndAway(f.undoByName); f.Status()[0].GetDraining() {
+		t.Error("it came back drained")
+	}
+}
+
+func TestAnUndoByNameReachesAWorkerThatIsAwayUnderANewLeader(t *testing.T) {
+	knownbug.Expect(t, "it came back drained")
+	f := newFleet(t, 3)
+	f.drainedAndAway(func(away *member) {
+		f.elect()
+		f.undoByName(away)
+	})
+	if f.Status()[0].GetDraining() {
+		t.Error("it came back drained")
 	}
 }
 

@@ -90,8 +90,8 @@ type Placer struct {
 
 	// cordons is sorted.
 	cordons []uint64
-	// absent has the drained workers that have been forgotten and may come back, oldest first.
-	absent []uint64
+	// absent is oldest first.
+	absent []absentee
 
 	evidence evidence
 	ration   ration
@@ -151,7 +151,7 @@ func New(now time.Time, table *roomlog.Table, outage time.Duration) *Placer {
 		if isCordon(id) {
 			p.cordon(id, true)
 		} else if !p.Drain(id, true) {
-			p.rememberDrain(id)
+			p.rememberDrain(absentee{id: id})
 		}
 	}
 	return p
@@ -334,7 +334,7 @@ func (p *Placer) tidy() {
 		w.listed = listed
 		gone := forgotten && p.now.Sub(p.evidence.began) > forgetAfter
 		if gone && w.drained && !w.Heartbeat.GetStopping() {
-			p.rememberDrain(w.ID)
+			p.rememberDrain(absentee{w.ID, w.identity.GetName()})
 		}
 		return gone
 	})
