@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -86,6 +87,18 @@ func TestAJoinThatOutlastsItsTokenAsksForAnotherOnce(t *testing.T) {
 		}
 		r.closeWith(signalpb.Error_CODE_UNAUTHENTICATED, 0)
 		wantCode(r.t, r.Err(), signalpb.Error_CODE_UNAUTHENTICATED)
+	}, func(cfg *Config) {
+		cfg.RefreshToken = func(context.Context) (string, error) { return "fresh", nil }
+	})
+}
+
+func TestAJoinThatOutlastsItsTokenInAShortWaitAsksForAnother(t *testing.T) {
+	knownbug.Expect(t, "it gave up")
+	inRig(t, func(r *rig) {
+		time.Sleep(2 * time.Second)
+		if r.closeWith(signalpb.Error_CODE_UNAUTHENTICATED, 0); r.Err() != nil {
+			r.t.Errorf("it gave up: %v", r.Err())
+		}
 	}, func(cfg *Config) {
 		cfg.RefreshToken = func(context.Context) (string, error) { return "fresh", nil }
 	})

@@ -1,4 +1,4 @@
-# 502. Three ways for the tests to fail with nothing wrong in the product
+# 502. Five ways for the tests to fail with nothing wrong in the product
 
 **Found by** a run of CI that failed, and by running the suite again beside other work.
 
@@ -13,5 +13,13 @@ It failed in 71 runs of 20,000, and in none of 20,000 since. A model that did no
 With 16 clusters at once, a first look missed 21 links in 192 runs, and a second found 19 of those. We take it that the list skips entries while it changes.
 The harness now looks twice. It does not hold the link for the second look, which would delay other processes' links in large scenarios, so a skipped link leaks for that long.
 `TestALinkThatOneLookSkipsIsStillCut` failed before.
+
+**A collection that stalled a fake worker.** `TestCleanRestartWithANodeDownServesAgain` failed once on an idle machine: its worker was silent for 501 ms, and was rightly replaced.
+Under four times the load it or a neighbour failed in 2 runs of 12, during mark phases of 547 and 612 ms in the test's own process. A heap ballast now makes collections rare under the race detector.
+That is a mitigation, and the failure on the idle machine was never tied to a collection. A model that did not write it accepted it with 1 GiB. That size stalled the first round of tests (3 of 16), so it is 128 MiB (1 of 16, in other tests).
+
+**Ports that two processes counted through.** The store's tests chose ports by their process id, and a marked test's child could start at the same place. They now reserve them as clusters do.
+
+With eight test processes on each core, store nodes find no quorum, and with three runs of the members' tests on eight cores `TestLaggardIsNotSentDamage` once waited in vain for its sender to notice the damage. Neither test was changed.
 
 At a load average over 200 on 32 cores, three more tests failed. In the one whose logs we read, workers had stood still for up to 790 ms and were rightly replaced. We changed none of the three.
