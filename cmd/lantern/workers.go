@@ -61,19 +61,22 @@ func (c *workersDrainCommand) Run(ctx context.Context, parent *workersCommand) e
 	var absent error
 	for _, name := range c.Names {
 		var named adminpb.Workers
-		if err := parent.call(ctx, method, admin.Path("workers", name, verb), nil, &named); err != nil {
+		err := parent.call(ctx, method, admin.Path("workers", name, verb), nil, &named)
+		switch refusal, _ := errors.AsType[*admin.Error](err); {
+		case refusal != nil && refusal.Status == http.StatusNotFound:
+			absent = errors.Join(absent, err)
+		case err != nil:
 			return errors.Join(absent, err)
-		}
-		if c.Cordon && len(named.GetWorkers()) == 0 {
+		case c.Cordon && len(named.GetWorkers()) == 0:
 			absent = errors.Join(absent, fmt.Errorf("no live worker is named %q; any that starts under that name is cordoned until --undo", name))
 		}
 		chosen.Workers = append(chosen.Workers, named.GetWorkers()...)
 	}
 	switch {
-	case c.Undo:
-		return parent.showWorkers(&chosen)
 	case absent != nil && len(chosen.GetWorkers()) == 0:
 		return absent
+	case c.Undo:
+		return errors.Join(parent.showWorkers(&chosen), absent)
 	}
 	return errors.Join(c.await(ctx, parent, &chosen), absent)
 }

@@ -244,6 +244,12 @@ func TestACordonOutlastsRestartsUntilItIsUndone(t *testing.T) {
 	}
 	eventually(t, states("1 ready, 1 draining"))
 	l.cli("workers", "drain", "--undo", "not running")
+	for _, c := range []struct{ flag, then string }{{"--undo", "2 ready, 0 draining"}, {"--deadline=1m", "1 ready, 1 draining"}} {
+		if out, err := l.try("workers", "drain", c.flag, "not running", bad.Name); err == nil || !strings.Contains(out, "no live worker") {
+			t.Errorf("%s with a name that nobody has: %v, %s", c.flag, err, out)
+		}
+		eventually(t, states(c.then))
+	}
 }
 
 // readiness returns what a process's /readyz says.
