@@ -12,6 +12,7 @@ import (
 	"github.com/lanternwork/lantern/client"
 	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/cluster/clustertest"
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/token"
 )
 
@@ -128,5 +129,28 @@ func TestUpgradeFromTheSecondRelease(t *testing.T) {
 	}
 	if handshakes != 1 {
 		t.Errorf("a participant made %d handshakes", handshakes)
+	}
+}
+
+func TestADrainFromAnOldWorkerKeepsTheKeysAfterTheStoreHasRestarted(t *testing.T) {
+	second := clustertest.Release(t, clustertest.SecondRelease) // It may skip the test, which the mark would take for a pass.
+	knownbug.Expect(t, "the drain cost a handshake")
+	t.Setenv("TEST_SERVER_BINARY", second)
+	d, this := newDrill(t), clustertest.OwnBinary(t)
+	stores := d.cluster.Processes(cluster.Store)
+	d.install(this, slices.Concat(stores, d.cluster.Processes(cluster.Gateway))...)
+	owner := func() *cluster.Process { return d.cluster.Process(d.listener.Session().Worker) }
+	d.install(this, owner())
+	d.install(second, owner())
+	d.install(this, owner())
+
+	for _, p := range stores {
+		d.must(p.Kill())
+	}
+	d.restart(stores...)
+	d.callGoesOn(1)
+	before := d.listener.Stats().Reconnects
+	if d.install(this, owner()); d.listener.Stats().Reconnects > before {
+		t.Error("the drain cost a handshake")
 	}
 }

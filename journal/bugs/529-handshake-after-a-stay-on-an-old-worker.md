@@ -6,4 +6,4 @@
 
 **Cause,** by reading. The log names the store's earlier history, and an old worker writes no entry that vouches for the keys in the next. The successor cannot tell that from a restore, and drops them.
 
-**Open.** No fix was tried, since the error is on the safe side and the rule guards against reused indexes. The changelog's upgrade steps name the case. It has no marked test.
+**Open.** No fix was tried, since the error is on the safe side and the rule guards against reused indexes. The changelog's upgrade steps name the case. `TestADrainFromAnOldWorkerKeepsTheKeysAfterTheStoreHasRestarted` is expected to fail.
