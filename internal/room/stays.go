@@ -25,12 +25,13 @@ func (s *State) describeStays(entry *logpb.Entry) {
 type stayNews struct {
 	ended           []*logpb.Stay
 	joined, granted uint32
+	endsMeeting     bool
 }
 
 func stayNewsOf(entry *logpb.Entry) *stayNews {
 	switch event, held := entry.GetEvent(), entry.GetCredentials(); {
-	case len(entry.GetStays()) > 0:
-		return &stayNews{ended: entry.Stays}
+	case len(entry.GetStays()) > 0, event.GetEnded() != nil:
+		return &stayNews{ended: entry.Stays, endsMeeting: event.GetEnded() != nil}
 	case event.GetLeft() != nil:
 		// Older builds logged no more than this.
 		return &stayNews{ended: []*logpb.Stay{{Participant: event.GetLeft().Participant, SecretHash: held.GetSecretHash(), Grants: held.GetGrants()}}}
@@ -57,6 +58,9 @@ func (j *Journal) Stay(secret []byte, life Epoch, after, through uint64) (_ Read
 			if subtle.ConstantTimeCompare(stay.SecretHash, hash) == 1 {
 				return j.completed(readerOf(stay), after, position), position
 			}
+		}
+		if news.endsMeeting {
+			break
 		}
 	}
 	return Reader{}, 0
