@@ -38,7 +38,7 @@ func (g *gateway) command(ctx context.Context, m *clusterpb.Command) (*clusterpb
 		if m.GetLife() != 0 {
 			g.undecided.remember(m.GetId(), m.GetLife())
 		}
-	case earlier == 0 && (errors.Is(err, admin.ErrNoRoom) || outcome.GetPosition() == 0 && outcome.GetRejected().GetCode() == signalpb.Error_CODE_NOT_FOUND):
+	case errors.Is(err, admin.ErrNoRoom), outcome.GetPosition() == 0 && outcome.GetRejected().GetCode() == signalpb.Error_CODE_NOT_FOUND:
 		g.undecided.remember(m.GetId(), noMeeting) // No log has this answer.
 	case earlier == 0, outcome.GetPosition() != 0 && outcome.GetRejected().GetRetryAfterMs() == 0:
 		g.undecided.forget(m.GetId())

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -90,11 +91,16 @@ func secondVersionID(path, part string) uint64 {
 	return binary.BigEndian.Uint64(sum[:]) | 1
 }
 
+// seatEve has the store answer reads with a room that she is in.
+func (r *rig) seatEve(id uint32) {
+	eve := &logpb.Member{Participant: &signalpb.Participant{Id: id, Identity: "eve"}}
+	r.store.read.Store(&clusterpb.Reply{Log: &logpb.Log{SnapshotPosition: 9, Snapshot: marshal(&logpb.State{Position: 9, Members: []*logpb.Member{eve}})}})
+}
+
 func TestACallThatTheSecondVersionMadeByAPersonsIdIsNotMadeAgain(t *testing.T) {
 	inRig(t, 1, func(t *testing.T, r *rig) {
 		r.store.move([]string{"r"}, r.workers[0])
-		eve := &logpb.Member{Participant: &signalpb.Participant{Id: 7, Identity: "eve"}}
-		r.store.read.Store(&clusterpb.Reply{Log: &logpb.Log{SnapshotPosition: 9, Snapshot: marshal(&logpb.State{Position: 9, Members: []*logpb.Member{eve}})}})
+		r.seatEve(7)
 		for _, wasMade := range []bool{true, false} {
 			status := r.call("POST", "/rooms/r/messages", `{"to": "eve", "text": "hello"}`, "key")
 			nobody := rejected(signalpb.Error_CODE_NOT_FOUND, "there is no participant 4294967295")
@@ -141,7 +147,7 @@ func TestTheRepeatOfACallThatReachedNoOwnerIsForItsMeeting(t *testing.T) {
 		for _, c := range []struct {
 			key  string
 			life uint64
-		}{{"key", firstEpoch}, {"key", firstEpoch}, {"another", firstEpoch + 1}} {
+		}{{"key", firstEpoch}, {"key", 1}, {"another", firstEpoch + 1}} { // After a 404 it is for no meeting at all.
 			status := r.call("DELETE", "/rooms/r", "", c.key)
 			s := r.workers[0].next()
 			if s.GetCommand().GetLife() != c.life {
@@ -263,4 +269,34 @@ func TestTheRepeatOfACallThatFoundNoMeetingIsForNoLaterOne(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTheRepeatOfACallThatMetAnOutageBetweenMeetingsIsForNoLaterOne(t *testing.T) {
+	knownbug.Expect(t, "a later meeting would take")
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		r.setStore(false)
+		wantStatus(t, r.call("DELETE", "/rooms/r", "", "key"), http.StatusGatewayTimeout)
+		r.setStore(true)
+		r.store.move([]string{"r"}, r.workers[0])
+		time.Sleep(time.Second)
+		r.call("DELETE", "/rooms/r", "", "key")
+		if c := r.workers[0].next().GetCommand(); c.GetLife() >= firstEpoch {
+			t.Errorf("a later meeting would take %v", c)
+		}
+	})
+}
+
+func TestACallThatTheSecondVersionMadeByAPersonsIdIsNotMadeAgainAfterHerReload(t *testing.T) {
+	knownbug.Expect(t, "it takes effect twice")
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		r.store.move([]string{"r"}, r.workers[0])
+		r.seatEve(8)
+		r.call("POST", "/rooms/r/messages", `{"to": "eve", "text": "hello"}`, "key")
+		for s := r.workers[0].next(); s.GetCommand().GetId() != secondVersionID("/rooms/r/messages", "7"); s = r.workers[0].next() {
+			if s.GetCommand().GetChange().GetMessage().GetTo() == 8 {
+				t.Fatal("it takes effect twice")
+			}
+			s.decide(rejected(signalpb.Error_CODE_NOT_FOUND, "there is no participant 4294967295"))
+		}
+	})
 }

@@ -95,7 +95,8 @@ func (s *State) bar(identity string, held heldToken, nowUs int64) {
 // prolongRemovals gives their day to those from before the log rose. Each was made no later than its cutoff.
 func (s *State) prolongRemovals(nowUs int64) {
 	for identity, removal := range s.removals {
-		if removal.UntilUs == 0 {
+		// The join that starts a meeting is decided before the rise, and may have passed one that had lapsed.
+		if removal.UntilUs == 0 && (!s.Ended() || removal.ExpiresUs > nowUs) {
 			removal = proto.CloneOf(removal)
 			removal.UntilUs = min(removal.CutoffUs-s.clockSkewUs, nowUs) + removalCarriesFor.Microseconds()
 			s.removals[identity] = removal

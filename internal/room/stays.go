@@ -45,23 +45,23 @@ func stayNewsOf(entry *logpb.Entry) *stayNews {
 // stay in a meeting. The position is 0 if it is not among them. Whoever once had a secret can
 // have this called at will, so it decodes no record that the journal has seen before.
 func (j *Journal) Stay(secret []byte, life Epoch, after, through uint64) (_ Reader, end uint64) {
-	hash := HashSecret(secret)
+	hash, pastEnd := HashSecret(secret), false
 	for position := after + 1; position <= through; position++ {
 		news := j.At(position).stays
 		if news == nil {
 			continue
 		}
 		for _, stay := range news.ended {
-			if hashStart(stay.SecretHash) != hashStart(hash) || life != 0 && Life(stay.Life).Follows(life) {
+			// One that an older build logged names no meeting.
+			later := life != 0 && Life(stay.Life).Follows(life) || stay.Life == 0 && pastEnd
+			if later || hashStart(stay.SecretHash) != hashStart(hash) {
 				continue
 			}
 			if subtle.ConstantTimeCompare(stay.SecretHash, hash) == 1 {
 				return j.completed(readerOf(stay), after, position), position
 			}
 		}
-		if news.endsMeeting {
-			break
-		}
+		pastEnd = pastEnd || news.endsMeeting
 	}
 	return Reader{}, 0
 }

@@ -8,12 +8,12 @@ import (
 )
 
 // Older builds list no stays at an end, name no meeting at a departure, and let a late copy of a join into the next meeting.
-func TestAStayIsNotLookedForBeyondItsMeetingsEnd(t *testing.T) {
+func TestAStayThatNamesNoMeetingIsNotTakenFromTheNext(t *testing.T) {
 	secret := []byte("her secret")
 	j := newJournal("r", nil, 1, 0)
 	for _, entry := range []*logpb.Entry{End(signalpb.End_REASON_EMPTY), {
-		Event:       &signalpb.Event{Kind: &signalpb.Event_Left{Left: &signalpb.Leave{Participant: 2}}},
-		Credentials: &logpb.Credentials{SecretHash: HashSecret(secret)},
+		Event:  &signalpb.Event{Kind: &signalpb.Event_Left{Left: &signalpb.Leave{Participant: 2}}},
+		Detail: &logpb.Entry_Credentials{Credentials: &logpb.Credentials{SecretHash: HashSecret(secret)}},
 	}} {
 		j.add(&logpb.Record{})
 		j.index(entry)

@@ -239,17 +239,24 @@ func TestAGuestLeavesTheListWithHerLastPage(t *testing.T) {
 }
 
 func TestNoCopyOfAJoinBringsBackAGuestWhoHasLeft(t *testing.T) {
-	atDesk(t, func(d *desk) {
-		host, ada := d.arrive(d.asking("host")), d.asking("ada")
-		d.wait(ada).submit(changeOf(`leave {}`))
-		d.w.run(100 * ms)
-		d.move((*simWorker).kill)
-		host.resume()
-		expect(t, "the copy", d.wait(ada).closed.GetCode(), codeRejoin)
-		expect(t, "the list", d.guests(), "")
-		d.wait(d.asking("ada"))
-		expect(t, "the list, after a new join", d.guests(), "ada waiting")
-	})
+	for _, version := range []uint32{2, room.Version} {
+		t.Run(fmt.Sprint("she came in version ", version), func(t *testing.T) {
+			atDesk(t, func(d *desk) {
+				d.fleetAt(version)
+				host, ada := d.arrive(d.asking("host")), d.asking("ada")
+				page := d.wait(ada)
+				d.fleetAt(room.Version)
+				page.submit(changeOf(`leave {}`))
+				d.w.run(100 * ms)
+				d.move((*simWorker).kill)
+				host.resume()
+				expect(t, "the copy", d.wait(ada).closed.GetCode(), codeRejoin)
+				expect(t, "the list", d.guests(), "")
+				d.wait(d.asking("ada"))
+				expect(t, "the list, after a new join", d.guests(), "ada waiting")
+			})
+		})
+	}
 }
 
 func TestNoCopyOfARefusedJoinGetsInLater(t *testing.T) {

@@ -118,3 +118,14 @@ func TestARemovalBarsOlderTokensThoughItsMeetingEndsInAnUpgrade(t *testing.T) {
 		expect(t, "an older token that lasts longer", d.join(spare).closed.GetCode(), forbidden)
 	})
 }
+
+func TestARiseRevivesNoRemovalAgainstTheJoinThatCausedIt(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		spare := d.removeInTheSecondVersion()
+		d.command(&clusterpb.Command{Digest: 1, Change: changeOf(`end {}`)})
+		d.w.run(time.Minute)
+		d.fleetAt(room.Version)
+		in := d.join(spare).attached != nil
+		expect(t, "she is in the room or removed, and not both", in != (len(d.state().Removed()) > 0), true)
+	})
+}

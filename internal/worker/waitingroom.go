@@ -19,6 +19,7 @@ const guestWindow = 5 * time.Second
 type waitingRoom struct {
 	*ownership
 	journal  *journal
+	meeting  *meeting
 	audience *audience
 	list     *guestList
 
@@ -62,7 +63,7 @@ func (w *waitingRoom) leave(s *session) {
 	}
 	for _, guest := range w.state.Guests() {
 		if guest.Identity == identityOf(s) && !elsewhere {
-			w.journal.propose(room.GuestLeft(guest))
+			w.meeting.propose(room.GuestLeft(guest))
 		}
 	}
 	// A copy of her join may still be on its way.

@@ -17,6 +17,8 @@ type webhooks struct {
 	cancel context.CancelFunc
 	// markedAt is the position at which this owner last changed the log's mark for other rooms' losses.
 	markedAt uint64
+	// trimmedUnvouched means that the log was loaded in a version which does not vouch, whatever it has risen to since.
+	trimmedUnvouched bool
 }
 
 func (h *webhooks) waiting() bool { return h.worker.webhooks != nil && h.queue == nil }
@@ -24,9 +26,10 @@ func (h *webhooks) waiting() bool { return h.worker.webhooks != nil && h.queue =
 // start begins the deliveries, unless older records that they may need are yet to come.
 func (h *webhooks) start(wholeHistory bool) (err error) {
 	j := h.journal
+	h.trimmedUnvouched = h.trimmedUnvouched || !h.state.Remembers()
 	from := webhook.From{
 		Shard: h.shard, Notified: h.state.Notified(), Lost: h.state.WebhooksLost(),
-		GapIsLoss: h.state.Remembers() || j.cutShort, Ended: h.state.Ended(), KeepsLosses: h.state.KeepsLosses(),
+		GapIsLoss: !h.trimmedUnvouched || j.cutShort, Ended: h.state.Ended(), KeepsLosses: h.state.KeepsLosses(),
 	}
 	if !h.waiting() || !wholeHistory && from.Notified < j.First() {
 		return nil

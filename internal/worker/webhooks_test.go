@@ -84,6 +84,26 @@ func (a *app) settle(d *desk) {
 	})
 }
 
+// crashWithoutHistory kills the owner, and keeps the history from its successors until send is called.
+func (d *desk) crashWithoutHistory() (send func()) {
+	storeIsBusy := true
+	d.move(func(owner *simWorker) {
+		owner.kill()
+		for _, sw := range d.w.workers {
+			sw.shards.hello.PullsHistory = true
+			sw.shards.onMessage = func(shard int, m *clusterpb.FromStore) {
+				if m.GetHistory() == nil || !storeIsBusy {
+					sw.fromStore(shard, m)
+				}
+			}
+		}
+	})
+	return func() {
+		storeIsBusy = false
+		d.w.until(d.owner().owner(d.room, d.claim().Epoch).history.whole)
+	}
+}
+
 func TestWebhooksThatTheStoreDropsWithTheHistoryAreAnnounced(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		sender := d.join(d.pass("sender")) // Its first owner delivers nothing.
@@ -91,25 +111,14 @@ func TestWebhooksThatTheStoreDropsWithTheHistoryAreAnnounced(t *testing.T) {
 			sender.submit(messageOf(room.MaxMessage))
 		}
 		d.w.run(minSnapshotInterval + 2*tickInterval)
-		a, storeIsBusy := d.listen(t), true
-		d.move(func(owner *simWorker) {
-			owner.kill()
-			for _, sw := range d.w.workers {
-				sw.shards.hello.PullsHistory = true
-				sw.shards.onMessage = func(shard int, m *clusterpb.FromStore) {
-					if m.GetHistory() == nil || !storeIsBusy {
-						sw.fromStore(shard, m)
-					}
-				}
-			}
-		})
+		a := d.listen(t)
+		sendHistory := d.crashWithoutHistory()
 		for sender = sender.resume(); d.w.store.table.Room(d.room).First() == 1 && d.w.now < 5*time.Minute; d.w.run(30 * ms) {
 			sender.submit(messageOf(room.MaxMessage))
 		}
 		// The owner that had the history dropped never learns of it.
 		d.move((*simWorker).kill)
-		storeIsBusy = false
-		d.w.until(d.owner().owner(d.room, d.claim().Epoch).history.whole)
+		sendHistory()
 		a.settle(d)
 		expect(t, "the loss is announced", a.has("desk:events.lost"), true)
 	})
@@ -134,25 +143,39 @@ func TestAQuietRoomRestsAndItsSuccessorAnnouncesNoLoss(t *testing.T) {
 	})
 }
 
-func TestACrashJustAfterARoomHasRisenAnnouncesNoLoss(t *testing.T) {
-	atDesk(t, func(d *desk) {
-		a := d.listen(t)
-		d.fleetAt(2)
-		ada := d.join(d.pass("ada"))
-		a.settle(d)
-		d.w.run(2 * tickInterval)
-		for end := d.w.now + historyWindow + 3*snapshotInterval; d.w.now < end; d.w.run(time.Second) {
-			ada.ask(`message {}`)
-		}
-		expect(t, "the log is trimmed past its last webhook", d.log().First > d.state().Notified()+1, true)
-		d.fleetAt(room.Version)
-		d.w.run(400 * ms) // So that no tick comes between the call and the crash.
-		d.command(&clusterpb.Command{Digest: 1, Change: changeOf(`message {}`)})
-		d.move((*simWorker).kill)
-		d.join(d.pass("bob"))
-		a.settle(d)
-		expect(t, "a loss is announced", a.has("desk:events.lost"), false)
-	})
+func TestARoomThatRisesNearACrashAnnouncesNoLoss(t *testing.T) {
+	rise := func(d *desk) { d.command(&clusterpb.Command{Digest: 1, Change: changeOf(`message {}`)}) }
+	for name, play := range map[string]func(*desk){
+		"just before it": func(d *desk) {
+			d.w.run(400 * ms) // So that no tick comes between the two.
+			rise(d)
+			d.move((*simWorker).kill)
+		},
+		"while the successor fetches history": func(d *desk) {
+			sendHistory := d.crashWithoutHistory()
+			rise(d)
+			sendHistory()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			atDesk(t, func(d *desk) {
+				a := d.listen(t)
+				d.fleetAt(2)
+				ada := d.join(d.pass("ada"))
+				a.settle(d)
+				d.w.run(2 * tickInterval)
+				for end := d.w.now + historyWindow + 3*snapshotInterval; d.w.now < end; d.w.run(time.Second) {
+					ada.submit(messageOf(room.MaxMessage))
+				}
+				expect(t, "the log is trimmed past its last webhook", d.log().First > d.state().Notified()+1, true)
+				d.fleetAt(room.Version)
+				play(d)
+				d.join(d.pass("bob"))
+				a.settle(d)
+				expect(t, "a loss is announced", a.has("desk:events.lost"), false)
+			})
+		})
+	}
 }
 
 func TestALogThatKeepsOthersLossesOutlivesItsOwner(t *testing.T) {

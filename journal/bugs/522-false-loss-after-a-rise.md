@@ -6,10 +6,11 @@
 
 **Cause.** In version 3 a gap between the last notified entry and the log's start means a loss, so an owner vouches before it trims. Version 2 had trimmed without that, and the first vouching waited for the next tick.
 
-**Fix.** The owner vouches right behind the rise.
+**Fix.** The owner vouches right behind the rise. One that is still fetching history has no queue to vouch with, so it judges the gap by the version in which it loaded the log.
+We had left that case as unlikely, and a model that tried to break the fix showed it in 12 rooms of 12.
 
-**Test.** `TestACrashJustAfterARoomHasRisenAnnouncesNoLoss`. Its first two forms passed without the fix, and we guessed that the log had not been trimmed. In fact a tick fell between the call and the crash. It failed once that was moved.
+**Test.** `TestARoomThatRisesNearACrashAnnouncesNoLoss`. Its first two forms passed without the fix, and we guessed that the log had not been trimmed. In fact a tick fell between the call and the crash. It failed once that was moved.
 
 **Cost.** At most one entry for each rise.
 
-**Left.** By reading, an owner that is still fetching the history at the rise has no queue to vouch with, and would announce the same needless loss.
+**Left.** By reading, if that owner too dies before it has the history, the next announces the same needless loss.

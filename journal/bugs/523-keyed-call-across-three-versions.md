@@ -11,3 +11,5 @@
 **Test.** `TestACallThatTheSecondVersionMadeByAPersonsIdIsNotMadeAgain` failed before.
 
 **Cost.** One more commit for a keyed call about a person, only in a room whose first try met the first version.
+
+**Left.** After a reload she has another id, and no log says which one the first try used. `TestACallThatTheSecondVersionMadeByAPersonsIdIsNotMadeAgainAfterHerReload` is expected to fail.

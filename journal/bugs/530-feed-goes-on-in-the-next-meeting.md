@@ -6,9 +6,11 @@
 
 **Cause.** An owner finishes a feed up to the first record that ends a stay with her secret. Older builds list no stays at a meeting's end and name no meeting at a departure, so the search went on to the copy's.
 
-**Fix.** It stops at a meeting's end.
+**Fix.** Past a meeting's end it takes no stay that names no meeting.
 
-**Test.** `TestAStayIsNotLookedForBeyondItsMeetingsEnd` failed before.
+**What failed.** Stopping at the end altogether lost the feed of somebody who resumes from before his join, which `TestTheNextMeetingInheritsNothingOfTheLast` caught.
+
+**Test.** `TestAStayThatNamesNoMeetingIsNotTakenFromTheNext` failed before.
 
 **Cost.** None. After an end that an older build logged she gets `GONE` without the rest of her feed, as she did with no such copy.
 
