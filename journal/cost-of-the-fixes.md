@@ -71,3 +71,16 @@ As at c3bddc3, with under 1% of the CPU stolen in the kills. Every run passed it
 | Packet | Thousands for each CPU-second | 190, 173, 152 | 170, 159, 165 |
 
 Each takeover was 2 to 29 ms slower than the run before it, with 15% more people hit. The packet path is 4% slower at the median, within the old build's range. The peak's 35.3 ms was not traced.
+
+## At d490eff
+
+As at c3bddc3. Every run passed its scenarios. We did not note how many people the kills hit.
+
+| Path | Measure | 024a566 | With the fixes |
+| --- | --- | --- | --- |
+| Takeover | Gap, p99, ms | 143, 158, 151 | 166, 163, 164 |
+| Commit | Ack p99 with those kills, ms | 24, 25, 24 | 24, 26, 25 |
+| | Ack p99 at 200,000 changes a second, ms | 25.9, 27.5, 24.8 | 24.4, 24.2, 38.3 |
+| Packet | Thousands for each CPU-second | 177, 171, 168 | 183, 171, 165 |
+
+Takeovers are 13 ms slower at the median, and the ranges do not overlap. In this table and the four before it, the peak's worst run is our third. That is always the last of six on one disk, so the order may be the cause. We did not swap it to see.

@@ -144,17 +144,25 @@ func TestTheRepeatOfACallThatReachedNoOwnerIsForItsMeeting(t *testing.T) {
 		r.store.move([]string{"r"}, r.workers[0])
 		r.workers[0].next().accept(1)
 		time.Sleep(time.Second)
+		busy, ended := rejected(signalpb.Error_CODE_UNAVAILABLE, "not now"), rejected(signalpb.Error_CODE_NOT_FOUND, "the room has ended")
 		for _, c := range []struct {
-			key  string
-			life uint64
-		}{{"key", firstEpoch}, {"key", 1}, {"another", firstEpoch + 1}} { // After a 404 it is for no meeting at all.
+			key    string
+			life   uint64
+			answer *signalpb.Event
+			status int
+		}{
+			{"key", firstEpoch, busy, http.StatusServiceUnavailable},
+			{"key", firstEpoch, ended, http.StatusNotFound},
+			{"key", 1, ended, http.StatusNotFound}, // After a 404 it is for no meeting at all.
+			{"another", firstEpoch + 1, ended, http.StatusNotFound},
+		} {
 			status := r.call("DELETE", "/rooms/r", "", c.key)
 			s := r.workers[0].next()
 			if s.GetCommand().GetLife() != c.life {
 				t.Errorf("under %q the owner got %v, want the life %d", c.key, s.ToWorker, c.life)
 			}
-			s.decide(rejected(signalpb.Error_CODE_NOT_FOUND, "the room has ended"))
-			wantStatus(t, status, http.StatusNotFound)
+			s.decide(c.answer)
+			wantStatus(t, status, c.status)
 		}
 	})
 }

@@ -244,10 +244,12 @@ func TestNoCopyOfAJoinBringsBackAGuestWhoHasLeft(t *testing.T) {
 			atDesk(t, func(d *desk) {
 				d.fleetAt(version)
 				host, ada := d.arrive(d.asking("host")), d.asking("ada")
-				page := d.wait(ada)
+				pages := []*deskSession{d.wait(ada), d.wait(d.asking("ada"))}
 				d.fleetAt(room.Version)
-				page.submit(changeOf(`leave {}`))
-				d.w.run(100 * ms)
+				for _, page := range pages {
+					page.submit(changeOf(`leave {}`))
+					d.w.run(100 * ms)
+				}
 				d.move((*simWorker).kill)
 				host.resume()
 				expect(t, "the copy", d.wait(ada).closed.GetCode(), codeRejoin)

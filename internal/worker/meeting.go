@@ -49,12 +49,16 @@ func (m *meeting) open() {
 
 // propose logs a decision, after the rise in version that it may need, and then what follows from it.
 func (m *meeting) propose(entry *logpb.Entry) {
+	m.raiseFor(entry)
+	m.journal.propose(entry)
+	m.enforce(m.state.OwedAfter(entry.Event))
+}
+
+func (m *meeting) raiseFor(entry *logpb.Entry) {
 	if raise := m.state.Raise(entry, m.worker.store.RoomVersion(m.shard)); raise != nil {
 		m.journal.propose(raise)
 		m.webhooks.vouch() // For the history that the older version trimmed.
 	}
-	m.journal.propose(entry)
-	m.enforce(m.state.OwedAfter(entry.Event))
 }
 
 func (m *meeting) enforce(owed []*logpb.Entry) {

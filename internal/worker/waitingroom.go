@@ -62,8 +62,13 @@ func (w *waitingRoom) leave(s *session) {
 		}
 	}
 	for _, guest := range w.state.Guests() {
-		if guest.Identity == identityOf(s) && !elsewhere {
-			w.meeting.propose(room.GuestLeft(guest))
+		if guest.Identity != identityOf(s) {
+			continue
+		}
+		left := room.GuestLeft(guest)
+		w.meeting.raiseFor(left) // Even if she stays, since an older version keeps no refusal.
+		if !elsewhere {
+			w.journal.propose(left)
 		}
 	}
 	// A copy of her join may still be on its way.

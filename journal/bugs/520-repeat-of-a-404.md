@@ -16,6 +16,7 @@ Logging the 404 would serve every gateway, but not a room with no log, and would
 **Cost.** A place in the gateway's bounded memory of calls. An app that reused a key after a 404, against the manual, now gets 404 again.
 
 **A case that we missed.** A model that tried to break the fix got 504, 404 and then 200: we had rebound only a call that was not yet bound. Any 404 that no log has now rebinds it, and `TestTheRepeatOfACallThatReachedNoOwnerIsForItsMeeting` expects that.
+A third model showed that the change had made that test blind to a binding which a 503 drops, so it has a step for that too.
 
 **Left.** That model also showed 504 between meetings, and then 200 in the next. In an outage the gateway cannot tell a room with no meeting from one that it has not heard of, and binding both to none would give 404 for a running meeting.
 It would take the time of the first try in the command, and that of a meeting's start in the state. We did not build that. The first try took no effect and had no verdict, so the call still acts once.

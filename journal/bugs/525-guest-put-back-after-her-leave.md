@@ -9,7 +9,7 @@ It took a paused gateway and a crash, or only a stalled first connection.
 
 **Fix.** The leave logs her secret as refused, so a later copy is told to join again, which a client that has left does not do.
 
-**A case that we missed.** Version 2 keeps no refusals, and a model that tried to break the fix showed the bug in a room that had not yet risen. The leave now raises it.
+**A case that we missed.** Version 2 keeps no refusals, and a model that tried to break the fix showed the bug in a room that had not yet risen. The leave now raises it, and since a third model's find, even if she still waits on another page.
 
 **What we did not choose.** Listing it among the stragglers would answer `GONE`, but keeps an ended log for a day.
 
