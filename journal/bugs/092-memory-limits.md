@@ -11,3 +11,8 @@
 **Test.** `TestTheReserveLiesWithinTheMemoryLimit`, `TestHeapFitsALimitOnAddressSpace`. Both probes are right. No real cgroup was used.
 
 **Cost.** Near its limit a worker has no reserve, so a takeover's first allocations may be slower.
+
+**Left.** At d490eff `hosts/memory-limit` was wrong in 2 runs of 21: a store node had 257 and 269 MiB in a container of 256, while Go counted 230.
+We guessed at huge pages that stay whole when the runtime gives part of them back, and tried without them under a small limit. That saved some 8 MiB, but 1 run of 14 was still wrong, so we undid it.
+In that run the nodes' heaps held 207 to 246 MiB against a limit of 230, and one node had 258 by Go's own count. So the likelier cause is that the limit is soft: with so little to free, the collector falls behind for a moment,
+and the probe reads Go's count just after it has caught up. Nothing bounds a store's rooms by its memory. There is no marked test, since it shows in one run of ten.
