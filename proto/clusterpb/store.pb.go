@@ -1374,9 +1374,11 @@ type LeaderHeartbeat struct {
 	// A deposed leader of the same history may have other entries at the same indexes.
 	RaftTerm uint64 `protobuf:"varint,9,opt,name=raft_term,json=raftTerm,proto3" json:"raft_term,omitempty"`
 	// The newest room version that every live worker can run.
-	RoomVersion   uint32 `protobuf:"varint,70,opt,name=room_version,json=roomVersion,proto3" json:"room_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RoomVersion uint32 `protobuf:"varint,70,opt,name=room_version,json=roomVersion,proto3" json:"room_version,omitempty"`
+	// The cluster version that the shard has committed. A leader of version 3 leaves it out.
+	ClusterVersion uint32 `protobuf:"varint,71,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LeaderHeartbeat) Reset() {
@@ -1475,6 +1477,13 @@ func (x *LeaderHeartbeat) GetRaftTerm() uint64 {
 func (x *LeaderHeartbeat) GetRoomVersion() uint32 {
 	if x != nil {
 		return x.RoomVersion
+	}
+	return 0
+}
+
+func (x *LeaderHeartbeat) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
 	}
 	return 0
 }
@@ -3695,7 +3704,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x04asks\x18\x11 \x01(\bR\x04asks\x12%\n" +
 	"\x0eanswers_probes\x18\x14 \x01(\bR\ranswersProbes\x12\x12\n" +
 	"\x04node\x18\x0e \x01(\tR\x04node\x12\x12\n" +
-	"\x04port\x18\x0f \x01(\rR\x04port\"\x96\x02\n" +
+	"\x04port\x18\x0f \x01(\rR\x04port\"\xbf\x02\n" +
 	"\x0fLeaderHeartbeat\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bprogress\x18\x02 \x01(\x04R\bprogress\x12\x17\n" +
@@ -3707,7 +3716,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x03era\x18\a \x01(\rR\x03era\x12\x18\n" +
 	"\ahistory\x18\b \x01(\x04R\ahistory\x12\x1b\n" +
 	"\traft_term\x18\t \x01(\x04R\braftTerm\x12!\n" +
-	"\froom_version\x18F \x01(\rR\vroomVersion\"\x83\x01\n" +
+	"\froom_version\x18F \x01(\rR\vroomVersion\x12'\n" +
+	"\x0fcluster_version\x18G \x01(\rR\x0eclusterVersion\"\x83\x01\n" +
 	"\x06Ticket\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12)\n" +
 	"\x05owner\x18\x03 \x01(\v2\x13.lantern.log.WorkerR\x05owner\x128\n" +
