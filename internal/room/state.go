@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -15,13 +16,17 @@ import (
 // Version is the newest kind of room that this build can run. It rises when
 // an entry is added that an older build would apply wrongly, and that entry is
 // then written only in rooms whose Settings have the new version.
-const Version = 3
+const Version = version.Current
 
 // Version 2 seals private messages, and lets a log hold one meeting after another.
 const sealingVersion, successionVersion = 2, 2
 
 // memoryVersion adds what a room remembers of those who have left, of its past meetings and of admin calls.
 const memoryVersion = 3
+
+// Version returns the log's version at the present position. It can rise part-way, so ask each
+// time. A new rule of replay must hold only from its version on, as in s.Version() >= 4.
+func (s *State) Version() uint32 { return s.settings.GetVersion() }
 
 // Remembers reports whether the log is of memoryVersion or later. A log's version can
 // rise part-way, so this is of the present position: ask each time, and keep no copy.

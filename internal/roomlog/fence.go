@@ -37,6 +37,9 @@ func LateFence(t *Table, era uint32, time int64, complete func(room string, clai
 func fence(t *Table, era uint32, time int64, copyEnds bool, complete func(string, *logpb.Claim)) []byte {
 	d := &PendingBatch{table: t, Header: t.header, format: plainFormat}
 	d.Header.Time = max(time, t.header.Time+1)
+	if t.header.Time == 0 { // A new shard has no older build to stay readable for.
+		d.Header.Upgrade()
+	}
 	if copyEnds && uint32(t.header.Floor) != 0 { // Otherwise it is where an era's epochs start, and no room's.
 		d.Header.EndedThrough = t.header.Floor
 	}

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+
+	"github.com/lanternwork/lantern/internal/version"
 )
 
 // A batch is a Header followed by operations. Numbers are unsigned varints,
@@ -18,6 +20,9 @@ const (
 	newEraFormat = 3
 	// compressedFormat is followed by an S2 block, which holds a batch in one of the others.
 	compressedFormat = 4
+	// versionedFormat is followed by the cluster version, and then by a batch in one of the first three
+	// formats. Builds of version 3 cannot read it, so it appears only once an upgrade has been finished.
+	versionedFormat = 5
 )
 
 // Every operation starts with its kind, the room, the room's last position
@@ -56,7 +61,9 @@ var errDamaged = errors.New("the stored log is damaged")
 // Header is the state of a shard as a whole. Every batch repeats it, so that
 // the newest batch alone is enough to know it.
 type Header struct {
-	Era uint32
+	// version is the committed cluster version, or 0 if the batch is from before there was one.
+	version uint32
+	Era     uint32
 	// Time is the shard's clock in microseconds. It rises with every batch.
 	Time int64
 	// Floor is the highest epoch of any room that was deleted.
@@ -73,6 +80,16 @@ type Header struct {
 	// Notice says whether the app must be told that the era began.
 	Notice Notice
 }
+
+// Version returns the cluster version that the shard has committed.
+func (h Header) Version() uint32 { return max(h.version, version.Previous) }
+
+// Upgraded reports whether the shard has committed this build's version. Until it
+// has, nothing may be written or sent that the previous release would misread.
+func (h Header) Upgraded() bool { return h.Version() >= version.Current }
+
+// Upgrade commits the shard to this build's version, for good.
+func (h *Header) Upgrade() { h.version = version.Current }
 
 // Notice is kept in the bits above a refusal's age.
 type Notice uint8
@@ -92,6 +109,9 @@ const (
 const refusalMemory, refusalShift = 60_000_000, 32
 
 func (h *Header) appendTo(b []byte, format uint64) []byte {
+	if h.version != 0 {
+		b = appendNumbers(b, versionedFormat, uint64(h.version))
+	}
 	shards := uint64(h.Notice)<<noticeShift | uint64(h.Shards)
 	if age := h.Time - h.Refused; h.Refused != 0 && age < refusalMemory {
 		shards |= uint64(age+1) << refusalShift
@@ -102,11 +122,18 @@ func (h *Header) appendTo(b []byte, format uint64) []byte {
 }
 
 func readHeader(r *reader) (_ Header, format uint64, _ error) {
-	if format = r.number(); format < plainFormat || format > newEraFormat {
-		return Header{}, 0, fmt.Errorf("the stored log has format %d, and this build reads only up to format %d", format, compressedFormat)
+	var committed uint64
+	if format = r.number(); format == versionedFormat {
+		if committed = r.number(); committed > version.Current {
+			return Header{}, 0, fmt.Errorf("the stored log has cluster version %d, and this build reads only up to version %d: run the newer build", committed, version.Current)
+		}
+		format = r.number()
+	}
+	if format < plainFormat || format > newEraFormat {
+		return Header{}, 0, fmt.Errorf("the stored log has format %d, and this build reads only up to format %d", format, versionedFormat)
 	}
 	era, time, floor, shard, shards := r.number(), r.number(), r.number(), r.number(), r.number()
-	h := Header{Era: uint32(era), Time: int64(time), Floor: floor, Shard: uint32(shard), EndedThrough: era>>32<<32 | shard>>32}
+	h := Header{version: uint32(committed), Era: uint32(era), Time: int64(time), Floor: floor, Shard: uint32(shard), EndedThrough: era>>32<<32 | shard>>32}
 	h.Notice, shards = Notice(shards>>noticeShift), shards&(1<<noticeShift-1)
 	if h.Shards = uint32(shards); shards>>refusalShift != 0 {
 		h.Refused = h.Time + 1 - int64(shards>>refusalShift)

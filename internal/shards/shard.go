@@ -31,6 +31,7 @@ type shard struct {
 	heardLeader, heardUs atomic.Int64
 	clock                Clock
 	roomVersion          atomic.Uint32
+	clusterVersion       atomic.Uint32
 
 	// delivery orders the callbacks, and guards term.
 	delivery sync.Mutex
@@ -171,6 +172,7 @@ func (s *shard) heartbeat(from *link.Conn, beat *clusterpb.LeaderHeartbeat) bool
 	now := s.set.uptime()
 	s.clock.Observe(beat.GetTimeUs(), now)
 	s.roomVersion.Store(beat.GetRoomVersion())
+	s.clusterVersion.Store(beat.GetClusterVersion())
 	s.heardLeader.Store(int64(max(now, 1)))
 	s.tunnel.deposed.Store(nil)
 	if s.set.cfg.Hello.GetWorker() != nil {

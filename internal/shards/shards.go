@@ -11,6 +11,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
@@ -115,6 +116,15 @@ func (s *Set) Outage(shard int) error { return s.shards[shard].outage() }
 
 // RoomVersion returns the newest room version that every worker can run, or 0 if a shard's leader has not said.
 func (s *Set) RoomVersion(shard int) uint32 { return s.shards[shard].roomVersion.Load() }
+
+// Version returns the cluster version that a shard has committed. It is
+// the previous release's until the shard's leader has said otherwise.
+func (s *Set) Version(shard int) uint32 {
+	return max(s.shards[shard].clusterVersion.Load(), version.Previous)
+}
+
+// Upgraded reports whether a shard is known to have committed this build's version.
+func (s *Set) Upgraded(shard int) bool { return s.Version(shard) >= version.Current }
 
 // Health returns what is known of a shard now.
 func (s *Set) Health(shard int) Health {

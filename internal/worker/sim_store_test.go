@@ -203,7 +203,7 @@ func (s *simStore) finish(leaderHeartbeat bool) {
 		return
 	}
 	for _, c := range s.clients {
-		beat := &clusterpb.LeaderHeartbeat{Term: s.number, History: s.history, TimeUs: s.micros(), RoomVersion: s.term.Placer.CommonVersion()}
+		beat := &clusterpb.LeaderHeartbeat{Term: s.number, History: s.history, TimeUs: s.micros(), RoomVersion: s.term.Placer.CommonVersion(), ClusterVersion: s.table.Header().Version()}
 		c.served.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_LeaderHeartbeat{LeaderHeartbeat: beat}})
 	}
 }
@@ -232,6 +232,7 @@ type simShards struct {
 	heardLeader    time.Duration
 	clock          shards.Clock
 	roomVersion    uint32
+	clusterVersion uint32
 	history        uint64
 }
 
@@ -262,6 +263,7 @@ func (c *simShards) dial() {
 		switch {
 		case m.GetLeaderHeartbeat() != nil:
 			c.clock.Observe(m.GetLeaderHeartbeat().TimeUs, s.w.now)
+			c.clusterVersion = m.GetLeaderHeartbeat().ClusterVersion
 			c.roomVersion, c.history = m.GetLeaderHeartbeat().RoomVersion, shards.HistoryOf(m.GetLeaderHeartbeat())
 			if c.heardLeader = s.w.now; c.leader != near {
 				c.leader = near
@@ -275,6 +277,7 @@ func (c *simShards) dial() {
 
 func (c *simShards) History(int) uint64               { return c.history }
 func (c *simShards) Time(int) time.Duration           { return c.clock.At(c.store.w.now) }
+func (c *simShards) Upgraded(int) bool                { return c.clusterVersion >= room.Version }
 func (c *simShards) RoomVersion(int) uint32           { return c.roomVersion }
 func (c *simShards) For(string) int                   { return 0 }
 func (c *simShards) Send(_ int, m *clusterpb.ToStore) { c.leader.Send(m) }

@@ -39,6 +39,7 @@ type store interface {
 	Time(shard int) time.Duration
 	History(shard int) uint64
 	RoomVersion(shard int) uint32
+	Upgraded(shard int) bool
 }
 
 // conn is the sending side of a link.
