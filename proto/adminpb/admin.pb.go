@@ -931,11 +931,13 @@ func (x *Status) GetBuild() string {
 type Shard struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unless this is set, all that is known is which nodes the gateway reaches.
-	Available     bool    `protobuf:"varint,1,opt,name=available,proto3" json:"available,omitempty"`
-	Leader        string  `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
-	Term          uint64  `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	Era           uint32  `protobuf:"varint,4,opt,name=era,proto3" json:"era,omitempty"`
-	Nodes         []*Node `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Available bool    `protobuf:"varint,1,opt,name=available,proto3" json:"available,omitempty"`
+	Leader    string  `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
+	Term      uint64  `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Era       uint32  `protobuf:"varint,4,opt,name=era,proto3" json:"era,omitempty"`
+	Nodes     []*Node `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// The id of the shard's store, as 16 hexadecimal digits. It is empty until the gateway knows it.
+	Id            string `protobuf:"bytes,10,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1003,6 +1005,13 @@ func (x *Shard) GetNodes() []*Node {
 		return x.Nodes
 	}
 	return nil
+}
+
+func (x *Shard) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
 }
 
 type Node struct {
@@ -1340,13 +1349,15 @@ const file_adminpb_admin_proto_rawDesc = "" +
 	"\x05build\x18\x06 \x01(\tR\x05build\x1a:\n" +
 	"\fWorkersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x8e\x01\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x9e\x01\n" +
 	"\x05Shard\x12\x1c\n" +
 	"\tavailable\x18\x01 \x01(\bR\tavailable\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x10\n" +
 	"\x03era\x18\x04 \x01(\rR\x03era\x12)\n" +
-	"\x05nodes\x18\x05 \x03(\v2\x13.lantern.admin.NodeR\x05nodes\"P\n" +
+	"\x05nodes\x18\x05 \x03(\v2\x13.lantern.admin.NodeR\x05nodes\x12\x0e\n" +
+	"\x02id\x18\n" +
+	" \x01(\tR\x02id\"P\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06voting\x18\x02 \x01(\bR\x06voting\x12\x1c\n" +

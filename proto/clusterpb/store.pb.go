@@ -1039,7 +1039,9 @@ type NodeState struct {
 	FollowedUs int64  `protobuf:"varint,2,opt,name=followed_us,json=followedUs,proto3" json:"followed_us,omitempty"`
 	Name       string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	// The rest of the shard's nodes.
-	Others        []*NodeAddress `protobuf:"bytes,4,rep,name=others,proto3" json:"others,omitempty"`
+	Others []*NodeAddress `protobuf:"bytes,4,rep,name=others,proto3" json:"others,omitempty"`
+	// The id of the store that the node belongs to, or 0 if it does not know yet. It comes with a refusal too.
+	Store         uint64 `protobuf:"fixed64,10,opt,name=store,proto3" json:"store,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1100,6 +1102,13 @@ func (x *NodeState) GetOthers() []*NodeAddress {
 		return x.Others
 	}
 	return nil
+}
+
+func (x *NodeState) GetStore() uint64 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
 }
 
 type NodeAddress struct {
@@ -1190,7 +1199,9 @@ type Hello struct {
 	// Set by store nodes only: their name. They send nothing but SuspicionReports.
 	Node string `protobuf:"bytes,14,opt,name=node,proto3" json:"node,omitempty"`
 	// With node: the port on which it serves workers and gateways.
-	Port          uint32 `protobuf:"varint,15,opt,name=port,proto3" json:"port,omitempty"`
+	Port uint32 `protobuf:"varint,15,opt,name=port,proto3" json:"port,omitempty"`
+	// The id of the store that the sender belongs to, or 0 if it does not know yet. A node of another store refuses the link.
+	Store         uint64 `protobuf:"fixed64,40,opt,name=store,proto3" json:"store,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1347,6 +1358,13 @@ func (x *Hello) GetNode() string {
 func (x *Hello) GetPort() uint32 {
 	if x != nil {
 		return x.Port
+	}
+	return 0
+}
+
+func (x *Hello) GetStore() uint64 {
+	if x != nil {
+		return x.Store
 	}
 	return 0
 }
@@ -3673,17 +3691,19 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"noGateways\x12\x10\n" +
 	"\x03era\x18< \x01(\rR\x03era\x12\x17\n" +
 	"\anew_era\x18P \x01(\bR\x06newEra\x12\x18\n" +
-	"\acrowded\x18Q \x01(\bR\acrowded\"\x95\x01\n" +
+	"\acrowded\x18Q \x01(\bR\acrowded\"\xab\x01\n" +
 	"\tNodeState\x12\x1d\n" +
 	"\n" +
 	"has_quorum\x18\x01 \x01(\bR\thasQuorum\x12\x1f\n" +
 	"\vfollowed_us\x18\x02 \x01(\x03R\n" +
 	"followedUs\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x124\n" +
-	"\x06others\x18\x04 \x03(\v2\x1c.lantern.cluster.NodeAddressR\x06others\";\n" +
+	"\x06others\x18\x04 \x03(\v2\x1c.lantern.cluster.NodeAddressR\x06others\x12\x14\n" +
+	"\x05store\x18\n" +
+	" \x01(\x06R\x05store\";\n" +
 	"\vNodeAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xf3\x03\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x89\x04\n" +
 	"\x05Hello\x12+\n" +
 	"\x06worker\x18\x01 \x01(\v2\x13.lantern.log.WorkerR\x06worker\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x14\n" +
@@ -3704,7 +3724,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x04asks\x18\x11 \x01(\bR\x04asks\x12%\n" +
 	"\x0eanswers_probes\x18\x14 \x01(\bR\ranswersProbes\x12\x12\n" +
 	"\x04node\x18\x0e \x01(\tR\x04node\x12\x12\n" +
-	"\x04port\x18\x0f \x01(\rR\x04port\"\xbf\x02\n" +
+	"\x04port\x18\x0f \x01(\rR\x04port\x12\x14\n" +
+	"\x05store\x18( \x01(\x06R\x05store\"\xbf\x02\n" +
 	"\x0fLeaderHeartbeat\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bprogress\x18\x02 \x01(\x04R\bprogress\x12\x17\n" +

@@ -639,7 +639,9 @@ type Join struct {
 	Previous *PreviousStay `protobuf:"bytes,7,opt,name=previous,proto3" json:"previous,omitempty"`
 	// The client would try another gateway. So one that cannot tell whether the store
 	// is down, or only out of its own reach, answers with TryElsewhere, and does not refuse.
-	Probe         bool `protobuf:"varint,8,opt,name=probe,proto3" json:"probe,omitempty"`
+	Probe bool `protobuf:"varint,8,opt,name=probe,proto3" json:"probe,omitempty"`
+	// From the last Attached or WaitingRoom, if this join continues a call. See Resume.store.
+	Store         uint64 `protobuf:"fixed64,15,opt,name=store,proto3" json:"store,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -730,6 +732,13 @@ func (x *Join) GetProbe() bool {
 	return false
 }
 
+func (x *Join) GetStore() uint64 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
+}
+
 // PreviousStay is the last one that a client was told of. The join gets GONE if that meeting is
 // over or the identity has joined elsewhere since, and FORBIDDEN after a removal, whatever its token.
 type PreviousStay struct {
@@ -802,7 +811,9 @@ type Resume struct {
 	// gateway that cannot reach the room's store should close this one with RESUME.
 	Probe bool `protobuf:"varint,8,opt,name=probe,proto3" json:"probe,omitempty"`
 	// From the join's roster.
-	Life          uint64 `protobuf:"varint,9,opt,name=life,proto3" json:"life,omitempty"`
+	Life uint64 `protobuf:"varint,9,opt,name=life,proto3" json:"life,omitempty"`
+	// From the newest Attached. A gateway of another cluster answers with RESUME, so that the client tries the next.
+	Store         uint64 `protobuf:"fixed64,15,opt,name=store,proto3" json:"store,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -900,6 +911,13 @@ func (x *Resume) GetLife() uint64 {
 	return 0
 }
 
+func (x *Resume) GetStore() uint64 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
+}
+
 // Attached says that the room's owner now serves this connection. It follows
 // every Join, Resume and handoff.
 type Attached struct {
@@ -924,7 +942,9 @@ type Attached struct {
 	Life uint64 `protobuf:"varint,10,opt,name=life,proto3" json:"life,omitempty"`
 	// Only in answer to a repeated Join: the participant's messages from between its
 	// join and the roster's position, oldest first. They come ahead of the feed.
-	Missed        []*Event `protobuf:"bytes,11,rep,name=missed,proto3" json:"missed,omitempty"`
+	Missed []*Event `protobuf:"bytes,11,rep,name=missed,proto3" json:"missed,omitempty"`
+	// The id of the store that keeps the room.
+	Store         uint64 `protobuf:"fixed64,15,opt,name=store,proto3" json:"store,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1034,6 +1054,13 @@ func (x *Attached) GetMissed() []*Event {
 		return x.Missed
 	}
 	return nil
+}
+
+func (x *Attached) GetStore() uint64 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
 }
 
 // Route says where a participant's media goes and what arrives from there.
@@ -1965,7 +1992,9 @@ func (x *LossyMessage) GetFrom() uint32 {
 // owner repeats it. An Attached follows on admission, and a closed on denial. On
 // a new connection the client sends its Join again, as a retry.
 type WaitingRoom struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in Attached.
+	Store         uint64 `protobuf:"fixed64,15,opt,name=store,proto3" json:"store,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1998,6 +2027,13 @@ func (x *WaitingRoom) ProtoReflect() protoreflect.Message {
 // Deprecated: Use WaitingRoom.ProtoReflect.Descriptor instead.
 func (*WaitingRoom) Descriptor() ([]byte, []int) {
 	return file_signalpb_signal_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *WaitingRoom) GetStore() uint64 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
 }
 
 // Guests tells moderators who is in the waiting room, oldest first. Each replaces
@@ -2178,7 +2214,7 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\fwaiting_room\x18\x0f \x01(\v2\x1b.lantern.signal.WaitingRoomH\x00R\vwaitingRoom\x120\n" +
 	"\x06guests\x18\x10 \x01(\v2\x16.lantern.signal.GuestsH\x00R\x06guests\x12/\n" +
 	"\x06closed\x18\t \x01(\v2\x15.lantern.signal.ErrorH\x00R\x06closedB\x06\n" +
-	"\x04kind\"\x8e\x02\n" +
+	"\x04kind\"\xa4\x02\n" +
 	"\x04Join\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\fR\x06secret\x127\n" +
@@ -2187,11 +2223,12 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x06age_ms\x18\x05 \x01(\rH\x00R\x05ageMs\x88\x01\x01\x12\x12\n" +
 	"\x04life\x18\x06 \x01(\x04R\x04life\x128\n" +
 	"\bprevious\x18\a \x01(\v2\x1c.lantern.signal.PreviousStayR\bprevious\x12\x14\n" +
-	"\x05probe\x18\b \x01(\bR\x05probeB\t\n" +
+	"\x05probe\x18\b \x01(\bR\x05probe\x12\x14\n" +
+	"\x05store\x18\x0f \x01(\x06R\x05storeB\t\n" +
 	"\a_age_ms\"D\n" +
 	"\fPreviousStay\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x04R\x04life\x12 \n" +
-	"\vparticipant\x18\x02 \x01(\rR\vparticipant\"\xf9\x01\n" +
+	"\vparticipant\x18\x02 \x01(\rR\vparticipant\"\x8f\x02\n" +
 	"\x06Resume\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12 \n" +
 	"\vparticipant\x18\x02 \x01(\rR\vparticipant\x12\x16\n" +
@@ -2201,7 +2238,8 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x05ssrcs\x18\x06 \x03(\rR\x05ssrcs\x12-\n" +
 	"\x12transport_sequence\x18\a \x01(\rR\x11transportSequence\x12\x14\n" +
 	"\x05probe\x18\b \x01(\bR\x05probe\x12\x12\n" +
-	"\x04life\x18\t \x01(\x04R\x04life\"\xfc\x02\n" +
+	"\x04life\x18\t \x01(\x04R\x04life\x12\x14\n" +
+	"\x05store\x18\x0f \x01(\x06R\x05store\"\x92\x03\n" +
 	"\bAttached\x12\x1e\n" +
 	"\n" +
 	"attachment\x18\x01 \x01(\rR\n" +
@@ -2216,7 +2254,8 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x06grants\x18\t \x01(\v2\x16.lantern.signal.GrantsR\x06grants\x12\x12\n" +
 	"\x04life\x18\n" +
 	" \x01(\x04R\x04life\x12-\n" +
-	"\x06missed\x18\v \x03(\v2\x15.lantern.signal.EventR\x06missed\"\xf6\x02\n" +
+	"\x06missed\x18\v \x03(\v2\x15.lantern.signal.EventR\x06missed\x12\x14\n" +
+	"\x05store\x18\x0f \x01(\x06R\x05store\"\xf6\x02\n" +
 	"\x05Route\x12\x1c\n" +
 	"\ttransport\x18\x01 \x01(\x04R\ttransport\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x1b\n" +
@@ -2285,8 +2324,9 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x05topic\x18\x01 \x01(\tR\x05topic\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\rR\x02to\x12\x12\n" +
-	"\x04from\x18\x04 \x01(\rR\x04from\"\r\n" +
-	"\vWaitingRoom\"7\n" +
+	"\x04from\x18\x04 \x01(\rR\x04from\"#\n" +
+	"\vWaitingRoom\x12\x14\n" +
+	"\x05store\x18\x0f \x01(\x06R\x05store\"7\n" +
 	"\x06Guests\x12-\n" +
 	"\x06guests\x18\x01 \x03(\v2\x15.lantern.signal.GuestR\x06guests\"H\n" +
 	"\tQualities\x12;\n" +
