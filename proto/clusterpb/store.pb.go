@@ -87,7 +87,7 @@ const (
 	Reply_FAILURE_UNSPECIFIED Reply_Failure = 0
 	Reply_FAILURE_NOT_FOUND   Reply_Failure = 1
 	Reply_FAILURE_FULL        Reply_Failure = 2
-	// Too many large answers are waiting to be sent. Ask again in a second.
+	// Too many large answers are waiting to be sent, or too many logs have no meeting. Ask again later.
 	Reply_FAILURE_BUSY Reply_Failure = 3
 	// This copy of the call came too late, and did nothing. It follows no commit.
 	Reply_FAILURE_EXPIRED Reply_Failure = 70
@@ -2844,6 +2844,12 @@ type Locate struct {
 	Create bool                   `protobuf:"varint,2,opt,name=create,proto3" json:"create,omitempty"`
 	// How many people the app expects; 0 if it did not say.
 	ExpectedSize uint32 `protobuf:"varint,3,opt,name=expected_size,json=expectedSize,proto3" json:"expected_size,omitempty"`
+	// If the room has no log, make one with no meeting, so that it can keep the answer to a call with
+	// an idempotency key. A shard that has too many of those answers FAILURE_BUSY. From version 4.
+	KeepAnswer bool `protobuf:"varint,110,opt,name=keep_answer,json=keepAnswer,proto3" json:"keep_answer,omitempty"`
+	// If the room has no log, the gateway will refuse a repeated join. The next log of
+	// that name must then turn away the join's other copies.
+	RefusesJoin bool `protobuf:"varint,111,opt,name=refuses_join,json=refusesJoin,proto3" json:"refuses_join,omitempty"`
 	// The epoch of a claim in a client's ticket that an earlier answer lacked, or 0. If it is
 	// above the room's, and of the same era, the log has gone back, and the store starts an era.
 	LostEpoch     uint64 `protobuf:"varint,60,opt,name=lost_epoch,json=lostEpoch,proto3" json:"lost_epoch,omitempty"`
@@ -2900,6 +2906,20 @@ func (x *Locate) GetExpectedSize() uint32 {
 		return x.ExpectedSize
 	}
 	return 0
+}
+
+func (x *Locate) GetKeepAnswer() bool {
+	if x != nil {
+		return x.KeepAnswer
+	}
+	return false
+}
+
+func (x *Locate) GetRefusesJoin() bool {
+	if x != nil {
+		return x.RefusesJoin
+	}
+	return false
 }
 
 func (x *Locate) GetLostEpoch() uint64 {
@@ -3137,7 +3157,7 @@ type Reply struct {
 	// The shard's era, with FAILURE_NOT_FOUND. It tells a room that ended from
 	// one that was lost with the store.
 	Era uint32 `protobuf:"varint,6,opt,name=era,proto3" json:"era,omitempty"`
-	// For Read: the log's last position.
+	// For Read and Locate: the log's last position.
 	End uint64 `protobuf:"varint,7,opt,name=end,proto3" json:"end,omitempty"`
 	// For Locate: how much longer a room that keeps killing its owners waits for the next.
 	QuarantineMs uint32 `protobuf:"varint,8,opt,name=quarantine_ms,json=quarantineMs,proto3" json:"quarantine_ms,omitempty"`
@@ -3837,11 +3857,14 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\tOwnership\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06worker\x18\x03 \x01(\x06R\x06worker\"x\n" +
+	"\x06worker\x18\x03 \x01(\x06R\x06worker\"\xbc\x01\n" +
 	"\x06Locate\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x16\n" +
 	"\x06create\x18\x02 \x01(\bR\x06create\x12#\n" +
-	"\rexpected_size\x18\x03 \x01(\rR\fexpectedSize\x12\x1d\n" +
+	"\rexpected_size\x18\x03 \x01(\rR\fexpectedSize\x12\x1f\n" +
+	"\vkeep_answer\x18n \x01(\bR\n" +
+	"keepAnswer\x12!\n" +
+	"\frefuses_join\x18o \x01(\bR\vrefusesJoin\x12\x1d\n" +
 	"\n" +
 	"lost_epoch\x18< \x01(\x04R\tlostEpoch\"|\n" +
 	"\x04Read\x12\x12\n" +

@@ -295,6 +295,8 @@ type FromWorker struct {
 	// In a keepalive: the store shards that the worker finds available. They tell
 	// a gateway that has lost a shard whether the fault is its own.
 	ShardsAvailable []uint32 `protobuf:"varint,6,rep,packed,name=shards_available,json=shardsAvailable,proto3" json:"shards_available,omitempty"`
+	// With the outcome of a Command that creates: the life of the meeting in which it took effect, or 0 if that is not known.
+	Life uint64 `protobuf:"varint,110,opt,name=life,proto3" json:"life,omitempty"`
 	// With news for a whole room: its size, over all gateways.
 	Audience uint32 `protobuf:"varint,8,opt,name=audience,proto3" json:"audience,omitempty"`
 	// In a keepalive: the worker's id, which shows a gateway who answered its dial.
@@ -424,6 +426,13 @@ func (x *FromWorker) GetShardsAvailable() []uint32 {
 		return x.ShardsAvailable
 	}
 	return nil
+}
+
+func (x *FromWorker) GetLife() uint64 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
 }
 
 func (x *FromWorker) GetAudience() uint32 {
@@ -1498,7 +1507,13 @@ type Command struct {
 	// With a digest: random for each call. A refusal that asks for another try is remembered under this.
 	Attempt uint64 `protobuf:"fixed64,72,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// The caller named no meeting, so life also stands for any that continues it in a new era.
-	LifeImplied   bool `protobuf:"varint,90,opt,name=life_implied,json=lifeImplied,proto3" json:"life_implied,omitempty"`
+	LifeImplied bool `protobuf:"varint,90,opt,name=life_implied,json=lifeImplied,proto3" json:"life_implied,omitempty"`
+	// With life_implied: the log's last position when the gateway found the room, or 0 if the
+	// store did not say. The command is not for a meeting that began after that.
+	Position uint64 `protobuf:"varint,110,opt,name=position,proto3" json:"position,omitempty"`
+	// With life_implied, if an earlier try under the same key was left undecided: when that try came,
+	// on the shard's clock. The command is not for a meeting that began after that either.
+	FirstTriedUs  int64 `protobuf:"varint,111,opt,name=first_tried_us,json=firstTriedUs,proto3" json:"first_tried_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1638,6 +1653,20 @@ func (x *Command) GetLifeImplied() bool {
 	return false
 }
 
+func (x *Command) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Command) GetFirstTriedUs() int64 {
+	if x != nil {
+		return x.FirstTriedUs
+	}
+	return 0
+}
+
 var File_clusterpb_worker_proto protoreflect.FileDescriptor
 
 const file_clusterpb_worker_proto_rawDesc = "" +
@@ -1658,7 +1687,7 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\fread_through\x18( \x01(\x04H\x00R\vreadThrough\x12:\n" +
 	"\tevictions\x18Z \x01(\v2\x1a.lantern.cluster.EvictionsH\x00R\tevictions\x12'\n" +
 	"\x0fstore_available\x18\x0f \x01(\bR\x0estoreAvailableB\x06\n" +
-	"\x04kind\"\xc4\x05\n" +
+	"\x04kind\"\xd8\x05\n" +
 	"\n" +
 	"FromWorker\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\x04R\bsessions\x129\n" +
@@ -1670,7 +1699,8 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\bwelcomes\x18\n" +
 	" \x01(\v2\x19.lantern.cluster.WelcomesH\x00R\bwelcomes\x127\n" +
 	"\x06roster\x18\v \x01(\v2\x1d.lantern.cluster.RosterUpdateH\x00R\x06roster\x12)\n" +
-	"\x10shards_available\x18\x06 \x03(\rR\x0fshardsAvailable\x12\x1a\n" +
+	"\x10shards_available\x18\x06 \x03(\rR\x0fshardsAvailable\x12\x12\n" +
+	"\x04life\x18n \x01(\x04R\x04life\x12\x1a\n" +
 	"\baudience\x18\b \x01(\rR\baudience\x12\x16\n" +
 	"\x06worker\x18\t \x01(\x06R\x06worker\x12#\n" +
 	"\rtakes_batches\x18\f \x01(\bR\ftakesBatches\x12#\n" +
@@ -1752,7 +1782,7 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\x03ask\x18\x01 \x01(\bR\x03ask\"<\n" +
 	"\bDelivery\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
-	"\x05event\x18\x02 \x01(\fR\x05event\"\x9a\x03\n" +
+	"\x05event\x18\x02 \x01(\fR\x05event\"\xdc\x03\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12.\n" +
@@ -1768,7 +1798,9 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\arest_id\x18P \x01(\x06R\x06restId\x12#\n" +
 	"\rexpected_size\x18G \x01(\rR\fexpectedSize\x12\x18\n" +
 	"\aattempt\x18H \x01(\x06R\aattempt\x12!\n" +
-	"\flife_implied\x18Z \x01(\bR\vlifeImpliedB0Z.github.com/lanternwork/lantern/proto/clusterpbb\x06proto3"
+	"\flife_implied\x18Z \x01(\bR\vlifeImplied\x12\x1a\n" +
+	"\bposition\x18n \x01(\x04R\bposition\x12$\n" +
+	"\x0efirst_tried_us\x18o \x01(\x03R\ffirstTriedUsB0Z.github.com/lanternwork/lantern/proto/clusterpbb\x06proto3"
 
 var (
 	file_clusterpb_worker_proto_rawDescOnce sync.Once

@@ -43,6 +43,7 @@ type Entry struct {
 	//	*Entry_SealedMessage
 	//	*Entry_Presence
 	//	*Entry_Created
+	//	*Entry_Barrier
 	//	*Entry_WebhooksLost
 	//	*Entry_Vouched
 	//	*Entry_Broken
@@ -198,6 +199,15 @@ func (x *Entry) GetCreated() bool {
 	if x != nil {
 		if x, ok := x.Detail.(*Entry_Created); ok {
 			return x.Created
+		}
+	}
+	return false
+}
+
+func (x *Entry) GetBarrier() bool {
+	if x != nil {
+		if x, ok := x.Detail.(*Entry_Barrier); ok {
+			return x.Barrier
 		}
 	}
 	return false
@@ -403,6 +413,11 @@ type Entry_Created struct {
 	Created bool `protobuf:"varint,13,opt,name=created,proto3,oneof"`
 }
 
+type Entry_Barrier struct {
+	// Changes nothing. Its commit shows that the owner still had the room when it refused a join.
+	Barrier bool `protobuf:"varint,110,opt,name=barrier,proto3,oneof"`
+}
+
 type Entry_WebhooksLost struct {
 	// Webhooks were given up through this position, and the app is yet to be told.
 	WebhooksLost uint64 `protobuf:"varint,14,opt,name=webhooks_lost,json=webhooksLost,proto3,oneof"`
@@ -470,6 +485,8 @@ func (*Entry_SealedMessage) isEntry_Detail() {}
 func (*Entry_Presence) isEntry_Detail() {}
 
 func (*Entry_Created) isEntry_Detail() {}
+
+func (*Entry_Barrier) isEntry_Detail() {}
 
 func (*Entry_WebhooksLost) isEntry_Detail() {}
 
@@ -1863,6 +1880,10 @@ type State struct {
 	Departed []uint64 `protobuf:"fixed64,11,rep,packed,name=departed,proto3" json:"departed,omitempty"`
 	// The epoch in which the present meeting began, or 0 if that is not known.
 	Life uint64 `protobuf:"varint,12,opt,name=life,proto3" json:"life,omitempty"`
+	// The position and the time at which it began, or at which the meeting began that it continues
+	// after a new era. The time is in microseconds since 1970. Both are 0 if they are not known.
+	StartedAt uint64 `protobuf:"varint,110,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
+	StartedUs int64  `protobuf:"varint,111,opt,name=started_us,json=startedUs,proto3" json:"started_us,omitempty"`
 	// The epoch in which a meeting last ended, and why.
 	EndedIn   uint64              `protobuf:"varint,13,opt,name=ended_in,json=endedIn,proto3" json:"ended_in,omitempty"`
 	EndReason signalpb.End_Reason `protobuf:"varint,14,opt,name=end_reason,json=endReason,proto3,enum=lantern.signal.End_Reason" json:"end_reason,omitempty"`
@@ -2033,6 +2054,20 @@ func (x *State) GetDeparted() []uint64 {
 func (x *State) GetLife() uint64 {
 	if x != nil {
 		return x.Life
+	}
+	return 0
+}
+
+func (x *State) GetStartedAt() uint64 {
+	if x != nil {
+		return x.StartedAt
+	}
+	return 0
+}
+
+func (x *State) GetStartedUs() int64 {
+	if x != nil {
+		return x.StartedUs
 	}
 	return 0
 }
@@ -2712,6 +2747,8 @@ type Command struct {
 	// Without the message, metadata or attributes, which a repeat brings again.
 	Outcome *signalpb.Event `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	Digest  uint64          `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	// For a command that may have asked for a meeting: the life of the one in which it took effect.
+	Life uint64 `protobuf:"varint,110,opt,name=life,proto3" json:"life,omitempty"`
 	// When its key lapses, in microseconds since 1970, or 0 while its meeting runs. From version 3.
 	UntilUs       int64 `protobuf:"varint,70,opt,name=until_us,json=untilUs,proto3" json:"until_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2765,6 +2802,13 @@ func (x *Command) GetOutcome() *signalpb.Event {
 func (x *Command) GetDigest() uint64 {
 	if x != nil {
 		return x.Digest
+	}
+	return 0
+}
+
+func (x *Command) GetLife() uint64 {
+	if x != nil {
+		return x.Life
 	}
 	return 0
 }
@@ -3001,7 +3045,7 @@ var File_logpb_entry_proto protoreflect.FileDescriptor
 
 const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\"\x9a\t\n" +
+	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\"\xb6\t\n" +
 	"\x05Entry\x12+\n" +
 	"\x05event\x18\x01 \x01(\v2\x15.lantern.signal.EventR\x05event\x12/\n" +
 	"\x06opened\x18\x02 \x01(\v2\x15.lantern.log.SettingsH\x00R\x06opened\x12<\n" +
@@ -3014,7 +3058,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\bnotified\x18\a \x01(\x04H\x00R\bnotified\x12'\n" +
 	"\x0esealed_message\x18\v \x01(\fH\x00R\rsealedMessage\x123\n" +
 	"\bpresence\x18\f \x01(\v2\x15.lantern.log.PresenceH\x00R\bpresence\x12\x1a\n" +
-	"\acreated\x18\r \x01(\bH\x00R\acreated\x12%\n" +
+	"\acreated\x18\r \x01(\bH\x00R\acreated\x12\x1a\n" +
+	"\abarrier\x18n \x01(\bH\x00R\abarrier\x12%\n" +
 	"\rwebhooks_lost\x18\x0e \x01(\x04H\x00R\fwebhooksLost\x12\x1a\n" +
 	"\avouched\x18A \x01(\x04H\x00R\avouched\x12\x18\n" +
 	"\x06broken\x18B \x01(\bH\x00R\x06broken\x123\n" +
@@ -3165,7 +3210,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\ttimestamp\x18\x06 \x01(\rR\ttimestamp\x12\x17\n" +
 	"\atime_us\x18\a \x01(\x03R\x06timeUs\x12\x16\n" +
 	"\x06paused\x18\b \x01(\bR\x06paused\x12%\n" +
-	"\x0eparameter_sets\x18\t \x01(\fR\rparameterSets\"\xe2\f\n" +
+	"\x0eparameter_sets\x18\t \x01(\fR\rparameterSets\"\xa0\r\n" +
 	"\x05State\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x121\n" +
@@ -3179,7 +3224,11 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\bnotified\x18\n" +
 	" \x01(\x04R\bnotified\x12\x1a\n" +
 	"\bdeparted\x18\v \x03(\x06R\bdeparted\x12\x12\n" +
-	"\x04life\x18\f \x01(\x04R\x04life\x12\x19\n" +
+	"\x04life\x18\f \x01(\x04R\x04life\x12\x1d\n" +
+	"\n" +
+	"started_at\x18n \x01(\x04R\tstartedAt\x12\x1d\n" +
+	"\n" +
+	"started_us\x18o \x01(\x03R\tstartedUs\x12\x19\n" +
 	"\bended_in\x18\r \x01(\x04R\aendedIn\x129\n" +
 	"\n" +
 	"end_reason\x18\x0e \x01(\x0e2\x1a.lantern.signal.End.ReasonR\tendReason\x12 \n" +
@@ -3263,11 +3312,12 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"expires_us\x18\x03 \x01(\x03R\texpiresUs\x12\x19\n" +
 	"\buntil_us\x18F \x01(\x03R\auntilUs\x12\x1d\n" +
 	"\n" +
-	"dated_only\x18G \x01(\bR\tdatedOnly\"}\n" +
+	"dated_only\x18G \x01(\bR\tdatedOnly\"\x91\x01\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12/\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x15.lantern.signal.EventR\aoutcome\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12\x19\n" +
+	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12\x12\n" +
+	"\x04life\x18n \x01(\x04R\x04life\x12\x19\n" +
 	"\buntil_us\x18F \x01(\x03R\auntilUs\"\xd5\a\n" +
 	"\x06Member\x12=\n" +
 	"\vparticipant\x18\x01 \x01(\v2\x1b.lantern.signal.ParticipantR\vparticipant\x12:\n" +
@@ -3442,6 +3492,7 @@ func file_logpb_entry_proto_init() {
 		(*Entry_SealedMessage)(nil),
 		(*Entry_Presence)(nil),
 		(*Entry_Created)(nil),
+		(*Entry_Barrier)(nil),
 		(*Entry_WebhooksLost)(nil),
 		(*Entry_Vouched)(nil),
 		(*Entry_Broken)(nil),

@@ -152,6 +152,8 @@ type Claim struct {
 	PreviousEpoch uint64 `protobuf:"varint,6,opt,name=previous_epoch,json=previousEpoch,proto3" json:"previous_epoch,omitempty"`
 	// Unset for most claims.
 	Crashes *Crashes `protobuf:"bytes,7,opt,name=crashes,proto3" json:"crashes,omitempty"`
+	// May be set for a new room: its log begins with no meeting, as if one had ended. From version 4.
+	NoMeeting bool `protobuf:"varint,110,opt,name=no_meeting,json=noMeeting,proto3" json:"no_meeting,omitempty"`
 	// The store's history in which the claim was made, or 0 if an older build made it.
 	History uint64 `protobuf:"varint,60,opt,name=history,proto3" json:"history,omitempty"`
 	// Set for a new room: the shard's era, which a change of shards leaves behind its epochs, and the
@@ -248,6 +250,13 @@ func (x *Claim) GetCrashes() *Crashes {
 		return x.Crashes
 	}
 	return nil
+}
+
+func (x *Claim) GetNoMeeting() bool {
+	if x != nil {
+		return x.NoMeeting
+	}
+	return false
 }
 
 func (x *Claim) GetHistory() uint64 {
@@ -547,7 +556,7 @@ const file_logpb_record_proto_rawDesc = "" +
 	"\x12logpb/record.proto\x12\vlantern.log\"H\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x12(\n" +
-	"\x05claim\x18\x02 \x01(\v2\x12.lantern.log.ClaimR\x05claim\"\xdc\x04\n" +
+	"\x05claim\x18\x02 \x01(\v2\x12.lantern.log.ClaimR\x05claim\"\xfb\x04\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12.\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x18.lantern.log.Claim.CauseR\x05cause\x12)\n" +
@@ -555,7 +564,9 @@ const file_logpb_record_proto_rawDesc = "" +
 	"\bprevious\x18\x04 \x01(\v2\x13.lantern.log.WorkerR\bprevious\x12\x17\n" +
 	"\atime_us\x18\x05 \x01(\x03R\x06timeUs\x12%\n" +
 	"\x0eprevious_epoch\x18\x06 \x01(\x04R\rpreviousEpoch\x12.\n" +
-	"\acrashes\x18\a \x01(\v2\x14.lantern.log.CrashesR\acrashes\x12\x18\n" +
+	"\acrashes\x18\a \x01(\v2\x14.lantern.log.CrashesR\acrashes\x12\x1d\n" +
+	"\n" +
+	"no_meeting\x18n \x01(\bR\tnoMeeting\x12\x18\n" +
 	"\ahistory\x18< \x01(\x04R\ahistory\x12\x10\n" +
 	"\x03era\x18= \x01(\rR\x03era\x12#\n" +
 	"\rended_through\x18> \x01(\x04R\fendedThrough\x12\x1f\n" +
