@@ -1055,12 +1055,14 @@ func (x *Connections) GetConnections() []*Connection {
 type Connection struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Participant uint32                 `protobuf:"varint,1,opt,name=participant,proto3" json:"participant,omitempty"`
-	// good, fair, poor, away, or connecting before any media has arrived.
+	// good, fair, poor or away. It is connecting while a new media connection is being
+	// made, and unknown while that connection has yet to be measured.
 	Quality string `protobuf:"bytes,2,opt,name=quality,proto3" json:"quality,omitempty"`
 	// Whether it has a connection to a gateway.
 	Signalling bool `protobuf:"varint,3,opt,name=signalling,proto3" json:"signalling,omitempty"`
 	// Where its media comes from, as "ip:port". Behind a TURN server, that is the server.
-	Address     string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
+	Address string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
+	// 0 if it is not known.
 	RoundTripMs uint32 `protobuf:"varint,5,opt,name=round_trip_ms,json=roundTripMs,proto3" json:"round_trip_ms,omitempty"`
 	// Shares of packets lost lately, from 0 to 1, before any repair.
 	UplinkLoss   float32 `protobuf:"fixed32,6,opt,name=uplink_loss,json=uplinkLoss,proto3" json:"uplink_loss,omitempty"`
@@ -1392,7 +1394,8 @@ type Transport struct {
 	H264RtxPayloadType uint32 `protobuf:"varint,7,opt,name=h264_rtx_payload_type,json=h264RtxPayloadType,proto3" json:"h264_rtx_payload_type,omitempty"`
 	// Redundant Opus (RFC 2198). A client that names it may send it, and must take it.
 	RedPayloadType uint32 `protobuf:"varint,13,opt,name=red_payload_type,json=redPayloadType,proto3" json:"red_payload_type,omitempty"`
-	// Header extension ids, 1 to 14.
+	// Header extension ids, 1 to 255. If one that the worker sends is above 14, it
+	// uses the two-byte form of RFC 8285.
 	MidExtension               uint32 `protobuf:"varint,8,opt,name=mid_extension,json=midExtension,proto3" json:"mid_extension,omitempty"`
 	RidExtension               uint32 `protobuf:"varint,9,opt,name=rid_extension,json=ridExtension,proto3" json:"rid_extension,omitempty"`
 	RepairedRidExtension       uint32 `protobuf:"varint,10,opt,name=repaired_rid_extension,json=repairedRidExtension,proto3" json:"repaired_rid_extension,omitempty"`
@@ -1400,8 +1403,11 @@ type Transport struct {
 	TransportSequenceExtension uint32 `protobuf:"varint,12,opt,name=transport_sequence_extension,json=transportSequenceExtension,proto3" json:"transport_sequence_extension,omitempty"`
 	// urn:3gpp:video-orientation.
 	OrientationExtension uint32 `protobuf:"varint,16,opt,name=orientation_extension,json=orientationExtension,proto3" json:"orientation_extension,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The client cannot read a video frame's CSRCs, so the worker repeats them in a
+	// trailer at the end of each frame. docs/protocol.md has the format.
+	FrameTrailers bool `protobuf:"varint,17,opt,name=frame_trailers,json=frameTrailers,proto3" json:"frame_trailers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Transport) Reset() {
@@ -1537,6 +1543,13 @@ func (x *Transport) GetOrientationExtension() uint32 {
 		return x.OrientationExtension
 	}
 	return 0
+}
+
+func (x *Transport) GetFrameTrailers() bool {
+	if x != nil {
+		return x.FrameTrailers
+	}
+	return false
 }
 
 type Change struct {
@@ -2992,7 +3005,7 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\x06height\x18\x03 \x01(\rR\x06height\x12\x18\n" +
 	"\abitrate\x18\x04 \x01(\rR\abitrate\x12\x12\n" +
 	"\x04ssrc\x18\x05 \x01(\rR\x04ssrc\x12\x19\n" +
-	"\brtx_ssrc\x18\x06 \x01(\rR\artxSsrc\"\xaa\x05\n" +
+	"\brtx_ssrc\x18\x06 \x01(\rR\artxSsrc\"\xd1\x05\n" +
 	"\tTransport\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\fR\vfingerprint\x12\x1f\n" +
 	"\vvideo_slots\x18\x02 \x01(\rR\n" +
@@ -3011,7 +3024,8 @@ const file_signalpb_room_proto_rawDesc = "" +
 	" \x01(\rR\x14repairedRidExtension\x122\n" +
 	"\x15audio_level_extension\x18\v \x01(\rR\x13audioLevelExtension\x12@\n" +
 	"\x1ctransport_sequence_extension\x18\f \x01(\rR\x1atransportSequenceExtension\x123\n" +
-	"\x15orientation_extension\x18\x10 \x01(\rR\x14orientationExtension\"\xf7\x05\n" +
+	"\x15orientation_extension\x18\x10 \x01(\rR\x14orientationExtension\x12%\n" +
+	"\x0eframe_trailers\x18\x11 \x01(\bR\rframeTrailers\"\xf7\x05\n" +
 	"\x06Change\x121\n" +
 	"\apublish\x18\x01 \x01(\v2\x15.lantern.signal.TrackH\x00R\apublish\x129\n" +
 	"\tunpublish\x18\x02 \x01(\v2\x19.lantern.signal.UnpublishH\x00R\tunpublish\x12*\n" +

@@ -73,7 +73,7 @@ func (x Waiting_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Waiting_Reason.Descriptor instead.
 func (Waiting_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{18, 0}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{20, 0}
 }
 
 type Quality_Level int32
@@ -129,7 +129,7 @@ func (x Quality_Level) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Quality_Level.Descriptor instead.
 func (Quality_Level) EnumDescriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{24, 0}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{26, 0}
 }
 
 // The first message on a connection is a Join or a Resume.
@@ -145,6 +145,7 @@ type ClientMessage struct {
 	//	*ClientMessage_Reach
 	//	*ClientMessage_Report
 	//	*ClientMessage_Lossy
+	//	*ClientMessage_Goodbye
 	Kind isClientMessage_Kind `protobuf_oneof:"kind"`
 	// The last log position that the client's feed has accounted for. The room keeps
 	// its history from there, however slowly the client reads.
@@ -262,6 +263,15 @@ func (x *ClientMessage) GetLossy() *LossyMessage {
 	return nil
 }
 
+func (x *ClientMessage) GetGoodbye() *Goodbye {
+	if x != nil {
+		if x, ok := x.Kind.(*ClientMessage_Goodbye); ok {
+			return x.Goodbye
+		}
+	}
+	return nil
+}
+
 func (x *ClientMessage) GetPosition() uint64 {
 	if x != nil {
 		return x.Position
@@ -305,6 +315,10 @@ type ClientMessage_Lossy struct {
 	Lossy *LossyMessage `protobuf:"bytes,8,opt,name=lossy,proto3,oneof"`
 }
 
+type ClientMessage_Goodbye struct {
+	Goodbye *Goodbye `protobuf:"bytes,9,opt,name=goodbye,proto3,oneof"`
+}
+
 func (*ClientMessage_Join) isClientMessage_Kind() {}
 
 func (*ClientMessage_Resume) isClientMessage_Kind() {}
@@ -320,6 +334,8 @@ func (*ClientMessage_Reach) isClientMessage_Kind() {}
 func (*ClientMessage_Report) isClientMessage_Kind() {}
 
 func (*ClientMessage_Lossy) isClientMessage_Kind() {}
+
+func (*ClientMessage_Goodbye) isClientMessage_Kind() {}
 
 type ServerMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1604,13 +1620,14 @@ func (x *Reach) GetLost() bool {
 }
 
 // Report is the interruption that a client measured across a handoff, or with
-// epoch 0 the path that its media takes.
+// epoch 0 what it knows of the path that its media takes.
 type Report struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	GapMs uint32                 `protobuf:"varint,2,opt,name=gap_ms,json=gapMs,proto3" json:"gap_ms,omitempty"`
 	// The local candidate's type and protocol, such as "relay/tls". At most 40 bytes.
-	Path          string `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
+	Path          string  `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
+	Checks        *Checks `protobuf:"bytes,4,opt,name=checks,proto3" json:"checks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1666,17 +1683,131 @@ func (x *Report) GetPath() string {
 	return ""
 }
 
+func (x *Report) GetChecks() *Checks {
+	if x != nil {
+		return x.Checks
+	}
+	return nil
+}
+
+// Checks is how a client's ICE checks of its present route fare. It holds until
+// the next one, or until the route or the connection to the gateway changes.
+type Checks struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 if it is not known.
+	RoundTripMs uint32 `protobuf:"varint,1,opt,name=round_trip_ms,json=roundTripMs,proto3" json:"round_trip_ms,omitempty"`
+	// Nothing has come from the worker for some seconds, not even an answer to a check.
+	Unanswered    bool `protobuf:"varint,2,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Checks) Reset() {
+	*x = Checks{}
+	mi := &file_signalpb_signal_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Checks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Checks) ProtoMessage() {}
+
+func (x *Checks) ProtoReflect() protoreflect.Message {
+	mi := &file_signalpb_signal_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Checks.ProtoReflect.Descriptor instead.
+func (*Checks) Descriptor() ([]byte, []int) {
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Checks) GetRoundTripMs() uint32 {
+	if x != nil {
+		return x.RoundTripMs
+	}
+	return 0
+}
+
+func (x *Checks) GetUnanswered() bool {
+	if x != nil {
+		return x.Unanswered
+	}
+	return false
+}
+
+// Goodbye says that the client is leaving, and will not resume. If the connection
+// ends while the participant is still in the room, the gateway asks for the leave
+// in its place, through any handoff or outage.
+type Goodbye struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The client has used no request counter above this one.
+	Counter       uint64 `protobuf:"varint,1,opt,name=counter,proto3" json:"counter,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Goodbye) Reset() {
+	*x = Goodbye{}
+	mi := &file_signalpb_signal_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Goodbye) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Goodbye) ProtoMessage() {}
+
+func (x *Goodbye) ProtoReflect() protoreflect.Message {
+	mi := &file_signalpb_signal_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Goodbye.ProtoReflect.Descriptor instead.
+func (*Goodbye) Descriptor() ([]byte, []int) {
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Goodbye) GetCounter() uint64 {
+	if x != nil {
+		return x.Counter
+	}
+	return 0
+}
+
 // Talkers lists the audio tracks that are being heard, and carry speech.
 type Talkers struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tracks        []uint32               `protobuf:"varint,1,rep,packed,name=tracks,proto3" json:"tracks,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tracks []uint32               `protobuf:"varint,1,rep,packed,name=tracks,proto3" json:"tracks,omitempty"`
+	// Everybody with an open microphone has been heard by this owner. So if no track
+	// is listed, the silence is their own, and not a handoff's doing.
+	Complete      bool `protobuf:"varint,2,opt,name=complete,proto3" json:"complete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Talkers) Reset() {
 	*x = Talkers{}
-	mi := &file_signalpb_signal_proto_msgTypes[15]
+	mi := &file_signalpb_signal_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1688,7 +1819,7 @@ func (x *Talkers) String() string {
 func (*Talkers) ProtoMessage() {}
 
 func (x *Talkers) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[15]
+	mi := &file_signalpb_signal_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1701,7 +1832,7 @@ func (x *Talkers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Talkers.ProtoReflect.Descriptor instead.
 func (*Talkers) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{15}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Talkers) GetTracks() []uint32 {
@@ -1709,6 +1840,13 @@ func (x *Talkers) GetTracks() []uint32 {
 		return x.Tracks
 	}
 	return nil
+}
+
+func (x *Talkers) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
 }
 
 // Demand tells a publisher which layers of a track to send. A track starts
@@ -1724,7 +1862,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_signalpb_signal_proto_msgTypes[16]
+	mi := &file_signalpb_signal_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1736,7 +1874,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[16]
+	mi := &file_signalpb_signal_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1749,7 +1887,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{16}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Demand) GetTrack() uint32 {
@@ -1778,7 +1916,7 @@ type Paused struct {
 
 func (x *Paused) Reset() {
 	*x = Paused{}
-	mi := &file_signalpb_signal_proto_msgTypes[17]
+	mi := &file_signalpb_signal_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +1928,7 @@ func (x *Paused) String() string {
 func (*Paused) ProtoMessage() {}
 
 func (x *Paused) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[17]
+	mi := &file_signalpb_signal_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +1941,7 @@ func (x *Paused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Paused.ProtoReflect.Descriptor instead.
 func (*Paused) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{17}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Paused) GetTracks() []uint32 {
@@ -1828,7 +1966,7 @@ type Waiting struct {
 
 func (x *Waiting) Reset() {
 	*x = Waiting{}
-	mi := &file_signalpb_signal_proto_msgTypes[18]
+	mi := &file_signalpb_signal_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1840,7 +1978,7 @@ func (x *Waiting) String() string {
 func (*Waiting) ProtoMessage() {}
 
 func (x *Waiting) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[18]
+	mi := &file_signalpb_signal_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +1991,7 @@ func (x *Waiting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiting.ProtoReflect.Descriptor instead.
 func (*Waiting) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{18}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Waiting) GetReason() Waiting_Reason {
@@ -1888,7 +2026,7 @@ type TryElsewhere struct {
 
 func (x *TryElsewhere) Reset() {
 	*x = TryElsewhere{}
-	mi := &file_signalpb_signal_proto_msgTypes[19]
+	mi := &file_signalpb_signal_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1900,7 +2038,7 @@ func (x *TryElsewhere) String() string {
 func (*TryElsewhere) ProtoMessage() {}
 
 func (x *TryElsewhere) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[19]
+	mi := &file_signalpb_signal_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1913,7 +2051,7 @@ func (x *TryElsewhere) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TryElsewhere.ProtoReflect.Descriptor instead.
 func (*TryElsewhere) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{19}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{21}
 }
 
 // LossyMessage carries an application's bytes that are soon out of date, such as
@@ -1932,7 +2070,7 @@ type LossyMessage struct {
 
 func (x *LossyMessage) Reset() {
 	*x = LossyMessage{}
-	mi := &file_signalpb_signal_proto_msgTypes[20]
+	mi := &file_signalpb_signal_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1944,7 +2082,7 @@ func (x *LossyMessage) String() string {
 func (*LossyMessage) ProtoMessage() {}
 
 func (x *LossyMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[20]
+	mi := &file_signalpb_signal_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1957,7 +2095,7 @@ func (x *LossyMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossyMessage.ProtoReflect.Descriptor instead.
 func (*LossyMessage) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{20}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LossyMessage) GetTopic() string {
@@ -2001,7 +2139,7 @@ type WaitingRoom struct {
 
 func (x *WaitingRoom) Reset() {
 	*x = WaitingRoom{}
-	mi := &file_signalpb_signal_proto_msgTypes[21]
+	mi := &file_signalpb_signal_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2013,7 +2151,7 @@ func (x *WaitingRoom) String() string {
 func (*WaitingRoom) ProtoMessage() {}
 
 func (x *WaitingRoom) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[21]
+	mi := &file_signalpb_signal_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2026,7 +2164,7 @@ func (x *WaitingRoom) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitingRoom.ProtoReflect.Descriptor instead.
 func (*WaitingRoom) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{21}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *WaitingRoom) GetStore() uint64 {
@@ -2047,7 +2185,7 @@ type Guests struct {
 
 func (x *Guests) Reset() {
 	*x = Guests{}
-	mi := &file_signalpb_signal_proto_msgTypes[22]
+	mi := &file_signalpb_signal_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2059,7 +2197,7 @@ func (x *Guests) String() string {
 func (*Guests) ProtoMessage() {}
 
 func (x *Guests) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[22]
+	mi := &file_signalpb_signal_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2072,7 +2210,7 @@ func (x *Guests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guests.ProtoReflect.Descriptor instead.
 func (*Guests) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{22}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Guests) GetGuests() []*Guest {
@@ -2083,17 +2221,23 @@ func (x *Guests) GetGuests() []*Guest {
 }
 
 // Qualities lists the participants whose connection is not good. Each replaces
-// the last, and an Attached empties the list.
+// the last. After an Attached, nobody's is known until the next one.
 type Qualities struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Participants  []*Quality             `protobuf:"bytes,1,rep,name=participants,proto3" json:"participants,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Participants []*Quality             `protobuf:"bytes,1,rep,name=participants,proto3" json:"participants,omitempty"`
+	// Somebody who is not listed above is good, unless one of these makes it unknown:
+	// an id above measured_through, a place in unmeasured, or, with senders_only,
+	// having no unmuted track.
+	MeasuredThrough uint32   `protobuf:"varint,2,opt,name=measured_through,json=measuredThrough,proto3" json:"measured_through,omitempty"`
+	Unmeasured      []uint32 `protobuf:"varint,3,rep,packed,name=unmeasured,proto3" json:"unmeasured,omitempty"`
+	SendersOnly     bool     `protobuf:"varint,4,opt,name=senders_only,json=sendersOnly,proto3" json:"senders_only,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Qualities) Reset() {
 	*x = Qualities{}
-	mi := &file_signalpb_signal_proto_msgTypes[23]
+	mi := &file_signalpb_signal_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2105,7 +2249,7 @@ func (x *Qualities) String() string {
 func (*Qualities) ProtoMessage() {}
 
 func (x *Qualities) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[23]
+	mi := &file_signalpb_signal_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2118,7 +2262,7 @@ func (x *Qualities) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Qualities.ProtoReflect.Descriptor instead.
 func (*Qualities) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{23}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Qualities) GetParticipants() []*Quality {
@@ -2126,6 +2270,27 @@ func (x *Qualities) GetParticipants() []*Quality {
 		return x.Participants
 	}
 	return nil
+}
+
+func (x *Qualities) GetMeasuredThrough() uint32 {
+	if x != nil {
+		return x.MeasuredThrough
+	}
+	return 0
+}
+
+func (x *Qualities) GetUnmeasured() []uint32 {
+	if x != nil {
+		return x.Unmeasured
+	}
+	return nil
+}
+
+func (x *Qualities) GetSendersOnly() bool {
+	if x != nil {
+		return x.SendersOnly
+	}
+	return false
 }
 
 type Quality struct {
@@ -2138,7 +2303,7 @@ type Quality struct {
 
 func (x *Quality) Reset() {
 	*x = Quality{}
-	mi := &file_signalpb_signal_proto_msgTypes[24]
+	mi := &file_signalpb_signal_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2150,7 +2315,7 @@ func (x *Quality) String() string {
 func (*Quality) ProtoMessage() {}
 
 func (x *Quality) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[24]
+	mi := &file_signalpb_signal_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2163,7 +2328,7 @@ func (x *Quality) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quality.ProtoReflect.Descriptor instead.
 func (*Quality) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{24}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Quality) GetParticipant() uint32 {
@@ -2184,7 +2349,7 @@ var File_signalpb_signal_proto protoreflect.FileDescriptor
 
 const file_signalpb_signal_proto_rawDesc = "" +
 	"\n" +
-	"\x15signalpb/signal.proto\x12\x0elantern.signal\x1a\x13signalpb/room.proto\"\xbe\x03\n" +
+	"\x15signalpb/signal.proto\x12\x0elantern.signal\x1a\x13signalpb/room.proto\"\xf3\x03\n" +
 	"\rClientMessage\x12*\n" +
 	"\x04join\x18\x01 \x01(\v2\x14.lantern.signal.JoinH\x00R\x04join\x120\n" +
 	"\x06resume\x18\x02 \x01(\v2\x16.lantern.signal.ResumeH\x00R\x06resume\x123\n" +
@@ -2193,7 +2358,8 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\aconfirm\x18\x05 \x01(\v2\x17.lantern.signal.ConfirmH\x00R\aconfirm\x12-\n" +
 	"\x05reach\x18\x06 \x01(\v2\x15.lantern.signal.ReachH\x00R\x05reach\x120\n" +
 	"\x06report\x18\a \x01(\v2\x16.lantern.signal.ReportH\x00R\x06report\x124\n" +
-	"\x05lossy\x18\b \x01(\v2\x1c.lantern.signal.LossyMessageH\x00R\x05lossy\x12\x1a\n" +
+	"\x05lossy\x18\b \x01(\v2\x1c.lantern.signal.LossyMessageH\x00R\x05lossy\x123\n" +
+	"\agoodbye\x18\t \x01(\v2\x17.lantern.signal.GoodbyeH\x00R\agoodbye\x12\x1a\n" +
 	"\bposition\x18\x0f \x01(\x04R\bpositionB\x06\n" +
 	"\x04kind\"\xca\x06\n" +
 	"\rServerMessage\x12\x14\n" +
@@ -2299,13 +2465,22 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\"1\n" +
 	"\x05Reach\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04lost\x18\x02 \x01(\bR\x04lost\"I\n" +
+	"\x04lost\x18\x02 \x01(\bR\x04lost\"y\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x15\n" +
 	"\x06gap_ms\x18\x02 \x01(\rR\x05gapMs\x12\x12\n" +
-	"\x04path\x18\x03 \x01(\tR\x04path\"!\n" +
+	"\x04path\x18\x03 \x01(\tR\x04path\x12.\n" +
+	"\x06checks\x18\x04 \x01(\v2\x16.lantern.signal.ChecksR\x06checks\"L\n" +
+	"\x06Checks\x12\"\n" +
+	"\rround_trip_ms\x18\x01 \x01(\rR\vroundTripMs\x12\x1e\n" +
+	"\n" +
+	"unanswered\x18\x02 \x01(\bR\n" +
+	"unanswered\"#\n" +
+	"\aGoodbye\x12\x18\n" +
+	"\acounter\x18\x01 \x01(\x04R\acounter\"=\n" +
 	"\aTalkers\x12\x16\n" +
-	"\x06tracks\x18\x01 \x03(\rR\x06tracks\"6\n" +
+	"\x06tracks\x18\x01 \x03(\rR\x06tracks\x12\x1a\n" +
+	"\bcomplete\x18\x02 \x01(\bR\bcomplete\"6\n" +
 	"\x06Demand\x12\x14\n" +
 	"\x05track\x18\x01 \x01(\rR\x05track\x12\x16\n" +
 	"\x06layers\x18\x02 \x01(\rR\x06layers\" \n" +
@@ -2328,9 +2503,14 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\vWaitingRoom\x12\x14\n" +
 	"\x05store\x18\x0f \x01(\x06R\x05store\"7\n" +
 	"\x06Guests\x12-\n" +
-	"\x06guests\x18\x01 \x03(\v2\x15.lantern.signal.GuestR\x06guests\"H\n" +
+	"\x06guests\x18\x01 \x03(\v2\x15.lantern.signal.GuestR\x06guests\"\xb6\x01\n" +
 	"\tQualities\x12;\n" +
-	"\fparticipants\x18\x01 \x03(\v2\x17.lantern.signal.QualityR\fparticipants\"\xb0\x01\n" +
+	"\fparticipants\x18\x01 \x03(\v2\x17.lantern.signal.QualityR\fparticipants\x12)\n" +
+	"\x10measured_through\x18\x02 \x01(\rR\x0fmeasuredThrough\x12\x1e\n" +
+	"\n" +
+	"unmeasured\x18\x03 \x03(\rR\n" +
+	"unmeasured\x12!\n" +
+	"\fsenders_only\x18\x04 \x01(\bR\vsendersOnly\"\xb0\x01\n" +
 	"\aQuality\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x123\n" +
 	"\x05level\x18\x02 \x01(\x0e2\x1d.lantern.signal.Quality.LevelR\x05level\"N\n" +
@@ -2356,7 +2536,7 @@ func file_signalpb_signal_proto_rawDescGZIP() []byte {
 }
 
 var file_signalpb_signal_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_signalpb_signal_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_signalpb_signal_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_signalpb_signal_proto_goTypes = []any{
 	(Waiting_Reason)(0),   // 0: lantern.signal.Waiting.Reason
 	(Quality_Level)(0),    // 1: lantern.signal.Quality.Level
@@ -2375,23 +2555,25 @@ var file_signalpb_signal_proto_goTypes = []any{
 	(*Ping)(nil),          // 14: lantern.signal.Ping
 	(*Reach)(nil),         // 15: lantern.signal.Reach
 	(*Report)(nil),        // 16: lantern.signal.Report
-	(*Talkers)(nil),       // 17: lantern.signal.Talkers
-	(*Demand)(nil),        // 18: lantern.signal.Demand
-	(*Paused)(nil),        // 19: lantern.signal.Paused
-	(*Waiting)(nil),       // 20: lantern.signal.Waiting
-	(*TryElsewhere)(nil),  // 21: lantern.signal.TryElsewhere
-	(*LossyMessage)(nil),  // 22: lantern.signal.LossyMessage
-	(*WaitingRoom)(nil),   // 23: lantern.signal.WaitingRoom
-	(*Guests)(nil),        // 24: lantern.signal.Guests
-	(*Qualities)(nil),     // 25: lantern.signal.Qualities
-	(*Quality)(nil),       // 26: lantern.signal.Quality
-	(*Error)(nil),         // 27: lantern.signal.Error
-	(*Transport)(nil),     // 28: lantern.signal.Transport
-	(*Roster)(nil),        // 29: lantern.signal.Roster
-	(*Grants)(nil),        // 30: lantern.signal.Grants
-	(*Event)(nil),         // 31: lantern.signal.Event
-	(*Change)(nil),        // 32: lantern.signal.Change
-	(*Guest)(nil),         // 33: lantern.signal.Guest
+	(*Checks)(nil),        // 17: lantern.signal.Checks
+	(*Goodbye)(nil),       // 18: lantern.signal.Goodbye
+	(*Talkers)(nil),       // 19: lantern.signal.Talkers
+	(*Demand)(nil),        // 20: lantern.signal.Demand
+	(*Paused)(nil),        // 21: lantern.signal.Paused
+	(*Waiting)(nil),       // 22: lantern.signal.Waiting
+	(*TryElsewhere)(nil),  // 23: lantern.signal.TryElsewhere
+	(*LossyMessage)(nil),  // 24: lantern.signal.LossyMessage
+	(*WaitingRoom)(nil),   // 25: lantern.signal.WaitingRoom
+	(*Guests)(nil),        // 26: lantern.signal.Guests
+	(*Qualities)(nil),     // 27: lantern.signal.Qualities
+	(*Quality)(nil),       // 28: lantern.signal.Quality
+	(*Error)(nil),         // 29: lantern.signal.Error
+	(*Transport)(nil),     // 30: lantern.signal.Transport
+	(*Roster)(nil),        // 31: lantern.signal.Roster
+	(*Grants)(nil),        // 32: lantern.signal.Grants
+	(*Event)(nil),         // 33: lantern.signal.Event
+	(*Change)(nil),        // 34: lantern.signal.Change
+	(*Guest)(nil),         // 35: lantern.signal.Guest
 }
 var file_signalpb_signal_proto_depIdxs = []int32{
 	4,  // 0: lantern.signal.ClientMessage.join:type_name -> lantern.signal.Join
@@ -2401,41 +2583,43 @@ var file_signalpb_signal_proto_depIdxs = []int32{
 	10, // 4: lantern.signal.ClientMessage.confirm:type_name -> lantern.signal.Confirm
 	15, // 5: lantern.signal.ClientMessage.reach:type_name -> lantern.signal.Reach
 	16, // 6: lantern.signal.ClientMessage.report:type_name -> lantern.signal.Report
-	22, // 7: lantern.signal.ClientMessage.lossy:type_name -> lantern.signal.LossyMessage
-	7,  // 8: lantern.signal.ServerMessage.attached:type_name -> lantern.signal.Attached
-	8,  // 9: lantern.signal.ServerMessage.route:type_name -> lantern.signal.Route
-	13, // 10: lantern.signal.ServerMessage.feed:type_name -> lantern.signal.Feed
-	12, // 11: lantern.signal.ServerMessage.refusal:type_name -> lantern.signal.Refusal
-	14, // 12: lantern.signal.ServerMessage.pong:type_name -> lantern.signal.Ping
-	17, // 13: lantern.signal.ServerMessage.talkers:type_name -> lantern.signal.Talkers
-	18, // 14: lantern.signal.ServerMessage.demand:type_name -> lantern.signal.Demand
-	19, // 15: lantern.signal.ServerMessage.paused:type_name -> lantern.signal.Paused
-	20, // 16: lantern.signal.ServerMessage.waiting:type_name -> lantern.signal.Waiting
-	21, // 17: lantern.signal.ServerMessage.try_elsewhere:type_name -> lantern.signal.TryElsewhere
-	22, // 18: lantern.signal.ServerMessage.lossy:type_name -> lantern.signal.LossyMessage
-	25, // 19: lantern.signal.ServerMessage.qualities:type_name -> lantern.signal.Qualities
-	23, // 20: lantern.signal.ServerMessage.waiting_room:type_name -> lantern.signal.WaitingRoom
-	24, // 21: lantern.signal.ServerMessage.guests:type_name -> lantern.signal.Guests
-	27, // 22: lantern.signal.ServerMessage.closed:type_name -> lantern.signal.Error
-	28, // 23: lantern.signal.Join.transport:type_name -> lantern.signal.Transport
-	5,  // 24: lantern.signal.Join.previous:type_name -> lantern.signal.PreviousStay
-	29, // 25: lantern.signal.Attached.roster:type_name -> lantern.signal.Roster
-	8,  // 26: lantern.signal.Attached.route:type_name -> lantern.signal.Route
-	30, // 27: lantern.signal.Attached.grants:type_name -> lantern.signal.Grants
-	31, // 28: lantern.signal.Attached.missed:type_name -> lantern.signal.Event
-	9,  // 29: lantern.signal.Route.ice_servers:type_name -> lantern.signal.IceServer
-	32, // 30: lantern.signal.Request.change:type_name -> lantern.signal.Change
-	27, // 31: lantern.signal.Refusal.error:type_name -> lantern.signal.Error
-	31, // 32: lantern.signal.Feed.events:type_name -> lantern.signal.Event
-	0,  // 33: lantern.signal.Waiting.reason:type_name -> lantern.signal.Waiting.Reason
-	33, // 34: lantern.signal.Guests.guests:type_name -> lantern.signal.Guest
-	26, // 35: lantern.signal.Qualities.participants:type_name -> lantern.signal.Quality
-	1,  // 36: lantern.signal.Quality.level:type_name -> lantern.signal.Quality.Level
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	24, // 7: lantern.signal.ClientMessage.lossy:type_name -> lantern.signal.LossyMessage
+	18, // 8: lantern.signal.ClientMessage.goodbye:type_name -> lantern.signal.Goodbye
+	7,  // 9: lantern.signal.ServerMessage.attached:type_name -> lantern.signal.Attached
+	8,  // 10: lantern.signal.ServerMessage.route:type_name -> lantern.signal.Route
+	13, // 11: lantern.signal.ServerMessage.feed:type_name -> lantern.signal.Feed
+	12, // 12: lantern.signal.ServerMessage.refusal:type_name -> lantern.signal.Refusal
+	14, // 13: lantern.signal.ServerMessage.pong:type_name -> lantern.signal.Ping
+	19, // 14: lantern.signal.ServerMessage.talkers:type_name -> lantern.signal.Talkers
+	20, // 15: lantern.signal.ServerMessage.demand:type_name -> lantern.signal.Demand
+	21, // 16: lantern.signal.ServerMessage.paused:type_name -> lantern.signal.Paused
+	22, // 17: lantern.signal.ServerMessage.waiting:type_name -> lantern.signal.Waiting
+	23, // 18: lantern.signal.ServerMessage.try_elsewhere:type_name -> lantern.signal.TryElsewhere
+	24, // 19: lantern.signal.ServerMessage.lossy:type_name -> lantern.signal.LossyMessage
+	27, // 20: lantern.signal.ServerMessage.qualities:type_name -> lantern.signal.Qualities
+	25, // 21: lantern.signal.ServerMessage.waiting_room:type_name -> lantern.signal.WaitingRoom
+	26, // 22: lantern.signal.ServerMessage.guests:type_name -> lantern.signal.Guests
+	29, // 23: lantern.signal.ServerMessage.closed:type_name -> lantern.signal.Error
+	30, // 24: lantern.signal.Join.transport:type_name -> lantern.signal.Transport
+	5,  // 25: lantern.signal.Join.previous:type_name -> lantern.signal.PreviousStay
+	31, // 26: lantern.signal.Attached.roster:type_name -> lantern.signal.Roster
+	8,  // 27: lantern.signal.Attached.route:type_name -> lantern.signal.Route
+	32, // 28: lantern.signal.Attached.grants:type_name -> lantern.signal.Grants
+	33, // 29: lantern.signal.Attached.missed:type_name -> lantern.signal.Event
+	9,  // 30: lantern.signal.Route.ice_servers:type_name -> lantern.signal.IceServer
+	34, // 31: lantern.signal.Request.change:type_name -> lantern.signal.Change
+	29, // 32: lantern.signal.Refusal.error:type_name -> lantern.signal.Error
+	33, // 33: lantern.signal.Feed.events:type_name -> lantern.signal.Event
+	17, // 34: lantern.signal.Report.checks:type_name -> lantern.signal.Checks
+	0,  // 35: lantern.signal.Waiting.reason:type_name -> lantern.signal.Waiting.Reason
+	35, // 36: lantern.signal.Guests.guests:type_name -> lantern.signal.Guest
+	28, // 37: lantern.signal.Qualities.participants:type_name -> lantern.signal.Quality
+	1,  // 38: lantern.signal.Quality.level:type_name -> lantern.signal.Quality.Level
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_signalpb_signal_proto_init() }
@@ -2453,6 +2637,7 @@ func file_signalpb_signal_proto_init() {
 		(*ClientMessage_Reach)(nil),
 		(*ClientMessage_Report)(nil),
 		(*ClientMessage_Lossy)(nil),
+		(*ClientMessage_Goodbye)(nil),
 	}
 	file_signalpb_signal_proto_msgTypes[1].OneofWrappers = []any{
 		(*ServerMessage_Attached)(nil),
@@ -2478,7 +2663,7 @@ func file_signalpb_signal_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_signalpb_signal_proto_rawDesc), len(file_signalpb_signal_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -15,7 +15,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file signalpb/signal.proto.
  */
 export const file_signalpb_signal: GenFile = /*@__PURE__*/
-  fileDesc("ChVzaWduYWxwYi9zaWduYWwucHJvdG8SDmxhbnRlcm4uc2lnbmFsIvgCCg1DbGllbnRNZXNzYWdlEiQKBGpvaW4YASABKAsyFC5sYW50ZXJuLnNpZ25hbC5Kb2luSAASKAoGcmVzdW1lGAIgASgLMhYubGFudGVybi5zaWduYWwuUmVzdW1lSAASKgoHcmVxdWVzdBgDIAEoCzIXLmxhbnRlcm4uc2lnbmFsLlJlcXVlc3RIABIkCgRwaW5nGAQgASgLMhQubGFudGVybi5zaWduYWwuUGluZ0gAEioKB2NvbmZpcm0YBSABKAsyFy5sYW50ZXJuLnNpZ25hbC5Db25maXJtSAASJgoFcmVhY2gYBiABKAsyFS5sYW50ZXJuLnNpZ25hbC5SZWFjaEgAEigKBnJlcG9ydBgHIAEoCzIWLmxhbnRlcm4uc2lnbmFsLlJlcG9ydEgAEi0KBWxvc3N5GAggASgLMhwubGFudGVybi5zaWduYWwuTG9zc3lNZXNzYWdlSAASEAoIcG9zaXRpb24YDyABKARCBgoEa2luZCK+BQoNU2VydmVyTWVzc2FnZRINCgVlcG9jaBgBIAEoBBIsCghhdHRhY2hlZBgCIAEoCzIYLmxhbnRlcm4uc2lnbmFsLkF0dGFjaGVkSAASJgoFcm91dGUYAyABKAsyFS5sYW50ZXJuLnNpZ25hbC5Sb3V0ZUgAEiQKBGZlZWQYBCABKAsyFC5sYW50ZXJuLnNpZ25hbC5GZWVkSAASKgoHcmVmdXNhbBgFIAEoCzIXLmxhbnRlcm4uc2lnbmFsLlJlZnVzYWxIABIkCgRwb25nGAYgASgLMhQubGFudGVybi5zaWduYWwuUGluZ0gAEioKB3RhbGtlcnMYByABKAsyFy5sYW50ZXJuLnNpZ25hbC5UYWxrZXJzSAASKAoGZGVtYW5kGAggASgLMhYubGFudGVybi5zaWduYWwuRGVtYW5kSAASKAoGcGF1c2VkGAogASgLMhYubGFudGVybi5zaWduYWwuUGF1c2VkSAASKgoHd2FpdGluZxgLIAEoCzIXLmxhbnRlcm4uc2lnbmFsLldhaXRpbmdIABI1Cg10cnlfZWxzZXdoZXJlGAwgASgLMhwubGFudGVybi5zaWduYWwuVHJ5RWxzZXdoZXJlSAASLQoFbG9zc3kYDSABKAsyHC5sYW50ZXJuLnNpZ25hbC5Mb3NzeU1lc3NhZ2VIABIuCglxdWFsaXRpZXMYDiABKAsyGS5sYW50ZXJuLnNpZ25hbC5RdWFsaXRpZXNIABIzCgx3YWl0aW5nX3Jvb20YDyABKAsyGy5sYW50ZXJuLnNpZ25hbC5XYWl0aW5nUm9vbUgAEigKBmd1ZXN0cxgQIAEoCzIWLmxhbnRlcm4uc2lnbmFsLkd1ZXN0c0gAEicKBmNsb3NlZBgJIAEoCzIVLmxhbnRlcm4uc2lnbmFsLkVycm9ySABCBgoEa2luZCLeAQoESm9pbhINCgV0b2tlbhgBIAEoCRIOCgZzZWNyZXQYAiABKAwSLAoJdHJhbnNwb3J0GAMgASgLMhkubGFudGVybi5zaWduYWwuVHJhbnNwb3J0Eg0KBXJldHJ5GAQgASgIEhMKBmFnZV9tcxgFIAEoDUgAiAEBEgwKBGxpZmUYBiABKAQSLgoIcHJldmlvdXMYByABKAsyHC5sYW50ZXJuLnNpZ25hbC5QcmV2aW91c1N0YXkSDQoFcHJvYmUYCCABKAgSDQoFc3RvcmUYDyABKAZCCQoHX2FnZV9tcyIxCgxQcmV2aW91c1N0YXkSDAoEbGlmZRgBIAEoBBITCgtwYXJ0aWNpcGFudBgCIAEoDSK0AQoGUmVzdW1lEgwKBHJvb20YASABKAkSEwoLcGFydGljaXBhbnQYAiABKA0SDgoGc2VjcmV0GAMgASgMEhAKCHBvc2l0aW9uGAQgASgEEg4KBnRpY2tldBgFIAEoDBINCgVzc3JjcxgGIAMoDRIaChJ0cmFuc3BvcnRfc2VxdWVuY2UYByABKA0SDQoFcHJvYmUYCCABKAgSDAoEbGlmZRgJIAEoBBINCgVzdG9yZRgPIAEoBiKtAgoIQXR0YWNoZWQSEgoKYXR0YWNobWVudBgBIAEoDRIMCgRyb29tGAIgASgJEhMKC3BhcnRpY2lwYW50GAMgASgNEg4KBndvcmtlchgEIAEoCRIOCgZ0aWNrZXQYBSABKAwSJgoGcm9zdGVyGAYgASgLMhYubGFudGVybi5zaWduYWwuUm9zdGVyEiQKBXJvdXRlGAcgASgLMhUubGFudGVybi5zaWduYWwuUm91dGUSEAoIc2VhbWxlc3MYCCABKAgSJgoGZ3JhbnRzGAkgASgLMhYubGFudGVybi5zaWduYWwuR3JhbnRzEgwKBGxpZmUYCiABKAQSJQoGbWlzc2VkGAsgAygLMhUubGFudGVybi5zaWduYWwuRXZlbnQSDQoFc3RvcmUYDyABKAYi+gEKBVJvdXRlEhEKCXRyYW5zcG9ydBgBIAEoBBIRCglhZGRyZXNzZXMYAiADKAkSEQoJaWNlX3VmcmFnGAMgASgJEhQKDGljZV9wYXNzd29yZBgEIAEoCRITCgtmaW5nZXJwcmludBgFIAEoDBINCgVrZXllZBgGIAEoCBINCgVzc3JjcxgHIAMoDRIPCgdjb25maXJtGAggASgIEi4KC2ljZV9zZXJ2ZXJzGAkgAygLMhkubGFudGVybi5zaWduYWwuSWNlU2VydmVyEhoKEnRyYW5zcG9ydF9zZXF1ZW5jZRgKIAEoDRISCgpzdWNjZXNzaW9uGAsgASgMIj8KCUljZVNlcnZlchIMCgR1cmxzGAEgAygJEhAKCHVzZXJuYW1lGAIgASgJEhIKCmNyZWRlbnRpYWwYAyABKAkiGAoHQ29uZmlybRINCgVzc3JjcxgBIAMoDSJlCgdSZXF1ZXN0Eg8KB2NvdW50ZXIYASABKAQSEgoKYXR0YWNobWVudBgCIAEoDRINCgVyZXRyeRgDIAEoCBImCgZjaGFuZ2UYBCABKAsyFi5sYW50ZXJuLnNpZ25hbC5DaGFuZ2UiTwoHUmVmdXNhbBIPCgdjb3VudGVyGAEgASgEEiQKBWVycm9yGAIgASgLMhUubGFudGVybi5zaWduYWwuRXJyb3ISDQoFZmluYWwYAyABKAgiSgoERmVlZBINCgVmaXJzdBgBIAEoBBIMCgRsYXN0GAIgASgEEiUKBmV2ZW50cxgDIAMoCzIVLmxhbnRlcm4uc2lnbmFsLkV2ZW50IhUKBFBpbmcSDQoFbm9uY2UYASABKAQiJAoFUmVhY2gSDQoFZXBvY2gYASABKAQSDAoEbG9zdBgCIAEoCCI1CgZSZXBvcnQSDQoFZXBvY2gYASABKAQSDgoGZ2FwX21zGAIgASgNEgwKBHBhdGgYAyABKAkiGQoHVGFsa2VycxIOCgZ0cmFja3MYASADKA0iJwoGRGVtYW5kEg0KBXRyYWNrGAEgASgNEg4KBmxheWVycxgCIAEoDSIYCgZQYXVzZWQSDgoGdHJhY2tzGAEgAygNIqYBCgdXYWl0aW5nEi4KBnJlYXNvbhgBIAEoDjIeLmxhbnRlcm4uc2lnbmFsLldhaXRpbmcuUmVhc29uEg8KB21lc3NhZ2UYAiABKAkSDgoGZm9yX21zGAMgASgNIkoKBlJlYXNvbhIWChJSRUFTT05fVU5TUEVDSUZJRUQQABIRCg1SRUFTT05fT1VUQUdFEAESFQoRUkVBU09OX1FVQVJBTlRJTkUQAiIOCgxUcnlFbHNld2hlcmUiRQoMTG9zc3lNZXNzYWdlEg0KBXRvcGljGAEgASgJEgwKBGRhdGEYAiABKAwSCgoCdG8YAyABKA0SDAoEZnJvbRgEIAEoDSIcCgtXYWl0aW5nUm9vbRINCgVzdG9yZRgPIAEoBiIvCgZHdWVzdHMSJQoGZ3Vlc3RzGAEgAygLMhUubGFudGVybi5zaWduYWwuR3Vlc3QiOgoJUXVhbGl0aWVzEi0KDHBhcnRpY2lwYW50cxgBIAMoCzIXLmxhbnRlcm4uc2lnbmFsLlF1YWxpdHkinAEKB1F1YWxpdHkSEwoLcGFydGljaXBhbnQYASABKA0SLAoFbGV2ZWwYAiABKA4yHS5sYW50ZXJuLnNpZ25hbC5RdWFsaXR5LkxldmVsIk4KBUxldmVsEhUKEUxFVkVMX1VOU1BFQ0lGSUVEEAASDgoKTEVWRUxfRkFJUhABEg4KCkxFVkVMX1BPT1IQAhIOCgpMRVZFTF9BV0FZEANCL1otZ2l0aHViLmNvbS9sYW50ZXJud29yay9sYW50ZXJuL3Byb3RvL3NpZ25hbHBiYgZwcm90bzM", [file_signalpb_room]);
+  fileDesc("ChVzaWduYWxwYi9zaWduYWwucHJvdG8SDmxhbnRlcm4uc2lnbmFsIqQDCg1DbGllbnRNZXNzYWdlEiQKBGpvaW4YASABKAsyFC5sYW50ZXJuLnNpZ25hbC5Kb2luSAASKAoGcmVzdW1lGAIgASgLMhYubGFudGVybi5zaWduYWwuUmVzdW1lSAASKgoHcmVxdWVzdBgDIAEoCzIXLmxhbnRlcm4uc2lnbmFsLlJlcXVlc3RIABIkCgRwaW5nGAQgASgLMhQubGFudGVybi5zaWduYWwuUGluZ0gAEioKB2NvbmZpcm0YBSABKAsyFy5sYW50ZXJuLnNpZ25hbC5Db25maXJtSAASJgoFcmVhY2gYBiABKAsyFS5sYW50ZXJuLnNpZ25hbC5SZWFjaEgAEigKBnJlcG9ydBgHIAEoCzIWLmxhbnRlcm4uc2lnbmFsLlJlcG9ydEgAEi0KBWxvc3N5GAggASgLMhwubGFudGVybi5zaWduYWwuTG9zc3lNZXNzYWdlSAASKgoHZ29vZGJ5ZRgJIAEoCzIXLmxhbnRlcm4uc2lnbmFsLkdvb2RieWVIABIQCghwb3NpdGlvbhgPIAEoBEIGCgRraW5kIr4FCg1TZXJ2ZXJNZXNzYWdlEg0KBWVwb2NoGAEgASgEEiwKCGF0dGFjaGVkGAIgASgLMhgubGFudGVybi5zaWduYWwuQXR0YWNoZWRIABImCgVyb3V0ZRgDIAEoCzIVLmxhbnRlcm4uc2lnbmFsLlJvdXRlSAASJAoEZmVlZBgEIAEoCzIULmxhbnRlcm4uc2lnbmFsLkZlZWRIABIqCgdyZWZ1c2FsGAUgASgLMhcubGFudGVybi5zaWduYWwuUmVmdXNhbEgAEiQKBHBvbmcYBiABKAsyFC5sYW50ZXJuLnNpZ25hbC5QaW5nSAASKgoHdGFsa2VycxgHIAEoCzIXLmxhbnRlcm4uc2lnbmFsLlRhbGtlcnNIABIoCgZkZW1hbmQYCCABKAsyFi5sYW50ZXJuLnNpZ25hbC5EZW1hbmRIABIoCgZwYXVzZWQYCiABKAsyFi5sYW50ZXJuLnNpZ25hbC5QYXVzZWRIABIqCgd3YWl0aW5nGAsgASgLMhcubGFudGVybi5zaWduYWwuV2FpdGluZ0gAEjUKDXRyeV9lbHNld2hlcmUYDCABKAsyHC5sYW50ZXJuLnNpZ25hbC5UcnlFbHNld2hlcmVIABItCgVsb3NzeRgNIAEoCzIcLmxhbnRlcm4uc2lnbmFsLkxvc3N5TWVzc2FnZUgAEi4KCXF1YWxpdGllcxgOIAEoCzIZLmxhbnRlcm4uc2lnbmFsLlF1YWxpdGllc0gAEjMKDHdhaXRpbmdfcm9vbRgPIAEoCzIbLmxhbnRlcm4uc2lnbmFsLldhaXRpbmdSb29tSAASKAoGZ3Vlc3RzGBAgASgLMhYubGFudGVybi5zaWduYWwuR3Vlc3RzSAASJwoGY2xvc2VkGAkgASgLMhUubGFudGVybi5zaWduYWwuRXJyb3JIAEIGCgRraW5kIt4BCgRKb2luEg0KBXRva2VuGAEgASgJEg4KBnNlY3JldBgCIAEoDBIsCgl0cmFuc3BvcnQYAyABKAsyGS5sYW50ZXJuLnNpZ25hbC5UcmFuc3BvcnQSDQoFcmV0cnkYBCABKAgSEwoGYWdlX21zGAUgASgNSACIAQESDAoEbGlmZRgGIAEoBBIuCghwcmV2aW91cxgHIAEoCzIcLmxhbnRlcm4uc2lnbmFsLlByZXZpb3VzU3RheRINCgVwcm9iZRgIIAEoCBINCgVzdG9yZRgPIAEoBkIJCgdfYWdlX21zIjEKDFByZXZpb3VzU3RheRIMCgRsaWZlGAEgASgEEhMKC3BhcnRpY2lwYW50GAIgASgNIrQBCgZSZXN1bWUSDAoEcm9vbRgBIAEoCRITCgtwYXJ0aWNpcGFudBgCIAEoDRIOCgZzZWNyZXQYAyABKAwSEAoIcG9zaXRpb24YBCABKAQSDgoGdGlja2V0GAUgASgMEg0KBXNzcmNzGAYgAygNEhoKEnRyYW5zcG9ydF9zZXF1ZW5jZRgHIAEoDRINCgVwcm9iZRgIIAEoCBIMCgRsaWZlGAkgASgEEg0KBXN0b3JlGA8gASgGIq0CCghBdHRhY2hlZBISCgphdHRhY2htZW50GAEgASgNEgwKBHJvb20YAiABKAkSEwoLcGFydGljaXBhbnQYAyABKA0SDgoGd29ya2VyGAQgASgJEg4KBnRpY2tldBgFIAEoDBImCgZyb3N0ZXIYBiABKAsyFi5sYW50ZXJuLnNpZ25hbC5Sb3N0ZXISJAoFcm91dGUYByABKAsyFS5sYW50ZXJuLnNpZ25hbC5Sb3V0ZRIQCghzZWFtbGVzcxgIIAEoCBImCgZncmFudHMYCSABKAsyFi5sYW50ZXJuLnNpZ25hbC5HcmFudHMSDAoEbGlmZRgKIAEoBBIlCgZtaXNzZWQYCyADKAsyFS5sYW50ZXJuLnNpZ25hbC5FdmVudBINCgVzdG9yZRgPIAEoBiL6AQoFUm91dGUSEQoJdHJhbnNwb3J0GAEgASgEEhEKCWFkZHJlc3NlcxgCIAMoCRIRCglpY2VfdWZyYWcYAyABKAkSFAoMaWNlX3Bhc3N3b3JkGAQgASgJEhMKC2ZpbmdlcnByaW50GAUgASgMEg0KBWtleWVkGAYgASgIEg0KBXNzcmNzGAcgAygNEg8KB2NvbmZpcm0YCCABKAgSLgoLaWNlX3NlcnZlcnMYCSADKAsyGS5sYW50ZXJuLnNpZ25hbC5JY2VTZXJ2ZXISGgoSdHJhbnNwb3J0X3NlcXVlbmNlGAogASgNEhIKCnN1Y2Nlc3Npb24YCyABKAwiPwoJSWNlU2VydmVyEgwKBHVybHMYASADKAkSEAoIdXNlcm5hbWUYAiABKAkSEgoKY3JlZGVudGlhbBgDIAEoCSIYCgdDb25maXJtEg0KBXNzcmNzGAEgAygNImUKB1JlcXVlc3QSDwoHY291bnRlchgBIAEoBBISCgphdHRhY2htZW50GAIgASgNEg0KBXJldHJ5GAMgASgIEiYKBmNoYW5nZRgEIAEoCzIWLmxhbnRlcm4uc2lnbmFsLkNoYW5nZSJPCgdSZWZ1c2FsEg8KB2NvdW50ZXIYASABKAQSJAoFZXJyb3IYAiABKAsyFS5sYW50ZXJuLnNpZ25hbC5FcnJvchINCgVmaW5hbBgDIAEoCCJKCgRGZWVkEg0KBWZpcnN0GAEgASgEEgwKBGxhc3QYAiABKAQSJQoGZXZlbnRzGAMgAygLMhUubGFudGVybi5zaWduYWwuRXZlbnQiFQoEUGluZxINCgVub25jZRgBIAEoBCIkCgVSZWFjaBINCgVlcG9jaBgBIAEoBBIMCgRsb3N0GAIgASgIIl0KBlJlcG9ydBINCgVlcG9jaBgBIAEoBBIOCgZnYXBfbXMYAiABKA0SDAoEcGF0aBgDIAEoCRImCgZjaGVja3MYBCABKAsyFi5sYW50ZXJuLnNpZ25hbC5DaGVja3MiMwoGQ2hlY2tzEhUKDXJvdW5kX3RyaXBfbXMYASABKA0SEgoKdW5hbnN3ZXJlZBgCIAEoCCIaCgdHb29kYnllEg8KB2NvdW50ZXIYASABKAQiKwoHVGFsa2VycxIOCgZ0cmFja3MYASADKA0SEAoIY29tcGxldGUYAiABKAgiJwoGRGVtYW5kEg0KBXRyYWNrGAEgASgNEg4KBmxheWVycxgCIAEoDSIYCgZQYXVzZWQSDgoGdHJhY2tzGAEgAygNIqYBCgdXYWl0aW5nEi4KBnJlYXNvbhgBIAEoDjIeLmxhbnRlcm4uc2lnbmFsLldhaXRpbmcuUmVhc29uEg8KB21lc3NhZ2UYAiABKAkSDgoGZm9yX21zGAMgASgNIkoKBlJlYXNvbhIWChJSRUFTT05fVU5TUEVDSUZJRUQQABIRCg1SRUFTT05fT1VUQUdFEAESFQoRUkVBU09OX1FVQVJBTlRJTkUQAiIOCgxUcnlFbHNld2hlcmUiRQoMTG9zc3lNZXNzYWdlEg0KBXRvcGljGAEgASgJEgwKBGRhdGEYAiABKAwSCgoCdG8YAyABKA0SDAoEZnJvbRgEIAEoDSIcCgtXYWl0aW5nUm9vbRINCgVzdG9yZRgPIAEoBiIvCgZHdWVzdHMSJQoGZ3Vlc3RzGAEgAygLMhUubGFudGVybi5zaWduYWwuR3Vlc3QifgoJUXVhbGl0aWVzEi0KDHBhcnRpY2lwYW50cxgBIAMoCzIXLmxhbnRlcm4uc2lnbmFsLlF1YWxpdHkSGAoQbWVhc3VyZWRfdGhyb3VnaBgCIAEoDRISCgp1bm1lYXN1cmVkGAMgAygNEhQKDHNlbmRlcnNfb25seRgEIAEoCCKcAQoHUXVhbGl0eRITCgtwYXJ0aWNpcGFudBgBIAEoDRIsCgVsZXZlbBgCIAEoDjIdLmxhbnRlcm4uc2lnbmFsLlF1YWxpdHkuTGV2ZWwiTgoFTGV2ZWwSFQoRTEVWRUxfVU5TUEVDSUZJRUQQABIOCgpMRVZFTF9GQUlSEAESDgoKTEVWRUxfUE9PUhACEg4KCkxFVkVMX0FXQVkQA0IvWi1naXRodWIuY29tL2xhbnRlcm53b3JrL2xhbnRlcm4vcHJvdG8vc2lnbmFscGJiBnByb3RvMw", [file_signalpb_room]);
 
 /**
  * The first message on a connection is a Join or a Resume.
@@ -74,6 +74,12 @@ export type ClientMessage = Message<"lantern.signal.ClientMessage"> & {
      */
     value: LossyMessage;
     case: "lossy";
+  } | {
+    /**
+     * @generated from field: lantern.signal.Goodbye goodbye = 9;
+     */
+    value: Goodbye;
+    case: "goodbye";
   } | { case: undefined; value?: undefined };
 
   /**
@@ -766,7 +772,7 @@ export const ReachSchema: GenMessage<Reach> = /*@__PURE__*/
 
 /**
  * Report is the interruption that a client measured across a handoff, or with
- * epoch 0 the path that its media takes.
+ * epoch 0 what it knows of the path that its media takes.
  *
  * @generated from message lantern.signal.Report
  */
@@ -787,6 +793,11 @@ export type Report = Message<"lantern.signal.Report"> & {
    * @generated from field: string path = 3;
    */
   path: string;
+
+  /**
+   * @generated from field: lantern.signal.Checks checks = 4;
+   */
+  checks?: Checks | undefined;
 };
 
 /**
@@ -795,6 +806,58 @@ export type Report = Message<"lantern.signal.Report"> & {
  */
 export const ReportSchema: GenMessage<Report> = /*@__PURE__*/
   messageDesc(file_signalpb_signal, 14);
+
+/**
+ * Checks is how a client's ICE checks of its present route fare. It holds until
+ * the next one, or until the route or the connection to the gateway changes.
+ *
+ * @generated from message lantern.signal.Checks
+ */
+export type Checks = Message<"lantern.signal.Checks"> & {
+  /**
+   * 0 if it is not known.
+   *
+   * @generated from field: uint32 round_trip_ms = 1;
+   */
+  roundTripMs: number;
+
+  /**
+   * Nothing has come from the worker for some seconds, not even an answer to a check.
+   *
+   * @generated from field: bool unanswered = 2;
+   */
+  unanswered: boolean;
+};
+
+/**
+ * Describes the message lantern.signal.Checks.
+ * Use `create(ChecksSchema)` to create a new message.
+ */
+export const ChecksSchema: GenMessage<Checks> = /*@__PURE__*/
+  messageDesc(file_signalpb_signal, 15);
+
+/**
+ * Goodbye says that the client is leaving, and will not resume. If the connection
+ * ends while the participant is still in the room, the gateway asks for the leave
+ * in its place, through any handoff or outage.
+ *
+ * @generated from message lantern.signal.Goodbye
+ */
+export type Goodbye = Message<"lantern.signal.Goodbye"> & {
+  /**
+   * The client has used no request counter above this one.
+   *
+   * @generated from field: uint64 counter = 1;
+   */
+  counter: bigint;
+};
+
+/**
+ * Describes the message lantern.signal.Goodbye.
+ * Use `create(GoodbyeSchema)` to create a new message.
+ */
+export const GoodbyeSchema: GenMessage<Goodbye> = /*@__PURE__*/
+  messageDesc(file_signalpb_signal, 16);
 
 /**
  * Talkers lists the audio tracks that are being heard, and carry speech.
@@ -806,6 +869,14 @@ export type Talkers = Message<"lantern.signal.Talkers"> & {
    * @generated from field: repeated uint32 tracks = 1;
    */
   tracks: number[];
+
+  /**
+   * Everybody with an open microphone has been heard by this owner. So if no track
+   * is listed, the silence is their own, and not a handoff's doing.
+   *
+   * @generated from field: bool complete = 2;
+   */
+  complete: boolean;
 };
 
 /**
@@ -813,7 +884,7 @@ export type Talkers = Message<"lantern.signal.Talkers"> & {
  * Use `create(TalkersSchema)` to create a new message.
  */
 export const TalkersSchema: GenMessage<Talkers> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 15);
+  messageDesc(file_signalpb_signal, 17);
 
 /**
  * Demand tells a publisher which layers of a track to send. A track starts
@@ -840,7 +911,7 @@ export type Demand = Message<"lantern.signal.Demand"> & {
  * Use `create(DemandSchema)` to create a new message.
  */
 export const DemandSchema: GenMessage<Demand> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 16);
+  messageDesc(file_signalpb_signal, 18);
 
 /**
  * Paused lists the subscribed video tracks that the worker is holding back,
@@ -861,7 +932,7 @@ export type Paused = Message<"lantern.signal.Paused"> & {
  * Use `create(PausedSchema)` to create a new message.
  */
 export const PausedSchema: GenMessage<Paused> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 17);
+  messageDesc(file_signalpb_signal, 19);
 
 /**
  * Waiting says why joins and changes are not being answered. Each replaces the
@@ -895,7 +966,7 @@ export type Waiting = Message<"lantern.signal.Waiting"> & {
  * Use `create(WaitingSchema)` to create a new message.
  */
 export const WaitingSchema: GenMessage<Waiting> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 18);
+  messageDesc(file_signalpb_signal, 20);
 
 /**
  * @generated from enum lantern.signal.Waiting.Reason
@@ -927,7 +998,7 @@ export enum Waiting_Reason {
  * Describes the enum lantern.signal.Waiting.Reason.
  */
 export const Waiting_ReasonSchema: GenEnum<Waiting_Reason> = /*@__PURE__*/
-  enumDesc(file_signalpb_signal, 18, 0);
+  enumDesc(file_signalpb_signal, 20, 0);
 
 /**
  * TryElsewhere asks for one attempt to resume on another gateway, which may
@@ -944,7 +1015,7 @@ export type TryElsewhere = Message<"lantern.signal.TryElsewhere"> & {
  * Use `create(TryElsewhereSchema)` to create a new message.
  */
 export const TryElsewhereSchema: GenMessage<TryElsewhere> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 19);
+  messageDesc(file_signalpb_signal, 21);
 
 /**
  * LossyMessage carries an application's bytes that are soon out of date, such as
@@ -983,7 +1054,7 @@ export type LossyMessage = Message<"lantern.signal.LossyMessage"> & {
  * Use `create(LossyMessageSchema)` to create a new message.
  */
 export const LossyMessageSchema: GenMessage<LossyMessage> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 20);
+  messageDesc(file_signalpb_signal, 22);
 
 /**
  * WaitingRoom says that a Join waits for a moderator, for any length of time. Each
@@ -1006,7 +1077,7 @@ export type WaitingRoom = Message<"lantern.signal.WaitingRoom"> & {
  * Use `create(WaitingRoomSchema)` to create a new message.
  */
 export const WaitingRoomSchema: GenMessage<WaitingRoom> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 21);
+  messageDesc(file_signalpb_signal, 23);
 
 /**
  * Guests tells moderators who is in the waiting room, oldest first. Each replaces
@@ -1026,11 +1097,11 @@ export type Guests = Message<"lantern.signal.Guests"> & {
  * Use `create(GuestsSchema)` to create a new message.
  */
 export const GuestsSchema: GenMessage<Guests> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 22);
+  messageDesc(file_signalpb_signal, 24);
 
 /**
  * Qualities lists the participants whose connection is not good. Each replaces
- * the last, and an Attached empties the list.
+ * the last. After an Attached, nobody's is known until the next one.
  *
  * @generated from message lantern.signal.Qualities
  */
@@ -1039,6 +1110,25 @@ export type Qualities = Message<"lantern.signal.Qualities"> & {
    * @generated from field: repeated lantern.signal.Quality participants = 1;
    */
   participants: Quality[];
+
+  /**
+   * Somebody who is not listed above is good, unless one of these makes it unknown:
+   * an id above measured_through, a place in unmeasured, or, with senders_only,
+   * having no unmuted track.
+   *
+   * @generated from field: uint32 measured_through = 2;
+   */
+  measuredThrough: number;
+
+  /**
+   * @generated from field: repeated uint32 unmeasured = 3;
+   */
+  unmeasured: number[];
+
+  /**
+   * @generated from field: bool senders_only = 4;
+   */
+  sendersOnly: boolean;
 };
 
 /**
@@ -1046,7 +1136,7 @@ export type Qualities = Message<"lantern.signal.Qualities"> & {
  * Use `create(QualitiesSchema)` to create a new message.
  */
 export const QualitiesSchema: GenMessage<Qualities> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 23);
+  messageDesc(file_signalpb_signal, 25);
 
 /**
  * @generated from message lantern.signal.Quality
@@ -1068,7 +1158,7 @@ export type Quality = Message<"lantern.signal.Quality"> & {
  * Use `create(QualitySchema)` to create a new message.
  */
 export const QualitySchema: GenMessage<Quality> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 24);
+  messageDesc(file_signalpb_signal, 26);
 
 /**
  * @generated from enum lantern.signal.Quality.Level
@@ -1107,5 +1197,5 @@ export enum Quality_Level {
  * Describes the enum lantern.signal.Quality.Level.
  */
 export const Quality_LevelSchema: GenEnum<Quality_Level> = /*@__PURE__*/
-  enumDesc(file_signalpb_signal, 24, 0);
+  enumDesc(file_signalpb_signal, 26, 0);
 
