@@ -26,11 +26,13 @@ const (
 )
 
 type CreateRoom struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	ExpectedSize  uint32                 `protobuf:"varint,2,opt,name=expected_size,json=expectedSize,proto3" json:"expected_size,omitempty"`
-	Metadata      string                 `protobuf:"bytes,3,opt,name=metadata,proto3" json:"metadata,omitempty"`
-	Policy        *signalpb.Policy       `protobuf:"bytes,4,opt,name=policy,proto3" json:"policy,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Name         string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	ExpectedSize uint32                 `protobuf:"varint,2,opt,name=expected_size,json=expectedSize,proto3" json:"expected_size,omitempty"`
+	Metadata     string                 `protobuf:"bytes,3,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	Policy       *signalpb.Policy       `protobuf:"bytes,4,opt,name=policy,proto3" json:"policy,omitempty"`
+	// The settings are for one meeting only, and the room is not saved.
+	Temporary     bool `protobuf:"varint,5,opt,name=temporary,proto3" json:"temporary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -91,6 +93,13 @@ func (x *CreateRoom) GetPolicy() *signalpb.Policy {
 		return x.Policy
 	}
 	return nil
+}
+
+func (x *CreateRoom) GetTemporary() bool {
+	if x != nil {
+		return x.Temporary
+	}
+	return false
 }
 
 type Rooms struct {
@@ -155,7 +164,11 @@ type Room struct {
 	// Those in the waiting room, oldest first.
 	Guests []*signalpb.Guest `protobuf:"bytes,10,rep,name=guests,proto3" json:"guests,omitempty"`
 	// Only with ?include=connections, and if the room's worker answers within a second.
-	Connections   []*signalpb.Connection `protobuf:"bytes,11,rep,name=connections,proto3" json:"connections,omitempty"`
+	Connections []*signalpb.Connection `protobuf:"bytes,11,rep,name=connections,proto3" json:"connections,omitempty"`
+	// What each meeting starts with. Unset if the room is not saved.
+	Saved *SavedRoom `protobuf:"bytes,20,opt,name=saved,proto3" json:"saved,omitempty"`
+	// No meeting is running. The roster then has only what the next one will start with.
+	Idle          *bool `protobuf:"varint,21,opt,name=idle,proto3,oneof" json:"idle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -267,6 +280,152 @@ func (x *Room) GetConnections() []*signalpb.Connection {
 	return nil
 }
 
+func (x *Room) GetSaved() *SavedRoom {
+	if x != nil {
+		return x.Saved
+	}
+	return nil
+}
+
+func (x *Room) GetIdle() bool {
+	if x != nil && x.Idle != nil {
+		return *x.Idle
+	}
+	return false
+}
+
+// SavedRoom is a room's own settings, which outlast its meetings.
+type SavedRoom struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Name         string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Metadata     string                 `protobuf:"bytes,2,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	Policy       *signalpb.Policy       `protobuf:"bytes,3,opt,name=policy,proto3" json:"policy,omitempty"`
+	ExpectedSize uint32                 `protobuf:"varint,4,opt,name=expected_size,json=expectedSize,proto3" json:"expected_size,omitempty"`
+	// When the room is deleted, unless it is used before.
+	Expires       *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=expires,proto3" json:"expires,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedRoom) Reset() {
+	*x = SavedRoom{}
+	mi := &file_adminpb_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedRoom) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedRoom) ProtoMessage() {}
+
+func (x *SavedRoom) ProtoReflect() protoreflect.Message {
+	mi := &file_adminpb_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedRoom.ProtoReflect.Descriptor instead.
+func (*SavedRoom) Descriptor() ([]byte, []int) {
+	return file_adminpb_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SavedRoom) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SavedRoom) GetMetadata() string {
+	if x != nil {
+		return x.Metadata
+	}
+	return ""
+}
+
+func (x *SavedRoom) GetPolicy() *signalpb.Policy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
+func (x *SavedRoom) GetExpectedSize() uint32 {
+	if x != nil {
+		return x.ExpectedSize
+	}
+	return 0
+}
+
+func (x *SavedRoom) GetExpires() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Expires
+	}
+	return nil
+}
+
+// SavedRooms is a part of the list of saved rooms, in no order.
+type SavedRooms struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Rooms []*SavedRoom           `protobuf:"bytes,1,rep,name=rooms,proto3" json:"rooms,omitempty"`
+	// The next call's page parameter. It is empty at the end of the list.
+	NextPage      string `protobuf:"bytes,2,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedRooms) Reset() {
+	*x = SavedRooms{}
+	mi := &file_adminpb_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedRooms) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedRooms) ProtoMessage() {}
+
+func (x *SavedRooms) ProtoReflect() protoreflect.Message {
+	mi := &file_adminpb_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedRooms.ProtoReflect.Descriptor instead.
+func (*SavedRooms) Descriptor() ([]byte, []int) {
+	return file_adminpb_admin_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SavedRooms) GetRooms() []*SavedRoom {
+	if x != nil {
+		return x.Rooms
+	}
+	return nil
+}
+
+func (x *SavedRooms) GetNextPage() string {
+	if x != nil {
+		return x.NextPage
+	}
+	return ""
+}
+
 // Person is one participant, with the tracks that it publishes.
 type Person struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -280,7 +439,7 @@ type Person struct {
 
 func (x *Person) Reset() {
 	*x = Person{}
-	mi := &file_adminpb_admin_proto_msgTypes[3]
+	mi := &file_adminpb_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -292,7 +451,7 @@ func (x *Person) String() string {
 func (*Person) ProtoMessage() {}
 
 func (x *Person) ProtoReflect() protoreflect.Message {
-	mi := &file_adminpb_admin_proto_msgTypes[3]
+	mi := &file_adminpb_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -305,7 +464,7 @@ func (x *Person) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Person.ProtoReflect.Descriptor instead.
 func (*Person) Descriptor() ([]byte, []int) {
-	return file_adminpb_admin_proto_rawDescGZIP(), []int{3}
+	return file_adminpb_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Person) GetParticipant() *signalpb.Participant {
@@ -338,7 +497,7 @@ type Log struct {
 
 func (x *Log) Reset() {
 	*x = Log{}
-	mi := &file_adminpb_admin_proto_msgTypes[4]
+	mi := &file_adminpb_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -350,7 +509,7 @@ func (x *Log) String() string {
 func (*Log) ProtoMessage() {}
 
 func (x *Log) ProtoReflect() protoreflect.Message {
-	mi := &file_adminpb_admin_proto_msgTypes[4]
+	mi := &file_adminpb_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -363,7 +522,7 @@ func (x *Log) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Log.ProtoReflect.Descriptor instead.
 func (*Log) Descriptor() ([]byte, []int) {
-	return file_adminpb_admin_proto_rawDescGZIP(), []int{4}
+	return file_adminpb_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Log) GetEntries() []*LogEntry {
@@ -391,7 +550,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_adminpb_admin_proto_msgTypes[5]
+	mi := &file_adminpb_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -403,7 +562,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_adminpb_admin_proto_msgTypes[5]
+	mi := &file_adminpb_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -416,7 +575,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_adminpb_admin_proto_rawDescGZIP(), []int{5}
+	return file_adminpb_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LogEntry) GetPosition() uint64 {
@@ -504,7 +663,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_adminpb_admin_proto_msgTypes[6]
+	mi := &file_adminpb_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +675,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_adminpb_admin_proto_msgTypes[6]
+	mi := &file_adminpb_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +688,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_adminpb_admin_proto_rawDescGZIP(), []int{6}
+	return file_adminpb_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Claim) GetCause() string {
@@ -577,7 +736,7 @@ type SendMessage struct {
 
 func (x *SendMessage) Reset() {
 	*x = SendMessage{}
-	mi := &file_adminpb_admin_proto_msgTypes[7]
+	mi := &file_adminpb_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +748,7 @@ func (x *SendMessage) String() string {
 func (*SendMessage) ProtoMessage() {}
 
 func (x *SendMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_adminpb_admin_proto_msgTypes[7]
+	mi := &file_adminpb_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +761,7 @@ func (x *SendMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendMessage.ProtoReflect.Descriptor instead.
 func (*SendMessage) Descriptor() ([]byte, []int) {
-	return file_adminpb_admin_proto_rawDescGZIP(), []int{7}
+	return file_adminpb_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SendMessage) GetTopic() string {
@@ -669,7 +828,7 @@ type Workers struct {
 
 func (x *Workers) Reset() {
 	*x = Workers{}
-	mi := &file_adminpb_admin_proto_msgTypes[8]
+	mi := &file_adminpb_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +840,7 @@ func (x *Workers) String() string {
 func (*Workers) ProtoMessage() {}
 
 func (x *Workers) ProtoReflect() protoreflect.Message {
-	mi := &file_adminpb_admin_proto_msgTypes[8]
+	mi := &file_adminpb_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +853,7 @@ func (x *Workers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Workers.ProtoReflect.Descriptor instead.
 func (*Workers) Descriptor() ([]byte, []int) {
-	return file_adminpb_admin_proto_rawDescGZIP(), []int{8}
+	return file_adminpb_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Workers) GetWorkers() []*Worker {
@@ -728,7 +887,7 @@ type Worker struct {
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_adminpb_admin_proto_msgTypes[9]
+	mi := &file_adminpb_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +899,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_adminpb_admin_proto_msgTypes[9]
+	mi := &file_adminpb_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +912,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_adminpb_admin_proto_rawDescGZIP(), []int{9}
+	return file_adminpb_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Worker) GetName() string {
@@ -858,7 +1017,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_adminpb_admin_proto_msgTypes[10]
+	mi := &file_adminpb_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +1029,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_adminpb_admin_proto_msgTypes[10]
+	mi := &file_adminpb_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +1042,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_adminpb_admin_proto_rawDescGZIP(), []int{10}
+	return file_adminpb_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Status) GetGateway() string {
@@ -944,7 +1103,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_adminpb_admin_proto_msgTypes[11]
+	mi := &file_adminpb_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1115,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_adminpb_admin_proto_msgTypes[11]
+	mi := &file_adminpb_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1128,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_adminpb_admin_proto_rawDescGZIP(), []int{11}
+	return file_adminpb_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Shard) GetAvailable() bool {
@@ -1025,7 +1184,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_adminpb_admin_proto_msgTypes[12]
+	mi := &file_adminpb_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1037,7 +1196,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_adminpb_admin_proto_msgTypes[12]
+	mi := &file_adminpb_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1050,7 +1209,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_adminpb_admin_proto_rawDescGZIP(), []int{12}
+	return file_adminpb_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Node) GetName() string {
@@ -1084,7 +1243,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_adminpb_admin_proto_msgTypes[13]
+	mi := &file_adminpb_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1255,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_adminpb_admin_proto_msgTypes[13]
+	mi := &file_adminpb_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1268,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_adminpb_admin_proto_rawDescGZIP(), []int{13}
+	return file_adminpb_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Error) GetCode() string {
@@ -1140,7 +1299,7 @@ type Webhook struct {
 
 func (x *Webhook) Reset() {
 	*x = Webhook{}
-	mi := &file_adminpb_admin_proto_msgTypes[14]
+	mi := &file_adminpb_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1311,7 @@ func (x *Webhook) String() string {
 func (*Webhook) ProtoMessage() {}
 
 func (x *Webhook) ProtoReflect() protoreflect.Message {
-	mi := &file_adminpb_admin_proto_msgTypes[14]
+	mi := &file_adminpb_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1324,7 @@ func (x *Webhook) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Webhook.ProtoReflect.Descriptor instead.
 func (*Webhook) Descriptor() ([]byte, []int) {
-	return file_adminpb_admin_proto_rawDescGZIP(), []int{14}
+	return file_adminpb_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Webhook) GetRoom() string {
@@ -1207,7 +1366,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_adminpb_admin_proto_msgTypes[15]
+	mi := &file_adminpb_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1378,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_adminpb_admin_proto_msgTypes[15]
+	mi := &file_adminpb_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1391,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_adminpb_admin_proto_rawDescGZIP(), []int{15}
+	return file_adminpb_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Notice) GetId() string {
@@ -1274,15 +1433,16 @@ var File_adminpb_admin_proto protoreflect.FileDescriptor
 
 const file_adminpb_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x13adminpb/admin.proto\x12\rlantern.admin\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x13signalpb/room.proto\"\x91\x01\n" +
+	"\x13adminpb/admin.proto\x12\rlantern.admin\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x13signalpb/room.proto\"\xaf\x01\n" +
 	"\n" +
 	"CreateRoom\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\rexpected_size\x18\x02 \x01(\rR\fexpectedSize\x12\x1a\n" +
 	"\bmetadata\x18\x03 \x01(\tR\bmetadata\x12.\n" +
-	"\x06policy\x18\x04 \x01(\v2\x16.lantern.signal.PolicyR\x06policy\"2\n" +
+	"\x06policy\x18\x04 \x01(\v2\x16.lantern.signal.PolicyR\x06policy\x12\x1c\n" +
+	"\ttemporary\x18\x05 \x01(\bR\ttemporary\"2\n" +
 	"\x05Rooms\x12)\n" +
-	"\x05rooms\x18\x01 \x03(\v2\x13.lantern.admin.RoomR\x05rooms\"\xab\x03\n" +
+	"\x05rooms\x18\x01 \x03(\v2\x13.lantern.admin.RoomR\x05rooms\"\xfd\x03\n" +
 	"\x04Room\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -1295,8 +1455,21 @@ const file_adminpb_admin_proto_rawDesc = "" +
 	"\x06hidden\x18\t \x03(\v2\x1b.lantern.signal.ParticipantR\x06hidden\x12-\n" +
 	"\x06guests\x18\n" +
 	" \x03(\v2\x15.lantern.signal.GuestR\x06guests\x12<\n" +
-	"\vconnections\x18\v \x03(\v2\x1a.lantern.signal.ConnectionR\vconnectionsB\x0e\n" +
-	"\f_quarantined\"\xb2\x01\n" +
+	"\vconnections\x18\v \x03(\v2\x1a.lantern.signal.ConnectionR\vconnections\x12.\n" +
+	"\x05saved\x18\x14 \x01(\v2\x18.lantern.admin.SavedRoomR\x05saved\x12\x17\n" +
+	"\x04idle\x18\x15 \x01(\bH\x01R\x04idle\x88\x01\x01B\x0e\n" +
+	"\f_quarantinedB\a\n" +
+	"\x05_idle\"\xc6\x01\n" +
+	"\tSavedRoom\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
+	"\bmetadata\x18\x02 \x01(\tR\bmetadata\x12.\n" +
+	"\x06policy\x18\x03 \x01(\v2\x16.lantern.signal.PolicyR\x06policy\x12#\n" +
+	"\rexpected_size\x18\x04 \x01(\rR\fexpectedSize\x124\n" +
+	"\aexpires\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\"Y\n" +
+	"\n" +
+	"SavedRooms\x12.\n" +
+	"\x05rooms\x18\x01 \x03(\v2\x18.lantern.admin.SavedRoomR\x05rooms\x12\x1b\n" +
+	"\tnext_page\x18\x02 \x01(\tR\bnextPage\"\xb2\x01\n" +
 	"\x06Person\x12=\n" +
 	"\vparticipant\x18\x01 \x01(\v2\x1b.lantern.signal.ParticipantR\vparticipant\x12-\n" +
 	"\x06tracks\x18\x02 \x03(\v2\x15.lantern.signal.TrackR\x06tracks\x12:\n" +
@@ -1388,60 +1561,66 @@ func file_adminpb_admin_proto_rawDescGZIP() []byte {
 	return file_adminpb_admin_proto_rawDescData
 }
 
-var file_adminpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_adminpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_adminpb_admin_proto_goTypes = []any{
 	(*CreateRoom)(nil),            // 0: lantern.admin.CreateRoom
 	(*Rooms)(nil),                 // 1: lantern.admin.Rooms
 	(*Room)(nil),                  // 2: lantern.admin.Room
-	(*Person)(nil),                // 3: lantern.admin.Person
-	(*Log)(nil),                   // 4: lantern.admin.Log
-	(*LogEntry)(nil),              // 5: lantern.admin.LogEntry
-	(*Claim)(nil),                 // 6: lantern.admin.Claim
-	(*SendMessage)(nil),           // 7: lantern.admin.SendMessage
-	(*Workers)(nil),               // 8: lantern.admin.Workers
-	(*Worker)(nil),                // 9: lantern.admin.Worker
-	(*Status)(nil),                // 10: lantern.admin.Status
-	(*Shard)(nil),                 // 11: lantern.admin.Shard
-	(*Node)(nil),                  // 12: lantern.admin.Node
-	(*Error)(nil),                 // 13: lantern.admin.Error
-	(*Webhook)(nil),               // 14: lantern.admin.Webhook
-	(*Notice)(nil),                // 15: lantern.admin.Notice
-	nil,                           // 16: lantern.admin.Status.WorkersEntry
-	(*signalpb.Policy)(nil),       // 17: lantern.signal.Policy
-	(*signalpb.Roster)(nil),       // 18: lantern.signal.Roster
-	(*signalpb.Participant)(nil),  // 19: lantern.signal.Participant
-	(*signalpb.Guest)(nil),        // 20: lantern.signal.Guest
-	(*signalpb.Connection)(nil),   // 21: lantern.signal.Connection
-	(*signalpb.Track)(nil),        // 22: lantern.signal.Track
-	(*signalpb.Event)(nil),        // 23: lantern.signal.Event
+	(*SavedRoom)(nil),             // 3: lantern.admin.SavedRoom
+	(*SavedRooms)(nil),            // 4: lantern.admin.SavedRooms
+	(*Person)(nil),                // 5: lantern.admin.Person
+	(*Log)(nil),                   // 6: lantern.admin.Log
+	(*LogEntry)(nil),              // 7: lantern.admin.LogEntry
+	(*Claim)(nil),                 // 8: lantern.admin.Claim
+	(*SendMessage)(nil),           // 9: lantern.admin.SendMessage
+	(*Workers)(nil),               // 10: lantern.admin.Workers
+	(*Worker)(nil),                // 11: lantern.admin.Worker
+	(*Status)(nil),                // 12: lantern.admin.Status
+	(*Shard)(nil),                 // 13: lantern.admin.Shard
+	(*Node)(nil),                  // 14: lantern.admin.Node
+	(*Error)(nil),                 // 15: lantern.admin.Error
+	(*Webhook)(nil),               // 16: lantern.admin.Webhook
+	(*Notice)(nil),                // 17: lantern.admin.Notice
+	nil,                           // 18: lantern.admin.Status.WorkersEntry
+	(*signalpb.Policy)(nil),       // 19: lantern.signal.Policy
+	(*signalpb.Roster)(nil),       // 20: lantern.signal.Roster
+	(*signalpb.Participant)(nil),  // 21: lantern.signal.Participant
+	(*signalpb.Guest)(nil),        // 22: lantern.signal.Guest
+	(*signalpb.Connection)(nil),   // 23: lantern.signal.Connection
 	(*timestamppb.Timestamp)(nil), // 24: google.protobuf.Timestamp
+	(*signalpb.Track)(nil),        // 25: lantern.signal.Track
+	(*signalpb.Event)(nil),        // 26: lantern.signal.Event
 }
 var file_adminpb_admin_proto_depIdxs = []int32{
-	17, // 0: lantern.admin.CreateRoom.policy:type_name -> lantern.signal.Policy
+	19, // 0: lantern.admin.CreateRoom.policy:type_name -> lantern.signal.Policy
 	2,  // 1: lantern.admin.Rooms.rooms:type_name -> lantern.admin.Room
-	18, // 2: lantern.admin.Room.roster:type_name -> lantern.signal.Roster
-	19, // 3: lantern.admin.Room.hidden:type_name -> lantern.signal.Participant
-	20, // 4: lantern.admin.Room.guests:type_name -> lantern.signal.Guest
-	21, // 5: lantern.admin.Room.connections:type_name -> lantern.signal.Connection
-	19, // 6: lantern.admin.Person.participant:type_name -> lantern.signal.Participant
-	22, // 7: lantern.admin.Person.tracks:type_name -> lantern.signal.Track
-	21, // 8: lantern.admin.Person.connection:type_name -> lantern.signal.Connection
-	5,  // 9: lantern.admin.Log.entries:type_name -> lantern.admin.LogEntry
-	23, // 10: lantern.admin.LogEntry.event:type_name -> lantern.signal.Event
-	6,  // 11: lantern.admin.LogEntry.claim:type_name -> lantern.admin.Claim
-	24, // 12: lantern.admin.Claim.time:type_name -> google.protobuf.Timestamp
-	9,  // 13: lantern.admin.Workers.workers:type_name -> lantern.admin.Worker
-	11, // 14: lantern.admin.Status.shards:type_name -> lantern.admin.Shard
-	16, // 15: lantern.admin.Status.workers:type_name -> lantern.admin.Status.WorkersEntry
-	12, // 16: lantern.admin.Shard.nodes:type_name -> lantern.admin.Node
-	15, // 17: lantern.admin.Webhook.events:type_name -> lantern.admin.Notice
-	23, // 18: lantern.admin.Notice.event:type_name -> lantern.signal.Event
-	24, // 19: lantern.admin.Notice.time:type_name -> google.protobuf.Timestamp
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	20, // 2: lantern.admin.Room.roster:type_name -> lantern.signal.Roster
+	21, // 3: lantern.admin.Room.hidden:type_name -> lantern.signal.Participant
+	22, // 4: lantern.admin.Room.guests:type_name -> lantern.signal.Guest
+	23, // 5: lantern.admin.Room.connections:type_name -> lantern.signal.Connection
+	3,  // 6: lantern.admin.Room.saved:type_name -> lantern.admin.SavedRoom
+	19, // 7: lantern.admin.SavedRoom.policy:type_name -> lantern.signal.Policy
+	24, // 8: lantern.admin.SavedRoom.expires:type_name -> google.protobuf.Timestamp
+	3,  // 9: lantern.admin.SavedRooms.rooms:type_name -> lantern.admin.SavedRoom
+	21, // 10: lantern.admin.Person.participant:type_name -> lantern.signal.Participant
+	25, // 11: lantern.admin.Person.tracks:type_name -> lantern.signal.Track
+	23, // 12: lantern.admin.Person.connection:type_name -> lantern.signal.Connection
+	7,  // 13: lantern.admin.Log.entries:type_name -> lantern.admin.LogEntry
+	26, // 14: lantern.admin.LogEntry.event:type_name -> lantern.signal.Event
+	8,  // 15: lantern.admin.LogEntry.claim:type_name -> lantern.admin.Claim
+	24, // 16: lantern.admin.Claim.time:type_name -> google.protobuf.Timestamp
+	11, // 17: lantern.admin.Workers.workers:type_name -> lantern.admin.Worker
+	13, // 18: lantern.admin.Status.shards:type_name -> lantern.admin.Shard
+	18, // 19: lantern.admin.Status.workers:type_name -> lantern.admin.Status.WorkersEntry
+	14, // 20: lantern.admin.Shard.nodes:type_name -> lantern.admin.Node
+	17, // 21: lantern.admin.Webhook.events:type_name -> lantern.admin.Notice
+	26, // 22: lantern.admin.Notice.event:type_name -> lantern.signal.Event
+	24, // 23: lantern.admin.Notice.time:type_name -> google.protobuf.Timestamp
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_adminpb_admin_proto_init() }
@@ -1450,12 +1629,12 @@ func file_adminpb_admin_proto_init() {
 		return
 	}
 	file_adminpb_admin_proto_msgTypes[2].OneofWrappers = []any{}
-	file_adminpb_admin_proto_msgTypes[5].OneofWrappers = []any{
+	file_adminpb_admin_proto_msgTypes[7].OneofWrappers = []any{
 		(*LogEntry_Event)(nil),
 		(*LogEntry_Claim)(nil),
 		(*LogEntry_Bookkeeping)(nil),
 	}
-	file_adminpb_admin_proto_msgTypes[7].OneofWrappers = []any{
+	file_adminpb_admin_proto_msgTypes[9].OneofWrappers = []any{
 		(*SendMessage_Text)(nil),
 		(*SendMessage_Data)(nil),
 	}
@@ -1465,7 +1644,7 @@ func file_adminpb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_adminpb_admin_proto_rawDesc), len(file_adminpb_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

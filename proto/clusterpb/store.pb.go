@@ -78,7 +78,7 @@ func (x Release_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Release_Reason.Descriptor instead.
 func (Release_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{24, 0}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{25, 0}
 }
 
 type Reply_Failure int32
@@ -135,7 +135,7 @@ func (x Reply_Failure) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reply_Failure.Descriptor instead.
 func (Reply_Failure) EnumDescriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{32, 0}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{33, 0}
 }
 
 type ToStore struct {
@@ -952,7 +952,9 @@ type Standing struct {
 	// That era has just replaced another, and workers that have not seen it rise must tell the app too.
 	NewEra bool `protobuf:"varint,80,opt,name=new_era,json=newEra,proto3" json:"new_era,omitempty"`
 	// The shard makes no new rooms, so no meeting may start in an ended one's log either.
-	Crowded       bool `protobuf:"varint,81,opt,name=crowded,proto3" json:"crowded,omitempty"`
+	Crowded bool `protobuf:"varint,81,opt,name=crowded,proto3" json:"crowded,omitempty"`
+	// For workers. Unset while the shard has space for everything.
+	Shortage      *Shortage `protobuf:"bytes,120,opt,name=shortage,proto3" json:"shortage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1029,6 +1031,77 @@ func (x *Standing) GetCrowded() bool {
 	return false
 }
 
+func (x *Standing) GetShortage() *Shortage {
+	if x != nil {
+		return x.Shortage
+	}
+	return nil
+}
+
+// Shortage says what owners must refuse, so that the shard's disks and memory do not fill.
+type Shortage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What the shard is short of, in words, if anything. It then takes no new meetings, and no bulk from any one sender.
+	Resource string `protobuf:"bytes,1,opt,name=resource,proto3" json:"resource,omitempty"`
+	// It takes only what calls in progress need.
+	Severe bool `protobuf:"varint,2,opt,name=severe,proto3" json:"severe,omitempty"`
+	// Saved rooms take all the space that they may.
+	SavedFull     bool `protobuf:"varint,3,opt,name=saved_full,json=savedFull,proto3" json:"saved_full,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Shortage) Reset() {
+	*x = Shortage{}
+	mi := &file_clusterpb_store_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Shortage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Shortage) ProtoMessage() {}
+
+func (x *Shortage) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_store_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Shortage.ProtoReflect.Descriptor instead.
+func (*Shortage) Descriptor() ([]byte, []int) {
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Shortage) GetResource() string {
+	if x != nil {
+		return x.Resource
+	}
+	return ""
+}
+
+func (x *Shortage) GetSevere() bool {
+	if x != nil {
+		return x.Severe
+	}
+	return false
+}
+
+func (x *Shortage) GetSavedFull() bool {
+	if x != nil {
+		return x.SavedFull
+	}
+	return false
+}
+
 // NodeState is what any node, leader or not, knows of its shard. It does not wait
 // for commits, so it tells a slow shard from one that has no quorum.
 type NodeState struct {
@@ -1048,7 +1121,7 @@ type NodeState struct {
 
 func (x *NodeState) Reset() {
 	*x = NodeState{}
-	mi := &file_clusterpb_store_proto_msgTypes[4]
+	mi := &file_clusterpb_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1133,7 @@ func (x *NodeState) String() string {
 func (*NodeState) ProtoMessage() {}
 
 func (x *NodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[4]
+	mi := &file_clusterpb_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1146,7 @@ func (x *NodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeState.ProtoReflect.Descriptor instead.
 func (*NodeState) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{4}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodeState) GetHasQuorum() bool {
@@ -1123,7 +1196,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_clusterpb_store_proto_msgTypes[5]
+	mi := &file_clusterpb_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +1208,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[5]
+	mi := &file_clusterpb_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,7 +1221,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{5}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NodeAddress) GetName() string {
@@ -1208,7 +1281,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_clusterpb_store_proto_msgTypes[6]
+	mi := &file_clusterpb_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1220,7 +1293,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[6]
+	mi := &file_clusterpb_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1233,7 +1306,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{6}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Hello) GetWorker() *logpb.Worker {
@@ -1401,7 +1474,7 @@ type LeaderHeartbeat struct {
 
 func (x *LeaderHeartbeat) Reset() {
 	*x = LeaderHeartbeat{}
-	mi := &file_clusterpb_store_proto_msgTypes[7]
+	mi := &file_clusterpb_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1486,7 @@ func (x *LeaderHeartbeat) String() string {
 func (*LeaderHeartbeat) ProtoMessage() {}
 
 func (x *LeaderHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[7]
+	mi := &file_clusterpb_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1499,7 @@ func (x *LeaderHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderHeartbeat.ProtoReflect.Descriptor instead.
 func (*LeaderHeartbeat) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{7}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LeaderHeartbeat) GetTerm() uint64 {
@@ -1519,7 +1592,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_clusterpb_store_proto_msgTypes[8]
+	mi := &file_clusterpb_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1531,7 +1604,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[8]
+	mi := &file_clusterpb_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1544,7 +1617,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{8}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Ticket) GetEpoch() uint64 {
@@ -1582,7 +1655,7 @@ type Sync struct {
 
 func (x *Sync) Reset() {
 	*x = Sync{}
-	mi := &file_clusterpb_store_proto_msgTypes[9]
+	mi := &file_clusterpb_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1594,7 +1667,7 @@ func (x *Sync) String() string {
 func (*Sync) ProtoMessage() {}
 
 func (x *Sync) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[9]
+	mi := &file_clusterpb_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1607,7 +1680,7 @@ func (x *Sync) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sync.ProtoReflect.Descriptor instead.
 func (*Sync) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{9}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Sync) GetHoldings() []*Holding {
@@ -1637,7 +1710,7 @@ type DirectoryCursor struct {
 
 func (x *DirectoryCursor) Reset() {
 	*x = DirectoryCursor{}
-	mi := &file_clusterpb_store_proto_msgTypes[10]
+	mi := &file_clusterpb_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1649,7 +1722,7 @@ func (x *DirectoryCursor) String() string {
 func (*DirectoryCursor) ProtoMessage() {}
 
 func (x *DirectoryCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[10]
+	mi := &file_clusterpb_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1662,7 +1735,7 @@ func (x *DirectoryCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryCursor.ProtoReflect.Descriptor instead.
 func (*DirectoryCursor) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{10}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DirectoryCursor) GetEra() uint32 {
@@ -1698,7 +1771,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_clusterpb_store_proto_msgTypes[11]
+	mi := &file_clusterpb_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1783,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[11]
+	mi := &file_clusterpb_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1796,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{11}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Holding) GetRoom() string {
@@ -1755,7 +1828,7 @@ type Synced struct {
 
 func (x *Synced) Reset() {
 	*x = Synced{}
-	mi := &file_clusterpb_store_proto_msgTypes[12]
+	mi := &file_clusterpb_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1767,7 +1840,7 @@ func (x *Synced) String() string {
 func (*Synced) ProtoMessage() {}
 
 func (x *Synced) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[12]
+	mi := &file_clusterpb_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1780,7 +1853,7 @@ func (x *Synced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Synced.ProtoReflect.Descriptor instead.
 func (*Synced) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{12}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{13}
 }
 
 // Assign tells a worker to run a room, under log.claim.
@@ -1800,14 +1873,16 @@ type Assign struct {
 	// this position on. With prepared, the Prepare has said so.
 	HistoryFrom uint64 `protobuf:"varint,5,opt,name=history_from,json=historyFrom,proto3" json:"history_from,omitempty"`
 	// For a room that is yet to be opened: when this leader last refused to make it, or 0.
-	RefusedUs     int64 `protobuf:"varint,80,opt,name=refused_us,json=refusedUs,proto3" json:"refused_us,omitempty"`
+	RefusedUs int64 `protobuf:"varint,80,opt,name=refused_us,json=refusedUs,proto3" json:"refused_us,omitempty"`
+	// The room's saved settings, if it has any, for the entry that opens a new log.
+	Saved         *logpb.Saved `protobuf:"bytes,120,opt,name=saved,proto3" json:"saved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Assign) Reset() {
 	*x = Assign{}
-	mi := &file_clusterpb_store_proto_msgTypes[13]
+	mi := &file_clusterpb_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1819,7 +1894,7 @@ func (x *Assign) String() string {
 func (*Assign) ProtoMessage() {}
 
 func (x *Assign) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[13]
+	mi := &file_clusterpb_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1832,7 +1907,7 @@ func (x *Assign) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assign.ProtoReflect.Descriptor instead.
 func (*Assign) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{13}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Assign) GetLog() *logpb.Log {
@@ -1877,6 +1952,13 @@ func (x *Assign) GetRefusedUs() int64 {
 	return 0
 }
 
+func (x *Assign) GetSaved() *logpb.Saved {
+	if x != nil {
+		return x.Saved
+	}
+	return nil
+}
+
 // Prepare asks a worker to load a room that may be about to move to it. It
 // commits nothing, and no Assign need follow.
 type Prepare struct {
@@ -1896,7 +1978,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_clusterpb_store_proto_msgTypes[14]
+	mi := &file_clusterpb_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +1990,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[14]
+	mi := &file_clusterpb_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +2003,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{14}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Prepare) GetLog() *logpb.Log {
@@ -1964,7 +2046,7 @@ type Reload struct {
 
 func (x *Reload) Reset() {
 	*x = Reload{}
-	mi := &file_clusterpb_store_proto_msgTypes[15]
+	mi := &file_clusterpb_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1976,7 +2058,7 @@ func (x *Reload) String() string {
 func (*Reload) ProtoMessage() {}
 
 func (x *Reload) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[15]
+	mi := &file_clusterpb_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1989,7 +2071,7 @@ func (x *Reload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reload.ProtoReflect.Descriptor instead.
 func (*Reload) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{15}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Reload) GetRoom() string {
@@ -2019,7 +2101,7 @@ type ReadHistory struct {
 
 func (x *ReadHistory) Reset() {
 	*x = ReadHistory{}
-	mi := &file_clusterpb_store_proto_msgTypes[16]
+	mi := &file_clusterpb_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2031,7 +2113,7 @@ func (x *ReadHistory) String() string {
 func (*ReadHistory) ProtoMessage() {}
 
 func (x *ReadHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[16]
+	mi := &file_clusterpb_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2044,7 +2126,7 @@ func (x *ReadHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHistory.ProtoReflect.Descriptor instead.
 func (*ReadHistory) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{16}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadHistory) GetRoom() string {
@@ -2085,7 +2167,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_clusterpb_store_proto_msgTypes[17]
+	mi := &file_clusterpb_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2097,7 +2179,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[17]
+	mi := &file_clusterpb_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2110,7 +2192,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{17}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *History) GetRoom() string {
@@ -2161,7 +2243,7 @@ type Prepared struct {
 
 func (x *Prepared) Reset() {
 	*x = Prepared{}
-	mi := &file_clusterpb_store_proto_msgTypes[18]
+	mi := &file_clusterpb_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2173,7 +2255,7 @@ func (x *Prepared) String() string {
 func (*Prepared) ProtoMessage() {}
 
 func (x *Prepared) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[18]
+	mi := &file_clusterpb_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2186,7 +2268,7 @@ func (x *Prepared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepared.ProtoReflect.Descriptor instead.
 func (*Prepared) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{18}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Prepared) GetRoom() string {
@@ -2228,7 +2310,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_clusterpb_store_proto_msgTypes[19]
+	mi := &file_clusterpb_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2240,7 +2322,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[19]
+	mi := &file_clusterpb_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2253,7 +2335,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{19}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Revoke) GetRoom() string {
@@ -2304,14 +2386,18 @@ type Append struct {
 	Participants uint32 `protobuf:"varint,5,opt,name=participants,proto3" json:"participants,omitempty"`
 	Version      uint32 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
 	// The meeting is over, and only its log is kept. Inspect leaves such a room out.
-	Ended         bool `protobuf:"varint,7,opt,name=ended,proto3" json:"ended,omitempty"`
+	Ended bool `protobuf:"varint,7,opt,name=ended,proto3" json:"ended,omitempty"`
+	// That of the last of the entries which has one. It commits with them.
+	Saving *logpb.Saving `protobuf:"bytes,120,opt,name=saving,proto3" json:"saving,omitempty"`
+	// None of the entries is of a kind that a severe Shortage refuses.
+	Essential     bool `protobuf:"varint,121,opt,name=essential,proto3" json:"essential,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_clusterpb_store_proto_msgTypes[20]
+	mi := &file_clusterpb_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2323,7 +2409,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[20]
+	mi := &file_clusterpb_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2336,7 +2422,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{20}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Append) GetRoom() string {
@@ -2388,6 +2474,20 @@ func (x *Append) GetEnded() bool {
 	return false
 }
 
+func (x *Append) GetSaving() *logpb.Saving {
+	if x != nil {
+		return x.Saving
+	}
+	return nil
+}
+
+func (x *Append) GetEssential() bool {
+	if x != nil {
+		return x.Essential
+	}
+	return false
+}
+
 type Acks struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Acks          []*Ack                 `protobuf:"bytes,1,rep,name=acks,proto3" json:"acks,omitempty"`
@@ -2397,7 +2497,7 @@ type Acks struct {
 
 func (x *Acks) Reset() {
 	*x = Acks{}
-	mi := &file_clusterpb_store_proto_msgTypes[21]
+	mi := &file_clusterpb_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2409,7 +2509,7 @@ func (x *Acks) String() string {
 func (*Acks) ProtoMessage() {}
 
 func (x *Acks) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[21]
+	mi := &file_clusterpb_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2422,7 +2522,7 @@ func (x *Acks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acks.ProtoReflect.Descriptor instead.
 func (*Acks) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{21}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Acks) GetAcks() []*Ack {
@@ -2444,7 +2544,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_clusterpb_store_proto_msgTypes[22]
+	mi := &file_clusterpb_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2456,7 +2556,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[22]
+	mi := &file_clusterpb_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2469,7 +2569,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{22}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Ack) GetRoom() string {
@@ -2508,7 +2608,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_clusterpb_store_proto_msgTypes[23]
+	mi := &file_clusterpb_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2520,7 +2620,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[23]
+	mi := &file_clusterpb_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2533,7 +2633,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{23}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Snapshot) GetRoom() string {
@@ -2583,7 +2683,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_clusterpb_store_proto_msgTypes[24]
+	mi := &file_clusterpb_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2595,7 +2695,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[24]
+	mi := &file_clusterpb_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2608,7 +2708,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{24}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Release) GetRoom() string {
@@ -2663,7 +2763,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_clusterpb_store_proto_msgTypes[25]
+	mi := &file_clusterpb_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2675,7 +2775,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[25]
+	mi := &file_clusterpb_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2688,7 +2788,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{25}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Directory) GetWhole() bool {
@@ -2788,7 +2888,7 @@ type Ownership struct {
 
 func (x *Ownership) Reset() {
 	*x = Ownership{}
-	mi := &file_clusterpb_store_proto_msgTypes[26]
+	mi := &file_clusterpb_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2800,7 +2900,7 @@ func (x *Ownership) String() string {
 func (*Ownership) ProtoMessage() {}
 
 func (x *Ownership) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[26]
+	mi := &file_clusterpb_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2813,7 +2913,7 @@ func (x *Ownership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ownership.ProtoReflect.Descriptor instead.
 func (*Ownership) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{26}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Ownership) GetRoom() string {
@@ -2852,14 +2952,16 @@ type Locate struct {
 	RefusesJoin bool `protobuf:"varint,111,opt,name=refuses_join,json=refusesJoin,proto3" json:"refuses_join,omitempty"`
 	// The epoch of a claim in a client's ticket that an earlier answer lacked, or 0. If it is
 	// above the room's, and of the same era, the log has gone back, and the store starts an era.
-	LostEpoch     uint64 `protobuf:"varint,60,opt,name=lost_epoch,json=lostEpoch,proto3" json:"lost_epoch,omitempty"`
+	LostEpoch uint64 `protobuf:"varint,60,opt,name=lost_epoch,json=lostEpoch,proto3" json:"lost_epoch,omitempty"`
+	// If the room is saved and has no log, make one, in which no meeting runs.
+	Wake          bool `protobuf:"varint,120,opt,name=wake,proto3" json:"wake,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_clusterpb_store_proto_msgTypes[27]
+	mi := &file_clusterpb_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2871,7 +2973,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[27]
+	mi := &file_clusterpb_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2884,7 +2986,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{27}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Locate) GetRoom() string {
@@ -2929,6 +3031,13 @@ func (x *Locate) GetLostEpoch() uint64 {
 	return 0
 }
 
+func (x *Locate) GetWake() bool {
+	if x != nil {
+		return x.Wake
+	}
+	return false
+}
+
 // Read returns a room's log from a position, or from the oldest one kept. With the
 // snapshot it begins no later than the record after that.
 type Read struct {
@@ -2944,7 +3053,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_clusterpb_store_proto_msgTypes[28]
+	mi := &file_clusterpb_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2956,7 +3065,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[28]
+	mi := &file_clusterpb_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2969,7 +3078,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{28}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Read) GetRoom() string {
@@ -3002,15 +3111,17 @@ func (x *Read) GetWithoutHistory() bool {
 
 // Inspect returns the shard's workers and nodes.
 type Inspect struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	WithRooms     bool                   `protobuf:"varint,1,opt,name=with_rooms,json=withRooms,proto3" json:"with_rooms,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	WithRooms bool                   `protobuf:"varint,1,opt,name=with_rooms,json=withRooms,proto3" json:"with_rooms,omitempty"`
+	// Asks for some of the saved rooms: the first at 0, and then from each answer's saved_next.
+	SavedFrom     *uint32 `protobuf:"varint,120,opt,name=saved_from,json=savedFrom,proto3,oneof" json:"saved_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_clusterpb_store_proto_msgTypes[29]
+	mi := &file_clusterpb_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3022,7 +3133,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[29]
+	mi := &file_clusterpb_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3035,7 +3146,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{29}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Inspect) GetWithRooms() bool {
@@ -3043,6 +3154,13 @@ func (x *Inspect) GetWithRooms() bool {
 		return x.WithRooms
 	}
 	return false
+}
+
+func (x *Inspect) GetSavedFrom() uint32 {
+	if x != nil && x.SavedFrom != nil {
+		return *x.SavedFrom
+	}
+	return 0
 }
 
 // Drain moves every room off a worker and keeps new ones away, or undoes that.
@@ -3058,7 +3176,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_clusterpb_store_proto_msgTypes[30]
+	mi := &file_clusterpb_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3070,7 +3188,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[30]
+	mi := &file_clusterpb_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3083,7 +3201,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{30}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Drain) GetWorker() uint64 {
@@ -3115,7 +3233,7 @@ type Cancel struct {
 
 func (x *Cancel) Reset() {
 	*x = Cancel{}
-	mi := &file_clusterpb_store_proto_msgTypes[31]
+	mi := &file_clusterpb_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3127,7 +3245,7 @@ func (x *Cancel) String() string {
 func (*Cancel) ProtoMessage() {}
 
 func (x *Cancel) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[31]
+	mi := &file_clusterpb_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3140,7 +3258,7 @@ func (x *Cancel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
 func (*Cancel) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{31}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{32}
 }
 
 // Reply answers a call, after a fenced commit that began after the call came.
@@ -3162,14 +3280,18 @@ type Reply struct {
 	// For Locate: how much longer a room that keeps killing its owners waits for the next.
 	QuarantineMs uint32 `protobuf:"varint,8,opt,name=quarantine_ms,json=quarantineMs,proto3" json:"quarantine_ms,omitempty"`
 	// For Locate: the claim's owner has gone, and every worker is too old for the room.
-	TooNew        bool `protobuf:"varint,9,opt,name=too_new,json=tooNew,proto3" json:"too_new,omitempty"`
+	TooNew bool `protobuf:"varint,9,opt,name=too_new,json=tooNew,proto3" json:"too_new,omitempty"`
+	// For Read, also with FAILURE_NOT_FOUND: set if the room is saved.
+	Saved *SavedRoom `protobuf:"bytes,120,opt,name=saved,proto3" json:"saved,omitempty"`
+	// With FAILURE_FULL: as Shortage.resource, or empty if it is workers that are lacking.
+	ShortOf       string `protobuf:"bytes,121,opt,name=short_of,json=shortOf,proto3" json:"short_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_clusterpb_store_proto_msgTypes[32]
+	mi := &file_clusterpb_store_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3181,7 +3303,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[32]
+	mi := &file_clusterpb_store_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3194,7 +3316,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{32}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Reply) GetCall() uint64 {
@@ -3260,6 +3382,81 @@ func (x *Reply) GetTooNew() bool {
 	return false
 }
 
+func (x *Reply) GetSaved() *SavedRoom {
+	if x != nil {
+		return x.Saved
+	}
+	return nil
+}
+
+func (x *Reply) GetShortOf() string {
+	if x != nil {
+		return x.ShortOf
+	}
+	return ""
+}
+
+type SavedRoom struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Room  string                 `protobuf:"bytes,1,opt,name=room,proto3" json:"room,omitempty"`
+	Saved *logpb.Saved           `protobuf:"bytes,2,opt,name=saved,proto3" json:"saved,omitempty"`
+	// When it is deleted unless it is used before, on the shard's clock.
+	ExpiresUs     int64 `protobuf:"varint,3,opt,name=expires_us,json=expiresUs,proto3" json:"expires_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedRoom) Reset() {
+	*x = SavedRoom{}
+	mi := &file_clusterpb_store_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedRoom) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedRoom) ProtoMessage() {}
+
+func (x *SavedRoom) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_store_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedRoom.ProtoReflect.Descriptor instead.
+func (*SavedRoom) Descriptor() ([]byte, []int) {
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *SavedRoom) GetRoom() string {
+	if x != nil {
+		return x.Room
+	}
+	return ""
+}
+
+func (x *SavedRoom) GetSaved() *logpb.Saved {
+	if x != nil {
+		return x.Saved
+	}
+	return nil
+}
+
+func (x *SavedRoom) GetExpiresUs() int64 {
+	if x != nil {
+		return x.ExpiresUs
+	}
+	return 0
+}
+
 // ReplyPart is a piece of an encoded Reply. Other messages may come between the pieces.
 type ReplyPart struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3274,7 +3471,7 @@ type ReplyPart struct {
 
 func (x *ReplyPart) Reset() {
 	*x = ReplyPart{}
-	mi := &file_clusterpb_store_proto_msgTypes[33]
+	mi := &file_clusterpb_store_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3286,7 +3483,7 @@ func (x *ReplyPart) String() string {
 func (*ReplyPart) ProtoMessage() {}
 
 func (x *ReplyPart) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[33]
+	mi := &file_clusterpb_store_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3299,7 +3496,7 @@ func (x *ReplyPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplyPart.ProtoReflect.Descriptor instead.
 func (*ReplyPart) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{33}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ReplyPart) GetCall() uint64 {
@@ -3331,20 +3528,23 @@ func (x *ReplyPart) GetData() []byte {
 }
 
 type Shard struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Leader        string                 `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Era           uint32                 `protobuf:"varint,3,opt,name=era,proto3" json:"era,omitempty"`
-	Workers       []*WorkerStatus        `protobuf:"bytes,4,rep,name=workers,proto3" json:"workers,omitempty"`
-	Rooms         []*RoomStatus          `protobuf:"bytes,5,rep,name=rooms,proto3" json:"rooms,omitempty"`
-	Nodes         []*NodeStatus          `protobuf:"bytes,6,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Leader  string                 `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
+	Term    uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Era     uint32                 `protobuf:"varint,3,opt,name=era,proto3" json:"era,omitempty"`
+	Workers []*WorkerStatus        `protobuf:"bytes,4,rep,name=workers,proto3" json:"workers,omitempty"`
+	Rooms   []*RoomStatus          `protobuf:"bytes,5,rep,name=rooms,proto3" json:"rooms,omitempty"`
+	Nodes   []*NodeStatus          `protobuf:"bytes,6,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Saved   []*SavedRoom           `protobuf:"bytes,120,rep,name=saved,proto3" json:"saved,omitempty"`
+	// Where the list of saved rooms goes on, or 0 at its end.
+	SavedNext     uint32 `protobuf:"varint,121,opt,name=saved_next,json=savedNext,proto3" json:"saved_next,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_clusterpb_store_proto_msgTypes[34]
+	mi := &file_clusterpb_store_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3356,7 +3556,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[34]
+	mi := &file_clusterpb_store_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3369,7 +3569,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{34}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Shard) GetLeader() string {
@@ -3414,6 +3614,20 @@ func (x *Shard) GetNodes() []*NodeStatus {
 	return nil
 }
 
+func (x *Shard) GetSaved() []*SavedRoom {
+	if x != nil {
+		return x.Saved
+	}
+	return nil
+}
+
+func (x *Shard) GetSavedNext() uint32 {
+	if x != nil {
+		return x.SavedNext
+	}
+	return 0
+}
+
 type WorkerStatus struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Hello     *Hello                 `protobuf:"bytes,1,opt,name=hello,proto3" json:"hello,omitempty"`
@@ -3431,7 +3645,7 @@ type WorkerStatus struct {
 
 func (x *WorkerStatus) Reset() {
 	*x = WorkerStatus{}
-	mi := &file_clusterpb_store_proto_msgTypes[35]
+	mi := &file_clusterpb_store_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3443,7 +3657,7 @@ func (x *WorkerStatus) String() string {
 func (*WorkerStatus) ProtoMessage() {}
 
 func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[35]
+	mi := &file_clusterpb_store_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3456,7 +3670,7 @@ func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerStatus.ProtoReflect.Descriptor instead.
 func (*WorkerStatus) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{35}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *WorkerStatus) GetHello() *Hello {
@@ -3522,7 +3736,7 @@ type RoomStatus struct {
 
 func (x *RoomStatus) Reset() {
 	*x = RoomStatus{}
-	mi := &file_clusterpb_store_proto_msgTypes[36]
+	mi := &file_clusterpb_store_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3534,7 +3748,7 @@ func (x *RoomStatus) String() string {
 func (*RoomStatus) ProtoMessage() {}
 
 func (x *RoomStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[36]
+	mi := &file_clusterpb_store_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3547,7 +3761,7 @@ func (x *RoomStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomStatus.ProtoReflect.Descriptor instead.
 func (*RoomStatus) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{36}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RoomStatus) GetRoom() string {
@@ -3596,7 +3810,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_clusterpb_store_proto_msgTypes[37]
+	mi := &file_clusterpb_store_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3608,7 +3822,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[37]
+	mi := &file_clusterpb_store_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3621,7 +3835,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{37}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -3649,7 +3863,7 @@ var File_clusterpb_store_proto protoreflect.FileDescriptor
 
 const file_clusterpb_store_proto_rawDesc = "" +
 	"\n" +
-	"\x15clusterpb/store.proto\x12\x0flantern.cluster\x1a\x18clusterpb/liveness.proto\x1a\x12logpb/record.proto\"\x87\t\n" +
+	"\x15clusterpb/store.proto\x12\x0flantern.cluster\x1a\x18clusterpb/liveness.proto\x1a\x11logpb/entry.proto\x1a\x12logpb/record.proto\"\x87\t\n" +
 	"\aToStore\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12\x17\n" +
 	"\atime_us\x18\x11 \x01(\x03R\x06timeUs\x12\x10\n" +
@@ -3703,7 +3917,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\bstanding\x18  \x01(\v2\x19.lantern.cluster.StandingH\x00R\bstanding\x12.\n" +
 	"\x04node\x18\v \x01(\v2\x1a.lantern.cluster.NodeStateR\x04node\x12!\n" +
 	"\fwrong_layout\x18\f \x01(\bR\vwrongLayoutB\x06\n" +
-	"\x04kind\"\xa6\x01\n" +
+	"\x04kind\"\xdd\x01\n" +
 	"\bStanding\x12\x18\n" +
 	"\adrained\x18\x01 \x01(\bR\adrained\x12\x1a\n" +
 	"\bunlinked\x18\x02 \x01(\bR\bunlinked\x12\x1f\n" +
@@ -3711,7 +3925,13 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"noGateways\x12\x10\n" +
 	"\x03era\x18< \x01(\rR\x03era\x12\x17\n" +
 	"\anew_era\x18P \x01(\bR\x06newEra\x12\x18\n" +
-	"\acrowded\x18Q \x01(\bR\acrowded\"\xab\x01\n" +
+	"\acrowded\x18Q \x01(\bR\acrowded\x125\n" +
+	"\bshortage\x18x \x01(\v2\x19.lantern.cluster.ShortageR\bshortage\"]\n" +
+	"\bShortage\x12\x1a\n" +
+	"\bresource\x18\x01 \x01(\tR\bresource\x12\x16\n" +
+	"\x06severe\x18\x02 \x01(\bR\x06severe\x12\x1d\n" +
+	"\n" +
+	"saved_full\x18\x03 \x01(\bR\tsavedFull\"\xab\x01\n" +
 	"\tNodeState\x12\x1d\n" +
 	"\n" +
 	"has_quorum\x18\x01 \x01(\bR\thasQuorum\x12\x1f\n" +
@@ -3774,7 +3994,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05ended\x18\x03 \x01(\bR\x05ended\"\b\n" +
-	"\x06Synced\"\xbd\x01\n" +
+	"\x06Synced\"\xe7\x01\n" +
 	"\x06Assign\x12\"\n" +
 	"\x03log\x18\x01 \x01(\v2\x10.lantern.log.LogR\x03log\x12\x17\n" +
 	"\atime_us\x18\x02 \x01(\x03R\x06timeUs\x12\x18\n" +
@@ -3782,7 +4002,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\bprepared\x18\x04 \x01(\x04R\bprepared\x12!\n" +
 	"\fhistory_from\x18\x05 \x01(\x04R\vhistoryFrom\x12\x1d\n" +
 	"\n" +
-	"refused_us\x18P \x01(\x03R\trefusedUs\"\x83\x01\n" +
+	"refused_us\x18P \x01(\x03R\trefusedUs\x12(\n" +
+	"\x05saved\x18x \x01(\v2\x12.lantern.log.SavedR\x05saved\"\x83\x01\n" +
 	"\aPrepare\x12\"\n" +
 	"\x03log\x18\x01 \x01(\v2\x10.lantern.log.LogR\x03log\x12\x17\n" +
 	"\atime_us\x18\x02 \x01(\x03R\x06timeUs\x12\x18\n" +
@@ -3810,7 +4031,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12(\n" +
 	"\x05claim\x18\x03 \x01(\v2\x12.lantern.log.ClaimR\x05claim\x12\x10\n" +
 	"\x03era\x18\x04 \x01(\rR\x03era\x12\x1c\n" +
-	"\tunwritten\x18\x05 \x01(\bR\tunwritten\"\xbc\x01\n" +
+	"\tunwritten\x18\x05 \x01(\bR\tunwritten\"\x87\x02\n" +
 	"\x06Append\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -3818,7 +4039,9 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\aentries\x18\x04 \x03(\fR\aentries\x12\"\n" +
 	"\fparticipants\x18\x05 \x01(\rR\fparticipants\x12\x18\n" +
 	"\aversion\x18\x06 \x01(\rR\aversion\x12\x14\n" +
-	"\x05ended\x18\a \x01(\bR\x05ended\"0\n" +
+	"\x05ended\x18\a \x01(\bR\x05ended\x12+\n" +
+	"\x06saving\x18x \x01(\v2\x13.lantern.log.SavingR\x06saving\x12\x1c\n" +
+	"\tessential\x18y \x01(\bR\tessential\"0\n" +
 	"\x04Acks\x12(\n" +
 	"\x04acks\x18\x01 \x03(\v2\x14.lantern.cluster.AckR\x04acks\"K\n" +
 	"\x03Ack\x12\x12\n" +
@@ -3857,7 +4080,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\tOwnership\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06worker\x18\x03 \x01(\x06R\x06worker\"\xbc\x01\n" +
+	"\x06worker\x18\x03 \x01(\x06R\x06worker\"\xd0\x01\n" +
 	"\x06Locate\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x16\n" +
 	"\x06create\x18\x02 \x01(\bR\x06create\x12#\n" +
@@ -3866,20 +4089,24 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"keepAnswer\x12!\n" +
 	"\frefuses_join\x18o \x01(\bR\vrefusesJoin\x12\x1d\n" +
 	"\n" +
-	"lost_epoch\x18< \x01(\x04R\tlostEpoch\"|\n" +
+	"lost_epoch\x18< \x01(\x04R\tlostEpoch\x12\x12\n" +
+	"\x04wake\x18x \x01(\bR\x04wake\"|\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12#\n" +
 	"\rwith_snapshot\x18\x03 \x01(\bR\fwithSnapshot\x12'\n" +
-	"\x0fwithout_history\x18\x04 \x01(\bR\x0ewithoutHistory\"(\n" +
+	"\x0fwithout_history\x18\x04 \x01(\bR\x0ewithoutHistory\"[\n" +
 	"\aInspect\x12\x1d\n" +
 	"\n" +
-	"with_rooms\x18\x01 \x01(\bR\twithRooms\"K\n" +
+	"with_rooms\x18\x01 \x01(\bR\twithRooms\x12\"\n" +
+	"\n" +
+	"saved_from\x18x \x01(\rH\x00R\tsavedFrom\x88\x01\x01B\r\n" +
+	"\v_saved_from\"K\n" +
 	"\x05Drain\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\x06R\x06worker\x12\x12\n" +
 	"\x04undo\x18\x02 \x01(\bR\x04undo\x12\x16\n" +
 	"\x06cordon\x18\x1e \x01(\tR\x06cordon\"\b\n" +
-	"\x06Cancel\"\xa7\x03\n" +
+	"\x06Cancel\"\xf4\x03\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x128\n" +
 	"\afailure\x18\x02 \x01(\x0e2\x1e.lantern.cluster.Reply.FailureR\afailure\x12(\n" +
@@ -3889,25 +4116,35 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x03era\x18\x06 \x01(\rR\x03era\x12\x10\n" +
 	"\x03end\x18\a \x01(\x04R\x03end\x12#\n" +
 	"\rquarantine_ms\x18\b \x01(\rR\fquarantineMs\x12\x17\n" +
-	"\atoo_new\x18\t \x01(\bR\x06tooNew\"r\n" +
+	"\atoo_new\x18\t \x01(\bR\x06tooNew\x120\n" +
+	"\x05saved\x18x \x01(\v2\x1a.lantern.cluster.SavedRoomR\x05saved\x12\x19\n" +
+	"\bshort_of\x18y \x01(\tR\ashortOf\"r\n" +
 	"\aFailure\x12\x17\n" +
 	"\x13FAILURE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11FAILURE_NOT_FOUND\x10\x01\x12\x10\n" +
 	"\fFAILURE_FULL\x10\x02\x12\x10\n" +
 	"\fFAILURE_BUSY\x10\x03\x12\x13\n" +
-	"\x0fFAILURE_EXPIRED\x10F\"_\n" +
+	"\x0fFAILURE_EXPIRED\x10F\"h\n" +
+	"\tSavedRoom\x12\x12\n" +
+	"\x04room\x18\x01 \x01(\tR\x04room\x12(\n" +
+	"\x05saved\x18\x02 \x01(\v2\x12.lantern.log.SavedR\x05saved\x12\x1d\n" +
+	"\n" +
+	"expires_us\x18\x03 \x01(\x03R\texpiresUs\"_\n" +
 	"\tReplyPart\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\rR\x04size\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xe4\x01\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xb5\x02\n" +
 	"\x05Shard\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x10\n" +
 	"\x03era\x18\x03 \x01(\rR\x03era\x127\n" +
 	"\aworkers\x18\x04 \x03(\v2\x1d.lantern.cluster.WorkerStatusR\aworkers\x121\n" +
 	"\x05rooms\x18\x05 \x03(\v2\x1b.lantern.cluster.RoomStatusR\x05rooms\x121\n" +
-	"\x05nodes\x18\x06 \x03(\v2\x1b.lantern.cluster.NodeStatusR\x05nodes\"\xfe\x01\n" +
+	"\x05nodes\x18\x06 \x03(\v2\x1b.lantern.cluster.NodeStatusR\x05nodes\x120\n" +
+	"\x05saved\x18x \x03(\v2\x1a.lantern.cluster.SavedRoomR\x05saved\x12\x1d\n" +
+	"\n" +
+	"saved_next\x18y \x01(\rR\tsavedNext\"\xfe\x01\n" +
 	"\fWorkerStatus\x12,\n" +
 	"\x05hello\x18\x01 \x01(\v2\x16.lantern.cluster.HelloR\x05hello\x128\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x1a.lantern.cluster.HeartbeatR\theartbeat\x12\x16\n" +
@@ -3942,7 +4179,7 @@ func file_clusterpb_store_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_clusterpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_clusterpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_clusterpb_store_proto_goTypes = []any{
 	(Release_Reason)(0),     // 0: lantern.cluster.Release.Reason
 	(Reply_Failure)(0),      // 1: lantern.cluster.Reply.Failure
@@ -3950,117 +4187,127 @@ var file_clusterpb_store_proto_goTypes = []any{
 	(*Attempt)(nil),         // 3: lantern.cluster.Attempt
 	(*FromStore)(nil),       // 4: lantern.cluster.FromStore
 	(*Standing)(nil),        // 5: lantern.cluster.Standing
-	(*NodeState)(nil),       // 6: lantern.cluster.NodeState
-	(*NodeAddress)(nil),     // 7: lantern.cluster.NodeAddress
-	(*Hello)(nil),           // 8: lantern.cluster.Hello
-	(*LeaderHeartbeat)(nil), // 9: lantern.cluster.LeaderHeartbeat
-	(*Ticket)(nil),          // 10: lantern.cluster.Ticket
-	(*Sync)(nil),            // 11: lantern.cluster.Sync
-	(*DirectoryCursor)(nil), // 12: lantern.cluster.DirectoryCursor
-	(*Holding)(nil),         // 13: lantern.cluster.Holding
-	(*Synced)(nil),          // 14: lantern.cluster.Synced
-	(*Assign)(nil),          // 15: lantern.cluster.Assign
-	(*Prepare)(nil),         // 16: lantern.cluster.Prepare
-	(*Reload)(nil),          // 17: lantern.cluster.Reload
-	(*ReadHistory)(nil),     // 18: lantern.cluster.ReadHistory
-	(*History)(nil),         // 19: lantern.cluster.History
-	(*Prepared)(nil),        // 20: lantern.cluster.Prepared
-	(*Revoke)(nil),          // 21: lantern.cluster.Revoke
-	(*Append)(nil),          // 22: lantern.cluster.Append
-	(*Acks)(nil),            // 23: lantern.cluster.Acks
-	(*Ack)(nil),             // 24: lantern.cluster.Ack
-	(*Snapshot)(nil),        // 25: lantern.cluster.Snapshot
-	(*Release)(nil),         // 26: lantern.cluster.Release
-	(*Directory)(nil),       // 27: lantern.cluster.Directory
-	(*Ownership)(nil),       // 28: lantern.cluster.Ownership
-	(*Locate)(nil),          // 29: lantern.cluster.Locate
-	(*Read)(nil),            // 30: lantern.cluster.Read
-	(*Inspect)(nil),         // 31: lantern.cluster.Inspect
-	(*Drain)(nil),           // 32: lantern.cluster.Drain
-	(*Cancel)(nil),          // 33: lantern.cluster.Cancel
-	(*Reply)(nil),           // 34: lantern.cluster.Reply
-	(*ReplyPart)(nil),       // 35: lantern.cluster.ReplyPart
-	(*Shard)(nil),           // 36: lantern.cluster.Shard
-	(*WorkerStatus)(nil),    // 37: lantern.cluster.WorkerStatus
-	(*RoomStatus)(nil),      // 38: lantern.cluster.RoomStatus
-	(*NodeStatus)(nil),      // 39: lantern.cluster.NodeStatus
-	(*Heartbeat)(nil),       // 40: lantern.cluster.Heartbeat
-	(*ReachReport)(nil),     // 41: lantern.cluster.ReachReport
-	(*SuspicionReport)(nil), // 42: lantern.cluster.SuspicionReport
-	(*Silence)(nil),         // 43: lantern.cluster.Silence
-	(*Watch)(nil),           // 44: lantern.cluster.Watch
-	(*Ping)(nil),            // 45: lantern.cluster.Ping
-	(*Full)(nil),            // 46: lantern.cluster.Full
-	(*logpb.Worker)(nil),    // 47: lantern.log.Worker
-	(*logpb.Log)(nil),       // 48: lantern.log.Log
-	(*logpb.Record)(nil),    // 49: lantern.log.Record
-	(*logpb.Claim)(nil),     // 50: lantern.log.Claim
+	(*Shortage)(nil),        // 6: lantern.cluster.Shortage
+	(*NodeState)(nil),       // 7: lantern.cluster.NodeState
+	(*NodeAddress)(nil),     // 8: lantern.cluster.NodeAddress
+	(*Hello)(nil),           // 9: lantern.cluster.Hello
+	(*LeaderHeartbeat)(nil), // 10: lantern.cluster.LeaderHeartbeat
+	(*Ticket)(nil),          // 11: lantern.cluster.Ticket
+	(*Sync)(nil),            // 12: lantern.cluster.Sync
+	(*DirectoryCursor)(nil), // 13: lantern.cluster.DirectoryCursor
+	(*Holding)(nil),         // 14: lantern.cluster.Holding
+	(*Synced)(nil),          // 15: lantern.cluster.Synced
+	(*Assign)(nil),          // 16: lantern.cluster.Assign
+	(*Prepare)(nil),         // 17: lantern.cluster.Prepare
+	(*Reload)(nil),          // 18: lantern.cluster.Reload
+	(*ReadHistory)(nil),     // 19: lantern.cluster.ReadHistory
+	(*History)(nil),         // 20: lantern.cluster.History
+	(*Prepared)(nil),        // 21: lantern.cluster.Prepared
+	(*Revoke)(nil),          // 22: lantern.cluster.Revoke
+	(*Append)(nil),          // 23: lantern.cluster.Append
+	(*Acks)(nil),            // 24: lantern.cluster.Acks
+	(*Ack)(nil),             // 25: lantern.cluster.Ack
+	(*Snapshot)(nil),        // 26: lantern.cluster.Snapshot
+	(*Release)(nil),         // 27: lantern.cluster.Release
+	(*Directory)(nil),       // 28: lantern.cluster.Directory
+	(*Ownership)(nil),       // 29: lantern.cluster.Ownership
+	(*Locate)(nil),          // 30: lantern.cluster.Locate
+	(*Read)(nil),            // 31: lantern.cluster.Read
+	(*Inspect)(nil),         // 32: lantern.cluster.Inspect
+	(*Drain)(nil),           // 33: lantern.cluster.Drain
+	(*Cancel)(nil),          // 34: lantern.cluster.Cancel
+	(*Reply)(nil),           // 35: lantern.cluster.Reply
+	(*SavedRoom)(nil),       // 36: lantern.cluster.SavedRoom
+	(*ReplyPart)(nil),       // 37: lantern.cluster.ReplyPart
+	(*Shard)(nil),           // 38: lantern.cluster.Shard
+	(*WorkerStatus)(nil),    // 39: lantern.cluster.WorkerStatus
+	(*RoomStatus)(nil),      // 40: lantern.cluster.RoomStatus
+	(*NodeStatus)(nil),      // 41: lantern.cluster.NodeStatus
+	(*Heartbeat)(nil),       // 42: lantern.cluster.Heartbeat
+	(*ReachReport)(nil),     // 43: lantern.cluster.ReachReport
+	(*SuspicionReport)(nil), // 44: lantern.cluster.SuspicionReport
+	(*Silence)(nil),         // 45: lantern.cluster.Silence
+	(*Watch)(nil),           // 46: lantern.cluster.Watch
+	(*Ping)(nil),            // 47: lantern.cluster.Ping
+	(*Full)(nil),            // 48: lantern.cluster.Full
+	(*logpb.Worker)(nil),    // 49: lantern.log.Worker
+	(*logpb.Log)(nil),       // 50: lantern.log.Log
+	(*logpb.Saved)(nil),     // 51: lantern.log.Saved
+	(*logpb.Record)(nil),    // 52: lantern.log.Record
+	(*logpb.Claim)(nil),     // 53: lantern.log.Claim
+	(*logpb.Saving)(nil),    // 54: lantern.log.Saving
 }
 var file_clusterpb_store_proto_depIdxs = []int32{
 	3,  // 0: lantern.cluster.ToStore.attempt:type_name -> lantern.cluster.Attempt
-	8,  // 1: lantern.cluster.ToStore.hello:type_name -> lantern.cluster.Hello
-	40, // 2: lantern.cluster.ToStore.heartbeat:type_name -> lantern.cluster.Heartbeat
-	41, // 3: lantern.cluster.ToStore.reach_report:type_name -> lantern.cluster.ReachReport
-	42, // 4: lantern.cluster.ToStore.suspicion_report:type_name -> lantern.cluster.SuspicionReport
-	43, // 5: lantern.cluster.ToStore.silence:type_name -> lantern.cluster.Silence
-	11, // 6: lantern.cluster.ToStore.sync:type_name -> lantern.cluster.Sync
-	22, // 7: lantern.cluster.ToStore.append:type_name -> lantern.cluster.Append
-	25, // 8: lantern.cluster.ToStore.snapshot:type_name -> lantern.cluster.Snapshot
-	26, // 9: lantern.cluster.ToStore.release:type_name -> lantern.cluster.Release
-	9,  // 10: lantern.cluster.ToStore.last_leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
-	20, // 11: lantern.cluster.ToStore.prepared:type_name -> lantern.cluster.Prepared
-	17, // 12: lantern.cluster.ToStore.reload:type_name -> lantern.cluster.Reload
-	18, // 13: lantern.cluster.ToStore.read_history:type_name -> lantern.cluster.ReadHistory
-	29, // 14: lantern.cluster.ToStore.locate:type_name -> lantern.cluster.Locate
-	30, // 15: lantern.cluster.ToStore.read:type_name -> lantern.cluster.Read
-	31, // 16: lantern.cluster.ToStore.inspect:type_name -> lantern.cluster.Inspect
-	32, // 17: lantern.cluster.ToStore.drain:type_name -> lantern.cluster.Drain
-	33, // 18: lantern.cluster.ToStore.cancel:type_name -> lantern.cluster.Cancel
-	9,  // 19: lantern.cluster.FromStore.leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
-	15, // 20: lantern.cluster.FromStore.assign:type_name -> lantern.cluster.Assign
-	21, // 21: lantern.cluster.FromStore.revoke:type_name -> lantern.cluster.Revoke
-	23, // 22: lantern.cluster.FromStore.acks:type_name -> lantern.cluster.Acks
-	27, // 23: lantern.cluster.FromStore.directory:type_name -> lantern.cluster.Directory
-	34, // 24: lantern.cluster.FromStore.reply:type_name -> lantern.cluster.Reply
-	14, // 25: lantern.cluster.FromStore.synced:type_name -> lantern.cluster.Synced
-	35, // 26: lantern.cluster.FromStore.reply_part:type_name -> lantern.cluster.ReplyPart
-	16, // 27: lantern.cluster.FromStore.prepare:type_name -> lantern.cluster.Prepare
-	19, // 28: lantern.cluster.FromStore.history:type_name -> lantern.cluster.History
-	9,  // 29: lantern.cluster.FromStore.committed:type_name -> lantern.cluster.LeaderHeartbeat
-	44, // 30: lantern.cluster.FromStore.watch:type_name -> lantern.cluster.Watch
-	45, // 31: lantern.cluster.FromStore.ping:type_name -> lantern.cluster.Ping
-	46, // 32: lantern.cluster.FromStore.full:type_name -> lantern.cluster.Full
+	9,  // 1: lantern.cluster.ToStore.hello:type_name -> lantern.cluster.Hello
+	42, // 2: lantern.cluster.ToStore.heartbeat:type_name -> lantern.cluster.Heartbeat
+	43, // 3: lantern.cluster.ToStore.reach_report:type_name -> lantern.cluster.ReachReport
+	44, // 4: lantern.cluster.ToStore.suspicion_report:type_name -> lantern.cluster.SuspicionReport
+	45, // 5: lantern.cluster.ToStore.silence:type_name -> lantern.cluster.Silence
+	12, // 6: lantern.cluster.ToStore.sync:type_name -> lantern.cluster.Sync
+	23, // 7: lantern.cluster.ToStore.append:type_name -> lantern.cluster.Append
+	26, // 8: lantern.cluster.ToStore.snapshot:type_name -> lantern.cluster.Snapshot
+	27, // 9: lantern.cluster.ToStore.release:type_name -> lantern.cluster.Release
+	10, // 10: lantern.cluster.ToStore.last_leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
+	21, // 11: lantern.cluster.ToStore.prepared:type_name -> lantern.cluster.Prepared
+	18, // 12: lantern.cluster.ToStore.reload:type_name -> lantern.cluster.Reload
+	19, // 13: lantern.cluster.ToStore.read_history:type_name -> lantern.cluster.ReadHistory
+	30, // 14: lantern.cluster.ToStore.locate:type_name -> lantern.cluster.Locate
+	31, // 15: lantern.cluster.ToStore.read:type_name -> lantern.cluster.Read
+	32, // 16: lantern.cluster.ToStore.inspect:type_name -> lantern.cluster.Inspect
+	33, // 17: lantern.cluster.ToStore.drain:type_name -> lantern.cluster.Drain
+	34, // 18: lantern.cluster.ToStore.cancel:type_name -> lantern.cluster.Cancel
+	10, // 19: lantern.cluster.FromStore.leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
+	16, // 20: lantern.cluster.FromStore.assign:type_name -> lantern.cluster.Assign
+	22, // 21: lantern.cluster.FromStore.revoke:type_name -> lantern.cluster.Revoke
+	24, // 22: lantern.cluster.FromStore.acks:type_name -> lantern.cluster.Acks
+	28, // 23: lantern.cluster.FromStore.directory:type_name -> lantern.cluster.Directory
+	35, // 24: lantern.cluster.FromStore.reply:type_name -> lantern.cluster.Reply
+	15, // 25: lantern.cluster.FromStore.synced:type_name -> lantern.cluster.Synced
+	37, // 26: lantern.cluster.FromStore.reply_part:type_name -> lantern.cluster.ReplyPart
+	17, // 27: lantern.cluster.FromStore.prepare:type_name -> lantern.cluster.Prepare
+	20, // 28: lantern.cluster.FromStore.history:type_name -> lantern.cluster.History
+	10, // 29: lantern.cluster.FromStore.committed:type_name -> lantern.cluster.LeaderHeartbeat
+	46, // 30: lantern.cluster.FromStore.watch:type_name -> lantern.cluster.Watch
+	47, // 31: lantern.cluster.FromStore.ping:type_name -> lantern.cluster.Ping
+	48, // 32: lantern.cluster.FromStore.full:type_name -> lantern.cluster.Full
 	5,  // 33: lantern.cluster.FromStore.standing:type_name -> lantern.cluster.Standing
-	6,  // 34: lantern.cluster.FromStore.node:type_name -> lantern.cluster.NodeState
-	7,  // 35: lantern.cluster.NodeState.others:type_name -> lantern.cluster.NodeAddress
-	47, // 36: lantern.cluster.Hello.worker:type_name -> lantern.log.Worker
-	47, // 37: lantern.cluster.Ticket.owner:type_name -> lantern.log.Worker
-	9,  // 38: lantern.cluster.Ticket.commit:type_name -> lantern.cluster.LeaderHeartbeat
-	13, // 39: lantern.cluster.Sync.holdings:type_name -> lantern.cluster.Holding
-	12, // 40: lantern.cluster.Sync.directory:type_name -> lantern.cluster.DirectoryCursor
-	48, // 41: lantern.cluster.Assign.log:type_name -> lantern.log.Log
-	48, // 42: lantern.cluster.Prepare.log:type_name -> lantern.log.Log
-	49, // 43: lantern.cluster.History.records:type_name -> lantern.log.Record
-	50, // 44: lantern.cluster.Revoke.claim:type_name -> lantern.log.Claim
-	24, // 45: lantern.cluster.Acks.acks:type_name -> lantern.cluster.Ack
-	0,  // 46: lantern.cluster.Release.reason:type_name -> lantern.cluster.Release.Reason
-	47, // 47: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
-	28, // 48: lantern.cluster.Directory.rooms:type_name -> lantern.cluster.Ownership
-	1,  // 49: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
-	50, // 50: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
-	48, // 51: lantern.cluster.Reply.log:type_name -> lantern.log.Log
-	36, // 52: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
-	37, // 53: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
-	38, // 54: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
-	39, // 55: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
-	8,  // 56: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
-	40, // 57: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
-	50, // 58: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	7,  // 34: lantern.cluster.FromStore.node:type_name -> lantern.cluster.NodeState
+	6,  // 35: lantern.cluster.Standing.shortage:type_name -> lantern.cluster.Shortage
+	8,  // 36: lantern.cluster.NodeState.others:type_name -> lantern.cluster.NodeAddress
+	49, // 37: lantern.cluster.Hello.worker:type_name -> lantern.log.Worker
+	49, // 38: lantern.cluster.Ticket.owner:type_name -> lantern.log.Worker
+	10, // 39: lantern.cluster.Ticket.commit:type_name -> lantern.cluster.LeaderHeartbeat
+	14, // 40: lantern.cluster.Sync.holdings:type_name -> lantern.cluster.Holding
+	13, // 41: lantern.cluster.Sync.directory:type_name -> lantern.cluster.DirectoryCursor
+	50, // 42: lantern.cluster.Assign.log:type_name -> lantern.log.Log
+	51, // 43: lantern.cluster.Assign.saved:type_name -> lantern.log.Saved
+	50, // 44: lantern.cluster.Prepare.log:type_name -> lantern.log.Log
+	52, // 45: lantern.cluster.History.records:type_name -> lantern.log.Record
+	53, // 46: lantern.cluster.Revoke.claim:type_name -> lantern.log.Claim
+	54, // 47: lantern.cluster.Append.saving:type_name -> lantern.log.Saving
+	25, // 48: lantern.cluster.Acks.acks:type_name -> lantern.cluster.Ack
+	0,  // 49: lantern.cluster.Release.reason:type_name -> lantern.cluster.Release.Reason
+	49, // 50: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
+	29, // 51: lantern.cluster.Directory.rooms:type_name -> lantern.cluster.Ownership
+	1,  // 52: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
+	53, // 53: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
+	50, // 54: lantern.cluster.Reply.log:type_name -> lantern.log.Log
+	38, // 55: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
+	36, // 56: lantern.cluster.Reply.saved:type_name -> lantern.cluster.SavedRoom
+	51, // 57: lantern.cluster.SavedRoom.saved:type_name -> lantern.log.Saved
+	39, // 58: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
+	40, // 59: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
+	41, // 60: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
+	36, // 61: lantern.cluster.Shard.saved:type_name -> lantern.cluster.SavedRoom
+	9,  // 62: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
+	42, // 63: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
+	53, // 64: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_store_proto_init() }
@@ -4108,13 +4355,14 @@ func file_clusterpb_store_proto_init() {
 		(*FromStore_Full)(nil),
 		(*FromStore_Standing)(nil),
 	}
+	file_clusterpb_store_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_store_proto_rawDesc), len(file_clusterpb_store_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   38,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1513,7 +1513,11 @@ type Command struct {
 	Position uint64 `protobuf:"varint,110,opt,name=position,proto3" json:"position,omitempty"`
 	// With life_implied, if an earlier try under the same key was left undecided: when that try came,
 	// on the shard's clock. The command is not for a meeting that began after that either.
-	FirstTriedUs  int64 `protobuf:"varint,111,opt,name=first_tried_us,json=firstTriedUs,proto3" json:"first_tried_us,omitempty"`
+	FirstTriedUs int64 `protobuf:"varint,111,opt,name=first_tried_us,json=firstTriedUs,proto3" json:"first_tried_us,omitempty"`
+	// With a change that ends the meeting: delete the room's saved settings too.
+	Delete bool `protobuf:"varint,120,opt,name=delete,proto3" json:"delete,omitempty"`
+	// With create: save nothing of this meeting.
+	Temporary     bool `protobuf:"varint,121,opt,name=temporary,proto3" json:"temporary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1667,6 +1671,20 @@ func (x *Command) GetFirstTriedUs() int64 {
 	return 0
 }
 
+func (x *Command) GetDelete() bool {
+	if x != nil {
+		return x.Delete
+	}
+	return false
+}
+
+func (x *Command) GetTemporary() bool {
+	if x != nil {
+		return x.Temporary
+	}
+	return false
+}
+
 var File_clusterpb_worker_proto protoreflect.FileDescriptor
 
 const file_clusterpb_worker_proto_rawDesc = "" +
@@ -1782,7 +1800,7 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\x03ask\x18\x01 \x01(\bR\x03ask\"<\n" +
 	"\bDelivery\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
-	"\x05event\x18\x02 \x01(\fR\x05event\"\xdc\x03\n" +
+	"\x05event\x18\x02 \x01(\fR\x05event\"\x92\x04\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12.\n" +
@@ -1800,7 +1818,9 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\aattempt\x18H \x01(\x06R\aattempt\x12!\n" +
 	"\flife_implied\x18Z \x01(\bR\vlifeImplied\x12\x1a\n" +
 	"\bposition\x18n \x01(\x04R\bposition\x12$\n" +
-	"\x0efirst_tried_us\x18o \x01(\x03R\ffirstTriedUsB0Z.github.com/lanternwork/lantern/proto/clusterpbb\x06proto3"
+	"\x0efirst_tried_us\x18o \x01(\x03R\ffirstTriedUs\x12\x16\n" +
+	"\x06delete\x18x \x01(\bR\x06delete\x12\x1c\n" +
+	"\ttemporary\x18y \x01(\bR\ttemporaryB0Z.github.com/lanternwork/lantern/proto/clusterpbb\x06proto3"
 
 var (
 	file_clusterpb_worker_proto_rawDescOnce sync.Once

@@ -74,7 +74,11 @@ type Entry struct {
 	Digest uint64 `protobuf:"fixed64,9,opt,name=digest,proto3" json:"digest,omitempty"`
 	// With a command, or an event that has a webhook: the room's clock, in
 	// microseconds since 1970.
-	TimeUs        int64 `protobuf:"varint,10,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
+	TimeUs int64 `protobuf:"varint,10,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
+	// The entry changes the room's saved settings. From version 4.
+	Saving *Saving `protobuf:"bytes,120,opt,name=saving,proto3" json:"saving,omitempty"`
+	// The admin API asked that nothing of this meeting be saved. From version 4.
+	Temporary     bool `protobuf:"varint,121,opt,name=temporary,proto3" json:"temporary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -366,6 +370,20 @@ func (x *Entry) GetTimeUs() int64 {
 	return 0
 }
 
+func (x *Entry) GetSaving() *Saving {
+	if x != nil {
+		return x.Saving
+	}
+	return nil
+}
+
+func (x *Entry) GetTemporary() bool {
+	if x != nil {
+		return x.Temporary
+	}
+	return false
+}
+
 type isEntry_Detail interface {
 	isEntry_Detail()
 }
@@ -508,6 +526,112 @@ func (*Entry_PlacesLapsed) isEntry_Detail() {}
 
 func (*Entry_Straggler) isEntry_Detail() {}
 
+// Saved is a room's own settings, with which each of its meetings starts. They outlast its log.
+type Saved struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Metadata      string                 `protobuf:"bytes,1,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	Policy        *signalpb.Policy       `protobuf:"bytes,2,opt,name=policy,proto3" json:"policy,omitempty"`
+	ExpectedSize  uint32                 `protobuf:"varint,3,opt,name=expected_size,json=expectedSize,proto3" json:"expected_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Saved) Reset() {
+	*x = Saved{}
+	mi := &file_logpb_entry_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Saved) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Saved) ProtoMessage() {}
+
+func (x *Saved) ProtoReflect() protoreflect.Message {
+	mi := &file_logpb_entry_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Saved.ProtoReflect.Descriptor instead.
+func (*Saved) Descriptor() ([]byte, []int) {
+	return file_logpb_entry_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Saved) GetMetadata() string {
+	if x != nil {
+		return x.Metadata
+	}
+	return ""
+}
+
+func (x *Saved) GetPolicy() *signalpb.Policy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
+func (x *Saved) GetExpectedSize() uint32 {
+	if x != nil {
+		return x.ExpectedSize
+	}
+	return 0
+}
+
+// Saving replaces a room's saved settings, or deletes them if it has none.
+type Saving struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Saved         *Saved                 `protobuf:"bytes,1,opt,name=saved,proto3" json:"saved,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Saving) Reset() {
+	*x = Saving{}
+	mi := &file_logpb_entry_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Saving) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Saving) ProtoMessage() {}
+
+func (x *Saving) ProtoReflect() protoreflect.Message {
+	mi := &file_logpb_entry_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Saving.ProtoReflect.Descriptor instead.
+func (*Saving) Descriptor() ([]byte, []int) {
+	return file_logpb_entry_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Saving) GetSaved() *Saved {
+	if x != nil {
+		return x.Saved
+	}
+	return nil
+}
+
 // Stay is what it takes to send a participant who is out the rest of its feed. The fields are as in Member.
 type Stay struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -525,7 +649,7 @@ type Stay struct {
 
 func (x *Stay) Reset() {
 	*x = Stay{}
-	mi := &file_logpb_entry_proto_msgTypes[1]
+	mi := &file_logpb_entry_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -537,7 +661,7 @@ func (x *Stay) String() string {
 func (*Stay) ProtoMessage() {}
 
 func (x *Stay) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[1]
+	mi := &file_logpb_entry_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -550,7 +674,7 @@ func (x *Stay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stay.ProtoReflect.Descriptor instead.
 func (*Stay) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{1}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Stay) GetParticipant() uint32 {
@@ -629,7 +753,7 @@ type Arrivals struct {
 
 func (x *Arrivals) Reset() {
 	*x = Arrivals{}
-	mi := &file_logpb_entry_proto_msgTypes[2]
+	mi := &file_logpb_entry_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +765,7 @@ func (x *Arrivals) String() string {
 func (*Arrivals) ProtoMessage() {}
 
 func (x *Arrivals) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[2]
+	mi := &file_logpb_entry_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +778,7 @@ func (x *Arrivals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrivals.ProtoReflect.Descriptor instead.
 func (*Arrivals) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{2}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Arrivals) GetHorizonUs() int64 {
@@ -738,7 +862,7 @@ type Straggler struct {
 
 func (x *Straggler) Reset() {
 	*x = Straggler{}
-	mi := &file_logpb_entry_proto_msgTypes[3]
+	mi := &file_logpb_entry_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +874,7 @@ func (x *Straggler) String() string {
 func (*Straggler) ProtoMessage() {}
 
 func (x *Straggler) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[3]
+	mi := &file_logpb_entry_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +887,7 @@ func (x *Straggler) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Straggler.ProtoReflect.Descriptor instead.
 func (*Straggler) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{3}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Straggler) GetIdentity() uint64 {
@@ -812,7 +936,7 @@ type Presence struct {
 
 func (x *Presence) Reset() {
 	*x = Presence{}
-	mi := &file_logpb_entry_proto_msgTypes[4]
+	mi := &file_logpb_entry_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +948,7 @@ func (x *Presence) String() string {
 func (*Presence) ProtoMessage() {}
 
 func (x *Presence) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[4]
+	mi := &file_logpb_entry_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +961,7 @@ func (x *Presence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Presence.ProtoReflect.Descriptor instead.
 func (*Presence) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{4}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Presence) GetMediaOnly() []uint32 {
@@ -874,7 +998,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_logpb_entry_proto_msgTypes[5]
+	mi := &file_logpb_entry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -886,7 +1010,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[5]
+	mi := &file_logpb_entry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +1023,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{5}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Settings) GetVersion() uint32 {
@@ -978,7 +1102,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_logpb_entry_proto_msgTypes[6]
+	mi := &file_logpb_entry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1114,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[6]
+	mi := &file_logpb_entry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1127,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{6}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Credentials) GetSecretHash() []byte {
@@ -1099,7 +1223,7 @@ type Override struct {
 
 func (x *Override) Reset() {
 	*x = Override{}
-	mi := &file_logpb_entry_proto_msgTypes[7]
+	mi := &file_logpb_entry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1235,7 @@ func (x *Override) String() string {
 func (*Override) ProtoMessage() {}
 
 func (x *Override) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[7]
+	mi := &file_logpb_entry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1248,7 @@ func (x *Override) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Override.ProtoReflect.Descriptor instead.
 func (*Override) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{7}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Override) GetSigned() *signalpb.Grants {
@@ -1176,7 +1300,7 @@ type Superseded struct {
 
 func (x *Superseded) Reset() {
 	*x = Superseded{}
-	mi := &file_logpb_entry_proto_msgTypes[8]
+	mi := &file_logpb_entry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1312,7 @@ func (x *Superseded) String() string {
 func (*Superseded) ProtoMessage() {}
 
 func (x *Superseded) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[8]
+	mi := &file_logpb_entry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1325,7 @@ func (x *Superseded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Superseded.ProtoReflect.Descriptor instead.
 func (*Superseded) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{8}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Superseded) GetDenials() *signalpb.GrantsChange {
@@ -1239,7 +1363,7 @@ type Ruling struct {
 
 func (x *Ruling) Reset() {
 	*x = Ruling{}
-	mi := &file_logpb_entry_proto_msgTypes[9]
+	mi := &file_logpb_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1375,7 @@ func (x *Ruling) String() string {
 func (*Ruling) ProtoMessage() {}
 
 func (x *Ruling) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[9]
+	mi := &file_logpb_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1388,7 @@ func (x *Ruling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ruling.ProtoReflect.Descriptor instead.
 func (*Ruling) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{9}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Ruling) GetValue() string {
@@ -1302,7 +1426,7 @@ type Guest struct {
 
 func (x *Guest) Reset() {
 	*x = Guest{}
-	mi := &file_logpb_entry_proto_msgTypes[10]
+	mi := &file_logpb_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1314,7 +1438,7 @@ func (x *Guest) String() string {
 func (*Guest) ProtoMessage() {}
 
 func (x *Guest) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[10]
+	mi := &file_logpb_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1327,7 +1451,7 @@ func (x *Guest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guest.ProtoReflect.Descriptor instead.
 func (*Guest) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{10}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Guest) GetGuest() *signalpb.Guest {
@@ -1372,7 +1496,7 @@ type Keys struct {
 
 func (x *Keys) Reset() {
 	*x = Keys{}
-	mi := &file_logpb_entry_proto_msgTypes[11]
+	mi := &file_logpb_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1508,7 @@ func (x *Keys) String() string {
 func (*Keys) ProtoMessage() {}
 
 func (x *Keys) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[11]
+	mi := &file_logpb_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1521,7 @@ func (x *Keys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keys.ProtoReflect.Descriptor instead.
 func (*Keys) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{11}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Keys) GetParticipant() uint32 {
@@ -1431,7 +1555,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_logpb_entry_proto_msgTypes[12]
+	mi := &file_logpb_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1443,7 +1567,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[12]
+	mi := &file_logpb_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1456,7 +1580,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{12}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Checkpoint) GetProgress() []*Progress {
@@ -1484,7 +1608,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_logpb_entry_proto_msgTypes[13]
+	mi := &file_logpb_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1620,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[13]
+	mi := &file_logpb_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1633,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{13}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Progress) GetParticipant() uint32 {
@@ -1579,7 +1703,7 @@ type Slot struct {
 
 func (x *Slot) Reset() {
 	*x = Slot{}
-	mi := &file_logpb_entry_proto_msgTypes[14]
+	mi := &file_logpb_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1591,7 +1715,7 @@ func (x *Slot) String() string {
 func (*Slot) ProtoMessage() {}
 
 func (x *Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[14]
+	mi := &file_logpb_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1604,7 +1728,7 @@ func (x *Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slot.ProtoReflect.Descriptor instead.
 func (*Slot) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{14}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Slot) GetNumber() uint32 {
@@ -1698,7 +1822,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_logpb_entry_proto_msgTypes[15]
+	mi := &file_logpb_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1834,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[15]
+	mi := &file_logpb_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1847,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{15}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Block) GetFloor() uint64 {
@@ -1770,7 +1894,7 @@ type Inbound struct {
 
 func (x *Inbound) Reset() {
 	*x = Inbound{}
-	mi := &file_logpb_entry_proto_msgTypes[16]
+	mi := &file_logpb_entry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +1906,7 @@ func (x *Inbound) String() string {
 func (*Inbound) ProtoMessage() {}
 
 func (x *Inbound) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[16]
+	mi := &file_logpb_entry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +1919,7 @@ func (x *Inbound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inbound.ProtoReflect.Descriptor instead.
 func (*Inbound) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{16}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Inbound) GetSsrc() uint32 {
@@ -1939,14 +2063,20 @@ type State struct {
 	// When somebody last ended a meeting, or removed anybody from one that has since ended. A new era's end clears it. From version 3.
 	EndedUs int64 `protobuf:"varint,99,opt,name=ended_us,json=endedUs,proto3" json:"ended_us,omitempty"`
 	// The log has every stay from before this epoch that the meeting continues. From version 3.
-	WholeBefore   uint64 `protobuf:"varint,100,opt,name=whole_before,json=wholeBefore,proto3" json:"whole_before,omitempty"`
+	WholeBefore uint64 `protobuf:"varint,100,opt,name=whole_before,json=wholeBefore,proto3" json:"whole_before,omitempty"`
+	// Unset if the room is not saved. From version 4, as are the next two.
+	Saved *Saved `protobuf:"bytes,120,opt,name=saved,proto3" json:"saved,omitempty"`
+	// When a guest, or a participant who is not hidden, last came or left. 0 if nobody has come to the meeting.
+	VisitedUs int64 `protobuf:"varint,121,opt,name=visited_us,json=visitedUs,proto3" json:"visited_us,omitempty"`
+	// As in Entry.
+	Temporary     bool `protobuf:"varint,122,opt,name=temporary,proto3" json:"temporary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_logpb_entry_proto_msgTypes[17]
+	mi := &file_logpb_entry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1958,7 +2088,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[17]
+	mi := &file_logpb_entry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1971,7 +2101,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{17}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *State) GetPosition() uint64 {
@@ -2282,6 +2412,27 @@ func (x *State) GetWholeBefore() uint64 {
 	return 0
 }
 
+func (x *State) GetSaved() *Saved {
+	if x != nil {
+		return x.Saved
+	}
+	return nil
+}
+
+func (x *State) GetVisitedUs() int64 {
+	if x != nil {
+		return x.VisitedUs
+	}
+	return 0
+}
+
+func (x *State) GetTemporary() bool {
+	if x != nil {
+		return x.Temporary
+	}
+	return false
+}
+
 // Tenure says which worker had an epoch.
 type Tenure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2293,7 +2444,7 @@ type Tenure struct {
 
 func (x *Tenure) Reset() {
 	*x = Tenure{}
-	mi := &file_logpb_entry_proto_msgTypes[18]
+	mi := &file_logpb_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2305,7 +2456,7 @@ func (x *Tenure) String() string {
 func (*Tenure) ProtoMessage() {}
 
 func (x *Tenure) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[18]
+	mi := &file_logpb_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2318,7 +2469,7 @@ func (x *Tenure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenure.ProtoReflect.Descriptor instead.
 func (*Tenure) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{18}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Tenure) GetEpoch() uint64 {
@@ -2352,7 +2503,7 @@ type Predecessor struct {
 
 func (x *Predecessor) Reset() {
 	*x = Predecessor{}
-	mi := &file_logpb_entry_proto_msgTypes[19]
+	mi := &file_logpb_entry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2364,7 +2515,7 @@ func (x *Predecessor) String() string {
 func (*Predecessor) ProtoMessage() {}
 
 func (x *Predecessor) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[19]
+	mi := &file_logpb_entry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2377,7 +2528,7 @@ func (x *Predecessor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Predecessor.ProtoReflect.Descriptor instead.
 func (*Predecessor) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{19}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Predecessor) GetWorker() *Worker {
@@ -2426,7 +2577,7 @@ type Break struct {
 
 func (x *Break) Reset() {
 	*x = Break{}
-	mi := &file_logpb_entry_proto_msgTypes[20]
+	mi := &file_logpb_entry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2438,7 +2589,7 @@ func (x *Break) String() string {
 func (*Break) ProtoMessage() {}
 
 func (x *Break) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[20]
+	mi := &file_logpb_entry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2451,7 +2602,7 @@ func (x *Break) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Break.ProtoReflect.Descriptor instead.
 func (*Break) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{20}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Break) GetEpoch() uint64 {
@@ -2506,7 +2657,7 @@ type Former struct {
 
 func (x *Former) Reset() {
 	*x = Former{}
-	mi := &file_logpb_entry_proto_msgTypes[21]
+	mi := &file_logpb_entry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2518,7 +2669,7 @@ func (x *Former) String() string {
 func (*Former) ProtoMessage() {}
 
 func (x *Former) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[21]
+	mi := &file_logpb_entry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2531,7 +2682,7 @@ func (x *Former) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Former.ProtoReflect.Descriptor instead.
 func (*Former) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{21}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Former) GetIdentity() string {
@@ -2678,7 +2829,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_logpb_entry_proto_msgTypes[22]
+	mi := &file_logpb_entry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2690,7 +2841,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[22]
+	mi := &file_logpb_entry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2703,7 +2854,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{22}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Removal) GetIdentity() string {
@@ -2757,7 +2908,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_logpb_entry_proto_msgTypes[23]
+	mi := &file_logpb_entry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2769,7 +2920,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[23]
+	mi := &file_logpb_entry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2782,7 +2933,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{23}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Command) GetId() uint64 {
@@ -2866,7 +3017,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_logpb_entry_proto_msgTypes[24]
+	mi := &file_logpb_entry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2878,7 +3029,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[24]
+	mi := &file_logpb_entry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2891,7 +3042,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{24}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Member) GetParticipant() *signalpb.Participant {
@@ -3045,7 +3196,8 @@ var File_logpb_entry_proto protoreflect.FileDescriptor
 
 const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\"\xb6\t\n" +
+	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\"\x81\n" +
+	"\n" +
 	"\x05Entry\x12+\n" +
 	"\x05event\x18\x01 \x01(\v2\x15.lantern.signal.EventR\x05event\x12/\n" +
 	"\x06opened\x18\x02 \x01(\v2\x15.lantern.log.SettingsH\x00R\x06opened\x12<\n" +
@@ -3080,8 +3232,16 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\acommand\x18\b \x01(\x06R\acommand\x12\x16\n" +
 	"\x06digest\x18\t \x01(\x06R\x06digest\x12\x17\n" +
 	"\atime_us\x18\n" +
-	" \x01(\x03R\x06timeUsB\b\n" +
-	"\x06detail\"\xec\x01\n" +
+	" \x01(\x03R\x06timeUs\x12+\n" +
+	"\x06saving\x18x \x01(\v2\x13.lantern.log.SavingR\x06saving\x12\x1c\n" +
+	"\ttemporary\x18y \x01(\bR\ttemporaryB\b\n" +
+	"\x06detail\"x\n" +
+	"\x05Saved\x12\x1a\n" +
+	"\bmetadata\x18\x01 \x01(\tR\bmetadata\x12.\n" +
+	"\x06policy\x18\x02 \x01(\v2\x16.lantern.signal.PolicyR\x06policy\x12#\n" +
+	"\rexpected_size\x18\x03 \x01(\rR\fexpectedSize\"2\n" +
+	"\x06Saving\x12(\n" +
+	"\x05saved\x18\x01 \x01(\v2\x12.lantern.log.SavedR\x05saved\"\xec\x01\n" +
 	"\x04Stay\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12\x1f\n" +
 	"\vsecret_hash\x18\x02 \x01(\fR\n" +
@@ -3210,7 +3370,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\ttimestamp\x18\x06 \x01(\rR\ttimestamp\x12\x17\n" +
 	"\atime_us\x18\a \x01(\x03R\x06timeUs\x12\x16\n" +
 	"\x06paused\x18\b \x01(\bR\x06paused\x12%\n" +
-	"\x0eparameter_sets\x18\t \x01(\fR\rparameterSets\"\xa0\r\n" +
+	"\x0eparameter_sets\x18\t \x01(\fR\rparameterSets\"\x87\x0e\n" +
 	"\x05State\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x121\n" +
@@ -3261,7 +3421,11 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\rinterruptions\x18a \x03(\v2\x13.lantern.log.FormerR\rinterruptions\x12-\n" +
 	"\atenures\x18b \x03(\v2\x13.lantern.log.TenureR\atenures\x12\x19\n" +
 	"\bended_us\x18c \x01(\x03R\aendedUs\x12!\n" +
-	"\fwhole_before\x18d \x01(\x04R\vwholeBefore\"6\n" +
+	"\fwhole_before\x18d \x01(\x04R\vwholeBefore\x12(\n" +
+	"\x05saved\x18x \x01(\v2\x12.lantern.log.SavedR\x05saved\x12\x1d\n" +
+	"\n" +
+	"visited_us\x18y \x01(\x03R\tvisitedUs\x12\x1c\n" +
+	"\ttemporary\x18z \x01(\bR\ttemporary\"6\n" +
 	"\x06Tenure\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\x06R\x06worker\"\xb2\x01\n" +
@@ -3363,117 +3527,123 @@ func file_logpb_entry_proto_rawDescGZIP() []byte {
 	return file_logpb_entry_proto_rawDescData
 }
 
-var file_logpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_logpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_logpb_entry_proto_goTypes = []any{
 	(*Entry)(nil),                 // 0: lantern.log.Entry
-	(*Stay)(nil),                  // 1: lantern.log.Stay
-	(*Arrivals)(nil),              // 2: lantern.log.Arrivals
-	(*Straggler)(nil),             // 3: lantern.log.Straggler
-	(*Presence)(nil),              // 4: lantern.log.Presence
-	(*Settings)(nil),              // 5: lantern.log.Settings
-	(*Credentials)(nil),           // 6: lantern.log.Credentials
-	(*Override)(nil),              // 7: lantern.log.Override
-	(*Superseded)(nil),            // 8: lantern.log.Superseded
-	(*Ruling)(nil),                // 9: lantern.log.Ruling
-	(*Guest)(nil),                 // 10: lantern.log.Guest
-	(*Keys)(nil),                  // 11: lantern.log.Keys
-	(*Checkpoint)(nil),            // 12: lantern.log.Checkpoint
-	(*Progress)(nil),              // 13: lantern.log.Progress
-	(*Slot)(nil),                  // 14: lantern.log.Slot
-	(*Block)(nil),                 // 15: lantern.log.Block
-	(*Inbound)(nil),               // 16: lantern.log.Inbound
-	(*State)(nil),                 // 17: lantern.log.State
-	(*Tenure)(nil),                // 18: lantern.log.Tenure
-	(*Predecessor)(nil),           // 19: lantern.log.Predecessor
-	(*Break)(nil),                 // 20: lantern.log.Break
-	(*Former)(nil),                // 21: lantern.log.Former
-	(*Removal)(nil),               // 22: lantern.log.Removal
-	(*Command)(nil),               // 23: lantern.log.Command
-	(*Member)(nil),                // 24: lantern.log.Member
-	nil,                           // 25: lantern.log.Former.AdminAttributesEntry
-	nil,                           // 26: lantern.log.Former.RulingsEntry
-	nil,                           // 27: lantern.log.Member.RulingsEntry
-	(*signalpb.Event)(nil),        // 28: lantern.signal.Event
-	(*signalpb.Transport)(nil),    // 29: lantern.signal.Transport
-	(*signalpb.Grants)(nil),       // 30: lantern.signal.Grants
-	(*signalpb.GrantsChange)(nil), // 31: lantern.signal.GrantsChange
-	(*signalpb.Guest)(nil),        // 32: lantern.signal.Guest
-	(*signalpb.Track)(nil),        // 33: lantern.signal.Track
-	(signalpb.End_Reason)(0),      // 34: lantern.signal.End.Reason
-	(*signalpb.Policy)(nil),       // 35: lantern.signal.Policy
-	(*Worker)(nil),                // 36: lantern.log.Worker
-	(signalpb.Source)(0),          // 37: lantern.signal.Source
-	(*signalpb.Participant)(nil),  // 38: lantern.signal.Participant
-	(*signalpb.Subscription)(nil), // 39: lantern.signal.Subscription
+	(*Saved)(nil),                 // 1: lantern.log.Saved
+	(*Saving)(nil),                // 2: lantern.log.Saving
+	(*Stay)(nil),                  // 3: lantern.log.Stay
+	(*Arrivals)(nil),              // 4: lantern.log.Arrivals
+	(*Straggler)(nil),             // 5: lantern.log.Straggler
+	(*Presence)(nil),              // 6: lantern.log.Presence
+	(*Settings)(nil),              // 7: lantern.log.Settings
+	(*Credentials)(nil),           // 8: lantern.log.Credentials
+	(*Override)(nil),              // 9: lantern.log.Override
+	(*Superseded)(nil),            // 10: lantern.log.Superseded
+	(*Ruling)(nil),                // 11: lantern.log.Ruling
+	(*Guest)(nil),                 // 12: lantern.log.Guest
+	(*Keys)(nil),                  // 13: lantern.log.Keys
+	(*Checkpoint)(nil),            // 14: lantern.log.Checkpoint
+	(*Progress)(nil),              // 15: lantern.log.Progress
+	(*Slot)(nil),                  // 16: lantern.log.Slot
+	(*Block)(nil),                 // 17: lantern.log.Block
+	(*Inbound)(nil),               // 18: lantern.log.Inbound
+	(*State)(nil),                 // 19: lantern.log.State
+	(*Tenure)(nil),                // 20: lantern.log.Tenure
+	(*Predecessor)(nil),           // 21: lantern.log.Predecessor
+	(*Break)(nil),                 // 22: lantern.log.Break
+	(*Former)(nil),                // 23: lantern.log.Former
+	(*Removal)(nil),               // 24: lantern.log.Removal
+	(*Command)(nil),               // 25: lantern.log.Command
+	(*Member)(nil),                // 26: lantern.log.Member
+	nil,                           // 27: lantern.log.Former.AdminAttributesEntry
+	nil,                           // 28: lantern.log.Former.RulingsEntry
+	nil,                           // 29: lantern.log.Member.RulingsEntry
+	(*signalpb.Event)(nil),        // 30: lantern.signal.Event
+	(*signalpb.Transport)(nil),    // 31: lantern.signal.Transport
+	(*signalpb.Policy)(nil),       // 32: lantern.signal.Policy
+	(*signalpb.Grants)(nil),       // 33: lantern.signal.Grants
+	(*signalpb.GrantsChange)(nil), // 34: lantern.signal.GrantsChange
+	(*signalpb.Guest)(nil),        // 35: lantern.signal.Guest
+	(*signalpb.Track)(nil),        // 36: lantern.signal.Track
+	(signalpb.End_Reason)(0),      // 37: lantern.signal.End.Reason
+	(*Worker)(nil),                // 38: lantern.log.Worker
+	(signalpb.Source)(0),          // 39: lantern.signal.Source
+	(*signalpb.Participant)(nil),  // 40: lantern.signal.Participant
+	(*signalpb.Subscription)(nil), // 41: lantern.signal.Subscription
 }
 var file_logpb_entry_proto_depIdxs = []int32{
-	28, // 0: lantern.log.Entry.event:type_name -> lantern.signal.Event
-	5,  // 1: lantern.log.Entry.opened:type_name -> lantern.log.Settings
-	6,  // 2: lantern.log.Entry.credentials:type_name -> lantern.log.Credentials
-	29, // 3: lantern.log.Entry.transport:type_name -> lantern.signal.Transport
-	11, // 4: lantern.log.Entry.keys:type_name -> lantern.log.Keys
-	12, // 5: lantern.log.Entry.checkpoint:type_name -> lantern.log.Checkpoint
-	4,  // 6: lantern.log.Entry.presence:type_name -> lantern.log.Presence
-	7,  // 7: lantern.log.Entry.override:type_name -> lantern.log.Override
-	10, // 8: lantern.log.Entry.guest:type_name -> lantern.log.Guest
-	3,  // 9: lantern.log.Entry.straggler:type_name -> lantern.log.Straggler
-	1,  // 10: lantern.log.Entry.stays:type_name -> lantern.log.Stay
-	30, // 11: lantern.log.Stay.grants:type_name -> lantern.signal.Grants
-	3,  // 12: lantern.log.Arrivals.stragglers:type_name -> lantern.log.Straggler
-	30, // 13: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
-	29, // 14: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
-	7,  // 15: lantern.log.Credentials.override:type_name -> lantern.log.Override
-	30, // 16: lantern.log.Override.signed:type_name -> lantern.signal.Grants
-	31, // 17: lantern.log.Override.change:type_name -> lantern.signal.GrantsChange
-	30, // 18: lantern.log.Override.decided_for:type_name -> lantern.signal.Grants
-	8,  // 19: lantern.log.Override.superseded:type_name -> lantern.log.Superseded
-	31, // 20: lantern.log.Superseded.denials:type_name -> lantern.signal.GrantsChange
-	30, // 21: lantern.log.Superseded.decided_for:type_name -> lantern.signal.Grants
-	32, // 22: lantern.log.Guest.guest:type_name -> lantern.signal.Guest
-	13, // 23: lantern.log.Checkpoint.progress:type_name -> lantern.log.Progress
-	14, // 24: lantern.log.Progress.slots:type_name -> lantern.log.Slot
-	16, // 25: lantern.log.Progress.inbound:type_name -> lantern.log.Inbound
-	15, // 26: lantern.log.Slot.media:type_name -> lantern.log.Block
-	15, // 27: lantern.log.Slot.rtx:type_name -> lantern.log.Block
-	15, // 28: lantern.log.Slot.rtcp:type_name -> lantern.log.Block
-	5,  // 29: lantern.log.State.settings:type_name -> lantern.log.Settings
-	24, // 30: lantern.log.State.members:type_name -> lantern.log.Member
-	33, // 31: lantern.log.State.tracks:type_name -> lantern.signal.Track
-	23, // 32: lantern.log.State.commands:type_name -> lantern.log.Command
-	34, // 33: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
-	22, // 34: lantern.log.State.removals:type_name -> lantern.log.Removal
-	21, // 35: lantern.log.State.formers:type_name -> lantern.log.Former
-	35, // 36: lantern.log.State.policy:type_name -> lantern.signal.Policy
-	10, // 37: lantern.log.State.guests:type_name -> lantern.log.Guest
-	2,  // 38: lantern.log.State.arrivals:type_name -> lantern.log.Arrivals
-	20, // 39: lantern.log.State.breaks:type_name -> lantern.log.Break
-	21, // 40: lantern.log.State.decided:type_name -> lantern.log.Former
-	32, // 41: lantern.log.State.returning:type_name -> lantern.signal.Guest
-	19, // 42: lantern.log.State.predecessors:type_name -> lantern.log.Predecessor
-	21, // 43: lantern.log.State.sleepers:type_name -> lantern.log.Former
-	21, // 44: lantern.log.State.interruptions:type_name -> lantern.log.Former
-	18, // 45: lantern.log.State.tenures:type_name -> lantern.log.Tenure
-	36, // 46: lantern.log.Predecessor.worker:type_name -> lantern.log.Worker
-	25, // 47: lantern.log.Former.admin_attributes:type_name -> lantern.log.Former.AdminAttributesEntry
-	7,  // 48: lantern.log.Former.override:type_name -> lantern.log.Override
-	37, // 49: lantern.log.Former.silenced:type_name -> lantern.signal.Source
-	26, // 50: lantern.log.Former.rulings:type_name -> lantern.log.Former.RulingsEntry
-	28, // 51: lantern.log.Command.outcome:type_name -> lantern.signal.Event
-	38, // 52: lantern.log.Member.participant:type_name -> lantern.signal.Participant
-	6,  // 53: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
-	39, // 54: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
-	13, // 55: lantern.log.Member.progress:type_name -> lantern.log.Progress
-	7,  // 56: lantern.log.Member.override:type_name -> lantern.log.Override
-	37, // 57: lantern.log.Member.silenced:type_name -> lantern.signal.Source
-	37, // 58: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
-	27, // 59: lantern.log.Member.rulings:type_name -> lantern.log.Member.RulingsEntry
-	9,  // 60: lantern.log.Former.RulingsEntry.value:type_name -> lantern.log.Ruling
-	9,  // 61: lantern.log.Member.RulingsEntry.value:type_name -> lantern.log.Ruling
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	30, // 0: lantern.log.Entry.event:type_name -> lantern.signal.Event
+	7,  // 1: lantern.log.Entry.opened:type_name -> lantern.log.Settings
+	8,  // 2: lantern.log.Entry.credentials:type_name -> lantern.log.Credentials
+	31, // 3: lantern.log.Entry.transport:type_name -> lantern.signal.Transport
+	13, // 4: lantern.log.Entry.keys:type_name -> lantern.log.Keys
+	14, // 5: lantern.log.Entry.checkpoint:type_name -> lantern.log.Checkpoint
+	6,  // 6: lantern.log.Entry.presence:type_name -> lantern.log.Presence
+	9,  // 7: lantern.log.Entry.override:type_name -> lantern.log.Override
+	12, // 8: lantern.log.Entry.guest:type_name -> lantern.log.Guest
+	5,  // 9: lantern.log.Entry.straggler:type_name -> lantern.log.Straggler
+	3,  // 10: lantern.log.Entry.stays:type_name -> lantern.log.Stay
+	2,  // 11: lantern.log.Entry.saving:type_name -> lantern.log.Saving
+	32, // 12: lantern.log.Saved.policy:type_name -> lantern.signal.Policy
+	1,  // 13: lantern.log.Saving.saved:type_name -> lantern.log.Saved
+	33, // 14: lantern.log.Stay.grants:type_name -> lantern.signal.Grants
+	5,  // 15: lantern.log.Arrivals.stragglers:type_name -> lantern.log.Straggler
+	33, // 16: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
+	31, // 17: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
+	9,  // 18: lantern.log.Credentials.override:type_name -> lantern.log.Override
+	33, // 19: lantern.log.Override.signed:type_name -> lantern.signal.Grants
+	34, // 20: lantern.log.Override.change:type_name -> lantern.signal.GrantsChange
+	33, // 21: lantern.log.Override.decided_for:type_name -> lantern.signal.Grants
+	10, // 22: lantern.log.Override.superseded:type_name -> lantern.log.Superseded
+	34, // 23: lantern.log.Superseded.denials:type_name -> lantern.signal.GrantsChange
+	33, // 24: lantern.log.Superseded.decided_for:type_name -> lantern.signal.Grants
+	35, // 25: lantern.log.Guest.guest:type_name -> lantern.signal.Guest
+	15, // 26: lantern.log.Checkpoint.progress:type_name -> lantern.log.Progress
+	16, // 27: lantern.log.Progress.slots:type_name -> lantern.log.Slot
+	18, // 28: lantern.log.Progress.inbound:type_name -> lantern.log.Inbound
+	17, // 29: lantern.log.Slot.media:type_name -> lantern.log.Block
+	17, // 30: lantern.log.Slot.rtx:type_name -> lantern.log.Block
+	17, // 31: lantern.log.Slot.rtcp:type_name -> lantern.log.Block
+	7,  // 32: lantern.log.State.settings:type_name -> lantern.log.Settings
+	26, // 33: lantern.log.State.members:type_name -> lantern.log.Member
+	36, // 34: lantern.log.State.tracks:type_name -> lantern.signal.Track
+	25, // 35: lantern.log.State.commands:type_name -> lantern.log.Command
+	37, // 36: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
+	24, // 37: lantern.log.State.removals:type_name -> lantern.log.Removal
+	23, // 38: lantern.log.State.formers:type_name -> lantern.log.Former
+	32, // 39: lantern.log.State.policy:type_name -> lantern.signal.Policy
+	12, // 40: lantern.log.State.guests:type_name -> lantern.log.Guest
+	4,  // 41: lantern.log.State.arrivals:type_name -> lantern.log.Arrivals
+	22, // 42: lantern.log.State.breaks:type_name -> lantern.log.Break
+	23, // 43: lantern.log.State.decided:type_name -> lantern.log.Former
+	35, // 44: lantern.log.State.returning:type_name -> lantern.signal.Guest
+	21, // 45: lantern.log.State.predecessors:type_name -> lantern.log.Predecessor
+	23, // 46: lantern.log.State.sleepers:type_name -> lantern.log.Former
+	23, // 47: lantern.log.State.interruptions:type_name -> lantern.log.Former
+	20, // 48: lantern.log.State.tenures:type_name -> lantern.log.Tenure
+	1,  // 49: lantern.log.State.saved:type_name -> lantern.log.Saved
+	38, // 50: lantern.log.Predecessor.worker:type_name -> lantern.log.Worker
+	27, // 51: lantern.log.Former.admin_attributes:type_name -> lantern.log.Former.AdminAttributesEntry
+	9,  // 52: lantern.log.Former.override:type_name -> lantern.log.Override
+	39, // 53: lantern.log.Former.silenced:type_name -> lantern.signal.Source
+	28, // 54: lantern.log.Former.rulings:type_name -> lantern.log.Former.RulingsEntry
+	30, // 55: lantern.log.Command.outcome:type_name -> lantern.signal.Event
+	40, // 56: lantern.log.Member.participant:type_name -> lantern.signal.Participant
+	8,  // 57: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
+	41, // 58: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
+	15, // 59: lantern.log.Member.progress:type_name -> lantern.log.Progress
+	9,  // 60: lantern.log.Member.override:type_name -> lantern.log.Override
+	39, // 61: lantern.log.Member.silenced:type_name -> lantern.signal.Source
+	39, // 62: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
+	29, // 63: lantern.log.Member.rulings:type_name -> lantern.log.Member.RulingsEntry
+	11, // 64: lantern.log.Former.RulingsEntry.value:type_name -> lantern.log.Ruling
+	11, // 65: lantern.log.Member.RulingsEntry.value:type_name -> lantern.log.Ruling
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_logpb_entry_proto_init() }
@@ -3510,7 +3680,7 @@ func file_logpb_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_logpb_entry_proto_rawDesc), len(file_logpb_entry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -247,7 +247,7 @@ type End_Reason int32
 const (
 	End_REASON_UNSPECIFIED End_Reason = 0
 	End_REASON_REQUESTED   End_Reason = 1
-	// Nobody was in the room for 30 s.
+	// Nobody was in the room for 30 s, or for the policy's empty_timeout.
 	End_REASON_EMPTY End_Reason = 2
 	// The store began a new era, and everybody must join again.
 	End_REASON_STORE_RESET End_Reason = 3
@@ -837,7 +837,10 @@ type Policy struct {
 	// 0 means no limit of the room's own. Hidden participants do not count.
 	MaxParticipants *uint32 `protobuf:"varint,2,opt,name=max_participants,json=maxParticipants,proto3,oneof" json:"max_participants,omitempty"`
 	// Newcomers wait until they are admitted.
-	WaitingRoom   *bool `protobuf:"varint,3,opt,name=waiting_room,json=waitingRoom,proto3,oneof" json:"waiting_room,omitempty"`
+	WaitingRoom *bool `protobuf:"varint,3,opt,name=waiting_room,json=waitingRoom,proto3,oneof" json:"waiting_room,omitempty"`
+	// How many seconds the meeting may stand empty, once somebody has been in it, before
+	// it ends. Unset or 0 means 30. An event has this field only if it has been set.
+	EmptyTimeout  *uint32 `protobuf:"varint,4,opt,name=empty_timeout,json=emptyTimeout,proto3,oneof" json:"empty_timeout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -891,6 +894,13 @@ func (x *Policy) GetWaitingRoom() bool {
 		return *x.WaitingRoom
 	}
 	return false
+}
+
+func (x *Policy) GetEmptyTimeout() uint32 {
+	if x != nil && x.EmptyTimeout != nil {
+		return *x.EmptyTimeout
+	}
+	return 0
 }
 
 // Guest is somebody in the waiting room, who has not joined and sees nothing of the meeting.
@@ -2949,14 +2959,16 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\a_screen\"[\n" +
 	"\aGranted\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12.\n" +
-	"\x06grants\x18\x02 \x01(\v2\x16.lantern.signal.GrantsR\x06grants\"\xae\x01\n" +
+	"\x06grants\x18\x02 \x01(\v2\x16.lantern.signal.GrantsR\x06grants\"\xea\x01\n" +
 	"\x06Policy\x12\x1b\n" +
 	"\x06locked\x18\x01 \x01(\bH\x00R\x06locked\x88\x01\x01\x12.\n" +
 	"\x10max_participants\x18\x02 \x01(\rH\x01R\x0fmaxParticipants\x88\x01\x01\x12&\n" +
-	"\fwaiting_room\x18\x03 \x01(\bH\x02R\vwaitingRoom\x88\x01\x01B\t\n" +
+	"\fwaiting_room\x18\x03 \x01(\bH\x02R\vwaitingRoom\x88\x01\x01\x12(\n" +
+	"\rempty_timeout\x18\x04 \x01(\rH\x03R\femptyTimeout\x88\x01\x01B\t\n" +
 	"\a_lockedB\x13\n" +
 	"\x11_max_participantsB\x0f\n" +
-	"\r_waiting_room\"\xd3\x01\n" +
+	"\r_waiting_roomB\x10\n" +
+	"\x0e_empty_timeout\"\xd3\x01\n" +
 	"\x05Guest\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
