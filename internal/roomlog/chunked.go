@@ -72,9 +72,9 @@ func (d *PendingBatch) copying(room string) bool {
 func (d *PendingBatch) Chunking() bool { return len(d.jobs) > 0 }
 
 // Survey returns the horizon: the batches from that time on are enough to build
-// the table again, and what the chunked write will add to it. It also lists the rooms that
-// hold the horizon before a cutoff, oldest first. Rewrite frees them. Call it before ChunkedWrite.
-func (d *PendingBatch) Survey(cutoff int64) (horizon int64, stale []string) {
+// the table again, and what the chunked write will add to it. It also lists what
+// holds the horizon before a cutoff, oldest first. Rewrite frees them. Call it before ChunkedWrite.
+func (d *PendingBatch) Survey(cutoff int64) (horizon int64, stale []Stale) {
 	horizon, stale = d.table.survey(cutoff)
 	if d.table.chunkedWrite.bytes != nil && (d.Chunking() && d.jobs[0].sent > 0 || d.pieceInFlight()) {
 		horizon = min(horizon, d.table.chunkedWrite.time)

@@ -49,6 +49,9 @@ func fence(t *Table, era uint32, time int64, copyEnds bool, complete func(string
 			d.Header.Notice = NoticeIfWitnessed
 		}
 		d.Header.Era, d.Header.Floor = era, uint64(era)<<eraShift
+		if t.SavedCount() > 0 {
+			d.format = newEraFormat
+		}
 		for _, name := range slices.Sorted(maps.Keys(t.rooms)) {
 			d.claimInNewEra(name, complete)
 		}

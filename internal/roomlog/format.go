@@ -40,6 +40,9 @@ const (
 // opPiece belongs to no room. It has an offset in the chunked write, and the bytes that go there.
 const opPiece = 5
 
+// opPage belongs to no room either. It has the key of a page of saved rooms, and all of that page. It needs versionedFormat.
+const opPage = 6
+
 // endedBit is Traits.Ended. It lies above the 32 bits of Participants, where older builds drop it.
 const endedBit = 1 << 32
 

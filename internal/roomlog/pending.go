@@ -46,6 +46,8 @@ type PendingBatch struct {
 	// inFlight has the batches that have ended and that the table lacks, oldest first.
 	inFlight []sealedBatch
 	heads    map[string]head
+	// pages has the pages of saved rooms that this batch changes.
+	pages map[pageKey]pageRooms
 	// spare is the maps of batches that the table has, for reuse.
 	spare   []map[string]head
 	ops     []byte
@@ -62,6 +64,7 @@ type PendingBatch struct {
 type sealedBatch struct {
 	header Header
 	heads  map[string]head
+	pages  map[pageKey]pageRooms
 	// hasPiece means that it goes on with a chunked write.
 	hasPiece bool
 }
@@ -96,7 +99,7 @@ func (d *PendingBatch) Begin(time int64) {
 		d.Header = d.inFlight[n-1].header
 	}
 	d.Header.Time = max(time, d.Header.Time+1)
-	d.ops, d.format, d.blocked = d.ops[:0], plainFormat, false
+	d.ops, d.format, d.blocked, d.pages = d.ops[:0], plainFormat, false, nil
 	clear(d.heads)
 }
 
@@ -107,13 +110,13 @@ func (d *PendingBatch) Size() int { return len(d.ops) }
 // must be, before any of them. If it fails, the PendingBatch is of no further use.
 func (d *PendingBatch) Batch() []byte {
 	batch := append(d.Header.appendTo(nil, d.format), d.ops...)
-	d.inFlight = append(d.inFlight, sealedBatch{d.Header, d.heads, d.format == chunkedFormat})
+	d.inFlight = append(d.inFlight, sealedBatch{d.Header, d.heads, d.pages, d.format == chunkedFormat})
 	if n := len(d.spare); n > 0 {
 		d.heads, d.spare = d.spare[n-1], d.spare[:n-1]
 	} else {
 		d.heads = map[string]head{}
 	}
-	d.ops, d.format = d.ops[:0], plainFormat
+	d.ops, d.format, d.pages = d.ops[:0], plainFormat, nil
 	return compress(batch)
 }
 
@@ -244,7 +247,7 @@ func (d *PendingBatch) checkSnapshot(w Writer, position uint64, size int, keepFr
 	return h, min(keepFrom, position+1), nil
 }
 
-// Delete removes a room. No later room of any name will reuse its epochs.
+// Delete removes a room's log. No later room of any name will reuse its epochs. If the room is saved, it was in use until now.
 func (d *PendingBatch) Delete(w Writer) error {
 	h := d.head(w.Room)
 	if !h.heldBy(w) {
@@ -253,14 +256,19 @@ func (d *PendingBatch) Delete(w Writer) error {
 	d.op(opDelete, w.Room, h)
 	d.Header.Floor = max(d.Header.Floor, w.Epoch)
 	d.heads[w.Room] = head{}
+	if saved, ok := d.Saved(w.Room); ok {
+		d.Save(w.Room, saved.Settings)
+	}
 	return nil
 }
 
-// Rewrite copies a room into this batch, so that it needs no earlier one, or leaves
+// Rewrite copies what is Stale into this batch, so that it needs no earlier one, or leaves
 // a large one for ChunkedWrite. It reports false if it must be asked again, as the
 // table lacks changes to the room.
 func (d *PendingBatch) Rewrite(name string) bool {
 	switch room := d.table.rooms[name]; {
+	case d.table.saved.pages[name].rooms != nil:
+		d.rewritePage(name)
 	case room == nil:
 	case room.Size() > d.pieceSize:
 		d.enqueue(job{Writer: Writer{Room: name}})

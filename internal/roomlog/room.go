@@ -19,6 +19,9 @@ const (
 // markEvery is how finely a room remembers which batches hold its records, in microseconds.
 const markEvery = 4_000_000
 
+// roomOverhead stands for a room's claim, its entries in maps and what a leader keeps to place it.
+const roomOverhead = 1 << 10
+
 // Traits is what placement needs to know about a room.
 type Traits struct {
 	Participants uint32
@@ -131,6 +134,9 @@ func firstClaim(records []byte) []byte {
 // Size returns the bytes of the snapshot and records.
 func (r *Room) Size() int { return len(r.snapshot) + len(r.records) }
 
+// memory returns about how many bytes of the heap the room takes.
+func (r *Room) memory() int { return len(r.snapshot) + cap(r.records) + roomOverhead }
+
 // sizeThrough returns the bytes of the records up to a position. The room may be nil.
 func (r *Room) sizeThrough(position uint64) int {
 	if r == nil || position < r.first {
@@ -196,8 +202,9 @@ func (r *Room) dropBefore(position uint64) {
 	if position <= r.first {
 		return
 	}
-	// A steady room grows back to its old length by the next snapshot.
-	r.records = append(make([]byte, 0, len(r.records)), r.from(position)...)
+	// A steady room grows back to its old length by the next snapshot. One that has lost most of its records is not steady.
+	kept := r.from(position)
+	r.records = append(make([]byte, 0, min(len(r.records), 2*len(kept))), kept...)
 	r.first = position
 	for len(r.marks) > 1 && r.marks[1].position <= position {
 		r.marks = r.marks[1:]

@@ -358,8 +358,8 @@ func TestReplayFromTheHorizon(t *testing.T) {
 		for range 150 {
 			if random.IntN(4) == 0 {
 				_, stale := s.Survey(s.Header.Time - 20_000_000)
-				for _, name := range stale {
-					s.Rewrite(name)
+				for _, old := range stale {
+					s.Rewrite(old.Name)
 				}
 			}
 			for range random.IntN(2) {

@@ -22,9 +22,11 @@ type Table struct {
 	header Header
 	rooms  map[string]*Room
 	// owners has the names of each worker's rooms.
-	owners       map[uint64]map[string]struct{}
-	changes      changeLog
-	size         int
+	owners  map[uint64]map[string]struct{}
+	changes changeLog
+	saved   savedRooms
+	// size and memory are the sums over the rooms.
+	size, memory int
 	chunkedWrite chunkedWrite
 	// expanded is space for a batch that came compressed.
 	expanded []byte
@@ -32,7 +34,7 @@ type Table struct {
 
 // NewTable returns an empty table.
 func NewTable() *Table {
-	return &Table{rooms: map[string]*Room{}, owners: map[uint64]map[string]struct{}{}}
+	return &Table{rooms: map[string]*Room{}, owners: map[uint64]map[string]struct{}{}, saved: savedRooms{pages: map[pageKey]page{}}}
 }
 
 // Header returns the newest batch's header.
@@ -64,28 +66,38 @@ func (t *Table) RoomsOf(worker uint64) []string { return slices.Sorted(maps.Keys
 // RoomCount returns the number of those.
 func (t *Table) RoomCount(worker uint64) int { return len(t.owners[worker]) }
 
-// Len returns the number of rooms.
+// Len returns the number of rooms that have a log.
 func (t *Table) Len() int { return len(t.rooms) }
 
-// Size returns the bytes of all snapshots and records.
-func (t *Table) Size() int { return t.size }
+// Size returns the bytes of all snapshots, records and saved rooms.
+func (t *Table) Size() int { return t.size + t.saved.size }
 
-func (t *Table) survey(cutoff int64) (horizon int64, stale []string) {
+// Memory returns about how many bytes of a node's heap those take.
+func (t *Table) Memory() int { return t.memory + t.saved.size }
+
+// Stale is a room's log or a page of saved rooms, which needs old batches until it is copied forward.
+type Stale struct {
+	// Name is for Rewrite.
+	Name string
+	// Since is the time of the oldest of those batches, and Size the bytes of a copy.
+	Since int64
+	Size  int
+}
+
+func (t *Table) survey(cutoff int64) (horizon int64, stale []Stale) {
 	horizon = t.header.Time
-	var old []*Room
-	for _, room := range t.rooms {
-		since := room.Since()
-		horizon = min(horizon, since)
-		if since < cutoff {
-			old = append(old, room)
+	note := func(s Stale) {
+		if horizon = min(horizon, s.Since); s.Since < cutoff {
+			stale = append(stale, s)
 		}
 	}
-	slices.SortFunc(old, func(a, b *Room) int {
-		return cmp.Or(cmp.Compare(a.Since(), b.Since()), cmp.Compare(a.Name, b.Name))
-	})
-	for _, room := range old {
-		stale = append(stale, room.Name)
+	for _, room := range t.rooms {
+		note(Stale{room.Name, room.Since(), room.Size()})
 	}
+	for key, page := range t.saved.pages {
+		note(Stale{key, page.time, len(page.rooms)})
+	}
+	slices.SortFunc(stale, func(a, b Stale) int { return cmp.Or(cmp.Compare(a.Since, b.Since), cmp.Compare(a.Name, b.Name)) })
 	return horizon, stale
 }
 
@@ -122,8 +134,12 @@ func (t *Table) Apply(batch []byte) error {
 
 func (t *Table) applyOp(r *reader) error {
 	kind := r.number()
-	if kind == opPiece {
+	switch kind {
+	case opPiece:
 		t.chunkedWrite.add(r.number(), r.bytes(), t.header.Time)
+		return r.err
+	case opPage:
+		t.saved.put(pageKey(r.bytes()), r.bytes(), t.header.Time)
 		return r.err
 	}
 	name, end := r.bytes(), r.number()
@@ -133,14 +149,14 @@ func (t *Table) applyOp(r *reader) error {
 	room := t.rooms[string(name)]
 	if room == nil {
 		room = &Room{Name: string(name), End: end, first: end + 1}
-		t.rooms[room.Name] = room
+		t.rooms[room.Name], t.memory = room, t.memory+room.memory()
 	}
 	if room.End != end {
 		return fmt.Errorf("%w: room %q ends at %d, not %d", errDamaged, name, room.End, end)
 	}
 	room.Traits = readTraits(r)
 
-	t.size -= room.Size()
+	t.size, t.memory = t.size-room.Size(), t.memory-room.memory()
 	switch kind {
 	case opRecords, opRecords | opChunked:
 		if err := t.applyRecords(room, r, kind != opRecords); err != nil {
@@ -165,7 +181,7 @@ func (t *Table) applyOp(r *reader) error {
 	default:
 		return errDamaged
 	}
-	t.size += room.Size()
+	t.size, t.memory = t.size+room.Size(), t.memory+room.memory()
 	return r.err
 }
 

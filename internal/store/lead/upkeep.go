@@ -29,7 +29,7 @@ type Space struct {
 
 // survey lists the rooms that are past their retention. Where space is short it adds as many of the next oldest as free
 // twice their size, so a disk that stays short costs little. It takes the log to have grown evenly.
-func (t *Term) survey() (horizon int64, stale []string) {
+func (t *Term) survey() (horizon int64, stale []roomlog.Stale) {
 	clock := t.pendingBatch.Header.Time
 	cutoff := clock - t.cfg.Retention.Microseconds()
 	if t.space.Log <= 0 {
@@ -37,14 +37,14 @@ func (t *Term) survey() (horizon int64, stale []string) {
 	}
 	horizon, old := t.pendingBatch.Survey(max(cutoff, clock-shortRetention.Microseconds()))
 	var copied int64
-	for i, name := range old {
-		room, next := t.table.Room(name), clock
+	for i, room := range old {
+		next := clock
 		if i+1 < len(old) {
-			next = t.table.Room(old[i+1]).Since()
+			next = old[i+1].Since
 		}
-		copied += int64(room.Size())
+		copied += int64(room.Size)
 		freed := float64(t.space.Log) * float64(next-horizon) / float64(clock-horizon)
-		if room.Since() < cutoff || copied <= t.space.Spare && float64(2*copied) < freed {
+		if room.Since < cutoff || copied <= t.space.Spare && float64(2*copied) < freed {
 			stale = old[:i+1]
 		}
 	}
@@ -55,12 +55,12 @@ func (t *Term) survey() (horizon int64, stale []string) {
 // copies of the rooms that keep old batches from being trimmed.
 type upkeep struct {
 	horizon                 int64
-	stale                   []string
+	stale                   []roomlog.Stale
 	nextSurvey, nextRewrite time.Time
 }
 
 // run adds its share to a batch that has just begun.
-func (u *upkeep) run(batch *roomlog.PendingBatch, now time.Time, survey func() (horizon int64, stale []string)) {
+func (u *upkeep) run(batch *roomlog.PendingBatch, now time.Time, survey func() (horizon int64, stale []roomlog.Stale)) {
 	if len(u.stale) == 0 && !now.Before(u.nextSurvey) {
 		u.nextSurvey = now.Add(surveyEvery)
 		u.horizon, u.stale = survey()
@@ -68,7 +68,7 @@ func (u *upkeep) run(batch *roomlog.PendingBatch, now time.Time, survey func() (
 	if now.Before(u.nextRewrite) {
 		return
 	}
-	for len(u.stale) > 0 && batch.Size() < rewriteSize && batch.Rewrite(u.stale[0]) {
+	for len(u.stale) > 0 && batch.Size() < rewriteSize && batch.Rewrite(u.stale[0].Name) {
 		u.stale = u.stale[1:]
 	}
 	batch.ChunkedWrite()

@@ -37,7 +37,7 @@ func TestWhereSpaceIsShortTheRoomsThatPinTheLogAreCopiedIfThatPays(t *testing.T)
 		"with no space for the whole": {Space{Log: 3 * busy, Spare: busy / 2, Refuses: true}, []string{"idle"}},
 	} {
 		s.term.SetSpace(c.space)
-		if _, stale := s.term.survey(); !slices.Equal(stale, c.want) {
+		if _, stale := s.term.survey(); !slices.EqualFunc(stale, c.want, func(s roomlog.Stale, name string) bool { return s.Name == name }) {
 			t.Errorf("%s, %v are copied", name, stale)
 		}
 	}

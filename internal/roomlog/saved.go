@@ -1,0 +1,167 @@
+package roomlog
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"iter"
+	"time"
+)
+
+// A saved room is a name with settings that outlast its log. A shard may have millions, so they are kept
+// apart from the logs: they have no owner, no gateway lists them, and the collector has no pointer to
+// follow for each. A hash of the name picks one of Pages pages, and every change writes its page anew.
+// So a replay needs only the last batch that has each page, wherever it starts.
+
+const (
+	// Pages is how many pages there are. A million rooms put 15 on each.
+	Pages = 1 << 16
+	// SavedFor is how long a saved room is kept after it was last used.
+	SavedFor = 90 * 24 * time.Hour
+)
+
+// SavedRoom is one room on a page.
+type SavedRoom struct {
+	Name []byte
+	// Expires is when the room goes, in seconds on the shard's clock, unless it has a log by then.
+	Expires uint64
+	// Settings is an encoded logpb.Saved, which must not be modified.
+	Settings []byte
+}
+
+// pageKey names a page among the rooms of a survey. It has a zero byte, which no room's name has, and the page's number.
+type pageKey = string
+
+func keyOfPage(number uint16) pageKey {
+	return string(binary.BigEndian.AppendUint16([]byte{0}, number))
+}
+
+func pageOf(room string) pageKey {
+	hash := sha256.Sum256([]byte(room))
+	return keyOfPage(binary.BigEndian.Uint16(hash[:]))
+}
+
+// pageRooms is some SavedRooms, encoded one after another. It is never modified.
+type pageRooms []byte
+
+func (p pageRooms) all() iter.Seq[SavedRoom] {
+	return func(yield func(SavedRoom) bool) {
+		for r := (reader{rest: p}); len(r.rest) > 0; {
+			if room := (SavedRoom{r.bytes(), r.number(), r.bytes()}); r.err != nil || !yield(room) {
+				return
+			}
+		}
+	}
+}
+
+func (p pageRooms) count() (rooms int) {
+	for range p.all() {
+		rooms++
+	}
+	return rooms
+}
+
+func (p pageRooms) find(name string) (SavedRoom, bool) {
+	for room := range p.all() {
+		if string(room.Name) == name {
+			return room, true
+		}
+	}
+	return SavedRoom{}, false
+}
+
+func (p pageRooms) with(room SavedRoom) pageRooms {
+	return appendString(appendNumbers(appendString(p, room.Name), room.Expires), room.Settings)
+}
+
+// without returns a new page.
+func (p pageRooms) without(drop func(SavedRoom) bool) pageRooms {
+	rest := make(pageRooms, 0, len(p))
+	for room := range p.all() {
+		if !drop(room) {
+			rest = rest.with(room)
+		}
+	}
+	return rest
+}
+
+// savedRooms is a table's pages. Those that are empty are left out.
+type savedRooms struct {
+	pages       map[pageKey]page
+	count, size int
+}
+
+type page struct {
+	rooms pageRooms
+	// time is that of the batch which has the page.
+	time int64
+}
+
+func (s *savedRooms) put(key pageKey, rooms pageRooms, time int64) {
+	old := s.pages[key].rooms
+	s.count, s.size = s.count+rooms.count()-old.count(), s.size+len(rooms)-len(old)
+	if delete(s.pages, key); len(rooms) > 0 {
+		s.pages[key] = page{bytes.Clone(rooms), time}
+	}
+}
+
+// Saved returns a saved room, and whether there is one of that name.
+func (t *Table) Saved(name string) (SavedRoom, bool) {
+	return t.saved.pages[pageOf(name)].rooms.find(name)
+}
+
+// SavedOn yields the saved rooms of a page.
+func (t *Table) SavedOn(number uint16) iter.Seq[SavedRoom] {
+	return t.saved.pages[keyOfPage(number)].rooms.all()
+}
+
+// SavedCount returns the number of saved rooms, with or without a log.
+func (t *Table) SavedCount() int { return t.saved.count }
+
+// SavedSize returns their bytes.
+func (t *Table) SavedSize() int { return t.saved.size }
+
+// page returns a page as the pending batch leaves it.
+func (d *PendingBatch) page(key pageKey) pageRooms {
+	if rooms, changed := d.pages[key]; changed {
+		return rooms
+	}
+	for i := len(d.inFlight) - 1; i >= 0; i-- {
+		if rooms, changed := d.inFlight[i].pages[key]; changed {
+			return rooms
+		}
+	}
+	return d.table.saved.pages[key].rooms
+}
+
+func (d *PendingBatch) putPage(key pageKey, rooms pageRooms) {
+	if d.pages == nil {
+		d.pages = map[pageKey]pageRooms{}
+	}
+	d.pages[key] = rooms
+	d.ops = appendString(appendString(appendNumbers(d.ops, opPage), key), []byte(rooms))
+}
+
+// Saved returns a saved room as the pending batch leaves it, and whether there is one of that name.
+func (d *PendingBatch) Saved(name string) (SavedRoom, bool) { return d.page(pageOf(name)).find(name) }
+
+// Save replaces a room's saved settings, and keeps them for SavedFor from now. The shard must be Upgraded.
+func (d *PendingBatch) Save(name string, settings []byte) {
+	expires := time.UnixMicro(d.Header.Time).Add(SavedFor).Unix()
+	key, others := d.pageWithout(name)
+	d.putPage(key, others.with(SavedRoom{[]byte(name), uint64(expires), settings}))
+}
+
+// Unsave deletes a room's saved settings.
+func (d *PendingBatch) Unsave(name string) { d.putPage(d.pageWithout(name)) }
+
+func (d *PendingBatch) pageWithout(name string) (pageKey, pageRooms) {
+	key := pageOf(name)
+	return key, d.page(key).without(func(room SavedRoom) bool { return string(room.Name) == name })
+}
+
+// rewritePage copies a page into this batch, without the rooms that have expired.
+func (d *PendingBatch) rewritePage(key pageKey) {
+	now := uint64(time.UnixMicro(d.Header.Time).Unix())
+	d.putPage(key, d.page(key).without(func(room SavedRoom) bool { return room.Expires <= now && d.Holder(string(room.Name)) == nil }))
+}
