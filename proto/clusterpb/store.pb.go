@@ -2390,7 +2390,7 @@ type Append struct {
 	// That of the last of the entries which has one. It commits with them.
 	Saving *logpb.Saving `protobuf:"bytes,120,opt,name=saving,proto3" json:"saving,omitempty"`
 	// None of the entries is of a kind that a severe Shortage refuses.
-	Essential     bool `protobuf:"varint,121,opt,name=essential,proto3" json:"essential,omitempty"`
+	Essential     bool `protobuf:"varint,8,opt,name=essential,proto3" json:"essential,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4031,7 +4031,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12(\n" +
 	"\x05claim\x18\x03 \x01(\v2\x12.lantern.log.ClaimR\x05claim\x12\x10\n" +
 	"\x03era\x18\x04 \x01(\rR\x03era\x12\x1c\n" +
-	"\tunwritten\x18\x05 \x01(\bR\tunwritten\"\x87\x02\n" +
+	"\tunwritten\x18\x05 \x01(\bR\tunwritten\"\x8d\x02\n" +
 	"\x06Append\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -4041,7 +4041,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\aversion\x18\x06 \x01(\rR\aversion\x12\x14\n" +
 	"\x05ended\x18\a \x01(\bR\x05ended\x12+\n" +
 	"\x06saving\x18x \x01(\v2\x13.lantern.log.SavingR\x06saving\x12\x1c\n" +
-	"\tessential\x18y \x01(\bR\tessential\"0\n" +
+	"\tessential\x18\b \x01(\bR\tessentialJ\x04\by\x10z\"0\n" +
 	"\x04Acks\x12(\n" +
 	"\x04acks\x18\x01 \x03(\v2\x14.lantern.cluster.AckR\x04acks\"K\n" +
 	"\x03Ack\x12\x12\n" +

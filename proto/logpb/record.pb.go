@@ -168,9 +168,7 @@ type Claim struct {
 	// no log of this name has been deleted that had this epoch or a higher one.
 	HeirFrom uint64 `protobuf:"varint,65,opt,name=heir_from,json=heirFrom,proto3" json:"heir_from,omitempty"`
 	// May be set on such a claim: when the nodes compared logs, on the shard's clock. All that was lost came before.
-	ComparedUs int64 `protobuf:"varint,66,opt,name=compared_us,json=comparedUs,proto3" json:"compared_us,omitempty"`
-	// Set on a log's first claim if no meeting begins with it.
-	Idle          bool `protobuf:"varint,120,opt,name=idle,proto3" json:"idle,omitempty"`
+	ComparedUs    int64 `protobuf:"varint,66,opt,name=compared_us,json=comparedUs,proto3" json:"compared_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -308,13 +306,6 @@ func (x *Claim) GetComparedUs() int64 {
 		return x.ComparedUs
 	}
 	return 0
-}
-
-func (x *Claim) GetIdle() bool {
-	if x != nil {
-		return x.Idle
-	}
-	return false
 }
 
 // Crashes is what placement knew when it made a claim, so that a later leader knows it too.
@@ -565,7 +556,7 @@ const file_logpb_record_proto_rawDesc = "" +
 	"\x12logpb/record.proto\x12\vlantern.log\"H\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x12(\n" +
-	"\x05claim\x18\x02 \x01(\v2\x12.lantern.log.ClaimR\x05claim\"\x8f\x05\n" +
+	"\x05claim\x18\x02 \x01(\v2\x12.lantern.log.ClaimR\x05claim\"\x81\x05\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12.\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x18.lantern.log.Claim.CauseR\x05cause\x12)\n" +
@@ -584,14 +575,13 @@ const file_logpb_record_proto_rawDesc = "" +
 	"\x0ebreak_position\x18@ \x01(\x04R\rbreakPosition\x12\x1b\n" +
 	"\their_from\x18A \x01(\x04R\bheirFrom\x12\x1f\n" +
 	"\vcompared_us\x18B \x01(\x03R\n" +
-	"comparedUs\x12\x12\n" +
-	"\x04idle\x18x \x01(\bR\x04idle\"j\n" +
+	"comparedUs\"j\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rCAUSE_CREATED\x10\x01\x12\x10\n" +
 	"\fCAUSE_FAILED\x10\x02\x12\x11\n" +
 	"\rCAUSE_DRAINED\x10\x03\x12\x12\n" +
-	"\x0eCAUSE_RELEASED\x10\x04\"\x94\x01\n" +
+	"\x0eCAUSE_RELEASED\x10\x04J\x04\bx\x10y\"\x94\x01\n" +
 	"\aCrashes\x12\x16\n" +
 	"\x06streak\x18\x01 \x01(\rR\x06streak\x12\x14\n" +
 	"\x05quick\x18\x02 \x01(\rR\x05quick\x12\x16\n" +

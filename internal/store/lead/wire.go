@@ -23,6 +23,7 @@ const (
 	tagParticipants = 5<<3 | byte(protowire.VarintType)
 	tagVersion      = 6<<3 | byte(protowire.VarintType)
 	tagEnded        = 7<<3 | byte(protowire.VarintType)
+	tagEssential    = 8<<3 | byte(protowire.VarintType)
 
 	tagAcks = 4<<3 | byte(protowire.BytesType)
 	tagAck  = 1<<3 | byte(protowire.BytesType)
@@ -46,7 +47,7 @@ func (p *AppendParser) Parse(encoded []byte) *clusterpb.ToStore {
 		return nil
 	}
 	a := &p.append
-	a.Room, a.Epoch, a.Position, a.Entries, a.Participants, a.Version, a.Ended = "", 0, 0, a.Entries[:0], 0, 0, false
+	a.Room, a.Epoch, a.Position, a.Entries, a.Participants, a.Version, a.Ended, a.Essential = "", 0, 0, a.Entries[:0], 0, 0, false, false
 	for len(fields) > 0 {
 		if size = p.field(fields[0], fields[1:]); size < 0 {
 			return nil
@@ -84,6 +85,8 @@ func (p *AppendParser) field(tag byte, b []byte) int {
 		a.Version = uint32(value)
 	case tagEnded:
 		a.Ended = value != 0
+	case tagEssential:
+		a.Essential = value != 0
 	default:
 		return -1
 	}
