@@ -953,6 +953,8 @@ type Standing struct {
 	NewEra bool `protobuf:"varint,80,opt,name=new_era,json=newEra,proto3" json:"new_era,omitempty"`
 	// The shard makes no new rooms, so no meeting may start in an ended one's log either.
 	Crowded bool `protobuf:"varint,81,opt,name=crowded,proto3" json:"crowded,omitempty"`
+	// The store's history, if the app must be told that it may have lost events before that began.
+	AnnounceHistory uint64 `protobuf:"varint,140,opt,name=announce_history,json=announceHistory,proto3" json:"announce_history,omitempty"`
 	// For workers. Unset while the shard has space for everything.
 	Shortage      *Shortage `protobuf:"bytes,120,opt,name=shortage,proto3" json:"shortage,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1029,6 +1031,13 @@ func (x *Standing) GetCrowded() bool {
 		return x.Crowded
 	}
 	return false
+}
+
+func (x *Standing) GetAnnounceHistory() uint64 {
+	if x != nil {
+		return x.AnnounceHistory
+	}
+	return 0
 }
 
 func (x *Standing) GetShortage() *Shortage {
@@ -1464,6 +1473,8 @@ type LeaderHeartbeat struct {
 	History uint64 `protobuf:"varint,8,opt,name=history,proto3" json:"history,omitempty"`
 	// A deposed leader of the same history may have other entries at the same indexes.
 	RaftTerm uint64 `protobuf:"varint,9,opt,name=raft_term,json=raftTerm,proto3" json:"raft_term,omitempty"`
+	// The era began on empty disks.
+	Founded bool `protobuf:"varint,140,opt,name=founded,proto3" json:"founded,omitempty"`
 	// The newest room version that every live worker can run.
 	RoomVersion uint32 `protobuf:"varint,70,opt,name=room_version,json=roomVersion,proto3" json:"room_version,omitempty"`
 	// The cluster version that the shard has committed. A leader of version 3 leaves it out.
@@ -1563,6 +1574,13 @@ func (x *LeaderHeartbeat) GetRaftTerm() uint64 {
 		return x.RaftTerm
 	}
 	return 0
+}
+
+func (x *LeaderHeartbeat) GetFounded() bool {
+	if x != nil {
+		return x.Founded
+	}
+	return false
 }
 
 func (x *LeaderHeartbeat) GetRoomVersion() uint32 {
@@ -1703,7 +1721,9 @@ type DirectoryCursor struct {
 	// 0 if the gateway has no complete list of rooms.
 	Revision uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The workers that this shard has listed.
-	Workers       []uint64 `protobuf:"fixed64,3,rep,packed,name=workers,proto3" json:"workers,omitempty"`
+	Workers []uint64 `protobuf:"fixed64,3,rep,packed,name=workers,proto3" json:"workers,omitempty"`
+	// As in the last answer. Another history may have used the same revision.
+	History       uint64 `protobuf:"varint,140,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1759,12 +1779,21 @@ func (x *DirectoryCursor) GetWorkers() []uint64 {
 	return nil
 }
 
+func (x *DirectoryCursor) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
 type Holding struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Room  string                 `protobuf:"bytes,1,opt,name=room,proto3" json:"room,omitempty"`
 	Epoch uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// As in Append.
-	Ended         bool `protobuf:"varint,3,opt,name=ended,proto3" json:"ended,omitempty"`
+	Ended bool `protobuf:"varint,3,opt,name=ended,proto3" json:"ended,omitempty"`
+	// How far the store has acknowledged the log. A store that lacks this position has gone back.
+	Position      uint64 `protobuf:"varint,140,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1818,6 +1847,13 @@ func (x *Holding) GetEnded() bool {
 		return x.Ended
 	}
 	return false
+}
+
+func (x *Holding) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
 }
 
 type Synced struct {
@@ -2756,7 +2792,9 @@ type Directory struct {
 	Page     bool `protobuf:"varint,10,opt,name=page,proto3" json:"page,omitempty"`
 	LastPage bool `protobuf:"varint,11,opt,name=last_page,json=lastPage,proto3" json:"last_page,omitempty"`
 	// With answer: as in a new room's Claim.
-	EndedThrough  uint64 `protobuf:"varint,12,opt,name=ended_through,json=endedThrough,proto3" json:"ended_through,omitempty"`
+	EndedThrough uint64 `protobuf:"varint,12,opt,name=ended_through,json=endedThrough,proto3" json:"ended_through,omitempty"`
+	// With answer: the store's history.
+	History       uint64 `protobuf:"varint,140,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2871,6 +2909,13 @@ func (x *Directory) GetLastPage() bool {
 func (x *Directory) GetEndedThrough() uint64 {
 	if x != nil {
 		return x.EndedThrough
+	}
+	return 0
+}
+
+func (x *Directory) GetHistory() uint64 {
+	if x != nil {
+		return x.History
 	}
 	return 0
 }
@@ -3917,7 +3962,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\bstanding\x18  \x01(\v2\x19.lantern.cluster.StandingH\x00R\bstanding\x12.\n" +
 	"\x04node\x18\v \x01(\v2\x1a.lantern.cluster.NodeStateR\x04node\x12!\n" +
 	"\fwrong_layout\x18\f \x01(\bR\vwrongLayoutB\x06\n" +
-	"\x04kind\"\xdd\x01\n" +
+	"\x04kind\"\x89\x02\n" +
 	"\bStanding\x12\x18\n" +
 	"\adrained\x18\x01 \x01(\bR\adrained\x12\x1a\n" +
 	"\bunlinked\x18\x02 \x01(\bR\bunlinked\x12\x1f\n" +
@@ -3925,7 +3970,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"noGateways\x12\x10\n" +
 	"\x03era\x18< \x01(\rR\x03era\x12\x17\n" +
 	"\anew_era\x18P \x01(\bR\x06newEra\x12\x18\n" +
-	"\acrowded\x18Q \x01(\bR\acrowded\x125\n" +
+	"\acrowded\x18Q \x01(\bR\acrowded\x12*\n" +
+	"\x10announce_history\x18\x8c\x01 \x01(\x04R\x0fannounceHistory\x125\n" +
 	"\bshortage\x18x \x01(\v2\x19.lantern.cluster.ShortageR\bshortage\"]\n" +
 	"\bShortage\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x16\n" +
@@ -3965,7 +4011,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x0eanswers_probes\x18\x14 \x01(\bR\ranswersProbes\x12\x12\n" +
 	"\x04node\x18\x0e \x01(\tR\x04node\x12\x12\n" +
 	"\x04port\x18\x0f \x01(\rR\x04port\x12\x14\n" +
-	"\x05store\x18( \x01(\x06R\x05store\"\xbf\x02\n" +
+	"\x05store\x18( \x01(\x06R\x05store\"\xda\x02\n" +
 	"\x0fLeaderHeartbeat\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bprogress\x18\x02 \x01(\x04R\bprogress\x12\x17\n" +
@@ -3976,7 +4022,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x05store\x18\x06 \x01(\x06R\x05store\x12\x10\n" +
 	"\x03era\x18\a \x01(\rR\x03era\x12\x18\n" +
 	"\ahistory\x18\b \x01(\x04R\ahistory\x12\x1b\n" +
-	"\traft_term\x18\t \x01(\x04R\braftTerm\x12!\n" +
+	"\traft_term\x18\t \x01(\x04R\braftTerm\x12\x19\n" +
+	"\afounded\x18\x8c\x01 \x01(\bR\afounded\x12!\n" +
 	"\froom_version\x18F \x01(\rR\vroomVersion\x12'\n" +
 	"\x0fcluster_version\x18G \x01(\rR\x0eclusterVersion\"\x83\x01\n" +
 	"\x06Ticket\x12\x14\n" +
@@ -3985,15 +4032,17 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x06commit\x18< \x01(\v2 .lantern.cluster.LeaderHeartbeatR\x06commit\"|\n" +
 	"\x04Sync\x124\n" +
 	"\bholdings\x18\x01 \x03(\v2\x18.lantern.cluster.HoldingR\bholdings\x12>\n" +
-	"\tdirectory\x18\x02 \x01(\v2 .lantern.cluster.DirectoryCursorR\tdirectory\"Y\n" +
+	"\tdirectory\x18\x02 \x01(\v2 .lantern.cluster.DirectoryCursorR\tdirectory\"t\n" +
 	"\x0fDirectoryCursor\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\rR\x03era\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x18\n" +
-	"\aworkers\x18\x03 \x03(\x06R\aworkers\"I\n" +
+	"\aworkers\x18\x03 \x03(\x06R\aworkers\x12\x19\n" +
+	"\ahistory\x18\x8c\x01 \x01(\x04R\ahistory\"f\n" +
 	"\aHolding\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05ended\x18\x03 \x01(\bR\x05ended\"\b\n" +
+	"\x05ended\x18\x03 \x01(\bR\x05ended\x12\x1b\n" +
+	"\bposition\x18\x8c\x01 \x01(\x04R\bposition\"\b\n" +
 	"\x06Synced\"\xe7\x01\n" +
 	"\x06Assign\x12\"\n" +
 	"\x03log\x18\x01 \x01(\v2\x10.lantern.log.LogR\x03log\x12\x17\n" +
@@ -4062,7 +4111,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fREASON_ENDED\x10\x01\x12\x12\n" +
 	"\x0eREASON_RECLAIM\x10\x02\x12\x13\n" +
-	"\x0fREASON_PANICKED\x10\x03\"\xfa\x02\n" +
+	"\x0fREASON_PANICKED\x10\x03\"\x95\x03\n" +
 	"\tDirectory\x12\x14\n" +
 	"\x05whole\x18\x01 \x01(\bR\x05whole\x12-\n" +
 	"\aworkers\x18\x02 \x03(\v2\x13.lantern.log.WorkerR\aworkers\x12!\n" +
@@ -4076,7 +4125,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x04page\x18\n" +
 	" \x01(\bR\x04page\x12\x1b\n" +
 	"\tlast_page\x18\v \x01(\bR\blastPage\x12#\n" +
-	"\rended_through\x18\f \x01(\x04R\fendedThrough\"M\n" +
+	"\rended_through\x18\f \x01(\x04R\fendedThrough\x12\x19\n" +
+	"\ahistory\x18\x8c\x01 \x01(\x04R\ahistory\"M\n" +
 	"\tOwnership\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +

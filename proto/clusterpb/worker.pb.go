@@ -617,7 +617,9 @@ type Attach struct {
 	// For a resume: the gateway knows of a later claim, whose owner does not serve it.
 	Fallback bool `protobuf:"varint,61,opt,name=fallback,proto3" json:"fallback,omitempty"`
 	// With served: the worker that had that epoch.
-	ServedBy      uint64 `protobuf:"fixed64,62,opt,name=served_by,json=servedBy,proto3" json:"served_by,omitempty"`
+	ServedBy uint64 `protobuf:"fixed64,62,opt,name=served_by,json=servedBy,proto3" json:"served_by,omitempty"`
+	// For a resume: if a new era has lost this stay, the gateway has no reason to think that it had ended.
+	Recoverable   bool `protobuf:"varint,140,opt,name=recoverable,proto3" json:"recoverable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -750,6 +752,13 @@ func (x *Attach) GetServedBy() uint64 {
 	return 0
 }
 
+func (x *Attach) GetRecoverable() bool {
+	if x != nil {
+		return x.Recoverable
+	}
+	return false
+}
+
 // Resumes is an Attach for each of several participants of one room.
 type Resumes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -824,6 +833,7 @@ type Resumption struct {
 	Served            uint64                 `protobuf:"varint,60,opt,name=served,proto3" json:"served,omitempty"`
 	Fallback          bool                   `protobuf:"varint,61,opt,name=fallback,proto3" json:"fallback,omitempty"`
 	ServedBy          uint64                 `protobuf:"fixed64,62,opt,name=served_by,json=servedBy,proto3" json:"served_by,omitempty"`
+	Recoverable       bool                   `protobuf:"varint,140,opt,name=recoverable,proto3" json:"recoverable,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -926,6 +936,13 @@ func (x *Resumption) GetServedBy() uint64 {
 		return x.ServedBy
 	}
 	return 0
+}
+
+func (x *Resumption) GetRecoverable() bool {
+	if x != nil {
+		return x.Recoverable
+	}
+	return false
 }
 
 // Welcomes is an Attached for each of several sessions of one room.
@@ -1728,7 +1745,7 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\x04kind\"m\n" +
 	"\tEvictions\x12#\n" +
 	"\x02of\x18\x01 \x01(\v2\x13.lantern.log.WorkerR\x02of\x12;\n" +
-	"\brequests\x18\x02 \x03(\v2\x1f.lantern.cluster.HandoffRequestR\brequests\"\xc6\x03\n" +
+	"\brequests\x18\x02 \x03(\v2\x1f.lantern.cluster.HandoffRequestR\brequests\"\xe9\x03\n" +
 	"\x06Attach\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -1743,11 +1760,12 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\aexpired\x18) \x01(\v2\x1a.lantern.cluster.AdmissionR\aexpired\x12\x16\n" +
 	"\x06served\x18< \x01(\x04R\x06served\x12\x1a\n" +
 	"\bfallback\x18= \x01(\bR\bfallback\x12\x1b\n" +
-	"\tserved_by\x18> \x01(\x06R\bservedBy\"f\n" +
+	"\tserved_by\x18> \x01(\x06R\bservedBy\x12!\n" +
+	"\vrecoverable\x18\x8c\x01 \x01(\bR\vrecoverable\"f\n" +
 	"\aResumes\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x121\n" +
-	"\x05items\x18\x03 \x03(\v2\x1b.lantern.cluster.ResumptionR\x05items\"\xa6\x02\n" +
+	"\x05items\x18\x03 \x03(\v2\x1b.lantern.cluster.ResumptionR\x05items\"\xc9\x02\n" +
 	"\n" +
 	"Resumption\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
@@ -1759,7 +1777,8 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\x04life\x18( \x01(\x04R\x04life\x12\x16\n" +
 	"\x06served\x18< \x01(\x04R\x06served\x12\x1a\n" +
 	"\bfallback\x18= \x01(\bR\bfallback\x12\x1b\n" +
-	"\tserved_by\x18> \x01(\x06R\bservedBy\"\x82\x01\n" +
+	"\tserved_by\x18> \x01(\x06R\bservedBy\x12!\n" +
+	"\vrecoverable\x18\x8c\x01 \x01(\bR\vrecoverable\"\x82\x01\n" +
 	"\bWelcomes\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x120\n" +
 	"\x06common\x18\x02 \x01(\v2\x18.lantern.signal.AttachedR\x06common\x12.\n" +

@@ -53,6 +53,7 @@ type Entry struct {
 	//	*Entry_RefusedSecret
 	//	*Entry_FeedLost
 	//	*Entry_PlacesLapsed
+	//	*Entry_Recovered
 	//	*Entry_Straggler
 	Detail isEntry_Detail `protobuf_oneof:"detail"`
 	// With a room's first entry: as in Assign. A copy of a join that was asked for before may have been refused.
@@ -298,6 +299,15 @@ func (x *Entry) GetPlacesLapsed() bool {
 	return false
 }
 
+func (x *Entry) GetRecovered() *Former {
+	if x != nil {
+		if x, ok := x.Detail.(*Entry_Recovered); ok {
+			return x.Recovered
+		}
+	}
+	return nil
+}
+
 func (x *Entry) GetStraggler() *Straggler {
 	if x != nil {
 		if x, ok := x.Detail.(*Entry_Straggler); ok {
@@ -481,6 +491,11 @@ type Entry_PlacesLapsed struct {
 	PlacesLapsed bool `protobuf:"varint,82,opt,name=places_lapsed,json=placesLapsed,proto3,oneof"`
 }
 
+type Entry_Recovered struct {
+	// A new era has lost this stay, and its client is invited to join again. Only its life and id are set.
+	Recovered *Former `protobuf:"bytes,140,opt,name=recovered,proto3,oneof"`
+}
+
 type Entry_Straggler struct {
 	// An identity is invited, or else its invitation is answered. Without its times. From version 3.
 	Straggler *Straggler `protobuf:"bytes,87,opt,name=straggler,proto3,oneof"`
@@ -523,6 +538,8 @@ func (*Entry_RefusedSecret) isEntry_Detail() {}
 func (*Entry_FeedLost) isEntry_Detail() {}
 
 func (*Entry_PlacesLapsed) isEntry_Detail() {}
+
+func (*Entry_Recovered) isEntry_Detail() {}
 
 func (*Entry_Straggler) isEntry_Detail() {}
 
@@ -2064,6 +2081,11 @@ type State struct {
 	EndedUs int64 `protobuf:"varint,99,opt,name=ended_us,json=endedUs,proto3" json:"ended_us,omitempty"`
 	// The log has every stay from before this epoch that the meeting continues. From version 3.
 	WholeBefore uint64 `protobuf:"varint,100,opt,name=whole_before,json=wholeBefore,proto3" json:"whole_before,omitempty"`
+	// The store's era, as of the last claim.
+	Era uint32 `protobuf:"varint,140,opt,name=era,proto3" json:"era,omitempty"`
+	// What the present meeting continues from earlier eras: the life of each meeting that an era
+	// interrupted, and the life and id of each stay that was recovered.
+	Continued []*Former `protobuf:"bytes,141,rep,name=continued,proto3" json:"continued,omitempty"`
 	// Unset if the room is not saved. From version 4, as are the next two.
 	Saved *Saved `protobuf:"bytes,120,opt,name=saved,proto3" json:"saved,omitempty"`
 	// When a guest, or a participant who is not hidden, last came or left. 0 if nobody has come to the meeting.
@@ -2410,6 +2432,20 @@ func (x *State) GetWholeBefore() uint64 {
 		return x.WholeBefore
 	}
 	return 0
+}
+
+func (x *State) GetEra() uint32 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *State) GetContinued() []*Former {
+	if x != nil {
+		return x.Continued
+	}
+	return nil
 }
 
 func (x *State) GetSaved() *Saved {
@@ -3196,7 +3232,7 @@ var File_logpb_entry_proto protoreflect.FileDescriptor
 
 const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\"\x81\n" +
+	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\"\xb7\n" +
 	"\n" +
 	"\x05Entry\x12+\n" +
 	"\x05event\x18\x01 \x01(\v2\x15.lantern.signal.EventR\x05event\x12/\n" +
@@ -3220,7 +3256,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\fkeeps_losses\x18< \x01(\bH\x00R\vkeepsLosses\x12'\n" +
 	"\x0erefused_secret\x18P \x01(\x06H\x00R\rrefusedSecret\x12\x1d\n" +
 	"\tfeed_lost\x18Q \x01(\rH\x00R\bfeedLost\x12%\n" +
-	"\rplaces_lapsed\x18R \x01(\bH\x00R\fplacesLapsed\x126\n" +
+	"\rplaces_lapsed\x18R \x01(\bH\x00R\fplacesLapsed\x124\n" +
+	"\trecovered\x18\x8c\x01 \x01(\v2\x13.lantern.log.FormerH\x00R\trecovered\x126\n" +
 	"\tstraggler\x18W \x01(\v2\x16.lantern.log.StragglerH\x00R\tstraggler\x12\x1d\n" +
 	"\n" +
 	"refused_us\x18U \x01(\x03R\trefusedUs\x12\"\n" +
@@ -3370,7 +3407,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\ttimestamp\x18\x06 \x01(\rR\ttimestamp\x12\x17\n" +
 	"\atime_us\x18\a \x01(\x03R\x06timeUs\x12\x16\n" +
 	"\x06paused\x18\b \x01(\bR\x06paused\x12%\n" +
-	"\x0eparameter_sets\x18\t \x01(\fR\rparameterSets\"\x87\x0e\n" +
+	"\x0eparameter_sets\x18\t \x01(\fR\rparameterSets\"\xce\x0e\n" +
 	"\x05State\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x121\n" +
@@ -3421,7 +3458,9 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\rinterruptions\x18a \x03(\v2\x13.lantern.log.FormerR\rinterruptions\x12-\n" +
 	"\atenures\x18b \x03(\v2\x13.lantern.log.TenureR\atenures\x12\x19\n" +
 	"\bended_us\x18c \x01(\x03R\aendedUs\x12!\n" +
-	"\fwhole_before\x18d \x01(\x04R\vwholeBefore\x12(\n" +
+	"\fwhole_before\x18d \x01(\x04R\vwholeBefore\x12\x11\n" +
+	"\x03era\x18\x8c\x01 \x01(\rR\x03era\x122\n" +
+	"\tcontinued\x18\x8d\x01 \x03(\v2\x13.lantern.log.FormerR\tcontinued\x12(\n" +
 	"\x05saved\x18x \x01(\v2\x12.lantern.log.SavedR\x05saved\x12\x1d\n" +
 	"\n" +
 	"visited_us\x18y \x01(\x03R\tvisitedUs\x12\x1c\n" +
@@ -3582,68 +3621,70 @@ var file_logpb_entry_proto_depIdxs = []int32{
 	6,  // 6: lantern.log.Entry.presence:type_name -> lantern.log.Presence
 	9,  // 7: lantern.log.Entry.override:type_name -> lantern.log.Override
 	12, // 8: lantern.log.Entry.guest:type_name -> lantern.log.Guest
-	5,  // 9: lantern.log.Entry.straggler:type_name -> lantern.log.Straggler
-	3,  // 10: lantern.log.Entry.stays:type_name -> lantern.log.Stay
-	2,  // 11: lantern.log.Entry.saving:type_name -> lantern.log.Saving
-	32, // 12: lantern.log.Saved.policy:type_name -> lantern.signal.Policy
-	1,  // 13: lantern.log.Saving.saved:type_name -> lantern.log.Saved
-	33, // 14: lantern.log.Stay.grants:type_name -> lantern.signal.Grants
-	5,  // 15: lantern.log.Arrivals.stragglers:type_name -> lantern.log.Straggler
-	33, // 16: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
-	31, // 17: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
-	9,  // 18: lantern.log.Credentials.override:type_name -> lantern.log.Override
-	33, // 19: lantern.log.Override.signed:type_name -> lantern.signal.Grants
-	34, // 20: lantern.log.Override.change:type_name -> lantern.signal.GrantsChange
-	33, // 21: lantern.log.Override.decided_for:type_name -> lantern.signal.Grants
-	10, // 22: lantern.log.Override.superseded:type_name -> lantern.log.Superseded
-	34, // 23: lantern.log.Superseded.denials:type_name -> lantern.signal.GrantsChange
-	33, // 24: lantern.log.Superseded.decided_for:type_name -> lantern.signal.Grants
-	35, // 25: lantern.log.Guest.guest:type_name -> lantern.signal.Guest
-	15, // 26: lantern.log.Checkpoint.progress:type_name -> lantern.log.Progress
-	16, // 27: lantern.log.Progress.slots:type_name -> lantern.log.Slot
-	18, // 28: lantern.log.Progress.inbound:type_name -> lantern.log.Inbound
-	17, // 29: lantern.log.Slot.media:type_name -> lantern.log.Block
-	17, // 30: lantern.log.Slot.rtx:type_name -> lantern.log.Block
-	17, // 31: lantern.log.Slot.rtcp:type_name -> lantern.log.Block
-	7,  // 32: lantern.log.State.settings:type_name -> lantern.log.Settings
-	26, // 33: lantern.log.State.members:type_name -> lantern.log.Member
-	36, // 34: lantern.log.State.tracks:type_name -> lantern.signal.Track
-	25, // 35: lantern.log.State.commands:type_name -> lantern.log.Command
-	37, // 36: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
-	24, // 37: lantern.log.State.removals:type_name -> lantern.log.Removal
-	23, // 38: lantern.log.State.formers:type_name -> lantern.log.Former
-	32, // 39: lantern.log.State.policy:type_name -> lantern.signal.Policy
-	12, // 40: lantern.log.State.guests:type_name -> lantern.log.Guest
-	4,  // 41: lantern.log.State.arrivals:type_name -> lantern.log.Arrivals
-	22, // 42: lantern.log.State.breaks:type_name -> lantern.log.Break
-	23, // 43: lantern.log.State.decided:type_name -> lantern.log.Former
-	35, // 44: lantern.log.State.returning:type_name -> lantern.signal.Guest
-	21, // 45: lantern.log.State.predecessors:type_name -> lantern.log.Predecessor
-	23, // 46: lantern.log.State.sleepers:type_name -> lantern.log.Former
-	23, // 47: lantern.log.State.interruptions:type_name -> lantern.log.Former
-	20, // 48: lantern.log.State.tenures:type_name -> lantern.log.Tenure
-	1,  // 49: lantern.log.State.saved:type_name -> lantern.log.Saved
-	38, // 50: lantern.log.Predecessor.worker:type_name -> lantern.log.Worker
-	27, // 51: lantern.log.Former.admin_attributes:type_name -> lantern.log.Former.AdminAttributesEntry
-	9,  // 52: lantern.log.Former.override:type_name -> lantern.log.Override
-	39, // 53: lantern.log.Former.silenced:type_name -> lantern.signal.Source
-	28, // 54: lantern.log.Former.rulings:type_name -> lantern.log.Former.RulingsEntry
-	30, // 55: lantern.log.Command.outcome:type_name -> lantern.signal.Event
-	40, // 56: lantern.log.Member.participant:type_name -> lantern.signal.Participant
-	8,  // 57: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
-	41, // 58: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
-	15, // 59: lantern.log.Member.progress:type_name -> lantern.log.Progress
-	9,  // 60: lantern.log.Member.override:type_name -> lantern.log.Override
-	39, // 61: lantern.log.Member.silenced:type_name -> lantern.signal.Source
-	39, // 62: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
-	29, // 63: lantern.log.Member.rulings:type_name -> lantern.log.Member.RulingsEntry
-	11, // 64: lantern.log.Former.RulingsEntry.value:type_name -> lantern.log.Ruling
-	11, // 65: lantern.log.Member.RulingsEntry.value:type_name -> lantern.log.Ruling
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	23, // 9: lantern.log.Entry.recovered:type_name -> lantern.log.Former
+	5,  // 10: lantern.log.Entry.straggler:type_name -> lantern.log.Straggler
+	3,  // 11: lantern.log.Entry.stays:type_name -> lantern.log.Stay
+	2,  // 12: lantern.log.Entry.saving:type_name -> lantern.log.Saving
+	32, // 13: lantern.log.Saved.policy:type_name -> lantern.signal.Policy
+	1,  // 14: lantern.log.Saving.saved:type_name -> lantern.log.Saved
+	33, // 15: lantern.log.Stay.grants:type_name -> lantern.signal.Grants
+	5,  // 16: lantern.log.Arrivals.stragglers:type_name -> lantern.log.Straggler
+	33, // 17: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
+	31, // 18: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
+	9,  // 19: lantern.log.Credentials.override:type_name -> lantern.log.Override
+	33, // 20: lantern.log.Override.signed:type_name -> lantern.signal.Grants
+	34, // 21: lantern.log.Override.change:type_name -> lantern.signal.GrantsChange
+	33, // 22: lantern.log.Override.decided_for:type_name -> lantern.signal.Grants
+	10, // 23: lantern.log.Override.superseded:type_name -> lantern.log.Superseded
+	34, // 24: lantern.log.Superseded.denials:type_name -> lantern.signal.GrantsChange
+	33, // 25: lantern.log.Superseded.decided_for:type_name -> lantern.signal.Grants
+	35, // 26: lantern.log.Guest.guest:type_name -> lantern.signal.Guest
+	15, // 27: lantern.log.Checkpoint.progress:type_name -> lantern.log.Progress
+	16, // 28: lantern.log.Progress.slots:type_name -> lantern.log.Slot
+	18, // 29: lantern.log.Progress.inbound:type_name -> lantern.log.Inbound
+	17, // 30: lantern.log.Slot.media:type_name -> lantern.log.Block
+	17, // 31: lantern.log.Slot.rtx:type_name -> lantern.log.Block
+	17, // 32: lantern.log.Slot.rtcp:type_name -> lantern.log.Block
+	7,  // 33: lantern.log.State.settings:type_name -> lantern.log.Settings
+	26, // 34: lantern.log.State.members:type_name -> lantern.log.Member
+	36, // 35: lantern.log.State.tracks:type_name -> lantern.signal.Track
+	25, // 36: lantern.log.State.commands:type_name -> lantern.log.Command
+	37, // 37: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
+	24, // 38: lantern.log.State.removals:type_name -> lantern.log.Removal
+	23, // 39: lantern.log.State.formers:type_name -> lantern.log.Former
+	32, // 40: lantern.log.State.policy:type_name -> lantern.signal.Policy
+	12, // 41: lantern.log.State.guests:type_name -> lantern.log.Guest
+	4,  // 42: lantern.log.State.arrivals:type_name -> lantern.log.Arrivals
+	22, // 43: lantern.log.State.breaks:type_name -> lantern.log.Break
+	23, // 44: lantern.log.State.decided:type_name -> lantern.log.Former
+	35, // 45: lantern.log.State.returning:type_name -> lantern.signal.Guest
+	21, // 46: lantern.log.State.predecessors:type_name -> lantern.log.Predecessor
+	23, // 47: lantern.log.State.sleepers:type_name -> lantern.log.Former
+	23, // 48: lantern.log.State.interruptions:type_name -> lantern.log.Former
+	20, // 49: lantern.log.State.tenures:type_name -> lantern.log.Tenure
+	23, // 50: lantern.log.State.continued:type_name -> lantern.log.Former
+	1,  // 51: lantern.log.State.saved:type_name -> lantern.log.Saved
+	38, // 52: lantern.log.Predecessor.worker:type_name -> lantern.log.Worker
+	27, // 53: lantern.log.Former.admin_attributes:type_name -> lantern.log.Former.AdminAttributesEntry
+	9,  // 54: lantern.log.Former.override:type_name -> lantern.log.Override
+	39, // 55: lantern.log.Former.silenced:type_name -> lantern.signal.Source
+	28, // 56: lantern.log.Former.rulings:type_name -> lantern.log.Former.RulingsEntry
+	30, // 57: lantern.log.Command.outcome:type_name -> lantern.signal.Event
+	40, // 58: lantern.log.Member.participant:type_name -> lantern.signal.Participant
+	8,  // 59: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
+	41, // 60: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
+	15, // 61: lantern.log.Member.progress:type_name -> lantern.log.Progress
+	9,  // 62: lantern.log.Member.override:type_name -> lantern.log.Override
+	39, // 63: lantern.log.Member.silenced:type_name -> lantern.signal.Source
+	39, // 64: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
+	29, // 65: lantern.log.Member.rulings:type_name -> lantern.log.Member.RulingsEntry
+	11, // 66: lantern.log.Former.RulingsEntry.value:type_name -> lantern.log.Ruling
+	11, // 67: lantern.log.Member.RulingsEntry.value:type_name -> lantern.log.Ruling
+	68, // [68:68] is the sub-list for method output_type
+	68, // [68:68] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_logpb_entry_proto_init() }
@@ -3672,6 +3713,7 @@ func file_logpb_entry_proto_init() {
 		(*Entry_RefusedSecret)(nil),
 		(*Entry_FeedLost)(nil),
 		(*Entry_PlacesLapsed)(nil),
+		(*Entry_Recovered)(nil),
 		(*Entry_Straggler)(nil),
 	}
 	type x struct{}

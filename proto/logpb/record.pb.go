@@ -140,7 +140,8 @@ func (x *Record) GetClaim() *Claim {
 // Claim gives the room to an owner, and fences all earlier ones.
 type Claim struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// An era's epochs start at the era times 2^32. Within a room's life each claim adds one.
+	// The upper half is a generation, which is never below the era. A claim adds one to its room's
+	// epoch, except that it leaps in a new history or era.
 	Epoch uint64      `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Cause Claim_Cause `protobuf:"varint,2,opt,name=cause,proto3,enum=lantern.log.Claim_Cause" json:"cause,omitempty"`
 	Owner *Worker     `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
@@ -148,7 +149,7 @@ type Claim struct {
 	Previous *Worker `protobuf:"bytes,4,opt,name=previous,proto3" json:"previous,omitempty"`
 	// The shard's clock, in microseconds since 1970.
 	TimeUs int64 `protobuf:"varint,5,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
-	// Set on a room's first claim in a new era, whose epoch does not follow from the last.
+	// Set if the epoch leaps.
 	PreviousEpoch uint64 `protobuf:"varint,6,opt,name=previous_epoch,json=previousEpoch,proto3" json:"previous_epoch,omitempty"`
 	// Unset for most claims.
 	Crashes *Crashes `protobuf:"bytes,7,opt,name=crashes,proto3" json:"crashes,omitempty"`
@@ -158,7 +159,9 @@ type Claim struct {
 	History uint64 `protobuf:"varint,60,opt,name=history,proto3" json:"history,omitempty"`
 	// Set for a new room: the shard's era, which a change of shards leaves behind its epochs, and the
 	// highest epoch of any room that had been deleted in the copy from which that era began.
-	Era          uint32 `protobuf:"varint,61,opt,name=era,proto3" json:"era,omitempty"`
+	Era uint32 `protobuf:"varint,61,opt,name=era,proto3" json:"era,omitempty"`
+	// Set on the claim that takes a room into a new era.
+	PreviousEra  uint32 `protobuf:"varint,67,opt,name=previous_era,json=previousEra,proto3" json:"previous_era,omitempty"`
 	EndedThrough uint64 `protobuf:"varint,62,opt,name=ended_through,json=endedThrough,proto3" json:"ended_through,omitempty"`
 	// The last claim that gave the room to an older worker though its owner had not been heard. That worker would
 	// serve a client who has read past the log, so gateways turn her away. Later claims repeat it.
@@ -269,6 +272,13 @@ func (x *Claim) GetHistory() uint64 {
 func (x *Claim) GetEra() uint32 {
 	if x != nil {
 		return x.Era
+	}
+	return 0
+}
+
+func (x *Claim) GetPreviousEra() uint32 {
+	if x != nil {
+		return x.PreviousEra
 	}
 	return 0
 }
@@ -556,7 +566,7 @@ const file_logpb_record_proto_rawDesc = "" +
 	"\x12logpb/record.proto\x12\vlantern.log\"H\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x12(\n" +
-	"\x05claim\x18\x02 \x01(\v2\x12.lantern.log.ClaimR\x05claim\"\x81\x05\n" +
+	"\x05claim\x18\x02 \x01(\v2\x12.lantern.log.ClaimR\x05claim\"\xa4\x05\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12.\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x18.lantern.log.Claim.CauseR\x05cause\x12)\n" +
@@ -568,7 +578,8 @@ const file_logpb_record_proto_rawDesc = "" +
 	"\n" +
 	"no_meeting\x18n \x01(\bR\tnoMeeting\x12\x18\n" +
 	"\ahistory\x18< \x01(\x04R\ahistory\x12\x10\n" +
-	"\x03era\x18= \x01(\rR\x03era\x12#\n" +
+	"\x03era\x18= \x01(\rR\x03era\x12!\n" +
+	"\fprevious_era\x18C \x01(\rR\vpreviousEra\x12#\n" +
 	"\rended_through\x18> \x01(\x04R\fendedThrough\x12\x1f\n" +
 	"\vbreak_epoch\x18? \x01(\x04R\n" +
 	"breakEpoch\x12%\n" +
