@@ -1790,7 +1790,7 @@ type Holding struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Room  string                 `protobuf:"bytes,1,opt,name=room,proto3" json:"room,omitempty"`
 	Epoch uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// As in Append.
+	// No leader reads this.
 	Ended bool `protobuf:"varint,3,opt,name=ended,proto3" json:"ended,omitempty"`
 	// How far the store has acknowledged the log. A store that lacks this position has gone back.
 	Position      uint64 `protobuf:"varint,140,opt,name=position,proto3" json:"position,omitempty"`

@@ -1525,11 +1525,11 @@ type Command struct {
 	Attempt uint64 `protobuf:"fixed64,72,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// The caller named no meeting, so life also stands for any that continues it in a new era.
 	LifeImplied bool `protobuf:"varint,90,opt,name=life_implied,json=lifeImplied,proto3" json:"life_implied,omitempty"`
-	// With life_implied: the log's last position when the gateway found the room, or 0 if the
-	// store did not say. The command is not for a meeting that began after that.
+	// With life_implied, for a call's first try: the log's last position when the gateway
+	// found the room. The command is not for a meeting that began after that.
 	Position uint64 `protobuf:"varint,110,opt,name=position,proto3" json:"position,omitempty"`
-	// With life_implied, if an earlier try under the same key was left undecided: when that try came,
-	// on the shard's clock. The command is not for a meeting that began after that either.
+	// With life_implied: when the gateway first saw the call, or its key, on the shard's
+	// clock. Without a position, the command is not for a meeting that began after that.
 	FirstTriedUs int64 `protobuf:"varint,111,opt,name=first_tried_us,json=firstTriedUs,proto3" json:"first_tried_us,omitempty"`
 	// With a change that ends the meeting: delete the room's saved settings too.
 	Delete bool `protobuf:"varint,120,opt,name=delete,proto3" json:"delete,omitempty"`

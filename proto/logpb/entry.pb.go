@@ -2021,10 +2021,10 @@ type State struct {
 	Departed []uint64 `protobuf:"fixed64,11,rep,packed,name=departed,proto3" json:"departed,omitempty"`
 	// The epoch in which the present meeting began, or 0 if that is not known.
 	Life uint64 `protobuf:"varint,12,opt,name=life,proto3" json:"life,omitempty"`
-	// The position and the time at which it began, or at which the meeting began that it continues
-	// after a new era. The time is in microseconds since 1970. Both are 0 if they are not known.
-	StartedAt uint64 `protobuf:"varint,110,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
-	StartedUs int64  `protobuf:"varint,111,opt,name=started_us,json=startedUs,proto3" json:"started_us,omitempty"`
+	// The position and the time at which a meeting last began or ended, other than for a new era.
+	// The time is in microseconds since 1970. Both are 0 if they are not known.
+	BoundaryAt uint64 `protobuf:"varint,110,opt,name=boundary_at,json=boundaryAt,proto3" json:"boundary_at,omitempty"`
+	BoundaryUs int64  `protobuf:"varint,111,opt,name=boundary_us,json=boundaryUs,proto3" json:"boundary_us,omitempty"`
 	// The epoch in which a meeting last ended, and why.
 	EndedIn   uint64              `protobuf:"varint,13,opt,name=ended_in,json=endedIn,proto3" json:"ended_in,omitempty"`
 	EndReason signalpb.End_Reason `protobuf:"varint,14,opt,name=end_reason,json=endReason,proto3,enum=lantern.signal.End_Reason" json:"end_reason,omitempty"`
@@ -2210,16 +2210,16 @@ func (x *State) GetLife() uint64 {
 	return 0
 }
 
-func (x *State) GetStartedAt() uint64 {
+func (x *State) GetBoundaryAt() uint64 {
 	if x != nil {
-		return x.StartedAt
+		return x.BoundaryAt
 	}
 	return 0
 }
 
-func (x *State) GetStartedUs() int64 {
+func (x *State) GetBoundaryUs() int64 {
 	if x != nil {
-		return x.StartedUs
+		return x.BoundaryUs
 	}
 	return 0
 }
@@ -3407,7 +3407,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\ttimestamp\x18\x06 \x01(\rR\ttimestamp\x12\x17\n" +
 	"\atime_us\x18\a \x01(\x03R\x06timeUs\x12\x16\n" +
 	"\x06paused\x18\b \x01(\bR\x06paused\x12%\n" +
-	"\x0eparameter_sets\x18\t \x01(\fR\rparameterSets\"\xce\x0e\n" +
+	"\x0eparameter_sets\x18\t \x01(\fR\rparameterSets\"\xd2\x0e\n" +
 	"\x05State\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x121\n" +
@@ -3421,11 +3421,11 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\bnotified\x18\n" +
 	" \x01(\x04R\bnotified\x12\x1a\n" +
 	"\bdeparted\x18\v \x03(\x06R\bdeparted\x12\x12\n" +
-	"\x04life\x18\f \x01(\x04R\x04life\x12\x1d\n" +
-	"\n" +
-	"started_at\x18n \x01(\x04R\tstartedAt\x12\x1d\n" +
-	"\n" +
-	"started_us\x18o \x01(\x03R\tstartedUs\x12\x19\n" +
+	"\x04life\x18\f \x01(\x04R\x04life\x12\x1f\n" +
+	"\vboundary_at\x18n \x01(\x04R\n" +
+	"boundaryAt\x12\x1f\n" +
+	"\vboundary_us\x18o \x01(\x03R\n" +
+	"boundaryUs\x12\x19\n" +
 	"\bended_in\x18\r \x01(\x04R\aendedIn\x129\n" +
 	"\n" +
 	"end_reason\x18\x0e \x01(\x0e2\x1a.lantern.signal.End.ReasonR\tendReason\x12 \n" +
