@@ -169,7 +169,7 @@ func (t *trial) injections(r *room, during span, first, last uint64) (found []in
 			}
 		}
 		// The old owner of a drain still relays, and may die with the handoff state in hand.
-		if next := r.epochSpan(epochSpan.epoch + 1); next != nil && next.cause == "drained" && first <= epochSpan.epoch && epochSpan.epoch <= last {
+		if next := r.epochSpanFrom(epochSpan.epoch, 1); next != nil && next.cause == "drained" && first <= epochSpan.epoch && epochSpan.epoch <= last {
 			for i, f := range t.faults {
 				if f.Node == epochSpan.worker && f.Action != record.Drain && f.From > epochSpan.To && f.From < epochSpan.To+drainLimit && during.Overlaps(span{From: f.From, To: f.From + recoveryLimit}) {
 					found = append(found, i)

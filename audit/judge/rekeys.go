@@ -39,7 +39,7 @@ func (s *session) lostKeys(epoch uint64) bool {
 
 // unvouched reports that one failure of the last owner both led to a claim, and began before a doubt had passed.
 func (t *trial) unvouched(r *room, claim epochSpan) bool {
-	old := r.epochSpan(claim.epoch - 1)
+	old := r.epochSpanFrom(claim.epoch, -1)
 	return old != nil && claim.cause != "drained" && slices.ContainsFunc(t.twoAtOnce(restarting), func(doubt span) bool {
 		passed := max(doubt.To, t.servedAfter(doubt.From)+failureTimeout)
 		return claim.claimed > doubt.From && slices.ContainsFunc(old.faults, func(i int) bool {
@@ -54,7 +54,7 @@ func (t *trial) wornOut(r *room, keyed moment, claim epochSpan) bool {
 		return common(restarting(f), f.Span)
 	}
 	doubts := slices.DeleteFunc(t.twoAtOnce(down), func(doubt span) bool { return t.servedAfter(doubt.From) < keyed || doubt.From > claim.claimed })
-	first := r.epochSpan(claim.epoch - 15)
+	first := r.epochSpanFrom(claim.epoch, -15)
 	return len(doubts) > 3 || len(doubts) > 0 && first != nil && first.claimed > doubts[len(doubts)-1].From
 }
 

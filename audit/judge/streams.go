@@ -63,8 +63,8 @@ func (c *counter) add(at moment, epoch uint64, value uint32, bits int) {
 // receive takes an authentic packet from a worker. placed says that a stock receiver could have opened it.
 func (r *receiver) receive(d *direction, at moment, p packet, index uint64, payload []byte, placed bool) {
 	var owner *epochSpan
-	if epochSpans := r.s.room.epochSpans; len(p.csrcs) == 8 && len(epochSpans) > 0 {
-		owner = r.s.room.epochSpan(epochSpans[0].epoch + uint64(be.Uint32(p.csrcs)-uint32(epochSpans[0].epoch)))
+	if len(p.csrcs) == 8 {
+		owner = r.s.room.epochSpanOfPacket(be.Uint32(p.csrcs))
 	}
 	if owner == nil {
 		r.fail(Epochs, at, "%v got a packet whose CSRCs %x name no epoch of its room", r.s, p.csrcs)
@@ -149,7 +149,7 @@ func (r *receiver) checkStreams(d *direction) {
 			switch {
 			case step < 1, step <= crashJump && r.s.room.epochSpan(to).cause == "failed":
 				r.fail(Sequence, at, "%v: the index of %d stepped by %d from epoch %d to %d", r.s, ssrc, step, from, to)
-			case step > 1 && to == from+1 && seamless[to] && !r.failed(from, to):
+			case step > 1 && r.s.room.epochSpanFrom(from, 1) == r.s.room.epochSpan(to) && seamless[to] && !r.failed(from, to):
 				r.fail(Seamless, at, "%v: %d skipped %d packets in the drain to epoch %d", r.s, ssrc, step-1, to)
 			}
 		})

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -70,11 +71,43 @@ type epochSpan struct {
 	faults []int
 }
 
-func (r *room) epochSpan(epoch uint64) *epochSpan {
-	if len(r.epochSpans) == 0 || epoch-r.epochSpans[0].epoch >= uint64(len(r.epochSpans)) {
+func (r *room) epochSpan(epoch uint64) *epochSpan { return r.epochSpanFrom(epoch, 0) }
+
+// epochSpanFrom returns the span that is some claims after an epoch's, or before it, or nil if the log has none.
+func (r *room) epochSpanFrom(epoch uint64, claims int) *epochSpan {
+	i, found := slices.BinarySearchFunc(r.epochSpans, epoch, func(e epochSpan, epoch uint64) int { return cmp.Compare(e.epoch, epoch) })
+	if i += claims; !found || i < 0 || i >= len(r.epochSpans) {
 		return nil
 	}
-	return &r.epochSpans[epoch-r.epochSpans[0].epoch]
+	return &r.epochSpans[i]
+}
+
+// epochSpanOfPacket finds an epoch by its low half, which is all that a packet carries.
+func (r *room) epochSpanOfPacket(low uint32) *epochSpan {
+	i, found := slices.BinarySearchFunc(r.epochSpans, low, func(e epochSpan, low uint32) int { return cmp.Compare(uint32(e.epoch), low) })
+	if !found {
+		return nil
+	}
+	return &r.epochSpans[i]
+}
+
+// follows reports whether a claim's epoch may come after a room's last. Each claim adds one, unless most of the store's
+// nodes have restarted. Then the low half may leap at the next claim, and the upper half at the next that is no drain.
+func (t *trial) follows(r *room, claim epochSpan) bool {
+	restartedSince := func(earlier epochSpan) bool {
+		return slices.ContainsFunc(t.twoAtOnce(restarting), func(doubt span) bool {
+			return doubt.From < claim.claimed && earlier.claimed < t.servedAfter(doubt.To)
+		})
+	}
+	last, lastCrash := r.epochSpans[len(r.epochSpans)-1], r.epochSpans[0]
+	for _, e := range r.epochSpans {
+		if e.cause != "drained" {
+			lastCrash = e
+		}
+	}
+	low, lastLow, upper, lastUpper := uint32(claim.epoch), uint32(last.epoch), claim.epoch>>32, last.epoch>>32
+	return (low == lastLow+1 || low > lastLow && restartedSince(last)) &&
+		(upper == lastUpper || upper > lastUpper && claim.cause != "drained" && restartedSince(lastCrash))
 }
 
 // checkEpochSpans holds the log to one owner at a time, and each takeover to a fault.
@@ -85,13 +118,11 @@ func (t *trial) checkEpochSpans(r *room) {
 		switch claim := e.GetClaim(); {
 		case e == nil:
 		case claim != nil:
-			if epoch != 0 && e.Epoch != epoch+1 {
+			next := epochSpan{span: span{From: never}, epoch: e.Epoch, worker: claim.Worker, cause: claim.Cause, claimed: claim.Time.AsTime().Sub(t.Began)}
+			if epoch != 0 && !t.follows(r, next) {
 				t.fail(Epochs, r.seenAt(position), "%s went from epoch %d to %d", r.name, epoch, e.Epoch)
 			}
-			epoch = e.Epoch
-			r.epochSpans = append(r.epochSpans, epochSpan{
-				span: span{From: never}, epoch: epoch, worker: claim.Worker, cause: claim.Cause, claimed: claim.Time.AsTime().Sub(t.Began),
-			})
+			epoch, r.epochSpans = e.Epoch, append(r.epochSpans, next)
 			t.count("claims: "+claim.Cause, 1)
 		case e.Epoch != epoch:
 			t.fail(Epochs, r.seenAt(position), "position %d of %s was written in epoch %d, under the claim of %d", position, r.name, e.Epoch, epoch)
