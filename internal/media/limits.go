@@ -43,3 +43,10 @@ func PayloadTypes(t *signalpb.Transport, codec signalpb.Codec) (media, rtx uint8
 		return 0, 0
 	}
 }
+
+// SendsTwoByteExtensions reports whether a header extension that the worker sends to a
+// transport has an id that is too high for the one-byte form of RFC 8285.
+func SendsTwoByteExtensions(t *signalpb.Transport) bool {
+	const highestOneByteID = 14
+	return max(t.GetTransportSequenceExtension(), t.GetOrientationExtension()) > highestOneByteID
+}

@@ -15,6 +15,9 @@ const deadline = 400 * ms
 
 // viewer receives, repairs and decodes.
 type viewer struct {
+	// videoFeedbackOnly leaves audio out of its transport-wide feedback, as Firefox does before 152.
+	videoFeedbackOnly bool
+
 	arrivals feedback.Arrivals
 	slots    [index.FirstVideo + videoSlots]inbound
 	began    time.Duration
@@ -85,7 +88,9 @@ func (p *peer) receive(datagram []byte) {
 	}
 	packet := new(rtp.Packet)
 	must(0, packet.Unmarshal(must(p.open.DecryptRTP(nil, datagram, nil))))
-	p.arrivals.Record(binary.BigEndian.Uint16(packet.GetExtension(sequenceID)), p.now)
+	if !p.videoFeedbackOnly || packet.PayloadType != opus && packet.PayloadType != redundant {
+		p.arrivals.Record(binary.BigEndian.Uint16(packet.GetExtension(sequenceID)), p.now)
+	}
 	s, sequence := p.slotOf(packet.SSRC), packet.SequenceNumber
 	s.reception[packet.SSRC&1].Observe(uint64(sequence), packet.Timestamp, 90000, p.now)
 	switch {

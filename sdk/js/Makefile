@@ -1,5 +1,6 @@
 BUF ?= buf
 PAGE := ../../internal/web/page
+OLD_FIREFOX ?= $(abspath ../../.tools/firefox-140)/bin/firefox
 
 .PHONY: lint test test-browser browsers page generate measure measure-loaded pack
 
@@ -29,6 +30,9 @@ measure-loaded: node_modules browsers
 browsers:
 	@{ command -v "$${CHROMIUM:-chromium}" && command -v "$${FIREFOX:-firefox-esr}" && command -v turnserver; } >/dev/null || \
 	  { apt-get update && apt-get install --yes --no-install-recommends chromium firefox-esr coturn; }
+	@[ -x "$(OLD_FIREFOX)" ] || if command -v micromamba >/dev/null; \
+	  then micromamba create --yes --quiet --prefix "$(OLD_FIREFOX:/bin/firefox=)" --channel conda-forge firefox=140; \
+	  else echo "The test of Firefox 140 will be skipped: install micromamba, or set OLD_FIREFOX."; fi
 
 page: node_modules
 	npm run --silent page

@@ -76,6 +76,9 @@ func (e *Estimator) Lost() int64 { return e.history.lost }
 // Reported returns how many packets feedback has told the fate of.
 func (e *Estimator) Reported() int64 { return e.history.packets }
 
+// CoversAudio reports whether the subscriber's feedback is known to tell of audio packets too.
+func (e *Estimator) CoversAudio() bool { return e.history.coversAudio }
+
 // Congested reports that the link has a queue, so that its losses may be overflow.
 func (e *Estimator) Congested() bool { return e.detector.queue > shortQueue }
 
@@ -92,9 +95,9 @@ func (e *Estimator) Prefetch() {
 }
 
 // Sent notes every packet that takes a transport-wide sequence number, and its UDP payload's size.
-func (e *Estimator) Sent(sequence uint16, size int, now time.Duration) {
+func (e *Estimator) Sent(sequence uint16, size int, audio bool, now time.Duration) {
 	size += Headers
-	e.history.add(sequence, size, now)
+	e.history.add(sequence, size, audio, now)
 	e.prober.sent(now)
 	rate := e.pace(now)
 	if rate == 0 {

@@ -188,7 +188,7 @@ func FuzzFeedback(f *testing.F) {
 		e.Start(mbit)
 		e.Want(maxEstimate, start)
 		for i := range 300 {
-			e.Sent(uint16(i), 1000, start+time.Duration(i)*5*ms)
+			e.Sent(uint16(i), 1000, false, start+time.Duration(i)*5*ms)
 		}
 		for p := range feedback.Packets(data) {
 			e.Feedback(p, start+2*time.Second)
@@ -208,7 +208,7 @@ func BenchmarkPacket(b *testing.B) {
 	for n := 0; b.Loop(); n++ {
 		i, sequence := n%len(estimators), n/len(estimators)
 		now := start + time.Duration(sequence)*4*ms
-		estimators[i].Sent(uint16(sequence), 1000, now)
+		estimators[i].Sent(uint16(sequence), 1000, false, now)
 		arrivals[i].Record(uint16(sequence), now)
 		if sequence%25 == 24 {
 			for p := range feedback.Packets(arrivals[i].AppendFeedback(buf, 1, 2)) {

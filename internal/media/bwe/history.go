@@ -6,13 +6,14 @@ import (
 	"github.com/lanternwork/lantern/internal/media/feedback"
 )
 
-// record is one sent packet in 32 bits: a time that wraps after four minutes, a flag, and a size.
+// record is one sent packet in 32 bits: a time that wraps after two minutes, two flags, and a size.
 type record uint32
 
 const (
 	sizeMask  = 1<<11 - 1
 	lostFlag  = 1 << 11
-	timeShift = 12
+	audioFlag = 1 << 12
+	timeShift = 13
 	timeUnit  = 250 * time.Microsecond
 )
 
@@ -36,18 +37,24 @@ type history struct {
 	ring []record // a power of two long
 	// Unwrapped sequence numbers, oldest <= unreported <= next.
 	oldest, unreported, next int64
+	// coversAudio is set once feedback has acknowledged an audio packet. Header extensions are negotiated
+	// for each media section, and Firefox before 152 takes the transport-wide sequence only for video.
+	coversAudio bool
 	totals
 }
 
 type totals struct {
 	bytes         int64 // delivered
 	packets, lost int64 // of known fate
-	presumed      int64 // the part of bytes whose feedback was lost
+	presumed      int64 // the part of bytes that no feedback told of
 }
 
 func (h *history) at(sequence int64) *record { return &h.ring[sequence&int64(len(h.ring)-1)] }
 
-func (h *history) add(sequence uint16, size int, now time.Duration) {
+// covers reports whether feedback would mention a packet that arrived.
+func (h *history) covers(r record) bool { return h.coversAudio || r&audioFlag == 0 }
+
+func (h *history) add(sequence uint16, size int, audio bool, now time.Duration) {
 	if jump := sequence - uint16(h.next); jump != 0 {
 		h.next += int64(jump)
 		h.oldest, h.unreported = h.next, h.next
@@ -56,6 +63,9 @@ func (h *history) add(sequence uint16, size int, now time.Duration) {
 		h.makeRoom(now)
 	}
 	*h.at(h.next) = record(now/timeUnit)<<timeShift | record(min(size, sizeMask))
+	if audio {
+		*h.at(h.next) |= audioFlag
+	}
 	h.next++
 }
 
@@ -75,7 +85,9 @@ func (h *history) makeRoom(now time.Duration) {
 // inFlight returns the bytes that feedback has yet to mention.
 func (h *history) inFlight() (bytes int64) {
 	for sequence := h.unreported; sequence < h.next; sequence++ {
-		bytes += h.at(sequence).size()
+		if r := *h.at(sequence); h.covers(r) {
+			bytes += r.size()
+		}
 	}
 	return bytes
 }
@@ -88,6 +100,7 @@ func (h *history) acknowledge(status feedback.Status, now time.Duration) (sent t
 		return 0, false
 	}
 	r := h.at(sequence)
+	h.coversAudio = h.coversAudio || *r&audioFlag != 0
 	if sequence < h.unreported {
 		if *r&lostFlag != 0 { // it was only overtaken
 			*r &^= lostFlag
@@ -96,11 +109,11 @@ func (h *history) acknowledge(status feedback.Status, now time.Duration) (sent t
 		return 0, false
 	}
 	for ; h.unreported < sequence; h.unreported++ {
-		if skipped := h.at(h.unreported); h.unreported >= sequence-int64(status.Missing) {
+		if skipped := h.at(h.unreported); h.unreported >= sequence-int64(status.Missing) && h.covers(*skipped) {
 			*skipped |= lostFlag
 			h.packets, h.lost = h.packets+1, h.lost+1
 		} else {
-			// The feedback was lost, which says nothing against the packet.
+			// The feedback was lost or does not cover audio, which says nothing against the packet.
 			h.bytes, h.presumed = h.bytes+skipped.size(), h.presumed+skipped.size()
 		}
 	}

@@ -131,7 +131,7 @@ func (c *call) film(cam *camera, step int, capture bool) {
 // send reports whether the packet will arrive.
 func (c *call) send(size int) bool {
 	c.sequence++
-	c.Sent(c.sequence, size, c.now)
+	c.Sent(c.sequence, size, false, c.now)
 	return c.Send(binary.BigEndian.AppendUint16(make([]byte, size-2, size), c.sequence), c.now)
 }
 

@@ -80,6 +80,19 @@ func eachUnit(payload []byte, visit func(unit []byte)) {
 	}
 }
 
+// GrowLastUnit makes an H.264 payload's last NAL unit take in some bytes that are about to
+// be appended. Only an aggregation packet has a length that must change for that.
+func GrowLastUnit(payload []byte, bytes int) {
+	if len(payload) == 0 || payload[0]&typeMask != typeAggregate {
+		return
+	}
+	size := 0
+	eachUnit(payload, func(unit []byte) { size = len(unit) })
+	if length := payload[max(len(payload)-size-2, 0):]; size > 0 && int(binary.BigEndian.Uint16(length)) == size {
+		binary.BigEndian.PutUint16(length, uint16(size+bytes))
+	}
+}
+
 const (
 	// maxParameterSets is in bytes. It keeps them within one packet.
 	maxParameterSets = 1100

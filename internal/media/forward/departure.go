@@ -16,7 +16,8 @@ const (
 type departure struct {
 	// fedBack is its last transport-wide feedback, and answered the last look that found any packet from it.
 	fedBack, answered time.Duration
-	received, sent    int
+	// expected counts the packets sent that its feedback would cover. received and sent are counts at the last look.
+	expected, received, sent int
 	// unanswered is for how long it has been sent packets since then.
 	unanswered time.Duration
 	departed   bool
@@ -30,10 +31,10 @@ func (r *Room) NoticeDepartures(cutOff bool, now time.Duration) {
 		switch {
 		case m.quality.Received != d.received:
 			d.answered, d.unanswered = now, 0
-		case m.quality.Sent != d.sent && d.answered-d.fedBack < feedbackSpacing:
+		case d.expected != d.sent && d.answered-d.fedBack < feedbackSpacing:
 			d.unanswered += DepartureInterval
 		}
-		d.received, d.sent = m.quality.Received, m.quality.Sent
+		d.received, d.sent = m.quality.Received, d.expected
 		if d.departed = cutOff && d.unanswered >= max(departureSilence, m.roundTrip+feedbackSpacing); d.departed && m.live {
 			m.lose()
 		}

@@ -76,7 +76,7 @@ func (s *slot) sendParameterSets(key *Packet, now time.Duration) {
 	m, g := s.member, &s.segments[len(s.segments)-1]
 	payloadType, _ := media.PayloadTypes(m.transport, g.layer.track.info.Codec)
 	packet := append(m.out.header(payloadType, g.stamp(key.Timestamp), key.Track), *key.parameterSets...)
-	if m.out.transmit(s.indexes.Media(), g.out, packet, now) {
+	if s.transmit(s.indexes.Media(), g.out, packet, now) {
 		g.out++
 		s.timestamp, s.stamped = g.stamp(key.Timestamp), now
 	}

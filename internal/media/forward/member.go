@@ -85,6 +85,7 @@ func (r *Room) Add(logged *logpb.Member, ciphers *index.Ciphers, path Path, now 
 	m.out = outlet{
 		member: m, path: path, sender: index.NewSender(ciphers, r.settings, progress.Slots, logged.Claims),
 		sequence: sequence, loggedSequence: sequence, announcement: announcement{sequence: sequence},
+		twoByteExtensions: media.SendsTwoByteExtensions(transport),
 	}
 	m.uplink = uplink{member: m, receiver: index.NewReceiver(ciphers)}
 	m.downlink.member, m.pacer.member, m.reporter.member, m.rotator.member = m, m, m, m

@@ -115,7 +115,7 @@ func (s *slot) carry(g *segment, p *Packet, now time.Duration) {
 
 // insert sends a packet that is none of the open segment's, under an index of its own.
 func (s *slot) insert(packet []byte, now time.Duration) {
-	if s.member.out.transmit(s.indexes.Media(), s.segments[len(s.segments)-1].outEnd(), packet, now) {
+	if s.transmit(s.indexes.Media(), s.segments[len(s.segments)-1].outEnd(), packet, now) {
 		s.split().out++
 	}
 }

@@ -18,12 +18,8 @@ const (
 	rtpMarker    = 0x80
 )
 
-const (
-	// fixedHeader is the size of a header with the two CSRCs that hold the epoch and the track.
-	fixedHeader = 20
-	// oneByteExtensions begins the extensions, and ends in their length in words.
-	oneByteExtensions = 0xBEDE0000
-)
+// fixedHeader is the size of a header with the two CSRCs that hold the epoch and the track.
+const fixedHeader = 20
 
 // probePadding is the least padding that a packet without payload can have.
 const probePadding = 1
@@ -44,6 +40,8 @@ type outlet struct {
 	// sequence is the next transport-wide sequence number.
 	sequence, loggedSequence uint32
 	announcement             announcement
+	// twoByteExtensions says that an extension's id is too high for the one-byte form.
+	twoByteExtensions bool
 }
 
 // send sends a packet under a segment's numbers, and reports whether its index
@@ -57,7 +55,7 @@ func (s *slot) send(g *segment, p *Packet, now time.Duration) bool {
 	} else {
 		packet = g.appendPacket(m, payloadType, p, nil)
 	}
-	if !m.out.transmit(s.indexes.Media(), g.out+p.Index-g.in, packet, now) {
+	if !s.transmit(s.indexes.Media(), g.out+p.Index-g.in, packet, now) {
 		return false
 	}
 	s.packets++
@@ -87,7 +85,7 @@ func (s *slot) resend(sequence uint16, now time.Duration) bool {
 		}
 		original := [2]byte{byte(sequence >> 8), byte(sequence)}
 		stream := s.indexes.RTX()
-		return m.out.transmit(stream, stream.Next(), g.appendPacket(m, rtx, p, original[:]), now)
+		return s.transmit(stream, stream.Next(), g.appendPacket(m, rtx, p, original[:]), now)
 	}
 	s.startOver(out)
 	return false
@@ -105,12 +103,15 @@ func (g *segment) appendPacket(m *Member, payloadType uint8, p *Packet, prefix [
 	packet := m.out.header(payloadType, g.stamp(p.Timestamp), p.Track)
 	// A receiver takes a frame without the extension to be upright.
 	if id := m.transport.OrientationExtension; p.Orientation != 0 && id != 0 {
-		packet = appendExtension(packet, id, p.Orientation)
+		packet = m.out.appendExtension(packet, id, uint16(p.Orientation)<<8, 1)
 	}
 	packet = append(packet, prefix...)
 	payload := len(packet)
 	packet = append(packet, p.Payload...)
 	p.info.Renumber(packet[payload:], g.picture, g.base)
+	if p.Marker && m.transport.FrameTrailers && !g.layer.track.audio() {
+		packet = m.appendTrailer(packet, payload, g.layer.track)
+	}
 	if size := g.layer.segmentPadding(p); size > 0 && prefix == nil {
 		return appendPadding(packet, size)
 	}
@@ -135,7 +136,7 @@ func (s *slot) pad(rtx bool, size uint8, now time.Duration) bool {
 	if payloadType == 0 || s.retired {
 		return false
 	}
-	return m.out.transmit(stream, next, appendPadding(m.out.header(payloadType, s.timestamp, 0), size), now)
+	return s.transmit(stream, next, appendPadding(m.out.header(payloadType, s.timestamp, 0), size), now)
 }
 
 func appendPadding(packet []byte, size uint8) []byte {
@@ -145,42 +146,45 @@ func appendPadding(packet []byte, size uint8) []byte {
 	return packet
 }
 
-// appendExtension adds an extension of one byte to a header, in a word of its own.
-func appendExtension(header []byte, id uint32, value uint8) []byte {
-	if header[0]&rtpExtension == 0 {
-		header[0] |= rtpExtension
-		header = binary.BigEndian.AppendUint32(header, oneByteExtensions)
-	}
-	header[fixedHeader+3]++
-	return append(header, byte(id<<4), value, 0, 0)
-}
-
 // header starts a packet. Sealing it fills in the sequence number and SSRC.
 func (o *outlet) header(markerAndType uint8, timestamp, track uint32) []byte {
-	b := o.path.Buffer()[:fixedHeader+8]
+	b := o.path.Buffer()[:fixedHeader]
 	b[0], b[1] = rtpVersion|rtpTwoCSRCs, markerAndType
 	binary.BigEndian.PutUint32(b[4:], timestamp)
 	binary.BigEndian.PutUint32(b[12:], o.member.room.epoch)
 	binary.BigEndian.PutUint32(b[16:], track)
-	id := o.member.transport.TransportSequenceExtension
-	if id == 0 {
-		return b[:fixedHeader]
+	if id := o.member.transport.TransportSequenceExtension; id != 0 {
+		b = o.appendExtension(b, id, uint16(o.sequence), 2)
 	}
-	// One word of one-byte extensions (RFC 8285), holding one of two bytes.
-	b[0] |= rtpExtension
-	binary.BigEndian.PutUint32(b[fixedHeader:], oneByteExtensions|1)
-	binary.BigEndian.PutUint32(b[fixedHeader+4:], id<<28|1<<24|uint32(uint16(o.sequence))<<8)
 	return b
 }
 
+// appendExtension adds an extension to a header, in a word of its own (RFC 8285).
+// Its value is the first one or two bytes of a big-endian number.
+func (o *outlet) appendExtension(header []byte, id uint32, value uint16, size uint32) []byte {
+	const oneByteForm, twoByteForm = 0xBEDE0000, 0x10000000
+	form, word := uint32(oneByteForm), id<<28|(size-1)<<24|uint32(value)<<8
+	if o.twoByteExtensions {
+		form, word = twoByteForm, id<<24|size<<16|uint32(value)
+	}
+	if header[0]&rtpExtension == 0 {
+		header[0] |= rtpExtension
+		header = binary.BigEndian.AppendUint32(header, form)
+	}
+	header[fixedHeader+3]++ // The form ends in the extensions' length in words.
+	return binary.BigEndian.AppendUint32(header, word)
+}
+
 // transmit is the one way out for RTP.
-func (o *outlet) transmit(stream *index.Stream, at uint64, packet []byte, now time.Duration) bool {
-	m := o.member
+func (s *slot) transmit(stream *index.Stream, at uint64, packet []byte, now time.Duration) bool {
+	m, o, audio := s.member, &s.member.out, s.rate == audioRate
 	sealed := stream.Seal(at, packet)
 	if sealed == nil {
 		return false
 	}
-	m.downlink.Sent(uint16(o.sequence), len(sealed), now)
+	if m.downlink.Sent(uint16(o.sequence), len(sealed), audio, now); !audio || m.downlink.CoversAudio() {
+		m.departure.expected++
+	}
 	if o.sequence++; max(o.sequence-o.loggedSequence, o.sequence-o.announcement.sequence) >= overdueStep {
 		m.room.overdue = true
 	}

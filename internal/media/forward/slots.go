@@ -22,6 +22,9 @@ func newSlots(m *Member, logged []*logpb.Slot) slots {
 		if *s = (slot{member: m, indexes: m.out.sender.Slot(i), rate: audioRate, cap: fullQuality}); i >= index.FirstVideo && i < ss.videoEnd {
 			s.rate = videoRate
 		}
+		if s.rate == audioRate || m.transport.Vp8RtxPayloadType == 0 && m.transport.H264RtxPayloadType == 0 {
+			s.indexes.DisableRTX()
+		}
 		lead := s.rate.between(0, logged[i].Lead)
 		s.skew, s.loggedLead, s.safeLead = lead, lead, lead
 		s.pictures.start(pictureMarkOf(logged[i]))

@@ -30,7 +30,9 @@ type Slot struct {
 	// successor will touch it, so its whole index space is this owner's.
 	unlogged bool
 	// frozen marks an SSRC whose ceilings never rise again.
-	frozen  bool
+	frozen bool
+	// noRTX marks a slot that never sends on its RTX stream, though the log has a block for it.
+	noRTX   bool
 	streams [kinds]Stream
 }
 
@@ -108,6 +110,10 @@ func (s *Slot) Media() *Stream { return &s.streams[kindMedia] }
 // RTX is the slot's stream of retransmissions.
 func (s *Slot) RTX() *Stream { return &s.streams[kindRTX] }
 
+// DisableRTX says that the slot will never send on its RTX stream. Each crash moves that stream's block on and
+// no receiver reports on it, so it would soon seem to be out of the receiver's reach. Call it before Begin.
+func (s *Slot) DisableRTX() { s.noRTX = true }
+
 // Reserve returns the SSRC that the slot will have after Rotate. That is its
 // present one if the epoch's range is used up.
 func (s *Slot) Reserve() uint32 {
@@ -145,7 +151,7 @@ func (s *Slot) restart(ssrc uint32) {
 func (s *Slot) Low() bool {
 	for k := range s.streams {
 		stream := &s.streams[k]
-		if size := stream.blockSize(); size > 0 && stream.next+size/6 > stream.limit() {
+		if size := stream.blockSize(); stream.inUse() && stream.next+size/6 > stream.limit() {
 			return true
 		}
 	}
@@ -306,7 +312,7 @@ func (s *Slot) Presume() {
 // Jumped reports that the stream has jumped, and the receiver has not yet
 // reported a packet from after the jump.
 func (s *Stream) Jumped() bool {
-	return s.blockSize() > 0 && s.next >= s.known+uint64(s.slot.sender.settings.Guard)
+	return s.inUse() && s.next >= s.known+uint64(s.slot.sender.settings.Guard)
 }
 
 // Spent reports that the stream has no new index left.
@@ -332,3 +338,5 @@ func (s *Stream) limit() uint64 {
 func (s *Stream) blockSize() uint64 {
 	return blockSize(s.slot.sender.settings, s.slot.number, s.kind)
 }
+
+func (s *Stream) inUse() bool { return s.blockSize() > 0 && (s.kind != kindRTX || !s.slot.noRTX) }

@@ -281,6 +281,9 @@ export class Call {
         this.speakers?.carrying(observation.slot, observation.track);
         this.viewer.carrying(observation.slot - talkerSlots, observation);
         break;
+      case "unidentified":
+        this.media?.needTrailers();
+        break;
       case "flowing":
         this.media?.flowing();
         this.session?.hurry();

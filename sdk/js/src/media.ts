@@ -38,6 +38,8 @@ export class Media {
   #broken = false;
   #closed = false;
   #orphaned = false;
+  /** Whether video frames need trailers, and whether the application has been told that the worker sends none. */
+  #trailers = { needed: false, missed: false };
   #suspectUntil = 0;
   #heardAt = Number.NEGATIVE_INFINITY;
   #patience: ReturnType<typeof setTimeout> | undefined;
@@ -84,6 +86,20 @@ export class Media {
   flowing(): void {
     this.#reach = { ...this.#reach, judge: new Reach() };
     this.#setLost(false);
+  }
+
+  /** The browser hides where video frames come from, so the worker must say that in the frames themselves. */
+  needTrailers(): void {
+    if (this.#closed) return;
+    if (!this.peer?.transport.frameTrailers) {
+      this.#trailers.needed = true;
+      this.#rebuild();
+    } else if (!this.#trailers.missed && this.peer.secured) {
+      this.#trailers.missed = true;
+      this.listener.error(
+        new LanternError("unsupported", "this browser shows no video until the server is upgraded"),
+      );
+    }
   }
 
   route(route: Route): void {
@@ -218,6 +234,7 @@ export class Media {
     this.#rebuilding = true;
     try {
       const blueprint = await draft(this.first.transport);
+      blueprint.transport.frameTrailers = this.#trailers.needed;
       for (const wait = backOff(); ; ) {
         const { counter, decided } = this.session.request({ case: "reconnect", value: blueprint.transport });
         this.#next = { blueprint, transport: counter };

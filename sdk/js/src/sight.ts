@@ -13,34 +13,26 @@ export class Sight {
   #wasPlaced = false;
   #unplaced = false;
   #unwatch = () => {};
-  #removed = false;
-  readonly #removals = new MutationObserver(() => {
-    this.#removed ||= !this.element.isConnected;
-    this.#watchAncestors();
-  });
-  /** A browser pauses an element that leaves the page, and does not play it when it returns. */
-  readonly #paused = () => {
-    if (this.#removed || !this.element.isConnected) this.element.play().catch(() => {});
-    this.#removed = false;
-  };
   readonly #timer = setInterval(() => this.#follow(true), moveCheckMs);
 
   constructor(
     private readonly element: HTMLVideoElement,
     private readonly changed: (resized: boolean) => void,
   ) {
-    element.addEventListener("pause", this.#paused);
     this.#follow(false);
   }
 
   /** An element that is never put on a page can only be meant for a canvas, so it counts as seen. */
   get seen(): boolean {
+    return this.#unplaced || this.floating || (this.#onScreen && !this.element.ownerDocument.hidden);
+  }
+
+  /** The element is in a picture-in-picture window. */
+  get floating(): boolean {
     const { element } = this;
-    const { hidden } = element.ownerDocument;
     // For an element in a shadow root, the document names the root's host.
     const { pictureInPictureElement } = element.getRootNode() as Partial<DocumentOrShadowRoot>;
-    const floating = (pictureInPictureElement ?? element.ownerDocument.pictureInPictureElement) === element;
-    return this.#unplaced || floating || (this.#onScreen && !hidden);
+    return (pictureInPictureElement ?? element.ownerDocument.pictureInPictureElement) === element;
   }
 
   /** In device pixels. An element with no box has the size of its attributes, or else any. */
@@ -55,21 +47,10 @@ export class Sight {
   close(): void {
     clearInterval(this.#timer);
     this.#unwatch();
-    this.#removals.disconnect();
-    this.element.removeEventListener("pause", this.#paused);
-  }
-
-  /** The element may be back before its `pause` event, which would then seem to be the application's doing. */
-  #watchAncestors(): void {
-    this.#removals.disconnect();
-    for (let node: Node | null = this.element.parentNode; node; node = parentOf(node)) {
-      this.#removals.observe(node, { childList: true });
-    }
   }
 
   #follow(hadTime: boolean): void {
     const { element } = this;
-    this.#watchAncestors();
     this.#wasPlaced ||= element.isConnected;
     if (this.#unplaced !== (hadTime && !this.#wasPlaced)) {
       this.#unplaced = !this.#unplaced;
@@ -95,10 +76,4 @@ export class Sight {
       for (const name of floatingEvents) element.removeEventListener(name, toggled);
     };
   }
-}
-
-function parentOf(node: Node): Node | null {
-  return node.nodeType === node.DOCUMENT_FRAGMENT_NODE
-    ? ((node as ShadowRoot).host ?? null)
-    : node.parentNode;
 }

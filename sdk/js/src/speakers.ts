@@ -1,8 +1,10 @@
 import { LanternError } from "./errors.js";
+import { Playback } from "./playback.js";
 import type { Participant, Track } from "./types.js";
 
 interface Slot {
   readonly element: HTMLAudioElement;
+  readonly playback: Playback;
   meter?: AnalyserNode;
   track: number;
 }
@@ -15,6 +17,8 @@ export class Speakers {
   readonly #volumes = new Map<string, number>();
   /** Made only for an application that asks for levels. */
   #context: AudioContext | undefined;
+  /** The application has been told that a click is needed. */
+  #blocked = false;
 
   constructor(
     private readonly roster: {
@@ -22,9 +26,22 @@ export class Speakers {
       tracks: ReadonlyMap<number, Track>;
     },
     slots: number[],
-    private readonly blocked: () => void,
+    blocked: () => void,
   ) {
-    this.#slots = new Map(slots.map((slot) => [slot, { element: new Audio(), track: 0 }]));
+    // One refusal stands for all, since a click lets every element play.
+    const refused = () => {
+      if (!this.#blocked) blocked();
+      this.#blocked = true;
+    };
+    const newSlot = (): Slot => {
+      const element = new Audio();
+      element.onplaying = () => {
+        this.#blocked = false;
+        this.#context?.resume();
+      };
+      return { element, playback: new Playback(element, { blocked: refused }), track: 0 };
+    };
+    this.#slots = new Map(slots.map((slot) => [slot, newSlot()]));
   }
 
   connect(receivers: readonly RTCRtpReceiver[]): void {
@@ -54,12 +71,8 @@ export class Speakers {
 
   play(): void {
     this.#context?.resume();
-    Promise.all([...this.#slots.values()].map(({ element }) => element.play())).catch(
-      (error: DOMException) => {
-        // Any other error means that the stream was replaced before it began.
-        if (error.name === "NotAllowedError") this.blocked();
-      },
-    );
+    this.#blocked = false;
+    for (const { playback } of this.#slots.values()) playback.play();
   }
 
   async setDevice(deviceId: string): Promise<void> {
@@ -74,7 +87,10 @@ export class Speakers {
   }
 
   close(): void {
-    for (const { element } of this.#slots.values()) element.srcObject = null;
+    for (const { element, playback } of this.#slots.values()) {
+      playback.close();
+      element.srcObject = null;
+    }
     this.#context?.close();
     this.#context = undefined;
   }

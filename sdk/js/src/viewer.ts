@@ -3,6 +3,7 @@ import { LanternError } from "./errors.js";
 import { pickLayer } from "./layers.js";
 import { supports } from "./peer.js";
 import { type Carrying, Picture } from "./picture.js";
+import { Playback } from "./playback.js";
 import { isAudio } from "./roster.js";
 import { talkerSlots } from "./sdp.js";
 import type { Session } from "./session.js";
@@ -20,6 +21,7 @@ export interface AttachOptions {
 interface View extends AttachOptions {
   readonly track: number;
   readonly sight: Sight;
+  readonly playback: Playback;
 }
 
 /** The gate's side of the video slots, which it counts after the talker slots. */
@@ -78,7 +80,14 @@ export class Viewer {
     }
     this.#detach(element);
     const sight = new Sight(element, (resized) => (resized ? this.#updateSoon() : this.#updateNext()));
-    const view = { layer, always, track: track.id, sight };
+    const viewerCanPause = () => sight.floating || (element.controls && element.matches(":hover, :focus"));
+    const view = {
+      layer,
+      always,
+      track: track.id,
+      sight,
+      playback: new Playback(element, { viewerCanPause }),
+    };
     this.#views.set(element, view);
     element.autoplay = element.muted = element.playsInline = true;
     this.#show();
@@ -140,15 +149,18 @@ export class Viewer {
       if (element.srcObject === stream) continue;
       element.srcObject = stream;
       // Browsers hold autoplay back for an element that is not on the page.
-      if (stream) element.play().catch(() => {});
+      if (stream) view.playback.play();
       const blank = () => element.srcObject === stream && element.readyState < element.HAVE_CURRENT_DATA;
       if (stream) setTimeout(() => blank() && this.gate.requestKeyframe(talkerSlots + slot), firstFrameMs);
     }
   };
 
   #detach(element: HTMLVideoElement): void {
-    this.#views.get(element)?.sight.close();
-    if (!this.#views.delete(element)) return;
+    const view = this.#views.get(element);
+    if (!view) return;
+    view.sight.close();
+    view.playback.close();
+    this.#views.delete(element);
     element.srcObject = null;
   }
 }

@@ -5,7 +5,12 @@ import { delimiter, join } from "node:path";
 import { type Browser, launch, type Page } from "puppeteer-core";
 import { bundle } from "../build.js";
 
-export type Engine = "chromium" | "firefox";
+/** The last two are an older Firefox, and a Chromium that refuses an offer which was edited to ask for stereo. */
+export type Engine = "chromium" | "firefox" | "old firefox" | "strict chromium";
+
+/** `make browsers` installs it. */
+export const oldFirefox =
+  process.env.OLD_FIREFOX ?? join(import.meta.dirname, "../../../.tools/firefox-140/bin/firefox");
 
 function onPath(program: string): string {
   const path = (process.env.PATH ?? "")
@@ -17,10 +22,11 @@ function onPath(program: string): string {
 }
 
 function start(engine: Engine): Promise<Browser> {
-  if (engine === "firefox") {
+  if (engine === "firefox" || engine === "old firefox") {
     return launch({
       browser: "firefox",
-      executablePath: process.env.FIREFOX ?? onPath("firefox-esr"),
+      ...(engine === "old firefox" && { defaultViewport: null }),
+      executablePath: engine === "firefox" ? (process.env.FIREFOX ?? onPath("firefox-esr")) : oldFirefox,
       extraPrefsFirefox: {
         "media.autoplay.default": 0,
         "media.navigator.streams.fake": true,
@@ -44,6 +50,7 @@ function start(engine: Engine): Promise<Browser> {
       "--disable-component-update",
       "--disable-features=WebRtcHideLocalIpsWithMdns",
       "--disable-gpu",
+      ...(engine === "strict chromium" ? ["--force-fieldtrials=WebRTC-NoSdpMangleReject/Enabled,68/"] : []),
       ...(process.getuid?.() === 0 ? ["--no-sandbox"] : []),
     ],
   });
@@ -72,7 +79,8 @@ export class Browsers {
     const browser = this.#running.get(engine) ?? start(engine);
     this.#running.set(engine, browser);
     const page = await (await (await browser).createBrowserContext()).newPage();
-    await page.setViewport({ width: 1366, height: 768 });
+    // The driver sets a viewport by a command that Firefox 140 lacks.
+    if (engine !== "old firefox") await page.setViewport({ width: 1366, height: 768 });
     await page.goto(url ?? `http://127.0.0.1:${(this.#server.address() as AddressInfo).port}/`);
     return page;
   }

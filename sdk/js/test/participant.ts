@@ -14,6 +14,13 @@ interface Entrance {
   dev: { token(room: string, name: string, moderate?: boolean): Promise<string> };
 }
 
+export interface JoinOptions extends Partial<ConnectOptions> {
+  link?: Link;
+  host?: boolean;
+  /** Runs in the page before the join. */
+  prepare?(): void;
+}
+
 export const sleep = (ms: number) => new Promise((resolve) => setTimeout(resolve, ms));
 
 export function total<Item>(items: Item[], of: (item: Item) => number): number {
@@ -32,10 +39,11 @@ export class Participant {
     engine: Engine,
     room: string,
     name: string = engine,
-    { link, host, ...options }: Partial<ConnectOptions> & { link?: Link; host?: boolean } = {},
+    { link, host, prepare, ...options }: JoinOptions = {},
   ): Promise<Participant> {
     const page = await browsers.open(engine);
     if (link) await page.exposeFunction("detour", (port: number) => link.to(port));
+    if (prepare) await page.evaluate(prepare);
     const access = { url: cluster.gateways, token: await cluster.dev.token(room, name, host), videoSlots: 3 };
     await page.evaluate((all) => probe.join(all), { ...access, ...options });
     return new Participant(name, page);

@@ -7,6 +7,7 @@ import { TrackFilter } from "./filter.js";
 import { Gate, type Handoff } from "./gate.js";
 import { Mender } from "./mender.js";
 import { Meter } from "./meter.js";
+import { takeTrailer } from "./origin.js";
 import { throughValve } from "./valve.js";
 
 /** What the page sends: see the methods of GateThread. */
@@ -23,6 +24,8 @@ export type Finding =
   /** A slot, counting audio slots too, has begun to carry this track, or was given an `expect` order. */
   | ({ kind: "carrying"; slot: number } & Carrying)
   | { kind: "gap"; gap: Gap }
+  /** A keyframe was dropped, since neither the browser nor a trailer told its epoch. */
+  | { kind: "unidentified" }
   /** Frames have begun to come, after none did. */
   | { kind: "flowing" }
   /** Frames that were coming steadily have stopped. */
@@ -158,11 +161,14 @@ function guard(transformer: Transformer, index: number, video: boolean): void {
 
   function write(frame: Frame): void {
     const { contributingSources: sources, rtpTimestamp = frame.timestamp } = frame.getMetadata();
-    if (!sources) reportError(new Error("this browser does not tell a frame's contributing sources"));
-    const [epoch = 0, track = 0] = sources ?? [];
+    if (!sources && !video)
+      reportError(new Error("this browser does not tell a frame's contributing sources"));
+    const origin = video && !sources?.length ? takeTrailer(frame) : sources;
+    const key = "type" in frame && frame.type === "key";
+    if (!origin && key) scope.postMessage({ kind: "unidentified" });
+    const [epoch = 0, track = 0] = origin ?? [];
     // Track 0 is padding, which moves the receiver's replay window and holds nothing to play.
     if (track === 0) return;
-    const key = "type" in frame && frame.type === "key";
     gate.frame(epoch, performance.now(), (passed) => {
       const whole = passed && (pass(frame, track, rtpTimestamp) || key);
       if (video && mender.asks(whole, key, performance.now())) requestKeyframe(index);
