@@ -12,6 +12,6 @@ node_modules: package-lock.json
 	npm ci
 	touch $@
 
-# Needs Chromium, Firefox and ffmpeg, and takes about two minutes.
+# Needs Chromium, Firefox and ffmpeg, and takes about three minutes. FILES picks some of the test files.
 test: build
-	npx vitest run --reporter=verbose
+	npx vitest run --reporter=verbose $(FILES)

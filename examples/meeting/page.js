@@ -25,13 +25,21 @@ find("enter").onsubmit = async (event) => {
   showPeople(room);
   showVideos(room);
   showControls(room);
+  // Without this the others would wait 30 s for somebody who has closed the tab or gone back.
+  addEventListener("pagehide", () => room.leave());
   await room.connect().catch((error) => say(error.message));
 };
+
+// A page that Forward brings out of the browser's cache has left its call.
+addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
 
 function showState(room) {
   room.on("waitingRoom", () => say("Waiting for the host"));
   room.on("state", say);
-  room.on("closed", (error) => say(error?.message ?? "You have left"));
+  room.on("closed", (error) => {
+    say(error?.message ?? "You have left");
+    find("meeting").hidden = true;
+  });
   room.on("error", (error) => console.error(error));
   room.on("audioBlocked", () => addEventListener("click", () => room.startAudio(), { once: true }));
 }
@@ -62,7 +70,9 @@ function showPeople(room) {
   };
   room.on("roster", draw);
   room.on("quality", draw);
-  setInterval(() => meters.forEach((meter, person) => (meter.value = room.level(person))), 100);
+  setInterval(() => {
+    for (const [person, meter] of meters) meter.value = room.level(person);
+  }, 100);
 }
 
 function showVideos(room) {
@@ -86,6 +96,9 @@ function showControls(room) {
   const mayKeep = (source) =>
     room.state !== "closed" && room.grants.publish && (room.grants.screen || !source.startsWith("screen"));
 
+  // The room lets whoever may share a screen send its sound. Here, only those who may talk are heard.
+  const grantFor = (source) => room.grants[source === "screen_audio" ? "microphone" : source];
+
   const send = async (sources, askBrowser) => {
     const wanted = Object.entries(sources).filter(([, source]) => !captures.has(source));
     for (const [, source] of wanted) captures.set(source, {});
@@ -97,7 +110,7 @@ function showControls(room) {
         capture.track = (await asked).getTracks().find((track) => track.kind === kind);
         if (!capture.track || !mayKeep(source)) return;
         // A disabled track starts muted, which is how the room keeps that of somebody who is silenced.
-        capture.track.enabled = room.grants[source] ?? true;
+        capture.track.enabled = grantFor(source);
         capture.publication = await room.publish(capture.track, { source });
       } finally {
         capture.settled = true;
@@ -130,7 +143,12 @@ function showControls(room) {
       if (over || !mayKeep(source)) track?.stop();
       if (over) captures.delete(source);
     }
-    if (room.state === "closed") return find("controls").replaceChildren();
+    if (room.state === "closed") return;
+    const sound = captures.get("screen_audio");
+    if (sound?.publication && sound.allowed !== room.grants.microphone) {
+      sound.allowed = room.grants.microphone;
+      sound.publication.setMuted(!sound.allowed).catch(console.error);
+    }
     const { publish, screen, moderate } = room.grants;
     const [microphone, camera] = ["microphone", "camera"].map((source) => captures.get(source)?.publication);
     const offered = [

@@ -23,18 +23,18 @@ const adminToken = () => sign(options.credentials, "server", { grants: { admin: 
 adminToken(); // Wrong credentials are best found at the start.
 const api = options.gateway.replace(/^ws/, "http").replace(/\/(v1\/signal)?$/, "");
 
-// A real app has accounts. Here the host is whoever has the link with this key, and
-// anybody else is known by a cookie, so that a role outlasts a reload.
+// A real app has accounts. Here the host is whoever has the link with this key. A person is known by
+// a cookie and the name that she gives, so a role outlasts a reload, and one browser can hold two people.
 const hostKey = randomUUID();
 
-function identify(request, response) {
+function identify(request, response, name) {
   let session = /(?:^|; *)session=([\w-]+)/.exec(request.headers.cookie)?.[1];
   if (!session) {
     session = randomUUID();
     response.setHeader("Set-Cookie", `session=${session}; HttpOnly; SameSite=Strict`);
   }
   // Everybody sees an identity, so it must not give the cookie away.
-  return createHmac("sha256", hostKey).update(session).digest("base64url");
+  return createHmac("sha256", hostKey).update(`${session} ${name}`).digest("base64url");
 }
 
 /** Calls the admin API for the room, and keeps trying while the cluster cannot answer. */
@@ -49,7 +49,27 @@ async function admin(method, path, body) {
 
 const announce = (value) => admin("PUT", "/metadata", { value });
 const notice = "This meeting is being recorded";
+const stoppedNotice = "The recording has stopped";
+const stopping = new AbortController();
 let recording;
+
+/** A server that crashed has left its notice up, and may have left its recorder running. */
+async function endEarlierRecording() {
+  const { roster } = await (await admin("GET", "")).json();
+  if (roster?.metadata !== notice) return;
+  await admin("DELETE", "/participants/recorder");
+  await announce(stoppedNotice);
+}
+const earlierRecordingEnded = endEarlierRecording().catch(console.error);
+
+// The server stays until it has taken its notice down. A second Ctrl-C ends it at once.
+for (const signal of ["SIGINT", "SIGTERM", "SIGHUP"]) {
+  process.once(signal, async () => {
+    stopping.abort();
+    await recording;
+    process.exit();
+  });
+}
 
 /** A recorder that joins just after the end is in the next meeting, which has not been told. */
 async function stopUnlessAnnounced(recorder) {
@@ -64,18 +84,21 @@ async function stopUnlessAnnounced(recorder) {
 
 /** The recorder is hidden, so it is for the app to tell everybody. It stops by itself when the meeting ends. */
 async function record() {
+  await earlierRecordingEnded;
   mkdirSync(options.recordings, { recursive: true });
   const out = join(options.recordings, new Date().toISOString());
   const tokenCommand = [process.execPath, join(import.meta.dirname, "tokens.js"), options.credentials];
   if (!(await announce(notice)).ok) return;
   try {
+    stopping.signal.throwIfAborted();
     const args = ["--gateway", options.gateway, "--out", out, ...tokenCommand];
     const recorder = spawn(join(import.meta.dirname, "build/recorder"), args, { stdio: "inherit" });
+    stopping.signal.onabort = () => recorder.kill();
     stopUnlessAnnounced(recorder).catch(console.error);
     const [status] = await once(recorder, "exit");
     console.log(status === 0 ? `Recorded ${out}` : "The recorder failed");
   } finally {
-    await announce("The recording has stopped");
+    await announce(stoppedNotice);
   }
 }
 
@@ -92,8 +115,9 @@ function serve(request, response) {
     // The audience waits to be let in, and can only watch until the host says otherwise.
     const grants = isHost ? { publish: true, subscribe: true, moderate: true } : { subscribe: true, wait: true };
     // One browser may have both links open.
-    const identity = `${isHost ? "host" : "guest"}-${identify(request, response)}`;
-    const token = sign(options.credentials, identity, { name: searchParams.get("name") ?? "", grants });
+    const name = searchParams.get("name") ?? "";
+    const identity = `${isHost ? "host" : "guest"}-${identify(request, response, name)}`;
+    const token = sign(options.credentials, identity, { name, grants });
     response.end(JSON.stringify({ url: options.gateway, token }));
   } else if (route === "POST /record" && isHost) {
     recording ??= record()

@@ -32,11 +32,12 @@ export async function startApp() {
   });
   const recordings = mkdtempSync(join(tmpdir(), "lantern-recordings-"));
   onTestFinished(() => rmSync(recordings, { recursive: true }));
-  const app = start("node", "server.js", "--gateway", signal, "--credentials", credentials, "--port", "0", "--recordings", recordings);
+  const startServer = () => start("node", "server.js", "--gateway", signal, "--credentials", credentials, "--port", "0", "--recordings", recordings);
+  const app = startServer();
   const [guestLink, hostLink] = [await app(/Guests: (\S+)/), await app(/Host: (\S+)/)];
   const show = (...flags) =>
     execFileSync("build/lantern", ["rooms", "show", "town-hall", "--gateway", gateway, "--credentials", credentials, ...flags], { encoding: "utf8" });
   const admin = (method, path) =>
     fetch(`${gateway}/v1/rooms/${room}${path}`, { method, headers: { Authorization: `Bearer ${sign(credentials, "test", { grants: { admin: true } })}` } });
-  return { admin, panel, gateway, guestLink, hostLink, show, printed: app, pid: app.pid };
+  return { admin, panel, gateway, guestLink, hostLink, show, startServer, printed: app, pid: app.pid };
 }

@@ -33,7 +33,7 @@ test("two presses of Start camera send one microphone, and the end stops all cap
   const { host, bob, tracks, capturing } = await stage();
   await bob.reads("Start camera");
   await bob.page.evaluate(() => {
-    for (const _ of [1, 2]) [...document.querySelectorAll("button")].find((each) => each.innerText === "Start camera")?.click();
+    for (const _ of [1, 2]) [...document.querySelectorAll("button")].find((each) => each.textContent === "Start camera")?.click();
   });
   await bob.press("Share");
   await bob.press("Mute");
@@ -82,6 +82,69 @@ test("both links in one browser are two people", async () => {
   await expect.poll(() => host.text(), { timeout: 5000 }).toContain("Admit Dee");
 });
 
+test("two guests' tabs in one browser are two people", async () => {
+  const app = await startApp();
+  const host = await Visitor.open("chromium", "Hana", app.hostLink, app.gateway);
+  const bob = await Visitor.open("chromium", "Bob", app.guestLink, app.gateway);
+  await host.reads("Admit Bob");
+  const cy = await bob.browser.newPage();
+  await cy.goto(app.guestLink);
+  await cy.type("input", "Cy\n");
+  await host.reads("Admit Cy");
+  await host.press("Admit Bob");
+  await host.reads("Bob: audience");
+  expect(await host.text()).toContain("Admit Cy");
+});
+
+test("somebody who is silenced is not heard through a shared screen", async () => {
+  const { host, bob, tracks } = await stage();
+  await bob.page.evaluate(() => {
+    navigator.mediaDevices.getDisplayMedia = () => navigator.mediaDevices.getUserMedia({ video: true, audio: true });
+  });
+  await bob.press("Share");
+  await expect.poll(tracks).toEqual(["SOURCE_SCREEN", "SOURCE_SCREEN_AUDIO"]);
+  await host.press("Silence Bob");
+  await expect.poll(tracks).toEqual(["SOURCE_SCREEN", "SOURCE_SCREEN_AUDIO muted"]);
+  await host.press("Allow Bob");
+  await expect.poll(tracks).toEqual(["SOURCE_SCREEN", "SOURCE_SCREEN_AUDIO"]);
+});
+
+test("Back leaves the meeting at once, and End leaves no button", async () => {
+  const { app, host, bob } = await stage();
+  await bob.reads("Start camera");
+  await bob.page.goBack();
+  await expect.poll(() => host.text(), { timeout: 10_000 }).not.toContain("Bob");
+
+  await Visitor.open("chromium", "Cy", app.guestLink, app.gateway);
+  await host.press("Admit Cy");
+  await host.reads("Promote Cy");
+  await host.press("End");
+  await host.reads("has ended");
+  expect(await host.page.$$eval("button", (all) => all.filter((each) => each.checkVisibility()).length)).toBe(0);
+});
+
+test("everybody is told when the app's server stops, and its recorder with it", async () => {
+  const app = await startApp();
+  const host = await Visitor.open("chromium", "Hana", app.hostLink, app.gateway);
+  await host.press("Record");
+  await host.reads("being recorded");
+  await expect.poll(() => app.show()).toContain("recorder");
+  process.kill(app.pid, "SIGTERM");
+  await host.reads("The recording has stopped");
+  expect(app.show()).not.toContain("recorder");
+});
+
+test("a server that starts after a crash ends the recording of the last one", async () => {
+  const app = await startApp();
+  const host = await Visitor.open("chromium", "Hana", app.hostLink, app.gateway);
+  await host.press("Record");
+  await expect.poll(() => app.show()).toContain("recorder");
+  process.kill(app.pid, "SIGKILL");
+  app.startServer();
+  await host.reads("The recording has stopped");
+  expect(JSON.parse(app.show("--json")).hidden ?? []).toEqual([]);
+});
+
 test("everybody is told when the recorder dies", async () => {
   const app = await startApp();
   const host = await Visitor.open("chromium", "Hana", app.hostLink, app.gateway);
@@ -109,7 +172,7 @@ test("Mute shows at once, though the room does not answer", async () => {
   const { bob } = await stage();
   await bob.press("Start camera");
   await bob.reads("Mute");
-  await bob.page.evaluate(() => void (WebSocket.prototype.send = () => {}));
+  await bob.page.evaluate(() => void Object.assign(WebSocket.prototype, { send() {} }));
   await bob.press("Mute");
   expect(await bob.text()).toContain("Unmute");
 });

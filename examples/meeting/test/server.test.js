@@ -29,15 +29,16 @@ async function serve(look) {
 }
 
 test("a recording outlasts a 404, and stops in a meeting that was not told of it", async () => {
-  let looks = 0;
-  const { url, hostKey, announced } = await serve((metadata) => (++looks === 1 ? [404] : [200, looks === 2 ? { metadata } : {}]));
+  // The server's first look, at its start, is for the notice of an earlier recording.
+  let looks = -1;
+  const { url, hostKey, announced } = await serve((metadata) => (++looks <= 1 ? [404] : [200, looks === 2 ? { metadata } : {}]));
   await fetch(`${url}record`, { method: "POST", headers: { Authorization: hostKey } });
   await expect.poll(() => announced.at(-1)).toBe("The recording has stopped");
   expect(looks).toBe(3);
 });
 
 test("a visitor is known by her own cookie, and not by another app's", async () => {
-  const { url } = await serve();
+  const { url } = await serve(() => [404]);
   const visit = async (cookie) => {
     const response = await fetch(`${url}token`, { method: "POST", headers: { cookie } });
     return [jwt.decode((await response.json()).token).sub, response.headers.get("set-cookie")?.split(";")[0]];

@@ -64,7 +64,8 @@ export class Visitor {
       await visitor.browser.close();
       visitor.link.close();
     });
-    const page = (visitor.page = await visitor.browser.newPage());
+    const page = await visitor.browser.newPage();
+    visitor.page = page;
     await page.exposeFunction("uncaught", (error) => void expect.soft(error, `${name}'s page`).toBeUndefined());
     await page.setViewport({ width: 1400, height: 900 });
     await page.exposeFunction("detour", (port) => visitor.link.to(port));
@@ -82,11 +83,12 @@ export class Visitor {
 
   /** Finds and clicks in one step, since the page draws its buttons anew at each change. */
   press(label) {
-    const click = (label) => [...document.querySelectorAll("button")].some((b) => b.innerText === label && !b.click());
+    const click = (label) => [...document.querySelectorAll("button")].some((b) => b.textContent === label && !b.click());
     return expect.poll(() => this.page.evaluate(click, label), { message: `${this.name} presses ${label}` }).toBe(true);
   }
 
   text() {
+    // biome-ignore lint/performance/useDomNodeTextContent: what is hidden must be left out.
     return this.page.evaluate(() => document.body.innerText);
   }
 
