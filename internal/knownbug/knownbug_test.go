@@ -14,12 +14,14 @@ const outcome = "TEST_MARKED_OUTCOME"
 func TestOnlyTheExpectedFailurePasses(t *testing.T) {
 	if failure, isSubject := os.LookupEnv(outcome); isSubject {
 		knownbug.Expect(t, "the sky fell")
-		if failure != "" {
+		if failure == "skip" {
+			t.Skip()
+		} else if failure != "" {
 			t.Fatal(failure)
 		}
 		return
 	}
-	for failure, want := range map[string]string{"the sky fell": "--- SKIP", "": "remove its mark", "no cluster": "failed without"} {
+	for failure, want := range map[string]string{"the sky fell": "--- SKIP", "skip": "--- SKIP", "": "remove its mark", "no cluster": "failed without"} {
 		subject := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run", t.Name())
 		subject.Env = append(os.Environ(), outcome+"="+failure, "TEST_KNOWN_BUGS=")
 		output, err := subject.CombinedOutput()
