@@ -13,34 +13,52 @@ JOBS ?= $(shell echo $$(( ($$(nproc 2>/dev/null || sysctl -n hw.ncpu) + 7) / 8 )
 # How many seeds each seeded test plays in `make test`: 200 on 32 cores.
 TEST_SEEDS ?= $(shell echo $$(( 50 * $(JOBS) )))
 
-# The packages whose tests start clusters of real processes.
-CLUSTER_TESTS = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/ .*clustertest/ {print $$1}')
+# These packages start no goroutine and take the time as an argument, so their tests need neither the race detector nor an idle machine.
+PURE   := $(addprefix ./internal/,placement room roomlog store/lead gateway/directory media/forward)
+SEEDED := ./internal/media ./internal/media/bwe
 
-.PHONY: audit build programs old-releases check-mutants test test-libsrtp test-model test-seeds test-mutants fuzz lint lint-sdk check-generated cross compile-tests test-unit test-portable test-cluster test-faults test-sdk test-browser test-example bench bench-recovery bench-overload bench-soak bench-browsers bench-cost bench-features generate release clean
+# Every other package's tests may watch the clock. The slowest are named first, so that they start first.
+TIMED = $(addprefix ./internal/,store store/member gateway e2e) \
+        $(filter-out $(PURE) $(SEEDED),$(patsubst $(shell go list -m)/%,./%,$(shell go list ./...)))
+
+.PHONY: audit build programs node-modules old-releases check-mutants test test-quick test-untimed test-pure test-worker-seeds test-media-seeds test-libsrtp test-model test-seeds test-mutants fuzz lint lint-sdk check-generated cross compile-tests test-timed test-portable test-faults test-sdk test-browser build-example test-example test-example-meeting bench bench-recovery bench-overload bench-soak bench-browsers bench-cost bench-features generate release clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -buildvcs=auto -o bin/lantern ./cmd/lantern
 
-# Whatever installs, compiles or lints comes first, so that it cannot disturb what watches the clock.
-# What that wrote is flushed too, or the store's own syncs would wait behind it.
+# All that watches no clock runs first, side by side, so that it cannot disturb the rest.
+# What it wrote is then flushed, or the store's own syncs would wait behind it.
 test:
-	$(MAKE) -j $(JOBS) programs lint lint-sdk check-generated check-mutants cross compile-tests old-releases
+	$(MAKE) -j $$((2 * $(JOBS))) --output-sync=target test-untimed
 	sync
-	$(MAKE) -j 1 test-libsrtp test-model test-unit test-portable test-sdk test-cluster test-faults test-browser
+	$(MAKE) -j 1 test-timed test-portable test-sdk test-faults test-browser test-example
+
+test-untimed: test-model test-media-seeds test-worker-seeds test-pure compile-tests lint lint-sdk \
+              check-generated check-mutants cross old-releases build-example test-libsrtp
+
+# For use while editing: the rules of rooms, the store and media, and the seeded simulation of a whole cluster.
+test-quick:
+	go vet ./...
+	go test $(PURE) $(SEEDED) ./internal/worker ./client
 
 # The programs that tests run beside lantern, and their Debian packages.
 PROGRAMS := nginx haproxy turnserver nft ip promtool ffmpeg spin
 programs:
 	@for program in $(PROGRAMS); do PATH=$$PATH:/usr/sbin command -v $$program >/dev/null || missing=1; done; \
-	  [ -z "$$missing" ] || { apt-get update && \
-	  apt-get install --yes --no-install-recommends nginx-light haproxy coturn nftables iproute2 prometheus ffmpeg spin; }
+	  echo '#include <srtp2/srtp.h>' | cc -E - >/dev/null 2>&1 || missing=1; \
+	  [ -z "$$missing" ] || { apt-get update && apt-get install --yes --no-install-recommends \
+	  nginx-light haproxy coturn nftables iproute2 prometheus ffmpeg spin gcc libc6-dev libsrtp2-dev; }
+
+node-modules:
+	$(MAKE) -C sdk/js node_modules
 
 lint: $(GOLANGCI_LINT)
 	go vet -tags faults,libsrtp,mutants ./...
 	$(GOLANGCI_LINT) run --allow-parallel-runners
 
-lint-sdk:
+lint-sdk: node-modules
 	$(MAKE) -C sdk/js lint
+	cd examples/meeting && ../../sdk/js/node_modules/.bin/biome lint --error-on-warnings *.js test
 
 check-generated: $(BUF)
 	@rm -rf .tools/generated
@@ -54,7 +72,7 @@ cross:
 	CGO_ENABLED=0 GOOS=darwin GOARCH=arm64 go build ./...
 
 compile-tests:
-	go test -race -exec true ./... >/dev/null
+	go test -race -exec true $(TIMED) >/dev/null
 	go tool -n lantern >/dev/null
 	go build -race -o /dev/null ./cmd/lantern
 
@@ -63,21 +81,26 @@ old-releases:
 	.ci/build-release 9036f28
 	.ci/build-release 024a566
 
-test-unit:
-	go test -race -p $(JOBS) -timeout 20m $(filter-out $(CLUSTER_TESTS),$(shell go list ./...))
+test-pure:
+	go test $(PURE)
+
+test-worker-seeds:
 	go test ./internal/worker -seeds $(TEST_SEEDS)
-	GOGC=800 go test -timeout 20m ./internal/media ./internal/media/bwe -seeds $(TEST_SEEDS)
+
+test-media-seeds:
+	GOGC=800 go test -timeout 20m $(SEEDED) -seeds $(TEST_SEEDS)
+
+test-timed:
+	go test -race -p $(JOBS) -count 1 -timeout 20m $(TIMED)
 
 test-portable:
 	go test -race -tags portable ./internal/udp
 
-test-libsrtp:
-	@echo '#include <srtp2/srtp.h>' | cc -E - >/dev/null 2>&1 || \
-	  { apt-get update && apt-get install --yes --no-install-recommends gcc libc6-dev libsrtp2-dev; }
+test-libsrtp: programs
 	go test -tags libsrtp -run Libsrtp ./internal/media/index
 
-# Spin checks the store's models, and that each fails without any one of its rules. It needs cc, which test-libsrtp installs.
-test-model:
+# Spin checks the store's models, and that each fails without any one of its rules.
+test-model: programs
 	go test -count 1 -run TestModel ./internal/store/member -member.model '-DSTOPS=2 -DTERMS=3 -DCOMMITS=5 -DHISTORIES=3'
 
 # These three take minutes each, and are not part of `make test`.
@@ -91,9 +114,6 @@ fuzz:
 	@set -e; git grep -o '^func Fuzz[A-Za-z0-9]*' -- '*_test.go' | while IFS=' :' read -r file _ name; do \
 		go test -run '^$$' -fuzz "^$$name$$" -fuzztime $(FUZZTIME) -fuzzminimizetime 1s ./$$(dirname $$file); \
 	done
-
-test-cluster:
-	go test -race -p $(JOBS) -count 1 -timeout 20m $(CLUSTER_TESTS)
 
 # Without the race detector, whose slowness would itself break the promises.
 test-faults:
@@ -112,9 +132,15 @@ test-sdk:
 test-browser:
 	$(MAKE) -C sdk/js test-browser
 
-# The example app, in two browsers. It takes two minutes, and is not part of `make test`.
+build-example: node-modules
+	$(MAKE) -C examples/meeting build
+
 test-example:
-	$(MAKE) -C examples/meeting test
+	$(MAKE) -C examples/meeting test FILES='test/buttons test/server'
+
+# A whole meeting of the example app, in two browsers. It takes two minutes, and is not part of `make test`.
+test-example-meeting:
+	$(MAKE) -C examples/meeting test FILES=test/meeting
 
 # The benchmarks want 24 cores that do nothing else. The reports go to dist/bench/.
 play = mkdir -p dist/bench; status=0; for scenario in $(1); do \
