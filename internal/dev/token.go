@@ -26,7 +26,7 @@ var guestGrants = token.Grants{Publish: true, Subscribe: true}
 type tokenRequest struct {
 	Room string `json:"room"`
 	Name string `json:"name"`
-	// Moderate is for whoever opens the page without an invitation. A meeting that has a policy gets no more hosts that way.
+	// Moderate is for whoever opens the page without an invitation. A meeting that keeps anybody out gets no more hosts that way.
 	Moderate bool `json:"moderate"`
 	// Previous is the last token that this tab had for the room, if any.
 	Previous string `json:"previous"`
@@ -48,12 +48,12 @@ func (p *panel) token(r tokenRequest) (any, error) {
 	return map[string]string{"token": signed}, err
 }
 
-// openToAll reports whether a room is known to have no policy, from which a moderator would be exempt.
+// openToAll reports whether a room is known to have no policy and no removal. A new moderator could get past either.
 func (p *panel) openToAll(name string) bool {
 	return slices.ContainsFunc(p.cluster.Processes(cluster.Gateway), func(gateway *cluster.Process) bool {
 		found, err := p.readRoom(gateway, name)
 		policy := found.GetRoster().GetPolicy()
-		return err == nil && !policy.GetLocked() && !policy.GetWaitingRoom() && policy.GetMaxParticipants() == 0
+		return err == nil && !policy.GetLocked() && !policy.GetWaitingRoom() && policy.GetMaxParticipants() == 0 && len(found.GetRemoved()) == 0
 	})
 }
 

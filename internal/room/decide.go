@@ -60,7 +60,7 @@ func (s *State) Admit(secret []byte, admission *clusterpb.Admission, now time.Du
 		return nil, refuse(signalpb.Error_CODE_INVALID, "%v", err)
 	}
 	if s.barred(who.Identity, admission.IssuedUs, now) {
-		return nil, refuse(signalpb.Error_CODE_FORBIDDEN, "%q was removed from the room, and the token was not issued after that", who.Identity)
+		return nil, refuse(signalpb.Error_CODE_FORBIDDEN, "you were removed from the room, and the token was not issued after that")
 	}
 	// A gateway that was paused or cut off passes on joins that others have long since served.
 	if s.Spent(secret) {

@@ -80,6 +80,7 @@ export class Controls {
           : "A host has taken you off the stage.",
       );
     if (was === false && is) control.trouble = "";
+    if (source === "microphone" && was !== is) this.#switches.get("screen")?.followMicrophoneGrant();
   }
 
   readonly #draw = (): void => {

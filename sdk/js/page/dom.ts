@@ -1,3 +1,5 @@
+import { LanternError } from "../src/index.js";
+
 /** Finds an element that index.html is known to have. */
 export function find<Kind extends Element = HTMLElement>(
   selector: string,
@@ -54,6 +56,14 @@ export function guardRows(): void {
   addEventListener("click", guard, { capture: true });
 }
 
+/** The room words its refusals for programmers, with ids and the names of grants. These are for visitors. */
+export function describeRefusal(error: unknown): string {
+  const code = error instanceof LanternError && error.code;
+  if (code === "not_found") return "That person is no longer here.";
+  if (code === "forbidden") return "A host has to allow this.";
+  return describe(error);
+}
+
 export function describe(error: unknown): string {
   const text = error instanceof Error ? error.message : String(error);
   return text.charAt(0).toUpperCase() + text.slice(1);
@@ -64,7 +74,7 @@ let fading: ReturnType<typeof setTimeout> | undefined;
 /** Shows a message, or an error, for a few seconds. */
 export function toast(message: unknown): void {
   const element = find("#toast");
-  element.textContent = describe(message);
+  element.textContent = describeRefusal(message);
   element.hidden = false;
   clearTimeout(fading);
   fading = setTimeout(() => element.toggleAttribute("hidden", true), 6000);

@@ -21,11 +21,14 @@ export function keepDoor(room: Room): void {
       event.preventDefault();
       room.setPolicy({ [rule]: !room.policy[rule] }).catch(toast);
     };
+  const refuseCap = (why: unknown) => {
+    toast(why);
+    drawCap();
+  };
   cap.onchange = () =>
-    room.setPolicy({ maxParticipants: cap.valueAsNumber || 0 }).catch((error) => {
-      toast(error);
-      drawCap();
-    });
+    cap.validity.valid
+      ? room.setPolicy({ maxParticipants: cap.valueAsNumber || 0 }).catch(refuseCap)
+      : refuseCap(`The limit must be a whole number from ${cap.min} to ${cap.max}.`);
   room.on("roster", drawPolicy);
 
   const knock = (guest: Guest): Part => {

@@ -9,12 +9,12 @@ import { keepDoor } from "./door.js";
 import { Lobby } from "./lobby.js";
 import { Panel } from "./panel.js";
 import { listPeople } from "./people.js";
-import { Seats } from "./seat.js";
+import { tokenSource } from "./seat.js";
 import { mostTiles, Stage } from "./stage.js";
 
 const field = (id: string) => find<HTMLInputElement>(`#${id}`);
 const here = new URL(".", location.href).href;
-// Under `lantern dev`, whoever comes without an invitation is a host, unless the meeting has a policy.
+// Under `lantern dev`, whoever comes without an invitation is a host, unless the meeting keeps anybody out.
 const invited = new URLSearchParams(location.search).has("invited");
 
 // What the fragment brings outlasts a reload, but stays out of the history and of shared screens.
@@ -28,7 +28,6 @@ addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
 guardRows();
 
 const dev = new Dev(location.origin);
-const seats = new Seats(dev);
 const gateways = (await dev.config().catch(() => undefined))?.gateways;
 const lobby = new Lobby();
 
@@ -65,7 +64,7 @@ function access(): ConnectOptions {
   const [room, name] = [field("room").value.trim().toLowerCase() || "demo", field("name").value.trim()];
   sessionStorage.setItem("name", name);
   history.replaceState(null, "", `?${new URLSearchParams({ room })}${invited ? "&invited" : ""}`);
-  return { url: gateways, token: () => seats.token(room, name || "Guest", !invited) };
+  return { url: gateways, token: tokenSource(dev, room, name || "Guest", !invited) };
 }
 
 async function meet(): Promise<void> {
@@ -82,19 +81,22 @@ async function meet(): Promise<void> {
   keepDoor(room);
   room.on("waitingRoom", () => {
     find("#enter").textContent = "Waiting for a host to let you in…";
+    find("#cancel").hidden = false;
   });
   room.on("error", toast);
   room.on("audioBlocked", () => {
     toast("Tap anywhere to hear the meeting.");
     addEventListener("click", () => room.startAudio(), { once: true });
   });
-  find("#leave").onclick = () => room.leave();
+  find("#leave").onclick = find("#cancel").onclick = () => room.leave();
   find("#invite").onclick = invite;
   addEventListener("pagehide", () => room.leave());
-
-  await room.connect();
-  lobby.close();
   room.on("closed", backToLobby);
+
+  // A join that fails, or is cancelled, also closes the room.
+  await room.connect().catch(() => {});
+  if (room.state === "closed") return;
+  lobby.close();
   drawState();
   find("#title").textContent = room.name ?? "";
   document.title = `${room.name} · Lantern`;
@@ -125,6 +127,7 @@ async function backToLobby(reason?: unknown): Promise<void> {
   );
   if (response?.ok) return location.reload();
   [find("#meeting").hidden, find("#banners").hidden, find("#lobby").hidden] = [true, true, false];
+  find("#cancel").hidden = true;
   find("#notice").textContent = "The server cannot be reached.";
   Object.assign(find("#enter"), { disabled: false, textContent: "Try again" }).focus();
   find("#join").onsubmit = (event) => {

@@ -1,7 +1,7 @@
 import { type Gap, Room } from "../src/index.js";
 import { sleep } from "../src/timing.js";
 import { type Dev, type DevState, type Fault, unrelatedMs } from "./dev.js";
-import { find, toast } from "./dom.js";
+import { find, instantiate, toast } from "./dom.js";
 import { testPicture, testTone } from "./testcard.js";
 
 const guestNames = ["Amber", "Birch", "Cedar", "Dune", "Elm", "Fern", "Glen", "Heath"];
@@ -13,7 +13,7 @@ const loopbackHint =
 /** Panel breaks the room's worker under `lantern dev`, and shows what that cost this browser. */
 export class Panel {
   readonly #buttons = [...document.querySelectorAll<HTMLButtonElement>("[data-fault]")];
-  readonly #rows = new Map<bigint, HTMLTableRowElement>();
+  readonly #rows = new Map<bigint, HTMLElement>();
   readonly #guests: Room[] = [];
   #worker = "";
   /** The start of `lantern dev` that this page joined, whose workers alone it may break. */
@@ -49,14 +49,13 @@ export class Panel {
     room.on("gap", (gap) => this.#drawGap(gap));
     room.on("handoff", ({ worker, epoch }, seamless) => {
       if (this.#rejoining) return;
-      const row = find<HTMLTableSectionElement>("#gaps").insertRow(0);
-      const [before, label] = [this.#worker, row.insertCell()];
-      for (const text of ["–", "–"]) row.insertCell().textContent = text;
+      const [before, label] = [this.#worker, find("td", this.#row(epoch))];
       this.#look().then((state) => {
         label.textContent = `${state?.faults[before] ?? (seamless ? "move" : "failure")} ${before} → ${worker}`;
       });
-      this.#rows.set(epoch, row);
-      find<HTMLTableSectionElement>("#gaps").rows[mostRows]?.remove();
+      const table = find<HTMLTableSectionElement>("#gaps");
+      table.prepend(this.#row(epoch));
+      table.rows[mostRows]?.remove();
       find("#results").hidden = false;
       this.#drawOwner();
     });
@@ -89,9 +88,16 @@ export class Panel {
     find("#epoch").textContent = String(BigInt.asUintN(32, epoch));
   }
 
+  /** In a drain, the gap can be measured before the handoff is announced. The row is shown with the latter. */
+  #row(epoch: bigint): HTMLElement {
+    const row = this.#rows.get(epoch) ?? instantiate("#handoff");
+    this.#rows.set(epoch, row);
+    return row;
+  }
+
   #drawGap({ epoch, audioMs, videoMs }: Gap): void {
     for (const [index, ms] of [audioMs, videoMs].entries()) {
-      const cell = this.#rows.get(epoch)?.cells[index + 1];
+      const cell = this.#row(epoch).children[index + 1];
       if (cell && ms !== undefined) cell.textContent = `${ms} ms`;
     }
   }

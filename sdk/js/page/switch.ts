@@ -1,10 +1,11 @@
 import type { Publication, Room, Source } from "../src/index.js";
-import { describe, toast } from "./dom.js";
+import { describeRefusal, toast } from "./dom.js";
 
 interface Run {
   track?: MediaStreamTrack;
   /** A screen's sound. */
   sound?: MediaStreamTrack;
+  soundPublication?: Publication;
   publication?: Publication;
 }
 
@@ -67,6 +68,11 @@ export class Switch {
     if (publication?.stopped || (publication?.muted && this.source === "screen")) this.stop();
   }
 
+  /** The room lets whoever may share a screen send its sound. Here, only those who may talk are heard. */
+  followMicrophoneGrant(): void {
+    this.#run?.soundPublication?.setMuted(!this.room.grants?.microphone).catch(toast);
+  }
+
   #ended(): void {
     if (this.source !== "screen") this.trouble = `The ${this.source} was disconnected.`;
     this.stop();
@@ -82,15 +88,22 @@ export class Switch {
       run.track.addEventListener("ended", () => this.#run === run && this.#ended());
       this.changed();
       run.publication = await this.room.publish(run.track, { source: this.source });
-      if (run.sound && this.#run === run)
-        this.room.publish(run.sound, { source: "screen_audio" }).catch(toast);
+      if (run.sound && this.#run === run) this.#sendSound(run, run.sound).catch(toast);
     } catch (error) {
       if (this.#run !== run) return;
       this.#run = undefined;
       if (this.source !== "screen" || !declined(error))
-        this.trouble = `No ${this.source}: ${describe(error)}.`;
+        this.trouble = `No ${this.source}: ${describeRefusal(error).replace(/\.?$/, ".")}`;
     } finally {
       if (this.#run !== run) for (const track of tracksOf(run)) track.stop();
     }
+  }
+
+  async #sendSound(run: Run, sound: MediaStreamTrack): Promise<void> {
+    // A disabled track starts muted.
+    const mayTalk = !!this.room.grants?.microphone;
+    sound.enabled = mayTalk;
+    run.soundPublication = await this.room.publish(sound, { source: "screen_audio" });
+    if (mayTalk !== this.room.grants?.microphone) this.followMicrophoneGrant();
   }
 }

@@ -3,48 +3,14 @@ import type { Page } from "puppeteer-core";
 import { expect, onTestFinished, test } from "vitest";
 import { Error_Code } from "../src/gen/signalpb/room_pb.js";
 import { Waiting_Reason } from "../src/gen/signalpb/signal_pb.js";
-import { fakeDevices, inject, noteSocket, pressed, texts } from "./pages.js";
+import { inject, noteSocket, pressed, texts } from "./pages.js";
 import { Participant } from "./participant.js";
 import { useRig } from "./rig.js";
+import { connected, names, visitors, waitingText } from "./visitors.js";
 
 const rig = useRig();
 
-const waitingText = "Waiting for a host to let you in…";
-
-async function open(query: string, name: string): Promise<Page> {
-  const page = await rig.browsers.open("chromium", "about:blank");
-  onTestFinished(() => page.browserContext().close());
-  await page.evaluateOnNewDocument(fakeDevices);
-  await page.evaluateOnNewDocument(noteSocket);
-  await page.goto(`${rig.cluster.origin}/?${query}`);
-  await page.locator("#name").fill(name);
-  return page;
-}
-
-async function enter(query: string, name: string): Promise<Page> {
-  const page = await open(query, name);
-  await page.click("#enter");
-  return page;
-}
-
-const connected = (page: Page) => expect.poll(() => texts(page, "#state")).toEqual(["connected"]);
-const names = async (page: Page) => (await texts(page, "#people bdi")).map((text) => text?.split(" ")[0]);
-
-async function host(room: string, rule?: string): Promise<Page> {
-  const page = await enter(`room=${room}`, "Ada");
-  await connected(page);
-  await page.click("#count");
-  await expect.poll(() => texts(page, "#people bdi")).toEqual(["Ada (host)"]);
-  if (rule) await switchOn(page, rule);
-  return page;
-}
-
-/** It also mutes the host, and waits for that to come back. */
-async function switchOn(page: Page, rule: string): Promise<void> {
-  await page.locator(`[data-rule="${rule}"]`).click();
-  await page.click("#microphone");
-  await expect.poll(() => texts(page, "#people bdi")).toContain("Ada (host, muted)");
-}
+const { open, enter, host } = visitors(rig);
 
 async function joinAgain(page: Page): Promise<void> {
   await page.reload();
@@ -147,7 +113,7 @@ test("a refusal by the system is said, and one for want of a grant goes when tha
   await bob.evaluate("pick()");
   await expect
     .poll(() => texts(bob, "#screen-trouble:not([hidden])"))
-    .toEqual([expect.stringContaining("grant")]);
+    .toEqual(["No screen: A host has to allow this."]);
   await ada.locator('li + li [data-control="publish"]:not(:checked)').click();
   await expect.poll(() => texts(bob, "#screen-trouble:not([hidden])")).toEqual([]);
 });
