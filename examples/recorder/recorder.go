@@ -38,6 +38,8 @@ type recorder struct {
 	made   int
 	// video and audio have the track that each slot was last pointed at, or 0.
 	video, audio [slots]uint32
+	// leftOut names the tracks that the log last said have no slot.
+	leftOut []string
 }
 
 // record returns when the meeting or ctx has ended, and the files are complete. cfg says only how to join.
@@ -117,39 +119,39 @@ func (r *recorder) event(e *signalpb.Event) {
 func (r *recorder) follow() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	tracks := r.client.Roster().Tracks
+	roster := r.client.Roster()
+	tracks := roster.Tracks
 	r.check(r.closeFiles(tracks))
 	audio := func(t *signalpb.Track) bool { return t.Codec == signalpb.Codec_CODEC_OPUS }
 	for slot, track := range assign(&r.video, slices.DeleteFunc(slices.Clone(tracks), audio)) {
 		go r.watch(r.client.Subscribe(slot, track, topLayer), &r.video[slot], track)
 	}
-	for slot, track := range assign(&r.audio, slices.DeleteFunc(tracks, func(t *signalpb.Track) bool { return !audio(t) })) {
+	for slot, track := range assign(&r.audio, slices.DeleteFunc(slices.Clone(tracks), func(t *signalpb.Track) bool { return !audio(t) })) {
 		go r.watch(r.client.SubscribeAudio(slot, track), &r.audio[slot], track)
 	}
+	r.reportLeftOut(roster)
 }
 
-// assign gives each track a slot, and returns the changes. When there are too few, muted tracks give way.
-func assign(held *[slots]uint32, tracks []*signalpb.Track) (changes map[int]uint32) {
-	muted := map[uint32]bool{}
-	for _, track := range tracks {
-		muted[track.Id] = track.Muted
+// reportLeftOut logs what is not being recorded for lack of slots, whenever that changes.
+func (r *recorder) reportLeftOut(roster *signalpb.Roster) {
+	var names []string
+	for _, track := range leftOut(roster.Tracks, slices.Concat(r.video[:], r.audio[:])) {
+		names = append(names, nameOf(track, roster))
 	}
-	changes = map[int]uint32{}
-	for _, track := range tracks {
-		if slices.Contains(held[:], track.Id) {
-			continue
-		}
-		slot := slices.IndexFunc(held[:], func(id uint32) bool { _, exists := muted[id]; return !exists })
-		if slot < 0 && !track.Muted {
-			slot = slices.IndexFunc(held[:], func(id uint32) bool { return muted[id] })
-		}
-		if slot >= 0 {
-			held[slot], changes[slot] = track.Id, track.Id
-		} else if !track.Muted {
-			log.Printf("track %d waits for a slot: over %d of its kind are live", track.Id, slots)
-		}
+	switch {
+	case slices.Equal(names, r.leftOut):
+	case len(names) == 0:
+		log.Print("every unmuted track is being recorded again")
+	default:
+		log.Printf("not being recorded, since over %d tracks of their kind are unmuted: %s", slots, strings.Join(names, ", "))
 	}
-	return changes
+	r.leftOut = names
+}
+
+// nameOf returns a track's owner and source, in a form that suits a file's name.
+func nameOf(track *signalpb.Track, roster *signalpb.Roster) string {
+	who := roster.Participants[slices.IndexFunc(roster.Participants, func(p *signalpb.Participant) bool { return p.Id == track.Participant })]
+	return fmt.Sprintf("%.100s-%s", url.QueryEscape(who.Identity), strings.ToLower(strings.TrimPrefix(track.Source.String(), "SOURCE_")))
 }
 
 // watch tries a subscription again if it is refused, as during an outage of the store.
@@ -193,10 +195,8 @@ func (r *recorder) open(first *client.Frame) (err error) {
 		return nil
 	}
 	track := roster.Tracks[i]
-	who := roster.Participants[slices.IndexFunc(roster.Participants, func(p *signalpb.Participant) bool { return p.Id == track.Participant })]
 	r.made++
-	source := strings.ToLower(strings.TrimPrefix(track.Source.String(), "SOURCE_"))
-	name := fmt.Sprintf("%03d-%.100s-%s.mkv", r.made, url.QueryEscape(who.Identity), source)
+	name := fmt.Sprintf("%03d-%s.mkv", r.made, nameOf(track, roster))
 	file, err := createTrackFile(filepath.Join(r.dir, name), track, first, r.origin)
 	if err == nil {
 		r.files[track.Id] = file

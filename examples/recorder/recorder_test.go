@@ -165,6 +165,22 @@ func TestLiveTracksTakeTheSlotsOfMutedOnes(t *testing.T) {
 	}
 }
 
+func TestAScreenTakesTheSlotOfTheLastCamera(t *testing.T) {
+	var held [slots]uint32
+	var tracks []*signalpb.Track
+	for id := range uint32(slots) {
+		tracks = append(tracks, &signalpb.Track{Id: id + 1, Source: signalpb.Source_SOURCE_CAMERA})
+	}
+	assign(&held, tracks)
+	const screen = slots + 1
+	if changes := assign(&held, append(tracks, &signalpb.Track{Id: screen, Source: signalpb.Source_SOURCE_SCREEN})); len(changes) != 1 || changes[slots-1] != screen {
+		t.Errorf("the screen changed the slots %v", changes)
+	}
+	if changes := assign(&held, tracks); len(changes) != 1 || changes[slots-1] != slots {
+		t.Errorf("its end changed the slots %v", changes)
+	}
+}
+
 func TestAShortParameterSetDoesNotStopTheRecorder(t *testing.T) {
 	if got := decoderConfiguration([]byte{0, 0, 0, 1, 0x67, 0, 0, 0, 1, 0, 0, 0, 1, 0x68}); !bytes.HasSuffix(got, []byte{0, 1, 0x67, 1, 0, 1, 0x68}) {
 		t.Errorf("got %x", got)

@@ -71,7 +71,9 @@ export class Call {
       (error) => this.close(error),
     );
     this.publisher = new Publisher(talkerSlots + videoSlots + audioSlots, this.#warn);
-    this.viewer = new Viewer(videoSlots, this.roster.tracks, this.#gate, this.#warn);
+    this.viewer = new Viewer(videoSlots, this.roster.tracks, this.#gate, this.#warn, (tracks) =>
+      this.presence.setPaused("slots", tracks),
+    );
     this.#audioSubscriptions = new Subscriptions(videoSlots, this.roster.tracks, this.#warn);
     this.hearing = new Hearing(this.roster, talkers, this.#audioSubscriptions);
     this.presence = new Presence(emit);
@@ -221,7 +223,7 @@ export class Call {
       this.hearing.talking(value.tracks);
       this.#gate.hushed(!value.tracks.length);
       this.emit("talkers", this.#speakersOf(value.tracks));
-    } else if (kind === "paused") this.presence.setPaused(value.tracks);
+    } else if (kind === "paused") this.presence.setPaused("bandwidth", value.tracks);
     else if (kind === "guests") this.presence.setGuests(value.guests);
     else if (kind === "qualities") this.presence.setQualities(value.participants);
     else if (kind === "demand") this.publisher.demand(value);
@@ -257,7 +259,7 @@ export class Call {
     }
     const { kind } = event;
     if (kind.case === "granted" && kind.value.participant === self) this.#setGrants(kind.value.grants);
-    if (notices.some(([name]) => name === "unpublished")) this.viewer.update();
+    if (notices.some(([name]) => name === "unpublished" || name === "muted")) this.viewer.update();
     if (notices.some(([name]) => ["published", "unpublished", "muted"].includes(name))) this.hearing.update();
     this.#announce(notices);
     if (kind.case === "left" && kind.value.participant === self) this.close(gone(reasonOf(kind.value)));

@@ -1,5 +1,5 @@
 import { expect, test } from "vitest";
-import { pickLayer, planLayers } from "./layers.js";
+import { drawnSize, pickLayer, planLayers } from "./layers.js";
 
 const widths = (width: number, height: number) => planLayers("camera", { width, height }).map((l) => l.width);
 
@@ -19,4 +19,13 @@ test.each([
   [4000, 2000, 2],
 ])("a box of %i by %i takes layer %i", (width, height, layer) => {
   expect(pickLayer(planLayers("camera", { width: 1280, height: 720 }), { width, height })).toBe(layer);
+});
+
+test.each([
+  ["contain", 1280, 720, { width: 320, height: 180 }],
+  ["cover", 1280, 720, { width: 1280, height: 720 }],
+  ["contain", 720, 1280, { width: 568, height: 320 }],
+])("with %s, a picture of %i by %i in a tall box is drawn at %j", (fit, width, height, want) => {
+  const drawn = drawnSize({ width, height }, { width: 320, height: 720 }, fit, { width: 1280, height: 720 });
+  expect({ width: Math.floor(drawn.width), height: Math.floor(drawn.height) }).toEqual(want);
 });

@@ -42,3 +42,16 @@ export function pickLayer(layers: readonly Layer[], box: Size): number {
   );
   return index < 0 ? layers.length - 1 : index;
 }
+
+/**
+ * The size at which a picture is drawn in a box, by the box's `object-fit`. A side of 0 sets no limit.
+ * The result lies as `upright` does, since a track's layers are not announced again when its camera turns.
+ */
+export function drawnSize(picture: Size, box: Size, fit: string, upright: Size = picture): Size {
+  const scales = [box.width / picture.width, box.height / picture.height].filter((scale) => scale > 0);
+  if (!scales.length) return { width: 0, height: 0 };
+  const scale = ["contain", "scale-down"].includes(fit) ? Math.min(...scales) : Math.max(...scales);
+  const [width, height] = [picture.width * scale, picture.height * scale];
+  const turned = picture.width > picture.height !== upright.width > upright.height;
+  return turned ? { width: height, height: width } : { width, height };
+}

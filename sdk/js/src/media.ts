@@ -38,8 +38,9 @@ export class Media {
   #broken = false;
   #closed = false;
   #orphaned = false;
-  /** Whether video frames need trailers, and whether the application has been told that the worker sends none. */
-  #trailers = { needed: false, missed: false };
+  #needsTrailers = false;
+  /** An older server ignores the wish for trailers, so each attachment may bring one that does not. */
+  #trailers: "unasked" | "asked" | "refused" = "unasked";
   #suspectUntil = 0;
   #heardAt = Number.NEGATIVE_INFINITY;
   #patience: ReturnType<typeof setTimeout> | undefined;
@@ -69,6 +70,7 @@ export class Media {
 
   attached(epoch: bigint, seamless: boolean, resumed: boolean): void {
     const moved = epoch !== this.#reach.epoch;
+    this.#trailers = "unasked";
     if (moved && !seamless) this.#orphaned = true;
     // A new owner brings an ICE restart of its own.
     if (moved) this.#suspectUntil = 0;
@@ -90,14 +92,14 @@ export class Media {
 
   /** The browser hides where video frames come from, so the worker must say that in the frames themselves. */
   needTrailers(): void {
-    if (this.#closed) return;
-    if (!this.peer?.transport.frameTrailers) {
-      this.#trailers.needed = true;
+    if (this.#closed || this.#rebuilding || !this.peer?.secured) return;
+    if (this.#trailers === "unasked") {
+      [this.#needsTrailers, this.#trailers] = [true, "asked"];
       this.#rebuild();
-    } else if (!this.#trailers.missed && this.peer.secured) {
-      this.#trailers.missed = true;
+    } else if (this.#trailers === "asked") {
+      this.#trailers = "refused";
       this.listener.error(
-        new LanternError("unsupported", "this browser shows no video until the server is upgraded"),
+        new LanternError("unsupported", "this browser shows no video until the servers are upgraded"),
       );
     }
   }
@@ -234,7 +236,7 @@ export class Media {
     this.#rebuilding = true;
     try {
       const blueprint = await draft(this.first.transport);
-      blueprint.transport.frameTrailers = this.#trailers.needed;
+      blueprint.transport.frameTrailers = this.#needsTrailers;
       for (const wait = backOff(); ; ) {
         const { counter, decided } = this.session.request({ case: "reconnect", value: blueprint.transport });
         this.#next = { blueprint, transport: counter };

@@ -88,7 +88,7 @@ export class Peer {
   /** The handshake has finished, so the SRTP keys exist on this side. */
   secured = false;
   route: Route;
-  readonly transport: Transport;
+  readonly #transport: Transport;
   #negotiations: Promise<void> = Promise.resolve();
   readonly #stereo = new Set<number>();
   /** By MID. */
@@ -111,7 +111,7 @@ export class Peer {
     iceTransportPolicy: RTCIceTransportPolicy,
     private readonly listener: PeerListener,
   ) {
-    this.transport = transport;
+    this.#transport = transport;
     this.route = route;
     this.#answeredUfrag = route.iceUfrag;
     this.connection = new RTCPeerConnection({
@@ -290,7 +290,7 @@ export class Peer {
     this.#regather = false;
     if (iceRestart) this.#useRelays(route);
     const offer = await this.#setOffer((await connection.createOffer({ iceRestart })).sdp ?? "");
-    const sdp = writeAnswer(offer, this.transport, route, ++this.#version, this.#stereo);
+    const sdp = writeAnswer(offer, this.#transport, route, ++this.#version, this.#stereo);
     await connection.setRemoteDescription({ type: "answer", sdp });
     this.#answeredUfrag = route.iceUfrag;
   }
@@ -298,7 +298,7 @@ export class Peer {
   /** Returns the offer that was set. A browser may refuse one that was edited, and then only stereo is lost. */
   async #setOffer(untouched: string): Promise<string> {
     const set = (sdp: string) => this.connection.setLocalDescription({ type: "offer", sdp }).then(() => sdp);
-    return set(askForStereo(untouched, this.transport)).catch(() => set(untouched));
+    return set(askForStereo(untouched, this.#transport)).catch(() => set(untouched));
   }
 
   /**

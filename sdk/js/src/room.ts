@@ -23,6 +23,7 @@ import type {
   Guest,
   Owner,
   Participant,
+  PauseReason,
   Policy,
   Quality,
   RoomEvents,
@@ -84,9 +85,15 @@ export class Room extends Emitter<RoomEvents> {
     return this.#call.roster.tracks;
   }
 
-  /** The ids of the attached tracks that get no video for now, for lack of bandwidth. */
+  /** The ids of the attached tracks that get no video for now, though they are unmuted and can be seen. */
   get paused(): ReadonlySet<number> {
     return this.#call.presence.paused;
+  }
+
+  /** Why a track is in `paused`, if it is. */
+  pauseReason(track: Track): PauseReason | undefined {
+    check(isId(track?.id) && "source" in track, "track", "a Track from room.tracks", track);
+    return this.#call.roster.outdated(track) ? undefined : this.#call.presence.pauseReason(track.id);
   }
 
   /** Set while joins and changes are pending on an outage. */
@@ -162,7 +169,7 @@ export class Room extends Emitter<RoomEvents> {
 
   /**
    * Shows a video track in an element, and returns the function that undoes that. The track is
-   * received only while the element is on screen, at a layer that suits its size. Audio needs no
+   * received only while the element is on screen, at a layer that suits the picture as it is drawn. Audio needs no
    * attaching: talkers and screens are played.
    */
   attach(track: Track, element: HTMLVideoElement, options: AttachOptions = {}): () => void {

@@ -1,8 +1,9 @@
-import type { Size } from "./layers.js";
+import { drawnSize, type Size } from "./layers.js";
 
 // Layout changes come in bursts, and each change of layer costs the publisher a keyframe.
 export const resizeSettleMs = 200;
-// Nothing tells a page that an element has moved to another window, as for Document Picture-in-Picture.
+// Nothing tells a page that an element has moved to another window, as for Document Picture-in-Picture,
+// or that a style has scaled or hidden it.
 const moveCheckMs = 250;
 const floatingEvents = ["enterpictureinpicture", "leavepictureinpicture"];
 
@@ -12,6 +13,9 @@ export class Sight {
   #onScreen = false;
   #wasPlaced = false;
   #unplaced = false;
+  #floatingWindow: PictureInPictureWindow | undefined;
+  /** How the element looked at the last check. */
+  #look = "";
   #unwatch = () => {};
   readonly #timer = setInterval(() => this.#follow(true), moveCheckMs);
 
@@ -35,18 +39,49 @@ export class Sight {
     return (pictureInPictureElement ?? element.ownerDocument.pictureInPictureElement) === element;
   }
 
+  /** The element has its place, but `visibility` or `opacity` hides it. */
+  get transparent(): boolean {
+    const { element } = this;
+    if (this.floating || !element.clientWidth) return false;
+    return element.checkVisibility?.({ opacityProperty: true, visibilityProperty: true }) === false;
+  }
+
+  /** The size in device pixels at which the track is drawn, given its largest layer. */
+  sizeFor(largest: Size): Size {
+    const { videoWidth: width, videoHeight: height } = this.element;
+    const { fit, ...box } = this.#box;
+    const picture = width && height ? { width, height } : largest;
+    return picture.width && picture.height ? drawnSize(picture, box, fit, largest) : box;
+  }
+
   /** In device pixels. An element with no box has the size of its attributes, or else any. */
-  get size(): Size {
-    const { clientWidth, clientHeight, width, height, ownerDocument } = this.element;
-    if (!clientWidth) return width || height ? { width, height } : { width: Infinity, height: Infinity };
+  get #box(): Size & { fit: string } {
+    const { element } = this;
+    const floating = this.floating ? this.#floatingWindow : undefined;
+    if (!floating && !element.clientWidth) {
+      const { width, height } =
+        element.width || element.height ? element : { width: Infinity, height: Infinity };
+      return { width, height, fit: "cover" };
+    }
+    const home = element.ownerDocument.defaultView;
+    // The rectangle is as transforms have scaled it.
+    const { width, height } = floating ?? element.getBoundingClientRect();
     // Past two device pixels to a CSS pixel, moving pictures look no sharper.
-    const density = Math.min(ownerDocument.defaultView?.devicePixelRatio ?? 1, 2);
-    return { width: clientWidth * density, height: clientHeight * density };
+    const density = Math.min(home?.devicePixelRatio ?? 1, 2);
+    const fit = (!floating && home?.getComputedStyle(element).objectFit) || "contain";
+    return { width: width * density, height: height * density, fit };
   }
 
   close(): void {
     clearInterval(this.#timer);
     this.#unwatch();
+  }
+
+  #followStyle(): void {
+    const { videoWidth, videoHeight } = this.element;
+    const look = JSON.stringify([this.#box, this.transparent, videoWidth > videoHeight]);
+    if (look !== this.#look) this.changed(true);
+    this.#look = look;
   }
 
   #follow(hadTime: boolean): void {
@@ -56,6 +91,7 @@ export class Sight {
       this.#unplaced = !this.#unplaced;
       this.changed(false);
     }
+    if (hadTime) this.#followStyle();
     const { ownerDocument: home } = element;
     if (home === this.#document || !home.defaultView) return;
     this.#unwatch();
@@ -66,7 +102,11 @@ export class Sight {
       this.#onScreen = entries.at(-1)?.isIntersecting ?? false;
       this.changed(false);
     });
-    const toggled = () => this.changed(false);
+    const toggled = (event: Event) => {
+      this.#floatingWindow =
+        (event as Partial<PictureInPictureEvent>).pictureInPictureWindow ?? this.#floatingWindow;
+      this.changed(false);
+    };
     for (const observer of [sizes, visibility]) observer.observe(element);
     home.addEventListener("visibilitychange", toggled);
     for (const name of floatingEvents) element.addEventListener(name, toggled);

@@ -17,3 +17,32 @@ export function assignSlots(slots: readonly Choice[], wanted: ReadonlyMap<number
     return track === undefined ? empty : { track, layer: wanted.get(track) ?? 0 };
   });
 }
+
+/** A track that some element can show. */
+export interface Candidate extends Choice {
+  readonly screen: boolean;
+  readonly muted: boolean;
+  /** Its element has a place on the screen, but a style hides it, perhaps only until its first frame. */
+  readonly transparent: boolean;
+}
+
+/**
+ * Chooses the tracks that get slots, each at the highest layer that an element needs, and names the live ones that
+ * get none. Live tracks go first, of those the visible ones, and of those screens. A muted track keeps a
+ * slot that nobody else needs, so that it is back at once. Among equals, one that has a slot keeps it.
+ */
+export function chooseTracks(
+  slots: readonly Choice[],
+  candidates: readonly Candidate[],
+): { chosen: Map<number, number>; leftOut: number[] } {
+  const held = new Set(slots.map(({ track }) => track));
+  const rank = ({ track, screen, muted, transparent }: Candidate) =>
+    8 * Number(muted) + 4 * Number(transparent) + 2 * Number(!screen) + Number(!held.has(track));
+  const [chosen, leftOut] = [new Map<number, number>(), new Set<number>()];
+  for (const { track, layer, muted } of [...candidates].sort((a, b) => rank(a) - rank(b))) {
+    if (chosen.has(track) || chosen.size < slots.length)
+      chosen.set(track, Math.max(chosen.get(track) ?? 0, layer));
+    else if (!muted) leftOut.add(track);
+  }
+  return { chosen, leftOut: [...leftOut] };
+}

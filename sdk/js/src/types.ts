@@ -9,7 +9,10 @@ export interface ConnectOptions {
    * Without one, somebody who was disconnected when the store lost the room does not come back.
    */
   token: string | (() => Promise<string>);
-  /** The most video tracks that can be shown at once, up to 32. The default is 9. */
+  /**
+   * The most video tracks that can be shown at once, up to 32. The default is 9. They go to unmuted tracks whose
+   * elements can be seen, screens first. Any that are left out are listed in `paused`.
+   */
   videoSlots?: number;
   /**
    * How many people can be heard at once, from 3 to 16. The default is 3, the loudest. Above that, so many
@@ -84,6 +87,9 @@ export interface Guest {
 /** How somebody's connection is doing. Nothing arrives from one who is `away`, who may yet come back. */
 export type Quality = "good" | "fair" | "poor" | "away";
 
+/** Why an attached track gets no video: the link or the server has no room for it, or all `videoSlots` are taken. */
+export type PauseReason = "bandwidth" | "slots";
+
 export interface Message {
   /** The sender, or 0 for the admin API. */
   readonly from: number;
@@ -145,7 +151,7 @@ export interface RoomEvents {
   quality: [];
   /** The ids of the participants who are speaking. */
   talkers: [participants: number[]];
-  /** The ids of the attached tracks that get no video for now. They start again by themselves. */
+  /** The ids of the attached tracks that get no video for now. `Room.pauseReason` says why. They start again by themselves. */
   paused: [tracks: ReadonlySet<number>];
   /** The room has a new owner. `seamless` tells a drain from a failure. */
   handoff: [owner: Owner, seamless: boolean];

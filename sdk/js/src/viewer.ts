@@ -8,6 +8,7 @@ import { isAudio } from "./roster.js";
 import { talkerSlots } from "./sdp.js";
 import type { Session } from "./session.js";
 import { resizeSettleMs, Sight } from "./sight.js";
+import { type Candidate, chooseTracks } from "./slots.js";
 import { Subscriptions } from "./subscriptions.js";
 import type { Track } from "./types.js";
 
@@ -32,20 +33,24 @@ export interface SlotGate {
 
 // An element shows only the frames that come after it is given a stream, and a still picture sends few.
 const firstFrameMs = 500;
+const longestSettleMs = 1000;
 
-/** Viewer points the video slots at the tracks whose elements can be seen. */
+/** Viewer points the video slots at the tracks whose elements can be seen, as `chooseTracks` ranks them. */
 export class Viewer {
   readonly #views = new Map<HTMLVideoElement, View>();
   readonly #pictures: Picture[];
   readonly subscriptions: Subscriptions;
   #batching: ReturnType<typeof setTimeout> | undefined;
   #settling: ReturnType<typeof setTimeout> | undefined;
+  #unsettledSince: number | undefined;
 
   constructor(
     private readonly slotCount: number,
     private readonly tracks: ReadonlyMap<number, Track>,
     private readonly gate: SlotGate,
     error: (error: unknown) => void,
+    /** Takes the live tracks that can be seen and have no slot, after each update. */
+    private readonly leftOut: (tracks: number[]) => void,
   ) {
     this.subscriptions = new Subscriptions(0, tracks, error);
     this.#pictures = Array.from(
@@ -106,22 +111,23 @@ export class Viewer {
 
   /** Works out the subscriptions again, and asks for those that differ. */
   readonly update = (): void => {
-    const wanted = new Map<number, number>();
+    const candidates: Candidate[] = [];
     for (const [element, view] of this.#views) {
       const track = this.tracks.get(view.track);
       if (!track) this.#detach(element);
-      else if (view.always || view.sight.seen) {
-        wanted.set(track.id, Math.max(wanted.get(track.id) ?? 0, layerFor(track, view)));
-      }
+      else if (view.always || view.sight.seen) candidates.push(candidate(track, view));
     }
-    this.subscriptions.choose(wanted);
+    const { chosen, leftOut } = chooseTracks(this.subscriptions.choices, candidates);
+    this.subscriptions.choose(chosen);
     for (const [index, { track }] of this.subscriptions.choices.entries())
       this.#pictures[index]?.expect(track);
     this.#show();
     this.subscriptions.ask();
+    this.leftOut(leftOut);
   };
 
   close(): void {
+    clearTimeout(this.#batching);
     clearTimeout(this.#settling);
     for (const element of this.#views.keys()) this.#detach(element);
     for (const picture of this.#pictures) picture.clear();
@@ -136,7 +142,14 @@ export class Viewer {
 
   #updateSoon(): void {
     clearTimeout(this.#settling);
-    this.#settling = setTimeout(this.update, resizeSettleMs);
+    // Elements that never stop changing must not hold the update back for ever.
+    this.#unsettledSince ??= performance.now();
+    const settled = () => {
+      this.#unsettledSince = undefined;
+      this.update();
+    };
+    const overdue = performance.now() - this.#unsettledSince > longestSettleMs;
+    this.#settling = setTimeout(settled, overdue ? 0 : resizeSettleMs);
   }
 
   /** Goes by the frames, since a slot plays its old track for a while after the room has granted a new one. */
@@ -165,8 +178,13 @@ export class Viewer {
   }
 }
 
-function layerFor({ layers }: Track, { layer, sight }: View): number {
-  return layer === undefined
-    ? pickLayer(layers, sight.size)
-    : Math.max(0, Math.min(layer, layers.length - 1));
+function candidate({ id, layers, source, muted }: Track, { layer, always, sight }: View): Candidate {
+  const wanted = layer ?? pickLayer(layers, sight.sizeFor(layers.at(-1) ?? { width: 0, height: 0 }));
+  return {
+    track: id,
+    layer: Math.max(0, Math.min(wanted, layers.length - 1)),
+    screen: source === "screen",
+    muted,
+    transparent: !always && sight.transparent,
+  };
 }
