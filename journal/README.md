@@ -4,6 +4,19 @@ One file for each design decision: the problem, the options with their numbers, 
 [bugs/](bugs) has one for each bug: who found it, its cause, its fix and what that cost.
 These are records of their day. [docs/](../docs) describes the product as it is.
 
+## Ten to read first
+
+1. [Packet indexes across owners](index-scheme.md): how a successor goes on with the same keys, and never repeats an index.
+2. [What goes in a room's log](room-log.md), and what is kept out of it.
+3. [Resuming a call, and the epoch gate](resume.md): what clients do at a handoff.
+4. [Deciding that a worker has failed](failure-detection.md), without failing healthy ones.
+5. [What a takeover waits for](takeover.md).
+6. [The lossless drain](drain.md).
+7. [Raft directly, in place of embedded etcd](store-engine.md).
+8. [Restarting a store node on any disk](store-rejoin.md).
+9. [The cost of a forwarded packet](data-plane.md).
+10. [A cluster in virtual time](simulation.md): how most bugs are found.
+
 ## Safety
 
 - [Packet indexes across owners](index-scheme.md)

@@ -9,8 +9,8 @@ An id in each tab's `sessionStorage` was the other option. A copied tab copies t
 
 **"This meeting is being recorded" outlasted the recorder.** The server took the notice down when its recorder exited, but not when the server itself was stopped,
 and Ctrl-C stops both. It now stops the recorder, takes the notice down, and only then exits. A server that was killed outright cannot do that, so the next one
-removes any recorder that is left, and then takes the notice down. Taking it down without the removal would have been false in the worse direction: the first test
-of a killed server showed that its recorder goes on.
+removes any recorder that is left, and then takes the notice down. Taking it down without the removal would have been false in the worse direction: nothing stops
+the recorder of a server that is killed.
 
 Making the recorder a visible participant would have deleted the notice altogether. But a visible participant keeps a meeting going after everybody else has left,
 and a killed one stays in the roster for 30 s. Between a crash of the server and its next start the notice can still be stale. Only a wish that is kept in the
