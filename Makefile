@@ -76,10 +76,9 @@ compile-tests:
 	go tool -n lantern >/dev/null
 	go build -race -o /dev/null ./cmd/lantern
 
-# The upgrade tests start these.
+# The upgrade tests start this.
 old-releases:
-	.ci/build-release 9036f28
-	.ci/build-release 024a566
+	.ci/build-release c2244db
 
 test-pure:
 	go test $(PURE)

@@ -1,13 +1,10 @@
 package main
 
 import (
-	"encoding/json"
 	"fmt"
-	"os"
-	"os/exec"
-	"path/filepath"
+	"net/http"
+	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -15,64 +12,21 @@ import (
 	"github.com/lanternwork/lantern/client"
 	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/cluster/clustertest"
-	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/signalpb"
+	"github.com/lanternwork/lantern/token"
 )
-
-// nextBuild returns a lantern of the next room version. In rooms of that version
-// it marks each change of attributes with a field that this build does not know,
-// and adds a "+" to the metadata for it. So this build would apply them wrongly.
-func nextBuild(t *testing.T) string {
-	dir, replace := t.TempDir(), map[string]string{}
-	for file, edit := range map[string][2]string{
-		"state.go": {"const Version = ", "const Version = 1 + "},
-		"decide.go": {"\treturn d.entry\n", fmt.Sprintf(`if s.settings.GetVersion() > %d && change.GetAttributes() != nil {
-			d.entry.ProtoReflect().SetUnknown([]byte{0xf8, 0x7f, 1})
-		}
-		return d.entry
-		`, room.Version)},
-		"apply.go": {"\tif entry.Command != 0 {", `if len(entry.ProtoReflect().GetUnknown()) > 0 {
-			s.metadata += "+"
-		}
-		if entry.Command != 0 {`},
-	} {
-		original, err := filepath.Abs("../../internal/room/" + file)
-		if err != nil {
-			t.Fatal(err)
-		}
-		source, err := os.ReadFile(original)
-		if err != nil || strings.Count(string(source), edit[0]) != 1 {
-			t.Fatalf("%s should have %q once: %v", file, edit[0], err)
-		}
-		replace[original] = filepath.Join(dir, file)
-		if err := os.WriteFile(replace[original], []byte(strings.Replace(string(source), edit[0], edit[1], 1)), 0o600); err != nil {
-			t.Fatal(err)
-		}
-	}
-	overlay, _ := json.Marshal(map[string]any{"Replace": replace})
-	if err := os.WriteFile(filepath.Join(dir, "overlay.json"), overlay, 0o600); err != nil {
-		t.Fatal(err)
-	}
-	binary := filepath.Join(dir, "lantern")
-	if output, err := exec.Command("go", "build", "-overlay", filepath.Join(dir, "overlay.json"), "-o", binary, ".").CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, output)
-	}
-	return binary
-}
 
 // busyRoom has one participant, who changes an attribute again and again.
 type busyRoom struct {
 	*client.Client
 	name string
-	// next says that the room should have the next version.
-	next bool
 
 	mu      sync.Mutex
 	changes int
 }
 
-func (d *drill) busyRoom(name string, next bool) *busyRoom {
-	r := &busyRoom{Client: d.joinRoom(name, "writer", client.Config{}), name: name, next: next}
+func (d *drill) busyRoom(name string) *busyRoom {
+	r := &busyRoom{Client: d.joinRoom(name, "writer", client.Config{}), name: name}
 	go func() {
 		for d.Context().Err() == nil && r.Err() == nil {
 			r.mu.Lock()
@@ -103,9 +57,8 @@ func (d *drill) check(rooms ...*busyRoom) {
 		r.mu.Unlock()
 		reader.Close()
 
-		marks := when(r.next, strings.Repeat("+", changes))
-		if writer := roster.Participants[0]; writer.Id != 1 || writer.Attributes["n"] != strconv.Itoa(changes) || roster.Metadata != marks {
-			d.Fatalf("after %d changes, %s has %d marks and %v", changes, r.name, len(roster.Metadata), writer)
+		if writer := roster.Participants[0]; writer.Id != 1 || writer.Attributes["n"] != strconv.Itoa(changes) {
+			d.Fatalf("after %d changes, %s has %v", changes, r.name, writer)
 		}
 	}
 }
@@ -120,54 +73,64 @@ func (d *drill) install(binary string, processes ...*cluster.Process) {
 	}
 }
 
-func TestRunbookUpgradeAndRollBack(t *testing.T) {
-	this, next := clustertest.Binary(t), nextBuild(t)
+// Upgrades under load, with the released clients too, are in internal/sim.
+func TestUpgradeFromTheLastRelease(t *testing.T) {
+	released, this := clustertest.Release(t, clustertest.LastRelease), clustertest.OwnBinary(t)
+	t.Setenv("TEST_SERVER_BINARY", released)
 	d := newDrill(t)
-	added, err := d.cluster.Add(cluster.Worker)
-	d.must(err)
-	d.must(added.Ready(t.Context()))
-	stores, gateways, workers := d.cluster.Processes(cluster.Store), d.cluster.Processes(cluster.Gateway), d.cluster.Processes(cluster.Worker)
-	rooms := []*busyRoom{d.busyRoom("before", false)}
-
-	t.Log("upgrade the store, the gateways and one worker")
-	d.install(next, stores...)
-	d.install(next, gateways...)
-	d.install(next, workers[0])
-	for len(rooms) == 1 || rooms[len(rooms)-1].Session().Worker != workers[0].Name {
-		rooms = append(rooms, d.busyRoom(fmt.Sprint("during-", len(rooms)), false))
+	servers := slices.Concat(d.cluster.Processes(cluster.Store), d.cluster.Processes(cluster.Gateway), d.cluster.Processes(cluster.Worker))
+	rooms := []*busyRoom{d.busyRoom("before")}
+	var barred []string
+	// Each step leaves a room and a removal behind, which all later steps must keep.
+	step := func(binary string, p *cluster.Process) {
+		t.Helper()
+		t.Log("restart", p.Name, "with", binary)
+		name := fmt.Sprint("step-", len(rooms))
+		rooms = append(rooms, d.busyRoom(name))
+		pass := d.sign(token.Claims{Room: "drill", Identity: name, Grants: token.Grants{Subscribe: true}})
+		if _, code := d.enter(pass); code != 0 || d.status("DELETE", "/drill/participants/"+name, "") != http.StatusOK {
+			t.Fatal("want somebody to get in, and to be removed")
+		}
+		barred = append(barred, pass)
+		d.install(binary, p)
+		d.check(rooms...)
+		for i, pass := range barred {
+			if _, code := d.enter(pass); code != forbidden {
+				t.Fatalf("the removal of step %d no longer holds", i+1)
+			}
+		}
 	}
-	d.check(rooms...)
 
-	t.Log("the older workers take over the rooms that it opened")
-	d.must(workers[0].Kill())
-	d.check(rooms...)
-	d.restart(workers[0])
-
-	t.Log("once every worker is upgraded, new rooms have the new entries")
-	d.install(next, workers[1:]...)
-	late := d.busyRoom("after", true)
-	d.check(late)
-	owner := d.cluster.Process(late.Session().Worker)
-	d.must(owner.Kill())
-	d.restart(owner)
-	d.check(append(rooms, late)...)
-
-	t.Log("in a rollback, the last new worker keeps such a room until it ends")
-	d.install(this, workers[:2]...)
-	rooms = append(rooms, d.busyRoom("rolling-back", false))
-	last := workers[2]
-	d.must(last.Drain())
-	d.eventually("only that room is left on it", func() bool {
-		return strings.Contains(get("http://"+last.Ops.String()+"/metrics"), "\nlantern_worker_rooms 1\n")
-	})
-	d.check(append(rooms, late)...)
-	if got := late.Session().Worker; got != last.Name {
-		t.Fatalf("the newer room is on %s", got)
+	t.Log("until the upgrade is finished, a rollback is free")
+	allButOne := servers[:len(servers)-1]
+	for _, p := range allButOne {
+		step(this, p)
 	}
-	d.admin("rooms", "end", late.name)
-	last.SetBinary(this)
-	d.restart(last)
-	d.install(this, gateways...)
-	d.install(this, stores...)
-	d.check(rooms...)
+	for _, p := range slices.Backward(allButOne) {
+		step(released, p)
+	}
+
+	t.Log("the whole upgrade, with a crash of the last old worker and one of a new")
+	var keys sync.Map
+	d.must(d.join("keyed", client.Config{Trace: client.Trace{Keys: func(k client.Keys) { keys.Store(string(k.WorkerKey), nil) }}}).WaitMedia(t.Context()))
+	crash := func() {
+		owner := d.cluster.Process(d.listener.Session().Worker)
+		d.must(owner.Kill())
+		d.restart(owner)
+		d.check(rooms...)
+	}
+	for _, p := range allButOne {
+		step(this, p)
+	}
+	crash()
+	step(this, servers[len(servers)-1])
+	crash()
+	step(this, servers[0])
+	handshakes := 0
+	for range keys.Range {
+		handshakes++
+	}
+	if handshakes != 1 {
+		t.Errorf("a participant made %d handshakes", handshakes)
+	}
 }

@@ -40,7 +40,7 @@ func BenchmarkHandoff(b *testing.B) {
 func benchmarkHandoff(b *testing.B, rooms int) {
 	const clients = 2000
 	r := newRig(b, 1)
-	r.workers[0].takesBatches.Store(true)
+	r.workers[0].keepsBatches.Store(true)
 	r.startGateway()
 	names := make([]string, rooms)
 	var told sync.WaitGroup

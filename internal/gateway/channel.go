@@ -19,12 +19,10 @@ const (
 // channel is a [session.Channel]. It belongs to one connection of a worker's link, so
 // nothing that is meant for a lost one can reach the next.
 type channel struct {
-	room         *localRoom
-	worker       *worker
-	conn         *link.Conn
-	id           uint64
-	takesBatches bool
-	takesExpired bool
+	room   *localRoom
+	worker *worker
+	conn   *link.Conn
+	id     uint64
 
 	mu sync.Mutex
 	// inbox has the worker's messages that the room has yet to hear. While helped is set, a goroutine sees to them.
@@ -39,15 +37,13 @@ func (w *worker) subscribe(r *localRoom) session.Channel {
 	if w.conn == nil {
 		return nil
 	}
-	c := &channel{room: r, worker: w, conn: w.conn, takesBatches: w.takesBatches, takesExpired: w.takesExpired}
+	c := &channel{room: r, worker: w, conn: w.conn}
 	c.id = w.listenLocked(c)
 	return c
 }
 
-func (c *channel) ID() uint64         { return c.id }
-func (c *channel) TakesBatches() bool { return c.takesBatches }
-func (c *channel) TakesExpired() bool { return c.takesExpired }
-func (c *channel) Full() bool         { return c.conn.Full(c.room.name) }
+func (c *channel) ID() uint64 { return c.id }
+func (c *channel) Full() bool { return c.conn.Full(c.room.name) }
 
 func (c *channel) Send(m *clusterpb.ToWorker) {
 	switch c.conn.SendFor(c.room.name, m, 0); m.GetKind().(type) {

@@ -47,8 +47,6 @@ type client struct {
 	accepted time.Time
 	// positionDue is when the session next hears how far the client has read.
 	positionDue time.Time
-	// tellsPosition is never set for the released clients, whose progress shows only in the marks that they echo.
-	tellsPosition bool
 	// silence counts the sweeps since the last message.
 	silence atomic.Int32
 	// sender is set by the first message. Until the client is attached, it is read at the rate of unattached.
@@ -115,17 +113,11 @@ func (c *client) Receive(message []byte) (pause time.Duration) {
 
 func (c *client) notePosition(r *localRoom, position uint64) {
 	now := time.Now()
-	if c.tellsPosition = c.tellsPosition || position != 0; c.tellsPosition && position == 0 || !now.After(c.positionDue) {
+	if position == 0 || !now.After(c.positionDue) {
 		return
 	}
 	c.positionDue = now.Add(positionEvery)
-	r.do(func(time.Time, *session.Room) {
-		if c.tellsPosition {
-			c.session.HasRead(position)
-		} else if mark := c.session.HasEchoed(c.Echoed()); mark != 0 {
-			c.Mark(mark)
-		}
-	})
+	r.do(func(time.Time, *session.Room) { c.session.HasRead(position) })
 }
 
 func (c *client) Reject(err error) {

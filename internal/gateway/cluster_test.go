@@ -148,7 +148,9 @@ func TestALateCopyOfAJoinReplacesNobody(t *testing.T) {
 	first, second := l.enter("r", "ada"), l.enter("r", "ada")
 	late := l.dial()
 	late.secret = first.secret
-	late.join(l.sign(token.Claims{Room: "r", Identity: "ada"}), false)
+	join := late.joinWith(l.sign(token.Claims{Room: "r", Identity: "ada"}))
+	join.AgeMs = nil // Then nothing but its secret shows that it is late.
+	late.send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Join{Join: join}})
 	late.closed(signalpb.Error_CODE_GONE)
 	second.quiet()
 }

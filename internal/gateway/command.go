@@ -51,8 +51,7 @@ func (g *gateway) command(ctx context.Context, m *clusterpb.Command) (*clusterpb
 func (g *gateway) pursue(ctx context.Context, m *clusterpb.Command) (*clusterpb.FromWorker, error) {
 	locate := &clusterpb.Locate{Room: m.GetRoom(), Create: m.GetCreate(), ExpectedSize: m.GetExpectedSize()}
 	question := &clusterpb.ToStore{Kind: &clusterpb.ToStore_Locate{Locate: locate}}
-	untried := !m.GetRetry()
-	if m.GetCreate() && untried {
+	if m.GetCreate() && !m.GetRetry() {
 		if err := g.store.Outage(g.store.For(m.GetRoom())); err != nil {
 			return nil, err
 		}
@@ -72,10 +71,8 @@ func (g *gateway) pursue(ctx context.Context, m *clusterpb.Command) (*clusterpb.
 			return refused(session.FleetFull()), nil
 		case reply.GetClaim() == nil:
 			return nil, admin.ErrNoRoom
-		case reply.GetTooNew() && (untried || !m.GetRetry()):
-			return refused(session.TooNew()), nil
 		default:
-			if untried = false; m.GetLife() == 0 && !m.GetCreate() {
+			if m.GetLife() == 0 && !m.GetCreate() {
 				m.Life = reply.GetClaim().GetEpoch()
 			}
 			if outcome := g.attempt(ctx, reply.GetClaim(), m); outcome != nil {
@@ -98,11 +95,6 @@ func refused(why *signalpb.Error) *clusterpb.FromWorker {
 func (g *gateway) attempt(ctx context.Context, claim *logpb.Claim, m *clusterpb.Command) *clusterpb.FromWorker {
 	m.Epoch = claim.GetEpoch()
 	w, outcome := g.fleet.worker(claim.GetOwner()), make(answer, 1)
-	if first, linked := w.firstVersion(); !linked {
-		return nil
-	} else if first && room.FirstVersionForgets(m.GetChange(), 0) {
-		return refused(room.OwnerTooOld())
-	}
 	// The store has just answered a call.
 	number := w.open(outcome, m.GetRoom(), &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Command{Command: m}, StoreAvailable: true})
 	if number == 0 {

@@ -216,11 +216,10 @@ type fakeWorker struct {
 	keepalives atomic.Int64
 	// stuck is a link on which no more keepalives get through.
 	stuck atomic.Pointer[link.Conn]
-	// takesBatches is told to new links. While deaf is full, the worker reads nothing.
-	takesBatches atomic.Bool
-	deaf         chan struct{}
-	// ignoresExpired makes it a worker of the second version to new links.
-	ignoresExpired atomic.Bool
+	// keepsBatches has the inbox get Resumes whole, and not as one Attach for each.
+	keepsBatches atomic.Bool
+	// While deaf is full, the worker reads nothing.
+	deaf chan struct{}
 }
 
 // session is a gateway's message, and the means to answer it.
@@ -238,7 +237,7 @@ func startWorker(t testing.TB, listener net.Listener, set *credentials.Set, id u
 		if conn == w.stuck.Load() {
 			return
 		}
-		m, hint := &clusterpb.FromWorker{Worker: id, TakesBatches: w.takesBatches.Load(), TakesExpired: !w.ignoresExpired.Load()}, w.shardHints.Load()
+		m, hint := &clusterpb.FromWorker{Worker: id}, w.shardHints.Load()
 		if hint {
 			m.ShardsAvailable = []uint32{0}
 		}
@@ -256,6 +255,14 @@ func startWorker(t testing.TB, listener net.Listener, set *credentials.Set, id u
 			w.deaf <- struct{}{}
 			<-w.deaf
 			switch {
+			case m.GetResumes() != nil && !w.keepsBatches.Load():
+				for _, item := range m.GetResumes().GetItems() {
+					attach := &clusterpb.Attach{
+						Room: m.GetResumes().GetRoom(), Epoch: m.GetResumes().GetEpoch(), Secret: item.Secret, Life: item.Life, Participant: item.Participant,
+						Position: item.Position, Served: item.Served, Fallback: item.Fallback, Ssrcs: item.Ssrcs, TransportSequence: item.TransportSequence,
+					}
+					w.inbox <- session{&clusterpb.ToWorker{Session: item.Session, Kind: &clusterpb.ToWorker_Attach{Attach: attach}, StoreAvailable: m.StoreAvailable}, conn}
+				}
 			case m.GetKeepalive() == nil:
 				w.inbox <- session{m, conn}
 			case w.silent.Load():

@@ -16,7 +16,7 @@ import (
 
 func TestARoomsResumesReachItsNextOwnerTogether(t *testing.T) {
 	inRig(t, 2, func(t *testing.T, r *rig) {
-		r.workers[1].takesBatches.Store(true)
+		r.workers[1].keepsBatches.Store(true)
 		r.startGateway()
 		callers := make([]*caller, 300)
 		for i := range callers {

@@ -20,7 +20,10 @@ func (c *client) hello(m *signalpb.ClientMessage) (name string, hello session.He
 	case *signalpb.ClientMessage_Join:
 		return c.join(kind.Join)
 	case *signalpb.ClientMessage_Resume:
-		return c.resume(kind.Resume)
+		name, hello, problem = c.resume(kind.Resume)
+		// Clients of the first two releases state neither. A meeting that the first began has no life.
+		hello.CannotRejoin = kind.Resume.GetLife() == 0 && m.GetPosition() == 0
+		return name, hello, problem
 	}
 	return "", hello, session.Failure(signalpb.Error_CODE_INVALID, "the first message must be a Join or a Resume")
 }
@@ -66,7 +69,8 @@ func (c *client) join(m *signalpb.Join) (name string, hello session.Hello, probl
 	return claims.Room, session.Hello{
 		Secret:       m.GetSecret(),
 		Life:         m.GetLife(),
-		Asked:        c.accepted.Add(-time.Duration(m.GetAgeMs()) * time.Millisecond),
+		CannotRejoin: m.AgeMs == nil,
+		Asked:        c.accepted.Add(-session.AgeOf(m)),
 		Expired:      expired,
 		Probe:        m.GetProbe(),
 		ExpectedSize: claims.ExpectedSize,

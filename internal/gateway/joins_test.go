@@ -19,6 +19,7 @@ func (r *rig) retry(c *caller, m *signalpb.Join) *caller {
 	if m.Token == "" {
 		m.Token = r.sign(token.Claims{Room: "r", Identity: "ada"})
 	}
+	m.AgeMs = new(m.GetAgeMs())
 	m.Secret, m.Transport, m.Retry = c.secret, &signalpb.Transport{Fingerprint: make([]byte, 32)}, true
 	c.send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Join{Join: m}})
 	return c
@@ -41,7 +42,7 @@ func (r *rig) wantNoRoom() {
 func TestNoDelayMakesAJoinLookYounger(t *testing.T) {
 	inRig(t, 1, func(t *testing.T, r *rig) {
 		r.enter("r", 1)
-		for name, age := range map[string]*uint32{"a released client": nil, "a client that says its age": new(uint32(4000))} {
+		for name, age := range map[string]*uint32{"a new join": new(uint32(0)), "an old join": new(uint32(4000))} {
 			c, m := r.dial(), &signalpb.Join{AgeMs: age}
 			want := time.Now().Add(-time.Duration(m.GetAgeMs()) * time.Millisecond)
 			time.Sleep(3 * time.Second)
@@ -51,7 +52,7 @@ func TestNoDelayMakesAJoinLookYounger(t *testing.T) {
 			first.detach()
 			for _, s := range []session{first, r.workers[0].next()} {
 				got := s.GetAttach().GetAdmission()
-				if off := time.UnixMicro(got.GetAskedUs()).Sub(want); off.Abs() > 10*time.Millisecond || got.GetTakesMissed() != (age != nil) {
+				if off := time.UnixMicro(got.GetAskedUs()).Sub(want); off.Abs() > 10*time.Millisecond || !got.GetTakesMissed() {
 					t.Errorf("for %s, the time is off by %v in %v", name, off, got)
 				}
 			}
@@ -231,18 +232,6 @@ func TestARejoinMakesNoRoomInAShardThatWasJustAdded(t *testing.T) {
 	})
 }
 
-// Such a worker would take the join for a resume, and end her call for good or send her a feed.
-func TestAnExpiredTokenIsRefusedInPlaceOfAnOlderOwner(t *testing.T) {
-	inRig(t, 1, func(_ *testing.T, r *rig) {
-		r.workers[0].ignoresExpired.Store(true)
-		r.startGateway()
-		r.enter("r", 1)
-		brief := r.sign(token.Claims{Room: "r", Identity: "ada", Expires: time.Now().Add(2 * time.Second)})
-		time.Sleep(3 * time.Second)
-		r.retry(r.dial(), &signalpb.Join{Token: brief}).closed(signalpb.Error_CODE_UNAUTHENTICATED)
-	})
-}
-
 func TestARepeatedJoinWithAnExpiredTokenIsLeftToTheOwnerAndMakesNoRoom(t *testing.T) {
 	inRig(t, 1, func(t *testing.T, r *rig) {
 		brief := r.sign(token.Claims{Room: "r", Identity: "ada", Expires: time.Now().Add(2 * time.Second)})
@@ -281,35 +270,6 @@ func TestEachOwnerHearsOfAClientThatIsBehind(t *testing.T) {
 		want(r.workers[1], 11)
 		read(12)
 		want(r.workers[1], 0)
-	})
-}
-
-func TestTheOwnerHearsOfAReleasedClientThatIsBehind(t *testing.T) {
-	inRig(t, 1, func(t *testing.T, r *rig) {
-		c, s := r.enter("r", 1)
-		ping := func() {
-			time.Sleep(4 * time.Second)
-			c.send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Ping{Ping: &signalpb.Ping{}}})
-			synctest.Wait()
-		}
-		want := func(position uint64) {
-			t.Helper()
-			if got := r.workers[0].next(); got.GetKind() == nil || got.GetDetach() != nil || got.GetReadThrough() != position {
-				t.Errorf("the owner gets %v, want that the client has read through %d", got, position)
-			}
-		}
-		s.deliver(11, "first")
-		ping()
-		s.deliver(12, "second")
-		ping()
-		want(10)
-		c.feedTo(12)
-		ping()
-		want(11)
-		s.deliver(13, "third")
-		c.feedTo(13)
-		ping()
-		want(0)
 	})
 }
 

@@ -107,8 +107,6 @@ func (n *notifier) assess(now time.Time, r *localRoom, s *survey) session.Notice
 		return session.Notice{Wait: outage(v.reason())}
 	case !n.g.store.Prompt(r.shard):
 		return session.Notice{Wait: outage("the store is slow to commit")}
-	case now.Before(r.sessions.TooNewUntil()):
-		return session.Notice{Wait: outage(session.TooNew().GetMessage())}
 	case now.Before(quarantinedUntil):
 		const why = "the room's last servers failed one after another, so it waits before it gets the next"
 		return session.Notice{Wait: session.Wait{Reason: signalpb.Waiting_REASON_QUARANTINE, Message: why, Until: quarantinedUntil}}

@@ -140,20 +140,6 @@ func TestAFirstJoinIsNotRefusedOnTheSmallSideOfAPartition(t *testing.T) {
 	})
 }
 
-// Such a client never says that it would try another gateway, so its join is like one that is due an answer.
-func TestAReleasedClientsFirstJoinIsNotRefusedOnTheSmallSideOfAPartition(t *testing.T) {
-	knownbug.Expect(t, "CODE_UNAVAILABLE")
-	inRig(t, 4, func(t *testing.T, r *rig) {
-		r.enter("r", 1)
-		time.Sleep(time.Second)
-		r.cutOff(1)
-		time.Sleep(5 * time.Second)
-		if m := r.join("r", false).until(func(m *signalpb.ServerMessage) bool { return m.GetWaiting() == nil }); m.GetClosed() != nil {
-			t.Errorf("the join was refused: %v", m)
-		}
-	})
-}
-
 func TestAJoinIsNotPassedOnInAnOutageThatTheWorkersConfirm(t *testing.T) {
 	inRig(t, 2, func(_ *testing.T, r *rig) {
 		r.enter("r", 1)
@@ -349,33 +335,4 @@ func (r *rig) mistypedStore(cfg *gateway.Config) {
 	nobody := r.network.Listen()
 	cfg.Shards = [][]string{{nobody.Addr().String()}}
 	must(r.t, nobody.Close())
-}
-
-func TestEverybodyIsToldThatARoomWaitsForANewerWorker(t *testing.T) {
-	inRig(t, 2, func(t *testing.T, r *rig) {
-		c, _ := r.enter("r", 1)
-		time.Sleep(time.Second)
-		r.store.mu.Lock()
-		r.store.tooNew = true
-		r.store.mu.Unlock()
-		r.workers[0].kill()
-		within(t, 1200*time.Millisecond, "the notice", func() {
-			if got := c.waiting(signalpb.Waiting_REASON_OUTAGE); !strings.Contains(got.GetMessage(), "newer version") {
-				t.Errorf("got %v", got)
-			}
-		})
-		within(t, 1500*time.Millisecond, "a joiner's refusal", func() {
-			joiner := r.join("r", false)
-			m := joiner.next()
-			if m.GetWaiting() != nil {
-				m = joiner.next()
-			}
-			if why := m.GetClosed(); why.GetCode() != signalpb.Error_CODE_UNAVAILABLE || !strings.Contains(why.GetMessage(), "newer version") {
-				t.Errorf("a joiner gets %v", m)
-			}
-		})
-		if status := take(t, r.call("DELETE", "/rooms/r", "", "")); status != http.StatusServiceUnavailable {
-			t.Errorf("an admin call gets %d", status)
-		}
-	})
 }

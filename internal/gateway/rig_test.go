@@ -185,7 +185,7 @@ func (c *caller) send(m *signalpb.ClientMessage) {
 
 func (c *caller) joinWith(signed string) *signalpb.Join {
 	transport := &signalpb.Transport{Fingerprint: make([]byte, 32), VideoSlots: 1, OpusPayloadType: 111, Vp8PayloadType: 96}
-	return &signalpb.Join{Token: signed, Secret: c.secret, Transport: transport}
+	return &signalpb.Join{Token: signed, Secret: c.secret, Transport: transport, AgeMs: new(uint32(0))}
 }
 
 func (c *caller) join(signed string, retry bool) {
@@ -206,7 +206,7 @@ func (c *caller) resume(url string, edits ...func(*signalpb.Resume)) *caller {
 	for _, edit := range edits {
 		edit(m)
 	}
-	next.send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Resume{Resume: m}})
+	next.send(&signalpb.ClientMessage{Position: m.Position, Kind: &signalpb.ClientMessage_Resume{Resume: m}})
 	return next
 }
 

@@ -1,7 +1,6 @@
 package gateway_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -86,15 +85,6 @@ func TestATicketThatNamesNoStoreStartsNoEra(t *testing.T) {
 	})
 }
 
-func TestAClientWithAnOlderTicketForALostClaimJoinsAgain(t *testing.T) {
-	knownbug.Expect(t, "CODE_GONE")
-	inRig(t, 2, func(t *testing.T, r *rig) {
-		if got := r.resumeWithoutACommit(t, r.restore(1)).next().GetClosed().GetCode(); got != signalpb.Error_CODE_REJOIN {
-			t.Errorf("her resume gets %v", got)
-		}
-	})
-}
-
 // The gateway has seen just what it would have if her meeting had ended before it started.
 func TestADeletionBeforeALateEraEndsNoMeetingThatWasLost(t *testing.T) {
 	knownbug.Expect(t, "CODE_GONE")
@@ -155,36 +145,4 @@ func TestAnOwnerIsToldWhoServedAResume(t *testing.T) {
 			t.Errorf("the owner gets %v", got)
 		}
 	})
-}
-
-func TestAClientThatReadPastABreakIsKeptFromAnOlderWorker(t *testing.T) {
-	for name, forked := range map[string]bool{"as far as the log": false, "further": true} {
-		t.Run(name, func(t *testing.T) {
-			inRig(t, 2, func(t *testing.T, r *rig) {
-				c, _ := r.enter("r", 1)
-				plain, err := r.set.Open(c.last.GetTicket(), []byte("r"))
-				ticket := new(clusterpb.Ticket)
-				must(t, errors.Join(err, proto.Unmarshal(plain, ticket)))
-				ticket.Commit.History = 2
-				r.stop()
-				r.store.mu.Lock()
-				r.store.claim("r", r.workers[1].who)
-				claim := r.store.rooms["r"]
-				if claim.BreakEpoch, claim.BreakPosition = claim.GetEpoch(), c.position+1; forked {
-					claim.BreakPosition = c.position
-				}
-				r.store.mu.Unlock()
-				r.startGateway()
-				r.noticesDue = true
-				time.Sleep(time.Second)
-				back := c.resume(r.url, func(m *signalpb.Resume) { m.Ticket = r.set.Seal(marshal(ticket), []byte("r")) })
-				if forked {
-					back.closed(signalpb.Error_CODE_REJOIN)
-					return
-				}
-				r.workers[1].next().accept(1)
-				back.attached()
-			})
-		})
-	}
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/gateway/session"
-	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -76,7 +75,7 @@ func (r *localRoom) Store() session.Store {
 	v, available := h.verdict(r.shard), r.g.store.Available(r.shard)
 	// Until the gateway finds the store down, it may be cut off together with the worker, and the client will move.
 	store := session.Store{Expected: available || h.judging.Load() && !v.refuses(), EraStart: r.g.rooms.eraStart[r.shard].Load()}
-	store.RoomVersion, store.Past = r.g.store.RoomVersion(r.shard), r.g.rooms.past[r.shard].Load()
+	store.Past = r.g.rooms.past[r.shard].Load()
 	if store.EraStart != 0 { // Otherwise the store has never been heard.
 		store.Clock = r.g.store.Time(r.shard)
 	}
@@ -96,19 +95,7 @@ func (r *localRoom) Locate(question *clusterpb.Locate) {
 		r.do(func(now time.Time, sessions *session.Room) {
 			sessions.Located(now, reply)
 			r.g.rooms.noteQuarantine(sessions.QuarantinedUntil())
-			r.g.rooms.noteQuarantine(sessions.TooNewUntil())
 		})
-	}()
-}
-
-func (r *localRoom) ReadState() {
-	go func() {
-		read := &clusterpb.Read{Room: r.name, WithSnapshot: true, WithoutHistory: true}
-		var state *room.State
-		if reply, err := r.g.store.Call(r.g.ctx, r.shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Read{Read: read}}); err == nil && reply.GetLog() != nil {
-			state, _ = room.Load(reply.GetLog()) // A log that does not load is no answer either.
-		}
-		r.do(func(_ time.Time, sessions *session.Room) { sessions.StateRead(state) })
 	}()
 }
 

@@ -49,12 +49,10 @@ type worker struct {
 	// heard is set by each message, and cleared by each inspection.
 	heard atomic.Bool
 
-	mu           sync.Mutex
-	conn         *link.Conn // nil while the link is down.
-	takesBatches bool
-	takesExpired bool
-	listeners    map[uint64]listener
-	reach        reachReporter
+	mu        sync.Mutex
+	conn      *link.Conn // nil while the link is down.
+	listeners map[uint64]listener
+	reach     reachReporter
 	// broken is why the last link or dial failed, and nil while there is a link.
 	broken  error
 	silence silence
@@ -107,13 +105,13 @@ func (w *worker) serve(ctx context.Context) error {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, conn.Close)()
 
-	// A worker opens each link with a keepalive. Older builds do not name themselves in it.
+	// A worker opens each link with a keepalive, in which it names itself.
 	var m clusterpb.FromWorker
 	conn.SetReadDeadline(time.Now().Add(greetingWithin))
 	if err := conn.Receive(&m); err != nil {
 		return err
 	}
-	if id := m.GetWorker(); id != 0 && id != w.who.GetId() {
+	if m.GetWorker() != w.who.GetId() {
 		return errWrongWorker
 	}
 	conn.SetReadDeadline(time.Time{})
@@ -125,7 +123,7 @@ func (w *worker) connected(conn *link.Conn, greeting *clusterpb.FromWorker) {
 	defer w.mu.Unlock()
 	w.conn, w.broken, w.silence = conn, nil, silence{}
 	w.g.health.everLinked.Store(true)
-	w.shardHints, w.takesBatches, w.takesExpired = greeting.GetShardsAvailable(), greeting.GetTakesBatches(), greeting.GetTakesExpired()
+	w.shardHints = greeting.GetShardsAvailable()
 	w.askLocked() // This stops the keepalives that nobody asked for.
 }
 
@@ -207,13 +205,6 @@ func (w *worker) repeatReport() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.reach.changed = true
-}
-
-// firstVersion reports whether the worker is of the first version, which alone takes no batches. Only a link shows that.
-func (w *worker) firstVersion() (first, linked bool) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return !w.takesBatches, w.conn != nil
 }
 
 func (w *worker) idle() bool {

@@ -35,7 +35,7 @@ const (
 func (p *Placer) cheapest(r *room, cost func(*worker) float64) (best *worker) {
 	lowest := math.Inf(1)
 	for _, w := range p.workers {
-		if !w.alive() || w.Lost() || w.Hello.GetVersion() < r.Version {
+		if !w.alive() || w.Lost() {
 			continue
 		}
 		if c := cost(w); c < lowest {
@@ -127,8 +127,6 @@ func (p *Placer) rehome() {
 		}
 		if to != nil {
 			p.move(r, to, cause, why)
-		} else {
-			p.noteUnplaceable(r)
 		}
 	}
 }

@@ -8,8 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/roomlog"
-	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -77,19 +75,6 @@ func TestAbsurdAnnouncementTakesOneWorker(t *testing.T) {
 		t.Fatal("refused")
 	}
 	f.populate(200, 10)
-}
-
-func TestRoomGoesOnlyToAWorkerThatCanRunIt(t *testing.T) {
-	f := newFleet(t, 2)
-	f.populate(2, 5)
-	f.Update("room-0", roomlog.Traits{Participants: 5, Version: 2})
-	victim := f.owners["room-0"]
-	f.kill(victim)
-	f.run(time.Second)
-	newer := f.add(func(h *clusterpb.Hello) { h.Version = 2 })
-	if f.emptied(victim); f.owners["room-0"] != newer || len(f.moves) != 1 {
-		t.Errorf("moves: %+v", f.moves)
-	}
 }
 
 func TestReclaimStaysWithItsWorker(t *testing.T) {

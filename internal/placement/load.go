@@ -37,8 +37,6 @@ type room struct {
 	headroom int
 	claimed  time.Time
 	released bool
-	// lowerAt is set while the room has no owner, and only older workers to go to.
-	lowerAt time.Time
 	// These are when it was last moved for balance, and for what its clients suffered.
 	balancedAt, fledAt time.Time
 	// leftFill is the fill of the worker that it last left for balance, and broughtLoad means that the move reversed the gap.

@@ -60,8 +60,6 @@ type Plan struct {
 	Held []Hold
 	// Stalled lists the drains that have just been found to wait.
 	Stalled []Stall
-	// TooNew names the rooms that only a build which is gone could run.
-	TooNew []string
 	// Listed and Unlisted are the changes to the workers that gateways should dial.
 	Listed   []*logpb.Worker
 	Unlisted []uint64
@@ -307,7 +305,7 @@ func (p *Placer) move(r *room, to *worker, cause logpb.Claim_Cause, why string) 
 	r.owner.disown(r)
 	to.adopt(r)
 	to.arriving += r.weight()
-	r.claimed, r.released, r.deathsBefore, r.lowerAt = p.now, false, p.deaths, time.Time{}
+	r.claimed, r.released, r.deathsBefore = p.now, false, p.deaths
 	r.notBefore, r.held, r.standby = time.Time{}, false, nil
 	delete(p.unassigned, r)
 }

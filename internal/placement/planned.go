@@ -83,12 +83,11 @@ func (p *Placer) evacuate(from *worker, why string, chosen func(*room) bool) {
 
 // needs is all that decides whether a room has somewhere to go.
 type needs struct {
-	seats   int
-	version uint32
-	avoids  *worker
+	seats  int
+	avoids *worker
 }
 
-func (r *room) needs() needs { return needs{min(r.seats(), r.present()), r.Version, r.avoids} }
+func (r *room) needs() needs { return needs{min(r.seats(), r.present()), r.avoids} }
 
 // refuge returns where an evacuation can take a room now, or whether it should wait for a busy worker.
 func (p *Placer) refuge(r *room) (to *worker, wait bool) {

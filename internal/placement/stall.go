@@ -12,10 +12,9 @@ const stallAfterWait = 2 * time.Second
 
 // Why a drain waits, in words for an operator.
 const (
-	waitsForReach   = "drains are paused while clients cannot reach some worker"
-	waitsForWorker  = "no other worker is ready"
-	waitsForVersion = "every other ready worker is too old to run its rooms"
-	waitsForSeats   = "no other worker has the seats for its rooms"
+	waitsForReach  = "drains are paused while clients cannot reach some worker"
+	waitsForWorker = "no other worker is ready"
+	waitsForSeats  = "no other worker has the seats for its rooms"
 )
 
 // Stall is a drain that cannot go on.
@@ -27,11 +26,8 @@ type Stall struct {
 // obstacle says why a room has nowhere to go.
 func (p *Placer) obstacle(r *room) string {
 	ready := func(w *worker) bool { return w != r.owner && w.serving() && p.sound(w) }
-	switch {
-	case !slices.ContainsFunc(p.workers, ready):
+	if !slices.ContainsFunc(p.workers, ready) {
 		return waitsForWorker
-	case !slices.ContainsFunc(p.workers, func(w *worker) bool { return ready(w) && w.Hello.GetVersion() >= r.Version }):
-		return waitsForVersion
 	}
 	return waitsForSeats
 }

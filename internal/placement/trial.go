@@ -34,7 +34,7 @@ func (p *Placer) beginTrial(from *worker) {
 			continue
 		}
 		rooms := slices.DeleteFunc(slices.Collect(maps.Values(from.rooms)), func(r *room) bool {
-			return r.Participants == 0 || r.released || r.quarantined || r.Version > w.Hello.GetVersion() || p.now.Sub(r.claimed) < settleTime
+			return r.Participants == 0 || r.released || r.quarantined || p.now.Sub(r.claimed) < settleTime
 		})
 		if len(rooms) == 0 {
 			continue

@@ -42,7 +42,7 @@ func NeedsTime(entry *logpb.Entry) bool {
 		*signalpb.Event_Published, *signalpb.Event_Unpublished, *signalpb.Event_Granted, *signalpb.Event_Guest:
 		return true
 	}
-	return entry.Command != 0 || entry.GetRefusedSecret() != 0 || entry.GetStraggler() != nil || entry.GetOpened().GetVersion() >= memoryVersion
+	return entry.Command != 0 || entry.GetRefusedSecret() != 0 || entry.GetOpened().GetVersion() >= memoryVersion
 }
 
 // Add applies the log's next entry, and never changes it.
@@ -61,7 +61,6 @@ func (s *State) absorb(entry *logpb.Entry) {
 	s.position++
 	s.predecessors.note(entry.Event)
 	s.trackArrivals(entry)
-	s.trackStragglers(entry)
 	s.trackSilences(entry)
 	if event := entry.Event; event != nil {
 		if actor := s.members[event.Actor]; actor != nil {

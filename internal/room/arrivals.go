@@ -18,9 +18,8 @@ const (
 	// JoinMemory is the least time for which a log stays after anybody was in it. So a
 	// new log can be sure that no earlier one took a join that was asked for less than this before it.
 	JoinMemory = 30 * time.Second
-	// An ended meeting's log stays for its guests for guestMemory. If their clients name no
-	// meeting, it stays for as long as their tokens last, up to longestGuestMemory.
-	guestMemory, longestGuestMemory = 10 * time.Minute, 24 * time.Hour
+	// guestMemory is how long an ended meeting's log stays for its guests.
+	guestMemory = 10 * time.Minute
 	// clockSpread is well above what two gateways' copies of the shard's clock differ by.
 	clockSpread = 250 * time.Millisecond
 
@@ -79,8 +78,6 @@ func (s *State) Late(secret []byte, life Epoch, admission *clusterpb.Admission, 
 		return refusal
 	}
 	switch {
-	case s.straggles(secret, admission, now):
-		return refuse(signalpb.Error_CODE_GONE, "the join is for a stay that is over")
 	case asked != 0 && overtaken > clockSpread+time.Duration(admission.GetAskedSlackUs())*time.Microsecond && (life == 0 || s.succeeds(life, now)):
 		return joinedElsewhere()
 	case s.Over(life) && s.succeeds(life, now):
@@ -102,7 +99,7 @@ func (s *State) Late(secret []byte, life Epoch, admission *clusterpb.Admission, 
 
 // Refuse returns the entry which keeps other copies of a join that is refused from getting in later, or nil if none is needed.
 func (s *State) Refuse(secret []byte) *logpb.Entry {
-	if !s.Remembers() || s.Refused(secret) {
+	if s.Refused(secret) {
 		return nil
 	}
 	return &logpb.Entry{Detail: &logpb.Entry_RefusedSecret{RefusedSecret: hashStart(HashSecret(secret))}}
@@ -116,16 +113,13 @@ func (s *State) Refused(secret []byte) bool {
 // noteGuest adds a guest's secret to the entries that list the guest, unless the log has it.
 func (s *State) noteGuest(secret []byte, admission *clusterpb.Admission, entries []*logpb.Entry) []*logpb.Entry {
 	hash := guestHash(secret, admission)
-	if !s.Remembers() || slices.Contains(s.arrivals.GetGuests(), hash) {
+	if slices.Contains(s.arrivals.GetGuests(), hash) {
 		return entries
 	}
 	if len(entries) == 0 {
 		entries = []*logpb.Entry{{}}
 	}
-	// Clients began to take missed messages and to name their meeting in the same release.
-	if entries[0].GuestSecret = hash; !admission.TakesMissed {
-		entries[0].GuestExpiresUs = admission.ExpiresUs - admission.ClockSkewUs
-	}
+	entries[0].GuestSecret = hash
 	return entries
 }
 
@@ -156,7 +150,6 @@ func (s *State) trackArrivals(entry *logpb.Entry) {
 		}
 	case entry.GuestSecret != 0:
 		a.Guests = newest(append(a.Guests, entry.GuestSecret), rememberedGuests)
-		a.GuestsExpireUs = max(a.GuestsExpireUs, entry.GuestExpiresUs)
 	case entry.GetRefusedSecret() != 0:
 		a.Refused = newest(append(a.Refused, entry.GetRefusedSecret()), rememberedDepartures)
 		a.GuestsUntilUs = max(a.GuestsUntilUs, entry.TimeUs+JoinMemory.Microseconds())
@@ -167,14 +160,11 @@ func (s *State) trackArrivals(entry *logpb.Entry) {
 		}
 	case event.GetEnded().GetReason() == signalpb.End_REASON_STORE_RESET:
 		// The meeting goes on in another, which its people are to join afresh.
-		s.noteInterruptedGuests(entry.TimeUs)
 		a.HorizonUs, a.NextHorizonUs, a.Guests = entry.TimeUs, 0, nil
 	case event.GetEnded() != nil:
 		if len(a.Guests) > 0 {
-			expiry := min(a.GuestsExpireUs, entry.TimeUs+longestGuestMemory.Microseconds())
-			a.GuestsUntilUs = max(a.GuestsUntilUs, entry.TimeUs+guestMemory.Microseconds(), expiry)
+			a.GuestsUntilUs = max(a.GuestsUntilUs, entry.TimeUs+guestMemory.Microseconds())
 		}
-		a.GuestsExpireUs = 0
 		for _, m := range s.Members() {
 			a.Ended = append(a.Ended, hashStart(m.Credentials.GetSecretHash()))
 		}

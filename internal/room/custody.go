@@ -23,16 +23,11 @@ type custody struct {
 	// unvouched means that a drain came before the old owner's word. No later owner can give that.
 	unvouched bool
 	breaks    []*logpb.Break
-	// dropped means that these rules have dropped a key since the snapshot. An older worker's replay would keep it.
-	dropped bool
 }
 
 func restoreCustody(from *logpb.State) custody {
 	return custody{history: from.History, unvouched: from.Unvouched, breaks: from.Breaks}
 }
-
-// HeedsBreaks reports whether a worker of a version drops a room's keys at a break.
-func HeedsBreaks(version uint32) bool { return version >= memoryVersion }
 
 // Vouch returns the entry with which a running owner takes its log into a history, or nil if none is needed.
 func (s *State) Vouch(history uint64) *logpb.Entry {
@@ -40,20 +35,6 @@ func (s *State) Vouch(history uint64) *logpb.Entry {
 		return nil
 	}
 	return &logpb.Entry{Detail: &logpb.Entry_Vouched{Vouched: history}}
-}
-
-// Break returns the entry with which a successor drops the keys, or nil if they are good. It is for a claim that names no history.
-func (s *State) Break(history uint64) *logpb.Entry {
-	if !s.doubts(history) {
-		return nil
-	}
-	return &logpb.Entry{Detail: &logpb.Entry_Broken{Broken: true}}
-}
-
-// doubts spares a log that names no history: only the store's leader can tell whether that is whole. A new era has left no keys.
-func (s *State) doubts(history uint64) bool {
-	c := &s.custody
-	return !s.Interrupted() && c.history != 0 && (c.history != history || c.unvouched)
 }
 
 // breakLog takes the claim that found the log in doubt.
@@ -68,27 +49,9 @@ func (s *State) breakLog(epoch Epoch, position uint64) {
 func (s *State) dropKeys(picks func(claims uint32) bool) {
 	for _, m := range s.members {
 		if m.Progress != nil && picks(m.Claims) {
-			m.KeyedBefore, m.SealedKeys, m.Progress, s.custody.dropped = m.Progress.KeyedAt, nil, nil, true
+			m.KeyedBefore, m.SealedKeys, m.Progress = m.Progress.KeyedAt, nil, nil
 		}
 	}
-}
-
-// Evidence is what the store's leader knows of a log, apart from its records.
-type Evidence struct {
-	// History is the store's.
-	History uint64
-	// Unheard means that the room failed, and that a worker which may have run it last has not been a witness since.
-	Unheard bool
-}
-
-// withholdKeys precedes the claim of a worker that knows of no histories. Besides any keys
-// that are in doubt, it drops those that have skipped: that worker would use a lost claim's blocks.
-func (s *State) withholdKeys(e Evidence) {
-	if s.doubts(e.History) || s.custody.history == 0 && e.Unheard {
-		s.breakLog(s.epoch+1, s.position+1)
-		s.custody.history = e.History
-	}
-	s.dropKeys(index.Skipped)
 }
 
 // Lost reports whether somebody who was last served under an epoch, and read

@@ -25,11 +25,10 @@ import (
 // waiting for the commit: an owner's entries commit in order or it is fenced,
 // so it never has to take one back.
 
-// Open returns a new room's first entry. Fleet is the newest version that every
-// worker can run. The room has no entries of a later one, until it is raised.
-func Open(fleet uint32) *logpb.Entry {
+// Open returns a new room's first entry, for the cluster's version.
+func Open(cluster uint32) *logpb.Entry {
 	settings := index.DefaultSettings()
-	settings.Version = min(fleet, Version)
+	settings.Version = cluster
 	return &logpb.Entry{Detail: &logpb.Entry_Opened{Opened: settings}}
 }
 
@@ -66,11 +65,8 @@ func (s *State) Admit(secret []byte, admission *clusterpb.Admission, now time.Du
 	if s.Spent(secret) {
 		return nil, refuse(signalpb.Error_CODE_REJOIN, "the participant that joined with this secret has left")
 	}
-	if usesRoles(admission.Grants) && s.needsRoles() != nil {
-		return nil, s.needsRoles()
-	}
 	former := s.lastStay(who.Identity)
-	grants, override := s.carriedGrants(former, admission)
+	grants, override := carriedGrants(former, admission)
 	if wait, refusal := s.screen(secret, admission, grants, former); refusal != nil {
 		return nil, refusal
 	} else if wait {
@@ -83,7 +79,7 @@ func (s *State) Admit(secret []byte, admission *clusterpb.Admission, now time.Du
 		return nil, refuse(signalpb.Error_CODE_LIMIT, "the room is at its limit of %d participants", MaxParticipants)
 	}
 	credentials := &logpb.Credentials{
-		SecretHash: HashSecret(secret), Grants: grants, Override: override, Transport: s.usable(admission.Transport),
+		SecretHash: HashSecret(secret), Grants: grants, Override: override, Transport: admission.Transport,
 		IssuedUs: admission.IssuedUs, ExpiresUs: admission.ExpiresUs, AskedUs: admission.AskedUs, Continues: continued(admission.Previous),
 		ContinuesLife: admission.Previous.GetLife(), DatesJoins: admission.TakesMissed, SignedKeys: slices.Sorted(maps.Keys(who.Attributes)),
 	}
@@ -212,9 +208,6 @@ func (d decision) publish(track *signalpb.Track) *signalpb.Error {
 	if err := checkTrack(track, d.actor.Credentials.Transport); err != nil {
 		return refuse(signalpb.Error_CODE_INVALID, "%v", err)
 	}
-	if track.Source == signalpb.Source_SOURCE_SCREEN_AUDIO && d.needsRoles() != nil {
-		return d.needsRoles() // It is heard only in audio slots.
-	}
 	silenced := slices.Contains(d.actor.SilencedBefore, track.Source) && mayKeepMuted(d.grants, track.Source)
 	if !mayHave(d.grants, track) && !silenced {
 		return mayUnmute(d.grants, track.Source)
@@ -254,9 +247,6 @@ func (d decision) subscribe(sub *signalpb.Subscription) *signalpb.Error {
 	}
 	transport := d.actor.Credentials.Transport
 	if sub.GetSlot() >= Slots(transport) {
-		if track := d.tracks[sub.GetTrack()]; track.GetCodec() == signalpb.Codec_CODEC_OPUS && d.needsRoles() != nil {
-			return d.needsRoles() // The transport's audio slots were dropped.
-		}
 		return refuse(signalpb.Error_CODE_INVALID, "there is no slot %d: the transport has %d", sub.GetSlot(), Slots(transport))
 	}
 	d.entry.Event.Kind = &signalpb.Event_Subscribed{Subscribed: sub}
@@ -313,7 +303,7 @@ func (d decision) reconnect(transport *signalpb.Transport) *signalpb.Error {
 		return refuse(signalpb.Error_CODE_INVALID, "%v", err)
 	}
 	d.entry.Event.Kind = &signalpb.Event_Reconnected{Reconnected: &signalpb.Reconnected{}}
-	d.entry.Detail = &logpb.Entry_Transport{Transport: d.usable(transport)}
+	d.entry.Detail = &logpb.Entry_Transport{Transport: transport}
 	return nil
 }
 
@@ -331,7 +321,7 @@ func (d decision) attributes(change *signalpb.Attributes) *signalpb.Error {
 		return refusal
 	}
 	if key, found := lockedKey(d.actor, change.GetValues()); found && id == d.self {
-		return LockedAttribute(key)
+		return lockedAttribute(key)
 	}
 	d.entry.Event.Kind = &signalpb.Event_Attributes{Attributes: &signalpb.Attributes{Participant: id, Values: change.GetValues()}}
 	return nil

@@ -182,7 +182,7 @@ func CheckPolicy(policy *signalpb.Policy) *signalpb.Error {
 }
 
 func (d decision) setPolicy(change *signalpb.Policy) *signalpb.Error {
-	if refusal := cmp.Or(needs(d.grants.GetModerate(), "moderate"), d.needsRoles(), CheckPolicy(change)); refusal != nil {
+	if refusal := cmp.Or(needs(d.grants.GetModerate(), "moderate"), CheckPolicy(change)); refusal != nil {
 		return refusal
 	}
 	policy := &signalpb.Policy{Locked: new(false), MaxParticipants: new(uint32(0)), WaitingRoom: new(false)}

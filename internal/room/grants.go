@@ -39,7 +39,7 @@ func Hidden(p *signalpb.Participant) bool { return p.GetGrants().GetHidden() }
 // the holder's token or through the admin API.
 func lockedKey(holder *logpb.Member, changes map[string]string) (key string, found bool) {
 	for _, key := range slices.Sorted(maps.Keys(changes)) {
-		_, signed := slices.BinarySearch(SignedKeys(holder), key)
+		_, signed := slices.BinarySearch(signedKeys(holder), key)
 		if _, set := slices.BinarySearch(holder.GetAdminKeys(), key); set || signed {
 			return key, true
 		}
@@ -47,16 +47,16 @@ func lockedKey(holder *logpb.Member, changes map[string]string) (key string, fou
 	return "", false
 }
 
-// SignedKeys returns the keys of the attributes in a participant's token, sorted.
-func SignedKeys(m *logpb.Member) []string {
+// signedKeys returns the keys of the attributes in a participant's token, sorted.
+func signedKeys(m *logpb.Member) []string {
 	if keys := m.GetCredentials().GetSignedKeys(); len(keys) > 0 {
 		return keys
 	}
 	return m.GetCredentials().GetGrants().GetSignedKeys()
 }
 
-// LockedAttribute is the refusal of a change to a lockedKey.
-func LockedAttribute(key string) *signalpb.Error {
+// lockedAttribute is the refusal of a change to a lockedKey.
+func lockedAttribute(key string) *signalpb.Error {
 	return refuse(signalpb.Error_CODE_FORBIDDEN, "the app's server set the attribute %s, so its holder cannot change it", quoted(key))
 }
 

@@ -53,17 +53,14 @@ func (s *State) Continues() bool {
 	return !s.meeting.ended && s.meeting.endReason == signalpb.End_REASON_STORE_RESET
 }
 
-// HasSuccessors reports whether another meeting may ever follow in this log.
-func (s *State) HasSuccessors() bool { return s.settings.GetVersion() >= successionVersion }
-
 // CanStart reports whether the next meeting can start now. It needs an epoch of its
 // own, since requests name their meeting by an epoch.
-func (s *State) CanStart() bool { return s.HasSuccessors() && s.epoch > s.meeting.endedIn }
+func (s *State) CanStart() bool { return s.epoch > s.meeting.endedIn }
 
 // NeededUntil is when, on the room's clock, the last repeat of a command or of a
 // join, or the last removed participant's token stops depending on the log.
 func (s *State) NeededUntil() time.Duration {
-	return time.Duration(max(s.commands.repeatableUntilUs, s.arrivals.GetGuestsUntilUs(), s.stragglersUntilUs(), s.removals.untilUs())) * time.Microsecond
+	return time.Duration(max(s.commands.repeatableUntilUs, s.arrivals.GetGuestsUntilUs(), s.removals.untilUs())) * time.Microsecond
 }
 
 // End returns the entry that ends the meeting.
@@ -91,7 +88,6 @@ func (s *State) enterEpoch(claim *logpb.Claim) {
 			s.standForLost(Epoch(claim.HeirFrom))
 		}
 		if s.awaitSleepers(claim.TimeUs); !s.meeting.ended {
-			s.noteUnanswered(s.Members(), claim.TimeUs)
 			s.interrupt(claim)
 		}
 	}

@@ -25,16 +25,13 @@ func overridden(m *logpb.Member, change *signalpb.GrantsChange) *logpb.Override 
 // carriedGrants returns the grants that a join starts with. What was changed in this
 // meeting holds, or a reload would lift a mute: apps sign a new token for each page.
 // Only a newer token with other grants shows that the app has decided anew.
-func (s *State) carriedGrants(former *logpb.Former, admission *clusterpb.Admission) (*signalpb.Grants, *logpb.Override) {
+func carriedGrants(former *logpb.Former, admission *clusterpb.Admission) (*signalpb.Grants, *logpb.Override) {
 	earlier := former.GetOverride()
 	if earlier == nil {
 		return admission.Grants, nil
 	}
 	decidedFor := cmp.Or(earlier.DecidedFor, earlier.Signed)
 	if earlier.Change != nil && admission.IssuedUs > earlier.TimeUs && !sameGrants(admission.Grants, decidedFor) {
-		if !s.Remembers() {
-			return admission.Grants, nil
-		}
 		superseded := &logpb.Superseded{Denials: denialsOf(earlier), IssuedUs: admission.IssuedUs, DecidedFor: decidedFor}
 		return admission.Grants, &logpb.Override{Signed: admission.Grants, Superseded: superseded}
 	}
@@ -45,7 +42,7 @@ func (s *State) carriedGrants(former *logpb.Former, admission *clusterpb.Admissi
 	if next.Change == nil {
 		return next.Signed, next
 	}
-	if s.Remembers() && !sameGrants(next.Signed, decidedFor) {
+	if !sameGrants(next.Signed, decidedFor) {
 		next.DecidedFor = decidedFor
 	}
 	return changed(next.Signed, next.Change), next

@@ -85,13 +85,3 @@ func TestAMuteHoldsInANewEra(t *testing.T) {
 		t.Errorf("her microphone is followed by %v", owed)
 	}
 }
-
-func TestARoomOfTheFirstVersionSaysWhyItHasNoAudioSlots(t *testing.T) {
-	s := meeting()
-	s.settings.Version = 1
-	s.members[guest].Credentials.Grants = &signalpb.Grants{Subscribe: true}
-	refusal := s.Request(guest, 100, parse(`subscribe {slot: 2 track: 5}`)).Event.GetRejected()
-	if refusal.GetMessage() != s.needsRoles().Message {
-		t.Errorf("the refusal is %v", refusal)
-	}
-}

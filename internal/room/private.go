@@ -27,7 +27,7 @@ func recipientOf(message *signalpb.AppMessage) *signalpb.Event_Message {
 
 // encode returns an entry's record, with a private message sealed.
 func (s *State) encode(room string, position uint64, entry *logpb.Entry, keys Sealer) (*logpb.Record, error) {
-	if message := entry.Event.GetMessage(); message.GetTo() != 0 && s.settings.GetVersion() >= sealingVersion {
+	if message := entry.Event.GetMessage(); message.GetTo() != 0 {
 		plain, err := proto.Marshal(message)
 		if err != nil {
 			return nil, err

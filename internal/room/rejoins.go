@@ -36,7 +36,7 @@ func (s *State) succeeds(life Epoch, now time.Duration) bool {
 	if !s.Ended() && (life == 0 || life >= first) {
 		return true
 	}
-	if s.Ended() || !s.Remembers() {
+	if s.Ended() {
 		first, lostFrom = s.epoch, s.meeting.lostBefore(s.epoch, now)
 	}
 	return lostFrom != 0 && life >= lostFrom && life.Era() < cmp.Or(s.meeting.lostUntil, first).Era() && !s.meeting.endedThrough.Covers(life, now)
@@ -75,8 +75,7 @@ func (s *State) Invites(resume *clusterpb.Resumption, now time.Duration) bool {
 	case !s.servedInLostHistory(resume) && s.gaveOut(resume.Life, resume.Participant):
 		return false
 	}
-	// An older log forgets at a new era who had only timed out.
-	return !s.Remembers() && s.Continues() || !s.Spent(secret) && !s.Outlived(secret)
+	return !s.Spent(secret) && !s.Outlived(secret)
 }
 
 // wouldHave reports whether the log has every stay under some epoch that the meeting continues.
@@ -113,6 +112,9 @@ func continued(previous *signalpb.PreviousStay) uint32 {
 	}
 	return cmp.Or(previous.Participant, math.MaxUint32)
 }
+
+// unanswered reports that nothing shows a participant's client to have had the answer to its join.
+func unanswered(m *logpb.Member) bool { return m.SealedKeys == nil && m.Counter == 0 }
 
 // placed gives the record of a stay its place among the identity's others.
 func (s *State) placed(f *logpb.Former, m *logpb.Member) *logpb.Former {
@@ -176,6 +178,3 @@ func (s *State) awaitSleepers(nowUs int64) {
 		s.arrivals.GuestsUntilUs = max(s.arrivals.GuestsUntilUs, nowUs+LostMeetingLife.Microseconds())
 	}
 }
-
-// OwnersInvite reports whether the workers of a fleet's version know whom to invite into a log that a new era has lost. 0 is no fleet.
-func OwnersInvite(fleet uint32) bool { return fleet == 0 || fleet >= memoryVersion }

@@ -44,9 +44,7 @@ func AgreedSkew(aUs, bUs int64) int64 {
 
 // withSkew completes an entry that brings a token.
 func (s *State) withSkew(entry *logpb.Entry, admission *clusterpb.Admission) *logpb.Entry {
-	if s.Remembers() {
-		entry.ClockSkewUs = admission.ClockSkewUs
-	}
+	entry.ClockSkewUs = admission.ClockSkewUs
 	return entry
 }
 

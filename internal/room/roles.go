@@ -12,32 +12,6 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// rolesVersion adds grants that change, a room's policy, guests, hidden participants and audio slots.
-const rolesVersion = 2
-
-// needsRoles refuses what an older worker would ignore if it took the room over.
-func (s *State) needsRoles() *signalpb.Error {
-	if s.settings.GetVersion() >= rolesVersion {
-		return nil
-	}
-	return refuse(signalpb.Error_CODE_INVALID, "this meeting began before every worker was upgraded, so it has no roles, policy, waiting room, audio slots or screen sound")
-}
-
-// usesRoles reports whether grants have something that a worker from before rolesVersion would ignore.
-func usesRoles(g *signalpb.Grants) bool {
-	return g.GetHidden() || g.GetWait() || g != nil && (forbids(g.Microphone) || forbids(g.Camera) || forbids(g.Screen))
-}
-
-// usable returns a transport without the audio slots, if the room is too old for them.
-// A client learns how many it has from its route.
-func (s *State) usable(t *signalpb.Transport) *signalpb.Transport {
-	if t.GetAudioSlots() > 0 && s.settings.GetVersion() < rolesVersion {
-		t = proto.CloneOf(t)
-		t.AudioSlots = 0
-	}
-	return t
-}
-
 func forbids(narrowing *bool) bool { return narrowing != nil && !*narrowing }
 
 // sourceGrant returns the name of the grant that covers a source, and whether a publisher has it.
@@ -87,7 +61,7 @@ func changed(g *signalpb.Grants, change *signalpb.GrantsChange) *signalpb.Grants
 
 func (d decision) setGrants(change *signalpb.GrantsChange) *signalpb.Error {
 	id, refusal := d.subject(change.GetParticipant())
-	if refusal = cmp.Or(needs(d.grants.GetModerate(), "moderate"), d.needsRoles(), refusal, d.notHidden(id), d.checkSpace(maxDecided+grantsReserve)); refusal != nil {
+	if refusal = cmp.Or(needs(d.grants.GetModerate(), "moderate"), refusal, d.notHidden(id), d.checkSpace(maxDecided+grantsReserve)); refusal != nil {
 		return refusal
 	}
 	override := overridden(d.members[id], change)

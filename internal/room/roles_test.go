@@ -216,19 +216,6 @@ func TestAudioSlotsTakeOnlyAudio(t *testing.T) {
 	s.expect(len(s.Member(ada).Subscriptions) == 0, "no audio in what is now a video slot")
 }
 
-func TestARoomThatOlderWorkersMayRunHasNoRoles(t *testing.T) {
-	s := &stage{T: t, State: must(Load(nil))}
-	s.add(Open(1))
-	for _, grants := range []string{"wait: true", "hidden: true", "publish: true microphone: false"} {
-		s.joins("ada", grants, invalid)
-	}
-	ada := s.joins("ada", speaks, accepted)
-	s.expect(Slots(s.Member(ada).Credentials.Transport) == 2, "only the video slots")
-	s.asks(admin, invalid, `grants {participant: %d publish: false}`, ada)
-	s.asks(admin, invalid, `policy {locked: true}`)
-	s.asks(ada, invalid, `publish {source: SOURCE_SCREEN_AUDIO codec: CODEC_OPUS mid: "s" layers {}}`)
-}
-
 func TestARemovalAllowsForAnAppClockThatRunsAhead(t *testing.T) {
 	const ahead = 20e6
 	s := newStage(t)

@@ -55,7 +55,7 @@ func silencedSources(m *logpb.Member) []signalpb.Source {
 
 // LoseFeed returns the entry for a participant that is told to join again without the rest of its feed, or nil if none is needed.
 func (s *State) LoseFeed(id uint32) *logpb.Entry {
-	if m := s.members[id]; m == nil || m.FeedLost || !s.Remembers() {
+	if m := s.members[id]; m == nil || m.FeedLost {
 		return nil
 	}
 	return &logpb.Entry{Detail: &logpb.Entry_FeedLost{FeedLost: id}}

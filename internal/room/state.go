@@ -18,9 +18,6 @@ import (
 // then written only in rooms whose Settings have the new version.
 const Version = version.Current
 
-// Version 2 seals private messages, and lets a log hold one meeting after another.
-const sealingVersion, successionVersion = 2, 2
-
 // memoryVersion adds what a room remembers of those who have left, of its past meetings and of admin calls.
 const memoryVersion = 3
 

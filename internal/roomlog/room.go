@@ -4,7 +4,6 @@ import (
 	"math"
 
 	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -106,19 +105,6 @@ func (r *Room) UnwrittenAfter(epoch uint64) bool {
 		}
 	}
 	return true
-}
-
-// Deposed returns the workers that have lost the room since its last entry and its snapshot.
-func (r *Room) Deposed() (workers []uint64) {
-	for rest := r.from(max(r.first, r.snapshotPosition+1)); len(rest) > 0; rest = skipRecords(rest, 1) {
-		encoded := firstClaim(rest)
-		if encoded == nil {
-			workers = workers[:0]
-		} else if record := new(logpb.Record); proto.Unmarshal(encoded, record) == nil && record.GetClaim().GetPrevious() != nil {
-			workers = append(workers, record.GetClaim().GetPrevious().GetId())
-		}
-	}
-	return workers
 }
 
 // firstClaim returns the first of some records if that is a claim, and else nil.

@@ -30,7 +30,6 @@ type shard struct {
 	// the first. heardUs is the shard's clock in the last one, used or not.
 	heardLeader, heardUs atomic.Int64
 	clock                Clock
-	roomVersion          atomic.Uint32
 	clusterVersion       atomic.Uint32
 
 	// delivery orders the callbacks, and guards term.
@@ -171,7 +170,6 @@ func (s *shard) heartbeat(from *link.Conn, beat *clusterpb.LeaderHeartbeat) bool
 	}
 	now := s.set.uptime()
 	s.clock.Observe(beat.GetTimeUs(), now)
-	s.roomVersion.Store(beat.GetRoomVersion())
 	s.clusterVersion.Store(beat.GetClusterVersion())
 	s.heardLeader.Store(int64(max(now, 1)))
 	s.tunnel.deposed.Store(nil)

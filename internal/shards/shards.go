@@ -114,9 +114,6 @@ func (s *Set) Call(ctx context.Context, shard int, m *clusterpb.ToStore) (*clust
 // Outage returns the error that a Call would fail with at once, or nil.
 func (s *Set) Outage(shard int) error { return s.shards[shard].outage() }
 
-// RoomVersion returns the newest room version that every worker can run, or 0 if a shard's leader has not said.
-func (s *Set) RoomVersion(shard int) uint32 { return s.shards[shard].roomVersion.Load() }
-
 // Version returns the cluster version that a shard has committed. It is
 // the previous release's until the shard's leader has said otherwise.
 func (s *Set) Version(shard int) uint32 {

@@ -26,10 +26,10 @@ func upgradeToThisBuild(t *testing.T) string {
 	return path
 }
 
-func TestFaultsInTheUpgradeFromTheSecondRelease(t *testing.T) {
-	second := clustertest.Release(t, clustertest.SecondRelease)
+func TestFaultsInTheUpgradeFromTheLastRelease(t *testing.T) {
+	released := clustertest.Release(t, clustertest.LastRelease)
 	cfg := configure(t, upgradeToThisBuild(t))
-	cfg.Servers = second
+	cfg.Servers = released
 	passed(t, sim.Run(t.Context(), cfg))
 }
 
@@ -37,8 +37,8 @@ func TestFaultsInTheUpgradeFromTheSecondRelease(t *testing.T) {
 // machine, so the limits on time are left to the test above.
 func TestFaultsInThatUpgradeKeepTheReleasedClients(t *testing.T) {
 	t.Parallel()
-	second, file := clustertest.Release(t, clustertest.SecondRelease), filepath.Join(t.TempDir(), "report.json")
-	output, _ := exec.CommandContext(t.Context(), second, "sim", upgradeToThisBuild(t), "--report", file).CombinedOutput() // The report has the verdict.
+	released, file := clustertest.Release(t, clustertest.LastRelease), filepath.Join(t.TempDir(), "report.json")
+	output, _ := exec.CommandContext(t.Context(), released, "sim", upgradeToThisBuild(t), "--report", file).CombinedOutput() // The report has the verdict.
 	t.Logf("%s", output)
 	report := &sim.Report{Report: &check.Report{}}
 	encoded, err := os.ReadFile(file)

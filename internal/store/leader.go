@@ -289,7 +289,7 @@ func (l *leader) finish(result batchlog.Result) error {
 func (l *leader) sendHeartbeat() {
 	l.links.pin(l.table) // A heartbeat accepts its receiver's layout.
 	beat := l.lastCommit()
-	beat.TimeUs, beat.Shards, beat.RoomVersion = l.clock.at(time.Now()), l.table.Header().Shards, l.term.Placer.CommonVersion()
+	beat.TimeUs, beat.Shards, beat.RoomVersion = l.clock.at(time.Now()), l.table.Header().Shards, l.table.Header().Version()
 	beat.ClusterVersion = l.table.Header().Version()
 	beat.WriteGapUs = uint32(l.writeGap.adjust(time.Now()).Microseconds())
 	l.links.peers.heartbeat(beat)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -15,6 +16,7 @@ import (
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/internal/store/lead"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
@@ -87,10 +89,7 @@ func (l *links) serve(conn *link.Conn) {
 		err = l.tunnels.carry(conn)
 	default:
 		l.clock.remember(time.Now(), first.GetTimeUs())
-		p := &peer{Peer: lead.Peer{Link: conn, Hello: hello}, conn: conn, role: role}
-		if hello.GetAsks() { // The others get every heartbeat instead.
-			p.Link = &stampedLink{Conn: conn, newest: &l.stamp}
-		}
+		p := &peer{Peer: lead.Peer{Link: &stampedLink{Conn: conn, newest: &l.stamp}, Hello: hello}, conn: conn, role: role}
 		l.servePeer(p)
 	}
 	if err != nil {
@@ -110,16 +109,14 @@ func (l *links) admit(role credentials.Role, hello *clusterpb.Hello) error {
 	case worker != nil && worker.GetId() == 0:
 		return errors.New("a worker needs an id")
 	}
-	return checkRooms(l.peers.rooms.Load(), hello)
+	return cmp.Or(checkVersion(version.Previous, hello), checkRooms(l.peers.rooms.Load(), hello))
 }
 
 func (l *links) servePeer(p *peer) {
 	if worker := p.Hello.GetWorker(); worker != nil {
 		l.observer.opened(p.Hello)
 		defer l.observer.closed(worker.GetId())
-		if p.Hello.GetAnswersProbes() {
-			go l.observer.resolve(p.Hello)
-		}
+		go l.observer.resolve(p.Hello)
 	}
 	if node := p.Hello.GetNode(); node != "" {
 		l.standing.ports.Store(node, p.Hello.GetPort())

@@ -68,8 +68,8 @@ func (ps *peers) remove(p *peer) {
 	delete(ps.all, p)
 }
 
-// keepAlive tells the links how the node stands: all of them if that has changed, and else those
-// that do not ask. It ends those that are dead, or that the shard's first room has put in the wrong.
+// keepAlive tells the links how the node stands: all of them if that has changed, and else
+// the other nodes, which do not ask. It ends those that are dead, or that the shard's first room has put in the wrong.
 func (ps *peers) keepAlive(state *clusterpb.NodeState, changed bool) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
@@ -82,7 +82,7 @@ func (ps *peers) keepAlive(state *clusterpb.NodeState, changed bool) {
 		if p.unanswered.Add(1) > deadAfter {
 			p.conn.Close()
 		}
-		if ps.accept(p, checkRooms(rooms, p.Hello)) && (changed || !p.Hello.GetAsks()) {
+		if ps.accept(p, checkRooms(rooms, p.Hello)) && (changed || p.role == credentials.Store) {
 			p.conn.Send(m)
 		}
 	}
@@ -111,8 +111,7 @@ func (ps *peers) heartbeat(beat *clusterpb.LeaderHeartbeat) {
 }
 
 func (p *peer) due(beat *clusterpb.LeaderHeartbeat) bool {
-	// Older builds count on every one.
-	return p.beat.GetTerm() != beat.GetTerm() || !p.Hello.GetAsks() || age(p.beat, beat.GetTimeUs()) >= sendAfter
+	return p.beat.GetTerm() != beat.GetTerm() || age(p.beat, beat.GetTimeUs()) >= sendAfter
 }
 
 // reply answers a worker's heartbeat with the leader's, if that is fresh and it is time for one.

@@ -57,13 +57,6 @@ func recordPlan(r *lead.Report, commit, send time.Duration) {
 	for _, stall := range r.Stalled {
 		slog.Warn("a drain is waiting", "worker", stall.Worker.GetName(), "because", stall.Why)
 	}
-	for _, l := range r.Lowerings {
-		if l.Err != nil {
-			slog.Error("a room waits for a newer worker", "room", l.Room, "because", l.Err)
-		} else {
-			slog.Warn("lowered a room's version, because every worker is too old to run it", "room", l.Room, "version", l.Version)
-		}
-	}
 }
 
 func recordVerdict(v placement.Verdict, commit, send time.Duration) {

@@ -54,6 +54,9 @@ func (o *owner) step() bool {
 	defer o.endTurn()
 	o.timeTurn()
 	o.serveInbox()
+	if o.phase == running {
+		o.guard(o.meeting.raise)
+	}
 	o.beginStage()
 	o.guard(o.reception.serve)
 	o.beginStage()

@@ -9,7 +9,6 @@ import (
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/clusterpb"
-	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -117,9 +116,8 @@ func (a *audience) hangUp(s *session, reason *signalpb.Error) {
 	s.finish(closed(a.epoch, reason))
 }
 
-// sendAway is hangUp for an answer that the log must hear of. It leaves to when the time for the farewell and the hang-up.
+// sendAway is hangUp for an answer that has to wait. It leaves to when the time for the farewell and the hang-up.
 func (a *audience) sendAway(s *session, reason *signalpb.Error, when func(func()), farewell func()) {
-	a.noteAnswer(s, reason.Code)
 	when(func() {
 		farewell()
 		a.hangUp(s, reason)
@@ -142,32 +140,8 @@ func (a *audience) loseFeed(s *session, id uint32, last *clusterpb.FromWorker) {
 	if entry := a.state.LoseFeed(id); entry != nil {
 		a.journal.propose(entry)
 	}
-	a.noteAnswer(s, last.GetMessage().GetClosed().GetCode())
 	a.unbind(s)
 	a.journal.after(finish)
-}
-
-// noteAnswer logs what a session's last answer means for the next join of a client that names no meeting.
-func (a *audience) noteAnswer(s *session, code signalpb.Error_Code) {
-	secret := s.resume.GetSecret()
-	if s.join != nil {
-		secret = s.join.Secret
-	}
-	var entry *logpb.Entry
-	switch {
-	case a.phase != running, s.ended.Load():
-	case code == signalpb.Error_CODE_GONE, code == signalpb.Error_CODE_FORBIDDEN:
-		entry = a.state.Uninvite(secret, s.join.GetAdmission(), a.clock())
-	case code != signalpb.Error_CODE_REJOIN:
-	case s.person != nil:
-		entry = a.state.Invite(s.person.secretHash)
-	// The join of somebody who is in the call is most likely a late copy, whose answer nobody reads.
-	case s.join == nil || a.state.Holder(secret) == 0:
-		entry = a.state.Invite(room.HashSecret(secret))
-	}
-	if entry != nil {
-		a.journal.propose(entry)
-	}
 }
 
 // unbind leaves a session open, as nobody's.

@@ -293,20 +293,15 @@ func TestAnOlderGatewaysRepeatOfMakingARoomChangesNothing(t *testing.T) {
 }
 
 func TestARemovalOutlastsItsMeetingThoughTheLogKnowsNothingOfTheToken(t *testing.T) {
-	for _, version := range []uint32{2, 3} {
-		t.Run(fmt.Sprint(version), func(t *testing.T) {
-			atDesk(t, func(d *desk) {
-				d.fleetAt(version)
-				eve := d.pass("eve")
-				eve.IssuedUs, eve.ExpiresUs = 0, 0
-				d.join(eve)
-				d.about("eve", `leave {}`)
-				d.admin(`end {}`)
-				d.join(d.pass("bob"))
-				expect(t, "her join to the next meeting", d.join(eve).closed.GetCode(), forbidden)
-			})
-		})
-	}
+	atDesk(t, func(d *desk) {
+		eve := d.pass("eve")
+		eve.IssuedUs, eve.ExpiresUs = 0, 0
+		d.join(eve)
+		d.about("eve", `leave {}`)
+		d.admin(`end {}`)
+		d.join(d.pass("bob"))
+		expect(t, "her join to the next meeting", d.join(eve).closed.GetCode(), forbidden)
+	})
 }
 
 func TestAKeyThatMadeARoomWithoutAPolicyTakesNoneLater(t *testing.T) {

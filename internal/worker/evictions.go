@@ -67,8 +67,7 @@ func (o *ownership) startServing() {
 
 func (o *ownership) tellFailedOwners() {
 	for _, p := range o.state.FailedOwners() {
-		// A worker that shares no links refuses by closing them, which cannot be told from a fault.
-		if !p.Worker.GetSharesLinks() || p.Worker.Id == o.claim.Owner.GetId() {
+		if p.Worker.Id == o.claim.Owner.GetId() {
 			continue
 		}
 		claim := &logpb.Claim{Epoch: o.epoch, Cause: logpb.Claim_CAUSE_FAILED, Owner: o.claim.Owner, TimeUs: o.claim.TimeUs, Previous: p.Worker, PreviousEpoch: p.Epoch}
@@ -129,7 +128,7 @@ func (all *evictions) tell(e *eviction) {
 			continue
 		}
 		n.asked, n.tried = true, true
-		s := &handoffStream{post: all.inbox.Post, handle: declineHandoff}
+		s := &handoffStream{post: all.inbox.Post, handle: func(stream conn, _ *clusterpb.Handoff) { stream.Close() }}
 		s.gone = func(conn) {
 			// A notice that stops nothing is repeated, for gateways that find a way here later.
 			if n.asked = false; s.heard && n.request.Notice == nil {
@@ -149,14 +148,5 @@ func (w *worker) takeEvictions(m *clusterpb.Evictions) {
 		if o := w.owner(request.Room, uint64(room.Before(request.Claim))); o != nil {
 			o.post(func() { o.superseded(request.Claim, true) })
 		}
-	}
-}
-
-// declineHandoff follows an older build, which takes any request for a drain's, until it has stopped the room.
-func declineHandoff(stream conn, m *clusterpb.Handoff) {
-	if m.GetPrecopy() != nil {
-		stream.Send(&clusterpb.Handoff{Kind: &clusterpb.Handoff_Ready{Ready: true}})
-	} else {
-		stream.Close()
 	}
 }

@@ -32,9 +32,7 @@ func restoreDisks(w *world, r *simRoom) (check func()) {
 	w.until(func() bool { return r.running().media.Checkpointing() }) // That proposal is sent again.
 	w.store.pipeline = nil
 	w.store.depose(second)
-	if w.store.history != 0 {
-		w.store.history++
-	}
+	w.store.history++
 	logged := r.replay(uint64(len(r.records)))
 	lost := struct{ from, to uint32 }{index.InitialSSRC(0) + 1<<12, index.InitialSSRC(0) + 1000<<12}
 	return func() {
@@ -57,17 +55,6 @@ func TestAnOwnerLeavesTheBlocksOfASuccessorThatTheStoreMayHaveLost(t *testing.T)
 		w.run(30 * second)
 		check()
 	}, "rolls")
-}
-
-// A node of an older build wins the comparison, and names no history, as it named none before.
-func TestAnOwnerLeavesThoseBlocksUnderAnOlderLeaderToo(t *testing.T) {
-	schedule(t, newestShortBlocks(), func(w *world, r *simRoom) {
-		leadByOlderBuild(w)
-		w.run(30 * second)
-		check := restoreDisks(w, r)
-		w.run(30 * second)
-		check()
-	})
 }
 
 func TestADrainHandsFrozenCeilingsOn(t *testing.T) {

@@ -40,9 +40,9 @@ type handoffLink struct {
 	pending []proto.Message
 	streams map[uint32]*handoffStream
 	opened  uint32
-	// shared says that the other end takes further streams. Older builds take one.
-	shared, closed bool
-	used           time.Duration
+	// stuck means that the link has left a request unanswered, so the next room gets another.
+	stuck, closed bool
+	used          time.Duration
 }
 
 // handoffStream is one room's part of a link.
@@ -76,7 +76,7 @@ func (h *handoffLinks) to(peer *logpb.Worker) *handoffLink {
 }
 
 func (w *worker) dialHandoffLink(peer *logpb.Worker) *handoffLink {
-	l := &handoffLink{worker: w, peer: peer, streams: map[uint32]*handoffStream{}, shared: peer.GetSharesLinks(), used: w.now()}
+	l := &handoffLink{worker: w, peer: peer, streams: map[uint32]*handoffStream{}, used: w.now()}
 	w.dialWorker(l)
 	return l
 }
@@ -128,7 +128,7 @@ func (l *handoffLink) isClosed() bool {
 func (l *handoffLink) takesStream() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return !l.closed && (l.shared || l.opened == 0) && l.worker.now()-l.used < linkIdle
+	return !l.closed && !l.stuck && l.worker.now()-l.used < linkIdle
 }
 
 // dial runs the successor's end.
@@ -149,7 +149,7 @@ func (w *worker) serveSuccessor(c *link.Conn) {
 	defer l.lost()
 	request := &clusterpb.HandoffRequest{}
 	if c.SetReadDeadline(time.Now().Add(2 * linkIdle)); c.Receive(request) == nil {
-		l.first(request)
+		l.serve(0, request)
 		l.read(c)
 	}
 }
@@ -186,14 +186,6 @@ func (l *handoffLink) send(m proto.Message) {
 
 func (w *worker) acceptHandoffLink(c conn) *handoffLink {
 	return &handoffLink{worker: w, conn: c, streams: map[uint32]*handoffStream{}}
-}
-
-// first takes the request that opens stream 0.
-func (l *handoffLink) first(request *clusterpb.HandoffRequest) {
-	l.mu.Lock()
-	l.shared = request.Shared
-	l.mu.Unlock()
-	l.serve(0, request)
 }
 
 // serve gives a stream to the room's owner. The request itself is proof that the
@@ -251,8 +243,7 @@ func (l *handoffLink) close() {
 
 // release tells the other end that a stream is over.
 func (l *handoffLink) release(s *handoffStream) {
-	// A link that left a request unanswered may be stuck, so the next room gets another.
-	if l.shared = l.shared && s.heard; !l.shared && len(l.streams) == 0 {
+	if l.stuck = l.stuck || !s.heard; l.stuck && len(l.streams) == 0 {
 		l.close()
 	} else {
 		l.send(&clusterpb.Handoff{Stream: s.id, Kind: &clusterpb.Handoff_Close{Close: true}})

@@ -153,8 +153,7 @@ func (h *heart) ready(stores *shards.Set) error {
 		if !stores.Available(shard) {
 			return fmt.Errorf("store shard %d is unavailable: %v", shard, stores.Health(shard))
 		}
-		// A leader of an older build names no history, and sends no standing.
-		if stores.Furthest(shard).GetHistory() != 0 && !h.worker.census.standings.heard(shard) {
+		if !h.worker.census.standings.heard(shard) {
 			return fmt.Errorf("store shard %d has yet to say whether this worker may have rooms", shard)
 		}
 	}

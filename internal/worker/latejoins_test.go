@@ -239,26 +239,20 @@ func TestAGuestLeavesTheListWithHerLastPage(t *testing.T) {
 }
 
 func TestNoCopyOfAJoinBringsBackAGuestWhoHasLeft(t *testing.T) {
-	for _, version := range []uint32{2, room.Version} {
-		t.Run(fmt.Sprint("she came in version ", version), func(t *testing.T) {
-			atDesk(t, func(d *desk) {
-				d.fleetAt(version)
-				host, ada := d.arrive(d.asking("host")), d.asking("ada")
-				pages := []*deskSession{d.wait(ada), d.wait(d.asking("ada"))}
-				d.fleetAt(room.Version)
-				for _, page := range pages {
-					page.submit(changeOf(`leave {}`))
-					d.w.run(100 * ms)
-				}
-				d.move((*simWorker).kill)
-				host.resume()
-				expect(t, "the copy", d.wait(ada).closed.GetCode(), codeRejoin)
-				expect(t, "the list", d.guests(), "")
-				d.wait(d.asking("ada"))
-				expect(t, "the list, after a new join", d.guests(), "ada waiting")
-			})
-		})
-	}
+	atDesk(t, func(d *desk) {
+		host, ada := d.arrive(d.asking("host")), d.asking("ada")
+		pages := []*deskSession{d.wait(ada), d.wait(d.asking("ada"))}
+		for _, page := range pages {
+			page.submit(changeOf(`leave {}`))
+			d.w.run(100 * ms)
+		}
+		d.move((*simWorker).kill)
+		host.resume()
+		expect(t, "the copy", d.wait(ada).closed.GetCode(), codeRejoin)
+		expect(t, "the list", d.guests(), "")
+		d.wait(d.asking("ada"))
+		expect(t, "the list, after a new join", d.guests(), "ada waiting")
+	})
 }
 
 func TestNoCopyOfARefusedJoinGetsInLater(t *testing.T) {
@@ -282,36 +276,6 @@ func TestNoCopyOfARefusedJoinGetsInLater(t *testing.T) {
 				ada.Admission.Retry = false
 				expect(t, "her first", d.arrive(ada).closed.GetCode(), codeRejoin)
 				expect(t, "a new join gets in", d.arrive(d.asking("ada")).attached != nil, true)
-			})
-		})
-	}
-}
-
-func TestAnEndedMeetingRemembersAReleasedClientsGuestWhileHerTokenLasts(t *testing.T) {
-	atDesk(t, func(d *desk) {
-		d.arrive(d.asking("host"))
-		guest := d.asking("eve")
-		guest.Admission.TakesMissed, guest.Admission.ExpiresUs = false, d.w.clock().Add(time.Hour).UnixMicro()
-		d.wait(guest).hangUp()
-		d.admin(`end {}`)
-		expect(t, "the log is needed until", d.state().NeededUntil().Microseconds(), guest.Admission.ExpiresUs)
-	})
-}
-
-func TestAReleasedClientsGuestWhoSleptThroughAnEraWaitsForNoOtherMeeting(t *testing.T) {
-	for name, want := range map[string]signalpb.Error_Code{"it goes on": 0, "it has ended": codeGone} {
-		t.Run(name, func(t *testing.T) {
-			atDesk(t, func(d *desk) {
-				d.arrive(d.asking("host"))
-				guest := d.asking("eve")
-				guest.Admission.TakesMissed, guest.Admission.ExpiresUs = false, d.w.clock().Add(time.Hour).UnixMicro()
-				d.wait(guest).hangUp()
-				if d.newEra(false); want != 0 {
-					d.admin(`end {}`)
-				}
-				d.arrive(d.asking("carol"))
-				guest.Admission.AskedUs = d.w.clock().UnixMicro()
-				expect(t, "her repeat", d.wait(guest).closed.GetCode(), want)
 			})
 		})
 	}
@@ -349,32 +313,6 @@ func TestNoCopyOfAJoinGetsIntoARoomThatWasRefusedSince(t *testing.T) {
 		expect(t, "her first", d.arrive(first).closed.GetCode(), codeRejoin)
 		expect(t, "a new join gets in", d.arrive(d.asking("ada")).attached != nil, true)
 	})
-}
-
-// Her repeat says neither its age nor a meeting.
-func TestAReleasedClientsUnansweredJoinStaysInItsMeeting(t *testing.T) {
-	for name, meanwhile := range map[string]func(*desk){
-		"the end":             func(d *desk) { d.admin(`end {}`) },
-		"a time-out":          func(*desk) {},
-		"an era, and the end": func(d *desk) { d.newEra(false); d.admin(`end {}`) },
-		"the next meeting":    func(d *desk) { d.arrive(d.asking("bo")); d.timeOut(); d.admin(`end {}`); d.arrive(d.asking("cy")) },
-		"her phone":           func(d *desk) { d.arrive(d.asking("ada")) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			atDesk(t, func(d *desk) {
-				join := d.asking("ada")
-				join.Admission.TakesMissed, join.Admission.ExpiresUs = false, d.w.clock().Add(15*time.Minute).UnixMicro()
-				d.arrive(join).hangUp() // The answer is lost.
-				meanwhile(d)
-				d.w.run(12 * time.Minute)
-				join.Admission.AskedUs = d.w.clock().UnixMicro()
-				expect(t, "her repeat", d.arrive(join).closed.GetCode(), codeGone)
-				d.command(&clusterpb.Command{Change: changeOf(`end {}`)})
-				d.w.run(4 * time.Minute)
-				expect(t, "the log has gone with her token", d.claim() == nil, true)
-			})
-		})
-	}
 }
 
 func TestAChangeOfShardsInAYoungEraLosesNoMeetingOfThatEra(t *testing.T) {

@@ -19,9 +19,8 @@ type meeting struct {
 	*ownership
 	journal  *journal
 	webhooks *webhooks
-	// These are from the Assign, to open the room with if it is new.
-	fleetVersion uint32
-	refusedUs    int64
+	// refusedUs is from the Assign, to open the room with if it is new.
+	refusedUs int64
 	// occupied is when the room last had anybody in it, on the awake clock.
 	occupied time.Duration
 	// wanted is when somebody first asked for the name of a meeting that has ended, or 0.
@@ -32,10 +31,11 @@ type meeting struct {
 func (m *meeting) open() {
 	j := m.journal
 	if m.state.Settings() == nil {
-		opened := room.Open(m.fleetVersion)
+		opened := room.Open(m.worker.store.Version(m.shard))
 		opened.RefusedUs = m.refusedUs
 		j.propose(opened)
 	}
+	m.raise()
 	if m.state.Interrupted() {
 		j.propose(room.End(signalpb.End_REASON_STORE_RESET))
 		j.propose(m.state.Start(m.worker.name))
@@ -47,15 +47,15 @@ func (m *meeting) open() {
 	}
 }
 
-// propose logs a decision, after the rise in version that it may need, and then what follows from it.
+// propose logs a decision, and then what follows from it.
 func (m *meeting) propose(entry *logpb.Entry) {
-	m.raiseFor(entry)
 	m.journal.propose(entry)
 	m.enforce(m.state.OwedAfter(entry.Event))
 }
 
-func (m *meeting) raiseFor(entry *logpb.Entry) {
-	if raise := m.state.Raise(entry, m.worker.store.RoomVersion(m.shard)); raise != nil {
+// raise brings the log up to the cluster's version.
+func (m *meeting) raise() {
+	if raise := m.state.Raise(m.worker.store.Version(m.shard)); raise != nil {
 		m.journal.propose(raise)
 		m.webhooks.vouch() // For the history that the older version trimmed.
 	}
@@ -76,9 +76,6 @@ func (m *meeting) crowdedOut() bool {
 func (m *meeting) possible() bool {
 	if !m.state.Ended() || m.state.CanStart() {
 		return true
-	}
-	if raise := m.state.Prolong(m.clock()); raise != nil {
-		m.journal.propose(raise)
 	}
 	m.wanted = cmp.Or(m.wanted, m.clock())
 	m.tickWithin(0)
@@ -131,7 +128,7 @@ func (m *meeting) tick() (_ clusterpb.Release_Reason, release bool) {
 	case !owes && deserted && m.clock() >= m.state.NeededUntil():
 	case m.wanted == 0, owes && m.clock()-m.wanted < endedPatience:
 		return 0, false
-	case m.state.HasSuccessors():
+	default:
 		return clusterpb.Release_REASON_RECLAIM, true
 	}
 	return clusterpb.Release_REASON_ENDED, true

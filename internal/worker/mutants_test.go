@@ -54,7 +54,7 @@ var mutants = []mutant{
 
 	// Meetings and presence.
 	{"a command stays in its meeting", "ACommandNeverReachesTheNextMeeting", "expectation", []string{"room/commands.go", "return life == 0 ||", "return true ||"}},
-	{"the next meeting has its own epoch", "ACommandNeverReachesTheNextMeeting", "expectation", []string{"room/life.go", " && s.epoch > s.meeting.endedIn", ""}},
+	{"the next meeting has its own epoch", "ACommandNeverReachesTheNextMeeting", "expectation", []string{"room/life.go", "s.epoch > s.meeting.endedIn", "true"}},
 	{"a resume stays in its meeting", "AResumeStaysInItsMeeting", "expectation", []string{"room/arrivals.go", "life != 0 && (s.Ended()", "false && (s.Ended()",
 		"worker/reception.go", "|| resume.Life != 0 && ", "|| false && "}},
 	{"a join from before the horizon starts nothing", "ALateCopyOfAJoinNeverReachesTheNextMeeting", "expectation", []string{"room/arrivals.go", "asked < s.arrivals.GetHorizonUs()", "false"}},

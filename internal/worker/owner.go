@@ -69,7 +69,7 @@ func newOwner(w *worker, assign *clusterpb.Assign, prepared *preparation) *owner
 	o.talkers = &talkers{ownership: shared, audience: o.audience}
 	o.qualities = &qualities{ownership: shared, people: o.people, audience: o.audience}
 	o.guestList = &guestList{ownership: shared, journal: o.journal, audience: o.audience}
-	o.meeting = &meeting{ownership: shared, journal: o.journal, webhooks: o.webhooks, fleetVersion: assign.Version, refusedUs: assign.RefusedUs}
+	o.meeting = &meeting{ownership: shared, journal: o.journal, webhooks: o.webhooks, refusedUs: assign.RefusedUs}
 	o.waitingRoom = &waitingRoom{ownership: shared, journal: o.journal, meeting: o.meeting, audience: o.audience, list: o.guestList}
 	o.demands = &demands{ownership: shared, people: o.people, byTrack: map[uint32]*demand{}}
 	o.transports = &transports{ownership: shared, journal: o.journal, people: o.people, media: o.media}

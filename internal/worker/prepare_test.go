@@ -80,6 +80,7 @@ func TestAWrongSuspicionIsInvisible(t *testing.T) {
 			w.after(0, &sw.process, func() { prepare(sw) })
 			r.flows(100 * ms)
 		}
+		w.store.trusting = true
 		w.run(preparationLife + 100*ms)
 		for _, sw := range w.workers {
 			expect(t, "preparations left", len(sw.preparations), 0)

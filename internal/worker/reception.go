@@ -220,8 +220,7 @@ func (r *reception) turnAway(s *session) {
 	resume := s.resume
 	over := r.state.Over(room.Epoch(resume.Life))
 	timedOut := !over && r.state.TimedOut(resume.Secret)
-	// An older log does not remember who was in a meeting at its end.
-	stayed := timedOut || r.state.Spent(resume.Secret) || r.state.Outlived(resume.Secret) || over && !r.state.Remembers() && !r.state.Continues()
+	stayed := timedOut || r.state.Spent(resume.Secret) || r.state.Outlived(resume.Secret)
 	switch {
 	case stayed && (r.history.awaits(resume.Position) || s.gateway.conn.Full(r.name)):
 		r.park(s)

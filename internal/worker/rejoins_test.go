@@ -301,17 +301,6 @@ func TestAGuestsSleepingLaptopReplacesNoPhoneInANewEra(t *testing.T) {
 	})
 }
 
-func TestAnOlderLogInvitesNobodyFromAnEarlierMeetingInANewEra(t *testing.T) {
-	atDesk(t, func(d *desk) {
-		d.fleetAt(2)
-		ada := d.arrive(d.asking("ada"))
-		d.admin(`end {}`)
-		d.join(d.pass("carol"))
-		d.newEra(false)
-		expect(t, "her resume", ada.wake().closed.GetCode(), codeGone)
-	})
-}
-
 func TestAMeetingWhoseLogWentBeforeAnEraIsNotTakenUpAgain(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		ada := d.arrive(d.asking("ada"))
@@ -425,128 +414,7 @@ func TestARejoinWhoseAnswerAnOlderGatewayLostKeepsNobodyOut(t *testing.T) {
 	}
 }
 
-// invited returns a released client that has been told to join again.
-func (d *desk) invited(t *testing.T, interrupt func()) *deskSession {
-	host, ada := d.arrive(d.asking("host")), d.join(d.pass("ada"))
-	ada.ask(`message {}`)
-	ada.hangUp()
-	interrupt()
-	d.arrive(host.again("host"))
-	expect(t, "her resume", ada.wake().closed.GetCode(), codeRejoin)
-	return ada
-}
-
 func (d *desk) timeOut() { d.w.run(resumeWindow + 3*tickInterval) }
-
-func TestAReleasedClientsRejoinStaysInItsMeeting(t *testing.T) {
-	for what, c := range map[string]struct {
-		meanwhile func(*desk, *deskSession)
-		want      signalpb.Error_Code
-	}{
-		"nothing":          {func(*desk, *deskSession) {}, 0},
-		"the end":          {func(d *desk, _ *deskSession) { d.admin(`end {}`); d.w.run(2 * time.Minute) }, codeGone},
-		"the next meeting": {func(d *desk, _ *deskSession) { d.admin(`end {}`); d.join(d.pass("carol")) }, codeGone},
-		"her phone":        {func(d *desk, _ *deskSession) { d.arrive(d.asking("ada")) }, codeGone},
-		// In these the client does not join by itself, so the join is her own wish.
-		"she was back":         {func(d *desk, _ *deskSession) { d.join(d.pass("ada")); d.admin(`end {}`) }, 0},
-		"she heard of the end": {func(d *desk, ada *deskSession) { d.admin(`end {}`); ada.wake() }, 0},
-	} {
-		for when, interrupt := range map[string]func(*desk){"a time-out": (*desk).timeOut, "an era": func(d *desk) { d.newEra(false) }} {
-			t.Run(what+", after "+when, func(t *testing.T) {
-				atDesk(t, func(d *desk) {
-					ada := d.invited(t, func() { interrupt(d) })
-					join := &clusterpb.Attach{Secret: d.asking("").Secret, Admission: d.pass("ada")}
-					c.meanwhile(d, ada)
-					if d.claim() != nil {
-						d.move((*simWorker).kill)
-					}
-					expect(t, "her join", d.arrive(join).closed.GetCode(), c.want)
-					expect(t, "its copy", d.arrive(join).closed.GetCode(), c.want)
-					expect(t, "a reload with that token gets in", d.join(join.Admission).attached != nil, true)
-				})
-			})
-		}
-	}
-}
-
-// Her join is that of somebody whom the app has just sent to the next meeting.
-func TestAReleasedClientThatFetchesItsTokenAfterTheEndStaysOut(t *testing.T) {
-	knownbug.Expect(t, "she is in the next meeting")
-	atDesk(t, func(d *desk) {
-		d.invited(t, d.timeOut)
-		d.admin(`end {}`)
-		d.join(d.pass("carol"))
-		expect(t, "she is in the next meeting", d.join(d.pass("ada")).attached != nil, false)
-	})
-}
-
-// Her join is that of somebody whom the app has let back.
-func TestAReleasedClientThatFetchesItsTokenAfterItsRemovalStaysOut(t *testing.T) {
-	knownbug.Expect(t, "she is back")
-	atDesk(t, func(d *desk) {
-		d.invited(t, d.timeOut)
-		d.about("ada", `leave {}`)
-		d.w.run(time.Second)
-		expect(t, "she is back", d.join(d.pass("ada")).attached != nil, false)
-	})
-}
-
-// A resume names no identity, and the new log has no stay from which to learn hers.
-func TestAReleasedClientWhoseRoomWasLostStaysOutOfALaterMeeting(t *testing.T) {
-	knownbug.Expect(t, "she is in a later meeting")
-	atDesk(t, func(d *desk) {
-		ada := d.join(d.pass("ada"))
-		d.newEra(true)
-		d.arrive(d.asking("host"))
-		expect(t, "her resume", ada.wake().closed.GetCode(), codeRejoin)
-		pass := d.pass("ada")
-		d.admin(`end {}`)
-		d.join(d.pass("carol"))
-		expect(t, "she is in a later meeting", d.join(pass).attached != nil, false)
-	})
-}
-
-// The log takes the phone's join for the one that it invited, and the laptop's for her own wish.
-func TestAReleasedClientsRejoinReplacesNoReleasedPhone(t *testing.T) {
-	knownbug.Expect(t, "her phone's call")
-	atDesk(t, func(d *desk) {
-		d.invited(t, d.timeOut)
-		laptop := d.pass("ada")
-		d.w.run(time.Second)
-		phone := d.join(d.pass("ada"))
-		phone.ask(`message {}`)
-		d.join(laptop)
-		expect(t, "her phone's call", phone.closed, nil)
-	})
-}
-
-// behindReleasedGateway leaves what such a gateway passes on of a join.
-func behindReleasedGateway(join *clusterpb.Attach) *clusterpb.Attach {
-	a := join.Admission
-	join.Life, a.Previous, a.AskedUs, a.TakesMissed = 0, nil, 0, false
-	return join
-}
-
-// Each join is one that her client makes by itself, and reaches the owner as a newcomer's.
-func TestAFreshTokenPassesNothingBehindAReleasedGateway(t *testing.T) {
-	for name, meanwhile := range map[string]func(*desk){
-		"a removal": func(d *desk) { d.about("ada", `leave {}`) },
-		"an end":    func(d *desk) { d.admin(`end {}`); d.join(d.pass("carol")) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			knownbug.Expect(t, "she gets in behind a released gateway")
-			atDesk(t, func(d *desk) {
-				host, ada := d.arrive(d.asking("host")), d.arrive(d.asking("ada"))
-				d.newEra(false)
-				d.arrive(host.again("host"))
-				meanwhile(d)
-				d.w.run(time.Second)
-				d.w.require(d.arrive(ada.again("ada")).attached == nil, "schedule", "a newer gateway lets her in too")
-				expect(t, "she gets in behind a released gateway", d.arrive(behindReleasedGateway(ada.again("ada"))).attached != nil, false)
-			})
-		})
-	}
-}
 
 func TestALogThatAnEraFindsUnopenedTakesNoLateJoin(t *testing.T) {
 	atDesk(t, func(d *desk) {

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -74,22 +73,6 @@ func TestALossyMessageDoesNotReachAHiddenParticipant(t *testing.T) {
 		d.w.run(100 * ms)
 		expect(t, "its lossy messages", len(recorder.lossy), 1)
 	})
-}
-
-func TestAnEndedMeetingsKeysKeepItsLogFromTheFirstVersion(t *testing.T) {
-	for _, keyed := range []string{`end {}`, `message {}`} {
-		t.Run(keyed, func(t *testing.T) {
-			atDesk(t, func(d *desk) {
-				d.fleetAt(1)
-				d.join(d.pass("ada")).hangUp()
-				d.command(&clusterpb.Command{Digest: 1, Change: changeOf(keyed)})
-				d.w.run(3 * resumeWindow)
-				expect(t, "the version", d.version(), 2)
-				_, err := room.Lower(d.log(), 1, room.Evidence{}, time.Duration(d.w.clock().UnixNano()))
-				expect(t, "lowering it", err, room.ErrWouldForget)
-			})
-		})
-	}
 }
 
 // breakLog has the room claimed again in another history of the store, for which no owner has vouched.

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -104,8 +105,6 @@ func (c *caller) hello() *signalpb.ClientMessage {
 	}
 	if !c.sent {
 		c.join.at = w.now
-	} else if c.released {
-		c.join.renewed = w.now
 	}
 	issued, expires := simOrigin+c.join.token.issued, simOrigin+c.join.token.expires
 	pass := fmt.Sprintf("grants {message: true wait: %v} issued_us: %d expires_us: %d", c.guest, issued.Microseconds(), expires.Microseconds())
@@ -239,6 +238,7 @@ func (c *caller) closed(why *signalpb.Error) {
 			c.begin(c.join)
 		}
 	case signalpb.Error_CODE_REJOIN:
+		w.require(!c.released, "P1", "%s is too old to join again safely, and is told to", c.name)
 		// The client now fetches a fresh token, which would lift a removal.
 		w.require(s == nil || !c.v.removedBy(s, c.dialled), "P1", "%s was removed, and is invited back", c.name)
 		w.require(s == nil || s.until != 0 || s.meeting.interrupted, "P2", "%s is in the room, and must join again: %v", c.name, why)
@@ -246,7 +246,7 @@ func (c *caller) closed(why *signalpb.Error) {
 		w.seen["rejoins"]++
 		c.rejoin()
 	default:
-		w.require(s == nil || s.until != 0 || s.meeting.interrupted && c.v.mayBeOver(s), "P1", "%s is in the room, and is told %v", c.name, why)
+		w.require(s == nil || s.until != 0 || s.meeting.interrupted && (c.v.mayBeOver(s) || c.toldToUpgrade(why)), "P1", "%s is in the room, and is told %v", c.name, why)
 		if s == nil {
 			c.turnedAway(why)
 		}
@@ -255,11 +255,15 @@ func (c *caller) closed(why *signalpb.Error) {
 	c.conn.Close()
 }
 
+// toldToUpgrade reports the answer that a released client gets where any other would join again.
+func (c *caller) toldToUpgrade(why *signalpb.Error) bool {
+	return c.released && strings.HasSuffix(why.Message, "upgrade it")
+}
+
 // rejoin names the last stay that the client was told of, or its wait as a guest.
 func (c *caller) rejoin() {
 	last := *c.join
 	switch c.last = cmp.Or(c.stay, c.last); {
-	case c.released:
 	case c.stay != nil:
 		last.previous, last.previousLife = c.stay, c.life
 	case last.previousLife == 0:

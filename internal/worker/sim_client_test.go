@@ -96,12 +96,12 @@ func (c *simClient) dial() {
 	}
 	if c.id == 0 {
 		near.Send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Join{Join: &signalpb.Join{
-			Secret: c.secret, Transport: c.transport.description, Retry: c.joinSent,
+			AgeMs: new(uint32(0)), Secret: c.secret, Transport: c.transport.description, Retry: c.joinSent,
 		}}})
 		c.joinSent = true
 		return
 	}
-	near.Send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Resume{Resume: &signalpb.Resume{
+	near.Send(&signalpb.ClientMessage{Position: c.position, Kind: &signalpb.ClientMessage_Resume{Resume: &signalpb.Resume{
 		Participant: c.id, Secret: c.secret, Position: c.position, Ticket: c.ticket,
 		Ssrcs: c.transport.route.GetSsrcs(), TransportSequence: c.transport.route.GetTransportSequence(),
 	}}})

@@ -63,7 +63,7 @@ func (c *caller) turnedAway(why *signalpb.Error) {
 	own := v.stays[joinKey(room.HashSecret(c.secret))]
 	w.require(own == nil || own.until != 0 || own.meeting.interrupted, "P1", "the join of %s is in the room, and is told %v", c.name, why)
 	if why.Code == signalpb.Error_CODE_GONE {
-		w.require(own != nil || c.overtaken() || v.haunted(c), "P1", "%s is told %v, and nothing has come between", c.name, why)
+		w.require(own != nil || c.overtaken() || v.haunted(c) || c.toldToUpgrade(why), "P1", "%s is told %v, and nothing has come between", c.name, why)
 		return
 	}
 	if join.refused = w.now; why.Code == signalpb.Error_CODE_UNAUTHENTICATED {
@@ -82,6 +82,6 @@ func (c *caller) overtaken() bool {
 	}
 	return slices.ContainsFunc(v.meetings, func(m *venueMeeting) bool { return m.over && m.endedAt > since }) ||
 		slices.ContainsFunc(v.callers, func(other *caller) bool {
-			return other != c && other.identity == c.identity && max(other.join.at, other.join.renewed, other.entered) > since-lateness
+			return other != c && other.identity == c.identity && max(other.join.at, other.entered) > since-lateness
 		})
 }

@@ -217,13 +217,14 @@ func helloOf(m *signalpb.ClientMessage, identity string, accepted time.Time) gat
 		}
 		pass.Participant, pass.Transport, pass.Retry = &signalpb.Participant{Identity: identity}, join.Transport, join.Retry
 		pass.TakesMissed, pass.Previous = pass.TakesMissed || join.AgeMs != nil, join.Previous
-		return gatewaysession.Hello{Secret: join.Secret, Life: join.Life, Asked: accepted.Add(-time.Duration(join.GetAgeMs()) * ms), Admission: pass}
+		age := gatewaysession.AgeOf(join)
+		return gatewaysession.Hello{Secret: join.Secret, Life: join.Life, Asked: accepted.Add(-age), Admission: pass, CannotRejoin: !pass.TakesMissed}
 	}
 	resume, ticket := m.GetResume(), &logpb.Claim{}
 	mustUnmarshal(resume.Ticket, ticket)
 	return gatewaysession.Hello{
 		Secret: resume.Secret, Life: resume.Life, Participant: resume.Participant, Position: resume.Position,
-		SSRCs: resume.Ssrcs, Sequence: resume.TransportSequence, Ticket: ticket,
+		SSRCs: resume.Ssrcs, Sequence: resume.TransportSequence, Ticket: ticket, CannotRejoin: resume.Life == 0 && m.Position == 0,
 	}
 }
 
@@ -295,8 +296,6 @@ type simChannel struct {
 }
 
 func (c *simChannel) ID() uint64               { return c.id }
-func (*simChannel) TakesBatches() bool         { return true }
-func (*simChannel) TakesExpired() bool         { return true }
 func (c *simChannel) Full() bool               { return c.conn.Full(c.room.name) }
 func (c *simChannel) Forget(number uint64)     { delete(c.room.g.channels, number) }
 func (*simChannel) Reach(uint64, uint32, bool) {}

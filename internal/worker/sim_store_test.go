@@ -9,6 +9,7 @@ import (
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/internal/shards"
 	"github.com/lanternwork/lantern/internal/store/lead"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
@@ -43,6 +44,8 @@ type simStore struct {
 	number uint64
 	fell   time.Duration
 	inbox  []func()
+	// trusting stops the wrong suspicions that come by themselves.
+	trusting bool
 	// pipeline has the batches that commit in order. The last is inFlight, and is due at lastDue.
 	inFlight            []byte
 	pipeline            [][]byte
@@ -60,6 +63,9 @@ func newStore(w *world) *simStore {
 	s.commit(roomlog.Fence(s.table, 1, s.micros()))
 	w.every(placement.RestEvery, nil, func() { s.view() })
 	w.every(1700*ms, nil, func() {
+		if s.trusting {
+			return
+		}
 		s.wronged = 1 + uint64(w.now/time.Second)%uint64(len(w.workers))
 		w.after(20*ms, nil, func() { s.wronged = 0 })
 	})
@@ -203,7 +209,7 @@ func (s *simStore) finish(leaderHeartbeat bool) {
 		return
 	}
 	for _, c := range s.clients {
-		beat := &clusterpb.LeaderHeartbeat{Term: s.number, History: s.history, TimeUs: s.micros(), RoomVersion: s.term.Placer.CommonVersion(), ClusterVersion: s.table.Header().Version()}
+		beat := &clusterpb.LeaderHeartbeat{Term: s.number, History: s.history, TimeUs: s.micros(), ClusterVersion: s.table.Header().Version()}
 		c.served.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_LeaderHeartbeat{LeaderHeartbeat: beat}})
 	}
 }
@@ -231,7 +237,6 @@ type simShards struct {
 	served, leader *simConn
 	heardLeader    time.Duration
 	clock          shards.Clock
-	roomVersion    uint32
 	clusterVersion uint32
 	history        uint64
 }
@@ -264,7 +269,7 @@ func (c *simShards) dial() {
 		case m.GetLeaderHeartbeat() != nil:
 			c.clock.Observe(m.GetLeaderHeartbeat().TimeUs, s.w.now)
 			c.clusterVersion = m.GetLeaderHeartbeat().ClusterVersion
-			c.roomVersion, c.history = m.GetLeaderHeartbeat().RoomVersion, shards.HistoryOf(m.GetLeaderHeartbeat())
+			c.history = shards.HistoryOf(m.GetLeaderHeartbeat())
 			if c.heardLeader = s.w.now; c.leader != near {
 				c.leader = near
 				c.onLeader(0)
@@ -278,7 +283,7 @@ func (c *simShards) dial() {
 func (c *simShards) History(int) uint64               { return c.history }
 func (c *simShards) Time(int) time.Duration           { return c.clock.At(c.store.w.now) }
 func (c *simShards) Upgraded(int) bool                { return c.clusterVersion >= room.Version }
-func (c *simShards) RoomVersion(int) uint32           { return c.roomVersion }
+func (c *simShards) Version(int) uint32               { return max(c.clusterVersion, version.Previous) }
 func (c *simShards) For(string) int                   { return 0 }
 func (c *simShards) Send(_ int, m *clusterpb.ToStore) { c.leader.Send(m) }
 func (c *simShards) Available(int) bool {

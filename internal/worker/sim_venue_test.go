@@ -81,9 +81,9 @@ type askedJoin struct {
 	// previous is the stay that it says it continues, and previousLife that one's meeting, or a guest's.
 	previous     *stay
 	previousLife uint64
-	// It was first sent at at. Each repeat by a released client looks new, and the last was sent at renewed.
-	at, renewed time.Duration
-	guest       bool
+	// It was first sent at at.
+	at    time.Duration
+	guest bool
 	// refused is when it was, or 0.
 	refused time.Duration
 	// waitedIn is the meeting whose waiting room its client was told of.
@@ -329,7 +329,7 @@ func (v *venue) enter(m *venueMeeting, e *signalpb.Event, credentials *logpb.Cre
 		feed: map[uint64]bool{}, decided: map[uint64]bool{}, refusals: map[uint64]bool{},
 	}
 	// A new log can tell an old join only by its age.
-	w.require(first == nil || first.meeting.log != m.log && (v.undated || join.renewed > first.meeting.endedAt), "P1", "%s of %s takes effect twice", key, s.identity)
+	w.require(first == nil || first.meeting.log != m.log && v.undated, "P1", "%s of %s takes effect twice", key, s.identity)
 	w.require(join.refused <= v.eraBegan || v.undated, "P1", "%s of %s was refused, and then commits", key, s.identity)
 	w.require(v.removed[s.identity].decided < join.token.issued, "P1", "%s gets in with a token from before a removal", s.identity)
 	unbound := join.waitedIn == nil || v.undated
@@ -341,7 +341,7 @@ func (v *venue) enter(m *venueMeeting, e *signalpb.Event, credentials *logpb.Cre
 		w.seen["stays that were continued"]++
 	}
 	if last.replacedAt(m, e.Position) {
-		w.require(last.at < max(join.at, join.renewed)+lateness || v.undated, "P1", "an earlier join of %s replaces a later one", s.identity)
+		w.require(last.at < join.at+lateness || v.undated, "P1", "an earlier join of %s replaces a later one", s.identity)
 	}
 	w.require(!join.guest || m.admitted[s.identity] || last != nil, "P1", "%s enters, and was never admitted", s.identity)
 	v.checkToken(join)

@@ -95,7 +95,7 @@ func (w *world) addWorker() {
 		w.sockets[socket.address] = socket
 		sw.loops, sw.awake = append(sw.loops, sw.plane.AddLoop(socket, []string{socket.address.String()})), append(sw.awake, false)
 	}
-	hello := &clusterpb.Hello{Worker: self, Version: room.Version, Shards: 1, Prepares: number%3 != 0, PullsHistory: number%4 != 3}
+	hello := &clusterpb.Hello{Worker: self, Version: room.Version, Shards: 1}
 	sw.shards = w.store.connect(&simShards{in: &sw.process, hello: hello, onLeader: sw.sync, onMessage: sw.fromStore})
 	sw.store = sw.shards
 	w.store.observer.Opened(w.clock(), hello)
@@ -214,7 +214,7 @@ func (sw *simWorker) dial(l *handoffLink) {
 		served := old.acceptHandoffLink(far)
 		far.closed = served.lost
 		listen(far, func(request *clusterpb.HandoffRequest) {
-			served.first(request)
+			served.serve(0, request)
 			listen(far, served.receive)
 		})
 	})

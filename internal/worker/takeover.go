@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -38,9 +39,7 @@ func (o *owner) load(assign *clusterpb.Assign, prepared *preparation) error {
 		// The old owner takes about as long to stop and export as the rest of this does.
 		o.predecessor.ask()
 	}
-	if o.transports.history = o.claim.History; o.claim.History == 0 {
-		o.doubt()
-	}
+	o.transports.history = cmp.Or(o.claim.History, o.worker.store.History(o.shard)) // A new era's claims name none.
 	o.restore(&loaded.keyring, drained)
 	if drained {
 		o.predecessor.heard = o.clock()
@@ -49,15 +48,6 @@ func (o *owner) load(assign *clusterpb.Assign, prepared *preparation) error {
 		o.begin()
 	}
 	return nil
-}
-
-// doubt does what a claim that names a history does by itself: it drops the keys if the log is of another.
-func (o *owner) doubt() {
-	o.transports.history = o.worker.store.History(o.shard)
-	if entry := o.state.Break(o.transports.history); entry != nil {
-		o.journal.propose(entry)
-		o.successor.heldUntil = o.journal.Last()
-	}
 }
 
 // restore adds the log's participants, tracks and guests, as their entries did under earlier owners.

@@ -6,75 +6,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/room"
-	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/internal/roomlog"
+	"github.com/lanternwork/lantern/internal/version"
+	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// fleetAt has the store take every worker for one of some version.
-func (d *desk) fleetAt(version uint32) {
-	for _, sw := range d.w.workers {
-		sw.shards.hello.Version = version
-	}
-	d.w.run(time.Second)
-}
-
-// version is the one by which the store places the room.
+// version is the one that the store has for the room.
 func (d *desk) version() uint32 { return d.w.store.table.Room(d.room).Version }
-
-func TestARoomOfTheFirstVersionRisesForWhatThatWouldIgnore(t *testing.T) {
-	for name, decide := range map[string]func(*desk){
-		"a removal":       func(d *desk) { d.about("eve", `leave {}`) },
-		"an attribute":    func(d *desk) { d.about("eve", `attributes {values {key: "k" value: "v"}}`) },
-		"a silent person": func(d *desk) { pass := d.pass("bob"); pass.Grants.Message = new(false); d.join(pass) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			atDesk(t, func(d *desk) {
-				d.fleetAt(1)
-				d.join(d.pass("eve")).ask(`attributes {values {key: "hand" value: "up"}}`)
-				d.command(&clusterpb.Command{Digest: 1, Change: changeOf(`message {}`)})
-				expect(t, "the version before", d.version(), 1)
-				decide(d)
-				expect(t, "the version after", d.version(), 2)
-			})
-		})
-	}
-}
-
-func TestAMeetingOfTheFirstVersionPassesItsKeysOn(t *testing.T) {
-	atDesk(t, func(d *desk) {
-		d.fleetAt(1)
-		d.join(d.pass("ada"))
-		end := &clusterpb.Command{Id: 1, Digest: 1, Change: changeOf(`end {}`)}
-		first := d.command(end)
-		d.fleetAt(room.Version)
-		bob := d.join(d.pass("bob"))
-		expect(t, "the position of a repeat", d.command(end).GetPosition(), first.GetPosition())
-		expect(t, "Bob's call", bob.resume().closed, nil)
-		expect(t, "the next meeting's version", d.version(), room.Version)
-	})
-}
-
-func TestARunningMeetingRisesOnlyWithTheFleetAndADecision(t *testing.T) {
-	atDesk(t, func(d *desk) {
-		d.fleetAt(2)
-		first := d.signed("eve", "role", "host")
-		first.Grants.Moderate = true
-		d.join(first)
-		d.about("eve", `attributes {values {key: "role" value: "viewer"}}`)
-		expect(t, "the version, with old workers left", d.version(), 2)
-		d.fleetAt(room.Version)
-		d.admin(`message {}`)
-		expect(t, "the version, with no decision since", d.version(), 2)
-		d.about("eve", `grants {moderate: false}`)
-		expect(t, "the version, after one", d.version(), room.Version)
-		d.crash()
-		d.join(d.pass("eve"))
-		expect(t, "her first token moderates", d.join(first).attached.GetGrants().GetModerate(), false)
-		expect(t, "its attributes", d.attributesWith(first), "map[role:viewer]")
-	})
-}
 
 func TestKeysThatOnlyTheGrantsRecordAreLocked(t *testing.T) {
 	atDesk(t, func(d *desk) {
@@ -86,46 +26,57 @@ func TestKeysThatOnlyTheGrantsRecordAreLocked(t *testing.T) {
 	})
 }
 
-// removeInTheSecondVersion removes Eve, whose token is about to expire, and returns another that she has.
-func (d *desk) removeInTheSecondVersion() (spare *clusterpb.Admission) {
-	d.fleetAt(2)
-	spare, used := d.pass("eve"), d.pass("eve")
-	used.ExpiresUs = used.IssuedUs + 5e6
-	d.join(d.pass("ada"))
-	d.join(used)
-	d.about("eve", `leave {}`)
-	return spare
+// foundAtPreviousVersion replaces the store, which has no rooms yet, by one that the previous release founded.
+func (d *desk) foundAtPreviousVersion() {
+	s := d.w.store
+	s.betweenLeaders(func() {
+		s.table, s.batches = roomlog.NewTable(), nil
+		s.commitChange(func(*roomlog.PendingBatch) {})
+		s.commit(roomlog.Fence(s.table, 1, s.micros()))
+	})
 }
 
-func TestARemovalFromBeforeAnUpgradeBarsOlderTokensForADay(t *testing.T) {
+func TestARoomKeepsThePreviousVersionUntilTheUpgradeIsFinished(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		spare := d.removeInTheSecondVersion()
-		d.fleetAt(room.Version)
+		d.foundAtPreviousVersion()
+		ada := d.arrive(d.asking("ada"))
+		d.admin(`policy {locked: true}`)
+		d.move((*simWorker).drain)
+		expect(t, "the version before", d.version(), version.Previous)
+		ada = ada.resume()
+
+		s := d.w.store
+		s.betweenLeaders(func() { s.commitChange(func(b *roomlog.PendingBatch) { b.Header.Upgrade() }) })
+		expect(t, "the version after", d.version(), version.Current)
+		expect(t, "the end of her call", ada.closed, nil)
+	})
+}
+
+func TestAnOldRoomRisesWhenItIsLoadedAndItsRemovalsGetTheirDay(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		spare, s := d.pass("eve"), d.w.store
+		eve := &signalpb.Participant{Id: 1, Identity: "eve"}
+		left := &signalpb.Leave{Participant: 1, Identity: "eve", Reason: signalpb.Leave_REASON_REMOVED}
+		nowUs := d.w.clock().UnixMicro()
+		// The token that she joined with expires at once, and with it all that version 2 would hold against her.
+		token := &logpb.Entry_Credentials{Credentials: &logpb.Credentials{IssuedUs: nowUs, ExpiresUs: nowUs + 1}}
+		entries := [][]byte{
+			mustMarshal(room.Open(2)),
+			mustMarshal(&logpb.Entry{TimeUs: nowUs, Detail: token, Event: &signalpb.Event{Kind: &signalpb.Event_Joined{Joined: eve}}}),
+			mustMarshal(&logpb.Entry{TimeUs: nowUs, Event: &signalpb.Event{Kind: &signalpb.Event_Left{Left: left}}}),
+		}
+		s.betweenLeaders(func() {
+			s.commitChange(func(b *roomlog.PendingBatch) {
+				owner := d.w.workers[0].self
+				writer := roomlog.Writer{Room: d.room, Epoch: b.Claim(d.room, owner, logpb.Claim_CAUSE_CREATED).Epoch, Worker: owner.Id}
+				orPanic(b.Append(writer, 2, entries, roomlog.Traits{Version: 2}))
+				b.PutClaim(d.room, &logpb.Claim{Owner: owner, Cause: logpb.Claim_CAUSE_RELEASED, History: s.history})
+			})
+		})
+		expect(t, "the version", d.version(), version.Current)
 		d.admin(`end {}`)
 		d.w.run(time.Minute)
 		expect(t, "an older token that lasts longer", d.join(spare).closed.GetCode(), forbidden)
 		expect(t, "a new token gets in", d.join(d.pass("eve")).attached != nil, true)
-	})
-}
-
-func TestARemovalBarsOlderTokensThoughItsMeetingEndsInAnUpgrade(t *testing.T) {
-	knownbug.Expect(t, "an older token that lasts longer")
-	atDesk(t, func(d *desk) {
-		spare := d.removeInTheSecondVersion()
-		d.admin(`end {}`)
-		d.w.run(time.Minute)
-		d.fleetAt(room.Version)
-		expect(t, "an older token that lasts longer", d.join(spare).closed.GetCode(), forbidden)
-	})
-}
-
-func TestARiseRevivesNoRemovalAgainstTheJoinThatCausedIt(t *testing.T) {
-	atDesk(t, func(d *desk) {
-		spare := d.removeInTheSecondVersion()
-		d.command(&clusterpb.Command{Digest: 1, Change: changeOf(`end {}`)})
-		d.w.run(time.Minute)
-		d.fleetAt(room.Version)
-		in := d.join(spare).attached != nil
-		expect(t, "she is in the room or removed, and not both", in != (len(d.state().Removed()) > 0), true)
 	})
 }

@@ -62,13 +62,8 @@ func (w *waitingRoom) leave(s *session) {
 		}
 	}
 	for _, guest := range w.state.Guests() {
-		if guest.Identity != identityOf(s) {
-			continue
-		}
-		left := room.GuestLeft(guest)
-		w.meeting.raiseFor(left) // Even if she stays, since an older version keeps no refusal.
-		if !elsewhere {
-			w.journal.propose(left)
+		if guest.Identity == identityOf(s) && !elsewhere {
+			w.journal.propose(room.GuestLeft(guest))
 		}
 	}
 	// A copy of her join may still be on its way.

@@ -99,18 +99,15 @@ func (h *webhooks) note() {
 		h.journal.propose(&logpb.Entry{Detail: &logpb.Entry_WebhooksLost{WebhooksLost: lost}})
 	}
 	done, _ := h.queue.Progress()
-	switch notified := h.state.Notified(); {
-	case h.state.Remembers() && (done > notified || notified+1 < h.journal.First()):
+	if notified := h.state.Notified(); done > notified || notified+1 < h.journal.First() {
 		h.vouch()
-	case done > notified:
-		h.journal.propose(&logpb.Entry{Detail: &logpb.Entry_Notified{Notified: done}})
 	}
 }
 
 // vouch logs how far nothing is owed. It comes before each trim, so that a successor can tell
 // history that went when it could from history that was lost, whoever dropped it.
 func (h *webhooks) vouch() {
-	if h.queue == nil || !h.state.Remembers() {
+	if h.queue == nil {
 		return
 	}
 	if settled := h.queue.Settled(h.journal.Committed()); settled > h.state.Notified() {
@@ -127,7 +124,7 @@ func (h *webhooks) noteMark() {
 	if h.journal.Committed() < h.markedAt {
 		return
 	}
-	if keeps := h.queue.KeepsLosses(marked); keeps != marked && h.state.Remembers() {
+	if keeps := h.queue.KeepsLosses(marked); keeps != marked {
 		h.journal.propose(&logpb.Entry{Detail: &logpb.Entry_KeepsLosses{KeepsLosses: keeps}})
 		h.markedAt = h.journal.Last()
 	}

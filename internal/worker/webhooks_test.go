@@ -143,41 +143,6 @@ func TestAQuietRoomRestsAndItsSuccessorAnnouncesNoLoss(t *testing.T) {
 	})
 }
 
-func TestARoomThatRisesNearACrashAnnouncesNoLoss(t *testing.T) {
-	rise := func(d *desk) { d.command(&clusterpb.Command{Digest: 1, Change: changeOf(`message {}`)}) }
-	for name, play := range map[string]func(*desk){
-		"just before it": func(d *desk) {
-			d.w.run(400 * ms) // So that no tick comes between the two.
-			rise(d)
-			d.move((*simWorker).kill)
-		},
-		"while the successor fetches history": func(d *desk) {
-			sendHistory := d.crashWithoutHistory()
-			rise(d)
-			sendHistory()
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			atDesk(t, func(d *desk) {
-				a := d.listen(t)
-				d.fleetAt(2)
-				ada := d.join(d.pass("ada"))
-				a.settle(d)
-				d.w.run(2 * tickInterval)
-				for end := d.w.now + historyWindow + 3*snapshotInterval; d.w.now < end; d.w.run(time.Second) {
-					ada.submit(messageOf(room.MaxMessage))
-				}
-				expect(t, "the log is trimmed past its last webhook", d.log().First > d.state().Notified()+1, true)
-				d.fleetAt(room.Version)
-				play(d)
-				d.join(d.pass("bob"))
-				a.settle(d)
-				expect(t, "a loss is announced", a.has("desk:events.lost"), false)
-			})
-		})
-	}
-}
-
 func TestALogThatKeepsOthersLossesOutlivesItsOwner(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		d.join(d.pass("ada"))

@@ -38,7 +38,7 @@ type store interface {
 	Available(shard int) bool
 	Time(shard int) time.Duration
 	History(shard int) uint64
-	RoomVersion(shard int) uint32
+	Version(shard int) uint32
 	Upgraded(shard int) bool
 }
 

@@ -1,18 +1,14 @@
 package clustertest
 
 import (
-	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 )
 
-// The commits that were released. The Makefile lists them too, to build them before any test runs.
-const (
-	FirstRelease  = "9036f28"
-	SecondRelease = "024a566"
-)
+// LastRelease is the commit that a cluster can be upgraded from under calls. The Makefile names it too, to build it before any test runs.
+const LastRelease = "c2244db"
 
 // Release returns the lantern command of a released commit, built from this repository's history.
 // It skips the test if the history lacks that commit.
@@ -31,10 +27,6 @@ func Release(t testing.TB, commit string) string {
 	}
 	if len(path) == 0 {
 		t.Skip(complaints.String())
-	}
-	// Or the second release's gateway does not start before Linux 6.17. It is this build's default, so it may stay.
-	if err := os.Setenv("GODEBUG", "multipathtcp=0"); err != nil {
-		t.Fatal(err)
 	}
 	return strings.TrimSpace(string(path))
 }

@@ -8,9 +8,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
-	"net/http"
 	"strconv"
-	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -22,6 +20,8 @@ import (
 const (
 	keyHeader      = "Idempotency-Key"
 	inspectTimeout = time.Second
+	// nobody stands in a change for the participant whom the owner finds by identity. 0 would mean everybody.
+	nobody = math.MaxUint32
 )
 
 // change returns the event of a committed change.
@@ -31,33 +31,7 @@ func (c *call) change(change *signalpb.Change) (*signalpb.Event, error) {
 
 // changePerson makes a change about somebody, whom the room's owner looks up.
 func (c *call) changePerson(identity string, change func(participant uint32) *signalpb.Change) (*signalpb.Event, error) {
-	// In a rolling upgrade the owner may be too old to know of identities. It must
-	// then find nobody, rather than take 0 for everybody.
-	const nobody = math.MaxUint32
-	foundNobody := func(err error) bool {
-		return err != nil && err.Error() == fmt.Sprint("there is no participant ", uint32(nobody))
-	}
-	event, err := c.submit(&clusterpb.Command{Identity: identity, Change: change(nobody)})
-	if !foundNobody(err) {
-		return event, err
-	}
-	// It is asked even if the person has gone, since this may repeat a call that took effect.
-	person, absent := c.lookUp(identity)
-	if absent != nil && explain(absent).Status != http.StatusNotFound {
-		return nil, absent
-	}
-	id := person.GetParticipant().GetId()
-	if id != 0 && c.Header.Get(keyHeader) != "" {
-		// A gateway of the second version would have made the call under this part. Ask what became of that.
-		if event, err = c.submit(&clusterpb.Command{Change: change(nobody)}, id); !foundNobody(err) {
-			return event, err
-		}
-	}
-	event, err = c.submit(&clusterpb.Command{Change: change(cmp.Or(id, nobody))}, "by id")
-	if foundNobody(err) {
-		return nil, absent
-	}
-	return event, err
+	return c.submit(&clusterpb.Command{Identity: identity, Change: change(nobody)})
 }
 
 // submit has the room's owner decide a command. A call that submits several gives each other parts, and so another id.
@@ -118,6 +92,3 @@ func rejection(rejected *signalpb.Error) *Error {
 	}
 	return refusal(rejected.GetCode(), "%s", rejected.GetMessage())
 }
-
-// tooOldToCreate recognises an older owner's answer to a command with no change. The room is there all the same.
-func tooOldToCreate(err error) bool { return strings.HasPrefix(err.Error(), "the change is empty") }

@@ -57,10 +57,6 @@ func (c *call) createRoom() (proto.Message, error) {
 	if refused := room.CheckPolicy(m.GetPolicy()); refused != nil {
 		return nil, rejection(refused)
 	}
-	if m.GetPolicy() != nil && c.Store.RoomVersion(c.Store.For(c.room)) == 1 {
-		// The owner would refuse it too, but only once the room had been made.
-		return nil, refusal(signalpb.Error_CODE_UNAVAILABLE, "a room can have a policy only once every worker is upgraded from the first version")
-	}
 	return c.create(&m)
 }
 
@@ -96,7 +92,7 @@ func (c *call) open(m *adminpb.CreateRoom) (*signalpb.Event, error) {
 
 func (c *call) create(m *adminpb.CreateRoom) (proto.Message, error) {
 	event, err := c.open(m)
-	if err != nil && !tooOldToCreate(err) {
+	if err != nil {
 		return nil, err
 	}
 	created, err := c.rooms.describe(c.Context(), c.room)

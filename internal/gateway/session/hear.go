@@ -216,7 +216,6 @@ func (s *Session) attached(now time.Time, epoch uint64, m *signalpb.Attached, sh
 	joined := s.joining()
 	if joined {
 		s.admission, s.participant, s.position = nil, m.GetParticipant(), m.GetRoster().GetPosition()
-		s.began = s.position
 	} else if s.handedOff {
 		handoff = now.Sub(r.followed)
 	}

@@ -21,8 +21,6 @@ type Host interface {
 	Store() Store
 	// Locate asks the store a question, whose answer goes to [Room.Located].
 	Locate(*clusterpb.Locate)
-	// ReadState asks the store for the room's state, which goes to [Room.StateRead].
-	ReadState()
 	// Subscribe opens a channel to a worker. It returns nil if the link is down.
 	Subscribe(*logpb.Worker) Channel
 	// Lost reports that the link to a worker is closed or silent.
@@ -49,8 +47,6 @@ type Store struct {
 	Past *directory.Past
 	// Clock is the shard's time since 1970, or 0 if that is not known.
 	Clock time.Duration
-	// RoomVersion is the newest that every worker can run, or 0 if that is not known.
-	RoomVersion uint32
 }
 
 // Channel is a room's share of one link to a worker. What the worker sends on it goes
@@ -58,10 +54,6 @@ type Store struct {
 type Channel interface {
 	// ID is the subscription's number in worker.proto.
 	ID() uint64
-	// TakesBatches reports that the worker understands Resumes.
-	TakesBatches() bool
-	// TakesExpired reports that the worker understands a join whose token has expired.
-	TakesExpired() bool
 	// Full reports that the room has used up its budget on the link.
 	Full() bool
 	Send(*clusterpb.ToWorker)

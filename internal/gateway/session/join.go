@@ -2,6 +2,7 @@ package session
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/room"
@@ -13,11 +14,23 @@ import (
 // turn in a log that has been deleted since. The rest of room.JoinMemory is for the way to the store.
 const maxFounderAge = room.JoinMemory * 2 / 3
 
+// AgeOf returns how long ago a client first sent a join. A repeat that does not say could
+// be of any age, so it counts as too old to start anything, and only finds its earlier copy's stay.
+func AgeOf(join *signalpb.Join) time.Duration {
+	if join.GetRetry() && join.AgeMs == nil {
+		return math.MaxUint32 * time.Millisecond
+	}
+	return time.Duration(join.GetAgeMs()) * time.Millisecond
+}
+
 // join returns the session's join, with its meeting and its age.
 func (s *Session) join(now time.Time, store Store) *clusterpb.Attach {
 	if store.Clock != 0 {
 		s.admission.AskedUs = (store.Clock - now.Sub(s.asked)).Microseconds()
 		s.admission.ClockSkewUs = now.UnixMicro() - store.Clock.Microseconds()
+	}
+	if s.cannotRejoin { // Its age is a guess.
+		s.admission.AskedSlackUs = now.Sub(s.asked).Microseconds()
 	}
 	if s.expired {
 		return &clusterpb.Attach{Secret: s.secret, Life: s.life, Expired: s.admission}
@@ -74,9 +87,4 @@ func (s *Session) passGuestsLeave(m *signalpb.Request) bool {
 	leave := &signalpb.Request{Change: m.GetChange()}
 	s.subscription.Send(&clusterpb.ToWorker{Session: s.number, Kind: &clusterpb.ToWorker_Request{Request: leave}})
 	return true
-}
-
-// TooNew is the refusal of a join or a change while no worker can run its room.
-func TooNew() *signalpb.Error {
-	return Failure(signalpb.Error_CODE_UNAVAILABLE, "the room waits for a worker of a newer version")
 }

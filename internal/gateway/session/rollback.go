@@ -19,16 +19,11 @@ func contradicts(claim, newest *logpb.Claim) bool {
 	return claim.GetEpoch() > newest.GetEpoch() || claim.GetEpoch() == newest.GetEpoch() && claim.GetOwner().GetId() != newest.GetOwner().GetId()
 }
 
-// readPastBreak reports that an owner served the session further than its log went when it was replaced.
-func (s *Session) readPastBreak(newest *logpb.Claim) bool {
-	return s.served != nil && s.served.GetEpoch()+1 == newest.GetBreakEpoch() && s.position >= newest.GetBreakPosition()
-}
-
 // fallBackTo takes the store's answer to a question that followed all the claims which the room knows of.
 func (r *Room) fallBackTo(now time.Time, newest *logpb.Claim) {
 	lost := contradicts(r.claim, newest)
 	for _, s := range r.sessions {
-		if s.disowned.IsZero() && (contradicts(s.served, newest) || s.readPastBreak(newest)) {
+		if s.disowned.IsZero() && contradicts(s.served, newest) {
 			s.disowned = now
 		}
 		if s.state != closing && (lost || !s.disowned.IsZero()) {

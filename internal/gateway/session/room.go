@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -58,9 +57,6 @@ type Room struct {
 	announced uint32
 	// quarantinedUntil is when the store will next give the room an owner, if it is holding it back.
 	quarantinedUntil time.Time
-	// tooNewUntil is when the store's word that no worker can run the room lapses.
-	tooNewUntil time.Time
-	keyReading  keyReading
 }
 
 // NewRoom returns a room with no sessions and no known owner.
@@ -74,9 +70,6 @@ func (r *Room) Claim() *logpb.Claim { return r.claim }
 // QuarantinedUntil returns when the store will next give the room an owner, if it is holding it back.
 func (r *Room) QuarantinedUntil() time.Time { return r.quarantinedUntil }
 
-// TooNewUntil returns until when the room is taken to wait for a newer worker.
-func (r *Room) TooNewUntil() time.Time { return r.tooNewUntil }
-
 // Enter starts a client's session.
 func (r *Room) Enter(now time.Time, client Client, hello Hello) *Session {
 	if r.Follow(now, hello.Ticket) {
@@ -85,9 +78,8 @@ func (r *Room) Enter(now time.Time, client Client, hello Hello) *Session {
 	s := &Session{
 		room: r, client: client, index: len(r.sessions), entered: now,
 		secret: hello.Secret, admission: hello.Admission, expectedSize: hello.ExpectedSize,
-		asked: hello.Asked, expired: hello.Expired, probe: hello.Probe, life: cmp.Or(hello.Life, hello.Ticket.GetEpoch()),
-		tokenGuard:  guardOf(hello.Admission),
-		participant: hello.Participant, position: hello.Position, began: hello.Position,
+		asked: hello.Asked, expired: hello.Expired, probe: hello.Probe, cannotRejoin: hello.CannotRejoin, life: cmp.Or(hello.Life, hello.Ticket.GetEpoch()),
+		participant: hello.Participant, position: hello.Position,
 		route: routeMemory{ssrcs: hello.SSRCs, sequence: hello.Sequence},
 		epoch: hello.Ticket.GetEpoch(), served: hello.Ticket, resharded: hello.Resharded, fromThisShard: hello.FromThisShard,
 		foreign: hello.Foreign || contradicts(hello.Ticket, r.claim),
@@ -117,7 +109,7 @@ func (r *Room) Follow(now time.Time, claim *logpb.Claim) bool {
 		r.announced = 0
 	}
 	r.claim, r.ticket = claim, r.host.Ticket(claim)
-	r.followed, r.backoff, r.quarantinedUntil, r.tooNewUntil = now, 0, time.Time{}, time.Time{}
+	r.followed, r.backoff, r.quarantinedUntil = now, 0, time.Time{}
 	for _, s := range r.all() {
 		if s.state != closing {
 			s.handedOff, s.fallbackUntil = moving, time.Time{}
@@ -139,9 +131,6 @@ func (r *Room) connect(now time.Time, s *Session) {
 	switch forgotten := s.forgotten(store); {
 	case s.outlived(store):
 		s.End(gone())
-		return
-	case forgotten && !room.OwnersInvite(store.RoomVersion):
-		s.End(newEra())
 		return
 	case forgotten && r.claim.GetEpoch() < store.EraStart:
 		if s.detach(); store.Outage == nil {
@@ -281,10 +270,6 @@ func (r *Room) Located(now time.Time, reply *clusterpb.Reply) {
 		wait := time.Duration(reply.GetQuarantineMs()) * time.Millisecond
 		if wait > 0 && reply.GetClaim().GetEpoch() == r.claim.GetEpoch() && !now.Before(r.quarantinedUntil) {
 			r.quarantinedUntil = now.Add(wait)
-		}
-		if reply.GetTooNew() && reply.GetClaim().GetEpoch() == r.claim.GetEpoch() {
-			r.tooNewUntil = now.Add(3 * locateEvery)
-			r.endEach(TooNew(), (*Session).freshJoin)
 		}
 	case r.claim == r.known: // Otherwise later news has overtaken the answer.
 		r.Deleted(now, r.claim.GetEpoch())

@@ -38,6 +38,8 @@ type Hello struct {
 	Secret []byte
 	// Life is any epoch of the meeting that the client means, or 0 if it named none.
 	Life uint64
+	// CannotRejoin says that the client is too old to show in a join which stay that continues.
+	CannotRejoin bool
 
 	// These are for a join, and the rest for a resume.
 	Admission    *clusterpb.Admission
@@ -68,7 +70,7 @@ type Session struct {
 	// foreign is set until the store has answered a question that followed the session's ticket.
 	foreign bool
 	// These are as in the session's Hello.
-	probe                    bool
+	probe, cannotRejoin      bool
 	resharded, fromThisShard func() bool
 
 	// disowned is when the store was found to lack the claim that served the session, or zero.
@@ -90,7 +92,6 @@ type Session struct {
 	expired      bool
 	// waited is set once an owner has held the join as a guest's.
 	waited bool
-	tokenGuard
 	// life is any epoch of the meeting that the session is for, or 0 while any will do.
 	life        uint64
 	participant uint32
@@ -98,9 +99,7 @@ type Session struct {
 	position uint64
 	// lastEvent is the position of the feed's last event. readThrough is the client's own, if it was short of that.
 	lastEvent, readThrough uint64
-	// began is where the feed began on this connection, and marked the position of the last mark.
-	began, marked uint64
-	route         routeMemory
+	route                  routeMemory
 
 	// subscription and number are set while a worker has the session. epoch stays afterwards.
 	subscription *subscription
@@ -160,21 +159,6 @@ func (s *Session) HasRead(position uint64) {
 	}
 }
 
-// HasEchoed is HasRead for a client that does not say how far it has come. It takes the last mark
-// that the client has echoed, and returns the next one to send after all that is queued, or 0.
-func (s *Session) HasEchoed(mark uint64) (next uint64) {
-	if mark < s.marked {
-		s.HasRead(max(mark, s.began))
-	} else {
-		s.HasRead(s.position)
-	}
-	if s.lastEvent <= s.marked {
-		return 0
-	}
-	s.marked = s.position
-	return s.marked
-}
-
 func (s *Session) tellReadThrough() {
 	s.pass(&clusterpb.ToWorker{Kind: &clusterpb.ToWorker_ReadThrough{ReadThrough: s.readThrough}})
 }
@@ -190,7 +174,7 @@ func (s *Session) request(m *signalpb.Request) {
 	case counter == 0:
 		s.End(Failure(signalpb.Error_CODE_INVALID, "request counters start at 1"))
 		return
-	case s.passGuestsLeave(m), s.holdForKeys(m):
+	case s.passGuestsLeave(m):
 		return
 	case m.GetAttachment() != s.attachment: // It crossed an Attached.
 		if !m.GetRetry() {
@@ -200,19 +184,14 @@ func (s *Session) request(m *signalpb.Request) {
 	}
 	repeated := slices.Contains(s.repeating, counter)
 	s.repeating = slice.Without(s.repeating, counter)
-	onlyCopy, unenforceable := !m.GetRetry() || repeated, s.firstVersionRefusal(m.GetChange())
+	onlyCopy := !m.GetRetry() || repeated
 	// A client ignores the refusal of a retry unless it is final. This one can be, since the
 	// client sends no further copy before its next Attached, which comes after the refusal.
 	switch store := s.room.host.Store(); {
 	// The worker would refuse it too, but may have just gone silent, and then nobody could.
 	case onlyCopy && store.Outage != nil:
 		s.client.Refuse(&signalpb.Refusal{Counter: counter, Final: repeated, Error: store.Outage})
-	case onlyCopy && unenforceable != nil:
-		s.client.Refuse(&signalpb.Refusal{Counter: counter, Final: repeated, Error: unenforceable})
 	case s.state == live:
-		if unenforceable != nil {
-			m.Change = nil // Only the log can answer a retry. It rejects this one, unless it has an earlier copy.
-		}
 		s.pass(&clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Request{Request: m}, StoreAvailable: store.Expected})
 	case onlyCopy && len(s.dropped) < maxRemembered:
 		s.dropped = append(s.dropped, &signalpb.Refusal{Counter: counter, Final: repeated})
@@ -294,6 +273,10 @@ func (s *Session) End(reason *signalpb.Error) {
 }
 
 func (s *Session) finish(last *signalpb.ServerMessage) {
+	if s.cannotRejoin && last.GetClosed().GetCode() == signalpb.Error_CODE_REJOIN {
+		// Its join would pass for a newcomer's, and could undo a removal or enter another meeting.
+		last = Goodbye(Failure(signalpb.Error_CODE_GONE, "%s, and this client is too old to join again by itself: upgrade it", last.GetClosed().GetMessage()))
+	}
 	if s.state != ended {
 		s.client.End(last)
 		s.detach()

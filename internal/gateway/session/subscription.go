@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -63,13 +62,7 @@ func (r *Room) attach(now time.Time, s *Session, claim *logpb.Claim, store Store
 	if sub == nil {
 		return
 	}
-	// An older owner would take such a join for a resume. The client can fetch a fresh token, and repeat the join with that.
-	if s.joining() && s.expired && !sub.TakesExpired() {
-		r.dropIfUnused(sub)
-		s.End(room.TokenExpired())
-		return
-	}
-	if s.joining() && (sub.Full() || !sub.TakesBatches() && !s.prepareForFirstVersion()) {
+	if s.joining() && sub.Full() {
 		r.dropIfUnused(sub)
 		return
 	}
@@ -93,11 +86,7 @@ func (r *Room) attach(now time.Time, s *Session, claim *logpb.Claim, store Store
 // sendResumes ends every call that may have attached a participant.
 func (r *Room) sendResumes() {
 	for _, sub := range r.subscriptions {
-		size := 1
-		if sub.TakesBatches() {
-			size = maxResumes
-		}
-		for batch := range slices.Chunk(sub.resumes, size) {
+		for batch := range slices.Chunk(sub.resumes, maxResumes) {
 			m := resumeMessage(r.name, sub.epoch, batch)
 			m.StoreAvailable = r.host.Store().Expected
 			sub.Send(m)

@@ -14,42 +14,20 @@ const (
 	feedEvents         = 3
 )
 
-// Field numbers in room.proto.
-const (
-	eventCounter     = 3
-	eventPublished   = 6
-	eventUnpublished = 7
-	eventMuted       = 8
-)
-
 // feed is a Feed whose events stay encoded, and are shared by all their recipients.
 type feed struct {
 	epoch, first, last uint64
 	events             [][]byte
 	size               int
-	publishes          bool
 }
 
-// takes reports whether an event of some kind may be added. The first version's SDK learns its
-// track's id only at the end of a Feed, and would miss what the same one says of that track.
-func (f *feed) takes(epoch, first uint64, kind protowire.Number) bool {
-	return f.last != 0 && f.epoch == epoch && f.last+1 == first && f.size < fullFeed &&
-		(!f.publishes || kind != eventMuted && kind != eventUnpublished)
+// takes reports whether the positions from first on may be added.
+func (f *feed) takes(epoch, first uint64) bool {
+	return f.last != 0 && f.epoch == epoch && f.last+1 == first && f.size < fullFeed
 }
 
-// kindOf returns the field number of an encoded Event's kind, or 0.
-func kindOf(event []byte) protowire.Number {
-	for {
-		field, _, size := protowire.ConsumeField(event)
-		if size < 0 || field > eventCounter {
-			return field
-		}
-		event = event[size:]
-	}
-}
-
-func (f *feed) add(last uint64, event []byte, kind protowire.Number) {
-	f.last, f.publishes = last, f.publishes || kind == eventPublished
+func (f *feed) add(last uint64, event []byte) {
+	f.last = last
 	if len(event) > 0 {
 		f.events = append(f.events, event)
 		f.size += len(event)

@@ -1,7 +1,6 @@
 package socket
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -36,19 +35,6 @@ func (s *Socket) pong(payload []byte) {
 		s.flushLocked(tick.Prompt)
 	}
 }
-
-// Mark sends a Ping frame with a number, which the client's WebSocket echoes once it has read all that came before.
-func (s *Socket) Mark(number uint64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.output.admit() {
-		s.output.push(item{op: ws.OpPing, head: binary.BigEndian.AppendUint64(nil, number)})
-		s.flushLocked(tick.Bulk)
-	}
-}
-
-// Echoed returns the last mark that the client has read, or 0.
-func (s *Socket) Echoed() uint64 { return s.echoed.Load() }
 
 // Replace is Queue for a message that supersedes any with the same key, unless that is 0.
 func (s *Socket) Replace(key uint32, encoded []byte) {
@@ -87,11 +73,10 @@ func (s *Socket) Account(epoch, first, last uint64, event []byte) {
 	if !o.admit() {
 		return
 	}
-	kind := kindOf(event)
-	if n := len(o.queue); n == 0 || !o.queue[n-1].feed.takes(epoch, first, kind) {
+	if n := len(o.queue); n == 0 || !o.queue[n-1].feed.takes(epoch, first) {
 		o.push(item{op: ws.OpBinary, feed: feed{epoch: epoch, first: first}})
 	}
-	o.queue[len(o.queue)-1].feed.add(last, event, kind)
+	o.queue[len(o.queue)-1].feed.add(last, event)
 	o.backlog += len(event)
 }
 
@@ -101,7 +86,7 @@ func (s *Socket) Restamp(epoch uint64) {
 	defer s.mu.Unlock()
 	var feeds []item
 	s.output.queue = slices.DeleteFunc(s.output.queue, func(i item) bool {
-		moves := i.feed.last != 0 || i.op == ws.OpPing // A mark vouches for the feeds before it.
+		moves := i.feed.last != 0
 		if i.feed.epoch = epoch; moves {
 			feeds = append(feeds, i)
 		}

@@ -4,7 +4,6 @@ package socket
 
 import (
 	"crypto/tls"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -12,7 +11,6 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/gobwas/ws"
@@ -69,8 +67,6 @@ type Socket struct {
 	// paid is when the last turn's input has been paid for.
 	paid   time.Time
 	closed bool
-
-	echoed atomic.Uint64
 
 	mu     sync.Mutex
 	output output
@@ -193,8 +189,6 @@ func (s *Socket) parse(more []byte) {
 			s.hangUp(payload[:min(len(payload), 2)]) // The answer repeats the status.
 		case op == ws.OpPing:
 			s.pong(slices.Clone(payload))
-		case op == ws.OpPong && len(payload) == 8:
-			s.echoed.Store(binary.BigEndian.Uint64(payload))
 		case op == ws.OpBinary:
 			s.deliver(payload)
 		}

@@ -2,7 +2,6 @@ package socket
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 	"io"
 	"net"
@@ -356,45 +355,23 @@ func TestWhatIsQueuedWaitsForAFlushAndLeavesInOneWrite(t *testing.T) {
 	expect(t, "in one turn it sent", w.summary(t), "2 a", "2 bc")
 }
 
-// outline names each frame that was sent: a mark by its number, and a message by its epoch and its feed's positions.
-func (w *wire) outline(t *testing.T) (sent []string) {
-	t.Helper()
-	for _, frame := range w.frames(t) {
-		var m signalpb.ServerMessage
-		if frame.Header.OpCode == ws.OpPing {
-			sent = append(sent, fmt.Sprint("mark ", binary.BigEndian.Uint64(frame.Payload)))
-		} else if err := proto.Unmarshal(frame.Payload, &m); err != nil {
-			t.Fatal(err)
-		} else {
-			sent = append(sent, fmt.Sprintf("epoch %d: %d-%d", m.Epoch, m.GetFeed().GetFirst(), m.GetFeed().GetLast()))
-		}
-	}
-	return sent
-}
-
-func TestAMarkStaysBehindTheFeedsThatAreRestamped(t *testing.T) {
+func TestRestampedFeedsLeaveLast(t *testing.T) {
 	w := newWire()
 	w.socket.Account(7, 1, 2, nil)
-	w.socket.Mark(2)
 	w.socket.Queue(marshal(&signalpb.ServerMessage{Epoch: 7}), nil)
 	w.socket.Account(7, 3, 4, nil)
 	w.socket.Restamp(8)
 	w.socket.Flush()
 	w.settle()
-	expect(t, "it sent", w.outline(t), "epoch 7: 0-0", "epoch 8: 1-2", "mark 2", "epoch 8: 3-4")
-}
-
-func TestATrackIsNotMutedOrEndedInAFeedThatPublishes(t *testing.T) {
-	published := &signalpb.Event{Actor: 1, Counter: 1, Kind: &signalpb.Event_Published{Published: &signalpb.Track{}}}
-	muted := &signalpb.Event{Actor: 2, Kind: &signalpb.Event_Muted{Muted: &signalpb.Mute{}}}
-	ended := &signalpb.Event{Kind: &signalpb.Event_Unpublished{Unpublished: &signalpb.Unpublish{}}}
-	w := newWire()
-	for i, event := range []*signalpb.Event{muted, published, published, nil, muted, ended, published, ended} {
-		w.socket.Account(7, uint64(i+1), uint64(i+1), marshal(event))
+	var sent []string
+	for _, frame := range w.frames(t) {
+		var m signalpb.ServerMessage
+		if err := proto.Unmarshal(frame.Payload, &m); err != nil {
+			t.Fatal(err)
+		}
+		sent = append(sent, fmt.Sprintf("epoch %d: %d-%d", m.Epoch, m.GetFeed().GetFirst(), m.GetFeed().GetLast()))
 	}
-	w.socket.Flush()
-	w.settle()
-	expect(t, "it sent", w.outline(t), "epoch 7: 1-4", "epoch 7: 5-7", "epoch 7: 8-8")
+	expect(t, "it sent", sent, "epoch 7: 0-0", "epoch 8: 1-2", "epoch 8: 3-4")
 }
 
 func TestTheLastMessageIsNotOvertakenByTheClose(t *testing.T) {

@@ -132,7 +132,6 @@ func (t *Term) locate(name string, reply *clusterpb.Reply) {
 	reply.Claim, reply.Failure = room.Claim, clusterpb.Reply_FAILURE_UNSPECIFIED
 	if t.placed(name) {
 		reply.QuarantineMs = uint32(t.Placer.HeldFor(name).Milliseconds())
-		reply.TooNew = t.Placer.TooNew(name)
 	}
 }
 

@@ -21,8 +21,8 @@ const (
 )
 
 // logToLoad returns what a worker is sent to run a room, and where the history that it leaves out begins.
-func logToLoad(worker *clusterpb.Hello, room *roomlog.Room) (_ *logpb.Log, historyFrom uint64) {
-	if !worker.GetPullsHistory() || room.HistorySize() <= smallHistory {
+func logToLoad(room *roomlog.Room) (_ *logpb.Log, historyFrom uint64) {
+	if room.HistorySize() <= smallHistory {
 		return room.Log(0, true), 0
 	}
 	return room.Log(room.SnapshotPosition()+1, true), room.First()

@@ -22,9 +22,6 @@ func TestAnOwnerGetsTheSnapshotAndTailFirst(t *testing.T) {
 		s.term.Handle(from, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Reload{Reload: &clusterpb.Reload{Room: "r", Epoch: epoch}}})
 	}
 	reload(w1, 1)
-	s.sent("w1: assign r w1/1 CAUSE_CREATED, 6 records")
-	w1.Hello.PullsHistory = true
-	reload(w1, 1)
 	s.sent("w1: assign r w1/1 CAUSE_CREATED, 1 records, history from 2")
 
 	read := func(from *Peer, before uint64, want ...string) {

@@ -63,7 +63,6 @@ func (t *Term) Subscribe(from *Peer, m *clusterpb.ToStore, now time.Time, clock 
 
 func (t *Term) assignMissing(worker *Peer, sync *clusterpb.Sync, clock int64) {
 	t.workers.add(worker)
-	t.witnesses.add(worker.Hello)
 	held := map[string]bool{}
 	for _, h := range sync.GetHoldings() {
 		if held[h.GetRoom()] = t.owns(worker, h); held[h.GetRoom()] && h.GetEnded() {
@@ -107,28 +106,18 @@ func (t *Term) owned(worker *Peer, name string, epoch uint64) *roomlog.Room {
 
 // assign sends a room to its owner, which has the log through loaded already.
 func (t *Term) assign(to sender, owner *clusterpb.Hello, room *roomlog.Room, loaded uint64, clock int64) {
-	if room.Version > owner.GetVersion() {
-		// A new era has raised the room's version past its owner's.
-		if t.pendingBatch.Holds(roomlog.Writer{Room: room.Name, Epoch: room.Claim.GetEpoch(), Worker: owner.GetWorker().GetId()}) {
-			t.Placer.Release(t.now, room.Name, false)
-		}
-		return
-	}
 	if s := t.workers[owner.GetWorker().GetId()]; s != nil && room.Size() > smallLog && s.backedUp() {
 		s.owed = append(s.owed, owedAssign{room.Name, room.Claim.GetEpoch(), loaded})
-		return
-	}
-	if t.withhold(room, owner.GetVersion()) {
 		return
 	}
 	m := &clusterpb.Assign{TimeUs: clock}
 	if loaded > 0 && room.Keeps(loaded+1) {
 		m.Log, m.Prepared = room.Log(loaded+1, false), loaded
 	} else {
-		m.Log, m.HistoryFrom = logToLoad(owner, room)
+		m.Log, m.HistoryFrom = logToLoad(room)
 	}
 	// A new era gives a room a version even if no owner has opened it yet.
-	if m.Version = max(t.Placer.CommonVersion(), 1); room.Version == 0 {
+	if m.Version = t.table.Header().Version(); room.Version == 0 {
 		m.RefusedUs = t.refusals.latest(room.Name)
 	}
 	to.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Assign{Assign: m}})

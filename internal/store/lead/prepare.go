@@ -64,7 +64,7 @@ func (t *Term) plan(move placement.Move) {
 	case move.Cause != logpb.Claim_CAUSE_DRAINED:
 		t.claim(move, 0)
 	case move.To.GetId() == from.GetOwner().GetId():
-	case successor == nil || !successor.hello.GetPrepares():
+	case successor == nil:
 		t.claim(move, 0)
 	default:
 		p := &preparation{Move: move, from: from, began: t.now}
@@ -83,13 +83,12 @@ func (r *round) failed(worker *logpb.Worker) bool {
 func (t *Term) claim(move placement.Move, loaded uint64) {
 	r := &t.round
 	delete(t.preparing, move.Room)
-	claim := &logpb.Claim{Owner: move.To, Cause: move.Cause, Crashes: move.Crashes, History: t.historyFor(move)}
-	claim.BreakEpoch, claim.BreakPosition = t.breakFor(move)
+	claim := &logpb.Claim{Owner: move.To, Cause: move.Cause, Crashes: move.Crashes, History: t.cfg.History}
 	r.Moves, r.loaded, r.Claims = append(r.Moves, move), append(r.loaded, loaded), append(r.Claims, t.pendingBatch.PutClaim(move.Room, claim))
 }
 
 func (t *Term) sendPrepare(p *preparation, clock int64) {
-	if successor, room := t.workers[p.To.GetId()], t.table.Room(p.Room); successor != nil && room != nil && t.withheld[p.Room] == nil {
+	if successor, room := t.workers[p.To.GetId()], t.table.Room(p.Room); successor != nil && room != nil {
 		successor.prepare(room, clock, false)
 	}
 }

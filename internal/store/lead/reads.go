@@ -103,15 +103,14 @@ func (t *Term) refuseBusy(r *round, c call, topic string) bool {
 
 // replyInBulk queues a reply, which fill completes when its turn comes.
 func (t *Term) replyInBulk(c call, reply *clusterpb.Reply, topic string, size int, fill func()) {
-	parts := &replyParts{reply: reply, fill: fill, whole: !c.from.Hello.GetTakesParts()}
+	parts := &replyParts{reply: reply, fill: fill}
 	t.Bulk.Add(bulk.Transfer{To: c.from.Link, Call: reply.GetCall(), Topic: topic, Size: size, Next: parts.next})
 }
 
-// replyParts cuts a reply up, unless it is small or its receiver takes it only whole.
+// replyParts cuts a reply up, unless it is small.
 type replyParts struct {
 	reply *clusterpb.Reply
 	fill  func()
-	whole bool
 
 	encoded []byte
 	sent    int
@@ -120,7 +119,7 @@ type replyParts struct {
 func (p *replyParts) next() (_ proto.Message, last bool) {
 	if p.encoded == nil {
 		p.fill()
-		if p.whole || proto.Size(p.reply) <= bulk.PartSize {
+		if proto.Size(p.reply) <= bulk.PartSize {
 			return &clusterpb.FromStore{Kind: &clusterpb.FromStore_Reply{Reply: p.reply}}, true
 		}
 		p.encoded = mustMarshal(p.reply)

@@ -52,8 +52,8 @@ func (t *Term) sendStandbys(plan []placement.Standby) {
 	}
 	for _, s := range plan {
 		to, room := t.workers[s.Worker.GetId()], t.table.Room(s.Room)
-		settled := t.preparing[s.Room] == nil && t.withheld[s.Room] == nil
-		if to != nil && to.hello.GetPrepares() && room != nil && settled && t.standbys.send(to, room, t.now, t.pendingBatch.Header.Time) {
+		settled := t.preparing[s.Room] == nil
+		if to != nil && room != nil && settled && t.standbys.send(to, room, t.now, t.pendingBatch.Header.Time) {
 			t.standbys.unreported++
 		}
 	}
@@ -83,6 +83,6 @@ func (s *standbys) take(move placement.Move, to *subscriber, from *logpb.Claim, 
 
 func (s *subscriber) prepare(room *roomlog.Room, clock int64, standby bool) {
 	prepare := &clusterpb.Prepare{TimeUs: clock, Standby: standby}
-	prepare.Log, prepare.HistoryFrom = logToLoad(s.hello, room)
+	prepare.Log, prepare.HistoryFrom = logToLoad(room)
 	s.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Prepare{Prepare: prepare}})
 }

@@ -57,19 +57,14 @@ type Term struct {
 
 	directory directory
 	workers   subscribers
-	witnesses witnesses
-	// withheld has the rooms whose Assigns wait for a snapshot without keys.
-	withheld map[string]*withholding
-	notice   eraNotice
-	heirs    heirs
+	notice    eraNotice
+	heirs     heirs
 	// attended is when the shard last had a worker, as far as this term knows.
 	attended time.Time
 	// youngest is the worker that started last. It is kept up only while the shard is empty.
 	youngest uint64
 	// heldEnded has the rooms whose meetings are over by a Sync, with no Append since.
 	heldEnded map[string]roomlog.Writer
-	// tooNew has the rooms that wait their turn to be lowered.
-	tooNew []string
 	// full holds the epochs whose logs have refused an append, oldest first.
 	full []fullLog
 
@@ -108,8 +103,6 @@ type Report struct {
 	placement.Plan
 	// Claims holds the claim for each of the plan's moves.
 	Claims []*logpb.Claim
-	// Lowerings has one for each room that is too new.
-	Lowerings []Lowering
 	// Oversized names the rooms whose logs are full.
 	Oversized                                []string
 	Entries, Fenced, RoomsFull, ReadsRefused int
@@ -132,8 +125,6 @@ func New(now time.Time, table *roomlog.Table, cfg Config) *Term {
 		pendingBatch: pendingBatch,
 		refusals:     refusals{inherited: table.Header().Refused},
 		workers:      subscribers{},
-		witnesses:    witnesses{versions: map[uint64]uint32{}},
-		withheld:     map[string]*withholding{},
 		notice:       eraNotice{state: table.Header().Notice},
 		attended:     cfg.LastCommit,
 		heldEnded:    map[string]roomlog.Writer{},
@@ -154,7 +145,7 @@ func (t *Term) Horizon() int64 { return t.upkeep.horizon }
 
 // Rest returns how long after the last Seal the next can wait, if no news comes.
 func (t *Term) Rest() time.Duration {
-	if t.pendingBatch.Chunking() || len(t.upkeep.stale) > 0 || len(t.withheld) > 0 {
+	if t.pendingBatch.Chunking() || len(t.upkeep.stale) > 0 {
 		return min(t.rest, rewriteEvery)
 	}
 	return t.rest
@@ -170,7 +161,6 @@ func (t *Term) Begin(now time.Time, clock int64) {
 	t.pendingBatch.Begin(clock)
 	t.releaseFull()
 	t.assignOwed(clock)
-	t.assignWithheld(clock)
 	t.upkeep.run(t.pendingBatch, now, t.survey)
 }
 
@@ -219,7 +209,6 @@ func (t *Term) Seal(view []placement.Observation, quorum int, force bool) []byte
 	r.Plan = t.Placer.Step(t.now, view, quorum)
 	t.claimMoves()
 	t.sendStandbys(r.Standbys)
-	t.lowerRooms()
 	for i := range r.calls {
 		t.decide(&r.calls[i])
 	}
@@ -245,7 +234,7 @@ func (t *Term) SealWrites(force bool) []byte {
 // idle reports whether the round has nothing to send or to report.
 func (r *round) idle() bool {
 	return len(r.acks)+len(r.revokes)+len(r.calls)+len(r.prepares)+len(r.Verdicts)+
-		len(r.Full)+len(r.Rushed)+len(r.Listed)+len(r.Unlisted)+len(r.Quarantined)+len(r.Stalled)+len(r.Oversized)+len(r.Lowerings) == 0
+		len(r.Full)+len(r.Rushed)+len(r.Listed)+len(r.Unlisted)+len(r.Quarantined)+len(r.Stalled)+len(r.Oversized) == 0
 }
 
 // Acknowledge tells writers that the oldest round's batch is committed. It does not

@@ -1,0 +1,43 @@
+package store
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/lanternwork/lantern/internal/version"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+)
+
+// versionOf returns the cluster version of the build that sent a hello. Until version 4 only workers
+// stated theirs. A gateway or tool of version 2 cannot be told from one of version 3, and passes for that.
+func versionOf(hello *clusterpb.Hello) uint32 {
+	switch {
+	case hello.GetVersion() != 0:
+		return hello.GetVersion()
+	case hello.GetAsks(), hello.GetNode() != "":
+		return version.Previous
+	}
+	return 1
+}
+
+// senderOf names the process that sent a hello.
+func senderOf(hello *clusterpb.Hello) string {
+	switch {
+	case hello.GetWorker() != nil:
+		return "worker " + hello.GetWorker().GetName()
+	case hello.GetGateway() != "":
+		return "gateway " + hello.GetGateway()
+	case hello.GetNode() != "":
+		return "store node " + hello.GetNode()
+	}
+	return "this program"
+}
+
+// checkVersion refuses a process that is older than the version which the shard has committed.
+func checkVersion(committed uint32, hello *clusterpb.Hello) error {
+	if own := versionOf(hello); own < committed {
+		return fmt.Errorf("%s is too old for this cluster: its build (%s) has version %d, and the cluster has version %d; replace it with a build as new as the store's",
+			senderOf(hello), cmp.Or(hello.GetBuild(), "unknown"), own, committed)
+	}
+	return nil
+}
