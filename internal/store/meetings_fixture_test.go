@@ -89,6 +89,10 @@ func TestStoredMeetingsGiveTheAnswersThatTheyGave(t *testing.T) {
 				check(json.Unmarshal(must(fs.ReadFile(archive, "moments/"+file.Name())), &m))
 				m.compare(t, file.Name(), "log", decode(m.Log, &logpb.Log{}))
 				m.compare(t, file.Name(), "snapshot", decode(m.Snapshot, &logpb.Log{}))
+				if whole := decode(m.Log, &logpb.Log{}); whole.First == 1 && whole.Snapshot != nil {
+					whole.Snapshot, whole.SnapshotPosition = nil, 0
+					m.compare(t, file.Name(), "log without its snapshot", whole)
+				}
 				if m.Final {
 					finals++
 					m.compare(t, file.Name(), "store's data", s.read(m.Room))
@@ -121,7 +125,7 @@ func (m *moment) ask(s *room.State) map[string]string {
 		who := member.GetParticipant().GetIdentity()
 		answers[who+"'s subscriptions"] = texts(member.GetSubscriptions())
 		answers[who+"'s last request"] = fmt.Sprint(member.GetCounter())
-		answers[who+"'s sources that come up muted"] = fmt.Sprint(member.GetSilencedBefore())
+		answers[who+"'s sources that come up muted"] = fmt.Sprint(member.GetSilenced(), member.GetSilencedBefore())
 		answers[who+"'s keys and indexes"] = indexes(member)
 	}
 	for when, now := range map[string]time.Duration{"at once": m.Now, "after 11 minutes": m.Now + 11*time.Minute} {
@@ -156,6 +160,8 @@ func (j *sentJoin) ask(s *room.State, now time.Duration) map[string]string {
 	}
 	admission.IssuedUs = now.Microseconds()
 	answers["brings a new token"] = enter(s, newSecret, admission, now)
+	admission.Participant.Attributes = map[string]string{"badge": "signed"}
+	answers["brings a new token with attributes"] = enter(s, newSecret, admission, now)
 	admission.Participant.Identity = "a stranger"
 	answers["is followed by a stranger"] = enter(s, newSecret, admission, now)
 	return answers
@@ -188,6 +194,8 @@ func resumed(s *room.State, resume *clusterpb.Resumption, now time.Duration) str
 	switch {
 	case !s.Forked(resume) && s.Holder(resume.Secret) != 0:
 		return "goes on"
+	case s.TimedOut(resume.Secret):
+		return "is told that she was away for too long"
 	case s.Invites(resume, now):
 		return "is invited to join again"
 	}

@@ -69,13 +69,14 @@ func TestWriteMeetings(t *testing.T) {
 	w.join("clock", "ada", attendee, nil)
 	w.call("DELETE", "clock/participants/ada", "", "")
 	w.save("meetings")
+	w.moveRooms()
 	for _, name := range []string{"ended", "again", "old-clients"} {
 		w.call("DELETE", name, "", "end")
 	}
 	w.save("ends")
 	w.join("again", "ada", moderator, nil)
 	w.join("old-clients", "old client ola", moderator, withoutAge)
-	time.Sleep(20 * time.Second) // Together with await's own limit, this outlasts the 30 s that each of these takes.
+	time.Sleep(25 * time.Second) // Together with await's own limit, this outlasts the 30 s that each of these takes.
 	w.await("a snapshot, a time-out and a deletion", func() bool {
 		log := w.read("running")
 		return log.GetSnapshot() != nil && must(room.Load(log)).Identified("timed out") == nil && w.read("deleted") == nil
@@ -159,7 +160,9 @@ func (w *meetingsWriter) holdMeeting(name string) {
 	w.call("DELETE", name+"/removals/"+prefix+"readmitted", "", "")
 	join("twice", attendee)
 	join("twice", attendee)
-	w.knock(name, prefix+"unanswered", attendee, edit, true)
+	for range 2 {
+		w.knock(name, prefix+"unanswered", attendee, edit, true)
+	}
 
 	w.call("PATCH", name+"/policy", `{"waiting_room": true, "max_participants": 20}`, "policy")
 	for _, identity := range []string{"waiting", "admitted", "denied"} {
@@ -188,6 +191,16 @@ func (w *meetingsWriter) comeAndGo(name string) {
 		check(p.Leave().Wait(w.Context()))
 	}
 	w.call("PATCH", name+"/policy", `{"locked": true}`, "")
+}
+
+// moveRooms drains one worker into the other, and then kills that one.
+func (w *meetingsWriter) moveRooms() {
+	for i, fault := range []func(*cluster.Process) error{(*cluster.Process).Drain, (*cluster.Process).Kill} {
+		owner := w.cluster.Process(w.read("running").GetClaim().GetOwner().GetName())
+		check(errors.Join(fault(owner), owner.Restart(w.Context())))
+		w.settle()
+		w.save([]string{"drain", "crash"}[i])
+	}
 }
 
 // breakLogs restarts the store once under workers that run on, and once while they die.
