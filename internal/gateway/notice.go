@@ -102,7 +102,7 @@ func (n *notifier) assess(now time.Time, r *localRoom, s *survey) session.Notice
 		return session.Notice{Wait: outage(v.reason()), Advise: n.cutOff, Evict: cutOffMessage}
 	case v == shardUnreachable, v == shardDown && s.lost() > 0:
 		// The room may have moved to a worker that cannot be heard from here.
-		return session.Notice{Wait: outage(v.reason()), Advise: n.unsure, Stranded: v == shardUnreachable}
+		return session.Notice{Wait: outage(v.reason()), Advise: n.unsure}
 	case !available:
 		return session.Notice{Wait: outage(v.reason())}
 	case !n.g.store.Prompt(r.shard):
@@ -111,7 +111,7 @@ func (n *notifier) assess(now time.Time, r *localRoom, s *survey) session.Notice
 		const why = "the room's last servers failed one after another, so it waits before it gets the next"
 		return session.Notice{Wait: session.Wait{Reason: signalpb.Waiting_REASON_QUARANTINE, Message: why, Until: quarantinedUntil}}
 	case owner.lostFor > strandedAfter && n.g.fleet.listed(id, r.shard):
-		return session.Notice{Advise: n.unsure, Stranded: true}
+		return session.Notice{Advise: n.unsure}
 	case linked && !owner.lost() && !owner.vouches(r.shard):
 		return session.Notice{Wait: outage("the room's worker cannot reach the store")}
 	}

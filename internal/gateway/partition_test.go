@@ -166,6 +166,19 @@ func TestAGatewayCutOffWithMostWorkersStillHasItsClientsLookElsewhere(t *testing
 	})
 }
 
+func TestAGuestIsNotKeptByAGatewayThatIsCutOffWithMostWorkers(t *testing.T) {
+	inRig(t, 4, func(t *testing.T, r *rig) {
+		r.enter("r", 1)
+		guest := r.join("r", false)
+		r.workers[0].next().tell(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_WaitingRoom{WaitingRoom: &signalpb.WaitingRoom{}}})
+		guest.until(func(m *signalpb.ServerMessage) bool { return m.GetWaitingRoom() != nil })
+		time.Sleep(3 * time.Second)
+		r.cutOff(3)
+		within(t, time.Second, "the end of the guest's connection", guest.hungUp)
+		within(t, 2200*time.Millisecond, "the end of a repeated join's connection", r.join("r", true).hungUp)
+	})
+}
+
 func TestAnOutageThatEveryWorkerConfirmsMovesNobody(t *testing.T) {
 	inRig(t, 2, func(t *testing.T, r *rig) {
 		c, _ := r.enter("r", 1)

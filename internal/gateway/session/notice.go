@@ -30,11 +30,9 @@ type Wait struct {
 // Notice is what a room's clients should be told, and whether they should move.
 type Notice struct {
 	Wait Wait
-	// Advise paces TryElsewhere, and is nil if no other gateway could do better.
+	// Advise paces TryElsewhere, and is nil if no other gateway could do better. A join, a guest's
+	// included, has no call to keep while it looks, so at the same pace its connection is ended instead.
 	Advise *rate.Limiter
-	// Stranded says that other gateways may reach the room's owner, and this one cannot.
-	// A join has no call to keep meanwhile, so it is sent away at the pace of Advise.
-	Stranded bool
 	// Evict is the reason to send away those whom no worker serves, or empty.
 	Evict string
 }
@@ -52,7 +50,7 @@ func (r *Room) Notify(now time.Time, n Notice) (advised int) {
 			s.Evict(n.Evict)
 			continue
 		}
-		if n.Stranded && s.joining() && now.Sub(s.entered) >= joinPatience && n.Advise.AllowN(now, 1) {
+		if n.Advise != nil && s.joining() && now.Sub(s.entered) >= joinPatience && n.Advise.AllowN(now, 1) {
 			s.End(nil) // With no answer, as it may yet commit.
 			continue
 		}
