@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/credentials"
@@ -9,18 +10,25 @@ import (
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
-// courierPatience bounds a dial and a delivery together. The sender asks again.
+// courierPatience is how long a link to a failed worker lasts, its dial included. The sender asks again.
 const courierPatience = 3 * time.Second
 
-// passOn takes one worker's evictions to another, over a link of their own, since a failed worker is no longer in the fleet.
+// passOn takes one worker's evictions to another. A failed worker is no longer in the fleet, so
+// this needs a link of its own. All of that worker's successors ask, and they share the link.
 func (g *gateway) passOn(m *clusterpb.Evictions) {
-	ctx, cancel := context.WithTimeout(g.ctx, courierPatience)
-	defer cancel()
-	conn, err := link.Dial(ctx, m.GetOf().GetAddress(), g.credentials.ClientTLS(credentials.Worker))
-	if err != nil {
-		return
+	address := m.GetOf().GetAddress()
+	dial, _ := g.couriers.LoadOrStore(address, sync.OnceValues(func() (*link.Conn, error) {
+		ctx, cancel := context.WithTimeout(g.ctx, courierPatience)
+		conn, err := link.Dial(ctx, address, g.credentials.ClientTLS(credentials.Worker))
+		context.AfterFunc(ctx, func() {
+			cancel()
+			if g.couriers.Delete(address); err == nil {
+				conn.Close()
+			}
+		})
+		return conn, err
+	}))
+	if conn, err := dial.(func() (*link.Conn, error))(); err == nil {
+		conn.Send(&clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Evictions{Evictions: m}})
 	}
-	defer conn.Close()
-	conn.Send(&clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Evictions{Evictions: m}})
-	<-ctx.Done() // A close drops what has yet to leave.
 }

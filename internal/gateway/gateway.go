@@ -78,6 +78,8 @@ type gateway struct {
 	clients     *clients
 	backlog     backlog
 	undecided   undecidedCalls
+	// couriers has the dial of each failed worker that is being passed evictions, by its address.
+	couriers sync.Map
 }
 
 // Run serves until ctx ends, and then sends its clients to other gateways.

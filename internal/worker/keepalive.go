@@ -2,7 +2,6 @@ package worker
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,8 +14,6 @@ import (
 const (
 	keepaliveInterval = 100 * time.Millisecond
 	gatewayTimeout    = 10 * time.Second
-	// maxCouriers is how many gateways are asked at a time to pass evictions on. Each dials the failed worker, for each of its successors.
-	maxCouriers = 8
 )
 
 // keepalives shows gateways that the worker is alive and which shards it has. One goroutine
@@ -69,17 +66,13 @@ func (k *keepalives) answer(w *worker, c *link.Conn, asked bool) {
 	k.send(w.keepalive(), func(to *link.Conn, _ bool) bool { return to == c })
 }
 
-// carry adds evictions to a keepalive for some gateways, picked at random. An older build would take another kind of message for an empty keepalive.
+// carry asks every gateway to pass evictions on, since any of them may be the only one that reaches the failed worker.
 func (k *keepalives) carry(w *worker, evictions *clusterpb.Evictions) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	m, lots := w.keepalive(), rand.Perm(len(k.asks))
+	m := w.keepalive()
 	m.Evictions = evictions
-	k.send(m, func(*link.Conn, bool) bool {
-		lot := lots[0]
-		lots = lots[1:]
-		return lot < maxCouriers
-	})
+	k.send(m, func(*link.Conn, bool) bool { return true })
 }
 
 // send gives a keepalive to the links that it is due on, or to all if it has news.

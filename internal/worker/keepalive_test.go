@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/credentials"
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/link"
 	"github.com/lanternwork/lantern/internal/link/memnet"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -100,6 +99,5 @@ func expectEveryGatewayIsAsked(t *testing.T, gateways int) {
 func TestEveryGatewayIsAskedToPassEvictionsOn(t *testing.T) { expectEveryGatewayIsAsked(t, 8) }
 
 func TestEveryGatewayOfALargeFleetIsAskedToPassEvictionsOn(t *testing.T) {
-	knownbug.Expect(t, "8 of 20 gateways are asked")
 	expectEveryGatewayIsAsked(t, 20)
 }
