@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/lanternwork/lantern/internal/roomlog"
 )
 
 // maxCordons bounds the cordons, and the drains of absent workers, since every batch's header repeats them.
@@ -16,9 +18,14 @@ func cordonID(name string) uint64 { return xxhash.Sum64String(name)&^1 | 1<<63 }
 func isCordon(id uint64) bool { return id&1 == 0 && id>>63 == 1 }
 
 // Cordon starts or stops the drain of every worker of a name, those yet to start included.
-// Stopping also ends the drains of those that are absent. It reports false for a cordon too many, and if there is nothing to stop.
+// Stopping also ends the drains of that name's workers, absent or not. It reports false for a cordon too many, and if there is nothing to stop.
 func (p *Placer) Cordon(name string, on bool) bool {
-	recalled := !on && p.dropAbsent(func(a absentee) bool { return a.name == name })
+	recalled := !on && p.dropAbsent(func(d roomlog.Drain) bool { return d.Name == cordonID(name) })
+	for _, w := range p.workers {
+		if !on && w.drained && w.identity.GetName() == name {
+			w.drained, recalled = false, true
+		}
+	}
 	return p.cordon(cordonID(name), on) || recalled
 }
 
@@ -51,36 +58,36 @@ func (p *Placer) Drain(id uint64, on bool) bool {
 }
 
 // Drained lists the workers that an operator is draining, and the cordons.
-func (p *Placer) Drained() []uint64 {
-	ids := slices.Clone(p.cordons)
-	for _, a := range p.absent {
-		ids = append(ids, a.id)
+func (p *Placer) Drained() []roomlog.Drain {
+	var drains []roomlog.Drain
+	for _, id := range p.cordons {
+		drains = append(drains, roomlog.Drain{ID: id})
 	}
+	drains = append(drains, p.absent...)
 	for _, w := range p.workers {
 		if w.drained {
-			ids = append(ids, w.ID)
+			drains = append(drains, w.drain())
 		}
 	}
-	return ids
+	return drains
 }
 
-// absentee is a drained worker that has been forgotten and may come back. Its name is not stored, so a later leader lacks it.
-type absentee struct {
-	id   uint64
-	name string
+// drain has the worker's name too, since an operator undoes a drain by name, and the worker may be out of touch by then.
+func (w *worker) drain() roomlog.Drain {
+	return roomlog.Drain{ID: w.ID, Name: cordonID(w.identity.GetName())}
 }
 
 // rememberDrain keeps the drain of a worker that is out of touch, as in the maintenance that it was drained for.
-func (p *Placer) rememberDrain(a absentee) {
-	p.absent = append(p.absent[max(len(p.absent)+1-maxCordons, 0):], a)
+func (p *Placer) rememberDrain(d roomlog.Drain) {
+	p.absent = append(p.absent[max(len(p.absent)+1-maxCordons, 0):], d)
 }
 
 // recallDrain takes back what rememberDrain has kept, and reports whether it had the worker.
 func (p *Placer) recallDrain(id uint64) bool {
-	return p.dropAbsent(func(a absentee) bool { return a.id == id })
+	return p.dropAbsent(func(d roomlog.Drain) bool { return d.ID == id })
 }
 
-func (p *Placer) dropAbsent(matches func(absentee) bool) bool {
+func (p *Placer) dropAbsent(matches func(roomlog.Drain) bool) bool {
 	before := len(p.absent)
 	p.absent = slices.DeleteFunc(p.absent, matches)
 	return len(p.absent) < before

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -31,7 +30,10 @@ func (f *fleet) elect() {
 			batch.PutClaim(move.Room, &logpb.Claim{Owner: move.To, Cause: move.Cause, Crashes: move.Crashes})
 		})
 	}
-	commit(f.time, func() { batch.Header.Draining = f.Drained() })
+	commit(f.time, func() {
+		batch.Header.Upgrade()
+		batch.Header.Draining = f.Drained()
+	})
 	f.Placer = New(f.time, table, 0)
 	for name, size := range f.sizes {
 		f.resize(name, size)
@@ -138,7 +140,6 @@ func TestAnUndoByNameReachesAWorkerThatIsAway(t *testing.T) {
 }
 
 func TestAnUndoByNameReachesAWorkerThatIsAwayUnderANewLeader(t *testing.T) {
-	knownbug.Expect(t, "it came back drained")
 	f := newFleet(t, 3)
 	f.drainedAndAway(func(away *member) {
 		f.elect()

@@ -89,7 +89,7 @@ type Placer struct {
 	// cordons is sorted.
 	cordons []uint64
 	// absent is oldest first.
-	absent []absentee
+	absent []roomlog.Drain
 
 	evidence evidence
 	ration   ration
@@ -145,11 +145,11 @@ func New(now time.Time, table *roomlog.Table, outage time.Duration) *Placer {
 	for _, w := range p.workers {
 		w.standing = p.probations[w.ID]
 	}
-	for _, id := range header.Draining {
-		if isCordon(id) {
-			p.cordon(id, true)
-		} else if !p.Drain(id, true) {
-			p.rememberDrain(absentee{id: id})
+	for _, d := range header.Draining {
+		if isCordon(d.ID) {
+			p.cordon(d.ID, true)
+		} else if !p.Drain(d.ID, true) {
+			p.rememberDrain(d)
 		}
 	}
 	return p
@@ -332,7 +332,7 @@ func (p *Placer) tidy() {
 		w.listed = listed
 		gone := forgotten && p.now.Sub(p.evidence.began) > forgetAfter
 		if gone && w.drained && !w.Heartbeat.GetStopping() {
-			p.rememberDrain(absentee{w.ID, w.identity.GetName()})
+			p.rememberDrain(w.drain())
 		}
 		return gone
 	})

@@ -77,11 +77,18 @@ type Header struct {
 	// Shard and Shards say how rooms were hashed; Shards is 0 before the first room.
 	Shard, Shards uint32
 	// Draining lists the workers that an operator is draining.
-	Draining []uint64
+	Draining []Drain
 	// Refused is when a room last could not be made. A batch has it for refusalMemory, and otherwise 0.
 	Refused int64
 	// Notice says whether the app must be told that the era began.
 	Notice Notice
+}
+
+// Drain is an operator's drain of a worker.
+type Drain struct {
+	ID uint64
+	// Name is a hash of the worker's name, or 0 if that is not known. Only an upgraded shard stores it.
+	Name uint64
 }
 
 // Version returns the cluster version that the shard has committed.
@@ -121,7 +128,12 @@ func (h *Header) appendTo(b []byte, format uint64) []byte {
 	}
 	era, shard := h.EndedThrough>>32<<32|uint64(h.Era), h.EndedThrough<<32|uint64(h.Shard)
 	b = appendNumbers(b, format, era, uint64(h.Time), h.Floor, shard, shards, uint64(len(h.Draining)))
-	return appendNumbers(b, h.Draining...)
+	for _, drain := range h.Draining {
+		if b = appendNumbers(b, drain.ID); h.version != 0 {
+			b = appendNumbers(b, drain.Name)
+		}
+	}
+	return b
 }
 
 func readHeader(r *reader) (_ Header, format uint64, _ error) {
@@ -142,7 +154,11 @@ func readHeader(r *reader) (_ Header, format uint64, _ error) {
 		h.Refused = h.Time + 1 - int64(shards>>refusalShift)
 	}
 	for n := r.number(); n > 0 && r.err == nil; n-- {
-		h.Draining = append(h.Draining, r.number())
+		drain := Drain{ID: r.number()}
+		if h.version != 0 {
+			drain.Name = r.number()
+		}
+		h.Draining = append(h.Draining, drain)
 	}
 	return h, format, r.err
 }

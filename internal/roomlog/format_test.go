@@ -23,7 +23,7 @@ func TestAHeadersBytes(t *testing.T) {
 		Header
 		stored string
 	}{
-		"as released": {plain(func(h *Header) { h.Draining = []uint64{6, 7} }), start + "\x05" + "\x02\x06\x07"},
+		"as released": {plain(func(h *Header) { h.Draining = []Drain{{ID: 6}, {ID: 7}} }), start + "\x05" + "\x02\x06\x07"},
 		"ended rooms": {
 			plain(func(h *Header) { h.EndedThrough = 6<<32 | 7 }),
 			"\x01" + "\x82\x80\x80\x80\x60" + time + "\x03" + "\x84\x80\x80\x80\x70" + "\x05" + "\x00",
