@@ -196,7 +196,8 @@ func (d *PendingBatch) Append(w Writer, position uint64, entries [][]byte, told 
 	}
 	known := h.end + 1 - position
 	if known >= uint64(len(entries)) {
-		return told.Ended && d.End(w), nil
+		// A copy that comes late tells of the room as it was, and the next meeting may have begun since.
+		return told.Ended && known == uint64(len(entries)) && d.End(w), nil
 	}
 	d.records = d.records[:0]
 	for _, entry := range entries[known:] {

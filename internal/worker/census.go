@@ -49,8 +49,7 @@ type headcount struct {
 func (o *owner) count(now time.Duration) {
 	var h headcount
 	c := &o.worker.census
-	o.ended.Store(o.state != nil && o.state.Ended())
-	if o.ended.Load() && o.phase != stopped {
+	if o.state != nil && o.state.Ended() && o.phase != stopped {
 		h.ended = 1
 	}
 	if o.phase == running {

@@ -42,7 +42,7 @@ func (m *meeting) open() {
 	}
 	m.enforce(m.state.Owed())
 	if m.state.Ended() {
-		j.sendAppend(j.Committed()+1, nil) // The store does not keep that a room has ended.
+		j.sendAppend(j.Committed()+1, nil) // The first releases did not store that a room has ended.
 		m.tickWithin(0)
 	}
 }

@@ -19,8 +19,6 @@ import (
 // commit, tick and message to the part whose job that is. A part uses only those above it.
 type owner struct {
 	*ownership
-	// ended says that the log has no meeting in progress. Any goroutine may read it.
-	ended atomic.Bool
 	// turn is held by whichever goroutine is acting as the owner, which it has been since turnBegan.
 	turn      sync.Mutex
 	turnBegan atomic.Int64

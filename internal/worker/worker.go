@@ -124,7 +124,7 @@ func (w *worker) sync(shard int) {
 	for _, name := range slices.Sorted(maps.Keys(w.owners)) {
 		owners := w.owners[name]
 		if o := owners[len(owners)-1]; o.shard == shard && !o.revoked.Load() {
-			sync.Holdings = append(sync.Holdings, &clusterpb.Holding{Room: o.name, Epoch: o.epoch, Ended: o.ended.Load()})
+			sync.Holdings = append(sync.Holdings, &clusterpb.Holding{Room: o.name, Epoch: o.epoch})
 			held = append(held, o)
 		}
 	}

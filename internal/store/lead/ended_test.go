@@ -43,10 +43,6 @@ func TestAnEndedMeetingHasNoSeatsAndIsNotListedByAnyLeader(t *testing.T) {
 			s.endMeeting(w, 2)
 			s.commit("w1: ack r@1")
 		},
-		"under an older leader": func(s *service, w *Peer) {
-			s.sync(w, &clusterpb.Holding{Room: "r", Epoch: 1, Ended: true})
-			s.commit("w1: synced")
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, w, g := withAllHands(t)
@@ -76,13 +72,29 @@ func TestTheNextMeetingHasOnlyItsOwnAnnouncement(t *testing.T) {
 	}
 }
 
-func TestALateSyncDoesNotEndTheNextMeeting(t *testing.T) {
-	s, w, _ := withAllHands(t)
-	joined := appending(1, 2, []byte("join"))
-	joined.GetAppend().Participants = 1
-	s.term.Handle(w, joined)
-	s.commit("w1: ack r@2")
-	s.sync(w, &clusterpb.Holding{Room: "r", Epoch: 1, Ended: true})
-	s.commit("w1: synced")
-	s.expectListed(1)
+// The next meeting has nobody in it yet, as when the admin API has made it.
+func TestLateWordOfAnEndDoesNotHideTheNextMeeting(t *testing.T) {
+	for name, late := range map[string]func(s *service, w *Peer){
+		"from the owner's start": func(s *service, w *Peer) {
+			s.endMeeting(w, 3)
+			s.commit("w1: ack r@2")
+		},
+		"with the last entry": func(s *service, w *Peer) {
+			s.endMeeting(w, 2, []byte("end"))
+			s.commit("w1: ack r@2")
+		},
+		"in a Sync": func(s *service, w *Peer) {
+			s.sync(w, &clusterpb.Holding{Room: "r", Epoch: 1, Ended: true})
+			s.commit("w1: synced")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, w, _ := withAllHands(t)
+			s.endMeeting(w, 2, []byte("end"))
+			s.append(w, 1, 3, []byte("start"))
+			s.commit("w1: ack r@2 r@3")
+			late(s, w)
+			s.expectListed(1)
+		})
+	}
 }

@@ -65,9 +65,7 @@ func (t *Term) assignMissing(worker *Peer, sync *clusterpb.Sync, clock int64) {
 	t.workers.add(worker)
 	held := map[string]bool{}
 	for _, h := range sync.GetHoldings() {
-		if held[h.GetRoom()] = t.owns(worker, h); held[h.GetRoom()] && h.GetEnded() {
-			t.heldEnded[h.GetRoom()] = roomlog.Writer{Room: h.GetRoom(), Epoch: h.GetEpoch(), Worker: worker.worker()}
-		}
+		held[h.GetRoom()] = t.owns(worker, h)
 	}
 	for _, name := range t.table.RoomsOf(worker.worker()) {
 		if !held[name] {

@@ -63,8 +63,6 @@ type Term struct {
 	attended time.Time
 	// youngest is the worker that started last. It is kept up only while the shard is empty.
 	youngest uint64
-	// heldEnded has the rooms whose meetings are over by a Sync, with no Append since.
-	heldEnded map[string]roomlog.Writer
 	// full holds the epochs whose logs have refused an append, oldest first.
 	full []fullLog
 
@@ -127,7 +125,6 @@ func New(now time.Time, table *roomlog.Table, cfg Config) *Term {
 		workers:      subscribers{},
 		notice:       eraNotice{state: table.Header().Notice},
 		attended:     cfg.LastCommit,
-		heldEnded:    map[string]roomlog.Writer{},
 		routes:       map[uint64]uint64{},
 		preparing:    map[string]*preparation{},
 		standbys:     newStandbys(),
@@ -202,7 +199,6 @@ func (t *Term) Handle(from *Peer, m *clusterpb.ToStore) {
 // many observers make a majority. If nobody waits for the batch and it is not forced, the round is dropped, with nil.
 func (t *Term) Seal(view []placement.Observation, quorum int, force bool) []byte {
 	r := &t.round
-	t.recordEnds()
 	t.notice.renew(t.now, view)
 	t.noteStarts(view)
 	t.Placer.SetGateways(t.directory.countGateways(t.now))

@@ -2,7 +2,6 @@ package lead
 
 import (
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -40,7 +39,7 @@ func (t *Term) append(from *Peer, a *clusterpb.Append) {
 		t.refuse(from, w, err)
 		return
 	}
-	if delete(t.heldEnded, w.Room); changed {
+	if changed {
 		t.updatePlacer(w.Room)
 	}
 
@@ -113,17 +112,6 @@ func (t *Term) releaseFull() {
 func (t *Term) updatePlacer(room string) {
 	traits, _ := t.pendingBatch.Traits(room)
 	t.Placer.Update(room, traits)
-}
-
-// recordEnds logs the ends that Syncs have told of. Only a leader of an older build leaves one unlogged.
-func (t *Term) recordEnds() {
-	for _, room := range slices.Sorted(maps.Keys(t.heldEnded)) {
-		// A Sync on an abandoned link may come after the next meeting has begun.
-		if traits, _ := t.pendingBatch.Traits(room); traits.Participants == 0 && t.pendingBatch.End(t.heldEnded[room]) {
-			t.updatePlacer(room)
-		}
-	}
-	clear(t.heldEnded)
 }
 
 func (t *Term) sendRevoke(r revoke) {
