@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -18,38 +17,28 @@ import (
 // commandRecheck is how often a command that waits looks for a new owner.
 const commandRecheck = 50 * time.Millisecond
 
-// noMeeting is a life that every meeting follows.
-const noMeeting = 1
-
-// command has a room's owner decide a change. It is for the meeting that is running when the room is first
-// found, or that this gateway knew of at an earlier try under its key. The owner of a later meeting refuses it.
+// command has a room's owner decide a change. Unless the change names its meeting, it is for none that begins
+// after the room is found. The repeat of a try that was left undecided is for none that began after that try.
 func (g *gateway) command(ctx context.Context, m *clusterpb.Command) (*clusterpb.FromWorker, error) {
 	m.LifeImplied = m.GetLife() == 0
 	if m.GetDigest() == 0 || m.GetLife() != 0 || m.GetCreate() {
-		return g.pursue(ctx, m)
+		return g.pursue(ctx, m, time.Now(), false)
 	}
-	earlier := g.undecided.meeting(m.GetId())
-	m.Life, m.LifeImplied = earlier, earlier != noMeeting
-	g.undecided.remember(m.GetId(), cmp.Or(earlier, g.rooms.epoch(m.GetRoom())))
-	reply, err := g.pursue(ctx, m)
-	failed, _ := errors.AsType[*admin.Error](err)
-	switch outcome := reply.GetOutcome(); {
-	case failed != nil && failed.Status == admin.ErrPending.Status:
-		if m.GetLife() != 0 {
-			g.undecided.remember(m.GetId(), m.GetLife())
-		}
-	case errors.Is(err, admin.ErrNoRoom), outcome.GetPosition() == 0 && outcome.GetRejected().GetCode() == signalpb.Error_CODE_NOT_FOUND:
-		g.undecided.remember(m.GetId(), noMeeting) // No log has this answer.
-	case earlier == 0, outcome.GetPosition() != 0 && outcome.GetRejected().GetRetryAfterMs() == 0:
+	firstTried, repeated := g.undecided.note(m.GetId(), time.Now())
+	reply, err := g.pursue(ctx, m, firstTried, repeated)
+	outcome := reply.GetOutcome()
+	if tryAgain := outcome.GetRejected().GetRetryAfterMs() != 0; tryAgain && !repeated || !tryAgain && outcome.GetPosition() != 0 {
 		g.undecided.forget(m.GetId())
+	} else {
+		g.undecided.note(m.GetId(), firstTried) // A try that ran beside this one may have dropped it.
 	}
 	return reply, err
 }
 
 // pursue follows a room from owner to owner until one of them decides a
 // change. It refuses the change only while nothing can come of it.
-func (g *gateway) pursue(ctx context.Context, m *clusterpb.Command) (*clusterpb.FromWorker, error) {
-	locate := &clusterpb.Locate{Room: m.GetRoom(), Create: m.GetCreate(), ExpectedSize: m.GetExpectedSize()}
+func (g *gateway) pursue(ctx context.Context, m *clusterpb.Command, firstTried time.Time, repeated bool) (*clusterpb.FromWorker, error) {
+	locate := &clusterpb.Locate{Room: m.GetRoom(), Create: m.GetCreate(), ExpectedSize: m.GetExpectedSize(), KeepAnswer: m.GetDigest() != 0}
 	question := &clusterpb.ToStore{Kind: &clusterpb.ToStore_Locate{Locate: locate}}
 	if m.GetCreate() && !m.GetRetry() {
 		if err := g.store.Outage(g.store.For(m.GetRoom())); err != nil {
@@ -69,11 +58,17 @@ func (g *gateway) pursue(ctx context.Context, m *clusterpb.Command) (*clusterpb.
 		case err != nil:
 		case reply.GetFailure() == clusterpb.Reply_FAILURE_FULL:
 			return refused(session.FleetFull()), nil
+		case reply.GetFailure() == clusterpb.Reply_FAILURE_BUSY:
+			return refused(tooManyAnswers()), nil
 		case reply.GetClaim() == nil:
 			return nil, admin.ErrNoRoom
 		default:
 			if m.GetLife() == 0 && !m.GetCreate() {
 				m.Life = reply.GetClaim().GetEpoch()
+				m.FirstTriedUs = (g.store.Time(g.store.For(m.GetRoom())) - time.Since(firstTried)).Microseconds()
+				if !repeated {
+					m.Position = reply.GetEnd() // Unlike the time, this is exact.
+				}
 			}
 			if outcome := g.attempt(ctx, reply.GetClaim(), m); outcome != nil {
 				return outcome, nil
@@ -89,6 +84,11 @@ func (g *gateway) pursue(ctx context.Context, m *clusterpb.Command) (*clusterpb.
 
 func refused(why *signalpb.Error) *clusterpb.FromWorker {
 	return &clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Outcome{Outcome: room.Rejection(why)}}
+}
+
+func tooManyAnswers() *signalpb.Error {
+	const why = "there is no such room, and too many calls with an Idempotency-Key have lately been about such rooms for this answer to be kept"
+	return &signalpb.Error{Code: signalpb.Error_CODE_LIMIT, Message: why, RetryAfterMs: 10_000}
 }
 
 // attempt returns nil if the owner is lost or replaced, or the store is, before it answers.
@@ -121,7 +121,7 @@ func (a answer) hear(m *clusterpb.FromWorker) {
 	if m.GetOutcome() == nil && m.GetConnections() == nil {
 		a.put(nil)
 	} else {
-		a.put(&clusterpb.FromWorker{Kind: m.GetKind()})
+		a.put(&clusterpb.FromWorker{Kind: m.GetKind(), Life: m.GetLife()})
 	}
 }
 

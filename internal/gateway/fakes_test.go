@@ -76,6 +76,8 @@ type fakeStore struct {
 	expected atomic.Uint32
 	// lost is the epoch that the last question said was lost.
 	lost atomic.Uint64
+	// refusesJoin is as in the last question.
+	refusesJoin atomic.Bool
 	// read is its answer to reads. Without one it gives none.
 	read atomic.Pointer[clusterpb.Reply]
 
@@ -136,7 +138,8 @@ func (s *fakeStore) handle(conn *link.Conn, m *clusterpb.ToStore) {
 		s.locates.Add(1)
 		s.expected.Store(m.GetLocate().GetExpectedSize())
 		s.lost.Store(m.GetLocate().GetLostEpoch())
-		name, reply := m.GetLocate().GetRoom(), &clusterpb.Reply{Call: m.GetCall()}
+		s.refusesJoin.Store(m.GetLocate().GetRefusesJoin())
+		name, reply := m.GetLocate().GetRoom(), &clusterpb.Reply{Call: m.GetCall(), End: 1}
 		switch {
 		case s.rooms[name] != nil:
 		case !m.GetLocate().GetCreate():

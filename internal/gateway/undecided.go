@@ -9,28 +9,23 @@ import (
 // An undecided call is remembered for between one and two generations. Each ends by its age, or its size.
 const generationAge, generationSize = 30 * time.Minute, 1 << 16
 
-// undecidedCalls has the meeting of each admin call with an idempotency key that no log is known to
-// have. Only that keeps its repeat out of the next meeting, if the first try reached no owner or found no meeting.
+// undecidedCalls has the time of the first try of each admin call with an idempotency key whose answer no log
+// is known to have. If that try reached no owner, only this keeps its repeat out of a meeting that has begun since.
 type undecidedCalls struct {
 	mu sync.Mutex
-	// These give an epoch of the meeting, by the command's id.
-	young, old map[uint64]uint64
+	// These are by the command's id.
+	young, old map[uint64]time.Time
 	youngSince time.Time
 }
 
-// meeting returns 0 for a call that is not remembered.
-func (u *undecidedCalls) meeting(id uint64) uint64 {
+// note remembers a try, and returns the time of the call's first, and whether that was another.
+func (u *undecidedCalls) note(id uint64, tried time.Time) (first time.Time, repeated bool) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.age()
-	return cmp.Or(u.young[id], u.old[id])
-}
-
-func (u *undecidedCalls) remember(id, epoch uint64) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	u.age()
-	u.young[id] = epoch
+	earlier := cmp.Or(u.young[id], u.old[id])
+	u.young[id] = cmp.Or(earlier, tried)
+	return u.young[id], !earlier.IsZero()
 }
 
 func (u *undecidedCalls) forget(id uint64) {
@@ -46,6 +41,6 @@ func (u *undecidedCalls) age() {
 		u.young = nil
 	}
 	if age >= generationAge || len(u.young) >= generationSize {
-		u.old, u.young, u.youngSince = u.young, map[uint64]uint64{}, time.Now()
+		u.old, u.young, u.youngSince = u.young, map[uint64]time.Time{}, time.Now()
 	}
 }

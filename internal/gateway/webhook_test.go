@@ -87,6 +87,15 @@ func startWithApp(t *testing.T, workers int) (*live, *app) {
 	return startLive(t, workers, "--webhook-url", server.URL, "--webhook-secret-file", secret), a
 }
 
+func TestALogThatOnlyKeepsAnAnswerIsNoMeeting(t *testing.T) {
+	t.Parallel()
+	l, a := startWithApp(t, 2)
+	l.want(404, "DELETE /v1/rooms/r", "", "Idempotency-Key", "k")
+	contains(t, l.want(200, "GET /v1/rooms", ""), `"rooms": []`)
+	l.enter("r", "ada")
+	a.await(t, "room.started", "participant.joined")
+}
+
 func TestWebhooksSurviveTheirOwners(t *testing.T) {
 	l, a := startWithApp(t, 3)
 	ada := l.enter("r", "ada")

@@ -29,6 +29,7 @@ type Move struct {
 // The reasons for a Move, as logs and metrics give them.
 const (
 	WhyCreated     = "created"
+	WhyNoMeeting   = "no_meeting" // The log is new, and begins with no meeting.
 	WhyFailed      = "failed"
 	WhyReleased    = "released"
 	WhyDrain       = "drain"
@@ -41,7 +42,7 @@ const (
 )
 
 // Whys lists them all.
-var Whys = []string{WhyCreated, WhyFailed, WhyReleased, WhyDrain, WhyQuarantine, WhyBalance, WhyUnreachable, WhyImpaired, WhyStutters, WhyStolen}
+var Whys = []string{WhyCreated, WhyNoMeeting, WhyFailed, WhyReleased, WhyDrain, WhyQuarantine, WhyBalance, WhyUnreachable, WhyImpaired, WhyStutters, WhyStolen}
 
 // Standby asks a worker to load a room whose owner may be about to fail.
 type Standby struct {

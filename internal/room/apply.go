@@ -70,7 +70,7 @@ func (s *State) absorb(entry *logpb.Entry) {
 		s.roster.note(event)
 	}
 	if entry.Command != 0 {
-		s.commands.remember(s.position, entry)
+		s.commands.remember(s.position, s.Life(), entry)
 	}
 	s.noteOver(entry)
 	s.budgetUntilUs = max(s.budgetUntilUs, entry.BudgetUntilUs)

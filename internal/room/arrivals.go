@@ -97,17 +97,31 @@ func (s *State) Late(secret []byte, life Epoch, admission *clusterpb.Admission, 
 	return nil
 }
 
-// Refuse returns the entry which keeps other copies of a join that is refused from getting in later, or nil if none is needed.
+// Refuse returns the entry which keeps every other copy of a join with a secret from getting in later, or nil if none is needed.
 func (s *State) Refuse(secret []byte) *logpb.Entry {
-	if s.Refused(secret) {
-		return nil
-	}
-	return &logpb.Entry{Detail: &logpb.Entry_RefusedSecret{RefusedSecret: hashStart(HashSecret(secret))}}
+	return s.refuseHash(hashStart(HashSecret(secret)))
 }
 
-// Refused reports whether a repeated join with a secret was one of the last to be refused.
-func (s *State) Refused(secret []byte) bool {
-	return slices.Contains(s.arrivals.GetRefused(), hashStart(HashSecret(secret)))
+// RefuseExpired is Refuse for a join whose token has expired, and holds only for the copies with that token. If the horizon
+// has passed them all they need no entry, so an old token can be used neither to fill the room's state nor to move the horizon.
+func (s *State) RefuseExpired(secret []byte, admission *clusterpb.Admission) *logpb.Entry {
+	if admission.ExpiresUs-admission.ClockSkewUs+JoinMemory.Microseconds() < s.arrivals.GetHorizonUs() && !s.Waited(secret, admission) {
+		return nil
+	}
+	return s.refuseHash(guestHash(secret, admission))
+}
+
+func (s *State) refuseHash(hash uint64) *logpb.Entry {
+	if slices.Contains(s.arrivals.GetRefused(), hash) {
+		return nil
+	}
+	return &logpb.Entry{Detail: &logpb.Entry_RefusedSecret{RefusedSecret: hash}}
+}
+
+// Refused reports whether a copy of a join was one of the last to be refused.
+func (s *State) Refused(secret []byte, admission *clusterpb.Admission) bool {
+	refused := s.arrivals.GetRefused()
+	return slices.Contains(refused, hashStart(HashSecret(secret))) || slices.Contains(refused, guestHash(secret, admission))
 }
 
 // noteGuest adds a guest's secret to the entries that list the guest, unless the log has it.

@@ -29,7 +29,7 @@ type commandMemory struct {
 	repeatableUntilUs int64
 }
 
-func (m *commandMemory) remember(position uint64, entry *logpb.Entry) {
+func (m *commandMemory) remember(position uint64, life Life, entry *logpb.Entry) {
 	outcome := &signalpb.Event{Position: position, Kind: entry.Event.GetKind()}
 	// The contents may be large or private, and a repeat brings them again.
 	switch kind := outcome.Kind.(type) {
@@ -40,7 +40,11 @@ func (m *commandMemory) remember(position uint64, entry *logpb.Entry) {
 	case *signalpb.Event_Attributes:
 		outcome.Kind = &signalpb.Event_Attributes{Attributes: &signalpb.Attributes{Participant: kind.Attributes.Participant}}
 	}
-	m.add(&logpb.Command{Id: entry.Command, Outcome: outcome, Digest: entry.Digest})
+	command := &logpb.Command{Id: entry.Command, Outcome: outcome, Digest: entry.Digest}
+	if entry.Event == nil || outcome.GetPolicy() != nil || outcome.GetMetadata() != nil { // It may have asked for a meeting.
+		command.Life = uint64(life)
+	}
+	m.add(command)
 	repeats := gatewayRepeats
 	if entry.Digest != 0 {
 		repeats = appRepeats
@@ -85,29 +89,56 @@ func (m *commandMemory) find(command *clusterpb.Command, now time.Duration) *log
 	return m.byID[command.Attempt]
 }
 
-// Answer returns the answer to an admin command that needs no entry, or else nil.
-// Such a command is a repeat, or is meant for a meeting that is over.
+// Answer returns the answer that the log has for an admin command, or nil if it is yet to be decided.
 func (s *State) Answer(command *clusterpb.Command, now time.Duration) *signalpb.Event {
-	first := s.commands.find(command, now)
-	switch {
-	case first != nil && first.Digest != 0 && command.Digest != 0 && first.Digest != command.Digest:
-		return Rejection(refuse(signalpb.Error_CODE_INVALID, "the idempotency key was already used with another body"))
-	case first != nil:
-		return withContents(first.Outcome, command)
-	case Creates(command):
+	switch first := s.commands.find(command, now); {
+	case first == nil:
 		return nil
-	// A removal outlasts its meeting, so it can be lifted before the next.
-	case s.Ended() && command.Change.GetReadmit() == nil, !s.isFor(command, now):
-		return Rejection(refuse(signalpb.Error_CODE_NOT_FOUND, "the room has ended"))
+	case first.Digest != 0 && command.Digest != 0 && first.Digest != command.Digest:
+		return Rejection(refuse(signalpb.Error_CODE_INVALID, "the idempotency key was already used with another body"))
+	default:
+		return withContents(first.Outcome, command)
+	}
+}
+
+// LifeOf returns the life of the meeting that a command has made or found, or 0.
+func (s *State) LifeOf(command *clusterpb.Command, now time.Duration) Life {
+	return Life(s.commands.find(command, now).GetLife())
+}
+
+// misses returns the refusal of a command that has no meeting to act on, or else nil.
+func (s *State) misses(command *clusterpb.Command, now time.Duration) *signalpb.Error {
+	switch readmit := command.Change.GetReadmit(); {
+	case Creates(command):
+	// A removal outlasts its meeting, so it can be lifted in any later one, or between them.
+	case readmit != nil && (s.isFor(command, now) || command.LifeImplied && !s.removals.since(readmit.Identity, command.FirstTriedUs)):
+	case s.Ended():
+		return refuse(signalpb.Error_CODE_NOT_FOUND, "the room has no meeting")
+	case !s.isFor(command, now):
+		return refuse(signalpb.Error_CODE_NOT_FOUND, "the call is for an earlier meeting than the one that is running")
 	}
 	return nil
 }
 
-// isFor reports whether a command is meant for the present meeting. The people whom a new era put out
-// come back by themselves, so one that names neither a meeting nor a track follows them.
+// isFor reports whether a command is meant for the present meeting, or for the time since the last one ended.
+// The people whom a new era put out come back by themselves, so one that names neither a meeting nor a track follows them.
 func (s *State) isFor(command *clusterpb.Command, now time.Duration) bool {
 	life, namesTrack := Epoch(command.Life), command.Change.GetMute() != nil || command.Change.GetUnpublish() != nil
-	return life == 0 || !s.Life().Follows(life) || command.LifeImplied && !namesTrack && s.succeeds(life, now)
+	return !s.boundary.follows(command) && (life == 0 || !s.Life().Follows(life) || command.LifeImplied && !namesTrack && s.succeeds(life, now))
+}
+
+// boundary is where a meeting last began or ended. A new era's end and start do not count, since the meeting goes on.
+type boundary struct {
+	position uint64
+	timeUs   int64
+}
+
+// follows reports whether the boundary came after a command's first try.
+func (b boundary) follows(command *clusterpb.Command) bool {
+	if command.Position != 0 {
+		return b.position > command.Position
+	}
+	return command.FirstTriedUs != 0 && b.timeUs > command.FirstTriedUs
 }
 
 // Creates reports whether a command asks for a meeting. Older gateways ask with an empty one.
@@ -128,7 +159,11 @@ func withContents(outcome *signalpb.Event, command *clusterpb.Command) *signalpb
 
 // Decide returns the entries that decide an admin command for which there is no Answer. They must commit
 // together, and the last is the outcome. Afford may turn that one into a rejection, which then stands alone.
-func (s *State) Decide(command *clusterpb.Command, afford func(*logpb.Entry)) []*logpb.Entry {
+// Every refusal is logged, so that each later copy and repeat of the command gets the same.
+func (s *State) Decide(command *clusterpb.Command, now time.Duration, afford func(*logpb.Entry)) []*logpb.Entry {
+	if refusal := s.misses(command, now); refusal != nil {
+		return []*logpb.Entry{{Event: Rejection(refusal), Command: command.Id, Digest: command.Digest}}
+	}
 	var entries []*logpb.Entry
 	last := s.Command(command)
 	if (command.Metadata != "" || command.RestId != 0) && last.Event.GetRejected() == nil {

@@ -31,7 +31,11 @@ func EntryOf(position uint64, record *logpb.Record) (*logpb.Entry, error) {
 	return entry, nil
 }
 
+// moved returns nil for the claim that begins a log with no meeting, since a log's first event starts one.
 func moved(position uint64, claim *logpb.Claim) *signalpb.Event {
+	if claim.NoMeeting {
+		return nil
+	}
 	to := &signalpb.Moved{Epoch: claim.Epoch, Worker: claim.GetOwner().GetName()}
 	return &signalpb.Event{Position: position, Kind: &signalpb.Event_Moved{Moved: to}}
 }

@@ -78,6 +78,9 @@ func (s *State) enterEpoch(claim *logpb.Claim) {
 	epoch := Epoch(claim.Epoch)
 	switch {
 	case s.position == 1:
+		if s.meeting.ended = claim.NoMeeting; !claim.NoMeeting {
+			s.boundary = boundary{s.position, claim.TimeUs}
+		}
 		era := FirstEpoch(cmp.Or(claim.Era, epoch.Era()))
 		s.meeting.life, s.meeting.lostUntil, s.meeting.endedThrough = Life(epoch), era, Epoch(claim.EndedThrough)
 		s.meeting.lostFrom = s.meeting.lostBefore(era, time.Duration(claim.TimeUs)*time.Microsecond)
@@ -156,6 +159,7 @@ func (s *State) endMeeting(reason signalpb.End_Reason, nowUs int64) {
 	first, last := s.firstLife(), s.meeting
 	s.meeting = succession{life: s.meeting.life, ended: true, endedIn: s.epoch, endReason: reason, endedThrough: s.meeting.endedThrough}
 	if reason != signalpb.End_REASON_STORE_RESET {
+		s.boundary = boundary{s.position, nowUs}
 		// The next meeting's first join is decided before that meeting starts.
 		s.formers, s.bygones, s.entrance = nil, bygones{}, entrance{}
 		if reason == signalpb.End_REASON_EMPTY { // Nobody decided that, but the records of removed stays go with it.
@@ -180,7 +184,7 @@ func (s *State) noteOver(entry *logpb.Entry) {
 func (s *State) startMeeting(nowUs int64) {
 	s.meeting.life, s.meeting.ended = Life(s.epoch), false
 	if !s.Continues() {
-		s.metadata, s.issuerAheadUs = "", 0
+		s.metadata, s.issuerAheadUs, s.boundary = "", 0, boundary{s.position, nowUs}
 		s.removals.expire(nowUs)
 	}
 	if !s.Continues() && s.Remembers() {

@@ -38,6 +38,7 @@ type State struct {
 	lastID       uint32
 	metadata     string
 	meeting      succession
+	boundary     boundary
 	custody      custody
 	predecessors predecessors
 	notified     uint64
@@ -84,7 +85,8 @@ func restore(from *logpb.State) *State {
 			wholeBefore: Epoch(from.WholeBefore), endedUs: from.EndedUs,
 		},
 		interruptions: from.Interruptions, tenures: from.Tenures, clockSkewUs: from.ClockSkewUs, issuerAheadUs: from.IssuerAheadUs,
-		custody: restoreCustody(from), predecessors: from.Predecessors,
+		boundary: boundary{from.BoundaryAt, from.BoundaryUs},
+		custody:  restoreCustody(from), predecessors: from.Predecessors,
 		entrance: entrance{policy: from.Policy, guests: from.Guests, returning: restorePlaces(from.Returning)}, bygones: restoreBygones(from),
 		commands: commandMemory{byID: map[uint64]*logpb.Command{}, repeatableUntilUs: from.RepeatableUntilUs}, removals: removals{},
 		members: map[uint32]*logpb.Member{}, tracks: map[uint32]*signalpb.Track{},
@@ -126,6 +128,7 @@ func (s *State) Snapshot() *logpb.State {
 		Life: uint64(s.meeting.life), Ended: s.meeting.ended, EndedIn: uint64(s.meeting.endedIn),
 		EndReason: s.meeting.endReason, Interrupted: s.meeting.interrupted, FirstLife: uint64(s.meeting.first), LostFrom: uint64(s.meeting.lostFrom),
 		Commands: slices.Concat(s.commands.plain, s.commands.keyed), RepeatableUntilUs: s.commands.repeatableUntilUs,
+		BoundaryAt: s.boundary.position, BoundaryUs: s.boundary.timeUs,
 		Policy: s.entrance.policy, Guests: s.entrance.guests, IssuerAheadUs: s.issuerAheadUs, Decided: s.bygones.sorted(), Attended: s.bygones.attended,
 		History: s.custody.history, Unvouched: s.custody.unvouched, Breaks: s.custody.breaks, Predecessors: s.predecessors,
 		BudgetUntilUs: s.budgetUntilUs, ClockSkewUs: s.clockSkewUs, Returning: s.entrance.returning.sorted(),

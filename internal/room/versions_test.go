@@ -24,7 +24,13 @@ func TestLogsOfEarlierVersionsReplayAsTheyDid(t *testing.T) {
 		must(0, file.Close())
 		must(0, proto.Unmarshal(log.Snapshot, want))
 		log.Snapshot = nil
-		if got := must(Load(log)).Snapshot(); !proto.Equal(got, want) {
+		got := must(Load(log)).Snapshot()
+		// These were added later, and nothing else in a replay depends on them.
+		got.BoundaryAt, got.BoundaryUs = 0, 0
+		for _, command := range got.Commands {
+			command.Life = 0
+		}
+		if !proto.Equal(got, want) {
 			t.Errorf("a log of version %d replays to a state of %d bytes, unlike the one of %d that it had", version, proto.Size(got), proto.Size(want))
 		}
 	}

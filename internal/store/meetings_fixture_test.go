@@ -175,7 +175,7 @@ func enter(s *room.State, secret []byte, admission *clusterpb.Admission, now tim
 	if refusal := s.Late(secret, 0, admission, now); refusal != nil {
 		return refusal.Code.String()
 	}
-	if s.Refused(secret) {
+	if s.Refused(secret, admission) {
 		return "is refused as before"
 	}
 	entries, refusal := s.Admit(secret, admission, now)
@@ -204,7 +204,12 @@ func resumed(s *room.State, resume *clusterpb.Resumption, now time.Duration) str
 
 func repeat(s *room.State, id, digest uint64, now time.Duration) string {
 	end := &signalpb.Change{Kind: &signalpb.Change_End{End: &signalpb.End{}}}
-	switch answer := s.Answer(&clusterpb.Command{Id: id, Digest: digest, Change: end, Retry: true}, now); {
+	command := &clusterpb.Command{Id: id, Digest: digest, Change: end, Retry: true}
+	answer := s.Answer(command, now)
+	if fresh := s.Decide(command, now, func(*logpb.Entry) {})[0].Event; answer == nil && fresh.GetRejected() != nil {
+		answer = fresh
+	}
+	switch {
 	case answer == nil:
 		return "is decided afresh"
 	case answer.GetRejected() != nil:

@@ -27,6 +27,8 @@ type journal struct {
 	resending bool
 	// cutShort says that the store dropped history before it had been fetched.
 	cutShort bool
+	// flushed is the last position that the store may have been sent.
+	flushed uint64
 	// acked is how far the store has committed. A long run of entries takes several turns to apply.
 	acked uint64
 	// proposing is the time that has gone into adding entries, which is about what a replay of them takes.
@@ -63,6 +65,15 @@ func (j *journal) after(f func()) {
 	}
 }
 
+// confirm is after for an answer that needs no entry, and would be wrong if the room has had another owner
+// meanwhile. Only a commit that begins now can rule that out. All the answers of one turn share it.
+func (j *journal) confirm(f func()) {
+	if j.Last() <= max(j.flushed, j.Committed()) {
+		j.propose(&logpb.Entry{Detail: &logpb.Entry_Barrier{Barrier: true}})
+	}
+	j.after(f)
+}
+
 // unapplied reports that entries have committed for which the last call of commit had no time.
 func (j *journal) unapplied() bool { return j.phase == running && j.Committed() < j.acked }
 
@@ -96,6 +107,7 @@ func (j *journal) flush() {
 	for position, entries := j.Unsent(maxAppend); entries != nil; position, entries = j.Unsent(maxAppend) {
 		j.sendAppend(position, entries)
 	}
+	j.flushed = j.Last()
 }
 
 func (j *journal) sendAppend(position uint64, entries [][]byte) {

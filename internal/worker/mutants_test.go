@@ -53,7 +53,11 @@ var mutants = []mutant{
 	{"a stream's name commits before it is reported on", "AnOwnerDiesBeforeItLogsAStreamsName", "P6", []string{"media/forward/reports.go", "in.committed && ", ""}},
 
 	// Meetings and presence.
-	{"a command stays in its meeting", "ACommandNeverReachesTheNextMeeting", "expectation", []string{"room/commands.go", "return life == 0 ||", "return true ||"}},
+	{"a command stays in its meeting", "ACommandNeverReachesTheNextMeeting", "expectation", []string{"room/commands.go", "(life == 0 ||", "(true ||"}},
+	{"a call stays out of a meeting that began after it", "ACallFromBetweenMeetingsStaysOutOfTheNext", "expectation", []string{"room/commands.go", "!s.boundary.follows(command) && ", ""}},
+	{"a 404 is logged", "AKeysNotFoundHoldsAtAnotherGateway", "expectation", []string{"room/commands.go", "Rejection(refusal), Command: command.Id, Digest: command.Digest}", "Rejection(refusal)}"}},
+	{"a final refusal waits for a commit", "AReplacedOwnerGivesNoFinalAnswer", "expectation", []string{"worker/reception.go", "r.journal.confirm", "r.journal.after"}},
+	{"an expired join's refusal is logged", "NoCopyOfAJoinGetsInAfterItsRefusal", "expectation", []string{"room/arrivals.go", "return s.refuseHash(guestHash(secret, admission))", "return nil"}},
 	{"the next meeting has its own epoch", "ACommandNeverReachesTheNextMeeting", "expectation", []string{"room/life.go", "s.epoch > s.meeting.endedIn", "true"}},
 	{"a resume stays in its meeting", "AResumeStaysInItsMeeting", "expectation", []string{"room/arrivals.go", "life != 0 && (s.Ended()", "false && (s.Ended()",
 		"worker/reception.go", "|| resume.Life != 0 && ", "|| false && "}},
@@ -78,7 +82,7 @@ var mutants = []mutant{
 		"worker/reception.go", "|| resume.Life != 0 && ", "|| false && "}},
 	{"a repeated join misses no message", "RandomSchedulesOfMeetings", "P2", []string{"worker/reception.go", "missed, whole := r.audience.messagesSinceJoin(&reader)", "missed, whole := []*signalpb.Event(nil), true"}},
 	{"the removed are not invited back", "RandomSchedulesOfMeetings", "P1", []string{"room/formers.go", "former != nil && !former.Removed", "former != nil"}},
-	{"no copy of a refused join gets in later", "RandomSchedulesOfPolicies", "P1", []string{"worker/requests.go", "refusal == nil && r.state.Refused(secret)", "false"}},
+	{"no copy of a refused join gets in later", "RandomSchedulesOfPolicies", "P1", []string{"worker/requests.go", "refusal == nil && r.state.Refused(secret, admission)", "false"}},
 	{"only a real refusal turns earlier joins away", "RandomSchedules", "P1", []string{"store/lead/ownership.go", "t.refusals.latest(room.Name)", "clock"}},
 	{"a rejoin names its last stay", "RandomSchedulesOfEras", "P1", []string{"room/arrivals.go", "admission.GetPrevious(), now)", "nil, now)"}},
 	{"an era invites nobody who was removed", "RandomSchedulesOfEras", "P1", []string{"room/rejoins.go", "return !stay.Removed", "return true"}},

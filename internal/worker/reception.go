@@ -93,6 +93,9 @@ func (r *reception) serve() {
 		case s.command.GetInspect():
 			r.audience.close(s)
 			s.finish(r.qualities.inspect(s.command.Identity))
+		// The epoch is given back once all has committed, which a stream of refusals would put off.
+		case s.resume == nil && r.requests.meeting.wanted != 0:
+			r.detach(s)
 		// A repeat cannot be refused for the backlog, since an earlier copy may yet take effect.
 		case (s.command.GetRetry() || s.join.GetAdmission().GetRetry()) && r.journal.backlogged():
 			r.park(s)
@@ -110,9 +113,9 @@ func (r *reception) serve() {
 }
 
 func (r *reception) command(s *session) {
-	answer := func(outcome *signalpb.Event) {
+	answer := func(outcome *signalpb.Event, life room.Life) {
 		r.audience.close(s)
-		s.finish(&clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Outcome{Outcome: outcome}})
+		s.finish(&clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Outcome{Outcome: outcome}, Life: uint64(life)})
 	}
 	if !r.requests.command(s.command, s.storeHint, answer) {
 		r.detach(s)
@@ -165,19 +168,22 @@ func (r *reception) join(s *session) {
 	})
 }
 
-// refuse turns a join away. A reason that will not pass may rest on entries that are yet to commit, so it waits for them.
+// refuse turns a join away. Unless the reason will pass and there is no other copy, it waits until the refusal is certain.
 func (r *reception) refuse(s *session, why *signalpb.Error) {
 	passing, repeated := why.RetryAfterMs != 0, s.join.Admission.Retry
 	if passing && !repeated {
 		r.audience.hangUp(s, why)
 		return
 	}
-	// An earlier copy may still be on its way, and find a seat, or the lock open.
-	mayLift := why.Code == signalpb.Error_CODE_FULL || why.Code == signalpb.Error_CODE_LIMIT || why.Code == signalpb.Error_CODE_FORBIDDEN
-	if entry := r.state.Refuse(s.join.Secret); entry != nil && repeated && mayLift && s.join.Expired == nil {
+	// An earlier copy may still be on its way, and come when the reason no longer holds.
+	entry := r.state.Refuse(s.join.Secret)
+	if s.join.Expired != nil {
+		entry = r.state.RefuseExpired(s.join.Secret, s.join.Admission)
+	}
+	if entry != nil && repeated {
 		r.journal.propose(entry)
 	}
-	r.audience.sendAway(s, why, r.journal.after, func() {
+	r.audience.sendAway(s, why, r.journal.confirm, func() {
 		if !passing { // The others are only counted, since they come in floods.
 			r.log.Info("join refused", "identity", identityOf(s), "why", why.Message)
 		}

@@ -72,7 +72,7 @@ func (r *requests) join(s *session) (logged bool, refusal *signalpb.Error) {
 	case s.full, r.meeting.crowdedOut():
 		return false, full()
 	}
-	if refusal = cmp.Or(refusal, r.budget.refuseGrowth()); refusal == nil && r.state.Refused(secret) {
+	if refusal = cmp.Or(refusal, r.budget.refuseGrowth()); refusal == nil && r.state.Refused(secret, admission) {
 		refusal = rejoin("another copy of the join was refused")
 	}
 	if refusal != nil || !r.meeting.ensure() {
@@ -86,11 +86,11 @@ func (r *requests) join(s *session) (logged bool, refusal *signalpb.Error) {
 
 // command decides a change from the admin API, and answers once that has committed. It
 // reports false, and never answers, if the meeting that it asks for must start under the next epoch.
-func (r *requests) command(command *clusterpb.Command, storeHint bool, answer func(outcome *signalpb.Event)) bool {
+func (r *requests) command(command *clusterpb.Command, storeHint bool, answer func(outcome *signalpb.Event, life room.Life)) bool {
 	outcome := r.state.Answer(command, r.clock())
 	if outcome == nil {
 		if !command.Retry && !r.commitsSoon(storeHint) {
-			answer(room.Rejection(r.outage(storeHint)))
+			answer(room.Rejection(r.outage(storeHint)), 0)
 			return true
 		}
 		afford := func(entry *logpb.Entry) { r.budget.charge(&r.budget.admin, entry) }
@@ -101,13 +101,14 @@ func (r *requests) command(command *clusterpb.Command, storeHint bool, answer fu
 		}
 		outcome = r.decide(command, afford)
 	}
-	r.journal.after(func() { answer(outcome) })
+	life := r.state.LifeOf(command, r.clock())
+	r.journal.after(func() { answer(outcome, life) })
 	return true
 }
 
 // decide logs all that a command comes to, or only its refusal, and returns the outcome.
 func (r *requests) decide(command *clusterpb.Command, afford func(*logpb.Entry)) *signalpb.Event {
-	entries := r.state.Decide(command, afford)
+	entries := r.state.Decide(command, r.clock(), afford)
 	outcome := entries[len(entries)-1].Event
 	r.journal.Together(func() {
 		if room.Creates(command) && outcome.GetRejected() == nil {

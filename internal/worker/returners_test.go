@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -39,9 +41,10 @@ func TestAnExpiredTokenThatWaitedLetsNobodyBackIn(t *testing.T) {
 		expect(t, "his first page", d.expired(first).closed.GetCode(), signalpb.Error_CODE_UNAUTHENTICATED)
 
 		d.admin(`policy {locked: true}`)
-		end := d.w.store.table.Room(d.room).End
-		expect(t, "a stranger's expired token", d.expired(d.asking("mal")).closed != nil, true)
-		expect(t, "the log's end after that", d.w.store.table.Room(d.room).End, end)
+		mal, before := d.asking("mal"), d.state().Snapshot().Arrivals
+		mal.Admission.ExpiresUs -= time.Hour.Microseconds()
+		expect(t, "a stranger's old token", d.expired(mal).closed != nil, true)
+		expect(t, "the room remembers nothing of that", proto.Equal(d.state().Snapshot().Arrivals, before), true)
 	})
 }
 

@@ -101,7 +101,7 @@ func (v *venue) decide(id uint64, e *signalpb.Event) {
 	}
 	_, twice := v.outcomes[id]
 	v.w.require(!twice, "P1", "call %d is decided twice", id)
-	v.w.require(v.goesOn(v.meetingOf(v.orders[id-1].epoch).life), "P1", "call %d reaches a later meeting", id)
+	v.w.require(e.GetRejected() != nil || v.goesOn(v.meetingOf(v.orders[id-1].epoch).life), "P1", "call %d reaches a later meeting", id)
 	v.outcomes[id] = e.Position
 }
 
@@ -112,11 +112,11 @@ func (v *venue) checkAnswer(o *order, answer *signalpb.Event, asked time.Duratio
 		return
 	}
 	position := v.outcomes[id]
-	w.require(answer.Position == position, "P1", "call %d is answered with {%v}, and the log has it at %d", id, answer, position)
+	w.require(position != 0 && answer.Position == position, "P1", "call %d is answered with {%v}, and the log has it at %d", id, answer, position)
 	if o.answer != nil && o.answered > v.eraBegan {
 		w.seen["calls that were repeated under their key"]++
 		w.require(proto.Equal(answer, o.answer), "P1", "call %d is answered with {%v}, and then with {%v}", id, o.answer, answer)
-	} else if position != 0 {
+	} else {
 		o.answer, o.answered = answer, w.now
 	}
 }

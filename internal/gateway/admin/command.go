@@ -62,6 +62,7 @@ func (c *call) submit(command *clusterpb.Command, parts ...any) (_ *signalpb.Eve
 	if rejected := reply.GetOutcome().GetRejected(); rejected != nil {
 		return nil, rejection(rejected)
 	}
+	c.life = cmp.Or(c.life, reply.GetLife())
 	return reply.GetOutcome(), err
 }
 

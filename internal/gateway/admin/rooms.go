@@ -96,9 +96,9 @@ func (c *call) create(m *adminpb.CreateRoom) (proto.Message, error) {
 		return nil, err
 	}
 	created, err := c.rooms.describe(c.Context(), c.room)
-	if errors.Is(err, ErrNoRoom) {
-		// The room was made and has already ended, as is likely if this call repeats an old one.
-		roster := &signalpb.Roster{Position: event.GetPosition(), Metadata: m.GetMetadata(), Policy: m.GetPolicy()}
+	if errors.Is(err, ErrNoRoom) || err == nil && c.life != 0 && c.life != created.GetRoster().GetLife() {
+		// The meeting has already ended, as is likely if this call repeats an old one.
+		roster := &signalpb.Roster{Life: c.life, Position: event.GetPosition(), Metadata: m.GetMetadata(), Policy: m.GetPolicy()}
 		return &adminpb.Room{Name: c.room, Position: event.GetPosition(), Roster: roster}, nil
 	} else if err == nil {
 		_, err = c.encodeInTurn(created)

@@ -63,6 +63,8 @@ type call struct {
 	claims      token.Claims
 	query       url.Values
 	room        string
+	// life is set by submit, to that of the meeting which a command has made or found.
+	life uint64
 	// body is set by decode, from rawBody.
 	body    proto.Message
 	rawBody []byte

@@ -246,6 +246,8 @@ func (r *Room) Locate(now time.Time) {
 	for _, s := range r.sessions {
 		if s.joining() && s.whyNotStart(now) == nil {
 			question.Create, question.ExpectedSize = true, max(question.GetExpectedSize(), s.expectedSize)
+		} else if s.joining() {
+			question.RefusesJoin = true
 		}
 		question.LostEpoch = max(question.GetLostEpoch(), s.lostEpoch())
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/placement"
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -37,13 +38,7 @@ func (t *Term) decide(c *call) {
 	switch kind := c.request.GetKind().(type) {
 	case *clusterpb.ToStore_Locate:
 		t.round.LacksClaim = t.round.LacksClaim || t.lacksClaim(kind.Locate)
-		if kind.Locate.GetCreate() && !t.create(c.from, kind.Locate) {
-			c.failure = clusterpb.Reply_FAILURE_FULL
-			t.round.RoomsFull++
-			header := &t.pendingBatch.Header
-			header.Refused = header.Time
-			t.refusals.add(kind.Locate.GetRoom(), header.Time)
-		}
+		c.failure = t.decideLocate(c.from, kind.Locate)
 	case *clusterpb.ToStore_Sync:
 		// The layout may change back before this shard has made a room.
 		if c.from.Hello.GetWorker() != nil && t.pendingBatch.Header.Shards != 0 && t.empty() {
@@ -54,6 +49,29 @@ func (t *Term) decide(c *call) {
 			c.failure = clusterpb.Reply_FAILURE_NOT_FOUND
 		}
 	}
+}
+
+// decideLocate makes a room's log if the question asks for one, and returns why it could not.
+func (t *Term) decideLocate(from *Peer, l *clusterpb.Locate) (failure clusterpb.Reply_Failure) {
+	switch {
+	case l.GetCreate():
+		if !t.create(from, l) {
+			t.round.RoomsFull++
+			t.noteRefusal(l.GetRoom())
+			return clusterpb.Reply_FAILURE_FULL
+		}
+	case t.placed(l.GetRoom()):
+	case l.GetRefusesJoin():
+		t.noteRefusal(l.GetRoom())
+	case !l.GetKeepAnswer() || !t.pendingBatch.Header.Upgraded():
+	case t.answerLogs.full(len(t.workers)):
+		return clusterpb.Reply_FAILURE_BUSY
+	case !t.create(from, l):
+		return clusterpb.Reply_FAILURE_FULL
+	default:
+		t.answerLogs[l.GetRoom()] = true
+	}
+	return clusterpb.Reply_FAILURE_UNSPECIFIED
 }
 
 // lacksClaim reports whether a gateway knows of a later claim than the log's. Nobody is told of one before its commit.
@@ -69,7 +87,7 @@ func (t *Term) drain(m *clusterpb.Drain) (found bool) {
 	return t.Placer.Drain(m.GetWorker(), !m.GetUndo())
 }
 
-// create makes sure that a room exists, and reports whether it does.
+// create makes sure that a room has a log, and reports whether it does. A new one has a meeting only if the question asks for that.
 func (t *Term) create(from *Peer, l *clusterpb.Locate) bool {
 	name, expected := l.GetRoom(), l.GetExpectedSize()
 	traits, exists := t.pendingBatch.Traits(name)
@@ -85,7 +103,11 @@ func (t *Term) create(from *Peer, l *clusterpb.Locate) bool {
 			return false
 		}
 		t.adoptLayout(from.Hello)
-		t.claim(placement.Move{Room: name, To: owner, Cause: logpb.Claim_CAUSE_CREATED, Why: "created"}, 0)
+		if l.GetCreate() {
+			t.claim(placement.Move{Room: name, To: owner, Cause: logpb.Claim_CAUSE_CREATED, Why: "created"}, 0)
+		} else {
+			t.claimWithoutMeeting(name, owner)
+		}
 	}
 	if expected > traits.Expected {
 		traits.Expected = expected
@@ -93,6 +115,12 @@ func (t *Term) create(from *Peer, l *clusterpb.Locate) bool {
 		t.Placer.Update(name, traits)
 	}
 	return true
+}
+
+func (t *Term) claimWithoutMeeting(name string, owner *logpb.Worker) {
+	t.claim(placement.Move{Room: name, To: owner, Cause: logpb.Claim_CAUSE_CREATED, Why: placement.WhyNoMeeting}, 0)
+	t.pendingBatch.End(roomlog.Writer{Room: name, Epoch: t.pendingBatch.Holder(name).GetEpoch(), Worker: owner.GetId()})
+	t.updatePlacer(name)
 }
 
 func (t *Term) answer(r *round) {
@@ -129,7 +157,7 @@ func (t *Term) locate(name string, reply *clusterpb.Reply) {
 		reply.Failure = cmp.Or(reply.GetFailure(), clusterpb.Reply_FAILURE_NOT_FOUND)
 		return
 	}
-	reply.Claim, reply.Failure = room.Claim, clusterpb.Reply_FAILURE_UNSPECIFIED
+	reply.Claim, reply.End, reply.Failure = room.Claim, room.End, clusterpb.Reply_FAILURE_UNSPECIFIED
 	if t.placed(name) {
 		reply.QuarantineMs = uint32(t.Placer.HeldFor(name).Milliseconds())
 	}

@@ -2,7 +2,7 @@ package lead
 
 import "github.com/lanternwork/lantern/internal/room"
 
-// refusals remembers when rooms could not be made. A client that was told so may have an earlier
+// refusals remembers when joins were refused for rooms that had no log. Such a client may have an earlier
 // copy of its join on the way, which the room's log must turn away. Times are on the shard's clock.
 type refusals struct {
 	// recent has the refusals since turned, and earlier those of at least room.JoinMemory before.
@@ -21,4 +21,10 @@ func (r *refusals) add(name string, now int64) {
 
 func (r *refusals) latest(name string) int64 {
 	return max(r.earlier[name], r.recent[name], r.inherited)
+}
+
+func (t *Term) noteRefusal(name string) {
+	header := &t.pendingBatch.Header
+	header.Refused = header.Time
+	t.refusals.add(name, header.Time)
 }

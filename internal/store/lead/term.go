@@ -69,9 +69,10 @@ type Term struct {
 	// routes has the latest by which each sender's calls have come.
 	routes map[uint64]uint64
 
-	preparing map[string]*preparation
-	standbys  standbys
-	refusals  refusals
+	preparing  map[string]*preparation
+	standbys   standbys
+	refusals   refusals
+	answerLogs answerLogs
 
 	// round is being filled, and those inFlight are being committed, oldest first.
 	round    round
@@ -122,6 +123,7 @@ func New(now time.Time, table *roomlog.Table, cfg Config) *Term {
 		table:        table,
 		pendingBatch: pendingBatch,
 		refusals:     refusals{inherited: table.Header().Refused},
+		answerLogs:   findAnswerLogs(table),
 		workers:      subscribers{},
 		notice:       eraNotice{state: table.Header().Notice},
 		attended:     cfg.LastCommit,

@@ -82,6 +82,7 @@ func (t *Term) delete(w roomlog.Writer) {
 	if t.pendingBatch.Delete(w) == nil {
 		t.Placer.Delete(w.Room)
 		delete(t.preparing, w.Room)
+		delete(t.answerLogs, w.Room)
 		t.heirs.noteDeleted(t.now, w.Room)
 	}
 }
@@ -111,7 +112,9 @@ func (t *Term) releaseFull() {
 
 func (t *Term) updatePlacer(room string) {
 	traits, _ := t.pendingBatch.Traits(room)
-	t.Placer.Update(room, traits)
+	if t.Placer.Update(room, traits); !traits.Ended {
+		delete(t.answerLogs, room)
+	}
 }
 
 func (t *Term) sendRevoke(r revoke) {

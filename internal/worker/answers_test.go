@@ -1,0 +1,182 @@
+//go:build !race
+
+package worker
+
+import (
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// firstTry is a call as a gateway passes it on once it has found the room.
+func (d *desk) firstTry(change string) *clusterpb.Command {
+	return &clusterpb.Command{
+		Id: d.w.random.Uint64(), Change: changeOf(change), Life: d.claim().Epoch, LifeImplied: true,
+		Position: d.stored(), FirstTriedUs: d.w.clock().UnixMicro(),
+	}
+}
+
+// repeat is a later try of a call that was left undecided, at the gateway that had the first.
+func (d *desk) repeat(first *clusterpb.Command) *clusterpb.Command {
+	m := proto.CloneOf(first)
+	m.Life, m.Position, m.Digest, m.Retry = d.claim().Epoch, 0, 1, true
+	return m
+}
+
+// stored returns the last position that the store has.
+func (d *desk) stored() uint64 { return d.w.store.table.Room(d.room).End }
+
+// sendCopy sends one copy of a join to the owner under the present claim, and waits for nothing.
+func (d *desk) sendCopy(join *clusterpb.Attach) *deskSession {
+	join = proto.CloneOf(join)
+	join.Room, join.Epoch = d.room, d.claim().Epoch
+	return d.send(d.claim(), &clusterpb.ToWorker{StoreAvailable: true, Kind: &clusterpb.ToWorker_Attach{Attach: join}})
+}
+
+// withExpiredToken returns the copy of a join that a gateway passes on once the token has expired.
+func withExpiredToken(join *clusterpb.Attach) *clusterpb.Attach {
+	return &clusterpb.Attach{Secret: join.Secret, Expired: proto.CloneOf(join.Admission)}
+}
+
+// After the drain, the next meeting starts under the epoch that the calls name.
+func TestACallFromBetweenMeetingsStaysOutOfTheNext(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.join(d.pass("ada"))
+		d.admin(`end {}`)
+		d.move((*simWorker).drain)
+		answered, delayed, undecided := d.firstTry(`end {}`), d.firstTry(`end {}`), d.firstTry(`end {}`)
+		expect(t, "the answer between meetings", d.command(answered).GetRejected().GetCode(), notFound)
+		bob := d.join(d.pass("bob"))
+		expect(t, "a late copy of the call that was answered", d.command(answered).GetRejected().GetCode(), notFound)
+		expect(t, "a call that was held up", d.command(delayed).GetRejected().GetCode(), notFound)
+		d.w.run(snapshotInterval + time.Second)
+		expect(t, "Bob's meeting goes on", bob.closed == nil, true)
+		d.move((*simWorker).kill)
+		expect(t, "the repeat of a call that reached no owner", d.command(d.repeat(undecided)).GetRejected().GetCode(), notFound)
+		expect(t, "the repeat of a call from Bob's meeting", d.command(d.repeat(d.firstTry(`end {}`))).GetEnded() != nil, true)
+	})
+}
+
+func TestAKeysNotFoundHoldsAtAnotherGateway(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.join(d.pass("ada"))
+		d.admin(`end {}`)
+		try := func() *signalpb.Event {
+			m := d.firstTry(`end {}`)
+			m.Id, m.Digest, m.Retry = 1, 1, true
+			return d.command(m)
+		}
+		first := try()
+		expect(t, "the answer between meetings", first.GetRejected().GetCode(), notFound)
+		d.w.run(5 * time.Minute)
+		d.join(d.pass("bob"))
+		expect(t, "the repeat gets the first answer", proto.Equal(try(), first), true)
+	})
+}
+
+func TestAReadmitLiftsARemovalFromBeforeItInAnyMeeting(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		remove := func() {
+			d.join(d.pass("eve"))
+			d.command(&clusterpb.Command{Identity: "eve", Change: changeOf(`leave {}`)})
+		}
+		remove()
+		d.admin(`end {}`)
+		racing, late := d.firstTry(`readmit {identity: "eve"}`), d.firstTry(`readmit {identity: "eve"}`)
+		d.join(d.pass("host"))
+		expect(t, "who is readmitted as the next meeting starts", d.command(racing).GetReadmitted().GetIdentity(), "eve")
+		remove()
+		expect(t, "a readmit from before her second removal", d.command(late).GetRejected().GetCode(), notFound)
+	})
+}
+
+func TestAReplacedOwnerGivesNoFinalAnswer(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.command(&clusterpb.Command{Create: true, Change: changeOf(`policy {locked: true}`)})
+		old := d.claim()
+		d.owner().isolate(time.Minute)
+		d.w.until(func() bool { return d.claim().Epoch != old.Epoch })
+		d.admin(`policy {locked: false}`)
+		join := d.asking("ada")
+		join.Room, join.Epoch, join.Admission.Retry = d.room, old.Epoch, false
+		ada := d.send(old, &clusterpb.ToWorker{StoreAvailable: true, Kind: &clusterpb.ToWorker_Attach{Attach: join}})
+		command := &clusterpb.Command{Room: d.room, Epoch: old.Epoch, Id: 1, Retry: true, Life: 1, Change: changeOf(`end {}`)}
+		call := d.send(old, &clusterpb.ToWorker{StoreAvailable: true, Kind: &clusterpb.ToWorker_Command{Command: command}})
+		if d.w.run(time.Second); ada.closed != nil && ada.closed.RetryAfterMs == 0 || call.outcome != nil {
+			t.Errorf("expectation broken: the old owner answers the join with {%v}, and the call with {%v}", ada.closed, call.outcome)
+		}
+	})
+}
+
+func TestNoCopyOfAJoinGetsInAfterItsRefusal(t *testing.T) {
+	for name, refuse := range map[string]func(d *desk, join *clusterpb.Attach) *deskSession{
+		"its token has expired": func(d *desk, join *clusterpb.Attach) *deskSession {
+			s := d.sendCopy(withExpiredToken(join))
+			d.w.run(time.Second)
+			return s
+		},
+		"its identity has joined since": func(d *desk, join *clusterpb.Attach) *deskSession {
+			d.w.run(time.Second)
+			phone := d.arrive(d.asking("ada"))
+			defer phone.ask(`leave {}`)
+			return d.arrive(join)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			atDesk(t, func(d *desk) {
+				d.join(d.pass("host"))
+				join := d.asking("ada")
+				expect(t, "the repeat is refused", refuse(d, join).closed != nil, true)
+				d.move((*simWorker).kill)
+				join.Admission.Retry = false
+				expect(t, "the first copy gets in", d.arrive(join).attached != nil, false)
+			})
+		})
+	}
+}
+
+func TestAFloodOfRefusedJoinsCostsTheLogLittleAndHoldsNobodyUp(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.command(&clusterpb.Command{Create: true, Change: changeOf(`policy {locked: true}`)})
+		host := d.asking("host")
+		host.Admission.Grants.Moderate = true
+		before := d.stored()
+		var refused []*deskSession
+		for range 1000 {
+			locked, expired := d.asking("eve"), d.asking("eve")
+			locked.Admission.Retry = false
+			expired.Admission.ExpiresUs -= time.Hour.Microseconds()
+			refused = append(refused, d.sendCopy(locked), d.sendCopy(withExpiredToken(expired)))
+		}
+		d.w.run(10 * time.Second)
+		for _, s := range refused {
+			d.w.require(s.closed != nil, "expectation", "a join has no answer")
+		}
+		if entries := d.stored() - before; entries > 200 {
+			t.Errorf("%d refusals took %d entries", len(refused), entries)
+		}
+		expect(t, "a join from before the flood gets in", d.arrive(host).attached != nil, true)
+	})
+}
+
+func TestAFloodOfCallsDoesNotKeepTheNextMeetingFromStarting(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.join(d.pass("ada"))
+		d.admin(`end {}`)
+		began := d.w.now
+		for at := time.Duration(0); at < 2*time.Second; at += ms / 2 {
+			d.w.after(at, nil, func() {
+				m := d.firstTry(`end {}`)
+				m.Room, m.Epoch, m.Life = d.room, d.claim().Epoch, 1
+				d.send(d.claim(), &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Command{Command: m}})
+			})
+		}
+		if d.join(d.pass("bob")); d.w.now-began > 500*ms {
+			t.Errorf("the join took %v", d.w.now-began)
+		}
+	})
+}
