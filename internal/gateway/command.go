@@ -38,7 +38,7 @@ func (g *gateway) command(ctx context.Context, m *clusterpb.Command) (*clusterpb
 // pursue follows a room from owner to owner until one of them decides a
 // change. It refuses the change only while nothing can come of it.
 func (g *gateway) pursue(ctx context.Context, m *clusterpb.Command, firstTried time.Time, repeated bool) (*clusterpb.FromWorker, error) {
-	locate := &clusterpb.Locate{Room: m.GetRoom(), Create: m.GetCreate(), ExpectedSize: m.GetExpectedSize(), KeepAnswer: m.GetDigest() != 0}
+	locate := &clusterpb.Locate{Room: m.GetRoom(), Create: m.GetCreate(), ExpectedSize: m.GetExpectedSize(), KeepAnswer: m.GetDigest() != 0 && m.GetLifeImplied()}
 	question := &clusterpb.ToStore{Kind: &clusterpb.ToStore_Locate{Locate: locate}}
 	if m.GetCreate() && !m.GetRetry() {
 		if err := g.store.Outage(g.store.For(m.GetRoom())); err != nil {
