@@ -91,7 +91,6 @@ type fakeStore struct {
 	endedThrough uint64
 	// quarantine is when the rooms get their next owners, if they are held back.
 	quarantine time.Time
-	tooNew     bool
 	// refusal, if set, is what the store says of a new link's list of shards.
 	refusal string
 	// greeted has the names under which gateways have introduced themselves.
@@ -124,7 +123,7 @@ func (s *fakeStore) handle(conn *link.Conn, m *clusterpb.ToStore) {
 		default:
 		}
 	case m.GetHello() != nil && s.refusal != "":
-		conn.Send(&clusterpb.FromStore{WrongLayout: true, Kind: &clusterpb.FromStore_Refusal{Refusal: s.refusal}})
+		conn.Send(&clusterpb.FromStore{RefusesProcess: true, Kind: &clusterpb.FromStore_Refusal{Refusal: s.refusal}})
 	case m.GetHello() != nil:
 		s.greeted = append(s.greeted, m.GetHello().GetGateway())
 	case s.silent.Load():
@@ -149,7 +148,6 @@ func (s *fakeStore) handle(conn *link.Conn, m *clusterpb.ToStore) {
 		default:
 			s.publish(&clusterpb.Directory{Rooms: []*clusterpb.Ownership{s.claim(name, s.workers[0])}})
 		}
-		reply.TooNew = s.tooNew
 		reply.Claim, reply.QuarantineMs = s.rooms[name], uint32(max(time.Until(s.quarantine), 0).Milliseconds())
 		if answer := (&clusterpb.FromStore{Kind: &clusterpb.FromStore_Reply{Reply: reply}}); s.lag == 0 {
 			conn.Send(answer)

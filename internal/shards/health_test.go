@@ -168,7 +168,7 @@ func TestARefusedSetHoldsNoLinkUntilItIsAccepted(t *testing.T) {
 	play(t, func(t *testing.T, s *script) {
 		willing := s.accept(0)
 		go discard(willing)
-		(<-s.links[1]).Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Refusal{Refusal: "shard 1 of 2"}, WrongLayout: true})
+		(<-s.links[1]).Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Refusal{Refusal: "shard 1 of 2"}, RefusesProcess: true})
 		<-willing.Done()
 		if err := <-s.call(t.Context()); !errors.Is(err, ErrRefused) || !errors.Is(err, ErrUnavailable) || !strings.Contains(err.Error(), "shard 1 of 2") {
 			t.Errorf("a call got %v", err)

@@ -118,7 +118,7 @@ func (n *node) greet(ctx context.Context, conn *link.Conn, hello *clusterpb.Hell
 
 func (n *node) refused(conn *link.Conn, m *clusterpb.FromStore) {
 	conn.Close()
-	if m.GetWrongLayout() && !n.learnt {
+	if m.GetRefusesProcess() && !n.learnt {
 		n.objects.Store(true)
 		n.shard.objected(n.address, m.GetRefusal())
 	}

@@ -147,6 +147,6 @@ func (ps *peers) accept(p *peer, objection error) bool {
 
 func refuse(conn *link.Conn, why error) {
 	_, wrongLayout := errors.AsType[*layoutError](why)
-	conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Refusal{Refusal: why.Error()}, WrongLayout: wrongLayout})
+	conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Refusal{Refusal: why.Error()}, RefusesProcess: wrongLayout})
 	linksRefused.Inc()
 }

@@ -1010,7 +1010,8 @@ type Status struct {
 	// By state.
 	Workers map[string]uint32 `protobuf:"bytes,5,rep,name=workers,proto3" json:"workers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// That of the gateway.
-	Build         string `protobuf:"bytes,6,opt,name=build,proto3" json:"build,omitempty"`
+	Build         string   `protobuf:"bytes,6,opt,name=build,proto3" json:"build,omitempty"`
+	Upgrade       *Upgrade `protobuf:"bytes,20,opt,name=upgrade,proto3" json:"upgrade,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1087,6 +1088,77 @@ func (x *Status) GetBuild() string {
 	return ""
 }
 
+func (x *Status) GetUpgrade() *Upgrade {
+	if x != nil {
+		return x.Upgrade
+	}
+	return nil
+}
+
+// Upgrade says how far the available shards have come toward the gateway's build.
+type Upgrade struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The lowest cluster version that a shard has committed.
+	Version uint32 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// The cluster version of the gateway's build. If it is higher, the upgrade is unfinished.
+	Target uint32 `protobuf:"varint,2,opt,name=target,proto3" json:"target,omitempty"`
+	// The servers that must be upgraded or stopped before it can be finished.
+	Older         []string `protobuf:"bytes,3,rep,name=older,proto3" json:"older,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Upgrade) Reset() {
+	*x = Upgrade{}
+	mi := &file_adminpb_admin_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Upgrade) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Upgrade) ProtoMessage() {}
+
+func (x *Upgrade) ProtoReflect() protoreflect.Message {
+	mi := &file_adminpb_admin_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Upgrade.ProtoReflect.Descriptor instead.
+func (*Upgrade) Descriptor() ([]byte, []int) {
+	return file_adminpb_admin_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Upgrade) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Upgrade) GetTarget() uint32 {
+	if x != nil {
+		return x.Target
+	}
+	return 0
+}
+
+func (x *Upgrade) GetOlder() []string {
+	if x != nil {
+		return x.Older
+	}
+	return nil
+}
+
 type Shard struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unless this is set, all that is known is which nodes the gateway reaches.
@@ -1096,14 +1168,18 @@ type Shard struct {
 	Era       uint32  `protobuf:"varint,4,opt,name=era,proto3" json:"era,omitempty"`
 	Nodes     []*Node `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// The id of the shard's store, as 16 hexadecimal digits. It is empty until the gateway knows it.
-	Id            string `protobuf:"bytes,10,opt,name=id,proto3" json:"id,omitempty"`
+	Id string `protobuf:"bytes,10,opt,name=id,proto3" json:"id,omitempty"`
+	// The version of the list of shards that it has committed, or 0 if it has none yet.
+	ListVersion uint64 `protobuf:"varint,20,opt,name=list_version,json=listVersion,proto3" json:"list_version,omitempty"`
+	// A change of that list was begun and not finished, so the shard makes no rooms.
+	Sealed        bool `protobuf:"varint,21,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_adminpb_admin_proto_msgTypes[13]
+	mi := &file_adminpb_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1191,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_adminpb_admin_proto_msgTypes[13]
+	mi := &file_adminpb_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1204,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_adminpb_admin_proto_rawDescGZIP(), []int{13}
+	return file_adminpb_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Shard) GetAvailable() bool {
@@ -1173,6 +1249,20 @@ func (x *Shard) GetId() string {
 	return ""
 }
 
+func (x *Shard) GetListVersion() uint64 {
+	if x != nil {
+		return x.ListVersion
+	}
+	return 0
+}
+
+func (x *Shard) GetSealed() bool {
+	if x != nil {
+		return x.Sealed
+	}
+	return false
+}
+
 type Node struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1184,7 +1274,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_adminpb_admin_proto_msgTypes[14]
+	mi := &file_adminpb_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1196,7 +1286,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_adminpb_admin_proto_msgTypes[14]
+	mi := &file_adminpb_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1209,7 +1299,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_adminpb_admin_proto_rawDescGZIP(), []int{14}
+	return file_adminpb_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Node) GetName() string {
@@ -1243,7 +1333,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_adminpb_admin_proto_msgTypes[15]
+	mi := &file_adminpb_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1255,7 +1345,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_adminpb_admin_proto_msgTypes[15]
+	mi := &file_adminpb_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1268,7 +1358,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_adminpb_admin_proto_rawDescGZIP(), []int{15}
+	return file_adminpb_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Error) GetCode() string {
@@ -1299,7 +1389,7 @@ type Webhook struct {
 
 func (x *Webhook) Reset() {
 	*x = Webhook{}
-	mi := &file_adminpb_admin_proto_msgTypes[16]
+	mi := &file_adminpb_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1401,7 @@ func (x *Webhook) String() string {
 func (*Webhook) ProtoMessage() {}
 
 func (x *Webhook) ProtoReflect() protoreflect.Message {
-	mi := &file_adminpb_admin_proto_msgTypes[16]
+	mi := &file_adminpb_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1414,7 @@ func (x *Webhook) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Webhook.ProtoReflect.Descriptor instead.
 func (*Webhook) Descriptor() ([]byte, []int) {
-	return file_adminpb_admin_proto_rawDescGZIP(), []int{16}
+	return file_adminpb_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Webhook) GetRoom() string {
@@ -1366,7 +1456,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_adminpb_admin_proto_msgTypes[17]
+	mi := &file_adminpb_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1468,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_adminpb_admin_proto_msgTypes[17]
+	mi := &file_adminpb_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1481,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_adminpb_admin_proto_rawDescGZIP(), []int{17}
+	return file_adminpb_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Notice) GetId() string {
@@ -1512,17 +1602,22 @@ const file_adminpb_admin_proto_rawDesc = "" +
 	"\x04zone\x18\n" +
 	" \x01(\tR\x04zone\x12\x14\n" +
 	"\x05build\x18\v \x01(\tR\x05build\x12\x18\n" +
-	"\awaiting\x18\f \x01(\tR\awaiting\"\x9a\x02\n" +
+	"\awaiting\x18\f \x01(\tR\awaiting\"\xcc\x02\n" +
 	"\x06Status\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12,\n" +
 	"\x06shards\x18\x02 \x03(\v2\x14.lantern.admin.ShardR\x06shards\x12\x14\n" +
 	"\x05rooms\x18\x03 \x01(\rR\x05rooms\x12\"\n" +
 	"\fparticipants\x18\x04 \x01(\rR\fparticipants\x12<\n" +
 	"\aworkers\x18\x05 \x03(\v2\".lantern.admin.Status.WorkersEntryR\aworkers\x12\x14\n" +
-	"\x05build\x18\x06 \x01(\tR\x05build\x1a:\n" +
+	"\x05build\x18\x06 \x01(\tR\x05build\x120\n" +
+	"\aupgrade\x18\x14 \x01(\v2\x16.lantern.admin.UpgradeR\aupgrade\x1a:\n" +
 	"\fWorkersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x9e\x01\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"Q\n" +
+	"\aUpgrade\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
+	"\x06target\x18\x02 \x01(\rR\x06target\x12\x14\n" +
+	"\x05older\x18\x03 \x03(\tR\x05older\"\xd9\x01\n" +
 	"\x05Shard\x12\x1c\n" +
 	"\tavailable\x18\x01 \x01(\bR\tavailable\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -1530,7 +1625,9 @@ const file_adminpb_admin_proto_rawDesc = "" +
 	"\x03era\x18\x04 \x01(\rR\x03era\x12)\n" +
 	"\x05nodes\x18\x05 \x03(\v2\x13.lantern.admin.NodeR\x05nodes\x12\x0e\n" +
 	"\x02id\x18\n" +
-	" \x01(\tR\x02id\"P\n" +
+	" \x01(\tR\x02id\x12!\n" +
+	"\flist_version\x18\x14 \x01(\x04R\vlistVersion\x12\x16\n" +
+	"\x06sealed\x18\x15 \x01(\bR\x06sealed\"P\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06voting\x18\x02 \x01(\bR\x06voting\x12\x1c\n" +
@@ -1561,7 +1658,7 @@ func file_adminpb_admin_proto_rawDescGZIP() []byte {
 	return file_adminpb_admin_proto_rawDescData
 }
 
-var file_adminpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_adminpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_adminpb_admin_proto_goTypes = []any{
 	(*CreateRoom)(nil),            // 0: lantern.admin.CreateRoom
 	(*Rooms)(nil),                 // 1: lantern.admin.Rooms
@@ -1576,51 +1673,53 @@ var file_adminpb_admin_proto_goTypes = []any{
 	(*Workers)(nil),               // 10: lantern.admin.Workers
 	(*Worker)(nil),                // 11: lantern.admin.Worker
 	(*Status)(nil),                // 12: lantern.admin.Status
-	(*Shard)(nil),                 // 13: lantern.admin.Shard
-	(*Node)(nil),                  // 14: lantern.admin.Node
-	(*Error)(nil),                 // 15: lantern.admin.Error
-	(*Webhook)(nil),               // 16: lantern.admin.Webhook
-	(*Notice)(nil),                // 17: lantern.admin.Notice
-	nil,                           // 18: lantern.admin.Status.WorkersEntry
-	(*signalpb.Policy)(nil),       // 19: lantern.signal.Policy
-	(*signalpb.Roster)(nil),       // 20: lantern.signal.Roster
-	(*signalpb.Participant)(nil),  // 21: lantern.signal.Participant
-	(*signalpb.Guest)(nil),        // 22: lantern.signal.Guest
-	(*signalpb.Connection)(nil),   // 23: lantern.signal.Connection
-	(*timestamppb.Timestamp)(nil), // 24: google.protobuf.Timestamp
-	(*signalpb.Track)(nil),        // 25: lantern.signal.Track
-	(*signalpb.Event)(nil),        // 26: lantern.signal.Event
+	(*Upgrade)(nil),               // 13: lantern.admin.Upgrade
+	(*Shard)(nil),                 // 14: lantern.admin.Shard
+	(*Node)(nil),                  // 15: lantern.admin.Node
+	(*Error)(nil),                 // 16: lantern.admin.Error
+	(*Webhook)(nil),               // 17: lantern.admin.Webhook
+	(*Notice)(nil),                // 18: lantern.admin.Notice
+	nil,                           // 19: lantern.admin.Status.WorkersEntry
+	(*signalpb.Policy)(nil),       // 20: lantern.signal.Policy
+	(*signalpb.Roster)(nil),       // 21: lantern.signal.Roster
+	(*signalpb.Participant)(nil),  // 22: lantern.signal.Participant
+	(*signalpb.Guest)(nil),        // 23: lantern.signal.Guest
+	(*signalpb.Connection)(nil),   // 24: lantern.signal.Connection
+	(*timestamppb.Timestamp)(nil), // 25: google.protobuf.Timestamp
+	(*signalpb.Track)(nil),        // 26: lantern.signal.Track
+	(*signalpb.Event)(nil),        // 27: lantern.signal.Event
 }
 var file_adminpb_admin_proto_depIdxs = []int32{
-	19, // 0: lantern.admin.CreateRoom.policy:type_name -> lantern.signal.Policy
+	20, // 0: lantern.admin.CreateRoom.policy:type_name -> lantern.signal.Policy
 	2,  // 1: lantern.admin.Rooms.rooms:type_name -> lantern.admin.Room
-	20, // 2: lantern.admin.Room.roster:type_name -> lantern.signal.Roster
-	21, // 3: lantern.admin.Room.hidden:type_name -> lantern.signal.Participant
-	22, // 4: lantern.admin.Room.guests:type_name -> lantern.signal.Guest
-	23, // 5: lantern.admin.Room.connections:type_name -> lantern.signal.Connection
+	21, // 2: lantern.admin.Room.roster:type_name -> lantern.signal.Roster
+	22, // 3: lantern.admin.Room.hidden:type_name -> lantern.signal.Participant
+	23, // 4: lantern.admin.Room.guests:type_name -> lantern.signal.Guest
+	24, // 5: lantern.admin.Room.connections:type_name -> lantern.signal.Connection
 	3,  // 6: lantern.admin.Room.saved:type_name -> lantern.admin.SavedRoom
-	19, // 7: lantern.admin.SavedRoom.policy:type_name -> lantern.signal.Policy
-	24, // 8: lantern.admin.SavedRoom.expires:type_name -> google.protobuf.Timestamp
+	20, // 7: lantern.admin.SavedRoom.policy:type_name -> lantern.signal.Policy
+	25, // 8: lantern.admin.SavedRoom.expires:type_name -> google.protobuf.Timestamp
 	3,  // 9: lantern.admin.SavedRooms.rooms:type_name -> lantern.admin.SavedRoom
-	21, // 10: lantern.admin.Person.participant:type_name -> lantern.signal.Participant
-	25, // 11: lantern.admin.Person.tracks:type_name -> lantern.signal.Track
-	23, // 12: lantern.admin.Person.connection:type_name -> lantern.signal.Connection
+	22, // 10: lantern.admin.Person.participant:type_name -> lantern.signal.Participant
+	26, // 11: lantern.admin.Person.tracks:type_name -> lantern.signal.Track
+	24, // 12: lantern.admin.Person.connection:type_name -> lantern.signal.Connection
 	7,  // 13: lantern.admin.Log.entries:type_name -> lantern.admin.LogEntry
-	26, // 14: lantern.admin.LogEntry.event:type_name -> lantern.signal.Event
+	27, // 14: lantern.admin.LogEntry.event:type_name -> lantern.signal.Event
 	8,  // 15: lantern.admin.LogEntry.claim:type_name -> lantern.admin.Claim
-	24, // 16: lantern.admin.Claim.time:type_name -> google.protobuf.Timestamp
+	25, // 16: lantern.admin.Claim.time:type_name -> google.protobuf.Timestamp
 	11, // 17: lantern.admin.Workers.workers:type_name -> lantern.admin.Worker
-	13, // 18: lantern.admin.Status.shards:type_name -> lantern.admin.Shard
-	18, // 19: lantern.admin.Status.workers:type_name -> lantern.admin.Status.WorkersEntry
-	14, // 20: lantern.admin.Shard.nodes:type_name -> lantern.admin.Node
-	17, // 21: lantern.admin.Webhook.events:type_name -> lantern.admin.Notice
-	26, // 22: lantern.admin.Notice.event:type_name -> lantern.signal.Event
-	24, // 23: lantern.admin.Notice.time:type_name -> google.protobuf.Timestamp
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	14, // 18: lantern.admin.Status.shards:type_name -> lantern.admin.Shard
+	19, // 19: lantern.admin.Status.workers:type_name -> lantern.admin.Status.WorkersEntry
+	13, // 20: lantern.admin.Status.upgrade:type_name -> lantern.admin.Upgrade
+	15, // 21: lantern.admin.Shard.nodes:type_name -> lantern.admin.Node
+	18, // 22: lantern.admin.Webhook.events:type_name -> lantern.admin.Notice
+	27, // 23: lantern.admin.Notice.event:type_name -> lantern.signal.Event
+	25, // 24: lantern.admin.Notice.time:type_name -> google.protobuf.Timestamp
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_adminpb_admin_proto_init() }
@@ -1644,7 +1743,7 @@ func file_adminpb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_adminpb_admin_proto_rawDesc), len(file_adminpb_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -91,16 +91,22 @@ const (
 	Reply_FAILURE_BUSY Reply_Failure = 3
 	// This copy of the call came too late, and did nothing. It follows no commit.
 	Reply_FAILURE_EXPIRED Reply_Failure = 70
+	// The shard will not do this now, and obstacle says why.
+	Reply_FAILURE_REFUSED Reply_Failure = 100
+	// By the shard's list, the room belongs to another shard.
+	Reply_FAILURE_WRONG_SHARD Reply_Failure = 101
 )
 
 // Enum value maps for Reply_Failure.
 var (
 	Reply_Failure_name = map[int32]string{
-		0:  "FAILURE_UNSPECIFIED",
-		1:  "FAILURE_NOT_FOUND",
-		2:  "FAILURE_FULL",
-		3:  "FAILURE_BUSY",
-		70: "FAILURE_EXPIRED",
+		0:   "FAILURE_UNSPECIFIED",
+		1:   "FAILURE_NOT_FOUND",
+		2:   "FAILURE_FULL",
+		3:   "FAILURE_BUSY",
+		70:  "FAILURE_EXPIRED",
+		100: "FAILURE_REFUSED",
+		101: "FAILURE_WRONG_SHARD",
 	}
 	Reply_Failure_value = map[string]int32{
 		"FAILURE_UNSPECIFIED": 0,
@@ -108,6 +114,8 @@ var (
 		"FAILURE_FULL":        2,
 		"FAILURE_BUSY":        3,
 		"FAILURE_EXPIRED":     70,
+		"FAILURE_REFUSED":     100,
+		"FAILURE_WRONG_SHARD": 101,
 	}
 )
 
@@ -135,7 +143,7 @@ func (x Reply_Failure) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reply_Failure.Descriptor instead.
 func (Reply_Failure) EnumDescriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{33, 0}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{36, 0}
 }
 
 type ToStore struct {
@@ -169,6 +177,9 @@ type ToStore struct {
 	//	*ToStore_Inspect
 	//	*ToStore_Drain
 	//	*ToStore_Cancel
+	//	*ToStore_FinishUpgrade
+	//	*ToStore_SealShard
+	//	*ToStore_StartList
 	Kind          isToStore_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -401,6 +412,33 @@ func (x *ToStore) GetCancel() *Cancel {
 	return nil
 }
 
+func (x *ToStore) GetFinishUpgrade() *FinishUpgrade {
+	if x != nil {
+		if x, ok := x.Kind.(*ToStore_FinishUpgrade); ok {
+			return x.FinishUpgrade
+		}
+	}
+	return nil
+}
+
+func (x *ToStore) GetSealShard() *SealShard {
+	if x != nil {
+		if x, ok := x.Kind.(*ToStore_SealShard); ok {
+			return x.SealShard
+		}
+	}
+	return nil
+}
+
+func (x *ToStore) GetStartList() *StartList {
+	if x != nil {
+		if x, ok := x.Kind.(*ToStore_StartList); ok {
+			return x.StartList
+		}
+	}
+	return nil
+}
+
 type isToStore_Kind interface {
 	isToStore_Kind()
 }
@@ -483,6 +521,18 @@ type ToStore_Cancel struct {
 	Cancel *Cancel `protobuf:"bytes,15,opt,name=cancel,proto3,oneof"`
 }
 
+type ToStore_FinishUpgrade struct {
+	FinishUpgrade *FinishUpgrade `protobuf:"bytes,100,opt,name=finish_upgrade,json=finishUpgrade,proto3,oneof"`
+}
+
+type ToStore_SealShard struct {
+	SealShard *SealShard `protobuf:"bytes,101,opt,name=seal_shard,json=sealShard,proto3,oneof"`
+}
+
+type ToStore_StartList struct {
+	StartList *StartList `protobuf:"bytes,102,opt,name=start_list,json=startList,proto3,oneof"`
+}
+
 func (*ToStore_Hello) isToStore_Kind() {}
 
 func (*ToStore_Heartbeat) isToStore_Kind() {}
@@ -518,6 +568,12 @@ func (*ToStore_Inspect) isToStore_Kind() {}
 func (*ToStore_Drain) isToStore_Kind() {}
 
 func (*ToStore_Cancel) isToStore_Kind() {}
+
+func (*ToStore_FinishUpgrade) isToStore_Kind() {}
+
+func (*ToStore_SealShard) isToStore_Kind() {}
+
+func (*ToStore_StartList) isToStore_Kind() {}
 
 // Attempt marks one copy of a call, so that a copy that comes late undoes nothing.
 type Attempt struct {
@@ -593,7 +649,7 @@ func (x *Attempt) GetExpiresUs() int64 {
 }
 
 // A FromStore of no kind is a keepalive. A node sends one in answer to a Hello or an
-// ask, and when its state changes. A link whose Hello lacks asks also gets four a second.
+// ask, and when its state changes. Another store node also gets four a second.
 type FromStore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Kind:
@@ -615,13 +671,14 @@ type FromStore struct {
 	//	*FromStore_Failed
 	//	*FromStore_Full
 	//	*FromStore_Standing
+	//	*FromStore_ShardList
 	Kind isFromStore_Kind `protobuf_oneof:"kind"`
 	// With a keepalive.
 	Node *NodeState `protobuf:"bytes,11,opt,name=node,proto3" json:"node,omitempty"`
-	// With a refusal: the sender's list of shards disagrees with the cluster's.
-	WrongLayout   bool `protobuf:"varint,12,opt,name=wrong_layout,json=wrongLayout,proto3" json:"wrong_layout,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// With a refusal: it is for the sender's version or its list of shards, so the sender must use no shard.
+	RefusesProcess bool `protobuf:"varint,12,opt,name=refuses_process,json=refusesProcess,proto3" json:"refuses_process,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FromStore) Reset() {
@@ -814,6 +871,15 @@ func (x *FromStore) GetStanding() *Standing {
 	return nil
 }
 
+func (x *FromStore) GetShardList() *logpb.ShardList {
+	if x != nil {
+		if x, ok := x.Kind.(*FromStore_ShardList); ok {
+			return x.ShardList
+		}
+	}
+	return nil
+}
+
 func (x *FromStore) GetNode() *NodeState {
 	if x != nil {
 		return x.Node
@@ -821,9 +887,9 @@ func (x *FromStore) GetNode() *NodeState {
 	return nil
 }
 
-func (x *FromStore) GetWrongLayout() bool {
+func (x *FromStore) GetRefusesProcess() bool {
 	if x != nil {
-		return x.WrongLayout
+		return x.RefusesProcess
 	}
 	return false
 }
@@ -904,6 +970,11 @@ type FromStore_Standing struct {
 	Standing *Standing `protobuf:"bytes,32,opt,name=standing,proto3,oneof"`
 }
 
+type FromStore_ShardList struct {
+	// The list of shards that the leader's shard has committed. It precedes the first heartbeat that names its version.
+	ShardList *logpb.ShardList `protobuf:"bytes,100,opt,name=shard_list,json=shardList,proto3,oneof"`
+}
+
 func (*FromStore_LeaderHeartbeat) isFromStore_Kind() {}
 
 func (*FromStore_Assign) isFromStore_Kind() {}
@@ -937,6 +1008,8 @@ func (*FromStore_Failed) isFromStore_Kind() {}
 func (*FromStore_Full) isFromStore_Kind() {}
 
 func (*FromStore_Standing) isFromStore_Kind() {}
+
+func (*FromStore_ShardList) isFromStore_Kind() {}
 
 // Standing is what a shard's leader makes of a worker or a gateway. It follows a Sync and each change, and holds until the next.
 type Standing struct {
@@ -1251,19 +1324,19 @@ type Hello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set by workers only.
 	Worker *logpb.Worker `protobuf:"bytes,1,opt,name=worker,proto3" json:"worker,omitempty"`
-	// The newest room version that the worker can run.
+	// The cluster version of the sender's build. Before version 4 only workers set it.
 	Version uint32 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	Build   string `protobuf:"bytes,3,opt,name=build,proto3" json:"build,omitempty"`
 	Host    string `protobuf:"bytes,4,opt,name=host,proto3" json:"host,omitempty"`
 	Zone    string `protobuf:"bytes,5,opt,name=zone,proto3" json:"zone,omitempty"`
 	// Set by gateways only: their name. They are sent the Directory.
 	Gateway string `protobuf:"bytes,6,opt,name=gateway,proto3" json:"gateway,omitempty"`
-	// Which shard the sender takes this node for, and of how many.
+	// Which shard the sender takes this node for, and of how many. A tool that speaks to one shard alone sets neither.
 	Shard  uint32 `protobuf:"varint,7,opt,name=shard,proto3" json:"shard,omitempty"`
 	Shards uint32 `protobuf:"varint,8,opt,name=shards,proto3" json:"shards,omitempty"`
 	// How long the sender has been running. Drains prefer young workers.
 	UptimeMs uint64 `protobuf:"varint,9,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
-	// Every shard has accepted the sender's list of shards.
+	// Every shard has accepted the sender's list of shards. Only stores of version 3 read it, and the four flags below.
 	LayoutAgreed bool `protobuf:"varint,10,opt,name=layout_agreed,json=layoutAgreed,proto3" json:"layout_agreed,omitempty"`
 	// The sender cannot reach the leader. Once this is answered, the connection
 	// carries a link of its own, TLS included, to the leader.
@@ -1475,12 +1548,14 @@ type LeaderHeartbeat struct {
 	RaftTerm uint64 `protobuf:"varint,9,opt,name=raft_term,json=raftTerm,proto3" json:"raft_term,omitempty"`
 	// The era began on empty disks.
 	Founded bool `protobuf:"varint,140,opt,name=founded,proto3" json:"founded,omitempty"`
-	// The newest room version that every live worker can run.
+	// The same as cluster_version, for builds of version 3.
 	RoomVersion uint32 `protobuf:"varint,70,opt,name=room_version,json=roomVersion,proto3" json:"room_version,omitempty"`
 	// The cluster version that the shard has committed. A leader of version 3 leaves it out.
 	ClusterVersion uint32 `protobuf:"varint,71,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The version of the list of shards that the shard has committed, or 0 if it has none.
+	ListVersion   uint64 `protobuf:"varint,100,opt,name=list_version,json=listVersion,proto3" json:"list_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LeaderHeartbeat) Reset() {
@@ -1593,6 +1668,13 @@ func (x *LeaderHeartbeat) GetRoomVersion() uint32 {
 func (x *LeaderHeartbeat) GetClusterVersion() uint32 {
 	if x != nil {
 		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *LeaderHeartbeat) GetListVersion() uint64 {
+	if x != nil {
+		return x.ListVersion
 	}
 	return 0
 }
@@ -1899,8 +1981,7 @@ type Assign struct {
 	// The shard's clock now, in microseconds since 1970. It never runs backward,
 	// so that successive owners agree on the time whatever their own clocks say.
 	TimeUs int64 `protobuf:"varint,2,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
-	// For a room that is yet to be opened: the newest version that every live
-	// worker can run, so that any of them can take it over.
+	// The cluster version, with which a worker of version 3 opens a new room.
 	Version uint32 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	// If set, the log has no snapshot, and only the records after this position,
 	// which is the last of an earlier Prepare.
@@ -2418,7 +2499,7 @@ type Append struct {
 	Epoch    uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Position uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
 	Entries  [][]byte               `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
-	// For placement: the room's size, and the oldest worker version that can run it.
+	// For placement: the room's size. And its version, which is 0 until it is opened.
 	Participants uint32 `protobuf:"varint,5,opt,name=participants,proto3" json:"participants,omitempty"`
 	Version      uint32 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
 	// The meeting is over, and only its log is kept. Inspect leaves such a room out.
@@ -3306,6 +3387,154 @@ func (*Cancel) Descriptor() ([]byte, []int) {
 	return file_clusterpb_store_proto_rawDescGZIP(), []int{32}
 }
 
+// FinishUpgrade commits the shard to its leader's version, unless an older server still runs.
+type FinishUpgrade struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishUpgrade) Reset() {
+	*x = FinishUpgrade{}
+	mi := &file_clusterpb_store_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishUpgrade) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishUpgrade) ProtoMessage() {}
+
+func (x *FinishUpgrade) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_store_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishUpgrade.ProtoReflect.Descriptor instead.
+func (*FinishUpgrade) Descriptor() ([]byte, []int) {
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{33}
+}
+
+// SealShard has a shard make no rooms while the list of shards is being changed. It is refused unless the shard has none.
+type SealShard struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Names this attempt at a change. The first shard is sent 0, and gives out a number above all earlier ones.
+	// A shard refuses a lower number than it holds.
+	Seal uint64 `protobuf:"varint,1,opt,name=seal,proto3" json:"seal,omitempty"`
+	// Lifts the shard's seal in place of setting one, unless that has a higher number.
+	Undo          bool `protobuf:"varint,2,opt,name=undo,proto3" json:"undo,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SealShard) Reset() {
+	*x = SealShard{}
+	mi := &file_clusterpb_store_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealShard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealShard) ProtoMessage() {}
+
+func (x *SealShard) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_store_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealShard.ProtoReflect.Descriptor instead.
+func (*SealShard) Descriptor() ([]byte, []int) {
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *SealShard) GetSeal() uint64 {
+	if x != nil {
+		return x.Seal
+	}
+	return 0
+}
+
+func (x *SealShard) GetUndo() bool {
+	if x != nil {
+		return x.Undo
+	}
+	return false
+}
+
+// StartList has a shard commit a list of shards, and lift its seal. It is safe to repeat.
+type StartList struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	List  *logpb.ShardList       `protobuf:"bytes,1,opt,name=list,proto3" json:"list,omitempty"`
+	// Set in the call that decides a change, which the first shard takes only while it holds this seal.
+	// All other calls pass on a list that has been decided, or give a new cluster its first.
+	Seal          uint64 `protobuf:"varint,2,opt,name=seal,proto3" json:"seal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartList) Reset() {
+	*x = StartList{}
+	mi := &file_clusterpb_store_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartList) ProtoMessage() {}
+
+func (x *StartList) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_store_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartList.ProtoReflect.Descriptor instead.
+func (*StartList) Descriptor() ([]byte, []int) {
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *StartList) GetList() *logpb.ShardList {
+	if x != nil {
+		return x.List
+	}
+	return nil
+}
+
+func (x *StartList) GetSeal() uint64 {
+	if x != nil {
+		return x.Seal
+	}
+	return 0
+}
+
 // Reply answers a call, after a fenced commit that began after the call came.
 type Reply struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -3315,7 +3544,7 @@ type Reply struct {
 	Claim *logpb.Claim `protobuf:"bytes,3,opt,name=claim,proto3" json:"claim,omitempty"`
 	// For Read.
 	Log *logpb.Log `protobuf:"bytes,4,opt,name=log,proto3" json:"log,omitempty"`
-	// For Inspect.
+	// For Inspect, SealShard and StartList.
 	Shard *Shard `protobuf:"bytes,5,opt,name=shard,proto3" json:"shard,omitempty"`
 	// The shard's era, with FAILURE_NOT_FOUND. It tells a room that ended from
 	// one that was lost with the store.
@@ -3324,8 +3553,8 @@ type Reply struct {
 	End uint64 `protobuf:"varint,7,opt,name=end,proto3" json:"end,omitempty"`
 	// For Locate: how much longer a room that keeps killing its owners waits for the next.
 	QuarantineMs uint32 `protobuf:"varint,8,opt,name=quarantine_ms,json=quarantineMs,proto3" json:"quarantine_ms,omitempty"`
-	// For Locate: the claim's owner has gone, and every worker is too old for the room.
-	TooNew bool `protobuf:"varint,9,opt,name=too_new,json=tooNew,proto3" json:"too_new,omitempty"`
+	// With FAILURE_REFUSED: what stands in the way, in words for an operator.
+	Obstacle string `protobuf:"bytes,100,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
 	// For Read, also with FAILURE_NOT_FOUND: set if the room is saved.
 	Saved *SavedRoom `protobuf:"bytes,120,opt,name=saved,proto3" json:"saved,omitempty"`
 	// With FAILURE_FULL: as Shortage.resource, or empty if it is workers that are lacking.
@@ -3336,7 +3565,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_clusterpb_store_proto_msgTypes[33]
+	mi := &file_clusterpb_store_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3348,7 +3577,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[33]
+	mi := &file_clusterpb_store_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3361,7 +3590,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{33}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Reply) GetCall() uint64 {
@@ -3420,11 +3649,11 @@ func (x *Reply) GetQuarantineMs() uint32 {
 	return 0
 }
 
-func (x *Reply) GetTooNew() bool {
+func (x *Reply) GetObstacle() string {
 	if x != nil {
-		return x.TooNew
+		return x.Obstacle
 	}
-	return false
+	return ""
 }
 
 func (x *Reply) GetSaved() *SavedRoom {
@@ -3453,7 +3682,7 @@ type SavedRoom struct {
 
 func (x *SavedRoom) Reset() {
 	*x = SavedRoom{}
-	mi := &file_clusterpb_store_proto_msgTypes[34]
+	mi := &file_clusterpb_store_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3465,7 +3694,7 @@ func (x *SavedRoom) String() string {
 func (*SavedRoom) ProtoMessage() {}
 
 func (x *SavedRoom) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[34]
+	mi := &file_clusterpb_store_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3478,7 +3707,7 @@ func (x *SavedRoom) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedRoom.ProtoReflect.Descriptor instead.
 func (*SavedRoom) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{34}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SavedRoom) GetRoom() string {
@@ -3516,7 +3745,7 @@ type ReplyPart struct {
 
 func (x *ReplyPart) Reset() {
 	*x = ReplyPart{}
-	mi := &file_clusterpb_store_proto_msgTypes[35]
+	mi := &file_clusterpb_store_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3528,7 +3757,7 @@ func (x *ReplyPart) String() string {
 func (*ReplyPart) ProtoMessage() {}
 
 func (x *ReplyPart) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[35]
+	mi := &file_clusterpb_store_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3541,7 +3770,7 @@ func (x *ReplyPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplyPart.ProtoReflect.Descriptor instead.
 func (*ReplyPart) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{35}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ReplyPart) GetCall() uint64 {
@@ -3580,7 +3809,16 @@ type Shard struct {
 	Workers []*WorkerStatus        `protobuf:"bytes,4,rep,name=workers,proto3" json:"workers,omitempty"`
 	Rooms   []*RoomStatus          `protobuf:"bytes,5,rep,name=rooms,proto3" json:"rooms,omitempty"`
 	Nodes   []*NodeStatus          `protobuf:"bytes,6,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Saved   []*SavedRoom           `protobuf:"bytes,120,rep,name=saved,proto3" json:"saved,omitempty"`
+	// The cluster version that the shard has committed. A leader of version 3 leaves it out.
+	Version uint32 `protobuf:"varint,100,opt,name=version,proto3" json:"version,omitempty"`
+	// Names the servers that keep an upgrade from being finished.
+	Older []string         `protobuf:"bytes,101,rep,name=older,proto3" json:"older,omitempty"`
+	List  *logpb.ShardList `protobuf:"bytes,102,opt,name=list,proto3" json:"list,omitempty"`
+	// The shard's seal, or 0.
+	Seal uint64 `protobuf:"varint,103,opt,name=seal,proto3" json:"seal,omitempty"`
+	// The highest epoch of any room that the shard has deleted.
+	Floor uint64       `protobuf:"varint,104,opt,name=floor,proto3" json:"floor,omitempty"`
+	Saved []*SavedRoom `protobuf:"bytes,120,rep,name=saved,proto3" json:"saved,omitempty"`
 	// Where the list of saved rooms goes on, or 0 at its end.
 	SavedNext     uint32 `protobuf:"varint,121,opt,name=saved_next,json=savedNext,proto3" json:"saved_next,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3589,7 +3827,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_clusterpb_store_proto_msgTypes[36]
+	mi := &file_clusterpb_store_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3601,7 +3839,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[36]
+	mi := &file_clusterpb_store_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3614,7 +3852,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{36}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Shard) GetLeader() string {
@@ -3659,6 +3897,41 @@ func (x *Shard) GetNodes() []*NodeStatus {
 	return nil
 }
 
+func (x *Shard) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Shard) GetOlder() []string {
+	if x != nil {
+		return x.Older
+	}
+	return nil
+}
+
+func (x *Shard) GetList() *logpb.ShardList {
+	if x != nil {
+		return x.List
+	}
+	return nil
+}
+
+func (x *Shard) GetSeal() uint64 {
+	if x != nil {
+		return x.Seal
+	}
+	return 0
+}
+
+func (x *Shard) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
 func (x *Shard) GetSaved() []*SavedRoom {
 	if x != nil {
 		return x.Saved
@@ -3690,7 +3963,7 @@ type WorkerStatus struct {
 
 func (x *WorkerStatus) Reset() {
 	*x = WorkerStatus{}
-	mi := &file_clusterpb_store_proto_msgTypes[37]
+	mi := &file_clusterpb_store_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3702,7 +3975,7 @@ func (x *WorkerStatus) String() string {
 func (*WorkerStatus) ProtoMessage() {}
 
 func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[37]
+	mi := &file_clusterpb_store_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3715,7 +3988,7 @@ func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerStatus.ProtoReflect.Descriptor instead.
 func (*WorkerStatus) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{37}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *WorkerStatus) GetHello() *Hello {
@@ -3781,7 +4054,7 @@ type RoomStatus struct {
 
 func (x *RoomStatus) Reset() {
 	*x = RoomStatus{}
-	mi := &file_clusterpb_store_proto_msgTypes[38]
+	mi := &file_clusterpb_store_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3793,7 +4066,7 @@ func (x *RoomStatus) String() string {
 func (*RoomStatus) ProtoMessage() {}
 
 func (x *RoomStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[38]
+	mi := &file_clusterpb_store_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3806,7 +4079,7 @@ func (x *RoomStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomStatus.ProtoReflect.Descriptor instead.
 func (*RoomStatus) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{38}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RoomStatus) GetRoom() string {
@@ -3855,7 +4128,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_clusterpb_store_proto_msgTypes[39]
+	mi := &file_clusterpb_store_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3867,7 +4140,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[39]
+	mi := &file_clusterpb_store_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3880,7 +4153,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{39}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -3908,7 +4181,8 @@ var File_clusterpb_store_proto protoreflect.FileDescriptor
 
 const file_clusterpb_store_proto_rawDesc = "" +
 	"\n" +
-	"\x15clusterpb/store.proto\x12\x0flantern.cluster\x1a\x18clusterpb/liveness.proto\x1a\x11logpb/entry.proto\x1a\x12logpb/record.proto\"\x87\t\n" +
+	"\x15clusterpb/store.proto\x12\x0flantern.cluster\x1a\x18clusterpb/liveness.proto\x1a\x11logpb/entry.proto\x1a\x12logpb/record.proto\"\xca\n" +
+	"\n" +
 	"\aToStore\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12\x17\n" +
 	"\atime_us\x18\x11 \x01(\x03R\x06timeUs\x12\x10\n" +
@@ -3932,14 +4206,19 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	" \x01(\v2\x15.lantern.cluster.ReadH\x00R\x04read\x124\n" +
 	"\ainspect\x18\v \x01(\v2\x18.lantern.cluster.InspectH\x00R\ainspect\x12.\n" +
 	"\x05drain\x18\f \x01(\v2\x16.lantern.cluster.DrainH\x00R\x05drain\x121\n" +
-	"\x06cancel\x18\x0f \x01(\v2\x17.lantern.cluster.CancelH\x00R\x06cancelB\x06\n" +
+	"\x06cancel\x18\x0f \x01(\v2\x17.lantern.cluster.CancelH\x00R\x06cancel\x12G\n" +
+	"\x0efinish_upgrade\x18d \x01(\v2\x1e.lantern.cluster.FinishUpgradeH\x00R\rfinishUpgrade\x12;\n" +
+	"\n" +
+	"seal_shard\x18e \x01(\v2\x1a.lantern.cluster.SealShardH\x00R\tsealShard\x12;\n" +
+	"\n" +
+	"start_list\x18f \x01(\v2\x1a.lantern.cluster.StartListH\x00R\tstartListB\x06\n" +
 	"\x04kind\"j\n" +
 	"\aAttempt\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12\x14\n" +
 	"\x05route\x18\x02 \x01(\x04R\x05route\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
-	"expires_us\x18\x04 \x01(\x03R\texpiresUs\"\xcb\a\n" +
+	"expires_us\x18\x04 \x01(\x03R\texpiresUs\"\x8a\b\n" +
 	"\tFromStore\x12M\n" +
 	"\x10leader_heartbeat\x18\x01 \x01(\v2 .lantern.cluster.LeaderHeartbeatH\x00R\x0fleaderHeartbeat\x121\n" +
 	"\x06assign\x18\x02 \x01(\v2\x17.lantern.cluster.AssignH\x00R\x06assign\x121\n" +
@@ -3959,9 +4238,11 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x04ping\x18\x15 \x01(\v2\x15.lantern.cluster.PingH\x00R\x04ping\x12\x18\n" +
 	"\x06failed\x18\x1e \x01(\x06H\x00R\x06failed\x12+\n" +
 	"\x04full\x18\x1f \x01(\v2\x15.lantern.cluster.FullH\x00R\x04full\x127\n" +
-	"\bstanding\x18  \x01(\v2\x19.lantern.cluster.StandingH\x00R\bstanding\x12.\n" +
-	"\x04node\x18\v \x01(\v2\x1a.lantern.cluster.NodeStateR\x04node\x12!\n" +
-	"\fwrong_layout\x18\f \x01(\bR\vwrongLayoutB\x06\n" +
+	"\bstanding\x18  \x01(\v2\x19.lantern.cluster.StandingH\x00R\bstanding\x127\n" +
+	"\n" +
+	"shard_list\x18d \x01(\v2\x16.lantern.log.ShardListH\x00R\tshardList\x12.\n" +
+	"\x04node\x18\v \x01(\v2\x1a.lantern.cluster.NodeStateR\x04node\x12'\n" +
+	"\x0frefuses_process\x18\f \x01(\bR\x0erefusesProcessB\x06\n" +
 	"\x04kind\"\x89\x02\n" +
 	"\bStanding\x12\x18\n" +
 	"\adrained\x18\x01 \x01(\bR\adrained\x12\x1a\n" +
@@ -4011,7 +4292,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x0eanswers_probes\x18\x14 \x01(\bR\ranswersProbes\x12\x12\n" +
 	"\x04node\x18\x0e \x01(\tR\x04node\x12\x12\n" +
 	"\x04port\x18\x0f \x01(\rR\x04port\x12\x14\n" +
-	"\x05store\x18( \x01(\x06R\x05store\"\xda\x02\n" +
+	"\x05store\x18( \x01(\x06R\x05store\"\xfd\x02\n" +
 	"\x0fLeaderHeartbeat\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bprogress\x18\x02 \x01(\x04R\bprogress\x12\x17\n" +
@@ -4025,7 +4306,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\traft_term\x18\t \x01(\x04R\braftTerm\x12\x19\n" +
 	"\afounded\x18\x8c\x01 \x01(\bR\afounded\x12!\n" +
 	"\froom_version\x18F \x01(\rR\vroomVersion\x12'\n" +
-	"\x0fcluster_version\x18G \x01(\rR\x0eclusterVersion\"\x83\x01\n" +
+	"\x0fcluster_version\x18G \x01(\rR\x0eclusterVersion\x12!\n" +
+	"\flist_version\x18d \x01(\x04R\vlistVersion\"\x83\x01\n" +
 	"\x06Ticket\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12)\n" +
 	"\x05owner\x18\x03 \x01(\v2\x13.lantern.log.WorkerR\x05owner\x128\n" +
@@ -4156,7 +4438,14 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x06worker\x18\x01 \x01(\x06R\x06worker\x12\x12\n" +
 	"\x04undo\x18\x02 \x01(\bR\x04undo\x12\x16\n" +
 	"\x06cordon\x18\x1e \x01(\tR\x06cordon\"\b\n" +
-	"\x06Cancel\"\xf4\x03\n" +
+	"\x06Cancel\"\x0f\n" +
+	"\rFinishUpgrade\"3\n" +
+	"\tSealShard\x12\x12\n" +
+	"\x04seal\x18\x01 \x01(\x04R\x04seal\x12\x12\n" +
+	"\x04undo\x18\x02 \x01(\bR\x04undo\"K\n" +
+	"\tStartList\x12*\n" +
+	"\x04list\x18\x01 \x01(\v2\x16.lantern.log.ShardListR\x04list\x12\x12\n" +
+	"\x04seal\x18\x02 \x01(\x04R\x04seal\"\xac\x04\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x128\n" +
 	"\afailure\x18\x02 \x01(\x0e2\x1e.lantern.cluster.Reply.FailureR\afailure\x12(\n" +
@@ -4165,16 +4454,19 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x05shard\x18\x05 \x01(\v2\x16.lantern.cluster.ShardR\x05shard\x12\x10\n" +
 	"\x03era\x18\x06 \x01(\rR\x03era\x12\x10\n" +
 	"\x03end\x18\a \x01(\x04R\x03end\x12#\n" +
-	"\rquarantine_ms\x18\b \x01(\rR\fquarantineMs\x12\x17\n" +
-	"\atoo_new\x18\t \x01(\bR\x06tooNew\x120\n" +
+	"\rquarantine_ms\x18\b \x01(\rR\fquarantineMs\x12\x1a\n" +
+	"\bobstacle\x18d \x01(\tR\bobstacle\x120\n" +
 	"\x05saved\x18x \x01(\v2\x1a.lantern.cluster.SavedRoomR\x05saved\x12\x19\n" +
-	"\bshort_of\x18y \x01(\tR\ashortOf\"r\n" +
+	"\bshort_of\x18y \x01(\tR\ashortOf\"\xa0\x01\n" +
 	"\aFailure\x12\x17\n" +
 	"\x13FAILURE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11FAILURE_NOT_FOUND\x10\x01\x12\x10\n" +
 	"\fFAILURE_FULL\x10\x02\x12\x10\n" +
 	"\fFAILURE_BUSY\x10\x03\x12\x13\n" +
-	"\x0fFAILURE_EXPIRED\x10F\"h\n" +
+	"\x0fFAILURE_EXPIRED\x10F\x12\x13\n" +
+	"\x0fFAILURE_REFUSED\x10d\x12\x17\n" +
+	"\x13FAILURE_WRONG_SHARD\x10eJ\x04\b\t\x10\n" +
+	"\"h\n" +
 	"\tSavedRoom\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12(\n" +
 	"\x05saved\x18\x02 \x01(\v2\x12.lantern.log.SavedR\x05saved\x12\x1d\n" +
@@ -4184,14 +4476,19 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\rR\x04size\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xb5\x02\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xbb\x03\n" +
 	"\x05Shard\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x10\n" +
 	"\x03era\x18\x03 \x01(\rR\x03era\x127\n" +
 	"\aworkers\x18\x04 \x03(\v2\x1d.lantern.cluster.WorkerStatusR\aworkers\x121\n" +
 	"\x05rooms\x18\x05 \x03(\v2\x1b.lantern.cluster.RoomStatusR\x05rooms\x121\n" +
-	"\x05nodes\x18\x06 \x03(\v2\x1b.lantern.cluster.NodeStatusR\x05nodes\x120\n" +
+	"\x05nodes\x18\x06 \x03(\v2\x1b.lantern.cluster.NodeStatusR\x05nodes\x12\x18\n" +
+	"\aversion\x18d \x01(\rR\aversion\x12\x14\n" +
+	"\x05older\x18e \x03(\tR\x05older\x12*\n" +
+	"\x04list\x18f \x01(\v2\x16.lantern.log.ShardListR\x04list\x12\x12\n" +
+	"\x04seal\x18g \x01(\x04R\x04seal\x12\x14\n" +
+	"\x05floor\x18h \x01(\x04R\x05floor\x120\n" +
 	"\x05saved\x18x \x03(\v2\x1a.lantern.cluster.SavedRoomR\x05saved\x12\x1d\n" +
 	"\n" +
 	"saved_next\x18y \x01(\rR\tsavedNext\"\xfe\x01\n" +
@@ -4229,7 +4526,7 @@ func file_clusterpb_store_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_clusterpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_clusterpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_clusterpb_store_proto_goTypes = []any{
 	(Release_Reason)(0),     // 0: lantern.cluster.Release.Reason
 	(Reply_Failure)(0),      // 1: lantern.cluster.Reply.Failure
@@ -4266,34 +4563,38 @@ var file_clusterpb_store_proto_goTypes = []any{
 	(*Inspect)(nil),         // 32: lantern.cluster.Inspect
 	(*Drain)(nil),           // 33: lantern.cluster.Drain
 	(*Cancel)(nil),          // 34: lantern.cluster.Cancel
-	(*Reply)(nil),           // 35: lantern.cluster.Reply
-	(*SavedRoom)(nil),       // 36: lantern.cluster.SavedRoom
-	(*ReplyPart)(nil),       // 37: lantern.cluster.ReplyPart
-	(*Shard)(nil),           // 38: lantern.cluster.Shard
-	(*WorkerStatus)(nil),    // 39: lantern.cluster.WorkerStatus
-	(*RoomStatus)(nil),      // 40: lantern.cluster.RoomStatus
-	(*NodeStatus)(nil),      // 41: lantern.cluster.NodeStatus
-	(*Heartbeat)(nil),       // 42: lantern.cluster.Heartbeat
-	(*ReachReport)(nil),     // 43: lantern.cluster.ReachReport
-	(*SuspicionReport)(nil), // 44: lantern.cluster.SuspicionReport
-	(*Silence)(nil),         // 45: lantern.cluster.Silence
-	(*Watch)(nil),           // 46: lantern.cluster.Watch
-	(*Ping)(nil),            // 47: lantern.cluster.Ping
-	(*Full)(nil),            // 48: lantern.cluster.Full
-	(*logpb.Worker)(nil),    // 49: lantern.log.Worker
-	(*logpb.Log)(nil),       // 50: lantern.log.Log
-	(*logpb.Saved)(nil),     // 51: lantern.log.Saved
-	(*logpb.Record)(nil),    // 52: lantern.log.Record
-	(*logpb.Claim)(nil),     // 53: lantern.log.Claim
-	(*logpb.Saving)(nil),    // 54: lantern.log.Saving
+	(*FinishUpgrade)(nil),   // 35: lantern.cluster.FinishUpgrade
+	(*SealShard)(nil),       // 36: lantern.cluster.SealShard
+	(*StartList)(nil),       // 37: lantern.cluster.StartList
+	(*Reply)(nil),           // 38: lantern.cluster.Reply
+	(*SavedRoom)(nil),       // 39: lantern.cluster.SavedRoom
+	(*ReplyPart)(nil),       // 40: lantern.cluster.ReplyPart
+	(*Shard)(nil),           // 41: lantern.cluster.Shard
+	(*WorkerStatus)(nil),    // 42: lantern.cluster.WorkerStatus
+	(*RoomStatus)(nil),      // 43: lantern.cluster.RoomStatus
+	(*NodeStatus)(nil),      // 44: lantern.cluster.NodeStatus
+	(*Heartbeat)(nil),       // 45: lantern.cluster.Heartbeat
+	(*ReachReport)(nil),     // 46: lantern.cluster.ReachReport
+	(*SuspicionReport)(nil), // 47: lantern.cluster.SuspicionReport
+	(*Silence)(nil),         // 48: lantern.cluster.Silence
+	(*Watch)(nil),           // 49: lantern.cluster.Watch
+	(*Ping)(nil),            // 50: lantern.cluster.Ping
+	(*Full)(nil),            // 51: lantern.cluster.Full
+	(*logpb.ShardList)(nil), // 52: lantern.log.ShardList
+	(*logpb.Worker)(nil),    // 53: lantern.log.Worker
+	(*logpb.Log)(nil),       // 54: lantern.log.Log
+	(*logpb.Saved)(nil),     // 55: lantern.log.Saved
+	(*logpb.Record)(nil),    // 56: lantern.log.Record
+	(*logpb.Claim)(nil),     // 57: lantern.log.Claim
+	(*logpb.Saving)(nil),    // 58: lantern.log.Saving
 }
 var file_clusterpb_store_proto_depIdxs = []int32{
 	3,  // 0: lantern.cluster.ToStore.attempt:type_name -> lantern.cluster.Attempt
 	9,  // 1: lantern.cluster.ToStore.hello:type_name -> lantern.cluster.Hello
-	42, // 2: lantern.cluster.ToStore.heartbeat:type_name -> lantern.cluster.Heartbeat
-	43, // 3: lantern.cluster.ToStore.reach_report:type_name -> lantern.cluster.ReachReport
-	44, // 4: lantern.cluster.ToStore.suspicion_report:type_name -> lantern.cluster.SuspicionReport
-	45, // 5: lantern.cluster.ToStore.silence:type_name -> lantern.cluster.Silence
+	45, // 2: lantern.cluster.ToStore.heartbeat:type_name -> lantern.cluster.Heartbeat
+	46, // 3: lantern.cluster.ToStore.reach_report:type_name -> lantern.cluster.ReachReport
+	47, // 4: lantern.cluster.ToStore.suspicion_report:type_name -> lantern.cluster.SuspicionReport
+	48, // 5: lantern.cluster.ToStore.silence:type_name -> lantern.cluster.Silence
 	12, // 6: lantern.cluster.ToStore.sync:type_name -> lantern.cluster.Sync
 	23, // 7: lantern.cluster.ToStore.append:type_name -> lantern.cluster.Append
 	26, // 8: lantern.cluster.ToStore.snapshot:type_name -> lantern.cluster.Snapshot
@@ -4307,57 +4608,63 @@ var file_clusterpb_store_proto_depIdxs = []int32{
 	32, // 16: lantern.cluster.ToStore.inspect:type_name -> lantern.cluster.Inspect
 	33, // 17: lantern.cluster.ToStore.drain:type_name -> lantern.cluster.Drain
 	34, // 18: lantern.cluster.ToStore.cancel:type_name -> lantern.cluster.Cancel
-	10, // 19: lantern.cluster.FromStore.leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
-	16, // 20: lantern.cluster.FromStore.assign:type_name -> lantern.cluster.Assign
-	22, // 21: lantern.cluster.FromStore.revoke:type_name -> lantern.cluster.Revoke
-	24, // 22: lantern.cluster.FromStore.acks:type_name -> lantern.cluster.Acks
-	28, // 23: lantern.cluster.FromStore.directory:type_name -> lantern.cluster.Directory
-	35, // 24: lantern.cluster.FromStore.reply:type_name -> lantern.cluster.Reply
-	15, // 25: lantern.cluster.FromStore.synced:type_name -> lantern.cluster.Synced
-	37, // 26: lantern.cluster.FromStore.reply_part:type_name -> lantern.cluster.ReplyPart
-	17, // 27: lantern.cluster.FromStore.prepare:type_name -> lantern.cluster.Prepare
-	20, // 28: lantern.cluster.FromStore.history:type_name -> lantern.cluster.History
-	10, // 29: lantern.cluster.FromStore.committed:type_name -> lantern.cluster.LeaderHeartbeat
-	46, // 30: lantern.cluster.FromStore.watch:type_name -> lantern.cluster.Watch
-	47, // 31: lantern.cluster.FromStore.ping:type_name -> lantern.cluster.Ping
-	48, // 32: lantern.cluster.FromStore.full:type_name -> lantern.cluster.Full
-	5,  // 33: lantern.cluster.FromStore.standing:type_name -> lantern.cluster.Standing
-	7,  // 34: lantern.cluster.FromStore.node:type_name -> lantern.cluster.NodeState
-	6,  // 35: lantern.cluster.Standing.shortage:type_name -> lantern.cluster.Shortage
-	8,  // 36: lantern.cluster.NodeState.others:type_name -> lantern.cluster.NodeAddress
-	49, // 37: lantern.cluster.Hello.worker:type_name -> lantern.log.Worker
-	49, // 38: lantern.cluster.Ticket.owner:type_name -> lantern.log.Worker
-	10, // 39: lantern.cluster.Ticket.commit:type_name -> lantern.cluster.LeaderHeartbeat
-	14, // 40: lantern.cluster.Sync.holdings:type_name -> lantern.cluster.Holding
-	13, // 41: lantern.cluster.Sync.directory:type_name -> lantern.cluster.DirectoryCursor
-	50, // 42: lantern.cluster.Assign.log:type_name -> lantern.log.Log
-	51, // 43: lantern.cluster.Assign.saved:type_name -> lantern.log.Saved
-	50, // 44: lantern.cluster.Prepare.log:type_name -> lantern.log.Log
-	52, // 45: lantern.cluster.History.records:type_name -> lantern.log.Record
-	53, // 46: lantern.cluster.Revoke.claim:type_name -> lantern.log.Claim
-	54, // 47: lantern.cluster.Append.saving:type_name -> lantern.log.Saving
-	25, // 48: lantern.cluster.Acks.acks:type_name -> lantern.cluster.Ack
-	0,  // 49: lantern.cluster.Release.reason:type_name -> lantern.cluster.Release.Reason
-	49, // 50: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
-	29, // 51: lantern.cluster.Directory.rooms:type_name -> lantern.cluster.Ownership
-	1,  // 52: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
-	53, // 53: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
-	50, // 54: lantern.cluster.Reply.log:type_name -> lantern.log.Log
-	38, // 55: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
-	36, // 56: lantern.cluster.Reply.saved:type_name -> lantern.cluster.SavedRoom
-	51, // 57: lantern.cluster.SavedRoom.saved:type_name -> lantern.log.Saved
-	39, // 58: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
-	40, // 59: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
-	41, // 60: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
-	36, // 61: lantern.cluster.Shard.saved:type_name -> lantern.cluster.SavedRoom
-	9,  // 62: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
-	42, // 63: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
-	53, // 64: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	35, // 19: lantern.cluster.ToStore.finish_upgrade:type_name -> lantern.cluster.FinishUpgrade
+	36, // 20: lantern.cluster.ToStore.seal_shard:type_name -> lantern.cluster.SealShard
+	37, // 21: lantern.cluster.ToStore.start_list:type_name -> lantern.cluster.StartList
+	10, // 22: lantern.cluster.FromStore.leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
+	16, // 23: lantern.cluster.FromStore.assign:type_name -> lantern.cluster.Assign
+	22, // 24: lantern.cluster.FromStore.revoke:type_name -> lantern.cluster.Revoke
+	24, // 25: lantern.cluster.FromStore.acks:type_name -> lantern.cluster.Acks
+	28, // 26: lantern.cluster.FromStore.directory:type_name -> lantern.cluster.Directory
+	38, // 27: lantern.cluster.FromStore.reply:type_name -> lantern.cluster.Reply
+	15, // 28: lantern.cluster.FromStore.synced:type_name -> lantern.cluster.Synced
+	40, // 29: lantern.cluster.FromStore.reply_part:type_name -> lantern.cluster.ReplyPart
+	17, // 30: lantern.cluster.FromStore.prepare:type_name -> lantern.cluster.Prepare
+	20, // 31: lantern.cluster.FromStore.history:type_name -> lantern.cluster.History
+	10, // 32: lantern.cluster.FromStore.committed:type_name -> lantern.cluster.LeaderHeartbeat
+	49, // 33: lantern.cluster.FromStore.watch:type_name -> lantern.cluster.Watch
+	50, // 34: lantern.cluster.FromStore.ping:type_name -> lantern.cluster.Ping
+	51, // 35: lantern.cluster.FromStore.full:type_name -> lantern.cluster.Full
+	5,  // 36: lantern.cluster.FromStore.standing:type_name -> lantern.cluster.Standing
+	52, // 37: lantern.cluster.FromStore.shard_list:type_name -> lantern.log.ShardList
+	7,  // 38: lantern.cluster.FromStore.node:type_name -> lantern.cluster.NodeState
+	6,  // 39: lantern.cluster.Standing.shortage:type_name -> lantern.cluster.Shortage
+	8,  // 40: lantern.cluster.NodeState.others:type_name -> lantern.cluster.NodeAddress
+	53, // 41: lantern.cluster.Hello.worker:type_name -> lantern.log.Worker
+	53, // 42: lantern.cluster.Ticket.owner:type_name -> lantern.log.Worker
+	10, // 43: lantern.cluster.Ticket.commit:type_name -> lantern.cluster.LeaderHeartbeat
+	14, // 44: lantern.cluster.Sync.holdings:type_name -> lantern.cluster.Holding
+	13, // 45: lantern.cluster.Sync.directory:type_name -> lantern.cluster.DirectoryCursor
+	54, // 46: lantern.cluster.Assign.log:type_name -> lantern.log.Log
+	55, // 47: lantern.cluster.Assign.saved:type_name -> lantern.log.Saved
+	54, // 48: lantern.cluster.Prepare.log:type_name -> lantern.log.Log
+	56, // 49: lantern.cluster.History.records:type_name -> lantern.log.Record
+	57, // 50: lantern.cluster.Revoke.claim:type_name -> lantern.log.Claim
+	58, // 51: lantern.cluster.Append.saving:type_name -> lantern.log.Saving
+	25, // 52: lantern.cluster.Acks.acks:type_name -> lantern.cluster.Ack
+	0,  // 53: lantern.cluster.Release.reason:type_name -> lantern.cluster.Release.Reason
+	53, // 54: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
+	29, // 55: lantern.cluster.Directory.rooms:type_name -> lantern.cluster.Ownership
+	52, // 56: lantern.cluster.StartList.list:type_name -> lantern.log.ShardList
+	1,  // 57: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
+	57, // 58: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
+	54, // 59: lantern.cluster.Reply.log:type_name -> lantern.log.Log
+	41, // 60: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
+	39, // 61: lantern.cluster.Reply.saved:type_name -> lantern.cluster.SavedRoom
+	55, // 62: lantern.cluster.SavedRoom.saved:type_name -> lantern.log.Saved
+	42, // 63: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
+	43, // 64: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
+	44, // 65: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
+	52, // 66: lantern.cluster.Shard.list:type_name -> lantern.log.ShardList
+	39, // 67: lantern.cluster.Shard.saved:type_name -> lantern.cluster.SavedRoom
+	9,  // 68: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
+	45, // 69: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
+	57, // 70: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
+	71, // [71:71] is the sub-list for method output_type
+	71, // [71:71] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_store_proto_init() }
@@ -4385,6 +4692,9 @@ func file_clusterpb_store_proto_init() {
 		(*ToStore_Inspect)(nil),
 		(*ToStore_Drain)(nil),
 		(*ToStore_Cancel)(nil),
+		(*ToStore_FinishUpgrade)(nil),
+		(*ToStore_SealShard)(nil),
+		(*ToStore_StartList)(nil),
 	}
 	file_clusterpb_store_proto_msgTypes[2].OneofWrappers = []any{
 		(*FromStore_LeaderHeartbeat)(nil),
@@ -4404,6 +4714,7 @@ func file_clusterpb_store_proto_init() {
 		(*FromStore_Failed)(nil),
 		(*FromStore_Full)(nil),
 		(*FromStore_Standing)(nil),
+		(*FromStore_ShardList)(nil),
 	}
 	file_clusterpb_store_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
@@ -4412,7 +4723,7 @@ func file_clusterpb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_store_proto_rawDesc), len(file_clusterpb_store_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   40,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -54,7 +54,6 @@ type Entry struct {
 	//	*Entry_FeedLost
 	//	*Entry_PlacesLapsed
 	//	*Entry_Recovered
-	//	*Entry_Straggler
 	Detail isEntry_Detail `protobuf_oneof:"detail"`
 	// With a room's first entry: as in Assign. A copy of a join that was asked for before may have been refused.
 	RefusedUs int64 `protobuf:"varint,85,opt,name=refused_us,json=refusedUs,proto3" json:"refused_us,omitempty"`
@@ -67,8 +66,6 @@ type Entry struct {
 	// The start of the hash of the secret and the token that a guest waits with, or with a
 	// joined event has waited with. From version 3.
 	GuestSecret uint64 `protobuf:"fixed64,51,opt,name=guest_secret,json=guestSecret,proto3" json:"guest_secret,omitempty"`
-	// With that, if the guest's client names no meeting: when her token expires, in microseconds since 1970.
-	GuestExpiresUs int64 `protobuf:"varint,84,opt,name=guest_expires_us,json=guestExpiresUs,proto3" json:"guest_expires_us,omitempty"`
 	// The id of the admin command that this answers.
 	Command uint64 `protobuf:"fixed64,8,opt,name=command,proto3" json:"command,omitempty"`
 	// That command's digest, if it had an idempotency key.
@@ -308,15 +305,6 @@ func (x *Entry) GetRecovered() *Former {
 	return nil
 }
 
-func (x *Entry) GetStraggler() *Straggler {
-	if x != nil {
-		if x, ok := x.Detail.(*Entry_Straggler); ok {
-			return x.Straggler
-		}
-	}
-	return nil
-}
-
 func (x *Entry) GetRefusedUs() int64 {
 	if x != nil {
 		return x.RefusedUs
@@ -348,13 +336,6 @@ func (x *Entry) GetStays() []*Stay {
 func (x *Entry) GetGuestSecret() uint64 {
 	if x != nil {
 		return x.GuestSecret
-	}
-	return 0
-}
-
-func (x *Entry) GetGuestExpiresUs() int64 {
-	if x != nil {
-		return x.GuestExpiresUs
 	}
 	return 0
 }
@@ -496,11 +477,6 @@ type Entry_Recovered struct {
 	Recovered *Former `protobuf:"bytes,140,opt,name=recovered,proto3,oneof"`
 }
 
-type Entry_Straggler struct {
-	// An identity is invited, or else its invitation is answered. Without its times. From version 3.
-	Straggler *Straggler `protobuf:"bytes,87,opt,name=straggler,proto3,oneof"`
-}
-
 func (*Entry_Opened) isEntry_Detail() {}
 
 func (*Entry_Credentials) isEntry_Detail() {}
@@ -540,8 +516,6 @@ func (*Entry_FeedLost) isEntry_Detail() {}
 func (*Entry_PlacesLapsed) isEntry_Detail() {}
 
 func (*Entry_Recovered) isEntry_Detail() {}
-
-func (*Entry_Straggler) isEntry_Detail() {}
 
 // Saved is a room's own settings, with which each of its meetings starts. They outlast its log.
 type Saved struct {
@@ -759,11 +733,7 @@ type Arrivals struct {
 	// Until when such a guest, a copy of a refused join, or somebody from an earlier era may come.
 	GuestsUntilUs int64 `protobuf:"varint,6,opt,name=guests_until_us,json=guestsUntilUs,proto3" json:"guests_until_us,omitempty"`
 	// Those of the repeated joins that were refused last. Each counts as a departure for the horizon.
-	Refused []uint64 `protobuf:"fixed64,80,rep,packed,name=refused,proto3" json:"refused,omitempty"`
-	// The latest guest_expires_us of the meeting.
-	GuestsExpireUs int64 `protobuf:"varint,81,opt,name=guests_expire_us,json=guestsExpireUs,proto3" json:"guests_expire_us,omitempty"`
-	// Oldest first.
-	Stragglers    []*Straggler `protobuf:"bytes,82,rep,name=stragglers,proto3" json:"stragglers,omitempty"`
+	Refused       []uint64 `protobuf:"fixed64,80,rep,packed,name=refused,proto3" json:"refused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -847,101 +817,6 @@ func (x *Arrivals) GetRefused() []uint64 {
 	return nil
 }
 
-func (x *Arrivals) GetGuestsExpireUs() int64 {
-	if x != nil {
-		return x.GuestsExpireUs
-	}
-	return 0
-}
-
-func (x *Arrivals) GetStragglers() []*Straggler {
-	if x != nil {
-		return x.Stragglers
-	}
-	return nil
-}
-
-// Straggler is a client that names no meeting in its joins, and may yet send one for this meeting.
-type Straggler struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The starts of the hashes.
-	Identity uint64 `protobuf:"fixed64,1,opt,name=identity,proto3" json:"identity,omitempty"`
-	Secret   uint64 `protobuf:"fixed64,2,opt,name=secret,proto3" json:"secret,omitempty"`
-	// It was told to join again, which it does with a new secret. Otherwise it may repeat the join that had this one.
-	Invited bool `protobuf:"varint,3,opt,name=invited,proto3" json:"invited,omitempty"`
-	// Until when it may come, in microseconds since 1970.
-	UntilUs int64 `protobuf:"varint,4,opt,name=until_us,json=untilUs,proto3" json:"until_us,omitempty"`
-	// Set once its meeting has ended or its identity has joined elsewhere: the latest iat of any token by then.
-	CutoffUs      int64 `protobuf:"varint,5,opt,name=cutoff_us,json=cutoffUs,proto3" json:"cutoff_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Straggler) Reset() {
-	*x = Straggler{}
-	mi := &file_logpb_entry_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Straggler) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Straggler) ProtoMessage() {}
-
-func (x *Straggler) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Straggler.ProtoReflect.Descriptor instead.
-func (*Straggler) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *Straggler) GetIdentity() uint64 {
-	if x != nil {
-		return x.Identity
-	}
-	return 0
-}
-
-func (x *Straggler) GetSecret() uint64 {
-	if x != nil {
-		return x.Secret
-	}
-	return 0
-}
-
-func (x *Straggler) GetInvited() bool {
-	if x != nil {
-		return x.Invited
-	}
-	return false
-}
-
-func (x *Straggler) GetUntilUs() int64 {
-	if x != nil {
-		return x.UntilUs
-	}
-	return 0
-}
-
-func (x *Straggler) GetCutoffUs() int64 {
-	if x != nil {
-		return x.CutoffUs
-	}
-	return 0
-}
-
 // Presence lists those for whom Member.media_only is set, and cleared.
 type Presence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -953,7 +828,7 @@ type Presence struct {
 
 func (x *Presence) Reset() {
 	*x = Presence{}
-	mi := &file_logpb_entry_proto_msgTypes[6]
+	mi := &file_logpb_entry_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +840,7 @@ func (x *Presence) String() string {
 func (*Presence) ProtoMessage() {}
 
 func (x *Presence) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[6]
+	mi := &file_logpb_entry_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +853,7 @@ func (x *Presence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Presence.ProtoReflect.Descriptor instead.
 func (*Presence) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{6}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Presence) GetMediaOnly() []uint32 {
@@ -1015,7 +890,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_logpb_entry_proto_msgTypes[7]
+	mi := &file_logpb_entry_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1027,7 +902,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[7]
+	mi := &file_logpb_entry_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1040,7 +915,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{7}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Settings) GetVersion() uint32 {
@@ -1109,7 +984,7 @@ type Credentials struct {
 	Continues uint32 `protobuf:"varint,51,opt,name=continues,proto3" json:"continues,omitempty"`
 	// That one's meeting.
 	ContinuesLife uint64 `protobuf:"varint,52,opt,name=continues_life,json=continuesLife,proto3" json:"continues_life,omitempty"`
-	// The client says how old its joins are, and which stay they continue.
+	// The client says how old its joins are, and which stay they continue. Only workers of version 3 read it.
 	DatesJoins bool `protobuf:"varint,53,opt,name=dates_joins,json=datesJoins,proto3" json:"dates_joins,omitempty"`
 	// In a joined entry: the changes of grants that carry over from an earlier stay.
 	Override      *Override `protobuf:"bytes,30,opt,name=override,proto3" json:"override,omitempty"`
@@ -1119,7 +994,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_logpb_entry_proto_msgTypes[8]
+	mi := &file_logpb_entry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1131,7 +1006,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[8]
+	mi := &file_logpb_entry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1144,7 +1019,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{8}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Credentials) GetSecretHash() []byte {
@@ -1240,7 +1115,7 @@ type Override struct {
 
 func (x *Override) Reset() {
 	*x = Override{}
-	mi := &file_logpb_entry_proto_msgTypes[9]
+	mi := &file_logpb_entry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1127,7 @@ func (x *Override) String() string {
 func (*Override) ProtoMessage() {}
 
 func (x *Override) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[9]
+	mi := &file_logpb_entry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1140,7 @@ func (x *Override) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Override.ProtoReflect.Descriptor instead.
 func (*Override) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{9}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Override) GetSigned() *signalpb.Grants {
@@ -1317,7 +1192,7 @@ type Superseded struct {
 
 func (x *Superseded) Reset() {
 	*x = Superseded{}
-	mi := &file_logpb_entry_proto_msgTypes[10]
+	mi := &file_logpb_entry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1204,7 @@ func (x *Superseded) String() string {
 func (*Superseded) ProtoMessage() {}
 
 func (x *Superseded) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[10]
+	mi := &file_logpb_entry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1217,7 @@ func (x *Superseded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Superseded.ProtoReflect.Descriptor instead.
 func (*Superseded) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{10}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Superseded) GetDenials() *signalpb.GrantsChange {
@@ -1380,7 +1255,7 @@ type Ruling struct {
 
 func (x *Ruling) Reset() {
 	*x = Ruling{}
-	mi := &file_logpb_entry_proto_msgTypes[11]
+	mi := &file_logpb_entry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1267,7 @@ func (x *Ruling) String() string {
 func (*Ruling) ProtoMessage() {}
 
 func (x *Ruling) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[11]
+	mi := &file_logpb_entry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1280,7 @@ func (x *Ruling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ruling.ProtoReflect.Descriptor instead.
 func (*Ruling) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{11}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Ruling) GetValue() string {
@@ -1443,7 +1318,7 @@ type Guest struct {
 
 func (x *Guest) Reset() {
 	*x = Guest{}
-	mi := &file_logpb_entry_proto_msgTypes[12]
+	mi := &file_logpb_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1455,7 +1330,7 @@ func (x *Guest) String() string {
 func (*Guest) ProtoMessage() {}
 
 func (x *Guest) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[12]
+	mi := &file_logpb_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1468,7 +1343,7 @@ func (x *Guest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guest.ProtoReflect.Descriptor instead.
 func (*Guest) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{12}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Guest) GetGuest() *signalpb.Guest {
@@ -1513,7 +1388,7 @@ type Keys struct {
 
 func (x *Keys) Reset() {
 	*x = Keys{}
-	mi := &file_logpb_entry_proto_msgTypes[13]
+	mi := &file_logpb_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1525,7 +1400,7 @@ func (x *Keys) String() string {
 func (*Keys) ProtoMessage() {}
 
 func (x *Keys) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[13]
+	mi := &file_logpb_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1538,7 +1413,7 @@ func (x *Keys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keys.ProtoReflect.Descriptor instead.
 func (*Keys) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{13}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Keys) GetParticipant() uint32 {
@@ -1572,7 +1447,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_logpb_entry_proto_msgTypes[14]
+	mi := &file_logpb_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1459,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[14]
+	mi := &file_logpb_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1472,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{14}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Checkpoint) GetProgress() []*Progress {
@@ -1625,7 +1500,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_logpb_entry_proto_msgTypes[15]
+	mi := &file_logpb_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1512,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[15]
+	mi := &file_logpb_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1525,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{15}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Progress) GetParticipant() uint32 {
@@ -1720,7 +1595,7 @@ type Slot struct {
 
 func (x *Slot) Reset() {
 	*x = Slot{}
-	mi := &file_logpb_entry_proto_msgTypes[16]
+	mi := &file_logpb_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1732,7 +1607,7 @@ func (x *Slot) String() string {
 func (*Slot) ProtoMessage() {}
 
 func (x *Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[16]
+	mi := &file_logpb_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1745,7 +1620,7 @@ func (x *Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slot.ProtoReflect.Descriptor instead.
 func (*Slot) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{16}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Slot) GetNumber() uint32 {
@@ -1839,7 +1714,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_logpb_entry_proto_msgTypes[17]
+	mi := &file_logpb_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1851,7 +1726,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[17]
+	mi := &file_logpb_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1864,7 +1739,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{17}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Block) GetFloor() uint64 {
@@ -1911,7 +1786,7 @@ type Inbound struct {
 
 func (x *Inbound) Reset() {
 	*x = Inbound{}
-	mi := &file_logpb_entry_proto_msgTypes[18]
+	mi := &file_logpb_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1923,7 +1798,7 @@ func (x *Inbound) String() string {
 func (*Inbound) ProtoMessage() {}
 
 func (x *Inbound) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[18]
+	mi := &file_logpb_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1936,7 +1811,7 @@ func (x *Inbound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inbound.ProtoReflect.Descriptor instead.
 func (*Inbound) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{18}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Inbound) GetSsrc() uint32 {
@@ -2098,7 +1973,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_logpb_entry_proto_msgTypes[19]
+	mi := &file_logpb_entry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2110,7 +1985,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[19]
+	mi := &file_logpb_entry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2123,7 +1998,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{19}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *State) GetPosition() uint64 {
@@ -2480,7 +2355,7 @@ type Tenure struct {
 
 func (x *Tenure) Reset() {
 	*x = Tenure{}
-	mi := &file_logpb_entry_proto_msgTypes[20]
+	mi := &file_logpb_entry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2492,7 +2367,7 @@ func (x *Tenure) String() string {
 func (*Tenure) ProtoMessage() {}
 
 func (x *Tenure) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[20]
+	mi := &file_logpb_entry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2505,7 +2380,7 @@ func (x *Tenure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenure.ProtoReflect.Descriptor instead.
 func (*Tenure) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{20}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Tenure) GetEpoch() uint64 {
@@ -2539,7 +2414,7 @@ type Predecessor struct {
 
 func (x *Predecessor) Reset() {
 	*x = Predecessor{}
-	mi := &file_logpb_entry_proto_msgTypes[21]
+	mi := &file_logpb_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2551,7 +2426,7 @@ func (x *Predecessor) String() string {
 func (*Predecessor) ProtoMessage() {}
 
 func (x *Predecessor) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[21]
+	mi := &file_logpb_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2564,7 +2439,7 @@ func (x *Predecessor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Predecessor.ProtoReflect.Descriptor instead.
 func (*Predecessor) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{21}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Predecessor) GetWorker() *Worker {
@@ -2613,7 +2488,7 @@ type Break struct {
 
 func (x *Break) Reset() {
 	*x = Break{}
-	mi := &file_logpb_entry_proto_msgTypes[22]
+	mi := &file_logpb_entry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2625,7 +2500,7 @@ func (x *Break) String() string {
 func (*Break) ProtoMessage() {}
 
 func (x *Break) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[22]
+	mi := &file_logpb_entry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2638,7 +2513,7 @@ func (x *Break) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Break.ProtoReflect.Descriptor instead.
 func (*Break) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{22}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Break) GetEpoch() uint64 {
@@ -2693,7 +2568,7 @@ type Former struct {
 
 func (x *Former) Reset() {
 	*x = Former{}
-	mi := &file_logpb_entry_proto_msgTypes[23]
+	mi := &file_logpb_entry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2705,7 +2580,7 @@ func (x *Former) String() string {
 func (*Former) ProtoMessage() {}
 
 func (x *Former) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[23]
+	mi := &file_logpb_entry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2718,7 +2593,7 @@ func (x *Former) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Former.ProtoReflect.Descriptor instead.
 func (*Former) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{23}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Former) GetIdentity() string {
@@ -2865,7 +2740,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_logpb_entry_proto_msgTypes[24]
+	mi := &file_logpb_entry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2877,7 +2752,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[24]
+	mi := &file_logpb_entry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2890,7 +2765,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{24}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Removal) GetIdentity() string {
@@ -2944,7 +2819,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_logpb_entry_proto_msgTypes[25]
+	mi := &file_logpb_entry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2956,7 +2831,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[25]
+	mi := &file_logpb_entry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2969,7 +2844,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{25}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Command) GetId() uint64 {
@@ -3053,7 +2928,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_logpb_entry_proto_msgTypes[26]
+	mi := &file_logpb_entry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3065,7 +2940,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[26]
+	mi := &file_logpb_entry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3078,7 +2953,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{26}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Member) GetParticipant() *signalpb.Participant {
@@ -3232,8 +3107,7 @@ var File_logpb_entry_proto protoreflect.FileDescriptor
 
 const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\"\xb7\n" +
-	"\n" +
+	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\"\xe1\t\n" +
 	"\x05Entry\x12+\n" +
 	"\x05event\x18\x01 \x01(\v2\x15.lantern.signal.EventR\x05event\x12/\n" +
 	"\x06opened\x18\x02 \x01(\v2\x15.lantern.log.SettingsH\x00R\x06opened\x12<\n" +
@@ -3257,22 +3131,20 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x0erefused_secret\x18P \x01(\x06H\x00R\rrefusedSecret\x12\x1d\n" +
 	"\tfeed_lost\x18Q \x01(\rH\x00R\bfeedLost\x12%\n" +
 	"\rplaces_lapsed\x18R \x01(\bH\x00R\fplacesLapsed\x124\n" +
-	"\trecovered\x18\x8c\x01 \x01(\v2\x13.lantern.log.FormerH\x00R\trecovered\x126\n" +
-	"\tstraggler\x18W \x01(\v2\x16.lantern.log.StragglerH\x00R\tstraggler\x12\x1d\n" +
+	"\trecovered\x18\x8c\x01 \x01(\v2\x13.lantern.log.FormerH\x00R\trecovered\x12\x1d\n" +
 	"\n" +
 	"refused_us\x18U \x01(\x03R\trefusedUs\x12\"\n" +
 	"\rclock_skew_us\x18V \x01(\x03R\vclockSkewUs\x12&\n" +
 	"\x0fbudget_until_us\x18S \x01(\x03R\rbudgetUntilUs\x12'\n" +
 	"\x05stays\x182 \x03(\v2\x11.lantern.log.StayR\x05stays\x12!\n" +
-	"\fguest_secret\x183 \x01(\x06R\vguestSecret\x12(\n" +
-	"\x10guest_expires_us\x18T \x01(\x03R\x0eguestExpiresUs\x12\x18\n" +
+	"\fguest_secret\x183 \x01(\x06R\vguestSecret\x12\x18\n" +
 	"\acommand\x18\b \x01(\x06R\acommand\x12\x16\n" +
 	"\x06digest\x18\t \x01(\x06R\x06digest\x12\x17\n" +
 	"\atime_us\x18\n" +
 	" \x01(\x03R\x06timeUs\x12+\n" +
 	"\x06saving\x18x \x01(\v2\x13.lantern.log.SavingR\x06saving\x12\x1c\n" +
 	"\ttemporary\x18y \x01(\bR\ttemporaryB\b\n" +
-	"\x06detail\"x\n" +
+	"\x06detailJ\x04\bT\x10UJ\x04\bW\x10X\"x\n" +
 	"\x05Saved\x12\x1a\n" +
 	"\bmetadata\x18\x01 \x01(\tR\bmetadata\x12.\n" +
 	"\x06policy\x18\x02 \x01(\v2\x16.lantern.signal.PolicyR\x06policy\x12#\n" +
@@ -3288,7 +3160,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
 	"reads_from\x18\x05 \x01(\x04R\treadsFrom\x12!\n" +
 	"\fread_changes\x18\x06 \x03(\x04R\vreadChanges\x12\x12\n" +
-	"\x04life\x18\a \x01(\x04R\x04life\"\xce\x02\n" +
+	"\x04life\x18\a \x01(\x04R\x04life\"\xf8\x01\n" +
 	"\bArrivals\x12\x1d\n" +
 	"\n" +
 	"horizon_us\x18\x01 \x01(\x03R\thorizonUs\x12&\n" +
@@ -3297,17 +3169,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x06guests\x18\x04 \x03(\x06R\x06guests\x12\x14\n" +
 	"\x05ended\x18\x05 \x03(\x06R\x05ended\x12&\n" +
 	"\x0fguests_until_us\x18\x06 \x01(\x03R\rguestsUntilUs\x12\x18\n" +
-	"\arefused\x18P \x03(\x06R\arefused\x12(\n" +
-	"\x10guests_expire_us\x18Q \x01(\x03R\x0eguestsExpireUs\x126\n" +
-	"\n" +
-	"stragglers\x18R \x03(\v2\x16.lantern.log.StragglerR\n" +
-	"stragglers\"\x91\x01\n" +
-	"\tStraggler\x12\x1a\n" +
-	"\bidentity\x18\x01 \x01(\x06R\bidentity\x12\x16\n" +
-	"\x06secret\x18\x02 \x01(\x06R\x06secret\x12\x18\n" +
-	"\ainvited\x18\x03 \x01(\bR\ainvited\x12\x19\n" +
-	"\buntil_us\x18\x04 \x01(\x03R\auntilUs\x12\x1b\n" +
-	"\tcutoff_us\x18\x05 \x01(\x03R\bcutoffUs\"O\n" +
+	"\arefused\x18P \x03(\x06R\arefusedJ\x04\bQ\x10RJ\x04\bR\x10S\"O\n" +
 	"\bPresence\x12\x1d\n" +
 	"\n" +
 	"media_only\x18\x01 \x03(\rR\tmediaOnly\x12$\n" +
@@ -3566,125 +3428,122 @@ func file_logpb_entry_proto_rawDescGZIP() []byte {
 	return file_logpb_entry_proto_rawDescData
 }
 
-var file_logpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_logpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_logpb_entry_proto_goTypes = []any{
 	(*Entry)(nil),                 // 0: lantern.log.Entry
 	(*Saved)(nil),                 // 1: lantern.log.Saved
 	(*Saving)(nil),                // 2: lantern.log.Saving
 	(*Stay)(nil),                  // 3: lantern.log.Stay
 	(*Arrivals)(nil),              // 4: lantern.log.Arrivals
-	(*Straggler)(nil),             // 5: lantern.log.Straggler
-	(*Presence)(nil),              // 6: lantern.log.Presence
-	(*Settings)(nil),              // 7: lantern.log.Settings
-	(*Credentials)(nil),           // 8: lantern.log.Credentials
-	(*Override)(nil),              // 9: lantern.log.Override
-	(*Superseded)(nil),            // 10: lantern.log.Superseded
-	(*Ruling)(nil),                // 11: lantern.log.Ruling
-	(*Guest)(nil),                 // 12: lantern.log.Guest
-	(*Keys)(nil),                  // 13: lantern.log.Keys
-	(*Checkpoint)(nil),            // 14: lantern.log.Checkpoint
-	(*Progress)(nil),              // 15: lantern.log.Progress
-	(*Slot)(nil),                  // 16: lantern.log.Slot
-	(*Block)(nil),                 // 17: lantern.log.Block
-	(*Inbound)(nil),               // 18: lantern.log.Inbound
-	(*State)(nil),                 // 19: lantern.log.State
-	(*Tenure)(nil),                // 20: lantern.log.Tenure
-	(*Predecessor)(nil),           // 21: lantern.log.Predecessor
-	(*Break)(nil),                 // 22: lantern.log.Break
-	(*Former)(nil),                // 23: lantern.log.Former
-	(*Removal)(nil),               // 24: lantern.log.Removal
-	(*Command)(nil),               // 25: lantern.log.Command
-	(*Member)(nil),                // 26: lantern.log.Member
-	nil,                           // 27: lantern.log.Former.AdminAttributesEntry
-	nil,                           // 28: lantern.log.Former.RulingsEntry
-	nil,                           // 29: lantern.log.Member.RulingsEntry
-	(*signalpb.Event)(nil),        // 30: lantern.signal.Event
-	(*signalpb.Transport)(nil),    // 31: lantern.signal.Transport
-	(*signalpb.Policy)(nil),       // 32: lantern.signal.Policy
-	(*signalpb.Grants)(nil),       // 33: lantern.signal.Grants
-	(*signalpb.GrantsChange)(nil), // 34: lantern.signal.GrantsChange
-	(*signalpb.Guest)(nil),        // 35: lantern.signal.Guest
-	(*signalpb.Track)(nil),        // 36: lantern.signal.Track
-	(signalpb.End_Reason)(0),      // 37: lantern.signal.End.Reason
-	(*Worker)(nil),                // 38: lantern.log.Worker
-	(signalpb.Source)(0),          // 39: lantern.signal.Source
-	(*signalpb.Participant)(nil),  // 40: lantern.signal.Participant
-	(*signalpb.Subscription)(nil), // 41: lantern.signal.Subscription
+	(*Presence)(nil),              // 5: lantern.log.Presence
+	(*Settings)(nil),              // 6: lantern.log.Settings
+	(*Credentials)(nil),           // 7: lantern.log.Credentials
+	(*Override)(nil),              // 8: lantern.log.Override
+	(*Superseded)(nil),            // 9: lantern.log.Superseded
+	(*Ruling)(nil),                // 10: lantern.log.Ruling
+	(*Guest)(nil),                 // 11: lantern.log.Guest
+	(*Keys)(nil),                  // 12: lantern.log.Keys
+	(*Checkpoint)(nil),            // 13: lantern.log.Checkpoint
+	(*Progress)(nil),              // 14: lantern.log.Progress
+	(*Slot)(nil),                  // 15: lantern.log.Slot
+	(*Block)(nil),                 // 16: lantern.log.Block
+	(*Inbound)(nil),               // 17: lantern.log.Inbound
+	(*State)(nil),                 // 18: lantern.log.State
+	(*Tenure)(nil),                // 19: lantern.log.Tenure
+	(*Predecessor)(nil),           // 20: lantern.log.Predecessor
+	(*Break)(nil),                 // 21: lantern.log.Break
+	(*Former)(nil),                // 22: lantern.log.Former
+	(*Removal)(nil),               // 23: lantern.log.Removal
+	(*Command)(nil),               // 24: lantern.log.Command
+	(*Member)(nil),                // 25: lantern.log.Member
+	nil,                           // 26: lantern.log.Former.AdminAttributesEntry
+	nil,                           // 27: lantern.log.Former.RulingsEntry
+	nil,                           // 28: lantern.log.Member.RulingsEntry
+	(*signalpb.Event)(nil),        // 29: lantern.signal.Event
+	(*signalpb.Transport)(nil),    // 30: lantern.signal.Transport
+	(*signalpb.Policy)(nil),       // 31: lantern.signal.Policy
+	(*signalpb.Grants)(nil),       // 32: lantern.signal.Grants
+	(*signalpb.GrantsChange)(nil), // 33: lantern.signal.GrantsChange
+	(*signalpb.Guest)(nil),        // 34: lantern.signal.Guest
+	(*signalpb.Track)(nil),        // 35: lantern.signal.Track
+	(signalpb.End_Reason)(0),      // 36: lantern.signal.End.Reason
+	(*Worker)(nil),                // 37: lantern.log.Worker
+	(signalpb.Source)(0),          // 38: lantern.signal.Source
+	(*signalpb.Participant)(nil),  // 39: lantern.signal.Participant
+	(*signalpb.Subscription)(nil), // 40: lantern.signal.Subscription
 }
 var file_logpb_entry_proto_depIdxs = []int32{
-	30, // 0: lantern.log.Entry.event:type_name -> lantern.signal.Event
-	7,  // 1: lantern.log.Entry.opened:type_name -> lantern.log.Settings
-	8,  // 2: lantern.log.Entry.credentials:type_name -> lantern.log.Credentials
-	31, // 3: lantern.log.Entry.transport:type_name -> lantern.signal.Transport
-	13, // 4: lantern.log.Entry.keys:type_name -> lantern.log.Keys
-	14, // 5: lantern.log.Entry.checkpoint:type_name -> lantern.log.Checkpoint
-	6,  // 6: lantern.log.Entry.presence:type_name -> lantern.log.Presence
-	9,  // 7: lantern.log.Entry.override:type_name -> lantern.log.Override
-	12, // 8: lantern.log.Entry.guest:type_name -> lantern.log.Guest
-	23, // 9: lantern.log.Entry.recovered:type_name -> lantern.log.Former
-	5,  // 10: lantern.log.Entry.straggler:type_name -> lantern.log.Straggler
-	3,  // 11: lantern.log.Entry.stays:type_name -> lantern.log.Stay
-	2,  // 12: lantern.log.Entry.saving:type_name -> lantern.log.Saving
-	32, // 13: lantern.log.Saved.policy:type_name -> lantern.signal.Policy
-	1,  // 14: lantern.log.Saving.saved:type_name -> lantern.log.Saved
-	33, // 15: lantern.log.Stay.grants:type_name -> lantern.signal.Grants
-	5,  // 16: lantern.log.Arrivals.stragglers:type_name -> lantern.log.Straggler
-	33, // 17: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
-	31, // 18: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
-	9,  // 19: lantern.log.Credentials.override:type_name -> lantern.log.Override
-	33, // 20: lantern.log.Override.signed:type_name -> lantern.signal.Grants
-	34, // 21: lantern.log.Override.change:type_name -> lantern.signal.GrantsChange
-	33, // 22: lantern.log.Override.decided_for:type_name -> lantern.signal.Grants
-	10, // 23: lantern.log.Override.superseded:type_name -> lantern.log.Superseded
-	34, // 24: lantern.log.Superseded.denials:type_name -> lantern.signal.GrantsChange
-	33, // 25: lantern.log.Superseded.decided_for:type_name -> lantern.signal.Grants
-	35, // 26: lantern.log.Guest.guest:type_name -> lantern.signal.Guest
-	15, // 27: lantern.log.Checkpoint.progress:type_name -> lantern.log.Progress
-	16, // 28: lantern.log.Progress.slots:type_name -> lantern.log.Slot
-	18, // 29: lantern.log.Progress.inbound:type_name -> lantern.log.Inbound
-	17, // 30: lantern.log.Slot.media:type_name -> lantern.log.Block
-	17, // 31: lantern.log.Slot.rtx:type_name -> lantern.log.Block
-	17, // 32: lantern.log.Slot.rtcp:type_name -> lantern.log.Block
-	7,  // 33: lantern.log.State.settings:type_name -> lantern.log.Settings
-	26, // 34: lantern.log.State.members:type_name -> lantern.log.Member
-	36, // 35: lantern.log.State.tracks:type_name -> lantern.signal.Track
-	25, // 36: lantern.log.State.commands:type_name -> lantern.log.Command
-	37, // 37: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
-	24, // 38: lantern.log.State.removals:type_name -> lantern.log.Removal
-	23, // 39: lantern.log.State.formers:type_name -> lantern.log.Former
-	32, // 40: lantern.log.State.policy:type_name -> lantern.signal.Policy
-	12, // 41: lantern.log.State.guests:type_name -> lantern.log.Guest
-	4,  // 42: lantern.log.State.arrivals:type_name -> lantern.log.Arrivals
-	22, // 43: lantern.log.State.breaks:type_name -> lantern.log.Break
-	23, // 44: lantern.log.State.decided:type_name -> lantern.log.Former
-	35, // 45: lantern.log.State.returning:type_name -> lantern.signal.Guest
-	21, // 46: lantern.log.State.predecessors:type_name -> lantern.log.Predecessor
-	23, // 47: lantern.log.State.sleepers:type_name -> lantern.log.Former
-	23, // 48: lantern.log.State.interruptions:type_name -> lantern.log.Former
-	20, // 49: lantern.log.State.tenures:type_name -> lantern.log.Tenure
-	23, // 50: lantern.log.State.continued:type_name -> lantern.log.Former
-	1,  // 51: lantern.log.State.saved:type_name -> lantern.log.Saved
-	38, // 52: lantern.log.Predecessor.worker:type_name -> lantern.log.Worker
-	27, // 53: lantern.log.Former.admin_attributes:type_name -> lantern.log.Former.AdminAttributesEntry
-	9,  // 54: lantern.log.Former.override:type_name -> lantern.log.Override
-	39, // 55: lantern.log.Former.silenced:type_name -> lantern.signal.Source
-	28, // 56: lantern.log.Former.rulings:type_name -> lantern.log.Former.RulingsEntry
-	30, // 57: lantern.log.Command.outcome:type_name -> lantern.signal.Event
-	40, // 58: lantern.log.Member.participant:type_name -> lantern.signal.Participant
-	8,  // 59: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
-	41, // 60: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
-	15, // 61: lantern.log.Member.progress:type_name -> lantern.log.Progress
-	9,  // 62: lantern.log.Member.override:type_name -> lantern.log.Override
-	39, // 63: lantern.log.Member.silenced:type_name -> lantern.signal.Source
-	39, // 64: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
-	29, // 65: lantern.log.Member.rulings:type_name -> lantern.log.Member.RulingsEntry
-	11, // 66: lantern.log.Former.RulingsEntry.value:type_name -> lantern.log.Ruling
-	11, // 67: lantern.log.Member.RulingsEntry.value:type_name -> lantern.log.Ruling
-	68, // [68:68] is the sub-list for method output_type
-	68, // [68:68] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	29, // 0: lantern.log.Entry.event:type_name -> lantern.signal.Event
+	6,  // 1: lantern.log.Entry.opened:type_name -> lantern.log.Settings
+	7,  // 2: lantern.log.Entry.credentials:type_name -> lantern.log.Credentials
+	30, // 3: lantern.log.Entry.transport:type_name -> lantern.signal.Transport
+	12, // 4: lantern.log.Entry.keys:type_name -> lantern.log.Keys
+	13, // 5: lantern.log.Entry.checkpoint:type_name -> lantern.log.Checkpoint
+	5,  // 6: lantern.log.Entry.presence:type_name -> lantern.log.Presence
+	8,  // 7: lantern.log.Entry.override:type_name -> lantern.log.Override
+	11, // 8: lantern.log.Entry.guest:type_name -> lantern.log.Guest
+	22, // 9: lantern.log.Entry.recovered:type_name -> lantern.log.Former
+	3,  // 10: lantern.log.Entry.stays:type_name -> lantern.log.Stay
+	2,  // 11: lantern.log.Entry.saving:type_name -> lantern.log.Saving
+	31, // 12: lantern.log.Saved.policy:type_name -> lantern.signal.Policy
+	1,  // 13: lantern.log.Saving.saved:type_name -> lantern.log.Saved
+	32, // 14: lantern.log.Stay.grants:type_name -> lantern.signal.Grants
+	32, // 15: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
+	30, // 16: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
+	8,  // 17: lantern.log.Credentials.override:type_name -> lantern.log.Override
+	32, // 18: lantern.log.Override.signed:type_name -> lantern.signal.Grants
+	33, // 19: lantern.log.Override.change:type_name -> lantern.signal.GrantsChange
+	32, // 20: lantern.log.Override.decided_for:type_name -> lantern.signal.Grants
+	9,  // 21: lantern.log.Override.superseded:type_name -> lantern.log.Superseded
+	33, // 22: lantern.log.Superseded.denials:type_name -> lantern.signal.GrantsChange
+	32, // 23: lantern.log.Superseded.decided_for:type_name -> lantern.signal.Grants
+	34, // 24: lantern.log.Guest.guest:type_name -> lantern.signal.Guest
+	14, // 25: lantern.log.Checkpoint.progress:type_name -> lantern.log.Progress
+	15, // 26: lantern.log.Progress.slots:type_name -> lantern.log.Slot
+	17, // 27: lantern.log.Progress.inbound:type_name -> lantern.log.Inbound
+	16, // 28: lantern.log.Slot.media:type_name -> lantern.log.Block
+	16, // 29: lantern.log.Slot.rtx:type_name -> lantern.log.Block
+	16, // 30: lantern.log.Slot.rtcp:type_name -> lantern.log.Block
+	6,  // 31: lantern.log.State.settings:type_name -> lantern.log.Settings
+	25, // 32: lantern.log.State.members:type_name -> lantern.log.Member
+	35, // 33: lantern.log.State.tracks:type_name -> lantern.signal.Track
+	24, // 34: lantern.log.State.commands:type_name -> lantern.log.Command
+	36, // 35: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
+	23, // 36: lantern.log.State.removals:type_name -> lantern.log.Removal
+	22, // 37: lantern.log.State.formers:type_name -> lantern.log.Former
+	31, // 38: lantern.log.State.policy:type_name -> lantern.signal.Policy
+	11, // 39: lantern.log.State.guests:type_name -> lantern.log.Guest
+	4,  // 40: lantern.log.State.arrivals:type_name -> lantern.log.Arrivals
+	21, // 41: lantern.log.State.breaks:type_name -> lantern.log.Break
+	22, // 42: lantern.log.State.decided:type_name -> lantern.log.Former
+	34, // 43: lantern.log.State.returning:type_name -> lantern.signal.Guest
+	20, // 44: lantern.log.State.predecessors:type_name -> lantern.log.Predecessor
+	22, // 45: lantern.log.State.sleepers:type_name -> lantern.log.Former
+	22, // 46: lantern.log.State.interruptions:type_name -> lantern.log.Former
+	19, // 47: lantern.log.State.tenures:type_name -> lantern.log.Tenure
+	22, // 48: lantern.log.State.continued:type_name -> lantern.log.Former
+	1,  // 49: lantern.log.State.saved:type_name -> lantern.log.Saved
+	37, // 50: lantern.log.Predecessor.worker:type_name -> lantern.log.Worker
+	26, // 51: lantern.log.Former.admin_attributes:type_name -> lantern.log.Former.AdminAttributesEntry
+	8,  // 52: lantern.log.Former.override:type_name -> lantern.log.Override
+	38, // 53: lantern.log.Former.silenced:type_name -> lantern.signal.Source
+	27, // 54: lantern.log.Former.rulings:type_name -> lantern.log.Former.RulingsEntry
+	29, // 55: lantern.log.Command.outcome:type_name -> lantern.signal.Event
+	39, // 56: lantern.log.Member.participant:type_name -> lantern.signal.Participant
+	7,  // 57: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
+	40, // 58: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
+	14, // 59: lantern.log.Member.progress:type_name -> lantern.log.Progress
+	8,  // 60: lantern.log.Member.override:type_name -> lantern.log.Override
+	38, // 61: lantern.log.Member.silenced:type_name -> lantern.signal.Source
+	38, // 62: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
+	28, // 63: lantern.log.Member.rulings:type_name -> lantern.log.Member.RulingsEntry
+	10, // 64: lantern.log.Former.RulingsEntry.value:type_name -> lantern.log.Ruling
+	10, // 65: lantern.log.Member.RulingsEntry.value:type_name -> lantern.log.Ruling
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_logpb_entry_proto_init() }
@@ -3714,7 +3573,6 @@ func file_logpb_entry_proto_init() {
 		(*Entry_FeedLost)(nil),
 		(*Entry_PlacesLapsed)(nil),
 		(*Entry_Recovered)(nil),
-		(*Entry_Straggler)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3722,7 +3580,7 @@ func file_logpb_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_logpb_entry_proto_rawDesc), len(file_logpb_entry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

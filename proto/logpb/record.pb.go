@@ -163,10 +163,6 @@ type Claim struct {
 	// Set on the claim that takes a room into a new era.
 	PreviousEra  uint32 `protobuf:"varint,67,opt,name=previous_era,json=previousEra,proto3" json:"previous_era,omitempty"`
 	EndedThrough uint64 `protobuf:"varint,62,opt,name=ended_through,json=endedThrough,proto3" json:"ended_through,omitempty"`
-	// The last claim that gave the room to an older worker though its owner had not been heard. That worker would
-	// serve a client who has read past the log, so gateways turn her away. Later claims repeat it.
-	BreakEpoch    uint64 `protobuf:"varint,63,opt,name=break_epoch,json=breakEpoch,proto3" json:"break_epoch,omitempty"`
-	BreakPosition uint64 `protobuf:"varint,64,opt,name=break_position,json=breakPosition,proto3" json:"break_position,omitempty"`
 	// May be set on a room's claim in an era that a witness starts soon after a restore:
 	// no log of this name has been deleted that had this epoch or a higher one.
 	HeirFrom uint64 `protobuf:"varint,65,opt,name=heir_from,json=heirFrom,proto3" json:"heir_from,omitempty"`
@@ -290,20 +286,6 @@ func (x *Claim) GetEndedThrough() uint64 {
 	return 0
 }
 
-func (x *Claim) GetBreakEpoch() uint64 {
-	if x != nil {
-		return x.BreakEpoch
-	}
-	return 0
-}
-
-func (x *Claim) GetBreakPosition() uint64 {
-	if x != nil {
-		return x.BreakPosition
-	}
-	return 0
-}
-
 func (x *Claim) GetHeirFrom() uint64 {
 	if x != nil {
 		return x.HeirFrom
@@ -406,7 +388,7 @@ type Worker struct {
 	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// Where gateways and other workers dial it.
 	Address string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
-	// It takes many drained rooms on one link from another worker.
+	// Always set, since workers of version 3 take its absence for an older build.
 	SharesLinks   bool `protobuf:"varint,4,opt,name=shares_links,json=sharesLinks,proto3" json:"shares_links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -559,6 +541,175 @@ func (x *Log) GetRecords() []*Record {
 	return nil
 }
 
+// ShardList says which stores are a cluster's shards. A room's name is hashed to a position in it.
+type ShardList struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Starts at 1, and rises with each change.
+	Version uint64             `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Shards  []*ShardList_Shard `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
+	// The last few lists, newest first. A process that was started with one of them takes this one.
+	Earlier []*ShardList_Earlier `protobuf:"bytes,3,rep,name=earlier,proto3" json:"earlier,omitempty"`
+	// No room had a higher epoch under an earlier list, and a name that has moved goes on above it.
+	Floor         uint64 `protobuf:"varint,4,opt,name=floor,proto3" json:"floor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardList) Reset() {
+	*x = ShardList{}
+	mi := &file_logpb_record_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardList) ProtoMessage() {}
+
+func (x *ShardList) ProtoReflect() protoreflect.Message {
+	mi := &file_logpb_record_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardList.ProtoReflect.Descriptor instead.
+func (*ShardList) Descriptor() ([]byte, []int) {
+	return file_logpb_record_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ShardList) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ShardList) GetShards() []*ShardList_Shard {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *ShardList) GetEarlier() []*ShardList_Earlier {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
+}
+
+func (x *ShardList) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
+type ShardList_Shard struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Store uint64                 `protobuf:"fixed64,1,opt,name=store,proto3" json:"store,omitempty"`
+	// Where some of its nodes were when the list was made.
+	Addresses     []string `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardList_Shard) Reset() {
+	*x = ShardList_Shard{}
+	mi := &file_logpb_record_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardList_Shard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardList_Shard) ProtoMessage() {}
+
+func (x *ShardList_Shard) ProtoReflect() protoreflect.Message {
+	mi := &file_logpb_record_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardList_Shard.ProtoReflect.Descriptor instead.
+func (*ShardList_Shard) Descriptor() ([]byte, []int) {
+	return file_logpb_record_proto_rawDescGZIP(), []int{5, 0}
+}
+
+func (x *ShardList_Shard) GetStore() uint64 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
+}
+
+func (x *ShardList_Shard) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+type ShardList_Earlier struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stores        []uint64               `protobuf:"fixed64,1,rep,packed,name=stores,proto3" json:"stores,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardList_Earlier) Reset() {
+	*x = ShardList_Earlier{}
+	mi := &file_logpb_record_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardList_Earlier) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardList_Earlier) ProtoMessage() {}
+
+func (x *ShardList_Earlier) ProtoReflect() protoreflect.Message {
+	mi := &file_logpb_record_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardList_Earlier.ProtoReflect.Descriptor instead.
+func (*ShardList_Earlier) Descriptor() ([]byte, []int) {
+	return file_logpb_record_proto_rawDescGZIP(), []int{5, 1}
+}
+
+func (x *ShardList_Earlier) GetStores() []uint64 {
+	if x != nil {
+		return x.Stores
+	}
+	return nil
+}
+
 var File_logpb_record_proto protoreflect.FileDescriptor
 
 const file_logpb_record_proto_rawDesc = "" +
@@ -566,7 +717,7 @@ const file_logpb_record_proto_rawDesc = "" +
 	"\x12logpb/record.proto\x12\vlantern.log\"H\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x12(\n" +
-	"\x05claim\x18\x02 \x01(\v2\x12.lantern.log.ClaimR\x05claim\"\xa4\x05\n" +
+	"\x05claim\x18\x02 \x01(\v2\x12.lantern.log.ClaimR\x05claim\"\xe8\x04\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12.\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x18.lantern.log.Claim.CauseR\x05cause\x12)\n" +
@@ -580,10 +731,7 @@ const file_logpb_record_proto_rawDesc = "" +
 	"\ahistory\x18< \x01(\x04R\ahistory\x12\x10\n" +
 	"\x03era\x18= \x01(\rR\x03era\x12!\n" +
 	"\fprevious_era\x18C \x01(\rR\vpreviousEra\x12#\n" +
-	"\rended_through\x18> \x01(\x04R\fendedThrough\x12\x1f\n" +
-	"\vbreak_epoch\x18? \x01(\x04R\n" +
-	"breakEpoch\x12%\n" +
-	"\x0ebreak_position\x18@ \x01(\x04R\rbreakPosition\x12\x1b\n" +
+	"\rended_through\x18> \x01(\x04R\fendedThrough\x12\x1b\n" +
 	"\their_from\x18A \x01(\x04R\bheirFrom\x12\x1f\n" +
 	"\vcompared_us\x18B \x01(\x03R\n" +
 	"comparedUs\"j\n" +
@@ -592,7 +740,7 @@ const file_logpb_record_proto_rawDesc = "" +
 	"\rCAUSE_CREATED\x10\x01\x12\x10\n" +
 	"\fCAUSE_FAILED\x10\x02\x12\x11\n" +
 	"\rCAUSE_DRAINED\x10\x03\x12\x12\n" +
-	"\x0eCAUSE_RELEASED\x10\x04J\x04\bx\x10y\"\x94\x01\n" +
+	"\x0eCAUSE_RELEASED\x10\x04J\x04\b?\x10@J\x04\b@\x10AJ\x04\bx\x10y\"\x94\x01\n" +
 	"\aCrashes\x12\x16\n" +
 	"\x06streak\x18\x01 \x01(\rR\x06streak\x12\x14\n" +
 	"\x05quick\x18\x02 \x01(\rR\x05quick\x12\x16\n" +
@@ -610,7 +758,17 @@ const file_logpb_record_proto_rawDesc = "" +
 	"\bsnapshot\x18\x03 \x01(\fR\bsnapshot\x12+\n" +
 	"\x11snapshot_position\x18\x04 \x01(\x04R\x10snapshotPosition\x12\x14\n" +
 	"\x05first\x18\x05 \x01(\x04R\x05first\x12-\n" +
-	"\arecords\x18\x06 \x03(\v2\x13.lantern.log.RecordR\arecordsB,Z*github.com/lanternwork/lantern/proto/logpbb\x06proto3"
+	"\arecords\x18\x06 \x03(\v2\x13.lantern.log.RecordR\arecords\"\x8b\x02\n" +
+	"\tShardList\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x124\n" +
+	"\x06shards\x18\x02 \x03(\v2\x1c.lantern.log.ShardList.ShardR\x06shards\x128\n" +
+	"\aearlier\x18\x03 \x03(\v2\x1e.lantern.log.ShardList.EarlierR\aearlier\x12\x14\n" +
+	"\x05floor\x18\x04 \x01(\x04R\x05floor\x1a;\n" +
+	"\x05Shard\x12\x14\n" +
+	"\x05store\x18\x01 \x01(\x06R\x05store\x12\x1c\n" +
+	"\taddresses\x18\x02 \x03(\tR\taddresses\x1a!\n" +
+	"\aEarlier\x12\x16\n" +
+	"\x06stores\x18\x01 \x03(\x06R\x06storesB,Z*github.com/lanternwork/lantern/proto/logpbb\x06proto3"
 
 var (
 	file_logpb_record_proto_rawDescOnce sync.Once
@@ -625,14 +783,17 @@ func file_logpb_record_proto_rawDescGZIP() []byte {
 }
 
 var file_logpb_record_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_logpb_record_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_logpb_record_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_logpb_record_proto_goTypes = []any{
-	(Claim_Cause)(0), // 0: lantern.log.Claim.Cause
-	(*Record)(nil),   // 1: lantern.log.Record
-	(*Claim)(nil),    // 2: lantern.log.Claim
-	(*Crashes)(nil),  // 3: lantern.log.Crashes
-	(*Worker)(nil),   // 4: lantern.log.Worker
-	(*Log)(nil),      // 5: lantern.log.Log
+	(Claim_Cause)(0),          // 0: lantern.log.Claim.Cause
+	(*Record)(nil),            // 1: lantern.log.Record
+	(*Claim)(nil),             // 2: lantern.log.Claim
+	(*Crashes)(nil),           // 3: lantern.log.Crashes
+	(*Worker)(nil),            // 4: lantern.log.Worker
+	(*Log)(nil),               // 5: lantern.log.Log
+	(*ShardList)(nil),         // 6: lantern.log.ShardList
+	(*ShardList_Shard)(nil),   // 7: lantern.log.ShardList.Shard
+	(*ShardList_Earlier)(nil), // 8: lantern.log.ShardList.Earlier
 }
 var file_logpb_record_proto_depIdxs = []int32{
 	2, // 0: lantern.log.Record.claim:type_name -> lantern.log.Claim
@@ -642,11 +803,13 @@ var file_logpb_record_proto_depIdxs = []int32{
 	3, // 4: lantern.log.Claim.crashes:type_name -> lantern.log.Crashes
 	2, // 5: lantern.log.Log.claim:type_name -> lantern.log.Claim
 	1, // 6: lantern.log.Log.records:type_name -> lantern.log.Record
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	7, // 7: lantern.log.ShardList.shards:type_name -> lantern.log.ShardList.Shard
+	8, // 8: lantern.log.ShardList.earlier:type_name -> lantern.log.ShardList.Earlier
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_logpb_record_proto_init() }
@@ -660,7 +823,7 @@ func file_logpb_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_logpb_record_proto_rawDesc), len(file_logpb_record_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
