@@ -562,3 +562,9 @@ test("a guest's failures are forgotten once her connection has lasted", () => {
     expect(Wire.newest).not.toBe(wire);
   }
 });
+
+test("a gateway that hangs up on a join is not said to be missing", () => {
+  const { session } = setUp();
+  Wire.newest.onclose?.();
+  expect(session.obstacle.message).toBe("the gateway hung up at a");
+});

@@ -76,8 +76,10 @@ export class Socket {
       return;
     }
     this.#socket.binaryType = "arraybuffer";
-    this.#socket.onclose = () => this.#lose("no gateway answers");
+    let opened = false;
+    this.#socket.onclose = () => this.#lose(opened ? "the gateway hung up" : "no gateway answers");
     this.#socket.onopen = () => {
+      opened = true;
       // A dial takes two round trips or more.
       this.#roundTrip = (performance.now() - this.#askedAt) / 2;
       this.#slow = this.#roundTrip > silenceMs;
