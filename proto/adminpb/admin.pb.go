@@ -301,7 +301,7 @@ type SavedRoom struct {
 	Metadata     string                 `protobuf:"bytes,2,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	Policy       *signalpb.Policy       `protobuf:"bytes,3,opt,name=policy,proto3" json:"policy,omitempty"`
 	ExpectedSize uint32                 `protobuf:"varint,4,opt,name=expected_size,json=expectedSize,proto3" json:"expected_size,omitempty"`
-	// When the room is deleted, unless it is used before.
+	// When the room is deleted, unless it is used before. Unset while it is in use.
 	Expires       *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=expires,proto3" json:"expires,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

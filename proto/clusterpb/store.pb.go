@@ -1992,7 +1992,7 @@ type Assign struct {
 	// For a room that is yet to be opened: when this leader last refused to make it, or 0.
 	RefusedUs int64 `protobuf:"varint,80,opt,name=refused_us,json=refusedUs,proto3" json:"refused_us,omitempty"`
 	// The room's saved settings, if it has any, for the entry that opens a new log.
-	Saved         *logpb.Saved `protobuf:"bytes,120,opt,name=saved,proto3" json:"saved,omitempty"`
+	Saving        *logpb.Saving `protobuf:"bytes,122,opt,name=saving,proto3" json:"saving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2069,9 +2069,9 @@ func (x *Assign) GetRefusedUs() int64 {
 	return 0
 }
 
-func (x *Assign) GetSaved() *logpb.Saved {
+func (x *Assign) GetSaving() *logpb.Saving {
 	if x != nil {
-		return x.Saved
+		return x.Saving
 	}
 	return nil
 }
@@ -3674,7 +3674,7 @@ type SavedRoom struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Room  string                 `protobuf:"bytes,1,opt,name=room,proto3" json:"room,omitempty"`
 	Saved *logpb.Saved           `protobuf:"bytes,2,opt,name=saved,proto3" json:"saved,omitempty"`
-	// When it is deleted unless it is used before, on the shard's clock.
+	// When it is deleted unless it is used before, on the shard's clock. 0 while it has a log.
 	ExpiresUs     int64 `protobuf:"varint,3,opt,name=expires_us,json=expiresUs,proto3" json:"expires_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4325,7 +4325,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05ended\x18\x03 \x01(\bR\x05ended\x12\x1b\n" +
 	"\bposition\x18\x8c\x01 \x01(\x04R\bposition\"\b\n" +
-	"\x06Synced\"\xe7\x01\n" +
+	"\x06Synced\"\xf0\x01\n" +
 	"\x06Assign\x12\"\n" +
 	"\x03log\x18\x01 \x01(\v2\x10.lantern.log.LogR\x03log\x12\x17\n" +
 	"\atime_us\x18\x02 \x01(\x03R\x06timeUs\x12\x18\n" +
@@ -4333,8 +4333,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\bprepared\x18\x04 \x01(\x04R\bprepared\x12!\n" +
 	"\fhistory_from\x18\x05 \x01(\x04R\vhistoryFrom\x12\x1d\n" +
 	"\n" +
-	"refused_us\x18P \x01(\x03R\trefusedUs\x12(\n" +
-	"\x05saved\x18x \x01(\v2\x12.lantern.log.SavedR\x05saved\"\x83\x01\n" +
+	"refused_us\x18P \x01(\x03R\trefusedUs\x12+\n" +
+	"\x06saving\x18z \x01(\v2\x13.lantern.log.SavingR\x06savingJ\x04\bx\x10y\"\x83\x01\n" +
 	"\aPrepare\x12\"\n" +
 	"\x03log\x18\x01 \x01(\v2\x10.lantern.log.LogR\x03log\x12\x17\n" +
 	"\atime_us\x18\x02 \x01(\x03R\x06timeUs\x12\x18\n" +
@@ -4583,10 +4583,10 @@ var file_clusterpb_store_proto_goTypes = []any{
 	(*logpb.ShardList)(nil), // 52: lantern.log.ShardList
 	(*logpb.Worker)(nil),    // 53: lantern.log.Worker
 	(*logpb.Log)(nil),       // 54: lantern.log.Log
-	(*logpb.Saved)(nil),     // 55: lantern.log.Saved
+	(*logpb.Saving)(nil),    // 55: lantern.log.Saving
 	(*logpb.Record)(nil),    // 56: lantern.log.Record
 	(*logpb.Claim)(nil),     // 57: lantern.log.Claim
-	(*logpb.Saving)(nil),    // 58: lantern.log.Saving
+	(*logpb.Saved)(nil),     // 58: lantern.log.Saved
 }
 var file_clusterpb_store_proto_depIdxs = []int32{
 	3,  // 0: lantern.cluster.ToStore.attempt:type_name -> lantern.cluster.Attempt
@@ -4636,11 +4636,11 @@ var file_clusterpb_store_proto_depIdxs = []int32{
 	14, // 44: lantern.cluster.Sync.holdings:type_name -> lantern.cluster.Holding
 	13, // 45: lantern.cluster.Sync.directory:type_name -> lantern.cluster.DirectoryCursor
 	54, // 46: lantern.cluster.Assign.log:type_name -> lantern.log.Log
-	55, // 47: lantern.cluster.Assign.saved:type_name -> lantern.log.Saved
+	55, // 47: lantern.cluster.Assign.saving:type_name -> lantern.log.Saving
 	54, // 48: lantern.cluster.Prepare.log:type_name -> lantern.log.Log
 	56, // 49: lantern.cluster.History.records:type_name -> lantern.log.Record
 	57, // 50: lantern.cluster.Revoke.claim:type_name -> lantern.log.Claim
-	58, // 51: lantern.cluster.Append.saving:type_name -> lantern.log.Saving
+	55, // 51: lantern.cluster.Append.saving:type_name -> lantern.log.Saving
 	25, // 52: lantern.cluster.Acks.acks:type_name -> lantern.cluster.Ack
 	0,  // 53: lantern.cluster.Release.reason:type_name -> lantern.cluster.Release.Reason
 	53, // 54: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
@@ -4651,7 +4651,7 @@ var file_clusterpb_store_proto_depIdxs = []int32{
 	54, // 59: lantern.cluster.Reply.log:type_name -> lantern.log.Log
 	41, // 60: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
 	39, // 61: lantern.cluster.Reply.saved:type_name -> lantern.cluster.SavedRoom
-	55, // 62: lantern.cluster.SavedRoom.saved:type_name -> lantern.log.Saved
+	58, // 62: lantern.cluster.SavedRoom.saved:type_name -> lantern.log.Saved
 	42, // 63: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
 	43, // 64: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
 	44, // 65: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus

@@ -580,8 +580,10 @@ func (x *Saved) GetExpectedSize() uint32 {
 
 // Saving replaces a room's saved settings, or deletes them if it has none.
 type Saving struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Saved         *Saved                 `protobuf:"bytes,1,opt,name=saved,proto3" json:"saved,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Saved *Saved                 `protobuf:"bytes,1,opt,name=saved,proto3" json:"saved,omitempty"`
+	// With the entry that opens a log: when the room's last log went, in microseconds since 1970. Its last meeting had ended by then.
+	IdleSinceUs   int64 `protobuf:"varint,2,opt,name=idle_since_us,json=idleSinceUs,proto3" json:"idle_since_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -621,6 +623,13 @@ func (x *Saving) GetSaved() *Saved {
 		return x.Saved
 	}
 	return nil
+}
+
+func (x *Saving) GetIdleSinceUs() int64 {
+	if x != nil {
+		return x.IdleSinceUs
+	}
+	return 0
 }
 
 // Stay is what it takes to send a participant who is out the rest of its feed. The fields are as in Member.
@@ -3148,9 +3157,10 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x05Saved\x12\x1a\n" +
 	"\bmetadata\x18\x01 \x01(\tR\bmetadata\x12.\n" +
 	"\x06policy\x18\x02 \x01(\v2\x16.lantern.signal.PolicyR\x06policy\x12#\n" +
-	"\rexpected_size\x18\x03 \x01(\rR\fexpectedSize\"2\n" +
+	"\rexpected_size\x18\x03 \x01(\rR\fexpectedSize\"V\n" +
 	"\x06Saving\x12(\n" +
-	"\x05saved\x18\x01 \x01(\v2\x12.lantern.log.SavedR\x05saved\"\xec\x01\n" +
+	"\x05saved\x18\x01 \x01(\v2\x12.lantern.log.SavedR\x05saved\x12\"\n" +
+	"\ridle_since_us\x18\x02 \x01(\x03R\vidleSinceUs\"\xec\x01\n" +
 	"\x04Stay\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12\x1f\n" +
 	"\vsecret_hash\x18\x02 \x01(\fR\n" +
