@@ -24,6 +24,9 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	workers := status.GetWorkers()
 	err := c.show(&status, func(row func(...any)) {
 		row("Gateway", status.GetGateway()+when(status.GetBuild() != "", " ("+status.GetBuild()+")"))
+		if status.GetUpgrade().GetVersion() != 0 {
+			row("Version", describeVersion(status.GetUpgrade()))
+		}
 		row("Workers", fmt.Sprintf("%d ready, %d draining, %d failed", workers[admin.Ready], workers[admin.Draining], workers[admin.Failed]))
 		row("Rooms", status.GetRooms())
 		row("Participants", status.GetParticipants())

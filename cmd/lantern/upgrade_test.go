@@ -3,8 +3,10 @@ package main
 import (
 	"fmt"
 	"net/http"
+	"os/exec"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -12,6 +14,8 @@ import (
 	"github.com/lanternwork/lantern/client"
 	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/cluster/clustertest"
+	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/signalpb"
 	"github.com/lanternwork/lantern/token"
 )
@@ -73,64 +77,128 @@ func (d *drill) install(binary string, processes ...*cluster.Process) {
 	}
 }
 
-// Upgrades under load, with the released clients too, are in internal/sim.
-func TestUpgradeFromTheLastRelease(t *testing.T) {
-	released, this := clustertest.Release(t, clustertest.LastRelease), clustertest.OwnBinary(t)
-	t.Setenv("TEST_SERVER_BINARY", released)
-	d := newDrill(t)
-	servers := slices.Concat(d.cluster.Processes(cluster.Store), d.cluster.Processes(cluster.Gateway), d.cluster.Processes(cluster.Worker))
-	rooms := []*busyRoom{d.busyRoom("before")}
-	var barred []string
-	// Each step leaves a room and a removal behind, which all later steps must keep.
-	step := func(binary string, p *cluster.Process) {
-		t.Helper()
-		t.Log("restart", p.Name, "with", binary)
-		name := fmt.Sprint("step-", len(rooms))
-		rooms = append(rooms, d.busyRoom(name))
-		pass := d.sign(token.Claims{Room: "drill", Identity: name, Grants: token.Grants{Subscribe: true}})
-		if _, code := d.enter(pass); code != 0 || d.status("DELETE", "/drill/participants/"+name, "") != http.StatusOK {
-			t.Fatal("want somebody to get in, and to be removed")
-		}
-		barred = append(barred, pass)
-		d.install(binary, p)
-		d.check(rooms...)
-		for i, pass := range barred {
-			if _, code := d.enter(pass); code != forbidden {
-				t.Fatalf("the removal of step %d no longer holds", i+1)
-			}
-		}
-	}
+// upgradeDrill is a drill on a cluster that the last release founded. Every step
+// leaves a busy room and a removal behind, which all later steps must keep.
+type upgradeDrill struct {
+	*drill
+	released, this string
+	// servers are in the order of an upgrade.
+	servers []*cluster.Process
+	rooms   []*busyRoom
+	barred  []string
+	// keys has those of each handshake that one participant has made.
+	keys sync.Map
+}
 
-	t.Log("until the upgrade is finished, a rollback is free")
-	allButOne := servers[:len(servers)-1]
-	for _, p := range allButOne {
-		step(this, p)
-	}
-	for _, p := range slices.Backward(allButOne) {
-		step(released, p)
-	}
+func newUpgradeDrill(t *testing.T) *upgradeDrill {
+	d := &upgradeDrill{released: clustertest.Release(t, clustertest.LastRelease), this: clustertest.OwnBinary(t)}
+	t.Setenv("TEST_SERVER_BINARY", d.released)
+	d.drill = newDrill(t)
+	d.servers = slices.Concat(d.cluster.Processes(cluster.Store), d.cluster.Processes(cluster.Gateway), d.cluster.Processes(cluster.Worker))
+	trace := client.Trace{Keys: func(k client.Keys) { d.keys.Store(string(k.WorkerKey), nil) }}
+	d.must(d.join("keyed", client.Config{Trace: trace}).WaitMedia(t.Context()))
+	return d
+}
 
-	t.Log("the whole upgrade, with a crash of the last old worker and one of a new")
-	var keys sync.Map
-	d.must(d.join("keyed", client.Config{Trace: client.Trace{Keys: func(k client.Keys) { keys.Store(string(k.WorkerKey), nil) }}}).WaitMedia(t.Context()))
-	crash := func() {
-		owner := d.cluster.Process(d.listener.Session().Worker)
+func (d *upgradeDrill) step(what string, act func()) {
+	d.Helper()
+	d.Log(what)
+	name := fmt.Sprint("step-", len(d.rooms))
+	d.rooms = append(d.rooms, d.busyRoom(name))
+	pass := d.sign(token.Claims{Room: "drill", Identity: name, Grants: token.Grants{Subscribe: true}})
+	if _, code := d.enter(pass); code != 0 || d.status("DELETE", "/drill/participants/"+name, "") != http.StatusOK {
+		d.Fatal("want somebody to get in, and to be removed")
+	}
+	d.barred = append(d.barred, pass)
+	act()
+	d.check(d.rooms...)
+	for i, pass := range d.barred {
+		if _, code := d.enter(pass); code != forbidden {
+			d.Fatalf("the removal of step %d no longer holds", i+1)
+		}
+	}
+}
+
+func (d *upgradeDrill) replace(p *cluster.Process, binary string) {
+	d.Helper()
+	d.step("restart "+p.Name+" with "+binary, func() { d.install(binary, p) })
+}
+
+func (d *upgradeDrill) crashOwner() {
+	d.Helper()
+	owner := d.cluster.Process(d.listener.Session().Worker)
+	d.step("kill "+owner.Name, func() {
 		d.must(owner.Kill())
 		d.restart(owner)
-		d.check(rooms...)
+	})
+}
+
+// says runs one of this build's admin commands, and checks whether it succeeds and what it prints.
+func (d *upgradeDrill) says(command string, succeeds bool, want string) {
+	d.Helper()
+	args := append(strings.Fields(command), "--gateway", d.cluster.Processes(cluster.Gateway)[0].URL(), "--credentials", d.cluster.Credentials(credentials.Admin))
+	if output, err := exec.CommandContext(d.Context(), d.this, args...).CombinedOutput(); (err == nil) != succeeds || !strings.Contains(string(output), want) {
+		d.Fatalf("lantern %s: %v, want %q in:\n%s", command, err, want, output)
 	}
-	for _, p := range allButOne {
-		step(this, p)
-	}
-	crash()
-	step(this, servers[len(servers)-1])
-	crash()
-	step(this, servers[0])
+}
+
+func (d *upgradeDrill) wantOneHandshake() {
+	d.Helper()
 	handshakes := 0
-	for range keys.Range {
+	for range d.keys.Range {
 		handshakes++
 	}
 	if handshakes != 1 {
-		t.Errorf("a participant made %d handshakes", handshakes)
+		d.Errorf("a participant made %d handshakes", handshakes)
 	}
+}
+
+// Upgrades under load, with the released clients too, are in internal/sim.
+func TestRunbookUpgradeFromTheLastRelease(t *testing.T) {
+	d := newUpgradeDrill(t)
+	d.says("upgrade finish", false, "first upgrade the gateway")
+	last := d.servers[len(d.servers)-1]
+	for _, p := range d.servers[:len(d.servers)-1] {
+		d.replace(p, d.this)
+	}
+	d.says("status", true, "is unfinished: upgrade worker "+last.Name+",")
+	d.says("upgrade finish", false, "first upgrade or stop worker "+last.Name+"\n")
+	d.crashOwner()
+	d.replace(last, d.this)
+	d.says("status", true, "is unfinished: run")
+	finished := fmt.Sprintf("  %d\n", version.Current)
+	d.step("finish, twice", func() {
+		d.says("upgrade finish", true, finished)
+		d.says("upgrade finish", true, finished)
+	})
+	d.says("status", true, finished)
+	d.crashOwner()
+	d.replace(d.servers[0], d.this)
+
+	for role, p := range map[string]*cluster.Process{"worker": last, "gateway": d.cluster.Processes(cluster.Gateway)[1]} {
+		d.step("an older "+role+" is refused", func() {
+			p.SetBinary(d.released)
+			d.must(p.Drain())
+			d.must(p.Restart(t.Context()))
+			d.eventually("its /readyz says why", func() bool {
+				return strings.Contains(get("http://"+p.Ops.String()+"/readyz"), role+" "+p.Name+" is too old for this cluster")
+			})
+			d.callGoesOn(1)
+			d.install(d.this, p)
+		})
+	}
+	d.wantOneHandshake()
+}
+
+func TestRunbookRollBackBeforeTheUpgradeIsFinished(t *testing.T) {
+	d := newUpgradeDrill(t)
+	for _, p := range d.servers {
+		d.replace(p, d.this)
+	}
+	d.crashOwner()
+	for _, p := range slices.Backward(d.servers) {
+		d.replace(p, d.released)
+	}
+	d.crashOwner()
+	d.wantOneHandshake()
 }

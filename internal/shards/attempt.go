@@ -20,9 +20,17 @@ type route struct {
 // mark returns a copy of a call to send now. TCP may deliver it long after its sender has
 // had an answer by another route, or has given up, so one that changes something says when it lapses.
 func (r *route) mark(c *call) *clusterpb.ToStore {
-	if c.request.GetDrain() == nil && !c.request.GetLocate().GetCreate() {
+	if !changesSomething(c.request) {
 		return c.request
 	}
 	attempt := &clusterpb.Attempt{Sender: r.sender, Route: r.number, Term: r.term, ExpiresUs: r.clock() + c.lifetime.Microseconds()}
 	return &clusterpb.ToStore{Call: c.request.GetCall(), Kind: c.request.GetKind(), Attempt: attempt}
+}
+
+func changesSomething(m *clusterpb.ToStore) bool {
+	switch m.GetKind().(type) {
+	case *clusterpb.ToStore_Drain, *clusterpb.ToStore_FinishUpgrade, *clusterpb.ToStore_SealShard, *clusterpb.ToStore_StartList:
+		return true
+	}
+	return m.GetLocate().GetCreate()
 }

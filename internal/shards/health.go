@@ -41,7 +41,7 @@ var ErrUnavailable = errors.New("the store has no quorum, or cannot be reached")
 var (
 	ErrUnreachable error = unavailable("the store cannot be reached")
 	ErrNoQuorum    error = unavailable("the store has no quorum")
-	ErrRefused     error = unavailable("the store refuses this process's --store flags")
+	ErrRefused     error = unavailable("the store refuses this process")
 )
 
 type unavailable string

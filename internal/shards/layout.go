@@ -54,7 +54,7 @@ func (l *layout) accept(shard int, madeRoomsUnder uint32) bool {
 	}
 	l.agreed.Store(true)
 	if l.refusal.Swap(nil) != nil {
-		slog.Info("the store now accepts this process's --store flags")
+		slog.Info("the store now accepts this process")
 	}
 	return true
 }

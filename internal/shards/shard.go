@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/link"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
@@ -70,6 +71,7 @@ func (s *shard) hello() *clusterpb.Hello {
 		Shards:       uint32(len(s.set.shards)),
 		UptimeMs:     uint64(s.set.uptime().Milliseconds()),
 		LayoutAgreed: s.set.layout.agreed.Load(),
+		Version:      version.Current,
 		TakesParts:   true,
 		Asks:         true,
 	}

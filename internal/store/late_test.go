@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/link"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
@@ -26,7 +27,7 @@ func TestALateCopyOfACallDoesNothing(t *testing.T) {
 			}
 		}
 	}
-	conn.Send(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Hello{Hello: &clusterpb.Hello{Gateway: "g", Shards: 1}}})
+	conn.Send(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Hello{Hello: &clusterpb.Hello{Version: version.Current, Gateway: "g", Shards: 1}}})
 	beat := next(func(m *clusterpb.FromStore) bool { return m.GetLeaderHeartbeat() != nil }).GetLeaderHeartbeat()
 	term, past, future := beat.GetTerm(), beat.GetTimeUs()-1, beat.GetTimeUs()+time.Hour.Microseconds()
 

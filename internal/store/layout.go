@@ -32,7 +32,7 @@ func checkRooms(rooms *layout, hello *clusterpb.Hello) error {
 	if rooms == nil || hello.GetNode() != "" || *rooms == layoutOf(hello) {
 		return nil
 	}
-	return &layoutError{"this node holds the rooms, or the logs of ended meetings, of", *rooms, layoutOf(hello)}
+	return unfitError{&layoutError{"this node holds the rooms, or the logs of ended meetings, of", *rooms, layoutOf(hello)}}
 }
 
 // eldest returns the link that decides the layout while there are no rooms, or nil.
@@ -60,5 +60,5 @@ func checkEldest(eldest, p *peer) error {
 		return nil
 	}
 	name := cmp.Or(eldest.Hello.GetGateway(), eldest.Hello.GetWorker().GetName())
-	return &layoutError{fmt.Sprintf("%s %s already has this node's store as", eldest.role, name), layoutOf(eldest.Hello), layoutOf(hello)}
+	return unfitError{&layoutError{fmt.Sprintf("%s %s already has this node's store as", eldest.role, name), layoutOf(eldest.Hello), layoutOf(hello)}}
 }

@@ -265,12 +265,17 @@ func (l *leader) finish(result batchlog.Result) error {
 		return l.apply(result.Batch)
 	}
 	l.stamp()
+	before := l.table.Header()
 	var acknowledging sync.WaitGroup
 	acknowledging.Go(l.term.Acknowledge)
 	err := l.apply(result.Batch)
 	acknowledging.Wait()
 	if err != nil {
 		return err
+	}
+	if l.table.Header().Version() != before.Version() {
+		slog.Info("the upgrade is finished", "version", l.table.Header().Version())
+		l.sendHeartbeat() // Nothing that follows may reach a server that takes the version for the old one.
 	}
 	committed := time.Now()
 	report := l.term.Conclude(l.clock.at(committed))
@@ -318,7 +323,7 @@ func (l *leader) handOver(ctx context.Context) {
 }
 
 func (l *leader) describe() *clusterpb.Shard {
-	shard := &clusterpb.Shard{Leader: l.cfg.Member.Name, Term: l.number}
+	shard := &clusterpb.Shard{Leader: l.cfg.Member.Name, Term: l.number, Older: l.olderServers()}
 	for _, node := range l.member.Nodes() {
 		shard.Nodes = append(shard.Nodes, &clusterpb.NodeStatus{Name: node.Name, Voting: node.Voting, Reachable: node.Reachable})
 	}

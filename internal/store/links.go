@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -16,7 +15,6 @@ import (
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/internal/store/lead"
-	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
@@ -66,6 +64,7 @@ func (l *links) pin(table *roomlog.Table) {
 	header := table.Header()
 	l.standing.progress.Mark()
 	l.standing.committedUs.Store(header.Time)
+	l.peers.version.Store(header.Version())
 	if table.Len() > 0 {
 		l.peers.rooms.Store(&layout{header.Shard, header.Shards})
 	} else {
@@ -109,7 +108,7 @@ func (l *links) admit(role credentials.Role, hello *clusterpb.Hello) error {
 	case worker != nil && worker.GetId() == 0:
 		return errors.New("a worker needs an id")
 	}
-	return cmp.Or(checkVersion(version.Previous, hello), checkRooms(l.peers.rooms.Load(), hello))
+	return l.peers.check(hello)
 }
 
 func (l *links) servePeer(p *peer) {
@@ -188,7 +187,7 @@ func (l *links) read(p *peer) error {
 			allowed = role == credentials.Worker
 		case *clusterpb.ToStore_ReachReport:
 			allowed = role == credentials.Gateway
-		case *clusterpb.ToStore_Drain:
+		case *clusterpb.ToStore_Drain, *clusterpb.ToStore_FinishUpgrade:
 			allowed = role != credentials.Worker
 		case *clusterpb.ToStore_Locate:
 			if kind.Locate.GetCreate() {

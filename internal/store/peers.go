@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/link"
 	"github.com/lanternwork/lantern/internal/store/lead"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
@@ -44,6 +46,8 @@ func (p *peer) serves() bool { return p.role == credentials.Worker || p.role == 
 type peers struct {
 	// rooms is the layout of the shard's rooms, or nil if it has none.
 	rooms atomic.Pointer[layout]
+	// version is the cluster version that this node has seen committed.
+	version atomic.Uint32
 
 	mu     sync.Mutex
 	all    map[*peer]struct{}
@@ -68,6 +72,20 @@ func (ps *peers) remove(p *peer) {
 	delete(ps.all, p)
 }
 
+func (ps *peers) hellos() (all []*clusterpb.Hello) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	for p := range ps.all {
+		all = append(all, p.Hello)
+	}
+	return all
+}
+
+// check returns the reason to refuse a process, or nil.
+func (ps *peers) check(hello *clusterpb.Hello) error {
+	return cmp.Or(checkVersion(max(ps.version.Load(), version.Previous), hello), checkRooms(ps.rooms.Load(), hello))
+}
+
 // keepAlive tells the links how the node stands: all of them if that has changed, and else
 // the other nodes, which do not ask. It ends those that are dead, or that the shard's first room has put in the wrong.
 func (ps *peers) keepAlive(state *clusterpb.NodeState, changed bool) {
@@ -77,12 +95,12 @@ func (ps *peers) keepAlive(state *clusterpb.NodeState, changed bool) {
 		p.conn.Close()
 	}
 	ps.refused = nil
-	m, rooms := &clusterpb.FromStore{Node: state}, ps.rooms.Load()
+	m := &clusterpb.FromStore{Node: state}
 	for p := range ps.all {
 		if p.unanswered.Add(1) > deadAfter {
 			p.conn.Close()
 		}
-		if ps.accept(p, checkRooms(rooms, p.Hello)) && (changed || p.role == credentials.Store) {
+		if ps.accept(p, ps.check(p.Hello)) && (changed || p.role == credentials.Store) {
 			p.conn.Send(m)
 		}
 	}
@@ -97,10 +115,10 @@ func (ps *peers) heartbeat(beat *clusterpb.LeaderHeartbeat) {
 		return
 	}
 	rooms := ps.rooms.Load()
-	check := func(p *peer) error { return checkRooms(rooms, p.Hello) }
+	check := func(p *peer) error { return ps.check(p.Hello) }
 	if rooms == nil {
 		first := eldest(maps.Keys(ps.all))
-		check = func(p *peer) error { return checkEldest(first, p) }
+		check = func(p *peer) error { return cmp.Or(ps.check(p.Hello), checkEldest(first, p)) }
 	}
 	for p := range ps.all {
 		if p.role != credentials.Store && ps.accept(p, check(p)) && p.due(beat) {
@@ -111,7 +129,7 @@ func (ps *peers) heartbeat(beat *clusterpb.LeaderHeartbeat) {
 }
 
 func (p *peer) due(beat *clusterpb.LeaderHeartbeat) bool {
-	return p.beat.GetTerm() != beat.GetTerm() || age(p.beat, beat.GetTimeUs()) >= sendAfter
+	return p.beat.GetTerm() != beat.GetTerm() || p.beat.GetClusterVersion() != beat.GetClusterVersion() || age(p.beat, beat.GetTimeUs()) >= sendAfter
 }
 
 // reply answers a worker's heartbeat with the leader's, if that is fresh and it is time for one.
@@ -145,8 +163,11 @@ func (ps *peers) accept(p *peer, objection error) bool {
 	return objection == nil
 }
 
+// unfitError refuses a process as a whole, which then uses no shard and says why.
+type unfitError struct{ error }
+
 func refuse(conn *link.Conn, why error) {
-	_, wrongLayout := errors.AsType[*layoutError](why)
-	conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Refusal{Refusal: why.Error()}, RefusesProcess: wrongLayout})
+	_, unfit := errors.AsType[unfitError](why)
+	conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Refusal{Refusal: why.Error()}, RefusesProcess: unfit})
 	linksRefused.Inc()
 }

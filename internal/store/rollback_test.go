@@ -11,6 +11,7 @@ import (
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/link"
 	"github.com/lanternwork/lantern/internal/shards"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -70,7 +71,7 @@ func TestAnAnswerNamesTheCommitThatItFollows(t *testing.T) {
 	s.inspect()
 	conn := must(link.Dial(t.Context(), s.addresses[0], s.config(credentials.Gateway, nil).TLS))
 	defer conn.Close()
-	conn.Send(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Hello{Hello: &clusterpb.Hello{Gateway: "g2", Shards: 1, Asks: true}}})
+	conn.Send(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Hello{Hello: &clusterpb.Hello{Version: version.Current, Gateway: "g2", Shards: 1, Asks: true}}})
 	var m clusterpb.FromStore
 	for m.GetLeaderHeartbeat() == nil {
 		check(conn.Receive(&m))
@@ -95,7 +96,7 @@ func greetAsGateway(t *testing.T, c *cluster.Cluster, heard *clusterpb.LeaderHea
 	set := must(credentials.Load(c.Credentials(credentials.Gateway)))
 	conn := must(link.Dial(t.Context(), c.Process("s1").Listen.String(), set.ClientTLS(credentials.Store)))
 	defer conn.Close()
-	conn.Send(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Hello{Hello: &clusterpb.Hello{Gateway: "g", Shards: 1}}})
+	conn.Send(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Hello{Hello: &clusterpb.Hello{Version: version.Current, Gateway: "g", Shards: 1}}})
 	for beats := 0; ; {
 		var m clusterpb.FromStore
 		check(conn.Receive(&m))

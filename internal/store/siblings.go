@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/link"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
@@ -61,7 +62,7 @@ func (s *siblings) serve(ctx context.Context, name string) {
 		return
 	}
 	defer context.AfterFunc(ctx, conn.Close)()
-	conn.Send(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Hello{Hello: &clusterpb.Hello{Node: s.tunnels.cfg.Name, Port: s.port}}})
+	conn.Send(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Hello{Hello: &clusterpb.Hello{Version: version.Current, Node: s.tunnels.cfg.Name, Port: s.port}}})
 	s.conns.Store(name, conn)
 	for {
 		conn.SetReadDeadline(time.Now().Add(siblingQuiet))

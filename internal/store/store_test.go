@@ -14,6 +14,7 @@ import (
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/link"
 	"github.com/lanternwork/lantern/internal/shards"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -219,7 +220,7 @@ func TestLinksAreHeldToTheirRolesAndShard(t *testing.T) {
 		t.Errorf("a gateway that named a worker got %q", refusal)
 	}
 	s.await("a wrong shard count to be refused", func() bool {
-		_, refusal := open(credentials.Gateway, &clusterpb.Hello{Gateway: "g2", Shards: 2})
+		_, refusal := open(credentials.Gateway, &clusterpb.Hello{Version: version.Current, Gateway: "g2", Shards: 2})
 		return strings.Contains(refusal, "shard 1 of 1, not 1 of 2")
 	})
 	for role, forbidden := range map[credentials.Role]*clusterpb.ToStore{
@@ -227,7 +228,7 @@ func TestLinksAreHeldToTheirRolesAndShard(t *testing.T) {
 		credentials.Admin:   {Kind: &clusterpb.ToStore_ReachReport{ReachReport: &clusterpb.ReachReport{}}},
 		credentials.Worker:  locate("other", true),
 	} {
-		hello := &clusterpb.Hello{Shards: 1}
+		hello := &clusterpb.Hello{Version: version.Current, Shards: 1}
 		if role == credentials.Worker {
 			hello.Worker = &logpb.Worker{Id: 1}
 		}

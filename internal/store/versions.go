@@ -3,6 +3,8 @@ package store
 import (
 	"cmp"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -26,7 +28,8 @@ func senderOf(hello *clusterpb.Hello) string {
 	case hello.GetWorker() != nil:
 		return "worker " + hello.GetWorker().GetName()
 	case hello.GetGateway() != "":
-		return "gateway " + hello.GetGateway()
+		name, _, _ := strings.Cut(hello.GetGateway(), "/") // The rest tells apart two of one name.
+		return "gateway " + name
 	case hello.GetNode() != "":
 		return "store node " + hello.GetNode()
 	}
@@ -36,8 +39,31 @@ func senderOf(hello *clusterpb.Hello) string {
 // checkVersion refuses a process that is older than the version which the shard has committed.
 func checkVersion(committed uint32, hello *clusterpb.Hello) error {
 	if own := versionOf(hello); own < committed {
-		return fmt.Errorf("%s is too old for this cluster: its build (%s) has version %d, and the cluster has version %d; replace it with a build as new as the store's",
-			senderOf(hello), cmp.Or(hello.GetBuild(), "unknown"), own, committed)
+		return unfitError{fmt.Errorf("%s is too old for this cluster: its build (%s) has version %d, and the cluster has version %d; replace it with a build as new as the store's",
+			senderOf(hello), cmp.Or(hello.GetBuild(), "unknown"), own, committed)}
 	}
 	return nil
+}
+
+// olderServers names the servers that keep the shard from committing this build's version. Every server links to every
+// node. A member that has no link counts too, since it could not read the log if it came back with the older build.
+func (l *leader) olderServers() (older []string) {
+	if l.table.Header().Upgraded() {
+		return nil
+	}
+	linked := map[string]bool{l.cfg.Member.Name: true}
+	for _, hello := range l.links.peers.hellos() {
+		linked[hello.GetNode()] = true
+		isServer := hello.GetWorker() != nil || hello.GetGateway() != "" || hello.GetNode() != ""
+		if isServer && versionOf(hello) < version.Current {
+			older = append(older, senderOf(hello))
+		}
+	}
+	for _, node := range l.member.Nodes() {
+		if !linked[node.Name] {
+			older = append(older, "store node "+node.Name+" (it does not answer)")
+		}
+	}
+	slices.Sort(older)
+	return slices.Compact(older)
 }

@@ -108,7 +108,7 @@ func Run(ctx context.Context, cfg Config) error {
 	w.mu.Lock()
 	stores = shards.Dial(life, shards.Config{
 		Shards: cfg.Shards, TLS: cfg.Credentials.ClientTLS(credentials.Store),
-		Hello:    &clusterpb.Hello{Worker: self, Version: room.Version, Build: cfg.Build, Host: cfg.Host, Zone: cfg.Zone, Prepares: true, PullsHistory: true, AnswersProbes: true},
+		Hello:    &clusterpb.Hello{Worker: self, Build: cfg.Build, Host: cfg.Host, Zone: cfg.Zone, Prepares: true, PullsHistory: true, AnswersProbes: true},
 		OnLeader: w.sync, OnMessage: heart.fromStore,
 	})
 	w.store, w.shards = stores, stores.Count()

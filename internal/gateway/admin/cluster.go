@@ -25,6 +25,7 @@ const (
 func (c *call) status() (proto.Message, error) {
 	shards, _ := c.inspect(false)
 	status := &adminpb.Status{Gateway: c.Gateway, Build: ops.Version(), Workers: map[string]uint32{Ready: 0, Draining: 0, Failed: 0}}
+	status.Upgrade = upgradeOf(shards)
 	for i, shard := range shards {
 		s := &adminpb.Shard{Available: shard != nil, Leader: shard.GetLeader(), Term: shard.GetTerm(), Era: shard.GetEra()}
 		nodes := shard.GetNodes()

@@ -81,6 +81,7 @@ type route struct {
 
 var routes = map[string]route{
 	"GET /v1/status":                    {(*call).status, ""},
+	"POST /v1/upgrade/finish":           {(*call).finishUpgrade, ""},
 	"GET /v1/workers":                   {(*call).listWorkers, ""},
 	"PUT /v1/workers/{worker}/drain":    {(*call).drain, ""},
 	"PUT /v1/workers/{worker}/cordon":   {(*call).cordon, ""},

@@ -16,6 +16,8 @@ type call struct {
 	from    *Peer
 	request *clusterpb.ToStore
 	failure clusterpb.Reply_Failure
+	// obstacle is why the shard refused an operator's call, or nil.
+	obstacle error
 	// subscribed means that a gateway's Sync has had its Directory already.
 	subscribed bool
 }
@@ -44,6 +46,8 @@ func (t *Term) decide(c *call) {
 		if c.from.Hello.GetWorker() != nil && t.pendingBatch.Header.Shards != 0 && t.empty() {
 			t.adoptLayout(c.from.Hello)
 		}
+	case *clusterpb.ToStore_FinishUpgrade:
+		c.obstacle = t.finishUpgrade()
 	case *clusterpb.ToStore_Drain:
 		if !t.drain(kind.Drain) {
 			c.failure = clusterpb.Reply_FAILURE_NOT_FOUND
@@ -144,6 +148,11 @@ func (t *Term) answer(r *round) {
 			t.inspect(r, c, reply, rooms)
 		case *clusterpb.ToStore_Locate:
 			t.locate(kind.Locate.GetRoom(), reply)
+			c.from.reply(reply)
+		case *clusterpb.ToStore_FinishUpgrade:
+			if reply.Shard = t.describe(); c.obstacle != nil {
+				reply.Failure, reply.Obstacle = clusterpb.Reply_FAILURE_REFUSED, c.obstacle.Error()
+			}
 			c.from.reply(reply)
 		default:
 			c.from.reply(reply)

@@ -42,10 +42,17 @@ func (t *Term) read(r *round, c call, reply *clusterpb.Reply) {
 	t.replyInBulk(c, reply, roomTopic+room.Name, excerpt.Size(), func() { reply.Log = excerpt.Log() })
 }
 
+// describe returns what is known of the shard as a whole.
+func (t *Term) describe() *clusterpb.Shard {
+	shard, header := t.cfg.Describe(), t.table.Header()
+	shard.Era, shard.Version = header.Era, header.Version()
+	return shard
+}
+
 // inspect answers an Inspect.
 func (t *Term) inspect(r *round, c call, reply *clusterpb.Reply, rooms func() []*clusterpb.RoomStatus) {
-	shard := t.cfg.Describe()
-	shard.Era, shard.Workers = t.table.Header().Era, t.workerStatus()
+	shard := t.describe()
+	shard.Workers = t.workerStatus()
 	if !c.request.GetInspect().GetWithRooms() {
 		reply.Shard = shard
 		c.from.reply(reply)

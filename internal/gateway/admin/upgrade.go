@@ -1,0 +1,58 @@
+package admin
+
+import (
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/internal/version"
+	"github.com/lanternwork/lantern/proto/adminpb"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+)
+
+// upgradeOf adds up what the shards that have answered say of versions.
+func upgradeOf(shards []*clusterpb.Shard) *adminpb.Upgrade {
+	upgrade := &adminpb.Upgrade{Target: version.Current}
+	for _, shard := range shards {
+		if shard == nil {
+			continue
+		}
+		if committed := max(shard.GetVersion(), version.Previous); upgrade.Version == 0 || committed < upgrade.Version {
+			upgrade.Version = committed
+		}
+		if shard.GetVersion() == 0 { // Its leader is too old to say, or to name the others.
+			upgrade.Older = append(upgrade.Older, "store node "+shard.GetLeader())
+		}
+		upgrade.Older = append(upgrade.Older, shard.GetOlder()...)
+	}
+	slices.Sort(upgrade.Older)
+	upgrade.Older = slices.Compact(upgrade.Older)
+	return upgrade
+}
+
+// finishUpgrade commits this build's version in every shard. It first asks them all, so that an older
+// server which only one of them knows of leaves every shard as it was, and a rollback stays possible.
+func (c *call) finishUpgrade() (proto.Message, error) {
+	shards, err := c.inspect(false)
+	if err != nil {
+		return nil, err
+	}
+	if older := upgradeOf(shards).GetOlder(); len(older) > 0 {
+		return nil, &Error{Status: http.StatusConflict, Code: "conflict", Message: "nothing was changed: first upgrade or stop " + strings.Join(older, ", ")}
+	}
+	replies, err := c.askAll(&clusterpb.ToStore{Kind: &clusterpb.ToStore_FinishUpgrade{FinishUpgrade: &clusterpb.FinishUpgrade{}}})
+	for i, reply := range replies {
+		if shards[i] = reply.GetShard(); reply.GetObstacle() != "" {
+			err = errors.Join(err, errors.New(reply.GetObstacle()))
+		} else if reply != nil && reply.GetShard() == nil {
+			err = errors.Join(err, errors.New("a store node of the older build has taken the lead"))
+		}
+	}
+	if err != nil {
+		return nil, pending("some shards may have finished the upgrade, so do not roll back, and repeat this call", err)
+	}
+	return upgradeOf(shards), nil
+}
