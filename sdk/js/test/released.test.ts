@@ -1,4 +1,4 @@
-// The first version's SDK, from this repository's history, on today's servers.
+// The last release's SDK, from this repository's history, on today's servers.
 import { execSync, spawnSync } from "node:child_process";
 import { mkdtempSync, rmSync } from "node:fs";
 import { join } from "node:path";
@@ -8,11 +8,11 @@ import { Link } from "./link.js";
 import { Participant, sleep, smallCamera } from "./participant.js";
 import { useRig } from "./rig.js";
 
-const release = "9036f28";
+const release = "c2244db";
 const sdk = join(import.meta.dirname, "..");
 const shallow = spawnSync("git", ["cat-file", "-e", `${release}^{commit}`]).status !== 0;
 
-describe.skipIf(shallow)("the first version's SDK", () => {
+describe.skipIf(shallow)("the last release's SDK", () => {
   const rig = useRig();
   let old: typeof rig;
   beforeAll(() => {
@@ -63,7 +63,6 @@ describe.skipIf(shallow)("the first version's SDK", () => {
       await Promise.all([host.leave(), ada.leave()]);
     });
 
-    // Bug 246: see "Known issues" in README.md.
-    test.fails("shows its tiles again", () => expect(shown).toBeGreaterThan(0));
+    test("shows its tiles again", () => expect(shown).toBeGreaterThan(0));
   });
 });
