@@ -119,6 +119,7 @@ func (r *Report) writeFigures(w io.Writer) {
 	say(w, "  changes\t%.0f/s of %.0f/s offered; %d changes and %d joins refused",
 		r.ChangesPerS, r.ChangesOfferedPerS, r.ChangesRefused, r.JoinsRefused)
 	say(w, "  frozen\t%.1f person-seconds in gaps of over 100 ms", r.FrozenS)
+	say(w, "  freezes\t%d, which %d people saw", r.Freezes, r.FrozenPeople)
 	if r.PausedTileS > 0 {
 		say(w, "  paused\t%.1f tile-seconds, which count as gaps except behind a downlink", r.PausedTileS)
 	}
@@ -138,6 +139,8 @@ func (r *Report) writeFigures(w io.Writer) {
 	}
 	writeDistribution(w, "forwarding", r.Forward)
 	writeDistribution(w, "longest gap", r.Gap)
+	writeDistribution(w, "first picture", r.FirstPicture)
+	writeExperience(w, r.Experience)
 	writeDistribution(w, "generator's lag", r.GeneratorLag)
 }
 
@@ -163,11 +166,20 @@ func writeFault(w io.Writer, f check.FaultReport, when string) {
 		f.Do, f.Target, when, f.Affected, f.LostPackets, f.Keyframes)
 	writeDistribution(w, "gap", f.Gap)
 	writeDistribution(w, "audio gap", f.AudioGap)
+	writeDistribution(w, "their gap with no fault", f.ControlGap)
+	writeExperience(w, f.Experience)
+	writeDistribution(w, "until 90% of the bitrate", f.BitrateBack)
 	writeDistribution(w, "bystanders' gap", f.BystanderGap)
+	writeDistribution(w, "the same, with no fault", f.BystanderControlGap)
 	writeDistribution(w, "until the claim", f.Phases.Claim)
 	writeDistribution(w, "until told", f.Phases.Notice)
 	writeDistribution(w, "until ICE is done", f.Phases.Answer)
 	writeDistribution(w, "until a frame", f.Phases.Frame)
+}
+
+func writeExperience(w io.Writer, e check.Experience) {
+	writeDistribution(w, "freeze", e.Freeze)
+	writeDistribution(w, "speech lost", e.SpeechLost)
 }
 
 func writeDistribution(w io.Writer, name string, d check.Distribution) {

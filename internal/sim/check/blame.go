@@ -8,15 +8,16 @@ import (
 	"github.com/lanternwork/lantern/internal/sim/scenario"
 )
 
-// noFault stands for a fault's index where no window holds a gap.
-const noFault = -1
+// These stand for a fault's index: where no window holds a gap, and where the gap is the wait for a first picture.
+const noFault, firstPicture = -1, -2
 
 // judgeGaps finds the gaps that are too long, and that no failure of the room's owner
-// explains. A participant counts once for each fault, with its longest, and once for all the rest.
+// explains. A participant counts once for each fault, with its longest, once for all
+// first pictures, and once for all the rest.
 func (t *trial) judgeGaps(p *Participant, gaps []gap) {
 	worst := map[int]gap{}
 	for _, g := range gaps {
-		if g.length < noticeableGap || touches(g.Span, t.failed) {
+		if g.lead+g.length < noticeableGap || touches(g.Span, t.failed) {
 			continue
 		}
 		fault, limit := t.blame(g)
@@ -26,7 +27,9 @@ func (t *trial) judgeGaps(p *Participant, gaps []gap) {
 	}
 	for i, g := range worst {
 		kind, when := UnexplainedGap, "near no fault"
-		if i != noFault {
+		if i == firstPicture {
+			kind, when = SlowFirstPicture, fmt.Sprintf("%.0f ms after it became due", millis(g.lead+g.length))
+		} else if i != noFault {
 			f := t.timeline.Faults[i]
 			kind, when = BystanderHit, fmt.Sprintf("%.0f ms after %s %v", millis(g.From-f.At), f.Do, f.Hit)
 			if f.Do.Planned() && (len(t.injections[i]) > 0 || f.hits(scenario.Gateway) && t.affects(i, p)) {
@@ -58,13 +61,20 @@ func (t *trial) blame(g gap) (fault int, limit time.Duration) {
 			fault = i
 		}
 	}
-	switch network := t.room.group().Network; {
-	case fault == noFault && g.To < t.measured.From:
+	if fault == noFault && g.To < t.measured.From {
 		return fault, Never // The warm-up has its own patience.
+	}
+	if g.firstPicture {
+		fault = firstPicture
+	}
+	switch network := t.room.group().Network; {
 	case network.Narrow() && (!g.audio() || fault == noFault), network.Loss > heavyLoss:
 		return fault, Never
 	case network.Lossy() && !g.audio() && !slices.ContainsFunc(t.frozen, g.holdsUp):
 		return fault, recoveryLimit // A frame that is lost for good costs a keyframe, and that may be lost too.
+	case g.firstPicture:
+		// The request for a keyframe and that keyframe cross both the viewer's path and the publisher's.
+		return fault, noticeableGap + 2*network.RoundTrip() - g.lead
 	case fault != noFault:
 		return fault, noticeableGap
 	}

@@ -245,7 +245,7 @@ func TestGapWithoutMedia(t *testing.T) {
 	}
 }
 
-func TestLossyGroupsAreReportedButNotJudged(t *testing.T) {
+func TestOneLossyViewersGapIsReportedButNotJudged(t *testing.T) {
 	s := newStage(t, func(g *scenario.Group) { g.Network.Loss = 0.01 })
 	drain(s, 500*ms)
 	if r := s.report(); !r.OK || r.Faults[0].Gap.Max < 500 {

@@ -25,6 +25,10 @@ type gap struct {
 	track  uint32
 	// These are clues to its cause.
 	first, swapped, paused, byKeyframe bool
+	// firstPicture marks the wait of a tile that has shown nothing yet. It began a lead before its span,
+	// in which the first frame of a sender that had just started could not have crossed the network.
+	firstPicture bool
+	lead         time.Duration
 }
 
 func (g gap) String() string {
@@ -53,7 +57,7 @@ type gaps struct {
 }
 
 func (gs *gaps) add(g gap) {
-	if g.length >= exactGap {
+	if g.length >= exactGap || g.firstPicture {
 		gs.all = append(gs.all, g)
 		return
 	}

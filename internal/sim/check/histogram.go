@@ -56,6 +56,16 @@ func (h Histogram) count() (n uint64) {
 	return n
 }
 
+// atLeast counts the samples of a length or more.
+func (h Histogram) atLeast(d time.Duration) (n uint64) {
+	for bucket, c := range h.Counts {
+		if time.Duration(bucket)*time.Microsecond >= d {
+			n += c
+		}
+	}
+	return n
+}
+
 // quantile is the least value that the share q of the samples do not exceed.
 func (h Histogram) quantile(q float64) time.Duration {
 	rank := uint64(math.Ceil(q * float64(h.count())))

@@ -19,8 +19,10 @@ type inflow struct {
 	slot    int
 	track   uint32
 	newest  uint32 // The newest usable frame.
+	decoded uint32 // The newest frame that could be decoded, however old it was.
 	settled uint32 // Frames up to here are counted and forgotten.
 	cadence Cadence
+	rates   []int // Of the source's layers.
 	// allowed is when the track last had a reason to come: Never while it has one.
 	allowed time.Duration
 	due     []Span
@@ -49,6 +51,8 @@ const (
 	// decodable frames are complete, and so is every frame that they depend on.
 	decodable
 	usable
+	// audible frames of audio came before the jitter buffer wanted them.
+	audible
 )
 
 type farPacket struct {
@@ -58,8 +62,11 @@ type farPacket struct {
 
 func newInflow(slot int, s *Source, now time.Duration) *inflow {
 	next := s.cadence.Next(now)
-	return &inflow{slot: slot, track: s.track, cadence: s.cadence, settled: next - min(next, window), usual: 1}
+	return &inflow{slot: slot, track: s.track, cadence: s.cadence, rates: s.rates, settled: next - min(next, window), usual: 1}
 }
+
+// rate is a layer's nominal bitrate.
+func (in *inflow) rate(layer int) int { return in.rates[min(layer, len(in.rates)-1)] }
 
 func (in *inflow) setDue(due bool, now time.Duration) {
 	last := len(in.due) - 1
@@ -77,7 +84,7 @@ func (in *inflow) dueAt(t time.Duration) bool {
 
 // add takes a packet. It reports whether the packet is new and counts, and whether it
 // made a frame usable that is newer than any before.
-func (in *inflow) add(f *Frame, offset, size int, now time.Duration) (distinct, progress bool) {
+func (in *inflow) add(v *viewer, f *Frame, offset, size int, now time.Duration) (distinct, progress bool) {
 	if in.layers[f.Layer] == nil {
 		in.layers[f.Layer] = new([memory]assembly)
 	}
@@ -104,7 +111,9 @@ func (in *inflow) add(f *Frame, offset, size int, now time.Duration) (distinct, 
 		if a.number != number || a.missing > 0 || a.state&decodable != 0 || !supported {
 			return f.Number > in.settled, progress
 		}
-		a.state |= decodable
+		if a.state |= decodable; v.play(in, number, now) {
+			a.state |= audible
+		}
 		if now-in.cadence.At(number) <= usableAge {
 			a.state |= usable
 			if number > in.newest {
@@ -183,6 +192,9 @@ func (in *inflow) count(p *Participant, a assembly, captured time.Duration) {
 	in.started = in.started || got > 0
 	if got < total && in.started {
 		p.losses = append(p.losses, loss{captured, total - got})
+	}
+	if in.slot == audioSlot && a.state&audible == 0 {
+		p.loseSpeech(captured, in.cadence.Period)
 	}
 	if p.room.run.Measured().Contains(captured) {
 		p.counts[packetsDue] += uint64(total)

@@ -40,6 +40,9 @@ type Figures struct {
 	Forward Distribution `json:"forward_ms"`
 	// Gap is each participant's longest in the whole run, near a fault or not.
 	Gap Distribution `json:"gap_ms"`
+	// FirstPicture is each empty tile's wait for a track.
+	FirstPicture Distribution `json:"first_picture_ms"`
+	Experience
 
 	ChangesPerS        float64 `json:"changes_per_s"`
 	ChangesOfferedPerS float64 `json:"changes_offered_per_s"`
@@ -82,6 +85,15 @@ type FaultReport struct {
 	AudioGap Distribution `json:"audio_gap_ms"`
 	VideoGap Distribution `json:"video_gap_ms"`
 	Frozen   Distribution `json:"frozen_ms"`
+	Experience
+	// BitrateBack is the time until each one's video has 90% of its earlier bitrate, and keeps it.
+	BitrateBack Distribution `json:"bitrate_back_ms"`
+
+	// ControlGap is what the drained, and BystanderControlGap what the bystanders, had with no fault.
+	// They have only those whose path causes gaps by itself.
+	ControlGap          Distribution `json:"control_gap_ms"`
+	BystanderControlGap Distribution `json:"bystander_control_gap_ms"`
+	Bystanders          Experience   `json:"bystanders"`
 
 	BystanderGap  Distribution `json:"bystander_gap_ms"`
 	BystanderAck  Distribution `json:"bystander_ack_ms"`
@@ -142,7 +154,7 @@ func (s *Summary) Report(played *scenario.Scenario, timeline Timeline) *Report {
 	}
 	r.Figures = all.figures(played.Duration, timeline)
 
-	findings := s.conclude(&all, timeline)
+	findings := s.conclude(played, &all, timeline)
 	broken := 0
 	for _, kind := range Kinds {
 		r.Violations[kind] = findings.Counts[kind]
@@ -155,12 +167,16 @@ func (s *Summary) Report(played *scenario.Scenario, timeline Timeline) *Report {
 }
 
 // conclude adds the findings that need all rooms.
-func (s *Summary) conclude(all *GroupSummary, timeline Timeline) Findings {
+func (s *Summary) conclude(played *scenario.Scenario, all *GroupSummary, timeline Timeline) Findings {
 	var findings Findings
 	findings.merge(s.Findings, 0)
 	for i, f := range timeline.Faults {
 		if p99 := all.fault(i).Histograms[owedGap].quantile(0.99); f.failure() && p99 > recoveryLimit {
 			findings.add(SlowRecovery, f.At, fmt.Sprint(f.Hit), "the p99 gap of %s %s is %.0f ms", f.Do, f.Target, millis(p99))
+		}
+		for g, group := range played.Groups {
+			s.Group(g).fault(i).Drained.judge(SlowDrain, f, group.Name, &findings)
+			s.Group(g).fault(i).Bystanders.judge(BystanderHit, f, group.Name, &findings)
 		}
 	}
 	for _, worker := range slices.Sorted(maps.Keys(s.Misjudged)) {
@@ -212,6 +228,8 @@ func (g *GroupSummary) figures(duration time.Duration, timeline Timeline) Figure
 		CalmAck:               g.CalmAck.Distribution(),
 		Forward:               g.Forward.Distribution(),
 		Gap:                   g.Gap.Distribution(),
+		FirstPicture:          g.FirstPicture.Distribution(),
+		Experience:            g.Experience.report(),
 		LogsAudited:           n[logsAudited],
 		ChangesPerS:           perSecond(n[changesAcked], duration),
 		ChangesOfferedPerS:    perSecond(n[changesOffered], duration),
@@ -274,6 +292,8 @@ func (s *FaultSummary) report(f Fault) FaultReport {
 		Do: f.Do, Target: f.Target.String(), Hit: append([]string{}, f.Hit...), AtMs: millis(f.At),
 		Affected: s.Affected, BystanderMoves: s.BystanderMoves,
 		Gap: of(anyGap), AudioGap: of(audioGap), VideoGap: of(videoGap), Frozen: of(frozen),
+		Experience: s.Experience.report(), BitrateBack: of(bitrateBack), Bystanders: s.BystanderExperience.report(),
+		ControlGap: s.Drained.Control.Distribution(), BystanderControlGap: s.Bystanders.Control.Distribution(),
 		BystanderGap: of(bystanderGap), BystanderAck: of(bystanderAck), BystanderJoin: of(bystanderJoin),
 		Phases:      Phases{Claim: of(toClaim), Notice: of(toNotice), Answer: of(toAnswer), Frame: of(toFrame)},
 		LostPackets: s.LostPackets, Keyframes: s.Keyframes,

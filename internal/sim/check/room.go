@@ -44,6 +44,7 @@ type Source struct {
 	track   uint32
 	video   bool
 	cadence Cadence
+	rates   []int // Of its layers, in bits a second.
 
 	// Under the room's lock: when it last captured, which is Never while it does,
 	// and when the first of those frames could cross the emulated network.
@@ -55,7 +56,7 @@ func (p *Participant) Captures(track uint32, video bool, cadence Cadence) *Sourc
 	r := p.room
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	s := &Source{room: r, owner: p, track: track, video: video, cadence: cadence, until: -Never}
+	s := &Source{room: r, owner: p, track: track, video: video, cadence: cadence, rates: r.group().Media.Bitrates(), until: -Never}
 	p.meeting.sources[track] = s
 	return s
 }

@@ -58,6 +58,7 @@ type stage struct {
 	index    uint64
 	srtp     *srtp.Context
 	key      bool // The next frame is a keyframe.
+	layer    int
 }
 
 func newStage(t *testing.T, options ...func(*scenario.Group)) *stage {
@@ -239,7 +240,7 @@ func (s *stage) crash(successor string, after time.Duration) {
 
 func (s *stage) frame(number uint32, key bool) *check.Frame {
 	at := cadence.At(number)
-	return &check.Frame{Room: s.room.Tag, Track: camera, Number: number, Size: 1500, Video: true, Key: key, Captured: at, Sent: at}
+	return &check.Frame{Room: s.room.Tag, Track: camera, Number: number, Layer: s.layer, Size: 1500, Video: true, Key: key, Captured: at, Sent: at}
 }
 
 // packets cuts a frame in two.

@@ -29,6 +29,8 @@ type Presence struct {
 // GroupSummary is a group's part of a Summary.
 type GroupSummary struct {
 	Join, ChangeAck, CalmAck, Forward, Gap Histogram
+	FirstPicture                           Histogram
+	Experience                             ExperienceSummary
 	Counts                                 [counters]uint64
 	// Ticks follow the measured time.
 	Ticks []Tick
@@ -72,6 +74,10 @@ const (
 type FaultSummary struct {
 	Affected, BystanderMoves, LostPackets, Keyframes int
 	Histograms                                       [measures]Histogram
+	// These are of the affected, and of everybody on a healthy worker.
+	Experience, BystanderExperience ExperienceSummary
+	// These are kept only for a group whose path causes gaps by itself.
+	Drained, Bystanders Comparison
 }
 
 // A measure indexes FaultSummary.Histograms.
@@ -84,6 +90,7 @@ const (
 	// owedGap is anyGap less the time in which no server could have done better.
 	owedGap
 	frozen
+	bitrateBack
 	bystanderGap
 	bystanderAck
 	bystanderJoin
@@ -139,6 +146,8 @@ func (g *GroupSummary) merge(other *GroupSummary) {
 	g.CalmAck.Merge(other.CalmAck)
 	g.Forward.Merge(other.Forward)
 	g.Gap.Merge(other.Gap)
+	g.FirstPicture.Merge(other.FirstPicture)
+	g.Experience.merge(other.Experience)
 	for i, n := range other.Counts {
 		g.Counts[i] += n
 	}
@@ -155,6 +164,10 @@ func (s *FaultSummary) merge(other *FaultSummary) {
 	s.BystanderMoves += other.BystanderMoves
 	s.LostPackets += other.LostPackets
 	s.Keyframes += other.Keyframes
+	s.Experience.merge(other.Experience)
+	s.BystanderExperience.merge(other.BystanderExperience)
+	s.Drained.merge(other.Drained)
+	s.Bystanders.merge(other.Bystanders)
 	for m := range other.Histograms {
 		s.Histograms[m].Merge(other.Histograms[m])
 	}

@@ -29,6 +29,11 @@ type Span struct {
 // Contains includes both ends.
 func (s Span) Contains(t time.Duration) bool { return s.From <= t && t <= s.To }
 
+func (s Span) length() time.Duration { return s.To - s.From }
+
+// within is the part of the span that lies in another. Its length is negative if there is none.
+func (s Span) within(other Span) Span { return Span{max(s.From, other.From), min(s.To, other.To)} }
+
 func (s Span) touches(other Span) bool { return s.From <= other.To && other.From <= s.To }
 
 func touches(s Span, others []Span) bool { return slices.ContainsFunc(others, s.touches) }
@@ -37,7 +42,7 @@ func touches(s Span, others []Span) bool { return slices.ContainsFunc(others, s.
 func (s Span) overlap(others ...Span) time.Duration {
 	var total time.Duration
 	for _, other := range others {
-		total += max(0, min(s.To, other.To)-max(s.From, other.From))
+		total += max(0, s.within(other).length())
 	}
 	return total
 }

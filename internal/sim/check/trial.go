@@ -29,6 +29,8 @@ type trial struct {
 	// struck has the windows of the faults that hit the room's owner or its people, and
 	// failed those of them that were not planned.
 	struck, failed []Span
+	// watched covers the windows of all faults, in order.
+	watched []Span
 	// frozen has the moves at which most of the room's tiles stood still.
 	frozen []time.Duration
 }
@@ -53,7 +55,7 @@ func (r *Room) judge(timeline Timeline, stalls []Span, summary *Summary) {
 	var away []Span
 	for _, f := range timeline.Faults {
 		injections, window := r.epochSpans.injections(f, r.plan.Name), f.handoffWindow()
-		t.injections = append(t.injections, injections)
+		t.injections, t.watched = append(t.injections, injections), append(t.watched, f.window())
 		if t.isAway(f) {
 			away, window = append(away, Span{f.At, f.Until}), f.window()
 		} else if len(injections) == 0 {
@@ -63,6 +65,7 @@ func (r *Room) judge(timeline Timeline, stalls []Span, summary *Summary) {
 			t.failed = append(t.failed, window)
 		}
 	}
+	t.watched = union(t.watched)
 	t.unheard = union(slices.Concat(away, timeline.Standstill))
 	t.helpless = union(slices.Concat(t.noQuorum, timeline.NoWorker, t.unheard))
 	r.judgeMeetings()
@@ -74,6 +77,11 @@ func (r *Room) judge(timeline Timeline, stalls []Span, summary *Summary) {
 		t.judgeRequests(p)
 		t.judgeMedia(p)
 		p.mu.Unlock()
+	}
+	if r.group().Network.Lossy() {
+		for i := range timeline.Faults {
+			t.compare(i)
+		}
 	}
 }
 
@@ -162,6 +170,10 @@ func (t *trial) judgeMedia(p *Participant) {
 	gaps := append(t.silentGaps(p), p.gaps.all...)
 	longest(&t.group.Gap, within(gaps, Span{t.measured.From, t.stop}), gapLength)
 	t.group.Counts[frozenMicros] += uint64(frozenTime(gaps, Span{t.measured.From, t.stop}).Microseconds())
+	t.group.Experience.add(p, Span{t.measured.From, t.stop})
+	for _, g := range within(p.firstPictures, Span{t.measured.From, t.stop}) {
+		t.group.FirstPicture.Add(g.lead + g.length)
+	}
 	for i, f := range t.timeline.Faults {
 		if t.affects(i, p) {
 			t.measureAffected(i, p, gaps)
@@ -233,14 +245,19 @@ func (t *trial) measureAffected(fault int, p *Participant, all []gap) {
 	longest(&h[videoGap], only(gaps, func(g gap) bool { return g.slot >= 0 }), gapLength)
 	longest(&h[owedGap], gaps, func(g gap) time.Duration { return g.length - g.overlap(t.helpless...) })
 	h[frozen].Add(frozenTime(all, f.soon()))
+	s.Experience.add(p, t.window(f))
 
 	for _, l := range p.losses {
 		if t.nearMove(fault, l.captured) {
 			s.LostPackets += l.packets
 		}
 	}
+	window, epoch := t.window(f).within(Span{f.At, t.stop}), uint64(0)
 	if i := slices.IndexFunc(t.injections[fault], p.during); i >= 0 && t.injections[fault][i].next != nil {
 		next := t.injections[fault][i].next
+		if epoch = next.epoch; f.Do.Planned() {
+			window.From = next.since() // The old owner serves the room until it moves.
+		}
 		steps := p.since(next.epoch)
 		for m, at := range map[measure]time.Duration{toClaim: next.claimed, toNotice: steps.noticed, toAnswer: steps.answered, toFrame: steps.shown} {
 			if at != Never {
@@ -248,12 +265,18 @@ func (t *trial) measureAffected(fault int, p *Participant, all []gap) {
 			}
 		}
 	}
+	if back, watched := p.bitrateBack(window, epoch); watched {
+		h[bitrateBack].Add(back - window.From)
+	}
 }
 
 // measureBystander leaves out what falls into another fault's hit on the room.
 func (t *trial) measureBystander(f Fault, s *FaultSummary, p *Participant, gaps []gap) {
 	spared := func(span Span) bool { return span.touches(f.soon()) && !touches(span, t.struck) }
-	longest(&s.Histograms[bystanderGap], only(gaps, func(g gap) bool { return spared(g.Span) }), gapLength)
+	longest(&s.Histograms[bystanderGap], only(gaps, func(g gap) bool { return spared(g.Span) && !g.firstPicture }), gapLength)
+	if !touches(f.soon(), t.struck) {
+		s.BystanderExperience.add(p, f.soon())
+	}
 	for _, r := range p.requests {
 		if !r.join && r.outcome == acknowledged && f.soon().Contains(r.due) && spared(Span{r.due, r.decided}) {
 			s.Histograms[bystanderAck].Add(r.decided - r.due)

@@ -17,6 +17,14 @@ type viewer struct {
 	losses   []loss
 	shown    uint64 // The epoch of the last usable frame.
 	delays   []time.Duration
+
+	firstPictures []gap
+	// withheld are the times in which the worker declared a tile paused behind a downlink, which are in no gap.
+	withheld []gap
+	freezes  []Span
+	// speech is the jitter buffer of all talkers, and speechLost is by the time of capture.
+	speech     jitterBuffer
+	speechLost []Span
 }
 
 // tile is a video slot. It has one watch whichever track it shows, so that a
@@ -26,15 +34,21 @@ type tile struct {
 	// track and layer are acknowledged; asked are the tracks of undecided requests.
 	track, layer uint32
 	asked        []uint32
+	player       Player
+	qualities    qualities
+	// withheld is the pause that it is in, if that has a track.
+	withheld gap
 }
 
 // watch times the gaps of one stream.
 type watch struct {
 	due     *inflow // Nil while nothing is.
 	since   time.Duration
-	fed     bool // It has had a usable frame since it became due.
-	swapped bool // Its track has changed since the last one.
-	paused  bool // The worker has declared it paused since then.
+	lead    time.Duration // How long before that it became due.
+	fed     bool          // It has had a usable frame since it became due.
+	resumed bool          // It became due at the end of a pause.
+	swapped bool          // Its track has changed since the last one.
+	paused  bool          // The worker has declared it paused since then.
 }
 
 // loss is packets of one frame that never came.
@@ -106,7 +120,7 @@ func streamName(slot int, track uint32) string {
 func (p *Participant) accept(in *inflow, frame *Frame, offset int, packet Packet, now time.Duration) {
 	in.settle(p, frame.Number-min(frame.Number, window))
 	news := frame.Number > in.newest && in.dueAt(frame.Captured)
-	distinct, progress := in.add(frame, offset, len(packet.Payload), now)
+	distinct, progress := in.add(&p.viewer, frame, offset, len(packet.Payload), now)
 	if !distinct {
 		return
 	}
@@ -134,6 +148,26 @@ func (p *Participant) accept(in *inflow, frame *Frame, offset int, packet Packet
 		p.lap(w, now, frame.Key)
 		w.fed, w.swapped, w.paused = true, false, false
 	}
+	if in.slot != audioSlot {
+		qualities := &p.tiles[in.slot].qualities
+		qualities.note(quality{epoch: packet.Epoch, shown: in.rate(frame.Layer), asked: qualities.latest().asked}, now)
+	}
+}
+
+// play takes a frame at the moment that it can be decoded, and reports whether it is audio that came in time.
+func (v *viewer) play(in *inflow, number uint32, now time.Duration) (audible bool) {
+	captured := in.cadence.At(number)
+	if in.slot == audioSlot {
+		return now <= v.speech.playAt(captured, now)
+	}
+	// What a slot replays to start on a keyframe is decoded at once, and says nothing about the path.
+	if t := &v.tiles[in.slot]; number > in.decoded && t.watch.due == in && in.dueAt(captured) {
+		in.decoded = number
+		if freeze, frozen := t.player.Render(captured, now); frozen {
+			v.freezes = append(v.freezes, freeze)
+		}
+	}
+	return false
 }
 
 func (p *Participant) flushDelays() {
@@ -143,13 +177,43 @@ func (p *Participant) flushDelays() {
 
 // lap ends a stream's current interval without a usable frame.
 func (v *viewer) lap(w *watch, now time.Duration, byKeyframe bool) {
+	g := gap{
+		Span: Span{w.since, now}, length: now - w.since, slot: w.due.slot, track: w.due.track,
+		first: !w.fed, swapped: w.swapped, paused: w.paused, byKeyframe: byKeyframe,
+	}
+	if g.firstPicture = g.first && !g.audio() && !w.resumed; g.firstPicture {
+		g.lead = w.lead
+		v.firstPictures = append(v.firstPictures, g)
+	}
 	if now > w.since {
-		v.gaps.add(gap{
-			Span: Span{w.since, now}, length: now - w.since, slot: w.due.slot, track: w.due.track,
-			first: !w.fed, swapped: w.swapped, paused: w.paused, byKeyframe: byKeyframe,
-		})
+		v.gaps.add(g)
 		w.since = now
 	}
+}
+
+// unwatch ends a watch, and with it any gap or freeze that is open.
+func (v *viewer) unwatch(w *watch, now time.Duration) {
+	v.lap(w, now, false)
+	if slot := w.due.slot; slot != audioSlot {
+		if freeze, frozen := v.tiles[slot].player.frozenUntil(now); frozen {
+			v.freezes = append(v.freezes, freeze)
+		}
+		v.tiles[slot].player = Player{}
+	}
+	w.due = nil
+}
+
+// withhold begins a tile's pause behind a downlink, or with no track ends it.
+func (v *viewer) withhold(slot int, track uint32, now time.Duration) {
+	g := &v.tiles[slot].withheld
+	if g.track == track {
+		return
+	}
+	if g.track != 0 {
+		g.To, g.length = now, now-g.From
+		v.withheld = append(v.withheld, *g)
+	}
+	*g = gap{Span: Span{From: now}, slot: slot, track: track, paused: true}
 }
 
 func (v *viewer) inflow(slot int, track uint32) *inflow {
@@ -205,18 +269,38 @@ func (p *Participant) expect(slot int, s *Source, wanted, due bool, now time.Dur
 	in.setDue(due, now)
 	// A tile that does not fit a downlink has unusable frames, but nobody waits for them. Any other pause is a gap.
 	paused := slices.Contains(p.paused, s.track)
-	due = due && (!paused || !p.room.group().Network.Narrow())
-	w := p.watchOf(in)
+	withheld := due && paused && p.room.group().Network.Narrow()
+	w, resumed := p.watchOf(in), slot != audioSlot && p.tiles[slot].withheld.track != 0
+	if slot != audioSlot && (due || w.due == in || p.tiles[slot].withheld.track == s.track) {
+		p.wants(in, due, paused, withheld, now)
+	}
+	due = due && !withheld
 	switch {
 	case due && w.due == nil:
-		*w, p.firstDue = watch{due: in, since: max(now, s.reaches)}, min(p.firstDue, now)
+		since := max(now, s.reaches)
+		*w, p.firstDue = watch{due: in, since: since, lead: since - now, resumed: resumed}, min(p.firstDue, now)
 	case due:
 		w.due, w.swapped = in, w.swapped || w.due != in
 	case w.due == in:
-		p.lap(w, now, false)
-		w.due = nil
+		p.unwatch(w, now)
 	}
 	w.paused = w.paused || due && paused
+}
+
+// wants records what a tile is now meant to show, and whether the worker holds that back.
+func (v *viewer) wants(in *inflow, due, paused, withheld bool, now time.Duration) {
+	t := &v.tiles[in.slot]
+	q, pause := t.qualities.latest(), uint32(0)
+	if q.asked = in.rate(int(t.layer)); !due {
+		q.asked = 0
+	}
+	if paused || !due {
+		q.shown = 0
+	}
+	if t.qualities.note(q, now); withheld {
+		pause = in.track
+	}
+	v.withhold(in.slot, pause, now)
 }
 
 // forget settles the inflows that have not been allowed since a time.
@@ -295,11 +379,14 @@ func (p *Participant) unfed(now, patience time.Duration) string {
 func (p *Participant) stopWatching(now time.Duration) {
 	for _, in := range p.inflows {
 		if w := p.watchOf(in); w.due == in {
-			p.lap(w, now, false)
-			w.due = nil
+			p.unwatch(w, now)
 		}
 		in.setDue(false, now)
 		in.allowed = min(in.allowed, now)
+	}
+	for slot := range p.tiles {
+		p.withhold(slot, 0, now)
+		p.tiles[slot].qualities.note(quality{}, now)
 	}
 	p.forget(now)
 	p.countPaused(now)

@@ -28,13 +28,14 @@ const (
 	BystanderHit         Kind = "bystander_hit"
 	NeedlessMove         Kind = "needless_move"
 	UnexplainedGap       Kind = "unexplained_gap"
+	SlowFirstPicture     Kind = "slow_first_picture"
 )
 
 // Kinds lists them all.
 var Kinds = []Kind{
 	LostAckedChange, RefusedChangeApplied, AckedWithoutQuorum, RefusedWithQuorum, RequestUnanswered,
 	OrderGap, OrderFork, StaleEpochDelivered, IndexReused, SequenceRegressed, WrongMedia,
-	CallDropped, SlowRecovery, SlowDrain, BystanderHit, NeedlessMove, UnexplainedGap,
+	CallDropped, SlowRecovery, SlowDrain, BystanderHit, NeedlessMove, UnexplainedGap, SlowFirstPicture,
 }
 
 // safety reports whether the kind is one that no slowness can cause.

@@ -505,7 +505,7 @@ func away(s *stage, recovery time.Duration) {
 
 func TestPlantedBugs(t *testing.T) {
 	planted := map[check.Kind]bool{}
-	for _, p := range slices.Concat(logPlots, meetingPlots, storePlots, wirePlots, mediaPlots, recoveryPlots) {
+	for _, p := range slices.Concat(logPlots, meetingPlots, storePlots, wirePlots, mediaPlots, recoveryPlots, firstPicturePlots) {
 		for _, kind := range p.want {
 			planted[kind] = true
 		}
@@ -522,7 +522,7 @@ func TestPlantedBugs(t *testing.T) {
 			for _, incident := range report.Incidents {
 				grouped += incident.People
 			}
-			if v := report.Violations; grouped != v[check.SlowDrain]+v[check.BystanderHit]+v[check.UnexplainedGap] {
+			if v := report.Violations; grouped != v[check.SlowDrain]+v[check.BystanderHit]+v[check.UnexplainedGap]+v[check.SlowFirstPicture] {
 				t.Errorf("incidents have %d gaps of %v", grouped, v)
 			}
 			if want := min(len(p.want), 1); report.ExitCode() != want || report.Unauthenticated != 0 {

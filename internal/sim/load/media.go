@@ -21,19 +21,11 @@ const (
 )
 
 // frameSizes returns the mean size of a delta frame in each video layer.
-// Without media, cameras are still published, so that there are layers to choose.
-func frameSizes(media scenario.Media) []int {
-	at := func(kbit int) int { return kbit * 1000 / 8 / frameRate }
-	switch media.Kind {
-	case scenario.HD:
-		return []int{at(150), at(500), at(1700)}
-	case scenario.Fixed:
-		return []int{at(media.Kbit)}
-	case scenario.Light, scenario.None:
-		return []int{100, 200, 400}
-	case scenario.Audio:
+func frameSizes(media scenario.Media) (sizes []int) {
+	for _, rate := range media.Bitrates() {
+		sizes = append(sizes, rate/8/frameRate)
 	}
-	return nil
+	return sizes
 }
 
 // frameSize draws the size of one video frame.

@@ -83,6 +83,21 @@ type Media struct {
 	Kbit int
 }
 
+// Bitrates are those of a camera's layers, in bits a second. Without media, cameras are
+// still published, so that there are layers to choose.
+func (m Media) Bitrates() []int {
+	switch m.Kind {
+	case HD:
+		return []int{150_000, 500_000, 1_700_000}
+	case Fixed:
+		return []int{1000 * m.Kbit}
+	case Light, None:
+		return []int{24_000, 48_000, 96_000}
+	case Audio:
+	}
+	return nil
+}
+
 // MediaKind names a media profile.
 type MediaKind string
 
@@ -130,6 +145,17 @@ func (n Network) DownlinkAt(t time.Duration) int {
 	}
 	return downlink
 }
+
+// Changes are the moments of measured time at which a link's rate changes.
+func (n Network) Changes() (moments []time.Duration) {
+	for _, change := range n.DownlinkChanges {
+		moments = append(moments, change.At)
+	}
+	return moments
+}
+
+// RoundTrip leaves out the jitter.
+func (n Network) RoundTrip() time.Duration { return 2 * n.Delay }
 
 // Lossy reports whether the path itself may cause gaps.
 func (n Network) Lossy() bool { return n.Loss > 0 || n.Narrow() }
