@@ -6,7 +6,6 @@ import (
 
 	"github.com/pion/rtcp"
 
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/media/feedback"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -33,7 +32,6 @@ func TestTheNextTalkerIsNotDatedByTheLeadThatASlotHasKept(t *testing.T) {
 }
 
 func TestSpeechAfterAPauseIsNotDatedByTheLeadThatASlotHasDropped(t *testing.T) {
-	knownbug.Expect(t, "her first frame is")
 	const lead, pause = 200 * time.Millisecond, 3 * time.Second
 	roomTime := time.Duration(time.Now().Unix()) * time.Second
 	frame := func(at time.Duration) *Packet {

@@ -55,12 +55,14 @@ func (q requester) SendMessage(to uint32, topic string, data []byte) *Request {
 }
 
 // Leave stops the participant's tracks at once. When it is acknowledged, the client ends with ErrLeft.
+// If that takes too long, as in a handoff or an outage, call Close.
 func (c *Client) Leave() *Request {
 	c.mu.Lock()
 	defer c.unlock()
 	for len(c.tracks) > 0 {
 		c.tracks[0].stop()
 	}
+	c.leaving = true
 	leave := c.submit(&signalpb.Change{Kind: &signalpb.Change_Leave{Leave: &signalpb.Leave{}}}, nil, clock())
 	c.leaveWaitingRoom(clock())
 	return leave

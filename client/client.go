@@ -47,7 +47,10 @@ type Client struct {
 	tracks     []*Track
 	paused     []uint32
 	// These say which lists were not empty when the application was last told.
-	hasGuests, hasQualities, hasTalkers bool
+	hasGuests, hasTalkers bool
+	qualities             *signalpb.Qualities
+	// leaving is set by Leave.
+	leaving bool
 
 	mids  int
 	stats Stats
@@ -123,9 +126,10 @@ func (c *Client) WaitMedia(ctx context.Context) error {
 	}
 }
 
-// Close ends the client at once, with no goodbye: the others see it leave when
-// its resume window has passed. Call Leave first to go politely.
+// Close ends the client at once. If Leave has been called and is still pending, or was refused, the gateway
+// goes on asking in the client's place. Otherwise the others see it leave when its resume window has passed.
 func (c *Client) Close() {
+	c.sayGoodbye()
 	c.mu.Lock()
 	defer c.unlock()
 	c.end(ErrClosed)

@@ -67,7 +67,8 @@ type Config struct {
 	OnWaitingRoom func()
 	// OnGuests tells a moderator who is in the waiting room, whenever that may have changed.
 	OnGuests func([]*signalpb.Guest)
-	// OnQualities lists the participants whose connection is not good, whenever that may have changed.
+	// OnQualities lists the participants whose connection is known not to be good, whenever anybody's
+	// may have changed. Client.Quality tells those who are good from those who are not measured.
 	OnQualities func([]*signalpb.Quality)
 	// OnClose is the last callback, and brings what Err returns.
 	OnClose func(error)

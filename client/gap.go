@@ -63,6 +63,14 @@ func (g *gap) media(c *Client, from Origin, now time.Duration) {
 	s.track, s.epoch, s.last = from.Track, from.Epoch, now
 }
 
+// talkers stops waiting for sound once it is known that nobody is talking.
+func (g *gap) talkers(c *Client, news *signalpb.Talkers) {
+	if g.hushed = len(news.GetTracks()) == 0; g.hushed && news.GetComplete() && len(g.streams) > 0 {
+		g.streams[0].awaited = false
+		g.finish(c)
+	}
+}
+
 // event stops waiting for the streams that have ended for reasons of their own.
 func (g *gap) event(c *Client, e *signalpb.Event, now time.Duration) {
 	for i := range g.streams {
@@ -89,14 +97,16 @@ func (g *gap) event(c *Client, e *signalpb.Event, now time.Duration) {
 }
 
 // tick counts a picture that has not come back as frozen until now. Sound is
-// left out, since its talker may simply have finished.
+// left out, since its talker may simply have finished, and so is a publisher who has gone.
 func (g *gap) tick(c *Client, now time.Duration) {
 	if !c.alarm.due(&g.reportAt, now) {
 		return
 	}
 	for i := range g.streams {
 		s := &g.streams[i]
-		if s.awaited && i > 0 {
+		at, listed := find(c.session.roster.tracks, s.track)
+		gone := listed && c.quality(c.session.roster.tracks[at].Participant) == QualityAway
+		if s.awaited && i > 0 && !gone {
 			g.longest = max(g.longest, now-s.last)
 		}
 		s.awaited = false

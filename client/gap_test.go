@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -31,12 +30,7 @@ func TestTheGapIsThatOfTheSlowestStream(t *testing.T) {
 			r.arrive(r.audio(2, 3000))
 			time.Sleep(5561 * time.Millisecond)
 			c.then(r)
-			var reports []uint32
-			for _, m := range r.conn().take() {
-				if report := m.GetReport(); report != nil {
-					reports = append(reports, report.GapMs)
-				}
-			}
+			reports := r.takeGaps()
 			if len(reports) != 1 || reports[0] != c.want {
 				r.t.Errorf("when %s the reports are %v, want %d", name, reports, c.want)
 			}
@@ -90,18 +84,41 @@ func TestWhatHadStoppedOfItselfIsNoGap(t *testing.T) {
 	}
 }
 
-// The listener cannot tell her from a talker whose own media is slow to return.
+// Only the successor can tell her from a talker whose own media is slow to return.
 func TestATalkerWhoStopsAtTheInstantOfACrashIsNoGap(t *testing.T) {
-	knownbug.Expect(t, "her pause was reported")
-	inCall(t, func(r *rig) {
-		r.arrive(r.audio(1, 1))
-		r.attach(2, false)
-		time.Sleep(6 * time.Second)
-		r.arrive(r.audio(2, 3000))
-		for _, m := range r.conn().take() {
-			if m.GetReport() != nil {
-				r.t.Errorf("her pause was reported as %v", m)
+	for everybodyIsBack, want := range map[bool]int{true: 0, false: 1} {
+		inCall(t, func(r *rig) {
+			r.arrive(r.audio(1, 1))
+			r.attach(2, false)
+			r.say(&signalpb.ServerMessage{Epoch: 2, Kind: &signalpb.ServerMessage_Talkers{Talkers: &signalpb.Talkers{Complete: everybodyIsBack}}})
+			time.Sleep(6 * time.Second)
+			r.arrive(r.audio(2, 3000))
+			if gaps := r.takeGaps(); len(gaps) != want {
+				r.t.Errorf("with everybody back: %v, the gaps %v were reported", everybodyIsBack, gaps)
 			}
+		})
+	}
+}
+
+func TestThePictureOfSomebodyWhoHasGoneIsNoGap(t *testing.T) {
+	inCall(t, func(r *rig) {
+		const publisher = 3
+		r.feed(1, 11, 11, &signalpb.Event{Position: 11, Kind: &signalpb.Event_Published{Published: &signalpb.Track{Id: 1, Participant: publisher}}})
+		r.arrive(r.protect(1, videoSSRC, 1, true, []byte{0x10, 0, 0}))
+		r.attach(2, false)
+		r.tellQualities(2, &signalpb.Qualities{Participants: []*signalpb.Quality{{Participant: publisher, Level: signalpb.Quality_LEVEL_AWAY}}})
+		time.Sleep(longestGap)
+		if gaps := r.takeGaps(); len(gaps) > 0 {
+			r.t.Errorf("the gaps %v were reported", gaps)
 		}
 	})
+}
+
+func (r *rig) takeGaps() (ms []uint32) {
+	for _, m := range r.conn().take() {
+		if report := m.GetReport(); report != nil {
+			ms = append(ms, report.GapMs)
+		}
+	}
+	return ms
 }

@@ -37,6 +37,7 @@ type ice struct {
 	selected    netip.AddrPort // invalid until this route has answered
 	sendTo      netip.AddrPort // of media; until then it may be the last route's
 	rtt         time.Duration
+	reporter    checkReporter
 
 	outstanding []check
 	tries       int
@@ -64,6 +65,7 @@ func (i *ice) restart(epoch uint64, route *signalpb.Route, seamless bool, now ti
 		t: i.t, sendTo: i.sendTo, rtt: i.rtt, lastMedia: i.lastMedia,
 		epoch: epoch, ufrag: route.IceUfrag, password: stun.NewShortTermIntegrity(route.IcePassword), fingerprint: route.Fingerprint,
 	}
+	c.alarm.set(&i.reporter.due, now+checksSettle)
 	for _, address := range route.Addresses {
 		if a, err := netip.ParseAddrPort(address); err == nil {
 			i.candidates = append(i.candidates, netip.AddrPortFrom(a.Addr().Unmap(), a.Port()))
@@ -171,6 +173,7 @@ func (i *ice) receive(d []byte, from netip.AddrPort, now time.Duration) bool {
 		i.check(now)
 	}
 	i.setLost(false)
+	i.reporter.note(c, max(now-answered.at, 1))
 	i.t.reached(firstGotThrough)
 	c.tick(now) // spares an idle client the wake-up for the retry
 	return true
@@ -208,6 +211,7 @@ func (i *ice) setLost(lost bool) {
 
 func (i *ice) tick(now time.Duration) {
 	c := i.t.c
+	i.reporter.tick(c, now)
 	// Late by this much, the process was not running, and has no evidence against the worker.
 	if i.asking != 0 && !i.lost && now-i.checkAt > silence {
 		i.asking, i.tries, c.media.unanswered = now, 0, now
@@ -231,6 +235,9 @@ func (i *ice) tick(now time.Duration) {
 	}
 	if quiet >= lostAfter+i.rtt {
 		i.setLost(true)
+	}
+	if quiet >= unansweredAfter+i.rtt && now-i.lastHeard >= unansweredAfter {
+		i.reporter.note(c, 0)
 	}
 	if since := c.media.unanswered; since != 0 && now-max(since, i.lastMedia) >= unreachableAfter {
 		c.setMedia(fmt.Errorf("%w at %v: a firewall may be blocking it", ErrUnreachable, i.candidates))

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -93,7 +92,6 @@ func TestAJoinThatOutlastsItsTokenAsksForAnotherOnce(t *testing.T) {
 }
 
 func TestAJoinThatOutlastsItsTokenInAShortWaitAsksForAnother(t *testing.T) {
-	knownbug.Expect(t, "it gave up")
 	inRig(t, func(r *rig) {
 		time.Sleep(2 * time.Second)
 		if r.closeWith(signalpb.Error_CODE_UNAUTHENTICATED, 0); r.Err() != nil {

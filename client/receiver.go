@@ -33,8 +33,8 @@ type receiver struct {
 	lastPacket time.Duration
 	lastSSRC   uint32
 
-	feedbackAt, nackAt, reportAt time.Duration
-	presenceShown                time.Duration
+	feedbackAt, nackAt, reportAt, pauseAt time.Duration
+	presenceShown                         time.Duration
 
 	// These belong to the turn. The second goes first, if it is marked as Recovered.
 	packet, recovered Packet

@@ -250,6 +250,7 @@ type pipe struct {
 	closed     chan struct{}
 	once       sync.Once
 	messages   []*signalpb.ClientMessage
+	checks     []*signalpb.Checks
 	attachment uint32
 }
 
@@ -289,7 +290,9 @@ func (p *pipe) Write(data []byte) error {
 	err := proto.Unmarshal(data, m)
 	p.r.mu.Lock()
 	defer p.r.mu.Unlock()
-	if ping := m.GetPing(); ping == nil {
+	if checks := m.GetReport().GetChecks(); checks != nil {
+		p.checks = append(p.checks, checks)
+	} else if ping := m.GetPing(); ping == nil {
 		p.messages = append(p.messages, m)
 	} else if p.r.pings++; !p.r.mute {
 		p.in <- must(proto.Marshal(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Pong{Pong: ping}}))
@@ -302,7 +305,7 @@ func (p *pipe) Close() error {
 	return nil
 }
 
-// take returns what the client has said since the last call, pings apart.
+// take returns what the client has said since the last call, but for pings and reports of checks.
 func (p *pipe) take() (messages []*signalpb.ClientMessage) {
 	synctest.Wait()
 	p.r.mu.Lock()

@@ -13,6 +13,8 @@ const (
 	// promptReport follows a handoff or a new stream. The report tells the worker
 	// how far its successor may jump, and waits just long enough to cover every stream.
 	promptReport = 30 * time.Millisecond
+	// pauseAfter is when a client that has stopped writing shows that it is still there, or it would be taken to be cut off.
+	pauseAfter = 700 * time.Millisecond
 	// maxBlocks keeps a receiver report, at 24 bytes a block, within a datagram.
 	maxBlocks = 40 * 24
 )
@@ -21,6 +23,9 @@ const (
 func (r *receiver) tick(now time.Duration) {
 	r.gap.tick(r.t.c, now)
 	alarm := &r.t.c.alarm
+	if alarm.due(&r.pauseAt, now) {
+		r.showPresence(now)
+	}
 	arrivals, nacks, reports := alarm.due(&r.feedbackAt, now), alarm.due(&r.nackAt, now), alarm.due(&r.reportAt, now)
 	if !arrivals && !nacks && !reports {
 		return
@@ -71,7 +76,7 @@ func (r *receiver) addReports(b *burst, now time.Duration) {
 // showPresence sends an empty report. Without signalling the worker keeps a
 // participant only on fresh SRTP or SRTCP, and a quiet room gives no cause for either.
 func (r *receiver) showPresence(now time.Duration) {
-	if r.t.cipher == nil || now-r.presenceShown < reportInterval {
+	if r.t.cipher == nil || now-r.presenceShown < pauseAfter {
 		return
 	}
 	r.presenceShown = now

@@ -40,9 +40,11 @@ type session struct {
 	// leaveBy is when a guest who has asked to leave stops waiting for the answer.
 	leaveBy     time.Duration
 	awaitsToken bool
-	ticket      []byte
-	route       *signalpb.Route // the newest
-	roster      roster
+	// tokenRefused says that a gateway has turned down a token for this join.
+	tokenRefused bool
+	ticket       []byte
+	route        *signalpb.Route // the newest
+	roster       roster
 	// inWaitingRoom says that the application has been told so.
 	inWaitingRoom bool
 }
@@ -67,7 +69,7 @@ func (c *Client) apply(conn *connection, m *signalpb.ServerMessage, now time.Dur
 		c.applyRefusal(kind.Refusal)
 	case *signalpb.ServerMessage_Talkers:
 		c.hasTalkers = len(kind.Talkers.GetTracks()) > 0
-		c.transport.receiver.gap.hushed = !c.hasTalkers
+		c.transport.receiver.gap.talkers(c, kind.Talkers)
 		notify(c, c.cfg.OnTalkers, kind.Talkers.GetTracks())
 	case *signalpb.ServerMessage_Lossy:
 		notify(c, c.cfg.OnLossy, kind.Lossy)
@@ -80,7 +82,7 @@ func (c *Client) apply(conn *connection, m *signalpb.ServerMessage, now time.Dur
 	case *signalpb.ServerMessage_Guests:
 		tellList(c, c.cfg.OnGuests, &c.hasGuests, kind.Guests.GetGuests())
 	case *signalpb.ServerMessage_Qualities:
-		tellList(c, c.cfg.OnQualities, &c.hasQualities, kind.Qualities.GetParticipants())
+		c.setQualities(kind.Qualities)
 	case *signalpb.ServerMessage_Demand:
 		for _, t := range c.tracks {
 			if t.id == kind.Demand.GetTrack() {
@@ -102,7 +104,8 @@ func (c *Client) attach(conn *connection, a *signalpb.Attached, now time.Duratio
 	}
 	c.setPaused(nil)
 	tellList(c, c.cfg.OnGuests, &c.hasGuests, nil)
-	tellList(c, c.cfg.OnQualities, &c.hasQualities, nil)
+	c.setQualities(nil)
+	c.transport.ice.reporter.attached(c, now)
 	if s.Participant == 0 {
 		s.Room, s.Participant, s.Grants, s.Position = a.Room, a.Participant, a.Grants, a.Roster.GetPosition()
 		s.Life = a.Roster.GetLife()
@@ -215,8 +218,9 @@ func (c *Client) applyClosed(conn *connection, m *signalpb.ServerMessage, now ti
 		// been told. A store that has lost the room cannot vouch for one that was away.
 		c.rejoin(why, m.Epoch != 0 || conn.attachment > 0 || conn.probe, now)
 	case signalpb.Error_CODE_UNAUTHENTICATED:
-		// A join that had to be repeated, or to wait for a gateway, may have outlasted its token.
-		if (c.joinsSent > 1 || now-c.tokenAt > beatInterval) && c.cfg.RefreshToken != nil {
+		// The token may have expired on the way. One that is refused straight after another is bad for some other reason.
+		if (!c.session.tokenRefused || c.joinsSent > 1 || now-c.tokenAt > beatInterval) && c.cfg.RefreshToken != nil {
+			c.session.tokenRefused = true
 			c.awaitToken(why)
 		} else {
 			c.end(why)

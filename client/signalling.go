@@ -57,6 +57,8 @@ type connection struct {
 
 	outbox  [][]byte
 	writing bool
+	// written, unless it is nil, is closed when the outbox is next empty.
+	written chan struct{}
 
 	pingSent, heard, spoke          time.Duration
 	pingAt, pongBy, probeAt, openAt time.Duration
@@ -186,6 +188,10 @@ func (c *Client) write(conn *connection) {
 		c.mu.Lock()
 		outbox := conn.outbox
 		conn.outbox, conn.writing = nil, len(outbox) > 0
+		if !conn.writing && conn.written != nil {
+			close(conn.written)
+			conn.written = nil
+		}
 		c.mu.Unlock()
 		if len(outbox) == 0 {
 			return

@@ -136,6 +136,7 @@ func (t *Track) Write(s Sample) error {
 	case t.live:
 		now := clock()
 		e.send(s, now, now)
+		c.alarm.set(&c.transport.receiver.pauseAt, now+pauseAfter)
 	case !e.started:
 		t.hold(s, clock())
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -87,6 +88,6 @@ func showConnections(row func(...any), connections []*signalpb.Connection, ident
 	row("CONNECTION", "QUALITY", "ADDRESS", "ROUND TRIP", "UP", "DOWN", "PAUSED TILES")
 	for _, c := range connections {
 		row(identities[c.GetParticipant()], c.GetQuality()+when(!c.GetSignalling(), ", no signalling"), strings.TrimSpace(c.GetAddress()+" "+c.GetPath()),
-			fmt.Sprint(c.GetRoundTripMs(), " ms"), flow(c.GetUplinkBitrate(), c.GetUplinkLoss()), flow(c.GetDownlinkBitrate(), c.GetDownlinkLoss()), len(c.GetPaused()))
+			cmp.Or(when(c.GetRoundTripMs() > 0, fmt.Sprint(c.GetRoundTripMs(), " ms")), "unknown"), flow(c.GetUplinkBitrate(), c.GetUplinkLoss()), flow(c.GetDownlinkBitrate(), c.GetDownlinkLoss()), len(c.GetPaused()))
 	}
 }

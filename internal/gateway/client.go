@@ -61,6 +61,8 @@ type client struct {
 	room        atomic.Pointer[localRoom]
 	session     *session.Session
 	participant atomic.Uint32
+	// goodbye is the last that the client has said, if any.
+	goodbye atomic.Pointer[signalpb.Goodbye]
 }
 
 func (g *gateway) accept(w http.ResponseWriter, r *http.Request) {
@@ -102,6 +104,9 @@ func (c *client) Receive(message []byte) (pause time.Duration) {
 			c.Queue(session.Encode(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Pong{Pong: m.GetPing()}}), nil)
 			c.Flush()
 		}
+	case m.GetGoodbye() != nil:
+		c.goodbye.Store(m.GetGoodbye())
+		pause = c.sender.delay(time.Now(), len(message))
 	default:
 		r.do(func(now time.Time, _ *session.Room) { pause = c.admit(now, m, len(message)) })
 	}
@@ -130,8 +135,7 @@ func (c *client) Reject(err error) {
 
 func (c *client) Closed(lagged bool) {
 	if r := c.room.Load(); r != nil {
-		c.end(nil)
-		c.g.rooms.release(r)
+		c.leaveRoom(r)
 	}
 	if lagged {
 		laggards.Inc()

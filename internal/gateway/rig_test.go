@@ -262,7 +262,7 @@ func (c *caller) next() *signalpb.ServerMessage {
 	c.t.Helper()
 	return c.until(func(m *signalpb.ServerMessage) bool {
 		expected := *c.noticesDue && (m.GetWaiting() != nil || m.GetTryElsewhere() != nil)
-		return m.GetFeed() == nil && m.GetTalkers() == nil && m.GetDemand() == nil && !expected
+		return m.GetFeed() == nil && m.GetTalkers() == nil && m.GetQualities() == nil && m.GetDemand() == nil && !expected
 	})
 }
 

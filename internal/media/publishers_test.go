@@ -9,7 +9,6 @@ import (
 
 	"github.com/pion/rtp"
 
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -334,8 +333,8 @@ func TestFramesThatAreRepairedAfterAQueueWasFlushedKeepTimestampsOfTheirOwn(t *t
 }
 
 func TestOverASecondOfRepairedFramesKeepTimestampsOfTheirOwn(t *testing.T) {
-	knownbug.Expect(t, "is stamped 0 after the last")
 	repairAfterAFlush(t, 40)
+	repairAfterAFlush(t, 120)
 }
 
 // The frames after the hole come sooner than the viewer's clock allows, so the slot steps back and leaves the hole no time.

@@ -58,6 +58,9 @@ func (s *State) Admit(secret []byte, admission *clusterpb.Admission, now time.Du
 	if err := CheckJoin(who, admission.GetTransport()); err != nil {
 		return nil, refuse(signalpb.Error_CODE_INVALID, "%v", err)
 	}
+	if refusal := s.checkExtensions(admission.GetTransport()); refusal != nil {
+		return nil, refusal
+	}
 	if s.barred(who.Identity, admission.IssuedUs, now) {
 		return nil, refuse(signalpb.Error_CODE_FORBIDDEN, "you were removed from the room, and the token was not issued after that")
 	}
@@ -301,6 +304,9 @@ func (d decision) reconnect(transport *signalpb.Transport) *signalpb.Error {
 	}
 	if err := checkTransport(transport); err != nil {
 		return refuse(signalpb.Error_CODE_INVALID, "%v", err)
+	}
+	if refusal := d.checkExtensions(transport); refusal != nil {
+		return refusal
 	}
 	d.entry.Event.Kind = &signalpb.Event_Reconnected{Reconnected: &signalpb.Reconnected{}}
 	d.entry.Detail = &logpb.Entry_Transport{Transport: transport}

@@ -95,9 +95,9 @@ func checkTransport(t *signalpb.Transport) error {
 		t.OpusPayloadType, t.RedPayloadType, t.Vp8PayloadType, t.Vp8RtxPayloadType, t.H264PayloadType, t.H264RtxPayloadType) {
 		return errors.New("payload types must differ, and lie in 1 to 63 or 96 to 127")
 	}
-	if !distinct(func(n uint32) bool { return n <= 14 },
+	if !distinct(func(n uint32) bool { return n <= 255 },
 		t.MidExtension, t.RidExtension, t.RepairedRidExtension, t.AudioLevelExtension, t.TransportSequenceExtension, t.OrientationExtension) {
-		return errors.New("header extension ids must differ, and lie in 1 to 14")
+		return errors.New("header extension ids must differ, and lie in 1 to 255")
 	}
 	return nil
 }

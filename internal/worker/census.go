@@ -13,8 +13,6 @@ import (
 const (
 	// A client that has had its route for reachPatience, and still needs a drain's relay, cannot use it.
 	reachPatience = 2 * time.Second
-	// unreachedAfter is when any client that has not used its route shows in the metrics.
-	unreachedAfter = 10 * time.Second
 	// One person's firewall says nothing about a worker.
 	minStranded = 2
 )
@@ -41,7 +39,7 @@ type headcount struct {
 	// These are 1 for a room that has ended, or is large.
 	ended, large int32
 	// stranded people have their route, and media only through a drain's relay.
-	// unreached ones have long had their route, and never used it.
+	// unreached ones have long had a route, and no media connection over it.
 	stranded, unreached int32
 }
 
@@ -92,9 +90,9 @@ func (o *owner) countPerson(h *headcount, p *person, now time.Duration) {
 		if now-p.routed > reachPatience && p.relayed && p.peer.LastHeard() > p.routed+reachPatience/2 {
 			h.stranded++
 		}
-		if now-p.routed > unreachedAfter {
-			h.unreached++
-		}
+	}
+	if relayedOnly := p.relayed && !p.reached && now-p.routed > noMediaAfter; len(p.sessions) > 0 && (relayedOnly || p.lacksMedia(now, o.storeUp())) {
+		h.unreached++
 	}
 }
 

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"net/netip"
 	"time"
 
@@ -17,6 +18,9 @@ const (
 	minLost = 4
 	// awayAfter is how long nothing may come from somebody who was sending media. With a tick, the others know within 3 s.
 	awayAfter = 1500 * time.Millisecond
+	// Somebody who stops sending on purpose goes on with RTCP. So one whose last RTP came within
+	// midStream of her last packet has been cut off.
+	midStream = 300 * time.Millisecond
 	// betterAfter keeps a level from flickering: it falls at once, and rises only after this long.
 	betterAfter = 5 * time.Second
 )
@@ -31,8 +35,18 @@ type connection struct {
 	up, down flow
 	// pathLines counts the lines that the log has had about the path.
 	pathLines meter
+	// checks is the client's own word on its ICE checks, which alone show the round
+	// trip of somebody who receives nothing, or that nothing reaches her.
+	checks *signalpb.Checks
 
+	verdict
+}
+
+// verdict is what is said of a connection. It outlasts a change of transport, which is how a browser answers a dead one.
+type verdict struct {
 	level signalpb.Quality_Level
+	// earlierSign is the last sign of life of the participant's earlier transports.
+	earlierSign time.Duration
 	// confirmed is when the connection was last as bad as its level says.
 	confirmed time.Duration
 	// warned is set once the log has said that no media arrives.
@@ -73,22 +87,82 @@ func (c *connection) measure(q forward.Quality, now time.Duration) {
 // current reports whether media has flowed lately. The figures are old otherwise.
 func (c *connection) current(now time.Duration) bool { return now-c.measured < 2*plane.StatsInterval }
 
+// connected reports whether the transport has keys, and a way here.
+func (t *transport) connected() bool { return t.keyed && (t.peer.Reached() || t.relayed) }
+
+// lastSign is when the participant's media connection last showed life, or when it was first expected to.
+// An ICE check counts, since somebody who neither sends nor receives may send nothing else.
+func (t *transport) lastSign() time.Duration {
+	sign := max(cmp.Or(t.connection.earlierSign, t.routed), t.peer.LastHeard())
+	if _, checked := t.peer.Checks(); t.keyed {
+		return max(sign, checked)
+	}
+	return sign
+}
+
+// lacksMedia reports whether somebody who has been told a route has long had no media connection over it.
+func (t *transport) lacksMedia(now time.Duration, storeUp bool) bool {
+	switch {
+	case t.routed == 0, t.relayed:
+		return false
+	case !t.keyed && t.peer.Reached() && !storeUp:
+		return false // Its keys are waiting for the store.
+	}
+	return now-t.lastSign() > noMediaAfter
+}
+
+// roundTrip returns the worker's own measurement if that is recent, or else the client's, or 0 if there is neither.
+func (c *connection) roundTrip(p *person, now time.Duration) time.Duration {
+	switch {
+	case !p.connected():
+		return 0
+	case now-c.totals.RoundTripAt < forward.RoundTripLife:
+		return max(c.totals.RoundTrip, time.Millisecond)
+	case len(p.sessions) > 0:
+		return time.Duration(c.checks.GetRoundTripMs()) * time.Millisecond
+	}
+	return 0
+}
+
+// unmeasured reports that nothing speaks against the connection, and too little for it to be called good.
+func (c *connection) unmeasured(p *person, now time.Duration) bool {
+	return c.level == signalpb.Quality_LEVEL_UNSPECIFIED && c.roundTrip(p, now) == 0
+}
+
+// unanswered reports that the client says that nothing reaches it.
+func (c *connection) unanswered(p *person) bool {
+	return len(p.sessions) > 0 && c.checks.GetUnanswered()
+}
+
+// away reports whether a silence means that nothing can arrive from the participant.
+func (c *connection) away(p *person, sends bool, now time.Duration) bool {
+	sign := p.lastSign()
+	switch silence := now - sign; {
+	case silence < awayAfter:
+		return false
+	case len(p.sessions) == 0 && now-p.detachedAt > awayAfter && sign < p.detachedAt+awayAfter:
+		return true // Her signalling and her media stopped together.
+	case p.relayed && p.peer.LastHeard() == 0:
+		return false // Her checks go to the last owner.
+	case sends && c.current(now) && c.up.packets > minLost && sign-p.peer.LastRTP() < midStream:
+		return true
+	default:
+		return c.level == signalpb.Quality_LEVEL_AWAY || silence > mediaSilence || c.unanswered(p)
+	}
+}
+
 // levelOf returns how a participant's connection is at this moment.
 func (c *connection) levelOf(p *person, sends bool, now time.Duration) signalpb.Quality_Level {
-	heard := p.peer.LastHeard()
-	silence, loss := now-heard, max(c.up.loss(), c.down.loss())
-	switch {
-	case silence < awayAfter:
-	case len(p.sessions) == 0 && now-p.detachedAt > awayAfter,
-		// Somebody who is neither sending nor sent anything has no cause to be heard from.
-		c.current(now) && (sends && c.up.packets > minLost || heard != 0 && silence > mediaSilence),
-		c.level == signalpb.Quality_LEVEL_AWAY && max(heard, p.resumedAt) < c.confirmed:
-		return signalpb.Quality_LEVEL_AWAY
+	var loss float32
+	if c.current(now) {
+		loss = max(c.up.loss(), c.down.loss())
 	}
-	switch current := c.current(now); {
-	case len(p.paused) > 0, current && (loss >= poorLoss || c.totals.RoundTrip >= poorRoundTrip):
+	switch roundTrip := c.roundTrip(p, now); {
+	case c.away(p, sends, now):
+		return signalpb.Quality_LEVEL_AWAY
+	case len(p.paused) > 0, c.unanswered(p), loss >= poorLoss, roundTrip >= poorRoundTrip:
 		return signalpb.Quality_LEVEL_POOR
-	case current && (loss >= fairLoss || c.totals.RoundTrip >= fairRoundTrip):
+	case loss >= fairLoss, roundTrip >= fairRoundTrip:
 		return signalpb.Quality_LEVEL_FAIR
 	}
 	return signalpb.Quality_LEVEL_UNSPECIFIED
@@ -109,11 +183,18 @@ var levelNames = [...]string{"good", "fair", "poor", "away"}
 // describe is what the admin API shows.
 func (c *connection) describe(p *person, now time.Duration) *signalpb.Connection {
 	d := &signalpb.Connection{Participant: p.id, Quality: levelNames[c.level], Signalling: len(p.sessions) > 0, Paused: p.paused, Path: c.path}
-	if c.level != signalpb.Quality_LEVEL_AWAY && !p.relayed && (!p.keyed || !p.peer.Reached()) {
+	switch {
+	// A first connection is given time, whatever the room is told meanwhile.
+	case !p.connected() && (c.level != signalpb.Quality_LEVEL_AWAY || d.Signalling && c.earlierSign == 0 && !c.warned):
 		d.Quality = "connecting"
+	case c.level == signalpb.Quality_LEVEL_AWAY:
+	case c.unmeasured(p, now):
+		d.Quality = "unknown"
+	default:
+		d.RoundTripMs = uint32(c.roundTrip(p, now).Milliseconds())
 	}
 	if c.address.IsValid() {
-		d.Address, d.RoundTripMs = c.address.String(), uint32(c.totals.RoundTrip.Milliseconds())
+		d.Address = c.address.String()
 	}
 	if c.current(now) {
 		d.UplinkLoss, d.UplinkBitrate = c.up.loss(), uint32(c.up.bitrate)

@@ -64,7 +64,7 @@ func newOwner(w *worker, assign *clusterpb.Assign, prepared *preparation) *owner
 		Owner: o, Epoch: o.epoch, Offset: o.offset, Log: o.log, Settings: func() *logpb.Settings { return o.state.Settings() },
 	})
 	o.audience = &audience{ownership: shared, journal: o.journal, history: o.history, people: o.people, sessions: map[*session]bool{}}
-	o.talkers = &talkers{ownership: shared, audience: o.audience}
+	o.talkers = &talkers{ownership: shared, people: o.people, audience: o.audience}
 	o.qualities = &qualities{ownership: shared, people: o.people, audience: o.audience}
 	o.guestList = &guestList{ownership: shared, journal: o.journal, audience: o.audience}
 	o.meeting = &meeting{ownership: shared, journal: o.journal, webhooks: o.webhooks, refusedUs: assign.RefusedUs}
@@ -230,7 +230,7 @@ func (o *owner) fromClient(s *session, m *clusterpb.ToWorker, waited uint64) {
 		p.peer.Confirm(kind.Confirm.Ssrcs)
 	case *clusterpb.ToWorker_Report:
 		o.transports.noteGap(p, kind.Report)
-		o.qualities.notePath(p, kind.Report.Path)
+		o.qualities.note(p, kind.Report)
 	}
 }
 

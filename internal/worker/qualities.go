@@ -2,8 +2,11 @@ package worker
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/media/plane"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -16,7 +19,7 @@ const (
 	// maxQualities bounds a list that goes to everybody, just when a network is in trouble.
 	maxQualities = 100
 	maxPath      = 40
-	// noMediaAfter is how long a client may take to use its route before the log says so.
+	// noMediaAfter is how long somebody may have no media connection before the log and the metrics say so.
 	noMediaAfter = 10 * time.Second
 )
 
@@ -26,7 +29,7 @@ type qualities struct {
 	*ownership
 	people   people
 	audience *audience
-	// message is nil until some connection has not been good.
+	// message is nil until this owner has had time to measure.
 	message *clusterpb.FromWorker
 }
 
@@ -42,9 +45,12 @@ func (q *qualities) measure(p *person, stats plane.PeerStats) {
 	c.measure(stats.Quality, q.clock())
 }
 
-// notePath takes a client's word on its path, which alone can tell a relay from a NAT.
-func (q *qualities) notePath(p *person, path string) {
-	if path != "" && len(path) <= maxPath && path != p.connection.path {
+// note takes a client's word on its checks, and on its path, which alone can tell a relay from a NAT.
+func (q *qualities) note(p *person, report *signalpb.Report) {
+	if report.Checks != nil {
+		p.connection.checks = report.Checks
+	}
+	if path := report.Path; path != "" && len(path) <= maxPath && path != p.connection.path {
 		p.connection.path = path
 		// A client can name a new one in every report, and its lines would crowd out the worker's others.
 		if next, over := p.connection.pathLines.with(1, 1, pathLineBurst, q.clock()); over <= 0 {
@@ -59,34 +65,49 @@ func (q *qualities) tick(now time.Duration) {
 	if now-q.since < awayAfter {
 		return // Those who have yet to resume are not away.
 	}
-	var list []*signalpb.Quality
-	for _, p := range q.people {
+	// In a crowd, only those who are seen or heard matter to the others.
+	news := &signalpb.Qualities{SendersOnly: len(q.people) >= crowd}
+	for _, id := range slices.Sorted(maps.Keys(q.people)) {
+		p := q.people[id]
 		c, sends := &p.connection, slices.ContainsFunc(p.tracks, q.state.Live)
-		if c.settle(c.levelOf(p, sends, now), now) {
-			d := c.describe(p, now)
-			p.log(q.log, "connection is "+levelNames[c.level], "signalling", d.Signalling, "round_trip_ms", d.RoundTripMs, "uplink_loss", d.UplinkLoss,
-				"downlink_loss", d.DownlinkLoss, "downlink_estimate", d.DownlinkEstimate, "paused_tiles", len(p.paused))
-		}
-		if !c.warned && p.routed != 0 && now-p.routed > noMediaAfter && !p.relayed && !p.peer.Reached() {
-			c.warned = true
-			p.log(q.log, "no media arrives: UDP may be blocked", "signalling", len(p.sessions) > 0)
-		}
-		// In a crowd, only those who are seen or heard matter to the others.
-		if c.level != signalpb.Quality_LEVEL_UNSPECIFIED && !p.grants().GetHidden() && (sends || len(q.people) < crowd) {
-			list = append(list, &signalpb.Quality{Participant: p.id, Level: c.level})
+		q.settle(p, sends, now)
+		switch {
+		case p.grants().GetHidden(), news.SendersOnly && !sends, max(len(news.Participants), len(news.Unmeasured)) == maxQualities:
+		case c.unmeasured(p, now):
+			news.Unmeasured = append(news.Unmeasured, id)
+		case c.level != signalpb.Quality_LEVEL_UNSPECIFIED:
+			news.Participants = append(news.Participants, &signalpb.Quality{Participant: id, Level: c.level})
+		default:
+			news.MeasuredThrough = id
 		}
 	}
-	slices.SortFunc(list, func(a, b *signalpb.Quality) int { return cmp.Compare(a.Participant, b.Participant) })
-	list = list[:min(len(list), maxQualities)]
-	same := func(a, b *signalpb.Quality) bool { return a.Participant == b.Participant && a.Level == b.Level }
-	if !slices.EqualFunc(list, q.listed(), same) {
-		q.message = q.forClient(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Qualities{Qualities: &signalpb.Qualities{Participants: list}}})
+	// Newcomers have the highest ids, so they are unknown with no message.
+	news.Unmeasured = slices.DeleteFunc(news.Unmeasured, func(id uint32) bool { return id > news.MeasuredThrough })
+	if len(news.Participants) == 0 && news.MeasuredThrough == 0 && q.message == nil {
+		return // It says no more than an Attached does.
+	}
+	if !proto.Equal(news, q.message.GetMessage().GetQualities()) {
+		q.message = q.forClient(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Qualities{Qualities: news}})
 		q.audience.broadcast(q.message, q.audience.crowdWait())
 	}
 }
 
-func (q *qualities) listed() []*signalpb.Quality {
-	return q.message.GetMessage().GetQualities().GetParticipants()
+// settle brings one participant's level up to date, and logs what has changed.
+func (q *qualities) settle(p *person, sends bool, now time.Duration) {
+	c := &p.connection
+	if c.settle(c.levelOf(p, sends, now), now) {
+		d, word := c.describe(p, now), levelNames[c.level]
+		if c.unmeasured(p, now) {
+			word = "unknown"
+		}
+		p.log(q.log, "connection is "+word, "signalling", d.Signalling, "round_trip_ms", d.RoundTripMs, "uplink_loss", d.UplinkLoss,
+			"downlink_loss", d.DownlinkLoss, "downlink_estimate", d.DownlinkEstimate, "paused_tiles", len(p.paused))
+	}
+	lacks := p.lacksMedia(now, q.storeUp())
+	if lacks && !c.warned {
+		p.log(q.log, "no media arrives: UDP may be blocked", "signalling", len(p.sessions) > 0)
+	}
+	c.warned = lacks
 }
 
 // tell brings some sessions of one gateway up to date.

@@ -299,9 +299,7 @@ func (r *reception) greet(sessions []*session, tellTalkers bool) {
 	if tellTalkers {
 		r.talkers.tell(sessions...)
 	}
-	if len(r.qualities.listed()) > 0 {
-		r.qualities.tell(sessions...)
-	}
+	r.qualities.tell(sessions...)
 	r.waitingRoom.list.tell(sessions...)
 	for _, s := range sessions {
 		if len(s.person.paused) > 0 {

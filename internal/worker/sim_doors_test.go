@@ -61,7 +61,7 @@ func (c *caller) turnedAway(why *signalpb.Error) {
 	v, w, join := c.v, c.v.w, c.join
 	w.seen["joins refused for good"]++
 	own := v.stays[joinKey(room.HashSecret(c.secret))]
-	w.require(own == nil || own.until != 0 || own.meeting.interrupted, "P1", "the join of %s is in the room, and is told %v", c.name, why)
+	w.require(own == nil || own.until != 0 || own.meeting.interrupted || c.toldToUpgrade(why), "P1", "the join of %s is in the room, and is told %v", c.name, why)
 	if why.Code == signalpb.Error_CODE_GONE {
 		w.require(own != nil || c.overtaken() || v.haunted(c) || c.toldToUpgrade(why), "P1", "%s is told %v, and nothing has come between", c.name, why)
 		return

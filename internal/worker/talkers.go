@@ -14,21 +14,42 @@ const talkersSettle = 500 * time.Millisecond
 type talkers struct {
 	*ownership
 	audience *audience
+	people   people
+	// complete is set once everybody with an open microphone has had time to be heard since the takeover.
+	complete bool
 	// message is nil until this owner has listened for long enough to know.
 	message *clusterpb.FromWorker
 }
 
 func (t *talkers) set(tracks []uint32) {
-	t.message = t.forClient(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Talkers{Talkers: &signalpb.Talkers{Tracks: tracks}}})
+	t.message = t.forClient(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Talkers{Talkers: &signalpb.Talkers{Tracks: tracks, Complete: t.complete}}})
 	t.audience.broadcast(t.message, t.audience.crowdWait())
 }
 
 // settle says that nobody is talking, if nobody has since the takeover.
-// Clients still show whoever was talking under the last owner.
+// Clients still show whoever was talking under the last owner, and wait for her sound.
 func (t *talkers) settle(now time.Duration) {
-	if t.message == nil && t.claim.Previous != nil && now-t.since >= talkersSettle {
+	if t.claim.Previous == nil || now-t.since < talkersSettle || t.complete {
+		return
+	}
+	t.complete = t.allAreBack(now)
+	if t.message == nil || t.complete && !t.anybody() {
 		t.set(nil)
 	}
+}
+
+// allAreBack reports whether everybody with an open microphone has been in touch for long enough to be heard.
+func (t *talkers) allAreBack(now time.Duration) bool {
+	for _, track := range t.state.Tracks() {
+		p := t.people[track.Participant]
+		if p == nil || track.Muted || track.Source != signalpb.Source_SOURCE_MICROPHONE {
+			continue
+		}
+		if reached, _ := p.peer.Checks(); reached == 0 || now-reached < talkersSettle {
+			return false
+		}
+	}
+	return true
 }
 
 // tell brings some sessions of one gateway up to date. They may still show somebody who has stopped.

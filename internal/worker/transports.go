@@ -71,7 +71,10 @@ func unkeyed(peer *plane.Peer, description *signalpb.Transport, counter uint64) 
 // replace is connect for a participant that has a transport already.
 func (t *transports) replace(p *person, description *signalpb.Transport, counter uint64) {
 	t.setPaused(p, nil)
+	said := p.connection.verdict
+	said.earlierSign = p.lastSign()
 	p.transport = unkeyed(p.peer.Replace(description.Fingerprint), description, counter)
+	p.connection.verdict = said
 	t.tell(p, t.route(p))
 }
 

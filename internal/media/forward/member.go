@@ -34,7 +34,8 @@ type Member struct {
 
 	heard, connected time.Duration
 	// active is when it was added, or last sent SRTP or SRTCP, or was sent SRTP.
-	active    time.Duration
+	active time.Duration
+	// roundTrip spaces out requests for repairs and keyframes. It may be a guess.
 	roundTrip time.Duration
 	quality   Quality
 
@@ -58,7 +59,8 @@ type Member struct {
 
 // Quality is how a member's transport has fared under this owner. Counts are of packets, unless named otherwise.
 type Quality struct {
-	RoundTrip time.Duration
+	// RoundTrip is what receiver reports have shown, the last at RoundTripAt. Both are 0 before the first.
+	RoundTrip, RoundTripAt time.Duration
 	// Nacked of those Sent were asked for again, and Repaired of those Received
 	// came only when the worker asked, or as redundancy.
 	Sent, Nacked, Received, Repaired int
@@ -148,7 +150,7 @@ func (m *Member) ID() uint32 { return m.id }
 
 // Quality returns how the member's transport has fared.
 func (m *Member) Quality() Quality {
-	m.quality.RoundTrip, m.quality.Estimate = m.roundTrip, m.downlink.Estimate()
+	m.quality.Estimate = m.downlink.Estimate()
 	m.quality.Reported, m.quality.Missed = int(m.downlink.Reported()), int(m.downlink.Lost())
 	return m.quality
 }

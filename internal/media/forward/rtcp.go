@@ -13,6 +13,9 @@ const (
 	// A request this soon after a keyframe was sent, beyond the round trip, crossed it.
 	refreshCrossing = 100 * time.Millisecond
 
+	// RoundTripLife is how long a measured round trip holds. A listener's reports may be 7.5 s apart.
+	RoundTripLife = 10 * time.Second
+
 	// ntpCreep lets the estimate of a member's clock rise, as clocks drift.
 	ntpCreep = 200 * time.Microsecond
 )
@@ -82,9 +85,21 @@ func (r *responder) reportBlocks(packet feedback.Packet, now time.Duration) {
 		if g := s.playing(); g != nil && s.rate == audioRate {
 			g.layer.track.loss.observe(block.FractionLost, now)
 		}
-		if sample, ok := block.RoundTrip(now); ok && sample < time.Second {
-			m.roundTrip += (max(sample, minRoundTrip) - m.roundTrip) / 4
+		if sample, ok := block.RoundTrip(now); ok {
+			m.noteRoundTrip(sample, now)
 		}
+	}
+}
+
+func (m *Member) noteRoundTrip(sample, now time.Duration) {
+	q := &m.quality
+	if now-q.RoundTripAt > RoundTripLife {
+		q.RoundTrip = sample
+	}
+	q.RoundTrip, q.RoundTripAt = q.RoundTrip+(sample-q.RoundTrip)/4, now
+	// Senders keep a second of packets, so over a longer round trip a repair comes too late however it is timed.
+	if sample < time.Second {
+		m.roundTrip += (max(sample, minRoundTrip) - m.roundTrip) / 4
 	}
 }
 

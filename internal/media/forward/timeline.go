@@ -191,16 +191,22 @@ func (t *timeline) insert(p *Packet, before, after neighbour) {
 	if !fits(p.Timestamp + shift.timestamp) {
 		shift = t.earlier
 	}
+	pictures, step := (after.picture-before.picture)&codec.PictureMask, (p.info.Picture+shift.picture-before.picture)&codec.PictureMask
+	// A frame whose own timestamp is of no use gets its share of the span, which leaves room for all the others that are missing.
+	share := func(part, whole uint64) uint32 {
+		return before.timestamp + uint32(max(uint64(span)*part/whole, min(uint64(span)/2, 1)))
+	}
 	switch {
 	case fits(p.Timestamp + shift.timestamp):
 		id.timestamp = p.Timestamp + shift.timestamp
+	case p.info.Numbered() && before.index != 0 && step > 0 && step < pictures && span > 1:
+		id.timestamp = share(uint64(step), uint64(pictures))
 	case !before.ends:
 		id.timestamp = before.timestamp
 	case p.endsFrame() && before.index != 0:
-		id.timestamp = before.timestamp + span/2
+		id.timestamp = share(p.Index-before.index, after.index-before.index)
 	}
-	pictures := (after.picture - before.picture) & codec.PictureMask
-	switch step := (p.info.Picture + shift.picture - before.picture) & codec.PictureMask; {
+	switch {
 	case id.timestamp == after.timestamp:
 	case id.timestamp == before.timestamp || p.info.Numbered() && pictures < 2:
 		id = before.frameID

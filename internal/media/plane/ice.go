@@ -87,7 +87,7 @@ func (p *peer) passed(path udp.Path, nominated bool) bool {
 	case !p.path.Remote.IsValid():
 		// Sending starts here, and not at the nomination, which Chromium sends much later.
 		p.path, p.roundTrip = path, now-time.Duration(p.handle.told.Load())
-		p.handle.answered.Store(true)
+		p.handle.reached.Store(int64(now))
 		if p.member != nil {
 			p.member.GuessRoundTrip(p.roundTrip)
 			resumeSeconds.Observe(p.roundTrip.Seconds())
@@ -95,7 +95,7 @@ func (p *peer) passed(path udp.Path, nominated bool) bool {
 	case nominated && now-p.mediaAt > nominationQuiet:
 		p.path = path
 	}
-	if p.member != nil && !part.cut {
+	if p.handle.checked.Store(int64(now)); p.member != nil && !part.cut {
 		p.member.Checked(nominated, now)
 	}
 	return fresh

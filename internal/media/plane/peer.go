@@ -18,8 +18,8 @@ type peer struct {
 	id        uint32
 	// handle is the owner's, but for its atomics and the fields that never change.
 	handle *Peer
-	// heard is what the handle was last told.
-	heard time.Duration
+	// heard and heardRTP are what the handle was last told.
+	heard, heardRTP time.Duration
 	// received counts its datagrams in this load window.
 	received int
 
@@ -119,6 +119,10 @@ func (p *peer) receiveMedia(datagram []byte) bool {
 	if now-p.heard >= heardPrecision {
 		p.heard = now
 		p.handle.heard.Store(int64(now))
+	}
+	if now-p.heardRTP >= heardPrecision && forward.IsRTP(datagram) {
+		p.heardRTP = now
+		p.handle.heardRTP.Store(int64(now))
 	}
 	return true
 }

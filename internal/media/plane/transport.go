@@ -21,8 +21,7 @@ type Peer struct {
 	handshakes      *rate.Limiter
 
 	// Both sides use these. told is when the client was last sent its Route.
-	told, heard atomic.Int64
-	answered    atomic.Bool
+	told, heard, heardRTP, reached, checked atomic.Int64
 
 	room *Room
 	at   *placement
@@ -95,4 +94,12 @@ func (h *Peer) ResumeSequence(announced uint32) { h.do(func(p *peer) { p.resumeS
 func (h *Peer) LastHeard() time.Duration { return time.Duration(h.heard.Load()) }
 
 // Reached reports whether the client has passed an ICE check here.
-func (h *Peer) Reached() bool { return h.answered.Load() }
+func (h *Peer) Reached() bool { return h.reached.Load() != 0 }
+
+// LastRTP is like LastHeard, but leaves out SRTCP.
+func (h *Peer) LastRTP() time.Duration { return time.Duration(h.heardRTP.Load()) }
+
+// Checks returns when the client passed its first and its last ICE check here, or 0.
+func (h *Peer) Checks() (first, last time.Duration) {
+	return time.Duration(h.reached.Load()), time.Duration(h.checked.Load())
+}

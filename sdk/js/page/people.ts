@@ -50,7 +50,7 @@ class Row {
     const notes = [
       participant.grants?.moderate && "host",
       !audible && "muted",
-      quality !== "good" && quality,
+      !["good", "unknown"].includes(quality) && quality,
     ];
     const shown = notes.filter(Boolean).join(", ");
     find("bdi", element).textContent = `${nameOf(participant)} ${shown && `(${shown})`}`;

@@ -17,6 +17,7 @@ export interface Subject {
 }
 
 const qualities: Record<Quality, string> = {
+  unknown: "",
   good: "",
   fair: "Weak connection",
   poor: "Poor connection",
@@ -49,7 +50,9 @@ export class Tile {
     const mirrored = !screen && preview !== undefined && !("canvas" in preview);
     const classes = { screen, pinned, dark, mirrored, muted: muted && !screen, talking: talking && !screen };
     for (const [name, on] of Object.entries(classes)) this.element.classList.toggle(name, on);
-    find(".paused", this.element).hidden = dark || !this.room.paused.has(video.id);
+    const why = dark ? undefined : this.room.pauseReason(video);
+    const textContent = `Video paused: ${why === "slots" ? "too many videos" : "slow connection"}`;
+    Object.assign(find(".paused", this.element), { textContent, hidden: !why });
     const quality = qualities[this.room.quality(participant)];
     Object.assign(find(".quality", this.element), { textContent: quality, hidden: !quality || screen });
     this.#speaker = muted || screen ? undefined : participant;

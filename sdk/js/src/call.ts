@@ -2,7 +2,7 @@ import { check, checkChoice, checkOptions, checkRange } from "./arguments.js";
 import { backOff, gone, LanternError } from "./errors.js";
 import { GateThread, type Observation } from "./gate/thread.js";
 import type { Event, Grants as WireGrants } from "./gen/signalpb/room_pb.js";
-import type { Attached, ServerMessage } from "./gen/signalpb/signal_pb.js";
+import type { Attached, Qualities, ServerMessage } from "./gen/signalpb/signal_pb.js";
 import { Hearing, slotsForTalkers, spareAudioSlots } from "./hearing.js";
 import { LipSync } from "./lipsync.js";
 import { Media } from "./media.js";
@@ -66,10 +66,7 @@ export class Call {
     checkChoice("iceTransportPolicy", options.iceTransportPolicy, ["all", "relay"]);
     const audioSlots = playAudio ? slotsForTalkers(talkers) + spareAudioSlots : 0;
     this.#slots = { videoSlots, audioSlots };
-    this.#gate = new GateThread(
-      (observation) => this.#observe(observation),
-      (error) => this.close(error),
-    );
+    this.#gate = new GateThread((observation) => this.#observe(observation), this.#fail);
     this.publisher = new Publisher(talkerSlots + videoSlots + audioSlots, this.#warn);
     this.viewer = new Viewer(videoSlots, this.roster.tracks, this.#gate, this.#warn, (tracks) =>
       this.presence.setPaused("slots", tracks),
@@ -83,13 +80,19 @@ export class Call {
     );
     this.speakers = playAudio ? new Speakers(this.roster, sounding, () => emit("audioBlocked")) : undefined;
     addEventListener("online", this.#online);
+    addEventListener("pagehide", this.#pageHidden);
   }
 
   /** Begins a session as a new participant. The outcome comes as a `roster` or a `closed` event. */
   async join(again = false): Promise<void> {
     const { token: source, iceTransportPolicy = "all" } = this.options;
     const session: Session = new Session(
-      { urls: this.#urls, gate: this.#gate, previous: this.session?.lastStay },
+      {
+        urls: this.#urls,
+        gate: this.#gate,
+        previous: this.session?.lastStay,
+        renewsToken: typeof source === "function" && !this.session?.tokenRefused,
+      },
       {
         attached: (attached, epoch) => this.#attach(session, attached, epoch),
         served: (served) => this.#setAttached(served),
@@ -113,7 +116,7 @@ export class Call {
       stateChanged: () => this.#setAttached(this.#attached),
       rescued: () => this.publisher.forceKeyframes(),
       error: this.#warn,
-      failed: (error) => this.close(error),
+      failed: this.#fail,
     });
     this.media = media;
     this.publisher.rejoined(session);
@@ -124,7 +127,10 @@ export class Call {
     this.media?.close();
     const { session } = this;
     const told = () => Promise.race([session?.greeted && sayGoodbye(session), sleep(leaveTimeoutMs)]);
-    this.#leaving ??= told().then(() => this.close(undefined));
+    this.#leaving ??= told().then(() => {
+      session?.depart();
+      this.close(undefined);
+    });
     return this.#leaving;
   }
 
@@ -140,6 +146,8 @@ export class Call {
     this.#lipSync.close();
     this.#gate.close();
     removeEventListener("online", this.#online);
+    removeEventListener("pagehide", this.#pageHidden);
+    this.presence.setCutOff(true);
     this.emit("state", "closed");
     this.emit("closed", this.#leaving ? undefined : error);
   }
@@ -147,6 +155,16 @@ export class Call {
   readonly #online = (): void => {
     this.session?.hurry();
     this.media?.suspectNetwork();
+  };
+
+  readonly #pageHidden = (): void => {
+    if (this.session) this.leave();
+  };
+
+  /** This browser cannot go on, and the others must not wait for it. */
+  readonly #fail = (error: LanternError): void => {
+    this.session?.depart();
+    this.close(error);
   };
 
   readonly #warn = (cause: unknown): void => {
@@ -221,14 +239,21 @@ export class Call {
   #news({ case: kind, value }: ServerMessage["kind"]): void {
     if (kind === "talkers") {
       this.hearing.talking(value.tracks);
-      this.#gate.hushed(!value.tracks.length);
+      this.#gate.hushed(!value.tracks.length, value.complete);
       this.emit("talkers", this.#speakersOf(value.tracks));
     } else if (kind === "paused") this.presence.setPaused("bandwidth", value.tracks);
     else if (kind === "guests") this.presence.setGuests(value.guests);
-    else if (kind === "qualities") this.presence.setQualities(value.participants);
+    else if (kind === "qualities") this.#setQualities(value);
     else if (kind === "demand") this.publisher.demand(value);
     else if (kind === "lossy") this.emit("lossy", messageOf(value.from, value));
     else if (kind === "waitingRoom") this.emit("waitingRoom");
+  }
+
+  #setQualities(news: Qualities): void {
+    this.presence.setQualities(news);
+    const tracks = [...this.roster.tracks.values()];
+    const gone = tracks.filter(({ participant }) => this.presence.quality(participant, []) === "away");
+    this.#gate.away(gone.map(({ id }) => id));
   }
 
   #connect(peer: Peer): void {
@@ -241,6 +266,7 @@ export class Call {
 
   #setAttached(attached: boolean): void {
     this.#attached = attached;
+    this.presence.setCutOff(!attached);
     const down = this.state === "connecting" ? "connecting" : "reconnecting";
     const state = attached && this.media?.connected ? "connected" : down;
     if (this.state === state || this.state === "closed") return;
@@ -318,7 +344,7 @@ function messageOf(
 async function sayGoodbye(session: Session): Promise<void> {
   const wait = backOff();
   try {
-    while (!(await session.request({ case: "leave", value: {} }).decided.catch(wait)));
+    while (!(await session.leave().catch(wait)));
   } catch {
     // The participant is out either way.
   }

@@ -1,8 +1,9 @@
+import { CheckReporter } from "./checks.js";
 import { backOff, LanternError } from "./errors.js";
 import type { Valve } from "./gate/valve.js";
 import type { Route } from "./gen/signalpb/signal_pb.js";
 import { type Blueprint, draft, Peer } from "./peer.js";
-import { Reach, readPath, readTraffic } from "./reach.js";
+import { Reach, readPath, readRoundTrip, readTraffic } from "./reach.js";
 import type { Session } from "./session.js";
 import { idleIntervalMs } from "./timing.js";
 
@@ -21,6 +22,7 @@ export interface MediaListener {
 // Browsers take 15 to 30 s to call a connection failed.
 const patienceMs = { secured: 3000, fresh: 10_000 };
 const reachIntervalMs = 150;
+const checksIntervalMs = 2000;
 // How long after a sign of a new network a silence is blamed on that.
 const suspectForMs = 1500;
 // By this long after a change, ICE has settled on a path.
@@ -46,6 +48,8 @@ export class Media {
   #patience: ReturnType<typeof setTimeout> | undefined;
   #pathCheck: ReturnType<typeof setTimeout> | undefined;
   readonly #relayRenewal = setInterval(() => this.#renewRelay(), relayRenewalMs);
+  readonly #checks = new CheckReporter((checks) => this.session.send({ case: "report", value: { checks } }));
+  readonly #checksTimer = setInterval(() => this.#reportChecks(), checksIntervalMs);
   /** The next route is awaited for its relay's credentials. */
   #renewing = false;
   #reach = { epoch: 0n, judge: new Reach(), lost: false, checkedAt: 0 };
@@ -71,6 +75,7 @@ export class Media {
   attached(epoch: bigint, seamless: boolean, resumed: boolean): void {
     const moved = epoch !== this.#reach.epoch;
     this.#trailers = "unasked";
+    this.#checks.reset();
     if (moved && !seamless) this.#orphaned = true;
     // A new owner brings an ICE restart of its own.
     if (moved) this.#suspectUntil = 0;
@@ -84,7 +89,7 @@ export class Media {
     this.#suspectUntil = performance.now() + suspectForMs;
   }
 
-  /** Frames are arriving, which settles whether the worker is in reach. */
+  /** Frames are arriving, or a connection has come up, which settles whether the worker is in reach. */
   flowing(): void {
     this.#reach = { ...this.#reach, judge: new Reach() };
     this.#setLost(false);
@@ -158,6 +163,7 @@ export class Media {
     clearTimeout(this.#patience);
     clearTimeout(this.#pathCheck);
     clearInterval(this.#relayRenewal);
+    clearInterval(this.#checksTimer);
     this.peer?.close();
   }
 
@@ -165,6 +171,15 @@ export class Media {
   #renewRelay(): void {
     this.#renewing = !!this.peer?.route.iceServers.length;
     if (this.#renewing) this.session.resume();
+  }
+
+  async #reportChecks(): Promise<void> {
+    const { peer } = this;
+    const stats = peer?.secured && (await peer.connection.getStats().catch(() => undefined));
+    if (!stats || peer !== this.peer) return;
+    // One lost check says little, so the silence must also be long.
+    const unanswered = this.#reach.lost && performance.now() - this.#heardAt > checksIntervalMs;
+    this.#checks.note({ roundTripMs: unanswered ? 0 : readRoundTrip(stats), unanswered });
   }
 
   #reportPathSoon(): void {
@@ -197,6 +212,7 @@ export class Media {
       },
     });
     this.peer = peer;
+    this.#checks.reset();
     this.listener.peer(peer);
     this.#watch(peer);
   }
@@ -205,6 +221,7 @@ export class Media {
     const state = peer.connection.connectionState;
     if (state === "connected") {
       if (!this.#broken) clearTimeout(this.#patience);
+      this.flowing();
       this.#reportPathSoon();
     } else {
       if (state === "failed" && peer.secured) this.#rebuild();

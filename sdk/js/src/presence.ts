@@ -1,6 +1,6 @@
 import type { Emit } from "./call.js";
 import * as wire from "./gen/signalpb/signal_pb.js";
-import type { Guest, PauseReason, Quality } from "./types.js";
+import type { Guest, PauseReason, Quality, Track } from "./types.js";
 
 const qualities: Partial<Record<wire.Quality_Level, Quality>> = {
   [wire.Quality_Level.FAIR]: "fair",
@@ -13,8 +13,9 @@ export class Presence {
   paused: ReadonlySet<number> = new Set();
   readonly #pausedFor: Record<PauseReason, readonly number[]> = { slots: [], bandwidth: [] };
   guests: readonly Guest[] = [];
-  /** Those who are not listed are `good`. */
-  qualities: ReadonlyMap<number, Quality> = new Map();
+  #qualities: wire.Qualities | undefined;
+  /** No gateway passes the owner's reports on, so the last may be out of date. */
+  #cutOff = false;
 
   constructor(private readonly emit: Emit) {}
 
@@ -22,7 +23,7 @@ export class Presence {
   clear(): void {
     this.setPaused("bandwidth", []);
     this.setGuests([]);
-    this.setQualities([]);
+    this.setQualities(undefined);
   }
 
   /** Replaces the tracks that get no video for one of the reasons. */
@@ -44,11 +45,26 @@ export class Presence {
     this.emit("guests", this.guests);
   }
 
-  setQualities(listed: wire.Quality[]): void {
-    if (!listed.length && !this.qualities.size) return;
-    this.qualities = new Map(
-      listed.map(({ participant, level }) => [participant, qualities[level] ?? "good"]),
-    );
+  setQualities(news: wire.Qualities | undefined): void {
+    if (!news && !this.#qualities) return;
+    this.#qualities = news;
     this.emit("quality");
+  }
+
+  setCutOff(cutOff: boolean): void {
+    if (cutOff === this.#cutOff) return;
+    this.#cutOff = cutOff;
+    if (this.#qualities) this.emit("quality");
+  }
+
+  /** `tracks` are the room's. */
+  quality(participant: number, tracks: Iterable<Track>): Quality {
+    const news = this.#qualities;
+    if (!news || this.#cutOff) return "unknown";
+    const listed = news.participants.find((each) => each.participant === participant);
+    if (listed) return qualities[listed.level] ?? "unknown";
+    if (participant > news.measuredThrough || news.unmeasured.includes(participant)) return "unknown";
+    const sends = () => [...tracks].some((track) => track.participant === participant && !track.muted);
+    return news.sendersOnly && !sends() ? "unknown" : "good";
   }
 }

@@ -57,13 +57,23 @@ export function readTraffic(
   return { heard, checksSent, down };
 }
 
-/** Names the way that media takes, such as "relay/tls", which the worker cannot see for itself. */
-export function readPath(stats: ReadonlyMap<string, unknown>): string | undefined {
+function selectedPair(stats: ReadonlyMap<string, unknown>): RTCIceCandidatePairStats | undefined {
   const all = [...stats.values()] as (RTCIceCandidatePairStats &
     RTCTransportStats & { selected?: boolean })[];
-  const pair = all.find(
+  return all.find(
     ({ id, selected }) => selected || (id && all.some((each) => each.selectedCandidatePairId === id)),
   );
+}
+
+/** The round trip in whole milliseconds, or 0 if the browser does not tell it. */
+export function readRoundTrip(stats: ReadonlyMap<string, unknown>): number {
+  const { currentRoundTripTime: seconds, responsesReceived } = selectedPair(stats) ?? {};
+  return seconds === undefined || responsesReceived === 0 ? 0 : Math.max(Math.round(seconds * 1000), 1);
+}
+
+/** Names the way that media takes, such as "relay/tls", which the worker cannot see for itself. */
+export function readPath(stats: ReadonlyMap<string, unknown>): string | undefined {
+  const pair = selectedPair(stats);
   const local = stats.get(pair?.localCandidateId ?? "") as Record<string, string> | undefined;
   if (!local) return undefined;
   return local.relayProtocol ? `relay/${local.relayProtocol}` : `${local.candidateType}/${local.protocol}`;

@@ -38,8 +38,10 @@ export class Repeater {
 
   /** Call it when the source has been enabled or disabled. The wait lets the witness catch up. */
   toggled(): void {
+    // A track that came disabled has the only copy of what a WebGL canvas showed by then.
+    const earlier = this.#toggledAt ? undefined : this.source;
     this.#toggledAt = performance.now();
-    if (!this.source.enabled && !this.#requested) this.#witness ??= new Witness(this.source.canvas);
+    if (!this.source.enabled && !this.#requested) this.#witness ??= new Witness(this.source.canvas, earlier);
     this.#restart();
   }
 

@@ -46,6 +46,11 @@ export class Requests {
     return this.#attachment !== undefined;
   }
 
+  /** The highest that has been used. */
+  get counter(): bigint {
+    return this.#counter;
+  }
+
   add(change: Change): Pending {
     const error = objection(change);
     if (error) return { counter: 0n, decided: Promise.reject(error) };

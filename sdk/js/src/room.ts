@@ -117,8 +117,8 @@ export class Room extends Emitter<RoomEvents> {
   /** How somebody's connection is doing, as the server measures it. */
   quality(participant: Participant): Quality {
     checkParticipant(participant);
-    if (this.#call.roster.outdated(participant)) return "away";
-    return this.#call.presence.qualities.get(participant.id) ?? "good";
+    if (this.#call.roster.outdated(participant) || !this.participants.has(participant.id)) return "away";
+    return this.#call.presence.quality(participant.id, this.tracks.values());
   }
 
   /** Joins the room. `joined` and `published` fire for what is already there before this resolves. */
@@ -306,7 +306,10 @@ export class Room extends Emitter<RoomEvents> {
     return this.#call.media?.peer?.connection.getStats();
   }
 
-  /** Stops sending at once and leaves. If the room cannot be told, it notices within 30 s. */
+  /**
+   * Stops sending at once and leaves, as closing or reloading the page also does. It resolves within a
+   * second. If the room cannot be told by then, as in an outage, a gateway tells it when it can.
+   */
   leave(): Promise<void> {
     return this.#call.leave();
   }

@@ -1,3 +1,4 @@
+import { deliver } from "./courier.js";
 import { fromWire, gone, LanternError } from "./errors.js";
 import { type Connection, type ControlGate, Gateways } from "./gateways.js";
 import { Error_Code, type Event, type Transport, type Error as WireError } from "./gen/signalpb/room_pb.js";
@@ -31,6 +32,8 @@ export interface SessionConfig {
   gate: ControlGate;
   /** The stay that this one continues, after a `REJOIN`. */
   previous?: Stay | undefined;
+  /** A token that is refused is worth replacing, even if it is new. */
+  renewsToken?: boolean;
 }
 
 /** A guest's has no participant. */
@@ -43,6 +46,8 @@ export interface Stay {
 export class Session {
   /** A gateway has been sent the join, so the participant may be in the room. */
   greeted = false;
+  /** The session ended since a gateway turned its token down. */
+  tokenRefused = false;
   readonly #secret = crypto.getRandomValues(new Uint8Array(32));
   readonly #requests = new Requests((value) => this.send({ case: "request", value }));
   readonly #gateways: Gateways;
@@ -118,6 +123,22 @@ export class Session {
     const answered = () => clearTimeout(overdue);
     pending.decided.then(answered, answered);
     return pending;
+  }
+
+  /** Asks to leave, and has the gateway go on asking if the connection ends first. */
+  leave(): Promise<Event> {
+    const { decided } = this.request({ case: "leave", value: {} });
+    if (this.#attachment) this.send(this.#goodbye());
+    return decided;
+  }
+
+  /** Call it before `close`, if the participant may still be in the room and will not be back. */
+  depart(): void {
+    if (this.#attachment && !this.#over) deliver(this.config.urls, [this.#greeting(false), this.#goodbye()]);
+  }
+
+  #goodbye(): Outgoing {
+    return { case: "goodbye", value: { counter: this.#requests.counter } };
   }
 
   send(message: Outgoing): void {
@@ -259,9 +280,11 @@ export class Session {
       this.#gateways.hangUp(reason.code !== Error_Code.RESUME, error.retryAfterMs);
       return;
     }
-    // A join that had to be repeated, or to wait for a gateway, may have outlasted its token, and the next session asks for another.
+    // The token may have expired on the way, and the next session asks for another. One that is
+    // refused straight after another is bad for some other reason.
     const aged = this.#joinRepeated || performance.now() - this.#tokenAt > beatIntervalMs;
-    if (reason.code === Error_Code.UNAUTHENTICATED && aged) this.#end(error, "yes");
+    this.tokenRefused = reason.code === Error_Code.UNAUTHENTICATED;
+    if (this.tokenRefused && (aged || this.config.renewsToken)) this.#end(error, "yes");
     else this.#end(error, reason.code !== Error_Code.REJOIN ? "no" : vouched ? "yes" : "unvouched");
   }
 

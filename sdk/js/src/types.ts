@@ -84,8 +84,12 @@ export interface Guest {
   readonly name: string;
 }
 
-/** How somebody's connection is doing. Nothing arrives from one who is `away`, who may yet come back. */
-export type Quality = "good" | "fair" | "poor" | "away";
+/**
+ * How somebody's media connection is doing. Nothing arrives from one who is `away`, who may yet come back.
+ * It is `unknown` until it has been measured, for a few seconds after a join or a handoff, and while this
+ * page has no gateway. In a large room it is also `unknown` for those who send nothing.
+ */
+export type Quality = "good" | "fair" | "poor" | "away" | "unknown";
 
 /** Why an attached track gets no video: the link or the server has no room for it, or all `videoSlots` are taken. */
 export type PauseReason = "bandwidth" | "slots";
@@ -147,7 +151,7 @@ export interface RoomEvents {
   waitingRoom: [];
   /** For moderators: everybody in the waiting room, oldest first. */
   guests: [guests: readonly Guest[]];
-  /** What `Room.quality` returns has changed for somebody. */
+  /** What `Room.quality` returns may have changed for somebody. */
   quality: [];
   /** The ids of the participants who are speaking. */
   talkers: [participants: number[]];

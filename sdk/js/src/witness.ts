@@ -14,10 +14,15 @@ export class Witness {
   };
   readonly #resizes = new MutationObserver(this.#restart);
 
-  constructor(private readonly canvas: HTMLCanvasElement) {
+  /** `earlier` is a track of the canvas, whose last frame stands for what was drawn before the witness was made. */
+  constructor(
+    private readonly canvas: HTMLCanvasElement,
+    earlier?: MediaStreamTrack,
+  ) {
     this.#resizes.observe(canvas, { attributeFilter: ["width", "height"] });
     canvas.addEventListener("webglcontextlost", this.#restart);
     this.#capture();
+    if (earlier) this.#recall(earlier);
   }
 
   /** What the canvas shows. */
@@ -34,6 +39,29 @@ export class Witness {
     this.#resizes.disconnect();
     this.canvas.removeEventListener("webglcontextlost", this.#restart);
     this.#stop();
+  }
+
+  #recall(earlier: MediaStreamTrack): void {
+    const [capture, clone] = [this.#stop, Object.assign(earlier.clone(), { enabled: true })];
+    const stopReading = readFrames(clone, (frame) => {
+      const { width, height } = this.canvas;
+      const current =
+        clone.readyState === "live" &&
+        !this.#frame &&
+        frame?.displayWidth === width &&
+        frame.displayHeight === height;
+      if (current) this.#hold(frame);
+      else frame?.close();
+      stop();
+    });
+    const stop = () => {
+      stopReading();
+      clone.stop();
+    };
+    this.#stop = () => {
+      stop();
+      capture();
+    };
   }
 
   #capture(): void {

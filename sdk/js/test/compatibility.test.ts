@@ -19,7 +19,7 @@ test.skipIf(!existsSync(oldFirefox))("Firefox 140 keeps its video while somebody
   await Promise.all([bob.sees("ada camera"), ada.sees("bob camera"), ada.hears(1)]);
   await sleep(6000);
   await bob.sees("ada camera");
-  expect(await ada.page.evaluate(() => probe.room.quality(probe.person("bob")))).toBe("good");
+  await expect.poll(() => ada.page.evaluate(() => probe.room.quality(probe.person("bob")))).toBe("good");
   await rig.cluster.dev.fault("kill", await bob.worker());
   await Promise.all([bob.sees("ada camera"), ada.sees("bob camera")]);
   expect(await bob.events(/^(error|paused|closed)/)).toEqual([]);

@@ -147,8 +147,7 @@ describe("a still WebGL slide that was drawn before it was published muted", () 
     await Promise.all([ada.leave(), bob.leave()]);
   });
 
-  // Bug 240: see "Known issues" in README.md.
-  test.fails("is shown at the unmute", () => expect(shown).toBe("red"));
+  test("is shown at the unmute", () => expect(shown).toBe("red"));
 });
 
 test("a canvas that is captured only on request sends no draft after an unmute", async () => {

@@ -84,3 +84,14 @@ test("a talker who had gone quiet before a crash is not waited for", () => {
   meter.frame("audio", 7000);
   expect(gaps).toEqual([]);
 });
+
+test("a talker who stopped at the crash, and a publisher who has gone, are no gap", () => {
+  const { gaps, meter } = setUp();
+  for (const stream of ["audio", 3] as const) meter.frame(stream, 1000);
+  meter.epoch(2n, 1300);
+  meter.excuse("audio");
+  meter.away = new Set([3]);
+  meter.frame("audio", 7000);
+  meter.epoch(2n, 40_000);
+  expect(gaps).toEqual([]);
+});

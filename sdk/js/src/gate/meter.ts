@@ -13,6 +13,8 @@ export class Meter {
   drained = 0n;
   /** Nobody talks, by the last word. A slot goes on carrying silence, which a crashed worker's successor does not take up. */
   hushed = false;
+  /** The streams whose publishers are away. */
+  away: ReadonlySet<Stream> = new Set();
   #epoch = 0n;
   #epochAt = 0;
   readonly #last = new Map<Stream, number>();
@@ -58,12 +60,19 @@ export class Meter {
   /** The stream was muted, has ended or is no longer wanted, so it is not waited for. */
   stopped(stream: Stream, now: number): void {
     this.#stopped.set(stream, now);
+    this.excuse(stream);
+  }
+
+  /** The stream's silence since the last handoff has turned out to be its own. */
+  excuse(stream: Stream): void {
     if (this.#open?.waiting.delete(stream) && !this.#open.waiting.size) this.#finish();
   }
 
-  /** A picture that is not back has been frozen until now. Sound is left out, as its talker may have finished. */
+  /** A picture that is not back has been frozen until now. Sound is left out, as its talker may have finished, and so is a publisher who has gone. */
   #giveUp(now: number): void {
-    const frozen = [...(this.#open?.waiting ?? [])].filter((stream) => stream !== "audio");
+    const frozen = [...(this.#open?.waiting ?? [])].filter(
+      (stream) => stream !== "audio" && !this.away.has(stream),
+    );
     for (const stream of frozen) this.frame(stream, now);
     this.#finish();
   }

@@ -60,9 +60,17 @@ export class GateThread {
     this.#post({ kind: "stopped", track });
   }
 
-  /** Says whether nobody talks, so that a silence is no handoff's doing either. */
-  hushed(hushed: boolean): void {
-    this.#post({ kind: "hushed", hushed });
+  /**
+   * Says whether nobody talks, so that a silence is no handoff's doing either. `complete` says that
+   * everybody who might talk is back, so that this also holds of a silence that began with the handoff.
+   */
+  hushed(hushed: boolean, complete: boolean): void {
+    this.#post({ kind: "hushed", hushed, complete });
+  }
+
+  /** Names the tracks whose publishers are away. One that never returns was not frozen by a handoff. */
+  away(tracks: number[]): void {
+    this.#post({ kind: "away", tracks });
   }
 
   #post(order: Order): void {

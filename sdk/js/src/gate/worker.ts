@@ -15,7 +15,8 @@ export type Order =
   | { kind: "admit"; id: number; epoch: bigint; handoff?: Handoff }
   | { kind: "expect"; slot: number; track: number }
   | { kind: "keyframe"; slot: number }
-  | { kind: "hushed"; hushed: boolean }
+  | { kind: "hushed"; hushed: boolean; complete: boolean }
+  | { kind: "away"; tracks: number[] }
   | { kind: "valve"; valve: number; open: boolean }
   | { kind: "stopped"; track: number };
 
@@ -117,6 +118,12 @@ scope.onmessage = ({ data: order }) => {
       break;
     case "hushed":
       meter.hushed = order.hushed;
+      if (order.hushed && order.complete) meter.excuse("audio");
+      break;
+    case "away":
+      meter.away = new Set(
+        [...slots.keys()].filter((index) => order.tracks.includes(slotAt(index).filter.carrying)),
+      );
       break;
     case "valve":
       if (order.open) openValves.add(order.valve);

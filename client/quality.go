@@ -1,0 +1,109 @@
+package client
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// Quality is how somebody's media connection is doing, as the room's worker measures it.
+type Quality string
+
+// Nothing arrives from somebody who is away, and who may yet come back. A connection is unknown until it has been
+// measured, as after a join or a handoff, and while this client has no gateway. In a large room only senders are reported on.
+const (
+	QualityUnknown Quality = "unknown"
+	QualityGood    Quality = "good"
+	QualityFair    Quality = "fair"
+	QualityPoor    Quality = "poor"
+	QualityAway    Quality = "away"
+)
+
+var qualityOfLevel = map[signalpb.Quality_Level]Quality{
+	signalpb.Quality_LEVEL_FAIR: QualityFair, signalpb.Quality_LEVEL_POOR: QualityPoor, signalpb.Quality_LEVEL_AWAY: QualityAway,
+}
+
+// Quality returns how a participant's connection is doing. Config.OnQualities tells when the worker has news of that.
+func (c *Client) Quality(participant uint32) Quality {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.quality(participant)
+}
+
+func (c *Client) quality(participant uint32) Quality {
+	news, conn, roster := c.qualities, c.signal.conn, &c.session.roster
+	if conn == nil || conn.silent || conn.attachment == 0 {
+		return QualityUnknown
+	}
+	for _, listed := range news.GetParticipants() {
+		if quality, known := qualityOfLevel[listed.Level]; listed.Participant == participant && known {
+			return quality
+		}
+	}
+	_, present := find(roster.participants, participant)
+	sends := func(t *signalpb.Track) bool { return t.Participant == participant && !t.Muted }
+	switch {
+	case participant > news.GetMeasuredThrough(), slices.Contains(news.GetUnmeasured(), participant):
+	case !present && !c.cfg.SkipRoster, participant == 0:
+	case news.GetSendersOnly() && !slices.ContainsFunc(roster.tracks, sends):
+	default:
+		return QualityGood
+	}
+	return QualityUnknown
+}
+
+// setQualities takes the worker's news, or nil at an Attached.
+func (c *Client) setQualities(news *signalpb.Qualities) {
+	if news != nil || c.qualities != nil {
+		c.qualities = news
+		notify(c, c.cfg.OnQualities, news.GetParticipants())
+	}
+}
+
+const (
+	// checksSettle keeps the first report to a new owner out of the rush of a takeover.
+	checksSettle = time.Second
+	// unansweredAfter is how long the worker must be silent, beyond the round trip, before it is told so.
+	unansweredAfter = 2 * time.Second
+	// A round trip is reported again once it has changed by a fifth, and by this much.
+	roundTripStep = 20 * time.Millisecond
+)
+
+// checkReporter tells the worker how the client's ICE checks fare. The worker cannot measure
+// the round trip of a client that receives nothing, or see that nothing reaches it.
+type checkReporter struct {
+	roundTrip  time.Duration // of the last check that was answered
+	unanswered bool
+	told       *signalpb.Checks
+	due        time.Duration
+}
+
+// attached is called at each Attached, which may be from an owner that has been told nothing.
+func (r *checkReporter) attached(c *Client, now time.Duration) {
+	r.told = nil
+	c.alarm.set(&r.due, now+checksSettle)
+}
+
+// note takes the round trip of a check that was answered, or 0 if the worker has long been silent.
+func (r *checkReporter) note(c *Client, roundTrip time.Duration) {
+	if r.roundTrip, r.unanswered = roundTrip, roundTrip == 0; r.due == 0 {
+		r.tell(c)
+	}
+}
+
+func (r *checkReporter) tick(c *Client, now time.Duration) {
+	if c.alarm.due(&r.due, now) {
+		r.tell(c)
+	}
+}
+
+func (r *checkReporter) tell(c *Client) {
+	told := time.Duration(r.told.GetRoundTripMs()) * time.Millisecond
+	changed := (r.roundTrip-told).Abs() > max(told/5, roundTripStep) || (told == 0) != (r.roundTrip == 0)
+	if conn := c.signal.conn; conn == nil || conn.attachment == 0 || !changed && r.unanswered == r.told.GetUnanswered() {
+		return
+	}
+	r.told = &signalpb.Checks{RoundTripMs: uint32((r.roundTrip + time.Millisecond - 1).Milliseconds()), Unanswered: r.unanswered}
+	c.send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Report{Report: &signalpb.Report{Checks: r.told}}})
+}

@@ -1,0 +1,52 @@
+package session
+
+import (
+	"time"
+
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// Orphan lets the session outlive its connection, so that AskToLeave can go on for a client that has said goodbye.
+// It reports false if there is nothing to ask, or nothing shows that the client was ever in the room.
+func (s *Session) Orphan() bool {
+	orphans := 0
+	for _, other := range s.room.sessions {
+		if other.client == (nobody{}) {
+			orphans++
+		}
+	}
+	// A resume's secret cannot be checked without an owner, so one ticket could leave any number of these.
+	if s.state == ended || s.joining() || s.served == nil || orphans >= room.MaxParticipants {
+		return false
+	}
+	s.client = nobody{}
+	return true
+}
+
+// AskToLeave asks for the participant's leave under a counter that has not been used, if an owner
+// could log that now. It reports whether the session is over, as it is once the participant has left.
+func (s *Session) AskToLeave(counter uint64) (over bool) {
+	if store := s.room.host.Store(); store.Outage == nil {
+		leave := &signalpb.Change{Kind: &signalpb.Change_Leave{Leave: &signalpb.Leave{}}}
+		request := &signalpb.Request{Counter: counter, Attachment: s.attachment, Change: leave}
+		s.pass(&clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Request{Request: request}, StoreAvailable: store.Expected})
+	}
+	return s.state == ended
+}
+
+// nobody is the client of a session that has outlived its connection.
+type nobody struct{}
+
+func (nobody) Queue(_, _ []byte)                {}
+func (nobody) Offer([]byte)                     {}
+func (nobody) Replace(uint32, []byte)           {}
+func (nobody) Account(_, _, _ uint64, _ []byte) {}
+func (nobody) Restamp(uint64)                   {}
+func (nobody) Flush()                           {}
+func (nobody) FlushUrgent()                     {}
+func (nobody) FlushBulk()                       {}
+func (nobody) Refuse(*signalpb.Refusal)         {}
+func (nobody) End(*signalpb.ServerMessage)      {}
+func (nobody) Attached(uint32, time.Duration)   {}

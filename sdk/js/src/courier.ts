@@ -1,0 +1,36 @@
+import { fromWire } from "./errors.js";
+import { type Outgoing, Socket } from "./socket.js";
+import { backoffMs, sleep } from "./timing.js";
+
+// A room keeps the place of somebody who was there at a crash for five minutes.
+const patienceMs = 300_000;
+
+/** Gets a session's last messages to some gateway, over connections of their own. It goes on after the call has closed. */
+export async function deliver(urls: readonly string[], messages: Outgoing[]): Promise<void> {
+  const deadline = performance.now() + patienceMs;
+  for (let tries = 0; performance.now() < deadline; tries++) {
+    if (await deliverTo(urls[tries % urls.length] ?? "", messages)) return;
+    if (tries + 1 >= urls.length) await sleep(backoffMs(tries + 1));
+  }
+}
+
+/** Resolves with whether the gateway took them: it answered a ping behind them, or knows the stay to be over. */
+function deliverTo(url: string, messages: Outgoing[]): Promise<boolean> {
+  return new Promise((resolve) => {
+    const end = (taken: boolean) => {
+      socket.close();
+      resolve(taken);
+    };
+    const socket = new Socket(url, {
+      opened: () => {
+        for (const message of messages) socket.send(message);
+        socket.ping();
+      },
+      position: () => 0n,
+      message: ({ kind }) => kind.case === "closed" && end(fromWire(kind.value).code !== "unavailable"),
+      pong: () => end(true),
+      silent: () => {},
+      lost: () => end(false),
+    });
+  });
+}
