@@ -33,12 +33,13 @@ type Cluster struct {
 
 	binary, dir string
 	subnet      string
+	storeID     string
 	recorder    *record.Recorder
 }
 
 // New lays a cluster out under dir. It starts nothing.
 func New(binary, dir string, hosts *Hosts, recorder *record.Recorder) *Cluster {
-	c := &Cluster{Hosts: hosts, binary: binary, dir: dir, recorder: recorder, subnet: hostSubnet}
+	c := &Cluster{Hosts: hosts, binary: binary, dir: dir, recorder: recorder, subnet: hostSubnet, storeID: fmt.Sprintf("%016x", rand.Uint64()|1)}
 	if hosts == nil {
 		c.subnet = fmt.Sprintf("127.%d.%d.", 100+rand.IntN(100), rand.IntN(256))
 	}
@@ -49,7 +50,7 @@ func New(binary, dir string, hosts *Hosts, recorder *record.Recorder) *Cluster {
 	return c
 }
 
-// Start makes the credentials, starts every node, and waits until all are ready.
+// Start makes the credentials, starts every node, founds the store, and waits until all are ready.
 func (c *Cluster) Start(ctx context.Context) error {
 	if err := run(exec.Command(c.binary, "credentials", "init", c.Path("credentials"))); err != nil {
 		return err
@@ -58,6 +59,9 @@ func (c *Cluster) Start(ctx context.Context) error {
 		if err := n.Start(); err != nil {
 			return err
 		}
+	}
+	if err := run(c.command(c.Nodes[0].Name, c.binary, "init", "--credentials", c.Path("credentials/store"), "--peers", c.peers())); err != nil {
+		return err
 	}
 	for _, n := range c.Nodes {
 		if !Await(ctx, 30*time.Second, func() bool { return n.Healthy(ctx, "/readyz") == nil }) {
@@ -110,21 +114,35 @@ func (c *Cluster) Address(host string, port int) string {
 // Path names a file of this cluster.
 func (c *Cluster) Path(name string) string { return filepath.Join(c.dir, name) }
 
+// command runs a program on a node's host.
+func (c *Cluster) command(host string, args ...string) *exec.Cmd {
+	if c.Hosts != nil {
+		return c.Hosts.Command(host, args...)
+	}
+	return exec.Command(args[0], args[1:]...)
+}
+
+func (c *Cluster) peers() string {
+	var peers []string
+	for _, s := range c.Of(record.Store) {
+		peers = append(peers, s.Name+"="+c.Address(s.Name, peerPort))
+	}
+	return strings.Join(peers, ",")
+}
+
 func (c *Cluster) arguments(n *Node) []string {
-	var stores, peers []string
+	var stores []string
 	for _, s := range c.Of(record.Store) {
 		stores = append(stores, c.Address(s.Name, listenPort))
-		peers = append(peers, s.Name+"="+c.Address(s.Name, peerPort))
 	}
 	args := []string{
 		c.binary, string(n.Role), "--name", n.Name, "--credentials", c.Path("credentials/" + string(n.Role)),
 		"--listen", c.Address(n.Name, listenPort), "--ops", c.Address(n.Name, opsPort),
 	}
 	if n.Role == record.Store {
-		// The shipped configuration leaves --found on at every start.
-		return append(args, "--data", n.disk(), "--peer-listen", c.Address(n.Name, peerPort), "--peers", strings.Join(peers, ","), "--found")
+		return append(args, "--data", n.disk(), "--peer-listen", c.Address(n.Name, peerPort), "--peers", c.peers(), "--id", c.storeID)
 	}
-	args = append(args, "--store", strings.Join(stores, ","))
+	args = append(args, "--store", c.storeID+"@"+strings.Join(stores, ","))
 	if n.Role == record.Worker {
 		args = append(args, "--media", c.Address(n.Name, mediaPort), "--loops", "2", "--host", n.Name,
 			"--webhook-url", "http://"+c.Address(Clients, WebhookPort), "--webhook-secret-file", c.Path("webhook.secret"))

@@ -42,11 +42,7 @@ func (n *Node) Start() error {
 		return err
 	}
 	defer log.Close()
-	args := n.cluster.arguments(n)
-	cmd := exec.Command(args[0], args[1:]...)
-	if hosts := n.cluster.Hosts; hosts != nil {
-		cmd = hosts.Command(n.Name, args...)
-	}
+	cmd := n.cluster.command(n.Name, n.cluster.arguments(n)...)
 	cmd.Env = []string{"GOMAXPROCS=4"}
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}

@@ -100,7 +100,7 @@ func (c *rotateRetireCommand) sealingKeyHolders(ctx context.Context) (map[string
 	if len(c.Store) == 0 {
 		return nil, errors.New("--store is needed to retire sealing keys, since calls may still hold them; or pass --only certificates,tokens")
 	}
-	addresses, err := shardFlags{Store: c.Store}.shards()
+	addresses, ids, err := shardFlags{Store: c.Store}.shards()
 	if err != nil {
 		return nil, err
 	}
@@ -110,7 +110,7 @@ func (c *rotateRetireCommand) sealingKeyHolders(ctx context.Context) (map[string
 	}
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(32)
-	store := shards.Dial(ctx, shards.Config{Shards: addresses, TLS: admin.ClientTLS(credentials.Store), Hello: &clusterpb.Hello{}})
+	store := shards.Dial(ctx, shards.Config{Shards: addresses, IDs: ids, TLS: admin.ClientTLS(credentials.Store), Hello: &clusterpb.Hello{}})
 	var mu sync.Mutex
 	holders := map[string]map[string]bool{}
 	for shard := range store.Count() {

@@ -39,7 +39,7 @@ func (c *gatewayCommand) Run(ctx context.Context) (err error) {
 		checkListen("--listen", c.Listen), checkOps(c.Ops)); err != nil {
 		return err
 	}
-	if cfg.Shards, err = c.shards(); err != nil {
+	if cfg.Shards, cfg.StoreIDs, err = c.shards(); err != nil {
 		return err
 	}
 	if len(c.TurnURL) > 0 {

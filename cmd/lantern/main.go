@@ -66,6 +66,7 @@ type commandLine struct {
 	Rooms       roomsCommand       `cmd:"" help:"List, inspect and change rooms."`
 	Workers     workersCommand     `cmd:"" help:"List and drain workers."`
 
+	Init    initCommand    `cmd:"" help:"Found a new store on nodes that are all up and empty."`
 	Upgrade upgradeCommand `cmd:"" help:"Finish an upgrade."`
 	Recover recoverCommand `cmd:"" help:"Let a store with no quorum go on without nodes that are gone for good."`
 	Version versionCommand `cmd:"" help:"Print the version."`

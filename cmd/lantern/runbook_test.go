@@ -29,7 +29,7 @@ type drill struct {
 
 func newDrill(t *testing.T) *drill {
 	d := &drill{T: t, cluster: clustertest.Start(t, cluster.Config{
-		StoreNodes: 3, Gateways: 2, Workers: 2, Env: []string{"LANTERN_FOUND=true"}, // As in deploy/.
+		StoreNodes: 3, Gateways: 2, Workers: 2,
 	})}
 	d.listener = d.join("listener", client.Config{
 		OnFrame:  func(*client.Frame) { d.frames.Add(1) },
@@ -239,6 +239,9 @@ func TestRunbookLoseStoreNodes(t *testing.T) {
 	epoch = d.listener.Session().Epoch
 	d.wipe(nodes...)
 	time.Sleep(time.Second) // Eras count seconds.
-	d.restart(nodes...)
+	for _, node := range nodes {
+		d.must(node.Restart(t.Context()))
+	}
+	d.must(d.cluster.Init(t.Context(), 0))
 	inNewEra(3, epoch)
 }

@@ -31,7 +31,7 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		row("Rooms", status.GetRooms())
 		row("Participants", status.GetParticipants())
 		row()
-		row("SHARD", "LEADER", "TERM", "ERA", "NODES")
+		row("SHARD", "LEADER", "TERM", "ERA", "ID", "NODES")
 		for i, shard := range status.GetShards() {
 			var nodes []string
 			for _, node := range shard.GetNodes() {
@@ -39,10 +39,10 @@ func (c *statusCommand) Run(ctx context.Context) error {
 				nodes = append(nodes, node.GetName()+when(idle, " (not voting)")+when(!node.GetReachable(), " (unreachable)"))
 			}
 			if !shard.GetAvailable() {
-				row(i, "unavailable", "", "", strings.Join(nodes, ", "))
+				row(i, "unavailable", "", "", shard.GetId(), strings.Join(nodes, ", "))
 				continue
 			}
-			row(i, shard.GetLeader(), shard.GetTerm(), shard.GetEra(), strings.Join(nodes, ", "))
+			row(i, shard.GetLeader(), shard.GetTerm(), shard.GetEra(), shard.GetId(), strings.Join(nodes, ", "))
 		}
 	})
 	switch {

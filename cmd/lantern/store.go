@@ -2,10 +2,12 @@ package main
 
 import (
 	"context"
+	"log/slog"
 
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/store"
 	"github.com/lanternwork/lantern/internal/store/member"
+	"github.com/lanternwork/lantern/internal/storeid"
 )
 
 type storeCommand struct {
@@ -15,7 +17,8 @@ type storeCommand struct {
 	Listen      string            `required:"" placeholder:"HOST:PORT" help:"Where to serve workers and gateways."`
 	PeerListen  string            `required:"" placeholder:"HOST:PORT" help:"Where to serve the shard's other nodes."`
 	Peers       map[string]string `required:"" mapsep:"," placeholder:"NAME=HOST:PORT,..." help:"Every node of the shard, this one too, and where the others dial it."`
-	Found       bool              `help:"Allow a brand-new store, if every node is up and none has data."`
+	ID          storeid.ID        `placeholder:"ID" help:"The store's id, from 'lantern init'. The node then joins no other store, even on an empty disk."`
+	Found       bool              `help:"Ignored. A store is founded with 'lantern init'."`
 	Ops         string            `placeholder:"HOST:PORT" help:"Where to serve /livez, /readyz, /metrics and profiles."`
 }
 
@@ -30,10 +33,13 @@ func (c *storeCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if c.Found {
+		slog.Warn("--found is ignored, and can be removed: a new store is founded with `lantern init`")
+	}
 	store.Tune(ctx)
 	return store.Run(ctx, store.Config{
 		Member: member.Config{
-			Name: c.Name, Data: c.Data, PeerListen: c.PeerListen, Peers: c.Peers, Found: c.Found, Credentials: set,
+			Name: c.Name, Data: c.Data, PeerListen: c.PeerListen, Peers: c.Peers, ID: c.ID, Credentials: set,
 		},
 		Listen: c.Listen,
 		Ops:    c.Ops,

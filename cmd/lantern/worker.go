@@ -112,7 +112,7 @@ func (c *workerCommand) Run(ctx context.Context) (err error) {
 	if err := c.check(plane.Ports{First: cfg.Media, Loops: cfg.Loops, Advertise: cfg.MediaAdvertise}); err != nil {
 		return err
 	}
-	if cfg.Shards, err = c.shards(); err != nil {
+	if cfg.Shards, cfg.StoreIDs, err = c.shards(); err != nil {
 		return err
 	}
 	if c.WebhookURL != "" {

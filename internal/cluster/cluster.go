@@ -18,6 +18,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/shards"
+	"github.com/lanternwork/lantern/internal/storeid"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/token"
 )
@@ -65,6 +66,8 @@ type Config struct {
 	FirstPort int
 	// Credentials is a folder from `lantern credentials init`; by default they are fresh.
 	Credentials string
+	// Name tells apart clusters that share their credentials: their stores then have different ids.
+	Name string
 }
 
 // Host is a machine, and the roles that it takes a share of.
@@ -84,10 +87,13 @@ type Cluster struct {
 	network *network
 	// balancer is nil without Config.Balancer.
 	balancer *Balancer
-	// flags are those that all of a role's processes on this host share.
-	flags  map[Role][]string
-	shards [][]*Process
-	cores  cores
+	// gatewayFlags are those that all gateways on this host share.
+	gatewayFlags []string
+	// storeAddresses has each shard's nodes as workers and gateways dial them, with commas between.
+	storeAddresses []string
+	storeIDs       []storeid.ID
+	shards         [][]*Process
+	cores          cores
 
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -146,6 +152,9 @@ func (c *Cluster) launch(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	if err := c.foundStores(ctx); err != nil {
+		return err
+	}
 	for _, p := range local {
 		if err := p.Ready(ctx); err != nil {
 			return err
@@ -157,7 +166,7 @@ func (c *Cluster) launch(ctx context.Context) (err error) {
 	}
 	// In a fleet most hosts never ask the store anything, and need no links to it.
 	c.store = sync.OnceValue(func() *shards.Set {
-		return shards.Dial(c.ctx, shards.Config{Shards: addresses, TLS: c.admin.ClientTLS(credentials.Store), Hello: &clusterpb.Hello{}})
+		return shards.Dial(c.ctx, shards.Config{Shards: addresses, IDs: c.storeIDs, TLS: c.admin.ClientTLS(credentials.Store), Hello: &clusterpb.Hello{}})
 	})
 	if c.cfg.Balancer {
 		c.balancer, err = c.NewBalancer()

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/storeid"
 )
 
 var loopback = netip.AddrFrom4([4]byte{127, 0, 0, 1})
@@ -43,7 +44,6 @@ func (c *Cluster) plan() (err error) {
 		}
 	}
 	c.shards = slices.Collect(slices.Chunk(c.Processes(Store), c.shardSize()))
-	var storeFlags []string
 	for _, nodes := range c.shards {
 		var addresses []string
 		for _, node := range nodes {
@@ -55,10 +55,10 @@ func (c *Cluster) plan() (err error) {
 			}
 			addresses = append(addresses, address.String())
 		}
-		storeFlags = append(storeFlags, "--store", strings.Join(addresses, ","))
+		c.storeAddresses = append(c.storeAddresses, strings.Join(addresses, ","))
 	}
-	c.flags = map[Role][]string{Worker: storeFlags, Gateway: slices.Concat(storeFlags, c.tlsFlags())}
-	return nil
+	c.gatewayFlags, c.storeIDs = c.tlsFlags(), make([]storeid.ID, len(c.shards))
+	return c.nameStores()
 }
 
 // relayTo returns the address by which workers and gateways reach a store node, and can be cut off from it.
@@ -158,7 +158,7 @@ func (cfg Config) Bound(address netip.AddrPort) netip.AddrPort {
 	return netip.AddrPortFrom(cmp.Or(cfg.Bind, address.Addr()), address.Port())
 }
 
-// arguments returns a process's command line. Only a store node's first run may found a shard.
+// arguments returns a process's command line. Under an earlier release, a store node's first run may found a shard.
 func (c *Cluster) arguments(p *Process, found bool) []string {
 	args := []string{
 		string(p.Role), "--name", p.Name, "--credentials", c.Credentials(credentials.Role(p.Role)),
@@ -167,10 +167,15 @@ func (c *Cluster) arguments(p *Process, found bool) []string {
 	switch p.Role {
 	case Store:
 		args = append(args, "--data", p.Disk(), "--peer-listen", c.cfg.Bound(p.peer).String(), "--peers", c.Peers(p.Shard))
-		if found {
+		if id := c.storeIDs[p.Shard]; id != 0 && hasInit(p.binary) {
+			args = append(args, "--id", id.String())
+		} else if id == 0 && found {
 			args = append(args, "--found")
 		}
+	case Gateway:
+		args = slices.Concat(args, c.storeFlags(p.binary), c.gatewayFlags)
 	case Worker:
+		args = append(args, c.storeFlags(p.binary)...)
 		args = append(args, "--advertise", p.advertised.String(), "--loops", strconv.Itoa(c.loops()),
 			"--media", c.cfg.Bound(p.Media[0]).String(), "--media-advertise", p.Media[0].Addr().String())
 		if len(c.cfg.Hosts) > 1 {
@@ -179,9 +184,8 @@ func (c *Cluster) arguments(p *Process, found bool) []string {
 			// Admission keeps room for the loss of a host, which cannot be the only one.
 			args = append(args, "--host", p.Name)
 		}
-	default:
 	}
-	return slices.Concat(args, c.flags[p.Role], c.cfg.Args[p.Role])
+	return append(args, c.cfg.Args[p.Role]...)
 }
 
 // Peers returns a shard's --peers.

@@ -31,7 +31,7 @@ func (l *leash) hold(cfg *client.Config, _ *token.Claims) {
 }
 
 func TestNeitherARequestNorSomebodyRemovedCrossesIntoANewEra(t *testing.T) {
-	c := startCallIn(t, cluster.Config{Gateways: 1, Workers: 1, Args: map[cluster.Role][]string{cluster.Store: {"--found"}}})
+	c := startCallIn(t, cluster.Config{Gateways: 1, Workers: 1})
 	var offline leash
 	bob, eve, chair := c.join("bob"), c.join("eve", offline.hold), c.join("chair", moderator)
 	offline.cut.Store(true)
@@ -58,7 +58,9 @@ func TestNeitherARequestNorSomebodyRemovedCrossesIntoANewEra(t *testing.T) {
 	store := c.Process("s1")
 	c.check(store.Kill())
 	c.check(store.EmptyDisk())
-	c.revive(store)
+	c.check(store.Restart(c.context()))
+	c.check(c.Init(c.context(), 0))
+	c.check(store.Ready(c.context()))
 	wantCode(t, receive(t, late).Wait(c.context()), signalpb.Error_CODE_REJOIN)
 
 	offline.cut.Store(false)

@@ -27,6 +27,7 @@ import (
 	"github.com/lanternwork/lantern/internal/link"
 	"github.com/lanternwork/lantern/internal/ops"
 	"github.com/lanternwork/lantern/internal/shards"
+	"github.com/lanternwork/lantern/internal/storeid"
 	"github.com/lanternwork/lantern/internal/web"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
@@ -54,6 +55,8 @@ type Config struct {
 	Credentials *credentials.Set
 	// Shards lists each store shard's node addresses.
 	Shards [][]string
+	// StoreIDs is shards.Config.IDs.
+	StoreIDs []storeid.ID
 	// Listener takes clients and admin calls. Run closes it.
 	Listener net.Listener
 	// TLS is for Listener, and may be nil.
@@ -169,6 +172,7 @@ func start(ctx context.Context, cfg Config, conns *connections, backlog backlog)
 	dialled := make(chan struct{})
 	g.store = shards.Dial(ctx, shards.Config{
 		Shards: cfg.Shards,
+		IDs:    cfg.StoreIDs,
 		TLS:    cfg.Credentials.ClientTLS(credentials.Store),
 		// The store tells gateways apart by this, and two may have been given one name.
 		Hello: &clusterpb.Hello{Gateway: cfg.Name + "/" + rand.Text()[:8], Build: cfg.Build},

@@ -164,7 +164,6 @@ func TestAMeetingsLastEventsComeBeforeThoseOfTheNext(t *testing.T) {
 }
 
 func TestTheAppHearsOfRoomsThatANewEraEnded(t *testing.T) {
-	t.Setenv("LANTERN_FOUND", "true")
 	l, a := startWithApp(t, 1)
 	l.enter("r", "ada")
 	a.await(t, "room.started", "participant.joined")
@@ -177,6 +176,7 @@ func TestTheAppHearsOfRoomsThatANewEraEnded(t *testing.T) {
 	time.Sleep(time.Second) // Eras are numbered by the second.
 	a.mayLoseAll.Store(true)
 	must(t, store.Restart(t.Context()))
+	must(t, l.Init(t.Context(), 0))
 	a.await(t, "room.ended")
 	if got := a.last().GetEvent().GetEnded().GetReason(); got != signalpb.End_REASON_STORE_RESET {
 		t.Errorf("it ended for %v", got)
@@ -188,7 +188,6 @@ func TestTheAppHearsOfRoomsThatANewEraEnded(t *testing.T) {
 }
 
 func TestTheAppHearsOfANewEraThatNoOwnerSurvived(t *testing.T) {
-	t.Setenv("LANTERN_FOUND", "true")
 	l, a := startWithApp(t, 2)
 	ada := l.enter("r", "ada")
 	a.await(t, "room.started", "participant.joined")
@@ -205,5 +204,6 @@ func TestTheAppHearsOfANewEraThatNoOwnerSurvived(t *testing.T) {
 	time.Sleep(time.Second) // Eras are numbered by the second.
 	a.mayLoseAll.Store(true)
 	must(t, store.Restart(t.Context()))
+	must(t, l.Init(t.Context(), 0))
 	eventually(t, a.toldOfAll.Load)
 }

@@ -1,6 +1,7 @@
 package shards
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/link"
+	"github.com/lanternwork/lantern/internal/storeid"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
@@ -26,6 +28,8 @@ const (
 
 	minRedial = 10 * time.Millisecond
 	maxRedial = 200 * time.Millisecond
+	// otherStoreRedial spares a store that has only been given a stale address.
+	otherStoreRedial = 2 * time.Second
 )
 
 var ask = &clusterpb.ToStore{Ask: true}
@@ -34,13 +38,14 @@ var ask = &clusterpb.ToStore{Ask: true}
 type node struct {
 	shard   *shard
 	address string
-	// learnt means that the address came from the store.
-	learnt bool
-	// The roster's lock guards what it last said of itself and the others, whether the last dial failed, and whether the store has removed it.
+	// learnt means that the address came from the store, which gave it for the name listedAs.
+	learnt   bool
+	listedAs string
+	// The roster's lock guards what it last said of itself and the others, whether the last dial failed, and how to stop dialling.
 	name    string
 	others  []*clusterpb.NodeAddress
 	failing bool
-	removed bool
+	hangUp  context.CancelFunc
 	conn    atomic.Pointer[link.Conn]
 	// hasQuorum is the node's last word, and counts while its link is not quiet.
 	hasQuorum atomic.Bool
@@ -54,16 +59,20 @@ type node struct {
 func (n *node) keep(ctx context.Context) {
 	redial, complaint := minRedial, ""
 	for ctx.Err() == nil {
-		conn, err := n.dial(ctx)
+		conn, said, err := n.dial(ctx)
 		if err == nil {
 			redial, complaint = minRedial, ""
 			if old := n.conn.Swap(conn); old != nil {
 				old.Close()
 			}
-			go n.read(conn, false)
+			go n.read(ctx, conn, said, false)
 			awaitQuiet(ctx, conn)
 		} else if ctx.Err() == nil {
-			n.shard.roster.dialled(n, "", false)
+			if n.shard.roster.dialled(n, false); errors.Is(err, errOtherStore) {
+				redial = otherStoreRedial
+			} else {
+				n.shard.identity.note(n.address, answer{})
+			}
 			if err.Error() != complaint {
 				complaint = err.Error()
 				slog.Warn("cannot reach a store node", "address", n.address, "error", err)
@@ -77,22 +86,22 @@ func (n *node) keep(ctx context.Context) {
 	}
 }
 
-// dial returns a link whose Hello the node has accepted.
-func (n *node) dial(ctx context.Context) (*link.Conn, error) {
+// dial returns a link whose Hello the node has accepted, and what it said of its store.
+func (n *node) dial(ctx context.Context) (*link.Conn, answer, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialLimit)
 	defer cancel()
 	conn, err := link.Dial(ctx, n.address, n.shard.set.cfg.TLS)
 	if err != nil {
-		return nil, err
+		return nil, answer{}, err
 	}
-	state, err := n.greet(ctx, conn, n.shard.hello())
+	said, err := n.greet(ctx, conn, n.shard.hello())
 	if err != nil {
-		return nil, err
+		return nil, answer{}, err
 	}
 	n.objects.Store(false)
-	n.shard.roster.dialled(n, state.GetName(), true)
-	n.hear(state)
-	return conn, nil
+	n.shard.roster.dialled(n, true)
+	n.hear(said.state)
+	return conn, said, nil
 }
 
 func (n *node) hear(state *clusterpb.NodeState) {
@@ -101,19 +110,37 @@ func (n *node) hear(state *clusterpb.NodeState) {
 }
 
 // greet sends a Hello and waits for its answer. It closes the link if it fails.
-func (n *node) greet(ctx context.Context, conn *link.Conn, hello *clusterpb.Hello) (*clusterpb.NodeState, error) {
+func (n *node) greet(ctx context.Context, conn *link.Conn, hello *clusterpb.Hello) (said answer, err error) {
 	defer context.AfterFunc(ctx, conn.Close)()
 	conn.Send(&clusterpb.ToStore{TimeUs: n.shard.reckoning(), Kind: &clusterpb.ToStore_Hello{Hello: hello}})
-	var answer clusterpb.FromStore
-	if err := conn.Receive(&answer); err != nil {
-		return nil, fmt.Errorf("no answer to the hello: %w", err)
+	var m clusterpb.FromStore
+	if err := conn.Receive(&m); err != nil {
+		return said, fmt.Errorf("no answer to the hello: %w", err)
 	}
-	if answer.GetRefusal() != "" {
-		n.refused(conn, &answer)
-		return nil, errors.New(answer.GetRefusal())
+	if err := n.checkStore(ctx, conn, &said, &m); err != nil {
+		return said, err
+	}
+	if m.GetRefusal() != "" {
+		n.refused(conn, &m)
+		return said, errors.New(m.GetRefusal())
 	}
 	conn.Pace(MinWriteGap)
-	return answer.GetNode(), nil
+	return said, nil
+}
+
+// checkStore adds a message to what a link has said of its store, and closes the link unless it may be believed.
+// A link that named no store at first may name one later, when its node has joined one.
+func (n *node) checkStore(ctx context.Context, conn *link.Conn, said *answer, m *clusterpb.FromStore) error {
+	named := storeid.ID(cmp.Or(m.GetNode().GetStore(), m.GetLeaderHeartbeat().GetStore(), m.GetCommitted().GetStore()))
+	if m.GetNode() == nil && (named == 0 || named == said.store) {
+		return nil
+	}
+	*said = answer{store: cmp.Or(named, said.store), state: cmp.Or(m.GetNode(), said.state)}
+	err := n.shard.identity.check(ctx, n.address, *said)
+	if err != nil {
+		conn.Close()
+	}
+	return err
 }
 
 func (n *node) refused(conn *link.Conn, m *clusterpb.FromStore) {
@@ -125,7 +152,7 @@ func (n *node) refused(conn *link.Conn, m *clusterpb.FromStore) {
 }
 
 // read takes a link's messages until it ends. A tunnelled one is from the leader, not from this node.
-func (n *node) read(conn *link.Conn, tunnelled bool) {
+func (n *node) read(ctx context.Context, conn *link.Conn, said answer, tunnelled bool) {
 	var answered time.Time
 	heartbeats := &n.heartbeats
 	if tunnelled {
@@ -134,6 +161,10 @@ func (n *node) read(conn *link.Conn, tunnelled bool) {
 	for {
 		m := &clusterpb.FromStore{}
 		if conn.Receive(m) != nil {
+			return
+		}
+		if err := n.checkStore(ctx, conn, &said, m); err != nil {
+			slog.Warn("closing the link to a store node", "address", n.address, "because", err)
 			return
 		}
 		switch m.GetKind().(type) {

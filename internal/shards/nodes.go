@@ -2,6 +2,7 @@ package shards
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
@@ -12,12 +13,12 @@ func (s *Set) Nodes(shard int) (nodes []*clusterpb.NodeStatus) {
 	r := &s.shards[shard].roster
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, n := range r.nodes() {
-		if !n.learnt && r.learnt[n.name] != nil {
+	for i, n := range r.nodes() {
+		if n.name != "" && slices.ContainsFunc(r.nodes()[i+1:], func(later *node) bool { return later.learnt && later.answersAs(n.name) }) {
 			continue // It has moved.
 		}
 		conn := n.conn.Load()
-		nodes = append(nodes, &clusterpb.NodeStatus{Name: cmp.Or(n.name, n.address), Reachable: conn != nil && conn.Quiet() < freshFor})
+		nodes = append(nodes, &clusterpb.NodeStatus{Name: cmp.Or(n.name, n.listedAs, n.address), Reachable: conn != nil && conn.Quiet() < freshFor})
 	}
 	return nodes
 }

@@ -7,7 +7,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/link"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
@@ -22,7 +21,7 @@ func TestANodeIsLearntOnlyIfTheFlagsLackIt(t *testing.T) {
 			}
 		})
 		tell := func(conn *link.Conn, name string, others ...*clusterpb.NodeAddress) {
-			conn.Send(&clusterpb.FromStore{Node: &clusterpb.NodeState{Name: name, Others: others}})
+			conn.Send(&clusterpb.FromStore{Node: &clusterpb.NodeState{Name: name, HasQuorum: true, Others: others}})
 			time.Sleep(time.Millisecond)
 			synctest.Wait()
 		}
@@ -81,7 +80,6 @@ type move struct {
 	first *link.Conn
 	// old is b's address in the flags, and fresh another that answers.
 	old, fresh string
-	oldDials   atomic.Int32
 	// freshSays is the answer at fresh.
 	freshSays atomic.Pointer[clusterpb.NodeState]
 }
@@ -94,16 +92,15 @@ func newMove(t *testing.T, s *script) *move {
 			conn.Send(&clusterpb.FromStore{Node: m.freshSays.Load()})
 		}
 	})
-	go s.turnAway(1, &m.oldDials)
+	go s.turnAway(1)
 	return m
 }
 
-// turnAway fails every dial to a node, and counts them.
-func (s *script) turnAway(node int, dials *atomic.Int32) {
+// turnAway fails every dial to a node.
+func (s *script) turnAway(node int) {
 	for {
 		select {
 		case conn := <-s.links[node]:
-			dials.Add(1)
 			conn.Close()
 		case <-s.Context().Done():
 			return
@@ -124,47 +121,12 @@ func (m *move) dials(address string) bool {
 	return slices.ContainsFunc(m.shards[0].roster.nodes(), func(n *node) bool { return n.address == address })
 }
 
-func (m *move) dialsOld() bool {
-	before := m.oldDials.Load()
-	time.Sleep(2 * maxRedial)
-	return m.oldDials.Load() > before
-}
-
-// Whoever got that address next would be taken for the shard.
-func TestAnAddressThatTheStoreHasLeftIsDialledNoMore(t *testing.T) {
-	for name, c := range map[string]struct {
-		play    func(*move)
-		dialled bool
-	}{
-		"the node has moved": {func(m *move) { m.tell(true, "b", m.old); m.tell(true, "b", m.fresh) }, false},
-		"its name has gone":  {func(m *move) { m.tell(true, "b", m.old); m.tell(true, "c", "") }, false},
-		"another store says so": {func(m *move) {
-			m.tell(true, "b", m.old)
-			keepAlive(m.first, &clusterpb.NodeState{Name: "x", HasQuorum: true, Others: []*clusterpb.NodeAddress{{Name: "y"}}}, 2*time.Second)
-		}, true},
-		"it is only down":       {func(m *move) { m.tell(true, "b", m.old) }, true},
-		"it has not been heard": {func(m *move) { m.tell(true, "b", m.old); m.tell(true, "b", "") }, true},
-		"there is no quorum":    {func(m *move) { m.tell(true, "b", m.old); m.tell(false, "b", m.fresh) }, true},
-		"it has two spellings":  {func(m *move) { m.tell(true, "b", m.fresh) }, true},
-		"the store goes back":   {func(m *move) { m.tell(true, "b", m.old); m.tell(true, "c", ""); m.tell(true, "b", m.old) }, true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			play(t, func(t *testing.T, s *script) {
-				m := newMove(t, s)
-				if c.play(m); m.dialsOld() != c.dialled {
-					t.Errorf("the old address is dialled: %t", !c.dialled)
-				}
-			})
-		})
-	}
-}
-
 func TestALearntAddressIsKeptWhileNobodyKnowsBetter(t *testing.T) {
-	const down, outage = "192.0.2.1:7000", forgetAfter + 2*time.Second
+	const down, outage = "192.0.2.1:7000", time.Minute
 	for name, wait := range map[string]func(*move){
 		"every node is down": func(m *move) {
 			m.first.Close()
-			go m.turnAway(0, new(atomic.Int32))
+			go m.turnAway(0)
 			time.Sleep(outage)
 		},
 		"the other has a quorum, and has not heard it": func(m *move) {
@@ -173,9 +135,6 @@ func TestALearntAddressIsKeptWhileNobodyKnowsBetter(t *testing.T) {
 			}
 		},
 		"one without a quorum lacks it": func(m *move) { m.tell(false, "c", "") },
-		"another store lacks it": func(m *move) {
-			keepAlive(m.first, &clusterpb.NodeState{Name: "x", HasQuorum: true, Others: []*clusterpb.NodeAddress{{Name: "y"}}}, 2*time.Second)
-		},
 		"the other has restarted": func(m *move) {
 			for began := time.Now(); time.Since(began) < outage; {
 				m.tell(false, "b", "")
@@ -207,8 +166,8 @@ func TestANodeIsNotDroppedOnItsOwnWord(t *testing.T) {
 				}
 				m.tell(true, "b", address)
 				m.first.Close()
-				go m.turnAway(0, new(atomic.Int32))
-				time.Sleep(forgetAfter + 2*time.Second)
+				go m.turnAway(0)
+				time.Sleep(time.Minute)
 				b := r.nodes()[slices.IndexFunc(r.nodes(), func(n *node) bool { return n.address == address })]
 				if b.hear(&clusterpb.NodeState{Name: "b", HasQuorum: true, Others: []*clusterpb.NodeAddress{{Name: "a", Address: r.given[0].address}}}); !m.dials(address) {
 					t.Error("the only node within reach is dropped")
@@ -216,42 +175,6 @@ func TestANodeIsNotDroppedOnItsOwnWord(t *testing.T) {
 			})
 		})
 	}
-}
-
-// The flags were out of date when the process started, so the store never listed their second address.
-func TestAnotherStoreAtAStaleAddressIsNotFollowed(t *testing.T) {
-	knownbug.Expect(t, "follows another store")
-	play(t, func(t *testing.T, s *script) {
-		for node := range s.links {
-			beat := &clusterpb.LeaderHeartbeat{Store: uint64(node + 1), Term: uint64(node + 1)}
-			s.accept(node).Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_LeaderHeartbeat{LeaderHeartbeat: beat}})
-			time.Sleep(10 * time.Millisecond)
-		}
-		if s.expect("leader"); len(s.events) > 0 {
-			t.Error("it follows another store, while its own leader is prompt")
-		}
-	})
-}
-
-// Neither store can be told to be the right one, so a process must not hold on to the one that it has.
-func TestAProcessThatStartsInAnOutageLeavesAnotherStoreForItsOwn(t *testing.T) {
-	play(t, func(t *testing.T, s *script) {
-		beat := func(conn *link.Conn, store, term uint64) {
-			conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_LeaderHeartbeat{LeaderHeartbeat: &clusterpb.LeaderHeartbeat{Store: store, Term: term}}})
-		}
-		own, other := s.accept(0), s.accept(1)
-		for tick := range 100 {
-			if beat(other, 2, 1); tick < 50 {
-				own.Send(&clusterpb.FromStore{})
-			} else {
-				beat(own, 1, 2)
-			}
-			time.Sleep(200 * time.Millisecond)
-		}
-		if term := s.History(0); term != 2 {
-			t.Errorf("it stays with the other store, in term %d", term)
-		}
-	})
 }
 
 // shrink takes b and c out of the store. The first has stopped, and c goes on with its old list until stop is called.
@@ -281,38 +204,6 @@ func (m *move) stay(span time.Duration) {
 	}
 }
 
-// The runbook's rule for using such an address again rests on this.
-func TestNoRemovedNodeIsDialledAMinuteAfterAllHaveStopped(t *testing.T) {
-	play(t, func(t *testing.T, s *script) {
-		m, learnt, stop := shrink(t, s)
-		stop()
-		if m.stay(time.Minute); m.dials(m.old) || m.dials(learnt) {
-			t.Errorf("the given address is dialled: %t, and the learnt one: %t", m.dials(m.old), m.dials(learnt))
-		}
-	})
-}
-
-func TestARemovedNodesListKeepsNoAddress(t *testing.T) {
-	play(t, func(t *testing.T, s *script) {
-		m, _, _ := shrink(t, s)
-		if m.stay(5 * time.Second); m.dialsOld() {
-			t.Error("an address that the store has left is dialled on a removed node's word")
-		}
-	})
-}
-
-func TestARemovedNodesListBringsNoAddressBackInAnOutage(t *testing.T) {
-	play(t, func(t *testing.T, s *script) {
-		m, _, _ := shrink(t, s)
-		m.stay(5 * time.Second)
-		m.first.Close()
-		go m.turnAway(0, new(atomic.Int32))
-		if time.Sleep(5 * time.Second); m.dialsOld() || !m.dials(m.fresh) {
-			t.Errorf("the address that was left is dialled: %t, and the store's own: %t", m.dials(m.old), m.dials(m.fresh))
-		}
-	})
-}
-
 // The store may be recovered or founded again from a machine that it had removed.
 func TestARemovedNodeIsBelievedOnceItHasAQuorum(t *testing.T) {
 	play(t, func(t *testing.T, s *script) {
@@ -323,7 +214,7 @@ func TestARemovedNodeIsBelievedOnceItHasAQuorum(t *testing.T) {
 		m.tell(true, "c", m.fresh)
 		m.tell(true, "b", m.old)
 		m.first.Close()
-		go m.turnAway(0, new(atomic.Int32))
+		go m.turnAway(0)
 		m.freshSays.Store(&clusterpb.NodeState{Name: "c", HasQuorum: true, Others: []*clusterpb.NodeAddress{{Name: "d", Address: next}}})
 		if time.Sleep(2 * time.Second); !m.dials(next) {
 			t.Error("the store's new node is not dialled")
@@ -349,11 +240,23 @@ func TestANewNodeIsLearntUnderTheNameThatARenamedOneHad(t *testing.T) {
 		m.tell(true, "b", m.fresh)
 		m.freshSays.Store(&clusterpb.NodeState{Name: "c"})
 		m.tell(true, "c", m.fresh)
-		for began := time.Now(); time.Since(began) < 2*forgetAfter; {
-			m.list(true, &clusterpb.NodeAddress{Name: "c", Address: m.fresh}, &clusterpb.NodeAddress{Name: "b", Address: m.old})
+		const added = "192.0.2.1:7000"
+		if m.list(true, &clusterpb.NodeAddress{Name: "c", Address: m.fresh}, &clusterpb.NodeAddress{Name: "b", Address: added}); !m.dials(added) || !m.dials(m.fresh) {
+			t.Errorf("the new b is dialled: %t, and the renamed one: %t", m.dials(added), m.dials(m.fresh))
 		}
-		if !m.dialsOld() {
-			t.Error("the new b is never dialled")
+	})
+}
+
+// It has the store's id and its old name, and waits for good.
+func TestAReplacedMachineThatStillRunsHidesNoSuccessor(t *testing.T) {
+	play(t, func(t *testing.T, s *script) {
+		m := s.machines(1)[0]
+		go keepAlive(s.accept(1), &clusterpb.NodeState{Name: m.address}, time.Minute)
+		time.Sleep(time.Second)
+		others := []*clusterpb.NodeAddress{{Name: m.address, Address: m.address}}
+		keepAlive(s.accept(0), &clusterpb.NodeState{Name: "a", HasQuorum: true, Others: others}, time.Second)
+		if roster := s.shards[0].roster.nodes(); len(roster) != 3 {
+			t.Errorf("it dials %d nodes", len(roster))
 		}
 	})
 }

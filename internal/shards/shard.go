@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/link"
+	"github.com/lanternwork/lantern/internal/storeid"
 	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
@@ -20,11 +21,12 @@ const MinWriteGap = 5 * time.Millisecond
 
 // shard follows one shard's leader.
 type shard struct {
-	set    *Set
-	index  int
-	roster roster
-	tunnel tunnel
-	calls  calls
+	set      *Set
+	index    int
+	identity *identity
+	roster   roster
+	tunnel   tunnel
+	calls    calls
 
 	leader atomic.Pointer[link.Conn]
 	// heardLeader is the Set's uptime at the leader's last heartbeat, or 0 before
@@ -39,8 +41,8 @@ type shard struct {
 	witness  witness
 }
 
-func newShard(set *Set, index int, addresses []string) *shard {
-	s := &shard{set: set, index: index, calls: calls{waiting: map[uint64]*call{}}}
+func newShard(set *Set, index int, id storeid.ID, addresses []string) *shard {
+	s := &shard{set: set, index: index, identity: newIdentity(id, addresses), calls: calls{waiting: map[uint64]*call{}}}
 	s.calls.route = route{sender: rand.Uint64(), clock: s.reckoning}
 	s.tunnel = tunnel{shard: s, offers: make(chan *node)}
 	for _, address := range addresses {
@@ -67,6 +69,7 @@ func (s *shard) connect(ctx context.Context) {
 
 func (s *shard) hello() *clusterpb.Hello {
 	hello := &clusterpb.Hello{
+		Store:        uint64(s.identity.get()),
 		Shard:        uint32(s.index),
 		Shards:       uint32(len(s.set.shards)),
 		UptimeMs:     uint64(s.set.uptime().Milliseconds()),

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/lanternwork/lantern/internal/storeid"
 	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
@@ -27,7 +28,9 @@ const (
 type Config struct {
 	// Shards lists each shard's node addresses. Everyone must use the same order of shards.
 	Shards [][]string
-	TLS    *tls.Config
+	// IDs names each shard's store. Where it names none, the Set takes the store that has most of the shard's addresses.
+	IDs []storeid.ID
+	TLS *tls.Config
 	// Hello opens every link. Its shard and uptime fields are filled in here.
 	Hello *clusterpb.Hello
 	// OnLeader reports a new term or a new link to the leader: send a Sync now.
@@ -48,8 +51,10 @@ type Set struct {
 // Dial returns at once, and keeps a link to every node until ctx ends.
 func Dial(ctx context.Context, cfg Config) *Set {
 	s := &Set{cfg: cfg, started: time.Now()}
+	ids := make([]storeid.ID, len(cfg.Shards))
+	copy(ids, cfg.IDs)
 	for i, addresses := range cfg.Shards {
-		s.shards = append(s.shards, newShard(s, i, addresses))
+		s.shards = append(s.shards, newShard(s, i, ids[i], addresses))
 	}
 	go s.connect(ctx)
 	return s
@@ -138,11 +143,16 @@ func (s *Set) Available(shard int) bool { return s.Health(shard) >= Slow }
 // Prompt reports whether a shard's leader has shown lately that it commits.
 func (s *Set) Prompt(shard int) bool { return s.Health(shard) == Prompt }
 
-// Refusal returns why the store refuses this process's list of shards, or nil.
+// Refusal returns why the store refuses this process's list of shards, or is not the store that it names, or nil.
 // A refused Set uses no shard, and asks again every few seconds.
 func (s *Set) Refusal() error {
 	if err := s.layout.refusal.Load(); err != nil {
 		return *err
+	}
+	for _, sh := range s.shards {
+		if err := sh.identity.refusal.Load(); err != nil {
+			return *err
+		}
 	}
 	return nil
 }

@@ -87,7 +87,7 @@ func (t *tunnel) open(ctx context.Context, via *node) {
 	if old := t.conn.Swap(conn); old != nil {
 		old.Close()
 	}
-	go via.read(conn, true)
+	go via.read(ctx, conn, answer{}, true)
 }
 
 func (t *tunnel) close() {

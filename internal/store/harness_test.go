@@ -77,10 +77,21 @@ type localNode struct {
 
 func startLocal(t *testing.T, size int, retention time.Duration) (*shard, map[string]*localNode) {
 	s, nodes := planLocal(t, size, retention)
-	for _, n := range nodes {
-		n.start(t)
-	}
+	s.found(nodes)
 	return s, nodes
+}
+
+// found starts empty nodes, and founds a store on them.
+func (s *shard) found(nodes map[string]*localNode) {
+	s.Helper()
+	for _, n := range nodes {
+		n.start(s.TB)
+	}
+	ctx, cancel := context.WithTimeout(s.Context(), time.Minute)
+	defer cancel()
+	if _, _, err := member.Init(ctx, s.credentials[credentials.Store], nodes["s1"].cfg.Member.Peers, 0); err != nil {
+		s.Fatal(err)
+	}
 }
 
 // planLocal returns nodes that have yet to start, and share one map of peers.
@@ -97,7 +108,7 @@ func planLocal(t testing.TB, size int, retention time.Duration) (*shard, map[str
 		peers[name] = free[size+i]
 		nodes[name] = &localNode{cfg: Config{Listen: free[i], retention: retention, Member: member.Config{
 			Name: name, Data: filepath.Join(dir, name), PeerListen: peers[name], Peers: peers,
-			Found: true, Credentials: s.credentials[credentials.Store],
+			Credentials: s.credentials[credentials.Store],
 		}}}
 	}
 	return s, nodes
@@ -112,7 +123,6 @@ func (n *localNode) start(t testing.TB) {
 			t.Error(err)
 		}
 	})
-	n.cfg.Member.Found = false
 	n.stop = func() {
 		cancel()
 		running.Wait()

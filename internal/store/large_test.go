@@ -82,9 +82,7 @@ func BenchmarkLargeRoom(b *testing.B) {
 	for name, n := range nodes {
 		n.cfg.Member.Peers[name] = throttle(b, n.cfg.Member.PeerListen, 100e6/8)
 	}
-	for _, n := range nodes {
-		n.start(b)
-	}
+	s.found(nodes)
 	workers := s.populate(2, 2)
 	defer keepChanging(b.Context(), workers[1])()
 	termsBefore, trimsBefore := testutil.ToFloat64(terms), testutil.ToFloat64(trims)

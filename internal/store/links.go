@@ -92,7 +92,7 @@ func (l *links) serve(conn *link.Conn) {
 		l.servePeer(p)
 	}
 	if err != nil {
-		refuse(conn, err)
+		refuse(conn, l.standing.current(), err)
 		conn.SetReadDeadline(time.Now().Add(helloLimit))
 		_ = conn.Receive(&first) // Closing at once would drop the refusal.
 	}
@@ -108,6 +108,9 @@ func (l *links) admit(role credentials.Role, hello *clusterpb.Hello) error {
 	case worker != nil && worker.GetId() == 0:
 		return errors.New("a worker needs an id")
 	}
+	if err := l.standing.checkStore(hello); err != nil {
+		return err
+	}
 	return l.peers.check(hello)
 }
 
@@ -120,7 +123,7 @@ func (l *links) servePeer(p *peer) {
 	if node := p.Hello.GetNode(); node != "" {
 		l.standing.ports.Store(node, p.Hello.GetPort())
 	}
-	p.conn.Send(&clusterpb.FromStore{Node: l.standing.state.Load()})
+	p.conn.Send(&clusterpb.FromStore{Node: l.standing.current()})
 	l.peers.add(p)
 	defer l.peers.remove(p)
 	l.newcomer.Store(true)
@@ -140,6 +143,9 @@ func (l *links) read(p *peer) error {
 		encoded, err := p.conn.ReceiveEncoded()
 		if err != nil {
 			return nil //nolint:nilerr // Links end all the time.
+		}
+		if err := l.standing.checkStore(p.Hello); err != nil {
+			return err // The node was empty when it took the link.
 		}
 		p.unanswered.Store(0)
 		if role == credentials.Worker && parser.Parse(encoded) != nil {
@@ -176,7 +182,7 @@ func (l *links) read(p *peer) error {
 			}
 		case nil:
 			if m.GetAsk() {
-				p.conn.Send(&clusterpb.FromStore{Node: l.standing.state.Load()})
+				p.conn.Send(&clusterpb.FromStore{Node: l.standing.current()})
 			}
 			if role != credentials.Gateway {
 				continue // Only gateways are counted by their signs of life.

@@ -156,7 +156,7 @@ func heartbeatMessage(beat *clusterpb.LeaderHeartbeat) *clusterpb.FromStore {
 // accept reports whether there is no objection to a link, and refuses it if there is.
 func (ps *peers) accept(p *peer, objection error) bool {
 	if objection != nil {
-		refuse(p.conn, objection)
+		refuse(p.conn, nil, objection)
 		delete(ps.all, p)
 		ps.refused = append(ps.refused, p)
 	}
@@ -166,8 +166,9 @@ func (ps *peers) accept(p *peer, objection error) bool {
 // unfitError refuses a process as a whole, which then uses no shard and says why.
 type unfitError struct{ error }
 
-func refuse(conn *link.Conn, why error) {
+// refuse tells a link why it is not served. An answer to a Hello must have the state, which says whose refusal it is.
+func refuse(conn *link.Conn, state *clusterpb.NodeState, why error) {
 	_, unfit := errors.AsType[unfitError](why)
-	conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Refusal{Refusal: why.Error()}, RefusesProcess: unfit})
+	conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Refusal{Refusal: why.Error()}, RefusesProcess: unfit, Node: state})
 	linksRefused.Inc()
 }

@@ -71,9 +71,7 @@ func TestSlowCommitsOverlap(t *testing.T) {
 	for name, n := range nodes {
 		n.cfg.Member.Peers[name] = delay(t, n.cfg.Member.PeerListen, roundTrip/2)
 	}
-	for _, n := range nodes {
-		n.start(t)
-	}
+	s.found(nodes)
 	workers := s.populate(2, 4)
 	stop := keepChanging(t.Context(), workers...)
 	s.awaitProgress(workers...)

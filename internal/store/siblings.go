@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/link"
+	"github.com/lanternwork/lantern/internal/storeid"
 	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
@@ -62,11 +63,15 @@ func (s *siblings) serve(ctx context.Context, name string) {
 		return
 	}
 	defer context.AfterFunc(ctx, conn.Close)()
-	conn.Send(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Hello{Hello: &clusterpb.Hello{Version: version.Current, Node: s.tunnels.cfg.Name, Port: s.port}}})
+	standing := &s.tunnels.links.standing
+	hello := &clusterpb.Hello{Version: version.Current, Node: s.tunnels.cfg.Name, Port: s.port, Store: standing.store.Load()}
+	conn.Send(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Hello{Hello: hello}})
+	defer conn.Close()
 	s.conns.Store(name, conn)
 	for {
 		conn.SetReadDeadline(time.Now().Add(siblingQuiet))
-		if conn.Receive(&clusterpb.FromStore{}) != nil {
+		var m clusterpb.FromStore
+		if conn.Receive(&m) != nil || storeid.ID(standing.store.Load()).Conflicts(storeid.ID(m.GetNode().GetStore())) {
 			return
 		}
 		conn.Send(&clusterpb.ToStore{})

@@ -13,6 +13,7 @@ import (
 	"github.com/lanternwork/lantern/internal/ops"
 	"github.com/lanternwork/lantern/internal/placement"
 	"github.com/lanternwork/lantern/internal/store/member"
+	"github.com/lanternwork/lantern/internal/storeid"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
@@ -29,6 +30,8 @@ const (
 // the replica, which may be busy or stuck. Any goroutine may read it.
 type standing struct {
 	name string
+	// store is the id of the node's store, or 0 while it has no data and was given no id.
+	store atomic.Uint64
 	// peers has every node's peer address, and ports the uint32 on which each that has been heard serves others.
 	peers map[string]string
 	ports sync.Map
@@ -39,6 +42,25 @@ type standing struct {
 	// committedUs is the shard's clock at the newest batch that the replica has shown.
 	committedUs atomic.Int64
 	state       atomic.Pointer[clusterpb.NodeState]
+}
+
+func (s *standing) belongTo(id storeid.ID) { s.store.Store(uint64(id)) }
+
+// checkStore refuses a process that belongs to another store, and has only been given this node's address.
+func (s *standing) checkStore(hello *clusterpb.Hello) error {
+	if own, theirs := storeid.ID(s.store.Load()), storeid.ID(hello.GetStore()); own.Conflicts(theirs) {
+		return fmt.Errorf("this node belongs to store %s, and not to %s", own, theirs)
+	}
+	return nil
+}
+
+// current returns the state that was last published, with an id that the node has learnt since.
+func (s *standing) current() *clusterpb.NodeState {
+	state := s.state.Load()
+	if store := s.store.Load(); state.GetStore() != store {
+		return &clusterpb.NodeState{Name: s.name, Others: state.GetOthers(), Store: store}
+	}
+	return state
 }
 
 // leader names the node that Raft says leads, or is empty.
@@ -66,7 +88,7 @@ func (s *standing) others() (others []*clusterpb.NodeAddress) {
 }
 
 // publish keeps the state up to date until ctx ends. It announces it every
-// keepaliveEvery, and at once when the quorum or the list of nodes changes.
+// keepaliveEvery, and at once when the quorum, the store or the list of nodes changes.
 func (s *standing) publish(ctx context.Context, announce func(state *clusterpb.NodeState, changed bool)) {
 	ticker := time.NewTicker(placement.RestEvery)
 	defer ticker.Stop()
@@ -79,12 +101,13 @@ func (s *standing) publish(ctx context.Context, announce func(state *clusterpb.N
 			return
 		}
 		now, leader, committedUs := time.Now(), s.leader(), s.committedUs.Load()
-		state := &clusterpb.NodeState{HasQuorum: quorum.observe(now, leader != "", committedUs), Name: s.name, Others: s.others()}
+		state := &clusterpb.NodeState{HasQuorum: quorum.observe(now, leader != "", committedUs), Name: s.name, Others: s.others(), Store: s.store.Load()}
 		if leader != "" && leader != s.name {
 			state.FollowedUs = committedUs
 		}
 		was := s.state.Swap(state)
-		changed := state.GetHasQuorum() != was.GetHasQuorum() || !slices.EqualFunc(state.GetOthers(), was.GetOthers(), sameAddress)
+		changed := state.GetHasQuorum() != was.GetHasQuorum() || state.GetStore() != was.GetStore() ||
+			!slices.EqualFunc(state.GetOthers(), was.GetOthers(), sameAddress)
 		if changed || now.Sub(announced) > keepaliveEvery-placement.RestEvery/2 {
 			announced = now
 			announce(state, changed)

@@ -90,6 +90,8 @@ func Run(ctx context.Context, cfg Config) error {
 	n.links.standing.name, n.links.standing.peers = cfg.Member.Name, cfg.Member.Peers
 	n.links.tunnels = &tunnels{ctx: linked, cfg: cfg.Member, links: n.links}
 	n.cfg.Member.Tunnel = n.links.tunnels
+	n.links.standing.belongTo(cfg.Member.ID)
+	n.cfg.Member.OnStore = n.links.standing.belongTo
 	n.cfg.Member.OnWaiting = func(obstacle error) { n.obstacle.Store(&obstacle) }
 	if err := ops.Start(linked, ops.Config{Role: "store", Address: cfg.Ops, Ready: n.readiness}); err != nil {
 		return err

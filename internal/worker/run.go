@@ -20,6 +20,7 @@ import (
 	"github.com/lanternwork/lantern/internal/ops"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/shards"
+	"github.com/lanternwork/lantern/internal/storeid"
 	"github.com/lanternwork/lantern/internal/usage"
 	"github.com/lanternwork/lantern/internal/webhook"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -32,6 +33,8 @@ type Config struct {
 	Credentials             *credentials.Set
 	// Shards holds each shard's store addresses.
 	Shards [][]string
+	// StoreIDs is shards.Config.IDs.
+	StoreIDs []storeid.ID
 	// Listen is for gateways and other workers, which dial Advertise if it is set.
 	Listen, Advertise string
 	// Loop i binds Media's port plus i, or a free one if that is 0. Clients are
@@ -107,7 +110,7 @@ func Run(ctx context.Context, cfg Config) error {
 	heart.heavyCapacity = heavyCapacity(cfg.Loops, heart.load.cpu.Limit, cfg.Bandwidth)
 	w.mu.Lock()
 	stores = shards.Dial(life, shards.Config{
-		Shards: cfg.Shards, TLS: cfg.Credentials.ClientTLS(credentials.Store),
+		Shards: cfg.Shards, IDs: cfg.StoreIDs, TLS: cfg.Credentials.ClientTLS(credentials.Store),
 		Hello:    &clusterpb.Hello{Worker: self, Build: cfg.Build, Host: cfg.Host, Zone: cfg.Zone, Prepares: true, PullsHistory: true, AnswersProbes: true},
 		OnLeader: w.sync, OnMessage: heart.fromStore,
 	})

@@ -28,6 +28,9 @@ func (c *call) status() (proto.Message, error) {
 	status.Upgrade = upgradeOf(shards)
 	for i, shard := range shards {
 		s := &adminpb.Shard{Available: shard != nil, Leader: shard.GetLeader(), Term: shard.GetTerm(), Era: shard.GetEra()}
+		if id := c.Store.StoreID(i); id != 0 {
+			s.Id = id.String()
+		}
 		nodes := shard.GetNodes()
 		if shard == nil {
 			nodes = c.Store.Nodes(i)

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/store/batchlog"
 	"github.com/lanternwork/lantern/internal/store/member"
@@ -21,10 +22,14 @@ func startNode(t *testing.T) *replication.Node {
 	if err = errors.Join(err, loadErr); err != nil {
 		t.Fatal(err)
 	}
-	m, err := member.Start(t.Context(), member.Config{
-		Name: "s", Data: filepath.Join(dir, "data"), Found: true, Credentials: set,
-		PeerListen: "127.0.0.1:0", Peers: map[string]string{"s": "127.0.0.1:0"},
-	})
+	ports, release, err := cluster.ReservePorts(1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(release)
+	peers := map[string]string{"s": ports[0].String()}
+	go func() { _, _, _ = member.Init(t.Context(), set, peers, 0) }() // Start returns only if this works.
+	m, err := member.Start(t.Context(), member.Config{Name: "s", Data: filepath.Join(dir, "data"), Credentials: set, PeerListen: peers["s"], Peers: peers})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -63,6 +63,7 @@ func TestARunAsRootLeavesItsFilesToTheOwner(t *testing.T) {
 		t.Skip("needs root")
 	}
 	start(s.nodes...)
+	s.found()
 	s.write(1)
 	stopCleanly(s.nodes[0])
 	must(t, filepath.Walk(data, func(path string, info fs.FileInfo, err error) error {

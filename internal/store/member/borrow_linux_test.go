@@ -17,6 +17,7 @@ func TestTheMostCompleteLogOnAFullDiskGoesOn(t *testing.T) {
 	disktest.Mount(t, full.cfg.Data, 96<<20)
 	t.Cleanup(func() { kill(full) })
 	start(s.nodes...)
+	s.found()
 	s.write(10)
 	era := s.era()
 

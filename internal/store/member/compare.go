@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/store/replication"
+	"github.com/lanternwork/lantern/internal/storeid"
 )
 
 // EraAfter returns a new era. The clock outranks eras that no disk remembers.
@@ -16,8 +17,10 @@ func EraAfter(era uint32, now time.Time) uint32 {
 	return max(era+1, room.EraAt(now))
 }
 
-// ruling is an operator's word that some nodes are gone for good.
+// ruling is an operator's word that a store is to be founded, or that some nodes are gone for good.
 type ruling struct {
+	// Found is the id of the store to found, if no node has data.
+	Found  storeid.ID `json:",omitzero"`
 	Gone   []string
 	NewEra bool
 	// A ruling lapses unless it is repeated, so that it cannot decide a later outage.
@@ -29,9 +32,8 @@ type ruling struct {
 type verdict struct {
 	// source has the most complete log, and leader starts the new cluster from that.
 	// They differ only if the source cannot write.
-	source status
-	leader string
-	// lineage has no Store if the store is to be founded.
+	source  status
+	leader  string
 	lineage lineage
 	// term is above any that had a leader, so that new entries outrank all old ones.
 	term uint64
@@ -39,10 +41,13 @@ type verdict struct {
 	members replication.Members
 }
 
+// founds reports whether there is no log to go on from.
+func (v verdict) founds() bool { return v.source.Name == "" }
+
 // mayRepeatAnEra reports whether a founding must wait for the next second. An earlier
 // store, of which no disk is left, may have been founded just before this node began to wait.
 func (v verdict) mayRepeatAnEra(began time.Time) bool {
-	return v.lineage.Store == 0 && v.lineage.Era <= EraAfter(0, began) && time.Since(began) < time.Second
+	return v.founds() && v.lineage.Era <= EraAfter(0, began) && time.Since(began) < time.Second
 }
 
 // compare decides how a store with no quorum goes on, or says why it cannot yet.
@@ -82,9 +87,8 @@ func compare(v view, names []string, rule ruling, now time.Time) (verdict, error
 	nextEra := EraAfter(result.lineage.Era, now)
 
 	if best.Name == "" {
-		founder, err := chooseFounder(v, names)
-		result.leader, result.lineage.Era = founder, nextEra
-		return result, err
+		result.leader, result.lineage = bestWriter.Name, lineage{Store: uint64(rule.Found), Era: nextEra}
+		return result, checkFounding(v, names, rule)
 	}
 
 	kept, unaccounted := 0, 0
@@ -120,19 +124,19 @@ func checkComparable(v view, names []string, rule ruling) error {
 	if missing := v.missing(names, rule); len(missing) > 0 {
 		return fmt.Errorf("no answer from %s; without a quorum every node is needed, unless `lantern recover` says that it is gone", strings.Join(missing, ", "))
 	}
-	var first status
+	first, _ := v.find(func(s status) bool { return s.Phase == waiting && s.store() != 0 })
 	for _, name := range names {
 		s, present := v[name]
 		switch {
 		case !present:
+		case s.store().Conflicts(first.store()):
+			return fmt.Errorf("%s and %s belong to different stores, %s and %s; correct --peers, or empty the wrong one's --data", first.Name, name, first.store(), s.store())
 		case s.Phase != waiting:
 			return fmt.Errorf("%s is %s", name, s.Phase)
 		case !slices.Equal(s.Peers, names):
 			return fmt.Errorf("%s has other names in --peers: %s", name, strings.Join(s.Peers, ", "))
-		case first.Disk.Store == 0:
+		case first.store() == 0:
 			first = s
-		case s.Disk.Store != 0 && s.Disk.Store != first.Disk.Store:
-			return fmt.Errorf("%s and %s hold the data of different stores; empty the wrong one's --data", first.Name, name)
 		}
 	}
 	return nil
@@ -146,16 +150,14 @@ func (v view) missing(names []string, rule ruling) []string {
 	})
 }
 
-func chooseFounder(v view, names []string) (string, error) {
+// checkFounding says why nodes that have no log may not found a store, or is nil. They cannot tell a first
+// start from the loss of their disks, or know that their store does not run elsewhere, so only an operator decides.
+func checkFounding(v view, names []string, rule ruling) error {
 	if s, ok := v.find(func(s status) bool { return s.Disk.Damaged }); ok {
-		return "", fmt.Errorf("no node has a readable log, and %s has a damaged one; empty --data on every node, and start one with --found", s.Name)
+		return fmt.Errorf("no node has a readable log, and %s has a damaged one; empty --data on every node, and run `lantern init`", s.Name)
 	}
-	if len(v) == len(names) {
-		for _, name := range names {
-			if v[name].Found {
-				return name, nil
-			}
-		}
+	if rule.Found == 0 || rule.Found.Conflicts(v.store()) || len(v) != len(names) {
+		return errors.New("no node has data; to make a new store, start every node and run `lantern init`")
 	}
-	return "", errors.New("no node has data; to make a new store, start every node, at least one of them with --found")
+	return nil
 }

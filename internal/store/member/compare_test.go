@@ -76,7 +76,9 @@ func TestCompare(t *testing.T) {
 		"two stores": {
 			disks: disks{"a": {}, "b": log(2, 9), "c": with(log(2, 9), func(e *evidence) { e.Store = 2 })}, refusal: "different stores",
 		},
-		"no founding while a node is gone": {disks: disks{"a": {}, "b": {}}, rule: ruling{Gone: []string{"c"}}, refusal: "no node has data"},
+		"no founding while a node is gone": {disks: disks{"a": {}, "b": {}}, rule: ruling{Found: 1, Gone: []string{"c"}}, refusal: "no node has data"},
+		"no founding without an operator":  {disks: disks{"a": {}, "b": {}, "c": {}}, refusal: "`lantern init`"},
+		"a founding":                       {disks: disks{"a": {}, "b": {}, "c": {}}, rule: ruling{Found: 1}, leader: "a", era: clock, term: 1, members: 3},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if c.names == nil {
@@ -84,7 +86,7 @@ func TestCompare(t *testing.T) {
 			}
 			v := view{}
 			for name, disk := range c.disks {
-				v[name] = status{Name: name, Phase: waiting, ID: newID(), Peers: c.names, Found: true, Disk: disk}
+				v[name] = status{Name: name, Phase: waiting, ID: newID(), Peers: c.names, Disk: disk}
 			}
 			got, err := compare(v, c.names, c.rule, time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC).Add(clock*time.Second))
 			if c.refusal != "" {

@@ -22,6 +22,7 @@ func TestFullDisks(t *testing.T) {
 		t.Cleanup(func() { kill(n) })
 	}
 	start(s.nodes...)
+	s.found()
 	s.await(s.nodes...)
 	s.appendBatches(256, 32<<10)
 	s.write(20)
@@ -64,6 +65,7 @@ func startWithASmallDisk(t *testing.T) (*testStore, *testNode) {
 	disktest.Mount(t, n.cfg.Data, 96<<20)
 	t.Cleanup(func() { kill(n) })
 	start(s.nodes...)
+	s.found()
 	s.await(s.nodes...)
 	return s, n
 }

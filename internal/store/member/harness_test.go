@@ -21,6 +21,7 @@ import (
 	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/store/batchlog"
+	"github.com/lanternwork/lantern/internal/storeid"
 )
 
 // patience bounds a wait for something that must happen. No test here is about how soon.
@@ -83,7 +84,7 @@ func newStore(t testing.TB, size int) *testStore {
 // addNode gives the new list of peers to nodes that start from now on.
 func (s *testStore) addNode() *testNode {
 	n := &testNode{store: s, cfg: Config{
-		Name: fmt.Sprintf("s%d", len(s.nodes)+1), Data: s.t.TempDir(), Found: true, Credentials: s.set,
+		Name: fmt.Sprintf("s%d", len(s.nodes)+1), Data: s.t.TempDir(), Credentials: s.set,
 	}}
 	n.move()
 	s.nodes = append(s.nodes, n)
@@ -96,11 +97,25 @@ func (n *testNode) move() {
 	n.store.addresses[n.cfg.Name] = n.store.proxy(n.cfg.PeerListen)
 }
 
-// startStore leaves --found on every node for good, as a careless operator would.
+// init founds the store on nodes that have been started.
+func (s *testStore) init(id storeid.ID) (storeid.ID, bool, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	return Init(ctx, s.set, s.addresses, id)
+}
+
+func (s *testStore) found() {
+	s.t.Helper()
+	if _, founded, err := s.init(0); err != nil || !founded {
+		s.t.Fatalf("Init = %t, %v", founded, err)
+	}
+}
+
 func startStore(t testing.TB, size int) *testStore {
 	t.Helper()
 	s := newStore(t, size)
 	start(s.nodes...)
+	s.found()
 	s.await(s.nodes...)
 	s.write(10)
 	return s

@@ -13,6 +13,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/store/logfile"
 	"github.com/lanternwork/lantern/internal/store/replication"
+	"github.com/lanternwork/lantern/internal/storeid"
 )
 
 const (
@@ -33,7 +34,11 @@ func (m *Member) join(ctx context.Context) error {
 		return err
 	}
 	disk := own.evidence
-	self := status{Name: m.cfg.Name, Phase: waiting, ID: newID(), Peers: m.names, Found: m.cfg.Found, Disk: disk}
+	self := status{Name: m.cfg.Name, Phase: waiting, ID: newID(), Peers: m.names, Given: m.cfg.ID, Disk: disk}
+	if self.store().Conflicts(m.cfg.ID) {
+		return fmt.Errorf("%w: %s belongs to store %s, and --id is %s", errForeign, m.cfg.Data, self.store(), m.cfg.ID)
+	}
+	m.belongTo(disk.Store)
 	mayWrite := m.judgeDisk()
 	self.Unwritable = !mayWrite()
 	m.mu.Lock()
@@ -41,8 +46,10 @@ func (m *Member) join(ctx context.Context) error {
 	m.mu.Unlock()
 
 	// An earlier era may still be running, on nodes that were only cut off.
-	offersMembership := func(s status) bool { return s.Members.Has(self.ID) }
-	leads := func(s status) bool { return s.Leading && (s.Disk.Era >= disk.Era || s.Disk.Store != disk.Store) }
+	offersMembership := func(s status) bool { return s.Members.Has(self.ID) && !s.store().Conflicts(self.store()) }
+	leads := func(s status) bool {
+		return s.Leading && !s.store().Conflicts(m.cfg.ID) && (s.Disk.Era >= disk.Era || s.Disk.Store != disk.Store)
+	}
 
 	keepsReceipt := func(s status) bool {
 		_, keeps := s.depositFor(receiptFor(own.member, own.log))
@@ -65,8 +72,9 @@ func (m *Member) join(ctx context.Context) error {
 		} else if keeper, ok := v.find(keepsReceipt); ok && (overdue || m.lacksQuorum(ctx, keeper)) {
 			return m.resume(ctx, keeper, own)
 		} else if leader, ok := v.find(leads); ok {
-			if disk.Store != 0 && disk.Store != leader.Disk.Store {
-				return fmt.Errorf("%w: empty %s to join the store that %s leads", errForeign, m.cfg.Data, leader.Name)
+			if self.store().Conflicts(leader.store()) {
+				return fmt.Errorf("%w: %s belongs to store %s, and %s leads store %s; correct --peers or --data, or empty the folder to join that store",
+					errForeign, m.cfg.Data, self.store(), leader.Name, leader.store())
 			}
 			if obstacle = m.askForMembership(ctx, leader, false); obstacle == nil {
 				continue
@@ -118,9 +126,8 @@ func (m *Member) lead(ctx context.Context, self status, result verdict, own stor
 		}
 	}
 	switch {
-	case result.lineage.Store == 0:
-		result.lineage.Store = newID()
-		m.log.Info("founding a new store")
+	case result.founds():
+		m.log.Info("founding a new store", "store", storeid.ID(result.lineage.Store))
 	case result.lineage.Era != result.source.Disk.Era:
 		m.log.Warn("the store may have lost acknowledged changes; starting a new era", "era", result.lineage.Era, "previous", result.source.Disk.Era)
 	default:

@@ -32,6 +32,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/store/replication"
+	"github.com/lanternwork/lantern/internal/storeid"
 )
 
 // retryPause follows an attempt that failed.
@@ -44,9 +45,11 @@ type Config struct {
 	PeerListen string
 	// Peers has every node's name, this one's too, and the address that the others dial.
 	Peers map[string]string
-	// Found allows a new store, if every node is up and none has data.
-	Found       bool
+	// ID, if set, is the only store that the node may belong to. Otherwise its disk says which.
+	ID          storeid.ID
 	Credentials *credentials.Set
+	// OnStore, if set, is told which store the node belongs to, each time that it learns so from its disk or its peers.
+	OnStore func(storeid.ID)
 	// OnWaiting, if set, is told every few seconds what keeps the node from joining.
 	OnWaiting func(obstacle error)
 	// Tunnel, if set, serves other nodes' requests for TunnelPath.
@@ -134,7 +137,7 @@ func Start(ctx context.Context, cfg Config) (*Member, error) {
 		log:   log,
 		data:  data,
 		peers: newPeers(cfg.Peers, cfg.Credentials),
-		self:  status{Name: cfg.Name, Phase: busy},
+		self:  status{Name: cfg.Name, Phase: busy, Given: cfg.ID},
 		done:  make(chan struct{}),
 
 		badSources: map[uint64]bool{},
@@ -149,7 +152,7 @@ func Start(ctx context.Context, cfg Config) (*Member, error) {
 		m.release()
 		return nil, err
 	}
-	m.log.Info("store node votes", "era", m.Era(), "fetched", m.running().fetched.Load(), "after", time.Since(began).Round(time.Millisecond))
+	m.log.Info("store node votes", "store", m.status().store(), "era", m.Era(), "fetched", m.running().fetched.Load(), "after", time.Since(began).Round(time.Millisecond))
 
 	ctx, m.stopWatching = context.WithCancel(context.WithoutCancel(ctx))
 	m.unreached.Store(new(errors.New("this node has yet to ask whether its peers reach it")))

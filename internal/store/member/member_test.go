@@ -113,19 +113,6 @@ func TestTwoEmptyDisksFoundNothing(t *testing.T) {
 	}
 }
 
-func TestFoundingNeedsTheFlag(t *testing.T) {
-	s := newStore(t, 3)
-	for _, n := range s.nodes {
-		n.cfg.Found = false
-	}
-	start(s.nodes...)
-	s.checkHalted(s.nodes...)
-	kill(s.nodes[2])
-	s.nodes[2].cfg.Found = true
-	start(s.nodes[2])
-	s.checkWhole(s.era(), s.nodes...)
-}
-
 func TestRestartWithoutAQuorum(t *testing.T) {
 	for _, c := range []struct {
 		name         string
@@ -260,9 +247,9 @@ func TestFoundingAgainOutranksErasThatNoDiskRemembers(t *testing.T) {
 		kill(s.nodes...)
 		for _, n := range s.nodes {
 			n.setDisk("")
-			n.cfg.Found = true
 		}
 		start(s.nodes...)
+		s.found()
 		s.await(s.nodes...)
 		if s.era() <= last {
 			t.Fatalf("era %d follows %d", s.era(), last)

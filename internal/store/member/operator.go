@@ -55,7 +55,7 @@ func Recover(ctx context.Context, set *credentials.Set, addresses map[string]str
 		return false, fmt.Errorf("no answer from %s: start each node that is left, and name all the others in --gone", strings.Join(missing, ", "))
 	}
 	if _, ok := before.find(func(s status) bool { return s.Disk.Store != 0 }); !ok {
-		return false, errors.New("no node that is left has data; start every node, at least one of them with --found")
+		return false, errors.New("no node that is left has data; start every node, and run `lantern init`")
 	}
 
 	return awaitService(ctx, p, before, rule)

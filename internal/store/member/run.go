@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/store/logfile"
 	"github.com/lanternwork/lantern/internal/store/replication"
+	"github.com/lanternwork/lantern/internal/storeid"
 )
 
 // origin is what a node needs, besides a log and a checkpoint, to run in a cluster.
@@ -45,11 +46,19 @@ func (m *Member) startRun(id uint64, from origin, log *logfile.File, at replicat
 		log.Close()
 		return nil, err
 	}
+	m.belongTo(from.Store)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.run, m.own = r, stored{}
 	m.self.ID, m.self.Phase, m.self.Disk = id, running, evidence{lineage: from.lineage}
 	return r, nil
+}
+
+// belongTo reports the id of the store whose log this node has.
+func (m *Member) belongTo(store uint64) {
+	if store != 0 && m.cfg.OnStore != nil {
+		m.cfg.OnStore(storeid.ID(store))
+	}
 }
 
 func (m *Member) stopRun() {

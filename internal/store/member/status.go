@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/store/replication"
+	"github.com/lanternwork/lantern/internal/storeid"
 )
 
 type phase string
@@ -24,7 +25,8 @@ type status struct {
 	// ID is drawn for each attempt to join, and Raft runs at most once under it, unless a receipt lets that run go on.
 	ID    uint64
 	Peers []string
-	Found bool
+	// Given is the node's --id, if it has one.
+	Given storeid.ID `json:",omitzero"`
 	// Disk is what the node has. Its position is read only for a node that waits.
 	Disk evidence
 	// Unwritable means that it can only lend its log to a node that will lead. It is fixed for an ID that waits.
@@ -56,6 +58,9 @@ type status struct {
 	Applied, Committed uint64
 	Members            replication.Members
 }
+
+// store returns the store that a node belongs to, or 0 if it is empty and was given no id.
+func (s status) store() storeid.ID { return cmp.Or(storeid.ID(s.Disk.Store), s.Given) }
 
 // stalledAfter is how long a write may wait before its disk counts as stalled.
 const stalledAfter = 2 * time.Second
@@ -95,9 +100,15 @@ func (v view) find(match func(status) bool) (status, bool) {
 	return status{}, false
 }
 
+// store returns one that some node belongs to, or 0.
+func (v view) store() storeid.ID {
+	s, _ := v.find(func(s status) bool { return s.store() != 0 })
+	return s.store()
+}
+
 // lineage says which store a log belongs to.
 type lineage struct {
-	// Store is drawn when a store is founded, and never changes. Zero means no data.
+	// Store is the store's id, which never changes. Zero means no data.
 	Store uint64
 	Era   uint32
 }

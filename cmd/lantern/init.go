@@ -1,0 +1,40 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/store/member"
+	"github.com/lanternwork/lantern/internal/storeid"
+)
+
+type initCommand struct {
+	Credentials string            `required:"" placeholder:"DIR" help:"The store folder from 'lantern credentials init'."`
+	Peers       map[string]string `required:"" mapsep:"," placeholder:"NAME=HOST:PORT" help:"The shard's nodes, as they have them in --peers."`
+	ID          storeid.ID        `placeholder:"ID" help:"The store's id, as 16 hexadecimal digits. Give a lost store's id to take its place. By default it is the nodes' --id, or else a new one."`
+	Timeout     time.Duration     `default:"2m" help:"How long to wait for the nodes."`
+}
+
+func (c *initCommand) Validate() error { return checkPeers(c.Peers) }
+
+func (c *initCommand) Run(ctx context.Context) error {
+	set, err := credentials.LoadRole(c.Credentials, credentials.Store)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	id, founded, err := member.Init(ctx, set, c.Peers, c.ID)
+	if err != nil {
+		return err
+	}
+	if founded {
+		fmt.Printf("Founded store %s.\n", id)
+	} else {
+		fmt.Printf("These nodes already run store %s. Nothing was changed.\n", id)
+	}
+	fmt.Printf("Name it with --id %[1]s on its nodes, and with --store %[1]s@HOST:PORT,... on workers and gateways.\n", id)
+	return nil
+}

@@ -1,0 +1,96 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/storeid"
+)
+
+// knowsInit maps a binary's path to a func() bool, which is its answer to hasInit.
+var knowsInit sync.Map
+
+// hasInit reports whether a binary has `lantern init`, and takes stores' ids. The releases
+// before that, which upgrade tests and comparisons still start, found a store by --found.
+func hasInit(binary string) bool {
+	answer, _ := knowsInit.LoadOrStore(binary, sync.OnceValue(func() bool {
+		help, _ := exec.Command(binary, "--help").Output() // A binary that cannot run is reported when it is started.
+		return strings.Contains(string(help), "\n  init ")
+	}))
+	return answer.(func() bool)()
+}
+
+// nameStores gives each shard its id. That follows from the credentials, so that
+// every host arrives at the same one, and so does a cluster that starts again with them.
+func (c *Cluster) nameStores() error {
+	authority, err := os.ReadFile(filepath.Join(c.Credentials(credentials.Admin), "ca.pem"))
+	if err != nil || !hasInit(c.cfg.Binary) {
+		return err
+	}
+	for shard := range c.storeIDs {
+		c.storeIDs[shard] = storeid.ID(xxhash.Sum64(fmt.Appendf(nil, "%s %d %s", c.cfg.Name, shard, authority)) | 1)
+	}
+	return nil
+}
+
+// StoreID returns a shard's id, or 0 if an earlier release founded it.
+func (c *Cluster) StoreID(shard int) storeid.ID { return c.storeIDs[shard] }
+
+// Init runs `lantern init` for a shard whose nodes are up and empty. Start does so once, and a test that has emptied every disk does it again.
+func (c *Cluster) Init(ctx context.Context, shard int) error {
+	return c.operate(ctx, shard, "init", "--id", c.storeIDs[shard].String())
+}
+
+// Recover runs `lantern recover` for a shard, with further arguments such as --gone.
+func (c *Cluster) Recover(ctx context.Context, shard int, args ...string) error {
+	return c.operate(ctx, shard, append([]string{"recover"}, args...)...)
+}
+
+// operate runs a command that speaks to a shard's nodes.
+func (c *Cluster) operate(ctx context.Context, shard int, args ...string) error {
+	cmd := c.Command(append(args, "--credentials", c.Credentials(credentials.Store), "--peers", c.Peers(shard))...)
+	var output strings.Builder
+	cmd.Stdout, cmd.Stderr = &output, &output
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	kill := func() { _ = cmd.Process.Kill() }
+	defer context.AfterFunc(ctx, kill)()
+	defer context.AfterFunc(c.ctx, kill)()
+	if err := cmd.Wait(); err != nil {
+		return fmt.Errorf("lantern %s: %w\n%s", args[0], cmp.Or(context.Cause(c.ctx), context.Cause(ctx), err), &output)
+	}
+	return nil
+}
+
+// foundStores founds the shards whose first node runs on this host.
+func (c *Cluster) foundStores(ctx context.Context) error {
+	var founding errgroup.Group
+	for shard, nodes := range c.shards {
+		if nodes[0].Local && c.storeIDs[shard] != 0 {
+			founding.Go(func() error { return c.Init(ctx, shard) })
+		}
+	}
+	return founding.Wait()
+}
+
+// storeFlags returns the --store flags for a worker or gateway that runs a binary.
+func (c *Cluster) storeFlags(binary string) (flags []string) {
+	for shard, addresses := range c.storeAddresses {
+		if id := c.storeIDs[shard]; id != 0 && hasInit(binary) {
+			addresses = id.String() + "@" + addresses
+		}
+		flags = append(flags, "--store", addresses)
+	}
+	return flags
+}

@@ -1,0 +1,75 @@
+package member
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/storeid"
+)
+
+// Init founds a store on nodes that are all up and all empty, and waits until each follows a leader.
+// Without an id, the store gets the one that the nodes were started with, or else a new one.
+//
+// It may be repeated: if the nodes already run the store, it changes nothing, and founded is false.
+func Init(ctx context.Context, set *credentials.Set, addresses map[string]string, id storeid.ID) (store storeid.ID, founded bool, err error) {
+	p := newPeers(addresses, set)
+	defer p.client.CloseIdleConnections()
+	names := slices.Sorted(maps.Keys(addresses))
+	for explainAt := time.Now().Add(explainEvery); ; {
+		v := p.survey(ctx, "", nil)
+		if other, ok := v.find(func(s status) bool { return s.store().Conflicts(id) }); ok {
+			return 0, false, fmt.Errorf("%s belongs to store %s, and not to %s", other.Name, other.store(), id)
+		}
+		if leader, ok := v.find(func(s status) bool { return s.Leading }); ok {
+			return leader.store(), false, nil
+		}
+		obstacle := checkComparable(v, names, ruling{})
+		if obstacle == nil {
+			if _, used := v.find(func(s status) bool { return s.Disk.Store != 0 || s.Disk.Damaged }); !used {
+				id = cmp.Or(id, v.store(), storeid.New())
+				return id, true, found(ctx, p, id)
+			}
+			if _, err := compare(v, names, ruling{}, time.Now()); err != nil {
+				return 0, false, fmt.Errorf("not every node is empty, so nothing was founded: %w", err)
+			}
+			obstacle = fmt.Errorf("the nodes have the data of store %s, and no leader yet", v.store())
+		} else if missing := v.missing(names, ruling{}); len(missing) > 0 {
+			obstacle = fmt.Errorf("no answer from %s at %s", missing[0], addresses[missing[0]])
+		}
+		if time.Now().After(explainAt) {
+			slog.Info("waiting for every node to be up and empty", "because", obstacle)
+			explainAt = time.Now().Add(explainEvery)
+		}
+		if !pause(ctx, pollEvery) {
+			return 0, false, fmt.Errorf("nothing was founded: %w: %w", obstacle, ctx.Err())
+		}
+	}
+}
+
+// found repeats the order to found a store until every node follows its leader.
+func found(ctx context.Context, p *peers, id storeid.ID) error {
+	for {
+		following := 0
+		for name := range p.addresses {
+			s, err := p.ask(ctx, answerTimeout, name, rulingPath, ruling{Found: id})
+			if s.store().Conflicts(id) {
+				return fmt.Errorf("%s has joined store %s meanwhile", name, s.store())
+			}
+			if err == nil && s.Follows != 0 {
+				following++
+			}
+		}
+		if following == len(p.addresses) {
+			return nil
+		}
+		if !pause(ctx, pollEvery) {
+			return fmt.Errorf("store %s does not run on every node yet; their logs say why: %w", id, ctx.Err())
+		}
+	}
+}
