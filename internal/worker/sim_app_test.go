@@ -13,7 +13,7 @@ import (
 // order is a change that a venue's app has asked for.
 type order struct {
 	command *clusterpb.Command
-	// epoch is one of the meeting that it is for. A repeat through another gateway makes that the one of its own time.
+	// epoch is the life of the last meeting that had begun at its first try. A repeat through another gateway makes that the one of its own time.
 	epoch uint64
 	// answer is the first that came from a log, at answered.
 	answer   *signalpb.Event
@@ -35,9 +35,15 @@ func (v *venue) order(identity, change string) *order {
 	id := uint64(len(v.orders) + 1)
 	v.w.tell("the app's call %d asks for {%s} %s", id, change, identity)
 	o := &order{epoch: v.meeting.life}
-	o.command = &clusterpb.Command{Room: v.name, Id: id, Life: o.epoch, LifeImplied: true, Identity: identity, Change: changeOf(change)}
+	o.command = &clusterpb.Command{Room: v.name, Id: id, LifeImplied: true, Identity: identity, Change: changeOf(change)}
+	v.locate(o.command)
 	v.orders = append(v.orders, o)
 	return o
+}
+
+// locate fills in what a gateway learns when it finds the room for a call's first try.
+func (v *venue) locate(m *clusterpb.Command) {
+	m.Life, m.Position, m.FirstTriedUs = v.claim().Epoch, v.w.store.table.Room(v.name).End, v.w.clock().UnixMicro()
 }
 
 // pursue is a gateway that repeats a command until an owner has answered. Some of its copies arrive late.
@@ -87,7 +93,8 @@ func (v *venue) commandWithKey(identity, change string) {
 			w.require(v.claim() != nil || !decided, "P1", "the log has gone, and with it the key of call %d", m.Id)
 			// Another gateway knows nothing of the first try.
 			if v.claim() != nil && w.chance(0.5) {
-				m.Life, o.epoch = v.claim().Epoch, v.claim().Epoch
+				o.epoch = v.meeting.life
+				v.locate(m)
 			}
 			v.pursue(o, m)
 		})

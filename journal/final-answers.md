@@ -1,0 +1,72 @@
+# Final answers
+
+## The problem
+
+Most of a room's answers were log entries, and those were always right. A few came from a server's memory instead, because they changed nothing:
+the 404 for a room with no meeting, and most refusals of joins. Probes on real processes found five ways in which such an answer was later
+contradicted ([608 to 612](bugs/608-answers-that-were-never-committed.md)). An earlier patch ([520](bugs/520-repeat-of-a-404.md)) had made the gateway remember each 404 and
+guess each call's meeting. It helped at one gateway only, and its guess was the cause of 609.
+
+An answer that changes nothing still makes two claims: that the state which it was read from was current, and that no other copy of the request will act.
+
+## The design
+
+1. **Every answer to an admin call is an entry.** The 404 between meetings is logged like any other rejection, under the call's id. Late copies and repeats find it there.
+2. **A key gets a log if the name has none.** The store makes one whose first claim says that it has no meeting. It sends no webhook and is in no list, and the name's next meeting starts in it.
+3. **The owner decides which meeting a call is for.** The state has the position and time at which a meeting last began or ended. A command has the log's end
+   from when its gateway found the room. The repeat of an undecided try has that try's time instead. The gateway remembers only that time.
+4. **A join's final refusal waits for a commit that began after the join came.** If the turn has no other entry, the owner adds an empty one, which all of that turn's refusals share.
+   If the join is a repeat, so that another copy may exist, its secret is logged as refused, whatever the reason was.
+
+## Options
+
+### Which meeting a call is for
+
+| Option | Result |
+| --- | --- |
+| The epoch at which the room was found, as before | A log that moves after its meeting's end starts the next meeting under that same epoch. `late-404` was wrong 9 times of 9 |
+| Require `?life=` with a key | It breaks every app that follows the manual. Not built |
+| A fresh epoch for every meeting | It costs each such start a claim, and a claim can still stand unused while calls come. Not built |
+| Time alone | This was our first plan. A new leader's clock can be behind the last one's by the delay of replication, while workers keep the faster one. A call that came a millisecond after `POST /rooms` could then get 404 for the meeting that it had just made. Not built |
+| **Position for a first try, time for a repeat** | A first try depends on no clock. A repeat is wrong only if its first try got 504 and also came within the clocks' error of a meeting's start |
+
+### Where a keyed 404 is kept when there is no log
+
+| Option | Result |
+| --- | --- |
+| In the gateway, as before | The repeat at another gateway ended the next meeting in every run of `keyed-404` |
+| In a table of keys in each shard | It needs a new kind of record, its own expiry, and a way to hand the keys to the room's next owner. That is a second copy of what a room's log does. Not built |
+| **In a log with no meeting** | One flag in the claim. Expiry, repeats and takeovers are those of any ended meeting |
+
+Such a log has an owner, so their number is limited: 1,000 in a shard, or 100 for each worker. Past that a call gets 429, which promises nothing.
+We first meant to limit the rate at which they are made. That bounds nothing, since further calls keep the existing ones alive. Calls with no key, or with `?life=`, make no log.
+
+### How a refusal of a join is confirmed
+
+| Option | Result |
+| --- | --- |
+| Ask whether the worker has the store | It learns of a cut late, and a gateway's hint overrides it for 6 s. That was the bug |
+| An append with no entries | An acknowledgement names only a position, so an old one would pass for it |
+| Log each refused secret | The room remembers 1,024, and moves its horizon when it forgets. A flood at a locked door would then make honest joins too old |
+| **One empty entry for each turn** | FLOOD |
+
+An expired token is the cheapest thing to flood with, which is why its refusal had not been logged. It is now logged only while a copy from before the expiry could still pass the room's horizon.
+A flood moves the horizon past that point, and from then on costs only the shared entry.
+
+## What failed on the way
+
+- We first logged an expired join's refusal under its secret alone. An existing test showed that a guest who sent another, expired token with her secret then lost her place. That refusal now holds for the secret and the token together.
+- An ended log is claimed again for its next meeting once everything in it has committed. With every 404 an entry, a stream of calls could put that off. While a meeting waits to start, the owner now sends calls and joins on to the next epoch.
+- A repeated join is also refused by the gateway alone, when there is no log. The store now notes the time of such a refusal, as it already did when it could not make a room, and the next log starts its horizon there.
+
+## What it costs
+
+COST
+
+A refusal now needs the store, so in an outage a repeated join waits where it used to be refused.
+
+## What is left
+
+- A try that got 504 without reaching a log leaves no shared trace. Its repeat at another gateway is a first try there. Only `?life=` can prevent that.
+- Until an upgrade is finished the store makes no log for a key, so that 404 holds only at its own gateway. An owner of the previous release ignores the position and the time.
+- A gateway refuses a token whose signing key has been retired without asking the room, so a copy that another gateway had accepted can still get in.
