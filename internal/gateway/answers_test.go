@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/cluster/clustertest"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -60,6 +61,7 @@ func TestTheRepeatOfAnUndecidedCallSaysWhenItWasFirstTried(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			inRig(t, 1, func(t *testing.T, r *rig) {
+				r.store.version.Store(version.Current)
 				prepare(r)
 				time.Sleep(time.Second)
 				r.outage()

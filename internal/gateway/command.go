@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -24,13 +25,19 @@ func (g *gateway) command(ctx context.Context, m *clusterpb.Command) (*clusterpb
 	if m.GetDigest() == 0 || m.GetLife() != 0 || m.GetCreate() {
 		return g.pursue(ctx, m, time.Now(), false)
 	}
-	firstTried, repeated := g.undecided.note(m.GetId(), time.Now())
-	reply, err := g.pursue(ctx, m, firstTried, repeated)
+	first, repeated := g.undecided.begin(m.GetId(), firstTry{time.Now(), g.rooms.epoch(m.GetRoom())})
+	if repeated && !g.store.Upgraded(g.store.For(m.GetRoom())) {
+		m.Life, m.LifeImplied = first.life, first.life != noMeeting
+	}
+	reply, err := g.pursue(ctx, m, first.at, repeated)
 	outcome := reply.GetOutcome()
-	if tryAgain := outcome.GetRejected().GetRetryAfterMs() != 0; tryAgain && !repeated || !tryAgain && outcome.GetPosition() != 0 {
+	switch tryAgain := outcome.GetRejected().GetRetryAfterMs() != 0; {
+	case tryAgain && !repeated, !tryAgain && outcome.GetPosition() != 0:
 		g.undecided.forget(m.GetId())
-	} else {
-		g.undecided.note(m.GetId(), firstTried) // A try that ran beside this one may have dropped it.
+	case errors.Is(err, admin.ErrNoRoom), outcome.GetRejected().GetCode() == signalpb.Error_CODE_NOT_FOUND:
+		g.undecided.remember(m.GetId(), firstTry{first.at, noMeeting}) // Once the upgrade is finished, a log has every 404.
+	default:
+		g.undecided.remember(m.GetId(), firstTry{first.at, cmp.Or(m.GetLife(), first.life)})
 	}
 	return reply, err
 }
@@ -63,8 +70,8 @@ func (g *gateway) pursue(ctx context.Context, m *clusterpb.Command, firstTried t
 		case reply.GetClaim() == nil:
 			return nil, admin.ErrNoRoom
 		default:
-			if m.GetLife() == 0 && !m.GetCreate() {
-				m.Life = reply.GetClaim().GetEpoch()
+			if m.GetLifeImplied() && !m.GetCreate() && m.GetFirstTriedUs() == 0 {
+				m.Life = cmp.Or(m.GetLife(), reply.GetClaim().GetEpoch())
 				m.FirstTriedUs = (g.store.Time(g.store.For(m.GetRoom())) - time.Since(firstTried)).Microseconds()
 				if !repeated {
 					m.Position = reply.GetEnd() // Unlike the time, this is exact.

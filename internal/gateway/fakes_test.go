@@ -76,6 +76,8 @@ type fakeStore struct {
 	expected atomic.Uint32
 	// lost is the epoch that the last question said was lost.
 	lost atomic.Uint64
+	// version is the cluster version that it has committed, or 0 for the previous release's.
+	version atomic.Uint32
 	// refusesJoin is as in the last question.
 	refusesJoin atomic.Bool
 	// read is its answer to reads. Without one it gives none.
@@ -103,7 +105,7 @@ func startStore(t testing.TB, listener net.Listener, set *credentials.Set, worke
 	s := &fakeStore{reachReports: make(chan *clusterpb.ReachReport, 10000), era: 1, next: firstEpoch, workers: workers, rooms: map[string]*logpb.Claim{}}
 	id := rand.Uint64()
 	leaderHeartbeat := func(conn *link.Conn) {
-		conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_LeaderHeartbeat{LeaderHeartbeat: &clusterpb.LeaderHeartbeat{Term: 1, Progress: 1, Store: id, TimeUs: time.Now().UnixMicro()}}})
+		conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_LeaderHeartbeat{LeaderHeartbeat: &clusterpb.LeaderHeartbeat{Term: 1, Progress: 1, Store: id, ClusterVersion: s.version.Load(), TimeUs: time.Now().UnixMicro()}}})
 	}
 	s.serve(t, listener, set.ServerTLS(), leaderHeartbeat, func(conn *link.Conn) {
 		for m := new(clusterpb.ToStore); conn.Receive(m) == nil; m = new(clusterpb.ToStore) {
