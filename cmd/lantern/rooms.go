@@ -24,16 +24,18 @@ import (
 type roomsCommand struct {
 	adminFlags `embed:""`
 
-	List       roomsListCommand       `cmd:"" default:"1" help:"List the rooms. This is the default."`
+	List       roomsListCommand       `cmd:"" default:"1" help:"List the rooms in which a meeting is running. This is the default."`
+	Saved      roomsSavedCommand      `cmd:"" help:"List the rooms whose settings outlast their meetings."`
 	Show       roomsShowCommand       `cmd:"" help:"Show a room's participants, their connections and their tracks."`
 	Log        roomsLogCommand        `cmd:"" help:"Print a room's recent history, with its epochs."`
-	Create     roomsCreateCommand     `cmd:"" help:"Make a room ahead of its first join."`
-	End        roomsEndCommand        `cmd:"" help:"End a room for everybody."`
+	Create     roomsCreateCommand     `cmd:"" help:"Make a room ahead of its first join, and save its settings."`
+	End        roomsEndCommand        `cmd:"" help:"End a room's meeting for everybody. Its saved settings stay."`
+	Delete     roomsDeleteCommand     `cmd:"" help:"Delete a room's saved settings, and end any meeting in it."`
 	Mute       roomsMuteCommand       `cmd:"" help:"Mute a track."`
 	Remove     roomsRemoveCommand     `cmd:"" help:"Remove a participant, and keep its present tokens out."`
 	Readmit    roomsReadmitCommand    `cmd:"" help:"Let a removed participant's tokens in again."`
 	Grants     roomsGrantsCommand     `cmd:"" help:"Change some of a participant's grants."`
-	Policy     roomsPolicyCommand     `cmd:"" help:"Lock a room, cap it, or give it a waiting room."`
+	Policy     roomsPolicyCommand     `cmd:"" help:"Lock a room, cap it, give it a waiting room, or set how long it may stand empty."`
 	Admit      roomsAdmitCommand      `cmd:"" help:"Let a guest in from the waiting room."`
 	Deny       roomsDenyCommand       `cmd:"" help:"Turn a guest away, and keep its present tokens out."`
 	Metadata   roomsMetadataCommand   `cmd:"" help:"Set a room's metadata."`
@@ -116,12 +118,28 @@ func (c *roomsLogCommand) Run(ctx context.Context, parent *roomsCommand) error {
 
 type roomsCreateCommand struct {
 	roomArgument `embed:""`
-	ExpectedSize uint32 `placeholder:"N" help:"How many people the room should get."`
-	Metadata     string `placeholder:"TEXT" help:"Text that every participant sees."`
+	ExpectedSize uint32   `placeholder:"N" help:"How many people the room should get."`
+	Metadata     string   `placeholder:"TEXT" help:"Text that every participant sees."`
+	Policy       []string `placeholder:"KEY=VALUE" help:"As for 'lantern rooms policy', such as locked=true,empty_timeout=600."`
+	Temporary    bool     `help:"Use these settings for one meeting only, and do not save them."`
 }
 
 func (c *roomsCreateCommand) Run(ctx context.Context, parent *roomsCommand) error {
-	return parent.describe(ctx, http.MethodPost, admin.Path("rooms"), &adminpb.CreateRoom{Name: c.Room, ExpectedSize: c.ExpectedSize, Metadata: c.Metadata})
+	body := &structpb.Struct{Fields: map[string]*structpb.Value{
+		"name": structpb.NewStringValue(c.Room), "metadata": structpb.NewStringValue(c.Metadata),
+		"expected_size": structpb.NewNumberValue(float64(c.ExpectedSize)),
+	}}
+	if c.Temporary {
+		body.Fields["temporary"] = structpb.NewBoolValue(true)
+	}
+	if len(c.Policy) > 0 {
+		policy, err := object(c.Policy, literal)
+		if err != nil {
+			return err
+		}
+		body.Fields["policy"] = structpb.NewStructValue(policy)
+	}
+	return parent.describe(ctx, http.MethodPost, admin.Path("rooms"), body)
 }
 
 type roomsEndCommand struct {
@@ -129,7 +147,7 @@ type roomsEndCommand struct {
 }
 
 func (c *roomsEndCommand) Run(ctx context.Context, parent *roomsCommand) error {
-	return parent.change(ctx, http.MethodDelete, c.path(), nil)
+	return parent.change(ctx, http.MethodPost, c.path("end"), nil)
 }
 
 type roomsMuteCommand struct {
@@ -179,7 +197,7 @@ func (c *roomsGrantsCommand) Run(ctx context.Context, parent *roomsCommand) erro
 
 type roomsPolicyCommand struct {
 	roomArgument `embed:""`
-	Values       []string `arg:"" name:"key=value" help:"From locked and waiting_room, which are true or false, and max_participants."`
+	Values       []string `arg:"" name:"key=value" help:"From locked and waiting_room, which are true or false, max_participants, and empty_timeout in seconds."`
 }
 
 func (c *roomsPolicyCommand) Run(ctx context.Context, parent *roomsCommand) error {
@@ -188,15 +206,23 @@ func (c *roomsPolicyCommand) Run(ctx context.Context, parent *roomsCommand) erro
 
 // patch sends KEY=VALUE arguments as a JSON object.
 func (c *roomsCommand) patch(ctx context.Context, path string, pairs []string, valueOf func(string) *structpb.Value) error {
-	patch := &structpb.Struct{Fields: map[string]*structpb.Value{}}
+	patch, err := object(pairs, valueOf)
+	if err != nil {
+		return err
+	}
+	return c.change(ctx, http.MethodPatch, path, patch)
+}
+
+func object(pairs []string, valueOf func(string) *structpb.Value) (*structpb.Struct, error) {
+	fields := map[string]*structpb.Value{}
 	for _, pair := range pairs {
 		key, value, ok := strings.Cut(pair, "=")
 		if !ok {
-			return fmt.Errorf("%q is not KEY=VALUE", pair)
+			return nil, fmt.Errorf("%q is not KEY=VALUE", pair)
 		}
-		patch.Fields[key] = valueOf(value)
+		fields[key] = valueOf(value)
 	}
-	return c.change(ctx, http.MethodPatch, path, patch)
+	return &structpb.Struct{Fields: fields}, nil
 }
 
 // literal leaves a number as text, which the API takes too.

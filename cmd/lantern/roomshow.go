@@ -35,13 +35,19 @@ func (c *roomsCommand) describe(ctx context.Context, method, path string, in pro
 	}
 	return c.show(&r, func(row func(...any)) {
 		row("Room", r.GetName())
+		if r.GetIdle() {
+			row("Meeting", "none is running")
+			showSaved(row, r.GetSaved())
+			return
+		}
 		row("Worker", r.GetWorker())
 		row("Epoch", r.GetEpoch())
 		row("Position", r.GetPosition())
 		row("Metadata", r.GetRoster().GetMetadata())
 		if policy := r.GetRoster().GetPolicy(); policy != nil {
-			row("Policy", fmt.Sprintf("locked=%v waiting_room=%v max_participants=%d", policy.GetLocked(), policy.GetWaitingRoom(), policy.GetMaxParticipants()))
+			row("Policy", policyWords(policy))
 		}
+		showSaved(row, r.GetSaved())
 		for _, guest := range r.GetGuests() {
 			row("Guest", guest.GetIdentity(), enum.Word(guest.GetState()))
 		}

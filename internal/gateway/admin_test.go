@@ -108,8 +108,10 @@ func TestEachRoomCommandIsALoggedChange(t *testing.T) {
 	if ada.closed(signalpb.Error_CODE_GONE); ada.events[len(ada.events)-1].GetEnded() == nil {
 		t.Errorf("her feed ended with %v", ada.events)
 	}
+	contains(t, l.cli("rooms", "show", room), "none is running")
+	l.cli("rooms", "delete", room)
 	if out, err := l.try("rooms", "show", room); err == nil {
-		t.Errorf("the ended room is shown:\n%s", out)
+		t.Errorf("the deleted room is shown:\n%s", out)
 	}
 	contains(t, l.cli("rooms", "create", room), room)
 	contains(t, l.cli("rooms", "create", "..."), "...")

@@ -46,6 +46,7 @@ func (g *gateway) command(ctx context.Context, m *clusterpb.Command) (*clusterpb
 // change. It refuses the change only while nothing can come of it.
 func (g *gateway) pursue(ctx context.Context, m *clusterpb.Command, firstTried time.Time, repeated bool) (*clusterpb.FromWorker, error) {
 	locate := &clusterpb.Locate{Room: m.GetRoom(), Create: m.GetCreate(), ExpectedSize: m.GetExpectedSize(), KeepAnswer: m.GetDigest() != 0 && m.GetLifeImplied()}
+	locate.Wake = !m.GetCreate() && room.SetsSaved(m)
 	question := &clusterpb.ToStore{Kind: &clusterpb.ToStore_Locate{Locate: locate}}
 	if m.GetCreate() && !m.GetRetry() {
 		if err := g.store.Outage(g.store.For(m.GetRoom())); err != nil {
@@ -64,7 +65,7 @@ func (g *gateway) pursue(ctx context.Context, m *clusterpb.Command, firstTried t
 			return nil, &pending
 		case err != nil:
 		case reply.GetFailure() == clusterpb.Reply_FAILURE_FULL:
-			return refused(session.FleetFull()), nil
+			return refused(session.Full(reply)), nil
 		case reply.GetFailure() == clusterpb.Reply_FAILURE_BUSY:
 			return refused(tooManyAnswers()), nil
 		case reply.GetClaim() == nil:

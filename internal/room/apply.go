@@ -70,7 +70,7 @@ func (s *State) absorb(entry *logpb.Entry) {
 		s.roster.note(event)
 	}
 	if entry.Command != 0 {
-		s.commands.remember(s.position, s.Life(), entry)
+		s.commands.remember(s.position, s.Life(), s.Version(), entry)
 	}
 	s.noteOver(entry)
 	s.budgetUntilUs = max(s.budgetUntilUs, entry.BudgetUntilUs)
@@ -117,6 +117,7 @@ func (s *State) absorb(entry *logpb.Entry) {
 			}
 		}
 	}
+	s.trackSaved(entry)
 }
 
 func (s *State) happen(event *signalpb.Event, entry *logpb.Entry) {

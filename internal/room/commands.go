@@ -14,9 +14,11 @@ import (
 )
 
 const (
-	// rememberedCommands is how many admin commands a repeat is recognised among. Those
-	// with an idempotency key are counted apart, so that the others cannot push them out.
+	// rememberedCommands is how many commands without an idempotency key are remembered even once no gateway repeats
+	// them. Before savingVersion it is the most that a log remembers, of those and again of those with a key.
 	rememberedCommands = 8192
+	// maxCommands is how many it remembers at most. Further commands wait until the oldest is no longer repeated.
+	maxCommands = 1 << 16
 	// A gateway repeats a command until its call's deadline, and an app for much longer.
 	// A meeting that ends meanwhile keeps its log for that long. A key lapses appRepeats after its meeting's end.
 	gatewayRepeats, appRepeats = 15 * time.Second, 10 * time.Minute
@@ -24,12 +26,14 @@ const (
 
 // commandMemory holds the outcomes of the newest admin commands.
 type commandMemory struct {
-	plain, keyed      []*logpb.Command
-	byID              map[uint64]*logpb.Command
+	plain, keyed []*logpb.Command
+	byID         map[uint64]*logpb.Command
+	// keyedSize is about what those in keyed take of a snapshot.
+	keyedSize         int
 	repeatableUntilUs int64
 }
 
-func (m *commandMemory) remember(position uint64, life Life, entry *logpb.Entry) {
+func (m *commandMemory) remember(position uint64, life Life, version uint32, entry *logpb.Entry) {
 	outcome := &signalpb.Event{Position: position, Kind: entry.Event.GetKind()}
 	// The contents may be large or private, and a repeat brings them again.
 	switch kind := outcome.Kind.(type) {
@@ -44,27 +48,46 @@ func (m *commandMemory) remember(position uint64, life Life, entry *logpb.Entry)
 	if entry.Event == nil || outcome.GetPolicy() != nil || outcome.GetMetadata() != nil { // It may have asked for a meeting.
 		command.Life = uint64(life)
 	}
-	m.add(command)
-	repeats := gatewayRepeats
-	if entry.Digest != 0 {
-		repeats = appRepeats
+	repeats := appRepeats
+	if entry.Digest == 0 {
+		if repeats = gatewayRepeats; version >= savingVersion {
+			command.UntilUs = entry.TimeUs + repeats.Microseconds()
+		}
 	}
+	m.add(command)
 	m.repeatableUntilUs = max(m.repeatableUntilUs, entry.TimeUs+repeats.Microseconds())
+
+	for len(m.plain) > rememberedCommands && m.plain[0].UntilUs <= entry.TimeUs {
+		delete(m.byID, m.plain[0].Id)
+		m.plain = m.plain[1:]
+	}
+	for version < savingVersion && len(m.keyed) > rememberedCommands || version >= savingVersion && m.oldestKeyLapsed(entry.TimeUs) {
+		delete(m.byID, m.keyed[0].Id)
+		m.keyed, m.keyedSize = m.keyed[1:], m.keyedSize-keySize(m.keyed[0])
+	}
 }
 
 func (m *commandMemory) add(c *logpb.Command) {
-	queue := &m.plain
-	if c.Digest != 0 {
-		queue = &m.keyed
+	if lapsed := m.byID[c.Id]; lapsed.GetDigest() != 0 && lapsed.UntilUs != 0 {
+		m.keyed, m.keyedSize = slice.Without(m.keyed, lapsed), m.keyedSize-keySize(lapsed)
 	}
-	if lapsed := m.byID[c.Id]; lapsed.GetUntilUs() != 0 {
-		m.keyed = slice.Without(m.keyed, lapsed)
+	if m.byID[c.Id] = c; c.Digest == 0 {
+		m.plain = append(m.plain, c)
+	} else {
+		m.keyed, m.keyedSize = append(m.keyed, c), m.keyedSize+keySize(c)
 	}
-	m.byID[c.Id] = c
-	if *queue = append(*queue, c); len(*queue) > rememberedCommands {
-		delete(m.byID, (*queue)[0].Id)
-		*queue = (*queue)[1:]
-	}
+}
+
+// keySize allows for the id, the digest, and the time at which the key will lapse.
+func keySize(c *logpb.Command) int { return 32 + proto.Size(c.Outcome) }
+
+func (m *commandMemory) oldestKeyLapsed(nowUs int64) bool {
+	return len(m.keyed) > 0 && m.keyed[0].UntilUs != 0 && m.keyed[0].UntilUs <= nowUs
+}
+
+// TakesCommands reports false while an admin command must wait, because the log could not remember even its refusal.
+func (s *State) TakesCommands(now time.Duration) bool {
+	return len(s.commands.plain) < maxCommands || s.commands.plain[0].UntilUs <= now.Microseconds()
 }
 
 // startLapse sets the time at which the keys of a meeting that is over lapse.
@@ -82,7 +105,7 @@ func (m *commandMemory) startLapse(nowUs int64) {
 func (m *commandMemory) find(command *clusterpb.Command, now time.Duration) *logpb.Command {
 	// A call with the same key and no policy has only the second id.
 	for _, id := range []uint64{command.Id, command.RestId} {
-		if first := m.byID[id]; first != nil && (first.UntilUs == 0 || now.Microseconds() < first.UntilUs) {
+		if first := m.byID[id]; first != nil && (first.Digest == 0 || first.UntilUs == 0 || now.Microseconds() < first.UntilUs) {
 			return first
 		}
 	}
@@ -112,6 +135,10 @@ func (s *State) misses(command *clusterpb.Command, now time.Duration) *signalpb.
 	case Creates(command):
 	// A removal outlasts its meeting, so it can be lifted in any later one, or between them.
 	case readmit != nil && (s.isFor(command, now) || command.LifeImplied && !s.removals.since(readmit.Identity, command.FirstTriedUs)):
+	// Between meetings, these change the room's saved settings.
+	case s.saved != nil && SetsSaved(command) && s.isFor(command, now):
+	case s.saved != nil && SetsSaved(command) && command.Position != 0: // No earlier try ties it to a meeting, and the room is still there.
+		return &signalpb.Error{Code: signalpb.Error_CODE_UNAVAILABLE, Message: "a meeting began or ended while the call was on its way", RetryAfterMs: 1}
 	case s.Ended():
 		return refuse(signalpb.Error_CODE_NOT_FOUND, "the room has no meeting")
 	case !s.isFor(command, now):
@@ -161,16 +188,19 @@ func withContents(outcome *signalpb.Event, command *clusterpb.Command) *signalpb
 // together, and the last is the outcome. Afford may turn that one into a rejection, which then stands alone.
 // Every refusal is logged, so that each later copy and repeat of the command gets the same.
 func (s *State) Decide(command *clusterpb.Command, now time.Duration, afford func(*logpb.Entry)) []*logpb.Entry {
-	if refusal := s.misses(command, now); refusal != nil {
-		return []*logpb.Entry{{Event: Rejection(refusal), Command: command.Id, Digest: command.Digest}}
-	}
 	var entries []*logpb.Entry
-	last := s.Command(command)
+	var last *logpb.Entry
+	if refusal := s.misses(command, now); refusal != nil {
+		last = s.fit(&logpb.Entry{Event: Rejection(refusal), Digest: command.Digest})
+	} else {
+		last = s.Command(command)
+	}
 	if (command.Metadata != "" || command.RestId != 0) && last.Event.GetRejected() == nil {
 		if entries = append(entries, last); command.RestId == 0 {
 			last.Command, last.Digest = 0, 0
 		}
-		rest := &clusterpb.Command{Id: cmp.Or(command.RestId, command.Id), Digest: command.Digest}
+		// The first entry has saved all that is to be saved.
+		rest := &clusterpb.Command{Id: cmp.Or(command.RestId, command.Id), Digest: command.Digest, Temporary: true}
 		if command.Metadata != "" {
 			rest.Change = &signalpb.Change{Kind: &signalpb.Change_Metadata{Metadata: &signalpb.Metadata{Value: command.Metadata}}}
 		}
@@ -193,6 +223,8 @@ func (s *State) Command(command *clusterpb.Command) (entry *logpb.Entry) {
 	switch id := s.byIdentity[command.Identity]; {
 	case command.Change == nil:
 		entry = &logpb.Entry{Detail: &logpb.Entry_Created{Created: true}}
+	case command.Delete && s.Ended():
+		entry = &logpb.Entry{}
 	case command.Identity == "":
 		entry = s.decide(nil, &signalpb.Grants{Moderate: true}, command.Change)
 	case id == 0:
@@ -200,8 +232,10 @@ func (s *State) Command(command *clusterpb.Command) (entry *logpb.Entry) {
 	default:
 		entry = s.decide(nil, &signalpb.Grants{Moderate: true}, about(id, command.Change))
 	}
-	entry.Command, entry.Digest = command.Id, command.Digest
-	return entry
+	if entry.Command, entry.Digest = command.Id, command.Digest; entry.Event.GetRejected() == nil {
+		entry.Saving, entry.Temporary = s.saving(command), command.Create && command.Temporary && s.Version() >= savingVersion
+	}
+	return s.fit(entry)
 }
 
 // aboutAbsent decides a change about somebody who is not in the room. A guest can be removed,
@@ -211,8 +245,6 @@ func (s *State) aboutAbsent(identity string, change *signalpb.Change) *signalpb.
 	switch {
 	case change.GetLeave() == nil || guest == nil && (former == nil || former.Removed && bars(s.removals[identity], former.IssuedUs)):
 		return Rejection(refuse(signalpb.Error_CODE_NOT_FOUND, "nobody in the room has the identity %s", quoted(identity)))
-	case !s.removals.hasRoomFor(identity):
-		return Rejection(tooManyRemovals())
 	case guest != nil:
 		return guestEntry(guest.Guest, signalpb.Guest_STATE_DENIED).Event
 	}

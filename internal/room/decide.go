@@ -51,6 +51,17 @@ func (s *State) Holder(secret []byte) uint32 { return s.bySecret[string(HashSecr
 // earlier participant of the same identity. For somebody who must wait they only
 // list a guest, so that the secret still has no Holder: ask again after a change.
 func (s *State) Admit(secret []byte, admission *clusterpb.Admission, now time.Duration) ([]*logpb.Entry, *signalpb.Error) {
+	entries, refusal := s.entriesOfJoin(secret, admission, now)
+	if len(entries) > 0 {
+		refusal = s.checkSpace(entries[len(entries)-1])
+	}
+	if refusal != nil {
+		return nil, refusal
+	}
+	return entries, nil
+}
+
+func (s *State) entriesOfJoin(secret []byte, admission *clusterpb.Admission, now time.Duration) ([]*logpb.Entry, *signalpb.Error) {
 	if len(secret) != SecretSize {
 		return nil, refuse(signalpb.Error_CODE_INVALID, "the secret must have %d bytes", SecretSize)
 	}
@@ -130,7 +141,7 @@ func (s *State) Request(actor uint32, counter uint64, change *signalpb.Change) *
 	m := s.members[actor]
 	entry := s.decide(m, m.Credentials.GetGrants(), change)
 	entry.Event.Actor, entry.Event.Counter = actor, counter
-	return entry
+	return s.fit(entry)
 }
 
 // decide takes a nil actor for the admin API.
@@ -151,7 +162,7 @@ func Rejection(why *signalpb.Error) *signalpb.Event {
 // Reject turns an entry that is yet to be added into the rejection of what it answers.
 func Reject(entry *logpb.Entry, why *signalpb.Error) {
 	entry.Event = &signalpb.Event{Actor: entry.Event.GetActor(), Counter: entry.Event.GetCounter(), Kind: Rejection(why).Kind}
-	entry.Detail = nil
+	entry.Detail, entry.Saving, entry.Temporary = nil, nil, false
 }
 
 // decision fills in its entry as it goes; a refusal discards that.
@@ -277,14 +288,7 @@ func (d decision) leave(leave *signalpb.Leave) *signalpb.Error {
 	}
 	dismissal := d.Dismiss(id, reason)
 	d.entry.Event.Kind, d.entry.Detail = dismissal.Event.Kind, dismissal.Detail
-	if refusal == nil && id != d.self && !d.removals.hasRoomFor(dismissal.Event.GetLeft().Identity) {
-		return tooManyRemovals()
-	}
 	return refusal
-}
-
-func tooManyRemovals() *signalpb.Error {
-	return refuse(signalpb.Error_CODE_LIMIT, "the room is at its limit of %d removals: readmit somebody first", MaxRemovals)
 }
 
 func (d decision) readmit(readmit *signalpb.Readmit) *signalpb.Error {
@@ -322,9 +326,6 @@ func (d decision) attributes(change *signalpb.Attributes) *signalpb.Error {
 		if err := checkAttributes(set); err != nil {
 			return refuse(signalpb.Error_CODE_LIMIT, "%v", err)
 		}
-	}
-	if refusal := d.checkSpace(maxDecided); refusal != nil && id != d.self && addsRulings(d.members[id], change.GetValues(), d.actor == nil) {
-		return refusal
 	}
 	if key, found := lockedKey(d.actor, change.GetValues()); found && id == d.self {
 		return lockedAttribute(key)

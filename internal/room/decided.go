@@ -6,19 +6,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/proto/logpb"
-	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 // A meeting never drops a ruling or an override, and nobody can be kept from leaving. So
 // they count from when they are made, and the same whether their subject is there or not.
 
-const (
-	// maxDecided is the size of decisions at which a meeting takes no further attributes from the admin API. It is
-	// half of what a room may hold. Changes of grants have a reserve beyond it, so that nobody is safe from a demotion.
-	maxDecided, grantsReserve = 10 << 20, 2 << 20
-	// formerSize stands for the other fields of the record that a decision keeps alive.
-	formerSize = 64
-)
+// formerSize stands for the other fields of the record that a decision keeps alive.
+const formerSize = 64
 
 // subjectOfDecisions is a member or a former.
 type subjectOfDecisions interface {
@@ -50,12 +44,4 @@ func (s *State) redecide(m *logpb.Member, rulings map[string]*logpb.Ruling, over
 	s.decidedSize -= decidedSize(m.Participant.GetIdentity(), m)
 	m.Rulings, m.Override = rulings, override
 	s.decidedSize += decidedSize(m.Participant.GetIdentity(), m)
-}
-
-// checkSpace refuses a decision about a participant if the meeting could not remember it.
-func (s *State) checkSpace(most int) *signalpb.Error {
-	if s.decidedSize < most {
-		return nil
-	}
-	return refuse(signalpb.Error_CODE_LIMIT, "the changed grants and attributes of those who are or were in the meeting are at their limit of %d MiB", most>>20)
 }

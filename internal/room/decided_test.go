@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -49,9 +48,8 @@ func TestThoseWhoHaveLeftLeaveTheRoomItsSpace(t *testing.T) {
 	}
 }
 
-// A join is not refused for this, so a newer token's value takes the place of a ruling's unchecked.
+// A newer token's value takes the place of a ruling's.
 func TestNewerTokensLeaveTheRoomItsSpace(t *testing.T) {
-	knownbug.Expect(t, "decisions take")
 	s, signed := meeting(), map[string]string{"k": strings.Repeat("v", MaxAttributes-1)}
 	for i := range 4000 {
 		identity := fmt.Sprint(i)

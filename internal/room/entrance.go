@@ -3,8 +3,7 @@ package room
 import (
 	"cmp"
 	"slices"
-
-	"google.golang.org/protobuf/proto"
+	"time"
 
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -166,8 +165,6 @@ func (d decision) admit(admit *signalpb.Admit) *signalpb.Error {
 	case !admit.Deny:
 		d.entry.Event.Kind = guestEntry(guest, signalpb.Guest_STATE_ADMITTED).Event.Kind
 		return d.checkCap(guest.Identity)
-	case !d.removals.hasRoomFor(guest.Identity):
-		return tooManyRemovals()
 	}
 	d.entry.Event.Kind = guestEntry(guest, signalpb.Guest_STATE_DENIED).Event.Kind
 	return nil
@@ -178,6 +175,9 @@ func CheckPolicy(policy *signalpb.Policy) *signalpb.Error {
 	if most := policy.GetMaxParticipants(); most > MaxParticipants {
 		return refuse(signalpb.Error_CODE_LIMIT, "max_participants is %d, over the limit of %d", most, MaxParticipants)
 	}
+	if seconds, most := policy.GetEmptyTimeout(), uint32(MaxEmptyTimeout/time.Second); seconds > most {
+		return refuse(signalpb.Error_CODE_LIMIT, "empty_timeout is %d seconds, over the limit of %d", seconds, most)
+	}
 	return nil
 }
 
@@ -185,10 +185,10 @@ func (d decision) setPolicy(change *signalpb.Policy) *signalpb.Error {
 	if refusal := cmp.Or(needs(d.grants.GetModerate(), "moderate"), CheckPolicy(change)); refusal != nil {
 		return refusal
 	}
-	policy := &signalpb.Policy{Locked: new(false), MaxParticipants: new(uint32(0)), WaitingRoom: new(false)}
-	proto.Merge(policy, d.entrance.policy)
-	proto.Merge(policy, change)
-	d.entry.Event.Kind = &signalpb.Event_Policy{Policy: policy}
+	if change.EmptyTimeout != nil && d.Version() < savingVersion {
+		return EmptyTimeoutTooNew()
+	}
+	d.entry.Event.Kind = &signalpb.Event_Policy{Policy: changedPolicy(d.entrance.policy, change)}
 	return nil
 }
 

@@ -184,7 +184,7 @@ func (s *State) noteOver(entry *logpb.Entry) {
 func (s *State) startMeeting(nowUs int64) {
 	s.meeting.life, s.meeting.ended = Life(s.epoch), false
 	if !s.Continues() {
-		s.metadata, s.issuerAheadUs, s.boundary = "", 0, boundary{s.position, nowUs}
+		s.metadata, s.issuerAheadUs, s.boundary = s.saved.GetMetadata(), 0, boundary{s.position, nowUs}
 		s.removals.expire(nowUs)
 	}
 	if !s.Continues() && s.Remembers() {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -93,7 +94,9 @@ func TestCommandsWithoutAKeyDoNotPushOutOneWithAKey(t *testing.T) {
 	keyed := &clusterpb.Command{Id: 1, Digest: 1, Change: change}
 	s.Add(s.Command(keyed))
 	for id := range uint64(rememberedCommands + 1) {
-		s.Add(s.Command(&clusterpb.Command{Id: 2 + id, Change: change}))
+		entry := s.Command(&clusterpb.Command{Id: 2 + id, Change: change})
+		entry.TimeUs = int64(id) * time.Second.Microseconds()
+		s.Add(entry)
 	}
 	if s = viaSnapshot(s); s.Answer(keyed, 0) == nil || len(s.commands.byID) != rememberedCommands+1 {
 		t.Errorf("of %d commands, the one with a key is answered with %v", len(s.commands.byID), s.Answer(keyed, 0))

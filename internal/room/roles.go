@@ -61,7 +61,7 @@ func changed(g *signalpb.Grants, change *signalpb.GrantsChange) *signalpb.Grants
 
 func (d decision) setGrants(change *signalpb.GrantsChange) *signalpb.Error {
 	id, refusal := d.subject(change.GetParticipant())
-	if refusal = cmp.Or(needs(d.grants.GetModerate(), "moderate"), refusal, d.notHidden(id), d.checkSpace(maxDecided+grantsReserve)); refusal != nil {
+	if refusal = cmp.Or(needs(d.grants.GetModerate(), "moderate"), refusal, d.notHidden(id)); refusal != nil {
 		return refusal
 	}
 	override := overridden(d.members[id], change)

@@ -57,6 +57,12 @@ type State struct {
 	formers  formers
 	bygones  bygones
 	entrance entrance
+	// These three are as in logpb.State.
+	saved     *logpb.Saved
+	visitedUs int64
+	temporary bool
+	// measure is nil unless the state is an owner's.
+	measure func() Space
 	// decidedSize is the sum of the function of that name over members, formers and bygones.
 	decidedSize int
 	// These are how far wall time, and the app's clock, are known to run ahead of the room's.
@@ -85,6 +91,7 @@ func restore(from *logpb.State) *State {
 			wholeBefore: Epoch(from.WholeBefore), endedUs: from.EndedUs,
 		},
 		interruptions: from.Interruptions, tenures: from.Tenures, clockSkewUs: from.ClockSkewUs, issuerAheadUs: from.IssuerAheadUs,
+		saved: from.Saved, visitedUs: from.VisitedUs, temporary: from.Temporary,
 		boundary: boundary{from.BoundaryAt, from.BoundaryUs},
 		custody:  restoreCustody(from), predecessors: from.Predecessors,
 		entrance: entrance{policy: from.Policy, guests: from.Guests, returning: restorePlaces(from.Returning)}, bygones: restoreBygones(from),
@@ -129,6 +136,7 @@ func (s *State) Snapshot() *logpb.State {
 		EndReason: s.meeting.endReason, Interrupted: s.meeting.interrupted, FirstLife: uint64(s.meeting.first), LostFrom: uint64(s.meeting.lostFrom),
 		Commands: slices.Concat(s.commands.plain, s.commands.keyed), RepeatableUntilUs: s.commands.repeatableUntilUs,
 		BoundaryAt: s.boundary.position, BoundaryUs: s.boundary.timeUs,
+		Saved: s.saved, VisitedUs: s.visitedUs, Temporary: s.temporary,
 		Policy: s.entrance.policy, Guests: s.entrance.guests, IssuerAheadUs: s.issuerAheadUs, Decided: s.bygones.sorted(), Attended: s.bygones.attended,
 		History: s.custody.history, Unvouched: s.custody.unvouched, Breaks: s.custody.breaks, Predecessors: s.predecessors,
 		BudgetUntilUs: s.budgetUntilUs, ClockSkewUs: s.clockSkewUs, Returning: s.entrance.returning.sorted(),

@@ -59,7 +59,7 @@ func TestEntriesThatGoTogetherLeaveInOneAppend(t *testing.T) {
 	w.Together(func() { propose(); propose(); propose() })
 	propose()
 	for _, want := range []int{1, 3, 1} {
-		if _, entries := w.Unsent(1); len(entries) != want {
+		if entries := w.Unsent(1).Entries; len(entries) != want {
 			t.Errorf("an append has %d entries, want %d", len(entries), want)
 		}
 	}

@@ -1,11 +1,13 @@
 package room
 
 import (
+	"cmp"
 	"iter"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -74,14 +76,18 @@ func (w *Writer) Commit(through uint64) iter.Seq[Proposal] {
 	}
 }
 
-// Unsent returns about size bytes of the entries that are yet to be sent, and the position of the first.
-func (w *Writer) Unsent(size int) (position uint64, entries [][]byte) {
-	w.sent = max(w.sent, w.committed)
-	for position = w.sent + 1; w.sent < w.Last() && (size > 0 || w.proposals[w.sent-w.committed].joined); w.sent++ {
-		entry := w.At(w.sent + 1).Entry
-		entries, size = append(entries, entry), size-len(entry)
+// Unsent returns about size bytes of the entries that are yet to be sent, with what the store must know of them, or nil.
+func (w *Writer) Unsent(size int) *clusterpb.Append {
+	if w.sent = max(w.sent, w.committed); w.sent == w.Last() {
+		return nil
 	}
-	return position, entries
+	next := &clusterpb.Append{Position: w.sent + 1, Essential: true}
+	for ; w.sent < w.Last() && (size > 0 || w.proposals[w.sent-w.committed].joined); w.sent++ {
+		encoded, entry := w.At(w.sent+1).Entry, w.proposals[w.sent-w.committed].Entry
+		next.Entries, size = append(next.Entries, encoded), size-len(encoded)
+		next.Saving, next.Essential = cmp.Or(entry.Saving, next.Saving), next.Essential && Essential(entry)
+	}
+	return next
 }
 
 // Rewind has every uncommitted entry sent again.

@@ -184,6 +184,12 @@ func (d *PendingBatch) End(w Writer) bool {
 	return true
 }
 
+// Lacks reports whether some entries at a position would follow on in a writer's log, and add to it.
+func (d *PendingBatch) Lacks(w Writer, position uint64, entries int) bool {
+	h := d.head(w.Room)
+	return h.heldBy(w) && position <= h.end+1 && position+uint64(entries) > h.end+1
+}
+
 // Append adds entries at a position, skipping those that the log has already.
 // It takes the owner's word for all traits but Expected, and reports whether they have changed.
 func (d *PendingBatch) Append(w Writer, position uint64, entries [][]byte, told Traits) (bool, error) {

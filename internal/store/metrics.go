@@ -16,7 +16,11 @@ var (
 	seconds = prometheus.ExponentialBuckets(0.0005, 2, 14)
 
 	roomsHeld      = gauge("rooms", "Rooms' logs in this node's copy of the shard, those of ended meetings too.")
-	roomBytes      = gauge("room_bytes", "Bytes of those rooms' snapshots and records.")
+	roomBytes      = gauge("room_bytes", "Bytes of those rooms' snapshots and records, and of saved rooms.")
+	savedRooms     = gauge("saved_rooms", "Rooms whose settings outlast their meetings.")
+	memoryUse      = gauge("room_memory_ratio", "At the leader: the share that rooms take of the memory that they may. New rooms are refused from 0.75.")
+	savedUse       = gauge("saved_room_space_ratio", "At the leader: the share that saved rooms take of the space that they may.")
+	shortage       = gauge("shortage", "At the leader: 1 while it refuses new rooms for lack of disk space or memory, and 2 while it takes only what calls need.")
 	leadingNow     = gauge("leading", "1 while this node runs the log service.")
 	tunnelsCarried = gauge("tunnels", "Links that this node carries to the leader, for processes that cannot reach it.")
 	writeGapNow    = gauge("write_gap_seconds", "How far apart the leader asks each worker to space its writes.")
@@ -31,7 +35,7 @@ var (
 	entries        = counter("entries_total", "Log entries acknowledged.")
 	commitBytes    = counter("commit_bytes_total", "Bytes of batches committed.")
 	fenced         = counter("writes_fenced_total", "Writes refused for a stale epoch.")
-	roomsRefused   = counter("rooms_refused_total", "New rooms refused because the fleet, or most of the store's disks, were full.")
+	roomsRefused   = counter("rooms_refused_total", "New rooms refused because the fleet or the store was full.")
 	pushBacks      = counter("push_backs_total", "Times that a link had to wait for a full queue.")
 	linksRefused   = counter("links_refused_total", "Links refused for their role, their shard or a forbidden message.")
 
@@ -51,6 +55,19 @@ func counter(name, help string) prometheus.Counter {
 
 func histogram(name, help string) prometheus.Histogram {
 	return metrics.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: seconds})
+}
+
+func recordSpace(plan lead.Space, u footprint, memoryLimit int64) {
+	memoryUse.Set(float64(u.memory) / float64(memoryBudget(memoryLimit)))
+	savedUse.Set(float64(u.saved) / float64(savedBudget(memoryLimit)))
+	switch {
+	case plan.Sheds:
+		shortage.Set(2)
+	case plan.Refuses:
+		shortage.Set(1)
+	default:
+		shortage.Set(0)
+	}
 }
 
 // recordRound counts and logs a round that took commit to commit, and then send to answer.
@@ -81,5 +98,6 @@ func recordAbdication() {
 	leadingNow.Set(0)
 	writeGapNow.Set(0)
 	recordQueues(0, 0, 0)
+	recordSpace(lead.Space{}, footprint{}, baseMemory)
 	recordCensus(placement.Census{})
 }

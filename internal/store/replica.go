@@ -196,5 +196,6 @@ func (r *replica) chores(now time.Time) {
 		eraNow.WithLabelValues().Set(float64(era))
 	}
 	roomsHeld.Set(float64(r.table.Len()))
+	savedRooms.Set(float64(r.table.SavedCount()))
 	roomBytes.Set(float64(r.table.Size()))
 }

@@ -2,10 +2,16 @@ package store
 
 import (
 	"log/slog"
+	"math"
 
+	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/internal/store/lead"
 	"github.com/lanternwork/lantern/internal/store/member"
 )
+
+// Every node has every room, on its disk and in its memory. As either runs short, the shard first refuses new
+// meetings and bulk, and then all that calls in progress can do without. Nothing that has committed is dropped
+// for it: the rooms shrink by themselves, as their history ages.
 
 // The log is trimmed only by commits, so disks that it has filled stay full. A
 // leader therefore trims early where space is short, which takes a copy of the oldest rooms.
@@ -16,29 +22,69 @@ const (
 	spaceMargin = 256 << 20
 )
 
-// planSpace takes the bytes of all rooms.
-func planSpace(s member.Space, rooms int64) lead.Space {
-	plan := lead.Space{Refuses: s.Quorum < rooms+segmentSlack, Sheds: s.Quorum < min(rooms, segmentSlack)}
-	if s.Least < 2*rooms+spaceMargin {
+const (
+	// baseMemory is what a node needs without rooms, most of it for the newest batches.
+	baseMemory = 96 << 20
+	// maxSaved bounds saved rooms whatever the memory, since all of them are copied forward every two minutes.
+	maxSaved = 512 << 20
+)
+
+// footprint is the bytes that the rooms take: in a copy on disk, in memory, and of both those for saved rooms.
+type footprint struct{ disk, memory, saved int64 }
+
+func footprintOf(table *roomlog.Table) footprint {
+	return footprint{int64(table.Size()), int64(table.Memory()), int64(table.SavedSize())}
+}
+
+// memoryBudget returns how much of a node's memory the rooms may take. The rest is for the collector, and for writes on their way.
+func memoryBudget(limit int64) int64 { return max(limit-baseMemory, limit/4) / 2 }
+
+// savedBudget leaves most of the rooms' memory to meetings.
+func savedBudget(limit int64) int64 { return min(memoryBudget(limit)/4, maxSaved) }
+
+// planSpace compares the disks' free space with a copy of the rooms, so a figure for it that is
+// some seconds old does no harm: what the rooms have gained since counts against them at once.
+func planSpace(s member.Space, u footprint) lead.Space {
+	plan := lead.Space{SavedFull: u.saved >= savedBudget(s.Memory), Spare: math.MaxInt64}
+	if s.Least < 2*u.disk+spaceMargin {
 		plan.Log, plan.Spare = s.Log-segmentSlack, max(s.Quorum-segmentSlack, s.Quorum/8)
+	}
+	budget := memoryBudget(s.Memory)
+	disksShort, disksFull := s.Quorum < u.disk+u.disk/4+segmentSlack, s.Quorum < min(2*u.disk, u.disk+segmentSlack/2)
+	memoryShort, memoryFull := u.memory > budget-budget/4, u.memory > budget
+	if memoryFull {
+		plan.Spare = min(plan.Spare, budget/2)
+	}
+	plan.Refuses, plan.Sheds = disksShort || memoryShort, disksFull || memoryFull
+	switch {
+	case disksFull, disksShort && !memoryFull:
+		plan.Resource = "disk space"
+	case memoryShort:
+		plan.Resource = "memory"
 	}
 	return plan
 }
 
 func (l *leader) tendSpace() {
-	var plan lead.Space
-	space, known := l.member.Space()
-	if known {
-		plan = planSpace(space, int64(l.table.Size()))
-	}
-	if plan.Refuses && !l.space.Refuses {
-		slog.Error("most of the store's disks are nearly full, so new rooms are refused", "free_mb", space.Quorum>>20, "rooms_mb", l.table.Size()>>20)
-	} else if l.space.Refuses && !plan.Refuses {
-		slog.Info("new rooms are no longer refused for lack of disk space")
-	}
-	if plan.Sheds && !l.space.Sheds {
-		slog.Error("the rooms are about to fill most of the store's disks, so their oldest history gives way", "free_mb", space.Quorum>>20, "rooms_mb", l.table.Size()>>20)
-	}
+	space, used := l.member.Space(), footprintOf(l.table)
+	plan, before := planSpace(space, used), l.space
 	l.space = plan
 	l.term.SetSpace(plan)
+	recordSpace(plan, used, space.Memory)
+
+	report := func(write func(string, ...any), message string) {
+		write(message, "short_of", plan.Resource, "free_disk_mb", space.Quorum>>20, "memory_limit_mb", space.Memory>>20,
+			"rooms_mb", used.memory>>20, "saved_rooms_mb", used.saved>>20)
+	}
+	switch {
+	case plan.Sheds && !before.Sheds:
+		report(slog.Error, "the store is all but full, so it takes only what calls in progress need")
+	case plan.Refuses && !before.Refuses:
+		report(slog.Error, "the store is nearly full, so new rooms and heavy senders are refused")
+	case before.Refuses && !plan.Refuses:
+		slog.Info("the store has space again")
+	}
+	if plan.SavedFull && !before.SavedFull {
+		report(slog.Error, "saved rooms take all the space that they may, so no more are saved")
+	}
 }

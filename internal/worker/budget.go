@@ -19,8 +19,6 @@ const (
 	ownRate, ownBurst, roomReserve = 2 << 10, 32 << 10, 2 << 20
 	// A new owner may bring a burst of up to unloggedUse, which spares the entries of quiet rooms some bytes.
 	unloggedUse = time.Second
-	// maxState is the size of snapshot at which a room takes nothing that would add to it.
-	maxState = 20 << 20
 )
 
 // meter is a leaky bucket: the time at which it will be empty.
@@ -36,59 +34,43 @@ func (m meter) with(size, rate, burst int, now time.Duration) (next meter, over 
 // budget bounds how fast a room's log grows, so that a few senders cannot fill it or shut the others out.
 type budget struct {
 	*ownership
-	history *history
-	room    meter
+	room meter
 	// admin is the admin API's own allowance, as each participant has one.
 	admin meter
 }
 
-// spend takes bytes from the budget, or else returns how long the sender should wait.
-func (b *budget) spend(own *meter, size int, now time.Duration) (wait time.Duration) {
+// spend takes bytes from the budget, or else returns why it cannot.
+func (b *budget) spend(own *meter, size int, now time.Duration) *signalpb.Error {
 	burst := roomBurst
 	ownNext, ownOver := own.with(size, ownRate, ownBurst, now)
 	if ownOver <= 0 {
 		burst += roomReserve
+	} else if short := b.shortage().GetResource(); short != "" { // Heavy senders go first.
+		refusedStoreSpace.Inc()
+		return room.StoreShort(short)
 	}
 	next, over := max(b.room, meter(b.state.BudgetUntil())).with(size, roomRate, burst, now)
 	if over > 0 {
-		return over
-	}
-	b.room, *own = next, ownNext-meter(max(ownOver, 0))
-	return 0
-}
-
-// charge turns an entry that the room has no space for into a rejection. That is
-// logged like any other, so every copy of the request has the same fate.
-func (b *budget) charge(own *meter, entry *logpb.Entry) {
-	var refusal *signalpb.Error
-	event := entry.Event
-	if event.GetAttributes() != nil || event.GetPublished() != nil {
-		refusal = b.refuseGrowth()
-	}
-	if refusal == nil && (event.GetMessage() != nil || event.GetAttributes() != nil || event.GetMetadata() != nil) {
-		if wait := b.spend(own, proto.Size(entry), b.clock()); wait > 0 {
-			refusedRoomRate.Inc()
-			refusal = &signalpb.Error{
-				Code: signalpb.Error_CODE_LIMIT, RetryAfterMs: uint32(wait.Milliseconds() + 1),
-				Message: fmt.Sprintf("the room is over its limit of %d KiB a second for messages, attributes and metadata", roomRate>>10),
-			}
-		} else if until := time.Duration(b.room); until > b.clock()+unloggedUse {
-			entry.BudgetUntilUs = until.Microseconds()
+		refusedRoomRate.Inc()
+		return &signalpb.Error{
+			Code: signalpb.Error_CODE_LIMIT, RetryAfterMs: uint32(over.Milliseconds() + 1),
+			Message: fmt.Sprintf("the room is over its limit of %d KiB a second for messages, attributes and metadata", roomRate>>10),
 		}
 	}
-	if refusal != nil {
-		overBudget.Inc()
-		room.Reject(entry, refusal)
-	}
+	b.room, *own = next, ownNext-meter(max(ownOver, 0))
+	return nil
 }
 
-// refuseGrowth returns an error if the room's state is as large as it may be.
-func (b *budget) refuseGrowth() *signalpb.Error {
-	if b.history.stateBound() < maxState {
-		return nil
+// charge turns an entry that the room has no budget for into a rejection. That is
+// logged like any other, so every copy of the request has the same fate.
+func (b *budget) charge(own *meter, entry *logpb.Entry) {
+	if event := entry.Event; event.GetMessage() == nil && event.GetAttributes() == nil && event.GetMetadata() == nil {
+		return
 	}
-	refusedRoomSize.Inc()
-	return &signalpb.Error{
-		Code: signalpb.Error_CODE_LIMIT, Message: fmt.Sprintf("the room's participants, attributes and tracks are at their limit of %d MiB", maxState>>20),
+	if refusal := b.spend(own, proto.Size(entry), b.clock()); refusal != nil {
+		overBudget.Inc()
+		room.Reject(entry, refusal)
+	} else if until := time.Duration(b.room); until > b.clock()+unloggedUse {
+		entry.BudgetUntilUs = until.Microseconds()
 	}
 }

@@ -338,7 +338,7 @@ func TestAKeyLapsesTenMinutesAfterItsMeetingsEnd(t *testing.T) {
 		d.join(d.pass("ada"))
 		d.join(d.pass("eve"))
 		create := func() uint64 {
-			return d.command(&clusterpb.Command{Id: 1, Digest: 1, Create: true, Change: changeOf(`policy {locked: true}`)}).GetPosition()
+			return d.command(&clusterpb.Command{Id: 1, Digest: 1, Create: true, Temporary: true, Change: changeOf(`policy {locked: true}`)}).GetPosition()
 		}
 		first := create()
 		d.w.run(2 * time.Minute)

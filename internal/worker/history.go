@@ -6,6 +6,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -179,8 +180,10 @@ func (h *history) takeSnapshot() *clusterpb.Snapshot {
 	return &clusterpb.Snapshot{Room: h.name, Epoch: h.epoch, Position: h.position, State: state}
 }
 
-// stateBound is at least the size of a snapshot now: the state cannot have grown by more than the log has.
-func (h *history) stateBound() int { return h.size + h.journal.SizeAfter(h.position) }
+// space takes it that the state cannot have grown by more than the log has since the last snapshot.
+func (h *history) space() room.Space {
+	return room.Space{Size: h.size + h.journal.SizeAfter(h.position), Now: h.clock(), Store: h.shortage(), Refused: countLackOfSpace}
+}
 
 // trim drops the records that nobody needs, and then the oldest of those that do not fit. Only
 // those that a committed snapshot covers can go. It returns the oldest position that the store must keep.

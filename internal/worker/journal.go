@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -104,17 +105,17 @@ func (j *journal) flush() {
 	if j.phase != running || j.resending {
 		return
 	}
-	for position, entries := j.Unsent(maxAppend); entries != nil; position, entries = j.Unsent(maxAppend) {
-		j.sendAppend(position, entries)
+	for next := j.Unsent(maxAppend); next != nil; next = j.Unsent(maxAppend) {
+		j.sendAppend(next)
 	}
 	j.flushed = j.Last()
 }
 
-func (j *journal) sendAppend(position uint64, entries [][]byte) {
-	j.toStore(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Append{Append: &clusterpb.Append{
-		Room: j.name, Epoch: j.epoch, Position: position, Entries: entries,
-		Participants: uint32(j.state.Size()), Version: j.state.Settings().GetVersion(), Ended: j.state.Ended(),
-	}}})
+func (j *journal) sendAppend(a *clusterpb.Append) {
+	a.Room, a.Epoch, a.Participants, a.Version, a.Ended = j.name, j.epoch, uint32(j.state.Size()), j.state.Version(), j.state.Ended()
+	// A store node of the previous release would take the flag for an unknown field, which is slow to parse.
+	a.Essential = a.Essential && a.Version > version.Previous
+	j.toStore(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Append{Append: a}})
 }
 
 // rewind has the uncommitted entries sent to a new leader, when it is their turn.

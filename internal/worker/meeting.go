@@ -19,8 +19,9 @@ type meeting struct {
 	*ownership
 	journal  *journal
 	webhooks *webhooks
-	// refusedUs is from the Assign, to open the room with if it is new.
+	// These are from the Assign, to open the log with if it is new.
 	refusedUs int64
+	saving    *logpb.Saving
 	// occupied is when the room last had anybody in it, on the awake clock.
 	occupied time.Duration
 	// wanted is when somebody first asked for the name of a meeting that has ended, or 0.
@@ -32,7 +33,7 @@ func (m *meeting) open() {
 	j := m.journal
 	if m.state.Settings() == nil {
 		opened := room.Open(m.worker.store.Version(m.shard))
-		opened.RefusedUs = m.refusedUs
+		opened.RefusedUs, opened.Saving = m.refusedUs, m.saving
 		j.propose(opened)
 	}
 	m.raise()
@@ -42,7 +43,7 @@ func (m *meeting) open() {
 	}
 	m.enforce(m.state.Owed())
 	if m.state.Ended() {
-		j.sendAppend(j.Committed()+1, nil) // The first releases did not store that a room has ended.
+		j.sendAppend(&clusterpb.Append{Position: j.Committed() + 1}) // The first releases did not store that a room has ended.
 		m.tickWithin(0)
 	}
 }
@@ -67,9 +68,16 @@ func (m *meeting) enforce(owed []*logpb.Entry) {
 	}
 }
 
-// crowdedOut reports that a meeting would have to start, in a fleet that makes no new rooms.
-func (m *meeting) crowdedOut() bool {
-	return m.state.Ended() && m.worker.census.standings.crowded(m.shard)
+// crowdedOut returns a refusal if a meeting would have to start, in a cluster that makes no new rooms.
+func (m *meeting) crowdedOut() *signalpb.Error {
+	switch {
+	case !m.state.Ended() || !m.worker.census.standings.crowded(m.shard):
+		return nil
+	case m.shortage().GetResource() != "":
+		refusedStoreSpace.Inc()
+		return room.StoreShort(m.shortage().Resource)
+	}
+	return full()
 }
 
 // possible reports whether a meeting is running or can start under this epoch. If not, it asks for the next epoch.
@@ -103,14 +111,21 @@ func (m *meeting) emptied(people int) {
 	}
 }
 
-// tick ends a meeting that has been empty for resumeWindow, and reports when the epoch should be given back.
+// timedOut reports whether the meeting has stood empty for long enough. Time in a store outage counts
+// toward a long timeout, but its people then still have resumeWindow in which the store lets them in.
+func (m *meeting) timedOut(deserted bool) bool {
+	timeout, since := m.state.EmptyTimeout()
+	return timeout == 0 && deserted || timeout != 0 && m.clock() >= since+timeout && (deserted || m.awake-m.occupied >= timeout)
+}
+
+// tick ends a meeting that has been empty for too long, and reports when the epoch should be given back.
 func (m *meeting) tick() (_ clusterpb.Release_Reason, release bool) {
 	if m.state.Occupied() {
 		m.occupied = m.awake
 	}
 	// Until then, its people may repeat a join or resume. A successor counts afresh.
 	deserted := m.awake-m.occupied > max(resumeWindow, room.JoinMemory)+tickInterval
-	if deserted && !m.state.Ended() {
+	if !m.state.Ended() && m.timedOut(deserted) {
 		m.propose(room.End(signalpb.End_REASON_EMPTY))
 	}
 	if lapse := m.state.LapsePlaces(); lapse != nil && m.awake > resumeWindow+tickInterval {

@@ -55,7 +55,10 @@ var mutants = []mutant{
 	// Meetings and presence.
 	{"a command stays in its meeting", "ACommandNeverReachesTheNextMeeting", "expectation", []string{"room/commands.go", "(life == 0 ||", "(true ||"}},
 	{"a call stays out of a meeting that began after it", "ACallFromBetweenMeetingsStaysOutOfTheNext", "expectation", []string{"room/commands.go", "!s.boundary.follows(command) && ", ""}},
-	{"a 404 is logged", "AKeysNotFoundHoldsAtAnotherGateway", "expectation", []string{"room/commands.go", "Rejection(refusal), Command: command.Id, Digest: command.Digest}", "Rejection(refusal)}"}},
+	{"a 404 is logged", "AKeysNotFoundHoldsAtAnotherGateway", "expectation", []string{"room/commands.go", "last = s.fit(&logpb.Entry{Event: Rejection(refusal), Digest: command.Digest})", "return []*logpb.Entry{{Event: Rejection(refusal)}}"}},
+	{"a new era keeps saved rooms", "SavedSettingsOutlastEveryFault", "expectation", []string{"roomlog/fence.go", "t.SavedCount() > 0", "false"}},
+	{"a saved room's log knows when the last one went", "ACallFromAnEarlierMeetingLeavesTheSavedSettingsAlone", "expectation", []string{"room/saved.go", "entry.Saving.IdleSinceUs)", "0)"}},
+	{"a full store takes index ceilings", "CallsGoOnWhileTheStoreIsAllButFull", "P6", []string{"store/lead/space.go", " || a.GetEssential()", "", "store/lead/space.go", "total > t.space.Spare", "total > 4<<10"}},
 	{"a final refusal waits for a commit", "AReplacedOwnerGivesNoFinalAnswer", "expectation", []string{"worker/reception.go", "r.journal.confirm", "r.journal.after"}},
 	{"an expired join's refusal is logged", "NoCopyOfAJoinGetsInAfterItsRefusal", "expectation", []string{"room/arrivals.go", "return s.refuseHash(guestHash(secret, admission))", "return nil"}},
 	{"the next meeting has its own epoch", "ACommandNeverReachesTheNextMeeting", "expectation", []string{"room/life.go", "s.epoch > s.meeting.endedIn", "true"}},

@@ -67,13 +67,13 @@ func newOwner(w *worker, assign *clusterpb.Assign, prepared *preparation) *owner
 	o.talkers = &talkers{ownership: shared, people: o.people, audience: o.audience}
 	o.qualities = &qualities{ownership: shared, people: o.people, audience: o.audience}
 	o.guestList = &guestList{ownership: shared, journal: o.journal, audience: o.audience}
-	o.meeting = &meeting{ownership: shared, journal: o.journal, webhooks: o.webhooks, refusedUs: assign.RefusedUs}
+	o.meeting = &meeting{ownership: shared, journal: o.journal, webhooks: o.webhooks, refusedUs: assign.RefusedUs, saving: assign.Saving}
 	o.waitingRoom = &waitingRoom{ownership: shared, journal: o.journal, meeting: o.meeting, audience: o.audience, list: o.guestList}
 	o.demands = &demands{ownership: shared, people: o.people, byTrack: map[uint32]*demand{}}
 	o.transports = &transports{ownership: shared, journal: o.journal, people: o.people, media: o.media}
 	o.attendance = &attendance{ownership: shared, journal: o.journal, people: o.people}
 	o.lossy = &lossy{ownership: shared, audience: o.audience, people: o.people}
-	o.requests = &requests{ownership: shared, journal: o.journal, budget: &budget{ownership: shared, history: o.history}, meeting: o.meeting}
+	o.requests = &requests{ownership: shared, journal: o.journal, budget: &budget{ownership: shared}, meeting: o.meeting}
 	o.reception = &reception{
 		ownership: shared, journal: o.journal, history: o.history, people: o.people, audience: o.audience,
 		talkers: o.talkers, qualities: o.qualities, waitingRoom: o.waitingRoom, demands: o.demands, transports: o.transports, requests: o.requests,

@@ -97,7 +97,7 @@ func (r *reception) serve() {
 		case s.resume == nil && r.requests.meeting.wanted != 0:
 			r.detach(s)
 		// A repeat cannot be refused for the backlog, since an earlier copy may yet take effect.
-		case (s.command.GetRetry() || s.join.GetAdmission().GetRetry()) && r.journal.backlogged():
+		case (s.command.GetRetry() || s.join.GetAdmission().GetRetry()) && r.journal.backlogged(), s.command != nil && !r.state.TakesCommands(r.clock()):
 			r.park(s)
 		case s.command != nil:
 			r.command(s)

@@ -16,15 +16,16 @@ var (
 		Name: metricPrefix + "refusals_total", Help: "Joins and changes turned away for want of capacity or of a store, by reason.",
 	}, []string{"reason"})
 
-	refusedNoQuorum  = refusals.WithLabelValues("no_quorum")
-	refusedCutOff    = refusals.WithLabelValues("store_unreachable")
-	refusedBacklog   = refusals.WithLabelValues("store_backlog")
-	refusedOwnerBusy = refusals.WithLabelValues("owner_busy")
-	refusedJoinQueue = refusals.WithLabelValues("join_queue")
-	refusedFull      = refusals.WithLabelValues("full")
-	refusedRoomRate  = refusals.WithLabelValues("room_rate")
-	refusedRoomSize  = refusals.WithLabelValues("room_size")
-	intakeOverflows  = refusals.WithLabelValues("owner_queue")
+	refusedNoQuorum   = refusals.WithLabelValues("no_quorum")
+	refusedCutOff     = refusals.WithLabelValues("store_unreachable")
+	refusedBacklog    = refusals.WithLabelValues("store_backlog")
+	refusedOwnerBusy  = refusals.WithLabelValues("owner_busy")
+	refusedJoinQueue  = refusals.WithLabelValues("join_queue")
+	refusedFull       = refusals.WithLabelValues("full")
+	refusedRoomRate   = refusals.WithLabelValues("room_rate")
+	refusedRoomSize   = refusals.WithLabelValues("room_size")
+	refusedStoreSpace = refusals.WithLabelValues("store_space")
+	intakeOverflows   = refusals.WithLabelValues("owner_queue")
 )
 
 func unavailable(reason prometheus.Counter, why string) *signalpb.Error {
@@ -39,6 +40,14 @@ func crowded() *signalpb.Error {
 func full() *signalpb.Error {
 	refusedFull.Inc()
 	return &signalpb.Error{Code: signalpb.Error_CODE_FULL, Message: "the servers are too busy to take more people", RetryAfterMs: rushRetryAfterMs}
+}
+
+func countLackOfSpace(refusal *signalpb.Error) {
+	if refusal.Code == signalpb.Error_CODE_FULL {
+		refusedStoreSpace.Inc()
+	} else {
+		refusedRoomSize.Inc()
+	}
 }
 
 func invalid(why string) *signalpb.Error {

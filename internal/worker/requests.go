@@ -31,19 +31,22 @@ func (r *requests) request(s *session, request *signalpb.Request, storeHint, she
 	if !r.state.Undecided(p.id, request.Counter) {
 		return
 	}
-	if request.Counter > p.refused && r.commitsSoon(storeHint) && !shed {
+	refusal := &signalpb.Refusal{Counter: request.Counter, Final: true}
+	switch {
+	case request.Counter > p.refused && r.commitsSoon(storeHint) && !shed:
 		entry := r.state.Request(p.id, request.Counter, request.Change)
 		r.budget.charge(&p.allowance, entry)
-		r.meeting.propose(entry)
-		return
-	}
-	p.refused = max(p.refused, request.Counter)
-	refusal := &signalpb.Refusal{Counter: request.Counter, Final: true}
-	if shed {
+		// What the store has no space for is refused outside the log, since a rejection takes space too.
+		if refusal.Error = entry.Event.GetRejected(); refusal.Error.GetCode() != signalpb.Error_CODE_FULL {
+			r.meeting.propose(entry)
+			return
+		}
+	case shed:
 		refusal.Error = unavailable(refusedOwnerBusy, "the room is asking for more changes than its worker can make")
-	} else {
+	default:
 		refusal.Error = r.outage(storeHint)
 	}
+	p.refused = max(p.refused, request.Counter)
 	s.send(r.forClient(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Refusal{Refusal: refusal}}))
 }
 
@@ -69,10 +72,12 @@ func (r *requests) join(s *session) (logged bool, refusal *signalpb.Error) {
 	case r.state.Waited(secret, admission):
 	case s.join.Expired != nil:
 		return false, room.TokenExpired()
-	case s.full, r.meeting.crowdedOut():
+	case s.full:
 		return false, full()
+	default:
+		refusal = cmp.Or(r.meeting.crowdedOut(), refusal)
 	}
-	if refusal = cmp.Or(refusal, r.budget.refuseGrowth()); refusal == nil && r.state.Refused(secret, admission) {
+	if refusal == nil && r.state.Refused(secret, admission) {
 		refusal = rejoin("another copy of the join was refused")
 	}
 	if refusal != nil || !r.meeting.ensure() {
@@ -94,10 +99,12 @@ func (r *requests) command(command *clusterpb.Command, storeHint bool, answer fu
 			return true
 		}
 		afford := func(entry *logpb.Entry) { r.budget.charge(&r.budget.admin, entry) }
-		if room.Creates(command) && r.meeting.crowdedOut() {
-			afford = func(entry *logpb.Entry) { room.Reject(entry, full()) }
-		} else if room.Creates(command) && !r.meeting.possible() {
-			return false
+		if room.Creates(command) {
+			if refusal := r.meeting.crowdedOut(); refusal != nil {
+				afford = func(entry *logpb.Entry) { room.Reject(entry, refusal) }
+			} else if !r.meeting.possible() {
+				return false
+			}
 		}
 		outcome = r.decide(command, afford)
 	}

@@ -96,7 +96,13 @@ func (w *world) addWorker() {
 		sw.loops, sw.awake = append(sw.loops, sw.plane.AddLoop(socket, []string{socket.address.String()})), append(sw.awake, false)
 	}
 	hello := &clusterpb.Hello{Worker: self, Version: room.Version, Shards: 1}
-	sw.shards = w.store.connect(&simShards{in: &sw.process, hello: hello, onLeader: sw.sync, onMessage: sw.fromStore})
+	sw.shards = w.store.connect(&simShards{in: &sw.process, hello: hello, onLeader: sw.sync, onMessage: func(shard int, m *clusterpb.FromStore) {
+		if m.GetStanding() != nil {
+			sw.heart.fromStore(shard, m)
+		} else {
+			sw.fromStore(shard, m)
+		}
+	}})
 	sw.store = sw.shards
 	w.store.observer.Opened(w.clock(), hello)
 	w.every(heartbeatInterval, &sw.process, sw.beatOnce)

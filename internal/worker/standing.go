@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
@@ -20,6 +21,8 @@ type standings struct {
 	byShard map[int]*clusterpb.Standing
 	// announced is the last era of each shard that note has reported.
 	announced map[int]uint32
+	// shortages repeats those of byShard. The map is replaced, and never changed.
+	shortages atomic.Pointer[map[int]*clusterpb.Shortage]
 }
 
 // note reports whether the shard has begun a new era since the last, or says for the first time that the app is owed word of one.
@@ -31,6 +34,11 @@ func (s *standings) note(shard int, standing *clusterpb.Standing) (newEra bool) 
 	}
 	before := s.byShard[shard].GetEra()
 	s.byShard[shard] = standing
+	shortages := map[int]*clusterpb.Shortage{}
+	for shard, standing := range s.byShard {
+		shortages[shard] = standing.Shortage
+	}
+	s.shortages.Store(&shortages)
 	if newEra = (standing.NewEra || before != 0 && standing.Era > before) && standing.Era > s.announced[shard]; newEra {
 		s.announced[shard] = standing.Era
 	}
@@ -47,6 +55,15 @@ func (s *standings) crowded(shard int) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.byShard[shard].GetCrowded()
+}
+
+// shortage returns nil unless the room's shard is short of space. Each change asks, so it takes no lock.
+func (o *ownership) shortage() *clusterpb.Shortage {
+	shortages := o.worker.census.standings.shortages.Load()
+	if shortages == nil {
+		return nil
+	}
+	return (*shortages)[o.shard]
 }
 
 func (s *standings) drainedIn() (shards []uint32) {

@@ -32,6 +32,7 @@ func (o *owner) load(assign *clusterpb.Assign, prepared *preparation) error {
 		return fmt.Errorf("the room needs version %d, and this worker has %d", version, room.Version)
 	}
 	o.history.start(loaded)
+	o.state.MeasureWith(o.history.space)
 	if err := o.webhooks.start(o.history.whole()); err != nil {
 		return err
 	}

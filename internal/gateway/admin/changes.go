@@ -6,13 +6,20 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/structpb"
 
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-func (c *call) endRoom() (proto.Message, error) {
-	return c.change(&signalpb.Change{Kind: &signalpb.Change_End{End: &signalpb.End{}}})
+func end() *signalpb.Change {
+	return &signalpb.Change{Kind: &signalpb.Change_End{End: &signalpb.End{}}}
+}
+
+func (c *call) endMeeting() (proto.Message, error) { return c.change(end()) }
+
+func (c *call) deleteRoom() (proto.Message, error) {
+	return c.submit(&clusterpb.Command{Change: end(), Delete: true})
 }
 
 func (c *call) setMetadata() (proto.Message, error) {
@@ -94,7 +101,21 @@ func (c *call) setPolicy() (proto.Message, error) {
 	if err := c.decodePatch(&m); err != nil {
 		return nil, err
 	}
+	if err := c.checkPolicy(&m); err != nil {
+		return nil, err
+	}
 	return c.change(&signalpb.Change{Kind: &signalpb.Change_Policy{Policy: &m}})
+}
+
+// checkPolicy refuses what no room would take, and what an owner of the previous release would take and ignore.
+func (c *call) checkPolicy(policy *signalpb.Policy) error {
+	if refused := room.CheckPolicy(policy); refused != nil {
+		return rejection(refused)
+	}
+	if shard := c.Store.For(c.room); policy.GetEmptyTimeout() != 0 && c.Store.Available(shard) && !c.Store.Upgraded(shard) {
+		return rejection(room.EmptyTimeoutTooNew())
+	}
+	return nil
 }
 
 func (c *call) admit() (proto.Message, error) { return c.decideGuest(false) }

@@ -135,6 +135,7 @@ func (c *roomCopy) refresh(read readFunc) (*adminpb.Room, error) {
 	described := &adminpb.Room{
 		Name: c.name, Epoch: c.claim.GetEpoch(), Worker: c.claim.GetOwner().GetName(), Position: roster.GetPosition(),
 		Participants: uint32(c.state.Size()), Roster: roster, Removed: c.state.Removed(), Guests: c.state.Guests(),
+		Saved: savedRoom(c.name, c.state.Saved()),
 	}
 	for _, m := range c.state.Members() {
 		if room.Hidden(m.Participant) {

@@ -54,8 +54,8 @@ func (c *call) createRoom() (proto.Message, error) {
 	if len(m.GetMetadata()) > room.MaxMetadata {
 		return nil, refusal(signalpb.Error_CODE_LIMIT, "the metadata may be %d bytes at most", room.MaxMetadata)
 	}
-	if refused := room.CheckPolicy(m.GetPolicy()); refused != nil {
-		return nil, rejection(refused)
+	if err := c.checkPolicy(m.GetPolicy()); err != nil {
+		return nil, err
 	}
 	return c.create(&m)
 }
@@ -63,7 +63,7 @@ func (c *call) createRoom() (proto.Message, error) {
 // open has the owner start a meeting and set its policy and metadata, in one decision.
 func (c *call) open(m *adminpb.CreateRoom) (*signalpb.Event, error) {
 	metadata := &signalpb.Change{Kind: &signalpb.Change_Metadata{Metadata: &signalpb.Metadata{Value: m.GetMetadata()}}}
-	command := &clusterpb.Command{Create: true, ExpectedSize: m.GetExpectedSize()}
+	command := &clusterpb.Command{Create: true, ExpectedSize: m.GetExpectedSize(), Temporary: m.GetTemporary()}
 	if m.GetPolicy() == nil {
 		if m.GetMetadata() != "" {
 			command.Change = metadata
@@ -115,7 +115,9 @@ func (c *call) showRoom() (proto.Message, error) {
 		return nil, refusal(signalpb.Error_CODE_INVALID, "include may only be connections")
 	}
 	r, err := c.rooms.describe(c.Context(), c.room)
-	if err != nil {
+	if errors.Is(err, ErrNoRoom) {
+		return c.showIdle()
+	} else if err != nil {
 		return nil, err
 	}
 	if include == "" {
@@ -206,6 +208,9 @@ func logEntry(position, epoch uint64, record *logpb.Record) (*adminpb.LogEntry, 
 		return nil, err
 	}
 	kind, _ := Which(&entry, "detail")
+	if entry.GetSaving() != nil && entry.GetSaving().GetSaved() == nil {
+		kind = "deleted"
+	}
 	return &adminpb.LogEntry{Position: position, Epoch: epoch, Kind: &adminpb.LogEntry_Bookkeeping{Bookkeeping: kind}}, nil
 }
 

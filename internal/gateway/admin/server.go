@@ -88,13 +88,15 @@ var routes = map[string]route{
 	"DELETE /v1/workers/{worker}/drain": {(*call).undrain, ""},
 
 	"GET /v1/rooms":            {(*call).listRooms, ""},
+	"GET /v1/saved-rooms":      {(*call).listSaved, "page"},
 	"POST /v1/rooms":           {(*call).createRoom, ""},
 	"GET /v1/rooms/{room}":     {(*call).showRoom, "include"},
 	"GET /v1/rooms/{room}/log": {(*call).readLog, "from"},
 
 	"GET /v1/rooms/{room}/participants/{identity}": {(*call).showPerson, ""},
 
-	"DELETE /v1/rooms/{room}":                                   {(*call).endRoom, "life"},
+	"DELETE /v1/rooms/{room}":                                   {(*call).deleteRoom, "life"},
+	"POST /v1/rooms/{room}/end":                                 {(*call).endMeeting, "life"},
 	"PUT /v1/rooms/{room}/metadata":                             {(*call).setMetadata, "life"},
 	"POST /v1/rooms/{room}/messages":                            {(*call).sendMessage, "life"},
 	"POST /v1/rooms/{room}/tracks/{track}/mute":                 {(*call).mute, "life"},

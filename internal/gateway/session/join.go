@@ -58,9 +58,9 @@ func (s *Session) whyNotStart(now time.Time) *signalpb.Error {
 	return nil
 }
 
-// refuseJoins takes the store's word that there is no room, and whether that is for want of a worker.
+// refuseJoins takes the store's word that there is no room, and whether that is for want of a worker or of space.
 // No copy of a join is in a log then, so a retry can be told that the fleet is full, too.
-func (r *Room) refuseJoins(now time.Time, full bool) {
+func (r *Room) refuseJoins(now time.Time, reply *clusterpb.Reply) {
 	store := r.host.Store()
 	for _, s := range r.all() {
 		// The answer may be older than what another gateway did with a join that came after the question.
@@ -72,8 +72,8 @@ func (r *Room) refuseJoins(now time.Time, full bool) {
 		}
 		if why := s.whyNotStart(now); why != nil {
 			s.End(why)
-		} else if full {
-			s.End(FleetFull())
+		} else if reply.GetFailure() == clusterpb.Reply_FAILURE_FULL {
+			s.End(Full(reply))
 		}
 	}
 }

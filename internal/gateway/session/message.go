@@ -7,6 +7,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -22,8 +24,11 @@ func Failure(code signalpb.Error_Code, format string, args ...any) *signalpb.Err
 	return e
 }
 
-// FleetFull is the answer to whoever would start a meeting that the store cannot place.
-func FleetFull() *signalpb.Error {
+// Full is the answer to whoever would start a meeting that the store has refused.
+func Full(refusal *clusterpb.Reply) *signalpb.Error {
+	if resource := refusal.GetShortOf(); resource != "" {
+		return room.StoreShort(resource)
+	}
 	return Failure(signalpb.Error_CODE_FULL, "the cluster has no room for another meeting")
 }
 

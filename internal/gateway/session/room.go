@@ -275,7 +275,7 @@ func (r *Room) Located(now time.Time, reply *clusterpb.Reply) {
 		}
 	case r.claim == r.known: // Otherwise later news has overtaken the answer.
 		r.Deleted(now, r.claim.GetEpoch())
-		r.refuseJoins(now, reply.GetFailure() == clusterpb.Reply_FAILURE_FULL)
+		r.refuseJoins(now, reply)
 	}
 }
 

@@ -65,6 +65,10 @@ func (t *Term) decideLocate(from *Peer, l *clusterpb.Locate) (failure clusterpb.
 			return clusterpb.Reply_FAILURE_FULL
 		}
 	case t.placed(l.GetRoom()):
+	case l.GetWake() && t.savedNow(l.GetRoom()) != nil:
+		if !t.create(from, l) {
+			return clusterpb.Reply_FAILURE_FULL
+		}
 	case l.GetRefusesJoin():
 		t.noteRefusal(l.GetRoom())
 	case !l.GetKeepAnswer() || !t.pendingBatch.Header.Upgraded():
@@ -91,15 +95,20 @@ func (t *Term) drain(m *clusterpb.Drain) (found bool) {
 	return t.Placer.Drain(m.GetWorker(), !m.GetUndo())
 }
 
-// create makes sure that a room has a log, and reports whether it does. A new one has a meeting only if the question asks for that.
+// create makes sure that a room has a log, and reports whether it does. A new one has a meeting only if the
+// question asks for that, and the room is not saved: the saved policy may turn away the join that asks.
 func (t *Term) create(from *Peer, l *clusterpb.Locate) bool {
 	name, expected := l.GetRoom(), l.GetExpectedSize()
+	saved := t.savedNow(name)
+	if l.GetCreate() {
+		expected = cmp.Or(expected, saved.GetExpectedSize())
+	}
 	traits, exists := t.pendingBatch.Traits(name)
 	if !exists {
 		if !t.sharesLayout(from.Hello) {
 			return false // Its link is refused for its layout once the shard has a room.
 		}
-		if t.space.Refuses {
+		if t.space.Refuses && (saved == nil || !l.GetWake()) { // A saved room can always be deleted.
 			return false
 		}
 		owner := t.Placer.Create(name, expected)
@@ -107,10 +116,11 @@ func (t *Term) create(from *Peer, l *clusterpb.Locate) bool {
 			return false
 		}
 		t.adoptLayout(from.Hello)
-		if l.GetCreate() {
+		if l.GetCreate() && saved == nil {
 			t.claim(placement.Move{Room: name, To: owner, Cause: logpb.Claim_CAUSE_CREATED, Why: "created"}, 0)
 		} else {
 			t.claimWithoutMeeting(name, owner)
+			traits.Ended = true
 		}
 	}
 	if expected > traits.Expected {
@@ -163,7 +173,9 @@ func (t *Term) answer(r *round) {
 func (t *Term) locate(name string, reply *clusterpb.Reply) {
 	room := t.table.Room(name)
 	if room == nil {
-		reply.Failure = cmp.Or(reply.GetFailure(), clusterpb.Reply_FAILURE_NOT_FOUND)
+		if reply.Failure = cmp.Or(reply.GetFailure(), clusterpb.Reply_FAILURE_NOT_FOUND); reply.GetFailure() == clusterpb.Reply_FAILURE_FULL {
+			reply.ShortOf = t.space.Resource
+		}
 		return
 	}
 	reply.Claim, reply.End, reply.Failure = room.Claim, room.End, clusterpb.Reply_FAILURE_UNSPECIFIED

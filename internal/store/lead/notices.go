@@ -89,6 +89,7 @@ func (t *Term) HearOfAnotherStore() {
 type standing struct {
 	placement.Standing
 	newEra, crowded bool
+	shortage        shortage
 }
 
 // TellStandings sends each worker and gateway its standing, if that is news to it.
@@ -99,7 +100,7 @@ func (t *Term) TellStandings() {
 			continue
 		}
 		for _, link := range t.workers[id].links {
-			link.tell(standing{t.Placer.WorkerStanding(id), newEra, crowded}, era)
+			link.tell(standing{t.Placer.WorkerStanding(id), newEra, crowded, t.space.shortage()}, era)
 		}
 	}
 	for _, gateway := range t.directory.gateways {
@@ -111,6 +112,7 @@ func (p *Peer) tell(s standing, era uint32) {
 	if p.told == nil || *p.told != s {
 		p.told = new(s)
 		m := &clusterpb.Standing{Drained: s.Drained, Unlinked: s.Unlinked, NoGateways: s.NoGateways, Era: era, NewEra: s.newEra, Crowded: s.crowded}
+		m.Shortage = s.shortage.message()
 		p.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Standing{Standing: m}})
 	}
 }

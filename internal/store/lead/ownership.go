@@ -118,6 +118,9 @@ func (t *Term) assign(to sender, owner *clusterpb.Hello, room *roomlog.Room, loa
 	if m.Version = t.table.Header().Version(); room.Version == 0 {
 		m.RefusedUs = t.refusals.latest(room.Name)
 	}
+	if room.SnapshotPosition() == 0 { // The log may be yet to be opened.
+		m.Saving = t.opening(room.Name)
+	}
 	to.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Assign{Assign: m}})
 }
 

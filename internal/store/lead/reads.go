@@ -25,7 +25,7 @@ const (
 func (t *Term) read(r *round, c call, reply *clusterpb.Reply) {
 	read := c.request.GetRead()
 	room := t.table.Room(read.GetRoom())
-	if room == nil {
+	if reply.Saved = t.saved(read.GetRoom()); room == nil {
 		reply.Failure = clusterpb.Reply_FAILURE_NOT_FOUND
 		c.from.reply(reply)
 		return
@@ -51,6 +51,13 @@ func (t *Term) describe() *clusterpb.Shard {
 
 // inspect answers an Inspect.
 func (t *Term) inspect(r *round, c call, reply *clusterpb.Reply, rooms func() []*clusterpb.RoomStatus) {
+	if from := c.request.GetInspect().SavedFrom; from != nil { //nolint:protogetter // The getter cannot tell 0 from unset.
+		if !t.refuseBusy(r, c, roomListTopic) {
+			reply.Shard = new(clusterpb.Shard)
+			t.replyInBulk(c, reply, roomListTopic, t.listSaved(reply.GetShard(), *from), func() {})
+		}
+		return
+	}
 	shard := t.describe()
 	shard.Workers = t.workerStatus()
 	if !c.request.GetInspect().GetWithRooms() {

@@ -82,6 +82,8 @@ type Term struct {
 
 	upkeep upkeep
 	space  Space
+	// lateBytes is how much has been taken, since the shard began to shed, that calls in progress do not need.
+	lateBytes int64
 }
 
 // round is what waits for the commit.
@@ -135,9 +137,6 @@ func New(now time.Time, table *roomlog.Table, cfg Config) *Term {
 		upkeep: upkeep{nextSurvey: now.Add(surveyEvery)},
 	}
 }
-
-// SetSpace says what the store's disks allow.
-func (t *Term) SetSpace(space Space) { t.space = space }
 
 // Horizon returns the time, on the shard's clock, before which no batch is needed.
 func (t *Term) Horizon() int64 { return t.upkeep.horizon }

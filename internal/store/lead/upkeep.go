@@ -10,22 +10,10 @@ const (
 	surveyEvery = time.Second
 	// shortRetention is the least age at which a room is copied for lack of space.
 	shortRetention = 500 * time.Millisecond
-	// scantHistory is several seconds of the busiest room, and so what connected clients need to follow a move.
-	scantHistory = 1 << 20
 	// Stale rooms and large snapshots are written at about 13 MB/s at most.
 	rewriteEvery = 10 * time.Millisecond
 	rewriteSize  = 128 << 10
 )
-
-// Space is what the store's disks allow.
-type Space struct {
-	// Refuses means that they take no new rooms.
-	Refuses bool
-	// Sheds means that the rooms are about to fill them, so each keeps only scantHistory.
-	Sheds bool
-	// While one is short, Log is the bytes that a trim could free at most, and Spare those that copies may take.
-	Log, Spare int64
-}
 
 // survey lists the rooms that are past their retention. Where space is short it adds as many of the next oldest as free
 // twice their size, so a disk that stays short costs little. It takes the log to have grown evenly.

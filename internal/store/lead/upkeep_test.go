@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -43,29 +42,31 @@ func TestWhereSpaceIsShortTheRoomsThatPinTheLogAreCopiedIfThatPays(t *testing.T)
 	}
 }
 
-func TestOnlyLongHistoriesGiveWayToFullDisks(t *testing.T) {
+func TestNoHistoryGivesWayToFullDisks(t *testing.T) {
 	const records = 8
-	for name, c := range map[string]struct {
-		each  int
-		sheds bool
-		first uint64
-	}{"with space": {scantHistory / 2, false, 1}, "a quiet room": {100, true, 1}, "a busy room": {scantHistory/2 - 100, true, records}} {
-		s, w, _, _ := withRoom(t)
-		s.keep(w)
-		for i := range uint64(records) {
-			s.append(w, 1, 2+i, make([]byte, c.each))
-			s.commit()
-		}
-		s.term.SetSpace(Space{Sheds: c.sheds})
-		s.term.Handle(w, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Snapshot{Snapshot: &clusterpb.Snapshot{Room: "r", Epoch: 1, Position: records + 1, KeepFrom: 1}}})
-		if s.commit(); s.table.Room("r").First() != c.first {
-			t.Errorf("%s keeps its history from %d, want %d", name, s.table.Room("r").First(), c.first)
-		}
+	s, w, _, _ := withRoom(t)
+	s.keep(w)
+	for i := range uint64(records) {
+		s.append(w, 1, 2+i, make([]byte, 512<<10))
+		s.commit()
+	}
+	s.term.SetSpace(Space{Refuses: true, Sheds: true})
+	s.term.Handle(w, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Snapshot{Snapshot: &clusterpb.Snapshot{Room: "r", Epoch: 1, Position: records + 1, KeepFrom: 1}}})
+	if s.commit(); s.table.Room("r").SnapshotPosition() != records+1 || s.table.Room("r").First() != 1 {
+		t.Errorf("the room keeps its history from %d", s.table.Room("r").First())
 	}
 }
 
+func TestAFullStoreStillTakesWhatCallsNeed(t *testing.T) {
+	s, w, _, _ := withRoom(t)
+	s.term.SetSpace(Space{Refuses: true, Sheds: true})
+	ceilings := appending(1, 2, make([]byte, 100<<10))
+	ceilings.GetAppend().Essential = true
+	s.term.Handle(w, ceilings)
+	s.commit("w1: ack r@2")
+}
+
 func TestRunningMeetingsTakeNoMoreThanTheDisksHave(t *testing.T) {
-	knownbug.Expect(t, "bytes to spare")
 	s, w, _, _ := withRoom(t)
 	s.keep(w)
 	space, before := Space{Refuses: true, Sheds: true, Spare: 1 << 10}, s.table.Size()

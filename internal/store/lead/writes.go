@@ -34,10 +34,19 @@ type revoke struct {
 func (t *Term) append(from *Peer, a *clusterpb.Append) {
 	w := roomlog.Writer{Room: a.GetRoom(), Epoch: a.GetEpoch(), Worker: from.worker()}
 	told := roomlog.Traits{Participants: a.GetParticipants(), Version: a.GetVersion(), Ended: a.GetEnded()}
+	// A repeat takes no space, and must not bring back settings that later entries have changed.
+	news := (a.GetSaving() != nil || t.space.Sheds) && t.pendingBatch.Lacks(w, a.GetPosition(), len(a.GetEntries()))
+	if news && !t.hasSpace(a) {
+		t.refuse(from, w, roomlog.ErrTooLarge)
+		return
+	}
 	changed, err := t.pendingBatch.Append(w, a.GetPosition(), a.GetEntries(), told)
 	if err != nil {
 		t.refuse(from, w, err)
 		return
+	}
+	if news {
+		t.save(w.Room, a.GetSaving())
 	}
 	if changed {
 		t.updatePlacer(w.Room)
@@ -54,12 +63,8 @@ func (t *Term) append(from *Peer, a *clusterpb.Append) {
 
 func (t *Term) snapshot(from *Peer, s *clusterpb.Snapshot) {
 	w := roomlog.Writer{Room: s.GetRoom(), Epoch: s.GetEpoch(), Worker: from.worker()}
-	keepFrom := s.GetKeepFrom()
-	if room := t.table.Room(w.Room); room != nil && t.space.Sheds {
-		keepFrom = max(keepFrom, room.FirstWithin(scantHistory))
-	}
 	// Nobody waits for a snapshot, so one that does not fit is only dropped.
-	if err := t.pendingBatch.Snapshot(w, s.GetPosition(), s.GetState(), keepFrom); errors.Is(err, roomlog.ErrFenced) {
+	if err := t.pendingBatch.Snapshot(w, s.GetPosition(), s.GetState(), s.GetKeepFrom()); errors.Is(err, roomlog.ErrFenced) {
 		t.refuse(from, w, err)
 	}
 }

@@ -1,33 +1,43 @@
 package member
 
-import "slices"
+import (
+	"math"
+	"slices"
 
-// Space is what a leader knows of the voters' disks, in bytes. It is a second or two old.
+	"github.com/lanternwork/lantern/internal/memory"
+)
+
+// Space is what a leader knows of the voters' disks and memory, in bytes. It is a second or two old.
 type Space struct {
-	// Least is the free space of the fullest, and Quorum the most that a quorum of them have each.
+	// Least is the free space of the fullest disk, and Quorum the most that a quorum of them have each.
+	// They are as large as can be while too few voters have told theirs.
 	Least, Quorum int64
 	// Log is the size of this node's.
 	Log int64
+	// Memory is the lowest limit of any voter.
+	Memory int64
 }
 
-// Space reports false if too few voters have told theirs. It never waits for the disk.
-func (m *Member) Space() (Space, bool) {
+// Space never waits for the disk.
+func (m *Member) Space() Space {
 	self, seen := m.status(), m.seen.Load()
+	space := Space{Least: math.MaxInt64, Quorum: math.MaxInt64, Log: self.LogSize, Memory: memory.Limit()}
 	if seen == nil {
-		return Space{}, false
+		return space
 	}
 	var free []int64
 	for _, s := range *seen {
 		if s.Free != nil && s.canVote(self.Cluster, self.Members) {
-			free = append(free, *s.Free)
+			if free = append(free, *s.Free); s.Memory != 0 {
+				space.Memory = min(space.Memory, s.Memory)
+			}
 		}
 	}
 	slices.Sort(free)
-	spare := len(free) - majority(self.Members.Voters())
-	if spare < 0 {
-		return Space{}, false
+	if spare := len(free) - majority(self.Members.Voters()); spare >= 0 {
+		space.Least, space.Quorum = free[0], free[spare]
 	}
-	return Space{Least: free[0], Quorum: free[spare], Log: self.LogSize}, true
+	return space
 }
 
 func (m *Member) measureDisk(r *run) {
@@ -36,6 +46,6 @@ func (m *Member) measureDisk(r *run) {
 	if free, err := m.data.free(); err == nil {
 		m.mu.Lock()
 		defer m.mu.Unlock()
-		m.self.Free, m.self.LogSize = &free, size
+		m.self.Free, m.self.LogSize, m.self.Memory = &free, size, memory.Limit()
 	}
 }

@@ -52,6 +52,8 @@ type status struct {
 	// Free is the bytes left on its disk, or nil until that is known, and LogSize those that its log takes.
 	Free    *int64
 	LogSize int64
+	// Memory is the bytes that it may use, or 0 if it has not said.
+	Memory int64
 	// Deposits are the receipts that it keeps for peers.
 	Deposits []deposit
 	// Applied is how far its disk has the committed log, and Committed how far it knows that to go.

@@ -1,0 +1,156 @@
+package gateway_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/cluster"
+	"github.com/lanternwork/lantern/internal/cluster/clustertest"
+	"github.com/lanternwork/lantern/proto/signalpb"
+	"github.com/lanternwork/lantern/token"
+)
+
+// api makes an admin call that must get a status, and returns its answer without white space.
+func (l *live) api(want int, call, body string, headers ...string) string {
+	l.t.Helper()
+	status, answer := l.curl(l.sign(token.Claims{AllRooms: true, Grants: token.Grants{Admin: true}}), call, body, headers...)
+	if status != want {
+		l.t.Fatalf("%s got %d, want %d: %s", call, status, want, answer)
+	}
+	return strings.Join(strings.Fields(answer), "")
+}
+
+func (l *live) expectLockedOut(room string) {
+	l.t.Helper()
+	c := l.dial()
+	c.join(l.sign(token.Claims{Room: room, Identity: "stranger"}), true)
+	c.closed(signalpb.Error_CODE_FORBIDDEN)
+}
+
+func TestARoomThatWasMadeAheadOfTimeKeepsItsSettings(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for a meeting to end empty")
+	}
+	t.Parallel()
+	l, a := startWithApp(t, 1)
+	l.api(http.StatusOK, "POST /v1/rooms", `{"name": "r", "metadata": "agenda", "policy": {"locked": true}}`)
+	a.await(t, "room.started")
+	time.Sleep(30 * time.Second)
+	a.await(t, "room.ended")
+	// Its log goes, so no worker has it. The store then comes back from its disk alone.
+	eventually(t, func() bool { return strings.Contains(l.cli("rooms", "saved", "--json"), `"expires": "2`) })
+	store := l.Process("s1")
+	must(t, store.Kill())
+	must(t, store.Restart(t.Context()))
+	eventually(t, func() bool { _, err := l.try("rooms"); return err == nil })
+
+	l.expectLockedOut("r")
+	contains(t, l.api(http.StatusOK, "GET /v1/rooms/r", ""), `"idle":true`, `"locked":true`, `"metadata":"agenda"`)
+	contains(t, l.api(http.StatusOK, "GET /v1/rooms", ""), `"rooms":[]`)
+	l.api(http.StatusNotFound, "POST /v1/rooms/r/messages", `{"text": "hello"}`)
+	l.api(http.StatusOK, "PATCH /v1/rooms/r/policy", `{"locked": false, "max_participants": 9}`)
+	if roster := l.enter("r", "ada").last.GetRoster(); roster.GetMetadata() != "agenda" || roster.GetPolicy().GetMaxParticipants() != 9 {
+		t.Errorf("the next meeting starts with %v", roster)
+	}
+	// Neither the stranger nor the change started a meeting.
+	a.await(t, "room.started", "participant.joined")
+}
+
+func TestEndingAMeetingKeepsItsRoomAndDeletingDoesNot(t *testing.T) {
+	t.Parallel()
+	l, a := startWithApp(t, 1)
+	contains(t, l.cli("rooms", "create", "r", "--metadata", "agenda", "--policy", "locked=true,empty_timeout=600"), "Saved policy", "empty_timeout=600")
+	l.cli("rooms", "end", "r")
+	a.await(t, "room.started", "room.ended")
+	l.expectLockedOut("r")
+	contains(t, l.cli("rooms", "show", "r"), "none is running", "agenda", "locked=true")
+	contains(t, l.cli("rooms", "saved"), "agenda", "locked=true")
+	l.api(http.StatusNotFound, "POST /v1/rooms/r/end", "")
+
+	first := l.api(http.StatusOK, "DELETE /v1/rooms/r", "", "Idempotency-Key", "k")
+	l.api(http.StatusNotFound, "GET /v1/rooms/r", "")
+	l.api(http.StatusNotFound, "DELETE /v1/rooms/r", "")
+	l.api(http.StatusNotFound, "PATCH /v1/rooms/r/policy", `{"locked": true}`)
+	if roster := l.enter("r", "ada").last.GetRoster(); roster.GetMetadata() != "" || roster.GetPolicy() != nil {
+		t.Errorf("after the deletion a meeting starts with %v", roster)
+	}
+	a.await(t, "room.started", "participant.joined")
+
+	// Making a room saves it even in a meeting, and a repeat of the old deletion does not touch it.
+	l.api(http.StatusOK, "POST /v1/rooms", `{"name": "r", "policy": {"locked": true}}`)
+	if again := l.api(http.StatusOK, "DELETE /v1/rooms/r", "", "Idempotency-Key", "k"); again != first {
+		t.Errorf("the repeat got %s, and the first try %s", again, first)
+	}
+	contains(t, l.api(http.StatusOK, "GET /v1/saved-rooms", ""), `"name":"r"`)
+	contains(t, l.cli("rooms", "delete", "r"), "its meeting ended")
+	l.api(http.StatusNotFound, "GET /v1/rooms/r", "")
+
+	l.cli("rooms", "create", "once", "--temporary", "--policy", "locked=true")
+	l.cli("rooms", "metadata", "once", "agenda")
+	l.expectLockedOut("once")
+	contains(t, l.api(http.StatusOK, "GET /v1/saved-rooms", ""), `"rooms":[]`)
+	l.api(http.StatusRequestEntityTooLarge, "POST /v1/rooms", `{"name": "r", "policy": {"empty_timeout": 86401}}`)
+	l.api(http.StatusBadRequest, "GET /v1/saved-rooms?page=7-0", "")
+}
+
+func TestTheListOfSavedRoomsComesInPagesAcrossShards(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Config{StoreNodes: 6, Gateways: 1, Workers: 1, Loops: 1})
+	l := &live{c, t, c.Process("g1").URL()}
+	var want, got []string
+	for i := range 150 {
+		want = append(want, fmt.Sprintf("room%03d", i))
+		l.api(http.StatusOK, "POST /v1/rooms", fmt.Sprintf(`{"name": %q, "metadata": %q}`, want[i], strings.Repeat("x", 16_000)))
+	}
+	pages := 0
+	for query := ""; query != "?page="; pages++ {
+		var page struct {
+			Rooms []struct{ Name string }
+			Next  string `json:"next_page"`
+		}
+		must(t, json.Unmarshal([]byte(l.api(http.StatusOK, "GET /v1/saved-rooms"+query, "")), &page))
+		for _, room := range page.Rooms {
+			got = append(got, room.Name)
+		}
+		query = "?page=" + page.Next
+	}
+	if slices.Sort(got); pages < 2 || !slices.Equal(got, want) {
+		t.Errorf("%d pages have %v", pages, got)
+	}
+}
+
+func TestAStoreThatIsShortOfMemorySaysSoAndKeepsCallsGoing(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Config{StoreNodes: 1, Gateways: 1, Workers: 2, Loops: 1, Env: []string{"GOMEMLIMIT=112MiB"}})
+	l := &live{c, t, c.Process("g1").URL()}
+	ada, bob := l.enter("call", "ada"), l.enter("call", "bob")
+	admin := l.sign(token.Claims{AllRooms: true, Grants: token.Grants{Admin: true}})
+	bulk, status, answer := fmt.Sprintf(`{"text": %q}`, strings.Repeat("x", 16_000)), http.StatusOK, ""
+	for i := range 8 {
+		l.api(http.StatusOK, "POST /v1/rooms", fmt.Sprintf(`{"name": "chat%d"}`, i))
+	}
+	for i := 0; i < 5000 && status == http.StatusOK; i++ {
+		status, answer = l.curl(admin, fmt.Sprintf("POST /v1/rooms/chat%d/messages", i%8), bulk)
+	}
+	if status != http.StatusServiceUnavailable || !strings.Contains(answer, "short of memory") {
+		t.Fatalf("the last message got %d: %.200s", status, answer)
+	}
+	contains(t, l.api(http.StatusServiceUnavailable, "POST /v1/rooms", `{"name": "new"}`), "shortofmemory")
+	newcomer := l.dial()
+	newcomer.join(l.sign(token.Claims{Room: "new", Identity: "cy"}), false)
+	contains(t, newcomer.closed(signalpb.Error_CODE_FULL).GetMessage(), "short of memory")
+
+	must(t, l.Process(ada.last.GetWorker()).Kill())
+	ada.attached()
+	bob.attached()
+	if ada.publish() == 0 {
+		t.Error("she cannot publish")
+	}
+	l.api(http.StatusOK, "DELETE /v1/rooms/call/participants/bob", "")
+	l.api(http.StatusOK, "DELETE /v1/rooms/call", "")
+}

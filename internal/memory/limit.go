@@ -1,0 +1,16 @@
+package memory
+
+import (
+	"runtime/debug"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+)
+
+// Limit returns the bytes that the process may use: the Go runtime's limit, or the machine's memory if that is less.
+func Limit() int64 {
+	limit := debug.SetMemoryLimit(-1)
+	if machine, err := memlimit.FromSystem(); err == nil {
+		limit = min(limit, int64(machine))
+	}
+	return limit
+}

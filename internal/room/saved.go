@@ -1,0 +1,101 @@
+package room
+
+import (
+	"cmp"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// What the admin API sets when it makes a room, or before anybody has come to a meeting, is the room's own.
+// Every meeting starts with those saved settings. An entry that changes them has all of them, and the store
+// copies them from there to where they outlast the log. The entry that opens the next log has them again.
+
+// savingVersion adds saved settings and a policy's empty timeout, and forgets no command early.
+const savingVersion = 4
+
+// MaxEmptyTimeout is the longest for which a meeting may stand empty.
+const MaxEmptyTimeout = 24 * time.Hour
+
+// Saved returns the room's saved settings, or nil.
+func (s *State) Saved() *logpb.Saved { return s.saved }
+
+// SetsSaved reports whether a command, if it finds a saved room between meetings, is meant for the saved settings.
+func SetsSaved(command *clusterpb.Command) bool {
+	return command.LifeImplied && (command.Delete || command.Change.GetPolicy() != nil || command.Change.GetMetadata() != nil)
+}
+
+// saving returns what an admin command that is not refused does to the saved settings, or nil.
+func (s *State) saving(command *clusterpb.Command) *logpb.Saving {
+	policy, metadata := command.Change.GetPolicy(), command.Change.GetMetadata()
+	if command.Metadata != "" {
+		metadata = &signalpb.Metadata{Value: command.Metadata}
+	}
+	forMeeting := command.Temporary || !command.Create && !s.Ended() && (s.visited() || s.temporary)
+	switch {
+	case command.Delete && s.saved != nil:
+		return &logpb.Saving{}
+	case s.Version() < savingVersion, forMeeting, policy == nil && metadata == nil && command.ExpectedSize == 0:
+		return nil
+	}
+	saved := &logpb.Saved{Metadata: s.saved.GetMetadata(), Policy: s.saved.GetPolicy(), ExpectedSize: cmp.Or(command.ExpectedSize, s.saved.GetExpectedSize())}
+	if policy != nil {
+		saved.Policy = changedPolicy(saved.Policy, policy)
+	}
+	if metadata != nil {
+		saved.Metadata = metadata.Value
+	}
+	return &logpb.Saving{Saved: saved}
+}
+
+// changedPolicy returns a policy with the fields that a change has.
+func changedPolicy(old, change *signalpb.Policy) *signalpb.Policy {
+	policy := &signalpb.Policy{Locked: new(false), MaxParticipants: new(uint32(0)), WaitingRoom: new(false)}
+	proto.Merge(policy, old)
+	proto.Merge(policy, change)
+	return policy
+}
+
+// visited reports whether anybody has come to the meeting. A hidden participant does not count.
+func (s *State) visited() bool { return s.visitedUs != 0 || s.Occupied() }
+
+// trackSaved takes each entry once its event has been applied.
+func (s *State) trackSaved(entry *logpb.Entry) {
+	if s.Version() < savingVersion {
+		return
+	}
+	if entry.Saving != nil {
+		s.saved, s.boundary.timeUs = entry.Saving.Saved, max(s.boundary.timeUs, entry.Saving.IdleSinceUs)
+	}
+	switch event := entry.Event; {
+	case s.Ended() && s.meeting.endReason != signalpb.End_REASON_STORE_RESET:
+		// The next meeting's first join is decided before that meeting starts.
+		s.entrance.policy, s.visitedUs, s.temporary = s.saved.GetPolicy(), 0, false
+	case event.GetJoined() != nil && !Hidden(event.GetJoined()), event.GetLeft() != nil && !event.GetLeft().Hidden, event.GetGuest() != nil,
+		event.GetMoved() != nil && s.visitedUs != 0: // A new era has just put everybody out.
+		s.visitedUs = entry.TimeUs
+	}
+	s.temporary = s.temporary || entry.Temporary
+}
+
+// EmptyTimeout returns how long the meeting may stand empty, and since when, on the room's clock, that counts.
+// It returns 0 if the default holds, as it does until somebody has come.
+func (s *State) EmptyTimeout() (timeout, since time.Duration) {
+	if s.visitedUs == 0 {
+		return 0, 0
+	}
+	timeout = min(time.Duration(s.Policy().GetEmptyTimeout())*time.Second, MaxEmptyTimeout)
+	if len(s.entrance.returning) > 0 { // Those whom a new era put out have their usual time to come back.
+		timeout = max(timeout, JoinMemory)
+	}
+	return timeout, time.Duration(s.visitedUs) * time.Microsecond
+}
+
+// EmptyTimeoutTooNew is the refusal of an empty timeout that a worker of the previous release would ignore.
+func EmptyTimeoutTooNew() *signalpb.Error {
+	return refuse(signalpb.Error_CODE_INVALID, "empty_timeout can be set only after 'lantern upgrade finish'")
+}

@@ -1,0 +1,154 @@
+package room
+
+import (
+	"time"
+
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// Every entry that somebody asks for passes checkSpace, which is the one place that refuses for lack of space. Nothing
+// is ever forgotten to make room. What an owner logs by itself, such as index ceilings and time-outs, is never refused.
+
+const (
+	// MaxState is the size of snapshot at which a room takes no more people, attributes or tracks.
+	MaxState = 20 << 20
+	// maxDecided is how much of that the decisions about people may take, so that those who have left cannot
+	// fill the room. Changes of grants have a reserve beyond it, so that nobody is safe from a demotion.
+	maxDecided, grantsReserve = MaxState / 2, 2 << 20
+	// maxKeyed is how much the answers to calls with an idempotency key may take. Ends and removals have a reserve beyond it.
+	maxKeyed, keyedReserve = 4 << 20, 1 << 20
+	// oldKeyedReserve is that reserve in keys, until the cluster's upgrade is finished.
+	oldKeyedReserve = 256
+
+	// shortageRetry is the time to retry for what may fit later.
+	shortageRetry = 10 * time.Second
+)
+
+// Space is what a room's owner knows of the space that is left, and its state does not.
+type Space struct {
+	// Size is at least that of a snapshot now.
+	Size int
+	// Now is the room's clock.
+	Now time.Duration
+	// Store is nil unless the room's shard is short of space.
+	Store *clusterpb.Shortage
+	// Refused is told of each refusal.
+	Refused func(*signalpb.Error)
+}
+
+// MeasureWith gives the state its source of Space. Without one, only the limits that it can measure itself hold.
+func (s *State) MeasureWith(measure func() Space) { s.measure = measure }
+
+// Essential reports whether a call in progress needs an entry, so that even a store that is all but full takes it.
+func Essential(entry *logpb.Entry) bool {
+	event := entry.Event
+	newcomer := event.GetJoined() != nil && entry.GetCredentials().GetContinues() == 0 || beginsWait(event)
+	return !newcomer && event.GetMessage() == nil && event.GetAttributes() == nil && event.GetMetadata() == nil
+}
+
+func beginsWait(event *signalpb.Event) bool {
+	return event.GetGuest().GetState() == signalpb.Guest_STATE_WAITING
+}
+
+// StoreShort is the refusal of what a shard has no space for.
+func StoreShort(resource string) *signalpb.Error {
+	return retryLater(refuse(signalpb.Error_CODE_FULL, "the store is short of %s, and takes only what running meetings need", resource))
+}
+
+func retryLater(refusal *signalpb.Error) *signalpb.Error {
+	refusal.RetryAfterMs = uint32(shortageRetry.Milliseconds())
+	return refusal
+}
+
+// fit turns an entry for which there is no space into a rejection.
+func (s *State) fit(entry *logpb.Entry) *logpb.Entry {
+	if refusal := s.checkSpace(entry); refusal != nil {
+		Reject(entry, refusal)
+	}
+	return entry
+}
+
+// checkSpace returns the reason why an entry does not fit in the room or in the store, or nil if it does.
+func (s *State) checkSpace(entry *logpb.Entry) *signalpb.Error {
+	if s.measure == nil {
+		return s.checkAgainst(Space{}, entry)
+	}
+	space := s.measure()
+	refusal := s.checkAgainst(space, entry)
+	if refusal != nil {
+		space.Refused(refusal)
+	}
+	return refusal
+}
+
+func (s *State) checkAgainst(space Space, entry *logpb.Entry) *signalpb.Error {
+	event, store, barred, mostDecided := entry.Event, space.Store, barredBy(entry.Event), maxDecided
+	if event.GetGranted() != nil {
+		mostDecided += grantsReserve
+	}
+	ends := barred != "" || event.GetEnded() != nil || entry.Saving != nil && entry.Saving.Saved == nil
+	grows := event.GetJoined() != nil || beginsWait(event) || event.GetAttributes() != nil || event.GetPublished() != nil
+	const limit = signalpb.Error_CODE_LIMIT
+	switch {
+	case store.GetSevere() && !Essential(entry):
+		return StoreShort(store.Resource)
+	case store.GetSavedFull() && s.addsSaved(entry):
+		return retryLater(refuse(signalpb.Error_CODE_FULL, "saved rooms take all the space that the store has for them: delete some, or make the room temporary"))
+	// This comes before any final refusal, which its key would have to keep.
+	case entry.Digest != 0 && !s.hasRoomForKey(ends, space.Now):
+		return retryLater(refuse(limit, "the room is at its limit of idempotency keys, which lapse 10 minutes after their meeting's end"))
+	case grows && space.Size >= MaxState:
+		return refuse(limit, "the room's participants, attributes and tracks are at their limit of %d MiB", MaxState>>20)
+	case s.decidedSize >= mostDecided && s.addsDecisions(entry):
+		return refuse(limit, "the changed grants and attributes of those who are or were in the meeting are at their limit of %d MiB", mostDecided>>20)
+	case barred != "" && !s.removals.hasRoomFor(barred):
+		return refuse(limit, "the room is at its limit of %d removals: readmit somebody first", MaxRemovals)
+	}
+	return nil
+}
+
+// hasRoomForKey reports whether the log can remember another idempotency key, and forget none that has yet to lapse.
+func (s *State) hasRoomForKey(reserved bool, now time.Duration) bool {
+	used, most, reserve := s.commands.keyedSize, maxKeyed, keyedReserve
+	if s.Version() < savingVersion { // Such a log forgets by count.
+		used, most, reserve = len(s.commands.keyed), rememberedCommands-oldKeyedReserve, oldKeyedReserve
+	}
+	return used < most || reserved && used < most+reserve || s.commands.oldestKeyLapsed(now.Microseconds())
+}
+
+// barredBy returns the identity whose tokens an event keeps out, or "".
+func barredBy(event *signalpb.Event) string {
+	switch {
+	case event.GetLeft().GetReason() == signalpb.Leave_REASON_REMOVED:
+		return event.GetLeft().Identity
+	case event.GetGuest().GetState() == signalpb.Guest_STATE_DENIED:
+		return event.GetGuest().Identity
+	}
+	return event.GetBarred().GetIdentity()
+}
+
+func (s *State) addsSaved(entry *logpb.Entry) bool {
+	next := entry.GetSaving().GetSaved()
+	// A change of policy adds a few bytes at most, and must be able to lock a room that is saved already.
+	return next != nil && (s.saved == nil || len(next.Metadata) > len(s.saved.Metadata))
+}
+
+// addsDecisions reports whether an entry would make or lengthen what the meeting remembers about an identity.
+func (s *State) addsDecisions(entry *logpb.Entry) bool {
+	event := entry.Event
+	if change := event.GetAttributes(); change != nil {
+		return change.Participant != event.Actor && addsRulings(s.members[change.Participant], change.Values, event.Actor == 0)
+	}
+	if who := event.GetJoined(); who != nil { // A newer token's values take the place of those that the admin API set.
+		former := s.lastStay(who.Identity)
+		rulings, _ := carriedRulings(former, entry.GetCredentials(), who.Attributes)
+		for key, ruling := range rulings {
+			if len(ruling.Value) > len(former.Rulings[key].GetValue()+former.AdminAttributes[key]) {
+				return true
+			}
+		}
+	}
+	return event.GetGranted() != nil
+}

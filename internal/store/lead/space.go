@@ -1,0 +1,63 @@
+package lead
+
+import (
+	"github.com/lanternwork/lantern/internal/version"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+)
+
+// Space is what the store's disks and memory allow. Owners refuse what does not fit, since an
+// entry that the store refused would hold up the index ceilings and the leaves behind it.
+type Space struct {
+	// Refuses means that the shard takes no new meetings, and no bulk from any one sender.
+	Refuses bool
+	// Sheds means that it takes only what calls in progress need.
+	Sheds bool
+	// Resource says in words what is short, if either of those is set.
+	Resource string
+	// SavedFull means that saved rooms may not grow.
+	SavedFull bool
+	// Log is the bytes that a trim could free at most. It is 0 unless a disk is short.
+	Log int64
+	// Spare is the bytes that copies may take, and so may the writes that were on their way when the shard began to shed.
+	Spare int64
+}
+
+// SetSpace says what the store's disks and memory allow.
+func (t *Term) SetSpace(space Space) {
+	if t.space = space; !space.Sheds {
+		t.lateBytes = 0
+	}
+}
+
+// hasSpace is the last resort against entries that their owner proposed before it heard that the shard sheds.
+// If they do not fit, the room is claimed again, and its next owner refuses their repeats.
+// A room of the previous release's version has no write marked as essential, so to refuse its writes would stop its call.
+func (t *Term) hasSpace(a *clusterpb.Append) bool {
+	if !t.space.Sheds || a.GetEssential() || a.GetVersion() == version.Previous {
+		return true
+	}
+	total := t.lateBytes
+	for _, entry := range a.GetEntries() {
+		total += int64(len(entry))
+	}
+	if total > t.space.Spare {
+		return false
+	}
+	t.lateBytes = total
+	return true
+}
+
+// shortage has the fields of clusterpb.Shortage.
+type shortage struct {
+	resource          string
+	severe, savedFull bool
+}
+
+func (s Space) shortage() shortage { return shortage{s.Resource, s.Sheds, s.SavedFull} }
+
+func (s shortage) message() *clusterpb.Shortage {
+	if s == (shortage{}) {
+		return nil
+	}
+	return &clusterpb.Shortage{Resource: s.resource, Severe: s.severe, SavedFull: s.savedFull}
+}
