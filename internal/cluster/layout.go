@@ -167,9 +167,7 @@ func (c *Cluster) arguments(p *Process, found bool) []string {
 	switch p.Role {
 	case Store:
 		args = append(args, "--data", p.Disk(), "--peer-listen", c.cfg.Bound(p.peer).String(), "--peers", c.Peers(p.Shard))
-		if id := c.storeIDs[p.Shard]; id != 0 && hasInit(p.binary) {
-			args = append(args, "--id", id.String())
-		} else if id == 0 && found {
+		if found && c.storeIDs[p.Shard] == 0 {
 			args = append(args, "--found")
 		}
 	case Gateway:

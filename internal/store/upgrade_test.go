@@ -103,6 +103,7 @@ func TestUpgradeSurvivesCrashes(t *testing.T) {
 		unpack(archive, p.Disk())
 	}
 	changeAgenda(nodes[0].Disk())
+	s = newShard(t, s.addresses, c.Credentials) // The disks are now another store's, which the first client would not follow.
 	holds := func(pattern string) (count int) {
 		for _, p := range nodes {
 			count += len(must(filepath.Glob(filepath.Join(p.Disk(), pattern))))
