@@ -47,3 +47,17 @@ func TestSomebodyWhoStopsTalkingUnseenIsNotShownAsTalking(t *testing.T) {
 		})
 	}
 }
+
+func TestASuccessorSaysWhenEverybodyWhoMightTalkIsBack(t *testing.T) {
+	t.Parallel()
+	w := newWorld(1, index.DefaultSettings())
+	w.run(4500 * ms)
+	r := w.rooms[0]
+	r.clients[0].disconnect(5 * second)
+	r.owner().kill()
+	w.run(4 * second)
+	expect(t, "complete while a talker has yet to return", r.running().talkers.complete, false)
+	w.run(6 * second)
+	expect(t, "complete once she has", r.running().talkers.message.GetMessage().GetTalkers().GetComplete(), true)
+	w.verdict(t)
+}
