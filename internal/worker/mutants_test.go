@@ -109,7 +109,7 @@ var mutants = []mutant{
 	}},
 	{"a slot never goes back to an old SSRC", "OwnerAfterOwnerRotatesUnloggedAndDies", "P5", []string{"worker/reception.go", "case p.lacksSSRC(resume.Ssrcs):", "case false:"}},
 	{"retransmissions use RTX", "TakeoversThatAClientFollowsNeverRotate", "P4", []string{
-		"media/forward/send.go", "m.out.transmit(stream, stream.Next(), g.app", "stream != nil && m.out.transmit(s.indexes.Media(), out, g.app",
+		"media/forward/send.go", "s.transmit(stream, stream.Next(), g.app", "stream != nil && s.transmit(s.indexes.Media(), out, g.app",
 		senderGo, " || !s.free(index)", "",
 	}},
 	{"owners share the store's clock", "ASuccessorThatStallsDiscardsWhatWasRelayed", "P5|P6", []string{"worker/ownership.go", "now - w.now()", "time.Hour + 0*now"}},

@@ -57,6 +57,10 @@ func TestASuccessorSaysWhenEverybodyWhoMightTalkIsBack(t *testing.T) {
 	r.owner().kill()
 	w.run(4 * second)
 	expect(t, "complete while a talker has yet to return", r.running().talkers.complete, false)
+	for _, talker := range r.clients {
+		talker.tracks[0] = talker.tracks[1] // Only its camera goes on.
+	}
+	r.trouble(w.now + 10*second)
 	w.run(6 * second)
 	expect(t, "complete once she has", r.running().talkers.message.GetMessage().GetTalkers().GetComplete(), true)
 	w.verdict(t)
