@@ -140,7 +140,14 @@ func TestAStoreThatIsShortOfMemorySaysSoAndKeepsCallsGoing(t *testing.T) {
 	if status != http.StatusServiceUnavailable || !strings.Contains(answer, "short of memory") {
 		t.Fatalf("the last message got %d: %.200s", status, answer)
 	}
-	contains(t, l.api(http.StatusServiceUnavailable, "POST /v1/rooms", `{"name": "new"}`), "shortofmemory")
+	// Each new room brings a sender who has yet to be heavy.
+	status = http.StatusOK
+	for i := 0; i < 1000 && status == http.StatusOK; i++ {
+		status, answer = l.curl(admin, "POST /v1/rooms", fmt.Sprintf(`{"name": "more%d", "temporary": true, "metadata": %q}`, i, strings.Repeat("x", 16_000)))
+	}
+	if status != http.StatusServiceUnavailable || !strings.Contains(answer, "short of memory") {
+		t.Fatalf("the last room got %d: %.200s", status, answer)
+	}
 	newcomer := l.dial()
 	newcomer.join(l.sign(token.Claims{Room: "new", Identity: "cy"}), false)
 	contains(t, newcomer.closed(signalpb.Error_CODE_FULL).GetMessage(), "short of memory")

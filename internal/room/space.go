@@ -54,7 +54,7 @@ func beginsWait(event *signalpb.Event) bool {
 
 // StoreShort is the refusal of what a shard has no space for.
 func StoreShort(resource string) *signalpb.Error {
-	return retryLater(refuse(signalpb.Error_CODE_FULL, "the store is short of %s, and takes only what running meetings need", resource))
+	return retryLater(refuse(signalpb.Error_CODE_FULL, "the store is short of %s: try again later", resource))
 }
 
 func retryLater(refusal *signalpb.Error) *signalpb.Error {

@@ -18,9 +18,9 @@ var (
 	roomsHeld      = gauge("rooms", "Rooms' logs in this node's copy of the shard, those of ended meetings too.")
 	roomBytes      = gauge("room_bytes", "Bytes of those rooms' snapshots and records, and of saved rooms.")
 	savedRooms     = gauge("saved_rooms", "Rooms whose settings outlast their meetings.")
-	memoryUse      = gauge("room_memory_ratio", "At the leader: the share that rooms take of the memory that they may. New rooms are refused from 0.75.")
+	memoryUse      = gauge("room_memory_ratio", "At the leader: the share that rooms take of the memory that they may.")
 	savedUse       = gauge("saved_room_space_ratio", "At the leader: the share that saved rooms take of the space that they may.")
-	shortage       = gauge("shortage", "At the leader: 1 while it refuses new rooms for lack of disk space or memory, and 2 while it takes only what calls need.")
+	shortage       = gauge("shortage", "At the leader: for lack of disk space or memory, 1 refuses heavy senders, 2 new rooms too, and 3 all but what calls need.")
 	leadingNow     = gauge("leading", "1 while this node runs the log service.")
 	tunnelsCarried = gauge("tunnels", "Links that this node carries to the leader, for processes that cannot reach it.")
 	writeGapNow    = gauge("write_gap_seconds", "How far apart the leader asks each worker to space its writes.")
@@ -60,14 +60,7 @@ func histogram(name, help string) prometheus.Histogram {
 func recordSpace(plan lead.Space, u footprint, memoryLimit int64) {
 	memoryUse.Set(float64(u.memory) / float64(memoryBudget(memoryLimit)))
 	savedUse.Set(float64(u.saved) / float64(savedBudget(memoryLimit)))
-	switch {
-	case plan.Sheds:
-		shortage.Set(2)
-	case plan.Refuses:
-		shortage.Set(1)
-	default:
-		shortage.Set(0)
-	}
+	shortage.Set(float64(levelOfPlan(plan)))
 }
 
 // recordRound counts and logs a round that took commit to commit, and then send to answer.

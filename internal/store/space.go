@@ -9,9 +9,9 @@ import (
 	"github.com/lanternwork/lantern/internal/store/member"
 )
 
-// Every node has every room, on its disk and in its memory. As either runs short, the shard first refuses new
-// meetings and bulk, and then all that calls in progress can do without. Nothing that has committed is dropped
-// for it: the rooms shrink by themselves, as their history ages.
+// Every node has every room, on its disk and in its memory. As either runs short, the shard refuses heavy
+// senders, then new meetings, and at last all that calls in progress can do without. Nothing that has committed
+// is dropped for it: the rooms shrink by themselves, as their history ages.
 
 // The log is trimmed only by commits, so disks that it has filled stay full. A
 // leader therefore trims early where space is short, which takes a copy of the oldest rooms.
@@ -50,19 +50,52 @@ func planSpace(s member.Space, u footprint) lead.Space {
 		plan.Log, plan.Spare = s.Log-segmentSlack, max(s.Quorum-segmentSlack, s.Quorum/8)
 	}
 	budget := memoryBudget(s.Memory)
-	disksShort, disksFull := s.Quorum < u.disk+u.disk/4+segmentSlack, s.Quorum < min(2*u.disk, u.disk+segmentSlack/2)
-	memoryShort, memoryFull := u.memory > budget-budget/4, u.memory > budget
-	if memoryFull {
+	disks := levelOf(s.Quorum < u.disk+u.disk/2+segmentSlack, s.Quorum < u.disk+u.disk/4+segmentSlack, s.Quorum < min(2*u.disk, u.disk+segmentSlack/2))
+	memory := levelOf(u.memory > budget/5*3, u.memory > budget/5*4, u.memory > budget)
+	if memory == full {
 		plan.Spare = min(plan.Spare, budget/2)
 	}
-	plan.Refuses, plan.Sheds = disksShort || memoryShort, disksFull || memoryFull
-	switch {
-	case disksFull, disksShort && !memoryFull:
+	worst := max(disks, memory)
+	plan.Refuses, plan.Sheds = worst >= nearlyFull, worst == full
+	switch worst {
+	case roomy:
+	case disks:
 		plan.Resource = "disk space"
-	case memoryShort:
+	default:
 		plan.Resource = "memory"
 	}
 	return plan
+}
+
+// level is how short a shard is of space.
+type level int
+
+const (
+	roomy level = iota
+	// short refuses heavy senders, nearlyFull new meetings too, and full all that calls in progress can do without.
+	short
+	nearlyFull
+	full
+)
+
+func levelOf(isShort, isNearlyFull, isFull bool) level {
+	switch {
+	case isFull:
+		return full
+	case isNearlyFull:
+		return nearlyFull
+	case isShort:
+		return short
+	}
+	return roomy
+}
+
+func levelOfPlan(plan lead.Space) level { return levelOf(plan.Resource != "", plan.Refuses, plan.Sheds) }
+
+var levelMessages = map[level]string{
+	short:      "the store is short of space, so heavy senders are refused",
+	nearlyFull: "the store is nearly full, so new rooms and heavy senders are refused",
+	full:       "the store is all but full, so it takes only what calls in progress need",
 }
 
 func (l *leader) tendSpace() {
@@ -72,19 +105,18 @@ func (l *leader) tendSpace() {
 	l.term.SetSpace(plan)
 	recordSpace(plan, used, space.Memory)
 
-	report := func(write func(string, ...any), message string) {
-		write(message, "short_of", plan.Resource, "free_disk_mb", space.Quorum>>20, "memory_limit_mb", space.Memory>>20,
+	report := func(message string) {
+		slog.Error(message, "short_of", plan.Resource, "free_disk_mb", space.Quorum>>20, "memory_limit_mb", space.Memory>>20,
 			"rooms_mb", used.memory>>20, "saved_rooms_mb", used.saved>>20)
 	}
-	switch {
-	case plan.Sheds && !before.Sheds:
-		report(slog.Error, "the store is all but full, so it takes only what calls in progress need")
-	case plan.Refuses && !before.Refuses:
-		report(slog.Error, "the store is nearly full, so new rooms and heavy senders are refused")
-	case before.Refuses && !plan.Refuses:
+	switch now := levelOfPlan(plan); {
+	case now == levelOfPlan(before):
+	case now == roomy:
 		slog.Info("the store has space again")
+	default:
+		report(levelMessages[now])
 	}
 	if plan.SavedFull && !before.SavedFull {
-		report(slog.Error, "saved rooms take all the space that they may, so no more are saved")
+		report("saved rooms take all the space that they may, so no more are saved")
 	}
 }

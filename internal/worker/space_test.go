@@ -84,10 +84,10 @@ func TestAStoreThatIsAllButFullTakesOnlyWhatCallsNeed(t *testing.T) {
 	})
 }
 
-func TestAStoreThatIsNearlyFullRefusesHeavySendersFirst(t *testing.T) {
+func TestAStoreThatIsShortOfSpaceRefusesHeavySendersFirst(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		loud, quiet := d.join(d.pass("loud")), d.join(d.pass("quiet"))
-		d.w.setSpace(lead.Space{Refuses: true, Resource: "memory"})
+		d.w.setSpace(lead.Space{Resource: "memory"})
 		refused := 0
 		for range 20 {
 			if loud.refusedForSpace(messageOf(room.MaxMessage)) {

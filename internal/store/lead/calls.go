@@ -173,7 +173,7 @@ func (t *Term) answer(r *round) {
 func (t *Term) locate(name string, reply *clusterpb.Reply) {
 	room := t.table.Room(name)
 	if room == nil {
-		if reply.Failure = cmp.Or(reply.GetFailure(), clusterpb.Reply_FAILURE_NOT_FOUND); reply.GetFailure() == clusterpb.Reply_FAILURE_FULL {
+		if reply.Failure = cmp.Or(reply.GetFailure(), clusterpb.Reply_FAILURE_NOT_FOUND); reply.GetFailure() == clusterpb.Reply_FAILURE_FULL && t.space.Refuses {
 			reply.ShortOf = t.space.Resource
 		}
 		return

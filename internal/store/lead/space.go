@@ -8,12 +8,10 @@ import (
 // Space is what the store's disks and memory allow. Owners refuse what does not fit, since an
 // entry that the store refused would hold up the index ceilings and the leaves behind it.
 type Space struct {
-	// Refuses means that the shard takes no new meetings, and no bulk from any one sender.
-	Refuses bool
-	// Sheds means that it takes only what calls in progress need.
-	Sheds bool
-	// Resource says in words what is short, if either of those is set.
+	// Resource says in words what is short, if anything. The shard then takes no bulk from any one sender.
 	Resource string
+	// Refuses means that it takes no new meetings either, and Sheds that it takes only what calls in progress need.
+	Refuses, Sheds bool
 	// SavedFull means that saved rooms may not grow.
 	SavedFull bool
 	// Log is the bytes that a trim could free at most. It is 0 unless a disk is short.
