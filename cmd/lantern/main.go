@@ -68,7 +68,7 @@ type commandLine struct {
 
 	Init    initCommand    `cmd:"" help:"Found a new store on nodes that are all up and empty."`
 	Upgrade upgradeCommand `cmd:"" help:"Finish an upgrade."`
-	Recover recoverCommand `cmd:"" help:"Let a store with no quorum go on without nodes that are gone for good."`
+	Recover recoverCommand `cmd:"" help:"Let a store with no quorum go on without disks that are gone for good."`
 	Version versionCommand `cmd:"" help:"Print the version."`
 }
 

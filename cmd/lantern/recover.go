@@ -12,7 +12,7 @@ import (
 type recoverCommand struct {
 	Credentials string            `required:"" placeholder:"DIR" help:"The store folder from 'lantern credentials init'."`
 	Peers       map[string]string `required:"" mapsep:"," placeholder:"NAME=HOST:PORT" help:"The shard's nodes, as they have them in --peers."`
-	Gone        []string          `required:"" placeholder:"NAME" help:"The nodes whose disks will never come back."`
+	Gone        []string          `required:"" placeholder:"NAME" help:"The nodes whose disks will never come back. They may be down, or running on empty disks."`
 	NewEra      bool              `help:"Start a new era even if most nodes are left. Pass it if any of their disks may have been rolled back."`
 	Timeout     time.Duration     `default:"2m" help:"How long to wait for a leader."`
 }
@@ -33,6 +33,6 @@ func (c *recoverCommand) Run(ctx context.Context) error {
 	} else {
 		fmt.Println("The store is serving, in the same era. Calls go on, unless a worker or gateway that has yet to reach it knows of lost changes.")
 	}
-	fmt.Println("Now start an empty node in place of each one that is gone.")
+	fmt.Println("Now start an empty node in place of each one that is gone, unless you have.")
 	return nil
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/lanternwork/lantern/client"
 	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/cluster/clustertest"
-	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/token"
 )
 
@@ -58,21 +57,22 @@ func (l *meetingLog) is(want ...string) error {
 // goes on with what the app decided, but in a new life and under new keys.
 func TestRoomOutlivesAMajorityOfDisks(t *testing.T) {
 	t.Parallel()
+	recovered := func(c *call, lost []*cluster.Process) {
+		for { // It refuses for as long as the survivor still leads.
+			err := c.Recover(c.context(), 0, "--gone", lost[0].Name+","+lost[1].Name)
+			if err == nil {
+				return
+			}
+			if !strings.Contains(err.Error(), "nothing to recover") {
+				c.t.Fatal(err)
+			}
+		}
+	}
 	emptied := func(c *call, lost []*cluster.Process) {
 		for _, p := range lost {
 			c.check(errors.Join(p.EmptyDisk(), p.Restart(c.context())))
 		}
-	}
-	recovered := func(c *call, lost []*cluster.Process) {
-		for { // It refuses for as long as the survivor still leads.
-			output, err := c.Command("recover", "--credentials", c.Credentials(credentials.Store), "--peers", c.Peers(0), "--gone", lost[0].Name+","+lost[1].Name).CombinedOutput()
-			if err == nil {
-				return
-			}
-			if !strings.Contains(string(output), "nothing to recover") {
-				c.t.Fatalf("%v: %s", err, output)
-			}
-		}
+		recovered(c, lost)
 	}
 	for name, fault := range map[string]struct {
 		mend      func(*call, []*cluster.Process)

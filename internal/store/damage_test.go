@@ -70,6 +70,20 @@ func (m *meeting) start(nodes ...*cluster.Process) {
 	m.awaitAll()
 }
 
+// recoverFrom starts the store when one node has its disk, and the others have lost theirs.
+func (m *meeting) recoverFrom(kept *cluster.Process, emptied []*cluster.Process) {
+	m.Helper()
+	check(kept.Restart(m.Context()))
+	var gone []string
+	for _, p := range emptied {
+		check(p.Restart(m.Context()))
+		gone = append(gone, p.Name)
+	}
+	// It refuses until every node answers.
+	m.await("the recovery", func() bool { return m.cluster.Recover(m.Context(), 0, "--gone", strings.Join(gone, ",")) == nil })
+	m.awaitAll()
+}
+
 // awaitAll restarts any node that exits, as a supervisor would.
 func (m *meeting) awaitAll() {
 	m.Helper()

@@ -76,10 +76,8 @@ func TestStoredMeetingsGiveTheAnswersThatTheyGave(t *testing.T) {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			archive := must(zip.OpenReader(path))
 			defer func() { _ = archive.Close() }()
-			s, nodes := startLocal(t, 1, time.Minute)
+			s, nodes := planLocal(t, 1, time.Minute)
 			node := nodes["s1"]
-			node.stop()
-			node.cfg.Member.Data = t.TempDir()
 			check(os.CopyFS(node.cfg.Member.Data, must(fs.Sub(archive, "data"))))
 			node.start(t)
 

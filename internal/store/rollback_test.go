@@ -27,7 +27,7 @@ func TestDisksFromAnEarlierEraStartANewOne(t *testing.T) {
 	m.kill(nodes...)
 	check(nodes[1].EmptyDisk())
 	check(nodes[2].EmptyDisk())
-	m.start(nodes...)
+	m.recoverFrom(nodes[0], nodes[1:])
 	later := m.inspect().GetEra()
 	if later <= m.era {
 		t.Fatalf("era %d follows %d", later, m.era)
@@ -202,7 +202,7 @@ func TestLosingMostDisksStartsAnEraThoughTheClockHasGoneBack(t *testing.T) {
 	m.kill(nodes[0])
 	check(nodes[1].EmptyDisk())
 	check(nodes[2].EmptyDisk())
-	m.start(nodes...)
+	m.recoverFrom(nodes[0], nodes[1:])
 	if now := m.inspect().GetEra(); now != era+1 {
 		t.Errorf("era %d follows %d", now, era)
 	}

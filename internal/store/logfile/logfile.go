@@ -47,6 +47,8 @@ type File struct {
 	appended atomic.Int64
 	// lacksSpare has the next Append reopen the library's log.
 	lacksSpare atomic.Bool
+	// memberChanges is set by Open alone.
+	memberChanges []*raftpb.Entry
 
 	mu    sync.Mutex
 	terms Terms

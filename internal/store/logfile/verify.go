@@ -4,15 +4,20 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 
+	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 )
 
 // outline is what a segment holds, less its data.
 type outline struct {
 	path    string
 	entries []Position
-	vote    *Vote
+	// memberChanges are the entries that hold no batch, but a list of members.
+	memberChanges []*raftpb.Entry
+	vote          *Vote
 	// trimmed is what its last batch allows, or nil.
 	trimmed *uint64
 	// follows and ends are the running checksum before its first record, and after its last.
@@ -51,8 +56,13 @@ func Open(dir string) (*File, error) {
 	if first := f.terms.First(); first == 0 || first > f.trimmed+1 || segmentOf(segments, f.trimmed+1) < 0 {
 		return nil, fmt.Errorf("%w: %s lacks entry %d, which rooms may need", ErrDamaged, dir, f.trimmed+1)
 	}
+	// A later record for the same index replaces an entry, and all after it.
+	f.memberChanges = slices.DeleteFunc(f.memberChanges, func(e *raftpb.Entry) bool { return f.terms.At(e.GetIndex()) != e.GetTerm() })
 	return f, nil
 }
+
+// MemberChanges returns the entries of that kind which the log had when it was opened, oldest first.
+func (f *File) MemberChanges() []*raftpb.Entry { return f.memberChanges }
 
 func (f *File) extend(o *outline) (err error) {
 	for _, p := range o.entries {
@@ -60,6 +70,7 @@ func (f *File) extend(o *outline) (err error) {
 			return err
 		}
 	}
+	f.memberChanges = append(f.memberChanges, o.memberChanges...)
 	if o.vote != nil {
 		f.vote = *o.vote
 	}
@@ -89,6 +100,9 @@ func (o *outline) read(s segment, last bool) error {
 			return err
 		} else if batch != nil {
 			o.trimmed = new(TrimmedBy(entry))
+		}
+		if entry.GetType() != raftpb.EntryNormal {
+			o.memberChanges = append(o.memberChanges, proto.CloneOf(entry))
 		}
 		o.entries = append(o.entries, Position{Term: entry.GetTerm(), Index: entry.GetIndex()})
 	}

@@ -18,7 +18,7 @@ import (
 // comparison goes on without a log that may be the only one to have a change.
 func (m *Member) readDisk(ctx context.Context) (stored, error) {
 	for explainAt := time.Now(); ; {
-		own, err := m.data.examine()
+		own, err := m.data.examine(m.names)
 		if err == nil {
 			return own, nil
 		}
@@ -81,5 +81,5 @@ func (d *dataDir) restoreOwner() {
 }
 
 func isOurs(path string) bool {
-	return path == lockFile || strings.HasPrefix(path, stampFile) || strings.HasPrefix(path, replicaPrefix)
+	return path == lockFile || strings.HasPrefix(path, diskIDFile) || strings.HasPrefix(path, stampFile) || strings.HasPrefix(path, replicaPrefix)
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/lanternwork/lantern/internal/store/logfile"
 )
 
-// A node that cannot write may still have the most complete log. It then lends
+// A node that cannot write, or has yet to get its vote on a new disk, may still have the most complete log. It then lends
 // that to the best of the others, which leads in its place.
 
 var errWritable = errors.New("this node may be able to write again")
@@ -30,7 +30,7 @@ func (m *Member) judgeDisk() (mayWrite func() bool) {
 // verdict's era, or after a crash it would pass for one more disk that was never lost.
 func (m *Member) borrow(ctx context.Context, self status, result verdict, own stored) (stored, error) {
 	source := result.source
-	c := &copier{Member: m, id: self.ID, source: source.Name, lender: source.ID, era: result.lineage.Era, vote: logfile.Vote{Term: own.Vote}}
+	c := &copier{Member: m, id: self.ID, source: source.Name, lender: source.ID, era: result.lineage.Era, lent: source.Disk.holding, vote: logfile.Vote{Term: own.Vote}}
 	if source.Disk.lineage == own.lineage {
 		c.log = own.log
 	}
@@ -42,7 +42,7 @@ func (m *Member) borrow(ctx context.Context, self status, result verdict, own st
 		if c.log != nil {
 			c.log.Close()
 		}
-		return stored{}, fmt.Errorf("copying from %s, which cannot write: %w", source.Name, err)
+		return stored{}, fmt.Errorf("copying from %s, which cannot lead: %w", source.Name, err)
 	}
 	return stored{log: c.log, past: c.origin.Past}, nil
 }

@@ -31,7 +31,9 @@ func TestTheMostCompleteLogOnAFullDiskGoesOn(t *testing.T) {
 			must(t, os.Remove(filepath.Join(n.cfg.Data, stampFile)))
 		}
 		free := disktest.Fill(t, full.cfg.Data)
-		start(s.nodes...)
+		if start(s.nodes...); emptied == 2 {
+			s.recoverOnceUp(others...)
+		}
 		s.await(others...)
 		if now := s.era(); (now != era) != (emptied == 2) {
 			t.Errorf("with %d disks lost, era %d follows %d", emptied, now, era)

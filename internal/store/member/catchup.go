@@ -23,7 +23,7 @@ func (m *Member) takeMembership(ctx context.Context, self, source status, own st
 		err = errors.New("this node's log goes on past the copy") // The next attempt takes a whole one.
 	}
 	if err == nil {
-		err = m.data.commit(c.log, self.ID, c.origin, m.holders(c.at.Members))
+		err = c.commit()
 	}
 	if err == nil {
 		r, err := m.startRun(self.ID, c.origin, c.log, c.at)

@@ -17,7 +17,7 @@ func EraAfter(era uint32, now time.Time) uint32 {
 	return max(era+1, room.EraAt(now))
 }
 
-// ruling is an operator's word that a store is to be founded, or that some nodes are gone for good.
+// ruling is an operator's word that a store is to be founded, or that some nodes' disks are gone for good.
 type ruling struct {
 	// Found is the id of the store to found, if no node has data.
 	Found  storeid.ID `json:",omitzero"`
@@ -31,13 +31,13 @@ type ruling struct {
 // reaches the same one.
 type verdict struct {
 	// source has the most complete log, and leader starts the new cluster from that.
-	// They differ only if the source cannot write.
+	// They differ only if the source cannot write, or has no vote.
 	source  status
 	leader  string
 	lineage lineage
 	// term is above any that had a leader, so that new entries outrank all old ones.
 	term uint64
-	// members has an ID of zero for a vote that is kept for an absent node.
+	// members has an ID of zero for a vote that is kept for a node which is absent, or must first catch up.
 	members replication.Members
 }
 
@@ -60,64 +60,100 @@ func compare(v view, names []string, rule ruling, now time.Time) (verdict, error
 	if err := checkComparable(v, names, rule); err != nil {
 		return verdict{}, err
 	}
-	var best, bestWriter status
-	var result verdict
-	for _, name := range names {
-		s, present := v[name]
-		if !present {
-			continue
-		}
-		result.members = append(result.members, replication.Member{ID: s.ID, Name: name, Voter: true})
+	best := v.best(names, func(s status) bool { return s.Disk.Index > 0 })
+	result := verdict{source: best, lineage: lineage{Store: best.Disk.Store}}
+	for _, s := range v.named(names) {
 		result.term = max(result.term, s.Disk.Vote+1)
 		result.lineage.Era = max(result.lineage.Era, s.Disk.Era)
-		if s.Disk.Index > 0 && s.Disk.compare(best.Disk) > 0 {
-			best = s
-		}
-		if !s.Unwritable && (bestWriter.Name == "" || s.Disk.compare(bestWriter.Disk) > 0) {
-			bestWriter = s
-		}
 	}
-	if bestWriter.Name == "" {
+	seated := seating(v.named(names), best.Disk, len(names))
+	if result.leader = v.best(names, func(s status) bool { return seated(s) && !s.Unwritable }).Name; result.leader == "" {
 		return verdict{}, errors.New("no node can write to its disk")
 	}
-	result.source, result.leader, result.lineage.Store = best, best.Name, best.Disk.Store
-	if best.Unwritable {
-		result.leader = bestWriter.Name
-	}
-	nextEra := EraAfter(result.lineage.Era, now)
+	result.members = seats(v, names, best.Disk, seated)
 
-	if best.Name == "" {
-		result.leader, result.lineage = bestWriter.Name, lineage{Store: uint64(rule.Found), Era: nextEra}
+	if result.founds() {
+		result.lineage = lineage{Store: uint64(rule.Found), Era: EraAfter(result.lineage.Era, now)}
 		return result, checkFounding(v, names, rule)
 	}
-
-	kept, unaccounted := 0, 0
-	for _, name := range best.Disk.Holders {
-		s, present := v[name]
-		if present && s.Disk.Index > 0 && s.Disk.Era == best.Disk.Era {
-			kept++
-		}
-		if !present && !slices.Contains(rule.Gone, name) {
-			unaccounted++
-		}
+	lost := slices.DeleteFunc(slices.Clone(best.Disk.Holders), func(name string) bool { return best.Disk.countsOn(v[name]) })
+	if err := checkLosses(v, names, best, lost, rule); err != nil {
+		return verdict{}, err
 	}
-	quorum := majority(len(best.Disk.Holders))
-	if unaccounted >= quorum {
-		return verdict{}, fmt.Errorf("the data is from a store of %s, and --peers leaves out most of it; "+
-			"if those nodes are gone for good, run `lantern recover` with them added to its --peers, and in --gone", strings.Join(best.Disk.Holders, ", "))
-	}
-	if len(best.Disk.Holders)-kept >= quorum || rule.NewEra || best.Disk.Era < result.lineage.Era {
-		result.lineage.Era = nextEra
-	}
-	// Absent nodes keep their votes, so that a write still needs a majority of all.
-	if len(v) >= majority(len(names)) {
-		for _, name := range names {
-			if _, present := v[name]; !present {
-				result.members = append(result.members, replication.Member{Name: name, Voter: true})
-			}
-		}
+	if len(lost) >= majority(len(best.Disk.Holders)) || rule.NewEra || best.Disk.Era < result.lineage.Era {
+		result.lineage.Era = EraAfter(result.lineage.Era, now)
 	}
 	return result, nil
+}
+
+// named returns the nodes of some names that have answered, in that order.
+func (v view) named(names []string) (nodes []status) {
+	for _, name := range names {
+		if s, present := v[name]; present {
+			nodes = append(nodes, s)
+		}
+	}
+	return nodes
+}
+
+// best returns the first node with the most complete log of those that match, or a zero status.
+func (v view) best(names []string, match func(status) bool) (best status) {
+	for _, s := range v.named(names) {
+		if match(s) && (best.Name == "" || s.Disk.compare(best.Disk) > 0) {
+			best = s
+		}
+	}
+	return best
+}
+
+// seating returns a test of whether a node votes from the start. If the disks that the log counts on are a quorum by
+// themselves, any other joins them afterwards. That puts its id in their logs before it has a vote.
+func seating(present []status, log evidence, size int) func(status) bool {
+	writers := slices.DeleteFunc(slices.Clone(present), func(s status) bool { return s.Unwritable || !log.countsOn(s) })
+	if len(writers) >= majority(size) {
+		return log.countsOn
+	}
+	return func(status) bool { return true }
+}
+
+// seats returns the members of the new cluster. Nodes without a seat keep their votes,
+// so that a write still needs a majority of all, unless that would leave no quorum.
+func seats(v view, names []string, log evidence, seated func(status) bool) (members replication.Members) {
+	for _, name := range names {
+		switch s, present := v[name]; {
+		case present && seated(s):
+			members = append(members, replication.Member{ID: s.ID, Name: name, Voter: true, Disk: s.DiskID})
+		case len(v) < majority(len(names)):
+		case slices.Contains(log.Holders, name):
+			members = append(members, replication.Member{Name: name, Voter: true, Disk: log.Disks[name]})
+		default:
+			members = append(members, replication.Member{Name: name, Voter: true, Disk: noDisk})
+		}
+	}
+	return members
+}
+
+// checkLosses says why a log may not go on without some of its disks, or is nil. The nodes cannot tell whether those
+// are lost, or run the store somewhere else. So it takes most of them, or an operator's word for the rest.
+func checkLosses(v view, names []string, best status, lost []string, rule ruling) error {
+	if rule.Found == storeid.ID(best.Disk.Store) {
+		return nil // The founding was cut short, before the others had copied the log.
+	}
+	gone := func(name string) bool { return slices.Contains(rule.Gone, name) }
+	if later, ok := v.find(func(s status) bool { return s.Disk.Era > best.Disk.Era && !gone(s.Name) }); ok {
+		return fmt.Errorf("%s was in a later era than any log that can be read; to go on from that of %s, run `lantern recover --gone %[1]s`", later.Name, best.Name)
+	}
+	holders, unexplained := best.Disk.Holders, slices.DeleteFunc(slices.Clone(lost), gone)
+	switch {
+	case len(unexplained) == 0 || len(holders)-len(unexplained) >= majority(len(holders)):
+		return nil
+	case slices.ContainsFunc(unexplained, func(name string) bool { return !slices.Contains(names, name) }):
+		return fmt.Errorf("the data is from a store of %s, and --peers leaves out most of it; "+
+			"if those nodes are gone for good, run `lantern recover` with them added to its --peers, and in --gone", strings.Join(holders, ", "))
+	}
+	return fmt.Errorf("most of the store's disks are missing: %s answer, but not with the disks that the log of %s counts on; "+
+		"if the store has moved to other machines, stop these; if those disks are gone for good, run `lantern recover --gone %s`",
+		strings.Join(unexplained, ", "), best.Name, strings.Join(lost, ","))
 }
 
 func checkComparable(v view, names []string, rule ruling) error {

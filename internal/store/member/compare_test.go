@@ -16,9 +16,18 @@ func TestCompare(t *testing.T) {
 		if holders == nil {
 			holders = three
 		}
-		return evidence{lineage: lineage{Store: 1, Era: era}, Holders: holders, Term: term, Index: index, Vote: term}
+		return evidence{lineage: lineage{Store: 1, Era: era}, holding: holding{Holders: holders}, Term: term, Index: index, Vote: term}
 	}
 	with := func(e evidence, change func(*evidence)) evidence { change(&e); return e }
+	const diskID = 11
+	replaced := func(names ...string) func(*evidence) {
+		return func(e *evidence) {
+			e.Disks = map[string]uint64{}
+			for _, name := range names {
+				e.Disks[name] = diskID + 2
+			}
+		}
+	}
 	type disks map[string]evidence
 
 	for name, c := range map[string]struct {
@@ -42,7 +51,19 @@ func TestCompare(t *testing.T) {
 			disks: disks{"a": {}, "b": log(2, 5), "c": log(2, 9)}, leader: "c", era: era, term: 3, members: 3,
 		},
 		"one empty disk and one damaged": {
-			disks: disks{"a": {}, "b": {Damaged: true}, "c": log(2, 9)}, leader: "c", era: clock, term: 3, members: 3,
+			disks: disks{"a": {}, "b": {Damaged: true}, "c": log(2, 9)}, refusal: "`lantern recover --gone a,b`",
+		},
+		"one empty disk and one damaged, once they are said to be gone": {
+			disks: disks{"a": {}, "b": {Damaged: true}, "c": log(2, 9)}, rule: ruling{Gone: []string{"a", "b"}}, leader: "c", era: clock, term: 3, members: 3,
+		},
+		"two disks that were replaced": {
+			disks: disks{"a": log(2, 5), "b": log(2, 7), "c": with(log(2, 9), replaced("a", "b"))}, refusal: "`lantern recover --gone a,b`",
+		},
+		"a disk that was replaced lends its log, and does not lead": {
+			disks: disks{"a": with(log(2, 9), replaced("a")), "b": log(2, 7), "c": log(2, 8)}, leader: "c", era: era, term: 3, members: 3,
+		},
+		"the only log of the latest era is damaged": {
+			disks: disks{"a": log(2, 9), "b": log(2, 9), "c": {lineage: lineage{Store: 1, Era: era + 1}, Damaged: true}}, refusal: "later era",
 		},
 		"a majority is not enough": {disks: disks{"a": log(2, 9), "b": log(2, 9)}, refusal: "no answer from c"},
 		"a node that is gone keeps its vote": {
@@ -56,6 +77,7 @@ func TestCompare(t *testing.T) {
 		},
 		"an era outranks any log, and a slow clock": {
 			disks:  disks{"a": log(9, 900), "b": log(9, 900), "c": with(log(2, 9), func(e *evidence) { e.Era = 2 * clock })},
+			rule:   ruling{Gone: []string{"a", "b"}},
 			leader: "c", era: 2*clock + 1, term: 10, members: 3,
 		},
 		"growing to five": {
@@ -86,7 +108,7 @@ func TestCompare(t *testing.T) {
 			}
 			v := view{}
 			for name, disk := range c.disks {
-				v[name] = status{Name: name, Phase: waiting, ID: newID(), Peers: c.names, Disk: disk}
+				v[name] = status{Name: name, Phase: waiting, ID: newID(), Peers: c.names, DiskID: diskID, Disk: disk}
 			}
 			got, err := compare(v, c.names, c.rule, time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC).Add(clock*time.Second))
 			if c.refusal != "" {

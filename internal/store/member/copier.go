@@ -32,9 +32,10 @@ type copier struct {
 	id     uint64
 	source string
 	paced  bool
-	// lender is the source's ID if that is waiting, and era is then that of the verdict.
+	// lender is the source's ID if that is waiting, and era is then that of the verdict, and lent the holding of its log.
 	lender uint64
 	era    uint32
+	lent   holding
 
 	// log is nil while the node has none that is of use. at is zero until it is known how much of it is committed.
 	log    *logfile.File
@@ -141,10 +142,20 @@ func (c *copier) replace(header copyHeader, stream *bufio.Reader) error {
 		c.log.Close()
 	}
 	c.log, c.at = log, header.Checkpoint
-	if err := c.data.commit(log, c.id, c.origin, c.holders(c.at.Members)); err != nil {
+	if err := c.commit(); err != nil {
 		return errors.Join(errCannotWrite, err)
 	}
 	return nil
+}
+
+// commit makes the copy the log that counts.
+func (c *copier) commit() error {
+	held := c.lent
+	if c.lender == 0 {
+		s, _ := c.data.readStamp() // A damaged one knows no earlier holders.
+		held = s.under(c.at.Members, c.names)
+	}
+	return c.data.commit(c.log, c.id, c.origin, held, c.at.Applied)
 }
 
 // readEntries checks each against the seal that its writer made.

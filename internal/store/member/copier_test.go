@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"slices"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -44,12 +45,12 @@ func TestRestartedNodeFetchesOnlyWhatItLacks(t *testing.T) {
 
 	// What it fetched is as good as the rest: the store can start from it.
 	kill(s.nodes...)
-	for _, other := range s.nodes {
-		if other != n {
-			other.setDisk("")
-		}
+	others := slices.DeleteFunc(slices.Clone(s.nodes), func(other *testNode) bool { return other == n })
+	for _, other := range others {
+		other.setDisk("")
 	}
 	start(s.nodes...)
+	s.recoverOnceUp(others...)
 	s.checkSameBatches(want)
 
 	// Batches that were trimmed meanwhile cannot be fetched, so it takes the whole log.

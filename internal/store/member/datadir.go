@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -18,6 +17,7 @@ import (
 	"github.com/lanternwork/lantern/internal/disk"
 	"github.com/lanternwork/lantern/internal/store/etcddata"
 	"github.com/lanternwork/lantern/internal/store/logfile"
+	"github.com/lanternwork/lantern/internal/store/replication"
 )
 
 const (
@@ -39,7 +39,7 @@ type dataDir struct {
 
 type stamp struct {
 	lineage
-	Holders []string
+	holding
 	Replica string
 	// Member is the ID that last ran on the log. Builds that embedded etcd wrote none.
 	Member uint64
@@ -48,6 +48,9 @@ type stamp struct {
 	// Past has a checksum of its own, so that builds which do not know it can read the stamp.
 	Past         ancestry `json:",omitempty"`
 	PastChecksum string   `json:",omitempty"`
+	// HeldAt is the index as of which the holding was written. It and Disks have a checksum of their own too.
+	HeldAt        uint64 `json:",omitempty"`
+	DisksChecksum string `json:",omitempty"`
 }
 
 func (s stamp) sum() string {
@@ -56,6 +59,13 @@ func (s stamp) sum() string {
 		text = fmt.Appendf(text, " %d", s.Member)
 	}
 	return checksum(text)
+}
+
+func (s stamp) disksSum() string {
+	if s.HeldAt == 0 && len(s.Disks) == 0 {
+		return ""
+	}
+	return checksum(fmt.Append(nil, s.HeldAt, s.Disks))
 }
 
 func checksum(text []byte) string {
@@ -103,7 +113,7 @@ func (d *dataDir) readStamp() (stamp, error) {
 	if err != nil {
 		return s, err
 	}
-	if json.Unmarshal(text, &s) != nil || s.Store == 0 || s.PastChecksum != s.Past.sum() ||
+	if json.Unmarshal(text, &s) != nil || s.Store == 0 || s.DisksChecksum != s.disksSum() || s.PastChecksum != s.Past.sum() ||
 		s.Checksum != s.sum() && (s.Checksum != "" || !etcddata.Holds(filepath.Join(d.path, s.Replica))) {
 		return stamp{}, fmt.Errorf("%w: %s is not valid", logfile.ErrDamaged, stampFile)
 	}
@@ -112,9 +122,9 @@ func (d *dataDir) readStamp() (stamp, error) {
 
 // examine returns as much as it could learn, even with an error. A disk with any
 // damage counts as lost, so it has no position. After any other error nothing is known of it.
-func (d *dataDir) examine() (stored, error) {
+func (d *dataDir) examine(peers []string) (stored, error) {
 	s, err := d.readStamp()
-	own := stored{evidence: evidence{lineage: s.lineage, Holders: s.Holders}, member: s.Member, past: s.Past}
+	own := stored{evidence: evidence{lineage: s.lineage, holding: s.holding}, member: s.Member, past: s.Past}
 	var end logfile.Position
 	switch dir := filepath.Join(d.path, s.Replica); {
 	case s.Store == 0:
@@ -126,9 +136,12 @@ func (d *dataDir) examine() (stored, error) {
 		if own.log, err = logfile.Open(dir); err == nil {
 			end, own.Vote = own.log.Terms().End(), own.log.Vote().Term
 		}
+		if err == nil && s.HeldAt != 0 {
+			own.holding, err = s.through(own.log, s.HeldAt, peers)
+		}
 	}
 	if err != nil {
-		return stored{evidence: evidence{lineage: s.lineage, Holders: s.Holders, Damaged: true}}, err
+		return stored{evidence: evidence{lineage: s.lineage, holding: s.holding, Damaged: true}}, err
 	}
 	own.Term, own.Index = end.Term, end.Index
 	d.sweep(s.Replica)
@@ -167,8 +180,8 @@ func abandon(log *logfile.File) {
 }
 
 // commit makes a log the one that counts, and deletes any other.
-func (d *dataDir) commit(log *logfile.File, id uint64, from origin, holders []string) error {
-	s := stamp{lineage: from.lineage, Holders: holders, Replica: filepath.Base(log.Dir()), Member: id, Past: from.Past, PastChecksum: from.Past.sum()}
+func (d *dataDir) commit(log *logfile.File, id uint64, from origin, held holding, at uint64) error {
+	s := stamp{lineage: from.lineage, holding: held, HeldAt: at, Replica: filepath.Base(log.Dir()), Member: id, Past: from.Past, PastChecksum: from.Past.sum()}
 	d.stamping.Lock()
 	defer d.stamping.Unlock()
 	if err := d.writeStamp(s); err != nil {
@@ -178,23 +191,24 @@ func (d *dataDir) commit(log *logfile.File, id uint64, from origin, holders []st
 	return nil
 }
 
-// reviseHolders changes those of the log that counts, and nothing else.
-func (d *dataDir) reviseHolders(revise func(earlier []string) []string) error {
+// reviseHolding brings that of the log that counts up to a checkpoint, and changes nothing else.
+func (d *dataDir) reviseHolding(at replication.Checkpoint, peers []string) error {
 	d.stamping.Lock()
 	defer d.stamping.Unlock()
 	s, err := d.readStamp()
 	if err != nil || s.Store == 0 || d.closed {
 		return err
 	}
-	earlier := s.Holders
-	if s.Holders = revise(earlier); slices.Equal(s.Holders, earlier) {
+	held := s.under(at.Members, peers)
+	if held.equal(s.holding) {
 		return nil
 	}
+	s.holding, s.HeldAt = held, at.Applied
 	return d.writeStamp(s)
 }
 
 func (d *dataDir) writeStamp(s stamp) error {
-	s.Checksum = s.sum()
+	s.Checksum, s.DisksChecksum = s.sum(), s.disksSum()
 	text, err := json.Marshal(s)
 	if err != nil {
 		return err

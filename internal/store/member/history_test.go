@@ -62,7 +62,6 @@ func TestASecondComparisonKeepsTheEraThatLostDisksCalledFor(t *testing.T) {
 	s := startStore(t, 3)
 	logged, last := s.era()+86400, s.commit().index
 	rises := func() bool {
-		start(s.nodes...)
 		s.await(s.nodes...)
 		var era uint32
 		s.eventually("an era", func() bool {
@@ -73,10 +72,13 @@ func TestASecondComparisonKeepsTheEraThatLostDisksCalledFor(t *testing.T) {
 	kill(s.nodes...)
 	s.nodes[1].setDisk("")
 	s.nodes[2].setDisk("")
+	start(s.nodes...)
+	s.recoverOnceUp(s.nodes[1:]...)
 	if !rises() {
 		t.Fatal("losing most disks starts no era")
 	}
-	if kill(s.nodes...); !rises() {
+	kill(s.nodes...)
+	if start(s.nodes...); !rises() {
 		t.Error("the fence stays in the old era")
 	}
 }

@@ -34,7 +34,7 @@ func (m *Member) join(ctx context.Context) error {
 		return err
 	}
 	disk := own.evidence
-	self := status{Name: m.cfg.Name, Phase: waiting, ID: newID(), Peers: m.names, Given: m.cfg.ID, Disk: disk}
+	self := status{Name: m.cfg.Name, Phase: waiting, ID: newID(), Peers: m.names, Given: m.cfg.ID, DiskID: m.data.identify(), Disk: disk}
 	if self.store().Conflicts(m.cfg.ID) {
 		return fmt.Errorf("%w: %s belongs to store %s, and --id is %s", errForeign, m.cfg.Data, self.store(), m.cfg.ID)
 	}
@@ -149,7 +149,7 @@ func (m *Member) lead(ctx context.Context, self status, result verdict, own stor
 		at.Members = append(at.Members, s)
 	}
 	if err = log.Append(logfile.Vote{Term: from.Term}, nil); err == nil {
-		err = m.data.commit(log, self.ID, from, m.names)
+		err = m.data.commit(log, self.ID, from, holding{}.under(at.Members, m.names), at.Applied)
 	}
 	if err != nil {
 		log.Close()

@@ -7,7 +7,7 @@
 //   - finds a leader, copies what its log lacks as a learner, and then takes
 //     over its predecessor's vote (join.go, catchup.go, membership.go); or
 //   - finds every node waiting as it is, and the one with the most complete log
-//     makes them all members of a new cluster (compare.go).
+//     begins a new cluster (compare.go), if most of its disks are there (disks.go).
 //
 // The one exception is a node that stopped cleanly, and left a receipt (receipt.go).
 //

@@ -97,22 +97,6 @@ func TestForgetfulNodeAndLaggingPeerWaitForTheThird(t *testing.T) {
 	}
 }
 
-// With plain etcd the two found an empty cluster that accepts writes.
-func TestTwoEmptyDisksFoundNothing(t *testing.T) {
-	s := startStore(t, 3)
-	era := s.era()
-	kill(s.nodes...)
-	s.nodes[0].setDisk("")
-	s.nodes[1].setDisk("")
-	start(s.nodes[:2]...)
-	s.checkHalted(s.nodes[:2]...)
-	start(s.nodes[2])
-	s.await(s.nodes...)
-	if s.era() <= era {
-		t.Errorf("a majority of disks was lost, but the era went from %d to %d", era, s.era())
-	}
-}
-
 func TestRestartWithoutAQuorum(t *testing.T) {
 	for _, c := range []struct {
 		name         string
@@ -175,6 +159,18 @@ func (s *testStore) recover(gone ...string) (newEra bool, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	return Recover(ctx, s.set, s.addresses, gone, false)
+}
+
+// recoverOnceUp is for nodes that have just been started, and of which most have empty disks.
+func (s *testStore) recoverOnceUp(emptied ...*testNode) {
+	s.t.Helper()
+	s.awaitObstacle("most of the store's disks are missing")
+	var gone []string
+	for _, n := range emptied {
+		gone = append(gone, n.cfg.Name)
+	}
+	_, err := s.recover(gone...)
+	must(s.t, err)
 }
 
 func TestOneNodeGoneForGood(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/store/replication"
+	"github.com/lanternwork/lantern/internal/storeid"
 )
 
 const (
@@ -18,9 +19,12 @@ const (
 // membershipRequest asks the leader to be added as a learner or, once the node has
 // caught up, for its predecessor's vote. It is safe to repeat.
 type membershipRequest struct {
-	ID       uint64
-	Name     string
-	Address  string
+	ID      uint64
+	Name    string
+	Address string
+	Disk    uint64
+	// Store is 0 if the node is empty, and was given no id.
+	Store    storeid.ID `json:",omitzero"`
 	CaughtUp bool
 }
 
@@ -37,7 +41,7 @@ func nextChange(current replication.Members, request membershipRequest) (replica
 			return replication.Remove, old
 		}
 	}
-	own := replication.Member{ID: request.ID, Name: request.Name, Address: request.Address}
+	own := replication.Member{ID: request.ID, Name: request.Name, Address: request.Address, Disk: request.Disk}
 	var predecessor replication.Member
 	for _, s := range current {
 		switch {
@@ -67,6 +71,9 @@ func (m *Member) grant(ctx context.Context, request membershipRequest) error {
 	r := m.running()
 	if r == nil {
 		return errors.New("not running")
+	}
+	if own := storeid.ID(r.origin.Store); own.Conflicts(request.Store) {
+		return fmt.Errorf("%s leads store %s, and not %s", m.cfg.Name, own, request.Store)
 	}
 	if current := r.Status().Members; !current.Has(request.ID) {
 		if err := m.checkApplicant(ctx, current, request); err != nil {

@@ -20,8 +20,8 @@ const (
 	witnessesWithin = 1500 * time.Millisecond
 )
 
-// Recover tells the nodes of a store without a quorum to go on without those
-// that are gone for good, and waits until they have a leader. If that leaves
+// Recover tells the nodes of a store without a quorum to go on without the disks
+// that are gone for good, whether their nodes are silent or answer with other disks, and waits until they have a leader. If that leaves
 // less than a majority of the data, or a witness knows more, or with newEra, the store
 // starts a new era. It reports whether it did.
 func Recover(ctx context.Context, set *credentials.Set, addresses map[string]string, gone []string, newEra bool) (bool, error) {
@@ -35,9 +35,9 @@ func Recover(ctx context.Context, set *credentials.Set, addresses map[string]str
 	rule := ruling{Gone: gone, NewEra: newEra}
 	leads := func(s status) bool { return s.Leading }
 
-	before, err := surveyDisks(ctx, p, gone)
+	before, err := surveyDisks(ctx, p)
 	if _, led := before.find(leads); led && pause(ctx, stepsDownWithin) {
-		before, err = surveyDisks(ctx, p, gone)
+		before, err = surveyDisks(ctx, p)
 	}
 	if err != nil {
 		return false, err
@@ -45,8 +45,11 @@ func Recover(ctx context.Context, set *credentials.Set, addresses map[string]str
 	if leader, ok := before.find(leads); ok {
 		return false, fmt.Errorf("the store has a quorum, led by %s; there is nothing to recover", leader.Name)
 	}
-	if s, ok := before.find(func(s status) bool { return slices.Contains(gone, s.Name) }); ok {
-		return false, fmt.Errorf("%s is not gone: it answers at %s", s.Name, addresses[s.Name])
+	best := before.best(slices.Sorted(maps.Keys(before)), func(s status) bool { return s.Disk.Index > 0 })
+	if s, ok := before.find(func(s status) bool {
+		return slices.Contains(gone, s.Name) && (s.Phase != waiting || best.Disk.countsOn(s))
+	}); ok {
+		return false, fmt.Errorf("%s is not gone: it answers at %s, and its disk is not known to be lost", s.Name, addresses[s.Name])
 	}
 	if err := p.findEarlierBuild(ctx, gone); err != nil {
 		return false, err
@@ -89,12 +92,12 @@ func awaitService(ctx context.Context, p *peers, before view, rule ruling) (newE
 }
 
 // surveyDisks waits for nodes that have yet to read their disks, and so seem to have no data.
-func surveyDisks(ctx context.Context, p *peers, gone []string) (view, error) {
+func surveyDisks(ctx context.Context, p *peers) (view, error) {
 	reading := map[string]bool{}
 	for {
 		v := p.survey(ctx, "", nil)
 		for name, s := range v {
-			if reading[name] = true; s.Phase != busy || s.Disk.Store != 0 || slices.Contains(gone, name) {
+			if reading[name] = true; s.Phase != busy || s.Disk.Store != 0 {
 				delete(reading, name)
 			}
 		}

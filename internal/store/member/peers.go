@@ -203,7 +203,8 @@ func (m *Member) survey(ctx context.Context, enough func(status) bool) view {
 }
 
 func (m *Member) askForMembership(ctx context.Context, leader status, caughtUp bool) error {
-	request := membershipRequest{ID: m.status().ID, Name: m.cfg.Name, Address: m.cfg.Peers[m.cfg.Name], CaughtUp: caughtUp}
+	self := m.status()
+	request := membershipRequest{ID: self.ID, Name: self.Name, Address: m.cfg.Peers[self.Name], Disk: self.DiskID, Store: self.store(), CaughtUp: caughtUp}
 	_, err := m.peers.ask(ctx, reconfigureTimeout, leader.Name, membershipPath, request)
 	return err
 }

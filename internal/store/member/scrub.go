@@ -61,7 +61,7 @@ func (m *Member) tendDisk(ctx context.Context, r *run) {
 		if m.measureDisk(r); m.data.checkSpace(0) == nil {
 			r.Status().File.EnsureSpare()
 		}
-		err := m.data.reviseHolders(func(earlier []string) []string { return holders(earlier, r.Status().Members, m.names) })
+		err := m.data.reviseHolding(r.Status().Checkpoint, m.names)
 		if errors.Is(err, logfile.ErrDamaged) {
 			m.ReportDamage(err)
 		}

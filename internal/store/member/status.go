@@ -27,6 +27,8 @@ type status struct {
 	Peers []string
 	// Given is the node's --id, if it has one.
 	Given storeid.ID `json:",omitzero"`
+	// DiskID is that of its data directory, or 0 if it has none.
+	DiskID uint64
 	// Disk is what the node has. Its position is read only for a node that waits.
 	Disk evidence
 	// Unwritable means that it can only lend its log to a node that will lead. It is fixed for an ID that waits.
@@ -118,8 +120,7 @@ type lineage struct {
 // evidence is what a disk holds.
 type evidence struct {
 	lineage
-	// Holders are the nodes over which this log's quorums were counted.
-	Holders []string
+	holding
 	// Term and Index are those of the last entry, committed or not. Both are zero
 	// if the log is missing or unreadable.
 	Term, Index uint64

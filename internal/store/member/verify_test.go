@@ -60,7 +60,7 @@ func sampled(at, bit, oneIn int) bool { return *everyBit || (8*at+bit)%oneIn == 
 func TestDamageToAnyFileIsFoundOrLooksLikeAnOldDisk(t *testing.T) {
 	t.Parallel()
 	data := crashedDisk(t)
-	claimed, err := data.examine()
+	claimed, err := data.examine(nil)
 	must(t, err)
 	want := claimed.history(t)
 	files := map[string][]byte{}
@@ -75,7 +75,7 @@ func TestDamageToAnyFileIsFoundOrLooksLikeAnOldDisk(t *testing.T) {
 		used := len(bytes.TrimRight(good, "\x00"))
 		try := func(what string, at int, contents []byte) {
 			must(t, disktest.Rewrite(path, good, contents))
-			got, err := data.examine()
+			got, err := data.examine(nil)
 			switch {
 			case err != nil && got.Damaged && got.Index == 0:
 			case err != nil || got.lineage != claimed.lineage || !slices.Equal(got.Holders, claimed.Holders) || got.compare(claimed.evidence) > 0 || got.Vote > claimed.Vote:
@@ -104,7 +104,7 @@ func TestDamageToAnyFileIsFoundOrLooksLikeAnOldDisk(t *testing.T) {
 			}
 		}
 	}
-	if _, err := data.examine(); err != nil {
+	if _, err := data.examine(nil); err != nil {
 		t.Errorf("examining damaged files harmed the good ones: %v", err)
 	}
 }

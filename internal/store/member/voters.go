@@ -12,6 +12,7 @@ import (
 
 // followPeers runs on the leader, after each look at the others.
 func (m *Member) followPeers(ctx context.Context, v view) {
+	m.recordDisks(ctx, v)
 	self := v[m.cfg.Name]
 	if _, ok := surplus(self, self.Members, v); ok {
 		ctx, cancel := context.WithTimeout(ctx, reconfigureTimeout)
@@ -75,12 +76,6 @@ func holders(earlier []string, members replication.Members, peers []string) (nam
 	}
 	slices.Sort(names)
 	return slices.Compact(names)
-}
-
-// holders is for the stamp of a log that has come to these members.
-func (m *Member) holders(members replication.Members) []string {
-	s, _ := m.data.readStamp() // A damaged one knows no earlier names.
-	return holders(s.Holders, members, m.names)
 }
 
 // voterAddresses returns where Raft dials each voter, if it runs.

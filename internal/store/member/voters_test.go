@@ -6,9 +6,6 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
-	"time"
-
-	"github.com/lanternwork/lantern/internal/knownbug"
 )
 
 // roles looks once, since the lead may change at any moment.
@@ -123,24 +120,15 @@ func TestTheQuorumIsOfVotersAndNotOfNames(t *testing.T) {
 // The recovered node restarts beside two empty ones, as the runbook's way to a new name has it.
 func TestNewNamesReplaceALostMajority(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "leaves out most")
 	s := startStore(t, 3)
 	left, gone := s.roles()
 	kill(gone...)
 	_, err := s.recover(gone[0].cfg.Name, gone[1].cfg.Name)
 	must(t, err)
-	names, v := []string{left.cfg.Name, "s4", "s5"}, view{}
-	for _, name := range names {
-		v[name] = status{Name: name, Phase: waiting, ID: newID(), Peers: names}
-	}
-	left.use(func(m *Member) bool {
-		on, err := m.data.readStamp()
-		must(t, err)
-		restarted := v[left.cfg.Name]
-		restarted.Disk = evidence{lineage: on.lineage, Holders: on.Holders, Term: 1, Index: 1}
-		v[left.cfg.Name] = restarted
-		return true
-	})
-	_, err = compare(v, names, ruling{}, time.Now())
-	must(t, err)
+	era := s.era()
+	s.write(10)
+	kill(left)
+	nodes := []*testNode{left, underANewName(gone[0]), underANewName(gone[1])}
+	start(nodes...)
+	s.checkWhole(era, nodes...)
 }

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -19,6 +20,8 @@ type Member struct {
 	Voter   bool
 	// Turn is higher than that of any earlier member that the name still has.
 	Turn int
+	// Disk is the id of its data directory, or 0 if a release without those has written the list.
+	Disk uint64 `json:",omitempty"`
 }
 
 // Members is a cluster. It is replaced, and never changed in place.
@@ -78,8 +81,9 @@ const (
 // With returns the members after a change.
 func (s Members) With(change Change, m Member) Members {
 	if change == Promote {
+		disk := m.Disk
 		m = s.Find(m.ID)
-		m.Voter = true
+		m.Voter, m.Disk = true, cmp.Or(disk, m.Disk)
 	}
 	s = slices.DeleteFunc(slices.Clone(s), func(other Member) bool { return other.ID == m.ID })
 	if change != Remove {
