@@ -14,7 +14,7 @@ var (
 	// ErrLeft follows the participant's own Leave.
 	ErrLeft = errors.New("left the room")
 	// ErrRemoved follows a moderator's or the admin API's removal. Like the next
-	// three, it is wrapped in an *Error with CODE_GONE.
+	// four, it is wrapped in an *Error with CODE_GONE.
 	ErrRemoved = errors.New("removed")
 	// ErrReplaced follows another join under the same identity.
 	ErrReplaced = errors.New("replaced")
@@ -22,6 +22,9 @@ var (
 	ErrTimedOut = errors.New("timed out")
 	// ErrRoomEnded follows the end of the meeting.
 	ErrRoomEnded = errors.New("the room ended")
+	// ErrLost means that the service has no record of the participant. Its store was restored from
+	// old disks, or the meeting ended long ago. The application decides whether to join afresh.
+	ErrLost = errors.New("the service has no record of the participant")
 	// ErrUnreachable means that signalling works but UDP to the worker does not.
 	ErrUnreachable = errors.New("the room's worker does not answer over UDP")
 	// ErrUndecided means that the session ended before a request was decided.
@@ -42,11 +45,15 @@ func gone(reason error) *Error {
 	return &Error{Code: signalpb.Error_CODE_GONE, Message: reason.Error(), reason: reason}
 }
 
-// Unwrap returns why the call ended, if the feed said so.
+// Unwrap returns why the call ended, if the service said so.
 func (e *Error) Unwrap() error { return e.reason }
 
 func errorOf(e *signalpb.Error) *Error {
-	return &Error{Code: e.GetCode(), Message: e.GetMessage(), RetryAfter: time.Duration(e.GetRetryAfterMs()) * time.Millisecond}
+	err := &Error{Code: e.GetCode(), Message: e.GetMessage(), RetryAfter: time.Duration(e.GetRetryAfterMs()) * time.Millisecond}
+	if e.GetLost() {
+		err.reason = ErrLost
+	}
+	return err
 }
 
 func (e *Error) Error() string {

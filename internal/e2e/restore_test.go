@@ -6,12 +6,14 @@ import (
 	"testing"
 
 	"github.com/lanternwork/lantern/internal/cluster"
-	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// era does not ask the store, since whoever did would be a witness.
-func (p *person) era() uint32 { return room.Epoch(p.Session().Epoch).Era() }
+func (c *call) era() uint32 {
+	shard, err := c.Inspect(c.context(), 0)
+	c.check(err)
+	return shard.GetEra()
+}
 
 // restartSite kills every server, and starts each again once withDisk has dealt with the store's.
 func (c *call) restartSite(withDisk func(store *cluster.Process) error) {
@@ -55,7 +57,7 @@ func (p *person) isTurnedAwayByARestore() {
 func TestKeysDoNotOutliveBothTheStoreAndTheirOwner(t *testing.T) {
 	c := startCall(t, 1)
 	p := c.pair()
-	epoch, era := p.bob.Session().Epoch, p.bob.era()
+	epoch, era := p.bob.Session().Epoch, c.era()
 	p.bob.mu.Lock()
 	p.bob.onMessage = func(m *signalpb.ServerMessage) {
 		if m.GetAttached() != nil {
@@ -76,7 +78,7 @@ func TestKeysDoNotOutliveBothTheStoreAndTheirOwner(t *testing.T) {
 			t.Errorf("%s should have made a handshake, and nothing more: %+v", who.name, s)
 		}
 	}
-	if now := p.bob.era(); now != era {
+	if now := c.era(); now != era {
 		t.Errorf("era %d became %d", era, now)
 	}
 }
@@ -95,15 +97,15 @@ func TestKeysOutliveAnOwnerThatRanThroughTheStoresRestart(t *testing.T) {
 	keptTheirKeys(t, p.ada, p.bob)
 }
 
-func TestATicketForAClaimThatTheLogLacksStartsAnEra(t *testing.T) {
+func TestAClientWithATicketForAClaimThatTheLogLacksJoinsAgain(t *testing.T) {
 	c := startCall(t, 2)
 	ada := c.join("ada")
-	era := ada.era()
 	c.check(c.Process("s1").SaveDisk())
 	ada.handOff((*cluster.Process).Kill)
+	lost := ada.Session().Epoch
 	ada.isTurnedAwayByARestore()
-	if now := c.join("bob").era(); now <= era {
-		t.Errorf("era %d follows %d", now, era)
+	if now := c.join("bob").Session().Epoch; now <= lost {
+		t.Errorf("epoch %x follows %x", now, lost)
 	}
 }
 

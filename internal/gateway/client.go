@@ -16,7 +16,6 @@ import (
 	"github.com/lanternwork/lantern/internal/enum"
 	"github.com/lanternwork/lantern/internal/gateway/session"
 	"github.com/lanternwork/lantern/internal/gateway/socket"
-	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -55,8 +54,6 @@ type client struct {
 	// joinSecret is set if the first message is a join.
 	joinSecret senderKey
 
-	// shown is the commit in a resume's ticket, until the room has it.
-	shown *clusterpb.LeaderHeartbeat
 	// The first message sets room. Its lock guards session.
 	room        atomic.Pointer[localRoom]
 	session     *session.Session

@@ -80,6 +80,11 @@ type fakeStore struct {
 	version atomic.Uint32
 	// refusesJoin is as in the last question.
 	refusesJoin atomic.Bool
+	// history is the one that it is in, and founded is its era, if that began on empty disks.
+	history atomic.Uint64
+	founded atomic.Uint32
+	// skewUs is added to its clock.
+	skewUs atomic.Int64
 	// read is its answer to reads. Without one it gives none.
 	read atomic.Pointer[clusterpb.Reply]
 
@@ -89,8 +94,6 @@ type fakeStore struct {
 	workers []*logpb.Worker
 	rooms   map[string]*logpb.Claim
 	conns   []*link.Conn
-	// endedThrough is what it says of the era before.
-	endedThrough uint64
 	// quarantine is when the rooms get their next owners, if they are held back.
 	quarantine time.Time
 	// refusal, if set, is what the store says of a new link's list of shards.
@@ -104,8 +107,9 @@ type fakeStore struct {
 func startStore(t testing.TB, listener net.Listener, set *credentials.Set, workers []*logpb.Worker) *fakeStore {
 	s := &fakeStore{reachReports: make(chan *clusterpb.ReachReport, 10000), era: 1, next: firstEpoch, workers: workers, rooms: map[string]*logpb.Claim{}}
 	id := rand.Uint64()
+	s.history.Store(1)
 	leaderHeartbeat := func(conn *link.Conn) {
-		conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_LeaderHeartbeat{LeaderHeartbeat: &clusterpb.LeaderHeartbeat{Term: 1, Progress: 1, Store: id, ClusterVersion: s.version.Load(), TimeUs: time.Now().UnixMicro()}}})
+		conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_LeaderHeartbeat{LeaderHeartbeat: &clusterpb.LeaderHeartbeat{Term: 1, Progress: 1, Store: id, ClusterVersion: s.version.Load(), History: s.history.Load(), Era: s.founded.Load(), Founded: s.founded.Load() != 0, TimeUs: time.Now().UnixMicro() + s.skewUs.Load()}}})
 	}
 	s.serve(t, listener, set.ServerTLS(), leaderHeartbeat, func(conn *link.Conn) {
 		for m := new(clusterpb.ToStore); conn.Receive(m) == nil; m = new(clusterpb.ToStore) {
@@ -160,7 +164,7 @@ func (s *fakeStore) handle(conn *link.Conn, m *clusterpb.ToStore) {
 }
 
 func (s *fakeStore) whole() *clusterpb.Directory {
-	d := &clusterpb.Directory{Whole: true, Era: s.era, EndedThrough: s.endedThrough, Workers: s.workers}
+	d := &clusterpb.Directory{Whole: true, Era: s.era, Workers: s.workers}
 	for name, claim := range s.rooms {
 		d.Rooms = append(d.Rooms, &clusterpb.Ownership{Room: name, Epoch: claim.GetEpoch(), Worker: claim.GetOwner().GetId()})
 	}
@@ -168,7 +172,7 @@ func (s *fakeStore) whole() *clusterpb.Directory {
 }
 
 func (s *fakeStore) claim(name string, owner *logpb.Worker) *clusterpb.Ownership {
-	s.rooms[name] = &logpb.Claim{Epoch: s.next, Owner: owner}
+	s.rooms[name] = &logpb.Claim{Epoch: s.next, Owner: owner, History: s.history.Load()}
 	s.next++
 	return &clusterpb.Ownership{Room: name, Epoch: s.rooms[name].GetEpoch(), Worker: owner.GetId()}
 }
@@ -201,6 +205,7 @@ func (s *fakeStore) newEra() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.era++
+	s.history.Add(1)
 	s.next = uint64(s.era) << 32
 	clear(s.rooms)
 	s.publish(s.whole())

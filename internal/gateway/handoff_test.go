@@ -109,14 +109,16 @@ func TestAResumeIntoADeletedRoomIsGone(t *testing.T) {
 }
 
 func TestANewEraSendsClientsToJoinAgain(t *testing.T) {
-	inRig(t, 1, func(_ *testing.T, r *rig) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
 		c, _ := r.enter("r", 1)
 		r.store.newEra()
+		r.workers[0].nextAttach().recover(t)
 		c.closed(signalpb.Error_CODE_REJOIN)
-		c.resume(r.url).closed(signalpb.Error_CODE_REJOIN)
-		r.store.move([]string{"r"}, r.workers[0])
 		back := c.resume(r.url)
-		r.workers[0].nextAttach().sendToJoinAgain(t)
+		next := r.workers[0].nextAttach()
+		if next.sendToJoinAgain(t); next.GetAttach().GetRecoverable() {
+			t.Error("the gateway speaks for a client that may have slept")
+		}
 		back.closed(signalpb.Error_CODE_REJOIN)
 	})
 }

@@ -106,7 +106,7 @@ func (c *client) resume(m *signalpb.Resume) (name string, hello session.Hello, p
 		Secret: m.GetSecret(), Life: m.GetLife(), Participant: m.GetParticipant(), Position: m.GetPosition(),
 		SSRCs: m.GetSsrcs(), Sequence: m.GetTransportSequence(),
 	}
-	if c.shown = c.g.openTicket(m.GetRoom(), m.GetTicket(), &hello); hello.Ticket != nil {
+	if c.g.openTicket(m.GetRoom(), m.GetTicket(), &hello); hello.Ticket != nil {
 		c.g.connections.prove(c.conn)
 	}
 	return m.GetRoom(), hello, nil
@@ -131,7 +131,6 @@ func (c *client) enter(name string, hello session.Hello) {
 	r, listed := c.g.rooms.acquire(name)
 	r.do(func(now time.Time, sessions *session.Room) {
 		c.room.Store(r)
-		r.shown, c.shown = further(r.shown, c.shown), nil
 		sessions.Follow(now, listed)
 		c.session = sessions.Enter(now, c, hello)
 	})

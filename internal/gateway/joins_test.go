@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"fmt"
 	"path/filepath"
 	"testing"
 	"testing/synctest"
@@ -9,6 +10,7 @@ import (
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/gateway"
 	"github.com/lanternwork/lantern/internal/knownbug"
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/shards"
 	"github.com/lanternwork/lantern/proto/signalpb"
 	"github.com/lanternwork/lantern/token"
@@ -132,45 +134,58 @@ func (s session) sendToJoinAgain(t *testing.T) {
 	s.tell(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Closed{Closed: &signalpb.Error{Code: signalpb.Error_CODE_REJOIN}}})
 }
 
-func TestARejoinMakesOnlyARoomThatANewEraHasJustLost(t *testing.T) {
-	inRig(t, 1, func(t *testing.T, r *rig) {
-		rejoin := func() *caller {
-			return r.retry(r.dial(), &signalpb.Join{Previous: &signalpb.PreviousStay{Life: firstEpoch + 1, Participant: 1}})
-		}
-		rejoin().closed(signalpb.Error_CODE_GONE)
-		r.wantNoRoom()
-		r.store.newEra()
-		time.Sleep(time.Second)
-		rejoin()
-		if got := r.workers[0].next().GetAttach(); got.GetAdmission().GetPrevious().GetParticipant() != 1 {
-			t.Errorf("the owner gets %v", got)
+// recover is sendToJoinAgain for a resume that the gateway must speak for.
+func (s session) recover(t *testing.T) {
+	t.Helper()
+	if s.sendToJoinAgain(t); !s.GetAttach().GetRecoverable() {
+		t.Errorf("the gateway does not speak for %v", s.GetAttach())
+	}
+}
+
+// A stay is recovered before its client is invited, so a rejoin that finds no room has none to continue.
+func TestARejoinMakesNoRoom(t *testing.T) {
+	inRig(t, 1, func(_ *testing.T, r *rig) {
+		for range 2 {
+			r.retry(r.dial(), &signalpb.Join{Previous: &signalpb.PreviousStay{Life: firstEpoch + 1, Participant: 1}}).closed(signalpb.Error_CODE_GONE)
+			r.wantNoRoom()
+			r.store.newEra()
+			time.Sleep(time.Second)
 		}
 	})
 }
 
-func TestANewEraInvitesNobodyWhoseMeetingIsKnownToHaveEnded(t *testing.T) {
-	for name, end := range map[string]func(*rig){
-		"the gateway saw it, and every disk is lost": func(r *rig) { r.store.delete("r") },
-		"only the store's copy has it": func(r *rig) {
-			r.store.delete("r")
-			r.store.mu.Lock()
-			r.store.endedThrough = firstEpoch
-			r.store.mu.Unlock()
-			r.startGateway()
-		},
+func TestANewEraRecoversASleeperOnlyIfNothingSurvived(t *testing.T) {
+	for name, c := range map[string]struct {
+		founded, newGateway bool
+		wait                time.Duration
+		recovered           bool
+	}{
+		"a gateway survived":    {true, false, 0, false},
+		"a disk survived":       {false, true, 0, false},
+		"nothing survived":      {true, true, 0, true},
+		"that was too long ago": {true, true, room.RecoveryTime + time.Minute, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			inRig(t, 1, func(_ *testing.T, r *rig) {
-				ended, _ := r.enter("r", 1)
-				lost, _ := r.enter("lost", 1)
-				end(r)
+			inRig(t, 1, func(t *testing.T, r *rig) {
+				sleeper, _ := r.enter("r", 1)
+				r.store.delete("r")
+				// The rig's clock begins long before eras count, so each is young until the clock has passed it.
+				if time.Sleep(3 * time.Second); c.wait > 0 {
+					r.store.skewUs.Store((time.Until(time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)) + c.wait).Microseconds())
+				}
+				if r.store.newEra(); c.founded {
+					r.store.founded.Store(2)
+				}
+				if c.newGateway {
+					r.startGateway()
+				}
 				time.Sleep(time.Second)
-				r.store.newEra()
-				time.Sleep(time.Second)
-				lost.resume(r.url).closed(signalpb.Error_CODE_REJOIN)
-				ended.resume(r.url).closed(signalpb.Error_CODE_GONE)
-				r.retry(r.dial(), &signalpb.Join{Previous: &signalpb.PreviousStay{Life: firstEpoch, Participant: 1}}).closed(signalpb.Error_CODE_GONE)
-				r.wantNoRoom()
+				if back := sleeper.resume(r.url); c.recovered {
+					r.workers[0].nextAttach().recover(t)
+					back.closed(signalpb.Error_CODE_REJOIN)
+				} else if back.lost(t); len(r.store.rooms) > 0 {
+					t.Error("a room is made for her")
+				}
 			})
 		})
 	}
@@ -192,16 +207,17 @@ func (r *rig) reshard(era uint32, firstIsLost bool) *caller {
 	for range era - 1 {
 		stores[1].newEra()
 	}
+	stores[1].founded.Store(era)
 	r.startGateway(func(cfg *gateway.Config) { cfg.Shards = [][]string{{stores[0].address}, {stores[1].address}} })
 	time.Sleep(time.Second)
 	return c
 }
 
 // The room's new shard was founded just now, as one is that has lost every disk.
-func TestAChangeOfShardsInvitesNobodyUnlessAShardWasLost(t *testing.T) {
-	for lost, want := range map[bool]signalpb.Error_Code{false: signalpb.Error_CODE_GONE, true: signalpb.Error_CODE_REJOIN} {
-		t.Run(want.String(), func(t *testing.T) {
-			inRig(t, 1, func(_ *testing.T, r *rig) { r.reshard(2, lost).resume(r.url).closed(want) })
+func TestAChangeOfShardsInvitesNobody(t *testing.T) {
+	for _, firstIsLost := range []bool{false, true} {
+		t.Run(fmt.Sprint("the first is lost: ", firstIsLost), func(t *testing.T) {
+			inRig(t, 1, func(_ *testing.T, r *rig) { r.reshard(2, firstIsLost).resume(r.url).closed(signalpb.Error_CODE_GONE) })
 		})
 	}
 }
@@ -216,9 +232,7 @@ func TestAMeetingOfALostShardGoesOnInOneThatIsOlder(t *testing.T) {
 	})
 }
 
-// A join has no ticket, and the new shard is just like one that has lost every disk.
 func TestARejoinMakesNoRoomInAShardThatWasJustAdded(t *testing.T) {
-	knownbug.Expect(t, "it reaches an owner")
 	inRig(t, 1, func(t *testing.T, r *rig) {
 		c := r.reshard(2, false)
 		signed := r.sign(token.Claims{Room: c.last.GetRoom(), Identity: "ada"})

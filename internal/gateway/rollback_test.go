@@ -4,10 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
-	"github.com/lanternwork/lantern/internal/knownbug"
-	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -25,116 +21,75 @@ func (r *rig) restore(epochs uint64) *caller {
 	r.store.next = firstEpoch + epochs
 	r.store.claim("r", r.workers[0].who)
 	r.store.mu.Unlock()
+	r.store.history.Add(1)
 	r.startGateway()
 	r.noticesDue = true
 	time.Sleep(time.Second)
 	return c
 }
 
-func TestATicketForALostClaimStallsNobody(t *testing.T) {
-	for name, c := range map[string]struct {
-		epochs uint64
-		want   signalpb.Error_Code
-	}{
-		"the store has a lower epoch":         {1, signalpb.Error_CODE_GONE},
-		"it has given hers to another worker": {2, signalpb.Error_CODE_REJOIN},
-	} {
-		t.Run(name, func(t *testing.T) {
-			inRig(t, 2, func(t *testing.T, r *rig) {
-				stale := r.restore(c.epochs).resume(r.url)
-				time.Sleep(100 * time.Millisecond)
-				r.join("r", false)
-				if got := r.workers[0].next().GetAttach(); got.GetAdmission() == nil || got.GetEpoch() != firstEpoch+c.epochs {
-					t.Errorf("the owner gets %v, and not the newcomer's join", got)
-				}
-				within(t, 3*time.Second, "her answer", func() { stale.closed(c.want) })
-			})
-		})
+// lost checks that a client is ended, and told that the store has no record of it.
+func (c *caller) lost(t *testing.T) {
+	t.Helper()
+	for {
+		if why := c.next().GetClosed(); why != nil {
+			if why.GetCode() != signalpb.Error_CODE_GONE || !why.GetLost() {
+				t.Errorf("she is told %v", why)
+			}
+			return
+		}
 	}
 }
 
-// Her gate drops all that comes under a lower epoch, so only an era could take her along.
-func TestAClientThatHasSeenAHigherEpochThanTheLogJoinsAgain(t *testing.T) {
+// Her gate drops all that comes under a lower epoch, so she waits for a higher one.
+func TestATicketForALostClaimStallsNobodyAndWaitsForALeap(t *testing.T) {
 	inRig(t, 2, func(t *testing.T, r *rig) {
 		stale := r.restore(1).resume(r.url)
-		if time.Sleep(1500 * time.Millisecond); r.store.lost.Load() != firstEpoch+2 {
-			t.Fatalf("the store is told that it has lost epoch %d", r.store.lost.Load())
-		}
-		r.store.newEra()
-		stale.closed(signalpb.Error_CODE_REJOIN)
-	})
-}
-
-// resumeWithoutACommit shows a ticket as the first two versions sealed it.
-func (r *rig) resumeWithoutACommit(t *testing.T, c *caller) *caller {
-	plain, err := r.set.Open(c.last.GetTicket(), []byte("r"))
-	must(t, err)
-	ticket := new(clusterpb.Ticket)
-	must(t, proto.Unmarshal(plain, ticket))
-	ticket.Commit = nil
-	return c.resume(r.url, func(m *signalpb.Resume) { m.Ticket = r.set.Seal(marshal(ticket), []byte("r")) })
-}
-
-// It may be from a shard that was founded in the same second.
-func TestATicketThatNamesNoStoreStartsNoEra(t *testing.T) {
-	inRig(t, 2, func(t *testing.T, r *rig) {
-		r.resumeWithoutACommit(t, r.restore(1))
-		if time.Sleep(1500 * time.Millisecond); r.store.lost.Load() != 0 {
+		if time.Sleep(100 * time.Millisecond); r.store.lost.Load() != firstEpoch+2 {
 			t.Errorf("the store is told that it has lost epoch %d", r.store.lost.Load())
 		}
-	})
-}
-
-// The gateway has seen just what it would have if her meeting had ended before it started.
-func TestADeletionBeforeALateEraEndsNoMeetingThatWasLost(t *testing.T) {
-	knownbug.Expect(t, "CODE_GONE")
-	inRig(t, 1, func(t *testing.T, r *rig) {
-		lost, _ := r.enter("r", 1)
-		r.stop()
-		r.store.mu.Lock()
-		clear(r.store.rooms)
-		r.store.claim("another", r.workers[0].who)
-		r.store.mu.Unlock()
-		r.startGateway()
-		time.Sleep(time.Second)
-		r.store.delete("another")
-		r.store.newEra()
-		time.Sleep(time.Second)
-		if got := lost.resume(r.url).next().GetClosed().GetCode(); got != signalpb.Error_CODE_REJOIN {
-			t.Errorf("her resume gets %v", got)
+		r.join("r", false)
+		if got := r.workers[0].next().GetAttach(); got.GetAdmission() == nil || got.GetEpoch() != firstEpoch+1 {
+			t.Errorf("the owner gets %v, and not the newcomer's join", got)
 		}
-	})
-}
-
-func TestATicketForALostClaimWaitsForAnEra(t *testing.T) {
-	inRig(t, 2, func(_ *testing.T, r *rig) {
-		stale := r.restore(1).resume(r.url)
-		time.Sleep(time.Second)
-		r.store.newEra()
+		if time.Sleep(5 * time.Second); len(r.workers[0].inbox) > 0 {
+			t.Errorf("the owner of a lower epoch gets %v", r.workers[0].next())
+		}
+		r.store.mu.Lock()
+		r.store.next += 1 << 16
+		r.store.mu.Unlock()
+		r.store.move([]string{"r"}, r.workers[0])
+		next := r.workers[0].nextAttach()
+		for next.GetAttach().GetAdmission() != nil {
+			next = r.workers[0].nextAttach()
+		}
+		next.tell(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Closed{Closed: &signalpb.Error{Code: signalpb.Error_CODE_REJOIN}}})
 		stale.closed(signalpb.Error_CODE_REJOIN)
 	})
 }
 
-func TestAGatewayWithoutTheStorePassesOnATicketsCommit(t *testing.T) {
+// The store's clock has gone back too, so the claim that it has made since the restore is below hers.
+func TestAClientWhoseEpochNoClaimWillPassIsEnded(t *testing.T) {
+	inRig(t, 2, func(t *testing.T, r *rig) {
+		c := r.restore(0)
+		r.store.move([]string{"r"}, r.workers[0])
+		time.Sleep(time.Second)
+		within(t, 3*time.Second, "her answer", func() { c.resume(r.url).lost(t) })
+	})
+}
+
+func TestAClientWhoseRoomARestoreLostIsToldSo(t *testing.T) {
 	inRig(t, 1, func(t *testing.T, r *rig) {
-		c, _ := r.enter("r", 1)
-		ticket := func(sealed []byte) *clusterpb.Ticket {
-			plain, err := r.set.Open(sealed, []byte("r"))
-			must(t, err)
-			m := new(clusterpb.Ticket)
-			must(t, proto.Unmarshal(plain, m))
-			return m
-		}
-		witness := ticket(c.last.GetTicket())
-		witness.Commit = &clusterpb.LeaderHeartbeat{Store: 1, History: 2, Progress: 3}
-		r.outage()
-		r.startGateway()
-		r.noticesDue = true
-		back := c.resume(r.url, func(m *signalpb.Resume) { m.Ticket = r.set.Seal(marshal(witness), []byte("r")) })
-		r.workers[0].next().accept(1)
-		if got := ticket(back.attached().GetTicket()); !proto.Equal(got, witness) {
-			t.Errorf("her next ticket is %v", got)
-		}
+		live, _ := r.enter("r", 1)
+		r.store.history.Add(1)
+		time.Sleep(time.Second)
+		r.store.mu.Lock()
+		clear(r.store.rooms)
+		r.store.publish(r.store.whole())
+		r.store.mu.Unlock()
+		live.lost(t)
+		live.resume(r.url).lost(t)
+		r.wantNoRoom()
 	})
 }
 

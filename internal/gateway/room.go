@@ -24,8 +24,6 @@ type localRoom struct {
 	sessions *session.Room
 	// epoch is that of the last owner that the sessions followed, or 0 if the room has none.
 	epoch uint64
-	// shown is the furthest commit in its clients' tickets.
-	shown *clusterpb.LeaderHeartbeat
 	// timer is set for due, unless that is zero.
 	timer *time.Timer
 	due   time.Time
@@ -75,7 +73,9 @@ func (r *localRoom) Store() session.Store {
 	v, available := h.verdict(r.shard), r.g.store.Available(r.shard)
 	// Until the gateway finds the store down, it may be cut off together with the worker, and the client will move.
 	store := session.Store{Expected: available || h.judging.Load() && !v.refuses(), EraStart: r.g.rooms.eraStart[r.shard].Load()}
-	store.Past = r.g.rooms.past[r.shard].Load()
+	leader := r.g.store.LastHeartbeat(r.shard)
+	store.ID, store.History = leader.GetStore(), leader.GetHistory()
+	store.NothingSurvived = leader.GetFounded() && leader.GetEra() == r.g.rooms.firstEra[r.shard].Load()
 	if store.EraStart != 0 { // Otherwise the store has never been heard.
 		store.Clock = r.g.store.Time(r.shard)
 	}
@@ -105,7 +105,7 @@ func (r *localRoom) Subscribe(owner *logpb.Worker) session.Channel {
 
 func (r *localRoom) Lost(owner *logpb.Worker) bool { return r.g.fleet.worker(owner).lost() }
 
-func (r *localRoom) Ticket(claim *logpb.Claim) []byte { return r.g.sealTicket(r.name, claim, r.shown) }
+func (r *localRoom) Ticket(claim *logpb.Claim) []byte { return r.g.sealTicket(r.name, claim) }
 
 func (r *localRoom) Relays(participant uint32) []*signalpb.IceServer {
 	return r.g.relay.servers(r.name, participant, time.Now())

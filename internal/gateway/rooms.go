@@ -20,7 +20,8 @@ type rooms struct {
 	g *gateway
 	// eraStart is the first epoch of each shard's present era, or 0 if that is not known.
 	eraStart []atomic.Uint64
-	past     []atomic.Pointer[directory.Past]
+	// firstEra is the first of each shard that the gateway heard of.
+	firstEra []atomic.Uint32
 
 	mu     sync.Mutex
 	shards []*directory.Shard
@@ -30,7 +31,7 @@ type rooms struct {
 }
 
 func newRooms(g *gateway, shards int) *rooms {
-	rs := &rooms{g: g, eraStart: make([]atomic.Uint64, shards), past: make([]atomic.Pointer[directory.Past], shards), local: map[string]*localRoom{}}
+	rs := &rooms{g: g, eraStart: make([]atomic.Uint64, shards), firstEra: make([]atomic.Uint32, shards), local: map[string]*localRoom{}}
 	for range shards {
 		rs.shards = append(rs.shards, directory.New())
 	}
@@ -102,6 +103,7 @@ func (rs *rooms) claim(o directory.Owner) *logpb.Claim {
 
 func (rs *rooms) noteEra(shard int, era uint32) {
 	if era != 0 {
+		rs.firstEra[shard].CompareAndSwap(0, era)
 		rs.eraStart[shard].Store(uint64(room.FirstEpoch(era)))
 	}
 }
@@ -147,7 +149,6 @@ func (rs *rooms) apply(shard int, m *clusterpb.Directory) (u directory.Update, m
 	d := rs.shards[shard]
 	u = d.Apply(m)
 	directoryEntries.Add(float64(len(m.GetRooms())))
-	rs.past[shard].Store(d.Past())
 	rs.noteEra(shard, d.Era())
 	// Under the lock, so that nobody finds a room whose worker is still unknown.
 	rs.g.fleet.update(shard, u.Listed, u.Unlisted)

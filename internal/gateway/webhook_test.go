@@ -25,6 +25,8 @@ type app struct {
 	down atomic.Bool
 	// toldOfAll says that it was told to read every room again. That fails a test, until it sets mayLoseAll.
 	toldOfAll, mayLoseAll atomic.Bool
+	// lastEnd is the reason for which a meeting last ended.
+	lastEnd atomic.Int32
 
 	mu sync.Mutex
 	// newest has each room's last notice.
@@ -49,6 +51,9 @@ func (a *app) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			a.types = append(a.types, notice.GetType()+" for all rooms")
 		case notice.GetId() > a.newest[m.GetRoom()].GetId():
 			a.newest[m.GetRoom()], a.types = notice, append(a.types, notice.GetType())
+			if ended := notice.GetEvent().GetEnded(); ended != nil {
+				a.lastEnd.Store(int32(ended.GetReason()))
+			}
 		}
 	}
 }
@@ -84,7 +89,9 @@ func startWithApp(t *testing.T, workers int) (*live, *app) {
 		}
 	})
 	must(t, os.WriteFile(secret, []byte("a secret that the app has too\n"), 0o600))
-	return startLive(t, workers, "--webhook-url", server.URL, "--webhook-secret-file", secret), a
+	l := startLive(t, workers, "--webhook-url", server.URL, "--webhook-secret-file", secret)
+	a.await(t, slices.Repeat([]string{"events.lost for all rooms"}, workers)...) // Each worker announces the founding.
+	return l, a
 }
 
 func TestALogThatOnlyKeepsAnAnswerIsNoMeeting(t *testing.T) {
@@ -177,12 +184,12 @@ func TestTheAppHearsOfRoomsThatANewEraEnded(t *testing.T) {
 	a.mayLoseAll.Store(true)
 	must(t, store.Restart(t.Context()))
 	must(t, l.Init(t.Context(), 0))
-	a.await(t, "room.ended")
-	if got := a.last().GetEvent().GetEnded().GetReason(); got != signalpb.End_REASON_STORE_RESET {
-		t.Errorf("it ended for %v", got)
+	a.await(t, "room.ended", "room.started") // The next meeting starts for Ada, whose connection has held.
+	if got := a.lastEnd.Load(); got != int32(signalpb.End_REASON_STORE_RESET) {
+		t.Errorf("it ended for reason %d", got)
 	}
 	l.enter("r", "ada")
-	if a.await(t, "room.started", "participant.joined"); a.last().GetEra() <= era {
+	if a.await(t, "participant.joined"); a.last().GetEra() <= era {
 		t.Errorf("the era went from %d to %d", era, a.last().GetEra())
 	}
 }

@@ -42,7 +42,7 @@ func NeedsTime(entry *logpb.Entry) bool {
 		*signalpb.Event_Published, *signalpb.Event_Unpublished, *signalpb.Event_Granted, *signalpb.Event_Guest:
 		return true
 	}
-	return entry.Command != 0 || entry.GetRefusedSecret() != 0 || entry.GetOpened().GetVersion() >= memoryVersion
+	return entry.Command != 0 || entry.GetRefusedSecret() != 0 || entry.GetRecovered() != nil || entry.GetOpened().GetVersion() >= memoryVersion
 }
 
 // Add applies the log's next entry, and never changes it.
@@ -76,9 +76,7 @@ func (s *State) absorb(entry *logpb.Entry) {
 	s.budgetUntilUs = max(s.budgetUntilUs, entry.BudgetUntilUs)
 	switch detail := entry.Detail.(type) {
 	case *logpb.Entry_Opened:
-		if s.settings = detail.Opened; !s.Remembers() {
-			s.meeting.lostFrom = 0
-		} else {
+		if s.settings = detail.Opened; s.Remembers() {
 			s.prolongRemovals(entry.TimeUs)
 		}
 	case *logpb.Entry_Broken:
@@ -91,6 +89,8 @@ func (s *State) absorb(entry *logpb.Entry) {
 		s.webhooksLost = detail.WebhooksLost
 	case *logpb.Entry_KeepsLosses:
 		s.keepsLosses = detail.KeepsLosses
+	case *logpb.Entry_Recovered:
+		s.applyRecovery(detail.Recovered, entry.TimeUs)
 	case *logpb.Entry_PlacesLapsed:
 		s.entrance.returning = nil
 	case *logpb.Entry_FeedLost:

@@ -74,18 +74,18 @@ func guestHash(secret []byte, admission *clusterpb.Admission) uint64 {
 func (s *State) Late(secret []byte, life Epoch, admission *clusterpb.Admission, now time.Duration) *signalpb.Error {
 	identity, asked := admission.GetParticipant().GetIdentity(), admission.GetAskedUs()
 	overtaken := time.Duration(s.Identified(identity).GetCredentials().GetAskedUs()-asked) * time.Microsecond
-	if refusal := s.checkPrevious(identity, admission.GetPrevious(), now); refusal != nil {
+	if refusal := s.checkPrevious(identity, admission.GetPrevious()); refusal != nil {
 		return refusal
 	}
 	switch {
-	case asked != 0 && overtaken > clockSpread+time.Duration(admission.GetAskedSlackUs())*time.Microsecond && (life == 0 || s.succeeds(life, now)):
+	case asked != 0 && overtaken > clockSpread+time.Duration(admission.GetAskedSlackUs())*time.Microsecond && (life == 0 || s.goesOn(life)):
 		return joinedElsewhere()
-	case s.Over(life) && s.succeeds(life, now):
+	case s.Over(life) && s.goesOn(life):
 		return refuse(signalpb.Error_CODE_REJOIN, "the store began a new era")
 	case s.Over(life), s.Outlived(secret), slices.Contains(s.arrivals.GetEnded(), guestHash(secret, admission)):
 		return roomEnded()
 	// Her meeting went on into this era, and has ended since.
-	case admission.GetCarriedOver() && s.meeting.endedIn.Era() == s.epoch.Era() && s.meeting.endReason != signalpb.End_REASON_STORE_RESET:
+	case admission.GetCarriedOver() && s.meeting.endedIn != 0 && !s.beforeEra(s.meeting.endedIn) && s.meeting.endReason != signalpb.End_REASON_STORE_RESET:
 		return roomEnded()
 	case asked == 0:
 	// Clocks cannot tell which of the two is the later, but only a client that is still there joins again.
@@ -159,9 +159,6 @@ func (s *State) trackArrivals(entry *logpb.Entry) {
 	switch a, event := s.arrivals, entry.Event; {
 	case event.GetJoined() != nil:
 		a.Guests = slice.Without(a.Guests, entry.GuestSecret)
-		if entry.GetCredentials().GetContinues() != 0 && s.meeting.lostFrom != 0 && s.epoch.Early(time.Duration(entry.TimeUs)*time.Microsecond) {
-			s.awaitSleepers(entry.TimeUs)
-		}
 	case entry.GuestSecret != 0:
 		a.Guests = newest(append(a.Guests, entry.GuestSecret), rememberedGuests)
 	case entry.GetRefusedSecret() != 0:

@@ -130,18 +130,18 @@ func (s *State) LifeOf(command *clusterpb.Command, now time.Duration) Life {
 }
 
 // misses returns the refusal of a command that has no meeting to act on, or else nil.
-func (s *State) misses(command *clusterpb.Command, now time.Duration) *signalpb.Error {
+func (s *State) misses(command *clusterpb.Command) *signalpb.Error {
 	switch readmit := command.Change.GetReadmit(); {
 	case Creates(command):
 	// A removal outlasts its meeting, so it can be lifted in any later one, or between them.
-	case readmit != nil && (s.isFor(command, now) || command.LifeImplied && !s.removals.since(readmit.Identity, command.FirstTriedUs)):
+	case readmit != nil && (s.isFor(command) || command.LifeImplied && !s.removals.since(readmit.Identity, command.FirstTriedUs)):
 	// Between meetings, these change the room's saved settings.
-	case s.saved != nil && SetsSaved(command) && s.isFor(command, now):
+	case s.saved != nil && SetsSaved(command) && s.isFor(command):
 	case s.saved != nil && SetsSaved(command) && command.Position != 0: // No earlier try ties it to a meeting, and the room is still there.
 		return &signalpb.Error{Code: signalpb.Error_CODE_UNAVAILABLE, Message: "a meeting began or ended while the call was on its way", RetryAfterMs: 1}
 	case s.Ended():
 		return refuse(signalpb.Error_CODE_NOT_FOUND, "the room has no meeting")
-	case !s.isFor(command, now):
+	case !s.isFor(command):
 		return refuse(signalpb.Error_CODE_NOT_FOUND, "the call is for an earlier meeting than the one that is running")
 	}
 	return nil
@@ -149,9 +149,9 @@ func (s *State) misses(command *clusterpb.Command, now time.Duration) *signalpb.
 
 // isFor reports whether a command is meant for the present meeting, or for the time since the last one ended.
 // The people whom a new era put out come back by themselves, so one that names neither a meeting nor a track follows them.
-func (s *State) isFor(command *clusterpb.Command, now time.Duration) bool {
+func (s *State) isFor(command *clusterpb.Command) bool {
 	life, namesTrack := Epoch(command.Life), command.Change.GetMute() != nil || command.Change.GetUnpublish() != nil
-	return !s.boundary.follows(command) && (life == 0 || !s.Life().Follows(life) || command.LifeImplied && !namesTrack && s.succeeds(life, now))
+	return !s.boundary.follows(command) && (life == 0 || !s.Life().Follows(life) || command.LifeImplied && !namesTrack && s.goesOn(life))
 }
 
 // boundary is where a meeting last began or ended. A new era's end and start do not count, since the meeting goes on.
@@ -190,7 +190,7 @@ func withContents(outcome *signalpb.Event, command *clusterpb.Command) *signalpb
 func (s *State) Decide(command *clusterpb.Command, now time.Duration, afford func(*logpb.Entry)) []*logpb.Entry {
 	var entries []*logpb.Entry
 	var last *logpb.Entry
-	if refusal := s.misses(command, now); refusal != nil {
+	if refusal := s.misses(command); refusal != nil {
 		last = s.fit(&logpb.Entry{Event: Rejection(refusal), Digest: command.Digest})
 	} else {
 		last = s.Command(command)

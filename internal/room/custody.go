@@ -8,8 +8,13 @@ import (
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
-// rememberedBreaks is more than can happen while somebody may still resume.
-const rememberedBreaks = 8
+const (
+	// rememberedBreaks is more than can happen while somebody may still resume.
+	rememberedBreaks = 8
+	// lostIDs is far more ids than a meeting gives out in any history that a store could lose. A break
+	// or a new era skips them, so that an id which somebody has kept means nobody else.
+	lostIDs = 1_000_000
+)
 
 // custody is what shows that a log has lost nothing.
 //
@@ -39,10 +44,18 @@ func (s *State) Vouch(history uint64) *logpb.Entry {
 
 // breakLog takes the claim that found the log in doubt.
 func (s *State) breakLog(epoch Epoch, position uint64) {
-	c := &s.custody
-	c.unvouched = false
-	c.breaks = append(c.breaks[max(0, len(c.breaks)+1-rememberedBreaks):], &logpb.Break{Epoch: uint64(epoch), Position: position})
+	s.custody.unvouched = false
+	s.noteBreak(epoch, position)
 	s.dropKeys(func(uint32) bool { return true })
+}
+
+// noteBreak takes a claim before which records may be missing.
+func (s *State) noteBreak(epoch Epoch, position uint64) {
+	s.custody.breaks = newest(append(s.custody.breaks, &logpb.Break{Epoch: uint64(epoch), Position: position}), rememberedBreaks)
+	// Two histories that begin from the same copy have different epochs, and so skip to different ids.
+	if s.Version() >= 4 {
+		s.lastID += lostIDs + uint32(epoch%lostIDs)
+	}
 }
 
 // dropKeys picks by the count of claims that keys have had.
@@ -67,8 +80,11 @@ func (s *State) enterHistory(claim *logpb.Claim) {
 	switch {
 	case claim.History == 0, s.position == 1:
 	case claim.Cause == logpb.Claim_CAUSE_DRAINED:
-		// A build that vouches for nothing leaves no history either.
-		c.unvouched = c.unvouched || c.history != 0 && c.history != claim.History
+		// The keys go on for as long as owners hand them over. A build that vouches for nothing leaves no history either.
+		if c.history != 0 && c.history != claim.History {
+			c.unvouched = true
+			s.noteBreak(Epoch(claim.Epoch), s.position)
+		}
 	case c.unvouched || c.history != claim.History:
 		s.breakLog(Epoch(claim.Epoch), s.position)
 	}

@@ -31,9 +31,12 @@ func TestKeysOutliveAHistoryOnlyIfTheirOwnerVouchedForTheLog(t *testing.T) {
 		s.Add(&logpb.Entry{Detail: &logpb.Entry_Keys{Keys: &logpb.Keys{Participant: id, Sealed: []byte("keys")}}})
 		served := s.epoch + 1
 		s.Claim(&logpb.Claim{Epoch: uint64(served), Cause: crash, History: 1})
+		whole := s.Position()
 		for _, step := range c.steps {
 			if step.cause == vouch {
-				s.Add(s.Vouch(step.history))
+				if s.Add(s.Vouch(step.history)); s.epoch == served {
+					whole = s.Position()
+				}
 			} else {
 				s.Claim(&logpb.Claim{Epoch: uint64(s.epoch) + 1, Cause: step.cause, History: step.history})
 			}
@@ -42,7 +45,7 @@ func TestKeysOutliveAHistoryOnlyIfTheirOwnerVouchedForTheLog(t *testing.T) {
 		if kept := s.Member(id).SealedKeys != nil; kept != c.kept {
 			t.Errorf("%s: keys kept: %t", name, kept)
 		}
-		if s.Lost(served, s.Position()) == c.kept || s.Lost(served, s.Position()-1) || s.Lost(s.epoch, s.Position()) {
+		if s.Lost(served, s.Position()) == c.kept || s.Lost(served, whole) || s.Lost(s.epoch, s.Position()) {
 			t.Errorf("%s: the breaks are %v", name, s.custody.breaks)
 		}
 	}

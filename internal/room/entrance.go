@@ -117,7 +117,7 @@ func (s *State) unplaced(secret []byte, admission *clusterpb.Admission) bool {
 		return true
 	}
 	_, returning := s.entrance.returning[identity]
-	return !returning && (admission.CarriedOver || wasGuest && Epoch(previous.Life).Era() < s.epoch.Era())
+	return !returning && (admission.CarriedOver || wasGuest && s.beforeEra(Epoch(previous.Life)))
 }
 
 func (e *entrance) setPolicy(policy *signalpb.Policy) {

@@ -1,6 +1,7 @@
 package room
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,37 +9,39 @@ import (
 )
 
 // Epoch numbers a room's owners. For one name it only rises, from meeting to meeting too.
+//
+// Its upper half is a generation. The store begins one whenever its log may have gone back, so that all
+// epochs from then on outrank any that were lost. An era is a generation that also ends every meeting.
 type Epoch uint64
 
-// eraShift puts an era's epochs above those of all earlier eras.
-const eraShift = 32
+const generationShift = 32
 
-// FirstEpoch is where an era's epochs start.
-func FirstEpoch(era uint32) Epoch { return Epoch(era) << eraShift }
+// FirstEpoch is where a generation's epochs start.
+func FirstEpoch(generation uint32) Epoch { return Epoch(generation) << generationShift }
 
-// eraZero is the time from which eras count, in seconds.
-var eraZero = time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
+// Generation returns the epoch's upper half.
+func (e Epoch) Generation() uint32 { return uint32(e >> generationShift) }
 
-// EraAt returns the lowest era that a store begins at a time.
-func EraAt(now time.Time) uint32 { return uint32(max(0, now.Sub(eraZero)/time.Second)) }
+// generationZero is the time from which generations count, in seconds.
+var generationZero = time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
 
-// LostMeetingLife is how long into an era a meeting that the store has lost may be taken up again. If
-// it had been kept, it would have ended by then. Later, a room that is missing has more likely ended since.
-const LostMeetingLife = 10 * time.Minute
+// GenerationAt returns the lowest generation, or era, that a store begins at a time.
+func GenerationAt(now time.Time) uint32 { return uint32(max(0, now.Sub(generationZero)/time.Second)) }
 
-// Early reports whether the epoch's era is young enough for lost meetings, at a time on the shard's clock.
-func (e Epoch) Early(now time.Duration) bool {
-	return e.Era() >= EraAt(time.Unix(0, int64(now-LostMeetingLife)))
+// EraOf returns the era in which a claim was made. Earlier builds named it only in a log's first claim.
+func EraOf(claim *logpb.Claim) uint32 {
+	return cmp.Or(claim.GetEra(), Epoch(claim.GetEpoch()).Generation())
 }
 
-// Covers reports whether a meeting without a log has ended, if this was the highest epoch of any deleted room when an era began.
-// The era before may have lost meetings itself, which have their time too.
-func (e Epoch) Covers(life Epoch, now time.Duration) bool {
-	return life <= e && (life.Era() == e.Era() || !e.Early(now))
+// startsEra reports whether a claim takes its room into a new era. Earlier builds leapt for no other reason, and then named no era.
+func startsEra(claim *logpb.Claim) bool {
+	return claim.GetPreviousEra() != 0 || claim.GetPreviousEpoch() != 0 && claim.GetEra() == 0
 }
 
-// Era is the incarnation of the store that issued the epoch.
-func (e Epoch) Era() uint32 { return uint32(e >> eraShift) }
+// NextMayLeap reports whether the claim after this one may leap over epochs that were lost before the store's present history.
+func NextMayLeap(claim *logpb.Claim, history uint64) bool {
+	return claim.GetHistory() != history || claim.GetCause() == logpb.Claim_CAUSE_DRAINED
+}
 
 // Before returns the epoch that a claim replaced.
 func Before(claim *logpb.Claim) Epoch {
@@ -60,4 +63,16 @@ func Epochs(log *logpb.Log) []uint64 {
 		}
 	}
 	return epochs
+}
+
+// Eras returns the era in which each of a log's records was written. They are counted back as in Epochs.
+func Eras(log *logpb.Log) []uint32 {
+	eras, era := make([]uint32, len(log.GetRecords())), EraOf(log.GetClaim())
+	for i, record := range slices.Backward(log.GetRecords()) {
+		eras[i] = era
+		if claim := record.GetClaim(); startsEra(claim) {
+			era = cmp.Or(claim.PreviousEra, Before(claim).Generation())
+		}
+	}
+	return eras
 }

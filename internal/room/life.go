@@ -1,7 +1,6 @@
 package room
 
 import (
-	"cmp"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -9,10 +8,6 @@ import (
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
-
-// lostIDs is far more ids than a meeting gives out in any history that a store could lose. A new era
-// skips them, so that an id which somebody has kept means nobody else.
-const lostIDs = 1_000_000
 
 // Life tells one meeting from the others of its name: it is the epoch in which
 // the meeting began. It is 0 for one whose snapshot an older build wrote.
@@ -32,10 +27,8 @@ type succession struct {
 	endReason signalpb.End_Reason
 	// interrupted is set from a claim in a new era until the end that it causes is logged.
 	interrupted bool
-	// These are as in logpb.State.
-	first                                          Life
-	lostFrom, lostUntil, endedThrough, wholeBefore Epoch
-	endedUs                                        int64
+	// continued is what the meeting goes on with from earlier eras, as in logpb.State.
+	continued []*logpb.Former
 }
 
 // Life is that of the present meeting, or of the last if it has ended.
@@ -81,60 +74,23 @@ func (s *State) enterEpoch(claim *logpb.Claim) {
 		if s.meeting.ended = claim.NoMeeting; !claim.NoMeeting {
 			s.boundary = boundary{s.position, claim.TimeUs}
 		}
-		era := FirstEpoch(cmp.Or(claim.Era, epoch.Era()))
-		s.meeting.life, s.meeting.lostUntil, s.meeting.endedThrough = Life(epoch), era, Epoch(claim.EndedThrough)
-		s.meeting.lostFrom = s.meeting.lostBefore(era, time.Duration(claim.TimeUs)*time.Microsecond)
-	case epoch.Era() > s.epoch.Era():
-		if claim.ComparedUs != 0 && s.meeting.endedUs >= claim.ComparedUs {
-			s.meeting.outliveLost(FirstEpoch(epoch.Era()))
-		} else {
-			s.standForLost(Epoch(claim.HeirFrom))
-		}
-		if s.awaitSleepers(claim.TimeUs); !s.meeting.ended {
-			s.interrupt(claim)
-		}
+		s.meeting.life = Life(epoch)
+	case startsEra(claim) && !s.meeting.ended:
+		s.interrupt()
 	}
-	s.epoch = epoch
-}
-
-// outliveLost is for a late era that finds an end since the restore. That follows every meeting that was lost, whatever
-// its life, as an end in the era would. A meeting that has begun since has lost nothing.
-func (m *succession) outliveLost(eraStart Epoch) {
-	if m.ended {
-		m.endedIn = eraStart
-	} else {
-		m.wholeBefore = eraStart
-	}
-}
-
-// standForLost has a meeting that a late era finds continue the name's meetings that the restore lost. Those had
-// the epochs between the name's last end and this meeting's start. heirFrom is as in the era's claim.
-func (s *State) standForLost(heirFrom Epoch) {
-	m := &s.meeting
-	if heirFrom == 0 || m.ended || m.interrupted || s.Continues() || s.settings != nil && !s.Remembers() {
-		return
-	}
-	if m.endedIn != 0 {
-		heirFrom = m.endedIn + 1
-	}
-	m.first = min(m.life, Life(max(heirFrom, FirstEpoch(Epoch(m.life).Era()))))
+	s.epoch, s.era = epoch, EraOf(claim)
 }
 
 // interrupt puts everybody out. This copy of the log may lack index ceilings that were used, so no key may be used again.
-func (s *State) interrupt(claim *logpb.Claim) {
-	// A second era can come before any owner has run, when the last id is no longer one that was given out.
-	if s.Remembers() && !s.meeting.interrupted {
-		s.interruptions = newest(append(s.interruptions, &logpb.Former{Life: uint64(s.Life()), Participant: s.lastID}), rememberedBreaks)
+func (s *State) interrupt() {
+	if !s.meeting.interrupted {
+		s.meeting.continues(&logpb.Former{Life: uint64(s.Life())})
 	}
 	s.meeting.interrupted = true
 	// It may lack a removal too, so it vouches for nobody.
 	unvouched := func(former *logpb.Former) *logpb.Former {
 		if former = proto.CloneOf(former); s.Remembers() {
 			former.Interrupted = awaySecret(former)
-		}
-		// A removal since the restore follows every stay that was lost, whatever its life and id.
-		if former.Removed && claim.ComparedUs != 0 && s.removals.since(former.Identity, claim.ComparedUs) {
-			former.Life = uint64(FirstEpoch(Epoch(claim.Epoch).Era()))
 		}
 		former.TimedOut = 0
 		return former
@@ -156,20 +112,14 @@ func (s *State) interrupt(claim *logpb.Claim) {
 }
 
 func (s *State) endMeeting(reason signalpb.End_Reason, nowUs int64) {
-	first, last := s.firstLife(), s.meeting
-	s.meeting = succession{life: s.meeting.life, ended: true, endedIn: s.epoch, endReason: reason, endedThrough: s.meeting.endedThrough}
+	continued := s.meeting.continued
+	s.meeting = succession{life: s.meeting.life, ended: true, endedIn: s.epoch, endReason: reason}
 	if reason != signalpb.End_REASON_STORE_RESET {
 		s.boundary = boundary{s.position, nowUs}
 		// The next meeting's first join is decided before that meeting starts.
 		s.formers, s.bygones, s.entrance = nil, bygones{}, entrance{}
-		if reason == signalpb.End_REASON_EMPTY { // Nobody decided that, but the records of removed stays go with it.
-			nowUs = s.removals.lastUs()
-		}
-		if s.Remembers() {
-			s.meeting.endedUs = max(last.endedUs, nowUs)
-		}
 	} else {
-		s.meeting.first, s.meeting.lostFrom, s.meeting.lostUntil, s.meeting.wholeBefore = first, last.lostFrom, last.lostUntil, last.wholeBefore
+		s.meeting.continued = continued
 	}
 	s.dropEverybody()
 }
@@ -186,9 +136,6 @@ func (s *State) startMeeting(nowUs int64) {
 	if !s.Continues() {
 		s.metadata, s.issuerAheadUs, s.boundary = s.saved.GetMetadata(), 0, boundary{s.position, nowUs}
 		s.removals.expire(nowUs)
-	}
-	if !s.Continues() && s.Remembers() {
-		s.meeting.lostFrom = s.meeting.lostBefore(s.epoch, time.Duration(nowUs)*time.Microsecond)
 	}
 }
 

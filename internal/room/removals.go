@@ -138,19 +138,6 @@ func carriedOver(removal *logpb.Removal, nowUs int64) *logpb.Removal {
 	return nil
 }
 
-// since reports whether an identity was removed at some time or later. Before version 3 that is not known.
-func (r removals) since(identity string, us int64) bool {
-	return r[identity].GetUntilUs()-removalCarriesFor.Microseconds() >= us
-}
-
-// lastUs is when anybody was last removed, or 0 if that is not known.
-func (r removals) lastUs() (us int64) {
-	for _, removal := range r {
-		us = max(us, removal.UntilUs-removalCarriesFor.Microseconds())
-	}
-	return us
-}
-
 func (r removals) hasRoomFor(identity string) bool { return len(r) < MaxRemovals || r[identity] != nil }
 
 func (r removals) expire(nowUs int64) {
@@ -174,3 +161,10 @@ func (r removals) sorted() (all []*logpb.Removal) {
 	}
 	return all
 }
+
+// since reports whether an identity was removed at some time or later. Before version 3 that is not known.
+func (r removals) since(identity string, us int64) bool {
+	return r[identity].GetUntilUs()-removalCarriesFor.Microseconds() >= us
+}
+
+// lastUs is when anybody was last removed, or 0 if that is not known.

@@ -34,6 +34,7 @@ func (s *State) Remembers() bool { return s.settings.GetVersion() >= memoryVersi
 type State struct {
 	position     uint64
 	epoch        Epoch
+	era          uint32
 	settings     *logpb.Settings
 	lastID       uint32
 	metadata     string
@@ -50,8 +51,6 @@ type State struct {
 	removals      removals
 	departed      []uint64
 	tenures       tenures
-	// interruptions has the last id of each of the last meetings that a new era ended.
-	interruptions []*logpb.Former
 	// arrivals is nil unless the log Remembers.
 	arrivals *logpb.Arrivals
 	formers  formers
@@ -82,15 +81,14 @@ type State struct {
 // restore is the inverse of Snapshot.
 func restore(from *logpb.State) *State {
 	s := &State{
-		position: from.Position, epoch: Epoch(from.Epoch), settings: from.Settings, lastID: from.LastId,
+		position: from.Position, epoch: Epoch(from.Epoch), era: from.Era, settings: from.Settings, lastID: from.LastId,
 		metadata: from.Metadata, notified: from.Notified, webhooksLost: from.WebhooksLost, keepsLosses: from.KeepsLosses,
 		budgetUntilUs: from.BudgetUntilUs, departed: from.Departed, arrivals: from.Arrivals, formers: from.Formers,
 		meeting: succession{
 			life: Life(from.Life), ended: from.Ended, endedIn: Epoch(from.EndedIn), endReason: from.EndReason, interrupted: from.Interrupted,
-			first: Life(from.FirstLife), lostFrom: Epoch(from.LostFrom), lostUntil: Epoch(from.LostUntil), endedThrough: Epoch(from.EndedThrough),
-			wholeBefore: Epoch(from.WholeBefore), endedUs: from.EndedUs,
+			continued: from.Continued,
 		},
-		interruptions: from.Interruptions, tenures: from.Tenures, clockSkewUs: from.ClockSkewUs, issuerAheadUs: from.IssuerAheadUs,
+		tenures: from.Tenures, clockSkewUs: from.ClockSkewUs, issuerAheadUs: from.IssuerAheadUs,
 		saved: from.Saved, visitedUs: from.VisitedUs, temporary: from.Temporary,
 		boundary: boundary{from.BoundaryAt, from.BoundaryUs},
 		custody:  restoreCustody(from), predecessors: from.Predecessors,
@@ -129,19 +127,19 @@ func forgetPauses(m *logpb.Member) {
 // clone it before the state next changes.
 func (s *State) Snapshot() *logpb.State {
 	return &logpb.State{
-		Position: s.position, Epoch: uint64(s.epoch), Settings: s.settings, LastId: s.lastID,
+		Position: s.position, Epoch: uint64(s.epoch), Era: s.era, Settings: s.settings, LastId: s.lastID,
 		Metadata: s.metadata, Notified: s.notified, WebhooksLost: s.webhooksLost, KeepsLosses: s.keepsLosses,
 		Departed: s.departed, Arrivals: s.arrivals, Formers: s.formers, Removals: s.removals.sorted(),
 		Life: uint64(s.meeting.life), Ended: s.meeting.ended, EndedIn: uint64(s.meeting.endedIn),
-		EndReason: s.meeting.endReason, Interrupted: s.meeting.interrupted, FirstLife: uint64(s.meeting.first), LostFrom: uint64(s.meeting.lostFrom),
+		EndReason: s.meeting.endReason, Interrupted: s.meeting.interrupted, Continued: s.meeting.continued,
 		Commands: slices.Concat(s.commands.plain, s.commands.keyed), RepeatableUntilUs: s.commands.repeatableUntilUs,
 		BoundaryAt: s.boundary.position, BoundaryUs: s.boundary.timeUs,
 		Saved: s.saved, VisitedUs: s.visitedUs, Temporary: s.temporary,
 		Policy: s.entrance.policy, Guests: s.entrance.guests, IssuerAheadUs: s.issuerAheadUs, Decided: s.bygones.sorted(), Attended: s.bygones.attended,
 		History: s.custody.history, Unvouched: s.custody.unvouched, Breaks: s.custody.breaks, Predecessors: s.predecessors,
 		BudgetUntilUs: s.budgetUntilUs, ClockSkewUs: s.clockSkewUs, Returning: s.entrance.returning.sorted(),
-		EndedThrough: uint64(s.meeting.endedThrough), LostUntil: uint64(s.meeting.lostUntil), Sleepers: s.bygones.sleepers(), Interruptions: s.interruptions,
-		WholeBefore: uint64(s.meeting.wholeBefore), EndedUs: s.meeting.endedUs, Tenures: s.tenures, Members: s.Members(), Tracks: s.Tracks(),
+		Sleepers: s.bygones.sleepers(),
+		Tenures:  s.tenures, Members: s.Members(), Tracks: s.Tracks(),
 	}
 }
 

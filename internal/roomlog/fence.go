@@ -3,71 +3,96 @@ package roomlog
 import (
 	"maps"
 	"slices"
+	"time"
 
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
 const (
-	// eraShift starts an era's epochs above those of all earlier eras.
-	eraShift = 32
+	// generationShift is where an epoch's upper half begins.
+	generationShift = 32
+	// minLeap is more claims than a lost history can have made for one name.
+	minLeap = 1 << 16
 	// eraVersion is the first version of the worker that ends a room's meeting at a
 	// claim in a new era. An older one would go on with keys and index ceilings that
 	// the log may have lost.
 	eraVersion = 2
 )
 
-// Fence returns a batch that changes no room, unless era is new. Then the log may
-// lack changes that were acknowledged, so it claims every room again, for the same
-// owner, under the era's first epoch.
-func Fence(t *Table, era uint32, time int64) []byte {
-	return FenceCopy(t, era, time, era != t.header.Era)
+// Fence returns a term's first batch. It changes no room, unless the era is new. Then the log may lack changes
+// that were acknowledged, so it claims every room again, for the same owner, under the era's first epoch.
+func Fence(t *Table, era uint32, time int64) []byte { return fence(t, era, time, 0) }
+
+// FenceHistory is Fence for the first batch of a history, which is what follows a comparison of the nodes' logs.
+// Nothing shows whether the log has gone back, so the batch assumes that it has: it lifts the floor
+// above any epoch that was lost, and has the app told to read its rooms again.
+func FenceHistory(t *Table, era uint32, time int64, history uint64) []byte {
+	return fence(t, era, time, history)
 }
 
-// FenceCopy is Fence for a caller that knows whether the log may have gone back to where it ends now. A witness
-// can show that much later, when rooms have been deleted that passed the epochs of those which were lost.
-func FenceCopy(t *Table, era uint32, time int64, copyEnds bool) []byte {
-	return fence(t, era, time, copyEnds, func(string, *logpb.Claim) {})
+// leap returns how far epochs move on in a history. Two histories that begin from the same copy leap differently.
+func leap(history uint64) uint64 { return minLeap + history%minLeap }
+
+// liftedFloor returns where new rooms' epochs start in a new history.
+func liftedFloor(t *Table, timeUs int64, history uint64) uint64 {
+	highest := t.header.Floor
+	for _, r := range t.rooms {
+		highest = max(highest, r.epoch)
+	}
+	// The previous release takes any rise of the upper half for a new era.
+	if !t.header.Upgraded() {
+		return highest + leap(history)
+	}
+	// The clock outranks generations that the log has lost.
+	generation := max(highest>>generationShift+1, uint64(room.GenerationAt(time.UnixMicro(timeUs))))
+	return generation<<generationShift + leap(history)
 }
 
-// LateFence starts an era after the log has grown over what it lost. It has each room's claim completed by the caller.
-func LateFence(t *Table, era uint32, time int64, complete func(room string, claim *logpb.Claim)) []byte {
-	return fence(t, era, time, false, complete)
+// nextEpoch returns the epoch of a claim that follows another. The low half always rises, since packets carry only that.
+func nextEpoch(last, claim *logpb.Claim, floor uint64) uint64 {
+	epoch := last.GetEpoch() + 1
+	if claim.GetHistory() != last.GetHistory() {
+		epoch += leap(claim.GetHistory())
+	}
+	// A drain's packets reach clients before they are told of its epoch, whose upper half they must then guess.
+	if claim.GetCause() == logpb.Claim_CAUSE_DRAINED {
+		return epoch
+	}
+	return max(epoch, floor>>generationShift<<generationShift|uint64(uint32(epoch)))
 }
 
-func fence(t *Table, era uint32, time int64, copyEnds bool, complete func(string, *logpb.Claim)) []byte {
+func fence(t *Table, era uint32, time int64, history uint64) []byte {
 	d := &PendingBatch{table: t, Header: t.header, format: plainFormat}
 	d.Header.Time = max(time, t.header.Time+1)
 	if t.header.Time == 0 { // A new shard has no older build to stay readable for.
 		d.Header.Upgrade()
 	}
-	if copyEnds && uint32(t.header.Floor) != 0 { // Otherwise it is where an era's epochs start, and no room's.
-		d.Header.EndedThrough = t.header.Floor
-	}
 	if era != t.header.Era {
-		era = max(era, uint32(t.header.Floor>>eraShift)+1) // A change of shards lifts the floor past its era.
-		if d.Header.Notice = NoticeOwed; t.header.Era == 0 {
-			d.Header.Notice = NoticeIfWitnessed
-		}
-		d.Header.Era, d.Header.Floor = era, uint64(era)<<eraShift
+		era = max(era, uint32(t.header.Floor>>generationShift)+1)
+		d.Header.Era, d.Header.Floor = era, uint64(era)<<generationShift
+		d.Header.NoticeOwed, d.Header.Founded = true, t.header.Era == 0
 		if t.SavedCount() > 0 {
 			d.format = newEraFormat
 		}
 		for _, name := range slices.Sorted(maps.Keys(t.rooms)) {
-			d.claimInNewEra(name, complete)
+			d.claimInNewEra(name, history)
 		}
+	} else if history != 0 {
+		d.Header.Floor, d.Header.NoticeOwed = liftedFloor(t, d.Header.Time, history), true
 	}
 	return append(d.Header.appendTo(nil, d.format), d.ops...)
 }
 
-func (d *PendingBatch) claimInNewEra(room string, complete func(string, *logpb.Claim)) {
-	h := d.head(room)
+func (d *PendingBatch) claimInNewEra(name string, history uint64) {
+	h := d.head(name)
 	h.traits.Version = max(h.traits.Version, eraVersion)
 	d.format = newEraFormat
-	d.op(opClaim, room, h)
+	d.op(opClaim, name, h)
 	claim := &logpb.Claim{
 		Epoch: d.Header.Floor + 1, PreviousEpoch: h.epoch, Cause: logpb.Claim_CAUSE_FAILED,
 		Owner: h.claim.GetOwner(), Previous: h.claim.GetOwner(), TimeUs: d.Header.Time,
+		Era: d.Header.Era, PreviousEra: d.table.header.Era, History: history,
 	}
-	complete(room, claim)
 	d.ops = appendString(d.ops, encode(claim))
 }

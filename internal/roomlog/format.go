@@ -69,19 +69,18 @@ type Header struct {
 	Era     uint32
 	// Time is the shard's clock in microseconds. It rises with every batch.
 	Time int64
-	// Floor is the highest epoch of any room that was deleted.
+	// Floor is the epoch above which new rooms start. It rises when a room is deleted, and in each new history.
 	Floor uint64
-	// EndedThrough is the highest epoch of any room that was deleted before the log could last go back. A lost one had
-	// higher epochs. Its halves lie above the 32 bits of Era and of Shard, where older builds drop them.
-	EndedThrough uint64
+	// Founded says that the era began on empty disks. Only a batch with a cluster version keeps it.
+	Founded bool
 	// Shard and Shards say how rooms were hashed; Shards is 0 before the first room.
 	Shard, Shards uint32
 	// Draining lists the workers that an operator is draining.
 	Draining []Drain
 	// Refused is when a room last could not be made. A batch has it for refusalMemory, and otherwise 0.
 	Refused int64
-	// Notice says whether the app must be told that the era began.
-	Notice Notice
+	// NoticeOwed says that the app must be told to read its rooms again. It is set from the start of a history until workers have had time to do that.
+	NoticeOwed bool
 }
 
 // Drain is an operator's drain of a worker.
@@ -101,33 +100,21 @@ func (h Header) Upgraded() bool { return h.Version() >= version.Current }
 // Upgrade commits the shard to this build's version, for good.
 func (h *Header) Upgrade() { h.version = version.Current }
 
-// Notice is kept in the bits above a refusal's age.
-type Notice uint8
-
-const (
-	// NoticeNone is also what an older build leaves.
-	NoticeNone Notice = iota
-	// NoticeOwed follows a new era, until workers have had time to tell the app.
-	NoticeOwed
-	// NoticeIfWitnessed follows a founding, which only somebody who knew an earlier store can tell from the first.
-	NoticeIfWitnessed
-
-	noticeShift = 60
-)
+// Header.NoticeOwed is a 1 in the bits above a refusal's age. Earlier builds wrote other values there too.
+const noticeShift = 60
 
 // refusalMemory is in microseconds. The age of a refusal lies above the 32 bits of Shards, where older builds drop it.
 const refusalMemory, refusalShift = 60_000_000, 32
 
 func (h *Header) appendTo(b []byte, format uint64) []byte {
 	if h.version != 0 {
-		b = appendNumbers(b, versionedFormat, uint64(h.version))
+		b = appendNumbers(b, versionedFormat, uint64(h.version), flag(h.Founded))
 	}
-	shards := uint64(h.Notice)<<noticeShift | uint64(h.Shards)
+	shards := flag(h.NoticeOwed)<<noticeShift | uint64(h.Shards)
 	if age := h.Time - h.Refused; h.Refused != 0 && age < refusalMemory {
 		shards |= uint64(age+1) << refusalShift
 	}
-	era, shard := h.EndedThrough>>32<<32|uint64(h.Era), h.EndedThrough<<32|uint64(h.Shard)
-	b = appendNumbers(b, format, era, uint64(h.Time), h.Floor, shard, shards, uint64(len(h.Draining)))
+	b = appendNumbers(b, format, uint64(h.Era), uint64(h.Time), h.Floor, uint64(h.Shard), shards, uint64(len(h.Draining)))
 	for _, drain := range h.Draining {
 		if b = appendNumbers(b, drain.ID); h.version != 0 {
 			b = appendNumbers(b, drain.Name)
@@ -138,18 +125,22 @@ func (h *Header) appendTo(b []byte, format uint64) []byte {
 
 func readHeader(r *reader) (_ Header, format uint64, _ error) {
 	var committed uint64
+	var founded bool
 	if format = r.number(); format == versionedFormat {
 		if committed = r.number(); committed > version.Current {
 			return Header{}, 0, fmt.Errorf("the stored log has cluster version %d, and this build reads only up to version %d: run the newer build", committed, version.Current)
 		}
+		founded = r.number() != 0
 		format = r.number()
 	}
 	if format < plainFormat || format > newEraFormat {
 		return Header{}, 0, fmt.Errorf("the stored log has format %d, and this build reads only up to format %d", format, versionedFormat)
 	}
+	// Earlier builds kept something in the upper halves of the era and the shard, which is no longer needed.
 	era, time, floor, shard, shards := r.number(), r.number(), r.number(), r.number(), r.number()
-	h := Header{version: uint32(committed), Era: uint32(era), Time: int64(time), Floor: floor, Shard: uint32(shard), EndedThrough: era>>32<<32 | shard>>32}
-	h.Notice, shards = Notice(shards>>noticeShift), shards&(1<<noticeShift-1)
+	h := Header{version: uint32(committed), Era: uint32(era), Time: int64(time), Floor: floor, Shard: uint32(shard)}
+	h.Founded = founded
+	h.NoticeOwed, shards = shards>>noticeShift == 1, shards&(1<<noticeShift-1)
 	if h.Shards = uint32(shards); shards>>refusalShift != 0 {
 		h.Refused = h.Time + 1 - int64(shards>>refusalShift)
 	}
@@ -161,6 +152,13 @@ func readHeader(r *reader) (_ Header, format uint64, _ error) {
 		h.Draining = append(h.Draining, drain)
 	}
 	return h, format, r.err
+}
+
+func flag(set bool) uint64 {
+	if set {
+		return 1
+	}
+	return 0
 }
 
 func appendNumbers(b []byte, numbers ...uint64) []byte {

@@ -23,20 +23,9 @@ func TestAHeadersBytes(t *testing.T) {
 		Header
 		stored string
 	}{
-		"as released": {plain(func(h *Header) { h.Draining = []Drain{{ID: 6}, {ID: 7}} }), start + "\x05" + "\x02\x06\x07"},
-		"ended rooms": {
-			plain(func(h *Header) { h.EndedThrough = 6<<32 | 7 }),
-			"\x01" + "\x82\x80\x80\x80\x60" + time + "\x03" + "\x84\x80\x80\x80\x70" + "\x05" + "\x00",
-		},
+		"as released":     {plain(func(h *Header) { h.Draining = []Drain{{ID: 6}, {ID: 7}} }), start + "\x05" + "\x02\x06\x07"},
 		"a fresh refusal": {plain(func(h *Header) { h.Refused = now }), start + "\x85\x80\x80\x80\x10" + "\x00"},
-		"a notice":        {plain(func(h *Header) { h.Notice = NoticeOwed }), start + "\x85\x80\x80\x80\x80\x80\x80\x80\x10" + "\x00"},
-		"the most of each": {
-			Header{
-				Era: math.MaxUint32, Time: now, Floor: math.MaxUint64, EndedThrough: math.MaxUint64, Shard: math.MaxUint32, Shards: math.MaxUint32,
-				Refused: now - refusalMemory + 1, Notice: NoticeIfWitnessed,
-			},
-			"\x01" + ones + time + ones + ones + "\xff\xff\xff\xff\x8f\xe0\xe1\xc9\x23" + "\x00",
-		},
+		"a notice":        {plain(func(h *Header) { h.NoticeOwed = true }), start + "\x85\x80\x80\x80\x80\x80\x80\x80\x10" + "\x00"},
 	} {
 		if got := string(c.appendTo(nil, plainFormat)); got != c.stored {
 			t.Errorf("%s is written as %q", name, got)
@@ -44,6 +33,17 @@ func TestAHeadersBytes(t *testing.T) {
 		r := &reader{rest: []byte(c.stored)}
 		if got, _, err := readHeader(r); err != nil || len(r.rest) > 0 || !reflect.DeepEqual(got, c.Header) {
 			t.Errorf("%s is read as %+v: %v", name, got, err)
+		}
+	}
+	// Earlier builds kept other things in the upper bits.
+	for stored, want := range map[string]Header{
+		"\x01" + "\x82\x80\x80\x80\x60" + time + "\x03" + "\x84\x80\x80\x80\x70" + "\x05" + "\x00": plain(func(*Header) {}),
+		"\x01" + ones + time + ones + ones + "\xff\xff\xff\xff\x8f\xe0\xe1\xc9\x23" + "\x00": {
+			Era: math.MaxUint32, Time: now, Floor: math.MaxUint64, Shard: math.MaxUint32, Shards: math.MaxUint32, Refused: now - refusalMemory + 1,
+		},
+	} {
+		if got, _, err := readHeader(&reader{rest: []byte(stored)}); err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("%q is read as %+v: %v", stored, got, err)
 		}
 	}
 	old := plain(func(h *Header) { h.Refused = now - refusalMemory })

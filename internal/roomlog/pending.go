@@ -149,14 +149,15 @@ func (d *PendingBatch) Claim(room string, owner *logpb.Worker, cause logpb.Claim
 	return d.PutClaim(room, &logpb.Claim{Owner: owner, Cause: cause})
 }
 
-// PutClaim is Claim for one that says more. It fills in the epoch, the time and the previous owner.
+// PutClaim is Claim for one that says more. It fills in the epoch, the era, the time and the previous owner.
 func (d *PendingBatch) PutClaim(room string, claim *logpb.Claim) *logpb.Claim {
 	h := d.head(room)
-	claim.Epoch, claim.TimeUs = d.Header.Floor+1, d.Header.Time
+	claim.Epoch, claim.Era, claim.TimeUs = d.Header.Floor+1, d.Header.Era, d.Header.Time
 	if h.claim != nil {
-		claim.Epoch, claim.Previous = h.epoch+1, h.claim.GetOwner()
-	} else {
-		claim.Era, claim.EndedThrough = d.Header.Era, d.Header.EndedThrough
+		claim.Epoch, claim.Previous = nextEpoch(h.claim, claim, d.Header.Floor), h.claim.GetOwner()
+		if claim.Epoch != h.epoch+1 {
+			claim.PreviousEpoch = h.epoch
+		}
 	}
 	d.op(opClaim, room, h)
 	d.ops = appendString(d.ops, encode(claim))

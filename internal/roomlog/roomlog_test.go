@@ -185,31 +185,12 @@ func TestEpochsNeverRepeat(t *testing.T) {
 
 	s.apply(Fence(s.table, 2, 0))
 	s.expectLog(s.table.Room("r").Log(0, true), "@0 from 1: claim7 claim7")
-	if kept := s.table.Room("r"); kept.Claim.GetEpoch() != 2<<eraShift+1 || kept.Claim.GetPreviousEpoch() != again.Epoch || kept.Version != eraVersion {
+	if kept := s.table.Room("r"); kept.Claim.GetEpoch() != 2<<generationShift+1 || kept.Claim.GetPreviousEpoch() != again.Epoch || kept.Version != eraVersion {
 		t.Errorf("the room went into the new era as %v, in version %d", kept.Claim, kept.Version)
 	}
 	s.expect(s.add(again, 3, "late"), ErrFenced)
 	if later := s.claim("r", 7); again.Epoch <= last.Epoch || later.Epoch <= again.Epoch {
 		t.Errorf("epochs went %d, %d, %d", last.Epoch, again.Epoch, later.Epoch)
-	}
-}
-
-func TestAnEraThatAWitnessStartsLateTakesNoLostRoomForDeleted(t *testing.T) {
-	s := newShard(t)
-	deleteOne := func() uint64 {
-		w := s.claim("r", 7)
-		s.expect(s.Delete(w), nil)
-		s.commit()
-		return w.Epoch
-	}
-	inCopy := deleteOne()
-	s.apply(FenceCopy(s.table, 1, 0, true))
-	deleteOne()
-	s.apply(FenceCopy(s.table, 2, 0, false))
-	s.claim("r", 7)
-	s.commit()
-	if got := s.table.Room("r").Claim.GetEndedThrough(); got != inCopy {
-		t.Errorf("rooms count as deleted through epoch %d, and not %d", got, inCopy)
 	}
 }
 

@@ -38,7 +38,8 @@ type shard struct {
 	// delivery orders the callbacks, and guards term.
 	delivery sync.Mutex
 	term     uint64
-	witness  witness
+	// lastBeat is the newest heartbeat that was used, or nil.
+	lastBeat atomic.Pointer[clusterpb.LeaderHeartbeat]
 }
 
 func newShard(set *Set, index int, id storeid.ID, addresses []string) *shard {
@@ -142,13 +143,6 @@ func (s *shard) receive(from *link.Conn, m *clusterpb.FromStore, tunnelled bool)
 		s.calls.answer(from, kind.Reply)
 	case *clusterpb.FromStore_ReplyPart:
 		s.calls.answerInPart(from, kind.ReplyPart)
-	case *clusterpb.FromStore_Committed:
-		s.delivery.Lock()
-		defer s.delivery.Unlock()
-		// A new term's must not replace what its leader has yet to be told.
-		if kind.Committed.GetTerm() == s.term {
-			s.witness.hear(kind.Committed)
-		}
 	case *clusterpb.FromStore_LeaderHeartbeat:
 		if s.heartbeat(from, kind.LeaderHeartbeat) && !tunnelled {
 			s.tunnel.close()
@@ -181,12 +175,14 @@ func (s *shard) heartbeat(from *link.Conn, beat *clusterpb.LeaderHeartbeat) bool
 	if s.set.cfg.Hello.GetWorker() != nil {
 		from.Pace(max(MinWriteGap, time.Duration(beat.GetWriteGapUs())*time.Microsecond))
 	}
+	last := s.lastBeat.Swap(beat)
 	if beat.GetTerm() == s.term && s.leader.Load() == from {
-		s.witness.hear(beat)
 		return true
 	}
 	s.term = beat.GetTerm()
-	s.witness.greet(from, beat, s.reckoning())
+	if last.GetProgress() != 0 { // The new leader's copy of the shard's clock may be behind.
+		from.Send(&clusterpb.ToStore{TimeUs: s.reckoning(), Kind: &clusterpb.ToStore_LastLeaderHeartbeat{LastLeaderHeartbeat: last}})
+	}
 	s.leader.Store(from)
 	s.calls.redirect(from, s.term)
 	if s.set.cfg.OnLeader != nil {
@@ -204,6 +200,6 @@ func (s *shard) straggles(from *link.Conn, beat *clusterpb.LeaderHeartbeat) bool
 		return true
 	default:
 	}
-	overtaken := beat.GetTerm() == s.term && from != s.leader.Load() && beat.GetProgress() < s.witness.furthest().GetProgress()
+	overtaken := beat.GetTerm() == s.term && from != s.leader.Load() && beat.GetProgress() < s.lastBeat.Load().GetProgress()
 	return (beat.GetTerm() < s.term || overtaken) && s.promptFor() > 0
 }

@@ -162,3 +162,11 @@ func (s *Set) Refusal() error {
 func (s *Set) Time(shard int) time.Duration {
 	return s.shards[shard].clock.At(s.uptime())
 }
+
+// LastHeartbeat returns the newest that a shard's leader has sent, or nil. The caller must not change it.
+func (s *Set) LastHeartbeat(shard int) *clusterpb.LeaderHeartbeat {
+	return s.shards[shard].lastBeat.Load()
+}
+
+// History names the history that a shard's leader is in, or is 0 if no leader has been heard.
+func (s *Set) History(shard int) uint64 { return s.LastHeartbeat(shard).GetHistory() }

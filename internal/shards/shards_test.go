@@ -140,18 +140,13 @@ func TestCallFollowsTheLeaderAndStragglersAreIgnored(t *testing.T) {
 	})
 }
 
-func TestANewLeaderIsToldOfTheLastCommitThatWasHeardOf(t *testing.T) {
+func TestANewLeaderIsToldOfTheLastHeartbeatAndTheClock(t *testing.T) {
 	play(t, func(t *testing.T, s *script) {
 		conn := s.accept(0)
-		committed := func(term, progress uint64) {
-			conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Committed{Committed: &clusterpb.LeaderHeartbeat{Term: term, Progress: progress}}})
-		}
-		leaderHeartbeat(conn, 1)
-		committed(1, 7)
-		committed(5, 9)
+		conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_LeaderHeartbeat{LeaderHeartbeat: &clusterpb.LeaderHeartbeat{Term: 1, Progress: 7, TimeUs: 1e9}}})
 		leaderHeartbeat(conn, 5)
-		if heard := s.receive(conn).GetLastLeaderHeartbeat(); heard.GetTerm() != 1 || heard.GetProgress() != 7 {
-			t.Errorf("it was told %v", heard)
+		if m := s.receive(conn); m.GetLastLeaderHeartbeat().GetTerm() != 1 || m.GetLastLeaderHeartbeat().GetProgress() != 7 || m.GetTimeUs() == 0 {
+			t.Errorf("it was told %v", m)
 		}
 	})
 }

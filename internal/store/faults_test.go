@@ -79,7 +79,7 @@ func TestNodeElectedWhileLoadingHandsOver(t *testing.T) {
 	s.checkNoRoomMoved()
 }
 
-func TestAllDisksOldStartsANewEra(t *testing.T) {
+func TestRoomsWhoseOwnersAreAheadOfOldDisksAreClaimedAgain(t *testing.T) {
 	s, c := startProcesses(t)
 	workers := s.populate(2, 4)
 	each := func(do func(*cluster.Process) error) {
@@ -113,12 +113,11 @@ func TestAllDisksOldStartsANewEra(t *testing.T) {
 	old := s.call(locate("room-0", false)).GetClaim().GetEpoch()
 
 	restart((*cluster.Process).RollBackDisk)
-	if now := s.inspect(); now.GetEra() <= era || len(now.GetRooms()) != 4 {
+	if now := s.inspect(); now.GetEra() != era || len(now.GetRooms()) != 4 {
 		t.Fatalf("era %d went on as %v", era, now)
 	}
-	era = s.inspect().GetEra()
-	s.await("every room to be run under the new era", func() bool {
-		return held(workers...) == 4 && sumRooms(workers, func(r *fakeRoom) int { return int(uint64(era) - r.epoch()>>32) }) == 0
+	s.await("every room to be run in a new generation", func() bool {
+		return held(workers...) == 4 && sumRooms(workers, func(r *fakeRoom) int { return int(min(r.epoch()>>32-old>>32, 1)) }) == 4
 	})
 	if now := s.call(locate("room-0", false)).GetClaim().GetEpoch(); now <= old {
 		t.Fatalf("epoch %d followed %d", now, old)

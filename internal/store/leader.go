@@ -25,10 +25,8 @@ const (
 // leader is a replica during one term.
 type leader struct {
 	*replica
-	term   *lead.Term
-	number uint64
-	// raftTerm is at most that of the fence.
-	raftTerm uint64
+	term     *lead.Term
+	number   uint64
 	pipeline pipeline
 	writeGap writeGap
 	space    lead.Space
@@ -39,8 +37,6 @@ type leader struct {
 	// writes are taken from the queue, and wait for a batch with space.
 	writes []request
 	parser lead.AppendParser
-	// forgot means that a peer has heard of a commit that this log lacks.
-	forgot bool
 
 	// backgroundTasks are the work that must not hold up commits.
 	backgroundTasks sync.WaitGroup
@@ -69,17 +65,14 @@ func (r *replica) lead(ctx context.Context) error {
 	defer recordAbdication()
 	l.sendHeartbeat()
 
-	if err := l.serve(ctx); err != nil || !l.forgot || !l.pipeline.empty() {
-		return err
-	}
-	return l.startEra(ctx)
+	return l.serve(ctx)
 }
 
-// serve starts rounds and concludes them, until the term is over or a new era must begin.
+// serve starts rounds and concludes them, until the term is over.
 func (l *leader) serve(ctx context.Context) error {
 	writer, timer := l.batchlog.NewWriter(), time.NewTimer(0)
 	defer timer.Stop()
-	for !l.forgot || !l.pipeline.empty() {
+	for {
 		var due <-chan time.Time
 		if at, ok := l.nextRound(); ok {
 			timer.Reset(time.Until(at))
@@ -108,13 +101,12 @@ func (l *leader) serve(ctx context.Context) error {
 			return nil
 		}
 	}
-	return nil
 }
 
 // nextRound returns when the next round should begin, unless it must wait for a commit.
 func (l *leader) nextRound() (at time.Time, ok bool) {
 	switch {
-	case l.forgot, l.pipeline.full(l.alarmed):
+	case l.pipeline.full(l.alarmed):
 		return at, false
 	case l.alarmed:
 		return at, true
@@ -151,10 +143,7 @@ func (l *leader) fence(ctx context.Context) error {
 		l.clock.resume(ctx, l.table.Len() > 0)
 		now := time.Now()
 		previous := l.table.Header()
-		l.raftTerm = l.member.Term()
-		revision := uint64(l.batchlog.Revision())
-		compared := l.member.Kept(revision)
-		batch := roomlog.FenceCopy(l.table, l.member.EraOfFence(previous.Era, revision), l.clock.at(now), compared)
+		batch := l.fenceBatch(l.clock.at(now))
 		switch err := l.commit(ctx, batch); {
 		case errors.Is(err, batchlog.ErrFenced):
 			continue
@@ -171,16 +160,32 @@ func (l *leader) fence(ctx context.Context) error {
 			cfg.Outage = now.Sub(l.clock.when(previous.Time))
 		}
 		_, cfg.History = l.member.History()
+		cfg.Kept = progressOf(l.table.Header().Era, l.member.Kept())
 		cfg.LastCommit, cfg.EraAfter = l.clock.when(previous.Time), member.EraAfter
-		if l.term = lead.New(now, l.table, cfg); compared {
-			l.term.FollowComparison(now)
-		}
+		l.term = lead.New(now, l.table, cfg)
 		l.number, l.writeGap = l.progress(), newWriteGap(now, l.table.OwnerCount())
 		terms.Inc()
 		slog.Info("leading", "term", l.number, "era", l.table.Header().Era, "rooms", l.table.Len(), "since_last_commit", cfg.Outage, "took", time.Since(began))
 		return nil
 	}
 }
+
+// fenceBatch returns the batch that starts a term.
+func (r *replica) fenceBatch(clock int64) []byte {
+	revision := uint64(r.batchlog.Revision())
+	era := r.member.EraOfFence(r.table.Header().Era, revision)
+	if _, history := r.member.History(); revision <= r.member.Kept() {
+		return roomlog.FenceHistory(r.table, era, clock, history)
+	}
+	return roomlog.Fence(r.table, era, clock)
+}
+
+// progress numbers the last batch. It rises with every batch and every era.
+func (r *replica) progress() uint64 {
+	return progressOf(r.table.Header().Era, uint64(r.batchlog.Revision()))
+}
+
+func progressOf(era uint32, revision uint64) uint64 { return uint64(era)<<32 + revision }
 
 // startRound runs a round up to its commit, if it needs one. A round that an alarm starts in a
 // full pipeline only judges workers, so that the last place stays free until there is a verdict.
@@ -195,9 +200,6 @@ func (l *leader) startRound(writer *batchlog.Writer) {
 	}
 	if hasPlace {
 		l.takeRequests()
-	}
-	if l.forgot {
-		return
 	}
 	heartbeat := hasPlace && (l.links.newcomer.Swap(false) || !now.Before(l.nextHeartbeat))
 	if heartbeat {
@@ -221,11 +223,9 @@ func (l *leader) takeRequests() {
 		l.writes = l.links.writes.take()
 		l.handleWrites()
 	}
-	// A peer's greeting comes before its requests, and may show that none can be answered.
+	// A peer's Sync comes before its calls.
 	calls := l.links.calls.take()
-	if l.greet(); l.forgot {
-		return
-	}
+	l.greet()
 	for _, call := range calls {
 		l.term.Handle(call.from, call.message)
 	}
@@ -235,13 +235,11 @@ func (l *leader) takeRequests() {
 func (l *leader) greet() {
 	for _, greeting := range l.links.greetings.take() {
 		if heard := greeting.message.GetLastLeaderHeartbeat(); heard != nil {
-			l.forgot = l.forgot || l.lacks(heard)
-			if store, _ := l.member.History(); heard.GetStore() != 0 && heard.GetStore() != store {
-				l.term.HearOfAnotherStore()
-			}
+			l.term.Greet(greeting.from, heard)
 			// This node's copy was behind the last leader's by the time that a batch takes to reach it.
 			l.clock.raise(time.Now(), greeting.message.GetTimeUs())
-		} else if now := time.Now(); !l.forgot {
+		} else {
+			now := time.Now()
 			l.term.Subscribe(greeting.from, greeting.message, now, l.clock.at(now))
 			l.asked = true
 		}
@@ -256,15 +254,10 @@ func (l *leader) handleWrites() bool {
 	return len(l.writes) == 0
 }
 
-// finish completes the oldest round, whose batch is committed. A leader that has
-// found its log wanting only applies the batch, and answers nobody.
+// finish completes the oldest round, whose batch is committed.
 func (l *leader) finish(result batchlog.Result) error {
 	flight := l.pipeline.pop(time.Now())
 	l.batchlog.Pass(result)
-	if l.forgot {
-		return l.apply(result.Batch)
-	}
-	l.stamp()
 	before := l.table.Header()
 	var acknowledging sync.WaitGroup
 	acknowledging.Go(l.term.Acknowledge)
@@ -286,14 +279,15 @@ func (l *leader) finish(result batchlog.Result) error {
 		recordCensus(l.term.Placer.Census())
 		recordQueues(len(l.writes)+l.links.writes.len(), l.links.calls.len(), l.term.Bulk.Size())
 	}
-	l.forgot = report.LacksClaim
 	recordRound(&report, flight.size, committed.Sub(flight.began), time.Since(committed))
 	return nil
 }
 
 func (l *leader) sendHeartbeat() {
 	l.links.pin(l.table) // A heartbeat accepts its receiver's layout.
-	beat := l.lastCommit()
+	beat := &clusterpb.LeaderHeartbeat{Term: l.number, Progress: l.progress(), Era: l.table.Header().Era, Founded: l.table.Header().Founded}
+	beat.Store, beat.History = l.member.History()
+	beat.RaftTerm = l.member.Term()
 	beat.TimeUs, beat.Shards, beat.RoomVersion = l.clock.at(time.Now()), l.table.Header().Shards, l.table.Header().Version()
 	beat.ClusterVersion = l.table.Header().Version()
 	beat.WriteGapUs = uint32(l.writeGap.adjust(time.Now()).Microseconds())

@@ -34,8 +34,6 @@ type links struct {
 	work, greeted chan struct{}
 	// newcomer means that a link is waiting for its first LeaderHeartbeat.
 	newcomer atomic.Bool
-	// stamp names the leader's newest commit.
-	stamp atomic.Pointer[clusterpb.FromStore]
 
 	peers    peers
 	standing standing
@@ -56,7 +54,6 @@ func (l *links) setLeading(leading bool) {
 	l.calls.setOpen(leading)
 	l.greetings.setOpen(leading)
 	l.peers.heartbeat(nil)
-	l.stamp.Store(nil)
 }
 
 // pin shows the links the table. The replica's loop calls it for as long as it makes progress.
@@ -88,7 +85,7 @@ func (l *links) serve(conn *link.Conn) {
 		err = l.tunnels.carry(conn)
 	default:
 		l.clock.remember(time.Now(), first.GetTimeUs())
-		p := &peer{Peer: lead.Peer{Link: &stampedLink{Conn: conn, newest: &l.stamp}, Hello: hello}, conn: conn, role: role}
+		p := &peer{Peer: lead.Peer{Link: conn, Hello: hello}, conn: conn, role: role}
 		l.servePeer(p)
 	}
 	if err != nil {
@@ -164,7 +161,7 @@ func (l *links) read(p *peer) error {
 		case *clusterpb.ToStore_Heartbeat:
 			if allowed = role == credentials.Worker; allowed {
 				l.observer.heard(p.Hello.GetWorker().GetId(), kind.Heartbeat)
-				l.peers.reply(p, l.clock.at(time.Now()), l.stamp.Load().GetCommitted().GetProgress(), replyWait)
+				l.peers.reply(p, l.clock.at(time.Now()), replyWait)
 				replyWait = 0
 				continue
 			}

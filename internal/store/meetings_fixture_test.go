@@ -30,7 +30,13 @@ import (
 
 // changedOnPurpose lists the answers that a later build has changed deliberately, with the reason.
 // Each key is a pattern for "moment: question". Keep it as narrow as the change.
-var changedOnPurpose = map[string]string{}
+var changedOnPurpose = map[string]string{
+	`^01 meetings, room crowd: passer \d \(join \d\) resumes`:                                                              "only somebody whose stay the log has is invited; owners never asked this about one who left long ago",
+	`^(0[89]|1[01]) .*era, room (lost(-late)?: ada \(join 0\)|running: (lost|away|lost late) \(join (17|18|27)\)) resumes`: "a stay that the log lacks is invited only once its gateway has spoken for it",
+	`^(09 era|1[01] .*late era), room lost(-late)?: log kept until`:                                                        "a log is kept for latecomers only once it has recovered a stay",
+	`^10 .*, room running: lost late \(join 27\) continues the stay`:                                                       "a stay that the log lacks must be recovered by its resume first",
+	`^1[01] .*, room clock: ada \(join 1\) continues the stay`:                                                             "she is still refused, now because the log lacks her stay",
+}
 
 // moment is one room's log at one time.
 type moment struct {
@@ -151,7 +157,7 @@ func (j *sentJoin) ask(s *room.State, now time.Duration) map[string]string {
 	answers["reloads"] = enter(s, newSecret, admission, now)
 	if j.Participant != 0 {
 		resume := &clusterpb.Resumption{Secret: j.Secret, Participant: j.Participant, Life: j.Life, Served: j.Epoch, Position: j.Position}
-		answers["resumes"] = resumed(s, resume, now)
+		answers["resumes"] = resumed(s, resume)
 		rejoin := proto.CloneOf(admission)
 		rejoin.Previous = &signalpb.PreviousStay{Life: j.Life, Participant: j.Participant}
 		answers["continues the stay"] = enter(s, newSecret, rejoin, now)
@@ -188,13 +194,13 @@ func enter(s *room.State, secret []byte, admission *clusterpb.Admission, now tim
 	return "waits"
 }
 
-func resumed(s *room.State, resume *clusterpb.Resumption, now time.Duration) string {
+func resumed(s *room.State, resume *clusterpb.Resumption) string {
 	switch {
 	case !s.Forked(resume) && s.Holder(resume.Secret) != 0:
 		return "goes on"
 	case s.TimedOut(resume.Secret):
 		return "is told that she was away for too long"
-	case s.Invites(resume, now):
+	case s.Invites(resume):
 		return "is invited to join again"
 	}
 	return "is turned away"

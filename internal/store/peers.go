@@ -134,14 +134,14 @@ func (p *peer) due(beat *clusterpb.LeaderHeartbeat) bool {
 
 // reply answers a worker's heartbeat with the leader's, if that is fresh and it is time for one.
 // The same packet then carries TCP's acknowledgement.
-func (ps *peers) reply(p *peer, clock int64, progress uint64, wait time.Duration) {
+func (ps *peers) reply(p *peer, clock int64, wait time.Duration) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	if ps.beat == nil || p.beat.GetTerm() != ps.beat.GetTerm() || age(p.beat, clock) < replyAfter || age(ps.beat, clock) > leaderHeartbeatEvery {
 		return
 	}
 	p.beat = proto.CloneOf(ps.beat)
-	p.beat.TimeUs, p.beat.Progress = clock, max(progress, ps.beat.GetProgress())
+	p.beat.TimeUs = clock
 	p.conn.SendWithin(heartbeatMessage(p.beat), wait)
 }
 

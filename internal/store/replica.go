@@ -31,8 +31,6 @@ type replica struct {
 	// milestones are the batches that the batch log may later be trimmed to, oldest first.
 	milestones []milestone
 	nextChores time.Time
-	// latestEra is the highest that a worker or gateway has heard of.
-	latestEra uint32
 	// commits counts the batches applied since the rooms were loaded, for the watchdog.
 	commits atomic.Uint64
 }

@@ -87,7 +87,7 @@ func TestUpgradeStartsANewEraIfTwoCopiesDiffer(t *testing.T) {
 	for _, n := range nodes {
 		n.start(t)
 	}
-	if log := s.read("records-only"); log.GetClaim().GetEpoch()&(1<<eraShift-1) != 1 {
+	if log := s.read("records-only"); log.GetClaim().GetEpoch()&(1<<32-1) != 1 {
 		t.Errorf("the room went on under %v", log.GetClaim())
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/lanternwork/lantern/internal/enum"
-	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -44,8 +43,8 @@ func typeOf(event *signalpb.Event) string {
 }
 
 // newNotice takes 0 for a time that is not known.
-func newNotice(kind string, epoch uint64, event *signalpb.Event, timeUs int64) *adminpb.Notice {
-	notice := &adminpb.Notice{Id: fmt.Sprintf("%016x-%016x", epoch, event.GetPosition()), Type: kind, Era: room.Epoch(epoch).Era(), Event: event}
+func newNotice(kind string, epoch uint64, era uint32, event *signalpb.Event, timeUs int64) *adminpb.Notice {
+	notice := &adminpb.Notice{Id: fmt.Sprintf("%016x-%016x", epoch, event.GetPosition()), Type: kind, Era: era, Event: event}
 	if timeUs != 0 {
 		notice.Time = timestamppb.New(time.UnixMicro(timeUs))
 	}

@@ -47,6 +47,8 @@ type Queue struct {
 	// epoch is the newest one seen, and ended says that the room's last webhook was its end.
 	epoch uint64
 	ended bool
+	// era is that of the owner's claim.
+	era uint32
 }
 
 // From is where a room's earlier owners got to, as its log records.
@@ -78,22 +80,23 @@ func (s *Sender) Resume(ctx context.Context, log *logpb.Log, from From) (*Queue,
 	defer q.mu.Unlock()
 	q.backlog.done, q.epoch, q.ended = from.Notified, log.GetClaim().GetEpoch(), from.Ended
 	// Ids must rise, so a loss takes the epoch of the last event that was lost, or else of the oldest one kept.
-	lossEpoch := q.epoch
+	q.era = room.EraOf(log.GetClaim())
+	lossEpoch, lossEra, eras := q.epoch, q.era, room.Eras(log)
 	for i, epoch := range room.Epochs(log) {
 		position := log.GetFirst() + uint64(i)
 		if i == 0 || position <= from.Lost {
-			lossEpoch = epoch
+			lossEpoch, lossEra = epoch, eras[i]
 		}
 		if position > max(from.Notified, from.Lost) {
 			entry, err := room.EntryOf(position, log.GetRecords()[i])
 			if err != nil {
 				return nil, err
 			}
-			q.add(epoch, entry.Event, entry.TimeUs)
+			q.add(epoch, eras[i], entry.Event, entry.TimeUs)
 		}
 	}
 	if from.Lost > from.Notified {
-		q.backlog.loss = &pending{newNotice(typeLost, lossEpoch, &signalpb.Event{Position: from.Lost}, 0), time.Now()}
+		q.backlog.loss = &pending{newNotice(typeLost, lossEpoch, lossEra, &signalpb.Event{Position: from.Lost}, 0), time.Now()}
 	}
 	q.wake()
 	return q, nil
@@ -107,25 +110,25 @@ func (q *Queue) Add(epoch uint64, event *signalpb.Event, timeUs int64) {
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.add(epoch, event, timeUs)
+	q.add(epoch, q.era, event, timeUs)
 	q.wake()
 }
 
-func (q *Queue) add(epoch uint64, event *signalpb.Event, timeUs int64) {
+func (q *Queue) add(epoch uint64, era uint32, event *signalpb.Event, timeUs int64) {
 	if kind := typeOf(event); kind != "" {
 		q.epoch, q.ended = max(q.epoch, epoch), kind == typeEnded
-		q.backlog.waiting = append(q.backlog.waiting, pending{newNotice(kind, epoch, event, timeUs), time.Now()})
+		q.backlog.waiting = append(q.backlog.waiting, pending{newNotice(kind, epoch, era, event, timeUs), time.Now()})
 	}
 }
 
 // StoreReset tells the app that the room was lost with the store's last era. No log
-// has that event, so it takes the era's last id, which is the same from any owner.
+// has that event, so it takes the last id of the room's generation, which is the same from any owner.
 func (q *Queue) StoreReset() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if !q.ended {
 		end := &signalpb.End{Reason: signalpb.End_REASON_STORE_RESET}
-		q.add(q.epoch|math.MaxUint32, &signalpb.Event{Position: math.MaxInt64, Kind: &signalpb.Event_Ended{Ended: end}}, time.Now().UnixMicro())
+		q.add(q.epoch|math.MaxUint32, q.era, &signalpb.Event{Position: math.MaxInt64, Kind: &signalpb.Event_Ended{Ended: end}}, time.Now().UnixMicro())
 		q.wake()
 	}
 }

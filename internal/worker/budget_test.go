@@ -76,7 +76,7 @@ func TestARoomWhoseLogIsFullHeals(t *testing.T) {
 				position++
 			}
 		}
-		epoch := batch.Claim(d.room, owner, logpb.Claim_CAUSE_RELEASED).Epoch
+		epoch := batch.PutClaim(d.room, &logpb.Claim{Owner: owner, Cause: logpb.Claim_CAUSE_RELEASED, History: s.history}).Epoch
 		s.commit(batch.Batch())
 
 		expect(t, "somebody gets in", d.join(d.pass("ada")).attached != nil, true)

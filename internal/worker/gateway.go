@@ -58,7 +58,7 @@ func (w *worker) fromGateway(g *gateway, m *clusterpb.ToWorker) {
 			w.queueJoin(g.open(s)[0])
 			return
 		}
-		s.resume = &clusterpb.Resumption{Secret: a.Secret, Life: a.Life, Participant: a.Participant, Position: a.Position, Served: a.Served, ServedBy: a.ServedBy, Fallback: a.Fallback, Ssrcs: a.Ssrcs, TransportSequence: a.TransportSequence}
+		s.resume = &clusterpb.Resumption{Secret: a.Secret, Life: a.Life, Participant: a.Participant, Position: a.Position, Served: a.Served, ServedBy: a.ServedBy, Recoverable: a.Recoverable, Fallback: a.Fallback, Ssrcs: a.Ssrcs, TransportSequence: a.TransportSequence}
 		w.route(g.open(s))
 	case *clusterpb.ToWorker_Resumes:
 		sessions := make([]*session, len(kind.Resumes.Items))

@@ -91,11 +91,6 @@ func (h *heart) fromStore(shard int, m *clusterpb.FromStore) {
 	switch {
 	case m.GetPing() != nil:
 		actor.Signal(h.pinged)
-	case m.GetStanding() != nil:
-		// The shard may have forgotten rooms whose owners are gone too, and then nobody knows their names.
-		if h.worker.census.standings.note(shard, m.GetStanding()) && h.worker.webhooks != nil {
-			h.worker.webhooks.AnnounceLoss()
-		}
 	case m.GetWatch() == nil && m.GetFull() == nil:
 		h.worker.fromStore(shard, m)
 	// Every shard sees the same fleet, and one opinion is steadier than several.

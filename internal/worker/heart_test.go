@@ -35,6 +35,9 @@ func TestAWorkerThatStartsInANewEraTellsTheAppOnce(t *testing.T) {
 		t.Error("a new era should be announced once")
 	}
 	if !s.note(0, &clusterpb.Standing{Era: 5, NewEra: true}) {
-		t.Error("an era that the store finds to be new only later is not announced")
+		t.Error("a notice that falls due later is not announced")
+	}
+	if standing := (&clusterpb.Standing{Era: 5, NewEra: true, AnnounceHistory: 9}); !s.note(1, standing) || s.note(1, standing) {
+		t.Error("a new history should be announced once")
 	}
 }

@@ -321,7 +321,9 @@ func TestAChangeOfShardsInAYoungEraLosesNoMeetingOfThatEra(t *testing.T) {
 		ada := d.arrive(d.asking("ada"))
 		d.endAndForget()
 		d.w.store.betweenLeaders(func() {
-			d.w.store.commitChange(func(b *roomlog.PendingBatch) { b.Header.Floor = uint64(room.FirstEpoch(room.EraAt(d.w.clock()))) })
+			d.w.store.commitChange(func(b *roomlog.PendingBatch) {
+				b.Header.Floor = uint64(room.FirstEpoch(room.GenerationAt(d.w.clock())))
+			})
 		})
 		d.arrive(d.asking("carol"))
 		expect(t, "her resume", ada.wake().closed.GetCode(), codeGone)

@@ -19,6 +19,8 @@ import (
 // commit, tick and message to the part whose job that is. A part uses only those above it.
 type owner struct {
 	*ownership
+	// acked is how far the store has said that the log is committed. Any goroutine may read it.
+	acked atomic.Uint64
 	// turn is held by whichever goroutine is acting as the owner, which it has been since turnBegan.
 	turn      sync.Mutex
 	turnBegan atomic.Int64
@@ -56,6 +58,7 @@ type owner struct {
 func newOwner(w *worker, assign *clusterpb.Assign, prepared *preparation) *owner {
 	shared := newOwnership(w, assign)
 	o := &owner{ownership: shared, people: people{}}
+	o.acked.Store(max(assign.Log.SnapshotPosition, assign.Log.First+uint64(len(assign.Log.Records))-1))
 	o.intake = &intake{ownership: shared, people: o.people, queue: actor.NewMailbox[arrival]()}
 	o.journal = &journal{ownership: shared}
 	o.history = &history{ownership: shared, journal: o.journal}
@@ -289,7 +292,7 @@ func (o *owner) fail(err error) {
 func (o *owner) revoke(m *clusterpb.Revoke) {
 	claim, epoch := m.Claim, room.Epoch(o.epoch)
 	// If the store kept the log, the successor logs the end.
-	newEra := max(m.Era, room.Epoch(claim.GetEpoch()).Era()) > epoch.Era()
+	newEra := max(m.Era, room.EraOf(claim)) > epoch.Generation()
 	if newEra && (claim == nil || claim.Cause == logpb.Claim_CAUSE_CREATED) && o.phase < relaying {
 		o.webhooks.announceReset()
 	}

@@ -247,7 +247,7 @@ func (r *reception) turnAway(s *session) {
 			})
 		})
 	case !r.state.Continues(), resume.Life != 0 && !over:
-		r.audience.hangUp(s, gone("the participant is not in the room"))
+		r.audience.hangUp(s, r.state.WhyGone(resume))
 	default:
 		r.inviteBack(s, "the store began a new era")
 	}
@@ -255,10 +255,17 @@ func (r *reception) turnAway(s *session) {
 
 // inviteBack ends a resume whose feed cannot go on in this log.
 func (r *reception) inviteBack(s *session, why string) {
+	if entry := r.state.Recover(s.resume); entry != nil {
+		if r.phase != running || !r.requests.meeting.ensure() {
+			r.detach(s)
+			return
+		}
+		r.journal.propose(entry)
+	}
 	// Without an epoch, this tells the client that the store may have forgotten a removal.
 	last := closed(0, rejoin(why))
-	if !r.state.Invites(s.resume, r.clock()) {
-		last = closed(r.epoch, gone("the participant is not in the room"))
+	if !r.state.Invites(s.resume) {
+		last = closed(r.epoch, r.state.WhyGone(s.resume))
 	}
 	r.audience.loseFeed(s, r.state.Holder(s.resume.Secret), last)
 }

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -42,7 +41,7 @@ func (d *desk) newEra(losesRoom bool) {
 				b.Header.Floor = floor // A copy that lacks a room lacks its deletion too.
 			})
 		}
-		s.commit(roomlog.Fence(s.table, room.EraAt(d.w.clock()), s.micros()))
+		s.commit(roomlog.Fence(s.table, room.GenerationAt(d.w.clock()), s.micros()))
 	})
 }
 
@@ -103,14 +102,13 @@ func TestOnlyAStayThatNothingHasEndedIsContinued(t *testing.T) {
 	}
 }
 
-func TestOnlyTheFirstMeetingOfAYoungEraContinuesOneThatWasLost(t *testing.T) {
+func TestOnlyTheFirstMeetingOfAnEraContinuesOneThatWasLost(t *testing.T) {
 	for name, c := range map[string]struct {
 		meanwhile func(*desk)
 		welcome   bool
 	}{
 		"at once":          {func(*desk) {}, true},
 		"the next meeting": {func(d *desk) { d.join(d.pass("bo")); d.admin(`end {}`) }, false},
-		"much later":       {func(d *desk) { d.w.run(11 * time.Minute) }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			atDesk(t, func(d *desk) {
@@ -118,8 +116,9 @@ func TestOnlyTheFirstMeetingOfAYoungEraContinuesOneThatWasLost(t *testing.T) {
 				d.newEra(true)
 				c.meanwhile(d)
 				d.arrive(d.asking("eve"))
-				expect(t, "Ada is invited", ada.wake().closed.GetCode() == codeRejoin, c.welcome)
+				expect(t, "Ada is invited", ada.stayAwake().closed.GetCode() == codeRejoin, c.welcome)
 				expect(t, "she gets in", d.arrive(ada.again("ada")).attached != nil, c.welcome)
+				eve.stayAwake()
 				expect(t, "Eve's laptop, after her phone", d.arrive(eve.again("eve")).closed.GetCode(), codeGone)
 			})
 		})
@@ -135,8 +134,8 @@ func TestAMeetingGoesOnThoughTheLogHasGoneBackToTheEndOfTheLast(t *testing.T) {
 		}
 		d.newEra(false)
 		for identity, s := range map[string]*deskSession{"ada": lost(2), "eve": lost(3)} {
-			expect(t, "Bo's resume", bo.wake().closed.GetCode(), codeGone)
-			expect(t, "her resume", s.wake().closed.GetCode(), codeRejoin)
+			expect(t, "Bo's resume", bo.stayAwake().closed.GetCode(), codeGone)
+			expect(t, "her resume", s.stayAwake().closed.GetCode(), codeRejoin)
 			expect(t, "she gets in", d.arrive(s.again(identity)).attached != nil, true)
 		}
 	})
@@ -277,7 +276,9 @@ func TestWhatTheLogHasOfAnEarlierStayKeepsNobodyOut(t *testing.T) {
 					d.about("ada", c.before)
 				}
 				ada.attached.Life, ada.attached.Participant = ada.attached.Life+c.laterLife, c.id
-				if d.newEra(false); c.afterwards != 0 {
+				ada.secret = d.asking("").Secret
+				d.newEra(false)
+				if ada.stayAwake(); c.afterwards != 0 {
 					d.about("ada", `leave {}`)
 					d.w.run(time.Second)
 				}
@@ -314,14 +315,13 @@ func TestAMeetingWhoseLogWentBeforeAnEraIsNotTakenUpAgain(t *testing.T) {
 	})
 }
 
-// Nothing that is left has heard of the end, so the store is as it would be if the meeting had run until the era.
 func TestAMeetingWhoseEndWasLostIsNotTakenUpAgain(t *testing.T) {
-	knownbug.Expect(t, "she is in the next meeting")
 	atDesk(t, func(d *desk) {
 		ada := d.arrive(d.asking("ada"))
 		d.admin(`end {}`)
 		d.newEra(true)
 		d.join(d.pass("carol"))
+		expect(t, "her resume", ada.wake().closed.GetCode(), codeGone)
 		expect(t, "she is in the next meeting", d.arrive(ada.again("ada")).attached != nil, false)
 	})
 }
@@ -331,7 +331,7 @@ func TestAMeetingThatOneEraLostGoesOnInTheNext(t *testing.T) {
 		ada := d.arrive(d.asking("ada"))
 		d.newEra(true)
 		d.newEra(false)
-		expect(t, "she gets in", d.arrive(ada.again("ada")).attached != nil, true)
+		expect(t, "she gets in", ada.comesBack("ada"), true)
 	})
 }
 
@@ -340,23 +340,23 @@ func TestTwoErasBeforeAnyOwnerRunsInviteThoseWhoseJoinsWereLost(t *testing.T) {
 		life, s := d.arrive(d.asking("host")).attached.GetLife(), d.w.store
 		s.betweenLeaders(func() {
 			for range 2 {
-				s.commit(roomlog.Fence(s.table, max(room.EraAt(d.w.clock()), s.table.Header().Era+1), s.micros()))
+				s.commit(roomlog.Fence(s.table, max(room.GenerationAt(d.w.clock()), s.table.Header().Era+1), s.micros()))
 			}
 		})
 		lost := &deskSession{d: d, secret: d.asking("").Secret, attached: &signalpb.Attached{Life: life, Participant: 2}, position: 20}
-		expect(t, "her resume", lost.wake().closed.GetCode(), codeRejoin)
+		expect(t, "her resume", lost.stayAwake().closed.GetCode(), codeRejoin)
 	})
 }
 
-// The store has gone back to before her join, and gives her id to a newcomer before her ticket starts an era.
-func TestALateEraInvitesSomebodyWhoseIDWasGivenOutAgain(t *testing.T) {
+// The store has gone back to before her join, and gives her id to a newcomer before an era is declared.
+func TestANewEraInvitesSomebodyWhoseIDWasGivenOutAgain(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		life := d.arrive(d.asking("host")).attached.GetLife()
 		d.breakLog()
 		id := d.arrive(d.asking("newcomer")).attached.GetParticipant()
 		d.newEra(false)
 		lost := &deskSession{d: d, secret: d.asking("").Secret, attached: &signalpb.Attached{Life: life, Participant: id}, position: 20}
-		expect(t, "her resume", lost.wake().closed.GetCode(), codeRejoin)
+		expect(t, "her resume", lost.stayAwake().closed.GetCode(), codeRejoin)
 	})
 }
 
@@ -374,7 +374,9 @@ func TestAChangeOfShardsLosesNoMeeting(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		ada := d.arrive(d.asking("ada"))
 		d.endAndForget()
-		lift := func(b *roomlog.PendingBatch) { b.Header.Floor = uint64(room.FirstEpoch(room.EraAt(d.w.clock()))) }
+		lift := func(b *roomlog.PendingBatch) {
+			b.Header.Floor = uint64(room.FirstEpoch(room.GenerationAt(d.w.clock())))
+		}
 		d.w.store.betweenLeaders(func() { d.w.store.commitChange(lift) })
 		d.join(d.pass("carol"))
 		expect(t, "her resume", ada.wake().closed.GetCode(), codeGone)
@@ -390,10 +392,10 @@ func TestStaysOfTwoLostLogsAreToldApartThoughTheirIdsAreAlike(t *testing.T) {
 				d.newEra(true)
 				phone := d.arrive(d.asking("ada"))
 				d.newEra(true)
-				if laptopFirst {
+				if laptop.stayAwake(); laptopFirst {
 					d.arrive(laptop.again("ada"))
 				}
-				expect(t, "her phone gets in", d.arrive(phone.again("ada")).attached != nil, true)
+				expect(t, "her phone gets in", phone.comesBack("ada"), true)
 				expect(t, "her laptop", d.arrive(laptop.again("ada")).closed.GetCode(), codeGone)
 			})
 		})
@@ -421,7 +423,7 @@ func TestALogThatAnEraFindsUnopenedTakesNoLateJoin(t *testing.T) {
 		late, s := d.asking("ada"), d.w.store
 		s.betweenLeaders(func() {
 			s.commitChange(func(b *roomlog.PendingBatch) { b.Claim(d.room, d.w.workers[0].self, logpb.Claim_CAUSE_CREATED) })
-			s.commit(roomlog.Fence(s.table, room.EraAt(d.w.clock()), s.micros()))
+			s.commit(roomlog.Fence(s.table, room.GenerationAt(d.w.clock()), s.micros()))
 		})
 		expect(t, "a join from before the era", d.arrive(late).closed.GetCode(), codeRejoin)
 	})

@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -84,10 +83,7 @@ func (d *desk) breakLog() {
 	d.owner().kill()
 	s.depose(time.Second)
 	d.w.run(time.Second - ms/2)
-	batch := roomlog.NewPendingBatch(s.table)
-	batch.Begin(s.micros())
-	batch.PutClaim(d.room, &logpb.Claim{Owner: d.claim().Owner, Cause: logpb.Claim_CAUSE_FAILED, History: 7})
-	s.commit(batch.Batch())
+	s.history++
 	d.w.run(5 * time.Second)
 }
 

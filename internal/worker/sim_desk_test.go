@@ -200,7 +200,7 @@ func (d *desk) pass(identity string) *clusterpb.Admission {
 }
 
 func (d *desk) attach(a *clusterpb.Attach) *deskSession {
-	s := d.open(a.Admission != nil && a.Life == 0, func(epoch uint64) *clusterpb.ToWorker {
+	s := d.open(a.Admission != nil && a.Life == 0 || a.Recoverable, func(epoch uint64) *clusterpb.ToWorker {
 		a.Room, a.Epoch = d.room, epoch
 		return &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Attach{Attach: a}}
 	})

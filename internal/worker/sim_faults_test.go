@@ -32,7 +32,7 @@ func newWorld(seed uint64, settings ...*logpb.Settings) *world {
 		r := &simRoom{w: w, name: string(rune('a' + i)), decided: map[string]bool{}, refusals: map[string]bool{}}
 		w.rooms = append(w.rooms, r)
 		if owner := w.workers[i%4].self; s != nil {
-			writer := roomlog.Writer{Room: r.name, Epoch: pendingBatch.Claim(r.name, owner, logpb.Claim_CAUSE_CREATED).Epoch, Worker: owner.Id}
+			writer := roomlog.Writer{Room: r.name, Epoch: pendingBatch.PutClaim(r.name, &logpb.Claim{Owner: owner, Cause: logpb.Claim_CAUSE_CREATED, History: w.store.history}).Epoch, Worker: owner.Id}
 			orPanic(pendingBatch.Append(writer, 2, [][]byte{mustMarshal(&logpb.Entry{Detail: &logpb.Entry_Opened{Opened: s}})}, roomlog.Traits{Version: 1}))
 			pendingBatch.PutClaim(r.name, &logpb.Claim{Owner: owner, Cause: logpb.Claim_CAUSE_RELEASED, History: w.store.history})
 		}

@@ -253,7 +253,7 @@ type simHost struct{ r *simLocalRoom }
 func (h simHost) Store() gatewaysession.Store {
 	g := h.r.g
 	store := gatewaysession.Store{Expected: g.shards.Available(0), Clock: g.shards.Time(0), EraStart: uint64(room.FirstEpoch(g.era))}
-	store.Past = g.directory.Past()
+	store.History = g.shards.history
 	if g.w.store.term == nil && !store.Expected && g.w.now-g.shards.heardLeader >= 750*ms+g.patience {
 		store.Outage = gatewaysession.Failure(signalpb.Error_CODE_UNAVAILABLE, "the store has no quorum")
 	}

@@ -36,6 +36,8 @@ type simStore struct {
 	// history rises when the nodes have compared logs. Nothing is lost by that here, but no worker can know it.
 	// It is 0 under a leader of an older build.
 	history uint64
+	// fenced is the history of the last term.
+	fenced uint64
 	// restore puts old batches in place before the next term, which then begins a new era.
 	restore func()
 
@@ -59,7 +61,7 @@ type simBatch struct {
 }
 
 func newStore(w *world) *simStore {
-	s := &simStore{w: w, table: roomlog.NewTable(), observer: placement.NewObserver(w.clock()), history: 1}
+	s := &simStore{w: w, table: roomlog.NewTable(), observer: placement.NewObserver(w.clock()), history: 1, fenced: 1}
 	s.commit(roomlog.Fence(s.table, 1, s.micros()))
 	w.every(placement.RestEvery, nil, func() { s.view() })
 	w.every(1700*ms, nil, func() {
@@ -110,14 +112,19 @@ func (s *simStore) load() {
 func (s *simStore) elect() {
 	era := s.table.Header().Era
 	if restore := s.restore; restore != nil {
-		s.restore, era = nil, max(era+1, room.EraAt(s.w.clock()))
+		s.restore, era = nil, max(era+1, room.GenerationAt(s.w.clock()))
 		restore()
 	}
 	s.load()
 	for _, r := range s.w.rooms {
 		r.compare(s.table.Room(r.name))
 	}
-	s.commit(roomlog.Fence(s.table, era, s.micros()))
+	if s.history == s.fenced {
+		s.commit(roomlog.Fence(s.table, era, s.micros()))
+	} else {
+		s.commit(roomlog.FenceHistory(s.table, era, s.micros(), s.history))
+	}
+	s.fenced = s.history
 	s.number++
 	cfg := lead.Config{Outage: s.w.now - s.fell, Retention: 5 * time.Second, History: s.history}
 	s.term = lead.New(s.w.clock(), s.table, cfg)
@@ -269,7 +276,7 @@ func (c *simShards) dial() {
 		case m.GetLeaderHeartbeat() != nil:
 			c.clock.Observe(m.GetLeaderHeartbeat().TimeUs, s.w.now)
 			c.clusterVersion = m.GetLeaderHeartbeat().ClusterVersion
-			c.history = shards.HistoryOf(m.GetLeaderHeartbeat())
+			c.history = m.GetLeaderHeartbeat().GetHistory()
 			if c.heardLeader = s.w.now; c.leader != near {
 				c.leader = near
 				c.onLeader(0)

@@ -19,30 +19,30 @@ var (
 type standings struct {
 	mu      sync.Mutex
 	byShard map[int]*clusterpb.Standing
-	// announced is the last era of each shard that note has reported.
-	announced map[int]uint32
+	// announced is the last standing of each shard that note has reported.
+	announced map[int]*clusterpb.Standing
 	// shortages repeats those of byShard. The map is replaced, and never changed.
 	shortages atomic.Pointer[map[int]*clusterpb.Shortage]
 }
 
-// note reports whether the shard has begun a new era since the last, or says for the first time that the app is owed word of one.
-func (s *standings) note(shard int, standing *clusterpb.Standing) (newEra bool) {
+// note reports whether a standing is the first of its history to say that the app must be told of a loss.
+func (s *standings) note(shard int, standing *clusterpb.Standing) (announce bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.byShard == nil {
-		s.byShard, s.announced = map[int]*clusterpb.Standing{}, map[int]uint32{}
+		s.byShard, s.announced = map[int]*clusterpb.Standing{}, map[int]*clusterpb.Standing{}
 	}
-	before := s.byShard[shard].GetEra()
 	s.byShard[shard] = standing
 	shortages := map[int]*clusterpb.Shortage{}
 	for shard, standing := range s.byShard {
 		shortages[shard] = standing.Shortage
 	}
 	s.shortages.Store(&shortages)
-	if newEra = (standing.NewEra || before != 0 && standing.Era > before) && standing.Era > s.announced[shard]; newEra {
-		s.announced[shard] = standing.Era
+	last := s.announced[shard]
+	if announce = standing.NewEra && (standing.Era != last.GetEra() || standing.AnnounceHistory != last.GetAnnounceHistory()); announce {
+		s.announced[shard] = standing
 	}
-	return newEra
+	return announce
 }
 
 func (s *standings) heard(shard int) bool {

@@ -15,7 +15,6 @@ import (
 
 	"google.golang.org/protobuf/encoding/protojson"
 
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/webhook"
 	"github.com/lanternwork/lantern/proto/adminpb"
@@ -157,9 +156,8 @@ func TestALogThatKeepsOthersLossesOutlivesItsOwner(t *testing.T) {
 	})
 }
 
-// Her ticket is from before the copy, so it starts no era. Only the owner sees that she has read past the log.
+// No server outlives the restore, and her ticket is from before the copy.
 func TestALossThatOnlyAResumeShowsIsAnnounced(t *testing.T) {
-	knownbug.Expect(t, "the loss is announced")
 	atDesk(t, func(d *desk) {
 		a := d.listen(t)
 		ada := d.arrive(d.asking("ada"))
@@ -172,9 +170,8 @@ func TestALossThatOnlyAResumeShowsIsAnnounced(t *testing.T) {
 		if code := d.arrive(resume).closed.GetCode(); code != codeRejoin {
 			t.Fatalf("her resume gets %v", code)
 		}
+		d.w.store.term.TellStandings() // The simulated leader does not, as a rule.
 		d.w.run(2 * tickInterval)
-		a.settle(d)
-		time.Sleep(200 * ms) // A notice for every room is in no room's queue.
-		expect(t, "the loss is announced", a.has("desk:events.lost") || a.has(":events.lost"), true)
+		a.waitUntil("the notice for all rooms", func() bool { return a.has(":events.lost") })
 	})
 }

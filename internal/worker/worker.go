@@ -124,7 +124,7 @@ func (w *worker) sync(shard int) {
 	for _, name := range slices.Sorted(maps.Keys(w.owners)) {
 		owners := w.owners[name]
 		if o := owners[len(owners)-1]; o.shard == shard && !o.revoked.Load() {
-			sync.Holdings = append(sync.Holdings, &clusterpb.Holding{Room: o.name, Epoch: o.epoch})
+			sync.Holdings = append(sync.Holdings, &clusterpb.Holding{Room: o.name, Epoch: o.epoch, Position: o.acked.Load()})
 			held = append(held, o)
 		}
 	}
@@ -141,6 +141,11 @@ func (w *worker) fromStore(shard int, m *clusterpb.FromStore) {
 		if !w.assign(kind.Assign) {
 			reload := &clusterpb.Reload{Room: kind.Assign.Log.Room, Epoch: kind.Assign.Log.Claim.Epoch}
 			w.store.Send(shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Reload{Reload: reload}})
+		}
+	case *clusterpb.FromStore_Standing:
+		// The shard may have forgotten rooms whose owners are gone too, and then nobody knows their names.
+		if w.census.standings.note(shard, kind.Standing) && w.webhooks != nil {
+			w.webhooks.AnnounceLoss()
 		}
 	case *clusterpb.FromStore_Failed:
 		w.predecessorFailed(kind.Failed)
@@ -159,6 +164,7 @@ func (w *worker) fromStore(shard int, m *clusterpb.FromStore) {
 		w.resends[shard].advance(true, w.now())
 		for _, ack := range kind.Acks.Acks {
 			if o := w.owner(ack.Room, ack.Epoch); o != nil {
+				o.acked.Store(max(o.acked.Load(), ack.Position))
 				o.postBrief(func() { o.committed(ack.Position) })
 			}
 		}

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -18,6 +17,7 @@ type Owner struct{ Epoch, Worker uint64 }
 // Shard is the directory of one shard.
 type Shard struct {
 	era      uint32
+	history  uint64
 	revision uint64
 	rooms    map[string]Owner
 	workers  map[uint64]bool
@@ -28,10 +28,6 @@ type Shard struct {
 	asking bool
 	// copying is the copy that is under way, or nil.
 	copying *copying
-	// whole is set from the end of a copy to the start of the next. deleted is the highest epoch of any deletion since a start.
-	whole   bool
-	deleted room.Epoch
-	past    Past
 }
 
 // copying is a copy of the list of rooms that comes in pages, while changes go on.
@@ -72,16 +68,13 @@ func (s *Shard) Sync() *clusterpb.ToStore {
 	if s.asking = true; s.copying != nil {
 		s.copying, s.revision = nil, 0
 	}
-	cursor := &clusterpb.DirectoryCursor{Era: s.era, Revision: s.revision, Workers: slices.Sorted(maps.Keys(s.workers))}
+	cursor := &clusterpb.DirectoryCursor{Era: s.era, History: s.history, Revision: s.revision, Workers: slices.Sorted(maps.Keys(s.workers))}
 	return &clusterpb.ToStore{Kind: &clusterpb.ToStore_Sync{Sync: &clusterpb.Sync{Directory: cursor}}}
 }
 
 // Apply takes the next message from the shard's leader.
 func (s *Shard) Apply(m *clusterpb.Directory) (u Update) {
 	follows := m.GetAfter() == s.revision && (m.GetEra() == s.era || m.GetEra() == 0)
-	if m.GetAnswer() || m.GetWhole() {
-		s.past.through = room.Epoch(m.GetEndedThrough())
-	}
 	switch {
 	case m.GetWhole(): // From a store that has no revisions.
 		s.beginCopy(m)
@@ -108,10 +101,10 @@ func (s *Shard) Apply(m *clusterpb.Directory) (u Update) {
 
 // beginCopy keeps the old list in use meanwhile, unless it is of another era.
 func (s *Shard) beginCopy(m *clusterpb.Directory) {
-	if s.keepList(); m.GetEra() != s.era {
+	if m.GetEra() != s.era {
 		clear(s.rooms)
 	}
-	s.era, s.asking = m.GetEra(), false
+	s.era, s.history, s.asking = m.GetEra(), m.GetHistory(), false
 	s.copying = &copying{revision: m.GetRevision(), current: map[string]bool{}}
 }
 
@@ -133,7 +126,7 @@ func (s *Shard) page(m *clusterpb.Directory) (u Update) {
 
 func (s *Shard) endCopy(u *Update) {
 	maps.DeleteFunc(s.rooms, func(name string, _ Owner) bool { return !s.copying.current[name] })
-	s.copying, s.complete, s.whole, u.Replaced = nil, true, true, true
+	s.copying, s.complete, u.Replaced = nil, true, true
 }
 
 // change applies a message's rooms and workers.
@@ -162,7 +155,6 @@ func (s *Shard) list(m *clusterpb.Directory, gone []uint64) Update {
 func (s *Shard) set(entry *clusterpb.Ownership) {
 	if entry.GetWorker() == 0 {
 		delete(s.rooms, entry.GetRoom())
-		s.deleted = max(s.deleted, room.Epoch(entry.GetEpoch()))
 	} else {
 		s.rooms[entry.GetRoom()] = Owner{entry.GetEpoch(), entry.GetWorker()}
 	}

@@ -228,9 +228,9 @@ func (s *Session) attached(now time.Time, epoch uint64, m *signalpb.Attached, sh
 		s.expectRepeat(dropped.GetCounter())
 	}
 	s.attachment++
-	s.life = cmp.Or(s.life, epoch)
+	s.life, s.history = cmp.Or(m.GetLife(), s.life, epoch), r.host.Store().History
 	s.handedOff, s.dropped, s.served = false, nil, s.tried
-	// A ticket bears witness to the commits before it, and needs a key that may since have been rotated, so a connection's first is fresh.
+	// A ticket needs a key that may since have been rotated, so a connection's first is fresh.
 	if s.attachment == 1 && !s.outdated() {
 		r.ticket = r.host.Ticket(s.served)
 	}

@@ -9,7 +9,6 @@ package session
 import (
 	"time"
 
-	"github.com/lanternwork/lantern/internal/gateway/directory"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -43,8 +42,10 @@ type Store struct {
 	Expected bool
 	// EraStart is the first epoch of the shard's present era, or 0 if that is not known.
 	EraStart uint64
-	// Past says which meetings of earlier eras have ended.
-	Past *directory.Past
+	// ID and History name the store, and the history that its leader is in. They are 0 if that is not known.
+	ID, History uint64
+	// NothingSurvived says that the era began on empty disks, and that this gateway knew no earlier one.
+	NothingSurvived bool
 	// Clock is the shard's time since 1970, or 0 if that is not known.
 	Clock time.Duration
 }

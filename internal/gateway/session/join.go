@@ -47,9 +47,9 @@ func (s *Session) wait() {
 
 // whyNotStart returns the answer to a join that finds no room, or nil if it may have one made.
 func (s *Session) whyNotStart(now time.Time) *signalpb.Error {
-	switch previous, store := s.admission.GetPrevious().GetLife(), s.room.host.Store(); {
-	case s.life != 0, previous != 0 && (!store.mayHaveLost(previous) || s.outlived(store)):
-		return gone()
+	switch {
+	case s.life != 0, s.admission.GetPrevious().GetLife() != 0:
+		return s.whyNoRoom()
 	case s.expired:
 		return room.TokenExpired()
 	case now.Sub(s.asked) > maxFounderAge && !s.admission.GetCarriedOver():
@@ -67,9 +67,7 @@ func (r *Room) refuseJoins(now time.Time, reply *clusterpb.Reply) {
 		if !s.joining() || !s.freshJoin() && s.entered.After(r.located) {
 			continue
 		}
-		if s.carryOver(store); s.endIfLost(store) {
-			continue
-		}
+		s.carryOver(store)
 		if why := s.whyNotStart(now); why != nil {
 			s.End(why)
 		} else if reply.GetFailure() == clusterpb.Reply_FAILURE_FULL {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
-	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 const (
@@ -81,8 +80,7 @@ func (r *Room) Enter(now time.Time, client Client, hello Hello) *Session {
 		asked: hello.Asked, expired: hello.Expired, probe: hello.Probe, cannotRejoin: hello.CannotRejoin, life: cmp.Or(hello.Life, hello.Ticket.GetEpoch()),
 		participant: hello.Participant, position: hello.Position,
 		route: routeMemory{ssrcs: hello.SSRCs, sequence: hello.Sequence},
-		epoch: hello.Ticket.GetEpoch(), served: hello.Ticket, resharded: hello.Resharded, fromThisShard: hello.FromThisShard,
-		foreign: hello.Foreign || contradicts(hello.Ticket, r.claim),
+		epoch: hello.Ticket.GetEpoch(), served: hello.Ticket, storeID: hello.StoreID, history: hello.History,
 	}
 	r.sessions = append(r.sessions, s)
 	r.connect(now, s)
@@ -128,18 +126,14 @@ func (r *Room) connect(now time.Time, s *Session) {
 	if s.carryOver(store); !fallsBack && s.outdated() {
 		s.detach()
 	}
-	switch forgotten := s.forgotten(store); {
-	case s.outlived(store):
-		s.End(gone())
-		return
-	case forgotten && r.claim.GetEpoch() < store.EraStart:
+	switch {
+	case s.fromEarlierEra(store) && s.served != nil && r.claim.GetEpoch() < store.EraStart:
 		if s.detach(); store.Outage == nil {
 			r.Locate(now)
 		}
-	case !forgotten && !s.disowned.IsZero():
-		s.endIfDisowned(now)
+	case s.served.GetEpoch() > r.claim.GetEpoch() && r.claim.GetOwner() != nil: // The store has lost that claim, and has been asked for a higher one.
 	case s.state != detached:
-	case r.claim.GetOwner() == nil, s.foreign && store.Outage == nil:
+	case r.claim.GetOwner() == nil:
 		if store.Outage == nil {
 			r.Locate(now)
 		}
@@ -163,7 +157,7 @@ func (r *Room) connect(now time.Time, s *Session) {
 // have fallen, or been cut off from it, while the last one forwards on and needs its clients
 // to roll slots. So attempts alternate between the two.
 func (r *Room) fallback(s *Session, store Store) *logpb.Claim {
-	if last := s.served; s.tried == r.claim && last != nil && !s.forgotten(store) && last.GetEpoch() < r.claim.GetEpoch() && !r.host.Lost(last.GetOwner()) {
+	if last := s.served; s.tried == r.claim && last != nil && !s.fromEarlierEra(store) && last.GetEpoch() < r.claim.GetEpoch() && !r.host.Lost(last.GetOwner()) {
 		return last
 	}
 	return r.claim
@@ -214,18 +208,14 @@ func (r *Room) Tick(now time.Time) {
 		r.flushCrowd()
 	}
 	if expired(&r.closeAt) {
-		r.endEach(gone(), func(s *Session) bool { return s.state == closing })
+		for _, s := range r.all() {
+			if s.state == closing {
+				s.End(s.whyNoRoom())
+			}
+		}
 	}
 	if expired(&r.retryAt) {
 		r.retry(now)
-	}
-}
-
-func (r *Room) endEach(reason *signalpb.Error, chosen func(*Session) bool) {
-	for _, s := range r.all() {
-		if chosen(s) {
-			s.End(reason)
-		}
 	}
 }
 
@@ -242,14 +232,15 @@ func (r *Room) Locate(now time.Time) {
 		return
 	}
 	r.locating, r.located, r.known = true, now, r.claim
-	question := &clusterpb.Locate{Room: r.name}
+	question, store := &clusterpb.Locate{Room: r.name, LostEpoch: r.claim.GetEpoch()}, r.host.Store()
 	for _, s := range r.sessions {
 		if s.joining() && s.whyNotStart(now) == nil {
 			question.Create, question.ExpectedSize = true, max(question.GetExpectedSize(), s.expectedSize)
 		} else if s.joining() {
 			question.RefusesJoin = true
 		}
-		question.LostEpoch = max(question.GetLostEpoch(), s.lostEpoch())
+		question.Create = question.GetCreate() || s.awaitsRecovery(store)
+		question.LostEpoch = max(question.GetLostEpoch(), s.served.GetEpoch())
 	}
 	r.announced = max(r.announced, question.GetExpectedSize())
 	r.host.Locate(question)
@@ -258,9 +249,6 @@ func (r *Room) Locate(now time.Time) {
 // Located takes the store's answer, or nil if it gave none.
 func (r *Room) Located(now time.Time, reply *clusterpb.Reply) {
 	r.locating = false
-	for _, s := range r.sessions {
-		s.foreign = s.foreign && (reply == nil || s.entered.After(r.located))
-	}
 	switch {
 	case reply == nil: // The next retry asks again, or refuses.
 	case reply.GetClaim() != nil:
@@ -274,27 +262,33 @@ func (r *Room) Located(now time.Time, reply *clusterpb.Reply) {
 			r.quarantinedUntil = now.Add(wait)
 		}
 	case r.claim == r.known: // Otherwise later news has overtaken the answer.
-		r.Deleted(now, r.claim.GetEpoch())
+		r.vacate(now, r.claim.GetEpoch())
 		r.refuseJoins(now, reply)
 	}
 }
 
-// Deleted takes word that the room ended under an epoch, or is not in the
-// store's present era. Those who were joining it ask the store again.
+// Deleted takes word that the room ended under an epoch.
 func (r *Room) Deleted(now time.Time, epoch uint64) {
 	if epoch < r.claim.GetEpoch() {
 		return
 	}
+	for _, s := range r.sessions {
+		s.history = 0
+	}
+	r.vacate(now, epoch)
+}
+
+// vacate takes word that the store has no such room after an epoch. Those who were joining it ask the store again.
+func (r *Room) vacate(now time.Time, epoch uint64) {
 	store := r.host.Store()
 	for _, s := range r.all() {
 		switch {
 		case s.state == closing:
-		case s.joining():
+		case s.joining(), epoch < store.EraStart && s.awaitsRecovery(store):
 			s.detach()
 			r.retryLater(now)
-		case epoch < store.EraStart && s.endIfLost(store):
 		case s.state == detached:
-			s.End(gone())
+			s.End(s.whyNoRoom())
 		default:
 			s.state, r.closeAt = closing, now.Add(lastEventsGrace)
 		}

@@ -57,24 +57,15 @@ type Hello struct {
 	Sequence    uint32
 	// Ticket is the claim of the client's last Attached, or nil if it cannot be read.
 	Ticket *logpb.Claim
-	// Foreign means that the ticket is of another history of the store, whose log may lack what the client knows.
-	Foreign bool
-	// Resharded, unless it is nil, reports whether the ticket is from another shard, which has lost nothing since.
-	Resharded func() bool
-	// FromThisShard reports whether the ticket names the store that has the room. It is nil if the ticket names none.
-	FromThisShard func() bool
+	// StoreID and History are as in Store when the ticket was made.
+	StoreID, History uint64
 }
 
 // Session is a client's place in a room, and all that it takes to attach the client to the next owner.
 type Session struct {
-	// foreign is set until the store has answered a question that followed the session's ticket.
-	foreign bool
 	// These are as in the session's Hello.
-	probe, cannotRejoin      bool
-	resharded, fromThisShard func() bool
-
-	// disowned is when the store was found to lack the claim that served the session, or zero.
-	disowned time.Time
+	probe, cannotRejoin bool
+	storeID             uint64
 
 	room   *Room
 	client Client
@@ -107,6 +98,8 @@ type Session struct {
 	epoch        uint64
 	// served is the claim of the last Attached, and tried that of the last attempt to attach.
 	served, tried *logpb.Claim
+	// history is the store's as of the last Attached. It is 0 if that is not known, or the room is known to have been deleted.
+	history uint64
 	// fallbackUntil is how long the session may stay with the last owner, since the next has not heard of its claim.
 	fallbackUntil time.Time
 	// handedOff is set from a change of epoch until the next Attached.

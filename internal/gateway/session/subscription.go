@@ -72,7 +72,7 @@ func (r *Room) attach(now time.Time, s *Session, claim *logpb.Claim, store Store
 	if !s.joining() {
 		sub.resumes = append(sub.resumes, &clusterpb.Resumption{
 			Session: s.number, Secret: s.secret, Life: s.life, Participant: s.participant,
-			Position: s.position, Served: s.served.GetEpoch(), ServedBy: s.served.GetOwner().GetId(), Fallback: claim != r.claim,
+			Position: s.position, Served: s.served.GetEpoch(), ServedBy: s.served.GetOwner().GetId(), Fallback: claim != r.claim, Recoverable: s.recoverable(store),
 			Ssrcs: s.route.ssrcs, TransportSequence: s.route.sequence,
 		})
 		return
@@ -102,7 +102,7 @@ func resumeMessage(name string, epoch uint64, batch []*clusterpb.Resumption) *cl
 	one := batch[0]
 	return &clusterpb.ToWorker{Session: one.GetSession(), Kind: &clusterpb.ToWorker_Attach{Attach: &clusterpb.Attach{
 		Room: name, Epoch: epoch, Secret: one.GetSecret(), Life: one.GetLife(), Participant: one.GetParticipant(),
-		Position: one.GetPosition(), Served: one.GetServed(), ServedBy: one.GetServedBy(), Fallback: one.GetFallback(),
+		Position: one.GetPosition(), Served: one.GetServed(), ServedBy: one.GetServedBy(), Fallback: one.GetFallback(), Recoverable: one.GetRecoverable(),
 		Ssrcs: one.GetSsrcs(), TransportSequence: one.GetTransportSequence(),
 	}}}
 }
@@ -119,7 +119,7 @@ func (r *Room) LinkLost(now time.Time, channel Channel) {
 // lose takes the end of a worker's session that the gateway did not ask for.
 func (s *Session) lose(now time.Time) {
 	if s.state == closing {
-		s.finish(Goodbye(gone()))
+		s.finish(Goodbye(s.whyNoRoom()))
 		return
 	}
 	s.detach()

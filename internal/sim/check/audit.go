@@ -53,11 +53,11 @@ func (r *Room) Audit(log *logpb.Log, now time.Duration) error {
 	return nil
 }
 
-// firstEpoch returns the epoch in force before a part of a log: each claim adds one.
+// firstEpoch returns the epoch in force before a part of a log.
 func firstEpoch(log *logpb.Log) uint64 {
 	for _, record := range log.GetRecords() {
 		if claim := record.GetClaim(); claim != nil {
-			return claim.GetEpoch() - 1
+			return uint64(room.Before(claim))
 		}
 	}
 	return log.GetClaim().GetEpoch()

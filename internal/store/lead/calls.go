@@ -5,7 +5,6 @@ import (
 	"sync"
 
 	"github.com/lanternwork/lantern/internal/placement"
-	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -39,7 +38,7 @@ func (t *Term) overtaken(attempt *clusterpb.Attempt) bool {
 func (t *Term) decide(c *call) {
 	switch kind := c.request.GetKind().(type) {
 	case *clusterpb.ToStore_Locate:
-		t.round.LacksClaim = t.round.LacksClaim || t.lacksClaim(kind.Locate)
+		t.noteTickets(kind.Locate)
 		c.failure = t.decideLocate(c.from, kind.Locate)
 	case *clusterpb.ToStore_Sync:
 		// The layout may change back before this shard has made a room.
@@ -80,12 +79,6 @@ func (t *Term) decideLocate(from *Peer, l *clusterpb.Locate) (failure clusterpb.
 		t.answerLogs[l.GetRoom()] = true
 	}
 	return clusterpb.Reply_FAILURE_UNSPECIFIED
-}
-
-// lacksClaim reports whether a gateway knows of a later claim than the log's. Nobody is told of one before its commit.
-func (t *Term) lacksClaim(l *clusterpb.Locate) bool {
-	lost, last := room.Epoch(l.GetLostEpoch()), room.Epoch(t.pendingBatch.Holder(l.GetRoom()).GetEpoch())
-	return last != 0 && lost > last && lost.Era() == last.Era()
 }
 
 func (t *Term) drain(m *clusterpb.Drain) (found bool) {

@@ -33,6 +33,8 @@ const (
 type directory struct {
 	table *roomlog.Table
 	bulk  *bulk.Queue
+	// history is the store's.
+	history uint64
 	// gateways have sent a Sync in this term.
 	gateways []*Peer
 	// revision and workers are what they have been told.
@@ -46,8 +48,8 @@ type directory struct {
 
 // newDirectory starts with the owners of the table's rooms, so that a gateway that
 // comes before the placer's first word keeps its list.
-func newDirectory(table *roomlog.Table, queue *bulk.Queue) directory {
-	d := directory{table: table, bulk: queue, revision: table.Revision(), workers: map[uint64]*logpb.Worker{}, provisional: true}
+func newDirectory(table *roomlog.Table, queue *bulk.Queue, history uint64) directory {
+	d := directory{table: table, bulk: queue, history: history, revision: table.Revision(), workers: map[uint64]*logpb.Worker{}, provisional: true}
 	for id := range table.Owners() {
 		d.workers[id] = table.Owner(id)
 	}
@@ -106,7 +108,9 @@ func (d *directory) stillTrue(changes []roomlog.Change) (rooms []*clusterpb.Owne
 // knows reports whether the log has every change since a cursor.
 func (d *directory) knows(cursor *clusterpb.DirectoryCursor) bool {
 	_, known := d.table.ChangesAfter(cursor.GetRevision())
-	return known && cursor.GetRevision() != 0 && cursor.GetEra() == d.table.Header().Era
+	// A gateway of the previous release names no history.
+	sameHistory := cursor.GetHistory() == d.history || cursor.GetHistory() == 0
+	return known && sameHistory && cursor.GetRevision() != 0 && cursor.GetEra() == d.table.Header().Era
 }
 
 // subscribe answers a gateway's Sync.
@@ -118,7 +122,7 @@ func (d *directory) subscribe(gateway *Peer, cursor *clusterpb.DirectoryCursor, 
 		gateway.Send(whole())
 		return
 	}
-	answer := &clusterpb.Directory{Answer: true, Era: d.table.Header().Era, EndedThrough: d.table.Header().EndedThrough, Revision: d.revision}
+	answer := &clusterpb.Directory{Answer: true, Era: d.table.Header().Era, History: d.history, Revision: d.revision}
 	answer.Workers, answer.WorkersGone = d.workersSince(cursor.GetWorkers())
 	if d.knows(cursor) {
 		changes, _ := d.table.ChangesAfter(cursor.GetRevision())

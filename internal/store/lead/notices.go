@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/placement"
-	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -47,71 +46,64 @@ func (t *Term) tellSuccessors(failed uint64) {
 	}
 }
 
-// newEraNotice outlasts the workers' restart.
-const newEraNotice = 5 * time.Minute
+// noticeLife outlasts the workers' restart.
+const noticeLife = 5 * time.Minute
 
-// eraNotice times how long workers that start must tell the app to read every room again. No room's log keeps that
-// notice, so it passes from worker to worker: for newEraNotice after the era began, or one last failed to deliver it.
-type eraNotice struct {
-	// state goes into each batch, for the next leader.
-	state roomlog.Notice
+// lossNotice times how long workers that start must tell the app to read every room again. No room's log keeps that
+// notice, so it passes from worker to worker: for noticeLife after the history began, or one last failed to deliver it.
+type lossNotice struct {
+	// owed goes into each batch, for the next leader.
+	owed bool
 	// since is zero while there is no worker to tell.
 	since time.Time
 }
 
-func (n *eraNotice) renew(now time.Time, view []placement.Observation) {
+func (n *lossNotice) renew(now time.Time, view []placement.Observation) {
 	if slices.ContainsFunc(view, func(o placement.Observation) bool { return o.Heartbeat.GetNoticeOverdue() }) {
-		n.state, n.since = roomlog.NoticeOwed, now
+		n.owed, n.since = true, now
 	}
 }
 
-func (n *eraNotice) due(now time.Time, anyWorker bool) bool {
+func (n *lossNotice) due(now time.Time, anyWorker bool) bool {
 	switch {
-	case n.state != roomlog.NoticeOwed:
+	case !n.owed:
 	case !anyWorker:
 		n.since = time.Time{}
 	case n.since.IsZero():
 		n.since = now
-	case now.Sub(n.since) >= newEraNotice:
-		n.state = roomlog.NoticeNone
+	case now.Sub(n.since) >= noticeLife:
+		n.owed = false
 	}
-	return n.state == roomlog.NoticeOwed
-}
-
-// HearOfAnotherStore takes a peer's or a ticket's word that this store is not the cluster's first.
-func (t *Term) HearOfAnotherStore() {
-	if t.notice.state == roomlog.NoticeIfWitnessed {
-		t.notice.state = roomlog.NoticeOwed
-	}
+	return n.owed
 }
 
 // standing has the fields of clusterpb.Standing.
 type standing struct {
 	placement.Standing
-	newEra, crowded bool
-	shortage        shortage
+	noticeOwed, crowded bool
+	shortage            shortage
 }
 
 // TellStandings sends each worker and gateway its standing, if that is news to it.
 func (t *Term) TellStandings() {
-	era, newEra, crowded := t.table.Header().Era, t.notice.due(t.now, len(t.workers) > 0), t.space.Refuses || t.Placer.Crowded()
+	era, noticeOwed, crowded := t.table.Header().Era, t.notice.due(t.now, len(t.workers) > 0), t.space.Refuses || t.Placer.Crowded()
 	for _, id := range slices.Sorted(maps.Keys(t.workers)) {
 		if !t.Placer.Knows(id) {
 			continue
 		}
 		for _, link := range t.workers[id].links {
-			link.tell(standing{t.Placer.WorkerStanding(id), newEra, crowded, t.space.shortage()}, era)
+			link.tell(standing{t.Placer.WorkerStanding(id), noticeOwed, crowded, t.space.shortage()}, era, t.cfg.History)
 		}
 	}
 	for _, gateway := range t.directory.gateways {
-		gateway.tell(standing{Standing: t.Placer.GatewayStanding(gateway.Hello.GetGateway())}, era)
+		gateway.tell(standing{Standing: t.Placer.GatewayStanding(gateway.Hello.GetGateway())}, era, t.cfg.History)
 	}
 }
 
-func (p *Peer) tell(s standing, era uint32) {
+func (p *Peer) tell(s standing, era uint32, history uint64) {
 	if p.told == nil || *p.told != s {
 		p.told = new(s)
-		m := &clusterpb.Standing{Drained: s.Drained, Unlinked: s.Unlinked, NoGateways: s.NoGateways, Era: era, NewEra: s.newEra, Crowded: s.crowded}
+		m := &clusterpb.Standing{Drained: s.Drained, Unlinked: s.Unlinked, NoGateways: s.NoGateways, Era: era, NewEra: s.noticeOwed, AnnounceHistory: history, Crowded: s.crowded}
 		m.Shortage = s.shortage.message()
 		p.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Standing{Standing: m}})
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -30,7 +31,7 @@ func (t *Term) announce(r *round, clock int64) {
 	for i, move := range r.Moves {
 		claim := r.Claims[i]
 		if previous := t.workers[claim.GetPrevious().GetId()]; previous != nil {
-			t.sendRevoke(revoke{to: previous, room: move.Room, epoch: claim.GetEpoch() - 1})
+			t.sendRevoke(revoke{to: previous, room: move.Room, epoch: uint64(room.Before(claim))})
 		}
 		if owner := t.workers[claim.GetOwner().GetId()]; owner != nil {
 			t.assign(owner, owner.hello, t.table.Room(move.Room), r.loaded[i], clock)
@@ -46,8 +47,7 @@ func (t *Term) announce(r *round, clock int64) {
 // the claims that it lacks, since a new term's first commits are its slowest, and
 // people wait for those claims. A committed claim is as true from a deposed leader
 // as it is in a message that comes late. What the sender must give up is not, so that
-// waits for the next round's commit. The caller must first have held the log to the
-// sender's last heartbeat.
+// waits for the next round's commit.
 func (t *Term) Subscribe(from *Peer, m *clusterpb.ToStore, now time.Time, clock int64) {
 	from.heard, from.told = now, nil
 	c, cursor := call{from: from, request: m}, m.GetSync().GetDirectory()
@@ -65,6 +65,9 @@ func (t *Term) assignMissing(worker *Peer, sync *clusterpb.Sync, clock int64) {
 	t.workers.add(worker)
 	held := map[string]bool{}
 	for _, h := range sync.GetHoldings() {
+		if t.isAhead(worker, h) {
+			t.reclaim(t.table.Room(h.GetRoom()))
+		}
 		held[h.GetRoom()] = t.owns(worker, h)
 	}
 	for _, name := range t.table.RoomsOf(worker.worker()) {
@@ -104,6 +107,11 @@ func (t *Term) owned(worker *Peer, name string, epoch uint64) *roomlog.Room {
 
 // assign sends a room to its owner, which has the log through loaded already.
 func (t *Term) assign(to sender, owner *clusterpb.Hello, room *roomlog.Room, loaded uint64, clock int64) {
+	// The worker may have run this claim in a history that was lost, and used its index blocks.
+	if t.inherited(room) {
+		t.reclaim(room)
+		return
+	}
 	if s := t.workers[owner.GetWorker().GetId()]; s != nil && room.Size() > smallLog && s.backedUp() {
 		s.owed = append(s.owed, owedAssign{room.Name, room.Claim.GetEpoch(), loaded})
 		return

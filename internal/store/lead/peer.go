@@ -19,6 +19,8 @@ type Link interface {
 
 // Peer is a link whose sender may send what it does: the caller checks roles.
 type Peer struct {
+	// heardLost means that the peer has heard of a commit after the point from which this history goes on.
+	heardLost bool
 	Link
 	Hello *clusterpb.Hello
 	heard time.Time

@@ -34,6 +34,8 @@ type Config struct {
 	Retention time.Duration
 	// History is the store's, which claims name.
 	History uint64
+	// Kept is the progress, as in heartbeats, of the last batch from before that history.
+	Kept uint64
 	// LastCommit is when the batch before the term's fence was made.
 	LastCommit time.Time
 	// EraAfter returns an era above a given one, and above any that a shard can have begun before a time.
@@ -57,8 +59,7 @@ type Term struct {
 
 	directory directory
 	workers   subscribers
-	notice    eraNotice
-	heirs     heirs
+	notice    lossNotice
 	// attended is when the shard last had a worker, as far as this term knows.
 	attended time.Time
 	// youngest is the worker that started last. It is kept up only while the shard is empty.
@@ -107,8 +108,6 @@ type Report struct {
 	// Oversized names the rooms whose logs are full.
 	Oversized                                []string
 	Entries, Fenced, RoomsFull, ReadsRefused int
-	// LacksClaim means that a ticket has shown that the log has gone back.
-	LacksClaim bool
 	// Writers counts the links that were sent Acks.
 	Writers int
 	// StandbysSent counts the rooms sent ahead of a verdict, and StandbysUsed the claims that built on one.
@@ -119,7 +118,7 @@ type Report struct {
 func New(now time.Time, table *roomlog.Table, cfg Config) *Term {
 	queue, pendingBatch := bulk.NewQueue(), roomlog.NewPendingBatch(table)
 	return &Term{
-		directory:    newDirectory(table, queue),
+		directory:    newDirectory(table, queue, cfg.History),
 		Placer:       placement.New(now, table, cfg.Outage),
 		cfg:          cfg,
 		table:        table,
@@ -127,7 +126,7 @@ func New(now time.Time, table *roomlog.Table, cfg Config) *Term {
 		refusals:     refusals{inherited: table.Header().Refused},
 		answerLogs:   findAnswerLogs(table),
 		workers:      subscribers{},
-		notice:       eraNotice{state: table.Header().Notice},
+		notice:       lossNotice{owed: table.Header().NoticeOwed},
 		attended:     cfg.LastCommit,
 		routes:       map[uint64]uint64{},
 		preparing:    map[string]*preparation{},
@@ -209,7 +208,7 @@ func (t *Term) Seal(view []placement.Observation, quorum int, force bool) []byte
 	for i := range r.calls {
 		t.decide(&r.calls[i])
 	}
-	t.pendingBatch.Header.Notice = t.notice.state
+	t.pendingBatch.Header.NoticeOwed = t.notice.owed
 	t.pendingBatch.Header.Draining, t.rest = t.Placer.Drained(), r.Rest
 	return t.SealWrites(force)
 }

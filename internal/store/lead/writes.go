@@ -88,7 +88,6 @@ func (t *Term) delete(w roomlog.Writer) {
 		t.Placer.Delete(w.Room)
 		delete(t.preparing, w.Room)
 		delete(t.answerLogs, w.Room)
-		t.heirs.noteDeleted(t.now, w.Room)
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 
 // EraAfter returns a new era. The clock outranks eras that no disk remembers.
 func EraAfter(era uint32, now time.Time) uint32 {
-	return max(era+1, room.EraAt(now))
+	return max(era+1, room.GenerationAt(now))
 }
 
 // ruling is an operator's word that a store is to be founded, or that some nodes' disks are gone for good.

@@ -18,20 +18,17 @@ func (s *testStore) commit() (c commit) {
 	return c
 }
 
-func TestALogKnowsWhichCommitsItHasLost(t *testing.T) {
+func TestALogKnowsFromWhereItLastWentOn(t *testing.T) {
 	t.Parallel()
 	s := startStore(t, 3)
-	first := s.commit()
-	kill(s.nodes...)
-	start(s.nodes...)
-	second := s.commit()
+	kept := s.commit().index
 	kill(s.nodes...)
 	var saved []string
 	for _, n := range s.nodes {
 		saved = append(saved, n.saveDisk())
 	}
 	start(s.nodes...)
-	lost := s.commit()
+	lost := s.commit().index
 	kill(s.nodes...)
 	for i, n := range s.nodes {
 		n.setDisk(saved[i])
@@ -39,18 +36,13 @@ func TestALogKnowsWhichCommitsItHasLost(t *testing.T) {
 	start(s.nodes...)
 	s.write(20)
 	s.trim(int64(s.commit().index))
-	kill(s.nodes...)
+	kill(s.nodes[1])
 	s.nodes[1].setDisk("")
-	start(s.nodes...)
+	start(s.nodes[1])
 	s.await(s.nodes...)
-
-	// A later leader of the second history may have committed another entry at the same index.
-	overwritten := commit{second.term + 100, second.index}
 	for _, n := range s.nodes {
-		for c, want := range map[commit]bool{first: true, second: true, overwritten: false, lost: false, {second.term, lost.index}: false} {
-			if n.use(func(m *Member) bool { return m.Includes(c.term, c.index) }) != want {
-				t.Errorf("%s: includes %+v is not %t", n.cfg.Name, c, want)
-			}
+		if !n.use(func(m *Member) bool { return kept <= m.Kept() && m.Kept() < lost }) {
+			t.Errorf("%s does not know that the log went on from %d, without %d", n.cfg.Name, kept, lost)
 		}
 	}
 }

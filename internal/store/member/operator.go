@@ -73,7 +73,7 @@ func awaitService(ctx context.Context, p *peers, before view, rule ruling) (newE
 			s, err := p.ask(ctx, answerTimeout, name, rulingPath, rule)
 			if err == nil && s.Follows != 0 {
 				_, continued := before.find(func(old status) bool { return old.Disk.Era == s.Disk.Era })
-				newEra = newEra || !continued || s.BeganEra && !before[name].BeganEra
+				newEra = newEra || !continued
 				served = served || s.Leading && !s.Loading
 			}
 		}

@@ -41,8 +41,6 @@ type status struct {
 	Follows uint64
 	// Loading means that it could not serve yet, were it to lead.
 	Loading bool
-	// BeganEra means that, as the leader, it has begun one on a witness's word. Disk does not show that.
-	BeganEra bool
 	// Damaged means that it has found its copy to be so, and will replace it.
 	Damaged bool
 	// Stalled means that its disk has stopped answering, so that it can neither vote nor store.

@@ -5,11 +5,11 @@
  * logs it begins a history, from its own log or from any earlier copy. Workers crash, are
  * replaced while they still run, and reach each history at any time or never.
  *
- * The claims: no key, SSRC and index is used twice, and no witness is served by a log that lacks a commit
- * which it has heard of, unless a new era has begun. Each FLAW_ takes one rule out, and must break one.
+ * The claims: no key, SSRC and index is used twice, and no owner adds to a log that lacks a record
+ * which the store had acknowledged to it. Each FLAW_ takes one rule out, and must break one of them.
  *
- * There is one slot, and each claim's range has one SSRC. Workers and leaders are of this
- * build: the rules for older ones, in lead/keys.go, are not modelled.
+ * There is one slot, and each claim's range has one SSRC. A room may be claimed again at any
+ * time, which covers the claim that follows when an owner or a ticket is ahead of the log.
  */
 #define WORKERS 2
 #ifndef COMMITS
@@ -26,25 +26,27 @@
 #define RANGES (RUN * (1 + RUN * (1 + RUN)))
 
 typedef Log {
-	/* Each entry is the name of its history. */
+	/* Each entry is the name of the history in which it was added. */
 	byte length; byte entry[COMMITS + 1];
-	byte era, epoch, owner, key, ssrc, ceiling, claims;
+	byte epoch, owner, key, ssrc, ceiling, claims;
+	/* The history of the newest claim, and whether its Assign has yet to be sent. */
+	byte claimedIn; bool unassigned;
 	/* custody.go */
 	byte whole; bool unvouched
 }
 Log log, saved;
-byte history = 1, eras, keys, commits;
+byte history = 1, keys, commits;
 hidden byte k;
 
 inline copy(to, from) {
 	to.length = from.length; for (k : 0 .. COMMITS) { to.entry[k] = from.entry[k] };
-	to.era = from.era; to.epoch = from.epoch; to.owner = from.owner; to.key = from.key;
+	to.claimedIn = from.claimedIn; to.unassigned = from.unassigned; to.epoch = from.epoch; to.owner = from.owner; to.key = from.key;
 	to.ssrc = from.ssrc; to.ceiling = from.ceiling; to.claims = from.claims;
 	to.whole = from.whole; to.unvouched = from.unvouched
 }
 
-/* An owner, and the last commit that it has heard of. A block is one index, which it uses at once. It last ran in the history ranIn. */
-typedef Worker { bool runs, frozen; byte epoch, key, ssrc, fresh, next, ranIn, vouched, greeted, era, history, index }
+/* An owner, and the position and history of its last acknowledged record. A block is one index, which it uses at once. It last ran in the history ranIn. */
+typedef Worker { bool runs, frozen; byte epoch, key, ssrc, fresh, next, ranIn, vouched, history, position }
 Worker worker[WORKERS];
 /* Each has a bit for each index. */
 byte used[KEYS * RANGES];
@@ -52,13 +54,15 @@ byte used[KEYS * RANGES];
 
 #define mayCommit (commits < COMMITS)
 #define mayRekey (keys + 1 < KEYS)
-#define holds(w) (worker[w].runs && log.owner == w && log.epoch == worker[w].epoch && log.era == worker[w].era)
-#define owns(w) (holds(w) && worker[w].greeted == history)
+#define holds(w) (worker[w].runs && log.owner == w && log.epoch == worker[w].epoch)
+/* The store takes an entry only directly after the last. */
+#define owns(w) (holds(w) && worker[w].position == log.length)
 inline commit() { commits++; log.length++; log.entry[log.length] = history }
-inline hear(x) { worker[x].era = log.era; worker[x].history = history; worker[x].index = log.length; worker[x].greeted = history }
+inline hear(x) { worker[x].history = history; worker[x].position = log.length }
+inline append(x) { assert(log.entry[log.length] == worker[x].history); commit(); hear(x) }
 inline stop(x) {
 	worker[x].runs = false; worker[x].frozen = false; worker[x].epoch = 0; worker[x].key = 0; worker[x].ssrc = 0; worker[x].fresh = 0;
-	worker[x].next = 0; worker[x].ranIn = 0; worker[x].vouched = 0; worker[x].greeted = 0; worker[x].era = 0; worker[x].history = 0; worker[x].index = 0
+	worker[x].next = 0; worker[x].ranIn = 0; worker[x].vouched = 0; worker[x].history = 0; worker[x].position = 0
 }
 inline newKeys() { keys++; log.key = keys; log.ssrc = 0; log.ceiling = 0; log.claims = 0 }
 inline use(x) { assert(!(stream(x) & 1 << worker[x].next)); stream(x) = stream(x) | 1 << worker[x].next; worker[x].next++ }
@@ -82,15 +86,24 @@ inline carryKeys() {
 inline claim(y) {
 	commit(); carryKeys();
 	if :: log.claims % RUN == RUN - 1 -> newKeys() :: else fi;
-	log.epoch++; log.owner = y; log.claims++;
+#ifdef FLAW_AN_EPOCH_NEVER_LEAPS
+	log.epoch++;
+#else
+	/* epochs.go: a room's first claim in a history leaps, by a distance that is that history's own. */
+	log.epoch = log.epoch + (log.claimedIn != history -> history * (COMMITS + 1) : 1);
+#endif
+	log.claimedIn = history; log.owner = y; log.claims++; log.unassigned = false
+}
+inline start(y) {
+	stop(y);
 	worker[y].runs = true; worker[y].epoch = log.epoch; worker[y].key = log.key; worker[y].fresh = log.claims; worker[y].ranIn = history; hear(y)
 }
 
-#define lost(w) (worker[w].era == log.era && (worker[w].index > log.length || log.entry[worker[w].index] != worker[w].history))
-#ifdef FLAW_AN_INDEX_NAMES_A_COMMIT
-#define lacks(w) (worker[w].era > log.era || worker[w].era == log.era && worker[w].index > log.length)
+/* A worker may have run a claim in a history that was lost, and have forgotten that. */
+#ifdef FLAW_AN_EARLIER_HISTORYS_CLAIM_IS_ASSIGNED
+#define assignable log.unassigned
 #else
-#define lacks(w) (worker[w].era > log.era || lost(w))
+#define assignable (log.unassigned && log.claimedIn == history)
 #endif
 
 /* A break. For the indexes alone, the skip would do without it. */
@@ -112,22 +125,17 @@ proctype own(byte w) {
 end:	do
 	:: d_step { worker[w].runs && worker[w].ssrc < worker[w].fresh -> rotate(w); use(w) }
 	:: d_step { mayCommit && owns(w) && worker[w].next < INDEXES ->
-		enterHistory(w); commit(); hear(w); log.ssrc = worker[w].ssrc; log.ceiling = worker[w].next + 1;
+		enterHistory(w); append(w); log.ssrc = worker[w].ssrc; log.ceiling = worker[w].next + 1;
 		if :: !worker[w].frozen -> use(w) :: else fi }
-	:: d_step { mayCommit && owns(w) && log.whole != history -> enterHistory(w); commit(); carryKeys(); hear(w); worker[w].vouched = history }
+	:: d_step { mayCommit && owns(w) && log.whole != history -> enterHistory(w); append(w); carryKeys(); worker[w].vouched = history }
 	:: d_step { worker[w].runs -> stop(w) }
 
-	/* rollback.go: a leader holds its log to a peer's word before it serves that peer. */
-	:: d_step { worker[w].runs && worker[w].greeted != history && mayRekey ->
-		if
-		:: lacks(w) -> eras++; log.era = eras; newKeys(); log.owner = WORKERS; stop(w)
-		:: else -> assert(!lost(w)); worker[w].greeted = history
-		fi }
-
-	/* A crash claim brings the next block. */
-	:: d_step { mayCommit && !worker[w].runs && log.ceiling < INDEXES && mayRekey ->
+	/* A crash claim brings the next block. Its owner starts when the Assign comes. */
+	:: d_step { mayCommit && log.ceiling < INDEXES && mayRekey ->
 		if :: doubted -> newKeys(); log.unvouched = false :: else fi;
-		claim(w); worker[w].ssrc = log.ssrc; worker[w].next = log.ceiling; log.ceiling++;
+		claim(w); log.ceiling++; log.unassigned = true }
+	:: d_step { assignable && log.owner == w && !holds(w) ->
+		start(w); log.unassigned = false; worker[w].ssrc = log.ssrc; worker[w].next = log.ceiling - 1;
 		if :: skipped -> rotate(w) :: else fi;
 		use(w) }
 
@@ -136,7 +144,7 @@ end:	do
 		log.unvouched = log.unvouched || log.whole != history;
 		if
 		:: holds(1 - w) && handsOver(1 - w) ->
-			enterHistory(1 - w); claim(w);
+			enterHistory(1 - w); claim(w); start(w);
 			if
 			:: log.key == worker[1 - w].key ->
 #ifndef FLAW_A_DRAIN_THAWS
@@ -146,14 +154,13 @@ end:	do
 			:: else
 			fi;
 			stop(1 - w)
-		:: else -> claim(w); stop(w)
+		:: else -> claim(w)
 		fi }
 	od
 }
 
 proctype store() {
 end:	do
-	:: d_step { mayCommit -> commit() }
 	:: d_step { copy(saved, log) }
 	:: d_step { history < HISTORIES -> history++ }
 	:: d_step { history < HISTORIES -> history++; copy(log, saved) }
@@ -162,7 +169,7 @@ end:	do
 
 init {
 	atomic {
-		log.owner = WORKERS; log.whole = 1; copy(saved, log);
+		log.owner = WORKERS; log.whole = 1; log.claimedIn = 1; copy(saved, log);
 		run own(0); run own(1); run store()
 	}
 }

@@ -1,0 +1,70 @@
+package session
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// This file has what sessions do when the store has lost something that they know.
+
+// fallBackTo takes the store's answer to a question that followed all the claims which the room knows of.
+// The store answers only after a commit, so it has gone back if it lacks one of those.
+func (r *Room) fallBackTo(now time.Time, newest *logpb.Claim) {
+	lost := r.claim.GetEpoch() > newest.GetEpoch() || r.claim.GetEpoch() == newest.GetEpoch() && r.claim.GetOwner().GetId() != newest.GetOwner().GetId()
+	history := r.host.Store().History
+	for _, s := range r.all() {
+		switch {
+		case s.state == closing:
+		// A client takes nothing from an epoch below its last, so it waits for a claim that leaps over that, if one can come.
+		case s.served.GetEpoch() > newest.GetEpoch() && !room.NextMayLeap(newest, history):
+			s.End(room.StayLost())
+		case lost:
+			s.detach()
+			r.retryLater(now)
+		}
+	}
+	if lost {
+		r.claim = nil
+	}
+}
+
+// whyNoRoom returns the reason for which a session ends if the store has no log of its room.
+func (s *Session) whyNoRoom() *signalpb.Error {
+	if store := s.room.host.Store(); s.fromEarlierEra(store) || s.history != 0 && s.history != store.History {
+		return room.StayLost()
+	}
+	return gone()
+}
+
+// fromEarlierEra reports that the session dates from before the store's present era.
+func (s *Session) fromEarlierEra(store Store) bool {
+	epoch := cmp.Or(s.served.GetEpoch(), s.life, s.admission.GetPrevious().GetLife())
+	return epoch != 0 && epoch < store.EraStart
+}
+
+// recoverable reports that a resume may be added to a log which a new era has left without it. A client that has been
+// attached on this connection would have been told if its stay had ended. Any other may have slept through that,
+// and is believed only if nothing is left that could speak for anybody, since every call would end otherwise.
+func (s *Session) recoverable(store Store) bool {
+	young := room.Epoch(store.EraStart).Generation() >= room.GenerationAt(time.Unix(0, int64(store.Clock-room.RecoveryTime)))
+	return !s.joining() && (s.attachment > 0 || store.NothingSurvived && young && s.storeID != 0 && s.storeID == store.ID)
+}
+
+// awaitsRecovery reports that a room must be made for the session if the store has none.
+func (s *Session) awaitsRecovery(store Store) bool {
+	return s.state != closing && s.fromEarlierEra(store) && s.recoverable(store)
+}
+
+// carryOver takes a guest into a new era, once the room is in that or has no owner. Her connection
+// has held, so she was neither denied nor sent away, and her token needs no second check.
+func (s *Session) carryOver(store Store) {
+	claim, start := s.room.claim, store.EraStart
+	if s.joining() && s.waited && s.life != 0 && s.life < start && (claim.GetOwner() == nil || claim.GetEpoch() >= start) {
+		s.detach()
+		s.life, s.expired, s.admission.CarriedOver = 0, false, true
+	}
+}

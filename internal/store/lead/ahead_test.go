@@ -1,0 +1,97 @@
+package lead
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/roomlog"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+)
+
+// afterComparison returns a service in a new history, whose log has two records of a room that w1 owns under epoch 1.
+// Reclaimed is what is sent if the room is claimed again, which is under the epoch next.
+func afterComparison(t *testing.T) (s *service, w1, g *Peer, next string, reclaimed []string) {
+	s, w1, _, g = withRoom(t)
+	s.append(w1, 1, 2, nil)
+	s.commit("w1: ack r@2")
+	if err := s.table.Apply(roomlog.FenceHistory(s.table, 0, s.now.UnixMicro(), 5)); err != nil {
+		t.Fatal(err)
+	}
+	s.term = New(s.now, s.table, Config{Retention: time.Minute, History: 5, Kept: 100})
+	s.term.Begin(s.now, s.now.UnixMicro())
+	next = fmt.Sprint("w1/", 2+1<<16+5)
+	return s, w1, g, next, []string{"w1: revoke r/1 for " + next, "w1: assign r " + next + " CAUSE_RELEASED, 3 records"}
+}
+
+func TestARoomIsClaimedAgainOnlyIfItsOwnerIsAheadOfItsLog(t *testing.T) {
+	for name, c := range map[string]struct {
+		position uint64
+		heard    *clusterpb.LeaderHeartbeat
+		ahead    bool
+	}{
+		"the log has all":               {2, &clusterpb.LeaderHeartbeat{Progress: 200}, false},
+		"the log has more":              {1, nil, false},
+		"the log lacks a record":        {3, nil, true},
+		"no position, nothing lost":     {0, &clusterpb.LeaderHeartbeat{History: 4, Progress: 100}, false},
+		"no position, this history":     {0, &clusterpb.LeaderHeartbeat{History: 5, Progress: 101}, false},
+		"no position, a commit is lost": {0, &clusterpb.LeaderHeartbeat{History: 4, Progress: 101}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, w1, _, next, reclaimed := afterComparison(t)
+			s.term.Greet(w1, c.heard)
+			if s.sync(w1, &clusterpb.Holding{Room: "r", Epoch: 1, Position: c.position}); c.ahead {
+				s.commit(append(reclaimed, "w1: revoke r/1 for "+next, "w1: synced")...)
+			} else {
+				s.commit("w1: synced")
+			}
+		})
+	}
+}
+
+func TestAnEarlierHistorysClaimIsNeverAssigned(t *testing.T) {
+	s, w1, _, _, reclaimed := afterComparison(t)
+	s.sync(w1)
+	s.commit(append(reclaimed, "w1: synced")...)
+}
+
+func TestATicketForALostClaimHasItsRoomClaimedAgainOnce(t *testing.T) {
+	s, w1, g, next, reclaimed := afterComparison(t)
+	s.sync(w1, &clusterpb.Holding{Room: "r", Epoch: 1, Position: 2})
+	s.commit("w1: synced")
+	show := func(epoch uint64) {
+		s.term.Handle(g, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Locate{Locate: &clusterpb.Locate{Room: "r", LostEpoch: epoch}}})
+	}
+	show(1)
+	s.commit("g: reply w1/1")
+	s.commit()
+	show(2)
+	s.commit("g: reply w1/1")
+	s.commit(reclaimed...)
+	show(1 << 40)
+	s.commit("g: reply " + next)
+	s.commit()
+}
+
+func TestACursorFromAnotherHistoryGetsACopy(t *testing.T) {
+	s, _, _, _, _ := afterComparison(t)
+	for history, want := range map[uint64]bool{4: false, 5: true} {
+		if got := s.term.directory.knows(&clusterpb.DirectoryCursor{Revision: s.table.Revision(), History: history}); got != want {
+			t.Errorf("the changes since a cursor of history %d are known: %v", history, got)
+		}
+	}
+}
+
+// Nothing tells a founding after a total loss from a cluster's first, or a restore from a power cut.
+func TestEveryFoundingAndEveryComparisonIsAnnounced(t *testing.T) {
+	founded := newService(t)
+	founded.enterEras(7)
+	compared, _, _, _, _ := afterComparison(t)
+	for name, s := range map[string]*service{"a founding": founded, "a comparison": compared} {
+		k := s.keep(s.worker())
+		s.commit()
+		if s.term.TellStandings(); !k.last().GetStanding().GetNewEra() || k.last().GetStanding().GetAnnounceHistory() != s.term.cfg.History {
+			t.Errorf("after %s the worker is told %v", name, k.last())
+		}
+	}
+}
