@@ -65,7 +65,21 @@ groups:
         expr: increase(lantern_store_rooms_refused_total[5m]) > 0
         labels: {severity: page}
         annotations:
-          summary: New rooms are being refused for want of workers, or of space on the store's disks.
+          summary: New rooms are being refused for want of workers, or of space in the store.
+
+      - alert: LanternStoreIsShortOfSpace
+        expr: lantern_store_shortage > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: The store refuses some work for lack of memory or of disk space.
+
+      - alert: LanternSavedRoomsAreNearlyFull
+        expr: lantern_store_saved_room_space_ratio > 0.7
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: Saved rooms take most of the space that the store has for them.
 
       - alert: LanternGatewayCannotReachStore
         expr: lantern_gateway_shards_unavailable > 0
