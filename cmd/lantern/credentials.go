@@ -113,13 +113,13 @@ func (c *rotateRetireCommand) sealingKeyHolders(ctx context.Context) (map[string
 	store := shards.Dial(ctx, shards.Config{Shards: addresses, IDs: ids, TLS: admin.ClientTLS(credentials.Store), Hello: &clusterpb.Hello{}})
 	var mu sync.Mutex
 	holders := map[string]map[string]bool{}
-	for shard := range store.Count() {
+	for shard := 0; shard < store.Count(); shard++ { // The first answer may bring a newer list of shards.
 		reply, err := callPatiently(ctx, store, shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Inspect{Inspect: &clusterpb.Inspect{WithRooms: true}}})
 		if err != nil {
 			return nil, fmt.Errorf("listing the rooms of shard %d: %w", shard, errors.Join(err, reads.Wait()))
 		}
 		for _, w := range reply.GetShard().GetWorkers() {
-			if known := int(w.GetHello().GetShards()); known > store.Count() {
+			if known := int(w.GetHello().GetShards()); known > store.Count() && reply.GetShard().GetList() == nil {
 				return nil, fmt.Errorf("--store must name every shard, since calls in any may hold a key: worker %s has %d shards, and this has %d",
 					w.GetHello().GetWorker().GetName(), known, store.Count())
 			}

@@ -186,7 +186,7 @@ func TestRetireRefusesToLookAtOnlySomeShards(t *testing.T) {
 	}
 	dir := filepath.Dir(c.Credentials(credentials.Admin))
 	output, err := c.Command("credentials", "rotate", "retire", dir, "--store", strings.Join(first, ",")).CombinedOutput()
-	if err == nil || !strings.Contains(string(output), "2 shards") {
+	if err == nil || !strings.Contains(string(output), "--store") {
 		t.Errorf("%v: %s", err, output)
 	}
 }

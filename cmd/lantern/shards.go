@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/storeid"
 )
 
@@ -40,6 +41,9 @@ func (f shardFlags) shards() (shards [][]string, ids []storeid.ID, err error) {
 // checkShards refuses an empty list, and a node or a store that is in two shards.
 func (f shardFlags) checkShards() error {
 	shards, ids, err := f.shards()
+	if len(shards) > shardlist.MaxShards {
+		return fmt.Errorf("--store: a cluster may have %d shards at most", shardlist.MaxShards)
+	}
 	for i, nodes := range shards {
 		if ids[i] != 0 && slices.Contains(ids[:i], ids[i]) {
 			return fmt.Errorf("--store: two shards have the id %s", ids[i])

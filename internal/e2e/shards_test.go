@@ -17,8 +17,7 @@ import (
 	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/cluster/clustertest"
 	"github.com/lanternwork/lantern/internal/credentials"
-	"github.com/lanternwork/lantern/internal/knownbug"
-	"github.com/lanternwork/lantern/internal/shards"
+	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/sim/scenario"
 	"github.com/lanternwork/lantern/token"
 )
@@ -80,7 +79,7 @@ func TestAProcessWithAnExtraShardServesNothing(t *testing.T) {
 				c.join("ada")
 			}
 			// The room hashes to the extra shard, which has no reason to object.
-			stores := slices.Insert([]string{c.Process("s1").Listen.String()}, shards.Of("standup", 2), extra.Process("s1").Listen.String())
+			stores := slices.Insert([]string{c.Process("s1").Listen.String()}, shardlist.Position("standup", 2), extra.Process("s1").Listen.String())
 			worker, gateway := c.startStray(cluster.Worker, stores...), c.startStray(cluster.Gateway, stores...)
 
 			bob := c.invite("bob", func(cfg *client.Config, _ *token.Claims) {
@@ -103,20 +102,16 @@ func TestAProcessWithAnExtraShardServesNothing(t *testing.T) {
 
 func TestAListThatLeavesOutAShardWithLogsIsRefused(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "it is not refused")
 	c := &call{clustertest.Start(t, cluster.Config{StoreNodes: 6, Gateways: 1, Workers: 1, Loops: 1}), t}
 	c.join("ada")
 	c.check(errors.Join(c.Process("g1").Kill(), c.Process("w1").Kill()))
 	var empty []string
-	for _, node := range c.Shards()[1-shards.Of("standup", 2)] {
+	for _, node := range c.Shards()[1-shardlist.Position("standup", 2)] {
 		empty = append(empty, node.Listen.String())
 	}
 	gateway := c.startStray(cluster.Gateway, strings.Join(empty, ","))
 	c.startStray(cluster.Worker, strings.Join(empty, ","))
-	time.Sleep(3 * time.Second)
-	if err := gateway.blamesItsFlags(); err != nil {
-		t.Errorf("it is not refused: %v", err)
-	}
+	c.awaitWithin(3*time.Second, gateway.blamesItsFlags)
 }
 
 func TestAGatewayThatTakesNodesForShardsSaysSo(t *testing.T) {

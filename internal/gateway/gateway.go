@@ -166,9 +166,8 @@ func (g *gateway) serveReadiness(w http.ResponseWriter, _ *http.Request) {
 func start(ctx context.Context, cfg Config, conns *connections, backlog backlog) *gateway {
 	g := &gateway{ctx: ctx, connections: conns, credentials: cfg.Credentials, relay: cfg.Relay, backlog: backlog}
 	g.clients = &clients{open: map[*client]struct{}{}}
-	g.rooms = newRooms(g, len(cfg.Shards))
+	g.rooms = newRooms(g)
 	g.fleet = newFleet(g)
-	g.health.verdicts = make([]atomic.Int32, len(cfg.Shards))
 	dialled := make(chan struct{})
 	g.store = shards.Dial(ctx, shards.Config{
 		Shards: cfg.Shards,
@@ -180,6 +179,10 @@ func start(ctx context.Context, cfg Config, conns *connections, backlog backlog)
 			<-dialled
 			g.rooms.sync(shard)
 			g.fleet.repeatReports()
+		},
+		OnList: func(replaced []int) {
+			<-dialled
+			g.rooms.relist(replaced)
 		},
 		OnMessage: func(shard int, m *clusterpb.FromStore) {
 			<-dialled

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/ops"
+	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/shards"
 )
 
@@ -26,7 +27,7 @@ const (
 
 // health is what the watch has concluded, for every goroutine to read.
 type health struct {
-	verdicts []atomic.Int32
+	verdicts [shardlist.MaxShards]atomic.Int32
 	// judging is set unless the watch abstains.
 	judging atomic.Bool
 	// isolated means that neither a shard nor a worker can be heard.
@@ -60,7 +61,7 @@ func (g *gateway) ready() error {
 	if g.health.unlinked.Load() && g.store.Available(0) {
 		return errors.New("this gateway reaches no worker, and others do: check the firewall before the workers' --listen ports")
 	}
-	for shard := range g.health.verdicts {
+	for shard := range g.store.Count() {
 		switch v, synced := g.health.verdict(shard), g.rooms.synced(shard); {
 		case v == shardCutOff, v == shardUnreachable && (synced || g.health.everCutOff.Load()):
 			return fmt.Errorf("store shard %d is %v, and may be up for others", shard, v)
@@ -79,13 +80,13 @@ type survey struct {
 	workerCounts
 	links map[uint64]linkState
 	// vouched says, for each shard, that a worker which can be heard has it.
-	vouched []bool
+	vouched [shardlist.MaxShards]bool
 }
 
 // watch keeps the verdicts on workers and shards up to date, and tells clients of them.
 type watch struct {
 	g        *gateway
-	judges   []judge
+	judges   [shardlist.MaxShards]judge
 	notifier *notifier
 	workers  []*worker
 	survey   survey
@@ -96,10 +97,9 @@ type watch struct {
 }
 
 func newWatch(g *gateway) *watch {
-	count := g.store.Count()
 	return &watch{
-		g: g, judges: make([]judge, count), notifier: newNotifier(g), started: time.Now(), keptUp: time.Now(),
-		survey: survey{links: map[uint64]linkState{}, vouched: make([]bool, count)},
+		g: g, notifier: newNotifier(g), started: time.Now(), keptUp: time.Now(),
+		survey: survey{links: map[uint64]linkState{}},
 	}
 }
 
@@ -147,7 +147,7 @@ func (w *watch) inspect(now time.Time, listened time.Duration) {
 	s := &w.survey
 	s.workerCounts = workerCounts{}
 	clear(s.links)
-	clear(s.vouched)
+	clear(s.vouched[:])
 	w.workers = w.g.fleet.sweep(w.workers[:0], now)
 	for _, worker := range w.workers {
 		state := worker.inspect(now, listened)
@@ -161,7 +161,7 @@ func (w *watch) inspect(now time.Time, listened time.Duration) {
 		default:
 			s.heard++
 		}
-		for shard := range s.vouched {
+		for shard := range w.g.store.Count() {
 			s.vouched[shard] = s.vouched[shard] || state.vouches(shard)
 		}
 	}
@@ -171,9 +171,9 @@ func (w *watch) inspect(now time.Time, listened time.Duration) {
 }
 
 func (w *watch) judge(now time.Time, judging bool) {
-	g, unavailable := w.g, 0
-	for shard := range w.judges {
-		j, state := &w.judges[shard], g.store.Health(shard)
+	g, unavailable, judges := w.g, 0, w.judges[:w.g.store.Count()]
+	for shard := range judges {
+		j, state := &judges[shard], g.store.Health(shard)
 		e := evidence{
 			available: g.store.Available(shard), nodesHeard: state != shards.Unreachable,
 			synced: g.rooms.synced(shard), vouched: w.survey.vouched[shard], workerCounts: w.survey.workerCounts,
@@ -195,5 +195,5 @@ func (w *watch) judge(now time.Time, judging bool) {
 	}
 	shardsDownGauge.Set(float64(unavailable))
 	g.health.judging.Store(judging)
-	g.health.isolated.Store(w.survey.allLost() && !slices.ContainsFunc(w.judges, func(j judge) bool { return j.verdict != shardCutOff }))
+	g.health.isolated.Store(w.survey.allLost() && !slices.ContainsFunc(judges, func(j judge) bool { return j.verdict != shardCutOff }))
 }

@@ -55,7 +55,7 @@ func (n *notifier) sweep(now time.Time, s *survey) {
 	n.troubled = map[*localRoom]bool{}
 	for _, r := range n.g.rooms.all() {
 		r.do(func(now time.Time, sessions *session.Room) {
-			if s.links[sessions.Claim().GetOwner().GetId()].lostFor > strandedAfter && n.g.store.Prompt(r.shard) {
+			if s.links[sessions.Claim().GetOwner().GetId()].lostFor > strandedAfter && n.g.store.Prompt(r.shard()) {
 				sessions.LocateIfDue(now) // The store may be holding the room back.
 			}
 			notice := n.assess(now, r, s)
@@ -91,12 +91,12 @@ func (n *notifier) assess(now time.Time, r *localRoom, s *survey) session.Notice
 	}
 	id, quarantinedUntil := r.sessions.Claim().GetOwner().GetId(), r.sessions.QuarantinedUntil()
 	owner, linked := s.links[id]
-	v := n.g.health.verdict(r.shard)
-	switch available := n.g.store.Available(r.shard); {
+	v := n.g.health.verdict(r.shard())
+	switch available := n.g.store.Available(r.shard()); {
 	// Changes still commit, though the gateway would miss a handoff.
-	case !available && owner.vouches(r.shard) && v == shardCutOff:
+	case !available && owner.vouches(r.shard()) && v == shardCutOff:
 		return session.Notice{Evict: cutOffMessage}
-	case !available && owner.vouches(r.shard):
+	case !available && owner.vouches(r.shard()):
 		return session.Notice{}
 	case v == shardCutOff:
 		return session.Notice{Wait: outage(v.reason()), Advise: n.cutOff, Evict: cutOffMessage}
@@ -105,14 +105,14 @@ func (n *notifier) assess(now time.Time, r *localRoom, s *survey) session.Notice
 		return session.Notice{Wait: outage(v.reason()), Advise: n.unsure}
 	case !available:
 		return session.Notice{Wait: outage(v.reason())}
-	case !n.g.store.Prompt(r.shard):
+	case !n.g.store.Prompt(r.shard()):
 		return session.Notice{Wait: outage("the store is slow to commit")}
 	case now.Before(quarantinedUntil):
 		const why = "the room's last servers failed one after another, so it waits before it gets the next"
 		return session.Notice{Wait: session.Wait{Reason: signalpb.Waiting_REASON_QUARANTINE, Message: why, Until: quarantinedUntil}}
-	case owner.lostFor > strandedAfter && n.g.fleet.listed(id, r.shard):
+	case owner.lostFor > strandedAfter && n.g.fleet.listed(id, r.shard()):
 		return session.Notice{Advise: n.unsure}
-	case linked && !owner.lost() && !owner.vouches(r.shard):
+	case linked && !owner.lost() && !owner.vouches(r.shard()):
 		return session.Notice{Wait: outage("the room's worker cannot reach the store")}
 	}
 	return session.Notice{}

@@ -17,7 +17,6 @@ import (
 type localRoom struct {
 	g     *gateway
 	name  string
-	shard int
 	users int // Guarded by the lock of all rooms.
 
 	mu       sync.Mutex
@@ -30,10 +29,12 @@ type localRoom struct {
 }
 
 func newLocalRoom(g *gateway, name string) *localRoom {
-	r := &localRoom{g: g, name: name, shard: g.store.For(name)}
+	r := &localRoom{g: g, name: name}
 	r.sessions = session.NewRoom(name, r)
 	return r
 }
+
+func (r *localRoom) shard() int { return r.g.store.For(r.name) }
 
 // do is the only way to the room's sessions.
 func (r *localRoom) do(action func(now time.Time, sessions *session.Room)) {
@@ -70,14 +71,14 @@ func (r *localRoom) countHandoff() {
 
 func (r *localRoom) Store() session.Store {
 	h := &r.g.health
-	v, available := h.verdict(r.shard), r.g.store.Available(r.shard)
+	v, available := h.verdict(r.shard()), r.g.store.Available(r.shard())
 	// Until the gateway finds the store down, it may be cut off together with the worker, and the client will move.
-	store := session.Store{Expected: available || h.judging.Load() && !v.refuses(), EraStart: r.g.rooms.eraStart[r.shard].Load()}
-	leader := r.g.store.LastHeartbeat(r.shard)
+	store := session.Store{Expected: available || h.judging.Load() && !v.refuses(), EraStart: r.g.rooms.eraStart[r.shard()].Load()}
+	leader := r.g.store.LastHeartbeat(r.shard())
 	store.ID, store.History = leader.GetStore(), leader.GetHistory()
-	store.NothingSurvived = leader.GetFounded() && leader.GetEra() == r.g.rooms.firstEra[r.shard].Load()
+	store.NothingSurvived = leader.GetFounded() && leader.GetEra() == r.g.rooms.firstEra[r.shard()].Load()
 	if store.EraStart != 0 { // Otherwise the store has never been heard.
-		store.Clock = r.g.store.Time(r.shard)
+		store.Clock = r.g.store.Time(r.shard())
 	}
 	if v.refuses() && !available { // The verdict lags the store's return.
 		store.Outage, store.InDoubt = v.refusal(), v == shardUnreachable
@@ -87,11 +88,11 @@ func (r *localRoom) Store() session.Store {
 
 func (r *localRoom) Locate(question *clusterpb.Locate) {
 	go func() {
-		reply, err := r.g.store.Call(r.g.ctx, r.shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Locate{Locate: question}})
+		reply, err := r.g.store.Call(r.g.ctx, r.shard(), &clusterpb.ToStore{Kind: &clusterpb.ToStore_Locate{Locate: question}})
 		if err != nil {
 			reply = nil
 		}
-		r.g.rooms.noteEra(r.shard, reply.GetEra())
+		r.g.rooms.noteEra(r.shard(), reply.GetEra())
 		r.do(func(now time.Time, sessions *session.Room) {
 			sessions.Located(now, reply)
 			r.g.rooms.noteQuarantine(sessions.QuarantinedUntil())

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternwork/lantern/internal/gateway/directory"
 	"github.com/lanternwork/lantern/internal/gateway/session"
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -19,23 +20,38 @@ import (
 type rooms struct {
 	g *gateway
 	// eraStart is the first epoch of each shard's present era, or 0 if that is not known.
-	eraStart []atomic.Uint64
+	eraStart [shardlist.MaxShards]atomic.Uint64
 	// firstEra is the first of each shard that the gateway heard of.
-	firstEra []atomic.Uint32
+	firstEra [shardlist.MaxShards]atomic.Uint32
 
 	mu     sync.Mutex
-	shards []*directory.Shard
+	shards [shardlist.MaxShards]*directory.Shard
 	local  map[string]*localRoom
 	// quarantinesEnd is the latest time until which any room was said to be held back.
 	quarantinesEnd time.Time
 }
 
-func newRooms(g *gateway, shards int) *rooms {
-	rs := &rooms{g: g, eraStart: make([]atomic.Uint64, shards), firstEra: make([]atomic.Uint32, shards), local: map[string]*localRoom{}}
-	for range shards {
-		rs.shards = append(rs.shards, directory.New())
+func newRooms(g *gateway) *rooms {
+	rs := &rooms{g: g, local: map[string]*localRoom{}}
+	for shard := range rs.shards {
+		rs.shards[shard] = directory.New()
 	}
 	return rs
+}
+
+// relist takes a newer list of shards. It forgets the stores that some positions had, and looks for each room in its present shard.
+func (rs *rooms) relist(replaced []int) {
+	rs.mu.Lock()
+	for _, shard := range replaced {
+		rs.g.fleet.update(shard, nil, rs.shards[shard].Workers())
+		rs.shards[shard] = directory.New()
+		rs.eraStart[shard].Store(0)
+		rs.firstEra[shard].Store(0)
+	}
+	rs.mu.Unlock()
+	for _, r := range rs.all() {
+		r.do(func(now time.Time, sessions *session.Room) { sessions.Locate(now) })
+	}
 }
 
 func (rs *rooms) synced(shard int) bool {
@@ -54,7 +70,7 @@ func (rs *rooms) acquire(name string) (*localRoom, *logpb.Claim) {
 		roomsGauge.Inc()
 	}
 	r.users++
-	listed := rs.shards[r.shard].Owner(name)
+	listed := rs.shards[r.shard()].Owner(name)
 	rs.mu.Unlock()
 	return r, rs.claim(listed)
 }
@@ -159,7 +175,7 @@ func (rs *rooms) apply(shard int, m *clusterpb.Directory) (u directory.Update, m
 	}
 	if u.Replaced {
 		for name, r := range rs.local {
-			if r.shard == shard && d.Owner(name) == (directory.Owner{}) {
+			if r.shard() == shard && d.Owner(name) == (directory.Owner{}) {
 				moves = append(moves, move{room: r})
 			}
 		}

@@ -5,7 +5,10 @@ import (
 	"errors"
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lanternwork/lantern/internal/version"
+	"github.com/lanternwork/lantern/proto/logpb"
 )
 
 // A batch is a Header followed by operations. Numbers are unsigned varints,
@@ -20,7 +23,7 @@ const (
 	newEraFormat = 3
 	// compressedFormat is followed by an S2 block, which holds a batch in one of the others.
 	compressedFormat = 4
-	// versionedFormat is followed by the cluster version, and then by a batch in one of the first three
+	// versionedFormat is followed by the cluster version, the seal and the list of shards, and then by a batch in one of the first three
 	// formats. Builds of version 3 cannot read it, so it appears only once an upgrade has been finished.
 	versionedFormat = 5
 )
@@ -73,8 +76,13 @@ type Header struct {
 	Floor uint64
 	// Founded says that the era began on empty disks. Only a batch with a cluster version keeps it.
 	Founded bool
-	// Shard and Shards say how rooms were hashed; Shards is 0 before the first room.
+	// Shard is the shard's position among Shards. Both are 0 until that is known, and once it has been taken out of the list.
 	Shard, Shards uint32
+	// ListVersion is that of the list of shards, or 0 if the shard has none. The list itself is kept encoded.
+	ListVersion uint64
+	list        string
+	// Seal is set while the list is being changed, when the shard makes no rooms. It names the attempt.
+	Seal uint64
 	// Draining lists the workers that an operator is draining.
 	Draining []Drain
 	// Refused is when a room last could not be made. A batch has it for refusalMemory, and otherwise 0.
@@ -100,6 +108,20 @@ func (h Header) Upgraded() bool { return h.Version() >= version.Current }
 // Upgrade commits the shard to this build's version, for good.
 func (h *Header) Upgrade() { h.version = version.Current }
 
+// List returns the list of shards, or nil.
+func (h Header) List() *logpb.ShardList {
+	list := &logpb.ShardList{}
+	if h.ListVersion == 0 || proto.Unmarshal([]byte(h.list), list) != nil {
+		return nil
+	}
+	return list
+}
+
+// SetList replaces the list of shards. Only a shard that is Upgraded can keep one.
+func (h *Header) SetList(list *logpb.ShardList) {
+	h.ListVersion, h.list = list.GetVersion(), string(encode(list))
+}
+
 // Header.NoticeOwed is a 1 in the bits above a refusal's age. Earlier builds wrote other values there too.
 const noticeShift = 60
 
@@ -108,7 +130,7 @@ const refusalMemory, refusalShift = 60_000_000, 32
 
 func (h *Header) appendTo(b []byte, format uint64) []byte {
 	if h.version != 0 {
-		b = appendNumbers(b, versionedFormat, uint64(h.version), flag(h.Founded))
+		b = appendString(appendNumbers(b, versionedFormat, uint64(h.version), flag(h.Founded), h.Seal, h.ListVersion), h.list)
 	}
 	shards := flag(h.NoticeOwed)<<noticeShift | uint64(h.Shards)
 	if age := h.Time - h.Refused; h.Refused != 0 && age < refusalMemory {
@@ -124,13 +146,13 @@ func (h *Header) appendTo(b []byte, format uint64) []byte {
 }
 
 func readHeader(r *reader) (_ Header, format uint64, _ error) {
-	var committed uint64
-	var founded bool
+	var h Header
 	if format = r.number(); format == versionedFormat {
-		if committed = r.number(); committed > version.Current {
+		committed := r.number()
+		if committed > version.Current {
 			return Header{}, 0, fmt.Errorf("the stored log has cluster version %d, and this build reads only up to version %d: run the newer build", committed, version.Current)
 		}
-		founded = r.number() != 0
+		h.version, h.Founded, h.Seal, h.ListVersion, h.list = uint32(committed), r.number() != 0, r.number(), r.number(), string(r.bytes())
 		format = r.number()
 	}
 	if format < plainFormat || format > newEraFormat {
@@ -138,8 +160,7 @@ func readHeader(r *reader) (_ Header, format uint64, _ error) {
 	}
 	// Earlier builds kept something in the upper halves of the era and the shard, which is no longer needed.
 	era, time, floor, shard, shards := r.number(), r.number(), r.number(), r.number(), r.number()
-	h := Header{version: uint32(committed), Era: uint32(era), Time: int64(time), Floor: floor, Shard: uint32(shard)}
-	h.Founded = founded
+	h.Era, h.Time, h.Floor, h.Shard = uint32(era), int64(time), floor, uint32(shard)
 	h.NoticeOwed, shards = shards>>noticeShift == 1, shards&(1<<noticeShift-1)
 	if h.Shards = uint32(shards); shards>>refusalShift != 0 {
 		h.Refused = h.Time + 1 - int64(shards>>refusalShift)

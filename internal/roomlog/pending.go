@@ -349,10 +349,10 @@ func (h head) heldBy(w Writer) bool {
 	return h.claim != nil && h.epoch == w.Epoch && h.owner == w.Worker
 }
 
-func encode(claim *logpb.Claim) []byte {
-	encoded, err := proto.Marshal(claim)
+func encode(m proto.Message) []byte {
+	encoded, err := proto.Marshal(m)
 	if err != nil {
-		panic(err) // Only invalid UTF-8 fails, and a claim's strings came out of parsed messages.
+		panic(err) // Only invalid UTF-8 fails, and the strings came out of parsed messages.
 	}
 	return encoded
 }

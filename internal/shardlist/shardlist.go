@@ -54,6 +54,16 @@ func EverHad(list *logpb.ShardList, store uint64) bool {
 		slices.ContainsFunc(list.GetEarlier(), func(earlier *logpb.ShardList_Earlier) bool { return slices.Contains(earlier.GetStores(), store) })
 }
 
+// Repeats reports whether a store is among some more than once.
+func Repeats(stores []uint64) bool {
+	for i, store := range stores {
+		if store != 0 && slices.Contains(stores[:i], store) {
+			return true
+		}
+	}
+	return false
+}
+
 func matches(listed, stores []uint64) bool {
 	return slices.EqualFunc(listed, stores, func(want, got uint64) bool { return got == 0 || got == want })
 }

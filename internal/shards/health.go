@@ -42,6 +42,7 @@ var (
 	ErrUnreachable error = unavailable("the store cannot be reached")
 	ErrNoQuorum    error = unavailable("the store has no quorum")
 	ErrRefused     error = unavailable("the store refuses this process")
+	ErrWrongShard  error = unavailable("the list of shards is changing")
 )
 
 type unavailable string

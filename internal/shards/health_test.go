@@ -185,12 +185,17 @@ func TestARefusedSetHoldsNoLinkUntilItIsAccepted(t *testing.T) {
 }
 
 func TestAShardIsUsedOnceAllAgreeOrItKnowsTheLayout(t *testing.T) {
-	var l layout
-	l.reset(3, func() {})
-	if l.accept(0, 0) || !l.accept(1, 3) || l.accept(0, 2) {
+	s := &Set{cfg: Config{Hello: &clusterpb.Hello{}}}
+	s.shards.Store(&[]*shard{newShard(s, 0, 0, nil), newShard(s, 1, 0, nil), newShard(s, 2, 0, nil)})
+	l := &layout{set: s}
+	l.reset(func() {})
+	accept := func(shard int, of uint32) bool {
+		return l.accept(s.shard(shard), nil, &clusterpb.LeaderHeartbeat{Shards: of})
+	}
+	if accept(0, 0) || !accept(1, 3) || accept(0, 2) {
 		t.Error("only the shard that made rooms as one of three may be used while the third is down")
 	}
-	if !l.accept(2, 0) || !l.accept(0, 0) {
+	if !accept(2, 0) || !accept(0, 0) {
 		t.Error("all have agreed")
 	}
 }

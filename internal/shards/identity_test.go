@@ -96,7 +96,7 @@ func (s *script) follow(id storeid.ID, machines ...*machine) *follower {
 	}
 	dialled := make(chan struct{})
 	cfg.OnLeader = func(int) {
-		if <-dialled; f.shards[0].term == ownTerm {
+		if <-dialled; f.shard(0).term == ownTerm {
 			f.led.Store(true)
 		} else {
 			f.misled.Store(true)

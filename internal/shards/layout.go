@@ -4,93 +4,156 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
+
+	"github.com/lanternwork/lantern/internal/link"
+	"github.com/lanternwork/lantern/internal/shardlist"
+	"github.com/lanternwork/lantern/internal/storeid"
+	"github.com/lanternwork/lantern/internal/version"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
 )
 
-// Rooms hash to shards, so a process with another list of shards would make a
-// second room of the same name. It takes every shard to tell that a list is
-// right: one that was added by mistake is empty, and has no reason to object.
-
-// refusedRetry is about how long a refused process waits before it asks again.
-const refusedRetry = 3 * time.Second
-
-// layout is what the shards have made of this process's list of them.
+// layout holds a process to the list of shards that the store has committed. The process starts with the shards
+// in its settings. If those are an earlier list, it takes the present one. If they never were the list, it uses no shard.
 type layout struct {
-	// agreed is set once every shard's leader has accepted the list.
+	set *Set
+	// agreed is set once every shard's leader has accepted the process.
 	agreed atomic.Bool
-	// refusal holds from an objection until the list is agreed.
+	// refusal holds from an objection until that.
 	refusal atomic.Pointer[error]
 
-	mu       sync.Mutex
-	accepted []bool
+	mu sync.Mutex
+	// list is the newest that the process has taken for its own, or nil.
+	list *logpb.ShardList
+	// accepted has the shards that have accepted the process, with their last heartbeats. It is nil after an objection.
+	accepted map[*shard]*clusterpb.LeaderHeartbeat
 	hangUp   context.CancelFunc
 }
 
 // reset forgets who has accepted. HangUp closes the links that are about to be made.
-func (l *layout) reset(shards int, hangUp context.CancelFunc) {
+func (l *layout) reset(hangUp context.CancelFunc) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.accepted, l.hangUp = make([]bool, shards), hangUp
+	l.accepted, l.hangUp = map[*shard]*clusterpb.LeaderHeartbeat{}, hangUp
+}
+
+// hear takes the list that a shard has committed.
+func (l *layout) hear(from *shard, list *logpb.ShardList) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	own := l.set.stores()
+	// Only ids that are not known yet can make it both, and the shard that keeps silent may be one that was taken out.
+	is, was := shardlist.Is(list, own), shardlist.Was(list, own)
+	from.listIsOwn = is
+	switch {
+	case list.GetVersion() > l.list.GetVersion() && (is || was):
+		if l.list, from.listIsOwn = list, true; was {
+			l.set.adopt(list)
+		}
+	case is:
+	case l.agreed.Load(), list.GetVersion() < l.list.GetVersion(): // Calls in the other shards go on.
+		slog.Warn("a shard has another list of shards, and is not used until that changes", "shard", from.index, "its_list", describeStores(shardlist.Stores(list.GetShards())))
+	default:
+		l.refuseList(list)
+	}
+}
+
+func (l *layout) refuseList(list *logpb.ShardList) {
+	l.refuseLocked(fmt.Errorf("%w: the cluster's shards are the stores %s, and --store names %s: give one --store flag for each, in that order",
+		ErrRefused, describeStores(shardlist.Stores(list.GetShards())), describeStores(l.set.stores())))
+}
+
+func describeStores(stores []uint64) string {
+	var ids []string
+	for _, store := range stores {
+		if store == 0 {
+			ids = append(ids, "(no answer yet)")
+		} else {
+			ids = append(ids, storeid.ID(store).String())
+		}
+	}
+	return strings.Join(ids, ", ")
 }
 
 // accept takes a leader's heartbeat, and reports whether its shard may be used.
-// One that has made rooms under this list need not wait for the others, which may be down.
-func (l *layout) accept(shard int, madeRoomsUnder uint32) bool {
-	if l.agreed.Load() {
-		return true
-	}
+func (l *layout) accept(sh *shard, leader *link.Conn, beat *clusterpb.LeaderHeartbeat) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.accepted == nil {
+	switch own := l.set.stores(); {
+	case shardlist.Repeats(own):
+		l.refuseLocked(fmt.Errorf("%w: --store names one store as several shards (%s): put all of a shard's nodes in one flag, with commas", ErrRefused, describeStores(own)))
+	case l.list != nil && !shardlist.Is(l.list, own): // A shard that had yet to answer is another store.
+		l.refuseList(l.list)
+	}
+	if l.accepted == nil || !slices.Contains(l.set.all(), sh) {
 		return false
 	}
-	l.accepted[shard] = true
-	if slices.Contains(l.accepted, false) {
-		return int(madeRoomsUnder) == len(l.accepted) && l.refusal.Load() == nil
+	agrees := beat.GetListVersion() == 0 || sh.listIsOwn && beat.GetListVersion() == l.list.GetVersion()
+	if agrees {
+		l.accepted[sh] = beat
 	}
-	l.agreed.Store(true)
-	if l.refusal.Swap(nil) != nil {
+	if due := l.listDue(beat); due != nil {
+		leader.Send(&clusterpb.ToStore{Kind: &clusterpb.ToStore_StartList{StartList: &clusterpb.StartList{List: due}}})
+	}
+	if !agrees {
+		return false
+	}
+	all := l.set.all()
+	if slices.ContainsFunc(all, func(other *shard) bool { return l.accepted[other] == nil }) {
+		// A shard that knows its place need not wait for the others, which may be down. One that
+		// was added to the settings by mistake is empty, and it takes another shard to object.
+		return int(beat.GetShards()) == len(all) && l.refusal.Load() == nil
+	}
+	if l.agreed.Store(true); l.refusal.Swap(nil) != nil {
 		slog.Info("the store now accepts this process")
 	}
 	return true
+}
+
+// listDue returns the list that a worker or gateway must give to the shard of a heartbeat, or nil. That completes a change whose
+// command was interrupted, and tells a shard that was founded again. A cluster that has no list gets the one that all its shards accept.
+func (l *layout) listDue(beat *clusterpb.LeaderHeartbeat) *logpb.ShardList {
+	switch hello := l.set.cfg.Hello; {
+	case hello.GetWorker() == nil && hello.GetGateway() == "", beat.GetClusterVersion() < version.Current:
+		return nil
+	case beat.GetListVersion() < l.list.GetVersion():
+		return l.list
+	case beat.GetListVersion() != 0:
+		return nil
+	}
+	var shards []*logpb.ShardList_Shard
+	for _, sh := range l.set.all() {
+		if l.accepted[sh].GetClusterVersion() < version.Current || sh.identity.get() == 0 {
+			return nil
+		}
+		shards = append(shards, sh.listing())
+	}
+	return shardlist.Next(nil, shards, 0)
 }
 
 // refuse closes the links to every shard.
 func (l *layout) refuse(address, reason string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.refuseLocked(fmt.Errorf("%w: %s: %s", ErrRefused, address, reason))
+}
+
+func (l *layout) refuseLocked(why error) {
 	l.agreed.Store(false)
 	l.accepted = nil
-	err := fmt.Errorf("%w: %s: %s", ErrRefused, address, reason)
-	if l.refusal.Swap(&err) == nil {
-		slog.Error("this process serves nothing", "error", err)
+	if l.refusal.Swap(&why) == nil {
+		slog.Error("this process serves nothing", "error", why)
 	}
 	l.hangUp()
 }
 
-// connect keeps links to every shard until ctx ends, except after a refusal.
-func (s *Set) connect(ctx context.Context) {
-	for ctx.Err() == nil {
-		attempt, hangUp := context.WithCancel(ctx)
-		s.layout.reset(len(s.shards), hangUp)
-		var links sync.WaitGroup
-		for _, sh := range s.shards {
-			links.Go(func() { sh.connect(attempt) })
-		}
-		links.Wait()
-		hangUp()
-		pause(ctx, refusedRetry)
-	}
-}
-
-// pause waits for a random time between a half and the whole of limit, or until ctx ends.
-func pause(ctx context.Context, limit time.Duration) {
-	select {
-	case <-time.After(limit/2 + rand.N(limit/2)):
-	case <-ctx.Done():
-	}
+// EverHad reports whether a store is or was one of the cluster's shards.
+func (s *Set) EverHad(id storeid.ID) bool {
+	s.layout.mu.Lock()
+	defer s.layout.mu.Unlock()
+	return slices.Contains(s.stores(), uint64(id)) || shardlist.EverHad(s.layout.list, uint64(id))
 }

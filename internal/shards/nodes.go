@@ -10,7 +10,7 @@ import (
 // Nodes lists a shard's nodes as this process finds them, for when there is no leader to ask.
 // One that it has never heard goes by its address. None is said to vote.
 func (s *Set) Nodes(shard int) (nodes []*clusterpb.NodeStatus) {
-	r := &s.shards[shard].roster
+	r := &s.shard(shard).roster
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for i, n := range r.nodes() {

@@ -86,7 +86,7 @@ type move struct {
 
 func newMove(t *testing.T, s *script) *move {
 	listener := s.network.Listen()
-	m := &move{script: s, first: s.accept(0), old: s.shards[0].roster.given[1].address, fresh: listener.Addr().String()}
+	m := &move{script: s, first: s.accept(0), old: s.shard(0).roster.given[1].address, fresh: listener.Addr().String()}
 	go link.Serve(t.Context(), listener, s.serverTLS, func(conn *link.Conn) {
 		for conn.Receive(&clusterpb.ToStore{}) == nil {
 			conn.Send(&clusterpb.FromStore{Node: m.freshSays.Load()})
@@ -118,7 +118,7 @@ func (m *move) list(hasQuorum bool, others ...*clusterpb.NodeAddress) {
 }
 
 func (m *move) dials(address string) bool {
-	return slices.ContainsFunc(m.shards[0].roster.nodes(), func(n *node) bool { return n.address == address })
+	return slices.ContainsFunc(m.shard(0).roster.nodes(), func(n *node) bool { return n.address == address })
 }
 
 func TestALearntAddressIsKeptWhileNobodyKnowsBetter(t *testing.T) {
@@ -159,7 +159,7 @@ func TestANodeIsNotDroppedOnItsOwnWord(t *testing.T) {
 	for name, learnt := range map[string]bool{"given": false, "learnt": true} {
 		t.Run(name, func(t *testing.T) {
 			play(t, func(t *testing.T, s *script) {
-				m, r := newMove(t, s), &s.shards[0].roster
+				m, r := newMove(t, s), &s.shard(0).roster
 				address := m.old
 				if learnt {
 					address = "192.0.2.1:7000"
@@ -181,7 +181,7 @@ func TestANodeIsNotDroppedOnItsOwnWord(t *testing.T) {
 func shrink(t *testing.T, s *script) (m *move, removed string, stop func()) {
 	m = newMove(t, s)
 	listener := s.network.Listen()
-	a := &clusterpb.NodeAddress{Name: "a", Address: s.shards[0].roster.given[0].address}
+	a := &clusterpb.NodeAddress{Name: "a", Address: s.shard(0).roster.given[0].address}
 	b, c := &clusterpb.NodeAddress{Name: "b", Address: m.old}, &clusterpb.NodeAddress{Name: "c", Address: listener.Addr().String()}
 	var stopped atomic.Bool
 	go link.Serve(t.Context(), listener, s.serverTLS, func(conn *link.Conn) {
@@ -209,7 +209,7 @@ func TestARemovedNodeIsBelievedOnceItHasAQuorum(t *testing.T) {
 	play(t, func(t *testing.T, s *script) {
 		const next = "192.0.2.1:7000"
 		m := newMove(t, s)
-		a := &clusterpb.NodeAddress{Name: "a", Address: s.shards[0].roster.given[0].address}
+		a := &clusterpb.NodeAddress{Name: "a", Address: s.shard(0).roster.given[0].address}
 		m.freshSays.Store(&clusterpb.NodeState{Name: "c", Others: []*clusterpb.NodeAddress{a}})
 		m.tell(true, "c", m.fresh)
 		m.tell(true, "b", m.old)
@@ -255,7 +255,7 @@ func TestAReplacedMachineThatStillRunsHidesNoSuccessor(t *testing.T) {
 		time.Sleep(time.Second)
 		others := []*clusterpb.NodeAddress{{Name: m.address, Address: m.address}}
 		keepAlive(s.accept(0), &clusterpb.NodeState{Name: "a", HasQuorum: true, Others: others}, time.Second)
-		if roster := s.shards[0].roster.nodes(); len(roster) != 3 {
+		if roster := s.shard(0).roster.nodes(); len(roster) != 3 {
 			t.Errorf("it dials %d nodes", len(roster))
 		}
 	})

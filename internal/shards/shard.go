@@ -13,6 +13,7 @@ import (
 	"github.com/lanternwork/lantern/internal/storeid"
 	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
 )
 
 // MinWriteGap gathers the appends of a worker's rooms. The leader's CPU follows the
@@ -24,9 +25,13 @@ type shard struct {
 	set      *Set
 	index    int
 	identity *identity
-	roster   roster
-	tunnel   tunnel
-	calls    calls
+	// addresses are those that it was made with.
+	addresses []string
+	// The layout's lock guards listIsOwn, which says that the last list from this shard was the Set's.
+	listIsOwn bool
+	roster    roster
+	tunnel    tunnel
+	calls     calls
 
 	leader atomic.Pointer[link.Conn]
 	// heardLeader is the Set's uptime at the leader's last heartbeat, or 0 before
@@ -43,7 +48,7 @@ type shard struct {
 }
 
 func newShard(set *Set, index int, id storeid.ID, addresses []string) *shard {
-	s := &shard{set: set, index: index, identity: newIdentity(id, addresses), calls: calls{waiting: map[uint64]*call{}}}
+	s := &shard{set: set, index: index, addresses: addresses, identity: newIdentity(id, addresses), calls: calls{waiting: map[uint64]*call{}}}
 	s.calls.route = route{sender: rand.Uint64(), clock: s.reckoning}
 	s.tunnel = tunnel{shard: s, offers: make(chan *node)}
 	for _, address := range addresses {
@@ -71,16 +76,22 @@ func (s *shard) connect(ctx context.Context) {
 func (s *shard) hello() *clusterpb.Hello {
 	hello := &clusterpb.Hello{
 		Store:        uint64(s.identity.get()),
-		Shard:        uint32(s.index),
-		Shards:       uint32(len(s.set.shards)),
 		UptimeMs:     uint64(s.set.uptime().Milliseconds()),
 		LayoutAgreed: s.set.layout.agreed.Load(),
 		Version:      version.Current,
 		TakesParts:   true,
 		Asks:         true,
 	}
+	if !s.set.cfg.alone {
+		hello.Shard, hello.Shards = uint32(s.index), uint32(s.set.Count())
+	}
 	proto.Merge(hello, s.set.cfg.Hello)
 	return hello
+}
+
+// listing is the shard's entry in a list of shards.
+func (s *shard) listing() *logpb.ShardList_Shard {
+	return &logpb.ShardList_Shard{Store: uint64(s.identity.get()), Addresses: s.addresses}
 }
 
 // reckoning returns the shard's clock in microseconds, or 0 if no leader has been heard.
@@ -122,7 +133,7 @@ func (s *shard) broadcast(m *clusterpb.ToStore) {
 	}
 }
 
-// objected takes a node's refusal of the list of shards. A process that every
+// objected takes a node's refusal of the process. A process that every
 // shard has accepted has calls to lose, so it then takes the word of most nodes.
 func (s *shard) objected(address, reason string) {
 	objections := 0
@@ -143,6 +154,10 @@ func (s *shard) receive(from *link.Conn, m *clusterpb.FromStore, tunnelled bool)
 		s.calls.answer(from, kind.Reply)
 	case *clusterpb.FromStore_ReplyPart:
 		s.calls.answerInPart(from, kind.ReplyPart)
+	case *clusterpb.FromStore_ShardList:
+		if !s.set.cfg.alone {
+			s.set.layout.hear(s, kind.ShardList)
+		}
 	case *clusterpb.FromStore_LeaderHeartbeat:
 		if s.heartbeat(from, kind.LeaderHeartbeat) && !tunnelled {
 			s.tunnel.close()
@@ -164,7 +179,7 @@ func (s *shard) heartbeat(from *link.Conn, beat *clusterpb.LeaderHeartbeat) bool
 		return false
 	}
 	s.heardUs.Store(beat.GetTimeUs())
-	if !s.set.layout.accept(s.index, beat.GetShards()) {
+	if !s.set.cfg.alone && !s.set.layout.accept(s, from, beat) {
 		return false
 	}
 	now := s.set.uptime()

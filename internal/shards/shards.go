@@ -7,10 +7,10 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"sync/atomic"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
+	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/storeid"
 	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -24,9 +24,9 @@ const (
 )
 
 // Config describes a Set. A shard's callbacks run one at a time. They may use
-// Send and Broadcast, but must not wait for a Call. Either may be nil.
+// Send and Broadcast, but must not wait for a Call. Any may be nil.
 type Config struct {
-	// Shards lists each shard's node addresses. Everyone must use the same order of shards.
+	// Shards lists each shard's node addresses. They must be the cluster's list of shards, in order, or an earlier one.
 	Shards [][]string
 	// IDs names each shard's store. Where it names none, the Set takes the store that has most of the shard's addresses.
 	IDs []storeid.ID
@@ -38,46 +38,69 @@ type Config struct {
 	// OnMessage gets the current leader's messages in order, except for LeaderHeartbeat
 	// and Reply, and any node's Ping. It may keep them.
 	OnMessage func(shard int, m *clusterpb.FromStore)
+	// OnList reports that the Set has taken a newer list of shards, so that Count and For have changed. The positions
+	// that it names now have another store, or none. Their old stores are heard no more, and their new ones not yet.
+	OnList func(replaced []int)
+
+	// alone is for a link to one shard, whatever list of shards that has.
+	alone bool
 }
 
 // Set is a client of all shards. It is safe for concurrent use.
 type Set struct {
 	cfg     Config
 	started time.Time
-	shards  []*shard
-	layout  layout
+	// shards changes when the Set takes a newer list, which adopted then signals.
+	shards  atomic.Pointer[[]*shard]
+	adopted chan struct{}
+	// absent stands for any position that the list no longer has. It is never linked.
+	absent *shard
+	layout layout
 }
 
 // Dial returns at once, and keeps a link to every node until ctx ends.
 func Dial(ctx context.Context, cfg Config) *Set {
-	s := &Set{cfg: cfg, started: time.Now()}
+	s := &Set{cfg: cfg, started: time.Now(), adopted: make(chan struct{}, 1)}
+	s.layout.set, s.absent = s, newShard(s, 0, 0, nil)
 	ids := make([]storeid.ID, len(cfg.Shards))
 	copy(ids, cfg.IDs)
+	var given []*shard
 	for i, addresses := range cfg.Shards {
-		s.shards = append(s.shards, newShard(s, i, ids[i], addresses))
+		given = append(given, newShard(s, i, ids[i], addresses))
 	}
-	go s.connect(ctx)
+	s.shards.Store(&given)
+	go s.connect(ctx, given)
 	return s
 }
 
 func (s *Set) uptime() time.Duration { return time.Since(s.started) }
 
-// Count returns the number of shards.
-func (s *Set) Count() int { return len(s.shards) }
+func (s *Set) all() []*shard { return *s.shards.Load() }
+
+func (s *Set) shard(position int) *shard {
+	if all := s.all(); position < len(all) {
+		return all[position]
+	}
+	return s.absent
+}
+
+// stores returns the id of each shard's store, or 0 where that is not known yet.
+func (s *Set) stores() (ids []uint64) {
+	for _, sh := range s.all() {
+		ids = append(ids, uint64(sh.identity.get()))
+	}
+	return ids
+}
+
+// Count returns the number of shards. It changes with the list, and is shardlist.MaxShards at most.
+func (s *Set) Count() int { return len(s.all()) }
 
 // For returns the shard that holds a room.
-func (s *Set) For(room string) int {
-	return Of(room, len(s.shards))
-}
-
-// Of returns which of count shards holds a room.
-func Of(room string, count int) int {
-	return int(xxhash.Sum64String(room) % uint64(count))
-}
+func (s *Set) For(room string) int { return shardlist.Position(room, s.Count()) }
 
 // Send queues m for a shard's leader, or drops it if there is none.
 func (s *Set) Send(shard int, m *clusterpb.ToStore) {
-	if leader := s.shards[shard].leader.Load(); leader != nil {
+	if leader := s.shard(shard).leader.Load(); leader != nil {
 		send(leader, m)
 	}
 }
@@ -88,7 +111,7 @@ func (s *Set) Broadcast(m *clusterpb.ToStore) {
 	if s.Refusal() != nil {
 		return // A worker's heartbeats would get it rooms.
 	}
-	for _, sh := range s.shards {
+	for _, sh := range s.all() {
 		sh.broadcast(m)
 	}
 }
@@ -96,7 +119,7 @@ func (s *Set) Broadcast(m *clusterpb.ToStore) {
 // Call asks a shard's leader, and asks each new one again, until there is an
 // answer, the shard is unavailable or ctx ends. A slow shard is waited for.
 func (s *Set) Call(ctx context.Context, shard int, m *clusterpb.ToStore) (*clusterpb.Reply, error) {
-	sh := s.shards[shard]
+	sh := s.shard(shard)
 	if err := sh.outage(); err != nil {
 		return nil, err
 	}
@@ -105,6 +128,9 @@ func (s *Set) Call(ctx context.Context, shard int, m *clusterpb.ToStore) (*clust
 	for {
 		select {
 		case reply := <-c.reply:
+			if reply.GetFailure() == clusterpb.Reply_FAILURE_WRONG_SHARD {
+				return nil, ErrWrongShard
+			}
 			return reply, nil
 		case <-ctx.Done():
 			return nil, ctx.Err()
@@ -117,12 +143,12 @@ func (s *Set) Call(ctx context.Context, shard int, m *clusterpb.ToStore) (*clust
 }
 
 // Outage returns the error that a Call would fail with at once, or nil.
-func (s *Set) Outage(shard int) error { return s.shards[shard].outage() }
+func (s *Set) Outage(shard int) error { return s.shard(shard).outage() }
 
 // Version returns the cluster version that a shard has committed. It is
 // the previous release's until the shard's leader has said otherwise.
 func (s *Set) Version(shard int) uint32 {
-	return max(s.shards[shard].clusterVersion.Load(), version.Previous)
+	return max(s.shard(shard).clusterVersion.Load(), version.Previous)
 }
 
 // Upgraded reports whether a shard is known to have committed this build's version.
@@ -133,7 +159,7 @@ func (s *Set) Health(shard int) Health {
 	if s.Refusal() != nil {
 		return Unreachable
 	}
-	return s.shards[shard].health()
+	return s.shard(shard).health()
 }
 
 // Available reports whether a shard has a quorum within reach, however slow.
@@ -149,7 +175,7 @@ func (s *Set) Refusal() error {
 	if err := s.layout.refusal.Load(); err != nil {
 		return *err
 	}
-	for _, sh := range s.shards {
+	for _, sh := range s.all() {
 		if err := sh.identity.refusal.Load(); err != nil {
 			return *err
 		}
@@ -160,12 +186,12 @@ func (s *Set) Refusal() error {
 // Time returns a shard's clock, as the time since 1970. It never runs ahead of the
 // leader's by more than clocks drift.
 func (s *Set) Time(shard int) time.Duration {
-	return s.shards[shard].clock.At(s.uptime())
+	return s.shard(shard).clock.At(s.uptime())
 }
 
 // LastHeartbeat returns the newest that a shard's leader has sent, or nil. The caller must not change it.
 func (s *Set) LastHeartbeat(shard int) *clusterpb.LeaderHeartbeat {
-	return s.shards[shard].lastBeat.Load()
+	return s.shard(shard).lastBeat.Load()
 }
 
 // History names the history that a shard's leader is in, or is 0 if no leader has been heard.

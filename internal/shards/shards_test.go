@@ -3,7 +3,6 @@ package shards
 import (
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
@@ -227,11 +226,4 @@ func TestAWorkerWritesAsTheLeaderAsksAndSparesFollowers(t *testing.T) {
 		expect(20_000, 3, 150, 3)
 		expect(0, 3, 150, 14)
 	})
-}
-
-// Changing the hash would strand every running room in the wrong shard.
-func TestHashIsFixed(t *testing.T) {
-	if got := fmt.Sprint(Of("", 1000), Of("a", 1000)); got != fmt.Sprint(uint64(0xef46db3751d8e999)%1000, uint64(0xd24ec4f1a98c6e5b)%1000) {
-		t.Error(got)
-	}
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/internal/store/batchlog"
 	"github.com/lanternwork/lantern/internal/store/lead"
-	"github.com/lanternwork/lantern/internal/store/member"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
@@ -159,9 +158,8 @@ func (l *leader) fence(ctx context.Context) error {
 		if l.table.Len() > 0 {
 			cfg.Outage = now.Sub(l.clock.when(previous.Time))
 		}
-		_, cfg.History = l.member.History()
+		cfg.Store, cfg.History = l.member.History()
 		cfg.Kept = progressOf(l.table.Header().Era, l.member.Kept())
-		cfg.LastCommit, cfg.EraAfter = l.clock.when(previous.Time), member.EraAfter
 		l.term = lead.New(now, l.table, cfg)
 		l.number, l.writeGap = l.progress(), newWriteGap(now, l.table.OwnerCount())
 		terms.Inc()
@@ -266,10 +264,7 @@ func (l *leader) finish(result batchlog.Result) error {
 	if err != nil {
 		return err
 	}
-	if l.table.Header().Version() != before.Version() {
-		slog.Info("the upgrade is finished", "version", l.table.Header().Version())
-		l.sendHeartbeat() // Nothing that follows may reach a server that takes the version for the old one.
-	}
+	l.announceChanges(before)
 	committed := time.Now()
 	report := l.term.Conclude(l.clock.at(committed))
 	if l.writeGap.note(report.Writers, committed.Sub(flight.began)); flight.heartbeat {
@@ -283,13 +278,21 @@ func (l *leader) finish(result batchlog.Result) error {
 	return nil
 }
 
+// announceChanges tells every link at once of a new cluster version or list of shards, ahead of anything that depends on it.
+func (l *leader) announceChanges(before roomlog.Header) {
+	if now := l.table.Header(); now.Version() != before.Version() || now.ListVersion != before.ListVersion {
+		slog.Info("the cluster's version or its list of shards has changed", "version", now.Version(), "list_version", now.ListVersion, "shards", now.Shards)
+		l.sendHeartbeat()
+	}
+}
+
 func (l *leader) sendHeartbeat() {
-	l.links.pin(l.table) // A heartbeat accepts its receiver's layout.
+	l.links.pin(l.table) // A heartbeat accepts its receiver.
 	beat := &clusterpb.LeaderHeartbeat{Term: l.number, Progress: l.progress(), Era: l.table.Header().Era, Founded: l.table.Header().Founded}
 	beat.Store, beat.History = l.member.History()
 	beat.RaftTerm = l.member.Term()
 	beat.TimeUs, beat.Shards, beat.RoomVersion = l.clock.at(time.Now()), l.table.Header().Shards, l.table.Header().Version()
-	beat.ClusterVersion = l.table.Header().Version()
+	beat.ClusterVersion, beat.ListVersion = l.table.Header().Version(), l.table.Header().ListVersion
 	beat.WriteGapUs = uint32(l.writeGap.adjust(time.Now()).Microseconds())
 	l.links.peers.heartbeat(beat)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/lanternwork/lantern/internal/placement"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/roomlog"
+	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/store/lead"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
@@ -61,12 +62,7 @@ func (l *links) pin(table *roomlog.Table) {
 	header := table.Header()
 	l.standing.progress.Mark()
 	l.standing.committedUs.Store(header.Time)
-	l.peers.version.Store(header.Version())
-	if table.Len() > 0 {
-		l.peers.rooms.Store(&layout{header.Shard, header.Shards})
-	} else {
-		l.peers.rooms.Store(nil)
-	}
+	l.peers.header.Store(&header)
 }
 
 func (l *links) serve(conn *link.Conn) {
@@ -192,6 +188,10 @@ func (l *links) read(p *peer) error {
 			allowed = role == credentials.Gateway
 		case *clusterpb.ToStore_Drain, *clusterpb.ToStore_FinishUpgrade:
 			allowed = role != credentials.Worker
+		case *clusterpb.ToStore_SealShard:
+			allowed = role == credentials.Admin
+		case *clusterpb.ToStore_StartList:
+			allowed = role != credentials.Store && len(kind.StartList.GetList().GetShards()) <= shardlist.MaxShards
 		case *clusterpb.ToStore_Locate:
 			if kind.Locate.GetCreate() {
 				allowed = role != credentials.Worker && room.CheckName(kind.Locate.GetRoom()) == nil

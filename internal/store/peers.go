@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"errors"
-	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,9 +11,10 @@ import (
 
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/link"
+	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/internal/store/lead"
-	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
 )
 
 const (
@@ -30,28 +30,20 @@ const (
 // peer is a link from a worker, gateway or tool.
 type peer struct {
 	lead.Peer
-	conn *link.Conn
-	role credentials.Role
-	// serial orders the links by age.
-	serial     uint64
+	conn       *link.Conn
+	role       credentials.Role
 	unanswered atomic.Int32
 	// The set's lock guards beat, which is the last heartbeat sent.
 	beat *clusterpb.LeaderHeartbeat
 }
 
-// serves reports whether the peer is a worker or a gateway, and not a tool or another node.
-func (p *peer) serves() bool { return p.role == credentials.Worker || p.role == credentials.Gateway }
-
 // peers is the set of links that a node speaks to all at once.
 type peers struct {
-	// rooms is the layout of the shard's rooms, or nil if it has none.
-	rooms atomic.Pointer[layout]
-	// version is the cluster version that this node has seen committed.
-	version atomic.Uint32
+	// header is the newest that this node has seen committed, or nil.
+	header atomic.Pointer[roomlog.Header]
 
-	mu     sync.Mutex
-	all    map[*peer]struct{}
-	serial uint64
+	mu  sync.Mutex
+	all map[*peer]struct{}
 	// beat is the leader's newest heartbeat, or nil if this node does not lead.
 	beat *clusterpb.LeaderHeartbeat
 	// refused have been told why, and are closed with the next keepalive. Closing
@@ -62,8 +54,7 @@ type peers struct {
 func (ps *peers) add(p *peer) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	ps.serial++
-	p.serial, ps.all[p] = ps.serial, struct{}{}
+	ps.all[p] = struct{}{}
 }
 
 func (ps *peers) remove(p *peer) {
@@ -83,11 +74,12 @@ func (ps *peers) hellos() (all []*clusterpb.Hello) {
 
 // check returns the reason to refuse a process, or nil.
 func (ps *peers) check(hello *clusterpb.Hello) error {
-	return cmp.Or(checkVersion(max(ps.version.Load(), version.Previous), hello), checkRooms(ps.rooms.Load(), hello))
+	header := cmp.Or(ps.header.Load(), &roomlog.Header{})
+	return cmp.Or(checkVersion(header.Version(), hello), checkPosition(header, hello))
 }
 
 // keepAlive tells the links how the node stands: all of them if that has changed, and else
-// the other nodes, which do not ask. It ends those that are dead, or that the shard's first room has put in the wrong.
+// the other nodes, which do not ask. It ends those that are dead, or that a commit has put in the wrong.
 func (ps *peers) keepAlive(state *clusterpb.NodeState, changed bool) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
@@ -106,30 +98,28 @@ func (ps *peers) keepAlive(state *clusterpb.NodeState, changed bool) {
 	}
 }
 
-// heartbeat sends the leader's heartbeat, which also tells a peer that its layout is accepted.
-// A link that is new to the term gets it at once.
+// heartbeat sends the leader's heartbeat, which also tells a peer that it is accepted. A link
+// gets it at once, after the list of shards, if the term, the cluster version or that list is news to it.
 func (ps *peers) heartbeat(beat *clusterpb.LeaderHeartbeat) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	if ps.beat = beat; beat == nil {
 		return
 	}
-	rooms := ps.rooms.Load()
-	check := func(p *peer) error { return ps.check(p.Hello) }
-	if rooms == nil {
-		first := eldest(maps.Keys(ps.all))
-		check = func(p *peer) error { return cmp.Or(ps.check(p.Hello), checkEldest(first, p)) }
-	}
+	list := sync.OnceValue(func() *logpb.ShardList { return ps.header.Load().List() })
 	for p := range ps.all {
-		if p.role != credentials.Store && ps.accept(p, check(p)) && p.due(beat) {
+		if p.role == credentials.Store || !ps.accept(p, ps.check(p.Hello)) {
+			continue
+		}
+		news := p.beat.GetTerm() != beat.GetTerm() || p.beat.GetClusterVersion() != beat.GetClusterVersion() || p.beat.GetListVersion() != beat.GetListVersion()
+		if news && beat.GetListVersion() != 0 {
+			p.conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_ShardList{ShardList: list()}})
+		}
+		if news || age(p.beat, beat.GetTimeUs()) >= sendAfter {
 			p.beat = beat
 			p.conn.Send(heartbeatMessage(beat))
 		}
 	}
-}
-
-func (p *peer) due(beat *clusterpb.LeaderHeartbeat) bool {
-	return p.beat.GetTerm() != beat.GetTerm() || p.beat.GetClusterVersion() != beat.GetClusterVersion() || age(p.beat, beat.GetTimeUs()) >= sendAfter
 }
 
 // reply answers a worker's heartbeat with the leader's, if that is fresh and it is time for one.

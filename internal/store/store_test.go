@@ -219,10 +219,10 @@ func TestLinksAreHeldToTheirRolesAndShard(t *testing.T) {
 	if _, refusal := open(credentials.Gateway, &clusterpb.Hello{Worker: &logpb.Worker{Id: 1}, Shards: 1}); !strings.Contains(refusal, "gateway credentials") {
 		t.Errorf("a gateway that named a worker got %q", refusal)
 	}
-	s.await("a wrong shard count to be refused", func() bool {
-		_, refusal := open(credentials.Gateway, &clusterpb.Hello{Version: version.Current, Gateway: "g2", Shards: 2})
-		return strings.Contains(refusal, "shard 1 of 1, not 1 of 2")
-	})
+	twoShards := s.config(credentials.Gateway, &clusterpb.Hello{Gateway: "g2"})
+	twoShards.Shards = append(twoShards.Shards, freeAddresses(t, 1))
+	wrong := shards.Dial(t.Context(), twoShards)
+	s.await("a wrong shard count to be refused", func() bool { return wrong.Refusal() != nil })
 	for role, forbidden := range map[credentials.Role]*clusterpb.ToStore{
 		credentials.Gateway: {Kind: &clusterpb.ToStore_Append{Append: &clusterpb.Append{Room: "room-0"}}},
 		credentials.Admin:   {Kind: &clusterpb.ToStore_ReachReport{ReachReport: &clusterpb.ReachReport{}}},

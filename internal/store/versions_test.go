@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -31,6 +32,15 @@ func TestOlderServersAreRefusedByNameAsEarlyAsTheyCanBeToldApart(t *testing.T) {
 			if (err != nil) != (committed >= c.refusedFrom) || err != nil && !strings.HasPrefix(err.Error(), c.name+" is too old") {
 				t.Errorf("at version %d, {%v} gets: %v", committed, c.hello, err)
 			}
+		}
+	}
+}
+
+func TestAShardWithoutAListHoldsProcessesToItsPosition(t *testing.T) {
+	header := &roomlog.Header{Shard: 1, Shards: 2}
+	for hello, refused := range map[*clusterpb.Hello]bool{{Shard: 1, Shards: 2}: false, {}: false, {Shards: 1}: true, {Shards: 2}: true, {Shard: 1, Shards: 3}: true} {
+		if err := checkPosition(header, hello); (err != nil) != refused {
+			t.Errorf("{%v} gets: %v", hello, err)
 		}
 	}
 }

@@ -31,7 +31,7 @@ type keepalives struct {
 
 func (w *worker) keepalive() *clusterpb.FromWorker {
 	m := &clusterpb.FromWorker{Worker: w.id, TakesBatches: true, TakesExpired: true}
-	for shard := range w.shards {
+	for shard := range w.store.Count() {
 		if w.store.Available(shard) {
 			m.ShardsAvailable = append(m.ShardsAvailable, uint32(shard))
 		}

@@ -18,6 +18,7 @@ type switchedStore struct {
 	down atomic.Bool
 }
 
+func (*switchedStore) Count() int           { return 1 }
 func (s *switchedStore) Available(int) bool { return !s.down.Load() }
 
 // linkGateways starts a worker, and returns the last of some gateways' links to it, and what comes on all of them.
@@ -33,7 +34,7 @@ func linkGateways(t *testing.T, shard store, gateways int) (w *worker, last *lin
 		}
 		return set
 	}
-	w = &worker{id: 7, store: shard, shards: 1, now: func() time.Duration { return time.Since(start) }}
+	w = &worker{id: 7, store: shard, now: func() time.Duration { return time.Since(start) }}
 	ctx, listener := link.WithDialer(t.Context(), network), network.Listen()
 	go w.keepalives.run(ctx, w)
 	go link.Serve(ctx, listener, load(credentials.Worker).ServerTLS(), w.serveGateway)

@@ -67,7 +67,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	loaders := newLoaders(runtime.GOMAXPROCS(0), background.Go)
-	w.webhooks, w.resends = cfg.Webhooks, make([]resendQueue, len(cfg.Shards))
+	w.webhooks = cfg.Webhooks
 	background.Go(func() { heap.Tend(life, w.takeovers) })
 	if err := w.plane.Listen(life, plane.Ports{First: cfg.Media, Loops: cfg.Loops, Advertise: cfg.MediaAdvertise}, &background); err != nil {
 		return err
@@ -112,9 +112,9 @@ func Run(ctx context.Context, cfg Config) error {
 	stores = shards.Dial(life, shards.Config{
 		Shards: cfg.Shards, IDs: cfg.StoreIDs, TLS: cfg.Credentials.ClientTLS(credentials.Store),
 		Hello:    &clusterpb.Hello{Worker: self, Build: cfg.Build, Host: cfg.Host, Zone: cfg.Zone, Prepares: true, PullsHistory: true, AnswersProbes: true},
-		OnLeader: w.sync, OnMessage: heart.fromStore,
+		OnLeader: w.sync, OnMessage: heart.fromStore, OnList: w.relist,
 	})
-	w.store, w.shards = stores, stores.Count()
+	w.store = stores
 	w.mu.Unlock()
 	background.Go(func() { w.keepalives.run(life, w) })
 	background.Go(func() { link.Serve(life, listener, cfg.Credentials.ServerTLS(), w.serve) })

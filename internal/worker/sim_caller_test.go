@@ -250,6 +250,9 @@ func (c *caller) closed(why *signalpb.Error) {
 		if s == nil {
 			c.turnedAway(why)
 		}
+		if c.toldToUpgrade(why) && len(c.v.meetings) == 0 { // Or a schedule whose only caller this is would have no meeting.
+			c.v.call(c.identity, c.guest, c.late)
+		}
 		c.end(why.Message)
 	}
 	c.conn.Close()

@@ -289,6 +289,7 @@ func (c *simShards) dial() {
 
 func (c *simShards) History(int) uint64               { return c.history }
 func (c *simShards) Time(int) time.Duration           { return c.clock.At(c.store.w.now) }
+func (*simShards) Count() int                         { return 1 }
 func (c *simShards) Upgraded(int) bool                { return c.clusterVersion >= room.Version }
 func (c *simShards) Version(int) uint32               { return max(c.clusterVersion, version.Previous) }
 func (c *simShards) For(string) int                   { return 0 }

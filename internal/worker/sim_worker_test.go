@@ -83,7 +83,6 @@ func (w *world) addWorker() {
 	sw.plane = plane.New(sw.now, simHandshaker{})
 	sw.launch = func(o *owner) { sw.actors = append(sw.actors, &simOwner{owner: o}) }
 	sw.admissionQueue = newAdmissionQueue(1)
-	sw.resends = make([]resendQueue, 1)
 	sw.dialWorker, sw.viaGateway = sw.dial, sw.askGateway
 	sw.background = func(task func()) { w.after(w.upTo(4*ms), &sw.process, task) }
 	if number%2 == 0 {

@@ -45,6 +45,16 @@ func (s *standings) note(shard int, standing *clusterpb.Standing) (announce bool
 	return announce
 }
 
+// forget drops what was heard from some positions of the list of shards.
+func (s *standings) forget(shards []int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, shard := range shards {
+		delete(s.byShard, shard)
+		delete(s.announced, shard)
+	}
+}
+
 func (s *standings) heard(shard int) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -17,6 +17,7 @@ import (
 	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/internal/media/plane"
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/internal/webhook"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -33,6 +34,7 @@ const (
 
 // store is the worker's side of shards.Set.
 type store interface {
+	Count() int
 	For(room string) int
 	Send(shard int, m *clusterpb.ToStore)
 	Available(shard int) bool
@@ -53,7 +55,6 @@ type worker struct {
 	id             uint64
 	name           string
 	store          store
-	shards         int
 	keys           room.Sealer
 	fingerprint    []byte
 	plane          *plane.Plane
@@ -86,7 +87,7 @@ type worker struct {
 	evictions    evictions
 	keepalives   keepalives
 	// resends has a queue for each shard.
-	resends []resendQueue
+	resends [shardlist.MaxShards]resendQueue
 
 	mu     sync.Mutex
 	owners map[string][]*owner // An older epoch may linger, to relay.
@@ -123,7 +124,7 @@ func (w *worker) sync(shard int) {
 	var held []*owner
 	for _, name := range slices.Sorted(maps.Keys(w.owners)) {
 		owners := w.owners[name]
-		if o := owners[len(owners)-1]; o.shard == shard && !o.revoked.Load() {
+		if o := owners[len(owners)-1]; w.store.For(name) == shard && !o.revoked.Load() {
 			sync.Holdings = append(sync.Holdings, &clusterpb.Holding{Room: o.name, Epoch: o.epoch, Position: o.acked.Load()})
 			held = append(held, o)
 		}
@@ -132,6 +133,17 @@ func (w *worker) sync(shard int) {
 	for _, o := range held {
 		o.post(o.resend)
 		o.post(o.vouch)
+	}
+}
+
+// relist takes a newer list of shards. A room that still runs here from before it is revoked by the shard that now has its name.
+func (w *worker) relist(replaced []int) {
+	w.census.standings.forget(replaced)
+	w.mu.Lock()
+	count := w.store.Count()
+	w.mu.Unlock()
+	for shard := range count {
+		w.sync(shard)
 	}
 }
 
@@ -296,7 +308,7 @@ func (w *worker) checkTurns() {
 func (w *worker) expire() {
 	w.handoffLinks.closeIdle()
 	w.evictions.tick()
-	for shard := range w.resends {
+	for shard := range w.store.Count() {
 		w.resends[shard].advance(false, w.now())
 	}
 	w.mu.Lock()

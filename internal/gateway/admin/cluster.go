@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/ops"
+	"github.com/lanternwork/lantern/internal/shards"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
@@ -31,6 +32,7 @@ func (c *call) status() (proto.Message, error) {
 		if id := c.Store.StoreID(i); id != 0 {
 			s.Id = id.String()
 		}
+		s.ListVersion, s.Sealed = shard.GetList().GetVersion(), shard.GetSeal() != 0
 		nodes := shard.GetNodes()
 		if shard == nil {
 			nodes = c.Store.Nodes(i)
@@ -108,6 +110,8 @@ func (c *call) askAll(m *clusterpb.ToStore) ([]*clusterpb.Reply, error) {
 	for shard := range replies {
 		asking.Go(func() { replies[shard], errs[shard] = c.askShard(c.Context(), shard, proto.CloneOf(m)) })
 	}
-	asking.Wait()
+	if asking.Wait(); len(replies) != c.Store.Count() {
+		return replies, shards.ErrWrongShard
+	}
 	return replies, errors.Join(errs...)
 }

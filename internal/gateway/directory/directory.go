@@ -162,3 +162,6 @@ func (s *Shard) set(entry *clusterpb.Ownership) {
 		s.copying.current[entry.GetRoom()] = true
 	}
 }
+
+// Workers returns the ids of the workers that the shard counts on.
+func (s *Shard) Workers() []uint64 { return slices.Collect(maps.Keys(s.workers)) }

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/shards"
+	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/sim/scenario"
 )
 
@@ -46,11 +46,11 @@ func (r *Room) judge(timeline Timeline, stalls []Span, summary *Summary) {
 		summary: summary, group: summary.Group(r.plan.Group), stalls: stalls,
 	}
 	if n := len(timeline.NoQuorum); n > 0 {
-		t.shard = shards.Of(r.plan.Name, n)
+		t.shard = shardlist.Position(r.plan.Name, n)
 		t.noQuorum = timeline.NoQuorum[t.shard]
 	}
 	if n := len(timeline.QuorumInDoubt); n > 0 {
-		t.quorumInDoubt = timeline.QuorumInDoubt[shards.Of(r.plan.Name, n)]
+		t.quorumInDoubt = timeline.QuorumInDoubt[shardlist.Position(r.plan.Name, n)]
 	}
 	var away []Span
 	for _, f := range timeline.Faults {

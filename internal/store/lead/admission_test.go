@@ -1,13 +1,10 @@
 package lead
 
 import (
-	"fmt"
 	"testing"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
@@ -123,86 +120,4 @@ func TestWorkersThatStartAreToldOfANewEraUntilTheAppHasHeardOfIt(t *testing.T) {
 			t.Errorf("a new worker is told %v, want a new era: %v", k.last(), overdue)
 		}
 	}
-}
-
-func TestEpochsPassThoseOfOtherShardsOnceTheLayoutHasChanged(t *testing.T) {
-	s := newService(t)
-	s.term.cfg.EraAfter = func(era uint32, _ time.Time) uint32 { return era + 5 }
-	w, g := s.worker(), s.gateway("g")
-	w.Hello.Shards, g.Hello.Shards = 1, 1
-	s.locate(g, true)
-	s.commit("g: reply w1/1")
-	s.keep(w)
-	s.release(w, 1, clusterpb.Release_REASON_ENDED)
-	s.commit()
-	w.Hello.Shards, g.Hello.Shards = 3, 3
-	s.locate(g, true)
-	s.commit(fmt.Sprint("g: reply w1/", room.FirstEpoch(5)+1))
-}
-
-// vacated returns a shard, one of some, whose only meeting is over. Eras are numbered 5 by now.
-func vacated(t *testing.T, shards uint32) (s *service, g *Peer) {
-	s = newService(t)
-	s.term.cfg.EraAfter = func(uint32, time.Time) uint32 { return 0 }
-	w, g := s.worker(), s.gateway("g")
-	w.Hello.Shards, g.Hello.Shards = shards, shards
-	s.locate(g, true)
-	s.commit("g: reply w1/1")
-	s.keep(w)
-	s.release(w, 1, clusterpb.Release_REASON_ENDED)
-	s.commit()
-	s.elect()
-	s.term.cfg.EraAfter = func(era uint32, _ time.Time) uint32 { return max(era+1, 5) }
-	return s, g
-}
-
-func (s *service) expectLifted(g *Peer) {
-	s.Helper()
-	s.locate(g, true)
-	s.commit(fmt.Sprint("g: reply w1/", room.FirstEpoch(5)+1))
-}
-
-func TestEpochsRiseAfterALayoutInWhichTheShardMadeNoRoom(t *testing.T) {
-	s, g := vacated(t, 1)
-	for _, shards := range []uint32{2, 1} {
-		w := s.worker()
-		link := closable{w.Link.(recorder), make(chan struct{})}
-		w.Link, w.Hello.Shards = link, shards
-		s.sync(w)
-		s.commit(w.Hello.GetWorker().GetName() + ": synced")
-		close(link.done)
-	}
-	s.view = s.view[:1]
-	s.expectLifted(g)
-}
-
-func TestEpochsRiseInAShardThatWaitedToBeAdded(t *testing.T) {
-	s := newService(t)
-	s.term.cfg.EraAfter = func(uint32, time.Time) uint32 { return 5 }
-	w, g := s.worker(), s.gateway("g")
-	w.Hello.Shards, g.Hello.Shards = 2, 2
-	s.expectLifted(g)
-}
-
-func TestEpochsRiseInAShardThatWasLeftOutForAWhile(t *testing.T) {
-	for _, sameTerm := range []bool{false, true} {
-		s, g := vacated(t, 2)
-		if sameTerm {
-			s.commit()
-			s.view[0].Closed = true
-			s.commit()
-		}
-		s.view[0].Closed, s.view[0].Started = false, s.now
-		s.expectLifted(g)
-	}
-}
-
-func TestEpochsGoOnThroughAnElectionAndARollout(t *testing.T) {
-	s, g := vacated(t, 2)
-	s.worker()
-	s.view[1].Started = s.now
-	s.commit()
-	s.view[0].Started = s.now
-	s.locate(g, true)
-	s.commit("g: reply w2/2")
 }

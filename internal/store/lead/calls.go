@@ -36,15 +36,20 @@ func (t *Term) overtaken(attempt *clusterpb.Attempt) bool {
 
 // decide adds what a call changes to the pending batch.
 func (t *Term) decide(c *call) {
+	if name := cmp.Or(c.request.GetLocate().GetRoom(), c.request.GetRead().GetRoom()); name != "" && !t.answersFor(name) {
+		c.failure = clusterpb.Reply_FAILURE_WRONG_SHARD
+		return
+	}
 	switch kind := c.request.GetKind().(type) {
 	case *clusterpb.ToStore_Locate:
 		t.noteTickets(kind.Locate)
-		c.failure = t.decideLocate(c.from, kind.Locate)
+		c.failure = t.decideLocate(kind.Locate)
 	case *clusterpb.ToStore_Sync:
-		// The layout may change back before this shard has made a room.
-		if c.from.Hello.GetWorker() != nil && t.pendingBatch.Header.Shards != 0 && t.empty() {
-			t.adoptLayout(c.from.Hello)
-		}
+		t.pinPosition(c.from.Hello)
+	case *clusterpb.ToStore_SealShard:
+		c.obstacle = t.seal(kind.SealShard)
+	case *clusterpb.ToStore_StartList:
+		c.obstacle = t.startList(kind.StartList)
 	case *clusterpb.ToStore_FinishUpgrade:
 		c.obstacle = t.finishUpgrade()
 	case *clusterpb.ToStore_Drain:
@@ -55,17 +60,17 @@ func (t *Term) decide(c *call) {
 }
 
 // decideLocate makes a room's log if the question asks for one, and returns why it could not.
-func (t *Term) decideLocate(from *Peer, l *clusterpb.Locate) (failure clusterpb.Reply_Failure) {
+func (t *Term) decideLocate(l *clusterpb.Locate) (failure clusterpb.Reply_Failure) {
 	switch {
 	case l.GetCreate():
-		if !t.create(from, l) {
+		if !t.create(l) {
 			t.round.RoomsFull++
 			t.noteRefusal(l.GetRoom())
 			return clusterpb.Reply_FAILURE_FULL
 		}
 	case t.placed(l.GetRoom()):
 	case l.GetWake() && t.savedNow(l.GetRoom()) != nil:
-		if !t.create(from, l) {
+		if !t.create(l) {
 			return clusterpb.Reply_FAILURE_FULL
 		}
 	case l.GetRefusesJoin():
@@ -73,7 +78,7 @@ func (t *Term) decideLocate(from *Peer, l *clusterpb.Locate) (failure clusterpb.
 	case !l.GetKeepAnswer() || !t.pendingBatch.Header.Upgraded():
 	case t.answerLogs.full(len(t.workers)):
 		return clusterpb.Reply_FAILURE_BUSY
-	case !t.create(from, l):
+	case !t.create(l):
 		return clusterpb.Reply_FAILURE_FULL
 	default:
 		t.answerLogs[l.GetRoom()] = true
@@ -90,7 +95,7 @@ func (t *Term) drain(m *clusterpb.Drain) (found bool) {
 
 // create makes sure that a room has a log, and reports whether it does. A new one has a meeting only if the
 // question asks for that, and the room is not saved: the saved policy may turn away the join that asks.
-func (t *Term) create(from *Peer, l *clusterpb.Locate) bool {
+func (t *Term) create(l *clusterpb.Locate) bool {
 	name, expected := l.GetRoom(), l.GetExpectedSize()
 	saved := t.savedNow(name)
 	if l.GetCreate() {
@@ -98,8 +103,8 @@ func (t *Term) create(from *Peer, l *clusterpb.Locate) bool {
 	}
 	traits, exists := t.pendingBatch.Traits(name)
 	if !exists {
-		if !t.sharesLayout(from.Hello) {
-			return false // Its link is refused for its layout once the shard has a room.
+		if t.pendingBatch.Header.Seal != 0 {
+			return false
 		}
 		if t.space.Refuses && (saved == nil || !l.GetWake()) { // A saved room can always be deleted.
 			return false
@@ -108,7 +113,6 @@ func (t *Term) create(from *Peer, l *clusterpb.Locate) bool {
 		if owner == nil {
 			return false
 		}
-		t.adoptLayout(from.Hello)
 		if l.GetCreate() && saved == nil {
 			t.claim(placement.Move{Room: name, To: owner, Cause: logpb.Claim_CAUSE_CREATED, Why: "created"}, 0)
 		} else {
@@ -137,6 +141,10 @@ func (t *Term) answer(r *round) {
 			continue
 		}
 		reply := &clusterpb.Reply{Call: c.request.GetCall(), Failure: c.failure, Era: t.table.Header().Era}
+		if c.failure == clusterpb.Reply_FAILURE_WRONG_SHARD {
+			c.from.reply(reply)
+			continue
+		}
 		switch kind := c.request.GetKind().(type) {
 		case *clusterpb.ToStore_Sync:
 			if c.from.Hello.GetWorker() != nil {
@@ -152,7 +160,7 @@ func (t *Term) answer(r *round) {
 		case *clusterpb.ToStore_Locate:
 			t.locate(kind.Locate.GetRoom(), reply)
 			c.from.reply(reply)
-		case *clusterpb.ToStore_FinishUpgrade:
+		case *clusterpb.ToStore_FinishUpgrade, *clusterpb.ToStore_SealShard, *clusterpb.ToStore_StartList:
 			if reply.Shard = t.describe(); c.obstacle != nil {
 				reply.Failure, reply.Obstacle = clusterpb.Reply_FAILURE_REFUSED, c.obstacle.Error()
 			}

@@ -1,72 +1,84 @@
 package lead
 
 import (
-	"time"
+	"errors"
+	"slices"
 
-	"github.com/lanternwork/lantern/internal/placement"
-	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
-// adoptLayout records how rooms are hashed.
-func (t *Term) adoptLayout(hello *clusterpb.Hello) {
+// Rooms are hashed to shards, so two lists of shards at once would let one room exist twice. Each shard
+// therefore commits the list, and answers only for the names that it gives to this shard.
+
+var (
+	errUnfinishedUpgrade = errors.New("its upgrade is unfinished: run 'lantern upgrade finish' first")
+	errHoldsRooms        = errors.New("it is not empty: end its meetings, delete those in 'lantern rooms saved', and wait for the logs of ended meetings to go, which takes up to a day after a removal")
+	errOtherChange       = errors.New("another command has begun or undone a change of the list meanwhile")
+)
+
+// pinPosition holds a shard that has no list to the position that its first worker or gateway takes it for. A process
+// sends its Sync only once all of its shards have accepted it. A shard can have no list while an upgrade is unfinished.
+func (t *Term) pinPosition(hello *clusterpb.Hello) {
+	if h := &t.pendingBatch.Header; h.ListVersion == 0 && h.Shards == 0 && h.Seal == 0 {
+		h.Shard, h.Shards = hello.GetShard(), hello.GetShards()
+	}
+}
+
+// answersFor reports whether a room's name belongs to this shard. One that has been taken out of the list has no names.
+func (t *Term) answersFor(name string) bool {
 	h := &t.pendingBatch.Header
-	added := h.Shards == 0 && hello.GetShards() > 1 && t.empty()
-	if added || h.Shards != 0 && (h.Shard != hello.GetShard() || h.Shards != hello.GetShards()) {
-		t.liftEpochs()
+	if h.Shards == 0 {
+		return h.ListVersion == 0
 	}
-	h.Shard, h.Shards = hello.GetShard(), hello.GetShards()
+	return shardlist.Position(name, int(h.Shards)) == int(h.Shard)
 }
 
-// liftEpochs is for a shard to which names may come that had their epochs from other shards.
-// A name's epochs must rise, since webhooks' ids do, so they go on from an era's of now.
-func (t *Term) liftEpochs() {
-	h := &t.pendingBatch.Header
-	h.Floor = max(h.Floor, uint64(room.FirstEpoch(t.cfg.EraAfter(0, t.now))))
-}
-
-// noteStarts finds the youngest worker, and a shard that may have been left out of the list for a while. It hears nothing of that,
-// but it has then had no worker, and all that come back have started since. An election or a rollout leaves some running.
-func (t *Term) noteStarts(view []placement.Observation) {
-	var latest time.Time
-	open, returned, empty := false, true, t.empty()
-	for i := range view {
-		o := &view[i]
-		if o.Hello == nil || o.Closed {
-			continue
+// seal keeps the shard empty while the list is changed, or undoes that.
+func (t *Term) seal(m *clusterpb.SealShard) error {
+	switch h := &t.pendingBatch.Header; {
+	case m.GetUndo():
+		if h.Seal <= m.GetSeal() {
+			h.Seal = 0
 		}
-		open, returned = true, returned && o.Started.After(t.attended)
-		if empty && t.workers[o.ID] != nil && o.Started.After(latest) {
-			t.youngest, latest = o.ID, o.Started
-		}
+	case !h.Upgraded():
+		return errUnfinishedUpgrade
+	case !t.empty():
+		return errHoldsRooms
+	case m.GetSeal() == 0:
+		h.Seal = max(uint64(h.Time), h.Seal+1)
+	case m.GetSeal() < h.Seal:
+		return errOtherChange
+	default:
+		h.Seal = m.GetSeal()
 	}
-	if !open {
-		return
-	}
-	if t.attended = t.now; returned && empty && t.pendingBatch.Header.Shards > 1 {
-		t.liftEpochs()
-	}
+	return nil
 }
 
-// sharesLayout reports whether a gateway hashes rooms as the shard's rooms were hashed. If there are none, it must agree with most of
-// the workers, or in a tie with the one that started last. One that missed a change of shards would make a room that has every other process refused.
-func (t *Term) sharesLayout(hello *clusterpb.Hello) bool {
-	is := func(shard, shards uint32) bool { return shard == hello.GetShard() && shards == hello.GetShards() }
-	workers, agreeing, youngestAgrees := 0, 0, false
-	if t.empty() {
-		for id, s := range t.workers {
-			if !s.linked() {
-				continue
-			}
-			if workers++; is(s.hello.GetShard(), s.hello.GetShards()) {
-				agreeing, youngestAgrees = agreeing+1, youngestAgrees || id == t.youngest
-			}
-		}
+// startList commits a list that is newer than the shard's. No room may be left in a shard that the list does not hash it to.
+func (t *Term) startList(m *clusterpb.StartList) error {
+	h, list := &t.pendingBatch.Header, m.GetList()
+	var shard, shards uint32
+	if i := slices.Index(shardlist.Stores(list.GetShards()), t.cfg.Store); i >= 0 {
+		shard, shards = uint32(i), uint32(len(list.GetShards()))
 	}
-	if h := &t.pendingBatch.Header; workers == 0 {
-		return h.Shards == 0 || is(h.Shard, h.Shards)
+	switch {
+	case list.GetVersion() <= h.ListVersion:
+		return nil
+	case !h.Upgraded():
+		return errUnfinishedUpgrade
+	// A shard that is being added must not become another cluster's first.
+	case m.GetSeal() != h.Seal && (m.GetSeal() != 0 || list.GetVersion() == 1):
+		return errOtherChange
+	case (shard != h.Shard || shards != h.Shards) && !t.empty():
+		return errHoldsRooms
 	}
-	return 2*agreeing > workers || 2*agreeing == workers && youngestAgrees
+	h.SetList(list)
+	// A name's epochs must rise when it moves to another shard, since its webhooks' ids do.
+	h.Shard, h.Shards, h.Seal, h.Floor = shard, shards, 0, max(h.Floor, list.GetFloor())
+	return nil
 }
 
-func (t *Term) empty() bool { return t.table.Len() == 0 && !t.pendingBatch.ChangesRooms() }
+func (t *Term) empty() bool {
+	return t.table.Len()+t.table.SavedCount() == 0 && !t.pendingBatch.ChangesRooms()
+}

@@ -2,40 +2,116 @@ package lead
 
 import (
 	"testing"
-	"time"
 
-	"github.com/lanternwork/lantern/internal/knownbug"
+	"github.com/lanternwork/lantern/internal/shardlist"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
 )
 
-// Those with one shard in their list missed the restart that gave the others two, and believe that their list is agreed.
-// Workers has each one's number of shards, oldest first.
-func expectStaleListIgnored(t *testing.T, workers ...uint32) {
-	s, g := vacated(t, 1)
-	s.term.cfg.EraAfter = func(uint32, time.Time) uint32 { return 0 }
-	for _, shards := range workers {
-		w := s.worker()
-		w.Hello.Shards = shards
-		s.view[len(s.view)-1].Started = s.now.Add(-time.Hour)
-		s.keep(w)
-		s.commit()
-	}
-	s.view = s.view[:1]
-	s.locate(g, true)
-	s.commit("g: FAILURE_FULL")
-	g.Hello.Shards = 2
-	s.locate(g, true)
-	s.commit("g: reply w1/2")
+const (
+	own, other = 1, 2
+	done       = "tool: reply nobody"
+	refused    = "tool: FAILURE_REFUSED"
+)
+
+// listedService is the only shard of a list of version 1, with a worker.
+type listedService struct {
+	*service
+	w, g, tool *Peer
 }
 
-func TestAProcessThatMissedAChangeOfShardsDecidesNoEmptyShardsLayout(t *testing.T) {
-	for name, workers := range map[string][]uint32{
-		"a gateway": {2}, "one worker of three too": {1, 2, 2}, "one of two": {1, 2}, "one that has booted since": {2, 2, 1},
-	} {
-		t.Run(name, func(t *testing.T) { expectStaleListIgnored(t, workers...) })
+func newListedService(t *testing.T) *listedService {
+	s := &listedService{service: newService(t)}
+	s.term.cfg.Store, s.term.cfg.Describe = own, func() *clusterpb.Shard { return &clusterpb.Shard{} }
+	s.term.pendingBatch.Header.Upgrade()
+	s.tool = &Peer{Link: recorder{s.service, "tool"}, Hello: &clusterpb.Hello{}}
+	s.start(listOf(1, own), 0, done)
+	s.w, s.g = s.worker(), s.gateway("g")
+	return s
+}
+
+func listOf(version uint64, stores ...uint64) *logpb.ShardList {
+	list := &logpb.ShardList{Version: version}
+	for _, store := range stores {
+		list.Shards = append(list.Shards, &logpb.ShardList_Shard{Store: store})
+	}
+	return list
+}
+
+// twoShards returns a list in which the tests' room is this shard's, or the other's.
+func twoShards(version uint64, keepsRoom bool) *logpb.ShardList {
+	if (shardlist.Position("r", 2) == 0) == keepsRoom {
+		return listOf(version, own, other)
+	}
+	return listOf(version, other, own)
+}
+
+func (s *listedService) start(list *logpb.ShardList, seal uint64, want string) {
+	s.Helper()
+	s.term.Handle(s.tool, &clusterpb.ToStore{Kind: &clusterpb.ToStore_StartList{StartList: &clusterpb.StartList{List: list, Seal: seal}}})
+	s.commit(want)
+}
+
+func (s *listedService) sealShard(m *clusterpb.SealShard, want string) (seal uint64) {
+	s.Helper()
+	s.term.Handle(s.tool, &clusterpb.ToStore{Kind: &clusterpb.ToStore_SealShard{SealShard: m}})
+	s.commit(want)
+	return s.table.Header().Seal
+}
+
+func (s *listedService) create(want string) {
+	s.Helper()
+	s.locate(s.g, true)
+	s.commit(want)
+}
+
+func TestAShardWithALogTakesNoListThatWouldMoveIt(t *testing.T) {
+	s := newListedService(t)
+	s.create("g: reply w1/1")
+	s.sealShard(&clusterpb.SealShard{}, refused)
+	s.start(twoShards(2, true), 0, refused)
+	s.start(listOf(2, other), 0, refused)
+	s.start(listOf(2, own), 0, done) // As when only addresses change.
+}
+
+// However many workers and gateways have missed the change, and whatever they say of their own lists.
+func TestAShardAnswersOnlyForTheNamesThatItsListGivesIt(t *testing.T) {
+	for name, list := range map[string]*logpb.ShardList{"the name has moved": twoShards(2, false), "the shard was taken out": listOf(2, other)} {
+		t.Run(name, func(t *testing.T) {
+			s := newListedService(t)
+			s.start(list, 0, done)
+			s.w.Hello.Shards, s.g.Hello.Shards = 1, 1
+			s.sync(s.w)
+			s.commit("w1: synced")
+			s.create("g: FAILURE_WRONG_SHARD")
+			s.locate(s.g, false)
+			s.commit("g: FAILURE_WRONG_SHARD")
+		})
 	}
 }
 
-func TestMostWorkersThatMissedAChangeOfShardsDecideNoEmptyShardsLayout(t *testing.T) {
-	knownbug.Expect(t, "g: reply w1/2")
-	expectStaleListIgnored(t, 1, 1, 2)
+func TestASealedShardMakesNoRoomAndEpochsRiseAfterTheChange(t *testing.T) {
+	s := newListedService(t)
+	seal := s.sealShard(&clusterpb.SealShard{}, done)
+	s.create("g: FAILURE_FULL")
+	list := twoShards(2, true)
+	list.Floor = 700
+	s.start(list, seal, done)
+	s.start(list, seal, done)
+	s.start(listOf(1, own), 0, done) // A late copy changes nothing.
+	s.create("g: reply w1/701")
+}
+
+func TestAChangeThatWasUndoneOrOvertakenCannotBeDecided(t *testing.T) {
+	s := newListedService(t)
+	first := s.sealShard(&clusterpb.SealShard{}, done)
+	second := s.sealShard(&clusterpb.SealShard{}, done)
+	s.sealShard(&clusterpb.SealShard{Seal: first}, refused)
+	s.start(twoShards(2, false), first, refused)
+	s.sealShard(&clusterpb.SealShard{Seal: first, Undo: true}, done)
+	s.create("g: FAILURE_FULL")
+
+	s.sealShard(&clusterpb.SealShard{Seal: second, Undo: true}, done)
+	s.start(twoShards(2, false), second, refused)
+	s.create("g: reply w1/1")
 }

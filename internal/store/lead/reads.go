@@ -46,6 +46,7 @@ func (t *Term) read(r *round, c call, reply *clusterpb.Reply) {
 func (t *Term) describe() *clusterpb.Shard {
 	shard, header := t.cfg.Describe(), t.table.Header()
 	shard.Era, shard.Version = header.Era, header.Version()
+	shard.List, shard.Seal, shard.Floor = header.List(), header.Seal, header.Floor
 	return shard
 }
 

@@ -32,14 +32,10 @@ type Config struct {
 	// Retention is the age at which a room's data is copied forward, so that
 	// the batches that held it can go.
 	Retention time.Duration
-	// History is the store's, which claims name.
-	History uint64
+	// Store is the store's id, and History its history, which claims name.
+	Store, History uint64
 	// Kept is the progress, as in heartbeats, of the last batch from before that history.
 	Kept uint64
-	// LastCommit is when the batch before the term's fence was made.
-	LastCommit time.Time
-	// EraAfter returns an era above a given one, and above any that a shard can have begun before a time.
-	EraAfter func(uint32, time.Time) uint32
 	// Describe returns what Inspect says of the shard's nodes.
 	Describe func() *clusterpb.Shard
 }
@@ -60,10 +56,6 @@ type Term struct {
 	directory directory
 	workers   subscribers
 	notice    lossNotice
-	// attended is when the shard last had a worker, as far as this term knows.
-	attended time.Time
-	// youngest is the worker that started last. It is kept up only while the shard is empty.
-	youngest uint64
 	// full holds the epochs whose logs have refused an append, oldest first.
 	full []fullLog
 
@@ -127,7 +119,6 @@ func New(now time.Time, table *roomlog.Table, cfg Config) *Term {
 		answerLogs:   findAnswerLogs(table),
 		workers:      subscribers{},
 		notice:       lossNotice{owed: table.Header().NoticeOwed},
-		attended:     cfg.LastCommit,
 		routes:       map[uint64]uint64{},
 		preparing:    map[string]*preparation{},
 		standbys:     newStandbys(),
@@ -200,7 +191,6 @@ func (t *Term) Handle(from *Peer, m *clusterpb.ToStore) {
 func (t *Term) Seal(view []placement.Observation, quorum int, force bool) []byte {
 	r := &t.round
 	t.notice.renew(t.now, view)
-	t.noteStarts(view)
 	t.Placer.SetGateways(t.directory.countGateways(t.now))
 	r.Plan = t.Placer.Step(t.now, view, quorum)
 	t.claimMoves()
