@@ -29,9 +29,9 @@ func (c *Client) rejoin(why *Error, trusted bool, now time.Duration) {
 		return
 	}
 	c.signal.abandon(func(*connection) bool { return true })
-	previous := c.session.lastStay()
+	previous, store := c.session.lastStay(), c.session.store
 	c.session = newSession()
-	c.session.previous = previous
+	c.session.previous, c.session.store = previous, store
 	c.alarm.set(&c.signal.join.tellAt, now+beatInterval)
 	c.openTransport()
 	if !joined {

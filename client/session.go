@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"slices"
@@ -37,6 +38,8 @@ type session struct {
 	waitedIn uint64
 	// previous is the stay that this one continues, or nil.
 	previous *signalpb.PreviousStay
+	// store is the id of the store that keeps the call, or 0 until a gateway has said. Another cluster's gateways then pass the client over.
+	store uint64
 	// leaveBy is when a guest who has asked to leave stops waiting for the answer.
 	leaveBy     time.Duration
 	awaitsToken bool
@@ -77,6 +80,7 @@ func (c *Client) apply(conn *connection, m *signalpb.ServerMessage, now time.Dur
 		c.setPaused(kind.Paused.GetTracks())
 	case *signalpb.ServerMessage_WaitingRoom:
 		c.session.waitedIn, conn.guest = m.Epoch, true
+		c.session.store = cmp.Or(kind.WaitingRoom.GetStore(), c.session.store)
 		c.signal.join.end(c)
 		c.enterWaitingRoom(now)
 	case *signalpb.ServerMessage_Guests:
@@ -99,6 +103,7 @@ func (c *Client) attach(conn *connection, a *signalpb.Attached, now time.Duratio
 	conn.attachment, conn.open, conn.openAt, conn.probeAt = a.Attachment, true, 0, 0
 	c.signal.join.end(c)
 	s.Gateway, s.Worker, s.ticket = conn.gateway, a.Worker, a.Ticket
+	s.store = cmp.Or(a.Store, s.store)
 	if s.Participant == 0 { // A joiner is told who talks only if somebody does.
 		tellList(c, c.cfg.OnTalkers, &c.hasTalkers, nil)
 	}

@@ -104,13 +104,13 @@ func (c *Client) greet(conn *connection, now time.Duration) {
 		c.sendOn(conn, &signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Join{Join: &signalpb.Join{
 			Token: strings.TrimSpace(c.cfg.Token), Secret: s.secret[:], Transport: c.transport.description, Retry: s.joinUnanswered,
 			AgeMs: new(uint32((now - s.asked).Milliseconds())), Life: s.waitedIn, Previous: s.previous,
-			Probe: c.signal.probing(now),
+			Probe: c.signal.probing(now), Store: s.store,
 		}}})
 		return
 	}
 	c.sendOn(conn, &signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Resume{Resume: &signalpb.Resume{
 		Room: s.Room, Life: s.Life, Participant: s.Participant, Secret: s.secret[:], Position: s.Position, Ticket: s.ticket,
-		Ssrcs: s.route.GetSsrcs(), TransportSequence: s.route.GetTransportSequence(), Probe: conn.probe,
+		Ssrcs: s.route.GetSsrcs(), TransportSequence: s.route.GetTransportSequence(), Probe: conn.probe, Store: s.store,
 	}}})
 }
 

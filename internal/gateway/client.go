@@ -54,6 +54,7 @@ type client struct {
 	// joinSecret is set if the first message is a join.
 	joinSecret senderKey
 
+	origin atomic.Pointer[origin]
 	// The first message sets room. Its lock guards session.
 	room        atomic.Pointer[localRoom]
 	session     *session.Session
@@ -177,6 +178,9 @@ func (c *client) End(last *signalpb.ServerMessage) {
 	// One ticket serves any number of resumes that fail, and each lingers for the closing handshake.
 	if c.participant.Load() == 0 {
 		c.g.connections.doubt(c.conn)
+	}
+	if elsewhere := c.passOver(); elsewhere != nil && last.GetClosed() != nil {
+		last = session.Goodbye(elsewhere)
 	}
 	if last == nil {
 		c.Socket.End(nil)

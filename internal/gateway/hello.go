@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -18,6 +19,9 @@ const maxSSRCs = 4 * room.MaxVideoSlots
 func (c *client) hello(m *signalpb.ClientMessage) (name string, hello session.Hello, problem *signalpb.Error) {
 	switch kind := m.GetKind().(type) {
 	case *signalpb.ClientMessage_Join:
+		if problem := c.continues(kind.Join.GetStore(), ""); problem != nil {
+			return "", hello, problem
+		}
 		return c.join(kind.Join)
 	case *signalpb.ClientMessage_Resume:
 		name, hello, problem = c.resume(kind.Resume)
@@ -109,7 +113,8 @@ func (c *client) resume(m *signalpb.Resume) (name string, hello session.Hello, p
 	if c.g.openTicket(m.GetRoom(), m.GetTicket(), &hello); hello.Ticket != nil {
 		c.g.connections.prove(c.conn)
 	}
-	return m.GetRoom(), hello, nil
+	// A client of the last release names its store only in its ticket.
+	return m.GetRoom(), hello, c.continues(cmp.Or(m.GetStore(), hello.StoreID), m.GetRoom())
 }
 
 func checkHello(name string, secret []byte) *signalpb.Error {

@@ -179,6 +179,7 @@ func (r *Room) tell(now time.Time, m *clusterpb.FromWorker, message *signalpb.Se
 			s.finish(message)
 		case *signalpb.ServerMessage_WaitingRoom:
 			s.wait()
+			kind.WaitingRoom.Store = r.host.Store().ID
 			s.send(message)
 		default:
 			if encoded == nil {
@@ -237,7 +238,7 @@ func (s *Session) attached(now time.Time, epoch uint64, m *signalpb.Attached, sh
 	if m.Attachment, m.Ticket = s.attachment, r.ticket; s.outdated() {
 		m.Ticket = r.host.Ticket(s.served)
 	}
-	if m.GetRoute() != nil {
+	if m.Store = r.host.Store().ID; m.GetRoute() != nil {
 		s.completeRoute(m.GetRoute())
 	}
 	// A drain's media may be at the client already, which would drop the last owner's feed and hang up.

@@ -91,6 +91,7 @@ export class Call {
         urls: this.#urls,
         gate: this.#gate,
         previous: this.session?.lastStay,
+        store: this.session?.store,
         renewsToken: typeof source === "function" && !this.session?.tokenRefused,
       },
       {

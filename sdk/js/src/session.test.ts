@@ -43,7 +43,7 @@ class Wire {
   }
 }
 
-function setUp(urls = ["a", "b"], ready = true, previous?: Stay) {
+function setUp(urls = ["a", "b"], ready = true, previous?: Stay, store?: bigint) {
   const listener = {
     attached: vi.fn(),
     served: vi.fn(),
@@ -54,7 +54,7 @@ function setUp(urls = ["a", "b"], ready = true, previous?: Stay) {
     ended: vi.fn(),
   };
   const gate = { admit: (_: bigint, __: unknown, verdict: (passed: boolean) => void) => verdict(true) };
-  const session = new Session({ urls, gate, previous }, listener);
+  const session = new Session({ urls, gate, previous, store }, listener);
   if (ready) session.join("t", create(TransportSchema));
   vi.advanceTimersByTime(1);
   return { session, listener };
@@ -361,6 +361,23 @@ test("a rejoin names the last stay until there is another", () => {
       { case: "join", value: { previous: { life: 3n, participant: 4 } } },
     ]);
   }
+});
+
+test("a resume, a guest's retry and a rejoin all name the store of the call", () => {
+  const { session } = setUp();
+  const greetsAgain = (kind: string): void => {
+    Wire.newest.onclose?.();
+    vi.advanceTimersByTime(1000);
+    expect(Wire.newest.heard[0]).toMatchObject({ case: kind, value: { store: 7n } });
+  };
+  Wire.newest.say({ case: "waitingRoom", value: { store: 7n } }, 5n);
+  greetsAgain("join");
+  // A gateway that has never reached its store names none.
+  Wire.newest.say({ case: "attached", value: { participant: 4, life: 3n, roster: { life: 3n } } }, 5n);
+  greetsAgain("resume");
+  session.close(gone("lost"));
+  setUp(undefined, true, session.lastStay, session.store);
+  expect(Wire.newest.heard).toMatchObject([{ case: "join", value: { store: 7n } }]);
 });
 
 test("a stay ends if its meeting has changed", () => {

@@ -32,6 +32,8 @@ export interface SessionConfig {
   gate: ControlGate;
   /** The stay that this one continues, after a `REJOIN`. */
   previous?: Stay | undefined;
+  /** The store of that stay. */
+  store?: bigint | undefined;
   /** A token that is refused is worth replacing, even if it is new. */
   renewsToken?: boolean;
 }
@@ -59,6 +61,7 @@ export class Session {
   #askedAt: number | undefined;
   /** Any epoch of the meeting, once the session is a guest's or a participant's. */
   #life = 0n;
+  #store = 0n;
   #attachment: Attached | undefined;
   #position = 0n;
   #newestRoute: Route | undefined;
@@ -94,6 +97,11 @@ export class Session {
   /** Why the session has ended, if it has. */
   get over(): LanternError | undefined {
     return this.#over;
+  }
+
+  /** The id of the store that keeps the call, or 0 until a gateway has said. Another cluster's gateways then pass the client over. */
+  get store(): bigint {
+    return this.#store || (this.config.store ?? 0n);
   }
 
   /** The last stay that the client was told of, which a session that follows this one continues. */
@@ -177,7 +185,7 @@ export class Session {
   }
 
   #greeting(probe: boolean): Outgoing {
-    const [secret, life] = [this.#secret, this.#life];
+    const [secret, life, store] = [this.#secret, this.#life, this.store];
     this.greeted = true;
     if (!this.#attachment) {
       this.#askedAt ??= performance.now();
@@ -189,6 +197,7 @@ export class Session {
           ...this.#admission,
           secret,
           life,
+          store,
           ageMs,
           retry: this.#joinUnanswered,
           ...(previous && { previous }),
@@ -200,7 +209,7 @@ export class Session {
     const position = this.#position;
     return {
       case: "resume",
-      value: { room, life, participant, secret, position, ticket, ssrcs, transportSequence, probe },
+      value: { room, life, participant, secret, position, ticket, store, ssrcs, transportSequence, probe },
     };
   }
 
@@ -230,7 +239,7 @@ export class Session {
         this.#closed(kind.value, epoch !== 0n || from.attached || from.probe);
         break;
       default:
-        if (kind.case === "waitingRoom") this.#life = epoch;
+        if (kind.case === "waitingRoom") [this.#life, this.#store] = [epoch, kind.value.store || this.#store];
         this.listener.news(kind);
     }
   }
@@ -242,6 +251,7 @@ export class Session {
       return;
     }
     this.#attachment = attached;
+    this.#store = attached.store || this.#store;
     if (attached.roster) [this.#position, this.#life] = [attached.roster.position, attached.roster.life];
     this.#requests.attached(attached.attachment);
     this.listener.attached(attached, epoch);
