@@ -8,20 +8,23 @@
 
 log-format: json
 
+# `lantern init` and `lantern recover` read this section too.
 store:
+  # Once `lantern init` has printed the store's id, put it here:
+  # id: ID
   credentials: /etc/lantern/store
   data: /var/lib/lantern
   listen: :7000
   peer-listen: :7001
   ops: :7009
-  peers: &peers
+  peers:
     s1: 10.0.0.1:7001
     s2: 10.0.0.2:7001
     s3: 10.0.0.3:7001
-  found: true
 
 worker:
   credentials: /etc/lantern/worker
+  # Put the store's id in front of its addresses too, as ID@ADDRESS,ADDRESS,ADDRESS.
   store: &shards
     - 10.0.0.1:7000,10.0.0.2:7000,10.0.0.3:7000
   listen: :7100
@@ -35,7 +38,3 @@ gateway:
   tls-cert: /etc/lantern/tls/tls.crt
   tls-key: /etc/lantern/tls/tls.key
   ops: :7209
-
-recover:
-  credentials: /etc/lantern/store
-  peers: *peers

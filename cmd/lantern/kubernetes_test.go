@@ -86,6 +86,7 @@ type workload struct {
 			Spec     struct {
 				Containers []struct {
 					Name      string
+					Args      []string
 					Env       []struct{ Name, Value string }
 					Readiness struct {
 						Period   int `yaml:"periodSeconds"`
@@ -201,6 +202,26 @@ func TestTheHelmChart(t *testing.T) {
 			}
 		})
 	}
+	t.Run("only an installation founds the store", func(t *testing.T) {
+		const id = "00000000000012e4"
+		installed := workloads(t, helm("template", "store.id="+id))
+		config := filepath.Join(t.TempDir(), "lantern.yaml")
+		if err := os.WriteFile(config, []byte(installed["ConfigMap/lantern-store"].Data["lantern.yaml"]), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		var line commandLine
+		args := installed["Job/store-init"].Spec.Template.Spec.Containers[0].Args
+		if _, err := kong.Must(&line).Parse(append(args, "--config", config)); err != nil || line.Init.ID.String() != id || len(line.Init.Peers) != 3 {
+			t.Errorf("the job runs %+v, %v", line.Init, err)
+		}
+		if worker := installed["ConfigMap/lantern-worker"].Data["lantern.yaml"]; !strings.Contains(worker, id+"@store-0.") {
+			t.Errorf("workers are not told the id:\n%s", worker)
+		}
+		upgraded, err := exec.CommandContext(t.Context(), "helm", "template", "--is-upgrade", "../../deploy/helm/lantern").Output()
+		if _, founds := workloads(t, upgraded)["Job/store-init"]; err != nil || founds {
+			t.Errorf("an upgrade founds a store: %t, %v", founds, err)
+		}
+	})
 	before, after := workloads(t, helm("template", everything...)), workloads(t, helm("template", append(everything, "worker.flags.capacity=900")...))
 	checkGatewayPod(t, before["Deployment/gateway"])
 	for role, name := range map[string]string{"store": "StatefulSet/store", "gateway": "Deployment/gateway", "worker": "Deployment/worker"} {

@@ -66,10 +66,10 @@ type commandLine struct {
 	Rooms       roomsCommand       `cmd:"" help:"List, inspect and change rooms."`
 	Workers     workersCommand     `cmd:"" help:"List and drain workers."`
 
-	Init    initCommand    `cmd:"" help:"Found a new store on nodes that are all up and empty."`
+	Init    initCommand    `cmd:"" section:"store" help:"Found a new store on nodes that are all up and empty."`
 	Shards  shardsCommand  `cmd:"" help:"Change the list of store shards."`
 	Upgrade upgradeCommand `cmd:"" help:"Finish an upgrade."`
-	Recover recoverCommand `cmd:"" help:"Let a store with no quorum go on without disks that are gone for good."`
+	Recover recoverCommand `cmd:"" section:"store" help:"Let a store with no quorum go on without disks that are gone for good."`
 	Version versionCommand `cmd:"" help:"Print the version."`
 }
 

@@ -4,20 +4,23 @@
 
 log-format: json
 
+# `lantern init` and `lantern recover` read this section too.
 store:
+  # Once `lantern init` has printed the store's id, put it here:
+  # id: ID
   credentials: /credentials
   data: /data/store
   listen: :7000
   peer-listen: :7001
   ops: :7009
-  peers: &peers
+  peers:
     store-0: store-0.store.lantern.svc.cluster.local.:7001
     store-1: store-1.store.lantern.svc.cluster.local.:7001
     store-2: store-2.store.lantern.svc.cluster.local.:7001
-  found: true
 
 worker:
   credentials: /credentials
+  # Put the store's id in front of its addresses too, as ID@ADDRESS,ADDRESS,ADDRESS.
   store: &shards
     - store-0.store.lantern.svc.cluster.local.:7000,store-1.store.lantern.svc.cluster.local.:7000,store-2.store.lantern.svc.cluster.local.:7000
   media: :20000
@@ -29,7 +32,3 @@ gateway:
   tls-cert: /tls/tls.crt
   tls-key: /tls/tls.key
   ops: :7209
-
-recover:
-  credentials: /credentials
-  peers: *peers

@@ -24,6 +24,8 @@ const (
 	// serverTag is for a command that refuses unknown LANTERN_ variables. The tools do
 	// not, since they also run inside apps that have such variables of their own.
 	serverTag = "server"
+	// sectionTag names another command, whose section of the file gives the flags that a command's own section lacks.
+	sectionTag = "section"
 )
 
 // Flags goes in a kong grammar's root, as an embedded field.
@@ -56,6 +58,7 @@ func (Flags) BeforeResolve(ctx *kong.Context) error {
 			return err
 		}
 	}
+	borrowSection(ctx, file)
 	ctx.AddResolver(kong.ResolverFunc(func(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
 		if s, set := fromEnvironment(flag); set && flag != ctx.Model.HelpFlag {
 			return s.value, s.check(flag)
@@ -63,6 +66,25 @@ func (Flags) BeforeResolve(ctx *kong.Context) error {
 		return file[flag].value, nil
 	}))
 	return nil
+}
+
+// borrowSection fills in the selected command's flags from the section that its sectionTag names.
+func borrowSection(ctx *kong.Context, file map[*kong.Flag]setting) {
+	command := ctx.Selected()
+	if command == nil {
+		return
+	}
+	for _, other := range command.Parent.Children {
+		if other.Name != command.Tag.Get(sectionTag) {
+			continue
+		}
+		for _, flag := range command.Flags {
+			i := slices.IndexFunc(other.Flags, func(f *kong.Flag) bool { return f.Name == flag.Name })
+			if _, set := file[flag]; i >= 0 && !set {
+				file[flag] = file[other.Flags[i]]
+			}
+		}
+	}
 }
 
 // AfterApply is called by kong, once every source has given its values. An empty --config would

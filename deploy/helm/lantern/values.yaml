@@ -14,6 +14,11 @@ store:
   # After a change to the store, run deploy/kubernetes/roll-store.sh.
   tag: v0.1.0
   replicas: 3
+  # The store's id, in quotes: 16 hexadecimal digits, as `lantern status` shows them. With it, no pod belongs to any other
+  # store. Without it, a new store gets a random id, and workers and gateways keep to the store that they find at start.
+  id: ""
+  # `helm install` runs `lantern init` once, as a Job. Turn this off after the first time if you apply the output of `helm template`.
+  init: true
   # How many nodes are named in --peers, or 0 for as many as replicas. To go from 3 to 5
   # or back, change this and run roll-store.sh, and then change replicas.
   peers: 0

@@ -16,6 +16,7 @@ store-{{ . }}: store-{{ . }}.{{ include "lantern.storeDomain" $ }}:7001
 {{- end }}
 
 {{- define "lantern.shard" -}}
+{{- with .Values.store.id }}{{ . }}@{{ end }}
 {{- range until (min .Values.store.replicas (include "lantern.peerCount" .) | int) }}{{ if . }},{{ end }}store-{{ . }}.{{ include "lantern.storeDomain" $ }}:7000{{ end }}
 {{- end }}
 
@@ -24,7 +25,9 @@ data: /data/store
 listen: ":7000"
 peer-listen: ":7001"
 ops: ":7009"
-found: true
+{{- with .Values.store.id }}
+id: {{ quote . }}
+{{- end }}
 peers: {{- include "lantern.peers" . | indent 2 }}
 {{- end }}
 
@@ -56,8 +59,5 @@ webhook-secret-file: /webhook/secret
 {{- $flags := include (print "lantern.flags." .role) .root | fromYaml }}
 {{- $flags = mergeOverwrite (set $flags "credentials" "/credentials") (get .root.Values .role).flags }}
 {{- $file := dict "log-format" "json" "log-level" .root.Values.logLevel .role $flags }}
-{{- if eq .role "store" }}
-{{- $_ := set $file "recover" (pick $flags "credentials" "peers") }}
-{{- end }}
 {{- toYaml $file }}
 {{- end }}
