@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/credentials"
@@ -12,9 +14,17 @@ import (
 type recoverCommand struct {
 	Credentials string            `required:"" placeholder:"DIR" help:"The store folder from 'lantern credentials init'."`
 	Peers       map[string]string `required:"" mapsep:"," placeholder:"NAME=HOST:PORT" help:"The shard's nodes, as they have them in --peers."`
-	Gone        []string          `required:"" placeholder:"NAME" help:"The nodes whose disks will never come back. They may be down, or running on empty disks."`
-	NewEra      bool              `help:"Start a new era even if most nodes are left. Pass it if any of their disks may have been rolled back."`
+	Gone        []string          `placeholder:"NAME" help:"The nodes whose disks will never come back. They may be down, or running on empty disks."`
+	NewEra      bool              `help:"Start a new era even if most nodes are left. Without --gone it declares a restore from old disks: run it while one node is still stopped, and then start that."`
 	Timeout     time.Duration     `default:"2m" help:"How long to wait for a leader."`
+}
+
+// Validate is called by the parser.
+func (c *recoverCommand) Validate() error {
+	if len(c.Gone) == 0 && !c.NewEra {
+		return errors.New("pass --gone for nodes whose disks are lost, or --new-era for disks that were restored")
+	}
+	return nil
 }
 
 func (c *recoverCommand) Run(ctx context.Context) error {
@@ -24,15 +34,19 @@ func (c *recoverCommand) Run(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
-	newEra, err := member.Recover(ctx, set, c.Peers, c.Gone, c.NewEra)
+	newEra, err := member.Recover(ctx, set, c.Peers, member.Recovery{Gone: c.Gone, NewEra: c.NewEra, Awaiting: func(names []string) {
+		fmt.Printf("The running nodes will start a new era. Now start %s, and leave this command running.\n", strings.Join(names, " and "))
+	}})
 	if err != nil {
 		return err
 	}
 	if newEra {
 		fmt.Println("The store is serving, in a new era. Clients join again by themselves.")
 	} else {
-		fmt.Println("The store is serving, in the same era. Calls go on, unless a worker or gateway that has yet to reach it knows of lost changes.")
+		fmt.Println("The store is serving, in the same era. Calls go on.")
 	}
-	fmt.Println("Now start an empty node in place of each one that is gone, unless you have.")
+	if len(c.Gone) > 0 {
+		fmt.Println("Now start an empty node in place of each one that is gone, unless you have.")
+	}
 	return nil
 }

@@ -24,8 +24,10 @@ const (
 // leader is a replica during one term.
 type leader struct {
 	*replica
-	term     *lead.Term
-	number   uint64
+	term   *lead.Term
+	number uint64
+	// raftTerm is at most that of the fence. A leader of the previous release needs it to judge a heartbeat that it is shown.
+	raftTerm uint64
 	pipeline pipeline
 	writeGap writeGap
 	space    lead.Space
@@ -142,6 +144,7 @@ func (l *leader) fence(ctx context.Context) error {
 		l.clock.resume(ctx, l.table.Len() > 0)
 		now := time.Now()
 		previous := l.table.Header()
+		l.raftTerm = l.member.Term()
 		batch := l.fenceBatch(l.clock.at(now))
 		switch err := l.commit(ctx, batch); {
 		case errors.Is(err, batchlog.ErrFenced):
@@ -290,7 +293,7 @@ func (l *leader) sendHeartbeat() {
 	l.links.pin(l.table) // A heartbeat accepts its receiver.
 	beat := &clusterpb.LeaderHeartbeat{Term: l.number, Progress: l.progress(), Era: l.table.Header().Era, Founded: l.table.Header().Founded}
 	beat.Store, beat.History = l.member.History()
-	beat.RaftTerm = l.member.Term()
+	beat.RaftTerm = l.raftTerm
 	beat.TimeUs, beat.Shards, beat.RoomVersion = l.clock.at(time.Now()), l.table.Header().Shards, l.table.Header().Version()
 	beat.ClusterVersion, beat.ListVersion = l.table.Header().Version(), l.table.Header().ListVersion
 	beat.WriteGapUs = uint32(l.writeGap.adjust(time.Now()).Microseconds())

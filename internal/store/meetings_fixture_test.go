@@ -36,7 +36,7 @@ var changedOnPurpose = map[string]string{
 	`^(0[89]|1[01]) .*era, room (lost(-late)?: ada \(join 0\)|running: (lost|away|lost late) \(join (17|18|27)\)) resumes`: "a stay that the log lacks is invited only once its gateway has spoken for it",
 	`^(09 era|1[01] .*late era), room lost(-late)?: log kept until`:                                                        "a log is kept for latecomers only once it has recovered a stay",
 	`^10 .*, room running: lost late \(join 27\) continues the stay`:                                                       "a stay that the log lacks must be recovered by its resume first",
-	`^1[01] .*, room clock: ada \(join 1\) continues the stay`:                                                             "she is still refused, now because the log lacks her stay",
+	`^1[012] .*, room clock: ada \(join 1\) continues the stay`:                                                            "she is still refused, now because the log lacks her stay",
 }
 
 // moment is one room's log at one time.

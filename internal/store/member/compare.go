@@ -80,7 +80,8 @@ func compare(v view, names []string, rule ruling, now time.Time) (verdict, error
 	if err := checkLosses(v, names, best, lost, rule); err != nil {
 		return verdict{}, err
 	}
-	if len(lost) >= majority(len(best.Disk.Holders)) || rule.NewEra || best.Disk.Era < result.lineage.Era {
+	_, wanted := v.find(func(s status) bool { return s.WantsEra })
+	if len(lost) >= majority(len(best.Disk.Holders)) || rule.NewEra || wanted || best.Disk.Era < result.lineage.Era {
 		result.lineage.Era = EraAfter(result.lineage.Era, now)
 	}
 	return result, nil

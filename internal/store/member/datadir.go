@@ -46,8 +46,8 @@ type stamp struct {
 	// Checksum covers the rest. The first release wrote none.
 	Checksum string
 	// Past has a checksum of its own, so that builds which do not know it can read the stamp.
-	Past         ancestry `json:",omitempty"`
-	PastChecksum string   `json:",omitempty"`
+	Past         comparisons `json:",omitempty"`
+	PastChecksum string      `json:",omitempty"`
 	// HeldAt is the index as of which the holding was written. It and Disks have a checksum of their own too.
 	HeldAt        uint64 `json:",omitempty"`
 	DisksChecksum string `json:",omitempty"`
@@ -76,7 +76,7 @@ func checksum(text []byte) string {
 type stored struct {
 	evidence
 	member  uint64
-	past    ancestry
+	past    comparisons
 	log     *logfile.File
 	earlier *etcddata.Replica
 }

@@ -11,29 +11,39 @@ import (
 // Each therefore begins a history, which is named by its first term. That is random, so
 // two histories that begin from the same log have different names.
 
-// rememberedBranches is how many comparisons a log remembers.
-const rememberedBranches = 64
-
-// branch is one comparison: the history named Term goes on after a position.
-type branch struct {
+// comparison says that the history named Term goes on after a position.
+type comparison struct {
 	After logfile.Position
 	Term  uint64
+	// NewEra means that it began an era.
+	NewEra bool `json:",omitempty"`
 }
 
-// ancestry lists the comparisons behind a log, oldest first. It outlasts trimming.
-type ancestry []branch
+// comparisons ends with the last one behind a log. Before that it has the one that began the era, whose
+// first batch may still be owed. Stamps of earlier builds have a longer list.
+type comparisons []comparison
 
-// with leaves out any history that has no entry in the log.
-func (a ancestry) with(b branch) ancestry {
-	a = slices.DeleteFunc(slices.Clone(a), func(old branch) bool { return old.After.Index >= b.After.Index || old.Term > b.After.Term })
-	return append(a[max(0, len(a)+1-rememberedBranches):], b)
+func (all comparisons) with(last comparison) comparisons {
+	if i := slices.IndexFunc(all, func(c comparison) bool { return c.NewEra }); i >= 0 && !last.NewEra {
+		return comparisons{all[i], last}
+	}
+	return comparisons{last}
 }
 
-func (a ancestry) sum() string {
-	if len(a) == 0 {
+// sum leaves out NewEra, so that the previous release accepts the stamp.
+func (all comparisons) sum() string {
+	if len(all) == 0 {
 		return ""
 	}
-	return checksum(fmt.Append(nil, a))
+	type summedFields struct {
+		after logfile.Position
+		term  uint64
+	}
+	var summed []summedFields
+	for _, c := range all {
+		summed = append(summed, summedFields{c.After, c.Term})
+	}
+	return checksum(fmt.Append(nil, summed))
 }
 
 // History names the store, and the history of it that the node is in.
@@ -54,11 +64,11 @@ func (m *Member) Kept() uint64 {
 	return past[len(past)-1].After.Index
 }
 
-// EraOfFence returns the era for a batch that follows one of an era and a revision. A witness may have begun
-// that, which no stamp shows. If the clock has gone back since, the comparison's own new era is no higher.
+// EraOfFence returns the era for a batch that follows one of an era and a revision. The log's era can be ahead of
+// the stamps', since it must be above every generation. So a comparison's new era may be no higher than the log's.
 func (m *Member) EraOfFence(era uint32, revision uint64) uint32 {
 	from := m.running().origin
-	if from.NewEra && revision <= m.Kept() {
+	if slices.ContainsFunc(from.Past, func(c comparison) bool { return c.NewEra && revision <= c.After.Index }) {
 		era++
 	}
 	return max(from.Era, era)

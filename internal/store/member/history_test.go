@@ -2,8 +2,6 @@ package member
 
 import (
 	"testing"
-
-	"github.com/lanternwork/lantern/internal/knownbug"
 )
 
 type commit struct{ term, index uint64 }
@@ -47,10 +45,9 @@ func TestALogKnowsFromWhereItLastWentOn(t *testing.T) {
 	}
 }
 
-// A witness had begun an era that is ahead of the clock. No fence commits between the two comparisons.
+// The log's era is ahead of the clock. No fence commits between the two comparisons.
 func TestASecondComparisonKeepsTheEraThatLostDisksCalledFor(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "the fence stays in the old era")
 	s := startStore(t, 3)
 	logged, last := s.era()+86400, s.commit().index
 	rises := func() bool {

@@ -158,7 +158,7 @@ func TestCrashesDuringRecovery(t *testing.T) {
 func (s *testStore) recover(gone ...string) (newEra bool, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	return Recover(ctx, s.set, s.addresses, gone, false)
+	return Recover(ctx, s.set, s.addresses, Recovery{Gone: gone})
 }
 
 // recoverOnceUp is for nodes that have just been started, and of which most have empty disks.

@@ -12,19 +12,23 @@ import (
 	"github.com/lanternwork/lantern/internal/credentials"
 )
 
-// Both have time to spare.
-const (
-	// stepsDownWithin is how long a leader takes to notice that it has lost its quorum.
-	stepsDownWithin = time.Second
-	// witnessesWithin is how long running workers and gateways take to find a new one.
-	witnessesWithin = 1500 * time.Millisecond
-)
+// stepsDownWithin is how long a leader takes to notice that it has lost its quorum, with time to spare.
+const stepsDownWithin = time.Second
 
-// Recover tells the nodes of a store without a quorum to go on without the disks
-// that are gone for good, whether their nodes are silent or answer with other disks, and waits until they have a leader. If that leaves
-// less than a majority of the data, or a witness knows more, or with newEra, the store
-// starts a new era. It reports whether it did.
-func Recover(ctx context.Context, set *credentials.Set, addresses map[string]string, gone []string, newEra bool) (bool, error) {
+// Recovery is what an operator says of a store that has no quorum.
+type Recovery struct {
+	// Gone names the nodes whose disks are gone for good, whether they are silent or answer with other disks.
+	Gone []string
+	// NewEra says that the disks which are left may have gone back.
+	NewEra bool
+	// Awaiting is called with the nodes that are still to be started, once the others have been told. That needs NewEra, and no Gone.
+	Awaiting func(names []string)
+}
+
+// Recover has the nodes of a store without a quorum go on as an operator says, and waits until they have a leader.
+// The store starts a new era if it is asked to, or has less than a majority of its disks. Recover reports whether it did.
+func Recover(ctx context.Context, set *credentials.Set, addresses map[string]string, recovery Recovery) (bool, error) {
+	gone := recovery.Gone
 	for _, name := range gone {
 		if _, ok := addresses[name]; !ok {
 			return false, fmt.Errorf("--gone: %q is not in --peers", name)
@@ -32,7 +36,7 @@ func Recover(ctx context.Context, set *credentials.Set, addresses map[string]str
 	}
 	p := newPeers(addresses, set)
 	defer p.client.CloseIdleConnections()
-	rule := ruling{Gone: gone, NewEra: newEra}
+	rule := ruling{Gone: gone, NewEra: recovery.NewEra}
 	leads := func(s status) bool { return s.Leading }
 
 	before, err := surveyDisks(ctx, p)
@@ -54,36 +58,36 @@ func Recover(ctx context.Context, set *credentials.Set, addresses map[string]str
 	if err := p.findEarlierBuild(ctx, gone); err != nil {
 		return false, err
 	}
-	if missing := before.missing(slices.Sorted(maps.Keys(addresses)), rule); len(missing) > 0 {
-		return false, fmt.Errorf("no answer from %s: start each node that is left, and name all the others in --gone", strings.Join(missing, ", "))
+	// Nodes that are all up compare their logs at once, so a restore must be declared before the last one starts.
+	missing := before.missing(slices.Sorted(maps.Keys(addresses)), rule)
+	if len(missing) > 0 && (len(gone) > 0 || !rule.NewEra || len(before) == 0) {
+		return false, fmt.Errorf("no answer from %s: start each node that is left, and name all the others in --gone; "+
+			"to declare a restore, start every node but one", strings.Join(missing, ", "))
 	}
 	if _, ok := before.find(func(s status) bool { return s.Disk.Store != 0 }); !ok {
 		return false, errors.New("no node that is left has data; start every node, and run `lantern init`")
 	}
 
+	if len(missing) > 0 {
+		for name := range before {
+			if _, err := p.ask(ctx, answerTimeout, name, rulingPath, rule); err != nil {
+				return false, fmt.Errorf("%s could not be told: %w", name, err)
+			}
+		}
+		recovery.Awaiting(missing)
+	}
 	return awaitService(ctx, p, before, rule)
 }
 
-// awaitService repeats a ruling until a leader has served for long enough to hear every witness, and reports whether an era has begun.
+// awaitService repeats a ruling until a leader serves, and reports whether an era has begun.
 func awaitService(ctx context.Context, p *peers, before view, rule ruling) (newEra bool, err error) {
-	var serving time.Time
 	for {
-		served := false
 		for name := range before {
-			s, err := p.ask(ctx, answerTimeout, name, rulingPath, rule)
-			if err == nil && s.Follows != 0 {
-				_, continued := before.find(func(old status) bool { return old.Disk.Era == s.Disk.Era })
-				newEra = newEra || !continued
-				served = served || s.Leading && !s.Loading
-			}
+			_, _ = p.ask(ctx, answerTimeout, name, rulingPath, rule) // The next round tells a node that did not answer.
 		}
-		switch {
-		case !served:
-			serving = time.Time{}
-		case serving.IsZero():
-			serving = time.Now()
-		case time.Since(serving) >= witnessesWithin:
-			return newEra, nil
+		if leader, ok := p.survey(ctx, "", nil).find(func(s status) bool { return s.Leading && !s.Loading }); ok {
+			_, continued := before.find(func(old status) bool { return old.Disk.Era == leader.Disk.Era })
+			return !continued, nil
 		}
 		if !pause(ctx, 5*pollEvery) {
 			return false, fmt.Errorf("no leader yet; the nodes' logs say why: %w", ctx.Err())

@@ -16,9 +16,7 @@ type origin struct {
 	// Term is the least that the node may start at. Lower ones may have had a leader.
 	Term uint64
 	// Past ends with the comparison that began the cluster, unless an older build has dropped it.
-	Past ancestry
-	// NewEra means that this comparison began the era.
-	NewEra bool
+	Past comparisons
 }
 
 // run is the life of one Raft member, under one ID.

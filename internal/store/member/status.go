@@ -33,6 +33,8 @@ type status struct {
 	Disk evidence
 	// Unwritable means that it can only lend its log to a node that will lead. It is fixed for an ID that waits.
 	Unwritable bool
+	// WantsEra means that it waits, and that an operator has asked it for a new era. Any node may be the one to lead.
+	WantsEra bool `json:",omitempty"`
 
 	// The rest is set while the node is running.
 	Cluster uint64
@@ -141,6 +143,7 @@ func (m *Member) status() status {
 	s, r := m.self, m.run
 	m.mu.Unlock()
 	if r == nil {
+		s.WantsEra = m.currentRuling().NewEra
 		return s
 	}
 	at := r.Status()
