@@ -14,7 +14,7 @@ An answer that changes nothing still makes two claims: that the state which it w
 1. **Every answer to an admin call is an entry.** The 404 between meetings is logged like any other rejection, under the call's id. Late copies and repeats find it there.
 2. **A key gets a log if the name has none.** The store makes one whose first claim says that it has no meeting. It sends no webhook and is in no list, and the name's next meeting starts in it.
 3. **The owner decides which meeting a call is for.** The state has the position and time at which a meeting last began or ended. A command has the log's end
-   from when its gateway found the room. The repeat of an undecided try has that try's time instead. The gateway remembers only that time.
+   from when its gateway found the room. The repeat of an undecided try has that try's time instead. That time is all that the gateway goes by.
 4. **A join's final refusal waits for a commit that began after the join came.** If the turn has no other entry, the owner adds an empty one, which all of that turn's refusals share.
    If the join is a repeat, so that another copy may exist, its secret is logged as refused, whatever the reason was.
 
@@ -48,7 +48,7 @@ We first meant to limit the rate at which they are made. That bounds nothing, si
 | Ask whether the worker has the store | It learns of a cut late, and a gateway's hint overrides it for 6 s. That was the bug |
 | An append with no entries | An acknowledgement names only a position, so an old one would pass for it |
 | Log each refused secret | The room remembers 1,024, and moves its horizon when it forgets. A flood at a locked door would then make honest joins too old |
-| **One empty entry for each turn** | FLOOD |
+| **One empty entry for each turn** | 2,000 refused joins in the seeded simulation took 129 entries, and an honest join from before them still got in |
 
 An expired token is the cheapest thing to flood with, which is why its refusal had not been logged. It is now logged only while a copy from before the expiry could still pass the room's horizon.
 A flood moves the horizon past that point, and from then on costs only the shared entry.
@@ -57,16 +57,27 @@ A flood moves the horizon past that point, and from then on costs only the share
 
 - We first logged an expired join's refusal under its secret alone. An existing test showed that a guest who sent another, expired token with her secret then lost her place. That refusal now holds for the secret and the token together.
 - An ended log is claimed again for its next meeting once everything in it has committed. With every 404 an entry, a stream of calls could put that off. While a meeting waits to start, the owner now sends calls and joins on to the next epoch.
+- We first deleted the gateway's memory of meetings outright. A model that tested a rolling upgrade then saw a repeat end the next meeting, 3 times of 3, because an owner of the previous
+  release ignores the time. Until the upgrade is finished the gateway therefore still names the meeting, and an owner of this release prefers the time. That code can go with the next release.
 - A repeated join is also refused by the gateway alone, when there is no log. The store now notes the time of such a refusal, as it already did when it could not make a room, and the next log starts its horizon there.
 
 ## What it costs
 
-COST
+Measured on `lantern dev`, with all eight servers on three cores, three times each and in turn. Each figure is the range of the runs' medians.
+
+| Call, one after another | Before | Now |
+| --- | --- | --- |
+| 404 for an ended meeting | 6.8 to 6.9 ms | 7.0 to 8.0 ms |
+| 404 for an unused name, with no key | 5.5 to 5.8 ms | 5.7 to 5.8 ms |
+| 404 for an unused name, with a key | 5.6 to 5.7 ms | 11.1 to 11.4 ms |
+
+Of 3,000 calls with a key about different unused names, 1,000 got 404 and the rest 429. The workers together then had 22 to 27 MB more, against 5 to 9 MB before,
+so such a log costs about 17 KB. Their idle CPU rose by 0.3 to 2.2% of a core. A new meeting could still be made.
 
 A refusal now needs the store, so in an outage a repeated join waits where it used to be refused.
 
 ## What is left
 
 - A try that got 504 without reaching a log leaves no shared trace. Its repeat at another gateway is a first try there. Only `?life=` can prevent that.
-- Until an upgrade is finished the store makes no log for a key, so that 404 holds only at its own gateway. An owner of the previous release ignores the position and the time.
+- Until an upgrade is finished the store makes no log for a key, so that 404 holds only at its own gateway. An owner of the previous release answers as that release did.
 - A gateway refuses a token whose signing key has been retired without asking the room, so a copy that another gateway had accepted can still get in.

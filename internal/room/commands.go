@@ -150,6 +150,9 @@ func (s *State) misses(command *clusterpb.Command) *signalpb.Error {
 // isFor reports whether a command is meant for the present meeting, or for the time since the last one ended.
 // The people whom a new era put out come back by themselves, so one that names neither a meeting nor a track follows them.
 func (s *State) isFor(command *clusterpb.Command) bool {
+	if command.Position == 0 && command.FirstTriedUs != 0 && s.boundary.timeUs != 0 {
+		return !s.boundary.follows(command) // The life of a repeat may come from a gateway's stale directory.
+	}
 	life, namesTrack := Epoch(command.Life), command.Change.GetMute() != nil || command.Change.GetUnpublish() != nil
 	return !s.boundary.follows(command) && (life == 0 || !s.Life().Follows(life) || command.LifeImplied && !namesTrack && s.goesOn(life))
 }

@@ -61,6 +61,19 @@ func TestACallFromBetweenMeetingsStaysOutOfTheNext(t *testing.T) {
 	})
 }
 
+// Until the cluster's upgrade is finished, a gateway names a repeat's meeting by its directory, which may be stale.
+func TestTheTimeOfAFirstTryCountsForMoreThanAStaleLife(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.join(d.pass("ada"))
+		d.admin(`end {}`)
+		stale := d.claim().Epoch
+		d.join(d.pass("eve"))
+		removal := d.repeat(d.firstTry(`leave {}`))
+		removal.Identity, removal.Life = "eve", stale
+		expect(t, "who is removed", d.command(removal).GetLeft().GetIdentity(), "eve")
+	})
+}
+
 func TestAKeysNotFoundHoldsAtAnotherGateway(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		d.join(d.pass("ada"))

@@ -54,7 +54,8 @@ var mutants = []mutant{
 
 	// Meetings and presence.
 	{"a command stays in its meeting", "ACommandNeverReachesTheNextMeeting", "expectation", []string{"room/commands.go", "(life == 0 ||", "(true ||"}},
-	{"a call stays out of a meeting that began after it", "ACallFromBetweenMeetingsStaysOutOfTheNext", "expectation", []string{"room/commands.go", "!s.boundary.follows(command) && ", ""}},
+	{"a call stays out of a meeting that began after it", "ACallFromBetweenMeetingsStaysOutOfTheNext", "expectation", []string{"room/commands.go", "b.position > command.Position", "false"}},
+	{"a repeat stays out of a meeting that began after its first try", "ACallFromBetweenMeetingsStaysOutOfTheNext", "expectation", []string{"room/commands.go", "b.timeUs > command.FirstTriedUs", "false"}},
 	{"a 404 is logged", "AKeysNotFoundHoldsAtAnotherGateway", "expectation", []string{"room/commands.go", "last = s.fit(&logpb.Entry{Event: Rejection(refusal), Digest: command.Digest})", "return []*logpb.Entry{{Event: Rejection(refusal)}}"}},
 	{"a new era keeps saved rooms", "SavedSettingsOutlastEveryFault", "expectation", []string{"roomlog/fence.go", "t.SavedCount() > 0", "false"}},
 	{"a saved room's log knows when the last one went", "ACallFromAnEarlierMeetingLeavesTheSavedSettingsAlone", "expectation", []string{"room/saved.go", "entry.Saving.IdleSinceUs)", "0)"}},
