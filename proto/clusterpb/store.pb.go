@@ -1123,7 +1123,7 @@ func (x *Standing) GetShortage() *Shortage {
 // Shortage says what owners must refuse, so that the shard's disks and memory do not fill.
 type Shortage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// What the shard is short of, in words, if anything. It then takes no new meetings, and no bulk from any one sender.
+	// What the shard is short of, in words, if anything. It then takes no bulk from any one sender.
 	Resource string `protobuf:"bytes,1,opt,name=resource,proto3" json:"resource,omitempty"`
 	// It takes only what calls in progress need.
 	Severe bool `protobuf:"varint,2,opt,name=severe,proto3" json:"severe,omitempty"`
