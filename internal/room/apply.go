@@ -42,7 +42,7 @@ func NeedsTime(entry *logpb.Entry) bool {
 		*signalpb.Event_Published, *signalpb.Event_Unpublished, *signalpb.Event_Granted, *signalpb.Event_Guest:
 		return true
 	}
-	return entry.Command != 0 || entry.GetRefusedSecret() != 0 || entry.GetRecovered() != nil || entry.GetOpened().GetVersion() >= memoryVersion
+	return entry.Command != 0 || entry.GetRefusedSecret() != 0 || entry.GetRecovered() != nil || entry.GetOpened() != nil
 }
 
 // Add applies the log's next entry, and never changes it.
@@ -60,25 +60,37 @@ func unshared(entry *logpb.Entry) *logpb.Entry {
 func (s *State) absorb(entry *logpb.Entry) {
 	s.position++
 	s.predecessors.note(entry.Event)
+	if s.Legacy() {
+		s.absorbLegacy(entry)
+		return
+	}
 	s.trackArrivals(entry)
 	s.trackSilences(entry)
+	s.applyEvent(entry, s.happen)
+	s.noteOver(entry)
+	s.applyDetail(entry)
+}
+
+// applyEvent applies what an entry tells participants, and remembers the command that it answers.
+func (s *State) applyEvent(entry *logpb.Entry, happen func(*signalpb.Event, *logpb.Entry)) {
 	if event := entry.Event; event != nil {
 		if actor := s.members[event.Actor]; actor != nil {
 			actor.Counter = max(actor.Counter, event.Counter)
 		}
-		s.happen(event, entry)
+		happen(event, entry)
 		s.roster.note(event)
 	}
 	if entry.Command != 0 {
 		s.commands.remember(s.position, s.Life(), s.Version(), entry)
 	}
-	s.noteOver(entry)
+}
+
+// applyDetail applies what an entry tells only later owners.
+func (s *State) applyDetail(entry *logpb.Entry) {
 	s.budgetUntilUs = max(s.budgetUntilUs, entry.BudgetUntilUs)
 	switch detail := entry.Detail.(type) {
 	case *logpb.Entry_Opened:
-		if s.settings = detail.Opened; s.Remembers() {
-			s.prolongRemovals(entry.TimeUs)
-		}
+		s.settings = detail.Opened
 	case *logpb.Entry_Broken:
 		s.breakLog(s.epoch, s.position-1)
 	case *logpb.Entry_Vouched:
@@ -102,7 +114,7 @@ func (s *State) absorb(entry *logpb.Entry) {
 		s.markMediaOnly(detail.Presence.NotMediaOnly, false)
 	case *logpb.Entry_Keys:
 		if m := s.members[detail.Keys.Participant]; m != nil && s.settings != nil {
-			m.SealedKeys, m.Claims, m.MediaOnly = detail.Keys.Sealed, 0, m.MediaOnly || s.Remembers()
+			m.SealedKeys, m.Claims, m.MediaOnly = detail.Keys.Sealed, 0, true
 			m.Progress = &logpb.Progress{
 				Participant: detail.Keys.Participant, KeyedAt: s.position,
 				Slots: index.Initial(s.settings, Slots(m.Credentials.GetTransport()), detail.Keys.TimeUs),
@@ -123,7 +135,7 @@ func (s *State) absorb(entry *logpb.Entry) {
 func (s *State) happen(event *signalpb.Event, entry *logpb.Entry) {
 	switch kind := event.Kind.(type) {
 	case *signalpb.Event_Joined:
-		s.applyJoin(kind.Joined, entry)
+		s.applyJoin(kind.Joined, entry, inherit)
 	case *signalpb.Event_Left:
 		s.applyLeave(kind.Left, entry)
 	case *signalpb.Event_Granted:
@@ -178,7 +190,7 @@ func (s *State) happen(event *signalpb.Event, entry *logpb.Entry) {
 	}
 }
 
-func (s *State) applyJoin(who *signalpb.Participant, entry *logpb.Entry) {
+func (s *State) applyJoin(who *signalpb.Participant, entry *logpb.Entry, inherit func(*logpb.Member, *logpb.Former)) {
 	s.lastID = who.Id
 	s.entrance.drop(who.Identity)
 	former, credentials := s.takeFormer(who.Identity), entry.GetCredentials()
@@ -186,7 +198,7 @@ func (s *State) applyJoin(who *signalpb.Participant, entry *logpb.Entry) {
 	if hash := former.GetInterrupted(); hash != 0 && s.arrivals != nil {
 		s.arrivals.Ended = newest(append(s.arrivals.Ended, hash), rememberedEnded)
 	}
-	s.inherit(m, former)
+	inherit(m, former)
 	s.decidedSize += decidedSize(who.Identity, m) - decidedSize(who.Identity, former)
 	s.add(m)
 	s.noteToken(credentials, entry.TimeUs)
@@ -194,22 +206,26 @@ func (s *State) applyJoin(who *signalpb.Participant, entry *logpb.Entry) {
 
 func (s *State) applyAttributes(m *logpb.Member, changes map[string]string, entry *logpb.Entry) {
 	actor := entry.Event.Actor
-	if !s.Remembers() {
-		m.AdminSetUs = max(m.AdminSetUs, entry.TimeUs)
-	} else if actor != m.Participant.Id {
+	if actor != m.Participant.Id {
 		s.rule(m, changes, actor == 0, entry.TimeUs)
 	}
+	setAttributes(m, changes, actor == 0)
+}
+
+func setAttributes(m *logpb.Member, changes map[string]string, byAdmin bool) {
 	m.Participant = shallowCopy(m.Participant)
 	m.Participant.Attributes = merged(m.Participant.Attributes, changes)
-	m.AdminKeys = adminKeys(m, changes, actor == 0)
+	m.AdminKeys = adminKeys(m, changes, byAdmin)
 }
 
 func (s *State) applyLeave(left *signalpb.Leave, entry *logpb.Entry) {
 	m := s.members[left.Participant]
 	held := m.GetCredentials()
-	s.remove(left.Participant)
+	if m != nil {
+		s.addFormer(m)
+		s.remove(m)
+	}
 	switch former := s.formers.find(left.Identity); {
-	// Older builds logged no time, and their removals kept nobody out.
 	case left.Reason == signalpb.Leave_REASON_REMOVED && entry.TimeUs != 0:
 		s.bar(left.Identity, held, entry.TimeUs)
 	case left.Reason == signalpb.Leave_REASON_TIMED_OUT && former != nil:
@@ -229,12 +245,8 @@ func (s *State) markMediaOnly(ids []uint32, mediaOnly bool) {
 	}
 }
 
-func (s *State) remove(id uint32) {
-	m := s.members[id]
-	if m == nil {
-		return
-	}
-	s.addFormer(m)
+func (s *State) remove(m *logpb.Member) {
+	id := m.Participant.GetId()
 	delete(s.members, id)
 	if Hidden(m.Participant) {
 		s.entrance.hidden--

@@ -147,9 +147,6 @@ func (s *State) noteEntered(secret []byte, admission *clusterpb.Admission, joine
 
 // trackArrivals takes each entry before it is applied.
 func (s *State) trackArrivals(entry *logpb.Entry) {
-	if !s.Remembers() && entry.GetOpened().GetVersion() < memoryVersion {
-		return
-	}
 	if s.arrivals == nil {
 		s.arrivals = &logpb.Arrivals{HorizonUs: max(entry.TimeUs-JoinMemory.Microseconds(), entry.RefusedUs)}
 	}

@@ -193,21 +193,22 @@ func (d decision) setPolicy(change *signalpb.Policy) *signalpb.Error {
 }
 
 func (s *State) applyGuest(guest *signalpb.Guest, entry *logpb.Entry) {
-	e := &s.entrance
-	listed := e.find(guest.Identity)
-	switch token := entry.GetGuest(); {
+	if listed := s.entrance.find(guest.Identity); guest.State == signalpb.Guest_STATE_WAITING {
+		s.noteToken(entry.GetGuest(), entry.TimeUs)
+	} else if listed != nil && guest.State == signalpb.Guest_STATE_DENIED {
+		s.bar(guest.Identity, listed, entry.TimeUs)
+	}
+	s.entrance.applyGuest(guest, entry.GetGuest())
+}
+
+func (e *entrance) applyGuest(guest *signalpb.Guest, token *logpb.Guest) {
+	switch listed := e.find(guest.Identity); {
 	case guest.State == signalpb.Guest_STATE_WAITING:
 		delete(e.returning, guest.Identity)
 		e.guests = append(e.guests, &logpb.Guest{Guest: guest, IssuedUs: token.GetIssuedUs(), ExpiresUs: token.GetExpiresUs(), Unplaced: token.GetUnplaced()})
-		if s.Remembers() {
-			s.noteToken(token, entry.TimeUs)
-		}
 	case listed == nil:
 	case guest.State == signalpb.Guest_STATE_ADMITTED:
 		e.guests[e.index(guest.Identity)] = &logpb.Guest{Guest: guest, IssuedUs: listed.IssuedUs, ExpiresUs: listed.ExpiresUs}
-	case guest.State == signalpb.Guest_STATE_DENIED:
-		s.bar(guest.Identity, listed, entry.TimeUs)
-		fallthrough
 	default:
 		e.drop(guest.Identity)
 	}

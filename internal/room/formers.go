@@ -23,23 +23,11 @@ func formerOf(m *logpb.Member) *logpb.Former {
 	return f
 }
 
-// addFormer returns nil if there is nothing to remember.
 func (s *State) addFormer(m *logpb.Member) *logpb.Former {
-	// Older builds logged nothing of the token.
-	if !s.Remembers() && m.Credentials.GetExpiresUs() == 0 && len(m.AdminKeys)+len(m.Rulings) == 0 && m.Override == nil {
-		return nil
-	}
 	excess := max(0, len(s.formers)+1-rememberedDepartures)
-	added := formerOf(m)
-	if s.Remembers() {
-		s.placed(added, m)
-	}
-	for _, former := range s.formers[:excess] { // There are several after a lowering.
-		if s.Remembers() {
-			s.bygones.add(former)
-		} else {
-			s.decidedSize -= decidedSize(former.Identity, former)
-		}
+	added := s.placed(formerOf(m), m)
+	for _, former := range s.formers[:excess] { // A log that an earlier release lowered can have several too many.
+		s.bygones.add(former)
 	}
 	s.formers = append(s.formers[excess:], added)
 	return added

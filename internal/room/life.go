@@ -86,13 +86,14 @@ func (s *State) interrupt() {
 	if !s.meeting.interrupted {
 		s.meeting.continues(&logpb.Former{Life: uint64(s.Life())})
 	}
-	s.meeting.interrupted = true
+	if s.meeting.interrupted = true; s.Legacy() {
+		s.interruptLegacy()
+		return
+	}
 	// It may lack a removal too, so it vouches for nobody.
 	unvouched := func(former *logpb.Former) *logpb.Former {
-		if former = proto.CloneOf(former); s.Remembers() {
-			former.Interrupted = awaySecret(former)
-		}
-		former.TimedOut = 0
+		former = proto.CloneOf(former)
+		former.Interrupted, former.TimedOut = awaySecret(former), 0
 		return former
 	}
 	for i, former := range s.formers {
@@ -100,13 +101,10 @@ func (s *State) interrupt() {
 	}
 	s.bygones = s.bygones.replaced(unvouched)
 	for _, m := range s.Members() {
-		if former := s.addFormer(m); former != nil && s.Remembers() {
-			former.Silenced, former.Interrupted = silencedSources(m), hashStart(m.Credentials.GetSecretHash())
-		}
+		former := s.addFormer(m)
+		former.Silenced, former.Interrupted = silencedSources(m), hashStart(m.Credentials.GetSecretHash())
 	}
-	if s.Remembers() {
-		s.lastID += lostIDs
-	}
+	s.lastID += lostIDs
 	s.keepPlaces()
 	s.dropEverybody()
 }
@@ -126,7 +124,7 @@ func (s *State) endMeeting(reason signalpb.End_Reason, nowUs int64) {
 
 // noteOver takes each entry once it is applied. The keys of a meeting that a new era ended pass to the one that continues it.
 func (s *State) noteOver(entry *logpb.Entry) {
-	if s.Remembers() && s.Ended() && s.meeting.endReason != signalpb.End_REASON_STORE_RESET && entry.TimeUs != 0 {
+	if s.Ended() && s.meeting.endReason != signalpb.End_REASON_STORE_RESET && entry.TimeUs != 0 {
 		s.commands.startLapse(entry.TimeUs)
 	}
 }

@@ -40,9 +40,6 @@ func (p places) seats(besides string) (seats int) {
 // keepPlaces comes before a new era puts everybody out. A guest who was admitted waits
 // again, since nobody could take that back while she is in no list.
 func (s *State) keepPlaces() {
-	if !s.Remembers() {
-		return
-	}
 	kept := restorePlaces(s.entrance.returning.sorted())
 	for _, g := range s.entrance.guests {
 		kept[g.Guest.GetIdentity()] = signalpb.Guest_STATE_WAITING

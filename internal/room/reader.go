@@ -68,10 +68,7 @@ func (r *Reader) Grant(grants *signalpb.Grants, position uint64) {
 
 // trackReading takes a change of a member's grants before it is applied.
 func (s *State) trackReading(m *logpb.Member, grants *signalpb.Grants) {
-	if r := ReaderOf(m); s.Remembers() {
-		r.Grant(grants, s.position)
-		m.ReadsFrom, m.ReadChanges = r.readsFrom, r.readChanges
-	} else if !MayRead(r.Grants) && MayRead(grants) {
-		m.ReadsFrom = s.position
-	}
+	r := ReaderOf(m)
+	r.Grant(grants, s.position)
+	m.ReadsFrom, m.ReadChanges = r.readsFrom, r.readChanges
 }

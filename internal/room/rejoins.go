@@ -39,8 +39,6 @@ func (s *State) Invites(resume *clusterpb.Resumption) bool {
 		return false
 	case stay != nil:
 		return !stay.Removed
-	case !s.Remembers() && s.Continues(): // An older log forgets at a new era who was in it.
-		return true
 	}
 	return s.Holder(resume.Secret) != 0 || s.recovered(resume.Life, resume.Participant)
 }
@@ -128,8 +126,7 @@ func (s *State) checkPrevious(identity string, previous *signalpb.PreviousStay) 
 		return refuse(signalpb.Error_CODE_FORBIDDEN, "%q was removed from the room", identity)
 	case order > 0 && !s.yields(last, previous), afterWait && !last.Removed && !last.Unanswered:
 		return joinedElsewhere()
-	// An older log keeps no record of some who have left.
-	case previous.Participant != 0 && (last == nil || order < 0) && s.Remembers() && !s.recovered(previous.Life, previous.Participant):
+	case previous.Participant != 0 && (last == nil || order < 0) && !s.recovered(previous.Life, previous.Participant):
 		return StayLost()
 	}
 	return nil

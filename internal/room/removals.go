@@ -58,11 +58,12 @@ func (s *State) noteToken(token heldToken, nowUs int64) {
 // cutoff returns the latest iat that a token which exists by now can have. Tokens are
 // dated by the app's clock, so one that was signed a moment ago may seem to be from the future.
 func (s *State) cutoff(held heldToken, nowUs int64) int64 {
-	ahead := s.issuerAheadUs
-	if s.Remembers() {
-		// A token is older than its iat by the time that it is seen, so the clock is further ahead than it shows.
-		ahead += min(ahead, maxIssuerMargin.Microseconds())
-	}
+	// A token is older than its iat by the time that it is seen, so the clock is further ahead than it shows.
+	return s.cutoffAhead(held, nowUs, s.issuerAheadUs+min(s.issuerAheadUs, maxIssuerMargin.Microseconds()))
+}
+
+// cutoffAhead is cutoff for an app whose clock is taken to be some microseconds ahead.
+func (s *State) cutoffAhead(held heldToken, nowUs, ahead int64) int64 {
 	if ahead == 0 || s.clockSkewUs > ahead {
 		ahead = s.clockSkewUs
 	}
@@ -73,41 +74,24 @@ func (s *State) cutoff(held heldToken, nowUs int64) int64 {
 func (s *State) bar(identity string, held heldToken, nowUs int64) {
 	earlier, untilUs := s.removals[identity], nowUs+removalCarriesFor.Microseconds()
 	expiresUs := cmp.Or(held.GetExpiresUs(), untilUs+s.clockSkewUs) - s.clockSkewUs // The first version logged nothing of the token.
-	removal := &logpb.Removal{
+	s.removals[identity] = &logpb.Removal{
 		Identity:  identity,
+		UntilUs:   untilUs,
 		CutoffUs:  max(s.cutoff(held, nowUs), earlier.GetCutoffUs()),
 		ExpiresUs: max(min(expiresUs, untilUs), earlier.GetExpiresUs()),
 	}
-	if s.Remembers() {
-		removal.UntilUs = untilUs
-	}
-	s.removals[identity] = removal
 	delete(s.entrance.returning, identity)
 	if i := s.formers.index(identity); i >= 0 {
-		s.formers[i] = s.putOut(s.formers[i])
+		s.formers[i] = s.putOut(s.formers[i], s.Life())
 	} else if former := s.bygones.take(identity); former != nil {
-		s.bygones.add(s.putOut(former))
+		s.bygones.add(s.putOut(former, s.Life()))
 	}
 }
 
-// prolongRemovals gives their day to those from before the log rose. Each was made no later than its cutoff.
-func (s *State) prolongRemovals(nowUs int64) {
-	for identity, removal := range s.removals {
-		// The join that starts a meeting is decided before the rise, and may have passed one that had lapsed.
-		if removal.UntilUs == 0 && (!s.Ended() || removal.ExpiresUs > nowUs) {
-			removal = proto.CloneOf(removal)
-			removal.UntilUs = min(removal.CutoffUs-s.clockSkewUs, nowUs) + removalCarriesFor.Microseconds()
-			s.removals[identity] = removal
-		}
-	}
-}
-
-func (s *State) putOut(former *logpb.Former) *logpb.Former {
+func (s *State) putOut(former *logpb.Former, in Life) *logpb.Former {
 	s.decidedSize -= decidedSize(former.Identity, former)
 	former = proto.CloneOf(former)
-	if former.Removed, former.Override = true, nil; s.Remembers() {
-		former.Life = uint64(s.Life())
-	}
+	former.Removed, former.Override, former.Life = true, nil, uint64(in)
 	s.decidedSize += decidedSize(former.Identity, former)
 	return former
 }

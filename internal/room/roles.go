@@ -84,14 +84,16 @@ func (s *State) applyGrants(granted *signalpb.Granted, entry *logpb.Entry) {
 		return
 	}
 	s.trackReading(m, granted.Grants)
-	override := proto.CloneOf(entry.GetOverride())
+	s.grant(m, granted.Grants, entry.GetOverride(), s.cutoff(m.Credentials, entry.TimeUs))
+}
+
+// grant gives a member new grants, which hold against its tokens up to a time of issue.
+func (s *State) grant(m *logpb.Member, grants *signalpb.Grants, override *logpb.Override, cutoffUs int64) {
+	override = proto.CloneOf(override)
 	m.Participant, m.Credentials = shallowCopy(m.Participant), proto.CloneOf(m.Credentials)
-	m.Participant.Grants, m.Credentials.Grants, override.TimeUs = granted.Grants, granted.Grants, entry.TimeUs
-	if s.Remembers() {
-		override.TimeUs = s.cutoff(m.Credentials, entry.TimeUs)
-	}
+	m.Participant.Grants, m.Credentials.Grants, override.TimeUs = grants, grants, cutoffUs
 	s.redecide(m, m.Rulings, override)
-	if !granted.Grants.GetSubscribe() {
+	if !grants.GetSubscribe() {
 		m.Subscriptions = nil
 	}
 }

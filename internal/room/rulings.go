@@ -64,11 +64,7 @@ func carriedRulings(former *logpb.Former, token *logpb.Credentials, attributes m
 }
 
 // inherit gives a member that has just joined what the admin API decided about its attributes in earlier stays.
-func (s *State) inherit(m *logpb.Member, former *logpb.Former) {
-	if !s.Remembers() {
-		m.AdminKeys, m.AdminSetUs = slices.Sorted(maps.Keys(former.GetAdminAttributes())), former.GetAdminSetUs()
-		return
-	}
+func inherit(m *logpb.Member, former *logpb.Former) {
 	rulings, imposed := carriedRulings(former, m.Credentials, m.Participant.Attributes)
 	m.Rulings, m.AdminKeys = rulings, adminKeys(m, imposed, true)
 }

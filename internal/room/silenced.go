@@ -23,7 +23,7 @@ func (s *State) trackSilences(entry *logpb.Entry) {
 		track = s.tracks[max(event.GetMuted().GetTrack(), event.GetUnpublished().GetTrack())]
 	}
 	m := s.members[track.GetParticipant()]
-	if m == nil || !s.Remembers() {
+	if m == nil {
 		return
 	}
 	switch published := event.GetPublished() != nil; {

@@ -13,21 +13,12 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// Version is the newest kind of room that this build can run. It rises when
-// an entry is added that an older build would apply wrongly, and that entry is
-// then written only in rooms whose Settings have the new version.
+// Version is the newest kind of room that this build can run. A room has the version of its cluster.
 const Version = version.Current
-
-// memoryVersion adds what a room remembers of those who have left, of its past meetings and of admin calls.
-const memoryVersion = 3
 
 // Version returns the log's version at the present position. It can rise part-way, so ask each
 // time. A new rule of replay must hold only from its version on, as in s.Version() >= 4.
 func (s *State) Version() uint32 { return s.settings.GetVersion() }
-
-// Remembers reports whether the log is of memoryVersion or later. A log's version can
-// rise part-way, so this is of the present position: ask each time, and keep no copy.
-func (s *State) Remembers() bool { return s.settings.GetVersion() >= memoryVersion }
 
 // State is what a log adds up to. Participants, tracks, subscriptions and
 // credentials are replaced and never changed, so that callers may keep them.

@@ -26,7 +26,7 @@ func (h *webhooks) waiting() bool { return h.worker.webhooks != nil && h.queue =
 // start begins the deliveries, unless older records that they may need are yet to come.
 func (h *webhooks) start(wholeHistory bool) (err error) {
 	j := h.journal
-	h.trimmedUnvouched = h.trimmedUnvouched || !h.state.Remembers()
+	h.trimmedUnvouched = h.trimmedUnvouched || h.state.Legacy()
 	from := webhook.From{
 		Shard: h.shard, Notified: h.state.Notified(), Lost: h.state.WebhooksLost(),
 		GapIsLoss: !h.trimmedUnvouched || j.cutShort, Ended: h.state.Ended(), KeepsLosses: h.state.KeepsLosses(),

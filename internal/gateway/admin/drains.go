@@ -31,7 +31,7 @@ func (c *call) cordon() (proto.Message, error) {
 	if _, err := c.inspect(false); err != nil {
 		return nil, err
 	}
-	const why = "has all the cordons that it can keep, or is of an older build"
+	const why = "has all the cordons that it can keep"
 	switch refusals, err := c.tellAll(&clusterpb.Drain{Cordon: c.PathValue("worker")}); {
 	case err != nil:
 		return nil, err
