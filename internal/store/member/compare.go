@@ -137,9 +137,6 @@ func seats(v view, names []string, log evidence, seated func(status) bool) (memb
 // checkLosses says why a log may not go on without some of its disks, or is nil. The nodes cannot tell whether those
 // are lost, or run the store somewhere else. So it takes most of them, or an operator's word for the rest.
 func checkLosses(v view, names []string, best status, lost []string, rule ruling) error {
-	if rule.Found == storeid.ID(best.Disk.Store) {
-		return nil // The founding was cut short, before the others had copied the log.
-	}
 	gone := func(name string) bool { return slices.Contains(rule.Gone, name) }
 	if later, ok := v.find(func(s status) bool { return s.Disk.Era > best.Disk.Era && !gone(s.Name) }); ok {
 		return fmt.Errorf("%s was in a later era than any log that can be read; to go on from that of %s, run `lantern recover --gone %[1]s`", later.Name, best.Name)

@@ -59,6 +59,9 @@ func TestCompare(t *testing.T) {
 		"two disks that were replaced": {
 			disks: disks{"a": log(2, 5), "b": log(2, 7), "c": with(log(2, 9), replaced("a", "b"))}, refusal: "`lantern recover --gone a,b`",
 		},
+		"an order to found the store excuses no missing disk": {
+			disks: disks{"a": log(2, 5), "b": log(2, 7), "c": with(log(2, 9), replaced("a", "b"))}, rule: ruling{Found: 1}, refusal: "`lantern recover --gone a,b`",
+		},
 		"a disk that was replaced lends its log, and does not lead": {
 			disks: disks{"a": with(log(2, 9), replaced("a")), "b": log(2, 7), "c": log(2, 8)}, leader: "c", era: era, term: 3, members: 3,
 		},

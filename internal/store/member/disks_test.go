@@ -1,12 +1,14 @@
 package member
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -194,6 +196,31 @@ func TestInit(t *testing.T) {
 		t.Error("an Init for another store succeeds")
 	}
 	s.checkWhole(era, s.nodes...)
+}
+
+// The third node never gets as far as following, so the command goes on waiting.
+func TestAnInitThatIsStillRunningFoundsNoSecondStore(t *testing.T) {
+	t.Parallel()
+	s := newStore(t, 3)
+	pair := s.nodes[:2]
+	defer s.nodes[2].standIn(status{Name: "s3", Phase: waiting, ID: newID(), Peers: slices.Sorted(maps.Keys(s.addresses))})()
+	start(pair...)
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer cancel()
+	running.Go(func() { _, _, _ = Init(ctx, s.set, s.addresses, 0) })
+	s.await(pair...)
+	s.write(10)
+
+	kill(pair...)
+	for _, n := range pair {
+		n.setDisk("")
+	}
+	start(pair...)
+	for range 2 { // A founding first waits for a second to pass.
+		s.checkHalted(pair...)
+	}
 }
 
 func TestANodeThatIsGivenAnIDJoinsNoOtherStore(t *testing.T) {

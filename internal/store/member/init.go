@@ -52,20 +52,24 @@ func Init(ctx context.Context, set *credentials.Set, addresses map[string]string
 	}
 }
 
-// found repeats the order to found a store until every node follows its leader.
+// found orders the nodes to found a store, and waits until each has followed its leader. The order ends
+// as soon as one node has data, so that it cannot found the store a second time if the disks are then lost.
 func found(ctx context.Context, p *peers, id storeid.ID) error {
+	path, followed := rulingPath, map[string]bool{}
 	for {
-		following := 0
 		for name := range p.addresses {
-			s, err := p.ask(ctx, answerTimeout, name, rulingPath, ruling{Found: id})
+			s, _ := p.ask(ctx, answerTimeout, name, path, ruling{Found: id}) // A node that gives no answer is asked again.
 			if s.store().Conflicts(id) {
 				return fmt.Errorf("%s has joined store %s meanwhile", name, s.store())
 			}
-			if err == nil && s.Follows != 0 {
-				following++
+			if s.Disk.Store != 0 {
+				path = statusPath
+			}
+			if s.Follows != 0 {
+				followed[name] = true
 			}
 		}
-		if following == len(p.addresses) {
+		if len(followed) == len(p.addresses) {
 			return nil
 		}
 		if !pause(ctx, pollEvery) {
