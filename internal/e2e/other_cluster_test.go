@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/lanternwork/lantern/client"
 	"github.com/lanternwork/lantern/internal/cluster"
@@ -102,4 +103,51 @@ func TestARejoinEntersNoOtherCluster(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// A gateway and a worker start with settings in which one node's address has since gone to a younger store.
+func TestAnotherStoreAtAStaleAddressTakesNoServer(t *testing.T) {
+	t.Parallel()
+	c := &call{clustertest.Start(t, cluster.Config{StoreNodes: 3, Gateways: 1, Workers: 1, Loops: 1}), t}
+	ada := c.join("ada", moderator)
+	ada.must(ada.SetMetadata("acknowledged"))
+	time.Sleep(time.Second) // Eras count seconds, and the later one has the higher terms.
+	far := &call{clustertest.Start(t, cluster.Config{StoreNodes: 1, Name: "far", Credentials: filepath.Dir(c.Credentials(credentials.Admin))}), t}
+
+	ports, release, err := cluster.ReservePorts(3)
+	c.check(err)
+	t.Cleanup(release)
+	stale := fmt.Sprintf("%s,%s,%s", c.Process("s1").Listen, c.Process("s2").Listen, far.Process("s1").Listen)
+	for role, flags := range map[credentials.Role][]string{
+		credentials.Gateway: {"--listen", ports[0].String()},
+		credentials.Worker:  {"--listen", ports[1].String(), "--media", ports[2].String(), "--loops", "1"},
+	} {
+		cmd := c.Command(append([]string{string(role), "--name", "stale", "--credentials", c.Credentials(role), "--store", stale}, flags...)...)
+		c.check(cmd.Start())
+		t.Cleanup(func() { _, _ = cmd.Process.Kill(), cmd.Wait() })
+	}
+	c.await(func() error {
+		if shard, err := c.Inspect(c.context(), 0); err != nil || len(shard.GetWorkers()) < 2 {
+			return fmt.Errorf("the new worker has not reached its store: %w", err)
+		}
+		return nil
+	})
+	var metadata atomic.Value
+	c.join("bob", func(cfg *client.Config, _ *token.Claims) {
+		cfg.Gateways = []string{"http://" + ports[0].String()}
+		cfg.OnJoined = func(_ uint32, roster *signalpb.Roster) { metadata.Store(roster.GetMetadata()) }
+	})
+	c.awaitWithin(recovery, func() error {
+		if got := metadata.Load(); got != "acknowledged" {
+			return fmt.Errorf("bob's room has the metadata %q", got)
+		}
+		return nil
+	})
+	shard, err := far.Inspect(c.context(), 0)
+	c.check(err)
+	for _, w := range shard.GetWorkers() {
+		if w.GetHeartbeat() != nil {
+			t.Errorf("the other store has heard from %v", w)
+		}
+	}
 }

@@ -179,8 +179,10 @@ func (c *client) End(last *signalpb.ServerMessage) {
 	if c.participant.Load() == 0 {
 		c.g.connections.doubt(c.conn)
 	}
-	if elsewhere := c.passOver(); elsewhere != nil && last.GetClosed() != nil {
-		last = session.Goodbye(elsewhere)
+	if last.GetClosed() != nil {
+		if elsewhere := c.passOver(); elsewhere != nil {
+			last = session.Goodbye(elsewhere)
+		}
 	}
 	if last == nil {
 		c.Socket.End(nil)

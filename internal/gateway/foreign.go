@@ -23,12 +23,11 @@ type origin struct {
 // ticket as in any outage, so this is asked again before the client is told that its call is over.
 func (c *client) passOver() *signalpb.Error {
 	from, shards := c.origin.Load(), c.g.store
-	if from == nil || from.store == 0 {
+	if from == nil || from.store == 0 || shards.EverHad(from.store) {
 		return nil
 	}
 	for shard := range shards.Count() {
-		own := shards.StoreID(shard)
-		if own == from.store || own == 0 && (from.room == "" || shard == shards.For(from.room)) {
+		if shards.StoreID(shard) == 0 && (from.room == "" || shard == shards.For(from.room)) {
 			return nil
 		}
 	}

@@ -139,6 +139,3 @@ func (i *identity) refuse(why error) error {
 
 // StoreID returns the id of a shard's store, or 0 until that is known.
 func (s *Set) StoreID(shard int) storeid.ID { return s.shard(shard).identity.get() }
-
-// Identified is closed once StoreID is known for a shard.
-func (s *Set) Identified(shard int) <-chan struct{} { return s.shard(shard).identity.known }

@@ -219,6 +219,10 @@ func TestLinksAreHeldToTheirRolesAndShard(t *testing.T) {
 	if _, refusal := open(credentials.Gateway, &clusterpb.Hello{Worker: &logpb.Worker{Id: 1}, Shards: 1}); !strings.Contains(refusal, "gateway credentials") {
 		t.Errorf("a gateway that named a worker got %q", refusal)
 	}
+	stranger := &clusterpb.Hello{Version: version.Current, Gateway: "g2", Shards: 1, Store: uint64(s.gateway.StoreID(0)) + 1}
+	if _, refusal := open(credentials.Gateway, stranger); !strings.Contains(refusal, "belongs to store "+s.gateway.StoreID(0).String()) {
+		t.Errorf("another store's gateway got %q", refusal)
+	}
 	twoShards := s.config(credentials.Gateway, &clusterpb.Hello{Gateway: "g2"})
 	twoShards.Shards = append(twoShards.Shards, freeAddresses(t, 1))
 	wrong := shards.Dial(t.Context(), twoShards)

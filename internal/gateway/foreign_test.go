@@ -1,0 +1,44 @@
+package gateway_test
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/gateway"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// startOtherCluster starts a store with no rooms and a gateway of it, with the same credentials.
+func (r *rig) startOtherCluster(silent bool) *fakeStore {
+	set, err := credentials.Load(filepath.Join(r.secrets, string(credentials.Store)))
+	must(r.t, err)
+	other := startStore(r.t, r.network.Listen(), set, nil)
+	other.silent.Store(silent)
+	r.startGateway(func(cfg *gateway.Config) { cfg.Shards = [][]string{{other.address}} })
+	time.Sleep(time.Second)
+	return other
+}
+
+func TestAClientOfTheLastReleaseIsPassedOverByItsTicket(t *testing.T) {
+	inRig(t, 1, func(_ *testing.T, r *rig) {
+		c, _ := r.enter("r", 1)
+		r.startOtherCluster(false)
+		c.resume(r.url, func(m *signalpb.Resume) { m.Store = 0 }).closed(signalpb.Error_CODE_RESUME)
+	})
+}
+
+// It was given no id, so at first it serves the client as in any outage.
+func TestAGatewayThatFindsItselfInAnotherClusterEndsNoCall(t *testing.T) {
+	inRig(t, 1, func(_ *testing.T, r *rig) {
+		c, _ := r.enter("r", 1)
+		other := r.startOtherCluster(true)
+		back := c.resume(r.url, func(m *signalpb.Resume) { m.Store = c.last.GetStore() })
+		r.workers[0].next().accept(1)
+		back.attached()
+		r.noticesDue = true
+		other.silent.Store(false)
+		back.closed(signalpb.Error_CODE_RESUME)
+	})
+}
