@@ -37,6 +37,7 @@ var mutants = []mutant{
 	{"a join takes effect once", "AJoinCommitsAndItsOwnerDies", "P1", []string{"worker/requests.go", "r.state.Holder(secret) != 0", "false",
 		"room/decide.go", "AskedUs: admission.AskedUs, ", ""}},
 	{"a join that was passed on is never refused", "ARetriedJoinOvertakesItsFirstAttempt", "P1", []string{"worker/requests.go", "!admission.Retry && ", "",
+		"worker/reception.go", "if passing && !repeated {", "if passing {",
 		"room/decide.go", "AskedUs: admission.AskedUs, ", ""}},
 	{"an owner stands by its refusals", "ARetriedChangeOvertakesItsFirstAttempt", "P1", []string{"worker/requests.go", "request.Counter > p.refused && ", ""}},
 	{"changes are refused in an outage", "AnOutageOutlastsEveryBlockAndTimeout", "P7", []string{"worker/requests.go", "p.refused && r.commitsSoon(storeHint)", "p.refused && !r.journal.backlogged()"}},
