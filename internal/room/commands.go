@@ -190,7 +190,7 @@ func withContents(outcome *signalpb.Event, command *clusterpb.Command) *signalpb
 // Decide returns the entries that decide an admin command for which there is no Answer. They must commit
 // together, and the last is the outcome. Afford may turn that one into a rejection, which then stands alone.
 // Every refusal is logged, so that each later copy and repeat of the command gets the same.
-func (s *State) Decide(command *clusterpb.Command, now time.Duration, afford func(*logpb.Entry)) []*logpb.Entry {
+func (s *State) Decide(command *clusterpb.Command, afford func(*logpb.Entry)) []*logpb.Entry {
 	var entries []*logpb.Entry
 	var last *logpb.Entry
 	if refusal := s.misses(command); refusal != nil {

@@ -115,7 +115,7 @@ func (r *requests) command(command *clusterpb.Command, storeHint bool, answer fu
 
 // decide logs all that a command comes to, or only its refusal, and returns the outcome.
 func (r *requests) decide(command *clusterpb.Command, afford func(*logpb.Entry)) *signalpb.Event {
-	entries := r.state.Decide(command, r.clock(), afford)
+	entries := r.state.Decide(command, afford)
 	outcome := entries[len(entries)-1].Event
 	r.journal.Together(func() {
 		if room.Creates(command) && outcome.GetRejected() == nil {
