@@ -152,6 +152,21 @@ func TestAStoreThatIsShortOfMemorySaysSoAndKeepsCallsGoing(t *testing.T) {
 	newcomer.join(l.sign(token.Claims{Room: "new", Identity: "cy"}), false)
 	contains(t, newcomer.closed(signalpb.Error_CODE_FULL).GetMessage(), "short of memory")
 
+	// So does each newcomer to a running meeting, until the store takes none.
+	message := &signalpb.Change{Kind: &signalpb.Change_Message{Message: &signalpb.AppMessage{Data: make([]byte, 16_000)}}}
+	for i := 0; ; i++ {
+		visitor := l.dial()
+		visitor.join(l.sign(token.Claims{Room: fmt.Sprint("chat", i%8), Identity: fmt.Sprint(i), Grants: token.Grants{Subscribe: true}}), false)
+		first := visitor.next()
+		if refusal := first.GetClosed(); refusal != nil || i == 1000 {
+			contains(t, refusal.GetMessage(), "short of memory")
+			break
+		}
+		for counter := range uint64(2) {
+			visitor.request(&signalpb.Request{Counter: counter + 1, Attachment: first.GetAttached().GetAttachment(), Change: message})
+		}
+	}
+
 	must(t, l.Process(ada.last.GetWorker()).Kill())
 	ada.attached()
 	bob.attached()

@@ -7,6 +7,7 @@ import (
 	"flag"
 	"fmt"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -20,7 +21,9 @@ import (
 	"github.com/lanternwork/lantern/client"
 	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/cluster/clustertest"
+	"github.com/lanternwork/lantern/internal/gateway/admin"
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -29,7 +32,7 @@ import (
 
 // Each archive in testdata holds a node's --data as a crash left it, in data/,
 // and what the version that wrote it made of each room, in logs/ and states/.
-// Every later version must agree. Never replace one: add another, with
+// From format 5, saved.json has its saved rooms. Every later version must agree. Never replace one: add another, with
 //
 //	go test ./internal/store -run WriteFixture -store.fixture testdata/NAME.zip
 var fixturePath = flag.String("store.fixture", "", "where TestWriteFixture writes an archive")
@@ -57,6 +60,11 @@ func TestOpensTheDataOfEarlierVersions(t *testing.T) {
 			s, nodes := planLocal(t, 1, time.Minute)
 			node := nodes["s1"]
 			check(os.CopyFS(node.cfg.Member.Data, must(fs.Sub(archive, "data"))))
+			for _, saved := range savedIn(archive).GetSaved() {
+				if saved.GetExpiresUs() != 0 { // However old the archive is, the node starts a day before that.
+					node.cfg.wallError = time.Until(time.UnixMicro(saved.GetExpiresUs())) - 24*time.Hour
+				}
+			}
 			node.start(t)
 
 			s.checkFixture(archive)
@@ -73,6 +81,9 @@ func (s *shard) checkFixture(archive fs.FS) {
 	if got := s.inspect().GetRooms(); len(got) != len(rooms) {
 		s.Fatalf("want %d rooms, got %v", len(rooms), got)
 	}
+	if got, want := s.savedRooms(), savedIn(archive); !proto.Equal(got, want) {
+		s.Errorf("the saved rooms are %v, want %v", got, want)
+	}
 	for _, file := range rooms {
 		log := s.read(strings.TrimSuffix(file.Name(), ".json"))
 		for folder, got := range contents(log) {
@@ -80,6 +91,24 @@ func (s *shard) checkFixture(archive fs.FS) {
 			if err := protojson.Unmarshal(must(fs.ReadFile(archive, folder+file.Name())), want); err != nil || !proto.Equal(got, want) {
 				s.Errorf("%s%s: %v\n got %v\nwant %v", folder, file.Name(), err, got, want)
 			}
+		}
+	}
+}
+
+func savedIn(archive fs.FS) *clusterpb.Shard {
+	saved := new(clusterpb.Shard)
+	if listed, err := fs.ReadFile(archive, "saved.json"); err == nil {
+		check(protojson.Unmarshal(listed, saved))
+	}
+	return saved
+}
+
+func (s *shard) savedRooms() *clusterpb.Shard {
+	all := new(clusterpb.Shard)
+	for from := uint32(0); ; {
+		part := s.call(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Inspect{Inspect: &clusterpb.Inspect{SavedFrom: new(from)}}}).GetShard()
+		if all.Saved, from = append(all.Saved, part.GetSaved()...), part.GetSavedNext(); from == 0 {
+			return all
 		}
 	}
 }
@@ -110,15 +139,26 @@ func TestWriteFixture(t *testing.T) {
 	node := c.Processes(cluster.Store)[0]
 	s := newShard(t, []string{node.Listen.String()}, c.Credentials)
 
-	// One room outlives an era.
-	holdMeeting(t, c, "earlier-era")
-	era := s.inspect().GetEra()
+	// Of two saved rooms, one will have no log.
+	api := admin.Client{URL: c.Process("g1").URL(), Token: must(c.Token(token.Claims{AllRooms: true, Grants: token.Grants{Admin: true}}))}
+	save := func(name string, policy *signalpb.Policy) {
+		made := &adminpb.CreateRoom{Name: name, Metadata: "saved", Policy: policy, ExpectedSize: 5}
+		check(api.Call(t.Context(), http.MethodPost, admin.Path("rooms"), made, new(adminpb.Room)))
+	}
+	save("idle", &signalpb.Policy{Locked: new(true)})
+	time.Sleep(room.JoinMemory)
+	s.await("its log to go", func() bool { return s.savedRooms().GetSaved()[0].GetExpiresUs() != 0 })
+	save("with-snapshot", &signalpb.Policy{EmptyTimeout: new(uint32(600))})
+
+	// One room outlives a restore of the disk.
+	holdMeeting(t, c, "restored")
+	history := s.read("restored").GetClaim().GetHistory()
 	check(node.SaveDisk())
 	time.Sleep(time.Second)
 	check(node.Kill())
 	<-node.Exited()
 	check(errors.Join(node.RollBackDisk(), node.Restart(t.Context())))
-	s.await("a new era", func() bool { return s.inspect().GetEra() > era })
+	s.await("a claim in the new history", func() bool { return s.read("restored").GetClaim().GetHistory() != history })
 
 	// One has a snapshot and records after it, one a snapshot that is written in pieces, and one records alone.
 	holdMeeting(t, c, "with-snapshot")
@@ -147,6 +187,7 @@ func TestWriteFixture(t *testing.T) {
 			must(must(archive.Create(folder + r.GetRoom() + ".json")).Write([]byte(protojson.Format(m))))
 		}
 	}
+	must(must(archive.Create("saved.json")).Write([]byte(protojson.Format(s.savedRooms()))))
 	check(node.Kill())
 	<-node.Exited()
 	parent := t.TempDir()
