@@ -125,6 +125,7 @@ func contents(log *logpb.Log) map[string]proto.Message {
 	// The first archives are from before a state had these, which follow from the log's claims and positions.
 	state := must(room.Load(log)).Snapshot()
 	state.Life, state.Era, state.Formers, state.Predecessors, state.Tenures = 0, 0, nil, nil, nil
+	state.BoundaryAt, state.BoundaryUs = 0, 0
 	for _, m := range state.GetMembers() {
 		m.JoinedAt = 0
 	}
