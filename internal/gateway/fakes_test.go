@@ -142,7 +142,7 @@ func (s *fakeStore) handle(conn *link.Conn, m *clusterpb.ToStore) {
 	case m.GetLocate() != nil:
 		s.locates.Add(1)
 		s.expected.Store(m.GetLocate().GetExpectedSize())
-		s.lost.Store(m.GetLocate().GetLostEpoch())
+		s.lost.Store(m.GetLocate().GetKnownEpoch())
 		s.refusesJoin.Store(m.GetLocate().GetRefusesJoin())
 		name, reply := m.GetLocate().GetRoom(), &clusterpb.Reply{Call: m.GetCall(), End: 1}
 		switch {

@@ -131,7 +131,7 @@ func (n *node) greet(ctx context.Context, conn *link.Conn, hello *clusterpb.Hell
 // checkStore adds a message to what a link has said of its store, and closes the link unless it may be believed.
 // A link that named no store at first may name one later, when its node has joined one.
 func (n *node) checkStore(ctx context.Context, conn *link.Conn, said *answer, m *clusterpb.FromStore) error {
-	named := storeid.ID(cmp.Or(m.GetNode().GetStore(), m.GetLeaderHeartbeat().GetStore(), m.GetCommitted().GetStore()))
+	named := storeid.ID(cmp.Or(m.GetNode().GetStore(), m.GetLeaderHeartbeat().GetStore()))
 	if m.GetNode() == nil && (named == 0 || named == said.store) {
 		return nil
 	}

@@ -31,12 +31,12 @@ import (
 // changedOnPurpose lists the answers that a later build has changed deliberately, with the reason.
 // Each key is a pattern for "moment: question". Keep it as narrow as the change.
 var changedOnPurpose = map[string]string{
-	`room old-clients: old client unanswered \(join 10\) repeats the join`:                                                 "the room says REJOIN, and the gateway turns that into GONE for such a client",
-	`^01 meetings, room crowd: passer \d \(join \d\) resumes`:                                                              "only somebody whose stay the log has is invited; owners never asked this about one who left long ago",
-	`^(0[89]|1[01]) .*era, room (lost(-late)?: ada \(join 0\)|running: (lost|away|lost late) \(join (17|18|27)\)) resumes`: "a stay that the log lacks is invited only once its gateway has spoken for it",
-	`^(09 era|1[01] .*late era), room lost(-late)?: log kept until`:                                                        "a log is kept for latecomers only once it has recovered a stay",
-	`^10 .*, room running: lost late \(join 27\) continues the stay`:                                                       "a stay that the log lacks must be recovered by its resume first",
-	`^1[012] .*, room clock: ada \(join 1\) continues the stay`:                                                            "she is still refused, now because the log lacks her stay",
+	`room old-clients: old client unanswered \(join 10\) repeats the join`:                                               "the room says REJOIN, and the gateway turns that into GONE for such a client",
+	`^01 meetings, room crowd: passer \d \(join \d\) resumes`:                                                            "only somebody whose stay the log has is invited; owners never asked this about one who left long ago",
+	`^(0[89]|1[012]) .*, room (lost(-late)?: ada \(join 0\)|running: (lost|away|lost late) \(join (17|18|27)\)) resumes`: "a stay that the log lacks is invited only once its gateway has spoken for it",
+	`^(09|1[012]) .*, room lost(-late)?: log kept until`:                                                                 "a log is kept for latecomers only once it has recovered a stay",
+	`^10 .*, room running: lost late \(join 27\) continues the stay`:                                                     "a stay that the log lacks must be recovered by its resume first",
+	`^1[012] .*, room clock: ada \(join 1\) continues the stay`:                                                          "she is still refused, now because the log lacks her stay",
 }
 
 // moment is one room's log at one time.

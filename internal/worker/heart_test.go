@@ -31,13 +31,13 @@ func TestAWorkerThatStartsInANewEraTellsTheAppOnce(t *testing.T) {
 	if s.note(0, &clusterpb.Standing{Era: 5}) {
 		t.Error("an old era is announced")
 	}
-	if standing := (&clusterpb.Standing{Era: 5, NewEra: true}); !s.note(1, standing) || s.note(1, standing) {
+	if standing := (&clusterpb.Standing{Era: 5, NoticeOwed: true}); !s.note(1, standing) || s.note(1, standing) {
 		t.Error("a new era should be announced once")
 	}
-	if !s.note(0, &clusterpb.Standing{Era: 5, NewEra: true}) {
+	if !s.note(0, &clusterpb.Standing{Era: 5, NoticeOwed: true}) {
 		t.Error("a notice that falls due later is not announced")
 	}
-	if standing := (&clusterpb.Standing{Era: 5, NewEra: true, AnnounceHistory: 9}); !s.note(1, standing) || s.note(1, standing) {
+	if standing := (&clusterpb.Standing{Era: 5, NoticeOwed: true, History: 9}); !s.note(1, standing) || s.note(1, standing) {
 		t.Error("a new history should be announced once")
 	}
 }

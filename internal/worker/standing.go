@@ -39,7 +39,7 @@ func (s *standings) note(shard int, standing *clusterpb.Standing) (announce bool
 	}
 	s.shortages.Store(&shortages)
 	last := s.announced[shard]
-	if announce = standing.NewEra && (standing.Era != last.GetEra() || standing.AnnounceHistory != last.GetAnnounceHistory()); announce {
+	if announce = standing.NoticeOwed && (standing.Era != last.GetEra() || standing.History != last.GetHistory()); announce {
 		s.announced[shard] = standing
 	}
 	return announce

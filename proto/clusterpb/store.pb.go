@@ -482,8 +482,8 @@ type ToStore_Release struct {
 }
 
 type ToStore_LastLeaderHeartbeat struct {
-	// The furthest LeaderHeartbeat of a history that the sender has heard of. One for each
-	// precedes the Sync, and they show up a store whose disks have gone back in time.
+	// The last that the sender had from an earlier leader. It precedes the Sync, and comes with the shard's
+	// clock. For a worker whose Holdings have no position, it also shows whether the log has gone back.
 	LastLeaderHeartbeat *LeaderHeartbeat `protobuf:"bytes,13,opt,name=last_leader_heartbeat,json=lastLeaderHeartbeat,proto3,oneof"`
 }
 
@@ -665,7 +665,6 @@ type FromStore struct {
 	//	*FromStore_ReplyPart
 	//	*FromStore_Prepare
 	//	*FromStore_History
-	//	*FromStore_Committed
 	//	*FromStore_Watch
 	//	*FromStore_Ping
 	//	*FromStore_Failed
@@ -817,15 +816,6 @@ func (x *FromStore) GetHistory() *History {
 	return nil
 }
 
-func (x *FromStore) GetCommitted() *LeaderHeartbeat {
-	if x != nil {
-		if x, ok := x.Kind.(*FromStore_Committed); ok {
-			return x.Committed
-		}
-	}
-	return nil
-}
-
 func (x *FromStore) GetWatch() *Watch {
 	if x != nil {
 		if x, ok := x.Kind.(*FromStore_Watch); ok {
@@ -943,12 +933,6 @@ type FromStore_History struct {
 	History *History `protobuf:"bytes,13,opt,name=history,proto3,oneof"`
 }
 
-type FromStore_Committed struct {
-	// Only its term and progress. It precedes any message that may tell of a newer
-	// commit, so that a last_leader_heartbeat covers all that its sender has heard.
-	Committed *LeaderHeartbeat `protobuf:"bytes,14,opt,name=committed,proto3,oneof"`
-}
-
 type FromStore_Watch struct {
 	Watch *Watch `protobuf:"bytes,20,opt,name=watch,proto3,oneof"`
 }
@@ -997,8 +981,6 @@ func (*FromStore_Prepare) isFromStore_Kind() {}
 
 func (*FromStore_History) isFromStore_Kind() {}
 
-func (*FromStore_Committed) isFromStore_Kind() {}
-
 func (*FromStore_Watch) isFromStore_Kind() {}
 
 func (*FromStore_Ping) isFromStore_Kind() {}
@@ -1022,12 +1004,12 @@ type Standing struct {
 	NoGateways bool `protobuf:"varint,3,opt,name=no_gateways,json=noGateways,proto3" json:"no_gateways,omitempty"`
 	// The shard's era.
 	Era uint32 `protobuf:"varint,60,opt,name=era,proto3" json:"era,omitempty"`
-	// That era has just replaced another, and workers that have not seen it rise must tell the app too.
-	NewEra bool `protobuf:"varint,80,opt,name=new_era,json=newEra,proto3" json:"new_era,omitempty"`
+	// The store may have lost changes before its present history. The worker must tell the app to read its rooms again.
+	NoticeOwed bool `protobuf:"varint,80,opt,name=notice_owed,json=noticeOwed,proto3" json:"notice_owed,omitempty"`
 	// The shard makes no new rooms, so no meeting may start in an ended one's log either.
 	Crowded bool `protobuf:"varint,81,opt,name=crowded,proto3" json:"crowded,omitempty"`
-	// The store's history, if the app must be told that it may have lost events before that began.
-	AnnounceHistory uint64 `protobuf:"varint,140,opt,name=announce_history,json=announceHistory,proto3" json:"announce_history,omitempty"`
+	// That history. A worker tells the app once for each.
+	History uint64 `protobuf:"varint,140,opt,name=history,proto3" json:"history,omitempty"`
 	// For workers. Unset while the shard has space for everything.
 	Shortage      *Shortage `protobuf:"bytes,120,opt,name=shortage,proto3" json:"shortage,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1092,9 +1074,9 @@ func (x *Standing) GetEra() uint32 {
 	return 0
 }
 
-func (x *Standing) GetNewEra() bool {
+func (x *Standing) GetNoticeOwed() bool {
 	if x != nil {
-		return x.NewEra
+		return x.NoticeOwed
 	}
 	return false
 }
@@ -1106,9 +1088,9 @@ func (x *Standing) GetCrowded() bool {
 	return false
 }
 
-func (x *Standing) GetAnnounceHistory() uint64 {
+func (x *Standing) GetHistory() uint64 {
 	if x != nil {
-		return x.AnnounceHistory
+		return x.History
 	}
 	return 0
 }
@@ -1539,12 +1521,11 @@ type LeaderHeartbeat struct {
 	// How far apart a worker should space its writes to the link. The leader widens it
 	// as more workers write, so that its packets stay within a budget.
 	WriteGapUs uint32 `protobuf:"varint,5,opt,name=write_gap_us,json=writeGapUs,proto3" json:"write_gap_us,omitempty"`
-	// With progress, these name the commit whatever disks are restored. A history begins at each
-	// comparison of logs, which is the only way for a log to go back. Older builds set none of them.
+	// A history begins at each comparison of logs, which is the only way for a log to go back.
 	Store   uint64 `protobuf:"fixed64,6,opt,name=store,proto3" json:"store,omitempty"`
 	Era     uint32 `protobuf:"varint,7,opt,name=era,proto3" json:"era,omitempty"`
 	History uint64 `protobuf:"varint,8,opt,name=history,proto3" json:"history,omitempty"`
-	// A deposed leader of the same history may have other entries at the same indexes.
+	// Only a leader of the previous release reads this, in a last_leader_heartbeat.
 	RaftTerm uint64 `protobuf:"varint,9,opt,name=raft_term,json=raftTerm,proto3" json:"raft_term,omitempty"`
 	// The era began on empty disks.
 	Founded bool `protobuf:"varint,140,opt,name=founded,proto3" json:"founded,omitempty"`
@@ -1684,7 +1665,7 @@ type Ticket struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Owner *logpb.Worker          `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
-	// The furthest commit that the gateway had heard of.
+	// Only the store and its history, as the gateway knew them.
 	Commit        *LeaderHeartbeat `protobuf:"bytes,60,opt,name=commit,proto3" json:"commit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2851,7 +2832,7 @@ func (x *Release) GetReason() Release_Reason {
 
 // Directory tells gateways who owns what. The answer to a Sync comes first, and
 // then each commit's changes. A revision names a state of the list of rooms.
-// Revisions rise, but not by one, and mean the same under every leader of an era.
+// Revisions rise, but not by one, and mean the same under every leader of a history.
 type Directory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// This replaces all that the gateway knew of the shard. It answers a Sync with no cursor.
@@ -2872,8 +2853,6 @@ type Directory struct {
 	// changes overtake them, so a gateway applies those over the finished copy.
 	Page     bool `protobuf:"varint,10,opt,name=page,proto3" json:"page,omitempty"`
 	LastPage bool `protobuf:"varint,11,opt,name=last_page,json=lastPage,proto3" json:"last_page,omitempty"`
-	// With answer: as in a new room's Claim.
-	EndedThrough uint64 `protobuf:"varint,12,opt,name=ended_through,json=endedThrough,proto3" json:"ended_through,omitempty"`
 	// With answer: the store's history.
 	History       uint64 `protobuf:"varint,140,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2987,13 +2966,6 @@ func (x *Directory) GetLastPage() bool {
 	return false
 }
 
-func (x *Directory) GetEndedThrough() uint64 {
-	if x != nil {
-		return x.EndedThrough
-	}
-	return 0
-}
-
 func (x *Directory) GetHistory() uint64 {
 	if x != nil {
 		return x.History
@@ -3076,9 +3048,9 @@ type Locate struct {
 	// If the room has no log, the gateway will refuse a repeated join. The next log of
 	// that name must then turn away the join's other copies.
 	RefusesJoin bool `protobuf:"varint,111,opt,name=refuses_join,json=refusesJoin,proto3" json:"refuses_join,omitempty"`
-	// The epoch of a claim in a client's ticket that an earlier answer lacked, or 0. If it is
-	// above the room's, and of the same era, the log has gone back, and the store starts an era.
-	LostEpoch uint64 `protobuf:"varint,60,opt,name=lost_epoch,json=lostEpoch,proto3" json:"lost_epoch,omitempty"`
+	// The highest epoch of the room that the gateway or its clients know of, or 0. If that is
+	// above the room's, the log has gone back, and the store claims the room again.
+	KnownEpoch uint64 `protobuf:"varint,60,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
 	// If the room is saved and has no log, make one, in which no meeting runs.
 	Wake          bool `protobuf:"varint,120,opt,name=wake,proto3" json:"wake,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3150,9 +3122,9 @@ func (x *Locate) GetRefusesJoin() bool {
 	return false
 }
 
-func (x *Locate) GetLostEpoch() uint64 {
+func (x *Locate) GetKnownEpoch() uint64 {
 	if x != nil {
-		return x.LostEpoch
+		return x.KnownEpoch
 	}
 	return 0
 }
@@ -4218,7 +4190,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x05route\x18\x02 \x01(\x04R\x05route\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
-	"expires_us\x18\x04 \x01(\x03R\texpiresUs\"\x8a\b\n" +
+	"expires_us\x18\x04 \x01(\x03R\texpiresUs\"\xce\a\n" +
 	"\tFromStore\x12M\n" +
 	"\x10leader_heartbeat\x18\x01 \x01(\v2 .lantern.cluster.LeaderHeartbeatH\x00R\x0fleaderHeartbeat\x121\n" +
 	"\x06assign\x18\x02 \x01(\v2\x17.lantern.cluster.AssignH\x00R\x06assign\x121\n" +
@@ -4232,8 +4204,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"reply_part\x18\t \x01(\v2\x1a.lantern.cluster.ReplyPartH\x00R\treplyPart\x124\n" +
 	"\aprepare\x18\n" +
 	" \x01(\v2\x18.lantern.cluster.PrepareH\x00R\aprepare\x124\n" +
-	"\ahistory\x18\r \x01(\v2\x18.lantern.cluster.HistoryH\x00R\ahistory\x12@\n" +
-	"\tcommitted\x18\x0e \x01(\v2 .lantern.cluster.LeaderHeartbeatH\x00R\tcommitted\x12.\n" +
+	"\ahistory\x18\r \x01(\v2\x18.lantern.cluster.HistoryH\x00R\ahistory\x12.\n" +
 	"\x05watch\x18\x14 \x01(\v2\x16.lantern.cluster.WatchH\x00R\x05watch\x12+\n" +
 	"\x04ping\x18\x15 \x01(\v2\x15.lantern.cluster.PingH\x00R\x04ping\x12\x18\n" +
 	"\x06failed\x18\x1e \x01(\x06H\x00R\x06failed\x12+\n" +
@@ -4243,16 +4214,17 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"shard_list\x18d \x01(\v2\x16.lantern.log.ShardListH\x00R\tshardList\x12.\n" +
 	"\x04node\x18\v \x01(\v2\x1a.lantern.cluster.NodeStateR\x04node\x12'\n" +
 	"\x0frefuses_process\x18\f \x01(\bR\x0erefusesProcessB\x06\n" +
-	"\x04kind\"\x89\x02\n" +
+	"\x04kindJ\x04\b\x0e\x10\x0f\"\x80\x02\n" +
 	"\bStanding\x12\x18\n" +
 	"\adrained\x18\x01 \x01(\bR\adrained\x12\x1a\n" +
 	"\bunlinked\x18\x02 \x01(\bR\bunlinked\x12\x1f\n" +
 	"\vno_gateways\x18\x03 \x01(\bR\n" +
 	"noGateways\x12\x10\n" +
-	"\x03era\x18< \x01(\rR\x03era\x12\x17\n" +
-	"\anew_era\x18P \x01(\bR\x06newEra\x12\x18\n" +
-	"\acrowded\x18Q \x01(\bR\acrowded\x12*\n" +
-	"\x10announce_history\x18\x8c\x01 \x01(\x04R\x0fannounceHistory\x125\n" +
+	"\x03era\x18< \x01(\rR\x03era\x12\x1f\n" +
+	"\vnotice_owed\x18P \x01(\bR\n" +
+	"noticeOwed\x12\x18\n" +
+	"\acrowded\x18Q \x01(\bR\acrowded\x12\x19\n" +
+	"\ahistory\x18\x8c\x01 \x01(\x04R\ahistory\x125\n" +
 	"\bshortage\x18x \x01(\v2\x19.lantern.cluster.ShortageR\bshortage\"]\n" +
 	"\bShortage\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x16\n" +
@@ -4393,7 +4365,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fREASON_ENDED\x10\x01\x12\x12\n" +
 	"\x0eREASON_RECLAIM\x10\x02\x12\x13\n" +
-	"\x0fREASON_PANICKED\x10\x03\"\x95\x03\n" +
+	"\x0fREASON_PANICKED\x10\x03\"\xf6\x02\n" +
 	"\tDirectory\x12\x14\n" +
 	"\x05whole\x18\x01 \x01(\bR\x05whole\x12-\n" +
 	"\aworkers\x18\x02 \x03(\v2\x13.lantern.log.WorkerR\aworkers\x12!\n" +
@@ -4406,22 +4378,21 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\fcopy_follows\x18\t \x01(\bR\vcopyFollows\x12\x12\n" +
 	"\x04page\x18\n" +
 	" \x01(\bR\x04page\x12\x1b\n" +
-	"\tlast_page\x18\v \x01(\bR\blastPage\x12#\n" +
-	"\rended_through\x18\f \x01(\x04R\fendedThrough\x12\x19\n" +
-	"\ahistory\x18\x8c\x01 \x01(\x04R\ahistory\"M\n" +
+	"\tlast_page\x18\v \x01(\bR\blastPage\x12\x19\n" +
+	"\ahistory\x18\x8c\x01 \x01(\x04R\ahistoryJ\x04\b\f\x10\r\"M\n" +
 	"\tOwnership\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06worker\x18\x03 \x01(\x06R\x06worker\"\xd0\x01\n" +
+	"\x06worker\x18\x03 \x01(\x06R\x06worker\"\xd2\x01\n" +
 	"\x06Locate\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x16\n" +
 	"\x06create\x18\x02 \x01(\bR\x06create\x12#\n" +
 	"\rexpected_size\x18\x03 \x01(\rR\fexpectedSize\x12\x1f\n" +
 	"\vkeep_answer\x18n \x01(\bR\n" +
 	"keepAnswer\x12!\n" +
-	"\frefuses_join\x18o \x01(\bR\vrefusesJoin\x12\x1d\n" +
-	"\n" +
-	"lost_epoch\x18< \x01(\x04R\tlostEpoch\x12\x12\n" +
+	"\frefuses_join\x18o \x01(\bR\vrefusesJoin\x12\x1f\n" +
+	"\vknown_epoch\x18< \x01(\x04R\n" +
+	"knownEpoch\x12\x12\n" +
 	"\x04wake\x18x \x01(\bR\x04wake\"|\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x12\n" +
@@ -4621,50 +4592,49 @@ var file_clusterpb_store_proto_depIdxs = []int32{
 	40, // 29: lantern.cluster.FromStore.reply_part:type_name -> lantern.cluster.ReplyPart
 	17, // 30: lantern.cluster.FromStore.prepare:type_name -> lantern.cluster.Prepare
 	20, // 31: lantern.cluster.FromStore.history:type_name -> lantern.cluster.History
-	10, // 32: lantern.cluster.FromStore.committed:type_name -> lantern.cluster.LeaderHeartbeat
-	49, // 33: lantern.cluster.FromStore.watch:type_name -> lantern.cluster.Watch
-	50, // 34: lantern.cluster.FromStore.ping:type_name -> lantern.cluster.Ping
-	51, // 35: lantern.cluster.FromStore.full:type_name -> lantern.cluster.Full
-	5,  // 36: lantern.cluster.FromStore.standing:type_name -> lantern.cluster.Standing
-	52, // 37: lantern.cluster.FromStore.shard_list:type_name -> lantern.log.ShardList
-	7,  // 38: lantern.cluster.FromStore.node:type_name -> lantern.cluster.NodeState
-	6,  // 39: lantern.cluster.Standing.shortage:type_name -> lantern.cluster.Shortage
-	8,  // 40: lantern.cluster.NodeState.others:type_name -> lantern.cluster.NodeAddress
-	53, // 41: lantern.cluster.Hello.worker:type_name -> lantern.log.Worker
-	53, // 42: lantern.cluster.Ticket.owner:type_name -> lantern.log.Worker
-	10, // 43: lantern.cluster.Ticket.commit:type_name -> lantern.cluster.LeaderHeartbeat
-	14, // 44: lantern.cluster.Sync.holdings:type_name -> lantern.cluster.Holding
-	13, // 45: lantern.cluster.Sync.directory:type_name -> lantern.cluster.DirectoryCursor
-	54, // 46: lantern.cluster.Assign.log:type_name -> lantern.log.Log
-	55, // 47: lantern.cluster.Assign.saving:type_name -> lantern.log.Saving
-	54, // 48: lantern.cluster.Prepare.log:type_name -> lantern.log.Log
-	56, // 49: lantern.cluster.History.records:type_name -> lantern.log.Record
-	57, // 50: lantern.cluster.Revoke.claim:type_name -> lantern.log.Claim
-	55, // 51: lantern.cluster.Append.saving:type_name -> lantern.log.Saving
-	25, // 52: lantern.cluster.Acks.acks:type_name -> lantern.cluster.Ack
-	0,  // 53: lantern.cluster.Release.reason:type_name -> lantern.cluster.Release.Reason
-	53, // 54: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
-	29, // 55: lantern.cluster.Directory.rooms:type_name -> lantern.cluster.Ownership
-	52, // 56: lantern.cluster.StartList.list:type_name -> lantern.log.ShardList
-	1,  // 57: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
-	57, // 58: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
-	54, // 59: lantern.cluster.Reply.log:type_name -> lantern.log.Log
-	41, // 60: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
-	39, // 61: lantern.cluster.Reply.saved:type_name -> lantern.cluster.SavedRoom
-	58, // 62: lantern.cluster.SavedRoom.saved:type_name -> lantern.log.Saved
-	42, // 63: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
-	43, // 64: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
-	44, // 65: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
-	52, // 66: lantern.cluster.Shard.list:type_name -> lantern.log.ShardList
-	39, // 67: lantern.cluster.Shard.saved:type_name -> lantern.cluster.SavedRoom
-	9,  // 68: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
-	45, // 69: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
-	57, // 70: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
-	71, // [71:71] is the sub-list for method output_type
-	71, // [71:71] is the sub-list for method input_type
-	71, // [71:71] is the sub-list for extension type_name
-	71, // [71:71] is the sub-list for extension extendee
-	0,  // [0:71] is the sub-list for field type_name
+	49, // 32: lantern.cluster.FromStore.watch:type_name -> lantern.cluster.Watch
+	50, // 33: lantern.cluster.FromStore.ping:type_name -> lantern.cluster.Ping
+	51, // 34: lantern.cluster.FromStore.full:type_name -> lantern.cluster.Full
+	5,  // 35: lantern.cluster.FromStore.standing:type_name -> lantern.cluster.Standing
+	52, // 36: lantern.cluster.FromStore.shard_list:type_name -> lantern.log.ShardList
+	7,  // 37: lantern.cluster.FromStore.node:type_name -> lantern.cluster.NodeState
+	6,  // 38: lantern.cluster.Standing.shortage:type_name -> lantern.cluster.Shortage
+	8,  // 39: lantern.cluster.NodeState.others:type_name -> lantern.cluster.NodeAddress
+	53, // 40: lantern.cluster.Hello.worker:type_name -> lantern.log.Worker
+	53, // 41: lantern.cluster.Ticket.owner:type_name -> lantern.log.Worker
+	10, // 42: lantern.cluster.Ticket.commit:type_name -> lantern.cluster.LeaderHeartbeat
+	14, // 43: lantern.cluster.Sync.holdings:type_name -> lantern.cluster.Holding
+	13, // 44: lantern.cluster.Sync.directory:type_name -> lantern.cluster.DirectoryCursor
+	54, // 45: lantern.cluster.Assign.log:type_name -> lantern.log.Log
+	55, // 46: lantern.cluster.Assign.saving:type_name -> lantern.log.Saving
+	54, // 47: lantern.cluster.Prepare.log:type_name -> lantern.log.Log
+	56, // 48: lantern.cluster.History.records:type_name -> lantern.log.Record
+	57, // 49: lantern.cluster.Revoke.claim:type_name -> lantern.log.Claim
+	55, // 50: lantern.cluster.Append.saving:type_name -> lantern.log.Saving
+	25, // 51: lantern.cluster.Acks.acks:type_name -> lantern.cluster.Ack
+	0,  // 52: lantern.cluster.Release.reason:type_name -> lantern.cluster.Release.Reason
+	53, // 53: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
+	29, // 54: lantern.cluster.Directory.rooms:type_name -> lantern.cluster.Ownership
+	52, // 55: lantern.cluster.StartList.list:type_name -> lantern.log.ShardList
+	1,  // 56: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
+	57, // 57: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
+	54, // 58: lantern.cluster.Reply.log:type_name -> lantern.log.Log
+	41, // 59: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
+	39, // 60: lantern.cluster.Reply.saved:type_name -> lantern.cluster.SavedRoom
+	58, // 61: lantern.cluster.SavedRoom.saved:type_name -> lantern.log.Saved
+	42, // 62: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
+	43, // 63: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
+	44, // 64: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
+	52, // 65: lantern.cluster.Shard.list:type_name -> lantern.log.ShardList
+	39, // 66: lantern.cluster.Shard.saved:type_name -> lantern.cluster.SavedRoom
+	9,  // 67: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
+	45, // 68: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
+	57, // 69: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_store_proto_init() }
@@ -4708,7 +4678,6 @@ func file_clusterpb_store_proto_init() {
 		(*FromStore_ReplyPart)(nil),
 		(*FromStore_Prepare)(nil),
 		(*FromStore_History)(nil),
-		(*FromStore_Committed)(nil),
 		(*FromStore_Watch)(nil),
 		(*FromStore_Ping)(nil),
 		(*FromStore_Failed)(nil),

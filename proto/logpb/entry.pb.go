@@ -1945,26 +1945,12 @@ type State struct {
 	Returning []*signalpb.Guest `protobuf:"bytes,81,rep,name=returning,proto3" json:"returning,omitempty"`
 	// The last few, oldest first. No decision depends on them.
 	Predecessors []*Predecessor `protobuf:"bytes,90,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
-	// Where new eras have ended one meeting after another: the life of the first, or 0 if that is not known.
-	FirstLife uint64 `protobuf:"varint,91,opt,name=first_life,json=firstLife,proto3" json:"first_life,omitempty"`
-	// If set, that first one began early in its era, and may continue a lost meeting of an earlier era, from this epoch on. From version 3.
-	LostFrom uint64 `protobuf:"varint,92,opt,name=lost_from,json=lostFrom,proto3" json:"lost_from,omitempty"`
 	// As in the last entry that could have one.
 	ClockSkewUs int64 `protobuf:"varint,93,opt,name=clock_skew_us,json=clockSkewUs,proto3" json:"clock_skew_us,omitempty"`
-	// As in the log's first claim.
-	EndedThrough uint64 `protobuf:"varint,94,opt,name=ended_through,json=endedThrough,proto3" json:"ended_through,omitempty"`
-	// With lost_from, in a log's first meeting: where the shard's era starts, which a change of shards leaves below first_life.
-	LostUntil uint64 `protobuf:"varint,95,opt,name=lost_until,json=lostUntil,proto3" json:"lost_until,omitempty"`
 	// Those who left before the formers and are not among the decided, if they were removed or may be invited back. From version 3.
 	Sleepers []*Former `protobuf:"bytes,96,rep,name=sleepers,proto3" json:"sleepers,omitempty"`
-	// For each of the last meetings that a new era ended: only its life, and the last id that the log has of it. From version 3.
-	Interruptions []*Former `protobuf:"bytes,97,rep,name=interruptions,proto3" json:"interruptions,omitempty"`
 	// Those of the last claims, oldest first. No entry depends on them.
 	Tenures []*Tenure `protobuf:"bytes,98,rep,name=tenures,proto3" json:"tenures,omitempty"`
-	// When somebody last ended a meeting, or removed anybody from one that has since ended. A new era's end clears it. From version 3.
-	EndedUs int64 `protobuf:"varint,99,opt,name=ended_us,json=endedUs,proto3" json:"ended_us,omitempty"`
-	// The log has every stay from before this epoch that the meeting continues. From version 3.
-	WholeBefore uint64 `protobuf:"varint,100,opt,name=whole_before,json=wholeBefore,proto3" json:"whole_before,omitempty"`
 	// The store's era, as of the last claim.
 	Era uint32 `protobuf:"varint,140,opt,name=era,proto3" json:"era,omitempty"`
 	// What the present meeting continues from earlier eras: the life of each meeting that an era
@@ -2248,37 +2234,9 @@ func (x *State) GetPredecessors() []*Predecessor {
 	return nil
 }
 
-func (x *State) GetFirstLife() uint64 {
-	if x != nil {
-		return x.FirstLife
-	}
-	return 0
-}
-
-func (x *State) GetLostFrom() uint64 {
-	if x != nil {
-		return x.LostFrom
-	}
-	return 0
-}
-
 func (x *State) GetClockSkewUs() int64 {
 	if x != nil {
 		return x.ClockSkewUs
-	}
-	return 0
-}
-
-func (x *State) GetEndedThrough() uint64 {
-	if x != nil {
-		return x.EndedThrough
-	}
-	return 0
-}
-
-func (x *State) GetLostUntil() uint64 {
-	if x != nil {
-		return x.LostUntil
 	}
 	return 0
 }
@@ -2290,32 +2248,11 @@ func (x *State) GetSleepers() []*Former {
 	return nil
 }
 
-func (x *State) GetInterruptions() []*Former {
-	if x != nil {
-		return x.Interruptions
-	}
-	return nil
-}
-
 func (x *State) GetTenures() []*Tenure {
 	if x != nil {
 		return x.Tenures
 	}
 	return nil
-}
-
-func (x *State) GetEndedUs() int64 {
-	if x != nil {
-		return x.EndedUs
-	}
-	return 0
-}
-
-func (x *State) GetWholeBefore() uint64 {
-	if x != nil {
-		return x.WholeBefore
-	}
-	return 0
 }
 
 func (x *State) GetEra() uint32 {
@@ -3279,7 +3216,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\ttimestamp\x18\x06 \x01(\rR\ttimestamp\x12\x17\n" +
 	"\atime_us\x18\a \x01(\x03R\x06timeUs\x12\x16\n" +
 	"\x06paused\x18\b \x01(\bR\x06paused\x12%\n" +
-	"\x0eparameter_sets\x18\t \x01(\fR\rparameterSets\"\xd2\x0e\n" +
+	"\x0eparameter_sets\x18\t \x01(\fR\rparameterSets\"\x83\r\n" +
 	"\x05State\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x121\n" +
@@ -3318,25 +3255,16 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\battended\x18G \x03(\x06R\battended\x12&\n" +
 	"\x0fbudget_until_us\x18P \x01(\x03R\rbudgetUntilUs\x123\n" +
 	"\treturning\x18Q \x03(\v2\x15.lantern.signal.GuestR\treturning\x12<\n" +
-	"\fpredecessors\x18Z \x03(\v2\x18.lantern.log.PredecessorR\fpredecessors\x12\x1d\n" +
-	"\n" +
-	"first_life\x18[ \x01(\x04R\tfirstLife\x12\x1b\n" +
-	"\tlost_from\x18\\ \x01(\x04R\blostFrom\x12\"\n" +
-	"\rclock_skew_us\x18] \x01(\x03R\vclockSkewUs\x12#\n" +
-	"\rended_through\x18^ \x01(\x04R\fendedThrough\x12\x1d\n" +
-	"\n" +
-	"lost_until\x18_ \x01(\x04R\tlostUntil\x12/\n" +
-	"\bsleepers\x18` \x03(\v2\x13.lantern.log.FormerR\bsleepers\x129\n" +
-	"\rinterruptions\x18a \x03(\v2\x13.lantern.log.FormerR\rinterruptions\x12-\n" +
-	"\atenures\x18b \x03(\v2\x13.lantern.log.TenureR\atenures\x12\x19\n" +
-	"\bended_us\x18c \x01(\x03R\aendedUs\x12!\n" +
-	"\fwhole_before\x18d \x01(\x04R\vwholeBefore\x12\x11\n" +
+	"\fpredecessors\x18Z \x03(\v2\x18.lantern.log.PredecessorR\fpredecessors\x12\"\n" +
+	"\rclock_skew_us\x18] \x01(\x03R\vclockSkewUs\x12/\n" +
+	"\bsleepers\x18` \x03(\v2\x13.lantern.log.FormerR\bsleepers\x12-\n" +
+	"\atenures\x18b \x03(\v2\x13.lantern.log.TenureR\atenures\x12\x11\n" +
 	"\x03era\x18\x8c\x01 \x01(\rR\x03era\x122\n" +
 	"\tcontinued\x18\x8d\x01 \x03(\v2\x13.lantern.log.FormerR\tcontinued\x12(\n" +
 	"\x05saved\x18x \x01(\v2\x12.lantern.log.SavedR\x05saved\x12\x1d\n" +
 	"\n" +
 	"visited_us\x18y \x01(\x03R\tvisitedUs\x12\x1c\n" +
-	"\ttemporary\x18z \x01(\bR\ttemporary\"6\n" +
+	"\ttemporary\x18z \x01(\bR\ttemporaryJ\x04\b[\x10\\J\x04\b\\\x10]J\x04\b^\x10_J\x04\b_\x10`J\x04\ba\x10bJ\x04\bc\x10dJ\x04\bd\x10e\"6\n" +
 	"\x06Tenure\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\x06R\x06worker\"\xb2\x01\n" +
@@ -3529,31 +3457,30 @@ var file_logpb_entry_proto_depIdxs = []int32{
 	34, // 43: lantern.log.State.returning:type_name -> lantern.signal.Guest
 	20, // 44: lantern.log.State.predecessors:type_name -> lantern.log.Predecessor
 	22, // 45: lantern.log.State.sleepers:type_name -> lantern.log.Former
-	22, // 46: lantern.log.State.interruptions:type_name -> lantern.log.Former
-	19, // 47: lantern.log.State.tenures:type_name -> lantern.log.Tenure
-	22, // 48: lantern.log.State.continued:type_name -> lantern.log.Former
-	1,  // 49: lantern.log.State.saved:type_name -> lantern.log.Saved
-	37, // 50: lantern.log.Predecessor.worker:type_name -> lantern.log.Worker
-	26, // 51: lantern.log.Former.admin_attributes:type_name -> lantern.log.Former.AdminAttributesEntry
-	8,  // 52: lantern.log.Former.override:type_name -> lantern.log.Override
-	38, // 53: lantern.log.Former.silenced:type_name -> lantern.signal.Source
-	27, // 54: lantern.log.Former.rulings:type_name -> lantern.log.Former.RulingsEntry
-	29, // 55: lantern.log.Command.outcome:type_name -> lantern.signal.Event
-	39, // 56: lantern.log.Member.participant:type_name -> lantern.signal.Participant
-	7,  // 57: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
-	40, // 58: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
-	14, // 59: lantern.log.Member.progress:type_name -> lantern.log.Progress
-	8,  // 60: lantern.log.Member.override:type_name -> lantern.log.Override
-	38, // 61: lantern.log.Member.silenced:type_name -> lantern.signal.Source
-	38, // 62: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
-	28, // 63: lantern.log.Member.rulings:type_name -> lantern.log.Member.RulingsEntry
-	10, // 64: lantern.log.Former.RulingsEntry.value:type_name -> lantern.log.Ruling
-	10, // 65: lantern.log.Member.RulingsEntry.value:type_name -> lantern.log.Ruling
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	19, // 46: lantern.log.State.tenures:type_name -> lantern.log.Tenure
+	22, // 47: lantern.log.State.continued:type_name -> lantern.log.Former
+	1,  // 48: lantern.log.State.saved:type_name -> lantern.log.Saved
+	37, // 49: lantern.log.Predecessor.worker:type_name -> lantern.log.Worker
+	26, // 50: lantern.log.Former.admin_attributes:type_name -> lantern.log.Former.AdminAttributesEntry
+	8,  // 51: lantern.log.Former.override:type_name -> lantern.log.Override
+	38, // 52: lantern.log.Former.silenced:type_name -> lantern.signal.Source
+	27, // 53: lantern.log.Former.rulings:type_name -> lantern.log.Former.RulingsEntry
+	29, // 54: lantern.log.Command.outcome:type_name -> lantern.signal.Event
+	39, // 55: lantern.log.Member.participant:type_name -> lantern.signal.Participant
+	7,  // 56: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
+	40, // 57: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
+	14, // 58: lantern.log.Member.progress:type_name -> lantern.log.Progress
+	8,  // 59: lantern.log.Member.override:type_name -> lantern.log.Override
+	38, // 60: lantern.log.Member.silenced:type_name -> lantern.signal.Source
+	38, // 61: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
+	28, // 62: lantern.log.Member.rulings:type_name -> lantern.log.Member.RulingsEntry
+	10, // 63: lantern.log.Former.RulingsEntry.value:type_name -> lantern.log.Ruling
+	10, // 64: lantern.log.Member.RulingsEntry.value:type_name -> lantern.log.Ruling
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_logpb_entry_proto_init() }

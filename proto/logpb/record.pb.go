@@ -157,17 +157,10 @@ type Claim struct {
 	NoMeeting bool `protobuf:"varint,110,opt,name=no_meeting,json=noMeeting,proto3" json:"no_meeting,omitempty"`
 	// The store's history in which the claim was made, or 0 if an older build made it.
 	History uint64 `protobuf:"varint,60,opt,name=history,proto3" json:"history,omitempty"`
-	// Set for a new room: the shard's era, which a change of shards leaves behind its epochs, and the
-	// highest epoch of any room that had been deleted in the copy from which that era began.
+	// The shard's era. Earlier builds set it only in a log's first claim.
 	Era uint32 `protobuf:"varint,61,opt,name=era,proto3" json:"era,omitempty"`
 	// Set on the claim that takes a room into a new era.
-	PreviousEra  uint32 `protobuf:"varint,67,opt,name=previous_era,json=previousEra,proto3" json:"previous_era,omitempty"`
-	EndedThrough uint64 `protobuf:"varint,62,opt,name=ended_through,json=endedThrough,proto3" json:"ended_through,omitempty"`
-	// May be set on a room's claim in an era that a witness starts soon after a restore:
-	// no log of this name has been deleted that had this epoch or a higher one.
-	HeirFrom uint64 `protobuf:"varint,65,opt,name=heir_from,json=heirFrom,proto3" json:"heir_from,omitempty"`
-	// May be set on such a claim: when the nodes compared logs, on the shard's clock. All that was lost came before.
-	ComparedUs    int64 `protobuf:"varint,66,opt,name=compared_us,json=comparedUs,proto3" json:"compared_us,omitempty"`
+	PreviousEra   uint32 `protobuf:"varint,67,opt,name=previous_era,json=previousEra,proto3" json:"previous_era,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -275,27 +268,6 @@ func (x *Claim) GetEra() uint32 {
 func (x *Claim) GetPreviousEra() uint32 {
 	if x != nil {
 		return x.PreviousEra
-	}
-	return 0
-}
-
-func (x *Claim) GetEndedThrough() uint64 {
-	if x != nil {
-		return x.EndedThrough
-	}
-	return 0
-}
-
-func (x *Claim) GetHeirFrom() uint64 {
-	if x != nil {
-		return x.HeirFrom
-	}
-	return 0
-}
-
-func (x *Claim) GetComparedUs() int64 {
-	if x != nil {
-		return x.ComparedUs
 	}
 	return 0
 }
@@ -717,7 +689,7 @@ const file_logpb_record_proto_rawDesc = "" +
 	"\x12logpb/record.proto\x12\vlantern.log\"H\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x12(\n" +
-	"\x05claim\x18\x02 \x01(\v2\x12.lantern.log.ClaimR\x05claim\"\xe8\x04\n" +
+	"\x05claim\x18\x02 \x01(\v2\x12.lantern.log.ClaimR\x05claim\"\x97\x04\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12.\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x18.lantern.log.Claim.CauseR\x05cause\x12)\n" +
@@ -730,17 +702,13 @@ const file_logpb_record_proto_rawDesc = "" +
 	"no_meeting\x18n \x01(\bR\tnoMeeting\x12\x18\n" +
 	"\ahistory\x18< \x01(\x04R\ahistory\x12\x10\n" +
 	"\x03era\x18= \x01(\rR\x03era\x12!\n" +
-	"\fprevious_era\x18C \x01(\rR\vpreviousEra\x12#\n" +
-	"\rended_through\x18> \x01(\x04R\fendedThrough\x12\x1b\n" +
-	"\their_from\x18A \x01(\x04R\bheirFrom\x12\x1f\n" +
-	"\vcompared_us\x18B \x01(\x03R\n" +
-	"comparedUs\"j\n" +
+	"\fprevious_era\x18C \x01(\rR\vpreviousEra\"j\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rCAUSE_CREATED\x10\x01\x12\x10\n" +
 	"\fCAUSE_FAILED\x10\x02\x12\x11\n" +
 	"\rCAUSE_DRAINED\x10\x03\x12\x12\n" +
-	"\x0eCAUSE_RELEASED\x10\x04J\x04\b?\x10@J\x04\b@\x10AJ\x04\bx\x10y\"\x94\x01\n" +
+	"\x0eCAUSE_RELEASED\x10\x04J\x04\b?\x10@J\x04\b@\x10AJ\x04\bx\x10yJ\x04\b>\x10?J\x04\bA\x10BJ\x04\bB\x10C\"\x94\x01\n" +
 	"\aCrashes\x12\x16\n" +
 	"\x06streak\x18\x01 \x01(\rR\x06streak\x12\x14\n" +
 	"\x05quick\x18\x02 \x01(\rR\x05quick\x12\x16\n" +

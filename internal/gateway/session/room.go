@@ -232,7 +232,7 @@ func (r *Room) Locate(now time.Time) {
 		return
 	}
 	r.locating, r.located, r.known = true, now, r.claim
-	question, store := &clusterpb.Locate{Room: r.name, LostEpoch: r.claim.GetEpoch()}, r.host.Store()
+	question, store := &clusterpb.Locate{Room: r.name, KnownEpoch: r.claim.GetEpoch()}, r.host.Store()
 	for _, s := range r.sessions {
 		if s.joining() && s.whyNotStart(now) == nil {
 			question.Create, question.ExpectedSize = true, max(question.GetExpectedSize(), s.expectedSize)
@@ -240,7 +240,7 @@ func (r *Room) Locate(now time.Time) {
 			question.RefusesJoin = true
 		}
 		question.Create = question.GetCreate() || s.awaitsRecovery(store)
-		question.LostEpoch = max(question.GetLostEpoch(), s.served.GetEpoch())
+		question.KnownEpoch = max(question.GetKnownEpoch(), s.served.GetEpoch())
 	}
 	r.announced = max(r.announced, question.GetExpectedSize())
 	r.host.Locate(question)

@@ -82,8 +82,8 @@ func TestTheFirstWorkersOfANewEraAreToldOfIt(t *testing.T) {
 	k := s.keep(s.worker())
 	for _, want := range []bool{true, false} {
 		s.commit()
-		if s.term.TellStandings(); k.last().GetStanding() == nil || k.last().GetStanding().GetNewEra() != want {
-			t.Errorf("the worker is told %v, want a new era: %v", k.last(), want)
+		if s.term.TellStandings(); k.last().GetStanding() == nil || k.last().GetStanding().GetNoticeOwed() != want {
+			t.Errorf("the worker is told %v, want a notice: %v", k.last(), want)
 		}
 	}
 }
@@ -95,8 +95,8 @@ func TestTheNextLeaderTellsOfANewEraThatNoWorkerHasSeen(t *testing.T) {
 	for _, want := range []bool{true, false} {
 		k := s.keep(s.worker())
 		s.commit()
-		if s.term.TellStandings(); k.last().GetStanding().GetNewEra() != want {
-			t.Errorf("the worker is told %v, want a new era: %v", k.last(), want)
+		if s.term.TellStandings(); k.last().GetStanding().GetNoticeOwed() != want {
+			t.Errorf("the worker is told %v, want a notice: %v", k.last(), want)
 		}
 		s.commit()
 		s.term.TellStandings() // Its time is up.
@@ -116,8 +116,8 @@ func TestWorkersThatStartAreToldOfANewEraUntilTheAppHasHeardOfIt(t *testing.T) {
 		}
 		k := s.keep(s.worker())
 		s.commit()
-		if s.term.TellStandings(); k.last().GetStanding() == nil || k.last().GetStanding().GetNewEra() != overdue {
-			t.Errorf("a new worker is told %v, want a new era: %v", k.last(), overdue)
+		if s.term.TellStandings(); k.last().GetStanding() == nil || k.last().GetStanding().GetNoticeOwed() != overdue {
+			t.Errorf("a new worker is told %v, want a notice: %v", k.last(), overdue)
 		}
 	}
 }

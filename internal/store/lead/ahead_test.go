@@ -60,7 +60,7 @@ func TestATicketForALostClaimHasItsRoomClaimedAgainOnce(t *testing.T) {
 	s.sync(w1, &clusterpb.Holding{Room: "r", Epoch: 1, Position: 2})
 	s.commit("w1: synced")
 	show := func(epoch uint64) {
-		s.term.Handle(g, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Locate{Locate: &clusterpb.Locate{Room: "r", LostEpoch: epoch}}})
+		s.term.Handle(g, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Locate{Locate: &clusterpb.Locate{Room: "r", KnownEpoch: epoch}}})
 	}
 	show(1)
 	s.commit("g: reply w1/1")
@@ -90,7 +90,7 @@ func TestEveryFoundingAndEveryComparisonIsAnnounced(t *testing.T) {
 	for name, s := range map[string]*service{"a founding": founded, "a comparison": compared} {
 		k := s.keep(s.worker())
 		s.commit()
-		if s.term.TellStandings(); !k.last().GetStanding().GetNewEra() || k.last().GetStanding().GetAnnounceHistory() != s.term.cfg.History {
+		if s.term.TellStandings(); !k.last().GetStanding().GetNoticeOwed() || k.last().GetStanding().GetHistory() != s.term.cfg.History {
 			t.Errorf("after %s the worker is told %v", name, k.last())
 		}
 	}

@@ -103,7 +103,7 @@ func (t *Term) TellStandings() {
 func (p *Peer) tell(s standing, era uint32, history uint64) {
 	if p.told == nil || *p.told != s {
 		p.told = new(s)
-		m := &clusterpb.Standing{Drained: s.Drained, Unlinked: s.Unlinked, NoGateways: s.NoGateways, Era: era, NewEra: s.noticeOwed, AnnounceHistory: history, Crowded: s.crowded}
+		m := &clusterpb.Standing{Drained: s.Drained, Unlinked: s.Unlinked, NoGateways: s.NoGateways, Era: era, NoticeOwed: s.noticeOwed, History: history, Crowded: s.crowded}
 		m.Shortage = s.shortage.message()
 		p.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Standing{Standing: m}})
 	}
