@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -31,7 +32,9 @@ type caller struct {
 	dialled time.Duration
 	// began is when it first called, and entered when a join of its last took effect.
 	began, entered time.Duration
-	attachment     uint32
+	// invited is when the gateway was dialled that last told it to join again.
+	invited    time.Duration
+	attachment uint32
 	// sleeps is until when it has no network, and late how long its next connection holds up what it sends.
 	sleeps, late time.Duration
 	over         bool
@@ -246,7 +249,7 @@ func (c *caller) closed(why *signalpb.Error) {
 		w.seen["rejoins"]++
 		c.rejoin()
 	default:
-		w.require(s == nil || s.until != 0 || s.meeting.interrupted && (c.v.mayBeOver(s) || c.toldToUpgrade(why)), "P1", "%s is in the room, and is told %v", c.name, why)
+		w.require(s == nil || s.until != 0 || s.meeting.interrupted && (c.v.mayBeOver(s) || c.toldToUpgrade(why) || c.sleptThroughItsLoss(why)), "P1", "%s is in the room, and is told %v", c.name, why)
 		if s == nil {
 			c.turnedAway(why)
 		}
@@ -263,9 +266,24 @@ func (c *caller) toldToUpgrade(why *signalpb.Error) bool {
 	return c.released && strings.HasSuffix(why.Message, "upgrade it")
 }
 
+// sleptThroughItsLoss reports that a caller is rightly told that its stay is lost. The log must lack that stay,
+// and the caller must have had no attached connection when the log went back: it was away, or was joining again.
+func (c *caller) sleptThroughItsLoss(why *signalpb.Error) bool {
+	s := cmp.Or(c.stay, c.join.previous)
+	if !why.Lost || c.attachment > 0 || c.stay == nil && c.invited > c.v.eraBegan {
+		return false
+	}
+	c.v.w.seen["stays that were lost"]++
+	if s == nil {
+		return c.v.meetingOf(cmp.Or(c.join.previousLife, c.life)).lost
+	}
+	return !slices.ContainsFunc(slices.Collect(maps.Values(c.v.stays)), func(kept *stay) bool { return kept.askedJoin == s.askedJoin })
+}
+
 // rejoin names the last stay that the client was told of, or its wait as a guest.
 func (c *caller) rejoin() {
 	last := *c.join
+	c.invited = c.dialled
 	switch c.last = cmp.Or(c.stay, c.last); {
 	case c.stay != nil:
 		last.previous, last.previousLife = c.stay, c.life

@@ -63,7 +63,7 @@ func (c *caller) turnedAway(why *signalpb.Error) {
 	own := v.stays[joinKey(room.HashSecret(c.secret))]
 	w.require(own == nil || own.until != 0 || own.meeting.interrupted || c.toldToUpgrade(why), "P1", "the join of %s is in the room, and is told %v", c.name, why)
 	if why.Code == signalpb.Error_CODE_GONE {
-		w.require(own != nil || c.overtaken() || v.haunted(c) || c.toldToUpgrade(why), "P1", "%s is told %v, and nothing has come between", c.name, why)
+		w.require(own != nil || c.overtaken() || v.haunted(c) || c.toldToUpgrade(why) || c.sleptThroughItsLoss(why), "P1", "%s is told %v, and nothing has come between", c.name, why)
 		return
 	}
 	if join.refused = w.now; why.Code == signalpb.Error_CODE_UNAUTHENTICATED {

@@ -26,7 +26,7 @@ func (c *chronicle) fork() chronicle {
 	for identity, s := range c.latest {
 		f.latest[identity] = new(*s)
 	}
-	f.log = &venueLog{events: slices.Clone(c.log.events), firstLife: c.log.firstLife}
+	f.log = &venueLog{events: slices.Clone(c.log.events)}
 	f.meeting = &venueMeeting{life: c.meeting.life, log: f.log, ended: c.meeting.ended, policy: c.meeting.policy, admitted: map[string]bool{}}
 	return f
 }

@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -53,8 +52,7 @@ type removal struct{ decided, committed time.Duration }
 
 type venueLog struct {
 	// events is by position.
-	events    []*signalpb.Event
-	firstLife uint64
+	events []*signalpb.Event
 }
 
 type venueMeeting struct {
@@ -175,7 +173,6 @@ func (v *venue) follow() {
 
 func (v *venue) begin(life uint64) {
 	last := v.meeting
-	v.log.firstLife = cmp.Or(v.log.firstLife, life)
 	v.meeting = &venueMeeting{life: life, log: v.log, stays: map[uint32]*stay{}, admitted: map[string]bool{}}
 	if last != nil && last.log == v.log && v.goesOn(last.life) {
 		v.meeting.policy = last.policy
@@ -226,12 +223,6 @@ func (v *venue) haunted(c *caller) bool {
 // still earlier meeting. Through an older gateway, it also looks like the joiner's own until it has made a request.
 func (v *venue) yields(s *stay, join *askedJoin) bool {
 	return s.previousLife != 0 && s.previousLife < join.previousLife || v.undated && len(s.decided) == 0
-}
-
-// mayContinue is goesOn for a client that joins again by itself. If the store has lost
-// its meeting, only the log of a later one can show that the name has had an end since.
-func (v *venue) mayContinue(life uint64) bool {
-	return v.goesOn(life) || v.meetingOf(life).lost && v.lastEnd < v.log.firstLife
 }
 
 // whyOver returns what has put an end to a stay for good, or "" if its client may join again by itself.
@@ -334,7 +325,7 @@ func (v *venue) enter(m *venueMeeting, e *signalpb.Event, credentials *logpb.Cre
 	w.require(v.removed[s.identity].decided < join.token.issued, "P1", "%s gets in with a token from before a removal", s.identity)
 	unbound := join.waitedIn == nil || v.undated
 	w.require(unbound || v.goesOn(join.waitedIn.life), "P1", "%s waited for one meeting, and enters another", s.identity)
-	w.require(join.previousLife == 0 || v.mayContinue(join.previousLife), "P1", "%s joins again by itself, in another meeting", s.identity)
+	w.require(join.previousLife == 0 || v.goesOn(join.previousLife), "P1", "%s joins again by itself, in another meeting", s.identity)
 	if join.previous != nil && v.goesOn(join.previousLife) {
 		why := v.whyOver(join.previous)
 		w.require(why == "" || why == joinElsewhere && v.yields(last, join), "P1", "%s joins again by itself, after %s", s.identity, why)
