@@ -66,7 +66,10 @@ func (s *State) Recover(resume *clusterpb.Resumption) *logpb.Entry {
 	if s.Continues() { // The last end was the era's.
 		ended = !s.goesOn(life)
 	}
-	if !resume.Recoverable || !s.beforeEra(life) || ended || s.knows(resume.Secret) || s.recovered(resume.Life, resume.Participant) {
+	// A join whose answer an earlier era lost was repeated with the same secret, so the log may have only the first of its two stays.
+	first := s.putOff(HashSecret(resume.Secret))
+	known := s.knows(resume.Secret) && (first == nil || first.Removed || first.Life >= resume.Life)
+	if !resume.Recoverable || !s.beforeEra(life) || ended || known || s.recovered(resume.Life, resume.Participant) {
 		return nil
 	}
 	return &logpb.Entry{Detail: &logpb.Entry_Recovered{Recovered: &logpb.Former{Life: resume.Life, Participant: resume.Participant}}}

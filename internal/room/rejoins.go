@@ -48,10 +48,14 @@ func (s *State) knows(secret []byte) bool {
 	return s.Holder(secret) != 0 || s.putOff(HashSecret(secret)) != nil || s.Spent(secret) || s.Outlived(secret)
 }
 
+// mayHaveLost reports that a meeting is from an earlier generation, and that the log has no end since it began.
+func (s *State) mayHaveLost(life Epoch) bool {
+	return life > s.meeting.endedIn && life.Generation() < s.epoch.Generation()
+}
+
 // WhyGone returns the reason for which a resume is ended for good.
 func (s *State) WhyGone(resume *clusterpb.Resumption) *signalpb.Error {
-	earlierGeneration := resume.Life != 0 && Epoch(resume.Life).Generation() < s.epoch.Generation()
-	if !s.knows(resume.Secret) && (earlierGeneration || s.Forked(resume)) {
+	if !s.knows(resume.Secret) && (s.mayHaveLost(Epoch(resume.Life)) || s.Forked(resume)) {
 		return StayLost()
 	}
 	return refuse(signalpb.Error_CODE_GONE, "the participant is not in the room")
@@ -120,6 +124,9 @@ func (s *State) checkPrevious(identity string, previous *signalpb.PreviousStay) 
 	afterWait := order == 0 && previous.Participant == 0 && last.GetParticipant() != 0
 	switch {
 	case previous.Life != 0 && !s.goesOn(Epoch(previous.Life)):
+		if s.mayHaveLost(Epoch(previous.Life)) {
+			return StayLost()
+		}
 		return roomEnded()
 	// A guest came with a token that any removal before her wait had let pass.
 	case last.GetRemoved() && s.removals[identity] != nil && (order > 0 || order == 0 && previous.Participant != 0 || afterWait && last.Unanswered):

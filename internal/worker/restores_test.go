@@ -288,3 +288,14 @@ func TestARecoveredStayPassesNothingThatTheLogHas(t *testing.T) {
 		})
 	}
 }
+
+// Her join took effect twice, since the first era came before its answer. The second era loses the second stay.
+func TestAStayIsRecoveredThoughTheLogHasAnEarlierOneWithItsSecret(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		ada := d.arrive(d.asking("ada"))
+		d.newEra(false)
+		ada.attached = &signalpb.Attached{Life: d.claim().Epoch + 1, Participant: 7}
+		d.newEra(false)
+		expect(t, "she comes back", ada.comesBack("ada"), true)
+	})
+}

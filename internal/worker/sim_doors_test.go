@@ -80,6 +80,9 @@ func (c *caller) overtaken() bool {
 	if c.last != nil {
 		since = c.last.at
 	}
+	if last := v.lastStay(c.identity); last != nil && last.caller != c && last.until == 0 && v.eraBegan > since {
+		return true // The store has gone back to when another page of hers was in the meeting.
+	}
 	return slices.ContainsFunc(v.meetings, func(m *venueMeeting) bool { return m.over && m.endedAt > since }) ||
 		slices.ContainsFunc(v.callers, func(other *caller) bool {
 			return other != c && other.identity == c.identity && max(other.join.at, other.entered) > since-lateness
