@@ -161,7 +161,7 @@ func (v *venue) follow() {
 		event := orPanic(room.OpenEvent(v.name, position, record, plainKeys{}))
 		entry := orPanic(room.EntryOf(position, record))
 		v.log.events = append(v.log.events, event)
-		if position == 1 || event.GetMoved().GetStarted() {
+		if position == 1 && event != nil || event.GetMoved().GetStarted() {
 			v.begin(event.GetMoved().Epoch)
 		}
 		if event != nil {
