@@ -54,6 +54,8 @@ type client struct {
 	// joinSecret is set if the first message is a join.
 	joinSecret senderKey
 
+	// joiner is set once a join's token has been verified.
+	joiner atomic.Pointer[joiner]
 	origin atomic.Pointer[origin]
 	// The first message sets room. Its lock guards session.
 	room        atomic.Pointer[localRoom]
@@ -193,6 +195,7 @@ func (c *client) End(last *signalpb.ServerMessage) {
 		}
 		code := enum.Word(last.GetClosed().GetCode())
 		closures.WithLabelValues(code).Inc()
+		c.logRefusedJoin(last.GetClosed())
 		slog.Debug("closed a connection", append(c.describe(), "code", code, "why", last.GetClosed().GetMessage())...)
 	}
 }

@@ -65,7 +65,7 @@ func (g *gateway) pursue(ctx context.Context, m *clusterpb.Command, firstTried t
 			return nil, &pending
 		case err != nil:
 		case reply.GetFailure() == clusterpb.Reply_FAILURE_FULL:
-			return refused(session.Full(reply)), nil
+			return refused(session.Full(reply, g.health.noWorker.Load())), nil
 		case reply.GetFailure() == clusterpb.Reply_FAILURE_BUSY:
 			return refused(tooManyAnswers()), nil
 		case reply.GetClaim() == nil:

@@ -22,6 +22,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/gateway/admin"
 	"github.com/lanternwork/lantern/internal/link"
@@ -81,6 +83,8 @@ type gateway struct {
 	clients     *clients
 	backlog     backlog
 	undecided   undecidedCalls
+	// passingRefusals paces the log lines for joins that may be tried again.
+	passingRefusals *rate.Limiter
 	// couriers has the dial of each failed worker that is being passed evictions, by its address.
 	couriers sync.Map
 }
@@ -166,6 +170,7 @@ func (g *gateway) serveReadiness(w http.ResponseWriter, _ *http.Request) {
 func start(ctx context.Context, cfg Config, conns *connections, backlog backlog) *gateway {
 	g := &gateway{ctx: ctx, connections: conns, credentials: cfg.Credentials, relay: cfg.Relay, backlog: backlog}
 	g.clients = &clients{open: map[*client]struct{}{}}
+	g.passingRefusals = rate.NewLimiter(passingRefusalsRate, passingRefusalsBurst)
 	g.rooms = newRooms(g)
 	g.fleet = newFleet(g)
 	dialled := make(chan struct{})

@@ -34,6 +34,8 @@ type health struct {
 	isolated atomic.Bool
 	// unlinked is the store's word that other gateways reach workers, and this one none.
 	unlinked atomic.Bool
+	// noWorker means that the store answers, and that no worker which it lists can be heard.
+	noWorker atomic.Bool
 	// everLinked means that some worker has answered since the gateway started.
 	everLinked atomic.Bool
 	// everCutOff means that the store has been out of reach while it may have served others. A gateway
@@ -194,6 +196,7 @@ func (w *watch) judge(now time.Time, judging bool) {
 		}
 	}
 	shardsDownGauge.Set(float64(unavailable))
+	g.health.noWorker.Store(g.store.Available(0) && g.rooms.synced(0) && w.survey.heard == 0)
 	g.health.judging.Store(judging)
 	g.health.isolated.Store(w.survey.allLost() && !slices.ContainsFunc(judges, func(j judge) bool { return j.verdict != shardCutOff }))
 }

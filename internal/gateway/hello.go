@@ -45,6 +45,7 @@ func (c *client) join(m *signalpb.Join) (name string, hello session.Hello, probl
 	if claims.Room == "" || claims.Identity == "" {
 		return "", hello, session.Failure(signalpb.Error_CODE_FORBIDDEN, "a token that joins must name a room and an identity")
 	}
+	c.joiner.Store(&joiner{claims.Room, claims.Identity})
 	if problem := checkHello(claims.Room, m.GetSecret()); problem != nil {
 		return "", hello, problem
 	}

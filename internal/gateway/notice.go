@@ -59,6 +59,9 @@ func (n *notifier) sweep(now time.Time, s *survey) {
 				sessions.LocateIfDue(now) // The store may be holding the room back.
 			}
 			notice := n.assess(now, r, s)
+			if notice.Wait == (session.Wait{}) && n.g.health.noWorker.Load() {
+				notice.Wait = session.Wait{Reason: signalpb.Waiting_REASON_OUTAGE, Message: session.NoWorker}
+			}
 			if notice != (session.Notice{}) {
 				n.troubled[r] = true
 			}
@@ -81,7 +84,7 @@ func (n *notifier) calm(now time.Time, s *survey) bool {
 			}
 		}
 	}
-	return !n.g.rooms.anyQuarantined(now)
+	return !n.g.rooms.anyQuarantined(now) && !n.g.health.noWorker.Load()
 }
 
 // assess needs the room's lock.

@@ -74,6 +74,7 @@ func (r *localRoom) Store() session.Store {
 	v, available := h.verdict(r.shard()), r.g.store.Available(r.shard())
 	// Until the gateway finds the store down, it may be cut off together with the worker, and the client will move.
 	store := session.Store{Expected: available || h.judging.Load() && !v.refuses(), EraStart: r.g.rooms.eraStart[r.shard()].Load()}
+	store.NoWorker = h.noWorker.Load()
 	leader := r.g.store.LastHeartbeat(r.shard())
 	store.ID, store.History = leader.GetStore(), leader.GetHistory()
 	store.NothingSurvived = leader.GetFounded() && leader.GetEra() == r.g.rooms.firstEra[r.shard()].Load()

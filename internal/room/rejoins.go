@@ -130,7 +130,7 @@ func (s *State) checkPrevious(identity string, previous *signalpb.PreviousStay) 
 		return roomEnded()
 	// A guest came with a token that any removal before her wait had let pass.
 	case last.GetRemoved() && s.removals[identity] != nil && (order > 0 || order == 0 && previous.Participant != 0 || afterWait && last.Unanswered):
-		return refuse(signalpb.Error_CODE_FORBIDDEN, "%q was removed from the room", identity)
+		return refuse(signalpb.Error_CODE_FORBIDDEN, "you were removed from the room")
 	case order > 0 && !s.yields(last, previous), afterWait && !last.Removed && !last.Unanswered:
 		return joinedElsewhere()
 	case previous.Participant != 0 && (last == nil || order < 0) && !s.recovered(previous.Life, previous.Participant):

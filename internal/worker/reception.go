@@ -170,8 +170,8 @@ func (r *reception) join(s *session) {
 
 // refuse turns a join away. Unless the reason will pass and there is no other copy, it waits until the refusal is certain.
 func (r *reception) refuse(s *session, why *signalpb.Error) {
-	passing, repeated := why.RetryAfterMs != 0, s.join.Admission.Retry
-	if passing && !repeated {
+	repeated := s.join.Admission.Retry
+	if why.RetryAfterMs != 0 && !repeated {
 		r.audience.hangUp(s, why)
 		return
 	}
@@ -183,11 +183,7 @@ func (r *reception) refuse(s *session, why *signalpb.Error) {
 	if entry != nil && repeated {
 		r.journal.propose(entry)
 	}
-	r.audience.sendAway(s, why, r.journal.confirm, func() {
-		if !passing { // The others are only counted, since they come in floods.
-			r.log.Info("join refused", "identity", identityOf(s), "why", why.Message)
-		}
-	})
+	r.journal.confirm(func() { r.audience.hangUp(s, why) })
 }
 
 // resume binds a session to its participant, or else reports false and has dealt with it.

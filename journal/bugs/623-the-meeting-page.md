@@ -30,8 +30,10 @@ We chose the third, since the bug is the page's. The manual now says that an app
 ## With no worker up, the reason was wrong
 
 The report said that a joiner is told that no gateway answers. For a new room we saw another wrong reason: "the cluster has no room for another meeting".
-The gateway knows that the store lists no worker, and never said so. It now says "no media server is running", as the reason for `FULL` and in the `Waiting` of a room
+The gateway knows that it hears no worker, and never said so. It now says "no media server can be reached", as the reason for `FULL` and in the `Waiting` of a room
 that has lost its owner. The SDK also blamed a missing gateway whenever one closed an open connection, and now tells the two apart.
+
+The first fix asked whether the store lists any worker. It passed against a fake store and failed on real processes, where workers that all die at once stay listed.
 
 ## Smaller ones
 

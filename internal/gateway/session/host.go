@@ -40,6 +40,8 @@ type Store struct {
 	InDoubt bool
 	// Expected asks a worker to hold a change although it has lost the shard itself.
 	Expected bool
+	// NoWorker says that the gateway hears no worker at all.
+	NoWorker bool
 	// EraStart is the first epoch of the shard's present era, or 0 if that is not known.
 	EraStart uint64
 	// ID and History name the store, and the history that its leader is in. They are 0 if that is not known.

@@ -71,7 +71,7 @@ func (r *Room) refuseJoins(now time.Time, reply *clusterpb.Reply) {
 		if why := s.whyNotStart(now); why != nil {
 			s.End(why)
 		} else if reply.GetFailure() == clusterpb.Reply_FAILURE_FULL {
-			s.End(Full(reply))
+			s.End(Full(reply, store.NoWorker))
 		}
 	}
 }

@@ -24,10 +24,16 @@ func Failure(code signalpb.Error_Code, format string, args ...any) *signalpb.Err
 	return e
 }
 
+// NoWorker is the reason for a refusal or a wait while the gateway hears no worker.
+const NoWorker = "no media server can be reached"
+
 // Full is the answer to whoever would start a meeting that the store has refused.
-func Full(refusal *clusterpb.Reply) *signalpb.Error {
+func Full(refusal *clusterpb.Reply, noWorker bool) *signalpb.Error {
 	if resource := refusal.GetShortOf(); resource != "" {
 		return room.StoreShort(resource)
+	}
+	if noWorker {
+		return Failure(signalpb.Error_CODE_FULL, NoWorker)
 	}
 	return Failure(signalpb.Error_CODE_FULL, "the cluster has no room for another meeting")
 }

@@ -132,3 +132,9 @@ test("a gap that is measured before the news of its handoff is shown", async () 
     .poll(() => texts(ada, "#gaps td"))
     .toEqual([expect.stringContaining("drain"), expect.any(String), expect.stringMatching(/^\d+ ms$/)]);
 });
+
+test("with no worker up, a joiner is told just that", async () => {
+  const bob = await open("room=nobody", "Bob");
+  for (const worker of ["w1", "w2", "w3"]) await rig.cluster.dev.fault("kill", worker, 20_000);
+  expect(await refusal(bob)).toMatch(/no media server can be reached/i);
+});

@@ -1,0 +1,58 @@
+package gateway_test
+
+import (
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+	"github.com/lanternwork/lantern/token"
+)
+
+func TestAJoinThatIsRefusedAsFullLeavesALogLine(t *testing.T) {
+	log, err := os.Create(filepath.Join(t.TempDir(), "log"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func(before *slog.Logger) { slog.SetDefault(before); _ = log.Close() }(slog.Default())
+	slog.SetDefault(slog.New(slog.NewTextHandler(log, nil)))
+
+	r := newRig(t, 0)
+	c := r.dial()
+	c.join(r.sign(token.Claims{Room: "standup", Identity: "ada"}), false)
+	c.closed(signalpb.Error_CODE_FULL)
+
+	written, err := io.ReadAll(io.NewSectionReader(log, 0, 1<<20))
+	if want := `msg="join refused" room=standup identity=ada code=full`; err != nil || !strings.Contains(string(written), want) {
+		t.Errorf("the log lacks %s (%v):\n%s", want, err, written)
+	}
+}
+
+func TestAJoinOfANewRoomIsToldThatNoWorkerRuns(t *testing.T) {
+	inRig(t, 0, func(t *testing.T, r *rig) {
+		time.Sleep(time.Second)
+		if why := r.join("new", false).closed(signalpb.Error_CODE_FULL); why.GetMessage() != "no media server can be reached" {
+			t.Errorf("the join was told %q", why.GetMessage())
+		}
+	})
+}
+
+func TestAJoinOfARunningRoomIsToldThatNoWorkerRuns(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		r.enter("running", 1)
+		r.workers[0].kill()
+		r.store.mu.Lock()
+		r.store.workers = nil
+		r.store.publish(&clusterpb.Directory{WorkersGone: []uint64{r.workers[0].who.GetId()}})
+		r.store.mu.Unlock()
+		told := r.join("running", false).until(func(m *signalpb.ServerMessage) bool { return m.GetWaiting() != nil })
+		if message := told.GetWaiting().GetMessage(); message != "no media server can be reached" {
+			t.Errorf("the join was told %q", message)
+		}
+	})
+}
