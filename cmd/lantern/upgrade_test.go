@@ -1,9 +1,12 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -160,6 +163,14 @@ func TestRunbookUpgradeFromTheLastRelease(t *testing.T) {
 	last := d.servers[len(d.servers)-1]
 	for _, p := range d.servers[:len(d.servers)-1] {
 		d.replace(p, d.this)
+	}
+	// The nodes that were upgraded first joined under a leader that dropped their disks' ids.
+	for _, node := range d.cluster.Processes(cluster.Store) {
+		d.eventually(node.Name+" knows the id of every disk", func() bool {
+			var stamp struct{ Disks map[string]uint64 }
+			text, err := os.ReadFile(filepath.Join(node.Disk(), "current.json"))
+			return err == nil && json.Unmarshal(text, &stamp) == nil && len(stamp.Disks) == 3
+		})
 	}
 	d.says("status", true, "is unfinished: upgrade worker "+last.Name+",")
 	d.says("upgrade finish", false, "first upgrade or stop worker "+last.Name+"\n")
