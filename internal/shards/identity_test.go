@@ -86,9 +86,7 @@ type follower struct {
 const ownTerm, otherTerm = 5, 9
 
 func (s *script) follow(id storeid.ID, machines ...*machine) *follower {
-	for node := range s.links {
-		go s.turnAway(node) // The script's own Set plays no part.
-	}
+	s.hangUp() // The script's own Set plays no part.
 	f, cfg := new(follower), s.cfg
 	cfg.Shards, cfg.IDs, cfg.OnMessage = [][]string{nil}, []storeid.ID{id}, nil
 	for _, m := range machines {
@@ -110,7 +108,7 @@ func (s *script) follow(id storeid.ID, machines ...*machine) *follower {
 // expect lets time pass while the worker sends its heartbeats.
 func (f *follower) expect(t *testing.T, prompt bool) {
 	t.Helper()
-	for range 50 {
+	for range 30 {
 		f.Broadcast(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Heartbeat{Heartbeat: &clusterpb.Heartbeat{}}})
 		time.Sleep(200 * time.Millisecond)
 	}

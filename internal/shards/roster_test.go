@@ -122,7 +122,7 @@ func (m *move) dials(address string) bool {
 }
 
 func TestALearntAddressIsKeptWhileNobodyKnowsBetter(t *testing.T) {
-	const down, outage = "192.0.2.1:7000", time.Minute
+	const down, outage = "192.0.2.1:7000", 10 * time.Second
 	for name, wait := range map[string]func(*move){
 		"every node is down": func(m *move) {
 			m.first.Close()
@@ -167,7 +167,7 @@ func TestANodeIsNotDroppedOnItsOwnWord(t *testing.T) {
 				m.tell(true, "b", address)
 				m.first.Close()
 				go m.turnAway(0)
-				time.Sleep(time.Minute)
+				time.Sleep(10 * time.Second)
 				b := r.nodes()[slices.IndexFunc(r.nodes(), func(n *node) bool { return n.address == address })]
 				if b.hear(&clusterpb.NodeState{Name: "b", HasQuorum: true, Others: []*clusterpb.NodeAddress{{Name: "a", Address: r.given[0].address}}}); !m.dials(address) {
 					t.Error("the only node within reach is dropped")

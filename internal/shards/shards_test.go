@@ -1,6 +1,7 @@
 package shards
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"path/filepath"
@@ -25,6 +26,8 @@ type script struct {
 	network   *memnet.Network
 	events    chan string
 	serverTLS *tls.Config
+	// hangUp ends the Set.
+	hangUp context.CancelFunc
 }
 
 // play runs a test in virtual time.
@@ -57,7 +60,9 @@ func newScript(t *testing.T) *script {
 			}
 		})
 	}
-	s.Set = Dial(link.WithDialer(t.Context(), network), Config{
+	ctx, hangUp := context.WithCancel(t.Context())
+	s.hangUp = hangUp
+	s.Set = Dial(link.WithDialer(ctx, network), Config{
 		Shards: [][]string{addresses}, TLS: gateway.ClientTLS(credentials.Store),
 		Hello:     &clusterpb.Hello{Worker: &logpb.Worker{Id: 1}},
 		OnLeader:  func(int) { s.events <- "leader" },
