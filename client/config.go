@@ -101,8 +101,8 @@ type Trace struct {
 	// client that has it also waits for the answer before it sends media there,
 	// as a browser does.
 	CheckDelay func() time.Duration
-	// Waited says how long ago the datagram that is being received arrived. A
-	// socket that is read late needs it, or the worker takes the delay for congestion.
+	// Waited says how long ago the datagram that is being received arrived, and the client
+	// dates it by that. A socket that is read late needs it, or the worker takes the delay for congestion.
 	Waited func() time.Duration
 }
 

@@ -187,11 +187,7 @@ func (r *receiver) arrived(header *rtp.Header, epoch uint64, now time.Duration) 
 	if extension := header.GetExtension(sequenceExtension); len(extension) == 2 {
 		sequence = binary.BigEndian.Uint16(extension)
 		r.order.record(sequence, now)
-		at := now
-		if waited := c.cfg.Trace.Waited; waited != nil {
-			at -= waited()
-		}
-		r.arrivals.Record(sequence, at)
+		r.arrivals.Record(sequence, now)
 		c.alarm.setBy(&r.feedbackAt, now+feedbackInterval)
 	}
 	return sequence

@@ -258,6 +258,9 @@ func (t *transport) receive(datagram []byte, from netip.AddrPort) {
 // so that a packet is delivered with no allocation.
 func (t *transport) receiveInTurn(d []byte, from netip.AddrPort) {
 	c, now := t.c, clock()
+	if waited := c.cfg.Trace.Waited; waited != nil {
+		now -= waited()
+	}
 	var to *slot
 	c.mu.Lock()
 	ok := true

@@ -105,8 +105,10 @@ func (c *capture) start(level uint8) {
 
 func (c *capture) stop() {
 	l := c.p.loop
-	c.until.Store(int64(l.g.now()))
-	c.source.Capture(false, l.g.now())
+	now := l.g.now()
+	c.until.Store(int64(now))
+	c.p.room.catchUp()
+	c.source.Capture(false, now)
 	l.do(func() { l.captures = slice.Without(l.captures, c) })
 }
 

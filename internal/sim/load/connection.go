@@ -60,6 +60,7 @@ func (c *connection) OnReadable(f func()) {
 
 // serve sends what is due, and lets the client read.
 func (c *connection) serve() {
+	c.p.catchUp()
 	now := c.p.room.g.now()
 	if !c.serving.TryLock() {
 		c.serveAt(now)

@@ -108,7 +108,7 @@ func (g *generator) Start(job Job, _ *struct{}) (err error) {
 		if err != nil {
 			return err
 		}
-		l := &loop{g: g, poller: poller, timers: timers{now: g.now}}
+		l := &loop{g: g, poller: poller, timers: timers{now: g.now}, alarms: timers{now: g.now}}
 		g.loops = append(g.loops, l)
 		go l.run(g.ctx)
 	}
@@ -222,7 +222,13 @@ func (g *generator) Wake(rooms []string, _ *struct{}) error {
 
 func (g *generator) Stop(int, *struct{}) error {
 	g.stop()
-	g.record.Stop(g.now())
+	end := g.now()
+	for _, r := range g.rooms {
+		r.mu.Lock()
+		r.catchUp()
+		r.mu.Unlock()
+	}
+	g.record.Stop(end)
 	for _, r := range g.rooms {
 		r.mu.Lock()
 		for _, p := range r.people {

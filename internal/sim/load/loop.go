@@ -27,14 +27,17 @@ type loop struct {
 	g      *generator
 	poller *poll.Poller
 	timers timers
+	// alarms are those of the emulated network. Unlike timers, they always run on the loop.
+	alarms timers
 
 	mu    sync.Mutex
 	tasks []func()
 
 	// The rest belongs to the goroutine.
 	work     []func() // What is due at this tick, and may run on any goroutine.
+	ringing  []func()
+	rung     time.Duration // When the alarms that are ringing were due.
 	captures []*capture
-	emulated []*socket
 	polled   time.Duration // When the current poll began.
 	waited   time.Duration // The longest that a datagram did, since the last sample.
 	frame    []byte
@@ -69,15 +72,24 @@ func (l *loop) run(ctx context.Context) {
 				c.shoot()
 			}
 		}
-		for _, s := range l.emulated {
-			s.advance(began)
-		}
 		l.polled = l.g.now()
 		more := l.poller.Poll()
+		l.ring()
 		if l.dispatch(); !more {
 			l.rest(began + tick)
 		}
 	}
+}
+
+// ring lets out the datagrams that have crossed the emulated network.
+func (l *loop) ring() {
+	l.rung = l.g.now()
+	alarms := l.alarms.appendDue(l.ringing, l.rung)
+	for _, alarm := range alarms {
+		alarm()
+	}
+	clear(alarms)
+	l.ringing = alarms[:0]
 }
 
 // dispatch runs the timers that are due, and reads the connections that have news.

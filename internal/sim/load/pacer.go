@@ -2,7 +2,6 @@ package load
 
 import (
 	"net/netip"
-	"slices"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/sim/check"
@@ -20,12 +19,14 @@ type pacer struct {
 
 type pacedLayer struct {
 	rate  int
-	queue path
+	link  link
+	queue queue
 }
 
-func newPacer(frameSizes []int) *pacer {
+func newPacer(frameSizes []int, alarm func() *timer) *pacer {
 	p := &pacer{layers: make([]pacedLayer, len(frameSizes))}
 	for i, size := range frameSizes {
+		p.layers[i].queue.alarm = alarm()
 		p.layers[i].rate = int(pacingFactor * float64(8*size*frameRate))
 	}
 	return p
@@ -38,15 +39,14 @@ func (p *pacer) hold(datagram []byte, to netip.AddrPort, now time.Duration) bool
 	if l == nil || datagram[0]>>6 != 2 || datagram[1]&0x7f != vp8 {
 		return false
 	}
-	q := &l.queue
-	q.inFlight = append(q.inFlight, flight{slices.Clone(datagram), to, max(now, q.link.busy)})
-	q.link.send(len(datagram), now, l.rate, check.Never)
+	l.queue.add(datagram, to, max(now, l.link.busy), max(now, l.link.busy))
+	l.link.send(len(datagram), now, l.rate, check.Never)
 	return true
 }
 
 // release hands on the datagrams whose turn has come.
 func (p *pacer) release(now time.Duration, send func([]byte, netip.AddrPort, time.Duration)) {
 	for i := range p.layers {
-		p.layers[i].queue.leave(now, send)
+		p.layers[i].queue.release(now, send)
 	}
 }

@@ -2,8 +2,6 @@ package load
 
 import (
 	"math/rand/v2"
-	"net/netip"
-	"slices"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/sim/scenario"
@@ -33,42 +31,22 @@ func (l *link) send(size int, now time.Duration, rate int, queue time.Duration) 
 // path is one direction of an emulated network. Like a real one, it keeps
 // datagrams in order: jitter bunches them up.
 type path struct {
-	network  scenario.Network
-	random   *rand.Rand
-	link     link
-	inFlight []flight
+	network scenario.Network
+	random  *rand.Rand
+	link    link
+	last    time.Duration // When the last datagram lands.
 }
 
-type flight struct {
-	datagram []byte
-	peer     netip.AddrPort
-	lands    time.Duration
-}
-
-// enter takes a copy of a datagram, or loses it. rate is the link's, in bits a
-// second, or 0 for no limit.
-func (p *path) enter(datagram []byte, peer netip.AddrPort, now time.Duration, rate int) {
+// cross returns when a datagram lands, unless it is lost. rate is the link's, in bits a second, or 0 for no limit.
+func (p *path) cross(size int, now time.Duration, rate int) (lands time.Duration, ok bool) {
 	if p.random.Float64() < p.network.Loss {
-		return
+		return 0, false
 	}
 	if rate > 0 {
-		var queued bool
-		if now, queued = p.link.send(len(datagram), now, rate, downlinkQueue); !queued {
-			return
+		if now, ok = p.link.send(size, now, rate, downlinkQueue); !ok {
+			return 0, false
 		}
 	}
-	lands := now + p.network.Delay + time.Duration(p.random.Float64()*float64(p.network.Jitter))
-	if last := len(p.inFlight) - 1; last >= 0 {
-		lands = max(lands, p.inFlight[last].lands)
-	}
-	p.inFlight = append(p.inFlight, flight{slices.Clone(datagram), peer, lands})
-}
-
-// leave hands on the datagrams that have landed by now.
-func (p *path) leave(now time.Duration, land func([]byte, netip.AddrPort, time.Duration)) {
-	for len(p.inFlight) > 0 && p.inFlight[0].lands <= now {
-		f := p.inFlight[0]
-		p.inFlight = p.inFlight[1:]
-		land(f.datagram, f.peer, f.lands)
-	}
+	p.last = max(p.last, now+p.network.Delay+time.Duration(p.random.Float64()*float64(p.network.Jitter)))
+	return p.last, true
 }

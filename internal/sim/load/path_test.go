@@ -1,9 +1,7 @@
 package load
 
 import (
-	"encoding/binary"
 	"math/rand/v2"
-	"net/netip"
 	"testing"
 	"time"
 
@@ -15,19 +13,13 @@ import (
 func cross(t *testing.T, network scenario.Network, rate int) (delays []time.Duration) {
 	t.Helper()
 	p := path{network: network, random: rand.New(rand.NewPCG(1, 2))}
-	datagram, last := make([]byte, 1000-udpOverhead), time.Duration(-1)
-	for now := time.Duration(0); now < 11*time.Second; now += ms {
-		if now < 10*time.Second {
-			binary.BigEndian.PutUint64(datagram, uint64(now))
-			p.enter(datagram, netip.AddrPort{}, now, rate)
-		}
-		p.leave(now, func(d []byte, _ netip.AddrPort, at time.Duration) {
-			sent := time.Duration(binary.BigEndian.Uint64(d))
-			if sent <= last || at > now {
-				t.Fatalf("at %v, the datagram of %v landed at %v, after that of %v", now, sent, at, last)
+	for now, last := time.Duration(0), time.Duration(0); now < 10*time.Second; now += ms {
+		if lands, ok := p.cross(1000-udpOverhead, now, rate); ok {
+			if lands < last {
+				t.Fatalf("the datagram of %v lands at %v, before the last one at %v", now, lands, last)
 			}
-			last, delays = sent, append(delays, at-sent)
-		})
+			last, delays = lands, append(delays, lands-now)
+		}
 	}
 	return delays
 }

@@ -97,8 +97,13 @@ func (p *person) config(gateways []string, signed string) client.Config {
 	cfg := client.Config{
 		Gateways: gateways, Token: signed, VideoSlots: len(p.tiles), SkipRoster: true,
 		Listen: p.listen, Dial: p.dial,
-		AfterFunc: func(wait time.Duration, f func()) client.Timer { return p.loop.timers.after(wait, f) },
-		OnJoined:  func(uint32, *signalpb.Roster) { r.after(0, p.settleIn) },
+		AfterFunc: func(wait time.Duration, f func()) client.Timer {
+			return p.loop.timers.after(wait, func() {
+				p.catchUp()
+				f()
+			})
+		},
+		OnJoined: func(uint32, *signalpb.Roster) { r.after(0, p.settleIn) },
 		OnPacket: func(packet *client.Packet) {
 			p.record.Receives(check.Packet{
 				Epoch: packet.Epoch, Track: packet.Track, Video: packet.Video, Slot: packet.Slot, Payload: packet.Payload,
@@ -142,6 +147,16 @@ func (p *person) now() time.Duration {
 		return time.Duration(at)
 	}
 	return p.room.g.now()
+}
+
+// catchUp hands the client all the datagrams that have landed. It must not be called from one of the client's callbacks.
+func (p *person) catchUp() {
+	if p.room.patience == 0 {
+		return
+	}
+	if s := p.sockets.newest(); s != nil {
+		s.inbox.catchUp(p.room.g.now(), s.deliver)
+	}
 }
 
 // tally records what only the client and the socket have counted.
@@ -246,6 +261,7 @@ func (p *person) change(attempt check.Attempt, send func() *client.Request, want
 // leave gives the seat to somebody new.
 func (p *person) leave(due time.Duration) {
 	p.withdraw()
+	p.catchUp()
 	p.record.Leaves(p.room.g.now())
 	p.change(check.Attempt{Due: due}, p.client.Leave, func() bool { return true })
 	p.room.arrive(p.seat, p.turn+1)

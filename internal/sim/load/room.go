@@ -22,6 +22,8 @@ type room struct {
 	record *check.Room
 	timers *timers
 	sizes  []int // Of a camera's layers.
+	// patience is how long datagrams may wait; see inbox.
+	patience time.Duration
 	// absences are the faults that take its people off the network.
 	absences []scenario.Fault
 	// blocked has the addresses that they cannot exchange datagrams with.
@@ -42,7 +44,7 @@ func (g *generator) newRoom(plan scenario.Room) *room {
 	group := &g.job.Scenario.Groups[plan.Group]
 	r := &room{
 		g: g, plan: plan, group: group, record: g.record.NewRoom(plan),
-		sizes: frameSizes(group.Media), silent: plan.Media.Kind == scenario.None,
+		sizes: frameSizes(group.Media), patience: patienceOf(g.job.Scenario, group), silent: plan.Media.Kind == scenario.None,
 		random: rand.New(rand.NewPCG(plan.Seed, ^uint64(0))),
 		seats:  make([]*person, plan.Size), floor: make([]*capture, plan.Talkers),
 	}
@@ -68,6 +70,13 @@ func (r *room) back(at time.Duration, media bool) time.Duration {
 // blocks reports whether a datagram to or from a worker is lost.
 func (r *room) blocks(worker netip.AddrPort, at time.Duration) bool {
 	return slices.Contains(*r.blocked.Load(), worker) || r.back(at, true) > at
+}
+
+// catchUp comes before anything that ends the wait for a stream, so that the wait is not overstated.
+func (r *room) catchUp() {
+	for _, p := range r.people {
+		p.catchUp()
+	}
 }
 
 // after runs f under the room's lock after a wait, unless the run has stopped by then.

@@ -10,7 +10,6 @@ import (
 
 	"github.com/lanternwork/lantern/client"
 	"github.com/lanternwork/lantern/internal/sim/load/poll"
-	"github.com/lanternwork/lantern/internal/slice"
 )
 
 const (
@@ -118,11 +117,14 @@ type socket struct {
 	// used is set while the client has it. At other times only the checker sees what arrives.
 	used atomic.Bool
 
-	// Each of these is nil where it has nothing to do. down belongs to the loop.
+	// The paths and the pacer are nil where they have nothing to do. down belongs to the loop.
 	down  *path
-	mu    sync.Mutex
-	up    *path
-	pacer *pacer
+	inbox inbox
+
+	mu     sync.Mutex
+	up     *path
+	outbox queue
+	pacer  *pacer
 }
 
 // listen is the client's Listen.
@@ -133,15 +135,16 @@ func (p *person) listen(receive client.Receiver) (client.Socket, error) {
 		return nil, err
 	}
 	s.receive = receive
-	if s.used.Store(true); s.emulates() {
-		p.loop.do(func() { p.loop.emulated = append(p.loop.emulated, s) })
-	}
+	s.used.Store(true)
 	return s, nil
 }
 
 func (p *person) openSocket() (s *socket, err error) {
 	r, s := p.room, &socket{p: p}
-	network := r.group.Network
+	network, l := r.group.Network, p.loop
+	alarm := func(f func()) *timer { return &timer{timers: &l.alarms, f: f} }
+	s.inbox.patience = r.patience
+	s.inbox.alarm, s.outbox.alarm = alarm(func() { s.inbox.catchUp(l.rung, s.deliver) }), alarm(s.advance)
 	if network.Lossy() || network.Delay > 0 || network.Jitter > 0 {
 		s.up = &path{network: network, random: rand.New(rand.NewPCG(p.seed, upStream))}
 	}
@@ -149,17 +152,15 @@ func (p *person) openSocket() (s *socket, err error) {
 		s.down = &path{network: network, random: rand.New(rand.NewPCG(p.seed, downStream))}
 	}
 	if r.group.Paced && p.seat < r.plan.Cameras {
-		s.pacer = newPacer(r.sizes)
+		s.pacer = newPacer(r.sizes, func() *timer { return alarm(s.advance) })
 	}
-	s.udp, err = p.loop.poller.Open(r.g.address, s.arrive)
+	s.udp, err = l.poller.Open(r.g.address, r.patience, s.arrive)
 	return s, err
 }
 
-func (s *socket) emulates() bool { return s.down != nil || s.pacer != nil }
-
 func (s *socket) arrive(datagram []byte, from netip.AddrPort, at time.Duration) {
 	r, l := s.p.room, s.p.loop
-	l.waited = max(l.waited, l.polled-at)
+	l.waited = max(l.waited, l.polled-at-r.patience)
 	s.p.record.Reaches(datagram, at, &l.scratch)
 	passes, passed := at, true
 	if r.g.uplinks != nil {
@@ -167,8 +168,10 @@ func (s *socket) arrive(datagram []byte, from netip.AddrPort, at time.Duration) 
 	}
 	switch {
 	case !passed || !s.used.Load() || r.blocks(from, at):
-	case s.up != nil || s.down != nil && (passes > at || len(s.down.inFlight) > 0):
-		s.down.enter(datagram, from, passes, s.down.network.DownlinkAt(at-r.g.record.Measured().From))
+	case s.up != nil || s.down != nil && (passes > at || len(s.inbox.flights) > 0):
+		if lands, ok := s.down.cross(len(datagram), passes, s.down.network.DownlinkAt(at-r.g.record.Measured().From)); ok {
+			s.inbox.put(datagram, from, lands)
+		}
 	default:
 		s.deliver(datagram, from, at)
 	}
@@ -200,33 +203,29 @@ func (s *socket) Send(datagrams [][]byte, to netip.AddrPort) {
 
 // launch puts a datagram on the network. The caller holds the lock.
 func (s *socket) launch(datagram []byte, to netip.AddrPort, at time.Duration) {
-	if s.up != nil {
-		s.up.enter(datagram, to, at, 0)
-	} else {
+	if s.up == nil {
 		s.udp.Send(datagram, to)
+	} else if lands, ok := s.up.cross(len(datagram), at, 0); ok {
+		s.outbox.add(datagram, to, lands, lands)
 	}
 }
 
-// advance lets out what has crossed the emulated network by now.
-func (s *socket) advance(now time.Duration) {
-	if s.down != nil {
-		s.down.leave(now, s.deliver)
-	}
+// advance lets out what has left the pacer, and what has crossed the emulated network.
+func (s *socket) advance() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if !s.used.Load() {
+		return
+	}
+	now := s.p.loop.rung
 	if s.pacer != nil {
 		s.pacer.release(now, s.launch)
 	}
-	if s.up != nil {
-		s.up.leave(now, func(datagram []byte, to netip.AddrPort, _ time.Duration) { s.udp.Send(datagram, to) })
-	}
+	s.outbox.release(now, func(datagram []byte, to netip.AddrPort, _ time.Duration) { s.udp.Send(datagram, to) })
 }
 
 // Close implements client.Socket.
 func (s *socket) Close() error {
-	if s.used.Store(false); s.emulates() {
-		l := s.p.loop
-		l.do(func() { l.emulated = slice.Without(l.emulated, s) })
-	}
+	s.used.Store(false)
 	return nil
 }

@@ -31,11 +31,15 @@ func (ts *timers) after(wait time.Duration, f func()) *timer {
 
 // Reset implements client.Timer.
 func (t *timer) Reset(wait time.Duration) (pending bool) {
+	return t.set(t.timers.now() + min(wait, check.Never))
+}
+
+// set has the timer fire at a time, and reports whether it was pending.
+func (t *timer) set(at time.Duration) (pending bool) {
 	ts := t.timers
-	at := ts.now() + min(wait, check.Never)
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	if pending, t.at, t.pending = t.pending, at, true; wait < check.Never {
+	if pending, t.at, t.pending = t.pending, at, true; at < check.Never {
 		ts.queue = append(ts.queue, deadline{at, t})
 		heap.Fix(&ts.queue, len(ts.queue)-1) // Push would allocate.
 	}

@@ -39,7 +39,7 @@ func TestCongestionLeavesAShareOfTheRateBefore(t *testing.T) {
 
 func TestThePacerSpreadsAFrameAndNothingElse(t *testing.T) {
 	const size = 1000
-	p := newPacer([]int{4 * size}) // 960 kbit/s, so it is paced at 2.4 Mbit/s.
+	p := newPacer([]int{4 * size}, func() *timer { return nil }) // 960 kbit/s, so it is paced at 2.4 Mbit/s.
 	video, audio := make([]byte, size-udpOverhead), []byte{0x80, 111}
 	video[0], video[1] = 0x80, 96
 	p.writing = &p.layers[0]

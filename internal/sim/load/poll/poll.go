@@ -10,10 +10,14 @@ import (
 )
 
 const (
-	maxDatagram = 1500
+	// MaxDatagram is the size of the largest that can be read.
+	MaxDatagram = 1500
 	// readBuffer has room for several slots that start on HD keyframes at once.
 	readBuffer = 2 << 20
 )
+
+// MostPatience is the longest that a socket is left unread. Waiting longer would save little more.
+const MostPatience = 32 * time.Millisecond
 
 // ErrWouldBlock says that a Stream has nothing to read. It is temporary, so TLS carries on after it.
 const ErrWouldBlock = syscall.EAGAIN

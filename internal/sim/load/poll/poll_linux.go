@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/netip"
 	"os"
 	"sync"
@@ -20,6 +21,8 @@ const (
 	socketsPerPoll   = 128
 	datagramsPerRead = 16
 	filesAhead       = 1 << 14
+	// Patient sockets are read every 4, 8, 16 or 32 ms.
+	leastPeriod, mostPeriod = 4, int(MostPatience / time.Millisecond)
 )
 
 // Poller is a set of sockets. Poll and Socket.Close belong to one goroutine;
@@ -30,10 +33,14 @@ type Poller struct {
 
 	mu      sync.Mutex
 	sockets map[int32]*Socket
+	// patient has the epoll sets of the sockets that may wait, or 0 for a set that is not in use. The set at
+	// period+phase is read in each millisecond that leaves that phase as its remainder, which spreads the work.
+	patient [2 * mostPeriod]atomic.Int32
 	// Streams are numbered downward from -1, so an event for one that is closed fits no other.
 	streams    map[int32]*Stream
 	lastStream int32
 
+	millisecond  int // The last for which the patient sets were read.
 	events       [socketsPerPoll]unix.EpollEvent
 	ready        [socketsPerPoll]*Socket
 	readyStreams [socketsPerPoll]*Stream
@@ -57,12 +64,13 @@ type place struct {
 		_     unix.Cmsghdr
 		drops uint32
 	}
-	data [maxDatagram]byte
+	data [MaxDatagram]byte
 }
 
 // Socket is unknown to Go's own poller, which would wake for each datagram.
 type Socket struct {
 	poller  *Poller
+	epoll   int // The set that it is in.
 	fd      int
 	local   unix.Sockaddr
 	ipv4    bool
@@ -85,14 +93,42 @@ func New(origin time.Time) (*Poller, error) {
 	for i := range p.places {
 		place := &p.places[i]
 		place.vector.Base = &place.data[0]
-		place.vector.SetLen(maxDatagram)
+		place.vector.SetLen(MaxDatagram)
 		p.arm(i)
 	}
 	return p, nil
 }
 
 // Close releases the poller, but not its sockets.
-func (p *Poller) Close() { _ = unix.Close(p.epoll) }
+func (p *Poller) Close() {
+	_ = unix.Close(p.epoll)
+	for i := range p.patient {
+		if epoll := p.patient[i].Load(); epoll != 0 {
+			_ = unix.Close(int(epoll))
+		}
+	}
+}
+
+// setFor returns the epoll set for a new socket.
+func (p *Poller) setFor(patience time.Duration) (int, error) {
+	period := mostPeriod
+	for time.Duration(period)*time.Millisecond > patience {
+		if period /= 2; period < leastPeriod {
+			return p.epoll, nil
+		}
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	set := &p.patient[period+rand.N(period)]
+	if set.Load() == 0 {
+		epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+		if err != nil {
+			return 0, fmt.Errorf("epoll: %w", err)
+		}
+		set.Store(int32(epoll))
+	}
+	return int(set.Load()), nil
+}
 
 func (p *Poller) arm(i int) {
 	place, m := &p.places[i], &p.messages[i]
@@ -104,8 +140,13 @@ func (p *Poller) arm(i int) {
 	place.control.drops = 0
 }
 
-// Open makes a socket for an address. It takes no port until Bind.
-func (p *Poller) Open(address netip.Addr, handle Handler) (*Socket, error) {
+// Open makes a socket for an address. It takes no port until Bind. Its datagrams may be left unread
+// for as long as its patience, so that one system call and one visit to its owner's memory serve several.
+func (p *Poller) Open(address netip.Addr, patience time.Duration, handle Handler) (*Socket, error) {
+	epoll, err := p.setFor(patience)
+	if err != nil {
+		return nil, err
+	}
 	family, local := unix.AF_INET6, unix.Sockaddr(&unix.SockaddrInet6{Addr: address.As16()})
 	if address.Is4() {
 		family, local = unix.AF_INET, &unix.SockaddrInet4{Addr: address.As4()}
@@ -114,12 +155,12 @@ func (p *Poller) Open(address netip.Addr, handle Handler) (*Socket, error) {
 	if err != nil {
 		return nil, fmt.Errorf("opening a UDP socket: %w", err)
 	}
-	s := &Socket{poller: p, fd: fd, local: local, ipv4: address.Is4(), handle: handle}
+	s := &Socket{poller: p, epoll: epoll, fd: fd, local: local, ipv4: address.Is4(), handle: handle}
 	err = errors.Join(
 		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, readBuffer),
 		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1),
 		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RXQ_OVFL, 1),
-		unix.EpollCtl(p.epoll, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: int32(fd)}),
+		unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: int32(fd)}),
 	)
 	if err != nil {
 		_ = unix.Close(fd)
@@ -140,7 +181,20 @@ func (s *Socket) Bind() error {
 // Poll hands on what has arrived at some of the sockets, and reports whether
 // more may be waiting.
 func (p *Poller) Poll() (more bool) {
-	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epoll), uintptr(unsafe.Pointer(&p.events)), socketsPerPoll, 0, 0, 0)
+	now := int(time.Since(p.origin) / time.Millisecond)
+	if p.millisecond = max(p.millisecond, now-mostPeriod); p.millisecond < now {
+		p.millisecond++
+		for period := leastPeriod; period <= mostPeriod; period *= 2 {
+			for epoll := p.patient[period+p.millisecond%period].Load(); epoll != 0 && p.poll(int(epoll)); {
+			}
+		}
+	}
+	return p.poll(p.epoll) || p.millisecond < now
+}
+
+// poll serves some of a set's sockets, and reports whether more may be waiting.
+func (p *Poller) poll(epoll int) (more bool) {
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(epoll), uintptr(unsafe.Pointer(&p.events)), socketsPerPoll, 0, 0, 0)
 	if errno != 0 || count == 0 {
 		return false
 	}
@@ -208,6 +262,6 @@ func (s *Socket) Close() {
 	defer s.poller.mu.Unlock()
 	delete(s.poller.sockets, int32(s.fd))
 	// A child between fork and exec shares the socket, and would keep it in the set.
-	_ = unix.EpollCtl(s.poller.epoll, unix.EPOLL_CTL_DEL, s.fd, nil)
+	_ = unix.EpollCtl(s.epoll, unix.EPOLL_CTL_DEL, s.fd, nil)
 	_ = unix.Close(s.fd)
 }

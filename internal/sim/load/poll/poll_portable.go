@@ -46,8 +46,8 @@ func New(origin time.Time) (*Poller, error) {
 // Close releases the poller, but not its sockets.
 func (p *Poller) Close() {}
 
-// Open binds a socket to a free port of an address.
-func (p *Poller) Open(address netip.Addr, handle Handler) (*Socket, error) {
+// Open binds a socket to a free port of an address. It is read at once, whatever its patience.
+func (p *Poller) Open(address netip.Addr, _ time.Duration, handle Handler) (*Socket, error) {
 	conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(address, 0)))
 	if err != nil {
 		return nil, err
@@ -62,7 +62,7 @@ func (p *Poller) Open(address netip.Addr, handle Handler) (*Socket, error) {
 func (s *Socket) Bind() error { return nil }
 
 func (p *Poller) read(s *Socket) {
-	buffer := make([]byte, maxDatagram)
+	buffer := make([]byte, MaxDatagram)
 	for {
 		n, from, err := s.conn.ReadFromUDPAddrPort(buffer)
 		if errors.Is(err, net.ErrClosed) {

@@ -30,7 +30,7 @@ func TestDatagramsComeInOrderWithTheirArrival(t *testing.T) {
 	missing := sockets * burst
 	for i := range sockets {
 		next, opened := 0, time.Since(origin)
-		socket, err := poller.Open(loopback, func(d []byte, from netip.AddrPort, at time.Duration) {
+		socket, err := poller.Open(loopback, time.Duration(i%5)*10*time.Millisecond, func(d []byte, from netip.AddrPort, at time.Duration) {
 			if len(d) != 2 || d[0] != byte(i) || d[1] != byte(next) || from != address || at < opened-time.Millisecond || at > time.Since(origin)+time.Millisecond {
 				t.Errorf("socket %d got %v from %v at %v", i, d, from, at)
 			}
