@@ -39,6 +39,6 @@ func packetRate(room scenario.Room, tiles int) float64 {
 	case scenario.Fixed:
 		video = frames * math.Ceil(float64(room.Media.Kbit)/frames/packetKbit)
 	}
-	others := room.Size - 1
-	return float64(room.Size) * (video*float64(min(tiles, room.Cameras, others)) + audioPackets*float64(min(room.Talkers, audioSlots, others)))
+	others, screens := room.Size-1, float64(room.Screens)*scenario.ScreenBitrate/1000/packetKbit
+	return float64(room.Size) * (screens + video*float64(min(tiles, room.Cameras, others)) + audioPackets*float64(min(room.Talkers, audioSlots, others)))
 }

@@ -68,13 +68,17 @@ func (t *trial) blame(g gap) (fault int, limit time.Duration) {
 		fault = firstPicture
 	}
 	switch network := t.room.group().Network; {
-	case network.Narrow() && (!g.audio() || fault == noFault), network.Loss > heavyLoss:
+	case network.Downlink.Limited() && (!g.audio() || fault == noFault), network.Loss > heavyLoss:
 		return fault, Never
+	case network.Uplink.Limited() && !g.audio():
+		return fault, Never // The publisher may stop a layer, or have a long queue.
+	case (network.Uplink.Limited() || network.LossBurst > 0) && g.audio():
+		return fault, recoveryLimit
 	case network.Lossy() && !g.audio() && !slices.ContainsFunc(t.frozen, g.holdsUp):
-		return fault, recoveryLimit // A frame that is lost for good costs a keyframe, and that may be lost too.
+		return fault, recoveryLimit + g.sending // A frame that is lost for good costs a keyframe, and that may be lost too.
 	case g.firstPicture:
 		// The request for a keyframe and that keyframe cross both the viewer's path and the publisher's.
-		return fault, noticeableGap + 2*network.RoundTrip() - g.lead
+		return fault, noticeableGap + 2*network.RoundTrip() + g.sending - g.lead
 	case fault != noFault:
 		return fault, noticeableGap
 	}

@@ -99,10 +99,10 @@ func (t *trial) compare(fault int) {
 func (t *trial) steadyAround(at time.Duration) Span {
 	steady := Span{t.measured.From, t.stop}
 	for _, change := range t.room.group().Network.Changes() {
-		if change += t.measured.From; change <= at {
-			steady.From = max(steady.From, change+aftermath)
+		if changed := t.measured.From + change.At; changed <= at {
+			steady.From = max(steady.From, changed+aftermath)
 		} else {
-			steady.To = min(steady.To, change)
+			steady.To = min(steady.To, changed)
 		}
 	}
 	return steady

@@ -195,7 +195,7 @@ func (c crowd) report(t *testing.T) *check.Report {
 }
 
 func TestGapsOnAPoorPathAreComparedWithThoseWithNoFault(t *testing.T) {
-	lossy, narrow := scenario.Network{Loss: 0.01}, scenario.Network{Downlink: 10_000_000}
+	lossy, narrow := scenario.Network{Loss: 0.01}, scenario.Network{Downlink: scenario.Link{Rate: 10_000_000}}
 	for _, c := range []struct {
 		crowd
 		want int

@@ -280,7 +280,7 @@ func TestThoseTurnedAwayDoNotHoldTheWarmUpUp(t *testing.T) {
 
 func TestAPausedTileIsUnusable(t *testing.T) {
 	s := newStage(t)
-	s.scenario.Groups[0].Network.Downlink = 300_000
+	s.scenario.Groups[0].Network.Downlink.Rate = 300_000
 	s.pause(camera)
 	s.now, s.key = s.now+5*time.Second, true
 	s.pause()

@@ -29,6 +29,8 @@ type gap struct {
 	// in which the first frame of a sender that had just started could not have crossed the network.
 	firstPicture bool
 	lead         time.Duration
+	// sending is how long the publisher of a screen may itself take over a first picture.
+	sending time.Duration
 }
 
 func (g gap) String() string {

@@ -23,6 +23,7 @@ type inflow struct {
 	settled uint32 // Frames up to here are counted and forgotten.
 	cadence Cadence
 	rates   []int // Of the source's layers.
+	screen  *screen
 	// allowed is when the track last had a reason to come: Never while it has one.
 	allowed time.Duration
 	due     []Span
@@ -38,9 +39,9 @@ type inflow struct {
 // assembly is what has come of one frame of one layer.
 type assembly struct {
 	number         uint32
-	missing        int32  // Bytes.
-	parts          uint16 // Bit n stands for a packet that starts in the n-th leastPacket bytes.
+	missing        int32 // Bytes.
 	packets, total uint16
+	parts          uint64 // Bit n stands for a packet that starts in the n-th leastPacket bytes.
 	state          state
 }
 
@@ -62,11 +63,18 @@ type farPacket struct {
 
 func newInflow(slot int, s *Source, now time.Duration) *inflow {
 	next := s.cadence.Next(now)
-	return &inflow{slot: slot, track: s.track, cadence: s.cadence, rates: s.rates, settled: next - min(next, window), usual: 1}
+	return &inflow{slot: slot, track: s.track, cadence: s.cadence, rates: s.rates, screen: s.screen, settled: next - min(next, window), usual: 1}
 }
 
 // rate is a layer's nominal bitrate.
 func (in *inflow) rate(layer int) int { return in.rates[min(layer, len(in.rates)-1)] }
+
+func (in *inflow) usableAge() time.Duration {
+	if in.screen != nil {
+		return screenAge
+	}
+	return usableAge
+}
 
 func (in *inflow) setDue(due bool, now time.Duration) {
 	last := len(in.due) - 1
@@ -114,7 +122,7 @@ func (in *inflow) add(v *viewer, f *Frame, offset, size int, now time.Duration) 
 		if a.state |= decodable; v.play(in, number, now) {
 			a.state |= audible
 		}
-		if now-in.cadence.At(number) <= usableAge {
+		if now-in.cadence.At(number) <= in.usableAge() {
 			a.state |= usable
 			if number > in.newest {
 				in.newest, progress = number, true
@@ -125,7 +133,7 @@ func (in *inflow) add(v *viewer, f *Frame, offset, size int, now time.Duration) 
 
 // mark notes a part of a frame, and reports whether it is new.
 func (in *inflow) mark(a *assembly, layer, part int) bool {
-	if part < 16 {
+	if part < 64 {
 		fresh := a.parts&(1<<part) == 0
 		a.parts |= 1 << part
 		return fresh
@@ -151,7 +159,7 @@ func (in *inflow) settle(p *Participant, through uint32) {
 			in.due, in.started = in.due[1:], false
 		}
 		// A frame that could still have been on its way when the stream ended is not owed.
-		if len(in.due) > 0 && in.due[0].From <= captured && (best.state&usable != 0 || captured+usableAge <= in.due[0].To) {
+		if len(in.due) > 0 && in.due[0].From <= captured && (best.state&usable != 0 || captured+in.usableAge() <= in.due[0].To) {
 			in.count(p, best, captured)
 		}
 	}
@@ -162,6 +170,9 @@ func (in *inflow) dropFar() {
 		if packet.number <= in.settled {
 			delete(in.far, packet)
 		}
+	}
+	if len(in.far) == 0 {
+		in.far = nil // A map keeps its size, and is slow to search even when it is empty.
 	}
 }
 

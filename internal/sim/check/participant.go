@@ -69,7 +69,7 @@ func (r *Room) Arrive(identity string, now time.Duration) *Participant {
 		arrived: now, session: Span{Never, Never}, connected: Never, firstDue: Never, served: Never,
 		early: r.woke != Never && !r.flowing(),
 	}
-	p.tiles = make([]tile, r.group().Tiles)
+	p.tiles = make([]tile, r.group().Slots())
 	p.wire.NetworkRepeats = true
 	r.everybody = append(r.everybody, p)
 	r.present = append(r.present, p)

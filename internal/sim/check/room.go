@@ -44,7 +44,8 @@ type Source struct {
 	track   uint32
 	video   bool
 	cadence Cadence
-	rates   []int // Of its layers, in bits a second.
+	rates   []int   // Of its layers, in bits a second.
+	screen  *screen // Nil for a camera or a microphone.
 
 	// Under the room's lock: when it last captured, which is Never while it does,
 	// and when the first of those frames could cross the emulated network.
@@ -53,11 +54,15 @@ type Source struct {
 
 // Captures declares an acknowledged track, which is not capturing yet.
 func (p *Participant) Captures(track uint32, video bool, cadence Cadence) *Source {
+	return p.declare(&Source{track: track, video: video, cadence: cadence, rates: p.room.group().Media.Bitrates()})
+}
+
+func (p *Participant) declare(s *Source) *Source {
 	r := p.room
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	s := &Source{room: r, owner: p, track: track, video: video, cadence: cadence, rates: r.group().Media.Bitrates(), until: -Never}
-	p.meeting.sources[track] = s
+	s.room, s.owner, s.until = r, p, -Never
+	p.meeting.sources[s.track] = s
 	return s
 }
 
@@ -147,7 +152,7 @@ func (r *Room) depart(p *Participant) {
 // flowing reports whether anything is being captured that a newcomer would get.
 func (r *Room) flowing() bool {
 	for _, s := range r.meetings[len(r.meetings)-1].sources {
-		if s.capturing() && (!s.video || r.group().Tiles > 0) {
+		if s.capturing() && (!s.video || s.screen != nil || r.group().Tiles > 0) {
 			return true
 		}
 	}

@@ -45,6 +45,7 @@ type watch struct {
 	due     *inflow // Nil while nothing is.
 	since   time.Duration
 	lead    time.Duration // How long before that it became due.
+	newest  uint32        // The frame that ended the last wait.
 	fed     bool          // It has had a usable frame since it became due.
 	resumed bool          // It became due at the end of a pause.
 	swapped bool          // Its track has changed since the last one.
@@ -146,7 +147,7 @@ func (p *Participant) accept(in *inflow, frame *Frame, offset int, packet Packet
 	// A track that was asked for may come before its acknowledgement.
 	if w := p.watchOf(in); w.due != nil && in.allowed == Never {
 		p.lap(w, now, frame.Key)
-		w.fed, w.swapped, w.paused = true, false, false
+		w.fed, w.swapped, w.paused, w.newest = true, false, false, in.newest
 	}
 	if in.slot != audioSlot {
 		qualities := &p.tiles[in.slot].qualities
@@ -177,18 +178,29 @@ func (p *Participant) flushDelays() {
 
 // lap ends a stream's current interval without a usable frame.
 func (v *viewer) lap(w *watch, now time.Duration, byKeyframe bool) {
+	since := min(w.waitingSince(), now)
 	g := gap{
-		Span: Span{w.since, now}, length: now - w.since, slot: w.due.slot, track: w.due.track,
+		Span: Span{since, now}, length: now - since, slot: w.due.slot, track: w.due.track,
 		first: !w.fed, swapped: w.swapped, paused: w.paused, byKeyframe: byKeyframe,
 	}
 	if g.firstPicture = g.first && !g.audio() && !w.resumed; g.firstPicture {
-		g.lead = w.lead
+		if g.lead = w.lead; w.due.screen != nil {
+			g.sending = screenSending
+		}
 		v.firstPictures = append(v.firstPictures, g)
 	}
-	if now > w.since {
+	if now > since {
 		v.gaps.add(g)
-		w.since = now
 	}
+	w.since = max(w.since, now)
+}
+
+// waitingSince is when the current wait began. That may be yet to come.
+func (w *watch) waitingSince() time.Duration {
+	if w.due.screen == nil || !w.fed {
+		return w.since
+	}
+	return max(w.since, w.due.screen.reaches(w.newest))
 }
 
 // unwatch ends a watch, and with it any gap or freeze that is open.
@@ -269,7 +281,7 @@ func (p *Participant) expect(slot int, s *Source, wanted, due bool, now time.Dur
 	in.setDue(due, now)
 	// A tile that does not fit a downlink has unusable frames, but nobody waits for them. Any other pause is a gap.
 	paused := slices.Contains(p.paused, s.track)
-	withheld := due && paused && p.room.group().Network.Narrow()
+	withheld := due && paused && p.room.group().Network.Downlink.Limited()
 	w, resumed := p.watchOf(in), slot != audioSlot && p.tiles[slot].withheld.track != 0
 	if slot != audioSlot && (due || w.due == in || p.tiles[slot].withheld.track == s.track) {
 		p.wants(in, due, paused, withheld, now)
@@ -364,16 +376,17 @@ func (p *Participant) unfed(now, patience time.Duration) string {
 	for _, in := range p.inflows {
 		switch w := p.watchOf(in); {
 		case w.due != in, w.paused && !begun:
-		case begun && now-w.since >= max(patience, noticeableGap) || patience == 0 && !w.fed:
+		case in.screen != nil && !w.fed && patience > 0 && now-w.since < patience+screenSending:
+		case begun && now-w.waitingSince() >= max(patience, noticeableGap) || patience == 0 && !w.fed:
 			hungry = w
 		default:
 			flowing = true
 		}
 	}
-	if hungry == nil || p.room.group().Network.Narrow() && flowing {
+	if hungry == nil || p.room.group().Network.Downlink.Limited() && flowing {
 		return ""
 	}
-	return fmt.Sprintf("has had no usable frame of %s for %.0f ms", streamName(hungry.due.slot, hungry.due.track), millis(now-hungry.since))
+	return fmt.Sprintf("has had no usable frame of %s for %.0f ms", streamName(hungry.due.slot, hungry.due.track), millis(now-hungry.waitingSince()))
 }
 
 func (p *Participant) stopWatching(now time.Duration) {

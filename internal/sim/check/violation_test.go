@@ -385,7 +385,7 @@ var recoveryPlots = []plot{
 	{"media stalls while the machine stands still", nil, func(s *stage) { standStill(s, 800*ms) }},
 	{"media stalls for longer than the machine stands still", kinds(check.UnexplainedGap), func(s *stage) { standStill(s, 600*ms) }},
 	{"a tile is paused behind a downlink", nil, func(s *stage) {
-		s.scenario.Groups[0].Network.Downlink = 300_000
+		s.scenario.Groups[0].Network.Downlink.Rate = 300_000
 		pauseFor(s, 3*time.Second)
 	}},
 	{"a tile is paused on a wide link", kinds(check.UnexplainedGap), func(s *stage) { pauseFor(s, 3*time.Second) }},

@@ -2,19 +2,23 @@ package load
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/lanternwork/lantern/client"
 	"github.com/lanternwork/lantern/internal/sim/check"
+	"github.com/lanternwork/lantern/internal/sim/scenario"
 	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// capture is a person's camera or microphone.
+// capture is a person's microphone, camera or screen.
 type capture struct {
 	p       *person
-	sizes   []int // Nil for a microphone.
+	kind    signalpb.Source
+	rates   []int // Of its video layers.
+	scene   scene
 	cadence check.Cadence
 	encoder encoder
 	// until is when it last stopped. A loop that wakes from a stall has yet to see
@@ -34,18 +38,26 @@ type capture struct {
 	level  uint8
 }
 
-func (p *person) newCapture(sizes []int) *capture {
-	c := &capture{p: p, sizes: sizes, random: rand.New(rand.NewPCG(p.seed, captureStream+uint64(len(sizes))))}
-	c.encoder.layers = 1<<len(sizes) - 1
-	c.cadence.Period = audioPeriod
-	if c.video() {
-		c.cadence.Period = videoPeriod
+func (p *person) newCapture(kind signalpb.Source) *capture {
+	c := &capture{p: p, kind: kind, random: rand.New(rand.NewPCG(p.seed, captureStream+uint64(kind)))}
+	switch group := p.room.group; {
+	case kind == signalpb.Source_SOURCE_MICROPHONE:
+		c.cadence.Period = audioPeriod
+	case c.screen():
+		c.cadence.Period, c.rates, c.scene = screenPeriod, []int{scenario.ScreenBitrate}, &screenScene{}
+	case group.Paced:
+		c.cadence.Period, c.rates, c.scene = videoPeriod, group.Media.Bitrates(), &cameraScene{}
+	default:
+		c.cadence.Period, c.rates, c.scene = videoPeriod, group.Media.Bitrates(), plainScene{}
 	}
+	c.encoder.demanded = 1<<len(c.rates) - 1
 	c.cadence.Phase = time.Duration(c.random.Int64N(int64(c.cadence.Period)))
 	return c
 }
 
-func (c *capture) video() bool { return c.sizes != nil }
+func (c *capture) video() bool { return c.rates != nil }
+
+func (c *capture) screen() bool { return c.kind == signalpb.Source_SOURCE_SCREEN }
 
 // publish asks for the track.
 func (c *capture) publish() {
@@ -54,19 +66,23 @@ func (c *capture) publish() {
 		return &client.Start{Sequence: uint16(c.random.Uint32()), Timestamp: c.random.Uint32(), PictureID: uint16(c.random.Uint32())}
 	}
 	cfg := client.TrackConfig{
-		Source:            signalpb.Source_SOURCE_CAMERA,
+		Source:            c.kind,
 		OnDemand:          c.encoder.demand,
 		OnKeyframeRequest: func(int) { c.encoder.request(r.g.now()) },
 		OnLive: func() {
-			c.encoder.restart()
+			if r.group.Client == scenario.Native {
+				c.encoder.restart(0)
+			} else {
+				c.encoder.restart(r.g.now() + forcingKeyframe)
+			}
 			r.after(0, c.live)
 		},
 	}
-	for layer, size := range c.sizes {
-		cfg.Layers = append(cfg.Layers, client.Layer{Width: 320 << layer, Height: 180 << layer, Bitrate: 8 * size * frameRate, Start: start()})
+	for layer, rate := range c.rates {
+		cfg.Layers = append(cfg.Layers, client.Layer{Width: 320 << layer, Height: 180 << layer, Bitrate: rate, Start: start()})
 	}
 	if !c.video() {
-		cfg.Source, cfg.Layers = signalpb.Source_SOURCE_MICROPHONE, []client.Layer{{Start: start()}}
+		cfg.Layers = []client.Layer{{Start: start()}}
 	}
 	c.p.change(check.Attempt{Due: r.g.now()}, func() (request *client.Request) {
 		c.track, request = c.p.client.Publish(cfg)
@@ -80,9 +96,13 @@ func (c *capture) live() {
 		return
 	}
 	c.id = c.track.ID()
-	c.source = c.p.record.Captures(c.id, c.video(), c.cadence)
+	if c.screen() {
+		c.source = c.p.record.Shares(c.id, c.cadence)
+	} else {
+		c.source = c.p.record.Captures(c.id, c.video(), c.cadence)
+	}
 	if c.video() {
-		c.p.room.cameraOn(c)
+		c.p.room.videoOn(c)
 	} else {
 		c.p.room.fillFloor()
 	}
@@ -127,28 +147,55 @@ func (c *capture) shoot() {
 	c.number++
 	c.due = c.cadence.At(c.number)
 	if !frame.Video {
-		c.send(&frame)
+		c.write(&frame)
 		return
 	}
-	var layers uint32
-	if layers, frame.Key = c.encoder.next(frame.Captured); frame.Key {
+	estimate, available := c.bitrates(frame.Captured)
+	var shares [3]float64
+	if shares, frame.Key = c.encoder.next(frame.Captured, c.rates, available); frame.Key {
 		c.source.Keyframe(frame.Captured)
 	}
-	for layer, mean := range c.sizes {
-		if layers&(1<<layer) != 0 {
-			frame.Layer, frame.Size = layer, frameSize(mean, frame.Key, c.random)
-			c.send(&frame)
+	factors := c.scene.next(frame.Key, c.random)
+	// A browser's encoder hands the largest layer over first.
+	for layer, rate := range slices.Backward(c.rates) {
+		if shares[layer] == 0 {
+			continue
+		}
+		mean, factor := int(float64(rate)/8*c.cadence.Period.Seconds()+0.5), factors[len(factors)-len(c.rates)+layer]
+		frame.Layer, frame.Size = layer, sizeOf(mean, shares[layer]*factor)
+		switch number, write := frame.Number, func() { c.write(&frame) }; {
+		case c.screen():
+			c.p.sockets.pace(screenStream, estimate, func(at time.Duration) { c.source.Left(number, at) }, write)
+		case r.group.Paced:
+			c.p.sockets.pace(layer, estimate, nil, write)
+		default:
+			write()
 		}
 	}
 }
 
-func (c *capture) send(frame *check.Frame) {
+// bitrates returns the publisher's estimate of its uplink, and the part of that which this track may use.
+// A camera and a screen share what sound leaves of it, in proportion to their bitrates.
+func (c *capture) bitrates(now time.Duration) (estimated, available int) {
+	const soundBitrate = 64_000
+	r, own, all := c.p.room, 0, 0
+	if c.p.seat < r.plan.Cameras {
+		own, all = r.cameraBitrate, r.cameraBitrate
+	}
+	if c.p.seat < r.plan.Screens {
+		all += scenario.ScreenBitrate
+	}
+	if c.screen() {
+		own = scenario.ScreenBitrate
+	}
+	estimated = estimate(r.group.Network.Uplink, all+soundBitrate, r.g.measured(now))
+	return estimated, max(estimated-soundBitrate, estimated/4) * own / all
+}
+
+func (c *capture) write(frame *check.Frame) {
 	l := c.p.loop
 	frame.Sent = l.g.now()
 	l.frame = frame.Append(l.frame[:0])
-	if c.video() && c.p.room.group.Paced {
-		defer c.p.sockets.pace(frame.Layer)()
-	}
 	// This fails only once the client has ended, which OnClose reports.
 	_ = c.track.Write(client.Sample{Data: l.frame, Time: frame.Captured, Layer: frame.Layer, Level: c.level})
 }

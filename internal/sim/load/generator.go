@@ -74,6 +74,9 @@ type generator struct {
 
 func (g *generator) now() time.Duration { return time.Since(g.origin) }
 
+// measured converts a time to one that counts from the start of measured time.
+func (g *generator) measured(t time.Duration) time.Duration { return t - g.record.Measured().From }
+
 func (g *generator) nextLoop() *loop { return g.loops[int(g.arrivals.Add(1))%len(g.loops)] }
 
 func (g *generator) Start(job Job, _ *struct{}) (err error) {

@@ -1,8 +1,8 @@
 package load
 
 import (
+	"math"
 	"math/rand/v2"
-	"sync"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/sim/check"
@@ -14,13 +14,9 @@ const (
 	videoPeriod = time.Second / frameRate
 	audioPeriod = 20 * time.Millisecond
 	audioSize   = 80
-
-	keyframeFactor   = 8
-	keyframeThrottle = 300 * time.Millisecond
-	sizeSpread       = 0.2
 )
 
-// frameSizes returns the mean size of a delta frame in each video layer.
+// frameSizes returns the mean size of a frame in each of a camera's layers.
 func frameSizes(media scenario.Media) (sizes []int) {
 	for _, rate := range media.Bitrates() {
 		sizes = append(sizes, rate/8/frameRate)
@@ -28,52 +24,83 @@ func frameSizes(media scenario.Media) (sizes []int) {
 	return sizes
 }
 
-// frameSize draws the size of one video frame.
-func frameSize(mean int, key bool, random *rand.Rand) int {
-	size := float64(mean) * (1 + sizeSpread*(2*random.Float64()-1))
-	if key {
-		size *= keyframeFactor
+// A scene decides the sizes of a video track's frames.
+type scene interface {
+	// next draws one frame. It returns each layer's size as a multiple of that layer's mean, smallest layer first.
+	// A track with fewer layers takes the last ones.
+	next(key bool, random *rand.Rand) [3]float64
+}
+
+func sizeOf(mean int, factor float64) int {
+	return min(max(int(float64(mean)*factor), check.MinFrame), check.MaxFrame)
+}
+
+// vary draws a factor that is at most a share away from 1.
+func vary(share float64, random *rand.Rand) float64 { return 1 + share*(2*random.Float64()-1) }
+
+// plainScene is a steady load, and no model of a real encoder.
+type plainScene struct{}
+
+func (plainScene) next(key bool, random *rand.Rand) (factors [3]float64) {
+	const keyframe, spread = 8, 0.2
+	for layer := range factors {
+		if factors[layer] = vary(spread, random); key {
+			factors[layer] *= keyframe
+		}
 	}
-	return min(max(int(size), check.MinFrame), check.MaxFrame)
+	return factors
 }
 
-// encoder decides, as a browser's does, which layers are encoded and when they
-// get a keyframe.
-type encoder struct {
-	mu      sync.Mutex
-	layers  uint32 // Bit n stands for layer n.
-	wanted  bool   // The next frame is a keyframe.
-	lastKey time.Duration
+// A browser's keyframe is rough, and the four frames after it sharpen the picture. The smaller the keyframe is, the larger
+// they are. These are the two ends of what Chromium made of the sharpest film in testdata, for each layer.
+var (
+	roughKeyframe = [3][5]float64{{4.6, 2.1, 2.1, 1, 2.6}, {3.3, 5.2, 4.6, 0.6, 5.2}, {2.6, 5.6, 5.2, 0.6, 6.5}}
+	fineKeyframe  = [3][5]float64{{8.9, 0.4, 0.4, 0.6, 1}, {7.3, 0.8, 0.5, 0.6, 1.2}, {5.1, 1.6, 1.3, 0.8, 2.1}}
+	// temporalLayers make every fourth frame, counted from the keyframe, twice as large as the others.
+	temporalLayers = [4]float64{1.6, 0.8, 0.8, 0.8}
+)
+
+// cameraScene follows a browser's VP8 encoder.
+type cameraScene struct {
+	sinceKeyframe int
+	fineness      float64 // Of the last keyframe, from 0 to 1.
+	// excess is how far each layer is ahead of its bitrate, in frames. The encoder makes up for it.
+	excess [3]float64
 }
 
-// restart is for a new stream or a crash, when the browser SDK too forces a keyframe.
-func (e *encoder) restart() {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.wanted = true
-}
-
-// request takes a PLI.
-func (e *encoder) request(now time.Duration) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.wanted = e.wanted || now-e.lastKey >= keyframeThrottle
-}
-
-// demand sets the layers. One that was off comes back on a keyframe.
-func (e *encoder) demand(layers uint32) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.wanted = e.wanted || layers&^e.layers != 0
-	e.layers = layers
-}
-
-// next says what the frame that is captured now is to be.
-func (e *encoder) next(now time.Duration) (layers uint32, key bool) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if key = e.wanted; key {
-		e.wanted, e.lastKey = false, now
+func (s *cameraScene) next(key bool, random *rand.Rand) (factors [3]float64) {
+	const spread, repaidOver, mostExcess = 0.3, 24, 16
+	if s.sinceKeyframe++; key {
+		s.sinceKeyframe, s.fineness = 0, math.Pow(random.Float64(), 1.5)
 	}
-	return e.layers, key
+	motion := vary(spread, random)
+	for layer := range factors {
+		if n := s.sinceKeyframe; n < len(roughKeyframe[layer]) {
+			factors[layer] = (1-s.fineness)*roughKeyframe[layer][n] + s.fineness*fineKeyframe[layer][n]
+		} else {
+			factors[layer] = motion * temporalLayers[n%len(temporalLayers)] * (1 - s.excess[layer]/repaidOver)
+		}
+		s.excess[layer] = min(s.excess[layer]+factors[layer]-1, mostExcess)
+	}
+	return factors
+}
+
+const (
+	// screenPeriod is Chromium's for a tab in which little moves.
+	screenPeriod = time.Second
+)
+
+// pageTurn has the frames that Chromium sent for a new page of dense text at 1080p, every 8 s: the page, and then
+// those that sharpened it. A keyframe was as large as a page.
+var pageTurn = [8]float64{2.9, 0.01, 0.13, 0.6, 0.5, 0.5, 0.6, 0.5}
+
+// screenScene is a shared document whose pages are turned.
+type screenScene struct{ frame int }
+
+func (s *screenScene) next(key bool, random *rand.Rand) [3]float64 {
+	const spread = 0.2
+	if s.frame++; key {
+		s.frame = 0
+	}
+	return [3]float64{2: pageTurn[s.frame%len(pageTurn)] * vary(spread, random)}
 }

@@ -7,46 +7,105 @@ import (
 	"github.com/lanternwork/lantern/internal/sim/check"
 )
 
-// pacingFactor is a browser's: it sends at that many times the encoder's rate.
-const pacingFactor = 2.5
+// These are Chromium's, as the recordings in testdata show them.
+const (
+	// pacingFactor is how many times the estimate of the uplink a pacer sends at.
+	pacingFactor = 1.1
+	// pacerBurst is how much it sends at once. It then waits until that would have left at its rate.
+	pacerBurst = 40 * time.Millisecond
+)
 
-// pacer spreads the packets of each video layer's frames.
+// screenStream follows those of a camera's layers.
+const screenStream = 3
+
+// pacer spreads a publisher's video packets over time, as a browser's does. Its streams take turns.
 type pacer struct {
-	// writing is the layer whose frame the client is sending now, or nil.
-	writing *pacedLayer
-	layers  []pacedLayer
+	send  func(datagram []byte, to netip.AddrPort, at time.Duration)
+	alarm *timer
+
+	link    link
+	rate    int
+	waiting int // Packets, in all streams.
+	turn    int
+	streams [screenStream + 1]pacedStream
+	// writing is the stream whose frame the client is sending now, or nil.
+	writing *pacedStream
 }
 
-type pacedLayer struct {
-	rate  int
-	link  link
-	queue queue
+type pacedStream struct {
+	queue
+	// left has, for each frame that has yet to leave, the function that is to hear of that, or nil.
+	left []func(at time.Duration)
+	next func(at time.Duration) // That of the frame that is being written.
 }
 
-func newPacer(frameSizes []int, alarm func() *timer) *pacer {
-	p := &pacer{layers: make([]pacedLayer, len(frameSizes))}
-	for i, size := range frameSizes {
-		p.layers[i].queue.alarm = alarm()
-		p.layers[i].rate = int(pacingFactor * float64(8*size*frameRate))
-	}
-	return p
+// begin has the video packets up to the next end pass through a stream.
+func (p *pacer) begin(stream, estimate int, left func(at time.Duration)) {
+	p.writing, p.rate = &p.streams[stream], int(pacingFactor*float64(estimate))
+	p.writing.next = left
 }
 
-// hold queues a datagram, and reports whether it did. Only a frame's own packets wait.
-func (p *pacer) hold(datagram []byte, to netip.AddrPort, now time.Duration) bool {
+func (p *pacer) end() { p.writing = nil }
+
+// take sends a datagram or queues it, and reports whether it did. Only a frame's own packets wait.
+func (p *pacer) take(datagram []byte, to netip.AddrPort, now time.Duration) bool {
 	const vp8 = 96
-	l := p.writing
-	if l == nil || datagram[0]>>6 != 2 || datagram[1]&0x7f != vp8 {
+	s := p.writing
+	if s == nil || datagram[0]>>6 != 2 || datagram[1]&0x7f != vp8 {
 		return false
 	}
-	l.queue.add(datagram, to, max(now, l.link.busy), max(now, l.link.busy))
-	l.link.send(len(datagram), now, l.rate, check.Never)
+	if endsFrame(datagram) {
+		s.left = append(s.left, s.next)
+	}
+	if p.waiting == 0 && p.link.busy-now <= pacerBurst {
+		p.pass(s, datagram, to, now)
+		return true
+	}
+	s.add(datagram, to, now, check.Never)
+	if p.waiting++; p.waiting == 1 {
+		p.alarm.set(p.link.busy)
+	}
 	return true
 }
 
-// release hands on the datagrams whose turn has come.
-func (p *pacer) release(now time.Duration, send func([]byte, netip.AddrPort, time.Duration)) {
-	for i := range p.layers {
-		p.layers[i].queue.release(now, send)
+func endsFrame(packet []byte) bool { return packet[1]&0x80 != 0 }
+
+func (p *pacer) pass(s *pacedStream, datagram []byte, to netip.AddrPort, now time.Duration) {
+	p.link.send(len(datagram), now, p.rate, check.Never)
+	if p.send(datagram, to, now); endsFrame(datagram) {
+		s.leave(1, now)
+	}
+}
+
+// leave reports that the stream's oldest frames have left.
+func (s *pacedStream) leave(frames int, now time.Duration) {
+	for _, left := range s.left[:frames] {
+		if left != nil {
+			left(now)
+		}
+	}
+	s.left = append(s.left[:0], s.left[frames:]...)
+}
+
+// release sends the bursts whose time has come.
+func (p *pacer) release(now time.Duration) {
+	for p.waiting > 0 && p.link.busy <= now {
+		for at := p.link.busy; p.waiting > 0 && p.link.busy-at <= pacerBurst; {
+			p.turn = (p.turn + 1) % len(p.streams)
+			if s := &p.streams[p.turn]; len(s.flights) > 0 {
+				p.waiting--
+				s.pop(func(datagram []byte, to netip.AddrPort, _ time.Duration) { p.pass(s, datagram, to, at) })
+			}
+		}
+	}
+	if p.waiting > 0 {
+		p.alarm.set(p.link.busy)
+	}
+}
+
+// abandon is for a socket that is closed. What it still held counts as having left, and is lost.
+func (p *pacer) abandon(now time.Duration) {
+	for i := range p.streams {
+		p.streams[i].leave(len(p.streams[i].left), now)
 	}
 }

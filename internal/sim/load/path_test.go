@@ -1,7 +1,6 @@
 package load
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -12,7 +11,7 @@ import (
 // seconds, and returns the delays of those that land.
 func cross(t *testing.T, network scenario.Network, rate int) (delays []time.Duration) {
 	t.Helper()
-	p := path{network: network, random: rand.New(rand.NewPCG(1, 2))}
+	p := newPath(network, 1, upStream)
 	for now, last := time.Duration(0), time.Duration(0); now < 10*time.Second; now += ms {
 		if lands, ok := p.cross(1000-udpOverhead, now, rate); ok {
 			if lands < last {
@@ -33,6 +32,27 @@ func TestPathLosesAndDelays(t *testing.T) {
 		if d < 40*ms || d > 45*ms {
 			t.Fatalf("a delay of %v", d)
 		}
+	}
+}
+
+func TestLossComesInBurstsThatHitBothDirections(t *testing.T) {
+	network := scenario.Network{Loss: 0.05, LossBurst: 100 * ms}
+	up, down := newPath(network, 1, upStream), newPath(network, 1, downStream)
+	lost, bursts, losing := 0, 0, false
+	for now := time.Duration(0); now < 1000*time.Second; now += ms {
+		loses := up.loses(now)
+		if loses != down.loses(now) {
+			t.Fatalf("at %v only one direction loses", now)
+		}
+		if loses {
+			if lost++; !losing {
+				bursts++
+			}
+		}
+		losing = loses
+	}
+	if lost < 45_000 || lost > 55_000 || lost/bursts < 90 || lost/bursts > 110 {
+		t.Errorf("%d of a million were lost, in %d bursts", lost, bursts)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternwork/lantern/client"
 	"github.com/lanternwork/lantern/internal/sim/check"
+	"github.com/lanternwork/lantern/internal/sim/scenario"
 	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/signalpb"
 	"github.com/lanternwork/lantern/token"
@@ -26,15 +27,19 @@ const (
 	browserStream
 	upStream
 	downStream
-	captureStream
-	messageStream = captureStream + 4 // Captures add their number of layers.
+	outageStream
+	cameraStream
+	messageStream
+	captureStream // Captures add their source's number.
 )
 
-// Chromium starts its ICE checks on a timer.
-const (
-	leastCheckDelay = 5 * time.Millisecond
-	mostCheckDelay  = 265 * time.Millisecond
-)
+// checkDelays are the least and the most time from the notice of a new route to a browser's first ICE check.
+// Chromium starts its checks on a timer, which the SDK shortens. The SDK's come from the recordings in testdata, and
+// include the time that a browser takes to turn its media to the new route once the check is answered.
+var checkDelays = map[scenario.Client][2]time.Duration{
+	scenario.SDK:     {20 * time.Millisecond, 110 * time.Millisecond},
+	scenario.Browser: {5 * time.Millisecond, 265 * time.Millisecond},
+}
 
 // person is one simulated participant.
 type person struct {
@@ -53,10 +58,11 @@ type person struct {
 	tallied sync.Once
 
 	// The rest is under the room's lock.
-	random             *rand.Rand
-	joined, leaving    bool
-	camera, microphone *capture
-	tiles              []tile
+	random          *rand.Rand
+	joined, leaving bool
+	microphone      *capture
+	videos          []*capture // Its camera and its screen, if it has them.
+	tiles           []tile
 }
 
 // arrive starts a new person's join.
@@ -67,7 +73,7 @@ func (r *room) arrive(seat, turn int) {
 	p.random = rand.New(rand.NewPCG(p.seed, choiceStream))
 	gateways := g.front.urls(p.random)
 	if r.sizes != nil && p.reads() {
-		p.tiles = make([]tile, r.group.Tiles)
+		p.tiles = make([]tile, r.group.Slots())
 	}
 	signed, err := token.Sign(g.job.Key, token.Claims{
 		Room: r.plan.Name, Identity: identity, Grants: token.Grants{Publish: true, Subscribe: true},
@@ -133,9 +139,9 @@ func (p *person) config(gateways []string, signed string) client.Config {
 			},
 		},
 	}
-	if r.group.Browser {
+	if delays, browser := checkDelays[r.group.Client]; browser {
 		random := rand.New(rand.NewPCG(p.seed, browserStream))
-		cfg.Trace.CheckDelay = func() time.Duration { return between(leastCheckDelay, mostCheckDelay, random) }
+		cfg.Trace.CheckDelay = func() time.Duration { return between(delays[0], delays[1], random) }
 	}
 	return cfg
 }
@@ -178,14 +184,28 @@ func (p *person) settleIn() {
 		return
 	}
 	p.fillTiles()
-	if p.seat < r.plan.Cameras && r.sizes != nil {
-		p.camera = p.newCapture(r.sizes)
-		p.camera.publish()
+	if r.group.CamerasOn == nil {
+		p.turnCameraOn()
+	}
+	if p.seat < r.plan.Screens {
+		p.publishVideo(signalpb.Source_SOURCE_SCREEN)
 	}
 	p.plugInMicrophone()
 	if r.begun {
 		p.startHabits()
 	}
+}
+
+func (p *person) turnCameraOn() {
+	if p.seat < p.room.plan.Cameras && p.room.sizes != nil && !p.leaving {
+		p.publishVideo(signalpb.Source_SOURCE_CAMERA)
+	}
+}
+
+func (p *person) publishVideo(kind signalpb.Source) {
+	c := p.newCapture(kind)
+	p.videos = append(p.videos, c)
+	c.publish()
 }
 
 // startHabits begins what a person does now and then in measured time.
@@ -194,6 +214,10 @@ func (p *person) startHabits() {
 		return
 	}
 	group := p.room.group
+	if on := group.CamerasOn; on != nil {
+		at := between(on.At, on.At+on.Over, rand.New(rand.NewPCG(p.seed, cameraStream)))
+		p.room.after(at-p.room.g.measured(p.room.g.now()), p.turnCameraOn)
+	}
 	if p.seat < p.room.plan.Messengers {
 		p.startMessages()
 	}
@@ -281,7 +305,9 @@ func (p *person) gone() {
 
 func (p *person) withdraw() {
 	p.leaving = true
-	p.room.cameraOff(p.camera)
+	for _, c := range p.videos {
+		p.room.videoOff(c)
+	}
 	p.room.yieldFloor(p.microphone)
 }
 

@@ -43,13 +43,22 @@ func (q *queue) wakeBy(deadline time.Duration) {
 	}
 }
 
+// pop hands on the first datagram, whatever its time. It is for a queue without an alarm.
+func (q *queue) pop(land func([]byte, netip.AddrPort, time.Duration)) {
+	q.flights[0].land(land)
+	q.flights[0], q.flights = flight{}, q.flights[1:]
+}
+
+func (f *flight) land(land func([]byte, netip.AddrPort, time.Duration)) {
+	land(f.buffer[:f.size], f.peer, f.lands)
+	buffers.Put(f.buffer)
+}
+
 // release hands on the datagrams that have landed by now.
 func (q *queue) release(now time.Duration, land func([]byte, netip.AddrPort, time.Duration)) {
 	landed := 0
 	for ; landed < len(q.flights) && q.flights[landed].lands <= now; landed++ {
-		f := &q.flights[landed]
-		land(f.buffer[:f.size], f.peer, f.lands)
-		buffers.Put(f.buffer)
+		q.flights[landed].land(land)
 	}
 	if landed == 0 && q.alarmAt > now {
 		return

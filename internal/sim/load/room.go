@@ -22,6 +22,8 @@ type room struct {
 	record *check.Room
 	timers *timers
 	sizes  []int // Of a camera's layers.
+	// cameraBitrate is the sum over those layers.
+	cameraBitrate int
 	// patience is how long datagrams may wait; see inbox.
 	patience time.Duration
 	// absences are the faults that take its people off the network.
@@ -30,14 +32,14 @@ type room struct {
 	blocked atomic.Pointer[[]netip.AddrPort]
 
 	// mu guards the rest. A client's callbacks never take it: they go through after.
-	mu      sync.Mutex
-	random  *rand.Rand
-	begun   bool
-	silent  bool // It has no media.
-	seats   []*person
-	people  []*person  // With a client that has not ended.
-	cameras []*capture // Those that can be watched.
-	floor   []*capture // The talkers.
+	mu     sync.Mutex
+	random *rand.Rand
+	begun  bool
+	silent bool // It has no media.
+	seats  []*person
+	people []*person  // With a client that has not ended.
+	videos []*capture // Those that can be watched.
+	floor  []*capture // The talkers.
 }
 
 func (g *generator) newRoom(plan scenario.Room) *room {
@@ -47,6 +49,9 @@ func (g *generator) newRoom(plan scenario.Room) *room {
 		sizes: frameSizes(group.Media), patience: patienceOf(g.job.Scenario, group), silent: plan.Media.Kind == scenario.None,
 		random: rand.New(rand.NewPCG(plan.Seed, ^uint64(0))),
 		seats:  make([]*person, plan.Size), floor: make([]*capture, plan.Talkers),
+	}
+	for _, rate := range group.Media.Bitrates() {
+		r.cameraBitrate += rate
 	}
 	r.blocked.Store(new([]netip.AddrPort))
 	for _, fault := range g.job.Scenario.Faults {
@@ -123,7 +128,7 @@ func (r *room) wake() {
 	}
 	r.silent = false
 	r.record.Wake(r.g.now())
-	for _, c := range r.cameras {
+	for _, c := range r.videos {
 		c.start(0)
 	}
 	for _, p := range r.people {
@@ -161,5 +166,5 @@ func (r *room) census() Census {
 
 func (p *person) starting() bool {
 	waits := func(c *capture) bool { return c != nil && c.source == nil }
-	return !p.leaving && (!p.joined && !p.record.TurnedAway() || waits(p.camera) || waits(p.microphone))
+	return !p.leaving && (!p.joined && !p.record.TurnedAway() || slices.ContainsFunc(p.videos, waits) || waits(p.microphone))
 }

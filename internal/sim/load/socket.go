@@ -93,19 +93,19 @@ func (ss *sockets) dropped() uint64 {
 	return dropped
 }
 
-// pace has the video packets that are sent until done is called wait for a layer's pacer.
-func (ss *sockets) pace(layer int) (done func()) {
+// pace runs write, whose video packets then pass through a stream of the pacer. left may be nil.
+func (ss *sockets) pace(stream, estimate int, left func(at time.Duration), write func()) {
 	s := ss.newest()
 	if s == nil {
-		return func() {}
+		return
 	}
-	set := func(l *pacedLayer) {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.pacer.writing = l
-	}
-	set(&s.pacer.layers[layer])
-	return func() { set(nil) }
+	s.mu.Lock()
+	s.pacer.begin(stream, estimate, left)
+	s.mu.Unlock()
+	write()
+	s.mu.Lock()
+	s.pacer.end()
+	s.mu.Unlock()
 }
 
 // socket is a participant's UDP socket, with the emulated network between it
@@ -146,13 +146,13 @@ func (p *person) openSocket() (s *socket, err error) {
 	s.inbox.patience = r.patience
 	s.inbox.alarm, s.outbox.alarm = alarm(func() { s.inbox.catchUp(l.rung, s.deliver) }), alarm(s.advance)
 	if network.Lossy() || network.Delay > 0 || network.Jitter > 0 {
-		s.up = &path{network: network, random: rand.New(rand.NewPCG(p.seed, upStream))}
+		s.up = newPath(network, p.seed, upStream)
 	}
 	if s.up != nil || r.g.uplinks != nil {
-		s.down = &path{network: network, random: rand.New(rand.NewPCG(p.seed, downStream))}
+		s.down = newPath(network, p.seed, downStream)
 	}
-	if r.group.Paced && p.seat < r.plan.Cameras {
-		s.pacer = newPacer(r.sizes, func() *timer { return alarm(s.advance) })
+	if r.group.Paced && p.seat < r.plan.Cameras || p.seat < r.plan.Screens {
+		s.pacer = &pacer{send: s.launch, alarm: alarm(s.advance)}
 	}
 	s.udp, err = l.poller.Open(r.g.address, r.patience, s.arrive)
 	return s, err
@@ -169,7 +169,7 @@ func (s *socket) arrive(datagram []byte, from netip.AddrPort, at time.Duration) 
 	switch {
 	case !passed || !s.used.Load() || r.blocks(from, at):
 	case s.up != nil || s.down != nil && (passes > at || len(s.inbox.flights) > 0):
-		if lands, ok := s.down.cross(len(datagram), passes, s.down.network.DownlinkAt(at-r.g.record.Measured().From)); ok {
+		if lands, ok := s.down.cross(len(datagram), passes, r.group.Network.Downlink.At(r.g.measured(at))); ok {
 			s.inbox.put(datagram, from, lands)
 		}
 	default:
@@ -195,7 +195,7 @@ func (s *socket) Send(datagrams [][]byte, to netip.AddrPort) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, datagram := range datagrams {
-		if s.pacer == nil || !s.pacer.hold(datagram, to, now) {
+		if s.pacer == nil || !s.pacer.take(datagram, to, now) {
 			s.launch(datagram, to, now)
 		}
 	}
@@ -205,7 +205,7 @@ func (s *socket) Send(datagrams [][]byte, to netip.AddrPort) {
 func (s *socket) launch(datagram []byte, to netip.AddrPort, at time.Duration) {
 	if s.up == nil {
 		s.udp.Send(datagram, to)
-	} else if lands, ok := s.up.cross(len(datagram), at, 0); ok {
+	} else if lands, ok := s.up.cross(len(datagram), at, s.up.network.Uplink.At(s.p.room.g.measured(at))); ok {
 		s.outbox.add(datagram, to, lands, lands)
 	}
 }
@@ -219,13 +219,17 @@ func (s *socket) advance() {
 	}
 	now := s.p.loop.rung
 	if s.pacer != nil {
-		s.pacer.release(now, s.launch)
+		s.pacer.release(now)
 	}
 	s.outbox.release(now, func(datagram []byte, to netip.AddrPort, _ time.Duration) { s.udp.Send(datagram, to) })
 }
 
 // Close implements client.Socket.
 func (s *socket) Close() error {
-	s.used.Store(false)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.used.Store(false); s.pacer != nil {
+		s.pacer.abandon(s.p.room.g.now())
+	}
 	return nil
 }

@@ -43,6 +43,7 @@ func packetRate(room scenario.Room, group *scenario.Group) int {
 		perFrame += size/packetSize + 1
 	}
 	received := int(time.Second/audioPeriod)*room.Talkers + frameRate*min(group.Tiles, room.Cameras)*perFrame/max(1, len(sizes))
+	received += room.Screens * scenario.ScreenBitrate / 8 / packetSize
 	return room.Size*(received+feedback) + room.Cameras*frameRate*perFrame
 }
 

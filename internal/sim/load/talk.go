@@ -3,6 +3,8 @@ package load
 import (
 	"slices"
 	"time"
+
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 const (
@@ -23,7 +25,7 @@ func (r *room) microphones() int {
 
 func (p *person) plugInMicrophone() {
 	if p.seat < p.room.microphones() {
-		p.microphone = p.newCapture(nil)
+		p.microphone = p.newCapture(signalpb.Source_SOURCE_MICROPHONE)
 		p.microphone.publish()
 	}
 }

@@ -13,28 +13,28 @@ import (
 
 // tile is what a person wants on a video slot.
 type tile struct {
-	camera  *capture
+	video   *capture
 	layer   int
 	choices int // How many were made. Only the newest is worth repeating.
 }
 
-func (r *room) cameraOn(c *capture) {
+func (r *room) videoOn(c *capture) {
 	c.start(0)
-	r.cameras = append(r.cameras, c)
+	r.videos = append(r.videos, c)
 	for _, p := range r.people {
 		p.fillTiles()
 	}
 }
 
-func (r *room) cameraOff(c *capture) {
-	if !slices.Contains(r.cameras, c) {
+func (r *room) videoOff(c *capture) {
+	if !slices.Contains(r.videos, c) {
 		return
 	}
 	c.stop()
-	r.cameras = slice.Without(r.cameras, c)
+	r.videos = slice.Without(r.videos, c)
 	for _, p := range r.people {
 		if slot := p.slotOf(c); slot >= 0 {
-			p.tiles[slot].camera = nil
+			p.tiles[slot].video = nil
 			p.tiles[slot].choices++
 			p.fillTiles()
 		}
@@ -42,60 +42,68 @@ func (r *room) cameraOff(c *capture) {
 }
 
 func (p *person) slotOf(c *capture) int {
-	return slices.IndexFunc(p.tiles, func(t tile) bool { return t.camera == c })
+	return slices.IndexFunc(p.tiles, func(t tile) bool { return t.video == c })
 }
 
-// unwatched picks a camera that the person could add, if there is one.
-func (p *person) unwatched() *capture {
-	return pick(p.room.cameras, p.random, func(c *capture) bool { return c.p != p && p.slotOf(c) < 0 })
+// forScreen reports whether a slot is for a screen, and not for a camera.
+func (p *person) forScreen(slot int) bool { return slot >= p.room.group.Tiles }
+
+// unwatched picks a video that the person could put on a slot, if there is one.
+func (p *person) unwatched(slot int) *capture {
+	return pick(p.room.videos, p.random, func(c *capture) bool { return c.screen() == p.forScreen(slot) && c.p != p && p.slotOf(c) < 0 })
 }
 
 func (p *person) fillTiles() {
-	for p.joined && !p.leaving && p.slotOf(nil) >= 0 {
-		slot, camera := p.slotOf(nil), p.unwatched()
-		if camera == nil {
-			return
+	for slot := range p.tiles {
+		if !p.joined || p.leaving || p.tiles[slot].video != nil {
+			continue
 		}
-		p.watch(slot, camera, p.random.IntN(p.layers(slot)), p.room.g.now())
+		if video := p.unwatched(slot); video != nil {
+			p.watch(slot, video, p.random.IntN(p.layers(slot)), p.room.g.now())
+		}
 	}
 }
 
 // layers is how many a slot may choose from: only one tile is large enough for HD.
 func (p *person) layers(slot int) int {
-	if p.room.group.Media.Kind == scenario.HD && slot > 0 {
+	switch {
+	case p.forScreen(slot):
+		return 1
+	case p.room.group.Media.Kind == scenario.HD && slot > 0:
 		return len(p.room.sizes) - 1
 	}
 	return len(p.room.sizes)
 }
 
-// anyTile picks a slot that shows something, or returns -1.
+// anyTile picks a slot that shows a camera, or returns -1.
 func (p *person) anyTile() int {
-	t := pick(p.tiles, p.random, func(t tile) bool { return t.camera != nil })
-	if t.camera == nil {
+	t := pick(p.tiles, p.random, func(t tile) bool { return t.video != nil && !t.video.screen() })
+	if t.video == nil {
 		return -1
 	}
-	return p.slotOf(t.camera)
+	return p.slotOf(t.video)
 }
 
 func (p *person) switchLayer(due time.Duration) {
 	if slot := p.anyTile(); slot >= 0 {
 		t, layers := p.tiles[slot], p.layers(slot)
-		p.watch(slot, t.camera, (t.layer+1+p.random.IntN(max(1, layers-1)))%layers, due)
+		p.watch(slot, t.video, (t.layer+1+p.random.IntN(max(1, layers-1)))%layers, due)
 	}
 }
 
 func (p *person) resubscribe(due time.Duration) {
-	if slot, camera := p.anyTile(), p.unwatched(); slot >= 0 && camera != nil {
+	slot := p.anyTile()
+	if camera := p.unwatched(slot); slot >= 0 && camera != nil {
 		p.watch(slot, camera, p.tiles[slot].layer, due)
 	}
 }
 
-func (p *person) watch(slot int, camera *capture, layer int, due time.Duration) {
+func (p *person) watch(slot int, video *capture, layer int, due time.Duration) {
 	t := &p.tiles[slot]
-	*t = tile{camera, layer, t.choices + 1}
+	*t = tile{video, layer, t.choices + 1}
 	choice := t.choices
-	subscription := &signalpb.Subscription{Slot: uint32(slot), Track: camera.id, Layer: uint32(layer)}
+	subscription := &signalpb.Subscription{Slot: uint32(slot), Track: video.id, Layer: uint32(layer)}
 	p.change(check.Attempt{Due: due, Subscription: subscription},
-		func() *client.Request { return p.client.Subscribe(slot, camera.id, layer) },
+		func() *client.Request { return p.client.Subscribe(slot, video.id, layer) },
 		func() bool { return t.choices == choice && !p.leaving })
 }

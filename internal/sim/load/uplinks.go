@@ -48,7 +48,7 @@ func (u *uplinks) pass(size int, from netip.AddrPort, at time.Duration) (left ti
 	}
 	bucket.bytes += size + udpOverhead
 	if b := u.narrow[from]; b != nil {
-		return b.send(size, at, b.rate, downlinkQueue)
+		return b.send(size, at, b.rate, linkQueue)
 	}
 	return at, true
 }

@@ -2,7 +2,6 @@ package load
 
 import (
 	"net/netip"
-	"slices"
 	"testing"
 	"time"
 )
@@ -28,32 +27,11 @@ func TestCongestionLeavesAShareOfTheRateBefore(t *testing.T) {
 	send()
 	u.congest(Congestion{loops, 0.4}, now)
 	// The queue takes 160 more.
-	if passed, others, wait := send(); passed < 8100 || passed > 8200 || others != 10_000 || wait < 195*ms || wait > downlinkQueue {
+	if passed, others, wait := send(); passed < 8100 || passed > 8200 || others != 10_000 || wait < 195*ms || wait > linkQueue {
 		t.Errorf("%d of 20,000 passed, after up to %v, and %d of another worker's 10,000", passed, wait, others)
 	}
 	u.congest(Congestion{Media: loops}, now)
 	if passed, _, wait := send(); passed != 20_000 || wait != 0 {
 		t.Errorf("afterwards %d passed, after up to %v", passed, wait)
-	}
-}
-
-func TestThePacerSpreadsAFrameAndNothingElse(t *testing.T) {
-	const size = 1000
-	p := newPacer([]int{4 * size}, func() *timer { return nil }) // 960 kbit/s, so it is paced at 2.4 Mbit/s.
-	video, audio := make([]byte, size-udpOverhead), []byte{0x80, 111}
-	video[0], video[1] = 0x80, 96
-	p.writing = &p.layers[0]
-	for range 4 {
-		p.hold(video, netip.AddrPort{}, time.Second)
-	}
-	if p.hold(audio, netip.AddrPort{}, time.Second) {
-		t.Error("audio waits behind video")
-	}
-	var sent []time.Duration
-	p.release(time.Hour, func(_ []byte, _ netip.AddrPort, at time.Duration) {
-		sent = append(sent, (at - time.Second).Round(100*time.Microsecond))
-	})
-	if want := []time.Duration{0, 3300 * time.Microsecond, 6700 * time.Microsecond, 10 * ms}; !slices.Equal(sent, want) {
-		t.Errorf("the packets left after %v, want %v", sent, want)
 	}
 }

@@ -29,6 +29,8 @@ type Fault struct {
 	To float64
 	// A Stutter stops its target for Stop in every Period.
 	Stop, Period time.Duration
+	// Stolen is the time for which a Steal stops its target.
+	Stolen Bursts
 	// MediaToo makes an Away drop media as well as signalling.
 	MediaToo bool
 	// Wave is how many processes an Upgrade takes at once.
@@ -61,9 +63,10 @@ const (
 	Drain   Action = "drain"
 	Upgrade Action = "upgrade"
 	Add     Action = "add"
-	// These three leave their target running, but badly.
+	// These four leave their target running, but badly.
 	Throttle Action = "throttle"
 	Stutter  Action = "stutter"
+	Steal    Action = "steal"
 	Congest  Action = "congest"
 	// Away takes a group's clients off the network.
 	Away Action = "away"
@@ -75,7 +78,7 @@ const (
 func (a Action) Planned() bool { return a == Drain || a == Upgrade }
 
 // Degrades reports whether the target goes on serving, but badly.
-func (a Action) Degrades() bool { return a == Throttle || a == Stutter || a == Congest }
+func (a Action) Degrades() bool { return a == Throttle || a == Stutter || a == Steal || a == Congest }
 
 // Disk is the state of a store node's data at a restart.
 type Disk string

@@ -23,6 +23,8 @@ const (
 	// MaxLoops is the most forwarding loops that a worker is given.
 	MaxLoops = 64
 	maxTiles = 49
+	// maxBurst keeps the longest outage, which is twice as long, well within the 2 s in which a call must recover.
+	maxBurst = 250 * time.Millisecond
 	// These two are the service's own limits.
 	maxAttributes = 4 << 10
 	maxMessage    = 16 << 10
@@ -157,8 +159,7 @@ func (m *Messages) read(node *yaml.Node) error {
 func (s *Scenario) readGroup(g *Group, node *yaml.Node) error {
 	// The groups that are yet to be read have no name.
 	number := 1 + slices.IndexFunc(s.Groups, func(other Group) bool { return other.Name == "" })
-	*g = Group{Name: fmt.Sprintf("group%d", number), Count: 1, Media: Media{Kind: Light}}
-	client := "native"
+	*g = Group{Name: fmt.Sprintf("group%d", number), Count: 1, Media: Media{Kind: Light}, Client: Native}
 	found, err := keys{
 		"name":               text(&g.Name),
 		"count":              whole(&g.Count, 1, maxRooms),
@@ -171,8 +172,10 @@ func (s *Scenario) readGroup(g *Group, node *yaml.Node) error {
 		"layer_switch_every": every(&g.LayerSwitchEvery),
 		"resubscribe_every":  every(&g.ResubscribeEvery),
 		"churn_every":        every(&g.ChurnEvery),
-		"client":             oneOf(&client, "native", "browser"),
-		"joins":              func(n *yaml.Node) error { return s.readJoins(g, n) },
+		"client":             oneOf(&g.Client, Native, SDK, Browser),
+		"joins":              s.spread(&g.Joins),
+		"cameras_on":         s.spread(&g.CamerasOn),
+		"screens":            whole(&g.Screens, 0, maxTiles),
 		"network":            g.Network.read,
 		"attributes":         whole(&g.Attributes, 0, maxAttributes),
 		"messages":           g.Messages.read,
@@ -182,7 +185,18 @@ func (s *Scenario) readGroup(g *Group, node *yaml.Node) error {
 	if err != nil {
 		return err
 	}
-	g.Browser = client == "browser"
+	if !found.has("client") && g.Paced {
+		g.Client = SDK
+	}
+	video := g.Media.Kind != Audio && g.Media.Kind != None
+	switch {
+	case g.CamerasOn != nil && (g.Cameras == Cameras{} || g.Media.Kind == Audio):
+		return found.wrong("cameras_on", "the group has no cameras")
+	case g.Screens > 0 && !video:
+		return found.wrong("screens", "a screen is video, and the group's media is %q", g.Media.Kind)
+	case g.Screens > 0 && g.Slots() > maxTiles:
+		return found.wrong("screens", "each screen takes a tile of its own, and a person has at most %d", maxTiles)
+	}
 	if slices.ContainsFunc(s.Groups[:number-1], func(other Group) bool { return other.Name == g.Name }) {
 		if !found.has("name") {
 			found["name"] = node
@@ -213,10 +227,12 @@ func (s *Scenario) moment(to *time.Duration) reader {
 	}
 }
 
-func (s *Scenario) readJoins(g *Group, node *yaml.Node) error {
-	g.Joins = &Joins{}
-	_, err := keys{"at": s.moment(&g.Joins.At), "over": duration(&g.Joins.Over, 0)}.read(node)
-	return err
+func (s *Scenario) spread(to **Spread) reader {
+	return func(node *yaml.Node) error {
+		*to = &Spread{}
+		_, err := keys{"at": s.moment(&(*to).At), "over": duration(&(*to).Over, 0)}.read(node)
+		return err
+	}
 }
 
 func (s *Size) read(node *yaml.Node) error {
@@ -260,32 +276,42 @@ func (m *Media) read(node *yaml.Node) error {
 }
 
 func (n *Network) read(node *yaml.Node) error {
-	_, err := keys{
+	found, err := keys{
 		"loss":        share(&n.Loss),
+		"loss_burst":  duration(&n.LossBurst, time.Millisecond),
 		"delay":       duration(&n.Delay, 0),
 		"jitter":      duration(&n.Jitter, 0),
 		"close_delay": duration(&n.CloseDelay, 0),
-		"downlink":    n.readDownlink,
+		"downlink":    n.Downlink.read,
+		"uplink":      n.Uplink.read,
 	}.read(node)
-	return err
+	switch {
+	case err != nil:
+		return err
+	case n.LossBurst > 0 && n.Loss == 0:
+		return found.wrong("loss_burst", `say how much is lost, with "loss"`)
+	case n.LossBurst > maxBurst:
+		return found.wrong("loss_burst", `want at most %v; for a longer outage use the fault "away"`, maxBurst)
+	}
+	return nil
 }
 
-func (n *Network) readDownlink(node *yaml.Node) error {
+func (l *Link) read(node *yaml.Node) error {
 	if node.Kind != yaml.SequenceNode {
-		return rate(&n.Downlink)(node)
+		return rate(&l.Rate)(node)
 	}
 	previous := time.Duration(-1)
-	err := list(&n.DownlinkChanges, func(c *DownlinkChange, item *yaml.Node) error {
-		_, err := keys{"at": duration(&c.At, 0), "rate": rate(&c.Downlink)}.read(item, "rate")
+	err := list(&l.Changes, func(c *RateChange, item *yaml.Node) error {
+		_, err := keys{"at": duration(&c.At, 0), "rate": rate(&c.Rate)}.read(item, "rate")
 		if err == nil && c.At <= previous {
 			return &Error{Line: item.Line, Key: "at", Reason: fmt.Sprintf("want a time after the step before, %v", previous)}
 		}
 		previous = c.At
 		return err
 	})(node)
-	if err == nil && len(n.DownlinkChanges) > 0 && n.DownlinkChanges[0].At == 0 {
+	if err == nil && len(l.Changes) > 0 && l.Changes[0].At == 0 {
 		// The first step holds for the warm-up too.
-		n.Downlink, n.DownlinkChanges = n.DownlinkChanges[0].Downlink, n.DownlinkChanges[1:]
+		l.Rate, l.Changes = l.Changes[0].Rate, l.Changes[1:]
 	}
 	return err
 }

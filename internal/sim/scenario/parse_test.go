@@ -43,10 +43,10 @@ func parse(t *testing.T, text string) *Scenario {
 func TestParse(t *testing.T) {
 	standups := Group{
 		Name: "standups", Count: 150, Size: Size{2, 60, 8}, Cameras: Cameras{Share: 0.35}, Talkers: 2, Tiles: 4,
-		Media: Media{Fixed, 500}, WithoutMedia: 0.9, Browser: true, Joins: &Joins{5 * time.Second, 10 * time.Second},
+		Media: Media{Fixed, 500}, WithoutMedia: 0.9, Client: Browser, Joins: &Spread{5 * time.Second, 10 * time.Second},
 		Network: Network{
 			Loss: 0.005, Delay: 20 * time.Millisecond,
-			Downlink: 2e6, DownlinkChanges: []DownlinkChange{{9 * time.Second, 300e3}},
+			Downlink: Link{2e6, []RateChange{{9 * time.Second, 300e3}}},
 		},
 	}
 	pairs := standups
@@ -81,6 +81,14 @@ func TestFaultsRepeat(t *testing.T) {
 	}
 }
 
+func TestPacedPeopleRunTheSDKUnlessTheFileSaysOtherwise(t *testing.T) {
+	for keys, want := range map[string]Client{"": Native, ", paced: true": SDK, ", paced: true, client: native": Native} {
+		if got := parse(t, "duration: 1s\nrooms: [{size: 2"+keys+"}]").Groups[0].Client; got != want {
+			t.Errorf("with %q the client is %q, want %q", keys, got, want)
+		}
+	}
+}
+
 func TestErrorsNameTheKeyAndLine(t *testing.T) {
 	const kill = `do: kill, target: "store:2", restart_after: 0s, disk: old`
 	for _, c := range []struct{ old, new, want string }{
@@ -111,6 +119,16 @@ func TestErrorsNameTheKeyAndLine(t *testing.T) {
 		{kill, "do: isolate, target: 'worker:any', for: 1s, with: [gateway]", "line 19: with: want servers"},
 		{kill, "do: isolate, target: 'gateway:any', for: 1s, from: gateways", "line 19: from: gateways have no links"},
 		{"tiles: 4", "messages: {senders: 1, bytes: 9}", "line 10: per_s: this key is required"},
+		{"loss: 0.5%", "loss_burst: 50ms", `line 16: loss_burst: say how much is lost`},
+		{"delay:", "loss_burst: 1s, delay:", "line 16: loss_burst: want at most 250ms"},
+		{"delay:", "uplink: 1MB, delay:", "line 16: uplink: want a rate"},
+		{"tiles: 4", "screens: -1", "line 10: screens: want a whole number"},
+		{"tiles: 4", "screens: 2\n    tiles: 48", "line 10: screens: each screen takes a tile"},
+		{"tiles: 4", "cameras_on: {at: 31s}", "line 10: at: 31s is after"},
+		{"size: 2}", "size: 2, screens: 1, media: audio}", "line 17: screens: a screen is video"},
+		{"size: 2}", "size: 2, cameras: 0, cameras_on: {at: 1s}}", "line 17: cameras_on: the group has no cameras"},
+		{kill, "do: steal, target: 'worker:all', for: 1s, share: 5%", "line 19: burst: steal needs this key"},
+		{kill, "do: steal, target: 'worker:all', for: 1s, share: 100%, burst: 9ms", "line 19: share: want less than"},
 		{"seed: 7", "cluster: {tls: 1}", "line 2: tls: want true or false"},
 		{"seed: 7", "cluster: {store_nodes: 4}", "line 2: store_nodes: want 1, 3, 5"},
 		{"size: 2}", "size: 2}\n  - &loop {<<: *loop}", "line 3: rooms: it merges itself"},

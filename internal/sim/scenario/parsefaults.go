@@ -17,13 +17,15 @@ var options = []struct {
 }{
 	{"restart_after", []Action{Kill, Drain}},
 	{"disk", []Action{Kill}},
-	{"for", []Action{Pause, Isolate, Throttle, Stutter, Congest, Away}},
+	{"for", []Action{Pause, Isolate, Throttle, Stutter, Steal, Congest, Away}},
 	{"from", []Action{Isolate}},
 	{"with", []Action{Isolate}},
 	{"rooms", []Action{Isolate}},
 	{"to", []Action{Throttle, Congest}},
 	{"stop", []Action{Stutter}},
 	{"period", []Action{Stutter}},
+	{"share", []Action{Steal}},
+	{"burst", []Action{Steal}},
 	{"what", []Action{Away}},
 	{"wave", []Action{Upgrade}},
 	{"binary", []Action{Upgrade}},
@@ -33,7 +35,7 @@ var options = []struct {
 }
 
 // required are those of the options that have no default.
-var required = []string{"for", "host", "to", "stop", "period"}
+var required = []string{"for", "host", "to", "stop", "period", "share", "burst"}
 
 // maxRepeats bounds how many faults one entry can stand for.
 const maxRepeats = 10_000
@@ -46,7 +48,7 @@ func (s *Scenario) readSeries(series *[]Fault, node *yaml.Node) error {
 		"times":  whole(&times, 1, maxRepeats),
 		"every":  duration(&every, time.Millisecond),
 		"at":     s.moment(&f.At),
-		"do":     oneOf(&f.Do, Kill, Pause, Isolate, Drain, Upgrade, Add, Lose, Throttle, Stutter, Congest, Away),
+		"do":     oneOf(&f.Do, Kill, Pause, Isolate, Drain, Upgrade, Add, Lose, Throttle, Stutter, Steal, Congest, Away),
 		"target": f.Target.read,
 		"restart_after": func(n *yaml.Node) error {
 			if f.Restart = n.Value != "never"; !f.Restart {
@@ -62,6 +64,8 @@ func (s *Scenario) readSeries(series *[]Fault, node *yaml.Node) error {
 		"to":          someShare(&f.To),
 		"stop":        duration(&f.Stop, time.Millisecond),
 		"period":      duration(&f.Period, time.Millisecond),
+		"share":       someShare(&f.Stolen.Share),
+		"burst":       duration(&f.Stolen.Mean, time.Millisecond),
 		"what":        oneOf(&what, "signalling", "all"),
 		"wave":        whole(&f.Wave, 1, maxProcesses),
 		"binary":      text(&f.Binary),
@@ -109,6 +113,8 @@ func (f *Fault) check(found given, node *yaml.Node) error {
 		return found.wrong("target", "only a worker sends media to clients")
 	case f.Do == Stutter && f.Stop >= f.Period:
 		return found.wrong("stop", "want less than the period, %v", f.Period)
+	case f.Do == Steal && f.Stolen.Share == 1:
+		return found.wrong("share", `want less than "100%%"; the fault "pause" takes all`)
 	case found.has("rooms") && f.From != FromClients:
 		return found.wrong("rooms", `this key goes with "from: clients"`)
 	case found.has("with") && f.From != FromServers:

@@ -16,8 +16,8 @@ type Room struct {
 	Size  int
 	// Readers is Size less the stalled readers, who have the last seats.
 	Readers int
-	// Cameras, Talkers and Messengers are at most Readers.
-	Cameras, Talkers, Messengers int
+	// These are at most Readers.
+	Cameras, Screens, Talkers, Messengers int
 	// Media is the group's, or None for its share without media.
 	Media Media
 	// Seed is for every random choice within the room.
@@ -40,6 +40,7 @@ func (s *Scenario) Rooms() []Room {
 				Size:       size,
 				Readers:    readers,
 				Cameras:    min(group.Cameras.among(size), readers),
+				Screens:    min(group.Screens, readers),
 				Talkers:    min(group.Talkers, readers),
 				Messengers: min(group.Messages.Senders, readers),
 				Media:      group.Media,

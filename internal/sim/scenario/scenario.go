@@ -34,6 +34,10 @@ type Group struct {
 	Count   int
 	Size    Size
 	Cameras Cameras
+	// CamerasOn is nil if people turn their cameras on as they join.
+	CamerasOn *Spread
+	// Screens is how many people in each room share one. Everybody else watches them all.
+	Screens int
 	Talkers int
 	Tiles   int
 	Media   Media
@@ -41,19 +45,33 @@ type Group struct {
 	WithoutMedia float64
 	// These are means per participant; 0 is never.
 	LayerSwitchEvery, ResubscribeEvery, ChurnEvery time.Duration
-	// Browser clients wait before their first ICE check, as Chromium does.
-	Browser bool
+	Client                                         Client
 	// Joins is nil for a group that is there from the start.
-	Joins   *Joins
+	Joins   *Spread
 	Network Network
 	// Attributes is how many bytes of them each participant's token carries.
 	Attributes int
 	Messages   Messages
 	// StalledReaders is the share of each room, from 0 to 1, that never reads its signalling.
 	StalledReaders float64
-	// Paced publishers spread each frame's packets, as a browser does.
+	// Paced publishers encode and send video as a browser does.
 	Paced bool
 }
+
+// Slots is how many video slots each person has: the tiles for cameras, and then one for each screen.
+func (g *Group) Slots() int { return g.Tiles + g.Screens }
+
+// Client says how a participant follows a new route.
+type Client string
+
+// The kinds of client.
+const (
+	// Native is the Go client, which checks a route at once, and after a crash sends media behind that check.
+	Native Client = "native"
+	// SDK is a browser that runs the SDK, and Browser one that lacks the SDK's remedy for a late first check.
+	SDK     Client = "sdk"
+	Browser Client = "browser"
+)
 
 // Messages are the app messages that some people in each room send to everybody.
 type Messages struct {
@@ -98,6 +116,9 @@ func (m Media) Bitrates() []int {
 	return nil
 }
 
+// ScreenBitrate is the most that the SDK lets a shared document send.
+const ScreenBitrate = 1_000_000
+
 // MediaKind names a media profile.
 type MediaKind string
 
@@ -110,55 +131,7 @@ const (
 	None  MediaKind = "none"
 )
 
-// Joins spreads a group's arrivals over a part of the measured time.
-type Joins struct {
+// Spread is a part of the measured time, in which people each do something at a random moment.
+type Spread struct {
 	At, Over time.Duration
 }
-
-// Network is each client's path to the servers.
-type Network struct {
-	// Loss, from 0 to 1, Delay and Jitter apply each way.
-	Loss          float64
-	Delay, Jitter time.Duration
-	// CloseDelay is how much longer the close of a connection takes to reach its gateway.
-	CloseDelay time.Duration
-	// Downlink is in bits a second; 0 is unlimited.
-	Downlink int
-	// DownlinkChanges are in order of time.
-	DownlinkChanges []DownlinkChange
-}
-
-// DownlinkChange sets the downlink from a moment of measured time on.
-type DownlinkChange struct {
-	At       time.Duration
-	Downlink int
-}
-
-// DownlinkAt returns the downlink at a moment of measured time, which is
-// negative during the warm-up.
-func (n Network) DownlinkAt(t time.Duration) int {
-	downlink := n.Downlink
-	for _, change := range n.DownlinkChanges {
-		if change.At <= t {
-			downlink = change.Downlink
-		}
-	}
-	return downlink
-}
-
-// Changes are the moments of measured time at which a link's rate changes.
-func (n Network) Changes() (moments []time.Duration) {
-	for _, change := range n.DownlinkChanges {
-		moments = append(moments, change.At)
-	}
-	return moments
-}
-
-// RoundTrip leaves out the jitter.
-func (n Network) RoundTrip() time.Duration { return 2 * n.Delay }
-
-// Lossy reports whether the path itself may cause gaps.
-func (n Network) Lossy() bool { return n.Loss > 0 || n.Narrow() }
-
-// Narrow reports whether the downlink has a limit at any time.
-func (n Network) Narrow() bool { return n.Downlink > 0 || len(n.DownlinkChanges) > 0 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"time"
@@ -123,6 +125,10 @@ func (s *Share) inject(fault scenario.Fault, order Order, c *course) (p *cluster
 		c.undo = s.meanwhile(func(ctx context.Context) error { return p.Throttle(ctx, cores) })
 	case fault.Do == scenario.Stutter:
 		c.undo = s.meanwhile(func(ctx context.Context) error { return p.Stutter(ctx, fault.Stop, fault.Period) })
+	case fault.Do == scenario.Steal:
+		// Each process has bursts of its own, as on a machine of its own.
+		random := rand.New(rand.NewPCG(s.cfg.Scenario.Seed+uint64(order.Fault), uint64(crc32.ChecksumIEEE([]byte(p.Name)))))
+		c.undo = s.meanwhile(func(ctx context.Context) error { return steal(ctx, p, fault.Stolen, random) })
 	case fault.Do == scenario.Congest:
 		c.undo = func() error { return s.pool.Congest(s.ctx, load.Congestion{Media: p.Media}) }
 		err = s.pool.Congest(s.ctx, load.Congestion{Media: p.Media, Share: fault.To})
@@ -145,6 +151,23 @@ func (s *Share) meanwhile(run func(context.Context) error) (end func() error) {
 	return func() error {
 		cancel()
 		return <-done
+	}
+}
+
+// steal stops a process in bursts until ctx ends, as a hypervisor does that gives its cores to others.
+func steal(ctx context.Context, p *cluster.Process, stolen scenario.Bursts, random *rand.Rand) error {
+	for {
+		wait, lasts := stolen.Draw(random)
+		if !Sleep(ctx, wait) {
+			return nil
+		}
+		if err := p.Pause(); err != nil {
+			return err
+		}
+		Sleep(ctx, lasts)
+		if err := p.Resume(); err != nil {
+			return err
+		}
 	}
 }
 

@@ -12,10 +12,29 @@ interface Flow {
   held: (() => void)[];
 }
 
+/** Line is one direction of a link. It sends datagrams one after another, from behind a queue. */
+class Line {
+  readonly #queue: { due: number; deliver(): void }[] = [];
+
+  enqueue(bytes: number, bitrate: number, deliver: () => void): void {
+    const now = performance.now();
+    const headers = 28;
+    const start = Math.max(now, this.#queue.at(-1)?.due ?? 0);
+    if (start - now <= queueMs)
+      this.#queue.push({ due: start + ((bytes + headers) * 8000) / bitrate, deliver });
+  }
+
+  /** Delivers the datagrams that had left the queue by a time. */
+  drain(until: number): void {
+    while (this.#queue[0] && this.#queue[0].due <= until) this.#queue.shift()?.deliver();
+  }
+}
+
 /** Link is one browser's path to the workers, which a test can thin or cut. It acts as a NAT. */
 export class Link {
   cut = false;
   downlinkBitrate = Number.POSITIVE_INFINITY;
+  uplinkBitrate = Number.POSITIVE_INFINITY;
   /** Added to the downlink alone, which is enough to lengthen the round trip. */
   delayMs = 0;
   /** The share of the downlink's datagrams that are lost. */
@@ -31,12 +50,15 @@ export class Link {
   deadEnds = 0;
   /** Picks downlink datagrams to lose. */
   drops: (datagram: Buffer) => boolean = () => false;
+  /** Sees each datagram as the browser sends it. */
+  onSent: (datagram: Buffer, workerPort: number) => void = () => {};
   readonly #sockets: (Socket | Server)[] = [];
   readonly #flows: Flow[] = [];
   readonly #browserPorts = new Set<number>();
   #deadPorts = new Set<number>();
   readonly #ports = new Map<number, number>();
-  readonly #queue: { due: number; deliver(): void }[] = [];
+  readonly #downlink = new Line();
+  readonly #uplink = new Line();
   readonly #timer = setInterval(() => this.#drain(), 1);
 
   /** Returns the port that leads to a worker's. */
@@ -55,7 +77,12 @@ export class Link {
             this.#enqueue(reply.length, () => near.send(reply, browser.port, browser.address));
         });
       mappings.set(browser.port, far);
-      if (!this.cut && Math.random() >= this.uplinkLoss) far.send(datagram, workerPort, loopback);
+      this.onSent(datagram, workerPort);
+      if (this.cut || Math.random() < this.uplinkLoss) return;
+      this.#uplink.enqueue(datagram.length, this.uplinkBitrate, () =>
+        far.send(datagram, workerPort, loopback),
+      );
+      this.#drain();
     });
     await once(near, "listening");
     this.#ports.set(workerPort, near.address().port);
@@ -116,17 +143,15 @@ export class Link {
   }
 
   #enqueue(bytes: number, deliver: () => void): void {
-    const now = performance.now();
-    const headers = 28;
-    const start = Math.max(now, this.#queue.at(-1)?.due ?? 0);
-    if (this.cut || start - now > queueMs || Math.random() < this.loss) return;
-    this.#queue.push({ due: start + ((bytes + headers) * 8000) / this.downlinkBitrate, deliver });
+    if (this.cut || Math.random() < this.loss) return;
+    this.#downlink.enqueue(bytes, this.downlinkBitrate, deliver);
     this.#drain();
   }
 
   #drain(): void {
     for (const flow of this.#flows) this.#release(flow);
-    const now = performance.now() - (performance.now() % this.burstMs || 0);
-    while (this.#queue[0] && this.#queue[0].due + this.delayMs <= now) this.#queue.shift()?.deliver();
+    const now = performance.now();
+    this.#uplink.drain(now);
+    this.#downlink.drain(now - (now % this.burstMs || 0) - this.delayMs);
   }
 }
