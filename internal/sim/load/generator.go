@@ -94,10 +94,14 @@ func (g *generator) Start(job Job, _ *struct{}) (err error) {
 		r := g.newRoom(plan)
 		g.rooms[plan.Name] = r
 		people, packets = people+plan.Size, packets+signallingRate(plan, r.group)
+		rate := packetRate(plan, r.group)
+		if r.patience == poll.MostPatience {
+			rate /= 2 // In batches, two packets cost about as much as one does alone.
+		}
 		if r.silent {
-			dormant = max(dormant, packetRate(plan, r.group)) // Only a few are ever woken.
+			dormant = max(dormant, rate) // Only a few are ever woken.
 		} else {
-			packets += packetRate(plan, r.group)
+			packets += rate
 		}
 		if r.group.Joins == nil {
 			initial, largest = append(initial, r), max(largest, plan.Size)

@@ -74,5 +74,9 @@ func (in *inbox) routine(d []byte) bool {
 func (in *inbox) catchUp(now time.Duration, deliver func([]byte, netip.AddrPort, time.Duration)) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	in.release(now, deliver)
+	landed := in.landed(now)
+	for i := range landed {
+		deliver(landed[i].bytes(), landed[i].peer, landed[i].lands)
+	}
+	in.release(landed, now)
 }

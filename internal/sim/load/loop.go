@@ -41,6 +41,7 @@ type loop struct {
 	polled   time.Duration // When the current poll began.
 	waited   time.Duration // The longest that a datagram did, since the last sample.
 	frame    []byte
+	burst    [][]byte
 	scratch  check.Scratch
 }
 

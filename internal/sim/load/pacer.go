@@ -94,7 +94,8 @@ func (p *pacer) release(now time.Duration) {
 			p.turn = (p.turn + 1) % len(p.streams)
 			if s := &p.streams[p.turn]; len(s.flights) > 0 {
 				p.waiting--
-				s.pop(func(datagram []byte, to netip.AddrPort, _ time.Duration) { p.pass(s, datagram, to, at) })
+				p.pass(s, s.flights[0].bytes(), s.flights[0].peer, at)
+				s.drop(1)
 			}
 		}
 	}

@@ -19,6 +19,7 @@ type queue struct {
 	alarm   *timer
 	alarmAt time.Duration // 0 while it is not set.
 	flights []flight
+	touched byte // Keeps the compiler from leaving out the reads in landed.
 }
 
 type flight struct {
@@ -43,27 +44,40 @@ func (q *queue) wakeBy(deadline time.Duration) {
 	}
 }
 
-// pop hands on the first datagram, whatever its time. It is for a queue without an alarm.
-func (q *queue) pop(land func([]byte, netip.AddrPort, time.Duration)) {
-	q.flights[0].land(land)
-	q.flights[0], q.flights = flight{}, q.flights[1:]
-}
+func (f *flight) bytes() []byte { return f.buffer[:f.size] }
 
-func (f *flight) land(land func([]byte, netip.AddrPort, time.Duration)) {
-	land(f.buffer[:f.size], f.peer, f.lands)
-	buffers.Put(f.buffer)
-}
-
-// release hands on the datagrams that have landed by now.
-func (q *queue) release(now time.Duration, land func([]byte, netip.AddrPort, time.Duration)) {
-	landed := 0
-	for ; landed < len(q.flights) && q.flights[landed].lands <= now; landed++ {
-		q.flights[landed].land(land)
+// landed returns the datagrams that have landed by now.
+func (q *queue) landed(now time.Duration) []flight {
+	n := 0
+	for n < len(q.flights) && q.flights[n].lands <= now {
+		n++
 	}
-	if landed == 0 && q.alarmAt > now {
+	// Their bytes have left the CPU's cache by now. Fetching them together overlaps the waits for memory.
+	const cacheLine = 64
+	var touched byte
+	for i := range q.flights[:n] {
+		for at, d := 0, q.flights[i].bytes(); at < len(d); at += cacheLine {
+			touched ^= d[at]
+		}
+	}
+	q.touched = touched
+	return q.flights[:n]
+}
+
+// drop forgets the first datagrams.
+func (q *queue) drop(n int) {
+	for i := range q.flights[:n] {
+		buffers.Put(q.flights[i].buffer)
+	}
+	q.flights = slices.Delete(q.flights, 0, n)
+}
+
+// release forgets the datagrams that landed returned, and sets the alarm for the rest.
+func (q *queue) release(landed []flight, now time.Duration) {
+	if len(landed) == 0 && q.alarmAt > now {
 		return
 	}
-	q.flights = slices.Delete(q.flights, 0, landed)
+	q.drop(len(landed))
 	next := check.Never
 	for i := 0; i < len(q.flights) && q.flights[i].lands < next; i++ {
 		next = min(next, q.flights[i].deadline)

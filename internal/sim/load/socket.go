@@ -204,7 +204,7 @@ func (s *socket) Send(datagrams [][]byte, to netip.AddrPort) {
 // launch puts a datagram on the network. The caller holds the lock.
 func (s *socket) launch(datagram []byte, to netip.AddrPort, at time.Duration) {
 	if s.up == nil {
-		s.udp.Send(datagram, to)
+		s.udp.Send([][]byte{datagram}, to)
 	} else if lands, ok := s.up.cross(len(datagram), at, s.up.network.Uplink.At(s.p.room.g.measured(at))); ok {
 		s.outbox.add(datagram, to, lands, lands)
 	}
@@ -221,7 +221,16 @@ func (s *socket) advance() {
 	if s.pacer != nil {
 		s.pacer.release(now)
 	}
-	s.outbox.release(now, func(datagram []byte, to netip.AddrPort, _ time.Duration) { s.udp.Send(datagram, to) })
+	// What lands before the next tick goes along, so that a frame's packets mostly leave in one system call.
+	l := s.p.loop
+	landed := s.outbox.landed(now + tick)
+	for i := range landed {
+		if l.burst = append(l.burst, landed[i].bytes()); i+1 == len(landed) || landed[i+1].peer != landed[i].peer {
+			s.udp.Send(l.burst, landed[i].peer)
+			l.burst = l.burst[:0]
+		}
+	}
+	s.outbox.release(landed, now)
 }
 
 // Close implements client.Socket.

@@ -20,6 +20,7 @@ import (
 const (
 	socketsPerPoll   = 128
 	datagramsPerRead = 16
+	mostSegments     = 32
 	filesAhead       = 1 << 14
 	// Patient sockets are read every 4, 8, 16 or 32 ms.
 	leastPeriod, mostPeriod = 4, int(MostPatience / time.Millisecond)
@@ -185,7 +186,9 @@ func (p *Poller) Poll() (more bool) {
 	if p.millisecond = max(p.millisecond, now-mostPeriod); p.millisecond < now {
 		p.millisecond++
 		for period := leastPeriod; period <= mostPeriod; period *= 2 {
-			for epoll := p.patient[period+p.millisecond%period].Load(); epoll != 0 && p.poll(int(epoll)); {
+			epoll := int(p.patient[period+p.millisecond%period].Load())
+			for waiting := epoll != 0; waiting; {
+				waiting = p.poll(epoll)
 			}
 		}
 	}
@@ -238,8 +241,9 @@ func (p *Poller) read(s *Socket, wallOrigin int64) int {
 	return int(count)
 }
 
-// Send sends a datagram, or loses it.
-func (s *Socket) Send(datagram []byte, to netip.AddrPort) {
+// Send sends datagrams, or loses them. Neighbours of one size pass through the kernel as one, which splits them again
+// before they reach a socket that has not asked for receive offload.
+func (s *Socket) Send(datagrams [][]byte, to netip.AddrPort) {
 	var name [unix.SizeofSockaddrInet6]byte
 	binary.BigEndian.PutUint16(name[2:], to.Port())
 	if to.Addr().Is4() {
@@ -249,8 +253,36 @@ func (s *Socket) Send(datagram []byte, to netip.AddrPort) {
 		binary.NativeEndian.PutUint16(name[:], unix.AF_INET6)
 		*(*[16]byte)(name[8:]) = to.Addr().As16()
 	}
-	_, _, _ = unix.RawSyscall6(unix.SYS_SENDTO, uintptr(s.fd), uintptr(unsafe.Pointer(&datagram[0])), uintptr(len(datagram)),
-		0, uintptr(unsafe.Pointer(&name)), uintptr(len(name)))
+	var vectors [mostSegments]unix.Iovec
+	var control struct {
+		unix.Cmsghdr
+		segmentSize uint16
+	}
+	control.Level, control.Type = unix.SOL_UDP, unix.UDP_SEGMENT
+	control.SetLen(unix.CmsgLen(2))
+	for len(datagrams) > 0 {
+		run := datagrams[:segments(datagrams)]
+		for i, datagram := range run {
+			vectors[i].Base = &datagram[0]
+			vectors[i].SetLen(len(datagram))
+		}
+		m := unix.Msghdr{Name: &name[0], Namelen: uint32(len(name)), Iov: &vectors[0]}
+		if m.SetIovlen(len(run)); len(run) > 1 {
+			control.segmentSize, m.Control = uint16(len(run[0])), (*byte)(unsafe.Pointer(&control))
+			m.SetControllen(int(unsafe.Sizeof(control)))
+		}
+		_, _, _ = unix.RawSyscall(unix.SYS_SENDMSG, uintptr(s.fd), uintptr(unsafe.Pointer(&m)), 0)
+		datagrams = datagrams[len(run):]
+	}
+}
+
+// segments counts the first datagrams that can be sent as one: all but the last must be as long as the first, and that no longer.
+func segments(datagrams [][]byte) int {
+	n, size := 1, len(datagrams[0])
+	for n < min(len(datagrams), mostSegments) && len(datagrams[n-1]) == size && len(datagrams[n]) <= size {
+		n++
+	}
+	return n
 }
 
 // Dropped is how many datagrams the socket had no room for.

@@ -91,9 +91,11 @@ func (p *Poller) Poll() (more bool) {
 	return len(p.arrivals) > 0
 }
 
-// Send sends a datagram, or loses it.
-func (s *Socket) Send(datagram []byte, to netip.AddrPort) {
-	_, _ = s.conn.WriteToUDPAddrPort(datagram, to)
+// Send sends datagrams, or loses them.
+func (s *Socket) Send(datagrams [][]byte, to netip.AddrPort) {
+	for _, datagram := range datagrams {
+		_, _ = s.conn.WriteToUDPAddrPort(datagram, to)
+	}
 }
 
 // Dropped is how many datagrams the socket had no room for.

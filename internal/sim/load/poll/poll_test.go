@@ -1,8 +1,11 @@
 package poll_test
 
 import (
+	"bytes"
+	"errors"
 	"net"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -39,7 +42,7 @@ func TestDatagramsComeInOrderWithTheirArrival(t *testing.T) {
 		must(err)
 		defer socket.Close()
 		must(socket.Bind())
-		socket.Send([]byte{0}, address)
+		socket.Send([][]byte{{0}}, address)
 		_, client, err := server.ReadFromUDPAddrPort(make([]byte, 1))
 		must(err)
 		for n := range burst {
@@ -54,5 +57,32 @@ func TestDatagramsComeInOrderWithTheirArrival(t *testing.T) {
 	}
 	if missing != 0 {
 		t.Errorf("%d datagrams are missing", missing)
+	}
+}
+
+func TestABurstArrivesAsItsDatagrams(t *testing.T) {
+	loopback := netip.MustParseAddr("127.0.0.1")
+	server, listenErr := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(netip.AddrPortFrom(loopback, 0)))
+	poller, pollErr := poll.New(time.Now())
+	if err := errors.Join(listenErr, pollErr); err != nil {
+		t.Fatal(err)
+	}
+	defer server.Close()
+	defer poller.Close()
+	socket, err := poller.Open(loopback, 0, nil)
+	if err := errors.Join(err, server.SetReadDeadline(time.Now().Add(time.Minute))); err != nil {
+		t.Fatal(err)
+	}
+	defer socket.Close()
+	var burst [][]byte
+	for i, size := range slices.Concat([]int{900, 900, 901, 901, 300, 300, 40}, slices.Repeat([]int{100}, 70)) {
+		burst = append(burst, bytes.Repeat([]byte{byte(i)}, size))
+	}
+	socket.Send(burst, server.LocalAddr().(*net.UDPAddr).AddrPort())
+	for i, want := range burst {
+		got := make([]byte, poll.MaxDatagram)
+		if n, err := server.Read(got); err != nil || !bytes.Equal(got[:n], want) {
+			t.Fatalf("datagram %d has %d bytes, want %d: %v", i, n, len(want), err)
+		}
 	}
 }
