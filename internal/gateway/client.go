@@ -16,6 +16,7 @@ import (
 	"github.com/lanternwork/lantern/internal/enum"
 	"github.com/lanternwork/lantern/internal/gateway/session"
 	"github.com/lanternwork/lantern/internal/gateway/socket"
+	"github.com/lanternwork/lantern/internal/storeid"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -56,7 +57,8 @@ type client struct {
 
 	// joiner is set once a join's token has been verified.
 	joiner atomic.Pointer[joiner]
-	origin atomic.Pointer[origin]
+	// store is the one that the first message names as keeping the call, or 0.
+	store storeid.ID
 	// The first message sets room. Its lock guards session.
 	room        atomic.Pointer[localRoom]
 	session     *session.Session
@@ -180,11 +182,6 @@ func (c *client) End(last *signalpb.ServerMessage) {
 	// One ticket serves any number of resumes that fail, and each lingers for the closing handshake.
 	if c.participant.Load() == 0 {
 		c.g.connections.doubt(c.conn)
-	}
-	if last.GetClosed() != nil {
-		if elsewhere := c.passOver(); elsewhere != nil {
-			last = session.Goodbye(elsewhere)
-		}
 	}
 	if last == nil {
 		c.Socket.End(nil)

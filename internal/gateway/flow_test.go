@@ -39,7 +39,7 @@ func TestARoomsResumesReachItsNextOwnerTogether(t *testing.T) {
 		for i, c := range callers {
 			got := c.attached()
 			want := &signalpb.Attached{
-				Attachment: 2, Participant: uint32(i + 1), Worker: "w2", Ticket: got.GetTicket(),
+				Attachment: 2, Participant: uint32(i + 1), Worker: "w2", Ticket: got.GetTicket(), Store: got.GetStore(),
 				Route: &signalpb.Route{Addresses: []string{"a:1"}, IceUfrag: "10", Ssrcs: []uint32{uint32(1000 + i)}},
 			}
 			if !proto.Equal(got, want) {

@@ -40,5 +40,40 @@ func TestAGatewayThatFindsItselfInAnotherClusterEndsNoCall(t *testing.T) {
 		r.noticesDue = true
 		other.silent.Store(false)
 		back.closed(signalpb.Error_CODE_RESUME)
+		// A client of the last release has only the ticket that this gateway has just given it.
+		back.resume(r.url, func(m *signalpb.Resume) { m.Store = 0 }).closed(signalpb.Error_CODE_RESUME)
+	})
+}
+
+// The later claim would otherwise win, and its owner would tell the other cluster's people that they are not in the room.
+func TestAGatewayThatKnowsNoStoreMixesNoTwoClustersRooms(t *testing.T) {
+	inRig(t, 2, func(t *testing.T, r *rig) {
+		first, _ := r.enter("r", 1)
+		set, err := credentials.Load(filepath.Join(r.secrets, string(credentials.Store)))
+		must(t, err)
+		other := startStore(t, r.network.Listen(), set, r.store.workers[1:])
+		other.newEra()
+		listOther := func(cfg *gateway.Config) { cfg.Shards = [][]string{{other.address}} }
+		r.startGateway(listOther)
+		second := r.join("r", false)
+		r.workers[1].next().accept(1)
+		second.attached()
+
+		other.silent.Store(true)
+		r.startGateway(listOther)
+		r.noticesDue = true
+		back := first.resume(r.url)
+		r.workers[0].next().accept(1)
+		back.attached()
+		second.resume(r.url).closed(signalpb.Error_CODE_RESUME)
+
+		t.Log("the gateway finds its store, and then serves only that one's people")
+		other.silent.Store(false)
+		back.closed(signalpb.Error_CODE_RESUME)
+		_ = back.ws.CloseNow()
+		time.Sleep(time.Second)
+		again := second.resume(r.url)
+		r.workers[1].nextAttach().accept(1)
+		again.attached()
 	})
 }

@@ -182,6 +182,7 @@ func start(ctx context.Context, cfg Config, conns *connections, backlog backlog)
 		Hello: &clusterpb.Hello{Gateway: cfg.Name + "/" + rand.Text()[:8], Build: cfg.Build},
 		OnLeader: func(shard int) {
 			<-dialled
+			g.passOverStrangers()
 			g.rooms.sync(shard)
 			g.fleet.repeatReports()
 		},

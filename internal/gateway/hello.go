@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/gateway/session"
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/storeid"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 	"github.com/lanternwork/lantern/token"
@@ -19,8 +20,9 @@ const maxSSRCs = 4 * room.MaxVideoSlots
 func (c *client) hello(m *signalpb.ClientMessage) (name string, hello session.Hello, problem *signalpb.Error) {
 	switch kind := m.GetKind().(type) {
 	case *signalpb.ClientMessage_Join:
-		if problem := c.continues(kind.Join.GetStore(), ""); problem != nil {
-			return "", hello, problem
+		// This comes before the token, which another cluster's keys may have signed.
+		if c.store = storeid.ID(kind.Join.GetStore()); c.g.isForeign(c.store) {
+			return "", hello, passOver(c.store)
 		}
 		return c.join(kind.Join)
 	case *signalpb.ClientMessage_Resume:
@@ -115,7 +117,8 @@ func (c *client) resume(m *signalpb.Resume) (name string, hello session.Hello, p
 		c.g.connections.prove(c.conn)
 	}
 	// A client of the last release names its store only in its ticket.
-	return m.GetRoom(), hello, c.continues(cmp.Or(m.GetStore(), hello.StoreID), m.GetRoom())
+	c.store = storeid.ID(cmp.Or(m.GetStore(), hello.StoreID))
+	return m.GetRoom(), hello, nil
 }
 
 func checkHello(name string, secret []byte) *signalpb.Error {
@@ -135,11 +138,19 @@ func (c *client) enter(name string, hello session.Hello) {
 		hellos.WithLabelValues("resume").Inc()
 	}
 	r, listed := c.g.rooms.acquire(name)
+	var problem *signalpb.Error
 	r.do(func(now time.Time, sessions *session.Room) {
-		c.room.Store(r)
-		sessions.Follow(now, listed)
-		c.session = sessions.Enter(now, c, hello)
+		r.assumeStore(hello.StoreID)
+		if problem = r.checkStore(c.store); problem == nil {
+			c.room.Store(r)
+			sessions.Follow(now, listed)
+			c.session = sessions.Enter(now, c, hello)
+		}
 	})
+	if problem != nil {
+		c.g.rooms.release(r)
+		c.end(problem)
+	}
 }
 
 func (g *gateway) verify(signed string) (token.Claims, error) { return g.verifyAt(signed, time.Now()) }

@@ -214,9 +214,10 @@ func (r *rig) reshard(era uint32, firstIsLost bool) *caller {
 
 // The room's new shard was founded just now, as one is that has lost every disk.
 func TestAChangeOfShardsInvitesNobody(t *testing.T) {
-	for _, firstIsLost := range []bool{false, true} {
+	// Without the first store, or any list that had it, this is another cluster.
+	for firstIsLost, want := range map[bool]signalpb.Error_Code{false: signalpb.Error_CODE_GONE, true: signalpb.Error_CODE_RESUME} {
 		t.Run(fmt.Sprint("the first is lost: ", firstIsLost), func(t *testing.T) {
-			inRig(t, 1, func(_ *testing.T, r *rig) { r.reshard(2, firstIsLost).resume(r.url).closed(signalpb.Error_CODE_GONE) })
+			inRig(t, 1, func(_ *testing.T, r *rig) { r.reshard(2, firstIsLost).resume(r.url).closed(want) })
 		})
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/gateway/session"
@@ -18,6 +19,8 @@ type localRoom struct {
 	g     *gateway
 	name  string
 	users int // Guarded by the lock of all rooms.
+	// assumed is the store that the room's first ticket named while the gateway did not know its own, or 0.
+	assumed atomic.Uint64
 
 	mu       sync.Mutex
 	sessions *session.Room
@@ -107,7 +110,9 @@ func (r *localRoom) Subscribe(owner *logpb.Worker) session.Channel {
 
 func (r *localRoom) Lost(owner *logpb.Worker) bool { return r.g.fleet.worker(owner).lost() }
 
-func (r *localRoom) Ticket(claim *logpb.Claim) []byte { return r.g.sealTicket(r.name, claim) }
+func (r *localRoom) Ticket(claim *logpb.Claim) []byte {
+	return r.g.sealTicket(r.name, claim, r.assumed.Load())
+}
 
 func (r *localRoom) Relays(participant uint32) []*signalpb.IceServer {
 	return r.g.relay.servers(r.name, participant, time.Now())

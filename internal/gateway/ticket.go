@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"cmp"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/gateway/session"
@@ -10,11 +12,12 @@ import (
 
 // A ticket is a room's claim, sealed with the room's name, and says which store and history that was in. It is
 // no credential. It is sealed so that no client can point a gateway at an address of its choice.
-func (g *gateway) sealTicket(name string, claim *logpb.Claim) []byte {
-	ticket := &clusterpb.Ticket{Epoch: claim.GetEpoch(), Owner: claim.GetOwner()}
-	if leader := g.store.LastHeartbeat(g.store.For(name)); leader != nil {
-		ticket.Commit = &clusterpb.LeaderHeartbeat{Store: leader.GetStore(), History: leader.GetHistory()}
-	}
+// A gateway that does not know its store names the one that the room's first ticket did.
+func (g *gateway) sealTicket(name string, claim *logpb.Claim, assumedStore uint64) []byte {
+	shard := g.store.For(name)
+	ticket := &clusterpb.Ticket{Epoch: claim.GetEpoch(), Owner: claim.GetOwner(), Commit: &clusterpb.LeaderHeartbeat{
+		Store: cmp.Or(uint64(g.store.StoreID(shard)), assumedStore), History: g.store.LastHeartbeat(shard).GetHistory(),
+	}}
 	return g.credentials.Seal(session.Encode(ticket), []byte(name))
 }
 

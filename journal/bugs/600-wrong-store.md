@@ -33,6 +33,12 @@ to the old addresses when the old machines booted. With emptied disks, it would 
 
 The exception is gone: a founding that is cut short now takes `lantern recover`. The order also ends as soon as any node has data. `TestAnInitThatIsStillRunningFoundsNoSecondStore` failed before that change.
 
+**A gateway that did not yet know its store mixed two clusters' rooms.** With no ids in its settings, and its store down since it started, it serves clients by their tickets.
+We had covered that by checking the store again before telling a client that its call was over. A test with two whole clusters, both with a room of one name, still ended a call.
+The gateway had followed the later of the two rooms' claims, and that owner told the other cluster's people that they were not in the room, all before any store was known.
+The check at the end is gone. Such a gateway now takes a room for the store in its first ticket, and sends everybody else on. Once it knows its store, it sends on all who belong to another.
+The same test showed that the tickets which such a gateway sealed named no store.
+
 **Two fixture tests broke.** They started a store, swapped its disk for a stored one, and kept their client, which now rightly refused the other store.
 
 ## What else it mended
