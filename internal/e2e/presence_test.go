@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"github.com/lanternwork/lantern/client"
 	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/proto/signalpb"
+	"github.com/lanternwork/lantern/token"
 )
 
 // isTold waits until p has been told of somebody's quality.
@@ -92,11 +94,28 @@ func TestALeaveThatCannotWaitTakesEffect(t *testing.T) {
 			end()
 			c.awaitWithin(20*time.Second, func() error {
 				if slices.ContainsFunc(p.bob.Roster().Participants, func(who *signalpb.Participant) bool { return who.Id == id }) {
-					return fmt.Errorf("ada is still in the roster")
+					return errors.New("ada is still in the roster")
 				}
 				return nil
 			})
 			p.bob.sees("her leave", func(e *signalpb.Event) bool { return e.GetLeft().GetReason() == signalpb.Leave_REASON_LEFT })
 		})
 	}
+}
+
+func TestAGatewayThatWasCutOffFinishesALeave(t *testing.T) {
+	c := startCallIn(t, cluster.Config{Gateways: 2, Workers: 2, Isolate: []cluster.Role{cluster.Worker, cluster.Gateway}})
+	cut, other := c.Process("g1"), c.Process("g2")
+	through := func(gateway *cluster.Process) option {
+		return func(cfg *client.Config, _ *token.Claims) { cfg.Gateways = []string{gateway.SignalURL()} }
+	}
+	ada, bob := c.join("ada", through(cut)), c.join("bob", through(other))
+	owner := ada.owner()
+	c.check(c.IsolateTogether(owner, cut))
+	ada.Leave()
+	ada.Close()
+	time.Sleep(6 * time.Second) // The gateway sends away whomever it cannot serve.
+	cut.Heal()
+	owner.Heal()
+	bob.sees("her leave", func(e *signalpb.Event) bool { return e.GetLeft().GetReason() == signalpb.Leave_REASON_LEFT })
 }

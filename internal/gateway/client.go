@@ -63,8 +63,6 @@ type client struct {
 	room        atomic.Pointer[localRoom]
 	session     *session.Session
 	participant atomic.Uint32
-	// goodbye is the last that the client has said, if any.
-	goodbye atomic.Pointer[signalpb.Goodbye]
 }
 
 func (g *gateway) accept(w http.ResponseWriter, r *http.Request) {
@@ -107,7 +105,7 @@ func (c *client) Receive(message []byte) (pause time.Duration) {
 			c.Flush()
 		}
 	case m.GetGoodbye() != nil:
-		c.goodbye.Store(m.GetGoodbye())
+		r.do(func(time.Time, *session.Room) { c.session.NoteGoodbye(m.GetGoodbye()) })
 		pause = c.sender.delay(time.Now(), len(message))
 	default:
 		r.do(func(now time.Time, _ *session.Room) { pause = c.admit(now, m, len(message)) })

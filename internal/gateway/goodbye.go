@@ -15,10 +15,8 @@ const (
 // leaveRoom ends a closed connection's part in its room. If the client said goodbye and is still in the room, the
 // gateway first asks for its leave. A page that is closed during a handoff or an outage cannot wait to do that itself.
 func (c *client) leaveRoom(r *localRoom) {
-	goodbye, orphaned := c.goodbye.Load(), false
-	if goodbye != nil {
-		r.do(func(time.Time, *session.Room) { orphaned = c.session.Orphan() })
-	}
+	orphaned := false
+	r.do(func(time.Time, *session.Room) { orphaned = c.session.Orphan() })
 	release := func() {
 		c.end(nil)
 		c.g.rooms.release(r)
@@ -29,16 +27,15 @@ func (c *client) leaveRoom(r *localRoom) {
 	}
 	go func() {
 		defer release()
-		c.askToLeave(r, goodbye.GetCounter())
+		c.askToLeave(r)
 	}()
 }
 
-// askToLeave returns when the participant has left. Each try has a new counter, since a refusal holds for its own.
-func (c *client) askToLeave(r *localRoom, counter uint64) {
+// askToLeave returns when the participant has left.
+func (c *client) askToLeave(r *localRoom) {
 	for left, over := goodbyePatience, false; left > 0; {
-		counter++
 		r.do(func(time.Time, *session.Room) {
-			if over = c.session.AskToLeave(counter); r.Store().Outage == nil {
+			if over = c.session.AskToLeave(); r.Store().Outage == nil {
 				left -= goodbyeRetry
 			}
 		})

@@ -19,6 +19,9 @@ If its leave is not acknowledged in a second, it goes on dialling until some gat
 
 A client that dies with no word still leaves a frozen picture. That is no longer reported as a gap if its publisher is away by then.
 
+**What failed.** A model that tested the fix cut the gateway off together with the owner. The gateway then sent away every session that it could not serve, and those with no client too.
+Now it only closes the connection of one that has said goodbye (`TestAGatewayThatWasCutOffFinishesALeave`).
+
 **Tests.** `TestALeaveThatCannotWaitTakesEffect`, "somebody who reloads in a handoff has left" and its neighbour, and `TestThePictureOfSomebodyWhoHasGoneIsNoGap`.
 
 **Cost.** A gateway keeps such a session for 5 minutes at most, not counting outages, and at most 3,000 for a room. A reload now shows as a leave and a join, where an app with no handler of its own saw `replaced`.

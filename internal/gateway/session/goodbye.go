@@ -8,29 +8,36 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
+// NoteGoodbye takes the client's word that it is leaving, and will not resume.
+func (s *Session) NoteGoodbye(m *signalpb.Goodbye) { s.goodbye = m }
+
 // Orphan lets the session outlive its connection, so that AskToLeave can go on for a client that has said goodbye.
 // It reports false if there is nothing to ask, or nothing shows that the client was ever in the room.
 func (s *Session) Orphan() bool {
+	if s.goodbye == nil || s.state == ended || s.joining() || s.served == nil {
+		return false
+	}
 	orphans := 0
 	for _, other := range s.room.sessions {
-		if other.client == (nobody{}) {
+		if other != s && other.client == (nobody{}) {
 			orphans++
 		}
 	}
 	// A resume's secret cannot be checked without an owner, so one ticket could leave any number of these.
-	if s.state == ended || s.joining() || s.served == nil || orphans >= room.MaxParticipants {
+	if orphans >= room.MaxParticipants {
 		return false
 	}
 	s.client = nobody{}
 	return true
 }
 
-// AskToLeave asks for the participant's leave under a counter that has not been used, if an owner
-// could log that now. It reports whether the session is over, as it is once the participant has left.
-func (s *Session) AskToLeave(counter uint64) (over bool) {
+// AskToLeave asks for the participant's leave if an owner could log that now. Each try has a new counter, since
+// a refusal holds for its own. It reports whether the session is over, as it is once the participant has left.
+func (s *Session) AskToLeave() (over bool) {
 	if store := s.room.host.Store(); store.Outage == nil {
+		s.goodbye.Counter++
 		leave := &signalpb.Change{Kind: &signalpb.Change_Leave{Leave: &signalpb.Leave{}}}
-		request := &signalpb.Request{Counter: counter, Attachment: s.attachment, Change: leave}
+		request := &signalpb.Request{Counter: s.goodbye.Counter, Attachment: s.attachment, Change: leave}
 		s.pass(&clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Request{Request: request}, StoreAvailable: store.Expected})
 	}
 	return s.state == ended

@@ -116,7 +116,9 @@ type Session struct {
 	dropped []*signalpb.Refusal
 	// repeating lists the requests that no worker has had, although their next copy is a retry.
 	repeating []uint64
-	notices   notices
+	// goodbye is set once the client has said so. Its counter is the highest that has been used.
+	goodbye *signalpb.Goodbye
+	notices notices
 }
 
 // Receive takes any message from the client but its first, and its pings.
@@ -253,7 +255,13 @@ func (s *Session) Evict(why string) {
 		s.End(nil)
 		return
 	}
-	s.End(Failure(signalpb.Error_CODE_RESUME, "%s", why))
+	reason := Failure(signalpb.Error_CODE_RESUME, "%s", why)
+	// A client that has said goodbye may never go elsewhere, so its leave stays this gateway's to finish.
+	if client := s.client; s.Orphan() {
+		client.End(Goodbye(reason))
+		return
+	}
+	s.End(reason)
 }
 
 // End closes the connection, with a reason unless that is nil, and tells the worker.
