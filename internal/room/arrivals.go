@@ -82,7 +82,9 @@ func (s *State) Late(secret []byte, life Epoch, admission *clusterpb.Admission, 
 		return joinedElsewhere()
 	case s.Over(life) && s.goesOn(life):
 		return refuse(signalpb.Error_CODE_REJOIN, "the store began a new era")
-	case s.Over(life), s.Outlived(secret), slices.Contains(s.arrivals.GetEnded(), guestHash(secret, admission)):
+	case s.Over(life):
+		return s.whyOver(life)
+	case s.Outlived(secret), slices.Contains(s.arrivals.GetEnded(), guestHash(secret, admission)):
 		return roomEnded()
 	// Her meeting went on into this era, and has ended since.
 	case admission.GetCarriedOver() && s.meeting.endedIn != 0 && !s.beforeEra(s.meeting.endedIn) && s.meeting.endReason != signalpb.End_REASON_STORE_RESET:

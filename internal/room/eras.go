@@ -72,13 +72,16 @@ func (s *State) Recover(resume *clusterpb.Resumption) *logpb.Entry {
 	if !resume.Recoverable || !s.beforeEra(life) || ended || known || s.recovered(resume.Life, resume.Participant) {
 		return nil
 	}
-	return &logpb.Entry{Detail: &logpb.Entry_Recovered{Recovered: &logpb.Former{Life: resume.Life, Participant: resume.Participant}}}
+	stay := &logpb.Former{Life: resume.Life, Participant: resume.Participant, Interrupted: hashStart(HashSecret(resume.Secret))}
+	return &logpb.Entry{Detail: &logpb.Entry_Recovered{Recovered: stay}}
 }
 
-// applyRecovery also keeps the log for a while. If the meeting ended and its log went, a latecomer would start it again.
+// applyRecovery also turns away late copies of the stay's own join, and keeps the log for
+// a while. If the meeting ended and its log went, a latecomer would start it again.
 func (s *State) applyRecovery(stay *logpb.Former, nowUs int64) {
 	s.meeting.continues(stay)
 	if s.arrivals != nil {
+		s.arrivals.Ended = newest(append(s.arrivals.Ended, stay.Interrupted), rememberedEnded)
 		s.arrivals.GuestsUntilUs = max(s.arrivals.GuestsUntilUs, nowUs+RecoveryTime.Microseconds())
 	}
 }

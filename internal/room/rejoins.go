@@ -48,9 +48,17 @@ func (s *State) knows(secret []byte) bool {
 	return s.Holder(secret) != 0 || s.putOff(HashSecret(secret)) != nil || s.Spent(secret) || s.Outlived(secret)
 }
 
-// mayHaveLost reports that a meeting is from an earlier generation, and that the log has no end since it began.
+// mayHaveLost reports that a meeting is from an earlier generation, and that the log shows no end of it.
 func (s *State) mayHaveLost(life Epoch) bool {
-	return life > s.meeting.endedIn && life.Generation() < s.epoch.Generation()
+	return life != 0 && (life > s.meeting.endedIn || s.Continues()) && life.Generation() < s.epoch.Generation()
+}
+
+// whyOver returns the refusal of a join for a meeting that does not go on.
+func (s *State) whyOver(life Epoch) *signalpb.Error {
+	if s.mayHaveLost(life) {
+		return StayLost()
+	}
+	return roomEnded()
 }
 
 // WhyGone returns the reason for which a resume is ended for good.
@@ -124,10 +132,7 @@ func (s *State) checkPrevious(identity string, previous *signalpb.PreviousStay) 
 	afterWait := order == 0 && previous.Participant == 0 && last.GetParticipant() != 0
 	switch {
 	case previous.Life != 0 && !s.goesOn(Epoch(previous.Life)):
-		if s.mayHaveLost(Epoch(previous.Life)) {
-			return StayLost()
-		}
-		return roomEnded()
+		return s.whyOver(Epoch(previous.Life))
 	// A guest came with a token that any removal before her wait had let pass.
 	case last.GetRemoved() && s.removals[identity] != nil && (order > 0 || order == 0 && previous.Participant != 0 || afterWait && last.Unanswered):
 		return refuse(signalpb.Error_CODE_FORBIDDEN, "you were removed from the room")

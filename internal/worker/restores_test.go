@@ -299,3 +299,14 @@ func TestAStayIsRecoveredThoughTheLogHasAnEarlierOneWithItsSecret(t *testing.T) 
 		expect(t, "she comes back", ada.comesBack("ada"), true)
 	})
 }
+
+func TestALateCopyOfARecoveredStaysJoinKeepsNobodyOut(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		join := d.asking("ada")
+		ada := d.arrive(join)
+		d.newEra(true)
+		expect(t, "her resume", ada.stayAwake().closed.GetCode(), codeRejoin)
+		expect(t, "the copy gets in", d.arrive(join).attached != nil, false)
+		expect(t, "she gets in", d.arrive(ada.again("ada")).attached != nil, true)
+	})
+}
