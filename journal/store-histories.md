@@ -1,5 +1,7 @@
 # Histories: what a store may assume after it has compared logs
 
+[Generations](generations.md) have since replaced the witnesses, the ancestry and late eras. The rules for keys, blocks and ranges still hold.
+
 A Raft cluster of ours loses nothing, so a log can go back only when nodes compare logs and begin a new one. Most of their disks may then be old, and no disk can show it.
 Bugs [2](bugs/002-unnoticed-rollback.md) and [3](bugs/003-rollback-without-a-witness.md) came from trusting the log anyway.
 
