@@ -43,7 +43,10 @@ func typeOf(event *signalpb.Event) string {
 }
 
 // newNotice takes 0 for a time that is not known.
-func newNotice(kind string, epoch uint64, era uint32, event *signalpb.Event, timeUs int64) *adminpb.Notice {
+func (q *Queue) newNotice(kind string, epoch uint64, era uint32, event *signalpb.Event, timeUs int64) *adminpb.Notice {
+	if q.shownEra != nil {
+		era = q.shownEra(epoch, era)
+	}
 	notice := &adminpb.Notice{Id: fmt.Sprintf("%016x-%016x", epoch, event.GetPosition()), Type: kind, Era: era, Event: event}
 	if timeUs != 0 {
 		notice.Time = timestamppb.New(time.UnixMicro(timeUs))

@@ -26,7 +26,7 @@ func (s *Sender) AnnounceLoss() {
 	q, now := s.orphans.queue, time.Now()
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.backlog.loss = &pending{newNotice(typeLost, 0, 0, &signalpb.Event{Position: uint64(now.UnixMicro())}, now.UnixMicro()), now}
+	q.backlog.loss = &pending{q.newNotice(typeLost, 0, 0, &signalpb.Event{Position: uint64(now.UnixMicro())}, now.UnixMicro()), now}
 	q.wake()
 }
 

@@ -47,8 +47,9 @@ type Queue struct {
 	// epoch is the newest one seen, and ended says that the room's last webhook was its end.
 	epoch uint64
 	ended bool
-	// era is that of the owner's claim.
-	era uint32
+	// era is that of the owner's claim, and shownEra is as in From.
+	era      uint32
+	shownEra func(epoch uint64, era uint32) uint32
 }
 
 // From is where a room's earlier owners got to, as its log records.
@@ -60,6 +61,8 @@ type From struct {
 	GapIsLoss bool
 	// Ended says that the log's last meeting is over, and KeepsLosses that the log stands for those of others.
 	Ended, KeepsLosses bool
+	// ShownEra returns the era that the app is told of, for an event of an epoch and of an era in the log. If it is nil, that is the log's.
+	ShownEra func(epoch uint64, era uint32) uint32
 }
 
 func (s *Sender) newQueue(ctx context.Context, room string, shard int) *Queue {
@@ -80,7 +83,7 @@ func (s *Sender) Resume(ctx context.Context, log *logpb.Log, from From) (*Queue,
 	defer q.mu.Unlock()
 	q.backlog.done, q.epoch, q.ended = from.Notified, log.GetClaim().GetEpoch(), from.Ended
 	// Ids must rise, so a loss takes the epoch of the last event that was lost, or else of the oldest one kept.
-	q.era = room.EraOf(log.GetClaim())
+	q.era, q.shownEra = room.EraOf(log.GetClaim()), from.ShownEra
 	lossEpoch, lossEra, eras := q.epoch, q.era, room.Eras(log)
 	for i, epoch := range room.Epochs(log) {
 		position := log.GetFirst() + uint64(i)
@@ -96,7 +99,7 @@ func (s *Sender) Resume(ctx context.Context, log *logpb.Log, from From) (*Queue,
 		}
 	}
 	if from.Lost > from.Notified {
-		q.backlog.loss = &pending{newNotice(typeLost, lossEpoch, lossEra, &signalpb.Event{Position: from.Lost}, 0), time.Now()}
+		q.backlog.loss = &pending{q.newNotice(typeLost, lossEpoch, lossEra, &signalpb.Event{Position: from.Lost}, 0), time.Now()}
 	}
 	q.wake()
 	return q, nil
@@ -117,7 +120,7 @@ func (q *Queue) Add(epoch uint64, event *signalpb.Event, timeUs int64) {
 func (q *Queue) add(epoch uint64, era uint32, event *signalpb.Event, timeUs int64) {
 	if kind := typeOf(event); kind != "" {
 		q.epoch, q.ended = max(q.epoch, epoch), kind == typeEnded
-		q.backlog.waiting = append(q.backlog.waiting, pending{newNotice(kind, epoch, era, event, timeUs), time.Now()})
+		q.backlog.waiting = append(q.backlog.waiting, pending{q.newNotice(kind, epoch, era, event, timeUs), time.Now()})
 	}
 }
 

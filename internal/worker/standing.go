@@ -61,6 +61,13 @@ func (s *standings) heard(shard int) bool {
 	return s.byShard[shard] != nil
 }
 
+// era returns a shard's, or 0 if that is not known yet.
+func (s *standings) era(shard int) uint32 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.byShard[shard].GetEra()
+}
+
 func (s *standings) crowded(shard int) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -1,8 +1,10 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/webhook"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -29,7 +31,7 @@ func (h *webhooks) start(wholeHistory bool) (err error) {
 	h.trimmedUnvouched = h.trimmedUnvouched || h.state.Legacy()
 	from := webhook.From{
 		Shard: h.shard, Notified: h.state.Notified(), Lost: h.state.WebhooksLost(),
-		GapIsLoss: !h.trimmedUnvouched || j.cutShort, Ended: h.state.Ended(), KeepsLosses: h.state.KeepsLosses(),
+		GapIsLoss: !h.trimmedUnvouched || j.cutShort, Ended: h.state.Ended(), KeepsLosses: h.state.KeepsLosses(), ShownEra: h.shownEra,
 	}
 	if !h.waiting() || !wholeHistory && from.Notified < j.First() {
 		return nil
@@ -38,6 +40,15 @@ func (h *webhooks) start(wholeHistory bool) (err error) {
 	ctx, h.cancel = context.WithCancel(context.Background())
 	h.queue, err = h.worker.webhooks.Resume(ctx, &logpb.Log{Room: h.name, Claim: h.claim, First: j.First(), Records: j.Records(j.Committed())}, from)
 	return err
+}
+
+// shownEra keeps webhooks' era from rising in an upgrade. The previous release shows an epoch's upper half, which
+// is above the true era in a cluster of several shards, and its claims name no other. So the era falls once, at the finish.
+func (h *webhooks) shownEra(epoch uint64, logged uint32) uint32 {
+	if !h.worker.store.Upgraded(h.shard) {
+		return room.Epoch(epoch).Generation()
+	}
+	return min(logged, cmp.Or(h.worker.census.standings.era(h.shard), logged))
 }
 
 func (h *webhooks) leaveToSuccessor() {

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/internal/webhook"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -27,6 +28,8 @@ type app struct {
 	t   *testing.T
 	mu  sync.Mutex
 	got []string
+	// era is that of the last notice about a room.
+	era uint32
 }
 
 // listen has the workers post to a new app, from their next rooms on.
@@ -54,7 +57,9 @@ func (a *app) ServeHTTP(_ http.ResponseWriter, r *http.Request) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, notice := range m.Events {
-		a.got = append(a.got, m.Room+":"+notice.Type)
+		if a.got = append(a.got, m.Room+":"+notice.Type); m.Room != "" {
+			a.era = notice.Era
+		}
 	}
 }
 
@@ -173,5 +178,30 @@ func TestALossThatOnlyAResumeShowsIsAnnounced(t *testing.T) {
 		d.w.store.term.TellStandings() // The simulated leader does not, as a rule.
 		d.w.run(2 * tickInterval)
 		a.waitUntil("the notice for all rooms", func() bool { return a.has(":events.lost") })
+	})
+}
+
+// A change of shards has lifted the epochs above the era, and the previous release showed their upper half.
+func TestWebhooksEraRisesOnlyWithANewEra(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.foundAtPreviousVersion()
+		s, a := d.w.store, d.listen(t)
+		commit := func(change func(*roomlog.PendingBatch)) { s.betweenLeaders(func() { s.commitChange(change) }) }
+		shown := func() uint32 {
+			s.term.TellStandings()
+			d.arrive(d.asking("ada"))
+			a.settle(d)
+			a.mu.Lock()
+			defer a.mu.Unlock()
+			return a.era
+		}
+		commit(func(b *roomlog.PendingBatch) { b.Header.Floor = uint64(room.FirstEpoch(5)) })
+		expect(t, "before the upgrade is finished", shown(), 5)
+		commit(func(b *roomlog.PendingBatch) { b.Header.Upgrade() })
+		expect(t, "after it", shown(), 1)
+		d.backUp()()
+		expect(t, "in a new generation", shown(), 1)
+		d.newEra(false)
+		expect(t, "in a new era", shown(), s.table.Header().Era)
 	})
 }

@@ -12,8 +12,13 @@ import (
 	"github.com/lanternwork/lantern/internal/credentials"
 )
 
-// stepsDownWithin is how long a leader takes to notice that it has lost its quorum, with time to spare.
-const stepsDownWithin = time.Second
+// Both have time to spare.
+const (
+	// stepsDownWithin is how long a leader takes to notice that it has lost its quorum.
+	stepsDownWithin = time.Second
+	// answersWithin is how long a node takes to answer after its start.
+	answersWithin = 2 * time.Second
+)
 
 // Recovery is what an operator says of a store that has no quorum.
 type Recovery struct {
@@ -39,7 +44,11 @@ func Recover(ctx context.Context, set *credentials.Set, addresses map[string]str
 	rule := ruling{Gone: gone, NewEra: recovery.NewEra}
 	leads := func(s status) bool { return s.Leading }
 
+	names := slices.Sorted(maps.Keys(addresses))
 	before, err := surveyDisks(ctx, p)
+	for began := time.Now(); err == nil && len(before.missing(names, rule)) > 0 && time.Since(began) < answersWithin && pause(ctx, 5*pollEvery); {
+		before, err = surveyDisks(ctx, p)
+	}
 	if _, led := before.find(leads); led && pause(ctx, stepsDownWithin) {
 		before, err = surveyDisks(ctx, p)
 	}
@@ -59,7 +68,7 @@ func Recover(ctx context.Context, set *credentials.Set, addresses map[string]str
 		return false, err
 	}
 	// Nodes that are all up compare their logs at once, so a restore must be declared before the last one starts.
-	missing := before.missing(slices.Sorted(maps.Keys(addresses)), rule)
+	missing := before.missing(names, rule)
 	if len(missing) > 0 && (len(gone) > 0 || !rule.NewEra || len(before) == 0) {
 		return false, fmt.Errorf("no answer from %s: start each node that is left, and name all the others in --gone; "+
 			"to declare a restore, start every node but one", strings.Join(missing, ", "))
