@@ -108,7 +108,8 @@ func (v *venue) decide(id uint64, e *signalpb.Event) {
 	}
 	_, twice := v.outcomes[id]
 	v.w.require(!twice, "P1", "call %d is decided twice", id)
-	v.w.require(e.GetRejected() != nil || v.goesOn(v.meetingOf(v.orders[id-1].epoch).life), "P1", "call %d reaches a later meeting", id)
+	saves := e.GetPolicy() != nil && v.meeting.ended // Between meetings it changes the saved room.
+	v.w.require(e.GetRejected() != nil || saves || v.goesOn(v.meetingOf(v.orders[id-1].epoch).life), "P1", "call %d reaches a later meeting", id)
 	v.outcomes[id] = e.Position
 }
 

@@ -112,7 +112,7 @@ func (s *simStore) load() {
 func (s *simStore) elect() {
 	era := s.table.Header().Era
 	if restore := s.restore; restore != nil {
-		s.restore, era = nil, max(era+1, room.GenerationAt(s.w.clock()))
+		s.restore, era = nil, max(era, room.GenerationAt(s.w.clock()))+1 // Real nodes wait for the next second.
 		restore()
 	}
 	s.load()

@@ -44,10 +44,10 @@ type verdict struct {
 // founds reports whether there is no log to go on from.
 func (v verdict) founds() bool { return v.source.Name == "" }
 
-// mayRepeatAnEra reports whether a founding must wait for the next second. An earlier
-// store, of which no disk is left, may have been founded just before this node began to wait.
+// mayRepeatAnEra reports whether a new era must wait for the next second. An era or a generation
+// that no disk remembers may have begun just before this node began to wait.
 func (v verdict) mayRepeatAnEra(began time.Time) bool {
-	return v.founds() && v.lineage.Era <= EraAfter(0, began) && time.Since(began) < time.Second
+	return v.lineage.Era != v.source.Disk.Era && v.lineage.Era <= EraAfter(0, began) && time.Since(began) < time.Second
 }
 
 // compare decides how a store with no quorum goes on, or says why it cannot yet.
