@@ -8,6 +8,8 @@ import (
 const (
 	// window is how many of a track's newest frames may still be counted as delivered.
 	window = 64
+	// settleBatch is how many frames beyond that are counted together, since their records lie side by side in memory.
+	settleBatch = 16
 	// memory is how many may still be completed, for the sake of those that depend on them. A
 	// publisher that catches up after a stall sends seconds of frames at once, and repairs them
 	// afterwards. Its viewers then need no keyframe, so this must outlast what a client keeps.

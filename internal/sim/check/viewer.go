@@ -119,7 +119,9 @@ func streamName(slot int, track uint32) string {
 }
 
 func (p *Participant) accept(in *inflow, frame *Frame, offset int, packet Packet, now time.Duration) {
-	in.settle(p, frame.Number-min(frame.Number, window))
+	if frame.Number >= in.settled+window+settleBatch {
+		in.settle(p, frame.Number-window)
+	}
 	news := frame.Number > in.newest && in.dueAt(frame.Captured)
 	distinct, progress := in.add(&p.viewer, frame, offset, len(packet.Payload), now)
 	if !distinct {

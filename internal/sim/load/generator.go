@@ -88,7 +88,7 @@ func (g *generator) Start(job Job, _ *struct{}) (err error) {
 		g.uplinks = newUplinks()
 	}
 	g.segments = make([]segmentMeter, len(job.Scenario.Groups))
-	people, packets, dormant, largest := 0, 0, 0, 0
+	people, packets, dormant, largestDormant, largest := 0, 0, 0, 0, 0
 	var initial []*room
 	for _, plan := range job.Rooms {
 		r := g.newRoom(plan)
@@ -99,7 +99,7 @@ func (g *generator) Start(job Job, _ *struct{}) (err error) {
 			rate /= 2 // In batches, two packets cost about as much as one does alone.
 		}
 		if r.silent {
-			dormant = max(dormant, rate) // Only a few are ever woken.
+			dormant, largestDormant = dormant+rate, max(largestDormant, rate)
 		} else {
 			packets += rate
 		}
@@ -107,10 +107,14 @@ func (g *generator) Start(job Job, _ *struct{}) (err error) {
 			initial, largest = append(initial, r), max(largest, plan.Size)
 		}
 	}
+	if slices.ContainsFunc(job.Scenario.Faults, func(f scenario.Fault) bool { return f.MediaAhead > 0 }) {
+		// One worker's rooms are woken at a time.
+		packets += max(largestDormant, dormant/job.Scenario.Cluster.Workers)
+	}
 	g.burst = make(chan func(), helpersBacklog)
 	memory.PreferHugePages(people * heapPerPerson)
 	debug.SetGCPercent(gcPercent)
-	for range min((packets+dormant)/packetsPerLoop+1, runtime.GOMAXPROCS(0)) {
+	for range min(packets/packetsPerLoop+1, runtime.GOMAXPROCS(0)) {
 		poller, err := poll.New(g.origin)
 		if err != nil {
 			return err

@@ -34,6 +34,13 @@ type key struct {
 	master    string
 	rtp, rtcp seal
 	streams   []*stream
+	// names are those of the streams. Searching them touches no stream, each of which would be a cache miss.
+	names []streamName
+}
+
+type streamName struct {
+	ssrc uint32
+	rtcp bool
 }
 
 // Scratch is a buffer for the use of one goroutine.
@@ -136,10 +143,8 @@ func (k *key) openRTP(d []byte, scratch *Scratch) (*stream, Packet) {
 }
 
 func (k *key) stream(ssrc uint32, rtcp bool) *stream {
-	for _, s := range k.streams {
-		if s.ssrc == ssrc && s.rtcp == rtcp {
-			return s
-		}
+	if i := slices.Index(k.names, streamName{ssrc, rtcp}); i >= 0 {
+		return k.streams[i]
 	}
 	return nil
 }
@@ -147,7 +152,7 @@ func (k *key) stream(ssrc uint32, rtcp bool) *stream {
 func (k *key) ensure(s *stream, ssrc uint32, rtcp bool) *stream {
 	if s == nil {
 		s = &stream{ssrc: ssrc, rtcp: rtcp}
-		k.streams = append(k.streams, s)
+		k.streams, k.names = append(k.streams, s), append(k.names, streamName{ssrc, rtcp})
 	}
 	return s
 }
