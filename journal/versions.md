@@ -1,5 +1,7 @@
 # Room versions: when a new build may write new entries
 
+This describes the first three releases. [cluster-version.md](cluster-version.md) says what replaced it.
+
 A room's log is read by whichever worker takes it over, so a build that writes a new kind of entry makes rooms that older builds
 must not run. Each room has a version in its first entry, and the placer gives it only to workers that have at least that one.
 Since version 3 a log [can rise](decisions.md#a-logs-version-can-rise).

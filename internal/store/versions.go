@@ -11,15 +11,17 @@ import (
 )
 
 // versionOf returns the cluster version of the build that sent a hello. Until version 4 only workers
-// stated theirs. A gateway or tool of version 2 cannot be told from one of version 3, and passes for that.
+// stated theirs, so the others are known by what their releases began to send. A tool of version 2 passes for version 3.
 func versionOf(hello *clusterpb.Hello) uint32 {
 	switch {
 	case hello.GetVersion() != 0:
 		return hello.GetVersion()
-	case hello.GetAsks(), hello.GetNode() != "":
-		return version.Previous
+	case !hello.GetAsks() && hello.GetNode() == "":
+		return 1
+	case hello.GetGateway() != "" && !strings.Contains(hello.GetGateway(), "/"): // Version 3 added a random suffix to the name.
+		return 2
 	}
-	return 1
+	return 3
 }
 
 // senderOf names the process that sent a hello.

@@ -22,6 +22,7 @@ func TestOlderServersAreRefusedByNameAsEarlyAsTheyCanBeToldApart(t *testing.T) {
 		{&clusterpb.Hello{Worker: worker, Version: 1}, "worker w1", version.Previous},
 		{&clusterpb.Hello{Worker: worker, Version: 2, Asks: true}, "worker w1", version.Previous},
 		{&clusterpb.Hello{Gateway: "g1"}, "gateway g1", version.Previous},
+		{&clusterpb.Hello{Gateway: "g1", Asks: true}, "gateway g1", version.Previous},
 		{&clusterpb.Hello{Worker: worker, Version: 3, Asks: true}, "worker w1", version.Current},
 		{&clusterpb.Hello{Gateway: "g1/ABCDEFGH", Asks: true}, "gateway g1", version.Current},
 		{&clusterpb.Hello{Node: "s2"}, "store node s2", version.Current},
