@@ -33,13 +33,14 @@ Inference also knew only of workers. The next changes (disks' ids, generations, 
 | Sender | How it is known | Refused |
 | --- | --- | --- |
 | A worker of any release | It has always stated its version | Below 3 at once, and 3 after the finish |
-| A gateway of the first release | Its hello lacks a capability flag | At once |
-| A gateway of the second release | Its name lacks the random suffix that the third added | At once |
-| A gateway or store node of the last release | It states no version | After the finish |
-| A store node of the first two releases | It speaks another protocol, and the other nodes name it | At once |
+| Any process of the first two releases | Its TLS handshake lacks the protocol name that the third added for renewing certificates | At once, in both directions: workers and gateways do not use such a store node either |
+| A store node of the first two releases | Its status lacks a field that the third added | At once: a node of this build does not join it, and says so |
+| A gateway, store node or tool of the last release | It states no version | After the finish |
 
-The design review held that gateways of the second and third releases could not be told apart, since their hellos have the same fields. Comparing the code that fills those fields showed the suffix.
-We checked the refusals with the released binaries. A refused gateway of the first release takes the refusal for an outage: it logs the reason, stays ready, and can let nobody in.
+The design review held that gateways of the second and third releases could not be told apart, since their hellos have the same fields. Our first answer was a suffix that the third adds to a gateway's name.
+We also believed that store nodes of the second release embedded etcd, and so could not meet this build. They do not. One of them could have led workers of this build, which no longer
+guard against a leader that names no history. The handshake covers both cases. We checked the refusals with the released binaries.
+A refused gateway of the first release takes the refusal for an outage: it logs the reason, stays ready, and can let nobody in.
 
 ## Old clients
 

@@ -34,6 +34,13 @@ Each shard commits the list: a version, the stores' ids in order, their addresse
 A gateway that named the three nodes of one shard as three shards used to be refused by the vote among its own links. Without the vote it was ready, and would have recorded a list with one store three times.
 An existing test caught that. A process now refuses a list that repeats a store.
 
+A test on real processes then found a hole that remains. The list has grown from one shard to two, the first loses every disk, and a gateway restarts with the old list of one.
+If it reaches the first shard before any other process, it records that list, and the second shard's rooms can be made again in the first. Nothing that those two can reach knows better,
+and a founding that replaces a lost store looks exactly like a first one. We weighed having the shards tell each other, which only narrows the race, and an operator's step
+at every founding, which every cluster of one shard would pay for. Instead the runbook says to update the settings first, and the newer list wins as soon as a process brings it and the first shard is empty.
+For that, a process that meets a list which is not its own keeps its links, and listens to the other shards. At first it hung up, and stayed refused for good.
+A worker also sends that shard no heartbeats. Our test of this showed the shard placing a room on such a worker, after which it was never empty again.
+
 ## What it costs
 
 - A command, and a wait until every shard is empty, which can be a day after a removal. That wait was advice before, and is now enforced.

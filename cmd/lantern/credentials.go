@@ -113,7 +113,7 @@ func (c *rotateRetireCommand) sealingKeyHolders(ctx context.Context) (map[string
 	store := shards.Dial(ctx, shards.Config{Shards: addresses, IDs: ids, TLS: admin.ClientTLS(credentials.Store), Hello: &clusterpb.Hello{}})
 	var mu sync.Mutex
 	holders := map[string]map[string]bool{}
-	for shard := 0; shard < store.Count(); shard++ { // The first answer may bring a newer list of shards.
+	for shard := 0; shard < store.Count(); shard++ { //nolint:intrange // The first answer may bring a newer list of shards.
 		reply, err := callPatiently(ctx, store, shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Inspect{Inspect: &clusterpb.Inspect{WithRooms: true}}})
 		if err != nil {
 			return nil, fmt.Errorf("listing the rooms of shard %d: %w", shard, errors.Join(err, reads.Wait()))

@@ -30,13 +30,13 @@ func (d *drill) knock(signed string, cfg client.Config) *client.Client {
 	return c
 }
 
-// enter returns the client, and the code that its join was refused with.
-func (d *drill) enter(signed string) (*client.Client, signalpb.Error_Code) {
+// enter returns the code that a join was refused with, or 0.
+func (d *drill) enter(signed string) signalpb.Error_Code {
 	d.Helper()
 	ctx, cancel := context.WithTimeout(d.Context(), time.Minute)
 	defer cancel()
 	c := d.knock(signed, client.Config{})
-	return c, d.code(c.Join(ctx))
+	return d.code(c.Join(ctx))
 }
 
 // code is 0 for success. Any error but a refusal fails the test.

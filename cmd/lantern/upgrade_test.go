@@ -109,14 +109,14 @@ func (d *upgradeDrill) step(what string, act func()) {
 	name := fmt.Sprint("step-", len(d.rooms))
 	d.rooms = append(d.rooms, d.busyRoom(name))
 	pass := d.sign(token.Claims{Room: "drill", Identity: name, Grants: token.Grants{Subscribe: true}})
-	if _, code := d.enter(pass); code != 0 || d.status("DELETE", "/drill/participants/"+name, "") != http.StatusOK {
+	if d.enter(pass) != 0 || d.status("DELETE", "/drill/participants/"+name, "") != http.StatusOK {
 		d.Fatal("want somebody to get in, and to be removed")
 	}
 	d.barred = append(d.barred, pass)
 	act()
 	d.check(d.rooms...)
 	for i, pass := range d.barred {
-		if _, code := d.enter(pass); code != forbidden {
+		if d.enter(pass) != forbidden {
 			d.Fatalf("the removal of step %d no longer holds", i+1)
 		}
 	}

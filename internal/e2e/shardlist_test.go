@@ -161,7 +161,7 @@ func TestALostShardStaysInTheListAndItsMeetingsGoOnOnceItIsFoundedAgain(t *testi
 	g.check(lost.Restart(g.context()))
 	g.check(g.extra.Init(g.context(), 0))
 	g.await(func() error {
-		if ada.Stats().Rejoins == 0 {
+		if ada.Stats().Rejoins == 0 || ada.Session().Participant == 0 {
 			return errors.Join(ada.Err(), errors.New("she has yet to join again"))
 		}
 		return nil
@@ -169,4 +169,23 @@ func TestALostShardStaysInTheListAndItsMeetingsGoOnOnceItIsFoundedAgain(t *testi
 	g.check(ada.SetAttributes(map[string]string{"back": "yes"}).Wait(g.context()))
 	g.await(g.startStray(cluster.Gateway, g.second).blamesItsFlags)
 	g.setShards(false, "it is not empty", g.first)
+}
+
+// Nothing that the stale gateway can reach knows of the second shard, so it gives the first its own list.
+func TestTheNewerListWinsAfterAStaleProcessHasGivenALostShardItsOwn(t *testing.T) {
+	g := startGrowing(t, cluster.Config{Gateways: 1, Workers: 1})
+	g.setShards(true, "has version 2", g.first, g.second)
+	lost, stale := g.Process("s1"), g.Process("g1")
+	for _, p := range []*cluster.Process{lost, stale, g.Process("w1")} {
+		g.check(p.Kill())
+		<-p.Exited()
+	}
+	g.check(errors.Join(lost.EmptyDisk(), lost.Restart(g.context()), g.Init(g.context(), 0), stale.Restart(g.context())))
+	g.check(stale.Ready(g.context()))
+	g.admin(false, "no worker is ready", "status", "--gateway", stale.URL())
+
+	current := g.startStray(cluster.Gateway, g.first, g.second)
+	g.startStray(cluster.Worker, g.first, g.second)
+	moved := roomOf(1, "moved")
+	g.wantOneMeeting(g.enter("ada", moved, "ws://"+current.listen+"/v1/signal"), g.enter("bob", moved, stale.SignalURL()))
 }

@@ -159,3 +159,6 @@ func CloseWhenRetired(conn *tls.Conn, config *tls.Config) {
 		_ = conn.NetConn().Close()
 	}()
 }
+
+// Outdated reports that the other end is a build of the first two releases. Only later ones agree to renewals in the handshake.
+func (c *Conn) Outdated() bool { return c.State().NegotiatedProtocol != renewalProtocol }

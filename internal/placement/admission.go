@@ -170,7 +170,7 @@ func (p *Placer) admit(r *room) *worker {
 	if !p.hasSpace(r) {
 		return nil
 	}
-	owner := p.cheapest(r, func(w *worker) float64 {
+	owner := p.cheapest(func(w *worker) float64 {
 		if w.draining() || w.load >= maxLoad {
 			return math.Inf(1)
 		}

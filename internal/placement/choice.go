@@ -30,9 +30,9 @@ const (
 	penaltyDraining  = 1e6
 )
 
-// cheapest returns the live worker that can run a room at the lowest cost, or
+// cheapest returns the live worker with the lowest cost, or
 // nil. An infinite cost rules a worker out.
-func (p *Placer) cheapest(r *room, cost func(*worker) float64) (best *worker) {
+func (p *Placer) cheapest(cost func(*worker) float64) (best *worker) {
 	lowest := math.Inf(1)
 	for _, w := range p.workers {
 		if !w.alive() || w.Lost() {
@@ -110,7 +110,7 @@ func (p *Placer) rehome() {
 			}
 			continue
 		}
-		to := p.cheapest(r, func(w *worker) float64 {
+		to := p.cheapest(func(w *worker) float64 {
 			if w == r.standby && r.owner.prepared && !w.suspected() && !r.quarantined {
 				return -1 // It has loaded the room already.
 			}

@@ -143,7 +143,7 @@ func (p *Placer) destination(r *room, penalty func(*worker) float64) *worker {
 		return nil // Gateways have yet to tell this leader which workers they have lost.
 	}
 	leaving := r.owner.draining()
-	return p.cheapest(r, func(w *worker) float64 {
+	return p.cheapest(func(w *worker) float64 {
 		// An operator's drain must end, so it may use what is merely undesirable.
 		undesirable := w.quarantined > 0 || p.avoided(w, r) || p.unwell(w)
 		if w == r.owner || !w.serving() || !p.sound(w) || undesirable && !leaving {

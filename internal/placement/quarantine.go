@@ -81,7 +81,7 @@ func (p *Placer) HeldFor(name string) time.Duration {
 // placeDuringBackOff returns an owner for a room that is backing off, if one can take it at no risk to others.
 func (p *Placer) placeDuringBackOff(r *room) (to *worker) {
 	if r.useful {
-		to = p.cheapest(r, func(w *worker) float64 {
+		to = p.cheapest(func(w *worker) float64 {
 			if len(w.rooms) > 0 || w.elsewhere > 0 {
 				return math.Inf(1)
 			}

@@ -72,7 +72,7 @@ func (p *Placer) prepare() {
 			p.ration.preparedAt = p.now
 		}
 		for _, r := range slices.SortedFunc(maps.Values(w.rooms), suspectsFirst) {
-			r.standby = p.cheapest(r, func(to *worker) float64 {
+			r.standby = p.cheapest(func(to *worker) float64 {
 				if to.suspected() {
 					return math.Inf(1)
 				}

@@ -219,7 +219,7 @@ func (p *Placer) recallRooms(from *worker) {
 		if !p.rescues.idle(p.now.Add(rescueBurst)) {
 			return
 		}
-		to := p.cheapest(r, func(w *worker) float64 {
+		to := p.cheapest(func(w *worker) float64 {
 			if !w.serving() || !w.inReach() || w.unlinked.holds() {
 				return math.Inf(1)
 			}

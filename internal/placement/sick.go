@@ -99,7 +99,7 @@ func (p *Placer) canSideline(sick []*worker, fleet int) bool {
 
 // standIn returns a sick or unproven worker that can carry a room which would overload the others, or nil. Admission counts on both.
 func (p *Placer) standIn(r *room) *worker {
-	return p.cheapest(r, func(w *worker) float64 {
+	return p.cheapest(func(w *worker) float64 {
 		onlyUnproven := p.unproven(w) && w.quarantined == 0 && !r.quarantined && !p.avoided(w, r)
 		if !p.unwell(w) && !onlyUnproven || p.now.Before(w.shunnedUntil) || !p.sound(w) || w.draining() || p.overloads(r, w) {
 			return math.Inf(1)

@@ -55,7 +55,7 @@ func (l *listed) start(ctx context.Context, list *logpb.ShardList, seal uint64) 
 
 // change is one attempt to change the list.
 type change struct {
-	// from is the list that the first shard had at the start.
+	// from is the newest list that a shard had at the start.
 	from *logpb.ShardList
 	// wanted has the new list's shards, and involved those and then the ones that it leaves out.
 	wanted, involved []*listed
@@ -99,14 +99,18 @@ func (c *change) dial(ctx context.Context, cfg Config) error {
 			return fmt.Errorf("store %s is named twice", l.set.StoreID(0))
 		}
 	}
-	c.from, c.involved = c.wanted[0].state.GetList(), slices.Clone(c.wanted)
-	if c.from == nil {
-		return errors.New("the first shard has no list yet: it gets one from the cluster's workers and gateways, once any upgrade has been finished")
-	}
+	c.involved = slices.Clone(c.wanted)
 	for _, l := range c.wanted {
-		if list := l.state.GetList(); list != nil && list.GetShards()[0].GetStore() != c.wanted[0].listing().GetStore() {
+		list := l.state.GetList()
+		if list.GetVersion() > c.from.GetVersion() {
+			c.from = list
+		}
+		if list != nil && list.GetShards()[0].GetStore() != c.wanted[0].listing().GetStore() {
 			return fmt.Errorf("store %s is in a list that begins with store %s, and a cluster's first shard must stay its first", l.set.StoreID(0), storeid.ID(list.GetShards()[0].GetStore()))
 		}
+	}
+	if c.from == nil {
+		return errors.New("these shards have no list yet: they get one from the cluster's workers and gateways, once any upgrade has been finished")
 	}
 	for _, shard := range c.from.GetShards() {
 		if !slices.Contains(shardlist.Stores(listings(c.wanted)), shard.GetStore()) {

@@ -48,23 +48,24 @@ func (l *layout) hear(from *shard, list *logpb.ShardList) {
 	own := l.set.stores()
 	// Only ids that are not known yet can make it both, and the shard that keeps silent may be one that was taken out.
 	is, was := shardlist.Is(list, own), shardlist.Was(list, own)
-	from.listIsOwn = is
+	newer := list.GetVersion() > l.list.GetVersion() && (is || was)
+	from.hasOtherList.Store(!is && !newer)
 	switch {
-	case list.GetVersion() > l.list.GetVersion() && (is || was):
-		if l.list, from.listIsOwn = list, true; was {
+	case newer:
+		if l.list = list; was {
 			l.set.adopt(list)
 		}
 	case is:
 	case l.agreed.Load(), list.GetVersion() < l.list.GetVersion(): // Calls in the other shards go on.
 		slog.Warn("a shard has another list of shards, and is not used until that changes", "shard", from.index, "its_list", describeStores(shardlist.Stores(list.GetShards())))
-	default:
-		l.refuseList(list)
+	default: // The links stay, since another shard may yet show a newer list, if this one has lost its disks.
+		l.refuseLocked(l.mismatch(list))
 	}
 }
 
-func (l *layout) refuseList(list *logpb.ShardList) {
-	l.refuseLocked(fmt.Errorf("%w: the cluster's shards are the stores %s, and --store names %s: give one --store flag for each, in that order",
-		ErrRefused, describeStores(shardlist.Stores(list.GetShards())), describeStores(l.set.stores())))
+func (l *layout) mismatch(list *logpb.ShardList) error {
+	return fmt.Errorf("%w: the cluster's shards are the stores %s, and --store names %s: give one --store flag for each, in that order",
+		ErrRefused, describeStores(shardlist.Stores(list.GetShards())), describeStores(l.set.stores()))
 }
 
 func describeStores(stores []uint64) string {
@@ -85,16 +86,18 @@ func (l *layout) accept(sh *shard, leader *link.Conn, beat *clusterpb.LeaderHear
 	defer l.mu.Unlock()
 	switch own := l.set.stores(); {
 	case shardlist.Repeats(own):
-		l.refuseLocked(fmt.Errorf("%w: --store names one store as several shards (%s): put all of a shard's nodes in one flag, with commas", ErrRefused, describeStores(own)))
+		l.hangUpLocked(fmt.Errorf("%w: --store names one store as several shards (%s): put all of a shard's nodes in one flag, with commas", ErrRefused, describeStores(own)))
 	case l.list != nil && !shardlist.Is(l.list, own): // A shard that had yet to answer is another store.
-		l.refuseList(l.list)
+		l.hangUpLocked(l.mismatch(l.list))
 	}
 	if l.accepted == nil || !slices.Contains(l.set.all(), sh) {
 		return false
 	}
-	agrees := beat.GetListVersion() == 0 || sh.listIsOwn && beat.GetListVersion() == l.list.GetVersion()
+	agrees := beat.GetListVersion() == 0 || !sh.hasOtherList.Load() && beat.GetListVersion() == l.list.GetVersion()
 	if agrees {
 		l.accepted[sh] = beat
+	} else {
+		delete(l.accepted, sh)
 	}
 	if due := l.listDue(beat); due != nil {
 		leader.Send(&clusterpb.ToStore{Kind: &clusterpb.ToStore_StartList{StartList: &clusterpb.StartList{List: due}}})
@@ -103,15 +106,17 @@ func (l *layout) accept(sh *shard, leader *link.Conn, beat *clusterpb.LeaderHear
 		return false
 	}
 	all := l.set.all()
-	if slices.ContainsFunc(all, func(other *shard) bool { return l.accepted[other] == nil }) {
-		// A shard that knows its place need not wait for the others, which may be down. One that
-		// was added to the settings by mistake is empty, and it takes another shard to object.
-		return int(beat.GetShards()) == len(all) && l.refusal.Load() == nil
+	everywhere := !slices.ContainsFunc(all, func(other *shard) bool { return l.accepted[other] == nil })
+	if everywhere {
+		l.agreed.Store(true)
 	}
-	if l.agreed.Store(true); l.refusal.Swap(nil) != nil {
+	// A committed list outweighs an earlier objection, which may have come from a shard that is behind.
+	if (everywhere || beat.GetListVersion() != 0) && l.refusal.Swap(nil) != nil {
 		slog.Info("the store now accepts this process")
 	}
-	return true
+	// A shard that knows its place need not wait for the others, which may be down. One that
+	// was added to the settings by mistake is empty, and it takes another shard to object.
+	return everywhere || int(beat.GetShards()) == len(all) && l.refusal.Load() == nil
 }
 
 // listDue returns the list that a worker or gateway must give to the shard of a heartbeat, or nil. That completes a change whose
@@ -139,16 +144,21 @@ func (l *layout) listDue(beat *clusterpb.LeaderHeartbeat) *logpb.ShardList {
 func (l *layout) refuse(address, reason string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.refuseLocked(fmt.Errorf("%w: %s: %s", ErrRefused, address, reason))
+	l.hangUpLocked(fmt.Errorf("%w: %s: %s", ErrRefused, address, reason))
 }
 
+func (l *layout) hangUpLocked(why error) {
+	l.refuseLocked(why)
+	l.accepted = nil
+	l.hangUp()
+}
+
+// refuseLocked has the process use no shard. A worker then sends no heartbeats, and so gets no rooms.
 func (l *layout) refuseLocked(why error) {
 	l.agreed.Store(false)
-	l.accepted = nil
 	if l.refusal.Swap(&why) == nil {
 		slog.Error("this process serves nothing", "error", why)
 	}
-	l.hangUp()
 }
 
 // EverHad reports whether a store is or was one of the cluster's shards.

@@ -32,6 +32,8 @@ const (
 	otherStoreRedial = 2 * time.Second
 )
 
+var errOutdated = errors.New("its build is too old for this one: upgrade the store first, as the runbook says")
+
 var ask = &clusterpb.ToStore{Ask: true}
 
 // node keeps one store node connected.
@@ -111,6 +113,10 @@ func (n *node) hear(state *clusterpb.NodeState) {
 
 // greet sends a Hello and waits for its answer. It closes the link if it fails.
 func (n *node) greet(ctx context.Context, conn *link.Conn, hello *clusterpb.Hello) (said answer, err error) {
+	if conn.Outdated() { // As a leader it would not say when its log may have gone back.
+		conn.Close()
+		return answer{}, errOutdated
+	}
 	defer context.AfterFunc(ctx, conn.Close)()
 	conn.Send(&clusterpb.ToStore{TimeUs: n.shard.reckoning(), Kind: &clusterpb.ToStore_Hello{Hello: hello}})
 	var m clusterpb.FromStore

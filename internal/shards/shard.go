@@ -27,11 +27,11 @@ type shard struct {
 	identity *identity
 	// addresses are those that it was made with.
 	addresses []string
-	// The layout's lock guards listIsOwn, which says that the last list from this shard was the Set's.
-	listIsOwn bool
-	roster    roster
-	tunnel    tunnel
-	calls     calls
+	// hasOtherList says that the last list from this shard had other stores than the Set.
+	hasOtherList atomic.Bool
+	roster       roster
+	tunnel       tunnel
+	calls        calls
 
 	leader atomic.Pointer[link.Conn]
 	// heardLeader is the Set's uptime at the leader's last heartbeat, or 0 before
@@ -122,6 +122,9 @@ func send(conn *link.Conn, m *clusterpb.ToStore) {
 }
 
 func (s *shard) broadcast(m *clusterpb.ToStore) {
+	if s.hasOtherList.Load() {
+		return // The shard would give a worker rooms that it will not take.
+	}
 	leader, settled := s.leader.Load(), s.untilDoubt() > 0
 	for _, n := range s.roster.nodes() {
 		if conn := n.conn.Load(); conn != nil {

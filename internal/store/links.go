@@ -16,6 +16,7 @@ import (
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/store/lead"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
@@ -77,6 +78,8 @@ func (l *links) serve(conn *link.Conn) {
 	err := l.admit(role, hello)
 	switch {
 	case err != nil:
+	case conn.Outdated():
+		err = tooOld(version.Previous, hello)
 	case hello.GetTunnel():
 		err = l.tunnels.carry(conn)
 	default:

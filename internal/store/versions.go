@@ -10,19 +10,8 @@ import (
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
-// versionOf returns the cluster version of the build that sent a hello. Until version 4 only workers
-// stated theirs, so the others are known by what their releases began to send. A tool of version 2 passes for version 3.
-func versionOf(hello *clusterpb.Hello) uint32 {
-	switch {
-	case hello.GetVersion() != 0:
-		return hello.GetVersion()
-	case !hello.GetAsks() && hello.GetNode() == "":
-		return 1
-	case hello.GetGateway() != "" && !strings.Contains(hello.GetGateway(), "/"): // Version 3 added a random suffix to the name.
-		return 2
-	}
-	return 3
-}
+// versionOf returns the cluster version of the build that sent a hello. Gateways, store nodes and tools of version 3 state none.
+func versionOf(hello *clusterpb.Hello) uint32 { return cmp.Or(hello.GetVersion(), 3) }
 
 // senderOf names the process that sent a hello.
 func senderOf(hello *clusterpb.Hello) string {
@@ -40,11 +29,15 @@ func senderOf(hello *clusterpb.Hello) string {
 
 // checkVersion refuses a process that is older than the version which the shard has committed.
 func checkVersion(committed uint32, hello *clusterpb.Hello) error {
-	if own := versionOf(hello); own < committed {
-		return unfitError{fmt.Errorf("%s is too old for this cluster: its build (%s) has version %d, and the cluster has version %d; replace it with a build as new as the store's",
-			senderOf(hello), cmp.Or(hello.GetBuild(), "unknown"), own, committed)}
+	if versionOf(hello) < committed {
+		return tooOld(committed, hello)
 	}
 	return nil
+}
+
+func tooOld(committed uint32, hello *clusterpb.Hello) error {
+	return unfitError{fmt.Errorf("%s is too old for this cluster, which has version %d: replace its build (%s) with one as new as the store's",
+		senderOf(hello), committed, cmp.Or(hello.GetBuild(), "unknown"))}
 }
 
 // olderServers names the servers that keep the shard from committing this build's version. Every server links to every

@@ -1,9 +1,16 @@
 package store
 
 import (
+	"bytes"
+	"crypto/tls"
+	"encoding/binary"
 	"strings"
 	"testing"
+	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -21,8 +28,6 @@ func TestOlderServersAreRefusedByNameAsEarlyAsTheyCanBeToldApart(t *testing.T) {
 	}{
 		{&clusterpb.Hello{Worker: worker, Version: 1}, "worker w1", version.Previous},
 		{&clusterpb.Hello{Worker: worker, Version: 2, Asks: true}, "worker w1", version.Previous},
-		{&clusterpb.Hello{Gateway: "g1"}, "gateway g1", version.Previous},
-		{&clusterpb.Hello{Gateway: "g1", Asks: true}, "gateway g1", version.Previous},
 		{&clusterpb.Hello{Worker: worker, Version: 3, Asks: true}, "worker w1", version.Current},
 		{&clusterpb.Hello{Gateway: "g1/ABCDEFGH", Asks: true}, "gateway g1", version.Current},
 		{&clusterpb.Hello{Node: "s2"}, "store node s2", version.Current},
@@ -43,5 +48,20 @@ func TestAShardWithoutAListHoldsProcessesToItsPosition(t *testing.T) {
 		if err := checkPosition(header, hello); (err != nil) != refused {
 			t.Errorf("{%v} gets: %v", hello, err)
 		}
+	}
+}
+
+func TestAGatewayOfTheFirstTwoReleasesIsKnownByItsHandshake(t *testing.T) {
+	s, _ := startLocal(t, 1, 0)
+	s.populate(1, 0)
+	conn := must(tls.Dial("tcp", s.addresses[0], s.credentials[credentials.Gateway].ClientTLS(credentials.Store)))
+	defer conn.Close()
+	// It states this build's version here, so that only the handshake can give it away.
+	hello := must(proto.Marshal(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Hello{Hello: &clusterpb.Hello{Gateway: "g1", Shards: 1, Version: version.Current}}}))
+	must(conn.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(hello))), hello...)))
+	check(conn.SetReadDeadline(time.Now().Add(time.Minute)))
+	answer := make([]byte, 1<<10)
+	if n := must(conn.Read(answer)); !bytes.Contains(answer[:n], []byte("gateway g1 is too old")) {
+		t.Errorf("it is sent %q", answer[:n])
 	}
 }

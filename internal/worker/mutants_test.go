@@ -53,6 +53,11 @@ var mutants = []mutant{
 	{"keys commit before the handshake ends", "AnOwnerDiesBeforeItsKeysCommit", "P1", []string{"worker/transports.go", "t.journal.after(func() {\n\t\tp.keyed", "func(f func()) { f() }(func() {\n\t\tp.keyed"}},
 	{"a stream's name commits before it is reported on", "AnOwnerDiesBeforeItLogsAStreamsName", "P6", []string{"media/forward/reports.go", "in.committed && ", ""}},
 
+	// Versions.
+	{"an old log rises when it is loaded", "AnOldRoomRisesWhenItIsLoadedAndItsRemovalsGetTheirDay", "expectation", []string{"room/versions.go", "cluster <= s.Version()", "true"}},
+	{"a room waits for the upgrade to be finished", "ARoomKeepsThePreviousVersionUntilTheUpgradeIsFinished", "expectation", []string{"room/decide.go", "settings.Version = cluster", "settings.Version = Version"}},
+	{"an old client is not told to join again", "RandomSchedulesOfMeetings", "P1", []string{"gateway/session/session.go", "s.cannotRejoin && last", "false && last"}},
+
 	// Meetings and presence.
 	{"a command stays in its meeting", "ACommandNeverReachesTheNextMeeting", "expectation", []string{"room/commands.go", "(life == 0 ||", "(true ||"}},
 	{"a call stays out of a meeting that began after it", "ACallFromBetweenMeetingsStaysOutOfTheNext", "expectation", []string{"room/commands.go", "b.position > command.Position", "false"}},

@@ -4,7 +4,7 @@
 
 | Beside the first two releases | Why it is gone | Test now |
 | --- | --- | --- |
-| An old worker under an old leader used packet indexes twice after a restore, and a drain from one could cost a handshake | Old workers are refused, and old store nodes cannot share a shard with this build | `TestOlderServersAreRefusedByNameAsEarlyAsTheyCanBeToldApart` |
+| An old worker under an old leader used packet indexes twice after a restore, and a drain from one could cost a handshake | Old workers are refused, and this build neither joins nor uses an old store node | `TestOlderServersAreRefusedByNameAsEarlyAsTheyCanBeToldApart` |
 | An old gateway dropped the fields that tell a rejoin from a join, wrote tickets without a history, and made a keyed call act twice | Old gateways are refused | The same |
 | A meeting that ended before the last worker was upgraded forgot its removals early | Every log is raised when it is loaded | `TestAnOldRoomRisesWhenItIsLoadedAndItsRemovalsGetTheirDay` |
 | An old client that was told to join again got past a removal or an end, or replaced her phone | It is told to upgrade instead | `TestAnOldClientIsToldToUpgradeAndNeverToJoinAgain`, `TestAnOldClientsRepeatedJoinStartsNoMeeting` |

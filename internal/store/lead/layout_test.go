@@ -39,11 +39,11 @@ func listOf(version uint64, stores ...uint64) *logpb.ShardList {
 }
 
 // twoShards returns a list in which the tests' room is this shard's, or the other's.
-func twoShards(version uint64, keepsRoom bool) *logpb.ShardList {
+func twoShards(keepsRoom bool) *logpb.ShardList {
 	if (shardlist.Position("r", 2) == 0) == keepsRoom {
-		return listOf(version, own, other)
+		return listOf(2, own, other)
 	}
-	return listOf(version, other, own)
+	return listOf(2, other, own)
 }
 
 func (s *listedService) start(list *logpb.ShardList, seal uint64, want string) {
@@ -69,14 +69,14 @@ func TestAShardWithALogTakesNoListThatWouldMoveIt(t *testing.T) {
 	s := newListedService(t)
 	s.create("g: reply w1/1")
 	s.sealShard(&clusterpb.SealShard{}, refused)
-	s.start(twoShards(2, true), 0, refused)
+	s.start(twoShards(true), 0, refused)
 	s.start(listOf(2, other), 0, refused)
 	s.start(listOf(2, own), 0, done) // As when only addresses change.
 }
 
 // However many workers and gateways have missed the change, and whatever they say of their own lists.
 func TestAShardAnswersOnlyForTheNamesThatItsListGivesIt(t *testing.T) {
-	for name, list := range map[string]*logpb.ShardList{"the name has moved": twoShards(2, false), "the shard was taken out": listOf(2, other)} {
+	for name, list := range map[string]*logpb.ShardList{"the name has moved": twoShards(false), "the shard was taken out": listOf(2, other)} {
 		t.Run(name, func(t *testing.T) {
 			s := newListedService(t)
 			s.start(list, 0, done)
@@ -94,7 +94,7 @@ func TestASealedShardMakesNoRoomAndEpochsRiseAfterTheChange(t *testing.T) {
 	s := newListedService(t)
 	seal := s.sealShard(&clusterpb.SealShard{}, done)
 	s.create("g: FAILURE_FULL")
-	list := twoShards(2, true)
+	list := twoShards(true)
 	list.Floor = 700
 	s.start(list, seal, done)
 	s.start(list, seal, done)
@@ -107,11 +107,11 @@ func TestAChangeThatWasUndoneOrOvertakenCannotBeDecided(t *testing.T) {
 	first := s.sealShard(&clusterpb.SealShard{}, done)
 	second := s.sealShard(&clusterpb.SealShard{}, done)
 	s.sealShard(&clusterpb.SealShard{Seal: first}, refused)
-	s.start(twoShards(2, false), first, refused)
+	s.start(twoShards(false), first, refused)
 	s.sealShard(&clusterpb.SealShard{Seal: first, Undo: true}, done)
 	s.create("g: FAILURE_FULL")
 
 	s.sealShard(&clusterpb.SealShard{Seal: second, Undo: true}, done)
-	s.start(twoShards(2, false), second, refused)
+	s.start(twoShards(false), second, refused)
 	s.create("g: reply w1/1")
 }

@@ -410,6 +410,11 @@ func TestALeaderPrefersAnHeirWhoseDiskIsPrompt(t *testing.T) {
 
 // Two such nodes may be a quorum that serves.
 func TestANodeThatRunsAnEarlierBuildIsNotGone(t *testing.T) {
+	t.Run("the first release", func(t *testing.T) { meetEarlierBuild(t, earlierStatusPath) })
+	t.Run("the second release", func(t *testing.T) { meetEarlierBuild(t, statusPath) })
+}
+
+func meetEarlierBuild(t *testing.T, path string) {
 	s := startStore(t, 3)
 	kill(s.nodes...)
 	start(s.nodes[0])
@@ -417,7 +422,7 @@ func TestANodeThatRunsAnEarlierBuildIsNotGone(t *testing.T) {
 	listener, err := tls.Listen("tcp", earlier.PeerListen, s.set.ServerTLS())
 	must(t, err)
 	mux := http.NewServeMux()
-	mux.HandleFunc(earlierStatusPath, func(w http.ResponseWriter, _ *http.Request) { reply(w, status{Name: earlier.Name}) })
+	mux.HandleFunc(path, func(w http.ResponseWriter, _ *http.Request) { reply(w, map[string]string{"Name": earlier.Name}) })
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: patience}
 	defer server.Close()
 	go func() { _ = server.Serve(listener) }()

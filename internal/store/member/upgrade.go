@@ -11,20 +11,24 @@ import (
 	"github.com/lanternwork/lantern/internal/store/logfile"
 )
 
-// Builds that embedded etcd cannot share a cluster with this one, so a shard's nodes are restarted together.
-// They compare their logs as after any outage. The winner imports its own, and the others copy that.
+// Nodes of the first two releases cannot share a shard with this build, so a shard's nodes are restarted together.
+// They compare their logs as after any outage. If the winner's is from the first release, it imports that, and the others copy that.
 
 const (
-	// earlierStatusPath is where those builds answer. They see no answer from this one, and so wait.
+	// earlierStatusPath is where the first release answers. It sees no answer from this build, and so waits.
 	earlierStatusPath = "/lantern/status"
 	sumsTimeout       = 10 * time.Second
 )
 
+var errEarlierBuild = errors.New("runs an earlier build that cannot run beside this one; upgrade to the last release first, or stop every server and start them all with this build")
+
 // findEarlierBuild says why one of some nodes gave no answer, if that is its build.
 func (p *peers) findEarlierBuild(ctx context.Context, silent []string) error {
 	for _, name := range silent {
-		if _, err := p.ask(ctx, quickSurvey, name, earlierStatusPath, nil); err == nil {
-			return fmt.Errorf("%s runs an earlier build; restart every node of the shard with this one", name)
+		for _, path := range []string{statusPath, earlierStatusPath} {
+			if _, err := p.ask(ctx, quickSurvey, name, path, nil); errors.Is(err, errEarlierBuild) {
+				return fmt.Errorf("%s %w", name, err)
+			}
 		}
 	}
 	return nil
