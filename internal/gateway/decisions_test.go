@@ -67,34 +67,15 @@ func TestMakingARoomIsOneCommandAndNeverFalselyRefused(t *testing.T) {
 	})
 }
 
-func TestAnOlderOwnerGetsARoomsMetadataForTheSameMeeting(t *testing.T) {
+// Gateways of the previous release have had every keyed POST /rooms logged under this id, whatever its body was.
+func TestAKeyedRoomIsMadeUnderTheIdOfThePreviousRelease(t *testing.T) {
+	sum := sha256.Sum256([]byte(`"POST" "/v1/rooms" "key"`))
 	inRig(t, 1, func(t *testing.T, r *rig) {
-		status := r.call("POST", "/rooms", wholeRoom, "")
-		r.workers[0].next().decide(&signalpb.Event{Position: 3, Kind: &signalpb.Event_Policy{Policy: &signalpb.Policy{}}})
-		s := r.workers[0].next()
-		if command := s.GetCommand(); command.GetCreate() || command.GetLife() != firstEpoch || command.GetChange().GetMetadata().GetValue() != "agenda" {
-			t.Fatalf("the owner got %v", command)
-		}
-		s.decide(rejected(signalpb.Error_CODE_INVALID, "no"))
-		wantStatus(t, status, http.StatusGatewayTimeout)
-	})
-}
-
-// secondVersionID is the id that version gives to a part of a POST under the key "key".
-func secondVersionID(path, part string) uint64 {
-	sum := sha256.Sum256([]byte(`"POST" "/v1` + path + `" "key"` + part))
-	return binary.BigEndian.Uint64(sum[:]) | 1
-}
-
-func TestAKeyedRoomIsMadeUnderTheIdsOfTheSecondVersion(t *testing.T) {
-	id := func(part string) uint64 { return secondVersionID("/rooms", part) }
-	inRig(t, 1, func(t *testing.T, r *rig) {
-		r.call("POST", "/rooms", `{"name": "r", "policy": {"locked": true}}`, "key")
-		first := r.workers[0].next()
-		first.decide(&signalpb.Event{Position: 3, Kind: &signalpb.Event_Policy{Policy: &signalpb.Policy{}}})
-		rest := r.workers[0].next().GetCommand()
-		if first.GetCommand().GetId() != id("policy") || first.GetCommand().GetRestId() != id("") || rest.GetId() != id("") || rest.GetChange().GetPolicy().GetLocked() {
-			t.Errorf("an older owner got %v and %v", first.GetCommand(), rest)
+		for _, body := range []string{`{"name": "r"}`, `{"name": "r", "policy": {"locked": true}}`, wholeRoom} {
+			r.call("POST", "/rooms", body, "key")
+			if got := r.workers[0].next().GetCommand(); got.GetId() != binary.BigEndian.Uint64(sum[:])|1 {
+				t.Errorf("for %s the owner got %v", body, got)
+			}
 		}
 	})
 }

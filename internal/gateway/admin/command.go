@@ -34,8 +34,8 @@ func (c *call) changePerson(identity string, change func(participant uint32) *si
 	return c.submit(&clusterpb.Command{Identity: identity, Change: change(nobody)})
 }
 
-// submit has the room's owner decide a command. A call that submits several gives each other parts, and so another id.
-func (c *call) submit(command *clusterpb.Command, parts ...any) (_ *signalpb.Event, err error) {
+// submit has the room's owner decide a command.
+func (c *call) submit(command *clusterpb.Command) (_ *signalpb.Event, err error) {
 	var life uint64
 	if c.query.Has("life") {
 		if life, err = strconv.ParseUint(c.query.Get("life"), 10, 64); err != nil || life == 0 || command.Create {
@@ -56,19 +56,19 @@ func (c *call) submit(command *clusterpb.Command, parts ...any) (_ *signalpb.Eve
 		}
 		command.Digest = hash(fmt.Sprintf("%q %d %x", key, life, body))
 	}
-	command.Room, command.Id = c.room, c.commandID(parts...)
+	command.Room, command.Id = c.room, c.commandID()
 
 	reply, err := c.Command(c.Context(), command)
 	if rejected := reply.GetOutcome().GetRejected(); rejected != nil {
 		return nil, rejection(rejected)
 	}
-	c.life = cmp.Or(c.life, reply.GetLife())
+	c.life = reply.GetLife()
 	return reply.GetOutcome(), err
 }
 
 // commandID is the same for each try of a call with a key, on gateways of every version, and else random.
-func (c *call) commandID(parts ...any) uint64 {
-	return hash(fmt.Sprintf("%q %q %q", c.Method, c.target(), cmp.Or(c.Header.Get(keyHeader), rand.Text())) + fmt.Sprint(parts...))
+func (c *call) commandID() uint64 {
+	return hash(fmt.Sprintf("%q %q %q", c.Method, c.target(), cmp.Or(c.Header.Get(keyHeader), rand.Text())))
 }
 
 // connections asks the room's owner what it has measured: of one identity, or of everybody for "".

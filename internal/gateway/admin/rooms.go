@@ -62,32 +62,13 @@ func (c *call) createRoom() (proto.Message, error) {
 
 // open has the owner start a meeting and set its policy and metadata, in one decision.
 func (c *call) open(m *adminpb.CreateRoom) (*signalpb.Event, error) {
-	metadata := &signalpb.Change{Kind: &signalpb.Change_Metadata{Metadata: &signalpb.Metadata{Value: m.GetMetadata()}}}
 	command := &clusterpb.Command{Create: true, ExpectedSize: m.GetExpectedSize(), Temporary: m.GetTemporary()}
-	if m.GetPolicy() == nil {
-		if m.GetMetadata() != "" {
-			command.Change = metadata
-		}
-		return c.submit(command)
+	if m.GetPolicy() != nil {
+		command.Change, command.Metadata = &signalpb.Change{Kind: &signalpb.Change_Policy{Policy: m.GetPolicy()}}, m.GetMetadata()
+	} else if m.GetMetadata() != "" {
+		command.Change = &signalpb.Change{Kind: &signalpb.Change_Metadata{Metadata: &signalpb.Metadata{Value: m.GetMetadata()}}}
 	}
-	// A gateway of the second version, which may get a repeat, sends the policy and the rest under two ids.
-	command.Change, command.Metadata = &signalpb.Change{Kind: &signalpb.Change_Policy{Policy: m.GetPolicy()}}, m.GetMetadata()
-	if c.Header.Get(keyHeader) != "" {
-		command.RestId = c.commandID()
-	}
-	event, err := c.submit(command, "policy")
-	if err != nil || event.GetPolicy() == nil || m.GetMetadata() == "" && command.RestId == 0 {
-		return event, err
-	}
-	// This is a repeat, or an older owner has set only the policy.
-	rest := &clusterpb.Command{Change: metadata, Life: command.Epoch}
-	if m.GetMetadata() == "" { // It changes nothing, and takes up the id.
-		rest.Change = &signalpb.Change{Kind: &signalpb.Change_Policy{Policy: &signalpb.Policy{}}}
-	}
-	if event, err = c.submit(rest); err != nil {
-		return nil, pending("the policy is set, and the metadata may not be", err)
-	}
-	return event, nil
+	return c.submit(command)
 }
 
 func (c *call) create(m *adminpb.CreateRoom) (proto.Message, error) {
