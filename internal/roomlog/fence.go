@@ -14,10 +14,6 @@ const (
 	generationShift = 32
 	// minLeap is more claims than a lost history can have made for one name.
 	minLeap = 1 << 16
-	// eraVersion is the first version of the worker that ends a room's meeting at a
-	// claim in a new era. An older one would go on with keys and index ceilings that
-	// the log may have lost.
-	eraVersion = 2
 )
 
 // Fence returns a term's first batch. It changes no room, unless the era is new. Then the log may lack changes
@@ -86,7 +82,6 @@ func fence(t *Table, era uint32, time int64, history uint64) []byte {
 
 func (d *PendingBatch) claimInNewEra(name string, history uint64) {
 	h := d.head(name)
-	h.traits.Version = max(h.traits.Version, eraVersion)
 	d.format = newEraFormat
 	d.op(opClaim, name, h)
 	claim := &logpb.Claim{
