@@ -60,6 +60,7 @@ A flood moves the horizon past that point, and from then on costs only the share
 - We first deleted the gateway's memory of meetings outright. A model that tested a rolling upgrade then saw a repeat end the next meeting, 3 times of 3, because an owner of the previous
   release ignores the time. Until the upgrade is finished the gateway therefore still names the meeting, and an owner of this release prefers the time. That code can go with the next release.
 - A repeated join is also refused by the gateway alone, when there is no log. The store now notes the time of such a refusal, as it already did when it could not make a room, and the next log starts its horizon there.
+- `POST /rooms` with a policy was two commands under two ids, for the sake of the second release. It is now one, so it has one answer to keep.
 
 ## What it costs
 

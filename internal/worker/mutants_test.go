@@ -37,7 +37,7 @@ var mutants = []mutant{
 	{"a join takes effect once", "AJoinCommitsAndItsOwnerDies", "P1", []string{"worker/requests.go", "r.state.Holder(secret) != 0", "false",
 		"room/decide.go", "AskedUs: admission.AskedUs, ", ""}},
 	{"a join that was passed on is never refused", "ARetriedJoinOvertakesItsFirstAttempt", "P1", []string{"worker/requests.go", "!admission.Retry && ", "",
-		"worker/reception.go", "if passing && !repeated {", "if passing {",
+		"worker/reception.go", "why.RetryAfterMs != 0 && !repeated {", "why.RetryAfterMs != 0 {",
 		"room/decide.go", "AskedUs: admission.AskedUs, ", ""}},
 	{"an owner stands by its refusals", "ARetriedChangeOvertakesItsFirstAttempt", "P1", []string{"worker/requests.go", "request.Counter > p.refused && ", ""}},
 	{"changes are refused in an outage", "AnOutageOutlastsEveryBlockAndTimeout", "P7", []string{"worker/requests.go", "p.refused && r.commitsSoon(storeHint)", "p.refused && !r.journal.backlogged()"}},
@@ -86,7 +86,7 @@ var mutants = []mutant{
 	// Bugs of the second release, which the random meetings must find by themselves.
 	{"no copy of a join enters a later meeting", "RandomSchedulesOfMeetings", "P1", []string{
 		"room/arrivals.go", "asked < s.arrivals.GetHorizonUs()", "false",
-		"room/arrivals.go", "case s.Over(life), s.Outlived(secret),", "case s.Over(life),",
+		"room/arrivals.go", "case s.Outlived(secret), ", "case ",
 	}},
 	{"no feed runs into a later meeting", "RandomSchedulesOfMeetings", "P2", []string{"room/arrivals.go", "life != 0 && (s.Ended()", "false && (s.Ended()",
 		"worker/reception.go", "|| resume.Life != 0 && ", "|| false && "}},
