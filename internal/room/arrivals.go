@@ -71,7 +71,7 @@ func guestHash(secret []byte, admission *clusterpb.Admission) uint64 {
 }
 
 // Late returns the refusal for a join whose time is past, or else nil. Its secret has no Holder.
-func (s *State) Late(secret []byte, life Epoch, admission *clusterpb.Admission, now time.Duration) *signalpb.Error {
+func (s *State) Late(secret []byte, life Epoch, admission *clusterpb.Admission) *signalpb.Error {
 	identity, asked := admission.GetParticipant().GetIdentity(), admission.GetAskedUs()
 	overtaken := time.Duration(s.Identified(identity).GetCredentials().GetAskedUs()-asked) * time.Microsecond
 	if refusal := s.checkPrevious(identity, admission.GetPrevious()); refusal != nil {

@@ -54,11 +54,11 @@ func TestAGuestOfALockedRoomWaitsAgainInANewEra(t *testing.T) {
 func TestAGuestWhoIsCarriedOverIsLateOnlyOnceThatMeetingHasEnded(t *testing.T) {
 	s := inNextEra(meeting(), time.Hour)
 	carried := &clusterpb.Admission{Participant: &signalpb.Participant{Identity: "ada"}, AskedUs: 1, CarriedOver: true}
-	if late := s.Late(secretOf(10), 0, carried, time.Hour); late != nil {
+	if late := s.Late(secretOf(10), 0, carried); late != nil {
 		t.Errorf("in the meeting that continues hers she gets %v", late)
 	}
 	s.Add(End(signalpb.End_REASON_REQUESTED))
-	if late := s.Late(secretOf(10), 0, carried, time.Hour); late.GetCode() != signalpb.Error_CODE_GONE {
+	if late := s.Late(secretOf(10), 0, carried); late.GetCode() != signalpb.Error_CODE_GONE {
 		t.Errorf("after its end she gets %v", late)
 	}
 }

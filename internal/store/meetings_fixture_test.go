@@ -177,7 +177,7 @@ func enter(s *room.State, secret []byte, admission *clusterpb.Admission, now tim
 	if id := s.Holder(secret); id != 0 {
 		return fmt.Sprint("is participant ", id)
 	}
-	if refusal := s.Late(secret, 0, admission, now); refusal != nil {
+	if refusal := s.Late(secret, 0, admission); refusal != nil {
 		return refusal.Code.String()
 	}
 	if s.Refused(secret, admission) {

@@ -63,7 +63,7 @@ func (r *requests) join(s *session) (logged bool, refusal *signalpb.Error) {
 	admission.AskedUs = min(admission.AskedUs, r.clock().Microseconds())
 	admission.ClockSkewUs = room.AgreedSkew(admission.ClockSkewUs, r.worker.wall().UnixMicro()-r.clock().Microseconds())
 	entries, refusal := r.state.Admit(secret, admission, r.clock())
-	switch late := r.state.Late(secret, room.Epoch(s.join.Life), admission, r.clock()); {
+	switch late := r.state.Late(secret, room.Epoch(s.join.Life), admission); {
 	// A client that is told to join again, or that its token has expired, may fetch a fresh one, which would lift a removal.
 	case late.GetCode() != signalpb.Error_CODE_GONE && refusal.GetCode() == signalpb.Error_CODE_FORBIDDEN:
 		return false, refusal

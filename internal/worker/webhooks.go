@@ -45,10 +45,13 @@ func (h *webhooks) start(wholeHistory bool) (err error) {
 // shownEra keeps webhooks' era from rising in an upgrade. The previous release shows an epoch's upper half, which
 // is above the true era in a cluster of several shards, and its claims name no other. So the era falls once, at the finish.
 func (h *webhooks) shownEra(epoch uint64, logged uint32) uint32 {
-	if !h.worker.store.Upgraded(h.shard) {
+	switch {
+	case !h.worker.store.Upgraded(h.shard):
 		return room.Epoch(epoch).Generation()
+	case h.claim.Era == 0: // A leader of the previous release made it.
+		return min(logged, cmp.Or(h.worker.census.standings.era(h.shard), logged))
 	}
-	return min(logged, cmp.Or(h.worker.census.standings.era(h.shard), logged))
+	return logged
 }
 
 func (h *webhooks) leaveToSuccessor() {

@@ -188,7 +188,6 @@ func TestWebhooksEraRisesOnlyWithANewEra(t *testing.T) {
 		s, a := d.w.store, d.listen(t)
 		commit := func(change func(*roomlog.PendingBatch)) { s.betweenLeaders(func() { s.commitChange(change) }) }
 		shown := func() uint32 {
-			s.term.TellStandings()
 			d.arrive(d.asking("ada"))
 			a.settle(d)
 			a.mu.Lock()
@@ -198,6 +197,7 @@ func TestWebhooksEraRisesOnlyWithANewEra(t *testing.T) {
 		commit(func(b *roomlog.PendingBatch) { b.Header.Floor = uint64(room.FirstEpoch(5)) })
 		expect(t, "before the upgrade is finished", shown(), 5)
 		commit(func(b *roomlog.PendingBatch) { b.Header.Upgrade() })
+		s.term.TellStandings() // The simulated leader does not, as a rule. So this one is stale in the new era.
 		expect(t, "after it", shown(), 1)
 		d.backUp()()
 		expect(t, "in a new generation", shown(), 1)

@@ -211,6 +211,14 @@ test("a guest who must join anew is the same person, and a copy of her tab is an
   await expect.poll(() => names(ada)).toEqual(["Ada", "Bob"]);
 });
 
+test("somebody whom the store has lost is told so, and does not join again by herself", async () => {
+  const ada = await host("lost");
+  const message = "the store has no record of this stay";
+  await inject(ada, { case: "closed", value: { code: Error_Code.GONE, lost: true, message } });
+  await ada.waitForSelector("#lobby:not([hidden])");
+  await expect.poll(() => texts(ada, "#notice")).toEqual(["The store has no record of this stay"]);
+});
+
 test("volume and Always hear outlast the other's reload, and a refused cap is not shown", async () => {
   const ada = await host("hearing");
   const bob = await enter("room=hearing&invited", "Bob");
