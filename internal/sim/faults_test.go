@@ -106,6 +106,23 @@ func TestFaultsRunBehindADelayBothWays(t *testing.T) {
 	}
 }
 
+func TestFaultsOfEverydayMeetingsShowInTheReport(t *testing.T) {
+	report := sim.Run(t.Context(), configure(t, "testdata/everyday.yaml"))
+	passed(t, report)
+	groups := report.Groups
+	for what, shown := range map[string]bool{
+		"two viewers of a screen":      groups["screen"].PayloadMbitPerS > 0.4,
+		"each viewer's first picture":  groups["late-cameras"].FirstPicture.Count == 3,
+		"two cameras within 300 kbit":  groups["thin-uplink"].PayloadMbitPerS > 0.2 && groups["thin-uplink"].PayloadMbitPerS < 0.6,
+		"speech that bursts took away": groups["wifi"].SpeechLost.Max >= 60,
+		"a worker whose CPU is stolen": report.Faults[0].Affected == report.Participants,
+	} {
+		if !shown {
+			t.Errorf("the report lacks %s: %+v", what, groups)
+		}
+	}
+}
+
 func TestFaultsOnSeveralHosts(t *testing.T) {
 	cfg := configure(t, "testdata/hosts.yaml")
 	cfg.Credentials, cfg.FirstPort = filepath.Join(t.TempDir(), "credentials"), 7000
@@ -145,6 +162,7 @@ func TestFaultsOnSeveralHosts(t *testing.T) {
 		bystander_join_ms slots_rolled join_ms change_ack_ms calm_ack_ms forward_ms changes_per_s changes_offered_per_s
 		changes_refused joins_refused packets_per_s delivery_ratio keyframes_per_s cpu_s peak_rss_mb groups
 		goodput settle_ms messages_accepted messages_refused signalling_packets_per_s audio_usable_ratio first_tile_usable_ratio
+		freezes freeze_ms people_with_freezes speech_lost_ms bitrate_back_ms first_picture_ms control_gap_ms bystanders
 		count p50 p99 p999 max worker gateway store clients`) {
 		if !strings.Contains(string(encoded), `"`+key+`":`) {
 			t.Errorf("the report lacks %q", key)

@@ -220,3 +220,27 @@ func TestGapsOnAPoorPathAreComparedWithThoseWithNoFault(t *testing.T) {
 		})
 	}
 }
+
+func TestAScreenIsOnlyWaitedForOnceItsFrameHasLeft(t *testing.T) {
+	const track, sending = 7, 900 * ms
+	for late, want := range map[time.Duration]int{150 * ms: 0, 350 * ms: 1} {
+		s := newStage(t)
+		pages := check.Cadence{Period: time.Second}
+		s.change(bob, subscription(0, 0))
+		screen := s.people[ann].Shares(track, pages)
+		screen.Capture(true, s.now)
+		s.change(bob, subscription(track, 0))
+		for first, i := pages.Next(s.now), uint32(0); i < 4; i++ {
+			frame := check.Frame{Room: s.room.Tag, Track: track, Number: first + i, Size: 600, Video: true, Key: i == 0}
+			s.now = pages.At(frame.Number) + sending
+			if screen.Left(frame.Number, s.now); i == 3 {
+				s.now += late
+			}
+			s.people[bob].Receives(check.Packet{Epoch: s.epoch, Track: track, Video: true, Payload: frame.Append(nil)}, s.now)
+		}
+		s.now += 500 * ms
+		if r := s.report(); r.Violations[check.UnexplainedGap] != want || r.OK != (want == 0) || r.Freezes != 0 {
+			t.Errorf("a frame that is %v late gave %d freezes and %v", late, r.Freezes, r.Examples)
+		}
+	}
+}

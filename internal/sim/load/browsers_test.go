@@ -2,6 +2,7 @@ package load
 
 import (
 	"encoding/json"
+	"math"
 	"math/rand/v2"
 	"net/netip"
 	"os"
@@ -9,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/sim/check"
 	"github.com/lanternwork/lantern/internal/sim/scenario"
 )
 
@@ -133,7 +135,7 @@ func TestAPacedCameraSendsLikeTheHardestRecording(t *testing.T) {
 			near(t, "a keyframe", own.keyframeKB, most.keyframeKB)
 			near(t, "a keyframe's burst", own.burstKB, most.burstKB)
 			near(t, "the wait in the pacer", own.waitMs, most.waitMs)
-			// Real capture is uneven, by up to 90 ms in these recordings. Only the top layer's gaps stand out from that.
+			// Real capture is uneven, by up to 100 ms in these recordings. Only the top layer's gaps stand out from that.
 			if layer == len(sdkLayers)-1 {
 				near(t, "the gap", own.gapMs, most.gapMs)
 			}
@@ -158,6 +160,27 @@ func TestTheSDKClientFollowsAHandoffAsLateAsBrowsersDo(t *testing.T) {
 		}
 		near(t, browser+"'s first media", float64(media/ms), toMedia/handoffs)
 		near(t, browser+"'s keyframe", float64((media+forcingKeyframe+videoPeriod/2)/ms), toKeyframe/crashes)
+	}
+}
+
+func TestThePlayerCountsTheFreezesThatChromiumDid(t *testing.T) {
+	for _, browser := range browsers {
+		for _, film := range films {
+			r := recorded(t, browser, film)
+			var player check.Player
+			count, total := 0, 0.0
+			for _, frame := range r.Arrivals {
+				if freeze, frozen := player.Render(time.Duration(frame[0])*ms, time.Duration(frame[1])*ms); frozen {
+					count, total = count+1, total+float64((freeze.To-freeze.From)/ms)
+				}
+			}
+			want := r.Freezes[0]
+			t.Logf("%s, %s: %d freezes of %.0f ms; Chromium had %d of %d ms", browser, film, count, total, want[0], want[1])
+			// One freeze that is near the threshold may go either way, but the player must not be the kinder.
+			if count < want[0] || count > want[0]+1 || math.Abs(total/float64(want[1])-1) > 0.1 {
+				t.Errorf("%s, %s: the player's freezes differ from Chromium's", browser, film)
+			}
+		}
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 const (
 	keyframeThrottle = 300 * time.Millisecond
 	// forcingKeyframe is how long a browser takes to act on the page's call for a keyframe.
-	forcingKeyframe = 20 * time.Millisecond
+	forcingKeyframe = 30 * time.Millisecond
 )
 
 // encoder decides, as a browser's does, which layers are encoded and when they

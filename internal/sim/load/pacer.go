@@ -12,7 +12,7 @@ const (
 	// pacingFactor is how many times the estimate of the uplink a pacer sends at.
 	pacingFactor = 1.1
 	// pacerBurst is how much it sends at once. It then waits until that would have left at its rate.
-	pacerBurst = 40 * time.Millisecond
+	pacerBurst = 44 * time.Millisecond
 )
 
 // screenStream follows those of a camera's layers.
