@@ -45,8 +45,16 @@ func (c *cipher) outbound() *srtp.Context {
 	return c.out
 }
 
-// open leaves the packet's header in c.rtp.
-func (c *cipher) open(d []byte, ssrc uint32, index uint64) ([]byte, error) {
+// open leaves the packet's header in c.rtp. opened is Trace.Opened, and may be nil.
+func (c *cipher) open(d []byte, ssrc uint32, index uint64, opened func([]byte) (uint64, bool)) ([]byte, error) {
+	if opened != nil {
+		if actual, ok := opened(d); ok && actual != index {
+			return nil, srtp.ErrFailedToVerifyAuthTag
+		} else if ok {
+			_, err := c.rtp.Unmarshal(d)
+			return d, err
+		}
+	}
 	in := c.inbound()
 	in.SetROC(ssrc, uint32(index>>16))
 	return in.DecryptRTP(d, d, &c.rtp)

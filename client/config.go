@@ -86,7 +86,7 @@ type Config struct {
 }
 
 // Trace exposes the protocol underneath. Its hooks run in order with the other
-// callbacks, except CheckDelay and Waited, which must not call the client.
+// callbacks, except CheckDelay, Waited and Opened, which must not call the client.
 type Trace struct {
 	// Received sees every message from a gateway, before the epoch gate.
 	Received func(*signalpb.ServerMessage)
@@ -104,6 +104,10 @@ type Trace struct {
 	// Waited says how long ago the datagram that is being received arrived, and the client
 	// dates it by that. A socket that is read late needs it, or the worker takes the delay for congestion.
 	Waited func() time.Duration
+	// Opened is for a socket that authenticates SRTP by itself, with the keys that Keys gave it. If it reports true, the
+	// datagram has been authenticated under that index, and comes decrypted and without its tag.
+	// The client still takes it only if it would have tried the same index.
+	Opened func(datagram []byte) (index uint64, ok bool)
 }
 
 // Keys are the SRTP_AEAD_AES_128_GCM master keys and salts of one socket.

@@ -120,7 +120,7 @@ func (r *receiver) receive(d []byte, now time.Duration) (*slot, bool) {
 	if !ok || !in.replay.fresh(index) {
 		return nil, false
 	}
-	plain, err := r.t.cipher.open(d, ssrc, index)
+	plain, err := r.t.cipher.open(d, ssrc, index, c.cfg.Trace.Opened)
 	if err != nil {
 		return nil, false
 	}

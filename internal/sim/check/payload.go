@@ -104,11 +104,7 @@ func (f *Frame) appendPart(b []byte, offset, end int) []byte {
 // checks every byte. now is within half an hour of the frame's capture.
 func identify(payload []byte, now time.Duration) (f Frame, offset int, ok bool) {
 	for shift := 0; shift < headerSize+cellSize && shift+cellSize <= len(payload); shift++ {
-		b := payload[shift : shift+cellSize]
-		c := cell{
-			binary.LittleEndian.Uint64(b), binary.LittleEndian.Uint64(b[8:]),
-			binary.LittleEndian.Uint64(b[16:]), binary.LittleEndian.Uint64(b[24:]),
-		}
+		c := cellOf(payload[shift:])
 		if c[3]&^0xffff != c.seal() {
 			continue
 		}
@@ -122,10 +118,25 @@ func identify(payload []byte, now time.Duration) (f Frame, offset int, ok bool) 
 		if offset < 0 || offset+len(payload) > f.Size {
 			return f, 0, false
 		}
-		var scratch [1536]byte
-		return f, offset, bytes.HasSuffix(f.appendPart(scratch[:0], offset, offset+len(payload)), payload)
+		// Whole cells are compared where they lie, and the bytes around them with a copy.
+		rest := payload[shift:]
+		for want := c; len(rest) >= cellSize && cellOf(rest) == want; want[3]++ {
+			rest = rest[cellSize:]
+		}
+		return f, offset, len(rest) < cellSize && f.has(offset, payload[:shift+cellSize]) && f.has(offset+len(payload)-len(rest), rest)
 	}
 	return f, 0, false
+}
+
+func cellOf(b []byte) cell {
+	_ = b[cellSize-1]
+	return cell{binary.LittleEndian.Uint64(b), binary.LittleEndian.Uint64(b[8:]), binary.LittleEndian.Uint64(b[16:]), binary.LittleEndian.Uint64(b[24:])}
+}
+
+// has reports whether the frame has a few bytes at an offset.
+func (f *Frame) has(offset int, part []byte) bool {
+	var scratch [5 * cellSize]byte
+	return bytes.HasSuffix(f.appendPart(scratch[:0], offset, offset+len(part)), part)
 }
 
 // near returns the time nearest to now whose microseconds end in the given 32 bits.

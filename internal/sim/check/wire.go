@@ -37,20 +37,27 @@ func (p *Participant) Keyed(masterKey, masterSalt []byte) error {
 	}
 	if len(w.early) > 0 {
 		scratch := new(Scratch)
-		w.early = slices.DeleteFunc(w.early, func(d datagram) bool { return p.inspect(d.bytes, d.at, scratch) })
+		w.early = slices.DeleteFunc(w.early, func(d datagram) bool {
+			_, ok := p.inspect(d.bytes, d.at, scratch)
+			return ok
+		})
 	}
 	return nil
 }
 
-// Reaches judges a datagram that reached the socket. It keeps none of it.
-func (p *Participant) Reaches(d []byte, now time.Duration, scratch *Scratch) {
+// Reaches judges a datagram that reached the socket, and keeps none of it. If that is an RTP packet
+// under the newest key, it returns the packet decrypted, in the scratch, and the index that authenticated it.
+func (p *Participant) Reaches(d []byte, now time.Duration, scratch *Scratch) (plain []byte, index uint64) {
 	if !tap.Protected(d) {
-		return
+		return nil, 0
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.over || p.inspect(d, now, scratch) {
-		return
+	if p.over {
+		return nil, 0
+	}
+	if packet, ok := p.inspect(d, now, scratch); ok {
+		return packet.Plain, packet.Index
 	}
 	w := &p.wire
 	if len(w.early) == earlyKept {
@@ -58,15 +65,16 @@ func (p *Participant) Reaches(d []byte, now time.Duration, scratch *Scratch) {
 		p.counts[unauthenticated]++
 	}
 	w.early = append(w.early, datagram{slices.Clone(d), now})
+	return nil, 0
 }
 
 // inspect reports whether some key and index protected the datagram.
-func (p *Participant) inspect(d []byte, now time.Duration, scratch *Scratch) bool {
+func (p *Participant) inspect(d []byte, now time.Duration, scratch *Scratch) (tap.Packet, bool) {
 	packet, ok := p.wire.Inspect(d, now, scratch)
 	if packet.Reused != nil {
 		p.found(IndexReused, now, "%v", packet.Reused)
 	}
-	return ok
+	return packet, ok
 }
 
 func (w *wire) finish(p *Participant) {

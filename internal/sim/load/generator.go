@@ -62,6 +62,7 @@ type generator struct {
 	record  *check.Run
 	rooms   map[string]*room
 	loops   []*loop
+	tick    time.Duration
 	burst   chan func() // For the helpers.
 	address netip.Addr  // That the sockets bind.
 	front   *front
@@ -90,6 +91,7 @@ func (g *generator) Start(job Job, _ *struct{}) (err error) {
 	g.segments = make([]segmentMeter, len(job.Scenario.Groups))
 	people, packets, dormant, largestDormant, largest := 0, 0, 0, 0, 0
 	var initial []*room
+	g.tick = farTick
 	for _, plan := range job.Rooms {
 		r := g.newRoom(plan)
 		g.rooms[plan.Name] = r
@@ -97,6 +99,8 @@ func (g *generator) Start(job Job, _ *struct{}) (err error) {
 		rate := packetRate(plan, r.group)
 		if r.patience == poll.MostPatience {
 			rate /= 2 // In batches, two packets cost about as much as one does alone.
+		} else {
+			g.tick = nearTick
 		}
 		if r.silent {
 			dormant, largestDormant = dormant+rate, max(largestDormant, rate)

@@ -2,7 +2,6 @@ package load
 
 import (
 	"encoding/binary"
-	"net/netip"
 	"sync"
 	"time"
 
@@ -42,15 +41,15 @@ type streamPosition struct {
 	sequence    uint16
 }
 
-// put takes a datagram that lands at a time.
-func (in *inbox) put(datagram []byte, from netip.AddrPort, lands time.Duration) {
+// put takes a datagram that has yet to land.
+func (in *inbox) put(datagram []byte, p passage) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	deadline := lands
+	deadline := p.lands
 	if in.routine(datagram) {
 		deadline += in.patience
 	}
-	in.add(datagram, from, lands, deadline)
+	in.add(datagram, p, deadline)
 }
 
 // routine reports whether a datagram is the next RTP packet of its stream, from the same owner as the last.
@@ -71,12 +70,12 @@ func (in *inbox) routine(d []byte) bool {
 }
 
 // catchUp hands over what has landed by now.
-func (in *inbox) catchUp(now time.Duration, deliver func([]byte, netip.AddrPort, time.Duration)) {
+func (in *inbox) catchUp(now time.Duration, deliver func([]byte, passage)) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	landed := in.landed(now)
 	for i := range landed {
-		deliver(landed[i].bytes(), landed[i].peer, landed[i].lands)
+		deliver(landed[i].bytes(), landed[i].passage)
 	}
 	in.release(landed, now)
 }

@@ -2,7 +2,6 @@ package load
 
 import (
 	"encoding/binary"
-	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -30,13 +29,13 @@ func TestOnlyRoutineMediaWaitsInAnInbox(t *testing.T) {
 		var handed, dated []time.Duration
 		in, alarms := &inbox{patience: 32 * ms}, &timers{}
 		in.alarm = &timer{timers: alarms, f: func() {
-			in.catchUp(now, func(_ []byte, _ netip.AddrPort, at time.Duration) {
-				handed, dated = append(handed, now), append(dated, at)
+			in.catchUp(now, func(_ []byte, p passage) {
+				handed, dated = append(handed, now), append(dated, p.lands)
 			})
 		}}
 		landings := []time.Duration{10 * ms, 20 * ms, 30 * ms}
 		for i, d := range [][]byte{rtp(1, 1, 65534), rtp(1, 1, 65535), c.third} {
-			in.put(d, netip.AddrPort{}, landings[i])
+			in.put(d, passage{lands: landings[i]})
 		}
 		for ; now < 100*ms; now += ms {
 			for _, alarm := range alarms.appendDue(nil, now) {

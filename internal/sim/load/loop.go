@@ -11,13 +11,15 @@ import (
 )
 
 const (
-	tick = time.Millisecond
+	// Each tick costs a sleep, and the CPU's caches cool during it. So where everybody is
+	// at least 80 ms away, and a millisecond more does not matter, the loops tick half as often.
+	nearTick, farTick = time.Millisecond, 2 * time.Millisecond
 	// lagEvery spaces the samples of a loop's lag. They are taken by the clock,
 	// so a long stall counts for as many as it covers.
 	lagEvery = 10 * time.Millisecond
 	// ownWork is how long a loop spends on timers and signalling at each tick. It does that work itself,
 	// since waking another thread costs more than most of it. What is left of a burst goes to the helpers.
-	ownWork = tick
+	ownWork = time.Millisecond
 	// helpersBacklog is more than all of a generator's people can ask for at once.
 	helpersBacklog = 1 << 16
 )
@@ -77,7 +79,7 @@ func (l *loop) run(ctx context.Context) {
 		more := l.poller.Poll()
 		l.ring()
 		if l.dispatch(); !more {
-			l.rest(began + tick)
+			l.rest(began + l.g.tick)
 		}
 	}
 }

@@ -61,7 +61,7 @@ func (p *pacer) take(datagram []byte, to netip.AddrPort, now time.Duration) bool
 		p.pass(s, datagram, to, now)
 		return true
 	}
-	s.add(datagram, to, now, check.Never)
+	s.add(datagram, passage{peer: to, lands: now}, check.Never)
 	if p.waiting++; p.waiting == 1 {
 		p.alarm.set(p.link.busy)
 	}

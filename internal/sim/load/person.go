@@ -55,6 +55,10 @@ type person struct {
 	line    line
 	// arrival is when the datagram came that the client is working on, or 0.
 	arrival atomic.Int64
+	// opened is that datagram's first byte, if the checker has decrypted it under an index. The
+	// client may meanwhile take up others, which it had kept until its handshake was done.
+	opened  atomic.Pointer[byte]
+	index   atomic.Uint64
 	tallied sync.Once
 
 	// The rest is under the room's lock.
@@ -132,6 +136,7 @@ func (p *person) config(gateways []string, signed string) client.Config {
 			Admitted: p.admitted,
 			Answered: func(epoch uint64) { p.record.Answered(epoch, p.now()) },
 			Waited:   func() time.Duration { return max(0, r.g.now()-p.now()) },
+			Opened:   func(datagram []byte) (uint64, bool) { return p.index.Load(), p.opened.Load() == &datagram[0] },
 			Keys: func(keys client.Keys) {
 				if err := p.record.Keyed(keys.WorkerKey, keys.WorkerSalt); err != nil {
 					r.g.fail(err)

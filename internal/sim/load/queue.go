@@ -25,15 +25,24 @@ type queue struct {
 type flight struct {
 	buffer *[poll.MaxDatagram]byte
 	size   int
-	peer   netip.AddrPort
+	passage
 	// It may be handed on from the time that it lands, and must be by its deadline.
-	lands, deadline time.Duration
+	deadline time.Duration
+}
+
+// passage says where a datagram comes from or goes to, and when it gets there.
+type passage struct {
+	peer  netip.AddrPort
+	lands time.Duration
+	// opened says that the checker has decrypted it, under an SRTP index.
+	opened bool
+	index  uint64
 }
 
 // add keeps a copy of a datagram.
-func (q *queue) add(datagram []byte, peer netip.AddrPort, lands, deadline time.Duration) {
+func (q *queue) add(datagram []byte, p passage, deadline time.Duration) {
 	buffer := buffers.Get().(*[poll.MaxDatagram]byte)
-	q.flights = append(q.flights, flight{buffer, copy(buffer[:], datagram), peer, lands, deadline})
+	q.flights = append(q.flights, flight{buffer, copy(buffer[:], datagram), p, deadline})
 	q.wakeBy(deadline)
 }
 

@@ -161,28 +161,37 @@ func (p *person) openSocket() (s *socket, err error) {
 func (s *socket) arrive(datagram []byte, from netip.AddrPort, at time.Duration) {
 	r, l := s.p.room, s.p.loop
 	l.waited = max(l.waited, l.polled-at-r.patience)
-	s.p.record.Reaches(datagram, at, &l.scratch)
+	size, p := len(datagram), passage{peer: from, lands: at}
+	// The checker has to decrypt each packet to learn its index, so the client is spared doing that again.
+	if plain, index := s.p.record.Reaches(datagram, at, &l.scratch); plain != nil {
+		datagram, p.opened, p.index = plain, true, index
+	}
 	passes, passed := at, true
 	if r.g.uplinks != nil {
-		passes, passed = r.g.uplinks.pass(len(datagram), from, at)
+		passes, passed = r.g.uplinks.pass(size, from, at)
 	}
 	switch {
 	case !passed || !s.used.Load() || r.blocks(from, at):
 	case s.up != nil || s.down != nil && (passes > at || len(s.inbox.flights) > 0):
-		if lands, ok := s.down.cross(len(datagram), passes, r.group.Network.Downlink.At(r.g.measured(at))); ok {
-			s.inbox.put(datagram, from, lands)
+		if p.lands, passed = s.down.cross(size, passes, r.group.Network.Downlink.At(r.g.measured(at))); passed {
+			s.inbox.put(datagram, p)
 		}
 	default:
-		s.deliver(datagram, from, at)
+		s.deliver(datagram, p)
 	}
 }
 
-func (s *socket) deliver(datagram []byte, from netip.AddrPort, at time.Duration) {
+func (s *socket) deliver(datagram []byte, p passage) {
 	if !s.used.Load() {
 		return
 	}
-	s.p.arrival.Store(int64(at))
-	s.receive(datagram, from)
+	s.p.arrival.Store(int64(p.lands))
+	if p.opened {
+		s.p.index.Store(p.index)
+		s.p.opened.Store(&datagram[0])
+	}
+	s.receive(datagram, p.peer)
+	s.p.opened.Store(nil)
 	s.p.arrival.Store(0)
 }
 
@@ -206,7 +215,7 @@ func (s *socket) launch(datagram []byte, to netip.AddrPort, at time.Duration) {
 	if s.up == nil {
 		s.udp.Send([][]byte{datagram}, to)
 	} else if lands, ok := s.up.cross(len(datagram), at, s.up.network.Uplink.At(s.p.room.g.measured(at))); ok {
-		s.outbox.add(datagram, to, lands, lands)
+		s.outbox.add(datagram, passage{peer: to, lands: lands}, lands)
 	}
 }
 
@@ -223,7 +232,7 @@ func (s *socket) advance() {
 	}
 	// What lands before the next tick goes along, so that a frame's packets mostly leave in one system call.
 	l := s.p.loop
-	landed := s.outbox.landed(now + tick)
+	landed := s.outbox.landed(now + l.g.tick)
 	for i := range landed {
 		if l.burst = append(l.burst, landed[i].bytes()); i+1 == len(landed) || landed[i+1].peer != landed[i].peer {
 			s.udp.Send(l.burst, landed[i].peer)

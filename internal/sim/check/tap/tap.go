@@ -51,6 +51,8 @@ type Packet struct {
 	Index uint64
 	// Payload lies in the Scratch.
 	Payload []byte
+	// Plain is the whole of an RTP packet under the newest key, decrypted. It lies in the Scratch too, and is nil for any other packet.
+	Plain []byte
 	// Reused is an error if the index had been used before.
 	Reused error
 }
@@ -95,6 +97,9 @@ func (t *Tap) Inspect(d []byte, now time.Duration, scratch *Scratch) (p Packet, 
 		if s == nil {
 			continue
 		}
+		if k != t.keys[0] {
+			p.Plain = nil
+		}
 		// SRTCP's index follows its tag, so these bytes are in the tag of both.
 		if fresh, repeated := s.use(p.Index, binary.BigEndian.Uint32(d[len(d)-8:])); !fresh && (!repeated || !t.NetworkRepeats) {
 			p.Reused = fmt.Errorf("%s protected a second packet with index %d%s", s, p.Index, s.history(d))
@@ -135,8 +140,8 @@ func (k *key) openRTP(d []byte, scratch *Scratch) (*stream, Packet) {
 		if index < 0 {
 			continue
 		}
-		if plain, ok := k.rtp.open(ssrc, uint64(index), d[header:], d[:header], scratch[:]); ok {
-			return k.ensure(s, ssrc, false), Packet{Index: uint64(index), Payload: plain}
+		if plain, ok := k.rtp.open(ssrc, uint64(index), d[header:], d[:header], scratch[header:]); ok {
+			return k.ensure(s, ssrc, false), Packet{Index: uint64(index), Payload: plain, Plain: scratch[:copy(scratch[:], d[:header])+len(plain)]}
 		}
 	}
 	return nil, Packet{}
