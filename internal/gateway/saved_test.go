@@ -45,9 +45,11 @@ func TestARoomThatWasMadeAheadOfTimeKeepsItsSettings(t *testing.T) {
 	// Its log goes, so no worker has it. The store then comes back from its disk alone.
 	eventually(t, func() bool { return strings.Contains(l.cli("rooms", "saved", "--json"), `"expires": "2`) })
 	store := l.Process("s1")
+	a.mayLoseAll.Store(true) // A store of one node cannot tell its restart from a restore.
 	must(t, store.Kill())
 	must(t, store.Restart(t.Context()))
-	eventually(t, func() bool { _, err := l.try("rooms"); return err == nil })
+	// Until the worker has found it again, no room can be placed.
+	eventually(t, func() bool { out, _ := l.try("status"); return strings.Contains(out, "1 ready") })
 
 	l.expectLockedOut("r")
 	contains(t, l.api(http.StatusOK, "GET /v1/rooms/r", ""), `"idle":true`, `"locked":true`, `"metadata":"agenda"`)
