@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"iter"
+	"slices"
 	"time"
 )
 
@@ -126,8 +127,8 @@ func (d *PendingBatch) page(key pageKey) pageRooms {
 	if rooms, changed := d.pages[key]; changed {
 		return rooms
 	}
-	for i := len(d.inFlight) - 1; i >= 0; i-- {
-		if rooms, changed := d.inFlight[i].pages[key]; changed {
+	for _, batch := range slices.Backward(d.inFlight) {
+		if rooms, changed := batch.pages[key]; changed {
 			return rooms
 		}
 	}

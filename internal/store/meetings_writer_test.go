@@ -313,7 +313,8 @@ func (w *meetingsWriter) call(method, path, body, key string) {
 	if key != "" {
 		request.Header.Set("Idempotency-Key", key)
 	}
-	response := must(w.cluster.HTTPClient().Do(request))
+	response, err := w.cluster.HTTPClient().Do(request)
+	check(err)
 	check(response.Body.Close())
 	if response.StatusCode != http.StatusOK {
 		w.Fatalf("%s %s: %s", method, path, response.Status)

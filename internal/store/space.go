@@ -90,7 +90,9 @@ func levelOf(isShort, isNearlyFull, isFull bool) level {
 	return roomy
 }
 
-func levelOfPlan(plan lead.Space) level { return levelOf(plan.Resource != "", plan.Refuses, plan.Sheds) }
+func levelOfPlan(plan lead.Space) level {
+	return levelOf(plan.Resource != "", plan.Refuses, plan.Sheds)
+}
 
 var levelMessages = map[level]string{
 	short:      "the store is short of space, so heavy senders are refused",

@@ -41,4 +41,4 @@ generate: node_modules
 	$(BUF) generate
 
 pack: node_modules
-	npm pack --pack-destination "$(or $(TO),.)"
+	npm pack --silent --pack-destination "$(or $(TO),.)"
