@@ -28,6 +28,8 @@ These are records of their day. [docs/](../docs) describes the product as it is.
 - [Decisions that hold](decisions.md)
 - [A room that cannot fill its log](room-budget.md)
 - [Room versions: when a new build may write new entries](versions.md)
+- [One committed cluster version](cluster-version.md)
+- [Final answers](final-answers.md)
 - [Replays after a crash](replays.md)
 - [Stopping an owner that cannot hear the store](zombies.md)
 - [Trusting no publisher's clock](timestamps.md)
@@ -55,6 +57,9 @@ These are records of their day. [docs/](../docs) describes the product as it is.
 - [Raft directly, in place of embedded etcd](store-engine.md)
 - [Catching up, and commits in flight](store-catch-up.md)
 - [Naming a history](store-histories.md)
+- [The ids of stores and disks](store-identity.md)
+- [The list of shards, committed in every shard](shard-list.md)
+- [Generations: fence after every comparison, and guess nothing](generations.md)
 - [Changing a shard's members](store-members.md)
 - [Damaged disks](store-damage.md)
 - [Large commits, and disks that are slow or full](store-disks.md)
