@@ -90,4 +90,12 @@ The seeded simulation of eras had passed its usual seeds. Over 8,000 it found th
 - A late copy of a recovered stay's own join got into the new log, and passed for a phone that her rejoin must not replace. The recovery now names the secret.
 - Guests and rejoins from a lost meeting were told that the room had ended.
 
+A test on real processes found a fourth. In a cluster of several shards, the previous release's webhooks showed an epoch's upper half, which was above the true era. Old and new workers made `era` fall and rise.
+Our first fix took the true era from the worker's standing, which can come after a new era's first `Assign`, and so showed the old era once more. The standing is now asked only for a claim that names none.
+
+That simulation's checker knows only restores that are declared, since it puts everybody out. `TestRandomSchedulesOfRestores` plays undeclared ones against a much simpler model: each identity's last stay, which goes back with the disks.
+It passed 3,000 seeds, with 14,886 restores.
+
+Three older probes of [bug 2](bugs/002-unnoticed-rollback.md) demand an era after an undeclared restore, and so now say that it is wrong. In their logs epochs rise, nothing hangs, and clients agree with the log.
+
 `history.pml` lost its witnesses and eras. It gained a claim whose `Assign` comes later, and a second claim to check: no owner adds to a log that lacks what it was acknowledged. With five commits and three histories it takes 36 s.
