@@ -188,10 +188,10 @@ func (v view) missing(names []string, rule ruling) []string {
 // start from the loss of their disks, or know that their store does not run elsewhere, so only an operator decides.
 func checkFounding(v view, names []string, rule ruling) error {
 	if s, ok := v.find(func(s status) bool { return s.Disk.Damaged }); ok {
-		return fmt.Errorf("no node has a readable log, and %s has a damaged one; empty --data on every node, and run `lantern init`", s.Name)
+		return fmt.Errorf("no node has a readable log, and %s has a damaged one; empty --data on every node, and run `lantern init` with the store's old `--id`", s.Name)
 	}
 	if rule.Found == 0 || rule.Found.Conflicts(v.store()) || len(v) != len(names) {
-		return errors.New("no node has data; to make a new store, start every node and run `lantern init`")
+		return errors.New("no node has data; start every node and run `lantern init`, with the old `--id` if this store has lost its disks")
 	}
 	return nil
 }
