@@ -26,7 +26,7 @@ Each shard commits the list: a version, the stores' ids in order, their addresse
 | Restart the role inside its process when the list changes | It is the least code today, when no call can exist at a change. But adding a shard under calls would have to replace it |
 | Let the first shard change too | A change would need a commit point that neither list is sure to have. A shard's nodes can all be replaced, so nobody needs it |
 | A `--gone` flag for a lost shard | Its meetings would end, and the epochs that it gave out would be unknown. Founding it again under its id lets its people rejoin, and it can be taken out once it is empty |
-| Make the operator set the first list | `lantern dev` and `helm install` would need another step. The first list that all its shards accept is recorded instead |
+| Make the operator set the first list | `lantern dev` and `helm install` would need another step. The first list that all its shards accept is recorded instead, once `lantern init` has [given each its place](shard-place.md) |
 | Move rooms under calls | Epochs, timestamps and proofs of succession depend on one shard's counter and clock. No known bug needs it |
 
 ## What failed
@@ -34,11 +34,9 @@ Each shard commits the list: a version, the stores' ids in order, their addresse
 A gateway that named the three nodes of one shard as three shards used to be refused by the vote among its own links. Without the vote it was ready, and would have recorded a list with one store three times.
 An existing test caught that. A process now refuses a list that repeats a store.
 
-A test on real processes then found a hole that remains. The list has grown from one shard to two, the first loses every disk, and a gateway restarts with the old list of one.
-If it reaches the first shard before any other process, it records that list, and the second shard's rooms can be made again in the first. Nothing that those two can reach knows better,
-and a founding that replaces a lost store looks exactly like a first one. We weighed having the shards tell each other, which only narrows the race, and an operator's step
-at every founding, which every cluster of one shard would pay for. Instead the runbook says to update the settings first, and the newer list wins as soon as a process brings it and the first shard is empty.
-For that, a process that meets a list which is not its own keeps its links, and listens to the other shards. At first it hung up, and stayed refused for good.
+A test on real processes then found that a shard still took its first list from whichever process came first. We first left that to the runbook, and let the newer list win
+as soon as a process brought it and the shard was empty. [The place of a shard](shard-place.md) has since closed the hole.
+So that the newer list can win, a process that meets a list which is not its own keeps its links, and listens to the other shards. At first it hung up, and stayed refused for good.
 A worker also sends that shard no heartbeats. Our test of this showed the shard placing a room on such a worker, after which it was never empty again.
 
 ## What it costs
@@ -46,4 +44,3 @@ A worker also sends that shard no heartbeats. Our test of this showed the shard 
 - A command, and a wait until every shard is empty, which can be a day after a removal. That wait was advice before, and is now enforced.
 - The list is in the header of every batch: about 60 bytes for each shard of three nodes with IPv4 addresses, and 8 for each shard of each earlier list. We did not measure its effect.
 - A cluster may have 64 shards at most, since gateways and workers keep their state for each shard in arrays of that size.
-- If two processes with different lists both reach a new cluster in its first moments, its shards can record different lists. Processes then refuse to serve, and name both lists. The cure is to empty the shard with the wrong one, which has no rooms.

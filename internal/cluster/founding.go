@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/storeid"
 )
 
@@ -48,7 +49,12 @@ func (c *Cluster) StoreID(shard int) storeid.ID { return c.storeIDs[shard] }
 
 // Init runs `lantern init` for a shard whose nodes are up and empty. Start does so once, and a test that has emptied every disk does it again.
 func (c *Cluster) Init(ctx context.Context, shard int) error {
-	return c.operate(ctx, shard, "init", "--id", c.storeIDs[shard].String())
+	return c.InitAt(ctx, shard, shardlist.Place{Shard: uint32(shard), Shards: uint32(len(c.shards))})
+}
+
+// InitAt is Init for a shard whose place is no longer the one that it started with.
+func (c *Cluster) InitAt(ctx context.Context, shard int, place shardlist.Place) error {
+	return c.operate(ctx, shard, "init", "--id", c.storeIDs[shard].String(), "--shard", place.String())
 }
 
 // Recover runs `lantern recover` for a shard, with further arguments such as --gone.

@@ -159,7 +159,7 @@ func TestALostShardStaysInTheListAndItsMeetingsGoOnOnceItIsFoundedAgain(t *testi
 	g.setShards(false, "must show that it is empty", g.first)
 
 	g.check(lost.Restart(g.context()))
-	g.check(g.extra.Init(g.context(), 0))
+	g.check(g.extra.InitAt(g.context(), 0, shardlist.Place{Shard: 1, Shards: 2}))
 	g.await(func() error {
 		if ada.Stats().Rejoins == 0 || ada.Session().Participant == 0 {
 			return errors.Join(ada.Err(), errors.New("she has yet to join again"))
@@ -171,21 +171,49 @@ func TestALostShardStaysInTheListAndItsMeetingsGoOnOnceItIsFoundedAgain(t *testi
 	g.setShards(false, "it is not empty", g.first)
 }
 
-// Nothing that the stale gateway can reach knows of the second shard, so it gives the first its own list.
-func TestTheNewerListWinsAfterAStaleProcessHasGivenALostShardItsOwn(t *testing.T) {
+// Nothing that the stale processes can reach knows of the second shard, so only the operator's command can keep them out.
+func TestAShardThatIsFoundedAgainTakesNoListFromStaleSettings(t *testing.T) {
 	g := startGrowing(t, cluster.Config{Gateways: 1, Workers: 1})
 	g.setShards(true, "has version 2", g.first, g.second)
-	lost, stale := g.Process("s1"), g.Process("g1")
-	for _, p := range []*cluster.Process{lost, stale, g.Process("w1")} {
+	locked := roomOf(1, "locked")
+	g.admin(true, "", "rooms", "create", locked, "--gateway", g.Process("g1").URL())
+	lost, stale := g.Process("s1"), []*cluster.Process{g.Process("g1"), g.Process("w1")}
+	for _, p := range append(stale, lost) {
 		g.check(p.Kill())
 		<-p.Exited()
 	}
-	g.check(errors.Join(lost.EmptyDisk(), lost.Restart(g.context()), g.Init(g.context(), 0), stale.Restart(g.context())))
-	g.check(stale.Ready(g.context()))
-	g.admin(false, "no worker is ready", "status", "--gateway", stale.URL())
+	g.check(errors.Join(lost.EmptyDisk(), lost.Restart(g.context())))
+	g.check(g.InitAt(g.context(), 0, shardlist.Place{Shard: 0, Shards: 2}))
+	gateway, worker := g.startStray(cluster.Gateway, g.first), g.startStray(cluster.Worker, g.first)
+	g.await(gateway.blamesItsFlags)
+	g.await(worker.blamesItsFlags)
+	g.awaitList(g.Cluster, 0)
 
+	t.Log("a process with the present list brings it from the second shard, and the stale ones then take it")
 	current := g.startStray(cluster.Gateway, g.first, g.second)
-	g.startStray(cluster.Worker, g.first, g.second)
-	moved := roomOf(1, "moved")
-	g.wantOneMeeting(g.enter("ada", moved, "ws://"+current.listen+"/v1/signal"), g.enter("bob", moved, stale.SignalURL()))
+	g.wantOneMeeting(g.enter("ada", locked, "ws://"+current.listen+"/v1/signal"), g.enter("bob", locked, "ws://"+gateway.listen+"/v1/signal"))
+	if shard, err := g.Inspect(g.context(), 0); err != nil || len(shard.GetRooms()) > 0 || shard.GetList().GetVersion() != 2 {
+		t.Errorf("the first shard has the rooms %v and the list {%v}: %v", shard.GetRooms(), shard.GetList(), err)
+	}
+}
+
+func TestProcessesWithWrongListsThatReachANewClusterFirstGiveItNoList(t *testing.T) {
+	g := &growing{call: &call{clustertest.Start(t, cluster.Config{StoreNodes: 6}), t}}
+	var addresses [2][]string
+	for _, node := range g.Processes(cluster.Store) {
+		addresses[node.Shard] = append(addresses[node.Shard], node.Listen.String())
+	}
+	first, second := strings.Join(addresses[0], ","), strings.Join(addresses[1], ",")
+	for _, wrong := range [][]string{{first}, {second}, {second, first}} {
+		g.await(g.startStray(cluster.Gateway, wrong...).blamesItsFlags)
+	}
+	g.startStray(cluster.Worker, first, second)
+	right := "ws://" + g.startStray(cluster.Gateway, first, second).listen + "/v1/signal"
+	for position := range addresses {
+		g.enter("ada", roomOf(position, "room"), right)
+		shard, err := g.Inspect(g.context(), position)
+		if g.check(err); len(shard.GetRooms()) != 1 || !shardlist.Is(shard.GetList(), []uint64{uint64(g.StoreID(0)), uint64(g.StoreID(1))}) {
+			t.Errorf("shard %d has the rooms %v and the list {%v}", position, shard.GetRooms(), shard.GetList())
+		}
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -18,13 +19,18 @@ const (
 
 // Fence returns a term's first batch. It changes no room, unless the era is new. Then the log may lack changes
 // that were acknowledged, so it claims every room again, for the same owner, under the era's first epoch.
-func Fence(t *Table, era uint32, time int64) []byte { return fence(t, era, time, 0) }
+func Fence(t *Table, era uint32, time int64) []byte { return fence(t, t.header, era, time, 0) }
 
 // FenceHistory is Fence for the first batch of a history, which is what follows a comparison of the nodes' logs.
 // Nothing shows whether the log has gone back, so the batch assumes that it has: it lifts the floor
 // above any epoch that was lost, and has the app told to read its rooms again.
 func FenceHistory(t *Table, era uint32, time int64, history uint64) []byte {
-	return fence(t, era, time, history)
+	return fence(t, t.header, era, time, history)
+}
+
+// FirstFence is FenceHistory for a shard's very first batch. It commits the place that the shard was founded for.
+func FirstFence(t *Table, era uint32, time int64, history uint64, place shardlist.Place) []byte {
+	return fence(t, Header{Shard: place.Shard, Shards: place.Shards}, era, time, history)
 }
 
 // leap returns how far epochs move on in a history. Two histories that begin from the same copy leap differently.
@@ -58,8 +64,8 @@ func nextEpoch(last, claim *logpb.Claim, floor uint64) uint64 {
 	return max(epoch, floor>>generationShift<<generationShift|uint64(uint32(epoch)))
 }
 
-func fence(t *Table, era uint32, time int64, history uint64) []byte {
-	d := &PendingBatch{table: t, Header: t.header, format: plainFormat}
+func fence(t *Table, header Header, era uint32, time int64, history uint64) []byte {
+	d := &PendingBatch{table: t, Header: header, format: plainFormat}
 	d.Header.Time = max(time, t.header.Time+1)
 	if t.header.Time == 0 { // A new shard has no older build to stay readable for.
 		d.Header.Upgrade()

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -107,6 +108,9 @@ func (h Header) Upgraded() bool { return h.Version() >= version.Current }
 
 // Upgrade commits the shard to this build's version, for good.
 func (h *Header) Upgrade() { h.version = version.Current }
+
+// Place returns the shard's place among the cluster's shards, which is zero if it has none.
+func (h Header) Place() shardlist.Place { return shardlist.Place{Shard: h.Shard, Shards: h.Shards} }
 
 // List returns the list of shards, or nil.
 func (h Header) List() *logpb.ShardList {

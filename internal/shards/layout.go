@@ -99,10 +99,14 @@ func (l *layout) accept(sh *shard, leader *link.Conn, beat *clusterpb.LeaderHear
 	} else {
 		delete(l.accepted, sh)
 	}
-	if due := l.listDue(beat); due != nil {
-		leader.Send(&clusterpb.ToStore{Kind: &clusterpb.ToStore_StartList{StartList: &clusterpb.StartList{List: due}}})
+	first := l.firstList()
+	// Only the first shard is offered a first list, so that no two shards can begin with different ones.
+	if first != nil && sh.index == 0 {
+		l.offer(first, leader, beat)
+	} else {
+		l.offer(l.list, leader, beat)
 	}
-	if !agrees {
+	if !agrees || first != nil && !l.agreed.Load() {
 		return false
 	}
 	all := l.set.all()
@@ -114,20 +118,28 @@ func (l *layout) accept(sh *shard, leader *link.Conn, beat *clusterpb.LeaderHear
 	if (everywhere || beat.GetListVersion() != 0) && l.refusal.Swap(nil) != nil {
 		slog.Info("the store now accepts this process")
 	}
-	// A shard that knows its place need not wait for the others, which may be down. One that
-	// was added to the settings by mistake is empty, and it takes another shard to object.
-	return everywhere || int(beat.GetShards()) == len(all) && l.refusal.Load() == nil
+	// A shard that knows its place need not wait for the others, which may be down. But where there
+	// should be a list, only that shows whether a store which was founded for the place is the one that has it.
+	placed := int(beat.GetShards()) == len(all) && (l.list != nil || beat.GetClusterVersion() < version.Current)
+	return everywhere || placed && l.refusal.Load() == nil
 }
 
-// listDue returns the list that a worker or gateway must give to the shard of a heartbeat, or nil. That completes a change whose
-// command was interrupted, and tells a shard that was founded again. A cluster that has no list gets the one that all its shards accept.
-func (l *layout) listDue(beat *clusterpb.LeaderHeartbeat) *logpb.ShardList {
-	switch hello := l.set.cfg.Hello; {
-	case hello.GetWorker() == nil && hello.GetGateway() == "", beat.GetClusterVersion() < version.Current:
-		return nil
-	case beat.GetListVersion() < l.list.GetVersion():
-		return l.list
-	case beat.GetListVersion() != 0:
+// isServer reports whether the process is a worker or gateway. Tools leave lists alone.
+func (l *layout) isServer() bool {
+	return l.set.cfg.Hello.GetWorker() != nil || l.set.cfg.Hello.GetGateway() != ""
+}
+
+// offer gives a list to the shard of a heartbeat, if that lacks it. That completes a change whose command was interrupted,
+// and tells a shard that was founded again. The shard takes no list that would move it from the place that a command gave it.
+func (l *layout) offer(list *logpb.ShardList, leader *link.Conn, beat *clusterpb.LeaderHeartbeat) {
+	if l.isServer() && beat.GetClusterVersion() >= version.Current && beat.GetListVersion() < list.GetVersion() {
+		leader.Send(&clusterpb.ToStore{Kind: &clusterpb.ToStore_StartList{StartList: &clusterpb.StartList{List: list}}})
+	}
+}
+
+// firstList returns the process's shards as a list, if none of them has one, and each has accepted it for the place that it gives them.
+func (l *layout) firstList() *logpb.ShardList {
+	if l.list != nil || !l.isServer() {
 		return nil
 	}
 	var shards []*logpb.ShardList_Shard

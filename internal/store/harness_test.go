@@ -17,6 +17,7 @@ import (
 	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/cluster/clustertest"
 	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/shards"
 	"github.com/lanternwork/lantern/internal/store/member"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -89,7 +90,7 @@ func (s *shard) found(nodes map[string]*localNode) {
 	}
 	ctx, cancel := context.WithTimeout(s.Context(), time.Minute)
 	defer cancel()
-	if _, _, err := member.Init(ctx, s.credentials[credentials.Store], nodes["s1"].cfg.Member.Peers, 0); err != nil {
+	if _, _, err := member.Init(ctx, s.credentials[credentials.Store], nodes["s1"].cfg.Member.Peers, 0, shardlist.Only); err != nil {
 		s.Fatal(err)
 	}
 }

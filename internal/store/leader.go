@@ -175,7 +175,10 @@ func (l *leader) fence(ctx context.Context) error {
 func (r *replica) fenceBatch(clock int64) []byte {
 	revision := uint64(r.batchlog.Revision())
 	era := r.member.EraOfFence(r.table.Header().Era, revision)
-	if _, history := r.member.History(); revision <= r.member.Kept() {
+	switch _, history := r.member.History(); {
+	case r.table.Header().Time == 0:
+		return roomlog.FirstFence(r.table, era, clock, history, r.member.FoundedFor())
+	case revision <= r.member.Kept():
 		return roomlog.FenceHistory(r.table, era, clock, history)
 	}
 	return roomlog.Fence(r.table, era, clock)

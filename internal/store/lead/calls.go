@@ -49,7 +49,7 @@ func (t *Term) decide(c *call) {
 	case *clusterpb.ToStore_SealShard:
 		c.obstacle = t.seal(kind.SealShard)
 	case *clusterpb.ToStore_StartList:
-		c.obstacle = t.startList(kind.StartList)
+		c.obstacle = t.startList(kind.StartList, c.from.Hello)
 	case *clusterpb.ToStore_FinishUpgrade:
 		c.obstacle = t.finishUpgrade()
 	case *clusterpb.ToStore_Drain:

@@ -2,7 +2,6 @@ package lead
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -14,11 +13,12 @@ import (
 var (
 	errUnfinishedUpgrade = errors.New("its upgrade is unfinished: run 'lantern upgrade finish' first")
 	errHoldsRooms        = errors.New("it is not empty: end its meetings, delete those in 'lantern rooms saved', and wait for the logs of ended meetings to go, which takes up to a day after a removal")
+	errNotSealed         = errors.New("only 'lantern shards set' gives it another place in the list")
 	errOtherChange       = errors.New("another command has begun or undone a change of the list meanwhile")
 )
 
-// pinPosition holds a shard that has no list to the position that its first worker or gateway takes it for. A process
-// sends its Sync only once all of its shards have accepted it. A shard can have no list while an upgrade is unfinished.
+// pinPosition is for a shard that an earlier release founded, and that has no position yet. It takes the one that
+// its first worker or gateway takes it for. A process sends its Sync only once all of its shards have accepted it.
 func (t *Term) pinPosition(hello *clusterpb.Hello) {
 	if h := &t.pendingBatch.Header; h.ListVersion == 0 && h.Shards == 0 && h.Seal == 0 {
 		h.Shard, h.Shards = hello.GetShard(), hello.GetShards()
@@ -56,12 +56,10 @@ func (t *Term) seal(m *clusterpb.SealShard) error {
 }
 
 // startList commits a list that is newer than the shard's. No room may be left in a shard that the list does not hash it to.
-func (t *Term) startList(m *clusterpb.StartList) error {
+// A worker or gateway may have missed a change, so its list moves the shard only if a command has sealed it for that.
+func (t *Term) startList(m *clusterpb.StartList, from *clusterpb.Hello) error {
 	h, list := &t.pendingBatch.Header, m.GetList()
-	var shard, shards uint32
-	if i := slices.Index(shardlist.Stores(list.GetShards()), t.cfg.Store); i >= 0 {
-		shard, shards = uint32(i), uint32(len(list.GetShards()))
-	}
+	place := shardlist.PlaceOf(t.cfg.Store, shardlist.Stores(list.GetShards()))
 	switch {
 	case list.GetVersion() <= h.ListVersion:
 		return nil
@@ -70,12 +68,15 @@ func (t *Term) startList(m *clusterpb.StartList) error {
 	// A shard that is being added must not become another cluster's first.
 	case m.GetSeal() != h.Seal && (m.GetSeal() != 0 || list.GetVersion() == 1):
 		return errOtherChange
-	case (shard != h.Shard || shards != h.Shards) && !t.empty():
+	case place == h.Place():
+	case h.Seal == 0 && (from.GetWorker() != nil || from.GetGateway() != ""):
+		return errNotSealed
+	case !t.empty():
 		return errHoldsRooms
 	}
 	h.SetList(list)
 	// A name's epochs must rise when it moves to another shard, since its webhooks' ids do.
-	h.Shard, h.Shards, h.Seal, h.Floor = shard, shards, 0, max(h.Floor, list.GetFloor())
+	h.Shard, h.Shards, h.Seal, h.Floor = place.Shard, place.Shards, 0, max(h.Floor, list.GetFloor())
 	return nil
 }
 

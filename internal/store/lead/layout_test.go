@@ -74,6 +74,20 @@ func TestAShardWithALogTakesNoListThatWouldMoveIt(t *testing.T) {
 	s.start(listOf(2, own), 0, done) // As when only addresses change.
 }
 
+// As when the shard was founded again, and a gateway has slept through the change that undid its list.
+func TestAGatewaysListMovesOnlyAShardThatIsSealed(t *testing.T) {
+	s := newListedService(t)
+	pass := func(list *logpb.ShardList, want string) {
+		t.Helper()
+		s.term.Handle(s.g, &clusterpb.ToStore{Kind: &clusterpb.ToStore_StartList{StartList: &clusterpb.StartList{List: list}}})
+		s.commit(want)
+	}
+	pass(listOf(2, own, other), "g: FAILURE_REFUSED")
+	pass(listOf(3, own), "g: reply nobody")
+	s.sealShard(&clusterpb.SealShard{}, done)
+	pass(listOf(4, own, other), "g: reply nobody")
+}
+
 // However many workers and gateways have missed the change, and whatever they say of their own lists.
 func TestAShardAnswersOnlyForTheNamesThatItsListGivesIt(t *testing.T) {
 	for name, list := range map[string]*logpb.ShardList{"the name has moved": twoShards(false), "the shard was taken out": listOf(2, other)} {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/store/replication"
 	"github.com/lanternwork/lantern/internal/storeid"
 )
@@ -19,8 +20,9 @@ func EraAfter(era uint32, now time.Time) uint32 {
 
 // ruling is an operator's word that a store is to be founded, or that some nodes' disks are gone for good.
 type ruling struct {
-	// Found is the id of the store to found, if no node has data.
-	Found  storeid.ID `json:",omitzero"`
+	// Found is the id of the store to found, if no node has data, and Place its place among the cluster's shards.
+	Found  storeid.ID      `json:",omitzero"`
+	Place  shardlist.Place `json:",omitzero"`
 	Gone   []string
 	NewEra bool
 	// A ruling lapses unless it is repeated, so that it cannot decide a later outage.
@@ -35,6 +37,8 @@ type verdict struct {
 	source  status
 	leader  string
 	lineage lineage
+	// place is that of a store which is being founded.
+	place shardlist.Place
 	// term is above any that had a leader, so that new entries outrank all old ones.
 	term uint64
 	// members has an ID of zero for a vote that is kept for a node which is absent, or must first catch up.
@@ -74,6 +78,7 @@ func compare(v view, names []string, rule ruling, now time.Time) (verdict, error
 
 	if result.founds() {
 		result.lineage = lineage{Store: uint64(rule.Found), Era: EraAfter(result.lineage.Era, now)}
+		result.place = rule.Place
 		return result, checkFounding(v, names, rule)
 	}
 	lost := slices.DeleteFunc(slices.Clone(best.Disk.Holders), func(name string) bool { return best.Disk.countsOn(v[name]) })

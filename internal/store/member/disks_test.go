@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/store/replication"
 )
 
@@ -209,7 +210,7 @@ func TestAnInitThatIsStillRunningFoundsNoSecondStore(t *testing.T) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer cancel()
-	running.Go(func() { _, _, _ = Init(ctx, s.set, s.addresses, 0) })
+	running.Go(func() { _, _, _ = Init(ctx, s.set, s.addresses, 0, shardlist.Only) })
 	s.await(pair...)
 	s.write(10)
 

@@ -20,6 +20,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/store/batchlog"
 	"github.com/lanternwork/lantern/internal/storeid"
 )
@@ -101,7 +102,7 @@ func (n *testNode) move() {
 func (s *testStore) init(id storeid.ID) (storeid.ID, bool, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	return Init(ctx, s.set, s.addresses, id)
+	return Init(ctx, s.set, s.addresses, id, shardlist.Only)
 }
 
 func (s *testStore) found() {

@@ -1,9 +1,11 @@
 package member
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
+	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/store/logfile"
 )
 
@@ -17,6 +19,8 @@ type comparison struct {
 	Term  uint64
 	// NewEra means that it began an era.
 	NewEra bool `json:",omitempty"`
+	// Place is the one that the store was founded for. It is kept here until the first batch has committed it.
+	Place shardlist.Place `json:",omitzero"`
 }
 
 // comparisons ends with the last one behind a log. Before that it has the one that began the era, whose
@@ -24,13 +28,21 @@ type comparison struct {
 type comparisons []comparison
 
 func (all comparisons) with(last comparison) comparisons {
+	last.Place = cmp.Or(last.Place, all.last().Place)
 	if i := slices.IndexFunc(all, func(c comparison) bool { return c.NewEra }); i >= 0 && !last.NewEra {
 		return comparisons{all[i], last}
 	}
 	return comparisons{last}
 }
 
-// sum leaves out NewEra, so that the previous release accepts the stamp.
+func (all comparisons) last() comparison {
+	if len(all) == 0 {
+		return comparison{}
+	}
+	return all[len(all)-1]
+}
+
+// sum leaves out NewEra and Place, so that the previous release accepts the stamp.
 func (all comparisons) sum() string {
 	if len(all) == 0 {
 		return ""
@@ -56,13 +68,10 @@ func (m *Member) History() (store, history uint64) {
 func (m *Member) Term() uint64 { return m.Raft().Status().File.Vote().Term }
 
 // Kept returns the last revision of the log that the nodes kept when they last compared theirs, or 0 if that is not known.
-func (m *Member) Kept() uint64 {
-	past := m.running().origin.Past
-	if len(past) == 0 {
-		return 0
-	}
-	return past[len(past)-1].After.Index
-}
+func (m *Member) Kept() uint64 { return m.running().origin.Past.last().After.Index }
+
+// FoundedFor returns the place among the cluster's shards that the operator gave the store when founding it.
+func (m *Member) FoundedFor() shardlist.Place { return m.running().origin.Past.last().Place }
 
 // EraOfFence returns the era for a batch that follows one of an era and a revision. The log's era can be ahead of
 // the stamps', since it must be above every generation. So a comparison's new era may be no higher than the log's.

@@ -10,14 +10,16 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/storeid"
 )
 
 // Init founds a store on nodes that are all up and all empty, and waits until each follows a leader.
 // Without an id, the store gets the one that the nodes were started with, or else a new one.
+// Only a store with a new id may leave out its place among the shards, and is then a cluster's only shard.
 //
 // It may be repeated: if the nodes already run the store, it changes nothing, and founded is false.
-func Init(ctx context.Context, set *credentials.Set, addresses map[string]string, id storeid.ID) (store storeid.ID, founded bool, err error) {
+func Init(ctx context.Context, set *credentials.Set, addresses map[string]string, id storeid.ID, place shardlist.Place) (store storeid.ID, founded bool, err error) {
 	p := newPeers(addresses, set)
 	defer p.client.CloseIdleConnections()
 	names := slices.Sorted(maps.Keys(addresses))
@@ -32,8 +34,12 @@ func Init(ctx context.Context, set *credentials.Set, addresses map[string]string
 		obstacle := checkComparable(v, names, ruling{})
 		if obstacle == nil {
 			if _, used := v.find(func(s status) bool { return s.Disk.Store != 0 || s.Disk.Damaged }); !used {
-				id = cmp.Or(id, v.store(), storeid.New())
-				return id, true, found(ctx, p, id)
+				if id = cmp.Or(id, v.store()); id != 0 && place.Shards == 0 {
+					return 0, false, fmt.Errorf("nothing was founded: store %s may have been one of several shards, so give its place: "+
+						"--shard 1/1 if it is the cluster's only one, or for example --shard 2/3 for the second of three", id)
+				}
+				order := ruling{Found: cmp.Or(id, storeid.New()), Place: cmp.Or(place, shardlist.Only)}
+				return order.Found, true, found(ctx, p, order)
 			}
 			if _, err := compare(v, names, ruling{}, time.Now()); err != nil {
 				return 0, false, fmt.Errorf("not every node is empty, so nothing was founded: %w", err)
@@ -54,11 +60,11 @@ func Init(ctx context.Context, set *credentials.Set, addresses map[string]string
 
 // found orders the nodes to found a store, and waits until each has followed its leader. The order ends
 // as soon as one node has data, so that it cannot found the store a second time if the disks are then lost.
-func found(ctx context.Context, p *peers, id storeid.ID) error {
-	path, followed := rulingPath, map[string]bool{}
+func found(ctx context.Context, p *peers, order ruling) error {
+	id, path, followed := order.Found, rulingPath, map[string]bool{}
 	for {
 		for name := range p.addresses {
-			s, _ := p.ask(ctx, answerTimeout, name, path, ruling{Found: id}) // A node that gives no answer is asked again.
+			s, _ := p.ask(ctx, answerTimeout, name, path, order) // A node that gives no answer is asked again.
 			if s.store().Conflicts(id) {
 				return fmt.Errorf("%s has joined store %s meanwhile", name, s.store())
 			}

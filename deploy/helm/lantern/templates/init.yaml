@@ -18,7 +18,7 @@ spec:
       containers:
         - name: init
           image: {{ printf "%s:%s" .Values.image.repository .Values.store.tag | quote }}
-          args: [init, --config, /config/lantern.yaml, --timeout, 10m]
+          args: [init, --config, /config/lantern.yaml, --shard, 1/1, --timeout, 10m]
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true
