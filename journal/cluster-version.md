@@ -25,6 +25,7 @@ Inference also knew only of workers. The next changes (disks' ids, generations, 
 - Rooms use the same number. An owner raises its log on loading it, and at the start of any turn in which the cluster's version is higher. So a decision never meets an old log, and no room is ever lowered.
 - `lantern upgrade finish` first asks every shard which older servers it knows, and changes nothing if there is one. Each leader checks again as it commits.
   A store node that does not answer counts as older, since it could not read the log if it came back with the old binary.
+  A worker or gateway counts until its link has been silent for 5 s. We first waited for the link to be closed, which let a dead machine hold the command up for 30 s.
 - The leader's heartbeat has a new field for the version. We could not reuse the old one: a leader of the last release fills that with the workers' common version,
   which becomes 4 as soon as the workers are upgraded.
 

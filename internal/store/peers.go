@@ -21,6 +21,9 @@ const (
 	// deadAfter is for how many of keepaliveEvery a link may bring nothing. They are
 	// counted and not timed, so that a node that was paused hangs up on nobody.
 	deadAfter = 120
+	// silentAfter is for how many it may bring nothing before it no longer holds up the end of an upgrade.
+	// A worker that is silent for so long has lost its rooms, and it is refused if it comes back.
+	silentAfter = 20
 	// A link is sent the leader's heartbeat once its last is sendAfter old, or replyAfter in reply to a worker's own.
 	sendAfter, replyAfter = 250 * time.Millisecond, 150 * time.Millisecond
 	// replyWithin lets the reply to a worker that is writing share a packet with its Acks.
@@ -63,11 +66,14 @@ func (ps *peers) remove(p *peer) {
 	delete(ps.all, p)
 }
 
+// hellos returns those of the links that have brought something lately.
 func (ps *peers) hellos() (all []*clusterpb.Hello) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	for p := range ps.all {
-		all = append(all, p.Hello)
+		if p.unanswered.Load() <= silentAfter {
+			all = append(all, p.Hello)
+		}
 	}
 	return all
 }

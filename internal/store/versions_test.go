@@ -65,3 +65,14 @@ func TestAGatewayOfTheFirstTwoReleasesIsKnownByItsHandshake(t *testing.T) {
 		t.Errorf("it is sent %q", answer[:n])
 	}
 }
+
+func TestAServerThatHasGoneSilentNoLongerHoldsUpAnUpgrade(t *testing.T) {
+	live, dead := &peer{}, &peer{}
+	live.Hello, dead.Hello = &clusterpb.Hello{Gateway: "live"}, &clusterpb.Hello{Gateway: "dead"}
+	live.unanswered.Store(int32(2 * time.Second / keepaliveEvery))
+	dead.unanswered.Store(int32(6 * time.Second / keepaliveEvery))
+	linked := &peers{all: map[*peer]struct{}{live: {}, dead: {}}}
+	if got := linked.hellos(); len(got) != 1 || got[0] != live.Hello {
+		t.Errorf("the servers that count are %v", got)
+	}
+}
