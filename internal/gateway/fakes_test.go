@@ -135,7 +135,7 @@ func (s *fakeStore) handle(conn *link.Conn, m *clusterpb.ToStore) {
 	case s.silent.Load():
 	case m.GetSync() != nil:
 		s.conns = append(s.conns, conn)
-		s.publish(s.whole())
+		s.publishCopy()
 	case m.GetRead() != nil && s.read.Load() != nil:
 		reply := &clusterpb.Reply{Call: m.GetCall(), Failure: s.read.Load().GetFailure(), Log: s.read.Load().GetLog()}
 		conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Reply{Reply: reply}})
@@ -163,12 +163,14 @@ func (s *fakeStore) handle(conn *link.Conn, m *clusterpb.ToStore) {
 	}
 }
 
-func (s *fakeStore) whole() *clusterpb.Directory {
-	d := &clusterpb.Directory{Whole: true, Era: s.era, Workers: s.workers}
+// publishCopy sends the whole list of rooms, in one page.
+func (s *fakeStore) publishCopy() {
+	s.publish(&clusterpb.Directory{Answer: true, CopyFollows: true, Workers: s.workers})
+	d := &clusterpb.Directory{Page: true, LastPage: true}
 	for name, claim := range s.rooms {
 		d.Rooms = append(d.Rooms, &clusterpb.Ownership{Room: name, Epoch: claim.GetEpoch(), Worker: claim.GetOwner().GetId()})
 	}
-	return d
+	s.publish(d)
 }
 
 func (s *fakeStore) claim(name string, owner *logpb.Worker) *clusterpb.Ownership {
@@ -178,6 +180,7 @@ func (s *fakeStore) claim(name string, owner *logpb.Worker) *clusterpb.Ownership
 }
 
 func (s *fakeStore) publish(d *clusterpb.Directory) {
+	d.Era = s.era
 	for _, conn := range s.conns {
 		conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Directory{Directory: d}})
 	}
@@ -208,7 +211,7 @@ func (s *fakeStore) newEra() {
 	s.history.Add(1)
 	s.next = uint64(s.era) << 32
 	clear(s.rooms)
-	s.publish(s.whole())
+	s.publishCopy()
 }
 
 // fakeWorker hands the test all that it is sent, bar keepalives.

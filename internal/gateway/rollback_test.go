@@ -85,7 +85,7 @@ func TestAClientWhoseRoomARestoreLostIsToldSo(t *testing.T) {
 		time.Sleep(time.Second)
 		r.store.mu.Lock()
 		clear(r.store.rooms)
-		r.store.publish(r.store.whole())
+		r.store.publishCopy()
 		r.store.mu.Unlock()
 		live.lost(t)
 		live.resume(r.url).lost(t)

@@ -74,25 +74,21 @@ func (s *Shard) Sync() *clusterpb.ToStore {
 
 // Apply takes the next message from the shard's leader.
 func (s *Shard) Apply(m *clusterpb.Directory) (u Update) {
-	follows := m.GetAfter() == s.revision && (m.GetEra() == s.era || m.GetEra() == 0)
+	follows := m.GetAfter() == s.revision && m.GetEra() == s.era
 	switch {
-	case m.GetWhole(): // From a store that has no revisions.
-		s.beginCopy(m)
-		u = s.change(m, slices.Sorted(maps.Keys(s.workers)))
-		s.endCopy(&u)
 	case m.GetCopyFollows():
 		s.beginCopy(m)
-		u = s.change(m, m.GetWorkersGone())
+		u = s.change(m)
 	case m.GetPage():
 		u = s.page(m)
 	case m.GetAnswer() && follows:
 		s.asking = false
-		u = s.change(m, m.GetWorkersGone())
+		u = s.change(m)
 	case m.GetAnswer(): // Two Syncs crossed. The rooms come by the other's answer.
-		u = s.list(m, m.GetWorkersGone())
+		u = s.list(m)
 	case s.asking:
 	case follows:
-		u = s.change(m, m.GetWorkersGone())
+		u = s.change(m)
 	default:
 		u.Gap = true
 	}
@@ -119,36 +115,32 @@ func (s *Shard) page(m *clusterpb.Directory) (u Update) {
 		}
 	}
 	if m.GetLastPage() {
-		s.endCopy(&u)
+		maps.DeleteFunc(s.rooms, func(name string, _ Owner) bool { return !s.copying.current[name] })
+		s.copying, s.complete, u.Replaced = nil, true, true
 	}
 	return u
 }
 
-func (s *Shard) endCopy(u *Update) {
-	maps.DeleteFunc(s.rooms, func(name string, _ Owner) bool { return !s.copying.current[name] })
-	s.copying, s.complete, u.Replaced = nil, true, true
-}
-
 // change applies a message's rooms and workers.
-func (s *Shard) change(m *clusterpb.Directory, gone []uint64) Update {
+func (s *Shard) change(m *clusterpb.Directory) Update {
 	s.revision = m.GetRevision()
 	for _, entry := range m.GetRooms() {
 		s.set(entry)
 	}
-	u := s.list(m, gone)
+	u := s.list(m)
 	u.Rooms = m.GetRooms()
 	return u
 }
 
-// list adds a message's workers, and drops those of gone that it does not name.
-func (s *Shard) list(m *clusterpb.Directory, gone []uint64) Update {
-	for _, id := range gone {
+// list adds a message's workers, and drops those that it says are gone.
+func (s *Shard) list(m *clusterpb.Directory) Update {
+	for _, id := range m.GetWorkersGone() {
 		delete(s.workers, id)
 	}
 	for _, worker := range m.GetWorkers() {
 		s.workers[worker.GetId()] = true
 	}
-	unlisted := slices.DeleteFunc(slices.Clone(gone), func(id uint64) bool { return s.workers[id] })
+	unlisted := slices.DeleteFunc(slices.Clone(m.GetWorkersGone()), func(id uint64) bool { return s.workers[id] })
 	return Update{Listed: m.GetWorkers(), Unlisted: unlisted}
 }
 

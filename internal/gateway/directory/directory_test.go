@@ -23,8 +23,6 @@ type model struct {
 	// changes[i] made revision i+2, and those before kept are forgotten.
 	changes []*clusterpb.Ownership
 	kept    int
-	// old has the store answer as one without revisions does.
-	old bool
 
 	syncs      []*clusterpb.DirectoryCursor
 	subscribed bool
@@ -36,17 +34,10 @@ type model struct {
 	newest  map[string]uint64
 }
 
-func (m *model) revision() uint64 {
-	if m.old {
-		return 0
-	}
-	return uint64(len(m.changes)) + 1
-}
+func (m *model) revision() uint64 { return uint64(len(m.changes)) + 1 }
 
 func (m *model) announce(after uint64, news *clusterpb.Directory) {
-	if news.After, news.Revision = after, m.revision(); !m.old {
-		news.Era = m.era
-	}
+	news.After, news.Revision, news.Era = after, m.revision(), m.era
 	if m.subscribed {
 		m.link = append(m.link, news)
 	}
@@ -77,7 +68,7 @@ func (m *model) sync() { m.syncs = append(m.syncs, m.gateway.Sync().GetSync().Ge
 
 // changeLeader loses what is on its way to the gateway. A node that leads again may still get an earlier Sync.
 func (m *model) changeLeader(t *rapid.T) {
-	m.subscribed, m.pages, m.link, m.old = false, nil, nil, rapid.IntRange(0, 4).Draw(t, "build") == 0
+	m.subscribed, m.pages, m.link = false, nil, nil
 	if rapid.Bool().Draw(t, "lost") {
 		m.syncs = nil
 	}
@@ -90,9 +81,9 @@ func (m *model) answer(*rapid.T) {
 	}
 	cursor := m.syncs[0]
 	m.syncs, m.subscribed, m.pages = m.syncs[1:], true, nil
-	answer := &clusterpb.Directory{Era: m.era, Revision: m.revision(), Answer: !m.old, Whole: m.old}
+	answer := &clusterpb.Directory{Era: m.era, Revision: m.revision(), Answer: true}
 	for _, id := range slices.Sorted(maps.Keys(m.workers)) {
-		if m.old || !slices.Contains(cursor.GetWorkers(), id) {
+		if !slices.Contains(cursor.GetWorkers(), id) {
 			answer.Workers = append(answer.Workers, &logpb.Worker{Id: id})
 		}
 	}
@@ -100,12 +91,8 @@ func (m *model) answer(*rapid.T) {
 	for _, name := range slices.Sorted(maps.Keys(m.rooms)) {
 		all = append(all, &clusterpb.Ownership{Room: name, Epoch: m.rooms[name].Epoch, Worker: m.rooms[name].Worker})
 	}
-	if !m.old {
-		answer.WorkersGone = slices.DeleteFunc(slices.Clone(cursor.GetWorkers()), func(id uint64) bool { return m.workers[id] })
-	}
+	answer.WorkersGone = slices.DeleteFunc(slices.Clone(cursor.GetWorkers()), func(id uint64) bool { return m.workers[id] })
 	switch {
-	case m.old:
-		answer.Rooms = all
 	case cursor.GetEra() == m.era && cursor.GetRevision() > uint64(m.kept):
 		answer.After, answer.Rooms = cursor.GetRevision(), m.changes[cursor.GetRevision()-1:]
 	default:

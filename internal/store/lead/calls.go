@@ -135,7 +135,7 @@ func (t *Term) claimWithoutMeeting(name string, owner *logpb.Worker) {
 }
 
 func (t *Term) answer(r *round) {
-	whole, rooms := sync.OnceValue(t.directory.whole), sync.OnceValue(t.roomStatus)
+	rooms := sync.OnceValue(t.roomStatus)
 	for _, c := range r.calls {
 		if c.from.gone() {
 			continue
@@ -150,7 +150,7 @@ func (t *Term) answer(r *round) {
 			if c.from.Hello.GetWorker() != nil {
 				t.revokeStale(c.from, kind.Sync)
 			} else if c.from.Hello.GetGateway() != "" && !c.subscribed {
-				t.directory.subscribe(c.from, kind.Sync.GetDirectory(), whole)
+				t.directory.subscribe(c.from, kind.Sync.GetDirectory())
 			}
 			c.from.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Synced{Synced: &clusterpb.Synced{}}})
 		case *clusterpb.ToStore_Read:

@@ -114,13 +114,9 @@ func (d *directory) knows(cursor *clusterpb.DirectoryCursor) bool {
 }
 
 // subscribe answers a gateway's Sync.
-func (d *directory) subscribe(gateway *Peer, cursor *clusterpb.DirectoryCursor, whole func() *clusterpb.FromStore) {
+func (d *directory) subscribe(gateway *Peer, cursor *clusterpb.DirectoryCursor) {
 	if !slices.Contains(d.gateways, gateway) {
 		d.gateways = append(d.gateways, gateway)
-	}
-	if cursor == nil {
-		gateway.Send(whole())
-		return
 	}
 	answer := &clusterpb.Directory{Answer: true, Era: d.table.Header().Era, History: d.history, Revision: d.revision}
 	answer.Workers, answer.WorkersGone = d.workersSince(cursor.GetWorkers())
@@ -156,16 +152,6 @@ func (d *directory) list() []roomlog.Change {
 		}
 	}
 	return d.listing
-}
-
-// whole is the answer for a gateway of a build that has no revisions.
-func (d *directory) whole() *clusterpb.FromStore {
-	whole := &clusterpb.Directory{Whole: true, Era: d.table.Header().Era, Revision: d.revision}
-	whole.Workers, _ = d.workersSince(nil)
-	for _, room := range d.list() {
-		whole.Rooms = append(whole.Rooms, ownership(room))
-	}
-	return encodedMessage(mustMarshal(directoryMessage(whole)))
 }
 
 // countGateways counts the gateways that could report a lost worker. One whose

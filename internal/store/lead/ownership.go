@@ -55,7 +55,7 @@ func (t *Term) Subscribe(from *Peer, m *clusterpb.ToStore, now time.Time, clock 
 	case from.Hello.GetWorker() != nil:
 		t.assignMissing(from, m.GetSync(), clock)
 	case from.Hello.GetGateway() != "" && t.directory.knows(cursor):
-		t.directory.subscribe(from, cursor, nil)
+		t.directory.subscribe(from, cursor)
 		c.subscribed = true
 	}
 	t.round.calls = append(t.round.calls, c)

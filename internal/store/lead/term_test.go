@@ -45,6 +45,11 @@ func (r recorder) Send(sent proto.Message) {
 	if err = errors.Join(err, proto.Unmarshal(encoded, m)); err != nil {
 		r.Fatal(err)
 	}
+	if answer := m.GetDirectory(); answer.GetCopyFollows() { // The transcript has the answer together with its pages.
+		for _, room := range r.term.directory.list() {
+			answer.Rooms = append(answer.Rooms, ownership(room))
+		}
+	}
 	r.transcript = append(r.transcript, r.name+": "+describe(m))
 }
 
