@@ -72,7 +72,7 @@ func (c *channel) Reach(number uint64, participant uint32, lost bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.listeners[number] != nil {
-		w.reach.attached[number] = personOf(c.room.name, participant)
+		w.reach.attached[number] = person{c.room.name, participant}
 		w.reach.note(number, lost)
 	}
 }

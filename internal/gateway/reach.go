@@ -23,8 +23,6 @@ type person struct {
 	participant uint32
 }
 
-func personOf(room string, participant uint32) person { return person{room, participant} }
-
 // reachReporter gathers whether one worker's clients can reach it, and decides when to tell the store.
 type reachReporter struct {
 	// attached has the person of each live session, and lost those that get no answer over UDP.

@@ -37,7 +37,8 @@ func TokenExpired() *signalpb.Error {
 	return refuse(signalpb.Error_CODE_UNAUTHENTICATED, "the token expired")
 }
 
-func roomEnded() *signalpb.Error { return refuse(signalpb.Error_CODE_GONE, "the room has ended") }
+// MeetingEnded turns away somebody whose meeting is over.
+func MeetingEnded() *signalpb.Error { return refuse(signalpb.Error_CODE_GONE, "the room has ended") }
 
 func joinedElsewhere() *signalpb.Error {
 	return refuse(signalpb.Error_CODE_GONE, "the identity has joined on another connection")
@@ -85,10 +86,10 @@ func (s *State) Late(secret []byte, life Epoch, admission *clusterpb.Admission) 
 	case s.Over(life):
 		return s.whyOver(life)
 	case s.Outlived(secret), slices.Contains(s.arrivals.GetEnded(), guestHash(secret, admission)):
-		return roomEnded()
+		return MeetingEnded()
 	// Her meeting went on into this era, and has ended since.
 	case admission.GetCarriedOver() && s.meeting.endedIn != 0 && !s.beforeEra(s.meeting.endedIn) && s.meeting.endReason != signalpb.End_REASON_STORE_RESET:
-		return roomEnded()
+		return MeetingEnded()
 	case asked == 0:
 	// Clocks cannot tell which of the two is the later, but only a client that is still there joins again.
 	case overtaken > 0:

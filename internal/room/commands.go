@@ -132,7 +132,7 @@ func (s *State) LifeOf(command *clusterpb.Command, now time.Duration) Life {
 // misses returns the refusal of a command that has no meeting to act on, or else nil.
 func (s *State) misses(command *clusterpb.Command) *signalpb.Error {
 	switch readmit := command.Change.GetReadmit(); {
-	case Creates(command):
+	case command.Create:
 	// A removal outlasts its meeting, so it can be lifted in any later one, or between them.
 	case readmit != nil && (s.isFor(command) || command.LifeImplied && !s.removals.since(readmit.Identity, command.FirstTriedUs)):
 	// Between meetings, these change the room's saved settings.
@@ -170,9 +170,6 @@ func (b boundary) follows(command *clusterpb.Command) bool {
 	}
 	return command.FirstTriedUs != 0 && b.timeUs > command.FirstTriedUs
 }
-
-// Creates reports whether a command asks for a meeting. Older gateways ask with an empty one.
-func Creates(command *clusterpb.Command) bool { return command.Create || command.Change == nil }
 
 func withContents(outcome *signalpb.Event, command *clusterpb.Command) *signalpb.Event {
 	outcome, change := proto.CloneOf(outcome), command.Change

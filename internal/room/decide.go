@@ -104,10 +104,11 @@ func (s *State) entriesOfJoin(secret []byte, admission *clusterpb.Admission, now
 	if err := checkAttributes(who.Attributes); err != nil {
 		return nil, refuse(signalpb.Error_CODE_LIMIT, "with those that the admin API set, %v", err)
 	}
-	return append(entries, s.noteEntered(secret, admission, s.withSkew(&logpb.Entry{
-		Event:  &signalpb.Event{Actor: who.Id, Kind: &signalpb.Event_Joined{Joined: who}},
-		Detail: &logpb.Entry_Credentials{Credentials: credentials},
-	}, admission))), nil
+	return append(entries, s.noteEntered(secret, admission, &logpb.Entry{
+		Event:       &signalpb.Event{Actor: who.Id, Kind: &signalpb.Event_Joined{Joined: who}},
+		Detail:      &logpb.Entry_Credentials{Credentials: credentials},
+		ClockSkewUs: admission.ClockSkewUs,
+	})), nil
 }
 
 // Dismiss returns the entry that removes a participant.

@@ -140,7 +140,8 @@ func (s *State) enterWaitingRoom(secret []byte, admission *clusterpb.Admission) 
 	}
 	entry := guestEntry(&signalpb.Guest{Identity: who.Identity, Name: who.Name}, signalpb.Guest_STATE_WAITING)
 	entry.Detail = &logpb.Entry_Guest{Guest: &logpb.Guest{IssuedUs: admission.IssuedUs, ExpiresUs: admission.ExpiresUs, Unplaced: s.unplaced(secret, admission)}}
-	return s.noteGuest(secret, admission, []*logpb.Entry{s.withSkew(entry, admission)}), nil
+	entry.ClockSkewUs = admission.ClockSkewUs
+	return s.noteGuest(secret, admission, []*logpb.Entry{entry}), nil
 }
 
 // GuestLeft returns the entry for a guest who has stopped waiting.

@@ -58,7 +58,7 @@ func (s *State) whyOver(life Epoch) *signalpb.Error {
 	if s.mayHaveLost(life) {
 		return StayLost()
 	}
-	return roomEnded()
+	return MeetingEnded()
 }
 
 // WhyGone returns the reason for which a resume is ended for good.

@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -40,12 +39,6 @@ func AgreedSkew(aUs, bUs int64) int64 {
 		return nearer
 	}
 	return 0
-}
-
-// withSkew completes an entry that brings a token.
-func (s *State) withSkew(entry *logpb.Entry, admission *clusterpb.Admission) *logpb.Entry {
-	entry.ClockSkewUs = admission.ClockSkewUs
-	return entry
 }
 
 // noteToken learns from a token's iat how far the app's clock is ahead of the room's.
@@ -150,5 +143,3 @@ func (r removals) sorted() (all []*logpb.Removal) {
 func (r removals) since(identity string, us int64) bool {
 	return r[identity].GetUntilUs()-removalCarriesFor.Microseconds() >= us
 }
-
-// lastUs is when anybody was last removed, or 0 if that is not known.

@@ -132,9 +132,6 @@ func (d *PendingBatch) ChangesRooms() bool {
 // Holder returns a room's newest claim, or nil if there is no such room.
 func (d *PendingBatch) Holder(room string) *logpb.Claim { return d.head(room).claim }
 
-// NextPosition returns that of a room's next record.
-func (d *PendingBatch) NextPosition(room string) uint64 { return d.head(room).end + 1 }
-
 // Traits returns a room's traits, and whether the room exists.
 func (d *PendingBatch) Traits(room string) (Traits, bool) {
 	h := d.head(room)

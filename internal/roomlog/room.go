@@ -131,9 +131,6 @@ func (r *Room) sizeThrough(position uint64) int {
 	return len(r.records) - len(r.from(min(position, r.End)+1))
 }
 
-// FirstWithin returns the oldest position from which the records take at most some bytes.
-func (r *Room) FirstWithin(bytes int) uint64 { return r.firstWithout(len(r.records) - bytes) }
-
 // firstWithout returns the oldest position that is left once some bytes of the oldest records
 // have gone. That is past every position if there are not so many. The room may be nil.
 func (r *Room) firstWithout(bytes int) uint64 {

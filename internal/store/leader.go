@@ -146,7 +146,7 @@ func (l *leader) fence(ctx context.Context) error {
 		previous := l.table.Header()
 		l.raftTerm = l.member.Term()
 		batch := l.fenceBatch(l.clock.at(now))
-		switch err := l.commit(ctx, batch); {
+		switch err := l.batchlog.Append(ctx, batch); {
 		case errors.Is(err, batchlog.ErrFenced):
 			continue
 		case err != nil:

@@ -138,11 +138,6 @@ func (r *replica) watch(ctx context.Context) {
 	}
 }
 
-// commit appends a batch to the batch log. The caller applies it.
-func (r *replica) commit(ctx context.Context, batch []byte) error {
-	return r.batchlog.Append(ctx, batch)
-}
-
 func (r *replica) leading() bool { return r.member.Leading() }
 
 // catchUp applies the batches that this node has, and reports whether there were any.

@@ -99,7 +99,7 @@ func (r *requests) command(command *clusterpb.Command, storeHint bool, answer fu
 			return true
 		}
 		afford := func(entry *logpb.Entry) { r.budget.charge(&r.budget.admin, entry) }
-		if room.Creates(command) {
+		if command.Create {
 			if refusal := r.meeting.crowdedOut(); refusal != nil {
 				afford = func(entry *logpb.Entry) { room.Reject(entry, refusal) }
 			} else if !r.meeting.possible() {
@@ -118,7 +118,7 @@ func (r *requests) decide(command *clusterpb.Command, afford func(*logpb.Entry))
 	entries := r.state.Decide(command, afford)
 	outcome := entries[len(entries)-1].Event
 	r.journal.Together(func() {
-		if room.Creates(command) && outcome.GetRejected() == nil {
+		if command.Create && outcome.GetRejected() == nil {
 			r.meeting.ensure()
 		}
 		for _, entry := range entries {

@@ -206,22 +206,11 @@ func Which(m proto.Message, oneof protoreflect.Name) (string, protoreflect.Value
 }
 
 func (cfg Config) read(ctx context.Context, m *clusterpb.Read) (*logpb.Log, error) {
-	reply, err := cfg.ask(ctx, m.GetRoom(), &clusterpb.ToStore{Kind: &clusterpb.ToStore_Read{Read: m}})
-	return reply.GetLog(), err
-}
-
-// ask calls a room's shard.
-func (cfg Config) ask(ctx context.Context, room string, m *clusterpb.ToStore) (*clusterpb.Reply, error) {
-	reply, err := cfg.askShard(ctx, cfg.Store.For(room), m)
-	switch {
-	case err != nil:
-		return nil, err
-	case reply.GetFailure() == clusterpb.Reply_FAILURE_NOT_FOUND:
+	reply, err := cfg.askShard(ctx, cfg.Store.For(m.GetRoom()), &clusterpb.ToStore{Kind: &clusterpb.ToStore_Read{Read: m}})
+	if reply.GetFailure() == clusterpb.Reply_FAILURE_NOT_FOUND {
 		return nil, ErrNoRoom
-	case reply.GetFailure() == clusterpb.Reply_FAILURE_FULL:
-		return nil, refusal(signalpb.Error_CODE_FULL, "the cluster has no room for another meeting")
 	}
-	return reply, nil
+	return reply.GetLog(), err
 }
 
 func (cfg Config) askShard(ctx context.Context, shard int, m *clusterpb.ToStore) (*clusterpb.Reply, error) {

@@ -37,7 +37,7 @@ func (s *Session) whyNoRoom() *signalpb.Error {
 	if store := s.room.host.Store(); s.fromEarlierEra(store) || s.history != 0 && s.history != store.History {
 		return room.StayLost()
 	}
-	return gone()
+	return room.MeetingEnded()
 }
 
 // fromEarlierEra reports that the session dates from before the store's present era.

@@ -38,8 +38,6 @@ func Full(refusal *clusterpb.Reply, noWorker bool) *signalpb.Error {
 	return Failure(signalpb.Error_CODE_FULL, "the cluster has no room for another meeting")
 }
 
-func gone() *signalpb.Error { return Failure(signalpb.Error_CODE_GONE, "the room has ended") }
-
 // Goodbye returns the last message of a connection, or nil if there is no reason to give.
 func Goodbye(reason *signalpb.Error) *signalpb.ServerMessage {
 	if reason == nil {

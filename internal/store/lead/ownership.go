@@ -34,7 +34,7 @@ func (t *Term) announce(r *round, clock int64) {
 			t.sendRevoke(revoke{to: previous, room: move.Room, epoch: uint64(room.Before(claim))})
 		}
 		if owner := t.workers[claim.GetOwner().GetId()]; owner != nil {
-			t.assign(owner, owner.hello, t.table.Room(move.Room), r.loaded[i], clock)
+			t.assign(owner, claim.GetOwner().GetId(), t.table.Room(move.Room), r.loaded[i], clock)
 		}
 	}
 	for _, p := range r.prepares {
@@ -72,7 +72,7 @@ func (t *Term) assignMissing(worker *Peer, sync *clusterpb.Sync, clock int64) {
 	}
 	for _, name := range t.table.RoomsOf(worker.worker()) {
 		if !held[name] {
-			t.assign(worker, worker.Hello, t.table.Room(name), 0, clock)
+			t.assign(worker, worker.worker(), t.table.Room(name), 0, clock)
 		}
 	}
 }
@@ -80,7 +80,7 @@ func (t *Term) assignMissing(worker *Peer, sync *clusterpb.Sync, clock int64) {
 // reload repeats only what is committed, so it waits for no commit.
 func (t *Term) reload(worker *Peer, m *clusterpb.Reload) {
 	if room := t.owned(worker, m.GetRoom(), m.GetEpoch()); room != nil {
-		t.assign(worker, worker.Hello, room, 0, t.pendingBatch.Header.Time)
+		t.assign(worker, worker.worker(), room, 0, t.pendingBatch.Header.Time)
 	}
 }
 
@@ -106,13 +106,13 @@ func (t *Term) owned(worker *Peer, name string, epoch uint64) *roomlog.Room {
 }
 
 // assign sends a room to its owner, which has the log through loaded already.
-func (t *Term) assign(to sender, owner *clusterpb.Hello, room *roomlog.Room, loaded uint64, clock int64) {
+func (t *Term) assign(to sender, owner uint64, room *roomlog.Room, loaded uint64, clock int64) {
 	// The worker may have run this claim in a history that was lost, and used its index blocks.
 	if t.inherited(room) {
 		t.reclaim(room)
 		return
 	}
-	if s := t.workers[owner.GetWorker().GetId()]; s != nil && room.Size() > smallLog && s.backedUp() {
+	if s := t.workers[owner]; s != nil && room.Size() > smallLog && s.backedUp() {
 		s.owed = append(s.owed, owedAssign{room.Name, room.Claim.GetEpoch(), loaded})
 		return
 	}
@@ -134,12 +134,12 @@ func (t *Term) assign(to sender, owner *clusterpb.Hello, room *roomlog.Room, loa
 
 // assignOwed goes on with the Assigns that have waited, for as long as the links take them.
 func (t *Term) assignOwed(clock int64) {
-	for _, s := range t.workers {
+	for id, s := range t.workers {
 		for len(s.owed) > 0 && !s.backedUp() {
 			next := s.owed[0]
 			s.owed = s.owed[1:]
 			if room := t.table.Room(next.room); room != nil && room.Claim.GetEpoch() == next.epoch {
-				t.assign(s, s.hello, room, next.loaded, clock)
+				t.assign(s, id, room, next.loaded, clock)
 			}
 		}
 	}

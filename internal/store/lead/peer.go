@@ -48,7 +48,6 @@ type sender interface{ Send(proto.Message) }
 // the last Sync that it sent, which need not be the last to arrive. So it is sent
 // everything on every open link that has brought one. That is nearly always one.
 type subscriber struct {
-	hello *clusterpb.Hello
 	links []*Peer
 	// owed has the rooms whose Assigns wait for the links to drain, oldest first.
 	owed []owedAssign
@@ -82,6 +81,6 @@ func (ss subscribers) add(link *Peer) {
 	if old := ss[link.worker()]; old != nil {
 		links = append(links, slices.DeleteFunc(old.links, func(other *Peer) bool { return other == link || other.gone() })...)
 	}
-	ss[link.worker()] = &subscriber{hello: link.Hello, links: links}
+	ss[link.worker()] = &subscriber{links: links}
 	maps.DeleteFunc(ss, func(_ uint64, s *subscriber) bool { return !s.linked() })
 }
