@@ -34,9 +34,15 @@ A shard from the previous release already has a place in its header, or takes on
 | Take a list from a process only if another shard confirms it | A process that was paused holds confirmations that are as stale as its list, and a stale list of one shard has nobody to ask |
 | `--shard` is `1/1` by default even with `--id` | The settings file supplies the id, so the runbook's command would silently do the harm that this fix is about |
 
+## What failed
+
+At first a shard without a list refused every process that took it for another place. A store that is about to be added has the place `1/1`, and running gateways dialled it
+within the 100 ms before its links had seen the seal. They were refused as a whole, and served nothing for 3 s. A mistyped `--shard` would likewise have stopped every shard.
+A process now says in its hello that it holds a committed list. It is then let in to offer that list, and does not use the shard until the shard has taken it.
+
 ## What it costs
 
 - One more flag when a store is founded under a given id, and for each shard of a cluster that starts with several.
 - If every worker and gateway starts with an earlier list after a shard was founded again, none of them serves until one gets the present list, or `lantern shards set` is run. They say why.
-- The operator can still give a wrong place. Processes with the right list are then refused, and `lantern shards set` corrects it while the shard is empty.
+- The operator can still give a wrong place. Running processes then leave that shard unused, those that start may be refused, and `lantern shards set` corrects it while the shard is empty.
 - A new cluster's first process waits for one more commit. We did not measure that.

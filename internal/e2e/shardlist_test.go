@@ -142,6 +142,8 @@ func TestAChangeOfShardsThatIsInterruptedIsUndoneOrCompleted(t *testing.T) {
 
 	t.Log("the command dies just after the first shard has decided the change")
 	sealed := call(seal)
+	_, err := g.extra.Store().Call(g.context(), 0, &clusterpb.ToStore{Kind: &clusterpb.ToStore_SealShard{SealShard: &clusterpb.SealShard{Seal: sealed.GetSeal()}}})
+	g.check(err)
 	added := &logpb.ShardList_Shard{Store: uint64(g.extra.StoreID(0)), Addresses: []string{g.second}}
 	next := shardlist.Next(sealed.GetList(), append(sealed.GetList().GetShards(), added), 0)
 	call(&clusterpb.ToStore{Kind: &clusterpb.ToStore_StartList{StartList: &clusterpb.StartList{List: next, Seal: sealed.GetSeal()}}})
@@ -175,8 +177,8 @@ func TestALostShardStaysInTheListAndItsMeetingsGoOnOnceItIsFoundedAgain(t *testi
 func TestAShardThatIsFoundedAgainTakesNoListFromStaleSettings(t *testing.T) {
 	g := startGrowing(t, cluster.Config{Gateways: 1, Workers: 1})
 	g.setShards(true, "has version 2", g.first, g.second)
-	locked := roomOf(1, "locked")
-	g.admin(true, "", "rooms", "create", locked, "--gateway", g.Process("g1").URL())
+	moved := roomOf(1, "moved")
+	g.enter("eve", moved, g.Process("g1").SignalURL())
 	lost, stale := g.Process("s1"), []*cluster.Process{g.Process("g1"), g.Process("w1")}
 	for _, p := range append(stale, lost) {
 		g.check(p.Kill())
@@ -191,10 +193,30 @@ func TestAShardThatIsFoundedAgainTakesNoListFromStaleSettings(t *testing.T) {
 
 	t.Log("a process with the present list brings it from the second shard, and the stale ones then take it")
 	current := g.startStray(cluster.Gateway, g.first, g.second)
-	g.wantOneMeeting(g.enter("ada", locked, "ws://"+current.listen+"/v1/signal"), g.enter("bob", locked, "ws://"+gateway.listen+"/v1/signal"))
+	g.wantOneMeeting(g.enter("ada", moved, "ws://"+current.listen+"/v1/signal"), g.enter("bob", moved, "ws://"+gateway.listen+"/v1/signal"))
 	if shard, err := g.Inspect(g.context(), 0); err != nil || len(shard.GetRooms()) > 0 || shard.GetList().GetVersion() != 2 {
 		t.Errorf("the first shard has the rooms %v and the list {%v}: %v", shard.GetRooms(), shard.GetList(), err)
 	}
+}
+
+func TestAShardThatIsFoundedAgainInTheWrongPlaceHarmsNoOtherAndCanBeCorrected(t *testing.T) {
+	g := startGrowing(t, cluster.Config{Gateways: 1, Workers: 1})
+	g.setShards(true, "has version 2", g.first, g.second)
+	gateway, lost := g.Process("g1"), g.extra.Process("s1")
+	g.enter("ada", roomOf(1, "before"), gateway.SignalURL())
+	g.check(lost.Kill())
+	<-lost.Exited()
+	g.check(errors.Join(lost.EmptyDisk(), lost.Restart(g.context())))
+	output, err := g.extra.Command("init", "--credentials", g.Credentials(credentials.Store), "--peers", g.extra.Peers(0), "--id", g.extra.StoreID(0).String()).CombinedOutput()
+	if err == nil || !strings.Contains(string(output), "nothing was founded") || !strings.Contains(string(output), "--shard") {
+		t.Fatalf("lantern init with an id and no place: %v: %s", err, output)
+	}
+	g.check(g.extra.InitAt(g.context(), 0, shardlist.Only))
+	g.enter("bob", roomOf(0, "stays"), gateway.SignalURL())
+	g.admin(false, "", "rooms", "create", roomOf(1, "moved"), "--gateway", gateway.URL())
+
+	g.setShards(true, "has version 2", g.first, g.second)
+	g.enter("cy", roomOf(1, "moved"), gateway.SignalURL())
 }
 
 func TestProcessesWithWrongListsThatReachANewClusterFirstGiveItNoList(t *testing.T) {

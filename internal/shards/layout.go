@@ -41,6 +41,13 @@ func (l *layout) reset(hangUp context.CancelFunc) {
 	l.accepted, l.hangUp = map[*shard]*clusterpb.LeaderHeartbeat{}, hangUp
 }
 
+// version returns that of the process's list, or 0.
+func (l *layout) version() uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.list.GetVersion()
+}
+
 // hear takes the list that a shard has committed.
 func (l *layout) hear(from *shard, list *logpb.ShardList) {
 	l.mu.Lock()
@@ -93,7 +100,10 @@ func (l *layout) accept(sh *shard, leader *link.Conn, beat *clusterpb.LeaderHear
 	if l.accepted == nil || !slices.Contains(l.set.all(), sh) {
 		return false
 	}
-	agrees := beat.GetListVersion() == 0 || !sh.hasOtherList.Load() && beat.GetListVersion() == l.list.GetVersion()
+	agrees := !sh.hasOtherList.Load() && beat.GetListVersion() == l.list.GetVersion()
+	if beat.GetListVersion() == 0 { // It has checked the place that the process gives it, unless that has a list to offer.
+		agrees = l.list == nil || !l.isServer() || beat.GetClusterVersion() < version.Current
+	}
 	if agrees {
 		l.accepted[sh] = beat
 	} else {

@@ -78,6 +78,7 @@ func (s *shard) hello() *clusterpb.Hello {
 		Store:        uint64(s.identity.get()),
 		UptimeMs:     uint64(s.set.uptime().Milliseconds()),
 		LayoutAgreed: s.set.layout.agreed.Load(),
+		ListVersion:  s.set.layout.version(),
 		Version:      version.Current,
 		TakesParts:   true,
 		Asks:         true,

@@ -1338,7 +1338,9 @@ type Hello struct {
 	// With node: the port on which it serves workers and gateways.
 	Port uint32 `protobuf:"varint,15,opt,name=port,proto3" json:"port,omitempty"`
 	// The id of the store that the sender belongs to, or 0 if it does not know yet. A node of another store refuses the link.
-	Store         uint64 `protobuf:"fixed64,40,opt,name=store,proto3" json:"store,omitempty"`
+	Store uint64 `protobuf:"fixed64,40,opt,name=store,proto3" json:"store,omitempty"`
+	// The version of the committed list of shards that the sender holds, or 0 if it has only its settings.
+	ListVersion   uint64 `protobuf:"varint,41,opt,name=list_version,json=listVersion,proto3" json:"list_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1502,6 +1504,13 @@ func (x *Hello) GetPort() uint32 {
 func (x *Hello) GetStore() uint64 {
 	if x != nil {
 		return x.Store
+	}
+	return 0
+}
+
+func (x *Hello) GetListVersion() uint64 {
+	if x != nil {
+		return x.ListVersion
 	}
 	return 0
 }
@@ -1728,7 +1737,7 @@ func (x *Ticket) GetCommit() *LeaderHeartbeat {
 type Sync struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Holdings []*Holding             `protobuf:"bytes,1,rep,name=holdings,proto3" json:"holdings,omitempty"`
-	// What a gateway has already. Without it, the answer is a whole Directory.
+	// What a gateway has already.
 	Directory     *DirectoryCursor `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2835,8 +2844,6 @@ func (x *Release) GetReason() Release_Reason {
 // Revisions rise, but not by one, and mean the same under every leader of a history.
 type Directory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// This replaces all that the gateway knew of the shard. It answers a Sync with no cursor.
-	Whole bool `protobuf:"varint,1,opt,name=whole,proto3" json:"whole,omitempty"`
 	// Workers that are new, so that the gateway can dial them ahead of need.
 	Workers     []*logpb.Worker `protobuf:"bytes,2,rep,name=workers,proto3" json:"workers,omitempty"`
 	WorkersGone []uint64        `protobuf:"fixed64,3,rep,packed,name=workers_gone,json=workersGone,proto3" json:"workers_gone,omitempty"`
@@ -2887,13 +2894,6 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
 	return file_clusterpb_store_proto_rawDescGZIP(), []int{26}
-}
-
-func (x *Directory) GetWhole() bool {
-	if x != nil {
-		return x.Whole
-	}
-	return false
 }
 
 func (x *Directory) GetWorkers() []*logpb.Worker {
@@ -4242,7 +4242,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	" \x01(\x06R\x05store\";\n" +
 	"\vNodeAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x89\x04\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xac\x04\n" +
 	"\x05Hello\x12+\n" +
 	"\x06worker\x18\x01 \x01(\v2\x13.lantern.log.WorkerR\x06worker\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x14\n" +
@@ -4264,7 +4264,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x0eanswers_probes\x18\x14 \x01(\bR\ranswersProbes\x12\x12\n" +
 	"\x04node\x18\x0e \x01(\tR\x04node\x12\x12\n" +
 	"\x04port\x18\x0f \x01(\rR\x04port\x12\x14\n" +
-	"\x05store\x18( \x01(\x06R\x05store\"\xfd\x02\n" +
+	"\x05store\x18( \x01(\x06R\x05store\x12!\n" +
+	"\flist_version\x18) \x01(\x04R\vlistVersion\"\xfd\x02\n" +
 	"\x0fLeaderHeartbeat\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bprogress\x18\x02 \x01(\x04R\bprogress\x12\x17\n" +
@@ -4365,9 +4366,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fREASON_ENDED\x10\x01\x12\x12\n" +
 	"\x0eREASON_RECLAIM\x10\x02\x12\x13\n" +
-	"\x0fREASON_PANICKED\x10\x03\"\xf6\x02\n" +
-	"\tDirectory\x12\x14\n" +
-	"\x05whole\x18\x01 \x01(\bR\x05whole\x12-\n" +
+	"\x0fREASON_PANICKED\x10\x03\"\xe6\x02\n" +
+	"\tDirectory\x12-\n" +
 	"\aworkers\x18\x02 \x03(\v2\x13.lantern.log.WorkerR\aworkers\x12!\n" +
 	"\fworkers_gone\x18\x03 \x03(\x06R\vworkersGone\x120\n" +
 	"\x05rooms\x18\x04 \x03(\v2\x1a.lantern.cluster.OwnershipR\x05rooms\x12\x10\n" +
@@ -4379,7 +4379,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x04page\x18\n" +
 	" \x01(\bR\x04page\x12\x1b\n" +
 	"\tlast_page\x18\v \x01(\bR\blastPage\x12\x19\n" +
-	"\ahistory\x18\x8c\x01 \x01(\x04R\ahistoryJ\x04\b\f\x10\r\"M\n" +
+	"\ahistory\x18\x8c\x01 \x01(\x04R\ahistoryJ\x04\b\x01\x10\x02J\x04\b\f\x10\r\"M\n" +
 	"\tOwnership\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +

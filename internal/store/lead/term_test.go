@@ -198,6 +198,7 @@ func withRoom(t *testing.T) (s *service, w1, w2, g *Peer) {
 	s.sync(w2)
 	s.sync(g)
 	s.commit("w1: synced", "w2: synced", "g: directory +w1 +w2", "g: synced")
+	s.term.Bulk.Cancel(g.Link, copyCall) // The transcript has had its pages.
 	s.locate(g, true)
 	s.locate(g, true)
 	s.commit("g: directory r=w1/1", "w1: assign r w1/1 CAUSE_CREATED, 1 records", "g: reply w1/1", "g: reply w1/1")
