@@ -78,6 +78,8 @@ type fakeStore struct {
 	lost atomic.Uint64
 	// version is the cluster version that it has committed, or 0 for the previous release's.
 	version atomic.Uint32
+	// list is the list of shards that a gateway has given it, or nil.
+	list atomic.Pointer[logpb.ShardList]
 	// refusesJoin is as in the last question.
 	refusesJoin atomic.Bool
 	// history is the one that it is in, and founded is its era, if that began on empty disks.
@@ -109,7 +111,11 @@ func startStore(t testing.TB, listener net.Listener, set *credentials.Set, worke
 	id := rand.Uint64()
 	s.history.Store(1)
 	leaderHeartbeat := func(conn *link.Conn) {
-		conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_LeaderHeartbeat{LeaderHeartbeat: &clusterpb.LeaderHeartbeat{Term: 1, Progress: 1, Store: id, ClusterVersion: s.version.Load(), History: s.history.Load(), Era: s.founded.Load(), Founded: s.founded.Load() != 0, TimeUs: time.Now().UnixMicro() + s.skewUs.Load()}}})
+		list := s.list.Load()
+		if list != nil {
+			conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_ShardList{ShardList: list}})
+		}
+		conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_LeaderHeartbeat{LeaderHeartbeat: &clusterpb.LeaderHeartbeat{Term: 1, Progress: 1, Store: id, ClusterVersion: s.version.Load(), ListVersion: list.GetVersion(), History: s.history.Load(), Era: s.founded.Load(), Founded: s.founded.Load() != 0, TimeUs: time.Now().UnixMicro() + s.skewUs.Load()}}})
 	}
 	s.serve(t, listener, set.ServerTLS(), leaderHeartbeat, func(conn *link.Conn) {
 		for m := new(clusterpb.ToStore); conn.Receive(m) == nil; m = new(clusterpb.ToStore) {
@@ -133,6 +139,8 @@ func (s *fakeStore) handle(conn *link.Conn, m *clusterpb.ToStore) {
 	case m.GetHello() != nil:
 		s.greeted = append(s.greeted, m.GetHello().GetGateway())
 	case s.silent.Load():
+	case m.GetStartList() != nil:
+		s.list.Store(m.GetStartList().GetList())
 	case m.GetSync() != nil:
 		s.conns = append(s.conns, conn)
 		s.publishCopy()
