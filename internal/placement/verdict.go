@@ -139,7 +139,7 @@ func (p *Placer) judge(quorum int) {
 		} else if w.failed == Silent && p.now.Sub(w.failedAt) < FailAfter {
 			justFailed++ // It may have been only the first of many.
 		}
-		if w.failed != "" || !w.observed || w.exited() || p.judgedBefore(w) {
+		if w.failed != "" || !w.observed || w.exited() || p.judgedBefore(w) { //mutant:old-deaths
 			continue
 		}
 		fleet++

@@ -30,7 +30,7 @@ func (s *State) Claim(claim *logpb.Claim) {
 		}
 		m.Claims++
 		if claim.Cause != logpb.Claim_CAUSE_DRAINED {
-			index.Advance(s.settings, m.Progress)
+			index.Advance(s.settings, m.Progress) //mutant:new-blocks
 		}
 	}
 }
@@ -240,7 +240,7 @@ func (s *State) applyLeave(left *signalpb.Leave, entry *logpb.Entry) {
 func (s *State) markMediaOnly(ids []uint32, mediaOnly bool) {
 	for _, id := range ids {
 		if m := s.members[id]; m != nil {
-			m.MediaOnly = mediaOnly
+			m.MediaOnly = mediaOnly //mutant:log-media-only
 		}
 	}
 }

@@ -45,7 +45,7 @@ func joinedElsewhere() *signalpb.Error {
 }
 
 // Over reports whether the meeting that had some epoch has ended. 0 names no meeting.
-func (s *State) Over(life Epoch) bool { return life != 0 && (s.Ended() || s.Life().Follows(life)) }
+func (s *State) Over(life Epoch) bool { return life != 0 && (s.Ended() || s.Life().Follows(life)) } //mutant:meeting-over
 
 // Outlived reports whether a secret is that of a participant of a meeting that has ended.
 func (s *State) Outlived(secret []byte) bool {
@@ -75,7 +75,7 @@ func guestHash(secret []byte, admission *clusterpb.Admission) uint64 {
 func (s *State) Late(secret []byte, life Epoch, admission *clusterpb.Admission) *signalpb.Error {
 	identity, asked := admission.GetParticipant().GetIdentity(), admission.GetAskedUs()
 	overtaken := time.Duration(s.Identified(identity).GetCredentials().GetAskedUs()-asked) * time.Microsecond
-	if refusal := s.checkPrevious(identity, admission.GetPrevious()); refusal != nil {
+	if refusal := s.checkPrevious(identity, admission.GetPrevious()); refusal != nil { //mutant:previous-stay
 		return refusal
 	}
 	switch {
@@ -85,7 +85,8 @@ func (s *State) Late(secret []byte, life Epoch, admission *clusterpb.Admission) 
 		return refuse(signalpb.Error_CODE_REJOIN, "the store began a new era")
 	case s.Over(life):
 		return s.whyOver(life)
-	case s.Outlived(secret), slices.Contains(s.arrivals.GetEnded(), guestHash(secret, admission)):
+	case s.Outlived(secret), //mutant:outlived-secret
+		slices.Contains(s.arrivals.GetEnded(), guestHash(secret, admission)):
 		return MeetingEnded()
 	// Her meeting went on into this era, and has ended since.
 	case admission.GetCarriedOver() && s.meeting.endedIn != 0 && !s.beforeEra(s.meeting.endedIn) && s.meeting.endReason != signalpb.End_REASON_STORE_RESET:
@@ -94,7 +95,8 @@ func (s *State) Late(secret []byte, life Epoch, admission *clusterpb.Admission) 
 	// Clocks cannot tell which of the two is the later, but only a client that is still there joins again.
 	case overtaken > 0:
 		return refuse(signalpb.Error_CODE_REJOIN, "the identity has just joined on another connection")
-	case asked < s.arrivals.GetHorizonUs() && !admission.GetCarriedOver() && (life == 0 || s.entrance.find(identity) == nil && !s.Waited(secret, admission)):
+	case asked < s.arrivals.GetHorizonUs() && //mutant:join-horizon
+		!admission.GetCarriedOver() && (life == 0 || s.entrance.find(identity) == nil && !s.Waited(secret, admission)):
 		return JoinTooOld()
 	}
 	return nil
@@ -111,7 +113,7 @@ func (s *State) RefuseExpired(secret []byte, admission *clusterpb.Admission) *lo
 	if admission.ExpiresUs-admission.ClockSkewUs+JoinMemory.Microseconds() < s.arrivals.GetHorizonUs() && !s.Waited(secret, admission) {
 		return nil
 	}
-	return s.refuseHash(guestHash(secret, admission))
+	return s.refuseHash(guestHash(secret, admission)) //mutant:log-expired
 }
 
 func (s *State) refuseHash(hash uint64) *logpb.Entry {

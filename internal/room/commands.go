@@ -96,7 +96,7 @@ func (m *commandMemory) startLapse(nowUs int64) {
 		if c.UntilUs != 0 {
 			break
 		}
-		c.UntilUs = nowUs + appRepeats.Microseconds()
+		c.UntilUs = nowUs + appRepeats.Microseconds() //mutant:key-lifetime
 		m.repeatableUntilUs = max(m.repeatableUntilUs, c.UntilUs)
 	}
 }
@@ -134,7 +134,8 @@ func (s *State) misses(command *clusterpb.Command) *signalpb.Error {
 	switch readmit := command.Change.GetReadmit(); {
 	case command.Create:
 	// A removal outlasts its meeting, so it can be lifted in any later one, or between them.
-	case readmit != nil && (s.isFor(command) || command.LifeImplied && !s.removals.since(readmit.Identity, command.FirstTriedUs)):
+	case readmit != nil && (s.isFor(command) || command.LifeImplied &&
+		!s.removals.since(readmit.Identity, command.FirstTriedUs)): //mutant:later-removal
 	// Between meetings, these change the room's saved settings.
 	case s.saved != nil && SetsSaved(command) && s.isFor(command):
 	case s.saved != nil && SetsSaved(command) && command.Position != 0: // No earlier try ties it to a meeting, and the room is still there.
@@ -150,11 +151,11 @@ func (s *State) misses(command *clusterpb.Command) *signalpb.Error {
 // isFor reports whether a command is meant for the present meeting, or for the time since the last one ended.
 // The people whom a new era put out come back by themselves, so one that names neither a meeting nor a track follows them.
 func (s *State) isFor(command *clusterpb.Command) bool {
-	if command.Position == 0 && command.FirstTriedUs != 0 && s.boundary.timeUs != 0 {
+	if command.Position == 0 && command.FirstTriedUs != 0 && s.boundary.timeUs != 0 { //mutant:time-over-life
 		return !s.boundary.follows(command) // The life of a repeat may come from a gateway's stale directory.
 	}
 	life, namesTrack := Epoch(command.Life), command.Change.GetMute() != nil || command.Change.GetUnpublish() != nil
-	return !s.boundary.follows(command) && (life == 0 || !s.Life().Follows(life) || command.LifeImplied && !namesTrack && s.goesOn(life))
+	return !s.boundary.follows(command) && (life == 0 || !s.Life().Follows(life) || command.LifeImplied && !namesTrack && s.goesOn(life)) //mutant:command-meeting
 }
 
 // boundary is where a meeting last began or ended. A new era's end and start do not count, since the meeting goes on.
@@ -166,9 +167,9 @@ type boundary struct {
 // follows reports whether the boundary came after a command's first try.
 func (b boundary) follows(command *clusterpb.Command) bool {
 	if command.Position != 0 {
-		return b.position > command.Position
+		return b.position > command.Position //mutant:boundary-position
 	}
-	return command.FirstTriedUs != 0 && b.timeUs > command.FirstTriedUs
+	return command.FirstTriedUs != 0 && b.timeUs > command.FirstTriedUs //mutant:boundary-time
 }
 
 func withContents(outcome *signalpb.Event, command *clusterpb.Command) *signalpb.Event {
@@ -191,7 +192,7 @@ func (s *State) Decide(command *clusterpb.Command, afford func(*logpb.Entry)) []
 	var entries []*logpb.Entry
 	var last *logpb.Entry
 	if refusal := s.misses(command); refusal != nil {
-		last = s.fit(&logpb.Entry{Event: Rejection(refusal), Digest: command.Digest})
+		last = s.fit(&logpb.Entry{Event: Rejection(refusal), Digest: command.Digest}) //mutant:log-not-found
 	} else {
 		last = s.Command(command)
 	}

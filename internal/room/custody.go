@@ -54,7 +54,7 @@ func (s *State) noteBreak(epoch Epoch, position uint64) {
 	s.custody.breaks = newest(append(s.custody.breaks, &logpb.Break{Epoch: uint64(epoch), Position: position}), rememberedBreaks)
 	// Two histories that begin from the same copy have different epochs, and so skip to different ids.
 	if s.Version() >= 4 {
-		s.lastID += lostIDs + uint32(epoch%lostIDs)
+		s.lastID += lostIDs + uint32(epoch%lostIDs) //mutant:skip-ids
 	}
 }
 
@@ -83,7 +83,7 @@ func (s *State) enterHistory(claim *logpb.Claim) {
 		// The keys go on for as long as owners hand them over. A build that vouches for nothing leaves no history either.
 		if c.history != 0 && c.history != claim.History {
 			c.unvouched = true
-			s.noteBreak(Epoch(claim.Epoch), s.position)
+			s.noteBreak(Epoch(claim.Epoch), s.position) //mutant:unvouched-drain
 		}
 	case c.unvouched || c.history != claim.History:
 		s.breakLog(Epoch(claim.Epoch), s.position)

@@ -28,7 +28,7 @@ import (
 // Open returns a new room's first entry, for the cluster's version.
 func Open(cluster uint32) *logpb.Entry {
 	settings := index.DefaultSettings()
-	settings.Version = cluster
+	settings.Version = cluster //mutant:room-version
 	return &logpb.Entry{Detail: &logpb.Entry_Opened{Opened: settings}}
 }
 
@@ -94,8 +94,9 @@ func (s *State) entriesOfJoin(secret []byte, admission *clusterpb.Admission, now
 	}
 	credentials := &logpb.Credentials{
 		SecretHash: HashSecret(secret), Grants: grants, Override: override, Transport: admission.Transport,
-		IssuedUs: admission.IssuedUs, ExpiresUs: admission.ExpiresUs, AskedUs: admission.AskedUs, Continues: continued(admission.Previous),
-		ContinuesLife: admission.Previous.GetLife(), DatesJoins: admission.TakesMissed, SignedKeys: slices.Sorted(maps.Keys(who.Attributes)),
+		IssuedUs: admission.IssuedUs, ExpiresUs: admission.ExpiresUs, AskedUs: admission.AskedUs, //mutant:join-time
+		Continues: continued(admission.Previous), ContinuesLife: admission.Previous.GetLife(), DatesJoins: admission.TakesMissed,
+		SignedKeys: slices.Sorted(maps.Keys(who.Attributes)),
 	}
 	who.Id, who.Grants = s.lastID+1, cmp.Or(grants, &signalpb.Grants{})
 	_, imposed := carriedRulings(former, credentials, who.Attributes)
@@ -129,7 +130,7 @@ func (s *State) Spent(secret []byte) bool {
 // Undecided reports whether a participant is in the room, and the log has yet to decide one of its counters.
 func (s *State) Undecided(actor uint32, counter uint64) bool {
 	m := s.members[actor]
-	return m != nil && counter > m.Counter
+	return m != nil && counter > m.Counter //mutant:counter-once
 }
 
 // Request returns the entry that decides a participant's request, which may be

@@ -68,8 +68,11 @@ func (s *State) Recover(resume *clusterpb.Resumption) *logpb.Entry {
 	}
 	// A join whose answer an earlier era lost was repeated with the same secret, so the log may have only the first of its two stays.
 	first := s.putOff(HashSecret(resume.Secret))
-	known := s.knows(resume.Secret) && (first == nil || first.Removed || first.Life >= resume.Life)
-	if !resume.Recoverable || !s.beforeEra(life) || ended || known || s.recovered(resume.Life, resume.Participant) {
+	known := s.knows(resume.Secret) && (first == nil || first.Removed || first.Life >= resume.Life) //mutant:second-stay
+	if !resume.Recoverable ||                                                                       //mutant:recoverable
+		!s.beforeEra(life) || //mutant:before-era
+		ended || //mutant:recover-after-end
+		known || s.recovered(resume.Life, resume.Participant) {
 		return nil
 	}
 	stay := &logpb.Former{Life: resume.Life, Participant: resume.Participant, Interrupted: hashStart(HashSecret(resume.Secret))}
@@ -81,7 +84,7 @@ func (s *State) Recover(resume *clusterpb.Resumption) *logpb.Entry {
 func (s *State) applyRecovery(stay *logpb.Former, nowUs int64) {
 	s.meeting.continues(stay)
 	if s.arrivals != nil {
-		s.arrivals.Ended = newest(append(s.arrivals.Ended, stay.Interrupted), rememberedEnded)
+		s.arrivals.Ended = newest(append(s.arrivals.Ended, stay.Interrupted), rememberedEnded) //mutant:recovered-secret
 		s.arrivals.GuestsUntilUs = max(s.arrivals.GuestsUntilUs, nowUs+RecoveryTime.Microseconds())
 	}
 }

@@ -43,7 +43,8 @@ func (x *feedIndex) candidates(id uint32, every bool, after, through uint64) ite
 	return func(yield func(uint64) bool) {
 		unsure := through
 		if !every && x.first != 0 {
-			unsure = min(max(x.lastPrivate[id], x.first-1), through)
+			unsure = min(max(x.lastPrivate[id], //mutant:last-private
+				x.first-1), through)
 		}
 		for ; after < unsure; after++ {
 			if !yield(after + 1) {

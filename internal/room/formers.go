@@ -76,7 +76,7 @@ func (s *State) lastStay(identity string) *logpb.Former {
 // been away, and nobody has joined under that identity since.
 func (s *State) TimedOut(secret []byte) bool {
 	former := s.away(secret)
-	return former != nil && !former.Removed
+	return former != nil && !former.Removed //mutant:removed-not-invited
 }
 
 // RemovedWhileAway reports whether a secret's holder timed out, and was then removed.

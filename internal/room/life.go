@@ -48,7 +48,7 @@ func (s *State) Continues() bool {
 
 // CanStart reports whether the next meeting can start now. It needs an epoch of its
 // own, since requests name their meeting by an epoch.
-func (s *State) CanStart() bool { return s.epoch > s.meeting.endedIn }
+func (s *State) CanStart() bool { return s.epoch > s.meeting.endedIn } //mutant:meeting-epoch
 
 // NeededUntil is when, on the room's clock, the last repeat of a command or of a
 // join, or the last removed participant's token stops depending on the log.
@@ -139,7 +139,10 @@ func (s *State) startMeeting(nowUs int64) {
 
 func (s *State) dropEverybody() {
 	s.roster.current = false
-	s.entrance = entrance{policy: s.entrance.policy, returning: s.entrance.returning}
+	s.entrance = entrance{
+		policy:    s.entrance.policy, //mutant:keep-policy
+		returning: s.entrance.returning,
+	}
 	clear(s.members)
 	clear(s.tracks)
 	clear(s.tracksOf)

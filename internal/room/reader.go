@@ -40,7 +40,7 @@ func stayOf(m *logpb.Member) *logpb.Stay {
 // events always are, since they are the answers to one's requests.
 func (r *Reader) Sees(record *Record, position uint64) bool {
 	switch {
-	case !record.Shown || position <= r.JoinedAt:
+	case !record.Shown || position <= r.JoinedAt: //mutant:feed-start
 		return false
 	case r.ID == record.Actor, r.ID == record.Other, r.Grants.GetFullFeed():
 		return true

@@ -38,7 +38,7 @@ func (s *State) Invites(resume *clusterpb.Resumption) bool {
 	case !s.goesOn(Epoch(resume.Life)):
 		return false
 	case stay != nil:
-		return !stay.Removed
+		return !stay.Removed //mutant:removed-before-era
 	}
 	return s.Holder(resume.Secret) != 0 || s.recovered(resume.Life, resume.Participant)
 }
@@ -138,7 +138,7 @@ func (s *State) checkPrevious(identity string, previous *signalpb.PreviousStay) 
 		return refuse(signalpb.Error_CODE_FORBIDDEN, "you were removed from the room")
 	case order > 0 && !s.yields(last, previous), afterWait && !last.Removed && !last.Unanswered:
 		return joinedElsewhere()
-	case previous.Participant != 0 && (last == nil || order < 0) && !s.recovered(previous.Life, previous.Participant):
+	case previous.Participant != 0 && (last == nil || order < 0) && !s.recovered(previous.Life, previous.Participant): //mutant:stay-lost
 		return StayLost()
 	}
 	return nil

@@ -60,7 +60,7 @@ func (s *State) cutoffAhead(held heldToken, nowUs, ahead int64) int64 {
 	if ahead == 0 || s.clockSkewUs > ahead {
 		ahead = s.clockSkewUs
 	}
-	return max(nowUs+ahead, held.GetIssuedUs())
+	return max(nowUs+ahead, held.GetIssuedUs()) //mutant:token-cutoff
 }
 
 // bar keeps an identity's present tokens out, and forgets the role that it had.

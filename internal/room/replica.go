@@ -69,7 +69,7 @@ func (r *Replica) Claim() *logpb.Claim { return r.claim }
 // Follow applies the records that come directly after the replica's. It refuses
 // a gap, since a record that was skipped could be a ceiling that an owner has used.
 func (r *Replica) Follow(rest *logpb.Log) error {
-	if rest.GetFirst() != r.Last()+1 {
+	if rest.GetFirst() != r.Last()+1 { //mutant:follow-gap
 		return fmt.Errorf("position %d does not follow %d", rest.GetFirst(), r.Last())
 	}
 	var d decoder
@@ -78,7 +78,7 @@ func (r *Replica) Follow(rest *logpb.Log) error {
 		return err
 	}
 	for i, record := range rest.Records {
-		r.apply(record, entries[i])
+		r.apply(record, entries[i]) //mutant:apply-tail
 	}
 	r.claim = cmp.Or(rest.Claim, r.claim)
 	return nil

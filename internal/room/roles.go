@@ -83,7 +83,7 @@ func (s *State) applyGrants(granted *signalpb.Granted, entry *logpb.Entry) {
 	if m == nil || entry.GetOverride() == nil {
 		return
 	}
-	s.trackReading(m, granted.Grants)
+	s.trackReading(m, granted.Grants) //mutant:grant-position
 	s.grant(m, granted.Grants, entry.GetOverride(), s.cutoff(m.Credentials, entry.TimeUs))
 }
 

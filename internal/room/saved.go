@@ -35,11 +35,12 @@ func (s *State) saving(command *clusterpb.Command) *logpb.Saving {
 	if command.Metadata != "" {
 		metadata = &signalpb.Metadata{Value: command.Metadata}
 	}
-	forMeeting := command.Temporary || !command.Create && !s.Ended() && (s.visited() || s.temporary)
+	forMeeting := command.Temporary || !command.Create && !s.Ended() && (s.visited() || s.temporary) //mutant:for-meeting
 	switch {
 	case command.Delete && s.saved != nil:
 		return &logpb.Saving{}
-	case s.Version() < savingVersion, forMeeting, policy == nil && metadata == nil && command.ExpectedSize == 0:
+	case s.Version() < savingVersion, //mutant:saving-version
+		forMeeting, policy == nil && metadata == nil && command.ExpectedSize == 0:
 		return nil
 	}
 	saved := &logpb.Saved{Metadata: s.saved.GetMetadata(), Policy: s.saved.GetPolicy(), ExpectedSize: cmp.Or(command.ExpectedSize, s.saved.GetExpectedSize())}
@@ -69,12 +70,13 @@ func (s *State) trackSaved(entry *logpb.Entry) {
 		return
 	}
 	if entry.Saving != nil {
-		s.saved, s.boundary.timeUs = entry.Saving.Saved, max(s.boundary.timeUs, entry.Saving.IdleSinceUs)
+		s.saved, s.boundary.timeUs = entry.Saving.Saved, max(s.boundary.timeUs,
+			entry.Saving.IdleSinceUs) //mutant:idle-since
 	}
 	switch event := entry.Event; {
 	case s.Ended() && s.meeting.endReason != signalpb.End_REASON_STORE_RESET:
 		// The next meeting's first join is decided before that meeting starts.
-		s.entrance.policy, s.visitedUs, s.temporary = s.saved.GetPolicy(), 0, false
+		s.entrance.policy, s.visitedUs, s.temporary = s.saved.GetPolicy(), 0, false //mutant:saved-policy
 	case event.GetJoined() != nil && !Hidden(event.GetJoined()), event.GetLeft() != nil && !event.GetLeft().Hidden, event.GetGuest() != nil,
 		event.GetMoved() != nil && s.visitedUs != 0: // A new era has just put everybody out.
 		s.visitedUs = entry.TimeUs
@@ -85,7 +87,7 @@ func (s *State) trackSaved(entry *logpb.Entry) {
 // EmptyTimeout returns how long the meeting may stand empty, and since when, on the room's clock, that counts.
 // It returns 0 if the default holds, as it does until somebody has come.
 func (s *State) EmptyTimeout() (timeout, since time.Duration) {
-	if s.visitedUs == 0 {
+	if s.visitedUs == 0 { //mutant:empty-timeout
 		return 0, 0
 	}
 	timeout = min(time.Duration(s.Policy().GetEmptyTimeout())*time.Second, MaxEmptyTimeout)

@@ -39,7 +39,7 @@ func (w *Writer) Propose(entry *logpb.Entry, now time.Duration) error {
 	if NeedsTime(entry) {
 		entry.TimeUs = now.Microseconds()
 	}
-	w.state.describeStays(entry)
+	w.state.describeStays(entry) //mutant:list-stays
 	record, err := w.state.encode(w.room, position, entry, w.keys)
 	if err != nil {
 		return err

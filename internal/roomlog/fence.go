@@ -55,7 +55,7 @@ func liftedFloor(t *Table, timeUs int64, history uint64) uint64 {
 func nextEpoch(last, claim *logpb.Claim, floor uint64) uint64 {
 	epoch := last.GetEpoch() + 1
 	if claim.GetHistory() != last.GetHistory() {
-		epoch += leap(claim.GetHistory())
+		epoch += leap(claim.GetHistory()) //mutant:epoch-leap
 	}
 	// A drain's packets reach clients before they are told of its epoch, whose upper half they must then guess.
 	if claim.GetCause() == logpb.Claim_CAUSE_DRAINED {
@@ -74,13 +74,13 @@ func fence(t *Table, header Header, era uint32, time int64, history uint64) []by
 		era = max(era, uint32(t.header.Floor>>generationShift)+1)
 		d.Header.Era, d.Header.Floor = era, uint64(era)<<generationShift
 		d.Header.NoticeOwed, d.Header.Founded = true, t.header.Era == 0
-		if t.SavedCount() > 0 {
+		if t.SavedCount() > 0 { //mutant:era-keeps-saved
 			d.format = newEraFormat
 		}
 		for _, name := range slices.Sorted(maps.Keys(t.rooms)) {
 			d.claimInNewEra(name, history)
 		}
-	} else if history != 0 {
+	} else if history != 0 { //mutant:lift-floor
 		d.Header.Floor, d.Header.NoticeOwed = liftedFloor(t, d.Header.Time, history), true
 	}
 	return append(d.Header.appendTo(nil, d.format), d.ops...)

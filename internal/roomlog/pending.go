@@ -198,7 +198,7 @@ func (d *PendingBatch) Append(w Writer, position uint64, entries [][]byte, told 
 	if position == 0 || position > h.end+1 {
 		return false, ErrPosition
 	}
-	known := h.end + 1 - position
+	known := h.end + 1 - position //mutant:known-entries
 	if known >= uint64(len(entries)) {
 		// A copy that comes late tells of the room as it was, and the next meeting may have begun since.
 		return told.Ended && known == uint64(len(entries)) && d.End(w), nil
@@ -343,7 +343,8 @@ func (h *head) advance(heads map[string]head, name string) {
 }
 
 func (h head) heldBy(w Writer) bool {
-	return h.claim != nil && h.epoch == w.Epoch && h.owner == w.Worker
+	return h.claim != nil && h.epoch == w.Epoch && //mutant:held-epoch
+		h.owner == w.Worker //mutant:held-owner
 }
 
 func encode(m proto.Message) []byte {

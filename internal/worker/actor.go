@@ -70,7 +70,7 @@ func (o *owner) step() bool {
 			o.snapshot()
 		}
 	})
-	o.guard(o.journal.flush)
+	o.guard(o.journal.flush) //mutant:flush
 	if o.phase != stopped {
 		if o.turns.Add(1); !o.idle() {
 			actor.Signal(o.inbox.Filled)

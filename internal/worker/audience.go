@@ -232,7 +232,7 @@ func (a *audience) deliver(position uint64) {
 func (a *audience) deliverToAll(position uint64, r *room.Record, m *clusterpb.FromWorker) {
 	m.Audience = uint32(len(a.people))
 	for _, sub := range a.subscriptions {
-		a.heedLink(sub, position-1)
+		a.heedLink(sub, position-1) //mutant:full-link
 		wait := a.crowdWait()
 		m.Sessions = m.Sessions[:0]
 		for _, s := range sub.live {

@@ -61,7 +61,7 @@ func (a *audience) startFeeds(sessions []*session) {
 		for _, at := range missed {
 			recipients[at], s.position = append(recipients[at], s), at
 		}
-		if s.position < through {
+		if s.position < through { //mutant:idle-feed
 			idle = append(idle, s)
 		}
 	}
@@ -227,7 +227,7 @@ func (a *audience) finishFeed(s *session, resume *clusterpb.Resumption, ending f
 
 // messagesSinceJoin returns what a participant's feed has had so far that no roster shows, and whether that is all of it.
 func (a *audience) messagesSinceJoin(reader *room.Reader) (messages []*signalpb.Event, whole bool) {
-	if !a.history.holds(reader.JoinedAt) {
+	if !a.history.holds(reader.JoinedAt) { //mutant:missed-messages
 		return nil, false
 	}
 	size := 0

@@ -130,7 +130,7 @@ func (h *history) ask() {
 
 func (h *history) takePage(page *clusterpb.History) error {
 	// With no records, the store has dropped all that was asked for. Any other misfit answers a repeated request.
-	if h.whole() || len(page.Records) > 0 && page.First+uint64(len(page.Records)) != h.fetchBefore {
+	if h.whole() || len(page.Records) > 0 && page.First+uint64(len(page.Records)) != h.fetchBefore { //mutant:page-once
 		return nil
 	}
 	h.pages, h.fetchBefore = append(h.pages, page.Records), h.fetchBefore-uint64(len(page.Records))
@@ -190,12 +190,12 @@ func (h *history) space() room.Space {
 func (h *history) trim(snapshot uint64, n need) (keepFrom uint64) {
 	j := h.journal
 	if h.marks = append(h.marks, mark{snapshot, h.clock()}); !h.whole() {
-		return h.missingFrom
+		return h.missingFrom //mutant:keep-missing
 	}
 	for ; len(h.marks) > 0 && h.marks[0].at < n.since && h.marks[0].position <= n.after; h.marks = h.marks[1:] {
 		j.DropThrough(h.marks[0].position)
 	}
 	excess := sort.Search(int(snapshot+1-j.First()), func(i int) bool { return h.size+j.SizeAfter(j.First()+uint64(i)-1) <= maxKept })
 	j.DropThrough(j.First() + uint64(excess) - 1)
-	return j.First()
+	return j.First() //mutant:keep-history
 }

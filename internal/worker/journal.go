@@ -69,7 +69,7 @@ func (j *journal) after(f func()) {
 // confirm is after for an answer that needs no entry, and would be wrong if the room has had another owner
 // meanwhile. Only a commit that begins now can rule that out. All the answers of one turn share it.
 func (j *journal) confirm(f func()) {
-	if j.Last() <= max(j.flushed, j.Committed()) {
+	if j.Last() <= max(j.flushed, j.Committed()) { //mutant:refusal-barrier
 		j.propose(&logpb.Entry{Detail: &logpb.Entry_Barrier{Barrier: true}})
 	}
 	j.after(f)

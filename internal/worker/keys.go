@@ -42,8 +42,8 @@ func (k *keyring) open(m *logpb.Member) (index.Material, *index.Ciphers, error) 
 		return nil, nil, nil
 	}
 	// It may have made a new transport since the preparation.
-	if d := k.derived[m.Participant.Id]; bytes.Equal(d.sealed, m.SealedKeys) {
-		return nil, d.ciphers, nil
+	if d := k.derived[m.Participant.Id]; bytes.Equal(d.sealed, m.SealedKeys) { //mutant:same-keys
+		return nil, d.ciphers, nil //mutant:prepared-ciphers
 	}
 	plain, err := k.sealer.Open(m.SealedKeys, sealContext(k.room, m.Participant.Id))
 	if err != nil {

@@ -41,7 +41,7 @@ func (m *meeting) open() {
 		j.propose(room.End(signalpb.End_REASON_STORE_RESET))
 		j.propose(m.state.Start(m.worker.name))
 	}
-	m.enforce(m.state.Owed())
+	m.enforce(m.state.Owed()) //mutant:enforce-grants
 	if m.state.Ended() {
 		j.sendAppend(&clusterpb.Append{Position: j.Committed() + 1}) // The first releases did not store that a room has ended.
 		m.tickWithin(0)

@@ -3,236 +3,242 @@
 package worker
 
 import (
-	"encoding/json"
-	"os"
 	"os/exec"
+	"path"
 	"path/filepath"
+	"reflect"
 	"regexp"
+	"runtime"
+	"slices"
 	"strings"
 	"testing"
+
+	"github.com/lanternwork/lantern/internal/mutate"
 )
 
-// mutant is the product with one rule left out, and the schedule that shows why
-// the rule is there. Its edits are triples: a file under internal/, a piece of
-// that file, and what replaces the piece.
+// mutant is the product with one rule left out, the schedule that shows why the rule is there,
+// and the promises that the schedule then finds broken. Package mutate says how to write the edits.
 type mutant struct {
-	rule, schedule, breaks string
-	edits                  []string
+	rule     string
+	schedule func(*testing.T)
+	breaks   string
+	edits    edits
 }
 
-const (
-	blocksGo       = "media/index/blocks.go"
-	senderGo       = "media/index/sender.go"
-	pendingBatchGo = "roomlog/pending.go"
-)
+type edits = []mutate.Edit
 
 var mutants = []mutant{
 	// The log.
-	{"the store refuses an old epoch", "AZombieThatNobodyCanTellCommitsNothing", "P1|P2", []string{pendingBatchGo, " && h.epoch == w.Epoch && h.owner == w.Worker", ""}},
-	{"a repeated append is skipped", "LeadersFallWithCommitsInFlight", "P1", []string{pendingBatchGo, "known := h.end + 1 - position", "known := uint64(0)"}},
-	{"nothing is told before it commits", "AnOwnerDiesWithChangesUncommitted", "P1", []string{"worker/actor.go", "o.guard(o.journal.flush)\n\tif", "o.journal.flush()\nif o.phase == running {\no.committed(o.journal.Last())\n}\nif"}},
-	{"appends are sent again to a new leader", "LeadersFallWithCommitsInFlight", "P1|P6", []string{"worker/owner.go", "o.journal.rewind()", ""}},
-	{"a Sync repairs a lost Assign", "AnAssignIsLostWithItsLeader", "P6", []string{"store/lead/ownership.go", "if !held[name] {", "if !held[name] && t.table.Room(name).End < 4 {"}},
-	{"a counter takes effect once", "RepliesAreLost", "P1", []string{"room/decide.go", " && counter > m.Counter", ""}},
-	{"a join takes effect once", "AJoinCommitsAndItsOwnerDies", "P1", []string{"worker/requests.go", "r.state.Holder(secret) != 0", "false",
-		"room/decide.go", "AskedUs: admission.AskedUs, ", ""}},
-	{"a join that was passed on is never refused", "ARetriedJoinOvertakesItsFirstAttempt", "P1", []string{"worker/requests.go", "!admission.Retry && ", "",
-		"worker/reception.go", "why.RetryAfterMs != 0 && !repeated {", "why.RetryAfterMs != 0 {",
-		"room/decide.go", "AskedUs: admission.AskedUs, ", ""}},
-	{"an owner stands by its refusals", "ARetriedChangeOvertakesItsFirstAttempt", "P1", []string{"worker/requests.go", "request.Counter > p.refused && ", ""}},
-	{"changes are refused in an outage", "AnOutageOutlastsEveryBlockAndTimeout", "P7", []string{"worker/requests.go", "p.refused && r.commitsSoon(storeHint)", "p.refused && !r.journal.backlogged()"}},
-	{"timeouts stop in an outage", "TimeoutsStopInAnOutage", "P1", []string{"worker/ownership.go", "if o.storeUp() {\n\t\t// A long", "{\n\t\t// A long"}},
-	{"history outlives a snapshot", "AClientIsAwayAcrossASnapshotAndACrash", "P2", []string{"worker/history.go", "\treturn j.First()", "return snapshot + 1"}},
-	{"a resume brings an idle feed up to date", "AnIdleClientIsBrieflyAwayAtEverySnapshot", "P2", []string{"worker/catchup.go", "if s.position < through {", "if false {"}},
-	{"a worker starts an epoch once", "AWorkerIsAssignedAnEpochThatItHasRun", "P4", []string{"worker/worker.go", "if claim.GetEpoch() <= w.started[name] {", "if false {"}},
-	{"ceilings freeze in a new history", "AnOwnerLeavesTheBlocksOfASuccessorThatTheStoreMayHaveLost", "P4", []string{senderGo, " || s.frozen {", " {"}},
-	{"a drain keeps them frozen", "ADrainHandsFrozenCeilingsOn", "P4", []string{senderGo, "len(handoffState.Frozen) == int(kinds)", "false"}},
-	{"a drain's claim tells of its history", "AnOwnerLearnsOfAHistoryFromItsSuccessor", "P4", []string{"worker/successor.go", "o.transports.enterHistory(claim.GetHistory())", ""}},
-	{"a new history skips ranges", "ADrainHandsFrozenCeilingsOn", "P4", []string{blocksGo, "firstRanges+claims*laterRanges", "claims"}},
-	{"a successor rotates from before a skip", "ASuccessorLeavesTheBlocksAndSSRCsOfOneThatTheStoreMayHaveLost", "P4", []string{senderGo, "first > uint64(slot.ssrc)+firstRanges*ssrcsPerEpoch", "first == 0"}},
-	{"keys commit before the handshake ends", "AnOwnerDiesBeforeItsKeysCommit", "P1", []string{"worker/transports.go", "t.journal.after(func() {\n\t\tp.keyed", "func(f func()) { f() }(func() {\n\t\tp.keyed"}},
-	{"a stream's name commits before it is reported on", "AnOwnerDiesBeforeItLogsAStreamsName", "P6", []string{"media/forward/reports.go", "in.committed && ", ""}},
+	{"the store refuses an old epoch", TestAZombieThatNobodyCanTellCommitsNothing, "P1|P2", edits{mutate.True("held-epoch"), mutate.True("held-owner")}},
+	{"a repeated append is skipped", TestLeadersFallWithCommitsInFlight, "P1", edits{mutate.Zero("known-entries")}},
+	{"nothing is told before it commits", TestAnOwnerDiesWithChangesUncommitted, "P1", edits{mutate.Statement("flush", "$; ${apply-committed}(1 << 63)")}},
+	{"appends are sent again to a new leader", TestLeadersFallWithCommitsInFlight, "P1|P6", edits{mutate.Skip("resend-appends")}},
+	{"a Sync repairs a lost Assign", TestAnAssignIsLostWithItsLeader, "P6", edits{syncOnlyNewRooms}},
+	{"a counter takes effect once", TestRepliesAreLost, "P1", edits{mutate.True("counter-once")}},
+	{"a join takes effect once", TestAJoinCommitsAndItsOwnerDies, "P1", edits{mutate.False("join-once"), mutate.Zero("join-time")}},
+	{"a join that was passed on is never refused", TestARetriedJoinOvertakesItsFirstAttempt, "P1", edits{mutate.True("retried-join"), mutate.True("repeated-refusal"), mutate.Zero("join-time")}},
+	{"an owner stands by its refusals", TestARetriedChangeOvertakesItsFirstAttempt, "P1", edits{mutate.True("refusals-stand")}},
+	{"changes are refused in an outage", TestAnOutageOutlastsEveryBlockAndTimeout, "P7", edits{mutate.Value("change-in-outage", "${no-backlog}")}},
+	{"timeouts stop in an outage", TestTimeoutsStopInAnOutage, "P1", edits{mutate.True("timeouts-stop")}},
+	{"history outlives a snapshot", TestAClientIsAwayAcrossASnapshotAndACrash, "P2", edits{mutate.Value("keep-history", "$1 + 1")}},
+	{"a resume brings an idle feed up to date", TestAnIdleClientIsBrieflyAwayAtEverySnapshot, "P2", edits{mutate.False("idle-feed")}},
+	{"a worker starts an epoch once", TestAWorkerIsAssignedAnEpochThatItHasRun, "P4", edits{mutate.False("epoch-once")}},
+	{"ceilings freeze in a new history", TestAnOwnerLeavesTheBlocksOfASuccessorThatTheStoreMayHaveLost, "P4", edits{mutate.False("frozen-ceilings")}},
+	{"a drain keeps them frozen", TestADrainHandsFrozenCeilingsOn, "P4", edits{mutate.False("import-frozen")}},
+	{"a drain's claim tells of its history", TestAnOwnerLearnsOfAHistoryFromItsSuccessor, "P4", edits{mutate.Skip("drain-history")}},
+	{"a new history skips ranges", TestADrainHandsFrozenCeilingsOn, "P4", edits{mutate.Value("skip-ranges", "min($1, $)")}},
+	{"a successor rotates from before a skip", TestASuccessorLeavesTheBlocksAndSSRCsOfOneThatTheStoreMayHaveLost, "P4", edits{mutate.False("rotate-after-skip")}},
+	{"keys commit before the handshake ends", TestAnOwnerDiesBeforeItsKeysCommit, "P1", edits{mutate.Value("keys-commit", "func(f func()) { f() }")}},
+	{"a stream's name commits before it is reported on", TestAnOwnerDiesBeforeItLogsAStreamsName, "P6", edits{mutate.True("name-committed")}},
 
 	// Versions.
-	{"an old log rises when it is loaded", "AnOldRoomRisesWhenItIsLoadedAndItsRemovalsGetTheirDay", "expectation", []string{"room/versions.go", "cluster <= s.Version()", "true"}},
-	{"a room waits for the upgrade to be finished", "ARoomKeepsThePreviousVersionUntilTheUpgradeIsFinished", "expectation", []string{"room/decide.go", "settings.Version = cluster", "settings.Version = Version"}},
-	{"an old client is not told to join again", "RandomSchedulesOfMeetings", "P1", []string{"gateway/session/session.go", "s.cannotRejoin && last", "false && last"}},
+	{"an old log rises when it is loaded", TestAnOldRoomRisesWhenItIsLoadedAndItsRemovalsGetTheirDay, "expectation", edits{mutate.True("raise-version")}},
+	{"a room waits for the upgrade to be finished", TestARoomKeepsThePreviousVersionUntilTheUpgradeIsFinished, "expectation", edits{mutate.Value("room-version", "$ + 1")}},
+	{"an old client is not told to join again", TestRandomSchedulesOfMeetings, "P1", edits{mutate.False("old-client")}},
 
 	// Meetings and presence.
-	{"a command stays in its meeting", "ACommandNeverReachesTheNextMeeting", "expectation", []string{"room/commands.go", "(life == 0 ||", "(true ||"}},
-	{"a call stays out of a meeting that began after it", "ACallFromBetweenMeetingsStaysOutOfTheNext", "expectation", []string{"room/commands.go", "b.position > command.Position", "false"}},
-	{"a repeat stays out of a meeting that began after its first try", "ACallFromBetweenMeetingsStaysOutOfTheNext", "expectation", []string{"room/commands.go", "b.timeUs > command.FirstTriedUs", "false"}},
-	{"a 404 is logged", "AKeysNotFoundHoldsAtAnotherGateway", "expectation", []string{"room/commands.go", "last = s.fit(&logpb.Entry{Event: Rejection(refusal), Digest: command.Digest})", "return []*logpb.Entry{{Event: Rejection(refusal)}}"}},
-	{"a new era keeps saved rooms", "SavedSettingsOutlastEveryFault", "expectation", []string{"roomlog/fence.go", "t.SavedCount() > 0", "false"}},
-	{"a saved room's log knows when the last one went", "ACallFromAnEarlierMeetingLeavesTheSavedSettingsAlone", "expectation", []string{"room/saved.go", "entry.Saving.IdleSinceUs)", "0)"}},
-	{"a full store takes index ceilings", "CallsGoOnWhileTheStoreIsAllButFull", "P6", []string{"store/lead/space.go", " || a.GetEssential()", "", "store/lead/space.go", "total > t.space.Spare", "total > 4<<10"}},
-	{"a final refusal waits for a commit", "AReplacedOwnerGivesNoFinalAnswer", "expectation", []string{"worker/reception.go", "r.journal.confirm", "r.journal.after"}},
-	{"an expired join's refusal is logged", "NoCopyOfAJoinGetsInAfterItsRefusal", "expectation", []string{"room/arrivals.go", "return s.refuseHash(guestHash(secret, admission))", "return nil"}},
-	{"the next meeting has its own epoch", "ACommandNeverReachesTheNextMeeting", "expectation", []string{"room/life.go", "s.epoch > s.meeting.endedIn", "true"}},
-	{"a resume stays in its meeting", "AResumeStaysInItsMeeting", "expectation", []string{"room/arrivals.go", "life != 0 && (s.Ended()", "false && (s.Ended()",
-		"worker/reception.go", "|| resume.Life != 0 && ", "|| false && "}},
-	{"a join from before the horizon starts nothing", "ALateCopyOfAJoinNeverReachesTheNextMeeting", "expectation", []string{"room/arrivals.go", "asked < s.arrivals.GetHorizonUs()", "false"}},
-	{"a join replaces only an earlier one", "AnEarlierJoinReplacesNoLaterOne", "expectation", []string{"room/decide.go", "AskedUs: admission.AskedUs, ", ""}},
-	{"an end lists its stays", "ASuccessorFinishesTheFeedsOfAnEndedMeeting", "expectation", []string{"room/writer.go", "w.state.describeStays(entry)", ""}},
-	{"a slow reader holds the history", "HistoryIsKeptForASlowReader", "expectation", []string{"worker/presence.go", "n.after = min(n.after, p.readThrough)", ""}},
-	{"a successor enforces grants", "ASuccessorFinishesALastingMute", "expectation", []string{"worker/meeting.go", "m.enforce(m.state.Owed())", ""}},
-	{"a grant reaches no earlier message", "ALaterGrantShowsNoEarlierMessage", "expectation", []string{"room/roles.go", "s.trackReading(m, granted.Grants)", ""}},
-	{"a removal bars older tokens", "ARemovalHoldsAgainstOlderTokens", "expectation", []string{"room/removals.go", "max(nowUs+ahead, held.GetIssuedUs())", "nowUs + 0*ahead"}},
-	{"a feed starts at its join", "TheNextMeetingInheritsNothingOfTheLast", "expectation", []string{"worker/reception.go", "resume.Position < p.reader.JoinedAt", "false", "room/reader.go", " || position <= r.JoinedAt", ""}},
-	{"fresh media is presence", "MediaIsPresence", "P1", []string{"worker/presence.go", "heard > p.heard {", "false {"}},
-	{"the absent hold the history", "MediaIsPresence", "P2", []string{"worker/presence.go", "n.since = min(n.since, p.detachedAt-feedLag)", ""}},
-	{"the log says who may have media", "SomebodyWithoutSignallingKeepsTheirPlaceThroughACrash", "P1", []string{"room/apply.go", "m.MediaOnly = mediaOnly", "_ = mediaOnly"}},
+	{"a command stays in its meeting", TestACommandNeverReachesTheNextMeeting, "expectation", edits{mutate.True("command-meeting")}},
+	{"a call stays out of a meeting that began after it", TestACallFromBetweenMeetingsStaysOutOfTheNext, "expectation", edits{mutate.False("boundary-position")}},
+	{"a repeat stays out of a meeting that began after its first try", TestACallFromBetweenMeetingsStaysOutOfTheNext, "expectation", edits{mutate.False("boundary-time")}},
+	{"a repeat's time counts for more than a stale meeting", TestTheTimeOfAFirstTryCountsForMoreThanAStaleLife, "expectation", edits{mutate.False("time-over-life")}},
+	{"a readmit lifts no later removal", TestAReadmitLiftsARemovalFromBeforeItInAnyMeeting, "expectation", edits{mutate.True("later-removal")}},
+	{"a repeated join's refusal is logged", TestNoCopyOfAJoinGetsInAfterItsRefusal, "expectation", edits{mutate.False("log-refusal")}},
+	{"a 404 is logged", TestAKeysNotFoundHoldsAtAnotherGateway, "expectation", edits{mutate.Statement("log-not-found", "return []*logpb.Entry{{Event: ${log-not-found}.Event}}")}},
+	{"the next meeting starts with the saved policy", TestSavedSettingsOutlastEveryFault, "expectation", edits{mutate.Skip("saved-policy")}},
+	{"what is set during a meeting is not saved", TestWhatIsSetOnceSomebodyHasComeIsForThatMeetingOnly, "expectation", edits{mutate.False("for-meeting")}},
+	{"nothing is saved until the upgrade is finished", TestNothingIsSavedUntilTheUpgradeIsFinished, "expectation", edits{mutate.False("saving-version")}},
+	{"an empty meeting waits out its timeout", TestAMeetingWaitsOutABreakout, "expectation", edits{mutate.True("empty-timeout")}},
+	{"a new era keeps saved rooms", TestSavedSettingsOutlastEveryFault, "expectation", edits{mutate.False("era-keeps-saved")}},
+	{"a saved room's log knows when the last one went", TestACallFromAnEarlierMeetingLeavesTheSavedSettingsAlone, "expectation", edits{mutate.Zero("idle-since")}},
+	{"a full store takes index ceilings", TestCallsGoOnWhileTheStoreIsAllButFull, "P6", edits{mutate.False("essential-write"), mutate.Value("spare-space", "${late-bytes} > 4<<10")}},
+	{"late writes do not overfill the store", TestWritesThatWereOnTheirWayDoNotOverfillTheStore, "expectation", edits{mutate.False("spare-space")}},
+	{"a final refusal waits for a commit", TestAReplacedOwnerGivesNoFinalAnswer, "expectation", edits{mutate.False("refusal-barrier")}},
+	{"an expired join's refusal is logged", TestNoCopyOfAJoinGetsInAfterItsRefusal, "expectation", edits{mutate.Value("log-expired", "nil")}},
+	{"the next meeting has its own epoch", TestACommandNeverReachesTheNextMeeting, "expectation", edits{mutate.True("meeting-epoch")}},
+	{"a resume stays in its meeting", TestAResumeStaysInItsMeeting, "expectation", edits{mutate.False("meeting-over"), mutate.False("resume-meeting")}},
+	{"a join from before the horizon starts nothing", TestALateCopyOfAJoinNeverReachesTheNextMeeting, "expectation", edits{mutate.False("join-horizon")}},
+	{"a join replaces only an earlier one", TestAnEarlierJoinReplacesNoLaterOne, "expectation", edits{mutate.Zero("join-time")}},
+	{"an end lists its stays", TestASuccessorFinishesTheFeedsOfAnEndedMeeting, "expectation", edits{mutate.Skip("list-stays")}},
+	{"a slow reader holds the history", TestHistoryIsKeptForASlowReader, "expectation", edits{mutate.Skip("slow-reader")}},
+	{"a successor enforces grants", TestASuccessorFinishesALastingMute, "expectation", edits{mutate.Skip("enforce-grants")}},
+	{"a grant reaches no earlier message", TestALaterGrantShowsNoEarlierMessage, "expectation", edits{mutate.Skip("grant-position")}},
+	{"a removal bars older tokens", TestARemovalHoldsAgainstOlderTokens, "expectation", edits{mutate.Value("token-cutoff", "$2")}},
+	{"a feed starts at its join", TestTheNextMeetingInheritsNothingOfTheLast, "expectation", edits{mutate.False("resume-before-join"), mutate.False("feed-start")}},
+	{"fresh media is presence", TestMediaIsPresence, "P1", edits{mutate.False("media-presence")}},
+	{"the absent hold the history", TestMediaIsPresence, "P2", edits{mutate.Skip("absent-reader")}},
+	{"the log says who may have media", TestSomebodyWithoutSignallingKeepsTheirPlaceThroughACrash, "P1", edits{mutate.Skip("log-media-only")}},
 
 	// Bugs of the second release, which the random meetings must find by themselves.
-	{"no copy of a join enters a later meeting", "RandomSchedulesOfMeetings", "P1", []string{
-		"room/arrivals.go", "asked < s.arrivals.GetHorizonUs()", "false",
-		"room/arrivals.go", "case s.Outlived(secret), ", "case ",
-	}},
-	{"no feed runs into a later meeting", "RandomSchedulesOfMeetings", "P2", []string{"room/arrivals.go", "life != 0 && (s.Ended()", "false && (s.Ended()",
-		"worker/reception.go", "|| resume.Life != 0 && ", "|| false && "}},
-	{"a repeated join misses no message", "RandomSchedulesOfMeetings", "P2", []string{"worker/reception.go", "missed, whole := r.audience.messagesSinceJoin(&reader)", "missed, whole := []*signalpb.Event(nil), true"}},
-	{"the removed are not invited back", "RandomSchedulesOfMeetings", "P1", []string{"room/formers.go", "former != nil && !former.Removed", "former != nil"}},
-	{"no copy of a refused join gets in later", "RandomSchedulesOfPolicies", "P1", []string{"worker/requests.go", "refusal == nil && r.state.Refused(secret, admission)", "false"}},
-	{"only a real refusal turns earlier joins away", "RandomSchedules", "P1", []string{"store/lead/ownership.go", "t.refusals.latest(room.Name)", "clock"}},
-	{"a rejoin names its last stay", "OnlyAStayThatNothingHasEndedIsContinued", "expectation", []string{"room/arrivals.go", "identity, admission.GetPrevious())", "identity, nil)"}},
-	{"an era invites nobody who was removed", "RandomSchedulesOfEras", "P1", []string{"room/rejoins.go", "return !stay.Removed", "return true"}},
-	{"a rejoin needs its stay in the log", "SomebodyWhomARestoreLostStaysOut", "expectation", []string{"room/rejoins.go", "(last == nil || order < 0)", "false"}},
-	{"a new history lifts the floor", "AGuestWhomARestoreLostWaitsForNoLaterMeeting", "expectation", []string{"roomlog/fence.go", "} else if history != 0 {", "} else if false {"}},
-	{"ids skip at a break", "IdsThatARestoreLostAreNotGivenOutAgain", "expectation", []string{"room/custody.go", "s.lastID += lostIDs + uint32(epoch%lostIDs)", ""}},
-	{"a room whose owner is ahead is claimed again", "SomebodyWhomARestoredLogHasJoinsAgain", "P3", []string{"store/lead/ahead.go", "return h.GetPosition() > stored.End", "return false"}},
-	{"a claim in a new history leaps", "SomebodyWhomARestoredLogHasJoinsAgain", "P3", []string{"roomlog/fence.go", "epoch += leap(claim.GetHistory())", ""}},
-	{"a drain without its owner's word is a break for feeds", "ADrainFromAnOwnerThatIsAheadOfItsLogContinuesNoFeed", "P2", []string{"room/custody.go", "\t\t\ts.noteBreak(Epoch(claim.Epoch), s.position)\n", ""}},
-	{"only an era recovers a stay", "OnlyANewEraRecoversAStay", "expectation", []string{"room/eras.go", " || !s.beforeEra(life)", ""}},
-	{"only a gateway's word recovers a stay", "AMeetingWhoseEndWasLostIsNotTakenUpAgain", "expectation", []string{"room/eras.go", "!resume.Recoverable || ", ""}},
-	{"a policy outlasts an era", "RandomSchedulesOfEras", "P1", []string{"room/life.go", "entrance{policy: s.entrance.policy, ", "entrance{"}},
-	{"a key outlasts its meeting", "RandomSchedulesOfRepeats", "P1", []string{"room/commands.go", "c.UntilUs = nowUs + appRepeats.Microseconds()", "c.UntilUs = nowUs"}},
-	{"an expired token admits no newcomer", "RandomSchedulesOfRepeats", "P1", []string{"worker/requests.go", "case s.join.Expired != nil:", "case false:"}},
+	{"no copy of a join enters a later meeting", TestRandomSchedulesOfMeetings, "P1", edits{mutate.False("join-horizon"), mutate.False("outlived-secret")}},
+	{"no feed runs into a later meeting", TestRandomSchedulesOfMeetings, "P2", edits{mutate.False("meeting-over"), mutate.False("resume-meeting")}},
+	{"a repeated join misses no message", TestRandomSchedulesOfMeetings, "P2", edits{mutate.Statement("missed-messages", "return nil, true")}},
+	{"the removed are not invited back", TestRandomSchedulesOfMeetings, "P1", edits{mutate.True("removed-not-invited")}},
+	{"no copy of a refused join gets in later", TestRandomSchedulesOfPolicies, "P1", edits{mutate.False("refused-copy")}},
+	{"only a real refusal turns earlier joins away", TestRandomSchedules, "P1", edits{mutate.Value("last-refusal", "$5")}},
+	{"a rejoin names its last stay", TestOnlyAStayThatNothingHasEndedIsContinued, "expectation", edits{mutate.False("previous-stay")}},
+	{"an era invites nobody who was removed", TestRandomSchedulesOfEras, "P1", edits{mutate.True("removed-before-era")}},
+	{"a rejoin needs its stay in the log", TestSomebodyWhomARestoreLostStaysOut, "expectation", edits{mutate.False("stay-lost")}},
+	{"a new history lifts the floor", TestAGuestWhomARestoreLostWaitsForNoLaterMeeting, "expectation", edits{mutate.False("lift-floor")}},
+	{"ids skip at a break", TestIdsThatARestoreLostAreNotGivenOutAgain, "expectation", edits{mutate.Skip("skip-ids")}},
+	{"a room whose owner is ahead is claimed again", TestSomebodyWhomARestoredLogHasJoinsAgain, "P3", edits{mutate.False("owner-ahead")}},
+	{"a claim in a new history leaps", TestSomebodyWhomARestoredLogHasJoinsAgain, "P3", edits{mutate.Skip("epoch-leap")}},
+	{"a drain without its owner's word is a break for feeds", TestADrainFromAnOwnerThatIsAheadOfItsLogContinuesNoFeed, "P2", edits{mutate.Skip("unvouched-drain")}},
+	{"only an era recovers a stay", TestOnlyANewEraRecoversAStay, "expectation", edits{mutate.False("before-era")}},
+	{"only a gateway's word recovers a stay", TestAMeetingWhoseEndWasLostIsNotTakenUpAgain, "expectation", edits{mutate.False("recoverable")}},
+	{"no stay is recovered after an end", TestOnlyTheFirstMeetingOfAnEraContinuesOneThatWasLost, "expectation", edits{mutate.False("recover-after-end")}},
+	{"a second stay with one secret is recovered", TestAStayIsRecoveredThoughTheLogHasAnEarlierOneWithItsSecret, "expectation", edits{mutate.True("second-stay")}},
+	{"a recovery turns its join's late copies away", TestALateCopyOfARecoveredStaysJoinKeepsNobodyOut, "expectation", edits{mutate.Skip("recovered-secret")}},
+	{"a policy outlasts an era", TestRandomSchedulesOfEras, "P1", edits{mutate.Value("keep-policy", "nil")}},
+	{"a key outlasts its meeting", TestRandomSchedulesOfRepeats, "P1", edits{mutate.Value("key-lifetime", "$1")}},
+	{"an expired token admits no newcomer", TestRandomSchedulesOfRepeats, "P1", edits{mutate.False("expired-token")}},
 
 	// Indexes.
-	{"a crash claim brings new blocks", "EveryWorkerDies", "P4", keepingFloors("room/apply.go", "index.Advance(s.settings, m.Progress)", "")},
-	{"a stream stays below its ceiling", "AnOwnerDiesWithItsBlocksUsedUp", "P4|P5", []string{senderGo, "min(s.ceiling, s.known+reach, rtpLimit)", "min(s.known+reach, rtpLimit)"}},
-	{"SRTCP has blocks too", "EveryWorkerDies", "P4", keepingFloors(blocksGo, "if b := *block; b != nil {\n\t\t\t\tb.Floor", "if b := *block; b != nil && kind(k) != kindRTCP {\n\t\t\t\tb.Floor")},
-	{"a raise is not used before it commits", "AnOwnerDiesWithItsBlocksUsedUp", "P4|P5", []string{senderGo, "if s.unlogged {", "{"}},
-	{"the jump stays within reach", "TakeoversThatAClientMissesAddUp", "P5", []string{senderGo, "s.known+reach, ", ""}},
-	{"the log keeps what the receiver has", "TakeoversThatAClientFollowsNeverRotate", "P5", []string{senderGo, ", Known: stream.known}", "}"}},
-	{"a successor sends on silent streams", "TakeoversThatAClientFollowsNeverRotate", "P5", []string{"media/forward/takeover.go", "pr.left--", "if pr.left--; true {\nreturn\n}"}},
-	{"a slot rotates when its block runs out", "AnOutageOutlastsEveryBlockAndTimeout", "P7", []string{"media/forward/member.go", "m.rotator.service(now)", ""}},
-	{"each epoch has its own SSRCs", "OwnerAfterOwnerRotatesUnloggedAndDies", "P4|P5", []string{senderGo, "if claims == 0 {", "{"}},
-	{"a first ceiling binds once proposed", "ARotatedSlotsFirstCeilingCommitsUnheard", "P4|P5", []string{
-		senderGo, "if s.unlogged {", "if false {",
-		senderGo, "max(s.streams[k].ceiling, (*block).GetCeiling())", "(*block).GetCeiling()",
-	}},
-	{"a slot never goes back to an old SSRC", "OwnerAfterOwnerRotatesUnloggedAndDies", "P5", []string{"worker/reception.go", "case p.lacksSSRC(resume.Ssrcs):", "case false:"}},
-	{"retransmissions use RTX", "TakeoversThatAClientFollowsNeverRotate", "P4", []string{
-		"media/forward/send.go", "s.transmit(stream, stream.Next(), g.app", "stream != nil && s.transmit(s.indexes.Media(), out, g.app",
-		senderGo, " || !s.free(index)", "",
-	}},
-	{"owners share the store's clock", "ASuccessorThatStallsDiscardsWhatWasRelayed", "P5|P6", []string{"worker/ownership.go", "now - w.now()", "time.Hour + 0*now"}},
-	{"a late Assign does not set the clock", "AnAssignWaitsOutAStallWhileTheOldOwnerStillSends", "P5", []string{"worker/ownership.go", "w.store.Time(shard)", "0"}},
+	{"a crash claim brings new blocks", TestEveryWorkerDies, "P4", edits{mutate.Skip("new-blocks"), keepFloors}},
+	{"a stream stays below its ceiling", TestAnOwnerDiesWithItsBlocksUsedUp, "P4|P5", edits{mutate.Value("stream-ceiling", "1<<64 - 1")}},
+	{"SRTCP has blocks too", TestEveryWorkerDies, "P4", edits{mutate.Statement("advance-blocks", restoreRTCPBlocks), keepFloors}},
+	{"a raise is not used before it commits", TestAnOwnerDiesWithItsBlocksUsedUp, "P4|P5", edits{mutate.True("first-ceiling")}},
+	{"the jump stays within reach", TestTakeoversThatAClientMissesAddUp, "P5", edits{mutate.Value("receiver-reach", "1<<64 - 1")}},
+	{"the log keeps what the receiver has", TestTakeoversThatAClientFollowsNeverRotate, "P5", edits{mutate.Value("proposed-block", "func() *logpb.Block { b := $; b.Known = 0; return b }()")}},
+	{"a successor sends on silent streams", TestTakeoversThatAClientFollowsNeverRotate, "P5", edits{mutate.Statement("probe-silent", "$; return")}},
+	{"a slot rotates when its block runs out", TestAnOutageOutlastsEveryBlockAndTimeout, "P7", edits{mutate.Skip("rotate-spent")}},
+	{"each epoch has its own SSRCs", TestOwnerAfterOwnerRotatesUnloggedAndDies, "P4|P5", edits{mutate.True("epoch-ssrcs")}},
+	{"a first ceiling binds once proposed", TestARotatedSlotsFirstCeilingCommitsUnheard, "P4|P5", edits{mutate.False("first-ceiling"), mutate.Zero("ceiling-never-falls")}},
+	{"a slot never goes back to an old SSRC", TestOwnerAfterOwnerRotatesUnloggedAndDies, "P5", edits{mutate.False("rotate-past")}},
+	{"retransmissions use RTX", TestTakeoversThatAClientFollowsNeverRotate, "P4", edits{mutate.Value("rtx-stream", "${media-stream}"), mutate.Value("rtx-index", "${nacked-index}"), mutate.False("index-once")}},
+	{"owners share the store's clock", TestASuccessorThatStallsDiscardsWhatWasRelayed, "P5|P6", edits{mutate.Value("clock-offset", "3600e9")}},
+	{"a late Assign does not set the clock", TestAnAssignWaitsOutAStallWhileTheOldOwnerStillSends, "P5", edits{mutate.Zero("store-time")}},
 
 	// Handoffs.
-	{"a preparation is continued without a gap", "AStalePreparationIsNotContinued", "P1|P2|P4", []string{"worker/prepare.go", " || assign.Prepared != p.last || rest.First != p.last+1", "",
-		"room/replica.go", "rest.GetFirst() != r.Last()+1", "false"}},
-	{"a prepared successor applies the log's tail", "APreparedSuccessorAppliesWhatWasLoggedMeanwhile", "P1|P2|P4|P6", []string{"room/replica.go", "range rest.Records {\n", "range rest.Records {\nentries[i].Detail = nil\nentries[i].Event = nil\n"}},
-	{"prepared keys give way to newer ones", "AStandbyUsesNoKeysThatWereReplacedSince", "P4|P6", []string{"worker/keys.go", "bytes.Equal(d.sealed, m.SealedKeys)", "bytes.Equal(d.sealed, d.sealed) && d.ciphers != nil"}},
-	{"a standby knows what history it lacks", "ASuccessorRunsBeforeItsHistoryHasCome", "expectation", []string{"worker/prepare.go", "log, m.HistoryFrom, ", "log, 0, "}},
-	{"nobody must rejoin while history is on its way", "ASuccessorRunsBeforeItsHistoryHasCome", "expectation", []string{"worker/reception.go", " && !r.history.awaits(resume.Position):", ":"}},
-	{"nothing is trimmed while history is on its way", "ASuccessorRunsBeforeItsHistoryHasCome", "expectation", []string{"worker/history.go", "return h.missingFrom\n", "return j.First()\n"}},
-	{"a page of history is taken once", "ASuccessorRunsBeforeItsHistoryHasCome", "expectation|P2", []string{"worker/history.go", " || len(page.Records) > 0 && page.First+uint64(len(page.Records)) != h.fetchBefore", ""}},
-	{"a full link misses no event", "AFullLinkHoldsBackOneRoomAndLosesNothing", "expectation", []string{"worker/audience.go", "\t\ta.heedLink(sub, position-1)", "a.heedLink(sub, position)"}},
-	{"a resume finds its own private events", "SomebodyWithoutSignallingKeepsTheirPlaceThroughACrash", "P2", []string{"room/feedindex.go", "max(x.lastPrivate[id], x.first-1)", "x.first-1"}},
-	{"the old owner stops before it gives", "AnOutageBeginsBeforeADrainsSuccessorHearsOfIt", "P4|P5", []string{
-		"media/plane/handoff.go", "part.cut = true", "",
-		"media/forward/handoffstate.go", "\tm.lose()\n", "",
-		senderGo, "stream.window = startingAt(rtpLimit)", "",
-		senderGo, "s.ssrc = math.MaxUint32", "",
-	}},
-	{"a successor starts where the handoff state says", "ADrainLosesNoFrameAndNeedsNoKeyframe", "P4", keepingFloors(
-		"worker/takeover.go", "if drained {\n\t\to.predecessor.heard", "if drained && false {\n\t\to.predecessor.heard",
-		"media/plane/room.go", "; !drained {", "; true {",
-	)},
-	{"the old owner forwards until it is asked", "ADrainLosesNoFrameAndNeedsNoKeyframe", "P6", []string{"worker/owner.go", "o.enter(replaced)", "o.stop()"}},
-	{"the old owner serves resumes in an outage", "AnOutageBeginsBeforeADrainsSuccessorHearsOfIt", "P7", []string{"worker/reception.go", "s.resume != nil && ", "false && "}},
-	{"the old owner relays to clients", "ADrainLosesNoFrameAndNeedsNoKeyframe", "P6", []string{"media/plane/peer.go", "relay.add(p.id, datagram)", ""}},
-	{"the old owner relays from clients", "ADrainLosesNoFrameAndNeedsNoKeyframe", "P6", []string{"media/plane/peer.go", "p.partition.toNext.add(p.id, datagram)", ""}},
-	{"a successor gives up on a handoff state", "ASuccessorCannotReachAHealthyOldOwner", "P6", []string{"worker/predecessor.go", "now-p.heard > handoffStateTimeout:", "false:"}},
-	{"packets carry their epoch", "EveryWorkerDies", "P3", []string{"media/forward/room.go", "epoch: uint32(epoch)", "epoch: 2"}},
-	{"a stalled worker falls silent", "AZombieThatWakesSendsNothing", "P3", []string{"media/plane/loop.go", "passed != 0 && now-passed > StallTimeout", "passed < 0"}},
-	{"a stalled old owner drops what was relayed", "AnOldOwnerThatStallsDiscardsWhatWasRelayed", "P3", []string{"media/plane/loop.go", "= true, partition.cut", "= true, false"}},
-	{"a stalled successor drops what was relayed", "ASuccessorThatStallsDiscardsWhatWasRelayed", "P3", []string{"media/plane/loop.go", "partition.toPrevious.stale, partition.toNext.stale = true, partition.cut", ""}},
-	{"a new transport starts a new run", "APublisherComesBackOnAnotherLoop", "P6", []string{"media/forward/member.go", "l.restart(m.keyedAt << 32)", "_ = l"}},
-	{"old deaths are no mass failure", "ANewLeaderDoesNotTakeOldDeathsForAMassFailure", "P6", []string{"placement/verdict.go", " || p.judgedBefore(w) {", " {"}},
+	{"a preparation is continued without a gap", TestAStalePreparationIsNotContinued, "P1|P2|P4", edits{mutate.False("prepared-position"), mutate.False("prepared-gap"), mutate.False("follow-gap")}},
+	{"a prepared successor applies the log's tail", TestAPreparedSuccessorAppliesWhatWasLoggedMeanwhile, "P1|P2|P4|P6", edits{mutate.Value("apply-tail", "func(e *logpb.Entry) *logpb.Entry { e.Detail, e.Event = nil, nil; return e }($)")}},
+	{"prepared keys give way to newer ones", TestAStandbyUsesNoKeysThatWereReplacedSince, "P4|P6", edits{mutate.Value("same-keys", "$ || ${prepared-ciphers} != nil")}},
+	{"a standby knows what history it lacks", TestASuccessorRunsBeforeItsHistoryHasCome, "expectation", edits{mutate.Zero("history-from")}},
+	{"nobody must rejoin while history is on its way", TestASuccessorRunsBeforeItsHistoryHasCome, "expectation", edits{mutate.True("await-history")}},
+	{"nothing is trimmed while history is on its way", TestASuccessorRunsBeforeItsHistoryHasCome, "expectation", edits{mutate.Value("keep-missing", "${keep-history}")}},
+	{"a page of history is taken once", TestASuccessorRunsBeforeItsHistoryHasCome, "expectation|P2", edits{mutate.False("page-once")}},
+	{"a full link misses no event", TestAFullLinkHoldsBackOneRoomAndLosesNothing, "expectation", edits{mutate.Value("full-link", "$ + 1")}},
+	{"a resume finds its own private events", TestSomebodyWithoutSignallingKeepsTheirPlaceThroughACrash, "P2", edits{mutate.Zero("last-private")}},
+	{"the old owner stops before it gives", TestAnOutageBeginsBeforeADrainsSuccessorHearsOfIt, "P4|P5", edits{mutate.Skip("cut-partition"), mutate.Skip("export-member"), mutate.Skip("export-indexes"), mutate.Skip("export-ssrc")}},
+	{"a successor starts where the handoff state says", TestADrainLosesNoFrameAndNeedsNoKeyframe, "P4", edits{mutate.False("await-handoff"), mutate.True("begin-at-floor"), keepFloors}},
+	{"the old owner forwards until it is asked", TestADrainLosesNoFrameAndNeedsNoKeyframe, "P6", edits{mutate.False("forward-until-asked")}},
+	{"the old owner serves resumes in an outage", TestAnOutageBeginsBeforeADrainsSuccessorHearsOfIt, "P7", edits{mutate.False("fallback-resume")}},
+	{"the old owner relays to clients", TestADrainLosesNoFrameAndNeedsNoKeyframe, "P6", edits{mutate.Skip("relay-to-clients")}},
+	{"the old owner relays from clients", TestADrainLosesNoFrameAndNeedsNoKeyframe, "P6", edits{mutate.Skip("relay-from-clients")}},
+	{"a successor gives up on a handoff state", TestASuccessorCannotReachAHealthyOldOwner, "P6", edits{mutate.False("handoff-timeout")}},
+	{"packets carry their epoch", TestEveryWorkerDies, "P3", edits{mutate.Value("packet-epoch", "2")}},
+	{"a stalled worker falls silent", TestAZombieThatWakesSendsNothing, "P3", edits{mutate.False("stall-timeout")}},
+	{"a stalled old owner drops what was relayed", TestAnOldOwnerThatStallsDiscardsWhatWasRelayed, "P3", edits{mutate.False("stale-to-next")}},
+	{"a stalled successor drops what was relayed", TestASuccessorThatStallsDiscardsWhatWasRelayed, "P3", edits{mutate.Skip("stale-to-previous"), mutate.Skip("stale-to-next")}},
+	{"a new transport starts a new run", TestAPublisherComesBackOnAnotherLoop, "P6", edits{mutate.Skip("new-run")}},
+	{"old deaths are no mass failure", TestANewLeaderDoesNotTakeOldDeathsForAMassFailure, "P6", edits{mutate.False("old-deaths")}},
 }
 
-// keepingFloors is for a mutant that starts at a block's floor. A checkpoint logs none, so it would start at indexes that nobody has used.
-func keepingFloors(edits ...string) []string {
-	return append(edits, senderGo, "&logpb.Block{Ceiling:", "&logpb.Block{Floor: uint64(s.sender.settings.FirstIndex), Ceiling:")
-}
+// keepFloors is for a mutant that starts at a block's floor. A checkpoint logs no floor, so the mutant would start
+// at indexes that nobody has used. This edit logs the first index of every schedule's settings as the floor.
+var keepFloors = mutate.Value("proposed-block", "func() *logpb.Block { b := $; b.Floor = 1000; return b }()")
 
-// TestEachRuleIsNeeded builds each mutant with an overlay, and changes no file.
+// syncOnlyNewRooms leaves a Sync one job: the simulation's rooms get their first owners by it, while their logs are short.
+var syncOnlyNewRooms = mutate.Value("assign-missing", "$ && ${unassigned-room}.End < 4")
+
+// restoreRTCPBlocks gives every stream its next block, and then puts those of SRTCP back as they were.
+const restoreRTCPBlocks = `for _, slot := range $2.Slots {
+	if b := slot.Rtcp; b != nil {
+		defer func(floor, ceiling uint64) { b.Floor, b.Ceiling = floor, ceiling }(b.Floor, b.Ceiling)
+	}
+}
+$`
+
+// TestEachRuleIsNeeded builds each mutant, and plays its schedule.
 func TestEachRuleIsNeeded(t *testing.T) {
-	t.Run("keepingFloors alone breaks nothing", func(t *testing.T) {
+	source := markedSource(t)
+	t.Run("keepFloors alone breaks nothing", func(t *testing.T) {
 		t.Parallel()
-		binary := mutant{edits: keepingFloors()}.build(t)
-		if out, err := exec.Command(binary, "-test.run=^Test(EveryWorkerDies|ADrainLosesNoFrameAndNeedsNoKeyframe)$", "-seeds=100").CombinedOutput(); err != nil {
-			t.Fatalf("%v\n%s", err, out)
+		binary := buildMutant(t, source, edits{keepFloors})
+		for _, schedule := range []func(*testing.T){TestEveryWorkerDies, TestADrainLosesNoFrameAndNeedsNoKeyframe} {
+			if out, err := playSchedule(binary, schedule, "-seeds=100"); err != nil {
+				t.Errorf("%v\n%s", err, out)
+			}
 		}
 	})
 	for _, m := range mutants {
 		t.Run(m.rule, func(t *testing.T) {
 			t.Parallel()
-			binary := m.build(t)
+			binary := buildMutant(t, source, m.edits)
 			// Both runs are meant to fail.
-			out, _ := exec.Command(binary, "-test.run=^Test"+m.schedule+"$", "-seeds=100").CombinedOutput()
-			broken := regexp.MustCompile("(?:" + m.breaks + ") broken: .*").Find(out)
-			if broken == nil {
-				t.Fatalf("Test%s should find %s broken:\n%s", m.schedule, m.breaks, out)
+			out, _ := playSchedule(binary, m.schedule, "-seeds=100")
+			broken := regexp.MustCompile("(?:" + m.breaks + ") broken: .*").FindString(out)
+			if broken == "" {
+				t.Fatalf("%s should find %s broken:\n%s", testName(m.schedule), m.breaks, out)
 			}
-			out, _ = exec.Command(binary, "-test.run=^TestRandomSchedules$", "-test.parallel=1", "-seeds=40").CombinedOutput()
-			t.Logf("%s; %d of 40 random schedules fail", broken, strings.Count(string(out), "--- FAIL: TestRandomSchedules/"))
+			out, _ = playSchedule(binary, TestRandomSchedules, "-test.parallel=1", "-seeds=40")
+			t.Logf("%s; %d of 40 random schedules fail", broken, strings.Count(out, "--- FAIL: "+testName(TestRandomSchedules)+"/"))
 		})
 	}
 }
 
-// overlay writes the edited files, and returns the overlay that puts them in place.
-func (m mutant) overlay(t *testing.T) string {
-	dir, replace := t.TempDir(), map[string]string{}
-	for edit := m.edits; len(edit) > 0; edit = edit[3:] {
-		original, edited := orPanic(filepath.Abs(filepath.Join("..", edit[0]))), filepath.Join(dir, strings.ReplaceAll(edit[0], "/", "_"))
-		from := original
-		if replace[original] != "" {
-			from = edited
+// TestEveryMutantApplies is the quick half of TestEachRuleIsNeeded. It notices
+// a mutant whose code has gone or has changed its type, and a marker that no mutant uses.
+func TestEveryMutantApplies(t *testing.T) {
+	source := markedSource(t)
+	var all edits
+	for _, m := range mutants {
+		if err := source.Check(m.edits); err != nil {
+			t.Errorf("the mutant of %q: %v", m.rule, err)
 		}
-		source := string(orPanic(os.ReadFile(from)))
-		if n := strings.Count(source, edit[1]); n != 1 {
-			t.Fatalf("%s has %q %d times, so this mutant needs an update", edit[0], edit[1], n)
-		}
-		write(t, edited, []byte(strings.Replace(source, edit[1], edit[2], 1)))
-		replace[original] = edited
+		all = slices.Concat(all, m.edits)
 	}
-	overlay := filepath.Join(dir, "overlay.json")
-	write(t, overlay, orPanic(json.Marshal(map[string]any{"Replace": replace})))
-	return overlay
+	for _, marker := range source.Unused(all) {
+		t.Errorf("%s: no mutant uses this marker", marker)
+	}
 }
 
-func (m mutant) build(t *testing.T) string {
-	overlay, binary := m.overlay(t), filepath.Join(t.TempDir(), "mutant.test")
+func markedSource(t *testing.T) *mutate.Source {
+	source, err := mutate.Load("github.com/lanternwork/lantern/internal/...")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return source
+}
+
+// buildMutant returns the path of this package's tests, compiled with some edits.
+func buildMutant(t *testing.T, source *mutate.Source, changes edits) string {
+	dir := t.TempDir()
+	overlay, err := source.Overlay(dir, changes)
+	if err != nil {
+		t.Fatal(err)
+	}
+	binary := filepath.Join(dir, "mutant.test")
 	if out, err := exec.Command("go", "test", "-c", "-vet=off", "-overlay", overlay, "-o", binary).CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
 	return binary
 }
 
-func write(t *testing.T, name string, data []byte) {
-	if err := os.WriteFile(name, data, 0o600); err != nil {
-		t.Fatal(err)
-	}
+func playSchedule(binary string, schedule func(*testing.T), flags ...string) (string, error) {
+	out, err := exec.Command(binary, append(flags, "-test.run=^"+testName(schedule)+"$")...).CombinedOutput()
+	return string(out), err
 }
 
-// TestEveryMutantApplies is the quick half of TestEachRuleIsNeeded: it notices
-// when a change to the source has left a mutant behind.
-func TestEveryMutantApplies(t *testing.T) {
-	for _, m := range mutants {
-		t.Run(m.rule, func(t *testing.T) { m.overlay(t) })
-	}
+func testName(test func(*testing.T)) string {
+	return strings.TrimPrefix(path.Ext(runtime.FuncForPC(reflect.ValueOf(test).Pointer()).Name()), ".")
 }

@@ -129,7 +129,7 @@ func (o *owner) tick() {
 }
 
 // committed takes the store's word that the log has committed through a position.
-func (o *owner) committed(through uint64) {
+func (o *owner) committed(through uint64) { //mutant:apply-committed
 	o.journal.commit(through, func(p room.Proposal) {
 		began := o.clock()
 		o.audience.deliver(p.Position)
@@ -275,7 +275,7 @@ func (o *owner) takeHistory(page *clusterpb.History) {
 func (o *owner) resend() {
 	switch o.phase {
 	case running:
-		o.journal.rewind()
+		o.journal.rewind() //mutant:resend-appends
 	case releasing:
 		o.toStore(release(o.name, o.epoch, o.released))
 	default:
@@ -300,7 +300,7 @@ func (o *owner) revoke(m *clusterpb.Revoke) {
 	switch {
 	case o.phase == relaying || o.phase == stopped:
 	case o.phase == replaced && (drained || m.Unwritten): // Nobody else may be running the room.
-	case drained && o.phase == running:
+	case drained && o.phase == running: //mutant:forward-until-asked
 		o.enter(replaced)
 	default:
 		if claim != nil {

@@ -79,11 +79,15 @@ type ownership struct {
 func newOwnership(w *worker, assign *clusterpb.Assign) *ownership {
 	name, claim, shard := assign.Log.Room, assign.Log.Claim, w.store.For(assign.Log.Room)
 	// The Assign may have waited out a stall. A clock that late would take timestamps back.
-	now := max(time.Duration(assign.TimeUs)*time.Microsecond, w.store.Time(shard))
+	now := max(
+		time.Duration(assign.TimeUs)*time.Microsecond,
+		w.store.Time(shard), //mutant:store-time
+	)
 	return &ownership{
 		worker: w, name: name, shard: shard, epoch: claim.Epoch, claim: claim,
 		log: slog.With("room", name, "epoch", claim.Epoch), inbox: actor.NewMailbox[func()](),
-		offset: now - w.now(), since: now, ticked: now, storeSeen: now, due: now + firstTick - w.now()%tickGrid,
+		offset: now - w.now(), //mutant:clock-offset
+		since:  now, ticked: now, storeSeen: now, due: now + firstTick - w.now()%tickGrid,
 	}
 }
 
@@ -113,7 +117,7 @@ func (o *ownership) tickWithin(wait time.Duration) { o.due = min(o.due, o.clock(
 // startTick moves the clocks on, and returns the time.
 func (o *ownership) startTick() time.Duration {
 	now := o.clock()
-	if o.storeUp() {
+	if o.storeUp() { //mutant:timeouts-stop
 		// A long step is a stall, in which nobody could have come back.
 		o.awake += min(now-o.ticked, 2*tickInterval)
 		o.storeSeen = now

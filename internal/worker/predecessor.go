@@ -45,7 +45,7 @@ func (p *predecessor) close() {
 
 func (p *predecessor) tick(now time.Duration) {
 	switch o := p.owner; {
-	case o.phase == starting && now-p.heard > handoffStateTimeout:
+	case o.phase == starting && now-p.heard > handoffStateTimeout: //mutant:handoff-timeout
 		p.gone()
 	case o.phase == starting:
 		o.tickWithin(busyTickInterval)

@@ -66,7 +66,8 @@ func (w *worker) prepare(shard int, m *clusterpb.Prepare) {
 	p := &preparation{
 		epoch: room.Epoch(answer.Epoch), last: answer.Position, at: w.now(),
 		load: sync.OnceValues(func() (*replica, error) {
-			r, err := newReplica(log, m.HistoryFrom, w.keys)
+			r, err := newReplica(log, m.HistoryFrom, //mutant:history-from
+				w.keys)
 			if err == nil {
 				r.keyring.derive(r.State().Members())
 			}
@@ -93,7 +94,9 @@ func (w *worker) takePreparation(assign *clusterpb.Assign) *preparation {
 	rest := assign.Log
 	p := w.preparations[rest.Room]
 	delete(w.preparations, rest.Room)
-	if p == nil || assign.Prepared != p.last || rest.First != p.last+1 || room.Before(rest.Claim) != p.epoch {
+	if p == nil || assign.Prepared != p.last || //mutant:prepared-position
+		rest.First != p.last+1 || //mutant:prepared-gap
+		room.Before(rest.Claim) != p.epoch {
 		return nil
 	}
 	return p

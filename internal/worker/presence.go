@@ -36,7 +36,7 @@ type presence struct {
 
 // hear takes the time of its last fresh media.
 func (p *presence) hear(heard, awake time.Duration) {
-	if heard > p.heard {
+	if heard > p.heard { //mutant:media-presence
 		if heard-p.heard > steadySilence {
 			p.steadySince = heard
 		}
@@ -122,7 +122,7 @@ func (a *attendance) need() need {
 	n := need{since: now - historyWindow, after: a.journal.Committed()}
 	for _, p := range a.people {
 		if len(p.sessions) == 0 {
-			n.since = min(n.since, p.detachedAt-feedLag)
+			n.since = min(n.since, p.detachedAt-feedLag) //mutant:absent-reader
 		}
 		for _, s := range p.sessions {
 			if s.behind {
@@ -130,7 +130,7 @@ func (a *attendance) need() need {
 			}
 		}
 		if p.readThrough != 0 {
-			n.after = min(n.after, p.readThrough)
+			n.after = min(n.after, p.readThrough) //mutant:slow-reader
 		}
 		// What it was sent when it resumed may not have arrived.
 		if p.resumedAt != 0 && p.attachedUntil(now)-p.resumedAt < feedLag {

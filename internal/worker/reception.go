@@ -81,7 +81,7 @@ func (r *reception) serve() {
 		r.queue[0], r.queue = nil, r.queue[1:]
 		// An outage or a partition may have kept a drain's successor from hearing of its claim. Slots
 		// must then go on rotating here, which takes a way to the clients.
-		fallback := r.phase == replaced && s.resume != nil && (s.resume.Fallback || !r.storeUp())
+		fallback := r.phase == replaced && s.resume != nil && (s.resume.Fallback || !r.storeUp()) //mutant:fallback-resume
 		if r.phase == running && !s.command.GetInspect() {
 			r.startServing()
 		}
@@ -171,7 +171,7 @@ func (r *reception) join(s *session) {
 // refuse turns a join away. Unless the reason will pass and there is no other copy, it waits until the refusal is certain.
 func (r *reception) refuse(s *session, why *signalpb.Error) {
 	repeated := s.join.Admission.Retry
-	if why.RetryAfterMs != 0 && !repeated {
+	if why.RetryAfterMs != 0 && !repeated { //mutant:repeated-refusal
 		r.audience.hangUp(s, why)
 		return
 	}
@@ -180,7 +180,7 @@ func (r *reception) refuse(s *session, why *signalpb.Error) {
 	if s.join.Expired != nil {
 		entry = r.state.RefuseExpired(s.join.Secret, s.join.Admission)
 	}
-	if entry != nil && repeated {
+	if entry != nil && repeated { //mutant:log-refusal
 		r.journal.propose(entry)
 	}
 	r.journal.confirm(func() { r.audience.hangUp(s, why) })
@@ -193,17 +193,17 @@ func (r *reception) resume(s *session) bool {
 	switch {
 	case r.state.Forked(resume):
 		r.inviteBack(s, "the store has lost changes that this client may have seen")
-	case p == nil || !p.holds(resume.Secret) || resume.Life != 0 && r.state.Life().Follows(room.Epoch(resume.Life)):
+	case p == nil || !p.holds(resume.Secret) || resume.Life != 0 && r.state.Life().Follows(room.Epoch(resume.Life)): //mutant:resume-meeting
 		r.turnAway(s)
 	case r.state.Member(p.id) == nil && r.state.TimedOut(resume.Secret):
 		r.park(s) // Its own departure in the feed would end the client, which is to join again.
-	case resume.Position < p.reader.JoinedAt:
+	case resume.Position < p.reader.JoinedAt: //mutant:resume-before-join
 		r.audience.hangUp(s, invalid("the position is from before the join"))
 	case resume.Position > r.journal.Committed():
 		r.audience.hangUp(s, invalid("the position is past the end of the log"))
-	case !r.history.holds(resume.Position) && !r.history.awaits(resume.Position):
+	case !r.history.holds(resume.Position) && !r.history.awaits(resume.Position): //mutant:await-history
 		r.audience.loseFeed(s, p.id, closed(r.epoch, historyGone()))
-	case p.lacksSSRC(resume.Ssrcs):
+	case p.lacksSSRC(resume.Ssrcs): //mutant:rotate-past
 		// The Route must not take the client back, so the transport rotates first.
 		p.peer.RotatePast(resume.Ssrcs, s)
 		resume.Ssrcs = nil

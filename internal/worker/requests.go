@@ -19,7 +19,7 @@ type requests struct {
 }
 
 func (r *requests) commitsSoon(storeHint bool) bool {
-	return r.expectsStore(storeHint) && !r.journal.backlogged()
+	return r.expectsStore(storeHint) && !r.journal.backlogged() //mutant:no-backlog
 }
 
 // request decides a participant's change. Even a retry can be refused here: copies sent to
@@ -33,7 +33,9 @@ func (r *requests) request(s *session, request *signalpb.Request, storeHint, she
 	}
 	refusal := &signalpb.Refusal{Counter: request.Counter, Final: true}
 	switch {
-	case request.Counter > p.refused && r.commitsSoon(storeHint) && !shed:
+	case request.Counter > p.refused && //mutant:refusals-stand
+		r.commitsSoon(storeHint) && //mutant:change-in-outage
+		!shed:
 		entry := r.state.Request(p.id, request.Counter, request.Change)
 		r.budget.charge(&p.allowance, entry)
 		// What the store has no space for is refused outside the log, since a rejection takes space too.
@@ -54,10 +56,11 @@ func (r *requests) request(s *session, request *signalpb.Request, storeHint, she
 // refusal, if the meeting that it is for must start under the next epoch.
 func (r *requests) join(s *session) (logged bool, refusal *signalpb.Error) {
 	secret, admission := s.join.Secret, s.join.Admission
-	if r.state.Holder(secret) != 0 {
+	if r.state.Holder(secret) != 0 { //mutant:join-once
 		return true, nil
 	}
-	if !admission.Retry && !r.commitsSoon(s.storeHint) {
+	if !admission.Retry && //mutant:retried-join
+		!r.commitsSoon(s.storeHint) {
 		return false, r.outage(s.storeHint)
 	}
 	admission.AskedUs = min(admission.AskedUs, r.clock().Microseconds())
@@ -70,14 +73,14 @@ func (r *requests) join(s *session) (logged bool, refusal *signalpb.Error) {
 	case late != nil:
 		return false, late
 	case r.state.Waited(secret, admission):
-	case s.join.Expired != nil:
+	case s.join.Expired != nil: //mutant:expired-token
 		return false, room.TokenExpired()
 	case s.full:
 		return false, full()
 	default:
 		refusal = cmp.Or(r.meeting.crowdedOut(), refusal)
 	}
-	if refusal == nil && r.state.Refused(secret, admission) {
+	if refusal == nil && r.state.Refused(secret, admission) { //mutant:refused-copy
 		refusal = rejoin("another copy of the join was refused")
 	}
 	if refusal != nil || !r.meeting.ensure() {

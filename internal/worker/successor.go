@@ -116,7 +116,7 @@ func (s *successor) asked(stream conn, request *clusterpb.HandoffRequest) {
 	}
 	o.enter(replaced)
 	o.revoked.Store(true)
-	o.transports.enterHistory(claim.GetHistory())
+	o.transports.enterHistory(claim.GetHistory()) //mutant:drain-history
 	s.stream, o.reception.next = stream, claim
 	s.precopy, s.heard = &precopy{stream: stream}, o.clock()
 	o.media.Precopy()

@@ -42,7 +42,7 @@ func (o *owner) load(assign *clusterpb.Assign, prepared *preparation) error {
 	}
 	o.transports.history = cmp.Or(o.claim.History, o.worker.store.History(o.shard)) // A new era's claims name none.
 	o.restore(&loaded.keyring, drained)
-	if drained {
+	if drained { //mutant:await-handoff
 		o.predecessor.heard = o.clock()
 		o.tickWithin(busyTickInterval)
 	} else {

@@ -152,7 +152,7 @@ func (t *transports) handshaken(p *person, agreed plane.Handshaken) {
 	sealed := t.worker.keys.Seal(agreed.Keys.Bytes(), sealContext(t.name, p.id))
 	t.journal.propose(&logpb.Entry{Detail: &logpb.Entry_Keys{Keys: &logpb.Keys{Participant: p.id, Sealed: sealed, TimeUs: t.clock().Microseconds()}}})
 	logged, proposedIn := proto.CloneOf(member), t.history
-	t.journal.after(func() {
+	t.journal.after(func() { //mutant:keys-commit
 		p.keyed = true
 		agreed.Peer.Begin(agreed, logged)
 		if t.history != proposedIn {

@@ -191,7 +191,7 @@ func (w *worker) assign(assign *clusterpb.Assign) bool {
 	if w.ownerLocked(name, claim.GetEpoch()) != nil {
 		return true
 	}
-	if claim.GetEpoch() <= w.started[name] {
+	if claim.GetEpoch() <= w.started[name] { //mutant:epoch-once
 		slog.Warn("refusing to run an epoch again", "room", name, "epoch", claim.GetEpoch())
 		w.store.Send(w.store.For(name), release(name, claim.GetEpoch(), clusterpb.Release_REASON_RECLAIM))
 		return true

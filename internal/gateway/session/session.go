@@ -274,7 +274,7 @@ func (s *Session) End(reason *signalpb.Error) {
 }
 
 func (s *Session) finish(last *signalpb.ServerMessage) {
-	if s.cannotRejoin && last.GetClosed().GetCode() == signalpb.Error_CODE_REJOIN {
+	if s.cannotRejoin && last.GetClosed().GetCode() == signalpb.Error_CODE_REJOIN { //mutant:old-client
 		// Its join would pass for a newcomer's, and could undo a removal or enter another meeting.
 		last = Goodbye(Failure(signalpb.Error_CODE_GONE, "%s, and this client is too old to join again by itself: upgrade it", last.GetClosed().GetMessage()))
 	}

@@ -196,7 +196,7 @@ func (m *Member) exportState(now time.Duration) *clusterpb.MemberState {
 			state.Inbound = append(state.Inbound, &clusterpb.InboundState{Ssrc: in.ssrc, Mid: in.mid, Rid: in.rid, Rtx: in.rtx, Window: window})
 		}
 	}
-	m.lose()
+	m.lose() //mutant:export-member
 	return state
 }
 

@@ -117,7 +117,7 @@ func (m *Member) Begin(logged *logpb.Member, now time.Duration) {
 	// but those that start from these keys' position.
 	for _, t := range m.sources.tracks {
 		for _, l := range t.layers {
-			l.restart(m.keyedAt << 32)
+			l.restart(m.keyedAt << 32) //mutant:new-run
 		}
 	}
 	if logged.Claims > 0 {
@@ -227,7 +227,7 @@ func (m *Member) service(now time.Duration) {
 	m.pacer.service(now)
 	m.acks.service(now)
 	m.reporter.service(now)
-	m.rotator.service(now)
+	m.rotator.service(now) //mutant:rotate-spent
 }
 
 func (m *Member) stir(now time.Duration) { m.active, m.room.active = now, now }

@@ -103,7 +103,8 @@ func (r *reporter) receptionBlocks(now time.Duration) []byte {
 	for _, in := range m.sources.inbound {
 		// A sender stops naming a stream once it is reported on, so a successor
 		// must be able to read its name from the log by then.
-		if in.committed && in.reception.Fresh() {
+		if in.committed && //mutant:name-committed
+			in.reception.Fresh() {
 			if in.layer != nil {
 				in.reception.AddLoss(in.layer.track.loss.recent(now))
 			}

@@ -86,8 +86,8 @@ type Counts struct {
 func NewRoom(host Host, settings *logpb.Settings, epoch uint64, now time.Duration) *Room {
 	return &Room{
 		backlog: backlog{left: math.MaxInt},
-		host:    host, scratch: &Scratch{}, settings: settings, epoch: uint32(epoch), started: now,
-		tracks: map[uint32]*track{}, tracksOf: map[uint32][]*track{},
+		host:    host, scratch: &Scratch{}, settings: settings, epoch: uint32(epoch), //mutant:packet-epoch
+		started: now, tracks: map[uint32]*track{}, tracksOf: map[uint32][]*track{},
 	}
 }
 

@@ -55,7 +55,8 @@ func (s *slot) send(g *segment, p *Packet, now time.Duration) bool {
 	} else {
 		packet = g.appendPacket(m, payloadType, p, nil)
 	}
-	if !s.transmit(s.indexes.Media(), g.out+p.Index-g.in, packet, now) {
+	if !s.transmit(s.indexes.Media(), //mutant:media-stream
+		g.out+p.Index-g.in, packet, now) {
 		return false
 	}
 	s.packets++
@@ -65,7 +66,7 @@ func (s *slot) send(g *segment, p *Packet, now time.Duration) bool {
 
 // resend answers a NACK over RTX (RFC 4588), so that no index is used twice.
 func (s *slot) resend(sequence uint16, now time.Duration) bool {
-	m, out := s.member, index.Extend(s.nextIndex(), sequence)
+	m, out := s.member, index.Extend(s.nextIndex(), sequence) //mutant:nacked-index
 	for i := len(s.segments) - 1; i >= 0; i-- {
 		g := &s.segments[i]
 		if out < g.out || out >= g.outEnd() || !g.current() {
@@ -84,8 +85,9 @@ func (s *slot) resend(sequence uint16, now time.Duration) bool {
 			return false
 		}
 		original := [2]byte{byte(sequence >> 8), byte(sequence)}
-		stream := s.indexes.RTX()
-		return s.transmit(stream, stream.Next(), g.appendPacket(m, rtx, p, original[:]), now)
+		stream := s.indexes.RTX()                //mutant:rtx-stream
+		return s.transmit(stream, stream.Next(), //mutant:rtx-index
+			g.appendPacket(m, rtx, p, original[:]), now)
 	}
 	s.startOver(out)
 	return false

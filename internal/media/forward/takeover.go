@@ -33,7 +33,7 @@ func (pr *prober) start(now time.Duration) {
 }
 
 func (pr *prober) probe(now time.Duration) {
-	pr.left--
+	pr.left-- //mutant:probe-silent
 	for s := range pr.member.slots.media() {
 		if s.indexes.Media().Jumped() && s.playing() == nil {
 			s.pad(false, probePadding, now)

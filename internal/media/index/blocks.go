@@ -108,7 +108,7 @@ func Initial(settings *logpb.Settings, videoSlots uint32, timeUs int64) []*logpb
 
 // Advance gives a crashed owner's successor the next block of every stream.
 func Advance(settings *logpb.Settings, progress *logpb.Progress) {
-	for _, slot := range progress.Slots {
+	for _, slot := range progress.Slots { //mutant:advance-blocks
 		for k, block := range blocksOf(slot) {
 			if b := *block; b != nil {
 				b.Floor = b.Ceiling + uint64(settings.Guard)
@@ -122,7 +122,7 @@ func Advance(settings *logpb.Settings, progress *logpb.Progress) {
 // Skip returns the count of claims with which keys go on in a new history of the store. The log may have lost
 // claims, whose owners had the next ranges, and they may have skipped too. So each count has a run of ranges
 // to itself, and only one sequence of claims and skips leads to any range.
-func Skip(claims uint32) uint32 { return min(firstRanges+claims*laterRanges, ranges) }
+func Skip(claims uint32) uint32 { return min(firstRanges+claims*laterRanges, ranges) } //mutant:skip-ranges
 
 // Exhausted reports whether keys that have had so many claims leave the next no range of SSRCs in their run.
 func Exhausted(claims uint32) bool {

@@ -53,7 +53,7 @@ func NewSender(c *Ciphers, settings *logpb.Settings, logged []*logpb.Slot, claim
 	s := &Sender{rtp: c.send, rtcp: c.sendRTCP, settings: settings, slots: make([]Slot, len(logged))}
 	s.fresh = firstSSRC + uint64(claims)*ssrcsPerEpoch
 	s.freshEnd = min(s.fresh+ssrcsPerEpoch, math.MaxUint32)
-	if claims == 0 {
+	if claims == 0 { //mutant:epoch-ssrcs
 		s.fresh = uint64(InitialSSRC(len(logged)))
 	}
 	for i, from := range logged {
@@ -81,7 +81,7 @@ func (s *Sender) Begin(logged []*logpb.Slot) {
 		for k, block := range blocksOf(logged[i]) {
 			slot.streams[k].window = startingAt((*block).GetFloor())
 		}
-		if slot.Low() || first > uint64(slot.ssrc)+firstRanges*ssrcsPerEpoch {
+		if slot.Low() || first > uint64(slot.ssrc)+firstRanges*ssrcsPerEpoch { //mutant:rotate-after-skip
 			slot.Rotate()
 		}
 	}
@@ -186,10 +186,10 @@ func (s *Slot) Propose() *logpb.Slot {
 		}
 		stream.proposed = max(stream.proposed, stream.next+stream.blockSize())
 		stream.proposedKnown = stream.known
-		if s.unlogged {
+		if s.unlogged { //mutant:first-ceiling
 			stream.ceiling = stream.proposed
 		}
-		*block = &logpb.Block{Ceiling: stream.proposed, Known: stream.known}
+		*block = &logpb.Block{Ceiling: stream.proposed, Known: stream.known} //mutant:proposed-block
 	}
 	s.unlogged = false
 	return news
@@ -197,11 +197,12 @@ func (s *Slot) Propose() *logpb.Slot {
 
 // Commit makes the ceilings of a committed proposal usable.
 func (s *Slot) Commit(news *logpb.Slot) {
-	if news.Ssrc != s.ssrc || s.frozen {
+	if news.Ssrc != s.ssrc || s.frozen { //mutant:frozen-ceilings
 		return
 	}
 	for k, block := range blocksOf(news) {
-		s.streams[k].ceiling = max(s.streams[k].ceiling, (*block).GetCeiling())
+		s.streams[k].ceiling = max(s.streams[k].ceiling, //mutant:ceiling-never-falls
+			(*block).GetCeiling())
 	}
 }
 
@@ -216,9 +217,9 @@ func (s *Slot) Export() *clusterpb.IndexState {
 		if s.frozen {
 			handoffState.Frozen = append(handoffState.Frozen, stream.ceiling)
 		}
-		stream.window = startingAt(rtpLimit)
+		stream.window = startingAt(rtpLimit) //mutant:export-indexes
 	}
-	s.ssrc = math.MaxUint32
+	s.ssrc = math.MaxUint32 //mutant:export-ssrc
 	return handoffState
 }
 
@@ -238,7 +239,7 @@ func (s *Slot) Import(handoffState *clusterpb.IndexState) bool {
 		s.streams[k].window = startingAt(handoffState.Next[k])
 		s.streams[k].known = handoffState.Known[k]
 	}
-	if len(handoffState.Frozen) == int(kinds) {
+	if len(handoffState.Frozen) == int(kinds) { //mutant:import-frozen
 		s.frozen, s.unlogged = true, false
 		for k, ceiling := range handoffState.Frozen {
 			s.streams[k].ceiling = min(s.streams[k].ceiling, ceiling)
@@ -319,7 +320,7 @@ func (s *Stream) Jumped() bool {
 func (s *Stream) Spent() bool { return s.next >= s.limit() }
 
 func (s *Stream) spend(index uint64) bool {
-	if index >= s.limit() || !s.free(index) {
+	if index >= s.limit() || !s.free(index) { //mutant:index-once
 		return false
 	}
 	s.take(index)
@@ -332,7 +333,11 @@ func (s *Stream) limit() uint64 {
 	if s.kind == kindRTCP {
 		return min(s.ceiling, rtcpLimit)
 	}
-	return min(s.ceiling, s.known+reach, rtpLimit)
+	return min(
+		s.ceiling,     //mutant:stream-ceiling
+		s.known+reach, //mutant:receiver-reach
+		rtpLimit,
+	)
 }
 
 func (s *Stream) blockSize() uint64 {

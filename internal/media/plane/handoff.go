@@ -25,7 +25,9 @@ func (r *Room) Precopy() {
 func (r *Room) Export() {
 	r.exported = true
 	all := r.partitions()
-	all.round(func(_ int, part *partition) { part.cut = true }, func() {
+	all.round(func(_ int, part *partition) {
+		part.cut = true //mutant:cut-partition
+	}, func() {
 		all.encode((*forward.Room).ExportParts, math.MaxInt, func(parts *clusterpb.Parts) { r.config.Owner.Notify(Exported{parts}) })
 	})
 }

@@ -182,13 +182,15 @@ func (l *Loop) noteInput(left bool) {
 func (l *Loop) advance() (stalled bool) {
 	now := l.plane.now()
 	passed := time.Duration(l.passed.Swap(int64(max(now, 1))))
-	if stalled = passed != 0 && now-passed > StallTimeout; stalled {
+	stalled = passed != 0 && now-passed > StallTimeout //mutant:stall-timeout
+	if stalled {
 		stalls.Inc()
 		l.socket.Discard()
 		for _, partition := range l.partitions {
 			partition.media.Silence()
 			partition.dropPathSwitches()
-			partition.toPrevious.stale, partition.toNext.stale = true, partition.cut
+			partition.toPrevious.stale = true      //mutant:stale-to-previous
+			partition.toNext.stale = partition.cut //mutant:stale-to-next
 		}
 	}
 	l.now = now

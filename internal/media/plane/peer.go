@@ -100,7 +100,7 @@ func (p *peer) Send(datagram []byte) {
 	if p.path.Remote.IsValid() {
 		p.queue(p.path, datagram)
 	} else if relay := &p.partition.toPrevious; relay.link != nil {
-		relay.add(p.id, datagram)
+		relay.add(p.id, datagram) //mutant:relay-to-clients
 	}
 }
 
@@ -109,7 +109,7 @@ func (p *peer) sendCopy(datagram []byte) { p.Send(append(p.Buffer(), datagram...
 // receiveMedia takes SRTP or SRTCP, and reports whether it was authentic and new.
 func (p *peer) receiveMedia(datagram []byte) bool {
 	if p.partition.cut {
-		p.partition.toNext.add(p.id, datagram)
+		p.partition.toNext.add(p.id, datagram) //mutant:relay-from-clients
 		return false
 	}
 	now := p.partition.now()

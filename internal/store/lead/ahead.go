@@ -25,7 +25,7 @@ func (t *Term) isAhead(worker *Peer, h *clusterpb.Holding) bool {
 	case h.GetPosition() == 0: // A worker of the previous release names no position.
 		return worker.heardLost && t.inherited(stored)
 	}
-	return h.GetPosition() > stored.End
+	return h.GetPosition() > stored.End //mutant:owner-ahead
 }
 
 // noteTickets claims a room again if a gateway knows of a higher epoch. Its clients would take nothing from the room's owner.

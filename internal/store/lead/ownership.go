@@ -71,8 +71,9 @@ func (t *Term) assignMissing(worker *Peer, sync *clusterpb.Sync, clock int64) {
 		held[h.GetRoom()] = t.owns(worker, h)
 	}
 	for _, name := range t.table.RoomsOf(worker.worker()) {
-		if !held[name] {
-			t.assign(worker, worker.worker(), t.table.Room(name), 0, clock)
+		if !held[name] { //mutant:assign-missing
+			t.assign(worker, worker.worker(), t.table.Room(name), //mutant:unassigned-room
+				0, clock)
 		}
 	}
 }
@@ -124,7 +125,7 @@ func (t *Term) assign(to sender, owner uint64, room *roomlog.Room, loaded uint64
 	}
 	// A new era gives a room a version even if no owner has opened it yet.
 	if m.Version = t.table.Header().Version(); room.Version == 0 {
-		m.RefusedUs = t.refusals.latest(room.Name)
+		m.RefusedUs = t.refusals.latest(room.Name) //mutant:last-refusal
 	}
 	if room.SnapshotPosition() == 0 { // The log may be yet to be opened.
 		m.Saving = t.opening(room.Name)

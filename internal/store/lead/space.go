@@ -31,17 +31,18 @@ func (t *Term) SetSpace(space Space) {
 // If they do not fit, the room is claimed again, and its next owner refuses their repeats.
 // A room of the previous release's version has no write marked as essential, so to refuse its writes would stop its call.
 func (t *Term) hasSpace(a *clusterpb.Append) bool {
-	if !t.space.Sheds || a.GetEssential() || a.GetVersion() == version.Previous {
+	if !t.space.Sheds || a.GetEssential() || //mutant:essential-write
+		a.GetVersion() == version.Previous {
 		return true
 	}
 	total := t.lateBytes
 	for _, entry := range a.GetEntries() {
 		total += int64(len(entry))
 	}
-	if total > t.space.Spare {
+	if total > t.space.Spare { //mutant:spare-space
 		return false
 	}
-	t.lateBytes = total
+	t.lateBytes = total //mutant:late-bytes
 	return true
 }
 
