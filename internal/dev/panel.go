@@ -54,7 +54,10 @@ func (p *panel) handler() http.Handler {
 	mux.HandleFunc("GET /dev/config", p.config)
 	mux.HandleFunc("POST /dev/token", call(p.token))
 	mux.HandleFunc("POST /dev/fault", call(p.fault))
-	return localOnly(http.NewCrossOriginProtection().Handler(mux))
+	protection := http.NewCrossOriginProtection()
+	// An app's page posts its goodbye from its own origin. That carries its own secret, as the WebSocket's messages do.
+	protection.AddInsecureBypassPattern("POST /{gateway}/v1/signal")
+	return localOnly(protection.Handler(mux))
 }
 
 // localOnly turns away a site that has pointed its own name at 127.0.0.1,

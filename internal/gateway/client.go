@@ -93,10 +93,14 @@ func (c *client) Receive(message []byte) (pause time.Duration) {
 	case decoder.Unmarshal(message, m) != nil:
 		c.end(session.Failure(signalpb.Error_CODE_INVALID, "each message must be one ClientMessage"))
 	case r == nil:
-		if name, hello, problem := c.hello(m); problem != nil {
+		name, hello, problem := c.hello(m)
+		if problem == nil {
+			if pause = c.g.clients.senders.admit(c, name, hello); pause == 0 {
+				problem = c.enter(name, hello, c)
+			}
+		}
+		if problem != nil {
 			c.end(problem)
-		} else if pause = c.g.clients.senders.admit(c, name, hello); pause == 0 {
-			c.enter(name, hello)
 		}
 	// Clients judge a gateway by its pongs, so those do not wait for the room's lock.
 	case m.GetPing() != nil:

@@ -114,6 +114,7 @@ func run(ctx context.Context, cfg Config, open func(context.Context, net.Listene
 
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /v1/signal", g.accept)
+	mux.HandleFunc("POST /v1/signal", g.takeBeacon)
 	mux.Handle("/v1/", admin.Handler(admin.Config{Gateway: cfg.Name, Store: g.store, Verify: g.verify, Trust: trust, Command: g.command}))
 	mux.HandleFunc("GET /readyz", g.serveReadiness)
 	mux.Handle("/", web.Handler())

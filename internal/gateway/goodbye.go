@@ -1,9 +1,16 @@
 package gateway
 
 import (
+	"bufio"
+	"io"
+	"net/http"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protodelim"
+
 	"github.com/lanternwork/lantern/internal/gateway/session"
+	"github.com/lanternwork/lantern/internal/gateway/socket"
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 const (
@@ -11,6 +18,34 @@ const (
 	// goodbyePatience is as long as an owner keeps anybody's place. As there, store outages do not count.
 	goodbyePatience = 5 * time.Minute
 )
+
+// takeBeacon takes a Resume and a Goodbye from a page that is going away, and may have lost its WebSocket already.
+// It treats them as a connection that has sent both and closed.
+func (g *gateway) takeBeacon(w http.ResponseWriter, r *http.Request) {
+	body := bufio.NewReader(io.LimitReader(r.Body, socket.MaxMessage))
+	read := protodelim.UnmarshalOptions{UnmarshalOptions: decoder, MaxSize: socket.MaxMessage}.UnmarshalFrom
+	var first, second signalpb.ClientMessage
+	if read(body, &first) != nil || read(body, &second) != nil || first.GetResume() == nil || second.GetGoodbye() == nil {
+		http.Error(w, "the body must be a Resume and a Goodbye, each behind its size", http.StatusBadRequest)
+		return
+	}
+	c := &client{g: g}
+	name, hello, problem := c.hello(&first)
+	if problem == nil && hello.Ticket == nil {
+		problem = session.Failure(signalpb.Error_CODE_INVALID, "the Resume needs the ticket of its last Attached")
+	}
+	if problem == nil {
+		problem = c.enter(name, hello, session.Nobody())
+	}
+	if problem != nil {
+		http.Error(w, problem.GetMessage(), http.StatusUnprocessableEntity)
+		return
+	}
+	room := c.room.Load()
+	room.do(func(time.Time, *session.Room) { c.session.NoteGoodbye(second.GetGoodbye()) })
+	c.leaveRoom(room)
+	w.WriteHeader(http.StatusAccepted)
+}
 
 // leaveRoom ends a closed connection's part in its room. If the client said goodbye and is still in the room, the
 // gateway first asks for its leave. A page that is closed during a handoff or an outage cannot wait to do that itself.

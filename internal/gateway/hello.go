@@ -131,26 +131,26 @@ func checkHello(name string, secret []byte) *signalpb.Error {
 	return nil
 }
 
-func (c *client) enter(name string, hello session.Hello) {
+// enter gives the client a session, whose messages go to a recipient, or returns why it cannot have one.
+func (c *client) enter(name string, hello session.Hello, recipient session.Client) (problem *signalpb.Error) {
 	if hello.Admission != nil {
 		hellos.WithLabelValues("join").Inc()
 	} else {
 		hellos.WithLabelValues("resume").Inc()
 	}
 	r, listed := c.g.rooms.acquire(name)
-	var problem *signalpb.Error
 	r.do(func(now time.Time, sessions *session.Room) {
 		r.assumeStore(hello.StoreID)
 		if problem = r.checkStore(c.store); problem == nil {
 			c.room.Store(r)
 			sessions.Follow(now, listed)
-			c.session = sessions.Enter(now, c, hello)
+			c.session = sessions.Enter(now, recipient, hello)
 		}
 	})
 	if problem != nil {
 		c.g.rooms.release(r)
-		c.end(problem)
 	}
+	return problem
 }
 
 func (g *gateway) verify(signed string) (token.Claims, error) { return g.verifyAt(signed, time.Now()) }

@@ -12,8 +12,9 @@ import (
 var files embed.FS
 
 // The page runs only its own code. It may open a WebSocket anywhere because it
-// falls back on other gateways than the one that served it.
-const policy = "default-src 'self'; connect-src 'self' ws: wss:; img-src 'self' data:; worker-src blob:; " +
+// falls back on other gateways than the one that served it. A closing page posts its
+// goodbye to its gateway, which under `lantern dev` is at another port of this machine.
+const policy = "default-src 'self'; connect-src 'self' ws: wss: http://127.0.0.1:*; img-src 'self' data:; worker-src blob:; " +
 	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
 
 // Handler serves the page at / and its assets beside it.

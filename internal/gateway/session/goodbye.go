@@ -43,7 +43,9 @@ func (s *Session) AskToLeave() (over bool) {
 	return s.state == ended
 }
 
-// nobody is the client of a session that has outlived its connection.
+// Nobody returns the client of a session that has no connection, or has outlived it.
+func Nobody() Client { return nobody{} }
+
 type nobody struct{}
 
 func (nobody) Queue(_, _ []byte)                {}

@@ -160,6 +160,7 @@ export class Call {
 
   readonly #pageHidden = (): void => {
     if (this.session) this.leave();
+    this.session?.departByBeacon();
   };
 
   /** This browser cannot go on, and the others must not wait for it. */

@@ -1,4 +1,7 @@
+import { create } from "@bufbuild/protobuf";
+import { sizeDelimitedEncode } from "@bufbuild/protobuf/wire";
 import { fromWire } from "./errors.js";
+import { ClientMessageSchema } from "./gen/signalpb/signal_pb.js";
 import { type Outgoing, Socket } from "./socket.js";
 import { backoffMs, sleep } from "./timing.js";
 
@@ -33,4 +36,15 @@ function deliverTo(url: string, messages: Outgoing[]): Promise<boolean> {
       lost: () => end(false),
     });
   });
+}
+
+/**
+ * Sends a session's last messages from a page that is going away, and does not learn whether they arrive.
+ * Firefox closes a page's WebSockets before `pagehide`, or drops what is sent on them then.
+ */
+export function sendBeacon(url: string, messages: Outgoing[]): void {
+  const parts = messages.map((kind) =>
+    sizeDelimitedEncode(ClientMessageSchema, create(ClientMessageSchema, { kind })).slice(),
+  );
+  navigator.sendBeacon(url.replace(/^ws/, "http"), new Blob(parts));
 }

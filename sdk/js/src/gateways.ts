@@ -60,6 +60,8 @@ export class Gateways {
   obstacle = new LanternError("unavailable", "the gateway did not answer the join");
   /** The end of the patience of the last connection that followed a silent one. */
   slowUntil = Number.NEGATIVE_INFINITY;
+  /** The gateway that most recently attached the session. */
+  lastUrl = "";
   #current: Connection | undefined;
   /** These have yet to answer. On a slow link the first is nearest to success, so only the second gives way. */
   #candidates: Connection[] = [];
@@ -285,6 +287,7 @@ export class Gateways {
     else if (kind.case === "tryElsewhere") this.#tryElsewhere();
     else {
       connection.attached ||= kind.case === "attached";
+      if (kind.case === "attached") this.lastUrl = this.urls[connection.index] ?? "";
       connection.guest ||= kind.case === "waitingRoom";
       this.listener.message(message, connection);
     }

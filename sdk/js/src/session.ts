@@ -1,4 +1,4 @@
-import { deliver } from "./courier.js";
+import { deliver, sendBeacon } from "./courier.js";
 import { fromWire, gone, LanternError } from "./errors.js";
 import { type Connection, type ControlGate, Gateways } from "./gateways.js";
 import { Error_Code, type Event, type Transport, type Error as WireError } from "./gen/signalpb/room_pb.js";
@@ -143,6 +143,12 @@ export class Session {
   /** Call it before `close`, if the participant may still be in the room and will not be back. */
   depart(): void {
     if (this.#attachment && !this.#over) deliver(this.config.urls, [this.#greeting(false), this.#goodbye()]);
+  }
+
+  /** Like `depart`, for a page that is going away and can open no connection. */
+  departByBeacon(): void {
+    if (this.#attachment && !this.#over)
+      sendBeacon(this.#gateways.lastUrl, [this.#greeting(false), this.#goodbye()]);
   }
 
   #goodbye(): Outgoing {

@@ -79,6 +79,20 @@ test.each(["reloads", "presses Leave with no gateway"])(
   },
 );
 
+test.each(["reloaded", "sent to another address", "closed"] as const)(
+  "a Firefox page that is %s in an outage has left",
+  async (how) => {
+    const room = how.replaceAll(" ", "-");
+    const [ada, bob] = await Promise.all([join(room, "ada"), join(room, "bob", {}, "firefox")]);
+    await expect.poll(() => ada.events(/^joined bob/)).toHaveLength(1);
+    await Promise.all(["s1", "s2", "s3"].map((node) => rig.cluster.dev.fault("pause", node, 2000)));
+    if (how === "reloaded") await bob.page.reload();
+    else if (how === "closed") await bob.page.close();
+    else await bob.page.goto(`${bob.page.url()}elsewhere`);
+    await expect.poll(() => ada.events(/^left/)).toEqual(["left bob"]);
+  },
+);
+
 test("a token that has expired on its short way is replaced, once", async () => {
   const page = await rig.browsers.open("chromium");
   onTestFinished(() => page.browserContext().close());

@@ -1,0 +1,65 @@
+package gateway_test
+
+import (
+	"bytes"
+	"net/http"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// beacon posts messages as a page does that is going away, and returns the status.
+func (r *rig) beacon(messages ...*signalpb.ClientMessage) int {
+	r.t.Helper()
+	var body bytes.Buffer
+	for _, m := range messages {
+		if _, err := protodelim.MarshalTo(&body, m); err != nil {
+			r.t.Fatal(err)
+		}
+	}
+	request, err := http.NewRequestWithContext(r.t.Context(), http.MethodPost, strings.Replace(r.url, "ws", "http", 1)+"/v1/signal", &body)
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	response, err := r.http.Do(request)
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	_ = response.Body.Close()
+	return response.StatusCode
+}
+
+func TestABeaconAsksForTheLeaveOnlyOnceTheOwnerHasTakenItsSecret(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		c, _ := r.enter("r", 7)
+		resume := func(ticket []byte) *signalpb.ClientMessage {
+			m := &signalpb.Resume{Room: "r", Participant: 7, Secret: c.secret, Position: c.position, Ticket: ticket}
+			return &signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Resume{Resume: m}}
+		}
+		good := resume(c.last.GetTicket())
+		goodbye := &signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Goodbye{Goodbye: &signalpb.Goodbye{Counter: 4}}}
+		join := &signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Join{Join: c.joinWith("")}}
+		for name, messages := range map[string][]*signalpb.ClientMessage{
+			"nothing": nil, "no goodbye": {good}, "a join": {join, goodbye}, "no ticket": {resume(nil), goodbye},
+		} {
+			if status := r.beacon(messages...); status/100 != 4 {
+				t.Errorf("a beacon with %s has the status %d", name, status)
+			}
+		}
+
+		if status := r.beacon(good, goodbye); status != http.StatusAccepted {
+			t.Fatalf("the status is %d", status)
+		}
+		s := r.workers[0].next()
+		if attach := s.GetAttach(); attach.GetParticipant() != 7 || !bytes.Equal(attach.GetSecret(), c.secret) {
+			t.Fatalf("the owner is first sent %v", s)
+		}
+		s.accept(7)
+		if request := r.workers[0].next().GetRequest(); request.GetChange().GetLeave() == nil || request.GetCounter() <= 4 {
+			t.Errorf("the owner is then sent %v", request)
+		}
+	})
+}
