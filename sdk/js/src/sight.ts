@@ -6,6 +6,8 @@ export const resizeSettleMs = 200;
 // or that a style has scaled or hidden it.
 const moveCheckMs = 250;
 const floatingEvents = ["enterpictureinpicture", "leavepictureinpicture"];
+// Only the event of entering names the window, and an element may be attached to other tracks while it floats.
+const floatingWindows = new WeakMap<HTMLVideoElement, PictureInPictureWindow>();
 
 /** Sight knows whether anybody can see an element, and at what size, in whichever window it is. */
 export class Sight {
@@ -13,7 +15,7 @@ export class Sight {
   #onScreen = false;
   #wasPlaced = false;
   #unplaced = false;
-  #floatingWindow: PictureInPictureWindow | undefined;
+  #hadPicture = false;
   /** How the element looked at the last check. */
   #look = "";
   #unwatch = () => {};
@@ -46,6 +48,12 @@ export class Sight {
     return element.checkVisibility?.({ opacityProperty: true, visibilityProperty: true }) === false;
   }
 
+  /** The element has shown a frame of its track, or would have if no style hid it. */
+  get hadPicture(): boolean {
+    this.#hadPicture ||= this.element.videoWidth > 0;
+    return this.#hadPicture;
+  }
+
   /** The size in device pixels at which the track is drawn, given its largest layer. */
   sizeFor(largest: Size): Size {
     const { videoWidth: width, videoHeight: height } = this.element;
@@ -57,15 +65,14 @@ export class Sight {
   /** In device pixels. An element with no box has the size of its attributes, or else any. */
   get #box(): Size & { fit: string } {
     const { element } = this;
-    const floating = this.floating ? this.#floatingWindow : undefined;
+    const floating = this.floating ? floatingWindows.get(element) : undefined;
     if (!floating && !element.clientWidth) {
       const { width, height } =
         element.width || element.height ? element : { width: Infinity, height: Infinity };
       return { width, height, fit: "cover" };
     }
     const home = element.ownerDocument.defaultView;
-    // The rectangle is as transforms have scaled it.
-    const { width, height } = floating ?? element.getBoundingClientRect();
+    const { width, height } = floating ?? scaledBox(element);
     // Past two device pixels to a CSS pixel, moving pictures look no sharper.
     const density = Math.min(home?.devicePixelRatio ?? 1, 2);
     const fit = (!floating && home?.getComputedStyle(element).objectFit) || "contain";
@@ -79,7 +86,7 @@ export class Sight {
 
   #followStyle(): void {
     const { videoWidth, videoHeight } = this.element;
-    const look = JSON.stringify([this.#box, this.transparent, videoWidth > videoHeight]);
+    const look = JSON.stringify([this.#box, this.transparent, this.hadPicture, videoWidth > videoHeight]);
     if (look !== this.#look) this.changed(true);
     this.#look = look;
   }
@@ -103,8 +110,8 @@ export class Sight {
       this.changed(false);
     });
     const toggled = (event: Event) => {
-      this.#floatingWindow =
-        (event as Partial<PictureInPictureEvent>).pictureInPictureWindow ?? this.#floatingWindow;
+      const { pictureInPictureWindow } = event as Partial<PictureInPictureEvent>;
+      if (pictureInPictureWindow) floatingWindows.set(element, pictureInPictureWindow);
       this.changed(false);
     };
     for (const observer of [sizes, visibility]) observer.observe(element);
@@ -116,4 +123,12 @@ export class Sight {
       for (const name of floatingEvents) element.removeEventListener(name, toggled);
     };
   }
+}
+
+/** An element's box as transforms have scaled it. The scale goes by areas, since a rotation swaps the sides on the screen. */
+function scaledBox(element: HTMLElement): Size {
+  const { width, height } = element.getBoundingClientRect();
+  const area = element.offsetWidth * element.offsetHeight;
+  const scale = area ? Math.sqrt((width * height) / area) : 1;
+  return { width: element.clientWidth * scale, height: element.clientHeight * scale };
 }

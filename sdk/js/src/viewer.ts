@@ -185,6 +185,7 @@ function candidate({ id, layers, source, muted }: Track, { layer, always, sight 
     layer: Math.max(0, Math.min(wanted, layers.length - 1)),
     screen: source === "screen",
     muted,
-    transparent: !always && sight.transparent,
+    // A page may hide a new screen until its first frame, which would never come while cameras fill the slots.
+    transparent: !always && sight.transparent && (source !== "screen" || sight.hadPicture),
   };
 }

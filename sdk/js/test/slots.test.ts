@@ -1,6 +1,6 @@
 // Which tracks get the video slots, and at which layer.
 import { expect, onTestFinished, test } from "vitest";
-import { type JoinOptions, Participant } from "./participant.js";
+import { type JoinOptions, Participant, sleep } from "./participant.js";
 import { useRig } from "./rig.js";
 
 const rig = useRig();
@@ -58,10 +58,49 @@ test("the layer follows the picture as it is drawn, and not its element's box", 
     ["width: 240px; height: 540px; object-fit: cover", 960],
     ["width: 240px; height: 540px; object-fit: contain", 240],
     ["width: 240px; height: 540px; transform: scale(2)", 480],
+    ["width: 640px; height: 360px; rotate: 90deg", 960],
   ] as const) {
     await bob.page.evaluate((css) => probe.videos["ada camera"]?.setAttribute("style", css), css);
     await expect
       .poll(() => bob.page.evaluate(() => probe.videos["ada camera"]?.videoWidth), { message: css })
       .toBe(width);
   }
+});
+
+test("a picture-in-picture window sets the layer, also of a track that is attached to it later", async () => {
+  const [ada, bob] = await Promise.all([join("floating", "ada"), join("floating", "bob")]);
+  await ada.page.evaluate(() => probe.film({ width: 960, fps: 10 }));
+  await bob.sees("ada camera");
+  const video = await bob.page.evaluateHandle(() => probe.videos["ada camera"] as HTMLVideoElement);
+  const width = () => video.evaluate(({ videoWidth }) => videoWidth);
+  await video.evaluate((element) => element.setAttribute("style", "width: 960px; height: 540px"));
+  await expect.poll(width).toBe(960);
+  // The browser chooses the window's size, which is far below the element's.
+  await video.evaluate((element) => element.requestPictureInPicture());
+  await expect.poll(width).toBe(240);
+  await video.evaluate((element) => {
+    for (const track of probe.room.tracks.values()) probe.room.attach(track, element);
+  });
+  await sleep(3000);
+  await expect.poll(width).toBe(240);
+  await bob.page.evaluate(() => document.exitPictureInPicture());
+  await expect.poll(width).toBe(960);
+});
+
+test("a screen that the page hides until its first frame takes a camera's slot", async () => {
+  const [ada, bob] = await Promise.all([join("fade", "ada"), join("fade", "bob", { videoSlots: 1 })]);
+  await ada.page.evaluate(() => probe.film({ width: 320, fps: 15 }));
+  await bob.sees("ada camera");
+  await bob.page.evaluate(() =>
+    probe.room.on("published", () => {
+      const video = probe.videos["ada screen"] as HTMLVideoElement;
+      video.style.opacity = "0";
+      video.onloadeddata = () => video.removeAttribute("style");
+    }),
+  );
+  await ada.page.evaluate(() => probe.film({ width: 320, fps: 15, source: "screen" }));
+  await bob.sees("ada screen");
+  // Once it has been shown, hiding it gives the slot back.
+  await bob.page.evaluate(() => probe.videos["ada screen"]?.setAttribute("style", "opacity: 0"));
+  await bob.sees("ada camera");
 });
