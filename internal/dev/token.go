@@ -41,8 +41,9 @@ func (p *panel) token(r tokenRequest) (any, error) {
 	if err != nil || claims.Room != r.Room {
 		// Two tabs with one name are two people: under one identity, the second would replace the first.
 		claims = token.Claims{Room: r.Room, Identity: rand.Text(), Grants: guestGrants}
-		claims.Grants.Moderate = r.Moderate && p.openToAll(r.Room)
 	}
+	// A browser keeps its identities from one meeting to the next, so having been a guest is no bar to being a host.
+	claims.Grants.Moderate = claims.Grants.Moderate || r.Moderate && p.openToAll(r.Room)
 	claims.Name, claims.Expires = r.Name, time.Time{}
 	signed, err := p.cluster.Token(claims)
 	return map[string]string{"token": signed}, err

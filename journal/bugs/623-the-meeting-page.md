@@ -15,6 +15,9 @@ Another browser is still another person. She is no host if the meeting has remov
 Giving the role only to the first person would be stricter, but the demo's second tab could then not try the moderator's controls.
 A guest who waits now has a Cancel button.
 
+Seats at first kept a role as well as an identity, for a day. Somebody who had once followed an invitation then started her own meeting of that name as a guest, and it had no host.
+A renewed token now gets the role on the same terms as a new one.
+
 ## "May talk" did not cover a screen's sound
 
 The `screen` grant covers a screen and its sound. There were three ways to silence somebody who shares one.
@@ -41,4 +44,5 @@ The first fix asked whether the store lists any worker. It passed against a fake
   and checks the limit on people before it sends it. The refusal of a removed person no longer quotes her identity, which only she would read.
 - **A gap that came before its row was dropped.** In a drain the new owner's media is relayed by the old one, so the gap can be measured before the handoff is announced.
   Whichever comes first now makes the row. Holding signalling back by 300 ms reproduces it.
-- **At a phone's width, knocks covered the list of people.** Both were fixed to the same top edge. They now share one container, and wrap.
+- **At a phone's width, knocks covered the list of people.** Both were fixed to the same top edge. They now share one container, which wraps on an upright phone.
+  At first it wrapped on a phone that lay on its side too, and a long name then put Admit on top of Leave.

@@ -60,6 +60,16 @@ test("a sole host who closes her tab is the host again in a new one", async () =
   await expect.poll(() => texts(again, "#people bdi")).toEqual([expect.stringContaining("Ada (host")]);
 });
 
+test("somebody who was once invited is the host of a meeting that she starts later", async () => {
+  const guest = await enter("room=later&invited", "Ada");
+  await connected(guest);
+  await Promise.all([guest.waitForNavigation(), guest.click("#leave")]);
+  const again = await enter("room=later", "Ada", guest.browserContext());
+  await connected(again);
+  await again.click("#count");
+  await expect.poll(() => texts(again, "#people bdi")).toEqual([expect.stringContaining("Ada (host")]);
+});
+
 test("two open tabs of one browser are two people", async () => {
   const ada = await host("tabs");
   const bob = await enter("room=tabs", "Bob", ada.browserContext());
@@ -114,6 +124,20 @@ test("at a phone's width, those who knock do not cover the list of people", asyn
   );
   expect(people.top >= guests.bottom || guests.top >= people.bottom).toBe(true);
   expect(Math.max(people.bottom, guests.bottom)).toBeLessThanOrEqual(800);
+});
+
+test("on a phone that lies on its side, those who knock do not cover the buttons", async () => {
+  const ada = await host("low", "waitingRoom");
+  await ada.setViewport({ width: 667, height: 360 });
+  for (const name of ["Ann", "Bartholomew Featherstonehaugh the Third"])
+    await enter("room=low&invited", name);
+  await ada.locator("#guests .admit").click();
+  await enter("room=low&invited", "Cat");
+  await expect.poll(() => texts(ada, "#guests bdi")).toHaveLength(2);
+  const [buttons, guests] = await Promise.all(
+    ["#leave", "#guests"].map((id) => ada.$eval(id, (each) => each.getBoundingClientRect().toJSON())),
+  );
+  expect(guests.bottom).toBeLessThanOrEqual(buttons.top);
 });
 
 test("a gap that is measured before the news of its handoff is shown", async () => {
