@@ -128,7 +128,7 @@ func TestTheStoreRestartsAndIsRestoredInTheMiddleOfAnUpgrade(t *testing.T) {
 		"all is, but not finished":   {cluster.Store, cluster.Gateway, cluster.Worker},
 	} {
 		t.Run(name, func(t *testing.T) {
-			d := newUpgradeDrill(t)
+			d := newUpgradeDrill(t, 1)
 			for _, role := range upgraded {
 				d.install(d.this, d.cluster.Processes(role)...)
 			}

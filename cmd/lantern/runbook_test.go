@@ -27,9 +27,11 @@ type drill struct {
 	joins    atomic.Int64
 }
 
-func newDrill(t *testing.T) *drill {
+func newDrill(t *testing.T) *drill { return newDrillWithShards(t, 1) }
+
+func newDrillWithShards(t *testing.T, shards int) *drill {
 	d := &drill{T: t, cluster: clustertest.Start(t, cluster.Config{
-		StoreNodes: 3, Gateways: 2, Workers: 2,
+		StoreNodes: 3 * shards, Gateways: 2, Workers: 2,
 	})}
 	d.listener = d.join("listener", client.Config{
 		OnFrame:  func(*client.Frame) { d.frames.Add(1) },

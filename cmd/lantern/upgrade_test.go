@@ -18,6 +18,7 @@ import (
 	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/cluster/clustertest"
 	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/signalpb"
 	"github.com/lanternwork/lantern/token"
@@ -93,10 +94,10 @@ type upgradeDrill struct {
 	keys sync.Map
 }
 
-func newUpgradeDrill(t *testing.T) *upgradeDrill {
+func newUpgradeDrill(t *testing.T, shards int) *upgradeDrill {
 	d := &upgradeDrill{released: clustertest.Release(t, clustertest.LastRelease), this: clustertest.OwnBinary(t)}
 	t.Setenv("TEST_SERVER_BINARY", d.released)
-	d.drill = newDrill(t)
+	d.drill = newDrillWithShards(t, shards)
 	d.servers = slices.Concat(d.cluster.Processes(cluster.Store), d.cluster.Processes(cluster.Gateway), d.cluster.Processes(cluster.Worker))
 	trace := client.Trace{Keys: func(k client.Keys) { d.keys.Store(string(k.WorkerKey), nil) }}
 	d.must(d.join("keyed", client.Config{Trace: trace}).WaitMedia(t.Context()))
@@ -158,7 +159,7 @@ func (d *upgradeDrill) wantOneHandshake() {
 
 // Upgrades under load, with the released clients too, are in internal/sim.
 func TestRunbookUpgradeFromTheLastRelease(t *testing.T) {
-	d := newUpgradeDrill(t)
+	d := newUpgradeDrill(t, 1)
 	d.says("upgrade finish", false, "first upgrade the gateway")
 	last := d.servers[len(d.servers)-1]
 	for _, p := range d.servers[:len(d.servers)-1] {
@@ -202,13 +203,36 @@ func TestRunbookUpgradeFromTheLastRelease(t *testing.T) {
 }
 
 func TestRunbookRollBackBeforeTheUpgradeIsFinished(t *testing.T) {
-	d := newUpgradeDrill(t)
+	d := newUpgradeDrill(t, 1)
 	for _, p := range d.servers {
 		d.replace(p, d.this)
 	}
 	d.crashOwner()
 	for _, p := range slices.Backward(d.servers) {
 		d.replace(p, d.released)
+	}
+	d.crashOwner()
+	d.wantOneHandshake()
+}
+
+// The last release had no `lantern init`, so its shards have only the places that their first processes gave them.
+func TestShardsOfTheLastReleaseKeepTheirPlacesAndGetOneList(t *testing.T) {
+	d := newUpgradeDrill(t, 2)
+	for shard := range 2 {
+		name := "busy"
+		for shardlist.Position(name, 2) != shard {
+			name += "x"
+		}
+		d.rooms = append(d.rooms, d.busyRoom(name))
+	}
+	d.step("upgrade", func() { d.install(d.this, d.servers...) })
+	d.step("finish", func() { d.says("upgrade finish", true, fmt.Sprintf("  %d\n", version.Current)) })
+	for shard := range 2 {
+		d.eventually("each shard has the list", func() bool {
+			status, _ := d.cluster.Inspect(t.Context(), shard)
+			stores := []uint64{uint64(d.cluster.Store().StoreID(0)), uint64(d.cluster.Store().StoreID(1))}
+			return shardlist.Is(status.GetList(), stores)
+		})
 	}
 	d.crashOwner()
 	d.wantOneHandshake()
