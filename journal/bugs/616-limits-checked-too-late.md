@@ -32,6 +32,7 @@ At first there were two, and heavy senders were refused at the same level as new
 Heavy senders now go first, at 60% of the budget. With 60 senders flooding 20 rooms under a limit of 230 MiB, the rooms stayed between 30 and 43 MiB for 170 s, and the level never passed 1.
 No node had more than 232 MiB resident, where that probe had seen 269. On disks of 200 MiB the same flood, for 170 s, left at least 103 MiB free. It did reach level 2 there, for most of that time,
 because the disks' two thresholds lie close together for small rooms. A quiet call's changes took 21 ms at most once the flood had begun. Each is one run, sampled every 10 s, and memory every 0.1 s.
+The probe of bug 92 was right in three runs of three afterwards, with 196 to 202 MiB resident on the node that it prints. It had been wrong in about one run of ten, so that alone proves little.
 
 The figure for free disk space is up to 2 s old, in which a flood can write a lot. We meant to subtract recent writes from it. That proved needless: the threshold
 is a copy of the rooms, which are measured at once, so whatever they have gained already counts against them.
