@@ -1522,8 +1522,10 @@ func (x *Feed) GetEvents() []*Event {
 }
 
 type Ping struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nonce         uint64                 `protobuf:"varint,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nonce uint64                 `protobuf:"varint,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// As in a Report, but with no message of its own. The pong leaves it out.
+	Checks        *Checks `protobuf:"bytes,2,opt,name=checks,proto3" json:"checks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1563,6 +1565,13 @@ func (x *Ping) GetNonce() uint64 {
 		return x.Nonce
 	}
 	return 0
+}
+
+func (x *Ping) GetChecks() *Checks {
+	if x != nil {
+		return x.Checks
+	}
+	return nil
 }
 
 // Reach tells the gateway that the worker stopped answering over UDP, or
@@ -2460,9 +2469,10 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x04Feed\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12-\n" +
-	"\x06events\x18\x03 \x03(\v2\x15.lantern.signal.EventR\x06events\"\x1c\n" +
+	"\x06events\x18\x03 \x03(\v2\x15.lantern.signal.EventR\x06events\"L\n" +
 	"\x04Ping\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\"1\n" +
+	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12.\n" +
+	"\x06checks\x18\x02 \x01(\v2\x16.lantern.signal.ChecksR\x06checks\"1\n" +
 	"\x05Reach\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04lost\x18\x02 \x01(\bR\x04lost\"y\n" +
@@ -2610,16 +2620,17 @@ var file_signalpb_signal_proto_depIdxs = []int32{
 	34, // 31: lantern.signal.Request.change:type_name -> lantern.signal.Change
 	29, // 32: lantern.signal.Refusal.error:type_name -> lantern.signal.Error
 	33, // 33: lantern.signal.Feed.events:type_name -> lantern.signal.Event
-	17, // 34: lantern.signal.Report.checks:type_name -> lantern.signal.Checks
-	0,  // 35: lantern.signal.Waiting.reason:type_name -> lantern.signal.Waiting.Reason
-	35, // 36: lantern.signal.Guests.guests:type_name -> lantern.signal.Guest
-	28, // 37: lantern.signal.Qualities.participants:type_name -> lantern.signal.Quality
-	1,  // 38: lantern.signal.Quality.level:type_name -> lantern.signal.Quality.Level
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	17, // 34: lantern.signal.Ping.checks:type_name -> lantern.signal.Checks
+	17, // 35: lantern.signal.Report.checks:type_name -> lantern.signal.Checks
+	0,  // 36: lantern.signal.Waiting.reason:type_name -> lantern.signal.Waiting.Reason
+	35, // 37: lantern.signal.Guests.guests:type_name -> lantern.signal.Guest
+	28, // 38: lantern.signal.Qualities.participants:type_name -> lantern.signal.Quality
+	1,  // 39: lantern.signal.Quality.level:type_name -> lantern.signal.Quality.Level
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_signalpb_signal_proto_init() }
