@@ -67,14 +67,15 @@ func (t *trial) blame(g gap) (fault int, limit time.Duration) {
 	if g.firstPicture {
 		fault = firstPicture
 	}
-	switch network := t.room.group().Network; {
+	group := t.room.group()
+	switch network := group.Network; {
 	case network.Downlink.Limited() && (!g.audio() || fault == noFault), network.Loss > heavyLoss:
 		return fault, Never
-	case network.Uplink.Limited() && !g.audio():
+	case group.ThinUplink() && !g.audio():
 		return fault, Never // The publisher may stop a layer, or have a long queue.
-	case (network.Uplink.Limited() || network.LossBurst > 0) && g.audio():
+	case (group.ThinUplink() || network.LossBurst > 0) && g.audio():
 		return fault, recoveryLimit
-	case network.Lossy() && !g.audio() && !slices.ContainsFunc(t.frozen, g.holdsUp):
+	case group.PoorPath() && !g.audio() && !slices.ContainsFunc(t.frozen, g.holdsUp):
 		return fault, recoveryLimit + g.sending // A frame that is lost for good costs a keyframe, and that may be lost too.
 	case g.firstPicture:
 		// The request for a keyframe and that keyframe cross both the viewer's path and the publisher's.

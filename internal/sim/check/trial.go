@@ -78,7 +78,7 @@ func (r *Room) judge(timeline Timeline, stalls []Span, summary *Summary) {
 		t.judgeMedia(p)
 		p.mu.Unlock()
 	}
-	if r.group().Network.Lossy() {
+	if r.group().PoorPath() {
 		for i := range timeline.Faults {
 			t.compare(i)
 		}

@@ -388,6 +388,14 @@ var recoveryPlots = []plot{
 		s.scenario.Groups[0].Network.Downlink.Rate = 300_000
 		pauseFor(s, 3*time.Second)
 	}},
+	{"a drain is slow behind a thin uplink", nil, func(s *stage) {
+		s.scenario.Groups[0].Network.Uplink.Rate = 300_000
+		drain(s, 500*ms)
+	}},
+	{"a drain is slow behind an ample uplink", kinds(check.SlowDrain), func(s *stage) {
+		s.scenario.Groups[0].Network.Uplink.Rate = 10_000_000
+		drain(s, 200*ms)
+	}},
 	{"a tile is paused on a wide link", kinds(check.UnexplainedGap), func(s *stage) { pauseFor(s, 3*time.Second) }},
 	{"a tile is paused for good", kinds(check.UnexplainedGap, check.CallDropped), func(s *stage) {
 		s.pause(camera)

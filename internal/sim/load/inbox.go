@@ -9,10 +9,14 @@ import (
 	"github.com/lanternwork/lantern/internal/sim/scenario"
 )
 
-// readMargin is the part of a path's delay that is left for a loop that comes late to a socket.
-const readMargin = 8 * time.Millisecond
+const (
+	// readMargin is the part of a path's delay that is left for a loop that comes late to a socket.
+	readMargin = 8 * time.Millisecond
+	// routinePatience is how many times as long routine media may then wait for its client.
+	routinePatience = 3
+)
 
-// patienceOf is how long a group's datagrams may wait to be read, and how long routine ones may then wait for the client.
+// patienceOf is how long a group's datagrams may wait to be read.
 // Faults that act on datagrams as they arrive need them at once.
 func patienceOf(played *scenario.Scenario, group *scenario.Group) time.Duration {
 	for _, f := range played.Faults {

@@ -143,6 +143,7 @@ func (r *room) wake() {
 func (r *room) census() Census {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.catchUp()
 	status := r.record.Status(r.g.now())
 	c := Census{
 		Participants: status.Participants, Unsettled: status.Unsettled, Example: status.Example,

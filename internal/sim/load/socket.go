@@ -143,9 +143,9 @@ func (p *person) openSocket() (s *socket, err error) {
 	r, s := p.room, &socket{p: p}
 	network, l := r.group.Network, p.loop
 	alarm := func(f func()) *timer { return &timer{timers: &l.alarms, f: f} }
-	s.inbox.patience = r.patience
+	s.inbox.patience = routinePatience * r.patience
 	s.inbox.alarm, s.outbox.alarm = alarm(func() { s.inbox.catchUp(l.rung, s.deliver) }), alarm(s.advance)
-	if network.Lossy() || network.Delay > 0 || network.Jitter > 0 {
+	if network.Impaired() {
 		s.up = newPath(network, p.seed, upStream)
 	}
 	if s.up != nil || r.g.uplinks != nil {

@@ -51,8 +51,26 @@ func (n Network) Changes() []RateChange { return slices.Concat(n.Downlink.Change
 // RoundTrip leaves out the jitter.
 func (n Network) RoundTrip() time.Duration { return 2 * n.Delay }
 
-// Lossy reports whether the path itself may cause gaps.
-func (n Network) Lossy() bool { return n.Loss > 0 || n.Downlink.Limited() || n.Uplink.Limited() }
+// Impaired reports whether the path does anything to a datagram.
+func (n Network) Impaired() bool {
+	return n.Loss > 0 || n.Delay > 0 || n.Jitter > 0 || n.Downlink.Limited() || n.Uplink.Limited()
+}
+
+// PoorPath reports whether the group's path may cause gaps by itself.
+func (g *Group) PoorPath() bool {
+	return g.Network.Loss > 0 || g.Network.Downlink.Limited() || g.ThinUplink()
+}
+
+// ThinUplink reports whether the uplink is ever too slow for a publisher's bursts. A faster one only spreads their packets.
+func (g *Group) ThinUplink() bool {
+	const ample, sound = 2.5, 64_000
+	bitrate := sound + min(g.Screens, 1)*ScreenBitrate
+	for _, layer := range g.Media.Bitrates() {
+		bitrate += layer
+	}
+	thin := func(c RateChange) bool { return c.Rate > 0 && float64(c.Rate) < ample*float64(bitrate) }
+	return thin(RateChange{Rate: g.Network.Uplink.Rate}) || slices.ContainsFunc(g.Network.Uplink.Changes, thin)
+}
 
 // Bursts are interruptions at random moments, which together take a share of the time.
 type Bursts struct {
