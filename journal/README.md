@@ -23,6 +23,7 @@ These are records of their day. [docs/](../docs) describes the product as it is.
 - [What goes in a room's log, and when it is checked](room-log.md)
 - [A room is a replica, and its owner is parts](replica.md)
 - [One name, many meetings](meetings.md)
+- [Rooms that outlast their meetings](saved-rooms.md)
 - [Joins and resumes that come late](late-joins.md)
 - [Who may read an event](readers.md)
 - [Decisions that hold](decisions.md)
@@ -59,6 +60,7 @@ These are records of their day. [docs/](../docs) describes the product as it is.
 - [Naming a history](store-histories.md)
 - [The ids of stores and disks](store-identity.md)
 - [The list of shards, committed in every shard](shard-list.md)
+- [A command gives each shard its place](shard-place.md)
 - [Generations: fence after every comparison, and guess nothing](generations.md)
 - [Changing a shard's members](store-members.md)
 - [Damaged disks](store-damage.md)
@@ -116,6 +118,7 @@ These are records of their day. [docs/](../docs) describes the product as it is.
 
 - [Reading the code against its libraries, the RFCs and browsers](assumptions.md)
 - [The outside audit](audit.md)
+- [Stored meetings that are compared by their answers](meeting-fixtures.md)
 - [The baseline](baseline.md)
 - [What the fixes since 024a566 cost](cost-of-the-fixes.md)
 - [The checker and the load that it judges](checker.md)

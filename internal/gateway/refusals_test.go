@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"crypto/rand"
 	"io"
 	"log/slog"
 	"os"
@@ -9,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 	"github.com/lanternwork/lantern/token"
@@ -53,6 +55,27 @@ func TestAJoinOfARunningRoomIsToldThatNoWorkerRuns(t *testing.T) {
 		told := r.join("running", false).until(func(m *signalpb.ServerMessage) bool { return m.GetWaiting() != nil })
 		if message := told.GetWaiting().GetMessage(); message != "no media server can be reached" {
 			t.Errorf("the join was told %q", message)
+		}
+	})
+}
+
+// A gateway cannot ask a room anything for a token that it cannot verify, so it refuses by itself.
+func TestAJoinThatMayCommitIsNotRefusedForItsRetiredKey(t *testing.T) {
+	knownbug.Expect(t, "the repeat was refused for good")
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		first := r.join("r", false)
+		r.workers[0].next() // The owner has this copy, and has yet to decide it.
+
+		retired := token.Key{ID: "retired", Secret: []byte(rand.Text() + rand.Text())}
+		signed, err := token.Sign(retired, token.Claims{Room: "r", Identity: "ada", Expires: time.Now().Add(time.Hour)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		repeat := r.dial()
+		repeat.secret = first.secret
+		repeat.join(signed, true)
+		if m, _ := repeat.receive(); m.GetClosed().GetCode() == signalpb.Error_CODE_UNAUTHENTICATED {
+			t.Error("the repeat was refused for good")
 		}
 	})
 }
