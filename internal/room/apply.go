@@ -110,11 +110,11 @@ func (s *State) applyDetail(entry *logpb.Entry) {
 			m.FeedLost = true
 		}
 	case *logpb.Entry_Presence:
-		s.markMediaOnly(detail.Presence.MediaOnly, true)
+		s.markMediaOnly(detail.Presence.MediaOnly, true) //mutant:log-media-only
 		s.markMediaOnly(detail.Presence.NotMediaOnly, false)
 	case *logpb.Entry_Keys:
 		if m := s.members[detail.Keys.Participant]; m != nil && s.settings != nil {
-			m.SealedKeys, m.Claims, m.MediaOnly = detail.Keys.Sealed, 0, true
+			m.SealedKeys, m.Claims, m.MediaOnly = detail.Keys.Sealed, 0, true //mutant:keys-are-presence
 			m.Progress = &logpb.Progress{
 				Participant: detail.Keys.Participant, KeyedAt: s.position,
 				Slots: index.Initial(s.settings, Slots(m.Credentials.GetTransport()), detail.Keys.TimeUs),
@@ -240,7 +240,7 @@ func (s *State) applyLeave(left *signalpb.Leave, entry *logpb.Entry) {
 func (s *State) markMediaOnly(ids []uint32, mediaOnly bool) {
 	for _, id := range ids {
 		if m := s.members[id]; m != nil {
-			m.MediaOnly = mediaOnly //mutant:log-media-only
+			m.MediaOnly = mediaOnly
 		}
 	}
 }

@@ -86,7 +86,8 @@ var mutants = []mutant{
 	{"a feed starts at its join", TestTheNextMeetingInheritsNothingOfTheLast, "expectation", edits{mutate.False("resume-before-join"), mutate.False("feed-start")}},
 	{"fresh media is presence", TestMediaIsPresence, "P1", edits{mutate.False("media-presence")}},
 	{"the absent hold the history", TestMediaIsPresence, "P2", edits{mutate.Skip("absent-reader")}},
-	{"the log says who may have media", TestSomebodyWithoutSignallingKeepsTheirPlaceThroughACrash, "P1", edits{mutate.Skip("log-media-only")}},
+	{"the log says who may have media", TestSomebodyWithoutSignallingKeepsTheirPlaceThroughACrash, "P1", edits{mutate.Skip("log-media-only"), mutate.False("keys-are-presence")}},
+	{"the log says who has come back", TestSomebodyWhoWasSilentAndCameBackKeepsTheirPlaceThroughACrash, "P1", edits{mutate.Skip("log-media-only")}},
 
 	// Bugs of the second release, which the random meetings must find by themselves.
 	{"no copy of a join enters a later meeting", TestRandomSchedulesOfMeetings, "P1", edits{mutate.False("join-horizon"), mutate.False("outlived-secret")}},

@@ -112,6 +112,27 @@ func TestSomebodyWithoutSignallingKeepsTheirPlaceThroughACrash(t *testing.T) {
 	})
 }
 
+// Her keys first tell the log that she may have media. Once it has her as silent, only another entry can tell it again.
+func TestSomebodyWhoWasSilentAndCameBackKeepsTheirPlaceThroughACrash(t *testing.T) {
+	alone(t, func(w *world, r *simRoom) {
+		c := r.clients[0]
+		route := c.transport.route
+		c.transport.route = nil
+		c.disconnect(15 * second)
+		r.trouble(w.now + 15*second)
+		w.run(14 * second)
+		expect(t, "the log has her as silent", !r.running().state.Member(c.id).MediaOnly, true)
+		c.transport.route = route
+		w.run(5 * second)
+
+		c.disconnect(away)
+		r.flows(10 * second)
+		r.owner().kill()
+		w.run(away - 9*second)
+		r.flows(second)
+	})
+}
+
 func TestSomebodyWhoseMediaStopsTooIsRemovedAndHoldsNoDrain(t *testing.T) {
 	alone(t, func(w *world, r *simRoom) {
 		c := r.dismissed()
