@@ -105,8 +105,7 @@ func (c *client) Receive(message []byte) (pause time.Duration) {
 	// Clients judge a gateway by its pongs, so those do not wait for the room's lock.
 	case m.GetPing() != nil:
 		if pause = c.sender.delay(time.Now(), len(message)); pause == 0 {
-			c.Queue(session.Encode(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Pong{Pong: m.GetPing()}}), nil)
-			c.Flush()
+			c.answer(r, m.GetPing())
 		}
 	case m.GetGoodbye() != nil:
 		r.do(func(time.Time, *session.Room) { c.session.NoteGoodbye(m.GetGoodbye()) })
@@ -118,6 +117,21 @@ func (c *client) Receive(message []byte) (pause time.Duration) {
 		c.notePosition(r, m.GetPosition())
 	}
 	return pause
+}
+
+// answer sends the pong, and then passes on the report that the ping may carry, unless the owner's link is full.
+func (c *client) answer(r *localRoom, ping *signalpb.Ping) {
+	pong := &signalpb.Ping{Nonce: ping.GetNonce()}
+	c.Queue(session.Encode(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Pong{Pong: pong}}), nil)
+	if c.Flush(); ping.GetChecks() == nil {
+		return
+	}
+	report := &signalpb.ClientMessage_Report{Report: &signalpb.Report{Checks: ping.GetChecks()}}
+	r.do(func(time.Time, *session.Room) {
+		if !c.session.Congested() {
+			c.session.Receive(&signalpb.ClientMessage{Kind: report})
+		}
+	})
 }
 
 func (c *client) notePosition(r *localRoom, position uint64) {

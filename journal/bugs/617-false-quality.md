@@ -39,6 +39,11 @@ The quick rule of 1.5 s now needs the last packet to be media. A Go client that 
 
 **What failed.** After its link came back, a browser stayed `poor`. Its word that checks went unanswered was only withdrawn by frames, and it received none. A connection that comes up now withdraws it too.
 
+Each new round trip was at first a message of its own, so an idle browser sent more than its beats, and a test of that failed once on a busy machine.
+With a round trip that kept changing it sent 6 messages in 9 s, where the beats are 2. The first report now goes with that of the path, and later ones ride on the next ping.
+Sending a report in place of a ping would have needed no new field, but nothing answers a report, so a dead gateway would have been found a beat later.
+A change in the round trip of a browser that receives nothing now shows up to 5 s later. Unanswered checks are still reported at once.
+
 **Tests.** `presence.test.ts` in the SDK, `presence_test.go` in `internal/e2e`, and `quality_test.go` in `client`.
 
 **Cost.** Quality is unknown for 2 to 4 s after each join and handoff. A small room gets one more `Qualities` for each join, and each client sends one more report for each handoff.

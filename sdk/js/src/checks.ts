@@ -1,3 +1,5 @@
+import type { Session } from "./session.js";
+
 /** How ICE checks of the present route fare. A round trip of 0 is not known. */
 export interface Checks {
   readonly roundTripMs: number;
@@ -9,24 +11,35 @@ const roundTripStepMs = 20;
 
 /**
  * CheckReporter tells the worker how the browser's ICE checks fare, when that has changed. The worker cannot
- * measure the round trip of a client that receives nothing, or see that nothing reaches it.
+ * measure the round trip of a client that receives nothing, or see that nothing reaches it. A new round trip
+ * waits for the next ping, so that an idle client sends no more messages for it.
  */
 export class CheckReporter {
   #told: Checks = { roundTripMs: 0, unanswered: false };
 
-  constructor(private readonly tell: (checks: Checks) => void) {}
+  constructor(private readonly session: Pick<Session, "send" | "reportAtBeat">) {}
 
   /** A new owner or a new connection has been told nothing. */
   reset(): void {
     this.#told = { roundTripMs: 0, unanswered: false };
+    this.session.reportAtBeat(undefined);
+  }
+
+  /** Reports at once, with the name of the path if that is to be reported too. */
+  tell(checks: Checks, path?: string): void {
+    this.#told = checks;
+    this.session.reportAtBeat(undefined);
+    this.session.send({ case: "report", value: { checks, path } });
   }
 
   note(checks: Checks): void {
     const [told, { roundTripMs }] = [this.#told.roundTripMs, checks];
     const changed =
       Math.abs(roundTripMs - told) > Math.max(told / 5, roundTripStepMs) || !told !== !roundTripMs;
-    if (!changed && checks.unanswered === this.#told.unanswered) return;
-    this.#told = checks;
-    this.tell(checks);
+    if (checks.unanswered !== this.#told.unanswered) this.tell(checks);
+    else if (changed) {
+      this.#told = checks;
+      this.session.reportAtBeat(checks);
+    }
   }
 }

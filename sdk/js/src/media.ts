@@ -1,4 +1,4 @@
-import { CheckReporter } from "./checks.js";
+import { CheckReporter, type Checks } from "./checks.js";
 import { backOff, LanternError } from "./errors.js";
 import type { Valve } from "./gate/valve.js";
 import type { Route } from "./gen/signalpb/signal_pb.js";
@@ -48,7 +48,7 @@ export class Media {
   #patience: ReturnType<typeof setTimeout> | undefined;
   #pathCheck: ReturnType<typeof setTimeout> | undefined;
   readonly #relayRenewal = setInterval(() => this.#renewRelay(), relayRenewalMs);
-  readonly #checks = new CheckReporter((checks) => this.session.send({ case: "report", value: { checks } }));
+  readonly #checks: CheckReporter;
   readonly #checksTimer = setInterval(() => this.#reportChecks(), checksIntervalMs);
   /** The next route is awaited for its relay's credentials. */
   #renewing = false;
@@ -61,6 +61,7 @@ export class Media {
     private readonly listener: MediaListener,
   ) {
     this.#next = { blueprint: first, transport: 0n };
+    this.#checks = new CheckReporter(session);
   }
 
   get connected(): boolean {
@@ -176,17 +177,21 @@ export class Media {
   async #reportChecks(): Promise<void> {
     const { peer } = this;
     const stats = peer?.secured && (await peer.connection.getStats().catch(() => undefined));
-    if (!stats || peer !== this.peer) return;
+    if (stats && peer === this.peer) this.#checks.note(this.#checksIn(stats));
+  }
+
+  #checksIn(stats: ReadonlyMap<string, unknown>): Checks {
     // One lost check says little, so the silence must also be long.
     const unanswered = this.#reach.lost && performance.now() - this.#heardAt > checksIntervalMs;
-    this.#checks.note({ roundTripMs: unanswered ? 0 : readRoundTrip(stats), unanswered });
+    return { roundTripMs: unanswered ? 0 : readRoundTrip(stats), unanswered };
   }
 
   #reportPathSoon(): void {
     clearTimeout(this.#pathCheck);
     this.#pathCheck = setTimeout(async () => {
-      const path = readPath((await this.peer?.connection.getStats().catch(() => undefined)) ?? new Map());
-      if (path) this.session.send({ case: "report", value: { path } });
+      const stats = (await this.peer?.connection.getStats().catch(() => undefined)) ?? new Map();
+      const path = readPath(stats);
+      if (path) this.#checks.tell(this.#checksIn(stats), path);
     }, pathSettlesMs);
   }
 

@@ -1,3 +1,4 @@
+import type { Checks } from "./checks.js";
 import { deliver, sendBeacon } from "./courier.js";
 import { fromWire, gone, LanternError } from "./errors.js";
 import { type Connection, type ControlGate, Gateways } from "./gateways.js";
@@ -153,6 +154,12 @@ export class Session {
 
   #goodbye(): Outgoing {
     return { case: "goodbye", value: { counter: this.#requests.counter } };
+  }
+
+  /** Has the next ping carry a report of the ICE checks, or with nothing withdraws one that has yet to go. */
+  reportAtBeat(checks: Checks | undefined): void {
+    const { socket } = this.#gateways;
+    if (socket) socket.checks = checks;
   }
 
   send(message: Outgoing): void {

@@ -1,4 +1,5 @@
 import { create, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
+import type { Checks } from "./checks.js";
 import { LanternError } from "./errors.js";
 import { ClientMessageSchema, type ServerMessage, ServerMessageSchema } from "./gen/signalpb/signal_pb.js";
 import { beatIntervalMs, dialTimeoutMs, keepAliveMs, silenceMs } from "./timing.js";
@@ -50,6 +51,8 @@ export class Socket {
   silent = false;
   /** Stretches the wait for a pong. */
   patience = 1;
+  /** The next ping carries these, and goes out no later than a beat after the last. */
+  checks: Checks | undefined;
   #socket: WebSocket | undefined;
   #expiry = setTimeout(() => this.#lose("no gateway answers"), dialTimeoutMs);
   #pinger: ReturnType<typeof setTimeout> | undefined;
@@ -146,14 +149,16 @@ export class Socket {
 
   /** The gateway closes a connection that says nothing, so routine pings go out even while a pong is due. */
   #beat(): void {
-    const wait = Math.min(this.#heardAt + beatIntervalMs, this.#spokeAt + keepAliveMs) - performance.now();
+    const since = this.checks ? Math.min(this.#heardAt, this.#askedAt) : this.#heardAt;
+    const wait = Math.min(since + beatIntervalMs, this.#spokeAt + keepAliveMs) - performance.now();
     if (wait <= 0) this.#ask(true);
     this.#pinger = setTimeout(() => this.#beat(), wait > 0 ? Math.ceil(wait) : beatIntervalMs);
   }
 
   #ask(patient: boolean): void {
     if (!this.#socket) return;
-    this.send({ case: "ping", value: {} });
+    this.send({ case: "ping", value: { checks: this.checks } });
+    this.checks = undefined;
     if (this.#pongDue !== undefined) return;
     [this.#askedAt, this.#patient] = [performance.now(), patient];
     this.#awaitPong();

@@ -57,24 +57,44 @@ test("a connection that fails in a store outage comes back before the store does
   expect(Date.now() - began).toBeLessThan(outageMs);
 });
 
+/** Runs in the page, and counts the messages that it sends to gateways in the next so many milliseconds. */
+async function countSends(ms: number): Promise<number> {
+  let sent = 0;
+  const { send } = WebSocket.prototype;
+  WebSocket.prototype.send = function (data) {
+    sent++;
+    send.call(this, data);
+  };
+  await new Promise((resolve) => setTimeout(resolve, ms));
+  return sent;
+}
+
 test("a quiet browser that hears its worker pings only at the beat", async () => {
   const quiet = await Promise.all(
     (["chromium", "firefox"] as const).map((engine) => Participant.join(rig, engine, "quiet")),
   );
   onTestFinished(async () => void (await Promise.all(quiet.map((each) => each.leave()))));
-  // The report of the path goes out within this time.
-  await sleep(3000);
-  const sentIn4s = async () => {
-    let sent = 0;
-    const { send } = WebSocket.prototype;
-    WebSocket.prototype.send = function (data) {
-      sent++;
-      send.call(this, data);
-    };
-    await new Promise((resolve) => setTimeout(resolve, 4000));
-    return sent;
-  };
   for (const each of quiet) await expect.poll(() => each.events(/^state/)).toEqual(["state connected"]);
-  const counts = await Promise.all(quiet.map(({ page }) => page.evaluate(sentIn4s)));
+  // The report of the path goes out within this time of the connection.
+  await sleep(3000);
+  const counts = await Promise.all(quiet.map(({ page }) => page.evaluate(countSends, 4000)));
   expect(Math.max(...counts)).toBeLessThanOrEqual(1);
+});
+
+/** Makes each reading of the round trip differ from the last by 50 ms or more. */
+function varyRoundTrip(): void {
+  const { getStats } = RTCPeerConnection.prototype;
+  RTCPeerConnection.prototype.getStats = async function () {
+    const currentRoundTripTime = 0.05 * (1 + (Math.floor(performance.now() / 2000) % 4));
+    const all = [...(await getStats.call(this))];
+    return new Map(all.map(([id, stats]) => [id, { ...stats, currentRoundTripTime }]));
+  };
+}
+
+test("a quiet browser whose round trip keeps changing sends no more than its beats", async () => {
+  const quiet = await Participant.join(rig, "chromium", "uneven", "ada", { prepare: varyRoundTrip });
+  onTestFinished(() => quiet.leave());
+  await expect.poll(() => quiet.events(/^state/)).toEqual(["state connected"]);
+  await sleep(3000);
+  expect(await quiet.page.evaluate(countSends, 9000)).toBeLessThanOrEqual(2);
 });
