@@ -153,7 +153,7 @@ func (c *client) Reject(err error) {
 
 func (c *client) Closed(lagged bool) {
 	if r := c.room.Load(); r != nil {
-		c.leaveRoom(r)
+		c.leaveRoom(r, nil)
 	}
 	if lagged {
 		laggards.Inc()

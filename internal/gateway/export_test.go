@@ -25,6 +25,9 @@ func RunBehind(ctx context.Context, cfg Config, extra *atomic.Int64) error {
 	})
 }
 
+// WithMaxGoodbyes lowers the number of goodbyes that a gateway keeps.
+func WithMaxGoodbyes(most int32) func(*Config) { return func(cfg *Config) { cfg.maxGoodbyes = most } }
+
 // Jammed makes a listener's connections wait for a delay whenever they ask for a turn that is not urgent.
 type Jammed struct {
 	net.Listener

@@ -7,6 +7,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
@@ -67,6 +68,9 @@ type Config struct {
 	Relay *Relay
 	// Ops is the address for health checks and metrics, and may be empty.
 	Ops string
+
+	// maxGoodbyes is set only by tests.
+	maxGoodbyes int32
 }
 
 type gateway struct {
@@ -83,6 +87,9 @@ type gateway struct {
 	clients     *clients
 	backlog     backlog
 	undecided   undecidedCalls
+	// goodbyes counts the sessions that ask for a leave in the place of a client that has gone.
+	goodbyes    atomic.Int32
+	maxGoodbyes int32
 	// passingRefusals paces the log lines for joins that may be tried again.
 	passingRefusals *rate.Limiter
 	// couriers has the dial of each failed worker that is being passed evictions, by its address.
@@ -172,6 +179,7 @@ func start(ctx context.Context, cfg Config, conns *connections, backlog backlog)
 	g := &gateway{ctx: ctx, connections: conns, credentials: cfg.Credentials, relay: cfg.Relay, backlog: backlog}
 	g.clients = &clients{open: map[*client]struct{}{}}
 	g.passingRefusals = rate.NewLimiter(passingRefusalsRate, passingRefusalsBurst)
+	g.maxGoodbyes = cmp.Or(cfg.maxGoodbyes, maxGoodbyes)
 	g.rooms = newRooms(g)
 	g.fleet = newFleet(g)
 	dialled := make(chan struct{})

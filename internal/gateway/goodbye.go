@@ -17,6 +17,8 @@ const (
 	goodbyeRetry = 250 * time.Millisecond
 	// goodbyePatience is as long as an owner keeps anybody's place. As there, store outages do not count.
 	goodbyePatience = 5 * time.Minute
+	// maxGoodbyes bounds the sessions that a gateway keeps for clients who have gone. Any more wait out their time in the room.
+	maxGoodbyes = 20_000
 )
 
 // takeBeacon takes a Resume and a Goodbye from a page that is going away, and may have lost its WebSocket already.
@@ -41,17 +43,21 @@ func (g *gateway) takeBeacon(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, problem.GetMessage(), http.StatusUnprocessableEntity)
 		return
 	}
-	room := c.room.Load()
-	room.do(func(time.Time, *session.Room) { c.session.NoteGoodbye(second.GetGoodbye()) })
-	c.leaveRoom(room)
+	c.leaveRoom(c.room.Load(), second.GetGoodbye())
 	w.WriteHeader(http.StatusAccepted)
 }
 
 // leaveRoom ends a closed connection's part in its room. If the client said goodbye and is still in the room, the
 // gateway first asks for its leave. A page that is closed during a handoff or an outage cannot wait to do that itself.
-func (c *client) leaveRoom(r *localRoom) {
+// A beacon's goodbye is noted under the same lock, so that two beacons never take each other for the one that asks.
+func (c *client) leaveRoom(r *localRoom, beacon *signalpb.Goodbye) {
 	orphaned := false
-	r.do(func(time.Time, *session.Room) { orphaned = c.session.Orphan() })
+	r.do(func(time.Time, *session.Room) {
+		if beacon != nil {
+			c.session.NoteGoodbye(beacon)
+		}
+		orphaned = c.session.Orphan()
+	})
 	release := func() {
 		c.end(nil)
 		c.g.rooms.release(r)
@@ -60,7 +66,13 @@ func (c *client) leaveRoom(r *localRoom) {
 		release()
 		return
 	}
+	if c.g.goodbyes.Add(1) > c.g.maxGoodbyes {
+		c.g.goodbyes.Add(-1)
+		release()
+		return
+	}
 	go func() {
+		defer c.g.goodbyes.Add(-1)
 		defer release()
 		c.askToLeave(r)
 	}()

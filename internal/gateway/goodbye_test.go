@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protodelim"
 
+	"github.com/lanternwork/lantern/internal/gateway"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -32,18 +33,64 @@ func (r *rig) beacon(messages ...*signalpb.ClientMessage) int {
 	return response.StatusCode
 }
 
+func (c *caller) beaconResume(ticket []byte) *signalpb.ClientMessage {
+	m := &signalpb.Resume{Room: c.last.GetRoom(), Participant: c.last.GetParticipant(), Secret: c.secret, Position: c.position, Ticket: ticket}
+	return &signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Resume{Resume: m}}
+}
+
+func goodbyeAt(counter uint64) *signalpb.ClientMessage {
+	return &signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Goodbye{Goodbye: &signalpb.Goodbye{Counter: counter}}}
+}
+
+// sessionsLeft counts the sessions that the owner has been sent and that were not taken back, up to a newcomer's join.
+func (r *rig) sessionsLeft() (open int) {
+	r.join("r", false)
+	for {
+		switch s := r.workers[0].next(); {
+		case s.GetAttach().GetAdmission() != nil:
+			return open
+		case s.GetAttach() != nil:
+			open++
+		case s.GetDetach() != nil:
+			open--
+		}
+	}
+}
+
+func TestAGatewayKeepsOneGoodbyeForEachParticipant(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		c, _ := r.enter("r", 7)
+		for range 20 {
+			r.beacon(c.beaconResume(c.last.GetTicket()), goodbyeAt(4))
+		}
+		if open := r.sessionsLeft(); open != 1 {
+			t.Errorf("20 beacons of one participant have left %d sessions", open)
+		}
+	})
+}
+
+func TestAGatewayKeepsOnlySoManyGoodbyes(t *testing.T) {
+	const most = 3
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		r.startGateway(gateway.WithMaxGoodbyes(most))
+		c, _ := r.enter("r", 7)
+		for i := range byte(20) {
+			c.secret[0] = i
+			r.beacon(c.beaconResume(c.last.GetTicket()), goodbyeAt(4))
+		}
+		if open := r.sessionsLeft(); open != most {
+			t.Errorf("beacons with 20 secrets have left %d sessions, want %d", open, most)
+		}
+	})
+}
+
 func TestABeaconAsksForTheLeaveOnlyOnceTheOwnerHasTakenItsSecret(t *testing.T) {
 	inRig(t, 1, func(t *testing.T, r *rig) {
 		c, _ := r.enter("r", 7)
-		resume := func(ticket []byte) *signalpb.ClientMessage {
-			m := &signalpb.Resume{Room: "r", Participant: 7, Secret: c.secret, Position: c.position, Ticket: ticket}
-			return &signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Resume{Resume: m}}
-		}
-		good := resume(c.last.GetTicket())
-		goodbye := &signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Goodbye{Goodbye: &signalpb.Goodbye{Counter: 4}}}
+		good, goodbye := c.beaconResume(c.last.GetTicket()), goodbyeAt(4)
 		join := &signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Join{Join: c.joinWith("")}}
 		for name, messages := range map[string][]*signalpb.ClientMessage{
-			"nothing": nil, "no goodbye": {good}, "a join": {join, goodbye}, "no ticket": {resume(nil), goodbye},
+			"nothing": nil, "no goodbye": {good}, "a join": {join, goodbye}, "no ticket": {c.beaconResume(nil), goodbye},
 		} {
 			if status := r.beacon(messages...); status/100 != 4 {
 				t.Errorf("a beacon with %s has the status %d", name, status)

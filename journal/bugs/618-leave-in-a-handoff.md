@@ -40,7 +40,7 @@ All 1,693 stays ended once, and nobody else left. On c2244db's servers, without 
 
 **Tests.** "a Firefox page that is reloaded in an outage has left" and its two neighbours, `TestALeaveThatCannotWaitTakesEffect`, "somebody who reloads in a handoff has left" and its neighbour, and `TestThePictureOfSomebodyWhoHasGoneIsNoGap`.
 
-**Cost.** A gateway keeps such a session for 5 minutes at most, not counting outages, and at most 3,000 for a room. A reload now shows as a leave and a join, where an app with no handler of its own saw `replaced`.
+**Cost.** A gateway keeps such a session for 5 minutes at most, not counting outages, one for each participant, and at most 3,000 for a room and 20,000 in all. A reload now shows as a leave and a join, where an app with no handler of its own saw `replaced`.
 A publisher who never reaches the successor no longer shows in her viewers' gaps, only as away and in the count of people with no media.
 
 **Left.** A page that is closed with no gateway, or whose gateway stops before the room is back, still waits out its time.

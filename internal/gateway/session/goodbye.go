@@ -1,6 +1,7 @@
 package session
 
 import (
+	"crypto/hmac"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/room"
@@ -12,16 +13,21 @@ import (
 func (s *Session) NoteGoodbye(m *signalpb.Goodbye) { s.goodbye = m }
 
 // Orphan lets the session outlive its connection, so that AskToLeave can go on for a client that has said goodbye.
-// It reports false if there is nothing to ask, or nothing shows that the client was ever in the room.
+// It reports false if there is nothing to ask, if another session already asks it, or if nothing shows that the client was ever in the room.
 func (s *Session) Orphan() bool {
 	if s.goodbye == nil || s.state == ended || s.joining() || s.served == nil {
 		return false
 	}
 	orphans := 0
 	for _, other := range s.room.sessions {
-		if other != s && other.client == (nobody{}) {
-			orphans++
+		if other == s || other.client != (nobody{}) || other.goodbye == nil {
+			continue
 		}
+		if other.participant == s.participant && hmac.Equal(other.secret, s.secret) {
+			other.goodbye.Counter = max(other.goodbye.Counter, s.goodbye.Counter)
+			return false
+		}
+		orphans++
 	}
 	// A resume's secret cannot be checked without an owner, so one ticket could leave any number of these.
 	if orphans >= room.MaxParticipants {
