@@ -22,7 +22,7 @@ two still photographs with sensor noise, blurred (*soft*) or not (*sharp*). The 
 - **One pacer serves all layers,** in bursts about 44 ms apart, at 1.1 times an estimate of 4 to 5 Mbit/s. An ordinary frame leaves within 1 ms.
 - **After the notice of a handoff,** media turns to the new worker in 150 ms in Chromium and 141 in Firefox, and after a crash the keyframe follows at 187 and 214. The Go client needs almost none of that. The new `sdk` client takes 145 and 191, and is the default for `paced` groups. Neither browser made a keyframe for a drain.
 - **Behind an uplink that fell** to 1 Mbit/s, Chromium's estimate followed in about a second, and it stopped the top layer. It rose again by 8% a second. Its viewer froze for 1.0 and then 1.9 s. Simulated viewers have gaps of 3 to 4 s there, so the model is harsher, perhaps because its retransmissions skip the pacer.
-- **A shared tab of dense text** sent one frame a second. A new page was 265 to 427 KB and took 0.7 to 1.8 s to leave. The uplink and the screen were each recorded once, in Chromium only, and no test holds their recordings.
+- **A shared tab of dense text** sent one frame a second. A new page was 265 to 427 KB and took 0.7 to 1.8 s to leave. The uplink and the screen were each recorded once, in Chromium only, and no test holds their recordings. In one small simulated run with screens, a pause gave a gap of 2.7 s, which breaks the promise of 2 s. A real screen's keyframe too had left only about 2.6 s after a kill.
 
 The model follows the hardest of the six recordings. A test allows it to be 15% easier, or 50% harder, in each figure. We made the recordings twice. The second set failed that test in two figures, so the
 pacer's burst went from 40 to 44 ms, and the wait for a forced keyframe from 20 to 30.
