@@ -193,3 +193,56 @@ func TestAFloodOfCallsDoesNotKeepTheNextMeetingFromStarting(t *testing.T) {
 		}
 	})
 }
+
+// Her phone needs no admission, and asked first, so nothing but this refusal keeps the guest's join out.
+func TestAGuestWhoseIdentityJoinsElsewhereGetsOneAnswer(t *testing.T) {
+	waiting := func(d *desk) (phone, guest *clusterpb.Attach, held *deskSession) {
+		d.join(d.pass("host"))
+		phone = d.asking("dee")
+		d.w.run(time.Second)
+		guest = d.asking("dee")
+		guest.Admission.Retry = true
+		return phone, guest, d.wait(guest)
+	}
+	t.Run("a copy comes before the refusal", func(t *testing.T) {
+		atDesk(t, func(d *desk) {
+			phone, guest, held := waiting(d)
+			d.sendCopy(phone)
+			other := d.sendCopy(guest)
+			d.w.run(time.Second)
+			expect(t, "the copy gets in", other.attached != nil, true)
+			expect(t, "the join that waited is refused", held.closed.GetCode() == codeGone, false)
+		})
+	})
+	t.Run("a copy comes after it", func(t *testing.T) {
+		atDesk(t, func(d *desk) {
+			phone, guest, held := waiting(d)
+			d.arrive(phone)
+			d.w.run(time.Second)
+			expect(t, "the join that waited", held.closed.GetCode(), codeGone)
+			expect(t, "the copy gets in", d.arrive(guest).attached != nil, false)
+		})
+	})
+}
+
+// The copy starts her time to come back afresh, though her client has read nothing since it joined.
+func TestALateCopyOfAJoinKeepsTheHistoryWithTheStay(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.join(d.pass("host"))
+		join := d.asking("ada")
+		join.Admission.TakesMissed = true
+		ada := d.arrive(join)
+		ada.hangUp()
+		d.admin(`message {topic: "t"}`)
+		d.move((*simWorker).drain)
+		for range 2 {
+			d.w.run(25 * time.Second)
+			late := d.arrive(join)
+			expect(t, "the copy is served", late.attached != nil, true)
+			late.hangUp()
+			d.admin(`message {topic: "t"}`)
+		}
+		d.w.run(25 * time.Second)
+		expect(t, "the messages that her resume brings", len(ada.resume().heard()), 3)
+	})
+}

@@ -53,7 +53,7 @@ var mutants = []mutant{
 
 	// Versions.
 	{"an old log rises when it is loaded", TestAnOldRoomRisesWhenItIsLoadedAndItsRemovalsGetTheirDay, "expectation", edits{mutate.True("raise-version")}},
-	{"a room waits for the upgrade to be finished", TestARoomKeepsThePreviousVersionUntilTheUpgradeIsFinished, "expectation", edits{mutate.Value("room-version", "$ + 1")}},
+	{"a room waits for the upgrade to be finished", TestARoomKeepsThePreviousVersionUntilTheUpgradeIsFinished, "expectation", edits{mutate.Value("room-version", "max($, 4)")}},
 	{"an old client is not told to join again", TestRandomSchedulesOfMeetings, "P1", edits{mutate.False("old-client")}},
 
 	// Meetings and presence.
@@ -74,6 +74,8 @@ var mutants = []mutant{
 	{"late writes do not overfill the store", TestWritesThatWereOnTheirWayDoNotOverfillTheStore, "expectation", edits{mutate.False("spare-space")}},
 	{"a final refusal waits for a commit", TestAReplacedOwnerGivesNoFinalAnswer, "expectation", edits{mutate.False("refusal-barrier")}},
 	{"an expired join's refusal is logged", TestNoCopyOfAJoinGetsInAfterItsRefusal, "expectation", edits{mutate.Value("log-expired", "nil")}},
+	{"a guest whose identity has joined is refused", TestAGuestWhoseIdentityJoinsElsewhereGetsOneAnswer, "expectation", edits{mutate.False("displaced-guest")}},
+	{"a repeated join holds the history", TestALateCopyOfAJoinKeepsTheHistoryWithTheStay, "expectation", edits{mutate.False("history-since-join")}},
 	{"the next meeting has its own epoch", TestACommandNeverReachesTheNextMeeting, "expectation", edits{mutate.True("meeting-epoch")}},
 	{"a resume stays in its meeting", TestAResumeStaysInItsMeeting, "expectation", edits{mutate.False("meeting-over"), mutate.False("resume-meeting")}},
 	{"a join from before the horizon starts nothing", TestALateCopyOfAJoinNeverReachesTheNextMeeting, "expectation", edits{mutate.False("join-horizon")}},

@@ -27,7 +27,7 @@ type presence struct {
 	absentSince time.Duration
 	// The rest are on the room's clock, and 0 if they have not happened under this owner.
 	heard, steadySince, detachedAt time.Duration
-	// resumedFrom is the position that its feed went on from at resumedAt.
+	// resumedFrom is the position that its feed went on from at resumedAt, by a resume or by a repeated join.
 	resumedAt   time.Duration
 	resumedFrom uint64
 	// readThrough is how far its client has read, if that was short of what it had been sent. Otherwise it is 0.

@@ -149,6 +149,7 @@ func (r *reception) join(s *session) {
 		return
 	}
 	roster, update := r.audience.rosterFor(s.gateway, join.Subscription)
+	copied := r.people[id] != nil // Another copy of the join has committed.
 	r.journal.after(func() {
 		if update != nil {
 			s.gateway.conn.SendFor(r.name, update, 0)
@@ -157,6 +158,10 @@ func (r *reception) join(s *session) {
 			return
 		}
 		p := r.people[id]
+		// The copy may be a late one, whose client is away and has read nothing since it joined.
+		if copied { //mutant:history-since-join
+			p.resumedFrom, p.resumedAt = reader.JoinedAt, r.clock()
+		}
 		s.join, s.position = nil, roster.Position
 		r.audience.bind(s, p)
 		attached := r.attached(p)

@@ -59,6 +59,9 @@ func (r *requests) join(s *session) (logged bool, refusal *signalpb.Error) {
 	if r.state.Holder(secret) != 0 { //mutant:join-once
 		return true, nil
 	}
+	if s.displaced { //mutant:displaced-guest
+		return false, gone("the identity has joined on another connection")
+	}
 	if !admission.Retry && //mutant:retried-join
 		!r.commitsSoon(s.storeHint) {
 		return false, r.outage(s.storeHint)

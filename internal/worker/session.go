@@ -36,6 +36,8 @@ type session struct {
 	position uint64
 	// guestList is the one that its client shows, or nil if that is empty.
 	guestList *clusterpb.FromWorker
+	// displaced says that its identity joined on another connection while its join was in the waiting room.
+	displaced bool
 }
 
 func (s *session) unbound() bool { return s.person == nil }

@@ -73,7 +73,7 @@ func (w *waitingRoom) leave(s *session) {
 	w.journal.after(func() { w.hangUp(leaving, gone("the guest has left")) })
 }
 
-// apply takes a committed event, and returns the joins that may now get in.
+// apply takes a committed event, and returns the joins that must now be decided again.
 func (w *waitingRoom) apply(event *signalpb.Event) (again []*session) {
 	switch kind := event.GetKind().(type) {
 	case *signalpb.Event_Policy:
@@ -91,7 +91,11 @@ func (w *waitingRoom) apply(event *signalpb.Event) (again []*session) {
 	case *signalpb.Event_Joined:
 		if w.list.message != nil || len(w.held) > 0 {
 			w.list.changed()
-			w.hangUp(w.take(kind.Joined.Identity), gone("the identity has joined on another connection"))
+			// Another copy of such a join may have got in since, or may yet come, so it is refused like any other join.
+			again = w.take(kind.Joined.Identity)
+			for _, s := range again {
+				s.displaced = true
+			}
 		}
 	case *signalpb.Event_Ended:
 		w.hangUp(w.held, gone("the room has ended"))
