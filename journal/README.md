@@ -127,3 +127,10 @@ These are records of their day. [docs/](../docs) describes the product as it is.
 - [The benchmarks up to the first release](performance.md)
 - [A cluster in virtual time](simulation.md)
 - [The simulator's cluster and runner](simulator.md)
+- [Measuring what people see](what-people-see.md)
+- [Simulated clients that send like browsers](simulated-browsers.md)
+- [A cheaper generator](generator-cost.md)
+- [Mutants that survive renames](mutants.md)
+- [Trying to break the fixes of bugs 600 to 616](outside-check.md)
+- [Keeping the probes in step](probes.md)
+- [The order of the tests](test-stages.md)

@@ -84,3 +84,25 @@ As at c3bddc3. Every run passed its scenarios. We did not note how many people t
 | Packet | Thousands for each CPU-second | 177, 171, 168 | 183, 171, 165 |
 
 Takeovers are 13 ms slower at the median, and the ranges do not overlap. In this table and the four before it, the peak's worst run is our third. That is always the last of six on one disk, so the order may be the cause. We did not swap it to see.
+
+## Bugs 600 to 624, against c2244db
+
+c2244db and 29a5c61e ran in turns, three times each, on 32 cores. The simulator of 29a5c61e drove both, through `--servers`. The kills were cut to five, and the peak to 16 s.
+The host withheld about 2% of the CPU in the old build's first turn, and next to none in the others.
+
+| Path | Measure | c2244db | With the fixes |
+| --- | --- | --- | --- |
+| Takeover, `light` media | Gap p99, ms | 219, 191, 155 | 185, 147, 163 |
+| Takeover, `real-storm` | Gap p50, ms | 505, 476, 486 | 480, 484, 507 |
+| | Gap p99, ms | 10,453, 614, 606 | 598, 604, 1,389 |
+| | Verdict | Failed, failed, passed | Three passes |
+| Commit | Ack p99 at 200,000 changes a second, ms | 28.2, 25.5, 26.2 | 25.4, 24.0, 24.0 |
+| Packet | Thousands for each CPU-second, `shape-meetings` | 150, 159, 179 | 175, 179, 181 |
+| | The same in `real-storm` | 89, 95, 113 | 99, 98, 96 |
+
+No cost shows in time, and we claim no gain: the machine grew quicker from turn to turn, and nothing here touched the cause of paused tiles.
+Two things were not traced. One is the run with a p99 of 1,389 ms. The other is that `real-storm` forwarded about 5% fewer packets with the fixes, 602,000 to 610,000 a second against 631,000 to 645,000.
+That must be understood before its cost for each packet is compared across the two builds.
+
+The fixes do cost code. The store, the room and the gateway were meant to shrink, and grew by about 1,350 lines without tests. Late eras, voting on shards and the code for old programs went.
+Saved rooms, the ids of stores and disks, the list of shards and the checks of space came, and are larger.
