@@ -102,7 +102,9 @@ The host withheld about 2% of the CPU in the old build's first turn, and next to
 
 No cost shows in time, and we claim no gain: the machine grew quicker from turn to turn, and nothing here touched the cause of paused tiles.
 Two things were not traced. One is the run with a p99 of 1,389 ms. The other is that `real-storm` forwarded about 5% fewer packets with the fixes, 602,000 to 610,000 a second against 631,000 to 645,000.
-That must be understood before its cost for each packet is compared across the two builds.
+It does not seem to be a loss of quality: 115 such people with no fault got 29,329 and 29,075 packets a second, in one run each.
+One more pair of full runs on another machine gave 610,000 and 589,000, with 3,100 and 3,024 people who had media, since that number depends on where rooms land.
+In that pair c2244db passed, and **the build with the fixes failed,** with 2,160 tile-seconds paused before the fault. So that bug is still there. Signalling took 5 to 10% more packets in both pairs, probably for the reports of quality.
 
 The fixes do cost code. The store, the room and the gateway were meant to shrink, and grew by about 1,350 lines without tests. Late eras, voting on shards and the code for old programs went.
 Saved rooms, the ids of stores and disks, the list of shards and the checks of space came, and are larger.
