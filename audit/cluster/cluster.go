@@ -60,7 +60,7 @@ func (c *Cluster) Start(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := run(c.command(c.Nodes[0].Name, c.binary, "init", "--credentials", c.Path("credentials/store"), "--peers", c.peers())); err != nil {
+	if err := run(c.command(c.Nodes[0].Name, c.binary, "init", "--credentials", c.Path("credentials/store"), "--peers", c.peers(), "--shard", "1/1")); err != nil {
 		return err
 	}
 	for _, n := range c.Nodes {
