@@ -17,9 +17,12 @@ TEST_SEEDS ?= $(shell echo $$(( 50 * $(JOBS) )))
 PURE   := $(addprefix ./internal/,placement room roomlog store/lead gateway/directory media/forward)
 SEEDED := ./internal/media ./internal/media/bwe
 
+# Its tests run dozens of stores at once in one process, so they get the machine to themselves.
+MEMBER := ./internal/store/member
+
 # Every other package's tests may watch the clock. The slowest are named first, so that they start first.
-TIMED = $(addprefix ./internal/,store store/member gateway e2e) \
-        $(filter-out $(PURE) $(SEEDED),$(patsubst $(shell go list -m)/%,./%,$(shell go list ./...)))
+TIMED = $(addprefix ./internal/,store gateway e2e) \
+        $(filter-out $(PURE) $(SEEDED) $(MEMBER),$(patsubst $(shell go list -m)/%,./%,$(shell go list ./...)))
 
 .PHONY: audit build programs node-modules old-releases check-mutants test test-quick test-untimed test-pure test-worker-seeds test-media-seeds test-libsrtp test-model test-seeds test-mutants fuzz lint lint-sdk check-generated cross compile-tests test-timed test-portable test-faults test-sdk test-browser build-example test-example test-example-meeting bench bench-recovery bench-overload bench-soak bench-browsers bench-cost bench-features generate release clean
 
@@ -72,7 +75,7 @@ cross:
 	CGO_ENABLED=0 GOOS=darwin GOARCH=arm64 go build ./...
 
 compile-tests:
-	go test -race -exec true $(TIMED) >/dev/null
+	go test -race -exec true $(MEMBER) $(TIMED) >/dev/null
 	go tool -n lantern >/dev/null
 	go build -race -o /dev/null ./cmd/lantern
 
@@ -90,6 +93,7 @@ test-media-seeds:
 	GOGC=800 go test -timeout 20m $(SEEDED) -seeds $(TEST_SEEDS)
 
 test-timed:
+	go test -race -count 1 -timeout 20m $(MEMBER)
 	go test -race -p $(JOBS) -count 1 -timeout 20m $(TIMED)
 
 test-portable:

@@ -12,6 +12,10 @@ That also throttled the tests that watch none, and ran pure packages under the r
 The whole took 13 minutes, with the example's tests added and about 90 s of new browser tests. The figures are from one run each, and the later one had warm build caches.
 `make test-quick` took 72 s on three cores.
 
+**Undone in part.** With `store/member` in that pool, `TestLaggardIsNotSentDamage` failed in one run of three: every node was healthy, and the damaged follower had not noticed its damage.
+A laggard copies from the leader if no follower answers within a second, which would explain that. It did not recur in 48 runs of that test, so the cause is not proven.
+The test is unchanged, and the package now runs alone, which adds about 90 s.
+
 **Not done.** The fault scenarios (3 minutes) and the browsers (4 minutes) could run beside each other on separate cores. They assert the promised gaps, and would share a disk and a memory bus.
 We did not try it, since one false failure costs more than those minutes.
 

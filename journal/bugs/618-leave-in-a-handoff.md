@@ -44,3 +44,6 @@ All 1,693 stays ended once, and nobody else left. On c2244db's servers, without 
 A publisher who never reaches the successor no longer shows in her viewers' gaps, only as away and in the count of people with no media.
 
 **Left.** A page that is closed with no gateway, or whose gateway stops before the room is back, still waits out its time.
+
+**Still open.** In one full run of the tests, the goodbye of a closed Firefox tab did not arrive, by the socket or by the beacon. We guess that Firefox ended the page's process first, and have not traced it.
+That case of the test is skipped unless `TEST_KNOWN_BUGS` is set. Reloads and navigations are still tested.
