@@ -1416,6 +1416,8 @@ type Transport struct {
 	// The client cannot read a video frame's CSRCs, so the worker repeats them in a
 	// trailer at the end of each frame. docs/protocol.md has the format.
 	FrameTrailers bool `protobuf:"varint,17,opt,name=frame_trailers,json=frameTrailers,proto3" json:"frame_trailers,omitempty"`
+	// The client may come through Route.relay_addresses.
+	Relayed       bool `protobuf:"varint,40,opt,name=relayed,proto3" json:"relayed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1558,6 +1560,13 @@ func (x *Transport) GetOrientationExtension() uint32 {
 func (x *Transport) GetFrameTrailers() bool {
 	if x != nil {
 		return x.FrameTrailers
+	}
+	return false
+}
+
+func (x *Transport) GetRelayed() bool {
+	if x != nil {
+		return x.Relayed
 	}
 	return false
 }
@@ -3026,7 +3035,7 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\x06height\x18\x03 \x01(\rR\x06height\x12\x18\n" +
 	"\abitrate\x18\x04 \x01(\rR\abitrate\x12\x12\n" +
 	"\x04ssrc\x18\x05 \x01(\rR\x04ssrc\x12\x19\n" +
-	"\brtx_ssrc\x18\x06 \x01(\rR\artxSsrc\"\xd1\x05\n" +
+	"\brtx_ssrc\x18\x06 \x01(\rR\artxSsrc\"\xeb\x05\n" +
 	"\tTransport\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\fR\vfingerprint\x12\x1f\n" +
 	"\vvideo_slots\x18\x02 \x01(\rR\n" +
@@ -3046,7 +3055,8 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\x15audio_level_extension\x18\v \x01(\rR\x13audioLevelExtension\x12@\n" +
 	"\x1ctransport_sequence_extension\x18\f \x01(\rR\x1atransportSequenceExtension\x123\n" +
 	"\x15orientation_extension\x18\x10 \x01(\rR\x14orientationExtension\x12%\n" +
-	"\x0eframe_trailers\x18\x11 \x01(\bR\rframeTrailers\"\xf7\x05\n" +
+	"\x0eframe_trailers\x18\x11 \x01(\bR\rframeTrailers\x12\x18\n" +
+	"\arelayed\x18( \x01(\bR\arelayed\"\xf7\x05\n" +
 	"\x06Change\x121\n" +
 	"\apublish\x18\x01 \x01(\v2\x15.lantern.signal.TrackH\x00R\apublish\x129\n" +
 	"\tunpublish\x18\x02 \x01(\v2\x19.lantern.signal.UnpublishH\x00R\tunpublish\x12*\n" +

@@ -1100,7 +1100,7 @@ type Route struct {
 	Ssrcs []uint32 `protobuf:"varint,7,rep,packed,name=ssrcs,proto3" json:"ssrcs,omitempty"`
 	// The worker waits for a Confirm before it uses the changed SSRCs.
 	Confirm bool `protobuf:"varint,8,opt,name=confirm,proto3" json:"confirm,omitempty"`
-	// Relays for clients that cannot send UDP to the addresses. Set by the gateway.
+	// TURN servers for clients that cannot send UDP to the addresses. Set by the gateway.
 	IceServers []*IceServer `protobuf:"bytes,9,rep,name=ice_servers,json=iceServers,proto3" json:"ice_servers,omitempty"`
 	// How far the transport-wide sequence toward the client has come, or 0 if the
 	// log knows. The Route is sent again for this every few thousand packets.
@@ -1108,9 +1108,12 @@ type Route struct {
 	// Set by an owner that took the room over after a crash: an opaque proof that
 	// earlier owners were replaced. A client that can should show it to its
 	// previous owner, which then stops.
-	Succession    []byte `protobuf:"bytes,11,opt,name=succession,proto3" json:"succession,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Succession []byte `protobuf:"bytes,11,opt,name=succession,proto3" json:"succession,omitempty"`
+	// The addresses of the cluster's relays, as "ip:port", if it has any. Each serves UDP and
+	// passive ICE-TCP (RFC 6544), for a Transport that is relayed, and leads to every later owner too.
+	RelayAddresses []string `protobuf:"bytes,40,rep,name=relay_addresses,json=relayAddresses,proto3" json:"relay_addresses,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Route) Reset() {
@@ -1216,6 +1219,13 @@ func (x *Route) GetTransportSequence() uint32 {
 func (x *Route) GetSuccession() []byte {
 	if x != nil {
 		return x.Succession
+	}
+	return nil
+}
+
+func (x *Route) GetRelayAddresses() []string {
+	if x != nil {
+		return x.RelayAddresses
 	}
 	return nil
 }
@@ -2430,7 +2440,7 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x04life\x18\n" +
 	" \x01(\x04R\x04life\x12-\n" +
 	"\x06missed\x18\v \x03(\v2\x15.lantern.signal.EventR\x06missed\x12\x14\n" +
-	"\x05store\x18\x0f \x01(\x06R\x05store\"\xf6\x02\n" +
+	"\x05store\x18\x0f \x01(\x06R\x05store\"\x9f\x03\n" +
 	"\x05Route\x12\x1c\n" +
 	"\ttransport\x18\x01 \x01(\x04R\ttransport\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x1b\n" +
@@ -2446,7 +2456,8 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	" \x01(\rR\x11transportSequence\x12\x1e\n" +
 	"\n" +
 	"succession\x18\v \x01(\fR\n" +
-	"succession\"[\n" +
+	"succession\x12'\n" +
+	"\x0frelay_addresses\x18( \x03(\tR\x0erelayAddresses\"[\n" +
 	"\tIceServer\x12\x12\n" +
 	"\x04urls\x18\x01 \x03(\tR\x04urls\x12\x1a\n" +
 	"\busername\x18\x02 \x01(\tR\busername\x12\x1e\n" +
