@@ -78,7 +78,7 @@ func (x Release_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Release_Reason.Descriptor instead.
 func (Release_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{25, 0}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{27, 0}
 }
 
 type Reply_Failure int32
@@ -143,7 +143,7 @@ func (x Reply_Failure) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reply_Failure.Descriptor instead.
 func (Reply_Failure) EnumDescriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{36, 0}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{38, 0}
 }
 
 type ToStore struct {
@@ -670,6 +670,7 @@ type FromStore struct {
 	//	*FromStore_Failed
 	//	*FromStore_Full
 	//	*FromStore_Standing
+	//	*FromStore_Standbys
 	//	*FromStore_ShardList
 	Kind isFromStore_Kind `protobuf_oneof:"kind"`
 	// With a keepalive.
@@ -861,6 +862,15 @@ func (x *FromStore) GetStanding() *Standing {
 	return nil
 }
 
+func (x *FromStore) GetStandbys() *Standbys {
+	if x != nil {
+		if x, ok := x.Kind.(*FromStore_Standbys); ok {
+			return x.Standbys
+		}
+	}
+	return nil
+}
+
 func (x *FromStore) GetShardList() *logpb.ShardList {
 	if x != nil {
 		if x, ok := x.Kind.(*FromStore_ShardList); ok {
@@ -954,6 +964,10 @@ type FromStore_Standing struct {
 	Standing *Standing `protobuf:"bytes,32,opt,name=standing,proto3,oneof"`
 }
 
+type FromStore_Standbys struct {
+	Standbys *Standbys `protobuf:"bytes,33,opt,name=standbys,proto3,oneof"`
+}
+
 type FromStore_ShardList struct {
 	// The list of shards that the leader's shard has committed. It precedes the first heartbeat that names its version.
 	ShardList *logpb.ShardList `protobuf:"bytes,100,opt,name=shard_list,json=shardList,proto3,oneof"`
@@ -990,6 +1004,8 @@ func (*FromStore_Failed) isFromStore_Kind() {}
 func (*FromStore_Full) isFromStore_Kind() {}
 
 func (*FromStore_Standing) isFromStore_Kind() {}
+
+func (*FromStore_Standbys) isFromStore_Kind() {}
 
 func (*FromStore_ShardList) isFromStore_Kind() {}
 
@@ -2141,6 +2157,135 @@ func (x *Prepare) GetHistoryFrom() uint64 {
 	return 0
 }
 
+// Standbys tells a worker about the standbys of rooms that it owns, stands by for, or did stand by for.
+// It follows the commit that changed them, and that commit's Revokes. It may overtake an Assign.
+// A shard names no standbys until its upgrade is finished.
+type Standbys struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Rooms []*Standby             `protobuf:"bytes,1,rep,name=rooms,proto3" json:"rooms,omitempty"`
+	// This answers a Sync, before Synced. It has every room of the shard that the worker
+	// stands by for, and every one with a standby that it owns.
+	Complete      bool `protobuf:"varint,2,opt,name=complete,proto3" json:"complete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Standbys) Reset() {
+	*x = Standbys{}
+	mi := &file_clusterpb_store_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Standbys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Standbys) ProtoMessage() {}
+
+func (x *Standbys) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_store_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Standbys.ProtoReflect.Descriptor instead.
+func (*Standbys) Descriptor() ([]byte, []int) {
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Standbys) GetRooms() []*Standby {
+	if x != nil {
+		return x.Rooms
+	}
+	return nil
+}
+
+func (x *Standbys) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
+}
+
+// Standby names the worker that is likely to own a room next. It is only a hint. One is sent whenever
+// a room's standby changes, and whenever a room that has a standby is claimed or deleted.
+type Standby struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Room  string                 `protobuf:"bytes,1,opt,name=room,proto3" json:"room,omitempty"`
+	// These are from the room's newest claim. Both are unset if the room was deleted.
+	Epoch uint64        `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Owner *logpb.Worker `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
+	// Unset if the room has none.
+	Standby       *logpb.Worker `protobuf:"bytes,4,opt,name=standby,proto3" json:"standby,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Standby) Reset() {
+	*x = Standby{}
+	mi := &file_clusterpb_store_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Standby) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Standby) ProtoMessage() {}
+
+func (x *Standby) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_store_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Standby.ProtoReflect.Descriptor instead.
+func (*Standby) Descriptor() ([]byte, []int) {
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Standby) GetRoom() string {
+	if x != nil {
+		return x.Room
+	}
+	return ""
+}
+
+func (x *Standby) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Standby) GetOwner() *logpb.Worker {
+	if x != nil {
+		return x.Owner
+	}
+	return nil
+}
+
+func (x *Standby) GetStandby() *logpb.Worker {
+	if x != nil {
+		return x.Standby
+	}
+	return nil
+}
+
 // Reload asks for an Assign again, because the worker lacks the Prepare that it continued.
 // It has no answer unless the worker owns the room under this epoch.
 type Reload struct {
@@ -2153,7 +2298,7 @@ type Reload struct {
 
 func (x *Reload) Reset() {
 	*x = Reload{}
-	mi := &file_clusterpb_store_proto_msgTypes[16]
+	mi := &file_clusterpb_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2165,7 +2310,7 @@ func (x *Reload) String() string {
 func (*Reload) ProtoMessage() {}
 
 func (x *Reload) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[16]
+	mi := &file_clusterpb_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2178,7 +2323,7 @@ func (x *Reload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reload.ProtoReflect.Descriptor instead.
 func (*Reload) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{16}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Reload) GetRoom() string {
@@ -2208,7 +2353,7 @@ type ReadHistory struct {
 
 func (x *ReadHistory) Reset() {
 	*x = ReadHistory{}
-	mi := &file_clusterpb_store_proto_msgTypes[17]
+	mi := &file_clusterpb_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2220,7 +2365,7 @@ func (x *ReadHistory) String() string {
 func (*ReadHistory) ProtoMessage() {}
 
 func (x *ReadHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[17]
+	mi := &file_clusterpb_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2233,7 +2378,7 @@ func (x *ReadHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHistory.ProtoReflect.Descriptor instead.
 func (*ReadHistory) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{17}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReadHistory) GetRoom() string {
@@ -2274,7 +2419,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_clusterpb_store_proto_msgTypes[18]
+	mi := &file_clusterpb_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2286,7 +2431,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[18]
+	mi := &file_clusterpb_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2444,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{18}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *History) GetRoom() string {
@@ -2350,7 +2495,7 @@ type Prepared struct {
 
 func (x *Prepared) Reset() {
 	*x = Prepared{}
-	mi := &file_clusterpb_store_proto_msgTypes[19]
+	mi := &file_clusterpb_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2362,7 +2507,7 @@ func (x *Prepared) String() string {
 func (*Prepared) ProtoMessage() {}
 
 func (x *Prepared) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[19]
+	mi := &file_clusterpb_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2375,7 +2520,7 @@ func (x *Prepared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepared.ProtoReflect.Descriptor instead.
 func (*Prepared) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{19}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Prepared) GetRoom() string {
@@ -2417,7 +2562,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_clusterpb_store_proto_msgTypes[20]
+	mi := &file_clusterpb_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2429,7 +2574,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[20]
+	mi := &file_clusterpb_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2442,7 +2587,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{20}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Revoke) GetRoom() string {
@@ -2504,7 +2649,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_clusterpb_store_proto_msgTypes[21]
+	mi := &file_clusterpb_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2516,7 +2661,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[21]
+	mi := &file_clusterpb_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2529,7 +2674,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{21}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Append) GetRoom() string {
@@ -2604,7 +2749,7 @@ type Acks struct {
 
 func (x *Acks) Reset() {
 	*x = Acks{}
-	mi := &file_clusterpb_store_proto_msgTypes[22]
+	mi := &file_clusterpb_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2616,7 +2761,7 @@ func (x *Acks) String() string {
 func (*Acks) ProtoMessage() {}
 
 func (x *Acks) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[22]
+	mi := &file_clusterpb_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2629,7 +2774,7 @@ func (x *Acks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acks.ProtoReflect.Descriptor instead.
 func (*Acks) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{22}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Acks) GetAcks() []*Ack {
@@ -2651,7 +2796,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_clusterpb_store_proto_msgTypes[23]
+	mi := &file_clusterpb_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2663,7 +2808,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[23]
+	mi := &file_clusterpb_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2676,7 +2821,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{23}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Ack) GetRoom() string {
@@ -2715,7 +2860,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_clusterpb_store_proto_msgTypes[24]
+	mi := &file_clusterpb_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2727,7 +2872,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[24]
+	mi := &file_clusterpb_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2740,7 +2885,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{24}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Snapshot) GetRoom() string {
@@ -2790,7 +2935,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_clusterpb_store_proto_msgTypes[25]
+	mi := &file_clusterpb_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2802,7 +2947,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[25]
+	mi := &file_clusterpb_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2815,7 +2960,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{25}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Release) GetRoom() string {
@@ -2868,7 +3013,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_clusterpb_store_proto_msgTypes[26]
+	mi := &file_clusterpb_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2880,7 +3025,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[26]
+	mi := &file_clusterpb_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2893,7 +3038,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{26}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Directory) GetWorkers() []*logpb.Worker {
@@ -2986,7 +3131,7 @@ type Ownership struct {
 
 func (x *Ownership) Reset() {
 	*x = Ownership{}
-	mi := &file_clusterpb_store_proto_msgTypes[27]
+	mi := &file_clusterpb_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2998,7 +3143,7 @@ func (x *Ownership) String() string {
 func (*Ownership) ProtoMessage() {}
 
 func (x *Ownership) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[27]
+	mi := &file_clusterpb_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3011,7 +3156,7 @@ func (x *Ownership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ownership.ProtoReflect.Descriptor instead.
 func (*Ownership) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{27}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Ownership) GetRoom() string {
@@ -3059,7 +3204,7 @@ type Locate struct {
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_clusterpb_store_proto_msgTypes[28]
+	mi := &file_clusterpb_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3071,7 +3216,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[28]
+	mi := &file_clusterpb_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3084,7 +3229,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{28}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Locate) GetRoom() string {
@@ -3151,7 +3296,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_clusterpb_store_proto_msgTypes[29]
+	mi := &file_clusterpb_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3163,7 +3308,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[29]
+	mi := &file_clusterpb_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3176,7 +3321,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{29}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Read) GetRoom() string {
@@ -3219,7 +3364,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_clusterpb_store_proto_msgTypes[30]
+	mi := &file_clusterpb_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3231,7 +3376,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[30]
+	mi := &file_clusterpb_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3244,7 +3389,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{30}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Inspect) GetWithRooms() bool {
@@ -3274,7 +3419,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_clusterpb_store_proto_msgTypes[31]
+	mi := &file_clusterpb_store_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3286,7 +3431,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[31]
+	mi := &file_clusterpb_store_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3299,7 +3444,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{31}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Drain) GetWorker() uint64 {
@@ -3331,7 +3476,7 @@ type Cancel struct {
 
 func (x *Cancel) Reset() {
 	*x = Cancel{}
-	mi := &file_clusterpb_store_proto_msgTypes[32]
+	mi := &file_clusterpb_store_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3343,7 +3488,7 @@ func (x *Cancel) String() string {
 func (*Cancel) ProtoMessage() {}
 
 func (x *Cancel) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[32]
+	mi := &file_clusterpb_store_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3356,7 +3501,7 @@ func (x *Cancel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
 func (*Cancel) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{32}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{34}
 }
 
 // FinishUpgrade commits the shard to its leader's version, unless an older server still runs.
@@ -3368,7 +3513,7 @@ type FinishUpgrade struct {
 
 func (x *FinishUpgrade) Reset() {
 	*x = FinishUpgrade{}
-	mi := &file_clusterpb_store_proto_msgTypes[33]
+	mi := &file_clusterpb_store_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3380,7 +3525,7 @@ func (x *FinishUpgrade) String() string {
 func (*FinishUpgrade) ProtoMessage() {}
 
 func (x *FinishUpgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[33]
+	mi := &file_clusterpb_store_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3393,7 +3538,7 @@ func (x *FinishUpgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgrade.ProtoReflect.Descriptor instead.
 func (*FinishUpgrade) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{33}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{35}
 }
 
 // SealShard has a shard make no rooms while the list of shards is being changed. It is refused unless the shard has none.
@@ -3410,7 +3555,7 @@ type SealShard struct {
 
 func (x *SealShard) Reset() {
 	*x = SealShard{}
-	mi := &file_clusterpb_store_proto_msgTypes[34]
+	mi := &file_clusterpb_store_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3422,7 +3567,7 @@ func (x *SealShard) String() string {
 func (*SealShard) ProtoMessage() {}
 
 func (x *SealShard) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[34]
+	mi := &file_clusterpb_store_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3435,7 +3580,7 @@ func (x *SealShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealShard.ProtoReflect.Descriptor instead.
 func (*SealShard) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{34}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SealShard) GetSeal() uint64 {
@@ -3465,7 +3610,7 @@ type StartList struct {
 
 func (x *StartList) Reset() {
 	*x = StartList{}
-	mi := &file_clusterpb_store_proto_msgTypes[35]
+	mi := &file_clusterpb_store_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3477,7 +3622,7 @@ func (x *StartList) String() string {
 func (*StartList) ProtoMessage() {}
 
 func (x *StartList) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[35]
+	mi := &file_clusterpb_store_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3490,7 +3635,7 @@ func (x *StartList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartList.ProtoReflect.Descriptor instead.
 func (*StartList) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{35}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *StartList) GetList() *logpb.ShardList {
@@ -3537,7 +3682,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_clusterpb_store_proto_msgTypes[36]
+	mi := &file_clusterpb_store_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3549,7 +3694,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[36]
+	mi := &file_clusterpb_store_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3562,7 +3707,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{36}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Reply) GetCall() uint64 {
@@ -3654,7 +3799,7 @@ type SavedRoom struct {
 
 func (x *SavedRoom) Reset() {
 	*x = SavedRoom{}
-	mi := &file_clusterpb_store_proto_msgTypes[37]
+	mi := &file_clusterpb_store_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3666,7 +3811,7 @@ func (x *SavedRoom) String() string {
 func (*SavedRoom) ProtoMessage() {}
 
 func (x *SavedRoom) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[37]
+	mi := &file_clusterpb_store_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3679,7 +3824,7 @@ func (x *SavedRoom) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedRoom.ProtoReflect.Descriptor instead.
 func (*SavedRoom) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{37}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SavedRoom) GetRoom() string {
@@ -3717,7 +3862,7 @@ type ReplyPart struct {
 
 func (x *ReplyPart) Reset() {
 	*x = ReplyPart{}
-	mi := &file_clusterpb_store_proto_msgTypes[38]
+	mi := &file_clusterpb_store_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3729,7 +3874,7 @@ func (x *ReplyPart) String() string {
 func (*ReplyPart) ProtoMessage() {}
 
 func (x *ReplyPart) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[38]
+	mi := &file_clusterpb_store_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3742,7 +3887,7 @@ func (x *ReplyPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplyPart.ProtoReflect.Descriptor instead.
 func (*ReplyPart) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{38}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ReplyPart) GetCall() uint64 {
@@ -3799,7 +3944,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_clusterpb_store_proto_msgTypes[39]
+	mi := &file_clusterpb_store_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3811,7 +3956,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[39]
+	mi := &file_clusterpb_store_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3824,7 +3969,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{39}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Shard) GetLeader() string {
@@ -3935,7 +4080,7 @@ type WorkerStatus struct {
 
 func (x *WorkerStatus) Reset() {
 	*x = WorkerStatus{}
-	mi := &file_clusterpb_store_proto_msgTypes[40]
+	mi := &file_clusterpb_store_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3947,7 +4092,7 @@ func (x *WorkerStatus) String() string {
 func (*WorkerStatus) ProtoMessage() {}
 
 func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[40]
+	mi := &file_clusterpb_store_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3960,7 +4105,7 @@ func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerStatus.ProtoReflect.Descriptor instead.
 func (*WorkerStatus) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{40}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *WorkerStatus) GetHello() *Hello {
@@ -4026,7 +4171,7 @@ type RoomStatus struct {
 
 func (x *RoomStatus) Reset() {
 	*x = RoomStatus{}
-	mi := &file_clusterpb_store_proto_msgTypes[41]
+	mi := &file_clusterpb_store_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4038,7 +4183,7 @@ func (x *RoomStatus) String() string {
 func (*RoomStatus) ProtoMessage() {}
 
 func (x *RoomStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[41]
+	mi := &file_clusterpb_store_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4051,7 +4196,7 @@ func (x *RoomStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomStatus.ProtoReflect.Descriptor instead.
 func (*RoomStatus) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{41}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RoomStatus) GetRoom() string {
@@ -4100,7 +4245,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_clusterpb_store_proto_msgTypes[42]
+	mi := &file_clusterpb_store_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4112,7 +4257,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[42]
+	mi := &file_clusterpb_store_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4125,7 +4270,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{42}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -4190,7 +4335,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x05route\x18\x02 \x01(\x04R\x05route\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
-	"expires_us\x18\x04 \x01(\x03R\texpiresUs\"\xce\a\n" +
+	"expires_us\x18\x04 \x01(\x03R\texpiresUs\"\x87\b\n" +
 	"\tFromStore\x12M\n" +
 	"\x10leader_heartbeat\x18\x01 \x01(\v2 .lantern.cluster.LeaderHeartbeatH\x00R\x0fleaderHeartbeat\x121\n" +
 	"\x06assign\x18\x02 \x01(\v2\x17.lantern.cluster.AssignH\x00R\x06assign\x121\n" +
@@ -4210,6 +4355,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x06failed\x18\x1e \x01(\x06H\x00R\x06failed\x12+\n" +
 	"\x04full\x18\x1f \x01(\v2\x15.lantern.cluster.FullH\x00R\x04full\x127\n" +
 	"\bstanding\x18  \x01(\v2\x19.lantern.cluster.StandingH\x00R\bstanding\x127\n" +
+	"\bstandbys\x18! \x01(\v2\x19.lantern.cluster.StandbysH\x00R\bstandbys\x127\n" +
 	"\n" +
 	"shard_list\x18d \x01(\v2\x16.lantern.log.ShardListH\x00R\tshardList\x12.\n" +
 	"\x04node\x18\v \x01(\v2\x1a.lantern.cluster.NodeStateR\x04node\x12'\n" +
@@ -4312,7 +4458,15 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x03log\x18\x01 \x01(\v2\x10.lantern.log.LogR\x03log\x12\x17\n" +
 	"\atime_us\x18\x02 \x01(\x03R\x06timeUs\x12\x18\n" +
 	"\astandby\x18\x03 \x01(\bR\astandby\x12!\n" +
-	"\fhistory_from\x18\x04 \x01(\x04R\vhistoryFrom\"2\n" +
+	"\fhistory_from\x18\x04 \x01(\x04R\vhistoryFrom\"V\n" +
+	"\bStandbys\x12.\n" +
+	"\x05rooms\x18\x01 \x03(\v2\x18.lantern.cluster.StandbyR\x05rooms\x12\x1a\n" +
+	"\bcomplete\x18\x02 \x01(\bR\bcomplete\"\x8d\x01\n" +
+	"\aStandby\x12\x12\n" +
+	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12)\n" +
+	"\x05owner\x18\x03 \x01(\v2\x13.lantern.log.WorkerR\x05owner\x12-\n" +
+	"\astandby\x18\x04 \x01(\v2\x13.lantern.log.WorkerR\astandby\"2\n" +
 	"\x06Reload\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"O\n" +
@@ -4497,7 +4651,7 @@ func file_clusterpb_store_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_clusterpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_clusterpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_clusterpb_store_proto_goTypes = []any{
 	(Release_Reason)(0),     // 0: lantern.cluster.Release.Reason
 	(Reply_Failure)(0),      // 1: lantern.cluster.Reply.Failure
@@ -4517,124 +4671,130 @@ var file_clusterpb_store_proto_goTypes = []any{
 	(*Synced)(nil),          // 15: lantern.cluster.Synced
 	(*Assign)(nil),          // 16: lantern.cluster.Assign
 	(*Prepare)(nil),         // 17: lantern.cluster.Prepare
-	(*Reload)(nil),          // 18: lantern.cluster.Reload
-	(*ReadHistory)(nil),     // 19: lantern.cluster.ReadHistory
-	(*History)(nil),         // 20: lantern.cluster.History
-	(*Prepared)(nil),        // 21: lantern.cluster.Prepared
-	(*Revoke)(nil),          // 22: lantern.cluster.Revoke
-	(*Append)(nil),          // 23: lantern.cluster.Append
-	(*Acks)(nil),            // 24: lantern.cluster.Acks
-	(*Ack)(nil),             // 25: lantern.cluster.Ack
-	(*Snapshot)(nil),        // 26: lantern.cluster.Snapshot
-	(*Release)(nil),         // 27: lantern.cluster.Release
-	(*Directory)(nil),       // 28: lantern.cluster.Directory
-	(*Ownership)(nil),       // 29: lantern.cluster.Ownership
-	(*Locate)(nil),          // 30: lantern.cluster.Locate
-	(*Read)(nil),            // 31: lantern.cluster.Read
-	(*Inspect)(nil),         // 32: lantern.cluster.Inspect
-	(*Drain)(nil),           // 33: lantern.cluster.Drain
-	(*Cancel)(nil),          // 34: lantern.cluster.Cancel
-	(*FinishUpgrade)(nil),   // 35: lantern.cluster.FinishUpgrade
-	(*SealShard)(nil),       // 36: lantern.cluster.SealShard
-	(*StartList)(nil),       // 37: lantern.cluster.StartList
-	(*Reply)(nil),           // 38: lantern.cluster.Reply
-	(*SavedRoom)(nil),       // 39: lantern.cluster.SavedRoom
-	(*ReplyPart)(nil),       // 40: lantern.cluster.ReplyPart
-	(*Shard)(nil),           // 41: lantern.cluster.Shard
-	(*WorkerStatus)(nil),    // 42: lantern.cluster.WorkerStatus
-	(*RoomStatus)(nil),      // 43: lantern.cluster.RoomStatus
-	(*NodeStatus)(nil),      // 44: lantern.cluster.NodeStatus
-	(*Heartbeat)(nil),       // 45: lantern.cluster.Heartbeat
-	(*ReachReport)(nil),     // 46: lantern.cluster.ReachReport
-	(*SuspicionReport)(nil), // 47: lantern.cluster.SuspicionReport
-	(*Silence)(nil),         // 48: lantern.cluster.Silence
-	(*Watch)(nil),           // 49: lantern.cluster.Watch
-	(*Ping)(nil),            // 50: lantern.cluster.Ping
-	(*Full)(nil),            // 51: lantern.cluster.Full
-	(*logpb.ShardList)(nil), // 52: lantern.log.ShardList
-	(*logpb.Worker)(nil),    // 53: lantern.log.Worker
-	(*logpb.Log)(nil),       // 54: lantern.log.Log
-	(*logpb.Saving)(nil),    // 55: lantern.log.Saving
-	(*logpb.Record)(nil),    // 56: lantern.log.Record
-	(*logpb.Claim)(nil),     // 57: lantern.log.Claim
-	(*logpb.Saved)(nil),     // 58: lantern.log.Saved
+	(*Standbys)(nil),        // 18: lantern.cluster.Standbys
+	(*Standby)(nil),         // 19: lantern.cluster.Standby
+	(*Reload)(nil),          // 20: lantern.cluster.Reload
+	(*ReadHistory)(nil),     // 21: lantern.cluster.ReadHistory
+	(*History)(nil),         // 22: lantern.cluster.History
+	(*Prepared)(nil),        // 23: lantern.cluster.Prepared
+	(*Revoke)(nil),          // 24: lantern.cluster.Revoke
+	(*Append)(nil),          // 25: lantern.cluster.Append
+	(*Acks)(nil),            // 26: lantern.cluster.Acks
+	(*Ack)(nil),             // 27: lantern.cluster.Ack
+	(*Snapshot)(nil),        // 28: lantern.cluster.Snapshot
+	(*Release)(nil),         // 29: lantern.cluster.Release
+	(*Directory)(nil),       // 30: lantern.cluster.Directory
+	(*Ownership)(nil),       // 31: lantern.cluster.Ownership
+	(*Locate)(nil),          // 32: lantern.cluster.Locate
+	(*Read)(nil),            // 33: lantern.cluster.Read
+	(*Inspect)(nil),         // 34: lantern.cluster.Inspect
+	(*Drain)(nil),           // 35: lantern.cluster.Drain
+	(*Cancel)(nil),          // 36: lantern.cluster.Cancel
+	(*FinishUpgrade)(nil),   // 37: lantern.cluster.FinishUpgrade
+	(*SealShard)(nil),       // 38: lantern.cluster.SealShard
+	(*StartList)(nil),       // 39: lantern.cluster.StartList
+	(*Reply)(nil),           // 40: lantern.cluster.Reply
+	(*SavedRoom)(nil),       // 41: lantern.cluster.SavedRoom
+	(*ReplyPart)(nil),       // 42: lantern.cluster.ReplyPart
+	(*Shard)(nil),           // 43: lantern.cluster.Shard
+	(*WorkerStatus)(nil),    // 44: lantern.cluster.WorkerStatus
+	(*RoomStatus)(nil),      // 45: lantern.cluster.RoomStatus
+	(*NodeStatus)(nil),      // 46: lantern.cluster.NodeStatus
+	(*Heartbeat)(nil),       // 47: lantern.cluster.Heartbeat
+	(*ReachReport)(nil),     // 48: lantern.cluster.ReachReport
+	(*SuspicionReport)(nil), // 49: lantern.cluster.SuspicionReport
+	(*Silence)(nil),         // 50: lantern.cluster.Silence
+	(*Watch)(nil),           // 51: lantern.cluster.Watch
+	(*Ping)(nil),            // 52: lantern.cluster.Ping
+	(*Full)(nil),            // 53: lantern.cluster.Full
+	(*logpb.ShardList)(nil), // 54: lantern.log.ShardList
+	(*logpb.Worker)(nil),    // 55: lantern.log.Worker
+	(*logpb.Log)(nil),       // 56: lantern.log.Log
+	(*logpb.Saving)(nil),    // 57: lantern.log.Saving
+	(*logpb.Record)(nil),    // 58: lantern.log.Record
+	(*logpb.Claim)(nil),     // 59: lantern.log.Claim
+	(*logpb.Saved)(nil),     // 60: lantern.log.Saved
 }
 var file_clusterpb_store_proto_depIdxs = []int32{
 	3,  // 0: lantern.cluster.ToStore.attempt:type_name -> lantern.cluster.Attempt
 	9,  // 1: lantern.cluster.ToStore.hello:type_name -> lantern.cluster.Hello
-	45, // 2: lantern.cluster.ToStore.heartbeat:type_name -> lantern.cluster.Heartbeat
-	46, // 3: lantern.cluster.ToStore.reach_report:type_name -> lantern.cluster.ReachReport
-	47, // 4: lantern.cluster.ToStore.suspicion_report:type_name -> lantern.cluster.SuspicionReport
-	48, // 5: lantern.cluster.ToStore.silence:type_name -> lantern.cluster.Silence
+	47, // 2: lantern.cluster.ToStore.heartbeat:type_name -> lantern.cluster.Heartbeat
+	48, // 3: lantern.cluster.ToStore.reach_report:type_name -> lantern.cluster.ReachReport
+	49, // 4: lantern.cluster.ToStore.suspicion_report:type_name -> lantern.cluster.SuspicionReport
+	50, // 5: lantern.cluster.ToStore.silence:type_name -> lantern.cluster.Silence
 	12, // 6: lantern.cluster.ToStore.sync:type_name -> lantern.cluster.Sync
-	23, // 7: lantern.cluster.ToStore.append:type_name -> lantern.cluster.Append
-	26, // 8: lantern.cluster.ToStore.snapshot:type_name -> lantern.cluster.Snapshot
-	27, // 9: lantern.cluster.ToStore.release:type_name -> lantern.cluster.Release
+	25, // 7: lantern.cluster.ToStore.append:type_name -> lantern.cluster.Append
+	28, // 8: lantern.cluster.ToStore.snapshot:type_name -> lantern.cluster.Snapshot
+	29, // 9: lantern.cluster.ToStore.release:type_name -> lantern.cluster.Release
 	10, // 10: lantern.cluster.ToStore.last_leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
-	21, // 11: lantern.cluster.ToStore.prepared:type_name -> lantern.cluster.Prepared
-	18, // 12: lantern.cluster.ToStore.reload:type_name -> lantern.cluster.Reload
-	19, // 13: lantern.cluster.ToStore.read_history:type_name -> lantern.cluster.ReadHistory
-	30, // 14: lantern.cluster.ToStore.locate:type_name -> lantern.cluster.Locate
-	31, // 15: lantern.cluster.ToStore.read:type_name -> lantern.cluster.Read
-	32, // 16: lantern.cluster.ToStore.inspect:type_name -> lantern.cluster.Inspect
-	33, // 17: lantern.cluster.ToStore.drain:type_name -> lantern.cluster.Drain
-	34, // 18: lantern.cluster.ToStore.cancel:type_name -> lantern.cluster.Cancel
-	35, // 19: lantern.cluster.ToStore.finish_upgrade:type_name -> lantern.cluster.FinishUpgrade
-	36, // 20: lantern.cluster.ToStore.seal_shard:type_name -> lantern.cluster.SealShard
-	37, // 21: lantern.cluster.ToStore.start_list:type_name -> lantern.cluster.StartList
+	23, // 11: lantern.cluster.ToStore.prepared:type_name -> lantern.cluster.Prepared
+	20, // 12: lantern.cluster.ToStore.reload:type_name -> lantern.cluster.Reload
+	21, // 13: lantern.cluster.ToStore.read_history:type_name -> lantern.cluster.ReadHistory
+	32, // 14: lantern.cluster.ToStore.locate:type_name -> lantern.cluster.Locate
+	33, // 15: lantern.cluster.ToStore.read:type_name -> lantern.cluster.Read
+	34, // 16: lantern.cluster.ToStore.inspect:type_name -> lantern.cluster.Inspect
+	35, // 17: lantern.cluster.ToStore.drain:type_name -> lantern.cluster.Drain
+	36, // 18: lantern.cluster.ToStore.cancel:type_name -> lantern.cluster.Cancel
+	37, // 19: lantern.cluster.ToStore.finish_upgrade:type_name -> lantern.cluster.FinishUpgrade
+	38, // 20: lantern.cluster.ToStore.seal_shard:type_name -> lantern.cluster.SealShard
+	39, // 21: lantern.cluster.ToStore.start_list:type_name -> lantern.cluster.StartList
 	10, // 22: lantern.cluster.FromStore.leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
 	16, // 23: lantern.cluster.FromStore.assign:type_name -> lantern.cluster.Assign
-	22, // 24: lantern.cluster.FromStore.revoke:type_name -> lantern.cluster.Revoke
-	24, // 25: lantern.cluster.FromStore.acks:type_name -> lantern.cluster.Acks
-	28, // 26: lantern.cluster.FromStore.directory:type_name -> lantern.cluster.Directory
-	38, // 27: lantern.cluster.FromStore.reply:type_name -> lantern.cluster.Reply
+	24, // 24: lantern.cluster.FromStore.revoke:type_name -> lantern.cluster.Revoke
+	26, // 25: lantern.cluster.FromStore.acks:type_name -> lantern.cluster.Acks
+	30, // 26: lantern.cluster.FromStore.directory:type_name -> lantern.cluster.Directory
+	40, // 27: lantern.cluster.FromStore.reply:type_name -> lantern.cluster.Reply
 	15, // 28: lantern.cluster.FromStore.synced:type_name -> lantern.cluster.Synced
-	40, // 29: lantern.cluster.FromStore.reply_part:type_name -> lantern.cluster.ReplyPart
+	42, // 29: lantern.cluster.FromStore.reply_part:type_name -> lantern.cluster.ReplyPart
 	17, // 30: lantern.cluster.FromStore.prepare:type_name -> lantern.cluster.Prepare
-	20, // 31: lantern.cluster.FromStore.history:type_name -> lantern.cluster.History
-	49, // 32: lantern.cluster.FromStore.watch:type_name -> lantern.cluster.Watch
-	50, // 33: lantern.cluster.FromStore.ping:type_name -> lantern.cluster.Ping
-	51, // 34: lantern.cluster.FromStore.full:type_name -> lantern.cluster.Full
+	22, // 31: lantern.cluster.FromStore.history:type_name -> lantern.cluster.History
+	51, // 32: lantern.cluster.FromStore.watch:type_name -> lantern.cluster.Watch
+	52, // 33: lantern.cluster.FromStore.ping:type_name -> lantern.cluster.Ping
+	53, // 34: lantern.cluster.FromStore.full:type_name -> lantern.cluster.Full
 	5,  // 35: lantern.cluster.FromStore.standing:type_name -> lantern.cluster.Standing
-	52, // 36: lantern.cluster.FromStore.shard_list:type_name -> lantern.log.ShardList
-	7,  // 37: lantern.cluster.FromStore.node:type_name -> lantern.cluster.NodeState
-	6,  // 38: lantern.cluster.Standing.shortage:type_name -> lantern.cluster.Shortage
-	8,  // 39: lantern.cluster.NodeState.others:type_name -> lantern.cluster.NodeAddress
-	53, // 40: lantern.cluster.Hello.worker:type_name -> lantern.log.Worker
-	53, // 41: lantern.cluster.Ticket.owner:type_name -> lantern.log.Worker
-	10, // 42: lantern.cluster.Ticket.commit:type_name -> lantern.cluster.LeaderHeartbeat
-	14, // 43: lantern.cluster.Sync.holdings:type_name -> lantern.cluster.Holding
-	13, // 44: lantern.cluster.Sync.directory:type_name -> lantern.cluster.DirectoryCursor
-	54, // 45: lantern.cluster.Assign.log:type_name -> lantern.log.Log
-	55, // 46: lantern.cluster.Assign.saving:type_name -> lantern.log.Saving
-	54, // 47: lantern.cluster.Prepare.log:type_name -> lantern.log.Log
-	56, // 48: lantern.cluster.History.records:type_name -> lantern.log.Record
-	57, // 49: lantern.cluster.Revoke.claim:type_name -> lantern.log.Claim
-	55, // 50: lantern.cluster.Append.saving:type_name -> lantern.log.Saving
-	25, // 51: lantern.cluster.Acks.acks:type_name -> lantern.cluster.Ack
-	0,  // 52: lantern.cluster.Release.reason:type_name -> lantern.cluster.Release.Reason
-	53, // 53: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
-	29, // 54: lantern.cluster.Directory.rooms:type_name -> lantern.cluster.Ownership
-	52, // 55: lantern.cluster.StartList.list:type_name -> lantern.log.ShardList
-	1,  // 56: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
-	57, // 57: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
-	54, // 58: lantern.cluster.Reply.log:type_name -> lantern.log.Log
-	41, // 59: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
-	39, // 60: lantern.cluster.Reply.saved:type_name -> lantern.cluster.SavedRoom
-	58, // 61: lantern.cluster.SavedRoom.saved:type_name -> lantern.log.Saved
-	42, // 62: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
-	43, // 63: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
-	44, // 64: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
-	52, // 65: lantern.cluster.Shard.list:type_name -> lantern.log.ShardList
-	39, // 66: lantern.cluster.Shard.saved:type_name -> lantern.cluster.SavedRoom
-	9,  // 67: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
-	45, // 68: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
-	57, // 69: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
-	70, // [70:70] is the sub-list for method output_type
-	70, // [70:70] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	18, // 36: lantern.cluster.FromStore.standbys:type_name -> lantern.cluster.Standbys
+	54, // 37: lantern.cluster.FromStore.shard_list:type_name -> lantern.log.ShardList
+	7,  // 38: lantern.cluster.FromStore.node:type_name -> lantern.cluster.NodeState
+	6,  // 39: lantern.cluster.Standing.shortage:type_name -> lantern.cluster.Shortage
+	8,  // 40: lantern.cluster.NodeState.others:type_name -> lantern.cluster.NodeAddress
+	55, // 41: lantern.cluster.Hello.worker:type_name -> lantern.log.Worker
+	55, // 42: lantern.cluster.Ticket.owner:type_name -> lantern.log.Worker
+	10, // 43: lantern.cluster.Ticket.commit:type_name -> lantern.cluster.LeaderHeartbeat
+	14, // 44: lantern.cluster.Sync.holdings:type_name -> lantern.cluster.Holding
+	13, // 45: lantern.cluster.Sync.directory:type_name -> lantern.cluster.DirectoryCursor
+	56, // 46: lantern.cluster.Assign.log:type_name -> lantern.log.Log
+	57, // 47: lantern.cluster.Assign.saving:type_name -> lantern.log.Saving
+	56, // 48: lantern.cluster.Prepare.log:type_name -> lantern.log.Log
+	19, // 49: lantern.cluster.Standbys.rooms:type_name -> lantern.cluster.Standby
+	55, // 50: lantern.cluster.Standby.owner:type_name -> lantern.log.Worker
+	55, // 51: lantern.cluster.Standby.standby:type_name -> lantern.log.Worker
+	58, // 52: lantern.cluster.History.records:type_name -> lantern.log.Record
+	59, // 53: lantern.cluster.Revoke.claim:type_name -> lantern.log.Claim
+	57, // 54: lantern.cluster.Append.saving:type_name -> lantern.log.Saving
+	27, // 55: lantern.cluster.Acks.acks:type_name -> lantern.cluster.Ack
+	0,  // 56: lantern.cluster.Release.reason:type_name -> lantern.cluster.Release.Reason
+	55, // 57: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
+	31, // 58: lantern.cluster.Directory.rooms:type_name -> lantern.cluster.Ownership
+	54, // 59: lantern.cluster.StartList.list:type_name -> lantern.log.ShardList
+	1,  // 60: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
+	59, // 61: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
+	56, // 62: lantern.cluster.Reply.log:type_name -> lantern.log.Log
+	43, // 63: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
+	41, // 64: lantern.cluster.Reply.saved:type_name -> lantern.cluster.SavedRoom
+	60, // 65: lantern.cluster.SavedRoom.saved:type_name -> lantern.log.Saved
+	44, // 66: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
+	45, // 67: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
+	46, // 68: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
+	54, // 69: lantern.cluster.Shard.list:type_name -> lantern.log.ShardList
+	41, // 70: lantern.cluster.Shard.saved:type_name -> lantern.cluster.SavedRoom
+	9,  // 71: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
+	47, // 72: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
+	59, // 73: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
+	74, // [74:74] is the sub-list for method output_type
+	74, // [74:74] is the sub-list for method input_type
+	74, // [74:74] is the sub-list for extension type_name
+	74, // [74:74] is the sub-list for extension extendee
+	0,  // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_store_proto_init() }
@@ -4683,16 +4843,17 @@ func file_clusterpb_store_proto_init() {
 		(*FromStore_Failed)(nil),
 		(*FromStore_Full)(nil),
 		(*FromStore_Standing)(nil),
+		(*FromStore_Standbys)(nil),
 		(*FromStore_ShardList)(nil),
 	}
-	file_clusterpb_store_proto_msgTypes[30].OneofWrappers = []any{}
+	file_clusterpb_store_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_store_proto_rawDesc), len(file_clusterpb_store_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   43,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
