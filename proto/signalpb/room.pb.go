@@ -239,7 +239,7 @@ func (x Leave_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Leave_Reason.Descriptor instead.
 func (Leave_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{18, 0}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{19, 0}
 }
 
 type End_Reason int32
@@ -293,7 +293,7 @@ func (x End_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use End_Reason.Descriptor instead.
 func (End_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{22, 0}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{23, 0}
 }
 
 type Error_Code int32
@@ -375,7 +375,7 @@ func (x Error_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Code.Descriptor instead.
 func (Error_Code) EnumDescriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{27, 0}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{28, 0}
 }
 
 // Roster is a room's public state at one log position.
@@ -1416,6 +1416,16 @@ type Transport struct {
 	// The client cannot read a video frame's CSRCs, so the worker repeats them in a
 	// trailer at the end of each frame. docs/protocol.md has the format.
 	FrameTrailers bool `protobuf:"varint,17,opt,name=frame_trailers,json=frameTrailers,proto3" json:"frame_trailers,omitempty"`
+	// The client can be told nothing after its first Route. Its SSRCs never change,
+	// and where it would need a new transport, its stay ends.
+	Unsignalled bool `protobuf:"varint,30,opt,name=unsignalled,proto3" json:"unsignalled,omitempty"`
+	// The client waits for the worker to begin the DTLS handshake.
+	DtlsPassive bool `protobuf:"varint,31,opt,name=dtls_passive,json=dtlsPassive,proto3" json:"dtls_passive,omitempty"`
+	// How many of the talker slots the client can take: 0, 1, or by default all 3.
+	// A single one carries whoever is loudest. A Route lists all three in any case.
+	TalkerSlots *uint32 `protobuf:"varint,32,opt,name=talker_slots,json=talkerSlots,proto3,oneof" json:"talker_slots,omitempty"`
+	// If set, the worker chooses the subscriptions of the first video slot and the first audio slot.
+	View *View `protobuf:"bytes,33,opt,name=view,proto3" json:"view,omitempty"`
 	// The client may come through Route.relay_addresses.
 	Relayed       bool `protobuf:"varint,40,opt,name=relayed,proto3" json:"relayed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1564,11 +1574,86 @@ func (x *Transport) GetFrameTrailers() bool {
 	return false
 }
 
+func (x *Transport) GetUnsignalled() bool {
+	if x != nil {
+		return x.Unsignalled
+	}
+	return false
+}
+
+func (x *Transport) GetDtlsPassive() bool {
+	if x != nil {
+		return x.DtlsPassive
+	}
+	return false
+}
+
+func (x *Transport) GetTalkerSlots() uint32 {
+	if x != nil && x.TalkerSlots != nil {
+		return *x.TalkerSlots
+	}
+	return 0
+}
+
+func (x *Transport) GetView() *View {
+	if x != nil {
+		return x.View
+	}
+	return nil
+}
+
 func (x *Transport) GetRelayed() bool {
 	if x != nil {
 		return x.Relayed
 	}
 	return false
+}
+
+// View is what a client that makes no subscriptions of its own is shown.
+type View struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// This participant's screen or else camera, and sound. If it is empty, the
+	// newest shared screen, or else the camera of whoever talks.
+	Identity      string `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *View) Reset() {
+	*x = View{}
+	mi := &file_signalpb_room_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *View) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*View) ProtoMessage() {}
+
+func (x *View) ProtoReflect() protoreflect.Message {
+	mi := &file_signalpb_room_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use View.ProtoReflect.Descriptor instead.
+func (*View) Descriptor() ([]byte, []int) {
+	return file_signalpb_room_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *View) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
 }
 
 type Change struct {
@@ -1596,7 +1681,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_signalpb_room_proto_msgTypes[13]
+	mi := &file_signalpb_room_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1608,7 +1693,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[13]
+	mi := &file_signalpb_room_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1621,7 +1706,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{13}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Change) GetKind() isChange_Kind {
@@ -1882,7 +1967,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_signalpb_room_proto_msgTypes[14]
+	mi := &file_signalpb_room_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1894,7 +1979,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[14]
+	mi := &file_signalpb_room_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1907,7 +1992,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{14}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Event) GetPosition() uint64 {
@@ -2225,7 +2310,7 @@ type Unpublish struct {
 
 func (x *Unpublish) Reset() {
 	*x = Unpublish{}
-	mi := &file_signalpb_room_proto_msgTypes[15]
+	mi := &file_signalpb_room_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2237,7 +2322,7 @@ func (x *Unpublish) String() string {
 func (*Unpublish) ProtoMessage() {}
 
 func (x *Unpublish) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[15]
+	mi := &file_signalpb_room_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2250,7 +2335,7 @@ func (x *Unpublish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unpublish.ProtoReflect.Descriptor instead.
 func (*Unpublish) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{15}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Unpublish) GetTrack() uint32 {
@@ -2270,7 +2355,7 @@ type Mute struct {
 
 func (x *Mute) Reset() {
 	*x = Mute{}
-	mi := &file_signalpb_room_proto_msgTypes[16]
+	mi := &file_signalpb_room_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2282,7 +2367,7 @@ func (x *Mute) String() string {
 func (*Mute) ProtoMessage() {}
 
 func (x *Mute) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[16]
+	mi := &file_signalpb_room_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2295,7 +2380,7 @@ func (x *Mute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mute.ProtoReflect.Descriptor instead.
 func (*Mute) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{16}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Mute) GetTrack() uint32 {
@@ -2328,7 +2413,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_signalpb_room_proto_msgTypes[17]
+	mi := &file_signalpb_room_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2340,7 +2425,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[17]
+	mi := &file_signalpb_room_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2353,7 +2438,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{17}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Subscription) GetSlot() uint32 {
@@ -2391,7 +2476,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_signalpb_room_proto_msgTypes[18]
+	mi := &file_signalpb_room_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2403,7 +2488,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[18]
+	mi := &file_signalpb_room_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2416,7 +2501,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{18}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Leave) GetParticipant() uint32 {
@@ -2459,7 +2544,7 @@ type Attributes struct {
 
 func (x *Attributes) Reset() {
 	*x = Attributes{}
-	mi := &file_signalpb_room_proto_msgTypes[19]
+	mi := &file_signalpb_room_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2471,7 +2556,7 @@ func (x *Attributes) String() string {
 func (*Attributes) ProtoMessage() {}
 
 func (x *Attributes) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[19]
+	mi := &file_signalpb_room_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2484,7 +2569,7 @@ func (x *Attributes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attributes.ProtoReflect.Descriptor instead.
 func (*Attributes) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{19}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Attributes) GetParticipant() uint32 {
@@ -2510,7 +2595,7 @@ type Metadata struct {
 
 func (x *Metadata) Reset() {
 	*x = Metadata{}
-	mi := &file_signalpb_room_proto_msgTypes[20]
+	mi := &file_signalpb_room_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2522,7 +2607,7 @@ func (x *Metadata) String() string {
 func (*Metadata) ProtoMessage() {}
 
 func (x *Metadata) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[20]
+	mi := &file_signalpb_room_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2535,7 +2620,7 @@ func (x *Metadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Metadata.ProtoReflect.Descriptor instead.
 func (*Metadata) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{20}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Metadata) GetValue() string {
@@ -2558,7 +2643,7 @@ type AppMessage struct {
 
 func (x *AppMessage) Reset() {
 	*x = AppMessage{}
-	mi := &file_signalpb_room_proto_msgTypes[21]
+	mi := &file_signalpb_room_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2570,7 +2655,7 @@ func (x *AppMessage) String() string {
 func (*AppMessage) ProtoMessage() {}
 
 func (x *AppMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[21]
+	mi := &file_signalpb_room_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2583,7 +2668,7 @@ func (x *AppMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppMessage.ProtoReflect.Descriptor instead.
 func (*AppMessage) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{21}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AppMessage) GetTopic() string {
@@ -2617,7 +2702,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_signalpb_room_proto_msgTypes[22]
+	mi := &file_signalpb_room_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2629,7 +2714,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[22]
+	mi := &file_signalpb_room_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2642,7 +2727,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{22}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *End) GetReason() End_Reason {
@@ -2662,7 +2747,7 @@ type Barred struct {
 
 func (x *Barred) Reset() {
 	*x = Barred{}
-	mi := &file_signalpb_room_proto_msgTypes[23]
+	mi := &file_signalpb_room_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2674,7 +2759,7 @@ func (x *Barred) String() string {
 func (*Barred) ProtoMessage() {}
 
 func (x *Barred) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[23]
+	mi := &file_signalpb_room_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2687,7 +2772,7 @@ func (x *Barred) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Barred.ProtoReflect.Descriptor instead.
 func (*Barred) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{23}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Barred) GetIdentity() string {
@@ -2707,7 +2792,7 @@ type Readmit struct {
 
 func (x *Readmit) Reset() {
 	*x = Readmit{}
-	mi := &file_signalpb_room_proto_msgTypes[24]
+	mi := &file_signalpb_room_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2719,7 +2804,7 @@ func (x *Readmit) String() string {
 func (*Readmit) ProtoMessage() {}
 
 func (x *Readmit) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[24]
+	mi := &file_signalpb_room_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2732,7 +2817,7 @@ func (x *Readmit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readmit.ProtoReflect.Descriptor instead.
 func (*Readmit) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{24}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Readmit) GetIdentity() string {
@@ -2750,7 +2835,7 @@ type Reconnected struct {
 
 func (x *Reconnected) Reset() {
 	*x = Reconnected{}
-	mi := &file_signalpb_room_proto_msgTypes[25]
+	mi := &file_signalpb_room_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2762,7 +2847,7 @@ func (x *Reconnected) String() string {
 func (*Reconnected) ProtoMessage() {}
 
 func (x *Reconnected) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[25]
+	mi := &file_signalpb_room_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2775,7 +2860,7 @@ func (x *Reconnected) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reconnected.ProtoReflect.Descriptor instead.
 func (*Reconnected) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{25}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{26}
 }
 
 // Moved records that the room got a new owner.
@@ -2792,7 +2877,7 @@ type Moved struct {
 
 func (x *Moved) Reset() {
 	*x = Moved{}
-	mi := &file_signalpb_room_proto_msgTypes[26]
+	mi := &file_signalpb_room_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2804,7 +2889,7 @@ func (x *Moved) String() string {
 func (*Moved) ProtoMessage() {}
 
 func (x *Moved) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[26]
+	mi := &file_signalpb_room_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2817,7 +2902,7 @@ func (x *Moved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moved.ProtoReflect.Descriptor instead.
 func (*Moved) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{26}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Moved) GetEpoch() uint64 {
@@ -2854,7 +2939,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_signalpb_room_proto_msgTypes[27]
+	mi := &file_signalpb_room_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2866,7 +2951,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[27]
+	mi := &file_signalpb_room_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2879,7 +2964,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{27}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Error) GetCode() Error_Code {
@@ -3035,7 +3120,7 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\x06height\x18\x03 \x01(\rR\x06height\x12\x18\n" +
 	"\abitrate\x18\x04 \x01(\rR\abitrate\x12\x12\n" +
 	"\x04ssrc\x18\x05 \x01(\rR\x04ssrc\x12\x19\n" +
-	"\brtx_ssrc\x18\x06 \x01(\rR\artxSsrc\"\xeb\x05\n" +
+	"\brtx_ssrc\x18\x06 \x01(\rR\artxSsrc\"\x93\a\n" +
 	"\tTransport\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\fR\vfingerprint\x12\x1f\n" +
 	"\vvideo_slots\x18\x02 \x01(\rR\n" +
@@ -3055,8 +3140,15 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\x15audio_level_extension\x18\v \x01(\rR\x13audioLevelExtension\x12@\n" +
 	"\x1ctransport_sequence_extension\x18\f \x01(\rR\x1atransportSequenceExtension\x123\n" +
 	"\x15orientation_extension\x18\x10 \x01(\rR\x14orientationExtension\x12%\n" +
-	"\x0eframe_trailers\x18\x11 \x01(\bR\rframeTrailers\x12\x18\n" +
-	"\arelayed\x18( \x01(\bR\arelayed\"\xf7\x05\n" +
+	"\x0eframe_trailers\x18\x11 \x01(\bR\rframeTrailers\x12 \n" +
+	"\vunsignalled\x18\x1e \x01(\bR\vunsignalled\x12!\n" +
+	"\fdtls_passive\x18\x1f \x01(\bR\vdtlsPassive\x12&\n" +
+	"\ftalker_slots\x18  \x01(\rH\x00R\vtalkerSlots\x88\x01\x01\x12(\n" +
+	"\x04view\x18! \x01(\v2\x14.lantern.signal.ViewR\x04view\x12\x18\n" +
+	"\arelayed\x18( \x01(\bR\arelayedB\x0f\n" +
+	"\r_talker_slots\"\"\n" +
+	"\x04View\x12\x1a\n" +
+	"\bidentity\x18\x01 \x01(\tR\bidentity\"\xf7\x05\n" +
 	"\x06Change\x121\n" +
 	"\apublish\x18\x01 \x01(\v2\x15.lantern.signal.TrackH\x00R\apublish\x129\n" +
 	"\tunpublish\x18\x02 \x01(\v2\x19.lantern.signal.UnpublishH\x00R\tunpublish\x12*\n" +
@@ -3202,7 +3294,7 @@ func file_signalpb_room_proto_rawDescGZIP() []byte {
 }
 
 var file_signalpb_room_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_signalpb_room_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_signalpb_room_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_signalpb_room_proto_goTypes = []any{
 	(Source)(0),          // 0: lantern.signal.Source
 	(Codec)(0),           // 1: lantern.signal.Codec
@@ -3223,29 +3315,30 @@ var file_signalpb_room_proto_goTypes = []any{
 	(*Track)(nil),        // 16: lantern.signal.Track
 	(*Layer)(nil),        // 17: lantern.signal.Layer
 	(*Transport)(nil),    // 18: lantern.signal.Transport
-	(*Change)(nil),       // 19: lantern.signal.Change
-	(*Event)(nil),        // 20: lantern.signal.Event
-	(*Unpublish)(nil),    // 21: lantern.signal.Unpublish
-	(*Mute)(nil),         // 22: lantern.signal.Mute
-	(*Subscription)(nil), // 23: lantern.signal.Subscription
-	(*Leave)(nil),        // 24: lantern.signal.Leave
-	(*Attributes)(nil),   // 25: lantern.signal.Attributes
-	(*Metadata)(nil),     // 26: lantern.signal.Metadata
-	(*AppMessage)(nil),   // 27: lantern.signal.AppMessage
-	(*End)(nil),          // 28: lantern.signal.End
-	(*Barred)(nil),       // 29: lantern.signal.Barred
-	(*Readmit)(nil),      // 30: lantern.signal.Readmit
-	(*Reconnected)(nil),  // 31: lantern.signal.Reconnected
-	(*Moved)(nil),        // 32: lantern.signal.Moved
-	(*Error)(nil),        // 33: lantern.signal.Error
-	nil,                  // 34: lantern.signal.Participant.AttributesEntry
-	nil,                  // 35: lantern.signal.Attributes.ValuesEntry
+	(*View)(nil),         // 19: lantern.signal.View
+	(*Change)(nil),       // 20: lantern.signal.Change
+	(*Event)(nil),        // 21: lantern.signal.Event
+	(*Unpublish)(nil),    // 22: lantern.signal.Unpublish
+	(*Mute)(nil),         // 23: lantern.signal.Mute
+	(*Subscription)(nil), // 24: lantern.signal.Subscription
+	(*Leave)(nil),        // 25: lantern.signal.Leave
+	(*Attributes)(nil),   // 26: lantern.signal.Attributes
+	(*Metadata)(nil),     // 27: lantern.signal.Metadata
+	(*AppMessage)(nil),   // 28: lantern.signal.AppMessage
+	(*End)(nil),          // 29: lantern.signal.End
+	(*Barred)(nil),       // 30: lantern.signal.Barred
+	(*Readmit)(nil),      // 31: lantern.signal.Readmit
+	(*Reconnected)(nil),  // 32: lantern.signal.Reconnected
+	(*Moved)(nil),        // 33: lantern.signal.Moved
+	(*Error)(nil),        // 34: lantern.signal.Error
+	nil,                  // 35: lantern.signal.Participant.AttributesEntry
+	nil,                  // 36: lantern.signal.Attributes.ValuesEntry
 }
 var file_signalpb_room_proto_depIdxs = []int32{
 	7,  // 0: lantern.signal.Roster.participants:type_name -> lantern.signal.Participant
 	16, // 1: lantern.signal.Roster.tracks:type_name -> lantern.signal.Track
 	11, // 2: lantern.signal.Roster.policy:type_name -> lantern.signal.Policy
-	34, // 3: lantern.signal.Participant.attributes:type_name -> lantern.signal.Participant.AttributesEntry
+	35, // 3: lantern.signal.Participant.attributes:type_name -> lantern.signal.Participant.AttributesEntry
 	8,  // 4: lantern.signal.Participant.grants:type_name -> lantern.signal.Grants
 	8,  // 5: lantern.signal.Granted.grants:type_name -> lantern.signal.Grants
 	2,  // 6: lantern.signal.Guest.state:type_name -> lantern.signal.Guest.State
@@ -3253,47 +3346,48 @@ var file_signalpb_room_proto_depIdxs = []int32{
 	0,  // 8: lantern.signal.Track.source:type_name -> lantern.signal.Source
 	1,  // 9: lantern.signal.Track.codec:type_name -> lantern.signal.Codec
 	17, // 10: lantern.signal.Track.layers:type_name -> lantern.signal.Layer
-	16, // 11: lantern.signal.Change.publish:type_name -> lantern.signal.Track
-	21, // 12: lantern.signal.Change.unpublish:type_name -> lantern.signal.Unpublish
-	22, // 13: lantern.signal.Change.mute:type_name -> lantern.signal.Mute
-	23, // 14: lantern.signal.Change.subscribe:type_name -> lantern.signal.Subscription
-	24, // 15: lantern.signal.Change.leave:type_name -> lantern.signal.Leave
-	18, // 16: lantern.signal.Change.reconnect:type_name -> lantern.signal.Transport
-	25, // 17: lantern.signal.Change.attributes:type_name -> lantern.signal.Attributes
-	26, // 18: lantern.signal.Change.metadata:type_name -> lantern.signal.Metadata
-	27, // 19: lantern.signal.Change.message:type_name -> lantern.signal.AppMessage
-	28, // 20: lantern.signal.Change.end:type_name -> lantern.signal.End
-	30, // 21: lantern.signal.Change.readmit:type_name -> lantern.signal.Readmit
-	9,  // 22: lantern.signal.Change.grants:type_name -> lantern.signal.GrantsChange
-	11, // 23: lantern.signal.Change.policy:type_name -> lantern.signal.Policy
-	13, // 24: lantern.signal.Change.admit:type_name -> lantern.signal.Admit
-	7,  // 25: lantern.signal.Event.joined:type_name -> lantern.signal.Participant
-	24, // 26: lantern.signal.Event.left:type_name -> lantern.signal.Leave
-	16, // 27: lantern.signal.Event.published:type_name -> lantern.signal.Track
-	21, // 28: lantern.signal.Event.unpublished:type_name -> lantern.signal.Unpublish
-	22, // 29: lantern.signal.Event.muted:type_name -> lantern.signal.Mute
-	25, // 30: lantern.signal.Event.attributes:type_name -> lantern.signal.Attributes
-	26, // 31: lantern.signal.Event.metadata:type_name -> lantern.signal.Metadata
-	27, // 32: lantern.signal.Event.message:type_name -> lantern.signal.AppMessage
-	28, // 33: lantern.signal.Event.ended:type_name -> lantern.signal.End
-	32, // 34: lantern.signal.Event.moved:type_name -> lantern.signal.Moved
-	10, // 35: lantern.signal.Event.granted:type_name -> lantern.signal.Granted
-	11, // 36: lantern.signal.Event.policy:type_name -> lantern.signal.Policy
-	23, // 37: lantern.signal.Event.subscribed:type_name -> lantern.signal.Subscription
-	31, // 38: lantern.signal.Event.reconnected:type_name -> lantern.signal.Reconnected
-	33, // 39: lantern.signal.Event.rejected:type_name -> lantern.signal.Error
-	30, // 40: lantern.signal.Event.readmitted:type_name -> lantern.signal.Readmit
-	29, // 41: lantern.signal.Event.barred:type_name -> lantern.signal.Barred
-	12, // 42: lantern.signal.Event.guest:type_name -> lantern.signal.Guest
-	3,  // 43: lantern.signal.Leave.reason:type_name -> lantern.signal.Leave.Reason
-	35, // 44: lantern.signal.Attributes.values:type_name -> lantern.signal.Attributes.ValuesEntry
-	4,  // 45: lantern.signal.End.reason:type_name -> lantern.signal.End.Reason
-	5,  // 46: lantern.signal.Error.code:type_name -> lantern.signal.Error.Code
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	19, // 11: lantern.signal.Transport.view:type_name -> lantern.signal.View
+	16, // 12: lantern.signal.Change.publish:type_name -> lantern.signal.Track
+	22, // 13: lantern.signal.Change.unpublish:type_name -> lantern.signal.Unpublish
+	23, // 14: lantern.signal.Change.mute:type_name -> lantern.signal.Mute
+	24, // 15: lantern.signal.Change.subscribe:type_name -> lantern.signal.Subscription
+	25, // 16: lantern.signal.Change.leave:type_name -> lantern.signal.Leave
+	18, // 17: lantern.signal.Change.reconnect:type_name -> lantern.signal.Transport
+	26, // 18: lantern.signal.Change.attributes:type_name -> lantern.signal.Attributes
+	27, // 19: lantern.signal.Change.metadata:type_name -> lantern.signal.Metadata
+	28, // 20: lantern.signal.Change.message:type_name -> lantern.signal.AppMessage
+	29, // 21: lantern.signal.Change.end:type_name -> lantern.signal.End
+	31, // 22: lantern.signal.Change.readmit:type_name -> lantern.signal.Readmit
+	9,  // 23: lantern.signal.Change.grants:type_name -> lantern.signal.GrantsChange
+	11, // 24: lantern.signal.Change.policy:type_name -> lantern.signal.Policy
+	13, // 25: lantern.signal.Change.admit:type_name -> lantern.signal.Admit
+	7,  // 26: lantern.signal.Event.joined:type_name -> lantern.signal.Participant
+	25, // 27: lantern.signal.Event.left:type_name -> lantern.signal.Leave
+	16, // 28: lantern.signal.Event.published:type_name -> lantern.signal.Track
+	22, // 29: lantern.signal.Event.unpublished:type_name -> lantern.signal.Unpublish
+	23, // 30: lantern.signal.Event.muted:type_name -> lantern.signal.Mute
+	26, // 31: lantern.signal.Event.attributes:type_name -> lantern.signal.Attributes
+	27, // 32: lantern.signal.Event.metadata:type_name -> lantern.signal.Metadata
+	28, // 33: lantern.signal.Event.message:type_name -> lantern.signal.AppMessage
+	29, // 34: lantern.signal.Event.ended:type_name -> lantern.signal.End
+	33, // 35: lantern.signal.Event.moved:type_name -> lantern.signal.Moved
+	10, // 36: lantern.signal.Event.granted:type_name -> lantern.signal.Granted
+	11, // 37: lantern.signal.Event.policy:type_name -> lantern.signal.Policy
+	24, // 38: lantern.signal.Event.subscribed:type_name -> lantern.signal.Subscription
+	32, // 39: lantern.signal.Event.reconnected:type_name -> lantern.signal.Reconnected
+	34, // 40: lantern.signal.Event.rejected:type_name -> lantern.signal.Error
+	31, // 41: lantern.signal.Event.readmitted:type_name -> lantern.signal.Readmit
+	30, // 42: lantern.signal.Event.barred:type_name -> lantern.signal.Barred
+	12, // 43: lantern.signal.Event.guest:type_name -> lantern.signal.Guest
+	3,  // 44: lantern.signal.Leave.reason:type_name -> lantern.signal.Leave.Reason
+	36, // 45: lantern.signal.Attributes.values:type_name -> lantern.signal.Attributes.ValuesEntry
+	4,  // 46: lantern.signal.End.reason:type_name -> lantern.signal.End.Reason
+	5,  // 47: lantern.signal.Error.code:type_name -> lantern.signal.Error.Code
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_signalpb_room_proto_init() }
@@ -3304,7 +3398,8 @@ func file_signalpb_room_proto_init() {
 	file_signalpb_room_proto_msgTypes[2].OneofWrappers = []any{}
 	file_signalpb_room_proto_msgTypes[3].OneofWrappers = []any{}
 	file_signalpb_room_proto_msgTypes[5].OneofWrappers = []any{}
-	file_signalpb_room_proto_msgTypes[13].OneofWrappers = []any{
+	file_signalpb_room_proto_msgTypes[12].OneofWrappers = []any{}
+	file_signalpb_room_proto_msgTypes[14].OneofWrappers = []any{
 		(*Change_Publish)(nil),
 		(*Change_Unpublish)(nil),
 		(*Change_Mute)(nil),
@@ -3320,7 +3415,7 @@ func file_signalpb_room_proto_init() {
 		(*Change_Policy)(nil),
 		(*Change_Admit)(nil),
 	}
-	file_signalpb_room_proto_msgTypes[14].OneofWrappers = []any{
+	file_signalpb_room_proto_msgTypes[15].OneofWrappers = []any{
 		(*Event_Joined)(nil),
 		(*Event_Left)(nil),
 		(*Event_Published)(nil),
@@ -3346,7 +3441,7 @@ func file_signalpb_room_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_signalpb_room_proto_rawDesc), len(file_signalpb_room_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

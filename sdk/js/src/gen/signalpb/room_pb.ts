@@ -13,7 +13,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file signalpb/room.proto.
  */
 export const file_signalpb_room: GenFile = /*@__PURE__*/
-  fileDesc("ChNzaWduYWxwYi9yb29tLnByb3RvEg5sYW50ZXJuLnNpZ25hbCK8AQoGUm9zdGVyEhAKCHBvc2l0aW9uGAEgASgEEhAKCG1ldGFkYXRhGAIgASgJEjEKDHBhcnRpY2lwYW50cxgDIAMoCzIbLmxhbnRlcm4uc2lnbmFsLlBhcnRpY2lwYW50EiUKBnRyYWNrcxgEIAMoCzIVLmxhbnRlcm4uc2lnbmFsLlRyYWNrEgwKBGxpZmUYBSABKAQSJgoGcG9saWN5GAYgASgLMhYubGFudGVybi5zaWduYWwuUG9saWN5ItUBCgtQYXJ0aWNpcGFudBIKCgJpZBgBIAEoDRIQCghpZGVudGl0eRgCIAEoCRIMCgRuYW1lGAMgASgJEj8KCmF0dHJpYnV0ZXMYBCADKAsyKy5sYW50ZXJuLnNpZ25hbC5QYXJ0aWNpcGFudC5BdHRyaWJ1dGVzRW50cnkSJgoGZ3JhbnRzGAUgASgLMhYubGFudGVybi5zaWduYWwuR3JhbnRzGjEKD0F0dHJpYnV0ZXNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAk6AjgBIo4CCgZHcmFudHMSDwoHcHVibGlzaBgBIAEoCBIRCglzdWJzY3JpYmUYAiABKAgSEAoIbW9kZXJhdGUYAyABKAgSEQoJZnVsbF9mZWVkGAQgASgIEhQKB21lc3NhZ2UYBSABKAhIAIgBARIXCgptaWNyb3Bob25lGAYgASgISAGIAQESEwoGY2FtZXJhGAcgASgISAKIAQESEwoGc2NyZWVuGAggASgISAOIAQESDgoGaGlkZGVuGAkgASgIEgwKBHdhaXQYCiABKAgSEwoLc2lnbmVkX2tleXMYRiADKAlCCgoIX21lc3NhZ2VCDQoLX21pY3JvcGhvbmVCCQoHX2NhbWVyYUIJCgdfc2NyZWVuIpkCCgxHcmFudHNDaGFuZ2USEwoLcGFydGljaXBhbnQYASABKA0SFAoHcHVibGlzaBgCIAEoCEgAiAEBEhYKCXN1YnNjcmliZRgDIAEoCEgBiAEBEhUKCG1vZGVyYXRlGAQgASgISAKIAQESFAoHbWVzc2FnZRgFIAEoCEgDiAEBEhcKCm1pY3JvcGhvbmUYBiABKAhIBIgBARITCgZjYW1lcmEYByABKAhIBYgBARITCgZzY3JlZW4YCCABKAhIBogBAUIKCghfcHVibGlzaEIMCgpfc3Vic2NyaWJlQgsKCV9tb2RlcmF0ZUIKCghfbWVzc2FnZUINCgtfbWljcm9waG9uZUIJCgdfY2FtZXJhQgkKB19zY3JlZW4iRgoHR3JhbnRlZBITCgtwYXJ0aWNpcGFudBgBIAEoDRImCgZncmFudHMYAiABKAsyFi5sYW50ZXJuLnNpZ25hbC5HcmFudHMitgEKBlBvbGljeRITCgZsb2NrZWQYASABKAhIAIgBARIdChBtYXhfcGFydGljaXBhbnRzGAIgASgNSAGIAQESGQoMd2FpdGluZ19yb29tGAMgASgISAKIAQESGgoNZW1wdHlfdGltZW91dBgEIAEoDUgDiAEBQgkKB19sb2NrZWRCEwoRX21heF9wYXJ0aWNpcGFudHNCDwoNX3dhaXRpbmdfcm9vbUIQCg5fZW1wdHlfdGltZW91dCK8AQoFR3Vlc3QSEAoIaWRlbnRpdHkYASABKAkSDAoEbmFtZRgCIAEoCRIqCgVzdGF0ZRgDIAEoDjIbLmxhbnRlcm4uc2lnbmFsLkd1ZXN0LlN0YXRlImcKBVN0YXRlEhUKEVNUQVRFX1VOU1BFQ0lGSUVEEAASEQoNU1RBVEVfV0FJVElORxABEhIKDlNUQVRFX0FETUlUVEVEEAISEAoMU1RBVEVfREVOSUVEEAMSDgoKU1RBVEVfTEVGVBAEIicKBUFkbWl0EhAKCGlkZW50aXR5GAEgASgJEgwKBGRlbnkYAiABKAgiPgoLQ29ubmVjdGlvbnMSLwoLY29ubmVjdGlvbnMYASADKAsyGi5sYW50ZXJuLnNpZ25hbC5Db25uZWN0aW9uIoUCCgpDb25uZWN0aW9uEhMKC3BhcnRpY2lwYW50GAEgASgNEg8KB3F1YWxpdHkYAiABKAkSEgoKc2lnbmFsbGluZxgDIAEoCBIPCgdhZGRyZXNzGAQgASgJEhUKDXJvdW5kX3RyaXBfbXMYBSABKA0SEwoLdXBsaW5rX2xvc3MYBiABKAISFQoNZG93bmxpbmtfbG9zcxgHIAEoAhIWCg51cGxpbmtfYml0cmF0ZRgIIAEoDRIYChBkb3dubGlua19iaXRyYXRlGAkgASgNEhkKEWRvd25saW5rX2VzdGltYXRlGAogASgNEg4KBnBhdXNlZBgLIAMoDRIMCgRwYXRoGAwgASgJIrkBCgVUcmFjaxIKCgJpZBgBIAEoDRITCgtwYXJ0aWNpcGFudBgCIAEoDRImCgZzb3VyY2UYAyABKA4yFi5sYW50ZXJuLnNpZ25hbC5Tb3VyY2USJAoFY29kZWMYBCABKA4yFS5sYW50ZXJuLnNpZ25hbC5Db2RlYxILCgNtaWQYBSABKAkSJQoGbGF5ZXJzGAYgAygLMhUubGFudGVybi5zaWduYWwuTGF5ZXISDQoFbXV0ZWQYByABKAgiZAoFTGF5ZXISCwoDcmlkGAEgASgJEg0KBXdpZHRoGAIgASgNEg4KBmhlaWdodBgDIAEoDRIPCgdiaXRyYXRlGAQgASgNEgwKBHNzcmMYBSABKA0SEAoIcnR4X3NzcmMYBiABKA0izAMKCVRyYW5zcG9ydBITCgtmaW5nZXJwcmludBgBIAEoDBITCgt2aWRlb19zbG90cxgCIAEoDRITCgthdWRpb19zbG90cxgOIAEoDRIZChFvcHVzX3BheWxvYWRfdHlwZRgDIAEoDRIYChB2cDhfcGF5bG9hZF90eXBlGAQgASgNEhwKFHZwOF9ydHhfcGF5bG9hZF90eXBlGAUgASgNEhkKEWgyNjRfcGF5bG9hZF90eXBlGAYgASgNEh0KFWgyNjRfcnR4X3BheWxvYWRfdHlwZRgHIAEoDRIYChByZWRfcGF5bG9hZF90eXBlGA0gASgNEhUKDW1pZF9leHRlbnNpb24YCCABKA0SFQoNcmlkX2V4dGVuc2lvbhgJIAEoDRIeChZyZXBhaXJlZF9yaWRfZXh0ZW5zaW9uGAogASgNEh0KFWF1ZGlvX2xldmVsX2V4dGVuc2lvbhgLIAEoDRIkChx0cmFuc3BvcnRfc2VxdWVuY2VfZXh0ZW5zaW9uGAwgASgNEh0KFW9yaWVudGF0aW9uX2V4dGVuc2lvbhgQIAEoDRIWCg5mcmFtZV90cmFpbGVycxgRIAEoCBIPCgdyZWxheWVkGCggASgIIvwECgZDaGFuZ2USKAoHcHVibGlzaBgBIAEoCzIVLmxhbnRlcm4uc2lnbmFsLlRyYWNrSAASLgoJdW5wdWJsaXNoGAIgASgLMhkubGFudGVybi5zaWduYWwuVW5wdWJsaXNoSAASJAoEbXV0ZRgDIAEoCzIULmxhbnRlcm4uc2lnbmFsLk11dGVIABIxCglzdWJzY3JpYmUYBCABKAsyHC5sYW50ZXJuLnNpZ25hbC5TdWJzY3JpcHRpb25IABImCgVsZWF2ZRgFIAEoCzIVLmxhbnRlcm4uc2lnbmFsLkxlYXZlSAASLgoJcmVjb25uZWN0GAYgASgLMhkubGFudGVybi5zaWduYWwuVHJhbnNwb3J0SAASMAoKYXR0cmlidXRlcxgHIAEoCzIaLmxhbnRlcm4uc2lnbmFsLkF0dHJpYnV0ZXNIABIsCghtZXRhZGF0YRgIIAEoCzIYLmxhbnRlcm4uc2lnbmFsLk1ldGFkYXRhSAASLQoHbWVzc2FnZRgJIAEoCzIaLmxhbnRlcm4uc2lnbmFsLkFwcE1lc3NhZ2VIABIiCgNlbmQYCiABKAsyEy5sYW50ZXJuLnNpZ25hbC5FbmRIABIqCgdyZWFkbWl0GAsgASgLMhcubGFudGVybi5zaWduYWwuUmVhZG1pdEgAEi4KBmdyYW50cxgMIAEoCzIcLmxhbnRlcm4uc2lnbmFsLkdyYW50c0NoYW5nZUgAEigKBnBvbGljeRgNIAEoCzIWLmxhbnRlcm4uc2lnbmFsLlBvbGljeUgAEiYKBWFkbWl0GA4gASgLMhUubGFudGVybi5zaWduYWwuQWRtaXRIAEIGCgRraW5kIuMGCgVFdmVudBIQCghwb3NpdGlvbhgBIAEoBBINCgVhY3RvchgCIAEoDRIPCgdjb3VudGVyGAMgASgEEi0KBmpvaW5lZBgEIAEoCzIbLmxhbnRlcm4uc2lnbmFsLlBhcnRpY2lwYW50SAASJQoEbGVmdBgFIAEoCzIVLmxhbnRlcm4uc2lnbmFsLkxlYXZlSAASKgoJcHVibGlzaGVkGAYgASgLMhUubGFudGVybi5zaWduYWwuVHJhY2tIABIwCgt1bnB1Ymxpc2hlZBgHIAEoCzIZLmxhbnRlcm4uc2lnbmFsLlVucHVibGlzaEgAEiUKBW11dGVkGAggASgLMhQubGFudGVybi5zaWduYWwuTXV0ZUgAEjAKCmF0dHJpYnV0ZXMYCSABKAsyGi5sYW50ZXJuLnNpZ25hbC5BdHRyaWJ1dGVzSAASLAoIbWV0YWRhdGEYCiABKAsyGC5sYW50ZXJuLnNpZ25hbC5NZXRhZGF0YUgAEi0KB21lc3NhZ2UYCyABKAsyGi5sYW50ZXJuLnNpZ25hbC5BcHBNZXNzYWdlSAASJAoFZW5kZWQYDCABKAsyEy5sYW50ZXJuLnNpZ25hbC5FbmRIABImCgVtb3ZlZBgNIAEoCzIVLmxhbnRlcm4uc2lnbmFsLk1vdmVkSAASKgoHZ3JhbnRlZBgTIAEoCzIXLmxhbnRlcm4uc2lnbmFsLkdyYW50ZWRIABIoCgZwb2xpY3kYFCABKAsyFi5sYW50ZXJuLnNpZ25hbC5Qb2xpY3lIABIyCgpzdWJzY3JpYmVkGA4gASgLMhwubGFudGVybi5zaWduYWwuU3Vic2NyaXB0aW9uSAASMgoLcmVjb25uZWN0ZWQYDyABKAsyGy5sYW50ZXJuLnNpZ25hbC5SZWNvbm5lY3RlZEgAEikKCHJlamVjdGVkGBAgASgLMhUubGFudGVybi5zaWduYWwuRXJyb3JIABItCgpyZWFkbWl0dGVkGBEgASgLMhcubGFudGVybi5zaWduYWwuUmVhZG1pdEgAEigKBmJhcnJlZBgSIAEoCzIWLmxhbnRlcm4uc2lnbmFsLkJhcnJlZEgAEiYKBWd1ZXN0GBUgASgLMhUubGFudGVybi5zaWduYWwuR3Vlc3RIAEIGCgRraW5kIhoKCVVucHVibGlzaBINCgV0cmFjaxgBIAEoDSIkCgRNdXRlEg0KBXRyYWNrGAEgASgNEg0KBW11dGVkGAIgASgIIjoKDFN1YnNjcmlwdGlvbhIMCgRzbG90GAEgASgNEg0KBXRyYWNrGAIgASgNEg0KBWxheWVyGAMgASgNIt4BCgVMZWF2ZRITCgtwYXJ0aWNpcGFudBgBIAEoDRIsCgZyZWFzb24YAiABKA4yHC5sYW50ZXJuLnNpZ25hbC5MZWF2ZS5SZWFzb24SEAoIaWRlbnRpdHkYAyABKAkSDgoGaGlkZGVuGAQgASgIInAKBlJlYXNvbhIWChJSRUFTT05fVU5TUEVDSUZJRUQQABIPCgtSRUFTT05fTEVGVBABEhIKDlJFQVNPTl9SRU1PVkVEEAISEwoPUkVBU09OX1JFUExBQ0VEEAMSFAoQUkVBU09OX1RJTUVEX09VVBAEIogBCgpBdHRyaWJ1dGVzEhMKC3BhcnRpY2lwYW50GAEgASgNEjYKBnZhbHVlcxgCIAMoCzImLmxhbnRlcm4uc2lnbmFsLkF0dHJpYnV0ZXMuVmFsdWVzRW50cnkaLQoLVmFsdWVzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgJOgI4ASIZCghNZXRhZGF0YRINCgV2YWx1ZRgBIAEoCSI1CgpBcHBNZXNzYWdlEg0KBXRvcGljGAEgASgJEgwKBGRhdGEYAiABKAwSCgoCdG8YAyABKA0ikwEKA0VuZBIqCgZyZWFzb24YASABKA4yGi5sYW50ZXJuLnNpZ25hbC5FbmQuUmVhc29uImAKBlJlYXNvbhIWChJSRUFTT05fVU5TUEVDSUZJRUQQABIUChBSRUFTT05fUkVRVUVTVEVEEAESEAoMUkVBU09OX0VNUFRZEAISFgoSUkVBU09OX1NUT1JFX1JFU0VUEAMiGgoGQmFycmVkEhAKCGlkZW50aXR5GAEgASgJIhsKB1JlYWRtaXQSEAoIaWRlbnRpdHkYASABKAkiDQoLUmVjb25uZWN0ZWQiNwoFTW92ZWQSDQoFZXBvY2gYASABKAQSDgoGd29ya2VyGAIgASgJEg8KB3N0YXJ0ZWQYAyABKAgiwQIKBUVycm9yEigKBGNvZGUYASABKA4yGi5sYW50ZXJuLnNpZ25hbC5FcnJvci5Db2RlEg8KB21lc3NhZ2UYAiABKAkSFgoOcmV0cnlfYWZ0ZXJfbXMYAyABKA0SDAoEbG9zdBgMIAEoCCLWAQoEQ29kZRIUChBDT0RFX1VOU1BFQ0lGSUVEEAASEAoMQ09ERV9JTlZBTElEEAESGAoUQ09ERV9VTkFVVEhFTlRJQ0FURUQQAhISCg5DT0RFX0ZPUkJJRERFThADEhIKDkNPREVfTk9UX0ZPVU5EEAQSDgoKQ09ERV9MSU1JVBAFEhQKEENPREVfVU5BVkFJTEFCTEUQBhINCglDT0RFX0ZVTEwQBxINCglDT0RFX0dPTkUQCBIPCgtDT0RFX1JFU1VNRRAJEg8KC0NPREVfUkVKT0lOEAoqdgoGU291cmNlEhYKElNPVVJDRV9VTlNQRUNJRklFRBAAEhUKEVNPVVJDRV9NSUNST1BIT05FEAESEQoNU09VUkNFX0NBTUVSQRACEhEKDVNPVVJDRV9TQ1JFRU4QAxIXChNTT1VSQ0VfU0NSRUVOX0FVRElPEAQqTQoFQ29kZWMSFQoRQ09ERUNfVU5TUEVDSUZJRUQQABIOCgpDT0RFQ19PUFVTEAESDQoJQ09ERUNfVlA4EAISDgoKQ09ERUNfSDI2NBADQi9aLWdpdGh1Yi5jb20vbGFudGVybndvcmsvbGFudGVybi9wcm90by9zaWduYWxwYmIGcHJvdG8z");
+  fileDesc("ChNzaWduYWxwYi9yb29tLnByb3RvEg5sYW50ZXJuLnNpZ25hbCK8AQoGUm9zdGVyEhAKCHBvc2l0aW9uGAEgASgEEhAKCG1ldGFkYXRhGAIgASgJEjEKDHBhcnRpY2lwYW50cxgDIAMoCzIbLmxhbnRlcm4uc2lnbmFsLlBhcnRpY2lwYW50EiUKBnRyYWNrcxgEIAMoCzIVLmxhbnRlcm4uc2lnbmFsLlRyYWNrEgwKBGxpZmUYBSABKAQSJgoGcG9saWN5GAYgASgLMhYubGFudGVybi5zaWduYWwuUG9saWN5ItUBCgtQYXJ0aWNpcGFudBIKCgJpZBgBIAEoDRIQCghpZGVudGl0eRgCIAEoCRIMCgRuYW1lGAMgASgJEj8KCmF0dHJpYnV0ZXMYBCADKAsyKy5sYW50ZXJuLnNpZ25hbC5QYXJ0aWNpcGFudC5BdHRyaWJ1dGVzRW50cnkSJgoGZ3JhbnRzGAUgASgLMhYubGFudGVybi5zaWduYWwuR3JhbnRzGjEKD0F0dHJpYnV0ZXNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAk6AjgBIo4CCgZHcmFudHMSDwoHcHVibGlzaBgBIAEoCBIRCglzdWJzY3JpYmUYAiABKAgSEAoIbW9kZXJhdGUYAyABKAgSEQoJZnVsbF9mZWVkGAQgASgIEhQKB21lc3NhZ2UYBSABKAhIAIgBARIXCgptaWNyb3Bob25lGAYgASgISAGIAQESEwoGY2FtZXJhGAcgASgISAKIAQESEwoGc2NyZWVuGAggASgISAOIAQESDgoGaGlkZGVuGAkgASgIEgwKBHdhaXQYCiABKAgSEwoLc2lnbmVkX2tleXMYRiADKAlCCgoIX21lc3NhZ2VCDQoLX21pY3JvcGhvbmVCCQoHX2NhbWVyYUIJCgdfc2NyZWVuIpkCCgxHcmFudHNDaGFuZ2USEwoLcGFydGljaXBhbnQYASABKA0SFAoHcHVibGlzaBgCIAEoCEgAiAEBEhYKCXN1YnNjcmliZRgDIAEoCEgBiAEBEhUKCG1vZGVyYXRlGAQgASgISAKIAQESFAoHbWVzc2FnZRgFIAEoCEgDiAEBEhcKCm1pY3JvcGhvbmUYBiABKAhIBIgBARITCgZjYW1lcmEYByABKAhIBYgBARITCgZzY3JlZW4YCCABKAhIBogBAUIKCghfcHVibGlzaEIMCgpfc3Vic2NyaWJlQgsKCV9tb2RlcmF0ZUIKCghfbWVzc2FnZUINCgtfbWljcm9waG9uZUIJCgdfY2FtZXJhQgkKB19zY3JlZW4iRgoHR3JhbnRlZBITCgtwYXJ0aWNpcGFudBgBIAEoDRImCgZncmFudHMYAiABKAsyFi5sYW50ZXJuLnNpZ25hbC5HcmFudHMitgEKBlBvbGljeRITCgZsb2NrZWQYASABKAhIAIgBARIdChBtYXhfcGFydGljaXBhbnRzGAIgASgNSAGIAQESGQoMd2FpdGluZ19yb29tGAMgASgISAKIAQESGgoNZW1wdHlfdGltZW91dBgEIAEoDUgDiAEBQgkKB19sb2NrZWRCEwoRX21heF9wYXJ0aWNpcGFudHNCDwoNX3dhaXRpbmdfcm9vbUIQCg5fZW1wdHlfdGltZW91dCK8AQoFR3Vlc3QSEAoIaWRlbnRpdHkYASABKAkSDAoEbmFtZRgCIAEoCRIqCgVzdGF0ZRgDIAEoDjIbLmxhbnRlcm4uc2lnbmFsLkd1ZXN0LlN0YXRlImcKBVN0YXRlEhUKEVNUQVRFX1VOU1BFQ0lGSUVEEAASEQoNU1RBVEVfV0FJVElORxABEhIKDlNUQVRFX0FETUlUVEVEEAISEAoMU1RBVEVfREVOSUVEEAMSDgoKU1RBVEVfTEVGVBAEIicKBUFkbWl0EhAKCGlkZW50aXR5GAEgASgJEgwKBGRlbnkYAiABKAgiPgoLQ29ubmVjdGlvbnMSLwoLY29ubmVjdGlvbnMYASADKAsyGi5sYW50ZXJuLnNpZ25hbC5Db25uZWN0aW9uIoUCCgpDb25uZWN0aW9uEhMKC3BhcnRpY2lwYW50GAEgASgNEg8KB3F1YWxpdHkYAiABKAkSEgoKc2lnbmFsbGluZxgDIAEoCBIPCgdhZGRyZXNzGAQgASgJEhUKDXJvdW5kX3RyaXBfbXMYBSABKA0SEwoLdXBsaW5rX2xvc3MYBiABKAISFQoNZG93bmxpbmtfbG9zcxgHIAEoAhIWCg51cGxpbmtfYml0cmF0ZRgIIAEoDRIYChBkb3dubGlua19iaXRyYXRlGAkgASgNEhkKEWRvd25saW5rX2VzdGltYXRlGAogASgNEg4KBnBhdXNlZBgLIAMoDRIMCgRwYXRoGAwgASgJIrkBCgVUcmFjaxIKCgJpZBgBIAEoDRITCgtwYXJ0aWNpcGFudBgCIAEoDRImCgZzb3VyY2UYAyABKA4yFi5sYW50ZXJuLnNpZ25hbC5Tb3VyY2USJAoFY29kZWMYBCABKA4yFS5sYW50ZXJuLnNpZ25hbC5Db2RlYxILCgNtaWQYBSABKAkSJQoGbGF5ZXJzGAYgAygLMhUubGFudGVybi5zaWduYWwuTGF5ZXISDQoFbXV0ZWQYByABKAgiZAoFTGF5ZXISCwoDcmlkGAEgASgJEg0KBXdpZHRoGAIgASgNEg4KBmhlaWdodBgDIAEoDRIPCgdiaXRyYXRlGAQgASgNEgwKBHNzcmMYBSABKA0SEAoIcnR4X3NzcmMYBiABKA0ixwQKCVRyYW5zcG9ydBITCgtmaW5nZXJwcmludBgBIAEoDBITCgt2aWRlb19zbG90cxgCIAEoDRITCgthdWRpb19zbG90cxgOIAEoDRIZChFvcHVzX3BheWxvYWRfdHlwZRgDIAEoDRIYChB2cDhfcGF5bG9hZF90eXBlGAQgASgNEhwKFHZwOF9ydHhfcGF5bG9hZF90eXBlGAUgASgNEhkKEWgyNjRfcGF5bG9hZF90eXBlGAYgASgNEh0KFWgyNjRfcnR4X3BheWxvYWRfdHlwZRgHIAEoDRIYChByZWRfcGF5bG9hZF90eXBlGA0gASgNEhUKDW1pZF9leHRlbnNpb24YCCABKA0SFQoNcmlkX2V4dGVuc2lvbhgJIAEoDRIeChZyZXBhaXJlZF9yaWRfZXh0ZW5zaW9uGAogASgNEh0KFWF1ZGlvX2xldmVsX2V4dGVuc2lvbhgLIAEoDRIkChx0cmFuc3BvcnRfc2VxdWVuY2VfZXh0ZW5zaW9uGAwgASgNEh0KFW9yaWVudGF0aW9uX2V4dGVuc2lvbhgQIAEoDRIWCg5mcmFtZV90cmFpbGVycxgRIAEoCBITCgt1bnNpZ25hbGxlZBgeIAEoCBIUCgxkdGxzX3Bhc3NpdmUYHyABKAgSGQoMdGFsa2VyX3Nsb3RzGCAgASgNSACIAQESIgoEdmlldxghIAEoCzIULmxhbnRlcm4uc2lnbmFsLlZpZXcSDwoHcmVsYXllZBgoIAEoCEIPCg1fdGFsa2VyX3Nsb3RzIhgKBFZpZXcSEAoIaWRlbnRpdHkYASABKAki/AQKBkNoYW5nZRIoCgdwdWJsaXNoGAEgASgLMhUubGFudGVybi5zaWduYWwuVHJhY2tIABIuCgl1bnB1Ymxpc2gYAiABKAsyGS5sYW50ZXJuLnNpZ25hbC5VbnB1Ymxpc2hIABIkCgRtdXRlGAMgASgLMhQubGFudGVybi5zaWduYWwuTXV0ZUgAEjEKCXN1YnNjcmliZRgEIAEoCzIcLmxhbnRlcm4uc2lnbmFsLlN1YnNjcmlwdGlvbkgAEiYKBWxlYXZlGAUgASgLMhUubGFudGVybi5zaWduYWwuTGVhdmVIABIuCglyZWNvbm5lY3QYBiABKAsyGS5sYW50ZXJuLnNpZ25hbC5UcmFuc3BvcnRIABIwCgphdHRyaWJ1dGVzGAcgASgLMhoubGFudGVybi5zaWduYWwuQXR0cmlidXRlc0gAEiwKCG1ldGFkYXRhGAggASgLMhgubGFudGVybi5zaWduYWwuTWV0YWRhdGFIABItCgdtZXNzYWdlGAkgASgLMhoubGFudGVybi5zaWduYWwuQXBwTWVzc2FnZUgAEiIKA2VuZBgKIAEoCzITLmxhbnRlcm4uc2lnbmFsLkVuZEgAEioKB3JlYWRtaXQYCyABKAsyFy5sYW50ZXJuLnNpZ25hbC5SZWFkbWl0SAASLgoGZ3JhbnRzGAwgASgLMhwubGFudGVybi5zaWduYWwuR3JhbnRzQ2hhbmdlSAASKAoGcG9saWN5GA0gASgLMhYubGFudGVybi5zaWduYWwuUG9saWN5SAASJgoFYWRtaXQYDiABKAsyFS5sYW50ZXJuLnNpZ25hbC5BZG1pdEgAQgYKBGtpbmQi4wYKBUV2ZW50EhAKCHBvc2l0aW9uGAEgASgEEg0KBWFjdG9yGAIgASgNEg8KB2NvdW50ZXIYAyABKAQSLQoGam9pbmVkGAQgASgLMhsubGFudGVybi5zaWduYWwuUGFydGljaXBhbnRIABIlCgRsZWZ0GAUgASgLMhUubGFudGVybi5zaWduYWwuTGVhdmVIABIqCglwdWJsaXNoZWQYBiABKAsyFS5sYW50ZXJuLnNpZ25hbC5UcmFja0gAEjAKC3VucHVibGlzaGVkGAcgASgLMhkubGFudGVybi5zaWduYWwuVW5wdWJsaXNoSAASJQoFbXV0ZWQYCCABKAsyFC5sYW50ZXJuLnNpZ25hbC5NdXRlSAASMAoKYXR0cmlidXRlcxgJIAEoCzIaLmxhbnRlcm4uc2lnbmFsLkF0dHJpYnV0ZXNIABIsCghtZXRhZGF0YRgKIAEoCzIYLmxhbnRlcm4uc2lnbmFsLk1ldGFkYXRhSAASLQoHbWVzc2FnZRgLIAEoCzIaLmxhbnRlcm4uc2lnbmFsLkFwcE1lc3NhZ2VIABIkCgVlbmRlZBgMIAEoCzITLmxhbnRlcm4uc2lnbmFsLkVuZEgAEiYKBW1vdmVkGA0gASgLMhUubGFudGVybi5zaWduYWwuTW92ZWRIABIqCgdncmFudGVkGBMgASgLMhcubGFudGVybi5zaWduYWwuR3JhbnRlZEgAEigKBnBvbGljeRgUIAEoCzIWLmxhbnRlcm4uc2lnbmFsLlBvbGljeUgAEjIKCnN1YnNjcmliZWQYDiABKAsyHC5sYW50ZXJuLnNpZ25hbC5TdWJzY3JpcHRpb25IABIyCgtyZWNvbm5lY3RlZBgPIAEoCzIbLmxhbnRlcm4uc2lnbmFsLlJlY29ubmVjdGVkSAASKQoIcmVqZWN0ZWQYECABKAsyFS5sYW50ZXJuLnNpZ25hbC5FcnJvckgAEi0KCnJlYWRtaXR0ZWQYESABKAsyFy5sYW50ZXJuLnNpZ25hbC5SZWFkbWl0SAASKAoGYmFycmVkGBIgASgLMhYubGFudGVybi5zaWduYWwuQmFycmVkSAASJgoFZ3Vlc3QYFSABKAsyFS5sYW50ZXJuLnNpZ25hbC5HdWVzdEgAQgYKBGtpbmQiGgoJVW5wdWJsaXNoEg0KBXRyYWNrGAEgASgNIiQKBE11dGUSDQoFdHJhY2sYASABKA0SDQoFbXV0ZWQYAiABKAgiOgoMU3Vic2NyaXB0aW9uEgwKBHNsb3QYASABKA0SDQoFdHJhY2sYAiABKA0SDQoFbGF5ZXIYAyABKA0i3gEKBUxlYXZlEhMKC3BhcnRpY2lwYW50GAEgASgNEiwKBnJlYXNvbhgCIAEoDjIcLmxhbnRlcm4uc2lnbmFsLkxlYXZlLlJlYXNvbhIQCghpZGVudGl0eRgDIAEoCRIOCgZoaWRkZW4YBCABKAgicAoGUmVhc29uEhYKElJFQVNPTl9VTlNQRUNJRklFRBAAEg8KC1JFQVNPTl9MRUZUEAESEgoOUkVBU09OX1JFTU9WRUQQAhITCg9SRUFTT05fUkVQTEFDRUQQAxIUChBSRUFTT05fVElNRURfT1VUEAQiiAEKCkF0dHJpYnV0ZXMSEwoLcGFydGljaXBhbnQYASABKA0SNgoGdmFsdWVzGAIgAygLMiYubGFudGVybi5zaWduYWwuQXR0cmlidXRlcy5WYWx1ZXNFbnRyeRotCgtWYWx1ZXNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAk6AjgBIhkKCE1ldGFkYXRhEg0KBXZhbHVlGAEgASgJIjUKCkFwcE1lc3NhZ2USDQoFdG9waWMYASABKAkSDAoEZGF0YRgCIAEoDBIKCgJ0bxgDIAEoDSKTAQoDRW5kEioKBnJlYXNvbhgBIAEoDjIaLmxhbnRlcm4uc2lnbmFsLkVuZC5SZWFzb24iYAoGUmVhc29uEhYKElJFQVNPTl9VTlNQRUNJRklFRBAAEhQKEFJFQVNPTl9SRVFVRVNURUQQARIQCgxSRUFTT05fRU1QVFkQAhIWChJSRUFTT05fU1RPUkVfUkVTRVQQAyIaCgZCYXJyZWQSEAoIaWRlbnRpdHkYASABKAkiGwoHUmVhZG1pdBIQCghpZGVudGl0eRgBIAEoCSINCgtSZWNvbm5lY3RlZCI3CgVNb3ZlZBINCgVlcG9jaBgBIAEoBBIOCgZ3b3JrZXIYAiABKAkSDwoHc3RhcnRlZBgDIAEoCCLBAgoFRXJyb3ISKAoEY29kZRgBIAEoDjIaLmxhbnRlcm4uc2lnbmFsLkVycm9yLkNvZGUSDwoHbWVzc2FnZRgCIAEoCRIWCg5yZXRyeV9hZnRlcl9tcxgDIAEoDRIMCgRsb3N0GAwgASgIItYBCgRDb2RlEhQKEENPREVfVU5TUEVDSUZJRUQQABIQCgxDT0RFX0lOVkFMSUQQARIYChRDT0RFX1VOQVVUSEVOVElDQVRFRBACEhIKDkNPREVfRk9SQklEREVOEAMSEgoOQ09ERV9OT1RfRk9VTkQQBBIOCgpDT0RFX0xJTUlUEAUSFAoQQ09ERV9VTkFWQUlMQUJMRRAGEg0KCUNPREVfRlVMTBAHEg0KCUNPREVfR09ORRAIEg8KC0NPREVfUkVTVU1FEAkSDwoLQ09ERV9SRUpPSU4QCip2CgZTb3VyY2USFgoSU09VUkNFX1VOU1BFQ0lGSUVEEAASFQoRU09VUkNFX01JQ1JPUEhPTkUQARIRCg1TT1VSQ0VfQ0FNRVJBEAISEQoNU09VUkNFX1NDUkVFThADEhcKE1NPVVJDRV9TQ1JFRU5fQVVESU8QBCpNCgVDb2RlYxIVChFDT0RFQ19VTlNQRUNJRklFRBAAEg4KCkNPREVDX09QVVMQARINCglDT0RFQ19WUDgQAhIOCgpDT0RFQ19IMjY0EANCL1otZ2l0aHViLmNvbS9sYW50ZXJud29yay9sYW50ZXJuL3Byb3RvL3NpZ25hbHBiYgZwcm90bzM");
 
 /**
  * Roster is a room's public state at one log position.
@@ -709,6 +709,36 @@ export type Transport = Message<"lantern.signal.Transport"> & {
   frameTrailers: boolean;
 
   /**
+   * The client can be told nothing after its first Route. Its SSRCs never change,
+   * and where it would need a new transport, its stay ends.
+   *
+   * @generated from field: bool unsignalled = 30;
+   */
+  unsignalled: boolean;
+
+  /**
+   * The client waits for the worker to begin the DTLS handshake.
+   *
+   * @generated from field: bool dtls_passive = 31;
+   */
+  dtlsPassive: boolean;
+
+  /**
+   * How many of the talker slots the client can take: 0, 1, or by default all 3.
+   * A single one carries whoever is loudest. A Route lists all three in any case.
+   *
+   * @generated from field: optional uint32 talker_slots = 32;
+   */
+  talkerSlots?: number | undefined;
+
+  /**
+   * If set, the worker chooses the subscriptions of the first video slot and the first audio slot.
+   *
+   * @generated from field: lantern.signal.View view = 33;
+   */
+  view?: View | undefined;
+
+  /**
    * The client may come through Route.relay_addresses.
    *
    * @generated from field: bool relayed = 40;
@@ -722,6 +752,28 @@ export type Transport = Message<"lantern.signal.Transport"> & {
  */
 export const TransportSchema: GenMessage<Transport> = /*@__PURE__*/
   messageDesc(file_signalpb_room, 12);
+
+/**
+ * View is what a client that makes no subscriptions of its own is shown.
+ *
+ * @generated from message lantern.signal.View
+ */
+export type View = Message<"lantern.signal.View"> & {
+  /**
+   * This participant's screen or else camera, and sound. If it is empty, the
+   * newest shared screen, or else the camera of whoever talks.
+   *
+   * @generated from field: string identity = 1;
+   */
+  identity: string;
+};
+
+/**
+ * Describes the message lantern.signal.View.
+ * Use `create(ViewSchema)` to create a new message.
+ */
+export const ViewSchema: GenMessage<View> = /*@__PURE__*/
+  messageDesc(file_signalpb_room, 13);
 
 /**
  * @generated from message lantern.signal.Change
@@ -826,7 +878,7 @@ export type Change = Message<"lantern.signal.Change"> & {
  * Use `create(ChangeSchema)` to create a new message.
  */
 export const ChangeSchema: GenMessage<Change> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 13);
+  messageDesc(file_signalpb_room, 14);
 
 /**
  * Event is one entry of the room's log, less its secrets.
@@ -979,7 +1031,7 @@ export type Event = Message<"lantern.signal.Event"> & {
  * Use `create(EventSchema)` to create a new message.
  */
 export const EventSchema: GenMessage<Event> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 14);
+  messageDesc(file_signalpb_room, 15);
 
 /**
  * @generated from message lantern.signal.Unpublish
@@ -996,7 +1048,7 @@ export type Unpublish = Message<"lantern.signal.Unpublish"> & {
  * Use `create(UnpublishSchema)` to create a new message.
  */
 export const UnpublishSchema: GenMessage<Unpublish> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 15);
+  messageDesc(file_signalpb_room, 16);
 
 /**
  * @generated from message lantern.signal.Mute
@@ -1018,7 +1070,7 @@ export type Mute = Message<"lantern.signal.Mute"> & {
  * Use `create(MuteSchema)` to create a new message.
  */
 export const MuteSchema: GenMessage<Mute> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 16);
+  messageDesc(file_signalpb_room, 17);
 
 /**
  * Subscription points a video slot at a layer of a track, or an audio slot at a
@@ -1054,7 +1106,7 @@ export type Subscription = Message<"lantern.signal.Subscription"> & {
  * Use `create(SubscriptionSchema)` to create a new message.
  */
 export const SubscriptionSchema: GenMessage<Subscription> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 17);
+  messageDesc(file_signalpb_room, 18);
 
 /**
  * @generated from message lantern.signal.Leave
@@ -1090,7 +1142,7 @@ export type Leave = Message<"lantern.signal.Leave"> & {
  * Use `create(LeaveSchema)` to create a new message.
  */
 export const LeaveSchema: GenMessage<Leave> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 18);
+  messageDesc(file_signalpb_room, 19);
 
 /**
  * @generated from enum lantern.signal.Leave.Reason
@@ -1126,7 +1178,7 @@ export enum Leave_Reason {
  * Describes the enum lantern.signal.Leave.Reason.
  */
 export const Leave_ReasonSchema: GenEnum<Leave_Reason> = /*@__PURE__*/
-  enumDesc(file_signalpb_room, 18, 0);
+  enumDesc(file_signalpb_room, 19, 0);
 
 /**
  * Attributes are merged into the participant's. An empty value deletes its key.
@@ -1152,7 +1204,7 @@ export type Attributes = Message<"lantern.signal.Attributes"> & {
  * Use `create(AttributesSchema)` to create a new message.
  */
 export const AttributesSchema: GenMessage<Attributes> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 19);
+  messageDesc(file_signalpb_room, 20);
 
 /**
  * @generated from message lantern.signal.Metadata
@@ -1169,7 +1221,7 @@ export type Metadata = Message<"lantern.signal.Metadata"> & {
  * Use `create(MetadataSchema)` to create a new message.
  */
 export const MetadataSchema: GenMessage<Metadata> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 20);
+  messageDesc(file_signalpb_room, 21);
 
 /**
  * AppMessage carries an application's own bytes, in order with the changes.
@@ -1200,7 +1252,7 @@ export type AppMessage = Message<"lantern.signal.AppMessage"> & {
  * Use `create(AppMessageSchema)` to create a new message.
  */
 export const AppMessageSchema: GenMessage<AppMessage> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 21);
+  messageDesc(file_signalpb_room, 22);
 
 /**
  * @generated from message lantern.signal.End
@@ -1219,7 +1271,7 @@ export type End = Message<"lantern.signal.End"> & {
  * Use `create(EndSchema)` to create a new message.
  */
 export const EndSchema: GenMessage<End> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 22);
+  messageDesc(file_signalpb_room, 23);
 
 /**
  * @generated from enum lantern.signal.End.Reason
@@ -1254,7 +1306,7 @@ export enum End_Reason {
  * Describes the enum lantern.signal.End.Reason.
  */
 export const End_ReasonSchema: GenEnum<End_Reason> = /*@__PURE__*/
-  enumDesc(file_signalpb_room, 22, 0);
+  enumDesc(file_signalpb_room, 23, 0);
 
 /**
  * Barred is the removal of somebody who had already left.
@@ -1273,7 +1325,7 @@ export type Barred = Message<"lantern.signal.Barred"> & {
  * Use `create(BarredSchema)` to create a new message.
  */
 export const BarredSchema: GenMessage<Barred> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 23);
+  messageDesc(file_signalpb_room, 24);
 
 /**
  * Readmit lifts a removal, so that the identity's older tokens work again.
@@ -1292,7 +1344,7 @@ export type Readmit = Message<"lantern.signal.Readmit"> & {
  * Use `create(ReadmitSchema)` to create a new message.
  */
 export const ReadmitSchema: GenMessage<Readmit> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 24);
+  messageDesc(file_signalpb_room, 25);
 
 /**
  * @generated from message lantern.signal.Reconnected
@@ -1305,7 +1357,7 @@ export type Reconnected = Message<"lantern.signal.Reconnected"> & {
  * Use `create(ReconnectedSchema)` to create a new message.
  */
 export const ReconnectedSchema: GenMessage<Reconnected> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 25);
+  messageDesc(file_signalpb_room, 26);
 
 /**
  * Moved records that the room got a new owner.
@@ -1337,7 +1389,7 @@ export type Moved = Message<"lantern.signal.Moved"> & {
  * Use `create(MovedSchema)` to create a new message.
  */
 export const MovedSchema: GenMessage<Moved> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 26);
+  messageDesc(file_signalpb_room, 27);
 
 /**
  * @generated from message lantern.signal.Error
@@ -1371,7 +1423,7 @@ export type Error = Message<"lantern.signal.Error"> & {
  * Use `create(ErrorSchema)` to create a new message.
  */
 export const ErrorSchema: GenMessage<Error> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 27);
+  messageDesc(file_signalpb_room, 28);
 
 /**
  * @generated from enum lantern.signal.Error.Code
@@ -1455,7 +1507,7 @@ export enum Error_Code {
  * Describes the enum lantern.signal.Error.Code.
  */
 export const Error_CodeSchema: GenEnum<Error_Code> = /*@__PURE__*/
-  enumDesc(file_signalpb_room, 27, 0);
+  enumDesc(file_signalpb_room, 28, 0);
 
 /**
  * @generated from enum lantern.signal.Source
