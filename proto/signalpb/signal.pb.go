@@ -1087,7 +1087,8 @@ type Route struct {
 	Transport uint64 `protobuf:"varint,1,opt,name=transport,proto3" json:"transport,omitempty"`
 	// UDP addresses, as "ip:port", best first.
 	Addresses []string `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
-	// A new ufrag calls for an ICE restart.
+	// Each owner has its own, which later owners accept too. For a client that
+	// treats the worker as ICE-lite, a new ufrag calls for an ICE restart.
 	IceUfrag    string `protobuf:"bytes,3,opt,name=ice_ufrag,json=iceUfrag,proto3" json:"ice_ufrag,omitempty"`
 	IcePassword string `protobuf:"bytes,4,opt,name=ice_password,json=icePassword,proto3" json:"ice_password,omitempty"`
 	// SHA-256 of the worker's DTLS certificate. It matters only to a handshake.
@@ -1112,8 +1113,14 @@ type Route struct {
 	// The addresses of the cluster's relays, as "ip:port", if it has any. Each serves UDP and
 	// passive ICE-TCP (RFC 6544), for a Transport that is relayed, and leads to every later owner too.
 	RelayAddresses []string `protobuf:"bytes,40,rep,name=relay_addresses,json=relayAddresses,proto3" json:"relay_addresses,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// This owner and all later ones take the controlling role in ICE, if the client's
+	// checks ask for that. docs/protocol.md says how.
+	Nominates bool `protobuf:"varint,12,opt,name=nominates,proto3" json:"nominates,omitempty"`
+	// Those of the worker that will take the room over, if one has been chosen. It
+	// moves a controlled client that has checked one of them, with no signalling.
+	StandbyAddresses []string `protobuf:"bytes,13,rep,name=standby_addresses,json=standbyAddresses,proto3" json:"standby_addresses,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Route) Reset() {
@@ -1226,6 +1233,20 @@ func (x *Route) GetSuccession() []byte {
 func (x *Route) GetRelayAddresses() []string {
 	if x != nil {
 		return x.RelayAddresses
+	}
+	return nil
+}
+
+func (x *Route) GetNominates() bool {
+	if x != nil {
+		return x.Nominates
+	}
+	return false
+}
+
+func (x *Route) GetStandbyAddresses() []string {
+	if x != nil {
+		return x.StandbyAddresses
 	}
 	return nil
 }
@@ -2440,7 +2461,7 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x04life\x18\n" +
 	" \x01(\x04R\x04life\x12-\n" +
 	"\x06missed\x18\v \x03(\v2\x15.lantern.signal.EventR\x06missed\x12\x14\n" +
-	"\x05store\x18\x0f \x01(\x06R\x05store\"\x9f\x03\n" +
+	"\x05store\x18\x0f \x01(\x06R\x05store\"\xea\x03\n" +
 	"\x05Route\x12\x1c\n" +
 	"\ttransport\x18\x01 \x01(\x04R\ttransport\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x1b\n" +
@@ -2457,7 +2478,9 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\n" +
 	"succession\x18\v \x01(\fR\n" +
 	"succession\x12'\n" +
-	"\x0frelay_addresses\x18( \x03(\tR\x0erelayAddresses\"[\n" +
+	"\x0frelay_addresses\x18( \x03(\tR\x0erelayAddresses\x12\x1c\n" +
+	"\tnominates\x18\f \x01(\bR\tnominates\x12+\n" +
+	"\x11standby_addresses\x18\r \x03(\tR\x10standbyAddresses\"[\n" +
 	"\tIceServer\x12\x12\n" +
 	"\x04urls\x18\x01 \x03(\tR\x04urls\x12\x1a\n" +
 	"\busername\x18\x02 \x01(\tR\busername\x12\x1e\n" +
