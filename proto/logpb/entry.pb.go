@@ -1597,7 +1597,9 @@ type Slot struct {
 	// No subscription has been in force since, so picture is still exact.
 	Idle bool `protobuf:"varint,10,opt,name=idle,proto3" json:"idle,omitempty"`
 	// How far successors have moved picture on since a packet last showed it.
-	Unshown       uint32 `protobuf:"varint,11,opt,name=unshown,proto3" json:"unshown,omitempty"`
+	Unshown uint32 `protobuf:"varint,11,opt,name=unshown,proto3" json:"unshown,omitempty"`
+	// Unset if a successor cannot resume the slot. A log keeps it only while the participant may subscribe. From version 4.
+	Mapping       *Mapping `protobuf:"bytes,30,opt,name=mapping,proto3" json:"mapping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1709,6 +1711,117 @@ func (x *Slot) GetUnshown() uint32 {
 	return 0
 }
 
+func (x *Slot) GetMapping() *Mapping {
+	if x != nil {
+		return x.Mapping
+	}
+	return nil
+}
+
+// Mapping is how a slot last renumbered a track. The slot may have changed since, so its client checks that.
+type Mapping struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Track uint32                 `protobuf:"varint,1,opt,name=track,proto3" json:"track,omitempty"`
+	Layer uint32                 `protobuf:"varint,2,opt,name=layer,proto3" json:"layer,omitempty"`
+	// What was added to the publisher's timestamp, and for VP8 to its sequence number, picture id and TL0PICIDX.
+	Timestamp uint32 `protobuf:"fixed32,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Sequence  uint32 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Picture   uint32 `protobuf:"varint,5,opt,name=picture,proto3" json:"picture,omitempty"`
+	Base      uint32 `protobuf:"varint,6,opt,name=base,proto3" json:"base,omitempty"`
+	// The participant could receive whatever was captured from this time on, in microseconds since 1970.
+	SinceUs int64 `protobuf:"varint,7,opt,name=since_us,json=sinceUs,proto3" json:"since_us,omitempty"`
+	// Its downlink had lately lost packets.
+	Lossy         bool `protobuf:"varint,8,opt,name=lossy,proto3" json:"lossy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mapping) Reset() {
+	*x = Mapping{}
+	mi := &file_logpb_entry_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mapping) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mapping) ProtoMessage() {}
+
+func (x *Mapping) ProtoReflect() protoreflect.Message {
+	mi := &file_logpb_entry_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mapping.ProtoReflect.Descriptor instead.
+func (*Mapping) Descriptor() ([]byte, []int) {
+	return file_logpb_entry_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Mapping) GetTrack() uint32 {
+	if x != nil {
+		return x.Track
+	}
+	return 0
+}
+
+func (x *Mapping) GetLayer() uint32 {
+	if x != nil {
+		return x.Layer
+	}
+	return 0
+}
+
+func (x *Mapping) GetTimestamp() uint32 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *Mapping) GetSequence() uint32 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Mapping) GetPicture() uint32 {
+	if x != nil {
+		return x.Picture
+	}
+	return 0
+}
+
+func (x *Mapping) GetBase() uint32 {
+	if x != nil {
+		return x.Base
+	}
+	return 0
+}
+
+func (x *Mapping) GetSinceUs() int64 {
+	if x != nil {
+		return x.SinceUs
+	}
+	return 0
+}
+
+func (x *Mapping) GetLossy() bool {
+	if x != nil {
+		return x.Lossy
+	}
+	return false
+}
+
 // Block is the range of indexes, from floor to just below ceiling, that the
 // current owner may use.
 type Block struct {
@@ -1723,7 +1836,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_logpb_entry_proto_msgTypes[16]
+	mi := &file_logpb_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1735,7 +1848,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[16]
+	mi := &file_logpb_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1748,7 +1861,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{16}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Block) GetFloor() uint64 {
@@ -1789,13 +1902,19 @@ type Inbound struct {
 	Paused bool `protobuf:"varint,8,opt,name=paused,proto3" json:"paused,omitempty"`
 	// An H.264 stream's SPS and PPSs, as a STAP-A payload. Its publisher may never send them again.
 	ParameterSets []byte `protobuf:"bytes,9,opt,name=parameter_sets,json=parameterSets,proto3" json:"parameter_sets,omitempty"`
+	// The stream has carried this track, unmuted, in all packets that were due since open_us. A successor may
+	// fetch those. A log clears both when the track is muted. From version 4, as is the next.
+	OpenTrack uint32 `protobuf:"varint,30,opt,name=open_track,json=openTrack,proto3" json:"open_track,omitempty"`
+	OpenUs    int64  `protobuf:"varint,31,opt,name=open_us,json=openUs,proto3" json:"open_us,omitempty"`
+	// The length of an audio packet, in ticks.
+	Duration      uint32 `protobuf:"varint,32,opt,name=duration,proto3" json:"duration,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Inbound) Reset() {
 	*x = Inbound{}
-	mi := &file_logpb_entry_proto_msgTypes[17]
+	mi := &file_logpb_entry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1807,7 +1926,7 @@ func (x *Inbound) String() string {
 func (*Inbound) ProtoMessage() {}
 
 func (x *Inbound) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[17]
+	mi := &file_logpb_entry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1820,7 +1939,7 @@ func (x *Inbound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inbound.ProtoReflect.Descriptor instead.
 func (*Inbound) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{17}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Inbound) GetSsrc() uint32 {
@@ -1884,6 +2003,27 @@ func (x *Inbound) GetParameterSets() []byte {
 		return x.ParameterSets
 	}
 	return nil
+}
+
+func (x *Inbound) GetOpenTrack() uint32 {
+	if x != nil {
+		return x.OpenTrack
+	}
+	return 0
+}
+
+func (x *Inbound) GetOpenUs() int64 {
+	if x != nil {
+		return x.OpenUs
+	}
+	return 0
+}
+
+func (x *Inbound) GetDuration() uint32 {
+	if x != nil {
+		return x.Duration
+	}
+	return 0
 }
 
 // State is a room's snapshot.
@@ -1968,7 +2108,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_logpb_entry_proto_msgTypes[18]
+	mi := &file_logpb_entry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1980,7 +2120,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[18]
+	mi := &file_logpb_entry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1993,7 +2133,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{18}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *State) GetPosition() uint64 {
@@ -2301,7 +2441,7 @@ type Tenure struct {
 
 func (x *Tenure) Reset() {
 	*x = Tenure{}
-	mi := &file_logpb_entry_proto_msgTypes[19]
+	mi := &file_logpb_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2313,7 +2453,7 @@ func (x *Tenure) String() string {
 func (*Tenure) ProtoMessage() {}
 
 func (x *Tenure) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[19]
+	mi := &file_logpb_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2326,7 +2466,7 @@ func (x *Tenure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenure.ProtoReflect.Descriptor instead.
 func (*Tenure) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{19}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Tenure) GetEpoch() uint64 {
@@ -2360,7 +2500,7 @@ type Predecessor struct {
 
 func (x *Predecessor) Reset() {
 	*x = Predecessor{}
-	mi := &file_logpb_entry_proto_msgTypes[20]
+	mi := &file_logpb_entry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2372,7 +2512,7 @@ func (x *Predecessor) String() string {
 func (*Predecessor) ProtoMessage() {}
 
 func (x *Predecessor) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[20]
+	mi := &file_logpb_entry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2385,7 +2525,7 @@ func (x *Predecessor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Predecessor.ProtoReflect.Descriptor instead.
 func (*Predecessor) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{20}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Predecessor) GetWorker() *Worker {
@@ -2434,7 +2574,7 @@ type Break struct {
 
 func (x *Break) Reset() {
 	*x = Break{}
-	mi := &file_logpb_entry_proto_msgTypes[21]
+	mi := &file_logpb_entry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2446,7 +2586,7 @@ func (x *Break) String() string {
 func (*Break) ProtoMessage() {}
 
 func (x *Break) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[21]
+	mi := &file_logpb_entry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2459,7 +2599,7 @@ func (x *Break) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Break.ProtoReflect.Descriptor instead.
 func (*Break) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{21}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Break) GetEpoch() uint64 {
@@ -2514,7 +2654,7 @@ type Former struct {
 
 func (x *Former) Reset() {
 	*x = Former{}
-	mi := &file_logpb_entry_proto_msgTypes[22]
+	mi := &file_logpb_entry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2526,7 +2666,7 @@ func (x *Former) String() string {
 func (*Former) ProtoMessage() {}
 
 func (x *Former) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[22]
+	mi := &file_logpb_entry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2539,7 +2679,7 @@ func (x *Former) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Former.ProtoReflect.Descriptor instead.
 func (*Former) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{22}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Former) GetIdentity() string {
@@ -2686,7 +2826,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_logpb_entry_proto_msgTypes[23]
+	mi := &file_logpb_entry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2698,7 +2838,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[23]
+	mi := &file_logpb_entry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2711,7 +2851,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{23}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Removal) GetIdentity() string {
@@ -2765,7 +2905,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_logpb_entry_proto_msgTypes[24]
+	mi := &file_logpb_entry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2777,7 +2917,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[24]
+	mi := &file_logpb_entry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2790,7 +2930,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{24}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Command) GetId() uint64 {
@@ -2874,7 +3014,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_logpb_entry_proto_msgTypes[25]
+	mi := &file_logpb_entry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2886,7 +3026,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[25]
+	mi := &file_logpb_entry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2899,7 +3039,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{25}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Member) GetParticipant() *signalpb.Participant {
@@ -3189,7 +3329,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x05slots\x18\x03 \x03(\v2\x11.lantern.log.SlotR\x05slots\x12.\n" +
 	"\ainbound\x18\x04 \x03(\v2\x14.lantern.log.InboundR\ainbound\x12-\n" +
 	"\x12transport_sequence\x18\x05 \x01(\rR\x11transportSequence\x12\x1a\n" +
-	"\bdownlink\x18\x06 \x01(\rR\bdownlink\"\xc4\x02\n" +
+	"\bdownlink\x18\x06 \x01(\rR\bdownlink\"\xf4\x02\n" +
 	"\x04Slot\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04ssrc\x18\x02 \x01(\rR\x04ssrc\x12(\n" +
@@ -3202,11 +3342,21 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\atime_us\x18\t \x01(\x03R\x06timeUs\x12\x12\n" +
 	"\x04idle\x18\n" +
 	" \x01(\bR\x04idle\x12\x18\n" +
-	"\aunshown\x18\v \x01(\rR\aunshown\"M\n" +
+	"\aunshown\x18\v \x01(\rR\aunshown\x12.\n" +
+	"\amapping\x18\x1e \x01(\v2\x14.lantern.log.MappingR\amapping\"\xce\x01\n" +
+	"\aMapping\x12\x14\n" +
+	"\x05track\x18\x01 \x01(\rR\x05track\x12\x14\n" +
+	"\x05layer\x18\x02 \x01(\rR\x05layer\x12\x1c\n" +
+	"\ttimestamp\x18\x03 \x01(\aR\ttimestamp\x12\x1a\n" +
+	"\bsequence\x18\x04 \x01(\rR\bsequence\x12\x18\n" +
+	"\apicture\x18\x05 \x01(\rR\apicture\x12\x12\n" +
+	"\x04base\x18\x06 \x01(\rR\x04base\x12\x19\n" +
+	"\bsince_us\x18\a \x01(\x03R\asinceUs\x12\x14\n" +
+	"\x05lossy\x18\b \x01(\bR\x05lossy\"M\n" +
 	"\x05Block\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12\x18\n" +
 	"\aceiling\x18\x02 \x01(\x04R\aceiling\x12\x14\n" +
-	"\x05known\x18\x03 \x01(\x04R\x05known\"\xdf\x01\n" +
+	"\x05known\x18\x03 \x01(\x04R\x05known\"\xb3\x02\n" +
 	"\aInbound\x12\x12\n" +
 	"\x04ssrc\x18\x01 \x01(\rR\x04ssrc\x12\x10\n" +
 	"\x03mid\x18\x02 \x01(\tR\x03mid\x12\x10\n" +
@@ -3216,7 +3366,11 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\ttimestamp\x18\x06 \x01(\rR\ttimestamp\x12\x17\n" +
 	"\atime_us\x18\a \x01(\x03R\x06timeUs\x12\x16\n" +
 	"\x06paused\x18\b \x01(\bR\x06paused\x12%\n" +
-	"\x0eparameter_sets\x18\t \x01(\fR\rparameterSets\"\x83\r\n" +
+	"\x0eparameter_sets\x18\t \x01(\fR\rparameterSets\x12\x1d\n" +
+	"\n" +
+	"open_track\x18\x1e \x01(\rR\topenTrack\x12\x17\n" +
+	"\aopen_us\x18\x1f \x01(\x03R\x06openUs\x12\x1a\n" +
+	"\bduration\x18  \x01(\rR\bduration\"\x83\r\n" +
 	"\x05State\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x121\n" +
@@ -3366,7 +3520,7 @@ func file_logpb_entry_proto_rawDescGZIP() []byte {
 	return file_logpb_entry_proto_rawDescData
 }
 
-var file_logpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_logpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_logpb_entry_proto_goTypes = []any{
 	(*Entry)(nil),                 // 0: lantern.log.Entry
 	(*Saved)(nil),                 // 1: lantern.log.Saved
@@ -3384,103 +3538,105 @@ var file_logpb_entry_proto_goTypes = []any{
 	(*Checkpoint)(nil),            // 13: lantern.log.Checkpoint
 	(*Progress)(nil),              // 14: lantern.log.Progress
 	(*Slot)(nil),                  // 15: lantern.log.Slot
-	(*Block)(nil),                 // 16: lantern.log.Block
-	(*Inbound)(nil),               // 17: lantern.log.Inbound
-	(*State)(nil),                 // 18: lantern.log.State
-	(*Tenure)(nil),                // 19: lantern.log.Tenure
-	(*Predecessor)(nil),           // 20: lantern.log.Predecessor
-	(*Break)(nil),                 // 21: lantern.log.Break
-	(*Former)(nil),                // 22: lantern.log.Former
-	(*Removal)(nil),               // 23: lantern.log.Removal
-	(*Command)(nil),               // 24: lantern.log.Command
-	(*Member)(nil),                // 25: lantern.log.Member
-	nil,                           // 26: lantern.log.Former.AdminAttributesEntry
-	nil,                           // 27: lantern.log.Former.RulingsEntry
-	nil,                           // 28: lantern.log.Member.RulingsEntry
-	(*signalpb.Event)(nil),        // 29: lantern.signal.Event
-	(*signalpb.Transport)(nil),    // 30: lantern.signal.Transport
-	(*signalpb.Policy)(nil),       // 31: lantern.signal.Policy
-	(*signalpb.Grants)(nil),       // 32: lantern.signal.Grants
-	(*signalpb.GrantsChange)(nil), // 33: lantern.signal.GrantsChange
-	(*signalpb.Guest)(nil),        // 34: lantern.signal.Guest
-	(*signalpb.Track)(nil),        // 35: lantern.signal.Track
-	(signalpb.End_Reason)(0),      // 36: lantern.signal.End.Reason
-	(*Worker)(nil),                // 37: lantern.log.Worker
-	(signalpb.Source)(0),          // 38: lantern.signal.Source
-	(*signalpb.Participant)(nil),  // 39: lantern.signal.Participant
-	(*signalpb.Subscription)(nil), // 40: lantern.signal.Subscription
+	(*Mapping)(nil),               // 16: lantern.log.Mapping
+	(*Block)(nil),                 // 17: lantern.log.Block
+	(*Inbound)(nil),               // 18: lantern.log.Inbound
+	(*State)(nil),                 // 19: lantern.log.State
+	(*Tenure)(nil),                // 20: lantern.log.Tenure
+	(*Predecessor)(nil),           // 21: lantern.log.Predecessor
+	(*Break)(nil),                 // 22: lantern.log.Break
+	(*Former)(nil),                // 23: lantern.log.Former
+	(*Removal)(nil),               // 24: lantern.log.Removal
+	(*Command)(nil),               // 25: lantern.log.Command
+	(*Member)(nil),                // 26: lantern.log.Member
+	nil,                           // 27: lantern.log.Former.AdminAttributesEntry
+	nil,                           // 28: lantern.log.Former.RulingsEntry
+	nil,                           // 29: lantern.log.Member.RulingsEntry
+	(*signalpb.Event)(nil),        // 30: lantern.signal.Event
+	(*signalpb.Transport)(nil),    // 31: lantern.signal.Transport
+	(*signalpb.Policy)(nil),       // 32: lantern.signal.Policy
+	(*signalpb.Grants)(nil),       // 33: lantern.signal.Grants
+	(*signalpb.GrantsChange)(nil), // 34: lantern.signal.GrantsChange
+	(*signalpb.Guest)(nil),        // 35: lantern.signal.Guest
+	(*signalpb.Track)(nil),        // 36: lantern.signal.Track
+	(signalpb.End_Reason)(0),      // 37: lantern.signal.End.Reason
+	(*Worker)(nil),                // 38: lantern.log.Worker
+	(signalpb.Source)(0),          // 39: lantern.signal.Source
+	(*signalpb.Participant)(nil),  // 40: lantern.signal.Participant
+	(*signalpb.Subscription)(nil), // 41: lantern.signal.Subscription
 }
 var file_logpb_entry_proto_depIdxs = []int32{
-	29, // 0: lantern.log.Entry.event:type_name -> lantern.signal.Event
+	30, // 0: lantern.log.Entry.event:type_name -> lantern.signal.Event
 	6,  // 1: lantern.log.Entry.opened:type_name -> lantern.log.Settings
 	7,  // 2: lantern.log.Entry.credentials:type_name -> lantern.log.Credentials
-	30, // 3: lantern.log.Entry.transport:type_name -> lantern.signal.Transport
+	31, // 3: lantern.log.Entry.transport:type_name -> lantern.signal.Transport
 	12, // 4: lantern.log.Entry.keys:type_name -> lantern.log.Keys
 	13, // 5: lantern.log.Entry.checkpoint:type_name -> lantern.log.Checkpoint
 	5,  // 6: lantern.log.Entry.presence:type_name -> lantern.log.Presence
 	8,  // 7: lantern.log.Entry.override:type_name -> lantern.log.Override
 	11, // 8: lantern.log.Entry.guest:type_name -> lantern.log.Guest
-	22, // 9: lantern.log.Entry.recovered:type_name -> lantern.log.Former
+	23, // 9: lantern.log.Entry.recovered:type_name -> lantern.log.Former
 	3,  // 10: lantern.log.Entry.stays:type_name -> lantern.log.Stay
 	2,  // 11: lantern.log.Entry.saving:type_name -> lantern.log.Saving
-	31, // 12: lantern.log.Saved.policy:type_name -> lantern.signal.Policy
+	32, // 12: lantern.log.Saved.policy:type_name -> lantern.signal.Policy
 	1,  // 13: lantern.log.Saving.saved:type_name -> lantern.log.Saved
-	32, // 14: lantern.log.Stay.grants:type_name -> lantern.signal.Grants
-	32, // 15: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
-	30, // 16: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
+	33, // 14: lantern.log.Stay.grants:type_name -> lantern.signal.Grants
+	33, // 15: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
+	31, // 16: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
 	8,  // 17: lantern.log.Credentials.override:type_name -> lantern.log.Override
-	32, // 18: lantern.log.Override.signed:type_name -> lantern.signal.Grants
-	33, // 19: lantern.log.Override.change:type_name -> lantern.signal.GrantsChange
-	32, // 20: lantern.log.Override.decided_for:type_name -> lantern.signal.Grants
+	33, // 18: lantern.log.Override.signed:type_name -> lantern.signal.Grants
+	34, // 19: lantern.log.Override.change:type_name -> lantern.signal.GrantsChange
+	33, // 20: lantern.log.Override.decided_for:type_name -> lantern.signal.Grants
 	9,  // 21: lantern.log.Override.superseded:type_name -> lantern.log.Superseded
-	33, // 22: lantern.log.Superseded.denials:type_name -> lantern.signal.GrantsChange
-	32, // 23: lantern.log.Superseded.decided_for:type_name -> lantern.signal.Grants
-	34, // 24: lantern.log.Guest.guest:type_name -> lantern.signal.Guest
+	34, // 22: lantern.log.Superseded.denials:type_name -> lantern.signal.GrantsChange
+	33, // 23: lantern.log.Superseded.decided_for:type_name -> lantern.signal.Grants
+	35, // 24: lantern.log.Guest.guest:type_name -> lantern.signal.Guest
 	14, // 25: lantern.log.Checkpoint.progress:type_name -> lantern.log.Progress
 	15, // 26: lantern.log.Progress.slots:type_name -> lantern.log.Slot
-	17, // 27: lantern.log.Progress.inbound:type_name -> lantern.log.Inbound
-	16, // 28: lantern.log.Slot.media:type_name -> lantern.log.Block
-	16, // 29: lantern.log.Slot.rtx:type_name -> lantern.log.Block
-	16, // 30: lantern.log.Slot.rtcp:type_name -> lantern.log.Block
-	6,  // 31: lantern.log.State.settings:type_name -> lantern.log.Settings
-	25, // 32: lantern.log.State.members:type_name -> lantern.log.Member
-	35, // 33: lantern.log.State.tracks:type_name -> lantern.signal.Track
-	24, // 34: lantern.log.State.commands:type_name -> lantern.log.Command
-	36, // 35: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
-	23, // 36: lantern.log.State.removals:type_name -> lantern.log.Removal
-	22, // 37: lantern.log.State.formers:type_name -> lantern.log.Former
-	31, // 38: lantern.log.State.policy:type_name -> lantern.signal.Policy
-	11, // 39: lantern.log.State.guests:type_name -> lantern.log.Guest
-	4,  // 40: lantern.log.State.arrivals:type_name -> lantern.log.Arrivals
-	21, // 41: lantern.log.State.breaks:type_name -> lantern.log.Break
-	22, // 42: lantern.log.State.decided:type_name -> lantern.log.Former
-	34, // 43: lantern.log.State.returning:type_name -> lantern.signal.Guest
-	20, // 44: lantern.log.State.predecessors:type_name -> lantern.log.Predecessor
-	22, // 45: lantern.log.State.sleepers:type_name -> lantern.log.Former
-	19, // 46: lantern.log.State.tenures:type_name -> lantern.log.Tenure
-	22, // 47: lantern.log.State.continued:type_name -> lantern.log.Former
-	1,  // 48: lantern.log.State.saved:type_name -> lantern.log.Saved
-	37, // 49: lantern.log.Predecessor.worker:type_name -> lantern.log.Worker
-	26, // 50: lantern.log.Former.admin_attributes:type_name -> lantern.log.Former.AdminAttributesEntry
-	8,  // 51: lantern.log.Former.override:type_name -> lantern.log.Override
-	38, // 52: lantern.log.Former.silenced:type_name -> lantern.signal.Source
-	27, // 53: lantern.log.Former.rulings:type_name -> lantern.log.Former.RulingsEntry
-	29, // 54: lantern.log.Command.outcome:type_name -> lantern.signal.Event
-	39, // 55: lantern.log.Member.participant:type_name -> lantern.signal.Participant
-	7,  // 56: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
-	40, // 57: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
-	14, // 58: lantern.log.Member.progress:type_name -> lantern.log.Progress
-	8,  // 59: lantern.log.Member.override:type_name -> lantern.log.Override
-	38, // 60: lantern.log.Member.silenced:type_name -> lantern.signal.Source
-	38, // 61: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
-	28, // 62: lantern.log.Member.rulings:type_name -> lantern.log.Member.RulingsEntry
-	10, // 63: lantern.log.Former.RulingsEntry.value:type_name -> lantern.log.Ruling
-	10, // 64: lantern.log.Member.RulingsEntry.value:type_name -> lantern.log.Ruling
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	18, // 27: lantern.log.Progress.inbound:type_name -> lantern.log.Inbound
+	17, // 28: lantern.log.Slot.media:type_name -> lantern.log.Block
+	17, // 29: lantern.log.Slot.rtx:type_name -> lantern.log.Block
+	17, // 30: lantern.log.Slot.rtcp:type_name -> lantern.log.Block
+	16, // 31: lantern.log.Slot.mapping:type_name -> lantern.log.Mapping
+	6,  // 32: lantern.log.State.settings:type_name -> lantern.log.Settings
+	26, // 33: lantern.log.State.members:type_name -> lantern.log.Member
+	36, // 34: lantern.log.State.tracks:type_name -> lantern.signal.Track
+	25, // 35: lantern.log.State.commands:type_name -> lantern.log.Command
+	37, // 36: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
+	24, // 37: lantern.log.State.removals:type_name -> lantern.log.Removal
+	23, // 38: lantern.log.State.formers:type_name -> lantern.log.Former
+	32, // 39: lantern.log.State.policy:type_name -> lantern.signal.Policy
+	11, // 40: lantern.log.State.guests:type_name -> lantern.log.Guest
+	4,  // 41: lantern.log.State.arrivals:type_name -> lantern.log.Arrivals
+	22, // 42: lantern.log.State.breaks:type_name -> lantern.log.Break
+	23, // 43: lantern.log.State.decided:type_name -> lantern.log.Former
+	35, // 44: lantern.log.State.returning:type_name -> lantern.signal.Guest
+	21, // 45: lantern.log.State.predecessors:type_name -> lantern.log.Predecessor
+	23, // 46: lantern.log.State.sleepers:type_name -> lantern.log.Former
+	20, // 47: lantern.log.State.tenures:type_name -> lantern.log.Tenure
+	23, // 48: lantern.log.State.continued:type_name -> lantern.log.Former
+	1,  // 49: lantern.log.State.saved:type_name -> lantern.log.Saved
+	38, // 50: lantern.log.Predecessor.worker:type_name -> lantern.log.Worker
+	27, // 51: lantern.log.Former.admin_attributes:type_name -> lantern.log.Former.AdminAttributesEntry
+	8,  // 52: lantern.log.Former.override:type_name -> lantern.log.Override
+	39, // 53: lantern.log.Former.silenced:type_name -> lantern.signal.Source
+	28, // 54: lantern.log.Former.rulings:type_name -> lantern.log.Former.RulingsEntry
+	30, // 55: lantern.log.Command.outcome:type_name -> lantern.signal.Event
+	40, // 56: lantern.log.Member.participant:type_name -> lantern.signal.Participant
+	7,  // 57: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
+	41, // 58: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
+	14, // 59: lantern.log.Member.progress:type_name -> lantern.log.Progress
+	8,  // 60: lantern.log.Member.override:type_name -> lantern.log.Override
+	39, // 61: lantern.log.Member.silenced:type_name -> lantern.signal.Source
+	39, // 62: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
+	29, // 63: lantern.log.Member.rulings:type_name -> lantern.log.Member.RulingsEntry
+	10, // 64: lantern.log.Former.RulingsEntry.value:type_name -> lantern.log.Ruling
+	10, // 65: lantern.log.Member.RulingsEntry.value:type_name -> lantern.log.Ruling
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_logpb_entry_proto_init() }
@@ -3517,7 +3673,7 @@ func file_logpb_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_logpb_entry_proto_rawDesc), len(file_logpb_entry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

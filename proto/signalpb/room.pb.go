@@ -1416,6 +1416,9 @@ type Transport struct {
 	// The client cannot read a video frame's CSRCs, so the worker repeats them in a
 	// trailer at the end of each frame. docs/protocol.md has the format.
 	FrameTrailers bool `protobuf:"varint,17,opt,name=frame_trailers,json=frameTrailers,proto3" json:"frame_trailers,omitempty"`
+	// After a crash the client sends again what the failed worker was sent, and takes such media of others.
+	// Its audio has no transport-wide sequence number. docs/protocol.md has the rules, under "Resumed media".
+	ResumesMedia bool `protobuf:"varint,50,opt,name=resumes_media,json=resumesMedia,proto3" json:"resumes_media,omitempty"`
 	// The client can be told nothing after its first Route. Its SSRCs never change,
 	// and where it would need a new transport, its stay ends.
 	Unsignalled bool `protobuf:"varint,30,opt,name=unsignalled,proto3" json:"unsignalled,omitempty"`
@@ -1570,6 +1573,13 @@ func (x *Transport) GetOrientationExtension() uint32 {
 func (x *Transport) GetFrameTrailers() bool {
 	if x != nil {
 		return x.FrameTrailers
+	}
+	return false
+}
+
+func (x *Transport) GetResumesMedia() bool {
+	if x != nil {
+		return x.ResumesMedia
 	}
 	return false
 }
@@ -3120,7 +3130,7 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\x06height\x18\x03 \x01(\rR\x06height\x12\x18\n" +
 	"\abitrate\x18\x04 \x01(\rR\abitrate\x12\x12\n" +
 	"\x04ssrc\x18\x05 \x01(\rR\x04ssrc\x12\x19\n" +
-	"\brtx_ssrc\x18\x06 \x01(\rR\artxSsrc\"\x93\a\n" +
+	"\brtx_ssrc\x18\x06 \x01(\rR\artxSsrc\"\xb8\a\n" +
 	"\tTransport\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\fR\vfingerprint\x12\x1f\n" +
 	"\vvideo_slots\x18\x02 \x01(\rR\n" +
@@ -3140,7 +3150,8 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\x15audio_level_extension\x18\v \x01(\rR\x13audioLevelExtension\x12@\n" +
 	"\x1ctransport_sequence_extension\x18\f \x01(\rR\x1atransportSequenceExtension\x123\n" +
 	"\x15orientation_extension\x18\x10 \x01(\rR\x14orientationExtension\x12%\n" +
-	"\x0eframe_trailers\x18\x11 \x01(\bR\rframeTrailers\x12 \n" +
+	"\x0eframe_trailers\x18\x11 \x01(\bR\rframeTrailers\x12#\n" +
+	"\rresumes_media\x182 \x01(\bR\fresumesMedia\x12 \n" +
 	"\vunsignalled\x18\x1e \x01(\bR\vunsignalled\x12!\n" +
 	"\fdtls_passive\x18\x1f \x01(\bR\vdtlsPassive\x12&\n" +
 	"\ftalker_slots\x18  \x01(\rH\x00R\vtalkerSlots\x88\x01\x01\x12(\n" +
