@@ -2,6 +2,7 @@ package credentials
 
 import (
 	"crypto/cipher"
+	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
@@ -67,6 +68,17 @@ func (s *Set) Open(sealed, context []byte) ([]byte, error) {
 		return nil, ErrSealed
 	}
 	return plain, nil
+}
+
+// MACs returns a code that only this role can make for a message, under each key of the ring. The first is in use.
+func (s *Set) MACs(message []byte) (codes [][sha256.Size]byte) {
+	for _, k := range s.current().sealing {
+		// HMAC hashes a long key, which without the prefix would then be the one that seals.
+		mac := hmac.New(sha256.New, []byte("mac "+k.secret))
+		mac.Write(message)
+		codes = append(codes, [sha256.Size]byte(mac.Sum(nil)))
+	}
+	return codes
 }
 
 // SealedUnder returns the name of the key that sealed some bytes.

@@ -1,0 +1,278 @@
+package ice
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/pion/stun/v4"
+
+	"github.com/lanternwork/lantern/internal/slice"
+	"github.com/lanternwork/lantern/internal/udp"
+)
+
+const (
+	// KeepAlive is how often a standby checks its pair, which holds a NAT's mapping open (RFC 8445, section 11).
+	KeepAlive = 15 * time.Second
+	// An unanswered check is repeated after a round trip and retryMargin, and then after twice as long each time, up to longestRetry.
+	retryMargin, longestRetry = 20 * time.Millisecond, time.Second
+	usualRoundTrip            = 100 * time.Millisecond
+	// A path that has never answered may be that of a replayed check, so it is sent little.
+	triesUnproven, triesProven = 3, 8
+	maxPairs                   = 8
+	// A nomination's value has the epoch's rank above countBits, and below them a count of the owner's nominations.
+	countBits = 12
+)
+
+// Send takes a datagram, which it must not keep.
+type Send func(to udp.Path, datagram []byte)
+
+// Agent is the controlling ICE agent of one transport. It begins as a standby's, which only
+// keeps its best pair alive. From Own on it nominates that pair, and any better one that turns up.
+type Agent struct {
+	pairs    []*pair
+	selected *pair
+	// nomination is the value of the last one, or 0 for a standby.
+	nomination uint32
+	proof      []byte
+	roundTrip  time.Duration
+
+	// Transaction ids are made of these.
+	seed   uint64
+	checks uint32
+}
+
+// pair is a path from which the client has sent a check.
+type pair struct {
+	path                 udp.Path
+	generation, priority uint32
+	username             stun.Username
+	password             stun.MessageIntegrity
+	// valid says that it has answered its last check that was not given up or still awaited.
+	valid bool
+
+	// The check that is awaited, if tries is above 0.
+	id        [stun.TransactionIDSize]byte
+	tries     int
+	sent, due time.Duration
+}
+
+// NewAgent returns a standby's agent. The seed must be random.
+func NewAgent(seed uint64) *Agent { return &Agent{seed: seed} }
+
+// Path returns the pair that is kept alive or nominated, if there is one.
+func (a *Agent) Path() (udp.Path, bool) {
+	if a.selected == nil {
+		return udp.Path{}, false
+	}
+	return a.selected.path, true
+}
+
+// RoundTrip returns that of the last check that was answered at once, or 0.
+func (a *Agent) RoundTrip() time.Duration { return a.roundTrip }
+
+// Owns reports whether Own has been called.
+func (a *Agent) Owns() bool { return a.nomination != 0 }
+
+// Own makes this the agent of an owner whose claim has committed. rank is how many claims the transport
+// has seen. The proof of succession, if there is one, goes with each nomination until one is answered.
+func (a *Agent) Own(rank uint32, proof []byte, now time.Duration, send Send) {
+	a.nomination, a.proof = rank<<countBits|1, proof
+	if p := a.best(); p != nil {
+		a.choose(p, now, send)
+	}
+}
+
+// Checked takes a verified check of a controlled client's, and answers it.
+func (a *Agent) Checked(m *Message, from udp.Path, now time.Duration, send Send) {
+	if m.Contains(stun.AttrICEControlling) {
+		// With an answer it would choose a worker for itself. This has it give up the role (RFC 8445, section 7.3.1.1).
+		send(from, m.respond(stun.BindingError, stun.CodeRoleConflict))
+		return
+	}
+	send(from, m.Answer(from.Remote))
+	if a.selected != nil && m.generation < a.selected.generation {
+		return
+	}
+	switch p := a.pairOf(m, from); {
+	case a.Owns() && (a.selected == nil || !a.selected.valid && (a.selected.tries == 0 || p.generation > a.selected.generation)):
+		// There is no pair to lose, so media need not wait for a round trip.
+		a.choose(p, now, send)
+	case !p.valid && p.tries == 0:
+		a.check(p, now, send)
+	}
+}
+
+// Answered takes an answer, and reports whether it is authentic and was awaited.
+func (a *Agent) Answered(m *Message, from udp.Path, now time.Duration, send Send) bool {
+	p := a.find(from)
+	if p == nil || p.tries == 0 || p.id != m.TransactionID || p.password.Check(&m.Message) != nil {
+		return false
+	}
+	if p.tries == 1 || a.roundTrip == 0 {
+		a.roundTrip = now - p.sent
+	}
+	p.valid, p.tries, p.due = true, 0, 0
+	if a.selected == nil || p != a.selected && compare(p, a.selected) >= 0 {
+		a.choose(p, now, send)
+	} else if p == a.selected {
+		a.settle(now)
+	}
+	return true
+}
+
+// Follow takes the path of fresh, authentic media that did not come by the nominated pair. quiet says that none has
+// come by that one for a while. Without that, media by a worse pair is taken to have been sent before the nomination.
+func (a *Agent) Follow(from udp.Path, quiet bool, now time.Duration, send Send) {
+	p, left := a.find(from), a.selected
+	if p == nil || left == nil || !a.Owns() || left.tries > 0 {
+		return
+	}
+	if quiet || rank(p, left) >= 0 {
+		left.valid = false
+		a.choose(p, now, send)
+	}
+}
+
+// Due returns when Tick is next needed, or 0 for never.
+func (a *Agent) Due() (due time.Duration) {
+	for _, p := range a.pairs {
+		if p.due != 0 && (due == 0 || p.due < due) {
+			due = p.due
+		}
+	}
+	return due
+}
+
+// Tick repeats the checks that are due, and gives up on those that have been repeated enough.
+func (a *Agent) Tick(now time.Duration, send Send) {
+	for _, p := range a.pairs {
+		switch {
+		case p.due == 0 || now < p.due:
+		case p.tries < triesUnproven || p.valid && p.tries < triesProven:
+			a.check(p, now, send)
+		default:
+			p.valid, p.tries, p.due = false, 0, 0
+			if next := a.best(); p == a.selected && next.valid {
+				a.choose(next, now, send)
+			}
+		}
+	}
+}
+
+func (a *Agent) choose(p *pair, now time.Duration, send Send) {
+	if left := a.selected; left != nil {
+		left.tries, left.due = 0, 0
+	}
+	a.selected, p.tries = p, 0
+	if !a.Owns() {
+		a.settle(now)
+		return
+	}
+	if next := a.nomination + 1; next>>countBits == a.nomination>>countBits {
+		a.nomination = next
+	}
+	a.check(p, now, send)
+}
+
+// settle takes it that the selected pair works, and so that those of earlier generations are of no more use.
+func (a *Agent) settle(now time.Duration) {
+	// Tick may be going through the old list.
+	a.pairs = slices.DeleteFunc(slices.Clone(a.pairs), func(p *pair) bool { return p.generation < a.selected.generation })
+	if a.proof = nil; !a.Owns() {
+		a.selected.due = now + KeepAlive
+	}
+}
+
+// tieBreaker wins every conflict of roles.
+var tieBreaker = bytes.Repeat([]byte{0xff}, 8)
+
+// priority is that of a peer-reflexive candidate, which the worker's never is.
+var priority = binary.BigEndian.AppendUint32(nil, 110<<24|65535<<8|255)
+
+// check sends a pair a new check, or the awaited one again. An owner's check of the selected pair nominates it.
+func (a *Agent) check(p *pair, now time.Duration, send Send) {
+	if p.tries == 0 {
+		a.checks++
+		binary.BigEndian.PutUint64(p.id[:], a.seed)
+		binary.BigEndian.PutUint32(p.id[8:], a.checks)
+		p.sent = now
+	}
+	m := &stun.Message{Type: stun.BindingRequest, TransactionID: p.id, Raw: make([]byte, 0, 256), Attributes: make(stun.Attributes, 0, 8)}
+	m.WriteHeader()
+	m.Add(stun.AttrUsername, p.username)
+	m.Add(stun.AttrPriority, priority)
+	m.Add(stun.AttrICEControlling, tieBreaker)
+	nominates := p == a.selected && a.Owns()
+	if nominates {
+		// Firefox reads only the first of these, and Chromium only the second.
+		m.Add(stun.AttrUseCandidate, nil)
+		m.Add(AttrNomination, binary.BigEndian.AppendUint32(nil, a.nomination))
+		if a.proof != nil {
+			m.Add(AttrSuccession, a.proof)
+		}
+	}
+	_, _ = p.password.AddTo(m), stun.Fingerprint.AddTo(m) // They fail only in the other order.
+	send(p.path, m.Raw)
+	if nominates && p.tries == 0 && a.proof != nil {
+		send(p.path, m.Raw) // After a crash, the wait for a lost one would be added to the gap.
+	}
+	p.due = now + min((cmp.Or(a.roundTrip, usualRoundTrip)+retryMargin)<<p.tries, longestRetry+a.roundTrip)
+	p.tries++
+}
+
+func (a *Agent) find(path udp.Path) *pair {
+	if i := slices.IndexFunc(a.pairs, func(p *pair) bool { return p.path == path }); i >= 0 {
+		return a.pairs[i]
+	}
+	return nil
+}
+
+// pairOf returns the pair of a check, which it adds if need be.
+func (a *Agent) pairOf(m *Message, from udp.Path) *pair {
+	p := a.find(from)
+	if p != nil && p.generation >= m.generation {
+		return p
+	}
+	if p == nil {
+		if len(a.pairs) == maxPairs {
+			a.pairs = slice.Without(a.pairs, slices.MinFunc(slice.Without(slices.Clone(a.pairs), a.selected), compare))
+		}
+		p = &pair{}
+		a.pairs = append(a.pairs, p)
+	}
+	*p = pair{
+		path: from, generation: m.generation, priority: m.priority(),
+		username: slices.Concat(m.theirs, []byte(":"), m.ours), password: stun.NewShortTermIntegrity(m.password),
+	}
+	return p
+}
+
+func (a *Agent) best() *pair {
+	if len(a.pairs) == 0 {
+		return nil
+	}
+	best := slices.MaxFunc(a.pairs, compare)
+	if a.selected != nil && compare(a.selected, best) == 0 {
+		return a.selected
+	}
+	return best
+}
+
+// compare puts valid pairs above the others, and then goes by rank.
+func compare(p, q *pair) int {
+	switch {
+	case p.valid == q.valid:
+		return rank(p, q)
+	case p.valid:
+		return 1
+	}
+	return -1
+}
+
+// rank orders pairs as the client does.
+func rank(p, q *pair) int {
+	return cmp.Or(cmp.Compare(p.generation, q.generation), cmp.Compare(p.priority, q.priority))
+}

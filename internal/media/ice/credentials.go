@@ -1,0 +1,101 @@
+// Package ice is a worker's side of ICE (RFC 8445): credentials that outlast owners, the messages
+// of a connectivity check, and the controlling agent that moves a client from worker to worker.
+//
+// It is pure: it takes the time as an argument, and hands datagrams to a function.
+// docs/protocol.md has the formats, and journal/standbys.md the reasons.
+package ice
+
+import (
+	"crypto/sha256"
+	"crypto/sha512"
+	"encoding/base64"
+	"encoding/binary"
+	"slices"
+	"strings"
+)
+
+// ID names a transport, under every owner.
+type ID [16]byte
+
+// NewID makes an ID from what a room's log has of a transport. counter is that of the request that set it.
+func NewID(room string, participant uint32, identity string, counter uint64, fingerprint []byte) ID {
+	b := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(make([]byte, 0, 256), participant), counter)
+	for _, text := range []string{room, identity} {
+		b = append(binary.AppendUvarint(b, uint64(len(text))), text...)
+	}
+	sum := sha256.Sum256(append(b, fingerprint...))
+	return ID(sum[:])
+}
+
+const (
+	ufragSize     = 32
+	passwordBytes = 18
+	// digits are the characters that ICE allows, which are those of base64.
+	digits = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/"
+)
+
+// Ufrag returns the username fragment that the owner of an epoch gives the transport's client.
+// With epoch 0 it is the same under every owner.
+func (id ID) Ufrag(epoch uint64) string {
+	return base64.RawStdEncoding.EncodeToString(binary.BigEndian.AppendUint64(id[:], epoch))
+}
+
+func parseUfrag(ufrag []byte) (id ID, epoch uint64, ok bool) {
+	var b [len(id) + 8]byte
+	n, err := base64.RawStdEncoding.Decode(b[:], ufrag[:ufragSize])
+	return ID(b[:]), binary.BigEndian.Uint64(b[len(id):]), err == nil && n == len(b)
+}
+
+// Keys are secrets that all workers share.
+type Keys interface {
+	// MACs returns a message's code under each key, the one in use first.
+	MACs(message []byte) [][sha256.Size]byte
+}
+
+// Passwords returns those that are good for a ufrag. The first is the one to give out.
+func Passwords(keys Keys, ufrag string) (passwords []string) {
+	for _, mac := range keys.MACs([]byte("ice\x00" + ufrag)) {
+		passwords = append(passwords, base64.RawStdEncoding.EncodeToString(mac[:passwordBytes]))
+	}
+	return passwords
+}
+
+// Credentials are one side's username fragment and password.
+type Credentials struct{ Ufrag, Password string }
+
+const (
+	generationSize = 3
+	// zeros follow a masked password, and show that it was unmasked rightly.
+	zeros = "AA"
+)
+
+// ControlledUfrag returns what a client calls the worker in its checks, to be controlled by it. That tells
+// any worker the client's password, of at most 62 characters. generation counts the client's ICE restarts.
+func ControlledUfrag(worker, client Credentials, generation uint32) string {
+	count := []byte{digits[generation>>12&63], digits[generation>>6&63], digits[generation&63]}
+	secret := []byte(client.Password + zeros)
+	mask(secret, worker.Password, count, []byte(client.Ufrag), 1)
+	return worker.Ufrag + string(count) + string(secret)
+}
+
+// parseSuffix reads what ControlledUfrag has appended.
+func parseSuffix(suffix []byte, workerPassword string, clientUfrag []byte) (generation uint32, password string, ok bool) {
+	if len(suffix) <= generationSize+len(zeros) || len(suffix) > generationSize+sha512.Size {
+		return 0, "", false
+	}
+	count, secret := suffix[:generationSize], slices.Clone(suffix[generationSize:])
+	for _, digit := range count {
+		generation = generation<<6 | uint32(strings.IndexByte(digits, digit)&63)
+	}
+	mask(secret, workerPassword, count, clientUfrag, -1)
+	password, ok = strings.CutSuffix(string(secret), zeros)
+	return generation, password, ok
+}
+
+// mask adds a key stream to the digits of text, or with a sign of -1 takes it off.
+func mask(text []byte, workerPassword string, generation, clientUfrag []byte, sign int) {
+	stream := sha512.Sum512(slices.Concat([]byte(workerPassword), generation, clientUfrag))
+	for i, digit := range text {
+		text[i] = digits[(strings.IndexByte(digits, digit)+sign*int(stream[i]))&63]
+	}
+}

@@ -1,0 +1,101 @@
+package ice
+
+import (
+	"bytes"
+	"encoding/binary"
+	"net/netip"
+
+	"github.com/pion/stun/v4"
+)
+
+const (
+	// AttrNomination ranks a nomination among others, as in draft-thatcher-ice-renomination.
+	AttrNomination stun.AttrType = 0xc001
+	// AttrSuccession holds the proof that a room's earlier owners were replaced after a crash.
+	AttrSuccession stun.AttrType = 0xc0e5
+)
+
+// BindingIndication is the type of the message in which a client shows an old owner that proof.
+var BindingIndication = stun.NewType(stun.MethodBinding, stun.ClassIndication)
+
+// Message is a STUN message from a client. It can be used for one datagram after another, and refers to the last.
+type Message struct {
+	stun.Message
+	// ID and Epoch are from the worker's ufrag, which an answer does not have.
+	ID    ID
+	Epoch uint64
+
+	// ours and theirs are the two halves of the username.
+	ours, theirs []byte
+	// Verify sets these.
+	integrity  stun.MessageIntegrity
+	generation uint32
+	password   string
+
+	reply stun.Message
+}
+
+// Parse reports whether a datagram is an answer to a check, or a check or an indication that names a transport.
+func (m *Message) Parse(datagram []byte) bool {
+	m.Raw, m.ours, m.password = datagram, nil, ""
+	if m.Decode() != nil {
+		return false
+	}
+	if m.Type != stun.BindingRequest && m.Type != BindingIndication {
+		return m.IsAnswer()
+	}
+	username, _ := m.Get(stun.AttrUsername)
+	m.ours, m.theirs, _ = bytes.Cut(username, []byte(":"))
+	ok := len(m.ours) >= ufragSize && len(m.theirs) <= maxUfrag
+	if ok {
+		m.ID, m.Epoch, ok = parseUfrag(m.ours)
+	}
+	return ok
+}
+
+// maxUfrag is from RFC 8839, section 5.4.
+const maxUfrag = 256
+
+// IsAnswer reports whether the message answers a check of the worker's.
+func (m *Message) IsAnswer() bool { return m.Type == stun.BindingSuccess }
+
+// IsCheck reports whether the message is a connectivity check.
+func (m *Message) IsCheck() bool { return m.Type == stun.BindingRequest }
+
+// Ufrag returns the worker's ufrag in a check or an indication.
+func (m *Message) Ufrag() string { return string(m.ours[:ufragSize]) }
+
+// Controlled reports whether the sender asks the worker to be the controlling agent. Otherwise it takes that for ICE-lite.
+func (m *Message) Controlled() bool { return len(m.ours) > ufragSize }
+
+// Verify reports whether a check or an indication was signed with one of some passwords.
+func (m *Message) Verify(passwords ...string) (ok bool) {
+	for _, password := range passwords {
+		if m.integrity = append(m.integrity[:0], password...); m.integrity.Check(&m.Message) != nil {
+			continue
+		}
+		if !m.Controlled() {
+			return true
+		}
+		m.generation, m.password, ok = parseSuffix(m.ours[ufragSize:], password, m.theirs)
+		return ok
+	}
+	return false
+}
+
+// Answer returns the answer to a verified check from an address. It is good until the next one.
+func (m *Message) Answer(from netip.AddrPort) []byte {
+	return m.respond(stun.BindingSuccess, &stun.XORMappedAddress{IP: from.Addr().AsSlice(), Port: int(from.Port())})
+}
+
+func (m *Message) respond(kind stun.MessageType, detail stun.Setter) []byte {
+	_ = m.reply.Build(&m.Message, kind, detail, m.integrity, stun.Fingerprint) // Only a malformed address could fail.
+	return m.reply.Raw
+}
+
+func (m *Message) priority() uint32 {
+	if b, _ := m.Get(stun.AttrPriority); len(b) == 4 {
+		return binary.BigEndian.Uint32(b)
+	}
+	return 0
+}
