@@ -22,7 +22,7 @@ MEMBER := ./internal/store/member
 
 # Every other package's tests may watch the clock. The slowest are named first, so that they start first.
 TIMED = $(addprefix ./internal/,store gateway e2e) \
-        $(filter-out $(PURE) $(SEEDED) $(MEMBER),$(patsubst $(shell go list -m)/%,./%,$(shell go list ./...)))
+        $(filter-out $(PURE) $(SEEDED) ./internal/seeded $(MEMBER),$(patsubst $(shell go list -m)/%,./%,$(shell go list ./...)))
 
 .PHONY: audit build programs node-modules old-releases check-mutants test test-quick test-untimed test-pure test-worker-seeds test-media-seeds test-libsrtp test-model test-seeds test-mutants fuzz lint lint-sdk check-generated cross compile-tests test-timed test-portable test-faults test-sdk test-browser build-example test-example test-example-meeting bench bench-recovery bench-overload bench-soak bench-browsers bench-cost bench-features generate release clean
 
@@ -42,7 +42,7 @@ test-untimed: test-model test-media-seeds test-worker-seeds test-pure compile-te
 # For use while editing: the rules of rooms, the store and media, and the seeded simulation of a whole cluster.
 test-quick:
 	go vet ./...
-	go test $(PURE) $(SEEDED) ./internal/worker ./client
+	go test $(PURE) $(SEEDED) ./internal/seeded ./internal/worker/... ./client
 
 # The programs that tests run beside lantern, and their Debian packages.
 PROGRAMS := nginx haproxy turnserver nft ip promtool ffmpeg spin
@@ -69,7 +69,7 @@ check-generated: $(BUF)
 	@diff -r -q -x '*.proto' -x '*.yaml' .tools/generated proto || { echo 'Generated code is stale: run make generate.'; exit 1; }
 
 check-mutants:
-	go test -tags mutants -count 1 -run TestEveryMutantApplies ./internal/worker
+	go test -tags mutants -count 1 -run TestEveryMutantApplies ./internal/seeded
 
 cross:
 	CGO_ENABLED=0 GOOS=darwin GOARCH=arm64 go build ./...
@@ -87,7 +87,7 @@ test-pure:
 	go test $(PURE)
 
 test-worker-seeds:
-	go test ./internal/worker -seeds $(TEST_SEEDS)
+	go test ./internal/seeded -seeds $(TEST_SEEDS)
 
 test-media-seeds:
 	GOGC=800 go test -timeout 20m $(SEEDED) -seeds $(TEST_SEEDS)
@@ -108,10 +108,10 @@ test-model: programs
 
 # These three take minutes each, and are not part of `make test`.
 test-seeds:
-	go test -count 1 -timeout 0 -run TestRandomSchedules ./internal/worker -seeds $(SEEDS)
+	go test -count 1 -timeout 0 -run TestRandomSchedules ./internal/seeded -seeds $(SEEDS)
 
 test-mutants:
-	go test -tags mutants -count 1 -timeout 30m -v -run TestEachRuleIsNeeded ./internal/worker
+	go test -tags mutants -count 1 -timeout 30m -v -run TestEachRuleIsNeeded ./internal/seeded
 
 fuzz:
 	@set -e; git grep -o '^func Fuzz[A-Za-z0-9]*' -- '*_test.go' | while IFS=' :' read -r file _ name; do \

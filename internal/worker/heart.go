@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	heartbeatInterval = placement.HeartbeatEvery
+	// HeartbeatInterval is how often a worker makes a heartbeat, and calls Expire and AdmitJoins.
+	HeartbeatInterval = placement.HeartbeatEvery
 	// A stopping worker waits this long with no rooms, for any that the store
 	// gave it before it heard.
 	stopLinger = 200 * time.Millisecond
@@ -28,7 +29,7 @@ const (
 
 // heart sends a worker's heartbeats, and decides when it is ready and when it has drained.
 type heart struct {
-	worker                  *worker
+	worker                  *Worker
 	capacity, heavyCapacity uint32
 	agent                   *liveness.Agent
 	load                    loadMeter
@@ -41,7 +42,7 @@ type heart struct {
 
 // run beats until the worker has drained.
 func (h *heart) run(stores *shards.Set) {
-	ticker := time.NewTicker(heartbeatInterval)
+	ticker := time.NewTicker(HeartbeatInterval)
 	defer ticker.Stop()
 	w := h.worker
 	var sent *clusterpb.Heartbeat
@@ -51,32 +52,32 @@ func (h *heart) run(stores *shards.Set) {
 		case <-h.pinged:
 			skipped = placement.WatchedHeartbeatEvery
 		}
-		beat, drained := h.next()
+		beat, drained := w.NextHeartbeat()
 		if drained {
 			return
 		}
 		h.measure(beat)
-		w.expire()
+		w.Expire()
 		observeLoad(beat)
-		if skipped += heartbeatInterval; w.plane.Progressing() {
+		if skipped += HeartbeatInterval; w.Plane.Progressing() {
 			h.progress.Mark()
 			if skipped >= placement.WatchedHeartbeatEvery || urgent(sent, beat) {
 				sent, skipped = beat, 0
 				stores.Broadcast(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Heartbeat{Heartbeat: beat}})
 			}
 		}
-		w.admissionQueue.beat(beat.Load)
+		w.AdmitJoins(beat.Load)
 	}
 }
 
 // measure adds what comes from the machine and the network.
 func (h *heart) measure(beat *clusterpb.Heartbeat) {
-	load, steadiness := h.worker.plane.Load(), h.agent.Steadiness()
+	load, steadiness := h.worker.Plane.Load(), h.agent.Steadiness()
 	beat.Participants, beat.Load = uint32(load.People), h.load.read(time.Now(), load)
 	beat.PatienceMs, beat.Stutters, beat.Stolen = uint32(steadiness.Patience.Milliseconds()), steadiness.Stutters, steadiness.Stolen
 	beat.StallMs, beat.Observers = uint32(steadiness.Longest.Milliseconds()), uint32(len(h.agent.Observers()))
-	beat.NeverLinked, beat.DrainedIn = !h.worker.keepalives.linked.Load(), h.worker.census.standings.drainedIn()
-	beat.NoticeOverdue = h.worker.webhooks != nil && h.worker.webhooks.NoticeOverdue()
+	beat.NeverLinked, beat.DrainedIn = !h.worker.keepalives.linked.Load(), h.worker.Shards.DrainedIn()
+	beat.NoticeOverdue = h.worker.Webhooks != nil && h.worker.Webhooks.NoticeOverdue()
 }
 
 // urgent reports whether a heartbeat must go now. While other workers watch this one, most can be skipped.
@@ -92,45 +93,47 @@ func (h *heart) fromStore(shard int, m *clusterpb.FromStore) {
 	case m.GetPing() != nil:
 		actor.Signal(h.pinged)
 	case m.GetWatch() == nil && m.GetFull() == nil:
-		h.worker.fromStore(shard, m)
+		h.worker.FromStore(shard, m)
 	// Every shard sees the same fleet, and one opinion is steadier than several.
 	case m.GetWatch() != nil && shard == 0:
 		h.agent.Watch(m.GetWatch())
 	case m.GetFull() != nil && h.firstAvailable(shard):
-		h.limitJoins(m.GetFull())
+		h.worker.LimitJoins(m.GetFull())
 	}
 }
 
-func (h *heart) limitJoins(full *clusterpb.Full) {
-	w, valid := h.worker, time.Duration(full.GetValidMs())*time.Millisecond
+// LimitJoins takes the store's word that the fleet is full, or that joins must wait until it knows.
+func (w *Worker) LimitJoins(full *clusterpb.Full) {
+	valid := time.Duration(full.GetValidMs()) * time.Millisecond
 	if full.GetWait() {
-		w.admissionQueue.throttle(holdRush(valid, w.plane.Load().People))
+		w.joins.throttle(holdRush(valid, w.Plane.Load().People))
 		return
 	}
-	w.census.fullUntil.Store(int64(w.now() + valid))
-	w.admissionQueue.throttle(rush{}) // Those who wait are due their refusal.
+	w.fullUntil.Store(int64(w.Now() + valid))
+	w.joins.throttle(rush{}) // Those who wait are due their refusal.
 }
 
 // firstAvailable reports that no shard before this one is available.
 func (h *heart) firstAvailable(shard int) bool {
 	for earlier := range shard {
-		if h.worker.store.Available(earlier) {
+		if h.worker.Store.Available(earlier) {
 			return false
 		}
 	}
 	return true
 }
 
-func (h *heart) next() (beat *clusterpb.Heartbeat, drained bool) {
-	w, now := h.worker, h.worker.now()
-	beat = &clusterpb.Heartbeat{Stopping: w.stopping.Load(), Rooms: uint32(w.rooms()), Capacity: h.capacity, HeavyCapacity: h.heavyCapacity, Impaired: w.plane.Impaired()}
+// NextHeartbeat returns a heartbeat without the machine's measurements, and whether a stopping worker may now exit.
+func (w *Worker) NextHeartbeat() (beat *clusterpb.Heartbeat, drained bool) {
+	h, now := &w.heart, w.Now()
+	beat = &clusterpb.Heartbeat{Stopping: w.Stopping.Load(), Rooms: uint32(w.Rooms()), Capacity: h.capacity, HeavyCapacity: h.heavyCapacity, Impaired: w.Plane.Impaired()}
 	if !beat.Stopping || beat.Rooms > 0 {
 		h.hadRooms = now
 	}
-	if w.census.report(beat); !beat.Stopping || beat.Rooms > 0 {
+	if w.Census.Report(beat); !beat.Stopping || beat.Rooms > 0 {
 		h.hadMeetings = now
 	}
-	if h.hadCalls = max(h.hadCalls, time.Duration(w.census.inUse.Load())); !beat.Stopping {
+	if h.hadCalls = max(h.hadCalls, w.Census.LastInUse()); !beat.Stopping {
 		h.hadCalls = now
 	}
 	return beat, now-h.hadRooms > stopLinger || now-h.hadMeetings > endedLinger || now-h.hadCalls > unusedLinger
@@ -138,7 +141,7 @@ func (h *heart) next() (beat *clusterpb.Heartbeat, drained bool) {
 
 // ready says why the worker should not be counted on, or returns nil.
 func (h *heart) ready(stores *shards.Set) error {
-	if h.worker.stopping.Load() {
+	if h.worker.Stopping.Load() {
 		return errors.New("the worker is stopping")
 	}
 	if err := stores.Refusal(); err != nil {
@@ -148,9 +151,9 @@ func (h *heart) ready(stores *shards.Set) error {
 		if !stores.Available(shard) {
 			return fmt.Errorf("store shard %d is unavailable: %v", shard, stores.Health(shard))
 		}
-		if !h.worker.census.standings.heard(shard) {
+		if !h.worker.Shards.Heard(shard) {
 			return fmt.Errorf("store shard %d has yet to say whether this worker may have rooms", shard)
 		}
 	}
-	return cmp.Or(h.progress.Check("a forwarding loop"), h.worker.census.reachable(), h.worker.census.standings.check(h.worker.keepalives.linked.Load()))
+	return cmp.Or(h.progress.Check("a forwarding loop"), h.worker.Census.Reachable(), h.worker.Shards.Check(h.worker.keepalives.linked.Load()))
 }

@@ -29,17 +29,17 @@ type keepalives struct {
 	linked atomic.Bool
 }
 
-func (w *worker) keepalive() *clusterpb.FromWorker {
+func (w *Worker) keepalive() *clusterpb.FromWorker {
 	m := &clusterpb.FromWorker{Worker: w.id, TakesBatches: true, TakesExpired: true}
-	for shard := range w.store.Count() {
-		if w.store.Available(shard) {
+	for shard := range w.Store.Count() {
+		if w.Store.Available(shard) {
 			m.ShardsAvailable = append(m.ShardsAvailable, uint32(shard))
 		}
 	}
 	return m
 }
 
-func (k *keepalives) run(ctx context.Context, w *worker) {
+func (k *keepalives) run(ctx context.Context, w *Worker) {
 	ticker := time.NewTicker(keepaliveInterval)
 	defer ticker.Stop()
 	for {
@@ -55,7 +55,7 @@ func (k *keepalives) run(ctx context.Context, w *worker) {
 }
 
 // answer sends a keepalive on a link that is new, or has asked for one.
-func (k *keepalives) answer(w *worker, c *link.Conn, asked bool) {
+func (k *keepalives) answer(w *Worker, c *link.Conn, asked bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.asks == nil {
@@ -67,7 +67,7 @@ func (k *keepalives) answer(w *worker, c *link.Conn, asked bool) {
 }
 
 // carry asks every gateway to pass evictions on, since any of them may be the only one that reaches the failed worker.
-func (k *keepalives) carry(w *worker, evictions *clusterpb.Evictions) {
+func (k *keepalives) carry(w *Worker, evictions *clusterpb.Evictions) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	m := w.keepalive()

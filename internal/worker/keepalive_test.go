@@ -10,11 +10,12 @@ import (
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/link"
 	"github.com/lanternwork/lantern/internal/link/memnet"
+	"github.com/lanternwork/lantern/internal/worker/owner"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
 type switchedStore struct {
-	store
+	owner.Store
 	down atomic.Bool
 }
 
@@ -22,7 +23,7 @@ func (*switchedStore) Count() int           { return 1 }
 func (s *switchedStore) Available(int) bool { return !s.down.Load() }
 
 // linkGateways starts a worker, and returns the last of some gateways' links to it, and what comes on all of them.
-func linkGateways(t *testing.T, shard store, gateways int) (w *worker, last *link.Conn, received chan *clusterpb.FromWorker) {
+func linkGateways(t *testing.T, shard owner.Store, gateways int) (w *Worker, last *link.Conn, received chan *clusterpb.FromWorker) {
 	dir, network, start := t.TempDir(), new(memnet.Network), time.Now()
 	if err := credentials.Init(dir); err != nil {
 		t.Fatal(err)
@@ -34,7 +35,7 @@ func linkGateways(t *testing.T, shard store, gateways int) (w *worker, last *lin
 		}
 		return set
 	}
-	w = &worker{id: 7, store: shard, now: func() time.Duration { return time.Since(start) }}
+	w = &Worker{id: 7, Host: owner.Host{Store: shard, Now: func() time.Duration { return time.Since(start) }}}
 	ctx, listener := link.WithDialer(t.Context(), network), network.Listen()
 	go w.keepalives.run(ctx, w)
 	go link.Serve(ctx, listener, load(credentials.Worker).ServerTLS(), w.serveGateway)

@@ -2,9 +2,12 @@ package worker
 
 import "time"
 
-// After a hold, a worker grows by one person in rushShare each second, or by minRushRate people.
+// After a hold, a worker grows by one person in rushShare each second, or by MinRushRate people.
 // That leaves the store time to stop the rush again before it has overshot.
-const rushShare, minRushRate = 4, 50
+const rushShare = 4
+
+// MinRushRate is the least number of people a second by which a worker grows after a hold.
+const MinRushRate = 50
 
 // longestHold is how long a rush may keep a join without an answer.
 const longestHold = 4 * time.Second
@@ -25,10 +28,10 @@ func holdRush(length time.Duration, people int) rush {
 func (r *rush) beat(waiting bool) {
 	switch {
 	case r.held > 0:
-		r.held -= heartbeatInterval
-	case r.paced > heartbeatInterval || r.paced > 0 && waiting:
-		rate := float64(max(r.people/rushShare, minRushRate))
-		r.paced, r.credit = max(r.paced-heartbeatInterval, 1), min(r.credit+rate*heartbeatInterval.Seconds(), rate/10)
+		r.held -= HeartbeatInterval
+	case r.paced > HeartbeatInterval || r.paced > 0 && waiting:
+		rate := float64(max(r.people/rushShare, MinRushRate))
+		r.paced, r.credit = max(r.paced-HeartbeatInterval, 1), min(r.credit+rate*HeartbeatInterval.Seconds(), rate/10)
 	default:
 		*r = rush{}
 	}

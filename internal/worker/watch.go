@@ -12,10 +12,10 @@ import (
 )
 
 // newAgent returns the worker's side of UDP failure detection. It reports through broadcast.
-func (w *worker) newAgent(broadcast func(*clusterpb.ToStore)) *liveness.Agent {
+func (w *Worker) newAgent(broadcast func(*clusterpb.ToStore)) *liveness.Agent {
 	actor.ReserveProcs(1) // With a P of its own, the agent waits behind no burst of goroutines.
 	return &liveness.Agent{
-		Worker: w.id, Keys: w.keys, Rest: actor.Rest, Healthy: w.plane.Progressing, TakeDelay: w.plane.TakeDelay,
+		Worker: w.id, Keys: w.Keys, Rest: actor.Rest, Healthy: w.Plane.Progressing, TakeDelay: w.Plane.TakeDelay,
 		Report: func(silence *clusterpb.Silence) {
 			broadcast(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Silence{Silence: silence}})
 		},

@@ -1,27 +1,24 @@
-// Package worker is the role that owns rooms and forwards their media.
+// Package worker is the process that owns rooms and forwards their media. It keeps the links to the store and
+// the gateways, sends heartbeats, paces joins, and routes each message to its room's owner.
 //
-// Each room has an owner, on its own goroutine, which runs the room's log and sessions.
-// Its media is forwarded by package plane, which is told only of what has committed.
+// Package owner runs each room, and package handoff carries rooms between workers.
 package worker
 
 import (
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/lanternwork/lantern/internal/actor"
-	"github.com/lanternwork/lantern/internal/media/plane"
 	"github.com/lanternwork/lantern/internal/room"
-	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/slice"
-	"github.com/lanternwork/lantern/internal/webhook"
+	"github.com/lanternwork/lantern/internal/worker/handoff"
+	"github.com/lanternwork/lantern/internal/worker/owner"
 	"github.com/lanternwork/lantern/proto/clusterpb"
-	"github.com/lanternwork/lantern/proto/logpb"
 )
 
 const (
@@ -32,65 +29,26 @@ const (
 	ownerPatience = 20 * time.Second
 )
 
-// store is the worker's side of shards.Set.
-type store interface {
-	Count() int
-	For(room string) int
-	Send(shard int, m *clusterpb.ToStore)
-	Available(shard int) bool
-	Time(shard int) time.Duration
-	History(shard int) uint64
-	Version(shard int) uint32
-	Upgraded(shard int) bool
-}
+// Worker routes what the store and the gateways say to the rooms' owners.
+type Worker struct {
+	owner.Host
+	// Launch starts calling an owner's Step, and Background runs a task that loads a room when it is its turn.
+	// With the Host's clocks and networks, they are all that a worker knows of the world. So package seeded can run it in virtual time.
+	Launch     func(*owner.Owner)
+	Background func(task func())
 
-// conn is the sending side of a link.
-type conn interface {
-	Send(m proto.Message)
-	Close()
-}
-
-// worker routes what the store and the gateways say to the rooms' owners.
-type worker struct {
-	id             uint64
-	name           string
-	store          store
-	keys           room.Sealer
-	fingerprint    []byte
-	plane          *plane.Plane
-	admissionQueue *admissionQueue
-	webhooks       *webhook.Sender
+	id         uint64
+	heart      heart
+	keepalives keepalives
+	joins      *joinQueue
+	reopening  reopening
+	// fullUntil is until when the worker refuses joins, on its clock.
+	fullUntil atomic.Int64
 	// takeovers has a value if a room has come from another worker since it was last received from.
-	takeovers    chan struct{}
-	smallPrecopy int
-	census       census
-	reopening    reopening
-	// stopping is set once the worker has been told to stop.
-	stopping atomic.Bool
-
-	// now is monotonic. It and the next five are all that an owner knows of the
-	// world, so that tests can run owners in virtual time.
-	now func() time.Duration
-	// wall is the clock that tokens are dated by.
-	wall func() time.Time
-	// launch starts calling the owner's step.
-	launch func(*owner)
-	// background runs a task that loads a room, when it is its turn.
-	background func(task func())
-	// dialWorker connects a link to another worker, in the background.
-	dialWorker func(l *handoffLink)
-	// viaGateway asks some gateway, not always the same, to pass evictions on.
-	viaGateway func(*clusterpb.Evictions)
-
-	handoffLinks handoffLinks
-	precopies    precopyQueue
-	evictions    evictions
-	keepalives   keepalives
-	// resends has a queue for each shard.
-	resends [shardlist.MaxShards]resendQueue
+	takeovers chan struct{}
 
 	mu     sync.Mutex
-	owners map[string][]*owner // An older epoch may linger, to relay.
+	owners map[string][]*owner.Owner // An older epoch may linger, to relay.
 	// started has the newest epoch that was run here. Running one twice
 	// would use its index blocks twice.
 	started map[string]uint64
@@ -98,7 +56,7 @@ type worker struct {
 	// revoked each and will not assign it again, so started need not keep it for ever.
 	ended        []endedEpoch
 	early        map[string][]earlySessions
-	preparations map[string]*preparation
+	preparations map[string]preparation
 	// turnsDue is when oldestTurn is next brought up to date.
 	turnsDue   time.Duration
 	oldestTurn atomic.Int64
@@ -112,79 +70,92 @@ type endedEpoch struct {
 
 // earlySessions came together, and wait for their epoch.
 type earlySessions struct {
-	sessions []*session
+	sessions []*owner.Session
 	since    time.Duration
 }
 
-// sync tells a shard's new leader what runs here.
-func (w *worker) sync(shard int) {
+// New returns a worker for a machine with some cores. Its caller must still set its Store, its Plane,
+// Launch, Background, and how its Handoffs reach other workers.
+func New(name string, keys room.Sealer, cores int) *Worker {
+	start := time.Now()
+	w := &Worker{
+		Host: owner.Host{Name: name, Keys: keys, Now: func() time.Duration { return time.Since(start) }, Wall: time.Now},
+		id:   rand.Uint64() | 1, joins: newJoinQueue(cores), takeovers: make(chan struct{}, 1),
+		owners: map[string][]*owner.Owner{}, started: map[string]uint64{}, early: map[string][]earlySessions{},
+		preparations: map[string]preparation{},
+	}
+	w.Stopped, w.heart.worker, w.heart.pinged = w.forget, w, make(chan struct{}, 1)
+	w.Handoffs = handoff.NewHub(handoff.Network{Now: func() time.Duration { return w.Now() }, Find: w.oldOwner})
+	return w
+}
+
+// Sync tells a shard's new leader what runs here.
+func (w *Worker) Sync(shard int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	sync := &clusterpb.Sync{}
-	var held []*owner
+	var held []*owner.Owner
 	for _, name := range slices.Sorted(maps.Keys(w.owners)) {
 		owners := w.owners[name]
-		if o := owners[len(owners)-1]; w.store.For(name) == shard && !o.revoked.Load() {
-			sync.Holdings = append(sync.Holdings, &clusterpb.Holding{Room: o.name, Epoch: o.epoch, Position: o.acked.Load()})
-			held = append(held, o)
+		o := owners[len(owners)-1]
+		if holding := o.Holding(); holding != nil && w.Store.For(name) == shard {
+			sync.Holdings, held = append(sync.Holdings, holding), append(held, o)
 		}
 	}
-	w.store.Send(shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Sync{Sync: sync}})
+	w.Store.Send(shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Sync{Sync: sync}})
 	for _, o := range held {
-		o.post(o.resend)
-		o.post(o.vouch)
+		o.LeaderChanged()
 	}
 }
 
 // relist takes a newer list of shards. A room that still runs here from before it is revoked by the shard that now has its name.
-func (w *worker) relist(replaced []int) {
-	w.census.standings.forget(replaced)
+func (w *Worker) relist(replaced []int) {
+	w.Shards.Forget(replaced)
 	w.mu.Lock()
-	count := w.store.Count()
+	count := w.Store.Count()
 	w.mu.Unlock()
 	for shard := range count {
-		w.sync(shard)
+		w.Sync(shard)
 	}
 }
 
-func (w *worker) fromStore(shard int, m *clusterpb.FromStore) {
+// FromStore takes a message about rooms from a shard's leader.
+func (w *Worker) FromStore(shard int, m *clusterpb.FromStore) {
 	switch kind := m.Kind.(type) {
 	case *clusterpb.FromStore_Assign:
 		if !w.assign(kind.Assign) {
 			reload := &clusterpb.Reload{Room: kind.Assign.Log.Room, Epoch: kind.Assign.Log.Claim.Epoch}
-			w.store.Send(shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Reload{Reload: reload}})
+			w.Store.Send(shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Reload{Reload: reload}})
 		}
 	case *clusterpb.FromStore_Standing:
 		// The shard may have forgotten rooms whose owners are gone too, and then nobody knows their names.
-		if w.census.standings.note(shard, kind.Standing) && w.webhooks != nil {
-			w.webhooks.AnnounceLoss()
+		if w.Shards.Note(shard, kind.Standing) && w.Webhooks != nil {
+			w.Webhooks.AnnounceLoss()
 		}
 	case *clusterpb.FromStore_Failed:
-		w.predecessorFailed(kind.Failed)
+		w.workerFailed(kind.Failed)
 	case *clusterpb.FromStore_History:
-		if o := w.owner(kind.History.Room, kind.History.Epoch); o != nil {
-			o.post(func() { o.takeHistory(kind.History) })
+		if o := w.Owner(kind.History.Room, kind.History.Epoch); o != nil {
+			o.Backfill(kind.History)
 		}
 	case *clusterpb.FromStore_Prepare:
 		w.prepare(shard, kind.Prepare)
 	case *clusterpb.FromStore_Revoke:
-		if o := w.owner(kind.Revoke.Room, kind.Revoke.Epoch); o != nil {
-			o.revoked.Store(true)
-			o.post(func() { o.revoke(kind.Revoke) })
+		if o := w.Owner(kind.Revoke.Room, kind.Revoke.Epoch); o != nil {
+			o.Revoke(kind.Revoke)
 		}
 	case *clusterpb.FromStore_Acks:
-		w.resends[shard].advance(true, w.now())
+		w.PaceResends(shard, true)
 		for _, ack := range kind.Acks.Acks {
-			if o := w.owner(ack.Room, ack.Epoch); o != nil {
-				o.acked.Store(max(o.acked.Load(), ack.Position))
-				o.postBrief(func() { o.committed(ack.Position) })
+			if o := w.Owner(ack.Room, ack.Epoch); o != nil {
+				o.Acked(ack.Position)
 			}
 		}
 	}
 }
 
 // assign reports false if the Assign continues a preparation that the worker does not have.
-func (w *worker) assign(assign *clusterpb.Assign) bool {
+func (w *Worker) assign(assign *clusterpb.Assign) bool {
 	name, claim := assign.Log.GetRoom(), assign.Log.GetClaim()
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -193,7 +164,7 @@ func (w *worker) assign(assign *clusterpb.Assign) bool {
 	}
 	if claim.GetEpoch() <= w.started[name] { //mutant:epoch-once
 		slog.Warn("refusing to run an epoch again", "room", name, "epoch", claim.GetEpoch())
-		w.store.Send(w.store.For(name), release(name, claim.GetEpoch(), clusterpb.Release_REASON_RECLAIM))
+		w.Store.Send(w.Store.For(name), owner.Release(name, claim.GetEpoch(), clusterpb.Release_REASON_RECLAIM))
 		return true
 	}
 	prepared := w.takePreparation(assign)
@@ -201,102 +172,102 @@ func (w *worker) assign(assign *clusterpb.Assign) bool {
 		return false
 	}
 	for _, older := range w.owners[name] {
-		older.post(func() { older.revoke(&clusterpb.Revoke{Claim: claim}) })
+		older.GiveWay(claim)
 	}
 	if claim.GetPrevious() != nil {
 		actor.Signal(w.takeovers)
 	}
-	o := newOwner(w, assign, prepared)
-	w.started[name] = o.epoch
+	o := owner.New(&w.Host, assign, prepared)
+	w.started[name] = o.Epoch()
 	w.owners[name] = append(w.owners[name], o)
 	w.dropEarly(name, func(early earlySessions) bool {
-		theirs := early.sessions[0].epoch == o.epoch
+		theirs := early.sessions[0].Epoch() == o.Epoch()
 		if theirs {
-			o.take(early.sessions)
+			o.Take(early.sessions)
 		}
 		return theirs
 	})
-	w.launch(o)
+	w.Launch(o)
 	return true
 }
 
-func release(room string, epoch uint64, reason clusterpb.Release_Reason) *clusterpb.ToStore {
-	return &clusterpb.ToStore{Kind: &clusterpb.ToStore_Release{Release: &clusterpb.Release{Room: room, Epoch: epoch, Reason: reason}}}
-}
-
-func (w *worker) owner(room string, epoch uint64) *owner {
+// Owner returns the owner of a room's epoch, or nil if that is not here.
+func (w *Worker) Owner(room string, epoch uint64) *owner.Owner {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.ownerLocked(room, epoch)
 }
 
-func (w *worker) ownerLocked(room string, epoch uint64) *owner {
+func (w *Worker) ownerLocked(room string, epoch uint64) *owner.Owner {
 	for _, o := range w.owners[room] {
-		if o.epoch == epoch {
+		if o.Epoch() == epoch {
 			return o
 		}
 	}
 	return nil
 }
 
-func (w *worker) forget(o *owner) {
+func (w *Worker) forget(o *owner.Owner) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.ended = append(w.ended, endedEpoch{o.name, o.epoch, w.now()})
-	if w.owners[o.name] = slice.Without(w.owners[o.name], o); len(w.owners[o.name]) == 0 {
-		delete(w.owners, o.name)
+	w.ended = append(w.ended, endedEpoch{o.Room(), o.Epoch(), w.Now()})
+	if w.owners[o.Room()] = slice.Without(w.owners[o.Room()], o); len(w.owners[o.Room()]) == 0 {
+		delete(w.owners, o.Room())
 	}
 }
 
-func (w *worker) rooms() int {
+// Owners returns a room's owners on this worker, oldest first.
+func (w *Worker) Owners(room string) []*owner.Owner {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.Clone(w.owners[room])
+}
+
+func (w *Worker) oldOwner(room string, epoch uint64) handoff.OldOwner {
+	if o := w.Owner(room, epoch); o != nil {
+		return o.AsOldOwner()
+	}
+	return nil
+}
+
+// Rooms counts the rooms that have an owner here.
+func (w *Worker) Rooms() int {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return len(w.owners)
 }
 
 // route hands new sessions of one room and epoch to its owner, now or when it starts.
-func (w *worker) route(sessions []*session) {
-	room, epoch := sessions[0].room, sessions[0].epoch
+func (w *Worker) route(sessions []*owner.Session) {
+	room, epoch := sessions[0].Room(), sessions[0].Epoch()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	switch o := w.ownerLocked(room, epoch); {
 	case o != nil:
-		o.take(sessions)
+		o.Take(sessions)
 	case epoch <= w.started[room]:
-		detach(sessions, nil)
+		owner.Detach(sessions, &clusterpb.Detach{})
 	default:
-		w.early[room] = append(w.early[room], earlySessions{sessions, w.now()})
+		w.early[room] = append(w.early[room], earlySessions{sessions, w.Now()})
 	}
 }
 
-// take gives an owner new sessions. The caller holds the worker's lock, so the owner
-// has not been forgotten, and will look at its mailbox once more.
-func (o *owner) take(sessions []*session) {
-	for _, s := range sessions {
-		s.owner.Store(o)
-	}
-	o.post(func() { o.reception.accept(sessions) })
-}
-
-// predecessorFailed keeps the rooms that are being drained from a failed worker from waiting for it.
-func (w *worker) predecessorFailed(id uint64) {
+func (w *Worker) workerFailed(id uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, owners := range w.owners {
 		for _, o := range owners {
-			if o.claim.Cause == logpb.Claim_CAUSE_DRAINED && o.claim.Previous.GetId() == id {
-				o.post(o.predecessor.gone)
-			}
+			o.WorkerFailed(id)
 		}
 	}
 }
 
 // checkTurns shows the watchdog when the oldest of the owners' turns began.
-func (w *worker) checkTurns() {
+func (w *Worker) checkTurns() {
 	var oldest int64
 	for _, owners := range w.owners {
 		for _, o := range owners {
-			if began := o.turnBegan.Load(); began != 0 && (oldest == 0 || began < oldest) {
+			if began := int64(o.TurnBegan()); began != 0 && (oldest == 0 || began < oldest) {
 				oldest = began
 			}
 		}
@@ -304,21 +275,20 @@ func (w *worker) checkTurns() {
 	w.oldestTurn.Store(oldest)
 }
 
-// expire turns away the sessions whose epoch did not come, and forgets what else has waited too long.
-func (w *worker) expire() {
-	w.handoffLinks.closeIdle()
-	w.evictions.tick()
-	for shard := range w.store.Count() {
-		w.resends[shard].advance(false, w.now())
+// Expire turns away the sessions whose epoch did not come, and forgets what else has waited too long.
+func (w *Worker) Expire() {
+	w.Handoffs.Tick()
+	for shard := range w.Store.Count() {
+		w.PaceResends(shard, false)
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	now := w.now()
+	now := w.Now()
 	if now >= w.turnsDue {
-		w.turnsDue = now + tickInterval
+		w.turnsDue = now + owner.TickInterval
 		w.checkTurns()
 	}
-	maps.DeleteFunc(w.preparations, func(_ string, p *preparation) bool { return now-p.at > preparationLife })
+	maps.DeleteFunc(w.preparations, func(_ string, p preparation) bool { return now-p.at > PreparationTimeout })
 	for ; len(w.ended) > 0 && now-w.ended[0].at > epochMemory; w.ended = w.ended[1:] {
 		if old := w.ended[0]; w.started[old.room] == old.epoch {
 			delete(w.started, old.room)
@@ -328,14 +298,14 @@ func (w *worker) expire() {
 		w.dropEarly(room, func(early earlySessions) bool {
 			late := now-early.since > attachPatience
 			if late {
-				detachWith(early.sessions, &clusterpb.Detach{Unassigned: true})
+				owner.Detach(early.sessions, &clusterpb.Detach{Unassigned: true})
 			}
 			return late
 		})
 	}
 }
 
-func (w *worker) dropEarly(room string, drop func(earlySessions) bool) {
+func (w *Worker) dropEarly(room string, drop func(earlySessions) bool) {
 	if w.early[room] = slices.DeleteFunc(w.early[room], drop); len(w.early[room]) == 0 {
 		delete(w.early, room)
 	}

@@ -1,0 +1,247 @@
+//go:build mutants
+
+package seeded
+
+import (
+	"os/exec"
+	"path"
+	"path/filepath"
+	"reflect"
+	"regexp"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/lanternwork/lantern/internal/mutate"
+)
+
+// mutant is the product with one rule left out, the schedule that shows why the rule is there,
+// and the promises that the schedule then finds broken. Package mutate says how to write the edits.
+type mutant struct {
+	rule     string
+	schedule func(*testing.T)
+	breaks   string
+	edits    edits
+}
+
+type edits = []mutate.Edit
+
+var mutants = []mutant{
+	// The log.
+	{"the store refuses an old epoch", TestAZombieThatNobodyCanTellCommitsNothing, "P1|P2", edits{mutate.True("held-epoch"), mutate.True("held-owner")}},
+	{"a repeated append is skipped", TestLeadersFallWithCommitsInFlight, "P1", edits{mutate.Zero("known-entries")}},
+	{"nothing is told before it commits", TestAnOwnerDiesWithChangesUncommitted, "P1", edits{mutate.Statement("flush", "$; ${apply-committed}(1 << 63)")}},
+	{"appends are sent again to a new leader", TestLeadersFallWithCommitsInFlight, "P1|P6", edits{mutate.Skip("resend-appends")}},
+	{"a Sync repairs a lost Assign", TestAnAssignIsLostWithItsLeader, "P6", edits{syncOnlyNewRooms}},
+	{"a counter takes effect once", TestRepliesAreLost, "P1", edits{mutate.True("counter-once")}},
+	{"a join takes effect once", TestAJoinCommitsAndItsOwnerDies, "P1", edits{mutate.False("join-once"), mutate.Zero("join-time")}},
+	{"a join that was passed on is never refused", TestARetriedJoinOvertakesItsFirstAttempt, "P1", edits{mutate.True("retried-join"), mutate.True("repeated-refusal"), mutate.Zero("join-time")}},
+	{"an owner stands by its refusals", TestARetriedChangeOvertakesItsFirstAttempt, "P1", edits{mutate.True("refusals-stand")}},
+	{"changes are refused in an outage", TestAnOutageOutlastsEveryBlockAndTimeout, "P7", edits{mutate.Value("change-in-outage", "${no-backlog}")}},
+	{"timeouts stop in an outage", TestTimeoutsStopInAnOutage, "P1", edits{mutate.True("timeouts-stop")}},
+	{"history outlives a snapshot", TestAClientIsAwayAcrossASnapshotAndACrash, "P2", edits{mutate.Value("keep-history", "$1 + 1")}},
+	{"a resume brings an idle feed up to date", TestAnIdleClientIsBrieflyAwayAtEverySnapshot, "P2", edits{mutate.False("idle-feed")}},
+	{"a worker starts an epoch once", TestAWorkerIsAssignedAnEpochThatItHasRun, "P4", edits{mutate.False("epoch-once")}},
+	{"ceilings freeze in a new history", TestAnOwnerLeavesTheBlocksOfASuccessorThatTheStoreMayHaveLost, "P4", edits{mutate.False("frozen-ceilings")}},
+	{"a drain keeps them frozen", TestADrainHandsFrozenCeilingsOn, "P4", edits{mutate.False("import-frozen")}},
+	{"a drain's claim tells of its history", TestAnOwnerLearnsOfAHistoryFromItsSuccessor, "P4", edits{mutate.Skip("drain-history")}},
+	{"a new history skips ranges", TestADrainHandsFrozenCeilingsOn, "P4", edits{mutate.Value("skip-ranges", "min($1, $)")}},
+	{"a successor rotates from before a skip", TestASuccessorLeavesTheBlocksAndSSRCsOfOneThatTheStoreMayHaveLost, "P4", edits{mutate.False("rotate-after-skip")}},
+	{"keys commit before the handshake ends", TestAnOwnerDiesBeforeItsKeysCommit, "P1", edits{mutate.Value("keys-commit", "func(f func()) { f() }")}},
+	{"a stream's name commits before it is reported on", TestAnOwnerDiesBeforeItLogsAStreamsName, "P6", edits{mutate.True("name-committed")}},
+
+	// Versions.
+	{"an old log rises when it is loaded", TestAnOldRoomRisesWhenItIsLoadedAndItsRemovalsGetTheirDay, "expectation", edits{mutate.True("raise-version")}},
+	{"a room waits for the upgrade to be finished", TestARoomKeepsThePreviousVersionUntilTheUpgradeIsFinished, "expectation", edits{mutate.Value("room-version", "max($, 4)")}},
+	{"an old client is not told to join again", TestRandomSchedulesOfMeetings, "P1", edits{mutate.False("old-client")}},
+
+	// Meetings and presence.
+	{"a command stays in its meeting", TestACommandNeverReachesTheNextMeeting, "expectation", edits{mutate.True("command-meeting")}},
+	{"a call stays out of a meeting that began after it", TestACallFromBetweenMeetingsStaysOutOfTheNext, "expectation", edits{mutate.False("boundary-position")}},
+	{"a repeat stays out of a meeting that began after its first try", TestACallFromBetweenMeetingsStaysOutOfTheNext, "expectation", edits{mutate.False("boundary-time")}},
+	{"a repeat's time counts for more than a stale meeting", TestTheTimeOfAFirstTryCountsForMoreThanAStaleLife, "expectation", edits{mutate.False("time-over-life")}},
+	{"a readmit lifts no later removal", TestAReadmitLiftsARemovalFromBeforeItInAnyMeeting, "expectation", edits{mutate.True("later-removal")}},
+	{"a repeated join's refusal is logged", TestNoCopyOfAJoinGetsInAfterItsRefusal, "expectation", edits{mutate.False("log-refusal")}},
+	{"a 404 is logged", TestAKeysNotFoundHoldsAtAnotherGateway, "expectation", edits{mutate.Statement("log-not-found", "return []*logpb.Entry{{Event: ${log-not-found}.Event}}")}},
+	{"the next meeting starts with the saved policy", TestSavedSettingsOutlastEveryFault, "expectation", edits{mutate.Skip("saved-policy")}},
+	{"what is set during a meeting is not saved", TestWhatIsSetOnceSomebodyHasComeIsForThatMeetingOnly, "expectation", edits{mutate.False("for-meeting")}},
+	{"nothing is saved until the upgrade is finished", TestNothingIsSavedUntilTheUpgradeIsFinished, "expectation", edits{mutate.False("saving-version")}},
+	{"an empty meeting waits out its timeout", TestAMeetingWaitsOutABreakout, "expectation", edits{mutate.True("empty-timeout")}},
+	{"a new era keeps saved rooms", TestSavedSettingsOutlastEveryFault, "expectation", edits{mutate.False("era-keeps-saved")}},
+	{"a saved room's log knows when the last one went", TestACallFromAnEarlierMeetingLeavesTheSavedSettingsAlone, "expectation", edits{mutate.Zero("idle-since")}},
+	{"a full store takes index ceilings", TestCallsGoOnWhileTheStoreIsAllButFull, "P6", edits{mutate.False("essential-write"), mutate.Value("spare-space", "${late-bytes} > 4<<10")}},
+	{"late writes do not overfill the store", TestWritesThatWereOnTheirWayDoNotOverfillTheStore, "expectation", edits{mutate.False("spare-space")}},
+	{"a final refusal waits for a commit", TestAReplacedOwnerGivesNoFinalAnswer, "expectation", edits{mutate.False("refusal-barrier")}},
+	{"an expired join's refusal is logged", TestNoCopyOfAJoinGetsInAfterItsRefusal, "expectation", edits{mutate.Value("log-expired", "nil")}},
+	{"a guest whose identity has joined is refused", TestAGuestWhoseIdentityJoinsElsewhereGetsOneAnswer, "expectation", edits{mutate.False("displaced-guest")}},
+	{"a repeated join holds the history", TestALateCopyOfAJoinKeepsTheHistoryWithTheStay, "expectation", edits{mutate.False("history-since-join")}},
+	{"the next meeting has its own epoch", TestACommandNeverReachesTheNextMeeting, "expectation", edits{mutate.True("meeting-epoch")}},
+	{"a resume stays in its meeting", TestAResumeStaysInItsMeeting, "expectation", edits{mutate.False("meeting-over"), mutate.False("resume-meeting")}},
+	{"a join from before the horizon starts nothing", TestALateCopyOfAJoinNeverReachesTheNextMeeting, "expectation", edits{mutate.False("join-horizon")}},
+	{"a join replaces only an earlier one", TestAnEarlierJoinReplacesNoLaterOne, "expectation", edits{mutate.Zero("join-time")}},
+	{"an end lists its stays", TestASuccessorFinishesTheFeedsOfAnEndedMeeting, "expectation", edits{mutate.Skip("list-stays")}},
+	{"a slow reader holds the history", TestHistoryIsKeptForASlowReader, "expectation", edits{mutate.Skip("slow-reader")}},
+	{"a successor enforces grants", TestASuccessorFinishesALastingMute, "expectation", edits{mutate.Skip("enforce-grants")}},
+	{"a grant reaches no earlier message", TestALaterGrantShowsNoEarlierMessage, "expectation", edits{mutate.Skip("grant-position")}},
+	{"a removal bars older tokens", TestARemovalHoldsAgainstOlderTokens, "expectation", edits{mutate.Value("token-cutoff", "$2")}},
+	{"a feed starts at its join", TestTheNextMeetingInheritsNothingOfTheLast, "expectation", edits{mutate.False("resume-before-join"), mutate.False("feed-start")}},
+	{"fresh media is presence", TestMediaIsPresence, "P1", edits{mutate.False("media-presence")}},
+	{"the absent hold the history", TestMediaIsPresence, "P2", edits{mutate.Skip("absent-reader")}},
+	{"the log says who may have media", TestSomebodyWithoutSignallingKeepsTheirPlaceThroughACrash, "P1", edits{mutate.Skip("log-media-only"), mutate.False("keys-are-presence")}},
+	{"the log says who has come back", TestSomebodyWhoWasSilentAndCameBackKeepsTheirPlaceThroughACrash, "P1", edits{mutate.Skip("log-media-only")}},
+
+	// Bugs of the second release, which the random meetings must find by themselves.
+	{"no copy of a join enters a later meeting", TestRandomSchedulesOfMeetings, "P1", edits{mutate.False("join-horizon"), mutate.False("outlived-secret")}},
+	{"no feed runs into a later meeting", TestRandomSchedulesOfMeetings, "P2", edits{mutate.False("meeting-over"), mutate.False("resume-meeting")}},
+	{"a repeated join misses no message", TestRandomSchedulesOfMeetings, "P2", edits{mutate.Statement("missed-messages", "return nil, true")}},
+	{"the removed are not invited back", TestRandomSchedulesOfMeetings, "P1", edits{mutate.True("removed-not-invited")}},
+	{"no copy of a refused join gets in later", TestRandomSchedulesOfPolicies, "P1", edits{mutate.False("refused-copy")}},
+	{"only a real refusal turns earlier joins away", TestRandomSchedules, "P1", edits{mutate.Value("last-refusal", "$5")}},
+	{"a rejoin names its last stay", TestOnlyAStayThatNothingHasEndedIsContinued, "expectation", edits{mutate.False("previous-stay")}},
+	{"an era invites nobody who was removed", TestRandomSchedulesOfEras, "P1", edits{mutate.True("removed-before-era")}},
+	{"a rejoin needs its stay in the log", TestSomebodyWhomARestoreLostStaysOut, "expectation", edits{mutate.False("stay-lost")}},
+	{"a new history lifts the floor", TestAGuestWhomARestoreLostWaitsForNoLaterMeeting, "expectation", edits{mutate.False("lift-floor")}},
+	{"ids skip at a break", TestIdsThatARestoreLostAreNotGivenOutAgain, "expectation", edits{mutate.Skip("skip-ids")}},
+	{"a room whose owner is ahead is claimed again", TestSomebodyWhomARestoredLogHasJoinsAgain, "P3", edits{mutate.False("owner-ahead")}},
+	{"a claim in a new history leaps", TestSomebodyWhomARestoredLogHasJoinsAgain, "P3", edits{mutate.Skip("epoch-leap")}},
+	{"a drain without its owner's word is a break for feeds", TestADrainFromAnOwnerThatIsAheadOfItsLogContinuesNoFeed, "P2", edits{mutate.Skip("unvouched-drain")}},
+	{"only an era recovers a stay", TestOnlyANewEraRecoversAStay, "expectation", edits{mutate.False("before-era")}},
+	{"only a gateway's word recovers a stay", TestAMeetingWhoseEndWasLostIsNotTakenUpAgain, "expectation", edits{mutate.False("recoverable")}},
+	{"no stay is recovered after an end", TestOnlyTheFirstMeetingOfAnEraContinuesOneThatWasLost, "expectation", edits{mutate.False("recover-after-end")}},
+	{"a second stay with one secret is recovered", TestAStayIsRecoveredThoughTheLogHasAnEarlierOneWithItsSecret, "expectation", edits{mutate.True("second-stay")}},
+	{"a recovery turns its join's late copies away", TestALateCopyOfARecoveredStaysJoinKeepsNobodyOut, "expectation", edits{mutate.Skip("recovered-secret")}},
+	{"a policy outlasts an era", TestRandomSchedulesOfEras, "P1", edits{mutate.Value("keep-policy", "nil")}},
+	{"a key outlasts its meeting", TestRandomSchedulesOfRepeats, "P1", edits{mutate.Value("key-lifetime", "$1")}},
+	{"an expired token admits no newcomer", TestRandomSchedulesOfRepeats, "P1", edits{mutate.False("expired-token")}},
+
+	// Indexes.
+	{"a crash claim brings new blocks", TestEveryWorkerDies, "P4", edits{mutate.Skip("new-blocks"), keepFloors}},
+	{"a stream stays below its ceiling", TestAnOwnerDiesWithItsBlocksUsedUp, "P4|P5", edits{mutate.Value("stream-ceiling", "1<<64 - 1")}},
+	{"SRTCP has blocks too", TestEveryWorkerDies, "P4", edits{mutate.Statement("advance-blocks", restoreRTCPBlocks), keepFloors}},
+	{"a raise is not used before it commits", TestAnOwnerDiesWithItsBlocksUsedUp, "P4|P5", edits{mutate.True("first-ceiling")}},
+	{"the jump stays within reach", TestTakeoversThatAClientMissesAddUp, "P5", edits{mutate.Value("receiver-reach", "1<<64 - 1")}},
+	{"the log keeps what the receiver has", TestTakeoversThatAClientFollowsNeverRotate, "P5", edits{mutate.Value("proposed-block", "func() *logpb.Block { b := $; b.Known = 0; return b }()")}},
+	{"a successor sends on silent streams", TestTakeoversThatAClientFollowsNeverRotate, "P5", edits{mutate.Statement("probe-silent", "$; return")}},
+	{"a slot rotates when its block runs out", TestAnOutageOutlastsEveryBlockAndTimeout, "P7", edits{mutate.Skip("rotate-spent")}},
+	{"each epoch has its own SSRCs", TestOwnerAfterOwnerRotatesUnloggedAndDies, "P4|P5", edits{mutate.True("epoch-ssrcs")}},
+	{"a first ceiling binds once proposed", TestARotatedSlotsFirstCeilingCommitsUnheard, "P4|P5", edits{mutate.False("first-ceiling"), mutate.Zero("ceiling-never-falls")}},
+	{"a slot never goes back to an old SSRC", TestOwnerAfterOwnerRotatesUnloggedAndDies, "P5", edits{mutate.False("rotate-past")}},
+	{"retransmissions use RTX", TestTakeoversThatAClientFollowsNeverRotate, "P4", edits{mutate.Value("rtx-stream", "${media-stream}"), mutate.Value("rtx-index", "${nacked-index}"), mutate.False("index-once")}},
+	{"owners share the store's clock", TestASuccessorThatStallsDiscardsWhatWasRelayed, "P5|P6", edits{mutate.Value("clock-offset", "3600e9")}},
+	{"a late Assign does not set the clock", TestAnAssignWaitsOutAStallWhileTheOldOwnerStillSends, "P5", edits{mutate.Zero("store-time")}},
+
+	// Handoffs.
+	{"a preparation is continued without a gap", TestAStalePreparationIsNotContinued, "P1|P2|P4", edits{mutate.False("prepared-position"), mutate.False("prepared-gap"), mutate.False("follow-gap")}},
+	{"a prepared successor applies the log's tail", TestAPreparedSuccessorAppliesWhatWasLoggedMeanwhile, "P1|P2|P4|P6", edits{mutate.Value("apply-tail", "func(e *logpb.Entry) *logpb.Entry { e.Detail, e.Event = nil, nil; return e }($)")}},
+	{"prepared keys give way to newer ones", TestAStandbyUsesNoKeysThatWereReplacedSince, "P4|P6", edits{mutate.Value("same-keys", "$ || ${prepared-ciphers} != nil")}},
+	{"a standby knows what history it lacks", TestASuccessorRunsBeforeItsHistoryHasCome, "expectation", edits{mutate.Zero("history-from")}},
+	{"nobody must rejoin while history is on its way", TestASuccessorRunsBeforeItsHistoryHasCome, "expectation", edits{mutate.True("await-history")}},
+	{"nothing is trimmed while history is on its way", TestASuccessorRunsBeforeItsHistoryHasCome, "expectation", edits{mutate.Value("keep-missing", "${keep-history}")}},
+	{"a page of history is taken once", TestASuccessorRunsBeforeItsHistoryHasCome, "expectation|P2", edits{mutate.False("page-once")}},
+	{"a full link misses no event", TestAFullLinkHoldsBackOneRoomAndLosesNothing, "expectation", edits{mutate.Value("full-link", "$ + 1")}},
+	{"a resume finds its own private events", TestSomebodyWithoutSignallingKeepsTheirPlaceThroughACrash, "P2", edits{mutate.Zero("last-private")}},
+	{"the old owner stops before it gives", TestAnOutageBeginsBeforeADrainsSuccessorHearsOfIt, "P4|P5", edits{mutate.Skip("cut-partition"), mutate.Skip("export-member"), mutate.Skip("export-indexes"), mutate.Skip("export-ssrc")}},
+	{"a successor starts where the handoff state says", TestADrainLosesNoFrameAndNeedsNoKeyframe, "P4", edits{mutate.False("await-handoff"), mutate.True("begin-at-floor"), keepFloors}},
+	{"the old owner forwards until it is asked", TestADrainLosesNoFrameAndNeedsNoKeyframe, "P6", edits{mutate.False("forward-until-asked")}},
+	{"the old owner serves resumes in an outage", TestAnOutageBeginsBeforeADrainsSuccessorHearsOfIt, "P7", edits{mutate.False("fallback-resume")}},
+	{"the old owner relays to clients", TestADrainLosesNoFrameAndNeedsNoKeyframe, "P6", edits{mutate.Skip("relay-to-clients")}},
+	{"the old owner relays from clients", TestADrainLosesNoFrameAndNeedsNoKeyframe, "P6", edits{mutate.Skip("relay-from-clients")}},
+	{"a successor gives up on a handoff state", TestASuccessorCannotReachAHealthyOldOwner, "P6", edits{mutate.False("handoff-timeout")}},
+	{"packets carry their epoch", TestEveryWorkerDies, "P3", edits{mutate.Value("packet-epoch", "2")}},
+	{"a stalled worker falls silent", TestAZombieThatWakesSendsNothing, "P3", edits{mutate.False("stall-timeout")}},
+	{"a stalled old owner drops what was relayed", TestAnOldOwnerThatStallsDiscardsWhatWasRelayed, "P3", edits{mutate.False("stale-to-next")}},
+	{"a stalled successor drops what was relayed", TestASuccessorThatStallsDiscardsWhatWasRelayed, "P3", edits{mutate.Skip("stale-to-previous"), mutate.Skip("stale-to-next")}},
+	{"a new transport starts a new run", TestAPublisherComesBackOnAnotherLoop, "P6", edits{mutate.Skip("new-run")}},
+	{"old deaths are no mass failure", TestANewLeaderDoesNotTakeOldDeathsForAMassFailure, "P6", edits{mutate.False("old-deaths")}},
+}
+
+// keepFloors is for a mutant that starts at a block's floor. A checkpoint logs no floor, so the mutant would start
+// at indexes that nobody has used. This edit logs the first index of every schedule's settings as the floor.
+var keepFloors = mutate.Value("proposed-block", "func() *logpb.Block { b := $; b.Floor = 1000; return b }()")
+
+// syncOnlyNewRooms leaves a Sync one job: the simulation's rooms get their first owners by it, while their logs are short.
+var syncOnlyNewRooms = mutate.Value("assign-missing", "$ && ${unassigned-room}.End < 4")
+
+// restoreRTCPBlocks gives every stream its next block, and then puts those of SRTCP back as they were.
+const restoreRTCPBlocks = `for _, slot := range $2.Slots {
+	if b := slot.Rtcp; b != nil {
+		defer func(floor, ceiling uint64) { b.Floor, b.Ceiling = floor, ceiling }(b.Floor, b.Ceiling)
+	}
+}
+$`
+
+// TestEachRuleIsNeeded builds each mutant, and plays its schedule.
+func TestEachRuleIsNeeded(t *testing.T) {
+	source := markedSource(t)
+	t.Run("keepFloors alone breaks nothing", func(t *testing.T) {
+		t.Parallel()
+		binary := buildMutant(t, source, edits{keepFloors})
+		for _, schedule := range []func(*testing.T){TestEveryWorkerDies, TestADrainLosesNoFrameAndNeedsNoKeyframe} {
+			if out, err := playSchedule(binary, schedule, "-seeds=100"); err != nil {
+				t.Errorf("%v\n%s", err, out)
+			}
+		}
+	})
+	for _, m := range mutants {
+		t.Run(m.rule, func(t *testing.T) {
+			t.Parallel()
+			binary := buildMutant(t, source, m.edits)
+			// Both runs are meant to fail.
+			out, _ := playSchedule(binary, m.schedule, "-seeds=100")
+			broken := regexp.MustCompile("(?:" + m.breaks + ") broken: .*").FindString(out)
+			if broken == "" {
+				t.Fatalf("%s should find %s broken:\n%s", testName(m.schedule), m.breaks, out)
+			}
+			out, _ = playSchedule(binary, TestRandomSchedules, "-test.parallel=1", "-seeds=40")
+			t.Logf("%s; %d of 40 random schedules fail", broken, strings.Count(out, "--- FAIL: "+testName(TestRandomSchedules)+"/"))
+		})
+	}
+}
+
+// TestEveryMutantApplies is the quick half of TestEachRuleIsNeeded. It notices
+// a mutant whose code has gone or has changed its type, and a marker that no mutant uses.
+func TestEveryMutantApplies(t *testing.T) {
+	source := markedSource(t)
+	var all edits
+	for _, m := range mutants {
+		if err := source.Check(m.edits); err != nil {
+			t.Errorf("the mutant of %q: %v", m.rule, err)
+		}
+		all = slices.Concat(all, m.edits)
+	}
+	for _, marker := range source.Unused(all) {
+		t.Errorf("%s: no mutant uses this marker", marker)
+	}
+}
+
+func markedSource(t *testing.T) *mutate.Source {
+	source, err := mutate.Load("github.com/lanternwork/lantern/internal/...")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return source
+}
+
+// buildMutant returns the path of this package's tests, compiled with some edits.
+func buildMutant(t *testing.T, source *mutate.Source, changes edits) string {
+	dir := t.TempDir()
+	overlay, err := source.Overlay(dir, changes)
+	if err != nil {
+		t.Fatal(err)
+	}
+	binary := filepath.Join(dir, "mutant.test")
+	if out, err := exec.Command("go", "test", "-c", "-vet=off", "-overlay", overlay, "-o", binary).CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	return binary
+}
+
+func playSchedule(binary string, schedule func(*testing.T), flags ...string) (string, error) {
+	out, err := exec.Command(binary, append(flags, "-test.run=^"+testName(schedule)+"$")...).CombinedOutput()
+	return string(out), err
+}
+
+func testName(test func(*testing.T)) string {
+	return strings.TrimPrefix(path.Ext(runtime.FuncForPC(reflect.ValueOf(test).Pointer()).Name()), ".")
+}

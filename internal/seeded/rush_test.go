@@ -1,0 +1,71 @@
+//go:build !race
+
+package seeded
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/worker"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+func (d *desk) tellFull(wait bool) {
+	d.owner().LimitJoins(&clusterpb.Full{ValidMs: 500, Wait: wait})
+}
+
+// heldCrowd starts a meeting, and brings 100 newcomers to it in a hold.
+func (d *desk) heldCrowd() (crowd []*deskSession) {
+	d.join(d.pass("host"))
+	d.tellFull(true)
+	for i := range 100 {
+		join := d.asking(fmt.Sprint(i))
+		join.Room, join.Epoch, join.Admission.Retry = d.room, d.claim().Epoch, false
+		crowd = append(crowd, d.send(d.claim(), &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Attach{Attach: join}}))
+	}
+	return crowd
+}
+
+func TestAHoldThatGoesOnIsAnsweredWithinSeconds(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		crowd := d.heldCrowd()
+		for range 45 {
+			d.tellFull(true)
+			d.w.Run(100 * ms)
+		}
+		for _, s := range crowd {
+			if s.closed.GetCode() != signalpb.Error_CODE_UNAVAILABLE || s.closed.GetRetryAfterMs() == 0 {
+				t.Fatalf("a newcomer got %v", s.closed)
+			}
+		}
+	})
+}
+
+func TestAHeldRushWaitsAndIsRefusedOnlyOnceTheFleetIsFull(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		crowd := d.heldCrowd()
+		after := func(wait time.Duration) (admitted, refused int) {
+			d.w.Run(wait)
+			for _, s := range crowd {
+				if s.attached != nil {
+					admitted++
+				} else if s.closed.GetCode() == signalpb.Error_CODE_FULL {
+					refused++
+				}
+			}
+			return admitted, refused
+		}
+		if admitted, refused := after(450 * ms); admitted+refused > 0 {
+			t.Errorf("in the hold, %d got in and %d were refused", admitted, refused)
+		}
+		if admitted, refused := after(time.Second); admitted < worker.MinRushRate*3/4 || admitted > worker.MinRushRate || refused > 0 {
+			t.Errorf("a second later, %d got in and %d were refused", admitted, refused)
+		}
+		d.tellFull(false)
+		if admitted, refused := after(200 * ms); admitted > worker.MinRushRate || admitted+refused != len(crowd) {
+			t.Errorf("in a full fleet, %d got in and %d were refused", admitted, refused)
+		}
+	})
+}

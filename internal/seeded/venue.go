@@ -1,0 +1,354 @@
+package seeded
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// venue is the truth about a room's name, through all its meetings and logs. It has no media.
+type venue struct {
+	w    *World
+	name string
+	// undated has the gateways say nothing of a join's age, as older ones do. A late copy
+	// may then replace a later join, or enter a log that has not seen it.
+	undated bool
+
+	// tokenValidities has what a token's validity is drawn from, if they are not all of an hour.
+	tokenValidities []time.Duration
+
+	chronicle
+	// meetings includes those that the store has lost.
+	meetings []*venueMeeting
+	callers  []*caller
+	// asked has each join that was ever sent, by the hash of its secret.
+	asked map[string]*askedJoin
+	// orders has the app's commands. An id is an index, plus one.
+	orders []*order
+	// eraBegan is when the last new era did, and backup what the store's old disks hold.
+	eraBegan time.Duration
+	backup   *venueBackup
+}
+
+// chronicle is what has committed, and goes back with the store's disks.
+type chronicle struct {
+	log     *venueLog
+	meeting *venueMeeting
+	// lastEnd is the id of the last meeting that ended, and did not go on in a new era.
+	lastEnd uint64
+	// participations has each join's first effect, by the hash of its secret, and latest each identity's last.
+	participations, latest map[string]*participation
+	removed                map[string]removal
+	// topics has every message that has committed. No two are sent with the same.
+	topics map[string]bool
+	// outcomes has the position at which each of the app's commands was decided.
+	outcomes map[uint64]uint64
+}
+
+type removal struct{ decided, committed time.Duration }
+
+type venueLog struct {
+	// events is by position.
+	events []*signalpb.Event
+}
+
+type venueMeeting struct {
+	id      uint64
+	log     *venueLog
+	ended   bool
+	endedAt time.Duration
+	// interrupted says that a new era has put its people out, and over that it has ended otherwise.
+	interrupted, over bool
+	// lost says that the store went back to before it.
+	lost           bool
+	participations map[uint32]*participation
+	// admitted has the guests who were let in, until their place lapses.
+	admitted map[string]bool
+	policy   *signalpb.Policy
+}
+
+type askedJoin struct {
+	identity string
+	caller   *caller
+	token    *heldToken
+	// timely says that a copy reached a gateway before the token expired.
+	timely bool
+	// previous is the stay that it says it continues, and previousLife that one's meeting, or a guest's.
+	previous        *participation
+	previousMeeting uint64
+	// It was first sent at at.
+	at    time.Duration
+	guest bool
+	// refused is when it was, or 0.
+	refused time.Duration
+	// waitedIn is the meeting whose waiting room its client was told of.
+	waitedIn *venueMeeting
+}
+
+type heldToken struct {
+	issued, expires time.Duration
+	// waited says that a guest has been listed with it.
+	waited bool
+}
+
+// participation is one participant's time in a meeting.
+type participation struct {
+	*askedJoin
+	meeting *venueMeeting
+	id      uint32
+	entered time.Duration
+	// ghost says that its client had gone on to another join, or was in by an earlier copy.
+	ghost bool
+	// Its feed has the positions after from, through until, which is 0 while it lasts.
+	from, until uint64
+	left        signalpb.Leave_Reason
+	// removedAt is when its identity was removed after it had timed out, or 0.
+	removedAt time.Duration
+	grants    *signalpb.Grants
+	// feed has the positions of the events that are for it.
+	feed              map[uint64]bool
+	decided, refusals map[uint64]bool
+}
+
+func (w *World) addVenue(name string) *venue {
+	v := &venue{w: w, name: name, asked: map[string]*askedJoin{}, chronicle: chronicle{
+		participations: map[string]*participation{}, latest: map[string]*participation{}, removed: map[string]removal{}, topics: map[string]bool{}, outcomes: map[uint64]uint64{},
+	}}
+	w.Store.venues = append(w.Store.venues, v)
+	return v
+}
+
+func (v *venue) claim() *logpb.Claim {
+	if stored := v.w.Store.table.Room(v.name); stored != nil {
+		return stored.Claim
+	}
+	return nil
+}
+
+// meetingOf returns the meeting that an epoch belongs to.
+func (v *venue) meetingOf(epoch uint64) (found *venueMeeting) {
+	for _, m := range v.meetings {
+		if m.id <= epoch {
+			found = m
+		}
+	}
+	return found
+}
+
+// follow takes what has just committed.
+func (v *venue) follow() {
+	stored := v.w.Store.table.Room(v.name)
+	if v.log != nil && (stored == nil || stored.End+1 < uint64(len(v.log.events))) {
+		v.w.Require(v.meeting.ended, "P1", "the log of %s goes before its meeting has ended", v.name)
+		v.w.tell("the log of %s goes", v.name)
+		v.log = nil
+	}
+	if stored == nil {
+		return
+	}
+	if v.log == nil {
+		v.log = &venueLog{events: []*signalpb.Event{nil}}
+		v.w.Seen["logs"]++
+	}
+	if stored.End < uint64(len(v.log.events)) {
+		return
+	}
+	for _, record := range received(stored.Log(uint64(len(v.log.events)), false)).Records {
+		position := uint64(len(v.log.events))
+		event := orPanic(room.OpenEvent(v.name, position, record, plainKeys{}))
+		entry := orPanic(room.EntryOf(position, record))
+		v.log.events = append(v.log.events, event)
+		if position == 1 && event != nil || event.GetMoved().GetStarted() {
+			v.begin(event.GetMoved().Epoch)
+		}
+		if event != nil {
+			v.w.tell("%s has {%v}", v.name, event)
+			v.apply(v.meeting, event, entry)
+		}
+	}
+}
+
+func (v *venue) begin(meetingID uint64) {
+	last := v.meeting
+	v.meeting = &venueMeeting{id: meetingID, log: v.log, participations: map[uint32]*participation{}, admitted: map[string]bool{}}
+	if last != nil && last.log == v.log && v.goesOn(last.id) {
+		v.meeting.policy = last.policy
+		v.w.Seen["meetings that went on in a new era"]++
+	}
+	v.meetings = append(v.meetings, v.meeting)
+	v.w.Seen["meetings"]++
+}
+
+// goesOn reports whether a meeting is running, as itself or in a new era. One that the store has lost may be.
+func (c *chronicle) goesOn(meetingID uint64) bool { return meetingID > c.lastEnd }
+
+// lastParticipation returns an identity's last in the meeting that goes on, or nil.
+func (c *chronicle) lastParticipation(identity string) *participation {
+	if s := c.latest[identity]; s != nil && c.goesOn(s.meeting.id) {
+		return s
+	}
+	return nil
+}
+
+// removedBy reports whether a stay's identity was removed by some time, after a time-out or a new era had put it out.
+// A log that has lost the stay cannot tell whose it was.
+func (c *chronicle) removedBy(s *participation, by time.Duration) bool {
+	at := s.removedAt
+	if s.meeting.interrupted {
+		if last := c.lastParticipation(s.identity); last == nil || last.askedJoin != s.askedJoin {
+			return false
+		}
+		at = c.removed[s.identity].committed
+	}
+	return s.entered < at && at <= by
+}
+
+const joinElsewhere = "a join elsewhere"
+
+// mayBeOver is whyOver with the ends that the store has lost, since a gateway may have seen them.
+func (v *venue) mayBeOver(s *participation) bool {
+	return v.whyOver(s) != "" || v.haunted(s.caller) || slices.ContainsFunc(v.meetings, func(m *venueMeeting) bool { return m.over && m.id >= s.meeting.id })
+}
+
+// haunted reports that a late copy of one of a caller's joins has got in, as it can through an older gateway.
+func (v *venue) haunted(c *caller) bool {
+	last := v.lastParticipation(c.identity)
+	return v.undated && last != nil && last.caller == c && last.ghost
+}
+
+// yields reports whether another page's stay may give way to a join that continues one. It may if it continues one of a
+// still earlier meeting. Through an older gateway, it also looks like the joiner's own until it has made a request.
+func (v *venue) yields(s *participation, join *askedJoin) bool {
+	return s.previousMeeting != 0 && s.previousMeeting < join.previousMeeting || v.undated && len(s.decided) == 0
+}
+
+// whyOver returns what has put an end to a stay for good, or "" if its client may join again by itself.
+func (c *chronicle) whyOver(s *participation) string {
+	switch last := c.lastParticipation(s.identity); {
+	case !c.goesOn(s.meeting.id):
+		return "the meeting's end"
+	case c.removed[s.identity].committed > s.entered:
+		return "a removal"
+	case last != nil && last.caller != s.caller && last.entered > s.entered:
+		return joinElsewhere
+	}
+	return ""
+}
+
+func (v *venue) apply(m *venueMeeting, e *signalpb.Event, entry *logpb.Entry) {
+	w, decided := v.w, time.Duration(entry.TimeUs)*time.Microsecond-simOrigin
+	for _, s := range m.participations {
+		if s.until == 0 && s.sees(e) {
+			s.feed[e.Position] = true
+		}
+	}
+	if s := m.participations[e.Actor]; s != nil && e.Counter != 0 {
+		w.Require(!s.decided[e.Counter] && !s.refusals[e.Counter], "P1", "{%v} was decided before", e)
+		s.decided[e.Counter] = true
+	}
+	if entry.GetCommand() != 0 {
+		v.decide(entry.Command, e)
+	}
+	switch kind := e.Kind.(type) {
+	case *signalpb.Event_Joined:
+		v.enter(m, e, entry.GetCredentials())
+	case *signalpb.Event_Left:
+		s := m.participations[kind.Left.Participant]
+		s.until, s.left = e.Position, kind.Left.Reason
+		if w.Seen[s.left.String()]++; s.left == signalpb.Leave_REASON_REMOVED {
+			v.removed[s.identity] = removal{decided, w.Now}
+		}
+	case *signalpb.Event_Barred:
+		v.removed[kind.Barred.Identity] = removal{decided, w.Now}
+		for _, s := range m.participations {
+			if s.identity == kind.Barred.Identity && s.left == signalpb.Leave_REASON_TIMED_OUT && s.removedAt == 0 {
+				s.removedAt = w.Now
+				w.Seen["removals after a time-out"]++
+			}
+		}
+	case *signalpb.Event_Granted:
+		m.participations[kind.Granted.Participant].grants = kind.Granted.Grants
+		w.Seen["changes of grants"]++
+	case *signalpb.Event_Policy:
+		m.policy = kind.Policy
+	case *signalpb.Event_Guest:
+		for _, join := range v.asked {
+			if issued := simOrigin + join.token.issued; join.identity == kind.Guest.Identity && issued.Microseconds() == entry.GetGuest().GetIssuedUs() {
+				join.token.waited = true
+			}
+		}
+		m.admitted[kind.Guest.Identity] = kind.Guest.State == signalpb.Guest_STATE_ADMITTED
+		if kind.Guest.State == signalpb.Guest_STATE_DENIED {
+			v.removed[kind.Guest.Identity] = removal{decided, w.Now}
+		}
+	case *signalpb.Event_Message:
+		w.Require(!v.topics[kind.Message.Topic], "P1", "{%v} takes effect twice", e)
+		v.topics[kind.Message.Topic] = true
+	case *signalpb.Event_Ended:
+		if m.ended, m.endedAt = true, w.Now; kind.Ended.Reason != signalpb.End_REASON_STORE_RESET {
+			v.lastEnd, m.over = m.id, true
+		}
+		for _, s := range m.participations {
+			if s.until == 0 {
+				s.until = e.Position
+			}
+		}
+	}
+}
+
+// sees is the checker's own reading of docs/api.md, for somebody without the full feed.
+func (s *participation) sees(e *signalpb.Event) bool {
+	switch message := e.GetMessage(); {
+	case e.Actor == s.id:
+		return true
+	case message != nil:
+		return message.To == s.id || message.To == 0 && room.MayRead(s.grants)
+	}
+	return e.GetRejected() == nil && e.GetBarred() == nil && e.GetGuest() == nil
+}
+
+func (v *venue) enter(m *venueMeeting, e *signalpb.Event, credentials *logpb.Credentials) {
+	w, key := v.w, joinKey(credentials.SecretHash)
+	join, first := v.asked[key], v.participations[key]
+	last := v.lastParticipation(join.identity)
+	s := &participation{
+		askedJoin: join, meeting: m, id: e.GetJoined().Id, entered: w.Now, ghost: join != join.caller.join || join.caller.participation != nil,
+		from: e.Position, grants: credentials.Grants,
+		feed: map[uint64]bool{}, decided: map[uint64]bool{}, refusals: map[uint64]bool{},
+	}
+	// A new log can tell an old join only by its age.
+	w.Require(first == nil || first.meeting.log != m.log && v.undated, "P1", "%s of %s takes effect twice", key, s.identity)
+	w.Require(join.refused <= v.eraBegan || v.undated, "P1", "%s of %s was refused, and then commits", key, s.identity)
+	w.Require(v.removed[s.identity].decided < join.token.issued, "P1", "%s gets in with a token from before a removal", s.identity)
+	unbound := join.waitedIn == nil || v.undated
+	w.Require(unbound || v.goesOn(join.waitedIn.id), "P1", "%s waited for one meeting, and enters another", s.identity)
+	w.Require(join.previousMeeting == 0 || v.goesOn(join.previousMeeting), "P1", "%s joins again by itself, in another meeting", s.identity)
+	if join.previous != nil && v.goesOn(join.previousMeeting) {
+		why := v.whyOver(join.previous)
+		w.Require(why == "" || why == joinElsewhere && v.yields(last, join), "P1", "%s joins again by itself, after %s", s.identity, why)
+		w.Seen["stays that were continued"]++
+	}
+	if last.replacedAt(m, e.Position) {
+		w.Require(last.at < join.at+lateness || v.undated, "P1", "an earlier join of %s replaces a later one", s.identity)
+	}
+	w.Require(!join.guest || m.admitted[s.identity] || last != nil, "P1", "%s enters, and was never admitted", s.identity)
+	v.checkToken(join)
+	join.caller.entered = w.Now
+	v.checkDoor(m, s, last)
+	if m.participations[s.id], v.latest[s.identity] = s, s; first == nil {
+		v.participations[key] = s
+	} else {
+		w.Seen["copies that entered a new log"]++
+	}
+}
+
+// replacedAt reports whether the join at a position has put the stay out. The stay may be nil.
+func (s *participation) replacedAt(m *venueMeeting, position uint64) bool {
+	return s != nil && s.meeting == m && s.left == signalpb.Leave_REASON_REPLACED && s.until+1 == position
+}
+
+// lateness is above the time from a client's dial to its gateway's note of it.
+const lateness = 50 * ms

@@ -1,0 +1,82 @@
+//go:build !race
+
+package seeded
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/roomlog"
+	"github.com/lanternwork/lantern/internal/version"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// version is the one that the store has for the room.
+func (d *desk) version() uint32 { return d.w.Store.table.Room(d.room).Version }
+
+func TestKeysThatOnlyTheGrantsRecordAreLocked(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		pass := d.pass("eve")
+		pass.Grants.SignedKeys = []string{"role"}
+		expect(t, "her change", d.join(pass).ask(`attributes {values {key: "role" value: "host"}}`), signalpb.Error_CODE_FORBIDDEN)
+		d.about("eve", `grants {publish: false}`)
+		expect(t, "after a reload she may publish", d.join(d.pass("eve")).attached.GetGrants().GetPublish(), false)
+	})
+}
+
+// foundAtPreviousVersion replaces the store, which has no rooms yet, by one that the previous release founded.
+func (d *desk) foundAtPreviousVersion() {
+	s := d.w.Store
+	s.betweenLeaders(func() {
+		s.table, s.batches = roomlog.NewTable(), nil
+		s.commitChange(func(*roomlog.PendingBatch) {})
+		s.commit(roomlog.Fence(s.table, 1, s.micros()))
+	})
+}
+
+func TestARoomKeepsThePreviousVersionUntilTheUpgradeIsFinished(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.foundAtPreviousVersion()
+		ada := d.arrive(d.asking("ada"))
+		d.admin(`policy {locked: true}`)
+		d.move((*Worker).Drain)
+		expect(t, "the version before", d.version(), version.Previous)
+		ada = ada.resume()
+
+		s := d.w.Store
+		s.betweenLeaders(func() { s.commitChange(func(b *roomlog.PendingBatch) { b.Header.Upgrade() }) })
+		expect(t, "the version after", d.version(), version.Current)
+		expect(t, "the end of her call", ada.closed, nil)
+	})
+}
+
+func TestAnOldRoomRisesWhenItIsLoadedAndItsRemovalsGetTheirDay(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		spare, s := d.pass("eve"), d.w.Store
+		eve := &signalpb.Participant{Id: 1, Identity: "eve"}
+		left := &signalpb.Leave{Participant: 1, Identity: "eve", Reason: signalpb.Leave_REASON_REMOVED}
+		nowUs := d.w.clock().UnixMicro()
+		// The token that she joined with expires at once, and with it all that version 2 would hold against her.
+		token := &logpb.Entry_Credentials{Credentials: &logpb.Credentials{IssuedUs: nowUs, ExpiresUs: nowUs + 1}}
+		entries := [][]byte{
+			mustMarshal(room.Open(2)),
+			mustMarshal(&logpb.Entry{TimeUs: nowUs, Detail: token, Event: &signalpb.Event{Kind: &signalpb.Event_Joined{Joined: eve}}}),
+			mustMarshal(&logpb.Entry{TimeUs: nowUs, Event: &signalpb.Event{Kind: &signalpb.Event_Left{Left: left}}}),
+		}
+		s.betweenLeaders(func() {
+			s.commitChange(func(b *roomlog.PendingBatch) {
+				owner := d.w.Workers[0].self
+				writer := roomlog.Writer{Room: d.room, Epoch: b.Claim(d.room, owner, logpb.Claim_CAUSE_CREATED).Epoch, Worker: owner.Id}
+				orPanic(b.Append(writer, 2, entries, roomlog.Traits{Version: 2}))
+				b.PutClaim(d.room, &logpb.Claim{Owner: owner, Cause: logpb.Claim_CAUSE_RELEASED, History: s.history})
+			})
+		})
+		expect(t, "the version", d.version(), version.Current)
+		d.admin(`end {}`)
+		d.w.Run(time.Minute)
+		expect(t, "an older token that lasts longer", d.join(spare).closed.GetCode(), forbidden)
+		expect(t, "a new token gets in", d.join(d.pass("eve")).attached != nil, true)
+	})
+}

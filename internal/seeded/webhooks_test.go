@@ -1,0 +1,209 @@
+//go:build !race
+
+package seeded
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/roomlog"
+	"github.com/lanternwork/lantern/internal/webhook"
+	"github.com/lanternwork/lantern/internal/worker/owner"
+	"github.com/lanternwork/lantern/proto/adminpb"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+// app takes webhooks in real time, beside a world that runs in virtual time.
+type app struct {
+	t   *testing.T
+	mu  sync.Mutex
+	got []string
+	// era is that of the last notice about a room.
+	era uint32
+}
+
+// listen has the workers post to a new app, from their next rooms on.
+func (d *desk) listen(t *testing.T) *app {
+	a, secret := &app{t: t}, filepath.Join(t.TempDir(), "secret")
+	server := httptest.NewServer(a)
+	t.Cleanup(server.Close)
+	orPanic(0, os.WriteFile(secret, []byte("a secret that the app has too"), 0o600))
+	sender := orPanic(webhook.NewSender(server.URL, secret))
+	d.w.every(ms, nil, func() {
+		for _, sw := range d.w.Workers {
+			if sw.Rooms() == 0 {
+				sw.Webhooks = sender
+			}
+		}
+	})
+	d.w.Run(2 * ms)
+	return a
+}
+
+func (a *app) ServeHTTP(_ http.ResponseWriter, r *http.Request) {
+	body, _ := io.ReadAll(r.Body)
+	var m adminpb.Webhook
+	orPanic(0, protojson.Unmarshal(body, &m))
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, notice := range m.Events {
+		if a.got = append(a.got, m.Room+":"+notice.Type); m.Room != "" {
+			a.era = notice.Era
+		}
+	}
+}
+
+func (a *app) has(notice string) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return slices.Contains(a.got, notice)
+}
+
+func (a *app) waitUntil(what string, done func() bool) {
+	a.t.Helper()
+	for end := time.Now().Add(20 * time.Second); !done(); time.Sleep(ms) {
+		if time.Now().After(end) {
+			a.t.Fatal("it waited in vain for ", what)
+		}
+	}
+}
+
+// settle waits until the room's owner owes the app nothing.
+func (a *app) settle(d *desk) {
+	a.t.Helper()
+	queue := d.owner().Owner(d.room, d.claim().Epoch).Status().Webhooks
+	a.waitUntil("the deliveries", func() bool {
+		_, owed := queue.Progress()
+		return owed == 0 && queue.Lost() == 0
+	})
+}
+
+// crashWithoutHistory kills the owner, and keeps the history from its successors until send is called.
+func (d *desk) crashWithoutHistory() (send func()) {
+	storeIsBusy := true
+	d.move(func(owner *Worker) {
+		owner.Kill()
+		for _, sw := range d.w.Workers {
+			sw.shards.hello.PullsHistory = true
+			sw.shards.onMessage = func(shard int, m *clusterpb.FromStore) {
+				if m.GetHistory() == nil || !storeIsBusy {
+					sw.FromStore(shard, m)
+				}
+			}
+		}
+	})
+	return func() {
+		storeIsBusy = false
+		o := d.owner().Owner(d.room, d.claim().Epoch)
+		d.w.Until(func() bool { return o.Status().WholeLog })
+	}
+}
+
+func TestWebhooksThatTheStoreDropsWithTheHistoryAreAnnounced(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		sender := d.join(d.pass("sender")) // Its first owner delivers nothing.
+		for range 30 {
+			sender.submit(messageOf(room.MaxMessage))
+		}
+		d.w.Run(owner.MinSnapshotInterval + 2*owner.TickInterval)
+		a := d.listen(t)
+		sendHistory := d.crashWithoutHistory()
+		for sender = sender.resume(); d.w.Store.table.Room(d.room).First() == 1 && d.w.Now < 5*time.Minute; d.w.Run(30 * ms) {
+			sender.submit(messageOf(room.MaxMessage))
+		}
+		// The owner that had the history dropped never learns of it.
+		d.move((*Worker).Kill)
+		sendHistory()
+		a.settle(d)
+		expect(t, "the loss is announced", a.has("desk:events.lost"), true)
+	})
+}
+
+func TestAQuietRoomRestsAndItsSuccessorAnnouncesNoLoss(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		a := d.listen(t)
+		ada := d.join(d.pass("ada"))
+		a.settle(d)
+		d.w.Run(2 * owner.TickInterval)
+		ada.ask(`message {}`)
+		d.w.Run(owner.SnapshotInterval + owner.TickInterval)
+		end := d.w.Store.table.Room(d.room).End
+		d.w.Run(owner.RetentionWindow + 2*owner.SnapshotInterval)
+		expect(t, "the log's end", d.w.Store.table.Room(d.room).End, end)
+		expect(t, "the log is trimmed", d.log().First > end, true)
+		d.move((*Worker).Kill)
+		d.join(d.pass("bob"))
+		a.settle(d)
+		expect(t, "a loss is announced", a.has("desk:events.lost"), false)
+	})
+}
+
+func TestALogThatKeepsOthersLossesOutlivesItsOwner(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.join(d.pass("ada"))
+		o := d.owner().Owner(d.room, d.claim().Epoch)
+		o.Propose(&logpb.Entry{Detail: &logpb.Entry_KeepsLosses{KeepsLosses: true}})
+		d.w.Run(owner.SnapshotInterval + owner.TickInterval)
+		d.admin(`end {}`)
+		a := d.listen(t)
+		d.move((*Worker).Kill)
+		a.waitUntil("the notice for all rooms", func() bool { return a.has(":events.lost") })
+		a.waitUntil("the log to go", func() bool { d.w.Run(time.Second); return d.claim() == nil })
+	})
+}
+
+// No server outlives the restore, and her ticket is from before the copy.
+func TestALossThatOnlyAResumeShowsIsAnnounced(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		a := d.listen(t)
+		ada := d.arrive(d.asking("ada"))
+		restore := d.backUp()
+		d.arrive(d.asking("bo"))
+		resume := ada.ticketed()
+		a.settle(d)
+		restore()
+		d.w.Run(6 * time.Second)
+		if code := d.arrive(resume).closed.GetCode(); code != codeRejoin {
+			t.Fatalf("her resume gets %v", code)
+		}
+		d.w.Store.term.TellStandings() // The simulated leader does not, as a rule.
+		d.w.Run(2 * owner.TickInterval)
+		a.waitUntil("the notice for all rooms", func() bool { return a.has(":events.lost") })
+	})
+}
+
+// A change of shards has lifted the epochs above the era, and the previous release showed their upper half.
+func TestWebhooksEraRisesOnlyWithANewEra(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.foundAtPreviousVersion()
+		s, a := d.w.Store, d.listen(t)
+		commit := func(change func(*roomlog.PendingBatch)) { s.betweenLeaders(func() { s.commitChange(change) }) }
+		shown := func() uint32 {
+			d.arrive(d.asking("ada"))
+			a.settle(d)
+			a.mu.Lock()
+			defer a.mu.Unlock()
+			return a.era
+		}
+		commit(func(b *roomlog.PendingBatch) { b.Header.Floor = uint64(room.FirstEpoch(5)) })
+		expect(t, "before the upgrade is finished", shown(), 5)
+		commit(func(b *roomlog.PendingBatch) { b.Header.Upgrade() })
+		s.term.TellStandings() // The simulated leader does not, as a rule. So this one is stale in the new era.
+		expect(t, "after it", shown(), 1)
+		d.backUp()()
+		expect(t, "in a new generation", shown(), 1)
+		d.newEra(false)
+		expect(t, "in a new era", shown(), s.table.Header().Era)
+	})
+}

@@ -1,0 +1,161 @@
+package worker
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/room"
+)
+
+const (
+	// JoinsPerTurn is how many joins one heartbeat lets in for each turn: about
+	// as many as a core can shake hands with until the next.
+	JoinsPerTurn = 16
+	// MaxQueuedJoins is some seconds' worth, and more than any one room may take of it.
+	MaxQueuedJoins = 4096
+	// turnLimit ends the turn of a handshake whose client has made it wait.
+	turnLimit = 20 * time.Millisecond
+)
+
+// joinQueue keeps a rush of joins from starving the loops and the heartbeats. Go
+// runs its goroutines in order of arrival, so a thousand handshakes that are ready
+// together would put a second's work ahead of both. Joins therefore come in with
+// the heartbeats, and handshakes compute in turns. Rooms take turns too, and resumes never wait here.
+type joinQueue struct {
+	// turns holds a value for each handshake that is computing, and queued counts those that would like to.
+	turns  chan struct{}
+	queued atomic.Int32
+
+	mu     sync.Mutex
+	tokens int
+	rush   rush
+	// age is the time by the heartbeats.
+	age time.Duration
+	// rooms holds the joins that wait, and order the rooms' turns. waiting counts them all.
+	rooms   map[string][]queuedJoin
+	order   []string
+	waiting int
+}
+
+// join is what the queue needs of an owner.Session.
+type join interface {
+	Room() string
+	IsRetry() bool
+	Ended() bool
+	LinkFull() bool
+	RefuseCrowded()
+}
+
+type queuedJoin struct {
+	join
+	enter func()
+	came  time.Duration
+}
+
+// newJoinQueue leaves half of the cores to the calls in progress, but has at least two turns on two cores.
+// With one, busy loops would slow a rush to 160 joins a second while a third of the CPU stood idle.
+func newJoinQueue(cores int) *joinQueue {
+	return &joinQueue{turns: make(chan struct{}, max(cores/2, min(cores, 2))), tokens: JoinsPerTurn, rooms: map[string][]queuedJoin{}}
+}
+
+// enqueue calls enter now or at a later beat, unless too many are waiting.
+func (d *joinQueue) enqueue(s join, enter func()) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	queue := d.rooms[s.Room()]
+	if d.waiting >= MaxQueuedJoins || len(queue) >= room.MaxParticipants {
+		return false
+	}
+	if len(queue) == 0 {
+		d.order = append(d.order, s.Room())
+	}
+	d.rooms[s.Room()], d.waiting = append(queue, queuedJoin{s, enter, d.age}), d.waiting+1
+	d.admit()
+	return true
+}
+
+// beat lets in as many as the loops' load and the handshakes' backlog leave room for.
+func (d *joinQueue) beat(load float32) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.age += HeartbeatInterval
+	d.order = slices.DeleteFunc(d.order, func(name string) bool {
+		return !d.keep(name, slices.DeleteFunc(d.rooms[name], d.dismiss))
+	})
+	most := JoinsPerTurn * cap(d.turns)
+	d.tokens = max(int(float32(most)*(1-load)), most/4) - int(d.queued.Load())
+	d.rush.beat(d.waiting > 0)
+	d.admit()
+	joinsWaiting.Set(float64(d.waiting))
+}
+
+// dismiss reports whether a join has no more need of its place. It refuses one that a rush has kept for too long.
+func (d *joinQueue) dismiss(j queuedJoin) bool {
+	if j.Ended() {
+		return true
+	}
+	overdue := d.rush.lasts() && d.age-j.came > longestHold && !j.IsRetry()
+	if overdue {
+		j.RefuseCrowded()
+	}
+	return overdue
+}
+
+func (d *joinQueue) throttle(r rush) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.rush = r
+}
+
+// keep replaces a room's queue with what is left of it, and reports whether that is anything.
+func (d *joinQueue) keep(name string, left []queuedJoin) bool {
+	d.waiting += len(left) - len(d.rooms[name])
+	if d.rooms[name] = left; len(left) == 0 {
+		delete(d.rooms, name)
+	}
+	return len(left) > 0
+}
+
+// admit takes one join from each room in turn.
+func (d *joinQueue) admit() {
+	mayEnter := func(j queuedJoin) bool { return (d.rush.allows() || j.IsRetry()) && !j.LinkFull() }
+	for blocked := 0; d.tokens > 0 && blocked < len(d.order); {
+		name := d.order[0]
+		queue := d.rooms[name]
+		if i := slices.IndexFunc(queue, mayEnter); i < 0 {
+			blocked++
+		} else {
+			queue[i].enter()
+			d.rush.count()
+			queue, d.tokens, blocked = slices.Delete(queue, i, i+1), d.tokens-1, 0
+		}
+		if d.order = d.order[1:]; d.keep(name, queue) {
+			d.order = append(d.order, name)
+		}
+	}
+}
+
+// turn waits until a handshake may compute, and returns what ends its turn.
+func (d *joinQueue) turn() (end func()) {
+	d.queued.Add(1)
+	d.turns <- struct{}{}
+	d.queued.Add(-1)
+	leave := sync.OnceFunc(func() { <-d.turns })
+	limit := time.AfterFunc(turnLimit, leave)
+	return func() {
+		limit.Stop()
+		leave()
+	}
+}
+
+// JoinsWaiting returns how many joins wait for their turn.
+func (w *Worker) JoinsWaiting() int {
+	w.joins.mu.Lock()
+	defer w.joins.mu.Unlock()
+	return w.joins.waiting
+}
+
+// AdmitJoins lets in as many of the waiting joins as the worker's load, from 0 to 1, leaves room for.
+func (w *Worker) AdmitJoins(load float32) { w.joins.beat(load) }

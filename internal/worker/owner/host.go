@@ -1,0 +1,57 @@
+// Package owner runs one room under one epoch: its log, its clients' sessions and feeds, and its part in a handoff.
+//
+// An Owner is an actor. Its worker hands it messages through the methods in inbox.go, and calls Step or Run.
+// It reaches its worker only through a Host. Its media is forwarded by package plane, which is told only of what has committed.
+package owner
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/media/plane"
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/shardlist"
+	"github.com/lanternwork/lantern/internal/webhook"
+	"github.com/lanternwork/lantern/internal/worker/handoff"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+)
+
+// Store is the worker's side of shards.Set.
+type Store interface {
+	Count() int
+	For(room string) int
+	Send(shard int, m *clusterpb.ToStore)
+	Available(shard int) bool
+	Time(shard int) time.Duration
+	History(shard int) uint64
+	Version(shard int) uint32
+	Upgraded(shard int) bool
+}
+
+// Host is all that an owner may use of its worker. The worker's owners share it, and its fields are set before the first starts.
+type Host struct {
+	Name string
+	// Fingerprint is that of the worker's DTLS certificate.
+	Fingerprint []byte
+	Store       Store
+	Keys        room.Sealer
+	Plane       *plane.Plane
+	Handoffs    *handoff.Hub
+	// Webhooks may be nil.
+	Webhooks *webhook.Sender
+	// Now is monotonic, and Wall is the clock that tokens are dated by.
+	Now  func() time.Duration
+	Wall func() time.Time
+	// Stopped is called by an owner that has stopped for good. No more sessions may be given to it after that.
+	Stopped func(*Owner)
+
+	// Stopping is set once the worker has been told to stop.
+	Stopping atomic.Bool
+	Census   Census
+	Shards   ShardStatuses
+	// resends has a queue for each shard.
+	resends [shardlist.MaxShards]resendQueue
+}
+
+// PaceResends lets more owners repeat their entries to a shard's new leader, if that has answered or has been waited for enough.
+func (h *Host) PaceResends(shard int, answered bool) { h.resends[shard].advance(answered, h.Now()) }

@@ -1,0 +1,150 @@
+package owner
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// endedPatience is how long the next meeting waits for the last one's webhooks.
+// Any that are left then go out ahead of its own, and a few may be repeated.
+const endedPatience = time.Second
+
+// meeting starts and ends the meetings in a room's log, and decides when the log itself can go.
+type meeting struct {
+	*ownership
+	journal  *journal
+	webhooks *webhooks
+	// These are from the Assign, to open the log with if it is new.
+	refusedUs int64
+	saving    *logpb.Saving
+	// occupied is when the room last had anybody in it, on the awake clock.
+	occupied time.Duration
+	// wanted is when somebody first asked for the name of a meeting that has ended, or 0.
+	wanted time.Duration
+}
+
+// open logs what a log that has just been loaded still lacks.
+func (m *meeting) open() {
+	j := m.journal
+	if m.state.Settings() == nil {
+		opened := room.Open(m.host.Store.Version(m.shard))
+		opened.RefusedUs, opened.Saving = m.refusedUs, m.saving
+		j.propose(opened)
+	}
+	m.raise()
+	if m.state.Interrupted() {
+		j.propose(room.End(signalpb.End_REASON_STORE_RESET))
+		j.propose(m.state.Start(m.host.Name))
+	}
+	m.enforce(m.state.Owed()) //mutant:enforce-grants
+	if m.state.Ended() {
+		j.sendAppend(&clusterpb.Append{Position: j.Committed() + 1}) // The first releases did not store that a room has ended.
+		m.tickWithin(0)
+	}
+}
+
+// propose logs a decision, and then what follows from it.
+func (m *meeting) propose(entry *logpb.Entry) {
+	m.journal.propose(entry)
+	m.enforce(m.state.OwedAfter(entry.Event))
+}
+
+// raise brings the log up to the cluster's version.
+func (m *meeting) raise() {
+	if raise := m.state.Raise(m.host.Store.Version(m.shard)); raise != nil {
+		m.journal.propose(raise)
+		m.webhooks.vouch() // For the records that the older version trimmed.
+	}
+}
+
+func (m *meeting) enforce(owed []*logpb.Entry) {
+	for _, entry := range owed {
+		m.journal.propose(entry)
+	}
+}
+
+// crowdedOut returns a refusal if a meeting would have to start, in a cluster that makes no new rooms.
+func (m *meeting) crowdedOut() *signalpb.Error {
+	switch {
+	case !m.state.Ended() || !m.host.Shards.crowded(m.shard):
+		return nil
+	case m.shortage().GetResource() != "":
+		refusedStoreSpace.Inc()
+		return room.StoreShort(m.shortage().Resource)
+	}
+	return full()
+}
+
+// possible reports whether a meeting is running or can start under this epoch. If not, it asks for the next epoch.
+func (m *meeting) possible() bool {
+	if !m.state.Ended() || m.state.CanStart() {
+		return true
+	}
+	m.wanted = cmp.Or(m.wanted, m.clock())
+	m.tickWithin(0)
+	return false
+}
+
+// ensure reports whether a meeting is running, and starts one if that is possible.
+// It also restarts the wait for a first participant.
+func (m *meeting) ensure() bool {
+	if !m.possible() {
+		return false
+	}
+	if m.state.Ended() {
+		m.propose(m.state.Start(m.host.Name))
+		m.tickWithin(0)
+	}
+	m.occupied = m.awake
+	return true
+}
+
+// emptied takes a meeting's end, and how many were in it. Hidden participants count here.
+func (m *meeting) emptied(people int) {
+	if people > 0 {
+		m.occupied = m.awake
+	}
+}
+
+// timedOut reports whether the meeting has stood empty for long enough. Time in a store outage counts
+// toward a long timeout, but its people then still have ResumeWindow in which the store lets them in.
+func (m *meeting) timedOut(deserted bool) bool {
+	timeout, since := m.state.EmptyTimeout()
+	return timeout == 0 && deserted || timeout != 0 && m.clock() >= since+timeout && (deserted || m.awake-m.occupied >= timeout)
+}
+
+// tick ends a meeting that has been empty for too long, and reports when the epoch should be given back.
+func (m *meeting) tick() (_ clusterpb.Release_Reason, release bool) {
+	if m.state.Occupied() {
+		m.occupied = m.awake
+	}
+	// Until then, its people may repeat a join or resume. A successor counts afresh.
+	deserted := m.awake-m.occupied > max(ResumeWindow, room.JoinMemory)+TickInterval
+	if !m.state.Ended() && m.timedOut(deserted) {
+		m.propose(room.End(signalpb.End_REASON_EMPTY))
+	}
+	if lapse := m.state.LapsePlaces(); lapse != nil && m.awake > ResumeWindow+TickInterval {
+		m.journal.propose(lapse)
+	}
+	if m.wanted != 0 {
+		m.tickWithin(busyTickInterval)
+	}
+	if !m.state.Ended() || !m.journal.settled() {
+		return 0, false
+	}
+	// An ended meeting's log is deleted once nothing depends on it. If its name is wanted
+	// before that, the log is claimed again and the next meeting goes on in it.
+	switch owes := m.webhooks.owes(); {
+	case !owes && deserted && m.clock() >= m.state.NeededUntil():
+	case m.wanted == 0, owes && m.clock()-m.wanted < endedPatience:
+		return 0, false
+	default:
+		return clusterpb.Release_REASON_RECLAIM, true
+	}
+	return clusterpb.Release_REASON_ENDED, true
+}

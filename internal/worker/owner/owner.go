@@ -1,0 +1,351 @@
+package owner
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/lanternwork/lantern/internal/actor"
+	"github.com/lanternwork/lantern/internal/media/plane"
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// Owner runs one room under one epoch. It moves the room through its phases, and hands each
+// commit, tick and message to the part whose job that is. A part uses only those above it.
+type Owner struct {
+	*ownership
+	// acked is how far the store has said that the log is committed. Any goroutine may read it.
+	acked atomic.Uint64
+	// turn is held by whichever goroutine is acting as the owner, which it has been since turnBegan.
+	turn      sync.Mutex
+	turnBegan atomic.Int64
+	// inboxEmptied is the last turn that left nothing in the inbox.
+	inboxEmptied uint64
+
+	journal     *journal
+	retention   *retention
+	webhooks    *webhooks
+	people      people
+	intake      *intake
+	media       *plane.Room
+	audience    *audience
+	talkers     *talkers
+	qualities   *qualities
+	guestList   *guestList
+	waitingRoom *waitingRoom
+	demands     *demands
+	transports  *transports
+	attendance  *attendance
+	meeting     *meeting
+	lossy       *lossy
+	requests    *requests
+	reception   *reception
+	// These are the two ends of a drain. They also change the owner's phase.
+	incoming *incomingDrain
+	outgoing *outgoingDrain
+
+	takeover takeover
+	released clusterpb.Release_Reason
+	counted  headcount
+}
+
+// New returns an owner whose first Step loads the room. The preparation is nil unless the Assign continues one.
+func New(host *Host, assign *clusterpb.Assign, prepared *Preparation) *Owner {
+	shared := newOwnership(host, assign)
+	o := &Owner{ownership: shared, people: people{}}
+	o.acked.Store(max(assign.Log.SnapshotPosition, assign.Log.First+uint64(len(assign.Log.Records))-1))
+	o.intake = &intake{ownership: shared, people: o.people, queue: actor.NewMailbox[arrival]()}
+	o.journal = &journal{ownership: shared}
+	o.retention = &retention{ownership: shared, journal: o.journal}
+	o.webhooks = &webhooks{ownership: shared, journal: o.journal}
+	o.media = host.Plane.NewRoom(plane.RoomConfig{
+		Owner: o, Epoch: o.epoch, Offset: o.offset, Log: o.log, Settings: func() *logpb.Settings { return o.state.Settings() },
+	})
+	o.audience = &audience{ownership: shared, journal: o.journal, retention: o.retention, people: o.people, sessions: map[*Session]bool{}}
+	o.talkers = &talkers{ownership: shared, people: o.people, audience: o.audience}
+	o.qualities = &qualities{ownership: shared, people: o.people, audience: o.audience}
+	o.guestList = &guestList{ownership: shared, journal: o.journal, audience: o.audience}
+	o.meeting = &meeting{ownership: shared, journal: o.journal, webhooks: o.webhooks, refusedUs: assign.RefusedUs, saving: assign.Saving}
+	o.waitingRoom = &waitingRoom{ownership: shared, journal: o.journal, meeting: o.meeting, audience: o.audience, list: o.guestList}
+	o.demands = &demands{ownership: shared, people: o.people, byTrack: map[uint32]*demand{}}
+	o.transports = &transports{ownership: shared, journal: o.journal, people: o.people, media: o.media}
+	o.attendance = &attendance{ownership: shared, journal: o.journal, people: o.people}
+	o.lossy = &lossy{ownership: shared, audience: o.audience, people: o.people}
+	o.requests = &requests{ownership: shared, journal: o.journal, budget: &budget{ownership: shared}, meeting: o.meeting}
+	o.reception = &reception{
+		ownership: shared, journal: o.journal, retention: o.retention, people: o.people, audience: o.audience,
+		talkers: o.talkers, qualities: o.qualities, waitingRoom: o.waitingRoom, demands: o.demands, transports: o.transports, requests: o.requests,
+	}
+	o.incoming, o.outgoing = &incomingDrain{owner: o}, &outgoingDrain{owner: o}
+	o.Post(func() {
+		if err := o.load(assign, prepared); errors.Is(err, room.ErrEpochUsed) {
+			o.release(clusterpb.Release_REASON_RECLAIM)
+		} else if err != nil {
+			o.fail(err)
+		}
+		o.beginStage() // The resumes that came meanwhile are answered in the same turn.
+	})
+	return o
+}
+
+func (o *Owner) tick() {
+	now := o.startTick()
+	o.logTakeover()
+	o.incoming.tick(now)
+	o.outgoing.tick(now)
+	if o.forwarding() {
+		o.audience.catchUp(func(sessions ...*Session) {
+			o.talkers.tell(sessions...)
+			o.qualities.tell(sessions...)
+			o.guestList.tell(sessions...)
+		})
+		o.reception.tick()
+	}
+	switch o.phase {
+	case Running:
+		if o.storeUp() {
+			o.retention.fetch(now)
+			o.attendance.check(now)
+			o.waitingRoom.tick()
+			o.webhooks.note()
+			if reason, over := o.meeting.tick(); over && len(o.audience.farewells) == 0 {
+				o.release(reason)
+			}
+		}
+		o.talkers.settle(now)
+		o.qualities.tick(now)
+		o.demands.lower(now)
+	case Releasing:
+		o.tickWithin(TickInterval / 4)
+		o.resend()
+	default:
+	}
+	o.count(now)
+}
+
+// committed takes the store's word that the log has committed through a position.
+func (o *Owner) committed(through uint64) { //mutant:apply-committed
+	o.journal.commit(through, func(p room.Proposal) {
+		began := o.clock()
+		o.audience.deliver(p.Position)
+		o.webhooks.add(p.Entry)
+		logEvent(o.log, o.people, p.Event)
+		for _, s := range o.waitingRoom.apply(p.Event) {
+			o.reception.park(s)
+		}
+		o.apply(p.Entry)
+		o.intake.charge(o.people[p.Event.GetActor()], began)
+	})
+}
+
+// apply makes a committed entry take effect on people and media.
+func (o *Owner) apply(entry *logpb.Entry) {
+	event := entry.Event
+	switch kind := event.GetKind().(type) {
+	case *signalpb.Event_Joined:
+		o.addPerson(&logpb.Member{Participant: kind.Joined, Credentials: entry.GetCredentials(), JoinedAt: event.Position})
+	case *signalpb.Event_Left:
+		p := o.people[kind.Left.Participant]
+		o.audience.dismiss(p, "the participant has left the room", shortCatchUp)
+		p.peer.Disconnect()
+		delete(o.people, p.id)
+		for _, track := range p.tracks {
+			o.removeTrack(track)
+		}
+	case *signalpb.Event_Granted:
+		p := o.people[kind.Granted.Participant]
+		p.reader.Grant(kind.Granted.Grants, event.Position)
+		p.peer.Listen(p.grants().Subscribe)
+		o.guestList.granted(p)
+	case *signalpb.Event_Published:
+		o.addTrack(kind.Published)
+	case *signalpb.Event_Unpublished:
+		o.people.dropTrack(kind.Unpublished.Track)
+		o.removeTrack(kind.Unpublished.Track)
+	case *signalpb.Event_Muted:
+		o.media.Mute(kind.Muted.Track, kind.Muted.Muted)
+	case *signalpb.Event_Subscribed:
+		o.demands.raise(kind.Subscribed)
+		o.people[event.Actor].peer.Subscribe(kind.Subscribed)
+	case *signalpb.Event_Reconnected:
+		o.transports.replace(o.people[event.Actor], entry.GetTransport(), event.Counter)
+	case *signalpb.Event_Ended:
+		for _, id := range slices.Sorted(maps.Keys(o.people)) { // In order, so that a seed replays.
+			o.audience.dismiss(o.people[id], "the room has ended", min(shortCatchUp, sweepFanOut/len(o.people)))
+		}
+		o.startServing()
+		o.meeting.emptied(len(o.people))
+		clear(o.people)
+		clear(o.demands.byTrack)
+		o.media.Close()
+		o.tickWithin(0)
+	}
+}
+
+func (o *Owner) addPerson(member *logpb.Member) *person {
+	p := newPerson(member, o.awake)
+	o.people[p.id] = p
+	o.transports.connect(p, member.Credentials.Transport, member.TransportCounter)
+	return p
+}
+
+func (o *Owner) addTrack(track *signalpb.Track) {
+	p := o.people[track.Participant]
+	p.tracks = append(p.tracks, track.Id)
+	o.demands.add(track)
+	o.media.Publish(track)
+}
+
+func (o *Owner) removeTrack(track uint32) {
+	delete(o.demands.byTrack, track)
+	o.media.Unpublish(track)
+}
+
+// fromClient takes a message on an attached session, when work has waited for some turns.
+func (o *Owner) fromClient(s *Session, m *clusterpb.ToWorker, waited uint64) {
+	p := s.person
+	if p == nil && o.phase == Running && m.GetRequest().GetChange().GetLeave() != nil {
+		o.waitingRoom.leave(s)
+	}
+	if p == nil || !o.forwarding() {
+		return
+	}
+	defer o.intake.charge(p, o.clock())
+	switch kind := m.Kind.(type) {
+	case *clusterpb.ToWorker_Request:
+		if o.phase == Running {
+			o.requests.request(s, kind.Request, m.StoreAvailable, o.intake.sheds(p, waited))
+		}
+	case *clusterpb.ToWorker_Lossy:
+		if waited > behindTurns {
+			lossyOwnerBehind.Inc()
+		} else {
+			o.lossy.relay(p, kind.Lossy)
+		}
+	case *clusterpb.ToWorker_ReadThrough:
+		p.readThrough = kind.ReadThrough
+	case *clusterpb.ToWorker_Confirm:
+		p.peer.Confirm(kind.Confirm.Ssrcs)
+	case *clusterpb.ToWorker_Report:
+		o.transports.noteGap(p, kind.Report)
+		o.qualities.note(p, kind.Report)
+	}
+}
+
+// snapshot replaces the store's snapshot when that is due, which bounds both
+// the log and a successor's replay.
+func (o *Owner) snapshot() {
+	if o.phase != Running || !o.retention.wantsSnapshot() {
+		return
+	}
+	snapshot := o.retention.takeSnapshot()
+	o.journal.after(func() {
+		// Bring every feed up to here, so that none needs older records later.
+		o.audience.broadcast(delivery(snapshot.Position, nil), TickInterval)
+		snapshot.KeepFrom = o.retention.trim(snapshot.Position, o.webhooks.need(o.attendance.need()))
+		o.webhooks.giveUpBefore(snapshot.KeepFrom)
+		o.toStore(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Snapshot{Snapshot: snapshot}})
+	})
+}
+
+// backfill takes a page of the records from before the snapshot.
+func (o *Owner) backfill(page *clusterpb.History) {
+	if !o.forwarding() {
+		return
+	}
+	err := o.retention.takePage(page)
+	if err == nil && o.retention.whole() {
+		o.audience.backfilled()
+	}
+	if err == nil && o.retention.whole() && o.phase == Running {
+		err = o.webhooks.start(true)
+		o.tickWithin(0)
+	}
+	if err != nil {
+		o.fail(err)
+	}
+}
+
+// resend repeats what a new leader may not have heard.
+func (o *Owner) resend() {
+	switch o.phase {
+	case Running:
+		o.journal.rewind() //mutant:resend-appends
+	case Releasing:
+		o.toStore(Release(o.name, o.epoch, o.released))
+	default:
+	}
+}
+
+func (o *Owner) fail(err error) {
+	o.log.Error("room failed", "error", err)
+	roomFailures.Inc()
+	o.release(clusterpb.Release_REASON_PANICKED)
+}
+
+// revoke takes the news that the room has a newer claim, or none.
+func (o *Owner) revoke(m *clusterpb.Revoke) {
+	claim, epoch := m.Claim, room.Epoch(o.epoch)
+	// If the store kept the log, the successor logs the end.
+	newEra := max(m.Era, room.EraOf(claim)) > epoch.Generation()
+	if newEra && (claim == nil || claim.Cause == logpb.Claim_CAUSE_CREATED) && o.phase < Relaying {
+		o.webhooks.announceReset()
+	}
+	drained := claim.GetCause() == logpb.Claim_CAUSE_DRAINED && room.Before(claim) == epoch
+	switch {
+	case o.phase == Relaying || o.phase == Stopped:
+	case o.phase == Replaced && (drained || m.Unwritten): // Nobody else may be running the room.
+	case drained && o.phase == Running: //mutant:forward-until-asked
+		o.enter(Replaced)
+	default:
+		if claim != nil {
+			o.log.Info("room lost", "to", claim.GetOwner().GetName(), "cause", causeName(claim.Cause))
+		}
+		o.stop()
+	}
+}
+
+// release stops the room and gives its epoch back.
+func (o *Owner) release(reason clusterpb.Release_Reason) {
+	if o.phase >= Releasing {
+		return
+	}
+	if o.revoked.Load() || o.phase > Running {
+		o.stop()
+		return
+	}
+	o.released = reason
+	o.enter(Releasing)
+	o.resend()
+	o.close()
+}
+
+func (o *Owner) stop() {
+	o.enter(Stopped)
+	o.host.Stopped(o)
+	o.close()
+}
+
+// close lets go of the sessions and the media. Clients are sent nothing that
+// would end their transport, as the next owner continues it.
+func (o *Owner) close() {
+	o.logTakeover()
+	o.media.Close()
+	o.incoming.close()
+	o.outgoing.close()
+	if o.released != clusterpb.Release_REASON_ENDED {
+		o.webhooks.leaveToSuccessor()
+	}
+	o.reception.detachAll()
+	o.count(o.clock())
+}
+
+// Release returns the message that gives an epoch back to the store.
+func Release(room string, epoch uint64, reason clusterpb.Release_Reason) *clusterpb.ToStore {
+	return &clusterpb.ToStore{Kind: &clusterpb.ToStore_Release{Release: &clusterpb.Release{Room: room, Epoch: epoch, Reason: reason}}}
+}

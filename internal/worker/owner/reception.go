@@ -1,0 +1,340 @@
+package owner
+
+import (
+	"slices"
+
+	"github.com/lanternwork/lantern/internal/actor"
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+const (
+	// SessionsPerStep usually take under a millisecond to serve. Commits and a drain's relay get their turn in between.
+	SessionsPerStep = 256
+	// maxQueuedSessions is some times the connections that a full room may have.
+	maxQueuedSessions = 1 << 16
+)
+
+// reception answers the message that opens a session: a join, a resume or an admin command.
+type reception struct {
+	*ownership
+	journal     *journal
+	retention   *retention
+	people      people
+	audience    *audience
+	talkers     *talkers
+	qualities   *qualities
+	waitingRoom *waitingRoom
+	demands     *demands
+	transports  *transports
+	requests    *requests
+
+	// queue holds the sessions that wait for their turn, and parked those that wait for older records, a link or the store, or for the next tick.
+	queue, parked []*Session
+	// seamless says that the room began with a handoff state, and next is the claim that it was handed over to.
+	seamless bool
+	next     *logpb.Claim
+}
+
+// accept takes new sessions, which are served once the room is running.
+func (r *reception) accept(sessions []*Session) {
+	if len(r.queue)+len(r.parked) >= maxQueuedSessions {
+		intakeOverflows.Inc()
+		detach(sessions, nil) // Their gateways ask again later.
+		return
+	}
+	for _, s := range sessions {
+		r.audience.open(s)
+	}
+	r.queue = append(r.queue, sessions...)
+}
+
+// retry gives a session that had to wait another turn.
+func (r *reception) retry(s *Session) { r.queue = append(r.queue, s) }
+
+func (r *reception) park(s *Session) {
+	r.parked = append(r.parked, s)
+	r.tickWithin(busyTickInterval)
+}
+
+func (r *reception) tick() {
+	if len(r.parked) > 0 {
+		r.queue, r.parked = append(r.queue, r.parked...), nil
+		actor.Signal(r.inbox.Filled)
+	}
+}
+
+// serve answers some of the sessions that wait, and leaves the rest for the next step.
+func (r *reception) serve() {
+	if r.phase == Starting || len(r.queue) == 0 {
+		return
+	}
+	var resumed []*Session
+	for served := 0; len(r.queue) > 0; served++ {
+		if served == SessionsPerStep || served > 0 && r.stageOver() {
+			actor.Signal(r.inbox.Filled)
+			break
+		}
+		s := r.queue[0]
+		r.queue[0], r.queue = nil, r.queue[1:]
+		// An outage or a partition may have kept a drain's successor from hearing of its claim. Slots
+		// must then go on rotating here, which takes a way to the clients.
+		fallback := r.phase == Replaced && s.resume != nil && (s.resume.Fallback || !r.storeUp()) //mutant:fallback-resume
+		if r.phase == Running && !s.command.GetInspect() {
+			r.startServing()
+		}
+		switch {
+		case s.ended.Load():
+			r.audience.close(s)
+		case r.phase != Running && !fallback:
+			r.detach(s)
+		case s.command.GetInspect():
+			r.audience.close(s)
+			s.finish(r.qualities.inspect(s.command.Identity))
+		// The epoch is given back once all has committed, which a stream of refusals would put off.
+		case s.resume == nil && r.requests.meeting.wanted != 0:
+			r.detach(s)
+		// A repeat cannot be refused for the backlog, since an earlier copy may yet take effect.
+		case (s.command.GetRetry() || s.join.GetAdmission().GetRetry()) && r.journal.backlogged(), s.command != nil && !r.state.TakesCommands(r.clock()):
+			r.park(s)
+		case s.command != nil:
+			r.command(s)
+		case s.join != nil:
+			r.join(s)
+		case r.resume(s):
+			resumed = append(resumed, s)
+		}
+	}
+	for _, sessions := range byGateway(resumed) {
+		r.welcomeBack(sessions)
+	}
+}
+
+func (r *reception) command(s *Session) {
+	answer := func(outcome *signalpb.Event, meetingID room.Life) {
+		r.audience.close(s)
+		s.finish(&clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Outcome{Outcome: outcome}, Life: uint64(meetingID)})
+	}
+	if !r.requests.command(s.command, s.storeHint, answer) {
+		r.detach(s)
+	}
+}
+
+func (r *reception) join(s *Session) {
+	join := s.join
+	if logged, refusal := r.requests.join(s); refusal != nil {
+		r.refuse(s, refusal)
+		return
+	} else if !logged {
+		r.detach(s)
+		return
+	}
+	id := r.state.Holder(join.Secret)
+	if id == 0 {
+		r.waitingRoom.hold(s)
+		return
+	}
+	// A join that was repeated gets the roster of now, which has no messages.
+	reader := room.ReaderOf(r.state.Member(id))
+	if r.retention.awaits(reader.JoinedAt) {
+		r.park(s)
+		return
+	}
+	missed, whole := r.audience.messagesSinceJoin(&reader)
+	if !whole || len(missed) > 0 && !join.Admission.TakesMissed {
+		// A client that is still waiting then joins anew, so that their senders can tell too.
+		r.refuse(s, rejoin("the messages since the join cannot be sent"))
+		return
+	}
+	roster, update := r.audience.rosterFor(s.gateway, join.Subscription)
+	copied := r.people[id] != nil // Another copy of the join has committed.
+	r.journal.after(func() {
+		if update != nil {
+			s.gateway.conn.SendFor(r.name, update, 0)
+		}
+		if s.ended.Load() {
+			return
+		}
+		p := r.people[id]
+		// The copy may be a late one, whose client is away and has read nothing since it joined.
+		if copied { //mutant:history-since-join
+			p.resumedFrom, p.resumedAt = reader.JoinedAt, r.clock()
+		}
+		s.join, s.position = nil, roster.Position
+		r.audience.bind(s, p)
+		attached := r.attached(p)
+		attached.Roster, attached.Grants, attached.Missed = roster, room.Explicit(p.grants()), missed
+		m := r.forClient(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Attached{Attached: attached}})
+		m.Subscription = update.GetRoster().GetSubscription()
+		s.send(m)
+		r.greet([]*Session{s}, r.talkers.anybody())
+	})
+}
+
+// refuse turns a join away. Unless the reason will pass and there is no other copy, it waits until the refusal is certain.
+func (r *reception) refuse(s *Session, why *signalpb.Error) {
+	repeated := s.join.Admission.Retry
+	if why.RetryAfterMs != 0 && !repeated { //mutant:repeated-refusal
+		r.audience.hangUp(s, why)
+		return
+	}
+	// An earlier copy may still be on its way, and come when the reason no longer holds.
+	entry := r.state.Refuse(s.join.Secret)
+	if s.join.Expired != nil {
+		entry = r.state.RefuseExpired(s.join.Secret, s.join.Admission)
+	}
+	if entry != nil && repeated { //mutant:log-refusal
+		r.journal.propose(entry)
+	}
+	r.journal.confirm(func() { r.audience.hangUp(s, why) })
+}
+
+// resume binds a session to its participant, or else reports false and has dealt with it.
+func (r *reception) resume(s *Session) bool {
+	resume := s.resume
+	p := r.people[resume.Participant]
+	switch {
+	case r.state.Forked(resume):
+		r.inviteBack(s, "the store has lost changes that this client may have seen")
+	case p == nil || !p.holds(resume.Secret) || resume.Life != 0 && r.state.Life().Follows(room.Epoch(resume.Life)): //mutant:resume-meeting
+		r.turnAway(s)
+	case r.state.Member(p.id) == nil && r.state.TimedOut(resume.Secret):
+		r.park(s) // Its own departure in the feed would end the client, which is to join again.
+	case resume.Position < p.reader.JoinedAt: //mutant:resume-before-join
+		r.audience.hangUp(s, invalid("the position is from before the join"))
+	case resume.Position > r.journal.Committed():
+		r.audience.hangUp(s, invalid("the position is past the end of the log"))
+	case !r.retention.holds(resume.Position) && !r.retention.awaits(resume.Position): //mutant:await-history
+		r.audience.loseFeed(s, p.id, closed(r.epoch, recordsGone()))
+	case p.lacksSSRC(resume.Ssrcs): //mutant:rotate-past
+		// The Route must not take the client back, so the transport rotates first.
+		p.peer.RotatePast(resume.Ssrcs, s)
+		resume.Ssrcs = nil
+	default:
+		p.peer.ResumeSequence(resume.TransportSequence)
+		p.resumedFrom, p.resumedAt, p.readThrough = resume.Position, r.clock(), 0
+		s.resume, s.position = nil, resume.Position
+		r.audience.bind(s, p)
+		return true
+	}
+	return false
+}
+
+// turnAway ends the resume of somebody who is not in the room.
+func (r *reception) turnAway(s *Session) {
+	resume := s.resume
+	over := r.state.Over(room.Epoch(resume.Life))
+	timedOut := !over && r.state.TimedOut(resume.Secret)
+	wasIn := timedOut || r.state.Spent(resume.Secret) || r.state.Outlived(resume.Secret)
+	switch {
+	case wasIn && (r.retention.awaits(resume.Position) || s.gateway.conn.Full(r.name)):
+		r.park(s)
+	case timedOut:
+		r.audience.sendAway(s, rejoin("the participant was away for too long"), atOnce, func() {
+			r.audience.finishFeed(s, resume, func(*signalpb.Event) *signalpb.Event { return nil })
+		})
+	case wasIn:
+		removed := r.state.RemovedWhileAway(resume.Secret)
+		// Her removal, or the meeting's end, may be yet to commit.
+		r.audience.sendAway(s, gone("the participant is not in the room"), r.journal.after, func() {
+			r.audience.finishFeed(s, resume, func(last *signalpb.Event) *signalpb.Event {
+				// An app may join again after a time-out, so it is told the reason that holds now.
+				if left := last.GetLeft(); left != nil && removed {
+					left.Reason = signalpb.Leave_REASON_REMOVED
+				}
+				return last
+			})
+		})
+	case !r.state.Continues(), resume.Life != 0 && !over:
+		r.audience.hangUp(s, r.state.WhyGone(resume))
+	default:
+		r.inviteBack(s, "the store began a new era")
+	}
+}
+
+// inviteBack ends a resume whose feed cannot go on in this log.
+func (r *reception) inviteBack(s *Session, why string) {
+	if entry := r.state.Recover(s.resume); entry != nil {
+		if r.phase != Running || !r.requests.meeting.ensure() {
+			r.detach(s)
+			return
+		}
+		r.journal.propose(entry)
+	}
+	// Without an epoch, this tells the client that the store may have forgotten a removal.
+	last := closed(0, rejoin(why))
+	if !r.state.Invites(s.resume) {
+		last = closed(r.epoch, r.state.WhyGone(s.resume))
+	}
+	r.audience.loseFeed(s, r.state.Holder(s.resume.Secret), last)
+}
+
+func (r *reception) attached(p *person) *signalpb.Attached {
+	attached := r.attachedWith(r.transports.route(p))
+	attached.Participant = p.id
+	return attached
+}
+
+func (r *reception) attachedWith(route *signalpb.Route) *signalpb.Attached {
+	return &signalpb.Attached{Room: r.name, Life: uint64(r.state.Life()), Worker: r.host.Name, Seamless: r.seamless, Route: route}
+}
+
+// welcomeBack answers the resumes that came through one gateway.
+func (r *reception) welcomeBack(sessions []*Session) {
+	// A participant's later sessions may have pushed an earlier one out.
+	sessions = slices.DeleteFunc(sessions, (*Session).unbound)
+	welcomes := &clusterpb.Welcomes{Epoch: r.epoch}
+	for _, s := range sessions {
+		if p := s.person; s.batched {
+			welcomes.Items = append(welcomes.Items, &clusterpb.Welcome{Session: s.id, Participant: p.id, Route: r.transports.ownRoute(p)})
+		} else {
+			s.send(r.forClient(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Attached{Attached: r.attached(p)}}))
+		}
+	}
+	if len(welcomes.Items) > 0 {
+		welcomes.Common = r.attachedWith(r.transports.sharedRoute())
+		sessions[0].gateway.conn.SendFor(r.name, &clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Welcomes{Welcomes: welcomes}}, 0)
+	}
+	r.greet(sessions, true)
+}
+
+// greet starts the feeds of one gateway's sessions that have just been attached, and tells them what no feed holds.
+func (r *reception) greet(sessions []*Session, tellTalkers bool) {
+	r.audience.startFeeds(sessions)
+	sessions = slices.DeleteFunc(sessions, (*Session).unbound)
+	if tellTalkers {
+		r.talkers.tell(sessions...)
+	}
+	r.qualities.tell(sessions...)
+	r.waitingRoom.list.tell(sessions...)
+	for _, s := range sessions {
+		if len(s.person.paused) > 0 {
+			s.send(r.transports.pausedMessage(s.person))
+		}
+		r.demands.tell(s)
+	}
+}
+
+// detach has a session's gateway look for the room's owner again.
+func (r *reception) detach(s *Session) {
+	r.audience.close(s)
+	detach([]*Session{s}, r.next)
+}
+
+// sendOn has gateways try the next owner. One that cannot reach it comes back.
+func (r *reception) sendOn() {
+	all := r.audience.all()
+	for _, s := range all {
+		r.audience.close(s)
+	}
+	detach(all, r.next)
+}
+
+func (r *reception) detachAll() {
+	all := r.audience.all()
+	r.queue, r.parked = nil, nil
+	r.audience.closeAll()
+	detach(all, r.next)
+}

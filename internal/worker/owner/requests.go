@@ -1,0 +1,135 @@
+package owner
+
+import (
+	"cmp"
+
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// requests turns the changes that participants and the admin API ask for into entries,
+// or refuses those that could not commit soon.
+type requests struct {
+	*ownership
+	journal *journal
+	budget  *budget
+	meeting *meeting
+}
+
+func (r *requests) commitsSoon(storeHint bool) bool {
+	return r.expectsStore(storeHint) && !r.journal.backlogged() //mutant:no-backlog
+}
+
+// request decides a participant's change. Even a retry can be refused here: copies sent to
+// earlier owners are in the log or fenced, those sent to this one meet the same refusal,
+// and a client that has sent one to a later owner drops this epoch's messages.
+func (r *requests) request(s *Session, request *signalpb.Request, storeHint, shed bool) {
+	p := s.person
+	// A counter that the log has decided is answered by the feed.
+	if !r.state.Undecided(p.id, request.Counter) {
+		return
+	}
+	refusal := &signalpb.Refusal{Counter: request.Counter, Final: true}
+	switch {
+	case request.Counter > p.refused && //mutant:refusals-stand
+		r.commitsSoon(storeHint) && //mutant:change-in-outage
+		!shed:
+		entry := r.state.Request(p.id, request.Counter, request.Change)
+		r.budget.charge(&p.allowance, entry)
+		// What the store has no space for is refused outside the log, since a rejection takes space too.
+		if refusal.Error = entry.Event.GetRejected(); refusal.Error.GetCode() != signalpb.Error_CODE_FULL {
+			r.meeting.propose(entry)
+			return
+		}
+	case shed:
+		refusal.Error = unavailable(refusedOwnerBusy, "the room is asking for more changes than its worker can make")
+	default:
+		refusal.Error = r.outage(storeHint)
+	}
+	p.refused = max(p.refused, request.Counter)
+	s.send(r.forClient(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Refusal{Refusal: refusal}}))
+}
+
+// join logs a join, or a guest who must wait, unless the log has that already. It reports false, with no
+// refusal, if the meeting that it is for must start under the next epoch.
+func (r *requests) join(s *Session) (logged bool, refusal *signalpb.Error) {
+	secret, admission := s.join.Secret, s.join.Admission
+	if r.state.Holder(secret) != 0 { //mutant:join-once
+		return true, nil
+	}
+	if s.displaced { //mutant:displaced-guest
+		return false, gone("the identity has joined on another connection")
+	}
+	if !admission.Retry && //mutant:retried-join
+		!r.commitsSoon(s.storeHint) {
+		return false, r.outage(s.storeHint)
+	}
+	admission.AskedUs = min(admission.AskedUs, r.clock().Microseconds())
+	admission.ClockSkewUs = room.AgreedSkew(admission.ClockSkewUs, r.host.Wall().UnixMicro()-r.clock().Microseconds())
+	entries, refusal := r.state.Admit(secret, admission, r.clock())
+	switch late := r.state.Late(secret, room.Epoch(s.join.Life), admission); {
+	// A client that is told to join again, or that its token has expired, may fetch a fresh one, which would lift a removal.
+	case late.GetCode() != signalpb.Error_CODE_GONE && refusal.GetCode() == signalpb.Error_CODE_FORBIDDEN:
+		return false, refusal
+	case late != nil:
+		return false, late
+	case r.state.Waited(secret, admission):
+	case s.join.Expired != nil: //mutant:expired-token
+		return false, room.TokenExpired()
+	case s.WorkerFull:
+		return false, full()
+	default:
+		refusal = cmp.Or(r.meeting.crowdedOut(), refusal)
+	}
+	if refusal == nil && r.state.Refused(secret, admission) { //mutant:refused-copy
+		refusal = rejoin("another copy of the join was refused")
+	}
+	if refusal != nil || !r.meeting.ensure() {
+		return false, refusal
+	}
+	for _, entry := range entries {
+		r.meeting.propose(entry)
+	}
+	return true, nil
+}
+
+// command decides a change from the admin API, and answers once that has committed. It
+// reports false, and never answers, if the meeting that it asks for must start under the next epoch.
+func (r *requests) command(command *clusterpb.Command, storeHint bool, answer func(outcome *signalpb.Event, meetingID room.Life)) bool {
+	outcome := r.state.Answer(command, r.clock())
+	if outcome == nil {
+		if !command.Retry && !r.commitsSoon(storeHint) {
+			answer(room.Rejection(r.outage(storeHint)), 0)
+			return true
+		}
+		afford := func(entry *logpb.Entry) { r.budget.charge(&r.budget.admin, entry) }
+		if command.Create {
+			if refusal := r.meeting.crowdedOut(); refusal != nil {
+				afford = func(entry *logpb.Entry) { room.Reject(entry, refusal) }
+			} else if !r.meeting.possible() {
+				return false
+			}
+		}
+		outcome = r.decide(command, afford)
+	}
+	meetingID := r.state.LifeOf(command, r.clock())
+	r.journal.after(func() { answer(outcome, meetingID) })
+	return true
+}
+
+// decide logs all that a command comes to, or only its refusal, and returns the outcome.
+func (r *requests) decide(command *clusterpb.Command, afford func(*logpb.Entry)) *signalpb.Event {
+	entries := r.state.Decide(command, afford)
+	outcome := entries[len(entries)-1].Event
+	r.journal.Together(func() {
+		if command.Create && outcome.GetRejected() == nil {
+			r.meeting.ensure()
+		}
+		for _, entry := range entries {
+			r.meeting.propose(entry)
+		}
+	})
+	return cmp.Or(outcome, &signalpb.Event{Position: r.state.Position()})
+}

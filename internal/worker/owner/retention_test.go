@@ -1,0 +1,47 @@
+package owner
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+func TestMovesDoNotPutSnapshotsOff(t *testing.T) {
+	const epochSpan = 5 * time.Second
+	for _, name := range []string{"a", "b", "c", "d", "e", "f"} {
+		snapshots := 0
+		for claimed := time.Hour; claimed < time.Hour+2*SnapshotInterval; claimed += epochSpan {
+			if firstSnapshotDue(name, &logpb.Claim{TimeUs: claimed.Microseconds()}) <= epochSpan {
+				snapshots++
+			}
+		}
+		if snapshots != 2 {
+			t.Errorf("room %s had %d snapshots in two intervals", name, snapshots)
+		}
+	}
+}
+
+func TestHistoryIsKeptFromTheFirstWebhookOwed(t *testing.T) {
+	log := &logpb.Log{First: 1, Records: slices.Repeat([]*logpb.Record{{}}, 100)}
+	var now time.Duration
+	replica, err := room.NewReplica(log, nil, room.InTurn)
+	if err != nil {
+		t.Fatal(err)
+	}
+	j := &journal{Writer: &room.Writer{Replica: replica}}
+	h := &retention{ownership: &ownership{host: &Host{Now: func() time.Duration { return now }}}, journal: j}
+	for i := range uint64(9) {
+		now = time.Duration(i) * time.Minute
+		h.trim(10*(i+1), need{since: now - RetentionWindow, after: 29})
+	}
+	if j.First() != 21 {
+		t.Errorf("with position 30 owed, history starts at %d", j.First())
+	}
+	now = time.Hour
+	if h.trim(100, need{since: time.Hour - RetentionWindow, after: 100}); j.First() != 91 {
+		t.Errorf("with nothing owed, history starts at %d", j.First())
+	}
+}

@@ -1,0 +1,110 @@
+package owner
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/lanternwork/lantern/proto/clusterpb"
+)
+
+var (
+	errDrained  = errors.New("the worker is drained or cordoned: undo that with 'lantern workers drain --undo'")
+	errUnlinked = errors.New("gateways cannot reach this worker: check --advertise and the firewall before its --listen port")
+)
+
+// ShardStatuses holds what each shard's leader last made of the worker.
+type ShardStatuses struct {
+	mu      sync.Mutex
+	byShard map[int]*clusterpb.Standing
+	// announced is the last status of each shard that Note has reported.
+	announced map[int]*clusterpb.Standing
+	// shortages repeats those of byShard. The map is replaced, and never changed.
+	shortages atomic.Pointer[map[int]*clusterpb.Shortage]
+}
+
+// Note reports whether a status is the first of its lineage to say that the app must be told of a loss.
+func (s *ShardStatuses) Note(shard int, status *clusterpb.Standing) (announce bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.byShard == nil {
+		s.byShard, s.announced = map[int]*clusterpb.Standing{}, map[int]*clusterpb.Standing{}
+	}
+	s.byShard[shard] = status
+	shortages := map[int]*clusterpb.Shortage{}
+	for shard, status := range s.byShard {
+		shortages[shard] = status.Shortage
+	}
+	s.shortages.Store(&shortages)
+	last := s.announced[shard]
+	if announce = status.NoticeOwed && (status.Era != last.GetEra() || status.History != last.GetHistory()); announce {
+		s.announced[shard] = status
+	}
+	return announce
+}
+
+// Forget drops what was heard from some positions of the list of shards.
+func (s *ShardStatuses) Forget(shards []int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, shard := range shards {
+		delete(s.byShard, shard)
+		delete(s.announced, shard)
+	}
+}
+
+// Heard reports whether a shard has sent a status yet.
+func (s *ShardStatuses) Heard(shard int) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.byShard[shard] != nil
+}
+
+// era returns a shard's, or 0 if that is not known yet.
+func (s *ShardStatuses) era(shard int) uint32 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.byShard[shard].GetEra()
+}
+
+func (s *ShardStatuses) crowded(shard int) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.byShard[shard].GetCrowded()
+}
+
+// shortage returns nil unless the room's shard is short of space. Each change asks, so it takes no lock.
+func (o *ownership) shortage() *clusterpb.Shortage {
+	shortages := o.host.Shards.shortages.Load()
+	if shortages == nil {
+		return nil
+	}
+	return (*shortages)[o.shard]
+}
+
+// DrainedIn lists the shards that have the worker as drained.
+func (s *ShardStatuses) DrainedIn() (shards []uint32) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, shard := range slices.Sorted(maps.Keys(s.byShard)) {
+		if s.byShard[shard].GetDrained() {
+			shards = append(shards, uint32(shard))
+		}
+	}
+	return shards
+}
+
+// Check says why the worker would get no rooms, or returns nil. Linked means that some gateway has reached it.
+func (s *ShardStatuses) Check(linked bool) error {
+	if len(s.DrainedIn()) > 0 {
+		return errDrained
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if first := s.byShard[0]; first.GetUnlinked() || !linked && !first.GetNoGateways() {
+		return errUnlinked
+	}
+	return nil
+}

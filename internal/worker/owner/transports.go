@@ -1,0 +1,192 @@
+package owner
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/internal/media/plane"
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// transport is a participant's end in the media plane, and what its client is told of that.
+type transport struct {
+	peer *plane.Peer
+	// counter is that of the request which set the transport, or 0 for the join's.
+	counter        uint64
+	keyed, confirm bool
+	ssrcs, paused  []uint32
+	sequence       uint32
+
+	// routed is when the client was first told its route, and reached that it has used that.
+	routed  time.Duration
+	reached bool
+	// relayed says that its media still goes through the old owner of a drain, and relayLapsed that it fell silent there.
+	relayed, relayLapsed bool
+
+	connection connection
+}
+
+// lacksSSRC reports whether a client names an SSRC that this owner does not know.
+func (t *transport) lacksSSRC(named []uint32) bool {
+	for i := range min(len(named), len(t.ssrcs)) {
+		if t.keyed && named[i] > t.ssrcs[i] {
+			return true
+		}
+	}
+	return false
+}
+
+// transports keeps clients, the log and the media plane agreed on each participant's transport.
+type transports struct {
+	*ownership
+	journal *journal
+	people  people
+	media   *plane.Room
+	// proof is for the clients' Routes, if the room came here by a crash.
+	proof []byte
+	// lineage is the last of the store's that the room has run in.
+	lineage uint64
+}
+
+// connect gives a participant a transport, which has no keys yet.
+func (t *transports) connect(p *person, description *signalpb.Transport, counter uint64) {
+	p.transport = unkeyed(t.media.Connect(p.id, p.identity, description.Fingerprint), description, counter)
+}
+
+func unkeyed(peer *plane.Peer, description *signalpb.Transport, counter uint64) transport {
+	ssrcs := make([]uint32, index.FirstVideo-index.FirstAudio+int(room.Slots(description)))
+	for i := range ssrcs {
+		ssrcs[i] = index.InitialSSRC(index.FirstAudio + i)
+	}
+	return transport{peer: peer, counter: counter, ssrcs: ssrcs}
+}
+
+// replace is connect for a participant that has a transport already.
+func (t *transports) replace(p *person, description *signalpb.Transport, counter uint64) {
+	t.setPaused(p, nil)
+	said := p.connection.verdict
+	said.earlierSign = p.lastSign()
+	p.transport = unkeyed(p.peer.Replace(description.Fingerprint), description, counter)
+	p.connection.verdict = said
+	t.tell(p, t.route(p))
+}
+
+// sharedRoute has the fields that all of the room's Routes have in common, and ownRoute the others.
+func (t *transports) sharedRoute() *signalpb.Route {
+	return &signalpb.Route{Fingerprint: t.host.Fingerprint, Succession: t.proof}
+}
+
+func (t *transports) ownRoute(p *person) *signalpb.Route {
+	p.routed = cmp.Or(p.routed, t.clock())
+	route := p.peer.Route()
+	route.Transport, route.Keyed, route.Ssrcs, route.Confirm, route.TransportSequence = p.counter, p.keyed, p.ssrcs, p.confirm, p.sequence
+	return route
+}
+
+func (t *transports) route(p *person) *signalpb.Route {
+	route := t.ownRoute(p)
+	proto.Merge(route, t.sharedRoute())
+	return route
+}
+
+func (t *transports) tell(p *person, route *signalpb.Route) {
+	p.tell(t.forClient(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Route{Route: route}}))
+}
+
+// with runs f for the participant whose transport a peer is, unless it has been replaced.
+func (t *transports) with(peer *plane.Peer, f func(*person)) {
+	if p := t.people[peer.ID]; t.forwarding() && p != nil && p.peer == peer {
+		f(p)
+	}
+}
+
+func (t *transports) rotated(p *person, ssrcs []uint32, confirm bool) {
+	news := !slices.Equal(p.ssrcs, ssrcs)
+	if p.ssrcs, p.confirm = ssrcs, confirm; news {
+		t.tell(p, t.route(p))
+	}
+}
+
+func (t *transports) sequenced(p *person, sequence uint32) {
+	p.sequence = sequence
+	t.tell(p, t.route(p))
+}
+
+// setPaused tells a participant which of its tiles get no video.
+func (t *transports) setPaused(p *person, tracks []uint32) {
+	if !slices.Equal(p.paused, tracks) {
+		p.paused = tracks
+		p.tell(t.pausedMessage(p))
+	}
+}
+
+func (t *transports) pausedMessage(p *person) *clusterpb.FromWorker {
+	return t.forClient(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Paused{Paused: &signalpb.Paused{Tracks: p.paused}}})
+}
+
+// askForKeys has the client make a new transport, by a Route that has no keys. This
+// one goes on meanwhile, as the client may have no way to hear of that.
+func (t *transports) askForKeys(p *person) {
+	if t.storeUp() {
+		t.log.Warn("a stream cannot be told from a replay", "participant", p.id, "identity", p.identity)
+		route := t.route(p)
+		route.IceUfrag, route.Keyed = plane.NewUfrag(), false
+		t.tell(p, route)
+	}
+}
+
+// handshaken logs a transport's keys. Only when they have committed does the
+// client get the handshake's last flight, and any media.
+func (t *transports) handshaken(p *person, agreed plane.Handshaken) {
+	member := t.state.Member(p.id)
+	if t.phase != Running || member == nil || member.TransportCounter != p.counter {
+		return
+	}
+	sealed := t.host.Keys.Seal(agreed.Keys.Bytes(), SealContext(t.name, p.id))
+	t.journal.propose(&logpb.Entry{Detail: &logpb.Entry_Keys{Keys: &logpb.Keys{Participant: p.id, Sealed: sealed, TimeUs: t.clock().Microseconds()}}})
+	logged, proposedIn := proto.CloneOf(member), t.lineage
+	t.journal.after(func() { //mutant:keys-commit
+		p.keyed = true
+		agreed.Peer.Begin(agreed, logged)
+		if t.lineage != proposedIn {
+			t.media.Freeze() // The keys may have committed in both.
+		}
+	})
+}
+
+// checkpoint logs how far streams have come. The media plane may use the new ceilings once that has committed.
+func (t *transports) checkpoint(c plane.Checkpoint) {
+	if t.phase == Running {
+		t.journal.propose(&logpb.Entry{Detail: &logpb.Entry_Checkpoint{Checkpoint: c.Entry}})
+		t.journal.after(func() {
+			t.enterLineage(t.host.Store.History(t.shard))
+			t.media.Commit(c)
+		})
+	}
+}
+
+// enterLineage comes before a lineage may raise a ceiling, or take the room over by a drain. This owner
+// may have been replaced in what the store has lost, and its successor has then used the next blocks.
+func (t *transports) enterLineage(lineage uint64) {
+	if lineage != 0 && lineage != t.lineage {
+		t.lineage = lineage
+		t.media.Freeze()
+	}
+}
+
+// noteGap takes a client's word for how long the handoff to this owner interrupted its media.
+func (t *transports) noteGap(p *person, report *signalpb.Report) {
+	if report.Epoch == t.epoch && !p.reported {
+		p.reported = true
+		cause := causeName(t.claim.Cause)
+		clientGapSeconds.WithLabelValues(cause).Observe(float64(report.GapMs) / 1000)
+		p.log(t.log, "client resumed", "cause", cause, "gap_ms", report.GapMs)
+	}
+}

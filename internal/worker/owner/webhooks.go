@@ -1,0 +1,145 @@
+package owner
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/webhook"
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+// webhooks is an owner's share in telling the app. The log is the queue: a successor starts
+// again after the last notified entry, so the records from the first one owed must stay in the store.
+type webhooks struct {
+	*ownership
+	journal *journal
+	// queue is nil if the worker sends no webhooks, or while the records that it starts from are fetched.
+	queue  *webhook.Queue
+	cancel context.CancelFunc
+	// markedAt is the position at which this owner last changed the log's mark for other rooms' losses.
+	markedAt uint64
+	// trimmedUnvouched means that the log was loaded in a version which does not vouch, whatever it has risen to since.
+	trimmedUnvouched bool
+}
+
+func (h *webhooks) waiting() bool { return h.host.Webhooks != nil && h.queue == nil }
+
+// start begins the deliveries, unless older records that they may need are yet to come.
+func (h *webhooks) start(wholeLog bool) (err error) {
+	j := h.journal
+	h.trimmedUnvouched = h.trimmedUnvouched || h.state.Legacy()
+	from := webhook.From{
+		Shard: h.shard, Notified: h.state.Notified(), Lost: h.state.WebhooksLost(),
+		GapIsLoss: !h.trimmedUnvouched || j.cutShort, Ended: h.state.Ended(), KeepsLosses: h.state.KeepsLosses(), ShownEra: h.shownEra,
+	}
+	if !h.waiting() || !wholeLog && from.Notified < j.First() {
+		return nil
+	}
+	var ctx context.Context
+	ctx, h.cancel = context.WithCancel(context.Background())
+	h.queue, err = h.host.Webhooks.Resume(ctx, &logpb.Log{Room: h.name, Claim: h.claim, First: j.First(), Records: j.Records(j.Committed())}, from)
+	return err
+}
+
+// shownEra keeps webhooks' era from rising in an upgrade. The previous release shows an epoch's upper half, which
+// is above the true era in a cluster of several shards, and its claims name no other. So the era falls once, at the finish.
+func (h *webhooks) shownEra(epoch uint64, logged uint32) uint32 {
+	switch {
+	case !h.host.Store.Upgraded(h.shard):
+		return room.Epoch(epoch).Generation()
+	case h.claim.Era == 0: // A leader of the previous release made it.
+		return min(logged, cmp.Or(h.host.Shards.era(h.shard), logged))
+	}
+	return logged
+}
+
+func (h *webhooks) leaveToSuccessor() {
+	if h.cancel != nil {
+		h.cancel()
+	}
+}
+
+func (h *webhooks) add(committed *logpb.Entry) {
+	if h.queue != nil {
+		h.queue.Add(h.epoch, committed.Event, committed.TimeUs)
+	}
+}
+
+// owed returns the first position that the app has yet to hear of, or 0.
+func (h *webhooks) owed() (position uint64) {
+	if h.queue != nil {
+		_, position = h.queue.Progress()
+	}
+	return position
+}
+
+// owes reports whether the app may have yet to hear of something in the log.
+func (h *webhooks) owes() bool {
+	return h.waiting() || h.owed() != 0 || h.queue != nil && (h.queue.Lost() != 0 || h.state.KeepsLosses())
+}
+
+// need widens a need for older records to cover the webhooks that are owed.
+func (h *webhooks) need(n need) need {
+	if owed := h.owed(); owed != 0 {
+		n.after = min(n.after, owed-1)
+	}
+	return n
+}
+
+// giveUpBefore drops the events that the log has had to trim.
+func (h *webhooks) giveUpBefore(first uint64) {
+	if owed := h.owed(); owed != 0 && owed < first {
+		h.queue.GiveUp(first)
+		h.note()
+	}
+}
+
+// announceReset tells the app of a meeting whose log the store has lost, since no successor can.
+func (h *webhooks) announceReset() {
+	if h.state != nil && h.start(true) == nil && h.queue != nil {
+		h.queue.StoreReset()
+		h.cancel = nil
+	}
+}
+
+// note logs how far deliveries have come.
+func (h *webhooks) note() {
+	if h.queue == nil {
+		return
+	}
+	h.noteMark()
+	if lost := h.queue.Lost(); lost > h.state.WebhooksLost() {
+		h.journal.propose(&logpb.Entry{Detail: &logpb.Entry_WebhooksLost{WebhooksLost: lost}})
+	}
+	done, _ := h.queue.Progress()
+	if notified := h.state.Notified(); done > notified || notified+1 < h.journal.First() {
+		h.vouch()
+	}
+}
+
+// vouch logs how far nothing is owed. It comes before each trim, so that a successor can tell
+// records that went when they could from records that were lost, whoever dropped them.
+func (h *webhooks) vouch() {
+	if h.queue == nil {
+		return
+	}
+	if settled := h.queue.Settled(h.journal.Committed()); settled > h.state.Notified() {
+		if settled == h.journal.Last() {
+			settled++ // The entry covers itself, or an idle room would never come to rest.
+		}
+		h.journal.propose(&logpb.Entry{Detail: &logpb.Entry_Notified{Notified: settled}})
+	}
+}
+
+// noteMark keeps the log while the worker's notice of other rooms' losses depends on it.
+func (h *webhooks) noteMark() {
+	marked := h.state.KeepsLosses()
+	if h.journal.Committed() < h.markedAt {
+		return
+	}
+	if keeps := h.queue.KeepsLosses(marked); keeps != marked {
+		h.journal.propose(&logpb.Entry{Detail: &logpb.Entry_KeepsLosses{KeepsLosses: keeps}})
+		h.markedAt = h.journal.Last()
+	}
+}
