@@ -1356,9 +1356,11 @@ type Hello struct {
 	// The id of the store that the sender belongs to, or 0 if it does not know yet. A node of another store refuses the link.
 	Store uint64 `protobuf:"fixed64,40,opt,name=store,proto3" json:"store,omitempty"`
 	// The version of the committed list of shards that the sender holds, or 0 if it has only its settings.
-	ListVersion   uint64 `protobuf:"varint,41,opt,name=list_version,json=listVersion,proto3" json:"list_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ListVersion uint64 `protobuf:"varint,41,opt,name=list_version,json=listVersion,proto3" json:"list_version,omitempty"`
+	// Set by workers only: where clients send them media.
+	MediaAddresses []string `protobuf:"bytes,42,rep,name=media_addresses,json=mediaAddresses,proto3" json:"media_addresses,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -1529,6 +1531,13 @@ func (x *Hello) GetListVersion() uint64 {
 		return x.ListVersion
 	}
 	return 0
+}
+
+func (x *Hello) GetMediaAddresses() []string {
+	if x != nil {
+		return x.MediaAddresses
+	}
+	return nil
 }
 
 // LeaderHeartbeat comes from the leader every 200 to 300 ms, each after a fenced commit,
@@ -4388,7 +4397,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	" \x01(\x06R\x05store\";\n" +
 	"\vNodeAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xac\x04\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xd5\x04\n" +
 	"\x05Hello\x12+\n" +
 	"\x06worker\x18\x01 \x01(\v2\x13.lantern.log.WorkerR\x06worker\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x14\n" +
@@ -4411,7 +4420,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x04node\x18\x0e \x01(\tR\x04node\x12\x12\n" +
 	"\x04port\x18\x0f \x01(\rR\x04port\x12\x14\n" +
 	"\x05store\x18( \x01(\x06R\x05store\x12!\n" +
-	"\flist_version\x18) \x01(\x04R\vlistVersion\"\xfd\x02\n" +
+	"\flist_version\x18) \x01(\x04R\vlistVersion\x12'\n" +
+	"\x0fmedia_addresses\x18* \x03(\tR\x0emediaAddresses\"\xfd\x02\n" +
 	"\x0fLeaderHeartbeat\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bprogress\x18\x02 \x01(\x04R\bprogress\x12\x17\n" +

@@ -361,9 +361,11 @@ type Worker struct {
 	// Where gateways and other workers dial it.
 	Address string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	// Always set, since workers of version 3 take its absence for an older build.
-	SharesLinks   bool `protobuf:"varint,4,opt,name=shares_links,json=sharesLinks,proto3" json:"shares_links,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SharesLinks bool `protobuf:"varint,4,opt,name=shares_links,json=sharesLinks,proto3" json:"shares_links,omitempty"`
+	// Where clients send it media. Set only where it is named as a room's standby.
+	MediaAddresses []string `protobuf:"bytes,5,rep,name=media_addresses,json=mediaAddresses,proto3" json:"media_addresses,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Worker) Reset() {
@@ -422,6 +424,13 @@ func (x *Worker) GetSharesLinks() bool {
 		return x.SharesLinks
 	}
 	return false
+}
+
+func (x *Worker) GetMediaAddresses() []string {
+	if x != nil {
+		return x.MediaAddresses
+	}
+	return nil
 }
 
 // Log is what the store keeps of a room.
@@ -714,12 +723,13 @@ const file_logpb_record_proto_rawDesc = "" +
 	"\x05quick\x18\x02 \x01(\rR\x05quick\x12\x16\n" +
 	"\x06chance\x18\x03 \x01(\x02R\x06chance\x12 \n" +
 	"\vquarantined\x18\x04 \x01(\bR\vquarantined\x12!\n" +
-	"\fprobation_ms\x18\x05 \x01(\rR\vprobationMs\"i\n" +
+	"\fprobation_ms\x18\x05 \x01(\rR\vprobationMs\"\x92\x01\n" +
 	"\x06Worker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12!\n" +
-	"\fshares_links\x18\x04 \x01(\bR\vsharesLinks\"\xd1\x01\n" +
+	"\fshares_links\x18\x04 \x01(\bR\vsharesLinks\x12'\n" +
+	"\x0fmedia_addresses\x18\x05 \x03(\tR\x0emediaAddresses\"\xd1\x01\n" +
 	"\x03Log\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12(\n" +
 	"\x05claim\x18\x02 \x01(\v2\x12.lantern.log.ClaimR\x05claim\x12\x1a\n" +
