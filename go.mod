@@ -5,6 +5,9 @@ go 1.26.0
 // Before Linux 6.17 a multipath listener refuses TCP_MAXSEG, which internal/tcp needs.
 godebug multipathtcp=0
 
+// Half of ffmpeg 8.0's DTLS certificates have a negative serial number. A client's is trusted by its fingerprint alone.
+godebug x509negativeserial=1
+
 require (
 	github.com/KimMachineGun/automemlimit v1.0.2
 	github.com/alecthomas/kong v1.17.0
@@ -53,6 +56,7 @@ require (
 	github.com/pbnjay/memory v0.0.0-20210728143218-7b4eea64cf58 // indirect
 	github.com/pion/logging v0.2.4 // indirect
 	github.com/pion/randutil v0.1.0 // indirect
+	github.com/pion/sdp/v3 v3.0.20 // indirect
 	github.com/power-devops/perfstat v0.0.0-20260916203055-22a1a467d9f0 // indirect
 	github.com/prometheus/common v0.72.0 // indirect
 	github.com/prometheus/procfs v0.22.0 // indirect

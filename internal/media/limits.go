@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/media/speaker"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -42,6 +43,14 @@ func PayloadTypes(t *signalpb.Transport, codec signalpb.Codec) (media, rtx uint8
 	default:
 		return 0, 0
 	}
+}
+
+// TalkerSlots returns how many of the slots for the loudest talkers a transport takes.
+func TalkerSlots(t *signalpb.Transport) int {
+	if t.TalkerSlots == nil {
+		return speaker.TalkerSlots
+	}
+	return int(*t.TalkerSlots)
 }
 
 // SendsTwoByteExtensions reports whether a header extension that the worker sends to a

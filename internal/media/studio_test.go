@@ -56,6 +56,8 @@ type guest struct {
 	mute bool
 	// cutOff loses all that it is sent, so that it has nothing to report on.
 	cutOff bool
+	// intercept sees each datagram first, if it is set, and reports whether that is to be lost.
+	intercept func(datagram []byte) bool
 }
 
 type capture struct {
@@ -266,7 +268,7 @@ func (s *studio) succeed() {
 func (g *guest) Buffer() []byte { return g.buffer[:0] }
 
 func (g *guest) Send(datagram []byte) {
-	if g.sent++; g.deaf || g.cutOff {
+	if g.sent++; g.deaf || g.cutOff || g.intercept != nil && g.intercept(datagram) {
 		return
 	}
 	if datagram[1] >= 200 && datagram[1] <= 206 {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/media"
 	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/internal/media/speaker"
 	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -25,7 +26,7 @@ const (
 // the participant can be reached, and leaves each other job to one of its parts.
 type Member struct {
 	room *Room
-	// live says that the member can be reached, and listens that it may hear audio.
+	// live says that the member can be reached, and listens that it hears all of the loudest talkers.
 	live, listens bool
 	id            uint32
 	due           time.Duration
@@ -74,6 +75,8 @@ type Quality struct {
 	SentBytes, ReceivedBytes int
 	// Estimate is what its downlink carries in bits a second, or 0 if that has shown no limit.
 	Estimate int
+	// Flaws is what has been found wrong with the video that it sends.
+	Flaws Flaws
 }
 
 // Add adds a member as the log has it, and keeps nothing of logged that the log
@@ -138,7 +141,7 @@ func (m *Member) Begin(logged *logpb.Member, now time.Duration) {
 // Remove takes the member out of its Room. Its tracks stay.
 func (m *Member) Remove() {
 	m.lose()
-	m.slots.clear()
+	m.Listen(false)
 	for len(m.sources.tracks) > 0 {
 		m.sources.disown(m.sources.tracks[0])
 	}
@@ -170,7 +173,11 @@ func (m *Member) Subscribe(sub *signalpb.Subscription) {
 
 // Listen says whether the member may receive media. One that may not loses its subscriptions.
 func (m *Member) Listen(may bool) {
-	if m.listens = may && m.transport.OpusPayloadType != 0; !may {
+	hears, slots := may && m.transport.OpusPayloadType != 0, media.TalkerSlots(m.transport)
+	if m.listens = hears && slots == speaker.TalkerSlots; slots == 1 {
+		m.room.hearLoudest(m, hears)
+	}
+	if !may {
 		m.slots.clear()
 	}
 }

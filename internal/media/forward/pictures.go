@@ -88,7 +88,8 @@ func (s *slot) skipPictures(from *logpb.Slot, now time.Duration) {
 	if used := s.track != nil || from.Picture != from.Unshown; used {
 		unshown = uint64(from.Unshown) + max(frames, indexes/2)
 	}
-	if unshown >= codec.PictureMask/2 && s.indexes.SSRC() == from.Ssrc {
+	// A viewer that cannot follow a rotation is better off without one, as most decoders start afresh at a keyframe.
+	if unshown >= codec.PictureMask/2 && s.indexes.SSRC() == from.Ssrc && !s.member.transport.Unsignalled {
 		s.indexes.Rotate()
 	}
 	s.picture, s.unshown, s.loggedUnshown = uint16(from.Picture)+uint16(frames), uint16(unshown), from.Unshown > 0

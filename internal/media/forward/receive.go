@@ -14,8 +14,11 @@ import (
 )
 
 const (
-	// MaxDatagram leaves room for a larger header and RTX within an MTU of 1,500.
-	MaxDatagram = 1400
+	// MaxDatagram takes GStreamer's packets of 1,400 bytes, with RTX and a tag. It
+	// leaves room for all that a viewer's copy gains within an MTU of 1,500.
+	MaxDatagram = 1420
+	// maxOpened is the largest that is decrypted, if only to find that the member's packets are too large.
+	maxOpened   = 1500
 	minDatagram = 12
 
 	// A longer hole in a publisher's packets is not worth repairing.
@@ -28,7 +31,7 @@ const (
 
 // Scratch is working memory that lasts for one call.
 type Scratch struct {
-	plain   [MaxDatagram]byte
+	plain   [maxOpened]byte
 	widened [MaxDatagram]byte
 	header  rtp.Header
 	packet  Packet
@@ -60,7 +63,9 @@ type uplink struct {
 func (m *Member) Receive(datagram []byte, now time.Duration) bool {
 	var ok bool
 	switch {
-	case len(datagram) < minDatagram || len(datagram) > MaxDatagram:
+	case len(datagram) < minDatagram || len(datagram) > maxOpened:
+	case len(datagram) > MaxDatagram:
+		m.uplink.noteOversize(datagram, now)
 	case isRTCP(datagram):
 		ok = m.responder.receiveRTCP(datagram, now)
 	default:
@@ -140,6 +145,8 @@ func (u *uplink) receiveRTP(datagram []byte, now time.Duration) bool {
 	}
 	if level := extension(header, m.transport.AudioLevelExtension); len(level) > 0 {
 		p.Level = level[0] & silentLevel
+	} else if l.track.audio() && (m.transport.AudioLevelExtension == 0 || m.transport.Unsignalled) {
+		p.Level = guessLevel(payload)
 	}
 	if t := m.transport; l.track.audio() && t.RedPayloadType != 0 && uint32(header.PayloadType) == t.RedPayloadType {
 		l.unwrap(in, p, uint8(t.OpusPayloadType), now)
@@ -225,6 +232,9 @@ func (l *layer) admit(p *Packet, now time.Duration) {
 	p.Track, p.Layer, p.Run = t.info.Id, l.number, l.run
 	if t.info.Codec == signalpb.Codec_CODEC_VP8 {
 		p.Payload = codec.Widen(t.room.scratch.widened[:0], p.Payload)
+	}
+	if t.info.Codec == signalpb.Codec_CODEC_H264 {
+		l.noteBFrame(p)
 	}
 	if p.info = codec.Inspect(t.info.Codec, p.Payload); !l.order(p, now) {
 		return

@@ -50,6 +50,8 @@ type Room struct {
 
 	speakers  speaker.Selector
 	announced [speaker.TalkerSlots]uint32
+	// loudestOnly are the listeners who have a single talker slot.
+	loudestOnly []*Member
 
 	shed              int
 	impaired, swamped bool

@@ -9,11 +9,14 @@ import (
 // keyframePatience is how long a rotation waits for a keyframe to have in hand.
 const keyframePatience = 2 * time.Second
 
+// reportPatience is how long a receiver that may be out of reach has to show that it is not. By then one that never reports has been presumed to have all.
+const reportPatience = consentTimeout + 2*reportInterval
+
 // rotating is a slot's way to a fresh SSRC. The worker reserves one, tells the
 // client, and uses it once the client confirms. So a client knows every SSRC
 // that was ever used, and can tell a successor of those that the log missed.
 type rotating struct {
-	lowSince time.Duration
+	lowSince, strandedSince time.Duration
 	// retired says that the client has left the present SSRC already.
 	retired bool
 }
@@ -84,7 +87,7 @@ func (r *rotator) service(now time.Duration) {
 			s.indexes.Presume()
 		}
 		switch {
-		case s.indexes.Newest() != s.indexes.SSRC() || !s.indexes.Low() && !s.outrunsLog(now):
+		case s.indexes.Newest() != s.indexes.SSRC() || !s.mustRotate(now):
 			s.lowSince = 0
 		case s.ready(now):
 			news = s.indexes.Reserve() != s.indexes.SSRC() || news
@@ -96,6 +99,20 @@ func (r *rotator) service(now time.Duration) {
 	if news {
 		m.room.host.Rotating(m)
 	}
+}
+
+// mustRotate reports that the slot is running out of indexes or picture ids. A rotation ends the stay of a client
+// that cannot be told of it. So such a client's slot stops at its ceiling until the log raises that, and rotates only if nothing else can help.
+func (s *slot) mustRotate(now time.Duration) bool {
+	if !s.member.transport.Unsignalled {
+		return s.indexes.Low() || s.outrunsLog(now)
+	}
+	if s.packets == 0 || !s.indexes.Stranded() {
+		s.strandedSince = 0
+	} else if s.strandedSince == 0 {
+		s.strandedSince = now
+	}
+	return s.strandedSince != 0 && now-s.strandedSince > reportPatience
 }
 
 // ready reports whether the slot could start on a new SSRC without a wait.

@@ -74,6 +74,9 @@ func (s *slot) resend(sequence uint16, now time.Duration) bool {
 		}
 		_, rtx := media.PayloadTypes(m.transport, g.layer.track.info.Codec)
 		p := g.layer.at(g.in + out - g.out)
+		if rtx == 0 && s.repeat(out) {
+			return true
+		}
 		if p == nil || rtx == 0 {
 			// Chromium would wait 3 s for it before it asked for a keyframe.
 			if g.layer.outlived(g.in+out-g.out) && s.shows(g.layer) {
@@ -127,7 +130,7 @@ func (s *slot) pad(rtx bool, size uint8, now time.Duration) bool {
 	kind := signalpb.Codec_CODEC_VP8
 	if s.rate == audioRate {
 		kind = signalpb.Codec_CODEC_OPUS
-	} else if m.transport.Vp8PayloadType == 0 {
+	} else if m.transport.Vp8PayloadType == 0 || s.track != nil && s.track.info.Codec == signalpb.Codec_CODEC_H264 {
 		kind = signalpb.Codec_CODEC_H264
 	}
 	payloadType, rtxType := media.PayloadTypes(m.transport, kind)
@@ -194,6 +197,9 @@ func (s *slot) transmit(stream *index.Stream, at uint64, packet []byte, now time
 	m.stir(now)
 	m.quality.Sent++
 	m.quality.SentBytes += len(sealed)
+	if s.sealed != nil && stream == s.indexes.Media() {
+		s.sealed.keep(stream.SSRC(), at, sealed)
+	}
 	o.path.Send(sealed)
 	return true
 }

@@ -61,6 +61,9 @@ type slot struct {
 	// subscribed says that a video slot has had a track since the log was told that it is idle.
 	subscribed bool
 
+	// sealed is nil until the slot has shown a codec for which its viewer has no RTX.
+	sealed *sealedPackets
+
 	refresh
 	rotating
 }
@@ -75,6 +78,7 @@ func (s *slot) watch(t *track, want int) {
 		if t != nil {
 			t.watchers = append(t.watchers, s)
 			s.subscribed = s.rate == videoRate
+			s.prepareRepairs(t)
 		}
 		s.track = t
 		s.stop()

@@ -3,6 +3,7 @@ package forward
 import (
 	"iter"
 
+	"github.com/lanternwork/lantern/internal/media"
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -17,6 +18,9 @@ type slots struct {
 
 func newSlots(m *Member, logged []*logpb.Slot) slots {
 	ss := slots{make([]slot, len(logged)), min(index.FirstVideo+int(m.transport.VideoSlots), len(logged))}
+	if m.transport.Unsignalled {
+		m.out.sender.FixSSRCs()
+	}
 	for i := range ss.all {
 		s := &ss.all[i]
 		if *s = (slot{member: m, indexes: m.out.sender.Slot(i), rate: audioRate, cap: fullQuality}); i >= index.FirstVideo && i < ss.videoEnd {
@@ -24,6 +28,9 @@ func newSlots(m *Member, logged []*logpb.Slot) slots {
 		}
 		if s.rate == audioRate || m.transport.Vp8RtxPayloadType == 0 && m.transport.H264RtxPayloadType == 0 {
 			s.indexes.DisableRTX()
+		}
+		if i >= index.FirstAudio+media.TalkerSlots(m.transport) && i < index.FirstVideo {
+			s.indexes.Disable()
 		}
 		lead := s.rate.between(0, logged[i].Lead)
 		s.skew, s.loggedLead, s.safeLead = lead, lead, lead

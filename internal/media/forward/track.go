@@ -68,6 +68,7 @@ type track struct {
 	loss      listenerLoss
 	budget    budget
 	gathering gathering
+	voice     speaker.Voice
 
 	// heard is the newest packet's arrival, and since the first after a silence.
 	heard, since time.Duration
@@ -163,7 +164,11 @@ func (t *track) speak(l *layer, p *Packet, now time.Duration) {
 	}
 	// A screen's sound is not somebody talking, however loud it is.
 	talks := t.info.Source != signalpb.Source_SOURCE_SCREEN_AUDIO && t.talk(l, p, now)
-	if (talks || len(t.watchers) > 0) && p.Index+1 == l.next {
+	single := len(t.room.loudestOnly) > 0 && (talks || t.info.Source == signalpb.Source_SOURCE_SCREEN_AUDIO)
+	if single {
+		t.playIfLoudest(l, p, talks, now)
+	}
+	if (talks || single || len(t.watchers) > 0) && p.Index+1 == l.next {
 		l.spoken.Keep(p.sound())
 		l.spokenIndex = p.Index
 	}

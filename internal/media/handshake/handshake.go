@@ -38,7 +38,9 @@ var errTooMuchInput = errors.New("the client has sent more than a handshake need
 type Client struct {
 	// Fingerprint is the SHA-256 of the certificate that it must show.
 	Fingerprint []byte
-	Send        func(datagram []byte)
+	// Passive says that it waits for the worker to begin. It then sends the last flight itself.
+	Passive bool
+	Send    func(datagram []byte)
 	// One of these is called at the end. The last flight has not been sent.
 	Agreed func(keys index.Material, lastFlight [][]byte)
 	Failed func(error)
@@ -117,16 +119,7 @@ func (h *handshake) Receive(datagram []byte) {
 func (h *handshake) Cancel() { h.cancel(nil) }
 
 func (h *handshake) run(ctx context.Context, certificate tls.Certificate) (index.Material, error) {
-	conn, err := dtls.ServerWithOptions(h, h.LocalAddr(),
-		dtls.WithCertificates(certificate),
-		dtls.WithSRTPProtectionProfiles(dtls.SRTP_AEAD_AES_128_GCM, dtls.SRTP_AES128_CM_HMAC_SHA1_80),
-		dtls.WithExtendedMasterSecret(dtls.RequireExtendedMasterSecret),
-		dtls.WithClientAuth(dtls.RequireAnyClientCert),
-		dtls.WithVerifyPeerCertificate(h.verify),
-		// STUN has proved the address already, so a cookie would only cost a round trip.
-		dtls.WithInsecureSkipVerifyHello(true),
-		dtls.WithFlightInterval(flightInterval),
-	)
+	conn, err := h.open(certificate)
 	if err != nil {
 		return nil, err
 	}
@@ -146,7 +139,30 @@ func (h *handshake) run(ctx context.Context, certificate tls.Certificate) (index
 	if err != nil {
 		return nil, err
 	}
+	if h.client.Passive {
+		material = index.SwapSides(material)
+	}
 	return index.Parse(material)
+}
+
+func (h *handshake) open(certificate tls.Certificate) (*dtls.Conn, error) {
+	// No authority signs a client's certificate, so its fingerprint is checked instead.
+	asClient := []dtls.ClientOption{dtls.WithInsecureSkipVerify(true)}
+	// STUN has proved the address already, so a cookie would only cost a round trip.
+	asServer := []dtls.ServerOption{dtls.WithClientAuth(dtls.RequireAnyClientCert), dtls.WithInsecureSkipVerifyHello(true)}
+	for _, option := range []dtls.Option{
+		dtls.WithCertificates(certificate),
+		dtls.WithSRTPProtectionProfiles(dtls.SRTP_AEAD_AES_128_GCM, dtls.SRTP_AES128_CM_HMAC_SHA1_80),
+		dtls.WithExtendedMasterSecret(dtls.RequireExtendedMasterSecret),
+		dtls.WithVerifyPeerCertificate(h.verify),
+		dtls.WithFlightInterval(flightInterval),
+	} {
+		asClient, asServer = append(asClient, option), append(asServer, option)
+	}
+	if h.client.Passive {
+		return dtls.ClientWithOptions(h, h.LocalAddr(), asClient...)
+	}
+	return dtls.ServerWithOptions(h, h.LocalAddr(), asServer...)
 }
 
 func (h *handshake) verify(certificates [][]byte, _ [][]*x509.Certificate) error {
@@ -188,7 +204,7 @@ func (h *handshake) WriteTo(b []byte, _ net.Addr) (int, error) {
 	datagram, kind := bytes.Clone(b), protocol.ContentType(b[0])
 	switch {
 	case kind == protocol.ContentTypeAlert:
-	case kind == protocol.ContentTypeChangeCipherSpec || h.lastFlight != nil:
+	case kind == protocol.ContentTypeChangeCipherSpec && !h.client.Passive || h.lastFlight != nil:
 		h.lastFlight = append(h.lastFlight, datagram)
 	default:
 		h.client.Send(datagram)

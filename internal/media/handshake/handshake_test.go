@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -75,6 +76,39 @@ func TestAClientGetsTheBestProfileThatItOffers(t *testing.T) {
 				t.Errorf("the server has the keys %x, and the client %x", got, want)
 			}
 		})
+	}
+}
+
+// ffmpeg waits for a ClientHello, and version 8.0 draws its certificate's serial number from all 32-bit integers.
+func TestAPassiveClientWithANegativeSerialNumberAgreesKeys(t *testing.T) {
+	server, err := NewServer(func() func() { return func() {} })
+	certificate, failure := selfsign.GenerateSelfSigned()
+	if err != nil || failure != nil {
+		t.Fatal(err, failure)
+	}
+	encoded := certificate.Certificate[0]
+	// The number follows the version, its own tag and its length. Nobody checks the signature.
+	encoded[bytes.Index(encoded, []byte{0xa0, 3, 2, 1, 2})+7] = 0x90
+	socket, agreed := clientConn{handshake: &handshake{input: packetio.NewBuffer()}}, make(chan []byte, 1)
+	fingerprint := sha256.Sum256(encoded)
+	socket.server = server.Start(Client{
+		Fingerprint: fingerprint[:], Passive: true, Send: socket.Receive,
+		Agreed: func(keys index.Material, _ [][]byte) { agreed <- keys.Bytes() },
+		Failed: func(err error) { t.Error(err); _ = socket.Close() },
+	})
+	client, err := dtls.ServerWithOptions(socket, socket.LocalAddr(),
+		dtls.WithCertificates(certificate), dtls.WithSRTPProtectionProfiles(dtls.SRTP_AES128_CM_HMAC_SHA1_80))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = client.Close() }()
+	if err := client.HandshakeContext(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	state, _ := client.ConnectionState()
+	m, _ := state.ExportKeyingMaterial("EXTRACTOR-dtls_srtp", nil, index.CounterKeysSize)
+	if got, want := <-agreed, slices.Concat(m[16:32], m[:16], m[46:], m[32:46]); !bytes.Equal(got, want) {
+		t.Errorf("the worker has the keys %x, want the client's first: %x", got, want)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"crypto/cipher"
 	"encoding/binary"
 	"fmt"
+	"slices"
 )
 
 const (
@@ -70,6 +71,12 @@ func Parse(material []byte) (Material, error) {
 		return (*CounterKeys)(material), nil
 	}
 	return nil, fmt.Errorf("no SRTP profile has keys of %d bytes", len(material))
+}
+
+// SwapSides reorders the material of a handshake in which the worker was the DTLS client, so that its keys stand where the server's do.
+func SwapSides(material []byte) []byte {
+	keys, salts := material[:2*keySize], material[2*keySize:]
+	return slices.Concat(keys[keySize:], keys[:keySize], salts[len(salts)/2:], salts[:len(salts)/2])
 }
 
 // Bytes implements Material.

@@ -17,6 +17,8 @@ type Sender struct {
 	slots     []Slot
 	// The rest of this epoch's range of SSRCs.
 	fresh, freshEnd uint64
+	// fixed says that the receiver cannot be told of a new SSRC.
+	fixed bool
 }
 
 // Slot is the streams that share an SSRC generation.
@@ -31,9 +33,9 @@ type Slot struct {
 	unlogged bool
 	// frozen marks an SSRC whose ceilings never rise again.
 	frozen bool
-	// noRTX marks a slot that never sends on its RTX stream, though the log has a block for it.
-	noRTX   bool
-	streams [kinds]Stream
+	// noRTX marks a slot that never sends on its RTX stream, and unused one that never sends at all, though the log has blocks for them.
+	noRTX, unused bool
+	streams       [kinds]Stream
 }
 
 // Stream is one sequence of indexes under one SSRC.
@@ -87,6 +89,10 @@ func (s *Sender) Begin(logged []*logpb.Slot) {
 	}
 }
 
+// FixSSRCs says that the receiver cannot follow a rotation. Its streams then go on beyond the reach of its
+// reports, since it has most likely had packets that the log never heard of. Call it before Begin.
+func (s *Sender) FixSSRCs() { s.fixed = true }
+
 // Freeze keeps every slot below the ceilings that it has now, so that it rotates when it has
 // used them up. That is for a log which may have lost a claim: what lies above was then a successor's.
 func (s *Sender) Freeze() {
@@ -113,6 +119,13 @@ func (s *Slot) RTX() *Stream { return &s.streams[kindRTX] }
 // DisableRTX says that the slot will never send on its RTX stream. Each crash moves that stream's block on and
 // no receiver reports on it, so it would soon seem to be out of the receiver's reach. Call it before Begin.
 func (s *Slot) DisableRTX() { s.noRTX = true }
+
+// Disable is DisableRTX for all of the slot's streams.
+func (s *Slot) Disable() { s.unused = true }
+
+// Stranded reports that no commit will let the slot go on under its SSRC: it has nearly
+// used up frozen ceilings, or its receiver has reported nothing within reach.
+func (s *Slot) Stranded() bool { return s.frozen && s.Low() || s.Media().next > s.Media().known+reach }
 
 // Reserve returns the SSRC that the slot will have after Rotate. That is its
 // present one if the epoch's range is used up.
@@ -333,9 +346,13 @@ func (s *Stream) limit() uint64 {
 	if s.kind == kindRTCP {
 		return min(s.ceiling, rtcpLimit)
 	}
+	reachable := s.known + reach
+	if s.slot.sender.fixed {
+		reachable = rtpLimit
+	}
 	return min(
-		s.ceiling,     //mutant:stream-ceiling
-		s.known+reach, //mutant:receiver-reach
+		s.ceiling, //mutant:stream-ceiling
+		reachable, //mutant:receiver-reach
 		rtpLimit,
 	)
 }
@@ -344,4 +361,6 @@ func (s *Stream) blockSize() uint64 {
 	return blockSize(s.slot.sender.settings, s.slot.number, s.kind)
 }
 
-func (s *Stream) inUse() bool { return s.blockSize() > 0 && (s.kind != kindRTX || !s.slot.noRTX) }
+func (s *Stream) inUse() bool {
+	return s.blockSize() > 0 && !s.slot.unused && (s.kind != kindRTX || !s.slot.noRTX)
+}

@@ -94,11 +94,16 @@ func (c *cadence) overdue(now time.Duration) bool { return now-c.arrived > max(s
 
 // peaks returns the slot's peaks in now's window and the one before.
 func (s *talkerSlot) peaks(now time.Duration) (int, int) {
-	switch now/window - s.heard/window {
+	return aged(s.peak, s.lastPeak, now/window-s.heard/window)
+}
+
+// aged returns the peaks of a window and of the one before, as they stand some windows later.
+func aged(peak, lastPeak int, windows time.Duration) (int, int) {
+	switch windows {
 	case 0:
-		return s.peak, s.lastPeak
+		return peak, lastPeak
 	case 1:
-		return 0, s.peak
+		return 0, peak
 	}
 	return 0, 0
 }

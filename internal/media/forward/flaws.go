@@ -1,0 +1,41 @@
+package forward
+
+import (
+	"encoding/binary"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/media/codec"
+)
+
+// Flaws are the mistakes in an encoder's settings that keep viewers from playing its video.
+type Flaws struct{ BFrames, Oversize bool }
+
+// String says what is wrong and what to do about it. It is empty if nothing is.
+func (f Flaws) String() string {
+	var all []string
+	if f.BFrames {
+		all = append(all, "The video has B-frames, which browsers cannot play smoothly. Turn them off in the encoder.")
+	}
+	if f.Oversize {
+		all = append(all, fmt.Sprintf("Packets of more than %d bytes are being dropped. Set the sender's packet size to 1200.", MaxDatagram))
+	}
+	return strings.Join(all, " ")
+}
+
+// noteBFrame takes an H.264 packet before its timestamp is repaired. A B slice does harm only if its picture is sent out of order.
+func (l *layer) noteBFrame(p *Packet) {
+	t := &l.timeline
+	if t.index != 0 && p.Index > t.index && int32(p.Timestamp+t.shift.timestamp-t.newest.timestamp) < 0 && codec.BeginsBFrame(p.Payload) {
+		l.track.publisher.quality.Flaws.BFrames = true
+	}
+}
+
+// noteOversize takes a datagram that is too large to forward. Only an authentic one counts.
+func (u *uplink) noteOversize(datagram []byte, now time.Duration) {
+	m := u.member
+	if in := m.sources.find(binary.BigEndian.Uint32(datagram[8:])); in != nil && !m.quality.Flaws.Oversize {
+		_, _, m.quality.Flaws.Oversize = u.open(datagram, in, now)
+	}
+}

@@ -1,0 +1,216 @@
+package media_test
+
+import (
+	"bytes"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pion/rtcp"
+	"github.com/pion/rtp"
+
+	"github.com/lanternwork/lantern/internal/media/forward"
+	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// player is the transport of a WHEP client without RTX.
+func player(t *signalpb.Transport) {
+	t.Unsignalled, t.TalkerSlots, t.VideoSlots = true, new(uint32(1)), 1
+	t.Vp8RtxPayloadType, t.H264RtxPayloadType, t.RedPayloadType = 0, 0, 0
+}
+
+// encoder is that of a WHIP client that sends no header extension.
+func encoder(t *signalpb.Transport) {
+	t.Unsignalled, t.TalkerSlots, t.VideoSlots = true, new(uint32(0)), 0
+	t.AudioLevelExtension, t.TransportSequenceExtension = 0, 0
+}
+
+// film sends frames of one packet, 10 ms apart, of which the first and every hundredth is a keyframe.
+func (f *feed) film(frames int) {
+	for i := range frames {
+		f.send(f.frame(f.ticks(90), uint16(f.index), i%100 == 0))
+		f.wait(10 * ms)
+	}
+}
+
+func (g *guest) keepsItsSSRCs() bool {
+	ssrcs, _ := g.member.SSRCs()
+	return ssrcs[0] == index.InitialSSRC(index.FirstAudio) && slices.Max(ssrcs) == index.InitialSSRC(len(ssrcs))
+}
+
+func TestAnUnsignalledClientGetsOnlyTheSSRCsOfItsAnswerThroughTwentyCrashes(t *testing.T) {
+	s := newStudio(t)
+	publisher, viewer := s.join(0, encoder), s.join(0, player)
+	camera := publisher.publish(signalpb.Codec_CODEC_VP8)
+	viewer.watch(0, camera)
+	camera.film(100)
+	s.uncommitted = true // No owner lasts long enough to log what the viewer has had.
+	for range 20 {
+		s.crash(100 * ms)
+		camera.film(10)
+	}
+	s.uncommitted = false
+	camera.film(2000)
+	want := []uint32{index.InitialSSRC(index.FirstAudio), index.InitialSSRC(index.FirstVideo)}
+	if got := slices.Sorted(maps.Keys(viewer.got)); !slices.Equal(got, want) || len(publisher.got) > 0 || !viewer.keepsItsSSRCs() || !publisher.keepsItsSSRCs() {
+		t.Errorf("the viewer got the SSRCs %v, want %v, and the publisher %d streams", got, want, len(publisher.got))
+	}
+	if got := len(viewer.from(camera)); got != 2300 {
+		t.Errorf("%d frames of 2300 came", got)
+	}
+}
+
+func TestAnUnsignalledViewersVideoWaitsOutALongOutageUnderItsSSRC(t *testing.T) {
+	s := newStudio(t)
+	camera, viewer := s.join(0).publish(signalpb.Codec_CODEC_VP8), s.join(0, player)
+	viewer.watch(0, camera)
+	s.storeDown = true
+	block := int(index.DefaultSettings().VideoBlock)
+	if camera.film(block + 3000); len(viewer.from(camera)) != block {
+		t.Errorf("%d packets came from a block of %d", len(viewer.from(camera)), block)
+	}
+	s.storeDown = false
+	s.wait(time.Second)
+	if camera.film(100); len(viewer.from(camera)) < block+100 || !viewer.keepsItsSSRCs() {
+		t.Errorf("%d frames came after the outage, on %d streams", len(viewer.from(camera))-block, len(viewer.got))
+	}
+}
+
+// The rotation ends her stay, so that her player starts again.
+func TestAnUnsignalledViewerWhoHasMissedTooManyJumpsRotates(t *testing.T) {
+	s := newStudio(t)
+	camera, viewer := s.join(0).publish(signalpb.Codec_CODEC_VP8), s.join(0, player)
+	viewer.watch(0, camera)
+	camera.film(100)
+	viewer.cutOff = true
+	for range 3 {
+		s.crash(100 * ms)
+	}
+	if camera.film(1600); viewer.keepsItsSSRCs() {
+		t.Error("she is still sent packets that she cannot decrypt")
+	}
+}
+
+func TestAViewerWithoutRTXIsSentTheSameBytesAgainWithinOneEpoch(t *testing.T) {
+	s := newStudio(t)
+	camera, viewer := s.join(0).publish(signalpb.Codec_CODEC_VP8), s.join(0, player)
+	viewer.watch(0, camera)
+	var sent [][]byte
+	viewer.intercept = func(datagram []byte) bool {
+		if forward.IsRTP(datagram) {
+			sent = append(sent, bytes.Clone(datagram))
+		}
+		return true
+	}
+	ask := func(datagram []byte) [][]byte {
+		before := len(sent)
+		viewer.sendRTCP(&rtcp.TransportLayerNack{MediaSSRC: index.InitialSSRC(index.FirstVideo), Nacks: []rtcp.NackPair{{PacketID: binary.BigEndian.Uint16(datagram[2:])}}})
+		return sent[before:]
+	}
+	camera.film(10)
+	if got := ask(sent[5]); len(got) != 1 || !bytes.Equal(got[0], sent[5]) {
+		t.Errorf("a NACK brought %x, want %x", got, sent[5])
+	}
+	s.drain()
+	camera.film(10)
+	if got := ask(sent[6]); len(got) != 0 {
+		t.Error("a successor has used an index of its predecessor's")
+	}
+	last := sent[len(sent)-1]
+	if got := ask(last); len(got) != 1 || !bytes.Equal(got[0], last) {
+		t.Errorf("after a drain a NACK brought %x, want %x", got, last)
+	}
+	s.room.Mute(camera.id, true)
+	if got := ask(last); len(got) != 0 {
+		t.Error("a muted track was repaired")
+	}
+}
+
+func TestSoundWithoutLevelsIsHeardUnlessItIsSilence(t *testing.T) {
+	s := newStudio(t)
+	music, silence := s.join(0, encoder).publish(signalpb.Codec_CODEC_OPUS), s.join(0, encoder).publish(signalpb.Codec_CODEC_OPUS)
+	listener := s.join(0)
+	for range 50 {
+		music.send(music.next(rtp.Header{Timestamp: s.ticks(48)}, bytes.Repeat([]byte{0xf8}, 80)))
+		silence.send(silence.next(rtp.Header{Timestamp: s.ticks(48)}, []byte{0xf8, 0xff, 0xfe}))
+		s.wait(20 * ms)
+	}
+	if len(listener.from(music)) != 50 || len(listener.from(silence)) != 0 || len(silence.got) != 0 {
+		t.Errorf("a listener got %d frames of music and %d of silence, and an encoder %d streams", len(listener.from(music)), len(listener.from(silence)), len(silence.got))
+	}
+}
+
+func TestASingleTalkerSlotFollowsTheConversation(t *testing.T) {
+	s := newStudio(t)
+	ada, bob := s.join(0).publish(signalpb.Codec_CODEC_OPUS), s.join(0).publish(signalpb.Codec_CODEC_OPUS)
+	screen := s.join(0).publishFrom(signalpb.Source_SOURCE_SCREEN_AUDIO, signalpb.Codec_CODEC_OPUS)
+	listener, feeds := s.join(0, player), []*feed{ada, bob, screen}
+	const shout, talk, hum, off = 10, 30, 70, 127
+	for _, step := range []struct {
+		what   string
+		before func()
+		levels [3]uint8
+		// least is how many of each track's 150 frames must be heard.
+		least [3]int
+	}{
+		{"Ada talks", nil, [3]uint8{talk, hum, off}, [3]int{150, 0, 0}},
+		{"Bob talks too", nil, [3]uint8{talk, talk, off}, [3]int{150, 0, 0}},
+		{"Ada stops", nil, [3]uint8{hum, talk, off}, [3]int{0, 135, 0}},
+		{"both talk after a drain", s.drain, [3]uint8{talk, talk, off}, [3]int{0, 150, 0}},
+		{"Ada shouts", nil, [3]uint8{shout, talk, off}, [3]int{150, 0, 0}},
+		{"only a film plays", nil, [3]uint8{hum, hum, shout}, [3]int{0, 0, 49}},
+		{"Bob talks over it", nil, [3]uint8{hum, talk, shout}, [3]int{0, 150, 0}},
+	} {
+		if step.before != nil {
+			step.before()
+		}
+		var heard [3]int
+		for i, f := range feeds {
+			heard[i] = -len(listener.from(f))
+		}
+		for range 150 {
+			s.wait(20 * ms)
+			for i, f := range feeds {
+				f.send(f.sound(s.ticks(48), step.levels[i]))
+			}
+		}
+		for i, f := range feeds {
+			heard[i] += len(listener.from(f))
+		}
+		if heard[0] < step.least[0] || heard[1] < step.least[1] || heard[2] < step.least[2] || heard[0]+heard[1]+heard[2] > 151 {
+			t.Errorf("%s: the listener hears %v frames, want at least %v, and 150 in all", step.what, heard, step.least)
+		}
+	}
+	listener.checkOrder()
+}
+
+func TestVideoThatViewersCannotPlayIsNoted(t *testing.T) {
+	s := newStudio(t)
+	camera, viewer := s.join(0, encoder).publish(signalpb.Codec_CODEC_H264), s.join(0, encoder)
+	const pSlice, bSlice = 0b1_00110_00, 0b1_00111_00
+	send := func(timestamp uint32, slice byte, size int) forward.Flaws {
+		const overhead = 12 + 2 + 16
+		camera.send(camera.next(rtp.Header{Timestamp: timestamp, Marker: true}, append([]byte{1, slice}, make([]byte, size-overhead)...)))
+		return camera.member.Quality().Flaws
+	}
+	send(9000, pSlice, 100)
+	send(12000, bSlice, 100)
+	if flaws := send(6000, pSlice, forward.MaxDatagram); flaws.String() != "" {
+		t.Errorf("a B slice in order, a clock that steps back and GStreamer's largest packet: %s", flaws)
+	}
+	send(15000, pSlice, 100)
+	if flaws := send(12000, bSlice, 100); flaws != (forward.Flaws{BFrames: true}) {
+		t.Errorf("a B-frame: %q", flaws)
+	}
+	forged := camera.next(rtp.Header{}, make([]byte, forward.MaxDatagram))
+	forged[100]++
+	if camera.send(forged); camera.member.Quality().Flaws.Oversize || viewer.member.Quality().Flaws.BFrames {
+		t.Error("somebody else's packet counts against a publisher")
+	}
+	if flaws := send(18000, pSlice, forward.MaxDatagram+1); !flaws.Oversize {
+		t.Errorf("a packet that is too large: %q", flaws)
+	}
+}
