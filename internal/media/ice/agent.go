@@ -4,13 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"net/netip"
 	"slices"
 	"time"
 
 	"github.com/pion/stun/v4"
 
 	"github.com/lanternwork/lantern/internal/slice"
-	"github.com/lanternwork/lantern/internal/udp"
 )
 
 const (
@@ -26,8 +26,23 @@ const (
 	countBits = 12
 )
 
+// Path is a client's address, and the one of the worker's that it sends to.
+type Path struct {
+	Remote netip.AddrPort
+	Local  netip.Addr
+}
+
+// Claim is an owner's right to nominate.
+type Claim struct {
+	Epoch uint64
+	// Rank is how many claims there have been since the transport's keys were logged.
+	Rank uint32
+	// Proof shows that earlier owners were replaced after a crash. It goes with each nomination until one is answered.
+	Proof []byte
+}
+
 // Send takes a datagram, which it must not keep.
-type Send func(to udp.Path, datagram []byte)
+type Send func(to Path, datagram []byte)
 
 // Agent is the controlling ICE agent of one transport. It begins as a standby's, which only
 // keeps its best pair alive. From Own on it nominates that pair, and any better one that turns up.
@@ -36,7 +51,7 @@ type Agent struct {
 	selected *pair
 	// nomination is the value of the last one, or 0 for a standby.
 	nomination uint32
-	proof      []byte
+	claim      Claim
 	roundTrip  time.Duration
 
 	// Transaction ids are made of these.
@@ -46,7 +61,7 @@ type Agent struct {
 
 // pair is a path from which the client has sent a check.
 type pair struct {
-	path                 udp.Path
+	path                 Path
 	generation, priority uint32
 	username             stun.Username
 	password             stun.MessageIntegrity
@@ -63,9 +78,9 @@ type pair struct {
 func NewAgent(seed uint64) *Agent { return &Agent{seed: seed} }
 
 // Path returns the pair that is kept alive or nominated, if there is one.
-func (a *Agent) Path() (udp.Path, bool) {
+func (a *Agent) Path() (Path, bool) {
 	if a.selected == nil {
-		return udp.Path{}, false
+		return Path{}, false
 	}
 	return a.selected.path, true
 }
@@ -76,17 +91,16 @@ func (a *Agent) RoundTrip() time.Duration { return a.roundTrip }
 // Owns reports whether Own has been called.
 func (a *Agent) Owns() bool { return a.nomination != 0 }
 
-// Own makes this the agent of an owner whose claim has committed. rank is how many claims the transport
-// has seen. The proof of succession, if there is one, goes with each nomination until one is answered.
-func (a *Agent) Own(rank uint32, proof []byte, now time.Duration, send Send) {
-	a.nomination, a.proof = rank<<countBits|1, proof
+// Own makes this the agent of an owner whose claim has committed.
+func (a *Agent) Own(claim Claim, now time.Duration, send Send) {
+	a.nomination, a.claim = claim.Rank<<countBits|1, claim
 	if p := a.best(); p != nil {
 		a.choose(p, now, send)
 	}
 }
 
 // Checked takes a verified check of a controlled client's, and answers it.
-func (a *Agent) Checked(m *Message, from udp.Path, now time.Duration, send Send) {
+func (a *Agent) Checked(m *Message, from Path, now time.Duration, send Send) {
 	if m.Contains(stun.AttrICEControlling) {
 		// With an answer it would choose a worker for itself. This has it give up the role (RFC 8445, section 7.3.1.1).
 		send(from, m.respond(stun.BindingError, stun.CodeRoleConflict))
@@ -106,7 +120,7 @@ func (a *Agent) Checked(m *Message, from udp.Path, now time.Duration, send Send)
 }
 
 // Answered takes an answer, and reports whether it is authentic and was awaited.
-func (a *Agent) Answered(m *Message, from udp.Path, now time.Duration, send Send) bool {
+func (a *Agent) Answered(m *Message, from Path, now time.Duration, send Send) bool {
 	p := a.find(from)
 	if p == nil || p.tries == 0 || p.id != m.TransactionID || p.password.Check(&m.Message) != nil {
 		return false
@@ -125,7 +139,7 @@ func (a *Agent) Answered(m *Message, from udp.Path, now time.Duration, send Send
 
 // Follow takes the path of fresh, authentic media that did not come by the nominated pair. quiet says that none has
 // come by that one for a while. Without that, media by a worse pair is taken to have been sent before the nomination.
-func (a *Agent) Follow(from udp.Path, quiet bool, now time.Duration, send Send) {
+func (a *Agent) Follow(from Path, quiet bool, now time.Duration, send Send) {
 	p, left := a.find(from), a.selected
 	if p == nil || left == nil || !a.Owns() || left.tries > 0 {
 		return
@@ -181,7 +195,7 @@ func (a *Agent) choose(p *pair, now time.Duration, send Send) {
 func (a *Agent) settle(now time.Duration) {
 	// Tick may be going through the old list.
 	a.pairs = slices.DeleteFunc(slices.Clone(a.pairs), func(p *pair) bool { return p.generation < a.selected.generation })
-	if a.proof = nil; !a.Owns() {
+	if a.claim.Proof = nil; !a.Owns() {
 		a.selected.due = now + KeepAlive
 	}
 }
@@ -200,7 +214,7 @@ func (a *Agent) check(p *pair, now time.Duration, send Send) {
 		binary.BigEndian.PutUint32(p.id[8:], a.checks)
 		p.sent = now
 	}
-	m := &stun.Message{Type: stun.BindingRequest, TransactionID: p.id, Raw: make([]byte, 0, 256), Attributes: make(stun.Attributes, 0, 8)}
+	m := &stun.Message{Type: stun.BindingRequest, TransactionID: p.id, Raw: make([]byte, 0, 320), Attributes: make(stun.Attributes, 0, 9)}
 	m.WriteHeader()
 	m.Add(stun.AttrUsername, p.username)
 	m.Add(stun.AttrPriority, priority)
@@ -210,20 +224,21 @@ func (a *Agent) check(p *pair, now time.Duration, send Send) {
 		// Firefox reads only the first of these, and Chromium only the second.
 		m.Add(stun.AttrUseCandidate, nil)
 		m.Add(AttrNomination, binary.BigEndian.AppendUint32(nil, a.nomination))
-		if a.proof != nil {
-			m.Add(AttrSuccession, a.proof)
+		m.Add(AttrEpoch, binary.BigEndian.AppendUint64(nil, a.claim.Epoch))
+		if a.claim.Proof != nil {
+			m.Add(AttrSuccession, a.claim.Proof)
 		}
 	}
 	_, _ = p.password.AddTo(m), stun.Fingerprint.AddTo(m) // They fail only in the other order.
 	send(p.path, m.Raw)
-	if nominates && p.tries == 0 && a.proof != nil {
+	if nominates && p.tries == 0 && a.claim.Proof != nil {
 		send(p.path, m.Raw) // After a crash, the wait for a lost one would be added to the gap.
 	}
 	p.due = now + min((cmp.Or(a.roundTrip, usualRoundTrip)+retryMargin)<<p.tries, longestRetry+a.roundTrip)
 	p.tries++
 }
 
-func (a *Agent) find(path udp.Path) *pair {
+func (a *Agent) find(path Path) *pair {
 	if i := slices.IndexFunc(a.pairs, func(p *pair) bool { return p.path == path }); i >= 0 {
 		return a.pairs[i]
 	}
@@ -231,7 +246,7 @@ func (a *Agent) find(path udp.Path) *pair {
 }
 
 // pairOf returns the pair of a check, which it adds if need be.
-func (a *Agent) pairOf(m *Message, from udp.Path) *pair {
+func (a *Agent) pairOf(m *Message, from Path) *pair {
 	p := a.find(from)
 	if p != nil && p.generation >= m.generation {
 		return p

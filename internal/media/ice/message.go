@@ -13,6 +13,8 @@ const (
 	AttrNomination stun.AttrType = 0xc001
 	// AttrSuccession holds the proof that a room's earlier owners were replaced after a crash.
 	AttrSuccession stun.AttrType = 0xc0e5
+	// AttrEpoch holds the epoch of the owner that nominates.
+	AttrEpoch stun.AttrType = 0xc0e6
 )
 
 // BindingIndication is the type of the message in which a client shows an old owner that proof.

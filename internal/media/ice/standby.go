@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"slices"
 	"time"
-
-	"github.com/lanternwork/lantern/internal/udp"
 )
 
 const (
@@ -42,7 +40,7 @@ func NewStandby(random func() uint64) *Standby {
 func (s *Standby) Len() int { return len(s.byID) }
 
 // Checked takes a verified check of a controlled client's.
-func (s *Standby) Checked(m *Message, from udp.Path, now time.Duration, send Send) {
+func (s *Standby) Checked(m *Message, from Path, now time.Duration, send Send) {
 	e := s.byID[m.ID]
 	if e == nil {
 		if len(s.byID) == maxStandbys {
@@ -56,7 +54,7 @@ func (s *Standby) Checked(m *Message, from udp.Path, now time.Duration, send Sen
 }
 
 // Answered takes an answer, and reports whether it is to a check of one of these agents.
-func (s *Standby) Answered(m *Message, from udp.Path, now time.Duration, send Send) bool {
+func (s *Standby) Answered(m *Message, from Path, now time.Duration, send Send) bool {
 	e := s.bySeed[binary.BigEndian.Uint64(m.TransactionID[:])]
 	if e != nil {
 		e.agent.Answered(m, from, now, send)
