@@ -21,9 +21,11 @@ const (
 	unreachableAfter = 5 * time.Second
 	// maxOutstanding is how many unanswered checks are remembered.
 	maxOutstanding = 32
-	// peerReflexivePriority is RFC 8445's for a lone candidate.
-	peerReflexivePriority = 110<<24 | 65535<<8 | 255
+	ownUfrag       = "lantern"
 )
+
+// ownPriority is RFC 8445's for a lone peer-reflexive candidate.
+var ownPriority = stun.RawAttribute{Type: stun.AttrPriority, Value: binary.BigEndian.AppendUint32(nil, 110<<24|65535<<8|255)}
 
 // ice is the controlling side of ICE toward a lite agent. It also watches
 // whether the worker is still there.
@@ -58,20 +60,38 @@ type check struct {
 	nominates bool
 }
 
-// restart reports whether datagrams may follow the first check, without waiting for its answer.
-func (i *ice) restart(epoch uint64, route *signalpb.Route, seamless bool, now time.Duration) (ahead bool) {
-	c := i.t.c
+// turnTo forgets the last worker, but keeps its credentials, which the next accepts too.
+func (i *ice) turnTo(epoch uint64, candidates []netip.AddrPort, now time.Duration) {
 	*i = ice{
 		t: i.t, sendTo: i.sendTo, rtt: i.rtt, lastMedia: i.lastMedia,
-		epoch: epoch, ufrag: route.IceUfrag, password: stun.NewShortTermIntegrity(route.IcePassword), fingerprint: route.Fingerprint,
+		epoch: epoch, ufrag: i.ufrag, password: i.password, candidates: candidates,
 	}
-	c.alarm.set(&i.reporter.due, now+checksSettle)
-	for _, address := range route.Addresses {
+	i.t.c.alarm.set(&i.reporter.due, now+checksSettle)
+}
+
+func (i *ice) setCredentials(route *signalpb.Route) {
+	i.ufrag, i.password, i.fingerprint = route.IceUfrag, stun.NewShortTermIntegrity(route.IcePassword), route.Fingerprint
+}
+
+func parseAddresses(addresses []string) (parsed []netip.AddrPort) {
+	for _, address := range addresses {
 		if a, err := netip.ParseAddrPort(address); err == nil {
-			i.candidates = append(i.candidates, netip.AddrPortFrom(a.Addr().Unmap(), a.Port()))
+			parsed = append(parsed, netip.AddrPortFrom(a.Addr().Unmap(), a.Port()))
 		}
 	}
+	return parsed
+}
+
+// restart reports whether datagrams may follow the first check, without waiting for its answer.
+// expected says that the worker was the standby, so that its nomination should come at any moment.
+func (i *ice) restart(epoch uint64, route *signalpb.Route, seamless, expected bool, now time.Duration) (ahead bool) {
+	c := i.t.c
+	i.turnTo(epoch, parseAddresses(route.Addresses), now)
+	i.setCredentials(route)
 	if delay := c.cfg.Trace.CheckDelay; delay != nil {
+		if expected {
+			now += stall
+		}
 		c.alarm.set(&i.checkAt, now+delay())
 		return false
 	}
@@ -113,14 +133,13 @@ func (i *ice) check(now time.Duration) {
 	i.t.c.alarm.set(&i.checkAt, now+wait)
 }
 
-func (i *ice) username() stun.Username { return stun.NewUsername(i.ufrag + ":lantern") }
+func (i *ice) username() stun.Username { return stun.NewUsername(i.ufrag + ":" + ownUfrag) }
 
 // sendCheck nominates with every check that it can, so that the worker follows
 // at once when a NAT gives this socket a new address.
 func (i *ice) sendCheck(to netip.AddrPort, nominate bool, now time.Duration) {
 	setters := []stun.Setter{
-		stun.BindingRequest, stun.TransactionID, i.username(),
-		stun.RawAttribute{Type: stun.AttrPriority, Value: binary.BigEndian.AppendUint32(nil, peerReflexivePriority)},
+		stun.BindingRequest, stun.TransactionID, i.username(), ownPriority,
 		stun.RawAttribute{Type: stun.AttrICEControlling, Value: binary.BigEndian.AppendUint64(nil, rand.Uint64())},
 	}
 	if nominate {
@@ -148,12 +167,8 @@ func buildSTUN(setters ...stun.Setter) (*stun.Message, error) {
 	return m, m.Build(setters...)
 }
 
-// receive reports whether d was well formed.
-func (i *ice) receive(d []byte, from netip.AddrPort, now time.Duration) bool {
-	m := &stun.Message{Raw: slices.Clip(d)} // pion computes the integrity in any spare capacity
-	if m.Decode() != nil || m.Type != stun.BindingSuccess {
-		return false
-	}
+// receive takes an answer, and reports false if it is forged.
+func (i *ice) receive(m *stun.Message, from netip.AddrPort, now time.Duration) bool {
 	n := slices.IndexFunc(i.outstanding, func(ch check) bool { return ch.id == m.TransactionID && ch.to == from })
 	if n < 0 {
 		return true // to a spare check, or one of an earlier route
@@ -163,20 +178,26 @@ func (i *ice) receive(d []byte, from netip.AddrPort, now time.Duration) bool {
 	}
 	c, answered := i.t.c, i.outstanding[n]
 	firstGotThrough := n == 0 && i.tries <= maxOutstanding && !i.selected.IsValid()
-	if !i.selected.IsValid() {
-		notify(c, c.cfg.Trace.Answered, i.epoch)
-	}
-	i.selected, i.sendTo, i.rtt = from, from, smooth(i.rtt, now-answered.at)
-	i.outstanding, i.tries, i.asking, c.media.unanswered = nil, 0, 0, 0
-	i.checkAt, i.lastHeard = c.alarm.nextBeat(now), now
-	if !answered.nominates {
+	i.rtt = smooth(i.rtt, now-answered.at)
+	if i.connect(from, now); !answered.nominates {
 		i.check(now)
 	}
-	i.setLost(false)
 	i.reporter.note(c, max(now-answered.at, 1))
 	i.t.reached(firstGotThrough)
 	c.tick(now) // spares an idle client the wake-up for the retry
 	return true
+}
+
+// connect takes it that the worker can be reached at an address.
+func (i *ice) connect(at netip.AddrPort, now time.Duration) {
+	c := i.t.c
+	if !i.selected.IsValid() {
+		notify(c, c.cfg.Trace.Answered, i.epoch)
+	}
+	i.selected, i.sendTo = at, at
+	i.outstanding, i.tries, i.asking, c.media.unanswered = nil, 0, 0, 0
+	i.checkAt, i.lastHeard = c.alarm.nextBeat(now), now
+	i.setLost(false)
 }
 
 // heard notes authentic media, or feedback on the client's own. Two of them

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pion/stun/v4"
+
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -54,7 +56,11 @@ type transport struct {
 	ahead  bool
 	notice notice
 
+	// failed are the addresses of a worker that was replaced after a crash, and may still send to this socket.
+	failed []netip.AddrPort
+
 	ice      ice
+	standby  standby
 	receiver receiver
 	nextSSRC uint32
 	sequence uint16 // the last transport-wide number sent
@@ -67,7 +73,7 @@ func (c *Client) openTransport() {
 	}
 	// SSRCs count up from here, so that no two streams under these keys share one.
 	t := &transport{c: c, nextSSRC: 1<<30 + rand.Uint32N(1<<31)}
-	t.ice.t, t.receiver.t, t.receiver.ssrc = t, t, t.newSSRC()
+	t.ice.t, t.standby.t, t.receiver.t, t.receiver.ssrc = t, t, t, t.newSSRC()
 	c.transport, c.media.up = t, false
 	for _, track := range c.tracks {
 		track.live = false
@@ -133,7 +139,8 @@ func (t *transport) rebind() error {
 		return err
 	}
 	_ = t.socket.Close()
-	t.socket = socket
+	t.socket, t.failed = socket, nil
+	t.standby.restart(clock())
 	if t.cipher != nil {
 		t.traceKeys()
 	}
@@ -172,27 +179,65 @@ func (t *transport) follow(epoch uint64, route *signalpb.Route, seamless bool, n
 	if route.Transport != t.id {
 		return // for one that this is replacing
 	}
-	if route.IceUfrag != t.ice.ufrag {
-		if t.ice.ufrag != "" && (!route.Keyed || t.cipher == nil) {
-			c.reconnect(now)
-			return
-		}
-		t.receiver.gap.begin(c, epoch, seamless, t.ice.quietSince(now), now)
-		if t.cipher != nil && !seamless {
-			t.orphaned = true
-			t.notice.plan(&t.ice, route.Succession, now)
-			// The old owner may still be running, so stop listening where it sends. With
-			// no socket to be had the call goes on here, and the gate drops what it sends.
-			_ = t.rebind()
-		}
-		if t.ahead = t.ice.restart(epoch, route, seamless, now); t.ahead {
-			t.begin()
-		}
+	switch {
+	case route.IceUfrag == t.ice.ufrag || epoch < t.ice.epoch: // A nomination may have overtaken the route.
+	case t.ice.ufrag != "" && (!route.Keyed || t.cipher == nil):
+		c.reconnect(now)
+		return
+	case epoch == t.standby.nominated:
+		t.ice.setCredentials(route)
+	default:
+		t.restart(epoch, route, seamless, now)
 	}
-	t.ice.epoch = epoch
+	if epoch >= t.ice.epoch {
+		t.ice.epoch = epoch
+		t.standby.follow(route, now)
+	}
 	t.receiver.expect(route.Ssrcs)
 	if route.Confirm {
 		c.send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Confirm{Confirm: &signalpb.Confirm{Ssrcs: route.Ssrcs}}})
+	}
+}
+
+// restart turns to a new owner that has not nominated this client.
+func (t *transport) restart(epoch uint64, route *signalpb.Route, seamless bool, now time.Duration) {
+	expected := t.standby.took(route)
+	if t.leave(epoch, route.Succession, seamless, now); t.orphaned && !seamless && !expected {
+		// The old owner may still be running, so stop listening where it sends. With
+		// no socket to be had the call goes on here, and the gate drops what it sends.
+		_ = t.rebind()
+		t.failed = nil
+	}
+	if t.ahead = t.ice.restart(epoch, route, seamless, expected, now); t.ahead {
+		t.begin()
+	}
+}
+
+// leave takes the first news that the room has another owner.
+func (t *transport) leave(epoch uint64, proof []byte, seamless bool, now time.Duration) {
+	t.receiver.gap.begin(t.c, epoch, seamless, t.ice.quietSince(now), now)
+	if t.failed = nil; t.cipher != nil && !seamless {
+		t.orphaned, t.failed = true, t.ice.candidates
+		t.notice.plan(&t.ice, proof, now)
+	}
+}
+
+// nominated takes the word of the standby at some addresses that it now owns the room. Only after a crash is there a proof.
+func (t *transport) nominated(epoch uint64, proof []byte, from netip.AddrPort, addresses []netip.AddrPort, now time.Duration) {
+	c := t.c
+	if epoch > t.ice.epoch {
+		t.leave(epoch, proof, proof == nil, now)
+		t.ice.turnTo(epoch, addresses, now)
+		t.ahead = false
+	}
+	if proof != nil {
+		// Nothing of the old epoch is worth waiting for.
+		c.holdGate(epoch, now)
+		c.releaseGate(now)
+	}
+	if !t.ice.selected.IsValid() {
+		t.ice.connect(from, now)
+		t.reached(true)
 	}
 }
 
@@ -269,7 +314,9 @@ func (t *transport) receiveInTurn(d []byte, from netip.AddrPort) {
 	case len(d) < 12:
 		ok = false
 	case d[0] < 4:
-		ok = t.ice.receive(d, from, now)
+		ok = t.receiveSTUN(d, from, now)
+	case slices.Contains(t.failed, from):
+		c.stats.StalePackets++
 	case d[0] >= 20 && d[0] < 64:
 		ok = t.handshake != nil && from == t.ice.sendTo && t.handshake.push(d)
 	case d[0]>>6 != 2:
@@ -295,11 +342,21 @@ func (t *transport) receiveInTurn(d []byte, from netip.AddrPort) {
 	}
 }
 
+// receiveSTUN reports whether d was well formed.
+func (t *transport) receiveSTUN(d []byte, from netip.AddrPort, now time.Duration) bool {
+	m := &stun.Message{Raw: slices.Clip(d)} // pion computes the integrity in any spare capacity
+	if m.Decode() != nil {
+		return false
+	}
+	return m.Type == stun.BindingSuccess && t.ice.receive(m, from, now) || m.Type == stun.BindingRequest && t.standby.receive(m, from, now)
+}
+
 func (t *transport) tick(now time.Duration) {
 	if t.c.alarm.due(&t.requestAt, now) {
 		t.request(now)
 	}
 	t.ice.tick(now)
+	t.standby.tick(now)
 	t.notice.tick(t, now)
 	t.receiver.tick(now)
 }

@@ -1,0 +1,123 @@
+package client
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/binary"
+	mathrand "math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/pion/stun/v4"
+
+	wire "github.com/lanternwork/lantern/internal/media/ice"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// standbyRetry spreads a room's first checks of its standby, and is the wait before the second.
+const standbyRetry = 250 * time.Millisecond
+
+// standby is the controlled side of ICE toward the worker that will take the room over.
+// Once it has been checked, that worker keeps the pair alive, and nominates it after its claim.
+type standby struct {
+	t *transport
+	// route is the one that named the standby, or nil if there is none any more.
+	route      *signalpb.Route
+	candidates []netip.AddrPort
+	password   string
+	generation uint32
+	// paired says that a check of the standby's has reached the present socket.
+	paired bool
+	// nominated is the epoch of the last nomination.
+	nominated uint64
+
+	tries   int
+	checkAt time.Duration
+}
+
+// follow takes a route of the present owner's.
+func (s *standby) follow(route *signalpb.Route, now time.Duration) {
+	if len(route.StandbyAddresses) == 0 {
+		s.route = nil // Its candidates stay, since its nomination may be on the way.
+	} else if !slices.Equal(route.StandbyAddresses, s.route.GetStandbyAddresses()) {
+		s.route, s.candidates = route, parseAddresses(route.StandbyAddresses)
+		s.restart(now)
+	}
+}
+
+// restart makes a new pair, in place of any that the standby has.
+func (s *standby) restart(now time.Duration) {
+	if s.paired = false; s.route == nil {
+		return
+	}
+	if s.generation++; s.password == "" {
+		s.password = rand.Text()
+	}
+	s.tries = 0
+	s.t.c.alarm.set(&s.checkAt, now+mathrand.N(standbyRetry))
+}
+
+// took reports whether a new owner's route leads to the standby, which has a pair to nominate.
+func (s *standby) took(route *signalpb.Route) bool {
+	return s.paired && slices.Equal(route.Addresses, s.route.GetStandbyAddresses())
+}
+
+// tick checks the standby until that checks back, and again if it stops.
+func (s *standby) tick(now time.Duration) {
+	if !s.t.c.alarm.due(&s.checkAt, now) || s.route == nil {
+		return
+	}
+	worker, own := wire.Credentials{Ufrag: s.route.IceUfrag, Password: s.route.IcePassword}, wire.Credentials{Ufrag: ownUfrag, Password: s.password}
+	m, err := buildSTUN(
+		stun.BindingRequest, stun.TransactionID, stun.NewUsername(wire.ControlledUfrag(worker, own, s.generation)+":"+ownUfrag), ownPriority,
+		stun.RawAttribute{Type: stun.AttrICEControlled, Value: make([]byte, 8)}, stun.NewShortTermIntegrity(worker.Password), stun.Fingerprint,
+	)
+	if err != nil {
+		return
+	}
+	for _, to := range s.candidates {
+		s.t.socket.Send([][]byte{m.Raw}, to)
+	}
+	s.t.c.alarm.set(&s.checkAt, now+s.t.ice.rtt+standbyRetry<<min(s.tries, 5))
+	s.tries++
+}
+
+// receive takes a check, and reports false if it is forged.
+func (s *standby) receive(m *stun.Message, from netip.AddrPort, now time.Duration) bool {
+	t, password := s.t, stun.NewShortTermIntegrity(s.password)
+	if s.password == "" || password.Check(m) != nil {
+		return false
+	}
+	// A copy from any other address moves nothing. A former standby that gets no answer forgets the pair.
+	known := slices.Contains(s.candidates, from)
+	switch epoch := nominationEpoch(m); {
+	case epoch == 0 && known && s.route != nil:
+		s.answer(m, from, password)
+		s.paired, s.tries = true, 0
+		s.checkAt = t.c.alarm.nextBeat(now + wire.KeepAlive + time.Second)
+	case t.cipher != nil && (epoch > t.ice.epoch && known || epoch == t.ice.epoch && slices.Contains(t.ice.candidates, from)):
+		s.answer(m, from, password)
+		proof, _ := m.Get(wire.AttrSuccession)
+		if s.nominated = epoch; known {
+			s.route = nil
+		}
+		t.nominated(epoch, bytes.Clone(proof), from, s.candidates, now)
+	}
+	return true
+}
+
+func (s *standby) answer(check *stun.Message, to netip.AddrPort, password stun.MessageIntegrity) {
+	mapped := &stun.XORMappedAddress{IP: to.Addr().AsSlice(), Port: int(to.Port())}
+	if m, err := buildSTUN(check, stun.BindingSuccess, mapped, password, stun.Fingerprint); err == nil {
+		s.t.socket.Send([][]byte{m.Raw}, to)
+	}
+}
+
+// nominationEpoch returns 0 for a check that nominates nothing.
+func nominationEpoch(m *stun.Message) uint64 {
+	if epoch, _ := m.Get(wire.AttrEpoch); len(epoch) == 8 {
+		return binary.BigEndian.Uint64(epoch)
+	}
+	return 0
+}
