@@ -13,8 +13,8 @@ The whole took 13 minutes, with the example's tests added and about 90 s of new 
 `make test-quick` took 72 s on three cores.
 
 **Undone in part.** With `store/member` in that pool, `TestLaggardIsNotSentDamage` failed in one run of three: every node was healthy, and the damaged follower had not noticed its damage.
-A laggard copies from the leader if no follower answers within a second, which would explain that. It did not recur in 48 runs of that test, so the cause is not proven.
-The test is unchanged, and the package now runs alone, which adds about 90 s.
+A laggard copies from the leader if no follower answers within a second, which would explain that. So does an election, and [the test now allows for both](bugs/690-tests-that-counted-on-luck.md).
+The package now runs alone, which adds about 90 s.
 
 **Not done.** The fault scenarios (3 minutes) and the browsers (4 minutes) could run beside each other on separate cores. They assert the promised gaps, and would share a disk and a memory bus.
 We did not try it, since one false failure costs more than those minutes.

@@ -19,6 +19,7 @@ import (
 
 	"github.com/lanternwork/lantern/client"
 	"github.com/lanternwork/lantern/internal/cluster"
+	"github.com/lanternwork/lantern/internal/cluster/clustertest"
 	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/token"
 )
@@ -52,9 +53,10 @@ func (p proxy) start(c *call) option {
 	folder := c.t.TempDir()
 	write := func(name string, data []byte) { c.check(os.WriteFile(filepath.Join(folder, name), data, 0o600)) }
 
-	// This server lends its port and its certificate, which its client trusts.
+	// This server lends its certificate, which its client trusts.
 	lender := httptest.NewTLSServer(nil)
-	address, certificate, trusting := lender.Listener.Addr().String(), lender.TLS.Certificates[0], lender.Client()
+	address, certificate, trusting := clustertest.FreeAddress(c.t).String(), lender.TLS.Certificates[0], lender.Client()
+	lender.Close()
 	der, err := x509.MarshalPKCS8PrivateKey(certificate.PrivateKey)
 	c.check(err)
 	crt := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Certificate[0]})
@@ -82,7 +84,6 @@ func (p proxy) start(c *call) option {
 	var output strings.Builder
 	cmd := exec.Command(program, p.args(folder, filepath.Join(folder, p.config))...)
 	cmd.Stdout, cmd.Stderr = &output, &output
-	lender.Close()
 	c.check(cmd.Start())
 	c.t.Cleanup(func() {
 		_ = cmd.Process.Signal(syscall.SIGTERM)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -30,15 +29,7 @@ type stray struct {
 
 func (c *call) startStray(role cluster.Role, stores ...string) stray {
 	c.t.Helper()
-	var addresses [2]string
-	for i := range addresses {
-		// Another address than the clusters', so that they cannot take the port meanwhile.
-		listener, err := new(net.ListenConfig).Listen(c.t.Context(), "tcp", "127.0.0.3:0")
-		c.check(err)
-		addresses[i] = listener.Addr().String()
-		c.check(listener.Close())
-	}
-	s := stray{c, addresses[0], addresses[1]}
+	s := stray{c, clustertest.FreeAddress(c.t).String(), clustertest.FreeAddress(c.t).String()}
 	args := []string{string(role), "--name", "stray", "--credentials", c.Credentials(credentials.Role(role)), "--listen", s.listen, "--ops", s.ops}
 	if role == cluster.Worker {
 		args = append(args, "--media", "127.0.0.1:0", "--loops", "1")

@@ -4,7 +4,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/netip"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -16,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/cluster"
+	"github.com/lanternwork/lantern/internal/cluster/clustertest"
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/proto/signalpb"
 	"github.com/lanternwork/lantern/token"
@@ -262,14 +262,12 @@ func TestAWorkerThatNoGatewayReachesIsNotReadyAndGetsNoDrain(t *testing.T) {
 	closed, err := net.Listen("tcp", "127.0.0.1:0") // It accepts nothing.
 	must(t, err)
 	defer closed.Close()
-	ops, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
-	must(t, ops.Close())
+	ops := clustertest.FreeAddress(t)
 	worker := l.Command("worker", "--name", "walled", "--credentials", l.Credentials(credentials.Worker), "--store", l.Process("s1").Listen.String(),
-		"--listen", "127.0.0.1:0", "--advertise", closed.Addr().String(), "--media", "127.0.0.1:0", "--loops", "1", "--ops", ops.Addr().String())
+		"--listen", "127.0.0.1:0", "--advertise", closed.Addr().String(), "--media", "127.0.0.1:0", "--loops", "1", "--ops", ops.String())
 	must(t, worker.Start())
 	defer func() { _, _ = worker.Process.Kill(), worker.Wait() }()
-	walled := &cluster.Process{Ops: netip.MustParseAddrPort(ops.Addr().String())}
+	walled := &cluster.Process{Ops: ops}
 
 	out, err := l.try("workers", "drain", good.Name, "--deadline", "4s")
 	if err == nil || !strings.Contains(out, "1 rooms with 1 participants left, waiting because no other worker is ready") {

@@ -6,15 +6,12 @@ import (
 	"net/http"
 	"testing"
 	"time"
+
+	"github.com/lanternwork/lantern/internal/cluster/clustertest"
 )
 
 func TestIdleConnectionsAreBoundedAndKeepNoCheckOut(t *testing.T) {
-	free, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	address := free.Addr().String()
-	_ = free.Close()
+	address := clustertest.FreeAddress(t).String()
 	if err := Start(t.Context(), Config{Role: "store", Address: address}); err != nil {
 		t.Fatal(err)
 	}

@@ -11,10 +11,12 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/lanternwork/lantern/internal/cluster/clustertest"
 )
 
 func TestLivenessDoesNotFollowReadiness(t *testing.T) {
-	taken, err := net.Listen("tcp", "127.0.0.1:0")
+	taken, err := net.Listen("tcp", clustertest.FreeAddress(t).String())
 	if err != nil {
 		t.Fatal(err)
 	}

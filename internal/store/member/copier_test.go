@@ -133,7 +133,10 @@ func TestLaggardFetchesOnlyWhatItLacksAndKeepsItsVote(t *testing.T) {
 func TestLaggardIsNotSentDamage(t *testing.T) {
 	t.Parallel()
 	s := startStore(t, 3)
-	n, source := s.followers()[0], s.followers()[1]
+	sound, followers := s.roles()
+	n, source := followers[0], followers[1]
+	// After an election, or if the damaged node is slow to answer, the laggard asks the sound one first.
+	sound.breaksCopies.Store(true)
 	var want []string
 	n.fallBehind(func() {
 		s.appendBatches(50, 5000)
@@ -141,6 +144,10 @@ func TestLaggardIsNotSentDamage(t *testing.T) {
 		want = source.batches()
 		source.damageBatch(want[3])
 	})
+	s.eventually("the sender finds its damage", func() bool {
+		return source.runs.Load() > 1 || !source.use(func(m *Member) bool { return !m.status().Damaged })
+	})
+	sound.breaksCopies.Store(false)
 	s.eventually("the sender heals", func() bool { return source.runs.Load() > 1 })
 	s.checkSameBatches(want)
 }

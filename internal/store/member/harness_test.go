@@ -18,7 +18,7 @@ import (
 
 	"go.etcd.io/etcd/server/v3/storage/wal"
 
-	"github.com/lanternwork/lantern/internal/cluster"
+	"github.com/lanternwork/lantern/internal/cluster/clustertest"
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/store/batchlog"
@@ -66,6 +66,8 @@ type testNode struct {
 	// clean makes its next stop an orderly one.
 	clean  atomic.Bool
 	failed atomic.Pointer[error]
+	// breaksCopies makes its proxy end each connection on which it gives a large answer.
+	breaksCopies atomic.Bool
 }
 
 func newStore(t testing.TB, size int) *testStore {
@@ -94,8 +96,8 @@ func (s *testStore) addNode() *testNode {
 
 // move gives a stopped node a new address.
 func (n *testNode) move() {
-	n.cfg.PeerListen = freeAddress(n.store.t)
-	n.store.addresses[n.cfg.Name] = n.store.proxy(n.cfg.PeerListen)
+	n.cfg.PeerListen = clustertest.FreeAddress(n.store.t).String()
+	n.store.addresses[n.cfg.Name] = n.proxy(n.cfg.PeerListen)
 }
 
 // init founds the store on nodes that have been started.
@@ -122,17 +124,8 @@ func startStore(t testing.TB, size int) *testStore {
 	return s
 }
 
-// freeAddress stays free while its node is down.
-func freeAddress(t testing.TB) string {
-	t.Helper()
-	ports, release, err := cluster.ReservePorts(1)
-	must(t, err)
-	t.Cleanup(release)
-	return ports[0].String()
-}
-
-func (s *testStore) proxy(target string) string {
-	t := s.t
+func (n *testNode) proxy(target string) string {
+	s, t := n.store, n.store.t
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
@@ -151,11 +144,25 @@ func (s *testStore) proxy(target string) string {
 					return
 				}
 				go func() { _, _ = io.Copy(proxied{out, s}, in); _ = out.Close() }()
-				_, _ = io.Copy(proxied{in, s}, out)
+				_, _ = io.Copy(proxied{in, s}, answers{out, n})
 			}()
 		}
 	}()
 	return listener.Addr().String()
+}
+
+// answers is what a node sends to those who have dialled it.
+type answers struct {
+	io.Reader
+	node *testNode
+}
+
+func (a answers) Read(b []byte) (int, error) {
+	n, err := a.Reader.Read(b)
+	if n > 8<<10 && a.node.breaksCopies.Load() {
+		return 0, io.ErrUnexpectedEOF
+	}
+	return n, err
 }
 
 type proxied struct {

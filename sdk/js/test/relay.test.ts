@@ -1,39 +1,57 @@
 // Where UDP is blocked: a browser that may use only coturn, over TCP.
 import { spawn } from "node:child_process";
-import { randomUUID } from "node:crypto";
+import { randomBytes, randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
-import { type AddressInfo, createServer } from "node:net";
+import { type AddressInfo, connect, createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { beforeAll, expect, test } from "vitest";
+import { beforeAll, expect, test, vi } from "vitest";
 import { Participant, sleep } from "./participant.js";
 import { useRig } from "./rig.js";
 
 const env: Record<string, string> = {};
 
+/** Resolves once a STUN binding request over TCP has been answered. */
+async function askStun(host: string, port: number): Promise<void> {
+  const socket = connect(port, host);
+  socket.write(Buffer.concat([Buffer.from("000100002112a442", "hex"), randomBytes(12)]));
+  await once(socket, "data").finally(() => socket.destroy());
+}
+
 beforeAll(async () => {
-  const finder = createServer().listen(0, "127.0.0.1");
-  await once(finder, "listening");
-  const { port } = finder.address() as AddressInfo;
-  finder.close();
+  // Other programs' sockets are on 127.0.0.1 or on every address, so holding a port there keeps it free on the rest.
+  const holder = createServer().listen(0, "127.0.0.1");
+  await once(holder, "listening");
+  const { port } = holder.address() as AddressInfo;
 
   const [folder, secret] = [mkdtempSync(join(tmpdir(), "lantern-turn-")), randomUUID()];
   // As many relays as two URLs take on a laptop with three networks.
-  const hosts = [1, 2, 3, 4, 5, 6].map((n) => `127.0.0.${n}`);
+  const hosts = [2, 3, 4, 5, 6, 7].map((n) => `127.0.0.${n}`);
   env.LANTERN_TURN_URL = hosts.map((host) => `turn:${host}:${port}?transport=tcp`).join();
   const shipped = readFileSync(join(import.meta.dirname, "../../../deploy/coturn/turnserver.conf"), "utf8");
   env.LANTERN_TURN_SECRET_FILE = join(folder, "secret");
   writeFileSync(env.LANTERN_TURN_SECRET_FILE, secret);
+  // RFC 5780 would take the next port too.
   const flags = `-n --no-cli --no-tls --no-dtls --no-udp ${hosts.map((host) => `--listening-ip=${host}`).join(" ")}
-    --listening-port=${port} --${/^user-quota=\d+/m.exec(shipped)?.[0]}
+    --listening-port=${port} --no-rfc5780 --${/^user-quota=\d+/m.exec(shipped)?.[0]}
     --relay-ip=127.0.0.1 --allow-loopback-peers --use-auth-secret --static-auth-secret=${secret} --realm=test
-    --relay-threads=1 --log-file=stdout --pidfile=pid --db=db`;
+    --relay-threads=1 --simple-log --log-file=log --pidfile=pid --db=db`;
   const coturn = spawn("turnserver", flags.split(/\s+/), { cwd: folder, stdio: "ignore" });
-  return () => {
-    coturn.kill("SIGKILL");
+  await once(coturn, "spawn");
+  const stop = async () => {
+    if (coturn.kill("SIGKILL")) await once(coturn, "exit");
+    holder.close();
     rmSync(folder, { recursive: true });
   };
+  try {
+    for (const host of hosts) await vi.waitFor(() => askStun(host, port), 60_000);
+  } catch (cause) {
+    const log = readFileSync(join(folder, "log"), "utf8");
+    await stop();
+    throw new Error(`coturn does not answer:\n${log}`, { cause });
+  }
+  return stop;
 });
 
 const rig = useRig(() => env);
