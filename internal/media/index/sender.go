@@ -346,15 +346,18 @@ func (s *Stream) limit() uint64 {
 	if s.kind == kindRTCP {
 		return min(s.ceiling, rtcpLimit)
 	}
-	reachable := s.known + reach
-	if s.slot.sender.fixed {
-		reachable = rtpLimit
-	}
 	return min(
-		s.ceiling, //mutant:stream-ceiling
-		reachable, //mutant:receiver-reach
+		s.ceiling,     //mutant:stream-ceiling
+		s.reachable(), //mutant:receiver-reach
 		rtpLimit,
 	)
+}
+
+func (s *Stream) reachable() uint64 {
+	if s.slot.sender.fixed {
+		return rtpLimit
+	}
+	return s.known + reach
 }
 
 func (s *Stream) blockSize() uint64 {
