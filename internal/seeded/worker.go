@@ -77,7 +77,7 @@ func (w *World) addWorker() {
 	sw := &Worker{Worker: worker.New(self.Name, plainKeys{}, 1), w: w, self: self, hurt: -time.Hour}
 	born := w.Now - w.upTo(time.Hour)
 	sw.Now = func() time.Duration { return w.Now - born }
-	sw.Wall, sw.Fingerprint = w.clock, make([]byte, 32)
+	sw.ID, sw.Wall, sw.Fingerprint = self.Id, w.clock, make([]byte, 32)
 	sw.Plane = plane.New(sw.Now, simHandshaker{})
 	sw.Launch = func(o *owner.Owner) { sw.actors = append(sw.actors, &simOwner{Owner: o}) }
 	sw.Handoffs.Dial, sw.Handoffs.ViaGateway = sw.dial, sw.askGateway

@@ -30,7 +30,7 @@ type keepalives struct {
 }
 
 func (w *Worker) keepalive() *clusterpb.FromWorker {
-	m := &clusterpb.FromWorker{Worker: w.id, TakesBatches: true, TakesExpired: true}
+	m := &clusterpb.FromWorker{Worker: w.ID, TakesBatches: true, TakesExpired: true}
 	for shard := range w.Store.Count() {
 		if w.Store.Available(shard) {
 			m.ShardsAvailable = append(m.ShardsAvailable, uint32(shard))

@@ -35,7 +35,7 @@ func linkGateways(t *testing.T, shard owner.Store, gateways int) (w *Worker, las
 		}
 		return set
 	}
-	w = &Worker{id: 7, Host: owner.Host{Store: shard, Now: func() time.Duration { return time.Since(start) }}}
+	w = &Worker{ID: 7, Host: owner.Host{Store: shard, Now: func() time.Duration { return time.Since(start) }}}
 	ctx, listener := link.WithDialer(t.Context(), network), network.Listen()
 	go w.keepalives.run(ctx, w)
 	go link.Serve(ctx, listener, load(credentials.Worker).ServerTLS(), w.serveGateway)

@@ -32,12 +32,13 @@ const (
 // Worker routes what the store and the gateways say to the rooms' owners.
 type Worker struct {
 	owner.Host
+	// ID is new for each process.
+	ID uint64
 	// Launch starts calling an owner's Step, and Background runs a task that loads a room when it is its turn.
 	// With the Host's clocks and networks, they are all that a worker knows of the world. So package seeded can run it in virtual time.
 	Launch     func(*owner.Owner)
 	Background func(task func())
 
-	id         uint64
 	heart      heart
 	keepalives keepalives
 	joins      *joinQueue
@@ -57,6 +58,8 @@ type Worker struct {
 	ended        []endedEpoch
 	early        map[string][]earlySessions
 	preparations map[string]preparation
+	// standbys has the store's last word on each room with a standby, if this worker is that or its owner.
+	standbys map[string]standby
 	// turnsDue is when oldestTurn is next brought up to date.
 	turnsDue   time.Duration
 	oldestTurn atomic.Int64
@@ -80,9 +83,9 @@ func New(name string, keys room.Sealer, cores int) *Worker {
 	start := time.Now()
 	w := &Worker{
 		Host: owner.Host{Name: name, Keys: keys, Now: func() time.Duration { return time.Since(start) }, Wall: time.Now},
-		id:   rand.Uint64() | 1, joins: newJoinQueue(cores), takeovers: make(chan struct{}, 1),
+		ID:   rand.Uint64() | 1, joins: newJoinQueue(cores), takeovers: make(chan struct{}, 1),
 		owners: map[string][]*owner.Owner{}, started: map[string]uint64{}, early: map[string][]earlySessions{},
-		preparations: map[string]preparation{},
+		preparations: map[string]preparation{}, standbys: map[string]standby{},
 	}
 	w.Stopped, w.heart.worker, w.heart.pinged = w.forget, w, make(chan struct{}, 1)
 	w.Handoffs = handoff.NewHub(handoff.Network{Now: func() time.Duration { return w.Now() }, Find: w.oldOwner})
@@ -138,6 +141,8 @@ func (w *Worker) FromStore(shard int, m *clusterpb.FromStore) {
 		if o := w.Owner(kind.History.Room, kind.History.Epoch); o != nil {
 			o.Backfill(kind.History)
 		}
+	case *clusterpb.FromStore_Standbys:
+		w.takeStandbys(shard, kind.Standbys)
 	case *clusterpb.FromStore_Prepare:
 		w.prepare(shard, kind.Prepare)
 	case *clusterpb.FromStore_Revoke:
@@ -180,6 +185,7 @@ func (w *Worker) assign(assign *clusterpb.Assign) bool {
 	o := owner.New(&w.Host, assign, prepared)
 	w.started[name] = o.Epoch()
 	w.owners[name] = append(w.owners[name], o)
+	w.tellStandby(w.standbys[name].Standby) // The news may have overtaken the Assign.
 	w.dropEarly(name, func(early earlySessions) bool {
 		theirs := early.sessions[0].Epoch() == o.Epoch()
 		if theirs {

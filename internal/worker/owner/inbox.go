@@ -39,6 +39,11 @@ func (o *Owner) Acked(position uint64) {
 	o.postBrief(func() { o.committed(position) })
 }
 
+// SetStandby names the worker that will take the room over, or nil for none.
+func (o *Owner) SetStandby(standby *logpb.Worker) {
+	o.Post(func() { o.transports.setStandby(standby) })
+}
+
 // Backfill takes a page of the records from before the snapshot.
 func (o *Owner) Backfill(page *clusterpb.History) { o.Post(func() { o.backfill(page) }) }
 

@@ -2,6 +2,7 @@ package owner
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -51,6 +52,8 @@ type transports struct {
 	media   *plane.Room
 	// proof is for the clients' Routes, if the room came here by a crash.
 	proof []byte
+	// standby is the worker whom clients should keep a checked ICE pair to, or nil.
+	standby *logpb.Worker
 	// lineage is the last of the store's that the room has run in.
 	lineage uint64
 }
@@ -80,7 +83,10 @@ func (t *transports) replace(p *person, description *signalpb.Transport, counter
 
 // sharedRoute has the fields that all of the room's Routes have in common, and ownRoute the others.
 func (t *transports) sharedRoute() *signalpb.Route {
-	return &signalpb.Route{Fingerprint: t.host.Fingerprint, Succession: t.proof}
+	return &signalpb.Route{
+		Fingerprint: t.host.Fingerprint, Succession: t.proof,
+		Nominates: t.host.Store.Upgraded(t.shard), StandbyAddresses: t.standby.GetMediaAddresses(),
+	}
 }
 
 func (t *transports) ownRoute(p *person) *signalpb.Route {
@@ -98,6 +104,19 @@ func (t *transports) route(p *person) *signalpb.Route {
 
 func (t *transports) tell(p *person, route *signalpb.Route) {
 	p.tell(t.forClient(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Route{Route: route}}))
+}
+
+// setStandby tells the clients of a new standby. They need not hear that there is none, since their pair to the last one does no harm.
+func (t *transports) setStandby(standby *logpb.Worker) {
+	news := standby != nil && standby.Id != t.standby.GetId()
+	if t.standby = standby; !news || t.phase != Running {
+		return
+	}
+	for _, id := range slices.Sorted(maps.Keys(t.people)) {
+		if p := t.people[id]; len(p.sessions) > 0 {
+			t.tell(p, t.route(p))
+		}
+	}
 }
 
 // with runs f for the participant whose transport a peer is, unless it has been replaced.

@@ -1,0 +1,44 @@
+package worker
+
+import "github.com/lanternwork/lantern/proto/clusterpb"
+
+// standby is a shard's word on which worker stands by for a room.
+type standby struct {
+	*clusterpb.Standby
+	shard int
+}
+
+func (w *Worker) takeStandbys(shard int, m *clusterpb.Standbys) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if m.Complete {
+		listed := map[string]bool{}
+		for _, s := range m.Rooms {
+			listed[s.Room] = true
+		}
+		for name, s := range w.standbys {
+			if s.shard == shard && !listed[name] {
+				w.takeStandby(shard, &clusterpb.Standby{Room: name, Epoch: s.Epoch})
+			}
+		}
+	}
+	for _, s := range m.Rooms {
+		w.takeStandby(shard, s)
+	}
+}
+
+func (w *Worker) takeStandby(shard int, s *clusterpb.Standby) {
+	if s.Standby != nil && (s.Standby.Id == w.ID || s.Owner.GetId() == w.ID) {
+		w.standbys[s.Room] = standby{s, shard}
+	} else {
+		delete(w.standbys, s.Room)
+	}
+	w.tellStandby(s)
+}
+
+// tellStandby passes the news on to the room's owner, if that is here. The news may be nil.
+func (w *Worker) tellStandby(s *clusterpb.Standby) {
+	if o := w.ownerLocked(s.GetRoom(), s.GetEpoch()); o != nil {
+		o.SetStandby(s.GetStandby())
+	}
+}
