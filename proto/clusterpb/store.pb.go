@@ -78,7 +78,7 @@ func (x Release_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Release_Reason.Descriptor instead.
 func (Release_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{27, 0}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{28, 0}
 }
 
 type Reply_Failure int32
@@ -143,7 +143,7 @@ func (x Reply_Failure) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reply_Failure.Descriptor instead.
 func (Reply_Failure) EnumDescriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{38, 0}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{39, 0}
 }
 
 type ToStore struct {
@@ -1763,7 +1763,9 @@ type Sync struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Holdings []*Holding             `protobuf:"bytes,1,rep,name=holdings,proto3" json:"holdings,omitempty"`
 	// What a gateway has already.
-	Directory     *DirectoryCursor `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
+	Directory *DirectoryCursor `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
+	// How far a worker has loaded the rooms that it stands by for.
+	Prepared      []*Prepared `protobuf:"bytes,3,rep,name=prepared,proto3" json:"prepared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1808,6 +1810,13 @@ func (x *Sync) GetHoldings() []*Holding {
 func (x *Sync) GetDirectory() *DirectoryCursor {
 	if x != nil {
 		return x.Directory
+	}
+	return nil
+}
+
+func (x *Sync) GetPrepared() []*Prepared {
+	if x != nil {
+		return x.Prepared
 	}
 	return nil
 }
@@ -2004,6 +2013,8 @@ type Assign struct {
 	// If set, the log begins after its snapshot, and the store has older records from
 	// this position on. With prepared, the Prepare has said so.
 	HistoryFrom uint64 `protobuf:"varint,5,opt,name=history_from,json=historyFrom,proto3" json:"history_from,omitempty"`
+	// Set with prepared.
+	Kept *Kept `protobuf:"bytes,6,opt,name=kept,proto3" json:"kept,omitempty"`
 	// For a room that is yet to be opened: when this leader last refused to make it, or 0.
 	RefusedUs int64 `protobuf:"varint,80,opt,name=refused_us,json=refusedUs,proto3" json:"refused_us,omitempty"`
 	// The room's saved settings, if it has any, for the entry that opens a new log.
@@ -2077,6 +2088,13 @@ func (x *Assign) GetHistoryFrom() uint64 {
 	return 0
 }
 
+func (x *Assign) GetKept() *Kept {
+	if x != nil {
+		return x.Kept
+	}
+	return nil
+}
+
 func (x *Assign) GetRefusedUs() int64 {
 	if x != nil {
 		return x.RefusedUs
@@ -2103,7 +2121,12 @@ type Prepare struct {
 	// come at any moment in the next 3 s, and goes on from this log's last position.
 	Standby bool `protobuf:"varint,3,opt,name=standby,proto3" json:"standby,omitempty"`
 	// As in Assign.
-	HistoryFrom   uint64 `protobuf:"varint,4,opt,name=history_from,json=historyFrom,proto3" json:"history_from,omitempty"`
+	HistoryFrom uint64 `protobuf:"varint,4,opt,name=history_from,json=historyFrom,proto3" json:"history_from,omitempty"`
+	// As in Assign. Only a room's standby is sent such a Prepare. If it lacks the earlier one, it sends a Reload.
+	Prepared uint64 `protobuf:"varint,5,opt,name=prepared,proto3" json:"prepared,omitempty"`
+	Kept     *Kept  `protobuf:"bytes,6,opt,name=kept,proto3" json:"kept,omitempty"`
+	// No move is expected. This only keeps the standby's copy up to date, and needs no Prepared.
+	Routine       bool `protobuf:"varint,7,opt,name=routine,proto3" json:"routine,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2166,6 +2189,98 @@ func (x *Prepare) GetHistoryFrom() uint64 {
 	return 0
 }
 
+func (x *Prepare) GetPrepared() uint64 {
+	if x != nil {
+		return x.Prepared
+	}
+	return 0
+}
+
+func (x *Prepare) GetKept() *Kept {
+	if x != nil {
+		return x.Kept
+	}
+	return nil
+}
+
+func (x *Prepare) GetRoutine() bool {
+	if x != nil {
+		return x.Routine
+	}
+	return false
+}
+
+// Kept describes what the store has of a room's log, for a worker that is sent only its newest records.
+type Kept struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The oldest position.
+	First            uint64 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	SnapshotPosition uint64 `protobuf:"varint,2,opt,name=snapshot_position,json=snapshotPosition,proto3" json:"snapshot_position,omitempty"`
+	SnapshotSize     uint64 `protobuf:"varint,3,opt,name=snapshot_size,json=snapshotSize,proto3" json:"snapshot_size,omitempty"`
+	// As in LeaderHeartbeat. Another history may have had other records at the same positions.
+	History       uint64 `protobuf:"varint,4,opt,name=history,proto3" json:"history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Kept) Reset() {
+	*x = Kept{}
+	mi := &file_clusterpb_store_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Kept) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Kept) ProtoMessage() {}
+
+func (x *Kept) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_store_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Kept.ProtoReflect.Descriptor instead.
+func (*Kept) Descriptor() ([]byte, []int) {
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Kept) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Kept) GetSnapshotPosition() uint64 {
+	if x != nil {
+		return x.SnapshotPosition
+	}
+	return 0
+}
+
+func (x *Kept) GetSnapshotSize() uint64 {
+	if x != nil {
+		return x.SnapshotSize
+	}
+	return 0
+}
+
+func (x *Kept) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
 // Standbys tells a worker about the standbys of rooms that it owns, stands by for, or did stand by for.
 // It follows the commit that changed them, and that commit's Revokes. It may overtake an Assign.
 // A shard names no standbys until its upgrade is finished.
@@ -2181,7 +2296,7 @@ type Standbys struct {
 
 func (x *Standbys) Reset() {
 	*x = Standbys{}
-	mi := &file_clusterpb_store_proto_msgTypes[16]
+	mi := &file_clusterpb_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2193,7 +2308,7 @@ func (x *Standbys) String() string {
 func (*Standbys) ProtoMessage() {}
 
 func (x *Standbys) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[16]
+	mi := &file_clusterpb_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2206,7 +2321,7 @@ func (x *Standbys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standbys.ProtoReflect.Descriptor instead.
 func (*Standbys) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{16}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Standbys) GetRooms() []*Standby {
@@ -2239,7 +2354,7 @@ type Standby struct {
 
 func (x *Standby) Reset() {
 	*x = Standby{}
-	mi := &file_clusterpb_store_proto_msgTypes[17]
+	mi := &file_clusterpb_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2251,7 +2366,7 @@ func (x *Standby) String() string {
 func (*Standby) ProtoMessage() {}
 
 func (x *Standby) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[17]
+	mi := &file_clusterpb_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2264,7 +2379,7 @@ func (x *Standby) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standby.ProtoReflect.Descriptor instead.
 func (*Standby) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{17}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Standby) GetRoom() string {
@@ -2296,7 +2411,7 @@ func (x *Standby) GetStandby() *logpb.Worker {
 }
 
 // Reload asks for an Assign again, because the worker lacks the Prepare that it continued.
-// It has no answer unless the worker owns the room under this epoch.
+// It has no answer unless the worker owns the room under this epoch. From a standby, it asks for a Prepare with the whole log.
 type Reload struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Room          string                 `protobuf:"bytes,1,opt,name=room,proto3" json:"room,omitempty"`
@@ -2307,7 +2422,7 @@ type Reload struct {
 
 func (x *Reload) Reset() {
 	*x = Reload{}
-	mi := &file_clusterpb_store_proto_msgTypes[18]
+	mi := &file_clusterpb_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2319,7 +2434,7 @@ func (x *Reload) String() string {
 func (*Reload) ProtoMessage() {}
 
 func (x *Reload) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[18]
+	mi := &file_clusterpb_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2332,7 +2447,7 @@ func (x *Reload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reload.ProtoReflect.Descriptor instead.
 func (*Reload) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{18}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Reload) GetRoom() string {
@@ -2362,7 +2477,7 @@ type ReadHistory struct {
 
 func (x *ReadHistory) Reset() {
 	*x = ReadHistory{}
-	mi := &file_clusterpb_store_proto_msgTypes[19]
+	mi := &file_clusterpb_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2374,7 +2489,7 @@ func (x *ReadHistory) String() string {
 func (*ReadHistory) ProtoMessage() {}
 
 func (x *ReadHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[19]
+	mi := &file_clusterpb_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2387,7 +2502,7 @@ func (x *ReadHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHistory.ProtoReflect.Descriptor instead.
 func (*ReadHistory) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{19}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReadHistory) GetRoom() string {
@@ -2428,7 +2543,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_clusterpb_store_proto_msgTypes[20]
+	mi := &file_clusterpb_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2440,7 +2555,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[20]
+	mi := &file_clusterpb_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2453,7 +2568,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{20}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *History) GetRoom() string {
@@ -2504,7 +2619,7 @@ type Prepared struct {
 
 func (x *Prepared) Reset() {
 	*x = Prepared{}
-	mi := &file_clusterpb_store_proto_msgTypes[21]
+	mi := &file_clusterpb_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2516,7 +2631,7 @@ func (x *Prepared) String() string {
 func (*Prepared) ProtoMessage() {}
 
 func (x *Prepared) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[21]
+	mi := &file_clusterpb_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2529,7 +2644,7 @@ func (x *Prepared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepared.ProtoReflect.Descriptor instead.
 func (*Prepared) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{21}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Prepared) GetRoom() string {
@@ -2571,7 +2686,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_clusterpb_store_proto_msgTypes[22]
+	mi := &file_clusterpb_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2583,7 +2698,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[22]
+	mi := &file_clusterpb_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2596,7 +2711,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{22}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Revoke) GetRoom() string {
@@ -2658,7 +2773,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_clusterpb_store_proto_msgTypes[23]
+	mi := &file_clusterpb_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2670,7 +2785,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[23]
+	mi := &file_clusterpb_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2683,7 +2798,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{23}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Append) GetRoom() string {
@@ -2758,7 +2873,7 @@ type Acks struct {
 
 func (x *Acks) Reset() {
 	*x = Acks{}
-	mi := &file_clusterpb_store_proto_msgTypes[24]
+	mi := &file_clusterpb_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2770,7 +2885,7 @@ func (x *Acks) String() string {
 func (*Acks) ProtoMessage() {}
 
 func (x *Acks) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[24]
+	mi := &file_clusterpb_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2783,7 +2898,7 @@ func (x *Acks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acks.ProtoReflect.Descriptor instead.
 func (*Acks) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{24}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Acks) GetAcks() []*Ack {
@@ -2805,7 +2920,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_clusterpb_store_proto_msgTypes[25]
+	mi := &file_clusterpb_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2817,7 +2932,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[25]
+	mi := &file_clusterpb_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2830,7 +2945,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{25}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Ack) GetRoom() string {
@@ -2869,7 +2984,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_clusterpb_store_proto_msgTypes[26]
+	mi := &file_clusterpb_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2881,7 +2996,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[26]
+	mi := &file_clusterpb_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2894,7 +3009,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{26}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Snapshot) GetRoom() string {
@@ -2944,7 +3059,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_clusterpb_store_proto_msgTypes[27]
+	mi := &file_clusterpb_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2956,7 +3071,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[27]
+	mi := &file_clusterpb_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2969,7 +3084,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{27}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Release) GetRoom() string {
@@ -3022,7 +3137,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_clusterpb_store_proto_msgTypes[28]
+	mi := &file_clusterpb_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3034,7 +3149,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[28]
+	mi := &file_clusterpb_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3047,7 +3162,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{28}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Directory) GetWorkers() []*logpb.Worker {
@@ -3140,7 +3255,7 @@ type Ownership struct {
 
 func (x *Ownership) Reset() {
 	*x = Ownership{}
-	mi := &file_clusterpb_store_proto_msgTypes[29]
+	mi := &file_clusterpb_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3152,7 +3267,7 @@ func (x *Ownership) String() string {
 func (*Ownership) ProtoMessage() {}
 
 func (x *Ownership) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[29]
+	mi := &file_clusterpb_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3165,7 +3280,7 @@ func (x *Ownership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ownership.ProtoReflect.Descriptor instead.
 func (*Ownership) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{29}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Ownership) GetRoom() string {
@@ -3213,7 +3328,7 @@ type Locate struct {
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_clusterpb_store_proto_msgTypes[30]
+	mi := &file_clusterpb_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3225,7 +3340,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[30]
+	mi := &file_clusterpb_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3238,7 +3353,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{30}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Locate) GetRoom() string {
@@ -3305,7 +3420,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_clusterpb_store_proto_msgTypes[31]
+	mi := &file_clusterpb_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3317,7 +3432,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[31]
+	mi := &file_clusterpb_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3330,7 +3445,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{31}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Read) GetRoom() string {
@@ -3373,7 +3488,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_clusterpb_store_proto_msgTypes[32]
+	mi := &file_clusterpb_store_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3385,7 +3500,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[32]
+	mi := &file_clusterpb_store_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3398,7 +3513,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{32}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Inspect) GetWithRooms() bool {
@@ -3428,7 +3543,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_clusterpb_store_proto_msgTypes[33]
+	mi := &file_clusterpb_store_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3440,7 +3555,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[33]
+	mi := &file_clusterpb_store_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3453,7 +3568,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{33}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Drain) GetWorker() uint64 {
@@ -3485,7 +3600,7 @@ type Cancel struct {
 
 func (x *Cancel) Reset() {
 	*x = Cancel{}
-	mi := &file_clusterpb_store_proto_msgTypes[34]
+	mi := &file_clusterpb_store_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3497,7 +3612,7 @@ func (x *Cancel) String() string {
 func (*Cancel) ProtoMessage() {}
 
 func (x *Cancel) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[34]
+	mi := &file_clusterpb_store_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3510,7 +3625,7 @@ func (x *Cancel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
 func (*Cancel) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{34}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{35}
 }
 
 // FinishUpgrade commits the shard to its leader's version, unless an older server still runs.
@@ -3522,7 +3637,7 @@ type FinishUpgrade struct {
 
 func (x *FinishUpgrade) Reset() {
 	*x = FinishUpgrade{}
-	mi := &file_clusterpb_store_proto_msgTypes[35]
+	mi := &file_clusterpb_store_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3534,7 +3649,7 @@ func (x *FinishUpgrade) String() string {
 func (*FinishUpgrade) ProtoMessage() {}
 
 func (x *FinishUpgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[35]
+	mi := &file_clusterpb_store_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3547,7 +3662,7 @@ func (x *FinishUpgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgrade.ProtoReflect.Descriptor instead.
 func (*FinishUpgrade) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{35}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{36}
 }
 
 // SealShard has a shard make no rooms while the list of shards is being changed. It is refused unless the shard has none.
@@ -3564,7 +3679,7 @@ type SealShard struct {
 
 func (x *SealShard) Reset() {
 	*x = SealShard{}
-	mi := &file_clusterpb_store_proto_msgTypes[36]
+	mi := &file_clusterpb_store_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3576,7 +3691,7 @@ func (x *SealShard) String() string {
 func (*SealShard) ProtoMessage() {}
 
 func (x *SealShard) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[36]
+	mi := &file_clusterpb_store_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3589,7 +3704,7 @@ func (x *SealShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealShard.ProtoReflect.Descriptor instead.
 func (*SealShard) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{36}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SealShard) GetSeal() uint64 {
@@ -3619,7 +3734,7 @@ type StartList struct {
 
 func (x *StartList) Reset() {
 	*x = StartList{}
-	mi := &file_clusterpb_store_proto_msgTypes[37]
+	mi := &file_clusterpb_store_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3631,7 +3746,7 @@ func (x *StartList) String() string {
 func (*StartList) ProtoMessage() {}
 
 func (x *StartList) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[37]
+	mi := &file_clusterpb_store_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3644,7 +3759,7 @@ func (x *StartList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartList.ProtoReflect.Descriptor instead.
 func (*StartList) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{37}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *StartList) GetList() *logpb.ShardList {
@@ -3691,7 +3806,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_clusterpb_store_proto_msgTypes[38]
+	mi := &file_clusterpb_store_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3703,7 +3818,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[38]
+	mi := &file_clusterpb_store_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3716,7 +3831,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{38}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Reply) GetCall() uint64 {
@@ -3808,7 +3923,7 @@ type SavedRoom struct {
 
 func (x *SavedRoom) Reset() {
 	*x = SavedRoom{}
-	mi := &file_clusterpb_store_proto_msgTypes[39]
+	mi := &file_clusterpb_store_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3820,7 +3935,7 @@ func (x *SavedRoom) String() string {
 func (*SavedRoom) ProtoMessage() {}
 
 func (x *SavedRoom) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[39]
+	mi := &file_clusterpb_store_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3833,7 +3948,7 @@ func (x *SavedRoom) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedRoom.ProtoReflect.Descriptor instead.
 func (*SavedRoom) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{39}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SavedRoom) GetRoom() string {
@@ -3871,7 +3986,7 @@ type ReplyPart struct {
 
 func (x *ReplyPart) Reset() {
 	*x = ReplyPart{}
-	mi := &file_clusterpb_store_proto_msgTypes[40]
+	mi := &file_clusterpb_store_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3883,7 +3998,7 @@ func (x *ReplyPart) String() string {
 func (*ReplyPart) ProtoMessage() {}
 
 func (x *ReplyPart) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[40]
+	mi := &file_clusterpb_store_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3896,7 +4011,7 @@ func (x *ReplyPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplyPart.ProtoReflect.Descriptor instead.
 func (*ReplyPart) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{40}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ReplyPart) GetCall() uint64 {
@@ -3953,7 +4068,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_clusterpb_store_proto_msgTypes[41]
+	mi := &file_clusterpb_store_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3965,7 +4080,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[41]
+	mi := &file_clusterpb_store_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3978,7 +4093,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{41}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Shard) GetLeader() string {
@@ -4089,7 +4204,7 @@ type WorkerStatus struct {
 
 func (x *WorkerStatus) Reset() {
 	*x = WorkerStatus{}
-	mi := &file_clusterpb_store_proto_msgTypes[42]
+	mi := &file_clusterpb_store_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4101,7 +4216,7 @@ func (x *WorkerStatus) String() string {
 func (*WorkerStatus) ProtoMessage() {}
 
 func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[42]
+	mi := &file_clusterpb_store_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4114,7 +4229,7 @@ func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerStatus.ProtoReflect.Descriptor instead.
 func (*WorkerStatus) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{42}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *WorkerStatus) GetHello() *Hello {
@@ -4180,7 +4295,7 @@ type RoomStatus struct {
 
 func (x *RoomStatus) Reset() {
 	*x = RoomStatus{}
-	mi := &file_clusterpb_store_proto_msgTypes[43]
+	mi := &file_clusterpb_store_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4192,7 +4307,7 @@ func (x *RoomStatus) String() string {
 func (*RoomStatus) ProtoMessage() {}
 
 func (x *RoomStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[43]
+	mi := &file_clusterpb_store_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4205,7 +4320,7 @@ func (x *RoomStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomStatus.ProtoReflect.Descriptor instead.
 func (*RoomStatus) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{43}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RoomStatus) GetRoom() string {
@@ -4254,7 +4369,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_clusterpb_store_proto_msgTypes[44]
+	mi := &file_clusterpb_store_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4266,7 +4381,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[44]
+	mi := &file_clusterpb_store_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4279,7 +4394,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{44}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -4440,10 +4555,11 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x06Ticket\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12)\n" +
 	"\x05owner\x18\x03 \x01(\v2\x13.lantern.log.WorkerR\x05owner\x128\n" +
-	"\x06commit\x18< \x01(\v2 .lantern.cluster.LeaderHeartbeatR\x06commit\"|\n" +
+	"\x06commit\x18< \x01(\v2 .lantern.cluster.LeaderHeartbeatR\x06commit\"\xb3\x01\n" +
 	"\x04Sync\x124\n" +
 	"\bholdings\x18\x01 \x03(\v2\x18.lantern.cluster.HoldingR\bholdings\x12>\n" +
-	"\tdirectory\x18\x02 \x01(\v2 .lantern.cluster.DirectoryCursorR\tdirectory\"t\n" +
+	"\tdirectory\x18\x02 \x01(\v2 .lantern.cluster.DirectoryCursorR\tdirectory\x125\n" +
+	"\bprepared\x18\x03 \x03(\v2\x19.lantern.cluster.PreparedR\bprepared\"t\n" +
 	"\x0fDirectoryCursor\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\rR\x03era\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x18\n" +
@@ -4454,21 +4570,30 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05ended\x18\x03 \x01(\bR\x05ended\x12\x1b\n" +
 	"\bposition\x18\x8c\x01 \x01(\x04R\bposition\"\b\n" +
-	"\x06Synced\"\xf0\x01\n" +
+	"\x06Synced\"\x9b\x02\n" +
 	"\x06Assign\x12\"\n" +
 	"\x03log\x18\x01 \x01(\v2\x10.lantern.log.LogR\x03log\x12\x17\n" +
 	"\atime_us\x18\x02 \x01(\x03R\x06timeUs\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\rR\aversion\x12\x1a\n" +
 	"\bprepared\x18\x04 \x01(\x04R\bprepared\x12!\n" +
-	"\fhistory_from\x18\x05 \x01(\x04R\vhistoryFrom\x12\x1d\n" +
+	"\fhistory_from\x18\x05 \x01(\x04R\vhistoryFrom\x12)\n" +
+	"\x04kept\x18\x06 \x01(\v2\x15.lantern.cluster.KeptR\x04kept\x12\x1d\n" +
 	"\n" +
 	"refused_us\x18P \x01(\x03R\trefusedUs\x12+\n" +
-	"\x06saving\x18z \x01(\v2\x13.lantern.log.SavingR\x06savingJ\x04\bx\x10y\"\x83\x01\n" +
+	"\x06saving\x18z \x01(\v2\x13.lantern.log.SavingR\x06savingJ\x04\bx\x10y\"\xe4\x01\n" +
 	"\aPrepare\x12\"\n" +
 	"\x03log\x18\x01 \x01(\v2\x10.lantern.log.LogR\x03log\x12\x17\n" +
 	"\atime_us\x18\x02 \x01(\x03R\x06timeUs\x12\x18\n" +
 	"\astandby\x18\x03 \x01(\bR\astandby\x12!\n" +
-	"\fhistory_from\x18\x04 \x01(\x04R\vhistoryFrom\"V\n" +
+	"\fhistory_from\x18\x04 \x01(\x04R\vhistoryFrom\x12\x1a\n" +
+	"\bprepared\x18\x05 \x01(\x04R\bprepared\x12)\n" +
+	"\x04kept\x18\x06 \x01(\v2\x15.lantern.cluster.KeptR\x04kept\x12\x18\n" +
+	"\aroutine\x18\a \x01(\bR\aroutine\"\x88\x01\n" +
+	"\x04Kept\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12+\n" +
+	"\x11snapshot_position\x18\x02 \x01(\x04R\x10snapshotPosition\x12#\n" +
+	"\rsnapshot_size\x18\x03 \x01(\x04R\fsnapshotSize\x12\x18\n" +
+	"\ahistory\x18\x04 \x01(\x04R\ahistory\"V\n" +
 	"\bStandbys\x12.\n" +
 	"\x05rooms\x18\x01 \x03(\v2\x18.lantern.cluster.StandbyR\x05rooms\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\bR\bcomplete\"\x8d\x01\n" +
@@ -4661,7 +4786,7 @@ func file_clusterpb_store_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_clusterpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_clusterpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_clusterpb_store_proto_goTypes = []any{
 	(Release_Reason)(0),     // 0: lantern.cluster.Release.Reason
 	(Reply_Failure)(0),      // 1: lantern.cluster.Reply.Failure
@@ -4681,130 +4806,134 @@ var file_clusterpb_store_proto_goTypes = []any{
 	(*Synced)(nil),          // 15: lantern.cluster.Synced
 	(*Assign)(nil),          // 16: lantern.cluster.Assign
 	(*Prepare)(nil),         // 17: lantern.cluster.Prepare
-	(*Standbys)(nil),        // 18: lantern.cluster.Standbys
-	(*Standby)(nil),         // 19: lantern.cluster.Standby
-	(*Reload)(nil),          // 20: lantern.cluster.Reload
-	(*ReadHistory)(nil),     // 21: lantern.cluster.ReadHistory
-	(*History)(nil),         // 22: lantern.cluster.History
-	(*Prepared)(nil),        // 23: lantern.cluster.Prepared
-	(*Revoke)(nil),          // 24: lantern.cluster.Revoke
-	(*Append)(nil),          // 25: lantern.cluster.Append
-	(*Acks)(nil),            // 26: lantern.cluster.Acks
-	(*Ack)(nil),             // 27: lantern.cluster.Ack
-	(*Snapshot)(nil),        // 28: lantern.cluster.Snapshot
-	(*Release)(nil),         // 29: lantern.cluster.Release
-	(*Directory)(nil),       // 30: lantern.cluster.Directory
-	(*Ownership)(nil),       // 31: lantern.cluster.Ownership
-	(*Locate)(nil),          // 32: lantern.cluster.Locate
-	(*Read)(nil),            // 33: lantern.cluster.Read
-	(*Inspect)(nil),         // 34: lantern.cluster.Inspect
-	(*Drain)(nil),           // 35: lantern.cluster.Drain
-	(*Cancel)(nil),          // 36: lantern.cluster.Cancel
-	(*FinishUpgrade)(nil),   // 37: lantern.cluster.FinishUpgrade
-	(*SealShard)(nil),       // 38: lantern.cluster.SealShard
-	(*StartList)(nil),       // 39: lantern.cluster.StartList
-	(*Reply)(nil),           // 40: lantern.cluster.Reply
-	(*SavedRoom)(nil),       // 41: lantern.cluster.SavedRoom
-	(*ReplyPart)(nil),       // 42: lantern.cluster.ReplyPart
-	(*Shard)(nil),           // 43: lantern.cluster.Shard
-	(*WorkerStatus)(nil),    // 44: lantern.cluster.WorkerStatus
-	(*RoomStatus)(nil),      // 45: lantern.cluster.RoomStatus
-	(*NodeStatus)(nil),      // 46: lantern.cluster.NodeStatus
-	(*Heartbeat)(nil),       // 47: lantern.cluster.Heartbeat
-	(*ReachReport)(nil),     // 48: lantern.cluster.ReachReport
-	(*SuspicionReport)(nil), // 49: lantern.cluster.SuspicionReport
-	(*Silence)(nil),         // 50: lantern.cluster.Silence
-	(*Watch)(nil),           // 51: lantern.cluster.Watch
-	(*Ping)(nil),            // 52: lantern.cluster.Ping
-	(*Full)(nil),            // 53: lantern.cluster.Full
-	(*logpb.ShardList)(nil), // 54: lantern.log.ShardList
-	(*logpb.Worker)(nil),    // 55: lantern.log.Worker
-	(*logpb.Log)(nil),       // 56: lantern.log.Log
-	(*logpb.Saving)(nil),    // 57: lantern.log.Saving
-	(*logpb.Record)(nil),    // 58: lantern.log.Record
-	(*logpb.Claim)(nil),     // 59: lantern.log.Claim
-	(*logpb.Saved)(nil),     // 60: lantern.log.Saved
+	(*Kept)(nil),            // 18: lantern.cluster.Kept
+	(*Standbys)(nil),        // 19: lantern.cluster.Standbys
+	(*Standby)(nil),         // 20: lantern.cluster.Standby
+	(*Reload)(nil),          // 21: lantern.cluster.Reload
+	(*ReadHistory)(nil),     // 22: lantern.cluster.ReadHistory
+	(*History)(nil),         // 23: lantern.cluster.History
+	(*Prepared)(nil),        // 24: lantern.cluster.Prepared
+	(*Revoke)(nil),          // 25: lantern.cluster.Revoke
+	(*Append)(nil),          // 26: lantern.cluster.Append
+	(*Acks)(nil),            // 27: lantern.cluster.Acks
+	(*Ack)(nil),             // 28: lantern.cluster.Ack
+	(*Snapshot)(nil),        // 29: lantern.cluster.Snapshot
+	(*Release)(nil),         // 30: lantern.cluster.Release
+	(*Directory)(nil),       // 31: lantern.cluster.Directory
+	(*Ownership)(nil),       // 32: lantern.cluster.Ownership
+	(*Locate)(nil),          // 33: lantern.cluster.Locate
+	(*Read)(nil),            // 34: lantern.cluster.Read
+	(*Inspect)(nil),         // 35: lantern.cluster.Inspect
+	(*Drain)(nil),           // 36: lantern.cluster.Drain
+	(*Cancel)(nil),          // 37: lantern.cluster.Cancel
+	(*FinishUpgrade)(nil),   // 38: lantern.cluster.FinishUpgrade
+	(*SealShard)(nil),       // 39: lantern.cluster.SealShard
+	(*StartList)(nil),       // 40: lantern.cluster.StartList
+	(*Reply)(nil),           // 41: lantern.cluster.Reply
+	(*SavedRoom)(nil),       // 42: lantern.cluster.SavedRoom
+	(*ReplyPart)(nil),       // 43: lantern.cluster.ReplyPart
+	(*Shard)(nil),           // 44: lantern.cluster.Shard
+	(*WorkerStatus)(nil),    // 45: lantern.cluster.WorkerStatus
+	(*RoomStatus)(nil),      // 46: lantern.cluster.RoomStatus
+	(*NodeStatus)(nil),      // 47: lantern.cluster.NodeStatus
+	(*Heartbeat)(nil),       // 48: lantern.cluster.Heartbeat
+	(*ReachReport)(nil),     // 49: lantern.cluster.ReachReport
+	(*SuspicionReport)(nil), // 50: lantern.cluster.SuspicionReport
+	(*Silence)(nil),         // 51: lantern.cluster.Silence
+	(*Watch)(nil),           // 52: lantern.cluster.Watch
+	(*Ping)(nil),            // 53: lantern.cluster.Ping
+	(*Full)(nil),            // 54: lantern.cluster.Full
+	(*logpb.ShardList)(nil), // 55: lantern.log.ShardList
+	(*logpb.Worker)(nil),    // 56: lantern.log.Worker
+	(*logpb.Log)(nil),       // 57: lantern.log.Log
+	(*logpb.Saving)(nil),    // 58: lantern.log.Saving
+	(*logpb.Record)(nil),    // 59: lantern.log.Record
+	(*logpb.Claim)(nil),     // 60: lantern.log.Claim
+	(*logpb.Saved)(nil),     // 61: lantern.log.Saved
 }
 var file_clusterpb_store_proto_depIdxs = []int32{
 	3,  // 0: lantern.cluster.ToStore.attempt:type_name -> lantern.cluster.Attempt
 	9,  // 1: lantern.cluster.ToStore.hello:type_name -> lantern.cluster.Hello
-	47, // 2: lantern.cluster.ToStore.heartbeat:type_name -> lantern.cluster.Heartbeat
-	48, // 3: lantern.cluster.ToStore.reach_report:type_name -> lantern.cluster.ReachReport
-	49, // 4: lantern.cluster.ToStore.suspicion_report:type_name -> lantern.cluster.SuspicionReport
-	50, // 5: lantern.cluster.ToStore.silence:type_name -> lantern.cluster.Silence
+	48, // 2: lantern.cluster.ToStore.heartbeat:type_name -> lantern.cluster.Heartbeat
+	49, // 3: lantern.cluster.ToStore.reach_report:type_name -> lantern.cluster.ReachReport
+	50, // 4: lantern.cluster.ToStore.suspicion_report:type_name -> lantern.cluster.SuspicionReport
+	51, // 5: lantern.cluster.ToStore.silence:type_name -> lantern.cluster.Silence
 	12, // 6: lantern.cluster.ToStore.sync:type_name -> lantern.cluster.Sync
-	25, // 7: lantern.cluster.ToStore.append:type_name -> lantern.cluster.Append
-	28, // 8: lantern.cluster.ToStore.snapshot:type_name -> lantern.cluster.Snapshot
-	29, // 9: lantern.cluster.ToStore.release:type_name -> lantern.cluster.Release
+	26, // 7: lantern.cluster.ToStore.append:type_name -> lantern.cluster.Append
+	29, // 8: lantern.cluster.ToStore.snapshot:type_name -> lantern.cluster.Snapshot
+	30, // 9: lantern.cluster.ToStore.release:type_name -> lantern.cluster.Release
 	10, // 10: lantern.cluster.ToStore.last_leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
-	23, // 11: lantern.cluster.ToStore.prepared:type_name -> lantern.cluster.Prepared
-	20, // 12: lantern.cluster.ToStore.reload:type_name -> lantern.cluster.Reload
-	21, // 13: lantern.cluster.ToStore.read_history:type_name -> lantern.cluster.ReadHistory
-	32, // 14: lantern.cluster.ToStore.locate:type_name -> lantern.cluster.Locate
-	33, // 15: lantern.cluster.ToStore.read:type_name -> lantern.cluster.Read
-	34, // 16: lantern.cluster.ToStore.inspect:type_name -> lantern.cluster.Inspect
-	35, // 17: lantern.cluster.ToStore.drain:type_name -> lantern.cluster.Drain
-	36, // 18: lantern.cluster.ToStore.cancel:type_name -> lantern.cluster.Cancel
-	37, // 19: lantern.cluster.ToStore.finish_upgrade:type_name -> lantern.cluster.FinishUpgrade
-	38, // 20: lantern.cluster.ToStore.seal_shard:type_name -> lantern.cluster.SealShard
-	39, // 21: lantern.cluster.ToStore.start_list:type_name -> lantern.cluster.StartList
+	24, // 11: lantern.cluster.ToStore.prepared:type_name -> lantern.cluster.Prepared
+	21, // 12: lantern.cluster.ToStore.reload:type_name -> lantern.cluster.Reload
+	22, // 13: lantern.cluster.ToStore.read_history:type_name -> lantern.cluster.ReadHistory
+	33, // 14: lantern.cluster.ToStore.locate:type_name -> lantern.cluster.Locate
+	34, // 15: lantern.cluster.ToStore.read:type_name -> lantern.cluster.Read
+	35, // 16: lantern.cluster.ToStore.inspect:type_name -> lantern.cluster.Inspect
+	36, // 17: lantern.cluster.ToStore.drain:type_name -> lantern.cluster.Drain
+	37, // 18: lantern.cluster.ToStore.cancel:type_name -> lantern.cluster.Cancel
+	38, // 19: lantern.cluster.ToStore.finish_upgrade:type_name -> lantern.cluster.FinishUpgrade
+	39, // 20: lantern.cluster.ToStore.seal_shard:type_name -> lantern.cluster.SealShard
+	40, // 21: lantern.cluster.ToStore.start_list:type_name -> lantern.cluster.StartList
 	10, // 22: lantern.cluster.FromStore.leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
 	16, // 23: lantern.cluster.FromStore.assign:type_name -> lantern.cluster.Assign
-	24, // 24: lantern.cluster.FromStore.revoke:type_name -> lantern.cluster.Revoke
-	26, // 25: lantern.cluster.FromStore.acks:type_name -> lantern.cluster.Acks
-	30, // 26: lantern.cluster.FromStore.directory:type_name -> lantern.cluster.Directory
-	40, // 27: lantern.cluster.FromStore.reply:type_name -> lantern.cluster.Reply
+	25, // 24: lantern.cluster.FromStore.revoke:type_name -> lantern.cluster.Revoke
+	27, // 25: lantern.cluster.FromStore.acks:type_name -> lantern.cluster.Acks
+	31, // 26: lantern.cluster.FromStore.directory:type_name -> lantern.cluster.Directory
+	41, // 27: lantern.cluster.FromStore.reply:type_name -> lantern.cluster.Reply
 	15, // 28: lantern.cluster.FromStore.synced:type_name -> lantern.cluster.Synced
-	42, // 29: lantern.cluster.FromStore.reply_part:type_name -> lantern.cluster.ReplyPart
+	43, // 29: lantern.cluster.FromStore.reply_part:type_name -> lantern.cluster.ReplyPart
 	17, // 30: lantern.cluster.FromStore.prepare:type_name -> lantern.cluster.Prepare
-	22, // 31: lantern.cluster.FromStore.history:type_name -> lantern.cluster.History
-	51, // 32: lantern.cluster.FromStore.watch:type_name -> lantern.cluster.Watch
-	52, // 33: lantern.cluster.FromStore.ping:type_name -> lantern.cluster.Ping
-	53, // 34: lantern.cluster.FromStore.full:type_name -> lantern.cluster.Full
+	23, // 31: lantern.cluster.FromStore.history:type_name -> lantern.cluster.History
+	52, // 32: lantern.cluster.FromStore.watch:type_name -> lantern.cluster.Watch
+	53, // 33: lantern.cluster.FromStore.ping:type_name -> lantern.cluster.Ping
+	54, // 34: lantern.cluster.FromStore.full:type_name -> lantern.cluster.Full
 	5,  // 35: lantern.cluster.FromStore.standing:type_name -> lantern.cluster.Standing
-	18, // 36: lantern.cluster.FromStore.standbys:type_name -> lantern.cluster.Standbys
-	54, // 37: lantern.cluster.FromStore.shard_list:type_name -> lantern.log.ShardList
+	19, // 36: lantern.cluster.FromStore.standbys:type_name -> lantern.cluster.Standbys
+	55, // 37: lantern.cluster.FromStore.shard_list:type_name -> lantern.log.ShardList
 	7,  // 38: lantern.cluster.FromStore.node:type_name -> lantern.cluster.NodeState
 	6,  // 39: lantern.cluster.Standing.shortage:type_name -> lantern.cluster.Shortage
 	8,  // 40: lantern.cluster.NodeState.others:type_name -> lantern.cluster.NodeAddress
-	55, // 41: lantern.cluster.Hello.worker:type_name -> lantern.log.Worker
-	55, // 42: lantern.cluster.Ticket.owner:type_name -> lantern.log.Worker
+	56, // 41: lantern.cluster.Hello.worker:type_name -> lantern.log.Worker
+	56, // 42: lantern.cluster.Ticket.owner:type_name -> lantern.log.Worker
 	10, // 43: lantern.cluster.Ticket.commit:type_name -> lantern.cluster.LeaderHeartbeat
 	14, // 44: lantern.cluster.Sync.holdings:type_name -> lantern.cluster.Holding
 	13, // 45: lantern.cluster.Sync.directory:type_name -> lantern.cluster.DirectoryCursor
-	56, // 46: lantern.cluster.Assign.log:type_name -> lantern.log.Log
-	57, // 47: lantern.cluster.Assign.saving:type_name -> lantern.log.Saving
-	56, // 48: lantern.cluster.Prepare.log:type_name -> lantern.log.Log
-	19, // 49: lantern.cluster.Standbys.rooms:type_name -> lantern.cluster.Standby
-	55, // 50: lantern.cluster.Standby.owner:type_name -> lantern.log.Worker
-	55, // 51: lantern.cluster.Standby.standby:type_name -> lantern.log.Worker
-	58, // 52: lantern.cluster.History.records:type_name -> lantern.log.Record
-	59, // 53: lantern.cluster.Revoke.claim:type_name -> lantern.log.Claim
-	57, // 54: lantern.cluster.Append.saving:type_name -> lantern.log.Saving
-	27, // 55: lantern.cluster.Acks.acks:type_name -> lantern.cluster.Ack
-	0,  // 56: lantern.cluster.Release.reason:type_name -> lantern.cluster.Release.Reason
-	55, // 57: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
-	31, // 58: lantern.cluster.Directory.rooms:type_name -> lantern.cluster.Ownership
-	54, // 59: lantern.cluster.StartList.list:type_name -> lantern.log.ShardList
-	1,  // 60: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
-	59, // 61: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
-	56, // 62: lantern.cluster.Reply.log:type_name -> lantern.log.Log
-	43, // 63: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
-	41, // 64: lantern.cluster.Reply.saved:type_name -> lantern.cluster.SavedRoom
-	60, // 65: lantern.cluster.SavedRoom.saved:type_name -> lantern.log.Saved
-	44, // 66: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
-	45, // 67: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
-	46, // 68: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
-	54, // 69: lantern.cluster.Shard.list:type_name -> lantern.log.ShardList
-	41, // 70: lantern.cluster.Shard.saved:type_name -> lantern.cluster.SavedRoom
-	9,  // 71: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
-	47, // 72: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
-	59, // 73: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
-	74, // [74:74] is the sub-list for method output_type
-	74, // [74:74] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	24, // 46: lantern.cluster.Sync.prepared:type_name -> lantern.cluster.Prepared
+	57, // 47: lantern.cluster.Assign.log:type_name -> lantern.log.Log
+	18, // 48: lantern.cluster.Assign.kept:type_name -> lantern.cluster.Kept
+	58, // 49: lantern.cluster.Assign.saving:type_name -> lantern.log.Saving
+	57, // 50: lantern.cluster.Prepare.log:type_name -> lantern.log.Log
+	18, // 51: lantern.cluster.Prepare.kept:type_name -> lantern.cluster.Kept
+	20, // 52: lantern.cluster.Standbys.rooms:type_name -> lantern.cluster.Standby
+	56, // 53: lantern.cluster.Standby.owner:type_name -> lantern.log.Worker
+	56, // 54: lantern.cluster.Standby.standby:type_name -> lantern.log.Worker
+	59, // 55: lantern.cluster.History.records:type_name -> lantern.log.Record
+	60, // 56: lantern.cluster.Revoke.claim:type_name -> lantern.log.Claim
+	58, // 57: lantern.cluster.Append.saving:type_name -> lantern.log.Saving
+	28, // 58: lantern.cluster.Acks.acks:type_name -> lantern.cluster.Ack
+	0,  // 59: lantern.cluster.Release.reason:type_name -> lantern.cluster.Release.Reason
+	56, // 60: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
+	32, // 61: lantern.cluster.Directory.rooms:type_name -> lantern.cluster.Ownership
+	55, // 62: lantern.cluster.StartList.list:type_name -> lantern.log.ShardList
+	1,  // 63: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
+	60, // 64: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
+	57, // 65: lantern.cluster.Reply.log:type_name -> lantern.log.Log
+	44, // 66: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
+	42, // 67: lantern.cluster.Reply.saved:type_name -> lantern.cluster.SavedRoom
+	61, // 68: lantern.cluster.SavedRoom.saved:type_name -> lantern.log.Saved
+	45, // 69: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
+	46, // 70: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
+	47, // 71: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
+	55, // 72: lantern.cluster.Shard.list:type_name -> lantern.log.ShardList
+	42, // 73: lantern.cluster.Shard.saved:type_name -> lantern.cluster.SavedRoom
+	9,  // 74: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
+	48, // 75: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
+	60, // 76: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
+	77, // [77:77] is the sub-list for method output_type
+	77, // [77:77] is the sub-list for method input_type
+	77, // [77:77] is the sub-list for extension type_name
+	77, // [77:77] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_store_proto_init() }
@@ -4856,14 +4985,14 @@ func file_clusterpb_store_proto_init() {
 		(*FromStore_Standbys)(nil),
 		(*FromStore_ShardList)(nil),
 	}
-	file_clusterpb_store_proto_msgTypes[32].OneofWrappers = []any{}
+	file_clusterpb_store_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_store_proto_rawDesc), len(file_clusterpb_store_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   45,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
