@@ -52,7 +52,9 @@ type Agent struct {
 	// nomination is the value of the last one, or 0 for a standby.
 	nomination uint32
 	claim      Claim
-	roundTrip  time.Duration
+	// reached says that a nomination has been answered.
+	reached   bool
+	roundTrip time.Duration
 
 	// Transaction ids are made of these.
 	seed   uint64
@@ -88,8 +90,10 @@ func (a *Agent) Path() (Path, bool) {
 // RoundTrip returns that of the last check that was answered at once, or 0.
 func (a *Agent) RoundTrip() time.Duration { return a.roundTrip }
 
-// Owns reports whether Own has been called.
-func (a *Agent) Owns() bool { return a.nomination != 0 }
+// Reached reports whether the client has answered a nomination.
+func (a *Agent) Reached() bool { return a.reached }
+
+func (a *Agent) owns() bool { return a.nomination != 0 }
 
 // Own makes this the agent of an owner whose claim has committed.
 func (a *Agent) Own(claim Claim, now time.Duration, send Send) {
@@ -111,7 +115,7 @@ func (a *Agent) Checked(m *Message, from Path, now time.Duration, send Send) {
 		return
 	}
 	switch p := a.pairOf(m, from); {
-	case a.Owns() && (a.selected == nil || !a.selected.valid && (a.selected.tries == 0 || p.generation > a.selected.generation)):
+	case a.owns() && (a.selected == nil || !a.selected.valid && a.selected.tries == 0 || !a.reached && p.generation > a.selected.generation):
 		// There is no pair to lose, so media need not wait for a round trip.
 		a.choose(p, now, send)
 	case !p.valid && p.tries == 0:
@@ -141,7 +145,7 @@ func (a *Agent) Answered(m *Message, from Path, now time.Duration, send Send) bo
 // come by that one for a while. Without that, media by a worse pair is taken to have been sent before the nomination.
 func (a *Agent) Follow(from Path, quiet bool, now time.Duration, send Send) {
 	p, left := a.find(from), a.selected
-	if p == nil || left == nil || !a.Owns() || left.tries > 0 {
+	if p == nil || left == nil || !a.owns() || left.tries > 0 {
 		return
 	}
 	if quiet || rank(p, left) >= 0 {
@@ -181,7 +185,7 @@ func (a *Agent) choose(p *pair, now time.Duration, send Send) {
 		left.tries, left.due = 0, 0
 	}
 	a.selected, p.tries = p, 0
-	if !a.Owns() {
+	if !a.owns() {
 		a.settle(now)
 		return
 	}
@@ -195,7 +199,7 @@ func (a *Agent) choose(p *pair, now time.Duration, send Send) {
 func (a *Agent) settle(now time.Duration) {
 	// Tick may be going through the old list.
 	a.pairs = slices.DeleteFunc(slices.Clone(a.pairs), func(p *pair) bool { return p.generation < a.selected.generation })
-	if a.claim.Proof = nil; !a.Owns() {
+	if a.claim.Proof, a.reached = nil, a.owns(); !a.owns() {
 		a.selected.due = now + KeepAlive
 	}
 }
@@ -219,7 +223,7 @@ func (a *Agent) check(p *pair, now time.Duration, send Send) {
 	m.Add(stun.AttrUsername, p.username)
 	m.Add(stun.AttrPriority, priority)
 	m.Add(stun.AttrICEControlling, tieBreaker)
-	nominates := p == a.selected && a.Owns()
+	nominates := p == a.selected && a.owns()
 	if nominates {
 		// Firefox reads only the first of these, and Chromium only the second.
 		m.Add(stun.AttrUseCandidate, nil)

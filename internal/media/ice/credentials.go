@@ -14,17 +14,20 @@ import (
 	"strings"
 )
 
-// ID names a transport, under every owner.
+// ID names a transport, under every owner. Its first part is the same for all that an identity has in a room.
 type ID [16]byte
+
+type person [6]byte
+
+func (id ID) person() person { return person(id[:]) }
 
 // NewID makes an ID from what a room's log has of a transport. counter is that of the request that set it.
 func NewID(room string, participant uint32, identity string, counter uint64, fingerprint []byte) ID {
-	b := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(make([]byte, 0, 256), participant), counter)
-	for _, text := range []string{room, identity} {
-		b = append(binary.AppendUvarint(b, uint64(len(text))), text...)
-	}
-	sum := sha256.Sum256(append(b, fingerprint...))
-	return ID(sum[:])
+	b := append(append(binary.AppendUvarint(make([]byte, 0, 256), uint64(len(room))), room...), identity...)
+	who := sha256.Sum256(b)
+	which := sha256.Sum256(append(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(b, participant), counter), fingerprint...))
+	copy(which[:len(person{})], who[:])
+	return ID(which[:])
 }
 
 const (

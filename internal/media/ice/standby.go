@@ -11,6 +11,8 @@ const (
 	StandbyTick = 100 * time.Millisecond
 	// maxStandbys bounds a Standby to about 30 MB. It is several times the people that any worker can take.
 	maxStandbys = 1 << 16
+	// maxPerPerson keeps somebody who makes transport after transport from filling it.
+	maxPerPerson = 8
 	// checksPerTick spreads the checks of clients that came together.
 	checksPerTick = 512
 )
@@ -20,20 +22,23 @@ type Standby struct {
 	byID map[ID]*standing
 	// bySeed finds the agent that an answer is for.
 	bySeed map[uint64]*standing
+	counts map[person]int
 	// order is where Tick goes through them. It may still have some that were taken.
 	order  []*standing
 	random func() uint64
 }
 
 type standing struct {
-	id    ID
+	id ID
+	// epoch is the latest whose credentials the client has used.
+	epoch uint64
 	due   time.Duration
 	agent *Agent
 }
 
 // NewStandby returns an empty Standby.
 func NewStandby(random func() uint64) *Standby {
-	return &Standby{byID: map[ID]*standing{}, bySeed: map[uint64]*standing{}, random: random}
+	return &Standby{byID: map[ID]*standing{}, bySeed: map[uint64]*standing{}, counts: map[person]int{}, random: random}
 }
 
 // Len returns how many transports it stands by for.
@@ -43,14 +48,15 @@ func (s *Standby) Len() int { return len(s.byID) }
 func (s *Standby) Checked(m *Message, from Path, now time.Duration, send Send) {
 	e := s.byID[m.ID]
 	if e == nil {
-		if len(s.byID) == maxStandbys {
+		if len(s.byID) == maxStandbys || s.counts[m.ID.person()] == maxPerPerson {
 			return
 		}
+		s.counts[m.ID.person()]++
 		e = &standing{id: m.ID, agent: NewAgent(s.random())}
 		s.byID[e.id], s.bySeed[e.agent.seed], s.order = e, e, append(s.order, e)
 	}
 	e.agent.Checked(m, from, now, send)
-	e.due = e.agent.Due()
+	e.epoch, e.due = max(e.epoch, m.Epoch), e.agent.Due()
 }
 
 // Answered takes an answer, and reports whether it is to a check of one of these agents.
@@ -63,17 +69,24 @@ func (s *Standby) Answered(m *Message, from Path, now time.Duration, send Send) 
 	return e != nil
 }
 
-// Take gives up a transport's agent, or returns nil.
-func (s *Standby) Take(id ID) *Agent {
+// Take gives a transport's agent to the owner of an epoch, or returns nil. An owner
+// whose client knows of a later one has been replaced before it could start, and gets none.
+func (s *Standby) Take(id ID, epoch uint64) *Agent {
 	e := s.byID[id]
-	if e == nil {
+	if e == nil || e.epoch > epoch {
 		return nil
 	}
-	agent := e.agent
-	delete(s.byID, id)
-	delete(s.bySeed, agent.seed)
+	defer s.forget(e)
+	return e.agent
+}
+
+func (s *Standby) forget(e *standing) {
+	delete(s.byID, e.id)
+	delete(s.bySeed, e.agent.seed)
+	if s.counts[e.id.person()]--; s.counts[e.id.person()] == 0 {
+		delete(s.counts, e.id.person())
+	}
 	e.agent = nil
-	return agent
 }
 
 // Tick sends the checks that are due, and forgets the transports that no longer answer.
@@ -84,7 +97,7 @@ func (s *Standby) Tick(now time.Duration, send Send) {
 			left--
 			e.agent.Tick(now, send)
 			if e.due = e.agent.Due(); e.due == 0 {
-				s.Take(e.id)
+				s.forget(e)
 			}
 		}
 		return e.agent == nil

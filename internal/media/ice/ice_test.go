@@ -1,0 +1,369 @@
+package ice
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/pion/stun/v4"
+)
+
+type ring []string
+
+func (r ring) MACs(message []byte) (codes [][sha256.Size]byte) {
+	for _, key := range r {
+		codes = append(codes, sha256.Sum256(append([]byte(key), message...)))
+	}
+	return codes
+}
+
+var (
+	keys   = ring{"key"}
+	ada    = NewID("room", 1, "ada", 0, []byte{1})
+	client = Credentials{"abcd", "0123456789+/abcdefghijKL"}
+
+	direct, turn, spoofed = pathFrom(1), pathFrom(2), pathFrom(3)
+)
+
+func pathFrom(port uint16) Path {
+	return Path{Remote: netip.AddrPortFrom(netip.MustParseAddr("192.0.2.1"), port)}
+}
+
+func workerCredentials(id ID, epoch uint64) Credentials {
+	return Credentials{id.Ufrag(epoch), Passwords(keys, id.Ufrag(epoch))[0]}
+}
+
+// checkOf returns a controlled client's check, whose priority falls with its path's port.
+func checkOf(id ID, epoch uint64, generation uint32, from Path, role stun.AttrType) []byte {
+	worker := workerCredentials(id, epoch)
+	return stun.MustBuild(
+		stun.BindingRequest, stun.TransactionID, stun.NewUsername(ControlledUfrag(worker, client, generation)+":"+client.Ufrag),
+		stun.RawAttribute{Type: stun.AttrPriority, Value: binary.BigEndian.AppendUint32(nil, 1<<20-uint32(from.Remote.Port()))},
+		stun.RawAttribute{Type: role, Value: make([]byte, 8)}, stun.NewShortTermIntegrity(worker.Password), stun.Fingerprint,
+	).Raw
+}
+
+// bench is a worker that stands by until it is told to take ada over.
+type bench struct {
+	*testing.T
+	now     time.Duration
+	standby *Standby
+	owner   *Agent
+	sent    []sent
+}
+
+type sent struct {
+	*stun.Message
+	to Path
+}
+
+func (s sent) nomination() uint32 {
+	if b, _ := s.Get(AttrNomination); s.Contains(stun.AttrUseCandidate) {
+		return binary.BigEndian.Uint32(b)
+	}
+	return 0
+}
+
+func newBench(t *testing.T) *bench {
+	return &bench{T: t, now: time.Hour, standby: NewStandby(rand.Uint64)}
+}
+
+func (b *bench) send(to Path, datagram []byte) {
+	m := &stun.Message{Raw: bytes.Clone(datagram)}
+	if err := m.Decode(); err != nil || stun.Fingerprint.Check(m) != nil {
+		b.Fatalf("sent % x", datagram)
+	}
+	b.sent = append(b.sent, sent{m, to})
+}
+
+func (b *bench) receive(datagram []byte, from Path) {
+	var m Message
+	switch {
+	case !m.Parse(datagram) || m.IsCheck() && !m.Verify(Passwords(keys, m.Ufrag())...):
+		b.Fatal("a good message was refused")
+	case m.IsAnswer() && b.owner != nil:
+		b.owner.Answered(&m, from, b.now, b.send)
+	case m.IsAnswer():
+		b.standby.Answered(&m, from, b.now, b.send)
+	case b.owner != nil:
+		b.owner.Checked(&m, from, b.now, b.send)
+	default:
+		b.standby.Checked(&m, from, b.now, b.send)
+	}
+}
+
+func (b *bench) check(generation uint32, from Path) {
+	b.receive(checkOf(ada, 1, generation, from, stun.AttrICEControlled), from)
+}
+
+// checks returns those that the worker has sent since the last call.
+func (b *bench) checks() []sent {
+	all := b.sent
+	b.sent = nil
+	return slices.DeleteFunc(all, func(s sent) bool { return s.Type != stun.BindingRequest })
+}
+
+// answer has the client answer each check that reaches it on some paths, until no more come. It returns all checks.
+func (b *bench) answer(paths ...Path) (all []sent) {
+	password := stun.NewShortTermIntegrity(client.Password)
+	for len(b.sent) > 0 {
+		for _, s := range b.checks() {
+			if username, _ := s.Get(stun.AttrUsername); password.Check(s.Message) != nil || !bytes.HasPrefix(username, []byte(client.Ufrag+":")) {
+				b.Fatalf("the client would refuse a check by %s", username)
+			}
+			if all = append(all, s); slices.Contains(paths, s.to) {
+				b.receive(stun.MustBuild(s.Message, stun.BindingSuccess, password, stun.Fingerprint).Raw, s.to)
+			}
+		}
+	}
+	return all
+}
+
+// pass lets time go by, in which the client answers on some paths.
+func (b *bench) pass(span time.Duration, paths ...Path) (all []sent) {
+	for end := b.now + span; b.now < end; b.now += 10 * time.Millisecond {
+		if b.standby.Tick(b.now, b.send); b.owner != nil && b.owner.Due() != 0 && b.owner.Due() <= b.now {
+			b.owner.Tick(b.now, b.send)
+		}
+		all = append(all, b.answer(paths...)...)
+	}
+	return all
+}
+
+func (b *bench) takeOver(claim Claim) {
+	if b.owner = b.standby.Take(ada, claim.Epoch); b.owner == nil {
+		b.owner = NewAgent(rand.Uint64())
+	}
+	b.owner.Own(claim, b.now, b.send)
+}
+
+func (b *bench) expectPath(want Path) {
+	b.Helper()
+	if path, _ := b.owner.Path(); path != want {
+		b.Fatalf("the path is %v, not %v", path, want)
+	}
+}
+
+func TestCredentialsOutlastOwnersAndARotation(t *testing.T) {
+	var m Message
+	if !m.Parse(checkOf(ada, 7<<32|5, 3, direct, stun.AttrICEControlled)) || m.ID != ada || m.Epoch != 7<<32|5 {
+		t.Fatalf("read the transport %x and the epoch %x", m.ID, m.Epoch)
+	}
+	if !m.Verify(Passwords(ring{"new", "key"}, m.Ufrag())...) || m.generation != 3 || m.password != client.Password {
+		t.Errorf("read generation %d and the password %q", m.generation, m.password)
+	}
+	if m.Verify(Passwords(ring{"another cluster's"}, m.Ufrag())...) {
+		t.Error("another key verified the check")
+	}
+	if bytes.Contains(m.Raw, []byte(client.Password[:6])) {
+		t.Error("the client's password can be read in its check")
+	}
+}
+
+// sdk/js/src/ice.test.ts has the same values.
+func TestTheSuffixIsAsTheProtocolSays(t *testing.T) {
+	if got := ControlledUfrag(Credentials{"worker", "secret"}, client, 4097); got != "workerBABl6e4SD42XOWPhVm+/0mi1Bd1u7" {
+		t.Error(got)
+	}
+}
+
+func TestEachTransportHasItsOwnID(t *testing.T) {
+	for _, other := range []ID{
+		NewID("rooma", 1, "da", 0, []byte{1}), NewID("room", 2, "ada", 0, []byte{1}), NewID("room", 1, "bob", 0, []byte{1}),
+		NewID("room", 1, "ada", 1, []byte{1}), NewID("room", 1, "ada", 0, []byte{2}),
+	} {
+		if other == ada {
+			t.Error("two transports share an ID")
+		}
+	}
+}
+
+func TestACheckFromTheMiddleOfARestartIsIgnored(t *testing.T) {
+	worker := workerCredentials(ada, 1)
+	username := stun.NewUsername(ControlledUfrag(worker, client, 1) + ":next")
+	var m Message
+	if !m.Parse(stun.MustBuild(stun.BindingRequest, username, stun.NewShortTermIntegrity(worker.Password)).Raw) || m.Verify(worker.Password) {
+		t.Error("the old suffix was taken with a new ufrag")
+	}
+}
+
+func TestAStandbyKeepsItsBestPairAliveAndNominatesNothing(t *testing.T) {
+	b := newBench(t)
+	b.check(1, turn)
+	b.check(1, direct)
+	first := b.answer(direct, turn)
+	later := b.pass(10*KeepAlive+time.Second, direct, turn)
+	if len(later) != 10 || slices.ContainsFunc(later, func(s sent) bool { return s.to != direct }) {
+		t.Errorf("sent %d checks in ten periods, or some by the worse path", len(later))
+	}
+	fallback := b.pass(3*KeepAlive, turn)
+	if fallback[len(fallback)-1].to != turn || b.standby.Len() != 1 {
+		t.Error("the other pair did not take the place of one that fell silent")
+	}
+	if slices.ContainsFunc(slices.Concat(first, later, fallback), func(s sent) bool { return s.nomination() != 0 || s.Contains(AttrEpoch) }) {
+		t.Error("a standby nominated")
+	}
+	if b.pass(2 * KeepAlive); b.standby.Len() != 0 || len(b.standby.bySeed)+len(b.standby.counts)+len(b.standby.order) > 0 {
+		t.Error("a silent client is still remembered")
+	}
+}
+
+func TestAClientThatClaimsControlGetsNoPair(t *testing.T) {
+	b := newBench(t)
+	b.receive(checkOf(ada, 1, 1, direct, stun.AttrICEControlling), direct)
+	var code stun.ErrorCodeAttribute
+	if len(b.sent) != 1 || code.GetFrom(b.sent[0].Message) != nil || code.Code != stun.CodeRoleConflict {
+		t.Errorf("sent %v", b.sent)
+	}
+}
+
+func TestANominationIsRepeatedUntilItIsAnswered(t *testing.T) {
+	b := newBench(t)
+	b.check(1, direct)
+	b.now += 80 * time.Millisecond
+	b.answer(direct)
+	b.takeOver(Claim{Epoch: 2, Rank: 1, Proof: []byte("proof")})
+	b.expectPath(direct)
+	first := b.checks()
+	if proof, _ := first[0].Get(AttrSuccession); len(first) != 2 || first[0].nomination() == 0 || string(proof) != "proof" {
+		t.Fatalf("the first flight is %v", first)
+	}
+	if again := b.pass(110*time.Millisecond, direct); len(again) != 1 || again[0].nomination() != first[0].nomination() {
+		t.Fatalf("repeated %v within a round trip and 30 ms", again)
+	}
+	if more := b.pass(time.Minute, direct); len(more) > 0 {
+		t.Errorf("sent %d more checks", len(more))
+	}
+}
+
+func TestNoOwnerOutranksItsSuccessor(t *testing.T) {
+	zombie, successor := newBench(t), newBench(t)
+	zombie.takeOver(Claim{Epoch: 9<<32 | 7, Rank: 1})
+	var highest uint32
+	for generation := range uint32(1<<countBits + 10) {
+		zombie.check(generation, pathFrom(uint16(generation+1)))
+		for _, s := range zombie.answer(pathFrom(uint16(generation + 1))) {
+			highest = max(highest, s.nomination())
+		}
+		zombie.expectPath(pathFrom(uint16(generation + 1)))
+	}
+	successor.takeOver(Claim{Epoch: 10<<32 | 8, Rank: 2})
+	successor.check(1, direct)
+	if first := successor.checks()[0].nomination(); first <= highest {
+		t.Errorf("the successor nominates with %d, and the zombie with %d", first, highest)
+	}
+}
+
+func TestAnOwnerThatWasReplacedBeforeItStartedTakesNoPair(t *testing.T) {
+	b := newBench(t)
+	b.receive(checkOf(ada, 3, 1, direct, stun.AttrICEControlled), direct)
+	b.answer(direct)
+	if b.standby.Take(ada, 2) != nil || b.standby.Take(ada, 4) == nil {
+		t.Error("the pair went to the wrong epoch")
+	}
+}
+
+func TestAnOwnerMovesOnlyToABetterPairThatHasAnswered(t *testing.T) {
+	b := newBench(t)
+	b.takeOver(Claim{Epoch: 1})
+	b.check(1, turn)
+	b.expectPath(turn)
+	b.answer(turn)
+	b.check(1, direct)
+	b.expectPath(turn)
+	b.answer(direct)
+	b.expectPath(direct)
+
+	b.owner.Follow(turn, false, b.now, b.send)
+	b.expectPath(direct)
+	b.owner.Follow(turn, true, b.now, b.send)
+	b.expectPath(turn)
+	b.answer(turn)
+
+	restarted := pathFrom(100)
+	b.check(2, restarted)
+	b.answer(restarted)
+	b.check(1, direct)
+	b.answer(direct)
+	b.expectPath(restarted)
+}
+
+func TestReplayedChecksMoveNothing(t *testing.T) {
+	b := newBench(t)
+	check := checkOf(ada, 1, 1, direct, stun.AttrICEControlled)
+	b.receive(check, direct)
+	b.answer(direct)
+	replay := func() {
+		for port := range uint16(100) {
+			b.receive(bytes.Clone(check), pathFrom(1000+port))
+		}
+		b.receive(bytes.Clone(check), spoofed)
+		all := b.pass(time.Minute, direct)
+		if n := len(slices.DeleteFunc(all, func(s sent) bool { return s.to != spoofed })); n > triesUnproven {
+			t.Errorf("an address that never answered was sent %d checks", n)
+		}
+	}
+	replay()
+	b.takeOver(Claim{Epoch: 2, Rank: 1})
+	replay()
+	b.expectPath(direct)
+}
+
+func TestAStalePairGivesWayToARestart(t *testing.T) {
+	b := newBench(t)
+	b.check(1, direct)
+	b.answer(direct)
+	b.takeOver(Claim{Epoch: 2, Rank: 1})
+	b.pass(200 * time.Millisecond)
+	b.check(2, turn)
+	b.expectPath(turn)
+}
+
+func TestNobodyFillsAStandbyAlone(t *testing.T) {
+	b := newBench(t)
+	for counter := range uint64(100) {
+		b.receive(checkOf(NewID("room", uint32(counter), "eve", counter, nil), 1, 1, spoofed, stun.AttrICEControlled), spoofed)
+	}
+	if b.check(1, direct); b.standby.Len() != maxPerPerson+1 {
+		t.Errorf("it stands by for %d transports", b.standby.Len())
+	}
+}
+
+// A participant can sign anything. It must not panic a standby, or make it send much more than it got.
+func FuzzSignedCheck(f *testing.F) {
+	worker := workerCredentials(ada, 1)
+	f.Add(strings.TrimPrefix(ControlledUfrag(worker, client, 1), worker.Ufrag)+":"+client.Ufrag, []byte{0, 0, 0, 1})
+	f.Add("AAA\xff\x00AA:", []byte{1})
+	f.Add(strings.Repeat("A", 200), []byte{})
+	f.Fuzz(func(t *testing.T, rest string, priority []byte) {
+		var m Message
+		m.Parse([]byte(rest))
+		signed, err := stun.Build(stun.BindingRequest, stun.NewUsername(worker.Ufrag+rest),
+			stun.RawAttribute{Type: stun.AttrPriority, Value: priority}, stun.NewShortTermIntegrity(worker.Password))
+		if err != nil || !m.Parse(signed.Raw) || !m.Verify(worker.Password) || !m.Controlled() {
+			return
+		}
+		b := newBench(t)
+		b.standby.Checked(&m, direct, b.now, b.send)
+		if len(b.sent) != 2 || len(b.sent[1].Raw) > len(signed.Raw)+32 {
+			t.Fatalf("sent %v", b.sent)
+		}
+	})
+}
+
+func BenchmarkNominate(b *testing.B) {
+	var m Message
+	m.Parse(checkOf(ada, 1, 1, direct, stun.AttrICEControlled))
+	m.Verify(Passwords(keys, m.Ufrag())...)
+	a, send := NewAgent(1), func(Path, []byte) {}
+	a.Checked(&m, direct, 1, send)
+	for b.Loop() {
+		a.Own(Claim{Epoch: 2, Rank: 1, Proof: make([]byte, 64)}, 1, send)
+	}
+}
