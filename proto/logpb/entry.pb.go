@@ -1502,7 +1502,9 @@ type Progress struct {
 	// The next transport-wide sequence number toward the participant.
 	TransportSequence uint32 `protobuf:"varint,5,opt,name=transport_sequence,json=transportSequence,proto3" json:"transport_sequence,omitempty"`
 	// The estimate of its downlink, in bits a second; 0 if there is none.
-	Downlink      uint32 `protobuf:"varint,6,opt,name=downlink,proto3" json:"downlink,omitempty"`
+	Downlink uint32 `protobuf:"varint,6,opt,name=downlink,proto3" json:"downlink,omitempty"`
+	// Only in a State: when the last owner to crash stopped, in microseconds since 1970, or 0 if its claim did not say.
+	CrashedUs     int64 `protobuf:"varint,30,opt,name=crashed_us,json=crashedUs,proto3" json:"crashed_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1575,6 +1577,13 @@ func (x *Progress) GetTransportSequence() uint32 {
 func (x *Progress) GetDownlink() uint32 {
 	if x != nil {
 		return x.Downlink
+	}
+	return 0
+}
+
+func (x *Progress) GetCrashedUs() int64 {
+	if x != nil {
+		return x.CrashedUs
 	}
 	return 0
 }
@@ -3322,14 +3331,16 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\atime_us\x18\x03 \x01(\x03R\x06timeUs\"?\n" +
 	"\n" +
 	"Checkpoint\x121\n" +
-	"\bprogress\x18\x02 \x03(\v2\x15.lantern.log.ProgressR\bprogress\"\xeb\x01\n" +
+	"\bprogress\x18\x02 \x03(\v2\x15.lantern.log.ProgressR\bprogress\"\x8a\x02\n" +
 	"\bProgress\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12\x19\n" +
 	"\bkeyed_at\x18\x02 \x01(\x04R\akeyedAt\x12'\n" +
 	"\x05slots\x18\x03 \x03(\v2\x11.lantern.log.SlotR\x05slots\x12.\n" +
 	"\ainbound\x18\x04 \x03(\v2\x14.lantern.log.InboundR\ainbound\x12-\n" +
 	"\x12transport_sequence\x18\x05 \x01(\rR\x11transportSequence\x12\x1a\n" +
-	"\bdownlink\x18\x06 \x01(\rR\bdownlink\"\xf4\x02\n" +
+	"\bdownlink\x18\x06 \x01(\rR\bdownlink\x12\x1d\n" +
+	"\n" +
+	"crashed_us\x18\x1e \x01(\x03R\tcrashedUs\"\xf4\x02\n" +
 	"\x04Slot\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04ssrc\x18\x02 \x01(\rR\x04ssrc\x12(\n" +

@@ -153,6 +153,8 @@ type Claim struct {
 	PreviousEpoch uint64 `protobuf:"varint,6,opt,name=previous_epoch,json=previousEpoch,proto3" json:"previous_epoch,omitempty"`
 	// Unset for most claims.
 	Crashes *Crashes `protobuf:"bytes,7,opt,name=crashes,proto3" json:"crashes,omitempty"`
+	// If the previous owner has died or fallen silent: how long before time_us it was last known to run, at least 1. From version 4.
+	SilenceUs uint64 `protobuf:"varint,150,opt,name=silence_us,json=silenceUs,proto3" json:"silence_us,omitempty"`
 	// May be set for a new room: its log begins with no meeting, as if one had ended. From version 4.
 	NoMeeting bool `protobuf:"varint,110,opt,name=no_meeting,json=noMeeting,proto3" json:"no_meeting,omitempty"`
 	// The store's history in which the claim was made, or 0 if an older build made it.
@@ -242,6 +244,13 @@ func (x *Claim) GetCrashes() *Crashes {
 		return x.Crashes
 	}
 	return nil
+}
+
+func (x *Claim) GetSilenceUs() uint64 {
+	if x != nil {
+		return x.SilenceUs
+	}
+	return 0
 }
 
 func (x *Claim) GetNoMeeting() bool {
@@ -698,7 +707,7 @@ const file_logpb_record_proto_rawDesc = "" +
 	"\x12logpb/record.proto\x12\vlantern.log\"H\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x12(\n" +
-	"\x05claim\x18\x02 \x01(\v2\x12.lantern.log.ClaimR\x05claim\"\x97\x04\n" +
+	"\x05claim\x18\x02 \x01(\v2\x12.lantern.log.ClaimR\x05claim\"\xb7\x04\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12.\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x18.lantern.log.Claim.CauseR\x05cause\x12)\n" +
@@ -706,7 +715,9 @@ const file_logpb_record_proto_rawDesc = "" +
 	"\bprevious\x18\x04 \x01(\v2\x13.lantern.log.WorkerR\bprevious\x12\x17\n" +
 	"\atime_us\x18\x05 \x01(\x03R\x06timeUs\x12%\n" +
 	"\x0eprevious_epoch\x18\x06 \x01(\x04R\rpreviousEpoch\x12.\n" +
-	"\acrashes\x18\a \x01(\v2\x14.lantern.log.CrashesR\acrashes\x12\x1d\n" +
+	"\acrashes\x18\a \x01(\v2\x14.lantern.log.CrashesR\acrashes\x12\x1e\n" +
+	"\n" +
+	"silence_us\x18\x96\x01 \x01(\x04R\tsilenceUs\x12\x1d\n" +
 	"\n" +
 	"no_meeting\x18n \x01(\bR\tnoMeeting\x12\x18\n" +
 	"\ahistory\x18< \x01(\x04R\ahistory\x12\x10\n" +
