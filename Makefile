@@ -69,7 +69,7 @@ check-generated: $(BUF)
 	@diff -r -q -x '*.proto' -x '*.yaml' .tools/generated proto || { echo 'Generated code is stale: run make generate.'; exit 1; }
 
 check-mutants:
-	go test -tags mutants -count 1 -run TestEveryMutantApplies ./internal/seeded
+	go test -tags mutants -count 1 -run TestEveryMutantApplies ./internal/seeded ./internal/relay
 
 cross:
 	CGO_ENABLED=0 GOOS=darwin GOARCH=arm64 go build ./...
@@ -111,7 +111,7 @@ test-seeds:
 	go test -count 1 -timeout 0 -run TestRandomSchedules ./internal/seeded -seeds $(SEEDS)
 
 test-mutants:
-	go test -tags mutants -count 1 -timeout 30m -v -run TestEachRuleIsNeeded ./internal/seeded
+	go test -tags mutants -count 1 -timeout 30m -v -run TestEachRuleIsNeeded ./internal/seeded ./internal/relay
 
 fuzz:
 	@set -e; git grep -o '^func Fuzz[A-Za-z0-9]*' -- '*_test.go' | while IFS=' :' read -r file _ name; do \

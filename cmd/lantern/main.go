@@ -60,6 +60,7 @@ type commandLine struct {
 	Store       storeCommand       `cmd:"" server:"" help:"Run a store node, which keeps the room logs and places rooms on workers."`
 	Worker      workerCommand      `cmd:"" server:"" help:"Run a worker, which owns rooms and forwards their media. SIGTERM drains it."`
 	Gateway     gatewayCommand     `cmd:"" server:"" help:"Run a gateway, which holds clients' WebSockets and serves the admin API."`
+	Relay       relayCommand       `cmd:"" server:"" help:"Run a relay, which gives media one address that outlasts every worker, by UDP, TCP and TURN."`
 	Credentials credentialsCommand `cmd:"" help:"Make and rotate a cluster's certificates and keys."`
 	Token       tokenCommand       `cmd:"" help:"Print an access token."`
 	Status      statusCommand      `cmd:"" help:"Show the health of a cluster."`

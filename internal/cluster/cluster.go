@@ -31,12 +31,16 @@ const (
 	Store   Role = "store"
 	Gateway Role = "gateway"
 	Worker  Role = "worker"
+	Relay   Role = "relay"
 )
 
 // Config describes a cluster.
 type Config struct {
 	// StoreNodes of 1, 3 or 5 is one shard; a larger multiple of 3 is shards of 3.
 	StoreNodes, Gateways, Workers int
+	// Relays may be 0. Those of one host share an address. With RelayOnly, clients are told of no other.
+	Relays    int
+	RelayOnly bool
 	// Binary is the lantern command; by default, the running one.
 	Binary string
 	// Loops is each worker's; 2 by default, and at most one for each core.
@@ -126,7 +130,7 @@ func Start(ctx context.Context, cfg Config) (*Cluster, error) {
 
 func prepare(cfg Config) (_ *Cluster, err error) {
 	if len(cfg.Hosts) == 0 {
-		cfg.Hosts = []Host{{IP: loopback, Roles: []Role{Store, Gateway, Worker}}}
+		cfg.Hosts = []Host{{IP: loopback, Roles: []Role{Store, Gateway, Worker, Relay}}}
 	}
 	cfg.Loops = cmp.Or(cfg.Loops, 2)
 	if cfg.Binary == "" {

@@ -20,8 +20,8 @@ func (c *Cluster) divideCores() (divided cores, err error) {
 		return divided, err
 	}
 	divided.own = map[Role][][]int{}
-	have, started := len(divided.spare), map[Role]int{Store: c.cfg.StoreNodes, Gateway: c.cfg.Gateways, Worker: c.cfg.Workers}
-	for _, role := range []Role{Worker, Gateway, Store} {
+	have, started := len(divided.spare), map[Role]int{Store: c.cfg.StoreNodes, Gateway: c.cfg.Gateways, Worker: c.cfg.Workers, Relay: c.cfg.Relays}
+	for _, role := range []Role{Worker, Gateway, Store, Relay} {
 		each, hosts := c.cfg.Cores[role], c.hostsFor(role)
 		place := slices.Index(hosts, c.cfg.Host)
 		for number := place; each > 0 && place >= 0 && number < started[role]+c.cfg.Added[role]; number += len(hosts) {

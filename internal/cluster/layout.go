@@ -38,6 +38,7 @@ func (c *Cluster) plan() (err error) {
 		slices.Repeat([]Role{Store}, c.cfg.StoreNodes),
 		slices.Repeat([]Role{Gateway}, c.cfg.Gateways),
 		slices.Repeat([]Role{Worker}, c.cfg.Workers),
+		slices.Repeat([]Role{Relay}, c.cfg.Relays),
 	) {
 		if _, err := c.place(role); err != nil {
 			return err
@@ -49,7 +50,7 @@ func (c *Cluster) plan() (err error) {
 		for _, node := range nodes {
 			address := node.Listen
 			if len(c.cfg.Isolate) > 0 {
-				if address, err = c.relayTo(node); err != nil {
+				if address, err = c.proxyTo(node); err != nil {
 					return err
 				}
 			}
@@ -57,15 +58,18 @@ func (c *Cluster) plan() (err error) {
 		}
 		c.storeAddresses = append(c.storeAddresses, strings.Join(addresses, ","))
 	}
+	if err := c.writeRelaySecret(); err != nil {
+		return err
+	}
 	c.gatewayFlags, c.storeIDs = c.tlsFlags(), make([]storeid.ID, len(c.shards))
 	return c.nameStores()
 }
 
-// relayTo returns the address by which workers and gateways reach a store node, and can be cut off from it.
+// proxyTo returns the address by which workers and gateways reach a store node, and can be cut off from it.
 //
 // When that fails they try the one that other nodes give: its host in --peers, and its own port. So where
-// there is a second loopback address, the relay takes that very address, and the node moves aside.
-func (c *Cluster) relayTo(node *Process) (netip.AddrPort, error) {
+// there is a second loopback address, the proxy takes that very address, and the node moves aside.
+func (c *Cluster) proxyTo(node *Process) (netip.AddrPort, error) {
 	front := netip.AddrPortFrom(loopback, 0)
 	if runtime.GOOS == "linux" && len(c.cfg.Hosts) == 1 && node.Listen.Addr() == loopback && !c.cfg.Bind.IsValid() {
 		front, node.Listen = node.Listen, netip.AddrPortFrom(loopback.Next(), node.Listen.Port())
@@ -138,6 +142,9 @@ func (c *Cluster) address(p *Process) error {
 		if p.Media, err = c.ports.take(ip, c.cfg.Loops); err != nil {
 			return err
 		}
+	case Relay:
+		c.shareRelayAddress(p, tcp[3])
+		return nil
 	default:
 		return nil
 	}
@@ -160,6 +167,9 @@ func (cfg Config) Bound(address netip.AddrPort) netip.AddrPort {
 
 // arguments returns a process's command line. Under an earlier release, a store node's first run may found a shard.
 func (c *Cluster) arguments(p *Process, found bool) []string {
+	if p.Role == Relay {
+		return append(c.relayArguments(p), c.cfg.Args[Relay]...)
+	}
 	args := []string{
 		string(p.Role), "--name", p.Name, "--credentials", c.Credentials(credentials.Role(p.Role)),
 		"--listen", c.cfg.Bound(p.Listen).String(), "--ops", p.Ops.String(),
@@ -173,7 +183,7 @@ func (c *Cluster) arguments(p *Process, found bool) []string {
 	case Gateway:
 		args = slices.Concat(args, c.storeFlags(p.binary), c.gatewayFlags)
 	case Worker:
-		args = append(args, c.storeFlags(p.binary)...)
+		args = slices.Concat(args, c.storeFlags(p.binary), c.relayFlags())
 		args = append(args, "--advertise", p.advertised.String(), "--loops", strconv.Itoa(c.loops()),
 			"--media", c.cfg.Bound(p.Media[0]).String(), "--media-advertise", p.Media[0].Addr().String())
 		if len(c.cfg.Hosts) > 1 {

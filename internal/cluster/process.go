@@ -27,7 +27,7 @@ type Process struct {
 	Local bool
 	// Listen is its main address, and Ops serves its health and metrics.
 	Listen, Ops netip.AddrPort
-	// Media lists the addresses that a worker's loops may use.
+	// Media lists the addresses that a worker's loops may use, or the one at which a relay serves clients.
 	Media []netip.AddrPort
 
 	cluster *Cluster

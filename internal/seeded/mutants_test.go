@@ -211,7 +211,9 @@ func TestEveryMutantApplies(t *testing.T) {
 		all = slices.Concat(all, m.edits)
 	}
 	for _, marker := range source.Unused(all) {
-		t.Errorf("%s: no mutant uses this marker", marker)
+		if !strings.Contains(marker, "internal/relay/") { // The relay has its own mutants.
+			t.Errorf("%s: no mutant uses this marker", marker)
+		}
 	}
 }
 

@@ -68,19 +68,19 @@ func (x *Announcement) GetFlows() []*Flow {
 	return nil
 }
 
-// Flow is one transport's way through the relays, under one owner.
+// Flow is one transport's way through the relays.
 type Flow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The transport's ICE credentials. The ufrag names it under every owner.
-	Ufrag    string `protobuf:"bytes,1,opt,name=ufrag,proto3" json:"ufrag,omitempty"`
-	Password string `protobuf:"bytes,2,opt,name=password,proto3" json:"password,omitempty"`
-	Epoch    uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// Rises with each announcement of the flow, so that none counts twice.
+	// The 16 bytes with which its ufrag begins, under every owner.
+	Transport []byte `protobuf:"bytes,1,opt,name=transport,proto3" json:"transport,omitempty"`
+	// A client that signs a check with one of these may use the flow.
+	Passwords []string `protobuf:"bytes,2,rep,name=passwords,proto3" json:"passwords,omitempty"`
+	Epoch     uint64   `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Rises with each of a worker's announcements, so that none counts twice.
 	Sequence uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// Drawn by the owner. Every datagram of the flow carries it.
+	// Drawn by each owner. Every datagram between the worker and a relay carries it.
 	Id uint64 `protobuf:"fixed64,5,opt,name=id,proto3" json:"id,omitempty"`
-	// The client's UDP address, if the owner sends there through a relay: 4 or 16 bytes,
-	// and the port in little-endian order. A relay that has seen no check learns it here.
+	// The client's address, if the owner sends there through a relay. A relay that has seen no check learns it here.
 	Client []byte `protobuf:"bytes,6,opt,name=client,proto3" json:"client,omitempty"`
 	// The owner has no way to the client yet. A relay that has one answers.
 	Seeking       bool `protobuf:"varint,7,opt,name=seeking,proto3" json:"seeking,omitempty"`
@@ -118,18 +118,18 @@ func (*Flow) Descriptor() ([]byte, []int) {
 	return file_clusterpb_relay_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *Flow) GetUfrag() string {
+func (x *Flow) GetTransport() []byte {
 	if x != nil {
-		return x.Ufrag
+		return x.Transport
 	}
-	return ""
+	return nil
 }
 
-func (x *Flow) GetPassword() string {
+func (x *Flow) GetPasswords() []string {
 	if x != nil {
-		return x.Password
+		return x.Passwords
 	}
-	return ""
+	return nil
 }
 
 func (x *Flow) GetEpoch() uint64 {
@@ -173,10 +173,10 @@ const file_clusterpb_relay_proto_rawDesc = "" +
 	"\n" +
 	"\x15clusterpb/relay.proto\x12\x0flantern.cluster\";\n" +
 	"\fAnnouncement\x12+\n" +
-	"\x05flows\x18\x01 \x03(\v2\x15.lantern.cluster.FlowR\x05flows\"\xac\x01\n" +
-	"\x04Flow\x12\x14\n" +
-	"\x05ufrag\x18\x01 \x01(\tR\x05ufrag\x12\x1a\n" +
-	"\bpassword\x18\x02 \x01(\tR\bpassword\x12\x14\n" +
+	"\x05flows\x18\x01 \x03(\v2\x15.lantern.cluster.FlowR\x05flows\"\xb6\x01\n" +
+	"\x04Flow\x12\x1c\n" +
+	"\ttransport\x18\x01 \x01(\fR\ttransport\x12\x1c\n" +
+	"\tpasswords\x18\x02 \x03(\tR\tpasswords\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x0e\n" +
 	"\x02id\x18\x05 \x01(\x06R\x02id\x12\x16\n" +

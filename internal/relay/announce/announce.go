@@ -1,0 +1,203 @@
+// Package announce is a worker's side of the relays: it tells them, again and again, which
+// transports the worker serves. It has no connection to any, and sends nothing while it has no flows.
+package announce
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/actor"
+	"github.com/lanternwork/lantern/internal/media/ice"
+	"github.com/lanternwork/lantern/internal/relay/tunnel"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+)
+
+const (
+	// MaxPools is how many the lowest byte of a flow's id can tell apart.
+	MaxPools = 1 << 8
+	// perDatagram flows fit in 1,280 bytes, with two passwords each.
+	perDatagram = 9
+	// After a takeover a flow is announced this often, until a relay answers or it has had its tries.
+	retryInterval, retries = 15 * time.Millisecond, 6
+)
+
+// Config describes a cluster's relays.
+type Config struct {
+	Pools []Pool
+	Key   tunnel.Key
+	// Only has every client go through a relay.
+	Only bool
+}
+
+// Announcer has a worker's flows. It is safe for concurrent use.
+type Announcer struct {
+	Config
+	public [][]string
+	names  [][]*name
+	woken  chan struct{}
+
+	mu    sync.Mutex
+	flows map[*Flow]struct{}
+	// urgent are those that cannot wait for the next round.
+	urgent   map[*Flow]struct{}
+	sequence uint64
+}
+
+// Flow is a transport that may come through a relay, under one epoch.
+type Flow struct {
+	// ID is what FlowID makes of the id in any of its datagrams.
+	ID uint64
+
+	announcer *Announcer
+	transport ice.ID
+	passwords []string
+	epoch     uint64
+	inherited bool
+
+	// The announcer's lock guards the rest. via is zero while the client is reached directly, or not at all.
+	reached bool
+	via     tunnel.Header
+	tries   int
+}
+
+// FlowID returns the Flow.ID of a datagram. Each pool is told an id that ends in its own number.
+func FlowID(h tunnel.Header) uint64 { return h.Flow - h.Flow%MaxPools }
+
+// New returns an Announcer for at least one pool.
+func New(cfg Config) *Announcer {
+	a := &Announcer{Config: cfg, woken: make(chan struct{}, 1), flows: map[*Flow]struct{}{}, urgent: map[*Flow]struct{}{}}
+	a.public, a.names = make([][]string, len(cfg.Pools)), make([][]*name, len(cfg.Pools))
+	for i, pool := range cfg.Pools {
+		for _, address := range pool.Public {
+			a.public[i] = append(a.public[i], address.String())
+		}
+		for _, address := range pool.Relays {
+			a.names[i] = append(a.names[i], newName(address))
+		}
+	}
+	return a
+}
+
+// Addresses returns those of the pool that a transport's client is sent to. The caller must not change them.
+func (a *Announcer) Addresses(transport ice.ID) []string { return a.public[a.poolOf(transport)] }
+
+func (a *Announcer) poolOf(transport ice.ID) int {
+	return int(binary.BigEndian.Uint64(transport[8:]) % uint64(len(a.Pools)))
+}
+
+// NewFlow returns a flow that has yet to Start. An inherited one has had an earlier owner.
+func (a *Announcer) NewFlow(transport ice.ID, passwords []string, epoch uint64, inherited bool) *Flow {
+	var id [8]byte
+	rand.Read(id[:7])
+	return &Flow{ID: binary.BigEndian.Uint64(id[:]), announcer: a, transport: transport, passwords: passwords, epoch: epoch, inherited: inherited}
+}
+
+// Start begins the announcements. From then on the flow's datagrams may come, and the relays shut earlier owners out.
+func (f *Flow) Start() {
+	a := f.announcer
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.flows[f], a.urgent[f] = struct{}{}, struct{}{}
+	actor.Signal(a.woken)
+}
+
+// Reached says how the worker now sends to the client: behind a header, or with a zero one directly.
+func (f *Flow) Reached(via tunnel.Header) {
+	a := f.announcer
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if _, open := a.flows[f]; open && via != f.via {
+		a.urgent[f] = struct{}{}
+		actor.Signal(a.woken)
+	}
+	f.reached, f.via = true, via
+}
+
+// Close ends the announcements. The relays are not told, as a successor may be about to claim the flow.
+func (f *Flow) Close() {
+	a := f.announcer
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	delete(a.flows, f)
+	delete(a.urgent, f)
+}
+
+// Run announces until ctx ends. send must use the worker's media port, since relays answer to where they hear from.
+func (a *Announcer) Run(ctx context.Context, send func(to netip.AddrPort, datagram []byte)) {
+	for _, n := range slices.Concat(a.names...) {
+		go n.follow(ctx, net.DefaultResolver.LookupNetIP)
+	}
+	var retry <-chan time.Time
+	for rounds := time.Tick(tunnel.Interval); ; {
+		all := false
+		select {
+		case <-rounds:
+			all = true
+		case <-a.woken:
+		case <-retry:
+		case <-ctx.Done():
+			return
+		}
+		due, sequence, again := a.take(all)
+		if retry = nil; again {
+			retry = time.After(retryInterval)
+		}
+		for pool := range a.Pools {
+			a.tell(pool, due, sequence, send)
+		}
+	}
+}
+
+// take copies the flows that are due, and reports whether some should be announced again soon.
+func (a *Announcer) take(all bool) (due []Flow, sequence uint64, again bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	from := a.urgent
+	if all {
+		from = a.flows
+	}
+	due = make([]Flow, 0, len(from))
+	for f := range from {
+		due = append(due, *f)
+		if f.tries++; !f.seeking() || f.tries > retries {
+			delete(a.urgent, f)
+		}
+	}
+	a.sequence++
+	return due, a.sequence, len(a.urgent) > 0
+}
+
+func (f *Flow) seeking() bool { return f.inherited && !f.reached }
+
+// concerns reports whether a pool may have the client. The list of pools may have changed since that was told of one.
+func (f *Flow) concerns(pool int) bool {
+	return f.seeking() || pool == f.announcer.poolOf(f.transport) || f.via.Flow == f.ID+uint64(pool)
+}
+
+func (a *Announcer) tell(pool int, due []Flow, sequence uint64, send func(netip.AddrPort, []byte)) {
+	var flows []*clusterpb.Flow
+	for i := range due {
+		if f := &due[i]; f.concerns(pool) {
+			flow := &clusterpb.Flow{
+				Transport: f.transport[:], Passwords: f.passwords, Epoch: f.epoch, Sequence: sequence, Id: f.ID + uint64(pool), Seeking: f.seeking(),
+			}
+			if flows = append(flows, flow); f.via.Flow == flow.Id {
+				flow.Client = f.via.Client.Append(nil)
+			}
+		}
+	}
+	for some := range slices.Chunk(flows, perDatagram) {
+		datagram := a.Key.Seal(&clusterpb.Announcement{Flows: some})
+		for _, n := range a.names[pool] {
+			for _, address := range *n.addresses.Load() {
+				send(address, datagram)
+			}
+		}
+	}
+}

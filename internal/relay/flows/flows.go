@@ -1,0 +1,123 @@
+// Package flows is a relay's table of which client belongs to which worker, and its rules for what may
+// pass. All of it comes from workers' announcements and clients' checks. It is pure: it has no clock,
+// socket or lock of its own.
+//
+// One goroutine, the writer, calls the methods in changes.go. Others may call those in this file
+// at the same time as each other, and as Refresh, Answer, Judge and Due.
+package flows
+
+import (
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/lanternwork/lantern/internal/media/ice"
+	"github.com/lanternwork/lantern/internal/relay/tunnel"
+	"github.com/lanternwork/lantern/internal/udp"
+)
+
+// heardPrecision spares most packets an atomic store.
+const heardPrecision = 100 * time.Millisecond
+
+// Stream is a client's connection. Neither method may block.
+type Stream interface {
+	// Send queues a copy of a packet, or drops it.
+	Send(packet []byte)
+	Close()
+}
+
+// Table has every flow that has been announced lately.
+type Table struct {
+	byTransport map[ice.ID]*flow
+	byClient    map[tunnel.Client]*client
+}
+
+// flow is a transport's way to the newest owner that has announced it.
+type flow struct {
+	id    uint64
+	owner udp.Path
+	// lapsed says that the owner has stopped announcing it, and is sent nothing more.
+	lapsed    bool
+	passwords []string
+
+	// The rest is the writer's.
+	epoch, sequence uint64
+	announced       time.Duration
+	// chosen is where an owner last said that it sends, and clients are all that may send, oldest first.
+	chosen    tunnel.Client
+	clients   []*client
+	newcomers *rate.Limiter
+}
+
+// client is an address or a stream that has passed a check, here or at another relay.
+type client struct {
+	flow   *flow
+	stream Stream
+	// heard is when it last sent anything to this relay, or 0, and local the address that it sent to.
+	heard atomic.Int64
+	local atomic.Pointer[netip.Addr]
+	tunnel.Client
+}
+
+// New returns an empty table.
+func New() *Table {
+	return &Table{byTransport: map[ice.ID]*flow{}, byClient: map[tunnel.Client]*client{}}
+}
+
+// Check is a STUN request that was made with a flow's password.
+type Check struct{ flow *flow }
+
+// Verify returns the check that a packet is, if it is an authentic one. It may write to the packet's spare capacity.
+// scratch spares an allocation.
+func (t *Table) Verify(packet []byte, scratch *ice.Message) (Check, bool) {
+	if len(packet) == 0 || packet[0] >= 4 || !scratch.Parse(packet) || !scratch.IsCheck() {
+		return Check{}, false
+	}
+	f := t.byTransport[scratch.ID]
+	return Check{f}, f != nil && !f.lapsed && scratch.Verify(f.passwords...) //mutant:relay-password
+}
+
+// Admitted reports whether a client already belongs to a check's flow.
+func (t *Table) Admitted(from tunnel.Client, check Check) bool {
+	c := t.byClient[from]
+	return c != nil && c.flow == check.flow
+}
+
+// Has reports whether a stream belongs to a flow.
+func (t *Table) Has(from tunnel.Client, stream Stream) bool {
+	c := t.byClient[from]
+	return c != nil && c.stream == stream
+}
+
+// Up returns the flow and the owner for a packet that a client sent to a local address.
+func (t *Table) Up(from tunnel.Client, local netip.Addr, now time.Duration) (id uint64, owner udp.Path, ok bool) {
+	c := t.byClient[from]
+	if c == nil {
+		return 0, udp.Path{}, false
+	}
+	if heard := c.heard.Load(); heard == 0 || now-time.Duration(heard) >= heardPrecision {
+		if last := c.local.Load(); last == nil || *last != local {
+			c.local.Store(new(local))
+		}
+		c.heard.Store(int64(max(now, 1)))
+	}
+	return c.flow.id, c.flow.owner, !c.flow.lapsed
+}
+
+// Down returns the way to the client for a packet that a worker sent: a stream, or else a path.
+// Only the newest owner has one, and only to a client that has sent to this relay.
+func (t *Table) Down(h tunnel.Header, from netip.AddrPort) (to udp.Path, stream Stream, ok bool) {
+	c := t.byClient[h.Client]
+	if c == nil ||
+		c.flow.id != h.Flow || //mutant:relay-flow
+		c.flow.owner.Remote != from { //mutant:relay-owner
+		return udp.Path{}, nil, false
+	}
+	local := c.local.Load()
+	if local == nil {
+		return udp.Path{}, nil, false
+	}
+	return udp.Path{Remote: h.Client.Address, Local: *local}, c.stream, true
+}

@@ -1,0 +1,166 @@
+package relay
+
+import (
+	"bytes"
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/actor"
+	"github.com/lanternwork/lantern/internal/media/ice"
+	"github.com/lanternwork/lantern/internal/ops"
+	"github.com/lanternwork/lantern/internal/relay/tunnel"
+	"github.com/lanternwork/lantern/internal/udp"
+)
+
+const (
+	// A busy loop polls, because being woken for each packet costs more than passing it on. One that found nothing waits for input.
+	pollInterval = time.Millisecond
+	idleWait     = 100 * time.Millisecond
+	// stallTimeout is how long a loop may find that it slept, before it assumes that its clients were served elsewhere.
+	stallTimeout = 500 * time.Millisecond
+	// maxCatchUp bounds the batches that are read from a socket before the table changes.
+	maxCatchUp = 32
+	// A relay with a loop that is stuck for this long exits, which gives its share of a port to the others.
+	stuckLimit = 5 * time.Second
+)
+
+// loop passes the datagrams that come to one socket for workers and one for clients.
+type loop struct {
+	relay   *relay
+	workers *udp.Socket
+	// clients is nil until the relay has settled.
+	clients  atomic.Pointer[udp.Socket]
+	progress ops.Progress
+
+	now     time.Duration
+	counts  counts
+	scratch ice.Message
+}
+
+func (l *loop) sockets() []*udp.Socket {
+	if clients := l.clients.Load(); clients != nil {
+		return []*udp.Socket{l.workers, clients}
+	}
+	return []*udp.Socket{l.workers}
+}
+
+func (l *loop) run(ctx context.Context) {
+	var passes atomic.Int64
+	defer actor.Watch("a forwarding loop", &passes, stuckLimit)()
+	defer l.progress.Stop()
+	for ; ctx.Err() == nil; passes.Add(1) {
+		switch most := l.pass(); {
+		case most == udp.Batch:
+			actor.Rest(0)
+		case most > 0 || l.clients.Load() == nil:
+			actor.Rest(pollInterval)
+		default:
+			udp.Await(idleWait, l.sockets()...)
+		}
+	}
+}
+
+// pass forwards a batch each way, and returns the size of the larger.
+func (l *loop) pass() int {
+	l.relay.mu.RLock()
+	defer l.relay.mu.RUnlock()
+	most := max(l.fromWorkers(), l.fromClients())
+	if l.now >= l.counts.due {
+		l.progress.Mark()
+		l.report()
+	}
+	return most
+}
+
+// advance reads the clock, and reports a stall. What waited for the loop meanwhile may be of an old epoch, announcements too.
+func (l *loop) advance() (stalled bool) {
+	last := l.now
+	if l.now = l.relay.now(); last == 0 || l.now-last <= stallTimeout {
+		return false
+	}
+	stalls.Inc()
+	l.workers.Discard()
+	l.relay.settled.Store(int64(l.now + settleTime)) //mutant:relay-stall
+	return true
+}
+
+// catchUp passes on what workers have sent so far.
+func (l *loop) catchUp() {
+	for range maxCatchUp {
+		if l.fromWorkers() < udp.Batch {
+			return
+		}
+	}
+}
+
+func (l *loop) fromWorkers() int {
+	r, clients, datagrams := l.relay, l.clients.Load(), l.workers.Receive()
+	if l.advance() {
+		return len(datagrams)
+	}
+	settled := clients != nil && l.now >= time.Duration(r.settled.Load())
+	for i := range datagrams {
+		d := &datagrams[i]
+		header, packet, ok := tunnel.Parse(d.Data)
+		if !ok {
+			r.keeper.hear(d)
+			continue
+		}
+		switch to, stream, ok := r.table.Down(header, d.From); {
+		case !ok || !settled:
+			l.counts.notOwner++
+			continue
+		case stream != nil:
+			stream.Send(packet)
+		default:
+			clients.Queue(to, packet)
+		}
+		l.counts.down.add(packet)
+	}
+	if clients != nil {
+		clients.Flush()
+	}
+	return len(datagrams)
+}
+
+func (l *loop) fromClients() int {
+	r, clients := l.relay, l.clients.Load()
+	if clients == nil {
+		return 0
+	}
+	datagrams := clients.Receive()
+	for i := range datagrams {
+		d := &datagrams[i]
+		from := tunnel.Client{Address: d.From}
+		if check, authentic := r.table.Verify(d.Data, &l.scratch); authentic && d.From.Port() != 0 && !r.table.Admitted(from, check) {
+			r.keeper.offer(arrival{from: from, local: d.To, check: check, packet: bytes.Clone(d.Data)})
+		} else if id, owner, ok := r.table.Up(from, d.To, l.now); ok {
+			l.workers.Queue(owner, append(tunnel.Header{Flow: id, Client: from}.Append(l.workers.Buffer()), d.Data...))
+			l.counts.up.add(d.Data)
+		} else {
+			l.counts.noFlow++
+		}
+	}
+	l.workers.Flush()
+	return len(datagrams)
+}
+
+// sendUp passes on one packet of a client's, from any goroutine that holds no lock.
+func (r *relay) sendUp(a *arrival) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	now := r.now()
+	id, owner, ok := r.table.Up(a.from, a.local, now)
+	if !ok {
+		dropsNoFlow.Inc()
+		return
+	}
+	var buffer [udp.MaxDatagram]byte
+	if r.workers.SendNow(owner, append(tunnel.Header{Flow: id, Client: a.from}.Append(buffer[:0]), a.packet...)) != nil {
+		dropsRefused.Inc()
+		return
+	}
+	upstream.count(tally{1, len(a.packet)})
+	r.active.Store(int64(now))
+}

@@ -1,0 +1,116 @@
+package relay
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/pion/stun/v4"
+
+	"github.com/lanternwork/lantern/internal/actor"
+	"github.com/lanternwork/lantern/internal/media/ice"
+	"github.com/lanternwork/lantern/internal/relay/tunnel"
+	"github.com/lanternwork/lantern/internal/udp"
+)
+
+const (
+	// maxPacket is the largest that fits the tunnel.
+	maxPacket = udp.MaxDatagram - tunnel.HeaderSize
+	// maxBacklog bounds the bytes that wait for a slow connection. It holds a large keyframe.
+	maxBacklog = 512 << 10
+	// A stream's first check waits for its flow to be announced, as a client does not repeat a check over TCP.
+	checkPatience, checkRetry = 2 * tunnel.Interval, 10 * time.Millisecond
+)
+
+// stream is a client's connection, by ICE-TCP or TURN. One goroutine calls receive, and another next.
+type stream struct {
+	relay *relay
+	from  tunnel.Client
+	ctx   context.Context
+	end   context.CancelFunc
+
+	admitted bool
+
+	mu sync.Mutex
+	// backlog has the packets for the client, each behind its length (RFC 4571).
+	backlog []byte
+	filled  chan struct{}
+}
+
+// openStream returns a stream that lasts until it is closed, or ctx ends.
+func (r *relay) openStream(ctx context.Context, from netip.AddrPort) *stream {
+	s := &stream{relay: r, filled: make(chan struct{}, 1)}
+	s.from = tunnel.Client{Address: netip.AddrPortFrom(from.Addr().Unmap().WithZone(""), from.Port()), Stream: true}
+	s.ctx, s.end = context.WithCancel(ctx)
+	context.AfterFunc(s.ctx, func() {
+		r.keeper.ask(ctx, func() bool {
+			known := r.table.Has(s.from, s)
+			if known {
+				r.keeper.change(func() { r.table.Dismiss(s.from) })
+			}
+			return known
+		})
+	})
+	return s
+}
+
+// receive takes a packet of the client's. It reports whether the stream has passed a check.
+func (s *stream) receive(packet []byte) bool {
+	switch {
+	case len(packet) == 0 || len(packet) > maxPacket:
+		dropsRefused.Inc()
+	case s.admitted:
+		s.relay.sendUp(&arrival{from: s.from, packet: packet})
+	default:
+		s.admitted = s.admit(bytes.Clone(packet))
+	}
+	return s.admitted
+}
+
+func (s *stream) admit(packet []byte) bool {
+	r := s.relay
+	for until := r.now() + checkPatience; stun.IsMessage(packet) && r.now() < until && s.ctx.Err() == nil; time.Sleep(checkRetry) {
+		r.mu.RLock()
+		check, authentic := r.table.Verify(packet, new(ice.Message))
+		r.mu.RUnlock()
+		if authentic {
+			a := &arrival{from: s.from, stream: s, check: check, packet: packet}
+			return r.keeper.ask(s.ctx, func() bool { return s.ctx.Err() == nil && r.keeper.admit(a) })
+		}
+	}
+	dropsNoFlow.Inc()
+	return false
+}
+
+// Send implements flows.Stream.
+func (s *stream) Send(packet []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.backlog)+len(packet) > maxBacklog {
+		dropsSlowStream.Inc()
+		return
+	}
+	s.backlog = append(binary.BigEndian.AppendUint16(s.backlog, uint16(len(packet))), packet...)
+	actor.Signal(s.filled)
+}
+
+// Close implements flows.Stream.
+func (s *stream) Close() { s.end() }
+
+// next waits for packets for the client, and trades them for a buffer that is done with. It returns nil at the end.
+func (s *stream) next(spent []byte) []byte {
+	for spent = spent[:0]; len(spent) == 0; {
+		select {
+		case <-s.filled:
+		case <-s.ctx.Done():
+			return nil
+		}
+		s.mu.Lock()
+		spent, s.backlog = s.backlog, spent
+		s.mu.Unlock()
+	}
+	return spent
+}

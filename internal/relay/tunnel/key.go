@@ -1,0 +1,49 @@
+package tunnel
+
+import (
+	"crypto/cipher"
+	"crypto/rand"
+	"crypto/sha256"
+
+	"golang.org/x/crypto/chacha20poly1305"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/proto/clusterpb"
+)
+
+// sealedAt is where an announcement's ciphertext begins. Its nonce is long enough for all workers to draw at random.
+const sealedAt = 1 + chacha20poly1305.NonceSizeX
+
+// Key seals and opens announcements. It is safe for concurrent use.
+type Key struct{ aead cipher.AEAD }
+
+// NewKey derives a key from the secret that workers and relays share.
+func NewKey(secret []byte) Key {
+	sum := sha256.Sum256(append([]byte("lantern relay announcements\x00"), secret...))
+	aead, _ := chacha20poly1305.NewX(sum[:]) // Only a wrong key size can fail.
+	return Key{aead}
+}
+
+// Seal returns an announcement's datagram.
+func (k Key) Seal(a *clusterpb.Announcement) []byte {
+	plain, err := proto.Marshal(a)
+	if err != nil {
+		panic(err) // Its strings are ICE credentials that the worker made.
+	}
+	datagram := make([]byte, sealedAt, sealedAt+len(plain)+k.aead.Overhead())
+	datagram[0] = announcementKind
+	rand.Read(datagram[1:])
+	return k.aead.Seal(datagram, datagram[1:], plain, nil)
+}
+
+// Open reverses Seal. It returns nil for anything that this key did not seal.
+func (k Key) Open(datagram []byte) *clusterpb.Announcement {
+	if len(datagram) < sealedAt || datagram[0] != announcementKind {
+		return nil
+	}
+	a := new(clusterpb.Announcement)
+	if plain, err := k.aead.Open(nil, datagram[1:sealedAt], datagram[sealedAt:], nil); err != nil || proto.Unmarshal(plain, a) != nil {
+		return nil
+	}
+	return a
+}

@@ -1,0 +1,86 @@
+package udp
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// ReusePort is a net.ListenConfig's Control that lets other sockets of the same user bind the address too.
+func ReusePort(_, _ string, raw syscall.RawConn) error {
+	var err error
+	controlErr := raw.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) })
+	return errors.Join(controlErr, err)
+}
+
+// Share is Listen for an address that other sockets, also of other processes, may serve too.
+// Linux spreads senders over them.
+func Share(addr netip.AddrPort) (*Socket, error) {
+	network := "udp"
+	if addr.Addr().Unmap().Is4() {
+		network = "udp4"
+	}
+	conn, err := (&net.ListenConfig{Control: ReusePort}).ListenPacket(context.Background(), network, addr.String())
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = conn.Close() }()
+	fd, err := detach(conn.(*net.UDPConn))
+	if err != nil {
+		return nil, fmt.Errorf("listen udp %v: %w", addr, err)
+	}
+	s := &Socket{
+		fd:       fd,
+		addr:     unmap(conn.LocalAddr().(*net.UDPAddr).AddrPort()),
+		received: make([]Datagram, 0, Batch),
+		output:   make([]byte, 0, queueLength*MaxDatagram),
+		queue:    make([]outgoing, 0, queueLength),
+	}
+	if s.unbound() {
+		if err := s.reportLocalAddresses(); err != nil {
+			return nil, errors.Join(fmt.Errorf("listen udp %v: %w", addr, err), s.Close())
+		}
+	}
+	s.prepare()
+	return s, nil
+}
+
+// Yield leaves further arrivals to the other sockets that share the address, by connecting the socket to itself.
+// What has arrived can still be read, and on Linux it can still send.
+func (s *Socket) Yield() error {
+	self, err := unix.Getsockname(s.fd)
+	if err != nil {
+		return err
+	}
+	return unix.Connect(s.fd, self)
+}
+
+// SendNow sends one datagram past the queue. Any goroutine may call it until Close.
+func (s *Socket) SendNow(to Path, datagram []byte) error {
+	ip, port := to.Remote.Addr().Unmap(), int(to.Remote.Port())
+	var destination unix.Sockaddr = &unix.SockaddrInet6{Port: port, Addr: ip.As16()}
+	if s.addr.Addr().Is4() && ip.Is4() {
+		destination = &unix.SockaddrInet4{Port: port, Addr: ip.As4()}
+	}
+	var source pktinfo
+	return unix.Sendmsg(s.fd, datagram, source.bytes()[:source.set(to.Local)], destination, 0)
+}
+
+// Await blocks until one of some sockets has input, or for a time at most. Any goroutine may call it until they are closed.
+func Await(limit time.Duration, sockets ...*Socket) {
+	waits := make([]unix.PollFd, 0, 2)
+	for _, s := range sockets {
+		waits = append(waits, unix.PollFd{Fd: int32(s.fd), Events: unix.POLLIN})
+	}
+	for until := time.Now().Add(limit); ; limit = max(time.Until(until), 0) {
+		if _, err := unix.Poll(waits, int(limit.Milliseconds())); !errors.Is(err, unix.EINTR) {
+			return
+		}
+	}
+}
