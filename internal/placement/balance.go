@@ -51,13 +51,13 @@ func (p *Placer) balance() {
 	}
 	for _, w := range p.workers {
 		w.heavy.track(p.now, p.welcoming(w) && p.heavy(p.fill(w, 0), lightest))
-		if !p.welcoming(w) || !p.pace.idle(p.nextBalance) {
+		if !p.welcoming(w) {
 			continue
 		}
-		if w.large > 0 && w.largeRooms() > 1 && w.pace.idle(p.now) {
+		if w.large > 0 && w.largeRooms() > 1 && w.standbyPace.idle(p.now) {
 			p.separate(w)
 		}
-		if w.heavy.lasted(p.now, balancePatience) && w.pace.idle(p.now) {
+		if w.heavy.lasted(p.now, balancePatience) && w.standbyPace.idle(p.now) {
 			p.shed(w, lightest, mayMove)
 		}
 	}
@@ -66,7 +66,10 @@ func (p *Placer) balance() {
 // appraiseMoves finds the rooms that are the load: within reversalTime, their move has reversed the gap.
 func (p *Placer) appraiseMoves() {
 	p.balanced = slices.DeleteFunc(p.balanced, func(r *room) bool {
-		movedOn := r.claimed.After(r.balancedAt)
+		if r.next != nil {
+			return false
+		}
+		movedOn := r.previous == nil || r.claimed.After(r.balancedAt)
 		r.broughtLoad = !movedOn && r.previous.serving() && p.heavy(p.fill(r.owner, 0), p.fill(r.previous, 0))
 		return r.broughtLoad || movedOn || p.now.Sub(r.balancedAt) >= reversalTime
 	})
@@ -103,10 +106,10 @@ func (p *Placer) shed(from *worker, lightest float64, mayMove time.Time) {
 		}
 		return 0
 	})
-	if to != nil && to.idle(p.now) && p.fill(to, r.weight()) <= min(p.fill(from, -r.weight()), fullLoad) {
+	if to != nil && p.fill(to, r.weight()) <= min(p.fill(from, -r.weight()), fullLoad) {
 		from.shedAt, r.balancedAt, r.leftFill = p.now, p.now, p.fill(from, 0)
 		p.balanced = append(p.balanced, r)
-		p.handOver(r, to, WhyBalance, balanceSlowdown)
+		p.bind(r, to, WhyBalance)
 	}
 }
 
@@ -122,7 +125,7 @@ func (p *Placer) separate(from *worker) {
 		return
 	}
 	to := p.destination(r, func(*worker) float64 { return 0 })
-	if to != nil && to.fits(r.seats()) && !p.unproven(to) && to.largeRooms() == 0 && to.idle(p.now) && p.fill(to, r.weight()) < maxLoad {
-		p.handOver(r, to, WhyBalance, balanceSlowdown)
+	if to != nil && to.fits(r.seats()) && !p.unproven(to) && to.largeRooms() == 0 && p.fill(to, r.weight()) < maxLoad {
+		p.bind(r, to, WhyBalance)
 	}
 }

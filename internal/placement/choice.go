@@ -17,6 +17,9 @@ const (
 	// largeNeighbour is how much fuller each large room makes a worker seem to another.
 	largeNeighbour = 0.2
 
+	// standbyBonus is how much fuller than the emptiest worker a room's standby may be, when all are short of space.
+	standbyBonus = 0.05
+
 	// penaltyUnproven keeps rooms off a worker that may crash again, unless the others are all but full.
 	penaltyUnproven = maxLoad
 
@@ -24,6 +27,7 @@ const (
 	penaltyLost      = 100
 	penaltyNear      = 2
 	penaltyTight     = 5
+	penaltyFlaw      = 10
 	penaltyVictim    = 10
 	penaltyCrowded   = 1e4
 	penaltyUntrusted = 1e5
@@ -45,6 +49,15 @@ func (p *Placer) cheapest(cost func(*worker) float64) (best *worker) {
 	return best
 }
 
+// searchesPerStep bounds the work that can wait, since the shard commits nothing during a Step.
+const searchesPerStep = 32
+
+// maySearch counts one pass over the workers, or over one worker's rooms, and reports whether the step has time for it.
+func (p *Placer) maySearch() bool {
+	p.searches++
+	return p.searches <= searchesPerStep
+}
+
 // cost ranks a worker as a room's next owner.
 func (p *Placer) cost(w *worker, r *room) float64 {
 	// Rooms that arrive together count twice: their people all resume at once,
@@ -55,6 +68,12 @@ func (p *Placer) cost(w *worker, r *room) float64 {
 		extra, factor = extra+p.homeHeadroom, awayFactor
 	}
 	cost := factor * p.fill(w, extra)
+	if w == r.standby && !r.suspect() {
+		cost -= standbyBonus
+	}
+	if r.quickCrashes > 1 {
+		cost += float64(w.arriving) / float64(max(r.weight(), 1)) // Only parting the suspects shows which is guilty.
+	}
 	if r.large() {
 		cost += largeNeighbour * float64(w.largeRooms())
 	}
@@ -110,23 +129,28 @@ func (p *Placer) rehome() {
 			}
 			continue
 		}
-		to := p.cheapest(func(w *worker) float64 {
-			if w == r.standby && r.owner.prepared && !w.suspected() && !r.quarantined {
-				return -1 // It has loaded the room already.
-			}
-			if w == r.previous && r.owner.Heartbeat.GetUnreached() && !w.suspected() {
-				return -1 // It still carries the room's media, and while it has rooms the rollout cannot go on.
-			}
-			if announced := r.Ended && r.Expected > 0; w == r.owner && !announced && !r.quarantined && !w.draining() {
-				return 0 // Its clients are on their way to it already.
-			}
-			return p.cost(w, r)
-		})
-		if to != nil && r.owner.failed != "" && p.overloads(r, to) {
-			to = cmp.Or(p.standIn(r), to)
-		}
-		if to != nil {
+		if to := p.successor(r); to != nil {
 			p.move(r, to, cause, why)
 		}
 	}
+}
+
+// successor returns the next owner of a room that has none, or nil.
+func (p *Placer) successor(r *room) *worker {
+	answers := func(w *worker) bool { return w != nil && w.alive() && !w.suspected() }
+	switch announced := r.Ended && r.Expected > 0; {
+	case answers(r.preloaded) && r.owner.prepared && !r.quarantined && (r.preloaded != r.standby || !p.overloads(r, r.standby)):
+		return r.preloaded
+	case answers(r.previous) && r.owner.Heartbeat.GetUnreached():
+		return r.previous // It still carries the room's media, and while it has rooms the rollout cannot go on.
+	case r.owner.serving() && !r.owner.Lost() && !announced && !r.quarantined:
+		return r.owner // Its clients are on their way to it already.
+	case p.readyStandby(r) != nil && !announced:
+		return r.standby
+	}
+	to := p.cheapest(func(w *worker) float64 { return p.cost(w, r) })
+	if to != nil && r.owner.failed != "" && p.overloads(r, to) {
+		to = cmp.Or(p.standIn(r), to)
+	}
+	return to
 }

@@ -20,12 +20,15 @@ type fleet struct {
 	*Placer
 	time time.Time
 	// observers[0] leads.
-	observers   [3]*Observer
-	stalled     [3]bool
-	members     []*member
-	owners      map[string]*member
-	sizes       map[string]int
-	firstOwners map[string]*logpb.Worker
+	observers [3]*Observer
+	stalled   [3]bool
+	members   []*member
+	owners    map[string]*member
+	// standbys is what the placer has announced, in standbyChanges changes.
+	standbys       map[string]standby
+	standbyChanges int
+	sizes          map[string]int
+	firstOwners    map[string]*logpb.Worker
 	// shards lists every shard's fleet, this one included. They have the same members, in the same order.
 	shards []*fleet
 
@@ -45,6 +48,13 @@ type fleet struct {
 type timedMove struct {
 	Move
 	at time.Time
+	// standby is the one that the room had.
+	standby standby
+}
+
+type standby struct {
+	*member
+	since time.Time
 }
 
 type member struct {
@@ -75,7 +85,7 @@ func (m *member) id() uint64 { return m.hello.GetWorker().GetId() }
 func (m *member) cutOff(cut bool) { m.unheard = [3]bool{cut, cut, cut} }
 
 func newFleet(t testing.TB, size int) *fleet {
-	f := &fleet{TB: t, time: time.Unix(1e9, 0), owners: map[string]*member{}, sizes: map[string]int{}, firstOwners: map[string]*logpb.Worker{}}
+	f := &fleet{TB: t, time: time.Unix(1e9, 0), owners: map[string]*member{}, standbys: map[string]standby{}, sizes: map[string]int{}, firstOwners: map[string]*logpb.Worker{}}
 	f.shards, f.gateways, f.eachTick = []*fleet{f}, 2, func() {}
 	f.Placer = New(f.time, roomlog.NewTable(), 0)
 	for i := range f.observers {
@@ -127,6 +137,7 @@ func (f *fleet) create(name string, size int, expected uint32) bool {
 	if owner != nil {
 		f.owners[name], f.firstOwners[name] = f.members[owner.GetId()-1], owner
 		f.resize(name, size)
+		f.noteStandbys()
 	}
 	return owner != nil
 }
@@ -214,11 +225,22 @@ func (f *fleet) tick() {
 		return
 	}
 	f.SetGateways(f.gateways)
+	f.NameStandbys()
 	plan := f.Step(f.time, f.observers[0].Tick(f.time), 2)
 	f.verdicts, f.alerts = append(f.verdicts, plan.Verdicts...), append(f.alerts, plan.Quarantined...)
 	f.lastPlan, f.holds = plan, append(f.holds, plan.Held...)
 	for _, move := range plan.Moves {
-		f.owners[move.Room], f.moves = f.members[move.To.GetId()-1], append(f.moves, timedMove{move, f.time})
+		f.owners[move.Room], f.moves = f.members[move.To.GetId()-1], append(f.moves, timedMove{move, f.time, f.standbys[move.Room]})
+	}
+	f.noteStandbys()
+}
+
+func (f *fleet) noteStandbys() {
+	for _, s := range f.NewStandbys() {
+		if delete(f.standbys, s.Room); s.Worker != nil {
+			f.standbys[s.Room] = standby{f.members[s.Worker.GetId()-1], f.time}
+			f.standbyChanges++
+		}
 	}
 }
 

@@ -31,8 +31,14 @@ type room struct {
 	owner *worker
 	// previous had the room before that, in this term.
 	previous *worker
-	// standby is the successor that was asked to load the room when its owner became a suspect.
-	standby *worker
+	// preloaded is the successor that was asked to load the room when its owner became a suspect.
+	preloaded *worker
+	// standby was chosen at standbySince, and searchedAt is when a better one was last looked for.
+	standby                  *worker
+	standbySince, searchedAt time.Time
+	// next is where a planned move is about to take the room, and why is the reason.
+	next *worker
+	why  string
 	// headroom is how many more people the room seems about to have.
 	headroom int
 	claimed  time.Time
@@ -64,11 +70,11 @@ func (r *room) weight() int { return max(r.seats(), int(r.Participants)+r.headro
 
 func (r *room) large() bool { return r.seats() >= LargeRoom }
 
-// change keeps the owner's sums right while edit changes the room.
+// change keeps the workers' sums right while edit changes the room.
 func (r *room) change(edit func()) {
-	r.owner.count(r, -1)
+	r.count(-1)
 	edit()
-	r.owner.count(r, 1)
+	r.count(1)
 }
 
 // largestFirst orders rooms so that the small ones fill the gaps.
@@ -84,15 +90,19 @@ type worker struct {
 	listed   bool
 	// drained is an operator's word on this process, and cordoned on its name.
 	drained, cordoned bool
-	// prepared means that its rooms have standbys for its present silence.
+	// prepared means that its rooms have been preloaded for its present silence.
 	prepared bool
 	standing
 	reach
 	sickness
 
 	rooms map[string]*room
-	// These are sums over rooms.
-	participants, seats, weight, large, quarantined int
+	// These are sums over the rooms that it owns. Leaving counts those that are bound for another worker.
+	participants, largeOwned, quarantined, leaving int
+	// These are sums over the rooms that it will own once the planned moves are over.
+	seats, weight, large int
+	// standsBy is the weight of the rooms that it stands by for.
+	standsBy int
 	// elsewhere and largeElsewhere count the worker's participants and large rooms in other shards.
 	elsewhere, largeElsewhere int
 	// load and reported are the smoothed load and participants of its heartbeats, and lastLoad is the last one's.
@@ -102,8 +112,11 @@ type worker struct {
 	arriving int
 	// pace bounds planned moves, both from and to the worker, and hostPace those to its host.
 	pace, hostPace pace
-	// heavy holds while the worker should shed rooms, full while it is at fullLoad, and leaving while it is draining.
-	heavy, full, leaving spell
+	// standbyPace bounds the changes of its rooms' standbys, which are next checked at nextReview.
+	standbyPace pace
+	nextReview  time.Time
+	// heavy holds while the worker should shed rooms, and full while it is at fullLoad.
+	heavy, full spell
 	// roomsBefore is how many rooms it reported at the last step.
 	roomsBefore uint32
 	trial
@@ -116,23 +129,31 @@ type worker struct {
 
 func (w *worker) adopt(r *room) {
 	r.owner, w.rooms[r.name] = w, r
-	w.count(r, 1)
+	r.count(1)
 }
 
 func (w *worker) disown(r *room) {
 	delete(w.rooms, r.name)
-	w.count(r, -1)
+	r.count(-1)
 }
 
-func (w *worker) count(r *room, sign int) {
-	w.participants += sign * int(r.Participants)
+// count adds the room to the workers' sums, or takes it out.
+func (r *room) count(sign int) {
+	w := cmp.Or(r.next, r.owner)
+	r.owner.participants += sign * int(r.Participants)
 	w.seats += sign * r.seats()
 	w.weight += sign * r.weight()
 	if r.large() {
 		w.large += sign
+		r.owner.largeOwned += sign
 	}
 	if r.quarantined {
-		w.quarantined += sign
+		r.owner.quarantined += sign
+	}
+	if r.next != nil {
+		r.owner.leaving += sign
+	} else if r.standby != nil {
+		r.standby.standsBy += sign * r.weight()
 	}
 }
 
@@ -191,7 +212,7 @@ func (w *worker) loadWith(people int, intensity float64) float64 {
 
 // overloads reports whether a room would bring a worker that has other people to maxLoad.
 func (p *Placer) overloads(r *room, w *worker) bool {
-	others := w.participants + w.elsewhere
+	others := max(w.participants, w.seats) + w.elsewhere
 	seats := p.busyIntensity * float64(r.present())
 	// The room costs no more than all that its owner carries. One that has failed may not have reported that yet.
 	if r.owner.failed == "" {
@@ -219,7 +240,7 @@ func (p *Placer) observe(now time.Time, view []Observation) {
 		w.identity = cmp.Or(o.Hello.GetWorker(), w.identity)
 		p.applyCordon(w)
 		if w.shards() > 1 {
-			w.largeElsewhere = max(int(o.Heartbeat.GetLargeRooms())-w.large, 0)
+			w.largeElsewhere = max(int(o.Heartbeat.GetLargeRooms())-w.largeOwned, 0)
 			w.elsewhere = max(int(o.Heartbeat.GetParticipants())-w.participants, 0)
 			if w.failed != "" { // Every shard has moved its rooms, whatever its last heartbeat says.
 				w.elsewhere, w.largeElsewhere = 0, 0
@@ -241,14 +262,4 @@ func (p *Placer) observe(now time.Time, view []Observation) {
 	if p.busyIntensity = 0; seats > 0 {
 		p.busyIntensity = busyLoad / seats
 	}
-	var fill, serving float64
-	for _, w := range p.workers {
-		if w.alive() {
-			fill += p.fill(w, 0)
-		}
-		if w.serving() {
-			serving++
-		}
-	}
-	p.meanFill = fill / max(serving, 1)
 }

@@ -33,6 +33,9 @@ func (f *fleet) elect() {
 	commit(f.time, func() {
 		batch.Header.Upgrade()
 		batch.Header.Draining = f.Drained()
+		for name, standby := range f.standbys {
+			batch.SetStandby(name, standby.hello.GetWorker())
+		}
 	})
 	f.Placer = New(f.time, table, 0)
 	for name, size := range f.sizes {

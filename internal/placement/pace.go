@@ -20,9 +20,25 @@ func handoffTime(r *room) time.Duration {
 	return moveTime + time.Duration(r.Participants)*moveTimePerPerson
 }
 
-// parallelism is how many workers this shard may empty at a worker's full pace.
-func (p *Placer) parallelism(shards int) float64 {
-	return max(float64(len(p.workers))/fleetShare, leastParallel) / float64(shards)
+// signallingTime is how long a change of a room's standby keeps its owner busy.
+func signallingTime(r *room) time.Duration { return handoffTime(r) }
+
+// sharedTime is how long work that takes one worker d keeps the whole shard busy.
+func (p *Placer) sharedTime(d time.Duration, shards int) time.Duration {
+	return time.Duration(float64(d) * float64(shards) / max(float64(len(p.workers))/fleetShare, leastParallel))
+}
+
+// occupy keeps all that a planned move needs busy for as long as it takes.
+func (p *Placer) occupy(r *room, to *worker) {
+	// Every shard may be moving a worker's rooms, so each takes only its share of the worker's pace.
+	took := handoffTime(r) * time.Duration(to.shards())
+	r.owner.pace.spend(p.now, took)
+	p.occupyHost(to, took)
+	p.pace.spend(p.now, p.sharedTime(handoffTime(r), to.shards()))
+	if r.why == WhyBalance {
+		took *= balanceSlowdown
+	}
+	to.pace.spend(p.now, took)
 }
 
 func (w *worker) warm(at time.Time) bool { return at.Sub(w.Started) >= warmUp }

@@ -44,8 +44,8 @@ const (
 // Whys lists them all.
 var Whys = []string{WhyCreated, WhyNoMeeting, WhyFailed, WhyReleased, WhyDrain, WhyQuarantine, WhyBalance, WhyUnreachable, WhyImpaired, WhyStutters, WhyStolen}
 
-// Standby asks a worker to load a room whose owner may be about to fail.
-type Standby struct {
+// Successor names the worker that is likely to own a room next.
+type Successor struct {
 	Room   string
 	Worker *logpb.Worker
 }
@@ -54,7 +54,8 @@ type Standby struct {
 type Plan struct {
 	Verdicts []Verdict
 	Moves    []Move
-	Standbys []Standby
+	// Preloads asks workers to load the rooms of an owner that may be about to fail.
+	Preloads []Successor
 	// Quarantined names the rooms that have just been found to kill their owners.
 	Quarantined []string
 	// Held lists the rooms that have just begun to wait out a back-off.
@@ -99,6 +100,12 @@ type Placer struct {
 	newest []opening
 	// pace bounds the planned moves of the whole shard, and rescues those of rooms that are out of reach.
 	pace, rescues pace
+	// standbyPace bounds the changes of standbys, and newStandbys has those that nobody has been told of.
+	standbyPace   pace
+	newStandbys   []*room
+	namesStandbys bool
+	// searches counts this step's passes over the workers, for work that can wait.
+	searches int
 	// probations holds those that an earlier leader imposed, by worker.
 	probations map[uint64]standing
 	// lastDeaths is by the workers' names.
@@ -111,10 +118,8 @@ type Placer struct {
 	intensity, busyIntensity float64
 	// homeHeadroom is how many people a home worker expects beyond those it has, on average.
 	homeHeadroom int
-	// lastDrain is when a worker was last seen draining, and lastEvacuation when rooms last had to leave one for any reason.
-	lastDrain, lastEvacuation time.Time
-	// meanFill is that of the workers that take rooms, if they had every room.
-	meanFill float64
+	// lastDrain is when a worker was last seen draining.
+	lastDrain time.Time
 	// nextBalance and nextDecay time the chores that need not run at every step.
 	nextBalance, nextDecay time.Time
 }
@@ -141,6 +146,9 @@ func New(now time.Time, table *roomlog.Table, outage time.Duration) *Placer {
 		p.recall(r, stored.Claim)
 		owner := p.worker(stored.Claim.GetOwner().GetId())
 		owner.identity = stored.Claim.GetOwner()
+		if stored.Standby != nil {
+			r.standby = p.worker(stored.Standby.GetId())
+		}
 		owner.adopt(r)
 	}
 	for _, w := range p.workers {
@@ -159,6 +167,7 @@ func New(now time.Time, table *roomlog.Table, outage time.Duration) *Placer {
 // Step takes the leader's own view of the workers, and returns what to do now.
 // A verdict needs quorum observers, the leader among them.
 func (p *Placer) Step(now time.Time, view []Observation, quorum int) Plan {
+	p.plan.Rest, p.searches = Rest(view), 0
 	p.observe(now, view)
 	p.judge(quorum)
 	p.diagnose()
@@ -168,14 +177,18 @@ func (p *Placer) Step(now time.Time, view []Observation, quorum int) Plan {
 	p.prepare()
 	p.drain()
 	p.balance()
+	p.keepStandbys()
 	p.tidy()
-	plan := p.plan
-	if plan.Rest = Rest(view); len(p.unassigned) > 0 || p.lastEvacuation.Equal(now) {
-		plan.Rest = min(plan.Rest, TickEvery)
+	if len(p.unassigned) > 0 {
+		p.hurry()
 	}
+	plan := p.plan
 	p.plan = Plan{}
 	return plan
 }
+
+// hurry asks for the next Step soon.
+func (p *Placer) hurry() { p.plan.Rest = min(p.plan.Rest, TickEvery) }
 
 // Create chooses the owner of a new room, or returns nil if the fleet is full.
 func (p *Placer) Create(name string, expected uint32) *logpb.Worker {
@@ -186,6 +199,7 @@ func (p *Placer) Create(name string, expected uint32) *logpb.Worker {
 	}
 	p.rooms[name], p.growing[r] = r, struct{}{}
 	owner.adopt(r)
+	p.firstStandby(r)
 	return owner.identity
 }
 
@@ -193,7 +207,7 @@ func (p *Placer) Create(name string, expected uint32) *logpb.Worker {
 func (p *Placer) Update(name string, traits roomlog.Traits) {
 	r := p.rooms[name]
 	// A room that is filling is likely to go on, so it counts ahead of itself.
-	growth := int(traits.Participants) - int(r.Participants)
+	growth, wasEnded := int(traits.Participants)-int(r.Participants), r.Ended
 	r.change(func() {
 		r.Traits = traits
 		r.headroom = min(max(r.headroom+2*growth, 0), max(int(traits.Participants), newRoomHeadroom))
@@ -202,6 +216,11 @@ func (p *Placer) Update(name string, traits roomlog.Traits) {
 		}
 	})
 	p.growing[r] = struct{}{}
+	if r.Ended && !wasEnded {
+		p.setStandby(r, nil)
+	} else if wasEnded && !r.Ended {
+		p.firstStandby(r)
+	}
 }
 
 // Delete forgets a room.
@@ -281,6 +300,7 @@ func (p *Placer) Census() Census {
 	c := Census{Unassigned: len(p.unassigned), Quarantined: len(p.quarantine), Guarded: p.evidence.guarded(p.now), Load: p.fleetLoad()}
 	for _, w := range p.workers {
 		switch {
+		case w.identity == nil: // A standby that this leader has not heard from.
 		case w.failed != "":
 			c.Failed++
 		case w.draining():
@@ -303,11 +323,16 @@ func (p *Placer) move(r *room, to *worker, cause logpb.Claim_Cause, why string) 
 		r.fledAt = p.now
 	}
 	r.previous = r.owner
+	if r.unbind(); to == r.standby {
+		p.setStandby(r, nil)
+	}
 	r.owner.disown(r)
-	to.adopt(r)
+	if to.adopt(r); r.Ended && r.released {
+		p.firstStandby(r)
+	}
 	to.arriving += r.weight()
 	r.claimed, r.released, r.deathsBefore = p.now, false, p.deaths
-	r.notBefore, r.held, r.standby = time.Time{}, false, nil
+	r.notBefore, r.held, r.preloaded = time.Time{}, false, nil
 	delete(p.unassigned, r)
 }
 

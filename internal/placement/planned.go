@@ -8,6 +8,9 @@ import (
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
+// A planned move has two steps. The room is bound for its destination, which becomes its standby
+// and counts the room from then on. It is handed over once its clients and the pace allow.
+
 const (
 	// settleTime lets a handoff finish before the same room has another.
 	settleTime = time.Second
@@ -16,11 +19,6 @@ const (
 	// youthBonus is how much fuller than its elders a worker that has just
 	// started may get during a drain. It is probably upgraded already.
 	youthBonus = 0.3
-	// A drain that finds its best destination busy takes another, if that stays under
-	// hotFill or within evenMargin of the mean. A wave would otherwise queue for one fresh worker.
-	evenMargin = 0.05
-	// A large room waits for no destination that is idle within largeLead. Small rooms would keep it busy until it is full.
-	largeLead = 100 * time.Millisecond
 	// A planned move takes a large room to a worker that has none, and any but a small room
 	// to a home worker. Other shards cannot know of the move until it is over.
 	penaltyLargeNeighbour, penaltyAway = 1, 0.5
@@ -34,50 +32,57 @@ func (p *Placer) drain() {
 	for _, w := range p.workers {
 		p.endTrial(w)
 		p.reportStall(w)
-		if w.leaving.track(p.now, w.draining()); !w.alive() || w.suspected() {
+		if !w.alive() || w.suspected() {
 			continue
 		}
 		p.recallRooms(w)
+		why := WhyBalance
 		switch p.rescueRooms(w); {
 		case w.draining() && halted:
 			w.waiting = waitsForReach
 			p.beginTrial(w)
 		case w.draining():
-			p.lastDrain = p.now
-			p.evacuate(w, WhyDrain, func(*room) bool { return true })
+			p.lastDrain, why = p.now, WhyDrain
+			p.evacuate(w, why, func(*room) bool { return true })
 		case p.sidelined(w):
-			p.evacuate(w, w.sidelinedFor, func(r *room) bool { return !fromClients(w.sidelinedFor) || !p.fled(r) })
+			why = w.sidelinedFor
+			p.evacuate(w, why, func(r *room) bool { return !fromClients(why) || !p.fled(r) })
 		case w.quarantined > 0:
-			p.evacuate(w, WhyQuarantine, func(r *room) bool { return !r.quarantined })
+			why = WhyQuarantine
+			p.evacuate(w, why, func(r *room) bool { return !r.quarantined })
 		}
+		p.handOver(w, why)
 	}
 }
 
-// evacuate moves as many of the chosen rooms off a worker as the pace allows.
-// The largest go first, while there is most space for them.
+// evacuate finds destinations for a worker's chosen rooms. The largest go first, while there is most space for them.
 func (p *Placer) evacuate(from *worker, why string, chosen func(*room) bool) {
 	if len(from.rooms) > from.quarantined || from.draining() {
-		p.lastEvacuation = p.now
+		p.hurry()
+	}
+	if !from.standbyPace.idle(p.now) {
+		return
 	}
 	// One room that nobody can take stands for all with its needs, and the others still go.
 	stuck := map[needs]bool{}
-	for from.pace.idle(p.now) && p.pace.idle(p.now) {
-		r := p.largest(from, settleTime, func(r *room) bool { return chosen(r) && !stuck[r.needs()] })
-		if r == nil {
-			if len(stuck) > 0 {
-				from.pace.spend(p.now, stuckRetry)
-			}
+	for _, r := range p.settled(from, settleTime, func(r *room) bool { return r.why != why && chosen(r) }) {
+		if stuck[r.needs()] {
+			continue
+		}
+		if !from.standbyPace.idle(p.now) {
 			return
 		}
-		switch to, wait := p.refuge(r); {
-		case wait:
-			return
-		case to == nil:
+		r.unbind()
+		if to := p.refuge(r); to == nil {
 			stuck[r.needs()], from.waiting = true, p.obstacle(r)
-		default:
-			from.waiting = ""
-			p.handOver(r, to, why, 1)
+		} else if p.bind(r, to, why); !p.maySearch() {
+			return
 		}
+	}
+	if len(stuck) > 0 {
+		from.standbyPace.spend(p.now, stuckRetry)
+	} else {
+		from.waiting = ""
 	}
 }
 
@@ -89,32 +94,23 @@ type needs struct {
 
 func (r *room) needs() needs { return needs{min(r.seats(), r.present()), r.avoids} }
 
-// refuge returns where an evacuation can take a room now, or whether it should wait for a busy worker.
-func (p *Placer) refuge(r *room) (to *worker, wait bool) {
-	youngFirst := func(w *worker) float64 {
+// refuge returns where an evacuation should take a room, or nil. That is its standby, unless the
+// drain is part of an upgrade: a standby that is yet to be upgraded would have to pass the room on.
+func (p *Placer) refuge(r *room) *worker {
+	best := p.destination(r, func(w *worker) float64 {
 		if p.fill(w, r.weight()) >= hotFill {
 			return 0
 		}
 		return -youthBonus * p.youth(w, r.owner)
-	}
-	best := p.destination(r, youngFirst)
-	switch {
-	case best != nil && p.sidelined(r.owner) && !r.owner.draining() && p.overloads(r, best):
-		return nil, false // It would take its trouble to the healthy.
-	case best == nil || best.idle(p.now):
-		return best, false
-	case !best.warm(p.now) && r.owner.leaving.holds() && !r.owner.leaving.lasted(p.now, warmUp):
-		return nil, true // It is probably this worker's replacement.
-	case r.large():
-		return best, !best.idle(p.now.Add(largeLead))
-	}
-	to = p.destination(r, func(w *worker) float64 {
-		if !w.idle(p.now) || w.quarantined > 0 || !p.trusted(w) || p.unproven(w) || p.fill(w, r.weight()) >= max(hotFill, p.meanFill+evenMargin) {
-			return math.Inf(1)
-		}
-		return youngFirst(w)
 	})
-	return to, to == nil
+	switch standby := p.readyStandby(r); {
+	case best == nil:
+	case standby != nil && (!r.owner.draining() || p.youth(best, r.owner) < 0.5) && (!r.large() || standby.largeRooms() == 0):
+		return standby
+	case p.sidelined(r.owner) && !r.owner.draining() && p.overloads(r, best):
+		return nil // It would take its trouble to the healthy.
+	}
+	return best
 }
 
 // youth is 1 for a worker that has just started, and 0 for one as old as elder.
@@ -123,10 +119,21 @@ func (p *Placer) youth(w, elder *worker) float64 {
 	return max(float64(w.Started.Sub(elder.Started)), 0) / float64(p.now.Sub(elder.Started)+2*time.Second)
 }
 
-// largest returns the largest chosen room that has been running on a worker for a time.
-func (p *Placer) largest(w *worker, settled time.Duration, chosen func(*room) bool) (largest *room) {
+// settled returns the chosen rooms that have been running on a worker for a time, the largest first.
+func (p *Placer) settled(w *worker, age time.Duration, chosen func(*room) bool) (rooms []*room) {
 	for _, r := range w.rooms {
-		if !r.released && p.now.Sub(r.claimed) >= settled && (largest == nil || largestFirst(r, largest) < 0) && chosen(r) {
+		if !r.released && p.now.Sub(r.claimed) >= age && chosen(r) {
+			rooms = append(rooms, r)
+		}
+	}
+	slices.SortFunc(rooms, largestFirst)
+	return rooms
+}
+
+// largest returns the first of those that is not about to leave, or nil.
+func (p *Placer) largest(w *worker, age time.Duration, chosen func(*room) bool) (largest *room) {
+	for _, r := range w.rooms {
+		if !r.released && r.next == nil && p.now.Sub(r.claimed) >= age && (largest == nil || largestFirst(r, largest) < 0) && chosen(r) {
 			largest = r
 		}
 	}
@@ -136,17 +143,21 @@ func (p *Placer) largest(w *worker, settled time.Duration, chosen func(*room) bo
 // welcoming reports whether a worker is fit for a move that could wait.
 func (p *Placer) welcoming(w *worker) bool { return w.serving() && p.trusted(w) }
 
+// accepts reports whether a planned move may take a room to a worker.
+func (p *Placer) accepts(w *worker, r *room) bool {
+	// An operator's drain must end, so it may use what is merely undesirable.
+	undesirable := w.quarantined > 0 || p.avoided(w, r) || p.unwell(w)
+	return w != r.owner && w.serving() && p.sound(w) && (!undesirable || r.owner.draining())
+}
+
 // destination returns where a planned move should take a room, or nil if it had
 // better wait. Penalty is added to each worker's cost.
 func (p *Placer) destination(r *room, penalty func(*worker) float64) *worker {
 	if p.now.Sub(p.evidence.began) < reachReportLife {
 		return nil // Gateways have yet to tell this leader which workers they have lost.
 	}
-	leaving := r.owner.draining()
 	return p.cheapest(func(w *worker) float64 {
-		// An operator's drain must end, so it may use what is merely undesirable.
-		undesirable := w.quarantined > 0 || p.avoided(w, r) || p.unwell(w)
-		if w == r.owner || !w.serving() || !p.sound(w) || undesirable && !leaving {
+		if !p.accepts(w, r) {
 			return math.Inf(1)
 		}
 		cost := p.cost(w, r) + w.crowding(r) + penalty(w)
@@ -160,13 +171,40 @@ func (p *Placer) destination(r *room, penalty func(*worker) float64) *worker {
 	})
 }
 
-// handOver starts a planned move. Slowdown multiplies the time for which it keeps its destination busy.
-func (p *Placer) handOver(r *room, to *worker, why string, slowdown int) {
-	// Every shard may be moving a worker's rooms, so each takes only its share of the worker's pace.
-	took := handoffTime(r)
-	r.owner.pace.spend(p.now, took*time.Duration(r.owner.shards()))
-	to.pace.spend(p.now, took*time.Duration(slowdown*to.shards()))
-	p.occupyHost(to, took*time.Duration(to.shards()))
-	p.pace.spend(p.now, time.Duration(float64(took)/p.parallelism(to.shards())))
-	p.move(r, to, logpb.Claim_CAUSE_DRAINED, why)
+// bind is the first step of a planned move.
+func (p *Placer) bind(r *room, to *worker, why string) {
+	r.change(func() { r.next, r.why = to, why })
+	if !r.Ended && p.setStandby(r, to) {
+		r.owner.standbyPace.spend(p.now, signallingTime(r)*time.Duration(r.owner.shards()))
+	}
+}
+
+func (r *room) unbind() { r.change(func() { r.next, r.why = nil, "" }) }
+
+// handOver is the second step, for as many of a worker's rooms as the pace allows. Why is the reason that still holds.
+func (p *Placer) handOver(from *worker, why string) {
+	if from.leaving == 0 {
+		return
+	}
+	if p.hurry(); !from.pace.idle(p.now) || !p.pace.idle(p.now) {
+		return
+	}
+	for _, r := range p.settled(from, 0, func(r *room) bool { return r.next != nil }) {
+		switch to := r.next; {
+		case to.serving() && to.suspected(): // That will soon be settled.
+		case r.why != why && r.why != WhyBalance || !p.accepts(to, r):
+			r.unbind()
+		case p.awaitsClients(r) || !to.idle(p.now):
+		case from.pace.idle(p.now) && p.pace.idle(p.now):
+			if p.occupy(r, to); r.why == WhyBalance {
+				r.balancedAt = p.now
+			}
+			p.move(r, to, logpb.Claim_CAUSE_DRAINED, r.why)
+		}
+	}
+}
+
+// awaitsClients reports whether a room's clients may still be checking their path to its destination. Those on a sick worker do not wait for that.
+func (p *Placer) awaitsClients(r *room) bool {
+	return r.Participants > 0 && !p.sidelined(r.owner) && p.now.Sub(r.standbySince) < standbyLead
 }

@@ -64,6 +64,11 @@ func suspectsFirst(a, b *room) int {
 	return cmp.Or(cmp.Compare(luck(a), luck(b)), largestFirst(a, b))
 }
 
+// suspect reports whether a room is one or two deaths short of quarantine. Where it goes next must then prove something.
+func (r *room) suspect() bool {
+	return r.quickCrashes >= quarantineCrashes-1 || r.streak >= quarantineCrashes && r.chance < 50*quarantineChance
+}
+
 // Hold is a room that is left without an owner because it keeps crashing them.
 type Hold struct {
 	Room string

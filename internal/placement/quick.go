@@ -57,8 +57,8 @@ func (p *Placer) whySlow(w *worker, finding Finding) string {
 
 func (w *worker) suspected() bool { return w.Suspected || w.doubted() }
 
-// prepare chooses successors for the rooms of a worker that has just become a suspect,
-// so that they can load them while the verdict is awaited.
+// prepare has the rooms of a worker that has just become a suspect loaded by their
+// standbys, or by other likely successors, while the verdict is awaited.
 func (p *Placer) prepare() {
 	since := p.now.Sub(p.ration.preparedAt)
 	for _, w := range p.workers {
@@ -72,20 +72,22 @@ func (p *Placer) prepare() {
 			p.ration.preparedAt = p.now
 		}
 		for _, r := range slices.SortedFunc(maps.Values(w.rooms), suspectsFirst) {
-			r.standby = p.cheapest(func(to *worker) float64 {
-				if to.suspected() {
-					return math.Inf(1)
-				}
-				return p.cost(to, r)
-			})
-			if r.standby != nil {
+			if r.preloaded = p.readyStandby(r); r.preloaded == nil {
+				r.preloaded = p.cheapest(func(to *worker) float64 {
+					if to.suspected() {
+						return math.Inf(1)
+					}
+					return p.cost(to, r)
+				})
+			}
+			if r.preloaded != nil {
 				// A room that has been moved counts twice, and this one has not been.
-				r.standby.arriving += 2 * r.weight()
-				p.plan.Standbys = append(p.plan.Standbys, Standby{r.name, r.standby.identity})
+				r.preloaded.arriving += 2 * r.weight()
+				p.plan.Preloads = append(p.plan.Preloads, Successor{r.name, r.preloaded.identity})
 			}
 		}
 	}
-	if len(p.plan.Standbys) > 0 {
+	if len(p.plan.Preloads) > 0 {
 		for _, w := range p.workers {
 			w.arriving = 0
 		}

@@ -23,12 +23,12 @@ type watchedFleet struct {
 	stuckLink *member
 	blockedAt time.Time
 	jitterMs  uint32
-	standbys  map[string]uint64
+	preloads  map[string]uint64
 }
 
 // newWatchedFleet puts perHost workers on each host, and 300 people on each worker.
 func newWatchedFleet(t testing.TB, size, perHost int) *watchedFleet {
-	f := &watchedFleet{fleet: newFleet(t, 0), stopped: map[*member]time.Time{}, standbys: map[string]uint64{}}
+	f := &watchedFleet{fleet: newFleet(t, 0), stopped: map[*member]time.Time{}, preloads: map[string]uint64{}}
 	for i := range size {
 		m := f.add(func(h *clusterpb.Hello) { h.Host = fmt.Sprint("host-", i/perHost) })
 		f.fleet.observers[0].Resolved(m.id(), netip.AddrPortFrom(netip.IPv6Loopback(), uint16(m.id())))
@@ -61,8 +61,8 @@ func (f *watchedFleet) stall(m *member, d time.Duration) {
 // watch plays the UDP side of one tick.
 func (f *watchedFleet) watch() {
 	leader := f.fleet.observers[0]
-	for _, standby := range f.lastPlan.Standbys {
-		f.standbys[standby.Room] = standby.Worker.GetId()
+	for _, standby := range f.lastPlan.Preloads {
+		f.preloads[standby.Room] = standby.Worker.GetId()
 	}
 	if f.stalled[0] {
 		return
@@ -112,14 +112,14 @@ func TestRoomsGoToTheWorkersThatWereAskedToLoadThem(t *testing.T) {
 	f := newWatchedFleet(t, 6, 1)
 	f.stop(f.members[0])
 	f.run(SuspectAfter + 2*TickEvery)
-	if f.expectCalm(); len(f.standbys) != 30 {
-		t.Fatalf("%d of 30 rooms have a standby", len(f.standbys))
+	if f.expectCalm(); len(f.preloads) != 30 {
+		t.Fatalf("%d of 30 rooms have a standby", len(f.preloads))
 	}
 	f.create("meanwhile", 200, 0)
 	f.emptied(f.members[0])
 	for _, move := range f.moves {
-		if move.To.GetId() != f.standbys[move.Room] {
-			t.Errorf("%s went to %d, and %d had loaded it", move.Room, move.To.GetId(), f.standbys[move.Room])
+		if move.To.GetId() != f.preloads[move.Room] {
+			t.Errorf("%s went to %d, and %d had loaded it", move.Room, move.To.GetId(), f.preloads[move.Room])
 		}
 	}
 	if people := f.people(); people[f.members[5]] != 360 {
@@ -167,8 +167,8 @@ func TestAFaultyObserverFailsNobody(t *testing.T) {
 		f := newWatchedFleet(t, size, 1)
 		f.liar = f.members[0]
 		f.run(10 * time.Second)
-		if f.expectCalm(); len(f.standbys) > 0 {
-			t.Errorf("%d rooms were loaded for nothing", len(f.standbys))
+		if f.expectCalm(); len(f.preloads) > 0 {
+			t.Errorf("%d rooms were loaded for nothing", len(f.preloads))
 		}
 	}
 }

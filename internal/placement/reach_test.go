@@ -107,7 +107,7 @@ func TestARolloutHaltsAtTheFirstUnreachedWorker(t *testing.T) {
 		t.Fatalf("the stopping worker got %d of %d rooms back, and kept them", f.roomsOn(old), lent)
 	}
 	f.kill(fresh)
-	f.expectWithin(f.emptied(old), 0, time.Second)
+	f.expectWithin(f.emptied(old), 0, standbyLead+time.Second/4)
 }
 
 func TestARolloutOfUnreachedWorkersGivesItsRoomsBack(t *testing.T) {

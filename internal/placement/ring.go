@@ -20,7 +20,7 @@ func (w *Observer) Watches(now time.Time) map[uint64][]Target {
 		var byCloseness [3][]Target
 		for step := 1; step < len(ring) && len(byCloseness[0]) < observersEach; step++ {
 			other := ring[(i+step)%len(ring)]
-			if c := x.closeness(other); len(byCloseness[c]) < observersEach {
+			if c := closeness(&x.Observation, &other.Observation); len(byCloseness[c]) < observersEach {
 				byCloseness[c] = append(byCloseness[c], Target{other.ID, other.address})
 			}
 		}
@@ -30,12 +30,12 @@ func (w *Observer) Watches(now time.Time) map[uint64][]Target {
 	return watches
 }
 
-// closeness is 2 for a worker on the same host, 1 for one in the same zone, and otherwise 0.
-func (x *watched) closeness(other *watched) int {
+// closeness is 2 for workers on the same host, 1 for those in the same zone, and otherwise 0.
+func closeness(a, b *Observation) int {
 	switch {
-	case sameHost(&x.Observation, &other.Observation):
+	case sameHost(a, b):
 		return 2
-	case x.Hello.GetZone() == other.Hello.GetZone():
+	case a.Hello.GetZone() == b.Hello.GetZone():
 		return 1
 	}
 	return 0

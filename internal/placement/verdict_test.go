@@ -18,9 +18,13 @@ func TestKilledWorkersRoomsAreSpreadInOneStep(t *testing.T) {
 	f.expectEven(3, 1.02)
 }
 
+// The rooms have no standbys, as just after another takeover.
 func TestEmptyWorkerDoesNotGetTheWholeStorm(t *testing.T) {
 	f := newFleet(t, 4)
 	f.populate(400, 13)
+	for _, r := range f.rooms {
+		f.setStandby(r, nil)
+	}
 	empty := f.add()
 	f.kill(f.members[0])
 	if f.emptied(f.members[0]); f.roomsOn(empty) < 50 || f.roomsOn(empty) > 70 {

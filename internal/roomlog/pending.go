@@ -72,6 +72,7 @@ type sealedBatch struct {
 // head is a room as the pending batch leaves it. Its claim is nil if there is no such room.
 type head struct {
 	claim            *logpb.Claim
+	standby          *logpb.Worker
 	epoch, owner     uint64
 	end              uint64
 	traits           Traits
@@ -310,7 +311,9 @@ func (d *PendingBatch) putSnapshot(room string, h head, position, keepFrom uint6
 	d.ops = appendString(d.ops, encode(h.claim))
 	d.ops = state.appendTo(appendNumbers(d.ops, position, keepFrom))
 	h.snapshotPosition, h.snapshotSize = position, state.size()
-	d.heads[room] = h
+	if d.heads[room] = h; h.standby != nil {
+		d.putStandby(room, h)
+	}
 }
 
 func (d *PendingBatch) op(kind uint64, room string, h head) {
@@ -321,7 +324,7 @@ func (d *PendingBatch) op(kind uint64, room string, h head) {
 func (d *PendingBatch) head(name string) (h head) {
 	if r := d.table.rooms[name]; r != nil {
 		h = head{
-			claim: r.Claim, epoch: r.epoch, owner: r.owner, end: r.End, traits: r.Traits,
+			claim: r.Claim, standby: r.Standby, epoch: r.epoch, owner: r.owner, end: r.End, traits: r.Traits,
 			snapshotPosition: r.snapshotPosition, snapshotSize: len(r.snapshot), recordsSize: len(r.records),
 		}
 	}

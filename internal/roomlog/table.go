@@ -19,12 +19,11 @@ import (
 
 // Table is the sum of the committed batches. It is not safe for concurrent use.
 type Table struct {
-	header Header
-	rooms  map[string]*Room
-	// owners has the names of each worker's rooms.
-	owners  map[uint64]map[string]struct{}
-	changes changeLog
-	saved   savedRooms
+	header           Header
+	rooms            map[string]*Room
+	owners, standbys roomsByWorker
+	changes          changeLog
+	saved            savedRooms
 	// size and memory are the sums over the rooms.
 	size, memory int
 	chunkedWrite chunkedWrite
@@ -34,7 +33,7 @@ type Table struct {
 
 // NewTable returns an empty table.
 func NewTable() *Table {
-	return &Table{rooms: map[string]*Room{}, owners: map[uint64]map[string]struct{}{}, saved: savedRooms{pages: map[pageKey]page{}}}
+	return &Table{rooms: map[string]*Room{}, owners: roomsByWorker{}, standbys: roomsByWorker{}, saved: savedRooms{pages: map[pageKey]page{}}}
 }
 
 // Header returns the newest batch's header.
@@ -61,7 +60,7 @@ func (t *Table) Owner(worker uint64) *logpb.Worker {
 func (t *Table) OwnerCount() int { return len(t.owners) }
 
 // RoomsOf lists a worker's rooms by name.
-func (t *Table) RoomsOf(worker uint64) []string { return slices.Sorted(maps.Keys(t.owners[worker])) }
+func (t *Table) RoomsOf(worker uint64) []string { return t.owners.sorted(worker) }
 
 // RoomCount returns the number of those.
 func (t *Table) RoomCount(worker uint64) int { return len(t.owners[worker]) }
@@ -173,9 +172,14 @@ func (t *Table) applyOp(r *reader) error {
 		if err := t.applySnapshot(room, r, kind != opSnapshot); err != nil {
 			return err
 		}
+	case opStandby:
+		if err := t.setStandby(room, r.bytes()); err != nil {
+			return err
+		}
 	case opDelete:
 		t.noteDeletion(room, *r)
-		t.disown(room)
+		t.owners.remove(room.owner, room.Name)
+		t.standbys.remove(room.Standby.GetId(), room.Name)
 		delete(t.rooms, room.Name)
 		return r.err
 	default:
@@ -221,20 +225,8 @@ func (t *Table) setClaim(room *Room, encoded []byte) error {
 	if err := proto.Unmarshal(encoded, claim); err != nil {
 		return fmt.Errorf("%w: %w", errDamaged, err)
 	}
-	t.disown(room)
+	t.owners.remove(room.owner, room.Name)
 	room.Claim, room.epoch, room.owner = claim, claim.GetEpoch(), claim.GetOwner().GetId()
-	if t.owners[room.owner] == nil {
-		t.owners[room.owner] = map[string]struct{}{}
-	}
-	t.owners[room.owner][room.Name] = struct{}{}
+	t.owners.add(room.owner, room.Name)
 	return nil
-}
-
-func (t *Table) disown(room *Room) {
-	if room.Claim == nil {
-		return
-	}
-	if delete(t.owners[room.owner], room.Name); len(t.owners[room.owner]) == 0 {
-		delete(t.owners, room.owner)
-	}
 }

@@ -149,6 +149,7 @@ func (t *Term) answer(r *round) {
 		case *clusterpb.ToStore_Sync:
 			if c.from.Hello.GetWorker() != nil {
 				t.revokeStale(c.from, kind.Sync)
+				t.syncStandbys(c.from)
 			} else if c.from.Hello.GetGateway() != "" && !c.subscribed {
 				t.directory.subscribe(c.from, kind.Sync.GetDirectory())
 			}

@@ -37,6 +37,7 @@ func (t *Term) announce(r *round, clock int64) {
 			t.assign(owner, claim.GetOwner().GetId(), t.table.Room(move.Room), r.loaded[i], clock)
 		}
 	}
+	t.tellStandbys(r.standbys)
 	for _, p := range r.prepares {
 		t.sendPrepare(p, clock)
 	}

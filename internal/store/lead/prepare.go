@@ -57,7 +57,7 @@ func (t *Term) plan(move placement.Move) {
 	}
 	delete(t.preparing, move.Room)
 	successor := t.workers[move.To.GetId()]
-	switch loaded := t.standbys.take(move, successor, from, t.now); {
+	switch loaded := t.preloads.take(move, successor, from, t.now); {
 	case loaded > 0:
 		t.round.StandbysUsed++
 		t.claim(move, loaded)
@@ -83,6 +83,7 @@ func (r *round) failed(worker *logpb.Worker) bool {
 func (t *Term) claim(move placement.Move, loaded uint64) {
 	r := &t.round
 	delete(t.preparing, move.Room)
+	t.alertStandby(move.Room)
 	claim := &logpb.Claim{Owner: move.To, Cause: move.Cause, Crashes: move.Crashes, History: t.cfg.History, NoMeeting: move.Why == placement.WhyNoMeeting}
 	r.Moves, r.loaded, r.Claims = append(r.Moves, move), append(r.loaded, loaded), append(r.Claims, t.pendingBatch.PutClaim(move.Room, claim))
 }

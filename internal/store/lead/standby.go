@@ -2,87 +2,76 @@ package lead
 
 import (
 	"maps"
-	"time"
+	"slices"
 
-	"golang.org/x/time/rate"
-
-	"github.com/lanternwork/lantern/internal/placement"
-	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/clusterpb"
-	"github.com/lanternwork/lantern/proto/logpb"
 )
 
-const (
-	// standbyLife is how long after a Prepare an Assign may build on it. Workers keep one for longer.
-	standbyLife = 3 * time.Second
-	// standbyFresh is how long a Prepare serves for further suspicions too.
-	standbyFresh = 2 * time.Second
-
-	// Most suspicions are wrong, so their logs get a budget: a few workers' rooms at
-	// once, and then a small share of the leader's network.
-	standbyBurst = 16 << 20
-	standbyRate  = 2 << 20
-)
-
-// standbys uses the wait for a verdict. It sends a suspect's rooms to their likely
-// successors, so that a claim has only the newer records to bring. It sends only what
-// is committed and changes nothing, so it waits for no commit and needs no undoing.
-type standbys struct {
-	budget *rate.Limiter
-	sent   map[string]standby
-	// unreported counts those sent since the last Report. Their own round may need no commit.
-	unreported int
+// standbyNews is a room whose owner and standby must be told of each other, once the round has committed.
+type standbyNews struct {
+	room string
+	// former is the standby that it had until then, or 0.
+	former uint64
 }
 
-// standby is a Prepare that was sent.
-type standby struct {
-	to *subscriber
-	// The log was under an epoch, and ended at a position.
-	epoch, position uint64
-	at              time.Time
-}
-
-func newStandbys() standbys {
-	return standbys{budget: rate.NewLimiter(standbyRate, standbyBurst), sent: map[string]standby{}}
-}
-
-func (t *Term) sendStandbys(plan []placement.Standby) {
-	if len(plan) > 0 {
-		maps.DeleteFunc(t.standbys.sent, func(_ string, s standby) bool { return t.now.Sub(s.at) >= standbyLife })
-	}
-	for _, s := range plan {
-		to, room := t.workers[s.Worker.GetId()], t.table.Room(s.Room)
-		settled := t.preparing[s.Room] == nil
-		if to != nil && room != nil && settled && t.standbys.send(to, room, t.now, t.pendingBatch.Header.Time) {
-			t.standbys.unreported++
+// commitStandbys adds the placer's new choices to the batch.
+func (t *Term) commitStandbys() {
+	for _, s := range t.Placer.NewStandbys() {
+		if former := t.pendingBatch.Standby(s.Room).GetId(); former != s.Worker.GetId() {
+			t.round.standbys = append(t.round.standbys, standbyNews{s.Room, former})
+			t.pendingBatch.SetStandby(s.Room, s.Worker)
 		}
 	}
 }
 
-// send reports whether the room was needed, and fitted the budget.
-func (s *standbys) send(to *subscriber, room *roomlog.Room, now time.Time, clock int64) bool {
-	last, epoch := s.sent[room.Name], room.Claim.GetEpoch()
-	if last.to == to && last.epoch == epoch && now.Sub(last.at) < standbyFresh || to.backedUp() || !s.budget.AllowN(now, room.Size()-room.HistorySize()) {
-		return false
+// alertStandby has a room's standby told of the claim or deletion that the round is about to make.
+func (t *Term) alertStandby(room string) {
+	if standby := t.pendingBatch.Standby(room); standby != nil {
+		t.round.standbys = append(t.round.standbys, standbyNews{room, standby.GetId()})
 	}
-	s.sent[room.Name] = standby{to, epoch, room.End, now}
-	to.prepare(room, clock, true)
-	return true
 }
 
-// take returns how far a move's new owner has the room's log, or 0. A standby serves
-// once, and only for the crash claim that directly follows the epoch that it loaded.
-func (s *standbys) take(move placement.Move, to *subscriber, from *logpb.Claim, now time.Time) (loaded uint64) {
-	last, ok := s.sent[move.Room]
-	delete(s.sent, move.Room)
-	if ok && move.Cause == logpb.Claim_CAUSE_FAILED && last.to == to && last.epoch == from.GetEpoch() && now.Sub(last.at) < standbyLife {
-		return last.position
+// tellStandbys sends one message to each worker that the news concerns.
+func (t *Term) tellStandbys(news []standbyNews) {
+	if len(news) == 0 {
+		return
 	}
-	return 0
+	rooms := map[uint64][]string{}
+	for _, n := range news {
+		now := t.standbyOf(n.room)
+		for _, id := range []uint64{n.former, now.GetOwner().GetId(), now.GetStandby().GetId()} {
+			rooms[id] = append(rooms[id], n.room)
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(rooms)) {
+		if w := t.workers[id]; w != nil {
+			slices.Sort(rooms[id])
+			t.sendStandbys(w, slices.Compact(rooms[id]), false)
+		}
+	}
 }
 
-func (s *subscriber) prepare(room *roomlog.Room, clock int64, standby bool) {
-	prepare := &clusterpb.Prepare{TimeUs: clock, Standby: standby}
-	prepare.Log, prepare.HistoryFrom = logToLoad(room)
-	s.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Prepare{Prepare: prepare}})
+// syncStandbys answers a worker's Sync.
+func (t *Term) syncStandbys(worker *Peer) {
+	if !t.table.Header().Upgraded() {
+		return
+	}
+	owned := slices.DeleteFunc(t.table.RoomsOf(worker.worker()), func(name string) bool { return t.table.Room(name).Standby == nil })
+	t.sendStandbys(worker, append(owned, t.table.StandbyRoomsOf(worker.worker())...), true)
+}
+
+func (t *Term) sendStandbys(to sender, rooms []string, complete bool) {
+	m := &clusterpb.Standbys{Complete: complete}
+	for _, name := range rooms {
+		m.Rooms = append(m.Rooms, t.standbyOf(name))
+	}
+	to.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Standbys{Standbys: m}})
+}
+
+func (t *Term) standbyOf(name string) *clusterpb.Standby {
+	m := &clusterpb.Standby{Room: name}
+	if room := t.table.Room(name); room != nil {
+		m.Epoch, m.Owner, m.Standby = room.Claim.GetEpoch(), room.Claim.GetOwner(), room.Standby
+	}
+	return m
 }

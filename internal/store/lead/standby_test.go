@@ -4,77 +4,64 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/placement"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
-// withStandby returns a service in which w2 has been sent w1's room, with no commit.
-func withStandby(t *testing.T) (s *service, w1, w2 *Peer) {
-	s, w1, w2, _ = withRoom(t)
-	w2.Hello.Prepares, s.step = true, 100*time.Millisecond
-	s.suspect(w2)
-	s.sent("w2: prepare r w1/1, 1 records")
-	return s, w1, w2
+// withStandby returns an upgraded service of three workers, in which w1 owns room r and w2 stands by for it.
+func withStandby(t *testing.T) (s *service, workers []*Peer) {
+	s = newService(t)
+	s.term.pendingBatch.Header.Upgrade()
+	workers = []*Peer{s.worker(), s.worker(), s.worker()}
+	for _, w := range workers {
+		w.Hello.MediaAddresses = []string{w.Hello.GetWorker().GetName() + ":7000"}
+		s.sync(w)
+	}
+	s.commit("w1: all standbys", "w1: synced", "w2: all standbys", "w2: synced", "w3: all standbys", "w3: synced")
+	s.locate(s.gateway("g"), true)
+	s.commit("w1: assign r w1/1 CAUSE_CREATED, 1 records", "w1: standbys r w1/1>w2", "w2: standbys r w1/1>w2", "g: reply w1/1")
+	if got := s.term.standbyOf("r").GetStandby().GetMediaAddresses(); len(got) != 1 || got[0] != "w2:7000" {
+		t.Fatalf("the standby takes media at %v", got)
+	}
+	return s, workers
 }
 
-func (s *service) suspect(successor *Peer) {
-	s.term.sendStandbys([]placement.Standby{{Room: "r", Worker: successor.Hello.GetWorker()}})
+func TestAStandbyTakesOverAndIsReplaced(t *testing.T) {
+	s, _ := withStandby(t)
+	s.view[0].Silence = time.Second
+	s.commit("w1: revoke r/1 for w2/2", "w2: assign r w2/2 CAUSE_FAILED, 2 records", "w2: standbys r w2/2>")
+	s.commit("w2: standbys r w2/2>w3", "w3: standbys r w2/2>w3")
+	s.commit()
 }
 
-func (s *service) wait(span time.Duration) {
-	for range span / s.step {
-		s.commit()
+func TestAFormerStandbyIsTold(t *testing.T) {
+	s, workers := withStandby(t)
+	s.view[1].Heartbeat.Stopping = true
+	s.commit("w1: standbys r w1/1>w3", "w2: standbys r w1/1>w3", "w3: standbys r w1/1>w3")
+	s.release(workers[0], 1, clusterpb.Release_REASON_RECLAIM)
+	s.commit("w1: revoke r/1 for w1/2", "w1: assign r w1/2 CAUSE_RELEASED, 2 records", "w1: standbys r w1/2>w3", "w3: standbys r w1/2>w3")
+	s.release(workers[0], 2, clusterpb.Release_REASON_ENDED)
+	s.commit("w1: revoke r/2 for nobody", "w3: standbys r /0>")
+}
+
+func TestANewLeaderRepeatsTheStandbysAndNeedsNobodyToTellItThem(t *testing.T) {
+	s, workers := withStandby(t)
+	s.view[1].Heartbeat.Load = 0.3 // A fresh choice would be w3.
+	s.elect()
+	s.sync(workers[0], &clusterpb.Holding{Room: "r", Epoch: 1})
+	s.sync(workers[1])
+	s.commit("w1: all standbys r w1/1>w2", "w1: synced", "w2: all standbys r w1/1>w2", "w2: synced")
+	s.elect()
+	s.view[0].Silence = time.Second
+	s.commit()
+	if owner := s.table.Room("r").Claim.GetOwner(); owner.GetName() != "w2" {
+		t.Errorf("the room went to %v", owner)
 	}
 }
 
-func TestACrashClaimBringsAStandbyOnlyTheNewerRecords(t *testing.T) {
-	s, w1, w2 := withStandby(t)
-	s.append(w1, 1, 2, nil)
-	s.commit("w1: ack r@2")
-	s.suspect(w2)
-	s.append(w1, 1, 3, nil)
-	s.view[0].Silence = time.Second
-	s.commit("w1: ack r@3", "g: directory -w1 r=w2/2", "w1: revoke r/1 for w2/2", "w2: assign r w2/2 CAUSE_FAILED, 3 records after 1")
-}
-
-func TestAStandbyServesNoLaterEpochAndNoOtherCause(t *testing.T) {
-	s, w1, _ := withStandby(t)
-	s.release(w1, 1, clusterpb.Release_REASON_RECLAIM)
-	s.commit("g: directory r=w1/2", "w1: revoke r/1 for w1/2", "w1: assign r w1/2 CAUSE_RELEASED, 2 records")
-	s.view[0].Silence = time.Second
-	s.commit("g: directory -w1 r=w2/3", "w1: revoke r/2 for w2/3", "w2: assign r w2/3 CAUSE_FAILED, 3 records")
-
-	s, _, _ = withStandby(t)
-	s.view[0].Heartbeat.Stopping = true
-	s.commit("w2: prepare r w1/1, 1 records")
-}
-
-func TestAStandbyLapsesWithTimeAndWithASync(t *testing.T) {
-	for _, lapse := range []func(*service, *Peer){
-		func(s *service, _ *Peer) { s.wait(standbyLife) },
-		func(s *service, w2 *Peer) {
-			s.sync(w2)
-			s.commit("w2: synced")
-		},
-	} {
-		s, _, w2 := withStandby(t)
-		lapse(s, w2)
-		s.view[0].Silence = time.Second
-		s.commit("g: directory -w1 r=w2/2", "w1: revoke r/1 for w2/2", "w2: assign r w2/2 CAUSE_FAILED, 2 records")
-	}
-}
-
-func TestWrongSuspicionsKeepToABudget(t *testing.T) {
-	s, w1, w2 := withStandby(t)
-	s.append(w1, 1, 2, make([]byte, standbyBurst*2/3))
-	s.commit("w1: ack r@2")
-	s.wait(standbyFresh)
-	s.suspect(w2)
-	s.sent("w2: prepare r w1/1, 2 records")
-	s.wait(standbyFresh)
-	s.suspect(w2)
-	s.sent()
-	s.wait(standbyFresh)
-	s.suspect(w2)
-	s.sent("w2: prepare r w1/1, 2 records")
+// Builds of the last release could not read the batch.
+func TestNoStandbyIsNamedUntilTheUpgradeIsFinished(t *testing.T) {
+	s, _, _, _ := withRoom(t)
+	s.wait(5 * time.Second)
+	s.term.pendingBatch.Header.Upgrade()
+	s.commit("w1: standbys r w1/1>w2", "w2: standbys r w1/1>w2")
 }

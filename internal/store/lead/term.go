@@ -2,7 +2,7 @@
 // links or disk. A round goes Begin, any number of Handles, and Seal. Once the
 // caller has committed the batch, it ends with Acknowledge and Conclude. So every
 // answer, refusals and reads included, follows a fenced commit. The exceptions are
-// Subscribe and standbys, which only repeat what is committed. A commit that fails ends the Term.
+// Subscribe and preloads, which only repeat what is committed. A commit that fails ends the Term.
 //
 // Further rounds may begin while earlier ones commit, and they end in order. The
 // placer and the pending batch are then ahead of the table, and answers come from the table.
@@ -63,7 +63,7 @@ type Term struct {
 	routes map[uint64]uint64
 
 	preparing  map[string]*preparation
-	standbys   standbys
+	preloads   preloads
 	refusals   refusals
 	answerLogs answerLogs
 
@@ -86,6 +86,7 @@ type round struct {
 	revokes  []revoke
 	calls    []call
 	prepares []*preparation
+	standbys []standbyNews
 	// loaded says, for each move, how far its new owner has the log already.
 	loaded []uint64
 	// news means that it has brought something for the placer to act on.
@@ -121,7 +122,7 @@ func New(now time.Time, table *roomlog.Table, cfg Config) *Term {
 		notice:       lossNotice{owed: table.Header().NoticeOwed},
 		routes:       map[uint64]uint64{},
 		preparing:    map[string]*preparation{},
-		standbys:     newStandbys(),
+		preloads:     newPreloads(),
 		Bulk:         queue,
 		// The first moments of a term belong to the rooms that lost their owner.
 		upkeep: upkeep{nextSurvey: now.Add(surveyEvery)},
@@ -192,9 +193,12 @@ func (t *Term) Seal(view []placement.Observation, quorum int, force bool) []byte
 	r := &t.round
 	t.notice.renew(t.now, view)
 	t.Placer.SetGateways(t.directory.countGateways(t.now))
+	if t.pendingBatch.Header.Upgraded() {
+		t.Placer.NameStandbys()
+	}
 	r.Plan = t.Placer.Step(t.now, view, quorum)
 	t.claimMoves()
-	t.sendStandbys(r.Standbys)
+	t.sendPreloads(r.Preloads)
 	for i := range r.calls {
 		t.decide(&r.calls[i])
 	}
@@ -208,6 +212,7 @@ func (t *Term) OnlyWrites() bool { return !t.round.news && len(t.round.calls) ==
 
 // SealWrites is Seal without the placer, whose work follows the number of workers.
 func (t *Term) SealWrites(force bool) []byte {
+	t.commitStandbys()
 	sealed := t.round
 	t.round = round{}
 	if !force && t.pendingBatch.Size() == 0 && sealed.idle() {
@@ -243,7 +248,7 @@ func (t *Term) Conclude(clock int64) Report {
 	t.announce(&r, clock)
 	t.answer(&r)
 	r.Writers = len(r.acks)
-	r.StandbysSent, t.standbys.unreported = t.standbys.unreported, 0
+	r.StandbysSent, t.preloads.unreported = t.preloads.unreported, 0
 	return r.Report
 }
 

@@ -73,6 +73,14 @@ func describe(m *clusterpb.FromStore) (text string) {
 	case *clusterpb.FromStore_Prepare:
 		log := kind.Prepare.GetLog()
 		return fmt.Sprintf("prepare %s %s, %d records", log.GetRoom(), claim(log.GetClaim()), len(log.GetRecords()))
+	case *clusterpb.FromStore_Standbys:
+		if text = "standbys"; kind.Standbys.GetComplete() {
+			text = "all standbys"
+		}
+		for _, s := range kind.Standbys.GetRooms() {
+			text += fmt.Sprintf(" %s %s/%d>%s", s.GetRoom(), s.GetOwner().GetName(), s.GetEpoch(), s.GetStandby().GetName())
+		}
+		return text
 	case *clusterpb.FromStore_History:
 		for _, r := range kind.History.GetRecords() {
 			text += fmt.Sprintf(" %.1s", r.GetEntry())

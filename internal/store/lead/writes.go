@@ -84,6 +84,7 @@ func (t *Term) release(from *Peer, r *clusterpb.Release) {
 
 // delete removes a room, if the writer holds it.
 func (t *Term) delete(w roomlog.Writer) {
+	t.alertStandby(w.Room)
 	if t.pendingBatch.Delete(w) == nil {
 		t.Placer.Delete(w.Room)
 		delete(t.preparing, w.Room)
