@@ -79,12 +79,25 @@ func (r *round) failed(worker *logpb.Worker) bool {
 	})
 }
 
+// silenceOf returns for how long a worker has been silent, if the round has found it closed or silent. Else it returns 0.
+func (r *round) silenceOf(worker *logpb.Worker) time.Duration {
+	for _, v := range r.Verdicts {
+		if v.Worker.GetId() == worker.GetId() && (v.Finding == placement.Closed || v.Finding == placement.Silent) {
+			return max(v.Silence, time.Microsecond)
+		}
+	}
+	return 0
+}
+
 // claim adds a move to the batch. Its new owner has the log through loaded already.
 func (t *Term) claim(move placement.Move, loaded uint64) {
 	r := &t.round
 	delete(t.preparing, move.Room)
 	t.alertStandby(move.Room)
 	claim := &logpb.Claim{Owner: move.To, Cause: move.Cause, Crashes: move.Crashes, History: t.cfg.History, NoMeeting: move.Why == placement.WhyNoMeeting}
+	if move.Cause == logpb.Claim_CAUSE_FAILED && t.pendingBatch.Header.Upgraded() {
+		claim.SilenceUs = uint64(r.silenceOf(t.pendingBatch.Holder(move.Room).GetOwner()).Microseconds())
+	}
 	r.Moves, r.loaded, r.Claims = append(r.Moves, move), append(r.loaded, loaded), append(r.Claims, t.pendingBatch.PutClaim(move.Room, claim))
 }
 

@@ -29,6 +29,9 @@ func TestAStandbyTakesOverAndIsReplaced(t *testing.T) {
 	s, _ := withStandby(t)
 	s.view[0].Silence = time.Second
 	s.commit("w1: revoke r/1 for w2/2", "w2: assign r w2/2 CAUSE_FAILED, 2 records", "w2: standbys r w2/2>")
+	if got := s.table.Room("r").Claim.GetSilenceUs(); got != 1e6 {
+		t.Errorf("the claim tells of a silence of %d microseconds", got)
+	}
 	s.commit("w2: standbys r w2/2>w3", "w3: standbys r w2/2>w3")
 	s.commit()
 }
