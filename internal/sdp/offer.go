@@ -1,0 +1,130 @@
+// Package sdp translates between a standard WebRTC client's offer and answer (RFC 8829) and the
+// Transport, Track and Route that a room knows. It is pure.
+//
+// Parse an offer, accept some of its sections with [Section.Publish] or [Section.Play], and join with
+// [Offer.Transport]. [Offer.Answer] then rejects the sections that were not accepted.
+// Errors are written for whoever set the client up.
+package sdp
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	pion "github.com/pion/sdp/v3"
+
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// maxSections is above a participant's slots and tracks together.
+const maxSections = 128
+
+// Offer is a client's offer of one bundled transport.
+type Offer struct {
+	// Ufrag is the client's ICE username fragment. It changes when the client restarts ICE.
+	Ufrag    string
+	Sections []*Section
+
+	// transport gathers the numbering of the sections that have been accepted.
+	transport                *signalpb.Transport
+	bundled, mixedExtensions bool
+}
+
+// ParseOffer reads an offer, and checks that a worker could make a transport with its client.
+func ParseOffer(text string) (*Offer, error) {
+	// Parts of an offer are copied into the answer and the log.
+	if strings.ContainsFunc(strings.ReplaceAll(text, "\r\n", "\n"), func(r rune) bool { return r == '\r' || r == 0 || r == '\uFFFD' }) {
+		return nil, errors.New("the offer is not text")
+	}
+	var description pion.SessionDescription
+	// The parser needs the last line's end, which shells and some clients leave out.
+	if err := description.UnmarshalString(strings.TrimSpace(text) + "\r\n"); err != nil {
+		return nil, fmt.Errorf("the offer is not SDP: %.200w", err)
+	}
+	if len(description.MediaDescriptions) > maxSections {
+		return nil, fmt.Errorf("the offer has more than %d sections", maxSections)
+	}
+	session := attributes(description.Attributes)
+	o := &Offer{transport: &signalpb.Transport{}, mixedExtensions: session.has("extmap-allow-mixed")}
+	_, o.bundled = session.after("group", "BUNDLE")
+	var live []*Section
+	for _, m := range description.MediaDescriptions {
+		s := newSection(o, session, m)
+		if s.MID == "" || strings.ContainsAny(s.MID, " \t") || slices.ContainsFunc(o.Sections, func(other *Section) bool { return other.MID == s.MID }) {
+			return nil, errors.New("each section of the offer needs an a=mid of its own")
+		}
+		if o.Sections = append(o.Sections, s); s.Sends || s.Receives {
+			live = append(live, s)
+		}
+	}
+	if len(live) == 0 {
+		return nil, errors.New("the offer has no active audio or video section")
+	}
+	if err := checkBundle(session, live); err != nil {
+		return nil, err
+	}
+	shared := slices.Clone(live[0].attributes)
+	for _, s := range o.Sections {
+		shared = append(shared, s.attributes...)
+	}
+	if err := o.readTransport(append(shared, session...)); err != nil {
+		return nil, err
+	}
+	return o, nil
+}
+
+func checkBundle(session attributes, live []*Section) error {
+	bundle, _ := session.after("group", "BUNDLE")
+	for _, s := range live {
+		if len(live) > 1 && !slices.Contains(strings.Fields(bundle), s.MID) {
+			return errors.New("all audio and video sections must be in one a=group:BUNDLE")
+		}
+		if !slices.Contains(s.name.Protos, "SAVPF") && !slices.Contains(s.name.Protos, "SAVP") {
+			return errors.New("media must be encrypted, as UDP/TLS/RTP/SAVPF")
+		}
+	}
+	return nil
+}
+
+// readTransport takes the attributes that any section may state for the whole bundle.
+func (o *Offer) readTransport(shared attributes) error {
+	digest, _ := shared.after("fingerprint", "sha-256")
+	fingerprint, err := hex.DecodeString(strings.ReplaceAll(digest, ":", ""))
+	o.Ufrag = shared.first("ice-ufrag")
+	// The worker is the DTLS server wherever it has the choice, since it can then hold the handshake's end back.
+	setup := cmp.Or(shared.first("setup"), "active")
+	switch {
+	case err != nil || len(fingerprint) != sha256.Size:
+		return errors.New("the offer needs an a=fingerprint with sha-256")
+	case o.Ufrag == "" || shared.has("ice-lite"):
+		return errors.New("the client must be a full ICE agent, with an a=ice-ufrag")
+	case !shared.has("rtcp-mux") && !shared.has("rtcp-mux-only"):
+		return errors.New("the offer needs a=rtcp-mux")
+	case setup != "actpass" && setup != "active" && setup != "passive":
+		return errors.New("a=setup must be actpass, active or passive")
+	}
+	o.transport.Fingerprint, o.transport.DtlsPassive = fingerprint, setup == "passive"
+	return nil
+}
+
+// Transport returns the client's certificate, its DTLS role, and its numbering of
+// what the sections accepted so far use. The caller adds the slots.
+func (o *Offer) Transport() *signalpb.Transport { return o.transport }
+
+// FragmentUfrag returns the ICE username fragment in a trickled SDP fragment (RFC 8840), if it has one.
+func FragmentUfrag(fragment string) (string, error) {
+	ufrag := ""
+	for line := range strings.Lines(strings.TrimSpace(fragment) + "\n") {
+		if len(line) < 3 || line[1] != '=' {
+			return "", errors.New("the body is not a fragment of SDP")
+		}
+		if value, found := strings.CutPrefix(line, "a=ice-ufrag:"); found {
+			ufrag = strings.TrimSpace(value)
+		}
+	}
+	return ufrag, nil
+}

@@ -1,0 +1,168 @@
+package sdp
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	pion "github.com/pion/sdp/v3"
+
+	"github.com/lanternwork/lantern/internal/media"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// Kind is a section's type of media.
+type Kind string
+
+// The kinds that a room carries. An offer may have others.
+const (
+	Audio Kind = "audio"
+	Video Kind = "video"
+)
+
+const orientationURI = "urn:3gpp:video-orientation"
+
+// Section is one m= section of an offer.
+type Section struct {
+	MID  string
+	Kind Kind
+	// Sends and Receives are what the client offers to do. Both are false unless the section is audio or video.
+	Sends, Receives bool
+	// SSRC is what the worker sends on a section that is played, with retransmissions one above it. Set it before the answer.
+	SSRC uint32
+
+	offer      *Offer
+	name       pion.MediaName
+	attributes attributes
+
+	// The rest is set once the section has been accepted. track is nil if it is played.
+	chosen     []format
+	extensions []extension
+	track      *signalpb.Track
+}
+
+type extension struct {
+	id  uint32
+	uri string
+}
+
+func newSection(o *Offer, session attributes, m *pion.MediaDescription) *Section {
+	s := &Section{Kind: Kind(m.MediaName.Media), offer: o, name: m.MediaName, attributes: m.Attributes}
+	s.MID = s.attributes.first("mid")
+	if s.Kind != Audio && s.Kind != Video || m.MediaName.Port.Value == 0 && !s.attributes.has("bundle-only") {
+		return s
+	}
+	direction := pion.DirectionSendRecv
+	for _, a := range slices.Concat(session, s.attributes) {
+		if stated, err := pion.NewDirection(a.Key); err == nil {
+			direction = stated
+		}
+	}
+	s.Sends = direction == pion.DirectionSendRecv || direction == pion.DirectionSendOnly
+	s.Receives = direction == pion.DirectionSendRecv || direction == pion.DirectionRecvOnly
+	return s
+}
+
+// Codecs returns all that a room carries.
+func Codecs() []signalpb.Codec { return []signalpb.Codec{opus, vp8, h264} }
+
+// Publish accepts what the client sends in the section, in whichever of some codecs it prefers, and returns that as a track.
+func (s *Section) Publish(source signalpb.Source, codecs []signalpb.Codec) (*signalpb.Track, error) {
+	chosen, err := s.choose(codecs, true)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.accept(chosen[:1]); err != nil {
+		return nil, err
+	}
+	// The orientation is left out, since not every viewer can turn a picture. The sender then does.
+	t := s.offer.transport
+	s.acceptExtension(pion.AudioLevelURI, &t.AudioLevelExtension)
+	labelled := s.acceptExtension(pion.SDESMidURI, &t.MidExtension)
+	layers := s.simulcast()
+	if labelled && layers != nil && s.acceptExtension(pion.SDESRTPStreamIDURI, &t.RidExtension) {
+		s.acceptExtension(pion.SDESRepairRTPStreamIDURI, &t.RepairedRidExtension)
+	} else if layers = []*signalpb.Layer{s.onlyLayer()}; layers[0].Ssrc == 0 && !labelled {
+		return nil, fmt.Errorf("the %s section needs an a=ssrc, or the MID header extension", s.Kind)
+	}
+	if len(s.MID) > media.MaxLabel {
+		return nil, fmt.Errorf("an a=mid may have at most %d bytes", media.MaxLabel)
+	}
+	s.track = &signalpb.Track{Source: source, Codec: chosen[0].codec, Mid: s.MID, Layers: layers}
+	return s.track, nil
+}
+
+// Play accepts the section as one of the client's slots, which may carry any of some codecs that the client has.
+func (s *Section) Play(codecs []signalpb.Codec) error {
+	chosen, err := s.choose(codecs, false)
+	if err != nil {
+		return err
+	}
+	// A worker sends no MID, so the client must go by SSRC.
+	s.acceptExtension(orientationURI, &s.offer.transport.OrientationExtension)
+	return s.accept(chosen)
+}
+
+func (s *Section) accept(chosen []format) error {
+	t := s.offer.transport
+	for _, f := range chosen {
+		payloadType, rtx := numbers(t, f.codec)
+		if *payloadType != 0 && (*payloadType != f.payloadType || *rtx != f.rtx) {
+			return errors.New("a codec must have the same payload type in every section")
+		}
+		*payloadType, *rtx = f.payloadType, f.rtx
+	}
+	s.chosen = chosen
+	s.acceptExtension(pion.TransportCCURI, &t.TransportSequenceExtension)
+	return nil
+}
+
+// acceptExtension reports whether the section offers a header extension under the id that the transport has, or can take, for it.
+func (s *Section) acceptExtension(uri string, shared *uint32) bool {
+	const highestID = 255
+	for label, rest := range s.attributes.each("extmap") {
+		// One that is limited to a direction, as in "2/recvonly", is no number.
+		offered, _, _ := strings.Cut(rest, " ")
+		if id := number(label); offered == uri && id != 0 && id <= highestID && cmp.Or(*shared, id) == id {
+			*shared, s.extensions = id, append(s.extensions, extension{id, uri})
+			return true
+		}
+	}
+	return false
+}
+
+func (s *Section) onlyLayer() *signalpb.Layer {
+	if pair, found := s.attributes.after("ssrc-group", "FID"); found {
+		ssrc, rtx, _ := strings.Cut(pair, " ")
+		return &signalpb.Layer{Ssrc: number(ssrc), RtxSsrc: number(rtx)}
+	}
+	return &signalpb.Layer{Ssrc: number(s.attributes.first("ssrc"))}
+}
+
+// simulcast returns the layers that the section offers (RFC 8853), smallest first, or nil if it has not two or three.
+// They are ranked by the limits that their RIDs state. A browser states none, and then the offer's order counts.
+func (s *Section) simulcast() []*signalpb.Layer {
+	streams, _ := s.attributes.after("simulcast", "send")
+	var layers []*signalpb.Layer
+	for stream := range strings.SplitSeq(streams, ";") {
+		rid, _, _ := strings.Cut(strings.TrimPrefix(stream, "~"), ",")
+		description, _ := s.attributes.after("rid", rid)
+		direction, limits, _ := strings.Cut(description, " ")
+		if direction != "send" || len(layers) == media.MaxLayers {
+			return nil
+		}
+		layers = append(layers, &signalpb.Layer{
+			Rid: rid, Width: number(parameter(limits, "max-width")), Height: number(parameter(limits, "max-height")), Bitrate: number(parameter(limits, "max-br")),
+		})
+	}
+	if len(layers) < 2 || s.Kind != Video {
+		return nil
+	}
+	slices.SortStableFunc(layers, func(a, b *signalpb.Layer) int {
+		// A limit that is not stated is the highest.
+		return cmp.Or(cmp.Compare(a.Width-1, b.Width-1), cmp.Compare(a.Height-1, b.Height-1), cmp.Compare(a.Bitrate-1, b.Bitrate-1))
+	})
+	return layers
+}
