@@ -173,7 +173,8 @@ func (a *assembler) held() (indexes []uint64) {
 
 func (a *assembler) decodable(head *Packet) bool {
 	follows := head.PictureID == a.nextPicture
-	if head.Codec == signalpb.Codec_CODEC_H264 {
+	// H.264 has no picture ids, and by default neither has GStreamer's VP8.
+	if head.Codec == signalpb.Codec_CODEC_H264 || head.PictureID == 0 && a.frame.PictureID == 0 {
 		follows = head.Index == a.floor
 	}
 	return head.Keyframe || (a.decoding && follows && head.Track == a.frame.Track)

@@ -59,3 +59,18 @@ func TestFramesThatNeverEndAreGivenUp(t *testing.T) {
 		})
 	}
 }
+
+func TestVP8WithoutPictureIDsIsOrderedBySequenceNumbers(t *testing.T) {
+	var released []byte
+	a := &assembler{emit: func(f *Frame) { released = append(released, f.Data...) }}
+	for _, frame := range []byte("01325") {
+		p := &Packet{
+			Origin: Origin{SSRC: 1, Video: true}, Index: uint64(frame), Timestamp: uint32(frame), First: true, Last: true, Keyframe: frame == '0', Payload: []byte{frame},
+		}
+		a.follow(p)
+		a.push(p, time.Second)
+	}
+	if string(released) != "0123" {
+		t.Errorf("the frames %s were released", released)
+	}
+}
