@@ -17,13 +17,11 @@ import (
 // barredPorts are those above 1023 on Firefox's list of unsafe ports.
 var barredPorts = []int{1719, 1720, 1723, 2049, 3659, 4045, 4190, 5060, 5061, 6000, 6566, 6665, 6666, 6667, 6668, 6669, 6679, 6697, 10080}
 
-// checkMediaPorts refuses ports to which browsers silently send no media. Chromium
+// checkMediaPort refuses a port to which browsers silently send no media. Chromium
 // takes none below 1024 but 80 and 443, and Firefox none of barredPorts.
-func checkMediaPorts(first uint16, loops int) error {
-	for port := int(first); first != 0 && port < int(first)+loops; port++ {
-		if port < 1024 && port != 80 && port != 443 || slices.Contains(barredPorts, port) {
-			return fmt.Errorf("--media: %d loops from port %d would use port %d, to which browsers do not send", loops, first, port)
-		}
+func checkMediaPort(port uint16) error {
+	if port != 0 && port < 1024 && port != 80 && port != 443 || slices.Contains(barredPorts, int(port)) {
+		return fmt.Errorf("--media: browsers do not send to port %d", port)
 	}
 	return nil
 }

@@ -14,18 +14,18 @@ import (
 func TestAWorkerThatNobodyCouldReachDoesNotStart(t *testing.T) {
 	const good = "worker --credentials c --name w --store 127.0.0.1:1 --listen :1 --media 127.0.0.1:20000 "
 	for flags, want := range map[string]string{
-		"--advertise w1":                     "--advertise",
-		"--advertise 0.0.0.0:7100":           "names no machine",
-		"--advertise :7100":                  "names no machine",
-		"--media-advertise 0.0.0.0":          "--media-advertise",
-		"--media 127.0.0.1:443 --loops 2":    "port 444",
-		"--media 127.0.0.1:10000 --loops 96": "port 10080",
-		"--capacity 0":                       "--capacity",
-		"--store 127.0.0.1:99999":            "--store",
-		"--name=":                            "--name",
-		"--name=Jos\xe9":                     "--name",
-		"--host=Jos\xe9":                     "--host",
-		"--zone=Jos\xe9":                     "--zone",
+		"--advertise w1":            "--advertise",
+		"--advertise 0.0.0.0:7100":  "names no machine",
+		"--advertise :7100":         "names no machine",
+		"--media-advertise 0.0.0.0": "--media-advertise",
+		"--media 127.0.0.1:444":     "port 444",
+		"--media 127.0.0.1:10080":   "port 10080",
+		"--capacity 0":              "--capacity",
+		"--store 127.0.0.1:99999":   "--store",
+		"--name=":                   "--name",
+		"--name=Jos\xe9":            "--name",
+		"--host=Jos\xe9":            "--host",
+		"--zone=Jos\xe9":            "--zone",
 	} {
 		var line commandLine
 		_, err := kong.Must(&line).Parse(strings.Fields(good + flags))
@@ -52,7 +52,7 @@ func TestMistakesInSettingsAreUsageErrors(t *testing.T) {
 	}
 	for command, mistakes := range map[string][]string{
 		store:                    {"--name b", "--peers b=b:1", "--data=", "--listen 7000", "--listen=", "--peer-listen=", "--ops 7009", "--peer-listen :", "--credentials=", "--name= --peers =b:1,c=c:1"},
-		worker + "--store s:1 ":  {"--listen 127.0.0.1:", "--credentials=", "--store s:1", "--name=", "--listen 7100", "--listen :1", "--media :20000", "--media 0.0.0.0:20000 --media-advertise ::1", "--media 127.0.0.1:6000", "--media 127.0.0.1:65535", "--webhook-url app/hooks --webhook-secret-file s"},
+		worker + "--store s:1 ":  {"--listen 127.0.0.1:", "--credentials=", "--store s:1", "--name=", "--listen 7100", "--listen :1", "--media :20000", "--media 0.0.0.0:20000 --media-advertise ::1", "--media 127.0.0.1:6000", "--loops 100000", "--webhook-url app/hooks --webhook-secret-file s"},
 		gateway + "--store s:1 ": {"--listen :", "--ops 127.0.0.1:", "--credentials=", "--store t:1,s:1", "--name=", "--listen 443", "--listen=", "--ops :99999"},
 	} {
 		for _, flags := range append(mistakes, "") {

@@ -32,7 +32,7 @@ type relayCommand struct {
 }
 
 func (c *relayCommand) check() error {
-	found := []error{checkOps(c.Ops), checkMediaPorts(c.Media.Port(), 1)}
+	found := []error{checkOps(c.Ops), checkMediaPort(c.Media.Port())}
 	if c.Listen.Port() == 0 || c.Media.Port() == 0 || c.Listen.Port() == c.Media.Port() {
 		found = append(found, errors.New("--listen and --media each need a port of their own"))
 	}

@@ -26,9 +26,9 @@ type workerCommand struct {
 	Advertise   string `placeholder:"HOST:PORT" help:"The address that they dial, if it is not --listen."`
 	Ops         string `placeholder:"HOST:PORT" help:"Where to serve /livez, /readyz, /metrics and profiles."`
 
-	Media          mediaAddress `required:"" placeholder:"[IP]:PORT" help:"The first UDP port for media. With no IP, every address of the families in --media-advertise. Each further loop takes the next."`
+	Media          mediaAddress `required:"" placeholder:"[IP]:PORT" help:"The UDP port for media. With no IP, every address of the families in --media-advertise."`
 	MediaAdvertise []netip.Addr `placeholder:"IP" help:"The addresses that clients send media to, if they are not that of --media."`
-	Loops          int          `placeholder:"N" help:"Forwarding loops. The default is one for each core."`
+	Loops          int          `placeholder:"N" help:"The most cores that forward media at once. The default is all of them."`
 	Bandwidth      float64      `placeholder:"MBIT/S" help:"The media that this worker may send, and receive. Admission keeps some spare. By default there is no limit."`
 	Capacity       uint16       `default:"5000" help:"Seats for placing rooms. A call that is running may grow past them, until the load is too high."`
 
@@ -86,11 +86,11 @@ func (c *workerCommand) Validate() error {
 	return c.shardFlags.Validate()
 }
 
-func (c *workerCommand) check(media plane.Ports) error {
+func (c *workerCommand) check(media plane.Port) error {
 	_, badMedia := media.Public()
 	found := []error{
 		checkGiven("--credentials", c.Credentials), c.checkShards(), checkName(c.Name), checkText("--host", c.Host), checkText("--zone", c.Zone),
-		checkListen("--listen", c.Listen), checkOps(c.Ops), checkMediaPorts(c.Media.port, media.Loops), badMedia,
+		checkListen("--listen", c.Listen), checkOps(c.Ops), checkMediaPort(c.Media.port), badMedia,
 	}
 	if host, _, err := net.SplitHostPort(c.Listen); err == nil && c.Advertise == "" && (host == "" || net.ParseIP(host).IsUnspecified()) {
 		found = append(found, fmt.Errorf("others cannot dial %s: listen on one address, or give --advertise", c.Listen))
@@ -109,7 +109,7 @@ func (c *workerCommand) Run(ctx context.Context) (err error) {
 	if cfg.Loops == 0 {
 		cfg.Loops = runtime.GOMAXPROCS(0)
 	}
-	if err := c.check(plane.Ports{First: cfg.Media, Loops: cfg.Loops, Advertise: cfg.MediaAdvertise}); err != nil {
+	if err := c.check(plane.Port{Bind: cfg.Media, Loops: cfg.Loops, Advertise: cfg.MediaAdvertise}); err != nil {
 		return err
 	}
 	if cfg.Shards, cfg.StoreIDs, err = c.shards(); err != nil {

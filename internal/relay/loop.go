@@ -80,7 +80,7 @@ func (l *loop) advance() (stalled bool) {
 		return false
 	}
 	stalls.Inc()
-	l.workers.Discard()
+	l.workers.DiscardInput()
 	l.relay.settled.Store(int64(l.now + settleTime)) //mutant:relay-stall
 	return true
 }

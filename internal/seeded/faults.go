@@ -337,7 +337,7 @@ func (w *World) Inject() {
 	case 14:
 		r.Visit()
 	case 15:
-		w.tell("some loops fill up")
+		w.tell("some partitions fill up")
 		for _, sw := range w.Workers {
 			sw.crowd(w.random.IntN(2))
 		}

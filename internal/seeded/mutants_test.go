@@ -152,7 +152,7 @@ var mutants = []mutant{
 	{"a stalled worker falls silent", TestAZombieThatWakesSendsNothing, "P3", edits{mutate.False("stall-timeout")}},
 	{"a stalled old owner drops what was relayed", TestAnOldOwnerThatStallsDiscardsWhatWasRelayed, "P3", edits{mutate.False("stale-to-next")}},
 	{"a stalled successor drops what was relayed", TestASuccessorThatStallsDiscardsWhatWasRelayed, "P3", edits{mutate.Skip("stale-to-previous"), mutate.Skip("stale-to-next")}},
-	{"a new transport starts a new run", TestAPublisherComesBackOnAnotherLoop, "P6", edits{mutate.Skip("new-run")}},
+	{"a new transport starts a new run", TestAPublisherComesBackInAnotherPartition, "P6", edits{mutate.Skip("new-run")}},
 	{"old deaths are no mass failure", TestANewLeaderDoesNotTakeOldDeathsForAMassFailure, "P6", edits{mutate.False("old-deaths")}},
 }
 
@@ -205,6 +205,12 @@ func TestEveryMutantApplies(t *testing.T) {
 	source := markedSource(t)
 	var all edits
 	for _, m := range mutants {
+		if err := source.Check(m.edits); err != nil {
+			t.Errorf("the mutant of %q: %v", m.rule, err)
+		}
+		all = slices.Concat(all, m.edits)
+	}
+	for _, m := range unitMutants {
 		if err := source.Check(m.edits); err != nil {
 			t.Errorf("the mutant of %q: %v", m.rule, err)
 		}

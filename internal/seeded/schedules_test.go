@@ -318,7 +318,7 @@ func TestTakeoversThatAClientFollowsNeverRotate(t *testing.T) {
 	}, "retransmissions")
 }
 
-func TestAPublisherComesBackOnAnotherLoop(t *testing.T) {
+func TestAPublisherComesBackInAnotherPartition(t *testing.T) {
 	schedule(t, ShortBlocks, func(w *World, r *Room) {
 		for i := range 4 {
 			r.Owner().crowd(i % 2)
@@ -328,7 +328,7 @@ func TestAPublisherComesBackOnAnotherLoop(t *testing.T) {
 			}
 			w.Run(3 * second)
 		}
-		w.Require(r.running().Media().Loops() == 2, "schedule", "the room is on one loop")
+		w.Require(r.running().Media().Partitions() == 2, "schedule", "the room has one partition")
 	})
 }
 

@@ -29,10 +29,9 @@ type Worker struct {
 	self   *logpb.Worker
 	shards *simShards
 	actors []*simOwner
-	// awake says which loops are polling, and ballast how full each is made to look.
-	loops   []*plane.Loop
-	awake   []bool
-	ballast [2]int
+	// awake says which loops are polling.
+	loops []*plane.Loop
+	awake []bool
 
 	lastBeat *clusterpb.Heartbeat
 	// firewalled drops all that clients send.
@@ -86,10 +85,11 @@ func (w *World) addWorker() {
 		sw.Handoffs.SmallPrecopy = 0 // As for a room with heavy media.
 	}
 	sw.settle = sw.schedule
-	for port := range uint16(2) {
-		socket := &simSocket{of: sw, address: netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, byte(number)}), 1+port)}
-		w.sockets[socket.address] = socket
-		sw.loops, sw.awake = append(sw.loops, sw.Plane.AddLoop(socket, []string{socket.address.String()})), append(sw.awake, false)
+	socket := &simSocket{of: sw, address: netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, byte(number)}), 1)}
+	w.sockets[socket.address] = socket
+	sw.Plane.Serve([]string{socket.address.String()}, socket)
+	for range 2 {
+		sw.loops, sw.awake = append(sw.loops, sw.Plane.AddLoop(socket)), append(sw.awake, false)
 	}
 	hello := &clusterpb.Hello{Worker: self, Version: room.Version, Shards: 1}
 	sw.shards = w.Store.connect(&simShards{in: &sw.process, hello: hello, onLeader: sw.Sync, onMessage: sw.FromStore})
@@ -178,17 +178,8 @@ func (sw *Worker) pass(i int) {
 	}
 }
 
-// crowd makes one loop look full, so that rooms spread over both.
-func (sw *Worker) crowd(full int) {
-	for i, l := range sw.loops {
-		ballast := 0
-		if i == full {
-			ballast = 1 << 10
-		}
-		l.Reserve(ballast - sw.ballast[i])
-		sw.ballast[i] = ballast
-	}
-}
+// crowd with 0 makes every partition look full, so that rooms spread over two, and with 1 ends that.
+func (sw *Worker) crowd(full int) { sw.Plane.PartitionSize = 1 + full<<10 }
 
 // dial is Link.Dial and Hub.Serve over a simulated link.
 func (sw *Worker) dial(l *handoff.Link) {
@@ -286,7 +277,8 @@ func (s *simSocket) Queue(to udp.Path, datagram []byte) {
 }
 
 func (s *simSocket) Buffer() []byte        { return s.buffer[:0] }
-func (s *simSocket) Discard()              { s.input = nil }
+func (s *simSocket) DiscardInput()         { s.input = nil }
+func (s *simSocket) DiscardOutput()        {}
 func (s *simSocket) Flush()                {}
 func (s *simSocket) TakeOverflows() uint32 { return 0 }
 func (s *simSocket) TakeDropped() uint64   { return 0 }

@@ -7,6 +7,7 @@
 package udp
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -49,7 +50,7 @@ type outgoing struct {
 	to   Path
 }
 
-// Socket is a bound UDP socket. One goroutine owns it.
+// Socket is a bound UDP socket. One goroutine at a time may receive on it, another send, and a third count overflows.
 type Socket struct {
 	fd   int
 	addr netip.AddrPort
@@ -68,26 +69,53 @@ type Socket struct {
 }
 
 // Listen binds a socket. Port 0 picks a free one, and [::] serves IPv4 too.
-func Listen(addr netip.AddrPort) (*Socket, error) {
+func Listen(addr netip.AddrPort) (*Socket, error) { return bind(addr, net.ListenConfig{}) }
+
+// ListenShared binds some sockets to one port, which nobody else may have. All can send. The first few,
+// and on Linux all, are to be read: each of those receives all the datagrams of some senders.
+func ListenShared(addr netip.AddrPort, count int) (sockets []*Socket, receiving int, err error) {
+	// The first is bound alone, so that a port that is in use is refused, and not shared with a stranger.
+	first, err := Listen(addr)
+	if err != nil {
+		return nil, 0, err
+	}
+	for sockets = append(sockets, first); len(sockets) < count; {
+		another, err := first.share()
+		if err != nil {
+			for _, s := range sockets {
+				_ = s.Close()
+			}
+			return nil, 0, err
+		}
+		sockets = append(sockets, another)
+	}
+	return sockets, min(count, maxReceiving), nil
+}
+
+func bind(addr netip.AddrPort, config net.ListenConfig) (*Socket, error) {
 	if !addr.IsValid() {
 		return nil, errors.New("listen udp: no IP address")
 	}
 	network := "udp"
-	if addr.Addr().Unmap().Is4() {
+	if addr = unmap(addr); addr.Addr().Is4() {
 		network = "udp4"
 	}
-	conn, err := net.ListenUDP(network, net.UDPAddrFromAddrPort(addr))
+	conn, err := config.ListenPacket(context.Background(), network, addr.String())
 	if err != nil {
 		return nil, err
 	}
 	defer func() { _ = conn.Close() }()
-	fd, err := detach(conn)
+	fd, err := detach(conn.(*net.UDPConn))
 	if err != nil {
 		return nil, fmt.Errorf("listen udp %v: %w", addr, err)
 	}
+	return newSocket(fd, unmap(conn.LocalAddr().(*net.UDPAddr).AddrPort()))
+}
+
+func newSocket(fd int, addr netip.AddrPort) (*Socket, error) {
 	s := &Socket{
 		fd:       fd,
-		addr:     unmap(conn.LocalAddr().(*net.UDPAddr).AddrPort()),
+		addr:     addr,
 		received: make([]Datagram, 0, Batch),
 		output:   make([]byte, 0, queueLength*MaxDatagram),
 		queue:    make([]outgoing, 0, queueLength),
@@ -130,7 +158,7 @@ func (s *Socket) Close() error {
 }
 
 // Receive returns up to Batch waiting datagrams, and never blocks. They are the caller's to read
-// and change until the next Receive or Discard.
+// and change until the next Receive or DiscardInput.
 func (s *Socket) Receive() []Datagram {
 	s.received = s.received[:0]
 	s.receive()
@@ -145,7 +173,7 @@ func (s *Socket) accept(buffer, size int, from netip.AddrPort, to netip.Addr) {
 }
 
 // Buffer returns the empty buffer, with room for MaxDatagram bytes, in which to build the next
-// datagram. It stays valid until the next Queue, Flush or Discard, and need not be used.
+// datagram. It stays valid until the next Queue, Flush or DiscardOutput, and need not be used.
 func (s *Socket) Buffer() []byte {
 	used := len(s.output)
 	return s.output[used : used : used+MaxDatagram]
@@ -201,9 +229,11 @@ func (s *Socket) CheckBuffers() error {
 	return nil
 }
 
-// Discard drops the unsent output and the input that waits in the kernel.
-func (s *Socket) Discard() {
-	s.queue, s.output = s.queue[:0], s.output[:0]
+// DiscardOutput drops what has been queued and not sent.
+func (s *Socket) DiscardOutput() { s.queue, s.output = s.queue[:0], s.output[:0] }
+
+// DiscardInput drops the input that waits in the kernel.
+func (s *Socket) DiscardInput() {
 	// The kernel doubles the buffer and charges over 256 bytes for any datagram. The bound
 	// keeps a flood from holding the loop here.
 	for range 2 * kernelBuffer / 256 / Batch {

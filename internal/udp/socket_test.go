@@ -111,7 +111,8 @@ func TestDiscardDropsInputAndOutput(t *testing.T) {
 	peer.Flush()
 	time.Sleep(20 * time.Millisecond) // loopback delivery is not synchronous everywhere
 	stalled.Queue(Path{Remote: peer.Addr()}, []byte("stale"))
-	stalled.Discard()
+	stalled.DiscardInput()
+	stalled.DiscardOutput()
 
 	for _, pair := range [][2]*Socket{{stalled, peer}, {peer, stalled}} {
 		pair[0].Queue(Path{Remote: pair[1].Addr()}, []byte("fresh"))

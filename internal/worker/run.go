@@ -70,7 +70,7 @@ func Run(ctx context.Context, cfg Config) error {
 	loaders := newLoaders(runtime.GOMAXPROCS(0), background.Go)
 	w.Webhooks = cfg.Webhooks
 	background.Go(func() { heap.Tend(serving, w.takeovers) })
-	if err := w.Plane.Listen(serving, plane.Ports{First: cfg.Media, Loops: cfg.Loops, Advertise: cfg.MediaAdvertise}, &background); err != nil {
+	if err := w.Plane.Listen(serving, plane.Port{Bind: cfg.Media, Loops: cfg.Loops, Advertise: cfg.MediaAdvertise}, &background); err != nil {
 		return err
 	}
 	if err := checkAdvertise(ctx, cfg); err != nil {

@@ -1,7 +1,6 @@
 package plane
 
 import (
-	"math"
 	"net/netip"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"github.com/pion/srtp/v3"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternwork/lantern/internal/media/forward"
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/udp"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -42,7 +40,7 @@ const presenter, talker, listener, firstViewer = 0, 1, 2, 3
 func newSharedLoop(viewers int) *sharedLoop {
 	s := &sharedLoop{now: time.Hour, frameDue: time.Hour, seals: map[*peer]*srtp.Context{}, sequences: map[uint32]uint16{}}
 	plane := New(func() time.Duration { return s.now }, nil)
-	s.loop = plane.AddLoop(s, nil)
+	s.loop = addLoop(plane, s)
 	s.large, _ = bareRoom(plane)
 	s.small, _ = bareRoom(plane)
 	s.publish(s.large, presenter)
@@ -66,15 +64,14 @@ func (s *sharedLoop) publish(room *Room, who int) {
 
 func (s *sharedLoop) join(room *Room, watched uint32) {
 	id, settings := uint32(len(s.peers)), index.DefaultSettings()
-	p, keys := room.Connect(id, "", nil).peer, &index.Keys{}
+	p, keys := peerOf(room.Connect(id, "", nil)), &index.Keys{}
 	logged := &logpb.Member{
 		Participant: &signalpb.Participant{Id: id}, Subscriptions: []*signalpb.Subscription{{Track: watched}},
 		Credentials: &logpb.Credentials{Transport: &signalpb.Transport{VideoSlots: 1, Vp8PayloadType: vp8Type}},
 		Progress:    &logpb.Progress{KeyedAt: 1, Slots: index.Initial(settings, 1, s.now.Microseconds())},
 	}
-	s.loop.now = s.now
 	p.passed(udp.Path{Remote: netip.AddrPortFrom(netip.IPv6Loopback(), uint16(1+id))}, true)
-	p.begin(logged, Handshaken{Keys: keys, at: s.now})
+	p.begin(begin{logged: logged, keys: keys, agreed: s.now})
 	s.seals[p] = orPanic(srtp.CreateContext(keys[:16], keys[32:44], srtp.ProtectionProfileAeadAes128Gcm))
 	s.peers, s.got = append(s.peers, p), append(s.got, 0)
 }
@@ -115,7 +112,7 @@ func (s *sharedLoop) run(length time.Duration, each func()) {
 			}
 			each()
 		}
-		rest := s.loop.pass()
+		rest, _ := s.loop.Pass()
 		s.now += max(rest, time.Microsecond)
 	}
 }
@@ -143,11 +140,11 @@ func TestALargeRoomsTasksHoldUpNoOtherRoom(t *testing.T) {
 	s.run(100*ms, func() {})
 	done := 0
 	for i := range 100 {
-		s.large.each(func(*partition) {
+		s.large.each(inTurn(func(*partition) {
 			if s.now += ms; done == i {
 				done++
 			}
-		})
+		}))
 	}
 	if s.run(200*ms, func() {}); s.longestWait > 10*ms || done != 100 {
 		t.Errorf("the other room's frame waited %v, and %d tasks of 100 ran in order", s.longestWait, done)
@@ -160,7 +157,7 @@ func TestARoomThatOverloadsItsLoopIsTheOneToShed(t *testing.T) {
 	frames, paused := 0, 0
 	s.run(9*time.Second, func() {
 		s.film(presenter, 28, frames%25 == 0)
-		if frames++; s.loop.triage.shedding.Load() && len(s.peers[firstViewer].member.Paused()) > 0 {
+		if frames++; s.loop.plane.triage.shedding.Load() && len(s.peers[firstViewer].member.Paused()) > 0 {
 			paused++
 		}
 	})
@@ -172,20 +169,22 @@ func TestARoomThatOverloadsItsLoopIsTheOneToShed(t *testing.T) {
 	}
 }
 
+// slowExport calls a function at each step of an export.
+type slowExport func()
+
+func (slow slowExport) begin(part *partition) answering {
+	step := export{}.begin(part)
+	return func(a *answer) bool { slow(); return step(a) }
+}
+
 func TestALargeRoomIsHandedOverInSteps(t *testing.T) {
 	const viewers = 320
 	s := newSharedLoop(viewers)
 	s.film(presenter, 100, true)
 	s.run(10*ms, func() {})
-	s.large.each(func(part *partition) { part.cut = true })
+	s.large.each(inTurn(func(part *partition) { part.cut = true }))
 	parts, steps := &clusterpb.Parts{Encoded: [][]byte{nil}}, 0
-	s.large.partitions().encode(func(r *forward.Room) forward.Parts {
-		next := r.ExportParts()
-		return func(now time.Duration) (*clusterpb.HandoffState, bool) {
-			s.now, steps = s.now+ms, steps+1
-			return next(now)
-		}
-	}, math.MaxInt, func(encoded *clusterpb.Parts) { parts = encoded })
+	s.large.partitions().ask(slowExport(func() { s.now, steps = s.now+ms, steps+1 }), func(all []answer) { parts = joinParts(all) })
 	s.run(400*ms, func() {})
 	state := &clusterpb.HandoffState{}
 	if err := proto.Unmarshal(parts.Encoded[0], state); err != nil || len(state.Members) != 1+viewers || len(state.Layers) != 1 || len(state.TalkerSlots) != 3 {
@@ -208,8 +207,8 @@ func TestALoopReportsOnlyTheDelaysThatAreNotOfItsOwnMaking(t *testing.T) {
 		"in a takeover":      {0, 0, false},
 	} {
 		s := newSharedLoop(1)
-		s.run(2*time.Second, func() { s.large.each(func(*partition) { s.now += c.work }) })
-		s.loop.eagerUntil = s.now - c.inherited
+		s.run(2*time.Second, func() { s.large.each(inTurn(func(*partition) { s.now += c.work })) })
+		s.loop.plane.pace.eagerUntil.set(s.now - c.inherited)
 		s.loop.plane.TakeDelay()
 		s.now += burst
 		s.run(100*ms, func() {})
@@ -227,7 +226,7 @@ func (s *sharedLoop) inherit(viewers int) (who int) {
 	for range viewers {
 		s.join(room, uint32(1+who))
 	}
-	room.Restore([]Keyed{{Peer: &Peer{peer: &peer{}}}}, false)
+	room.Restore([]Keyed{{Peer: &Peer{}}}, false)
 	room.Start()
 	return who
 }

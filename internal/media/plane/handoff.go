@@ -2,9 +2,6 @@ package plane
 
 import (
 	"math"
-	"slices"
-	"sync/atomic"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -17,7 +14,7 @@ import (
 
 // Precopy asks for the recent packets that no earlier Precopied has had.
 func (r *Room) Precopy() {
-	r.partitions().encode((*forward.Room).PrecopyParts, forward.PrecopyPiece, func(parts *clusterpb.Parts) { r.config.Owner.Notify(Precopied{parts}) })
+	r.partitions().ask(precopy{}, func(all []answer) { r.config.Owner.Notify(Precopied{joinParts(all)}) })
 }
 
 // Export stops the room for good and asks for its handoff state. That takes two rounds,
@@ -25,10 +22,8 @@ func (r *Room) Precopy() {
 func (r *Room) Export() {
 	r.exported = true
 	all := r.partitions()
-	all.round(func(_ int, part *partition) {
-		part.cut = true //mutant:cut-partition
-	}, func() {
-		all.encode((*forward.Room).ExportParts, math.MaxInt, func(parts *clusterpb.Parts) { r.config.Owner.Notify(Exported{parts}) })
+	all.ask(stopForwarding{}, func([]answer) {
+		all.ask(export{}, func(all []answer) { r.config.Owner.Notify(Exported{joinParts(all)}) })
 	})
 }
 
@@ -50,76 +45,61 @@ func (r *Room) Import(state *clusterpb.HandoffState, previous Link) {
 
 // AskHeard asks for a Heard.
 func (r *Room) AskHeard() {
-	heard := make([]time.Duration, len(r.placements)+1)
-	r.partitions().round(func(i int, part *partition) { heard[i] = part.media.Heard() }, func() {
-		r.config.Owner.Notify(Heard{slices.Max(heard)})
+	r.partitions().ask(lastHeard{}, func(all []answer) {
+		var heard Heard
+		for _, a := range all {
+			heard.At = max(heard.At, a.heard)
+		}
+		r.config.Owner.Notify(heard)
 	})
 }
 
-// partitions are those that a started room had at some moment. Any goroutine may start a round of them.
-type partitions []*partition
+// The questions of a drain.
+type (
+	precopy        struct{}
+	stopForwarding struct{}
+	export         struct{}
+	lastHeard      struct{}
+)
 
-func (r *Room) partitions() (all partitions) {
-	for _, at := range r.placements {
-		all = append(all, at.partition)
-	}
-	return all
+func (precopy) begin(part *partition) answering {
+	return part.encode(part.media.PrecopyParts(), forward.PrecopyPiece)
 }
 
-// encode has each partition make a part, and another whenever that has some size. Encoded
+func (stopForwarding) begin(part *partition) answering {
+	part.cut = true //mutant:cut-partition
+	return func(*answer) bool { return false }
+}
+
+func (export) begin(part *partition) answering {
+	return part.encode(part.media.ExportParts(), math.MaxInt)
+}
+
+func (lastHeard) begin(part *partition) answering {
+	return func(a *answer) bool { a.heard = part.media.Heard(); return false }
+}
+
+// encode makes a part, and another whenever that has some size. Encoded
 // messages merge when they are joined. No part is empty.
-func (all partitions) encode(begin func(*forward.Room) forward.Parts, size int, then func(*clusterpb.Parts)) {
-	parts := make([][][]byte, len(all))
-	all.roundInSteps(func(i int, part *partition) func() bool {
-		next := begin(part.media)
-		var encoded []byte
-		return func() bool {
-			piece, more := next(part.now())
-			var err error
-			if encoded, err = (proto.MarshalOptions{}).MarshalAppend(encoded, piece); err != nil {
-				panic(err)
-			}
-			if len(encoded) >= size || !more && len(encoded) > 0 {
-				parts[i], encoded = append(parts[i], encoded), nil
-			}
-			return more
+func (part *partition) encode(next forward.Parts, size int) answering {
+	var encoded []byte
+	return func(a *answer) bool {
+		piece, more := next(part.now())
+		var err error
+		if encoded, err = (proto.MarshalOptions{}).MarshalAppend(encoded, piece); err != nil {
+			panic(err)
 		}
-	}, func() { then(&clusterpb.Parts{Encoded: slices.Concat(parts...)}) })
-}
-
-// round runs a task on every partition, and the last to finish calls then. What a
-// partition shared before its task reaches its siblings before anything that then posts.
-func (all partitions) round(task func(int, *partition), then func()) {
-	all.roundInSteps(func(i int, part *partition) func() bool {
-		return func() bool { task(i, part); return false }
-	}, then)
-}
-
-// roundInSteps is round for long work. begin returns a partition's step, which is
-// run until it reports that there is no more. Other rooms get their turns in between.
-func (all partitions) roundInSteps(begin func(int, *partition) (step func() (more bool)), then func()) {
-	if len(all) == 0 {
-		then()
-	}
-	var left atomic.Int32
-	left.Store(int32(len(all)))
-	for i, part := range all {
-		part.post(func(part *partition) {
-			part.loop.heard = part.loop.now // Rounds come in a row, and a drain waits for each.
-			part.sendShared()
-			part.repeat(begin(i, part), func() {
-				if left.Add(-1) == 0 {
-					then()
-				}
-			})
-		})
+		if len(encoded) >= size || !more && len(encoded) > 0 {
+			a.parts, encoded = append(a.parts, encoded), nil
+		}
+		return more
 	}
 }
 
-func (part *partition) repeat(step func() (more bool), then func()) {
-	if step() {
-		part.loop.enqueue(task{partition: part, run: func(part *partition) { part.repeat(step, then) }})
-	} else {
-		then()
+func joinParts(all []answer) *clusterpb.Parts {
+	joined := &clusterpb.Parts{}
+	for _, a := range all {
+		joined.Encoded = append(joined.Encoded, a.parts...)
 	}
+	return joined
 }

@@ -26,17 +26,24 @@ const (
 
 var bindingIndication = stun.NewType(stun.MethodBinding, stun.ClassIndication)
 
-// receiveCheck is all of an ICE-lite agent (RFC 8445 section 7.3): it answers
-// an authentic Binding request. An indication may bring news of a successor.
-func (l *Loop) receiveCheck(d udp.Datagram) {
-	request, response := &l.request, &l.response
-	if request.Raw = d.Data; request.Decode() != nil || request.Type != stun.BindingRequest && request.Type != bindingIndication {
-		return
+// decodeCheck reads a Binding request or indication into l.request, and returns the fragment that it names, or nil.
+func (l *Loop) decodeCheck(datagram []byte) (ufrag []byte) {
+	request := &l.request
+	if request.Raw = datagram; request.Decode() != nil || request.Type != stun.BindingRequest && request.Type != bindingIndication {
+		return nil
 	}
 	username, _ := request.Get(stun.AttrUsername)
-	ufrag, _, _ := bytes.Cut(username, []byte(":"))
-	p := l.byUfrag[string(ufrag)]
-	if p == nil || !l.enter(p.partition) {
+	ufrag, _, _ = bytes.Cut(username, []byte(":"))
+	return ufrag
+}
+
+// receiveCheck is all of an ICE-lite agent (RFC 8445 section 7.3): it answers
+// an authentic Binding request. An indication may bring news of a successor.
+func (part *partition) receiveCheck(d *udp.Datagram) {
+	l := part.loop
+	request, response := &l.request, &l.response
+	p := part.byUfrag[string(l.decodeCheck(d.Data))]
+	if p == nil {
 		return
 	}
 	integrity := stun.NewShortTermIntegrity(p.handle.password)
@@ -56,8 +63,7 @@ func (l *Loop) receiveCheck(d udp.Datagram) {
 	}
 	p.queue(d.Path(), append(p.Buffer(), response.Raw...))
 	if p.passed(d.Path(), request.Contains(stun.AttrUseCandidate)) {
-		l.heard = l.now
-		l.stayAwake(awakeAfterTasks)
+		l.plane.pace.expectMore(l.now)
 	}
 }
 
@@ -74,14 +80,14 @@ func (p *peer) receiveNotice(notice *stun.Message) {
 // address is new.
 func (p *peer) passed(path udp.Path, nominated bool) bool {
 	part, now, from := p.partition, p.partition.now(), path.Remote
-	fresh := part.loop.byAddress[from] != p
+	fresh := part.plane.directory.addAddress(from, p)
 	if fresh {
 		if p.checked = slice.Without(p.checked, from); len(p.checked) == maxAddresses {
 			oldest := p.checked[slices.IndexFunc(p.checked, func(a netip.AddrPort) bool { return a != p.path.Remote })]
 			p.forget(oldest)
 			p.checked = slice.Without(p.checked, oldest)
 		}
-		p.checked, part.loop.byAddress[from] = append(p.checked, from), p
+		p.checked = append(p.checked, from)
 	}
 	switch {
 	case !p.path.Remote.IsValid():
@@ -104,8 +110,4 @@ func (p *peer) passed(path udp.Path, nominated bool) bool {
 // heardMedia follows a client to wherever its authentic packets now come from.
 func (p *peer) heardMedia(path udp.Path) { p.path, p.mediaAt = path, p.partition.now() }
 
-func (p *peer) forget(address netip.AddrPort) {
-	if byAddress := p.partition.loop.byAddress; byAddress[address] == p {
-		delete(byAddress, address)
-	}
-}
+func (p *peer) forget(address netip.AddrPort) { p.partition.plane.directory.removeAddress(address, p) }

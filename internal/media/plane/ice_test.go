@@ -3,10 +3,10 @@ package plane
 import (
 	"net/netip"
 	"testing"
+	"time"
 
 	"github.com/pion/stun/v4"
 
-	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/internal/udp"
 )
 
@@ -51,12 +51,16 @@ func FuzzCheck(f *testing.F) {
 		want := signed && named && request.Type == stun.BindingRequest && request.Raw[0] < 4
 
 		socket := &echoSocket{}
-		l := New(nil, nil).AddLoop(socket, nil)
-		p := &peer{partition: &partition{RoomConfig: RoomConfig{Owner: bareOwner{actor.NewMailbox[Event]()}}, loop: l}, handle: &Peer{ufrag: ufrag, password: password}}
-		l.byUfrag[ufrag] = p
-		l.receive(udp.Datagram{Data: request.Raw, From: from})
-		if answered := len(socket.sent) > 0; answered != want || (l.byAddress[from] == p) != want {
-			t.Fatalf("answered: %v, let in: %v, want %v", answered, l.byAddress[from] == p, want)
+		plane := New(func() time.Duration { return time.Hour }, nil)
+		l := addLoop(plane, socket)
+		room, part := bareRoom(plane)
+		part.open(&Peer{ufrag: ufrag, password: password})
+		room.Start()
+		plane.directory.addUfrag(ufrag, part)
+		socket.input = []udp.Datagram{{Data: request.Raw, From: from}}
+		l.Pass()
+		if answered, letIn := len(socket.sent) > 0, plane.directory.byAddress[from].peer != nil; answered != want || letIn != want {
+			t.Fatalf("answered: %v, let in: %v, want %v", answered, letIn, want)
 		}
 		if want {
 			answer := &stun.Message{Raw: socket.sent[0].Data}

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-func TestARoomOnTwoLoopsIsOneRoomThatSuffers(t *testing.T) {
+func TestARoomOfTwoPartitionsIsOneRoomThatSuffers(t *testing.T) {
 	var all tally
 	all.add(20, 20, true)
 	if all.add(20, 20, false); all != (tally{people: 40, measured: 40, rooms: 1}) {
@@ -27,8 +27,8 @@ func TestAWorkerIsImpairedOnlyIfMostOfSeveralRoomsSuffer(t *testing.T) {
 		for _, room := range c.rooms {
 			all.add(room[0], room[1], true)
 		}
-		w, now := &Plane{loops: []*Loop{{}}}, time.Hour
-		i := &w.loops[0].impairment
+		w, now := &Plane{}, time.Hour
+		i := &w.impairment
 		for end := now + impairmentPatience; now <= end; now += surveyInterval {
 			if w.impaired(now) {
 				t.Errorf("%s: impaired at once", name)

@@ -39,21 +39,30 @@ func (p *peer) receiveDTLS(datagram []byte) {
 }
 
 func (p *peer) startHandshake() handshake.Session {
-	part := p.partition
-	return part.loop.plane.handshaker.Start(handshake.Client{
+	part, id := p.partition, p.handle.transport()
+	return part.plane.handshaker.Start(handshake.Client{
 		Fingerprint: p.handle.fingerprint,
-		Send:        func(datagram []byte) { part.post(func(*partition) { p.sendCopy(datagram) }) },
+		Send:        func(datagram []byte) { part.post(toPeer{id, sendFlight{datagram}}) },
 		Agreed: func(keys index.Material, lastFlight [][]byte) {
-			part.Owner.Notify(Handshaken{p.handle, keys, lastFlight, part.loop.plane.now()})
+			part.Owner.Notify(Handshaken{p.handle, keys, lastFlight, part.plane.now()})
 		},
 		Failed: func(err error) {
 			if !errors.Is(err, context.Canceled) {
 				part.Log.Warn("handshake failed", "participant", p.id, "error", err)
 			}
-			part.post(func(*partition) { p.keying.session = nil })
+			part.post(toPeer{id, endHandshake{}})
 		},
 	})
 }
+
+// The commands of a handshake's goroutine.
+type (
+	sendFlight   struct{ datagram []byte }
+	endHandshake struct{}
+)
+
+func (c sendFlight) apply(p *peer) { p.sendCopy(c.datagram) }
+func (endHandshake) apply(p *peer) { p.keying.session = nil }
 
 func (p *peer) sendLastFlight() {
 	for _, datagram := range p.keying.lastFlight {

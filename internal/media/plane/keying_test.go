@@ -23,16 +23,21 @@ func (*idleHandshakes) Cancel()        {}
 func TestANewTransportDoesNotResetTheLimitOnHandshakes(t *testing.T) {
 	now, handshakes := time.Hour, &idleHandshakes{}
 	plane := New(func() time.Duration { return now }, handshakes)
-	loop := plane.AddLoop(&stubSocket{}, nil)
+	socket := &stubSocket{}
+	loop := addLoop(plane, socket)
 	room, _ := bareRoom(plane)
 	h, from := room.Connect(1, "ada", nil), netip.MustParseAddrPort("192.0.2.1:1")
+	room.Start()
 	reconnect := func(times int, spacing time.Duration) (begun int) {
 		handshakes.begun = 0
 		for range times {
-			now += spacing
-			loop.now, h = now, h.Replace(nil)
-			h.peer.passed(udp.Path{Remote: from}, true)
-			loop.receive(udp.Datagram{Data: []byte{22}, From: from})
+			now += spacing - readSpacing
+			h = h.Replace(nil)
+			room.each(inTurn(func(*partition) { peerOf(h).passed(udp.Path{Remote: from}, true) }))
+			loop.Pass()
+			now += readSpacing
+			socket.input = []udp.Datagram{{Data: []byte{22}, From: from}}
+			loop.Pass()
 		}
 		return handshakes.begun
 	}
@@ -40,6 +45,7 @@ func TestANewTransportDoesNotResetTheLimitOnHandshakes(t *testing.T) {
 		t.Errorf("%d handshakes began in 5 s", begun)
 	}
 	now += time.Minute
+	loop.Pass()
 	if begun := reconnect(3, 10*ms); begun != 3 {
 		t.Errorf("%d handshakes of 3 began after a calm", begun)
 	}

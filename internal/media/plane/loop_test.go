@@ -24,10 +24,27 @@ type bareOwner struct{ events *actor.Mailbox[Event] }
 func (o bareOwner) Notify(e Event) { o.events.Post(e) }
 func (bareOwner) StoreUp() bool    { return true }
 
-// bareRoom returns a room whose owner never runs, and its partition on the first loop.
+// bareRoom returns a room whose owner never runs, and its first partition.
 func bareRoom(p *Plane) (*Room, *partition) {
 	r := p.NewRoom(RoomConfig{Owner: bareOwner{actor.NewMailbox[Event]()}, Epoch: 1, Settings: index.DefaultSettings, Log: slog.Default()})
-	return r, r.spread(p.loops[0]).partition
+	return r, r.spread().partition
+}
+
+// inTurn is a command that lets a test into a partition.
+type inTurn func(*partition)
+
+func (f inTurn) apply(part *partition) { f(part) }
+
+// peerOf returns the partition's end of a transport, once that has been opened.
+func peerOf(h *Peer) *peer { return h.at.partition.peer(h.transport()) }
+
+// addLoop adds a loop, and the socket that it sends on.
+func addLoop(p *Plane, s interface {
+	Sender
+	Receiver
+}) *Loop {
+	p.Serve(nil, s)
+	return p.AddLoop(s)
 }
 
 // stubSocket delivers its input, and drops what is sent.
@@ -44,7 +61,8 @@ func (s *stubSocket) Receive() []udp.Datagram {
 
 func (s *stubSocket) Queue(udp.Path, []byte) {}
 func (s *stubSocket) Buffer() []byte         { return s.buffer[:0] }
-func (s *stubSocket) Discard()               { s.input = nil }
+func (s *stubSocket) DiscardInput()          { s.input = nil }
+func (s *stubSocket) DiscardOutput()         {}
 func (s *stubSocket) Flush()                 {}
 func (s *stubSocket) TakeOverflows() uint32  { return 0 }
 func (s *stubSocket) TakeDropped() uint64    { return 0 }

@@ -8,74 +8,89 @@ import (
 
 const (
 	loadWindow = 250 * time.Millisecond
-	// A loop that never rests may still keep up, as longer passes cost less for each packet.
-	// It is behind if a pass leaves input waiting, or if video waits for longPass.
-	longPass = 25 * time.Millisecond
-	// Video that has waited for lateVideo will soon be of no use.
-	lateVideo = 150 * time.Millisecond
-	// settleSpan is how long a takeover's backlog may last, after its rooms are back.
-	settleSpan = 500 * time.Millisecond
+	// A window with fewer packets of video than this says little of what one costs.
+	minCostSample = 200
+	// The cost of a packet is the lowest lately seen, since stolen time and short batches only
+	// ever add to it. It rises by at most this factor in a window.
+	costCreep = 1.02
 )
 
-// meter measures a loop's load. Any goroutine may read its atomics, which follow every loadWindow.
+// meter measures the plane's load. The loops add to its atomics, and its timers end each window.
 type meter struct {
+	traffic trafficTotal
+	// busy is a float32: the share of all loops' time that they have lately worked.
 	busy atomic.Uint32
-	// carried is how many people that load was measured with.
-	carried                  atomic.Int32
-	totalSent, totalReceived atomic.Uint64
+	// inletsBehind counts the sockets whose last reading left input.
+	inletsBehind atomic.Int32
 
-	// The window so far. behind is the part of worked that was spent in passes that fell behind.
-	began, worked, behind time.Duration
-	// These count bytes, with IP and UDP headers.
-	sent, received int
+	// The window so far: the loops' time, the part of it that went on some packets of video, and the input that inboxes dropped.
+	worked, videoTime, videoPackets, overflows atomic.Int64
+	began                                      time.Duration
+	// reported is the traffic that the metrics have.
+	reported   Traffic
+	packetCost float64
 }
 
-// window is how a loop fared for a loadWindow.
+// window is how the plane fared for a loadWindow.
 type window struct {
-	end, length time.Duration
-	// These are shares of the time.
-	busy, behind float32
-	// lag is how long video had waited at its end, and dropped says that the kernel dropped input.
-	lag     time.Duration
+	end time.Duration
+	// cores is how many of its loops were at work, on average.
+	cores, loops float64
+	// packetCost is the seconds that it takes to send a packet of video.
+	packetCost float64
+	// dropped says that input was lost.
 	dropped bool
 	// settling says that rooms have just been taken over, whose keyframes make a backlog that passes.
 	settling bool
 }
 
-func (w window) harmed() bool { return (w.dropped || w.lag > lateVideo) && !w.settling }
-
-// load is the share of its time that the loop has lately been busy.
 func (m *meter) load() float32 { return math.Float32frombits(m.busy.Load()) }
 
-// observe takes a pass, and how long video had waited by its end. It reports whether that ended a window.
-func (m *meter) observe(l *Loop, worked, lag time.Duration, inputLeft bool) (w window, ended bool) {
-	if m.worked += worked; inputLeft || max(worked, lag) > longPass {
-		m.behind += worked
+// charge takes a loop's pass.
+func (m *meter) charge(l *Loop) {
+	m.worked.Add(int64(l.now - l.metered))
+	m.traffic.add(l.traffic)
+	l.traffic = Traffic{}
+	if dropped := l.socket.TakeDropped(); dropped > 0 {
+		sendDrops.Add(float64(dropped))
 	}
-	length := l.now - m.began
+}
+
+func (m *meter) chargeVideo(spent time.Duration, packets uint64) {
+	if packets > 0 {
+		m.videoTime.Add(int64(spent))
+		m.videoPackets.Add(int64(packets))
+	}
+}
+
+// endWindow reports whether a window has ended.
+func (m *meter) endWindow(p *Plane, now time.Duration) (w window, ended bool) {
+	length := now - m.began
 	if length < loadWindow {
 		return window{}, false
 	}
-	m.busy.Store(math.Float32bits((m.load() + min(float32(m.worked)/float32(length), 1)) / 2))
-	m.carried.Store((m.carried.Load() + l.people.Load()) / 2)
-	m.countBytes()
-	overflows := l.socket.TakeOverflows()
+	m.began = now
+	w = window{end: now, loops: float64(len(p.loops)), settling: p.pace.settling(now)}
+	w.cores = min(float64(m.worked.Swap(0))/float64(length), w.loops)
+	m.busy.Store(math.Float32bits((m.load() + float32(w.cores/w.loops)) / 2))
+
+	if spent, packets := time.Duration(m.videoTime.Swap(0)), m.videoPackets.Swap(0); packets >= minCostSample {
+		if cost := spent.Seconds() / float64(packets); m.packetCost == 0 {
+			m.packetCost = cost
+		} else {
+			m.packetCost = min(cost, m.packetCost*costCreep)
+		}
+	}
+	overflows := m.overflows.Swap(0)
+	for _, in := range p.inlets {
+		overflows += int64(in.socket.TakeOverflows())
+	}
+	w.packetCost, w.dropped = m.packetCost, overflows > 0
+
+	traffic := m.traffic.read()
 	receiveDrops.Add(float64(overflows))
-	sendDrops.Add(float64(l.socket.TakeDropped()))
-	w = window{l.now, length, m.load(), float32(m.behind) / float32(length), lag, overflows > 0, l.settling()}
-	m.began, m.worked, m.behind = l.now, 0, 0
+	bytesOut.Add(float64(traffic.SentBytes - m.reported.SentBytes))
+	bytesIn.Add(float64(traffic.ReceivedBytes - m.reported.ReceivedBytes))
+	m.reported = traffic
 	return w, true
-}
-
-func (m *meter) countBytes() {
-	m.totalSent.Add(uint64(m.sent))
-	m.totalReceived.Add(uint64(m.received))
-	bytesOut.Add(float64(m.sent))
-	bytesIn.Add(float64(m.received))
-	m.sent, m.received = 0, 0
-}
-
-func (m *meter) idle() {
-	m.busy.Store(0)
-	m.countBytes()
 }

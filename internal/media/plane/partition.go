@@ -19,20 +19,42 @@ const (
 	switchTime = 1250 * time.Millisecond
 )
 
-// partition is the part of a room that lives on one loop: some of its peers, and a
-// forwarder that knows all of its tracks. Other goroutines may only post to it.
+// partition is a part of a room: some of its peers, and a forwarder that knows all of its tracks.
+// It is its owner's until it starts, and from then on belongs to the loop that is giving it a turn.
 type partition struct {
-	RoomConfig
-	loop *Loop
-	// handle is the owner's, and is only named in events, but for its atomics.
-	handle *placement
+	// Any goroutine may use these. weight is its claim on the loops, steps how much
+	// it is to shed, and tickDue when it needs a turn if nothing comes for it.
+	inbox         inbox
+	weight, steps atomic.Int32
+	tickDue       instant
 
-	turn   turn
-	burden burden
-	media  *forward.Room
-	peers  map[uint32]*peer
+	// These do not change once it has started.
+	RoomConfig
+	plane  *Plane
+	totals *roomTotals
+	// handle is the owner's, and is only named in events.
+	handle *placement
+	// arrived is when its room came to this worker. inherited says that the meeting
+	// began on another, and crashed that it was not handed over.
+	arrived            time.Duration
+	inherited, crashed bool
+	burden             *burden
+
+	// loop is giving it a turn, which has taken input and commands from the inbox.
+	loop     *Loop
+	input    *input
+	commands []command
+	// clock is the worker's, stall the end of the last one that it has dealt with, and ticked the last tick.
+	clock, stall, ticked time.Duration
+	// traffic is what totals has yet to be told of.
+	traffic Traffic
+	gauge   gauge
+
+	media   *forward.Room
+	peers   map[uint32]*peer
+	byUfrag map[string]*peer
 	// siblings are the room's other partitions, and shared what they have yet to be sent.
-	siblings []*partition
+	siblings []sibling
 	shared   *sharedPackets
 	// first marks the partition whose choice of talkers is announced.
 	first bool
@@ -51,32 +73,58 @@ type partition struct {
 	toPrevious, toNext   relayQueue
 }
 
-func newPartition(config *RoomConfig, at *placement, now time.Duration) *partition {
-	part := &partition{RoomConfig: *config, loop: at.loop, handle: at, peers: map[uint32]*peer{}}
-	part.media = forward.NewRoom(part, config.Settings(), config.Epoch, now)
+func newPartition(r *Room, at *placement) *partition {
+	now := r.plane.now()
+	part := &partition{
+		RoomConfig: r.config, plane: r.plane, totals: &r.totals, handle: at, arrived: now, clock: now,
+		burden: &burden{}, peers: map[uint32]*peer{}, byUfrag: map[string]*peer{},
+	}
+	part.media = forward.NewRoom(part, r.config.Settings(), r.config.Epoch, part.now())
 	part.layers.Store(media.MaxLayers)
 	return part
 }
 
-func (part *partition) now() time.Duration { return part.loop.now + part.Offset }
+func (part *partition) now() time.Duration { return part.clock + part.Offset }
 
-// post queues a command from any goroutine, once the partition is installed.
-func (part *partition) post(command func(*partition)) {
-	part.loop.inbox.Post(task{partition: part, run: command})
+// start is the last that the owner does with the partition itself.
+func (part *partition) start() {
+	p := part.plane
+	now := p.now()
+	part.running, part.stall, part.gauge.surveyed = true, p.stalls.ended.get(), now
+	part.media.LimitFlush(minPackets)
+	part.weigh()
+	if p.pace.hear(now); part.inherited && part.first {
+		p.pace.eagerUntil.set(now + eagerSpan)
+	}
+	// Loops can find it from here on, but none has it before it is queued.
+	part.inbox.scheduled = true
+	p.timers.add(part)
+	p.stalls.arm(now)
+	p.queue.push(now, part)
+	p.wake()
 }
 
+// close runs none of the forwarder's code, as that may be what panicked.
 func (part *partition) close() {
-	part.loop.remove(part)
+	if part.closed {
+		return
+	}
+	part.closed = true
+	for _, p := range part.peers {
+		p.close()
+	}
+	part.tickDue.set(never)
+	part.plane.timers.count.Add(-1)
 }
 
 // tick does the partition's timed work.
 func (part *partition) tick() {
-	if part.cut {
+	if part.survey(); part.cut {
 		return
 	}
 	now := part.now()
-	part.shed(max(part.loop.triage.shedder.steps, part.burden.shedder.steps))
-	part.media.SetSwamped(part.loop.inputLeft)
+	part.shed(int(part.steps.Load()))
+	part.media.SetSwamped(part.swamped())
 	part.media.Service(now)
 	if now >= part.departuresDue && !part.media.Quiet(now) {
 		part.departuresDue = max(part.departuresDue, now-forward.DepartureInterval/2) + forward.DepartureInterval
@@ -141,7 +189,10 @@ func (part *partition) commit(checkpoint *logpb.Checkpoint) {
 
 // due returns when the partition next needs a tick, unless something comes for it first.
 func (part *partition) due() time.Duration {
-	if part.media.Quiet(part.now()) {
+	switch {
+	case len(part.pathSwitch) > 0:
+		return part.now()
+	case part.media.Quiet(part.now()):
 		return min(part.media.Due(), part.checkpointDue)
 	}
 	return min(part.media.Due(), part.checkpointDue, part.departuresDue)
@@ -154,19 +205,22 @@ func (part *partition) shed(steps int) {
 	if layers >= before {
 		part.layersNeeded = now
 	}
-	// The loop cannot even read what it is sent, so the publishers must stop at once.
-	if layers > before || layers < before && part.loop.inputLeft && steps >= media.MaxLayers || now-part.layersNeeded >= switchTime {
+	// The worker cannot even read what it is sent, so the publishers must stop at once.
+	if layers > before || layers < before && part.swamped() && steps >= media.MaxLayers || now-part.layersNeeded >= switchTime {
 		part.layers.Store(layers)
 		part.layersNeeded = now
 		part.Owner.Notify(Shedding{})
 	}
 }
 
+// swamped reports that input is waiting to be read.
+func (part *partition) swamped() bool { return part.plane.meter.inletsBehind.Load() > 0 }
+
 func (part *partition) hasVideo() bool { return !part.cut && part.media.Pending() }
 
-// flush ends a pass of the loop, with up to some packets of video.
+// flush ends a turn, with up to some packets of video.
 func (part *partition) flush(packets int) {
-	if packets > 0 && !part.cut {
+	if !part.cut {
 		part.media.LimitFlush(packets)
 		part.media.Flush(part.now())
 	}

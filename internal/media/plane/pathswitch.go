@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/media/bwe"
 	"github.com/lanternwork/lantern/internal/udp"
 )
 
@@ -39,11 +38,8 @@ func (p *peer) queue(to udp.Path, datagram []byte) {
 		c.held = append(c.held, heldDatagram{to, bytes.Clone(datagram)})
 		return
 	}
-	l := p.partition.loop
-	l.meter.sent += len(datagram) + bwe.Headers
-	l.turns.sent++
-	p.partition.burden.packets++
-	l.socket.Queue(to, datagram)
+	p.partition.traffic.sent(len(datagram))
+	p.partition.loop.send(to, datagram)
 }
 
 func (p *peer) endPathSwitch() {

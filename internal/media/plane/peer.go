@@ -20,8 +20,10 @@ type peer struct {
 	handle *Peer
 	// heard and heardRTP are what the handle was last told.
 	heard, heardRTP time.Duration
-	// received counts its datagrams in this load window.
+	// received counts its datagrams since the partition's survey at the time surveyed.
 	received int
+	surveyed time.Duration
+	closed   bool
 
 	// path is where to send. A client takes datagrams only from the address that it
 	// sent to (RFC 8445 section 7.2.5.2.1), so that is part of it.
@@ -46,10 +48,9 @@ type peer struct {
 	paused []uint32
 }
 
-func (p *peer) open() {
-	if p.partition.peers[p.id] = p; p.partition.running {
-		p.partition.loop.byUfrag[p.handle.ufrag] = p
-	}
+func (part *partition) open(h *Peer) {
+	p := &peer{partition: part, id: h.ID, handle: h}
+	part.peers[p.id], part.byUfrag[h.ufrag] = p, p
 }
 
 // key adds the peer to the forwarder.
@@ -57,15 +58,15 @@ func (p *peer) key(logged *logpb.Member, ciphers *index.Ciphers, now time.Durati
 	p.member = p.partition.media.Add(logged, ciphers, p, now)
 }
 
-func (p *peer) begin(logged *logpb.Member, agreed Handshaken) {
+func (p *peer) begin(c begin) {
 	now := p.partition.now()
-	p.key(logged, agreed.Keys.Derive(), now)
-	p.member.Begin(logged, now)
+	p.key(c.logged, c.keys.Derive(), now)
+	p.member.Begin(c.logged, now)
 	p.member.GuessRoundTrip(p.roundTrip)
-	p.keying.session, p.keying.lastFlight = nil, agreed.lastFlight
+	p.keying.session, p.keying.lastFlight = nil, c.lastFlight
 	p.sendLastFlight()
 	// Keys that have waited out an outage may have been given up. If not, the client's next check or packet shows it.
-	if p.partition.loop.now-agreed.at < handshakePatience {
+	if p.partition.clock-c.agreed < handshakePatience {
 		p.member.Hear(now)
 	}
 }
@@ -75,14 +76,14 @@ const handshakePatience = time.Second
 
 func (p *peer) remove() {
 	delete(p.partition.peers, p.id)
+	delete(p.partition.byUfrag, p.handle.ufrag)
 	if p.close(); p.member != nil {
 		p.member.Remove()
 	}
 }
 
 func (p *peer) close() {
-	loop := p.partition.loop
-	delete(loop.byUfrag, p.handle.ufrag)
+	p.closed = true
 	for _, address := range p.checked {
 		p.forget(address)
 	}
@@ -92,7 +93,7 @@ func (p *peer) close() {
 }
 
 // Buffer implements forward.Path.
-func (p *peer) Buffer() []byte { return p.partition.loop.socket.Buffer() }
+func (p *peer) Buffer() []byte { return p.partition.loop.buffer() }
 
 // Send implements forward.Path. Until a client has found this worker, the old
 // owner of a drain is the way to it.

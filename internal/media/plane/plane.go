@@ -1,25 +1,45 @@
-// Package plane is a worker's media plane: its UDP sockets, ICE, and a forwarder for each room.
+// Package plane is a worker's media plane: its UDP port, ICE, and a forwarder for each room.
 //
-// Each socket has a Loop, which is one goroutine. A room has a partition on each loop that
-// it uses, and a partition has a peer for each of its participants. Loops own all of these.
+// A room is one or more partitions, each with a peer for some of its participants. A partition is a
+// task with an inbox, and belongs to no core. Each Loop is a goroutine that sorts what the port has
+// received into inboxes, and then takes partitions from one run queue and gives each a turn.
+// Only the loop that has taken a partition may touch it, so a stream has one sender at a time.
 //
 // The room's owner runs on another goroutine. It holds a Room and its Peers, which are
-// only handles: their methods are commands, which are queued for the loops and take
-// effect in order. The loops answer with Events. Neither side ever waits for the other.
+// only handles: their methods send commands, which take effect in order.
+// Partitions answer with Events. Neither side ever waits for the other.
 package plane
 
 import (
-	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/media/handshake"
 )
 
-// Plane is the worker's loops. Any goroutine may use it once they have been added.
+// Plane is the worker's loops, and what they share. Any goroutine may use it once they have been added.
 type Plane struct {
+	// PartitionSize is how many people a partition takes before its room gets another.
+	// Only tests change it, and not while another goroutine may connect somebody.
+	PartitionSize int
+
 	now        func() time.Duration
 	handshaker Handshaker
+	addresses  []string
 	loops      []*Loop
+	inlets     []*inlet
+	people     atomic.Int32
+
+	directory directory
+	queue     runQueue
+	stalls    stallGuard
+	pace      pace
+	timers    timers
+
+	meter      meter
+	delay      delay
+	triage     triage
+	impairment impairment
 }
 
 // Handshaker agrees SRTP keys with clients. It is a handshake.Server, except in simulations.
@@ -29,31 +49,30 @@ type Handshaker interface {
 
 // New returns a Plane without loops. now is the worker's monotonic clock.
 func New(now func() time.Duration, handshaker Handshaker) *Plane {
-	return &Plane{now: now, handshaker: handshaker}
-}
-
-// Progressing reports whether every loop has lately come round, or has nothing to do.
-func (p *Plane) Progressing() bool {
-	now := p.now()
-	return !slices.ContainsFunc(p.loops, func(l *Loop) bool { return !l.progressing(now) })
+	return &Plane{PartitionSize: partitionSize, now: now, handshaker: handshaker, directory: newDirectory()}
 }
 
 // Load is what a Plane carries.
 type Load struct {
 	People int
-	// Busy is the share of the loops' time that is in use. A loop that sheds counts as full.
+	// Busy is the share of all loops' time that is in use, or 1 while video is shed for want of it.
 	Busy float32
-	// These are running totals, with IP and UDP headers.
-	SentBytes, ReceivedBytes uint64
+	Traffic
 }
 
 // Load returns the present load.
-func (p *Plane) Load() (load Load) {
-	for _, l := range p.loops {
-		load.People += int(l.people.Load())
-		load.SentBytes += l.meter.totalSent.Load()
-		load.ReceivedBytes += l.meter.totalReceived.Load()
-		load.Busy += l.pressure() / float32(len(p.loops))
+func (p *Plane) Load() Load { return Load{int(p.people.Load()), p.pressure(), p.meter.traffic.read()} }
+
+// pressure counts a plane that sheds as full, however much time that has won back.
+func (p *Plane) pressure() float32 {
+	if p.triage.shedding.Load() {
+		return 1
 	}
-	return load
+	return p.meter.load()
 }
+
+// instant is a time on the worker's clock that any goroutine may read and write.
+type instant struct{ atomic.Int64 }
+
+func (i *instant) get() time.Duration   { return time.Duration(i.Load()) }
+func (i *instant) set(to time.Duration) { i.Store(int64(to)) }

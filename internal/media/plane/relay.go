@@ -12,41 +12,49 @@ import (
 type Link interface{ Send(proto.Message) }
 
 // RelayTo has an exported room pass on what its clients send.
-func (r *Room) RelayTo(next Link) { r.each(func(part *partition) { part.toNext.link = next }) }
+func (r *Room) RelayTo(next Link) { r.each(relayTo{next}) }
 
 // EndRelay stops sending through the previous owner.
-func (r *Room) EndRelay() { r.each(func(part *partition) { part.toPrevious.link = nil }) }
+func (r *Room) EndRelay() { r.each(endRelay{}) }
 
 // FromPrevious takes what clients sent to the previous owner's address.
-func (r *Room) FromPrevious(m *clusterpb.Relay) {
-	r.distribute(m, func(p *peer, datagram []byte) {
-		if len(datagram) == 0 {
-			p.endPathSwitch()
-		} else if !p.partition.toPrevious.stale {
-			p.receiveMedia(datagram)
-		}
-	})
-}
+func (r *Room) FromPrevious(m *clusterpb.Relay) { r.each(fromPrevious{m}) }
 
 // FromNext takes what the successor sends to clients that have not moved.
-func (r *Room) FromNext(m *clusterpb.Relay) {
-	r.distribute(m, func(p *peer, datagram []byte) {
-		if len(datagram) == 0 {
-			p.partition.toNext.add(p.id, nil) // See pathSwitch.
-		} else if !p.partition.toNext.stale {
-			p.sendCopy(datagram)
+func (r *Room) FromNext(m *clusterpb.Relay) { r.each(fromNext{m}) }
+
+type (
+	relayTo      struct{ next Link }
+	endRelay     struct{}
+	fromPrevious struct{ relayed *clusterpb.Relay }
+	fromNext     struct{ relayed *clusterpb.Relay }
+)
+
+func (c relayTo) apply(part *partition) { part.toNext.link = c.next }
+func (endRelay) apply(part *partition)  { part.toPrevious.link = nil }
+
+func (c fromPrevious) apply(part *partition) {
+	for _, d := range c.relayed.Datagrams {
+		switch p := part.peers[d.Participant]; {
+		case p == nil:
+		case len(d.Data) == 0:
+			p.endPathSwitch()
+		case !part.toPrevious.stale:
+			p.receiveMedia(d.Data)
 		}
-	})
+	}
 }
 
-func (r *Room) distribute(m *clusterpb.Relay, handle func(*peer, []byte)) {
-	r.each(func(part *partition) {
-		for _, d := range m.Datagrams {
-			if p := part.peers[d.Participant]; p != nil {
-				handle(p, d.Data)
-			}
+func (c fromNext) apply(part *partition) {
+	for _, d := range c.relayed.Datagrams {
+		switch p := part.peers[d.Participant]; {
+		case p == nil:
+		case len(d.Data) == 0:
+			part.toNext.add(p.id, nil) // See pathSwitch.
+		case !part.toNext.stale:
+			p.sendCopy(d.Data)
 		}
-	})
+	}
 }
 
 // relayQueue batches datagrams for another worker.

@@ -3,9 +3,7 @@ package plane
 import (
 	"cmp"
 	"log/slog"
-	"maps"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/actor"
@@ -33,7 +31,9 @@ type Room struct {
 	config RoomConfig
 
 	placements []*placement
-	people     atomic.Int32
+	totals     roomTotals
+	// transports counts those that it has had.
+	transports uint32
 	// tracks is what a further partition has to be told.
 	tracks            map[uint32]published
 	started, exported bool
@@ -51,8 +51,8 @@ func (p *Plane) NewRoom(config RoomConfig) *Room {
 
 func (r *Room) now() time.Duration { return r.plane.now() + r.config.Offset }
 
-// Loops returns how many loops the room is spread over.
-func (r *Room) Loops() int { return len(r.placements) }
+// Partitions returns how many the room has.
+func (r *Room) Partitions() int { return len(r.placements) }
 
 // Layers returns how many of each track's lowest layers are worth sending. Shedding lowers it.
 func (r *Room) Layers() uint32 {
@@ -64,18 +64,18 @@ func (r *Room) Layers() uint32 {
 }
 
 // each queues a command for every partition.
-func (r *Room) each(command func(*partition)) {
+func (r *Room) each(c command) {
 	for _, at := range r.placements {
-		at.do(command)
+		at.do(c)
 	}
 }
 
-// build runs a command on all partitions side by side, since a large room's takeover is too much for one core.
-func (r *Room) build(command func(*partition)) {
+// build works on all partitions side by side, before they start, since a large room's takeover is too much for one core.
+func (r *Room) build(work func(*partition)) {
 	if r.started {
-		panic("the room has started, so its partitions belong to their loops")
+		panic("the room has started, so its partitions belong to the loops")
 	}
-	actor.Together(r.placements, func(_ int, at *placement) { command(at.partition) })
+	actor.Together(r.placements, func(_ int, at *placement) { work(at.partition) })
 }
 
 // Keyed is a peer whose keys are in the log.
@@ -91,9 +91,10 @@ type Keyed struct {
 // at the floors of their blocks, unless the room was drained: then they wait for Import.
 func (r *Room) Restore(keyed []Keyed, drained bool) {
 	r.build(func(part *partition) {
-		part.burden.inherited, part.turn.crashed = len(keyed) > 0, len(keyed) > 0 && !drained
+		part.inherited, part.crashed = len(keyed) > 0, len(keyed) > 0 && !drained
 		for _, k := range keyed {
-			if p := k.Peer.peer; p.partition == part {
+			if k.Peer.at == part.handle {
+				p := part.peer(k.Peer.transport())
 				if k.Ciphers == nil {
 					k.Ciphers = k.Keys.Derive()
 				}
@@ -105,14 +106,14 @@ func (r *Room) Restore(keyed []Keyed, drained bool) {
 	})
 }
 
-// Start hands the partitions to their loops. It returns the SSRCs that the restored peers start with.
+// Start hands the partitions to the loops. It returns the SSRCs that the restored peers start with.
 func (r *Room) Start() (restored []Rotated) {
 	r.started = true
 	for _, at := range r.placements {
 		for m := range at.partition.media.Members() {
 			restored = append(restored, at.partition.peers[m.ID()].rotated())
 		}
-		at.install()
+		at.start()
 	}
 	return restored
 }
@@ -129,54 +130,32 @@ func (r *Room) Close() {
 // Publish adds a track.
 func (r *Room) Publish(track *signalpb.Track) {
 	r.tracks[track.Id] = published{track, track.Muted}
-	r.each(func(part *partition) { part.media.Publish(track) })
+	r.each(publish{track})
 }
 
 // Unpublish removes a track.
 func (r *Room) Unpublish(track uint32) {
 	delete(r.tracks, track)
-	r.each(func(part *partition) { part.media.Unpublish(track) })
+	r.each(unpublish{track})
 }
 
 // Mute stops or restarts a track, whatever its publisher goes on sending.
 func (r *Room) Mute(track uint32, muted bool) {
 	if t, ok := r.tracks[track]; ok {
 		r.tracks[track] = published{t.info, muted}
-		r.each(func(part *partition) { part.media.Mute(track, muted) })
+		r.each(mute{track, muted})
 	}
 }
 
 // Commit takes a checkpoint that has committed.
 func (r *Room) Commit(c Checkpoint) {
-	c.from.doRoutine(func(part *partition) { part.commit(c.Entry) })
+	c.from.doRoutine(commit{c.Entry})
 }
 
 // Freeze keeps every slot below its present ceilings, so that it rotates when it has used them up.
-func (r *Room) Freeze() { r.each(func(part *partition) { part.media.Freeze() }) }
+func (r *Room) Freeze() { r.each(freeze{}) }
 
 // Checkpointing reports whether any Checkpoint has yet to be committed.
 func (r *Room) Checkpointing() bool {
 	return slices.ContainsFunc(r.placements, func(at *placement) bool { return at.partition.checkpointing.Load() })
-}
-
-// spread gives the room a partition on another loop.
-func (r *Room) spread(on *Loop) *placement {
-	at := &placement{loop: on, roomPeople: &r.people}
-	part := newPartition(&r.config, at, r.now())
-	at.partition, part.first, part.cut = part, len(r.placements) == 0, r.exported
-	for _, other := range r.placements {
-		part.siblings = append(part.siblings, other.partition)
-	}
-	for _, id := range slices.Sorted(maps.Keys(r.tracks)) {
-		part.media.Publish(r.tracks[id].info)
-		part.media.Mute(id, r.tracks[id].muted)
-	}
-	if r.started {
-		at.install()
-	}
-	r.each(func(sibling *partition) { sibling.addSibling(part) })
-	if r.placements = append(r.placements, at); len(r.placements) > 1 {
-		r.config.Log.Info("room spread to another loop", "loops", len(r.placements))
-	}
-	return at
 }

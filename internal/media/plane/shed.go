@@ -1,73 +1,112 @@
 package plane
 
 import (
+	"math"
 	"time"
-
-	"github.com/lanternwork/lantern/internal/media/forward"
 )
 
 const (
-	// A loop sheds a step once it has been behind for shedShare of shedAfter,
-	// which outlasts a takeover, and another every shedAgain while that goes on.
-	// If that does harm, the first comes after two loadWindows, and then one in each.
-	shedShare = 0.93
-	shedAfter = 1500 * time.Millisecond
-	shedAgain = 750 * time.Millisecond
-	// It takes a step back once that share has stayed under restoreShare, and
-	// waits twice as long whenever that turns out to be too much.
-	restoreShare                   = 0.8
-	minRestoreWait, maxRestoreWait = 5 * time.Second, 80 * time.Second
-	// A loop that works for under idleShare of its time should have room for any step, so it waits less.
-	idleShare                = 0.2
-	minIdleWait, maxIdleWait = time.Second, 8 * time.Second
+	// maxRoomRate caps a partition's datagrams a second, in and out, for each person in its room: some 30 Mbit/s.
+	maxRoomRate = 3000
+	// A partition that is behind sends less than its people ask for, so a step back is expected to bring this many times its old rate.
+	demandMargin = 1.25
+	// What a step saves halves in memory over this long, since its publishers may have come to send less. So each is tried in the end.
+	savingHalfLife = 10 * time.Second
+	// A step back takes up to restoreTime to show in the load. If it is shed again within probation,
+	// it is expected to cost twice as much the next time, up to maxDoubt times.
+	restoreTime, probation = time.Second, 3 * time.Second
+	maxDoubt               = 4
 )
 
-// shedder gives up video before a loop falls behind and the kernel drops
-// audio and video alike.
-type shedder struct {
-	steps int
-	// When the share was last under shedShare, and last over restoreShare.
-	coping, strained     time.Duration
-	shed, restored, wait time.Duration
-	// occupied is when it last worked for over idleShare.
-	occupied, idleWait time.Duration
+// burden is what a partition has had to shed, and what taking that back would cost. It belongs to the plane's triage.
+type burden struct {
+	reading
+	// taken are its steps, oldest first.
+	taken []step
+	// restored is when it last took one back, and expected the rate that it should then come to.
+	restored time.Duration
+	expected float64
+	doubt    float64
+	// overCapSince is when its rate passed its cap, or 0.
+	overCapSince time.Duration
+	// It keeps the reason for its last step until blamedUntil, since shedding hides the evidence.
+	blamed      reason
+	blamedUntil time.Duration
 }
 
-// observe takes the share of its time that the loop was behind, and whether that has done harm. It reports
-// having shed more. next returns the next step that would take anything away.
-func (s *shedder) observe(behind float32, harmed bool, now time.Duration, next func(steps int) int) (shed bool) {
-	if behind < shedShare || s.coping == 0 {
-		s.coping = now
-	}
-	if behind > restoreShare {
-		s.strained = now
-	}
-	switch {
-	case (now-s.coping >= shedAfter || harmed && now > s.coping && (s.steps > 0 || now-s.coping >= 2*loadWindow)) && s.steps < forward.MaxShed:
-		if s.restored == 0 || now-s.restored > maxRestoreWait {
-			s.wait, s.idleWait = minRestoreWait, 0
-		} else if s.restored > s.coping-minRestoreWait {
-			s.wait = min(2*s.wait, maxRestoreWait)
-			s.idleWait = min(max(2*s.idleWait, 4*minIdleWait), maxIdleWait)
-		}
-		s.steps, s.coping = next(s.steps), now-shedAfter+shedAgain
-		s.shed = now
-		return true
-	case now-s.strained >= s.wait && s.steps > 0:
-		s.steps, s.strained, s.restored = s.steps-1, now, now
-	}
-	return false
+// step is one act of shedding.
+type step struct {
+	// from is the partition's steps before it, and rate its datagrams a second for each person.
+	from int
+	rate float64
+	at   time.Duration
+	why  reason
 }
 
-// rest takes the share of its time that the loop worked. Once a storm has passed, video must not
-// sit out the waits that the storm ran up.
-func (s *shedder) rest(busy float32, now time.Duration) {
-	if busy > idleShare || s.steps == 0 {
-		s.occupied = now
-	} else if now-s.occupied >= max(s.idleWait, minIdleWait) {
-		if s.restored > s.shed {
-			s.idleWait = 0 // The last step back did no harm.
-		}
-		s.steps, s.occupied, s.strained, s.restored = s.steps-1, now, now, now
+func (part *partition) maxRate() float64 { return maxRoomRate * float64(part.totals.people.Load()) }
+
+// canShed reports whether the partition has more to give up, and has said what.
+func (part *partition) canShed() bool {
+	b := part.burden
+	return b.next > b.steps && b.steps == int(part.steps.Load())
+}
+
+// shedStep has the partition take its next step.
+func (part *partition) shedStep(why reason, now time.Duration) {
+	b := part.burden
+	if b.onProbation(now) {
+		b.doubt = min(2*b.doubt, maxDoubt)
+	} else {
+		b.doubt = 1
+	}
+	b.taken = append(b.taken, step{b.steps, b.rate / float64(max(b.people, 1)), now, why})
+	b.blamed, b.restored = why, 0
+	part.steps.Store(int32(b.next))
+	sheds.WithLabelValues(string(why)).Inc()
+}
+
+// restoreStep takes the last step back.
+func (part *partition) restoreStep(now time.Duration) {
+	b := part.burden
+	b.restored, b.expected = now, b.rate+b.promised(now)+b.saving(now)
+	part.steps.Store(int32(b.last().from))
+	b.taken = b.taken[:len(b.taken)-1]
+}
+
+func (b *burden) last() step { return b.taken[len(b.taken)-1] }
+
+// saving returns how many more datagrams a second taking back the last step is expected to bring.
+func (b *burden) saving(now time.Duration) float64 {
+	s := b.last()
+	fading := math.Exp2(-(now - s.at).Seconds() / savingHalfLife.Seconds())
+	return max(demandMargin*s.rate*float64(b.people)-b.rate-b.promised(now), 0) * b.doubt * fading
+}
+
+// promised returns the datagrams a second that it has been given back, and that have yet to show.
+func (b *burden) promised(now time.Duration) float64 {
+	if b.restored == 0 || now-b.restored >= restoreTime {
+		return 0
+	}
+	return max(b.expected-b.rate, 0)
+}
+
+func (b *burden) onProbation(now time.Duration) bool {
+	return b.restored != 0 && now-b.restored < probation
+}
+
+func (b *burden) was(why reason, now time.Duration) bool {
+	return b.blamed == why && now < b.blamedUntil
+}
+
+// enforceCap sheds a step of a partition that has stayed over its cap, however idle the worker is.
+func (part *partition) enforceCap(now time.Duration) {
+	switch b := part.burden; {
+	case b.rate <= part.maxRate():
+		b.overCapSince = 0
+	case b.overCapSince == 0:
+		b.overCapSince = now
+	case now-b.overCapSince >= shedAfter && part.canShed():
+		part.shedStep(overCap, now)
+		b.overCapSince = now - shedAfter + shedAgain
 	}
 }

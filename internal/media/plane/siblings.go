@@ -6,9 +6,10 @@ import (
 	"sync/atomic"
 
 	"github.com/lanternwork/lantern/internal/media/forward"
+	"github.com/lanternwork/lantern/internal/media/speaker"
 )
 
-// sharedPackets is one pass's packets, on their way to a partition's siblings. The
+// sharedPackets is one turn's packets, on their way to a partition's siblings. The
 // last sibling to read them returns them to the pool.
 type sharedPackets struct {
 	packets  []forward.Packet
@@ -18,9 +19,33 @@ type sharedPackets struct {
 
 var sharedPool = sync.Pool{New: func() any { return &sharedPackets{} }}
 
-func (part *partition) addSibling(sibling *partition) {
-	if part.siblings = append(part.siblings, sibling); part.running {
+// sibling is the address of another partition of the same room.
+type sibling interface{ postRoutine(command) }
+
+// addSibling is the owner's command. The others are from one partition to the rest, as sharedPackets is.
+type (
+	addSibling    struct{ sibling sibling }
+	followTalkers struct{ tracks [speaker.TalkerSlots]uint32 }
+	askKeyframe   struct {
+		track  uint32
+		layer  int
+		urgent bool
+	}
+)
+
+func (c addSibling) apply(part *partition) {
+	if part.siblings = append(part.siblings, c.sibling); part.running {
 		part.media.ShareKeyframes(part.now())
+	}
+}
+
+func (c followTalkers) apply(part *partition) { part.media.FollowTalkers(c.tracks, part.now()) }
+func (c askKeyframe) apply(part *partition)   { part.media.Asked(c.track, c.layer, c.urgent, part.now()) }
+
+// tellSiblings wakes no loop, since this partition's own looks at the queue before it rests.
+func (part *partition) tellSiblings(c command) {
+	for _, s := range part.siblings {
+		s.postRoutine(c)
 	}
 }
 
@@ -45,13 +70,10 @@ func (part *partition) sendShared() {
 	}
 	part.shared = nil
 	shared.readers.Store(int32(len(part.siblings)))
-	mirror := shared.mirror
-	for _, sibling := range part.siblings {
-		sibling.post(mirror)
-	}
+	part.tellSiblings(shared)
 }
 
-func (s *sharedPackets) mirror(to *partition) {
+func (s *sharedPackets) apply(to *partition) {
 	for i := range s.packets {
 		to.media.Mirror(&s.packets[i], to.now())
 	}
@@ -63,16 +85,12 @@ func (s *sharedPackets) mirror(to *partition) {
 
 // Ask implements forward.Host.
 func (part *partition) Ask(track uint32, layer int, urgent bool) {
-	for _, sibling := range part.siblings {
-		sibling.post(func(sibling *partition) { sibling.media.Asked(track, layer, urgent, sibling.now()) })
-	}
+	part.tellSiblings(askKeyframe{track, layer, urgent})
 }
 
 // leadTalkers keeps the siblings to the talkers that are announced. They can differ only while no slot is free.
 func (part *partition) leadTalkers() {
 	if talkers := part.media.Talkers(); part.first && !slices.Contains(talkers[:], 0) {
-		for _, sibling := range part.siblings {
-			sibling.post(func(sibling *partition) { sibling.media.FollowTalkers(talkers, sibling.now()) })
-		}
+		part.tellSiblings(followTalkers{talkers})
 	}
 }

@@ -2,7 +2,6 @@ package plane
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net/netip"
@@ -12,59 +11,70 @@ import (
 	"github.com/lanternwork/lantern/internal/udp"
 )
 
-// Ports describes the loops' sockets.
-type Ports struct {
-	// Loop i binds First's port plus i, or a free one if that is 0.
-	First netip.AddrPort
+// Port describes the worker's UDP port for media.
+type Port struct {
+	// Bind takes a free port if its own is 0.
+	Bind  netip.AddrPort
 	Loops int
-	// Clients are told Advertise, or else First's own address.
+	// Clients are told Advertise, or else Bind's own address.
 	Advertise []netip.Addr
 }
 
-// Public returns the addresses that clients are told, or why no machine could serve these ports.
-func (p Ports) Public() ([]netip.Addr, error) {
-	if p.Loops < 1 || int(p.First.Port())+p.Loops > 1<<16 {
-		return nil, errors.New("--loops must be at least 1, and the loops' ports must end below 65536")
+// Public returns the addresses that clients are told, or why no machine could serve this port.
+func (p Port) Public() ([]netip.Addr, error) {
+	if p.Loops < 1 || p.Loops > maxLoops {
+		return nil, fmt.Errorf("--loops must be from 1 to %d", maxLoops)
 	}
-	return publicAddresses(p.First.Addr(), p.Advertise)
+	return publicAddresses(p.Bind.Addr(), p.Advertise)
 }
 
-// Addresses returns where clients reach the first loop.
-func (p *Plane) Addresses() []string { return p.loops[0].addresses }
+// maxLoops is more than any machine has cores. Each takes a socket and a megabyte.
+const maxLoops = 4096
 
-// Listen binds a socket for each loop, and runs the loops until ctx ends.
-func (p *Plane) Listen(ctx context.Context, ports Ports, background *sync.WaitGroup) error {
-	public, err := ports.Public()
+// Addresses returns where clients reach the worker.
+func (p *Plane) Addresses() []string { return p.addresses }
+
+// Serve has the loops read some sockets, which clients reach at some addresses.
+func (p *Plane) Serve(addresses []string, sockets ...Receiver) {
+	p.addresses = addresses
+	for _, s := range sockets {
+		p.inlets = append(p.inlets, &inlet{socket: s})
+	}
+}
+
+// Listen binds the port, and runs the loops until ctx ends.
+func (p *Plane) Listen(ctx context.Context, port Port, background *sync.WaitGroup) error {
+	public, err := port.Public()
 	if err != nil {
 		return err
 	}
-	actor.ReserveProcs(ports.Loops)
-	// Each loop reads the list of all, so none runs until that is complete.
-	built := make(chan struct{})
-	defer close(built)
-	for i := range ports.Loops {
-		port := ports.First.Port()
-		if port != 0 {
-			port += uint16(i)
-		}
-		socket, err := udp.Listen(netip.AddrPortFrom(ports.First.Addr(), port))
-		if err != nil {
-			return fmt.Errorf("media port %d: %w", port, err)
-		}
-		if err := socket.CheckBuffers(); err != nil && i == 0 {
-			slog.Warn("a short stall will lose media packets", "because", err)
-		}
-		var addresses []string
-		for _, ip := range public {
-			addresses = append(addresses, netip.AddrPortFrom(ip, socket.Addr().Port()).String())
-		}
-		l := p.AddLoop(socket, addresses)
-		background.Go(func() {
-			<-built
-			l.run(ctx)
-			_ = socket.Close()
-		})
+	sockets, receiving, err := udp.ListenShared(port.Bind, port.Loops)
+	if err != nil {
+		return fmt.Errorf("media port %d: %w", port.Bind.Port(), err)
 	}
+	if err := sockets[0].CheckBuffers(); err != nil {
+		slog.Warn("a short stall will lose media packets", "because", err)
+	}
+	var addresses []string
+	for _, ip := range public {
+		addresses = append(addresses, netip.AddrPortFrom(ip, sockets[0].Addr().Port()).String())
+	}
+	for i, s := range sockets {
+		if p.AddLoop(s); i < receiving {
+			p.Serve(addresses, s)
+		}
+	}
+	actor.ReserveProcs(port.Loops)
+	background.Go(func() {
+		var loops sync.WaitGroup
+		for _, l := range p.loops {
+			loops.Go(func() { l.run(ctx) })
+		}
+		loops.Wait()
+		for _, s := range sockets {
+			_ = s.Close()
+		}
+	})
 	return nil
 }
 

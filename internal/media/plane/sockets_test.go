@@ -14,11 +14,12 @@ import (
 
 	"github.com/pion/stun/v4"
 
+	"github.com/lanternwork/lantern/internal/udp"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 func startLoops(t *testing.T, bind string, advertise ...string) (*Plane, error) {
-	ports := Ports{First: netip.MustParseAddrPort(bind), Loops: 1}
+	ports := Port{Bind: netip.MustParseAddrPort(bind), Loops: 1}
 	for _, ip := range advertise {
 		ports.Advertise = append(ports.Advertise, netip.MustParseAddr(ip))
 	}
@@ -47,7 +48,6 @@ func TestAWorkerAnswersFromTheAddressThatWasChecked(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	l := w.loops[0]
 	room, part := bareRoom(w)
 	p := room.Connect(1, "ada", nil)
 	room.Start()
@@ -61,18 +61,18 @@ func TestAWorkerAnswersFromTheAddressThatWasChecked(t *testing.T) {
 			t.Fatalf("a datagram came from %v (%v), want %v", from, err, want)
 		}
 	}
-	port := netip.MustParseAddrPort(l.addresses[0]).Port()
+	port := netip.MustParseAddrPort(w.addresses[0]).Port()
 	second, third := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.2"), port), netip.AddrPortFrom(netip.MustParseAddr("127.0.0.3"), port)
 	check := stun.MustBuild(stun.BindingRequest, stun.TransactionID, stun.NewUsername(p.ufrag+":x"), stun.NewShortTermIntegrity(p.password))
 	installed := make(chan struct{})
-	part.post(func(*partition) { close(installed) })
+	part.post(inTurn(func(*partition) { close(installed) }))
 	<-installed
 	for _, checked := range []netip.AddrPort{second, third} {
 		orPanic(client.WriteToUDPAddrPort(check.Raw, checked))
 		expectFrom(checked)
 	}
 	// Media stays on the first pair, since the other was not nominated.
-	part.post(func(*partition) { p.peer.sendCopy([]byte("media")) })
+	part.post(inTurn(func(*partition) { peerOf(p).sendCopy([]byte("media")) }))
 	expectFrom(second)
 }
 
@@ -82,13 +82,16 @@ type countingSocket struct {
 	passes atomic.Int32
 }
 
-func (s *countingSocket) Flush() { s.passes.Add(1) }
+func (s *countingSocket) Receive() []udp.Datagram {
+	s.passes.Add(1)
+	return nil
+}
 
 func TestALoopWithoutMediaDozesUntilACommandCannotWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		start, socket := time.Now(), &countingSocket{}
 		p := New(func() time.Duration { return time.Since(start) }, nil)
-		l := p.AddLoop(socket, nil)
+		l := addLoop(p, socket)
 		l.rest = time.Sleep
 		go l.run(t.Context())
 		room, part := bareRoom(p)
@@ -106,7 +109,7 @@ func TestALoopWithoutMediaDozesUntilACommandCannotWait(t *testing.T) {
 			t.Errorf("%d passes in 3.3 s", passes)
 		}
 		posted, ran := time.Now(), make(chan time.Time)
-		part.post(func(*partition) { ran <- time.Now() })
+		part.post(inTurn(func(*partition) { ran <- time.Now() }))
 		if waited := (<-ran).Sub(posted); waited > 0 {
 			t.Errorf("a command waited %v", waited)
 		}

@@ -14,7 +14,7 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// studio is a room on two loops, whose presenter is on the first.
+// studio is a room of two partitions, whose presenter is in the first.
 type studio struct {
 	*sharedLoop
 	second *Loop
@@ -24,27 +24,22 @@ type studio struct {
 	events func(Event)
 }
 
-// elsewhere is the second loop's socket, which has no input.
-type elsewhere struct{ *sharedLoop }
-
-func (elsewhere) Receive() []udp.Datagram { return nil }
-
 func newStudio(source signalpb.Source, audience int) *studio {
 	s := &studio{sharedLoop: &sharedLoop{now: time.Hour}, events: func(Event) {}}
 	s.seals, s.sequences = map[*peer]*srtp.Context{}, map[uint32]uint16{}
 	plane := New(func() time.Duration { return s.now }, nil)
-	s.loop, s.second = plane.AddLoop(s.sharedLoop, nil), plane.AddLoop(elsewhere{s.sharedLoop}, nil)
+	s.loop, s.second = addLoop(plane, s.sharedLoop), plane.AddLoop(s.sharedLoop)
 	s.large, _ = bareRoom(plane)
 	s.large.Publish(&signalpb.Track{Id: 1, Source: source, Codec: signalpb.Codec_CODEC_VP8, Mid: "v", Layers: []*signalpb.Layer{{Ssrc: 1}}})
 	for range 1 + audience {
 		s.join(s.large, 0)
 	}
 	s.large.Start()
-	s.loop.Reserve(2 * fullLoop)
+	plane.PartitionSize = 1 + audience
 	return s
 }
 
-// watch adds a viewer on the second loop, who shows the presenter in some tiles.
+// watch adds a viewer in the second partition, who shows the presenter in some tiles.
 func (s *studio) watch(tiles uint32) *peer {
 	id := uint32(len(s.peers))
 	h := s.large.Connect(id, "", nil)
@@ -56,12 +51,14 @@ func (s *studio) watch(tiles uint32) *peer {
 	for slot := range tiles {
 		logged.Subscriptions = append(logged.Subscriptions, &signalpb.Subscription{Slot: slot, Track: 1})
 	}
-	h.do(func(p *peer) {
-		p.passed(udp.Path{Remote: netip.AddrPortFrom(netip.IPv6Loopback(), uint16(1+id))}, true)
-	})
+	h.at.do(inTurn(func(*partition) {
+		peerOf(h).passed(udp.Path{Remote: netip.AddrPortFrom(netip.IPv6Loopback(), uint16(1+id))}, true)
+	}))
 	h.Begin(Handshaken{Keys: &index.Keys{}, at: s.now - s.waited}, logged)
-	s.peers, s.got = append(s.peers, h.peer), append(s.got, 0)
-	return h.peer
+	s.got = append(s.got, 0)
+	s.second.Pass()
+	s.peers = append(s.peers, peerOf(h))
+	return peerOf(h)
 }
 
 // play has the presenter send a frame of some packets every 40 ms. Checkpoints commit at once.
@@ -71,8 +68,8 @@ func (s *studio) play(length time.Duration, packets int) {
 			s.film(presenter, packets, s.sequences[1] == 0 || packets > 1)
 			s.frameDue = max(s.frameDue, s.now-ms) + 40*ms
 		}
-		s.loop.pass()
-		s.second.pass()
+		s.loop.Pass()
+		s.second.Pass()
 		for _, event := range s.large.config.Owner.(bareOwner).events.Take() {
 			if c, ok := event.(Checkpoint); ok {
 				s.large.Commit(c)
@@ -82,22 +79,25 @@ func (s *studio) play(length time.Duration, packets int) {
 	}
 }
 
-func TestARecorderThatIsAloneOnALoopIsWithinItsRoomsCap(t *testing.T) {
+func TestARecorderThatIsAloneInAPartitionIsWithinItsRoomsCap(t *testing.T) {
 	for audience, capped := range map[int]bool{11: false, 0: true} {
 		s := newStudio(signalpb.Source_SOURCE_CAMERA, audience)
 		recorder := s.watch(32)
-		if s.play(3*time.Second, 8); recorder.partition.loop != s.second || (recorder.partition.burden.shedder.steps > 0) != capped {
-			t.Errorf("with an audience of %d it sheds %d steps", audience, recorder.partition.burden.shedder.steps)
+		if s.play(3*time.Second, 8); recorder.partition.first || (recorder.partition.steps.Load() > 0) != capped {
+			t.Errorf("with an audience of %d it sheds %d steps", audience, recorder.partition.steps.Load())
+		}
+		if s.loop.plane.Load().Busy == 1 {
+			t.Error("a room's own cap makes the worker full")
 		}
 	}
 }
 
-func TestALateViewerOnAnotherLoopSeesAStillScreen(t *testing.T) {
+func TestALateViewerInAnotherPartitionSeesAStillScreen(t *testing.T) {
 	s := newStudio(signalpb.Source_SOURCE_SCREEN, 0)
 	s.play(400*ms, 1)
 	s.play(5*time.Second, 0)
 	viewer := s.watch(1)
-	if s.play(2*time.Second, 0); viewer.partition.loop != s.second || s.got[viewer.id] != int(s.sequences[1]) {
+	if s.play(2*time.Second, 0); viewer.partition.first || s.got[viewer.id] != int(s.sequences[1]) {
 		t.Errorf("it has %d packets of %d", s.got[viewer.id], s.sequences[1])
 	}
 }
@@ -141,8 +141,8 @@ func TestAClientWhoseKeysCommitLateIsSentNothingUntilItAnswers(t *testing.T) {
 	}
 }
 
-// Four are equally loud, so whoever comes first on a loop keeps a slot there.
-func TestEveryLoopComesToPlayTheTalkersThatAreAnnounced(t *testing.T) {
+// Four are equally loud, so whoever comes first in a partition keeps a slot there.
+func TestEveryPartitionComesToPlayTheTalkersThatAreAnnounced(t *testing.T) {
 	s := newStudio(signalpb.Source_SOURCE_CAMERA, 0)
 	first, second := s.peers[presenter].partition, s.watch(1).partition
 	for id := uint32(2); id <= 5; id++ {
@@ -159,6 +159,6 @@ func TestEveryLoopComesToPlayTheTalkersThatAreAnnounced(t *testing.T) {
 	}
 	// The two that were not in dispute have stayed in their slots.
 	if announced, played := first.media.Talkers(), second.media.Talkers(); announced != [3]uint32{2, 3, 4} || played != [3]uint32{2, 4, 3} {
-		t.Errorf("%v are announced, and the second loop plays %v", announced, played)
+		t.Errorf("%v are announced, and the second partition plays %v", announced, played)
 	}
 }

@@ -3,8 +3,6 @@ package plane
 import (
 	"testing"
 	"time"
-
-	"github.com/lanternwork/lantern/internal/knownbug"
 )
 
 // pausedAfter plays a loop that is 75% busy, half of that with a large room's video, and from which
@@ -14,7 +12,7 @@ func pausedAfter(stolen time.Duration) (paused time.Duration) {
 	play := func(length, stolen time.Duration) {
 		s.run(length, func() {
 			s.film(presenter, 8, frames%25 == 0)
-			s.small.each(func(*partition) { s.now += 7*ms + stolen })
+			s.small.each(inTurn(func(*partition) { s.now += 7*ms + stolen }))
 			if frames++; stolen == 0 && len(s.peers[firstViewer].member.Paused()) > 0 {
 				paused += 20 * ms
 			}
@@ -33,7 +31,6 @@ func TestALoopThatLosesATenthOfItsCorePausesNoTile(t *testing.T) {
 }
 
 func TestTilesAreBackOnceALoopHasItsCoreAgain(t *testing.T) {
-	knownbug.Expect(t, "a tile stayed paused")
 	if paused := pausedAfter(8 * ms); paused > time.Second {
 		t.Errorf("a tile stayed paused for %v", paused)
 	}

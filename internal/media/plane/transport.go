@@ -16,6 +16,7 @@ type Peer struct {
 	// These never change. The ICE credentials are new for each epoch, so a check names its owner.
 	ID              uint32
 	Identity        string
+	serial          uint32
 	ufrag, password string
 	fingerprint     []byte
 	handshakes      *rate.Limiter
@@ -25,8 +26,6 @@ type Peer struct {
 
 	room *Room
 	at   *placement
-	// peer is the loop's, and is only named in commands.
-	peer *peer
 }
 
 // Connect gives a participant a new transport, which has no keys yet.
@@ -36,9 +35,10 @@ func (r *Room) Connect(participant uint32, identity string, fingerprint []byte) 
 
 func (r *Room) connect(h *Peer) *Peer {
 	h.ufrag, h.password, h.room, h.at = NewUfrag(), rand.Text(), r, r.place()
-	h.peer = &peer{handle: h, id: h.ID, partition: h.at.partition}
-	h.at.count(1)
-	h.do((*peer).open)
+	r.transports++
+	h.serial = r.transports
+	h.at.do(connect{h})
+	h.at.add(h)
 	return h
 }
 
@@ -51,44 +51,46 @@ func (h *Peer) Replace(fingerprint []byte) *Peer {
 // NewUfrag returns a fresh ICE username fragment.
 func NewUfrag() string { return rand.Text()[:16] }
 
-func (h *Peer) do(command func(*peer)) { h.at.do(func(*partition) { command(h.peer) }) }
+func (h *Peer) transport() transportID { return transportID{h.ID, h.serial} }
+
+func (h *Peer) do(c peerCommand) { h.at.do(toPeer{h.transport(), c}) }
 
 // Disconnect ends the transport. The participant's tracks stay.
 func (h *Peer) Disconnect() {
-	h.at.count(-1)
-	h.do((*peer).remove)
+	h.at.remove(h)
+	h.do(disconnect{})
 }
 
 // Route returns the way to the transport, and notes that the client is being told of it.
 func (h *Peer) Route() *signalpb.Route {
 	h.told.Store(int64(h.room.now()))
-	return &signalpb.Route{Addresses: h.at.loop.addresses, IceUfrag: h.ufrag, IcePassword: h.password}
+	return &signalpb.Route{Addresses: h.room.plane.addresses, IceUfrag: h.ufrag, IcePassword: h.password}
 }
 
 // Begin starts the media of a transport whose keys have committed. It keeps logged.
 func (h *Peer) Begin(keys Handshaken, logged *logpb.Member) {
-	h.do(func(p *peer) { p.begin(logged, keys) })
+	h.do(begin{logged, keys.Keys, keys.lastFlight, keys.at})
 }
 
 // Subscribe points a slot at a track.
 func (h *Peer) Subscribe(sub *signalpb.Subscription) {
-	h.at.doRoutine(func(*partition) { h.peer.subscribe(sub) })
+	h.at.doRoutine(toPeer{h.transport(), subscribe{sub}})
 }
 
 // Listen says whether the participant may receive media. Without that, its slots are cleared.
-func (h *Peer) Listen(may bool) { h.do(func(p *peer) { p.listen(may) }) }
+func (h *Peer) Listen(may bool) { h.do(listen{may}) }
 
 // Confirm takes the client's word that it expects these SSRCs.
-func (h *Peer) Confirm(ssrcs []uint32) { h.do(func(p *peer) { p.confirm(ssrcs) }) }
+func (h *Peer) Confirm(ssrcs []uint32) { h.do(confirm{ssrcs}) }
 
 // RotatePast moves a keyed transport's slots beyond SSRCs that an earlier owner
 // told the client of, and then sends a RotatedPast with the tag.
 func (h *Peer) RotatePast(ssrcs []uint32, tag any) {
-	h.do(func(p *peer) { p.rotatePast(ssrcs, tag) })
+	h.do(rotatePast{ssrcs, tag})
 }
 
 // ResumeSequence takes the last Sequenced that the client was told by any owner.
-func (h *Peer) ResumeSequence(announced uint32) { h.do(func(p *peer) { p.resumeSequence(announced) }) }
+func (h *Peer) ResumeSequence(announced uint32) { h.do(resumeSequence{announced}) }
 
 // LastHeard is when the client last sent fresh, authentic SRTP or SRTCP, directly or through a drain's relay, or 0.
 func (h *Peer) LastHeard() time.Duration { return time.Duration(h.heard.Load()) }

@@ -1,6 +1,7 @@
 package plane
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -9,19 +10,23 @@ import (
 )
 
 const (
-	// maxRoomRate caps a room's datagrams a second on a loop, in and out, for each of its people on any: some 30 Mbit/s.
-	maxRoomRate = 3000
-	// An offender takes offenderShare of a loop's datagrams, and offenderRatio times as many for each person as the other rooms.
+	// A step is shed once a partition has been behind for shedAfter, which outlasts a takeover, and another
+	// every shedAgain while that goes on. If it does harm, the first comes after harmAfter, and then one in each window.
+	shedAfter, shedAgain, harmAfter = 1500 * time.Millisecond, 750 * time.Millisecond, 500 * time.Millisecond
+	// Video that has waited for lateVideo will soon be of no use.
+	lateVideo = 150 * time.Millisecond
+	// The loops are full when they work for fullShare of their time. Steps are taken back as far as fit in restoreShare.
+	fullShare, restoreShare = 0.9, 0.85
+
+	// An offender takes offenderShare of a loop's worth of datagrams, and offenderRatio times as many for each person as the others.
 	offenderShare, offenderRatio = 0.1, 3
 	// A room is a newcomer for this long after its meeting began.
 	newcomerAge = 15 * time.Second
-	// One room in lastResortShare loses its main tiles at a time.
+	// One partition in lastResortShare loses its main tiles at a time.
 	lastResortShare = 8
-	// Harm in a window that was behind for less than harmfulShare is put down to a stall.
-	harmfulShare = 0.6
 )
 
-// reason is why a room sheds. Those before it in this list go first.
+// reason is why a partition sheds. Those before it in this list go first.
 type reason string
 
 const (
@@ -32,178 +37,180 @@ const (
 	everyone reason = "loop"
 )
 
+var reasons = []reason{overCap, backlog, offender, newcomer, everyone}
+
 // Prometheus sees no increase in a series that begins with its first event.
 func init() {
-	for _, why := range []reason{overCap, backlog, offender, newcomer, everyone} {
+	for _, why := range reasons {
 		sheds.WithLabelValues(string(why))
 	}
 }
 
-// burden is what a partition costs its loop, and what it has had to shed by itself.
-type burden struct {
-	// In this load window: its datagrams in and out, and for how long its own video was behind.
-	packets int
-	behind  time.Duration
-
-	arrived time.Duration
-	// inherited says that its meeting began on another worker.
-	inherited bool
-
-	shedder shedder
-	// It keeps the reason for its last step until blamedUntil, since shedding hides the evidence.
-	blamed      reason
-	blamedUntil time.Duration
-}
-
-// triage decides who sheds when a loop falls behind: an offender, down to its audio; then
+// triage decides who sheds when all loops are full and behind: an offender, down to its audio; then
 // meetings that have just begun, down to their main tiles; then every room alike; and last of all main tiles.
+// It gives video back in the opposite order, as soon as the loops have time for it.
 type triage struct {
-	shedder shedder
-	// shedding says that some room does. Any goroutine may read it.
-	shedding atomic.Bool
-	// lag is the last window's, and singled when a culprit last shed.
-	lag, singled time.Duration
-}
-
-func (t *triage) idle() {
-	t.shedder = shedder{}
-	t.shedding.Store(false)
+	// shedding says that some room does for want of time, and strained that one may soon have to. Any goroutine may read them.
+	shedding, strained atomic.Bool
+	// lag is the last window's, and droppingSince when the loops began to be full and lose input, or 0.
+	lag, droppingSince time.Duration
+	// shed is when anybody last did, and singled when a culprit did.
+	shed, singled time.Duration
 }
 
 func (t *triage) observe(partitions []*partition, w window) {
-	if w.harmed() && w.behind > harmfulShare {
-		w.behind = 1
-	}
-	// The others' steps stay as they are meanwhile, and so do everybody's while the loop catches up.
-	spared := min(w.behind, (restoreShare+shedShare)/2)
-	if !w.dropped && w.lag < t.lag {
-		w.behind = spared
-	}
-	var culprits []*partition
-	why := everyone
-	if w.behind > spared {
-		// What the culprits have shed gets time to work before anybody else pays.
-		if culprits, why = t.choose(partitions, w.end); why == everyone && w.end-t.singled < shedAfter {
-			w.behind = spared
-		}
-	}
-	shedding := false
+	var behind, lag time.Duration
 	for _, part := range partitions {
-		behind := spared
-		if slices.Contains(culprits, part) {
-			behind = w.behind
+		b := part.burden
+		if b.reading = part.gauge.read(); len(b.taken) > 0 {
+			b.blamedUntil = w.end + newcomerAge
 		}
-		next := func(steps int) int { return part.media.NextShed(max(steps, t.shedder.steps)) }
-		part.burden.packets -= part.takeFloods(w)
-		shedding = part.burden.observe(int(part.handle.roomPeople.Load()), behind, why, w, next) || shedding
-		if part.burden.shedder.shed == w.end && why != everyone {
-			t.singled = w.end
-		}
+		behind, lag = max(behind, b.behind), max(lag, b.lag)
+		part.enforceCap(w.end)
 	}
-	if len(culprits) > 0 {
-		w.behind = spared
+	full := w.cores >= fullShare*w.loops
+	if w.dropped && full {
+		t.droppingSince = cmp.Or(t.droppingSince, w.end-loadWindow/2)
+		behind = max(behind, w.end-t.droppingSince)
+	} else {
+		t.droppingSince = 0
 	}
-	t.shedder.rest(w.busy, w.end)
-	if t.shedder.observe(w.behind, w.harmed(), w.end, func(steps int) int { return nextShed(partitions, steps) }) {
-		sheds.WithLabelValues(string(everyone)).Inc()
+	patience, spacing := shedAfter, shedAgain
+	if (w.dropped || lag > lateVideo) && !w.settling {
+		patience, spacing = harmAfter, 0
 	}
-	t.lag = w.lag
-	t.shedding.Store(shedding || t.shedder.steps > 0)
+	switch catchingUp := !w.dropped && lag < t.lag; {
+	case behind == 0:
+		restore(partitions, w)
+	case behind < patience || w.end-t.shed < spacing || catchingUp:
+	case full:
+		t.relieveLoops(partitions, w)
+	default:
+		// A partition that is behind while loops are free is too much for the one core that it can use.
+		t.shedAll(matching(partitions, func(part *partition) bool { return part.canShed() && part.burden.behind >= patience }), backlog, w.end)
+	}
+	t.lag = lag
+	t.strained.Store(behind > 0)
+	t.shedding.Store(slices.ContainsFunc(partitions, func(part *partition) bool {
+		return slices.ContainsFunc(part.burden.taken, func(s step) bool { return s.why != overCap && s.why != backlog })
+	}))
 }
 
-// choose returns the partitions that should shed next by themselves, or none if all should together.
-func (t *triage) choose(partitions []*partition, now time.Duration) (culprits []*partition, why reason) {
-	var all usage
-	var offenders, newcomers, others []*partition
+func (t *triage) shedAll(partitions []*partition, why reason, now time.Duration) {
 	for _, part := range partitions {
-		all.add(part, now)
+		part.shedStep(why, now)
+		if t.shed = now; why != everyone {
+			t.singled = now
+		}
 	}
+}
+
+// relieveLoops has those who are next in line shed a step.
+func (t *triage) relieveLoops(partitions []*partition, w window) {
+	all, now := sumUsage(partitions, w), w.end
+	var restored, offenders, newcomers, others []*partition
+	mildest := forward.MaxShed
 	for _, part := range partitions {
-		switch b := &part.burden; {
-		case part.cut || part.media.Quiet(part.now()) || b.shedder.steps == forward.MaxShed:
-		case all.offends(part) || b.was(offender, now):
+		switch b := part.burden; {
+		case !part.canShed():
+		case all.offends(b) || b.was(offender, now):
 			offenders = append(offenders, part)
-		case b.isNew(now) && all.settled > 0 && part.media.NextShed(max(b.shedder.steps, t.shedder.steps)) <= forward.ShedSmall:
+		case part.isNew(now) && all.settled > 0 && b.next <= forward.ShedSmall:
 			newcomers = append(newcomers, part)
 		default:
-			others = append(others, part)
+			others, mildest = append(others, part), min(mildest, b.next)
 		}
 	}
+	others = matching(others, func(part *partition) bool { return part.burden.next == mildest })
+	restored = matching(others, func(part *partition) bool { return part.burden.onProbation(now) })
 	switch {
 	case len(offenders) > 0:
-		return offenders, offender
+		t.shedAll(offenders, offender, now)
 	case len(newcomers) > 0:
-		return newcomers, newcomer
-	case nextShed(partitions, t.shedder.steps) < forward.MaxShed:
-		return nil, everyone
+		t.shedAll(newcomers, newcomer, now)
+	case now-t.singled < shedAfter:
+		// What the culprits have shed gets time to work before anybody else pays.
+	case len(restored) > 0:
+		t.shedAll(restored, everyone, now)
+	case mildest < forward.MaxShed:
+		t.shedAll(others, everyone, now)
+	default:
+		// Only main tiles are left. The rooms that came last give theirs up, a few at a time.
+		t.shedAll(others[len(others)-(len(others)+lastResortShare-1)/lastResortShare:], everyone, now)
 	}
-	// Only main tiles are left. The rooms that came last give theirs up, a few at a time.
-	return others[len(others)-(len(others)+lastResortShare-1)/lastResortShare:], everyone
 }
 
-func nextShed(partitions []*partition, steps int) int {
-	next := forward.MaxShed
+// restore takes back as many steps as the loops have time for, the gravest first.
+func restore(partitions []*partition, w window) {
+	spare := restoreShare*w.loops - w.cores
 	for _, part := range partitions {
-		next = min(next, part.media.NextShed(steps))
+		spare -= part.burden.promised(w.end) * w.packetCost
 	}
-	return next
-}
-
-// takeFloods returns how many datagrams its people have sent in a window beyond their own shares of
-// the cap. Shedding the others' video would stop none of those.
-func (part *partition) takeFloods(w window) (excess int) {
-	share := int(maxRoomRate * w.length.Seconds())
-	for _, p := range part.peers {
-		excess += max(p.received-share, 0)
-		p.received = 0
-	}
-	return excess
-}
-
-// observe ends a partition's window, with the share of it that it must answer for the loop's
-// being behind, and why. It reports whether the partition sheds for want of time.
-func (b *burden) observe(people int, behind float32, why reason, w window, next func(int) int) bool {
-	harmed := w.harmed()
-	if own := float32(b.behind) / float32(w.length); float64(b.packets) > maxRoomRate*float64(people)*w.length.Seconds() {
-		behind, why, harmed = 1, overCap, false
-	} else if own > behind {
-		behind, why = own, backlog
-	}
-	if b.blamed != overCap {
-		b.shedder.rest(w.busy, w.end)
-	}
-	if b.shedder.observe(behind, harmed, w.end, next) {
-		b.blamed = why
-		sheds.WithLabelValues(string(why)).Inc()
-	}
-	if b.shedder.steps > 0 {
-		b.blamedUntil = w.end + newcomerAge
-	}
-	b.packets, b.behind = 0, 0
-	return b.shedder.steps > 0 && b.blamed != overCap
-}
-
-func (b *burden) was(why reason, now time.Duration) bool {
-	return b.blamed == why && now < b.blamedUntil
-}
-
-func (b *burden) isNew(now time.Duration) bool {
-	return !b.inherited && now-b.arrived < newcomerAge || b.was(newcomer, now)
-}
-
-// usage adds up a loop's partitions that have traffic. settled counts those that are no newcomers.
-type usage struct{ packets, people, settled int }
-
-func (u *usage) add(part *partition, now time.Duration) {
-	if part.media.Quiet(part.now()) {
-		return
-	}
-	if u.packets, u.people = u.packets+part.burden.packets, u.people+len(part.peers); !part.burden.isNew(now) {
-		u.settled++
+	for spare > 0 {
+		waiting := matching(partitions, func(part *partition) bool { return part.mayRestore(w) })
+		if len(waiting) == 0 {
+			return
+		}
+		first := slices.MaxFunc(waiting, func(a, b *partition) int { return cmp.Compare(a.claim(), b.claim()) }).claim()
+		for _, part := range waiting {
+			if part.claim() == first {
+				if spare -= part.burden.saving(w.end) * w.packetCost; spare < 0 {
+					return
+				}
+				part.restoreStep(w.end)
+			}
+		}
 	}
 }
 
-func (u *usage) offends(part *partition) bool {
-	packets, people := part.burden.packets, len(part.peers)
-	return float64(packets) > offenderShare*float64(u.packets) && packets*(u.people-people) > offenderRatio*(u.packets-packets)*people
+// mayRestore reports whether the partition has a step to take back that fits its cap, and one core.
+func (part *partition) mayRestore(w window) bool {
+	b := part.burden
+	if len(b.taken) == 0 {
+		return false
+	}
+	rate := b.rate + b.promised(w.end) + b.saving(w.end)
+	// Slots play on until their next keyframe, so at first a step seems to save nothing.
+	return w.end-b.last().at >= shedAgain && rate <= part.maxRate() && rate*w.packetCost <= restoreShare
+}
+
+// claim ranks the partitions that wait for a step back. The highest goes first.
+func (part *partition) claim() int {
+	return slices.Index(reasons, part.burden.last().why)*(forward.MaxShed+1) + int(part.steps.Load())
+}
+
+func (part *partition) isNew(now time.Duration) bool {
+	return !part.inherited && now-part.arrived < newcomerAge || part.burden.was(newcomer, now)
+}
+
+func matching(partitions []*partition, matches func(*partition) bool) (found []*partition) {
+	for _, part := range partitions {
+		if matches(part) {
+			found = append(found, part)
+		}
+	}
+	return found
+}
+
+// usage adds up the partitions that have traffic. settled counts those that are no newcomers.
+type usage struct {
+	rate, people, loops float64
+	settled             int
+}
+
+func sumUsage(partitions []*partition, w window) usage {
+	u := usage{loops: w.loops}
+	for _, part := range partitions {
+		if b := part.burden; !b.quiet {
+			if u.rate, u.people = u.rate+b.rate, u.people+float64(b.people); !part.isNew(w.end) {
+				u.settled++
+			}
+		}
+	}
+	return u
+}
+
+func (u usage) offends(b *burden) bool {
+	people := float64(b.people)
+	return b.rate > offenderShare*u.rate/u.loops && b.rate*(u.people-people) > offenderRatio*(u.rate-b.rate)*people
 }

@@ -36,13 +36,19 @@ type slowLoop struct {
 	byPort    []*meeting
 	// junk is how many datagrams each host sends a second, besides her media.
 	junk int
+	// buffers is how many kernelQueues the input may take.
+	buffers int
+	// viewersReport has viewers send SRTCP with each frame. Otherwise they count as heard from, at no cost.
+	viewersReport bool
 }
 
 type meeting struct {
 	*Room
-	host    *peer
+	host    netip.AddrPort
 	seal    *srtp.Context
 	viewers int
+	// reports make the next datagram of each viewer.
+	reports []func() udp.Datagram
 	// packets is how many each frame of the large tile has.
 	packets   int
 	due       time.Duration
@@ -53,9 +59,9 @@ type meeting struct {
 }
 
 func newSlowLoop() *slowLoop {
-	s := &slowLoop{now: time.Hour, byPort: []*meeting{nil}}
+	s := &slowLoop{now: time.Hour, byPort: []*meeting{nil}, buffers: 1}
 	s.plane = New(func() time.Duration { return s.now }, nil)
-	s.loop = s.plane.AddLoop(s, nil)
+	s.loop = addLoop(s.plane, s)
 	return s
 }
 
@@ -71,7 +77,7 @@ func (s *slowLoop) open(count, viewers, packets int, inherited bool) (opened []*
 		for id := range 1 + viewers {
 			s.join(m, uint32(id))
 		}
-		part.burden.inherited = inherited
+		part.inherited = inherited
 		room.Start()
 		opened = append(opened, m)
 		s.meetings = append(s.meetings, m)
@@ -80,7 +86,8 @@ func (s *slowLoop) open(count, viewers, packets int, inherited bool) (opened []*
 }
 
 func (s *slowLoop) join(m *meeting, id uint32) {
-	p, keys := m.Connect(id, "", nil).peer, &index.Keys{}
+	p, keys := peerOf(m.Connect(id, "", nil)), &index.Keys{}
+	address := netip.AddrPortFrom(netip.IPv6Loopback(), uint16(len(s.byPort)))
 	logged := &logpb.Member{
 		Participant: &signalpb.Participant{Id: id}, Progress: &logpb.Progress{KeyedAt: 1, Slots: index.Initial(m.config.Settings(), 2, 0)},
 		Credentials: &logpb.Credentials{Grants: &signalpb.Grants{Subscribe: true}, Transport: &signalpb.Transport{
@@ -88,14 +95,17 @@ func (s *slowLoop) join(m *meeting, id uint32) {
 		}},
 	}
 	if id == 0 {
-		m.host, m.seal = p, orPanic(srtp.CreateContext(keys[:16], keys[32:44], srtp.ProtectionProfileAeadAes128Gcm))
+		m.host, m.seal = address, orPanic(srtp.CreateContext(keys[:16], keys[32:44], srtp.ProtectionProfileAeadAes128Gcm))
 	} else {
 		logged.Subscriptions = []*signalpb.Subscription{{Slot: 0, Track: largeTile}, {Slot: 1, Track: smallTile}}
+		seal := orPanic(srtp.CreateContext(keys[:16], keys[32:44], srtp.ProtectionProfileAeadAes128Gcm))
+		m.reports = append(m.reports, func() udp.Datagram {
+			return udp.Datagram{Data: orPanic(seal.EncryptRTCP(nil, []byte{0x80, 201, 0, 1, 0, 0, 0, 9}, nil)), From: address}
+		})
 	}
-	s.loop.now = s.now
-	p.passed(udp.Path{Remote: netip.AddrPortFrom(netip.IPv6Loopback(), uint16(len(s.byPort)))}, true)
+	p.passed(udp.Path{Remote: address}, true)
 	s.byPort = append(s.byPort, m)
-	p.begin(logged, Handshaken{Keys: keys, at: s.now})
+	p.begin(begin{logged: logged, keys: keys, agreed: s.now})
 }
 
 // capture sends a frame of each track. Every picture is a keyframe, so any whole one is usable.
@@ -113,15 +123,15 @@ func (s *slowLoop) capture(m *meeting) {
 				packet.PayloadType, packet.Timestamp = opusType, uint32(m.due/ms*48)
 				_ = packet.SetExtension(levelID, []byte{20})
 			}
-			if len(s.input) == kernelQueue {
+			if len(s.input) >= s.buffers*kernelQueue {
 				s.overflows++
 				continue
 			}
-			s.input = append(s.input, udp.Datagram{Data: orPanic(m.seal.EncryptRTP(nil, orPanic(packet.Marshal()), nil)), From: m.host.path.Remote})
+			s.input = append(s.input, udp.Datagram{Data: orPanic(m.seal.EncryptRTP(nil, orPanic(packet.Marshal()), nil)), From: m.host})
 		}
 	}
 	for range time.Duration(s.junk) * frameTime / time.Second {
-		s.input = append(s.input, udp.Datagram{Data: []byte{0xff}, From: m.host.path.Remote})
+		s.input = append(s.input, udp.Datagram{Data: []byte{0xff}, From: m.host})
 	}
 	m.frames++
 }
@@ -139,32 +149,55 @@ func (s *slowLoop) TakeOverflows() (n uint32) {
 
 func (s *slowLoop) Queue(to udp.Path, datagram []byte) {
 	s.now += sendTime
+	s.countUsable(to, datagram)
+}
+
+func (s *slowLoop) countUsable(to udp.Path, datagram []byte) {
 	rate := map[byte]int64{0x80 | vp8Type: 90, 0x80 | opusType: 48}[datagram[1]]
 	if age := int32(uint32(s.now.Milliseconds()*rate) - binary.BigEndian.Uint32(datagram[4:])); rate != 0 && int64(age) < 400*rate {
 		s.byPort[to.Remote.Port()].usable[binary.BigEndian.Uint32(datagram[16:])]++
 	}
 }
 
-func (s *slowLoop) run(length time.Duration) {
+func (s *slowLoop) resetCounts() {
 	for _, m := range s.meetings {
 		m.frames, m.usable = 0, [len(m.usable)]int{}
 	}
-	for end := s.now + length; s.now < end; {
-		for _, m := range s.meetings {
-			for ; m.due <= s.now; m.due += frameTime {
-				s.capture(m)
-				m.each(func(part *partition) {
-					for member := range part.media.Members() {
-						member.Hear(s.now)
-					}
-				})
-			}
-			for _, e := range m.config.Owner.(bareOwner).events.Take() {
-				if c, ok := e.(Checkpoint); ok {
-					m.Commit(c)
-				}
+}
+
+// act does what is due of the clients and the owners.
+func (s *slowLoop) act() {
+	for _, m := range s.meetings {
+		for ; m.due <= s.now; m.due += frameTime {
+			s.capture(m)
+			s.report(m)
+		}
+		for _, e := range m.config.Owner.(bareOwner).events.Take() {
+			if c, ok := e.(Checkpoint); ok {
+				m.Commit(c)
 			}
 		}
+	}
+}
+
+func (s *slowLoop) report(m *meeting) {
+	if s.viewersReport {
+		for _, report := range m.reports {
+			s.input = append(s.input, report())
+		}
+		return
+	}
+	m.each(inTurn(func(part *partition) {
+		for member := range part.media.Members() {
+			member.Hear(part.now())
+		}
+	}))
+}
+
+func (s *slowLoop) run(length time.Duration) {
+	s.resetCounts()
+	for end := s.now + length; s.now < end; {
+		s.act()
 		rest, _ := s.loop.Pass()
 		s.now += max(rest, time.Microsecond)
 	}
@@ -218,24 +251,6 @@ func TestOffendersShedBeforeOrdinaryRooms(t *testing.T) {
 	s.run(20 * time.Second)
 	expect(t, "ordinary", ordinary, 0.995, 0.98, 0.98)
 	expect(t, "offenders", offenders, 0.99, 0, 0)
-}
-
-func TestARoomOverItsCapShedsOnAnIdleLoop(t *testing.T) {
-	b, w := &burden{}, window{end: time.Hour, length: loadWindow}
-	run := func(rate int) (full bool) {
-		for range 8 {
-			w.end += loadWindow
-			b.packets = 10 * rate / 4
-			full = b.observe(10, 0, everyone, w, oneStep)
-		}
-		return full
-	}
-	if run(maxRoomRate); b.shedder.steps != 0 {
-		t.Error("a room at its cap sheds")
-	}
-	if full := run(maxRoomRate + 10); b.shedder.steps != 1 || full {
-		t.Errorf("over its cap it has %d steps, and the loop is full: %v", b.shedder.steps, full)
-	}
 }
 
 func TestOneSendersFloodDoesNotPutHerRoomOverItsCap(t *testing.T) {

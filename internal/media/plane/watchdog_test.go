@@ -20,14 +20,14 @@ func TestAStuckWorkerExitsAndAPausedOneDoesNot(t *testing.T) {
 		w := orPanic(startLoops(t, "127.0.0.1:0"))
 		room, part := bareRoom(w)
 		room.Start()
-		part.post(func(*partition) { fmt.Println("running") })
+		part.post(inTurn(func(*partition) { fmt.Println("running") }))
 		_, _ = fmt.Scanln()
-		part.post(func(*partition) {
+		part.post(inTurn(func(*partition) {
 			fmt.Println("spinning")
 			for part.running {
 				time.Sleep(time.Millisecond)
 			}
-		})
+		}))
 		time.Sleep(time.Hour)
 	}
 	t.Parallel()

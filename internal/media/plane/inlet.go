@@ -1,0 +1,117 @@
+package plane
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/prefetch"
+	"github.com/lanternwork/lantern/internal/udp"
+)
+
+const (
+	// maxBatches bounds one reading of a socket, so that a flood cannot keep a loop from its other work.
+	maxBatches = 32
+	// A socket that one loop has emptied is left alone by the others for this long.
+	readSpacing = 400 * time.Microsecond
+	// Input that has waited for staleInput is dropped, or a worker that cannot
+	// keep up would forward only what is too late to be played.
+	staleInput = 400 * time.Millisecond
+)
+
+// Receiver is the receiving half of a udp.Socket.
+type Receiver interface {
+	Receive() []udp.Datagram
+	DiscardInput()
+	TakeOverflows() uint32
+}
+
+// inlet is one of the port's sockets. The kernel gives it all datagrams of some clients.
+// Any loop may read it, but only one at a time, so that they stay in order.
+type inlet struct {
+	socket Receiver
+	// due is when it is next worth reading.
+	due instant
+
+	mu sync.Mutex
+	// behindSince is when a reading first left input, or 0 if the last one emptied it.
+	behindSince time.Duration
+	// stall is the end of the last stall that its input was dropped for.
+	stall time.Duration
+}
+
+// read sorts the port's input into inboxes, and reports whether it left any.
+func (l *Loop) read() (left bool) {
+	for _, in := range l.plane.inlets {
+		if l.now >= in.due.get() && in.mu.TryLock() {
+			left = in.read(l) || left
+			in.mu.Unlock()
+		}
+	}
+	return left
+}
+
+func (in *inlet) read(l *Loop) (left bool) {
+	if l.advance(); in.stall != l.stall {
+		in.stall = l.stall
+		in.socket.DiscardInput() //mutant:stalled-socket
+	}
+	left = true
+	for batch := 0; left && batch < maxBatches; batch++ {
+		datagrams := in.socket.Receive()
+		left = len(datagrams) == udp.Batch
+		l.dispatch(datagrams)
+	}
+	in.note(left, l.now, &l.plane.meter.inletsBehind)
+	return left
+}
+
+// note takes whether the socket still has input, and keeps count of the sockets that have.
+func (in *inlet) note(left bool, now time.Duration, behind *atomic.Int32) {
+	switch {
+	case !left:
+		if in.due.set(now + readSpacing); in.behindSince != 0 {
+			in.behindSince = 0
+			behind.Add(-1)
+		}
+	case in.behindSince == 0:
+		in.behindSince = max(now, 1)
+		behind.Add(1)
+	case now-in.behindSince > staleInput:
+		in.socket.DiscardInput()
+		discards.Inc()
+		in.behindSince = now
+	}
+}
+
+// dispatch is the one way in. Only STUN is taken from an address that has not passed STUN.
+func (l *Loop) dispatch(datagrams []udp.Datagram) {
+	if len(datagrams) == 0 {
+		return
+	}
+	var batch [udp.Batch]recipient
+	recipients := batch[:len(datagrams)]
+	l.plane.directory.recipients(datagrams, recipients)
+	for _, to := range recipients {
+		if to.partition != nil {
+			prefetch.Value(&to.partition.inbox)
+		}
+	}
+	for i, to := range recipients {
+		d := &datagrams[i]
+		if len(d.Data) == 0 {
+			continue
+		}
+		l.traffic.received(len(d.Data))
+		if isSTUN(d.Data) {
+			if e := l.plane.directory.endpoint(l.decodeCheck(d.Data)); e != nil {
+				e.deliver(l, d)
+			}
+		} else if to.partition != nil {
+			to.partition.accept(l, to.peer, d)
+		}
+	}
+}
+
+// isSTUN follows RFC 7983.
+func isSTUN(datagram []byte) bool { return datagram[0] < 4 }

@@ -1,0 +1,75 @@
+package plane
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// A plane or a loop that has not come round to its clock for stuckAfter stops the heartbeats.
+	stuckAfter = 150 * time.Millisecond
+	// StallTimeout is how long either may find that it slept, before the worker assumes that it may have been replaced.
+	StallTimeout = 300 * time.Millisecond
+)
+
+// stallGuard notices that the worker may be a zombie. Each socket, loop and partition keeps the end of
+// the last stall that it has dealt with, so the guard holds whichever loop comes to it next.
+type stallGuard struct {
+	// passed is when any loop last read the clock, or 0 while the plane has nothing to do.
+	passed instant
+	// ended is when the last stall was noticed. mu guards its writes.
+	ended instant
+	mu    sync.Mutex
+}
+
+// Progressing reports whether the loops have lately come round, or have nothing to do.
+func (p *Plane) Progressing() bool {
+	now := p.now()
+	stuck := func(passed time.Duration) bool { return passed != 0 && now-passed >= stuckAfter }
+	return !stuck(p.stalls.passed.get()) && !slices.ContainsFunc(p.loops, func(l *Loop) bool { return stuck(l.passed.get()) })
+}
+
+// arm gives an idle plane work from now on, so that a stall before a loop wakes counts.
+func (g *stallGuard) arm(now time.Duration) { g.passed.CompareAndSwap(0, int64(max(now, 1))) }
+
+// check takes two readings of the clock in a row. Many loops see one stall, which counts once.
+func (g *stallGuard) check(passed, now time.Duration) {
+	if passed != 0 && now-passed > StallTimeout { //mutant:stall-timeout
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		if g.ended.get() <= passed {
+			g.ended.set(now)
+			stalls.Inc()
+		}
+	}
+}
+
+// advance reads the clock. After a stall the loop drops what it had queued.
+func (l *Loop) advance() {
+	g := &l.plane.stalls
+	passed := g.passed.get()
+	l.now = l.plane.now()
+	g.check(passed, l.now)
+	g.check(l.passed.get(), l.now)
+	// Only now, so that no loop finds the clock fresh and the stall unrecorded.
+	if l.passed.set(max(l.now, 1)); passed != 0 && (l.now-passed).Abs() > time.Millisecond {
+		g.passed.CompareAndSwap(int64(passed), int64(max(l.now, 1)))
+	}
+	if ended := g.ended.get(); ended != l.stall {
+		l.stall = ended
+		l.socket.DiscardOutput()
+	}
+}
+
+// catchUp gives a partition its loop's time. After a stall it waits to hear from each client afresh.
+func (part *partition) catchUp() {
+	if part.clock = part.loop.now; part.stall >= part.loop.stall {
+		return
+	}
+	part.stall = part.loop.stall
+	part.media.Silence()
+	part.dropPathSwitches()
+	part.toPrevious.stale = true //mutant:stale-to-previous
+	part.toNext.stale = part.cut //mutant:stale-to-next
+}
