@@ -880,9 +880,14 @@ type Worker struct {
 	Zone    string  `protobuf:"bytes,10,opt,name=zone,proto3" json:"zone,omitempty"`
 	Build   string  `protobuf:"bytes,11,opt,name=build,proto3" json:"build,omitempty"`
 	// Why its drain is waiting, if it is.
-	Waiting       string `protobuf:"bytes,12,opt,name=waiting,proto3" json:"waiting,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Waiting string `protobuf:"bytes,12,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	// Why it gets rooms only as a last resort, if it does: failed, crashed, stutters, stolen,
+	// impaired, unreachable, quarantine or failed_or_sick.
+	Avoided string `protobuf:"bytes,13,opt,name=avoided,proto3" json:"avoided,omitempty"`
+	// For how much longer, unless it offends again. It is 0 if that depends on something else.
+	AvoidedSeconds uint32 `protobuf:"varint,14,opt,name=avoided_seconds,json=avoidedSeconds,proto3" json:"avoided_seconds,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Worker) Reset() {
@@ -997,6 +1002,20 @@ func (x *Worker) GetWaiting() string {
 		return x.Waiting
 	}
 	return ""
+}
+
+func (x *Worker) GetAvoided() string {
+	if x != nil {
+		return x.Avoided
+	}
+	return ""
+}
+
+func (x *Worker) GetAvoidedSeconds() uint32 {
+	if x != nil {
+		return x.AvoidedSeconds
+	}
+	return 0
 }
 
 type Status struct {
@@ -1588,7 +1607,7 @@ const file_adminpb_admin_proto_rawDesc = "" +
 	"\apayloadB\x05\n" +
 	"\x03_to\":\n" +
 	"\aWorkers\x12/\n" +
-	"\aworkers\x18\x01 \x03(\v2\x15.lantern.admin.WorkerR\aworkers\"\x9e\x02\n" +
+	"\aworkers\x18\x01 \x03(\v2\x15.lantern.admin.WorkerR\aworkers\"\xe1\x02\n" +
 	"\x06Worker\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
@@ -1602,7 +1621,9 @@ const file_adminpb_admin_proto_rawDesc = "" +
 	"\x04zone\x18\n" +
 	" \x01(\tR\x04zone\x12\x14\n" +
 	"\x05build\x18\v \x01(\tR\x05build\x12\x18\n" +
-	"\awaiting\x18\f \x01(\tR\awaiting\"\xcc\x02\n" +
+	"\awaiting\x18\f \x01(\tR\awaiting\x12\x18\n" +
+	"\aavoided\x18\r \x01(\tR\aavoided\x12'\n" +
+	"\x0favoided_seconds\x18\x0e \x01(\rR\x0eavoidedSeconds\"\xcc\x02\n" +
 	"\x06Status\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12,\n" +
 	"\x06shards\x18\x02 \x03(\v2\x14.lantern.admin.ShardR\x06shards\x12\x14\n" +

@@ -578,20 +578,139 @@ func (x *RoomReach) GetLost() []uint32 {
 	return nil
 }
 
+// LoadReport tells a shard's leader what the worker's rooms in that shard cost. It is sent twice a second.
+type LoadReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in a Heartbeat, over all shards.
+	Load float32 `protobuf:"fixed32,1,opt,name=load,proto3" json:"load,omitempty"`
+	// Rooms with no traffic are left out.
+	Rooms         []*RoomLoad `protobuf:"bytes,2,rep,name=rooms,proto3" json:"rooms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoadReport) Reset() {
+	*x = LoadReport{}
+	mi := &file_clusterpb_liveness_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadReport) ProtoMessage() {}
+
+func (x *LoadReport) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_liveness_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadReport.ProtoReflect.Descriptor instead.
+func (*LoadReport) Descriptor() ([]byte, []int) {
+	return file_clusterpb_liveness_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *LoadReport) GetLoad() float32 {
+	if x != nil {
+		return x.Load
+	}
+	return 0
+}
+
+func (x *LoadReport) GetRooms() []*RoomLoad {
+	if x != nil {
+		return x.Rooms
+	}
+	return nil
+}
+
+type RoomLoad struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Room  string                 `protobuf:"bytes,1,opt,name=room,proto3" json:"room,omitempty"`
+	// The part of the worker's load that the room's packets and bytes account for.
+	Load float32 `protobuf:"fixed32,2,opt,name=load,proto3" json:"load,omitempty"`
+	// What it sends, and so what a drain must relay.
+	BytesPerSecond uint64 `protobuf:"varint,3,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RoomLoad) Reset() {
+	*x = RoomLoad{}
+	mi := &file_clusterpb_liveness_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RoomLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RoomLoad) ProtoMessage() {}
+
+func (x *RoomLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_liveness_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RoomLoad.ProtoReflect.Descriptor instead.
+func (*RoomLoad) Descriptor() ([]byte, []int) {
+	return file_clusterpb_liveness_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *RoomLoad) GetRoom() string {
+	if x != nil {
+		return x.Room
+	}
+	return ""
+}
+
+func (x *RoomLoad) GetLoad() float32 {
+	if x != nil {
+		return x.Load
+	}
+	return 0
+}
+
+func (x *RoomLoad) GetBytesPerSecond() uint64 {
+	if x != nil {
+		return x.BytesPerSecond
+	}
+	return 0
+}
+
 // Full tells a worker to refuse joins, because the calls in progress need what capacity is left.
 type Full struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// It lapses after this time, unless it is repeated.
 	ValidMs uint32 `protobuf:"varint,1,opt,name=valid_ms,json=validMs,proto3" json:"valid_ms,omitempty"`
-	// The load is only projected, so joins wait until it has shown. An older worker refuses them.
-	Wait          bool `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The load is only estimated, so joins are not refused. They wait, and come in at joins_per_second.
+	Wait bool `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"`
+	// Workers of version 3 take it for 0.
+	JoinsPerSecond float32 `protobuf:"fixed32,3,opt,name=joins_per_second,json=joinsPerSecond,proto3" json:"joins_per_second,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Full) Reset() {
 	*x = Full{}
-	mi := &file_clusterpb_liveness_proto_msgTypes[7]
+	mi := &file_clusterpb_liveness_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +722,7 @@ func (x *Full) String() string {
 func (*Full) ProtoMessage() {}
 
 func (x *Full) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_liveness_proto_msgTypes[7]
+	mi := &file_clusterpb_liveness_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +735,7 @@ func (x *Full) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Full.ProtoReflect.Descriptor instead.
 func (*Full) Descriptor() ([]byte, []int) {
-	return file_clusterpb_liveness_proto_rawDescGZIP(), []int{7}
+	return file_clusterpb_liveness_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Full) GetValidMs() uint32 {
@@ -631,6 +750,13 @@ func (x *Full) GetWait() bool {
 		return x.Wait
 	}
 	return false
+}
+
+func (x *Full) GetJoinsPerSecond() float32 {
+	if x != nil {
+		return x.JoinsPerSecond
+	}
+	return 0
 }
 
 var File_clusterpb_liveness_proto protoreflect.FileDescriptor
@@ -681,10 +807,19 @@ const file_clusterpb_liveness_proto_rawDesc = "" +
 	"\bvalid_ms\x18\x06 \x01(\rR\avalidMs\"3\n" +
 	"\tRoomReach\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x12\n" +
-	"\x04lost\x18\x02 \x03(\rR\x04lost\"5\n" +
+	"\x04lost\x18\x02 \x03(\rR\x04lost\"Q\n" +
+	"\n" +
+	"LoadReport\x12\x12\n" +
+	"\x04load\x18\x01 \x01(\x02R\x04load\x12/\n" +
+	"\x05rooms\x18\x02 \x03(\v2\x19.lantern.cluster.RoomLoadR\x05rooms\"\\\n" +
+	"\bRoomLoad\x12\x12\n" +
+	"\x04room\x18\x01 \x01(\tR\x04room\x12\x12\n" +
+	"\x04load\x18\x02 \x01(\x02R\x04load\x12(\n" +
+	"\x10bytes_per_second\x18\x03 \x01(\x04R\x0ebytesPerSecond\"_\n" +
 	"\x04Full\x12\x19\n" +
 	"\bvalid_ms\x18\x01 \x01(\rR\avalidMs\x12\x12\n" +
-	"\x04wait\x18\x02 \x01(\bR\x04waitB0Z.github.com/lanternwork/lantern/proto/clusterpbb\x06proto3"
+	"\x04wait\x18\x02 \x01(\bR\x04wait\x12(\n" +
+	"\x10joins_per_second\x18\x03 \x01(\x02R\x0ejoinsPerSecondB0Z.github.com/lanternwork/lantern/proto/clusterpbb\x06proto3"
 
 var (
 	file_clusterpb_liveness_proto_rawDescOnce sync.Once
@@ -698,7 +833,7 @@ func file_clusterpb_liveness_proto_rawDescGZIP() []byte {
 	return file_clusterpb_liveness_proto_rawDescData
 }
 
-var file_clusterpb_liveness_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_clusterpb_liveness_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_clusterpb_liveness_proto_goTypes = []any{
 	(*Heartbeat)(nil),       // 0: lantern.cluster.Heartbeat
 	(*Watch)(nil),           // 1: lantern.cluster.Watch
@@ -707,15 +842,18 @@ var file_clusterpb_liveness_proto_goTypes = []any{
 	(*SuspicionReport)(nil), // 4: lantern.cluster.SuspicionReport
 	(*ReachReport)(nil),     // 5: lantern.cluster.ReachReport
 	(*RoomReach)(nil),       // 6: lantern.cluster.RoomReach
-	(*Full)(nil),            // 7: lantern.cluster.Full
+	(*LoadReport)(nil),      // 7: lantern.cluster.LoadReport
+	(*RoomLoad)(nil),        // 8: lantern.cluster.RoomLoad
+	(*Full)(nil),            // 9: lantern.cluster.Full
 }
 var file_clusterpb_liveness_proto_depIdxs = []int32{
 	6, // 0: lantern.cluster.ReachReport.rooms:type_name -> lantern.cluster.RoomReach
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	8, // 1: lantern.cluster.LoadReport.rooms:type_name -> lantern.cluster.RoomLoad
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_liveness_proto_init() }
@@ -729,7 +867,7 @@ func file_clusterpb_liveness_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_liveness_proto_rawDesc), len(file_clusterpb_liveness_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -172,6 +172,7 @@ type ToStore struct {
 	//	*ToStore_Prepared
 	//	*ToStore_Reload
 	//	*ToStore_ReadHistory
+	//	*ToStore_LoadReport
 	//	*ToStore_Locate
 	//	*ToStore_Read
 	//	*ToStore_Inspect
@@ -367,6 +368,15 @@ func (x *ToStore) GetReadHistory() *ReadHistory {
 	return nil
 }
 
+func (x *ToStore) GetLoadReport() *LoadReport {
+	if x != nil {
+		if x, ok := x.Kind.(*ToStore_LoadReport); ok {
+			return x.LoadReport
+		}
+	}
+	return nil
+}
+
 func (x *ToStore) GetLocate() *Locate {
 	if x != nil {
 		if x, ok := x.Kind.(*ToStore_Locate); ok {
@@ -499,6 +509,10 @@ type ToStore_ReadHistory struct {
 	ReadHistory *ReadHistory `protobuf:"bytes,19,opt,name=read_history,json=readHistory,proto3,oneof"`
 }
 
+type ToStore_LoadReport struct {
+	LoadReport *LoadReport `protobuf:"bytes,30,opt,name=load_report,json=loadReport,proto3,oneof"`
+}
+
 type ToStore_Locate struct {
 	// Calls, to the leader.
 	Locate *Locate `protobuf:"bytes,9,opt,name=locate,proto3,oneof"`
@@ -558,6 +572,8 @@ func (*ToStore_Prepared) isToStore_Kind() {}
 func (*ToStore_Reload) isToStore_Kind() {}
 
 func (*ToStore_ReadHistory) isToStore_Kind() {}
+
+func (*ToStore_LoadReport) isToStore_Kind() {}
 
 func (*ToStore_Locate) isToStore_Kind() {}
 
@@ -4197,7 +4213,10 @@ type WorkerStatus struct {
 	Rooms        uint32 `protobuf:"varint,5,opt,name=rooms,proto3" json:"rooms,omitempty"`
 	Participants uint32 `protobuf:"varint,6,opt,name=participants,proto3" json:"participants,omitempty"`
 	// Why its drain is waiting, if it is.
-	Waiting       string `protobuf:"bytes,7,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	Waiting string `protobuf:"bytes,7,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	// Why it gets rooms only as a last resort, if it does, and for how much longer if that is known.
+	Avoided       string `protobuf:"bytes,8,opt,name=avoided,proto3" json:"avoided,omitempty"`
+	AvoidedMs     uint32 `protobuf:"varint,9,opt,name=avoided_ms,json=avoidedMs,proto3" json:"avoided_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4279,6 +4298,20 @@ func (x *WorkerStatus) GetWaiting() string {
 		return x.Waiting
 	}
 	return ""
+}
+
+func (x *WorkerStatus) GetAvoided() string {
+	if x != nil {
+		return x.Avoided
+	}
+	return ""
+}
+
+func (x *WorkerStatus) GetAvoidedMs() uint32 {
+	if x != nil {
+		return x.AvoidedMs
+	}
+	return 0
 }
 
 type RoomStatus struct {
@@ -4422,8 +4455,7 @@ var File_clusterpb_store_proto protoreflect.FileDescriptor
 
 const file_clusterpb_store_proto_rawDesc = "" +
 	"\n" +
-	"\x15clusterpb/store.proto\x12\x0flantern.cluster\x1a\x18clusterpb/liveness.proto\x1a\x11logpb/entry.proto\x1a\x12logpb/record.proto\"\xca\n" +
-	"\n" +
+	"\x15clusterpb/store.proto\x12\x0flantern.cluster\x1a\x18clusterpb/liveness.proto\x1a\x11logpb/entry.proto\x1a\x12logpb/record.proto\"\x8a\v\n" +
 	"\aToStore\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12\x17\n" +
 	"\atime_us\x18\x11 \x01(\x03R\x06timeUs\x12\x10\n" +
@@ -4441,7 +4473,9 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x15last_leader_heartbeat\x18\r \x01(\v2 .lantern.cluster.LeaderHeartbeatH\x00R\x13lastLeaderHeartbeat\x127\n" +
 	"\bprepared\x18\x0e \x01(\v2\x19.lantern.cluster.PreparedH\x00R\bprepared\x121\n" +
 	"\x06reload\x18\x12 \x01(\v2\x17.lantern.cluster.ReloadH\x00R\x06reload\x12A\n" +
-	"\fread_history\x18\x13 \x01(\v2\x1c.lantern.cluster.ReadHistoryH\x00R\vreadHistory\x121\n" +
+	"\fread_history\x18\x13 \x01(\v2\x1c.lantern.cluster.ReadHistoryH\x00R\vreadHistory\x12>\n" +
+	"\vload_report\x18\x1e \x01(\v2\x1b.lantern.cluster.LoadReportH\x00R\n" +
+	"loadReport\x121\n" +
 	"\x06locate\x18\t \x01(\v2\x17.lantern.cluster.LocateH\x00R\x06locate\x12+\n" +
 	"\x04read\x18\n" +
 	" \x01(\v2\x15.lantern.cluster.ReadH\x00R\x04read\x124\n" +
@@ -4751,7 +4785,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x05floor\x18h \x01(\x04R\x05floor\x120\n" +
 	"\x05saved\x18x \x03(\v2\x1a.lantern.cluster.SavedRoomR\x05saved\x12\x1d\n" +
 	"\n" +
-	"saved_next\x18y \x01(\rR\tsavedNext\"\xfe\x01\n" +
+	"saved_next\x18y \x01(\rR\tsavedNext\"\xb7\x02\n" +
 	"\fWorkerStatus\x12,\n" +
 	"\x05hello\x18\x01 \x01(\v2\x16.lantern.cluster.HelloR\x05hello\x128\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x1a.lantern.cluster.HeartbeatR\theartbeat\x12\x16\n" +
@@ -4759,7 +4793,10 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\bdraining\x18\x04 \x01(\bR\bdraining\x12\x14\n" +
 	"\x05rooms\x18\x05 \x01(\rR\x05rooms\x12\"\n" +
 	"\fparticipants\x18\x06 \x01(\rR\fparticipants\x12\x18\n" +
-	"\awaiting\x18\a \x01(\tR\awaiting\"\xac\x01\n" +
+	"\awaiting\x18\a \x01(\tR\awaiting\x12\x18\n" +
+	"\aavoided\x18\b \x01(\tR\aavoided\x12\x1d\n" +
+	"\n" +
+	"avoided_ms\x18\t \x01(\rR\tavoidedMs\"\xac\x01\n" +
 	"\n" +
 	"RoomStatus\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12(\n" +
@@ -4840,16 +4877,17 @@ var file_clusterpb_store_proto_goTypes = []any{
 	(*ReachReport)(nil),     // 49: lantern.cluster.ReachReport
 	(*SuspicionReport)(nil), // 50: lantern.cluster.SuspicionReport
 	(*Silence)(nil),         // 51: lantern.cluster.Silence
-	(*Watch)(nil),           // 52: lantern.cluster.Watch
-	(*Ping)(nil),            // 53: lantern.cluster.Ping
-	(*Full)(nil),            // 54: lantern.cluster.Full
-	(*logpb.ShardList)(nil), // 55: lantern.log.ShardList
-	(*logpb.Worker)(nil),    // 56: lantern.log.Worker
-	(*logpb.Log)(nil),       // 57: lantern.log.Log
-	(*logpb.Saving)(nil),    // 58: lantern.log.Saving
-	(*logpb.Record)(nil),    // 59: lantern.log.Record
-	(*logpb.Claim)(nil),     // 60: lantern.log.Claim
-	(*logpb.Saved)(nil),     // 61: lantern.log.Saved
+	(*LoadReport)(nil),      // 52: lantern.cluster.LoadReport
+	(*Watch)(nil),           // 53: lantern.cluster.Watch
+	(*Ping)(nil),            // 54: lantern.cluster.Ping
+	(*Full)(nil),            // 55: lantern.cluster.Full
+	(*logpb.ShardList)(nil), // 56: lantern.log.ShardList
+	(*logpb.Worker)(nil),    // 57: lantern.log.Worker
+	(*logpb.Log)(nil),       // 58: lantern.log.Log
+	(*logpb.Saving)(nil),    // 59: lantern.log.Saving
+	(*logpb.Record)(nil),    // 60: lantern.log.Record
+	(*logpb.Claim)(nil),     // 61: lantern.log.Claim
+	(*logpb.Saved)(nil),     // 62: lantern.log.Saved
 }
 var file_clusterpb_store_proto_depIdxs = []int32{
 	3,  // 0: lantern.cluster.ToStore.attempt:type_name -> lantern.cluster.Attempt
@@ -4866,74 +4904,75 @@ var file_clusterpb_store_proto_depIdxs = []int32{
 	24, // 11: lantern.cluster.ToStore.prepared:type_name -> lantern.cluster.Prepared
 	21, // 12: lantern.cluster.ToStore.reload:type_name -> lantern.cluster.Reload
 	22, // 13: lantern.cluster.ToStore.read_history:type_name -> lantern.cluster.ReadHistory
-	33, // 14: lantern.cluster.ToStore.locate:type_name -> lantern.cluster.Locate
-	34, // 15: lantern.cluster.ToStore.read:type_name -> lantern.cluster.Read
-	35, // 16: lantern.cluster.ToStore.inspect:type_name -> lantern.cluster.Inspect
-	36, // 17: lantern.cluster.ToStore.drain:type_name -> lantern.cluster.Drain
-	37, // 18: lantern.cluster.ToStore.cancel:type_name -> lantern.cluster.Cancel
-	38, // 19: lantern.cluster.ToStore.finish_upgrade:type_name -> lantern.cluster.FinishUpgrade
-	39, // 20: lantern.cluster.ToStore.seal_shard:type_name -> lantern.cluster.SealShard
-	40, // 21: lantern.cluster.ToStore.start_list:type_name -> lantern.cluster.StartList
-	10, // 22: lantern.cluster.FromStore.leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
-	16, // 23: lantern.cluster.FromStore.assign:type_name -> lantern.cluster.Assign
-	25, // 24: lantern.cluster.FromStore.revoke:type_name -> lantern.cluster.Revoke
-	27, // 25: lantern.cluster.FromStore.acks:type_name -> lantern.cluster.Acks
-	31, // 26: lantern.cluster.FromStore.directory:type_name -> lantern.cluster.Directory
-	41, // 27: lantern.cluster.FromStore.reply:type_name -> lantern.cluster.Reply
-	15, // 28: lantern.cluster.FromStore.synced:type_name -> lantern.cluster.Synced
-	43, // 29: lantern.cluster.FromStore.reply_part:type_name -> lantern.cluster.ReplyPart
-	17, // 30: lantern.cluster.FromStore.prepare:type_name -> lantern.cluster.Prepare
-	23, // 31: lantern.cluster.FromStore.history:type_name -> lantern.cluster.History
-	52, // 32: lantern.cluster.FromStore.watch:type_name -> lantern.cluster.Watch
-	53, // 33: lantern.cluster.FromStore.ping:type_name -> lantern.cluster.Ping
-	54, // 34: lantern.cluster.FromStore.full:type_name -> lantern.cluster.Full
-	5,  // 35: lantern.cluster.FromStore.standing:type_name -> lantern.cluster.Standing
-	19, // 36: lantern.cluster.FromStore.standbys:type_name -> lantern.cluster.Standbys
-	55, // 37: lantern.cluster.FromStore.shard_list:type_name -> lantern.log.ShardList
-	7,  // 38: lantern.cluster.FromStore.node:type_name -> lantern.cluster.NodeState
-	6,  // 39: lantern.cluster.Standing.shortage:type_name -> lantern.cluster.Shortage
-	8,  // 40: lantern.cluster.NodeState.others:type_name -> lantern.cluster.NodeAddress
-	56, // 41: lantern.cluster.Hello.worker:type_name -> lantern.log.Worker
-	56, // 42: lantern.cluster.Ticket.owner:type_name -> lantern.log.Worker
-	10, // 43: lantern.cluster.Ticket.commit:type_name -> lantern.cluster.LeaderHeartbeat
-	14, // 44: lantern.cluster.Sync.holdings:type_name -> lantern.cluster.Holding
-	13, // 45: lantern.cluster.Sync.directory:type_name -> lantern.cluster.DirectoryCursor
-	24, // 46: lantern.cluster.Sync.prepared:type_name -> lantern.cluster.Prepared
-	57, // 47: lantern.cluster.Assign.log:type_name -> lantern.log.Log
-	18, // 48: lantern.cluster.Assign.kept:type_name -> lantern.cluster.Kept
-	58, // 49: lantern.cluster.Assign.saving:type_name -> lantern.log.Saving
-	57, // 50: lantern.cluster.Prepare.log:type_name -> lantern.log.Log
-	18, // 51: lantern.cluster.Prepare.kept:type_name -> lantern.cluster.Kept
-	20, // 52: lantern.cluster.Standbys.rooms:type_name -> lantern.cluster.Standby
-	56, // 53: lantern.cluster.Standby.owner:type_name -> lantern.log.Worker
-	56, // 54: lantern.cluster.Standby.standby:type_name -> lantern.log.Worker
-	59, // 55: lantern.cluster.History.records:type_name -> lantern.log.Record
-	60, // 56: lantern.cluster.Revoke.claim:type_name -> lantern.log.Claim
-	58, // 57: lantern.cluster.Append.saving:type_name -> lantern.log.Saving
-	28, // 58: lantern.cluster.Acks.acks:type_name -> lantern.cluster.Ack
-	0,  // 59: lantern.cluster.Release.reason:type_name -> lantern.cluster.Release.Reason
-	56, // 60: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
-	32, // 61: lantern.cluster.Directory.rooms:type_name -> lantern.cluster.Ownership
-	55, // 62: lantern.cluster.StartList.list:type_name -> lantern.log.ShardList
-	1,  // 63: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
-	60, // 64: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
-	57, // 65: lantern.cluster.Reply.log:type_name -> lantern.log.Log
-	44, // 66: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
-	42, // 67: lantern.cluster.Reply.saved:type_name -> lantern.cluster.SavedRoom
-	61, // 68: lantern.cluster.SavedRoom.saved:type_name -> lantern.log.Saved
-	45, // 69: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
-	46, // 70: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
-	47, // 71: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
-	55, // 72: lantern.cluster.Shard.list:type_name -> lantern.log.ShardList
-	42, // 73: lantern.cluster.Shard.saved:type_name -> lantern.cluster.SavedRoom
-	9,  // 74: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
-	48, // 75: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
-	60, // 76: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
-	77, // [77:77] is the sub-list for method output_type
-	77, // [77:77] is the sub-list for method input_type
-	77, // [77:77] is the sub-list for extension type_name
-	77, // [77:77] is the sub-list for extension extendee
-	0,  // [0:77] is the sub-list for field type_name
+	52, // 14: lantern.cluster.ToStore.load_report:type_name -> lantern.cluster.LoadReport
+	33, // 15: lantern.cluster.ToStore.locate:type_name -> lantern.cluster.Locate
+	34, // 16: lantern.cluster.ToStore.read:type_name -> lantern.cluster.Read
+	35, // 17: lantern.cluster.ToStore.inspect:type_name -> lantern.cluster.Inspect
+	36, // 18: lantern.cluster.ToStore.drain:type_name -> lantern.cluster.Drain
+	37, // 19: lantern.cluster.ToStore.cancel:type_name -> lantern.cluster.Cancel
+	38, // 20: lantern.cluster.ToStore.finish_upgrade:type_name -> lantern.cluster.FinishUpgrade
+	39, // 21: lantern.cluster.ToStore.seal_shard:type_name -> lantern.cluster.SealShard
+	40, // 22: lantern.cluster.ToStore.start_list:type_name -> lantern.cluster.StartList
+	10, // 23: lantern.cluster.FromStore.leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
+	16, // 24: lantern.cluster.FromStore.assign:type_name -> lantern.cluster.Assign
+	25, // 25: lantern.cluster.FromStore.revoke:type_name -> lantern.cluster.Revoke
+	27, // 26: lantern.cluster.FromStore.acks:type_name -> lantern.cluster.Acks
+	31, // 27: lantern.cluster.FromStore.directory:type_name -> lantern.cluster.Directory
+	41, // 28: lantern.cluster.FromStore.reply:type_name -> lantern.cluster.Reply
+	15, // 29: lantern.cluster.FromStore.synced:type_name -> lantern.cluster.Synced
+	43, // 30: lantern.cluster.FromStore.reply_part:type_name -> lantern.cluster.ReplyPart
+	17, // 31: lantern.cluster.FromStore.prepare:type_name -> lantern.cluster.Prepare
+	23, // 32: lantern.cluster.FromStore.history:type_name -> lantern.cluster.History
+	53, // 33: lantern.cluster.FromStore.watch:type_name -> lantern.cluster.Watch
+	54, // 34: lantern.cluster.FromStore.ping:type_name -> lantern.cluster.Ping
+	55, // 35: lantern.cluster.FromStore.full:type_name -> lantern.cluster.Full
+	5,  // 36: lantern.cluster.FromStore.standing:type_name -> lantern.cluster.Standing
+	19, // 37: lantern.cluster.FromStore.standbys:type_name -> lantern.cluster.Standbys
+	56, // 38: lantern.cluster.FromStore.shard_list:type_name -> lantern.log.ShardList
+	7,  // 39: lantern.cluster.FromStore.node:type_name -> lantern.cluster.NodeState
+	6,  // 40: lantern.cluster.Standing.shortage:type_name -> lantern.cluster.Shortage
+	8,  // 41: lantern.cluster.NodeState.others:type_name -> lantern.cluster.NodeAddress
+	57, // 42: lantern.cluster.Hello.worker:type_name -> lantern.log.Worker
+	57, // 43: lantern.cluster.Ticket.owner:type_name -> lantern.log.Worker
+	10, // 44: lantern.cluster.Ticket.commit:type_name -> lantern.cluster.LeaderHeartbeat
+	14, // 45: lantern.cluster.Sync.holdings:type_name -> lantern.cluster.Holding
+	13, // 46: lantern.cluster.Sync.directory:type_name -> lantern.cluster.DirectoryCursor
+	24, // 47: lantern.cluster.Sync.prepared:type_name -> lantern.cluster.Prepared
+	58, // 48: lantern.cluster.Assign.log:type_name -> lantern.log.Log
+	18, // 49: lantern.cluster.Assign.kept:type_name -> lantern.cluster.Kept
+	59, // 50: lantern.cluster.Assign.saving:type_name -> lantern.log.Saving
+	58, // 51: lantern.cluster.Prepare.log:type_name -> lantern.log.Log
+	18, // 52: lantern.cluster.Prepare.kept:type_name -> lantern.cluster.Kept
+	20, // 53: lantern.cluster.Standbys.rooms:type_name -> lantern.cluster.Standby
+	57, // 54: lantern.cluster.Standby.owner:type_name -> lantern.log.Worker
+	57, // 55: lantern.cluster.Standby.standby:type_name -> lantern.log.Worker
+	60, // 56: lantern.cluster.History.records:type_name -> lantern.log.Record
+	61, // 57: lantern.cluster.Revoke.claim:type_name -> lantern.log.Claim
+	59, // 58: lantern.cluster.Append.saving:type_name -> lantern.log.Saving
+	28, // 59: lantern.cluster.Acks.acks:type_name -> lantern.cluster.Ack
+	0,  // 60: lantern.cluster.Release.reason:type_name -> lantern.cluster.Release.Reason
+	57, // 61: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
+	32, // 62: lantern.cluster.Directory.rooms:type_name -> lantern.cluster.Ownership
+	56, // 63: lantern.cluster.StartList.list:type_name -> lantern.log.ShardList
+	1,  // 64: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
+	61, // 65: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
+	58, // 66: lantern.cluster.Reply.log:type_name -> lantern.log.Log
+	44, // 67: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
+	42, // 68: lantern.cluster.Reply.saved:type_name -> lantern.cluster.SavedRoom
+	62, // 69: lantern.cluster.SavedRoom.saved:type_name -> lantern.log.Saved
+	45, // 70: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
+	46, // 71: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
+	47, // 72: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
+	56, // 73: lantern.cluster.Shard.list:type_name -> lantern.log.ShardList
+	42, // 74: lantern.cluster.Shard.saved:type_name -> lantern.cluster.SavedRoom
+	9,  // 75: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
+	48, // 76: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
+	61, // 77: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
+	78, // [78:78] is the sub-list for method output_type
+	78, // [78:78] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_store_proto_init() }
@@ -4956,6 +4995,7 @@ func file_clusterpb_store_proto_init() {
 		(*ToStore_Prepared)(nil),
 		(*ToStore_Reload)(nil),
 		(*ToStore_ReadHistory)(nil),
+		(*ToStore_LoadReport)(nil),
 		(*ToStore_Locate)(nil),
 		(*ToStore_Read)(nil),
 		(*ToStore_Inspect)(nil),
