@@ -142,7 +142,7 @@ func TestAnOfferThatCannotBeServedNamesTheCause(t *testing.T) {
 
 func TestSimulcastLayersAreRankedByTheirLimitsOrElseByTheirOrder(t *testing.T) {
 	for lines, want := range map[string]string{
-		"a=rid:q send\na=rid:f send\na=simulcast:send q;~f":                                              `layers{rid:"q"} layers{rid:"f"}`,
+		"a=rid:q send\na=rid:f send\na=simulcast:send q;~f":                                            `layers{rid:"q"} layers{rid:"f"}`,
 		"a=rid:0 send\na=rid:1 send max-width=640\na=rid:2 send max-width=320\na=simulcast:send 0;1;2": `layers{rid:"2" width:320} layers{rid:"1" width:640} layers{rid:"0"}`,
 	} {
 		offer, tracks, err := accept(strings.TrimSpace(captured(t, "whip-chromium-156")) + "\n" + lines)

@@ -45,7 +45,7 @@ func (s *studio) watch(tiles uint32) *peer {
 	h := s.large.Connect(id, "", nil)
 	logged := &logpb.Member{
 		Participant: &signalpb.Participant{Id: id},
-		Credentials: &logpb.Credentials{Transport: &signalpb.Transport{VideoSlots: tiles, Vp8PayloadType: vp8Type}},
+		Credentials: &logpb.Credentials{Transport: &signalpb.Transport{VideoSlots: tiles, Vp8PayloadType: vp8Type, Vp8RtxPayloadType: vp8Type + 1}},
 		Progress:    &logpb.Progress{KeyedAt: 1, Slots: index.Initial(index.DefaultSettings(), tiles, s.now.Microseconds())},
 	}
 	for slot := range tiles {
