@@ -7,14 +7,17 @@ import (
 	"time"
 )
 
+// maxCatchUp is how much video a slot may send in one go, after its first frame. A browser's pacer sends about this much at once.
+const maxCatchUp = 50 * time.Millisecond
+
 // backlog is the video tracks that have news for their slots, oldest first.
 type backlog struct {
 	tracks []*track
 	// current is the track whose slots are being gone through, if any: those before
-	// next have been. It had news at since.
-	current *track
-	next    int
-	since   time.Duration
+	// next have been. It had news at since, and its slots were then up to behind from its newest frame.
+	current       *track
+	next          int
+	since, behind time.Duration
 	// limit is how many packets a Flush may send, or 0 for any number. left is what
 	// remains of that. Outside a Flush it is endless.
 	limit, left int
@@ -26,7 +29,7 @@ func (r *Room) LimitFlush(packets int) { r.backlog.limit = packets }
 // Backlog reports whether Flush has left any video unsent, and how long the oldest has waited.
 func (r *Room) Backlog(now time.Duration) (waited time.Duration, left bool) {
 	if b := &r.backlog; b.current != nil {
-		return now - b.since, true
+		return now - b.since + b.behind, true
 	}
 	return 0, false
 }
@@ -52,6 +55,7 @@ func (r *Room) Flush(now time.Duration) {
 		if b.current == nil {
 			t := b.tracks[taken]
 			b.current, b.next, b.since, t.dirty = t, 0, cmp.Or(t.touched, now), false
+			b.behind, t.behind = t.behind, 0
 			taken++
 		}
 		if r.flushCurrent(now); b.next < len(b.current.watchers) {
@@ -78,6 +82,22 @@ func (r *Room) flushCurrent(now time.Duration) {
 			b.next++
 		}
 	}
+}
+
+// yields reports whether a slot that has just sent a frame must leave the rest for another turn in the backlog.
+// After a stall every viewer then gets a picture before any gets all that it has missed.
+func (l *layer) yields(last *Packet) bool {
+	t := l.track
+	if last.Index+1 == l.next || t.room.backlog.current != t || t.screen() {
+		return false
+	}
+	newest := l.at(l.next - 1)
+	if newest == nil || newest.Captured-last.Captured <= maxCatchUp {
+		return false
+	}
+	t.behind = max(t.behind, newest.Captured-last.Captured)
+	t.touch()
+	return true
 }
 
 // unwatch takes a slot off the track.

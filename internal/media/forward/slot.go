@@ -180,7 +180,9 @@ func (s *slot) catchUp(l *layer, before, now time.Duration) {
 				return
 			}
 			*left--
-			s.advance(p, now)
+			if s.advance(p, now); p.Marker && before == forever && l.yields(p) {
+				return
+			}
 		} else if i >= l.gap && now < l.gapUntil {
 			l.track.wait()
 			return

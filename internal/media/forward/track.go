@@ -76,6 +76,8 @@ type track struct {
 	dirty, waiting bool
 	// touched is the first Flush that left it in the backlog, or 0.
 	touched time.Duration
+	// behind is the most video that a slot has left for its next turn there.
+	behind time.Duration
 	// awaited is since when slots have waited without a break, looked when a Tick last saw to them, and lookAfter how soon another need.
 	awaited, looked, lookAfter time.Duration
 }

@@ -201,8 +201,8 @@ func TestALargeRoomIsServedByAllCores(t *testing.T) {
 	})
 }
 
-// The machine is 70% busy, and stands still for 5% of the time.
-func TestStallsPauseNoTile(t *testing.T) {
+// The machine is 70% busy, and stands still for 5% of the time. A gap also has the time between two frames, and a round of the queue.
+func TestAGapLastsAboutAsLongAsItsStall(t *testing.T) {
 	onMachine(t, 2, func(m *machine) {
 		m.open(16, 7, 10)
 		m.play(time.Second)
@@ -210,7 +210,7 @@ func TestStallsPauseNoTile(t *testing.T) {
 		for range 8 {
 			stall := time.Duration(20+random.IntN(180)) * ms
 			m.steal(stall, 0, 1)
-			if m.play(stall + time.Duration(random.IntN(38))*stall + 3*frameTime); m.steps > 0 {
+			if m.play(stall + time.Duration(random.IntN(38))*stall + 3*frameTime); m.steps > 0 || m.longestGap > stall+4*frameTime {
 				m.t.Errorf("after a stall of %v, %d steps were shed, and the longest gap was %v", stall, m.steps, m.longestGap)
 			}
 		}

@@ -227,8 +227,16 @@ func TestAfterATakeoverAudioAndMainTilesGoLast(t *testing.T) {
 	all = append(all, s.open(28, 7, 1, true)...)
 	s.run(20 * time.Second)
 	expect(t, "everybody", all, 0.995, 0.95, 0)
-	if layers := all[0].Layers(); layers != 1 {
-		t.Errorf("publishers are asked for %d layers", layers)
+	// The few rooms that there is time for have all their video back.
+	s.run(time.Second)
+	shedding := 0
+	for _, m := range all {
+		if m.usable[smallTile] == 0 && m.Layers() == 1 {
+			shedding++
+		}
+	}
+	if shedding < len(all)*9/10 {
+		t.Errorf("only %d rooms of %d ask their publishers for one layer", shedding, len(all))
 	}
 }
 
