@@ -31,7 +31,7 @@ type Plane struct {
 	people     atomic.Int32
 
 	directory directory
-	queue     runQueue
+	balancer  balancer
 	stalls    stallGuard
 	pace      pace
 	timers    timers
