@@ -83,7 +83,7 @@ func (part *partition) postRoutine(c command) {
 	first := b.schedule()
 	b.mu.Unlock()
 	if first {
-		part.plane.enqueue(part.plane.now(), part)
+		part.plane.queue.push(part.plane.now(), part)
 	}
 }
 

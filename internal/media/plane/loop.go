@@ -26,7 +26,6 @@ type Loop struct {
 	plane  *Plane
 	number int
 	socket Sender
-	queue  runQueue
 	rest   func(time.Duration)
 	woken  chan struct{}
 	// parked says that it waits to be woken, and that nobody has set about that. The first loop never is.
@@ -94,7 +93,7 @@ func (l *Loop) Pass() (rest time.Duration, idle bool) {
 
 func (l *Loop) queueReady() {
 	if len(l.ready) > 0 {
-		l.plane.enqueue(l.now, l.ready...)
+		l.plane.queue.push(l.now, l.ready...)
 		clear(l.ready)
 		l.ready = l.ready[:0]
 	}
@@ -103,19 +102,16 @@ func (l *Loop) queueReady() {
 // serveRound gives turns, beside the other loops, until all partitions that
 // were waiting have had one. It reports whether any waits for another.
 func (l *Loop) serveRound() (left bool) {
-	for end := l.queue.roundEnd(); ; {
-		if l.batch, _, left = l.queue.take(l.batch[:0], end, 1); len(l.batch) == 0 {
+	p := l.plane
+	for end := p.queue.roundEnd(); ; {
+		var since time.Duration
+		if l.batch, since, left = p.queue.take(l.batch[:0], end, len(p.loops)); len(l.batch) == 0 {
 			return left
 		}
-		l.advance()
-		began, weight := l.now, 0
+		if l.advance(); left && l.now-since > p.pace.patience(l.now) {
+			p.recruit()
+		}
 		l.serve(l.batch)
-		for _, t := range l.batch {
-			weight += t.weight
-		}
-		for _, t := range l.batch {
-			t.worked.Add(int64(l.now-began) * int64(t.weight) / int64(weight))
-		}
 		clear(l.batch)
 		l.queueReady()
 	}

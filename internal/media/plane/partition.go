@@ -27,9 +27,6 @@ type partition struct {
 	inbox         inbox
 	weight, steps atomic.Int32
 	tickDue       instant
-	// home is the loop that gives it its turns, and worked how long they have lately taken.
-	home   atomic.Int32
-	worked atomic.Int64
 
 	// These do not change once it has started.
 	RoomConfig
@@ -96,11 +93,6 @@ func (part *partition) start() {
 	part.running, part.stall, part.gauge.surveyed = true, p.stalls.ended.get(), now
 	part.media.LimitFlush(minPackets)
 	part.weigh()
-	if part.inherited {
-		// Nothing is known of its cost yet, and a takeover needs every core.
-		part.home.Store(p.timers.count.Load() % int32(len(p.loops)))
-		p.staff(float64(len(p.loops)))
-	}
 	if p.pace.hear(now); part.inherited && part.first {
 		p.pace.eagerUntil.set(now + eagerSpan)
 	}
@@ -108,7 +100,7 @@ func (part *partition) start() {
 	part.inbox.scheduled = true
 	p.timers.add(part)
 	p.stalls.arm(now)
-	p.enqueue(now, part)
+	p.queue.push(now, part)
 	p.wake()
 }
 

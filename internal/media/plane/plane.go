@@ -31,7 +31,7 @@ type Plane struct {
 	people     atomic.Int32
 
 	directory directory
-	balancer  balancer
+	queue     runQueue
 	stalls    stallGuard
 	pace      pace
 	timers    timers

@@ -21,8 +21,6 @@ const (
 // burden is what a partition has had to shed, and what taking that back would cost. It belongs to the plane's triage.
 type burden struct {
 	reading
-	// cost is the share of a core that it takes.
-	cost float64
 	// taken are its steps, oldest first.
 	taken []step
 	// restored is when it last took one back, and expected the rate that it should then come to.

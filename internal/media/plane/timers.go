@@ -46,9 +46,9 @@ func (t *timers) run(l *Loop) {
 		}
 	}
 	p := l.plane
-	p.balancer.balance(p, t.partitions, l.now)
 	p.impairment.survey(t.partitions, l.now)
 	if w, ended := p.meter.endWindow(p, l.now); ended {
+		p.staff(w.cores)
 		p.triage.observe(t.partitions, w)
 	}
 }
