@@ -14,7 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/credentials"
-	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/replica"
 	"github.com/lanternwork/lantern/internal/shards"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -147,7 +147,7 @@ func sealingKeysOf(ctx context.Context, store *shards.Set, shard int, name strin
 	if err != nil || reply.GetFailure() == clusterpb.Reply_FAILURE_NOT_FOUND {
 		return nil, err
 	}
-	state, err := room.Load(reply.GetLog())
+	state, err := replica.Load(reply.GetLog())
 	if err != nil {
 		return nil, fmt.Errorf("room %q: %w", name, err)
 	}

@@ -9,7 +9,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/gateway"
-	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/proto/signalpb"
 	"github.com/lanternwork/lantern/token"
@@ -162,7 +162,7 @@ func TestANewEraRecoversASleeperOnlyIfNothingSurvived(t *testing.T) {
 		"a gateway survived":    {true, false, 0, false},
 		"a disk survived":       {false, true, 0, false},
 		"nothing survived":      {true, true, 0, true},
-		"that was too long ago": {true, true, room.RecoveryTime + time.Minute, false},
+		"that was too long ago": {true, true, joining.RecoveryTime + time.Minute, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inRig(t, 1, func(t *testing.T, r *rig) {

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -62,7 +62,7 @@ func TestTheRepeatOfACallThatFoundNoMeetingIsForNoLaterOne(t *testing.T) {
 				for range 2 {
 					status := r.call("DELETE", "/rooms/r", "", "key")
 					s := r.workers[0].next()
-					if c := s.GetCommand(); c.GetLife() == 0 || !room.Life(firstEpoch).Follows(room.Epoch(c.GetLife())) || c.GetLifeImplied() {
+					if c := s.GetCommand(); c.GetLife() == 0 || !epochs.MeetingID(firstEpoch).Follows(epochs.Epoch(c.GetLife())) || c.GetLifeImplied() {
 						t.Errorf("a later meeting would take %v", c)
 					}
 					s.decide(rejected(signalpb.Error_CODE_NOT_FOUND, "the room has ended"))

@@ -9,7 +9,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/gateway/directory"
 	"github.com/lanternwork/lantern/internal/gateway/session"
-	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -120,7 +120,7 @@ func (rs *rooms) claim(o directory.Owner) *logpb.Claim {
 func (rs *rooms) noteEra(shard int, era uint32) {
 	if era != 0 {
 		rs.firstEra[shard].CompareAndSwap(0, era)
-		rs.eraStart[shard].Store(uint64(room.FirstEpoch(era)))
+		rs.eraStart[shard].Store(uint64(epochs.FirstEpoch(era)))
 	}
 }
 

@@ -10,13 +10,11 @@ import (
 
 	"github.com/lanternwork/lantern/internal/media"
 	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
-
-// rememberedDepartures is how many spent secrets a late join is recognised among.
-const rememberedDepartures = 1024
 
 // Claim applies the log's next record, which is a claim.
 func (s *State) Claim(claim *logpb.Claim) {
@@ -46,25 +44,22 @@ func NeedsTime(entry *logpb.Entry) bool {
 }
 
 // Add applies the log's next entry, and never changes it.
-func (s *State) Add(entry *logpb.Entry) { s.absorb(unshared(entry)) }
-
-// unshared returns an entry that absorb may keep.
-func unshared(entry *logpb.Entry) *logpb.Entry {
+func (s *State) Add(entry *logpb.Entry) {
 	if entry.GetCheckpoint() != nil {
-		return proto.CloneOf(entry)
+		entry = proto.CloneOf(entry)
 	}
-	return entry
+	s.Absorb(entry)
 }
 
-// absorb keeps a checkpoint's slots, and goes on to change them. Copying them would be most of a replay.
-func (s *State) absorb(entry *logpb.Entry) {
+// Absorb is Add for an entry that the caller gives up. It keeps a checkpoint's slots, and goes on to change them. Copying them would be most of a replay.
+func (s *State) Absorb(entry *logpb.Entry) {
 	s.position++
 	s.predecessors.note(entry.Event)
 	if s.Legacy() {
 		s.absorbLegacy(entry)
 		return
 	}
-	s.trackArrivals(entry)
+	s.ApplyArrivals(entry)
 	s.trackSilences(entry)
 	s.applyEvent(entry, s.happen)
 	s.noteOver(entry)
@@ -81,7 +76,7 @@ func (s *State) applyEvent(entry *logpb.Entry, happen func(*signalpb.Event, *log
 		s.roster.note(event)
 	}
 	if entry.Command != 0 {
-		s.commands.remember(s.position, s.Life(), s.Version(), entry)
+		s.commands.remember(s.position, s.MeetingID(), s.Version(), entry)
 	}
 }
 
@@ -92,7 +87,7 @@ func (s *State) applyDetail(entry *logpb.Entry) {
 	case *logpb.Entry_Opened:
 		s.settings = detail.Opened
 	case *logpb.Entry_Broken:
-		s.breakLog(s.epoch, s.position-1)
+		s.breakLog(s.Epoch(), s.position-1)
 	case *logpb.Entry_Vouched:
 		s.carryKeysInto(detail.Vouched)
 	case *logpb.Entry_Notified:
@@ -102,9 +97,9 @@ func (s *State) applyDetail(entry *logpb.Entry) {
 	case *logpb.Entry_KeepsLosses:
 		s.keepsLosses = detail.KeepsLosses
 	case *logpb.Entry_Recovered:
-		s.applyRecovery(detail.Recovered, entry.TimeUs)
+		s.ApplyRecovery(detail.Recovered, entry.TimeUs)
 	case *logpb.Entry_PlacesLapsed:
-		s.entrance.returning = nil
+		s.ApplyLapse()
 	case *logpb.Entry_FeedLost:
 		if m := s.members[detail.FeedLost]; m != nil {
 			m.FeedLost = true
@@ -141,13 +136,16 @@ func (s *State) happen(event *signalpb.Event, entry *logpb.Entry) {
 	case *signalpb.Event_Granted:
 		s.applyGrants(kind.Granted, entry)
 	case *signalpb.Event_Policy:
-		s.entrance.setPolicy(kind.Policy)
+		s.ApplyPolicy(kind.Policy)
 	case *signalpb.Event_Guest:
-		s.applyGuest(kind.Guest, entry)
+		if listed := s.Guest(kind.Guest.Identity); listed != nil && kind.Guest.State == signalpb.Guest_STATE_DENIED {
+			s.bar(kind.Guest.Identity, listed, entry.TimeUs)
+		}
+		s.ApplyGuest(kind.Guest, entry)
 	case *signalpb.Event_Barred:
-		s.bar(kind.Barred.Identity, s.former(kind.Barred.Identity), entry.TimeUs)
+		s.bar(kind.Barred.Identity, s.Departed(kind.Barred.Identity), entry.TimeUs)
 	case *signalpb.Event_Readmitted:
-		delete(s.removals, kind.Readmitted.Identity)
+		s.ApplyReadmission(kind.Readmitted.Identity)
 	case *signalpb.Event_Published:
 		s.lastID = kind.Published.Id
 		s.publish(kind.Published)
@@ -192,16 +190,16 @@ func (s *State) happen(event *signalpb.Event, entry *logpb.Entry) {
 
 func (s *State) applyJoin(who *signalpb.Participant, entry *logpb.Entry, inherit func(*logpb.Member, *logpb.Former)) {
 	s.lastID = who.Id
-	s.entrance.drop(who.Identity)
-	former, credentials := s.takeFormer(who.Identity), entry.GetCredentials()
-	m := &logpb.Member{Participant: who, Credentials: credentials, JoinedAt: s.position, Override: credentials.GetOverride(), SilencedBefore: former.GetSilenced()}
-	if hash := former.GetInterrupted(); hash != 0 && s.arrivals != nil {
-		s.arrivals.Ended = newest(append(s.arrivals.Ended, hash), rememberedEnded)
-	}
-	inherit(m, former)
-	s.decidedSize += decidedSize(who.Identity, m) - decidedSize(who.Identity, former)
+	credentials := entry.GetCredentials()
+	departed := s.ApplyJoin(who.Identity, credentials, entry.TimeUs)
+	m := &logpb.Member{Participant: who, Credentials: credentials, JoinedAt: s.position, Override: credentials.GetOverride(), SilencedBefore: departed.GetSilenced()}
+	inherit(m, departed)
+	s.decidedSize += decidedSize(who.Identity, m) - decidedSize(who.Identity, departed)
 	s.add(m)
-	s.noteToken(credentials, entry.TimeUs)
+}
+
+func (s *State) bar(identity string, held joining.HeldToken, nowUs int64) {
+	s.redecideDeparted(identity, func() { s.ApplyRemoval(identity, held, nowUs) })
 }
 
 func (s *State) applyAttributes(m *logpb.Member, changes map[string]string, entry *logpb.Entry) {
@@ -222,18 +220,18 @@ func (s *State) applyLeave(left *signalpb.Leave, entry *logpb.Entry) {
 	m := s.members[left.Participant]
 	held := m.GetCredentials()
 	if m != nil {
-		s.addFormer(m)
+		s.ApplyDeparture(m)
 		s.remove(m)
 	}
-	switch former := s.formers.find(left.Identity); {
+	switch departed := s.RecentlyDeparted(left.Identity); {
 	case left.Reason == signalpb.Leave_REASON_REMOVED && entry.TimeUs != 0:
 		s.bar(left.Identity, held, entry.TimeUs)
-	case left.Reason == signalpb.Leave_REASON_TIMED_OUT && former != nil:
-		former.TimedOut, former.Silenced = hashStart(held.GetSecretHash()), silencedSources(m)
-	case m.GetFeedLost() && former != nil:
-		former.Silenced = silencedSources(m)
-	case m.GetRepublishedUs() == 0 && former != nil: // Its client may be about to try again.
-		former.Silenced = m.GetSilencedBefore()
+	case left.Reason == signalpb.Leave_REASON_TIMED_OUT && departed != nil:
+		departed.TimedOut, departed.Silenced = joining.HashStart(held.GetSecretHash()), silencedSources(m)
+	case m.GetFeedLost() && departed != nil:
+		departed.Silenced = silencedSources(m)
+	case m.GetRepublishedUs() == 0 && departed != nil: // Its client may be about to try again.
+		departed.Silenced = m.GetSilencedBefore()
 	}
 }
 
@@ -249,11 +247,11 @@ func (s *State) remove(m *logpb.Member) {
 	id := m.Participant.GetId()
 	delete(s.members, id)
 	if Hidden(m.Participant) {
-		s.entrance.hidden--
+		s.hidden--
 	}
 	delete(s.byIdentity, m.Participant.GetIdentity())
 	delete(s.bySecret, string(m.Credentials.GetSecretHash()))
-	s.departed = append(s.departed[max(0, len(s.departed)+1-rememberedDepartures):], hashStart(m.Credentials.GetSecretHash()))
+	s.ApplySpent(m.Credentials.GetSecretHash())
 	for _, sub := range m.Subscriptions {
 		delete(s.viewers[sub.Track], id)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -15,7 +16,7 @@ func TestAChangeOfOneAttributeDoesNotRebuildTheOthers(t *testing.T) {
 	for i := range 1000 {
 		who.Attributes[fmt.Sprint(i)] = "v"
 	}
-	s := restore(&logpb.State{Members: []*logpb.Member{{Participant: who}}})
+	s := Restore(&logpb.State{Members: []*logpb.Member{{Participant: who}}})
 	change := &logpb.Entry{Event: &signalpb.Event{Actor: 1, Kind: &signalpb.Event_Attributes{
 		Attributes: &signalpb.Attributes{Participant: 1, Values: map[string]string{"0": "w"}},
 	}}}
@@ -37,5 +38,25 @@ func TestAShallowCopyHasEveryField(t *testing.T) {
 	}
 	if copied := shallowCopy(who); !proto.Equal(copied, who) {
 		t.Errorf("the copy is %v", copied)
+	}
+}
+
+// BenchmarkReplayAnExodus replays a room of 3,000 with cameras, which most have just left.
+func BenchmarkReplayAnExodus(b *testing.B) {
+	l := &randomLog{State: replay(nil)}
+	l.add(Open(Version))
+	for i := range MaxParticipants {
+		admission := &clusterpb.Admission{Participant: &signalpb.Participant{Identity: fmt.Sprint(i)}, Grants: &signalpb.Grants{Publish: true, Subscribe: true}, Transport: transport()}
+		entries, _ := l.Admit(secretOf(i), admission, 0)
+		l.add(entries[0])
+		id := l.lastID
+		l.add(l.Request(id, 1, parse(fmt.Sprintf(publishCamera, "v"))))
+		l.add(l.Request(id, 2, parse(`subscribe {track: 2}`)))
+	}
+	for _, m := range l.Members()[325:] {
+		l.add(l.Dismiss(m.Participant.Id, signalpb.Leave_REASON_LEFT))
+	}
+	for b.Loop() {
+		replay(&logpb.Log{First: 1, Records: l.log})
 	}
 }

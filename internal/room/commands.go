@@ -7,6 +7,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/room/epochs"
+	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -33,12 +35,12 @@ type commandMemory struct {
 	repeatableUntilUs int64
 }
 
-func (m *commandMemory) remember(position uint64, life Life, version uint32, entry *logpb.Entry) {
+func (m *commandMemory) remember(position uint64, meeting epochs.MeetingID, version uint32, entry *logpb.Entry) {
 	outcome := &signalpb.Event{Position: position, Kind: entry.Event.GetKind()}
 	// The contents may be large or private, and a repeat brings them again.
 	switch kind := outcome.Kind.(type) {
 	case *signalpb.Event_Message:
-		outcome.Kind = recipientOf(kind.Message)
+		outcome.Kind = RecipientOf(kind.Message)
 	case *signalpb.Event_Metadata:
 		outcome.Kind = &signalpb.Event_Metadata{Metadata: &signalpb.Metadata{}}
 	case *signalpb.Event_Attributes:
@@ -46,7 +48,7 @@ func (m *commandMemory) remember(position uint64, life Life, version uint32, ent
 	}
 	command := &logpb.Command{Id: entry.Command, Outcome: outcome, Digest: entry.Digest}
 	if entry.Event == nil || outcome.GetPolicy() != nil || outcome.GetMetadata() != nil { // It may have asked for a meeting.
-		command.Life = uint64(life)
+		command.Life = uint64(meeting)
 	}
 	repeats := appRepeats
 	if entry.Digest == 0 {
@@ -124,9 +126,9 @@ func (s *State) Answer(command *clusterpb.Command, now time.Duration) *signalpb.
 	}
 }
 
-// LifeOf returns the life of the meeting that a command has made or found, or 0.
-func (s *State) LifeOf(command *clusterpb.Command, now time.Duration) Life {
-	return Life(s.commands.find(command, now).GetLife())
+// MeetingOf returns the id of the meeting that a command has made or found, or 0.
+func (s *State) MeetingOf(command *clusterpb.Command, now time.Duration) epochs.MeetingID {
+	return epochs.MeetingID(s.commands.find(command, now).GetLife())
 }
 
 // misses returns the refusal of a command that has no meeting to act on, or else nil.
@@ -135,7 +137,7 @@ func (s *State) misses(command *clusterpb.Command) *signalpb.Error {
 	case command.Create:
 	// A removal outlasts its meeting, so it can be lifted in any later one, or between them.
 	case readmit != nil && (s.isFor(command) || command.LifeImplied &&
-		!s.removals.since(readmit.Identity, command.FirstTriedUs)): //mutant:later-removal
+		!s.RemovedSince(readmit.Identity, command.FirstTriedUs)): //mutant:later-removal
 	// Between meetings, these change the room's saved settings.
 	case s.saved != nil && SetsSaved(command) && s.isFor(command):
 	case s.saved != nil && SetsSaved(command) && command.Position != 0: // No earlier try ties it to a meeting, and the room is still there.
@@ -152,10 +154,10 @@ func (s *State) misses(command *clusterpb.Command) *signalpb.Error {
 // The people whom a new era put out come back by themselves, so one that names neither a meeting nor a track follows them.
 func (s *State) isFor(command *clusterpb.Command) bool {
 	if command.Position == 0 && command.FirstTriedUs != 0 && s.boundary.timeUs != 0 { //mutant:time-over-life
-		return !s.boundary.follows(command) // The life of a repeat may come from a gateway's stale directory.
+		return !s.boundary.follows(command) // The meeting id of a repeat may come from a gateway's stale directory.
 	}
-	life, namesTrack := Epoch(command.Life), command.Change.GetMute() != nil || command.Change.GetUnpublish() != nil
-	return !s.boundary.follows(command) && (life == 0 || !s.Life().Follows(life) || command.LifeImplied && !namesTrack && s.goesOn(life)) //mutant:command-meeting
+	meeting, namesTrack := epochs.Epoch(command.Life), command.Change.GetMute() != nil || command.Change.GetUnpublish() != nil
+	return !s.boundary.follows(command) && (meeting == 0 || !s.MeetingID().Follows(meeting) || command.LifeImplied && !namesTrack && s.GoesOn(meeting)) //mutant:command-meeting
 }
 
 // boundary is where a meeting last began or ended. A new era's end and start do not count, since the meeting goes on.
@@ -242,12 +244,12 @@ func (s *State) Command(command *clusterpb.Command) (entry *logpb.Entry) {
 // aboutAbsent decides a change about somebody who is not in the room. A guest can be removed,
 // and so can one who has left, or leaving for a moment would be a way to avoid it.
 func (s *State) aboutAbsent(identity string, change *signalpb.Change) *signalpb.Event {
-	guest, former := s.entrance.find(identity), s.former(identity)
+	guest, departed := s.Guest(identity), s.Departed(identity)
 	switch {
-	case change.GetLeave() == nil || guest == nil && (former == nil || former.Removed && bars(s.removals[identity], former.IssuedUs)):
+	case change.GetLeave() == nil || guest == nil && (departed == nil || departed.Removed && joining.Bars(s.Removal(identity), departed.IssuedUs)):
 		return Rejection(refuse(signalpb.Error_CODE_NOT_FOUND, "nobody in the room has the identity %s", quoted(identity)))
 	case guest != nil:
-		return guestEntry(guest.Guest, signalpb.Guest_STATE_DENIED).Event
+		return joining.GuestEntry(guest.Guest, signalpb.Guest_STATE_DENIED).Event
 	}
 	return &signalpb.Event{Kind: &signalpb.Event_Barred{Barred: &signalpb.Barred{Identity: identity}}}
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/internal/room/epochs"
+	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -43,15 +45,15 @@ func (s *State) Vouch(history uint64) *logpb.Entry {
 }
 
 // breakLog takes the claim that found the log in doubt.
-func (s *State) breakLog(epoch Epoch, position uint64) {
+func (s *State) breakLog(epoch epochs.Epoch, position uint64) {
 	s.custody.unvouched = false
 	s.noteBreak(epoch, position)
 	s.dropKeys(func(uint32) bool { return true })
 }
 
 // noteBreak takes a claim before which records may be missing.
-func (s *State) noteBreak(epoch Epoch, position uint64) {
-	s.custody.breaks = newest(append(s.custody.breaks, &logpb.Break{Epoch: uint64(epoch), Position: position}), rememberedBreaks)
+func (s *State) noteBreak(epoch epochs.Epoch, position uint64) {
+	s.custody.breaks = slice.Newest(append(s.custody.breaks, &logpb.Break{Epoch: uint64(epoch), Position: position}), rememberedBreaks)
 	// Two histories that begin from the same copy have different epochs, and so skip to different ids.
 	if s.Version() >= 4 {
 		s.lastID += lostIDs + uint32(epoch%lostIDs) //mutant:skip-ids
@@ -69,9 +71,9 @@ func (s *State) dropKeys(picks func(claims uint32) bool) {
 
 // Lost reports whether somebody who was last served under an epoch, and read
 // through a position, has read records that are no longer in the log.
-func (s *State) Lost(served Epoch, position uint64) bool {
+func (s *State) Lost(served epochs.Epoch, position uint64) bool {
 	return served != 0 && slices.ContainsFunc(s.custody.breaks, func(b *logpb.Break) bool {
-		return served < Epoch(b.Epoch) && position >= b.Position
+		return served < epochs.Epoch(b.Epoch) && position >= b.Position
 	})
 }
 
@@ -83,10 +85,10 @@ func (s *State) enterHistory(claim *logpb.Claim) {
 		// The keys go on for as long as owners hand them over. A build that vouches for nothing leaves no history either.
 		if c.history != 0 && c.history != claim.History {
 			c.unvouched = true
-			s.noteBreak(Epoch(claim.Epoch), s.position) //mutant:unvouched-drain
+			s.noteBreak(epochs.Epoch(claim.Epoch), s.position) //mutant:unvouched-drain
 		}
 	case c.unvouched || c.history != claim.History:
-		s.breakLog(Epoch(claim.Epoch), s.position)
+		s.breakLog(epochs.Epoch(claim.Epoch), s.position)
 	}
 	if s.carryKeysInto(cmp.Or(claim.History, c.history)); c.history != 0 {
 		s.dropKeys(index.Exhausted)

@@ -3,6 +3,7 @@ package room
 import (
 	"testing"
 
+	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -29,23 +30,23 @@ func TestKeysOutliveAHistoryOnlyIfTheirOwnerVouchedForTheLog(t *testing.T) {
 		s.Add(s.Vouch(1))
 		id := s.Members()[0].Participant.Id
 		s.Add(&logpb.Entry{Detail: &logpb.Entry_Keys{Keys: &logpb.Keys{Participant: id, Sealed: []byte("keys")}}})
-		served := s.epoch + 1
+		served := s.Epoch() + 1
 		s.Claim(&logpb.Claim{Epoch: uint64(served), Cause: crash, History: 1})
 		whole := s.Position()
 		for _, step := range c.steps {
 			if step.cause == vouch {
-				if s.Add(s.Vouch(step.history)); s.epoch == served {
+				if s.Add(s.Vouch(step.history)); s.Epoch() == served {
 					whole = s.Position()
 				}
 			} else {
-				s.Claim(&logpb.Claim{Epoch: uint64(s.epoch) + 1, Cause: step.cause, History: step.history})
+				s.Claim(&logpb.Claim{Epoch: uint64(s.Epoch()) + 1, Cause: step.cause, History: step.history})
 			}
 			s = viaSnapshot(s)
 		}
 		if kept := s.Member(id).SealedKeys != nil; kept != c.kept {
 			t.Errorf("%s: keys kept: %t", name, kept)
 		}
-		if s.Lost(served, s.Position()) == c.kept || s.Lost(served, whole) || s.Lost(s.epoch, s.Position()) {
+		if s.Lost(served, s.Position()) == c.kept || s.Lost(served, whole) || s.Lost(s.Epoch(), s.Position()) {
 			t.Errorf("%s: the breaks are %v", name, s.custody.breaks)
 		}
 	}
@@ -62,7 +63,7 @@ func TestKeysSkipRangesInEachHistoryUntilNoneIsLeft(t *testing.T) {
 		}
 		moves := -1
 		for ; s.Member(id).SealedKeys != nil && moves < 2000; moves++ {
-			s.Claim(&logpb.Claim{Epoch: uint64(s.epoch) + 1, Cause: logpb.Claim_CAUSE_DRAINED})
+			s.Claim(&logpb.Claim{Epoch: uint64(s.Epoch()) + 1, Cause: logpb.Claim_CAUSE_DRAINED})
 		}
 		if moves != c.moves {
 			t.Errorf("after %d new histories the keys lasted for %d moves, want %d", c.histories, moves, c.moves)
@@ -74,13 +75,13 @@ func TestKeysSkipRangesInEachHistoryUntilNoneIsLeft(t *testing.T) {
 func TestSomebodyWhoWasKeyedAfterOneBreakIsNotHeldToItAtTheNext(t *testing.T) {
 	s, secret := meeting(), []byte("secret")
 	joined := &signalpb.Event{Kind: &signalpb.Event_Joined{Joined: &signalpb.Participant{Id: 99, Identity: "zoe"}}}
-	s.Add(&logpb.Entry{Event: joined, Detail: &logpb.Entry_Credentials{Credentials: &logpb.Credentials{SecretHash: HashSecret(secret)}}})
-	s.Claim(&logpb.Claim{Epoch: uint64(s.epoch) + 1, Cause: logpb.Claim_CAUSE_FAILED})
+	s.Add(&logpb.Entry{Event: joined, Detail: &logpb.Entry_Credentials{Credentials: &logpb.Credentials{SecretHash: joining.HashSecret(secret)}}})
+	s.Claim(&logpb.Claim{Epoch: uint64(s.Epoch()) + 1, Cause: logpb.Claim_CAUSE_FAILED})
 	var read uint64
 	for history := range uint64(2) {
 		s.Add(&logpb.Entry{Detail: &logpb.Entry_Keys{Keys: &logpb.Keys{Participant: 99, Sealed: []byte("keys")}}})
 		read = s.Position()
-		s.Claim(&logpb.Claim{Epoch: uint64(s.epoch) + 1, Cause: logpb.Claim_CAUSE_FAILED, History: history + 1})
+		s.Claim(&logpb.Claim{Epoch: uint64(s.Epoch()) + 1, Cause: logpb.Claim_CAUSE_FAILED, History: history + 1})
 	}
 	s = viaSnapshot(s)
 	if s.Forked(&clusterpb.Resumption{Secret: secret, Position: read}) || !s.Forked(&clusterpb.Resumption{Secret: secret, Position: read + 1}) {

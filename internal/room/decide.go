@@ -2,20 +2,15 @@ package room
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
-	"maps"
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/media"
 	"github.com/lanternwork/lantern/internal/media/index"
-	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -32,86 +27,6 @@ func Open(cluster uint32) *logpb.Entry {
 	return &logpb.Entry{Detail: &logpb.Entry_Opened{Opened: settings}}
 }
 
-// HashSecret is what the log keeps of a resume secret.
-func HashSecret(secret []byte) []byte {
-	hash := sha256.Sum256(secret)
-	return hash[:]
-}
-
-func hashStart(hash []byte) uint64 {
-	var start [8]byte
-	copy(start[:], hash)
-	return binary.BigEndian.Uint64(start[:])
-}
-
-// Holder returns the participant that joined with a secret, or 0.
-func (s *State) Holder(secret []byte) uint32 { return s.bySecret[string(HashSecret(secret))] }
-
-// Admit returns the entries that let somebody in. The first of two removes an
-// earlier participant of the same identity. For somebody who must wait they only
-// list a guest, so that the secret still has no Holder: ask again after a change.
-func (s *State) Admit(secret []byte, admission *clusterpb.Admission, now time.Duration) ([]*logpb.Entry, *signalpb.Error) {
-	entries, refusal := s.entriesOfJoin(secret, admission, now)
-	if len(entries) > 0 {
-		refusal = s.checkSpace(entries[len(entries)-1])
-	}
-	if refusal != nil {
-		return nil, refusal
-	}
-	return entries, nil
-}
-
-func (s *State) entriesOfJoin(secret []byte, admission *clusterpb.Admission, now time.Duration) ([]*logpb.Entry, *signalpb.Error) {
-	if len(secret) != SecretSize {
-		return nil, refuse(signalpb.Error_CODE_INVALID, "the secret must have %d bytes", SecretSize)
-	}
-	who := proto.CloneOf(admission.GetParticipant())
-	if err := CheckJoin(who, admission.GetTransport()); err != nil {
-		return nil, refuse(signalpb.Error_CODE_INVALID, "%v", err)
-	}
-	if refusal := s.checkExtensions(admission.GetTransport()); refusal != nil {
-		return nil, refusal
-	}
-	if s.barred(who.Identity, admission.IssuedUs, now) {
-		return nil, refuse(signalpb.Error_CODE_FORBIDDEN, "you were removed from the room, and the token was not issued after that")
-	}
-	// A gateway that was paused or cut off passes on joins that others have long since served.
-	if s.Spent(secret) {
-		return nil, refuse(signalpb.Error_CODE_REJOIN, "the participant that joined with this secret has left")
-	}
-	former := s.lastStay(who.Identity)
-	grants, override := carriedGrants(former, admission)
-	if wait, refusal := s.screen(secret, admission, grants, former); refusal != nil {
-		return nil, refusal
-	} else if wait {
-		return s.enterWaitingRoom(secret, admission)
-	}
-	var entries []*logpb.Entry
-	if earlier := s.byIdentity[who.Identity]; earlier != 0 {
-		entries = append(entries, s.Dismiss(earlier, signalpb.Leave_REASON_REPLACED))
-	} else if len(s.members)+s.entrance.seatsHeld(who.Identity) >= MaxParticipants {
-		return nil, refuse(signalpb.Error_CODE_LIMIT, "the room is at its limit of %d participants", MaxParticipants)
-	}
-	credentials := &logpb.Credentials{
-		SecretHash: HashSecret(secret), Grants: grants, Override: override, Transport: admission.Transport,
-		IssuedUs: admission.IssuedUs, ExpiresUs: admission.ExpiresUs, AskedUs: admission.AskedUs, //mutant:join-time
-		Continues: continued(admission.Previous), ContinuesLife: admission.Previous.GetLife(), DatesJoins: admission.TakesMissed,
-		SignedKeys: slices.Sorted(maps.Keys(who.Attributes)),
-	}
-	who.Id, who.Grants = s.lastID+1, cmp.Or(grants, &signalpb.Grants{})
-	_, imposed := carriedRulings(former, credentials, who.Attributes)
-	// An empty value only reserves its key, so the merge drops it.
-	who.Attributes = merged(who.Attributes, imposed)
-	if err := checkAttributes(who.Attributes); err != nil {
-		return nil, refuse(signalpb.Error_CODE_LIMIT, "with those that the admin API set, %v", err)
-	}
-	return append(entries, s.noteEntered(secret, admission, &logpb.Entry{
-		Event:       &signalpb.Event{Actor: who.Id, Kind: &signalpb.Event_Joined{Joined: who}},
-		Detail:      &logpb.Entry_Credentials{Credentials: credentials},
-		ClockSkewUs: admission.ClockSkewUs,
-	})), nil
-}
-
 // Dismiss returns the entry that removes a participant.
 func (s *State) Dismiss(id uint32, reason signalpb.Leave_Reason) *logpb.Entry {
 	who, held := s.members[id].GetParticipant(), s.members[id].GetCredentials()
@@ -120,11 +35,6 @@ func (s *State) Dismiss(id uint32, reason signalpb.Leave_Reason) *logpb.Entry {
 		Event:  &signalpb.Event{Kind: &signalpb.Event_Left{Left: left}},
 		Detail: &logpb.Entry_Credentials{Credentials: &logpb.Credentials{SecretHash: held.GetSecretHash(), Grants: held.GetGrants()}},
 	}
-}
-
-// Spent reports whether a secret is that of one of the last to leave.
-func (s *State) Spent(secret []byte) bool {
-	return slices.Contains(s.departed, hashStart(HashSecret(secret)))
 }
 
 // Undecided reports whether a participant is in the room, and the log has yet to decide one of its counters.
@@ -297,7 +207,7 @@ func (d decision) readmit(readmit *signalpb.Readmit) *signalpb.Error {
 	if refusal := needs(d.grants.GetModerate(), "moderate"); refusal != nil {
 		return refusal
 	}
-	if d.removals[readmit.GetIdentity()] == nil {
+	if d.Removal(readmit.GetIdentity()) == nil {
 		return refuse(signalpb.Error_CODE_NOT_FOUND, "no removal holds against the identity %s", quoted(readmit.GetIdentity()))
 	}
 	d.entry.Event.Kind = &signalpb.Event_Readmitted{Readmitted: readmit}

@@ -66,7 +66,7 @@ const (
 
 // meeting has three participants, and the first one's camera 4 and microphone 5.
 func meeting() *State {
-	s := must(Load(nil))
+	s := replay(nil)
 	s.Add(Open(Version))
 	join(s, "publisher", 1, &signalpb.Grants{Publish: true, Subscribe: true})
 	join(s, "moderator", 2, &signalpb.Grants{Moderate: true})
@@ -183,9 +183,9 @@ func TestWhoSeesAnEvent(t *testing.T) {
 		`subscribe {track: 4}`: {true, false, false},
 		`end {}`:               {true, false, false}, // It is rejected.
 	} {
-		record := shown(meeting().Request(publisher, 9, parse(change)).Event)
+		audience := AudienceOf(meeting().Request(publisher, 9, parse(change)).Event)
 		sees := func(id uint32, fullFeed bool) bool {
-			return (&Reader{ID: id, Grants: &signalpb.Grants{Subscribe: true, FullFeed: fullFeed}}).Sees(record, 1)
+			return (&Reader{ID: id, Grants: &signalpb.Grants{Subscribe: true, FullFeed: fullFeed}}).Sees(audience, 1)
 		}
 		if got := [3]bool{sees(publisher, false), sees(moderator, false), sees(guest, false)}; got != want || !sees(moderator, true) {
 			t.Errorf("%s is seen by %v", change, got)

@@ -1,8 +1,6 @@
 package room
 
 import (
-	"slices"
-
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -11,10 +9,10 @@ import (
 // A meeting never drops a ruling or an override, and nobody can be kept from leaving. So
 // they count from when they are made, and the same whether their subject is there or not.
 
-// formerSize stands for the other fields of the record that a decision keeps alive.
-const formerSize = 64
+// departedSize stands for the other fields of the record that a decision keeps alive.
+const departedSize = 64
 
-// subjectOfDecisions is a member or a former.
+// subjectOfDecisions is a member or a departed participant.
 type subjectOfDecisions interface {
 	GetRulings() map[string]*logpb.Ruling
 	GetOverride() *logpb.Override
@@ -25,7 +23,7 @@ func decidedSize(identity string, who subjectOfDecisions) int {
 	if len(who.GetRulings()) == 0 && who.GetOverride() == nil {
 		return 0
 	}
-	return formerSize + proto.Size(&logpb.Former{Identity: identity, Rulings: who.GetRulings(), Override: who.GetOverride()})
+	return departedSize + proto.Size(&logpb.Former{Identity: identity, Rulings: who.GetRulings(), Override: who.GetOverride()})
 }
 
 // countDecided adds up what is otherwise kept up to date by each change.
@@ -34,7 +32,7 @@ func (s *State) countDecided() {
 	for _, m := range s.members {
 		s.decidedSize += decidedSize(m.Participant.GetIdentity(), m)
 	}
-	for _, f := range slices.Concat(s.formers, s.bygones.sorted()) {
+	for _, f := range s.DecidedAbout() {
 		s.decidedSize += decidedSize(f.Identity, f)
 	}
 }
@@ -44,4 +42,11 @@ func (s *State) redecide(m *logpb.Member, rulings map[string]*logpb.Ruling, over
 	s.decidedSize -= decidedSize(m.Participant.GetIdentity(), m)
 	m.Rulings, m.Override = rulings, override
 	s.decidedSize += decidedSize(m.Participant.GetIdentity(), m)
+}
+
+// redecideDeparted makes a change to the record of an identity that may have left.
+func (s *State) redecideDeparted(identity string, change func()) {
+	s.decidedSize -= decidedSize(identity, s.Departed(identity))
+	change()
+	s.decidedSize += decidedSize(identity, s.Departed(identity))
 }

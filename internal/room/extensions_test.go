@@ -12,7 +12,7 @@ func TestExtensionIDsAbove14AreTakenOnceEveryWorkerCanSendThem(t *testing.T) {
 		version, mid, orientation uint32
 		want                      signalpb.Error_Code
 	}{{4, 15, 255, accepted}, {4, 1, 256, invalid}, {3, 15, 14, accepted}, {3, 1, 15, invalid}} {
-		s, described := must(Load(nil)), transport()
+		s, described := replay(nil), transport()
 		s.Add(Open(c.version))
 		described.MidExtension, described.OrientationExtension = c.mid, c.orientation
 		_, refusal := s.Admit(secretOf(2), &clusterpb.Admission{Participant: &signalpb.Participant{Identity: "bob"}, Transport: described}, 0)

@@ -1,12 +1,10 @@
 package room
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
+	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -21,11 +19,11 @@ const firstPresentVersion = 3
 // Legacy reports whether the log, at its present position, is from the first two releases or has yet to be opened.
 func (s *State) Legacy() bool { return s.Version() < firstPresentVersion }
 
-// absorbLegacy is absorb for such a log, up to and including the entry that raises it.
+// absorbLegacy is Absorb for such a log, up to and including the entry that raises it.
 func (s *State) absorbLegacy(entry *logpb.Entry) {
 	raises := entry.GetOpened().GetVersion() >= firstPresentVersion
 	if raises {
-		s.trackArrivals(entry)
+		s.ApplyArrivals(entry)
 	}
 	s.applyEvent(entry, s.happenLegacy)
 	keyed := s.members[entry.GetKeys().GetParticipant()]
@@ -34,25 +32,25 @@ func (s *State) absorbLegacy(entry *logpb.Entry) {
 		keyed.MediaOnly = mediaOnly // Keys were no sign of presence.
 	}
 	if raises {
-		s.prolongRemovals(entry.TimeUs)
+		s.ApplyLegacyRaise(entry.TimeUs)
 	}
 }
 
 func (s *State) happenLegacy(event *signalpb.Event, entry *logpb.Entry) {
 	switch kind := event.Kind.(type) {
 	case *signalpb.Event_Joined:
-		s.applyJoin(kind.Joined, entry, func(m *logpb.Member, former *logpb.Former) {
-			m.AdminKeys, m.AdminSetUs = slices.Sorted(maps.Keys(former.GetAdminAttributes())), former.GetAdminSetUs()
+		s.applyJoin(kind.Joined, entry, func(m *logpb.Member, departed *logpb.Former) {
+			m.AdminKeys, m.AdminSetUs = slices.Sorted(maps.Keys(departed.GetAdminAttributes())), departed.GetAdminSetUs()
 		})
 	case *signalpb.Event_Left:
 		s.leaveLegacy(kind.Left, entry.TimeUs)
 	case *signalpb.Event_Barred:
-		s.barLegacy(kind.Barred.Identity, s.former(kind.Barred.Identity), entry.TimeUs)
+		s.barLegacy(kind.Barred.Identity, s.Departed(kind.Barred.Identity), entry.TimeUs)
 	case *signalpb.Event_Guest:
-		if listed := s.entrance.find(kind.Guest.Identity); listed != nil && kind.Guest.State == signalpb.Guest_STATE_DENIED {
+		if listed := s.Guest(kind.Guest.Identity); listed != nil && kind.Guest.State == signalpb.Guest_STATE_DENIED {
 			s.barLegacy(kind.Guest.Identity, listed, entry.TimeUs)
 		}
-		s.entrance.applyGuest(kind.Guest, entry.GetGuest())
+		s.ApplyLegacyGuest(kind.Guest, entry)
 	case *signalpb.Event_Granted:
 		if m := s.members[kind.Granted.Participant]; m != nil && entry.GetOverride() != nil {
 			if !MayRead(ReaderOf(m).Grants) && MayRead(kind.Granted.Grants) {
@@ -73,64 +71,33 @@ func (s *State) happenLegacy(event *signalpb.Event, entry *logpb.Entry) {
 func (s *State) leaveLegacy(left *signalpb.Leave, nowUs int64) {
 	m := s.members[left.Participant]
 	if m != nil {
-		s.addFormerLegacy(m)
+		s.departLegacy(m)
 		s.remove(m)
 	}
-	switch former := s.formers.find(left.Identity); {
+	switch departed := s.RecentlyDeparted(left.Identity); {
 	// The first release logged no time, and its removals kept nobody out.
 	case left.Reason == signalpb.Leave_REASON_REMOVED && nowUs != 0:
 		s.barLegacy(left.Identity, m.GetCredentials(), nowUs)
-	case left.Reason == signalpb.Leave_REASON_TIMED_OUT && former != nil:
-		former.TimedOut = hashStart(m.GetCredentials().GetSecretHash())
-	}
-}
-
-// addFormerLegacy forgets those who left earliest. The first release logged nothing of the token, and so had nothing to remember.
-func (s *State) addFormerLegacy(m *logpb.Member) {
-	if m.Credentials.GetExpiresUs() == 0 && len(m.AdminKeys)+len(m.Rulings) == 0 && m.Override == nil {
-		return
-	}
-	excess := max(0, len(s.formers)+1-rememberedDepartures)
-	for _, former := range s.formers[:excess] {
-		s.decidedSize -= decidedSize(former.Identity, former)
-	}
-	s.formers = append(s.formers[excess:], formerOf(m))
-}
-
-// barLegacy makes a removal that lasts only as long as the token in use.
-func (s *State) barLegacy(identity string, held heldToken, nowUs int64) {
-	earlier, untilUs := s.removals[identity], nowUs+removalCarriesFor.Microseconds()
-	s.removals[identity] = &logpb.Removal{
-		Identity:  identity,
-		CutoffUs:  max(s.cutoffAhead(held, nowUs, s.issuerAheadUs), earlier.GetCutoffUs()),
-		ExpiresUs: max(min(cmp.Or(held.GetExpiresUs(), untilUs+s.clockSkewUs)-s.clockSkewUs, untilUs), earlier.GetExpiresUs()),
-	}
-	delete(s.entrance.returning, identity)
-	if i := s.formers.index(identity); i >= 0 {
-		s.formers[i] = s.putOut(s.formers[i], Life(s.formers[i].Life))
+	case left.Reason == signalpb.Leave_REASON_TIMED_OUT && departed != nil:
+		departed.TimedOut = joining.HashStart(m.GetCredentials().GetSecretHash())
 	}
 }
 
 // interruptLegacy is interrupt for such a log, which keeps no place for anybody and skips no ids.
 func (s *State) interruptLegacy() {
-	for i, former := range s.formers {
-		s.formers[i] = proto.CloneOf(former)
-		s.formers[i].TimedOut = 0
-	}
+	s.ApplyLegacyNewEra()
 	for _, m := range s.Members() {
-		s.addFormerLegacy(m)
+		s.departLegacy(m)
 	}
 	s.dropEverybody()
 }
 
-// prolongRemovals gives their day to those from before the log rose. Each was made no later than its cutoff.
-func (s *State) prolongRemovals(nowUs int64) {
-	for identity, removal := range s.removals {
-		// The last release decided a meeting's first join before the rise, and that may have passed a removal which had lapsed.
-		if removal.UntilUs == 0 && (!s.Ended() || removal.ExpiresUs > nowUs) {
-			removal = proto.CloneOf(removal)
-			removal.UntilUs = min(removal.CutoffUs-s.clockSkewUs, nowUs) + removalCarriesFor.Microseconds()
-			s.removals[identity] = removal
-		}
+func (s *State) departLegacy(m *logpb.Member) {
+	for _, forgotten := range s.ApplyLegacyDeparture(m) {
+		s.decidedSize -= decidedSize(forgotten.Identity, forgotten)
 	}
+}
+
+func (s *State) barLegacy(identity string, held joining.HeldToken, nowUs int64) {
+	s.redecideDeparted(identity, func() { s.ApplyLegacyRemoval(identity, held, nowUs) })
 }

@@ -9,13 +9,14 @@ import (
 	"unicode/utf8"
 
 	"github.com/lanternwork/lantern/internal/media"
+	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 // Limits on what a room holds. Sizes are in bytes.
 const (
 	MaxRoomName     = 128
-	MaxParticipants = 3000
+	MaxParticipants = joining.MaxParticipants
 	MaxIdentity     = 256
 	MaxName         = 256
 	MaxAttributes   = 4 << 10 // Keys and values of one participant, together.
@@ -25,8 +26,6 @@ const (
 	MaxAudioSlots   = 32              // Besides those of the loudest talkers.
 	MaxTracks       = media.MaxTracks // For each participant.
 	MaxLayers       = media.MaxLayers
-	MaxGuests       = 500 // In the waiting room.
-	MaxRemovals     = 10000
 	MaxLabel        = media.MaxLabel
 	MaxInbound      = media.MaxInbound
 

@@ -25,8 +25,8 @@ func overridden(m *logpb.Member, change *signalpb.GrantsChange) *logpb.Override 
 // carriedGrants returns the grants that a join starts with. What was changed in this
 // meeting holds, or a reload would lift a mute: apps sign a new token for each page.
 // Only a newer token with other grants shows that the app has decided anew.
-func carriedGrants(former *logpb.Former, admission *clusterpb.Admission) (*signalpb.Grants, *logpb.Override) {
-	earlier := former.GetOverride()
+func carriedGrants(departed *logpb.Former, admission *clusterpb.Admission) (*signalpb.Grants, *logpb.Override) {
+	earlier := departed.GetOverride()
 	if earlier == nil {
 		return admission.Grants, nil
 	}

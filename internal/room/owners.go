@@ -3,6 +3,8 @@ package room
 import (
 	"slices"
 
+	"github.com/lanternwork/lantern/internal/room/epochs"
+	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -17,9 +19,9 @@ func (all tenures) after(claim *logpb.Claim) tenures {
 		return all
 	}
 	if len(all) == 0 {
-		all = tenures{{Epoch: uint64(Before(claim)), Worker: claim.Previous.Id}}
+		all = tenures{{Epoch: uint64(epochs.Before(claim)), Worker: claim.Previous.Id}}
 	}
-	return newest(append(all, &logpb.Tenure{Epoch: claim.Epoch, Worker: claim.Owner.GetId()}), 1+rememberedTenures)
+	return slice.Newest(append(all, &logpb.Tenure{Epoch: claim.Epoch, Worker: claim.Owner.GetId()}), 1+rememberedTenures)
 }
 
 // lack reports that the log has leapt over an epoch, or gave it to another worker than this one, which is 0 if it is not known.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -11,7 +12,7 @@ import (
 
 // inNextEra returns the meeting that continues another, at a time.
 func inNextEra(s *State, now time.Duration) *State {
-	s.Claim(&logpb.Claim{Epoch: uint64(FirstEpoch(s.epoch.Generation()+1)) + 1, PreviousEpoch: max(uint64(s.epoch), 1)})
+	s.Claim(&logpb.Claim{Epoch: uint64(epochs.FirstEpoch(s.Epoch().Generation()+1)) + 1, PreviousEpoch: max(uint64(s.Epoch()), 1)})
 	s = viaSnapshot(s)
 	for _, entry := range []*logpb.Entry{End(signalpb.End_REASON_STORE_RESET), s.Start("w1")} {
 		entry.TimeUs = now.Microseconds()

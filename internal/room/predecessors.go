@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -39,7 +40,7 @@ func (all predecessors) after(claim *logpb.Claim) (kept predecessors) {
 		i := max(slices.IndexFunc(kept, (*logpb.Predecessor).GetHandingOver), 0)
 		kept = slices.Delete(kept, i, i+1)
 	}
-	return append(kept, &logpb.Predecessor{Worker: claim.Previous, Epoch: uint64(Before(claim)), ReplacedUs: claim.TimeUs, HandingOver: orderly})
+	return append(kept, &logpb.Predecessor{Worker: claim.Previous, Epoch: uint64(epochs.Before(claim)), ReplacedUs: claim.TimeUs, HandingOver: orderly})
 }
 
 // note takes each entry. Any shows that its owner has started.

@@ -10,7 +10,7 @@ import (
 )
 
 func TestWhichEarlierOwnersAreRemembered(t *testing.T) {
-	s := restore(&logpb.State{})
+	s := Restore(&logpb.State{})
 	var last *logpb.Claim
 	claim := func(cause logpb.Claim_Cause, worker uint64, after time.Duration) {
 		last = &logpb.Claim{
@@ -21,7 +21,7 @@ func TestWhichEarlierOwnersAreRemembered(t *testing.T) {
 	want := func(when string, overruled bool, epochs ...uint64) {
 		t.Helper()
 		var got []uint64
-		for _, p := range restore(s.Snapshot()).FailedOwners() {
+		for _, p := range Restore(s.Snapshot()).FailedOwners() {
 			if got = append(got, p.Epoch); p.Overruled != overruled {
 				t.Errorf("%s: %v", when, p)
 			}

@@ -10,7 +10,7 @@ import (
 // rememberedReadChanges is far more than somebody's grants change within a log's history.
 const rememberedReadChanges = 32
 
-// Reader decides which of a log's events are in the feed of one stay in the room. Every
+// Reader decides which of a log's events are in the feed of one session in the room. Every
 // feed goes through it: live or caught up, of somebody who is in the room or has left.
 type Reader struct {
 	ID     uint32
@@ -23,29 +23,31 @@ type Reader struct {
 }
 
 // ReaderOf returns a participant's Reader.
-func ReaderOf(m *logpb.Member) Reader { return readerOf(stayOf(m)) }
+func ReaderOf(m *logpb.Member) Reader { return ReaderOfSession(SessionOf(m)) }
 
-func readerOf(stay *logpb.Stay) Reader {
-	return Reader{ID: stay.Participant, Grants: stay.Grants, JoinedAt: stay.JoinedAt, readsFrom: stay.ReadsFrom, readChanges: stay.ReadChanges}
+// ReaderOfSession returns the Reader of a session that the log describes.
+func ReaderOfSession(session *logpb.Stay) Reader {
+	return Reader{ID: session.Participant, Grants: session.Grants, JoinedAt: session.JoinedAt, readsFrom: session.ReadsFrom, readChanges: session.ReadChanges}
 }
 
-func stayOf(m *logpb.Member) *logpb.Stay {
+// SessionOf describes a participant's session for the log.
+func SessionOf(m *logpb.Member) *logpb.Stay {
 	return &logpb.Stay{
 		Participant: m.GetParticipant().GetId(), SecretHash: m.GetCredentials().GetSecretHash(), Grants: m.GetCredentials().GetGrants(),
 		JoinedAt: m.GetJoinedAt(), ReadsFrom: m.GetReadsFrom(), ReadChanges: m.GetReadChanges(),
 	}
 }
 
-// Sees reports whether the record at a position is in the feed. One's own
+// Sees reports whether the event at a position is in the feed. One's own
 // events always are, since they are the answers to one's requests.
-func (r *Reader) Sees(record *Record, position uint64) bool {
+func (r *Reader) Sees(event Audience, position uint64) bool {
 	switch {
-	case !record.Shown || position <= r.JoinedAt: //mutant:feed-start
+	case position <= r.JoinedAt: //mutant:feed-start
 		return false
-	case r.ID == record.Actor, r.ID == record.Other, r.Grants.GetFullFeed():
+	case r.ID == event.Actor, r.ID == event.Other, r.Grants.GetFullFeed():
 		return true
 	}
-	return record.Everybody && (!record.Message || r.mayReadAt(position))
+	return event.Everybody && (!event.Message || r.mayReadAt(position))
 }
 
 // mayReadAt goes by the grants that were held at a position, whatever has changed since.
@@ -72,3 +74,6 @@ func (s *State) trackReading(m *logpb.Member, grants *signalpb.Grants) {
 	r.Grant(grants, s.position)
 	m.ReadsFrom, m.ReadChanges = r.readsFrom, r.readChanges
 }
+
+// HideMessagesThrough keeps the room's messages up to a position out of the feed.
+func (r *Reader) HideMessagesThrough(position uint64) { r.readsFrom = max(r.readsFrom, position) }

@@ -84,7 +84,7 @@ func (s *State) applyGrants(granted *signalpb.Granted, entry *logpb.Entry) {
 		return
 	}
 	s.trackReading(m, granted.Grants) //mutant:grant-position
-	s.grant(m, granted.Grants, entry.GetOverride(), s.cutoff(m.Credentials, entry.TimeUs))
+	s.grant(m, granted.Grants, entry.GetOverride(), s.Cutoff(m.Credentials, entry.TimeUs))
 }
 
 // grant gives a member new grants, which hold against its tokens up to a time of issue.

@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/encoding/prototext"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -30,7 +32,7 @@ func (s *stage) add(entries ...*logpb.Entry) {
 		}
 		s.Add(entry)
 	}
-	s.State = must(Load(&logpb.Log{Snapshot: must(proto.Marshal(s.Snapshot())), SnapshotPosition: s.Position()}))
+	s.State = replay(&logpb.Log{Snapshot: must(proto.Marshal(s.Snapshot())), SnapshotPosition: s.Position()})
 }
 
 func (s *stage) asks(actor uint32, want signalpb.Error_Code, change string, args ...any) {
@@ -196,8 +198,8 @@ func TestNothingTellsOthersOfAHiddenParticipant(t *testing.T) {
 	s.asks(moderator, notFound, `leave {participant: %d}`, recorder)
 	joined := &signalpb.Event{Actor: recorder, Kind: &signalpb.Event_Joined{Joined: s.Member(recorder).Participant}}
 	for _, event := range []*signalpb.Event{joined, s.Dismiss(recorder, signalpb.Leave_REASON_REMOVED).Event} {
-		if r := shown(event); (&Reader{ID: moderator, Grants: &signalpb.Grants{Moderate: true}}).Sees(r, 1) || !(&Reader{ID: recorder}).Sees(r, 1) {
-			t.Errorf("%v goes to %+v", event, r.Audience)
+		if r := AudienceOf(event); (&Reader{ID: moderator, Grants: &signalpb.Grants{Moderate: true}}).Sees(r, 1) || !(&Reader{ID: recorder}).Sees(r, 1) {
+			t.Errorf("%v goes to %+v", event, r)
 		}
 	}
 	for _, id := range []uint32{publisher, moderator, guest} {
@@ -224,8 +226,8 @@ func TestARemovalAllowsForAnAppClockThatRunsAhead(t *testing.T) {
 	spare := s.nowUs + ahead - 1000
 	s.asks(admin, accepted, `leave {participant: %d}`, eve)
 	s.joinsWith("eve", speaks, spare, forbidden)
-	s.joinsWith("eve", speaks, s.nowUs+ahead+maxIssuerMargin.Microseconds()-1000, forbidden)
-	s.joinsWith("eve", speaks, s.nowUs+ahead+maxIssuerMargin.Microseconds()+1, accepted)
+	s.joinsWith("eve", speaks, s.nowUs+ahead+time.Second.Microseconds()-1000, forbidden)
+	s.joinsWith("eve", speaks, s.nowUs+ahead+time.Second.Microseconds()+1, accepted)
 	s.expect(slices.Contains(s.Removed(), "eve"), "the removal kept for older tokens")
 }
 
@@ -243,7 +245,9 @@ func TestAChangeOfGrantsLooksOnlyAtItsSubjectsTracks(t *testing.T) {
 func TestSomebodyWhoCameBackAfterARemovalCanBeRemovedLongAfterSheLeft(t *testing.T) {
 	s := meeting()
 	s.bar("eve", &logpb.Credentials{}, 1)
-	s.bygones.add(&logpb.Former{Identity: "eve", IssuedUs: 2})
+	snapshot := s.Snapshot()
+	snapshot.Attended = []uint64{joining.HashStart(joining.HashSecret([]byte("eve")))}
+	s = Restore(snapshot)
 	if outcome := s.aboutAbsent("eve", parse(`leave {}`)); outcome.GetBarred() == nil {
 		t.Errorf("her removal gets %v", outcome)
 	}

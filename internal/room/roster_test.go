@@ -2,10 +2,13 @@ package room
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
+	"pgregory.net/rapid"
 
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -36,4 +39,37 @@ func BenchmarkRush(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestUpdatesKeepACopyOfTheRosterExact(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		l, s := drawLog(t), replay(nil)
+		// One copy is updated often and the other seldom.
+		copies, versions := [2]map[uint32][]byte{{}, {}}, [2]RosterVersion{}
+		for i := range l.log {
+			follow(s, l.log[i])
+			for c, every := range []int{2, 40} {
+				if i%every != 0 {
+					continue
+				}
+				update, version := s.RosterUpdate(versions[c])
+				if versions[c] = version; update.Whole {
+					clear(copies[c])
+				}
+				for _, id := range update.Removed {
+					delete(copies[c], id)
+				}
+				for _, item := range update.Items {
+					copies[c][item.Id] = item.Encoded
+				}
+				roster := s.RosterHead()
+				for _, id := range slices.Sorted(maps.Keys(copies[c])) {
+					_ = proto.UnmarshalOptions{Merge: true}.Unmarshal(copies[c][id], roster)
+				}
+				if !proto.Equal(roster, s.Roster()) {
+					t.Fatalf("the copy is %v, and the roster %v", roster, s.Roster())
+				}
+			}
+		}
+	})
 }

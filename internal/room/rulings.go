@@ -23,7 +23,7 @@ func (s *State) rule(m *logpb.Member, changes map[string]string, byAdmin bool, n
 		case value == "" && !signs(m.Credentials, key) && len(rulings) >= spareRulings:
 			delete(rulings, key)
 		case byAdmin:
-			rulings[key] = &logpb.Ruling{Value: value, CutoffUs: s.cutoff(m.Credentials, nowUs)}
+			rulings[key] = &logpb.Ruling{Value: value, CutoffUs: s.Cutoff(m.Credentials, nowUs)}
 		default:
 			rulings[key] = &logpb.Ruling{Value: value, CutoffUs: max(rulings[key].GetCutoffUs(), m.AdminSetUs, m.Credentials.GetIssuedUs())}
 		}
@@ -43,16 +43,16 @@ func addsRulings(m *logpb.Member, changes map[string]string, byAdmin bool) bool 
 
 // carriedRulings returns an identity's rulings once it has joined with a token, and the values that they impose.
 // A newer token has the last word on its own keys, and from then on the newest token has.
-func carriedRulings(former *logpb.Former, token *logpb.Credentials, attributes map[string]string) (rulings map[string]*logpb.Ruling, imposed map[string]string) {
-	if len(former.GetAdminAttributes())+len(former.GetRulings()) == 0 {
+func carriedRulings(departed *logpb.Former, token *logpb.Credentials, attributes map[string]string) (rulings map[string]*logpb.Ruling, imposed map[string]string) {
+	if len(departed.GetAdminAttributes())+len(departed.GetRulings()) == 0 {
 		return nil, nil
 	}
 	rulings, imposed = map[string]*logpb.Ruling{}, map[string]string{}
 	// Before version 3, all of an identity's keys had one time.
-	for key, value := range former.AdminAttributes {
-		rulings[key] = &logpb.Ruling{Value: value, CutoffUs: max(former.AdminSetUs, former.IssuedUs)}
+	for key, value := range departed.AdminAttributes {
+		rulings[key] = &logpb.Ruling{Value: value, CutoffUs: max(departed.AdminSetUs, departed.IssuedUs)}
 	}
-	maps.Copy(rulings, former.Rulings)
+	maps.Copy(rulings, departed.Rulings)
 	for key, ruling := range rulings {
 		if token.GetIssuedUs() > ruling.CutoffUs && (ruling.Superseded || signs(token, key)) {
 			rulings[key] = &logpb.Ruling{Value: attributes[key], CutoffUs: token.IssuedUs - 1, Superseded: true}
@@ -63,8 +63,8 @@ func carriedRulings(former *logpb.Former, token *logpb.Credentials, attributes m
 	return rulings, imposed
 }
 
-// inherit gives a member that has just joined what the admin API decided about its attributes in earlier stays.
-func inherit(m *logpb.Member, former *logpb.Former) {
-	rulings, imposed := carriedRulings(former, m.Credentials, m.Participant.Attributes)
+// inherit gives a member that has just joined what the admin API decided about its attributes in earlier sessions.
+func inherit(m *logpb.Member, departed *logpb.Former) {
+	rulings, imposed := carriedRulings(departed, m.Credentials, m.Participant.Attributes)
 	m.Rulings, m.AdminKeys = rulings, adminKeys(m, imposed, true)
 }

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -74,9 +75,10 @@ func (s *State) trackSaved(entry *logpb.Entry) {
 			entry.Saving.IdleSinceUs) //mutant:idle-since
 	}
 	switch event := entry.Event; {
-	case s.Ended() && s.meeting.endReason != signalpb.End_REASON_STORE_RESET:
+	case s.EndedForGood():
 		// The next meeting's first join is decided before that meeting starts.
-		s.entrance.policy, s.visitedUs, s.temporary = s.saved.GetPolicy(), 0, false //mutant:saved-policy
+		s.ApplyPolicy(s.saved.GetPolicy()) //mutant:saved-policy
+		s.visitedUs, s.temporary = 0, false
 	case event.GetJoined() != nil && !Hidden(event.GetJoined()), event.GetLeft() != nil && !event.GetLeft().Hidden, event.GetGuest() != nil,
 		event.GetMoved() != nil && s.visitedUs != 0: // A new era has just put everybody out.
 		s.visitedUs = entry.TimeUs
@@ -91,8 +93,8 @@ func (s *State) EmptyTimeout() (timeout, since time.Duration) {
 		return 0, 0
 	}
 	timeout = min(time.Duration(s.Policy().GetEmptyTimeout())*time.Second, MaxEmptyTimeout)
-	if len(s.entrance.returning) > 0 { // Those whom a new era put out have their usual time to come back.
-		timeout = max(timeout, JoinMemory)
+	if s.LapsePlaces() != nil { // Those whom a new era put out have their usual time to come back.
+		timeout = max(timeout, joining.JoinMemory)
 	}
 	return timeout, time.Duration(s.visitedUs) * time.Microsecond
 }

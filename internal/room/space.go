@@ -3,6 +3,7 @@ package room
 import (
 	"time"
 
+	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -103,8 +104,8 @@ func (s *State) checkAgainst(space Space, entry *logpb.Entry) *signalpb.Error {
 		return refuse(limit, "the room's participants, attributes and tracks are at their limit of %d MiB", MaxState>>20)
 	case s.decidedSize >= mostDecided && s.addsDecisions(entry):
 		return refuse(limit, "the changed grants and attributes of those who are or were in the meeting are at their limit of %d MiB", mostDecided>>20)
-	case barred != "" && !s.removals.hasRoomFor(barred):
-		return refuse(limit, "the room is at its limit of %d removals: readmit somebody first", MaxRemovals)
+	case barred != "" && !s.CanRemove(barred):
+		return refuse(limit, "the room is at its limit of %d removals: readmit somebody first", joining.MaxRemovals)
 	}
 	return nil
 }
@@ -142,10 +143,10 @@ func (s *State) addsDecisions(entry *logpb.Entry) bool {
 		return change.Participant != event.Actor && addsRulings(s.members[change.Participant], change.Values, event.Actor == 0)
 	}
 	if who := event.GetJoined(); who != nil { // A newer token's values take the place of those that the admin API set.
-		former := s.lastStay(who.Identity)
-		rulings, _ := carriedRulings(former, entry.GetCredentials(), who.Attributes)
+		departed := s.LastSession(who.Identity)
+		rulings, _ := carriedRulings(departed, entry.GetCredentials(), who.Attributes)
 		for key, ruling := range rulings {
-			if len(ruling.Value) > len(former.Rulings[key].GetValue()+former.AdminAttributes[key]) {
+			if len(ruling.Value) > len(departed.Rulings[key].GetValue()+departed.AdminAttributes[key]) {
 				return true
 			}
 		}

@@ -1,5 +1,6 @@
 // Package room is a room's state as a pure function of its log, and the rules
-// that decide what may be added to that log.
+// that decide what may be added to that log. Its parts epochs and joining hold the order of
+// its meetings and who may join. Package replica keeps a copy of the log itself.
 package room
 
 import (
@@ -8,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/room/epochs"
+	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -23,13 +26,13 @@ func (s *State) Version() uint32 { return s.settings.GetVersion() }
 // State is what a log adds up to. Participants, tracks, subscriptions and
 // credentials are replaced and never changed, so that callers may keep them.
 type State struct {
+	epochs.Meetings
+	joining.Entrance
+
 	position     uint64
-	epoch        Epoch
-	era          uint32
 	settings     *logpb.Settings
 	lastID       uint32
 	metadata     string
-	meeting      succession
 	boundary     boundary
 	custody      custody
 	predecessors predecessors
@@ -39,28 +42,21 @@ type State struct {
 	// budgetUntilUs is when the room's budget for messages, attributes and metadata is whole again.
 	budgetUntilUs int64
 	commands      commandMemory
-	removals      removals
-	departed      []uint64
 	tenures       tenures
-	// arrivals is nil unless the log Remembers.
-	arrivals *logpb.Arrivals
-	formers  formers
-	bygones  bygones
-	entrance entrance
 	// These three are as in logpb.State.
 	saved     *logpb.Saved
 	visitedUs int64
 	temporary bool
 	// measure is nil unless the state is an owner's.
 	measure func() Space
-	// decidedSize is the sum of the function of that name over members, formers and bygones.
+	// decidedSize is the sum of the function of that name over members and departed participants.
 	decidedSize int
-	// These are how far wall time, and the app's clock, are known to run ahead of the room's.
-	clockSkewUs, issuerAheadUs int64
 
 	members map[uint32]*logpb.Member
 	tracks  map[uint32]*signalpb.Track
 
+	// hidden counts the hidden participants.
+	hidden     int
 	byIdentity map[string]uint32
 	bySecret   map[string]uint32
 	// tracksOf is by publisher. viewers has, for each track, at least those who subscribe to it.
@@ -69,31 +65,25 @@ type State struct {
 	roster   encodedRoster
 }
 
-// restore is the inverse of Snapshot.
-func restore(from *logpb.State) *State {
+// Restore is the inverse of Snapshot.
+func Restore(from *logpb.State) *State {
 	s := &State{
-		position: from.Position, epoch: Epoch(from.Epoch), era: from.Era, settings: from.Settings, lastID: from.LastId,
+		Meetings: epochs.Restore(from),
+		position: from.Position, settings: from.Settings, lastID: from.LastId,
 		metadata: from.Metadata, notified: from.Notified, webhooksLost: from.WebhooksLost, keepsLosses: from.KeepsLosses,
-		budgetUntilUs: from.BudgetUntilUs, departed: from.Departed, arrivals: from.Arrivals, formers: from.Formers,
-		meeting: succession{
-			life: Life(from.Life), ended: from.Ended, endedIn: Epoch(from.EndedIn), endReason: from.EndReason, interrupted: from.Interrupted,
-			continued: from.Continued,
-		},
-		tenures: from.Tenures, clockSkewUs: from.ClockSkewUs, issuerAheadUs: from.IssuerAheadUs,
-		saved: from.Saved, visitedUs: from.VisitedUs, temporary: from.Temporary,
+		budgetUntilUs: from.BudgetUntilUs,
+		tenures:       from.Tenures,
+		saved:         from.Saved, visitedUs: from.VisitedUs, temporary: from.Temporary,
 		boundary: boundary{from.BoundaryAt, from.BoundaryUs},
 		custody:  restoreCustody(from), predecessors: from.Predecessors,
-		entrance: entrance{policy: from.Policy, guests: from.Guests, returning: restorePlaces(from.Returning)}, bygones: restoreBygones(from),
-		commands: commandMemory{byID: map[uint64]*logpb.Command{}, repeatableUntilUs: from.RepeatableUntilUs}, removals: removals{},
-		members: map[uint32]*logpb.Member{}, tracks: map[uint32]*signalpb.Track{},
+		commands: commandMemory{byID: map[uint64]*logpb.Command{}, repeatableUntilUs: from.RepeatableUntilUs},
+		members:  map[uint32]*logpb.Member{}, tracks: map[uint32]*signalpb.Track{},
 		byIdentity: map[string]uint32{}, bySecret: map[string]uint32{},
 		tracksOf: map[uint32][]uint32{}, viewers: map[uint32]map[uint32]struct{}{},
 	}
+	s.Entrance = joining.Restore(from, s, &s.Meetings)
 	for _, c := range from.Commands {
 		s.commands.add(c)
-	}
-	for _, r := range from.Removals {
-		s.removals[r.Identity] = r
 	}
 	for _, m := range from.Members {
 		if s.add(m); from.History == 0 {
@@ -117,21 +107,18 @@ func forgetPauses(m *logpb.Member) {
 // Snapshot returns the whole state. It shares memory with s, so encode or
 // clone it before the state next changes.
 func (s *State) Snapshot() *logpb.State {
-	return &logpb.State{
-		Position: s.position, Epoch: uint64(s.epoch), Era: s.era, Settings: s.settings, LastId: s.lastID,
+	snapshot := &logpb.State{
+		Position: s.position, Settings: s.settings, LastId: s.lastID,
 		Metadata: s.metadata, Notified: s.notified, WebhooksLost: s.webhooksLost, KeepsLosses: s.keepsLosses,
-		Departed: s.departed, Arrivals: s.arrivals, Formers: s.formers, Removals: s.removals.sorted(),
-		Life: uint64(s.meeting.life), Ended: s.meeting.ended, EndedIn: uint64(s.meeting.endedIn),
-		EndReason: s.meeting.endReason, Interrupted: s.meeting.interrupted, Continued: s.meeting.continued,
 		Commands: slices.Concat(s.commands.plain, s.commands.keyed), RepeatableUntilUs: s.commands.repeatableUntilUs,
 		BoundaryAt: s.boundary.position, BoundaryUs: s.boundary.timeUs,
 		Saved: s.saved, VisitedUs: s.visitedUs, Temporary: s.temporary,
-		Policy: s.entrance.policy, Guests: s.entrance.guests, IssuerAheadUs: s.issuerAheadUs, Decided: s.bygones.sorted(), Attended: s.bygones.attended,
 		History: s.custody.history, Unvouched: s.custody.unvouched, Breaks: s.custody.breaks, Predecessors: s.predecessors,
-		BudgetUntilUs: s.budgetUntilUs, ClockSkewUs: s.clockSkewUs, Returning: s.entrance.returning.sorted(),
-		Sleepers: s.bygones.sleepers(),
-		Tenures:  s.tenures, Members: s.Members(), Tracks: s.Tracks(),
+		BudgetUntilUs: s.budgetUntilUs, Tenures: s.tenures, Members: s.Members(), Tracks: s.Tracks(),
 	}
+	s.Meetings.SaveTo(snapshot)
+	s.Entrance.SaveTo(snapshot)
+	return snapshot
 }
 
 // Roster returns what participants may know of the state.
@@ -148,7 +135,7 @@ func (s *State) Roster() *signalpb.Roster {
 
 // RosterHead is Roster without the participants and tracks.
 func (s *State) RosterHead() *signalpb.Roster {
-	return &signalpb.Roster{Position: s.position, Life: uint64(s.meeting.life), Metadata: s.metadata, Policy: s.Policy()}
+	return &signalpb.Roster{Position: s.position, Life: uint64(s.MeetingID()), Metadata: s.metadata, Policy: s.Policy()}
 }
 
 // Position is that of the last record applied.
@@ -197,7 +184,7 @@ func (s *State) add(m *logpb.Member) {
 	id := m.GetParticipant().GetId()
 	s.members[id] = m
 	if Hidden(m.Participant) {
-		s.entrance.hidden++
+		s.hidden++
 	}
 	s.byIdentity[m.GetParticipant().GetIdentity()] = id
 	s.bySecret[string(m.GetCredentials().GetSecretHash())] = id
@@ -217,3 +204,10 @@ func (s *State) addViewer(track, id uint32) {
 	}
 	s.viewers[track][id] = struct{}{}
 }
+
+// Occupied reports whether anybody is in the meeting or waits for it. Hidden
+// participants do not count, so that a recorder does not keep a meeting going.
+func (s *State) Occupied() bool { return s.Visible() > 0 || s.HasGuests() }
+
+// Visible is the number of participants who are not hidden.
+func (s *State) Visible() int { return len(s.members) - s.hidden }

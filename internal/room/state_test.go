@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -40,9 +41,30 @@ func checkSound(t rapid.TB, s *State) {
 	}
 }
 
-// life is a room under a series of owners. It adds entries as an owner does,
+// replay returns the state at the end of a log, which may be nil.
+func replay(log *logpb.Log) *State {
+	snapshot := &logpb.State{}
+	must(0, proto.Unmarshal(log.GetSnapshot(), snapshot))
+	s := Restore(snapshot)
+	for i, record := range log.GetRecords() {
+		if log.First+uint64(i) > snapshot.Position {
+			follow(s, record)
+		}
+	}
+	return s
+}
+
+func follow(s *State, record *logpb.Record) {
+	if record.Claim != nil {
+		s.Claim(record.Claim)
+	} else {
+		s.Absorb(must(EntryOf(s.Position()+1, record)))
+	}
+}
+
+// randomLog is a room under a series of owners. It adds entries as an owner does,
 // without encoding them, and keeps the log that others would read.
-type life struct {
+type randomLog struct {
 	*State
 	log       []*logpb.Record
 	entries   []*logpb.Entry
@@ -50,7 +72,7 @@ type life struct {
 	secrets   int
 }
 
-func (l *life) add(entry *logpb.Entry) {
+func (l *randomLog) add(entry *logpb.Entry) {
 	if NeedsTime(entry) {
 		entry.TimeUs = int64(l.Position())
 	}
@@ -59,14 +81,14 @@ func (l *life) add(entry *logpb.Entry) {
 	l.Add(entry)
 }
 
-func (l *life) someone(t *rapid.T) *logpb.Member {
+func (l *randomLog) someone(t *rapid.T) *logpb.Member {
 	if l.Size() == 0 {
 		t.Skip("the room is empty")
 	}
 	return rapid.SampledFrom(l.Members()).Draw(t, "member")
 }
 
-func (l *life) drawChange(t *rapid.T) *signalpb.Change {
+func (l *randomLog) drawChange(t *rapid.T) *signalpb.Change {
 	id, small := rapid.Uint32Range(0, l.lastID).Draw(t, "id"), rapid.IntRange(0, 2).Draw(t, "small")
 	if tracks := l.Tracks(); len(tracks) > 0 && rapid.Bool().Draw(t, "a track") {
 		id = rapid.SampledFrom(tracks).Draw(t, "track").Id
@@ -88,7 +110,7 @@ func (l *life) drawChange(t *rapid.T) *signalpb.Change {
 	}).Draw(t, "change"))
 }
 
-func (l *life) join(t *rapid.T) {
+func (l *randomLog) join(t *rapid.T) {
 	l.secrets++
 	who := &signalpb.Participant{Identity: rapid.SampledFrom([]string{"a", "b", "c", "d"}).Draw(t, "identity"), Attributes: map[string]string{"role": "guest"}}
 	grants := &signalpb.Grants{Publish: true, Subscribe: true, Moderate: rapid.Bool().Draw(t, "moderate")}
@@ -101,7 +123,7 @@ func (l *life) join(t *rapid.T) {
 	}
 }
 
-func (l *life) joinAside(t *rapid.T) {
+func (l *randomLog) joinAside(t *rapid.T) {
 	l.secrets++
 	who := &signalpb.Participant{Identity: fmt.Sprint("guest ", rapid.IntRange(0, 2).Draw(t, "guest"))}
 	hidden := rapid.Bool().Draw(t, "hidden")
@@ -112,7 +134,7 @@ func (l *life) joinAside(t *rapid.T) {
 }
 
 // request also repeats old counters, and skips some.
-func (l *life) request(t *rapid.T) {
+func (l *randomLog) request(t *rapid.T) {
 	m := l.someone(t)
 	counter := max(int64(m.Counter)+rapid.Int64Range(-1, 3).Draw(t, "counter"), 1)
 	if entry := l.Request(m.Participant.Id, uint64(counter), l.drawChange(t)); entry != nil {
@@ -120,7 +142,7 @@ func (l *life) request(t *rapid.T) {
 	}
 }
 
-func (l *life) command(t *rapid.T) {
+func (l *randomLog) command(t *rapid.T) {
 	command := &clusterpb.Command{Id: l.Position(), Digest: rapid.Uint64Range(0, 1).Draw(t, "digest"), Change: l.drawChange(t)}
 	entry := l.Command(command)
 	l.add(entry)
@@ -130,11 +152,11 @@ func (l *life) command(t *rapid.T) {
 	}
 }
 
-func (l *life) key(t *rapid.T) {
+func (l *randomLog) key(t *rapid.T) {
 	l.add(&logpb.Entry{Detail: &logpb.Entry_Keys{Keys: &logpb.Keys{Participant: l.someone(t).Participant.Id, Sealed: sealedKeys}}})
 }
 
-func (l *life) checkpoint(t *rapid.T) {
+func (l *randomLog) checkpoint(t *rapid.T) {
 	m := l.someone(t)
 	news := &logpb.Progress{
 		Participant: m.Participant.Id, KeyedAt: m.Progress.GetKeyedAt() - rapid.Uint64Range(0, 1).Draw(t, "stale"),
@@ -147,18 +169,18 @@ func (l *life) checkpoint(t *rapid.T) {
 	l.add(&logpb.Entry{Detail: &logpb.Entry_Checkpoint{Checkpoint: &logpb.Checkpoint{Progress: []*logpb.Progress{news}}}})
 }
 
-func (l *life) claim(t *rapid.T) {
+func (l *randomLog) claim(t *rapid.T) {
 	cause := rapid.SampledFrom([]logpb.Claim_Cause{logpb.Claim_CAUSE_FAILED, logpb.Claim_CAUSE_DRAINED}).Draw(t, "cause")
-	record := &logpb.Record{Claim: &logpb.Claim{Epoch: uint64(l.epoch) + 1, Cause: cause}}
+	record := &logpb.Record{Claim: &logpb.Claim{Epoch: uint64(l.Epoch()) + 1, Cause: cause}}
 	l.log, l.entries = append(l.log, record), append(l.entries, nil)
 	l.Claim(record.Claim)
 	if rapid.Bool().Draw(t, "from a snapshot") {
-		l.State = must(Load(&logpb.Log{Snapshot: must(proto.Marshal(l.Snapshot())), SnapshotPosition: l.Position()}))
+		l.State = replay(&logpb.Log{Snapshot: must(proto.Marshal(l.Snapshot())), SnapshotPosition: l.Position()})
 	}
 }
 
-func live(t *rapid.T) *life {
-	l := &life{State: must(Load(nil))}
+func drawLog(t *rapid.T) *randomLog {
+	l := &randomLog{State: replay(nil)}
 	l.claim(t)
 	l.add(Open(Version))
 	for range 3 {
@@ -179,36 +201,12 @@ func live(t *rapid.T) *life {
 	return l
 }
 
-func TestAnySnapshotAndItsTailEqualAReplay(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		l := live(t)
-		if replay := must(Load(&logpb.Log{First: 1, Records: l.log})); !proto.Equal(replay.Snapshot(), l.Snapshot()) {
-			t.Fatalf("the owner has %v, and a replay %v", l.Snapshot(), replay.Snapshot())
-		}
-		snapshot := rapid.SampledFrom(l.snapshots).Draw(t, "snapshot")
-		var saved logpb.State
-		_ = proto.Unmarshal(snapshot, &saved)
-		position := saved.Position
-		first := rapid.Uint64Range(1, uint64(len(l.log))).Draw(t, "first")
-		loaded, err := Load(&logpb.Log{Snapshot: snapshot, SnapshotPosition: position, First: first, Records: l.log[first-1:]})
-		if hole := first > position+1; hole != (err != nil) || !hole && !proto.Equal(loaded.Snapshot(), l.Snapshot()) {
-			t.Fatalf("a snapshot at %d and the records from %d give another state: %v", position, first, err)
-		}
-		for i, entry := range l.entries {
-			logged := &logpb.Entry{}
-			if _ = proto.Unmarshal(l.log[i].Entry, logged); entry != nil && !proto.Equal(entry, logged) {
-				t.Fatalf("the state changed entry %d after it was added", i+1)
-			}
-		}
-	})
-}
-
 func TestACounterIsDecidedOnceAndNoEventHoldsASecret(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		l := live(t)
+		l := drawLog(t)
 		secrets := [][]byte{sealedKeys, transport().Fingerprint}
 		for n := range l.secrets {
-			secrets = append(secrets, secretOf(n+1), HashSecret(secretOf(n+1)))
+			secrets = append(secrets, secretOf(n+1), joining.HashSecret(secretOf(n+1)))
 		}
 		public, counters := []proto.Message{l.Roster()}, map[uint32]uint64{}
 		for i, record := range l.log {

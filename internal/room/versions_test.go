@@ -24,7 +24,7 @@ func TestLogsOfEarlierVersionsReplayAsTheyDid(t *testing.T) {
 		must(0, file.Close())
 		must(0, proto.Unmarshal(log.Snapshot, want))
 		log.Snapshot = nil
-		got := must(Load(log)).Snapshot()
+		got := replay(log).Snapshot()
 		// These were added later, and nothing else in a replay depends on them.
 		got.BoundaryAt, got.BoundaryUs = 0, 0
 		for _, command := range got.Commands {
@@ -43,24 +43,10 @@ func TestDecisionsAreRefusedOnceTheyCouldNotBeKept(t *testing.T) {
 	for ; join(s, fmt.Sprint(people), 10+people, nil) == accepted && about(fmt.Sprint(people), label) == accepted && people < 5000; people++ {
 		s.Add(s.Dismiss(s.lastID, signalpb.Leave_REASON_LEFT))
 	}
-	if s = viaSnapshot(s); people < rememberedDepartures+1000 || about("guest", label) != limit || about("moderator", `grants {moderate: false}`) != accepted {
+	if s = viaSnapshot(s); people < len(s.Snapshot().Formers)+1000 || about("guest", label) != limit || about("moderator", `grants {moderate: false}`) != accepted {
 		t.Fatalf("after %d people, attributes should be refused and a demotion taken", people)
 	}
 	if join(s, "0", 9, nil); s.Identified("0").GetParticipant().GetAttributes()["k"] != value {
 		t.Error("the first to leave has lost the attribute")
-	}
-}
-
-func TestEntriesThatGoTogetherLeaveInOneAppend(t *testing.T) {
-	claim := &logpb.Claim{Epoch: 1}
-	w := must(must(NewReplica(&logpb.Log{First: 1, Claim: claim, Records: []*logpb.Record{{Claim: claim}}}, nil, InTurn)).Promote(1))
-	propose := func() { must(0, w.Propose(Open(Version), 0)) }
-	propose()
-	w.Together(func() { propose(); propose(); propose() })
-	propose()
-	for _, want := range []int{1, 3, 1} {
-		if entries := w.Unsent(1).Entries; len(entries) != want {
-			t.Errorf("an append has %d entries, want %d", len(entries), want)
-		}
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -47,7 +47,7 @@ func liftedFloor(t *Table, timeUs int64, history uint64) uint64 {
 		return highest + leap(history)
 	}
 	// The clock outranks generations that the log has lost.
-	generation := max(highest>>generationShift+1, uint64(room.GenerationAt(time.UnixMicro(timeUs))))
+	generation := max(highest>>generationShift+1, uint64(epochs.GenerationAt(time.UnixMicro(timeUs))))
 	return generation<<generationShift + leap(history)
 }
 

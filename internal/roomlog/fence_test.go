@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -25,7 +25,7 @@ func copyOfALog(t *testing.T, upgraded bool, history uint64, days int) (claim fu
 		apply(batch.Batch())
 		return made
 	}
-	apply(FenceHistory(table, room.GenerationAt(now), now.UnixMicro(), current))
+	apply(FenceHistory(table, epochs.GenerationAt(now), now.UnixMicro(), current))
 	if !upgraded {
 		table.header.version = 0
 	}
@@ -52,7 +52,7 @@ func TestEpochsAfterARestoreOutrankThoseThatWereLost(t *testing.T) {
 			if kept.Epoch <= lost || other.Epoch <= lost || uint32(kept.Epoch) <= uint32(lost) || !table.Header().NoticeOwed {
 				t.Errorf("after epoch %x was lost come %v and %v, under %+v", lost, kept, other, table.Header())
 			}
-			if room.Before(kept) != room.Epoch(before.Epoch) || room.EraOf(kept) != before.Era || room.EraOf(other) != before.Era {
+			if epochs.Before(kept) != epochs.Epoch(before.Epoch) || epochs.EraOf(kept) != before.Era || epochs.EraOf(other) != before.Era {
 				t.Errorf("%v and %v follow %v", kept, other, before)
 			}
 			if rose := kept.Epoch>>generationShift > before.Epoch>>generationShift; rose != (upgraded && cause != logpb.Claim_CAUSE_DRAINED) {

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -73,7 +74,7 @@ func (c *caller) begin(last *askedJoin) {
 			c.join.token.expires = w.Now + pick(w, c.v.tokenValidities...)
 		}
 	}
-	c.v.asked[joinKey(room.HashSecret(c.secret))] = c.join
+	c.v.asked[joinKey(joining.HashSecret(c.secret))] = c.join
 	c.sent, c.meetingID, c.participation, c.counter, c.undecided = false, 0, nil, 0, nil
 }
 
@@ -236,7 +237,7 @@ func (c *caller) closed(why *signalpb.Error) {
 	case signalpb.Error_CODE_RESUME:
 	case signalpb.Error_CODE_UNAVAILABLE, signalpb.Error_CODE_FULL:
 		if s == nil {
-			w.Require(c.v.participations[joinKey(room.HashSecret(c.secret))] == nil || c.v.undated, "P1", "the join of %s has committed, and is refused: %v", c.name, why)
+			w.Require(c.v.participations[joinKey(joining.HashSecret(c.secret))] == nil || c.v.undated, "P1", "the join of %s has committed, and is refused: %v", c.name, why)
 			c.join.refused = w.Now
 			c.begin(c.join)
 		}

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -144,7 +145,7 @@ func (c *Client) receive(m *signalpb.ServerMessage) {
 		w.Require(refused || code == signalpb.Error_CODE_RESUME, "P2", "%s cannot resume: %s", c.name, kind.Closed.Message)
 		if refused {
 			w.Seen["joins refused"]++
-			c.room.refuse(joinKey(room.HashSecret(c.secret)))
+			c.room.refuse(joinKey(joining.HashSecret(c.secret)))
 			c.newSecret()
 			c.absence = 500 * ms
 		}

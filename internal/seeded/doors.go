@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -60,7 +60,7 @@ func (v *venue) checkToken(join *askedJoin) {
 func (c *caller) turnedAway(why *signalpb.Error) {
 	v, w, join := c.v, c.v.w, c.join
 	w.Seen["joins refused for good"]++
-	own := v.participations[joinKey(room.HashSecret(c.secret))]
+	own := v.participations[joinKey(joining.HashSecret(c.secret))]
 	w.Require(own == nil || own.until != 0 || own.meeting.interrupted || c.toldToUpgrade(why), "P1", "the join of %s is in the room, and is told %v", c.name, why)
 	if why.Code == signalpb.Error_CODE_GONE {
 		w.Require(own != nil || c.overtaken() || v.haunted(c) || c.toldToUpgrade(why) || c.sleptThroughItsLoss(why), "P1", "%s is told %v, and nothing has come between", c.name, why)

@@ -7,9 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/internal/worker/owner"
-
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
@@ -26,7 +25,7 @@ func (s withoutAppends) Send(shard int, m *clusterpb.ToStore) {
 func handsOver(d *desk) bool {
 	epoch := d.claim().Epoch
 	d.move((*Worker).Drain)
-	return uint64(room.Before(d.claim())) == epoch
+	return uint64(epochs.Before(d.claim())) == epoch
 }
 
 // Its word for the first may have committed in a history that was lost, and a successor may have run on that.

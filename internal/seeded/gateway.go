@@ -9,8 +9,10 @@ import (
 	"google.golang.org/protobuf/encoding/prototext"
 
 	"github.com/lanternwork/lantern/internal/gateway/directory"
+	"github.com/lanternwork/lantern/internal/room/epochs"
+	"github.com/lanternwork/lantern/internal/room/joining"
+
 	gatewaysession "github.com/lanternwork/lantern/internal/gateway/session"
-	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -186,7 +188,7 @@ func (g *Gateway) accept(c *simConn, name, identity string) {
 				hello.Asked = now
 			}
 			if !g.checkToken(&hello, now) {
-				client.End(gatewaysession.Goodbye(room.TokenExpired()))
+				client.End(gatewaysession.Goodbye(joining.TokenExpired()))
 				c.receive = func([]byte) {}
 				return
 			}
@@ -201,7 +203,7 @@ func (g *Gateway) checkToken(hello *gatewaysession.Hello, now time.Time) bool {
 	expires := hello.Admission.GetExpiresUs()
 	hello.Expired = expires != 0 && now.UnixMicro() >= expires
 	for _, v := range g.w.Store.venues {
-		if join := v.asked[joinKey(room.HashSecret(hello.Secret))]; join != nil && hello.Admission != nil && !hello.Expired {
+		if join := v.asked[joinKey(joining.HashSecret(hello.Secret))]; join != nil && hello.Admission != nil && !hello.Expired {
 			join.timely = true
 		}
 	}
@@ -252,7 +254,7 @@ type simHost struct{ r *simLocalRoom }
 
 func (h simHost) Store() gatewaysession.Store {
 	g := h.r.g
-	store := gatewaysession.Store{Expected: g.shards.Available(0), Clock: g.shards.Time(0), EraStart: uint64(room.FirstEpoch(g.era))}
+	store := gatewaysession.Store{Expected: g.shards.Available(0), Clock: g.shards.Time(0), EraStart: uint64(epochs.FirstEpoch(g.era))}
 	store.History = g.shards.history
 	if g.w.Store.term == nil && !store.Expected && g.w.Now-g.shards.heardLeader >= 750*ms+g.patience {
 		store.Outage = gatewaysession.Failure(signalpb.Error_CODE_UNAVAILABLE, "the store has no quorum")

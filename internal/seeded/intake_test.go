@@ -132,7 +132,7 @@ func TestAResumeWithASpentSecretDecodesNothingOfTheLog(t *testing.T) {
 	from := second.position
 	d.w.Run(time.Second)
 	log := d.slowDown(0).Status().Log
-	if count := testing.AllocsPerRun(5, func() { log.Stay(first.secret, 0, from, log.Committed()) }); count > 20 {
+	if count := testing.AllocsPerRun(5, func() { log.Session(first.secret, 0, from, log.Committed()) }); count > 20 {
 		t.Errorf("one resume allocates %v times", count)
 	}
 }

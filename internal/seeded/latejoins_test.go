@@ -11,6 +11,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/epochs"
+	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/internal/worker/owner"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -210,7 +212,7 @@ func TestAGuestWhoComesBackAsSheIsDroppedIsListedAgain(t *testing.T) {
 		d.arrive(d.asking("host"))
 		d.wait(d.asking("ada"))
 		o := d.slowDown(0)
-		o.Propose(room.GuestLeft(o.State().Guests()[0]))
+		o.Propose(joining.GuestLeft(o.State().Guests()[0]))
 		d.w.Run(2 * owner.TickInterval)
 		expect(t, "the list", d.guests(), "ada waiting")
 	})
@@ -322,7 +324,7 @@ func TestAChangeOfShardsInAYoungEraLosesNoMeetingOfThatEra(t *testing.T) {
 		d.endAndForget()
 		d.w.Store.betweenLeaders(func() {
 			d.w.Store.commitChange(func(b *roomlog.PendingBatch) {
-				b.Header.Floor = uint64(room.FirstEpoch(room.GenerationAt(d.w.clock())))
+				b.Header.Floor = uint64(epochs.FirstEpoch(epochs.GenerationAt(d.w.clock())))
 			})
 		})
 		d.arrive(d.asking("carol"))

@@ -111,7 +111,7 @@ var mutants = []mutant{
 	{"no stay is recovered after an end", TestOnlyTheFirstMeetingOfAnEraContinuesOneThatWasLost, "expectation", edits{mutate.False("recover-after-end")}},
 	{"a second stay with one secret is recovered", TestAStayIsRecoveredThoughTheLogHasAnEarlierOneWithItsSecret, "expectation", edits{mutate.True("second-stay")}},
 	{"a recovery turns its join's late copies away", TestALateCopyOfARecoveredStaysJoinKeepsNobodyOut, "expectation", edits{mutate.Skip("recovered-secret")}},
-	{"a policy outlasts an era", TestRandomSchedulesOfEras, "P1", edits{mutate.Value("keep-policy", "nil")}},
+	{"a policy outlasts an era", TestRandomSchedulesOfEras, "P1", edits{mutate.Statement("keep-policy", "e.guests, e.policy = nil, nil")}},
 	{"a key outlasts its meeting", TestRandomSchedulesOfRepeats, "P1", edits{mutate.Value("key-lifetime", "$1")}},
 	{"an expired token admits no newcomer", TestRandomSchedulesOfRepeats, "P1", edits{mutate.False("expired-token")}},
 

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/internal/worker/owner"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -42,7 +42,7 @@ func (d *desk) newEra(losesRoom bool) {
 				b.Header.Floor = floor // A copy that lacks a room lacks its deletion too.
 			})
 		}
-		s.commit(roomlog.Fence(s.table, room.GenerationAt(d.w.clock()), s.micros()))
+		s.commit(roomlog.Fence(s.table, epochs.GenerationAt(d.w.clock()), s.micros()))
 	})
 }
 
@@ -341,7 +341,7 @@ func TestTwoErasBeforeAnyOwnerRunsInviteThoseWhoseJoinsWereLost(t *testing.T) {
 		meetingID, s := d.arrive(d.asking("host")).attached.GetLife(), d.w.Store
 		s.betweenLeaders(func() {
 			for range 2 {
-				s.commit(roomlog.Fence(s.table, max(room.GenerationAt(d.w.clock()), s.table.Header().Era+1), s.micros()))
+				s.commit(roomlog.Fence(s.table, max(epochs.GenerationAt(d.w.clock()), s.table.Header().Era+1), s.micros()))
 			}
 		})
 		lost := &deskSession{d: d, secret: d.asking("").Secret, attached: &signalpb.Attached{Life: meetingID, Participant: 2}, position: 20}
@@ -376,7 +376,7 @@ func TestAChangeOfShardsLosesNoMeeting(t *testing.T) {
 		ada := d.arrive(d.asking("ada"))
 		d.endAndForget()
 		lift := func(b *roomlog.PendingBatch) {
-			b.Header.Floor = uint64(room.FirstEpoch(room.GenerationAt(d.w.clock())))
+			b.Header.Floor = uint64(epochs.FirstEpoch(epochs.GenerationAt(d.w.clock())))
 		}
 		d.w.Store.betweenLeaders(func() { d.w.Store.commitChange(lift) })
 		d.join(d.pass("carol"))
@@ -424,7 +424,7 @@ func TestALogThatAnEraFindsUnopenedTakesNoLateJoin(t *testing.T) {
 		late, s := d.asking("ada"), d.w.Store
 		s.betweenLeaders(func() {
 			s.commitChange(func(b *roomlog.PendingBatch) { b.Claim(d.room, d.w.Workers[0].self, logpb.Claim_CAUSE_CREATED) })
-			s.commit(roomlog.Fence(s.table, room.GenerationAt(d.w.clock()), s.micros()))
+			s.commit(roomlog.Fence(s.table, epochs.GenerationAt(d.w.clock()), s.micros()))
 		})
 		expect(t, "a join from before the era", d.arrive(late).closed.GetCode(), codeRejoin)
 	})

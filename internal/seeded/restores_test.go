@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/internal/worker/owner"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -242,7 +242,7 @@ func TestAPowerCutOfTheStoreCostsARoomNothing(t *testing.T) {
 			expect(t, "she goes on", d.arrive(resume).attached.GetLife(), ada.attached.GetLife())
 		}
 		expect(t, "the next id", d.arrive(d.asking("bo")).attached.GetParticipant(), 2)
-		expect(t, "the era", room.EraOf(d.claim()), 1)
+		expect(t, "the era", epochs.EraOf(d.claim()), 1)
 	})
 }
 

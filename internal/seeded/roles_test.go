@@ -10,13 +10,14 @@ import (
 
 	"github.com/lanternwork/lantern/internal/enum"
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/replica"
 	"github.com/lanternwork/lantern/internal/worker/owner"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 func (d *desk) state() *room.State {
-	state, err := room.Load(d.log())
+	state, err := replica.Load(d.log())
 	d.w.Require(err == nil, "P1", "the log does not load: %v", err)
 	return state
 }

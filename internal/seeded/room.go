@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/replica"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/internal/worker/owner"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -64,7 +65,7 @@ func (r *Room) follow(stored *roomlog.Room) {
 	}
 	for _, record := range received(stored.Log(uint64(len(r.records))+1, false)).Records {
 		r.records = append(r.records, record)
-		event := orPanic(room.OpenEvent(r.name, uint64(len(r.records)), record, plainKeys{}))
+		event := orPanic(replica.OpenEvent(r.name, uint64(len(r.records)), record, plainKeys{}))
 		r.events = append(r.events, event)
 		entry := &logpb.Entry{}
 		mustUnmarshal(record.Entry, entry)
@@ -107,14 +108,14 @@ func (r *Room) compare(stored *roomlog.Room) {
 	var state *room.State
 	err := fmt.Errorf("%s is missing", r.name)
 	if stored != nil {
-		state, err = room.Load(received(stored.Log(0, true)))
+		state, err = replica.Load(received(stored.Log(0, true)))
 	}
 	r.w.Require(err == nil && proto.Equal(state.Snapshot(), r.replay(uint64(len(r.records))).Snapshot()),
 		"P1", "the store's snapshot and tail of %s differ from its log (%v)", r.name, err)
 }
 
 func (r *Room) replay(through uint64) *room.State {
-	return orPanic(room.Load(&logpb.Log{First: 1, Records: r.records[:through]}))
+	return orPanic(replica.Load(&logpb.Log{First: 1, Records: r.records[:through]}))
 }
 
 func (r *Room) checkRoster(roster *signalpb.Roster) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/placement"
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/internal/shards"
 	"github.com/lanternwork/lantern/internal/store/lead"
@@ -112,7 +113,7 @@ func (s *Store) load() {
 func (s *Store) elect() {
 	era := s.table.Header().Era
 	if restore := s.restore; restore != nil {
-		s.restore, era = nil, max(era, room.GenerationAt(s.w.clock()))+1 // Real nodes wait for the next second.
+		s.restore, era = nil, max(era, epochs.GenerationAt(s.w.clock()))+1 // Real nodes wait for the next second.
 		restore()
 	}
 	s.load()

@@ -14,6 +14,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/replica"
 	"github.com/lanternwork/lantern/internal/worker/owner"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -25,7 +26,7 @@ import (
 func usualLog(name string, people int) (*logpb.Log, []*clusterpb.Resumption) {
 	log := &logpb.Log{Room: name, First: 1, Claim: &logpb.Claim{Epoch: 1, Owner: &logpb.Worker{Id: 2}}}
 	log.Records = []*logpb.Record{{Claim: log.Claim}}
-	state := orPanic(room.Load(log))
+	state := orPanic(replica.Load(log))
 	add := func(entry *logpb.Entry) *signalpb.Event {
 		state.Add(entry)
 		log.Records = append(log.Records, &logpb.Record{Entry: mustMarshal(entry)})

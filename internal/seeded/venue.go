@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/replica"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -158,7 +159,7 @@ func (v *venue) follow() {
 	}
 	for _, record := range received(stored.Log(uint64(len(v.log.events)), false)).Records {
 		position := uint64(len(v.log.events))
-		event := orPanic(room.OpenEvent(v.name, position, record, plainKeys{}))
+		event := orPanic(replica.OpenEvent(v.name, position, record, plainKeys{}))
 		entry := orPanic(room.EntryOf(position, record))
 		v.log.events = append(v.log.events, event)
 		if position == 1 && event != nil || event.GetMoved().GetStarted() {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/internal/worker/owner"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
@@ -18,7 +19,7 @@ const guestSize = 2 * 256
 
 // sendJoin does not wait for an answer.
 func (d *desk) sendJoin(pass *clusterpb.Admission) *deskSession {
-	secret := room.HashSecret([]byte(pass.Participant.Identity))
+	secret := joining.HashSecret([]byte(pass.Participant.Identity))
 	attach := &clusterpb.Attach{Room: d.room, Epoch: d.claim().Epoch, Secret: secret, Admission: pass}
 	return d.send(d.claim(), &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Attach{Attach: attach}})
 }

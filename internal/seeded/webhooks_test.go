@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/internal/webhook"
 	"github.com/lanternwork/lantern/internal/worker/owner"
@@ -196,7 +197,7 @@ func TestWebhooksEraRisesOnlyWithANewEra(t *testing.T) {
 			defer a.mu.Unlock()
 			return a.era
 		}
-		commit(func(b *roomlog.PendingBatch) { b.Header.Floor = uint64(room.FirstEpoch(5)) })
+		commit(func(b *roomlog.PendingBatch) { b.Header.Floor = uint64(epochs.FirstEpoch(5)) })
 		expect(t, "before the upgrade is finished", shown(), 5)
 		commit(func(b *roomlog.PendingBatch) { b.Header.Upgrade() })
 		s.term.TellStandings() // The simulated leader does not, as a rule. So this one is stale in the new era.

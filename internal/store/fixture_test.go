@@ -22,7 +22,8 @@ import (
 	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/cluster/clustertest"
 	"github.com/lanternwork/lantern/internal/gateway/admin"
-	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/joining"
+	roomreplica "github.com/lanternwork/lantern/internal/room/replica"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -123,7 +124,7 @@ func newestFormat(t *testing.T, node *localNode) (format byte) {
 
 func contents(log *logpb.Log) map[string]proto.Message {
 	// The first archives are from before a state had these, which follow from the log's claims and positions.
-	state := must(room.Load(log)).Snapshot()
+	state := must(roomreplica.Load(log)).Snapshot()
 	state.Life, state.Era, state.Formers, state.Predecessors, state.Tenures = 0, 0, nil, nil, nil
 	state.BoundaryAt, state.BoundaryUs = 0, 0
 	for _, m := range state.GetMembers() {
@@ -147,7 +148,7 @@ func TestWriteFixture(t *testing.T) {
 		check(api.Call(t.Context(), http.MethodPost, admin.Path("rooms"), made, new(adminpb.Room)))
 	}
 	save("idle", &signalpb.Policy{Locked: new(true)})
-	time.Sleep(room.JoinMemory)
+	time.Sleep(joining.JoinMemory)
 	s.await("its log to go", func() bool { return s.savedRooms().GetSaved()[0].GetExpiresUs() != 0 })
 	save("with-snapshot", &signalpb.Policy{EmptyTimeout: new(uint32(600))})
 

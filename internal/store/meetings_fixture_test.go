@@ -18,6 +18,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/room"
+	roomreplica "github.com/lanternwork/lantern/internal/room/replica"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -111,7 +112,7 @@ func TestStoredMeetingsGiveTheAnswersThatTheyGave(t *testing.T) {
 }
 
 func (m *moment) compare(t *testing.T, name, source string, log *logpb.Log) {
-	got := m.ask(must(room.Load(log)))
+	got := m.ask(must(roomreplica.Load(log)))
 	for _, question := range slices.Sorted(maps.Keys(m.Answers)) {
 		matches := func(pattern string) bool { return regexp.MustCompile(pattern).MatchString(name + ": " + question) }
 		if got[question] != m.Answers[question] && !slices.ContainsFunc(slices.Collect(maps.Keys(changedOnPurpose)), matches) {

@@ -25,7 +25,7 @@ import (
 	"github.com/lanternwork/lantern/client"
 	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/cluster/clustertest"
-	"github.com/lanternwork/lantern/internal/room"
+	roomreplica "github.com/lanternwork/lantern/internal/room/replica"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -79,7 +79,7 @@ func TestWriteMeetings(t *testing.T) {
 	time.Sleep(25 * time.Second) // Together with await's own limit, this outlasts the 30 s that each of these takes.
 	w.await("a snapshot, a time-out and a deletion", func() bool {
 		log := w.read("running")
-		return log.GetSnapshot() != nil && must(room.Load(log)).Identified("timed out") == nil && w.read("deleted") == nil
+		return log.GetSnapshot() != nil && must(roomreplica.Load(log)).Identified("timed out") == nil && w.read("deleted") == nil
 	})
 	w.join("running", "late", moderator, nil)
 	w.save("snapshots")
@@ -290,7 +290,7 @@ func (w *meetingsWriter) save(name string) {
 				w.calls[roomName] = append(w.calls[roomName], call)
 			}
 		}
-		state := must(room.Load(log))
+		state := must(roomreplica.Load(log))
 		snapshot := &logpb.Log{Snapshot: must(proto.Marshal(state.Snapshot())), SnapshotPosition: state.Position()}
 		w.mu.Lock()
 		m := moment{

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/epochs"
 )
 
 // The disks agree with each other, and only the workers know that there was a later era.
@@ -28,11 +28,11 @@ func TestEpochsRiseThoughTheDisksAreFromAnEarlierEra(t *testing.T) {
 	for _, p := range nodes {
 		check(p.RollBackDisk())
 	}
-	for room.GenerationAt(time.Now()) <= later { // Generations are numbered by the second.
+	for epochs.GenerationAt(time.Now()) <= later { // Generations are numbered by the second.
 		time.Sleep(100 * time.Millisecond)
 	}
 	m.start(nodes...)
 	m.await("a claim above the lost era's", func() bool {
-		return room.Epoch(m.call(locate("room-0", false)).GetClaim().GetEpoch()).Generation() > later
+		return epochs.Epoch(m.call(locate("room-0", false)).GetClaim().GetEpoch()).Generation() > later
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -83,9 +84,9 @@ func (s *Sender) Resume(ctx context.Context, log *logpb.Log, from From) (*Queue,
 	defer q.mu.Unlock()
 	q.backlog.done, q.epoch, q.ended = from.Notified, log.GetClaim().GetEpoch(), from.Ended
 	// Ids must rise, so a loss takes the epoch of the last event that was lost, or else of the oldest one kept.
-	q.era, q.shownEra = room.EraOf(log.GetClaim()), from.ShownEra
-	lossEpoch, lossEra, eras := q.epoch, q.era, room.Eras(log)
-	for i, epoch := range room.Epochs(log) {
+	q.era, q.shownEra = epochs.EraOf(log.GetClaim()), from.ShownEra
+	lossEpoch, lossEra, eras := q.epoch, q.era, epochs.Eras(log)
+	for i, epoch := range epochs.Epochs(log) {
 		position := log.GetFirst() + uint64(i)
 		if i == 0 || position <= from.Lost {
 			lossEpoch, lossEra = epoch, eras[i]

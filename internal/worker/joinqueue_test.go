@@ -20,17 +20,17 @@ func (j *testJoin) LinkFull() bool { return j.linkFull }
 func (*testJoin) Ended() bool      { return false }
 func (*testJoin) RefuseCrowded()   { panic("the join is refused") }
 
-func joining(room string) *testJoin { return &testJoin{room: room} }
+func joinOf(room string) *testJoin { return &testJoin{room: room} }
 
 func TestARushInOneRoomHoldsUpNoOther(t *testing.T) {
 	d := newJoinQueue(1)
 	var entered []string
 	join := func(s *testJoin) bool { return d.enqueue(s, func() { entered = append(entered, s.room) }) }
-	for join(joining("rush")) {
+	for join(joinOf("rush")) {
 	}
-	blocked := joining("blocked")
+	blocked := joinOf("blocked")
 	blocked.linkFull, entered = true, nil
-	if !join(blocked) || !join(joining("quiet")) {
+	if !join(blocked) || !join(joinOf("quiet")) {
 		t.Fatal("one room has filled the queue")
 	}
 	if d.beat(0); !slices.Contains(entered[:2], "quiet") || slices.Contains(entered, "blocked") {
@@ -46,11 +46,11 @@ func TestARushComesInWithTheHeartbeatsAndInOrder(t *testing.T) {
 	d := newJoinQueue(1)
 	var entered []int
 	for i := range JoinsPerTurn + MaxQueuedJoins {
-		if !d.enqueue(joining(fmt.Sprint(i%2)), func() { entered = append(entered, i) }) {
+		if !d.enqueue(joinOf(fmt.Sprint(i%2)), func() { entered = append(entered, i) }) {
 			t.Fatalf("join %d was turned away", i)
 		}
 	}
-	if d.enqueue(joining("another"), func() {}) {
+	if d.enqueue(joinOf("another"), func() {}) {
 		t.Error("a full queue takes another join")
 	}
 	for _, step := range []struct {
@@ -97,11 +97,11 @@ func TestARushIsPacedUntilItsLastJoinAndHoldsUpNoRepeat(t *testing.T) {
 	d := newJoinQueue(8)
 	d.throttle(holdRush(time.Second, 200))
 	entered := 0
-	arrive := func() { d.enqueue(joining("r"), func() { entered++ }) }
+	arrive := func() { d.enqueue(joinOf("r"), func() { entered++ }) }
 	for range 50 {
 		arrive()
 	}
-	repeat, back := joining("r"), false
+	repeat, back := joinOf("r"), false
 	repeat.retry = true
 	if d.enqueue(repeat, func() { back = true }); !back || entered > 0 {
 		t.Errorf("the repeat is in: %v, and %d newcomers are in", back, entered)

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/actor"
-	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/replica"
 	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/internal/worker/handoff"
 	"github.com/lanternwork/lantern/internal/worker/owner"
@@ -79,7 +79,7 @@ type earlySessions struct {
 
 // New returns a worker for a machine with some cores. Its caller must still set its Store, its Plane,
 // Launch, Background, and how its Handoffs reach other workers.
-func New(name string, keys room.Sealer, cores int) *Worker {
+func New(name string, keys replica.Sealer, cores int) *Worker {
 	start := time.Now()
 	w := &Worker{
 		Host: owner.Host{Name: name, Keys: keys, Now: func() time.Duration { return time.Since(start) }, Wall: time.Now},

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/replica"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -152,7 +153,7 @@ func (c *roomCopy) load(ctx context.Context, read readFunc) error {
 		return err
 	}
 	c.claim, c.loaded = log.GetClaim(), proto.Size(log)
-	c.state, err = room.Load(log)
+	c.state, err = replica.Load(log)
 	return err
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/lanternwork/lantern/internal/enum"
 	"github.com/lanternwork/lantern/internal/names"
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -161,7 +162,7 @@ func (c *call) readLog() (proto.Message, error) {
 	}
 	log = room.Public(log)
 	entries := make([]*adminpb.LogEntry, len(log.GetRecords()))
-	for i, epoch := range room.Epochs(log) {
+	for i, epoch := range epochs.Epochs(log) {
 		if entries[i], err = logEntry(log.GetFirst()+uint64(i), epoch, log.GetRecords()[i]); err != nil {
 			return nil, err
 		}

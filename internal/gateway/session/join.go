@@ -5,14 +5,14 @@ import (
 	"math"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 // maxFounderAge is how old a join may be and still have a room made. An older one may have had its
-// turn in a log that has been deleted since. The rest of room.JoinMemory is for the way to the store.
-const maxFounderAge = room.JoinMemory * 2 / 3
+// turn in a log that has been deleted since. The rest of joining.JoinMemory is for the way to the store.
+const maxFounderAge = joining.JoinMemory * 2 / 3
 
 // AgeOf returns how long ago a client first sent a join. A repeat that does not say could
 // be of any age, so it counts as too old to start anything, and only finds its earlier copy's stay.
@@ -51,9 +51,9 @@ func (s *Session) whyNotStart(now time.Time) *signalpb.Error {
 	case s.life != 0, s.admission.GetPrevious().GetLife() != 0:
 		return s.whyNoRoom()
 	case s.expired:
-		return room.TokenExpired()
+		return joining.TokenExpired()
 	case now.Sub(s.asked) > maxFounderAge && !s.admission.GetCarriedOver():
-		return room.JoinTooOld()
+		return joining.JoinTooOld()
 	}
 	return nil
 }

@@ -4,7 +4,8 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/epochs"
+	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -20,8 +21,8 @@ func (r *Room) fallBackTo(now time.Time, newest *logpb.Claim) {
 		switch {
 		case s.state == closing:
 		// A client takes nothing from an epoch below its last, so it waits for a claim that leaps over that, if one can come.
-		case s.served.GetEpoch() > newest.GetEpoch() && !room.NextMayLeap(newest, history):
-			s.End(room.StayLost())
+		case s.served.GetEpoch() > newest.GetEpoch() && !epochs.NextMayLeap(newest, history):
+			s.End(joining.SessionLost())
 		case lost:
 			s.detach()
 			r.retryLater(now)
@@ -35,9 +36,9 @@ func (r *Room) fallBackTo(now time.Time, newest *logpb.Claim) {
 // whyNoRoom returns the reason for which a session ends if the store has no log of its room.
 func (s *Session) whyNoRoom() *signalpb.Error {
 	if store := s.room.host.Store(); s.fromEarlierEra(store) || s.history != 0 && s.history != store.History {
-		return room.StayLost()
+		return joining.SessionLost()
 	}
-	return room.MeetingEnded()
+	return joining.MeetingEnded()
 }
 
 // fromEarlierEra reports that the session dates from before the store's present era.
@@ -50,7 +51,7 @@ func (s *Session) fromEarlierEra(store Store) bool {
 // attached on this connection would have been told if its stay had ended. Any other may have slept through that,
 // and is believed only if nothing is left that could speak for anybody, since every call would end otherwise.
 func (s *Session) recoverable(store Store) bool {
-	young := room.Epoch(store.EraStart).Generation() >= room.GenerationAt(time.Unix(0, int64(store.Clock-room.RecoveryTime)))
+	young := epochs.Epoch(store.EraStart).Generation() >= epochs.GenerationAt(time.Unix(0, int64(store.Clock-joining.RecoveryTime)))
 	return !s.joining() && (s.attachment > 0 || store.NothingSurvived && young && s.storeID != 0 && s.storeID == store.ID)
 }
 

@@ -10,7 +10,6 @@ import (
 	"github.com/pion/rtcp"
 	"github.com/pion/rtp"
 	"github.com/pion/srtp/v3"
-
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/media"
@@ -19,6 +18,7 @@ import (
 	"github.com/lanternwork/lantern/internal/media/red"
 	"github.com/lanternwork/lantern/internal/media/speaker"
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/replica"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -54,7 +54,7 @@ func must[T any](value T, err error) T {
 }
 
 func newBench(t testing.TB) *bench {
-	b := &bench{TB: t, now: 1_800_000_000 * time.Second, state: must(room.Load(nil)), sequences: map[uint32]uint16{0: 65_500}}
+	b := &bench{TB: t, now: 1_800_000_000 * time.Second, state: must(replica.Load(nil)), sequences: map[uint32]uint16{0: 65_500}}
 	b.seal = must(srtp.CreateContext(b.keys[:16], b.keys[32:44], srtp.ProtectionProfileAeadAes128Gcm))
 	b.state.Add(room.Open(room.Version))
 	for id := uint32(1); id <= 2; id++ {

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/epochs"
+	"github.com/lanternwork/lantern/internal/room/replica"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -30,10 +32,10 @@ func (r *Room) Audit(log *logpb.Log, now time.Duration) error {
 	var state *room.State
 	if final || len(log.GetSnapshot()) > 0 {
 		var err error
-		if state, err = room.Load(log); err != nil {
+		if state, err = replica.Load(log); err != nil {
 			return fmt.Errorf("the log of %s: %w", r.plan.Name, err)
 		}
-		r.began(uint64(state.Life()), now)
+		r.began(uint64(state.MeetingID()), now)
 	}
 	m := r.meetingOf(firstEpoch(log))
 	for i, record := range log.GetRecords() {
@@ -57,7 +59,7 @@ func (r *Room) Audit(log *logpb.Log, now time.Duration) error {
 func firstEpoch(log *logpb.Log) uint64 {
 	for _, record := range log.GetRecords() {
 		if claim := record.GetClaim(); claim != nil {
-			return uint64(room.Before(claim))
+			return uint64(epochs.Before(claim))
 		}
 	}
 	return log.GetClaim().GetEpoch()

@@ -1,7 +1,7 @@
 package lead
 
 import (
-	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
@@ -31,7 +31,7 @@ func (t *Term) isAhead(worker *Peer, h *clusterpb.Holding) bool {
 // noteTickets claims a room again if a gateway knows of a higher epoch. Its clients would take nothing from the room's owner.
 func (t *Term) noteTickets(l *clusterpb.Locate) {
 	stored := t.table.Room(l.GetRoom())
-	if stored != nil && l.GetKnownEpoch() > stored.Claim.GetEpoch() && room.NextMayLeap(stored.Claim, t.cfg.History) {
+	if stored != nil && l.GetKnownEpoch() > stored.Claim.GetEpoch() && epochs.NextMayLeap(stored.Claim, t.cfg.History) {
 		t.reclaim(stored)
 	}
 }

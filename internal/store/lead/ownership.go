@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -31,7 +31,7 @@ func (t *Term) announce(r *round, clock int64) {
 	for i, move := range r.Moves {
 		claim := r.Claims[i]
 		if previous := t.workers[claim.GetPrevious().GetId()]; previous != nil {
-			t.sendRevoke(revoke{to: previous, room: move.Room, epoch: uint64(room.Before(claim))})
+			t.sendRevoke(revoke{to: previous, room: move.Room, epoch: uint64(epochs.Before(claim))})
 		}
 		if owner := t.workers[claim.GetOwner().GetId()]; owner != nil {
 			t.assign(owner, claim.GetOwner().GetId(), t.table.Room(move.Room), r.loaded[i], clock)

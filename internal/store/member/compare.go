@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/store/replication"
 	"github.com/lanternwork/lantern/internal/storeid"
@@ -15,7 +15,7 @@ import (
 
 // EraAfter returns a new era. The clock outranks eras that no disk remembers.
 func EraAfter(era uint32, now time.Time) uint32 {
-	return max(era+1, room.GenerationAt(now))
+	return max(era+1, epochs.GenerationAt(now))
 }
 
 // ruling is an operator's word that a store is to be founded, or that some nodes' disks are gone for good.

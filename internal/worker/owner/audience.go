@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/replica"
 	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -224,21 +225,21 @@ func (a *audience) deliver(position uint64) {
 		a.heedLink(s.subscription, position-1)
 	}
 	for _, s := range to {
-		if !s.behind && s.person.reader.Sees(r, position) {
+		if !s.behind && r.SeenBy(&s.person.reader, position) {
 			s.send(m)
 		}
 	}
 }
 
 // deliverToAll lets an event wait to share a packet, which costs far more than the bytes in it, except on its way to the actor.
-func (a *audience) deliverToAll(position uint64, r *room.Record, m *clusterpb.FromWorker) {
+func (a *audience) deliverToAll(position uint64, r *replica.Record, m *clusterpb.FromWorker) {
 	m.Audience = uint32(len(a.people))
 	for _, sub := range a.subscriptions {
 		a.heedLink(sub, position-1) //mutant:full-link
 		wait := a.crowdWait()
 		m.Sessions = m.Sessions[:0]
 		for _, s := range sub.live {
-			if s.person.reader.Sees(r, position) {
+			if r.SeenBy(&s.person.reader, position) {
 				if m.Sessions = append(m.Sessions, s.id); s.person.id == r.Actor {
 					wait = 0
 				}

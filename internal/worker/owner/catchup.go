@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -173,7 +174,7 @@ func (a *audience) advance(sub *subscription, w *sweep) (caughtUp []*Session) {
 		r := a.journal.At(w.position)
 		for _, s := range w.riders {
 			if !s.unbound() && s.position < w.position {
-				if s.position = w.position; s.person.reader.Sees(r, w.position) {
+				if s.position = w.position; r.SeenBy(&s.person.reader, w.position) {
 					to = append(to, s)
 				}
 			}
@@ -215,7 +216,7 @@ func (a *audience) finishFeed(s *Session, resume *clusterpb.Resumption, ending f
 	if !a.retention.holds(resume.Position) {
 		return
 	}
-	reader, end := a.journal.Stay(resume.Secret, room.Epoch(resume.Life), resume.Position, a.journal.Committed())
+	reader, end := a.journal.Session(resume.Secret, epochs.Epoch(resume.Life), resume.Position, a.journal.Committed())
 	last := &signalpb.Event{}
 	if end == 0 || !a.sendLast(s, &reader, resume.Position, end-1, shortCatchUp) || proto.Unmarshal(a.journal.Event(end), last) != nil {
 		return

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/replica"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -25,7 +26,7 @@ func (w *watcher) Available(int) bool { return !w.down }
 
 func newWatcher(t *testing.T) *watcher {
 	w := &watcher{t: t, now: time.Hour}
-	state, err := room.Load(nil)
+	state, err := replica.Load(nil)
 	if err != nil {
 		t.Fatal(err)
 	}

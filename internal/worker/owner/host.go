@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/media/plane"
-	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/replica"
 	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/webhook"
 	"github.com/lanternwork/lantern/internal/worker/handoff"
@@ -34,7 +34,7 @@ type Host struct {
 	// Fingerprint is that of the worker's DTLS certificate.
 	Fingerprint []byte
 	Store       Store
-	Keys        room.Sealer
+	Keys        replica.Sealer
 	Plane       *plane.Plane
 	Handoffs    *handoff.Hub
 	// Webhooks may be nil.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/media/plane"
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/replica"
 	"github.com/lanternwork/lantern/internal/webhook"
 	"github.com/lanternwork/lantern/internal/worker/handoff"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -41,7 +42,7 @@ type Status struct {
 	Talkers         *signalpb.Talkers
 	TalkersComplete bool
 	// Log is the owner's copy of the log.
-	Log *room.Writer
+	Log *replica.Writer
 	// ToSuccessor is the stream of a drain, once the successor has asked.
 	ToSuccessor handoff.Conn
 	// Webhooks is nil until deliveries have begun.

@@ -5,7 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/replica"
 	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -21,7 +21,7 @@ const (
 // journal joins a room's writer to the store: it sends what is proposed, and runs what waits for a commit.
 type journal struct {
 	*ownership
-	*room.Writer
+	*replica.Writer
 	// waiting is in order of position.
 	waiting []waiter
 	// resending is set while the uncommitted entries wait for their turn to be sent again.
@@ -80,7 +80,7 @@ func (j *journal) unapplied() bool { return j.phase == Running && j.Committed() 
 
 // commit applies each entry through a position and then runs its waiters, which so see the room as it was there.
 // It stops early if the stage is over.
-func (j *journal) commit(through uint64, apply func(room.Proposal)) {
+func (j *journal) commit(through uint64, apply func(replica.Proposal)) {
 	// What commits after the room has stopped running is for its successor to announce.
 	if j.phase != Running {
 		return

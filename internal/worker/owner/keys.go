@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 
 	"github.com/lanternwork/lantern/internal/media/index"
-	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/replica"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -18,7 +18,7 @@ func SealContext(room string, participant uint32) []byte {
 // which cannot send: that takes index blocks, and only a claim brings those.
 type keyring struct {
 	room    string
-	sealer  room.Sealer
+	sealer  replica.Sealer
 	derived map[uint32]derivedKeys
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -124,7 +125,7 @@ func (m *meeting) tick() (_ clusterpb.Release_Reason, release bool) {
 		m.occupied = m.awake
 	}
 	// Until then, its people may repeat a join or resume. A successor counts afresh.
-	deserted := m.awake-m.occupied > max(ResumeWindow, room.JoinMemory)+TickInterval
+	deserted := m.awake-m.occupied > max(ResumeWindow, joining.JoinMemory)+TickInterval
 	if !m.state.Ended() && m.timedOut(deserted) {
 		m.propose(room.End(signalpb.End_REASON_EMPTY))
 	}

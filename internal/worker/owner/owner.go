@@ -9,7 +9,8 @@ import (
 
 	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/internal/media/plane"
-	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/epochs"
+	"github.com/lanternwork/lantern/internal/room/replica"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -83,7 +84,7 @@ func New(host *Host, assign *clusterpb.Assign, prepared *Preparation) *Owner {
 	}
 	o.incoming, o.outgoing = &incomingDrain{owner: o}, &outgoingDrain{owner: o}
 	o.Post(func() {
-		if err := o.load(assign, prepared); errors.Is(err, room.ErrEpochUsed) {
+		if err := o.load(assign, prepared); errors.Is(err, replica.ErrEpochUsed) {
 			o.release(clusterpb.Release_REASON_RECLAIM)
 		} else if err != nil {
 			o.fail(err)
@@ -130,7 +131,7 @@ func (o *Owner) tick() {
 
 // committed takes the store's word that the log has committed through a position.
 func (o *Owner) committed(through uint64) { //mutant:apply-committed
-	o.journal.commit(through, func(p room.Proposal) {
+	o.journal.commit(through, func(p replica.Proposal) {
 		began := o.clock()
 		o.audience.deliver(p.Position)
 		o.webhooks.add(p.Entry)
@@ -290,13 +291,13 @@ func (o *Owner) fail(err error) {
 
 // revoke takes the news that the room has a newer claim, or none.
 func (o *Owner) revoke(m *clusterpb.Revoke) {
-	claim, epoch := m.Claim, room.Epoch(o.epoch)
+	claim, epoch := m.Claim, epochs.Epoch(o.epoch)
 	// If the store kept the log, the successor logs the end.
-	newEra := max(m.Era, room.EraOf(claim)) > epoch.Generation()
+	newEra := max(m.Era, epochs.EraOf(claim)) > epoch.Generation()
 	if newEra && (claim == nil || claim.Cause == logpb.Claim_CAUSE_CREATED) && o.phase < Relaying {
 		o.webhooks.announceReset()
 	}
-	drained := claim.GetCause() == logpb.Claim_CAUSE_DRAINED && room.Before(claim) == epoch
+	drained := claim.GetCause() == logpb.Claim_CAUSE_DRAINED && epochs.Before(claim) == epoch
 	switch {
 	case o.phase == Relaying || o.phase == Stopped:
 	case o.phase == Replaced && (drained || m.Unwritten): // Nobody else may be running the room.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -47,7 +48,7 @@ func newPerson(m *logpb.Member, awake time.Duration) *person {
 }
 
 func (p *person) holds(secret []byte) bool {
-	return subtle.ConstantTimeCompare(p.secretHash, room.HashSecret(secret)) == 1
+	return subtle.ConstantTimeCompare(p.secretHash, joining.HashSecret(secret)) == 1
 }
 
 func (p *person) grants() *signalpb.Grants { return p.reader.Grants }

@@ -4,14 +4,15 @@ import (
 	"sync"
 
 	"github.com/lanternwork/lantern/internal/actor"
-	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/epochs"
+	"github.com/lanternwork/lantern/internal/room/replica"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
-// replica is a room's replica, and what the store has of the room besides.
-type replica struct {
-	*room.Replica
+// loadedRoom is a room's replica, and what the store has of the room besides.
+type loadedRoom struct {
+	*replica.Replica
 	keyring          keyring
 	snapshotPosition uint64
 	snapshotSize     int
@@ -23,27 +24,27 @@ type replica struct {
 // while the owner is suspected. It holds no index, and has no effect outside the worker's memory.
 type Preparation struct {
 	// These describe the log that it is made from.
-	epoch room.Epoch
+	epoch epochs.Epoch
 	last  uint64
 	// load makes the replica, or waits for the goroutine that is making it.
-	load func() (*replica, error)
+	load func() (*loadedRoom, error)
 }
 
 func sideBySide(tasks []func()) { actor.Together(tasks, func(_ int, task func()) { task() }) }
 
-func newReplica(log *logpb.Log, oldestStored uint64, keys room.Sealer) (r *replica, err error) {
+func newReplica(log *logpb.Log, oldestStored uint64, keys replica.Sealer) (r *loadedRoom, err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = actor.Panicked(cause)
 		}
 	}()
-	r = &replica{keyring: keyring{room: log.Room, sealer: keys}, snapshotPosition: log.SnapshotPosition, snapshotSize: len(log.Snapshot), oldestStored: oldestStored}
-	r.Replica, err = room.NewReplica(log, keys, sideBySide)
+	r = &loadedRoom{keyring: keyring{room: log.Room, sealer: keys}, snapshotPosition: log.SnapshotPosition, snapshotSize: len(log.Snapshot), oldestStored: oldestStored}
+	r.Replica, err = replica.New(log, keys, sideBySide)
 	return r, err
 }
 
 // complete returns the replica through an Assign's claim. The preparation is nil unless the Assign continues it.
-func (p *Preparation) complete(assign *clusterpb.Assign, keys room.Sealer) (*replica, error) {
+func (p *Preparation) complete(assign *clusterpb.Assign, keys replica.Sealer) (*loadedRoom, error) {
 	if p == nil {
 		return newReplica(assign.Log, assign.HistoryFrom, keys)
 	}
@@ -55,11 +56,11 @@ func (p *Preparation) complete(assign *clusterpb.Assign, keys room.Sealer) (*rep
 }
 
 // NewPreparation returns one that has yet to be loaded.
-func NewPreparation(m *clusterpb.Prepare, keys room.Sealer) *Preparation {
+func NewPreparation(m *clusterpb.Prepare, keys replica.Sealer) *Preparation {
 	log := m.Log
 	return &Preparation{
-		epoch: room.Epoch(log.GetClaim().GetEpoch()), last: log.GetFirst() + uint64(len(log.GetRecords())) - 1,
-		load: sync.OnceValues(func() (*replica, error) {
+		epoch: epochs.Epoch(log.GetClaim().GetEpoch()), last: log.GetFirst() + uint64(len(log.GetRecords())) - 1,
+		load: sync.OnceValues(func() (*loadedRoom, error) {
 			r, err := newReplica(log, m.HistoryFrom, //mutant:history-from
 				keys)
 			if err == nil {
@@ -81,6 +82,6 @@ func (p *Preparation) Load() (position uint64, err error) {
 func (p *Preparation) ContinuedBy(assign *clusterpb.Assign) bool {
 	gap := assign.Prepared != p.last || //mutant:prepared-position
 		assign.Log.First != p.last+1 || //mutant:prepared-gap
-		room.Before(assign.Log.Claim) != p.epoch
+		epochs.Before(assign.Log.Claim) != p.epoch
 	return !gap
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -113,7 +114,7 @@ func (r *reception) serve() {
 }
 
 func (r *reception) command(s *Session) {
-	answer := func(outcome *signalpb.Event, meetingID room.Life) {
+	answer := func(outcome *signalpb.Event, meetingID epochs.MeetingID) {
 		r.audience.close(s)
 		s.finish(&clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Outcome{Outcome: outcome}, Life: uint64(meetingID)})
 	}
@@ -198,7 +199,7 @@ func (r *reception) resume(s *Session) bool {
 	switch {
 	case r.state.Forked(resume):
 		r.inviteBack(s, "the store has lost changes that this client may have seen")
-	case p == nil || !p.holds(resume.Secret) || resume.Life != 0 && r.state.Life().Follows(room.Epoch(resume.Life)): //mutant:resume-meeting
+	case p == nil || !p.holds(resume.Secret) || resume.Life != 0 && r.state.MeetingID().Follows(epochs.Epoch(resume.Life)): //mutant:resume-meeting
 		r.turnAway(s)
 	case r.state.Member(p.id) == nil && r.state.TimedOut(resume.Secret):
 		r.park(s) // Its own departure in the feed would end the client, which is to join again.
@@ -225,7 +226,7 @@ func (r *reception) resume(s *Session) bool {
 // turnAway ends the resume of somebody who is not in the room.
 func (r *reception) turnAway(s *Session) {
 	resume := s.resume
-	over := r.state.Over(room.Epoch(resume.Life))
+	over := r.state.Over(epochs.Epoch(resume.Life))
 	timedOut := !over && r.state.TimedOut(resume.Secret)
 	wasIn := timedOut || r.state.Spent(resume.Secret) || r.state.Outlived(resume.Secret)
 	switch {
@@ -278,7 +279,7 @@ func (r *reception) attached(p *person) *signalpb.Attached {
 }
 
 func (r *reception) attachedWith(route *signalpb.Route) *signalpb.Attached {
-	return &signalpb.Attached{Room: r.name, Life: uint64(r.state.Life()), Worker: r.host.Name, Seamless: r.seamless, Route: route}
+	return &signalpb.Attached{Room: r.name, Life: uint64(r.state.MeetingID()), Worker: r.host.Name, Seamless: r.seamless, Route: route}
 }
 
 // welcomeBack answers the resumes that came through one gateway.

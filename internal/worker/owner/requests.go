@@ -4,6 +4,8 @@ import (
 	"cmp"
 
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/epochs"
+	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -67,9 +69,9 @@ func (r *requests) join(s *Session) (logged bool, refusal *signalpb.Error) {
 		return false, r.outage(s.storeHint)
 	}
 	admission.AskedUs = min(admission.AskedUs, r.clock().Microseconds())
-	admission.ClockSkewUs = room.AgreedSkew(admission.ClockSkewUs, r.host.Wall().UnixMicro()-r.clock().Microseconds())
+	admission.ClockSkewUs = joining.AgreedSkew(admission.ClockSkewUs, r.host.Wall().UnixMicro()-r.clock().Microseconds())
 	entries, refusal := r.state.Admit(secret, admission, r.clock())
-	switch late := r.state.Late(secret, room.Epoch(s.join.Life), admission); {
+	switch late := r.state.Late(secret, epochs.Epoch(s.join.Life), admission); {
 	// A client that is told to join again, or that its token has expired, may fetch a fresh one, which would lift a removal.
 	case late.GetCode() != signalpb.Error_CODE_GONE && refusal.GetCode() == signalpb.Error_CODE_FORBIDDEN:
 		return false, refusal
@@ -77,7 +79,7 @@ func (r *requests) join(s *Session) (logged bool, refusal *signalpb.Error) {
 		return false, late
 	case r.state.Waited(secret, admission):
 	case s.join.Expired != nil: //mutant:expired-token
-		return false, room.TokenExpired()
+		return false, joining.TokenExpired()
 	case s.WorkerFull:
 		return false, full()
 	default:
@@ -97,7 +99,7 @@ func (r *requests) join(s *Session) (logged bool, refusal *signalpb.Error) {
 
 // command decides a change from the admin API, and answers once that has committed. It
 // reports false, and never answers, if the meeting that it asks for must start under the next epoch.
-func (r *requests) command(command *clusterpb.Command, storeHint bool, answer func(outcome *signalpb.Event, meetingID room.Life)) bool {
+func (r *requests) command(command *clusterpb.Command, storeHint bool, answer func(outcome *signalpb.Event, meetingID epochs.MeetingID)) bool {
 	outcome := r.state.Answer(command, r.clock())
 	if outcome == nil {
 		if !command.Retry && !r.commitsSoon(storeHint) {
@@ -114,7 +116,7 @@ func (r *requests) command(command *clusterpb.Command, storeHint bool, answer fu
 		}
 		outcome = r.decide(command, afford)
 	}
-	meetingID := r.state.LifeOf(command, r.clock())
+	meetingID := r.state.MeetingOf(command, r.clock())
 	r.journal.after(func() { answer(outcome, meetingID) })
 	return true
 }

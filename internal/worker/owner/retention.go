@@ -74,7 +74,7 @@ type need struct {
 }
 
 // start takes the log that the room was loaded from.
-func (h *retention) start(loaded *replica) {
+func (h *retention) start(loaded *loadedRoom) {
 	h.position, h.size, h.snapshotDue = loaded.snapshotPosition, loaded.snapshotSize, firstSnapshotDue(h.name, h.claim)
 	h.people = h.state.Size()
 	h.missingFrom, h.fetchBefore = loaded.oldestStored, h.journal.First()

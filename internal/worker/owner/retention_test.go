@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/replica"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -27,11 +27,11 @@ func TestMovesDoNotPutSnapshotsOff(t *testing.T) {
 func TestHistoryIsKeptFromTheFirstWebhookOwed(t *testing.T) {
 	log := &logpb.Log{First: 1, Records: slices.Repeat([]*logpb.Record{{}}, 100)}
 	var now time.Duration
-	replica, err := room.NewReplica(log, nil, room.InTurn)
+	loaded, err := replica.New(log, nil, replica.InTurn)
 	if err != nil {
 		t.Fatal(err)
 	}
-	j := &journal{Writer: &room.Writer{Replica: replica}}
+	j := &journal{Writer: &replica.Writer{Replica: loaded}}
 	h := &retention{ownership: &ownership{host: &Host{Now: func() time.Duration { return now }}}, journal: j}
 	for i := range uint64(9) {
 		now = time.Duration(i) * time.Minute

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/media/plane"
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -24,7 +25,7 @@ func (o *Owner) load(assign *clusterpb.Assign, prepared *Preparation) error {
 	if err != nil {
 		return err
 	}
-	if o.journal.Writer, err = loaded.Promote(room.Epoch(o.epoch)); err != nil {
+	if o.journal.Writer, err = loaded.Promote(epochs.Epoch(o.epoch)); err != nil {
 		return err
 	}
 	o.state = loaded.State()

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -63,7 +63,7 @@ func (w *waitingRoom) leave(s *Session) {
 	}
 	for _, guest := range w.state.Guests() {
 		if guest.Identity == identityOf(s) && !elsewhere {
-			w.journal.propose(room.GuestLeft(guest))
+			w.journal.propose(joining.GuestLeft(guest))
 		}
 	}
 	// A copy of her join may still be on its way.
@@ -77,7 +77,7 @@ func (w *waitingRoom) leave(s *Session) {
 func (w *waitingRoom) apply(event *signalpb.Event) (again []*Session) {
 	switch kind := event.GetKind().(type) {
 	case *signalpb.Event_Policy:
-		again = w.takeIf(func(s *Session) bool { return !room.MakesWait(kind.Policy, s.join.Admission.Grants) })
+		again = w.takeIf(func(s *Session) bool { return !joining.MakesWait(kind.Policy, s.join.Admission.Grants) })
 	case *signalpb.Event_Guest:
 		w.list.changed()
 		switch kind.Guest.State {
@@ -171,7 +171,7 @@ func (w *waitingRoom) dropAbsent(guests []*signalpb.Guest) {
 			window = ResumeWindow
 		}
 		if w.awake-seen > window {
-			w.journal.propose(room.GuestLeft(guest))
+			w.journal.propose(joining.GuestLeft(guest))
 		} else {
 			w.seen[guest.Identity] = seen
 		}

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 
-	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/internal/webhook"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -47,7 +47,7 @@ func (h *webhooks) start(wholeLog bool) (err error) {
 func (h *webhooks) shownEra(epoch uint64, logged uint32) uint32 {
 	switch {
 	case !h.host.Store.Upgraded(h.shard):
-		return room.Epoch(epoch).Generation()
+		return epochs.Epoch(epoch).Generation()
 	case h.claim.Era == 0: // A leader of the previous release made it.
 		return min(logged, cmp.Or(h.host.Shards.era(h.shard), logged))
 	}

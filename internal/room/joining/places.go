@@ -1,8 +1,10 @@
-package room
+package joining
 
 import (
 	"maps"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -39,23 +41,40 @@ func (p places) seats(besides string) (seats int) {
 
 // keepPlaces comes before a new era puts everybody out. A guest who was admitted waits
 // again, since nobody could take that back while she is in no list.
-func (s *State) keepPlaces() {
-	kept := restorePlaces(s.entrance.returning.sorted())
-	for _, g := range s.entrance.guests {
+func (e *Entrance) keepPlaces(members []*logpb.Member) {
+	kept := restorePlaces(e.returning.sorted())
+	for _, g := range e.guests {
 		kept[g.Guest.GetIdentity()] = signalpb.Guest_STATE_WAITING
 	}
-	for _, m := range s.members {
-		if !Hidden(m.Participant) {
+	for _, m := range members {
+		if !m.Participant.GetGrants().GetHidden() {
 			kept[m.Participant.GetIdentity()] = signalpb.Guest_STATE_ADMITTED
 		}
 	}
-	s.entrance.returning = kept
+	e.returning = kept
 }
 
 // LapsePlaces returns the entry that frees the places which are still kept, or nil if there are none.
-func (s *State) LapsePlaces() *logpb.Entry {
-	if len(s.entrance.returning) == 0 {
+func (e *Entrance) LapsePlaces() *logpb.Entry {
+	if len(e.returning) == 0 {
 		return nil
 	}
 	return &logpb.Entry{Detail: &logpb.Entry_PlacesLapsed{PlacesLapsed: true}}
+}
+
+// ApplyLapse frees the places that are still kept.
+func (e *Entrance) ApplyLapse() { e.returning = nil }
+
+// ApplyNewEra comes before a new era puts the members out. The log may lack a removal, so it vouches for nobody who had timed out.
+func (e *Entrance) ApplyNewEra(members []*logpb.Member) {
+	unvouched := func(departed *logpb.Former) *logpb.Former {
+		departed = proto.CloneOf(departed)
+		departed.Interrupted, departed.TimedOut = awaySecret(departed), 0
+		return departed
+	}
+	for i, departed := range e.recent {
+		e.recent[i] = unvouched(departed)
+	}
+	e.archive = e.archive.replaced(unvouched)
+	e.keepPlaces(members)
 }

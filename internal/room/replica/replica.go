@@ -1,19 +1,23 @@
-package room
+// Package replica keeps a worker's copy of a room's log: it loads and follows the log, writes
+// it for the room's owner, and finds in it what a returning client has missed.
+package replica
 
 import (
 	"cmp"
 	"errors"
 	"fmt"
 
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
 // Replica is a copy of a room: the recent part of its log, and the state that the log adds
-// up to. It loads, follows and leads through one method, apply, so all copies agree.
+// up to.
 // It holds no SRTP key in the clear and has no effects, so making one is always safe.
 type Replica struct {
 	Journal
-	state    *State
+	state    *room.State
 	claim    *logpb.Claim
 	parallel Parallel
 }
@@ -23,16 +27,16 @@ type Replica struct {
 var ErrEpochUsed = errors.New("the epoch has been run before")
 
 // Load returns the state at the end of a log.
-func Load(log *logpb.Log) (*State, error) {
-	r, err := NewReplica(log, nil, InTurn)
+func Load(log *logpb.Log) (*room.State, error) {
+	r, err := New(log, nil, InTurn)
 	if err != nil {
 		return nil, err
 	}
 	return r.state, nil
 }
 
-// NewReplica restores a log's snapshot and applies the records after it.
-func NewReplica(log *logpb.Log, keys Sealer, parallel Parallel) (*Replica, error) {
+// New restores a log's snapshot and applies the records after it.
+func New(log *logpb.Log, keys Sealer, parallel Parallel) (*Replica, error) {
 	position, first, records := log.GetSnapshotPosition(), log.GetFirst(), log.GetRecords()
 	if len(records) == 0 || first+uint64(len(records)) <= position {
 		first, records = position+1, nil
@@ -50,7 +54,7 @@ func NewReplica(log *logpb.Log, keys Sealer, parallel Parallel) (*Replica, error
 	if snapshot.Position != position {
 		return nil, fmt.Errorf("the snapshot is of position %d, not %d", snapshot.Position, position)
 	}
-	r := &Replica{Journal: newJournal(log.GetRoom(), keys, first, len(records)), state: restore(snapshot), claim: log.GetClaim(), parallel: parallel}
+	r := &Replica{Journal: newJournal(log.GetRoom(), keys, first, len(records)), state: room.Restore(snapshot), claim: log.GetClaim(), parallel: parallel}
 	for _, record := range history {
 		r.add(record)
 	}
@@ -61,7 +65,7 @@ func NewReplica(log *logpb.Log, keys Sealer, parallel Parallel) (*Replica, error
 }
 
 // State is what the log adds up to. A writer's includes all that it has proposed.
-func (r *Replica) State() *State { return r.state }
+func (r *Replica) State() *room.State { return r.state }
 
 // Claim is the log's newest claim.
 func (r *Replica) Claim() *logpb.Claim { return r.claim }
@@ -88,17 +92,17 @@ func (r *Replica) Follow(rest *logpb.Log) error {
 func (r *Replica) apply(record *logpb.Record, entry *logpb.Entry) {
 	if claim := record.GetClaim(); claim != nil {
 		r.state.Claim(claim)
-		entry = &logpb.Entry{Event: moved(r.state.position, claim)}
+		entry, _ = room.EntryOf(r.state.Position(), record) // A claim needs no decoding.
 	} else {
-		r.state.absorb(entry)
+		r.state.Absorb(entry)
 	}
 	r.add(record)
 	r.index(entry)
 }
 
 // Promote makes the replica the log's writer under an epoch, whose claim must be the last record.
-func (r *Replica) Promote(epoch Epoch) (*Writer, error) {
-	if len(r.records) == 0 || Epoch(r.At(r.Last()).Claim.GetEpoch()) != epoch {
+func (r *Replica) Promote(epoch epochs.Epoch) (*Writer, error) {
+	if len(r.records) == 0 || epochs.Epoch(r.At(r.Last()).Claim.GetEpoch()) != epoch {
 		return nil, ErrEpochUsed
 	}
 	return &Writer{Replica: r, committed: r.Last(), sent: r.Last()}, nil

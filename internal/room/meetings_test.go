@@ -9,13 +9,15 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/room/epochs"
+	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 func viaSnapshot(s *State) *State {
-	return must(Load(&logpb.Log{Snapshot: must(proto.Marshal(s.Snapshot())), SnapshotPosition: s.Position()}))
+	return replay(&logpb.Log{Snapshot: must(proto.Marshal(s.Snapshot())), SnapshotPosition: s.Position()})
 }
 
 func TestANewEraEndsTheMeetingAndKeepsWhatTheAppDecided(t *testing.T) {
@@ -35,7 +37,7 @@ func TestANewEraEndsTheMeetingAndKeepsWhatTheAppDecided(t *testing.T) {
 	start := s.Start("w1")
 	start.TimeUs = 2
 	s.Add(start)
-	if s = viaSnapshot(s); s.Interrupted() || !s.Continues() || !s.Life().Follows(7) || s.Roster().Metadata != "agenda" {
+	if s = viaSnapshot(s); s.Interrupted() || !s.Continues() || !s.MeetingID().Follows(7) || s.Roster().Metadata != "agenda" {
 		t.Errorf("the next meeting is %v", s.Snapshot())
 	}
 	if join(s, "guest", 7, nil) != forbidden || join(s, "publisher", 8, nil) != accepted {
@@ -46,7 +48,7 @@ func TestANewEraEndsTheMeetingAndKeepsWhatTheAppDecided(t *testing.T) {
 func TestEpochsAreCountedBackAcrossANewEra(t *testing.T) {
 	claim := &logpb.Claim{Epoch: 1 << 32, PreviousEpoch: 8}
 	log := &logpb.Log{Claim: claim, Records: []*logpb.Record{{}, {Claim: &logpb.Claim{Epoch: 8}}, {}, {Claim: claim}, {}}}
-	if got := Epochs(log); !slices.Equal(got, []uint64{7, 8, 8, 1 << 32, 1 << 32}) {
+	if got := epochs.Epochs(log); !slices.Equal(got, []uint64{7, 8, 8, 1 << 32, 1 << 32}) {
 		t.Errorf("the epochs are %v", got)
 	}
 }
@@ -105,7 +107,7 @@ func TestCommandsWithoutAKeyDoNotPushOutOneWithAKey(t *testing.T) {
 
 func TestRemovalsAreBounded(t *testing.T) {
 	s := meeting()
-	for i := range MaxRemovals {
+	for i := range joining.MaxRemovals {
 		s.bar(fmt.Sprint(i), &logpb.Credentials{}, 1)
 	}
 	remove := parse(`leave {participant: 3}`)

@@ -1,4 +1,4 @@
-package room
+package replica
 
 import (
 	"cmp"
@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -33,18 +34,20 @@ type Proposal struct {
 // Committed is the last position that the store has confirmed.
 func (w *Writer) Committed() uint64 { return w.committed }
 
-// Propose adds an entry to the log, and fills in its position, its time and the stays that it ends.
+// Propose adds an entry to the log, and fills in its position, its time and the sessions that it ends.
 func (w *Writer) Propose(entry *logpb.Entry, now time.Duration) error {
 	position := w.Last() + 1
-	if NeedsTime(entry) {
+	if room.NeedsTime(entry) {
 		entry.TimeUs = now.Microseconds()
 	}
-	w.state.describeStays(entry) //mutant:list-stays
-	record, err := w.state.encode(w.room, position, entry, w.keys)
+	describeSessions(w.state, entry) //mutant:list-stays
+	record, err := encode(w.room, position, entry, w.keys)
 	if err != nil {
 		return err
 	}
-	w.apply(record, unshared(entry))
+	w.state.Add(entry)
+	w.add(record)
+	w.index(entry)
 	w.proposals = append(w.proposals, Proposal{Entry: entry, Position: position, At: now})
 	if entry.Event != nil {
 		entry.Event.Position = position
@@ -85,7 +88,7 @@ func (w *Writer) Unsent(size int) *clusterpb.Append {
 	for ; w.sent < w.Last() && (size > 0 || w.proposals[w.sent-w.committed].joined); w.sent++ {
 		encoded, entry := w.At(w.sent+1).Entry, w.proposals[w.sent-w.committed].Entry
 		next.Entries, size = append(next.Entries, encoded), size-len(encoded)
-		next.Saving, next.Essential = cmp.Or(entry.Saving, next.Saving), next.Essential && Essential(entry)
+		next.Saving, next.Essential = cmp.Or(entry.Saving, next.Saving), next.Essential && room.Essential(entry)
 	}
 	return next
 }

@@ -1,4 +1,4 @@
-package room
+package replica
 
 import (
 	"fmt"
@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -25,32 +26,37 @@ type Journal struct {
 // Record is a log record, and who sees it.
 type Record struct {
 	*logpb.Record
-	Audience
+	room.Audience
 	// Shown is unset for bookkeeping.
 	Shown bool
 	// decoded is unset for history that nobody has needed yet.
 	decoded bool
 	// offset rises by each record's size.
 	offset int
-	// stays is nil unless some stay began, changed its grants or ended here.
-	stays *stayNews
+	// sessions is nil unless some session began, changed its grants or ended here.
+	sessions *sessionNews
 	// event is encoded when it is first needed.
 	event []byte
 }
 
+// SeenBy reports whether the record, which is at a position, is in a reader's feed.
+func (r *Record) SeenBy(reader *room.Reader, position uint64) bool {
+	return r.Shown && reader.Sees(r.Audience, position)
+}
+
 // EventSize is about the size of the record's event in a feed.
 func (r *Record) EventSize() int {
-	if r.stays != nil && len(r.stays.ended) > 1 {
-		return 1 // The stays of a whole meeting are for no feed.
+	if r.sessions != nil && len(r.sessions.ended) > 1 {
+		return 1 // The sessions of a whole meeting are for no feed.
 	}
 	return 1 + len(r.Entry)
 }
 
 func (r *Record) note(entry *logpb.Entry) {
 	event := entry.GetEvent()
-	r.stays = stayNewsOf(entry)
+	r.sessions = sessionNewsOf(entry)
 	if r.decoded, r.Shown = true, event != nil; r.Shown {
-		r.Audience = AudienceOf(event)
+		r.Audience = room.AudienceOf(event)
 	}
 }
 
@@ -63,9 +69,9 @@ func storedSize(r *logpb.Record) int {
 	return framing + len(r.GetEntry())
 }
 
-func newJournal(room string, keys Sealer, first uint64, size int) Journal {
+func newJournal(name string, keys Sealer, first uint64, size int) Journal {
 	// The spare capacity keeps the first new entries from copying a long history.
-	return Journal{room: room, keys: keys, first: first, records: make([]Record, 0, size+size/8+2)}
+	return Journal{room: name, keys: keys, first: first, records: make([]Record, 0, size+size/8+2)}
 }
 
 func (j *Journal) add(r *logpb.Record) {
@@ -132,7 +138,7 @@ func (j *Journal) At(position uint64) *Record {
 	r := &j.records[position-j.first]
 	if !r.decoded {
 		// History that does not decode was never applied, so there is nothing to show.
-		entry, _ := EntryOf(position, r.Record)
+		entry, _ := room.EntryOf(position, r.Record)
 		r.note(entry)
 	}
 	return r
@@ -151,12 +157,12 @@ func (j *Journal) Event(position uint64) []byte {
 }
 
 // Feed yields the positions of a participant's events, after one position and through another.
-func (r *Replica) Feed(reader *Reader, after, through uint64) iter.Seq[uint64] {
+func (r *Replica) Feed(reader *room.Reader, after, through uint64) iter.Seq[uint64] {
 	// The index forgets those who have left.
 	every := reader.Grants.GetFullFeed() || r.state.Member(reader.ID) == nil
 	return func(yield func(uint64) bool) {
 		for at := range r.feeds.candidates(reader.ID, every, after, through) {
-			if reader.Sees(r.At(at), at) && !yield(at) {
+			if r.At(at).SeenBy(reader, at) && !yield(at) {
 				return
 			}
 		}

@@ -1,10 +1,11 @@
-package room
+package joining
 
 import (
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -44,95 +45,92 @@ func joinedElsewhere() *signalpb.Error {
 	return refuse(signalpb.Error_CODE_GONE, "the identity has joined on another connection")
 }
 
-// Over reports whether the meeting that had some epoch has ended. 0 names no meeting.
-func (s *State) Over(life Epoch) bool { return life != 0 && (s.Ended() || s.Life().Follows(life)) } //mutant:meeting-over
-
 // Outlived reports whether a secret is that of a participant of a meeting that has ended.
-func (s *State) Outlived(secret []byte) bool {
-	return slices.Contains(s.arrivals.GetEnded(), hashStart(HashSecret(secret)))
+func (e *Entrance) Outlived(secret []byte) bool {
+	return slices.Contains(e.arrivals.GetEnded(), HashStart(HashSecret(secret)))
 }
 
 // Waited reports whether one of the meeting's guests has made this join before, with this token.
-func (s *State) Waited(secret []byte, admission *clusterpb.Admission) bool {
+func (e *Entrance) Waited(secret []byte, admission *clusterpb.Admission) bool {
 	identity := admission.GetParticipant().GetIdentity()
-	if listed := s.entrance.find(identity); listed != nil && listed.IssuedUs == admission.IssuedUs && listed.ExpiresUs == admission.ExpiresUs {
+	if listed := e.Guest(identity); listed != nil && listed.IssuedUs == admission.IssuedUs && listed.ExpiresUs == admission.ExpiresUs {
 		return true
 	}
-	if !slices.Contains(s.arrivals.GetGuests(), guestHash(secret, admission)) {
+	if !slices.Contains(e.arrivals.GetGuests(), guestHash(secret, admission)) {
 		return false
 	}
 	// Once she has got in on any page, she is no longer waiting on the others.
-	stay := s.lastStay(identity)
-	return stay == nil || stay.Removed
+	session := e.LastSession(identity)
+	return session == nil || session.Removed
 }
 
 // guestHash covers the token too, so that a guest's secret revives no other token that has expired.
 func guestHash(secret []byte, admission *clusterpb.Admission) uint64 {
-	return hashStart(HashSecret(fmt.Appendf(nil, "%x %d %d %s", secret, admission.GetIssuedUs(), admission.GetExpiresUs(), admission.GetParticipant().GetIdentity())))
+	return HashStart(HashSecret(fmt.Appendf(nil, "%x %d %d %s", secret, admission.GetIssuedUs(), admission.GetExpiresUs(), admission.GetParticipant().GetIdentity())))
 }
 
 // Late returns the refusal for a join whose time is past, or else nil. Its secret has no Holder.
-func (s *State) Late(secret []byte, life Epoch, admission *clusterpb.Admission) *signalpb.Error {
+func (e *Entrance) Late(secret []byte, meeting epochs.Epoch, admission *clusterpb.Admission) *signalpb.Error {
 	identity, asked := admission.GetParticipant().GetIdentity(), admission.GetAskedUs()
-	overtaken := time.Duration(s.Identified(identity).GetCredentials().GetAskedUs()-asked) * time.Microsecond
-	if refusal := s.checkPrevious(identity, admission.GetPrevious()); refusal != nil { //mutant:previous-stay
+	overtaken := time.Duration(e.present.Identified(identity).GetCredentials().GetAskedUs()-asked) * time.Microsecond
+	if refusal := e.checkPrevious(identity, admission.GetPrevious()); refusal != nil { //mutant:previous-stay
 		return refusal
 	}
 	switch {
-	case asked != 0 && overtaken > clockSpread+time.Duration(admission.GetAskedSlackUs())*time.Microsecond && (life == 0 || s.goesOn(life)):
+	case asked != 0 && overtaken > clockSpread+time.Duration(admission.GetAskedSlackUs())*time.Microsecond && (meeting == 0 || e.meetings.GoesOn(meeting)):
 		return joinedElsewhere()
-	case s.Over(life) && s.goesOn(life):
+	case e.meetings.Over(meeting) && e.meetings.GoesOn(meeting):
 		return refuse(signalpb.Error_CODE_REJOIN, "the store began a new era")
-	case s.Over(life):
-		return s.whyOver(life)
-	case s.Outlived(secret), //mutant:outlived-secret
-		slices.Contains(s.arrivals.GetEnded(), guestHash(secret, admission)):
+	case e.meetings.Over(meeting):
+		return e.whyOver(meeting)
+	case e.Outlived(secret), //mutant:outlived-secret
+		slices.Contains(e.arrivals.GetEnded(), guestHash(secret, admission)):
 		return MeetingEnded()
 	// Her meeting went on into this era, and has ended since.
-	case admission.GetCarriedOver() && s.meeting.endedIn != 0 && !s.beforeEra(s.meeting.endedIn) && s.meeting.endReason != signalpb.End_REASON_STORE_RESET:
+	case admission.GetCarriedOver() && e.meetings.EndedInThisEra():
 		return MeetingEnded()
 	case asked == 0:
 	// Clocks cannot tell which of the two is the later, but only a client that is still there joins again.
 	case overtaken > 0:
 		return refuse(signalpb.Error_CODE_REJOIN, "the identity has just joined on another connection")
-	case asked < s.arrivals.GetHorizonUs() && //mutant:join-horizon
-		!admission.GetCarriedOver() && (life == 0 || s.entrance.find(identity) == nil && !s.Waited(secret, admission)):
+	case asked < e.arrivals.GetHorizonUs() && //mutant:join-horizon
+		!admission.GetCarriedOver() && (meeting == 0 || e.Guest(identity) == nil && !e.Waited(secret, admission)):
 		return JoinTooOld()
 	}
 	return nil
 }
 
 // Refuse returns the entry which keeps every other copy of a join with a secret from getting in later, or nil if none is needed.
-func (s *State) Refuse(secret []byte) *logpb.Entry {
-	return s.refuseHash(hashStart(HashSecret(secret)))
+func (e *Entrance) Refuse(secret []byte) *logpb.Entry {
+	return e.refuseHash(HashStart(HashSecret(secret)))
 }
 
 // RefuseExpired is Refuse for a join whose token has expired, and holds only for the copies with that token. If the horizon
 // has passed them all they need no entry, so an old token can be used neither to fill the room's state nor to move the horizon.
-func (s *State) RefuseExpired(secret []byte, admission *clusterpb.Admission) *logpb.Entry {
-	if admission.ExpiresUs-admission.ClockSkewUs+JoinMemory.Microseconds() < s.arrivals.GetHorizonUs() && !s.Waited(secret, admission) {
+func (e *Entrance) RefuseExpired(secret []byte, admission *clusterpb.Admission) *logpb.Entry {
+	if admission.ExpiresUs-admission.ClockSkewUs+JoinMemory.Microseconds() < e.arrivals.GetHorizonUs() && !e.Waited(secret, admission) {
 		return nil
 	}
-	return s.refuseHash(guestHash(secret, admission)) //mutant:log-expired
+	return e.refuseHash(guestHash(secret, admission)) //mutant:log-expired
 }
 
-func (s *State) refuseHash(hash uint64) *logpb.Entry {
-	if slices.Contains(s.arrivals.GetRefused(), hash) {
+func (e *Entrance) refuseHash(hash uint64) *logpb.Entry {
+	if slices.Contains(e.arrivals.GetRefused(), hash) {
 		return nil
 	}
 	return &logpb.Entry{Detail: &logpb.Entry_RefusedSecret{RefusedSecret: hash}}
 }
 
 // Refused reports whether a copy of a join was one of the last to be refused.
-func (s *State) Refused(secret []byte, admission *clusterpb.Admission) bool {
-	refused := s.arrivals.GetRefused()
-	return slices.Contains(refused, hashStart(HashSecret(secret))) || slices.Contains(refused, guestHash(secret, admission))
+func (e *Entrance) Refused(secret []byte, admission *clusterpb.Admission) bool {
+	refused := e.arrivals.GetRefused()
+	return slices.Contains(refused, HashStart(HashSecret(secret))) || slices.Contains(refused, guestHash(secret, admission))
 }
 
 // noteGuest adds a guest's secret to the entries that list the guest, unless the log has it.
-func (s *State) noteGuest(secret []byte, admission *clusterpb.Admission, entries []*logpb.Entry) []*logpb.Entry {
+func (e *Entrance) noteGuest(secret []byte, admission *clusterpb.Admission, entries []*logpb.Entry) []*logpb.Entry {
 	hash := guestHash(secret, admission)
-	if slices.Contains(s.arrivals.GetGuests(), hash) {
+	if slices.Contains(e.arrivals.GetGuests(), hash) {
 		return entries
 	}
 	if len(entries) == 0 {
@@ -142,29 +140,29 @@ func (s *State) noteGuest(secret []byte, admission *clusterpb.Admission, entries
 	return entries
 }
 
-// noteEntered has a join's entry name the guest that it was, if any, so that the log forgets that one.
-func (s *State) noteEntered(secret []byte, admission *clusterpb.Admission, joined *logpb.Entry) *logpb.Entry {
-	if hash := guestHash(secret, admission); slices.Contains(s.arrivals.GetGuests(), hash) {
+// NoteEntered has a join's entry name the guest that it was, if any, so that the log forgets that one.
+func (e *Entrance) NoteEntered(secret []byte, admission *clusterpb.Admission, joined *logpb.Entry) *logpb.Entry {
+	if hash := guestHash(secret, admission); slices.Contains(e.arrivals.GetGuests(), hash) {
 		joined.GuestSecret = hash
 	}
 	return joined
 }
 
-// trackArrivals takes each entry before it is applied.
-func (s *State) trackArrivals(entry *logpb.Entry) {
-	if s.arrivals == nil {
-		s.arrivals = &logpb.Arrivals{HorizonUs: max(entry.TimeUs-JoinMemory.Microseconds(), entry.RefusedUs)}
+// ApplyArrivals takes each entry before it is applied.
+func (e *Entrance) ApplyArrivals(entry *logpb.Entry) {
+	if e.arrivals == nil {
+		e.arrivals = &logpb.Arrivals{HorizonUs: max(entry.TimeUs-JoinMemory.Microseconds(), entry.RefusedUs)}
 	}
 	if entry.Event.GetJoined() != nil || entry.GetGuest() != nil {
-		s.clockSkewUs = entry.ClockSkewUs
+		e.clockSkewUs = entry.ClockSkewUs
 	}
-	switch a, event := s.arrivals, entry.Event; {
+	switch a, event := e.arrivals, entry.Event; {
 	case event.GetJoined() != nil:
 		a.Guests = slice.Without(a.Guests, entry.GuestSecret)
 	case entry.GuestSecret != 0:
-		a.Guests = newest(append(a.Guests, entry.GuestSecret), rememberedGuests)
+		a.Guests = slice.Newest(append(a.Guests, entry.GuestSecret), rememberedGuests)
 	case entry.GetRefusedSecret() != 0:
-		a.Refused = newest(append(a.Refused, entry.GetRefusedSecret()), rememberedDepartures)
+		a.Refused = slice.Newest(append(a.Refused, entry.GetRefusedSecret()), rememberedDepartures)
 		a.GuestsUntilUs = max(a.GuestsUntilUs, entry.TimeUs+JoinMemory.Microseconds())
 		fallthrough
 	case event.GetLeft() != nil:
@@ -178,11 +176,9 @@ func (s *State) trackArrivals(entry *logpb.Entry) {
 		if len(a.Guests) > 0 {
 			a.GuestsUntilUs = max(a.GuestsUntilUs, entry.TimeUs+guestMemory.Microseconds())
 		}
-		for _, m := range s.Members() {
-			a.Ended = append(a.Ended, hashStart(m.Credentials.GetSecretHash()))
+		for _, m := range e.present.Members() {
+			a.Ended = append(a.Ended, HashStart(m.Credentials.GetSecretHash()))
 		}
-		a.HorizonUs, a.Guests, a.Ended = entry.TimeUs, nil, newest(append(a.Ended, a.Guests...), rememberedEnded)
+		a.HorizonUs, a.Guests, a.Ended = entry.TimeUs, nil, slice.Newest(append(a.Ended, a.Guests...), rememberedEnded)
 	}
 }
-
-func newest[T any](all []T, most int) []T { return all[max(len(all)-most, 0):] }

@@ -1,4 +1,4 @@
-package room
+package epochs
 
 import (
 	"cmp"

@@ -1,0 +1,83 @@
+package room
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/internal/room/joining"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// Holder returns the participant that joined with a secret, or 0.
+func (s *State) Holder(secret []byte) uint32 { return s.bySecret[string(joining.HashSecret(secret))] }
+
+// Admit returns the entries that let somebody in. The first of two removes an
+// earlier participant of the same identity. For somebody who must wait they only
+// list a guest, so that the secret still has no Holder: ask again after a change.
+func (s *State) Admit(secret []byte, admission *clusterpb.Admission, now time.Duration) ([]*logpb.Entry, *signalpb.Error) {
+	entries, refusal := s.entriesOfJoin(secret, admission, now)
+	if len(entries) > 0 {
+		refusal = s.checkSpace(entries[len(entries)-1])
+	}
+	if refusal != nil {
+		return nil, refusal
+	}
+	return entries, nil
+}
+
+func (s *State) entriesOfJoin(secret []byte, admission *clusterpb.Admission, now time.Duration) ([]*logpb.Entry, *signalpb.Error) {
+	if len(secret) != SecretSize {
+		return nil, refuse(signalpb.Error_CODE_INVALID, "the secret must have %d bytes", SecretSize)
+	}
+	who := proto.CloneOf(admission.GetParticipant())
+	if err := CheckJoin(who, admission.GetTransport()); err != nil {
+		return nil, refuse(signalpb.Error_CODE_INVALID, "%v", err)
+	}
+	if refusal := s.checkExtensions(admission.GetTransport()); refusal != nil {
+		return nil, refusal
+	}
+	if s.Barred(who.Identity, admission.IssuedUs, now) {
+		return nil, refuse(signalpb.Error_CODE_FORBIDDEN, "you were removed from the room, and the token was not issued after that")
+	}
+	// A gateway that was paused or cut off passes on joins that others have long since served.
+	if s.Spent(secret) {
+		return nil, refuse(signalpb.Error_CODE_REJOIN, "the participant that joined with this secret has left")
+	}
+	departed := s.LastSession(who.Identity)
+	grants, override := carriedGrants(departed, admission)
+	if wait, refusal := s.Screen(secret, admission, grants, departed); refusal != nil {
+		return nil, refusal
+	} else if wait {
+		return s.EnterWaitingRoom(secret, admission)
+	}
+	var entries []*logpb.Entry
+	if earlier := s.byIdentity[who.Identity]; earlier != 0 {
+		entries = append(entries, s.Dismiss(earlier, signalpb.Leave_REASON_REPLACED))
+	} else if len(s.members)+s.SeatsHeld(who.Identity) >= MaxParticipants {
+		return nil, refuse(signalpb.Error_CODE_LIMIT, "the room is at its limit of %d participants", MaxParticipants)
+	}
+	credentials := &logpb.Credentials{
+		SecretHash: joining.HashSecret(secret), Grants: grants, Override: override, Transport: admission.Transport,
+		IssuedUs: admission.IssuedUs, ExpiresUs: admission.ExpiresUs, AskedUs: admission.AskedUs, //mutant:join-time
+		Continues: joining.Continued(admission.Previous), ContinuesLife: admission.Previous.GetLife(), DatesJoins: admission.TakesMissed,
+		SignedKeys: slices.Sorted(maps.Keys(who.Attributes)),
+	}
+	who.Id, who.Grants = s.lastID+1, cmp.Or(grants, &signalpb.Grants{})
+	_, imposed := carriedRulings(departed, credentials, who.Attributes)
+	// An empty value only reserves its key, so the merge drops it.
+	who.Attributes = merged(who.Attributes, imposed)
+	if err := checkAttributes(who.Attributes); err != nil {
+		return nil, refuse(signalpb.Error_CODE_LIMIT, "with those that the admin API set, %v", err)
+	}
+	return append(entries, s.NoteEntered(secret, admission, &logpb.Entry{
+		Event:       &signalpb.Event{Actor: who.Id, Kind: &signalpb.Event_Joined{Joined: who}},
+		Detail:      &logpb.Entry_Credentials{Credentials: credentials},
+		ClockSkewUs: admission.ClockSkewUs,
+	})), nil
+}

@@ -1,0 +1,97 @@
+package joining
+
+import (
+	"slices"
+
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+// departures lists people who have left the meeting, oldest first, so that leaving
+// and coming back sheds nothing that the app's server has decided.
+type departures []*logpb.Former
+
+func recordOf(m *logpb.Member) *logpb.Former {
+	f := &logpb.Former{
+		Identity: m.Participant.GetIdentity(), IssuedUs: m.Credentials.GetIssuedUs(), ExpiresUs: m.Credentials.GetExpiresUs(),
+		AdminAttributes: map[string]string{}, AdminSetUs: m.AdminSetUs, Override: m.Override, Rulings: m.Rulings,
+	}
+	for _, key := range m.AdminKeys {
+		if m.Rulings[key] == nil {
+			f.AdminAttributes[key] = m.Participant.Attributes[key]
+		}
+	}
+	return f
+}
+
+// ApplyDeparture returns the new record of a member who is leaving, for the caller to complete.
+func (e *Entrance) ApplyDeparture(m *logpb.Member) *logpb.Former {
+	excess := max(0, len(e.recent)+1-rememberedDepartures)
+	added := e.placed(recordOf(m), m)
+	for _, departed := range e.recent[:excess] { // A log that an earlier release lowered can have several too many.
+		e.archive.add(departed)
+	}
+	e.recent = append(e.recent[excess:], added)
+	return added
+}
+
+func (f *departures) index(identity string) int {
+	return slices.IndexFunc(*f, func(departed *logpb.Former) bool { return departed.Identity == identity })
+}
+
+// find returns nil if the identity is not listed.
+func (f *departures) find(identity string) *logpb.Former {
+	if i := f.index(identity); i >= 0 {
+		return (*f)[i]
+	}
+	return nil
+}
+
+// Departed returns what holds for an identity that has left the meeting, or else nil.
+func (e *Entrance) Departed(identity string) *logpb.Former {
+	if departed := e.recent.find(identity); departed != nil {
+		return departed
+	}
+	return e.archive.find(identity)
+}
+
+// takeDeparted is Departed for an identity that is back.
+func (e *Entrance) takeDeparted(identity string) *logpb.Former {
+	i := e.recent.index(identity)
+	if i < 0 {
+		return e.archive.take(identity)
+	}
+	departed := e.recent[i]
+	e.recent = slices.Delete(e.recent, i, i+1)
+	return departed
+}
+
+// LastSession returns what holds for an identity that is in the meeting or has been, or else nil.
+func (e *Entrance) LastSession(identity string) *logpb.Former {
+	if m := e.present.Identified(identity); m != nil {
+		return recordOf(m)
+	}
+	return e.Departed(identity)
+}
+
+// TimedOut reports whether a secret's holder is out of this meeting only for having
+// been away, and nobody has joined under that identity since.
+func (e *Entrance) TimedOut(secret []byte) bool {
+	departed := e.away(secret)
+	return departed != nil && !departed.Removed //mutant:removed-not-invited
+}
+
+// RemovedWhileAway reports whether a secret's holder timed out, and was then removed.
+func (e *Entrance) RemovedWhileAway(secret []byte) bool { return e.away(secret).GetRemoved() }
+
+func (e *Entrance) away(secret []byte) *logpb.Former {
+	if departed := e.Suspended(HashSecret(secret)); departed.GetTimedOut() != 0 && !e.meetings.Ended() {
+		return departed
+	}
+	return nil
+}
+
+// RecentlyDeparted is Departed for the last to leave.
+func (e *Entrance) RecentlyDeparted(identity string) *logpb.Former { return e.recent.find(identity) }
+
+// DecidedAbout returns at least the departed participants about whom the app or a moderator has decided something.
+func (e *Entrance) DecidedAbout() []*logpb.Former { return slices.Concat(e.recent, e.archive.sorted()) }

@@ -1,0 +1,119 @@
+package joining
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/room/epochs"
+	"github.com/lanternwork/lantern/internal/slice"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// A client that is told to join again does so by itself, with its microphone as it was. So it is told that only while the log
+// has its session, as the identity's last in a meeting that goes on. Any time can pass before the join, so that is checked again.
+
+// RecoveryTime is how long after the loss of every disk a client may come back on its own word.
+const RecoveryTime = 10 * time.Minute
+
+// SessionLost ends a client of which the store has no record.
+func SessionLost() *signalpb.Error {
+	why := refuse(signalpb.Error_CODE_GONE, "the store has no record of this stay: it was lost with the store's disks, or its meeting ended long ago")
+	why.Lost = true
+	return why
+}
+
+// whyOver returns the refusal of a join for a meeting that does not go on.
+func (e *Entrance) whyOver(meeting epochs.Epoch) *signalpb.Error {
+	if e.meetings.MayHaveLost(meeting) {
+		return SessionLost()
+	}
+	return MeetingEnded()
+}
+
+// Suspended returns a secret's session, if only a time-out or a new era has ended that.
+func (e *Entrance) Suspended(secretHash []byte) *logpb.Former {
+	hash := HashStart(secretHash)
+	if i := slices.IndexFunc(e.recent, func(f *logpb.Former) bool { return awaySecret(f) == hash }); i >= 0 {
+		return e.recent[i]
+	}
+	return e.archive.bySecret[hash]
+}
+
+// Continued returns what a join's credentials say of the session that it continues.
+func Continued(previous *signalpb.PreviousStay) uint32 {
+	if previous == nil {
+		return 0
+	}
+	return cmp.Or(previous.Participant, math.MaxUint32)
+}
+
+// unanswered reports that nothing shows a participant's client to have had the answer to its join.
+func unanswered(m *logpb.Member) bool { return m.SealedKeys == nil && m.Counter == 0 }
+
+// placed gives the record of a session its place among the identity's others.
+func (e *Entrance) placed(f *logpb.Former, m *logpb.Member) *logpb.Former {
+	held := m.GetCredentials()
+	f.Life, f.Participant, f.DatesJoins = uint64(e.meetings.MeetingID()), m.Participant.GetId(), held.GetDatesJoins()
+	f.Continues, f.ContinuesLife, f.MayContinue, f.Unanswered = held.GetContinues(), held.GetContinuesLife(), held.GetAskedUs() == 0, unanswered(m)
+	return f
+}
+
+// yields reports whether a session gives way to a join that continues an earlier one. It does if it may be that
+// client's own, whose answer was lost, or if it continues one from a still earlier meeting. Ids begin again in each log.
+func (e *Entrance) yields(session *logpb.Former, previous *signalpb.PreviousStay) bool {
+	// A guest's epoch may be above the id of her own meeting.
+	alike := session.ContinuesLife == previous.Life || previous.Participant == 0 && e.meetings.MeetingAt(epochs.Epoch(session.ContinuesLife)) == e.meetings.MeetingAt(epochs.Epoch(previous.Life))
+	if session.ContinuesLife != 0 && previous.Life != 0 && !alike {
+		return session.ContinuesLife < previous.Life
+	}
+	return session.Unanswered && (session.MayContinue || session.Continues == Continued(previous))
+}
+
+// checkPrevious refuses a join that would continue a session which has been put an end to.
+func (e *Entrance) checkPrevious(identity string, previous *signalpb.PreviousStay) *signalpb.Error {
+	if previous == nil {
+		return nil
+	}
+	last := e.Departed(identity)
+	if m := e.present.Identified(identity); m != nil {
+		last = e.placed(&logpb.Former{}, m)
+	}
+	// Ids rise only within a meeting. The log may have lost hers, and have an earlier one. 0 is for what is not known.
+	order, meeting := 0, previous.Life
+	if previous.Participant == 0 { // A guest names her meeting by any of its epochs.
+		meeting = uint64(e.meetings.MeetingAt(epochs.Epoch(meeting)))
+	}
+	if last.GetLife() != 0 && meeting != 0 {
+		order = cmp.Compare(last.Life, meeting)
+	}
+	if order == 0 && last.GetParticipant() != 0 && previous.Participant != 0 {
+		order = cmp.Compare(last.Participant, previous.Participant)
+	}
+	// A guest has no id. Whoever had been in the meeting, and was not removed, would not have waited.
+	afterWait := order == 0 && previous.Participant == 0 && last.GetParticipant() != 0
+	switch {
+	case previous.Life != 0 && !e.meetings.GoesOn(epochs.Epoch(previous.Life)):
+		return e.whyOver(epochs.Epoch(previous.Life))
+	// A guest came with a token that any removal before her wait had let pass.
+	case last.GetRemoved() && e.removals[identity] != nil && (order > 0 || order == 0 && previous.Participant != 0 || afterWait && last.Unanswered):
+		return refuse(signalpb.Error_CODE_FORBIDDEN, "you were removed from the room")
+	case order > 0 && !e.yields(last, previous), afterWait && !last.Removed && !last.Unanswered:
+		return joinedElsewhere()
+	case previous.Participant != 0 && (last == nil || order < 0) && !e.meetings.Recovered(previous.Life, previous.Participant): //mutant:stay-lost
+		return SessionLost()
+	}
+	return nil
+}
+
+// ApplyRecovery takes a session that a new era had lost. It turns away late copies of that session's own join, and keeps
+// the log for a while. If the meeting ended and its log went, a latecomer would start it again.
+func (e *Entrance) ApplyRecovery(session *logpb.Former, nowUs int64) {
+	e.meetings.ApplyContinuation(session)
+	if e.arrivals != nil {
+		e.arrivals.Ended = slice.Newest(append(e.arrivals.Ended, session.Interrupted), rememberedEnded) //mutant:recovered-secret
+		e.arrivals.GuestsUntilUs = max(e.arrivals.GuestsUntilUs, nowUs+RecoveryTime.Microseconds())
+	}
+}

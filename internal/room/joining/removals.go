@@ -1,0 +1,154 @@
+package joining
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/internal/room/epochs"
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+const (
+	// removalCarriesFor is how long a removal carries over to new meetings, and so keeps an ended one's log in the store.
+	removalCarriesFor = 24 * time.Hour
+	// maxIssuerMargin is the most that is added to how far the app's clock has been seen to be ahead.
+	maxIssuerMargin = time.Second
+)
+
+// removals keeps removed participants from coming back with the tokens that they had. A removal
+// holds for the whole meeting, and in those that start within a day. A token with no iat
+// cannot show that it is new, so it is barred only in those that start before the one in use expires.
+type removals map[string]*logpb.Removal
+
+// HeldToken has the times of the token that somebody joined with.
+type HeldToken interface {
+	GetIssuedUs() int64
+	GetExpiresUs() int64
+}
+
+// Removed returns the identities that a removal holds against, sorted.
+func (e *Entrance) Removed() []string { return slices.Sorted(maps.Keys(e.removals)) }
+
+// AgreedSkew returns how far wall time is ahead of the room's clock, by two servers' clocks, or 0 unless both find it far off.
+// Tokens are dated by wall time, and a shard's clock keeps any error that it began with.
+func AgreedSkew(aUs, bUs int64) int64 {
+	if nearer := max(min(aUs, bUs), min(max(aUs, bUs), 0)); max(nearer, -nearer) > time.Second.Microseconds() {
+		return nearer
+	}
+	return 0
+}
+
+// noteToken learns from a token's iat how far the app's clock is ahead of the room's.
+func (e *Entrance) noteToken(token HeldToken, nowUs int64) {
+	if nowUs != 0 {
+		e.issuerAheadUs = max(e.issuerAheadUs, token.GetIssuedUs()-nowUs)
+	}
+}
+
+// Cutoff returns the latest iat that a token which exists by now can have. Tokens are
+// dated by the app's clock, so one that was signed a moment ago may seem to be from the future.
+func (e *Entrance) Cutoff(held HeldToken, nowUs int64) int64 {
+	// A token is older than its iat by the time that it is seen, so the clock is further ahead than it shows.
+	return e.cutoffAhead(held, nowUs, e.issuerAheadUs+min(e.issuerAheadUs, maxIssuerMargin.Microseconds()))
+}
+
+// cutoffAhead is cutoff for an app whose clock is taken to be some microseconds ahead.
+func (e *Entrance) cutoffAhead(held HeldToken, nowUs, ahead int64) int64 {
+	if ahead == 0 || e.clockSkewUs > ahead {
+		ahead = e.clockSkewUs
+	}
+	return max(nowUs+ahead, held.GetIssuedUs()) //mutant:token-cutoff
+}
+
+// ApplyRemoval keeps an identity's present tokens out, and forgets the role that it had.
+func (e *Entrance) ApplyRemoval(identity string, held HeldToken, nowUs int64) {
+	earlier, untilUs := e.removals[identity], nowUs+removalCarriesFor.Microseconds()
+	expiresUs := cmp.Or(held.GetExpiresUs(), untilUs+e.clockSkewUs) - e.clockSkewUs // The first version logged nothing of the token.
+	e.removals[identity] = &logpb.Removal{
+		Identity:  identity,
+		UntilUs:   untilUs,
+		CutoffUs:  max(e.Cutoff(held, nowUs), earlier.GetCutoffUs()),
+		ExpiresUs: max(min(expiresUs, untilUs), earlier.GetExpiresUs()),
+	}
+	delete(e.returning, identity)
+	if i := e.recent.index(identity); i >= 0 {
+		e.recent[i] = putOut(e.recent[i], e.meetings.MeetingID())
+	} else if departed := e.archive.take(identity); departed != nil {
+		e.archive.add(putOut(departed, e.meetings.MeetingID()))
+	}
+}
+
+func putOut(departed *logpb.Former, in epochs.MeetingID) *logpb.Former {
+	departed = proto.CloneOf(departed)
+	departed.Removed, departed.Override, departed.Life = true, nil, uint64(in)
+	return departed
+}
+
+// Barred reports whether a removal keeps a token out of the meeting, or out of the one that its join would start.
+func (e *Entrance) Barred(identity string, issuedUs int64, now time.Duration) bool {
+	removal := e.removals[identity]
+	if e.meetings.Ended() {
+		removal = carriedOver(removal, now.Microseconds())
+	}
+	return Bars(removal, issuedUs)
+}
+
+// Bars reports whether a removal, which may be nil, keeps out a token that was issued at some time.
+func Bars(removal *logpb.Removal, issuedUs int64) bool {
+	return removal != nil && issuedUs <= removal.CutoffUs && (issuedUs != 0 || !removal.DatedOnly)
+}
+
+// carriedOver returns what is left of a removal in a meeting that starts now, which may be nil.
+func carriedOver(removal *logpb.Removal, nowUs int64) *logpb.Removal {
+	switch {
+	case removal.GetExpiresUs() > nowUs:
+		return removal
+	case removal.GetUntilUs() > nowUs:
+		removal = proto.CloneOf(removal)
+		removal.DatedOnly = true
+		return removal
+	}
+	return nil
+}
+
+// ApplyReadmission lifts a removal.
+func (e *Entrance) ApplyReadmission(identity string) { delete(e.removals, identity) }
+
+// Removal returns the removal that holds against an identity, or nil.
+func (e *Entrance) Removal(identity string) *logpb.Removal { return e.removals[identity] }
+
+// CanRemove reports whether the room can remember a removal of an identity.
+func (e *Entrance) CanRemove(identity string) bool {
+	return len(e.removals) < MaxRemovals || e.removals[identity] != nil
+}
+
+func (r removals) expire(nowUs int64) {
+	for identity, removal := range r {
+		if r[identity] = carriedOver(removal, nowUs); r[identity] == nil {
+			delete(r, identity)
+		}
+	}
+}
+
+func (r removals) untilUs() (until int64) {
+	for _, removal := range r {
+		until = max(until, removal.ExpiresUs, removal.UntilUs)
+	}
+	return until
+}
+
+func (r removals) sorted() (all []*logpb.Removal) {
+	for _, identity := range slices.Sorted(maps.Keys(r)) {
+		all = append(all, r[identity])
+	}
+	return all
+}
+
+// RemovedSince reports whether an identity was removed at some time or later. Before version 3 that is not known.
+func (e *Entrance) RemovedSince(identity string, us int64) bool {
+	return e.removals[identity].GetUntilUs()-removalCarriesFor.Microseconds() >= us
+}

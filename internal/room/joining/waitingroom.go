@@ -1,0 +1,161 @@
+package joining
+
+import (
+	"slices"
+
+	"github.com/lanternwork/lantern/internal/room/epochs"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+func (e *Entrance) index(identity string) int {
+	return slices.IndexFunc(e.guests, func(g *logpb.Guest) bool { return g.Guest.GetIdentity() == identity })
+}
+
+// Guest returns nil unless an identity waits, or was admitted and has yet to join.
+func (e *Entrance) Guest(identity string) *logpb.Guest {
+	if i := e.index(identity); i >= 0 {
+		return e.guests[i]
+	}
+	return nil
+}
+
+func (e *Entrance) drop(identity string) {
+	delete(e.returning, identity)
+	if i := e.index(identity); i >= 0 {
+		e.guests = slices.Delete(e.guests, i, i+1)
+	}
+}
+
+// HasGuests reports whether Guests would return any.
+func (e *Entrance) HasGuests() bool { return len(e.guests) > 0 }
+
+// Policy returns nil if none has been set.
+func (e *Entrance) Policy() *signalpb.Policy { return e.policy }
+
+// Guests returns those who wait, and those who were admitted and have yet to join, oldest first.
+func (e *Entrance) Guests() []*signalpb.Guest {
+	var guests []*signalpb.Guest
+	for _, g := range e.guests {
+		guests = append(guests, g.Guest)
+	}
+	return guests
+}
+
+// SeatsHeld counts those, besides one, who were admitted or are returning, and have yet to join.
+func (e *Entrance) SeatsHeld(besides string) (seats int) {
+	for _, g := range e.guests {
+		if g.Guest.GetState() == signalpb.Guest_STATE_ADMITTED && g.Guest.Identity != besides {
+			seats++
+		}
+	}
+	return seats + e.returning.seats(besides)
+}
+
+// CheckCap refuses an identity that holds no seat, unless there is one for it.
+func (e *Entrance) CheckCap(identity string) *signalpb.Error {
+	most, held := int(e.policy.GetMaxParticipants()), e.SeatsHeld(identity)
+	if most == 0 || e.present.Visible()+held < most {
+		if most = MaxParticipants; e.present.Size()+held < most {
+			return nil
+		}
+	}
+	return refuse(signalpb.Error_CODE_LIMIT, "the room is at its limit of %d participants", most)
+}
+
+func exempt(grants *signalpb.Grants) bool { return grants.GetModerate() || grants.GetHidden() }
+
+// MakesWait reports whether a policy keeps a guest with some grants in the waiting room.
+func MakesWait(policy *signalpb.Policy, grants *signalpb.Grants) bool {
+	return grants.GetWait() || !exempt(grants) && (policy.GetWaitingRoom() || policy.GetLocked())
+}
+
+// Screen applies the policy to a join with some grants, and reports whether it must wait.
+func (e *Entrance) Screen(secret []byte, admission *clusterpb.Admission, grants *signalpb.Grants, departed *logpb.Former) (wait bool, refusal *signalpb.Error) {
+	identity := admission.Participant.Identity
+	policy, guest := e.policy, e.Guest(identity).GetGuest()
+	place, returning := e.returning[identity]
+	admitted := guest.GetState() == signalpb.Guest_STATE_ADMITTED || place == signalpb.Guest_STATE_ADMITTED
+	known := departed != nil && !departed.Removed || admitted
+	switch {
+	case !known && !exempt(grants) && policy.GetLocked() && guest == nil && !returning:
+		return false, refuse(signalpb.Error_CODE_FORBIDDEN, "the room is locked")
+	case !known && (MakesWait(policy, grants) || e.unplaced(secret, admission)):
+		return true, nil
+	case exempt(grants) || admitted || e.present.Identified(identity) != nil:
+		return false, nil
+	}
+	return false, e.CheckCap(identity)
+}
+
+// unplaced reports a guest who was held by a policy that the log may have lost: one from an earlier
+// era whom it has no place for, or one who has waited in a meeting that has none.
+func (e *Entrance) unplaced(secret []byte, admission *clusterpb.Admission) bool {
+	identity, previous := admission.Participant.Identity, admission.Previous
+	if listed := e.Guest(identity); listed != nil {
+		return listed.Unplaced
+	}
+	wasGuest := previous != nil && previous.Participant == 0
+	if e.policy == nil && !admission.Grants.GetWait() && (wasGuest || slices.Contains(e.arrivals.GetGuests(), guestHash(secret, admission))) {
+		return true
+	}
+	_, returning := e.returning[identity]
+	return !returning && (admission.CarriedOver || wasGuest && e.meetings.BeforeEra(epochs.Epoch(previous.Life)))
+}
+
+// EnterWaitingRoom returns the entry that lists a guest, or none if the log has all that it would say.
+func (e *Entrance) EnterWaitingRoom(secret []byte, admission *clusterpb.Admission) ([]*logpb.Entry, *signalpb.Error) {
+	who := admission.Participant
+	switch {
+	case e.Guest(who.Identity) != nil:
+		return e.noteGuest(secret, admission, nil), nil
+	case len(e.guests) >= MaxGuests:
+		return nil, refuse(signalpb.Error_CODE_LIMIT, "the waiting room is at its limit of %d guests", MaxGuests)
+	}
+	entry := GuestEntry(&signalpb.Guest{Identity: who.Identity, Name: who.Name}, signalpb.Guest_STATE_WAITING)
+	entry.Detail = &logpb.Entry_Guest{Guest: &logpb.Guest{IssuedUs: admission.IssuedUs, ExpiresUs: admission.ExpiresUs, Unplaced: e.unplaced(secret, admission)}}
+	entry.ClockSkewUs = admission.ClockSkewUs
+	return e.noteGuest(secret, admission, []*logpb.Entry{entry}), nil
+}
+
+// GuestLeft returns the entry for a guest who has stopped waiting.
+func GuestLeft(guest *signalpb.Guest) *logpb.Entry {
+	return GuestEntry(guest, signalpb.Guest_STATE_LEFT)
+}
+
+func GuestEntry(who *signalpb.Guest, state signalpb.Guest_State) *logpb.Entry {
+	guest := &signalpb.Guest{Identity: who.Identity, Name: who.Name, State: state}
+	return &logpb.Entry{Event: &signalpb.Event{Kind: &signalpb.Event_Guest{Guest: guest}}}
+}
+
+// ApplyGuest takes a change in the waiting room. It leaves the removal that a denial causes to ApplyRemoval.
+func (e *Entrance) ApplyGuest(guest *signalpb.Guest, entry *logpb.Entry) {
+	if guest.State == signalpb.Guest_STATE_WAITING {
+		e.noteToken(entry.GetGuest(), entry.TimeUs)
+	}
+	e.applyGuest(guest, entry.GetGuest())
+}
+
+func (e *Entrance) applyGuest(guest *signalpb.Guest, token *logpb.Guest) {
+	switch listed := e.Guest(guest.Identity); {
+	case guest.State == signalpb.Guest_STATE_WAITING:
+		delete(e.returning, guest.Identity)
+		e.guests = append(e.guests, &logpb.Guest{Guest: guest, IssuedUs: token.GetIssuedUs(), ExpiresUs: token.GetExpiresUs(), Unplaced: token.GetUnplaced()})
+	case listed == nil:
+	case guest.State == signalpb.Guest_STATE_ADMITTED:
+		e.guests[e.index(guest.Identity)] = &logpb.Guest{Guest: guest, IssuedUs: listed.IssuedUs, ExpiresUs: listed.ExpiresUs}
+	default:
+		e.drop(guest.Identity)
+	}
+}
+
+// ApplyPolicy replaces the policy.
+func (e *Entrance) ApplyPolicy(policy *signalpb.Policy) {
+	e.policy = policy
+	for i, g := range e.guests {
+		if g.Unplaced {
+			e.guests[i] = &logpb.Guest{Guest: g.Guest, IssuedUs: g.IssuedUs, ExpiresUs: g.ExpiresUs}
+		}
+	}
+}

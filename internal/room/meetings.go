@@ -1,0 +1,86 @@
+package room
+
+import (
+	"time"
+
+	"github.com/lanternwork/lantern/internal/room/joining"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// NeededUntil is when, on the room's clock, the last repeat of a command or of a
+// join, or the last removed participant's token stops depending on the log.
+func (s *State) NeededUntil() time.Duration {
+	return time.Duration(max(s.commands.repeatableUntilUs, s.RemembersUntilUs())) * time.Microsecond
+}
+
+// End returns the entry that ends the meeting.
+func End(reason signalpb.End_Reason) *logpb.Entry {
+	return &logpb.Entry{Event: &signalpb.Event{Kind: &signalpb.Event_Ended{Ended: &signalpb.End{Reason: reason}}}}
+}
+
+// Start returns the entry that starts the next meeting, on a worker.
+func (s *State) Start(worker string) *logpb.Entry {
+	started := &signalpb.Moved{Epoch: uint64(s.Epoch()), Worker: worker, Started: true}
+	return &logpb.Entry{Event: &signalpb.Event{Kind: &signalpb.Event_Moved{Moved: started}}}
+}
+
+func (s *State) enterEpoch(claim *logpb.Claim) {
+	first := s.position == 1
+	if first && !claim.NoMeeting {
+		s.boundary = boundary{s.position, claim.TimeUs}
+	}
+	if s.ApplyClaim(claim, first) {
+		s.interrupt()
+	}
+}
+
+// interrupt puts everybody out. This copy of the log may lack index ceilings that were used, so no key may be used again.
+func (s *State) interrupt() {
+	if s.Legacy() {
+		s.interruptLegacy()
+		return
+	}
+	members := s.Members()
+	s.ApplyNewEra(members)
+	for _, m := range members {
+		departed := s.ApplyDeparture(m)
+		departed.Silenced, departed.Interrupted = silencedSources(m), joining.HashStart(m.Credentials.GetSecretHash())
+	}
+	s.lastID += lostIDs
+	s.dropEverybody()
+}
+
+func (s *State) endMeeting(reason signalpb.End_Reason, nowUs int64) {
+	if s.ApplyEnd(reason); s.EndedForGood() {
+		s.boundary = boundary{s.position, nowUs}
+		s.ApplyFinalEnd()
+	}
+	s.dropEverybody()
+}
+
+// noteOver takes each entry once it is applied. The keys of a meeting that a new era ended pass to the one that continues it.
+func (s *State) noteOver(entry *logpb.Entry) {
+	if s.EndedForGood() && entry.TimeUs != 0 {
+		s.commands.startLapse(entry.TimeUs)
+	}
+}
+
+func (s *State) startMeeting(nowUs int64) {
+	if s.ApplyStart(); !s.Continues() {
+		s.metadata, s.boundary = s.saved.GetMetadata(), boundary{s.position, nowUs}
+		s.ApplyFreshStart(nowUs)
+	}
+}
+
+func (s *State) dropEverybody() {
+	s.roster.current, s.hidden = false, 0
+	s.ApplyEmptyWaitingRoom()
+	clear(s.members)
+	clear(s.tracks)
+	clear(s.tracksOf)
+	clear(s.viewers)
+	clear(s.byIdentity)
+	clear(s.bySecret)
+	s.countDecided()
+}
