@@ -79,7 +79,7 @@ func TestSomebodyWhoHasLeftKeepsNoRelayGoing(t *testing.T) {
 	schedule(t, index.DefaultSettings(), func(w *World, r *Room) {
 		old := r.Owner()
 		old.Drain()
-		w.Run(300 * ms)
+		w.Until(func() bool { return old.Owners(r.name)[0].Phase() == owner.Relaying })
 		relay := old.Owners(r.name)[0].Status().ToSuccessor
 		for range 30 {
 			relay.Send(&clusterpb.Handoff{Kind: &clusterpb.Handoff_Relay{Relay: &clusterpb.Relay{Datagrams: []*clusterpb.Datagram{{Participant: 99, Data: []byte{0x80}}}}}})

@@ -209,6 +209,14 @@ func (r *Room) running() *owner.Owner { return r.Owner().Owner(r.name, r.Claim.E
 // Owner returns the worker of the room's newest claim.
 func (r *Room) Owner() *Worker { return r.w.workerOf(r.Claim.Owner) }
 
+// Standby returns the worker that the store has named to take the room over, or nil.
+func (r *Room) Standby() *Worker {
+	if stored := r.w.Store.table.Room(r.name); stored != nil && stored.Standby != nil {
+		return r.w.workerOf(stored.Standby)
+	}
+	return nil
+}
+
 // step is a moment in a handoff, or one at which a commit has yet to be heard of.
 type step string
 

@@ -25,7 +25,7 @@ func requireQuickMove(t *testing.T, cost time.Duration) {
 	var cut time.Duration
 	r.at(ownerCut, func() { cut = w.Now })
 	old := r.Clients[0].transport.target
-	r.Owner().Drain()
+	r.Owner().Stopping.Store(true) // With no fresh worker to wait for, the drain begins at once.
 	w.Until(func() bool {
 		return !slices.ContainsFunc(r.Clients, func(c *Client) bool { return c.transport.target == old })
 	})

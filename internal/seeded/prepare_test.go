@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/worker"
 	"github.com/lanternwork/lantern/internal/worker/handoff"
+	"github.com/lanternwork/lantern/internal/worker/owner"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -22,7 +23,7 @@ func (r *Room) drainPrepared(meanwhile func(*Worker)) (assigns []*clusterpb.Assi
 	for _, sw := range w.Workers {
 		sw.shards.hello.Prepares = true
 		sw.shards.onMessage = func(shard int, m *clusterpb.FromStore) {
-			if m.GetPrepare().GetLog().GetRoom() == r.name {
+			if m.GetPrepare().GetLog().GetRoom() == r.name && !m.GetPrepare().Routine {
 				meanwhile(sw)
 			} else if m.GetAssign().GetLog().GetRoom() == r.name {
 				assigns = append(assigns, proto.CloneOf(m.GetAssign()))
@@ -68,7 +69,7 @@ func TestASuccessorThatHasLostItsPreparationAsksForTheWholeLog(t *testing.T) {
 func (r *Room) suspect() func(*Worker) {
 	log := mustMarshal(r.w.Store.table.Room(r.name).Log(0, true))
 	return func(sw *Worker) {
-		m := &clusterpb.Prepare{Log: &logpb.Log{}, Standby: true}
+		m := &clusterpb.Prepare{Log: &logpb.Log{}, Standby: true, Kept: &clusterpb.Kept{History: r.w.Store.history}}
 		mustUnmarshal(log, m.Log)
 		sw.FromStore(0, &clusterpb.FromStore{Kind: &clusterpb.FromStore_Prepare{Prepare: m}})
 	}
@@ -83,9 +84,9 @@ func TestAWrongSuspicionIsInvisible(t *testing.T) {
 			r.flows(100 * ms)
 		}
 		w.Store.trusting = true
-		w.Run(worker.PreparationTimeout + 100*ms)
+		w.Run(worker.PreparationTimeout + owner.TickInterval + 100*ms)
 		for _, sw := range w.Workers {
-			expect(t, "preparations left", sw.DropPreparations(), 0)
+			expect(t, "preparations left", sw.DropPreparations(), len(w.Store.table.StandbyRoomsOf(sw.ID)))
 		}
 		expect(t, "keyframes", w.Seen["keyframes"], keyframes)
 		expect(t, "claims", len(r.claims), claims)

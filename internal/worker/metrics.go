@@ -12,6 +12,7 @@ var (
 	participantsGauge = gauge("participants", "Participants in those rooms.")
 	joinsWaiting      = gauge("joins_waiting", "Joins that wait for their turn in a rush.")
 	roomsWaiting      = gauge("rooms_waiting", "Rooms that wait for their turn to be loaded.")
+	roomsPrepared     = gauge("rooms_prepared", "Rooms of other workers that this one has loaded, to take them over.")
 	loadGauge         = gauge("load", "Share of the forwarding loops' time in use.")
 )
 

@@ -1,6 +1,8 @@
 package worker
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/actor"
@@ -9,30 +11,77 @@ import (
 )
 
 // PreparationTimeout is well over the store's wait between a Prepare and its claim.
+// It does not run while the worker is the room's standby.
 const PreparationTimeout = 5 * time.Second
 
-// preparation is a room that is loaded ahead of its claim, and when that began.
+// preparation is a room that is loaded ahead of its claim, and when the store last had a use for it.
 type preparation struct {
 	*owner.Preparation
 	at time.Duration
 }
 
-// prepare starts to load a room that may be about to come here.
+// prepare starts to load a room that may come here, or the newest records of one.
 func (w *Worker) prepare(shard int, m *clusterpb.Prepare) {
-	name, claim, p := m.Log.GetRoom(), m.Log.GetClaim(), owner.NewPreparation(m, w.Keys)
-	w.mu.Lock()
-	w.preparations[name] = preparation{p, w.Now()}
-	w.mu.Unlock()
-	if actor.Signal(w.takeovers); !m.Standby {
+	name, claim := m.Log.GetRoom(), m.Log.GetClaim()
+	p, answer := w.addToPreparation(m)
+	if p == nil {
+		w.Store.Send(shard, reload(name, claim.GetEpoch()))
+		return
+	}
+	drain := !m.Standby && !m.Routine
+	if !m.Routine {
+		actor.Signal(w.takeovers)
+	}
+	if drain {
 		w.Handoffs.Open(claim.GetOwner())
 	}
 	w.Background(func() {
 		// What is wrong with a log is for its owner to report.
-		if position, err := p.Load(); err == nil && !m.Standby {
-			answer := &clusterpb.Prepared{Room: name, Epoch: claim.GetEpoch(), Position: position}
+		if p.Load() == nil && drain {
 			w.Store.Send(shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Prepared{Prepared: answer}})
 		}
 	})
+}
+
+// addToPreparation returns nil if the message continues a preparation that the worker does not have.
+func (w *Worker) addToPreparation(m *clusterpb.Prepare) (*owner.Preparation, *clusterpb.Prepared) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	name := m.Log.GetRoom()
+	p := w.preparations[name].Preparation
+	if m.Prepared == 0 {
+		p = owner.NewPreparation(m, w.Keys)
+	} else if p == nil || !p.Extend(m) {
+		return nil, nil
+	}
+	w.preparations[name] = preparation{p, w.Now()}
+	return p, prepared(name, p)
+}
+
+func prepared(room string, p *owner.Preparation) *clusterpb.Prepared {
+	epoch, position := p.Position()
+	return &clusterpb.Prepared{Room: room, Epoch: epoch, Position: position}
+}
+
+func reload(room string, epoch uint64) *clusterpb.ToStore {
+	return &clusterpb.ToStore{Kind: &clusterpb.ToStore_Reload{Reload: &clusterpb.Reload{Room: room, Epoch: epoch}}}
+}
+
+// preparedIn lists the rooms of a shard that the worker has loaded as their standby, so that a new leader need not send them again.
+func (w *Worker) preparedIn(shard int) (all []*clusterpb.Prepared) {
+	for _, name := range slices.Sorted(maps.Keys(w.preparations)) {
+		if w.standsBy(name) && w.standbys[name].shard == shard {
+			all = append(all, prepared(name, w.preparations[name].Preparation))
+		}
+	}
+	return all
+}
+
+func (w *Worker) expirePreparations(now time.Duration) {
+	maps.DeleteFunc(w.preparations, func(name string, p preparation) bool {
+		return now-p.at > PreparationTimeout && !w.standsBy(name) //mutant:keep-copy
+	})
+	roomsPrepared.Set(float64(len(w.preparations)))
 }
 
 // takePreparation returns the preparation that an Assign continues, or nil.

@@ -28,6 +28,9 @@ func (w *Worker) takeStandbys(shard int, m *clusterpb.Standbys) {
 }
 
 func (w *Worker) takeStandby(shard int, s *clusterpb.Standby) {
+	if p, found := w.preparations[s.Room]; found {
+		w.preparations[s.Room] = preparation{p.Preparation, w.Now()} // An Assign that builds on it may be yet to come.
+	}
 	if s.Standby != nil && (s.Standby.Id == w.ID || s.Owner.GetId() == w.ID) {
 		w.standbys[s.Room] = standby{s, shard}
 	} else {
@@ -42,3 +45,5 @@ func (w *Worker) tellStandby(s *clusterpb.Standby) {
 		o.SetStandby(s.GetStandby())
 	}
 }
+
+func (w *Worker) standsBy(room string) bool { return w.standbys[room].GetStandby().GetId() == w.ID }

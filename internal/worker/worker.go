@@ -60,8 +60,8 @@ type Worker struct {
 	preparations map[string]preparation
 	// standbys has the store's last word on each room with a standby, if this worker is that or its owner.
 	standbys map[string]standby
-	// turnsDue is when oldestTurn is next brought up to date.
-	turnsDue   time.Duration
+	// sweepDue is when all owners and preparations are next looked at.
+	sweepDue   time.Duration
 	oldestTurn atomic.Int64
 }
 
@@ -96,7 +96,7 @@ func New(name string, keys replica.Sealer, cores int) *Worker {
 func (w *Worker) Sync(shard int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	sync := &clusterpb.Sync{}
+	sync := &clusterpb.Sync{Prepared: w.preparedIn(shard)}
 	var held []*owner.Owner
 	for _, name := range slices.Sorted(maps.Keys(w.owners)) {
 		owners := w.owners[name]
@@ -127,8 +127,7 @@ func (w *Worker) FromStore(shard int, m *clusterpb.FromStore) {
 	switch kind := m.Kind.(type) {
 	case *clusterpb.FromStore_Assign:
 		if !w.assign(kind.Assign) {
-			reload := &clusterpb.Reload{Room: kind.Assign.Log.Room, Epoch: kind.Assign.Log.Claim.Epoch}
-			w.Store.Send(shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Reload{Reload: reload}})
+			w.Store.Send(shard, reload(kind.Assign.Log.Room, kind.Assign.Log.Claim.Epoch))
 		}
 	case *clusterpb.FromStore_Standing:
 		// The shard may have forgotten rooms whose owners are gone too, and then nobody knows their names.
@@ -290,11 +289,11 @@ func (w *Worker) Expire() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now := w.Now()
-	if now >= w.turnsDue {
-		w.turnsDue = now + owner.TickInterval
+	if now >= w.sweepDue {
+		w.sweepDue = now + owner.TickInterval
 		w.checkTurns()
+		w.expirePreparations(now)
 	}
-	maps.DeleteFunc(w.preparations, func(_ string, p preparation) bool { return now-p.at > PreparationTimeout })
 	for ; len(w.ended) > 0 && now-w.ended[0].at > epochMemory; w.ended = w.ended[1:] {
 		if old := w.ended[0]; w.started[old.room] == old.epoch {
 			delete(w.started, old.room)

@@ -34,7 +34,10 @@ func (x *feedIndex) add(position uint64, r *Record, left uint32) {
 
 func (x *feedIndex) dropThrough(position uint64) {
 	i, _ := slices.BinarySearch(x.public, position+1)
-	x.public = x.public[i:]
+	if x.public = x.public[i:]; x.first != 0 {
+		// The dropped records may be fetched again.
+		x.first = max(x.first, position+1) //mutant:unindex-dropped
+	}
 }
 
 // candidates yields, in order, at least the positions after one and through another

@@ -64,6 +64,7 @@ func (t *Term) Subscribe(from *Peer, m *clusterpb.ToStore, now time.Time, clock 
 
 func (t *Term) assignMissing(worker *Peer, sync *clusterpb.Sync, clock int64) {
 	t.workers.add(worker)
+	t.adoptPreloads(worker.worker(), sync.GetPrepared())
 	held := map[string]bool{}
 	for _, h := range sync.GetHoldings() {
 		if t.isAhead(worker, h) {
@@ -83,6 +84,8 @@ func (t *Term) assignMissing(worker *Peer, sync *clusterpb.Sync, clock int64) {
 func (t *Term) reload(worker *Peer, m *clusterpb.Reload) {
 	if room := t.owned(worker, m.GetRoom(), m.GetEpoch()); room != nil {
 		t.assign(worker, worker.worker(), room, 0, t.pendingBatch.Header.Time)
+	} else {
+		t.lostPreload(worker.worker(), m.GetRoom())
 	}
 }
 
@@ -120,7 +123,7 @@ func (t *Term) assign(to sender, owner uint64, room *roomlog.Room, loaded uint64
 	}
 	m := &clusterpb.Assign{TimeUs: clock}
 	if loaded > 0 && room.Keeps(loaded+1) {
-		m.Log, m.Prepared = room.Log(loaded+1, false), loaded
+		m.Log, m.Prepared, m.Kept = room.Log(loaded+1, false), loaded, t.kept(room)
 	} else {
 		m.Log, m.HistoryFrom = logToLoad(room)
 	}

@@ -2,6 +2,7 @@ package lead
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -9,11 +10,10 @@ import (
 	"github.com/lanternwork/lantern/internal/placement"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/clusterpb"
-	"github.com/lanternwork/lantern/proto/logpb"
 )
 
 const (
-	// preloadLife is how long after a Prepare an Assign may build on it. Workers keep one for longer.
+	// preloadLife is how long after a Prepare an Assign may build on it, unless it went to the room's standby. Workers keep one for longer.
 	preloadLife = 3 * time.Second
 	// preloadFresh is how long a Prepare serves for further suspicions too.
 	preloadFresh = 2 * time.Second
@@ -22,67 +22,171 @@ const (
 	// once, and then a small share of the leader's network.
 	preloadBurst = 16 << 20
 	preloadRate  = 2 << 20
+
+	// Each standby's copy is looked at every refreshEvery. It is sent the newer records if
+	// there are refreshRecords of them, which take some 100 µs to apply, or else after refreshLatest.
+	refreshEvery, refreshLatest = 500 * time.Millisecond, 5 * time.Second
+	refreshRecords              = 16
+	// A round looks at refreshRooms at most, and their bytes have a budget too, so that no commit waits for them.
+	refreshRooms              = 256
+	refreshBurst, refreshRate = 1 << 20, 16 << 20
 )
 
-// preloads uses the wait for a verdict. It sends a suspect's rooms to their likely
-// successors, so that a claim has only the newer records to bring. It sends only what
-// is committed and changes nothing, so it waits for no commit and needs no undoing.
+// preloads sends rooms to their likely successors, so that a claim has only the newest records
+// to bring. A room's standby is kept up to date all along. Any other worker is sent the room for a drain, or during the
+// wait for a verdict. All of that is committed already and changes nothing, so it waits for no commit and needs no undoing.
 type preloads struct {
-	budget *rate.Limiter
-	sent   map[string]preload
-	// unreported counts those sent since the last Report. Their own round may need no commit.
+	suspicionBudget, refreshBudget *rate.Limiter
+	sent                           map[string]preload
+	// unreported counts those sent for a suspicion since the last Report. Their own round may need no commit.
 	unreported int
+
+	// The present pass over the standbys began at began. It has these workers left, and these rooms of the one before them.
+	began   time.Time
+	workers []uint64
+	rooms   []string
 }
 
-// preload is a Prepare that was sent.
+// preload is what a worker has been sent of a room.
 type preload struct {
 	to *subscriber
 	// The log was under an epoch, and ended at a position.
 	epoch, position uint64
-	at              time.Time
+	// at is when the last Prepare was sent, and suspected when the last one for a suspicion was.
+	at, suspected time.Time
 }
 
 func newPreloads() preloads {
-	return preloads{budget: rate.NewLimiter(preloadRate, preloadBurst), sent: map[string]preload{}}
+	return preloads{
+		suspicionBudget: rate.NewLimiter(preloadRate, preloadBurst), refreshBudget: rate.NewLimiter(refreshRate, refreshBurst),
+		sent: map[string]preload{},
+	}
 }
 
-func (t *Term) sendPreloads(plan []placement.Successor) {
-	if len(plan) > 0 {
-		maps.DeleteFunc(t.preloads.sent, func(_ string, s preload) bool { return t.now.Sub(s.at) >= preloadLife })
+// loaded returns what a worker has of a room's log, if newer records can build on that.
+func (t *Term) loaded(worker *subscriber, room *roomlog.Room) preload {
+	if worker == nil || room == nil {
+		return preload{}
 	}
+	p := t.preloads.sent[room.Name]
+	kept := worker == t.workers[room.Standby.GetId()] || t.now.Sub(p.at) < preloadLife
+	if p.to != worker || !kept || p.epoch != t.pendingBatch.Holder(room.Name).GetEpoch() || p.position+1 < room.First() {
+		return preload{}
+	}
+	return p
+}
+
+// extensible is loaded for a further Prepare. Workers of the previous release take only one that has the whole log.
+func (t *Term) extensible(worker *subscriber, room *roomlog.Room) preload {
+	if !t.table.Header().Upgraded() {
+		return preload{}
+	}
+	return t.loaded(worker, room)
+}
+
+// renewPreload is for a standby that is about to be relieved, since the room will be drained to it. It then keeps its copy as it would a new one.
+func (t *Term) renewPreload(worker *subscriber, name string) {
+	if p := t.loaded(worker, t.table.Room(name)); p.position > 0 {
+		p.at = t.now
+		t.preloads.sent[name] = p
+	}
+}
+
+// unloadedSize estimates the bytes of the Prepare that follows a preload.
+func unloadedSize(room *roomlog.Room, p preload) int {
+	if p.position == 0 {
+		return room.Size() - room.HistorySize()
+	}
+	return room.Excerpt(p.position+1, false).Size()
+}
+
+// sendLog fills in a Prepare with what a worker lacks of a room, and sends it.
+func (t *Term) sendLog(to *subscriber, room *roomlog.Room, m *clusterpb.Prepare) {
+	p := t.extensible(to, room)
+	if m.Prepared, m.Kept = p.position, t.kept(room); p.position > 0 {
+		m.Log = room.Log(p.position+1, false)
+	} else {
+		m.Log, m.HistoryFrom = logToLoad(room)
+	}
+	if p.to, p.epoch, p.position, p.at = to, room.Claim.GetEpoch(), room.End, t.now; m.Standby {
+		p.suspected = t.now
+	}
+	t.preloads.sent[room.Name] = p
+	to.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Prepare{Prepare: m}})
+}
+
+func (t *Term) kept(room *roomlog.Room) *clusterpb.Kept {
+	return &clusterpb.Kept{First: room.First(), SnapshotPosition: room.SnapshotPosition(), SnapshotSize: uint64(len(room.Snapshot())), History: t.cfg.History}
+}
+
+// settled returns a room unless it is gone or moving. An Assign builds on the position that its claim was planned with.
+func (t *Term) settled(name string) *roomlog.Room {
+	room := t.table.Room(name)
+	if room == nil || t.preparing[name] != nil || t.pendingBatch.Holder(name).GetEpoch() != room.Claim.GetEpoch() {
+		return nil
+	}
+	return room
+}
+
+// sendPreloads sends the rooms of suspects.
+func (t *Term) sendPreloads(plan []placement.Successor) {
 	for _, s := range plan {
-		to, room := t.workers[s.Worker.GetId()], t.table.Room(s.Room)
-		settled := t.preparing[s.Room] == nil
-		if to != nil && room != nil && settled && t.preloads.send(to, room, t.now, t.pendingBatch.Header.Time) {
+		to, room := t.workers[s.Worker.GetId()], t.settled(s.Room)
+		if to == nil || room == nil || to.backedUp() || t.now.Sub(t.loaded(to, room).suspected) < preloadFresh {
+			continue
+		}
+		if t.preloads.suspicionBudget.AllowN(t.now, unloadedSize(room, t.extensible(to, room))) {
+			t.sendLog(to, room, &clusterpb.Prepare{TimeUs: t.pendingBatch.Header.Time, Standby: true})
 			t.preloads.unreported++
 		}
 	}
 }
 
-// send reports whether the room was needed, and fitted the budget.
-func (s *preloads) send(to *subscriber, room *roomlog.Room, now time.Time, clock int64) bool {
-	last, epoch := s.sent[room.Name], room.Claim.GetEpoch()
-	if last.to == to && last.epoch == epoch && now.Sub(last.at) < preloadFresh || to.backedUp() || !s.budget.AllowN(now, room.Size()-room.HistorySize()) {
-		return false
+// refreshStandbys goes on with the pass that brings the standbys' copies up to date.
+func (t *Term) refreshStandbys() {
+	s := &t.preloads
+	if len(s.workers)+len(s.rooms) == 0 && t.now.Sub(s.began) >= refreshEvery {
+		s.began, s.workers = t.now, slices.Sorted(maps.Keys(t.workers))
 	}
-	s.sent[room.Name] = preload{to, epoch, room.End, now}
-	to.prepare(room, clock, true)
-	return true
+	for looked := 0; len(s.workers)+len(s.rooms) > 0 && looked < refreshRooms && s.refreshBudget.TokensAt(t.now) > 0; looked++ {
+		if len(s.rooms) == 0 {
+			s.rooms, s.workers = t.table.StandbyRoomsOf(s.workers[0]), s.workers[1:]
+			continue
+		}
+		if room := t.settled(s.rooms[0]); room != nil {
+			t.refresh(room)
+		}
+		s.rooms = s.rooms[1:]
+	}
 }
 
-// take returns how far a move's new owner has the room's log, or 0. A preload serves
-// once, and only for the crash claim that directly follows the epoch that it loaded.
-func (s *preloads) take(move placement.Move, to *subscriber, from *logpb.Claim, now time.Time) (loaded uint64) {
-	last, ok := s.sent[move.Room]
-	delete(s.sent, move.Room)
-	if ok && move.Cause == logpb.Claim_CAUSE_FAILED && last.to == to && last.epoch == from.GetEpoch() && now.Sub(last.at) < preloadLife {
-		return last.position
+func (t *Term) refresh(room *roomlog.Room) {
+	to := t.workers[room.Standby.GetId()]
+	p := t.loaded(to, room)
+	if to == nil || to.backedUp() || p.position == room.End || room.End-p.position < refreshRecords && t.now.Sub(p.at) < refreshLatest {
+		return
 	}
-	return 0
+	t.preloads.refreshBudget.ReserveN(t.now, min(unloadedSize(room, p), refreshBurst))
+	t.sendLog(to, room, &clusterpb.Prepare{Routine: true})
 }
 
-func (s *subscriber) prepare(room *roomlog.Room, clock int64, standby bool) {
-	prepare := &clusterpb.Prepare{TimeUs: clock, Standby: standby}
-	prepare.Log, prepare.HistoryFrom = logToLoad(room)
-	s.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Prepare{Prepare: prepare}})
+// adoptPreloads takes a worker's word on what it has of the rooms that it stands by for.
+// The worker itself refuses newer records if its copy is from another history.
+func (t *Term) adoptPreloads(worker uint64, copies []*clusterpb.Prepared) {
+	for _, c := range copies {
+		if room := t.table.Room(c.GetRoom()); room != nil && room.Standby.GetId() == worker && c.GetPosition() <= room.End {
+			t.preloads.sent[room.Name] = preload{to: t.workers[worker], epoch: c.GetEpoch(), position: c.GetPosition()}
+		}
+	}
+}
+
+// lostPreload takes a worker's word that it lacks what it was sent of a room. A drain that waits for it is sent the whole log.
+func (t *Term) lostPreload(worker uint64, name string) {
+	if t.preloads.sent[name].to != t.workers[worker] {
+		return
+	}
+	delete(t.preloads.sent, name)
+	if p := t.preparing[name]; p != nil {
+		t.sendPrepare(p, t.pendingBatch.Header.Time)
+	}
 }

@@ -1,6 +1,8 @@
 package lead
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -77,4 +79,50 @@ func TestWrongSuspicionsKeepToABudget(t *testing.T) {
 	s.wait(preloadFresh)
 	s.suspect(w2)
 	s.sent("w2: prepare r w1/1, 2 records")
+}
+
+func (s *service) refreshed(want ...string) {
+	s.Helper()
+	if !slices.Equal(s.refreshes, want) {
+		s.Fatalf("standbys are sent %q, want %q", s.refreshes, want)
+	}
+	s.refreshes = nil
+}
+
+func TestAStandbyIsSentManyRecordsSoonAndAFewLater(t *testing.T) {
+	s, workers := withStandby(t)
+	s.commit()
+	s.refreshed("w2: prepare r w1/1, 1 records")
+	acks := "w1: ack"
+	for i := range uint64(refreshRecords) {
+		s.append(workers[0], 1, 2+i, nil)
+		acks += fmt.Sprint(" r@", 2+i)
+	}
+	s.commit(acks)
+	s.append(workers[0], 1, 18, nil)
+	s.commit("w1: ack r@18")
+	s.refreshed("w2: prepare r w1/1, 16 records")
+	s.wait(refreshLatest - time.Second)
+	s.refreshed()
+	s.wait(3 * refreshLatest)
+	s.refreshed("w2: prepare r w1/1, 1 records")
+	s.view[0].Silence = time.Second
+	s.commit("w1: revoke r/1 for w2/2", "w2: assign r w2/2 CAUSE_FAILED, 1 records after 18", "w2: standbys r w2/2>")
+}
+
+func TestAStandbyIsSentNothingWhileItsClaimCommits(t *testing.T) {
+	s, _ := withStandby(t)
+	s.view[0].Silence = time.Second
+	s.overtake()
+	s.overtake()
+	s.refreshed()
+}
+
+func TestADrainToTheStandbyNeedsOnlyTheNewerRecords(t *testing.T) {
+	s, workers := withStandby(t)
+	s.commit()
+	s.view[0].Heartbeat.Stopping = true
+	s.commit("w1: standbys r w1/1>", "w2: standbys r w1/1>", "w2: prepare r w1/1, 0 records")
+	s.term.Handle(workers[1], &clusterpb.ToStore{Kind: &clusterpb.ToStore_Reload{Reload: &clusterpb.Reload{Room: "r", Epoch: 1}}})
+	s.sent("w2: prepare r w1/1, 1 records")
 }

@@ -57,16 +57,18 @@ func (t *Term) plan(move placement.Move) {
 	}
 	delete(t.preparing, move.Room)
 	successor := t.workers[move.To.GetId()]
-	switch loaded := t.preloads.take(move, successor, from, t.now); {
-	case loaded > 0:
-		t.round.StandbysUsed++
-		t.claim(move, loaded)
+	switch {
 	case move.Cause != logpb.Claim_CAUSE_DRAINED:
-		t.claim(move, 0)
+		loaded := t.loaded(successor, t.table.Room(move.Room)).position
+		if loaded > 0 {
+			t.round.StandbysUsed++
+		}
+		t.claim(move, loaded)
 	case move.To.GetId() == from.GetOwner().GetId():
 	case successor == nil:
 		t.claim(move, 0)
 	default:
+		t.renewPreload(successor, move.Room)
 		p := &preparation{Move: move, from: from, began: t.now}
 		t.preparing[move.Room], t.round.prepares = p, append(t.round.prepares, p)
 	}
@@ -93,6 +95,7 @@ func (r *round) silenceOf(worker *logpb.Worker) time.Duration {
 func (t *Term) claim(move placement.Move, loaded uint64) {
 	r := &t.round
 	delete(t.preparing, move.Room)
+	delete(t.preloads.sent, move.Room)
 	t.alertStandby(move.Room)
 	claim := &logpb.Claim{Owner: move.To, Cause: move.Cause, Crashes: move.Crashes, History: t.cfg.History, NoMeeting: move.Why == placement.WhyNoMeeting}
 	if move.Cause == logpb.Claim_CAUSE_FAILED && t.pendingBatch.Header.Upgraded() {
@@ -103,7 +106,7 @@ func (t *Term) claim(move placement.Move, loaded uint64) {
 
 func (t *Term) sendPrepare(p *preparation, clock int64) {
 	if successor, room := t.workers[p.To.GetId()], t.table.Room(p.Room); successor != nil && room != nil {
-		successor.prepare(room, clock, false)
+		t.sendLog(successor, room, &clusterpb.Prepare{TimeUs: clock})
 	}
 }
 

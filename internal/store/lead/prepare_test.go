@@ -71,5 +71,5 @@ func TestARoomThatEndsOrIsReleasedDuringAPreparationIsNotDrained(t *testing.T) {
 	s, w1, w2 = whilePreparing(t)
 	s.release(w1, 1, clusterpb.Release_REASON_RECLAIM)
 	s.prepared(w2, 1)
-	s.commit("g: directory r=w2/2", "w1: revoke r/1 for w2/2", "w2: assign r w2/2 CAUSE_RELEASED, 3 records")
+	s.commit("g: directory r=w2/2", "w1: revoke r/1 for w2/2", "w2: assign r w2/2 CAUSE_RELEASED, 1 records after 2")
 }

@@ -199,6 +199,9 @@ func (t *Term) Seal(view []placement.Observation, quorum int, force bool) []byte
 	r.Plan = t.Placer.Step(t.now, view, quorum)
 	t.claimMoves()
 	t.sendPreloads(r.Preloads)
+	if len(r.Claims)+len(r.Preloads) == 0 {
+		t.refreshStandbys()
+	}
 	for i := range r.calls {
 		t.decide(&r.calls[i])
 	}

@@ -24,6 +24,8 @@ type service struct {
 	term       *Term
 	view       []placement.Observation
 	transcript []string
+	// refreshes has the routine Prepares, which wait for no commit.
+	refreshes []string
 	// inFlight has the batches that are sealed and not yet committed.
 	inFlight [][]byte
 }
@@ -49,6 +51,10 @@ func (r recorder) Send(sent proto.Message) {
 		for _, room := range r.term.directory.list() {
 			answer.Rooms = append(answer.Rooms, ownership(room))
 		}
+	}
+	if m.GetPrepare().GetRoutine() {
+		r.refreshes = append(r.refreshes, r.name+": "+describe(m))
+		return
 	}
 	r.transcript = append(r.transcript, r.name+": "+describe(m))
 }

@@ -88,6 +88,7 @@ func (t *Term) delete(w roomlog.Writer) {
 	if t.pendingBatch.Delete(w) == nil {
 		t.Placer.Delete(w.Room)
 		delete(t.preparing, w.Room)
+		delete(t.preloads.sent, w.Room)
 		delete(t.answerLogs, w.Room)
 	}
 }

@@ -3,6 +3,7 @@ package owner
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/room/replica"
@@ -27,13 +28,23 @@ type derivedKeys struct {
 	ciphers *index.Ciphers
 }
 
+// derive keeps the ciphers of just these members.
 func (k *keyring) derive(members []*logpb.Member) {
-	k.derived = make(map[uint32]derivedKeys, len(members))
-	for _, m := range members {
-		if keys, _, _ := k.open(m); keys != nil {
-			k.derived[m.Participant.Id] = derivedKeys{m.SealedKeys, keys.Derive()}
-		}
+	lacking := func(m *logpb.Member) bool { return !bytes.Equal(k.derived[m.Participant.Id].sealed, m.SealedKeys) }
+	if len(k.derived) == len(members) && !slices.ContainsFunc(members, lacking) {
+		return
 	}
+	derived := make(map[uint32]derivedKeys, len(members))
+	for _, m := range members {
+		var d derivedKeys
+		if keys, ciphers, _ := k.open(m); keys != nil {
+			d = derivedKeys{m.SealedKeys, keys.Derive()}
+		} else if ciphers != nil {
+			d = k.derived[m.Participant.Id]
+		}
+		derived[m.Participant.Id] = d
+	}
+	k.derived = derived
 }
 
 // open returns a participant's ciphers if they have been derived, or else its keys. With neither, it must make a new handshake.

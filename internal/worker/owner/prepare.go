@@ -10,6 +10,10 @@ import (
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
+// A replica that follows a log keeps up to maxOlderRecords bytes from before the snapshot, as
+// the store would send. An owner fetches the rest.
+const maxOlderRecords = 32 << 10
+
 // loadedRoom is a room's replica, and what the store has of the room besides.
 type loadedRoom struct {
 	*replica.Replica
@@ -20,27 +24,111 @@ type loadedRoom struct {
 	oldestStored uint64
 }
 
-// Preparation is a replica that a likely successor makes ahead of its claim, for a drain or
-// while the owner is suspected. It holds no index, and has no effect outside the worker's memory.
-type Preparation struct {
-	// These describe the log that it is made from.
-	epoch epochs.Epoch
-	last  uint64
-	// load makes the replica, or waits for the goroutine that is making it.
-	load func() (*loadedRoom, error)
-}
-
 func sideBySide(tasks []func()) { actor.Together(tasks, func(_ int, task func()) { task() }) }
 
 func newReplica(log *logpb.Log, oldestStored uint64, keys replica.Sealer) (r *loadedRoom, err error) {
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = actor.Panicked(cause)
-		}
-	}()
 	r = &loadedRoom{keyring: keyring{room: log.Room, sealer: keys}, snapshotPosition: log.SnapshotPosition, snapshotSize: len(log.Snapshot), oldestStored: oldestStored}
 	r.Replica, err = replica.New(log, keys, sideBySide)
 	return r, err
+}
+
+// follow applies the next records, and drops those that the store has dropped. A store of the previous release does not say which those are.
+func (r *loadedRoom) follow(rest *logpb.Log, kept *clusterpb.Kept) error {
+	if err := r.Follow(rest); err != nil || kept == nil {
+		return err
+	}
+	r.snapshotPosition, r.snapshotSize, r.oldestStored = kept.SnapshotPosition, int(kept.SnapshotSize), 0
+	r.DropThrough(kept.First - 1)                                         //mutant:trim-copy
+	if r.SizeAfter(0)-r.SizeAfter(r.snapshotPosition) > maxOlderRecords { //mutant:trim-older
+		r.DropThrough(r.snapshotPosition)
+	}
+	if kept.First < r.First() { //mutant:copy-lacks-older
+		r.oldestStored = kept.First
+	}
+	return nil
+}
+
+// Preparation is a copy of a room that a likely successor keeps ahead of its claim: as the room's standby, for
+// a drain, or while the owner is suspected. It holds no index, and has no effect outside the worker's memory.
+//
+// The store's messages are taken quickly and in order, under the worker's lock. Load applies them later, on any goroutine.
+type Preparation struct {
+	keys replica.Sealer
+	// These describe the log, through the last message taken.
+	lineage uint64
+	epoch   epochs.Epoch
+	last    uint64
+	// unloaded has the messages that are yet to be applied.
+	unloaded *actor.Mailbox[*clusterpb.Prepare]
+
+	mu      sync.Mutex
+	replica *loadedRoom
+	err     error
+}
+
+// NewPreparation takes a Prepare that has a whole log.
+func NewPreparation(m *clusterpb.Prepare, keys replica.Sealer) *Preparation {
+	p := &Preparation{keys: keys, lineage: m.Kept.GetHistory(), epoch: epochs.Epoch(m.Log.GetClaim().GetEpoch()), unloaded: actor.NewMailbox[*clusterpb.Prepare]()}
+	p.add(m)
+	return p
+}
+
+func (p *Preparation) add(m *clusterpb.Prepare) {
+	p.last = m.Log.GetFirst() + uint64(len(m.Log.GetRecords())) - 1
+	p.unloaded.PostQuietly(m)
+}
+
+// Extend takes a Prepare that has only newer records, and reports whether they follow the preparation's.
+func (p *Preparation) Extend(m *clusterpb.Prepare) bool {
+	follows := p.followedBy(m.Log, m.Prepared, m.Kept, epochs.Epoch(m.Log.GetClaim().GetEpoch()))
+	if follows {
+		p.add(m)
+	}
+	return follows
+}
+
+// ContinuedBy reports whether an Assign's records follow the preparation's.
+func (p *Preparation) ContinuedBy(assign *clusterpb.Assign) bool {
+	return p.followedBy(assign.Log, assign.Prepared, assign.Kept, epochs.Before(assign.Log.Claim))
+}
+
+// followedBy refuses a gap, since a record that was skipped could be a ceiling that the old owner has used.
+// It also refuses another lineage of the store, which may have had other records at the preparation's positions.
+func (p *Preparation) followedBy(rest *logpb.Log, after uint64, kept *clusterpb.Kept, epoch epochs.Epoch) bool {
+	misfit := after != p.last || //mutant:prepared-position
+		rest.GetFirst() != p.last+1 || //mutant:prepared-gap
+		kept.GetHistory() != p.lineage || //mutant:prepared-lineage
+		epoch != p.epoch
+	return !misfit
+}
+
+// Position returns the epoch of the log, and the position of the last record that has been taken.
+func (p *Preparation) Position() (epoch, position uint64) { return uint64(p.epoch), p.last }
+
+// Load applies all that has been taken, and derives the participants' ciphers.
+func (p *Preparation) Load() (err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	defer func() {
+		if cause := recover(); cause != nil {
+			p.err = actor.Panicked(cause)
+		}
+		err = p.err
+	}()
+	// Once an owner has the replica, there is no message left, and so a late call does not touch it.
+	for m, found := p.unloaded.Next(); found; m, found = p.unloaded.Next() {
+		switch {
+		case p.err != nil:
+		case p.replica == nil:
+			p.replica, p.err = newReplica(m.Log, m.HistoryFrom, p.keys)
+		default:
+			p.err = p.replica.follow(m.Log, m.Kept)
+		}
+		if p.err == nil {
+			p.replica.keyring.derive(p.replica.State().Members())
+		}
+	}
+	return nil
 }
 
 // complete returns the replica through an Assign's claim. The preparation is nil unless the Assign continues it.
@@ -48,40 +136,8 @@ func (p *Preparation) complete(assign *clusterpb.Assign, keys replica.Sealer) (*
 	if p == nil {
 		return newReplica(assign.Log, assign.HistoryFrom, keys)
 	}
-	r, err := p.load()
-	if err != nil {
+	if err := p.Load(); err != nil {
 		return nil, err
 	}
-	return r, r.Follow(assign.Log)
-}
-
-// NewPreparation returns one that has yet to be loaded.
-func NewPreparation(m *clusterpb.Prepare, keys replica.Sealer) *Preparation {
-	log := m.Log
-	return &Preparation{
-		epoch: epochs.Epoch(log.GetClaim().GetEpoch()), last: log.GetFirst() + uint64(len(log.GetRecords())) - 1,
-		load: sync.OnceValues(func() (*loadedRoom, error) {
-			r, err := newReplica(log, m.HistoryFrom, //mutant:history-from
-				keys)
-			if err == nil {
-				r.keyring.derive(r.State().Members())
-			}
-			return r, err
-		}),
-	}
-}
-
-// Load makes the replica, and returns the position of its last record.
-func (p *Preparation) Load() (position uint64, err error) {
-	_, err = p.load()
-	return p.last, err
-}
-
-// ContinuedBy reports whether an Assign continues the preparation without a gap.
-// A record that was skipped could be a ceiling that the old owner has used.
-func (p *Preparation) ContinuedBy(assign *clusterpb.Assign) bool {
-	gap := assign.Prepared != p.last || //mutant:prepared-position
-		assign.Log.First != p.last+1 || //mutant:prepared-gap
-		epochs.Before(assign.Log.Claim) != p.epoch
-	return !gap
+	return p.replica, p.replica.follow(assign.Log, assign.Kept)
 }

@@ -17,6 +17,7 @@ import (
 // load is the one takeover path. It serves a new room, a crash and a drain;
 // a drain differs only in waiting for a handoff state in place of beginning new blocks.
 func (o *Owner) load(assign *clusterpb.Assign, prepared *Preparation) error {
+	o.takeover.queued, o.takeover.prepared = o.clock()-o.since, prepared != nil
 	drained := o.claim.Cause == logpb.Claim_CAUSE_DRAINED
 	if drained {
 		o.host.Handoffs.Open(o.claim.Previous) // If it is not open yet, it is dialled meanwhile.
@@ -28,7 +29,7 @@ func (o *Owner) load(assign *clusterpb.Assign, prepared *Preparation) error {
 	if o.journal.Writer, err = loaded.Promote(epochs.Epoch(o.epoch)); err != nil {
 		return err
 	}
-	o.state = loaded.State()
+	o.state, o.takeover.replaying = loaded.State(), o.clock()-o.since-o.takeover.queued
 	if version := o.state.Settings().GetVersion(); version > room.Version {
 		return fmt.Errorf("the room needs version %d, and this worker has %d", version, room.Version)
 	}
@@ -108,7 +109,10 @@ func (o *Owner) vouch() {
 type takeover struct {
 	// loading is the time from the Assign until ran.
 	loading, ran time.Duration
-	logSize      int
+	// Of that time, the room waited for its turn during queued, and applied the log during replaying.
+	queued, replaying time.Duration
+	logSize           int
+	prepared          bool
 }
 
 // logTakeover is called once the rush is over, since a line costs a tenth of a small room's
@@ -120,6 +124,7 @@ func (o *Owner) logTakeover() {
 	}
 	line := slog.NewRecord(time.Now().Add(t.ran-o.clock()), slog.LevelInfo, "room taken over", 0)
 	line.Add("from", o.claim.Previous.Name, "cause", causeName(o.claim.Cause), "participants", len(o.people), "log_kib", t.logSize>>10,
-		"assign_to_running", t.loading.Round(100*time.Microsecond), "claim_to_running", (t.ran - claimedAt(o.claim)).Round(100*time.Microsecond))
+		"prepared", t.prepared, "queued", t.queued.Round(10*time.Microsecond), "replaying", t.replaying.Round(10*time.Microsecond),
+		"assign_to_running", t.loading.Round(10*time.Microsecond), "claim_to_running", (t.ran - claimedAt(o.claim)).Round(100*time.Microsecond))
 	_ = o.log.Handler().Handle(ctx, line) // As with any other line, there is nowhere to report a failure.
 }
