@@ -38,9 +38,9 @@ type standby struct {
 
 // follow takes a route of the present owner's.
 func (s *standby) follow(route *signalpb.Route, now time.Duration) {
-	if len(route.StandbyAddresses) == 0 {
+	if route.Standby == 0 {
 		s.route = nil // Its candidates stay, since its nomination may be on the way.
-	} else if !slices.Equal(route.StandbyAddresses, s.route.GetStandbyAddresses()) {
+	} else if route.Standby != s.route.GetStandby() {
 		s.route, s.candidates = route, parseAddresses(route.StandbyAddresses)
 		s.restart(now)
 	}

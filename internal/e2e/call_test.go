@@ -117,9 +117,10 @@ type view struct {
 
 type option func(*client.Config, *token.Claims)
 
-// checkingAfter makes a client as slow as a browser to start ICE.
+// checkingAfter makes a client as slow as a browser to start ICE, and leaves it no other way to move.
 func checkingAfter(delay time.Duration) option {
-	return func(cfg *client.Config, _ *token.Claims) {
+	return func(cfg *client.Config, claims *token.Claims) {
+		withoutStandby(cfg, claims)
 		cfg.Trace.CheckDelay = func() time.Duration { return delay }
 	}
 }
@@ -278,8 +279,8 @@ func (p *person) tally() (skips, repaired int) {
 }
 
 func (p *person) received(m *signalpb.ServerMessage) {
-	p.wire.addRoute(m.GetRoute().GetSsrcs())
-	p.wire.addRoute(m.GetAttached().GetRoute().GetSsrcs())
+	p.wire.addRoute(m.GetRoute())
+	p.wire.addRoute(m.GetAttached().GetRoute())
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.onMessage != nil {

@@ -49,7 +49,7 @@ func isForbidden(err error) bool {
 
 func TestACallOutlastsItsSignallingAndADrain(t *testing.T) {
 	c := startCall(t, 2)
-	p := c.pair()
+	p := c.pair(withoutStandby)
 	gateway, owner := c.Processes(cluster.Gateway)[0], p.bob.owner()
 	c.check(gateway.Kill())
 	c.check(owner.Drain())

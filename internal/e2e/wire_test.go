@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternwork/lantern/client"
 	"github.com/lanternwork/lantern/internal/sim/check/tap"
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 // datagram is one that passed a client's socket.
@@ -41,14 +42,21 @@ type wire struct {
 	mu      sync.Mutex
 	in, out filter
 	sockets []*socket
+	// senders has the source of each datagram that has reached any socket.
+	senders []netip.AddrPort
 	routes  [][]uint32 // The SSRCs of each.
+	// route is the newest, and paired says that its standby has sent a check.
+	route  *signalpb.Route
+	paired bool
+	// forgotten is an address from which nothing gets in, until the client sends there.
+	forgotten string
 }
 
 type socket struct {
 	client.Socket
 	wire           *wire
 	keys           client.Keys
-	worker         netip.AddrPort // where it sent last
+	worker         netip.AddrPort // where it last sent anything but STUN
 	received, sent []datagram
 	// left is set once the client has closed it. It stays open as a tap, to see what a zombie still sends there.
 	left bool
@@ -63,10 +71,11 @@ func (w *wire) filter(in, out filter) {
 func (w *wire) listen(receive client.Receiver) (_ client.Socket, err error) {
 	s := &socket{wire: w}
 	s.Socket, err = client.ListenUDP(func(d []byte, from netip.AddrPort) {
-		kept := datagram(slices.Clone(d))
+		kept, sender := datagram(slices.Clone(d)), netip.AddrPortFrom(from.Addr().Unmap(), from.Port()).String()
 		w.mu.Lock()
-		s.received = append(s.received, kept)
-		in, left := w.in, s.left
+		s.received, w.senders = append(s.received, kept), append(w.senders, from)
+		w.paired = w.paired || kept.isCheck() && slices.Contains(w.route.GetStandbyAddresses(), sender)
+		in, left := w.in, s.left || sender == w.forgotten
 		w.mu.Unlock()
 		if !left {
 			in.apply(kept, func() { receive(slices.Clone(kept), from) })
@@ -82,7 +91,12 @@ func (s *socket) Send(datagrams [][]byte, to netip.AddrPort) {
 	for _, d := range datagrams {
 		kept := datagram(slices.Clone(d))
 		s.wire.mu.Lock()
-		s.sent, s.worker = append(s.sent, kept), to
+		if s.sent = append(s.sent, kept); !kept.isSTUN() {
+			s.worker = to
+		}
+		if to.String() == s.wire.forgotten {
+			s.wire.forgotten = ""
+		}
 		out := s.wire.out
 		s.wire.mu.Unlock()
 		out.apply(kept, func() { s.Socket.Send([][]byte{kept}, to) })
@@ -119,11 +133,12 @@ func (w *wire) setKeys(keys client.Keys) {
 	keys.Socket.(*socket).keys = keys
 }
 
-func (w *wire) addRoute(ssrcs []uint32) {
+func (w *wire) addRoute(route *signalpb.Route) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if len(ssrcs) > 0 {
-		w.routes = append(w.routes, ssrcs)
+	if route != nil {
+		w.paired = w.paired && route.Standby == w.route.GetStandby()
+		w.route, w.routes = route, append(w.routes, route.Ssrcs)
 	}
 }
 

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -23,7 +24,7 @@ func TestAZombieStopsWithinASecondOfAMove(t *testing.T) {
 			c := startCallIn(t, cluster.Config{Gateways: 1, Workers: 2, Isolate: []cluster.Role{cluster.Worker}})
 			signalling, err := c.NewBalancer()
 			c.check(err)
-			ada := c.join("ada", func(cfg *client.Config, _ *token.Claims) { cfg.Gateways = []string{signalling.URL()} })
+			ada := c.join("ada", withoutStandby, func(cfg *client.Config, _ *token.Claims) { cfg.Gateways = []string{signalling.URL()} })
 			bob := c.join("bob")
 			bob.wire.filter(nil, dropping(lost))
 			bob.plays(ada.microphone(), 0)
@@ -35,7 +36,8 @@ func TestAZombieStopsWithinASecondOfAMove(t *testing.T) {
 			arrived := func() int {
 				bob.wire.mu.Lock()
 				defer bob.wire.mu.Unlock()
-				return len(bob.wire.sockets[0].received)
+				zombie := bob.wire.senders[0]
+				return len(slices.DeleteFunc(slices.Clone(bob.wire.senders), func(from netip.AddrPort) bool { return from != zombie }))
 			}
 			time.Sleep(time.Second)
 			time.Sleep(machine.Total())

@@ -3,6 +3,7 @@ package seeded
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -63,6 +64,10 @@ func reversed(b []byte) []byte {
 
 func (plainKeys) Seal(plain, context []byte) []byte { return slices.Concat(context, reversed(plain)) }
 
+func (plainKeys) MACs(message []byte) [][sha256.Size]byte {
+	return [][sha256.Size]byte{sha256.Sum256(message)}
+}
+
 func (plainKeys) Open(sealed, context []byte) ([]byte, error) {
 	if plain, ok := bytes.CutPrefix(sealed, context); ok {
 		return reversed(plain), nil
@@ -77,7 +82,7 @@ func (w *World) addWorker() {
 	born := w.Now - w.upTo(time.Hour)
 	sw.Now = func() time.Duration { return w.Now - born }
 	sw.ID, sw.Wall, sw.Fingerprint = self.Id, w.clock, make([]byte, 32)
-	sw.Plane = plane.New(sw.Now, simHandshaker{})
+	sw.Plane = plane.New(sw.Now, simHandshaker{}, plainKeys{})
 	sw.Launch = func(o *owner.Owner) { sw.actors = append(sw.actors, &simOwner{Owner: o}) }
 	sw.Handoffs.Dial, sw.Handoffs.ViaGateway = sw.dial, sw.askGateway
 	sw.Background = func(task func()) { w.after(w.upTo(4*ms), &sw.process, task) }

@@ -66,7 +66,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	w.Plane, w.Fingerprint = plane.New(w.Now, dtls), dtls.Fingerprint
+	w.Plane, w.Fingerprint = plane.New(w.Now, dtls, cfg.Credentials), dtls.Fingerprint
 	loaders := newLoaders(runtime.GOMAXPROCS(0), background.Go)
 	w.Webhooks = cfg.Webhooks
 	background.Go(func() { heap.Tend(serving, w.takeovers) })

@@ -282,6 +282,7 @@ func (w *Worker) checkTurns() {
 
 // Expire turns away the sessions whose epoch did not come, and forgets what else has waited too long.
 func (w *Worker) Expire() {
+	w.NoteOutages()
 	w.Handoffs.Tick()
 	for shard := range w.Store.Count() {
 		w.PaceResends(shard, false)

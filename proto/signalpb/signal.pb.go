@@ -1119,8 +1119,10 @@ type Route struct {
 	// Those of the worker that will take the room over, if one has been chosen. It
 	// moves a controlled client that has checked one of them, with no signalling.
 	StandbyAddresses []string `protobuf:"bytes,13,rep,name=standby_addresses,json=standbyAddresses,proto3" json:"standby_addresses,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Tells that worker from any other, and from an earlier process at its addresses.
+	Standby       uint64 `protobuf:"fixed64,14,opt,name=standby,proto3" json:"standby,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Route) Reset() {
@@ -1249,6 +1251,13 @@ func (x *Route) GetStandbyAddresses() []string {
 		return x.StandbyAddresses
 	}
 	return nil
+}
+
+func (x *Route) GetStandby() uint64 {
+	if x != nil {
+		return x.Standby
+	}
+	return 0
 }
 
 type IceServer struct {
@@ -2461,7 +2470,7 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x04life\x18\n" +
 	" \x01(\x04R\x04life\x12-\n" +
 	"\x06missed\x18\v \x03(\v2\x15.lantern.signal.EventR\x06missed\x12\x14\n" +
-	"\x05store\x18\x0f \x01(\x06R\x05store\"\xea\x03\n" +
+	"\x05store\x18\x0f \x01(\x06R\x05store\"\x84\x04\n" +
 	"\x05Route\x12\x1c\n" +
 	"\ttransport\x18\x01 \x01(\x04R\ttransport\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x1b\n" +
@@ -2480,7 +2489,8 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"succession\x12'\n" +
 	"\x0frelay_addresses\x18( \x03(\tR\x0erelayAddresses\x12\x1c\n" +
 	"\tnominates\x18\f \x01(\bR\tnominates\x12+\n" +
-	"\x11standby_addresses\x18\r \x03(\tR\x10standbyAddresses\"[\n" +
+	"\x11standby_addresses\x18\r \x03(\tR\x10standbyAddresses\x12\x18\n" +
+	"\astandby\x18\x0e \x01(\x06R\astandby\"[\n" +
 	"\tIceServer\x12\x12\n" +
 	"\x04urls\x18\x01 \x03(\tR\x04urls\x12\x1a\n" +
 	"\busername\x18\x02 \x01(\tR\busername\x12\x1e\n" +

@@ -87,7 +87,7 @@ func (a *Agent) Path() (Path, bool) {
 	return a.selected.path, true
 }
 
-// RoundTrip returns that of the last check that was answered at once, or 0.
+// RoundTrip returns that of a recent check, or 0.
 func (a *Agent) RoundTrip() time.Duration { return a.roundTrip }
 
 // Reached reports whether the client has answered a nomination.
@@ -104,13 +104,14 @@ func (a *Agent) Own(claim Claim, now time.Duration, send Send) {
 }
 
 // Checked takes a verified check of a controlled client's, and answers it.
+//
+// Chromium claims control after each ICE restart, and while it has that, it sends to whoever answers. It gives way at
+// the first check that it gets. So an owner's check goes ahead of its answer, and a standby sends only the check.
 func (a *Agent) Checked(m *Message, from Path, now time.Duration, send Send) {
-	if m.Contains(stun.AttrICEControlling) {
-		// With an answer it would choose a worker for itself. This has it give up the role (RFC 8445, section 7.3.1.1).
-		send(from, m.respond(stun.BindingError, stun.CodeRoleConflict))
-		return
+	controls := m.Contains(stun.AttrICEControlling)
+	if !controls {
+		send(from, m.Answer(from.Remote))
 	}
-	send(from, m.Answer(from.Remote))
 	if a.selected != nil && m.generation < a.selected.generation {
 		return
 	}
@@ -118,8 +119,12 @@ func (a *Agent) Checked(m *Message, from Path, now time.Duration, send Send) {
 	case a.owns() && (a.selected == nil || !a.selected.valid && a.selected.tries == 0 || !a.reached && p.generation > a.selected.generation):
 		// There is no pair to lose, so media need not wait for a round trip.
 		a.choose(p, now, send)
-	case !p.valid && p.tries == 0:
+	case controls || !p.valid && p.tries == 0:
+		p.tries = min(p.tries, 1)
 		a.check(p, now, send)
+	}
+	if controls && a.owns() {
+		send(from, m.Answer(from.Remote))
 	}
 }
 
@@ -129,7 +134,8 @@ func (a *Agent) Answered(m *Message, from Path, now time.Duration, send Send) bo
 	if p == nil || p.tries == 0 || p.id != m.TransactionID || p.password.Check(&m.Message) != nil {
 		return false
 	}
-	if p.tries == 1 || a.roundTrip == 0 {
+	// A standby may be slow to read the answer to a routine check.
+	if a.roundTrip == 0 || p.tries == 1 && (!p.valid || a.owns()) {
 		a.roundTrip = now - p.sent
 	}
 	p.valid, p.tries, p.due = true, 0, 0

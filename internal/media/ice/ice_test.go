@@ -214,12 +214,22 @@ func TestAStandbyKeepsItsBestPairAliveAndNominatesNothing(t *testing.T) {
 	}
 }
 
-func TestAClientThatClaimsControlGetsNoPair(t *testing.T) {
+func TestAClientThatClaimsControlIsCheckedBeforeItIsAnswered(t *testing.T) {
 	b := newBench(t)
-	b.receive(checkOf(ada, 1, 1, direct, stun.AttrICEControlling), direct)
-	var code stun.ErrorCodeAttribute
-	if len(b.sent) != 1 || code.GetFrom(b.sent[0].Message) != nil || code.Code != stun.CodeRoleConflict {
-		t.Errorf("sent %v", b.sent)
+	kinds := func() (all []stun.MessageType) {
+		b.sent = nil
+		b.receive(checkOf(ada, 1, 1, direct, stun.AttrICEControlling), direct)
+		for _, s := range b.sent {
+			all = append(all, s.Type)
+		}
+		return all
+	}
+	if got := kinds(); !slices.Equal(got, []stun.MessageType{stun.BindingRequest}) {
+		t.Errorf("a standby sent %v", got)
+	}
+	b.takeOver(Claim{Epoch: 2})
+	if got := kinds(); !slices.Equal(got, []stun.MessageType{stun.BindingRequest, stun.BindingSuccess}) {
+		t.Errorf("an owner sent %v", got)
 	}
 }
 

@@ -87,11 +87,8 @@ func (m *Message) Verify(passwords ...string) (ok bool) {
 
 // Answer returns the answer to a verified check from an address. It is good until the next one.
 func (m *Message) Answer(from netip.AddrPort) []byte {
-	return m.respond(stun.BindingSuccess, &stun.XORMappedAddress{IP: from.Addr().AsSlice(), Port: int(from.Port())})
-}
-
-func (m *Message) respond(kind stun.MessageType, detail stun.Setter) []byte {
-	_ = m.reply.Build(&m.Message, kind, detail, m.integrity, stun.Fingerprint) // Only a malformed address could fail.
+	mapped := &stun.XORMappedAddress{IP: from.Addr().AsSlice(), Port: int(from.Port())}
+	_ = m.reply.Build(&m.Message, stun.BindingSuccess, mapped, m.integrity, stun.Fingerprint) // Only a malformed address could fail.
 	return m.reply.Raw
 }
 

@@ -46,7 +46,7 @@ func onMachine(t *testing.T, cores int, test func(*machine)) {
 	synctest.Test(t, func(t *testing.T) {
 		start := time.Now()
 		m := &machine{t: t, slowLoop: &slowLoop{now: time.Hour, byPort: []*meeting{nil}, buffers: 4 * cores}, streams: map[stream]*streamState{}}
-		m.plane, m.stoppedUntil = New(func() time.Duration { return time.Hour + time.Since(start) }, nil), make([]time.Duration, cores)
+		m.plane, m.stoppedUntil = New(func() time.Duration { return time.Hour + time.Since(start) }, nil, testKeys{}), make([]time.Duration, cores)
 		m.plane.Serve(nil, &core{machine: m})
 		for number := range cores {
 			c := &core{machine: m, number: number}

@@ -4,14 +4,9 @@ import (
 	"net/netip"
 	"sync"
 
+	"github.com/lanternwork/lantern/internal/media/ice"
 	"github.com/lanternwork/lantern/internal/udp"
 )
-
-// endpoint takes the STUN messages that name its username fragment. They are not yet authenticated.
-type endpoint interface {
-	// deliver is called by whichever loop has read the datagram, and by several at once. The data is only lent.
-	deliver(l *Loop, d *udp.Datagram)
-}
 
 // recipient is who gets the datagrams from an address. Naming the partition
 // spares the loop that reads them a look at the peer, which another core may be writing.
@@ -23,39 +18,42 @@ type recipient struct {
 // directory says whom a datagram is for. Any goroutine may use it.
 type directory struct {
 	mu        sync.RWMutex
-	byUfrag   map[string]endpoint
+	byID      map[ice.ID]*partition
 	byAddress map[netip.AddrPort]recipient
 }
 
 func newDirectory() directory {
-	return directory{byUfrag: map[string]endpoint{}, byAddress: map[netip.AddrPort]recipient{}}
+	return directory{byID: map[ice.ID]*partition{}, byAddress: map[netip.AddrPort]recipient{}}
 }
 
-func (d *directory) addUfrag(ufrag string, e endpoint) {
+// addTransport leads a transport's checks to a partition, unless one of a later epoch has them.
+func (d *directory) addTransport(id ice.ID, part *partition) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.byUfrag[ufrag] = e
-}
-
-// removeUfrag leaves a fragment that has passed to another endpoint.
-func (d *directory) removeUfrag(ufrag string, e endpoint) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.byUfrag[ufrag] == e {
-		delete(d.byUfrag, ufrag)
+	if other := d.byID[id]; other == nil || other.Epoch <= part.Epoch {
+		d.byID[id] = part
 	}
 }
 
-func (d *directory) endpoint(ufrag []byte) endpoint {
+// removeTransport leaves a transport that has passed to another partition.
+func (d *directory) removeTransport(id ice.ID, part *partition) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.byID[id] == part {
+		delete(d.byID, id)
+	}
+}
+
+func (d *directory) partition(id ice.ID) *partition {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
-	return d.byUfrag[string(ufrag)]
+	return d.byID[id]
 }
 
 func (d *directory) empty() bool {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
-	return len(d.byUfrag) == 0
+	return len(d.byID) == 0
 }
 
 // addAddress gives a peer an address that has passed STUN, and reports whether that is news.

@@ -39,7 +39,7 @@ const presenter, talker, listener, firstViewer = 0, 1, 2, 3
 
 func newSharedLoop(viewers int) *sharedLoop {
 	s := &sharedLoop{now: time.Hour, frameDue: time.Hour, seals: map[*peer]*srtp.Context{}, sequences: map[uint32]uint16{}}
-	plane := New(func() time.Duration { return s.now }, nil)
+	plane := New(func() time.Duration { return s.now }, nil, testKeys{})
 	s.loop = addLoop(plane, s)
 	s.large, _ = bareRoom(plane)
 	s.small, _ = bareRoom(plane)
@@ -64,7 +64,7 @@ func (s *sharedLoop) publish(room *Room, who int) {
 
 func (s *sharedLoop) join(room *Room, watched uint32) {
 	id, settings := uint32(len(s.peers)), index.DefaultSettings()
-	p, keys := peerOf(room.Connect(id, "", nil)), &index.Keys{}
+	p, keys := peerOf(room.Connect(id, "", newTransport())), &index.Keys{}
 	logged := &logpb.Member{
 		Participant: &signalpb.Participant{Id: id}, Subscriptions: []*signalpb.Subscription{{Track: watched}},
 		Credentials: &logpb.Credentials{Transport: &signalpb.Transport{VideoSlots: 1, Vp8PayloadType: vp8Type}},

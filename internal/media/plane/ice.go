@@ -8,6 +8,7 @@ import (
 
 	"github.com/pion/stun/v4"
 
+	"github.com/lanternwork/lantern/internal/media/ice"
 	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/internal/udp"
 )
@@ -18,96 +19,131 @@ const (
 	// Firefox nominates every pair that it checks.
 	nominationQuiet = 500 * time.Millisecond
 
-	// successionAttribute holds a proof that the room has a successor, in a Binding
-	// indication. A client can have the owner look at one every noticeSpacing.
-	successionAttribute stun.AttrType = 0xc0e5
-	noticeSpacing                     = 50 * time.Millisecond
+	// A client can have the owner look at one proof of succession every noticeSpacing.
+	noticeSpacing = 50 * time.Millisecond
 )
 
-var bindingIndication = stun.NewType(stun.MethodBinding, stun.ClassIndication)
-
-// decodeCheck reads a Binding request or indication into l.request, and returns the fragment that it names, or nil.
-func (l *Loop) decodeCheck(datagram []byte) (ufrag []byte) {
-	request := &l.request
-	if request.Raw = datagram; request.Decode() != nil || request.Type != stun.BindingRequest && request.Type != bindingIndication {
-		return nil
+// dispatchSTUN passes a message to the partition that serves its transport, or else to the standby.
+// known is the recipient of the sender's other datagrams, if it has one.
+func (l *Loop) dispatchSTUN(d *udp.Datagram, known recipient) {
+	p, m := l.plane, &l.message
+	if !m.Parse(d.Data) {
+		return
 	}
-	username, _ := request.Get(stun.AttrUsername)
-	ufrag, _, _ = bytes.Cut(username, []byte(":"))
-	return ufrag
+	if m.IsAnswer() {
+		if !p.standby.answered(l, m, d.Path()) && known.partition != nil {
+			known.partition.accept(l, known.peer, d)
+		}
+	} else if part := p.directory.partition(m.ID); part != nil && m.Epoch <= part.Epoch {
+		part.accept(l, nil, d)
+	} else if m.IsCheck() && m.Controlled() && m.Verify(ice.Passwords(p.keys, m.Ufrag())...) {
+		p.standby.checked(l, m, d.Path())
+	}
 }
 
-// receiveCheck is all of an ICE-lite agent (RFC 8445 section 7.3): it answers
-// an authentic Binding request. An indication may bring news of a successor.
+// receiveCheck takes a Binding request, or an indication that may bring news of a successor.
 func (part *partition) receiveCheck(d *udp.Datagram) {
-	l := part.loop
-	request, response := &l.request, &l.response
-	p := part.byUfrag[string(l.decodeCheck(d.Data))]
-	if p == nil {
+	m := &part.loop.message
+	if !m.Parse(d.Data) {
 		return
 	}
-	integrity := stun.NewShortTermIntegrity(p.handle.password)
-	if integrity.Check(request) != nil {
-		return
+	switch p := part.byID[m.ID]; {
+	case p == nil || !p.verify(m):
+	case !m.IsCheck():
+		p.receiveNotice(m)
+	case m.Controlled():
+		p.checkedAsControlling(m, d.Path())
+	default:
+		p.checkedAsLite(m, d.Path())
 	}
-	if request.Type == bindingIndication {
-		p.receiveNotice(request)
-		return
+}
+
+func (p *peer) verify(m *ice.Message) bool {
+	// A browser goes on checking its earlier owners, and this worker may have been one. That must not choose the path.
+	if m.Epoch != 0 && m.Epoch != p.partition.Epoch && !m.Controlled() && !p.handle.Reached() {
+		return false
 	}
-	mapped := stun.XORMappedAddress{IP: d.From.Addr().AsSlice(), Port: int(d.From.Port())}
-	if response.Build(request, stun.BindingSuccess, &mapped, integrity, stun.Fingerprint) != nil {
-		return
-	}
-	if !p.path.Remote.IsValid() && p.partition.toPrevious.link != nil {
-		p.startPathSwitch()
-	}
-	p.queue(d.Path(), append(p.Buffer(), response.Raw...))
-	if p.passed(d.Path(), request.Contains(stun.AttrUseCandidate)) {
-		l.plane.pace.expectMore(l.now)
-	}
+	return m.Ufrag() == p.handle.ufrag && m.Verify(p.handle.password) || m.Verify(ice.Passwords(p.partition.plane.keys, m.Ufrag())...)
+}
+
+// checkedAsLite is all of an ICE-lite agent (RFC 8445 section 7.3).
+func (p *peer) checkedAsLite(m *ice.Message, path udp.Path) {
+	p.agent = nil
+	p.passed(path, m.Contains(stun.AttrUseCandidate))
+	p.queue(path, append(p.Buffer(), m.Answer(path.Remote)...))
 }
 
 // receiveNotice takes an authentic indication of a client's.
-func (p *peer) receiveNotice(notice *stun.Message) {
+func (p *peer) receiveNotice(notice *ice.Message) {
 	if now := p.partition.now(); now-p.noticed >= noticeSpacing {
 		p.noticed = now
-		proof, _ := notice.Get(successionAttribute)
+		proof, _ := notice.Get(ice.AttrSuccession)
 		p.partition.Owner.Notify(Notice{p.handle, bytes.Clone(proof)})
 	}
 }
 
-// passed takes the path of an authentic check, and reports whether the client's
-// address is new.
-func (p *peer) passed(path udp.Path, nominated bool) bool {
-	part, now, from := p.partition, p.partition.now(), path.Remote
-	fresh := part.plane.directory.addAddress(from, p)
-	if fresh {
-		if p.checked = slice.Without(p.checked, from); len(p.checked) == maxAddresses {
-			oldest := p.checked[slices.IndexFunc(p.checked, func(a netip.AddrPort) bool { return a != p.path.Remote })]
-			p.forget(oldest)
-			p.checked = slice.Without(p.checked, oldest)
-		}
-		p.checked = append(p.checked, from)
-	}
-	switch {
-	case !p.path.Remote.IsValid():
+// passed takes the path of an authentic check from a client that chooses its path itself.
+func (p *peer) passed(path udp.Path, nominated bool) {
+	switch p.admit(path.Remote); {
+	case !p.handle.Reached():
 		// Sending starts here, and not at the nomination, which Chromium sends much later.
-		p.path, p.roundTrip = path, now-time.Duration(p.handle.told.Load())
-		p.handle.reached.Store(int64(now))
-		if p.member != nil {
-			p.member.GuessRoundTrip(p.roundTrip)
-			resumeSeconds.Observe(p.roundTrip.Seconds())
-		}
-	case nominated && now-p.mediaAt > nominationQuiet:
+		p.reach(path)
+	case nominated && p.partition.now()-p.mediaAt > nominationQuiet:
 		p.path = path
 	}
-	if p.handle.checked.Store(int64(now)); p.member != nil && !part.cut {
+	p.consent(nominated)
+}
+
+// admit lets in the datagrams from an address that has passed STUN.
+func (p *peer) admit(from netip.AddrPort) {
+	part := p.partition
+	if !part.plane.directory.addAddress(from, p) {
+		return
+	}
+	if p.checked = slice.Without(p.checked, from); len(p.checked) == maxAddresses {
+		oldest := p.checked[slices.IndexFunc(p.checked, func(a netip.AddrPort) bool { return a != p.path.Remote })]
+		p.forget(oldest)
+		p.checked = slice.Without(p.checked, oldest)
+	}
+	p.checked = append(p.checked, from)
+	part.plane.pace.expectMore(part.clock)
+}
+
+// reach takes the first sign that the client has found this owner.
+func (p *peer) reach(path udp.Path) {
+	part, now := p.partition, p.partition.now()
+	if part.toPrevious.link != nil {
+		p.startPathSwitch()
+	}
+	p.path = path
+	p.handle.reached.Store(int64(now))
+	if told := time.Duration(p.handle.told.Load()); p.agent != nil {
+		p.roundTrip = p.agent.RoundTrip()
+	} else if told != 0 {
+		p.roundTrip = now - told
+	}
+	if p.member != nil && p.roundTrip != 0 {
+		p.member.GuessRoundTrip(p.roundTrip)
+		resumeSeconds.Observe(p.roundTrip.Seconds())
+	}
+}
+
+// consent takes an authentic check, or the answer to a nomination.
+func (p *peer) consent(nominated bool) {
+	now := p.partition.now()
+	if p.handle.checked.Store(int64(now)); p.member != nil && !p.partition.cut {
 		p.member.Checked(nominated, now)
 	}
-	return fresh
 }
 
 // heardMedia follows a client to wherever its authentic packets now come from.
-func (p *peer) heardMedia(path udp.Path) { p.path, p.mediaAt = path, p.partition.now() }
+func (p *peer) heardMedia(path udp.Path) {
+	if now := p.partition.now(); p.agent == nil || path == p.path {
+		p.path, p.mediaAt = path, now
+	} else {
+		p.agent.Follow(icePath(path), now-p.mediaAt > nominationQuiet, p.partition.clock, p.sendSTUN)
+		p.obeyAgent()
+	}
+}
 
 func (p *peer) forget(address netip.AddrPort) { p.partition.plane.directory.removeAddress(address, p) }

@@ -1,14 +1,27 @@
 package plane
 
 import (
+	"crypto/sha256"
 	"net/netip"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/pion/stun/v4"
 
+	"github.com/lanternwork/lantern/internal/media/ice"
 	"github.com/lanternwork/lantern/internal/udp"
 )
+
+type testKeys struct{}
+
+func (testKeys) MACs(message []byte) [][sha256.Size]byte {
+	return [][sha256.Size]byte{sha256.Sum256(message)}
+}
+
+var transports atomic.Uint64
+
+func newTransport() Transport { return Transport{ID: ice.NewID("", 0, "", transports.Add(1), nil)} }
 
 // echoSocket keeps what a loop sends.
 type echoSocket struct {
@@ -23,7 +36,9 @@ func (s *echoSocket) Queue(to udp.Path, datagram []byte) {
 // Only a Binding request that was signed with the password is answered, and lets
 // its address in. With sign set, the input is the part that gets signed.
 func FuzzCheck(f *testing.F) {
-	const ufrag, password = "ufrag", "password"
+	transport := newTransport()
+	ufrag := transport.ID.Ufrag(0)
+	password := ice.Passwords(testKeys{}, ufrag)[0]
 	integrity := stun.NewShortTermIntegrity(password)
 	for _, setters := range [][]stun.Setter{
 		{stun.BindingRequest, stun.NewUsername(ufrag + ":x")},
@@ -51,12 +66,12 @@ func FuzzCheck(f *testing.F) {
 		want := signed && named && request.Type == stun.BindingRequest && request.Raw[0] < 4
 
 		socket := &echoSocket{}
-		plane := New(func() time.Duration { return time.Hour }, nil)
+		plane := New(func() time.Duration { return time.Hour }, nil, testKeys{})
 		l := addLoop(plane, socket)
 		room, part := bareRoom(plane)
-		part.open(&Peer{ufrag: ufrag, password: password})
+		part.open(&Peer{Transport: transport, ufrag: ufrag, password: password})
 		room.Start()
-		plane.directory.addUfrag(ufrag, part)
+		plane.directory.addTransport(transport.ID, part)
 		socket.input = []udp.Datagram{{Data: request.Raw, From: from}}
 		l.Pass()
 		if answered, letIn := len(socket.sent) > 0, plane.directory.byAddress[from].peer != nil; answered != want || letIn != want {

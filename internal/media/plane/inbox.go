@@ -30,7 +30,7 @@ var inputPool = sync.Pool{New: func() any { return &input{} }}
 
 type arrival struct {
 	udp.Datagram
-	// peer is nil for STUN.
+	// peer is nil for a STUN message that names its transport.
 	recipient
 	// read is no later than when it left the socket.
 	read time.Duration
@@ -41,9 +41,6 @@ func (b *inbox) schedule() (first bool) {
 	first, b.scheduled = !b.scheduled, true //mutant:one-turn-at-a-time
 	return first
 }
-
-// deliver implements endpoint.
-func (part *partition) deliver(l *Loop, d *udp.Datagram) { part.accept(l, nil, d) }
 
 // accept copies a datagram that a loop has read.
 func (part *partition) accept(l *Loop, p *peer, d *udp.Datagram) {

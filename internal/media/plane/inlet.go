@@ -104,9 +104,7 @@ func (l *Loop) dispatch(datagrams []udp.Datagram) {
 		}
 		l.traffic.received(len(d.Data))
 		if isSTUN(d.Data) {
-			if e := l.plane.directory.endpoint(l.decodeCheck(d.Data)); e != nil {
-				e.deliver(l, d)
-			}
+			l.dispatchSTUN(d, to)
 		} else if to.partition != nil {
 			to.partition.accept(l, to.peer, d)
 		}

@@ -41,7 +41,7 @@ func (p *peer) receiveDTLS(datagram []byte) {
 func (p *peer) startHandshake() handshake.Session {
 	part, id := p.partition, p.handle.transport()
 	return part.plane.handshaker.Start(handshake.Client{
-		Fingerprint: p.handle.fingerprint,
+		Fingerprint: p.handle.Transport.Fingerprint,
 		Send:        func(datagram []byte) { part.post(toPeer{id, sendFlight{datagram}}) },
 		Agreed: func(keys index.Material, lastFlight [][]byte) {
 			part.Owner.Notify(Handshaken{p.handle, keys, lastFlight, part.plane.now()})

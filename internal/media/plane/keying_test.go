@@ -22,17 +22,17 @@ func (*idleHandshakes) Cancel()        {}
 
 func TestANewTransportDoesNotResetTheLimitOnHandshakes(t *testing.T) {
 	now, handshakes := time.Hour, &idleHandshakes{}
-	plane := New(func() time.Duration { return now }, handshakes)
+	plane := New(func() time.Duration { return now }, handshakes, testKeys{})
 	socket := &stubSocket{}
 	loop := addLoop(plane, socket)
 	room, _ := bareRoom(plane)
-	h, from := room.Connect(1, "ada", nil), netip.MustParseAddrPort("192.0.2.1:1")
+	h, from := room.Connect(1, "ada", newTransport()), netip.MustParseAddrPort("192.0.2.1:1")
 	room.Start()
 	reconnect := func(times int, spacing time.Duration) (begun int) {
 		handshakes.begun = 0
 		for range times {
 			now += spacing - readSpacing
-			h = h.Replace(nil)
+			h = h.Replace(newTransport())
 			room.each(inTurn(func(*partition) { peerOf(h).passed(udp.Path{Remote: from}, true) }))
 			loop.Pass()
 			now += readSpacing

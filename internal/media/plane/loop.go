@@ -4,10 +4,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/pion/stun/v4"
-
 	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/internal/media/forward"
+	"github.com/lanternwork/lantern/internal/media/ice"
 	"github.com/lanternwork/lantern/internal/udp"
 )
 
@@ -49,8 +48,8 @@ type Loop struct {
 	// current is the partition to blame for a panic.
 	current *partition
 
-	scratch           forward.Scratch
-	request, response stun.Message
+	scratch forward.Scratch
+	message ice.Message
 }
 
 // AddLoop adds a loop that sends on a socket of the port. The caller runs its passes.

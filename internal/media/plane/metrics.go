@@ -22,7 +22,11 @@ var (
 	stalls           = counter("stalls_total", "Times that a loop found it had not run for the failure timeout.")
 	discards         = counter("input_discards_total", "Times that a loop dropped all of its unread input, as it was too far behind.")
 	receiveDrops     = counter("datagrams_overflowed_total", "Arriving datagrams that the kernel dropped, as a socket's buffer was full.")
+	nominations      = counter("nominations_total", "Transports that were taken over by an ICE pair that this worker had kept as their standby.")
 
+	standbyTransports = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: metricPrefix + "standby_transports", Help: "Transports with which this worker keeps an ICE pair, as their room's standby.",
+	})
 	sheds = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: metricPrefix + "sheds_total", Help: "Steps of video that were shed, by reason: a room's cap, its own backlog, an offender, a newcomer, or a whole loop.",
 	}, []string{"reason"})
@@ -31,7 +35,7 @@ var (
 	}, []string{"direction"})
 	bytesIn, bytesOut = mediaBytes.WithLabelValues("in"), mediaBytes.WithLabelValues("out")
 	resumeSeconds     = promauto.NewHistogram(prometheus.HistogramOpts{
-		Name: metricPrefix + "resume_seconds", Help: "From telling a client of its new owner to its first ICE check.",
+		Name: metricPrefix + "resume_seconds", Help: "From telling a client of its new owner to its first ICE check, or to its answer to a nomination.",
 		Buckets: []float64{.002, .005, .01, .025, .05, .1, .15, .25, .4, .6, .85, 1.25, 2, 5},
 	})
 )

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/media"
 	"github.com/lanternwork/lantern/internal/media/forward"
+	"github.com/lanternwork/lantern/internal/media/ice"
 	"github.com/lanternwork/lantern/internal/media/speaker"
 	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -50,14 +51,19 @@ type partition struct {
 	traffic Traffic
 	gauge   gauge
 
-	media   *forward.Room
-	peers   map[uint32]*peer
-	byUfrag map[string]*peer
+	media *forward.Room
+	peers map[uint32]*peer
+	byID  map[ice.ID]*peer
 	// siblings are the room's other partitions, and shared what they have yet to be sent.
 	siblings []sibling
 	shared   *sharedPackets
 	// first marks the partition whose choice of talkers is announced.
 	first bool
+
+	// checking are the peers that await the answer to a check, and checksDue when the first is to be repeated.
+	checking  []*peer
+	checksDue time.Duration
+	takeover  Takeover
 
 	departuresDue, checkpointDue, overdueDue, statsDue time.Duration
 	// checkpointOwed says that a regular checkpoint has yet to be made.
@@ -77,7 +83,7 @@ func newPartition(r *Room, at *placement) *partition {
 	now := r.plane.now()
 	part := &partition{
 		RoomConfig: r.config, plane: r.plane, totals: &r.totals, handle: at, arrived: now, clock: now,
-		burden: &burden{}, peers: map[uint32]*peer{}, byUfrag: map[string]*peer{},
+		burden: &burden{}, checksDue: never, peers: map[uint32]*peer{}, byID: map[ice.ID]*peer{},
 	}
 	part.media = forward.NewRoom(part, r.config.Settings(), r.config.Epoch, part.now())
 	part.layers.Store(media.MaxLayers)
@@ -119,6 +125,7 @@ func (part *partition) close() {
 
 // tick does the partition's timed work.
 func (part *partition) tick() {
+	part.repeatChecks()
 	if part.survey(); part.cut {
 		return
 	}

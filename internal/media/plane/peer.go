@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/media/forward"
+	"github.com/lanternwork/lantern/internal/media/ice"
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/udp"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -32,9 +33,16 @@ type peer struct {
 	checked []netip.AddrPort
 	// mediaAt is when path last brought authentic media.
 	mediaAt time.Duration
-	// roundTrip is the time from the Route to the first check, which bounds it.
+	// roundTrip is a first guess: that of a check, or else the time from the Route to the client's first.
 	roundTrip  time.Duration
 	pathSwitch *pathSwitch
+
+	// agent is nil unless the client wants to be controlled.
+	agent *ice.Agent
+	// rank is how many claims its keys have seen.
+	rank uint32
+	// checking says that it is in its partition's list of that name.
+	checking bool
 
 	// noticed is when a proof of succession was last looked at.
 	noticed time.Duration
@@ -50,12 +58,12 @@ type peer struct {
 
 func (part *partition) open(h *Peer) {
 	p := &peer{partition: part, id: h.ID, handle: h}
-	part.peers[p.id], part.byUfrag[h.ufrag] = p, p
+	part.peers[p.id], part.byID[h.Transport.ID] = p, p
 }
 
 // key adds the peer to the forwarder.
 func (p *peer) key(logged *logpb.Member, ciphers *index.Ciphers, now time.Duration) {
-	p.member = p.partition.media.Add(logged, ciphers, p, now)
+	p.member, p.rank = p.partition.media.Add(logged, ciphers, p, now), logged.Claims
 }
 
 func (p *peer) begin(c begin) {
@@ -76,7 +84,7 @@ const handshakePatience = time.Second
 
 func (p *peer) remove() {
 	delete(p.partition.peers, p.id)
-	delete(p.partition.byUfrag, p.handle.ufrag)
+	delete(p.partition.byID, p.handle.Transport.ID)
 	if p.close(); p.member != nil {
 		p.member.Remove()
 	}
@@ -165,6 +173,7 @@ func (p *peer) resumeSequence(announced uint32) {
 	if p.member != nil {
 		p.member.ResumeSequence(announced)
 		p.announceSequence()
+		p.adopt()
 	}
 }
 

@@ -66,13 +66,15 @@ func (at *placement) add(h *Peer) {
 }
 
 // list leads a client's checks to the partition. The owner does that, since the first may be read before the partition's next turn.
-func (at *placement) list(h *Peer) { at.partition.plane.directory.addUfrag(h.ufrag, at.partition) }
+func (at *placement) list(h *Peer) {
+	at.partition.plane.directory.addTransport(h.Transport.ID, at.partition)
+}
 
 func (at *placement) remove(h *Peer) {
 	if _, found := at.peers[h]; found {
 		delete(at.peers, h)
 		at.count(-1)
-		at.partition.plane.directory.removeUfrag(h.ufrag, at.partition)
+		at.partition.plane.directory.removeTransport(h.Transport.ID, at.partition)
 	}
 }
 

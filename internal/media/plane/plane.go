@@ -11,10 +11,12 @@
 package plane
 
 import (
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/media/handshake"
+	"github.com/lanternwork/lantern/internal/media/ice"
 )
 
 // Plane is the worker's loops, and what they share. Any goroutine may use it once they have been added.
@@ -25,12 +27,14 @@ type Plane struct {
 
 	now        func() time.Duration
 	handshaker Handshaker
+	keys       ice.Keys
 	addresses  []string
 	loops      []*Loop
 	inlets     []*inlet
 	people     atomic.Int32
 
 	directory directory
+	standby   standby
 	queue     runQueue
 	stalls    stallGuard
 	pace      pace
@@ -48,8 +52,11 @@ type Handshaker interface {
 }
 
 // New returns a Plane without loops. now is the worker's monotonic clock.
-func New(now func() time.Duration, handshaker Handshaker) *Plane {
-	return &Plane{PartitionSize: partitionSize, now: now, handshaker: handshaker, directory: newDirectory()}
+func New(now func() time.Duration, handshaker Handshaker, keys ice.Keys) *Plane {
+	return &Plane{
+		PartitionSize: partitionSize, now: now, handshaker: handshaker, keys: keys,
+		directory: newDirectory(), standby: standby{pairs: ice.NewStandby(rand.Uint64)},
+	}
 }
 
 // Load is what a Plane carries.

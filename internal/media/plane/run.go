@@ -137,8 +137,10 @@ func (l *Loop) run(ctx context.Context) {
 	defer alarm.Stop()
 	for p := l.plane; ctx.Err() == nil; {
 		switch rest, idle := l.Pass(); {
-		case idle:
+		case idle && l.number > 0:
 			alarm.Stop()
+		case idle:
+			alarm.Reset(dozeInterval) // A worker without rooms may still be a standby.
 		case l.now < p.pace.awakeUntil.get() || rest == 0 || l.number > 0:
 			l.rest(rest)
 			continue

@@ -27,7 +27,7 @@ func startLoops(t *testing.T, bind string, advertise ...string) (*Plane, error) 
 	var background sync.WaitGroup
 	t.Cleanup(func() { cancel(); background.Wait() })
 	start := time.Now()
-	w := New(func() time.Duration { return time.Since(start) }, nil)
+	w := New(func() time.Duration { return time.Since(start) }, nil, testKeys{})
 	return w, w.Listen(ctx, ports, &background)
 }
 
@@ -49,7 +49,7 @@ func TestAWorkerAnswersFromTheAddressThatWasChecked(t *testing.T) {
 		t.Fatal(err)
 	}
 	room, part := bareRoom(w)
-	p := room.Connect(1, "ada", nil)
+	p := room.Connect(1, "ada", newTransport())
 	room.Start()
 
 	client := orPanic(net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
@@ -90,12 +90,12 @@ func (s *countingSocket) Receive() []udp.Datagram {
 func TestALoopWithoutMediaDozesUntilACommandCannotWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		start, socket := time.Now(), &countingSocket{}
-		p := New(func() time.Duration { return time.Since(start) }, nil)
+		p := New(func() time.Duration { return time.Since(start) }, nil, testKeys{})
 		l := addLoop(p, socket)
 		l.rest = time.Sleep
 		go l.run(t.Context())
 		room, part := bareRoom(p)
-		peer := room.Connect(1, "ada", nil)
+		peer := room.Connect(1, "ada", newTransport())
 		room.Start()
 		time.Sleep(time.Second)
 		socket.passes.Store(0)

@@ -27,7 +27,7 @@ type studio struct {
 func newStudio(source signalpb.Source, audience int) *studio {
 	s := &studio{sharedLoop: &sharedLoop{now: time.Hour}, events: func(Event) {}}
 	s.seals, s.sequences = map[*peer]*srtp.Context{}, map[uint32]uint16{}
-	plane := New(func() time.Duration { return s.now }, nil)
+	plane := New(func() time.Duration { return s.now }, nil, testKeys{})
 	s.loop, s.second = addLoop(plane, s.sharedLoop), plane.AddLoop(s.sharedLoop)
 	s.large, _ = bareRoom(plane)
 	s.large.Publish(&signalpb.Track{Id: 1, Source: source, Codec: signalpb.Codec_CODEC_VP8, Mid: "v", Layers: []*signalpb.Layer{{Ssrc: 1}}})
@@ -42,7 +42,7 @@ func newStudio(source signalpb.Source, audience int) *studio {
 // watch adds a viewer in the second partition, who shows the presenter in some tiles.
 func (s *studio) watch(tiles uint32) *peer {
 	id := uint32(len(s.peers))
-	h := s.large.Connect(id, "", nil)
+	h := s.large.Connect(id, "", newTransport())
 	logged := &logpb.Member{
 		Participant: &signalpb.Participant{Id: id},
 		Credentials: &logpb.Credentials{Transport: &signalpb.Transport{VideoSlots: tiles, Vp8PayloadType: vp8Type, Vp8RtxPayloadType: vp8Type + 1}},

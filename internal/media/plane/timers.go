@@ -46,6 +46,7 @@ func (t *timers) run(l *Loop) {
 		}
 	}
 	p := l.plane
+	p.standby.tick(l)
 	p.impairment.survey(t.partitions, l.now)
 	if w, ended := p.meter.endWindow(p, l.now); ended {
 		p.staff(w.cores)

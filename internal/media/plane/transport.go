@@ -1,24 +1,33 @@
 package plane
 
 import (
-	"crypto/rand"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/lanternwork/lantern/internal/media/ice"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
+// Transport describes a participant's transport.
+type Transport struct {
+	ID ice.ID
+	// Fingerprint is that of the client's certificate.
+	Fingerprint []byte
+	// Lasting asks for the same ICE credentials from every owner. Otherwise they are new for each epoch.
+	Lasting bool
+}
+
 // Peer is the owner's handle on one participant's transport.
 type Peer struct {
-	// These never change. The ICE credentials are new for each epoch, so a check names its owner.
+	// These never change.
 	ID              uint32
 	Identity        string
+	Transport       Transport
 	serial          uint32
 	ufrag, password string
-	fingerprint     []byte
 	handshakes      *rate.Limiter
 
 	// Both sides use these. told is when the client was last sent its Route.
@@ -29,12 +38,17 @@ type Peer struct {
 }
 
 // Connect gives a participant a new transport, which has no keys yet.
-func (r *Room) Connect(participant uint32, identity string, fingerprint []byte) *Peer {
-	return r.connect(&Peer{ID: participant, Identity: identity, fingerprint: fingerprint, handshakes: newHandshakeLimit()})
+func (r *Room) Connect(participant uint32, identity string, t Transport) *Peer {
+	return r.connect(&Peer{ID: participant, Identity: identity, Transport: t, handshakes: newHandshakeLimit()})
 }
 
 func (r *Room) connect(h *Peer) *Peer {
-	h.ufrag, h.password, h.room, h.at = NewUfrag(), rand.Text(), r, r.place()
+	epoch := r.config.Epoch
+	if h.Transport.Lasting {
+		epoch = 0
+	}
+	h.ufrag = h.Transport.ID.Ufrag(epoch)
+	h.password, h.room, h.at = ice.Passwords(r.plane.keys, h.ufrag)[0], r, r.place()
 	r.transports++
 	h.serial = r.transports
 	h.at.do(connect{h})
@@ -43,13 +57,10 @@ func (r *Room) connect(h *Peer) *Peer {
 }
 
 // Replace ends the transport, and gives its participant a new one.
-func (h *Peer) Replace(fingerprint []byte) *Peer {
+func (h *Peer) Replace(t Transport) *Peer {
 	h.Disconnect()
-	return h.room.connect(&Peer{ID: h.ID, Identity: h.Identity, fingerprint: fingerprint, handshakes: h.handshakes})
+	return h.room.connect(&Peer{ID: h.ID, Identity: h.Identity, Transport: t, handshakes: h.handshakes})
 }
-
-// NewUfrag returns a fresh ICE username fragment.
-func NewUfrag() string { return rand.Text()[:16] }
 
 func (h *Peer) transport() transportID { return transportID{h.ID, h.serial} }
 
@@ -89,13 +100,13 @@ func (h *Peer) RotatePast(ssrcs []uint32, tag any) {
 	h.do(rotatePast{ssrcs, tag})
 }
 
-// ResumeSequence takes the last Sequenced that the client was told by any owner.
+// ResumeSequence takes a resume, with the last Sequenced that the client was told by any owner.
 func (h *Peer) ResumeSequence(announced uint32) { h.do(resumeSequence{announced}) }
 
 // LastHeard is when the client last sent fresh, authentic SRTP or SRTCP, directly or through a drain's relay, or 0.
 func (h *Peer) LastHeard() time.Duration { return time.Duration(h.heard.Load()) }
 
-// Reached reports whether the client has passed an ICE check here.
+// Reached reports whether the client has passed an ICE check here, or answered a nomination.
 func (h *Peer) Reached() bool { return h.reached.Load() != 0 }
 
 // LastRTP is like LastHeard, but leaves out SRTCP.

@@ -60,7 +60,7 @@ type meeting struct {
 
 func newSlowLoop() *slowLoop {
 	s := &slowLoop{now: time.Hour, byPort: []*meeting{nil}, buffers: 1}
-	s.plane = New(func() time.Duration { return s.now }, nil)
+	s.plane = New(func() time.Duration { return s.now }, nil, testKeys{})
 	s.loop = addLoop(s.plane, s)
 	return s
 }
@@ -86,7 +86,7 @@ func (s *slowLoop) open(count, viewers, packets int, inherited bool) (opened []*
 }
 
 func (s *slowLoop) join(m *meeting, id uint32) {
-	p, keys := peerOf(m.Connect(id, "", nil)), &index.Keys{}
+	p, keys := peerOf(m.Connect(id, "", newTransport())), &index.Keys{}
 	address := netip.AddrPortFrom(netip.IPv6Loopback(), uint16(len(s.byPort)))
 	logged := &logpb.Member{
 		Participant: &signalpb.Participant{Id: id}, Progress: &logpb.Progress{KeyedAt: 1, Slots: index.Initial(m.config.Settings(), 2, 0)},

@@ -105,6 +105,8 @@ func (l *Loop) receive(a *arrival) {
 	case first >= 20 && first < 64:
 		pace.expectMore(l.now)
 		p.receiveDTLS(a.Data)
+	case isSTUN(a.Data):
+		p.receiveAnswer(&a.Datagram)
 	}
 }
 
@@ -121,7 +123,7 @@ func (l *Loop) forward(t ticket) {
 	}
 	part.flush(t.packets)
 	part.noteLag(l.now - t.since)
-	part.tickDue.set(part.due() - part.Offset)
+	part.tickDue.set(min(part.due()-part.Offset, part.checksDue))
 	part.weigh()
 }
 

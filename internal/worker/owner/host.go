@@ -49,6 +49,7 @@ type Host struct {
 	Stopping atomic.Bool
 	Census   Census
 	Shards   ShardStatuses
+	outages  outages
 	// resends has a queue for each shard.
 	resends [shardlist.MaxShards]resendQueue
 }

@@ -2,12 +2,14 @@ package owner
 
 import (
 	"cmp"
+	"crypto/rand"
 	"maps"
 	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/media/ice"
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/media/plane"
 	"github.com/lanternwork/lantern/internal/room"
@@ -60,7 +62,14 @@ type transports struct {
 
 // connect gives a participant a transport, which has no keys yet.
 func (t *transports) connect(p *person, description *signalpb.Transport, counter uint64) {
-	p.transport = unkeyed(t.media.Connect(p.id, p.identity, description.Fingerprint), description, counter)
+	p.transport = unkeyed(t.media.Connect(p.id, p.identity, t.describe(p, description, counter)), description, counter)
+}
+
+func (t *transports) describe(p *person, description *signalpb.Transport, counter uint64) plane.Transport {
+	return plane.Transport{
+		ID: ice.NewID(t.name, p.id, p.identity, counter, description.Fingerprint), Fingerprint: description.Fingerprint,
+		Lasting: description.Relayed || description.Unsignalled,
+	}
 }
 
 func unkeyed(peer *plane.Peer, description *signalpb.Transport, counter uint64) transport {
@@ -76,7 +85,7 @@ func (t *transports) replace(p *person, description *signalpb.Transport, counter
 	t.setPaused(p, nil)
 	said := p.connection.verdict
 	said.earlierSign = p.lastSign()
-	p.transport = unkeyed(p.peer.Replace(description.Fingerprint), description, counter)
+	p.transport = unkeyed(p.peer.Replace(t.describe(p, description, counter)), description, counter)
 	p.connection.verdict = said
 	t.tell(p, t.route(p))
 }
@@ -85,7 +94,7 @@ func (t *transports) replace(p *person, description *signalpb.Transport, counter
 func (t *transports) sharedRoute() *signalpb.Route {
 	return &signalpb.Route{
 		Fingerprint: t.host.Fingerprint, Succession: t.proof,
-		Nominates: t.host.Store.Upgraded(t.shard), StandbyAddresses: t.standby.GetMediaAddresses(),
+		Nominates: t.host.Store.Upgraded(t.shard), Standby: t.standby.GetId(), StandbyAddresses: t.standby.GetMediaAddresses(),
 	}
 }
 
@@ -156,7 +165,7 @@ func (t *transports) askForKeys(p *person) {
 	if t.storeUp() {
 		t.log.Warn("a stream cannot be told from a replay", "participant", p.id, "identity", p.identity)
 		route := t.route(p)
-		route.IceUfrag, route.Keyed = plane.NewUfrag(), false
+		route.IceUfrag, route.Keyed = rand.Text(), false
 		t.tell(p, route)
 	}
 }

@@ -1,0 +1,119 @@
+package plane
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/media/ice"
+	"github.com/lanternwork/lantern/internal/udp"
+)
+
+// Takeover says how a room came to this owner.
+type Takeover struct {
+	// Claimed is the time of the claim, on the room's clock.
+	Claimed time.Duration
+	// Proof shows that earlier owners were replaced. Only a crash has one.
+	Proof []byte
+	// AwaitResumes says that clients may know more of their streams than the log does.
+	// Each is then nominated only at its Peer.ResumeSequence.
+	AwaitResumes bool
+}
+
+// Nominate moves the clients that have checked this worker as their standby. It follows Start.
+func (r *Room) Nominate(t Takeover) { r.each(t) }
+
+func (t Takeover) apply(part *partition) {
+	if part.takeover = t; t.AwaitResumes {
+		return
+	}
+	for m := range part.media.Members() {
+		part.peers[m.ID()].adopt()
+	}
+}
+
+// adopt takes the peer's agent from the standby, if it has one there, and nominates.
+func (p *peer) adopt() {
+	part := p.partition
+	if p.agent != nil || p.handle.Reached() || part.cut {
+		return
+	}
+	if p.agent = part.plane.standby.take(p.handle.Transport.ID, part.Epoch); p.agent == nil {
+		return
+	}
+	nominations.Inc()
+	p.own()
+	// An owner that is late may have stalled, and been replaced. It waits to hear from the client.
+	if p.obeyAgent(); p.path.Remote.IsValid() && part.now()-part.takeover.Claimed < StallTimeout {
+		p.member.GuessRoundTrip(p.agent.RoundTrip())
+		p.member.Hear(part.now())
+	}
+}
+
+func (p *peer) own() {
+	part := p.partition
+	p.agent.Own(ice.Claim{Epoch: part.Epoch, Rank: p.rank, Proof: part.takeover.Proof}, part.clock, p.sendSTUN)
+}
+
+// checkedAsControlling takes an authentic check from a client that wants to be controlled.
+func (p *peer) checkedAsControlling(m *ice.Message, path udp.Path) {
+	if p.agent == nil {
+		if p.partition.takeover.AwaitResumes && p.handle.told.Load() == 0 {
+			p.partition.plane.standby.checked(p.partition.loop, m, path)
+			return
+		}
+		p.agent = ice.NewAgent(rand.Uint64())
+		p.own()
+	}
+	p.agent.Checked(m, icePath(path), p.partition.clock, p.sendSTUN)
+	p.obeyAgent()
+	p.consent(false)
+}
+
+func (p *peer) receiveAnswer(d *udp.Datagram) {
+	m := &p.partition.loop.message
+	if p.agent != nil && m.Parse(d.Data) && p.agent.Answered(m, icePath(d.Path()), p.partition.clock, p.sendSTUN) {
+		p.obeyAgent()
+		p.consent(true)
+	}
+}
+
+// sendSTUN does not wait for a path switch, as a nomination is what starts one.
+func (p *peer) sendSTUN(to ice.Path, datagram []byte) {
+	p.admit(to.Remote)
+	p.partition.loop.sendSTUN(to, datagram)
+}
+
+// obeyAgent follows any call of the agent's: media goes where that has nominated.
+func (p *peer) obeyAgent() {
+	part := p.partition
+	nominated, found := p.agent.Path()
+	switch path := udpPath(nominated); {
+	case p.agent.Reached() && !p.handle.Reached():
+		p.reach(path)
+	case p.agent.Reached() && path != p.path:
+		p.path, p.mediaAt = path, part.now()
+	case found && !p.handle.Reached() && part.toPrevious.link == nil:
+		// The pair may have died since it last answered, so a drain keeps to its relay meanwhile.
+		p.path = path
+	}
+	if due := p.agent.Due(); due != 0 {
+		if part.checksDue = min(part.checksDue, due); !p.checking {
+			part.checking, p.checking = append(part.checking, p), true
+		}
+	}
+}
+
+// repeatChecks gives the agents that await an answer their time.
+func (part *partition) repeatChecks() {
+	if part.clock < part.checksDue {
+		return
+	}
+	checking := part.checking
+	part.checking, part.checksDue = nil, never
+	for _, p := range checking {
+		if p.checking = false; p.agent != nil && !p.closed {
+			p.agent.Tick(part.clock, p.sendSTUN)
+			p.obeyAgent()
+		}
+	}
+}

@@ -1,0 +1,55 @@
+package plane
+
+import (
+	"sync"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/media/ice"
+	"github.com/lanternwork/lantern/internal/udp"
+)
+
+// standby keeps ICE pairs with the clients of rooms that this worker may come to own.
+// It has no keys, and sends only STUN. Any loop may use it.
+type standby struct {
+	mu    sync.Mutex
+	pairs *ice.Standby
+	due   time.Duration
+}
+
+func icePath(p udp.Path) ice.Path { return ice.Path{Remote: p.Remote, Local: p.Local} }
+func udpPath(p ice.Path) udp.Path { return udp.Path{Remote: p.Remote, Local: p.Local} }
+
+func (l *Loop) sendSTUN(to ice.Path, datagram []byte) {
+	l.send(udpPath(to), append(l.buffer(), datagram...))
+}
+
+func (s *standby) checked(l *Loop, m *ice.Message, from udp.Path) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	before := s.pairs.Len()
+	if s.pairs.Checked(m, icePath(from), l.now, l.sendSTUN); s.pairs.Len() > before {
+		l.plane.pace.expectMore(l.now) // A doze would be taken for the round trip.
+	}
+}
+
+func (s *standby) answered(l *Loop, m *ice.Message, from udp.Path) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.pairs.Answered(m, icePath(from), l.now, l.sendSTUN)
+}
+
+func (s *standby) take(id ice.ID, epoch uint64) *ice.Agent {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.pairs.Take(id, epoch)
+}
+
+func (s *standby) tick(l *Loop) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if l.now >= s.due {
+		s.due = l.now + ice.StandbyTick
+		s.pairs.Tick(l.now, l.sendSTUN)
+		standbyTransports.Set(float64(s.pairs.Len()))
+	}
+}
