@@ -30,6 +30,9 @@ worker:
   listen: :7100
   media: 0.0.0.0:20000
   ops: :7109
+  # With relays, as docs/relay.md describes:
+  # relay: ["203.0.113.5:3478=10.0.2.1:7301,10.0.2.1:7302"]
+  # relay-secret-file: /etc/lantern/relay.secret
 
 gateway:
   credentials: /etc/lantern/gateway
@@ -38,3 +41,8 @@ gateway:
   tls-cert: /etc/lantern/tls/tls.crt
   tls-key: /etc/lantern/tls/tls.key
   ops: :7209
+
+# Optional. lantern-relay@N.service gives each of a machine's relays its own --listen and --ops.
+relay:
+  secret-file: /etc/lantern/relay.secret
+  media: :3478

@@ -23,6 +23,19 @@ func TestShippedConfigurationsParse(t *testing.T) {
 	}
 }
 
+func TestTheShippedRelayStartsAsItsUnitSays(t *testing.T) {
+	unit, err := os.ReadFile("../../deploy/systemd/lantern-relay@.service")
+	if err != nil {
+		t.Fatal(err)
+	}
+	command := regexp.MustCompile(`ExecStart=\S+ (.*)`).FindSubmatch(unit)[1]
+	var line commandLine
+	_, err = kong.Must(&line).Parse(strings.Fields(strings.NewReplacer("%i", "2", "/etc/lantern/", "../../deploy/").Replace(string(command))))
+	if cfg, mistake := line.Relay.config(); err != nil || mistake != nil || cfg.Listen.String() != "0.0.0.0:7302" {
+		t.Errorf("it listens at %v: %v, %v", cfg.Listen, err, mistake)
+	}
+}
+
 // An alert on a metric that was renamed would never fire.
 func TestMonitoringUsesMetricsThatExist(t *testing.T) {
 	descriptions := make(chan *prometheus.Desc)

@@ -84,7 +84,8 @@ type workload struct {
 		Template struct {
 			Metadata struct{ Annotations map[string]string }
 			Spec     struct {
-				Containers []struct {
+				HostNetwork bool `yaml:"hostNetwork"`
+				Containers  []struct {
 					Name      string
 					Args      []string
 					Env       []struct{ Name, Value string }
@@ -116,7 +117,7 @@ func workloads(t *testing.T, manifests []byte) map[string]workload {
 func parseAsPod(t *testing.T, w workload, config, nodeIP string) (line commandLine) {
 	container := w.Spec.Template.Spec.Containers[0]
 	for _, v := range container.Env {
-		t.Setenv(v.Name, strings.ReplaceAll(cmp.Or(v.Value, "store-0"), "$(NODE_IP)", nodeIP))
+		t.Setenv(v.Name, strings.NewReplacer("$(NODE_IP)", nodeIP, "$(POD_IP)", nodeIP).Replace(cmp.Or(v.Value, "store-0")))
 	}
 	if _, err := kong.Must(&line).Parse([]string{container.Name, "--config", config}); err != nil {
 		t.Fatalf("%s: %v", container.Name, err)
@@ -220,6 +221,36 @@ func TestTheHelmChart(t *testing.T) {
 		upgraded, err := exec.CommandContext(t.Context(), "helm", "template", "--is-upgrade", "../../deploy/helm/lantern").Output()
 		if _, founds := workloads(t, upgraded)["Job/store-init"]; err != nil || founds {
 			t.Errorf("an upgrade founds a store: %t, %v", founds, err)
+		}
+	})
+	t.Run("with relays alone, workers need no host networking", func(t *testing.T) {
+		relays := []string{"relay.replicas=2", "relay.addresses={203.0.113.5,2001:db8::5}", "relay.turn.host=relay.example", "gateway.turn.secret=turn"}
+		helm("lint", relays...)
+		beside, alone := workloads(t, helm("template", relays...)), workloads(t, helm("template", append(relays, "relay.only=true")...))
+		if !beside["Deployment/worker"].Spec.Template.Spec.HostNetwork || alone["Deployment/worker"].Spec.Template.Spec.HostNetwork {
+			t.Error("workers must use the host's network exactly when clients reach them")
+		}
+		for role, fits := range map[string]func(commandLine) bool{
+			"relay": func(line commandLine) bool {
+				cfg, err := line.Relay.config()
+				return err == nil && cfg.Listen.String() == "10.0.0.7:7301" && len(line.Relay.TurnPeer) == 2
+			},
+			"worker": func(line commandLine) bool {
+				return line.Worker.RelayOnly && fmt.Sprint(line.Worker.Relay) == "[{[203.0.113.5:3478 [2001:db8::5]:3478] [relays.default.svc.cluster.local.:7301]}]"
+			},
+			"gateway": func(line commandLine) bool {
+				return slices.Equal(line.Gateway.TurnURL, []string{"turns:relay.example:443?transport=tcp"})
+			},
+		} {
+			t.Run(role, func(t *testing.T) {
+				config, text := filepath.Join(t.TempDir(), "lantern.yaml"), alone["ConfigMap/lantern-"+role].Data["lantern.yaml"]
+				if err := os.WriteFile(config, []byte(text), 0o600); err != nil {
+					t.Fatal(err)
+				}
+				if !fits(parseAsPod(t, alone["Deployment/"+role], config, "10.0.0.7")) {
+					t.Errorf("its settings are\n%s", text)
+				}
+			})
 		}
 	})
 	before, after := workloads(t, helm("template", everything...)), workloads(t, helm("template", append(everything, "worker.flags.capacity=900")...))

@@ -14,6 +14,7 @@ import (
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/media/plane"
 	"github.com/lanternwork/lantern/internal/ops"
+	"github.com/lanternwork/lantern/internal/relay/announce"
 	"github.com/lanternwork/lantern/internal/webhook"
 	"github.com/lanternwork/lantern/internal/worker"
 )
@@ -31,6 +32,10 @@ type workerCommand struct {
 	Loops          int          `placeholder:"N" help:"The most cores that forward media at once. The default is all of them."`
 	Bandwidth      float64      `placeholder:"MBIT/S" help:"The media that this worker may send, and receive. Admission keeps some spare. By default there is no limit."`
 	Capacity       uint16       `default:"5000" help:"Seats for placing rooms. A call that is running may grow past them, until the load is too high."`
+
+	Relay           []announce.Pool `sep:";" and:"relay" placeholder:"IP:PORT=HOST:PORT,..." help:"A public address of relays, and the --listen of each relay behind it. Give every worker the same."`
+	RelaySecretFile string          `and:"relay" placeholder:"FILE" help:"Holds the secret that workers share with the relays."`
+	RelayOnly       bool            `help:"Send every client to the relays, so that --media need not be public."`
 
 	Host string `help:"The machine, so that spare capacity is kept for its loss."`
 	Zone string `help:"The machine's zone. With several, spare capacity is kept for the loss of one."`
@@ -95,6 +100,7 @@ func (c *workerCommand) check(media plane.Port) error {
 	if host, _, err := net.SplitHostPort(c.Listen); err == nil && c.Advertise == "" && (host == "" || net.ParseIP(host).IsUnspecified()) {
 		found = append(found, fmt.Errorf("others cannot dial %s: listen on one address, or give --advertise", c.Listen))
 	}
+	found = append(found, checkRelays(c.Relay, c.RelayOnly))
 	if c.WebhookURL != "" {
 		found = append(found, webhook.CheckURL(c.WebhookURL))
 	}
@@ -118,6 +124,12 @@ func (c *workerCommand) Run(ctx context.Context) (err error) {
 	if c.WebhookURL != "" {
 		if cfg.Webhooks, err = webhook.NewSender(c.WebhookURL, c.WebhookSecretFile); err != nil {
 			return secretError(err)
+		}
+	}
+	if len(c.Relay) > 0 {
+		cfg.Relays = announce.Config{Pools: c.Relay, Only: c.RelayOnly}
+		if cfg.Relays.Key, err = readRelayKey(c.RelaySecretFile); err != nil {
+			return err
 		}
 	}
 	if cfg.Credentials, err = credentials.LoadRole(c.Credentials, credentials.Worker); err != nil {

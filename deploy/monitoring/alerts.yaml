@@ -1,5 +1,5 @@
 # Prometheus rules. Scrape each process's --ops address with a job named
-# lantern-store, lantern-worker or lantern-gateway. With several shards, give
+# lantern-store, lantern-worker, lantern-gateway or lantern-relay. With several shards, give
 # store targets a `shard` label. docs/runbook.md says what to do for each alert.
 groups:
   - name: lantern
@@ -104,7 +104,7 @@ groups:
           summary: The store lost a majority of its disks, and every client had to join again.
 
       - alert: LanternProcessIsDown
-        expr: up{job=~"lantern-(store|worker|gateway)"} == 0
+        expr: up{job=~"lantern-(store|worker|gateway|relay)"} == 0
         for: 5m
         labels: {severity: ticket}
         annotations:
@@ -236,6 +236,20 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Another server does not read what {{ $labels.instance }} sends."
+
+      - alert: LanternRelayIsDropping
+        expr: sum by (instance) (rate(lantern_relay_packets_dropped_total{reason=~"overflow|backlog"}[1m])) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "The relay {{ $labels.instance }} cannot keep up with its packets."
+
+      - alert: LanternRelayHasAnotherSecret
+        expr: sum by (instance) (rate(lantern_relay_packets_dropped_total{reason="unsealed"}[1m])) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "The relay {{ $labels.instance }} cannot open what some worker announces."
 
       - alert: LanternFleetIsNearlyFull
         expr: max(lantern_store_fleet_load) > 0.6

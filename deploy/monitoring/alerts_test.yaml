@@ -291,3 +291,17 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, instance: s1}
             exp_annotations: {summary: "Somebody reads more logs or lists from s1 than its budget allows."}
+
+  - name: strangers at a relay are no alarm, but a full buffer is
+    interval: 15s
+    input_series:
+      - {series: 'lantern_relay_packets_dropped_total{instance="r1",reason="no_flow"}', values: 0+900x20}
+      - {series: 'lantern_relay_packets_dropped_total{instance="r2",reason="overflow"}', values: 0+9x20}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: LanternRelayHasAnotherSecret, exp_alerts: []}
+      - eval_time: 4m
+        alertname: LanternRelayIsDropping
+        exp_alerts:
+          - exp_labels: {severity: page, instance: r2}
+            exp_annotations:
+              summary: The relay r2 cannot keep up with its packets.

@@ -16,3 +16,6 @@ scrape_configs:
   - job_name: lantern-gateway
     static_configs:
       - targets: ["10.0.2.1:7209", "10.0.2.2:7209"]
+  # - job_name: lantern-relay
+  #   static_configs:
+  #     - targets: ["10.0.2.1:7311", "10.0.2.1:7312"]

@@ -43,14 +43,14 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer removeSecrets()
-	layout := cluster.Config{StoreNodes: 3, Gateways: 2, Workers: 3, Binary: cfg.Binary, Credentials: filepath.Join(secrets, credentialsDir), Manual: true}
+	layout := cluster.Config{StoreNodes: 3, Gateways: 2, Workers: 3, Relays: 2, Binary: cfg.Binary, Credentials: filepath.Join(secrets, credentialsDir), Manual: true}
 	if cfg.WebhookURL != "" {
 		secret := cmp.Or(cfg.WebhookSecretFile, filepath.Join(secrets, webhookSecretFile))
 		layout.Args = map[cluster.Role][]string{cluster.Worker: {"--webhook-url", cfg.WebhookURL, "--webhook-secret-file", secret}}
 		_, _ = fmt.Fprintln(cfg.Out, "Webhooks are signed with the secret in", secret)
 	}
 
-	_, _ = fmt.Fprintln(cfg.Out, "Starting 3 store nodes, 2 gateways and 3 workers...")
+	_, _ = fmt.Fprintln(cfg.Out, "Starting 3 store nodes, 2 gateways, 3 workers and 2 relays...")
 	starting, cancel := context.WithTimeoutCause(ctx, time.Minute, errors.New("waited for a minute"))
 	defer cancel()
 	c, err := cluster.Start(starting, layout)

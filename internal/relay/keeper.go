@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"context"
 	"log/slog"
-	"net/netip"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -16,30 +16,20 @@ import (
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
-// maxQueued bounds each of the keeper's queues. Workers and clients both try again.
+// maxQueued bounds the announcements that wait. Workers repeat them.
 const maxQueued = 4096
 
-// keeper is the one goroutine that changes the table.
+// keeper makes all changes to the table, one at a time. Its caller must not hold the relay's lock.
 type keeper struct {
-	relay *relay
-	// Clients have a queue of their own, so that they cannot hold up a handoff.
+	relay         *relay
+	mu            sync.Mutex
 	announcements chan udp.Datagram
-	errands       chan func()
 	complaints    rate.Sometimes
-}
-
-// arrival is a packet of a client's that no loop passes on.
-type arrival struct {
-	from   tunnel.Client
-	local  netip.Addr
-	stream flows.Stream
-	check  flows.Check
-	packet []byte
 }
 
 func newKeeper(r *relay) *keeper {
 	return &keeper{
-		relay: r, announcements: make(chan udp.Datagram, maxQueued), errands: make(chan func(), maxQueued),
+		relay: r, announcements: make(chan udp.Datagram, maxQueued),
 		complaints: rate.Sometimes{Interval: time.Minute},
 	}
 }
@@ -53,37 +43,11 @@ func (k *keeper) hear(d *udp.Datagram) {
 	}
 }
 
-// offer queues the check of a new UDP address. It never blocks.
-func (k *keeper) offer(a arrival) {
-	select {
-	case k.errands <- func() { k.admit(&a) }:
-	default:
-		dropsBacklog.Inc()
-	}
-}
-
-// ask has the keeper answer a question, and returns false if ctx ends first.
-func (k *keeper) ask(ctx context.Context, question func() bool) bool {
-	answer := make(chan bool, 1)
-	select {
-	case k.errands <- func() { answer <- question() }:
-	case <-ctx.Done():
-	}
-	select {
-	case yes := <-answer:
-		return yes
-	case <-ctx.Done():
-		return false
-	}
-}
-
 func (k *keeper) run(ctx context.Context) {
 	for sweeps := time.Tick(time.Second); ; {
 		select {
 		case d := <-k.announcements:
 			k.announce(d)
-		case errand := <-k.errands:
-			errand()
 		case <-sweeps:
 			k.sweep()
 		case <-ctx.Done():
@@ -113,6 +77,8 @@ func (k *keeper) open(d udp.Datagram) []*clusterpb.Flow {
 }
 
 func (k *keeper) announce(d udp.Datagram) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
 	r, now, announced := k.relay, k.relay.now(), k.open(d)
 	news := slices.DeleteFunc(slices.Clone(announced), func(f *clusterpb.Flow) bool { return r.table.Refresh(f, d.Path(), now) })
 	if len(news) > 0 {
@@ -133,22 +99,30 @@ func (k *keeper) announce(d udp.Datagram) {
 	}
 }
 
-// admit adds the sender of an authentic check to its flow, and passes the check on.
-func (k *keeper) admit(a *arrival) (admitted bool) {
+// admit adds the sender of an authentic check to its flow, and reports whether it belongs to that now.
+func (k *keeper) admit(from tunnel.Client, stream flows.Stream, check flows.Check) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
 	r := k.relay
-	// Copies of a check may have queued up, and anybody with a flow can ask for another's address. Neither stops the loops.
-	switch r.table.Judge(a.from, a.stream, a.check, r.now()) {
-	case flows.Refused:
-		dropsNoFlow.Inc()
-		return false
-	case flows.Newcomer:
-		k.change(func() { r.table.Admit(a.from, a.stream, a.check) })
+	verdict := r.table.Judge(from, stream, check, r.now())
+	if verdict == flows.Newcomer {
+		k.change(func() { r.table.Admit(from, stream, check) })
 	}
-	r.sendUp(a)
-	return true
+	return verdict != flows.Refused
+}
+
+// dismiss forgets a stream that has ended.
+func (k *keeper) dismiss(from tunnel.Client, stream flows.Stream) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if table := k.relay.table; table.Has(from, stream) {
+		k.change(func() { table.Dismiss(from) })
+	}
 }
 
 func (k *keeper) sweep() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
 	r, now := k.relay, k.relay.now()
 	census := r.table.Due(now)
 	flowsAnnounced.Set(float64(census.Announced))

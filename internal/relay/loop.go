@@ -1,14 +1,15 @@
 package relay
 
 import (
-	"bytes"
 	"context"
+	"net/netip"
 	"sync/atomic"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/internal/media/ice"
 	"github.com/lanternwork/lantern/internal/ops"
+	"github.com/lanternwork/lantern/internal/relay/flows"
 	"github.com/lanternwork/lantern/internal/relay/tunnel"
 	"github.com/lanternwork/lantern/internal/udp"
 )
@@ -133,8 +134,8 @@ func (l *loop) fromClients() int {
 	for i := range datagrams {
 		d := &datagrams[i]
 		from := tunnel.Client{Address: d.From}
-		if check, authentic := r.table.Verify(d.Data, &l.scratch); authentic && d.From.Port() != 0 && !r.table.Admitted(from, check) {
-			r.keeper.offer(arrival{from: from, local: d.To, check: check, packet: bytes.Clone(d.Data)})
+		if check, authentic := r.table.Verify(d.Data, &l.scratch); authentic && !r.table.Admitted(from, check) && !l.admit(from, check) {
+			l.counts.noFlow++
 		} else if id, owner, ok := r.table.Up(from, d.To, l.now); ok {
 			l.workers.Queue(owner, append(tunnel.Header{Flow: id, Client: from}.Append(l.workers.Buffer()), d.Data...))
 			l.counts.up.add(d.Data)
@@ -146,21 +147,29 @@ func (l *loop) fromClients() int {
 	return len(datagrams)
 }
 
-// sendUp passes on one packet of a client's, from any goroutine that holds no lock.
-func (r *relay) sendUp(a *arrival) {
+// admit interrupts a pass for the check of a new address, so that what the client has sent behind it is not lost.
+func (l *loop) admit(from tunnel.Client, check flows.Check) bool {
+	l.workers.Flush()
+	l.relay.mu.RUnlock()
+	defer l.relay.mu.RLock()
+	return from.Address.Port() != 0 && l.relay.keeper.admit(from, nil, check)
+}
+
+// sendUp passes on one packet of a stream's.
+func (r *relay) sendUp(from tunnel.Client, packet []byte) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	now := r.now()
-	id, owner, ok := r.table.Up(a.from, a.local, now)
+	id, owner, ok := r.table.Up(from, netip.Addr{}, now)
 	if !ok {
 		dropsNoFlow.Inc()
 		return
 	}
 	var buffer [udp.MaxDatagram]byte
-	if r.workers.SendNow(owner, append(tunnel.Header{Flow: id, Client: a.from}.Append(buffer[:0]), a.packet...)) != nil {
+	if r.workers.SendNow(owner, append(tunnel.Header{Flow: id, Client: from}.Append(buffer[:0]), packet...)) != nil {
 		dropsRefused.Inc()
 		return
 	}
-	upstream.count(tally{1, len(a.packet)})
+	upstream.count(tally{1, len(packet)})
 	r.active.Store(int64(now))
 }

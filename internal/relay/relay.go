@@ -3,7 +3,7 @@
 // announces its clients, again and again, to all relays that share the address.
 //
 // Loops forward UDP, and each stream has goroutines of its own. They all read one table, under a read
-// lock that they hold until what they looked up has been sent. One goroutine changes the table.
+// lock that they hold until what they looked up has been sent. The keeper changes the table.
 // So once a later epoch is in it, nothing of an earlier one is still on its way through the relay.
 package relay
 
@@ -192,6 +192,8 @@ func (r *relay) listenToUDP() error {
 
 // closeSockets also empties the table, so that a stream which has yet to end sends nothing more.
 func (r *relay) closeSockets() {
+	r.keeper.mu.Lock()
+	defer r.keeper.mu.Unlock()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.table = flows.New()

@@ -83,6 +83,16 @@ func TestTheLargestPacketPassesBothWays(t *testing.T) {
 	})
 }
 
+func TestWhatFollowsAFirstCheckIsNotLost(t *testing.T) {
+	eachWay(t, func(t *testing.T, p *pool, dial func(testing.TB) *caller) {
+		c, o := dial(t), p.owner(t, 1)
+		connect(t, dial(t), o)
+		c.send(check(transport, password))
+		c.send(media(1, 1))
+		eventually(t, "it has arrived", func() bool { return o.has(media(1, 1)) })
+	})
+}
+
 func TestNothingOfAStrangerReachesAWorker(t *testing.T) {
 	eachWay(t, func(t *testing.T, p *pool, dial func(testing.TB) *caller) {
 		c, o := dial(t), p.owner(t, 1)
@@ -93,9 +103,6 @@ func TestNothingOfAStrangerReachesAWorker(t *testing.T) {
 			stranger.send(packet)
 			stranger.send(attempts[0])
 			eventually(t, "the relay has dropped it", func() bool { return testutil.ToFloat64(dropsNoFlow) > dropped })
-			if stranger.ended != nil {
-				eventually(t, "the relay has hung up", func() bool { return closed(stranger.ended) })
-			}
 		}
 		deliver(t, c.send, &o.inbox, media(1, 1))
 		for i, packet := range attempts {

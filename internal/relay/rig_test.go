@@ -98,11 +98,10 @@ type inbox struct {
 	packets [][]byte
 }
 
-func (in *inbox) add(packet []byte) bool {
+func (in *inbox) add(packet []byte) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.packets = append(in.packets, bytes.Clone(packet))
-	return true
 }
 
 func (in *inbox) all() [][]byte {
@@ -179,8 +178,6 @@ func (o *owner) send(packet []byte) {
 type caller struct {
 	inbox
 	send func(packet []byte)
-	// ended is closed when the relay has closed its connection.
-	ended chan struct{}
 }
 
 func overPackets(conn net.PacketConn, to netip.AddrPort) *caller {
@@ -207,9 +204,8 @@ func (p *pool) tcp(t testing.TB) *caller {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = conn.Close() })
-	c := &caller{ended: make(chan struct{}), send: func(packet []byte) { _, _ = conn.Write(framed(packet)) }}
+	c := &caller{send: func(packet []byte) { _, _ = conn.Write(framed(packet)) }}
 	go func() {
-		defer close(c.ended)
 		for frames, more := bufio.NewReader(conn), true; more; {
 			more = readFrame(frames, c.add)
 		}

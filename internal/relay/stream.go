@@ -45,29 +45,19 @@ func (r *relay) openStream(ctx context.Context, from netip.AddrPort) *stream {
 	s := &stream{relay: r, filled: make(chan struct{}, 1)}
 	s.from = tunnel.Client{Address: netip.AddrPortFrom(from.Addr().Unmap().WithZone(""), from.Port()), Stream: true}
 	s.ctx, s.end = context.WithCancel(ctx)
-	context.AfterFunc(s.ctx, func() {
-		r.keeper.ask(ctx, func() bool {
-			known := r.table.Has(s.from, s)
-			if known {
-				r.keeper.change(func() { r.table.Dismiss(s.from) })
-			}
-			return known
-		})
-	})
 	return s
 }
 
-// receive takes a packet of the client's. It reports whether the stream has passed a check.
-func (s *stream) receive(packet []byte) bool {
+// receive takes a packet of the client's. Until a check has passed, all else is dropped: Chromium sends media first when it dials again.
+func (s *stream) receive(packet []byte) {
 	switch {
 	case len(packet) == 0 || len(packet) > maxPacket:
 		dropsRefused.Inc()
 	case s.admitted:
-		s.relay.sendUp(&arrival{from: s.from, packet: packet})
+		s.relay.sendUp(s.from, packet)
 	default:
 		s.admitted = s.admit(bytes.Clone(packet))
 	}
-	return s.admitted
 }
 
 func (s *stream) admit(packet []byte) bool {
@@ -76,9 +66,10 @@ func (s *stream) admit(packet []byte) bool {
 		r.mu.RLock()
 		check, authentic := r.table.Verify(packet, new(ice.Message))
 		r.mu.RUnlock()
-		if authentic {
-			a := &arrival{from: s.from, stream: s, check: check, packet: packet}
-			return r.keeper.ask(s.ctx, func() bool { return s.ctx.Err() == nil && r.keeper.admit(a) })
+		if authentic && r.keeper.admit(s.from, s, check) {
+			context.AfterFunc(s.ctx, func() { r.keeper.dismiss(s.from, s) })
+			r.sendUp(s.from, packet)
+			return true
 		}
 	}
 	dropsNoFlow.Inc()

@@ -26,8 +26,10 @@ func (r *relay) serveTCP(ctx context.Context, d *door) {
 		served.Go(func() {
 			defer s.Close()
 			frames := bufio.NewReader(conn)
-			if !readFrame(frames, s.receive) {
-				return
+			for !s.admitted {
+				if !readFrame(frames, s.receive) {
+					return
+				}
 			}
 			d.prove(conn.RemoteAddr())
 			served.Go(func() { writeFrames(conn, s) })
@@ -39,14 +41,15 @@ func (r *relay) serveTCP(ctx context.Context, d *door) {
 }
 
 // readFrame passes on the next packet (RFC 4571), and reports whether to go on. One that is larger than the reader's buffer ends the connection.
-func readFrame(frames *bufio.Reader, receive func(packet []byte) bool) bool {
+func readFrame(frames *bufio.Reader, receive func(packet []byte)) bool {
 	frame, err := frames.Peek(2)
 	if err == nil {
 		frame, err = frames.Peek(2 + int(binary.BigEndian.Uint16(frame)))
 	}
-	if err != nil || !receive(frame[2:]) {
+	if err != nil {
 		return false
 	}
+	receive(frame[2:])
 	_, err = frames.Discard(len(frame))
 	return err == nil
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/lanternwork/lantern/internal/sim/share"
 )
 
-var serverRoles = []cluster.Role{cluster.Store, cluster.Gateway, cluster.Worker}
+var serverRoles = []cluster.Role{cluster.Store, cluster.Gateway, cluster.Worker, cluster.Relay}
 
 // Host is a machine that takes part in a run.
 type Host struct {
@@ -37,7 +37,7 @@ func ParseHost(ctx context.Context, spelled string) (Host, error) {
 			case slices.Contains(serverRoles, cluster.Role(role)):
 				host.Roles = append(host.Roles, cluster.Role(role))
 			default:
-				return host, fmt.Errorf("host %s: want store, gateway, worker or clients, not %q", name, role)
+				return host, fmt.Errorf("host %s: want store, gateway, worker, relay or clients, not %q", name, role)
 			}
 		}
 	}
@@ -64,6 +64,9 @@ func (cfg Config) checkHosts() error {
 		}
 	}
 	for _, role := range serverRoles {
+		if role == cluster.Relay && cfg.Scenario.Cluster.Relays == 0 {
+			continue
+		}
 		if !slices.ContainsFunc(cfg.Hosts, func(h Host) bool { return slices.Contains(h.Roles, role) }) {
 			return fmt.Errorf("no host takes the %s role", role)
 		}

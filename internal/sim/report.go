@@ -17,7 +17,7 @@ import (
 const examplesShown = 4
 
 // meteredRoles are the keys of a report's CPU and memory.
-var meteredRoles = []string{"worker", "gateway", "store", share.Clients}
+var meteredRoles = []string{"worker", "gateway", "store", "relay", share.Clients}
 
 // Report is the outcome of a run, as docs/simulator.md describes it.
 type Report struct {
@@ -53,6 +53,9 @@ func (r *Report) fill(judged *check.Report, usages []share.Usage, measured time.
 		var resident uint64
 		for _, usage := range usages {
 			cpu, resident = cpu+usage.CPU[role], resident+usage.Resident[role]
+		}
+		if role == "relay" && cpu == 0 {
+			continue
 		}
 		r.CPU[role] = float64(cpu.Milliseconds()) / 1000
 		r.RSS[role] = math.Round(float64(resident)/(1<<20)*10) / 10
@@ -128,7 +131,9 @@ func (r *Report) writeFigures(w io.Writer) {
 	}
 	say(w, "  handoffs\t%d stale packets dropped, %d slots rolled", r.StaleEpochDropped, r.SlotsRolled)
 	for _, role := range meteredRoles {
-		say(w, "  %s\t%.1f CPU-seconds, %.0f MiB", role, r.CPU[role], r.RSS[role])
+		if cpu, ran := r.CPU[role]; ran {
+			say(w, "  %s\t%.1f CPU-seconds, %.0f MiB", role, cpu, r.RSS[role])
+		}
 	}
 	r.writeHosts(w)
 	say(w, "\nIn milliseconds\tcount\tp50\tp99\tp99.9\tmax\t")

@@ -102,6 +102,7 @@ func (cfg Config) share() share.Config {
 	s, rooms := cfg.Scenario, cfg.Scenario.Rooms()
 	servers := cluster.Config{
 		StoreNodes: s.Cluster.StoreNodes, Gateways: s.Cluster.Gateways, Workers: s.Cluster.Workers,
+		Relays: s.Cluster.Relays, RelayOnly: true,
 		Binary: cmp.Or(cfg.Servers, cfg.Binary), Loops: loopsFor(s, rooms),
 		TLS: s.Cluster.TLS, Cores: s.Cluster.Cores, Added: map[cluster.Role]int{},
 		Host: cfg.Host, Bind: cfg.Bind, Credentials: cfg.Credentials,

@@ -2,14 +2,7 @@
 
 package udp
 
-import (
-	"errors"
-	"math"
-	"net"
-	"syscall"
-
-	"golang.org/x/sys/unix"
-)
+import "math"
 
 // Linux spreads senders over the sockets of a port by a hash of their addresses.
 const maxReceiving = math.MaxInt
@@ -19,11 +12,5 @@ func (s *Socket) share() (*Socket, error) {
 	if err := reusePort(s.fd); err != nil {
 		return nil, err
 	}
-	return bind(s.addr, net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error {
-		var refused error
-		err := raw.Control(func(fd uintptr) { refused = reusePort(int(fd)) })
-		return errors.Join(err, refused)
-	}})
+	return Share(s.addr)
 }
-
-func reusePort(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) }

@@ -1,9 +1,7 @@
 package udp
 
 import (
-	"context"
 	"errors"
-	"fmt"
 	"net"
 	"net/netip"
 	"syscall"
@@ -15,40 +13,16 @@ import (
 // ReusePort is a net.ListenConfig's Control that lets other sockets of the same user bind the address too.
 func ReusePort(_, _ string, raw syscall.RawConn) error {
 	var err error
-	controlErr := raw.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) })
+	controlErr := raw.Control(func(fd uintptr) { err = reusePort(int(fd)) })
 	return errors.Join(controlErr, err)
 }
+
+func reusePort(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) }
 
 // Share is Listen for an address that other sockets, also of other processes, may serve too.
 // Linux spreads senders over them.
 func Share(addr netip.AddrPort) (*Socket, error) {
-	network := "udp"
-	if addr.Addr().Unmap().Is4() {
-		network = "udp4"
-	}
-	conn, err := (&net.ListenConfig{Control: ReusePort}).ListenPacket(context.Background(), network, addr.String())
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _ = conn.Close() }()
-	fd, err := detach(conn.(*net.UDPConn))
-	if err != nil {
-		return nil, fmt.Errorf("listen udp %v: %w", addr, err)
-	}
-	s := &Socket{
-		fd:       fd,
-		addr:     unmap(conn.LocalAddr().(*net.UDPAddr).AddrPort()),
-		received: make([]Datagram, 0, Batch),
-		output:   make([]byte, 0, queueLength*MaxDatagram),
-		queue:    make([]outgoing, 0, queueLength),
-	}
-	if s.unbound() {
-		if err := s.reportLocalAddresses(); err != nil {
-			return nil, errors.Join(fmt.Errorf("listen udp %v: %w", addr, err), s.Close())
-		}
-	}
-	s.prepare()
-	return s, nil
+	return bind(addr, net.ListenConfig{Control: ReusePort})
 }
 
 // Yield leaves further arrivals to the other sockets that share the address, by connecting the socket to itself.

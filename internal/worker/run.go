@@ -16,6 +16,7 @@ import (
 	"github.com/lanternwork/lantern/internal/media/plane"
 	"github.com/lanternwork/lantern/internal/memory"
 	"github.com/lanternwork/lantern/internal/ops"
+	"github.com/lanternwork/lantern/internal/relay/announce"
 	"github.com/lanternwork/lantern/internal/shards"
 	"github.com/lanternwork/lantern/internal/storeid"
 	"github.com/lanternwork/lantern/internal/usage"
@@ -41,6 +42,7 @@ type Config struct {
 	Media          netip.AddrPort
 	MediaAdvertise []netip.Addr
 	Loops          int
+	Relays         announce.Config
 	// Capacity is the most participants that the worker takes.
 	Capacity int
 	// Bandwidth is the bits a second that the worker may use each way, or 0 for no limit.
@@ -67,6 +69,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	w.Plane, w.Fingerprint = plane.New(w.Now, dtls, cfg.Credentials), dtls.Fingerprint
+	w.Plane.UseRelays(cfg.Relays)
 	loaders := newLoaders(runtime.GOMAXPROCS(0), background.Go)
 	w.Webhooks = cfg.Webhooks
 	background.Go(func() { heap.Tend(serving, w.takeovers) })

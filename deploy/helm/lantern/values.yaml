@@ -66,6 +66,29 @@ worker:
   nodeSelector: {lantern/worker: "true"}
   tolerations: []
 
+# Relays serve WHIP, WHEP and networks without UDP. See docs/relay.md.
+relay:
+  tag: v0.1.0
+  # 0 for none. With two or more, the crash or upgrade of one ends no stream.
+  replicas: 0
+  # The IP addresses of the relays' load balancer, which clients are told. Reserve them first.
+  addresses: []
+  # Send all media through the relays. Workers then need no public address, and no host networking.
+  only: false
+  flags: {}
+  service:
+    # For both UDP and TCP.
+    port: 3478
+    annotations: {}
+  turn:
+    # With a name that leads to the addresses, the relays also serve TURN over TLS, on port 443. That needs gateway.turn.secret.
+    host: ""
+    tlsSecret: lantern-relay-tls
+  resources:
+    requests: {cpu: "2", memory: 1Gi}
+  nodeSelector: {}
+  tolerations: []
+
 monitoring:
   # Adds a PodMonitor and the alerts, for the Prometheus operator.
   enabled: false

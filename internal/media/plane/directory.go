@@ -5,6 +5,8 @@ import (
 	"sync"
 
 	"github.com/lanternwork/lantern/internal/media/ice"
+	"github.com/lanternwork/lantern/internal/relay/announce"
+	"github.com/lanternwork/lantern/internal/relay/tunnel"
 	"github.com/lanternwork/lantern/internal/udp"
 )
 
@@ -20,10 +22,11 @@ type directory struct {
 	mu        sync.RWMutex
 	byID      map[ice.ID]*partition
 	byAddress map[netip.AddrPort]recipient
+	byFlow    map[uint64]recipient
 }
 
 func newDirectory() directory {
-	return directory{byID: map[ice.ID]*partition{}, byAddress: map[netip.AddrPort]recipient{}}
+	return directory{byID: map[ice.ID]*partition{}, byAddress: map[netip.AddrPort]recipient{}, byFlow: map[uint64]recipient{}}
 }
 
 // addTransport leads a transport's checks to a partition, unless one of a later epoch has them.
@@ -78,11 +81,27 @@ func (d *directory) removeAddress(from netip.AddrPort, p *peer) {
 	}
 }
 
+func (d *directory) addFlow(id uint64, p *peer) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.byFlow[id] = recipient{p.partition, p}
+}
+
+func (d *directory) removeFlow(id uint64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	delete(d.byFlow, id)
+}
+
 // recipients looks up a batch.
 func (d *directory) recipients(datagrams []udp.Datagram, found []recipient) {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	for i := range datagrams {
-		found[i] = d.byAddress[datagrams[i].From]
+		if header, _, tunnelled := tunnel.Parse(datagrams[i].Data); tunnelled {
+			found[i] = d.byFlow[announce.FlowID(header)]
+		} else {
+			found[i] = d.byAddress[datagrams[i].From]
+		}
 	}
 }

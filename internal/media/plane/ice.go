@@ -48,7 +48,7 @@ func (part *partition) receiveCheck(d *udp.Datagram) {
 		return
 	}
 	switch p := part.byID[m.ID]; {
-	case p == nil || !p.verify(m):
+	case p == nil || p.handle.Transport.Relayed || !p.verify(m):
 	case !m.IsCheck():
 		p.receiveNotice(m)
 	case m.Controlled():
@@ -63,7 +63,7 @@ func (p *peer) verify(m *ice.Message) bool {
 	if m.Epoch != 0 && m.Epoch != p.partition.Epoch && !m.Controlled() && !p.handle.Reached() {
 		return false
 	}
-	return m.Ufrag() == p.handle.ufrag && m.Verify(p.handle.password) || m.Verify(ice.Passwords(p.partition.plane.keys, m.Ufrag())...)
+	return m.Ufrag() == p.handle.ufrag && m.Verify(p.handle.passwords...) || m.Verify(ice.Passwords(p.partition.plane.keys, m.Ufrag())...)
 }
 
 // checkedAsLite is all of an ICE-lite agent (RFC 8445 section 7.3).
@@ -119,7 +119,7 @@ func (p *peer) reach(path udp.Path) {
 	p.handle.reached.Store(int64(now))
 	if told := time.Duration(p.handle.told.Load()); p.agent != nil {
 		p.roundTrip = p.agent.RoundTrip()
-	} else if told != 0 {
+	} else if told != 0 && (p.tunnel == nil || p.member == nil) { // A relay answers for a client that it has already.
 		p.roundTrip = now - told
 	}
 	if p.member != nil && p.roundTrip != 0 {

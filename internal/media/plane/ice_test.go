@@ -69,7 +69,7 @@ func FuzzCheck(f *testing.F) {
 		plane := New(func() time.Duration { return time.Hour }, nil, testKeys{})
 		l := addLoop(plane, socket)
 		room, part := bareRoom(plane)
-		part.open(&Peer{Transport: transport, ufrag: ufrag, password: password})
+		part.open(&Peer{Transport: transport, ufrag: ufrag, passwords: []string{password}})
 		room.Start()
 		plane.directory.addTransport(transport.ID, part)
 		socket.input = []udp.Datagram{{Data: request.Raw, From: from}}

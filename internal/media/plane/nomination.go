@@ -19,10 +19,13 @@ type Takeover struct {
 	AwaitResumes bool
 }
 
-// Nominate moves the clients that have checked this worker as their standby. It follows Start.
+// Nominate moves the clients that have checked this worker as their standby, and those behind relays. It follows Start.
 func (r *Room) Nominate(t Takeover) { r.each(t) }
 
 func (t Takeover) apply(part *partition) {
+	for _, p := range part.peers {
+		p.announce(true)
+	}
 	if part.takeover = t; t.AwaitResumes {
 		return
 	}

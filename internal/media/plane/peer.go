@@ -37,6 +37,8 @@ type peer struct {
 	roundTrip  time.Duration
 	pathSwitch *pathSwitch
 
+	// tunnel is nil unless the client comes through a relay.
+	tunnel *tunnelEnd
 	// agent is nil unless the client wants to be controlled.
 	agent *ice.Agent
 	// rank is how many claims its keys have seen.
@@ -92,6 +94,7 @@ func (p *peer) remove() {
 
 func (p *peer) close() {
 	p.closed = true
+	p.closeTunnel()
 	for _, address := range p.checked {
 		p.forget(address)
 	}
@@ -107,8 +110,11 @@ func (p *peer) Buffer() []byte { return p.partition.loop.buffer() }
 // owner of a drain is the way to it.
 func (p *peer) Send(datagram []byte) {
 	if p.path.Remote.IsValid() {
+		if p.tunnel != nil {
+			datagram = p.tunnel.wrap(datagram)
+		}
 		p.queue(p.path, datagram)
-	} else if relay := &p.partition.toPrevious; relay.link != nil {
+	} else if relay := &p.partition.toPrevious; relay.link != nil && !p.keep(datagram) {
 		relay.add(p.id, datagram) //mutant:relay-to-clients
 	}
 }

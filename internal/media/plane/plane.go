@@ -17,6 +17,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/media/handshake"
 	"github.com/lanternwork/lantern/internal/media/ice"
+	"github.com/lanternwork/lantern/internal/relay/announce"
 )
 
 // Plane is the worker's loops, and what they share. Any goroutine may use it once they have been added.
@@ -29,9 +30,11 @@ type Plane struct {
 	handshaker Handshaker
 	keys       ice.Keys
 	addresses  []string
-	loops      []*Loop
-	inlets     []*inlet
-	people     atomic.Int32
+	// relays is nil if the cluster has none.
+	relays *announce.Announcer
+	loops  []*Loop
+	inlets []*inlet
+	people atomic.Int32
 
 	directory directory
 	standby   standby

@@ -70,6 +70,11 @@ func (p *Plane) Listen(ctx context.Context, port Port, background *sync.WaitGrou
 		for _, l := range p.loops {
 			loops.Go(func() { l.run(ctx) })
 		}
+		if p.relays != nil {
+			// A lost announcement is repeated anyway.
+			send := func(to netip.AddrPort, datagram []byte) { _ = sockets[0].SendNow(udp.Path{Remote: to}, datagram) }
+			loops.Go(func() { p.relays.Run(ctx, send) })
+		}
 		loops.Wait()
 		for _, s := range sockets {
 			_ = s.Close()

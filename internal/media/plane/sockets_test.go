@@ -63,7 +63,7 @@ func TestAWorkerAnswersFromTheAddressThatWasChecked(t *testing.T) {
 	}
 	port := netip.MustParseAddrPort(w.addresses[0]).Port()
 	second, third := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.2"), port), netip.AddrPortFrom(netip.MustParseAddr("127.0.0.3"), port)
-	check := stun.MustBuild(stun.BindingRequest, stun.TransactionID, stun.NewUsername(p.ufrag+":x"), stun.NewShortTermIntegrity(p.password))
+	check := stun.MustBuild(stun.BindingRequest, stun.TransactionID, stun.NewUsername(p.ufrag+":x"), stun.NewShortTermIntegrity(p.passwords[0]))
 	installed := make(chan struct{})
 	part.post(inTurn(func(*partition) { close(installed) }))
 	<-installed

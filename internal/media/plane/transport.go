@@ -16,19 +16,22 @@ type Transport struct {
 	ID ice.ID
 	// Fingerprint is that of the client's certificate.
 	Fingerprint []byte
-	// Lasting asks for the same ICE credentials from every owner. Otherwise they are new for each epoch.
-	Lasting bool
+	// Relayed says that the client comes through a relay, and Unsignalled that it is told of no later owner.
+	// Either gets the same ICE credentials from every owner. Otherwise they are new for each epoch.
+	Relayed, Unsignalled bool
 }
 
 // Peer is the owner's handle on one participant's transport.
 type Peer struct {
 	// These never change.
-	ID              uint32
-	Identity        string
-	Transport       Transport
-	serial          uint32
-	ufrag, password string
-	handshakes      *rate.Limiter
+	ID        uint32
+	Identity  string
+	Transport Transport
+	serial    uint32
+	ufrag     string
+	// The first of the passwords is the one to give out.
+	passwords  []string
+	handshakes *rate.Limiter
 
 	// Both sides use these. told is when the client was last sent its Route.
 	told, heard, heardRTP, reached, checked atomic.Int64
@@ -44,15 +47,18 @@ func (r *Room) Connect(participant uint32, identity string, t Transport) *Peer {
 
 func (r *Room) connect(h *Peer) *Peer {
 	epoch := r.config.Epoch
-	if h.Transport.Lasting {
+	h.Transport.Relayed = r.plane.relays != nil && (h.Transport.Relayed || r.plane.relays.Only)
+	if h.Transport.Relayed || h.Transport.Unsignalled {
 		epoch = 0
 	}
 	h.ufrag = h.Transport.ID.Ufrag(epoch)
-	h.password, h.room, h.at = ice.Passwords(r.plane.keys, h.ufrag)[0], r, r.place()
+	h.passwords, h.room, h.at = ice.Passwords(r.plane.keys, h.ufrag), r, r.place()
 	r.transports++
 	h.serial = r.transports
 	h.at.do(connect{h})
-	h.at.add(h)
+	if h.at.add(h); r.started && h.Transport.Relayed {
+		h.do(announceFlow{})
+	}
 	return h
 }
 
@@ -75,7 +81,13 @@ func (h *Peer) Disconnect() {
 // Route returns the way to the transport, and notes that the client is being told of it.
 func (h *Peer) Route() *signalpb.Route {
 	h.told.Store(int64(h.room.now()))
-	return &signalpb.Route{Addresses: h.room.plane.addresses, IceUfrag: h.ufrag, IcePassword: h.password}
+	route := &signalpb.Route{Addresses: h.room.plane.addresses, IceUfrag: h.ufrag, IcePassword: h.passwords[0]}
+	if relays := h.room.plane.relays; relays != nil {
+		if route.RelayAddresses = relays.Addresses(h.Transport.ID); h.Transport.Relayed {
+			route.Addresses = route.RelayAddresses
+		}
+	}
+	return route
 }
 
 // Begin starts the media of a transport whose keys have committed. It keeps logged.

@@ -94,20 +94,30 @@ func (l *Loop) receive(a *arrival) {
 		return
 	}
 	p.count(len(a.Data))
-	switch first, pace := a.Data[0], &l.plane.pace; {
-	case first >= 128 && first < 192:
-		if pace.hear(l.now); forward.IsRTP(a.Data) {
-			pace.stayAwake(l.now + awakeAfterMedia)
-		}
-		if p.receiveMedia(a.Data) {
-			p.heardMedia(a.Path())
-		}
-	case first >= 20 && first < 64:
-		pace.expectMore(l.now)
-		p.receiveDTLS(a.Data)
+	switch {
+	case p.tunnel != nil:
+		p.receiveTunnelled(&a.Datagram)
 	case isSTUN(a.Data):
 		p.receiveAnswer(&a.Datagram)
+	case p.receive(a.Data):
+		p.heardMedia(a.Path())
 	}
+}
+
+// receive takes a packet that is not STUN, and reports whether it was authentic and new SRTP or SRTCP.
+func (p *peer) receive(packet []byte) bool {
+	l := p.partition.loop
+	switch first, pace := packet[0], &l.plane.pace; {
+	case first >= 128 && first < 192:
+		if pace.hear(l.now); forward.IsRTP(packet) {
+			pace.stayAwake(l.now + awakeAfterMedia)
+		}
+		return p.receiveMedia(packet)
+	case first >= 20 && first < 64:
+		pace.expectMore(l.now)
+		p.receiveDTLS(packet)
+	}
+	return false
 }
 
 // forward does a partition's timed work, and sends its share of video.

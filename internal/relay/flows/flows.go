@@ -2,7 +2,7 @@
 // pass. All of it comes from workers' announcements and clients' checks. It is pure: it has no clock,
 // socket or lock of its own.
 //
-// One goroutine, the writer, calls the methods in changes.go. Others may call those in this file
+// One goroutine at a time, the writer, calls the methods in changes.go. Others may call those in this file
 // at the same time as each other, and as Refresh, Answer, Judge and Due.
 package flows
 

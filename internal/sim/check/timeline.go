@@ -109,10 +109,10 @@ func (f Fault) handoffWindow() Span {
 }
 
 // window is the time over which all other gaps are taken. A fault of the store, a
-// gateway or the clients moves no room, so it is watched for as long as it lasts.
+// gateway, a relay or the clients moves no room, so it is watched for as long as it lasts.
 func (f Fault) window() Span {
 	window := f.handoffWindow()
-	if f.hits(scenario.Store) || f.hits(scenario.Gateway) || f.hits(scenario.Clients) {
+	if f.hits(scenario.Store) || f.hits(scenario.Gateway) || f.hits(scenario.Relay) || f.hits(scenario.Clients) {
 		window.To = max(window.To, f.Until+aftermath)
 	}
 	return window

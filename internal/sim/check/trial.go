@@ -215,7 +215,7 @@ func (t *trial) affects(fault int, p *Participant) bool {
 	switch f := t.timeline.Faults[fault]; {
 	case f.Do == scenario.Add:
 		return false
-	case f.hits(scenario.Store) || t.isAway(f):
+	case f.hits(scenario.Store) || f.hits(scenario.Relay) || t.isAway(f):
 		return p.session.Contains(f.At)
 	case p.session.Contains(f.At) && slices.Contains(f.Gateways, p.gatewayAt(f.At)):
 		return true

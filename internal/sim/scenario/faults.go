@@ -119,6 +119,7 @@ const (
 	Worker       = cluster.Worker
 	Gateway      = cluster.Gateway
 	Store        = cluster.Store
+	Relay        = cluster.Relay
 	Placer  Role = "placer"
 	Clients Role = "clients"
 )

@@ -119,6 +119,7 @@ func (c *Cluster) read(node *yaml.Node) error {
 	found, err := keys{
 		"workers":     whole(&c.Workers, 1, maxProcesses),
 		"gateways":    whole(&c.Gateways, 1, maxProcesses),
+		"relays":      whole(&c.Relays, 0, maxProcesses),
 		"store_nodes": whole(&c.StoreNodes, 1, 96),
 		"loops":       whole(&c.Loops, 1, MaxLoops),
 		"capacity":    whole(&c.Capacity, 1, 1_000_000),
@@ -135,7 +136,7 @@ func (c *Cluster) read(node *yaml.Node) error {
 func (c *Cluster) readCores(node *yaml.Node) error {
 	c.Cores = map[Role]int{}
 	roles := keys{}
-	for _, role := range []Role{Worker, Gateway, Store} {
+	for _, role := range []Role{Worker, Gateway, Store, Relay} {
 		roles[string(role)] = func(n *yaml.Node) error {
 			var cores int
 			err := whole(&cores, 1, MaxLoops)(n)

@@ -80,6 +80,10 @@ func (s *Scenario) readSeries(series *[]Fault, node *yaml.Node) error {
 	switch {
 	case f.Target.Role == Clients && !slices.ContainsFunc(s.Groups, func(g Group) bool { return g.Name == f.Target.Group }):
 		return found.wrong("target", "no group is called %q", f.Target.Group)
+	case f.Target.Role == Relay && s.Cluster.Relays == 0:
+		return found.wrong("target", "the cluster has no relays")
+	case s.Cluster.Relays > 0 && (f.Do == Congest || f.From == FromClients):
+		return found.wrong("do", "behind relays, a worker has no link to clients")
 	case found.has("times") && !found.has("every"):
 		return found.wrong("times", `say how far apart they are, with "every"`)
 	case found.has("every") && !found.has("times"):
@@ -109,6 +113,8 @@ func (f *Fault) check(found given, node *yaml.Node) error {
 		return found.wrong("target", `away goes with "clients:GROUP", and only away does`)
 	case f.Do == Away:
 		return nil
+	case slices.ContainsFunc(f.Targets(), func(t Target) bool { return t.Role == Relay }) && f.Do != Kill && f.Do != Drain && f.Do != Upgrade:
+		return found.wrong("do", "a relay can be killed, drained or upgraded")
 	case f.Do == Congest && f.Target.Role != Worker:
 		return found.wrong("target", "only a worker sends media to clients")
 	case f.Do == Stutter && f.Stop >= f.Period:
@@ -146,7 +152,7 @@ func (t *Target) read(node *yaml.Node) error {
 	}
 	part := func(s string) *yaml.Node { return &yaml.Node{Kind: yaml.ScalarNode, Value: s} }
 	role, which, both := strings.Cut(spelled, ":")
-	if err := oneOf(&t.Role, Worker, Gateway, Store, Placer, Clients)(part(role)); err != nil || !both {
+	if err := oneOf(&t.Role, Worker, Gateway, Store, Relay, Placer, Clients)(part(role)); err != nil || !both {
 		return err
 	}
 	if t.Role == Clients {
@@ -158,9 +164,12 @@ func (t *Target) read(node *yaml.Node) error {
 		return whole(&t.Count, 1, maxProcesses)(part(which))
 	}
 	choices := []Which{Any, All, Busiest, LargestRoom, Minority, Majority, Host}
-	if t.Role == Worker {
+	switch {
+	case t.Role == Worker:
 		choices = append(choices, Successor)
-	} else if t.IsStore() {
+	case t.Role == Relay:
+		choices = []Which{Any, All}
+	case t.IsStore():
 		choices = append(choices, Leader)
 	}
 	if err := oneOf(&t.Which, choices...)(part(which)); err != nil {

@@ -20,6 +20,8 @@ type Scenario struct {
 // Cluster is what runs at the start.
 type Cluster struct {
 	Workers, Gateways, StoreNodes int
+	// Relays may be 0. If there are any, all media goes through them.
+	Relays int
 	// Loops and Capacity are each worker's; 0 leaves them to the simulator.
 	Loops, Capacity int
 	// TLS is between clients and gateways. With Balancer, clients know one URL.

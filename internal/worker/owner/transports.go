@@ -68,7 +68,7 @@ func (t *transports) connect(p *person, description *signalpb.Transport, counter
 func (t *transports) describe(p *person, description *signalpb.Transport, counter uint64) plane.Transport {
 	return plane.Transport{
 		ID: ice.NewID(t.name, p.id, p.identity, counter, description.Fingerprint), Fingerprint: description.Fingerprint,
-		Lasting: description.Relayed || description.Unsignalled,
+		Relayed: description.Relayed, Unsignalled: description.Unsignalled,
 	}
 }
 
@@ -92,10 +92,11 @@ func (t *transports) replace(p *person, description *signalpb.Transport, counter
 
 // sharedRoute has the fields that all of the room's Routes have in common, and ownRoute the others.
 func (t *transports) sharedRoute() *signalpb.Route {
-	return &signalpb.Route{
-		Fingerprint: t.host.Fingerprint, Succession: t.proof,
-		Nominates: t.host.Store.Upgraded(t.shard), Standby: t.standby.GetId(), StandbyAddresses: t.standby.GetMediaAddresses(),
+	route := &signalpb.Route{Fingerprint: t.host.Fingerprint, Succession: t.proof}
+	if t.host.Plane.Direct() {
+		route.Nominates, route.Standby, route.StandbyAddresses = t.host.Store.Upgraded(t.shard), t.standby.GetId(), t.standby.GetMediaAddresses()
 	}
+	return route
 }
 
 func (t *transports) ownRoute(p *person) *signalpb.Route {

@@ -39,7 +39,9 @@ ops: ":7209"
 tls-cert: /tls/tls.crt
 tls-key: /tls/tls.key
 {{- end }}
-{{- with .Values.gateway.turn.urls }}
+{{- $urls := .Values.gateway.turn.urls }}
+{{- with .Values.relay.turn.host }}{{ $urls = append $urls (printf "turns:%s:443?transport=tcp" .) }}{{ end }}
+{{- with $urls }}
 turn-url: {{ toJson . }}
 turn-secret-file: /turn/secret
 {{- end }}
@@ -52,12 +54,35 @@ media: ":{{ .Values.worker.mediaPort }}"
 webhook-url: {{ quote . }}
 webhook-secret-file: /webhook/secret
 {{- end }}
+{{- if .Values.relay.replicas }}
+relay: ["{{ include "lantern.relayAddresses" . }}=relays.{{ .Release.Namespace }}.svc.{{ trimSuffix "." .Values.clusterDomain }}.:7301"]
+relay-secret-file: /relay/secret
+relay-only: {{ .Values.relay.only }}
+{{- end }}
+{{- end }}
+
+{{- define "lantern.relayAddresses" -}}
+{{- if not .Values.relay.addresses }}{{ fail "relay.replicas needs relay.addresses" }}{{ end }}
+{{- range $i, $ip := .Values.relay.addresses }}{{ if $i }},{{ end }}{{ if contains ":" $ip }}[{{ $ip }}]{{ else }}{{ $ip }}{{ end }}:{{ $.Values.relay.service.port }}{{ end }}
+{{- end }}
+
+{{- define "lantern.flags.relay" -}}
+secret-file: [/credentials/secret]
+ops: ":7311"
+{{- if .Values.relay.turn.host }}
+turn: ":5349"
+turn-peer: {{ include "lantern.relayAddresses" . | splitList "," | toJson }}
+turn-secret-file: /turn/secret
+tls-cert: /tls/tls.crt
+tls-key: /tls/tls.key
+{{- end }}
 {{- end }}
 
 {{/* The whole file. It takes the chart's root and a role. */}}
 {{- define "lantern.config" -}}
 {{- $flags := include (print "lantern.flags." .role) .root | fromYaml }}
-{{- $flags = mergeOverwrite (set $flags "credentials" "/credentials") (get .root.Values .role).flags }}
+{{- if ne .role "relay" }}{{ $_ := set $flags "credentials" "/credentials" }}{{ end }}
+{{- $flags = mergeOverwrite $flags (get .root.Values .role).flags }}
 {{- $file := dict "log-format" "json" "log-level" .root.Values.logLevel .role $flags }}
 {{- toYaml $file }}
 {{- end }}

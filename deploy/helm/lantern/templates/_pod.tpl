@@ -49,6 +49,10 @@ readinessProbe:
 {{- if eq .role "gateway" }}
   periodSeconds: 1
   failureThreshold: 2
+{{- else if eq .role "relay" }}
+  periodSeconds: 1
+  # Workers must have found the pod first, and the cluster's DNS may keep an answer for 30 s.
+  initialDelaySeconds: 40
 {{- else }}
   periodSeconds: 2
 {{- end }}

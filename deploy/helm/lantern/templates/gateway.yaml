@@ -1,7 +1,7 @@
 {{- $this := dict "root" . "role" "gateway" "secrets" dict }}
 {{- with .Values.gateway.tlsSecret }}{{ $_ := set $this.secrets "tls" . }}{{ end }}
-{{- if .Values.gateway.turn.urls }}
-{{- $_ := set $this.secrets "turn" (required "gateway.turn.urls needs gateway.turn.secret" .Values.gateway.turn.secret) }}
+{{- if or .Values.gateway.turn.urls .Values.relay.turn.host }}
+{{- $_ := set $this.secrets "turn" (required "gateway.turn.urls and relay.turn.host need gateway.turn.secret" .Values.gateway.turn.secret) }}
 {{- end -}}
 apiVersion: v1
 kind: Service

@@ -1,4 +1,5 @@
-{{- range $role := list "store" "gateway" "worker" }}
+{{- if and (not .Values.relay.replicas) (or .Values.relay.only .Values.relay.turn.host) }}{{ fail "relay.only and relay.turn.host need relay.replicas" }}{{ end }}
+{{- range $role := compact (list "store" "gateway" "worker" (and .Values.relay.replicas "relay")) }}
 {{- $this := dict "root" $ "role" $role }}
 ---
 apiVersion: v1

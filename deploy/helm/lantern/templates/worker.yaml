@@ -1,4 +1,5 @@
 {{- $this := dict "root" . "role" "worker" "secrets" dict }}
+{{- if .Values.relay.replicas }}{{ $_ := set $this.secrets "relay" "lantern-relay" }}{{ end }}
 {{- if .Values.worker.webhook.url }}
 {{- $_ := set $this.secrets "webhook" (required "worker.webhook.url needs worker.webhook.secret" .Values.worker.webhook.secret) }}
 {{- end -}}
@@ -20,9 +21,11 @@ spec:
       {{- include "lantern.pod" $this | nindent 6 }}
       # A drain waits for a store quorum and for room elsewhere, and a kill then would stop the calls.
       terminationGracePeriodSeconds: 86400
+      {{- if not .Values.relay.only }}
       # Clients send media straight to the node.
       hostNetwork: true
       dnsPolicy: ClusterFirstWithHostNet
+      {{- end }}
       containers:
         - {{ include "lantern.container" $this | indent 10 | trim }}
           env:
@@ -31,7 +34,7 @@ spec:
             - name: LANTERN_HOST
               valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
             - name: NODE_IP
-              valueFrom: {fieldRef: {fieldPath: status.hostIP}}
+              valueFrom: {fieldRef: {fieldPath: status.{{ ternary "podIP" "hostIP" .Values.relay.only }}}}
             # The brackets are for IPv6, and do no harm to IPv4.
             - {name: LANTERN_LISTEN, value: "[$(NODE_IP)]:7100"}
             - {name: LANTERN_OPS, value: "[$(NODE_IP)]:7109"}
