@@ -1429,7 +1429,7 @@ type Transport struct {
 	TalkerSlots *uint32 `protobuf:"varint,32,opt,name=talker_slots,json=talkerSlots,proto3,oneof" json:"talker_slots,omitempty"`
 	// If set, the worker chooses the subscriptions of the first video slot and the first audio slot.
 	View *View `protobuf:"bytes,33,opt,name=view,proto3" json:"view,omitempty"`
-	// The client may come through Route.relay_addresses.
+	// The client comes through Route.relay_addresses, if the cluster has any.
 	Relayed       bool `protobuf:"varint,40,opt,name=relayed,proto3" json:"relayed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

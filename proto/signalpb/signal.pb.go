@@ -1111,8 +1111,11 @@ type Route struct {
 	// previous owner, which then stops.
 	Succession []byte `protobuf:"bytes,11,opt,name=succession,proto3" json:"succession,omitempty"`
 	// The addresses of the cluster's relays, as "ip:port", if it has any. Each serves UDP and
-	// passive ICE-TCP (RFC 6544), for a Transport that is relayed, and leads to every later owner too.
+	// passive ICE-TCP (RFC 6544). If the addresses above are these, the transport is relayed: it
+	// keeps its path and ICE credentials under every later owner, and has no standby.
 	RelayAddresses []string `protobuf:"bytes,40,rep,name=relay_addresses,json=relayAddresses,proto3" json:"relay_addresses,omitempty"`
+	// Answers Report.probe.
+	Probed bool `protobuf:"varint,41,opt,name=probed,proto3" json:"probed,omitempty"`
 	// This owner and all later ones take the controlling role in ICE, if the client's
 	// checks ask for that. docs/protocol.md says how.
 	Nominates bool `protobuf:"varint,12,opt,name=nominates,proto3" json:"nominates,omitempty"`
@@ -1237,6 +1240,13 @@ func (x *Route) GetRelayAddresses() []string {
 		return x.RelayAddresses
 	}
 	return nil
+}
+
+func (x *Route) GetProbed() bool {
+	if x != nil {
+		return x.Probed
+	}
+	return false
 }
 
 func (x *Route) GetNominates() bool {
@@ -1675,8 +1685,11 @@ type Report struct {
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	GapMs uint32                 `protobuf:"varint,2,opt,name=gap_ms,json=gapMs,proto3" json:"gap_ms,omitempty"`
 	// The local candidate's type and protocol, such as "relay/tls". At most 40 bytes.
-	Path          string  `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
-	Checks        *Checks `protobuf:"bytes,4,opt,name=checks,proto3" json:"checks,omitempty"`
+	Path   string  `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
+	Checks *Checks `protobuf:"bytes,4,opt,name=checks,proto3" json:"checks,omitempty"`
+	// Nothing has come from the worker for a while. It sends some RTCP, and a Route that says so.
+	// A client that gets only the Route has lost its path, and not its worker or its network.
+	Probe         bool `protobuf:"varint,40,opt,name=probe,proto3" json:"probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1737,6 +1750,13 @@ func (x *Report) GetChecks() *Checks {
 		return x.Checks
 	}
 	return nil
+}
+
+func (x *Report) GetProbe() bool {
+	if x != nil {
+		return x.Probe
+	}
+	return false
 }
 
 // Checks is how a client's ICE checks of its present route fare. It holds until
@@ -2470,7 +2490,7 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x04life\x18\n" +
 	" \x01(\x04R\x04life\x12-\n" +
 	"\x06missed\x18\v \x03(\v2\x15.lantern.signal.EventR\x06missed\x12\x14\n" +
-	"\x05store\x18\x0f \x01(\x06R\x05store\"\x84\x04\n" +
+	"\x05store\x18\x0f \x01(\x06R\x05store\"\x9c\x04\n" +
 	"\x05Route\x12\x1c\n" +
 	"\ttransport\x18\x01 \x01(\x04R\ttransport\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x1b\n" +
@@ -2487,7 +2507,8 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\n" +
 	"succession\x18\v \x01(\fR\n" +
 	"succession\x12'\n" +
-	"\x0frelay_addresses\x18( \x03(\tR\x0erelayAddresses\x12\x1c\n" +
+	"\x0frelay_addresses\x18( \x03(\tR\x0erelayAddresses\x12\x16\n" +
+	"\x06probed\x18) \x01(\bR\x06probed\x12\x1c\n" +
 	"\tnominates\x18\f \x01(\bR\tnominates\x12+\n" +
 	"\x11standby_addresses\x18\r \x03(\tR\x10standbyAddresses\x12\x18\n" +
 	"\astandby\x18\x0e \x01(\x06R\astandby\"[\n" +
@@ -2519,12 +2540,13 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x06checks\x18\x02 \x01(\v2\x16.lantern.signal.ChecksR\x06checks\"1\n" +
 	"\x05Reach\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04lost\x18\x02 \x01(\bR\x04lost\"y\n" +
+	"\x04lost\x18\x02 \x01(\bR\x04lost\"\x8f\x01\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x15\n" +
 	"\x06gap_ms\x18\x02 \x01(\rR\x05gapMs\x12\x12\n" +
 	"\x04path\x18\x03 \x01(\tR\x04path\x12.\n" +
-	"\x06checks\x18\x04 \x01(\v2\x16.lantern.signal.ChecksR\x06checks\"L\n" +
+	"\x06checks\x18\x04 \x01(\v2\x16.lantern.signal.ChecksR\x06checks\x12\x14\n" +
+	"\x05probe\x18( \x01(\bR\x05probe\"L\n" +
 	"\x06Checks\x12\"\n" +
 	"\rround_trip_ms\x18\x01 \x01(\rR\vroundTripMs\x12\x1e\n" +
 	"\n" +

@@ -88,12 +88,18 @@ func (r *reporter) send(now time.Duration) {
 // realign brings the next report forward, once video's skew has changed by as much as lips would show.
 func (s *slot) realign(now time.Duration) {
 	if m := s.member; s.rate == videoRate && (s.skew-s.reportedSkew).Abs() > unnoticedSkew {
-		if s.reportedSkew = s.skew; m.reporter.prompt == 0 {
-			m.reporter.due = now
-			m.wake(now)
-		}
-		m.reporter.prompt = promptReports
+		s.reportedSkew = s.skew
+		m.ReportPromptly(now)
 	}
+}
+
+// ReportPromptly sends the member a report at once, and again in case that is lost.
+func (m *Member) ReportPromptly(now time.Duration) {
+	if m.reporter.prompt == 0 {
+		m.reporter.due = now
+		m.wake(now)
+	}
+	m.reporter.prompt = promptReports
 }
 
 // receptionBlocks describes the streams that the member has sent since the last report.

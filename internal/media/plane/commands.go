@@ -63,6 +63,7 @@ func (c mute) apply(part *partition)         { part.media.Mute(c.track, c.muted)
 // The owner's commands for a transport.
 type (
 	disconnect     struct{}
+	probe          struct{}
 	subscribe      struct{ subscription *signalpb.Subscription }
 	listen         struct{ may bool }
 	confirm        struct{ ssrcs []uint32 }
@@ -81,6 +82,7 @@ type (
 )
 
 func (disconnect) apply(p *peer)       { p.remove() }
+func (probe) apply(p *peer)            { p.probe() }
 func (c subscribe) apply(p *peer)      { p.subscribe(c.subscription) }
 func (c listen) apply(p *peer)         { p.listen(c.may) }
 func (c confirm) apply(p *peer)        { p.confirm(c.ssrcs) }

@@ -151,6 +151,12 @@ func (p *peer) subscribe(sub *signalpb.Subscription) {
 	}
 }
 
+func (p *peer) probe() {
+	if p.member != nil {
+		p.member.ReportPromptly(p.partition.now())
+	}
+}
+
 func (p *peer) listen(may bool) {
 	if p.member != nil {
 		p.member.Listen(may)

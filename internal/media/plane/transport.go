@@ -103,6 +103,9 @@ func (h *Peer) Subscribe(sub *signalpb.Subscription) {
 // Listen says whether the participant may receive media. Without that, its slots are cleared.
 func (h *Peer) Listen(may bool) { h.do(listen{may}) }
 
+// Probe sends the client a few RTCP reports in a row.
+func (h *Peer) Probe() { h.do(probe{}) }
+
 // Confirm takes the client's word that it expects these SSRCs.
 func (h *Peer) Confirm(ssrcs []uint32) { h.do(confirm{ssrcs}) }
 

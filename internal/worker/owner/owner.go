@@ -234,6 +234,7 @@ func (o *Owner) fromClient(s *Session, m *clusterpb.ToWorker, waited uint64) {
 		p.peer.Confirm(kind.Confirm.Ssrcs)
 	case *clusterpb.ToWorker_Report:
 		o.transports.noteGap(p, kind.Report)
+		o.transports.probe(p, kind.Report)
 		o.qualities.note(p, kind.Report)
 	}
 }

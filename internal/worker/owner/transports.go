@@ -33,6 +33,9 @@ type transport struct {
 	// relayed says that its media still goes through the old owner of a drain, and relayLapsed that it fell silent there.
 	relayed, relayLapsed bool
 
+	// probed is when the client was last sent a probe.
+	probed time.Duration
+
 	connection connection
 }
 
@@ -207,6 +210,20 @@ func (t *transports) enterLineage(lineage uint64) {
 	if lineage != 0 && lineage != t.lineage {
 		t.lineage = lineage
 		t.media.Freeze()
+	}
+}
+
+// probeSpacing bounds the work that a client can cause by asking for probes.
+const probeSpacing = 250 * time.Millisecond
+
+// probe sends a client something by both of its paths, if it asks.
+func (t *transports) probe(p *person, report *signalpb.Report) {
+	if now := t.clock(); report.Probe && t.forwarding() && now-p.probed >= probeSpacing {
+		p.probed = now
+		p.peer.Probe()
+		route := t.route(p)
+		route.Probed = true
+		t.tell(p, route)
 	}
 }
 

@@ -747,7 +747,7 @@ export type Transport = Message<"lantern.signal.Transport"> & {
   view?: View | undefined;
 
   /**
-   * The client may come through Route.relay_addresses.
+   * The client comes through Route.relay_addresses, if the cluster has any.
    *
    * @generated from field: bool relayed = 40;
    */
