@@ -27,7 +27,11 @@ type audit struct {
 	frames map[[2]uint32]int
 	// sequences holds each epoch's first and last transport-wide sequence number.
 	sequences map[uint32][2]uint16
+	// nominations has all that any worker has sent.
+	nominations []nomination
 }
+
+const relayedPackets = "packets that a drain relayed"
 
 type simStream struct {
 	// These are of the last packet sent.
@@ -84,6 +88,9 @@ func (t *simTransport) auditRTP(from *Worker, datagram []byte) *simPacket {
 	epoch := p.CSRC[0]
 	w.Require(t.c.room.mayCarry(from, epoch), "P3", "%s sends %s a packet labelled with epoch %d", from.Name, name, epoch)
 	w.Require(epoch >= uint32(from.left[t]), "P3", "%s wakes and sends epoch %d to %s, which had moved on", from.Name, epoch, name)
+	if claim := t.c.room.Claim; epoch == uint32(claim.Epoch) && from.ID != claim.Owner.Id {
+		w.Seen[relayedPackets]++
+	}
 	sequence := binary.BigEndian.Uint16(p.GetExtension(sequenceID))
 	if ends, begun := t.sequences[epoch]; begun {
 		t.sequences[epoch] = [2]uint16{ends[0], sequence}

@@ -147,22 +147,33 @@ func TestACopyFromAnotherLineageIsNotContinued(t *testing.T) {
 
 // Each change here commits after the standby's last Prepare, and so comes with the claim.
 func TestAStandbyTakesOverWithWhatItsOwnerWroteSince(t *testing.T) {
-	schedule(t, ShortBlocks, func(_ *World, r *Room) { r.killAfterCopy(joinCommitted, func() { r.Visit() }) }, "standbys used")
+	failAfterCopy(t, joinCommitted, func(r *Room) { r.Visit() })
 }
 
 func TestAStandbyUsesNoKeysThatWereReplacedSince(t *testing.T) {
-	schedule(t, ShortBlocks, func(_ *World, r *Room) { r.killAfterCopy(keysCommitted, r.Clients[0].reconnect) }, "standbys used")
+	failAfterCopy(t, keysCommitted, func(r *Room) { r.Clients[0].reconnect() })
 }
 
-// killAfterCopy makes a change just after the standby's copy was brought up to date, and kills the owner soon after a step.
-func (r *Room) killAfterCopy(s step, change func()) {
-	w, sent := r.w, r.watchLogs()
-	w.Store.trusting = true
-	w.Until(func() bool { return len(sent.prepares) > 0 })
-	change()
-	r.at(s, func() { w.after(40*ms, nil, r.Owner().Kill) })
-	w.Until(func() bool { return len(sent.assigns) > 0 })
-	w.Require(len(sent.prepares) == 1 && sent.wholeLogs() == 0, "schedule", "the copy has had the change")
-	r.requireTrueState()
-	w.Run(4 * second)
+// failAfterCopy makes a change just after the standby's copy was brought up to date, and fails the owner soon after a step.
+func failAfterCopy(t *testing.T, s step, change func(*Room)) {
+	for name, fault := range map[string]func(*Worker){"a kill": (*Worker).Kill, "a pause": func(sw *Worker) { sw.Pause(2 * second) }} {
+		t.Run(name, func(t *testing.T) {
+			schedule(t, ShortBlocks, func(w *World, r *Room) {
+				sent := r.watchLogs()
+				w.Store.trusting = true
+				w.Until(func() bool { return len(sent.prepares) > 0 })
+				change(r)
+				r.at(s, func() {
+					w.after(40*ms, nil, func() {
+						w.Require(len(sent.prepares) == 1, "schedule", "the copy has had the change")
+						fault(r.Owner())
+					})
+				})
+				w.Until(func() bool { return len(sent.assigns) > 0 })
+				w.Require(sent.wholeLogs() == 0, "expectation", "the whole log is sent")
+				r.requireTrueState()
+				w.Run(4 * second)
+			}, "standbys used")
+		})
+	}
 }

@@ -383,9 +383,17 @@ func (w *World) Finish() {
 }
 
 // RandomRun plays the schedule of a seed, with the faults that inject draws.
-func RandomRun(seed uint64, inject func(*World)) *World {
+func RandomRun(seed uint64, inject func(*World)) *World { return randomRun(seed, 0, inject) }
+
+// RandomRunWithStandbys is RandomRun in which all clients, or half of them, keep a pair to their standby.
+func RandomRunWithStandbys(seed uint64, inject func(*World)) *World {
+	return randomRun(seed, []float64{1, 1, 0.5}[seed%3], inject)
+}
+
+func randomRun(seed uint64, controlled float64, inject func(*World)) *World {
 	kinds := []*logpb.Settings{ShortBlocks, LongJumps, ShortBlocks, nil}
 	w := New(seed, kinds[seed%4], kinds[seed/4%4])
+	w.Controlled = controlled
 	w.loss, w.jitter = pick(w, 0, 0.005), pick(w, 0, 4*ms)
 	w.Run(w.upTo(pick(w, 300*ms, 4*time.Second)))
 	for faults := 4 + w.random.IntN(10); faults > 0 && w.broken == ""; faults-- {

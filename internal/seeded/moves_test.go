@@ -12,8 +12,9 @@ import (
 
 // requireQuickMove drains a room of ten behind gateways that take up to cost for each event.
 // The new owner must have answered everybody's check within 200 ms of the cut.
-func requireQuickMove(t *testing.T, cost time.Duration) {
+func requireQuickMove(t *testing.T, cost time.Duration, controlled float64) {
 	w := New(1, nil)
+	w.Controlled = controlled
 	r := w.Rooms[0]
 	for w.Run(second); len(r.Clients) < 10; {
 		r.Visit()
@@ -39,12 +40,12 @@ func requireQuickMove(t *testing.T, cost time.Duration) {
 
 func TestEverybodyReachesTheNewOwnerSoonAfterADrainsCut(t *testing.T) {
 	t.Parallel()
-	requireQuickMove(t, 0)
+	requireQuickMove(t, 0, 0)
 }
 
-// Clients hear of the new route only after the cut, so the gateways' queues are part of the wait.
+// Clients without a standby hear of the new route only after the cut, so the gateways' queues are part of the wait.
 func TestEverybodyBehindBusyGatewaysReachesTheNewOwnerAsSoon(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "the move took")
-	requireQuickMove(t, 50*ms)
+	requireQuickMove(t, 50*ms, 0)
 }

@@ -131,6 +131,16 @@ var mutants = []mutant{
 	{"owners share the store's clock", TestASuccessorThatStallsDiscardsWhatWasRelayed, "P5|P6", edits{mutate.Value("clock-offset", "3600e9")}},
 	{"a late Assign does not set the clock", TestAnAssignWaitsOutAStallWhileTheOldOwnerStillSends, "P5", edits{mutate.Zero("store-time")}},
 
+	// Standbys.
+	{"a standby nominates after its claim", TestMediaReturnsThroughTheStandbyWithNoGateway, "P6", edits{mutate.Skip("nominate")}},
+	{"the epoch orders nominations", TestMediaReturnsThroughTheStandbyWithNoGateway, "P3|P6", edits{mutate.Zero("nomination-rank")}},
+	{"a lost nomination is repeated", TestANominationThatIsLostIsRepeated, "P6", edits{mutate.Skip("repeat-nomination")}},
+	{"a drain relays until a nomination is answered", TestADrainLosesNothingThoughThePairsToTheStandbyHaveDied, "P6", edits{mutate.True("relay-until-answered")}},
+	{"a late nomination brings no media", TestAStandbyThatStallsBeforeItsTakeoverSendsNoMedia, "P3", edits{mutate.True("late-takeover")}},
+	{"the answer to a late nomination brings none either", TestAStandbyThatStallsBeforeItsTakeoverSendsNoMedia, "P3", edits{mutate.True("answer-after-stall")}},
+	{"clients are told of each new standby", TestAStandbyIsReplaced, "P6", edits{mutate.False("tell-standby")}},
+	{"news of a standby waits for the Assign", TestTheNewsOfAStandbyOvertakesTheAssign, "P6", edits{mutate.Skip("early-standby")}},
+
 	// Handoffs.
 	{"a preparation is continued without a gap", TestAStalePreparationIsNotContinued, "P1|P2|P4", edits{mutate.False("prepared-position"), mutate.False("prepared-gap"), mutate.False("follow-gap")}},
 	{"a prepared successor applies the log's tail", TestAPreparedSuccessorAppliesWhatWasLoggedMeanwhile, "P1|P2|P4|P6", edits{mutate.Value("apply-tail", "func(e *logpb.Entry) *logpb.Entry { e.Detail, e.Event = nil, nil; return e }($)")}},

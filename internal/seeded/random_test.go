@@ -31,6 +31,10 @@ func TestRandomSchedulesUnderStrain(t *testing.T) { playFaults(t, (*World).Strai
 
 func TestRandomSchedulesOfLateCopies(t *testing.T) { playFaults(t, (*World).LateCopy) }
 
+func TestRandomSchedulesWithStandbys(t *testing.T) {
+	playSeeds(t, func(seed uint64) *World { return RandomRunWithStandbys(seed, (*World).StrikeStandby) }, "checks of P6")
+}
+
 func TestRandomSchedulesOfMeetings(t *testing.T) { playSeeds(t, RandomMeetings, "meetings") }
 
 // These are the random meetings, with a policy that changes while copies of joins are on their way.

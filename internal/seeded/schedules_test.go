@@ -23,8 +23,15 @@ const second = time.Second
 // schedule plays a script on a call that is under way, beside a bystander's.
 func schedule(t *testing.T, settings *logpb.Settings, script func(*World, *Room), reached ...string) {
 	t.Helper()
+	scheduleWith(t, 0, settings, script, reached...)
+}
+
+// scheduleWith is schedule for a share of clients that keep a pair to their standby.
+func scheduleWith(t *testing.T, controlled float64, settings *logpb.Settings, script func(*World, *Room), reached ...string) {
+	t.Helper()
 	t.Parallel()
 	w := New(1, settings, ShortBlocks)
+	w.Controlled = controlled
 	w.Run(4500 * ms)
 	script(w, w.Rooms[0])
 	w.Until(func() bool { return len(w.traps) == 0 })
@@ -334,25 +341,14 @@ func TestAPublisherComesBackInAnotherPartition(t *testing.T) {
 
 func TestADrainLosesNoFrameAndNeedsNoKeyframe(t *testing.T) {
 	schedule(t, ShortBlocks, func(w *World, r *Room) {
-		keyframes, first := w.Seen["keyframes"], r.Clients[0].tracks[0].frame
+		requireNoLoss := r.watchFrames()
 		for range 3 {
 			r.Clients[0].absence = 150 * ms // So that it needs the relay.
 			r.Clients[0].conn.Close()
 			r.Owner().Drain()
 			w.Run(2 * second)
 		}
-		for _, c := range r.Clients {
-			for _, track := range c.watches.tracks {
-				packets := 1
-				if track.video {
-					packets = 2
-				}
-				for frame := first; frame < track.frame-5; frame++ {
-					w.Require(c.transport.frames[[2]uint32{track.id, frame}] >= packets, "P6", "%s lost frame %d of track %q", c.name, frame, track.mid())
-				}
-			}
-		}
-		w.Require(w.Seen["keyframes"] == keyframes && w.Seen["rolls"] == 0, "P6", "a drain cost a keyframe or a roll")
+		requireNoLoss()
 	}, "CAUSE_DRAINED")
 }
 
@@ -377,7 +373,9 @@ func TestADrainAfterRestartsOfMostStoreNodesNeedsNoHandshake(t *testing.T) {
 	t.Run("four", drainAfter(4))
 }
 
-func TestEveryMishapAtEveryStepOfAHandoff(t *testing.T) {
+func TestEveryMishapAtEveryStepOfAHandoff(t *testing.T) { playEveryMishap(t, 0) }
+
+func playEveryMishap(t *testing.T, controlled float64) {
 	for _, m := range mishaps {
 		for _, s := range steps {
 			handoffs := map[string]func(*Worker){"drain": (*Worker).Drain}
@@ -386,7 +384,7 @@ func TestEveryMishapAtEveryStepOfAHandoff(t *testing.T) {
 			}
 			for name, begin := range handoffs {
 				t.Run(name+", "+string(s)+", "+m.name, func(t *testing.T) {
-					schedule(t, ShortBlocks, func(_ *World, r *Room) {
+					scheduleWith(t, controlled, ShortBlocks, func(_ *World, r *Room) {
 						r.at(s, func() { m.inject(r) })
 						begin(r.Owner())
 					})
@@ -459,5 +457,25 @@ func TestARoomThatPanicsHarmsNoOther(t *testing.T) {
 			w.Finish()
 			w.Verdict(t, "checks of P6")
 		})
+	}
+}
+
+// watchFrames returns a check that every frame from now on has been played, with no keyframe and no change of SSRC.
+func (r *Room) watchFrames() (requireNoLoss func()) {
+	w := r.w
+	keyframes, first := w.Seen["keyframes"], r.Clients[0].tracks[0].frame
+	return func() {
+		for _, c := range r.Clients {
+			for _, track := range c.watches.tracks {
+				packets := 1
+				if track.video {
+					packets = 2
+				}
+				for frame := first; frame < track.frame-5; frame++ {
+					w.Require(c.transport.frames[[2]uint32{track.id, frame}] >= packets, "P6", "%s lost frame %d of track %q", c.name, frame, track.mid())
+				}
+			}
+		}
+		w.Require(w.Seen["keyframes"] == keyframes && w.Seen["rolls"] == 0, "P6", "a drain cost a keyframe or a roll")
 	}
 }

@@ -99,8 +99,13 @@ type simTransport struct {
 	target, checking netip.AddrPort
 	answered, keyed  bool
 	// deaf drops all that comes.
-	deaf              bool
+	deaf bool
+	// cutOffFrom is a worker that no datagram passes to or from, or nil.
+	cutOffFrom        *Worker
 	checked, reported time.Duration
+
+	// controlled is nil if the client takes workers for ICE-lite, as those of the last release do.
+	controlled *controlledICE
 
 	audit
 }
@@ -155,18 +160,23 @@ func (t *simTransport) follow(route *signalpb.Route, seamless bool) {
 	for _, ssrc := range route.Ssrcs {
 		t.told[ssrc] = true
 	}
-	if moved {
-		t.checking, t.answered = netip.MustParseAddrPort(route.Addresses[0]), false
-		t.check()
-		if !seamless {
-			t.target = t.checking
-		}
+	if old == nil && route.Nominates && c.w.Controlled > 0 && c.w.chance(c.w.Controlled) {
+		t.controlled = &controlledICE{t: t}
+	}
+	if !moved {
+		return
+	}
+	if t.checking, t.answered = netip.MustParseAddrPort(route.Addresses[0]), false; t.controlled != nil {
+		t.controlled.moved()
+	} else if t.check(); !seamless {
+		t.target = t.checking
 	}
 }
 
 func (t *simTransport) send(to netip.AddrPort, datagram []byte) {
-	w := t.c.w
-	w.datagram(func() { w.sockets[to].arrive(udp.Datagram{Data: datagram, From: t.address}) })
+	if w := t.c.w; w.sockets[to].of != t.cutOffFrom {
+		w.datagram(func() { w.sockets[to].arrive(udp.Datagram{Data: datagram, From: t.address}) })
+	}
 }
 
 func (t *simTransport) check() {
@@ -180,10 +190,14 @@ func (t *simTransport) tick() {
 	switch {
 	case t.route == nil:
 		return
+	case t.controlled != nil:
+		if t.controlled.tick(); t.answered && !t.keyed {
+			t.shakeHands()
+		}
 	case !t.answered || now-t.checked > 2*time.Second:
 		t.check()
 	case !t.keyed:
-		t.send(t.checking, append([]byte{handshakeByte}, t.keys[:]...))
+		t.shakeHands()
 	}
 	if !t.keyed {
 		return
@@ -198,6 +212,8 @@ func (t *simTransport) tick() {
 		t.sendRTCP(&rtcp.ReceiverReport{Reports: t.blocks()})
 	}
 }
+
+func (t *simTransport) shakeHands() { t.send(t.checking, append([]byte{handshakeByte}, t.keys[:]...)) }
 
 func (t *simTransport) sendRTCP(packet rtcp.Packet) {
 	t.send(t.target, orPanic(t.seal.EncryptRTCP(nil, orPanic(packet.Marshal()), nil)))
@@ -244,7 +260,10 @@ func (t *simTransport) wire(from *simSocket, datagram []byte) {
 	var deliver func()
 	switch {
 	case datagram[0] < 4:
-		deliver = func() { t.stunAnswered(from.address, datagram) }
+		m := &stun.Message{Raw: datagram}
+		t.c.w.Require(m.Decode() == nil, "P6", "%s is sent malformed STUN", t.c.name)
+		t.auditSTUN(from.of, m)
+		deliver = func() { t.receiveSTUN(from.address, m) }
 	case datagram[0] == handshakeByte:
 		deliver = func() {
 			t.keyed = true
@@ -258,15 +277,16 @@ func (t *simTransport) wire(from *simSocket, datagram []byte) {
 		deliver = func() { t.play(p) }
 	}
 	t.c.w.datagram(func() {
-		if t == t.c.transport && !t.deaf {
+		if t == t.c.transport && !t.deaf && from.of != t.cutOffFrom {
 			deliver()
 		}
 	})
 }
 
-func (t *simTransport) stunAnswered(from netip.AddrPort, datagram []byte) {
-	answer := &stun.Message{Raw: datagram}
-	if !t.answered && answer.Decode() == nil && stun.NewShortTermIntegrity(t.route.IcePassword).Check(answer) == nil {
+func (t *simTransport) receiveSTUN(from netip.AddrPort, m *stun.Message) {
+	if t.controlled != nil {
+		t.controlled.receive(from, m)
+	} else if !t.answered && stun.NewShortTermIntegrity(t.route.IcePassword).Check(m) == nil {
 		t.answered, t.target = true, from
 		t.c.w.reach(clientMoved, t.c.room.name)
 	}

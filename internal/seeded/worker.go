@@ -96,7 +96,7 @@ func (w *World) addWorker() {
 	for range 2 {
 		sw.loops, sw.awake = append(sw.loops, sw.Plane.AddLoop(socket)), append(sw.awake, false)
 	}
-	hello := &clusterpb.Hello{Worker: self, Version: room.Version, Shards: 1}
+	hello := &clusterpb.Hello{Worker: self, MediaAddresses: sw.Plane.Addresses(), Version: room.Version, Shards: 1}
 	sw.shards = w.Store.connect(&simShards{in: &sw.process, hello: hello, onLeader: sw.Sync, onMessage: sw.FromStore})
 	sw.Store = sw.shards
 	w.Store.observer.Opened(w.clock(), hello)
@@ -267,6 +267,14 @@ type simSocket struct {
 func (s *simSocket) arrive(d udp.Datagram) {
 	if !s.of.dead && !s.of.firewalled && len(s.input) < 512 {
 		s.input = append(s.input, d)
+	}
+	if sw := s.of; !sw.awake[0] && len(s.input) == 1 {
+		// A worker without rooms looks at its port now and then, since it may be a standby.
+		sw.w.after(100*ms, &sw.process, func() {
+			if !sw.awake[0] {
+				sw.pass(0)
+			}
+		})
 	}
 }
 

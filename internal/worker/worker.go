@@ -184,7 +184,8 @@ func (w *Worker) assign(assign *clusterpb.Assign) bool {
 	o := owner.New(&w.Host, assign, prepared)
 	w.started[name] = o.Epoch()
 	w.owners[name] = append(w.owners[name], o)
-	w.tellStandby(w.standbys[name].Standby) // The news may have overtaken the Assign.
+	// The news of a standby may have overtaken the Assign.
+	w.tellStandby(w.standbys[name].Standby) //mutant:early-standby
 	w.dropEarly(name, func(early earlySessions) bool {
 		theirs := early.sessions[0].Epoch() == o.Epoch()
 		if theirs {

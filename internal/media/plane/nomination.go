@@ -30,7 +30,7 @@ func (t Takeover) apply(part *partition) {
 		return
 	}
 	for m := range part.media.Members() {
-		part.peers[m.ID()].adopt()
+		part.peers[m.ID()].adopt() //mutant:nominate
 	}
 }
 
@@ -46,7 +46,8 @@ func (p *peer) adopt() {
 	nominations.Inc()
 	p.own()
 	// An owner that is late may have stalled, and been replaced. It waits to hear from the client.
-	if p.obeyAgent(); p.path.Remote.IsValid() && part.now()-part.takeover.Claimed < StallTimeout {
+	if p.obeyAgent(); p.path.Remote.IsValid() && part.now()-part.takeover.Claimed < StallTimeout { //mutant:late-takeover
+		p.expected = part.clock
 		p.member.GuessRoundTrip(p.agent.RoundTrip())
 		p.member.Hear(part.now())
 	}
@@ -54,7 +55,10 @@ func (p *peer) adopt() {
 
 func (p *peer) own() {
 	part := p.partition
-	p.agent.Own(ice.Claim{Epoch: part.Epoch, Rank: p.rank, Proof: part.takeover.Proof}, part.clock, p.sendSTUN)
+	p.agent.Own(ice.Claim{
+		Epoch: part.Epoch, Proof: part.takeover.Proof,
+		Rank: p.rank, //mutant:nomination-rank
+	}, part.clock, p.sendSTUN)
 }
 
 // checkedAsControlling takes an authentic check from a client that wants to be controlled.
@@ -67,6 +71,7 @@ func (p *peer) checkedAsControlling(m *ice.Message, path udp.Path) {
 		p.agent = ice.NewAgent(rand.Uint64())
 		p.own()
 	}
+	p.expected = p.partition.clock
 	p.agent.Checked(m, icePath(path), p.partition.clock, p.sendSTUN)
 	p.obeyAgent()
 	p.consent(false)
@@ -75,8 +80,10 @@ func (p *peer) checkedAsControlling(m *ice.Message, path udp.Path) {
 func (p *peer) receiveAnswer(d *udp.Datagram) {
 	m := &p.partition.loop.message
 	if p.agent != nil && m.Parse(d.Data) && p.agent.Answered(m, icePath(d.Path()), p.partition.clock, p.sendSTUN) {
-		p.obeyAgent()
-		p.consent(true)
+		// A client that has moved on answers an old owner's nomination too, though it does not follow it.
+		if p.obeyAgent(); p.expected > p.partition.stall { //mutant:answer-after-stall
+			p.consent(true)
+		}
 	}
 }
 
@@ -95,7 +102,7 @@ func (p *peer) obeyAgent() {
 		p.reach(path)
 	case p.agent.Reached() && path != p.path:
 		p.path, p.mediaAt = path, part.now()
-	case found && !p.handle.Reached() && part.toPrevious.link == nil:
+	case found && !p.handle.Reached() && part.toPrevious.link == nil: //mutant:relay-until-answered
 		// The pair may have died since it last answered, so a drain keeps to its relay meanwhile.
 		p.path = path
 	}
@@ -115,7 +122,7 @@ func (part *partition) repeatChecks() {
 	part.checking, part.checksDue = nil, never
 	for _, p := range checking {
 		if p.checking = false; p.agent != nil && !p.closed {
-			p.agent.Tick(part.clock, p.sendSTUN)
+			p.agent.Tick(part.clock, p.sendSTUN) //mutant:repeat-nomination
 			p.obeyAgent()
 		}
 	}

@@ -46,6 +46,8 @@ type peer struct {
 	// checking says that it is in its partition's list of that name.
 	checking bool
 
+	// expected is when the client was last known to want this worker: by a check of its own, or by a fresh claim. It is on the worker's clock.
+	expected time.Duration
 	// noticed is when a proof of succession was last looked at.
 	noticed time.Duration
 

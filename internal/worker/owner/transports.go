@@ -126,7 +126,7 @@ func (t *transports) setStandby(standby *logpb.Worker) {
 		return
 	}
 	for _, id := range slices.Sorted(maps.Keys(t.people)) {
-		if p := t.people[id]; len(p.sessions) > 0 {
+		if p := t.people[id]; len(p.sessions) > 0 { //mutant:tell-standby
 			t.tell(p, t.route(p))
 		}
 	}

@@ -1,0 +1,155 @@
+package seeded
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/pion/stun/v4"
+
+	"github.com/lanternwork/lantern/internal/media/ice"
+	"github.com/lanternwork/lantern/internal/worker/owner"
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+// nominationPatience is how long a client waits for the nomination of a standby that it knows to have taken over.
+const nominationPatience = 150 * ms
+
+// controlledICE is the ICE agent of a client that lets workers choose its path. Like Chromium's,
+// it knows nothing of epochs, and sends to whichever worker has nominated with the highest value.
+// It forgets no pair, so every worker that it has ever checked may try that.
+type controlledICE struct {
+	t *simTransport
+	// workers and own are the credentials of the last ICE restart, and generation counts those.
+	workers, own ice.Credentials
+	generation   uint32
+	// passwords has its own of every generation.
+	passwords []string
+	// pairs are those that it checks.
+	pairs   []*checkedPair
+	standby netip.AddrPort
+	highest uint32
+	// restartAt is when it gives up on a nomination, or 0.
+	restartAt time.Duration
+}
+
+type checkedPair struct {
+	worker   netip.AddrPort
+	answered bool
+	checked  time.Duration
+}
+
+// moved takes the route of a new owner.
+func (a *controlledICE) moved() {
+	t := a.t
+	if t.answered = t.target == t.checking && t.checking == a.standby; t.checking == a.standby {
+		a.standby, a.restartAt = netip.AddrPort{}, t.c.w.Now+nominationPatience
+	} else {
+		a.restart()
+	}
+}
+
+func (a *controlledICE) restart() {
+	t := a.t
+	if a.generation++; a.generation > 1 {
+		t.c.w.Seen[iceRestarts]++
+	}
+	a.workers = ice.Credentials{Ufrag: t.route.IceUfrag, Password: t.route.IcePassword}
+	a.own = ice.Credentials{Ufrag: fmt.Sprint("sim", a.generation), Password: fmt.Sprintf("%024d", t.c.w.random.Uint64())}
+	a.passwords = append(a.passwords, a.own.Password)
+	a.pairs, a.standby, a.restartAt = []*checkedPair{{worker: t.checking}}, netip.AddrPort{}, 0
+	a.check(a.pairs[0])
+}
+
+const iceRestarts = "ICE restarts of controlled clients"
+
+func (a *controlledICE) tick() {
+	t, now := a.t, a.t.c.w.Now
+	if a.restartAt != 0 && now > a.restartAt && !t.answered {
+		a.restart()
+	}
+	if named := t.route.StandbyAddresses; len(named) > 0 && t.answered && t.keyed && named[0] != a.standby.String() {
+		a.standby = netip.MustParseAddrPort(named[0])
+		// A former owner stands by only for checks that name a later epoch than its own.
+		a.workers = ice.Credentials{Ufrag: t.route.IceUfrag, Password: t.route.IcePassword}
+		a.pairs = []*checkedPair{{worker: t.checking, answered: true, checked: now}, {worker: a.standby}}
+	}
+	for _, p := range a.pairs {
+		if !p.answered || !t.answered && p.worker == t.checking && a.restartAt == 0 || now-p.checked > 2500*ms {
+			a.check(p)
+		}
+	}
+}
+
+func (a *controlledICE) check(p *checkedPair) {
+	p.checked = a.t.c.w.Now
+	delete(a.t.c.w.sockets[p.worker].of.left, a.t) // A worker that has woken may send to a client that it hears from afresh.
+	a.t.send(p.worker, orPanic(stun.Build(stun.BindingRequest, stun.NewTransactionIDSetter([stun.TransactionIDSize]byte{}),
+		stun.NewUsername(ice.ControlledUfrag(a.workers, a.own, a.generation)+":"+a.own.Ufrag), stun.NewShortTermIntegrity(a.workers.Password))).Raw)
+}
+
+func (a *controlledICE) receive(from netip.AddrPort, m *stun.Message) {
+	t := a.t
+	if m.Type != stun.BindingRequest {
+		for _, p := range a.pairs {
+			p.answered = p.answered || p.worker == from && stun.NewShortTermIntegrity(a.workers.Password).Check(m) == nil
+		}
+		return
+	}
+	i := slices.IndexFunc(a.passwords, func(password string) bool { return stun.NewShortTermIntegrity(password).Check(m) == nil })
+	if t.c.w.Require(i >= 0, "P6", "a check to %s is not under its password", t.c.name); i < 0 {
+		return
+	}
+	t.send(from, orPanic(stun.Build(m, stun.BindingSuccess, stun.NewShortTermIntegrity(a.passwords[i]))).Raw)
+	if value := nominationIn(m); value > a.highest {
+		moved := from != t.target
+		if a.highest, t.target, t.answered = value, from, from == t.checking || from == a.standby; moved {
+			t.c.w.reach(clientMoved, t.c.room.name)
+		}
+		if moved && from == a.standby {
+			t.c.w.Seen[movesWithoutSignalling]++
+		}
+	}
+}
+
+const movesWithoutSignalling = "clients that moved before they were told"
+
+// nominationIn returns the value of a nomination, or 0 for any other message.
+func nominationIn(m *stun.Message) uint32 {
+	if value, err := m.Get(ice.AttrNomination); err == nil {
+		return binary.BigEndian.Uint32(value)
+	}
+	return 0
+}
+
+// auditSTUN checks a message that a worker sends, delivered or not. Only an owner that has begun to
+// forward may nominate, and none of its nominations may rank as high as one of a later owner's.
+func (t *simTransport) auditSTUN(from *Worker, m *stun.Message) {
+	w, r, value := t.c.w, t.c.room, nominationIn(m)
+	w.Require(t.controlled != nil || m.Type != stun.BindingRequest, "P6", "%s checks %s, which takes it for ICE-lite", from.Name, t.c.name)
+	if value == 0 {
+		w.Require(!m.Contains(stun.AttrUseCandidate), "P3", "%s nominates %s without a value", from.Name, t.c.name)
+		return
+	}
+	epoch := binary.BigEndian.Uint64(orPanic(m.Get(ice.AttrEpoch)))
+	claimed := slices.ContainsFunc(r.claims, func(c *logpb.Claim) bool { return c.Epoch == epoch && c.Owner.Id == from.ID })
+	w.Require(claimed, "P3", "%s nominates %s for epoch %d, which is not its own", from.Name, t.c.name, uint32(epoch))
+	o := from.Owner(r.name, epoch)
+	w.Require(o == nil || o.Phase() != owner.Starting, "P6", "%s nominates %s before it has the handoff state", from.Name, t.c.name)
+	if !t.keyed {
+		return // If the room moves now, the client makes another transport.
+	}
+	for _, other := range t.nominations {
+		inOrder := other.epoch == epoch || cmp.Compare(other.epoch, epoch) == cmp.Compare(other.value, value)
+		w.Require(inOrder, "P3", "%s is nominated with %d in epoch %d, and with %d in epoch %d", t.c.name, other.value, uint32(other.epoch), value, uint32(epoch))
+	}
+	t.nominations = slices.Compact(append(t.nominations, nomination{epoch, value}))
+}
+
+type nomination struct {
+	epoch uint64
+	value uint32
+}

@@ -1,0 +1,229 @@
+//go:build !race
+
+package seeded
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+)
+
+func withStandbys(t *testing.T, script func(*World, *Room), reached ...string) {
+	t.Helper()
+	scheduleWith(t, 1, index.DefaultSettings(), script, reached...)
+}
+
+// cutSignalling keeps a room's clients from their gateways, and excuses no gap in their media.
+func (r *Room) cutSignalling(length time.Duration) {
+	r.w.chatty = false
+	r.w.Run(100 * ms)
+	for _, c := range r.Clients {
+		c.Disconnect(length)
+	}
+}
+
+// requireMovedTo checks that everybody sends to a worker, and has sound and picture from it.
+func (r *Room) requireMovedTo(sw *Worker) {
+	w := r.w
+	w.Require(r.Owner() == sw, "P6", "the room has gone to %s, and not to its standby", r.Owner().Name)
+	for _, c := range r.Clients {
+		moved := w.sockets[c.transport.target].of == sw && c.mark == r.Claim.Epoch
+		w.Require(moved && w.Now-min(c.played[0], c.played[1]) < 100*ms, "P6", "%s has no media through the standby", c.name)
+	}
+}
+
+// crashUnannounced kills the owner while nobody has signalling, and then lets the room settle.
+func (r *Room) crashUnannounced() {
+	standby := r.Standby()
+	r.cutSignalling(second)
+	r.Owner().Kill()
+	r.w.Run(400 * ms)
+	r.requireMovedTo(standby)
+	r.w.Run(4 * second)
+}
+
+func TestMediaReturnsThroughTheStandbyWithNoGateway(t *testing.T) {
+	for name, fault := range map[string]func(*Worker){
+		"a kill":       (*Worker).Kill,
+		"a pause":      func(sw *Worker) { sw.Pause(2 * second) },
+		"an isolation": func(sw *Worker) { sw.Isolate(8 * second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			withStandbys(t, func(w *World, r *Room) {
+				old, standby := r.Owner(), r.Standby()
+				r.cutSignalling(9 * second)
+				fault(old)
+				w.Until(func() bool { return r.Owner() != old })
+				w.Run(150 * ms)
+				for range 20 { // The old owner wakes meanwhile, or goes on.
+					r.requireMovedTo(standby)
+					w.Run(200 * ms)
+				}
+				w.Run(6 * second)
+				w.Require(w.Seen[iceRestarts] == 0, "P6", "somebody restarted ICE")
+			}, "CAUSE_FAILED", movesWithoutSignalling)
+		})
+	}
+}
+
+func TestAStandbyIsReplaced(t *testing.T) {
+	for name, reason := range map[string]func(*Room){
+		"when it has taken over": (*Room).crashUnannounced,
+		"when it is killed":      func(r *Room) { r.Standby().Kill() },
+		"when it is drained":     func(r *Room) { r.Standby().Drain() },
+		"when it is cut off":     func(r *Room) { r.Standby().Isolate(12 * second) },
+		"though the news is lost": func(r *Room) {
+			old := r.Standby()
+			old.Kill()
+			r.w.Until(func() bool { return r.Standby() != nil && r.Standby() != old })
+			r.Owner().shards.leader.Close()
+			r.w.Store.Depose(100 * ms)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withStandbys(t, func(w *World, r *Room) {
+				reason(r)
+				w.Run(5 * second)
+				r.crashUnannounced()
+			})
+		})
+	}
+}
+
+func TestTheNewsOfAStandbyOvertakesTheAssign(t *testing.T) {
+	withStandbys(t, func(w *World, r *Room) {
+		next := r.Standby()
+		deliver := next.shards.onMessage
+		next.shards.onMessage = func(shard int, m *clusterpb.FromStore) {
+			if m.GetAssign() == nil {
+				deliver(shard, m)
+				return
+			}
+			next.injure("is slow to get a log", 3*second)
+			r.trouble(w.Now + 3*second)
+			w.after(3*second, &next.process, func() { deliver(shard, m) })
+		}
+		r.Owner().Kill()
+		w.Run(2900 * ms)
+		w.Require(r.running() == nil && r.Standby() != nil, "schedule", "the Assign came first")
+		w.Run(3 * second)
+		r.crashUnannounced()
+	})
+}
+
+func TestClientsRestartICEWhenTheStandbyIsOfNoUse(t *testing.T) {
+	for name, spoil := range map[string]func(*Room){
+		"it dies with the owner": func(r *Room) { r.Standby().Kill() },
+		"they never reached it": func(r *Room) {
+			old := r.Standby()
+			old.Kill()
+			r.w.Until(func() bool { return r.Standby() != nil && r.Standby() != old })
+			next := r.Standby()
+			next.firewalled = true
+			next.injure("is firewalled", 600*ms)
+			r.w.Run(500 * ms)
+			r.at(successorRuns, func() { next.firewalled = false })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withStandbys(t, func(w *World, r *Room) {
+				spoil(r)
+				r.Owner().Kill()
+				w.Run(700 * ms)
+				r.requireMovedTo(r.Owner())
+			}, "CAUSE_FAILED")
+		})
+	}
+}
+
+func TestANominationThatIsLostIsRepeated(t *testing.T) {
+	withStandbys(t, func(w *World, r *Room) {
+		standby := r.Standby()
+		r.cutSignalling(3 * second)
+		r.Clients[0].Deafen(150 * ms)
+		r.Owner().Kill()
+		w.Run(800 * ms)
+		r.requireMovedTo(standby)
+	})
+}
+
+func TestADrainThroughTheStandbyNeedsNoGatewayAndBarelyARelay(t *testing.T) {
+	withStandbys(t, func(w *World, r *Room) {
+		old, standby, requireNoLoss := r.Owner(), r.Standby(), r.watchFrames()
+		r.cutSignalling(3 * second)
+		old.Stopping.Store(true)
+		w.Run(1500 * ms)
+		r.requireMovedTo(standby)
+		w.Require(old.dead, "P6", "the old owner still relays")
+		w.Require(w.Seen[relayedPackets] <= 3*len(r.Clients)*3, "P6", "%d packets were relayed, which is over a frame for each viewer", w.Seen[relayedPackets])
+		requireNoLoss()
+	}, "CAUSE_DRAINED")
+}
+
+func TestADrainLosesNothingThoughThePairsToTheStandbyHaveDied(t *testing.T) {
+	withStandbys(t, func(w *World, r *Room) {
+		standby, requireNoLoss := r.Standby(), r.watchFrames()
+		for _, c := range r.Clients {
+			c.transport.cutOffFrom = standby
+		}
+		r.Owner().Stopping.Store(true)
+		w.Run(1500 * ms)
+		for _, c := range r.Clients {
+			c.transport.cutOffFrom = nil
+		}
+		w.Run(1500 * ms)
+		r.requireMovedTo(standby)
+		requireNoLoss()
+	}, "CAUSE_DRAINED", relayedPackets)
+}
+
+func TestDrainsLoseNoFrameInARoomWithBothKindsOfClient(t *testing.T) {
+	scheduleWith(t, 1, ShortBlocks, func(w *World, r *Room) {
+		w.Controlled = 0
+		r.Clients[1].reconnect()
+		w.Run(3 * second)
+		requireNoLoss := r.watchFrames()
+		for range 3 {
+			r.Owner().Drain()
+			w.Run(3 * second)
+		}
+		requireNoLoss()
+	}, "CAUSE_DRAINED")
+}
+
+func TestEverybodyWithAStandbyReachesTheNewOwnerSoonBehindBusyGateways(t *testing.T) {
+	t.Parallel()
+	requireQuickMove(t, 50*ms, 1)
+}
+
+// Its pairs are still good when it wakes, and it has yet to hear that the room has gone on to a third worker.
+func TestAStandbyThatStallsBeforeItsTakeoverSendsNoMedia(t *testing.T) {
+	withStandbys(t, func(w *World, r *Room) {
+		standby := r.Standby()
+		deliver := standby.shards.onMessage
+		standby.shards.onMessage = func(shard int, m *clusterpb.FromStore) {
+			if deliver(shard, m); m.GetAssign() != nil {
+				standby.shards.onMessage = deliver
+				standby.Isolate(4 * second)
+				standby.Pause(3 * second)
+			}
+		}
+		standby.hideFromWorkers(func() bool { return standby.shards.isolated })
+		r.Owner().Kill()
+		w.Run(5 * second)
+		w.Require(len(standby.left) > 0, "schedule", "nobody had moved on when it woke")
+	})
+}
+
+// The clients have been told of SSRCs that the log lacks.
+func TestAStandbyTakesOverAtTheEndOfAnOutage(t *testing.T) {
+	scheduleWith(t, 1, ShortBlocks, func(w *World, r *Room) {
+		w.Store.Depose(40 * second)
+		w.Run(40*second - ms)
+		r.Owner().Kill()
+	}, "rolls", "checks of P7", "CAUSE_FAILED")
+}
+
+func TestEveryMishapAtEveryStepOfAHandoffToAStandby(t *testing.T) { playEveryMishap(t, 1) }
