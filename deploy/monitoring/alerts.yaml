@@ -44,7 +44,7 @@ groups:
         expr: sum without (reason) (increase(lantern_worker_sheds_total{reason!~"cap|offender"}[2m])) > 0
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} has an overloaded loop, and is lowering people's video."
+          summary: "{{ $labels.instance }} is short of CPU, and is lowering people's video."
 
       - alert: LanternCertificateIsExpiring
         expr: |
@@ -149,6 +149,15 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: The media sockets of {{ $labels.instance }} overflow.
+
+      - alert: LanternWorkerDropsSends
+        expr: |
+          rate(lantern_worker_datagrams_dropped_total[5m]) > 0.001 * rate(lantern_worker_packets_sent_total[5m]) + 1
+          or rate(lantern_worker_send_queue_drops_total[5m]) > 0.001 * rate(lantern_worker_packets_sent_total[5m]) + 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The machine of {{ $labels.instance }} drops what it is to send.
 
       - alert: LanternRoomIsQuarantined
         expr: lantern_store_rooms_quarantined > 0

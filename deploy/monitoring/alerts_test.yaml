@@ -99,7 +99,7 @@ tests:
         alertname: LanternWorkerIsShedding
         exp_alerts:
           - exp_labels: {severity: page, instance: w1}
-            exp_annotations: {summary: "w1 has an overloaded loop, and is lowering people's video."}
+            exp_annotations: {summary: "w1 is short of CPU, and is lowering people's video."}
 
   - name: a certificate that is about to expire pages
     interval: 1m
@@ -305,3 +305,17 @@ tests:
           - exp_labels: {severity: page, instance: r2}
             exp_annotations:
               summary: The relay r2 cannot keep up with its packets.
+
+  - name: a full interface queue opens a ticket
+    interval: 1m
+    input_series:
+      - {series: 'lantern_worker_packets_sent_total{instance="w1"}', values: 0+600000x20}
+      - {series: 'lantern_worker_send_queue_drops_total{instance="w1"}', values: 0+6000x20}
+      - {series: 'lantern_worker_packets_sent_total{instance="w2"}', values: 0+600000x20}
+      - {series: 'lantern_worker_send_queue_drops_total{instance="w2"}', values: 0+60x20}
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: LanternWorkerDropsSends
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: w1}
+            exp_annotations: {summary: The machine of w1 drops what it is to send.}

@@ -3,6 +3,7 @@
 package udp
 
 import (
+	"bytes"
 	"errors"
 	"net/netip"
 	"os"
@@ -13,11 +14,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The test runs itself again in a network of its own, where loopback has a tunnel's MTU.
-func TestANarrowRouteStillGetsEverything(t *testing.T) {
+// inOwnNetwork runs the test again in a network of its own, where loopback has a tunnel's MTU. It reports whether this is that run.
+func inOwnNetwork(t *testing.T) bool {
 	const inside = "UDP_TEST_NARROW"
 	if os.Getenv(inside) == "" {
-		again := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+		again := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
 		again.Env = append(os.Environ(), inside+"=1")
 		again.SysProcAttr = &syscall.SysProcAttr{
 			Cloneflags:  unix.CLONE_NEWUSER | unix.CLONE_NEWNET,
@@ -27,10 +28,37 @@ func TestANarrowRouteStillGetsEverything(t *testing.T) {
 			t.Skipf("no network namespace: %v", err)
 		} else if err != nil {
 			t.Fatalf("%v\n%s", err, output)
+		} else if bytes.Contains(output, []byte("--- SKIP")) {
+			t.Skipf("%s", output)
 		}
-		return
+		return false
 	}
 	narrowLoopback(t)
+	return true
+}
+
+func TestDropsInAnInterfacesQueueAreCounted(t *testing.T) {
+	if !inOwnNetwork(t) {
+		return
+	}
+	slow := exec.CommandContext(t.Context(), "sh", "-c", "PATH=$PATH:/usr/sbin tc qdisc add dev lo root tbf rate 8kbit burst 5k limit 5k")
+	if output, err := slow.CombinedOutput(); err != nil {
+		t.Skipf("cannot shorten the queue: %v\n%s", err, output)
+	}
+	sender, receiver := listen(t, "127.0.0.1:0"), listen(t, "127.0.0.1:0")
+	for range 100 {
+		sender.Queue(Path{Remote: receiver.Addr()}, make([]byte, 1000))
+		sender.Flush()
+	}
+	if refused, dropped := sender.TakeDropped(), QueueDrops(); refused > 0 || dropped < 60 || dropped > 95 {
+		t.Errorf("of 100 datagrams for a queue of 10, %d were refused and %v counted as dropped", refused, dropped)
+	}
+}
+
+func TestANarrowRouteStillGetsEverything(t *testing.T) {
+	if !inOwnNetwork(t) {
+		return
+	}
 	for _, address := range []string{"127.0.0.1:0", "[::]:0"} {
 		sender, receiver := listen(t, address), listen(t, "127.0.0.1:0")
 		want := [][]byte{make([]byte, 1300), make([]byte, 1400), make([]byte, 1400), make([]byte, 100), make([]byte, 1500)}

@@ -2,9 +2,11 @@ package udp
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -125,5 +127,36 @@ func TestListenNamesTheAddressInUse(t *testing.T) {
 	taken := listen(t, "127.0.0.1:0").Addr()
 	if _, err := Listen(taken); err == nil || !bytes.Contains([]byte(err.Error()), []byte(taken.String())) {
 		t.Errorf("Listen on a taken port: %v", err)
+	}
+}
+
+func TestSharedSocketsHaveOnePortToThemselves(t *testing.T) {
+	sockets, receiving, err := ListenShared(netip.MustParseAddrPort("127.0.0.1:0"), 4)
+	if err != nil {
+		t.Fatal(err)
+	}
+	port, client := sockets[0].Addr(), listen(t, "127.0.0.1:0")
+	for i, s := range sockets {
+		t.Cleanup(func() { _ = s.Close() })
+		s.Queue(Path{Remote: client.Addr()}, []byte{byte(i)})
+		s.Flush()
+		expect(t, client, port, []byte{byte(i)})
+	}
+	if _, _, err := ListenShared(port, 4); !errors.Is(err, syscall.EADDRINUSE) {
+		t.Errorf("a second worker on the port got %v", err)
+	}
+	const senders = 40
+	for range senders {
+		sender := listen(t, "127.0.0.1:0")
+		sender.Queue(Path{Remote: port}, []byte{1})
+		sender.Flush()
+	}
+	for got, deadline := 0, time.Now().Add(10*time.Second); got < senders; {
+		for _, s := range sockets[:receiving] {
+			got += len(s.Receive())
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("%d senders of %d were heard", got, senders)
+		}
 	}
 }

@@ -4,9 +4,11 @@ package usage
 import (
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -48,15 +50,33 @@ func CPUSeconds() float64 {
 // GOMAXPROCS will not do, since it is rounded up, and to at least two.
 func Cores() float64 { return withinQuotas(os.DirFS("/"), float64(runtime.NumCPU())) }
 
-// withinQuotas limits cores to the quotas of the process's cgroup (version 2) and of its parents.
+// withinQuotas limits cores to the quotas of the process's cgroup, of either version, and of its parents.
 func withinQuotas(root fs.FS, cores float64) float64 {
 	groups, _ := fs.ReadFile(root, "proc/self/cgroup")
-	_, group, _ := strings.Cut("\n"+string(groups), "\n0::")
-	group, _, _ = strings.Cut(group, "\n")
+	for line := range strings.Lines(string(groups)) {
+		switch fields := strings.SplitN(strings.TrimSpace(line), ":", 3); {
+		case len(fields) < 3:
+		case fields[1] == "":
+			cores = min(cores, quota(root, "sys/fs/cgroup", fields[2], "cpu.max"))
+		case slices.Contains(strings.Split(fields[1], ","), "cpu"):
+			cores = min(cores, quota(root, "sys/fs/cgroup/cpu", fields[2], "cpu.cfs_quota_us", "cpu.cfs_period_us"))
+		}
+	}
+	return cores
+}
+
+// quota returns the fewest cores that a group or any parent allows. Some files of each hold a quota and then a period.
+// A container sees its own group at the mount, whatever its name.
+func quota(root fs.FS, mount, group string, files ...string) float64 {
+	cores := math.Inf(1)
 	for group = path.Clean("/" + group); ; group = path.Dir(group) {
+		var limit strings.Builder
+		for _, file := range files {
+			text, _ := fs.ReadFile(root, path.Join(mount, group, file))
+			limit.Write(text)
+		}
 		var quota, period float64
-		limit, _ := fs.ReadFile(root, path.Join("sys/fs/cgroup", group, "cpu.max"))
-		if _, err := fmt.Sscan(string(limit), &quota, &period); err == nil { // No quota reads "max".
+		if _, err := fmt.Sscan(limit.String(), &quota, &period); err == nil && quota > 0 { // No quota reads "max" or -1.
 			cores = min(cores, quota/period)
 		}
 		if group == "/" {

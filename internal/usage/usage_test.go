@@ -19,6 +19,18 @@ func TestTheTightestQuotaCounts(t *testing.T) {
 			"sys/fs/cgroup/a.slice/cpu.max":           "150000 100000\n",
 			"sys/fs/cgroup/a.slice/b.service/cpu.max": "400000 100000\n",
 		}, 1.5},
+		"a container under version 1": {map[string]string{
+			"proc/self/cgroup":                    "5:cpuset:/docker/c\n4:cpu,cpuacct:/docker/c\n0::/\n",
+			"sys/fs/cgroup/cpu/cpu.cfs_quota_us":  "200000\n",
+			"sys/fs/cgroup/cpu/cpu.cfs_period_us": "100000\n",
+		}, 2},
+		"a service under version 1": {map[string]string{
+			"proc/self/cgroup":                              "4:cpu:/b.service\n",
+			"sys/fs/cgroup/cpu/cpu.cfs_quota_us":            "-1\n",
+			"sys/fs/cgroup/cpu/cpu.cfs_period_us":           "100000\n",
+			"sys/fs/cgroup/cpu/b.service/cpu.cfs_quota_us":  "150000\n",
+			"sys/fs/cgroup/cpu/b.service/cpu.cfs_period_us": "50000\n",
+		}, 3},
 	} {
 		root := fstest.MapFS{}
 		for file, text := range c.files {

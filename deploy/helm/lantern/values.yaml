@@ -55,7 +55,7 @@ worker:
   # An update needs a spare node, and goes faster with up to 8% of them.
   replicas: 3
   flags: {}
-  # Clients must reach a node at its own address, on this UDP port and one more for each further core.
+  # Clients must reach a node at its own address, on this UDP port.
   mediaPort: 20000
   webhook:
     url: ""

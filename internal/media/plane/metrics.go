@@ -5,6 +5,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/lanternwork/lantern/internal/media/forward"
+	"github.com/lanternwork/lantern/internal/udp"
 )
 
 const metricPrefix = "lantern_worker_"
@@ -19,16 +20,19 @@ var (
 	slotsRolled      = counter("slots_rolled_total", "Slots moved to a fresh SSRC.")
 	overloads        = counter("downlink_overloads_total", "Times that a subscriber's link delivered less than it was sent.")
 	sendDrops        = counter("datagrams_dropped_total", "Datagrams that the kernel refused to send.")
-	stalls           = counter("stalls_total", "Times that a loop found it had not run for the failure timeout.")
-	discards         = counter("input_discards_total", "Times that a loop dropped all of its unread input, as it was too far behind.")
-	receiveDrops     = counter("datagrams_overflowed_total", "Arriving datagrams that the kernel dropped, as a socket's buffer was full.")
+	stalls           = counter("stalls_total", "Times that the loops found they had not run for the failure timeout.")
+	discards         = counter("input_discards_total", "Times that all of a socket's unread input was dropped, as the worker was too far behind.")
+	receiveDrops     = counter("datagrams_overflowed_total", "Arriving datagrams that were dropped, as a socket's buffer or a room's inbox was full.")
 	nominations      = counter("nominations_total", "Transports that were taken over by an ICE pair that this worker had kept as their standby.")
 
 	standbyTransports = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: metricPrefix + "standby_transports", Help: "Transports with which this worker keeps an ICE pair, as their room's standby.",
 	})
+	_ = promauto.NewCounterFunc(prometheus.CounterOpts{
+		Name: metricPrefix + "send_queue_drops_total", Help: "UDP sends that found a queue full, of any process in the worker's network namespace.",
+	}, udp.QueueDrops)
 	sheds = promauto.NewCounterVec(prometheus.CounterOpts{
-		Name: metricPrefix + "sheds_total", Help: "Steps of video that were shed, by reason: a room's cap, its own backlog, an offender, a newcomer, or a whole loop.",
+		Name: metricPrefix + "sheds_total", Help: "Steps of video that were shed, by reason: a room's cap, its own backlog, an offender, a newcomer, or all loops.",
 	}, []string{"reason"})
 	mediaBytes = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: metricPrefix + "media_bytes_total", Help: "Bytes on the media ports, with IP and UDP headers, by direction: in or out.",

@@ -98,7 +98,7 @@ func (g *generator) Start(job Job, _ *struct{}) (err error) {
 		people, packets = people+plan.Size, packets+signallingRate(plan, r.group)
 		rate := packetRate(plan, r.group)
 		if r.patience == poll.MostPatience {
-			rate /= 3 // Packets in batches cost less, and a loop that reads them may be busier without being late.
+			rate /= 2 // Packets in batches cost less, and a loop that reads them may be busier without being late.
 		} else {
 			g.tick = nearTick
 		}
