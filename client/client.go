@@ -43,6 +43,7 @@ type Client struct {
 	rejoining  bool // from the end of one stay until the application is told of the next
 	gate       gate
 	transport  *transport // nil before Join
+	overTCP    bool       // media goes to the TCP port of a relay
 	media      mediaState
 	tracks     []*Track
 	paused     []uint32

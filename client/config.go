@@ -31,6 +31,8 @@ type Config struct {
 	AudioSlots int
 	// H264 allows sending and receiving that codec as well as VP8. Frame.Codec tells them apart.
 	H264 bool
+	// UDPOnly keeps the client from turning to a relay's TCP port when UDP does not get through.
+	UDPOnly bool
 	// SkipRoster saves the memory of a roster, for a client that never calls Roster.
 	SkipRoster bool
 

@@ -257,6 +257,7 @@ func (i *ice) tick(now time.Duration) {
 	if quiet >= lostAfter+i.rtt {
 		i.setLost(true)
 	}
+	i.t.fallback.silent(c, quiet, now)
 	if quiet >= unansweredAfter+i.rtt && now-i.lastHeard >= unansweredAfter {
 		i.reporter.note(c, 0)
 	}

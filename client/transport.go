@@ -61,6 +61,7 @@ type transport struct {
 
 	ice      ice
 	standby  standby
+	fallback fallback
 	receiver receiver
 	nextSSRC uint32
 	sequence uint16 // the last transport-wide number sent
@@ -80,7 +81,7 @@ func (c *Client) openTransport() {
 	}
 	certificate, fingerprint, err := newCertificate()
 	if err == nil {
-		t.socket, err = c.cfg.Listen(t.receive)
+		t.socket, err = t.listen()
 	}
 	if err != nil {
 		t.closed = true
@@ -89,7 +90,7 @@ func (c *Client) openTransport() {
 	}
 	t.certificate = certificate
 	t.description = &signalpb.Transport{
-		Fingerprint: fingerprint, VideoSlots: uint32(c.cfg.VideoSlots), AudioSlots: uint32(c.cfg.AudioSlots),
+		Fingerprint: fingerprint, Relayed: c.overTCP, VideoSlots: uint32(c.cfg.VideoSlots), AudioSlots: uint32(c.cfg.AudioSlots),
 		OpusPayloadType: opusType, RedPayloadType: redType, Vp8PayloadType: vp8Type, Vp8RtxPayloadType: vp8RTXType,
 		MidExtension: midExtension, RidExtension: ridExtension, RepairedRidExtension: repairedRIDExtension,
 		AudioLevelExtension: audioLevelExtension, TransportSequenceExtension: sequenceExtension,
@@ -97,6 +98,13 @@ func (c *Client) openTransport() {
 	if c.cfg.H264 {
 		t.description.H264PayloadType, t.description.H264RtxPayloadType = h264Type, h264RTXType
 	}
+}
+
+func (t *transport) listen() (Socket, error) {
+	if t.c.overTCP {
+		return listenTCP(t.receive)
+	}
+	return t.c.cfg.Listen(t.receive)
 }
 
 func (t *transport) newSSRC() uint32 {
@@ -134,7 +142,7 @@ func (c *Client) Rebind() error {
 }
 
 func (t *transport) rebind() error {
-	socket, err := t.c.cfg.Listen(t.receive)
+	socket, err := t.listen()
 	if err != nil {
 		return err
 	}
@@ -179,19 +187,26 @@ func (t *transport) follow(epoch uint64, route *signalpb.Route, seamless bool, n
 	if route.Transport != t.id {
 		return // for one that this is replacing
 	}
+	relayed := isRelayed(route)
 	switch {
-	case route.IceUfrag == t.ice.ufrag || epoch < t.ice.epoch: // A nomination may have overtaken the route.
+	case route.IceUfrag == t.ice.ufrag && (!relayed || epoch == t.ice.epoch) || epoch < t.ice.epoch: // A nomination may have overtaken the route.
 	case t.ice.ufrag != "" && (!route.Keyed || t.cipher == nil):
 		c.reconnect(now)
 		return
+	case route.IceUfrag == t.ice.ufrag:
+		t.stay(epoch, seamless, now)
 	case epoch == t.standby.nominated:
 		t.ice.setCredentials(route)
 	default:
 		t.restart(epoch, route, seamless, now)
 	}
 	if epoch >= t.ice.epoch {
-		t.ice.epoch = epoch
-		t.standby.follow(route, now)
+		if t.ice.epoch = epoch; !relayed {
+			t.standby.follow(route, now)
+		}
+	}
+	if route.Probed {
+		t.fallback.probed(c, now)
 	}
 	t.receiver.expect(route.Ssrcs)
 	if route.Confirm {
@@ -359,4 +374,5 @@ func (t *transport) tick(now time.Duration) {
 	t.standby.tick(now)
 	t.notice.tick(t, now)
 	t.receiver.tick(now)
+	t.fallback.tick(t, now)
 }

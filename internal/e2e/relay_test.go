@@ -2,9 +2,14 @@ package e2e
 
 import (
 	"fmt"
+	"net/netip"
 	"runtime"
+	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/lanternwork/lantern/client"
 	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/sim/standstill"
 )
@@ -20,7 +25,7 @@ func startRelayedCall(t *testing.T) *call {
 // stopChecking makes people like ffmpeg and GStreamer, which send no check once they are connected.
 func stopChecking(people ...*person) {
 	for _, p := range people {
-		p.wire.filter(nil, dropping(func(d datagram) bool { return d[0] < 4 }))
+		p.wire.filter(nil, dropping(datagram.isSTUN))
 	}
 }
 
@@ -77,6 +82,89 @@ func TestRelaysNeedNeitherTheStoreNorAGateway(t *testing.T) {
 		receive(t, c.Process(name).Exited())
 	}
 	c.revive(c.Process("r1"))
+	p.flows()
+	keptTheirKeys(t, p.ada, p.bob)
+}
+
+func blockUDP(p *person) {
+	everything := dropping(func(datagram) bool { return true })
+	p.wire.filter(everything, everything)
+}
+
+func TestAClientWithoutUDPTurnsToARelaysTCPPort(t *testing.T) {
+	c := startCallIn(t, cluster.Config{Gateways: 1, Workers: 2, Relays: 1})
+	p, eve := c.pair(), c.invite("eve")
+	if direct := p.bob.owner().Media[0]; p.bob.wire.current().worker != direct {
+		t.Errorf("with UDP, bob sends to %v and not to %v", p.bob.wire.current().worker, direct)
+	}
+	blockUDP(eve)
+	blockUDP(p.ada)
+	c.check(eve.Join(c.context()))
+	eve.watch(0, p.camera, 0)
+	p.flows()
+
+	reconnects := func() uint64 { return p.ada.Stats().Reconnects + eve.Stats().Reconnects }
+	before := reconnects()
+	c.revive(p.bob.handOff(kill))
+	if eve.playsFrames(p.camera, 0, 5); reconnects() != before {
+		t.Error("a worker's crash cost a TCP connection")
+	}
+	eve.must(eve.Leave())
+	c.check(c.Process("r1").Kill())
+	c.revive(c.Process("r1"))
+	p.flows()
+	keptTheirKeys(t, p.bob)
+}
+
+func TestASilentWorkerSendsNobodyToARelay(t *testing.T) {
+	c := startCallIn(t, cluster.Config{Gateways: 1, Workers: 1, Relays: 1})
+	p := c.pair()
+	c.check(c.Process("w1").Pause())
+	time.Sleep(2500 * time.Millisecond) // Longer than a client without UDP waits.
+	c.check(c.Process("w1").Resume())
+	p.bob.playsFrames(p.camera, 0, 30)
+	keptTheirKeys(t, p.ada, p.bob)
+}
+
+func TestAnOwnerDiesInTheHandshakeOfARelayedClient(t *testing.T) {
+	c := startRelayedCall(t)
+	p, eve := c.pair(), c.invite("eve")
+	owner := p.bob.owner()
+	eve.wire.filter(dropping(datagram.isDTLS), nil)
+	c.check(eve.Join(c.context()))
+	c.check(owner.Kill())
+	receive(t, owner.Exited())
+	eve.wire.filter(nil, nil)
+	eve.watch(0, p.camera, 0)
+}
+
+func TestAReplayedCheckTakesNoMediaFromARelayedClient(t *testing.T) {
+	c := startRelayedCall(t)
+	p := c.pair()
+	sent := p.bob.wire.current().sent
+	check := sent[slices.IndexFunc(sent, datagram.isCheck)]
+	var answers, others atomic.Int32
+	elsewhere, err := client.ListenUDP(func(d []byte, _ netip.AddrPort) {
+		if datagram(d).isSTUN() {
+			answers.Add(1)
+		} else {
+			others.Add(1)
+		}
+	})
+	c.check(err)
+	defer elsewhere.Close()
+	p.bob.wire.filter(nil, dropping(func(d datagram) bool { return !d.isSTUN() }))
+	c.await(func() error {
+		if elsewhere.Send([][]byte{check}, c.Process("r1").Media[0]); answers.Load() < 150 {
+			return fmt.Errorf("%d replays were answered", answers.Load())
+		}
+		return nil
+	})
+	if others.Load() > 0 {
+		t.Errorf("%d of bob's packets went to the other address", others.Load())
+	}
+	p.bob.wire.filter(nil, nil)
+	c.check(p.bob.Rebind())
 	p.flows()
 	keptTheirKeys(t, p.ada, p.bob)
 }

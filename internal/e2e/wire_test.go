@@ -130,7 +130,9 @@ func (f filter) apply(d datagram, pass func()) {
 func (w *wire) setKeys(keys client.Keys) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	keys.Socket.(*socket).keys = keys
+	if s, overUDP := keys.Socket.(*socket); overUDP {
+		s.keys = keys
+	}
 }
 
 func (w *wire) addRoute(route *signalpb.Route) {

@@ -80,6 +80,8 @@ func (t *trial) blame(g gap) (fault int, limit time.Duration) {
 	case g.firstPicture:
 		// The request for a keyframe and that keyframe cross both the viewer's path and the publisher's.
 		return fault, noticeableGap + 2*network.RoundTrip() + g.sending - g.lead
+	case fault != noFault && t.timeline.Faults[fault].hits(scenario.Relay) && t.timeline.Faults[fault].failure():
+		return fault, recoveryLimit // Anybody may have been on that relay.
 	case fault != noFault:
 		return fault, noticeableGap
 	}

@@ -106,7 +106,7 @@ func (p *person) config(gateways []string, signed string) client.Config {
 	r := p.room
 	cfg := client.Config{
 		Gateways: gateways, Token: signed, VideoSlots: len(p.tiles), SkipRoster: true,
-		Listen: p.listen, Dial: p.dial,
+		Listen: p.listen, UDPOnly: true, Dial: p.dial,
 		AfterFunc: func(wait time.Duration, f func()) client.Timer {
 			return p.loop.timers.after(wait, func() {
 				p.catchUp()
