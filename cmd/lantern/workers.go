@@ -25,10 +25,14 @@ type workersCommand struct {
 
 func (c *workersCommand) showWorkers(list *adminpb.Workers) error {
 	return c.show(list, func(row func(...any)) {
-		row("WORKER", "STATE", "ROOMS", "PARTICIPANTS", "CAPACITY", "LOAD", "ADDRESS", "HOST", "ZONE", "BUILD", "WAITING")
+		row("WORKER", "STATE", "ROOMS", "PARTICIPANTS", "CAPACITY", "LOAD", "ADDRESS", "HOST", "ZONE", "BUILD", "AVOIDED", "WAITING")
 		for _, w := range list.GetWorkers() {
+			avoided := w.GetAvoided()
+			if w.GetAvoidedSeconds() > 0 {
+				avoided += fmt.Sprintf(" (%d s)", w.GetAvoidedSeconds())
+			}
 			row(w.GetName(), w.GetState(), w.GetRooms(), w.GetParticipants(), w.GetCapacity(), fmt.Sprintf("%.0f%%", 100*w.GetLoad()),
-				w.GetAddress(), w.GetHost(), w.GetZone(), w.GetBuild(), w.GetWaiting())
+				w.GetAddress(), w.GetHost(), w.GetZone(), w.GetBuild(), avoided, w.GetWaiting())
 		}
 	})
 }

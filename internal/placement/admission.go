@@ -8,225 +8,190 @@ import (
 
 const (
 	// maxLoad is the load from which a worker gets no new rooms, and fullLoad the one
-	// from which nobody more may join those that it has. A loop falls behind at 1.
+	// from which nobody more may join those that it has. A worker falls behind at 1.
 	maxLoad, fullLoad = 0.8, 0.9
 	// The fleet as a whole stops stormMargin short of both, since the takeover that it plans for
-	// costs more than the calls do afterwards. The margin is there to be used: it is waived while
-	// a worker is missing, and for stormTime after a failure.
-	stormMargin, stormTime = 0.1, 5 * time.Second
-	// It is not waived within crowdMemory of refusing joins or rooms, or the crowd that waits would take it.
+	// costs more than the calls do afterwards. The margin is waived while a worker is missing.
+	stormMargin = 0.1
+	// It is not waived within crowdMemory of holding anybody back, or the crowd that waits would take it.
 	crowdMemory = time.Minute
+	// targetLoad is the fleet's load with the workers that it needs.
+	targetLoad = 0.6
 	// While others have room, a worker at fullLoad refuses joins once no room has left it for fullPatience.
 	fullPatience = 2 * time.Second
-	// Full workers are told so every fullEvery.
-	fullEvery = 100 * time.Millisecond
-	// FullLife is how long that holds.
-	FullLife = 5 * fullEvery
-	// maxGrowth bounds how far a worker's load is projected from the people that it has yet to
-	// report. A handful of people say little of what each one costs.
-	maxGrowth = 1.5
+	// Workers are told their limits every limitEvery.
+	limitEvery = 100 * time.Millisecond
+	// LimitLife is how long one holds.
+	LimitLife = 5 * limitEvery
 	// reserveMemory is how long the reserve stands in for workers that have gone. After
 	// that they are not coming back, and the rest must keep a reserve of their own.
 	reserveMemory = 5 * time.Minute
-	// In a fleet of more than rushRooms workers, one that got rushShare of the last rushRooms
-	// within rushTime gets the next only if the others are hot.
-	rushShare, rushRooms, rushTime = 2, 4, 2 * time.Second
 )
 
-// reserve works out how much of the fleet may be used. All its figures are seats.
+// JoinLimit tells a worker to refuse joins, or to let them in no faster than a rate.
+type JoinLimit struct {
+	Worker    uint64
+	Refuse    bool
+	PerSecond float64
+}
+
+// reserve works out how much of the fleet may be used.
 type reserve struct {
-	// serving is what the workers that take rooms have, and afterLoss what would be left after the loss that is planned for.
-	serving, afterLoss int
+	// serving is what the workers that take rooms have, and workers counts them.
+	serving need
+	workers int
+	// loss is what the fleet plans to lose: a zone, if ofZone is set.
+	loss   need
+	ofZone bool
 	// allowed is the greatest afterLoss since allowedAt.
-	allowed   int
+	allowed   need
 	allowedAt time.Time
 	// exhausted means that joins are refused everywhere.
 	exhausted bool
-	// crowdAt is when newcomers were last refused to keep the margin, and noRoomAt when a room last was for the fleet's load.
-	crowdAt, noRoomAt time.Time
-	nextFull          time.Time
-	// stormAt is when a worker last failed with people on it, and calm holds while the load would let joins in.
-	stormAt time.Time
-	calm    spell
-	influx  influx
+	// crowdAt is when newcomers were last refused or slowed to keep the margin.
+	crowdAt, nextLimits time.Time
 }
 
-func (r *reserve) usable() int { return min(r.allowed, r.serving) }
+// afterLoss holds back no more than a third.
+func (r *reserve) afterLoss() need {
+	return r.serving.minus(need{min(r.loss.seats, r.serving.seats/3), min(r.loss.cost, r.serving.cost/3)})
+}
 
-func (w *worker) serving() bool { return w.alive() && !w.draining() }
+func (r *reserve) usable() need {
+	return need{min(r.allowed.seats, r.serving.seats), max(min(r.allowed.cost, r.serving.cost), 1)}
+}
 
-// keepReserve brings the reserve up to date, and says which workers must refuse joins.
+// keepReserve brings the reserve up to date.
 func (p *Placer) keepReserve() {
-	r, serving := &p.reserve, 0
+	r := &p.reserve
+	var serving need
+	r.workers = 0
 	for _, w := range p.workers {
 		if w.serving() {
-			serving += w.capacity()
+			serving, r.workers = serving.plus(w.capacity), r.workers+1
 		}
 		rooms := w.Heartbeat.GetRooms()
-		w.full.track(p.now, w.load >= fullLoad && rooms >= w.roomsBefore)
+		w.full.track(p.now, w.load() >= fullLoad && rooms >= w.roomsBefore && w.leaving == 0)
 		w.roomsBefore = rooms
 	}
 	if serving != r.serving {
-		r.serving, r.afterLoss = serving, serving-p.plannedLoss(serving)
+		r.serving = serving
+		p.planLoss()
 	}
-	if r.afterLoss >= r.allowed || p.now.Sub(r.allowedAt) > reserveMemory {
-		r.allowed, r.allowedAt = r.afterLoss, p.now
-	}
-	if p.now.Before(r.nextFull) {
-		return
-	}
-	r.nextFull = p.now.Add(fullEvery)
-	// Those who were refused all try again, and would flood in at every dip of the load.
-	load := p.usableShare(func(w *worker) float64 { return p.projected(w, 1) }) + p.margin()
-	// A failure is such a dip, since successors are slow to report the load that they have taken over.
-	r.calm.track(p.now, load < maxLoad)
-	dip := p.storming() && !r.calm.lasted(p.now, stormTime)
-	if r.exhausted = serving > 0 && (load >= fullLoad || r.exhausted && (load >= maxLoad || dip)); r.exhausted {
-		r.crowdAt = p.now
-	}
-	// A rush may yet fit, so it only waits until its load shows.
-	rushing := max(p.rushLoad(), p.usableShare(func(w *worker) float64 { return p.projected(w, maxGrowth) }))+p.margin() >= fullLoad && serving > 0
-	for _, w := range p.workers {
-		switch {
-		case !w.alive():
-		case r.exhausted || w.full.lasted(p.now, fullPatience):
-			p.plan.Full = append(p.plan.Full, w.ID)
-		case rushing:
-			p.plan.Rushed = append(p.plan.Rushed, w.ID)
-		}
+	if r.afterLoss().cost >= r.allowed.cost || p.now.Sub(r.allowedAt) > reserveMemory {
+		r.allowed, r.allowedAt = r.afterLoss(), p.now
 	}
 }
 
-// plannedLoss is the largest zone. A fleet in one zone can only plan for the loss of a host,
-// one host for a worker, a lone worker for nothing, and none holds back more than a third.
-func (p *Placer) plannedLoss(serving int) int {
+// planLoss finds the largest zone. A fleet in one zone can only plan for the loss of a host,
+// one host for a worker, and a lone worker for nothing.
+func (p *Placer) planLoss() {
+	r := &p.reserve
 	zone := func(o *Observation) string { return cmp.Or(o.Hello.GetZone(), o.host()) }
-	for _, label := range []func(*Observation) string{zone, (*Observation).host, (*Observation).process} {
-		shares, largest := map[string]int{}, 0
+	for i, label := range []func(*Observation) string{zone, (*Observation).host, (*Observation).process} {
+		shares := map[string]need{}
+		r.loss, r.ofZone = need{}, false
 		for _, w := range p.workers {
 			if w.serving() {
-				share := label(&w.Observation)
-				shares[share] += w.capacity()
-				largest = max(largest, shares[share])
+				share := shares[label(&w.Observation)].plus(w.capacity)
+				shares[label(&w.Observation)] = share
+				r.loss, r.ofZone = need{max(r.loss.seats, share.seats), max(r.loss.cost, share.cost)}, i == 0 && w.Hello.GetZone() != ""
 			}
 		}
-		if largest < serving {
-			return min(largest, serving/3)
+		if len(shares) > 1 {
+			return
 		}
 	}
-	return 0
+	r.loss = need{}
 }
 
-// fleetLoad is the load that the workers would have if only the usable part of the fleet were left.
-// Rooms are refused by it, so it is projected no further than a report has shown.
-func (p *Placer) fleetLoad() float64 {
-	return p.usableShare(func(w *worker) float64 { return min(p.projected(w, maxGrowth), max(w.load, w.lastLoad)) })
-}
-
-// usableShare is what the live workers' loads take of the usable part of the fleet.
-func (p *Placer) usableShare(load func(*worker) float64) float64 {
-	var used float64
+// used returns the seats that are taken and the cost that has been measured, and the cost of the people whom no report covers yet.
+func (p *Placer) used() (used need, unmeasured float64) {
 	for _, w := range p.workers {
-		if w.alive() {
-			used += load(w) * float64(w.capacity())
-		}
+		used, unmeasured = used.plus(need{w.taken(), w.measured.cost}), unmeasured+w.now.cost-w.measured.cost
 	}
-	return used / float64(max(p.reserve.usable(), 1))
+	return used, unmeasured
 }
-
-// projected scales a worker's load to its head count, by a factor of most at most.
-func (p *Placer) projected(w *worker, most float64) float64 {
-	growth := float64(w.participants+w.elsewhere) / max(w.reported, 1)
-	return w.load * min(p.reserve.influx.project(growth), most)
-}
-
-func (p *Placer) storming() bool { return p.now.Sub(p.reserve.stormAt) < stormTime }
 
 func (p *Placer) margin() float64 {
-	if r := &p.reserve; (r.afterLoss < r.allowed || p.storming()) && p.now.Sub(r.crowdAt) > crowdMemory {
+	if r := &p.reserve; r.afterLoss().cost < r.allowed.cost && p.now.Sub(r.crowdAt) > crowdMemory {
 		return 0
 	}
 	return stormMargin
 }
 
+// limitJoins refuses joins by what has been measured. Before that shows, it slows them so that the estimate stays near the limit.
+func (p *Placer) limitJoins() {
+	r := &p.reserve
+	if p.now.Before(r.nextLimits) || r.workers == 0 {
+		return
+	}
+	r.nextLimits = p.now.Add(limitEvery)
+	used, unmeasured := p.used()
+	// Those who were refused all try again, and would ratchet the load up at each of its dips.
+	load := used.cost/r.usable().cost + p.margin()
+	r.exhausted = load >= fullLoad || r.exhausted && load >= maxLoad
+	// A rush ends a little over the limit, so that those who wait get their refusal.
+	spare := max((fullLoad+stormMargin/10-load)*r.usable().cost-unmeasured, 0)
+	if r.exhausted || unmeasured > spare && p.margin() > 0 {
+		r.crowdAt = p.now
+	}
+	// The spare capacity lasts until the workers have told of their joins, and have heard their next limit.
+	rate := spare / p.usualCost / float64(r.workers) / (WatchedHeartbeatEvery + limitEvery).Seconds()
+	for _, w := range p.workers {
+		refuse := r.exhausted || w.full.lasted(p.now, fullPatience)
+		if w.alive() && (refuse || 2*unmeasured > spare || p.now.Sub(r.crowdAt) < fullPatience) {
+			p.plan.JoinLimits = append(p.plan.JoinLimits, JoinLimit{w.ID, refuse, rate})
+		}
+	}
+}
+
 // Crowded reports that even the smallest new room would be refused.
-func (p *Placer) Crowded() bool { return !p.hasSpace(&room{}) }
+func (p *Placer) Crowded() bool { return !p.hasSeats(&room{}) || p.tooLoadedForRooms() }
 
-func (p *Placer) hasSpace(r *room) bool {
-	// The load dips after a failure, so a fleet that had no space just before it has none until the storm is over.
-	dip := p.storming() && p.reserve.stormAt.Sub(p.reserve.noRoomAt) < stormTime
-	return p.hasSeats(r) && !p.reserve.exhausted && !p.tooLoadedForRooms() && !dip
-}
-
-func (p *Placer) tooLoadedForRooms() bool { return p.fleetLoad()+p.margin() >= maxLoad }
-
-// admit returns the owner for a new room, or nil if the fleet is full.
-func (p *Placer) admit(r *room) *worker {
-	if p.tooLoadedForRooms() {
-		if p.reserve.noRoomAt = p.now; p.margin() > 0 {
-			p.reserve.crowdAt = p.now
-		}
-	}
-	if !p.hasSpace(r) {
-		return nil
-	}
-	owner := p.cheapest(func(w *worker) float64 {
-		if w.draining() || w.load >= maxLoad {
-			return math.Inf(1)
-		}
-		cost := p.cost(w, r) + w.crowding(r)
-		if r.Expected == 0 && p.rushed(w) {
-			return max(cost, hotFill)
-		}
-		return cost
-	})
-	if owner != nil && r.Expected == 0 {
-		p.newest = append(p.newest[max(len(p.newest)+1-rushRooms, 0):], opening{owner, p.now})
-	}
-	return owner
-}
-
-// opening is a room that began with no announcement.
-type opening struct {
-	owner *worker
-	at    time.Time
-}
-
-// rushed reports whether a worker has had its share of the rooms that have just begun. Any of those may be an all-hands.
-func (p *Placer) rushed(w *worker) bool {
-	count := 0
-	for _, o := range p.newest {
-		if o.owner == w && p.now.Sub(o.at) < rushTime {
-			count++
-		}
-	}
-	return count >= rushShare && len(p.workers) > rushRooms
+func (p *Placer) tooLoadedForRooms() bool {
+	used, _ := p.used()
+	return used.cost/p.reserve.usable().cost+p.margin() >= maxLoad
 }
 
 // hasSeats reports whether the usable part of the fleet could seat everyone, with this room.
 func (p *Placer) hasSeats(r *room) bool {
-	var taken, largestWorker int
-	for _, w := range p.workers {
-		if taken += w.taken(); w.serving() {
-			largestWorker = max(largestWorker, w.capacity())
-		}
-	}
+	used, _ := p.used()
 	// However many people are announced, a room takes one worker at most.
-	return taken == 0 || taken+min(r.seats(), largestWorker) <= p.reserve.usable()
+	worker := p.reserve.serving.seats / float64(max(p.reserve.workers, 1))
+	return used.seats == 0 || used.seats+min(float64(r.seats()), worker) <= p.reserve.usable().seats
 }
 
 // canCarry reports whether the serving workers that pass a test have the seats
 // for the whole fleet's rooms, and would stay within a load.
 func (p *Placer) canCarry(limit float64, sound func(*worker) bool) bool {
-	var taken, seats int
-	var used float64
+	var capacity need
 	for _, w := range p.workers {
-		if w.failed == "" {
-			taken, used = taken+w.taken(), used+w.load*float64(w.capacity())
-		}
 		if w.serving() && sound(w) {
-			seats += w.capacity()
+			capacity = capacity.plus(w.capacity)
 		}
 	}
-	return seats > 0 && taken <= seats && used <= limit*float64(seats)
+	used, _ := p.used()
+	return capacity.seats > 0 && used.seats <= capacity.seats && used.cost <= limit*capacity.cost
+}
+
+// fleetLoad is the load that the serving workers would have after the loss that is planned for.
+func (p *Placer) fleetLoad() float64 {
+	used, _ := p.used()
+	return used.cost / max(p.reserve.afterLoss().cost, 1)
+}
+
+// workersNeeded is how many workers like the present ones would have the fleet at targetLoad. It does not depend on how many there are.
+func (p *Placer) workersNeeded() int {
+	r := &p.reserve
+	if r.workers == 0 {
+		return 2
+	}
+	used, _ := p.used()
+	worker := r.serving.times(1 / float64(r.workers))
+	busy, lost := used.of(worker)/targetLoad, max(r.loss.of(worker), 1)
+	if r.ofZone {
+		lost *= busy / (float64(r.workers) - lost) // A zone grows with the fleet.
+	}
+	return max(int(math.Ceil(busy+min(lost, busy/2))), 2)
 }

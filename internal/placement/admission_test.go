@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -49,23 +50,27 @@ func TestOverloadedWorkerGetsNoNewRooms(t *testing.T) {
 	}
 }
 
-// admission returns the workers that are told, within a moment, to refuse joins, and those told to keep them waiting.
-func (f *fleet) admission() (full, rushed []uint64) {
-	for range fullEvery / TickEvery {
+// limits returns what workers are told within a moment.
+func (f *fleet) limits() (limits []JoinLimit) {
+	for range limitEvery / TickEvery {
 		f.tick()
-		full, rushed = append(full, f.lastPlan.Full...), append(rushed, f.lastPlan.Rushed...)
+		limits = append(limits, f.lastPlan.JoinLimits...)
 	}
-	return full, rushed
+	return limits
 }
 
-func (f *fleet) refusing() []uint64 {
-	full, _ := f.admission()
-	return full
+func (f *fleet) refusing() (workers []uint64) {
+	for _, limit := range f.limits() {
+		if limit.Refuse {
+			workers = append(workers, limit.Worker)
+		}
+	}
+	return workers
 }
 
+// letsIn reports whether each worker may take 50 people in the next second.
 func (f *fleet) letsIn() bool {
-	full, rushed := f.admission()
-	return len(full)+len(rushed) == 0
+	return !slices.ContainsFunc(f.limits(), func(l JoinLimit) bool { return l.Refuse || l.PerSecond < 50 })
 }
 
 func TestAdmissionKeepsTheLoadOfALostHostSpare(t *testing.T) {
@@ -76,7 +81,7 @@ func TestAdmissionKeepsTheLoadOfALostHostSpare(t *testing.T) {
 	}
 	f.tick()
 	for f.create(fmt.Sprint(len(f.owners)), 10, 0) {
-		f.run(20 * time.Millisecond)
+		f.run(200 * time.Millisecond)
 	}
 	rooms := len(f.owners)
 	if load := float64(rooms)*10*cost/6 + stormMargin; load < maxLoad-0.02 || load > maxLoad+0.02 {
@@ -92,13 +97,13 @@ func TestAdmissionKeepsTheLoadOfALostHostSpare(t *testing.T) {
 	for room := range joined / 20 {
 		f.resize(fmt.Sprint(room), 10)
 	}
-	if f.run(5 * loadMemory); len(f.refusing()) == 0 {
+	if f.run(5 * time.Second); len(f.refusing()) == 0 {
 		t.Error("joins are let in again at the first dip")
 	}
 	for room := range joined / 10 {
 		f.resize(fmt.Sprint(room), 5)
 	}
-	if f.run(5 * loadMemory); len(f.refusing()) > 0 {
+	if f.run(5 * time.Second); len(f.refusing()) > 0 {
 		t.Error("joins are still refused")
 	}
 }
@@ -206,11 +211,15 @@ func TestARushLetsInNoMoreThanTheSurvivorsCanCarry(t *testing.T) {
 
 func TestARushThatFitsIsNotStopped(t *testing.T) {
 	f := laggingFleet(t, 0.0002)
+	for _, m := range f.members {
+		m.heavyCapacity = 10 * 150
+	}
+	f.tick()
 	for room := range 600 {
 		if !f.create(fmt.Sprint(room), 10, 0) {
 			t.Fatalf("room %d was refused", room)
 		}
-		if f.tick(); len(f.lastPlan.Full)+len(f.lastPlan.Rushed) > 0 {
+		if f.tick(); slices.ContainsFunc(f.lastPlan.JoinLimits, func(l JoinLimit) bool { return l.Refuse || l.PerSecond < 1000/3 }) {
 			t.Fatalf("joins were refused at %d people", 10*room)
 		}
 	}
@@ -220,7 +229,7 @@ func TestATakeoverIsNoRush(t *testing.T) {
 	f := newFleet(t, 3)
 	f.populate(150, 10)
 	f.setCost(0.001)
-	f.run(3 * rushMemory)
+	f.run(9 * time.Second)
 	f.kill(f.members[0])
 	for range 50 {
 		if !f.letsIn() {

@@ -1,8 +1,8 @@
 package placement
 
 import (
+	"cmp"
 	"math"
-	"slices"
 	"time"
 )
 
@@ -17,20 +17,12 @@ const (
 	warmFill = 0.3
 	hotFill  = 0.7
 	hotGap   = 0.2
-	// loadSwing is how much the load of a steady, heavy room varies.
-	loadSwing = 0.05
-	// waveQuiet is how long after a drain only hot workers shed rooms. Evening
-	// out a rolling upgrade would send rooms back to workers that are next to go.
-	waveQuiet = 30 * time.Second
 	// restTime is how long a room runs on a worker before it may be moved for balance.
 	restTime = 5 * time.Second
-	// For reversalTime, a room that was moved for balance stays, and the worker that gave it takes
-	// none. So rooms cannot go back and forth, however the measured load jumps. A worker that
-	// has started since is no way back, and may have the room at once.
+	// For reversalTime, a room that was moved for balance stays, and the worker that gave it takes none. So rooms
+	// cannot go back and forth, however the load jumps. A worker that has started since is no way back.
+	// For as long after a drain, only hot workers shed rooms, which might else go to workers that are next to be upgraded.
 	reversalTime = 30 * time.Second
-	// balanceSlowdown is how much longer a move for balance keeps its destination
-	// busy than a drain's does. Every other worker has rooms for one that is empty.
-	balanceSlowdown = 4
 	// Rooms of up to smallRoom people move first, since their handoffs disturb least.
 	smallRoom = 100
 )
@@ -42,73 +34,53 @@ func (p *Placer) balance() {
 		return
 	}
 	p.nextBalance = p.now.Add(balanceEvery)
-	p.appraiseMoves()
-	lightest, mayMove := math.Inf(1), time.Time{}
+	preferred := p.cheapest(func(w *worker) float64 { return w.fill(need{}) + p.unfitForBalance(w, false) })
+	emptiest := p.cheapest(func(w *worker) float64 { return w.fill(need{}) + p.unfitForBalance(w, true) })
 	for _, w := range p.workers {
-		if fill := p.fill(w, 0); fill < lightest && p.mayReceive(w) {
-			lightest, mayMove = fill, later(w.Started, p.now.Add(-reversalTime))
+		// A worker that is avoided will do if the alternative is no better, or is to refuse joins.
+		lightest, desperate := preferred, p.avoided(w) || w.load() >= (maxLoad+fullLoad)/2
+		if desperate {
+			lightest = emptiest
 		}
-	}
-	for _, w := range p.workers {
-		w.heavy.track(p.now, p.welcoming(w) && p.heavy(p.fill(w, 0), lightest))
-		if !p.welcoming(w) {
+		fit := w.serving() && p.reachable(w) && !p.sidelined(w)
+		if w.heavy.track(p.now, fit && lightest != nil && p.heavy(w.fill(need{}), lightest.fill(need{}))); !fit || !w.standbyPace.idle(p.now) {
 			continue
 		}
-		if w.large > 0 && w.largeRooms() > 1 && w.standbyPace.idle(p.now) {
+		if w.large > 0 && w.largeRooms() > 1 {
 			p.separate(w)
 		}
-		if w.heavy.lasted(p.now, balancePatience) && w.standbyPace.idle(p.now) {
-			p.shed(w, lightest, mayMove)
+		if w.heavy.lasted(p.now, balancePatience) {
+			p.shed(w, lightest, desperate)
 		}
 	}
 }
 
-// appraiseMoves finds the rooms that are the load: within reversalTime, their move has reversed the gap.
-func (p *Placer) appraiseMoves() {
-	p.balanced = slices.DeleteFunc(p.balanced, func(r *room) bool {
-		if r.next != nil {
-			return false
-		}
-		movedOn := r.previous == nil || r.claimed.After(r.balancedAt)
-		r.broughtLoad = !movedOn && r.previous.serving() && p.heavy(p.fill(r.owner, 0), p.fill(r.previous, 0))
-		return r.broughtLoad || movedOn || p.now.Sub(r.balancedAt) >= reversalTime
-	})
-}
-
-func (p *Placer) mayReceive(w *worker) bool {
-	return p.welcoming(w) && !p.unproven(w) && w.quarantined == 0 && p.now.Sub(w.shedAt) >= reversalTime
+// unfitForBalance is infinite for a worker that should be given no rooms for balance, and else 0.
+func (p *Placer) unfitForBalance(w *worker, desperate bool) float64 {
+	if !w.serving() || !p.reachable(w) || w.quarantined > 0 || p.now.Sub(w.shedAt) < reversalTime || p.avoided(w) && !desperate {
+		return math.Inf(1)
+	}
+	return 0
 }
 
 func (p *Placer) heavy(fill, lightest float64) bool {
 	return fill >= hotFill && fill-lightest >= hotGap ||
-		fill >= warmFill && lightest < fill/2 && p.now.Sub(p.lastDrain) > waveQuiet
+		fill >= warmFill && lightest < fill/2 && p.now.Sub(p.lastDrain) > reversalTime
 }
 
-// shed moves one room that narrows the gap and cannot reverse it. It was last moved for balance before mayMove.
-func (p *Placer) shed(from *worker, lightest float64, mayMove time.Time) {
+// shed moves one room that narrows the gap to the lightest worker, and cannot reverse it.
+func (p *Placer) shed(from, lightest *worker, desperate bool) {
 	anchor := p.largest(from, 0, func(*room) bool { return true })
-	narrows := func(r *room) bool {
-		after := p.fill(from, -r.weight())
-		// A steady room's load swings too, so only a hot worker that is far fuller is worth another try. No load is over 1.
-		isLoad := r.broughtLoad && p.fill(from, 0) <= max(hotFill, r.leftFill+min(max((1-r.leftFill)/2, loadSwing), hotGap))
-		return r != anchor && !isLoad && !r.Ended && !r.quarantined && r.balancedAt.Before(mayMove) && after-lightest >= p.fill(from, 0)-after
+	narrows := func(r *room, to *worker) bool { return to.fill(r.soon) <= min(from.fill(r.soon.times(-1)), fullLoad) }
+	movable := func(r *room) bool {
+		return r != anchor && !r.Ended && !r.quarantined && r.balancedAt.Before(later(lightest.Started, p.now.Add(-reversalTime))) && narrows(r, lightest)
 	}
-	r := p.largest(from, restTime, func(r *room) bool { return r.seats() <= smallRoom && narrows(r) })
-	if r == nil {
-		r = p.largest(from, restTime, narrows)
-	}
-	if r == nil {
+	r := cmp.Or(p.largest(from, restTime, func(r *room) bool { return r.seats() <= smallRoom && movable(r) }), p.largest(from, restTime, movable))
+	if r == nil || !p.maySearch() {
 		return
 	}
-	to := p.destination(r, func(w *worker) float64 {
-		if !p.mayReceive(w) || !w.fits(r.seats()) {
-			return math.Inf(1)
-		}
-		return 0
-	})
-	if to != nil && p.fill(to, r.weight()) <= min(p.fill(from, -r.weight()), fullLoad) {
-		from.shedAt, r.balancedAt, r.leftFill = p.now, p.now, p.fill(from, 0)
-		p.balanced = append(p.balanced, r)
+	if to := p.destination(r, func(w *worker) float64 { return p.unfitForBalance(w, desperate) }); to != nil && to.fits(r.seats()) && narrows(r, to) {
+		from.shedAt, r.balancedAt = p.now, p.now
 		p.bind(r, to, WhyBalance)
 	}
 }
@@ -125,7 +97,7 @@ func (p *Placer) separate(from *worker) {
 		return
 	}
 	to := p.destination(r, func(*worker) float64 { return 0 })
-	if to != nil && to.fits(r.seats()) && !p.unproven(to) && to.largeRooms() == 0 && p.fill(to, r.weight()) < maxLoad {
+	if to != nil && to.fits(r.seats()) && !p.avoided(to) && to.largeRooms() == 0 && !to.overloadedBy(r) {
 		p.bind(r, to, WhyBalance)
 	}
 }

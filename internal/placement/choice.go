@@ -1,10 +1,10 @@
 package placement
 
 import (
-	"cmp"
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -18,20 +18,22 @@ const (
 	largeNeighbour = 0.2
 
 	// standbyBonus is how much fuller than the emptiest worker a room's standby may be, when all are short of space.
-	standbyBonus = 0.05
+	standbyBonus = 0.15
 
-	// penaltyUnproven keeps rooms off a worker that may crash again, unless the others are all but full.
-	penaltyUnproven = maxLoad
+	// In a fleet of more than rushRooms workers, one that got half of the last rushRooms
+	// within rushTime gets the next only if the others are hot.
+	rushRooms, rushTime = 4, 2 * time.Second
 
 	// Penalties rank the last resorts. Each outweighs any difference in fill.
-	penaltyLost      = 100
-	penaltyNear      = 2
-	penaltyTight     = 5
-	penaltyFlaw      = 10
-	penaltyVictim    = 10
-	penaltyCrowded   = 1e4
-	penaltyUntrusted = 1e5
-	penaltyDraining  = 1e6
+	penaltyLost        = 100
+	penaltyNear        = 2
+	penaltyAvoided     = 3
+	penaltyTight       = 8
+	penaltyFlaw        = 10
+	penaltyVictim      = 10
+	penaltyCrowded     = 1e4
+	penaltyUnreachable = 1e5
+	penaltyDraining    = 1e6
 )
 
 // cheapest returns the live worker with the lowest cost, or
@@ -58,53 +60,94 @@ func (p *Placer) maySearch() bool {
 	return p.searches <= searchesPerStep
 }
 
-// cost ranks a worker as a room's next owner.
-func (p *Placer) cost(w *worker, r *room) float64 {
+// rank is lowest for the worker that would be a room's best next owner.
+func (p *Placer) rank(w *worker, r *room) float64 {
 	// Rooms that arrive together count twice: their people all resume at once,
 	// so even an empty worker should not get the whole storm.
-	extra, factor := r.weight()+w.arriving, 1.0
+	rank := w.fill(r.soon.plus(w.arriving))
 	if !w.home() {
 		// Its home shard is filling it too, probably as fast as this one fills its own.
-		extra, factor = extra+p.homeHeadroom, awayFactor
+		rank = awayFactor * w.fill(r.soon.plus(w.arriving).plus(p.unseen))
 	}
-	cost := factor * p.fill(w, extra)
-	if w == r.standby && !r.suspect() {
-		cost -= standbyBonus
+	switch {
+	case w.overloadedBy(r) || !w.fits(r.present()):
+		rank += 2 * penaltyAvoided
+	case p.avoided(w):
+		rank += penaltyAvoided
+	}
+	if w == r.standby {
+		rank -= standbyBonus
 	}
 	if r.quickCrashes > 1 {
-		cost += float64(w.arriving) / float64(max(r.weight(), 1)) // Only parting the suspects shows which is guilty.
+		rank += w.arriving.seats / max(r.soon.seats, 1) // Only parting the suspects shows which is guilty.
 	}
 	if r.large() {
-		cost += largeNeighbour * float64(w.largeRooms())
+		rank += largeNeighbour * float64(w.largeRooms())
 	}
 	if r.quarantined {
 		// It harms the fewest beside its own kind, or else on the emptiest worker.
-		cost += penaltyVictim * float64(len(w.rooms)-w.quarantined)
+		rank += penaltyVictim * float64(len(w.rooms)-w.quarantined)
 	} else if w.quarantined > 0 {
-		cost += penaltyCrowded
+		rank += penaltyCrowded
 	}
-	if !p.trusted(w) || p.avoided(w, r) {
-		cost += penaltyUntrusted
-	}
-	if p.unproven(w) {
-		cost += penaltyUnproven
+	if !p.reachable(w) || p.strands(w, r) {
+		rank += penaltyUnreachable
 	}
 	if w.draining() {
-		cost += penaltyDraining
+		rank += penaltyDraining
 	}
-	return cost
+	return rank
 }
 
-// inReach reports whether the store, gateways and clients all get through to a worker, for all that is known.
+// inReach reports whether the store, gateways and clients all get through to a worker, by what they say now.
 func (w *worker) inReach() bool {
 	return !w.suspected() && !w.Heartbeat.GetUnreached() && !w.Heartbeat.GetNeverLinked() && !w.outOfReach
 }
 
-// sound reports whether a worker is in reach and has served its probation.
-func (p *Placer) sound(w *worker) bool { return w.inReach() && !p.now.Before(w.trustedAt) }
+// reachable also heeds what they have said lately, since nobody complains of a worker that has lost its rooms.
+func (p *Placer) reachable(w *worker) bool { return w.inReach() && p.whyAvoided(w) != WhyUnreachable }
 
-// trusted reports whether a worker is sound, and not sick either.
-func (p *Placer) trusted(w *worker) bool { return p.sound(w) && !p.unwell(w) }
+// admit returns the owner for a new room, or nil if the fleet is full.
+func (p *Placer) admit(r *room) *worker {
+	loaded := p.tooLoadedForRooms()
+	if loaded && p.margin() > 0 {
+		p.reserve.crowdAt = p.now
+	}
+	if loaded || !p.hasSeats(r) {
+		return nil
+	}
+	owner := p.cheapest(func(w *worker) float64 {
+		if w.draining() || w.load() >= maxLoad {
+			return math.Inf(1)
+		}
+		rank := p.rank(w, r) + w.crowding(r)
+		if r.Expected == 0 && p.rushed(w) {
+			return max(rank, hotFill)
+		}
+		return rank
+	})
+	if owner != nil && r.Expected == 0 {
+		p.newest = append(p.newest[max(len(p.newest)+1-rushRooms, 0):], opening{owner, p.now})
+	}
+	return owner
+}
+
+// opening is a room that began with no announcement.
+type opening struct {
+	owner *worker
+	at    time.Time
+}
+
+// rushed reports whether a worker has had its share of the rooms that have just begun. Any of those may be an all-hands.
+func (p *Placer) rushed(w *worker) bool {
+	count := 0
+	for _, o := range p.newest {
+		if o.owner == w && p.now.Sub(o.at) < rushTime {
+			count++
+		}
+	}
+	return count >= rushRooms/2 && len(p.workers) > rushRooms
+}
 
 // maxClaims keeps a commit to about half a megabyte. It is the rooms of 30 full workers.
 const maxClaims = 4096
@@ -139,7 +182,7 @@ func (p *Placer) rehome() {
 func (p *Placer) successor(r *room) *worker {
 	answers := func(w *worker) bool { return w != nil && w.alive() && !w.suspected() }
 	switch announced := r.Ended && r.Expected > 0; {
-	case answers(r.preloaded) && r.owner.prepared && !r.quarantined && (r.preloaded != r.standby || !p.overloads(r, r.standby)):
+	case answers(r.preloaded) && r.owner.prepared && !r.quarantined && (r.preloaded != r.standby || p.readyStandby(r) != nil):
 		return r.preloaded
 	case answers(r.previous) && r.owner.Heartbeat.GetUnreached():
 		return r.previous // It still carries the room's media, and while it has rooms the rollout cannot go on.
@@ -148,9 +191,5 @@ func (p *Placer) successor(r *room) *worker {
 	case p.readyStandby(r) != nil && !announced:
 		return r.standby
 	}
-	to := p.cheapest(func(w *worker) float64 { return p.cost(w, r) })
-	if to != nil && r.owner.failed != "" && p.overloads(r, to) {
-		to = cmp.Or(p.standIn(r), to)
-	}
-	return to
+	return p.cheapest(func(w *worker) float64 { return p.rank(w, r) })
 }

@@ -267,7 +267,7 @@ func TestADrainWithNowhereToGoCostsLittleAndSaysWhy(t *testing.T) {
 	quickest := time.Hour
 	for range 10 {
 		f.run(stuckRetry)
-		f.workers[0].pace = pace{}
+		f.workers[0].standbyPace = pace{}
 		began := time.Now()
 		f.drain()
 		quickest = min(quickest, time.Since(began))
@@ -286,9 +286,7 @@ func videoFleet(t *testing.T, load func(now time.Time) float32) *fleet {
 	f.populate(12, 3)
 	f.create("video", 2, 0)
 	f.eachTick = func() {
-		f.setCost(0)
-		owner := f.owners["video"]
-		owner.cost = load(f.time) / float32(f.people()[owner])
+		f.costs["video"] = load(f.time) / 2
 	}
 	f.run(40 * time.Second)
 	f.moves = nil
@@ -319,15 +317,10 @@ func TestARoomThatAllButSaturatesAnyWorkerStopsMoving(t *testing.T) {
 	f.expectCalm()
 }
 
-func TestAHeavyRoomMovesAgainOnceItsWorkerIsSaturated(t *testing.T) {
-	load := float32(0.85)
-	f := videoFleet(t, func(time.Time) float32 { return load })
-	f.run(time.Minute)
-	f.expectCalm()
-	from := f.owners["video"]
-	load = 1
-	if f.run(time.Minute); !slices.ContainsFunc(f.moves, func(m timedMove) bool { return m.Room == "video" }) {
-		t.Errorf("it stays on worker %d", from.id())
+func TestAHeavyRoomStaysAndItsNeighboursLeave(t *testing.T) {
+	f := videoFleet(t, func(time.Time) float32 { return 0.85 })
+	if owner := f.owners["video"]; owner.id() != f.firstOwners["video"].GetId() || f.roomsOn(owner) != 1 {
+		t.Errorf("it is on worker %d, among %d rooms", owner.id(), f.roomsOn(owner))
 	}
 }
 

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -34,6 +35,13 @@ type fleet struct {
 
 	// gateways is how many reach the leader.
 	gateways int
+
+	// costs has the load of each person, for the rooms in which that is not their worker's cost.
+	costs map[string]float32
+	// bytesEach is what each person is sent in a second.
+	bytesEach uint64
+	// past has the rooms' sizes at the last three reports, newest first.
+	past [3]map[string]int
 
 	// eachTick runs before the placer's step.
 	eachTick func()
@@ -75,9 +83,9 @@ type member struct {
 	lastBeat  time.Time
 	// cost is the load of each participant, and idleLoad that of nobody.
 	cost, idleLoad float32
-	// A load that lags is that of the people whom it had so many ticks ago.
-	lag  int
-	past []int
+	// On a worker that lags, people weigh a second after they join. One of the last release sends no reports.
+	lags, lastRelease bool
+	load              float32
 }
 
 func (m *member) id() uint64 { return m.hello.GetWorker().GetId() }
@@ -85,7 +93,7 @@ func (m *member) id() uint64 { return m.hello.GetWorker().GetId() }
 func (m *member) cutOff(cut bool) { m.unheard = [3]bool{cut, cut, cut} }
 
 func newFleet(t testing.TB, size int) *fleet {
-	f := &fleet{TB: t, time: time.Unix(1e9, 0), owners: map[string]*member{}, standbys: map[string]standby{}, sizes: map[string]int{}, firstOwners: map[string]*logpb.Worker{}}
+	f := &fleet{TB: t, time: time.Unix(1e9, 0), owners: map[string]*member{}, standbys: map[string]standby{}, sizes: map[string]int{}, costs: map[string]float32{}, firstOwners: map[string]*logpb.Worker{}}
 	f.shards, f.gateways, f.eachTick = []*fleet{f}, 2, func() {}
 	f.Placer = New(f.time, roomlog.NewTable(), 0)
 	for i := range f.observers {
@@ -169,7 +177,7 @@ func (f *fleet) setCost(cost float32) {
 // settleAt sets that cost, and waits until the smoothed loads show it.
 func (f *fleet) settleAt(cost float32) {
 	f.setCost(cost)
-	f.run(5 * loadMemory)
+	f.run(5 * time.Second)
 }
 
 func (f *fleet) people() map[*member]int {
@@ -257,14 +265,40 @@ func (f *fleet) whole() (people, large []int) {
 	return people, large
 }
 
+// reportLoads sends each worker's LoadReport. Those of other shards count only toward its load.
+func (f *fleet) reportLoads() {
+	f.past = [3]map[string]int{maps.Clone(f.sizes), f.past[0], f.past[1]}
+	reports := make([]clusterpb.LoadReport, len(f.members))
+	for _, shard := range f.shards {
+		for _, name := range slices.Sorted(maps.Keys(shard.owners)) {
+			owner, people := shard.owners[name], shard.sizes[name]
+			if owner.lags {
+				people = min(people, shard.past[2][name])
+			}
+			report, load := &reports[owner.id()-1], float32(people)*cmp.Or(shard.costs[name], owner.cost)
+			if report.Load += load; shard == f {
+				report.Rooms = append(report.Rooms, &clusterpb.RoomLoad{Room: name, Load: load, BytesPerSecond: uint64(people) * f.bytesEach})
+			}
+		}
+	}
+	for i, m := range f.members {
+		reports[i].Load += m.idleLoad
+		if m.load = reports[i].Load; !m.dead && !m.unheard[0] && !m.lastRelease {
+			f.Measure(f.time, m.id(), &reports[i])
+		}
+	}
+}
+
 func (f *fleet) report() {
+	if f.time.UnixNano()%int64(ReportEvery) == 0 {
+		f.reportLoads()
+	}
 	people, large := f.whole()
 	for i, m := range f.members {
-		m.past = append(m.past[max(len(m.past)-m.lag, 0):], people[i])
 		heartbeat := &clusterpb.Heartbeat{
 			Stopping: m.stopping, Unreached: m.unreached, Impaired: m.impaired, Stutters: m.stutters, Stolen: m.stolen, PatienceMs: m.patienceMs, StallMs: m.stallMs, Capacity: testCapacity,
 			NeverLinked: m.neverLinked, DrainedIn: m.drainedIn, HeavyCapacity: m.heavyCapacity,
-			Observers: uint32(m.observers), Participants: uint32(people[i]), LargeRooms: uint32(large[i]), Load: m.idleLoad + m.cost*float32(m.past[0]),
+			Observers: uint32(m.observers), Participants: uint32(people[i]), LargeRooms: uint32(large[i]), Load: m.load,
 		}
 		due := m.observers == 0 || f.time.Sub(m.lastBeat) >= WatchedHeartbeatEvery
 		if due && !m.unheard[0] {

@@ -13,10 +13,10 @@ import (
 func (p *Placer) crashes(r *room) *logpb.Crashes {
 	var probation time.Duration
 	switch {
-	case r.owner.failed == Unreachable || p.unwell(r.owner):
-		probation = maxProbation
+	case r.owner.failed == Unreachable || r.owner.failed == "" && (p.sidelined(r.owner) || p.whyAvoided(r.owner) == WhyUnreachable):
+		probation = mostAvoidance
 	case r.owner.failed != "":
-		probation = r.owner.probation
+		probation = r.owner.backOff.length
 	}
 	if r.streak == 0 && probation == 0 {
 		return nil
@@ -37,7 +37,7 @@ func (p *Placer) recall(r *room, claim *logpb.Claim) {
 		p.quarantine[r] = struct{}{}
 	}
 	previous, probation := claim.GetPrevious().GetId(), time.Duration(c.GetProbationMs())*time.Millisecond
-	if probation > 0 && age <= cleanSlate && r.claimed.After(p.probations[previous].failedAt) {
-		p.probations[previous] = standing{failedAt: r.claimed, probation: probation, trustedAt: r.claimed.Add(probation)}
+	if until := r.claimed.Add(probation); probation > 0 && until.After(p.backOffs[previous].until) {
+		p.backOffs[previous] = backOff{why: whyEarlier, until: until, length: probation}
 	}
 }

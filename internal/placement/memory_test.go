@@ -68,7 +68,7 @@ func TestProbationOutlivesItsLeader(t *testing.T) {
 	f.emptied(sick)
 	sick.lost = nil
 	f.elect()
-	if f.run(maxProbation / 2); f.roomsOn(sick) > 0 {
+	if f.run(mostAvoidance / 2); f.roomsOn(sick) > 0 {
 		t.Errorf("it got %d rooms during its probation", f.roomsOn(sick))
 	}
 	f.until(func() bool { return f.roomsOn(sick) > 0 })

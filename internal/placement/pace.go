@@ -3,10 +3,14 @@ package placement
 import "time"
 
 const (
-	// A planned move keeps both of its workers busy for this long, so that 150
-	// rooms with 2,000 people leave in about 1.3 s.
-	moveTime          = 5 * time.Millisecond
-	moveTimePerPerson = 250 * time.Microsecond
+	// A room's signalling keeps a worker busy for this long, in a planned move or for a
+	// new standby. So 150 rooms with 2,000 people take about 1.3 s, even without media.
+	roomTime, personTime = 5 * time.Millisecond, 250 * time.Microsecond
+	// Both workers carry a room's media until its clients have moved. The rooms of a worker that is
+	// fully loaded leave in fullDrainTime, so that only a small share of that is doubled at any moment.
+	fullDrainTime = 3 * time.Second
+	// It passes between them on one connection. Rooms that send relayBytes a second leave in a second.
+	relayBytes = 1.5e9 / 8
 	// All the shards together move rooms at the pace of one worker in fleetShare, and of at least
 	// leastParallel. Every move is work for the gateways and a leader too, and those grow with the fleet.
 	fleetShare, leastParallel = 20, 3
@@ -14,40 +18,38 @@ const (
 	warmUp = time.Second
 	// Workers on one host share its cores, so it takes rooms at the pace of one in hostShare of them.
 	hostShare = 4
+	// balanceSlowdown is how much longer a move for balance keeps its destination
+	// busy than a drain's does. Every other worker has rooms for one that is empty.
+	balanceSlowdown = 4
 )
 
-func handoffTime(r *room) time.Duration {
-	return moveTime + time.Duration(r.Participants)*moveTimePerPerson
+// signallingTime allows for every shard doing as much at once.
+func signallingTime(r *room) time.Duration {
+	return (roomTime + time.Duration(r.Participants)*personTime) * time.Duration(r.owner.shards())
 }
 
-// signallingTime is how long a change of a room's standby keeps its owner busy.
-func signallingTime(r *room) time.Duration { return handoffTime(r) }
+// mediaTime is how long a room's media keeps one of the two workers of a planned move busy.
+func mediaTime(r *room, w *worker) time.Duration {
+	return time.Duration(max(min(r.measured.cost/w.capacity.cost, 1)*float64(fullDrainTime), r.bytesPerSecond/relayBytes*float64(time.Second)))
+}
 
-// sharedTime is how long work that takes one worker d keeps the whole shard busy.
-func (p *Placer) sharedTime(d time.Duration, shards int) time.Duration {
-	return time.Duration(float64(d) * float64(shards) / max(float64(len(p.workers))/fleetShare, leastParallel))
+// shardTime is how long a room's signalling keeps the whole shard busy.
+func (p *Placer) shardTime(r *room) time.Duration {
+	return time.Duration(float64(signallingTime(r)) / max(float64(len(p.workers))/fleetShare, leastParallel))
 }
 
 // occupy keeps all that a planned move needs busy for as long as it takes.
 func (p *Placer) occupy(r *room, to *worker) {
-	// Every shard may be moving a worker's rooms, so each takes only its share of the worker's pace.
-	took := handoffTime(r) * time.Duration(to.shards())
-	r.owner.pace.spend(p.now, took)
-	p.occupyHost(to, took)
-	p.pace.spend(p.now, p.sharedTime(handoffTime(r), to.shards()))
+	leave, arrive := signallingTime(r), signallingTime(r)
 	if r.why == WhyBalance {
-		took *= balanceSlowdown
+		arrive *= balanceSlowdown
 	}
-	to.pace.spend(p.now, took)
-}
-
-func (w *worker) warm(at time.Time) bool { return at.Sub(w.Started) >= warmUp }
-
-// idle reports whether a worker can take a planned move at a time.
-func (w *worker) idle(at time.Time) bool { return w.pace.idle(at) && w.hostPace.idle(at) && w.warm(at) }
-
-// occupyHost keeps every worker on a destination's host from taking further rooms for a time.
-func (p *Placer) occupyHost(to *worker, d time.Duration) {
+	if !p.sidelined(r.owner) { // A sick worker harms the media more than haste does.
+		leave, arrive = max(leave, mediaTime(r, r.owner)), max(arrive, mediaTime(r, to))
+	}
+	r.owner.pace.spend(p.now, leave)
+	to.pace.spend(p.now, arrive)
+	p.pace.spend(p.now, p.shardTime(r))
 	var neighbours []*worker
 	for _, w := range p.workers {
 		if w.alive() && sameHost(&w.Observation, &to.Observation) {
@@ -55,11 +57,16 @@ func (p *Placer) occupyHost(to *worker, d time.Duration) {
 		}
 	}
 	for _, w := range neighbours {
-		w.hostPace.spend(p.now, d*hostShare/time.Duration(max(len(neighbours), hostShare)))
+		w.hostPace.spend(p.now, signallingTime(r)*hostShare/time.Duration(max(len(neighbours), hostShare)))
 	}
 }
 
-// pace spaces out planned moves.
+// idle reports whether a worker can take a planned move at a time.
+func (w *worker) idle(at time.Time) bool {
+	return w.pace.idle(at) && w.hostPace.idle(at) && at.Sub(w.Started) >= warmUp
+}
+
+// pace spaces out planned work.
 type pace struct{ busyUntil time.Time }
 
 func (p *pace) idle(at time.Time) bool { return !p.busyUntil.After(at) }

@@ -65,8 +65,8 @@ type Plan struct {
 	// Listed and Unlisted are the changes to the workers that gateways should dial.
 	Listed   []*logpb.Worker
 	Unlisted []uint64
-	// Full lists the workers that must refuse joins for FullLife, and Rushed those that must keep them waiting.
-	Full, Rushed []uint64
+	// JoinLimits hold for LimitLife.
+	JoinLimits []JoinLimit
 	// Rest is how long the next Step can wait, if no news comes.
 	Rest time.Duration
 }
@@ -81,12 +81,8 @@ type Placer struct {
 	rooms   map[string]*room
 	// unassigned holds the rooms whose owner failed or gave them up.
 	unassigned map[*room]struct{}
-	// growing holds the rooms that have headroom.
-	growing map[*room]struct{}
 	// quarantine holds the rooms that keep killing their owners.
 	quarantine map[*room]struct{}
-	// balanced holds the rooms that have just moved for balance, and may yet prove to be the load.
-	balanced []*room
 
 	// cordons is sorted.
 	cordons []uint64
@@ -106,22 +102,21 @@ type Placer struct {
 	namesStandbys bool
 	// searches counts this step's passes over the workers, for work that can wait.
 	searches int
-	// probations holds those that an earlier leader imposed, by worker.
-	probations map[uint64]standing
-	// lastDeaths is by the workers' names.
-	lastDeaths map[string]lastDeath
-	// anyProven means that some worker that takes rooms is under no suspicion of a crash loop.
-	anyProven bool
-	// deaths counts the workers that closed or went silent in this term.
-	deaths int
-	// intensity is the fleet's load for each share of its seats in use. It stays low while few are, and busyIntensity does not.
-	intensity, busyIntensity float64
-	// homeHeadroom is how many people a home worker expects beyond those it has, on average.
-	homeHeadroom int
+	// backOffs holds those that an earlier leader imposed, by worker.
+	backOffs map[uint64]backOff
+	// legacies is by the workers' names.
+	legacies map[string]legacy
+	// deaths is how many owners the mean room has seen close or go silent in this term.
+	deaths float64
+	// usualCost is what a newcomer is taken to cost.
+	usualCost float64
+	// unseen is what a home worker is expected to need beyond what its heartbeats show, on average.
+	unseen need
+	// stormAt is when a worker last failed with people on it.
+	stormAt time.Time
 	// lastDrain is when a worker was last seen draining.
-	lastDrain time.Time
-	// nextBalance and nextDecay time the chores that need not run at every step.
-	nextBalance, nextDecay time.Time
+	lastDrain   time.Time
+	nextBalance time.Time
 }
 
 // New returns a placer for the rooms of a table. Outage is how long the shard
@@ -131,12 +126,11 @@ func New(now time.Time, table *roomlog.Table, outage time.Duration) *Placer {
 		now:        now,
 		rooms:      make(map[string]*room, table.Len()),
 		unassigned: map[*room]struct{}{},
-		growing:    map[*room]struct{}{},
 		quarantine: map[*room]struct{}{},
-		probations: map[uint64]standing{},
-		lastDeaths: map[string]lastDeath{},
+		backOffs:   map[uint64]backOff{},
+		legacies:   map[string]legacy{},
 		evidence:   newEvidence(now, outage),
-		intensity:  1,
+		usualCost:  1,
 	}
 	header := table.Header()
 	for stored := range table.Rooms() {
@@ -149,10 +143,10 @@ func New(now time.Time, table *roomlog.Table, outage time.Duration) *Placer {
 		if stored.Standby != nil {
 			r.standby = p.worker(stored.Standby.GetId())
 		}
-		owner.adopt(r)
+		p.assign(r, owner)
 	}
 	for _, w := range p.workers {
-		w.standing = p.probations[w.ID]
+		w.backOff = p.backOffs[w.ID]
 	}
 	for _, d := range header.Draining {
 		if isCordon(d.ID) {
@@ -171,9 +165,9 @@ func (p *Placer) Step(now time.Time, view []Observation, quorum int) Plan {
 	p.observe(now, view)
 	p.judge(quorum)
 	p.diagnose()
-	p.findProven()
 	p.keepReserve()
 	p.rehome()
+	p.limitJoins()
 	p.prepare()
 	p.drain()
 	p.balance()
@@ -192,13 +186,14 @@ func (p *Placer) hurry() { p.plan.Rest = min(p.plan.Rest, TickEvery) }
 
 // Create chooses the owner of a new room, or returns nil if the fleet is full.
 func (p *Placer) Create(name string, expected uint32) *logpb.Worker {
-	r := &room{name: name, Traits: roomlog.Traits{Expected: expected}, headroom: newRoomHeadroom, claimed: p.now}
+	r := &room{name: name, Traits: roomlog.Traits{Expected: expected}, opening: newRoomSize, claimed: p.now}
+	p.appraise(r)
 	owner := p.admit(r)
 	if owner == nil {
 		return nil
 	}
-	p.rooms[name], p.growing[r] = r, struct{}{}
-	owner.adopt(r)
+	p.rooms[name] = r
+	p.assign(r, owner)
 	p.firstStandby(r)
 	return owner.identity
 }
@@ -206,16 +201,12 @@ func (p *Placer) Create(name string, expected uint32) *logpb.Worker {
 // Update records a room's new traits.
 func (p *Placer) Update(name string, traits roomlog.Traits) {
 	r := p.rooms[name]
-	// A room that is filling is likely to go on, so it counts ahead of itself.
-	growth, wasEnded := int(traits.Participants)-int(r.Participants), r.Ended
-	r.change(func() {
-		r.Traits = traits
-		r.headroom = min(max(r.headroom+2*growth, 0), max(int(traits.Participants), newRoomHeadroom))
-		if r.Ended {
-			r.headroom = 0
+	wasEnded := r.Ended
+	p.change(r, func() {
+		if r.Traits = traits; r.Ended {
+			r.opening = 0
 		}
 	})
-	p.growing[r] = struct{}{}
 	if r.Ended && !wasEnded {
 		p.setStandby(r, nil)
 	} else if wasEnded && !r.Ended {
@@ -226,10 +217,9 @@ func (p *Placer) Update(name string, traits roomlog.Traits) {
 // Delete forgets a room.
 func (p *Placer) Delete(name string) {
 	r := p.rooms[name]
-	r.owner.disown(r)
+	r.disown()
 	delete(p.rooms, name)
 	delete(p.unassigned, r)
-	delete(p.growing, r)
 	delete(p.quarantine, r)
 }
 
@@ -241,8 +231,7 @@ func (p *Placer) Release(now time.Time, name string, panicked bool) {
 	}
 	r.released = true
 	if r.Ended { // Its next meeting is about to start.
-		r.change(func() { r.headroom = max(r.announced(), newRoomHeadroom) })
-		p.growing[r] = struct{}{}
+		p.change(r, func() { r.opening = float64(max(r.announced(), newRoomSize)) })
 	}
 	p.unassigned[r] = struct{}{}
 	if panicked {
@@ -270,7 +259,7 @@ func (p *Placer) Status() (status []*clusterpb.WorkerStatus) {
 		if w.identity == nil || w.Closed && len(w.rooms) == 0 {
 			continue
 		}
-		status = append(status, &clusterpb.WorkerStatus{
+		s := &clusterpb.WorkerStatus{
 			Hello:        cmp.Or(w.Hello, &clusterpb.Hello{Worker: w.identity}),
 			Heartbeat:    w.Heartbeat,
 			Failed:       w.failed != "",
@@ -278,7 +267,16 @@ func (p *Placer) Status() (status []*clusterpb.WorkerStatus) {
 			Waiting:      p.whyWaiting(w),
 			Rooms:        uint32(len(w.rooms)),
 			Participants: uint32(w.participants),
-		})
+		}
+		switch {
+		case w.failed == "" && p.avoided(w):
+			s.Avoided, s.AvoidedMs = w.backOff.why, uint32(w.backOff.until.Sub(p.now).Milliseconds())
+		case w.quarantined > 0:
+			s.Avoided = WhyQuarantine
+		case w.alive() && !w.suspected() && !w.inReach():
+			s.Avoided = WhyUnreachable
+		}
+		status = append(status, s)
 	}
 	return status
 }
@@ -288,7 +286,9 @@ type Census struct {
 	Serving, Draining, Failed int
 	// Sidelined counts the serving workers that are kept empty for being sick.
 	Sidelined int
-	// Load is that of the fleet less its reserve. Rooms are refused from 0.7, and joins from 0.8.
+	// Needed is how many workers would carry the present calls, with the reserve and some room to grow.
+	Needed int
+	// Load is that of the serving workers less their reserve.
 	Load                    float64
 	Unassigned, Quarantined int
 	// Guarded means that no worker fails unless the gateways have lost it too.
@@ -297,7 +297,7 @@ type Census struct {
 
 // Census returns the current counts.
 func (p *Placer) Census() Census {
-	c := Census{Unassigned: len(p.unassigned), Quarantined: len(p.quarantine), Guarded: p.evidence.guarded(p.now), Load: p.fleetLoad()}
+	c := Census{Unassigned: len(p.unassigned), Quarantined: len(p.quarantine), Guarded: p.evidence.guarded(p.now), Load: p.fleetLoad(), Needed: p.workersNeeded()}
 	for _, w := range p.workers {
 		switch {
 		case w.identity == nil: // A standby that this leader has not heard from.
@@ -320,17 +320,16 @@ func (p *Placer) move(r *room, to *worker, cause logpb.Claim_Cause, why string) 
 	}
 	p.plan.Moves = append(p.plan.Moves, Move{r.name, to.identity, cause, why, p.crashes(r)})
 	if fromClients(why) {
-		r.fledAt = p.now
+		r.troubledAt = p.now
 	}
 	r.previous = r.owner
-	if r.unbind(); to == r.standby {
+	if to == r.standby {
 		p.setStandby(r, nil)
 	}
-	r.owner.disown(r)
-	if to.adopt(r); r.Ended && r.released {
+	if p.assign(r, to); r.Ended && r.released {
 		p.firstStandby(r)
 	}
-	to.arriving += r.weight()
+	to.arriving = to.arriving.plus(r.soon)
 	r.claimed, r.released, r.deathsBefore = p.now, false, p.deaths
 	r.notBefore, r.held, r.preloaded = time.Time{}, false, nil
 	delete(p.unassigned, r)
@@ -338,15 +337,7 @@ func (p *Placer) move(r *room, to *worker, cause logpb.Claim_Cause, why string) 
 
 // tidy ages what is temporary, and brings the gateways' list of workers up to date.
 func (p *Placer) tidy() {
-	if !p.now.Before(p.nextDecay) {
-		p.nextDecay = p.now.Add(headroomHalfLife)
-		for r := range p.growing {
-			if r.change(func() { r.headroom /= 2 }); r.headroom == 0 {
-				delete(p.growing, r)
-			}
-		}
-		p.clearQuarantines()
-	}
+	p.clearQuarantines()
 	p.workers = slices.DeleteFunc(p.workers, func(w *worker) bool {
 		forgotten := !w.observed && len(w.rooms) == 0
 		listed := len(w.rooms) > 0 || w.alive() && !forgotten
@@ -372,7 +363,7 @@ func (p *Placer) find(id uint64) (int, bool) {
 func (p *Placer) worker(id uint64) *worker {
 	i, found := p.find(id)
 	if !found {
-		w := &worker{Observation: Observation{ID: id}, standing: p.probations[id], drained: p.recallDrain(id), rooms: map[string]*room{}}
+		w := &worker{Observation: Observation{ID: id}, backOff: p.backOffs[id], drained: p.recallDrain(id), rooms: map[string]*room{}}
 		p.workers = slices.Insert(p.workers, i, w)
 	}
 	return p.workers[i]

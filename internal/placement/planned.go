@@ -45,7 +45,7 @@ func (p *Placer) drain() {
 			p.lastDrain, why = p.now, WhyDrain
 			p.evacuate(w, why, func(*room) bool { return true })
 		case p.sidelined(w):
-			why = w.sidelinedFor
+			why = w.backOff.emptiedFor
 			p.evacuate(w, why, func(r *room) bool { return !fromClients(why) || !p.fled(r) })
 		case w.quarantined > 0:
 			why = WhyQuarantine
@@ -72,7 +72,7 @@ func (p *Placer) evacuate(from *worker, why string, chosen func(*room) bool) {
 		if !from.standbyPace.idle(p.now) {
 			return
 		}
-		r.unbind()
+		p.unbind(r)
 		if to := p.refuge(r); to == nil {
 			stuck[r.needs()], from.waiting = true, p.obstacle(r)
 		} else if p.bind(r, to, why); !p.maySearch() {
@@ -98,7 +98,7 @@ func (r *room) needs() needs { return needs{min(r.seats(), r.present()), r.avoid
 // drain is part of an upgrade: a standby that is yet to be upgraded would have to pass the room on.
 func (p *Placer) refuge(r *room) *worker {
 	best := p.destination(r, func(w *worker) float64 {
-		if p.fill(w, r.weight()) >= hotFill {
+		if w.fill(r.soon) >= hotFill {
 			return 0
 		}
 		return -youthBonus * p.youth(w, r.owner)
@@ -107,8 +107,8 @@ func (p *Placer) refuge(r *room) *worker {
 	case best == nil:
 	case standby != nil && (!r.owner.draining() || p.youth(best, r.owner) < 0.5) && (!r.large() || standby.largeRooms() == 0):
 		return standby
-	case p.sidelined(r.owner) && !r.owner.draining() && p.overloads(r, best):
-		return nil // It would take its trouble to the healthy.
+	case !r.owner.draining() && (best.overloadedBy(r) || p.sidelined(best) || best.ailing.holds()):
+		return nil // The room would be no better off.
 	}
 	return best
 }
@@ -140,14 +140,11 @@ func (p *Placer) largest(w *worker, age time.Duration, chosen func(*room) bool) 
 	return largest
 }
 
-// welcoming reports whether a worker is fit for a move that could wait.
-func (p *Placer) welcoming(w *worker) bool { return w.serving() && p.trusted(w) }
-
 // accepts reports whether a planned move may take a room to a worker.
 func (p *Placer) accepts(w *worker, r *room) bool {
 	// An operator's drain must end, so it may use what is merely undesirable.
-	undesirable := w.quarantined > 0 || p.avoided(w, r) || p.unwell(w)
-	return w != r.owner && w.serving() && p.sound(w) && (!undesirable || r.owner.draining())
+	undesirable := w.quarantined > 0 || p.strands(w, r)
+	return w != r.owner && w.serving() && p.reachable(w) && (!undesirable || r.owner.draining())
 }
 
 // destination returns where a planned move should take a room, or nil if it had
@@ -160,7 +157,7 @@ func (p *Placer) destination(r *room, penalty func(*worker) float64) *worker {
 		if !p.accepts(w, r) {
 			return math.Inf(1)
 		}
-		cost := p.cost(w, r) + w.crowding(r) + penalty(w)
+		cost := p.rank(w, r) + w.crowding(r) + penalty(w)
 		if r.large() && w.largeRooms() > 0 {
 			cost += penaltyLargeNeighbour
 		}
@@ -173,13 +170,13 @@ func (p *Placer) destination(r *room, penalty func(*worker) float64) *worker {
 
 // bind is the first step of a planned move.
 func (p *Placer) bind(r *room, to *worker, why string) {
-	r.change(func() { r.next, r.why = to, why })
+	p.change(r, func() { r.next, r.why = to, why })
 	if !r.Ended && p.setStandby(r, to) {
-		r.owner.standbyPace.spend(p.now, signallingTime(r)*time.Duration(r.owner.shards()))
+		r.owner.standbyPace.spend(p.now, signallingTime(r))
 	}
 }
 
-func (r *room) unbind() { r.change(func() { r.next, r.why = nil, "" }) }
+func (p *Placer) unbind(r *room) { p.change(r, func() { r.next, r.why = nil, "" }) }
 
 // handOver is the second step, for as many of a worker's rooms as the pace allows. Why is the reason that still holds.
 func (p *Placer) handOver(from *worker, why string) {
@@ -193,7 +190,7 @@ func (p *Placer) handOver(from *worker, why string) {
 		switch to := r.next; {
 		case to.serving() && to.suspected(): // That will soon be settled.
 		case r.why != why && r.why != WhyBalance || !p.accepts(to, r):
-			r.unbind()
+			p.unbind(r)
 		case p.awaitsClients(r) || !to.idle(p.now):
 		case from.pace.idle(p.now) && p.pace.idle(p.now):
 			if p.occupy(r, to); r.why == WhyBalance {

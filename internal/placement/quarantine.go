@@ -39,8 +39,8 @@ type crashHistory struct {
 	streak, quickCrashes int
 	// chance is how many rooms would have such a streak by bad luck alone.
 	chance float64
-	// deathsBefore is the fleet's count of deaths when the room was claimed.
-	deathsBefore int
+	// deathsBefore is what the placer's deaths was when the room was claimed.
+	deathsBefore float64
 
 	quarantined bool
 	// notBefore ends the back-off, for which the room is left without an owner.
@@ -64,11 +64,6 @@ func suspectsFirst(a, b *room) int {
 	return cmp.Or(cmp.Compare(luck(a), luck(b)), largestFirst(a, b))
 }
 
-// suspect reports whether a room is one or two deaths short of quarantine. Where it goes next must then prove something.
-func (r *room) suspect() bool {
-	return r.quickCrashes >= quarantineCrashes-1 || r.streak >= quarantineCrashes && r.chance < 50*quarantineChance
-}
-
 // Hold is a room that is left without an owner because it keeps crashing them.
 type Hold struct {
 	Room string
@@ -90,7 +85,7 @@ func (p *Placer) placeDuringBackOff(r *room) (to *worker) {
 			if len(w.rooms) > 0 || w.elsewhere > 0 {
 				return math.Inf(1)
 			}
-			return p.cost(w, r)
+			return p.rank(w, r)
 		})
 	}
 	if to == nil && !r.held {
@@ -117,7 +112,7 @@ func (p *Placer) uncountCrash(w *worker) {
 		}
 		r.streak, r.quickCrashes, r.chance = r.streak-1, max(r.quickCrashes-1, 0), r.chance/c.odds
 		if r.quarantined && r.streak < quarantineCrashes {
-			r.change(func() { r.quarantined, r.notBefore = false, time.Time{} })
+			p.change(r, func() { r.quarantined, r.notBefore = false, time.Time{} })
 			delete(p.quarantine, r)
 		}
 	}
@@ -127,10 +122,10 @@ func (p *Placer) uncountCrash(w *worker) {
 // blameDeath counts a worker's death against its rooms. Most were only unlucky,
 // and must not wait for their next owner.
 func (p *Placer) blameDeath(w *worker, fleet int) {
-	p.deaths++
+	p.deaths += float64(len(w.rooms)) / float64(max(len(p.rooms), 1))
 	longest, ties := 0, 0
 	for _, r := range w.rooms {
-		odds := min(float64(p.deaths-r.deathsBefore)/float64(fleet), 1)
+		odds := min(p.deaths-r.deathsBefore, 1)
 		if p.countCrash(r); r.streak == 1 {
 			r.chance = float64(len(w.rooms))
 		} else {
@@ -181,7 +176,7 @@ func (p *Placer) startQuarantine(r *room) {
 		r.backOff(p.now)
 	}
 	if !r.quarantined {
-		r.change(func() { r.quarantined = true })
+		p.change(r, func() { r.quarantined = true })
 		p.quarantine[r] = struct{}{}
 		p.plan.Quarantined = append(p.plan.Quarantined, r.name)
 	}
@@ -194,7 +189,7 @@ func (r *room) backOff(now time.Time) {
 func (p *Placer) clearQuarantines() {
 	for r := range p.quarantine {
 		if _, unassigned := p.unassigned[r]; !unassigned && p.now.Sub(r.claimed) > clearAfter {
-			r.change(func() { r.crashHistory = crashHistory{} })
+			p.change(r, func() { r.crashHistory = crashHistory{} })
 			delete(p.quarantine, r)
 		}
 	}

@@ -174,7 +174,7 @@ func TestAWorkerThatKeepsCrashingIsNotFedHealthyCalls(t *testing.T) {
 		if len(f.moves) > 0 || len(f.alerts) > 0 {
 			t.Fatalf("with a life of %v: %d moves, and %v quarantined", life, len(f.moves), f.alerts)
 		}
-		f.expectWithin(f.until(func() bool { return f.roomsOn(bad) > 0 }), life, 3*life)
+		f.expectWithin(f.until(func() bool { return f.roomsOn(bad) > 0 }), life, mostAvoidance+3*time.Second)
 	}
 }
 

@@ -77,19 +77,19 @@ func (p *Placer) prepare() {
 					if to.suspected() {
 						return math.Inf(1)
 					}
-					return p.cost(to, r)
+					return p.rank(to, r)
 				})
 			}
 			if r.preloaded != nil {
 				// A room that has been moved counts twice, and this one has not been.
-				r.preloaded.arriving += 2 * r.weight()
+				r.preloaded.arriving = r.preloaded.arriving.plus(r.soon.times(2))
 				p.plan.Preloads = append(p.plan.Preloads, Successor{r.name, r.preloaded.identity})
 			}
 		}
 	}
 	if len(p.plan.Preloads) > 0 {
 		for _, w := range p.workers {
-			w.arriving = 0
+			w.arriving = need{}
 		}
 	}
 }

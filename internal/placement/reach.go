@@ -53,6 +53,8 @@ type rescue struct {
 	avoids     *worker
 	rescuedAt  time.Time
 	rescueWait time.Duration
+	// troubledAt is when it last moved for what its clients suffered, or they last suffered again after that.
+	troubledAt time.Time
 	// strandedAt is when it was last on a worker that was found unreachable.
 	strandedAt time.Time
 	// recalledAt is when it last left a worker that nobody had been told of.
@@ -223,14 +225,14 @@ func (p *Placer) recallRooms(from *worker) {
 			if !w.serving() || !w.inReach() || w.unlinked.holds() {
 				return math.Inf(1)
 			}
-			return p.cost(w, r) + w.crowding(r)
+			return p.rank(w, r) + w.crowding(r)
 		})
 		if to == nil {
 			from.nextRecall = p.now.Add(stuckRetry)
 			continue
 		}
 		r.recalledAt = p.now
-		p.rescues.spend(p.now, handoffTime(r)/rescuePace)
+		p.rescues.spend(p.now, signallingTime(r)/time.Duration(rescuePace*from.shards()))
 		p.move(r, to, logpb.Claim_CAUSE_DRAINED, WhyUnreachable)
 	}
 }
@@ -257,13 +259,13 @@ func (p *Placer) rescueRooms(from *worker) {
 			r.rescueWait = 0
 		}
 		r.avoids, r.rescuedAt, r.rescueWait = from, p.now, min(max(rescueBackoff*r.rescueWait, firstRescueWait), maxRescueWait)
-		p.rescues.spend(p.now, handoffTime(r)/rescuePace)
+		p.rescues.spend(p.now, signallingTime(r)/time.Duration(rescuePace*from.shards()))
 		p.move(r, to, logpb.Claim_CAUSE_DRAINED, WhyUnreachable)
 	}
 }
 
-// avoided reports whether a room's people lately could not reach a worker.
-func (p *Placer) avoided(w *worker, r *room) bool {
+// strands reports whether a room's people lately could not reach a worker.
+func (p *Placer) strands(w *worker, r *room) bool {
 	return w == r.avoids && p.now.Sub(r.rescuedAt) < maxRescueWait
 }
 

@@ -18,7 +18,7 @@ func TestAWorkerThatMostClientsCannotReachIsEmptiedAtOnceButNotFailed(t *testing
 	f.members[0].lost = inEveryRoom(6)
 	f.expectWithin(f.emptied(f.members[0]), 0, TickEvery)
 	// With no clients left to complain it looks well, and idle. That must not draw rooms back.
-	f.run(maxProbation)
+	f.run(mostAvoidance)
 	if f.expectFindings(); f.roomsOn(f.members[0]) > 0 || f.moves[0].Cause != logpb.Claim_CAUSE_DRAINED {
 		t.Errorf("it has %d rooms again, and the first move was %+v", f.roomsOn(f.members[0]), f.moves[0])
 	}
@@ -120,7 +120,7 @@ func TestARolloutOfUnreachedWorkersGivesItsRoomsBack(t *testing.T) {
 		m.unreached = true
 	}
 	f.expectWithin(f.emptied(fresh...), 0, TickEvery)
-	f.run(2 * maxProbation)
+	f.run(2 * mostAvoidance)
 	if f.expectFindings(Unreachable, Unreachable, Unreachable); f.roomsOn(old) != 20 {
 		t.Fatalf("the old worker has %d rooms of 20", f.roomsOn(old))
 	}

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/lanternwork/lantern/internal/knownbug"
 )
 
 // youngFleet has three named workers that have just started, and people in rooms of ten who each cost 0.001.
@@ -17,9 +15,9 @@ func youngFleet(t *testing.T, people int) *fleet {
 	f.tick()
 	f.populate(people/10, 10)
 	for _, m := range f.members {
-		m.cost, m.lag = 0.001, int(time.Second/TickEvery)
+		m.cost, m.lags = 0.001, true
 	}
-	f.run(3 * rushMemory)
+	f.run(9 * time.Second)
 	return f
 }
 
@@ -71,7 +69,7 @@ func TestACrashLetsInNoCrowdThatWasBeingRefusedRooms(t *testing.T) {
 		if step == 10 {
 			f.add(named("w0")).cost = 0.001
 		}
-		f.run(fullEvery)
+		f.run(limitEvery)
 		f.create(fmt.Sprint("after-", step), 10, 0)
 	}
 	if made := len(f.owners) - 150; made > 0 {
@@ -95,9 +93,8 @@ func TestAFleetThatHasEmptiedTakesRoomsThoughAWorkerKeepsCrashing(t *testing.T) 
 	}
 }
 
-// The joins that a dead worker was holding come again as repeats, which only a refusal stops.
+// The joins that a dead worker was holding come again as repeats.
 func TestACrashDuringAHeldRushKeepsTheReserve(t *testing.T) {
-	knownbug.Expect(t, "two survivors have a load of")
 	f := youngFleet(t, 1300)
 	people, room := 1300, 0
 	join := func() {
@@ -108,10 +105,10 @@ func TestACrashDuringAHeldRushKeepsTheReserve(t *testing.T) {
 		join()
 	}
 	f.kill(f.members[0])
-	for repeats := 0; repeats < 300 && len(f.refusing()) == 0; repeats += 50 {
+	for repeats := 0; repeats < 300 && f.letsIn(); repeats += 50 {
 		join()
 	}
-	if load := float64(people) * 0.001 / 2; load > leastRush*(fullLoad-stormMargin) {
+	if load := float64(people) * 0.001 / 2; load > 1.1*(fullLoad-stormMargin) {
 		t.Errorf("with %d people, two survivors have a load of %.2f", people, load)
 	}
 }

@@ -4,58 +4,60 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/lanternwork/lantern/internal/knownbug"
 )
 
 func TestPeopleWhomNoWorkerHasReportedGetNobodyRefused(t *testing.T) {
 	f := busyFleet(t, 0.004)
-	if full, rushed := f.admission(); len(full) > 0 || len(rushed) == 0 {
-		t.Errorf("at a load of 0.6, %v refuse joins and %v hold them", full, rushed)
+	if full := f.refusing(); len(full) > 0 || f.letsIn() {
+		t.Errorf("at a load of 0.6, joins should wait, and %v refuse them", full)
 	}
 }
 
-// laggingFleet has three workers, on which people weigh a second after they join.
+// laggingFleet has three workers of one core, on which people weigh a second after they join.
 func laggingFleet(t *testing.T, cost float32) *fleet {
-	f := newFleet(t, 3)
-	for _, m := range f.members {
-		m.cost, m.lag = cost, int(time.Second/TickEvery)
+	f := newFleet(t, 0)
+	for range 3 {
+		m := f.add()
+		m.cost, m.lags, m.heavyCapacity = cost, true, 150
 	}
+	f.run(time.Second)
 	return f
 }
 
-// idleFleet is a laggingFleet with one core for each worker, and 20 rooms that one person is in.
+// idleFleet is a laggingFleet with 20 rooms that one person is in.
 func idleFleet(t *testing.T, cost float32) *fleet {
 	f := laggingFleet(t, cost)
 	for _, m := range f.members {
-		m.idleLoad, m.heavyCapacity = 0.02, 150
+		m.idleLoad = 0.02
 	}
 	f.populate(20, 0)
 	f.resize("room-0", 1)
-	f.run(5 * rushMemory)
+	f.run(15 * time.Second)
 	return f
 }
 
 // crowd brings people to an idleFleet at a rate, and lets them in as its workers would.
 // It returns how many are in, and when the last got in or joins were refused.
 func (f *fleet) crowd(people, perSecond int) (in int, took time.Duration) {
-	var heldUntil time.Time
-	began := f.time
-	for in = 1; in < people && took < time.Minute; took = f.time.Sub(began) {
-		full, rushed := f.admission()
-		if len(full) > 0 {
-			break
+	in, took = f.arrive(people-1, perSecond, func(i int) string { return fmt.Sprint("room-", (i+1)%20) })
+	return in + 1, took
+}
+
+// arrive is crowd for any fleet, with a room for each person.
+func (f *fleet) arrive(people, perSecond int, roomOf func(int) string) (in int, took time.Duration) {
+	var limitedUntil time.Time
+	var rate, credit float64
+	for began := f.time; in < people && took < time.Minute; took = f.time.Sub(began) {
+		if limits := f.limits(); len(limits) > 0 {
+			if limits[0].Refuse {
+				break
+			}
+			limitedUntil, rate = f.time.Add(LimitLife), limits[0].PerSecond*float64(len(limits))
 		}
-		if len(rushed) > 0 {
-			heldUntil = f.time.Add(FullLife)
-		}
-		most := min(people, int(f.time.Sub(began).Seconds()*float64(perSecond)))
-		if !heldUntil.IsZero() {
-			most = min(most, in+max(in/4, 3*50)/int(time.Second/fullEvery))
-		}
-		for ; in < most && !f.time.Before(heldUntil); in++ {
-			room := fmt.Sprint("room-", in%20)
-			f.resize(room, f.sizes[room]+1)
+		credit = min(max(credit, 0), 1) + rate*limitEvery.Seconds()
+		for came := min(people, int(f.time.Sub(began).Seconds()*float64(perSecond))); in < came && (credit >= 1 || !f.time.Before(limitedUntil)); in++ {
+			f.resize(roomOf(in), f.sizes[roomOf(in)]+1)
+			credit--
 		}
 	}
 	return in, took
@@ -76,14 +78,14 @@ func TestARushThatFillsAnIdleFleetBeforeItsMediaShowsKeepsTheReserve(t *testing.
 	}
 }
 
-// A growth of under leastRush is no rush, so the limit can be passed by that much.
+// The limit may be passed by a tenth.
 func TestARushIntoAnIdleFleetEndsAtTheLimitWhateverItsPaceAndCost(t *testing.T) {
 	for _, cost := range []float32{0.005, 0.002, 0.001} {
 		for _, perSecond := range []int{100, 200, 500, 1000} {
 			f := idleFleet(t, cost)
 			in, _ := f.crowd(3000, perSecond)
-			f.run(5 * loadMemory)
-			if load := f.Census().Load; load < fullLoad-stormMargin || load > leastRush*(fullLoad-stormMargin) {
+			f.run(5 * time.Second)
+			if load := f.Census().Load; load < fullLoad-stormMargin || load > 1.1*(fullLoad-stormMargin) {
 				t.Errorf("of %d a second who cost %v, %d got in, for a load of %.2f", perSecond, cost, in, load)
 			}
 		}
@@ -105,10 +107,15 @@ func TestAnAllHandsInAnIdleFleetWaitsOnlyForWhatItsCoresCannotVouchFor(t *testin
 	}
 }
 
-func TestNoRushIsHeldOnAGuessWhileAWorkerMightRefuseIt(t *testing.T) {
-	f := idleFleet(t, 0.0002)
-	f.members[0].heavyCapacity = 0
-	if in, took := f.crowd(1500, 1000); in < 1500 || took > 1500*time.Millisecond {
+// As in scenarios/real-upgrade.yaml: 1,400 people with HD video come within 3.5 s, and leave the fleet at 0.7.
+func TestARushThatAllButFillsAnIdleFleetHardlyWaits(t *testing.T) {
+	f := idleFleet(t, 0.0015)
+	f.add().cost = 0.0015
+	for _, m := range f.members {
+		m.heavyCapacity, m.lags = 300, true
+	}
+	f.run(5 * time.Second)
+	if in, took := f.crowd(1400, 400); in < 1400 || took > 3600*time.Millisecond {
 		t.Errorf("%d got in, in %v", in, took)
 	}
 }
@@ -118,7 +125,7 @@ func busyFleet(t *testing.T, cost float32) *fleet {
 	f := newFleet(t, 3)
 	f.populate(30, 10)
 	f.setCost(cost)
-	f.run(3 * rushMemory)
+	f.run(9 * time.Second)
 	for room := range 30 {
 		f.resize(fmt.Sprint("room-", room), 20)
 	}
@@ -128,33 +135,20 @@ func busyFleet(t *testing.T, cost float32) *fleet {
 	return f
 }
 
-// rushInto brings people to a fleet of one worker and 20 people at a load of 0.59, as fast as a held worker lets them in.
+// rushInto brings people to a fleet of one worker and 20 people at a load of 0.59, at 50 a second.
 // It returns how many got in, and when the last did or joins were refused.
 func rushInto(t *testing.T, crowd int, cheap bool) (f *fleet, in int, took time.Duration) {
 	const cost = 0.59 / 20
 	f = newFleet(t, 1)
 	m := f.members[0]
-	m.lag = int(time.Second / TickEvery)
+	m.lags = true
 	f.populate(1, 20)
-	m.cost = cost
-	f.run(3 * rushMemory)
-	f.eachTick = func() {
-		if cheap {
-			m.cost = cost * 20 / float32(m.past[1])
-		}
+	f.populate(1, 0)
+	if m.cost = cost; cheap {
+		f.costs["room-1"] = 1e-9
 	}
-	for began := f.time; in < crowd; took = f.time.Sub(began) {
-		full, rushed := f.admission()
-		if len(full) > 0 || took > time.Minute {
-			break
-		}
-		if len(rushed) > 0 {
-			f.run(FullLife - fullEvery)
-			continue
-		}
-		in += 5
-		f.resize("room-0", 20+in)
-	}
+	f.run(9 * time.Second)
+	in, took = f.arrive(crowd, 50, func(int) string { return "room-1" })
 	return f, in, took
 }
 
@@ -179,10 +173,10 @@ func expectRoomInARush(t *testing.T, report float32) {
 	f := newFleet(t, 1)
 	f.populate(1, 20)
 	f.members[0].cost = 0.6 / 20
-	f.run(3 * rushMemory)
+	f.run(9 * time.Second)
 	f.resize("room-0", 40)
 	f.members[0].cost = report / 40
-	if f.tick(); !f.create("another", 2, 0) {
+	if f.run(ReportEvery); !f.create("another", 2, 0) {
 		t.Error("refused at a load of 0.6")
 	}
 }
@@ -190,6 +184,5 @@ func expectRoomInARush(t *testing.T, report float32) {
 func TestANewRoomThatFitsIsMadeAtTheStartOfARush(t *testing.T) { expectRoomInARush(t, 0.6) }
 
 func TestOnePeakInARushGetsNoRoomRefused(t *testing.T) {
-	knownbug.Expect(t, "refused at a load of 0.6")
 	expectRoomInARush(t, 0.8)
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -31,7 +30,7 @@ func TestASickWorkerIsDrainedUnlessManyAre(t *testing.T) {
 		afflict(f.members[2], false)
 		f.expectWithin(f.emptied(f.members[0]), 0, time.Second)
 		afflict(f.members[0], false)
-		if f.run(maxProbation / 2); f.roomsOn(f.members[0]) > 0 || f.moves[0].Cause != logpb.Claim_CAUSE_DRAINED || f.moves[0].Why != why {
+		if f.run(mostAvoidance / 2); f.roomsOn(f.members[0]) > 0 || f.moves[0].Cause != logpb.Claim_CAUSE_DRAINED || f.moves[0].Why != why {
 			t.Errorf("it has %d rooms again, and the first move was %+v", f.roomsOn(f.members[0]), f.moves[0])
 		}
 	}
@@ -151,17 +150,8 @@ func mixedFleet(t *testing.T) *fleet {
 	f := newFleet(t, 3)
 	f.create("hall", 82, 0)
 	f.populate(10, 4)
-	f.eachTick = func() {
-		people := f.people()
-		for _, m := range f.members {
-			heavy := people[m]
-			if f.owners["hall"] == m {
-				heavy -= 82
-			}
-			m.cost = (0.03*float32(heavy) + 0.001*float32(people[m]-heavy)) / float32(max(people[m], 1))
-		}
-	}
-	f.run(5 * loadMemory)
+	f.costs["hall"] = 0.001
+	f.settleAt(0.03)
 	return f
 }
 
@@ -175,18 +165,17 @@ func TestALightRoomLeavesASickWorkerThoughTheOthersPeopleAreHeavy(t *testing.T) 
 }
 
 func TestATakeoverInAMixedFleetOverloadsNoHealthyWorker(t *testing.T) {
-	knownbug.Expect(t, "the healthy worker has a load of")
 	f := mixedFleet(t)
 	dead := f.owners["hall"]
 	others := slices.DeleteFunc(slices.Clone(f.members), func(m *member) bool { return m == dead })
 	sick, healthy := others[0], others[1]
 	sick.stutters = true
 	f.emptied(sick)
-	f.run(5 * loadMemory)
+	f.run(5 * time.Second)
 	f.kill(dead)
 	f.emptied(dead)
-	f.run(5 * loadMemory)
-	if load := float32(f.people()[healthy]) * healthy.cost; load > fullLoad {
+	f.run(5 * time.Second)
+	if load := healthy.load; load > fullLoad {
 		t.Errorf("the healthy worker has a load of %.2f, and the sick one %d rooms", load, f.roomsOn(sick))
 	}
 }
@@ -198,10 +187,10 @@ func crashBesideASickWorker(t *testing.T, rooms, size int, cost float32) {
 	sick, dead, healthy := f.members[0], f.members[1], f.members[2]
 	sick.stutters = true
 	f.emptied(sick)
-	f.run(5 * loadMemory)
+	f.run(5 * time.Second)
 	f.kill(dead)
 	f.emptied(dead)
-	for range 2 * maxProbation / time.Second {
+	for range 2 * mostAvoidance / time.Second {
 		if load := float32(f.people()[healthy]) * cost; load > fullLoad {
 			t.Fatalf("the healthy worker has a load of %.2f, and the sick one %d rooms", load, f.roomsOn(sick))
 		}

@@ -25,7 +25,7 @@ type Stall struct {
 
 // obstacle says why a room has nowhere to go.
 func (p *Placer) obstacle(r *room) string {
-	ready := func(w *worker) bool { return w != r.owner && w.serving() && p.sound(w) }
+	ready := func(w *worker) bool { return w != r.owner && w.serving() && p.reachable(w) }
 	if !slices.ContainsFunc(p.workers, ready) {
 		return waitsForWorker
 	}

@@ -16,14 +16,14 @@ const (
 	reviewEvery = 500 * time.Millisecond
 	// standbyLead is how long clients get to check their path to a new standby, before a move that can wait.
 	standbyLead = time.Second
-	// standbySeats is how many people a worker stands by for, for each of its seats.
-	standbySeats = 2
+	// standbyDuties is how many times its capacity a worker stands by for.
+	standbyDuties = 2
 )
 
 // A standby's flaws add up, and each outweighs all lesser ones. Closeness to the owner, from 0 to 2, is the least.
 const (
-	flawFull = 4 << iota
-	flawAvoided
+	flawAvoided = 4 << iota
+	flawFull
 	flawMissing
 )
 
@@ -52,7 +52,7 @@ func (p *Placer) setStandby(r *room, to *worker) bool {
 	if !p.namesStandbys || to == r.standby {
 		return false
 	}
-	r.change(func() { r.standby = to })
+	p.change(r, func() { r.standby = to })
 	r.standbySince, p.newStandbys = p.now, append(p.newStandbys, r)
 	return true
 }
@@ -67,7 +67,7 @@ func (p *Placer) firstStandby(r *room) {
 
 // keepStandbys replaces the standbys that are missing or flawed. It waits until a takeover is over.
 func (p *Placer) keepStandbys() {
-	if !p.namesStandbys || p.now.Sub(p.reserve.stormAt) < settleTime {
+	if !p.namesStandbys || p.now.Sub(p.stormAt) < settleTime {
 		return
 	}
 	unavoidable := p.leastCloseness()
@@ -86,21 +86,24 @@ func (p *Placer) reviewStandbys(owner *worker, unavoidable int) (finished bool) 
 		return false
 	}
 	shares := owner.shares()
-	present := func(r *room) int { return p.flaws(r.standby, r, shares[r.standby], fullLoad) }
+	present := func(r *room) int { return p.flaws(r.standby, r, shares[r.standby], maxLoad) }
 	due := func(r *room) bool {
 		return !r.Ended && r.next == nil && p.now.Sub(r.searchedAt) >= 2*reviewEvery && present(r) > unavoidable
 	}
-	for _, r := range p.settled(owner, settleTime, due) {
+	// The first to choose get the emptiest workers.
+	rooms := p.settled(owner, settleTime, due)
+	slices.SortFunc(rooms, suspectsFirst)
+	for _, r := range rooms {
 		if !ready() {
 			p.hurry()
 			return false
 		}
 		r.searchedAt = p.now
 		if to, flaws := p.bestStandby(r, shares); flaws < present(r) || present(r) == flawMissing {
-			shares[r.standby] -= r.seats()
-			if shares[to] += r.seats(); p.setStandby(r, to) {
-				owner.standbyPace.spend(p.now, signallingTime(r)*time.Duration(owner.shards()))
-				p.standbyPace.spend(p.now, p.sharedTime(signallingTime(r), owner.shards()))
+			shares[r.standby] = shares[r.standby].minus(r.now)
+			if shares[to] = shares[to].plus(r.now); p.setStandby(r, to) {
+				owner.standbyPace.spend(p.now, signallingTime(r))
+				p.standbyPace.spend(p.now, p.shardTime(r))
 			}
 		}
 	}
@@ -108,29 +111,29 @@ func (p *Placer) reviewStandbys(owner *worker, unavoidable int) (finished bool) 
 }
 
 // shares returns what each standby would get if a worker failed.
-func (w *worker) shares() map[*worker]int {
-	shares := map[*worker]int{}
+func (w *worker) shares() map[*worker]need {
+	shares := map[*worker]need{}
 	for _, r := range w.rooms {
-		shares[r.standby] += r.seats()
+		shares[r.standby] = shares[r.standby].plus(r.now)
 	}
 	return shares
 }
 
 // bestStandby returns a worker other than a room's present standby, or nil, and its flaws.
-func (p *Placer) bestStandby(r *room, shares map[*worker]int) (best *worker, flaws int) {
+func (p *Placer) bestStandby(r *room, shares map[*worker]need) (best *worker, flaws int) {
 	best = p.cheapest(func(w *worker) float64 {
 		if w == r.owner || w == r.standby || !w.serving() || !w.inReach() {
 			return math.Inf(1)
 		}
 		// One owner's rooms would all arrive at once, so they count far more than the worker's other duties.
-		return penaltyFlaw*float64(p.flaws(w, r, shares[w]+r.seats(), maxLoad)) + p.fill(w, w.standsBy+4*shares[w]+r.seats())
+		return penaltyFlaw*float64(p.flaws(w, r, shares[w].plus(r.now), hotFill)) + w.fill(w.standsBy.plus(shares[w].times(4)).plus(r.now))
 	})
-	return best, p.flaws(best, r, shares[best]+r.seats(), maxLoad)
+	return best, p.flaws(best, r, shares[best].plus(r.now), hotFill)
 }
 
 // flaws judges a standby, which should stay under a limit with its share of the owner's rooms.
 // What may pass in a moment, such as a suspicion, is no flaw.
-func (p *Placer) flaws(w *worker, r *room, share int, limit float64) int {
+func (p *Placer) flaws(w *worker, r *room, share need, limit float64) int {
 	switch {
 	case w != nil && w.Heartbeat == nil && p.now.Sub(p.evidence.began) < guardLinger:
 		return 0 // It has yet to find a store that has just started.
@@ -139,10 +142,10 @@ func (p *Placer) flaws(w *worker, r *room, share int, limit float64) int {
 	}
 	flaws := closeness(&w.Observation, &r.owner.Observation)
 	// A room that fills a worker by itself can do no better than an empty one.
-	if p.fill(w, share+w.seats-w.weight) >= limit && w.seats+w.elsewhere+share > r.seats() || float64(w.standsBy) >= limit*standbySeats*float64(w.capacity()) {
-		flaws += flawFull
+	if after := w.now.plus(share); after.of(w.capacity) >= limit && after.seats > r.now.seats || w.standsBy.of(w.capacity) >= limit*standbyDuties {
+		return flaws + flawFull
 	}
-	if p.now.Before(w.trustedAt) || p.sidelined(w) || p.now.Before(w.shunnedUntil) || p.unproven(w) || p.avoided(w, r) || w.quarantined > 0 {
+	if w.backOff.until.Sub(p.now) > leastAvoidance || p.strands(w, r) || w.quarantined > 0 {
 		flaws += flawAvoided
 	}
 	return flaws
@@ -161,10 +164,11 @@ func (p *Placer) leastCloseness() int {
 	return least
 }
 
-// readyStandby returns a room's standby if that can take the room now, beside what is arriving there. Else it returns nil.
+// readyStandby returns a room's standby if that can take the room now, and else nil.
+// One that is avoided will do, since it would have been replaced if there were a better one.
 func (p *Placer) readyStandby(r *room) *worker {
 	w := r.standby
-	if w == nil || r.quarantined || r.suspect() || w.Lost() || !p.welcoming(w) || p.flaws(w, r, 0, math.Inf(1)) >= flawAvoided || p.overloads(r, w) || !w.fits(r.present()) {
+	if w == nil || r.quarantined && w.now.seats > 0 || w.quarantined > 0 || !w.serving() || !p.reachable(w) || w.overloadedBy(r) || !w.fits(r.present()) {
 		return nil
 	}
 	return w

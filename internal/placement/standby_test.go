@@ -246,3 +246,13 @@ func TestOnlyAMeetingHasAStandby(t *testing.T) {
 	f.tick()
 	f.expectStandbys(1)
 }
+
+// The meeting page invites exactly this.
+func TestEveryCrashOfOneCallGoesToItsStandby(t *testing.T) {
+	f := youngFleet(t, 10)
+	for range 20 {
+		f.restart(f.owners["room-0"], time.Second)
+		f.run(3 * time.Second)
+	}
+	f.expectMovesToStandbys(time.Second)
+}

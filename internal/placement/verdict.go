@@ -30,11 +30,6 @@ const (
 	// cutOffAfter is how long a worker may be out of reach of the leader alone,
 	// or of the gateways alone. Either stops its rooms from changing.
 	cutOffAfter = 1500 * time.Millisecond
-
-	firstProbation = 2 * time.Second
-	maxProbation   = time.Minute
-	// cleanSlate is how long a worker must behave for its failures to be forgotten.
-	cleanSlate = 5 * time.Minute
 )
 
 // Finding is what a Verdict says of a worker.
@@ -68,11 +63,9 @@ type Verdict struct {
 
 // standing is a worker's record of failures.
 type standing struct {
-	// failed is empty while the worker is in good standing or on probation.
+	// failed is empty once the worker is heard again.
 	failed         Finding
 	failedAt       time.Time
-	probation      time.Duration
-	trustedAt      time.Time
 	countedCrashes []countedCrash
 }
 
@@ -164,7 +157,7 @@ func (p *Placer) judge(quorum int) {
 		p.evidence.guardUntil = p.now.Add(guardLinger)
 	}
 
-	spare := p.evidence.guarded(p.now) && p.evidence.gateways > 0 && p.canCarry(fullLoad, p.trusted)
+	spare := p.evidence.guarded(p.now) && p.evidence.gateways > 0 && p.canCarry(fullLoad, func(w *worker) bool { return w.inReach() && !p.avoided(w) })
 	for _, w := range p.workers {
 		if w.failed != "" {
 			p.reconsider(w)
@@ -261,12 +254,9 @@ func (p *Placer) fail(w *worker, finding Finding) {
 	p.record(w, finding)
 	p.ration.lastFailed, p.ration.failedAt = w.Observation, p.now
 	if w.participants+w.elsewhere > 0 {
-		p.reserve.stormAt = p.now
+		p.stormAt = p.now
 	}
-	if p.now.Sub(w.failedAt) > cleanSlate {
-		w.probation = 0
-	}
-	w.probation = min(max(2*w.probation, firstProbation), maxProbation)
+	p.offend(w, WhyFailed)
 	w.failed, w.failedAt, w.reach = finding, p.now, reach{}
 	for _, r := range w.rooms {
 		p.unassigned[r] = struct{}{}
@@ -276,18 +266,19 @@ func (p *Placer) fail(w *worker, finding Finding) {
 	}
 }
 
-// reconsider puts a failed worker on probation once it is heard again. It keeps
+// reconsider starts a failed worker's back-off afresh once it is heard again. It keeps
 // the rooms that nobody else could take.
 func (p *Placer) reconsider(w *worker) {
 	// An unreachable worker never stopped its heartbeats. Only a call could show
 	// that it is well again, so without a trial it is the last resort for as long as can be.
 	foundUnreachable := w.failed == Unreachable
-	if w.Heartbeat == nil || w.suspected() || p.disqualified(w) || foundUnreachable && p.now.Sub(w.failedAt) < w.probation {
+	if w.Heartbeat == nil || w.suspected() || p.disqualified(w) || foundUnreachable && p.now.Sub(w.failedAt) < w.backOff.length {
 		return
 	}
-	w.failed, w.trustedAt = "", p.now.Add(w.probation)
-	if foundUnreachable && w.lent == nil {
-		w.trustedAt = p.now.Add(maxProbation)
+	w.failed = ""
+	delete(p.legacies, w.identity.GetName())
+	if p.avoid(w, WhyFailed, w.backOff.length); foundUnreachable && w.lent == nil {
+		p.avoid(w, WhyUnreachable, mostAvoidance)
 	}
 	for _, r := range w.rooms {
 		if !r.released {

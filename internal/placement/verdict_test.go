@@ -39,12 +39,12 @@ func TestSilentWorkerFailsAndReturnsOnProbation(t *testing.T) {
 	zombie.cutOff(true)
 	f.expectWithin(f.emptied(zombie), FailAfter, FailAfter+TickEvery)
 	zombie.cutOff(false)
-	f.run(firstProbation / 2)
+	f.run(leastAvoidance / 2)
 	f.expectFindings(Silent, Recovered)
 	if f.create("early", 1, 0); f.owners["early"] == zombie {
 		t.Error("it got a room during its probation")
 	}
-	f.run(firstProbation)
+	f.run(leastAvoidance)
 	if f.create("late", 1, 0); f.owners["late"] != zombie {
 		t.Error("it got no room after its probation")
 	}
@@ -141,7 +141,7 @@ func TestLongPartitionDoesNotOverloadTheRest(t *testing.T) {
 			f := newFleet(t, 10)
 			f.setCost(c.cost)
 			f.populate(100, c.size)
-			f.run(5 * loadMemory)
+			f.run(5 * time.Second)
 			f.moves = nil
 			for _, m := range f.members[:6] {
 				m.cutOff(true)

@@ -60,12 +60,41 @@ func TestAHeldRushWaitsAndIsRefusedOnlyOnceTheFleetIsFull(t *testing.T) {
 		if admitted, refused := after(450 * ms); admitted+refused > 0 {
 			t.Errorf("in the hold, %d got in and %d were refused", admitted, refused)
 		}
-		if admitted, refused := after(time.Second); admitted < worker.MinRushRate*3/4 || admitted > worker.MinRushRate || refused > 0 {
+		const rate = 50
+		d.owner().LimitJoins(&clusterpb.Full{ValidMs: 2000, Wait: true, JoinsPerSecond: rate})
+		if admitted, refused := after(time.Second); admitted < rate*3/4 || admitted > rate || refused > 0 {
 			t.Errorf("a second later, %d got in and %d were refused", admitted, refused)
 		}
 		d.tellFull(false)
-		if admitted, refused := after(200 * ms); admitted > worker.MinRushRate || admitted+refused != len(crowd) {
+		if admitted, refused := after(200 * ms); admitted > rate || admitted+refused != len(crowd) {
 			t.Errorf("in a full fleet, %d got in and %d were refused", admitted, refused)
+		}
+	})
+}
+
+func TestJoinsThatWaitedWhileTheFleetFilledAreRefused(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.join(d.pass("host"))
+		var crowd []*deskSession
+		for i := range 4 * worker.JoinsPerTurn {
+			join := d.asking(fmt.Sprint(i))
+			join.Room, join.Epoch, join.Admission.Retry = d.room, d.claim().Epoch, false
+			crowd = append(crowd, d.send(d.claim(), &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Attach{Attach: join}}))
+		}
+		d.w.Run(10 * ms)
+		waiting := d.owner().JoinsWaiting()
+		d.owner().LimitJoins(&clusterpb.Full{ValidMs: 1000})
+		d.w.Run(500 * ms)
+		admitted, refused := 0, 0
+		for _, s := range crowd {
+			if s.attached != nil {
+				admitted++
+			} else if s.closed.GetCode() == signalpb.Error_CODE_FULL {
+				refused++
+			}
+		}
+		if waiting == 0 || refused != waiting || admitted != len(crowd)-waiting {
+			t.Errorf("%d were waiting, %d were refused and %d got in", waiting, refused, admitted)
 		}
 	})
 }

@@ -185,7 +185,7 @@ func (l *links) read(p *peer) error {
 			}
 		case *clusterpb.ToStore_Sync, *clusterpb.ToStore_LastLeaderHeartbeat:
 			queue = &l.greetings
-		case *clusterpb.ToStore_Prepared, *clusterpb.ToStore_Reload, *clusterpb.ToStore_ReadHistory:
+		case *clusterpb.ToStore_Prepared, *clusterpb.ToStore_Reload, *clusterpb.ToStore_ReadHistory, *clusterpb.ToStore_LoadReport:
 			allowed = role == credentials.Worker
 		case *clusterpb.ToStore_ReachReport:
 			allowed = role == credentials.Gateway

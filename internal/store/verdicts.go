@@ -16,7 +16,8 @@ var (
 	quarantined = gauge("rooms_quarantined", "Rooms that keep killing their owners.")
 	guarded     = gauge("guarded", "1 while a mass silence or an outage makes verdicts wait for the gateways.")
 	sidelined   = gauge("workers_sidelined", "Serving workers that are kept empty because they are sick.")
-	fleetLoad   = gauge("fleet_load", "The workers' load after the loss that is planned for. Rooms are refused from 0.7, and joins from 0.8.")
+	fleetLoad   = gauge("fleet_load", "The serving workers' load after the loss that is planned for. Rooms are refused from 0.7, and joins from 0.8, unless workers have just left.")
+	needed      = gauge("workers_needed", "How many workers the present calls need, with the reserve. It is the signal for an autoscaler.")
 	suspicions  = counter("suspicions_total", "Times that a worker's observers lost its heartbeats. Most end with an answer to a probe.")
 
 	workers  = metrics.NewGaugeVec(prometheus.GaugeOpts{Name: "workers", Help: "Workers that the leader knows."}, []string{"state"})
@@ -98,6 +99,7 @@ func recordCensus(c placement.Census) {
 	unassigned.Set(float64(c.Unassigned))
 	quarantined.Set(float64(c.Quarantined))
 	sidelined.Set(float64(c.Sidelined))
+	needed.Set(float64(c.Needed))
 	fleetLoad.Set(c.Load)
 	if c.Guarded {
 		guarded.Set(1)

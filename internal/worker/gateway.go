@@ -51,7 +51,7 @@ func (w *Worker) queueJoin(s *owner.Session) {
 	s.WorkerFull = w.refusesJoin()
 	enter := func() {
 		// Those who were ahead of it in the queue may have filled the fleet.
-		s.WorkerFull = s.WorkerFull || w.Now() < time.Duration(w.fullUntil.Load()) && w.refusesJoin()
+		s.WorkerFull = s.WorkerFull || w.refusesJoin()
 		w.route([]*owner.Session{s})
 	}
 	switch retry := s.IsRetry(); {
@@ -65,6 +65,4 @@ func (w *Worker) queueJoin(s *owner.Session) {
 	}
 }
 
-func (w *Worker) refusesJoin() bool {
-	return w.reopening.refuses(time.Duration(w.fullUntil.Load()), func() int { return w.Plane.Load().People }, w.Now())
-}
+func (w *Worker) refusesJoin() bool { return w.Now() < time.Duration(w.fullUntil.Load()) }

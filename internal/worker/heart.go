@@ -67,6 +67,7 @@ func (h *heart) run(stores *shards.Set) {
 			}
 		}
 		w.AdmitJoins(beat.Load)
+		h.load.report(w)
 	}
 }
 
@@ -102,15 +103,15 @@ func (h *heart) fromStore(shard int, m *clusterpb.FromStore) {
 	}
 }
 
-// LimitJoins takes the store's word that the fleet is full, or that joins must wait until it knows.
+// LimitJoins takes the store's word that the fleet is full, or that joins must come slowly until it knows.
 func (w *Worker) LimitJoins(full *clusterpb.Full) {
 	valid := time.Duration(full.GetValidMs()) * time.Millisecond
 	if full.GetWait() {
-		w.joins.throttle(holdRush(valid, w.Plane.Load().People))
+		w.joins.throttle(float64(full.GetJoinsPerSecond()), valid)
 		return
 	}
 	w.fullUntil.Store(int64(w.Now() + valid))
-	w.joins.throttle(rush{}) // Those who wait are due their refusal.
+	w.joins.throttle(0, 0) // Those who wait are due their refusal.
 }
 
 // firstAvailable reports that no shard before this one is available.

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,8 @@ const (
 	JoinsPerTurn = 16
 	// MaxQueuedJoins is some seconds' worth, and more than any one room may take of it.
 	MaxQueuedJoins = 4096
+	// longestHold is how long the store's limit may keep a join without an answer.
+	longestHold = 4 * time.Second
 	// turnLimit ends the turn of a handshake whose client has made it wait.
 	turnLimit = 20 * time.Millisecond
 )
@@ -30,7 +33,9 @@ type joinQueue struct {
 
 	mu     sync.Mutex
 	tokens int
-	rush   rush
+	// Until limitedUntil each join takes a credit too. Those come at the store's rate, in joins a second.
+	limitedUntil time.Duration
+	rate, credit float64
 	// age is the time by the heartbeats.
 	age time.Duration
 	// rooms holds the joins that wait, and order the rooms' turns. waiting counts them all.
@@ -86,28 +91,31 @@ func (d *joinQueue) beat(load float32) {
 	})
 	most := JoinsPerTurn * cap(d.turns)
 	d.tokens = max(int(float32(most)*(1-load)), most/4) - int(d.queued.Load())
-	d.rush.beat(d.waiting > 0)
+	d.credit = min(d.credit, 1) + d.rate*HeartbeatInterval.Seconds()
 	d.admit()
 	joinsWaiting.Set(float64(d.waiting))
 }
 
-// dismiss reports whether a join has no more need of its place. It refuses one that a rush has kept for too long.
+// dismiss reports whether a join has no more need of its place. It refuses one that the store's limit has kept for too long.
 func (d *joinQueue) dismiss(j queuedJoin) bool {
 	if j.Ended() {
 		return true
 	}
-	overdue := d.rush.lasts() && d.age-j.came > longestHold && !j.IsRetry()
+	overdue := d.limited() && d.age-j.came > longestHold && !j.IsRetry()
 	if overdue {
 		j.RefuseCrowded()
 	}
 	return overdue
 }
 
-func (d *joinQueue) throttle(r rush) {
+// throttle limits joins to a rate, for a time.
+func (d *joinQueue) throttle(perSecond float64, valid time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.rush = r
+	d.rate, d.credit, d.limitedUntil = perSecond, min(d.credit, math.Ceil(perSecond)), d.age+valid
 }
+
+func (d *joinQueue) limited() bool { return d.age < d.limitedUntil }
 
 // keep replaces a room's queue with what is left of it, and reports whether that is anything.
 func (d *joinQueue) keep(name string, left []queuedJoin) bool {
@@ -120,15 +128,15 @@ func (d *joinQueue) keep(name string, left []queuedJoin) bool {
 
 // admit takes one join from each room in turn.
 func (d *joinQueue) admit() {
-	mayEnter := func(j queuedJoin) bool { return (d.rush.allows() || j.IsRetry()) && !j.LinkFull() }
-	for blocked := 0; d.tokens > 0 && blocked < len(d.order); {
+	mayEnter := func(j queuedJoin) bool { return !j.LinkFull() }
+	for blocked := 0; d.tokens > 0 && (d.credit >= 1 || !d.limited()) && blocked < len(d.order); {
 		name := d.order[0]
 		queue := d.rooms[name]
 		if i := slices.IndexFunc(queue, mayEnter); i < 0 {
 			blocked++
 		} else {
 			queue[i].enter()
-			d.rush.count()
+			d.credit = max(d.credit-1, 0)
 			queue, d.tokens, blocked = slices.Delete(queue, i, i+1), d.tokens-1, 0
 		}
 		if d.order = d.order[1:]; d.keep(name, queue) {

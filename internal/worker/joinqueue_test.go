@@ -93,33 +93,28 @@ func TestHandshakesTakeTurnsAndOneThatHangsLosesIts(t *testing.T) {
 	})
 }
 
-func TestARushIsPacedUntilItsLastJoinAndHoldsUpNoRepeat(t *testing.T) {
-	d := newJoinQueue(8)
-	d.throttle(holdRush(time.Second, 200))
-	entered := 0
-	arrive := func() { d.enqueue(joinOf("r"), func() { entered++ }) }
-	for range 50 {
-		arrive()
-	}
-	repeat, back := joinOf("r"), false
-	repeat.retry = true
-	if d.enqueue(repeat, func() { back = true }); !back || entered > 0 {
-		t.Errorf("the repeat is in: %v, and %d newcomers are in", back, entered)
-	}
-	for took := time.Duration(0); entered < 2000; took += HeartbeatInterval {
-		before := entered
-		for d.waiting < 50 && entered+d.waiting < 2000 {
-			arrive()
+// The joins that a dead worker or gateway was holding all come again as repeats.
+func TestJoinsAndRepeatsComeInAtTheStoresRateForAsLongAsThatHolds(t *testing.T) {
+	for _, rate := range []int{0, 2, 200} {
+		d := newJoinQueue(8)
+		entered := 0
+		d.throttle(float64(rate), time.Second)
+		for i := range 1000 {
+			d.enqueue(&testJoin{room: "r", retry: i%2 == 0}, func() { entered++ })
 		}
-		if d.beat(0); entered-before > (200+before)/20 || took > 12*time.Second {
-			t.Fatalf("after %v, %d came in at once, and %d in all", took, entered-before, entered)
+		for beat := range 3 * time.Second / HeartbeatInterval {
+			if d.beat(0); beat%4 == 0 {
+				d.throttle(float64(rate), time.Second/2)
+			}
 		}
-	}
-	d.beat(0)
-	for range JoinsPerTurn {
-		arrive()
-	}
-	if entered != 2000+JoinsPerTurn {
-		t.Error("joins are paced after the rush")
+		if entered < 3*rate-1 || entered > 3*rate {
+			t.Errorf("at %d a second, %d came in within 3 s", rate, entered)
+		}
+		for range time.Second / HeartbeatInterval {
+			d.beat(0)
+		}
+		if entered != 1000 {
+			t.Errorf("at %d a second, only %d came in once the limit had lapsed", rate, entered)
+		}
 	}
 }

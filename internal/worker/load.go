@@ -4,7 +4,10 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/media/plane"
+	"github.com/lanternwork/lantern/internal/placement"
 	"github.com/lanternwork/lantern/internal/usage"
+	"github.com/lanternwork/lantern/internal/worker/owner"
+	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
 // Somebody who watches a page of HD video takes heavyBits a second, and a core forwards to heavyPerCore of them.
@@ -23,9 +26,79 @@ func heavyCapacity(loops int, cores, bandwidth float64) uint32 {
 // their time is not enough: they may be more than the cores, and do not do all the work.
 type loadMeter struct {
 	cpu, bandwidth usage.Meter
+	// These are the shares in use at the last reading.
+	cpuLoad, bandwidthLoad float32
+	// totals has each owner's traffic as of reportedAt.
+	totals     map[*owner.Owner]plane.Traffic
+	reportedAt time.Duration
 }
 
 func (m *loadMeter) read(now time.Time, load plane.Load) float32 {
 	bits := func() float64 { return 8 * float64(max(load.SentBytes, load.ReceivedBytes)) }
-	return max(load.Busy, m.cpu.Share(now, usage.CPUSeconds), m.bandwidth.Share(now, bits))
+	m.cpuLoad, m.bandwidthLoad = max(load.Busy, m.cpu.Share(now, usage.CPUSeconds)), m.bandwidth.Share(now, bits)
+	return max(m.cpuLoad, m.bandwidthLoad)
+}
+
+// report tells each shard what its rooms cost, if that is due.
+func (m *loadMeter) report(w *Worker) {
+	elapsed := w.Now() - m.reportedAt
+	if elapsed < placement.ReportEvery {
+		return
+	}
+	last, work := m.totals, map[string]roomWork{}
+	m.totals, m.reportedAt = w.traffic(), m.reportedAt+elapsed
+	for o, total := range m.totals {
+		work[o.Room()] = work[o.Room()].plus(last[o], total)
+	}
+	reports := map[int]*clusterpb.LoadReport{}
+	for _, room := range m.divide(work, elapsed) {
+		shard := w.Store.For(room.GetRoom())
+		if reports[shard] == nil {
+			reports[shard] = &clusterpb.LoadReport{Load: max(m.cpuLoad, m.bandwidthLoad)}
+		}
+		reports[shard].Rooms = append(reports[shard].Rooms, room)
+	}
+	for shard, report := range reports {
+		w.Store.Send(shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_LoadReport{LoadReport: report}})
+	}
+}
+
+func (w *Worker) traffic() map[*owner.Owner]plane.Traffic {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	totals := make(map[*owner.Owner]plane.Traffic, len(w.owners))
+	for _, owners := range w.owners {
+		for _, o := range owners {
+			totals[o] = o.Traffic()
+		}
+	}
+	return totals
+}
+
+// roomWork is a room's traffic between two reports.
+type roomWork struct{ packets, sentBytes, receivedBytes float32 }
+
+// A packet that is received takes receivedWeight of the CPU time of one that is sent.
+const receivedWeight = 0.6
+
+func (r roomWork) plus(before, after plane.Traffic) roomWork {
+	r.packets += float32(after.SentPackets-before.SentPackets) + receivedWeight*float32(after.ReceivedPackets-before.ReceivedPackets)
+	r.sentBytes += float32(after.SentBytes - before.SentBytes)
+	r.receivedBytes += float32(after.ReceivedBytes - before.ReceivedBytes)
+	return r
+}
+
+// divide shares out the CPU's load by the rooms' packets, and the network's by their bytes. Each room has the greater of its two parts.
+func (m *loadMeter) divide(rooms map[string]roomWork, elapsed time.Duration) (loads []*clusterpb.RoomLoad) {
+	var packets, bytes float32
+	for _, r := range rooms {
+		packets, bytes = packets+r.packets, bytes+max(r.sentBytes, r.receivedBytes)
+	}
+	for name, r := range rooms {
+		if r.packets > 0 {
+			load := max(m.cpuLoad*r.packets/packets, m.bandwidthLoad*max(r.sentBytes, r.receivedBytes)/bytes)
+			loads = append(loads, &clusterpb.RoomLoad{Room: name, Load: load, BytesPerSecond: uint64(float64(r.sentBytes) / elapsed.Seconds())})
+		}
+	}
+	return loads
 }

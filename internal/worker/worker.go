@@ -42,7 +42,6 @@ type Worker struct {
 	heart      heart
 	keepalives keepalives
 	joins      *joinQueue
-	reopening  reopening
 	// fullUntil is until when the worker refuses joins, on its clock.
 	fullUntil atomic.Int64
 	// takeovers has a value if a room has come from another worker since it was last received from.

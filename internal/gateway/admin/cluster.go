@@ -74,6 +74,9 @@ func workers(shards []*clusterpb.Shard) []*adminpb.Worker {
 			}
 			running[who.GetId()] = beat.GetRooms()
 			w.Waiting = cmp.Or(w.GetWaiting(), seen.GetWaiting())
+			if seconds := (seen.GetAvoidedMs() + 999) / 1000; w.GetAvoided() == "" || seconds > w.GetAvoidedSeconds() {
+				w.Avoided, w.AvoidedSeconds = seen.GetAvoided(), seconds
+			}
 			w.Rooms += seen.GetRooms()
 			w.Participants += seen.GetParticipants()
 			if seen.GetFailed() {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/placement"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -18,14 +19,10 @@ func (t *Term) notify(plan *placement.Plan) {
 			t.tellSuccessors(v.Worker.GetId())
 		}
 	}
-	t.tellFull(plan.Full, false)
-	t.tellFull(plan.Rushed, true)
-}
-
-func (t *Term) tellFull(workers []uint64, wait bool) {
-	for _, id := range workers {
-		if w := t.workers[id]; w != nil {
-			full := &clusterpb.Full{ValidMs: uint32(placement.FullLife.Milliseconds()), Wait: wait}
+	for _, limit := range plan.JoinLimits {
+		// A worker of the last release would take any rate for none.
+		if w := t.workers[limit.Worker]; w != nil && (limit.Refuse || limit.PerSecond == 0 || w.links[0].Hello.GetVersion() >= version.Current) {
+			full := &clusterpb.Full{ValidMs: uint32(placement.LimitLife.Milliseconds()), Wait: !limit.Refuse, JoinsPerSecond: float32(limit.PerSecond)}
 			w.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Full{Full: full}})
 		}
 	}

@@ -175,6 +175,8 @@ func (t *Term) Handle(from *Peer, m *clusterpb.ToStore) {
 		t.reload(from, kind.Reload)
 	case *clusterpb.ToStore_ReadHistory:
 		t.readHistory(from, kind.ReadHistory)
+	case *clusterpb.ToStore_LoadReport:
+		t.Placer.Measure(t.now, from.worker(), kind.LoadReport)
 	case *clusterpb.ToStore_Cancel:
 		t.Bulk.Cancel(from.Link, m.GetCall())
 	case *clusterpb.ToStore_ReachReport:
@@ -228,7 +230,7 @@ func (t *Term) SealWrites(force bool) []byte {
 // idle reports whether the round has nothing to send or to report.
 func (r *round) idle() bool {
 	return len(r.acks)+len(r.revokes)+len(r.calls)+len(r.prepares)+len(r.Verdicts)+
-		len(r.Full)+len(r.Rushed)+len(r.Listed)+len(r.Unlisted)+len(r.Quarantined)+len(r.Stalled)+len(r.Oversized) == 0
+		len(r.JoinLimits)+len(r.Listed)+len(r.Unlisted)+len(r.Quarantined)+len(r.Stalled)+len(r.Oversized) == 0
 }
 
 // Acknowledge tells writers that the oldest round's batch is committed. It does not

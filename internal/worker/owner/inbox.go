@@ -3,6 +3,7 @@ package owner
 import (
 	"time"
 
+	"github.com/lanternwork/lantern/internal/media/plane"
 	"github.com/lanternwork/lantern/internal/worker/handoff"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -18,6 +19,9 @@ func (o *Owner) Epoch() uint64 { return o.epoch }
 
 // TurnBegan returns when the owner's present turn began, on the worker's clock, or 0 between turns.
 func (o *Owner) TurnBegan() time.Duration { return time.Duration(o.turnBegan.Load()) }
+
+// Traffic returns what the room has sent and received under this owner.
+func (o *Owner) Traffic() plane.Traffic { return o.media.Traffic() }
 
 // Holding returns what a shard's new leader must be told of the room, or nil if the claim is known to be revoked.
 func (o *Owner) Holding() *clusterpb.Holding {

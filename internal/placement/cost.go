@@ -1,0 +1,187 @@
+package placement
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"github.com/lanternwork/lantern/proto/clusterpb"
+)
+
+// Rooms are placed, balanced, admitted and paced by one estimate of what each costs. A worker divides its load
+// among its rooms by their packets and bytes. A room keeps its cost when it moves, so no move makes the fleet's load dip.
+// The unit is one person who watches a page of HD video, and each worker says how many of those it could carry.
+
+const (
+	// ReportEvery is how often a worker reports its rooms' loads.
+	ReportEvery = 500 * time.Millisecond
+	// reportWeight smooths the reports, so that a burst of keyframes moves nothing and refuses nobody.
+	reportWeight = 0.4
+	// recoveryTime is how long after a handoff the reports say more about the handoff than about the room.
+	recoveryTime = 1500 * time.Millisecond
+	// A load under idleLoad says little of what people cost. Until the fleet has more, newcomers count nearly as a whole unit.
+	idleLoad = 0.05
+)
+
+// need is what rooms take, or what workers have.
+type need struct{ seats, cost float64 }
+
+func (n need) plus(m need) need { return need{n.seats + m.seats, n.cost + m.cost} }
+
+func (n need) minus(m need) need { return n.plus(m.times(-1)) }
+
+func (n need) times(factor float64) need { return need{n.seats * factor, n.cost * factor} }
+
+// of returns the share that n takes of a capacity: by seats or by cost, whichever is more.
+func (n need) of(capacity need) float64 {
+	return max(n.seats/max(capacity.seats, 1), n.cost/max(capacity.cost, 1))
+}
+
+// measurement is what some people were seen to cost.
+type measurement struct {
+	cost, people float64
+	// present has the head counts at the last two reports. Somebody's media shows within a second of her join.
+	present [2]float64
+}
+
+// add takes a report, at a time when there are so many people.
+func (m *measurement) add(cost float64, people int, weight float64) {
+	if weight == 1 {
+		m.present = [2]float64{float64(people), float64(people)}
+	}
+	covered, known := min(m.present[1], float64(people)), m.covered(people)
+	// A rise that newcomers explain needs no smoothing.
+	explained := max(min(cost-known.cost, cost*(covered-known.seats)/max(covered, 1)), 0)
+	m.cost, m.people = (1-weight)*(known.cost+explained)+weight*cost, covered
+	m.present = [2]float64{float64(people), m.present[0]}
+}
+
+// covered returns how many of some people the measurement covers, and what those cost.
+func (m *measurement) covered(people int) need {
+	if float64(people) < m.people {
+		return need{float64(people), exact(m.cost * float64(people) / m.people)}
+	}
+	return need{exact(m.people), exact(m.cost)}
+}
+
+// estimate returns what some people would cost, of whom some are present. Those who are not covered cost as the others do, or as usual.
+func (m *measurement) estimate(people, present int, usual float64) float64 {
+	known := m.covered(people)
+	each := blend(known, usual, newRoomSize, known.cost/float64(max(present, 1)))
+	return known.cost + exact((float64(people)-known.seats)*each)
+}
+
+// blend returns a person's cost by what is known, and by a guess that counts for some people. Newcomers may
+// be causing part of the known cost already, so it passes the guess only as far as has been proven.
+func blend(known need, guess, people, proven float64) float64 {
+	return max(min((known.cost+people*guess)/(known.seats+people), guess), proven)
+}
+
+// exact rounds a number so that sums of such numbers come out the same in any order.
+func exact(x float64) float64 { return math.Round(x*0x1p16) / 0x1p16 }
+
+// Measure takes a worker's report on its rooms in this shard.
+func (p *Placer) Measure(now time.Time, worker uint64, report *clusterpb.LoadReport) {
+	if i, found := p.find(worker); found && p.workers[i].alive() {
+		loads := make(map[string]*clusterpb.RoomLoad, len(report.GetRooms()))
+		rest := share(report.GetLoad())
+		for _, r := range report.GetRooms() {
+			loads[r.GetRoom()], rest = r, rest-share(r.GetLoad())
+		}
+		p.workers[i].reportDue = now.Add(3 * ReportEvery)
+		p.measure(p.workers[i], max(rest, 0), func(r *room) float64 {
+			r.bytesPerSecond = float64(loads[r.name].GetBytesPerSecond())
+			return share(loads[r.name].GetLoad())
+		})
+	}
+}
+
+// measureByHeads stands in for a report that has not come, as at the start of a term or from a worker of the last release.
+func (p *Placer) measureByHeads(w *worker) {
+	load := share(w.Heartbeat.GetLoad())
+	each := load / float64(max(w.participants+w.elsewhere, 1))
+	w.reportDue = p.now.Add(ReportEvery)
+	p.measure(w, load-each*float64(w.participants), func(r *room) float64 { return each * float64(r.Participants) })
+}
+
+// measure takes the load of each of a worker's rooms, and the rest of its load.
+func (p *Placer) measure(w *worker, rest float64, load func(*room) float64) {
+	weight := 1.0
+	if w.wasMeasured {
+		if weight = reportWeight; p.now.Sub(p.stormAt) < recoveryTime {
+			return
+		}
+	}
+	w.wasMeasured = true
+	w.rest.add(rest*w.capacity.cost, w.elsewhere, weight)
+	for _, r := range w.rooms {
+		if r.previous == nil || p.now.Sub(r.claimed) >= recoveryTime {
+			p.change(r, func() {
+				r.measurement.add(load(r)*w.capacity.cost, int(r.Participants), weight)
+				r.opening *= 1 - reportWeight
+			})
+		}
+	}
+}
+
+// share brings a reported load between 0 and 1.
+func share(load float32) float64 {
+	if load > 0 { // Not NaN.
+		return min(float64(load), 1)
+	}
+	return 0
+}
+
+// observe takes the leader's view of the workers.
+func (p *Placer) observe(now time.Time, view []Observation) {
+	p.now = now
+	for _, w := range p.workers {
+		w.observed, w.arriving = false, need{}
+	}
+	var measured, busy, capacity, unseen need
+	var homes float64
+	for _, o := range view {
+		w := p.worker(o.ID)
+		isNew := w.Hello == nil
+		w.Observation, w.observed = o, true
+		if w.identity = cmp.Or(o.Hello.GetWorker(), w.identity); isNew && o.Hello != nil {
+			p.inheritBackOff(w)
+		}
+		p.applyCordon(w)
+		if p.followHeartbeat(w); !w.alive() {
+			continue
+		}
+		people := float64(w.participants + w.elsewhere)
+		if people > 0 {
+			busy = busy.plus(need{people, max(w.measured.cost-idleLoad*w.capacity.cost, 0)})
+		}
+		if measured, capacity = measured.plus(w.measured), capacity.plus(w.capacity); w.home() {
+			unseen, homes = unseen.plus(w.soon.minus(need{people, w.now.cost})), homes+1
+		}
+	}
+	p.unseen = unseen.times(1 / max(homes, 1))
+	p.usualCost = blend(measured, 1, max(idleLoad*capacity.cost, 1), busy.cost/max(busy.seats, 1))
+}
+
+// followHeartbeat brings a worker's capacity up to date, and what it carries for other shards.
+func (p *Placer) followHeartbeat(w *worker) {
+	seats := max(w.Heartbeat.GetCapacity(), 1)
+	w.capacity = need{float64(seats), float64(cmp.Or(w.Heartbeat.GetHeavyCapacity(), seats))}
+	if w.shards() > 1 {
+		w.largeElsewhere = max(int(w.Heartbeat.GetLargeRooms())-w.largeOwned, 0)
+		// After a takeover, the heartbeat may not count this shard's new rooms yet.
+		if people := max(int(w.Heartbeat.GetParticipants())-w.participants, 0); people > w.elsewhere || p.now.Sub(p.stormAt) >= recoveryTime {
+			w.elsewhere = people
+		}
+	}
+	if w.Heartbeat != nil && (w.alive() || !w.wasMeasured) && !p.now.Before(w.reportDue) {
+		p.measureByHeads(w)
+	}
+	if !w.alive() { // Every shard has moved its rooms, whatever its last heartbeat says.
+		w.elsewhere, w.largeElsewhere, w.rest = 0, 0, measurement{}
+	}
+	rest := need{float64(w.elsewhere), w.rest.estimate(w.elsewhere, w.elsewhere, p.usualCost)}
+	w.add(w.restDemand, -1)
+	w.restDemand = demand{w.rest.covered(w.elsewhere), rest, rest}
+	w.add(w.restDemand, 1)
+}
