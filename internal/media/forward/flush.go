@@ -50,7 +50,6 @@ func (t *track) touch() {
 // viewer by viewer, and not packet by packet, lets a frame leave as one GSO batch.
 func (r *Room) Flush(now time.Duration) {
 	r.expireGathering(now)
-	r.Flushed = now
 	b, taken := &r.backlog, 0
 	for b.left = cmp.Or(b.limit, math.MaxInt); b.current != nil || taken < len(b.tracks); b.current = nil {
 		if b.current == nil {

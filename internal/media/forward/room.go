@@ -31,8 +31,6 @@ type Room struct {
 	started  time.Duration
 
 	members []*Member
-	Flushed time.Duration
-	Piggy   bool
 	// due is no later than any member's.
 	due    time.Duration
 	tracks map[uint32]*track

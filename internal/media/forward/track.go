@@ -182,9 +182,6 @@ func (t *track) talk(l *layer, p *Packet, now time.Duration) bool {
 	if !selected {
 		return false
 	}
-	if t.room.Piggy {
-		t.room.Flush(now)
-	}
 	for batch := range slices.Chunk(t.room.members, prefetchBatch) {
 		prefetchTalkerSlot(batch, talkerSlot)
 		for _, m := range batch {

@@ -42,13 +42,6 @@ type inlet struct {
 
 // read sorts the port's input into inboxes, and reports whether it left any.
 func (l *Loop) read() (left bool) {
-	l.readAgain = l.now + readSpacing
-	if p := &l.plane.pace; rounds && p.helpers.Load() > 0 && l.now >= p.eagerUntil.get() {
-		if next := p.nextRound.get(); l.now >= next {
-			p.nextRound.CompareAndSwap(int64(next), int64(l.now+max(holdLimit-l.usualWork, holdLimit/2)))
-		}
-		l.readAgain = p.nextRound.get()
-	}
 	for _, in := range l.plane.inlets {
 		if l.now >= in.due.get() && in.mu.TryLock() {
 			left = in.read(l) || left
@@ -69,15 +62,15 @@ func (in *inlet) read(l *Loop) (left bool) {
 		left = len(datagrams) == udp.Batch
 		l.dispatch(datagrams)
 	}
-	in.note(left, l.now, l.readAgain, &l.plane.meter.inletsBehind)
+	in.note(left, l.now, &l.plane.meter.inletsBehind)
 	return left
 }
 
 // note takes whether the socket still has input, and keeps count of the sockets that have.
-func (in *inlet) note(left bool, now, again time.Duration, behind *atomic.Int32) {
+func (in *inlet) note(left bool, now time.Duration, behind *atomic.Int32) {
 	switch {
 	case !left:
-		if in.due.set(again); in.behindSince != 0 {
+		if in.due.set(now + readSpacing); in.behindSince != 0 {
 			in.behindSince = 0
 			behind.Add(-1)
 		}

@@ -33,7 +33,7 @@ type Loop struct {
 	passed instant
 
 	// stall is the end of the last one that it knows of.
-	readAgain, now, stall time.Duration
+	now, stall time.Duration
 	// woke is when it last ended a rest, or 0 while it rests, and usualWork how long it tends to work between two.
 	woke, usualWork time.Duration
 	// metered is up to when the plane's meter has its time, and traffic what that has yet to be told of.

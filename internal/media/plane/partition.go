@@ -98,7 +98,6 @@ func (part *partition) start() {
 	now := p.now()
 	part.running, part.stall, part.gauge.surveyed = true, p.stalls.ended.get(), now
 	part.media.LimitFlush(minPackets)
-	part.media.Piggy = videoHold > 15e6
 	part.weigh()
 	if p.pace.hear(now); part.inherited && part.first {
 		p.pace.eagerUntil.set(now + eagerSpan)
@@ -224,14 +223,11 @@ func (part *partition) shed(steps int) {
 // swamped reports that input is waiting to be read.
 func (part *partition) swamped() bool { return part.plane.meter.inletsBehind.Load() > 0 }
 
-func (part *partition) hasVideo() bool {
-	_, left := part.media.Backlog(0)
-	return !part.cut && (left || videoHold == 0 && part.media.Pending())
-}
+func (part *partition) hasVideo() bool { return !part.cut && part.media.Pending() }
 
 // flush ends a turn, with up to some packets of video.
 func (part *partition) flush(packets int) {
-	if _, left := part.media.Backlog(0); !part.cut && (left || part.now()-part.media.Flushed >= videoHold) {
+	if !part.cut {
 		part.media.LimitFlush(packets)
 		part.media.Flush(part.now())
 	}

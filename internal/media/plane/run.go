@@ -12,6 +12,7 @@ const (
 	// A loop polls the port, because being woken for each packet costs more
 	// than forwarding it. It rests for as long as lets a packet that just missed
 	// one pass leave at the end of the next within holdLimit.
+	holdLimit = 3250 * time.Microsecond
 	// The next pass is expected to last as long as the last few did, on average.
 	passInertia = 16
 	// It polls less often once nothing has come for a while.
@@ -25,6 +26,8 @@ const (
 	// A loop's wake-ups cost the same however little it does, so only as many poll as are each
 	// busy for pollingShare of their time. The others are parked, and one is woken to
 	// help whenever a partition has waited for helpAfter.
+	pollingShare = 0.7
+	helpAfter    = 2 * time.Millisecond
 
 	// A plane whose people send no media dozes: it looks at the port every dozeInterval, or when
 	// it is sent a command that cannot wait. It stays awake for a while after media or such a command.
@@ -42,7 +45,6 @@ type pace struct {
 	// helpers is how many poll besides the first.
 	helpers                       atomic.Int32
 	heard, awakeUntil, eagerUntil instant
-	nextRound                     instant
 }
 
 func (p *pace) hear(now time.Duration) {
@@ -126,9 +128,6 @@ func (l *Loop) nextRest() (rest time.Duration, idle bool) {
 		return idlePollInterval, false
 	}
 	l.usualWork += (min(worked, holdLimit) - l.usualWork) / passInertia
-	if rounds && p.pace.helpers.Load() > 0 {
-		return max(p.pace.nextRound.get()-l.now, 0), false
-	}
 	return max(holdLimit-worked-l.usualWork, readSpacing-worked, 0), false
 }
 
