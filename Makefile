@@ -24,7 +24,7 @@ MEMBER := ./internal/store/member
 TIMED = $(addprefix ./internal/,store gateway e2e) \
         $(filter-out $(PURE) $(SEEDED) ./internal/seeded $(MEMBER),$(patsubst $(shell go list -m)/%,./%,$(shell go list ./...)))
 
-.PHONY: audit build programs node-modules old-releases check-mutants test test-quick test-untimed test-pure test-worker-seeds test-media-seeds test-libsrtp test-model test-seeds test-mutants fuzz lint lint-sdk check-generated cross compile-tests test-timed test-portable test-faults test-sdk test-browser build-example test-example test-example-meeting bench bench-recovery bench-overload bench-soak bench-browsers bench-cost bench-features generate release clean
+.PHONY: audit build programs node-modules old-releases check-mutants test test-quick test-untimed test-pure test-worker-seeds test-media-seeds test-libsrtp test-model test-seeds test-mutants fuzz lint lint-sdk check-generated cross compile-tests test-timed test-portable test-faults test-sdk test-browser build-example test-example test-example-meeting bench bench-recovery bench-overload bench-soak bench-browsers bench-cost bench-relay bench-features generate release clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -buildvcs=auto -o bin/lantern ./cmd/lantern
@@ -176,6 +176,13 @@ bench-browsers:
 bench-cost: build
 	go test -run '^$$' -bench BareLoop ./internal/udp
 	@$(call play,scenarios/shape-*.yaml scenarios/crash-storm.yaml scenarios/bench/loops-*.yaml scenarios/all-hands.yaml)
+
+# About 4 minutes.
+bench-relay: build
+	go build -o bin/bare ./internal/relay/bare
+	for servers in bare lantern bare lantern bare lantern; do echo $$servers; \
+		bin/lantern sim --servers $(CURDIR)/bin/$$servers scenarios/bench/relay-cost.yaml | grep -E '^  (media|relay) '; \
+	done
 
 # About a minute.
 bench-features:

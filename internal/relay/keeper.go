@@ -93,7 +93,7 @@ func (k *keeper) announce(d udp.Datagram) {
 		})
 	}
 	for _, f := range announced {
-		if header, ok := r.table.Answer(f, d.Path(), now); ok && r.workers.SendNow(d.Path(), header.Append(nil)) != nil {
+		if header, loop, ok := r.table.Answer(f, d.Path(), now); ok && r.loops[loop].workers.SendNow(d.Path(), header.Append(nil)) != nil {
 			dropsRefused.Inc()
 		}
 	}

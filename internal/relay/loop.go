@@ -2,7 +2,6 @@ package relay
 
 import (
 	"context"
-	"net/netip"
 	"sync/atomic"
 	"time"
 
@@ -15,8 +14,8 @@ import (
 )
 
 const (
-	// A busy loop polls, because being woken for each packet costs more than passing it on. One that found nothing waits for input.
-	pollInterval = time.Millisecond
+	// PollInterval is how long a busy loop rests, because being woken for each packet costs more than passing it on. One that found nothing waits for input.
+	PollInterval = time.Millisecond
 	idleWait     = 100 * time.Millisecond
 	// stallTimeout is how long a loop may find that it slept, before it assumes that its clients were served elsewhere.
 	stallTimeout = 500 * time.Millisecond
@@ -28,7 +27,9 @@ const (
 
 // loop passes the datagrams that come to one socket for workers and one for clients.
 type loop struct {
-	relay   *relay
+	relay  *relay
+	number int
+	// workers has a port of its own, so that what a worker sends a client comes back to the loop that has the client.
 	workers *udp.Socket
 	// clients is nil until the relay has settled.
 	clients  atomic.Pointer[udp.Socket]
@@ -55,7 +56,7 @@ func (l *loop) run(ctx context.Context) {
 		case most == udp.Batch:
 			actor.Rest(0)
 		case most > 0 || l.clients.Load() == nil:
-			actor.Rest(pollInterval)
+			actor.Rest(PollInterval)
 		default:
 			udp.Await(idleWait, l.sockets()...)
 		}
@@ -136,7 +137,7 @@ func (l *loop) fromClients() int {
 		from := tunnel.Client{Address: d.From}
 		if check, authentic := r.table.Verify(d.Data, &l.scratch); authentic && !r.table.Admitted(from, check) && !l.admit(from, check) {
 			l.counts.noFlow++
-		} else if id, owner, ok := r.table.Up(from, d.To, l.now); ok {
+		} else if id, owner, ok := r.table.Up(from, flows.Entry{Local: d.To, Loop: l.number}, l.now); ok {
 			l.workers.Queue(owner, append(tunnel.Header{Flow: id, Client: from}.Append(l.workers.Buffer()), d.Data...))
 			l.counts.up.add(d.Data)
 		} else {
@@ -155,18 +156,19 @@ func (l *loop) admit(from tunnel.Client, check flows.Check) bool {
 	return from.Address.Port() != 0 && l.relay.keeper.admit(from, nil, check)
 }
 
-// sendUp passes on one packet of a stream's.
-func (r *relay) sendUp(from tunnel.Client, packet []byte) {
+// sendUp passes on one packet of a stream's. Any goroutine may call it.
+func (l *loop) sendUp(from tunnel.Client, packet []byte) {
+	r := l.relay
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	now := r.now()
-	id, owner, ok := r.table.Up(from, netip.Addr{}, now)
+	id, owner, ok := r.table.Up(from, flows.Entry{Loop: l.number}, now)
 	if !ok {
 		dropsNoFlow.Inc()
 		return
 	}
 	var buffer [udp.MaxDatagram]byte
-	if r.workers.SendNow(owner, append(tunnel.Header{Flow: id, Client: from}.Append(buffer[:0]), packet...)) != nil {
+	if l.workers.SendNow(owner, append(tunnel.Header{Flow: id, Client: from}.Append(buffer[:0]), packet...)) != nil {
 		dropsRefused.Inc()
 		return
 	}

@@ -53,7 +53,7 @@ func (s *stepped) announce(epoch uint64) {
 func (s *stepped) send(epoch byte, number int) {
 	header := tunnel.Header{Flow: uint64(epoch), Client: s.client}
 	_, _ = s.worker.WriteToUDPAddrPort(append(header.Append(nil), media(epoch, number)...), s.Listen)
-	udp.Await(patience, s.workers)
+	udp.Await(patience, s.loops[0].workers)
 }
 
 // expect runs a pass, and checks all that the client has had.

@@ -54,12 +54,10 @@ type relay struct {
 	now func() time.Duration
 
 	// mu guards the table, and the loops' sockets: whoever holds it for writing may run any loop's pass.
-	mu    sync.RWMutex
-	table *flows.Table
-	loops []*loop
-	// workers is for the datagrams that no loop sends.
-	workers *udp.Socket
-	keeper  *keeper
+	mu     sync.RWMutex
+	table  *flows.Table
+	loops  []*loop
+	keeper *keeper
 
 	// settled is when clients may be sent to. active is when a packet last passed.
 	settled, active atomic.Int64
@@ -141,19 +139,14 @@ func (r *relay) ready() error {
 }
 
 func (r *relay) listenToWorkers() error {
-	// The loops share the port, but two relays that did would each hear only some of the workers.
-	alone, err := udp.Listen(r.Listen)
-	if err != nil {
-		return fmt.Errorf("--listen: %w", err)
-	}
-	_ = alone.Close()
-	for range r.Loops {
-		if r.workers, err = udp.Share(r.Listen); err != nil {
+	for address := r.Listen; len(r.loops) < r.Loops; address = netip.AddrPortFrom(address.Addr(), 0) {
+		socket, err := udp.Listen(address)
+		if err != nil {
 			return fmt.Errorf("--listen: %w", err)
 		}
-		r.loops = append(r.loops, &loop{relay: r, workers: r.workers})
+		r.loops = append(r.loops, &loop{relay: r, number: len(r.loops), workers: socket})
 	}
-	if err := r.workers.CheckBuffers(); err != nil {
+	if err := r.loops[0].workers.CheckBuffers(); err != nil {
 		slog.Warn("a short stall will lose media packets", "because", err)
 	}
 	return nil

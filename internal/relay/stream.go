@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"math/rand/v2"
 	"net/netip"
 	"sync"
 	"time"
@@ -27,10 +28,10 @@ const (
 
 // stream is a client's connection, by ICE-TCP or TURN. One goroutine calls receive, and another next.
 type stream struct {
-	relay *relay
-	from  tunnel.Client
-	ctx   context.Context
-	end   context.CancelFunc
+	loop *loop
+	from tunnel.Client
+	ctx  context.Context
+	end  context.CancelFunc
 
 	admitted bool
 
@@ -42,7 +43,7 @@ type stream struct {
 
 // openStream returns a stream that lasts until it is closed, or ctx ends.
 func (r *relay) openStream(ctx context.Context, from netip.AddrPort) *stream {
-	s := &stream{relay: r, filled: make(chan struct{}, 1)}
+	s := &stream{loop: r.loops[rand.N(len(r.loops))], filled: make(chan struct{}, 1)}
 	s.from = tunnel.Client{Address: netip.AddrPortFrom(from.Addr().Unmap().WithZone(""), from.Port()), Stream: true}
 	s.ctx, s.end = context.WithCancel(ctx)
 	return s
@@ -54,21 +55,21 @@ func (s *stream) receive(packet []byte) {
 	case len(packet) == 0 || len(packet) > maxPacket:
 		dropsRefused.Inc()
 	case s.admitted:
-		s.relay.sendUp(s.from, packet)
+		s.loop.sendUp(s.from, packet)
 	default:
 		s.admitted = s.admit(bytes.Clone(packet))
 	}
 }
 
 func (s *stream) admit(packet []byte) bool {
-	r := s.relay
+	r := s.loop.relay
 	for until := r.now() + checkPatience; stun.IsMessage(packet) && r.now() < until && s.ctx.Err() == nil; time.Sleep(checkRetry) {
 		r.mu.RLock()
 		check, authentic := r.table.Verify(packet, new(ice.Message))
 		r.mu.RUnlock()
 		if authentic && r.keeper.admit(s.from, s, check) {
 			context.AfterFunc(s.ctx, func() { r.keeper.dismiss(s.from, s) })
-			r.sendUp(s.from, packet)
+			s.loop.sendUp(s.from, packet)
 			return true
 		}
 	}

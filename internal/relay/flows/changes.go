@@ -94,14 +94,17 @@ func (t *Table) Announce(a *clusterpb.Flow, from udp.Path, now time.Duration) {
 	}
 }
 
-// Answer returns what to tell the sender of an announcement that has been taken. An old owner is told to stop,
+// Answer returns what to tell the sender of an announcement that has been taken, and from which loop. An old owner is told to stop,
 // or a relay that had not heard its successor might yet believe it. One that seeks its client is told where that is.
-func (t *Table) Answer(a *clusterpb.Flow, from udp.Path, now time.Duration) (h tunnel.Header, ok bool) {
+func (t *Table) Answer(a *clusterpb.Flow, from udp.Path, now time.Duration) (h tunnel.Header, loop int, ok bool) {
 	f := t.byTransport[transport(a)]
 	if a.Epoch < f.epoch { //mutant:relay-tells-zombie
-		return tunnel.Header{Flow: a.Id}, true
+		return tunnel.Header{Flow: a.Id}, 0, true
 	}
-	return tunnel.Header{Flow: f.id, Client: f.chosen}, a.Seeking && f.id == a.Id && f.owner == from && t.carries(f, now)
+	if !a.Seeking || f.id != a.Id || f.owner != from || !t.carries(f, now) {
+		return tunnel.Header{}, 0, false
+	}
+	return tunnel.Header{Flow: f.id, Client: f.chosen}, t.byClient[f.chosen].entry.Load().Loop, true
 }
 
 func (t *Table) carries(f *flow, now time.Duration) bool {

@@ -55,10 +55,16 @@ type flow struct {
 type client struct {
 	flow   *flow
 	stream Stream
-	// heard is when it last sent anything to this relay, or 0, and local the address that it sent to.
+	// heard is when it last sent anything to this relay, or 0, and entry where that arrived.
 	heard atomic.Int64
-	local atomic.Pointer[netip.Addr]
+	entry atomic.Pointer[Entry]
 	tunnel.Client
+}
+
+// Entry is where a client's packets arrive: at one of the machine's addresses, and one of the relay's loops.
+type Entry struct {
+	Local netip.Addr
+	Loop  int
 }
 
 // New returns an empty table.
@@ -91,15 +97,15 @@ func (t *Table) Has(from tunnel.Client, stream Stream) bool {
 	return c != nil && c.stream == stream
 }
 
-// Up returns the flow and the owner for a packet that a client sent to a local address.
-func (t *Table) Up(from tunnel.Client, local netip.Addr, now time.Duration) (id uint64, owner udp.Path, ok bool) {
+// Up returns the flow and the owner for a packet of a client's.
+func (t *Table) Up(from tunnel.Client, at Entry, now time.Duration) (id uint64, owner udp.Path, ok bool) {
 	c := t.byClient[from]
 	if c == nil {
 		return 0, udp.Path{}, false
 	}
 	if heard := c.heard.Load(); heard == 0 || now-time.Duration(heard) >= heardPrecision {
-		if last := c.local.Load(); last == nil || *last != local {
-			c.local.Store(new(local))
+		if last := c.entry.Load(); last == nil || *last != at {
+			c.entry.Store(new(at))
 		}
 		c.heard.Store(int64(max(now, 1)))
 	}
@@ -115,9 +121,9 @@ func (t *Table) Down(h tunnel.Header, from netip.AddrPort) (to udp.Path, stream 
 		c.flow.owner.Remote != from { //mutant:relay-owner
 		return udp.Path{}, nil, false
 	}
-	local := c.local.Load()
-	if local == nil {
+	entry := c.entry.Load()
+	if entry == nil {
 		return udp.Path{}, nil, false
 	}
-	return udp.Path{Remote: h.Client.Address, Local: *local}, c.stream, true
+	return udp.Path{Remote: h.Client.Address, Local: entry.Local}, c.stream, true
 }
