@@ -13,5 +13,5 @@ func (s *State) checkExtensions(t *signalpb.Transport) *signalpb.Error {
 	if s.Version() < twoByteExtensionsVersion && media.SendsTwoByteExtensions(t) {
 		return refuse(signalpb.Error_CODE_INVALID, "header extension ids above 14 need the cluster's upgrade to be finished")
 	}
-	return nil
+	return s.checkStandardClient(t)
 }

@@ -20,6 +20,11 @@ var unitMutants = []struct {
 	{"a partition that waits gets another loop", "media/plane", "TestCamerasThatComeOnLateAreServedByAllCores", edits{mutate.False("recruit")}},
 	{"a stall empties the sockets", "media/plane", "TestNoCoreSendsAfterAStallUntilItHearsFromAClient", edits{mutate.Skip("stalled-socket")}},
 	{"a stall empties the inboxes", "media/plane", "TestNoCoreSendsAfterAStallUntilItHearsFromAClient", edits{mutate.Value("stalled-inbox", "part.closed")}},
+
+	{"an unsignalled client keeps its SSRCs", "media", "TestAnUnsignalledClientGetsOnlyTheSSRCsOfItsAnswerThroughTwentyCrashes", edits{mutate.Skip("fixed-ssrcs")}},
+	{"a slot that the answer lacks is not probed", "media", "TestAnUnsignalledClientGetsOnlyTheSSRCsOfItsAnswerThroughTwentyCrashes", edits{mutate.Skip("unused-slots")}},
+	{"a player that is out of reach is given up", "media", "TestAnUnsignalledViewerWhoHasMissedTooManyJumpsRotates", edits{mutate.True("stranded")}},
+	{"standard clients wait for the upgrade", "room", "TestStandardClientsWaitForTheUpgrade", edits{mutate.False("standard-clients")}},
 }
 
 func TestEachRuleIsNeededInItsPackage(t *testing.T) {

@@ -107,7 +107,7 @@ func (s *slot) mustRotate(now time.Duration) bool {
 	if !s.member.transport.Unsignalled {
 		return s.indexes.Low() || s.outrunsLog(now)
 	}
-	if s.packets == 0 || !s.indexes.Stranded() {
+	if s.packets == 0 || !s.indexes.Stranded() { //mutant:stranded
 		s.strandedSince = 0
 	} else if s.strandedSince == 0 {
 		s.strandedSince = now

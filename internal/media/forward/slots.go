@@ -19,7 +19,7 @@ type slots struct {
 func newSlots(m *Member, logged []*logpb.Slot) slots {
 	ss := slots{make([]slot, len(logged)), min(index.FirstVideo+int(m.transport.VideoSlots), len(logged))}
 	if m.transport.Unsignalled {
-		m.out.sender.FixSSRCs()
+		m.out.sender.FixSSRCs() //mutant:fixed-ssrcs
 	}
 	for i := range ss.all {
 		s := &ss.all[i]
@@ -30,7 +30,7 @@ func newSlots(m *Member, logged []*logpb.Slot) slots {
 			s.indexes.DisableRTX()
 		}
 		if i >= index.FirstAudio+media.TalkerSlots(m.transport) && i < index.FirstVideo {
-			s.indexes.Disable()
+			s.indexes.Disable() //mutant:unused-slots
 		}
 		lead := s.rate.between(0, logged[i].Lead)
 		s.skew, s.loggedLead, s.safeLead = lead, lead, lead

@@ -130,6 +130,7 @@ func (p *peer) reach(path udp.Path) {
 
 // consent takes an authentic check, or the answer to a nomination.
 func (p *peer) consent(nominated bool) {
+	p.callPassiveClient()
 	now := p.partition.now()
 	if p.handle.checked.Store(int64(now)); p.member != nil && !p.partition.cut {
 		p.member.Checked(nominated, now)

@@ -1,6 +1,7 @@
 package plane
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"time"
@@ -18,6 +19,26 @@ type keying struct {
 	session handshake.Session
 	// lastFlight is kept to answer a client that did not get it.
 	lastFlight [][]byte
+	// early is the media that came while the keys had yet to commit.
+	early [][]byte
+}
+
+// maxEarly is in datagrams, and holds the keyframe of an HD stream.
+const maxEarly = 256
+
+// callPassiveClient begins the handshake of a client that waits for that, once it has passed a check.
+func (p *peer) callPassiveClient() {
+	if p.handle.Transport.Passive && p.member == nil && p.keying.session == nil && p.mayHandshake() {
+		p.keying.session = p.startHandshake()
+	}
+}
+
+// keepEarly takes media that cannot be decrypted yet. A passive client has the handshake's last word, so it cannot be
+// made to wait for the log. What it sends first is a keyframe, and an encoder makes no other on request.
+func (p *peer) keepEarly(datagram []byte) {
+	if k := &p.keying; p.handle.Transport.Passive && k.session != nil && len(k.early) < maxEarly {
+		k.early = append(k.early, bytes.Clone(datagram))
+	}
 }
 
 // newHandshakeLimit keeps a participant from taking the turns of others. All of its transports share one.
@@ -32,16 +53,21 @@ func (p *peer) receiveDTLS(datagram []byte) {
 		}
 	case k.session != nil:
 		k.session.Receive(datagram)
-	case flight && !p.partition.cut && p.handle.handshakes.AllowN(time.Time{}.Add(p.partition.now()), 1):
+	case flight && !p.handle.Transport.Passive && p.mayHandshake():
 		k.session = p.startHandshake()
 		k.session.Receive(datagram)
 	}
+}
+
+func (p *peer) mayHandshake() bool {
+	return !p.partition.cut && p.handle.handshakes.AllowN(time.Time{}.Add(p.partition.now()), 1)
 }
 
 func (p *peer) startHandshake() handshake.Session {
 	part, id := p.partition, p.handle.transport()
 	return part.plane.handshaker.Start(handshake.Client{
 		Fingerprint: p.handle.Transport.Fingerprint,
+		Passive:     p.handle.Transport.Passive,
 		Send:        func(datagram []byte) { part.post(toPeer{id, sendFlight{datagram}}) },
 		Agreed: func(keys index.Material, lastFlight [][]byte) {
 			part.Owner.Notify(Handshaken{p.handle, keys, lastFlight, part.plane.now()})

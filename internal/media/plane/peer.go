@@ -80,7 +80,11 @@ func (p *peer) begin(c begin) {
 	// Keys that have waited out an outage may have been given up. If not, the client's next check or packet shows it.
 	if p.partition.clock-c.agreed < handshakePatience {
 		p.member.Hear(now)
+		for _, datagram := range p.keying.early {
+			p.receiveMedia(datagram)
+		}
 	}
+	p.keying.early = nil
 }
 
 // handshakePatience is shorter than any client waits for a handshake's last flight.
@@ -130,7 +134,11 @@ func (p *peer) receiveMedia(datagram []byte) bool {
 		return false
 	}
 	now := p.partition.now()
-	if p.member == nil || !p.member.Receive(datagram, now) {
+	if p.member == nil {
+		p.keepEarly(datagram)
+		return false
+	}
+	if !p.member.Receive(datagram, now) {
 		return false
 	}
 	if now-p.heard >= heardPrecision {

@@ -19,6 +19,8 @@ type Transport struct {
 	// Relayed says that the client comes through a relay, and Unsignalled that it is told of no later owner.
 	// Either gets the same ICE credentials from every owner. Otherwise they are new for each epoch.
 	Relayed, Unsignalled bool
+	// Passive says that the client waits for the worker to begin the DTLS handshake.
+	Passive bool
 }
 
 // Peer is the owner's handle on one participant's transport.

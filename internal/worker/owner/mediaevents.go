@@ -25,7 +25,10 @@ func (o *Owner) fromMedia(event plane.Event) {
 		t.with(e.Peer, func(p *person) { t.setPaused(p, e.Tracks) })
 	case plane.Stats:
 		for _, stats := range e.Peers {
-			t.with(stats.Peer, func(p *person) { o.qualities.measure(p, stats) })
+			t.with(stats.Peer, func(p *person) {
+				t.reportFlaws(p, stats.Flaws)
+				o.qualities.measure(p, stats)
+			})
 		}
 	case plane.Moved:
 		t.with(e.Peer, func(p *person) { p.relayed = false })
@@ -37,6 +40,7 @@ func (o *Owner) fromMedia(event plane.Event) {
 		o.demands.limit(layers)
 	case plane.Talking:
 		o.talkers.set(e.Tracks)
+		o.views.hear(e.Tracks)
 	case plane.Notice:
 		if o.phase != Stopped && o.provesSuccession(e) {
 			o.revoked.Store(true)

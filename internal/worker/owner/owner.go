@@ -40,6 +40,7 @@ type Owner struct {
 	guestList   *guestList
 	waitingRoom *waitingRoom
 	demands     *demands
+	views       *views
 	transports  *transports
 	attendance  *attendance
 	meeting     *meeting
@@ -74,6 +75,7 @@ func New(host *Host, assign *clusterpb.Assign, prepared *Preparation) *Owner {
 	o.meeting = &meeting{ownership: shared, journal: o.journal, webhooks: o.webhooks, refusedUs: assign.RefusedUs, saving: assign.Saving}
 	o.waitingRoom = &waitingRoom{ownership: shared, journal: o.journal, meeting: o.meeting, audience: o.audience, list: o.guestList}
 	o.demands = &demands{ownership: shared, people: o.people, byTrack: map[uint32]*demand{}}
+	o.views = &views{ownership: shared, journal: o.journal}
 	o.transports = &transports{ownership: shared, journal: o.journal, people: o.people, media: o.media}
 	o.attendance = &attendance{ownership: shared, journal: o.journal, people: o.people}
 	o.lossy = &lossy{ownership: shared, audience: o.audience, people: o.people}
@@ -112,6 +114,7 @@ func (o *Owner) tick() {
 		if o.storeUp() {
 			o.retention.fetch(now)
 			o.attendance.check(now)
+			o.views.tick(now)
 			o.waitingRoom.tick()
 			o.webhooks.note()
 			if reason, over := o.meeting.tick(); over && len(o.audience.farewells) == 0 {
@@ -140,6 +143,7 @@ func (o *Owner) committed(through uint64) { //mutant:apply-committed
 			o.reception.park(s)
 		}
 		o.apply(p.Entry)
+		o.views.note(p.Event)
 		o.intake.charge(o.people[p.Event.GetActor()], began)
 	})
 }
@@ -191,6 +195,7 @@ func (o *Owner) apply(entry *logpb.Entry) {
 func (o *Owner) addPerson(member *logpb.Member) *person {
 	p := newPerson(member, o.awake)
 	o.people[p.id] = p
+	o.views.add(member)
 	o.transports.connect(p, member.Credentials.Transport, member.TransportCounter)
 	return p
 }

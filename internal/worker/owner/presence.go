@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -76,13 +77,17 @@ func (a *attendance) check(now time.Duration) {
 		// A break in the log takes the keys of those who were there, and only signalling can tell them so.
 		keyed := member.SealedKeys != nil || member.MediaOnly && p.attachedUntil(now) == 0
 		there, window := keyed && a.mayBeThere(p, member.MediaOnly, now), ResumeWindow
-		if there {
+		// No handoff cuts an unsignalled client off, since its relay follows the room.
+		if there && !room.Unsignalled(member) {
 			window = CutOffWindow
 		}
 		switch {
 		// The awake clock moves in ticks, so an absence may have begun a tick later than it says.
 		case len(p.sessions) == 0 && a.awake-p.absentSince > window+TickInterval:
 			away = append(away, id)
+		case room.Unsignalled(member) && a.needsNewTransport(p):
+			p.log(a.log, "the client must make a new offer", "handshake_finished", p.keyed)
+			away = append(away, id) // Its checks then go unanswered, which is all that it can be told.
 		case there && !member.MediaOnly:
 			back = append(back, id)
 		case !there && member.MediaOnly:
@@ -98,6 +103,13 @@ func (a *attendance) check(now time.Duration) {
 	for _, id := range away {
 		a.journal.propose(a.state.Dismiss(id, signalpb.Leave_REASON_TIMED_OUT))
 	}
+}
+
+// needsNewTransport reports that a client's SSRCs have changed, or that it has no keys here and knows only another worker's certificate.
+func (a *attendance) needsNewTransport(p *person) bool {
+	// A gateway that has yet to answer the offer comes back within this.
+	const gatewayPatience = 3 * time.Second
+	return p.hasRotated() || !p.keyed && p.routed == 0 && a.awake-p.absentSince > gatewayPatience
 }
 
 // mayBeThere reports that nothing shows somebody with keys to have gone. Logged is the last such verdict.
@@ -121,7 +133,7 @@ func (a *attendance) need() need {
 	now := a.clock()
 	n := need{since: now - RetentionWindow, after: a.journal.Committed()}
 	for _, p := range a.people {
-		if len(p.sessions) == 0 {
+		if len(p.sessions) == 0 && !room.Unsignalled(a.state.Member(p.id)) {
 			n.since = min(n.since, p.detachedAt-feedLag) //mutant:absent-reader
 		}
 		for _, s := range p.sessions {

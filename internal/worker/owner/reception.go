@@ -196,6 +196,10 @@ func (r *reception) refuse(s *Session, why *signalpb.Error) {
 func (r *reception) resume(s *Session) bool {
 	resume := s.resume
 	p := r.people[resume.Participant]
+	// Nobody has followed the feed of an unsignalled client, so it may go on from now.
+	if p != nil && resume.Position == 0 && room.Unsignalled(r.state.Member(p.id)) {
+		resume.Position = r.journal.Committed()
+	}
 	switch {
 	case r.state.Forked(resume):
 		r.inviteBack(s, "the store has lost changes that this client may have seen")

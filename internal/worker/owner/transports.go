@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/media/forward"
 	"github.com/lanternwork/lantern/internal/media/ice"
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/media/plane"
@@ -37,6 +38,11 @@ type transport struct {
 	probed time.Duration
 
 	connection connection
+}
+
+// hasRotated reports whether any slot has left its first SSRC, or is about to.
+func (t *transport) hasRotated() bool {
+	return slices.Max(t.ssrcs) > index.InitialSSRC(index.FirstAudio+len(t.ssrcs)-1)
 }
 
 // lacksSSRC reports whether a client names an SSRC that this owner does not know.
@@ -71,7 +77,7 @@ func (t *transports) connect(p *person, description *signalpb.Transport, counter
 func (t *transports) describe(p *person, description *signalpb.Transport, counter uint64) plane.Transport {
 	return plane.Transport{
 		ID: ice.NewID(t.name, p.id, p.identity, counter, description.Fingerprint), Fingerprint: description.Fingerprint,
-		Relayed: description.Relayed, Unsignalled: description.Unsignalled,
+		Relayed: description.Relayed, Unsignalled: description.Unsignalled, Passive: description.DtlsPassive,
 	}
 }
 
@@ -224,6 +230,17 @@ func (t *transports) probe(p *person, report *signalpb.Report) {
 		route := t.route(p)
 		route.Probed = true
 		t.tell(p, route)
+	}
+}
+
+// reportFlaws makes it known that viewers cannot play a participant's video.
+func (t *transports) reportFlaws(p *person, flaws forward.Flaws) {
+	if flaws == p.connection.totals.Flaws {
+		return
+	}
+	t.log.Warn("viewers cannot play a participant's video", "participant", p.id, "identity", p.identity, "why", flaws.String())
+	if entry := t.state.ReportProblem(p.id, flaws.String()); entry != nil && t.phase == Running {
+		t.journal.propose(entry)
 	}
 }
 

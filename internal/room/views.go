@@ -1,0 +1,104 @@
+package room
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/media"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// A talker takes the picture from somebody who is silent after turnAfter, which is long enough for
+// everybody's sound to reach a new owner. To take it from somebody who talks on needs more than a cough.
+const turnAfter, interruptAfter = 300 * time.Millisecond, 1500 * time.Millisecond
+
+// Talking says for how long each participant who is talking has been.
+type Talking map[uint32]time.Duration
+
+// FollowViews returns the subscriptions that bring some viewers' slots in line with their Views. They are
+// logged like any others, so a successor goes on with the same picture.
+func (s *State) FollowViews(viewers []uint32, talking Talking) []*logpb.Entry {
+	var entries []*logpb.Entry
+	videos := slices.DeleteFunc(slices.Clone(s.Tracks()), func(t *signalpb.Track) bool { return t.Codec == signalpb.Codec_CODEC_OPUS })
+	// A crowd of viewers mostly has the same choice to make.
+	type question struct {
+		identity  string
+		shown     uint32
+		vp8, h264 bool
+		video     bool
+	}
+	answers := map[question]uint32{}
+	for _, id := range viewers {
+		m := s.members[id]
+		t := m.GetCredentials().GetTransport()
+		if t.GetView() == nil || !m.Credentials.Grants.GetSubscribe() {
+			continue
+		}
+		for _, slot := range slices.Compact([]uint32{0, t.VideoSlots}) {
+			if slot >= Slots(t) {
+				continue
+			}
+			q := question{t.View.Identity, shownIn(m, slot), t.Vp8PayloadType != 0, t.H264PayloadType != 0, slot < t.VideoSlots}
+			track, known := answers[q]
+			if !known {
+				track = s.choose(t, slot, q.shown, videos, talking).GetId()
+				answers[q] = track
+			}
+			if track != q.shown {
+				sub := &signalpb.Subscription{Slot: slot, Track: track, Layer: uint32(max(len(s.tracks[track].GetLayers())-1, 0))}
+				entries = append(entries, &logpb.Entry{Event: &signalpb.Event{Actor: id, Kind: &signalpb.Event_Subscribed{Subscribed: sub}}})
+			}
+		}
+	}
+	return entries
+}
+
+func shownIn(m *logpb.Member, slot uint32) uint32 {
+	for _, sub := range m.Subscriptions {
+		if sub.Slot == slot {
+			return sub.Track
+		}
+	}
+	return 0
+}
+
+// choose returns the best track for a viewer's slot, or nil.
+func (s *State) choose(t *signalpb.Transport, slot, shown uint32, candidates []*signalpb.Track, talking Talking) *signalpb.Track {
+	if t.View.Identity != "" {
+		candidates = nil
+		for _, id := range s.tracksOf[s.byIdentity[t.View.Identity]] {
+			candidates = append(candidates, s.tracks[id])
+		}
+	}
+	held, talksOn := talking[s.tracks[shown].GetParticipant()]
+	var best *signalpb.Track
+	var bestRank []int64
+	for _, track := range candidates {
+		if payloadType, _ := media.PayloadTypes(t, track.Codec); payloadType == 0 || !fits(t, slot, track) {
+			continue
+		}
+		talked := talking[track.Participant]
+		takesTurn := !talksOn && talked >= turnAfter || talked >= interruptAfter && held-talked > turnAfter
+		// Of several screens, the newest wins.
+		screen := rank(track.Source == signalpb.Source_SOURCE_SCREEN) * int64(track.Id)
+		own := []int64{
+			rank(!track.Muted), screen, rank(track.Source == signalpb.Source_SOURCE_MICROPHONE),
+			rank(takesTurn), rank(track.Id == shown), -int64(track.Id),
+		}
+		if slices.Compare(own, bestRank) > 0 {
+			best, bestRank = track, own
+		}
+	}
+	return best
+}
+
+func rank(better bool) int64 {
+	if better {
+		return 1
+	}
+	return 0
+}
+
+// Publisher returns whose a track is, or 0.
+func (s *State) Publisher(track uint32) uint32 { return s.tracks[track].GetParticipant() }
