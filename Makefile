@@ -24,7 +24,7 @@ MEMBER := ./internal/store/member
 TIMED = $(addprefix ./internal/,store gateway e2e) \
         $(filter-out $(PURE) $(SEEDED) ./internal/seeded $(MEMBER),$(patsubst $(shell go list -m)/%,./%,$(shell go list ./...)))
 
-.PHONY: audit build programs node-modules old-releases check-mutants test test-quick test-untimed test-pure test-worker-seeds test-media-seeds test-libsrtp test-model test-seeds test-mutants fuzz lint lint-sdk check-generated cross compile-tests test-timed test-portable test-faults test-sdk test-browser build-example test-example test-example-meeting bench bench-recovery bench-overload bench-soak bench-browsers bench-cost bench-relay bench-features generate release clean
+.PHONY: audit build programs node-modules old-releases check-mutants test test-quick test-untimed test-pure test-worker-seeds test-media-seeds test-libsrtp test-model test-seeds test-mutants fuzz lint lint-sdk check-generated cross compile-tests test-timed test-portable test-faults test-stock stock-clients bench-stock test-sdk test-browser build-example test-example test-example-meeting bench bench-recovery bench-overload bench-soak bench-browsers bench-cost bench-relay bench-features generate release clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -buildvcs=auto -o bin/lantern ./cmd/lantern
@@ -34,10 +34,10 @@ build:
 test:
 	$(MAKE) -j $$((2 * $(JOBS))) --output-sync=target test-untimed
 	sync
-	$(MAKE) -j 1 test-timed test-portable test-sdk test-faults test-browser test-example
+	$(MAKE) -j 1 test-timed test-portable test-sdk test-faults test-stock test-browser test-example
 
 test-untimed: test-model test-media-seeds test-worker-seeds test-pure compile-tests lint lint-sdk \
-              check-generated check-mutants cross old-releases build-example test-libsrtp
+              check-generated check-mutants cross old-releases build-example test-libsrtp stock-clients
 
 # For use while editing: the rules of rooms, the store and media, and the seeded simulation of a whole cluster.
 test-quick:
@@ -122,6 +122,20 @@ fuzz:
 test-faults:
 	go test -tags faults -count 1 ./audit
 	go test -tags faults -count 1 -timeout 20m -run TestFaults ./internal/sim
+
+# Unmodified WHIP and WHEP clients. Debian's ffmpeg is too old for WHIP, and it has no MediaMTX.
+stock-clients: programs
+	@[ -x .tools/stock/bin/mediamtx ] || micromamba create --yes --quiet --prefix $(CURDIR)/.tools/stock --channel conda-forge ffmpeg=9 mediamtx=1.17.1
+	@{ command -v "$${CHROMIUM:-chromium}" && gst-inspect-1.0 nicesrc && /usr/bin/python3 -c 'import gi; gi.require_version("GstWebRTC", "1.0")'; } >/dev/null 2>&1 || \
+	  { apt-get update && apt-get install --yes --no-install-recommends chromium python3-gi gir1.2-gst-plugins-bad-1.0 \
+	  $(addprefix gstreamer1.0-,tools nice plugins-base plugins-good plugins-bad); }
+
+test-stock: stock-clients
+	go test -tags faults -count 1 -parallel 5 ./internal/e2e/stock
+
+# The figures of docs/streaming.md, in about 3 minutes.
+bench-stock: stock-clients
+	go test -tags faults -run '^$$' -bench . -benchtime 10x -v ./internal/e2e/stock
 
 # An outside check of the promises, in about 4 minutes: see audit/README.md.
 # SEED=N draws the same rooms and faults again. HOSTS=1 adds network namespaces and partitions.

@@ -96,6 +96,7 @@ func welcome(out io.Writer, c *cluster.Cluster, page net.Addr, gateways []string
 	_, err = fmt.Fprintf(out, `
   Meeting page  http://%s/?room=demo
   Gateways      %s  %s
+  WHIP, WHEP    http://%s/v1/whip  http://%s/v1/whep
   Credentials   %s
   Logs          %s
 
@@ -107,7 +108,7 @@ The admin API:
 
 Open the page in two tabs, then kill the room's worker from its panel.
 Ctrl-C stops everything and removes its logs.
-`, page, gateways[0], gateways[1], c.Credentials(credentials.Admin), c.Logs(),
+`, page, gateways[0], gateways[1], page, page, c.Credentials(credentials.Admin), c.Logs(),
 		guest, admin, api)
 	return err
 }

@@ -27,6 +27,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/gateway/admin"
+	"github.com/lanternwork/lantern/internal/gateway/whip"
 	"github.com/lanternwork/lantern/internal/link"
 	"github.com/lanternwork/lantern/internal/ops"
 	"github.com/lanternwork/lantern/internal/shards"
@@ -122,6 +123,7 @@ func run(ctx context.Context, cfg Config, open func(context.Context, net.Listene
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /v1/signal", g.accept)
 	mux.HandleFunc("POST /v1/signal", g.takeBeacon)
+	whip.Register(mux, whip.Config{Verify: g.verify, Opener: g.opener, Sealer: g.credentials, Outdated: g.outdated})
 	mux.Handle("/v1/", admin.Handler(admin.Config{Gateway: cfg.Name, Store: g.store, Verify: g.verify, Trust: trust, Command: g.command}))
 	mux.HandleFunc("GET /readyz", g.serveReadiness)
 	mux.Handle("/", web.Handler())

@@ -61,15 +61,21 @@ func (ss *senders) admit(c *client, room string, hello session.Hello) (pause tim
 	return 0
 }
 
-// add returns the sender's connection that must go, if any.
-func (ss *senders) add(c *client, room string, hello session.Hello) (surplus *client) {
-	key := senderKey{room: room, secret: string(hello.Secret)}
-	if hello.Admission != nil {
-		c.joinSecret = key
-		key = senderKey{room: room, identity: hello.Admission.GetParticipant().GetIdentity(), expired: hello.Expired}
-	}
+// allow counts a session that has no connection, and reports whether its sender may open one now.
+func (ss *senders) allow(room string, hello session.Hello) bool {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
+	s := ss.find(room, hello)
+	s.left = time.Now()
+	return s.hellos.Allow()
+}
+
+// find is called with the lock held.
+func (ss *senders) find(room string, hello session.Hello) *sender {
+	key := senderKey{room: room, secret: string(hello.Secret)}
+	if hello.Admission != nil {
+		key = senderKey{room: room, identity: hello.Admission.GetParticipant().GetIdentity(), expired: hello.Expired}
+	}
 	s := ss.known[key]
 	if s == nil {
 		s = &sender{limits: newLimits(), hellos: rate.NewLimiter(helloRate, helloBurst)}
@@ -78,6 +84,17 @@ func (ss *senders) add(c *client, room string, hello session.Hello) (surplus *cl
 		ss.known = map[senderKey]*sender{}
 	}
 	ss.known[key] = s
+	return s
+}
+
+// add returns the sender's connection that must go, if any.
+func (ss *senders) add(c *client, room string, hello session.Hello) (surplus *client) {
+	if hello.Admission != nil {
+		c.joinSecret = senderKey{room: room, secret: string(hello.Secret)}
+	}
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	s := ss.find(room, hello)
 	if len(s.clients) == maxConnections {
 		surplus = s.leastNeeded()
 	}

@@ -51,8 +51,10 @@ export class Tile {
     const classes = { screen, pinned, dark, mirrored, muted: muted && !screen, talking: talking && !screen };
     for (const [name, on] of Object.entries(classes)) this.element.classList.toggle(name, on);
     const why = dark ? undefined : this.room.pauseReason(video);
-    const textContent = `Video paused: ${why === "slots" ? "too many videos" : "slow connection"}`;
-    Object.assign(find(".paused", this.element), { textContent, hidden: !why });
+    const paused = why && `Video paused: ${why === "slots" ? "too many videos" : "slow connection"}`;
+    // The server says here what is wrong with an encoder's video.
+    const textContent = paused ?? participant.attributes["lantern.problem"] ?? "";
+    Object.assign(find(".paused", this.element), { textContent, hidden: !textContent });
     const quality = qualities[this.room.quality(participant)];
     Object.assign(find(".quality", this.element), { textContent: quality, hidden: !quality || screen });
     this.#speaker = muted || screen ? undefined : participant;

@@ -1,0 +1,172 @@
+// Package whip serves WHIP (RFC 9725) and WHEP (draft-ietf-wish-whep).
+//
+// A POST joins the token's room and answers the offer. After that the gateway keeps nothing: the room's owner
+// follows the participant's presence and chooses what a player is shown, and a relay follows the owner.
+// All that a later request needs is sealed in the session's URL.
+package whip
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"mime"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"strings"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/lanternwork/lantern/internal/gateway/delegate"
+	"github.com/lanternwork/lantern/internal/room/replica"
+	"github.com/lanternwork/lantern/internal/sdp"
+	"github.com/lanternwork/lantern/proto/signalpb"
+	"github.com/lanternwork/lantern/token"
+)
+
+const (
+	sdpType = "application/sdp"
+	// maxBody is ten times a browser's offer.
+	maxBody = 64 << 10
+	// joinTimeout is mostly for the waiting room. It is within the minute that proxies allow a response.
+	joinTimeout = 45 * time.Second
+	// changeTimeout outlasts a handoff.
+	changeTimeout = 10 * time.Second
+	// Encoders retry for ever, so only this many refusals a second are logged.
+	loggedRefusals = 100
+)
+
+// Config is the rest of the gateway.
+type Config struct {
+	Verify func(signed string) (token.Claims, error)
+	Opener func(*http.Request) delegate.Opener
+	// Sealer is shared by all gateways.
+	Sealer replica.Sealer
+	// Outdated reports that a room's shard is known not to have finished its upgrade to this build's version.
+	Outdated func(room string) bool
+}
+
+// endpoint serves one of the two protocols.
+type endpoint struct {
+	Config
+	name string
+	// negotiate accepts the sections of an offer, and completes its transport.
+	negotiate func(*sdp.Offer, token.Grants, url.Values) ([]*signalpb.Track, error)
+	logLimit  *rate.Limiter
+}
+
+// Register adds /v1/whip and /v1/whep.
+func Register(mux *http.ServeMux, cfg Config) {
+	for _, e := range []*endpoint{{name: "whip", negotiate: ingest}, {name: "whep", negotiate: play}} {
+		e.Config, e.logLimit = cfg, rate.NewLimiter(loggedRefusals, loggedRefusals)
+		mux.Handle("/v1/"+e.name, serve(methods{http.MethodPost: e.post}))
+		mux.Handle("/v1/"+e.name+"/{session...}", serve(methods{http.MethodPatch: e.patch, http.MethodDelete: e.delete}))
+	}
+}
+
+func (e *endpoint) post(w http.ResponseWriter, r *http.Request) error {
+	scheme, signed, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return refuse(http.StatusUnauthorized, `send an access token as "Authorization: Bearer TOKEN"`)
+	}
+	signed = strings.TrimSpace(signed)
+	claims, err := e.Verify(signed)
+	if err != nil {
+		return refuse(http.StatusUnauthorized, "%v", err)
+	}
+	// Most encoders show only the status, so the log is where their users find the cause.
+	if err = e.answer(w, r, signed, claims); err != nil && e.logLimit.Allow() {
+		slog.Warn("offer refused", "protocol", e.name, "room", claims.Room, "identity", claims.Identity, "status", explain(err).status, "why", explain(err).message)
+	}
+	return err
+}
+
+func (e *endpoint) answer(w http.ResponseWriter, r *http.Request, signed string, claims token.Claims) error {
+	body, err := readBody(w, r, sdpType)
+	if err != nil {
+		return err
+	}
+	offer, err := sdp.ParseOffer(body)
+	if err != nil {
+		return refuse(http.StatusBadRequest, "%v", err)
+	}
+	tracks, err := e.negotiate(offer, claims.Grants, r.URL.Query())
+	if err != nil {
+		return err
+	}
+	// A worker of the last release would take the join, and ignore what is new in its transport.
+	if e.Outdated(claims.Room) {
+		return refuse(http.StatusServiceUnavailable, "WHIP and WHEP need the cluster's upgrade to be finished: run `lantern upgrade finish`")
+	}
+	transport := offer.Transport()
+	transport.Unsignalled, transport.Relayed = true, true
+	ctx, cancel := context.WithTimeout(r.Context(), joinTimeout)
+	defer cancel()
+	d, err := delegate.Join(ctx, e.Opener(r), signed, transport)
+	if err != nil {
+		return err
+	}
+	if err := publish(r.Context(), d, tracks); err != nil {
+		d.Leave()
+		return err
+	}
+	d.Close()
+
+	route, session := d.Route(), newSession(d.Resumption(), offer.Ufrag)
+	assignSlots(offer, route)
+	for _, server := range route.GetIceServers() {
+		for _, address := range server.GetUrls() {
+			w.Header().Add("Link", fmt.Sprintf(`<%s>; rel="ice-server"; username=%q; credential=%q; credential-type="password"`, address, server.GetUsername(), server.GetCredential()))
+		}
+	}
+	w.Header().Set("Location", "/v1/"+e.name+"/"+e.seal(session))
+	w.Header().Set("ETag", session.entityTag())
+	w.Header().Set("Accept-Patch", fragmentType)
+	w.Header().Set("Content-Type", sdpType)
+	answer := offer.Answer(endpointOf(route))
+	w.Header().Set("Content-Length", fmt.Sprint(len(answer)))
+	w.WriteHeader(http.StatusCreated)
+	_, _ = io.WriteString(w, answer) // If it is lost, no media comes, and the participant times out.
+	return nil
+}
+
+func publish(ctx context.Context, d *delegate.Delegate, tracks []*signalpb.Track) error {
+	if len(d.Route().GetRelayAddresses()) == 0 {
+		return refuse(http.StatusNotImplemented, "WHIP and WHEP need a relay, and this cluster has none: run `lantern relay`, and name it to the workers")
+	}
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	for _, track := range tracks {
+		if _, err := d.Ask(ctx, &signalpb.Change{Kind: &signalpb.Change_Publish{Publish: track}}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// endpointOf leaves the worker's own addresses out, since a client that chose one would not outlive that worker.
+func endpointOf(route *signalpb.Route) sdp.Endpoint {
+	at := sdp.Endpoint{Ufrag: route.GetIceUfrag(), Password: route.GetIcePassword(), Fingerprint: route.GetFingerprint()}
+	for _, text := range route.GetRelayAddresses() {
+		if address, err := netip.ParseAddrPort(text); err == nil {
+			at.UDP, at.TCP = append(at.UDP, address), append(at.TCP, address)
+		}
+	}
+	return at
+}
+
+func readBody(w http.ResponseWriter, r *http.Request, mediaType string) (string, error) {
+	if stated, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type")); stated != mediaType {
+		return "", refuse(http.StatusUnsupportedMediaType, "the Content-Type must be %s", mediaType)
+	}
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxBody))
+	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
+		return "", refuse(http.StatusRequestEntityTooLarge, "the body has more than %d bytes", maxBody)
+	} else if err != nil {
+		return "", refuse(http.StatusBadRequest, "the body cannot be read: %v", err)
+	}
+	return string(body), nil
+}
