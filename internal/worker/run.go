@@ -96,9 +96,13 @@ func Run(ctx context.Context, cfg Config) error {
 	w.Background = loaders.add
 	w.Launch = func(o *owner.Owner) {
 		loaders.add(func() {
-			if o.Step() {
-				background.Go(func() { o.Run(serving) })
-			}
+			o.Load()
+			// A standby's clients have media without their resumes, so those wait until the other rooms run too.
+			loaders.add(func() {
+				if o.Step() {
+					background.Go(func() { o.Run(serving) })
+				}
+			})
 		})
 	}
 	defer actor.Watch("a room's owner", &w.oldestTurn, ownerPatience)()

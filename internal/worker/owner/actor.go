@@ -49,6 +49,14 @@ func (o *Owner) endTurn() {
 	o.turn.Unlock()
 }
 
+// Load does the part of the first Step that starts the room's media, and leaves its sessions waiting.
+func (o *Owner) Load() {
+	o.turn.Lock()
+	defer o.endTurn()
+	o.timeTurn()
+	o.serveInbox()
+}
+
 // Step does some of each kind of work that is waiting or due, and reports whether the owner lives on.
 func (o *Owner) Step() bool {
 	o.turn.Lock()
