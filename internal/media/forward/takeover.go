@@ -20,8 +20,8 @@ type prober struct {
 	left   int
 }
 
-// start sends at once on every stream, silent ones too. That moves the
-// receiver's replay windows past the old owner, which may still be sending.
+// start is part of a takeover's first flight. The probes wait for the member's first report,
+// since they are ten packets for each member, and would hold up everybody else's media.
 func (pr *prober) start(now time.Duration) {
 	m := pr.member
 	for i := range m.slots.all {
@@ -29,9 +29,9 @@ func (pr *prober) start(now time.Duration) {
 		s.timestamp, s.stamped = s.rate.ticks(now+s.loggedLead+leadStep+clockMargin), now
 	}
 	m.out.sendControl(feedback.AppendReceiverReport(m.out.path.Buffer(), 0, nil))
-	pr.probe(now)
 }
 
+// probe sends on the silent streams. That moves the receiver's replay windows past the old owner, which may still be sending.
 func (pr *prober) probe(now time.Duration) {
 	pr.left-- //mutant:probe-silent
 	for s := range pr.member.slots.media() {
