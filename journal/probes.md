@@ -6,13 +6,14 @@ Two patches bring a copy of them up to date. Apply both with `patch -p1`, in the
 **[probes-setup.patch](probes-setup.patch)** changes only how a cluster is set up. `--found` no longer founds a store, so each rig also runs `lantern init`, with a fixed id and the shard's place.
 The scenes about the wrong store give the fleet that id in `--store`. Without it `old-machines` cannot start its fleet, since only three of its six addresses are live. The rigs still start c2244db.
 
-**[probes-judges.patch](probes-judges.patch)** changes the judges of two soaks, which failed on rules that were changed on purpose. Their workloads, seeds and limits are the same.
+**[probes-judges.patch](probes-judges.patch)** changes the judges of three soaks, which failed on rules that were changed on purpose. Their workloads, seeds and limits are the same.
 
-- Both took the `events.lost` of a founding or a restart for a fault. One for a single room still is.
+- Two took the `events.lost` of a founding or a restart for a fault. One for a single room still is.
 - `answers soak` assumed that a meeting starts blank, and that a room with no meeting gets 404. A meeting may now start with a value that the API set before, and all its rosters must agree on it.
   The judge does not check that this is the latest such value. A separate run of 19,000 calls against a model of saved rooms did.
+- `client chaos` allowed no event from before the roster, though in c2244db too a repeated join brings the messages since that join. It now demands exactly those.
 
-The model that tested the fixes wrote the second patch, and another model read it.
+The models that tested the fixes wrote the second patch, and another model read it.
 
 Five probes of older bugs are left failing, since they demand what has been deleted. `store/short-rollback`, `store/late-rollback`, `operator/restored_unnoticed` and `operator/k2` expect a late era
 ([generations](generations.md) replaced those). `api/slow-hooks` takes the founding's `events.lost` for a starved room.
