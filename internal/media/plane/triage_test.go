@@ -3,6 +3,7 @@ package plane
 import (
 	"encoding/binary"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -294,5 +295,33 @@ func TestInputThatALoopCannotCatchUpWithIsDropped(t *testing.T) {
 		if read := int((s.now - time.Hour) / receiveTime); read < c.read*9/10 {
 			t.Errorf("only %d of %d datagrams were read", read, c.waiting)
 		}
+	}
+}
+
+// Each change costs a room's viewers a keyframe.
+func TestUnderASteadyOverloadRoomsSeldomChangeQuality(t *testing.T) {
+	for name, c := range map[string]struct{ rooms, viewers, packets int }{
+		"many small rooms": {58, 7, 1}, "a few heavy ones": {6, 7, 28}, "one that is too much": {1, 40, 30},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSlowLoop()
+			all := s.open(c.rooms, c.viewers, c.packets, true)
+			s.run(6 * time.Second)
+			changes, steps := make([]int, len(all)), make([]int32, len(all))
+			for window := range 40 * time.Second / loadWindow {
+				s.run(loadWindow)
+				for i, m := range all {
+					if now := m.placements[0].partition.steps.Load(); now != steps[i] {
+						if steps[i] = now; window > 0 {
+							changes[i]++
+						}
+					}
+				}
+			}
+			if most := slices.Max(changes); most > 6 {
+				t.Errorf("a room changed %d times in 40 s", most)
+			}
+		})
 	}
 }
