@@ -8,7 +8,7 @@ import (
 const (
 	// maxRoomRate caps a partition's datagrams a second, in and out, for each person in its room: some 30 Mbit/s.
 	maxRoomRate = 3000
-	// A partition that is behind sends less than its people ask for, so a step back is expected to bring this many times its old rate.
+	// A partition that is behind sends less than its people ask for, which is taken to be this many times its rate.
 	demandMargin = 1.25
 	// What a step saves halves in memory over this long, since its publishers may have come to send less. So each is tried in the end.
 	savingHalfLife = 10 * time.Second
@@ -36,7 +36,7 @@ type burden struct {
 
 // step is one act of shedding.
 type step struct {
-	// from is the partition's steps before it, and rate its datagrams a second for each person.
+	// from is the partition's steps before it, and rate the datagrams a second that it needed for each person.
 	from int
 	rate float64
 	at   time.Duration
@@ -59,7 +59,11 @@ func (part *partition) shedStep(why reason, now time.Duration) {
 	} else {
 		b.doubt = 1
 	}
-	b.taken = append(b.taken, step{b.steps, b.rate / float64(max(b.people, 1)), now, why})
+	demand := b.rate
+	if b.behind > 0 {
+		demand *= demandMargin
+	}
+	b.taken = append(b.taken, step{b.steps, demand / float64(max(b.people, 1)), now, why})
 	b.blamed, b.restored = why, 0
 	part.steps.Store(int32(b.next))
 	sheds.WithLabelValues(string(why)).Inc()
@@ -79,7 +83,7 @@ func (b *burden) last() step { return b.taken[len(b.taken)-1] }
 func (b *burden) saving(now time.Duration) float64 {
 	s := b.last()
 	fading := math.Exp2(-(now - s.at).Seconds() / savingHalfLife.Seconds())
-	return max(demandMargin*s.rate*float64(b.people)-b.rate-b.promised(now), 0) * b.doubt * fading
+	return max(s.rate*float64(b.people)-b.rate-b.promised(now), 0) * b.doubt * fading
 }
 
 // promised returns the datagrams a second that it has been given back, and that have yet to show.

@@ -146,18 +146,18 @@ func restore(partitions []*partition, w window) {
 	for _, part := range partitions {
 		spare -= part.burden.promised(w.end) * w.packetCost
 	}
-	for spare > 0 {
+	for fitted := true; fitted; {
 		waiting := matching(partitions, func(part *partition) bool { return part.mayRestore(w) })
 		if len(waiting) == 0 {
 			return
 		}
 		first := slices.MaxFunc(waiting, func(a, b *partition) int { return cmp.Compare(a.claim(), b.claim()) }).claim()
-		for _, part := range waiting {
-			if part.claim() == first {
-				if spare -= part.burden.saving(w.end) * w.packetCost; spare < 0 {
-					return
-				}
+		for _, part := range matching(waiting, func(part *partition) bool { return part.claim() == first }) {
+			if cost := part.burden.saving(w.end) * w.packetCost; cost < spare {
+				spare -= cost
 				part.restoreStep(w.end)
+			} else {
+				fitted = false
 			}
 		}
 	}
