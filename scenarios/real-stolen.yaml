@@ -2,7 +2,7 @@
 name: real-stolen
 seed: 25
 duration: 24s
-cluster: {workers: 3, gateways: 2, store_nodes: 3, loops: 2, cores: {worker: 2}}
+cluster: {workers: 4, gateways: 2, store_nodes: 3, loops: 2, cores: {worker: 2}}
 rooms:
   - &room {name: small, count: 80, size: {min: 2, max: 12, mean: 4}, cameras: 4, talkers: 1, tiles: 3, media: hd, paced: true, layer_switch_every: 3s, network: {delay: 40ms, jitter: 2ms}}
   - {<<: *room, name: teams, count: 24, size: {min: 10, max: 150, mean: 28}, cameras: "35%"}

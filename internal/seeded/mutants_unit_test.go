@@ -15,7 +15,7 @@ var unitMutants = []struct {
 	rule, pkg, test string
 	edits           edits
 }{
-	{"a partition's packets leave within its turn", "media/plane", "TestCamerasThatComeOnLateAreServedByAllCores", edits{mutate.Skip("flush-before-release")}},
+	{"a partition's packets leave within its turn", "media/plane", "TestAStolenCoreHoldsUpOnlyTheRoomsThatItWasServing", edits{mutate.Skip("flush-before-release")}},
 	{"a partition has one turn at a time", "media/plane", "TestCamerasThatComeOnLateAreServedByAllCores", edits{mutate.Statement("one-turn-at-a-time", "first = true")}},
 	{"a partition that waits gets another loop", "media/plane", "TestCamerasThatComeOnLateAreServedByAllCores", edits{mutate.False("recruit")}},
 	{"a stall empties the sockets", "media/plane", "TestNoCoreSendsAfterAStallUntilItHearsFromAClient", edits{mutate.Skip("stalled-socket")}},
@@ -37,7 +37,7 @@ func TestEachRuleIsNeededInItsPackage(t *testing.T) {
 				t.Fatal(err)
 			}
 			// It is meant to fail.
-			out, _ := exec.Command("go", "test", "-vet=off", "-overlay", overlay, "-run=^"+m.test+"$", "../"+m.pkg).CombinedOutput()
+			out, _ := exec.Command("go", "test", "-count=1", "-vet=off", "-overlay", overlay, "-run=^"+m.test+"$", "../"+m.pkg).CombinedOutput()
 			if !strings.Contains(string(out), "--- FAIL: "+m.test) && !strings.Contains(string(out), "panic: ") {
 				t.Fatalf("%s should fail:\n%s", m.test, out)
 			}

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -19,7 +20,7 @@ import (
 )
 
 func startLoops(t *testing.T, bind string, advertise ...string) (*Plane, error) {
-	ports := Port{Bind: netip.MustParseAddrPort(bind), Loops: 1}
+	ports := Port{Bind: netip.MustParseAddrPort(bind), Loops: 3}
 	for _, ip := range advertise {
 		ports.Advertise = append(ports.Advertise, netip.MustParseAddr(ip))
 	}
@@ -74,6 +75,35 @@ func TestAWorkerAnswersFromTheAddressThatWasChecked(t *testing.T) {
 	// Media stays on the first pair, since the other was not nominated.
 	part.post(inTurn(func(*partition) { peerOf(p).sendCopy([]byte("media")) }))
 	expectFrom(second)
+}
+
+// A worker once took another port for each 256 people, and a firewall that let only the first through locked the rest out.
+func TestEverybodyIsServedOnOnePort(t *testing.T) {
+	w := orPanic(startLoops(t, "127.0.0.1:0"))
+	room, _ := bareRoom(w)
+	room.Start()
+	var clients []*net.UDPConn
+	for id := range uint32(400) {
+		route := room.Connect(id, "", newTransport()).Route()
+		if !slices.Equal(route.Addresses, w.Addresses()) {
+			t.Fatalf("client %d is sent to %v, and the worker is at %v", id, route.Addresses, w.Addresses())
+		}
+		// A connected socket takes an answer from no other port.
+		client := orPanic(net.DialUDP("udp4", nil, net.UDPAddrFromAddrPort(netip.MustParseAddrPort(route.Addresses[0]))))
+		t.Cleanup(func() { _ = client.Close() })
+		orPanic(client.Write(stun.MustBuild(stun.BindingRequest, stun.TransactionID, stun.NewUsername(route.IceUfrag+":x"), stun.NewShortTermIntegrity(route.IcePassword)).Raw))
+		// Few enough checks wait at once for the smallest socket buffer.
+		if clients = append(clients, client); len(clients) < 50 {
+			continue
+		}
+		for _, client := range clients {
+			_ = client.SetReadDeadline(time.Now().Add(10 * time.Second))
+			if _, err := client.Read(make([]byte, udp.MaxDatagram)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		clients = nil
+	}
 }
 
 // countingSocket counts a loop's passes.

@@ -25,12 +25,14 @@ func pausedAfter(stolen time.Duration) (paused time.Duration) {
 }
 
 func TestALoopThatLosesATenthOfItsCorePausesNoTile(t *testing.T) {
+	t.Parallel()
 	if paused := pausedAfter(2 * ms); paused > 0 {
 		t.Errorf("a tile was paused for %v", paused)
 	}
 }
 
 func TestTilesAreBackOnceALoopHasItsCoreAgain(t *testing.T) {
+	t.Parallel()
 	if paused := pausedAfter(8 * ms); paused > time.Second {
 		t.Errorf("a tile stayed paused for %v", paused)
 	}

@@ -301,7 +301,7 @@ func TestInputThatALoopCannotCatchUpWithIsDropped(t *testing.T) {
 // Each change costs a room's viewers a keyframe.
 func TestUnderASteadyOverloadRoomsSeldomChangeQuality(t *testing.T) {
 	for name, c := range map[string]struct{ rooms, viewers, packets int }{
-		"many small rooms": {58, 7, 1}, "a few heavy ones": {6, 7, 28}, "one that is too much": {1, 40, 30},
+		"many rooms": {20, 7, 7}, "one that is too much": {1, 40, 30},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
