@@ -43,7 +43,7 @@ func (c *gatewayCommand) Run(ctx context.Context) (err error) {
 		return err
 	}
 	if len(c.TurnURL) > 0 {
-		if cfg.Relay, err = gateway.NewRelay(c.TurnURL, c.TurnSecretFile); err != nil {
+		if cfg.TURN, err = gateway.NewTURN(c.TurnURL, c.TurnSecretFile); err != nil {
 			return secretError(err)
 		}
 	}

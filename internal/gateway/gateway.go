@@ -65,8 +65,8 @@ type Config struct {
 	Listener net.Listener
 	// TLS is for Listener, and may be nil.
 	TLS *tls.Config
-	// Relay is the TURN service to offer to clients, and may be nil.
-	Relay *Relay
+	// TURN is the TURN service to offer to clients, and may be nil.
+	TURN *TURN
 	// Ops is the address for health checks and metrics, and may be empty.
 	Ops string
 
@@ -78,7 +78,7 @@ type gateway struct {
 	// ctx outlasts the graceful stop.
 	ctx         context.Context
 	credentials *credentials.Set
-	relay       *Relay
+	turn        *TURN
 	store       *shards.Set
 	rooms       *rooms
 	connections *connections
@@ -178,7 +178,7 @@ func (g *gateway) serveReadiness(w http.ResponseWriter, _ *http.Request) {
 }
 
 func start(ctx context.Context, cfg Config, conns *connections, backlog backlog) *gateway {
-	g := &gateway{ctx: ctx, connections: conns, credentials: cfg.Credentials, relay: cfg.Relay, backlog: backlog}
+	g := &gateway{ctx: ctx, connections: conns, credentials: cfg.Credentials, turn: cfg.TURN, backlog: backlog}
 	g.clients = &clients{open: map[*client]struct{}{}}
 	g.passingRefusals = rate.NewLimiter(passingRefusalsRate, passingRefusalsBurst)
 	g.maxGoodbyes = cmp.Or(cfg.maxGoodbyes, maxGoodbyes)

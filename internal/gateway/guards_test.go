@@ -180,14 +180,14 @@ func TestRoutesCarryRelayCredentials(t *testing.T) {
 		if err := os.WriteFile(file, []byte("\uFEFF"+shared+"\r\n"), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := gateway.NewRelay([]string{"relay.example"}, file); err == nil {
+		if _, err := gateway.NewTURN([]string{"relay.example"}, file); err == nil {
 			t.Error("a URL without a scheme was accepted")
 		}
-		relay, err := gateway.NewRelay([]string{url}, file)
+		turn, err := gateway.NewTURN([]string{url}, file)
 		if err != nil {
 			t.Fatal(err)
 		}
-		r.startGateway(func(cfg *gateway.Config) { cfg.Relay = relay })
+		r.startGateway(func(cfg *gateway.Config) { cfg.TURN = turn })
 		c, _ := r.enter("r", 1)
 		server := c.last.GetRoute().GetIceServers()[0]
 		mac := hmac.New(sha1.New, []byte(shared))

@@ -115,7 +115,7 @@ func (r *localRoom) Ticket(claim *logpb.Claim) []byte {
 }
 
 func (r *localRoom) Relays(participant uint32) []*signalpb.IceServer {
-	return r.g.relay.servers(r.name, participant, time.Now())
+	return r.g.turn.servers(r.name, participant, time.Now())
 }
 
 func (*localRoom) Jitter(limit time.Duration) time.Duration { return rand.N(limit) }

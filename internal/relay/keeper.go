@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/internal/relay/flows"
 	"github.com/lanternwork/lantern/internal/relay/tunnel"
 	"github.com/lanternwork/lantern/internal/udp"
@@ -47,7 +48,11 @@ func (k *keeper) run(ctx context.Context) {
 	for sweeps := time.Tick(time.Second); ; {
 		select {
 		case d := <-k.announcements:
-			k.announce(d)
+			waiting := []udp.Datagram{d}
+			for range len(k.announcements) {
+				waiting = append(waiting, <-k.announcements)
+			}
+			k.announce(waiting...)
 		case <-sweeps:
 			k.sweep()
 		case <-ctx.Done():
@@ -76,24 +81,39 @@ func (k *keeper) open(d udp.Datagram) []*clusterpb.Flow {
 	return nil
 }
 
-func (k *keeper) announce(d udp.Datagram) {
+// announce takes some announcements together, so that a takeover's many stop the loops only a few times.
+func (k *keeper) announce(datagrams ...udp.Datagram) {
+	type announced struct {
+		flow *clusterpb.Flow
+		from udp.Path
+	}
+	var all, news []announced
+	for _, d := range datagrams {
+		for _, flow := range k.open(d) {
+			all = append(all, announced{flow, d.Path()})
+		}
+	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	r, now, announced := k.relay, k.relay.now(), k.open(d)
-	news := slices.DeleteFunc(slices.Clone(announced), func(f *clusterpb.Flow) bool { return r.table.Refresh(f, d.Path(), now) })
+	r, now := k.relay, k.relay.now()
+	for _, a := range all {
+		if !r.table.Refresh(a.flow, a.from, now) {
+			news = append(news, a)
+		}
+	}
 	if len(news) > 0 {
 		k.change(func() {
-			// The last packets of a drained owner came before its successor's announcement, but maybe to another socket.
-			for _, l := range r.loops {
-				l.catchUp() //mutant:relay-catch-up
+			// The last packets of a drained owner came before its successor's announcement, but to other sockets.
+			if slices.ContainsFunc(news, func(a announced) bool { return a.flow.Seeking }) { //mutant:relay-catch-up
+				actor.Together(r.loops, func(_ int, l *loop) { l.catchUp() })
 			}
-			for _, f := range news {
-				r.table.Announce(f, d.Path(), now)
+			for _, a := range news {
+				r.table.Announce(a.flow, a.from, now)
 			}
 		})
 	}
-	for _, f := range announced {
-		if header, loop, ok := r.table.Answer(f, d.Path(), now); ok && r.loops[loop].workers.SendNow(d.Path(), header.Append(nil)) != nil {
+	for _, a := range all {
+		if header, loop, ok := r.table.Answer(a.flow, a.from, now); ok && r.loops[loop].workers.SendNow(a.from, header.Append(nil)) != nil {
 			dropsRefused.Inc()
 		}
 	}

@@ -44,7 +44,7 @@ func newStepped(t *testing.T) *stepped {
 }
 
 func (s *stepped) announce(epoch uint64) {
-	flow := &clusterpb.Flow{Transport: transport[:], Epoch: epoch, Id: epoch, Client: s.client.Append(nil)}
+	flow := &clusterpb.Flow{Transport: transport[:], Epoch: epoch, Id: epoch, Client: s.client.Append(nil), Seeking: epoch > 1}
 	sealed := key.Seal(&clusterpb.Announcement{Flows: []*clusterpb.Flow{flow}})
 	s.keeper.announce(udp.Datagram{Data: sealed, From: netip.MustParseAddrPort(s.worker.LocalAddr().String())})
 }

@@ -24,7 +24,7 @@ var mutants = []struct {
 	{"an address in use is held", "TestAnAddressStaysWithTheFlowThatUsesIt", mutate.False("relay-held")},
 	{"addresses are learned from owners", "TestAnUpgradeLosesNoPacketAndNeverClosesThePort", mutate.Skip("relay-learns")},
 	{"a stopping relay goes on sending", "TestAnUpgradeLosesNoPacketAndNeverClosesThePort", mutate.Skip("relay-hand-over")},
-	{"sockets are emptied before a switch", "TestADrainedOwnersLastPacketsGoOutBeforeTheSwitch", mutate.Skip("relay-catch-up")},
+	{"sockets are emptied before a switch", "TestADrainedOwnersLastPacketsGoOutBeforeTheSwitch", mutate.False("relay-catch-up")},
 	{"a new relay listens first", "TestANewRelayHearsEveryOwnerBeforeItSends", mutate.Value("relay-settle", "time.After(0)")},
 	{"so does one that has stalled", "TestARelayThatHasStalledListensBeforeItSends", mutate.Skip("relay-stall")},
 }

@@ -1,0 +1,51 @@
+package gateway
+
+import (
+	"crypto/hmac"
+	"crypto/sha1" //nolint:gosec // TURN's REST credentials are defined as HMAC-SHA1.
+	"encoding/base64"
+	"fmt"
+	"hash/crc32"
+	"strings"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/secret"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// turnLifetime must outlast a call. coturn checks the expiry only when an allocation is
+// made, but other servers do at each refresh, and an allocation keeps its credentials.
+const turnLifetime = 24 * time.Hour
+
+// TURN issues credentials for a TURN server that shares a secret with it, as
+// coturn does with use-auth-secret (draft-uberti-behave-turn-rest).
+type TURN struct {
+	urls   []string
+	secret []byte
+}
+
+// NewTURN reads the shared secret from a file.
+func NewTURN(urls []string, secretFile string) (*TURN, error) {
+	for _, url := range urls {
+		if !strings.HasPrefix(url, "turn:") && !strings.HasPrefix(url, "turns:") {
+			return nil, fmt.Errorf("the TURN URL %q must start with turn: or turns:, as in turn:relay.example.com:443?transport=tcp", url)
+		}
+	}
+	shared, err := secret.Read(secretFile)
+	if err != nil {
+		return nil, fmt.Errorf("the TURN secret: %w", err)
+	}
+	return &TURN{urls: urls, secret: shared}, nil
+}
+
+// servers returns nothing for a nil TURN. The user name tells participants
+// apart, for the server's quotas, without saying who they are.
+func (t *TURN) servers(room string, participant uint32, now time.Time) []*signalpb.IceServer {
+	if t == nil {
+		return nil
+	}
+	username := fmt.Sprintf("%d:%08x-%d", now.Add(turnLifetime).Unix(), crc32.ChecksumIEEE([]byte(room)), participant)
+	mac := hmac.New(sha1.New, t.secret)
+	mac.Write([]byte(username))
+	return []*signalpb.IceServer{{Urls: t.urls, Username: username, Credential: base64.StdEncoding.EncodeToString(mac.Sum(nil))}}
+}
