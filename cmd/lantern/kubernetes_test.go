@@ -81,6 +81,7 @@ type workload struct {
 	Data map[string]string
 	Spec struct {
 		Replicas int
+		Least    int `yaml:"minReplicaCount"`
 		Template struct {
 			Metadata struct{ Annotations map[string]string }
 			Spec     struct {
@@ -221,6 +222,15 @@ func TestTheHelmChart(t *testing.T) {
 		upgraded, err := exec.CommandContext(t.Context(), "helm", "template", "--is-upgrade", "../../deploy/helm/lantern").Output()
 		if _, founds := workloads(t, upgraded)["Job/store-init"]; err != nil || founds {
 			t.Errorf("an upgrade founds a store: %t, %v", founds, err)
+		}
+	})
+	t.Run("an autoscaler alone sets the number of workers", func(t *testing.T) {
+		fixed, scaled := workloads(t, helm("template")), workloads(t, helm("template", "worker.autoscaling.prometheus=http://prometheus:9090"))
+		if _, scales := fixed["ScaledObject/worker"]; scales || fixed["Deployment/worker"].Spec.Replicas != 3 {
+			t.Error("by default there must be three workers")
+		}
+		if scaled["ScaledObject/worker"].Spec.Least != 3 || scaled["Deployment/worker"].Spec.Replicas != 0 {
+			t.Error("three must be the minimum, and an upgrade must not go back to it")
 		}
 	})
 	t.Run("with relays alone, workers need no host networking", func(t *testing.T) {

@@ -181,11 +181,11 @@ func (p *Placer) fleetLoad() float64 {
 	return used.cost / max(p.reserve.afterLoss().cost, 1)
 }
 
-// workersNeeded is how many workers like the present ones would have the fleet at targetLoad. It does not depend on how many there are.
+// workersNeeded is how many workers like the present ones would have the fleet at targetLoad. It does not depend on how many there are, but with none it is 0, for unknown.
 func (p *Placer) workersNeeded() int {
 	r := &p.reserve
 	if r.workers == 0 {
-		return 2
+		return 0
 	}
 	used, _ := p.used()
 	worker := r.serving.times(1 / float64(r.workers))

@@ -54,6 +54,11 @@ worker:
   tag: v0.1.0
   # An update needs a spare node, and goes faster with up to 8% of them.
   replicas: 3
+  # This needs KEDA and monitoring.enabled, and makes replicas the minimum. See docs/autoscaling.md.
+  autoscaling:
+    # The URL of a Prometheus server that scrapes the store. Empty for no autoscaling.
+    prometheus: ""
+    maxReplicas: 300
   flags: {}
   # Clients must reach a node at its own address, on this UDP port.
   mediaPort: 20000

@@ -9,7 +9,9 @@ kind: Deployment
 metadata:
   name: worker
 spec:
+  {{- if not .Values.worker.autoscaling.prometheus }}
   replicas: {{ .Values.worker.replicas }}
+  {{- end }}
   strategy:
     rollingUpdate: {maxSurge: 8%, maxUnavailable: 0}
   selector:
