@@ -36,15 +36,16 @@ const (
 	penaltyDraining    = 1e6
 )
 
-// cheapest returns the live worker with the lowest cost, or
-// nil. An infinite cost rules a worker out.
-func (p *Placer) cheapest(cost func(*worker) float64) (best *worker) {
+// cheapest returns the live worker with the lowest rank, or nil. An infinite rank rules a worker out.
+func (p *Placer) cheapest(rank func(*worker) float64) *worker { return cheapestOf(p.workers, rank) }
+
+func cheapestOf(workers []*worker, rank func(*worker) float64) (best *worker) {
 	lowest := math.Inf(1)
-	for _, w := range p.workers {
+	for _, w := range workers {
 		if !w.alive() || w.Lost() {
 			continue
 		}
-		if c := cost(w); c < lowest {
+		if c := rank(w); c < lowest {
 			best, lowest = w, c
 		}
 	}

@@ -100,6 +100,8 @@ type Placer struct {
 	standbyPace   pace
 	newStandbys   []*room
 	namesStandbys bool
+	// nextOwner and nextSample are positions among the workers, which take turns.
+	nextOwner, nextSample int
 	// searches counts this step's passes over the workers, for work that can wait.
 	searches int
 	// backOffs holds those that an earlier leader imposed, by worker.
@@ -329,6 +331,7 @@ func (p *Placer) move(r *room, to *worker, cause logpb.Claim_Cause, why string) 
 	if p.assign(r, to); r.Ended && r.released {
 		p.firstStandby(r)
 	}
+	to.reviewBy(p.now.Add(settleTime))
 	to.arriving = to.arriving.plus(r.soon)
 	r.claimed, r.released, r.deathsBefore = p.now, false, p.deaths
 	r.notBefore, r.held, r.preloaded = time.Time{}, false, nil
@@ -363,7 +366,7 @@ func (p *Placer) find(id uint64) (int, bool) {
 func (p *Placer) worker(id uint64) *worker {
 	i, found := p.find(id)
 	if !found {
-		w := &worker{Observation: Observation{ID: id}, backOff: p.backOffs[id], drained: p.recallDrain(id), rooms: map[string]*room{}}
+		w := &worker{Observation: Observation{ID: id}, backOff: p.backOffs[id], flawsAsStandby: flawMissing, drained: p.recallDrain(id), rooms: map[string]*room{}}
 		p.workers = slices.Insert(p.workers, i, w)
 	}
 	return p.workers[i]

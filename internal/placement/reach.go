@@ -212,7 +212,7 @@ func (p *Placer) untold(from *worker) (rooms []*room) {
 }
 
 // recallRooms moves a worker's untold rooms to one that gateways reach. Nobody hears anything meanwhile,
-// so as in a takeover, a worker that is on probation or sick will do.
+// so as in a takeover, a worker that is avoided will do.
 func (p *Placer) recallRooms(from *worker) {
 	if p.now.Before(from.nextRecall) {
 		return

@@ -47,9 +47,9 @@ type room struct {
 	previous *worker
 	// preloaded is the successor that was asked to load the room when its owner became a suspect.
 	preloaded *worker
-	// standby was chosen at standbySince, and searchedAt is when a better one was last looked for.
-	standby                  *worker
-	standbySince, searchedAt time.Time
+	// standby was chosen at standbySince.
+	standby      *worker
+	standbySince time.Time
 	// next is where a planned move is about to take the room, and why is the reason.
 	next *worker
 	why  string

@@ -12,8 +12,10 @@ import (
 // Each change costs every client some work, so a standby is replaced only by one with fewer flaws.
 
 const (
-	// reviewEvery is how often each worker's rooms are checked for flawed standbys.
-	reviewEvery = 500 * time.Millisecond
+	// Standbys are reviewed within reviewSoon of a change in the fleet, and else at reviewTime for each room of the shard.
+	reviewSoon, reviewTime = 500 * time.Millisecond, 500 * time.Microsecond
+	// A standby is the best of sampleSize workers, so that the search does not grow with the fleet.
+	sampleSize = 96
 	// standbyLead is how long clients get to check their path to a new standby, before a move that can wait.
 	standbyLead = time.Second
 	// standbyDuties is how many times its capacity a worker stands by for.
@@ -60,58 +62,90 @@ func (p *Placer) setStandby(r *room, to *worker) bool {
 // firstStandby gives a meeting its standby as it begins. Nobody is connected yet, so that needs no pace.
 func (p *Placer) firstStandby(r *room) {
 	if p.namesStandbys && r.standby == nil {
-		to, _ := p.bestStandby(r, r.owner.shares())
+		to, _ := p.bestStandby(r, r.owner.countShares())
 		p.setStandby(r, to)
 	}
 }
 
 // keepStandbys replaces the standbys that are missing or flawed. It waits until a takeover is over.
 func (p *Placer) keepStandbys() {
-	if !p.namesStandbys || p.now.Sub(p.stormAt) < settleTime {
+	if !p.namesStandbys {
+		return
+	}
+	changed := false
+	for _, w := range p.workers {
+		flaws := p.ownFlaws(w)
+		changed, w.flawsAsStandby = changed || flaws != w.flawsAsStandby, flaws
+	}
+	if changed {
+		for _, w := range p.workers {
+			w.reviewBy(p.now.Add(reviewSoon))
+		}
+	}
+	if p.now.Sub(p.stormAt) < settleTime {
 		return
 	}
 	unavoidable := p.leastCloseness()
-	for _, w := range p.workers {
-		if w.serving() && !w.suspected() && !p.now.Before(w.nextReview) && p.reviewStandbys(w, unavoidable) {
-			w.nextReview = p.now.Add(reviewEvery)
+	for range p.workers {
+		w := p.workers[p.nextOwner%len(p.workers)]
+		if w.serving() && !w.suspected() && !p.reviewStandbys(w, unavoidable) {
+			return
 		}
+		p.nextOwner++
 	}
 }
 
-// reviewStandbys looks for better standbys for an owner's rooms, and reports whether the pace let it finish.
-func (p *Placer) reviewStandbys(owner *worker, unavoidable int) (finished bool) {
-	ready := func() bool { return owner.standbyPace.idle(p.now) && p.standbyPace.idle(p.now) && p.maySearch() }
-	if !ready() {
-		p.hurry()
-		return false
+func (w *worker) reviewBy(at time.Time) {
+	if at.Before(w.nextReview) {
+		w.nextReview = at
 	}
-	shares := owner.shares()
-	present := func(r *room) int { return p.flaws(r.standby, r, shares[r.standby], maxLoad) }
-	due := func(r *room) bool {
-		return !r.Ended && r.next == nil && p.now.Sub(r.searchedAt) >= 2*reviewEvery && present(r) > unavoidable
+}
+
+// reviewStandbys goes on looking for better standbys for an owner's rooms. It reports false if the shard has no time left for that.
+func (p *Placer) reviewStandbys(owner *worker, unavoidable int) bool {
+	present := func(r *room) int { return p.flaws(r.standby, r, owner.shares[r.standby], maxLoad) }
+	flawed := func(r *room) bool {
+		return owner.rooms[r.name] == r && !r.Ended && r.next == nil && present(r) > unavoidable
 	}
-	// The first to choose get the emptiest workers.
-	rooms := p.settled(owner, settleTime, due)
-	slices.SortFunc(rooms, suspectsFirst)
-	for _, r := range rooms {
-		if !ready() {
-			p.hurry()
+	if len(owner.flawed) == 0 && !p.now.Before(owner.nextReview) {
+		if !p.maySearch() {
 			return false
 		}
-		r.searchedAt = p.now
-		if to, flaws := p.bestStandby(r, shares); flaws < present(r) || present(r) == flawMissing {
-			shares[r.standby] = shares[r.standby].minus(r.now)
-			if shares[to] = shares[to].plus(r.now); p.setStandby(r, to) {
-				owner.standbyPace.spend(p.now, signallingTime(r))
-				p.standbyPace.spend(p.now, p.shardTime(r))
+		owner.nextReview, owner.shares = p.now.Add(max(reviewTime*time.Duration(len(p.rooms)), 2*reviewSoon)), owner.countShares()
+		for _, r := range owner.rooms {
+			if p.now.Sub(r.claimed) < settleTime {
+				owner.reviewBy(later(r.claimed.Add(settleTime), p.now.Add(reviewSoon)))
+			} else if flawed(r) {
+				owner.flawed = append(owner.flawed, r)
 			}
+		}
+		slices.SortFunc(owner.flawed, suspectsFirst)
+	}
+	for ; len(owner.flawed) > 0; owner.flawed = owner.flawed[1:] {
+		if p.hurry(); !owner.standbyPace.idle(p.now) {
+			return true
+		}
+		if !p.standbyPace.idle(p.now) || !p.maySearch() {
+			return false
+		}
+		if r := owner.flawed[0]; flawed(r) {
+			p.improveStandby(r, present(r))
 		}
 	}
 	return true
 }
 
-// shares returns what each standby would get if a worker failed.
-func (w *worker) shares() map[*worker]need {
+func (p *Placer) improveStandby(r *room, present int) {
+	former, shares := r.standby, r.owner.shares
+	if to, flaws := p.bestStandby(r, shares); (flaws < present || present == flawMissing) && p.setStandby(r, to) {
+		shares[former], shares[to] = shares[former].minus(r.now), shares[to].plus(r.now)
+		r.owner.standbyPace.spend(p.now, signallingTime(r))
+		p.standbyPace.spend(p.now, p.shardTime(r))
+	}
+}
+
+// countShares returns what each standby would get if a worker failed.
+func (w *worker) countShares() map[*worker]need {
 	shares := map[*worker]need{}
 	for _, r := range w.rooms {
 		shares[r.standby] = shares[r.standby].plus(r.now)
@@ -121,7 +155,13 @@ func (w *worker) shares() map[*worker]need {
 
 // bestStandby returns a worker other than a room's present standby, or nil, and its flaws.
 func (p *Placer) bestStandby(r *room, shares map[*worker]need) (best *worker, flaws int) {
-	best = p.cheapest(func(w *worker) float64 {
+	sample := p.workers
+	if len(sample) > sampleSize {
+		p.nextSample = (p.nextSample + sampleSize) % len(sample)
+		end := p.nextSample + sampleSize
+		sample = slices.Concat(sample[p.nextSample:min(end, len(sample))], sample[:max(end-len(sample), 0)])
+	}
+	best = cheapestOf(sample, func(w *worker) float64 {
 		if w == r.owner || w == r.standby || !w.serving() || !w.inReach() {
 			return math.Inf(1)
 		}
@@ -131,24 +171,33 @@ func (p *Placer) bestStandby(r *room, shares map[*worker]need) (best *worker, fl
 	return best, p.flaws(best, r, shares[best].plus(r.now), hotFill)
 }
 
-// flaws judges a standby, which should stay under a limit with its share of the owner's rooms.
-// What may pass in a moment, such as a suspicion, is no flaw.
-func (p *Placer) flaws(w *worker, r *room, share need, limit float64) int {
+// ownFlaws judges a worker as the standby of any room. What may pass in a moment, such as a suspicion, is no flaw.
+func (p *Placer) ownFlaws(w *worker) int {
 	switch {
-	case w != nil && w.Heartbeat == nil && p.now.Sub(p.evidence.began) < guardLinger:
-		return 0 // It has yet to find a store that has just started.
 	case w == nil || w.failed != "" || w.Heartbeat == nil || !w.observed || w.draining():
 		return flawMissing
+	case w.backOff.until.Sub(p.now) > leastAvoidance || w.quarantined > 0:
+		return flawAvoided
 	}
-	flaws := closeness(&w.Observation, &r.owner.Observation)
+	return 0
+}
+
+// flaws judges it for one room. It should stay under a limit with its share of the owner's rooms.
+func (p *Placer) flaws(w *worker, r *room, share need, limit float64) int {
+	if w != nil && w.Heartbeat == nil && p.now.Sub(p.evidence.began) < guardLinger {
+		return 0 // It has yet to find a store that has just started.
+	}
+	flaws := p.ownFlaws(w)
+	if flaws == flawMissing {
+		return flaws
+	}
 	// A room that fills a worker by itself can do no better than an empty one.
 	if after := w.now.plus(share); after.of(w.capacity) >= limit && after.seats > r.now.seats || w.standsBy.of(w.capacity) >= limit*standbyDuties {
-		return flaws + flawFull
+		flaws = flawFull
+	} else if p.strands(w, r) {
+		flaws = flawAvoided
 	}
-	if w.backOff.until.Sub(p.now) > leastAvoidance || p.strands(w, r) || w.quarantined > 0 {
-		flaws += flawAvoided
-	}
-	return flaws
+	return flaws + closeness(&w.Observation, &r.owner.Observation)
 }
 
 // leastCloseness is 0 in a fleet with several zones, 1 in one with several hosts, and otherwise 2.

@@ -45,7 +45,7 @@ const (
 	CutOff Finding = "cut_off"
 	// Unreachable: the store hears it, but most gateways cannot, or it says itself that clients cannot.
 	Unreachable Finding = "unreachable"
-	// Recovered: a failed worker is back, on probation.
+	// Recovered: a failed worker is back, and is avoided for a time.
 	Recovered Finding = "recovered"
 )
 

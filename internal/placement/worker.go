@@ -46,6 +46,11 @@ type worker struct {
 	// standbyPace bounds the changes of its rooms' standbys, which are next checked at nextReview.
 	standbyPace pace
 	nextReview  time.Time
+	// flawed has the rooms whose standbys the last review found wanting, and shares what each standby would get if the worker failed.
+	flawed []*room
+	shares map[*worker]need
+	// flawsAsStandby is what ownFlaws was at the last step.
+	flawsAsStandby int
 	// heavy holds while the worker should shed rooms, and full while it is at fullLoad and sheds none.
 	heavy, full spell
 	// roomsBefore is how many rooms it reported at the last step.

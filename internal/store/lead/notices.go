@@ -14,10 +14,14 @@ import (
 // notify tells workers what a plan has found. It follows the round's Assigns, so
 // that a successor has its room by the time it hears that no handoff state will come.
 func (t *Term) notify(plan *placement.Plan) {
+	failed := map[uint64]bool{}
 	for _, v := range plan.Verdicts {
 		if v.Finding != placement.Recovered {
-			t.tellSuccessors(v.Worker.GetId())
+			failed[v.Worker.GetId()] = true
 		}
+	}
+	if len(failed) > 0 {
+		t.tellSuccessors(failed)
 	}
 	for _, limit := range plan.JoinLimits {
 		// A worker of the last release would take any rate for none.
@@ -28,17 +32,20 @@ func (t *Term) notify(plan *placement.Plan) {
 	}
 }
 
-// tellSuccessors tells of a failure those that took a room from the worker in a drain.
-func (t *Term) tellSuccessors(failed uint64) {
-	successors := map[uint64]bool{}
+// tellSuccessors tells of each failure those that took a room from the worker in a drain.
+func (t *Term) tellSuccessors(failed map[uint64]bool) {
+	predecessors := map[uint64][]uint64{}
 	for room := range t.table.Rooms() {
-		if c := room.Claim; c.GetCause() == logpb.Claim_CAUSE_DRAINED && c.GetPrevious().GetId() == failed {
-			successors[c.GetOwner().GetId()] = true
+		if c := room.Claim; c.GetCause() == logpb.Claim_CAUSE_DRAINED && failed[c.GetPrevious().GetId()] {
+			predecessors[c.GetOwner().GetId()] = append(predecessors[c.GetOwner().GetId()], c.GetPrevious().GetId())
 		}
 	}
-	for _, id := range slices.Sorted(maps.Keys(successors)) {
+	for _, id := range slices.Sorted(maps.Keys(predecessors)) {
 		if w := t.workers[id]; w != nil {
-			w.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Failed{Failed: failed}})
+			slices.Sort(predecessors[id])
+			for _, gone := range slices.Compact(predecessors[id]) {
+				w.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Failed{Failed: gone}})
+			}
 		}
 	}
 }
