@@ -26,6 +26,8 @@ const (
 	maxEstimate = 1_000_000_000
 	// Delay without loss may be a receiver that is short of CPU. It takes the estimate below
 	// doubtfulEstimate, where tiles are paused, only if it comes again within confirmWithin.
+	// No overload does so while the link delivers over copingPercent of its load, as it does beside a download.
+	copingPercent    = 95
 	doubtfulEstimate = 600_000
 	confirmWithin    = 3 * time.Second
 	// A short measurement is off by a few percent, and too high an estimate keeps a queue standing.
@@ -52,6 +54,7 @@ type Estimator struct {
 	detector detector
 	prober   prober
 	brake    brake
+	cross    crossTraffic
 	busy     time.Duration // when the link will have delivered all that was sent
 	idle     time.Duration // when it last had
 	repaired time.Duration // when the share for repairs behind a backlog will be whole again
@@ -118,6 +121,9 @@ func (e *Estimator) pace(now time.Duration) int {
 	switch {
 	case trial > 0 && (trial < e.estimate || e.estimate == 0):
 		return trial
+	case e.cross.shared:
+	case e.cross.draining() && !e.Probing(now):
+		return min(e.estimate, max(e.cross.measured, minEstimate)) / 2
 	case e.detector.queue > longQueue && !e.Probing(now):
 		return e.estimate / 2 // better that video waits here than audio at the bottleneck
 	case e.detector.queue > busyQueue && !e.Probing(now):
@@ -180,7 +186,7 @@ func (e *Estimator) calm(now time.Duration) bool {
 		return true
 	}
 	return (e.busy <= now || now-e.idle < probeLength || now-e.idle > 2*maxDebt) &&
-		e.detector.filled == len(e.detector.marks) && e.detector.queue <= shortQueue
+		e.detector.filled == len(e.detector.marks) && (e.detector.queue <= shortQueue && !e.cross.draining() || e.cross.shared)
 }
 
 // Probing reports whether a probe is being sent. While one is, ask Pad at least every 10 ms.
@@ -196,6 +202,7 @@ func (e *Estimator) Pad(now time.Duration) bool {
 // Whatever it says of numbers that were not passed to Sent is ignored.
 func (e *Estimator) Feedback(p feedback.Packet, now time.Duration) bool {
 	estimate, granted, lost := e.estimate, e.granted, e.history.lost
+	e.cross.retest(e.estimate, now)
 	var alarm surge
 	for status := range p.Statuses() {
 		sent, news := e.history.acknowledge(status, now)
@@ -203,13 +210,17 @@ func (e *Estimator) Feedback(p feedback.Packet, now time.Duration) bool {
 			continue
 		}
 		at := progress{sent, status.At, e.history.totals}
+		if e.cross.observe(at) {
+			e.Start(max(e.estimate, e.cross.measured, doubtfulEstimate))
+			e.busy = min(e.busy, now)
+		}
 		if s, surging := e.brake.observe(at); surging {
 			alarm = s
 		}
-		if since, overloaded := e.detector.observe(at, now); overloaded {
-			e.overloaded(at.rateSince(since), at.spilledSince(since), now)
+		if since, overloaded := e.detector.observe(at, now); overloaded && !e.cross.explains(since) {
+			e.overloaded(surge{rate: at.rateSince(since), since: since, spilled: at.spilledSince(since)}, now)
 			alarm = surge{}
-		} else if rate, done := e.prober.observe(at, now); done {
+		} else if rate, done := e.prober.observe(at, e.cross.shared, now); done {
 			if rate > e.estimate/100*newsPercent {
 				e.estimate = min(rate, maxEstimate)
 			}
@@ -237,19 +248,25 @@ func (e *Estimator) surged(s surge, now time.Duration) {
 	confirmed := e.brake.confirms(s)
 	e.busy = max(e.busy, e.brake.apply(s, e.history.inFlight(), now))
 	if e.prober.rate = 0; confirmed {
-		e.overloaded(s.rate, s.spilled, now)
+		e.overloaded(s, now)
 	}
 }
 
-func (e *Estimator) overloaded(capacity int, spilled bool, now time.Duration) {
-	capacity = capacity / 100 * measuredPercent
-	e.prober.overloaded(spilled && capacity < e.Budget(), now)
-	if !spilled && now-e.spilled > standingFor && now-e.cut > confirmWithin {
-		capacity = max(capacity, min(cmp.Or(e.estimate, doubtfulEstimate), doubtfulEstimate))
+func (e *Estimator) overloaded(s surge, now time.Duration) {
+	capacity := max(s.rate/100*measuredPercent, 1)
+	e.prober.overloaded(s.spilled && capacity < e.Budget(), now)
+	before, least := cmp.Or(e.estimate, maxEstimate), 0
+	if !s.spilled && now-e.spilled > standingFor && now-e.cut > confirmWithin || e.brake.last.deliveredSince(s.since) > copingPercent {
+		least = min(before, doubtfulEstimate)
+	}
+	if e.cross.shared { // As TCP does.
+		least = max(least, before/100*fallPercent)
 	}
 	e.cut = now
 	e.brake.release(now)
-	e.Start(max(capacity, 1))
+	if e.Start(max(capacity, least)); e.estimate < before {
+		e.cross.cut(e.brake.last, e.detector.base, capacity, now)
+	}
 }
 
 // progress is the state of the link when one packet arrived.
@@ -263,6 +280,15 @@ func (p progress) delay() time.Duration { return p.arrived - p.sent }
 
 // spilledSince reports loss between two arrivals. One missing packet may only have been overtaken.
 func (p progress) spilledSince(earlier progress) bool { return p.lost > earlier.lost+1 }
+
+// deliveredSince returns the rate at which the link delivered between two arrivals, in percent of what it was given.
+func (p progress) deliveredSince(earlier progress) float64 {
+	return 100 * (1 - p.lossSince(earlier)) * float64(p.sent-earlier.sent) / float64(max(p.arrived-earlier.arrived, 1))
+}
+
+func (p progress) lossSince(earlier progress) float64 {
+	return float64(p.lost-earlier.lost) / float64(max(1, p.packets-earlier.packets))
+}
 
 // rateSince returns the rate at which the link delivered between two arrivals.
 func (p progress) rateSince(earlier progress) int {

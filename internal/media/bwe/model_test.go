@@ -34,6 +34,7 @@ type call struct {
 	linktest.Link
 	back linktest.Link // for feedback; it has the same delay and loss
 	Estimator
+	downloads []linktest.Download
 	unpaced   bool
 	keyframes bool // other viewers ask each camera for one every 3 s or so
 
@@ -53,6 +54,8 @@ type tally struct {
 	audioQueue          time.Duration // the longest that audio waited at the bottleneck
 	lastChange          time.Duration // of a tile's step or the last overflow, into the run
 	changes             int
+	videoBytes          int           // that will arrive
+	paused              time.Duration // the large tile
 }
 
 // newCall starts on a good link: 5 Mbit/s with a 200 ms queue, 80 ms away.
@@ -82,6 +85,12 @@ func (c *call) run(length time.Duration) tally {
 		before, overflowed, tick := c.steps(), c.Overflowed, int(c.now/ms)
 		if c.deliver() || tick%250 == 0 {
 			c.Want(Allocate(cmp.Or(c.Budget(), maxEstimate), audioRate, c.tiles), c.now)
+		}
+		for i := range c.downloads {
+			c.downloads[i].Tick(&c.Link, c.now)
+		}
+		if c.tiles[0].Step == Paused {
+			c.paused += ms
 		}
 		for i := range c.cameras {
 			if tick%20 == 7*i {
@@ -124,7 +133,9 @@ func (c *call) film(cam *camera, step int, capture bool) {
 		}
 	}
 	for ; len(cam.backlog) > 0 && (c.unpaced || c.Ready(c.now)); cam.backlog = cam.backlog[1:] {
-		c.send(cam.backlog[0])
+		if c.send(cam.backlog[0]) {
+			c.videoBytes += cam.backlog[0]
+		}
 	}
 }
 

@@ -60,7 +60,7 @@ func (p *prober) allowance(now time.Duration) time.Duration {
 }
 
 // observe takes each newly reported arrival, and returns what a probe proved once it is over.
-func (p *prober) observe(at progress, now time.Duration) (rate int, done bool) {
+func (p *prober) observe(at progress, shared bool, now time.Duration) (rate int, done bool) {
 	if p.rate == 0 || at.sent < p.start {
 		return 0, false
 	}
@@ -75,7 +75,11 @@ func (p *prober) observe(at progress, now time.Duration) (rate int, done bool) {
 	}
 	span := p.last.sent - p.first.sent
 	if span >= p.length/2 {
-		rate = min(p.last.rateSince(p.first), p.rate)
+		rate = p.last.rateSince(p.first)
+		if shared {
+			rate = rate / 100 * sharedPercent
+		}
+		rate = min(rate, p.rate)
 	}
 	// A slow probe is a dozen packets, and one more or less says nothing against a link that kept up.
 	keptUp := p.last.lost == p.first.lost && p.last.arrived-p.first.arrived <= span+noise

@@ -37,15 +37,7 @@ type flight struct {
 
 // Send keeps data, and reports whether it will arrive.
 func (l *Link) Send(data []byte, now time.Duration) bool {
-	if l.Rate > 0 {
-		drained := max(l.Drained, now) + time.Duration(len(data)+headers)*8*time.Second/time.Duration(l.Rate)
-		if drained-now > l.Queue {
-			l.Overflowed++
-			return false
-		}
-		l.Drained = drained
-	}
-	if l.Random.Float64() < l.Loss {
+	if !l.enqueue(len(data), now) || l.Random.Float64() < l.Loss {
 		return false
 	}
 	arrives := max(now, l.Drained, l.Stalled) + l.Delay + time.Duration(l.Random.Int64N(int64(l.Jitter)+1))
@@ -57,6 +49,19 @@ func (l *Link) Send(data []byte, now time.Duration) bool {
 		i--
 	}
 	l.flights = slices.Insert(l.flights, i, flight{arrives, data})
+	return true
+}
+
+// enqueue reports whether the bottleneck has room for a datagram.
+func (l *Link) enqueue(size int, now time.Duration) bool {
+	if l.Rate > 0 {
+		drained := max(l.Drained, now) + time.Duration(size+headers)*8*time.Second/time.Duration(l.Rate)
+		if drained-now > l.Queue {
+			l.Overflowed++
+			return false
+		}
+		l.Drained = drained
+	}
 	return true
 }
 
