@@ -17,6 +17,7 @@ const (
 	Nack
 	KeyframeRequest // PLI or FIR
 	TransportFeedback
+	ExtendedReport
 )
 
 // Packet is a view of one RTCP packet. Methods that do not apply to its kind return nothing.
@@ -60,6 +61,8 @@ func classify(data []byte) Kind {
 		return TransportFeedback
 	case packetType == typePayload && (count == formatPLI && size >= 12 || count == formatFIR && size >= 20):
 		return KeyframeRequest
+	case packetType == typeExtendedReport:
+		return ExtendedReport
 	}
 	return Other
 }

@@ -124,6 +124,9 @@ func readAll(data []byte) (items int) {
 func FuzzPackets(f *testing.F) {
 	f.Add(sample(f))
 	f.Fuzz(func(t *testing.T, data []byte) {
+		for p := range Packets(data) {
+			new(ReferenceTimes).Record(p, 0)
+		}
 		if items := readAll(data); items > 5*len(data) {
 			t.Errorf("%d bytes yield %d items", len(data), items)
 		}
@@ -154,4 +157,16 @@ func TestNothingAllocates(t *testing.T) {
 		round()
 	}
 	equal(t, "allocations", testing.AllocsPerRun(100, round), 0)
+}
+
+func TestAReferenceTimeIsAnsweredOnceWithItsDelay(t *testing.T) {
+	var r ReferenceTimes
+	blocks := []rtcp.ReportBlock{&rtcp.VoIPMetricsReportBlock{}, &rtcp.ReceiverReferenceTimeReportBlock{NTPTimestamp: 0x1111_2222_3333_4444}}
+	for p := range Packets(marshal(t, &rtcp.ExtendedReport{SenderSSRC: 7, Reports: blocks})) {
+		r.Record(p, time.Second)
+		r.Record(p, 2*time.Second)
+	}
+	want := &rtcp.DLRRReportBlock{Reports: []rtcp.DLRRReport{{SSRC: 7, LastRR: 0x2222_3333, DLRR: 1 << 15}}}
+	equal(t, "the answer", r.AppendAnswers(nil, 1, 2500*time.Millisecond), marshal(t, &rtcp.ExtendedReport{SenderSSRC: 1, Reports: []rtcp.ReportBlock{want}}))
+	equal(t, "a second answer", r.AppendAnswers(nil, 1, 3*time.Second), nil)
 }

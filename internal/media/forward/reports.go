@@ -23,6 +23,8 @@ type reporter struct {
 	due    time.Duration
 	// prompt is how many are yet to follow at promptSpacing.
 	prompt int
+
+	referenceTimes feedback.ReferenceTimes
 }
 
 // start spreads members over the interval, as a takeover starts them together.
@@ -69,6 +71,7 @@ func (r *reporter) send(now time.Duration) {
 		m.out.sendControl(packet)
 		packet = start()
 	}
+	packet = r.referenceTimes.AppendAnswers(packet, 0, now)
 	// A sender report ties a slot's timestamps to the time of capture, which is
 	// what keeps a talker's audio and video in step.
 	for s := range m.slots.media() {

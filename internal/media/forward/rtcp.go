@@ -58,6 +58,8 @@ func (r *responder) receiveRTCP(datagram []byte, now time.Duration) bool {
 			r.reportBlocks(packet, now)
 		case feedback.TransportFeedback:
 			m.downlink.transportFeedback(packet, now)
+		case feedback.ExtendedReport:
+			m.reporter.referenceTimes.Record(packet, now)
 		case feedback.Nack:
 			r.nack(packet, now)
 		case feedback.KeyframeRequest:

@@ -124,6 +124,7 @@ func GuestLeft(guest *signalpb.Guest) *logpb.Entry {
 	return GuestEntry(guest, signalpb.Guest_STATE_LEFT)
 }
 
+// GuestEntry returns the entry that gives a guest a new state.
 func GuestEntry(who *signalpb.Guest, state signalpb.Guest_State) *logpb.Entry {
 	guest := &signalpb.Guest{Identity: who.Identity, Name: who.Name, State: state}
 	return &logpb.Entry{Event: &signalpb.Event{Kind: &signalpb.Event_Guest{Guest: guest}}}

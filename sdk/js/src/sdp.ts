@@ -139,6 +139,8 @@ function answerSection(
     "a=setup:passive",
     "a=rtcp-mux",
     "a=rtcp-rsize",
+    // With this, somebody who only watches can measure her round trip.
+    ...(section.match(/^a=rtcp-xr:rcvr-rtt=all/m) ?? []),
     ...Object.entries(extensions)
       .filter(([, uri]) => extensionId(section, uri))
       // Not every viewer can turn a picture, so a sender is made to do that itself.

@@ -3,7 +3,7 @@ import { expect, onTestFinished, test } from "vitest";
 import { planLayers } from "../src/layers.js";
 import { reaches } from "./fall.js";
 import { Link } from "./link.js";
-import { Participant, total } from "./participant.js";
+import { Participant, sleep, total } from "./participant.js";
 import { useRig } from "./rig.js";
 
 const rig = useRig();
@@ -44,4 +44,30 @@ test("a tile with no room is paused and announced, sound goes on, and the tile c
   await expect.poll(paused).toBe("paused 0");
   await reaches(bob, 320);
   await bob.sees("ada camera");
+});
+
+// Without its round trip it asks again after 100 ms.
+test("a Chromium that only watches, far away, comes to ask once for each lost packet", async () => {
+  const link = new Link();
+  link.delayMs = 400;
+  const ada = await Participant.join(rig, "chromium", "far", "ada");
+  const bob = await Participant.join(rig, "chromium", "far", "bob", { link });
+  onTestFinished(async () => {
+    await Promise.all([ada.leave(), bob.leave()]);
+    link.close();
+  });
+  await ada.publish({ width: 320, fps: 30, busy: true });
+  await bob.sees("ada camera");
+  const asked = async () =>
+    total(await bob.stats<RTCInboundRtpStreamStats>("inbound-rtp", "video"), (s) => s.nackCount ?? 0);
+  const requestsForThreeLosses = async () => {
+    const before = await asked();
+    for (let lost = 0; lost < 3; lost++) {
+      let left = 1;
+      link.drops = (datagram) => datagram.length > 500 && left-- > 0;
+      await sleep(2 * link.delayMs);
+    }
+    return (await asked()) - before;
+  };
+  await expect.poll(requestsForThreeLosses).toBe(3);
 });
