@@ -54,7 +54,9 @@ func (x *crossTraffic) retest(estimate int, now time.Duration) {
 }
 
 // draining reports that a test is under way, and that the queue is still long.
-func (x *crossTraffic) draining() bool { return x.measured > 0 && !x.shared && x.last.delay()-x.base > longQueue }
+func (x *crossTraffic) draining() bool {
+	return x.measured > 0 && !x.shared && x.last.delay()-x.base > longQueue
+}
 
 // observe takes each newly reported arrival, and reports whether it has brought the verdict.
 func (x *crossTraffic) observe(at progress) (found bool) {

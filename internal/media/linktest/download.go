@@ -56,7 +56,7 @@ func (d *Download) learn(s segment, now time.Duration) {
 		d.window++
 	default:
 		sincePlateau := (now - d.reduced + d.roundTrip).Seconds() - math.Cbrt(d.peak*(1-cubicBeta)/cubicScale)
-		target := min(d.peak+cubicScale*math.Pow(sincePlateau, 3), 1.5*d.window)
+		target := min(d.peak+cubicScale*sincePlateau*sincePlateau*sincePlateau, 1.5*d.window)
 		d.reno += 3 * (1 - cubicBeta) / (1 + cubicBeta) / d.window
 		d.window = max(d.window+max(0, target-d.window)/d.window, d.reno)
 	}
