@@ -23,7 +23,7 @@ const (
 // crossTraffic finds out whether another flow, such as a download, keeps the bottleneck's queue filled. Behind such a queue
 // the link delivers about what it is given, however little, so each overload would lower the estimate again.
 //
-// Every cut is a test: a queue of our own drains after it, and another flow's does not. See journal/downloads.md.
+// Every cut is a test: a queue of our own drains after it, and another flow's does not. See journal/bugs/633-shared-and-policed-links.md.
 type crossTraffic struct {
 	// shared is the verdict that the queue is another flow's.
 	shared bool

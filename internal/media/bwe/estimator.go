@@ -55,6 +55,7 @@ type Estimator struct {
 	prober   prober
 	brake    brake
 	cross    crossTraffic
+	bursts   bursts
 	busy     time.Duration // when the link will have delivered all that was sent
 	idle     time.Duration // when it last had
 	repaired time.Duration // when the share for repairs behind a backlog will be whole again
@@ -102,6 +103,7 @@ func (e *Estimator) Sent(sequence uint16, size int, audio bool, now time.Duratio
 	size += Headers
 	e.history.add(sequence, size, audio, now)
 	e.prober.sent(now)
+	e.bursts.sent(size, now)
 	rate := e.pace(now)
 	if rate == 0 {
 		return
@@ -141,7 +143,7 @@ func (e *Estimator) Ready(now time.Duration) bool {
 	if e.Probing(now) {
 		return e.Pad(now)
 	}
-	return e.busy <= now+paceBurst
+	return e.busy <= now+paceBurst && e.bursts.ready(now)
 }
 
 // AdmitRepair is Ready for a retransmission, which goes ahead of video that waits. A few pass
@@ -203,11 +205,17 @@ func (e *Estimator) Pad(now time.Duration) bool {
 func (e *Estimator) Feedback(p feedback.Packet, now time.Duration) bool {
 	estimate, granted, lost := e.estimate, e.granted, e.history.lost
 	e.cross.retest(e.estimate, now)
+	e.bursts.relax(now)
 	var alarm surge
 	for status := range p.Statuses() {
 		sent, news := e.history.acknowledge(status, now)
 		if !news {
 			continue
+		}
+		if status.Missing > 0 && e.detector.delay-e.detector.base < busyQueue {
+			if passed, known := e.history.beforeLostTail(status.Missing); known {
+				e.bursts.lost(passed, sent, now)
+			}
 		}
 		at := progress{sent, status.At, e.history.totals}
 		if e.cross.observe(at) {

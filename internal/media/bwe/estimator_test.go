@@ -239,3 +239,29 @@ func TestPassingDelayPausesNoTile(t *testing.T) {
 		}
 	}
 }
+
+func TestFramesAreSpreadOutForAPolicerWithASmallBucket(t *testing.T) {
+	t.Parallel()
+	for _, bucket := range []int{6000, 7000} {
+		for seed := range linktest.Seeds(5) {
+			c := newCall(seed)
+			c.Rate, c.Bucket, c.InOrder = 10*mbit, bucket, true
+			c.run(15 * time.Second)
+			// That is about 6,000 packets.
+			if got := c.run(14 * time.Second); got.overflowed > 15 || c.steps() != chosen {
+				t.Errorf("a bucket of %d bytes, seed %d: steps %v after %+v", bucket, seed, c.steps(), got)
+			}
+		}
+	}
+}
+
+func TestRandomLossLimitsNoBurst(t *testing.T) {
+	t.Parallel()
+	for seed := range linktest.Seeds(seeds) {
+		c := newCall(seed)
+		c.Rate, c.Loss, c.InOrder = 0, 0.05, seed%2 == 0
+		if c.run(25 * time.Second); c.bursts.limit > 0 {
+			t.Errorf("seed %d: bursts are limited to %d bytes", seed, c.bursts.limit)
+		}
+	}
+}

@@ -121,3 +121,22 @@ func (h *history) acknowledge(status feedback.Status, now time.Duration) (sent t
 	h.packets, h.bytes = h.packets+1, h.bytes+r.size()
 	return r.sent(now), true
 }
+
+
+// beforeLostTail looks at the packets that are missing just before the newest to be reported. If they begin with the last
+// of those sent at one instant, it returns the size of the others, and otherwise 0. It fails if their records are gone.
+func (h *history) beforeLostTail(missing int) (bytes int64, known bool) {
+	arrived := h.unreported - 1
+	first := arrived - int64(missing)
+	together := func(sequence int64) bool { return *h.at(sequence)>>timeShift == *h.at(first)>>timeShift }
+	if together(arrived) && h.at(arrived).size() > h.at(first).size()/2 { // A small packet may slip through.
+		return 0, true
+	}
+	for sequence := first - 1; sequence >= h.oldest; sequence-- {
+		if !together(sequence) {
+			return bytes, true
+		}
+		bytes += h.at(sequence).size()
+	}
+	return 0, false
+}

@@ -12,8 +12,10 @@ const headers = 28 // IPv4 and UDP
 
 // Link is a drop-tail bottleneck, and then delay and random loss. A test may change it at any time.
 type Link struct {
-	Rate    int // in bits a second; 0 has no bottleneck
-	Queue   time.Duration
+	Rate  int // in bits a second; 0 has no bottleneck
+	Queue time.Duration
+	// Bucket makes the bottleneck a policer, which has no queue and passes at most this many bytes at once.
+	Bucket  int
 	Delay   time.Duration
 	Jitter  time.Duration // a random extra delay, which reorders unless InOrder
 	InOrder bool
@@ -27,7 +29,8 @@ type Link struct {
 	// Drained is when the queue will be empty.
 	Drained time.Duration
 
-	flights []flight // by arrival
+	refilled time.Duration // when the bucket will be full
+	flights  []flight      // by arrival
 }
 
 type flight struct {
@@ -54,8 +57,15 @@ func (l *Link) Send(data []byte, now time.Duration) bool {
 
 // enqueue reports whether the bottleneck has room for a datagram.
 func (l *Link) enqueue(size int, now time.Duration) bool {
-	if l.Rate > 0 {
-		drained := max(l.Drained, now) + time.Duration(size+headers)*8*time.Second/time.Duration(l.Rate)
+	if l.Bucket > 0 {
+		refilled := max(l.refilled, now) + l.timeFor(size+headers)
+		if refilled-now > l.timeFor(l.Bucket) {
+			l.Overflowed++
+			return false
+		}
+		l.refilled = refilled
+	} else if l.Rate > 0 {
+		drained := max(l.Drained, now) + l.timeFor(size+headers)
 		if drained-now > l.Queue {
 			l.Overflowed++
 			return false
@@ -63,6 +73,10 @@ func (l *Link) enqueue(size int, now time.Duration) bool {
 		l.Drained = drained
 	}
 	return true
+}
+
+func (l *Link) timeFor(bytes int) time.Duration {
+	return time.Duration(bytes) * 8 * time.Second / time.Duration(l.Rate)
 }
 
 // Arrivals takes the datagrams that have arrived by now, and yields each with its time.
