@@ -213,7 +213,8 @@ which it protects only at high loss. Real speech was not tested.
 
 ## Not tested
 
-Bursts of loss, of which redundancy repairs only the last packet. Real radio links, competing TCP flows, policers, and queues with active management.
+Bursts of loss, of which redundancy repairs only the last packet. Real radio links, and queues with active management.
+Competing TCP flows and policers have [an entry of their own](bugs/633-shared-and-policed-links.md).
 
 ## When the thin link is the worker's
 
