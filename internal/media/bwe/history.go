@@ -122,7 +122,6 @@ func (h *history) acknowledge(status feedback.Status, now time.Duration) (sent t
 	return r.sent(now), true
 }
 
-
 // beforeLostTail looks at the packets that are missing just before the newest to be reported. If they begin with the last
 // of those sent at one instant, it returns the size of the others, and otherwise 0. It fails if their records are gone.
 func (h *history) beforeLostTail(missing int) (bytes int64, known bool) {
