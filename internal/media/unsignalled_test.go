@@ -214,3 +214,15 @@ func TestVideoThatViewersCannotPlayIsNoted(t *testing.T) {
 		t.Errorf("a packet that is too large: %q", flaws)
 	}
 }
+
+// MediaMTX asks for a keyframe every 2 s, and an encoder may be making them at the same moments.
+func TestAKeyframeRequestThatCrossesAKeyframeRepeatsNoFrame(t *testing.T) {
+	s := newStudio(t)
+	camera, viewer := s.join(0, encoder).publish(signalpb.Codec_CODEC_VP8), s.join(0, player)
+	viewer.watch(0, camera)
+	camera.film(202)
+	viewer.sendRTCP(&rtcp.PictureLossIndication{MediaSSRC: index.InitialSSRC(index.FirstVideo)})
+	if s.wait(10 * ms); len(viewer.from(camera)) != 202 {
+		t.Errorf("%d frames came, of 202", len(viewer.from(camera)))
+	}
+}

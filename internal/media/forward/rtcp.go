@@ -140,6 +140,10 @@ func (s *slot) requestRefresh(now time.Duration) {
 	if s.playing() == nil || !s.watching() || since < s.spacing || now-s.keyAt < s.member.roundTrip+refreshCrossing {
 		return
 	}
+	// The request has crossed the stream's newest keyframe. To start from that would repeat frames.
+	if now-s.playing().layer.keyArrived < keyframeLive {
+		return
+	}
 	if since < 2*s.spacing+calmSpacing {
 		s.spacing = min(2*s.spacing, maxRefreshSpacing)
 	} else {
