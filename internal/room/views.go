@@ -80,11 +80,11 @@ func (s *State) choose(t *signalpb.Transport, slot, shown uint32, candidates []*
 		}
 		talked := talking[track.Participant]
 		takesTurn := !talksOn && talked >= turnAfter || talked >= interruptAfter && held-talked > turnAfter
-		// Of several screens, the newest wins.
+		// Of several screens the newest wins, and so it does of several talkers.
 		screen := rank(track.Source == signalpb.Source_SOURCE_SCREEN) * int64(track.Id)
 		own := []int64{
 			rank(!track.Muted), screen, rank(track.Source == signalpb.Source_SOURCE_MICROPHONE),
-			rank(takesTurn), rank(track.Id == shown), -int64(track.Id),
+			rank(takesTurn), -rank(takesTurn) * int64(talked), rank(track.Id == shown), -int64(track.Id),
 		}
 		if slices.Compare(own, bestRank) > 0 {
 			best, bestRank = track, own

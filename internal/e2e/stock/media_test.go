@@ -23,14 +23,12 @@ func TestAViewerFollowsTheScreenAndTheTalkerWithNoGateway(t *testing.T) {
 		t.Helper()
 		stream, from := fmt.Sprintf("%s of width %d", picture("viewer"), width), time.Now()
 		s.await(stream, func() bool { return s.since(stream, from).frames >= 10 })
-		s.flows("beside "+stream, 10)
+		s.await("sound beside "+stream, func() bool { return s.since(sound("viewer"), from).frames >= 10 })
 	}
 	s.playWithChromium("viewer", "")
 	s.await("the viewer", func() bool { return s.participant("viewer") != nil })
 	ffmpeg := s.publishWithFFmpeg("talker", playable+" -s 480x270")
 	shows(talker)
-	s.publishWithGStreamer("other") // It has another codec, too.
-	shows(other)
 
 	slides := s.publishWithFFmpegTo("?source=screen", "slides", playable+" -s 640x360")
 	shows(screen)
@@ -38,6 +36,9 @@ func TestAViewerFollowsTheScreenAndTheTalkerWithNoGateway(t *testing.T) {
 	s.awaitLeave("slides", signalpb.Leave_REASON_LEFT)
 	shows(talker)
 
+	s.publishWithGStreamer("other") // It has another codec, too.
+	s.watch("other")
+	s.flows("from the next talker", 1)
 	s.check(s.gateway(0).Kill())
 	s.check(ffmpeg.Kill())
 	shows(other)
@@ -65,7 +66,7 @@ func TestBFramesAreReportedAndAViewerCanWaitForHerPerson(t *testing.T) {
 	s.watch("encoder")
 
 	s.awaitLeave("absent", signalpb.Leave_REASON_TIMED_OUT)
-	s.publishWithFFmpeg("late", playable+" -g 100000") // Its only keyframe comes right behind its handshake.
+	s.publishWithFFmpeg("late", playable)
 	if s.flows("at last", settled); problem() != "" {
 		t.Errorf("a sound stream has the problem %q", problem())
 	}

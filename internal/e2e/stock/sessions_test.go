@@ -3,13 +3,17 @@
 package stock
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/lanternwork/lantern/internal/cluster"
+	"github.com/lanternwork/lantern/internal/cluster/clustertest"
 	"github.com/lanternwork/lantern/proto/signalpb"
 	"github.com/lanternwork/lantern/token"
 )
@@ -143,4 +147,51 @@ func TestASessionIsAnOrdinaryParticipantAtAnyGateway(t *testing.T) {
 		log, _ := os.ReadFile(s.cluster.Process(s.host.Session().Worker).Log())
 		return strings.Contains(string(log), "must make a new offer")
 	})
+}
+
+func TestOffersAreRefusedUntilAnUpgradeIsFinished(t *testing.T) {
+	t.Parallel()
+	s := newStudio(t, cluster.Config{Gateways: 1, Workers: 1, Binary: clustertest.Release(t, clustertest.LastRelease)})
+	s.gateway(0).SetBinary(clustertest.OwnBinary(t))
+	s.check(s.gateway(0).Drain())
+	s.revive(s.gateway(0))
+	s.await("a refusal that names the upgrade", func() bool {
+		r := s.post("/v1/whip", s.captured("whip-ffmpeg-9.0.2"), s.token("ada", publisher))
+		return strings.Contains(s.want(r, http.StatusServiceUnavailable, "").body, "lantern upgrade finish") || t.Failed()
+	})
+}
+
+// Some requests are under way at the crash, and each must take effect once.
+func TestACrowdOfOffersIsAnsweredThroughACrash(t *testing.T) {
+	t.Parallel()
+	s := newStudio(t, cluster.Config{Gateways: 2, Workers: 2, Relays: 1})
+	encoder, player := s.captured("whip-ffmpeg-9.0.2"), s.captured("whep-chromium-156")
+	var crowd sync.WaitGroup
+	var sessions atomic.Int32
+	var moved atomic.Bool
+	defer crowd.Wait()
+	defer moved.Store(true)
+	for i := range 20 {
+		path, offer := "/v1/whip", encoder
+		if i%2 == 0 {
+			path, offer = "/v1/whep", player
+		}
+		signed := s.token(fmt.Sprint("client-", i), token.Grants{Publish: true, Subscribe: true})
+		crowd.Go(func() {
+			// One identity may begin 50 sessions at once.
+			for n := 0; n < 50 && !moved.Load(); n++ {
+				location := s.want(s.post(path, offer, signed), http.StatusCreated, "").Get("Location")
+				// A successor soon ends a session that never connected.
+				if r := s.call(1, http.MethodDelete, location, ""); r.status != http.StatusNotFound {
+					s.want(r, http.StatusOK, "")
+				}
+				sessions.Add(1)
+			}
+		})
+	}
+	s.await("some sessions", func() bool { return sessions.Load() > 40 })
+	s.handOff((*cluster.Process).Kill)
+	moved.Store(true)
+	crowd.Wait()
+	s.await("everybody to have left", func() bool { r := s.host.Roster(); return len(r.Participants) == 1 && len(r.Tracks) == 0 })
 }

@@ -6,7 +6,10 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/media/handshake"
+	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/udp"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 // idleHandshakes counts the handshakes that begin. None of them ends.
@@ -48,5 +51,28 @@ func TestANewTransportDoesNotResetTheLimitOnHandshakes(t *testing.T) {
 	loop.Pass()
 	if begun := reconnect(3, 10*ms); begun != 3 {
 		t.Errorf("%d handshakes of 3 began after a calm", begun)
+	}
+}
+
+func TestAPassiveClientIsCalledAndItsFirstKeyframeWaitsForItsKeys(t *testing.T) {
+	s, handshakes := newStudio(signalpb.Source_SOURCE_CAMERA, 0), &idleHandshakes{}
+	s.loop.plane.handshaker = handshakes
+	viewer, earlier, transport := s.watch(1), s.peers[presenter], newTransport()
+	transport.Passive = true
+	h := earlier.handle.Replace(transport)
+	for range 2 {
+		h.at.do(inTurn(func(*partition) { peerOf(h).passed(earlier.path, true) }))
+	}
+	s.play(200*ms, 0)
+	s.peers[presenter], s.seals[peerOf(h)] = peerOf(h), s.seals[earlier]
+	s.play(200*ms, 1)
+	h.Begin(Handshaken{Keys: &index.Keys{}, at: s.now}, &logpb.Member{
+		Participant: &signalpb.Participant{Id: presenter},
+		Credentials: &logpb.Credentials{Transport: &signalpb.Transport{Vp8PayloadType: vp8Type}},
+		Progress:    &logpb.Progress{KeyedAt: 2, Slots: index.Initial(index.DefaultSettings(), 0, s.now.Microseconds())},
+	})
+	s.play(200*ms, 1)
+	if s.play(100*ms, 0); handshakes.begun != 1 || s.got[viewer.id] != int(s.sequences[1]) {
+		t.Errorf("%d handshakes began, and the viewer has %d packets of %d", handshakes.begun, s.got[viewer.id], s.sequences[1])
 	}
 }

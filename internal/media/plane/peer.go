@@ -135,7 +135,7 @@ func (p *peer) receiveMedia(datagram []byte) bool {
 	}
 	now := p.partition.now()
 	if p.member == nil {
-		p.keepEarly(datagram)
+		p.keepEarly(datagram) //mutant:early-media
 		return false
 	}
 	if !p.member.Receive(datagram, now) {
