@@ -46,9 +46,9 @@ func (s *standby) follow(route *signalpb.Route, now time.Duration) {
 	}
 }
 
-// restart makes a new pair, in place of any that the standby has.
+// restart makes a new pair, in place of any that the standby has. Without keys, a nomination would be of no use.
 func (s *standby) restart(now time.Duration) {
-	if s.paired = false; s.route == nil {
+	if s.paired = false; s.route == nil || s.t.cipher == nil {
 		return
 	}
 	if s.generation++; s.password == "" {

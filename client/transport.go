@@ -293,6 +293,7 @@ func (t *transport) begin() {
 func (t *transport) keyed(keys Keys) (early [][]byte) {
 	t.cipher = &cipher{keys: keys}
 	t.traceKeys()
+	t.standby.restart(clock())
 	t.c.setMedia(nil)
 	for _, track := range t.c.tracks {
 		track.goLive()

@@ -43,7 +43,7 @@ type wire struct {
 	in, out filter
 	sockets []*socket
 	// senders has the source of each datagram that has reached any socket.
-	senders []netip.AddrPort
+	senders []string
 	routes  [][]uint32 // The SSRCs of each.
 	// route is the newest, and paired says that its standby has sent a check.
 	route  *signalpb.Route
@@ -73,7 +73,7 @@ func (w *wire) listen(receive client.Receiver) (_ client.Socket, err error) {
 	s.Socket, err = client.ListenUDP(func(d []byte, from netip.AddrPort) {
 		kept, sender := datagram(slices.Clone(d)), netip.AddrPortFrom(from.Addr().Unmap(), from.Port()).String()
 		w.mu.Lock()
-		s.received, w.senders = append(s.received, kept), append(w.senders, from)
+		s.received, w.senders = append(s.received, kept), append(w.senders, sender)
 		w.paired = w.paired || kept.isCheck() && slices.Contains(w.route.GetStandbyAddresses(), sender)
 		in, left := w.in, s.left || sender == w.forgotten
 		w.mu.Unlock()

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -30,14 +29,14 @@ func TestAZombieStopsWithinASecondOfAMove(t *testing.T) {
 			bob.plays(ada.microphone(), 0)
 			c.check(c.TraceLinks())
 			signalling.Cut()
+			zombie := bob.wire.current().worker.String()
 			machine := standstill.Watch(t)
 			bob.handOff(func(p *cluster.Process) error { return p.Isolate(scenario.FromServers) })
 
 			arrived := func() int {
 				bob.wire.mu.Lock()
 				defer bob.wire.mu.Unlock()
-				zombie := bob.wire.senders[0]
-				return len(slices.DeleteFunc(slices.Clone(bob.wire.senders), func(from netip.AddrPort) bool { return from != zombie }))
+				return len(slices.DeleteFunc(slices.Clone(bob.wire.senders), func(from string) bool { return from != zombie }))
 			}
 			time.Sleep(time.Second)
 			time.Sleep(machine.Total())

@@ -175,7 +175,7 @@ func (a *Agent) Tick(now time.Duration, send Send) {
 	for _, p := range a.pairs {
 		switch {
 		case p.due == 0 || now < p.due:
-		case p.tries < triesUnproven || p.valid && p.tries < triesProven:
+		case p.tries < triesUnproven || (p.valid || p == a.selected && a.owns()) && p.tries < triesProven:
 			a.check(p, now, send)
 		default:
 			p.valid, p.tries, p.due = false, 0, 0
