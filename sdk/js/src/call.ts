@@ -115,6 +115,7 @@ export class Call {
       peer: (peer) => this.#connect(peer),
       valve: (...args) => this.#gate.valve(...args),
       stateChanged: () => this.#setAttached(this.#attached),
+      served: () => this.#attached,
       rescued: () => this.publisher.forceKeyframes(),
       error: this.#warn,
       failed: this.#fail,

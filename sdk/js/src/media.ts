@@ -12,6 +12,8 @@ export interface MediaListener {
   peer(peer: Peer): void;
   valve(sender: RTCRtpSender, needsKeyframe: () => void): Valve;
   stateChanged(): void;
+  /** Tells whether an owner serves the connection to the gateway. */
+  served(): boolean;
   /** Media has begun to reach the successor of a crashed worker, which has no keyframe. */
   rescued(): void;
   error(error: LanternError): void;
@@ -40,6 +42,8 @@ export class Media {
   #broken = false;
   #closed = false;
   #orphaned = false;
+  /** The present epoch directly follows the last one that this client knew of. */
+  #direct = false;
   #needsTrailers = false;
   /** An older server ignores the wish for trailers, so each attachment may bring one that does not. */
   #trailers: "unasked" | "asked" | "refused" = "unasked";
@@ -75,6 +79,7 @@ export class Media {
 
   attached(epoch: bigint, seamless: boolean, resumed: boolean): void {
     const moved = epoch !== this.#reach.epoch;
+    this.#direct = epoch === this.#reach.epoch + 1n;
     this.#trailers = "unasked";
     this.#checks.reset();
     if (moved && !seamless) this.#orphaned = true;
@@ -126,7 +131,7 @@ export class Media {
       this.#rebuild();
     } else {
       const moves = route.iceUfrag !== peer.route.iceUfrag;
-      peer.follow(route).then(() => {
+      peer.follow(route, this.#direct).then(() => {
         if (route.confirm) this.session.send({ case: "confirm", value: { ssrcs: route.ssrcs } });
       });
       if (this.#renewing && !moves) peer.regather();
@@ -146,8 +151,9 @@ export class Media {
     if (performance.now() - reach.checkedAt < reachIntervalMs) return;
     reach.checkedAt = performance.now();
     const stats = await peer.connection.getStats().catch(() => undefined);
+    const astray = await peer.astray();
     if (!stats || reach !== this.#reach) return;
-    const down = ["disconnected", "failed"].includes(peer.connection.connectionState);
+    const down = astray || ["disconnected", "failed"].includes(peer.connection.connectionState);
     this.#setLost(reach.judge.lost(readTraffic(stats, peer.route.addresses, down), performance.now()));
     this.#heardAt = reach.judge.heardAt;
   }
@@ -208,6 +214,7 @@ export class Media {
     this.peer?.close();
     const peer = new Peer(blueprint, route, this.policy, {
       stateChanged: () => this.#watch(peer),
+      served: () => this.listener.served(),
       warn: (error) => this.listener.error(error),
       valve: (...args) => this.listener.valve(...args),
       broken: (cause) => {

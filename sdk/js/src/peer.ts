@@ -2,19 +2,24 @@ import { LanternError } from "./errors.js";
 import type { Valve } from "./gate/valve.js";
 import type { Transport } from "./gen/signalpb/room_pb.js";
 import type { Route } from "./gen/signalpb/signal_pb.js";
+import { Checklist, giveUpControl, isLibwebrtc, lite, restartControlled, selectedPriority } from "./ice.js";
 import type { Encoding } from "./layers.js";
 import {
   askForStereo,
   isCommonH264,
+  type RemoteIce,
   readTransport,
   type SlotCounts,
   splitAddress,
   talkerSlots,
   writeAnswer,
 } from "./sdp.js";
+import { silenceMs, stallMs } from "./timing.js";
 import type { Codec } from "./types.js";
 
 const arrivalPollMs = 10;
+// An ICE restart that leads to no nomination is repeated, after twice as long each time.
+const restartPatienceMs = { first: 1000, last: 4000 };
 // Firefox cannot connect with some 128 sections. Stopped ones are used again.
 const mostIdleSections = 24;
 
@@ -26,6 +31,8 @@ export interface Blueprint {
 
 export interface PeerListener {
   stateChanged(): void;
+  /** Tells whether an owner serves the connection to the gateway. */
+  served(): boolean;
   warn(error: LanternError): void;
   valve(sender: RTCRtpSender, needsKeyframe: () => void): Valve;
   /** A negotiation failed, so this connection is of no more use. */
@@ -99,11 +106,19 @@ export class Peer {
     this.#abandon = resolve;
   });
   #version = 0;
-  #answeredUfrag: string;
+  #ice: RemoteIce | undefined;
+  /** Set if workers are the controlling ICE agents. */
+  readonly #checklist: Checklist | undefined;
+  #review: ReturnType<typeof setTimeout> | undefined;
+  /** The next negotiation is to restart ICE, and also to look for new addresses of this machine. */
+  #restart = false;
+  #regather = false;
   /** How many MIDs have been used. */
   #mids: number;
+  #libwebrtc = false;
   #hurried = false;
-  #regather = false;
+  /** How long the owner's nomination is waited for, or 0 if it is known to have come. */
+  #patienceMs = 0;
 
   constructor(
     { certificate, transport }: Blueprint,
@@ -113,7 +128,6 @@ export class Peer {
   ) {
     this.#transport = transport;
     this.route = route;
-    this.#answeredUfrag = route.iceUfrag;
     this.connection = new RTCPeerConnection({
       certificates: [certificate],
       bundlePolicy: "max-bundle",
@@ -125,25 +139,44 @@ export class Peer {
     this.connection.onconnectionstatechange = () => {
       if (this.connection.connectionState === "connected") {
         this.secured = true;
+        this.#libwebrtc ||= isLibwebrtc(this.connection);
         this.#hurryChecks();
+        this.#reviewSoon();
       }
       listener.stateChanged();
     };
+    // A page that is not a secure context cannot mask its password.
+    if (route.nominates && crypto.subtle) {
+      this.#checklist = new Checklist();
+      this.#enqueue(() => giveUpControl(this.connection));
+    }
     this.#negotiate();
   }
 
-  /** Moves to a new worker or to new SSRCs, and resolves when the browser is ready for them. */
-  follow(route: Route): Promise<void> {
+  /**
+   * Moves to a new worker or to new SSRCs, and resolves when the browser is ready for them.
+   * `direct` says that no owner has come between the last route's and this one's.
+   */
+  follow(route: Route, direct: boolean): Promise<void> {
     const before = this.route;
     // The browser would start a new handshake if the fingerprint changed.
     this.route = { ...route, fingerprint: before.fingerprint };
-    const same = route.iceUfrag === before.iceUfrag && route.ssrcs.join() === before.ssrcs.join();
+    if (route.iceUfrag !== before.iceUfrag) {
+      const promoted = direct && !!this.#checklist?.promotes(route);
+      this.#restart ||= !promoted;
+      // Chromium does not replace the pair that it is using, so the same address takes a new socket.
+      this.#regather ||= !promoted && route.addresses.join() === before.addresses.join();
+      clearTimeout(this.#review);
+      [this.#review, this.#patienceMs] = [undefined, promoted ? stallMs : restartPatienceMs.first];
+    }
+    this.#reviewSoon();
+    const same = !this.#restart && route.ssrcs.join() === before.ssrcs.join();
     return same ? this.#negotiations : this.#negotiate();
   }
 
   /** Looks for a new way to the same worker, from whatever addresses this machine has now. The old way stays in use meanwhile. */
   regather(): void {
-    this.#regather = true;
+    this.#restart = this.#regather = true;
     this.#negotiate();
   }
 
@@ -152,20 +185,29 @@ export class Peer {
     const { iceUfrag } = this.route;
     const ice = this.receivers[0]?.transport?.iceTransport;
     const current = () => this.route.iceUfrag === iceUfrag && this.connection.signalingState !== "closed";
-    if (ice?.onselectedcandidatepairchange !== undefined) {
+    if (!this.#checklist && ice?.onselectedcandidatepairchange !== undefined) {
       await new Promise((resolve) =>
         ice.addEventListener("selectedcandidatepairchange", resolve, { once: true }),
       );
       return current();
     }
-    // Firefox has no such event, but its statistics list only the pairs of the newest restart.
     await this.#negotiations;
     while (current()) {
-      const stats = await this.connection.getStats().catch(() => new Map());
-      if ([...stats.values()].some(({ selected }) => selected)) return current();
+      if (await this.#arrived()) return current();
       await new Promise((resolve) => setTimeout(resolve, arrivalPollMs));
     }
     return false;
+  }
+
+  /**
+   * Tells whether media goes elsewhere than to the owner, and if so sees to its return. Chromium leaves
+   * a silent owner for the standby, and calls that connected. After 30 s it would never go back.
+   */
+  async astray(): Promise<boolean> {
+    if (!this.#checklist || (await this.#arrived())) return false;
+    this.#patienceMs ||= restartPatienceMs.first;
+    this.#reviewSoon();
+    return true;
   }
 
   /**
@@ -234,6 +276,36 @@ export class Peer {
     this.connection.close();
   }
 
+  /** Tells whether media goes to the owner. Toward ICE-lite only Firefox can tell, whose statistics list just the newest pairs. */
+  async #arrived(): Promise<boolean> {
+    const priority = await selectedPriority(this.connection);
+    return priority !== undefined && (this.#checklist?.isOwners(priority) ?? true);
+  }
+
+  /**
+   * Restarts ICE if a nomination is overdue, or else adds a new standby. That waits until media goes
+   * to the owner, since a browser that has no nominated pair would send to whoever answers first.
+   */
+  #reviewSoon(): void {
+    const checklist = this.#checklist;
+    if (!checklist || this.#review || !this.secured || this.connection.signalingState === "closed") return;
+    if (!this.#patienceMs && !checklist.lacksStandby(this.route)) return;
+    const review = setTimeout(async () => {
+      await this.#negotiations;
+      const arrived = await this.#arrived();
+      if (this.#review !== review) return;
+      const overdue = this.#patienceMs > 0;
+      const { first, last } = restartPatienceMs;
+      this.#patienceMs = arrived ? 0 : Math.min(Math.max(2 * this.#patienceMs, first), last);
+      this.#review = undefined;
+      if (arrived) this.#enqueue(() => this.#addStandby());
+      // Without signalling, it may as well be that the standby has taken over.
+      else if (overdue && this.listener.served()) this.regather();
+      else this.#reviewSoon();
+    }, this.#patienceMs || silenceMs);
+    this.#review = review;
+  }
+
   /** Browsers count MIDs up, so idle sections use up those that an earlier connection did. */
   async #skipMids(count: number): Promise<void> {
     for (let left = count; left > 0; left -= mostIdleSections) {
@@ -285,14 +357,39 @@ export class Peer {
   }
 
   async #exchange(): Promise<void> {
-    const { connection, route } = this;
-    const iceRestart = this.#regather || route.iceUfrag !== this.#answeredUfrag;
-    this.#regather = false;
-    if (iceRestart) this.#useRelays(route);
+    const [checklist, restart, regather] = [this.#checklist, this.#restart, this.#regather];
+    this.#restart = this.#regather = false;
+    // Chromium takes a restart of the worker's side alone, and so keeps its role, its sockets and its TURN allocations.
+    const oneSided = !!checklist && this.#libwebrtc;
+    if (oneSided && regather) {
+      this.#useRelays(this.route);
+      await restartControlled(this.connection);
+    }
+    await this.#describe(
+      restart && !oneSided,
+      async (route, offer) => (!restart && this.#ice) || checklist?.restart(route, offer) || lite(route),
+    );
+  }
+
+  /** Firefox checks nothing new once it is connected, so it needs a restart. Media keeps its way meanwhile. */
+  async #addStandby(): Promise<void> {
+    const checklist = this.#checklist;
+    if (this.#restart || !checklist?.lacksStandby(this.route)) return;
+    const how = this.#libwebrtc ? "amend" : "restart";
+    await this.#describe(how === "restart", (route, offer) => checklist[how](route, offer, route));
+  }
+
+  async #describe(
+    iceRestart: boolean,
+    ice: (route: Route, offer: string) => Promise<RemoteIce>,
+  ): Promise<void> {
+    const { connection } = this;
+    if (iceRestart) this.#useRelays(this.route);
     const offer = await this.#setOffer((await connection.createOffer({ iceRestart })).sdp ?? "");
-    const sdp = writeAnswer(offer, this.#transport, route, ++this.#version, this.#stereo);
+    this.#ice = await ice(this.route, offer);
+    const sdp = writeAnswer(offer, this.#transport, this.route, this.#ice, ++this.#version, this.#stereo);
     await connection.setRemoteDescription({ type: "answer", sdp });
-    this.#answeredUfrag = route.iceUfrag;
+    this.#reviewSoon();
   }
 
   /** Returns the offer that was set. A browser may refuse one that was edited, and then only stereo is lost. */

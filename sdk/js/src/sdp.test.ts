@@ -1,6 +1,7 @@
 import { create } from "@bufbuild/protobuf";
 import { expect, test } from "vitest";
 import { RouteSchema } from "./gen/signalpb/signal_pb.js";
+import { lite } from "./ice.js";
 import { readTransport, writeAnswer } from "./sdp.js";
 
 const video = `a=extmap:3 urn:ietf:params:rtp-hdrext:sdes:mid
@@ -58,19 +59,25 @@ test("reads the browser's numbering, and 0 for what it lacks", () => {
 
 test("answers with redundant audio first if the browser offers it so", () => {
   const withRed = offer.replace("a=rtpmap:109", "a=rtpmap:63 red/48000/2\r\na=fmtp:63 109/109\r\n$&");
-  const answer = writeAnswer(withRed, readTransport(withRed, slots), create(RouteSchema), 1);
+  const answer = writeAnswer(
+    withRed,
+    readTransport(withRed, slots),
+    create(RouteSchema),
+    lite(create(RouteSchema)),
+    1,
+  );
   expect(answer).toContain("m=audio 9 UDP/TLS/RTP/SAVPF 63 109");
   expect(answer).toContain("a=fmtp:63 109/109");
 });
 
 test("answers each section by its role", () => {
   const route = create(RouteSchema, { addresses: ["[2001:db8::1]:4000"], ssrcs: [10, 20] });
-  const sections = writeAnswer(offer, transport, route, 1).split(/^(?=m=)/m);
+  const sections = writeAnswer(offer, transport, route, lite(route), 1).split(/^(?=m=)/m);
   const [session, audio, slot, closed, sender] = sections.map((section) => section.split("\r\n"));
   const having = (...lines: string[]) => expect.arrayContaining(lines);
   expect(session).toEqual(having("a=ice-lite", "a=extmap-allow-mixed", "a=group:BUNDLE 0 1 3"));
   expect(audio).toEqual(
-    having("m=audio 9 UDP/TLS/RTP/SAVPF 109", "a=candidate:1 1 udp 2000000 2001:db8::1 4000 typ host"),
+    having("m=audio 9 UDP/TLS/RTP/SAVPF 109", "a=candidate:2000000 1 udp 2000000 2001:db8::1 4000 typ host"),
   );
   expect(slot).toEqual(
     having("m=video 9 UDP/TLS/RTP/SAVPF 120 124 126", "a=sendonly", "a=ssrc-group:FID 20 21"),

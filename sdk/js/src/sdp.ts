@@ -71,6 +71,14 @@ export function splitAddress(address: string): { host: string; port: string } {
   return { host: address.slice(0, colon).replace(/^\[|\]$/g, ""), port: address.slice(colon + 1) };
 }
 
+/** The ICE lines of an answer, which change only at a restart. */
+export interface RemoteIce {
+  readonly lite: boolean;
+  readonly ufrag: string;
+  readonly password: string;
+  readonly candidates: string[];
+}
+
 /**
  * Writes the worker's answer. The offer's first sections are the receive slots, in the Route's order.
  * `stereo` has the MIDs that are to be sent in stereo.
@@ -79,6 +87,7 @@ export function writeAnswer(
   offer: string,
   transport: Transport,
   route: Route,
+  ice: RemoteIce,
   version: number,
   stereo: ReadonlySet<number> = new Set(),
 ): string {
@@ -89,13 +98,13 @@ export function writeAnswer(
     `o=- 1 ${version} IN IP4 0.0.0.0`,
     "s=-",
     "t=0 0",
-    "a=ice-lite",
+    ...(ice.lite ? ["a=ice-lite"] : []),
     // Without this, Chromium rebuilds its encoders and sends a keyframe at every negotiation.
     "a=extmap-allow-mixed",
     `a=group:BUNDLE ${sections.filter(isOpen).map(midOf).join(" ")}`,
     `a=fingerprint:sha-256 ${digest.toUpperCase()}`,
     ...sections.flatMap((section, index) =>
-      answerSection(section, index, transport, route, stereo.has(Number(midOf(section)))),
+      answerSection(section, index, transport, route, ice, stereo.has(Number(midOf(section)))),
     ),
     "",
   ].join("\r\n");
@@ -114,6 +123,7 @@ function answerSection(
   index: number,
   transport: Transport,
   route: Route,
+  ice: RemoteIce,
   stereo: boolean,
 ): string[] {
   const kind = section.startsWith("m=audio") ? "audio" : "video";
@@ -133,9 +143,9 @@ function answerSection(
   return [
     `m=${kind} 9 UDP/TLS/RTP/SAVPF ${kept.map(({ type }) => type).join(" ")}`,
     ...head,
-    `a=ice-ufrag:${route.iceUfrag}`,
-    `a=ice-pwd:${route.icePassword}`,
-    ...(index === 0 ? route.addresses.map(candidate) : []),
+    `a=ice-ufrag:${ice.ufrag}`,
+    `a=ice-pwd:${ice.password}`,
+    ...(index === 0 ? ice.candidates.map((candidate) => `a=${candidate}`) : []),
     "a=setup:passive",
     "a=rtcp-mux",
     "a=rtcp-rsize",
@@ -157,11 +167,6 @@ function answerSection(
     ]),
     ...(ssrc === undefined ? publishing(section) : slot(kind, index, ssrc)),
   ];
-}
-
-function candidate(address: string, rank: number): string {
-  const { host, port } = splitAddress(address);
-  return `a=candidate:${rank + 1} 1 udp ${2_000_000 - rank} ${host} ${port} typ host`;
 }
 
 function feedback(codec: string | undefined): string[] {

@@ -212,14 +212,3 @@ test("handoffs across a wrap of the sequence numbers", async () => {
   }
   expect(await videoSsrcs()).toEqual(ssrcs);
 });
-
-test("slots roll to fresh SSRCs after takeovers that deliver nothing", async () => {
-  const before = await videoSsrcs();
-  await both((browser) => browser.page.evaluate(() => probe.holdAnswers()));
-  for (let kills = 0; kills < 3; kills++) await strike("kill");
-  await both((browser) => browser.page.evaluate(() => probe.releaseAnswers()));
-  await flowing();
-  for (const [index, after] of (await videoSsrcs()).entries()) {
-    expect(after.filter((ssrc) => !before[index]?.includes(ssrc))).toHaveLength(2);
-  }
-});

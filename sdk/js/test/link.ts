@@ -6,6 +6,9 @@ const loopback = "127.0.0.1";
 /** The queue in front of a limited downlink, as in a home router. */
 const queueMs = 200;
 
+/** As in RFC 7983. */
+export const isStun = (datagram: Buffer) => (datagram[0] ?? 0) < 4;
+
 /** One TCP connection's steps that have yet to get through. */
 interface Flow {
   stalled: boolean;

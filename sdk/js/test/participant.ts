@@ -94,6 +94,22 @@ export class Participant {
     );
   }
 
+  /** Names the ICE pair that has been answered, and that outranks the one in use. */
+  async standby(): Promise<string | undefined> {
+    type Pair = RTCIceCandidatePairStats & { selected?: boolean };
+    const all = await this.page.evaluate(async () => [...((await probe.room.getStats())?.values() ?? [])]);
+    const pairs: Pair[] = all.filter(({ type, state }) => type === "candidate-pair" && state === "succeeded");
+    const priority = (pair?: Pair) => all.find(({ id }) => id === pair?.remoteCandidateId)?.priority;
+    const used = pairs.find(
+      ({ id, selected }) => selected || all.some((s) => s.selectedCandidatePairId === id),
+    );
+    return pairs.find((pair) => priority(pair) > priority(used))?.id;
+  }
+
+  async standsBy(): Promise<void> {
+    await expect.poll(() => this.standby(), { message: `${this.name}'s pair to a standby` }).toBeDefined();
+  }
+
   /** The receive slots that have had media. */
   async inbound(kind: "audio" | "video"): Promise<Inbound[]> {
     const all = await this.stats<Inbound>("inbound-rtp", kind);

@@ -59,7 +59,8 @@ test.each(["reloads", "presses Leave with no gateway"])(
   async (how) => {
     const link = openLink();
     const url = await link.toGateway(rig.cluster.gateways[0] ?? "");
-    const [ada, bob] = await Promise.all([join(how, "ada"), join(how, "bob", { url })]);
+    const prepare = () => probe.forgoStandbys();
+    const [ada, bob] = await Promise.all([join(how, "ada"), join(how, "bob", { url, prepare })]);
     await bob.publish();
     await ada.sees("bob camera");
     // The news of the successor comes too late for him to ask it.

@@ -99,12 +99,14 @@ export class Probe {
     RTCPeerConnection.prototype.setRemoteDescription = async function (
       description: RTCSessionDescriptionInit,
     ) {
+      if (description.type === "offer") return original.call(this, description);
       if (!probe.connections.includes(this)) probe.#watch(this);
       await probe.#answers;
       let { sdp = "" } = description;
-      const port = / (\d+) typ host/.exec(sdp)?.[1];
-      if ("detour" in globalThis)
-        sdp = sdp.replace(` ${port} typ host`, ` ${await detour(Number(port))} typ host`);
+      if ("detour" in globalThis) {
+        for (const [found, port] of sdp.matchAll(/ (\d+) typ host/g))
+          sdp = sdp.replace(found, ` ${await detour(Number(port))} typ host`);
+      }
       return original.call(this, { type: "answer", sdp });
     };
     globalThis.Audio = class extends Audio {
@@ -286,6 +288,11 @@ export class Probe {
         JSON.stringify(each, [...fields, "framesDecoded", "keyFramesDecoded", "totalAudioEnergy"]),
       );
     return [`${this.room.self?.name}: ${this.events.join("; ")}`, ...streams].join("\n");
+  }
+
+  /** Call it before joining. The page then lacks what an insecure one does, and so keeps no pair to a standby. */
+  forgoStandbys(): void {
+    Object.defineProperty(crypto, "subtle", { value: undefined });
   }
 
   holdAnswers(): void {

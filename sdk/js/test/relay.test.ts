@@ -56,19 +56,24 @@ beforeAll(async () => {
 
 const rig = useRig(() => env);
 
-test("a relay-only Chromium keeps its call through a kill and a drain", async () => {
+test("a relay-only Chromium keeps its call and its allocations through a kill and a drain", async () => {
   const ada = await Participant.join(rig, "chromium", "relay", "ada", { iceTransportPolicy: "relay" });
   const bob = await Participant.join(rig, "chromium", "relay", "bob");
   await Promise.all([ada.publish(), bob.publish()]);
   const flowing = () =>
     Promise.all([ada.sees("bob camera"), ada.hears(1), bob.sees("ada camera"), bob.hears(1)]);
   await flowing();
+  const session = () =>
+    ada.page.evaluate(() => probe.connections[0]?.localDescription?.sdp.match(/ice-ufrag:.*/)?.[0]);
+  const first = await session();
   for (const [done, fault] of (["kill", "drain"] as const).entries()) {
+    await ada.standsBy();
     await rig.cluster.dev.fault(fault, await ada.worker(), 1);
     await expect.poll(() => ada.events(/^handoff/)).toHaveLength(done + 1);
     await rig.cluster.whole();
     await flowing();
   }
+  expect(await session(), "the ICE session, which owns the allocations").toBe(first);
   const candidates = await ada.stats<{ candidateType: string }>("local-candidate");
   expect(new Set(candidates.map(({ candidateType }) => candidateType))).toEqual(new Set(["relay"]));
   expect(await ada.connections()).toEqual([1, 1]);

@@ -1,0 +1,43 @@
+import { create } from "@bufbuild/protobuf";
+import { expect, test } from "vitest";
+import { RouteSchema } from "./gen/signalpb/signal_pb.js";
+import { Checklist, controlledUfrag } from "./ice.js";
+import type { RemoteIce } from "./sdp.js";
+
+const offer = "a=ice-ufrag:abcd\r\na=ice-pwd:0123456789+/abcdefghijKL\r\n";
+const route = (owner: number, standby = 0) =>
+  create(RouteSchema, {
+    iceUfrag: "worker",
+    icePassword: "secret",
+    addresses: [`192.0.2.1:${owner}`],
+    standby: BigInt(standby),
+    standbyAddresses: standby ? [`192.0.2.1:${standby}`] : [],
+  });
+
+function priority({ candidates }: RemoteIce, port: number): number {
+  return Number(candidates.find((line) => line.endsWith(` ${port} typ host`))?.split(" ")[3]);
+}
+
+// internal/media/ice has the same values.
+test("the ufrag's suffix is as the protocol says", async () => {
+  expect(await controlledUfrag(route(1), offer, 4097)).toBe("workerBABl6e4SD42XOWPhVm+/0mi1Bd1u7");
+});
+
+test("each worker outranks all before it, and a former standby none", async () => {
+  const list = new Checklist();
+  const owner = priority(await list.restart(route(1, 2), offer), 1);
+  expect(list.lacksStandby(route(1, 2))).toBe(true);
+  await list.amend(route(1, 2), offer, route(1, 2));
+  expect([list.lacksStandby(route(1, 2)), list.lacksStandby(route(1))]).toEqual([false, false]);
+  expect(list.lacksStandby({ ...route(1, 2), standby: 9n })).toBe(true);
+
+  const replaced = await list.amend(route(1, 3), offer, route(1, 3));
+  const standby = priority(replaced, 3);
+  expect(priority(replaced, 2)).toBeLessThan(owner);
+  expect(standby).toBeGreaterThan(owner);
+  expect([list.isOwners(owner), list.isOwners(standby)]).toEqual([true, false]);
+
+  expect([list.promotes(route(2)), list.promotes(route(3))]).toEqual([false, true]);
+  expect([list.isOwners(owner), list.isOwners(standby)]).toEqual([false, true]);
+  expect(priority(await list.restart(route(1), offer), 1)).toBeGreaterThan(standby);
+});

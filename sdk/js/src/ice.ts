@@ -1,0 +1,124 @@
+import type { Route } from "./gen/signalpb/signal_pb.js";
+import { type RemoteIce, splitAddress } from "./sdp.js";
+
+const digits = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/";
+
+// Above every local candidate's, so that pairs rank by the way that they take before they rank by
+// their worker. Chromium then stops checking the standby through TURN when it has a direct way.
+const firstPriority = 2_124_000_000;
+/** The priorities that one worker's addresses share. */
+const prioritySpan = 8;
+
+/** What a browser calls the worker, to be controlled by it. That tells any worker the browser's password. */
+export async function controlledUfrag(route: Route, offer: string, generation: number): Promise<string> {
+  const own = (field: string) => new RegExp(`^a=ice-${field}:(\\S+)`, "m").exec(offer)?.[1] ?? "";
+  const count = [12, 6, 0].map((shift) => digits[(generation >> shift) & 63]).join("");
+  const key = new TextEncoder().encode(route.icePassword + count + own("ufrag"));
+  const mask = new Uint8Array(await crypto.subtle.digest("SHA-512", key));
+  const masked = [...`${own("pwd")}AA`].map(
+    (digit, at) => digits[(digits.indexOf(digit) + (mask[at] ?? 0)) & 63],
+  );
+  return route.iceUfrag + count + masked.join("");
+}
+
+function candidates(addresses: string[], best: number): string[] {
+  return addresses.slice(0, prioritySpan).map((address, rank) => {
+    const { host, port } = splitAddress(address);
+    return `candidate:${best - rank} 1 udp ${best - rank} ${host} ${port} typ host`;
+  });
+}
+
+/** An ICE-lite worker, toward which the browser chooses the pair. */
+export function lite(route: Route): RemoteIce {
+  const { iceUfrag: ufrag, icePassword: password } = route;
+  return { lite: true, ufrag, password, candidates: candidates(route.addresses, 2_000_000) };
+}
+
+type Standby = Pick<Route, "standby" | "standbyAddresses">;
+const nobody: Standby = { standby: 0n, standbyAddresses: [] };
+
+/**
+ * Checklist has the workers that a controlled browser has been told of: the room's owner, and its standby.
+ * Each outranks all before it. Firefox takes no nomination of a lower pair, and Chromium does not keep one.
+ */
+export class Checklist {
+  #generation = 0;
+  /** The highest priority of the owner's addresses. */
+  #owner = firstPriority;
+  #standby: Standby = nobody;
+
+  /** Lists a new owner, or the same one again. */
+  restart(route: Route, offer: string, standby = nobody): Promise<RemoteIce> {
+    this.#owner += 2 * prioritySpan;
+    return this.#next(route, offer, standby, candidates(route.addresses, this.#owner));
+  }
+
+  /**
+   * Lists only a new standby. That is for libwebrtc, which keeps its pair to an address that is left out, and
+   * replaces that to one that is listed again. So the former standby is, with a priority too low to be checked.
+   */
+  amend(route: Route, offer: string, standby: Standby): Promise<RemoteIce> {
+    const former = this.#standby.standbyAddresses.filter((each) => !standby.standbyAddresses.includes(each));
+    return this.#next(route, offer, standby, candidates(former, prioritySpan));
+  }
+
+  async #next(route: Route, offer: string, standby: Standby, others: string[]): Promise<RemoteIce> {
+    this.#standby = standby;
+    return {
+      lite: false,
+      candidates: [...others, ...candidates(standby.standbyAddresses, this.#owner + prioritySpan)],
+      ufrag: await controlledUfrag(route, offer, ++this.#generation),
+      password: route.icePassword,
+    };
+  }
+
+  /** Takes a new owner's route, and tells whether that was the standby. */
+  promotes(route: Route): boolean {
+    if (route.addresses.join() !== this.#standby.standbyAddresses.join()) return false;
+    this.#owner += prioritySpan;
+    this.#standby = nobody;
+    return true;
+  }
+
+  lacksStandby({ standby }: Route): boolean {
+    return standby !== 0n && standby !== this.#standby.standby;
+  }
+
+  /** Tells whether a remote candidate is the owner's. */
+  isOwners(priority: number): boolean {
+    return priority <= this.#owner && priority > this.#owner - prioritySpan;
+  }
+}
+
+/** Tells Chromium and Safari from Firefox, whose candidates have no generation. */
+export function isLibwebrtc(connection: RTCPeerConnection): boolean {
+  return /^a=candidate:.* generation \d/m.test(connection.localDescription?.sdp ?? "");
+}
+
+/** Has a new connection answer an empty offer, since whoever answers first is the controlled agent. */
+export async function giveUpControl(connection: RTCPeerConnection): Promise<void> {
+  const offer = (...lines: string[]) => {
+    const sdp = ["v=0", "o=- 1 0 IN IP4 0.0.0.0", "s=-", "t=0 0", ...lines, ""].join("\r\n");
+    return connection.setRemoteDescription({ type: "offer", sdp });
+  };
+  // Chromium insists on a bundle, and Firefox refuses one whose only section is closed.
+  await offer().catch(() => offer("a=group:BUNDLE x", "m=audio 0 UDP/TLS/RTP/SAVPF 0", "a=mid:x"));
+  await connection.setLocalDescription();
+}
+
+/** Restarts the browser's side of ICE by an offer in the worker's name. With one of its own, Chromium would take control. */
+export async function restartControlled(connection: RTCPeerConnection): Promise<void> {
+  const sdp = connection.remoteDescription?.sdp
+    .replace(/^a=candidate:.*\r\n/gm, "")
+    .replace(/^a=ice-ufrag:.*/gm, "a=ice-ufrag:none");
+  await connection.setRemoteDescription({ type: "offer", sdp });
+  await connection.setLocalDescription();
+}
+
+/** Returns the priority of the remote candidate that media is sent to, if there is one. */
+export async function selectedPriority(connection: RTCPeerConnection): Promise<number | undefined> {
+  const ice = connection.getReceivers()[0]?.transport?.iceTransport;
+  if (ice?.getSelectedCandidatePair) return ice.getSelectedCandidatePair()?.remote.priority ?? undefined;
+  const stats = await connection.getStats().catch(() => new Map());
+  return stats.get([...stats.values()].find(({ selected }) => selected)?.remoteCandidateId)?.priority;
+}

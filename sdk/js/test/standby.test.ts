@@ -1,0 +1,129 @@
+// One call between Chromium and Firefox, each behind a NAT, which standbys take over.
+import { afterAll, afterEach, beforeAll, beforeEach, expect, test } from "vitest";
+import { type Fault, unrelatedMs } from "../page/dev.js";
+import { isStun, Link } from "./link.js";
+import { Participant, sleep, total } from "./participant.js";
+import { useRig } from "./rig.js";
+
+const rig = useRig();
+const links = [new Link(), new Link()] as const;
+let call: Participant[];
+let struck = 0;
+
+const both = <Result>(act: (browser: Participant) => Promise<Result>) => Promise.all(call.map(act));
+const flowing = () =>
+  both((browser) =>
+    Promise.all([browser.sees(`${call.find((other) => other !== browser)?.name} camera`), browser.hears(1)]),
+  );
+const lost = () =>
+  both(async (browser) =>
+    total(
+      [...(await browser.inbound("audio")), ...(await browser.inbound("video"))],
+      (slot) => slot.packetsLost,
+    ),
+  );
+
+function cutSignalling(cut: boolean): void {
+  for (const link of links) link.signallingCut = cut;
+}
+
+/** Breaks the room's worker, and returns what waits until both browsers have been told of the next. */
+async function strike(fault: Fault, forMs = 1): Promise<() => Promise<void>> {
+  const [worker = ""] = await both((browser) => browser.worker());
+  await expect
+    .poll(async () => (await rig.cluster.dev.config())?.down, { interval: 10 })
+    .not.toContain(worker);
+  const handoffs = () => both(async (browser) => (await browser.events(/^handoff/)).length);
+  const before = await handoffs();
+  struck = await rig.cluster.dev.fault(fault, worker, forMs);
+  const told = async () => (await handoffs()).every((count, index) => count > (before[index] ?? 0));
+  return async () => await expect.poll(told, { interval: 10, timeout: 20_000 }).toBe(true);
+}
+
+async function join(engine: "chromium" | "firefox", link: Link): Promise<Participant> {
+  const url = await Promise.all(rig.cluster.gateways.map((gateway) => link.toGateway(gateway)));
+  const browser = await Participant.join(rig, engine, "call", engine, { link, url });
+  await browser.publish();
+  return browser;
+}
+
+beforeAll(async () => {
+  call = await Promise.all([join("chromium", links[0]), join("firefox", links[1])]);
+});
+
+beforeEach(async () => {
+  await Promise.all([sleep(struck + unrelatedMs - Date.now()), flowing()]);
+  await both((browser) => browser.standsBy());
+});
+
+afterEach(async () => {
+  for (const browser of call) {
+    expect(await browser.connections(), `${browser.name}'s connections and handshakes`).toEqual([1, 1]);
+    expect(await browser.events(/^(left|error|closed)/)).toEqual([]);
+  }
+});
+
+afterAll(() => {
+  for (const link of links) link.close();
+});
+
+test("standbys are replaced without the loss of a packet", async () => {
+  const [before, [owner]] = [await lost(), await both((browser) => browser.worker())];
+  const standbys = () => both((browser) => browser.standby());
+  const first = await standbys();
+  await Promise.all(
+    ["w1", "w2", "w3"].map((each) => each === owner || rig.cluster.dev.fault("kill", each, 1)),
+  );
+  await expect
+    .poll(async () => (await standbys()).every((now, index) => now && now !== first[index]))
+    .toBe(true);
+  await flowing();
+  expect(await lost()).toEqual(before);
+});
+
+test("a kill needs no signalling", async () => {
+  cutSignalling(true);
+  const told = await strike("kill");
+  await flowing();
+  cutSignalling(false);
+  await told();
+});
+
+test("a pause needs none either, and the zombie wins nobody back", async () => {
+  cutSignalling(true);
+  const told = await strike("pause", 1500);
+  await flowing();
+  await rig.cluster.whole();
+  await flowing();
+  cutSignalling(false);
+  await told();
+});
+
+test("a nomination that never comes is followed by an ICE restart", async () => {
+  for (const link of links) {
+    // All copies of a check have one transaction id.
+    let first: string | undefined;
+    link.drops = (datagram) => {
+      if (!isStun(datagram) || !datagram.includes("00250000c0010004", 20, "hex")) return false;
+      first ??= datagram.toString("hex", 8, 20);
+      return datagram.toString("hex", 8, 20) === first;
+    };
+  }
+  await strike("kill");
+  await flowing();
+  for (const browser of call) {
+    const frames = Object.entries(await browser.shown(struck)).find(([name]) => name.endsWith("camera"))?.[1];
+    expect(frames?.find(({ captured = 0 }) => captured > struck + 100)?.at).toBeLessThan(struck + 2000);
+  }
+});
+
+test("slots roll to fresh SSRCs after takeovers that deliver nothing", async () => {
+  const ssrcs = () => both(async (browser) => (await browser.inbound("video")).map(({ ssrc }) => ssrc));
+  const before = await ssrcs();
+  for (const link of links) link.drops = (datagram) => !isStun(datagram);
+  for (let kills = 0; kills < 3; kills++) await (await strike("kill"))();
+  for (const link of links) link.drops = () => false;
+  await flowing();
+  for (const [index, after] of (await ssrcs()).entries())
+    expect(after.filter((ssrc) => !before[index]?.includes(ssrc))).toHaveLength(1);
+});
