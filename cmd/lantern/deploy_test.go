@@ -24,6 +24,7 @@ func TestShippedConfigurationsParse(t *testing.T) {
 }
 
 func TestTheShippedRelayStartsAsItsUnitSays(t *testing.T) {
+	t.Setenv("LANTERN_TURN_SECRET_FILE", "meant for a gateway")
 	unit, err := os.ReadFile("../../deploy/systemd/lantern-relay@.service")
 	if err != nil {
 		t.Fatal(err)

@@ -243,7 +243,7 @@ func TestTheHelmChart(t *testing.T) {
 		for role, fits := range map[string]func(commandLine) bool{
 			"relay": func(line commandLine) bool {
 				cfg, err := line.Relay.config()
-				return err == nil && cfg.Listen.String() == "10.0.0.7:7301" && len(line.Relay.TurnPeer) == 2
+				return err == nil && cfg.Listen.String() == "10.0.0.7:7301" && line.Relay.Turn != ""
 			},
 			"worker": func(line commandLine) bool {
 				return line.Worker.RelayOnly && fmt.Sprint(line.Worker.Relay) == "[{[203.0.113.5:3478 [2001:db8::5]:3478] [relays.default.svc.cluster.local.:7301]}]"

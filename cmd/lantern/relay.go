@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/netip"
 	"runtime"
-	"slices"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/credentials"
@@ -26,11 +25,10 @@ type relayCommand struct {
 	Loops      uint8         `placeholder:"N" help:"Forwarding loops. The default is one for each core."`
 	Grace      time.Duration `default:"15s" help:"How long to go on taking clients' packets after SIGTERM, while /readyz has them sent elsewhere."`
 
-	Turn           string           `and:"turn" placeholder:"[HOST]:PORT" help:"Where to serve TURN over TLS, for networks that pass nothing else."`
-	TurnPeer       []netip.AddrPort `and:"turn" placeholder:"IP:PORT" help:"This relay's public addresses, as in the workers' --relay. TURN reaches nothing else."`
-	TurnSecretFile string           `and:"turn" placeholder:"FILE" help:"Holds the secret of the gateways' --turn-secret-file."`
-	TLSCert        string           `name:"tls-cert" and:"turn" placeholder:"FILE" help:"The PEM certificate chain for --turn. A renewed file is picked up."`
-	TLSKey         string           `name:"tls-key" and:"turn" placeholder:"FILE" help:"The certificate's PEM key."`
+	Turn           string `placeholder:"[HOST]:PORT" help:"Where to serve TURN over TLS, for networks that pass nothing else."`
+	TurnSecretFile string `placeholder:"FILE" help:"Holds the secret of the gateways' --turn-secret-file."`
+	TLSCert        string `name:"tls-cert" placeholder:"FILE" help:"The PEM certificate chain for --turn. A renewed file is picked up."`
+	TLSKey         string `name:"tls-key" placeholder:"FILE" help:"The certificate's PEM key."`
 }
 
 // udpAddress reads a flag's [HOST]:PORT.
@@ -55,8 +53,8 @@ func (c *relayCommand) config() (relay.Config, error) {
 	}
 	if c.Turn != "" {
 		found = append(found, checkListen("--turn", c.Turn))
-		if len(c.TurnPeer) == 0 || slices.ContainsFunc(c.TurnPeer, func(peer netip.AddrPort) bool { return unreachable(peer.Addr()) }) {
-			found = append(found, errors.New("--turn-peer must be an address that clients can send to"))
+		if c.TurnSecretFile == "" || c.TLSCert == "" || c.TLSKey == "" {
+			found = append(found, errors.New("--turn needs --turn-secret-file, --tls-cert and --tls-key"))
 		}
 	}
 	return relay.Config{Listen: listen, Media: media, Ops: c.Ops, Loops: cmp.Or(int(c.Loops), runtime.GOMAXPROCS(0)), Grace: c.Grace}, mistakes(found...)
@@ -75,7 +73,7 @@ func (c *relayCommand) Run(ctx context.Context) error {
 		cfg.Keys = append(cfg.Keys, key)
 	}
 	if c.Turn != "" {
-		cfg.TURN = &relay.TURN{Listen: c.Turn, Peers: c.TurnPeer}
+		cfg.TURN = &relay.TURN{Listen: c.Turn}
 		if cfg.TURN.Secret, err = secret.Read(c.TurnSecretFile); err != nil {
 			return secretError(fmt.Errorf("the TURN secret: %w", err))
 		}

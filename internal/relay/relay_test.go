@@ -27,7 +27,7 @@ func (p *pool) withTURN(t testing.TB) *pool {
 	site := httptest.NewTLSServer(nil)
 	defer site.Close()
 	p.configs[0].TURN = &TURN{
-		Listen: ports(t, 1)[0].String(), TLS: &tls.Config{Certificates: site.TLS.Certificates}, Secret: []byte(turnSecret), Peers: []netip.AddrPort{p.media},
+		Listen: ports(t, 1)[0].String(), TLS: &tls.Config{Certificates: site.TLS.Certificates}, Secret: []byte(turnSecret),
 	}
 	return p
 }
@@ -267,9 +267,6 @@ func TestTURNNeedsCredentialsAndReachesOnlyTheRelay(t *testing.T) {
 	connect(t, c, o)
 	if _, err := conn.WriteTo(stray, neighbour.LocalAddr()); err != nil {
 		t.Fatal(err)
-	}
-	if _, err := conn.WriteTo(stray, &net.UDPAddr{IP: net.IPv4(127, 0, 0, 2), Port: int(p.media.Port())}); err == nil {
-		t.Error("another IP address was permitted")
 	}
 	deliver(t, c.send, &o.inbox, media(1, 1))
 	_ = neighbour.SetReadDeadline(time.Now().Add(10 * time.Millisecond))

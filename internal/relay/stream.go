@@ -22,8 +22,7 @@ const (
 	maxPacket = udp.MaxDatagram - tunnel.HeaderSize
 	// maxBacklog bounds the bytes that wait for a slow connection. It holds a large keyframe.
 	maxBacklog = 512 << 10
-	// A stream's first check waits for its flow to be announced, as a client does not repeat a check over TCP.
-	checkPatience, checkRetry = 2 * tunnel.Interval, 10 * time.Millisecond
+	checkRetry = 10 * time.Millisecond
 )
 
 // stream is a client's connection, by ICE-TCP or TURN. One goroutine calls receive, and another next.
@@ -33,6 +32,8 @@ type stream struct {
 	ctx  context.Context
 	end  context.CancelFunc
 
+	// patience is how long a check waits for its flow to be announced.
+	patience time.Duration
 	admitted bool
 
 	mu sync.Mutex
@@ -63,7 +64,7 @@ func (s *stream) receive(packet []byte) {
 
 func (s *stream) admit(packet []byte) bool {
 	r := s.loop.relay
-	for until := r.now() + checkPatience; stun.IsMessage(packet) && r.now() < until && s.ctx.Err() == nil; time.Sleep(checkRetry) {
+	for until := r.now() + s.patience; stun.IsMessage(packet) && s.ctx.Err() == nil; time.Sleep(checkRetry) {
 		r.mu.RLock()
 		check, authentic := r.table.Verify(packet, new(ice.Message))
 		r.mu.RUnlock()
@@ -71,6 +72,9 @@ func (s *stream) admit(packet []byte) bool {
 			context.AfterFunc(s.ctx, func() { r.keeper.dismiss(s.from, s) })
 			s.loop.sendUp(s.from, packet)
 			return true
+		}
+		if r.now() >= until {
+			break
 		}
 	}
 	dropsNoFlow.Inc()

@@ -7,6 +7,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/lanternwork/lantern/internal/relay/tunnel"
 )
 
 // writeTimeout ends a connection whose client has stopped reading. Keep-alives end one that is idle and dead.
@@ -22,6 +24,7 @@ func (r *relay) serveTCP(ctx context.Context, d *door) {
 			return
 		}
 		s := r.openStream(ctx, conn.RemoteAddr().(*net.TCPAddr).AddrPort())
+		s.patience = 2 * tunnel.Interval // A client does not repeat a check over TCP.
 		context.AfterFunc(s.ctx, func() { _ = conn.Close() })
 		served.Go(func() {
 			defer s.Close()

@@ -8,8 +8,8 @@ import (
 	"errors"
 	"net"
 	"net/netip"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pion/logging"
@@ -20,20 +20,21 @@ import (
 const maxAllocations = 32
 
 // TURN describes a relay's TURN server (RFC 8656), for networks that pass only TLS.
-// An allocation has no socket. It leads into the relay's own table, as an ICE-TCP connection does.
+// An allocation has no socket. It leads into the relay's own table, as an ICE-TCP connection does,
+// whatever peer the client names. So it can reach no other host, and needs no list of those that are permitted.
 type TURN struct {
 	Listen string
 	TLS    *tls.Config
 	// Secret is the one with which gateways make credentials.
 	Secret []byte
-	// Peers are the relay's addresses as clients are told them, and all that an allocation can reach.
-	Peers []netip.AddrPort
 }
 
 // allocator is a turn.RelayAddressGenerator.
 type allocator struct {
 	relay *relay
 	ctx   context.Context
+	// ip is the one that the server is bound to.
+	ip netip.Addr
 
 	mu     sync.Mutex
 	byUser map[string]int
@@ -43,18 +44,16 @@ type allocator struct {
 func (r *relay) serveTURN(ctx context.Context, d *door) error {
 	silent := &logging.DefaultLoggerFactory{DefaultLogLevel: logging.LogLevelDisabled} // Any stranger could fill the log.
 	_, err := turn.NewServer(turn.ServerConfig{
-		Realm:         "lantern",
-		LoggerFactory: silent,
-		AuthHandler:   turn.LongTermTURNRESTAuthHandler(string(r.TURN.Secret), silent.NewLogger("turn")),
+		Realm:               "lantern",
+		LoggerFactory:       silent,
+		StrictAddressFamily: true,
+		AuthHandler:         turn.LongTermTURNRESTAuthHandler(string(r.TURN.Secret), silent.NewLogger("turn")),
 		EventHandler: turn.EventHandler{
 			OnAllocationCreated: func(client, _ net.Addr, _, _, _ string, _ net.Addr, _ int) { d.prove(client) },
 		},
 		ListenerConfigs: []turn.ListenerConfig{{
 			Listener:              tls.NewListener(d, r.TURN.TLS),
-			RelayAddressGenerator: &allocator{relay: r, ctx: ctx, byUser: map[string]int{}},
-			PermissionHandler: func(_ net.Addr, peer net.IP) bool {
-				return slices.ContainsFunc(r.TURN.Peers, func(own netip.AddrPort) bool { return peer.Equal(own.Addr().AsSlice()) })
-			},
+			RelayAddressGenerator: &allocator{relay: r, ctx: ctx, ip: d.Addr().(*net.TCPAddr).AddrPort().Addr().Unmap(), byUser: map[string]int{}},
 		}},
 	})
 	return err
@@ -71,11 +70,6 @@ func (*allocator) AllocateListener(turn.AllocateListenerConfig) (net.Listener, n
 func (*allocator) AllocateConn(turn.AllocateConnConfig) (net.Conn, error) { return nil, errNoTCP }
 
 func (a *allocator) AllocatePacketConn(wanted turn.AllocateListenerConfig) (net.PacketConn, net.Addr, error) {
-	peers := a.relay.TURN.Peers
-	i := slices.IndexFunc(peers, func(own netip.AddrPort) bool { return own.Addr().Is6() == (wanted.Network == "udp6") })
-	if i < 0 {
-		return nil, nil, errors.New("the relay has no address of that IP version")
-	}
 	if !a.count(wanted.UserID, 1) {
 		return nil, nil, errors.New("too many allocations")
 	}
@@ -84,11 +78,22 @@ func (a *allocator) AllocatePacketConn(wanted turn.AllocateListenerConfig) (net.
 	rand.Read(name[8:])
 	s := a.relay.openStream(a.ctx, netip.AddrPortFrom(netip.AddrFrom16(name), discardPort))
 	context.AfterFunc(s.ctx, func() { a.count(wanted.UserID, -1) })
-	conn := &allocation{stream: s, peer: peers[i], port: 1<<15 | binary.BigEndian.Uint16(name[8:])}
+	conn := &allocation{stream: s, address: netip.AddrPortFrom(a.ipFor(wanted.Network == "udp6"), 1<<15|binary.BigEndian.Uint16(name[8:]))}
 	return conn, conn.LocalAddr(), nil
 }
 
 const discardPort = 9
+
+// ipFor returns the address that an allocation claims to have. Nothing is sent there, but a client pairs it only with peers of its kind.
+func (a *allocator) ipFor(ipv6 bool) netip.Addr {
+	switch {
+	case !a.ip.IsUnspecified() && a.ip.Is6() == ipv6:
+		return a.ip
+	case ipv6:
+		return netip.MustParseAddr("2001:db8::1")
+	}
+	return netip.MustParseAddr("192.0.2.1")
+}
 
 // count changes a user's number of allocations, unless that would be too many.
 func (a *allocator) count(user string, by int) bool {
@@ -105,10 +110,10 @@ func (a *allocator) count(user string, by int) bool {
 
 // allocation is the net.PacketConn that stands for an allocation's socket. Its one peer is the relay.
 type allocation struct {
-	stream *stream
-	peer   netip.AddrPort
-	// port only tells a client's allocations apart.
-	port uint16
+	stream  *stream
+	address netip.AddrPort
+	// peer is what the client called the relay in its first authentic check.
+	peer atomic.Pointer[net.UDPAddr]
 	// unread is what is left of frames.
 	frames, unread []byte
 }
@@ -123,18 +128,22 @@ func (a *allocation) ReadFrom(packet []byte) (int, net.Addr, error) {
 	end := 2 + int(binary.BigEndian.Uint16(a.unread))
 	size := copy(packet, a.unread[2:end])
 	a.unread = a.unread[end:]
-	return size, net.UDPAddrFromAddrPort(a.peer), nil
+	return size, a.peer.Load(), nil
 }
 
 func (a *allocation) WriteTo(packet []byte, to net.Addr) (int, error) {
-	if peer, ok := to.(*net.UDPAddr); ok && peer.Port == int(a.peer.Port()) && peer.IP.Equal(a.peer.Addr().AsSlice()) {
+	peer := to.(*net.UDPAddr).AddrPort()
+	if !a.stream.admitted {
+		a.peer.Store(net.UDPAddrFromAddrPort(peer))
+	}
+	if peer == a.peer.Load().AddrPort() {
 		a.stream.receive(packet)
 	}
 	return len(packet), nil
 }
 
 func (a *allocation) LocalAddr() net.Addr {
-	return net.UDPAddrFromAddrPort(netip.AddrPortFrom(a.peer.Addr(), a.port))
+	return net.UDPAddrFromAddrPort(a.address)
 }
 
 func (a *allocation) Close() error {

@@ -71,7 +71,6 @@ secret-file: [/credentials/secret]
 ops: ":7311"
 {{- if .Values.relay.turn.host }}
 turn: ":5349"
-turn-peer: {{ include "lantern.relayAddresses" . | splitList "," | toJson }}
 turn-secret-file: /turn/secret
 tls-cert: /tls/tls.crt
 tls-key: /tls/tls.key
