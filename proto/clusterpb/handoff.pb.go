@@ -1085,12 +1085,15 @@ func (x *Segment) GetUnused() uint32 {
 }
 
 type InboundState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ssrc          uint32                 `protobuf:"varint,1,opt,name=ssrc,proto3" json:"ssrc,omitempty"`
-	Mid           string                 `protobuf:"bytes,2,opt,name=mid,proto3" json:"mid,omitempty"`
-	Rid           string                 `protobuf:"bytes,3,opt,name=rid,proto3" json:"rid,omitempty"`
-	Rtx           bool                   `protobuf:"varint,4,opt,name=rtx,proto3" json:"rtx,omitempty"`
-	Window        *Window                `protobuf:"bytes,5,opt,name=window,proto3" json:"window,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Ssrc   uint32                 `protobuf:"varint,1,opt,name=ssrc,proto3" json:"ssrc,omitempty"`
+	Mid    string                 `protobuf:"bytes,2,opt,name=mid,proto3" json:"mid,omitempty"`
+	Rid    string                 `protobuf:"bytes,3,opt,name=rid,proto3" json:"rid,omitempty"`
+	Rtx    bool                   `protobuf:"varint,4,opt,name=rtx,proto3" json:"rtx,omitempty"`
+	Window *Window                `protobuf:"bytes,5,opt,name=window,proto3" json:"window,omitempty"`
+	// The newest RTP timestamp, and when it came. They are set only if the log has yet to hear of the stream.
+	Timestamp     uint32 `protobuf:"varint,6,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Time          int64  `protobuf:"varint,7,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1158,6 +1161,20 @@ func (x *InboundState) GetWindow() *Window {
 		return x.Window
 	}
 	return nil
+}
+
+func (x *InboundState) GetTimestamp() uint32 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *InboundState) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
 }
 
 type LayerState struct {
@@ -1604,13 +1621,15 @@ const file_clusterpb_handoff_proto_rawDesc = "" +
 	"\aceiling\x18\f \x01(\rR\aceiling\x12\x16\n" +
 	"\x06capped\x18\r \x01(\bR\x06capped\x12#\n" +
 	"\rceiling_frame\x18\x0e \x01(\rR\fceilingFrame\x12\x16\n" +
-	"\x06unused\x18\x0f \x01(\rR\x06unused\"\x89\x01\n" +
+	"\x06unused\x18\x0f \x01(\rR\x06unused\"\xbb\x01\n" +
 	"\fInboundState\x12\x12\n" +
 	"\x04ssrc\x18\x01 \x01(\rR\x04ssrc\x12\x10\n" +
 	"\x03mid\x18\x02 \x01(\tR\x03mid\x12\x10\n" +
 	"\x03rid\x18\x03 \x01(\tR\x03rid\x12\x10\n" +
 	"\x03rtx\x18\x04 \x01(\bR\x03rtx\x12/\n" +
-	"\x06window\x18\x05 \x01(\v2\x17.lantern.cluster.WindowR\x06window\"\xa2\x03\n" +
+	"\x06window\x18\x05 \x01(\v2\x17.lantern.cluster.WindowR\x06window\x12\x1c\n" +
+	"\ttimestamp\x18\x06 \x01(\rR\ttimestamp\x12\x12\n" +
+	"\x04time\x18\a \x01(\x03R\x04time\"\xa2\x03\n" +
 	"\n" +
 	"LayerState\x12\x14\n" +
 	"\x05track\x18\x01 \x01(\rR\x05track\x12\x14\n" +
