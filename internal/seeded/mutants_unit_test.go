@@ -15,8 +15,9 @@ var unitMutants = []struct {
 	rule, pkg, test string
 	edits           edits
 }{
-	{"a partition's packets leave within its turn", "media/plane", "TestAStolenCoreHoldsUpOnlyTheRoomsThatItWasServing", edits{mutate.Skip("flush-before-release")}},
+	{"a partition's packets leave within its turn", "media/plane", "TestAPartitionsPacketsLeaveBeforeAnotherLoopCanTakeIt", edits{mutate.Skip("flush-before-release")}},
 	{"a partition has one turn at a time", "media/plane", "TestCamerasThatComeOnLateAreServedByAllCores", edits{mutate.Statement("one-turn-at-a-time", "first = true")}},
+	{"a partition is its owner's until it starts", "media/plane", "TestNoLoopTakesAPartitionThatItsOwnerStillHas", edits{mutate.Skip("owners-turn")}},
 	{"a partition that waits gets another loop", "media/plane", "TestCamerasThatComeOnLateAreServedByAllCores", edits{mutate.False("recruit")}},
 	{"a stall empties the sockets", "media/plane", "TestNoCoreSendsAfterAStallUntilItHearsFromAClient", edits{mutate.Skip("stalled-socket")}},
 	{"a stall empties the inboxes", "media/plane", "TestNoCoreSendsAfterAStallUntilItHearsFromAClient", edits{mutate.Value("stalled-inbox", "part.closed")}},

@@ -258,3 +258,32 @@ func TestATakeoverOfManyRoomsHoldsUpNoBystander(t *testing.T) {
 		}
 	}
 }
+
+// flushWatcher calls a function at each flush that has something to send.
+type flushWatcher struct {
+	stubSocket
+	queued   bool
+	flushing func()
+}
+
+func (w *flushWatcher) Queue(udp.Path, []byte) { w.queued = true }
+
+func (w *flushWatcher) Flush() {
+	if w.queued {
+		w.queued = false
+		w.flushing()
+	}
+}
+
+func TestAPartitionsPacketsLeaveBeforeAnotherLoopCanTakeIt(t *testing.T) {
+	s, flushes := newSharedLoop(0), 0
+	s.loop.socket = &flushWatcher{flushing: func() {
+		if flushes++; s.peers[listener].partition.loop == nil {
+			t.Error("packets left after their partition's turn")
+		}
+	}}
+	s.film(talker, 1, true)
+	if s.loop.Pass(); flushes == 0 {
+		t.Error("nothing was sent")
+	}
+}

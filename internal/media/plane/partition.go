@@ -87,6 +87,8 @@ func newPartition(r *Room, at *placement) *partition {
 	}
 	part.media = forward.NewRoom(part, r.config.Settings(), r.config.Epoch, part.now())
 	part.layers.Store(media.MaxLayers)
+	// The owner has the first turn. Siblings that start before this one may post to it meanwhile.
+	part.inbox.scheduled = true //mutant:owners-turn
 	return part
 }
 
@@ -102,8 +104,6 @@ func (part *partition) start() {
 	if p.pace.hear(now); part.inherited && part.first {
 		p.pace.eagerUntil.set(now + eagerSpan)
 	}
-	// Loops can find it from here on, but none has it before it is queued.
-	part.inbox.scheduled = true
 	p.timers.add(part)
 	p.stalls.arm(now)
 	p.queue.push(now, part)

@@ -162,3 +162,22 @@ func TestEveryPartitionComesToPlayTheTalkersThatAreAnnounced(t *testing.T) {
 		t.Errorf("%v are announced, and the second partition plays %v", announced, played)
 	}
 }
+
+// A room's partitions start one by one, and the first may at once have something to tell the others.
+func TestNoLoopTakesAPartitionThatItsOwnerStillHas(t *testing.T) {
+	plane := New(func() time.Duration { return time.Hour }, nil, testKeys{})
+	loop := addLoop(plane, &stubSocket{})
+	room, _ := bareRoom(plane)
+	second, turns := room.spread().partition, 0
+	second.postRoutine(inTurn(func(*partition) { turns++ }))
+	if loop.Pass(); turns > 0 {
+		t.Fatal("it had a turn before it started")
+	}
+	second.postRoutine(inTurn(func(*partition) { turns++ }))
+	if room.Start(); len(plane.queue.waiting) != 2 {
+		t.Fatalf("two partitions have %d places in the queue", len(plane.queue.waiting))
+	}
+	if loop.Pass(); turns != 2 {
+		t.Errorf("%d of the 2 commands that waited for it were carried out", turns)
+	}
+}
