@@ -88,7 +88,7 @@ type Config struct {
 }
 
 // Trace exposes the protocol underneath. Its hooks run in order with the other
-// callbacks, except CheckDelay, Waited and Opened, which must not call the client.
+// callbacks, except CheckDelay, Waited, Queued and Opened, which must not call the client.
 type Trace struct {
 	// Received sees every message from a gateway, before the epoch gate.
 	Received func(*signalpb.ServerMessage)
@@ -97,6 +97,8 @@ type Trace struct {
 	// Keys is called after each handshake. Datagrams under these keys may have
 	// reached the socket already.
 	Keys func(Keys)
+	// FrameBytes, if not 0, lets OnFrame have only this much of the start of a VP8 frame. That spares a load generator the copying.
+	FrameBytes int
 	// Answered is called at the first STUN answer on each new route.
 	Answered func(epoch uint64)
 	// CheckDelay says how long to wait before the first ICE check of a route. A
@@ -106,6 +108,9 @@ type Trace struct {
 	// Waited says how long ago the datagram that is being received arrived, and the client
 	// dates it by that. A socket that is read late needs it, or the worker takes the delay for congestion.
 	Waited func() time.Duration
+	// Queued is for a socket that paces video. It reports whether the packet with a transport-wide sequence
+	// number has yet to leave. As in a browser, such a packet is not sent again.
+	Queued func(sequence uint16) bool
 	// Opened is for a socket that authenticates SRTP by itself, with the keys that Keys gave it. If it reports true, the
 	// datagram has been authenticated under that index, and comes decrypted and without its tag.
 	// The client still takes it only if it would have tried the same index.

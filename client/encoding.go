@@ -15,6 +15,8 @@ const (
 	maxPayload = 1144
 	// historyAge is the least time for which a packet can be sent again.
 	historyAge = time.Second
+	// historyLimit is the most, as in a browser.
+	historyLimit = 3 * time.Second
 	// maxHistory is as far back as a sequence number can name a packet.
 	maxHistory = 1 << 15
 	markerBit  = 0x80
@@ -52,8 +54,9 @@ type sent struct {
 	index      uint64
 	timestamp  uint32
 	marker     uint8
+	sequence   uint16 // transport-wide, of its last copy
 	at, resent time.Duration
-	payload    []byte
+	payload    []byte // for audio, the whole datagram
 }
 
 func newEncoding(t *Track, layer int) encoding {
@@ -106,7 +109,7 @@ func (e *encoding) send(s Sample, written, now time.Duration) {
 	case e.track.video:
 		e.addFrame(b, s, timestamp, now)
 	default:
-		e.addSound(b, red.Frame{Timestamp: timestamp, Data: s.Data}, s.level())
+		e.addSound(b, red.Frame{Timestamp: timestamp, Data: s.Data}, s.level(), now)
 	}
 	e.report(b, e.track.capturedAt, timestamp, now)
 	b.send()
@@ -120,9 +123,11 @@ func (e *encoding) report(b *burst, at time.Duration, timestamp uint32, now time
 	}
 }
 
-// addSound repeats the last frame too (RFC 2198), as audio is never sent again.
-func (e *encoding) addSound(b *burst, frame red.Frame, level uint8) {
+// addSound repeats the last frame too (RFC 2198), as audio is sent again only after a crash.
+func (e *encoding) addSound(b *burst, frame red.Frame, level uint8, now time.Duration) {
 	const voice = 0x80
+	p := e.remember(now)
+	*p = sent{index: e.media.index, at: now, payload: p.payload[:0]}
 	extension := []byte{voice | level}
 	if red.Fits(e.spoken, frame) {
 		var space [maxPayload]byte
@@ -131,12 +136,18 @@ func (e *encoding) addSound(b *burst, frame red.Frame, level uint8) {
 		e.addMedia(b, opusType, frame.Timestamp, extension, frame.Data)
 	}
 	e.spoken.Keep(frame)
+	if n := len(b.datagrams); n > 0 {
+		p.payload = append(p.payload, b.datagrams[n-1]...)
+	}
 }
 
 // addFrame splits a frame as libwebrtc does: into packets of equal size, the last few a byte longer.
 func (e *encoding) addFrame(b *burst, s Sample, timestamp uint32, now time.Duration) {
 	// The payload descriptor of RFC 7741, section 4.2.
 	const extended, start, hasPictureID, hasTemporal, longPictureID, layerSync = 0x80, 0x10, 0x80, 0x60, 0x80, 0x20
+	if isKeyframe(s.Data) {
+		e.track.keyframeAt = now
+	}
 	if isKeyframe(s.Data) || !e.track.cfg.TemporalLayers {
 		s.Temporal = 0 // every later frame depends on a keyframe
 	}
@@ -170,6 +181,7 @@ func (e *encoding) addVideo(b *burst, timestamp uint32, last bool, descriptor, d
 	}
 	media, _ := e.videoTypes()
 	e.addMedia(b, media|p.marker, timestamp, nil, p.payload)
+	p.sequence = b.t.acknowledged.last
 }
 
 func (e *encoding) videoTypes() (media, rtx uint8) {
@@ -201,23 +213,30 @@ func (e *encoding) addMedia(b *burst, payloadType uint8, timestamp uint32, level
 	b.addRTP(&e.media, append(e.header(b, &e.media, payloadType, timestamp, level), payload...))
 }
 
-// retransmit answers a NACK over RTX (RFC 4588), once in a round trip for each packet.
+// retransmit answers a NACK, once in a round trip for each packet. Video goes over RTX (RFC 4588).
+// Audio has none, and goes as the very same datagram, so that no index protects two packets.
 func (e *encoding) retransmit(nack feedback.Packet, now time.Duration) {
 	t := e.track.c.transport
 	if len(e.history) == 0 || nack.Media() != e.media.ssrc || e.track.silent() {
 		return
 	}
-	b := t.newBurst()
+	b, queued := t.newBurst(), t.c.cfg.Trace.Queued
 	_, rtx := e.videoTypes()
 	for sequence := range nack.Nacked() {
 		p := &e.history[int(sequence)%len(e.history)]
-		if p.at == 0 || uint16(p.index) != sequence || now-p.resent < t.ice.rtt {
+		if p.at == 0 || uint16(p.index) != sequence || now-p.resent < t.ice.rtt || now-p.at > historyLimit ||
+			e.track.video && (t.acknowledged.has(p.sequence) || queued != nil && queued(p.sequence)) {
 			continue
 		}
 		p.resent = now
 		t.c.stats.Retransmitted++
+		if !e.track.video {
+			b.add(append(b.buffer(), p.payload...), nil)
+			continue
+		}
 		packet := binary.BigEndian.AppendUint16(e.header(b, &e.repair, rtx|p.marker, p.timestamp, nil), sequence)
 		b.addRTP(&e.repair, append(packet, p.payload...))
+		p.sequence = t.acknowledged.last
 	}
 	b.send()
 }
@@ -231,8 +250,10 @@ func (e *encoding) header(b *burst, s *outbound, markerAndType uint8, timestamp 
 	h = binary.BigEndian.AppendUint32(h, s.ssrc)
 	h = append(h, 0xbe, 0xde, 0, 0)
 
-	b.t.sequence++
-	h = appendExtension(h, sequenceExtension, []byte{byte(b.t.sequence >> 8), byte(b.t.sequence)})
+	if e.track.video {
+		sequence := b.t.acknowledged.next()
+		h = appendExtension(h, sequenceExtension, []byte{byte(sequence >> 8), byte(sequence)})
+	}
 	h = appendExtension(h, audioLevelExtension, level)
 	if !s.known {
 		rid := uint8(ridExtension)

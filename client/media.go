@@ -3,6 +3,7 @@ package client
 import (
 	"time"
 
+	"github.com/lanternwork/lantern/internal/media"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -39,6 +40,8 @@ type Packet struct {
 	PictureID uint16
 	// Payload is the frame's bytes, without the VP8 payload descriptor. For H.264 it is the RTP payload.
 	Payload []byte
+
+	tag media.Tag
 }
 
 // Frame is one whole encoded frame of a slot.
@@ -90,8 +93,9 @@ type TrackConfig struct {
 
 	// OnLive is called when samples start to be sent: once the track is
 	// acknowledged and the transport is up, and again on each new transport. For
-	// video it is also called when media turns to a crashed worker's successor. Nobody can
-	// see the track until the next keyframe, so make that one whatever the throttle.
+	// video it is also called when media turns to a crashed worker's successor, if the track is H.264
+	// or has had a keyframe in the last 350 ms. Somebody cannot see the track
+	// until the next keyframe, so make that one whatever the throttle.
 	OnLive func()
 	// OnKeyframeRequest asks the encoder for a keyframe on a layer. It follows
 	// each OnLive and each unmute for every layer, and each PLI or FIR for one.

@@ -8,6 +8,7 @@ import (
 	"github.com/pion/rtp"
 	"github.com/pion/rtp/codecs"
 
+	"github.com/lanternwork/lantern/internal/media"
 	"github.com/lanternwork/lantern/internal/media/feedback"
 	"github.com/lanternwork/lantern/internal/media/red"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -38,6 +39,7 @@ type receiver struct {
 
 	// These belong to the turn. The second goes first, if it is marked as Recovered.
 	packet, recovered Packet
+	talkers           []talker
 }
 
 // source is an SSRC that a route has named. Across a roll a slot has several.
@@ -97,7 +99,7 @@ func (r *receiver) find(ssrc uint32) *source {
 // a slot, r.packet is to be delivered there.
 func (r *receiver) receive(d []byte, now time.Duration) (*slot, bool) {
 	c := r.t.c
-	if len(d) < 20 || d[0]&0x0f != 2 { // the epoch and the track are its two CSRCs
+	if len(d) < 20 || d[0]&0x0f < 2 { // the epoch and the track are its first two CSRCs
 		return nil, false
 	}
 	ssrc, epoch := binary.BigEndian.Uint32(d[8:]), c.gate.extend(binary.BigEndian.Uint32(d[12:]))
@@ -144,6 +146,9 @@ func (r *receiver) receive(d []byte, now time.Duration) (*slot, bool) {
 		Origin: Origin{Epoch: epoch, Track: header.CSRC[1], Video: s.video, Slot: s.slot, SSRC: s.ssrc},
 		Index:  index, Timestamp: header.Timestamp, First: true, Last: true,
 		Retransmitted: in == &s.repair, Payload: payloadOf(plain, header),
+	}
+	if len(header.CSRC) > 2 {
+		r.packet.tag = media.Tag(header.CSRC[2])
 	}
 	var to *slot
 	r.recovered.Recovered = false

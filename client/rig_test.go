@@ -18,6 +18,7 @@ import (
 	"github.com/pion/stun/v4"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/media"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -49,6 +50,8 @@ type rig struct {
 	sockets   int // opened so far
 
 	toClient, fromClient *srtp.Context
+	timestamp            uint32
+	tag                  media.Tag
 	transportSequence    uint16
 	payloadType          uint8
 }
@@ -225,6 +228,9 @@ func (r *rig) answerCheck(epoch uint64) {
 func (r *rig) protect(epoch uint64, ssrc uint32, index uint64, marker bool, payload []byte) []byte {
 	r.transportSequence++
 	p := rtp.Packet{Header: rtp.Header{Version: 2, SSRC: ssrc, SequenceNumber: uint16(index), Marker: marker, PayloadType: r.payloadType, CSRC: []uint32{uint32(epoch), 1}}, Payload: payload}
+	if p.Timestamp = r.timestamp; r.tag != 0 {
+		p.CSRC = append(p.CSRC, uint32(r.tag))
+	}
 	if err := p.SetExtension(sequenceExtension, []byte{byte(r.transportSequence >> 8), byte(r.transportSequence)}); err != nil {
 		r.t.Fatal(err)
 	}

@@ -126,6 +126,7 @@ func (t *transport) receiveRTCP(d []byte, now time.Duration) bool {
 			}
 		case feedback.TransportFeedback:
 			t.ice.heard(now)
+			t.acknowledged.take(p)
 		case feedback.Other:
 		}
 	}

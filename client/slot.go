@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/media"
 	"github.com/lanternwork/lantern/internal/media/codec"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -28,35 +29,51 @@ type slot struct {
 	clock  captureClock
 
 	frames *assembler // made at the first packet; belongs to the turn
+	sound  playhead   // belongs to the turn
 }
 
 // deliver runs in a turn, without the client's lock.
 func (s *slot) deliver(p *Packet, now time.Duration) {
 	c := s.r.t.c
 	if s.frames == nil {
-		s.frames = &assembler{emit: c.cfg.OnFrame}
+		s.frames = &assembler{emit: c.cfg.OnFrame, limit: c.cfg.Trace.FrameBytes}
 	}
 	if p.Video {
 		p.Slot -= audioSlots
 	} else if p.Slot >= audioSlots {
 		p.Slot -= c.cfg.VideoSlots
 	}
-	if c.cfg.OnPacket != nil && len(p.Payload) > 0 && !slices.Contains(s.frames.refetching, p.Index) {
-		c.cfg.OnPacket(p)
-	}
 	if !p.Video {
-		s.frames.hand(p, p.Payload)
+		if s.hears(p) {
+			s.show(p)
+			s.frames.hand(p, p.Payload)
+		}
 		return
 	}
+	shown := slices.Contains(s.frames.refetching, p.Index)
 	if s.frames.follow(p) {
 		c.mu.Lock()
 		s.r.refetch(p.SSRC, s.frames.refetching, now)
 		c.mu.Unlock()
 	}
-	if s.frames.push(p, now) {
+	if s.frames.takes(p) {
+		if !shown {
+			s.show(p)
+		}
+		s.frames.push(p, now)
+	} else {
+		s.frames.waiting = cmp.Or(s.frames.waiting, now)
+	}
+	if s.frames.needsKeyframe(now) {
 		c.mu.Lock()
 		s.r.requestKeyframe(p.SSRC)
 		c.mu.Unlock()
+	}
+}
+
+func (s *slot) show(p *Packet) {
+	if onPacket := s.r.t.c.cfg.OnPacket; onPacket != nil && len(p.Payload) > 0 {
+		onPacket(p)
 	}
 }
 
@@ -65,6 +82,7 @@ func (s *slot) deliver(p *Packet, now time.Duration) {
 // no emit it copies nothing, but still knows when a keyframe is needed.
 type assembler struct {
 	emit     func(*Frame)
+	limit    int // as in Trace.FrameBytes
 	frame    Frame
 	partials []*partial
 	parts    int // of all partials
@@ -76,7 +94,9 @@ type assembler struct {
 	floor       uint64 // the index after the last frame released
 	decoding    bool   // a frame has been released on this SSRC
 	nextPicture uint16
-	padding     []uint64 // H.264's, above the floor
+	tag         media.Tag // of the last keyframe
+	jumped      bool      // no frame has been released since a jump in the indexes
+	padding     []uint64  // H.264's, above the floor
 
 	waiting time.Duration // since when nothing could be released, or 0
 	broken  bool          // only a keyframe is likely to help
@@ -104,27 +124,30 @@ func (f *partial) complete() bool {
 	return (f.head.First || f.head.Codec == signalpb.Codec_CODEC_H264) && f.hasLast && uint64(len(f.parts)) == f.last-f.head.Index+1
 }
 
-// push takes a packet that follow has seen, and reports whether to ask for a keyframe.
-func (a *assembler) push(p *Packet, now time.Duration) bool {
+// push takes a packet that follow has seen.
+func (a *assembler) push(p *Packet, now time.Duration) {
 	if p.Index < a.floor {
-		return false
+		return
 	}
 	if len(p.Payload) == 0 {
 		a.padding = append(a.padding, p.Index)
 		a.skipPadding()
 		a.releaseReady(now)
-		return false
+		return
 	}
 	if a.waiting == 0 || p.Keyframe {
 		a.waiting = now
 	}
 	if p.First && p.Last && len(a.partials) == 0 && a.decodable(p) {
 		a.release(p, p.Index, p.Payload, now)
-		return false
+		return
 	}
 	a.add(p)
 	a.releaseReady(now)
+}
 
+// needsKeyframe reports whether to ask for one now.
+func (a *assembler) needsKeyframe(now time.Duration) bool {
 	patience := repairPatience
 	if a.broken || !a.decoding {
 		patience = keyframePatience
@@ -155,7 +178,7 @@ func (a *assembler) follow(p *Packet) (refetch bool) {
 			a.refetching = a.held()
 		}
 		a.discard(func(*partial) bool { return true })
-		a.waiting, a.broken = 0, jumped
+		a.waiting, a.broken, a.jumped = 0, jumped, a.decoding && (a.jumped || jumped)
 	}
 	a.origin, a.highest = p.Origin, max(a.highest, p.Index)
 	return refetch
@@ -208,8 +231,12 @@ func (a *assembler) add(p *Packet) {
 		f.last, f.hasLast = p.Index, true
 	}
 	start := len(f.data)
-	if a.emit != nil {
+	switch {
+	case a.emit == nil:
+	case a.limit == 0 || p.Codec != signalpb.Codec_CODEC_VP8:
 		f.data = append(f.data, p.Payload...)
+	case p.First:
+		f.data = append(f.data, p.Payload[:min(len(p.Payload), a.limit)]...)
 	}
 	f.parts = append(f.parts, part{p.Index, start, len(f.data)})
 	a.parts++
@@ -244,6 +271,9 @@ func (a *assembler) bytesOf(f *partial) []byte {
 
 func (a *assembler) release(head *Packet, last uint64, data []byte, now time.Duration) {
 	a.hand(head, data)
+	if a.jumped = false; head.Keyframe {
+		a.tag = head.tag &^ media.Resumed
+	}
 	a.floor, a.decoding, a.broken, a.nextPicture = last+1, true, false, (head.PictureID+1)&pictureIDMask
 	a.skipPadding()
 	a.discard(func(f *partial) bool { return f.head.Index <= last })

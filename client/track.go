@@ -15,6 +15,8 @@ const (
 	maxOpus = 1275
 	// maxTemporal fills the two bits that a VP8 packet has for it.
 	maxTemporal = 3
+	// recentKeyframe outlasts the 300 ms in which an encoder may ignore a request for another.
+	recentKeyframe = 350 * time.Millisecond
 )
 
 // Track is a microphone, camera or screen that this client publishes.
@@ -37,6 +39,7 @@ type Track struct {
 
 	// The newest Sample.Time, and when it was first written.
 	captured, capturedAt time.Duration
+	keyframeAt           time.Duration // when it last sent one of VP8
 }
 
 // Publish asks for a track. If the request is refused the track is dead, and
@@ -199,6 +202,14 @@ func (t *Track) goLive() {
 func (t *Track) startAfresh() {
 	t.c.queue(t.cfg.OnLive)
 	t.requestKeyframes()
+}
+
+// rescued is for a crashed worker's successor. That resumes VP8 with no keyframe, or else asks for one. But just after
+// a keyframe it is likely to ask, and the encoder to ignore that.
+func (t *Track) rescued() {
+	if t.cfg.H264 || clock()-t.keyframeAt < recentKeyframe {
+		t.startAfresh()
+	}
 }
 
 func (t *Track) requestKeyframes() {

@@ -108,13 +108,14 @@ func TestFeedbackToAPublisher(t *testing.T) {
 	})
 }
 
-func TestACameraStartsAfreshAfterACrashButNotInADrain(t *testing.T) {
+func TestACameraStartsAfreshAfterACrashThatFollowsAKeyframe(t *testing.T) {
 	inCall(t, func(r *rig) {
-		r.publish(TrackConfig{
+		track := r.publish(TrackConfig{
 			Source: signalpb.Source_SOURCE_CAMERA,
 			OnLive: func() { r.note("live") }, OnKeyframeRequest: func(int) { r.note("keyframe") },
 		})
 		r.wantGiven("event 11", "live", "keyframe")
+		r.write(track, Sample{Data: []byte{0}})
 		r.attach(2, true)
 		r.answerCheck(2)
 		r.wantGiven()
@@ -125,14 +126,18 @@ func TestACameraStartsAfreshAfterACrashButNotInADrain(t *testing.T) {
 		r.wantGiven("live", "keyframe")
 		r.attach(5, true)
 		r.answerCheck(5)
+		time.Sleep(recentKeyframe)
+		r.attach(6, false)
+		r.answerCheck(6)
 		r.wantGiven()
 	})
 }
 
 func TestAKeyframeThatWentAheadIsRepeatedOnlyIfTheFirstCheckWasLost(t *testing.T) {
 	inCall(t, func(r *rig) {
-		r.publish(TrackConfig{Source: signalpb.Source_SOURCE_CAMERA, OnLive: func() { r.note("live") }})
+		track := r.publish(TrackConfig{Source: signalpb.Source_SOURCE_CAMERA, OnLive: func() { r.note("live") }})
 		r.wantGiven("event 11", "live")
+		r.write(track, Sample{Data: []byte{0}})
 		r.attach(2, false)
 		r.answerCheck(2)
 		r.wantGiven("live")

@@ -59,12 +59,12 @@ type transport struct {
 	// failed are the addresses of a worker that was replaced after a crash, and may still send to this socket.
 	failed []netip.AddrPort
 
-	ice      ice
-	standby  standby
-	fallback fallback
-	receiver receiver
-	nextSSRC uint32
-	sequence uint16 // the last transport-wide number sent
+	ice          ice
+	standby      standby
+	fallback     fallback
+	receiver     receiver
+	nextSSRC     uint32
+	acknowledged acknowledged
 }
 
 // openTransport replaces the transport with a new one, or ends the client.
@@ -93,7 +93,7 @@ func (c *Client) openTransport() {
 		Fingerprint: fingerprint, Relayed: c.overTCP, VideoSlots: uint32(c.cfg.VideoSlots), AudioSlots: uint32(c.cfg.AudioSlots),
 		OpusPayloadType: opusType, RedPayloadType: redType, Vp8PayloadType: vp8Type, Vp8RtxPayloadType: vp8RTXType,
 		MidExtension: midExtension, RidExtension: ridExtension, RepairedRidExtension: repairedRIDExtension,
-		AudioLevelExtension: audioLevelExtension, TransportSequenceExtension: sequenceExtension,
+		AudioLevelExtension: audioLevelExtension, TransportSequenceExtension: sequenceExtension, ResumesMedia: true,
 	}
 	if c.cfg.H264 {
 		t.description.H264PayloadType, t.description.H264RtxPayloadType = h264Type, h264RTXType
@@ -284,7 +284,7 @@ func (t *transport) begin() {
 	}
 	for _, track := range t.c.tracks {
 		if t.orphaned && track.live && track.video {
-			track.startAfresh()
+			track.rescued()
 		}
 	}
 }

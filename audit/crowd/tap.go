@@ -63,12 +63,12 @@ func (t *tap) install(cfg *client.Config) {
 		t.note(record.GotEvent, 0, data)
 	}
 	cfg.OnPacket = func(p *client.Packet) {
-		t.note(record.GotPacket, 0, delivery(p.Origin, uint32(uint16(p.Index))))
+		t.note(record.GotPacket, 0, delivery(p.Origin, uint32(uint16(p.Index)), p.Timestamp))
 	}
 	cfg.OnFrame = func(f *client.Frame) {
 		var stamp [record.StampSize]byte
 		copy(stamp[:], f.Data)
-		t.note(record.GotFrame, 0, append(delivery(f.Origin, crc32.ChecksumIEEE(f.Data)), stamp[:]...))
+		t.note(record.GotFrame, 0, append(delivery(f.Origin, crc32.ChecksumIEEE(f.Data), f.Timestamp), stamp[:]...))
 	}
 	cfg.Trace.Keys = func(k client.Keys) {
 		// A new socket reports the same keys again.
@@ -87,8 +87,8 @@ func (t *tap) install(cfg *client.Config) {
 	}
 }
 
-func delivery(o client.Origin, check uint32) []byte {
-	d := record.Delivery{Epoch: o.Epoch, SSRC: o.SSRC, Track: o.Track, Check: check, Slot: uint8(o.Slot)}
+func delivery(o client.Origin, check, timestamp uint32) []byte {
+	d := record.Delivery{Epoch: o.Epoch, SSRC: o.SSRC, Track: o.Track, Check: check, Slot: uint8(o.Slot), Timestamp: timestamp}
 	return d.Append(make([]byte, 0, record.DeliverySize+record.StampSize))
 }
 

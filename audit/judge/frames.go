@@ -22,6 +22,7 @@ type viewer struct {
 	usable map[source][]moment
 	// handed holds every frame that the application got, however late.
 	handed map[source][]record.Stamp
+	playheads
 }
 
 type frameID struct{ ssrc, timestamp uint32 }
@@ -58,6 +59,7 @@ func newViewer() viewer {
 	return viewer{
 		partial: map[frameID][]fragment{}, whole: map[wholeID]origin{}, shown: map[uint8]record.Stamp{},
 		usable: map[source][]moment{}, handed: map[source][]record.Stamp{},
+		playheads: playheads{map[heardFrame]bool{}, map[source]runs{}, map[uint32]*counter{}},
 	}
 }
 
@@ -102,7 +104,11 @@ func parseRED(payload []byte) (earlier, primary []byte, back uint16) {
 
 // assemble adds a packet to its frame, and checks the frame once it is whole.
 func (r *receiver) assemble(at moment, id frameID, f fragment, track uint32) {
-	parts := r.partial[id]
+	// A successor sends a frame that was under way again, whole and beyond its jump.
+	parts := slices.DeleteFunc(r.partial[id], func(old fragment) bool { return int16(f.sequence-old.sequence) > crashJump })
+	if len(parts) > 0 && int16(parts[0].sequence-f.sequence) > crashJump {
+		return
+	}
 	i, repeated := slices.BinarySearchFunc(parts, f, func(a, b fragment) int { return int(int16(a.sequence - b.sequence)) })
 	if repeated {
 		return
@@ -151,6 +157,7 @@ func (r *receiver) frame(e record.Entry) {
 		}
 		r.shown[said.Slot] = stamp
 	}
+	r.play(e.At, from, said, stamp)
 	r.handed[from] = append(r.handed[from], stamp)
 	if e.At-stamp.Captured <= freshness {
 		r.usable[from] = append(r.usable[from], e.At)

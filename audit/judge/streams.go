@@ -14,6 +14,9 @@ const crashJump = 2000
 type stream struct {
 	index                 runs
 	timestamps, pictureID counter
+	// resumed are the epochs that marked some packet as going on from a failed worker's.
+	resumed map[uint64]bool
+	video   bool
 }
 
 // runs holds the least and greatest of some number in each epoch.
@@ -63,7 +66,7 @@ func (c *counter) add(at moment, epoch uint64, value uint32, bits int) {
 // receive takes an authentic packet from a worker. placed says that a stock receiver could have opened it.
 func (r *receiver) receive(d *direction, at moment, p packet, index uint64, payload []byte, placed bool) {
 	var owner *epochSpan
-	if len(p.csrcs) == 8 {
+	if len(p.csrcs) == 8 || len(p.csrcs) == 12 && r.s.transport.GetResumesMedia() {
 		owner = r.s.room.epochSpanOfPacket(be.Uint32(p.csrcs))
 	}
 	if owner == nil {
@@ -79,8 +82,12 @@ func (r *receiver) receive(d *direction, at moment, p packet, index uint64, payl
 	}
 	st := d.streams[p.ssrc]
 	if st == nil {
-		st = &stream{index: runs{}}
+		st = &stream{index: runs{}, resumed: map[uint64]bool{}}
 		d.streams[p.ssrc] = st
+	}
+	if len(p.csrcs) == 12 && p.csrcs[8]&0x80 != 0 {
+		r.tally["resumed packets"]++
+		st.resumed[epoch] = true
 	}
 	st.index.add(at, epoch, int64(index))
 	if number := p.extension(r.s.transport.GetTransportSequenceExtension()); len(number) != 2 {
@@ -111,7 +118,7 @@ func (r *receiver) receive(d *direction, at moment, p packet, index uint64, payl
 	default:
 		var picture uint32
 		f.first, picture, f.data = parseVP8(payload)
-		if f.last = p.marker; !repair && !stale {
+		if f.last, st.video = p.marker, true; !repair && !stale {
 			st.pictureID.add(at, epoch, picture, 15)
 		}
 	}
@@ -124,26 +131,44 @@ func (r *receiver) receive(d *direction, at moment, p packet, index uint64, payl
 	}
 }
 
-// checkStreams is P5, and what docs/protocol.md says of each kind of handoff.
-func (r *receiver) checkStreams(d *direction) {
+func (r *receiver) seamlessEpochs() map[uint64]bool {
 	seamless := map[uint64]bool{}
 	for _, m := range r.s.messages {
 		if m.in.GetAttached().GetSeamless() {
 			seamless[m.in.Epoch] = true
 		}
 	}
-	forward := func(what string, least int64, numbers runs) {
+	return seamless
+}
+
+// checkStreams is P5, and what docs/protocol.md says of each kind of handoff.
+func (r *receiver) checkStreams(d *direction) {
+	seamless := r.seamlessEpochs()
+	forward := func(what string, numbers runs, least func(to uint64) int64) {
 		numbers.handoffs(func(at moment, from, to uint64, step int64) {
-			if step < least {
+			if step < least(to) {
 				r.fail(Clocks, at, "%v: the %s stepped by %d from epoch %d to %d", r.s, what, step, from, to)
 			}
 		})
 	}
-	forward("transport-wide sequence", 1, d.transportWide.runs)
+	forward("transport-wide sequence", d.transportWide.runs, func(uint64) int64 { return 1 })
 	for ssrc, st := range d.streams {
-		// A drain may fall within a frame.
-		forward("timestamp", 0, st.timestamps.runs)
-		forward("picture id", 0, st.pictureID.runs)
+		// A drain may fall within a frame. After a crash a resumed stream may repeat a second, of which checkPlayed lets nothing be played twice.
+		back := func(second int64) func(uint64) int64 {
+			return func(to uint64) int64 {
+				if st.resumed[to] && !seamless[to] {
+					return -second
+				}
+				return 0
+			}
+		}
+		const audioTicks, videoTicks, pictures = 48000, 90000, 30
+		ticks := int64(audioTicks)
+		if st.video {
+			ticks = videoTicks
+		}
+		forward("timestamp", st.timestamps.runs, back(ticks))
+		forward("picture id", st.pictureID.runs, back(pictures))
 		st.index.handoffs(func(at moment, from, to uint64, step int64) {
 			r.tally["handoffs of a stream"]++
 			switch {

@@ -72,6 +72,7 @@ func (t *trial) checkMedia(s *session) {
 	for _, d := range r.inbound {
 		r.checkStreams(d)
 	}
+	r.checkPlayed()
 	r.checkRoutes()
 	r.checkGaps()
 	r.checkDrainedFrames()

@@ -87,18 +87,21 @@ type Delivery struct {
 	// Check is a packet's sequence number, or the CRC-32 of a frame.
 	Check uint32
 	Slot  uint8
+	// Timestamp is the RTP timestamp.
+	Timestamp uint32
 }
 
 // DeliverySize is the length of an encoded Delivery.
-const DeliverySize = 21
+const DeliverySize = 25
 
 // Append encodes the delivery.
 func (d Delivery) Append(b []byte) []byte {
 	b = order.AppendUint32(order.AppendUint64(b, d.Epoch), d.SSRC)
-	return append(order.AppendUint32(order.AppendUint32(b, d.Track), d.Check), d.Slot)
+	b = append(order.AppendUint32(order.AppendUint32(b, d.Track), d.Check), d.Slot)
+	return order.AppendUint32(b, d.Timestamp)
 }
 
 // ParseDelivery decodes the start of b.
 func ParseDelivery(b []byte) Delivery {
-	return Delivery{order.Uint64(b), order.Uint32(b[8:]), order.Uint32(b[12:]), order.Uint32(b[16:]), b[20]}
+	return Delivery{order.Uint64(b), order.Uint32(b[8:]), order.Uint32(b[12:]), order.Uint32(b[16:]), b[20], order.Uint32(b[21:])}
 }

@@ -156,7 +156,7 @@ func (w *wire) audit(t *testing.T, who string) {
 	t.Helper()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	var in, out tap.Tap
+	in, out := tap.Tap{}, tap.Tap{Resends: true}
 	for _, s := range w.sockets {
 		if slices.ContainsFunc(slices.Concat(s.received, s.sent), datagram.isAlert) {
 			t.Errorf("%s: a DTLS alert crossed the wire", who)

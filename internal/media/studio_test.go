@@ -13,9 +13,11 @@ import (
 	"github.com/pion/srtp/v3"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/media/feedback"
 	"github.com/lanternwork/lantern/internal/media/forward"
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/media/speaker"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -56,6 +58,10 @@ type guest struct {
 	mute bool
 	// cutOff loses all that it is sent, so that it has nothing to report on.
 	cutOff bool
+	// overtaken counts, by payload type, the packets that came after a higher index.
+	overtaken [128]int
+	// onControl, if set, is given the RTCP that it is sent.
+	onControl func(feedback.Packet)
 	// intercept sees each datagram first, if it is set, and reports whether that is to be lost.
 	intercept func(datagram []byte) bool
 }
@@ -76,8 +82,14 @@ type feed struct {
 
 func newStudio(t testing.TB) *studio {
 	s := &studio{TB: t, now: start, epoch: 1}
-	s.room = forward.NewRoom(s, index.DefaultSettings(), s.epoch, s.now)
+	s.room = forward.NewRoom(s, currentSettings(), s.epoch, s.now)
 	return s
+}
+
+func currentSettings() *logpb.Settings {
+	settings := index.DefaultSettings()
+	settings.Version = version.Current
+	return settings
 }
 
 func (*studio) Share(*forward.Packet)               {}
@@ -256,7 +268,7 @@ func (s *studio) drainWith(alter func(*clusterpb.HandoffState)) {
 
 func (s *studio) succeed() {
 	s.epoch++
-	s.room = forward.NewRoom(s, index.DefaultSettings(), s.epoch, s.now)
+	s.room = forward.NewRoom(s, currentSettings(), s.epoch, s.now)
 	for _, t := range s.tracks {
 		s.room.Publish(t)
 	}
@@ -275,6 +287,11 @@ func (g *guest) Send(datagram []byte) {
 		if datagram[1] == 206 {
 			g.keyframeRequests++
 		}
+		if g.onControl != nil {
+			for packet := range feedback.Packets(g.open.OpenRTCP(nil, datagram)) {
+				g.onControl(packet)
+			}
+		}
 		return
 	}
 	packet := new(rtp.Packet)
@@ -287,7 +304,9 @@ func (g *guest) Send(datagram []byte) {
 	if !ok {
 		g.Fatalf("packet %d of SSRC %d does not open", packet.SequenceNumber, packet.SSRC)
 	}
-	c.Accept(at)
+	if c.Accept(at); at < c.highest {
+		g.overtaken[packet.PayloadType]++
+	}
 	if c.highest = max(c.highest, at); packet.Padding {
 		payload = payload[:len(payload)-int(payload[len(payload)-1])]
 	}

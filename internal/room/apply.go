@@ -29,6 +29,7 @@ func (s *State) Claim(claim *logpb.Claim) {
 		m.Claims++
 		if claim.Cause != logpb.Claim_CAUSE_DRAINED {
 			index.Advance(s.settings, m.Progress) //mutant:new-blocks
+			m.Progress.CrashedUs = s.crashedUs(claim)
 		}
 	}
 }
@@ -156,6 +157,7 @@ func (s *State) happen(event *signalpb.Event, entry *logpb.Entry) {
 			track.Muted = kind.Muted.Muted
 			s.tracks[track.Id] = track
 			s.endPauses(s.members[track.Participant].GetProgress())
+			s.limitResuming(s.members[track.Participant])
 		}
 	case *signalpb.Event_Attributes:
 		if m := s.members[kind.Attributes.Participant]; m != nil {
@@ -324,6 +326,7 @@ func (s *State) advance(p, news *logpb.Progress) {
 		p.Inbound = p.Inbound[extra:]
 	}
 	s.endPauses(p)
+	s.limitResuming(s.members[p.Participant])
 }
 
 // endPauses takes the mark of a pause from each stream whose track is not muted, since it may be forwarded.

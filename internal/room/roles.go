@@ -95,6 +95,7 @@ func (s *State) grant(m *logpb.Member, grants *signalpb.Grants, override *logpb.
 	s.redecide(m, m.Rulings, override)
 	if !grants.GetSubscribe() {
 		m.Subscriptions = nil
+		s.limitResuming(m)
 	}
 }
 

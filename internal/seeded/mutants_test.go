@@ -238,7 +238,7 @@ func TestEveryMutantApplies(t *testing.T) {
 }
 
 func markedSource(t *testing.T) *mutate.Source {
-	source, err := mutate.Load("github.com/lanternwork/lantern/internal/...")
+	source, err := mutate.Load("github.com/lanternwork/lantern/...")
 	if err != nil {
 		t.Fatal(err)
 	}

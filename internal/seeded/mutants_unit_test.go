@@ -27,6 +27,17 @@ var unitMutants = []struct {
 	{"a player that is out of reach is given up", "media", "TestAnUnsignalledViewerWhoHasMissedTooManyJumpsRotates", edits{mutate.True("stranded")}},
 	{"media waits for a passive client's keys", "media/plane", "TestAPassiveClientIsCalledAndItsFirstKeyframeWaitsForItsKeys", edits{mutate.Skip("early-media")}},
 	{"standard clients wait for the upgrade", "room", "TestStandardClientsWaitForTheUpgrade", edits{mutate.False("standard-clients")}},
+
+	// Resuming media.
+	{"only a client that can resend safely is asked", "media", "TestNothingIsFetchedFromAClientThatDoesNotResume", edits{mutate.Value("fetch-only-if-safe", "true")}},
+	{"only an open track is fetched", "media", "TestOnlyWhatWasAskedForIsTakenFromBeforeATakeover", edits{mutate.False("fetch-only-if-open")}},
+	{"nothing older than the request is taken", "media", "TestOnlyWhatWasAskedForIsTakenFromBeforeATakeover", edits{mutate.Value("fetch-span", "true")}},
+	{"only a resumed slot takes what is fetched", "media", "TestAClientThatDoesNotResumeIsSentNothingTwice", edits{mutate.False("fetched-only-if-resumed")}},
+	{"a newcomer is not resumed", "media", "TestANewcomerIsSentNothingFromBeforeSheCame", edits{mutate.False("resume-only-if-entitled")}},
+	{"a mute ends what may be fetched", "room", "TestAMuteOrALostGrantEndsWhatMayBeResumed", edits{mutate.False("mute-shuts-fetch")}},
+	{"a lost grant ends what may be resumed", "room", "TestAMuteOrALostGrantEndsWhatMayBeResumed", edits{mutate.True("grant-ends-resuming")}},
+	{"resumed sound is heard once", "../client", "TestResumedSoundIsHeardOnce", edits{mutate.False("hear-once")}},
+	{"resumed video must follow on", "../client", "TestResumedVideoIsPlayedOnlyIfItFollowsOn", edits{mutate.False("resumed-follows")}},
 }
 
 func TestEachRuleIsNeededInItsPackage(t *testing.T) {

@@ -91,6 +91,16 @@ func AppendNack(buf []byte, sender, media uint32, sequences []uint16) []byte {
 	return end(buf, start)
 }
 
+// AppendNackRange asks for some sequence numbers in a row. It takes 12 bytes, and 4 more for every 17.
+func AppendNackRange(buf []byte, sender, media uint32, first uint16, count int) []byte {
+	start := len(buf)
+	buf = be.AppendUint32(begin(buf, formatNack, typeTransport, sender), media)
+	for ; count > 0; first, count = first+17, count-17 {
+		buf = be.AppendUint16(be.AppendUint16(buf, first), uint16(1<<min(count-1, 16)-1))
+	}
+	return end(buf, start)
+}
+
 // AppendPLI asks for a keyframe.
 func AppendPLI(buf []byte, sender, media uint32) []byte {
 	return end(be.AppendUint32(begin(buf, formatPLI, typePayload, sender), media), len(buf))

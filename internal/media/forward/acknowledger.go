@@ -13,6 +13,10 @@ const (
 	feedbackInterval, sparseFeedbackInterval = 100 * time.Millisecond, 250 * time.Millisecond
 	feedbackPackets                          = 16
 	rampInterval, rampTime                   = 50 * time.Millisecond, 3 * time.Second
+
+	// A publisher forgets what feedback has covered, and a successor needs all of a frame that
+	// was under way. So feedback waits for the end of the frame, for this long at most.
+	framePatience = 50 * time.Millisecond
 )
 
 // acknowledger tells a publisher when its packets arrived, which is what its bandwidth estimator goes by.
@@ -58,8 +62,18 @@ func (a *acknowledger) send() {
 	}
 }
 
+// midFrame reports that some layer's newest frame has yet to end.
+func (a *acknowledger) midFrame() bool {
+	for l := range a.member.sources.running() {
+		if !l.track.audio() && !l.timeline.ended && l.origin.fetchable {
+			return true
+		}
+	}
+	return false
+}
+
 func (a *acknowledger) service(now time.Duration) {
-	if a.uncovered > 0 && now >= a.due() {
+	if a.uncovered > 0 && now >= a.due() && (now >= a.due()+framePatience || !a.midFrame()) {
 		a.send()
 	}
 	if a.uncovered > 0 {

@@ -44,7 +44,8 @@ func (r *Room) Checkpoint(now time.Duration) *logpb.Checkpoint {
 func (m *Member) progress(now time.Duration) *logpb.Progress {
 	var slots []*logpb.Slot
 	for i := range m.slots.all {
-		if s := &m.slots.all[i]; s.indexes.Stale() || s.outrunsSkip(now) || s.lead() > s.loggedLead+leadStep || s.subscribed && s.track == nil || s.loggedUnshown && s.unshown == 0 {
+		if s := &m.slots.all[i]; s.indexes.Stale() || s.outrunsSkip(now) || s.lead() > s.loggedLead+leadStep || s.subscribed && s.track == nil || s.loggedUnshown && s.unshown == 0 ||
+			s.mappingIsStale(now) {
 			slots = append(slots, s.propose(now))
 		}
 	}
@@ -77,6 +78,7 @@ func (s *slot) propose(now time.Duration) *logpb.Slot {
 	news.Unshown, s.loggedUnshown = uint32(s.unshown), s.unshown > 0
 	s.subscribed = s.subscribed && s.track != nil
 	news.Idle = s.rate == videoRate && s.track == nil
+	news.Mapping = s.proposeMapping(now)
 	return news
 }
 

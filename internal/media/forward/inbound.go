@@ -41,6 +41,8 @@ type inbound struct {
 	paused bool
 	// parameterSets is what the log was told of those of H.264.
 	parameterSets []byte
+	opening       opening
+	fetch         fetch
 }
 
 type sighting struct {
@@ -55,6 +57,7 @@ func resumeInbound(from *logpb.Inbound, now time.Duration) *inbound {
 		ssrc: from.Ssrc, mid: from.Mid, rid: from.Rid, rtx: from.Rtx, parameterSets: from.ParameterSets,
 		indexes: index.ResumeSource(from.Index, now-logged.at),
 		newest:  logged, logged: logged, labelled: true, committed: true, paused: from.Paused, punctual: now, replayGuard: replayGuard{unproven: true},
+		opening: opening{from.OpenTrack, time.Duration(from.OpenUs) * time.Microsecond, uint16(from.Duration)},
 	}
 }
 
@@ -81,19 +84,20 @@ func (in *inbound) progress(now time.Duration) *logpb.Inbound {
 	paused := in.mutedAudio() && now-in.newest.at > pauseAfter
 	// After a drain only the window knows the last index.
 	in.newest.index = in.indexes.Highest()
-	sets := in.parameterSetsToLog()
+	sets, opening := in.parameterSetsToLog(), in.openingNow(now)
 	if in.labelled && bytes.Equal(sets, in.parameterSets) && in.newest.index < in.logged.index+inboundStep && !silent && correction == 0 &&
-		paused == in.paused && (!paused || in.newest.index == in.logged.index) {
+		paused == in.paused && (!paused || in.newest.index == in.logged.index) && opening == in.opening && !in.outrunsFetch() {
 		return nil
 	}
 	logged := in.newest
 	if timed && (in.labelled || correction != 0) {
 		logged.at += correction - in.lateBy(logged.timestamp, logged.at)
 	}
-	in.logged, in.labelled, in.paused, in.parameterSets = logged, true, paused, sets
+	in.logged, in.labelled, in.paused, in.parameterSets, in.opening = logged, true, paused, sets, opening
 	return &logpb.Inbound{
 		Ssrc: in.ssrc, Mid: in.mid, Rid: in.rid, Rtx: in.rtx, ParameterSets: sets,
 		Index: logged.index, Timestamp: logged.timestamp, TimeUs: logged.at.Microseconds(), Paused: paused,
+		OpenTrack: opening.track, OpenUs: opening.since.Microseconds(), Duration: uint32(opening.duration),
 	}
 }
 

@@ -41,6 +41,9 @@ type layer struct {
 	next uint64 // Above the run's highest index; 0 before its first packet.
 	// inherited is what next was at the cut of a drain. A slot's holes below it are an earlier owner's.
 	inherited uint64
+	// oldest is the lowest index that a run of video has had, and origin that of its latest packet.
+	oldest uint64
+	origin origin
 
 	heard time.Duration
 	meter meter
@@ -77,6 +80,8 @@ type upstream struct {
 	losses   feedback.Losses
 	// first is the index at which the run began.
 	first uint64
+	// continued says that the run began with a fetch.
+	continued bool
 	// asks counts keyframe requests since the last keyframe, from askedSince.
 	asks       int
 	askedSince time.Duration
@@ -91,7 +96,7 @@ type upstream struct {
 // and wait for a keyframe.
 func (l *layer) restart(run uint64) {
 	l.run, l.next, l.key, l.idr, l.spokenIndex, l.hole, l.inherited = run, 0, 0, 0, 0, 0, 0
-	l.timeline, l.clock, l.losses, l.reachDue, l.reach = timeline{}, clock{}, feedback.Losses{}, 0, 0
+	l.timeline, l.clock, l.losses, l.reachDue, l.reach, l.continued = timeline{}, clock{}, feedback.Losses{}, 0, 0, false
 	for i := range l.cache {
 		l.cache[i].Index = 0
 	}
@@ -136,12 +141,16 @@ func (l *layer) keep(p *Packet, now time.Duration) *Packet {
 	if l.next != 0 && p.Index > l.next && now >= l.gapUntil {
 		l.gap, l.gapUntil = l.next, now+reorderWait
 	}
+	if l.next == 0 || p.Index < l.oldest {
+		l.oldest = p.Index
+	}
 	l.next = max(l.next, p.Index+1)
 	if p.Timestamp != l.frame {
 		l.frame, l.largest = p.Timestamp, 0
 	}
 	l.largest = max(l.largest, len(p.Payload))
-	if key := l.keyStart(kept); key > l.key {
+	// A viewer may have played past a fetched keyframe.
+	if key := l.keyStart(kept); key > l.key && !p.fetched {
 		l.key, l.keyArrived, l.asks = key, now, 0
 	}
 	return kept

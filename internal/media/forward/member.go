@@ -28,12 +28,16 @@ type Member struct {
 	room *Room
 	// live says that the member can be reached, and listens that it hears all of the loudest talkers.
 	live, listens bool
-	id            uint32
-	due           time.Duration
-	transport     *signalpb.Transport
-	keyedAt       uint64
+	// resumes is its transport's ResumesMedia.
+	resumes   bool
+	id        uint32
+	due       time.Duration
+	transport *signalpb.Transport
+	keyedAt   uint64
 
 	heard, connected time.Duration
+	// receivesSince is a time from which on it has been allowed to receive media, or 0.
+	receivesSince time.Duration
 	// active is when it was added, or last sent SRTP or SRTCP, or was sent SRTP.
 	active time.Duration
 	// roundTrip spaces out requests for repairs and keyframes. It may be a guess.
@@ -52,6 +56,7 @@ type Member struct {
 	// From the member.
 	uplink    uplink
 	sources   sources
+	fetcher   fetcher
 	acks      acknowledger
 	responder responder
 	departure departure
@@ -85,6 +90,7 @@ func (r *Room) Add(logged *logpb.Member, ciphers *index.Ciphers, path Path, now 
 	progress, transport := logged.Progress, logged.Credentials.Transport
 	m := &Member{
 		room: r, id: logged.Participant.Id, keyedAt: progress.KeyedAt, transport: transport, roundTrip: maxGuessedRoundTrip,
+		resumes: transport.ResumesMedia,
 	}
 	sequence := progress.TransportSequence
 	m.out = outlet{
@@ -94,9 +100,10 @@ func (r *Room) Add(logged *logpb.Member, ciphers *index.Ciphers, path Path, now 
 	}
 	m.uplink = uplink{member: m, receiver: index.NewReceiver(ciphers)}
 	m.downlink.member, m.pacer.member, m.reporter.member, m.rotator.member = m, m, m, m
-	m.prober.member, m.sources.member, m.acks.member, m.responder.member = m, m, m, m
+	m.prober.member, m.sources.member, m.acks.member, m.responder.member, m.fetcher.member = m, m, m, m, m
 	m.stir(now)
 	m.slots = newSlots(m, progress.Slots)
+	m.recallMappings(progress.Slots)
 	m.Listen(logged.Credentials.Grants.GetSubscribe())
 	for _, in := range progress.Inbound {
 		m.sources.inbound = append(m.sources.inbound, resumeInbound(in, now))
@@ -125,6 +132,10 @@ func (m *Member) Begin(logged *logpb.Member, now time.Duration) {
 	}
 	if logged.Claims > 0 {
 		m.prober.left, m.out.announcement.awaited, m.uplink.inherited = maxProbes, true, true
+	}
+	if crashed := logged.Progress.CrashedUs; crashed != 0 {
+		m.fetcher.plan(time.Duration(crashed) * time.Microsecond)
+		m.expectResume(slots, now)
 	}
 	for i, from := range slots {
 		s := &m.slots.all[i]
@@ -179,6 +190,7 @@ func (m *Member) Listen(may bool) {
 	}
 	if !may {
 		m.slots.clear()
+		m.forgetMappings()
 	}
 }
 
@@ -229,6 +241,7 @@ func (m *Member) service(now time.Duration) {
 	if !m.live {
 		return
 	}
+	m.fetcher.service(now)
 	m.uplink.repair(now)
 	m.downlink.service(now)
 	m.pacer.service(now)

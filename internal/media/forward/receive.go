@@ -97,7 +97,7 @@ func (u *uplink) receiveRTP(datagram []byte, now time.Duration) bool {
 	if !ok {
 		return false
 	}
-	if _, err := header.Unmarshal(datagram); err != nil || u.replayed(in, header, payload, now) {
+	if _, err := header.Unmarshal(datagram); err != nil || u.replayed(in, header, at, payload, now) {
 		return false
 	}
 	if header.Padding && len(payload) > 0 {
@@ -110,6 +110,7 @@ func (u *uplink) receiveRTP(datagram []byte, now time.Duration) bool {
 	first := !in.indexes.Locked()
 	in.indexes.Accept(at)
 	m.Hear(now)
+	m.fetcher.heard(now)
 	if sequence, ok := u.sequenceOf(header); ok {
 		// An old packet's number may seem to lie ahead, so only a timely one starts the span.
 		if u.sequences.first != 0 || in.layer != nil && !in.rtx && in.lateBy(header.Timestamp, now).Abs() <= 2*farLate {
@@ -120,7 +121,7 @@ func (u *uplink) receiveRTP(datagram []byte, now time.Duration) bool {
 	if in.layer == nil {
 		m.sources.readLabels(in, header)
 	}
-	if first && u.inherited && !in.rtx {
+	if first && u.inherited && !in.rtx && in.fetch.since == 0 {
 		in.indexes.CloseHoles()
 	}
 	in.sight(at, header.Timestamp, len(payload) > 0, now)
@@ -154,7 +155,7 @@ func (u *uplink) receiveRTP(datagram []byte, now time.Duration) bool {
 		l.arrived(in, p, now)
 	}
 	// What precedes any other start than a takeover's may have been muted.
-	if first && now-m.room.started < eagerSpan && !l.track.wasMuted {
+	if first && now-m.room.started < eagerSpan && !l.track.wasMuted && !l.continued {
 		l.reachDue = now + answerTime
 	}
 	return true
@@ -193,31 +194,39 @@ func (l *layer) continues(in *inbound, p *Packet) bool {
 
 // arrived takes a packet from one of the layer's own SSRCs.
 func (l *layer) arrived(in *inbound, p *Packet, now time.Duration) {
+	if l.hold(in, p, now) {
+		return
+	}
 	if l.next != 0 && !l.continues(in, p) {
 		l.restart(l.run + 1)
 	}
 	if l.next == 0 {
 		// Sound that was overtaken may be from before an unmute, or have been recovered then.
-		if l.track.audio() && p.Index < indexBase+in.indexes.Highest() {
+		if l.track.audio() && p.Index < indexBase+in.indexes.Highest() && (!in.fetching(now) || in.fetch.continued) {
 			return
 		}
 		if u := &l.track.publisher.uplink; u.earlySSRC == in.ssrc {
 			l.clock, u.earlySSRC = u.early, 0
 		}
 		l.in, l.first = in, p.Index
+		l.continueRun(now)
 		l.recallParameterSets()
 	}
 	l.admit(p, now)
+	in.release(now)
 }
 
 // retransmitted takes a packet from the layer's RTX stream.
 func (l *layer) retransmitted(p *Packet, now time.Duration) {
-	if len(p.Payload) < 2 || l.next == 0 {
+	if len(p.Payload) < 2 {
 		return
 	}
-	p.Index, p.Payload = index.Extend(l.next, binary.BigEndian.Uint16(p.Payload)), p.Payload[2:]
+	sequence := binary.BigEndian.Uint16(p.Payload)
+	p.Index, p.Payload = index.Extend(l.next, sequence), p.Payload[2:]
 	switch t := l.track; {
-	case p.Index+l.reach < l.first || p.Index >= l.next || l.at(p.Index) != nil:
+	case l.in != nil && l.in.fetching(now) && (l.continued || !l.in.fetch.continued):
+		l.takeFetched(sequence, p, now)
+	case l.next == 0 || p.Index+l.reach < l.first || p.Index >= l.next || l.at(p.Index) != nil:
 	case p.Index < l.first && l.clock.captured(p.Timestamp+l.timeline.shift.timestamp, t.rate, false, now) < t.room.started:
 		// It went to an earlier owner, where it may have been muted, or shown long ago.
 		l.losses.Observe(p.Index, now)
@@ -236,9 +245,11 @@ func (l *layer) admit(p *Packet, now time.Duration) {
 	if t.info.Codec == signalpb.Codec_CODEC_H264 {
 		l.noteBFrame(p)
 	}
+	p.fetched = l.continued && l.wentElsewhere(p, now)
 	if p.info = codec.Inspect(t.info.Codec, p.Payload); !l.order(p, now) {
 		return
 	}
+	l.noteOrigin(p)
 	if t.info.Codec == signalpb.Codec_CODEC_H264 {
 		l.noteParameterSets(p)
 	}

@@ -125,5 +125,5 @@ func (g *segment) appendRedundant(m *Member, opus uint8, p *Packet) []byte {
 	if p.Marker {
 		payloadType |= rtpMarker
 	}
-	return red.Append(m.out.header(payloadType, g.stamp(p.Timestamp), p.Track), opus, g.layer.spoken, p.sound())
+	return red.Append(m.out.taggedHeader(payloadType, g.stamp(p.Timestamp), p.Track, g.tag(m, p)), opus, g.layer.spoken, p.sound())
 }

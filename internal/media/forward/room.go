@@ -82,6 +82,8 @@ type Counts struct {
 	KeyframeRequests, Rotations             int
 	// Throttled are authentic packets that were over their sender's limits.
 	Throttled int
+	// Fetched packets had been sent to a failed worker, and Resumed slots went on from where it stopped.
+	Fetched, Resumed int
 }
 
 // NewRoom returns an empty Room.
@@ -149,6 +151,7 @@ func (r *Room) Mute(id uint32, muted bool) {
 	for _, l := range t.layers {
 		if l.restart(l.run + 1); l.in != nil {
 			l.in.paused = false
+			l.in.shut()
 		}
 	}
 	t.touch()

@@ -37,6 +37,9 @@ type segment struct {
 	base    uint8
 	// temporal is the highest temporal layer that is sent.
 	temporal uint8
+	// resumed says that it goes on from a failed worker's numbers, of which resumedPicture was added to picture ids.
+	resumed        bool
+	resumedPicture uint16
 }
 
 func (g *segment) current() bool { return g.run == g.layer.run }

@@ -14,12 +14,13 @@ const (
 	rtpVersion   = 0x80
 	rtpPadding   = 0x20
 	rtpExtension = 0x10
+	rtpCSRCs     = 0x0f
 	rtpTwoCSRCs  = 0x02
 	rtpMarker    = 0x80
 )
 
-// fixedHeader is the size of a header with the two CSRCs that hold the epoch and the track.
-const fixedHeader = 20
+// The size of a bare header, and of one with the two CSRCs that hold the epoch and the track.
+const rtpHeader, fixedHeader = 12, 20
 
 // probePadding is the least padding that a packet without payload can have.
 const probePadding = 1
@@ -92,6 +93,7 @@ func (s *slot) resend(sequence uint16, now time.Duration) bool {
 		return s.transmit(stream, stream.Next(), //mutant:rtx-index
 			g.appendPacket(m, rtx, p, original[:]), now)
 	}
+	s.lacks(out)
 	s.startOver(out)
 	return false
 }
@@ -105,7 +107,7 @@ func (g *segment) appendPacket(m *Member, payloadType uint8, p *Packet, prefix [
 	if p.Marker {
 		payloadType |= rtpMarker
 	}
-	packet := m.out.header(payloadType, g.stamp(p.Timestamp), p.Track)
+	packet := m.out.taggedHeader(payloadType, g.stamp(p.Timestamp), p.Track, g.tag(m, p))
 	// A receiver takes a frame without the extension to be upright.
 	if id := m.transport.OrientationExtension; p.Orientation != 0 && id != 0 {
 		packet = m.out.appendExtension(packet, id, uint16(p.Orientation)<<8, 1)
@@ -153,11 +155,19 @@ func appendPadding(packet []byte, size uint8) []byte {
 
 // header starts a packet. Sealing it fills in the sequence number and SSRC.
 func (o *outlet) header(markerAndType uint8, timestamp, track uint32) []byte {
+	return o.taggedHeader(markerAndType, timestamp, track, 0)
+}
+
+func (o *outlet) taggedHeader(markerAndType uint8, timestamp, track uint32, tag media.Tag) []byte {
 	b := o.path.Buffer()[:fixedHeader]
 	b[0], b[1] = rtpVersion|rtpTwoCSRCs, markerAndType
 	binary.BigEndian.PutUint32(b[4:], timestamp)
 	binary.BigEndian.PutUint32(b[12:], o.member.room.epoch)
 	binary.BigEndian.PutUint32(b[16:], track)
+	if tag != 0 {
+		b[0]++ // The count of CSRCs.
+		b = binary.BigEndian.AppendUint32(b, uint32(tag))
+	}
 	if id := o.member.transport.TransportSequenceExtension; id != 0 {
 		b = o.appendExtension(b, id, uint16(o.sequence), 2)
 	}
@@ -176,7 +186,7 @@ func (o *outlet) appendExtension(header []byte, id uint32, value uint16, size ui
 		header[0] |= rtpExtension
 		header = binary.BigEndian.AppendUint32(header, form)
 	}
-	header[fixedHeader+3]++ // The form ends in the extensions' length in words.
+	header[rtpHeader+4*(header[0]&rtpCSRCs)+3]++ // The form ends in the extensions' length in words.
 	return binary.BigEndian.AppendUint32(header, word)
 }
 

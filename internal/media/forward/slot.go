@@ -66,6 +66,7 @@ type slot struct {
 
 	refresh
 	rotating
+	resumption
 }
 
 // watch points a slot at a track, or at nothing.
@@ -94,7 +95,7 @@ func (s *slot) watching() bool { return s.track != nil && s.rate == videoRate }
 // stop forgets what was being sent. Video starts again on a keyframe.
 func (s *slot) stop() {
 	clear(s.segments)
-	s.segments, s.open = s.segments[:0], false
+	s.segments, s.open, s.pending = s.segments[:0], false, false
 }
 
 // playing returns the open segment, or nil.
@@ -116,6 +117,9 @@ func (s *slot) pump(now time.Duration) {
 	// Just after a takeover, a keyframe is fetched for those still on their way.
 	expected := now-m.room.started < time.Second
 	if t.muted || s.retired || s.cap == noQuality || !m.live && !expected || s.indexes.Media().Spent() {
+		return
+	}
+	if s.pending && s.resumeVideo(now) {
 		return
 	}
 	var current *layer
@@ -221,8 +225,9 @@ func (s *slot) play(l *layer, p *Packet, now time.Duration) {
 	if s.retired {
 		return
 	}
+	s.resumeAudio(l, p, now)
 	if g := s.playing(); g == nil || g.layer != l || p.Index > s.seen+maxAudioHole {
-		if p.Index+1 < l.next {
+		if p.Index+1 < l.next || p.fetched { //mutant:fetched-only-if-resumed
 			return
 		}
 		s.stop()
@@ -238,6 +243,7 @@ func (s *slot) play(l *layer, p *Packet, now time.Duration) {
 
 // begin opens a segment at a packet from which the receiver can decode.
 func (s *slot) begin(l *layer, p *Packet, now time.Duration) {
+	s.leaveOldNumbers()
 	g := segment{
 		layer: l, run: l.run, in: p.Index, end: p.Index, out: s.nextIndex(),
 		picture: s.picture - p.info.Picture, base: s.base - p.info.Base, temporal: s.temporalCap(l),
@@ -304,6 +310,12 @@ func (s *slot) cover(end uint64) *segment {
 // advance deals with the newest packet of the open segment's layer.
 func (s *slot) advance(p *Packet, now time.Duration) {
 	g := s.cover(p.Index)
+	if g.resumed && now-s.member.room.started > resumeSpan {
+		s.keepOldNumbers(g, p, now)
+	}
+	if p.info.Key && !g.resumed {
+		s.thinned = false
+	}
 	if temporal := temporalFor(g.temporal, s.temporalCap(g.layer), p); temporal != g.temporal {
 		g = s.split()
 		g.temporal = temporal
@@ -311,7 +323,7 @@ func (s *slot) advance(p *Packet, now time.Duration) {
 	// A browser must count H.264's padding to see that no picture is missing, and Chromium loses count in a burst.
 	if p.info.Temporal > g.temporal || len(p.Payload) == 0 && g.layer.track.info.Codec == signalpb.Codec_CODEC_H264 {
 		if p.info.Numbered() && p.Timestamp != s.skippedStamp {
-			s.skipped, s.skippedStamp = s.skipped+1, p.Timestamp
+			s.skipped, s.skippedStamp, s.thinned = s.skipped+1, p.Timestamp, true
 		}
 		s.seen++
 		return
@@ -333,9 +345,11 @@ func (s *slot) sent(g *segment, p *Packet, now time.Duration) {
 	if len(p.Payload) > 0 {
 		s.timestamp, s.stamped, s.duration = g.stamp(p.Timestamp), now, p.duration
 	}
-	if p.info.Numbered() {
-		s.picture, s.base = (g.pictureOf(p)+1)&codec.PictureMask, p.info.Base+g.base+1
-		s.unshown = 0
+	if !p.info.Numbered() {
+		return
+	}
+	if s.base = p.info.Base + g.base + 1; !g.resumed {
+		s.picture, s.unshown = (g.pictureOf(p)+1)&codec.PictureMask, 0
 	}
 }
 

@@ -90,7 +90,9 @@ func (all *sources) disown(t *track) {
 	t.publisher = nil
 	all.tracks = slice.Without(all.tracks, t)
 	for _, l := range t.layers {
-		l.restart(l.run + 1)
+		if l.restart(l.run + 1); l.in != nil {
+			l.in.shut()
+		}
 		l.in = nil
 	}
 	all.bindAll()

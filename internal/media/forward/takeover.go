@@ -29,13 +29,15 @@ func (pr *prober) start(now time.Duration) {
 		s.timestamp, s.stamped = s.rate.ticks(now+s.loggedLead+leadStep+clockMargin), now
 	}
 	m.out.sendControl(feedback.AppendReceiverReport(m.out.path.Buffer(), 0, nil))
+	m.fetcher.start(now)
 }
 
 // probe sends on the silent streams. That moves the receiver's replay windows past the old owner, which may still be sending.
 func (pr *prober) probe(now time.Duration) {
 	pr.left-- //mutant:probe-silent
 	for s := range pr.member.slots.media() {
-		if s.indexes.Media().Jumped() && s.playing() == nil {
+		// Until it sees the jump, a viewer goes on asking for what the failed worker left unrepaired.
+		if s.indexes.Media().Jumped() && s.playing() == nil && (!s.pending || s.rate == audioRate) {
 			s.pad(false, probePadding, now)
 		}
 		if s.indexes.RTX().Jumped() {

@@ -42,6 +42,10 @@ type Packet struct {
 	duration uint16
 	// given says that a drain's successor has been sent it.
 	given bool
+	// fetched says that it was first sent to an earlier owner. Only a resumed slot takes it.
+	// resent says that it came over RTX during a fetch.
+	fetched, resent bool
+	origin          origin
 	// parameterSets is a payload that must go ahead of this H.264 keyframe, for a viewer that starts here.
 	parameterSets *[]byte
 }
@@ -132,6 +136,7 @@ func (t *track) accept(p *Packet, now time.Duration) {
 	if p.Run != l.run {
 		l.restart(p.Run)
 	}
+	l.origin = p.origin
 	if t.audio() {
 		l.hear(p)
 		t.speak(l, p, now)

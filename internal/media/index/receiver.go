@@ -34,7 +34,7 @@ type reporter struct {
 // that is new to the room.
 type Source struct {
 	window
-	locked bool
+	locked, keepsHoles bool
 	// The stream may have wrapped this often more than twice since next. The
 	// search for that count goes on from packet to packet.
 	rollovers, cursor uint64
@@ -83,13 +83,16 @@ func (s *Source) Highest() uint64 { return s.next - 1 }
 
 // Accept records an index that Open returned, so that it never opens again.
 func (s *Source) Accept(index uint64) {
-	if !s.locked && s.next > 0 {
+	if !s.locked && s.next > 0 && !s.keepsHoles {
 		// The previous owner may have forwarded any packet before this one.
 		s.window = startingAt(index)
 	}
 	s.locked, s.rollovers, s.cursor = true, 0, 0
 	s.take(index)
 }
+
+// KeepHoles leaves the indexes between the logged one and the first that comes open. The caller must tell replays among them.
+func (s *Source) KeepHoles() { s.keepsHoles = true }
 
 // CloseHoles refuses from now on every index below the highest.
 func (s *Source) CloseHoles() { s.window = startingAt(s.next) }

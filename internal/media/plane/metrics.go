@@ -17,6 +17,8 @@ var (
 	packetsSent      = counter("packets_sent_total", "SRTP packets, with retransmissions and padding.")
 	packetsResent    = counter("packets_resent_total", "Retransmissions to subscribers.")
 	keyframeRequests = counter("keyframe_requests_total", "Keyframe requests to publishers.")
+	packetsFetched   = counter("packets_fetched_total", "Packets that had gone to a failed worker, and that their publishers sent again.")
+	slotsResumed     = counter("slots_resumed_total", "Slots that went on from where a failed worker stopped, with no keyframe or lost sound.")
 	slotsRolled      = counter("slots_rolled_total", "Slots moved to a fresh SSRC.")
 	overloads        = counter("downlink_overloads_total", "Times that a subscriber's link delivered less than it was sent.")
 	sendDrops        = counter("datagrams_dropped_total", "Datagrams that the kernel refused to send.")
@@ -56,5 +58,7 @@ func observeMedia(c forward.Counts) {
 	packetsResent.Add(float64(c.Retransmitted))
 	keyframeRequests.Add(float64(c.KeyframeRequests))
 	overloads.Add(float64(c.Overloads))
+	packetsFetched.Add(float64(c.Fetched))
+	slotsResumed.Add(float64(c.Resumed))
 	slotsRolled.Add(float64(c.Rotations))
 }

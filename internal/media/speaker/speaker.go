@@ -245,6 +245,13 @@ func (s *Selector) Restore(tracks [TalkerSlots]uint32, now time.Duration) {
 	}
 }
 
+// Reserve keeps a free slot for a track that has none, until anybody audible needs it.
+func (s *Selector) Reserve(place int, track uint32, now time.Duration) {
+	if selected := s.Selected(); selected[place] == 0 && !slices.Contains(selected[:], track) {
+		s.talkerSlots[place] = talkerSlot{track: track, heard: now}
+	}
+}
+
 // Follow takes the choice of another Selector, which sees the same packets in another order. A holder
 // that two of those in a row lack gives way. One alone may have been made before the holder began to talk.
 func (s *Selector) Follow(tracks [TalkerSlots]uint32, now time.Duration) {

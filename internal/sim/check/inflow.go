@@ -27,10 +27,11 @@ type inflow struct {
 	rates   []int // Of the source's layers.
 	screen  *screen
 	// allowed is when the track last had a reason to come: Never while it has one.
-	allowed time.Duration
-	due     []Span
-	watch   watch // Of audio only.
-	layers  [4]*[memory]assembly
+	allowed  time.Duration
+	due      []Span
+	watch    watch // Of audio only.
+	playhead playhead
+	layers   [4]*[memory]assembly
 	// far has the packets that do not fit an assembly's bits.
 	far map[farPacket]struct{}
 

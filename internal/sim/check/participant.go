@@ -336,6 +336,7 @@ func (p *Participant) finish(now time.Duration) {
 	}
 	p.over = true
 	p.stopWatching(now)
+	p.judgeRewinds()
 	p.wire.finish(p)
 }
 

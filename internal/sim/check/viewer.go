@@ -8,6 +8,7 @@ import (
 
 // viewer is the part of a participant that knows what is due to it and what it got.
 type viewer struct {
+	played
 	inflows  []*inflow
 	tiles    []tile
 	selected []uint32 // The talkers that the worker last named.

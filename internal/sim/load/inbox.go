@@ -58,8 +58,8 @@ func (in *inbox) put(datagram []byte, p passage) {
 
 // routine reports whether a datagram is the next RTP packet of its stream, from the same owner as the last.
 func (in *inbox) routine(d []byte) bool {
-	const versionAndCount, twoCSRCs, firstRTCPType, lastRTCPType = 0xcf, 0x82, 192, 223
-	if len(d) < 20 || d[0]&versionAndCount != twoCSRCs || d[1] >= firstRTCPType && d[1] <= lastRTCPType {
+	const versionAndCount, twoOrThreeCSRCs, firstRTCPType, lastRTCPType = 0xce, 0x82, 192, 223
+	if len(d) < 20 || d[0]&versionAndCount != twoOrThreeCSRCs || d[1] >= firstRTCPType && d[1] <= lastRTCPType {
 		return false
 	}
 	now := streamPosition{ssrc: binary.BigEndian.Uint32(d[8:]), epoch: binary.BigEndian.Uint32(d[12:]), sequence: binary.BigEndian.Uint16(d[2:])}

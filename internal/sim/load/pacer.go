@@ -1,6 +1,7 @@
 package load
 
 import (
+	"encoding/binary"
 	"net/netip"
 	"time"
 
@@ -15,10 +16,10 @@ const (
 	pacerBurst = 44 * time.Millisecond
 )
 
-// screenStream follows those of a camera's layers.
-const screenStream = 3
+// These follow the streams of a camera's layers.
+const screenStream, repairStream = 3, 4
 
-// pacer spreads a publisher's video packets over time, as a browser's does. Its streams take turns.
+// pacer spreads a publisher's video packets over time, as a browser's does. Its streams take turns, but repairs go first.
 type pacer struct {
 	send  func(datagram []byte, to netip.AddrPort, at time.Duration)
 	alarm *timer
@@ -27,7 +28,7 @@ type pacer struct {
 	rate    int
 	waiting int // Packets, in all streams.
 	turn    int
-	streams [screenStream + 1]pacedStream
+	streams [repairStream + 1]pacedStream
 	// writing is the stream whose frame the client is sending now, or nil.
 	writing *pacedStream
 }
@@ -47,11 +48,14 @@ func (p *pacer) begin(stream, estimate int, left func(at time.Duration)) {
 
 func (p *pacer) end() { p.writing = nil }
 
-// take sends a datagram or queues it, and reports whether it did. Only a frame's own packets wait.
+// take sends a datagram or queues it, and reports whether it did. Only video waits.
 func (p *pacer) take(datagram []byte, to netip.AddrPort, now time.Duration) bool {
-	const vp8 = 96
-	s := p.writing
-	if s == nil || datagram[0]>>6 != 2 || datagram[1]&0x7f != vp8 {
+	const vp8, rtx = 96, 97
+	s, payloadType := p.writing, datagram[1]&0x7f
+	if payloadType == rtx && p.rate > 0 {
+		s = &p.streams[repairStream]
+	}
+	if s == nil || datagram[0]>>6 != 2 || payloadType != vp8 && payloadType != rtx {
 		return false
 	}
 	if endsFrame(datagram) {
@@ -66,6 +70,19 @@ func (p *pacer) take(datagram []byte, to netip.AddrPort, now time.Duration) bool
 		p.alarm.set(p.link.busy)
 	}
 	return true
+}
+
+func (p *pacer) holds(sequence uint16) bool {
+	const sequenceAt = 17 // The client puts that extension first.
+	for i := range p.streams {
+		flights := p.streams[i].flights
+		for f := range flights {
+			if binary.BigEndian.Uint16(flights[f].bytes()[sequenceAt:]) == sequence {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func endsFrame(packet []byte) bool { return packet[1]&0x80 != 0 }
@@ -91,7 +108,9 @@ func (s *pacedStream) leave(frames int, now time.Duration) {
 func (p *pacer) release(now time.Duration) {
 	for p.waiting > 0 && p.link.busy <= now {
 		for at := p.link.busy; p.waiting > 0 && p.link.busy-at <= pacerBurst; {
-			p.turn = (p.turn + 1) % len(p.streams)
+			if p.turn = (p.turn + 1) % len(p.streams); len(p.streams[repairStream].flights) > 0 {
+				p.turn = repairStream
+			}
 			if s := &p.streams[p.turn]; len(s.flights) > 0 {
 				p.waiting--
 				p.pass(s, s.flights[0].bytes(), s.flights[0].peer, at)

@@ -120,6 +120,9 @@ func (p *person) config(gateways []string, signed string) client.Config {
 				Recovered: packet.Recovered,
 			}, p.now())
 		},
+		OnFrame: func(frame *client.Frame) {
+			p.record.Plays(check.Packet{Epoch: frame.Epoch, Track: frame.Track, Video: frame.Video, Slot: frame.Slot, Payload: frame.Data}, p.now())
+		},
 		OnMediaState: func(err error) {
 			if err == nil {
 				p.record.Connected(r.g.now())
@@ -133,10 +136,12 @@ func (p *person) config(gateways []string, signed string) client.Config {
 			r.after(0, p.gone)
 		},
 		Trace: client.Trace{
-			Admitted: p.admitted,
-			Answered: func(epoch uint64) { p.record.Answered(epoch, p.now()) },
-			Waited:   func() time.Duration { return max(0, r.g.now()-p.now()) },
-			Opened:   func(datagram []byte) (uint64, bool) { return p.index.Load(), p.opened.Load() == &datagram[0] },
+			FrameBytes: check.MinFrame,
+			Queued:     p.sockets.queued,
+			Admitted:   p.admitted,
+			Answered:   func(epoch uint64) { p.record.Answered(epoch, p.now()) },
+			Waited:     func() time.Duration { return max(0, r.g.now()-p.now()) },
+			Opened:     func(datagram []byte) (uint64, bool) { return p.index.Load(), p.opened.Load() == &datagram[0] },
 			Keys: func(keys client.Keys) {
 				if err := p.record.Keyed(keys.WorkerKey, keys.WorkerSalt); err != nil {
 					r.g.fail(err)

@@ -108,6 +108,17 @@ func (ss *sockets) pace(stream, estimate int, left func(at time.Duration), write
 	s.mu.Unlock()
 }
 
+// queued reports whether the pacer holds the packet with a transport-wide sequence number.
+func (ss *sockets) queued(sequence uint16) bool {
+	s := ss.newest()
+	if s == nil || s.pacer == nil {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.pacer.holds(sequence)
+}
+
 // socket is a participant's UDP socket, with the emulated network between it
 // and the client.
 type socket struct {

@@ -1,10 +1,11 @@
 import { check, checkChoice, checkOptions, checkRange } from "./arguments.js";
+import { isStuck } from "./decoding.js";
 import { backOff, gone, LanternError } from "./errors.js";
 import { GateThread, type Observation } from "./gate/thread.js";
 import type { Event, Grants as WireGrants } from "./gen/signalpb/room_pb.js";
 import type { Attached, Qualities, ServerMessage } from "./gen/signalpb/signal_pb.js";
 import { Hearing, slotsForTalkers, spareAudioSlots } from "./hearing.js";
-import { LipSync } from "./lipsync.js";
+import { LipSync, mostBufferMs } from "./lipsync.js";
 import { Media } from "./media.js";
 import { draft, type Peer } from "./peer.js";
 import { Presence } from "./presence.js";
@@ -48,7 +49,8 @@ export class Call {
   readonly #slots: SlotCounts;
   readonly #audioSubscriptions: Subscriptions;
   readonly #gate: GateThread;
-  readonly #lipSync = new LipSync(this.roster.tracks);
+  readonly lipSync: LipSync;
+  #receivers: readonly RTCRtpReceiver[] = [];
   #attached = false;
 
   constructor(
@@ -58,12 +60,14 @@ export class Call {
     checkOptions(options);
     this.#urls = [options.url].flat().map(signalUrl);
     if (!this.#urls.length) throw new LanternError("invalid", "no gateway's address was given");
-    const { token, videoSlots = 9, talkers = talkerSlots, playAudio = true } = options;
+    const { token, videoSlots = 9, talkers = talkerSlots, playAudio = true, bufferMs = 0 } = options;
     check(["string", "function"].includes(typeof token), "token", "a string or a function", token);
     checkRange("videoSlots", videoSlots, 0, maxVideoSlots);
     checkRange("talkers", talkers, talkerSlots, maxTalkers);
     checkChoice("playAudio", playAudio, [true, false]);
     checkChoice("iceTransportPolicy", options.iceTransportPolicy, ["all", "relay"]);
+    checkRange("bufferMs", bufferMs, 0, mostBufferMs);
+    this.lipSync = new LipSync(this.roster.tracks, bufferMs);
     const audioSlots = playAudio ? slotsForTalkers(talkers) + spareAudioSlots : 0;
     this.#slots = { videoSlots, audioSlots };
     this.#gate = new GateThread((observation) => this.#observe(observation), this.#fail);
@@ -116,7 +120,10 @@ export class Call {
       valve: (...args) => this.#gate.valve(...args),
       stateChanged: () => this.#setAttached(this.#attached),
       served: () => this.#attached,
-      rescued: () => this.publisher.forceKeyframes(),
+      rescued: () => {
+        this.publisher.rescued();
+        this.#gate.rescued();
+      },
       error: this.#warn,
       failed: this.#fail,
     });
@@ -145,7 +152,7 @@ export class Call {
     this.viewer.close();
     this.#audioSubscriptions.close();
     this.speakers?.close();
-    this.#lipSync.close();
+    this.lipSync.close();
     this.#gate.close();
     removeEventListener("online", this.#online);
     removeEventListener("pagehide", this.#pageHidden);
@@ -263,7 +270,8 @@ export class Call {
     for (const [slot, receiver] of peer.receivers.entries()) this.#gate.guard(receiver, slot);
     this.speakers?.connect(peer.receivers);
     this.viewer.connect(peer.receivers.slice(talkerSlots, talkerSlots + this.#slots.videoSlots));
-    this.#lipSync.connect(peer.receivers);
+    this.#receivers = peer.receivers;
+    this.lipSync.connect(peer.receivers);
     this.publisher.connect(peer);
   }
 
@@ -307,8 +315,13 @@ export class Call {
 
   #observe(observation: Observation): void {
     switch (observation.kind) {
+      case "resumed": {
+        const receiver = this.#receivers[observation.slot];
+        if (receiver) isStuck(receiver).then((stuck) => stuck && this.#gate.stuck(observation.slot));
+        break;
+      }
       case "carrying":
-        this.#lipSync.carrying(observation.slot, observation.track);
+        this.lipSync.carrying(observation.slot, observation.track);
         this.speakers?.carrying(observation.slot, observation.track);
         this.viewer.carrying(observation.slot - talkerSlots, observation);
         break;

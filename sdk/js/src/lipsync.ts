@@ -5,6 +5,8 @@ const intervalMs = 1000;
 const toleranceMs = 40;
 // Beyond this, a delayed voice harms the conversation more than the lips help it.
 const mostDelayMs = 400;
+/** The deepest buffer that a browser accepts. */
+export const mostBufferMs = 4000;
 
 /** The least delay that each of a pair's buffers is told to keep; 0 leaves it to the browser. */
 export interface Targets {
@@ -48,10 +50,24 @@ export class LipSync {
   #slots: Slot[] = [];
   readonly #timer = setInterval(() => this.#adjust(), intervalMs);
 
-  constructor(private readonly tracks: ReadonlyMap<number, Track>) {}
+  #bufferMs: number;
+
+  constructor(
+    private readonly tracks: ReadonlyMap<number, Track>,
+    bufferMs: number,
+  ) {
+    this.#bufferMs = bufferMs;
+  }
+
+  /** Sets the least delay that every buffer keeps. */
+  setBuffer(ms: number): void {
+    this.#bufferMs = ms;
+    for (const { receiver } of this.#slots) receiver.jitterBufferTarget = ms || null;
+  }
 
   connect(receivers: readonly RTCRtpReceiver[]): void {
     this.#slots = receivers.map((receiver) => ({ receiver, track: 0, delay: 0, emitted: 0 }));
+    this.setBuffer(this.#bufferMs);
   }
 
   carrying(index: number, track: number): void {
@@ -78,11 +94,12 @@ export class LipSync {
       if (!face) continue;
       const [audioMs, videoMs] = await Promise.all([recentDelay(voice), recentDelay(face)]);
       if (audioMs === undefined || videoMs === undefined) continue;
-      const targets = balance({ audio: targetOf(voice), video: targetOf(face) }, audioMs, videoMs);
+      const held = (slot: Slot) => (targetOf(slot) > this.#bufferMs ? targetOf(slot) : 0);
+      const targets = balance({ audio: held(voice), video: held(face) }, audioMs, videoMs);
       wanted.set(voice, targets.audio).set(face, targets.video);
     }
     for (const slot of slots) {
-      const target = Math.round(wanted.get(slot) ?? 0);
+      const target = Math.max(Math.round(wanted.get(slot) ?? 0), this.#bufferMs);
       if (target !== targetOf(slot)) slot.receiver.jitterBufferTarget = target || null;
     }
   }

@@ -83,8 +83,9 @@ export class Publisher {
     this.#find(track)?.demand(layers);
   }
 
-  forceKeyframes(): void {
-    for (const outlet of this.#outlets) outlet.forceKeyframe();
+  /** A crashed worker's successor cannot resume H.264. */
+  rescued(): void {
+    for (const outlet of this.#outlets) if (outlet.codec === "h264") outlet.forceKeyframe();
   }
 
   /** Takes every event in the feed's order, which a request's promise would not keep. */

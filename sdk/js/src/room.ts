@@ -12,6 +12,7 @@ import {
 import { Call } from "./call.js";
 import { Emitter } from "./emitter.js";
 import { LanternError } from "./errors.js";
+import { mostBufferMs } from "./lipsync.js";
 import type { Publication } from "./publication.js";
 import type { PublishOptions } from "./publisher.js";
 import type { Change } from "./requests.js";
@@ -190,6 +191,12 @@ export class Room extends Emitter<RoomEvents> {
     checkParticipant(participant);
     check(typeof volume === "number" && volume >= 0 && volume <= 1, "volume", "from 0 to 1", volume);
     this.#call.speakers?.setVolume(participant, volume);
+  }
+
+  /** Changes the option `bufferMs`, as when somebody who only watched is asked to speak. */
+  setBuffer(ms: number): void {
+    checkRange("ms", ms, 0, mostBufferMs);
+    this.#call.lipSync.setBuffer(ms);
   }
 
   /** How loud somebody else is now, from 0 to 1, before `setVolume`. It is 0 for one who is not being heard. */

@@ -57,6 +57,7 @@ export function readTransport(offer: string, { videoSlots, audioSlots }: SlotCou
     vp8RtxPayloadType: rtx(vp8),
     h264PayloadType: h264,
     h264RtxPayloadType: rtx(h264),
+    resumesMedia: true,
     ...Object.fromEntries(Object.entries(extensions).map(([field, uri]) => [field, extensionId(offer, uri)])),
   });
 }
@@ -140,6 +141,8 @@ function answerSection(
   ];
   const kept = formats(section).filter(({ type }) => type !== 0 && known.includes(type));
   const ssrc = route.ssrcs[index];
+  // Audio that is asked for again keeps its SRTP index. With a new transport-wide number, that index would protect two packets.
+  const sendsAudio = kind === "audio" && ssrc === undefined;
   return [
     `m=${kind} 9 UDP/TLS/RTP/SAVPF ${kept.map(({ type }) => type).join(" ")}`,
     ...head,
@@ -155,6 +158,7 @@ function answerSection(
       .filter(([, uri]) => extensionId(section, uri))
       // Not every viewer can turn a picture, so a sender is made to do that itself.
       .filter(([field]) => ssrc !== undefined || field !== "orientationExtension")
+      .filter(([field]) => !sendsAudio || field !== "transportSequenceExtension")
       .map(([field, uri]) => `a=extmap:${transport[field as keyof typeof extensions]} ${uri}`),
     ...kept.flatMap(({ type, encoding, name, fmtp }) => [
       `a=rtpmap:${type} ${encoding}`,
@@ -163,7 +167,7 @@ function answerSection(
         : fmtp
           ? [`a=fmtp:${type} ${fmtp}`]
           : []),
-      ...feedback(name).map((what) => `a=rtcp-fb:${type} ${what}`),
+      ...(sendsAudio ? [] : feedback(name)).map((what) => `a=rtcp-fb:${type} ${what}`),
     ]),
     ...(ssrc === undefined ? publishing(section) : slot(kind, index, ssrc)),
   ];

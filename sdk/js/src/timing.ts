@@ -53,3 +53,6 @@ export function pongPatience(silent: number): number {
 export function sleep(ms: number): Promise<void> {
   return new Promise((resolve) => setTimeout(resolve, ms));
 }
+
+/** Outlasts the 300 ms after a keyframe in which a browser ignores a request for another. */
+export const recentKeyframeMs = 350;

@@ -21,6 +21,11 @@ export interface ConnectOptions {
   talkers?: number;
   /** Whether the room's sound is played. The default is true. */
   playAudio?: boolean;
+  /**
+   * The least time, up to 4,000 ms, for which media is buffered before it is played. The default is 0, which leaves it to the
+   * browser. At 250 a worker's crash goes unnoticed. That delay suits somebody who only watches, and not a conversation.
+   */
+  bufferMs?: number;
   /** `relay` sends all media through the TURN servers that the gateway names. */
   iceTransportPolicy?: RTCIceTransportPolicy;
 }

@@ -17,6 +17,8 @@ type stream struct {
 	// tags are those of the newest packets. They tell a datagram that the
 	// network repeated from a second packet under the same index.
 	tags [16]uint32
+	// older takes their place if it is set.
+	older *[256]uint32
 }
 
 // run is the indexes from first to last.
@@ -40,6 +42,9 @@ func epochOf(d []byte) (uint32, bool) {
 // use reports whether the index was free, and if not, whether it protected this very packet.
 func (s *stream) use(index uint64, tag uint32) (fresh, repeated bool) {
 	known := &s.tags[index%uint64(len(s.tags))]
+	if s.older != nil {
+		known = &s.older[index%uint64(len(s.older))]
+	}
 	if last := len(s.used) - 1; last >= 0 && s.used[last].last+1 == index {
 		s.used[last].last, *known = index, tag
 		return true, false

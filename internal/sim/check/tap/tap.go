@@ -19,6 +19,8 @@ const rollovers = 16
 type Tap struct {
 	// NetworkRepeats allows the very same packet to come twice in quick succession.
 	NetworkRepeats bool
+	// Resends allows that for a second or more, since a client sends audio again as it was.
+	Resends bool
 
 	keys  []*key          // Newest first.
 	lanes map[uint32]lane // By SSRC.
@@ -100,8 +102,11 @@ func (t *Tap) Inspect(d []byte, now time.Duration, scratch *Scratch) (p Packet, 
 		if k != t.keys[0] {
 			p.Plain = nil
 		}
+		if t.Resends && s.older == nil {
+			s.older = new([256]uint32)
+		}
 		// SRTCP's index follows its tag, so these bytes are in the tag of both.
-		if fresh, repeated := s.use(p.Index, binary.BigEndian.Uint32(d[len(d)-8:])); !fresh && (!repeated || !t.NetworkRepeats) {
+		if fresh, repeated := s.use(p.Index, binary.BigEndian.Uint32(d[len(d)-8:])); !fresh && (!repeated || !t.NetworkRepeats && !t.Resends) {
 			p.Reused = fmt.Errorf("%s protected a second packet with index %d%s", s, p.Index, s.history(d))
 		}
 		if epoch, ok := epochOf(d); ok {

@@ -23,11 +23,11 @@ export class Gate {
     else this.#offer(epoch, abrupt ? 0 : controlHoldMs, now, verdict);
   }
 
-  /** A frame carries only the low 32 bits of its epoch. */
-  frame(low: number, now: number, verdict: Verdict): void {
+  /** A frame carries only the low 32 bits of its epoch. `abrupt` marks one that shows a crash. */
+  frame(low: number, now: number, verdict: Verdict, abrupt = false): void {
     const epoch = this.mark + BigInt.asIntN(32, BigInt(low) - this.mark);
     if (epoch <= 0n) verdict(false);
-    else this.#offer(epoch, frameHoldMs, now, verdict);
+    else this.#offer(epoch, abrupt ? 0 : frameHoldMs, now, verdict);
   }
 
   tick(now: number): void {

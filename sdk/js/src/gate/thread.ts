@@ -55,6 +55,19 @@ export class GateThread {
     this.#post({ kind: "keyframe", slot });
   }
 
+  /** Has a slot ask for a keyframe until it gets one. */
+  stuck(slot: number): void {
+    this.#post({ kind: "stuck", slot });
+  }
+
+  /**
+   * Media has turned to a crashed worker's successor, so each sender that has just made a keyframe needs another.
+   * The successor does not know which layers its viewers changed to, and the browser would ignore its request.
+   */
+  rescued(): void {
+    this.#post({ kind: "rescued" });
+  }
+
   /** A track was muted or has ended, so its silence is no handoff's doing. */
   stopped(track: number): void {
     this.#post({ kind: "stopped", track });

@@ -43,6 +43,7 @@ interface Encoded {
 export function throughValve<Frame extends Encoded>(
   isOpen: () => boolean,
   ask: () => void,
+  sentKeyframe: () => void = () => {},
 ): TransformStream<Frame, Frame> {
   let askedAt = Number.NEGATIVE_INFINITY;
   const broken = new Set<number | undefined>();
@@ -52,6 +53,7 @@ export function throughValve<Frame extends Encoded>(
       const layer = frame.type ? frame.getMetadata().synchronizationSource : 0;
       if (open && (frame.type !== "delta" || !broken.has(layer))) {
         broken.delete(layer);
+        if (frame.type === "key") sentKeyframe();
         return controller.enqueue(frame);
       }
       broken.add(layer);

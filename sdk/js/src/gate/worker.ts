@@ -1,13 +1,14 @@
 // The web worker that every received frame passes through. It owns the epoch mark, so the page asks
 // it about control messages too, and acts on them in the order of its answers.
 import type { Carrying } from "../picture.js";
-import { silenceMs, stallMs, steadyAfterMs } from "../timing.js";
+import { recentKeyframeMs, silenceMs, stallMs, steadyAfterMs } from "../timing.js";
 import type { Gap } from "../types.js";
 import { TrackFilter } from "./filter.js";
 import { Gate, type Handoff } from "./gate.js";
 import { Mender } from "./mender.js";
 import { Meter } from "./meter.js";
 import { takeTrailer } from "./origin.js";
+import { isResumed, Pictures, Voices } from "./resumed.js";
 import { throughValve } from "./valve.js";
 
 /** What the page sends: see the methods of GateThread. */
@@ -15,6 +16,8 @@ export type Order =
   | { kind: "admit"; id: number; epoch: bigint; handoff?: Handoff }
   | { kind: "expect"; slot: number; track: number }
   | { kind: "keyframe"; slot: number }
+  | { kind: "stuck"; slot: number }
+  | { kind: "rescued" }
   | { kind: "hushed"; hushed: boolean; complete: boolean }
   | { kind: "away"; tracks: number[] }
   | { kind: "valve"; valve: number; open: boolean }
@@ -24,6 +27,8 @@ export type Finding =
   | { kind: "verdict"; id: number; passed: boolean }
   /** A slot, counting audio slots too, has begun to carry this track, or was given an `expect` order. */
   | ({ kind: "carrying"; slot: number } & Carrying)
+  /** A video slot has begun to go on from a failed worker's frames. */
+  | { kind: "resumed"; slot: number }
   | { kind: "gap"; gap: Gap }
   /** A keyframe was dropped, since neither the browser nor a trailer told its epoch. */
   | { kind: "unidentified" }
@@ -53,10 +58,14 @@ interface Slot {
   /** Each peer connection has its own. */
   filter: TrackFilter;
   transformer?: Transformer;
+  mender?: Mender;
 }
 
 const slots: Slot[] = [];
 const openValves = new Set<number>();
+/** When each valve's sender last made a keyframe. */
+const keyframes = new Map<MessagePort, number>();
+const voices = new Voices();
 let lastAudioTrack = 0;
 const gate = new Gate();
 const meter = new Meter((gap) => scope.postMessage({ kind: "gap", gap }));
@@ -116,6 +125,12 @@ scope.onmessage = ({ data: order }) => {
     case "keyframe":
       requestKeyframe(order.slot);
       break;
+    case "stuck":
+      if (slotAt(order.slot).mender?.asks(false, false, now)) requestKeyframe(order.slot);
+      break;
+    case "rescued":
+      for (const [port, at] of keyframes) if (now - at < recentKeyframeMs) port.postMessage("keyframe");
+      break;
     case "hushed":
       meter.hushed = order.hushed;
       if (order.hushed && order.complete) meter.excuse("audio");
@@ -143,27 +158,49 @@ scope.onrtctransform = ({ transformer }) => {
   const valve = throughValve<Frame>(
     () => openValves.has(options.valve),
     () => options.port.postMessage("keyframe"),
+    () => keyframes.set(options.port, performance.now()),
   );
-  readable.pipeThrough(valve).pipeTo(writable).catch(ignoreClosed);
+  readable
+    .pipeThrough(valve)
+    .pipeTo(writable)
+    .catch(ignoreClosed)
+    .finally(() => keyframes.delete(options.port));
 };
 
 function guard(transformer: Transformer, index: number, video: boolean): void {
   const writer = transformer.writable.getWriter();
-  const [mender, filter] = [new Mender(), new TrackFilter()];
-  const slot = Object.assign(slotAt(index), { filter, transformer });
+  const [mender, filter, pictures] = [new Mender(), new TrackFilter(), new Pictures()];
+  const slot = Object.assign(slotAt(index), { filter, transformer, mender });
+  let resumedIn: number | undefined;
 
   /** Returns false if the decoder lacks frames that went before this one. */
-  function pass(frame: Frame, track: number, timestamp: number): boolean {
+  function pass(
+    frame: Frame,
+    [epoch = 0, track = 0, tag = 0]: readonly number[],
+    timestamp: number,
+    key: boolean,
+  ): boolean {
     noteFrame(performance.now());
     const before = filter.carrying;
     const verdict = filter.judge(track, timestamp, video ? slot.expected : track);
     if (verdict === "drop") return true;
     if (track !== before) tellCarrying(index);
-    if (!video) lastAudioTrack = track;
+    if (video) {
+      const found = pictures.judge(track, tag, timestamp, key);
+      if (found === "stranger") return false;
+      if (isResumed(tag) && resumedIn !== epoch) {
+        resumedIn = epoch;
+        scope.postMessage({ kind: "resumed", slot: index });
+      }
+      if (found === "repeat") return true;
+    } else {
+      if (!voices.hears(index, epoch, track, tag, timestamp)) return true;
+      lastAudioTrack = track;
+    }
     meter.epoch(gate.mark, lastFrame);
     meter.frame(video ? index : "audio", lastFrame);
     writer.write(frame).catch(ignoreClosed);
-    return verdict === "pass";
+    return verdict === "pass" || key;
   }
 
   function write(frame: Frame): void {
@@ -173,13 +210,15 @@ function guard(transformer: Transformer, index: number, video: boolean): void {
     const origin = video && !sources?.length ? takeTrailer(frame) : sources;
     const key = "type" in frame && frame.type === "key";
     if (!origin && key) scope.postMessage({ kind: "unidentified" });
-    const [epoch = 0, track = 0] = origin ?? [];
+    const marks: readonly number[] = origin ?? [];
+    const [epoch = 0, track = 0, tag = 0] = marks;
     // Track 0 is padding, which moves the receiver's replay window and holds nothing to play.
     if (track === 0) return;
-    gate.frame(epoch, performance.now(), (passed) => {
-      const whole = passed && (pass(frame, track, rtpTimestamp) || key);
+    const judged = (passed: boolean) => {
+      const whole = passed && pass(frame, marks, rtpTimestamp, key);
       if (video && mender.asks(whole, key, performance.now())) requestKeyframe(index);
-    });
+    };
+    gate.frame(epoch, performance.now(), judged, isResumed(tag));
     schedule();
   }
 

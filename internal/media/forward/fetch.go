@@ -1,0 +1,294 @@
+package forward
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/media"
+	"github.com/lanternwork/lantern/internal/media/feedback"
+	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// A publisher still has the packets that it sent to a failed worker. The successor asks for them in its
+// first flight, before any packet has shown where a stream stands, and slots then resume with them.
+const (
+	// Media is fetched from this long before the crash. A publisher sends all the audio that is
+	// asked for, but only the video that no transport-wide feedback has covered.
+	audioFetchSpan, videoFetchSpan = 40 * time.Millisecond, 400 * time.Millisecond
+	// maxFetchAge is the most by which any of it precedes the takeover.
+	maxFetchAge = 900 * time.Millisecond
+	// A publisher takes about as long to send missed video as the outage has lasted. After
+	// this much of one, counted until the first packet could be here, a keyframe is quicker.
+	maxVideoOutage = 280 * time.Millisecond
+
+	// A stream that may be fetched is logged every fetchStep packets. The request for video
+	// covers that, the packets until the log has it, and those of the outage.
+	fetchStep                = 512
+	fetchBefore, fetchBeyond = 256, 1536
+	// An audio stream is logged when its index strays this far from what its timestamp predicts.
+	fetchSlack = 2
+	// One that was logged in a pause can have sent no more packets than this since.
+	fetchAfterPause = 128
+
+	// A stream that has brought nothing this long after its publisher's first packet is asked for again.
+	fetchPatience = 15 * time.Millisecond
+	// Live sound waits for the answer this much longer than a round trip.
+	holdPatience = 50 * time.Millisecond
+)
+
+// origin is what every Room must know of how a packet came in.
+type origin struct {
+	// shift is what the layer's timeline has added to the publisher's numbers.
+	shift frameID
+	// fetchable says that a successor could fetch the stream, and continued that this owner has.
+	fetchable, continued bool
+}
+
+// opening is what the log says may be fetched of a stream: what it has carried of a track since some time.
+type opening struct {
+	track uint32
+	since time.Duration
+	// duration is that of an audio packet, in ticks, or 0 if the stream has paused.
+	duration uint16
+}
+
+// fetch is a successor's request for a stream's indexes, from one to just below another.
+type fetch struct {
+	from, to uint64
+	// Nothing that was due before since is taken. It is 0 if there is no request.
+	since time.Duration
+	// began is when the stream's first packet came, or 0.
+	began time.Duration
+	// continued says that a run has begun with it, and answered that a packet has come in answer.
+	continued, answered bool
+	// held is live sound that waits, until heldUntil, for what was said before it.
+	held      []Packet
+	heldUntil time.Duration
+}
+
+// fetcher sends a member's requests.
+type fetcher struct {
+	member *Member
+	// crashed is when the last owner stopped.
+	crashed time.Duration
+	// holds says that some stream may have packets held.
+	holds bool
+	// repeats says that they are yet to be sent a second time, at due if that is not 0.
+	repeats bool
+	due     time.Duration
+}
+
+func (l *layer) fetchable() bool {
+	t := l.track
+	return t.publisher.resumes && //mutant:fetch-only-if-safe
+		t.info.Codec != signalpb.Codec_CODEC_H264 && t.room.settings.Version >= media.ResumingVersion
+}
+
+// openingNow returns what the log should say may be fetched of the stream.
+func (in *inbound) openingNow(now time.Duration) opening {
+	l := in.layer
+	if l == nil || l.in != in || l.next == 0 || !l.fetchable() {
+		return in.opening
+	}
+	current := opening{track: l.track.info.Id, since: now}
+	if in.opening.track == current.track {
+		current.since = in.opening.since
+	}
+	if now-in.newest.at < audioLength(l.timeline.duration)+pauseAfter {
+		current.duration = l.timeline.duration
+	}
+	return current
+}
+
+// outrunsFetch reports that a successor would ask for the wrong indexes, unless the stream is logged again.
+func (in *inbound) outrunsFetch() bool {
+	packets := int64(in.newest.index - in.logged.index)
+	if duration := int64(in.opening.duration); duration != 0 {
+		off := int64(int32(in.newest.timestamp-in.logged.timestamp))/duration - packets
+		return max(off, -off) > fetchSlack
+	}
+	return in.opening.track != 0 && packets >= fetchStep
+}
+
+// plan decides what to ask for after a crash.
+func (f *fetcher) plan(crashed time.Duration) {
+	m := f.member
+	started := m.room.started
+	f.crashed = crashed
+	for _, in := range m.sources.inbound {
+		l, logged := in.layer, in.logged
+		if l == nil || l.in != in {
+			continue
+		}
+		if in.opening.track != l.track.info.Id { //mutant:fetch-only-if-open
+			continue
+		}
+		f.repeats = true
+		if !l.track.audio() {
+			in.fetch = fetch{
+				from: logged.index - min(logged.index, fetchBefore), to: logged.index + fetchBeyond,
+				since: max(crashed-videoFetchSpan, started-maxFetchAge, in.opening.since),
+			}
+			continue
+		}
+		indexAt := func(at time.Duration) uint64 {
+			return logged.index + uint64(max(at-logged.at, 0)/audioLength(in.opening.duration))
+		}
+		since := max(crashed-audioFetchSpan, started-maxFetchAge, in.opening.since)
+		in.fetch = fetch{from: max(indexAt(since), fetchSlack) - fetchSlack, to: indexAt(started+eagerSpan) + fetchSlack, since: since}
+		if in.opening.duration == 0 {
+			in.fetch.from, in.fetch.to = logged.index+1, logged.index+fetchAfterPause
+		}
+		in.indexes.KeepHoles()
+	}
+}
+
+// start sends the requests, when the member is first reached.
+func (f *fetcher) start(now time.Duration) {
+	for _, in := range f.member.sources.inbound {
+		if !in.fetching(now) || in.layer.track.audio() {
+			continue
+		}
+		// Missed frames would hold up a keyframe in the publisher's pacer, and the two together would keep it full for a second.
+		if now+f.member.roundTrip-f.crashed > maxVideoOutage || slices.ContainsFunc(in.layer.track.watchers, (*slot).needsKeyframe) {
+			in.fetch = fetch{}
+			in.layer.requestKeyframe(true, now)
+		}
+	}
+	f.ask(now)
+}
+
+// heard notes an RTP packet, which shows that the member sends here.
+func (f *fetcher) heard(now time.Duration) {
+	if f.repeats && f.due == 0 {
+		f.due = now + fetchPatience
+		f.member.wake(f.due)
+	}
+}
+
+func (f *fetcher) service(now time.Duration) {
+	if f.holds {
+		f.holds = false
+		for _, in := range f.member.sources.inbound {
+			if in.release(now); len(in.fetch.held) > 0 {
+				f.holds = true
+				f.member.wake(in.fetch.heldUntil)
+			}
+		}
+	}
+	switch {
+	case !f.repeats || f.due == 0:
+	case now < f.due:
+		f.member.wake(f.due)
+	default:
+		f.repeats = false
+		f.ask(now)
+	}
+}
+
+func (f *fetcher) ask(now time.Duration) {
+	m := f.member
+	for _, in := range m.sources.inbound {
+		if !in.fetching(now) || in.fetch.answered {
+			continue
+		}
+		to := in.fetch.to
+		if l := in.layer; l.next != 0 {
+			to = min(to, l.first-indexBase)
+		}
+		if in.fetch.from < to {
+			m.out.sendControl(feedback.AppendNackRange(m.out.path.Buffer(), 0, in.ssrc, uint16(in.fetch.from), int(to-in.fetch.from)))
+		}
+	}
+}
+
+func (in *inbound) fetching(now time.Duration) bool {
+	return in.fetch.since != 0 && in.layer != nil && in.layer.in == in && now-in.layer.track.room.started < eagerSpan
+}
+
+// mayFetch reports whether a packet from before the takeover is one that was asked for.
+func (in *inbound) mayFetch(timestamp uint32, now time.Duration) bool {
+	return in.fetching(now) && now-in.lateBy(timestamp, now) >= in.fetch.since //mutant:fetch-span
+}
+
+// wentElsewhere reports that a packet was first sent before the publisher turned to this owner. The last one may have forwarded it.
+func (l *layer) wentElsewhere(p *Packet, now time.Duration) bool {
+	in := l.in
+	switch {
+	case !in.fetching(now):
+		return false
+	case p.resent || l.track.audio():
+		return in.lateBy(p.Timestamp, in.fetch.began) > maxEarly
+	}
+	// It waited in the publisher's pacer, or is a replay.
+	return in.lateBy(p.Timestamp, l.track.room.started) > maxLate
+}
+
+// continueRun makes a run that is beginning the sequel of the last owner's, if its stream is being fetched.
+func (l *layer) continueRun(now time.Duration) {
+	if in := l.in; in.fetching(now) && !in.fetch.continued {
+		in.fetch.began, in.fetch.continued = cmp.Or(in.fetch.began, now), true
+		l.continued, l.clock = true, clock{in.logged.timestamp, in.logged.at}
+	}
+}
+
+// hold reports whether an audio packet must wait for fetched ones. A jitter buffer that had played it would drop those.
+func (l *layer) hold(in *inbound, p *Packet, now time.Duration) bool {
+	f, m := &in.fetch, l.track.publisher
+	if !in.fetching(now) || !l.track.audio() {
+		return false
+	}
+	if f.began == 0 {
+		f.began, f.heldUntil = now, now+m.roundTrip+holdPatience
+	}
+	if now >= f.heldUntil || p.Index <= max(l.next, indexBase+max(in.logged.index+1, f.from)) || l.wentElsewhere(p, now) {
+		return false
+	}
+	f.held, m.fetcher.holds = append(f.held, *p), true
+	f.held[len(f.held)-1].Payload = slices.Clone(p.Payload)
+	m.wake(f.heldUntil)
+	return true
+}
+
+// release passes on the held packets, once they are next or have waited long enough.
+func (in *inbound) release(now time.Duration) {
+	held := in.fetch.held
+	if len(held) == 0 || in.layer == nil || now < in.fetch.heldUntil && held[0].Index > in.layer.next {
+		return
+	}
+	in.fetch.held, in.fetch.heldUntil = nil, 0
+	for i := range held {
+		in.layer.arrived(in, &held[i], now)
+	}
+}
+
+// takeFetched takes a retransmitted video packet while its stream is being fetched.
+func (l *layer) takeFetched(sequence uint16, p *Packet, now time.Duration) {
+	in := l.in
+	p.Index = indexBase + index.Extend(in.fetch.from, sequence)
+	asked := p.Index >= indexBase+in.fetch.from && p.Index < max(indexBase+in.fetch.to, l.next)
+	if !asked || !in.mayFetch(p.Timestamp, now) || l.at(p.Index) != nil {
+		return
+	}
+	if l.next == 0 {
+		l.first = p.Index
+		l.continueRun(now)
+	}
+	p.resent = true
+	l.admit(p, now)
+}
+
+// noteOrigin tells the other Rooms and the slots how a local publisher's packet came in.
+func (l *layer) noteOrigin(p *Packet) {
+	p.origin = origin{l.timeline.shift, l.fetchable(), l.continued}
+	if p.fetched {
+		// A drain's successor would not know who may have it.
+		p.given, l.in.fetch.answered = true, true
+		l.track.room.counts.Fetched++
+	}
+}
+
+// shut ends all fetching of a stream whose track is muted, unmuted or ended.
+func (in *inbound) shut() { in.opening, in.fetch = opening{}, fetch{} }

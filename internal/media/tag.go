@@ -1,0 +1,25 @@
+package media
+
+// ResumingVersion is the first room version whose log forgets what may be resumed, at a mute or a change of grants.
+const ResumingVersion = 4
+
+// Tag is a packet's third CSRC, or 0 if it has none. It says how the slot renumbers its publisher's
+// stream, so that after a crash a client can tell whether what it is sent follows on from what it has played.
+type Tag uint32
+
+const (
+	// Resumed marks media that a successor sends under its predecessor's numbers, as far as it knows them.
+	Resumed Tag = 1 << 31
+	tagged  Tag = 1 << 30
+)
+
+// VideoTag is the Tag of a VP8 layer to whose picture id and TL0PICIDX a slot adds these.
+func VideoTag(layer int, picture uint16, base uint8) Tag {
+	return tagged | Tag(layer)<<24 | Tag(base)<<16 | Tag(picture&0x7fff)
+}
+
+// AudioTag is the Tag of audio to whose timestamp a slot adds an offset.
+func AudioTag(offset uint32) Tag { return tagged | Tag(offset)%tagged }
+
+// Spoken returns the low 30 bits of the timestamp that an audio packet had at its publisher, times four so that it wraps as a uint32 does.
+func (t Tag) Spoken(timestamp uint32) uint32 { return (timestamp - uint32(t)) << 2 }

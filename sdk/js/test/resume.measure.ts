@@ -1,0 +1,66 @@
+// What a crash costs two browsers that are 80 ms from their worker. TRIALS sets the number of each fault, and WIDTH the cameras'.
+import { expect, onTestFinished, test } from "vitest";
+import { unrelatedMs } from "../page/dev.js";
+import { Gaps } from "./gaps.js";
+import { Link } from "./link.js";
+import { Participant, sleep } from "./participant.js";
+import { useRig } from "./rig.js";
+import { Uplink } from "./uplink.js";
+
+const rig = useRig();
+const trials = Number(process.env.TRIALS ?? 10);
+const width = Number(process.env.WIDTH ?? 640);
+
+test.each([
+  { name: "resuming after a kill", fault: "kill", bufferMs: 0, loss: 0 },
+  { name: "resuming after a pause", fault: "pause", bufferMs: 0, loss: 0 },
+  { name: "resuming with a deep buffer", fault: "pause", bufferMs: 250, loss: 0 },
+  { name: "resuming with 2% lost", fault: "pause", bufferMs: 0, loss: 0.02 },
+] as const)("$name", async ({ name, fault, bufferMs, loss }) => {
+  const uplinks: Uplink[] = [];
+  const call = await Promise.all(
+    (["chromium", "firefox"] as const).map(async (engine) => {
+      const uplink = new Uplink();
+      const link = Object.assign(new Link(), {
+        delayMs: 80,
+        loss,
+        uplinkLoss: loss,
+        onSent: uplink.note.bind(uplink),
+      });
+      uplinks.push(uplink);
+      onTestFinished(() => link.close());
+      const url = await Promise.all(rig.cluster.gateways.map((gateway) => link.toGateway(gateway)));
+      return Participant.join(rig, engine, name, engine, { link, url, bufferMs });
+    }),
+  );
+  await Promise.all(call.map((each) => each.publish({ width, fps: 30, busy: true })));
+  await sleep(8000);
+  const rows = call.map((viewer) => ({ gaps: new Gaps(viewer), concealed: [] as number[] }));
+  const began = Date.now();
+  for (let trial = 0; trial < trials; trial++) {
+    await rig.cluster.whole();
+    await sleep(1000 + 300 * Math.random());
+    await Promise.all(rows.map(({ gaps }) => gaps.begin()));
+    const before = await Promise.all(call.map((each) => each.sound()));
+    const at = await rig.cluster.dev.fault(
+      fault,
+      (await call[0]?.worker()) ?? "",
+      fault === "pause" ? 1500 : 1,
+    );
+    await sleep(unrelatedMs);
+    for (const [index, { gaps, concealed }] of rows.entries()) {
+      await gaps.end(at, at + unrelatedMs);
+      concealed.push(Math.round((await gaps.viewer.sound()).concealedMs - (before[index]?.concealedMs ?? 0)));
+    }
+  }
+  for (const { gaps, concealed } of rows) {
+    const pictures = Object.entries(await gaps.viewer.shown(began)).flatMap(([key, all]) =>
+      key.endsWith("camera") ? all : [],
+    );
+    const spoilt = pictures.filter(({ captured }) => captured === undefined).length;
+    console.log(gaps.row(name), `concealed ${concealed} ms; ${spoilt} of ${pictures.length} pictures spoilt`);
+    expect.soft(spoilt).toBe(0);
+  }
+  expect(uplinks.map(({ reused }) => reused)).toEqual([0, 0]);
+  await Promise.all(call.map((each) => each.leave()));
+});
