@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -73,7 +74,15 @@ func (f *fleet) letsIn() bool {
 	return !slices.ContainsFunc(f.limits(), func(l JoinLimit) bool { return l.Refuse || l.PerSecond < 50 })
 }
 
-func TestAdmissionKeepsTheLoadOfALostHostSpare(t *testing.T) {
+func TestAdmissionKeepsTheLoadOfALostHostSpare(t *testing.T) { fillFleet(t, 200*time.Millisecond) }
+
+// Only measured load gets a room refused, and a twelfth of the fleet fills in each second.
+func TestARushOfNewRoomsLeavesSpaceForTheMeetingsToGrow(t *testing.T) {
+	knownbug.Expect(t, "rooms, six workers would have")
+	fillFleet(t, 20*time.Millisecond)
+}
+
+func fillFleet(t *testing.T, roomEvery time.Duration) {
 	const cost = 0.001
 	f := newFleet(t, 0)
 	for i := range 8 {
@@ -81,7 +90,7 @@ func TestAdmissionKeepsTheLoadOfALostHostSpare(t *testing.T) {
 	}
 	f.tick()
 	for f.create(fmt.Sprint(len(f.owners)), 10, 0) {
-		f.run(200 * time.Millisecond)
+		f.run(roomEvery)
 	}
 	rooms := len(f.owners)
 	if load := float64(rooms)*10*cost/6 + stormMargin; load < maxLoad-0.02 || load > maxLoad+0.02 {
@@ -195,7 +204,7 @@ func TestAFailedWorkersPeopleCountOnce(t *testing.T) {
 // As in scenarios/full-fleet-kill.yaml: 200 people come each second, and their media weighs a second later.
 func TestARushLetsInNoMoreThanTheSurvivorsCanCarry(t *testing.T) {
 	const cost = 0.0018
-	f := laggingFleet(t, cost)
+	f := laggingFleet(t, cost, 0)
 	f.populate(30, 8)
 	people := 240
 	for ; f.letsIn(); people += 20 {
@@ -210,11 +219,7 @@ func TestARushLetsInNoMoreThanTheSurvivorsCanCarry(t *testing.T) {
 }
 
 func TestARushThatFitsIsNotStopped(t *testing.T) {
-	f := laggingFleet(t, 0.0002)
-	for _, m := range f.members {
-		m.heavyCapacity = 10 * 150
-	}
-	f.tick()
+	f := laggingFleet(t, 0.0002, 0)
 	for room := range 600 {
 		if !f.create(fmt.Sprint(room), 10, 0) {
 			t.Fatalf("room %d was refused", room)

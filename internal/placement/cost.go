@@ -68,13 +68,14 @@ func (m *measurement) covered(people int) need {
 func (m *measurement) estimate(people, present int, usual float64) float64 {
 	known := m.covered(people)
 	each := blend(known, usual, newRoomSize, known.cost/float64(max(present, 1)))
-	return known.cost + exact((float64(people)-known.seats)*each)
+	// The known cost may include a part of the newcomers' already.
+	return max(known.cost, exact(min(known.cost, known.seats*each)+(float64(people)-known.seats)*each))
 }
 
-// blend returns a person's cost by what is known, and by a guess that counts for some people. Newcomers may
-// be causing part of the known cost already, so it passes the guess only as far as has been proven.
-func blend(known need, guess, people, proven float64) float64 {
-	return max(min((known.cost+people*guess)/(known.seats+people), guess), proven)
+// blend returns a person's cost by what is known, and by a guess that counts for some people. Newcomers may be
+// causing part of the known cost already, so it passes the guess only by a little over the mean of all who are present.
+func blend(known need, guess, people, mean float64) float64 {
+	return max(min((known.cost+people*guess)/(known.seats+people), guess), min(known.cost/max(known.seats, 1), 1.5*mean))
 }
 
 // exact rounds a number so that sums of such numbers come out the same in any order.

@@ -13,20 +13,20 @@ func TestPeopleWhomNoWorkerHasReportedGetNobodyRefused(t *testing.T) {
 	}
 }
 
-// laggingFleet has three workers of one core, on which people weigh a second after they join.
-func laggingFleet(t *testing.T, cost float32) *fleet {
+// laggingFleet has three workers, on which people weigh a second after they join.
+func laggingFleet(t *testing.T, cost float32, heavyCapacity uint32) *fleet {
 	f := newFleet(t, 0)
 	for range 3 {
 		m := f.add()
-		m.cost, m.lags, m.heavyCapacity = cost, true, 150
+		m.cost, m.lags, m.heavyCapacity = cost, true, heavyCapacity
 	}
 	f.run(time.Second)
 	return f
 }
 
-// idleFleet is a laggingFleet with 20 rooms that one person is in.
+// idleFleet is a laggingFleet with under a core for each worker, and 20 rooms that one person is in.
 func idleFleet(t *testing.T, cost float32) *fleet {
-	f := laggingFleet(t, cost)
+	f := laggingFleet(t, cost, 150)
 	for _, m := range f.members {
 		m.idleLoad = 0.02
 	}

@@ -32,6 +32,19 @@ func TestEmptyWorkerDoesNotGetTheWholeStorm(t *testing.T) {
 	}
 }
 
+func TestEmptyWorkerDoesNotStandByForAWholeStorm(t *testing.T) {
+	f := newFleet(t, 5)
+	f.populate(250, 13)
+	empty := f.add()
+	f.kill(f.members[4]) // Two standbys in five are chosen again.
+	f.run(restTime)
+	rooms, before := f.roomsOn(f.members[0]), f.roomsOn(empty)
+	f.kill(f.members[0])
+	if f.emptied(f.members[0]); f.roomsOn(empty) == before || 10*(f.roomsOn(empty)-before) > 7*rooms {
+		t.Errorf("it got %d rooms of %d", f.roomsOn(empty)-before, rooms)
+	}
+}
+
 func TestSilentWorkerFailsAndReturnsOnProbation(t *testing.T) {
 	f := newFleet(t, 3)
 	f.populate(30, 5)

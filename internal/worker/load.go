@@ -11,7 +11,7 @@ import (
 )
 
 // Somebody who watches a page of HD video takes heavyBits a second, and a core forwards to heavyPerCore of them.
-const heavyBits, heavyPerCore = 4e6, 150
+const heavyBits, heavyPerCore = 4e6, 200
 
 // heavyCapacity is how many such people a worker could carry. A bandwidth of 0 is no limit.
 func heavyCapacity(loops int, cores, bandwidth float64) uint32 {
