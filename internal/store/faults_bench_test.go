@@ -5,6 +5,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -102,4 +103,37 @@ func (m *meeting) followerOf(leader *cluster.Process) *cluster.Process {
 func hasMetric(ctx context.Context, p *cluster.Process, line string) bool {
 	text, _ := metricsOf(ctx, p.Ops.String()) // It may not be listening yet.
 	return strings.Contains(string(text), "\n"+line+"\n")
+}
+
+// BenchmarkWholeRestart kills every node under the busiest hour's load, and a worker with them. It
+// reports how long after the nodes' start a change is acknowledged, and that worker's rooms have new owners.
+func BenchmarkWholeRestart(b *testing.B) {
+	debug.SetGCPercent(generatorGC)
+	s, c := startProcesses(b)
+	m := &meeting{shard: s, cluster: c, workers: s.populate(*benchWorkers, peakRooms**benchWorkers/peakWorkers)}
+	defer offer(b.Context(), m.workers[1:], *benchRate**benchWorkers/peakWorkers)()
+	time.Sleep(*benchFor)
+	b.ReportMetric(0, "ns/op")
+
+	rooms, nodes := held(m.workers...), c.Processes(cluster.Store)
+	m.kill(nodes...)
+	m.workers[0].kill()
+	time.Sleep(time.Second)
+	takeWaits(m.workers...)
+	began := time.Now()
+	var starting sync.WaitGroup
+	for _, p := range nodes {
+		starting.Go(func() { check(p.Restart(b.Context())) })
+	}
+	starting.Wait()
+	await := func(what string, done func() bool) {
+		for ; !done(); time.Sleep(20 * time.Millisecond) {
+			if time.Since(began) > 2*time.Minute {
+				b.Fatal("no", what)
+			}
+		}
+		b.ReportMetric(time.Since(began).Seconds(), what+"-s")
+	}
+	await("acknowledgement", func() bool { return len(takeWaits(m.workers...)) > 0 })
+	await("takeover", func() bool { return held(m.workers[1:]...) == rooms })
 }
