@@ -55,19 +55,13 @@ func (l *changeLog) trim() {
 	}
 }
 
-func (t *Table) noteChange(room string, epoch, worker uint64) {
-	t.changes.recent = append(t.changes.recent, Change{uint64(t.header.Time), room, epoch, worker})
-}
-
-// noteDeletion takes the rest of the batch, which shows whether the room is only being copied forward.
-func (t *Table) noteDeletion(room *Room, rest reader) {
-	switch kind := rest.number(); {
-	case kind&^opChunked == opRecords && string(rest.bytes()) == room.Name:
-	case room.Claim == nil: // The replay began after its last claim, so the epoch is unknown.
-		t.restartChanges()
+// note takes what Table.apply has returned.
+func (l *changeLog) note(c *Change) {
+	switch {
+	case c == nil:
+	case c.Epoch == 0: // The replay began after the last claim of a room that is now deleted.
+		*l = changeLog{base: c.Revision}
 	default:
-		t.noteChange(room.Name, room.epoch, 0)
+		l.recent = append(l.recent, *c)
 	}
 }
-
-func (t *Table) restartChanges() { t.changes = changeLog{base: uint64(t.header.Time)} }

@@ -27,17 +27,16 @@ func (s *chunkedWrite) add(offset uint64, piece []byte, time int64) {
 	}
 }
 
-// payload reads an operation's last string, and the time of the oldest batch that holds
+// payload returns an operation's last string, and the time of the oldest batch that holds
 // any of it. If the chunked write lacks it, it is from before the horizon, and later operations drop it.
-func (t *Table) payload(r *reader, chunked bool) (payload []byte, time int64, ok bool) {
-	if !chunked {
-		return r.bytes(), t.header.Time, true
+func (t *Table) payload(o *operation) (payload []byte, time int64, ok bool) {
+	if o.kind&opChunked == 0 {
+		return o.payload, t.header.Time, true
 	}
-	from, to := r.number(), r.number()
-	if from > to || to > uint64(len(t.chunkedWrite.bytes)) {
+	if o.from > o.to || o.to > uint64(len(t.chunkedWrite.bytes)) {
 		return nil, t.header.Time, false
 	}
-	return t.chunkedWrite.bytes[from:to], t.chunkedWrite.time, true
+	return t.chunkedWrite.bytes[o.from:o.to], t.chunkedWrite.time, true
 }
 
 // job waits for the chunked write. It is a Snapshot if it has a state, and otherwise a Rewrite.

@@ -17,18 +17,18 @@ func compress(batch []byte) []byte {
 	return packed[:1+len(s2.Encode(packed[1:], batch))]
 }
 
-// expand returns a batch as it was before compress. The result is good until the next call.
-func (t *Table) expand(batch []byte) ([]byte, error) {
+// expand returns a batch as it was before compress. It may use some space, which it enlarges as needed.
+func expand(batch []byte, space *[]byte) ([]byte, error) {
 	if len(batch) == 0 || batch[0] != compressedFormat {
 		return batch, nil
 	}
 	if size, err := s2.DecodedLen(batch[1:]); err != nil || size > maxCompressed {
 		return nil, errDamaged
 	}
-	expanded, err := s2.Decode(t.expanded, batch[1:])
+	expanded, err := s2.Decode(*space, batch[1:])
 	if err != nil {
 		return nil, errDamaged
 	}
-	t.expanded = expanded
+	*space = expanded
 	return expanded, nil
 }

@@ -401,11 +401,13 @@ func (s *shard) checkReplay(random *rand.Rand) {
 	s.horizon = horizon
 	first, _ := slices.BinarySearch(s.times, horizon)
 	replayed := NewTable()
-	for _, batch := range s.batches[max(first-random.IntN(3), 0):] {
+	batches := s.batches[max(first-random.IntN(3), 0):]
+	for _, batch := range batches {
 		if err := replayed.Apply(batch); err != nil {
 			s.Fatal(err)
 		}
 	}
+	s.checkLoad(batches, 1+len(batches)%4, replayed)
 	if replayed.Len() != s.table.Len() || replayed.Size() != s.table.Size() || replayed.Header().Floor != s.table.Header().Floor {
 		s.Fatalf("replayed %d rooms of %d bytes, not %d of %d", replayed.Len(), replayed.Size(), s.table.Len(), s.table.Size())
 	}

@@ -55,6 +55,14 @@ func (m roomsByWorker) add(worker uint64, room string) {
 	m[worker][room] = struct{}{}
 }
 
+func (m roomsByWorker) addAll(others roomsByWorker) {
+	for worker, rooms := range others {
+		for room := range rooms {
+			m.add(worker, room)
+		}
+	}
+}
+
 func (m roomsByWorker) remove(worker uint64, room string) {
 	if delete(m[worker], room); len(m[worker]) == 0 {
 		delete(m, worker)

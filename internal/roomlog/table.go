@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"iter"
 	"maps"
-	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -106,7 +105,7 @@ func (t *Table) survey(cutoff int64) (horizon int64, stale []Stale) {
 // A new table may start at any batch that is not past the horizon. Its rooms
 // are then incomplete until it has caught up with the batch that was surveyed.
 func (t *Table) Apply(batch []byte) error {
-	batch, err := t.expand(batch)
+	batch, err := expand(batch, &t.expanded)
 	if err != nil {
 		return err
 	}
@@ -115,109 +114,103 @@ func (t *Table) Apply(batch []byte) error {
 	if err != nil {
 		return err
 	}
+	t.begin(header, format)
+	for o := (operation{}); len(r.rest) > 0; {
+		if err := o.read(r); err != nil {
+			return err
+		}
+		change, err := t.apply(&o)
+		if err != nil {
+			return err
+		}
+		t.changes.note(change)
+	}
+	return nil
+}
+
+// begin takes a batch's header.
+func (t *Table) begin(header Header, format uint64) {
 	newEra := header.Era != t.header.Era
 	if newEra && format != newEraFormat {
 		*t = *NewTable()
 	}
 	if t.header = header; newEra {
-		t.restartChanges()
+		t.changes = changeLog{base: uint64(header.Time)}
 	}
 	t.changes.trim()
-	for len(r.rest) > 0 {
-		if err := t.applyOp(r); err != nil {
-			return err
-		}
-	}
-	return r.err
 }
 
-func (t *Table) applyOp(r *reader) error {
-	kind := r.number()
-	switch kind {
+// apply returns the change that an operation makes to who owns its room, or nil. It touches no other room.
+func (t *Table) apply(o *operation) (change *Change, err error) {
+	switch o.kind {
 	case opPiece:
-		t.chunkedWrite.add(r.number(), r.bytes(), t.header.Time)
-		return r.err
+		t.chunkedWrite.add(o.from, o.payload, t.header.Time)
+		return nil, nil
 	case opPage:
-		t.saved.put(pageKey(r.bytes()), r.bytes(), t.header.Time)
-		return r.err
+		t.saved.put(pageKey(o.name), o.payload, t.header.Time)
+		return nil, nil
 	}
-	name, end := r.bytes(), r.number()
-	if end > math.MaxInt64 {
-		return errDamaged
-	}
-	room := t.rooms[string(name)]
+	room := t.rooms[string(o.name)]
 	if room == nil {
-		room = &Room{Name: string(name), End: end, first: end + 1}
+		room = &Room{Name: string(o.name), End: o.end, first: o.end + 1}
 		t.rooms[room.Name], t.memory = room, t.memory+room.memory()
 	}
-	if room.End != end {
-		return fmt.Errorf("%w: room %q ends at %d, not %d", errDamaged, name, room.End, end)
+	if room.End != o.end {
+		return nil, fmt.Errorf("%w: room %q ends at %d, not %d", errDamaged, o.name, room.End, o.end)
 	}
-	room.Traits = readTraits(r)
+	room.Traits = o.traits
 
 	t.size, t.memory = t.size-room.Size(), t.memory-room.memory()
-	switch kind {
-	case opRecords, opRecords | opChunked:
-		if err := t.applyRecords(room, r, kind != opRecords); err != nil {
-			return err
-		}
+	switch o.kind &^ opChunked {
+	case opRecords:
+		err = t.applyRecords(room, o)
 	case opClaim:
-		claim := r.bytes()
-		room.add(appendRecord(nil, fieldRecordClaim, claim), 1, t.header.Time)
-		if err := t.setClaim(room, claim); err != nil {
-			return err
-		}
-		t.noteChange(room.Name, room.epoch, room.owner)
-	case opSnapshot, opSnapshot | opChunked:
-		if err := t.applySnapshot(room, r, kind != opSnapshot); err != nil {
-			return err
-		}
+		room.add(appendRecord(nil, fieldRecordClaim, o.payload), 1, t.header.Time)
+		err = t.setClaim(room, o.payload)
+		change = &Change{uint64(t.header.Time), room.Name, room.epoch, room.owner}
+	case opSnapshot:
+		err = t.applySnapshot(room, o)
 	case opStandby:
-		if err := t.setStandby(room, r.bytes()); err != nil {
-			return err
-		}
+		err = t.setStandby(room, o.payload)
 	case opDelete:
-		t.noteDeletion(room, *r)
 		t.owners.remove(room.owner, room.Name)
 		t.standbys.remove(room.Standby.GetId(), room.Name)
-		delete(t.rooms, room.Name)
-		return r.err
-	default:
-		return errDamaged
+		if delete(t.rooms, room.Name); o.copiedForward {
+			return nil, nil
+		}
+		return &Change{Revision: uint64(t.header.Time), Room: room.Name, Epoch: room.epoch}, nil
 	}
 	t.size, t.memory = t.size+room.Size(), t.memory+room.memory()
-	return r.err
+	return change, err
 }
 
-func (t *Table) applyRecords(room *Room, r *reader, chunked bool) error {
-	count := r.number()
-	switch records, time, ok := t.payload(r, chunked); {
-	case count > hardLimit || ok && count > uint64(len(records)):
+func (t *Table) applyRecords(room *Room, o *operation) error {
+	switch records, time, ok := t.payload(o); {
+	case o.count > hardLimit || ok && o.count > uint64(len(records)):
 		return errDamaged
 	case ok:
-		room.add(records, count, time)
+		room.add(records, o.count, time)
 	default:
-		room.End += count
+		room.End += o.count
 		room.first, room.records, room.marks = room.End+1, nil, nil
 	}
 	return nil
 }
 
-func (t *Table) applySnapshot(room *Room, r *reader, chunked bool) error {
-	claim, position, keepFrom := r.bytes(), r.number(), r.number()
-	state, time, _ := t.payload(r, chunked)
-	if chunked {
+func (t *Table) applySnapshot(room *Room, o *operation) error {
+	state, time, _ := t.payload(o)
+	if o.kind&opChunked != 0 {
 		t.chunkedWrite = chunkedWrite{} // A snapshot is the last operation to use it.
 	}
-	if position > room.End || keepFrom > position+1 {
+	if o.position > room.End || o.keepFrom > o.position+1 {
 		return errDamaged
 	}
-	room.snapshot, room.snapshotPosition, room.snapshotTime = bytes.Clone(state), position, time
-	room.dropBefore(keepFrom)
+	room.snapshot, room.snapshotPosition, room.snapshotTime = bytes.Clone(state), o.position, time
+	room.dropBefore(o.keepFrom)
 	if room.Claim != nil {
 		return nil
 	}
-	return t.setClaim(room, claim)
+	return t.setClaim(room, o.claim)
 }
 
 func (t *Table) setClaim(room *Room, encoded []byte) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -69,6 +70,24 @@ func (r *replica) load(ctx context.Context) error {
 		r.cfg.beforeLoad(r)
 	}
 	began := time.Now()
+	var revisions []int64
+	table, times, err := roomlog.Load(func() ([]byte, error) {
+		if ctx.Err() != nil {
+			return nil, nil
+		}
+		batch, err := r.batchlog.Next()
+		revisions = append(revisions, r.batchlog.Revision())
+		return batch, err
+	}, runtime.GOMAXPROCS(0))
+	if errors.Is(err, batchlog.ErrTrimmed) {
+		return r.load(ctx)
+	} else if err != nil {
+		return err
+	}
+	r.table = table
+	for i, at := range times {
+		r.reach(milestone{revisions[i], at})
+	}
 	if _, err := r.catchUp(ctx); err != nil {
 		return err
 	}
@@ -167,12 +186,15 @@ func (r *replica) apply(batch []byte) error {
 	if r.ready.Load() {
 		r.commits.Add(1)
 	}
-	reached := milestone{r.batchlog.Revision(), r.table.Header().Time}
+	r.reach(milestone{r.batchlog.Revision(), r.table.Header().Time})
+	return nil
+}
+
+func (r *replica) reach(reached milestone) {
 	r.clock.raise(time.Now(), reached.time)
 	if n := len(r.milestones); n == 0 || reached.time-r.milestones[n-1].time >= trimStep.Microseconds() {
 		r.milestones = append(r.milestones, reached)
 	}
-	return nil
 }
 
 func (r *replica) chores(now time.Time) {
