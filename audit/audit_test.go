@@ -4,6 +4,7 @@ package main
 
 import (
 	"bytes"
+	"encoding/binary"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -60,6 +61,20 @@ var doctorings = []struct {
 	{"the application misses an event", judge.Events, func(d doctor) { d.drop(record.GotEvent, d.calm(), 2*time.Second) }},
 	{"the application gets an event twice", judge.Events, func(d doctor) { d.repeatFirst(record.GotEvent) }},
 	{"an old epoch's packet is delivered", judge.Gate, func(d doctor) { d.repeatFirst(record.GotPacket) }},
+	{"a worker nominates without a claim", judge.Standbys, func(d doctor) { d.changeNominations(func(_, epoch []byte) { epoch[0]++ }) }},
+	{"an old owner's nomination outranks its successor's", judge.Standbys, func(d doctor) {
+		d.changeNominations(func(value, epoch []byte) {
+			value[0]++
+			binary.BigEndian.PutUint64(epoch, binary.BigEndian.Uint64(epoch)-1)
+		})
+	}},
+	{"media waits for the gateways after a crash", judge.Recovery, func(d doctor) {
+		kill := d.fault(record.Worker, record.Kill).From
+		for _, gateway := range []string{"g1", "g2", "g3"} {
+			d.add(record.Gateway, record.Pause, gateway, kill-ms, 1100*ms)
+		}
+		d.drop(record.GotFrame, kill, 1200*ms)
+	}},
 	{"an old epoch's message is delivered", judge.Gate, func(d doctor) { d.repeatFirst(record.GotControl) }},
 	{"an SRTP index protects two payloads", judge.Index, func(d doctor) { d.forge(func(*rtp.Header) {}) }},
 	{"an SRTCP index is used twice", judge.Index, func(d doctor) {

@@ -233,3 +233,16 @@ func requested(l *adminpb.Log) (events []*signalpb.Event) {
 	}
 	return events
 }
+
+// changeNominations follows each nomination with a copy that has another value or epoch.
+func (d doctor) changeNominations(change func(value, epoch []byte)) {
+	d.tapes(func(e record.Entry) []record.Entry {
+		if e.Kind != record.DatagramIn || record.STUNAttribute(e.Data, 0xc001) == nil {
+			return []record.Entry{e}
+		}
+		forged := e
+		forged.Data = slices.Clone(e.Data)
+		change(record.STUNAttribute(forged.Data, 0xc001), record.STUNAttribute(forged.Data, 0xc0e6))
+		return []record.Entry{e, forged}
+	})
+}

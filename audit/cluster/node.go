@@ -133,3 +133,6 @@ func replace(dir, with string) error {
 	// Most of the write-ahead log is space set aside, which a sparse copy skips.
 	return run(exec.Command("cp", "-a", "--sparse=always", with, dir))
 }
+
+// MediaAddress returns where a worker's clients send to.
+func (n *Node) MediaAddress() string { return n.cluster.Address(n.Name, mediaPort) }

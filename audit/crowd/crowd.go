@@ -30,8 +30,10 @@ type Crowd struct {
 
 	mu     sync.Mutex
 	owners map[string]owner
-	moves  chan Move
-	people sync.WaitGroup
+	// standbys has the address of the last one that each room was told of.
+	standbys sync.Map
+	moves    chan Move
+	people   sync.WaitGroup
 	// calls and busy are those of Start.
 	calls, busy context.Context
 	// sockets stay bound until the end. A worker rightly goes on sending to somebody who has

@@ -1,6 +1,7 @@
 package crowd
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"hash/crc32"
@@ -84,6 +85,9 @@ func (t *tap) install(cfg *client.Config) {
 		if a := m.GetAttached(); a != nil {
 			t.crowd.attached(t.person.Room, owner{m.Epoch, a.Worker})
 		}
+		if standby := cmp.Or(m.GetRoute(), m.GetAttached().GetRoute()).GetStandbyAddresses(); len(standby) > 0 {
+			t.crowd.standbys.Store(t.person.Room, standby[0])
+		}
 	}
 }
 
@@ -162,6 +166,9 @@ func (t *tap) listen(receive client.Receiver) (client.Socket, error) {
 
 func (s *tappedSocket) Send(datagrams [][]byte, to netip.AddrPort) {
 	for _, d := range datagrams {
+		if s.tap.ignoresStandbys() && isStandbyCheck(d) {
+			continue
+		}
 		s.tap.pass(d, func(d []byte) {
 			s.tap.note(record.DatagramOut, 0, d)
 			_, _ = s.WriteToUDPAddrPort(d, to) // What cannot be sent is lost, as on any network.

@@ -45,6 +45,10 @@ var plays = []play{
 	{"drain-successor", false, func(d *Injector) {
 		d.failSuccessor(func(n *cluster.Node) *injection { return d.hit(record.Drain, n, "") })
 	}},
+	{"fail-standby", false, func(d *Injector) { d.fail(d.standby(1)); d.wait(1500, 2500) }},
+	{"drain-standby", false, func(d *Injector) { d.hit(record.Drain, d.standby(1), "") }},
+	{"owner-and-standby", false, ownerAndStandby},
+	{"worker-without-gateways", false, workerWithoutGateways},
 	{"kill-in-drain", false, func(d *Injector) {
 		n := d.worker()
 		d.hit(record.Drain, n, interrupted)

@@ -16,7 +16,7 @@ func (t *trial) checkRekeys(s *session) {
 	for _, at := range slices.Sorted(slices.Values(s.rekeyed)) {
 		i := slices.IndexFunc(s.room.epochSpans, func(e epochSpan) bool {
 			return e.epoch > spent && s.joinedAt < e.From && e.From <= at && at < t.servedAfter(e.To)+recoveryLimit &&
-				(t.unvouched(s.room, e) || t.wornOut(s.room, keyed, e)) && s.lostKeys(e.epoch)
+				t.dropsKeys(s.room, keyed, e) && s.lostKeys(e.epoch)
 		})
 		if i < 0 {
 			t.fail(CallKept, at, "%v had to make a new handshake", s)
@@ -25,6 +25,22 @@ func (t *trial) checkRekeys(s *session) {
 		spent, keyed = s.room.epochSpans[i].epoch, at
 		t.count("handshakes after most of the store restarted", 1)
 	}
+}
+
+// dropsKeys reports whether a claim may drop keys that were agreed at some time.
+func (t *trial) dropsKeys(r *room, keyed moment, claim epochSpan) bool {
+	return t.unvouched(r, claim) || t.wornOut(r, keyed, claim)
+}
+
+// keyedBefore returns when the last handshake before a moment finished. For the first, that is the time of the join.
+func (s *session) keyedBefore(at moment) moment {
+	keyed := s.joinedAt
+	for _, again := range s.rekeyed {
+		if again < at {
+			keyed = max(keyed, again)
+		}
+	}
+	return keyed
 }
 
 // lostKeys reports that the first route of an epoch, or of a later one, had no keys.

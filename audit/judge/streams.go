@@ -205,7 +205,7 @@ func (r *receiver) checkRoutes() {
 		}
 		// A route whose keys were dropped only tells the client to make another transport, and sets no new start for this one.
 		claim := r.s.room.epochSpan(m.in.Epoch)
-		dropped = !route.Keyed && route.Transport == last.GetTransport() && (dropped || claim != nil && r.unvouched(r.s.room, *claim))
+		dropped = !route.Keyed && route.Transport == last.GetTransport() && (dropped || claim != nil && r.dropsKeys(r.s.room, r.s.keyedBefore(m.at), *claim))
 		if mark = m.in.Epoch; dropped {
 			continue
 		}

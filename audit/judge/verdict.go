@@ -37,6 +37,7 @@ const (
 	Available   Check = "available"
 	Epochs      Check = "epochs"
 	Seamless    Check = "seamless"
+	Standbys    Check = "standbys"
 	Media       Check = "media"
 	Secrets     Check = "secrets"
 	History     Check = "history"
@@ -48,7 +49,7 @@ const (
 // Checks lists them all.
 var Checks = []Check{
 	Durable, Refusal, Once, State, Feed, Events, Gate, Index, Sequence, Clocks, Recovery, Drain, Bystander,
-	Outage, OutageMedia, CallKept, Available, Epochs, Seamless, Media, Secrets, History, Webhooks, Roles, ServersUp,
+	Outage, OutageMedia, CallKept, Available, Epochs, Seamless, Standbys, Media, Secrets, History, Webhooks, Roles, ServersUp,
 }
 
 // Finding is a check that did not hold.

@@ -1,0 +1,74 @@
+package judge
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/lanternwork/lantern/audit/record"
+)
+
+// These are a nomination's attributes, from RFC 8445 and docs/protocol.md.
+const useCandidate, nominationValue, nominationEpoch = 0x0025, 0xc001, 0xc0e6
+
+// checkNominations wants each nomination to follow a claim in the log, and to rank below all of later epochs.
+func (t *trial) checkNominations(s *session) {
+	// The values start afresh with each transport.
+	type ranked struct {
+		epoch uint64
+		value uint32
+	}
+	byTransport := map[string][]ranked{}
+	for e := range s.Tape.All() {
+		if e.Kind != record.DatagramIn || record.STUNAttribute(e.Data, useCandidate) == nil {
+			continue
+		}
+		value, epoch := record.STUNAttribute(e.Data, nominationValue), record.STUNAttribute(e.Data, nominationEpoch)
+		if len(value) != 4 || len(epoch) != 8 || s.room.epochSpan(be.Uint64(epoch)) == nil {
+			t.fail(Standbys, e.At, "%v was nominated with %x for epoch %x, which the log does not have", s, value, epoch)
+			continue
+		}
+		t.count("nominations", 1)
+		transport, now := transportOf(e.Data), ranked{be.Uint64(epoch), be.Uint32(value)}
+		for _, other := range byTransport[transport] {
+			if other.epoch != now.epoch && cmp.Compare(other.epoch, now.epoch) != cmp.Compare(other.value, now.value) {
+				t.fail(Standbys, e.At, "%v was nominated with %+v and with %+v", s, other, now)
+			}
+		}
+		byTransport[transport] = slices.Compact(append(byTransport[transport], now))
+	}
+}
+
+// transportOf returns the part of the worker's ufrag in a check that all owners share.
+func transportOf(check []byte) string {
+	const username, idDigits = 0x0006, 21
+	_, ufrag, _ := bytes.Cut(record.STUNAttribute(check, username), []byte(":"))
+	return string(ufrag[:min(len(ufrag), idDigits)])
+}
+
+// checkTakeoversWithoutGateways looks at the workers that failed while every gateway was paused for another second. Most
+// of their people must have had no gap as long as that. The others ignore standbys, or had only just joined.
+func (t *trial) checkTakeoversWithoutGateways() {
+	const gateways = 3
+	for i, f := range t.faults {
+		paused, woke := 0, never
+		for _, g := range t.faults {
+			if g.Role == record.Gateway && g.Action == record.Pause && g.Struck <= f.From && f.From+time.Second < g.To {
+				paused, woke = paused+1, min(woke, g.To)
+			}
+		}
+		if _, stormy := t.stormIn(f.Span); f.Role != record.Worker || paused < gateways || stormy {
+			continue
+		}
+		back := 0
+		for _, g := range t.gaps[i] {
+			if g.Length() < time.Second {
+				back++
+			}
+		}
+		if t.count("people who had media again with no gateway", back); 2*back < len(t.gaps[i]) {
+			t.late(Recovery, span{From: f.From, To: woke}, time.Second-failureTimeout, "only %d of %d people had media again before the gateways woke", back, len(t.gaps[i]))
+		}
+	}
+}
