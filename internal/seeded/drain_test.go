@@ -179,3 +179,24 @@ func (r *Room) isolateAllBut(spared *Worker, length time.Duration) {
 		r.w.after(ms, nil, func() { r.isolateAllBut(spared, length-ms) })
 	}
 }
+
+// A successor tells replays by when a stream's timestamps were due, so a wrong time in the log would cost the publisher its transport.
+func TestAStreamThatBeginsJustBeforeADrainIsLoggedWithItsTime(t *testing.T) {
+	schedule(t, index.DefaultSettings(), func(w *World, r *Room) {
+		for range 4 {
+			r.at(keysCommitted, func() { w.after(100*ms, nil, func() { r.Owner().Stopping.Store(true) }) })
+			r.Clients[0].reconnect()
+			w.Run(second)
+			w.addWorker()
+			w.Run(3 * second)
+		}
+		for _, record := range r.records {
+			entry := &logpb.Entry{}
+			mustUnmarshal(record.Entry, entry)
+			for _, progress := range entry.GetCheckpoint().GetProgress() {
+				undated := slices.ContainsFunc(progress.Inbound, func(in *logpb.Inbound) bool { return in.TimeUs == 0 })
+				w.Require(!undated, "P6", "a stream of participant %d is logged without a time", progress.Participant)
+			}
+		}
+	}, "CAUSE_DRAINED")
+}

@@ -193,7 +193,11 @@ func (m *Member) exportState(now time.Duration) *clusterpb.MemberState {
 	}
 	for _, in := range m.sources.inbound {
 		if window := in.indexes.Export(); window != nil {
-			state.Inbound = append(state.Inbound, &clusterpb.InboundState{Ssrc: in.ssrc, Mid: in.mid, Rid: in.rid, Rtx: in.rtx, Window: window})
+			stream := &clusterpb.InboundState{Ssrc: in.ssrc, Mid: in.mid, Rid: in.rid, Rtx: in.rtx, Window: window}
+			if !in.committed { //mutant:export-time
+				stream.Timestamp, stream.Time = in.newest.timestamp, int64(in.newest.at)
+			}
+			state.Inbound = append(state.Inbound, stream)
 		}
 	}
 	m.lose() //mutant:export-member
@@ -204,7 +208,7 @@ func (all *sources) importState(state *clusterpb.MemberState) {
 	for _, from := range state.Inbound {
 		in := all.find(from.Ssrc)
 		if in == nil {
-			in = &inbound{ssrc: from.Ssrc}
+			in = &inbound{ssrc: from.Ssrc, newest: sighting{timestamp: from.Timestamp, at: time.Duration(from.Time)}}
 			all.remember(in)
 		}
 		in.indexes, in.unproven = index.ImportSource(from.Window), false
