@@ -107,7 +107,7 @@ func (l *Loop) serveRound() (left bool) {
 		if l.batch, since, left = p.queue.take(l.batch[:0], end, len(p.loops)); len(l.batch) == 0 {
 			return left
 		}
-		if l.advance(); left && l.now-since > p.pace.patience(l.now) {
+		if l.advance(); left && l.waited(since) > p.pace.patience(l.now) {
 			p.recruit()
 		}
 		l.serve(l.batch)
@@ -115,6 +115,9 @@ func (l *Loop) serveRound() (left bool) {
 		l.queueReady()
 	}
 }
+
+// waited returns how long a partition has been in the queue while this loop was at work. A wait for a rest to end is no sign of load.
+func (l *Loop) waited(since time.Duration) time.Duration { return l.now - max(since, l.woke) }
 
 // buffer returns an empty buffer in which to build a datagram for send.
 func (l *Loop) buffer() []byte { return l.socket.Buffer() }

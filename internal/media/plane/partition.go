@@ -107,7 +107,9 @@ func (part *partition) start() {
 	p.timers.add(part)
 	p.stalls.arm(now)
 	p.queue.push(now, part)
-	p.wake()
+	if p.wake(); part.inherited {
+		p.recruit() // The loops that poll may be resting, and a takeover has work for all.
+	}
 }
 
 // close runs none of the forwarder's code, as that may be what panicked.

@@ -146,3 +146,49 @@ func TestALoopWithoutMediaDozesUntilACommandCannotWait(t *testing.T) {
 		time.Sleep(time.Second) // The loop can end only while it dozes, as time stops with the test.
 	})
 }
+
+// parkedLoops returns a plane with some loops and rooms that have yet to start, each too large to share a batch.
+func parkedLoops(now *time.Duration, count int) (p *Plane, rooms []*Room) {
+	p = New(func() time.Duration { return *now }, nil, testKeys{})
+	for range count {
+		addLoop(p, &stubSocket{})
+		room, _ := bareRoom(p)
+		for id := range uint32(batchWeight) {
+			room.Connect(id, "", newTransport())
+		}
+		rooms = append(rooms, room)
+	}
+	return p, rooms
+}
+
+func TestWaitingOutADozeIsNotBeingBehind(t *testing.T) {
+	now := time.Hour
+	p, rooms := parkedLoops(&now, 2)
+	for _, room := range rooms {
+		room.Start()
+	}
+	for range 20 {
+		for _, room := range rooms {
+			room.placements[0].doRoutine(inTurn(func(*partition) {}))
+		}
+		now += dozeInterval
+		p.loops[0].Pass()
+	}
+	if woken, strained := len(p.loops[1].Woken()) > 0, p.triage.strained.Load(); woken || strained {
+		t.Errorf("another loop was woken: %v; the plane is strained: %v", woken, strained)
+	}
+}
+
+func TestATakeoverWakesEveryLoopAtOnce(t *testing.T) {
+	now := time.Hour
+	p, rooms := parkedLoops(&now, 8)
+	for _, room := range rooms {
+		room.Restore([]Keyed{{Peer: &Peer{}}}, false)
+		room.Start()
+	}
+	for _, l := range p.loops {
+		if len(l.Woken()) == 0 {
+			t.Errorf("loop %d sleeps", l.number)
+		}
+	}
+}

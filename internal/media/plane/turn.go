@@ -56,7 +56,7 @@ func (l *Loop) begin(t ticket) {
 		return
 	}
 	done := 0
-	for until := l.plane.now() + max(minCommandTime, (l.now-t.since)/2); done < len(part.commands) && !part.closed && l.plane.now() < until; done++ {
+	for until := l.plane.now() + max(minCommandTime, l.waited(t.since)/2); done < len(part.commands) && !part.closed && l.plane.now() < until; done++ {
 		part.commands[done].apply(part)
 	}
 	part.commands = slices.Delete(part.commands, 0, done)
@@ -132,7 +132,7 @@ func (l *Loop) forward(t ticket) {
 		part.tick()
 	}
 	part.flush(t.packets)
-	part.noteLag(l.now - t.since)
+	part.noteLag(l.waited(t.since))
 	part.tickDue.set(min(part.due()-part.Offset, part.checksDue))
 	part.weigh()
 }
