@@ -1608,7 +1608,10 @@ type Slot struct {
 	// How far successors have moved picture on since a packet last showed it.
 	Unshown uint32 `protobuf:"varint,11,opt,name=unshown,proto3" json:"unshown,omitempty"`
 	// Unset if a successor cannot resume the slot. A log keeps it only while the participant may subscribe. From version 4.
-	Mapping       *Mapping `protobuf:"bytes,30,opt,name=mapping,proto3" json:"mapping,omitempty"`
+	Mapping *Mapping `protobuf:"bytes,30,opt,name=mapping,proto3" json:"mapping,omitempty"`
+	// The next VP8 TL0PICIDX at time_us, and how far that advances in an hour.
+	Base          uint32 `protobuf:"varint,31,opt,name=base,proto3" json:"base,omitempty"`
+	BasesPerHour  uint32 `protobuf:"varint,32,opt,name=bases_per_hour,json=basesPerHour,proto3" json:"bases_per_hour,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1725,6 +1728,20 @@ func (x *Slot) GetMapping() *Mapping {
 		return x.Mapping
 	}
 	return nil
+}
+
+func (x *Slot) GetBase() uint32 {
+	if x != nil {
+		return x.Base
+	}
+	return 0
+}
+
+func (x *Slot) GetBasesPerHour() uint32 {
+	if x != nil {
+		return x.BasesPerHour
+	}
+	return 0
 }
 
 // Mapping is how a slot last renumbered a track. The slot may have changed since, so its client checks that.
@@ -3340,7 +3357,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x12transport_sequence\x18\x05 \x01(\rR\x11transportSequence\x12\x1a\n" +
 	"\bdownlink\x18\x06 \x01(\rR\bdownlink\x12\x1d\n" +
 	"\n" +
-	"crashed_us\x18\x1e \x01(\x03R\tcrashedUs\"\xf4\x02\n" +
+	"crashed_us\x18\x1e \x01(\x03R\tcrashedUs\"\xae\x03\n" +
 	"\x04Slot\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04ssrc\x18\x02 \x01(\rR\x04ssrc\x12(\n" +
@@ -3354,7 +3371,9 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x04idle\x18\n" +
 	" \x01(\bR\x04idle\x12\x18\n" +
 	"\aunshown\x18\v \x01(\rR\aunshown\x12.\n" +
-	"\amapping\x18\x1e \x01(\v2\x14.lantern.log.MappingR\amapping\"\xce\x01\n" +
+	"\amapping\x18\x1e \x01(\v2\x14.lantern.log.MappingR\amapping\x12\x12\n" +
+	"\x04base\x18\x1f \x01(\rR\x04base\x12$\n" +
+	"\x0ebases_per_hour\x18  \x01(\rR\fbasesPerHour\"\xce\x01\n" +
 	"\aMapping\x12\x14\n" +
 	"\x05track\x18\x01 \x01(\rR\x05track\x12\x14\n" +
 	"\x05layer\x18\x02 \x01(\rR\x05layer\x12\x1c\n" +
