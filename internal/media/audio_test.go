@@ -220,3 +220,15 @@ func TestAFirstBurstThatAReportDatesIsAllHeard(t *testing.T) {
 	}
 	listener.checkOrder()
 }
+
+// MediaMTX passes on every packet that it gets.
+func TestALossyStandardPlayerGetsNoFrameTwice(t *testing.T) {
+	c, _, listener := conversation(1, 0, 0.05)
+	transport := listener.logged.Credentials.Transport
+	transport.RedPayloadType, transport.Unsignalled = 0, true
+	before := listener.member.Quality().Sent
+	c.run(10 * time.Second)
+	if sent := listener.member.Quality().Sent - before; sent < 490 || sent > 501 {
+		t.Errorf("%d packets were sent for 500 frames", sent)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"maps"
+	"math/bits"
 	"slices"
 	"testing"
 	"time"
@@ -224,5 +225,76 @@ func TestAKeyframeRequestThatCrossesAKeyframeRepeatsNoFrame(t *testing.T) {
 	viewer.sendRTCP(&rtcp.PictureLossIndication{MediaSSRC: index.InitialSSRC(index.FirstVideo)})
 	if s.wait(10 * ms); len(viewer.from(camera)) != 202 {
 		t.Errorf("%d frames came, of 202", len(viewer.from(camera)))
+	}
+}
+
+func TestAnUnsignalledListenersSoundWaitsOutALongOutage(t *testing.T) {
+	s := newStudio(t)
+	voice, listener := s.join(0).publish(signalpb.Codec_CODEC_OPUS), s.join(0, player)
+	talk := func(frames int) (heard int) {
+		before := len(listener.from(voice))
+		for range frames {
+			voice.send(voice.sound(s.ticks(48), 30))
+			s.wait(20 * ms)
+		}
+		return len(listener.from(voice)) - before
+	}
+	s.storeDown = true
+	block := int(index.DefaultSettings().AudioBlock)
+	during := talk(block + 2000)
+	s.storeDown = false
+	if after := talk(100); during != block || after < 70 || !listener.keepsItsSSRCs() {
+		t.Errorf("%d frames came from a block of %d, and %d of 100 afterwards", during, block, after)
+	}
+}
+
+func TestAPlayersSenderReportsComeAloneAndNeverShareAnIndex(t *testing.T) {
+	s := newStudio(t)
+	viewer, used, reports := s.join(0, player), map[string]bool{}, map[uint32]int{}
+	viewer.intercept = func(datagram []byte) bool {
+		if ssrc := datagram[4:8]; rtcp.PacketType(datagram[1]) == rtcp.TypeSenderReport {
+			nonce := string(ssrc) + string(datagram[len(datagram)-4:])
+			if reports[binary.BigEndian.Uint32(ssrc)]++; used[nonce] {
+				t.Errorf("the SSRC and index %x were used twice", nonce)
+			}
+			used[nonce] = true
+		}
+		return false
+	}
+	if s.wait(time.Minute); len(reports) != 2 || reports[index.InitialSSRC(index.FirstAudio)] < 59 || reports[index.InitialSSRC(index.FirstVideo)] < 59 {
+		t.Errorf("in an idle minute the player got these reports, by SSRC: %v", reports)
+	}
+	// Only the control slot runs out of indexes, and starts them again under a new SSRC.
+	s.storeDown = true
+	s.wait(25 * time.Hour)
+}
+
+func TestAPlayerWhoseReportsHaveTheirHalvesSwappedKeepsItsStream(t *testing.T) {
+	s := newStudio(t)
+	camera, viewer := s.join(0).publish(signalpb.Codec_CODEC_VP8), s.join(0, player)
+	viewer.watch(0, camera)
+	viewer.mute = true
+	const seconds = 1000
+	for range seconds {
+		camera.film(100)
+		ssrc := index.InitialSSRC(index.FirstVideo)
+		viewer.sendRTCP(&rtcp.ReceiverReport{Reports: []rtcp.ReceptionReport{{SSRC: ssrc, LastSequenceNumber: bits.RotateLeft32(uint32(viewer.got[ssrc].highest), 16)}}})
+	}
+	if got := len(viewer.from(camera)); got != 100*seconds || !viewer.keepsItsSSRCs() {
+		t.Errorf("%d frames came, and it keeps its SSRCs: %v", got, viewer.keepsItsSSRCs())
+	}
+}
+
+func TestANewHistoryOfTheStoreRotatesAPlayerButNotAnEncoder(t *testing.T) {
+	s := newStudio(t)
+	camera, viewer := s.join(0, encoder).publish(signalpb.Codec_CODEC_VP8), s.join(0, player)
+	viewer.watch(0, camera)
+	s.room.Freeze()
+	if camera.film(int(index.DefaultSettings().VideoBlock)); viewer.keepsItsSSRCs() {
+		t.Error("a player is left without a picture at its frozen ceiling")
+	}
+	camera.logged.Claims = index.Skip(camera.logged.Claims)
+	if s.crash(100 * ms); !camera.keepsItsSSRCs() {
+		t.Error("an encoder, which receives nothing, has rotated")
 	}
 }

@@ -102,7 +102,17 @@ func (s *Section) Play(codecs []signalpb.Codec) error {
 	}
 	// A worker sends no MID, so the client must go by SSRC.
 	s.acceptExtension(orientationURI, &s.offer.transport.OrientationExtension)
-	return s.accept(chosen)
+	if err := s.accept(chosen); err != nil {
+		return err
+	}
+	// Sound is repeated toward a listener who loses packets, if she can take that (RFC 2198).
+	t := s.offer.transport
+	for _, f := range s.formats() {
+		if s.Kind == Audio && strings.EqualFold(f.encoding, "red/48000/2") && f.payloadType != 0 && cmp.Or(t.RedPayloadType, f.payloadType) == f.payloadType {
+			t.RedPayloadType, s.chosen = f.payloadType, append(s.chosen, f)
+		}
+	}
+	return nil
 }
 
 func (s *Section) accept(chosen []format) error {

@@ -26,6 +26,7 @@ var unitMutants = []struct {
 	{"a slot that the answer lacks is not probed", "media", "TestAnUnsignalledClientGetsOnlyTheSSRCsOfItsAnswerThroughTwentyCrashes", edits{mutate.Skip("unused-slots")}},
 	{"a player that is out of reach is given up", "media", "TestAnUnsignalledViewerWhoHasMissedTooManyJumpsRotates", edits{mutate.True("stranded")}},
 	{"media waits for a passive client's keys", "media/plane", "TestAPassiveClientIsCalledAndItsFirstKeyframeWaitsForItsKeys", edits{mutate.Skip("early-media")}},
+	{"a report takes no index of a rotated control slot", "media", "TestAPlayersSenderReportsComeAloneAndNeverShareAnIndex", edits{mutate.Value("report-index", "s.unused")}},
 	{"standard clients wait for the upgrade", "room", "TestStandardClientsWaitForTheUpgrade", edits{mutate.False("standard-clients")}},
 
 	// Resuming media.

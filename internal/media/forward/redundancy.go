@@ -88,10 +88,10 @@ func (s *slot) repeats(g *segment, p *Packet, now time.Duration) bool {
 
 // echo stands in for redundancy toward a listener that cannot take it, as Firefox cannot. The
 // frame before p goes again just ahead of it, under an index of its own and its old timestamp. A
-// jitter buffer sorts by timestamp, and drops whichever copy comes second.
+// jitter buffer sorts by timestamp, and drops whichever copy comes second. A standard player may have none, and play both.
 func (s *slot) echo(p *Packet, now time.Duration) {
 	m, g := s.member, &s.segments[len(s.segments)-1]
-	if m.transport.RedPayloadType != 0 || p.Index != s.seen || !s.repeats(g, p, now) {
+	if m.transport.RedPayloadType != 0 || m.transport.Unsignalled || p.Index != s.seen || !s.repeats(g, p, now) {
 		return
 	}
 	spoken := g.layer.spoken

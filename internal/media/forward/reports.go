@@ -56,6 +56,7 @@ func (r *reporter) service(now time.Duration) {
 // with nothing in it, since it also tells a client without media that its worker is alive.
 func (r *reporter) send(now time.Duration) {
 	m := r.member
+	alone := m.transport.Unsignalled && r.sendAlone(now)
 	if m.quiet(now) {
 		m.out.sendControl(feedback.AppendReceiverReport(m.out.path.Buffer(), 0, nil))
 		return
@@ -75,17 +76,34 @@ func (r *reporter) send(now time.Duration) {
 	// A sender report ties a slot's timestamps to the time of capture, which is
 	// what keeps a talker's audio and video in step.
 	for s := range m.slots.media() {
-		if s.packets == 0 || s.playing() == nil || now-s.stamped >= reportInterval {
+		if alone || s.packets == 0 || s.playing() == nil || now-s.stamped >= reportInterval {
 			continue
 		}
 		if len(packet) > fullCompound {
 			m.out.sendControl(packet)
 			packet = start()
 		}
-		s.reportedSkew = s.skew
-		packet = feedback.AppendSenderReport(packet, s.indexes.SSRC(), feedback.NTP(now), s.rate.ticks(now+s.skew), s.packets, s.octets)
+		packet = s.appendReport(packet, now)
 	}
 	m.out.sendControl(packet)
+}
+
+// sendAlone sends each slot's sender report in a datagram of its own, and reports whether it could. Some standard players look for one
+// only at a datagram's start, and send no RTCP but in answer to it. They show by that that they are there, so an idle slot has a report too.
+func (r *reporter) sendAlone(now time.Duration) (sent bool) {
+	path := r.member.out.path
+	for s := range r.member.slots.media() {
+		if sealed := s.indexes.SealReport(s.appendReport(path.Buffer(), now)); sealed != nil {
+			path.Send(sealed)
+			sent = true
+		}
+	}
+	return sent
+}
+
+func (s *slot) appendReport(packet []byte, now time.Duration) []byte {
+	s.reportedSkew = s.skew
+	return feedback.AppendSenderReport(packet, s.indexes.SSRC(), feedback.NTP(now), s.rate.ticks(now+s.skew), s.packets, s.octets)
 }
 
 // realign brings the next report forward, once video's skew has changed by as much as lips would show.

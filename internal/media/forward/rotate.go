@@ -17,6 +17,8 @@ const reportPatience = consentTimeout + 2*reportInterval
 // that was ever used, and can tell a successor of those that the log missed.
 type rotating struct {
 	lowSince, strandedSince time.Duration
+	// reported is the highest sequence number in the viewer's last report.
+	reported uint16
 	// retired says that the client has left the present SSRC already.
 	retired bool
 }
@@ -112,7 +114,7 @@ func (s *slot) mustRotate(now time.Duration) bool {
 	} else if s.strandedSince == 0 {
 		s.strandedSince = now
 	}
-	return s.strandedSince != 0 && now-s.strandedSince > reportPatience
+	return s.indexes.Frozen() && s.indexes.Low() || s.strandedSince != 0 && now-s.strandedSince > reportPatience
 }
 
 // ready reports whether the slot could start on a new SSRC without a wait.

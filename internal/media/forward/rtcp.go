@@ -79,17 +79,28 @@ func (r *responder) reportBlocks(packet feedback.Packet, now time.Duration) {
 		if s == nil {
 			continue
 		}
-		if m.out.sender.NoteReport(); block.SSRC != s.indexes.SSRC() {
-			s.indexes.RTX().Acknowledge(uint16(block.Highest))
+		if s.acknowledge(block.SSRC, uint16(block.Highest)); block.SSRC != s.indexes.SSRC() {
 			continue
 		}
-		s.indexes.Media().Acknowledge(uint16(block.Highest))
 		if g := s.playing(); g != nil && s.rate == audioRate {
 			g.layer.track.loss.observe(block.FractionLost, now)
 		}
 		if sample, ok := block.RoundTrip(now); ok {
 			m.noteRoundTrip(sample, now)
 		}
+	}
+}
+
+// acknowledge takes the highest sequence number that a report gives for one of the slot's streams.
+func (s *slot) acknowledge(ssrc uint32, highest uint16) {
+	// libdatachannel gives the count of wraps in its place. So a standard player is taken to report only once its numbers move as a stream's do.
+	stream, moved := s.indexes.RTX(), false
+	if ssrc == s.indexes.SSRC() {
+		stream, moved = s.indexes.Media(), s.reported != 0 && highest-s.reported > 1
+		s.reported = highest
+	}
+	if stream.Acknowledge(highest); moved || !s.member.transport.Unsignalled {
+		s.member.out.sender.NoteReport()
 	}
 }
 

@@ -123,14 +123,16 @@ func (s *Slot) DisableRTX() { s.noRTX = true }
 // Disable is DisableRTX for all of the slot's streams.
 func (s *Slot) Disable() { s.unused = true }
 
-// Stranded reports that no commit will let the slot go on under its SSRC: it has nearly
-// used up frozen ceilings, or its receiver has reported nothing within reach.
-func (s *Slot) Stranded() bool { return s.frozen && s.Low() || s.Media().next > s.Media().known+reach }
+// Frozen reports that no commit will raise the ceilings of the slot's SSRC.
+func (s *Slot) Frozen() bool { return s.frozen }
+
+// Stranded reports that the slot's media has gone beyond the reach of its receiver's reports.
+func (s *Slot) Stranded() bool { return s.Media().next > s.Media().known+reach }
 
 // Reserve returns the SSRC that the slot will have after Rotate. That is its
-// present one if the epoch's range is used up.
+// present one if the epoch's range is used up, or the slot is disabled.
 func (s *Slot) Reserve() uint32 {
-	if from := s.sender; s.reserved <= s.ssrc && from.fresh+2 <= from.freshEnd {
+	if from := s.sender; !s.unused && s.reserved <= s.ssrc && from.fresh+2 <= from.freshEnd {
 		s.reserved = uint32(from.fresh)
 		from.fresh += 2
 	}
@@ -264,15 +266,27 @@ func (s *Slot) Import(handoffState *clusterpb.IndexState) bool {
 // SealRTCP encrypts a compound packet in place, under the slot's SSRC, which
 // it writes into the first header. It returns nil if the block is used up,
 // and for any slot but ControlSlot.
-func (s *Slot) SealRTCP(packet []byte) []byte {
+func (s *Slot) SealRTCP(packet []byte) []byte { return s.sealRTCP(s.ssrc, packet) }
+
+// SealReport is SealRTCP for any other slot. It takes an index of the control slot's, and those
+// are unique only until that slot rotates, so from then on it returns nil. So it does for a disabled slot.
+func (s *Slot) SealReport(packet []byte) []byte {
+	control := &s.sender.slots[ControlSlot]
+	if s.unused || control.ssrc != InitialSSRC(ControlSlot) { //mutant:report-index
+		return nil
+	}
+	return control.sealRTCP(s.ssrc, packet)
+}
+
+func (s *Slot) sealRTCP(ssrc uint32, packet []byte) []byte {
 	stream := &s.streams[kindRTCP]
 	index := stream.next
 	if !stream.spend(index) {
 		return nil
 	}
-	binary.BigEndian.PutUint32(packet[4:], s.ssrc)
+	binary.BigEndian.PutUint32(packet[4:], ssrc)
 	session, trailer := &s.sender.rtcp, rtcpEncrypted|uint32(index)
-	sealed := session.seal(s.ssrc, index, packet, rtcpHeader, session.rtcpAssociated(packet, trailer))
+	sealed := session.seal(ssrc, index, packet, rtcpHeader, session.rtcpAssociated(packet, trailer))
 	if session.tagLast {
 		return sealed
 	}
