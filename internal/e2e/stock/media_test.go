@@ -51,7 +51,7 @@ func TestBFramesAreReportedAndAViewerCanWaitForHerPerson(t *testing.T) {
 	t.Parallel()
 	s := newStudio(t, cluster.Config{Gateways: 1, Workers: 1, Relays: 1})
 	problem := func() string { return s.participant("encoder").GetAttributes()["lantern.problem"] }
-	s.playWithChromium("viewer", "?identity=late")
+	s.playWithChromium("viewer", "?identity=late&transport=tcp")
 	s.await("the viewer", func() bool { return s.participant("viewer") != nil })
 	// This one never connects, so its time-out shows that the viewer has been sent nothing for as long.
 	s.post("/v1/whip", s.captured("whip-ffmpeg-9.0.2"), s.token("absent", publisher))

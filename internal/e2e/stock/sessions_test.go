@@ -101,9 +101,12 @@ func TestASessionIsAnOrdinaryParticipantAtAnyGateway(t *testing.T) {
 	encoder := s.captured("whip-ffmpeg-9.0.2")
 	publish := func(identity, signed string) string {
 		t.Helper()
-		location := s.want(s.post("/v1/whip", encoder, signed), http.StatusCreated, "a=ice-lite").Get("Location")
+		answer := s.want(s.post("/v1/whip", encoder, signed), http.StatusCreated, " 1 udp ")
+		if strings.Contains(answer.body, "tcptype") {
+			t.Error("a client might choose TCP, and end with its relay")
+		}
 		s.await(identity, func() bool { return s.participant(identity) != nil })
-		return location
+		return answer.Get("Location")
 	}
 
 	signed := s.token("eve", publisher)

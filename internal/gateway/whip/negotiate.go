@@ -23,8 +23,9 @@ var (
 		"vp8":  {signalpb.Codec_CODEC_OPUS, signalpb.Codec_CODEC_VP8},
 		"h264": {signalpb.Codec_CODEC_OPUS, signalpb.Codec_CODEC_H264},
 	}
-	camera        = map[sdp.Kind]signalpb.Source{sdp.Audio: signalpb.Source_SOURCE_MICROPHONE, sdp.Video: signalpb.Source_SOURCE_CAMERA}
-	sourceChoices = map[string]map[sdp.Kind]signalpb.Source{
+	transportChoices = map[string]bool{"": false, "udp": false, "tcp": true}
+	camera           = map[sdp.Kind]signalpb.Source{sdp.Audio: signalpb.Source_SOURCE_MICROPHONE, sdp.Video: signalpb.Source_SOURCE_CAMERA}
+	sourceChoices    = map[string]map[sdp.Kind]signalpb.Source{
 		"":       camera,
 		"camera": camera,
 		"screen": {sdp.Audio: signalpb.Source_SOURCE_SCREEN_AUDIO, sdp.Video: signalpb.Source_SOURCE_SCREEN},
@@ -101,11 +102,11 @@ func assignSlots(offer *sdp.Offer, route *signalpb.Route) {
 	}
 }
 
-// pick returns the sections that go the right way, and the codecs that the URL allows. Besides codec, it may have one other parameter.
+// pick returns the sections that go the right way, and the codecs that the URL allows. Besides codec and transport, it may have one other parameter.
 func pick(offer *sdp.Offer, query url.Values, parameter, verb string, fits func(*sdp.Section) bool) ([]*sdp.Section, []signalpb.Codec, error) {
 	for name, values := range query {
-		if name != "codec" && name != parameter || len(values) > 1 {
-			return nil, nil, refuse(http.StatusBadRequest, "the URL's parameters are codec and %s, each at most once, and it has %.40q. The token names the room", parameter, name)
+		if name != "codec" && name != "transport" && name != parameter || len(values) > 1 {
+			return nil, nil, refuse(http.StatusBadRequest, "the URL's parameters are codec, transport and %s, each at most once, and it has %.40q. The token names the room", parameter, name)
 		}
 	}
 	var sections []*sdp.Section

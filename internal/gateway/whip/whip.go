@@ -97,6 +97,10 @@ func (e *endpoint) answer(w http.ResponseWriter, r *http.Request, signed string,
 	if err != nil {
 		return err
 	}
+	overTCP, err := choice(r.URL.Query(), "transport", transportChoices)
+	if err != nil {
+		return err
+	}
 	// A worker of the last release would take the join, and ignore what is new in its transport.
 	if e.Outdated(claims.Room) {
 		return refuse(http.StatusServiceUnavailable, "WHIP and WHEP need the cluster's upgrade to be finished: run `lantern upgrade finish`")
@@ -126,7 +130,7 @@ func (e *endpoint) answer(w http.ResponseWriter, r *http.Request, signed string,
 	w.Header().Set("ETag", session.entityTag())
 	w.Header().Set("Accept-Patch", fragmentType)
 	w.Header().Set("Content-Type", sdpType)
-	answer := offer.Answer(endpointOf(route))
+	answer := offer.Answer(endpointOf(route, overTCP))
 	w.Header().Set("Content-Length", fmt.Sprint(len(answer)))
 	w.WriteHeader(http.StatusCreated)
 	_, _ = io.WriteString(w, answer) // If it is lost, no media comes, and the participant times out.
@@ -148,12 +152,16 @@ func publish(ctx context.Context, d *delegate.Delegate, tracks []*signalpb.Track
 }
 
 // endpointOf leaves the worker's own addresses out, since a client that chose one would not outlive that worker.
-func endpointOf(route *signalpb.Route) sdp.Endpoint {
+// Nor does it list both protocols: pion keeps whichever answers first, and a TCP connection ends with its relay.
+func endpointOf(route *signalpb.Route, overTCP bool) sdp.Endpoint {
 	at := sdp.Endpoint{Ufrag: route.GetIceUfrag(), Password: route.GetIcePassword(), Fingerprint: route.GetFingerprint()}
 	for _, text := range route.GetRelayAddresses() {
 		if address, err := netip.ParseAddrPort(text); err == nil {
-			at.UDP, at.TCP = append(at.UDP, address), append(at.TCP, address)
+			at.UDP = append(at.UDP, address)
 		}
+	}
+	if overTCP {
+		at.UDP, at.TCP = nil, at.UDP
 	}
 	return at
 }
