@@ -132,7 +132,11 @@ func (part *partition) tick() {
 		return
 	}
 	now := part.now()
-	part.shed(int(part.steps.Load()))
+	steps := int(part.steps.Load())
+	if part.plane.impaired(part.clock) {
+		steps = max(steps, media.MaxLayers-1)
+	}
+	part.shed(steps)
 	part.media.SetSwamped(part.swamped())
 	part.media.Service(now)
 	if now >= part.departuresDue && !part.media.Quiet(now) {
