@@ -44,7 +44,7 @@ groups:
         expr: sum without (reason) (increase(lantern_worker_sheds_total{reason!~"cap|offender"}[2m])) > 0
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} is short of CPU, and is lowering people's video."
+          summary: "{{ $labels.instance }} is short of CPU or bandwidth, and is lowering people's video."
 
       - alert: LanternCertificateIsExpiring
         expr: |

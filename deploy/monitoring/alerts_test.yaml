@@ -99,7 +99,7 @@ tests:
         alertname: LanternWorkerIsShedding
         exp_alerts:
           - exp_labels: {severity: page, instance: w1}
-            exp_annotations: {summary: "w1 is short of CPU, and is lowering people's video."}
+            exp_annotations: {summary: "w1 is short of CPU or bandwidth, and is lowering people's video."}
 
   - name: a certificate that is about to expire pages
     interval: 1m

@@ -53,7 +53,7 @@ type Room struct {
 	// loudestOnly are the listeners who have a single talker slot.
 	loudestOnly []*Member
 
-	shed, impairedFor int
+	shed              int
 	impaired, swamped bool
 	counts            Counts
 	scratch           *Scratch

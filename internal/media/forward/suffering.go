@@ -1,10 +1,6 @@
 package forward
 
-import (
-	"time"
-
-	"github.com/lanternwork/lantern/internal/media/bwe"
-)
+import "time"
 
 const (
 	// A member suffers while a tenth of its last lossSample packets were lost, while its
@@ -46,18 +42,7 @@ func (r *Room) Suffering(now time.Duration) (people, measured int) {
 
 // SetImpaired says whether the worker's own link is what limits its members. Their
 // estimates then say nothing of their links, and are kept from any successor.
-func (r *Room) SetImpaired(impaired bool) {
-	if !impaired {
-		r.impairedFor = 0
-	} else if r.impairedFor++; r.impairedFor == 8 {
-		// By now the lowest layers have emptied the worker's queue, which was all that the estimates had measured.
-		for _, m := range r.members {
-			m.downlink.Estimator = bwe.Estimator{}
-			m.downlink.reallocate()
-		}
-	}
-	r.impaired = impaired
-}
+func (r *Room) SetImpaired(impaired bool) { r.impaired = impaired }
 
 // ownEstimate is the estimate that a successor should start from, or 0 for none.
 func (d *downlink) ownEstimate() int {

@@ -1,6 +1,10 @@
 package plane
 
-import "time"
+import (
+	"time"
+
+	"github.com/lanternwork/lantern/internal/media"
+)
 
 const (
 	// A worker's link is impaired if half of its people suffer at once. A handful, or
@@ -10,16 +14,24 @@ const (
 	impairmentPatience = 500 * time.Millisecond
 	// It counts as impaired for this long afterwards, as video that has been cut back suffers no more.
 	impairmentMemory = 10 * time.Second
+	// Only a try shows whether a full link has room again, and one that fails costs everybody. So the wait doubles, up to this.
+	maxLinkHold = 80 * time.Second
 )
 
 // tally counts the people who have given feedback lately, those of them who suffer, and the rooms in which most do.
 type tally struct{ people, measured, rooms int32 }
 
-// impairment is how the worker's clients fare. Any goroutine may read until.
+// impairment is how the worker's clients fare. Any goroutine may read its instants.
 type impairment struct {
-	until instant
+	// The link counts as impaired until the first, and is known to be full until the second.
+	until, fullUntil instant
+	// queueDrops reads the machine's count of sends that found a queue full, and dropped is its last reading.
+	queueDrops func() float64
+	dropped    float64
 	// since is when the worker's clients began to suffer together, or 0.
 	since, due time.Duration
+	// hold is for how long the link was last taken to be full.
+	hold time.Duration
 }
 
 func (i *impairment) survey(partitions []*partition, now time.Duration) {
@@ -32,7 +44,34 @@ func (i *impairment) survey(partitions []*partition, now time.Duration) {
 		r := part.gauge.read()
 		all.add(r.suffering, r.measured, part.first)
 	}
-	i.judge(all, now)
+	if i.judge(all, now); i.since != 0 {
+		i.checkLink(now)
+	}
+}
+
+// checkLink finds whether clients suffer while the machine drops what it sends. Their
+// suffering alone is no proof, since all of them may have slow links of their own.
+func (i *impairment) checkLink(now time.Duration) {
+	before := i.dropped
+	if i.dropped = i.queueDrops(); now == i.since || i.dropped == before || now < i.fullUntil.get() {
+		return
+	}
+	if i.hold *= 2; i.hold == 0 || now-i.fullUntil.get() > impairmentMemory {
+		i.hold = impairmentMemory
+	}
+	i.hold = min(i.hold, maxLinkHold)
+	i.fullUntil.set(now + i.hold)
+	i.until.set(now + impairmentMemory)
+	sheds.WithLabelValues(string(fullLink)).Inc()
+}
+
+// steps returns how much every room sheds for the link's sake: all but the lowest layers. Left to their
+// own estimates, some viewers would keep their highest layers while the others' tiles were paused.
+func (i *impairment) steps(now time.Duration) int {
+	if now < i.fullUntil.get() {
+		return media.MaxLayers - 1
+	}
+	return 0
 }
 
 // add counts a partition. A room's first stands for the room.

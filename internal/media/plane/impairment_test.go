@@ -1,6 +1,7 @@
 package plane
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -38,5 +39,47 @@ func TestAWorkerIsImpairedOnlyIfMostOfSeveralRoomsSuffer(t *testing.T) {
 		if i.judge(tally{}, now); w.impaired(now+time.Second) != c.want || w.impaired(now+impairmentMemory) {
 			t.Errorf("%s: impaired is not %v, or lasts for good", name, c.want)
 		}
+	}
+}
+
+func TestEveryRoomKeepsToItsLowestLayersOnlyIfTheLinkIsKnownToBeFull(t *testing.T) {
+	for name, c := range map[string]struct {
+		suffering int
+		drops     float64
+		layers    uint32
+	}{"a full link": {8, 1, 1}, "their own links": {8, 0, 3}, "another program's drops": {1, 1, 3}} {
+		s, dropped := newSlowLoop(), 100.0
+		s.plane.impairment.queueDrops = func() float64 { dropped += c.drops; return dropped }
+		all := s.open(3, 7, 1, false)
+		s.run(time.Second)
+		var partitions []*partition
+		for _, m := range all {
+			part := m.placements[0].partition
+			part.gauge.last.suffering, part.gauge.last.measured, partitions = c.suffering, 8, append(partitions, part)
+		}
+		s.plane.impairment.survey(partitions, s.now+surveyInterval)
+		s.plane.impairment.survey(partitions, s.now+2*surveyInterval)
+		if s.run(2 * time.Second); all[0].Layers() != c.layers {
+			t.Errorf("with %s, publishers are asked for %d layers", name, all[0].Layers())
+		}
+		expect(t, name, all, 0.99, 0.99, 0.99)
+		if s.run(impairmentMemory); all[0].Layers() != 3 {
+			t.Errorf("after %s, publishers are asked for %d layers", name, all[0].Layers())
+		}
+	}
+}
+
+func TestALinkThatStaysTooSmallIsTriedEverMoreSeldom(t *testing.T) {
+	var dropped float64
+	var tries []time.Duration
+	i := impairment{queueDrops: func() float64 { dropped++; return dropped }}
+	for now := time.Second; now < 4*time.Minute; now += time.Second {
+		if i.steps(now) == 0 {
+			tries = append(tries, now/time.Second)
+		}
+		i.checkLink(now)
+	}
+	if want := []time.Duration{1, 11, 31, 71, 151, 231}; !slices.Equal(tries, want) {
+		t.Errorf("it was tried at %d s, want %d", tries, want)
 	}
 }

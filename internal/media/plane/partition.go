@@ -132,11 +132,7 @@ func (part *partition) tick() {
 		return
 	}
 	now := part.now()
-	steps := int(part.steps.Load())
-	if part.plane.impaired(part.clock) {
-		steps = max(steps, media.MaxLayers-1)
-	}
-	part.shed(steps)
+	part.shed(max(int(part.steps.Load()), part.plane.impairment.steps(part.clock)))
 	part.media.SetSwamped(part.swamped())
 	part.media.Service(now)
 	if now >= part.departuresDue && !part.media.Quiet(now) {

@@ -58,7 +58,8 @@ type Handshaker interface {
 func New(now func() time.Duration, handshaker Handshaker, keys ice.Keys) *Plane {
 	return &Plane{
 		PartitionSize: partitionSize, now: now, handshaker: handshaker, keys: keys,
-		directory: newDirectory(), standby: standby{pairs: ice.NewStandby(rand.Uint64)},
+		directory:  newDirectory(),
+		impairment: impairment{queueDrops: func() float64 { return 0 }}, standby: standby{pairs: ice.NewStandby(rand.Uint64)},
 	}
 }
 

@@ -64,6 +64,7 @@ func (p *Plane) Listen(ctx context.Context, port Port, background *sync.WaitGrou
 			p.Serve(addresses, s)
 		}
 	}
+	p.impairment.queueDrops = udp.QueueDrops
 	actor.ReserveProcs(port.Loops)
 	background.Go(func() {
 		var loops sync.WaitGroup

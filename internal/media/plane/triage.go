@@ -35,9 +35,11 @@ const (
 	offender reason = "offender"
 	newcomer reason = "newcomer"
 	everyone reason = "loop"
+	// fullLink is not the triage's doing. See impairment.
+	fullLink reason = "link"
 )
 
-var reasons = []reason{overCap, backlog, offender, newcomer, everyone}
+var reasons = []reason{overCap, backlog, offender, newcomer, everyone, fullLink}
 
 // Prometheus sees no increase in a series that begins with its first event.
 func init() {
