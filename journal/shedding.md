@@ -1,5 +1,7 @@
 # Who loses what when a loop falls behind
 
+*This is the design of commit c2244db. [all-cores.md](all-cores.md) replaced its loops, and how steps come back.*
+
 ## The problem
 
 Shedding treated all rooms alike, a step every 750 ms after 1.5 s. Meanwhile the kernel dropped audio and video alike. One of three full workers killed left everybody

@@ -1,0 +1,120 @@
+# All cores serve all people
+
+## The problem
+
+At commit c2244db a worker had a loop, a socket and a UDP port for each core. A person was given one of them when she joined, by head count, and could never leave it.
+When cameras came on later, a few loops filled and paused tiles for up to 10 s while the others idled ([bug 630](bugs/630-idle-cores.md)). A firewall that let through only some of the ports locked people out.
+Filling loops with 64 people in place of 256 proved the cause and cured nothing, since 64 people in a gallery can fill a core too.
+
+## One port
+
+Once a person can change cores, her port cannot name the core. Something else has to sort the arrivals.
+
+| Option | Verdict |
+| --- | --- |
+| An eBPF program that picks the socket from a map | Loading one needs a privilege that a container usually lacks. Not built |
+| A classic BPF program, rebuilt at each change | It has no maps and 4,096 instructions, and a move would reorder what waits in the old socket. Not built |
+| A connected socket for each client | A system call for each client in each pass, and no batches. Not built |
+| One socket | One reader takes about 1.3 µs a datagram. Its 8 MB hold some 16 ms of 2,000 people's HD, so any stall would lose packets. Not built |
+| **A `SO_REUSEPORT` socket for each core, which any loop may read, and a copy to the partition's inbox** | Chosen. The look-up and the copy are 1.5 to 2.4% of the worker in `perf` |
+
+The kernel keeps each client on one socket, and a socket has one reader at a time, so a client's datagrams stay in order.
+The first socket is bound *without* `SO_REUSEPORT`, and gets the option afterwards. Otherwise a second worker on the same port would start, and silently take half of the clients.
+
+Inboxes brought something that we had not planned. The socket is nearly always empty now, so a room that falls behind overflows its own inbox, and no longer costs other rooms their audio.
+
+## Tasks, or moves
+
+Both designs were built on the same inboxes.
+
+- **Moves** (cc3ee59c, removed by b6703136). Each partition has a home loop. Every 60 ms a balancer moves partitions by the time that they took, and opens or empties loops.
+- **Tasks** (a4024e3f). Partitions wait in one run queue, and any loop takes the next.
+
+We expected tasks to cost 5 to 10% more, since a room's state travels from cache to cache. We could not measure that. A loop already wakes to a cold cache ([data-plane.md](data-plane.md)), so there was little warmth to lose.
+
+| | c2244db | Moves | Tasks |
+| --- | --- | --- | --- |
+| 622 people with HD on three loops: thousands of packets a CPU-second, in turns on a busy machine | 129, 114, 111 | 127, 109, 139 | 121, 124, 117 |
+| The worker's CPU over the generator's in those runs, which cancels most of the machine's drift | 0.80, 0.81, 0.82 | 0.78, 0.78, 0.79 | 0.79, 0.78, 0.79 |
+| Four cores in virtual time, whose load jumps from 16% to 76%: small tiles that were usable | | 88.6%, and 4 steps shed | 99.9%, and none |
+| A room of 400 starts there | | 88.3%, and 4 steps shed | 99.0%, and none |
+| One of the four is stolen for 200 ms: the worst share of packets still sent | | 60% | Over 80% |
+
+A balancer acts on what it measured a moment ago, and a loop that is overloaded measures less than its rooms need. A queue has no estimate to be wrong. Tasks also need no balancer, so they won.
+The moves were not tuned, and stealing would have mended their last row, but that is the run queue again.
+
+## The size of a task
+
+A partition runs on one core at a time, so it has to fit in one. Splitting a live partition would mean rebinding every slot of its viewers to another copy of the layers' caches. We chose not to:
+a partition takes 48 people, which at a room's cap of 3,000 packets for each is about a core. A room gets no more partitions than there are loops, since each costs a copy of the room's every packet.
+Such a room's partition can only be too much for a core when the room is too much for the worker.
+
+Only as many loops poll as are each 70% busy. With 25% in its place, a worker took 5 to 6% more CPU. The others are parked, and are woken one by one while the head of the queue has waited 2 ms.
+A takeover wakes one for each partition that it starts.
+
+## Commands
+
+Closures carried the owner's commands. They are structs now, and name a transport by its participant and a serial number. Four kinds of address are still pointers:
+the `Peer` that events name, a drain's `Link`, a sibling, and the round that collects answers. `Restore`, `TakePrecopy` and `Import` are still calls, made before a partition starts.
+Sending commands between machines needs an id for each of those, and an encoding.
+
+## Shedding and restoring
+
+The order of who sheds is unchanged ([shedding.md](shedding.md)), but one triage judges the whole worker, and only when its loops are 90% busy.
+
+Steps used to come back by trial: one after 5 s, and twice as late after each failure, up to 80 s. So a stall of two seconds cost ten of video. Now each step remembers the packets that it saved, and the meter knows what a packet costs.
+Four times a second the triage takes back all steps that fit in 85% of the cores. Three things were needed to make that prediction good enough.
+
+| Trouble | Cure |
+| --- | --- |
+| Stolen time and short batches make a packet look dear, just when the estimate is needed | The cost is the lowest lately seen, and rises by 2% a window |
+| A room that is behind sends less than it needs | Its rate counts 1.25 times. At first every room's did, which made steps look up to twice as dear as they were |
+| The prediction can be wrong either way | A step that fails counts double, and every estimate halves in 10 s |
+
+Under a steady overload of 1.3 times, no room of 58 changed its quality more than once in 40 s. One room that is too much by itself changed four times.
+
+## After a stall
+
+A slot used to send all that it had missed before the next viewer got anything. On a worker that is 70% busy the last viewer's gap was two and a half times the stall.
+A slot that is over 50 ms behind now sends one frame and goes to the back (e487e763). Frames seldom share a GSO batch anyway.
+
+| Stall in virtual time, ms | 91 | 109 | 139 | 158 | 189 |
+| --- | --- | --- | --- | --- | --- |
+| The longest gap, with frames 40 ms apart: before | 221 | 233 | 336 | 414 | 477 |
+| After | 176 | 203 | 264 | 245 | 287 |
+
+## What went wrong
+
+- **Two loops ran one partition** ([bug 640](bugs/640-partition-queued-twice.md)). The first full-size run with standbys showed it, as a gap of 1.3 s that was within every limit.
+- A command that had waited out a doze of 100 ms counted as a backlog, and woke other loops. A wait now counts only from when a loop is at work.
+- With 512 datagrams read for each round, as before, a bystander of a takeover waited 28 ms, since a round of 150 rooms is longer than a pass was. A reading now takes up to 2,048.
+
+## The cost of a packet
+
+The target was 1.4 times c2244db's packets for each CPU-second in `real-storm.yaml`. **It was missed: the cost is about what it was.** This is where it goes, by `perf`, in percent of the worker.
+
+| | The rooms of `real-storm` | `shape-meetings` |
+| --- | --- | --- |
+| `sendmmsg`, of which loopback's delivery to the clients | 50 to 53, 28 to 30 | 55, 35 |
+| `recvmmsg` | 5 to 6 | 5 |
+| AES-GCM, both ways | 6 to 7 | 8 |
+| **The roofline: those three** | **62 to 65** | **68** |
+| Waiting for memory, in prefetches | 4 | 4 |
+| Sorting into inboxes | 2 | 2 |
+| All else in the loops, where no function has 1% | 19 to 21 | 20 |
+| Owners, links, heartbeats and Go's scheduler | 10 to 11 | 6 |
+
+So a worker that did nothing but system calls and ciphers would reach about 1.55 times, and 1.4 would leave it a fifth of its present time for everything else. The gateway's CPU counts in the figure as well.
+Only fewer trips through the kernel can move the roofline, and those need packets to wait. Commit 62f9971e has these trials, and b04ba763 removes them.
+They ran twice each with the 622 people, on a busy machine. Figures are the worker's CPU over the generator's.
+
+| Trial, by itself | CPU | Median delay added, ms | |
+| --- | --- | --- | --- |
+| None | 0.751, 0.768 | | |
+| Loops poll together, so that a partition has fewer and longer turns | 0.759, 0.773 | 0.3 | No gain |
+| The same, every 8 ms | 0.738, 0.715 | 3 | 4% |
+| Video leaves every 10 ms | 0.755, 0.740 | 5 | 2% |
+| Video waits for the next audio packet, which ends its GSO batch | 0.688, 0.667 | 10 | 11%, or more if it spared the generator too |
+
+None was kept. Ten milliseconds on every frame is twice what [the target](../docs/performance.md) allows forwarding at p99.
+Galene was not measured again, so the ratios to it stand as far as the shapes below match c2244db's.
