@@ -45,3 +45,9 @@ test("a path through a relay is named so, even if its candidate is peer-reflexiv
     "relay/tls",
   ]);
 });
+
+test("a moment without a pair, as in Firefox's ICE restart, is not held against the worker", () => {
+  const reach = new Reach();
+  const lost = (down: boolean, now: number) => reach.lost({ heard: 0, checksSent: 0, down }, now);
+  expect([lost(false, 0), lost(true, 150), lost(false, 300), lost(false, 900)]).not.toContain(true);
+});

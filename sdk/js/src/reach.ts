@@ -25,6 +25,8 @@ export class Reach {
       this.#askedAt = undefined;
     } else if (traffic.down || traffic.checksSent > this.#last.checksSent) {
       this.#askedAt ??= now;
+    } else {
+      this.#askedAt = undefined;
     }
     return this.#askedAt !== undefined && now - this.#askedAt >= lostAfterMs;
   }
