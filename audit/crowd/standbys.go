@@ -9,8 +9,5 @@ func (c *Crowd) Standby(room string) string {
 	return address
 }
 
-// ignoresStandbys picks the people who stand for older clients. They need an ICE restart, and a drain's relay.
-func (t *tap) ignoresStandbys() bool { return t.person.Number%4 == 3 }
-
 // isStandbyCheck finds the attribute ICE-CONTROLLED, which the Go client sends only to a standby.
 func isStandbyCheck(datagram []byte) bool { return record.STUNAttribute(datagram, 0x8029) != nil }

@@ -166,7 +166,7 @@ func (t *tap) listen(receive client.Receiver) (client.Socket, error) {
 
 func (s *tappedSocket) Send(datagrams [][]byte, to netip.AddrPort) {
 	for _, d := range datagrams {
-		if s.tap.ignoresStandbys() && isStandbyCheck(d) {
+		if s.tap.person.IgnoresStandbys() && isStandbyCheck(d) {
 			continue
 		}
 		s.tap.pass(d, func(d []byte) {

@@ -24,6 +24,8 @@ const (
 type gap struct {
 	span
 	what string
+	// paired says that the sender and the viewer both keep a pair to their standby.
+	paired bool
 	// charged is the part after the last injection to the room's worker, and after the store came back.
 	charged moment
 }
@@ -138,7 +140,7 @@ func (r *receiver) walk(from source, wanted span, captures []span) {
 		for i, at := range append(arrivals[first:after:after], due.To) {
 			// A shorter wait is the pace of the frames.
 			if at-last > 25*time.Millisecond {
-				r.judgeGap(gap{span: span{From: last, To: at}, what: what}, i == 0)
+				r.judgeGap(gap{span: span{From: last, To: at}, what: what, paired: !r.s.IgnoresStandbys() && !r.sessions[from.person].IgnoresStandbys()}, i == 0)
 			}
 			last = at
 		}
@@ -225,6 +227,9 @@ func (r *receiver) charge(fault int, g gap) {
 	defer r.mu.Unlock()
 	if longest, ok := r.gaps[fault][r.s]; !ok || g.charged > longest.charged {
 		r.gaps[fault][r.s] = g
+	}
+	if soon := r.faults[fault].Struck + 20*time.Millisecond; g.paired && g.From < soon && soon < g.To {
+		r.pairedGaps[fault] = append(r.pairedGaps[fault], g.Length())
 	}
 }
 

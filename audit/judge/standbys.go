@@ -47,8 +47,8 @@ func transportOf(check []byte) string {
 	return string(ufrag[:min(len(ufrag), idDigits)])
 }
 
-// checkTakeoversWithoutGateways looks at the workers that failed while every gateway was paused for another second. Most
-// of their people must have had no gap as long as that. The others ignore standbys, or had only just joined.
+// checkTakeoversWithoutGateways looks at the workers that failed while every gateway was paused for another second. Three
+// quarters of the streams between people who use standbys must be back by then. Some people have only just joined.
 func (t *trial) checkTakeoversWithoutGateways() {
 	const gateways = 3
 	for i, f := range t.faults {
@@ -62,13 +62,13 @@ func (t *trial) checkTakeoversWithoutGateways() {
 			continue
 		}
 		back := 0
-		for _, g := range t.gaps[i] {
-			if g.Length() < time.Second {
+		for _, length := range t.pairedGaps[i] {
+			if length < time.Second {
 				back++
 			}
 		}
-		if t.count("people who had media again with no gateway", back); 2*back < len(t.gaps[i]) {
-			t.late(Recovery, span{From: f.From, To: woke}, time.Second-failureTimeout, "only %d of %d people had media again before the gateways woke", back, len(t.gaps[i]))
+		if t.count("streams that came back with no gateway", back); 4*back < 3*len(t.pairedGaps[i]) {
+			t.late(Recovery, span{From: f.From, To: woke}, time.Second-failureTimeout, "only %d of %d streams came back before the gateways woke", back, len(t.pairedGaps[i]))
 		}
 	}
 }

@@ -73,10 +73,12 @@ type Verdict struct {
 	storms, dire    []span
 	// gaps holds, for each fault, the longest gap of each person whose worker it hit.
 	gaps []map[*session]gap
+	// pairedGaps holds, for each fault, the gap of each stream that it interrupted between people who use standbys.
+	pairedGaps map[int][]moment
 }
 
 func newVerdict(r *record.Record) *Verdict {
-	v := &Verdict{tallies: map[string]int{}, lags: union(r.Lags), slowSyncs: union(r.SlowSyncs), storms: r.Storms}
+	v := &Verdict{pairedGaps: map[int][]moment{}, tallies: map[string]int{}, lags: union(r.Lags), slowSyncs: union(r.SlowSyncs), storms: r.Storms}
 	v.faults = slices.SortedFunc(slices.Values(r.Faults), func(a, b record.Fault) int { return cmp.Compare(a.From, b.From) })
 	for range v.faults {
 		v.gaps = append(v.gaps, map[*session]gap{})

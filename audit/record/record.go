@@ -148,3 +148,6 @@ func Load(path string) (*Record, error) {
 	r := new(Record)
 	return r, gob.NewDecoder(packed).Decode(r)
 }
+
+// IgnoresStandbys picks the people who stand for older clients. They need an ICE restart, and a drain's relay.
+func (p *Person) IgnoresStandbys() bool { return p.Number%4 == 3 }
