@@ -145,7 +145,7 @@ func (s *studio) chromium() *browser {
 	// The profile goes with the cluster's files, since the browser's helpers may write to it until the cluster ends them.
 	args := strings.Fields("--headless --disable-gpu --disable-quic --no-first-run --disable-background-networking --disable-component-update --disable-sync " +
 		"--disable-audio-output --autoplay-policy=no-user-gesture-required --use-fake-device-for-media-stream --use-fake-ui-for-media-stream " +
-		"--allow-loopback-in-peer-connection --disable-features=WebRtcHideLocalIpsWithMdns")
+		"--allow-loopback-in-peer-connection --disable-features=WebRtcHideLocalIpsWithMdns,MediaRouter")
 	if os.Geteuid() == 0 {
 		args = append(args, "--no-sandbox")
 	}

@@ -31,6 +31,7 @@ peer = pipeline.get_by_name("peer")
 # By itself it leaves loopback out, and cannot reach that from another interface.
 agent = peer.props.ice_agent
 agent.emit("add-local-ip-address", "127.0.0.1")
+agent.props.agent.props.upnp = False
 for number in range(2):
     transceiver = peer.emit("get-transceiver", number)
     transceiver.props.direction = GstWebRTC.WebRTCRTPTransceiverDirection.SENDONLY
