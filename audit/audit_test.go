@@ -73,6 +73,9 @@ var doctorings = []struct {
 		for _, gateway := range []string{"g1", "g2", "g3"} {
 			d.add(record.Gateway, record.Pause, gateway, kill-ms, 1100*ms)
 		}
+		for _, p := range d.People {
+			p.IgnoresStandbys = false
+		}
 		d.drop(record.GotFrame, kill, 1200*ms)
 	}},
 	{"an old epoch's message is delivered", judge.Gate, func(d doctor) { d.repeatFirst(record.GotControl) }},

@@ -58,6 +58,7 @@ func (t *tap) close() {
 }
 
 func (t *tap) install(cfg *client.Config) {
+	t.person.IgnoresStandbys = t.person.Number%4 == 3
 	cfg.Dial, cfg.Listen = t.dial, t.listen
 	cfg.OnEvent = func(e *signalpb.Event) {
 		data, _ := proto.Marshal(e) // It has just been decoded.
@@ -166,7 +167,7 @@ func (t *tap) listen(receive client.Receiver) (client.Socket, error) {
 
 func (s *tappedSocket) Send(datagrams [][]byte, to netip.AddrPort) {
 	for _, d := range datagrams {
-		if s.tap.person.IgnoresStandbys() && isStandbyCheck(d) {
+		if s.tap.person.IgnoresStandbys && isStandbyCheck(d) {
 			continue
 		}
 		s.tap.pass(d, func(d []byte) {

@@ -140,7 +140,7 @@ func (r *receiver) walk(from source, wanted span, captures []span) {
 		for i, at := range append(arrivals[first:after:after], due.To) {
 			// A shorter wait is the pace of the frames.
 			if at-last > 25*time.Millisecond {
-				r.judgeGap(gap{span: span{From: last, To: at}, what: what, paired: !r.s.IgnoresStandbys() && !r.sessions[from.person].IgnoresStandbys()}, i == 0)
+				r.judgeGap(gap{span: span{From: last, To: at}, what: what, paired: !r.s.IgnoresStandbys && !r.sessions[from.person].IgnoresStandbys}, i == 0)
 			}
 			last = at
 		}

@@ -56,6 +56,8 @@ type Person struct {
 	// Straggles says that some of its RTP packets are held up, each way.
 	Straggles bool
 	Tape      Tape
+	// IgnoresStandbys marks those who stand for older clients. They need an ICE restart, and a drain's relay.
+	IgnoresStandbys bool
 }
 
 // Role is a kind of server.
@@ -148,6 +150,3 @@ func Load(path string) (*Record, error) {
 	r := new(Record)
 	return r, gob.NewDecoder(packed).Decode(r)
 }
-
-// IgnoresStandbys picks the people who stand for older clients. They need an ICE restart, and a drain's relay.
-func (p *Person) IgnoresStandbys() bool { return p.Number%4 == 3 }
