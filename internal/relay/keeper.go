@@ -113,8 +113,20 @@ func (k *keeper) announce(datagrams ...udp.Datagram) {
 		})
 	}
 	for _, a := range all {
-		if header, loop, ok := r.table.Answer(a.flow, a.from, now); ok && r.loops[loop].workers.SendNow(a.from, header.Append(nil)) != nil {
-			dropsRefused.Inc()
+		if header, port, ok := r.table.Answer(a.flow, a.from, now); ok {
+			k.answer(a.from, header, port)
+		}
+	}
+}
+
+// answer says nothing for another relay's port.
+func (k *keeper) answer(to udp.Path, header tunnel.Header, port uint16) {
+	for _, l := range k.relay.loops {
+		if header.Superseded() || l.workers.Addr().Port() == port { //mutant:relay-same-port
+			if l.workers.SendNow(to, header.Append(nil)) != nil {
+				dropsRefused.Inc()
+			}
+			return
 		}
 	}
 }

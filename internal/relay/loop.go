@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"net/netip"
 	"sync/atomic"
 	"time"
 
@@ -27,8 +28,7 @@ const (
 
 // loop passes the datagrams that come to one socket for workers and one for clients.
 type loop struct {
-	relay  *relay
-	number int
+	relay *relay
 	// workers has a port of its own, so that what a worker sends a client comes back to the loop that has the client.
 	workers *udp.Socket
 	// clients is nil until the relay has settled.
@@ -137,7 +137,7 @@ func (l *loop) fromClients() int {
 		from := tunnel.Client{Address: d.From}
 		if check, authentic := r.table.Verify(d.Data, &l.scratch); authentic && !r.table.Admitted(from, check) && !l.admit(from, check) {
 			l.counts.noFlow++
-		} else if id, owner, ok := r.table.Up(from, flows.Entry{Local: d.To, Loop: l.number}, l.now); ok {
+		} else if id, owner, ok := r.table.Up(from, d.To, l.now); ok {
 			l.workers.Queue(owner, append(tunnel.Header{Flow: id, Client: from}.Append(l.workers.Buffer()), d.Data...))
 			l.counts.up.add(d.Data)
 		} else {
@@ -162,7 +162,7 @@ func (l *loop) sendUp(from tunnel.Client, packet []byte) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	now := r.now()
-	id, owner, ok := r.table.Up(from, flows.Entry{Loop: l.number}, now)
+	id, owner, ok := r.table.Up(from, netip.Addr{}, now)
 	if !ok {
 		dropsNoFlow.Inc()
 		return

@@ -40,11 +40,19 @@ func newStepped(t *testing.T) *stepped {
 	s.caller.send(media(1, 0))
 	udp.Await(patience, s.loops[0].clients.Load())
 	s.loops[0].pass()
+	_ = s.worker.SetReadDeadline(time.Now().Add(patience))
+	if _, err := s.worker.Read(make([]byte, udp.MaxDatagram)); err != nil {
+		t.Fatal(err)
+	}
 	return s
 }
 
 func (s *stepped) announce(epoch uint64) {
 	flow := &clusterpb.Flow{Transport: transport[:], Epoch: epoch, Id: epoch, Client: s.client.Append(nil), Seeking: epoch > 1}
+	s.take(flow)
+}
+
+func (s *stepped) take(flow *clusterpb.Flow) {
 	sealed := key.Seal(&clusterpb.Announcement{Flows: []*clusterpb.Flow{flow}})
 	s.keeper.announce(udp.Datagram{Data: sealed, From: netip.MustParseAddrPort(s.worker.LocalAddr().String())})
 }
@@ -72,6 +80,21 @@ func TestADrainedOwnersLastPacketsGoOutBeforeTheSwitch(t *testing.T) {
 	s.announce(2)
 	s.send(2, 2)
 	s.expect(media(1, 1), media(2, 2))
+}
+
+// The client has moved to another relay, which may be held up with the old owner's packets in its socket.
+func TestOnlyTheRelayThatTheOldOwnerUsedAnswersItsSuccessor(t *testing.T) {
+	s := newStepped(t)
+	for i, port := range []uint16{s.Listen.Port() + 1, s.Listen.Port()} {
+		epoch := uint64(i + 1)
+		s.take(&clusterpb.Flow{Transport: transport[:], Epoch: epoch, Sequence: 1, Id: epoch, Client: s.client.Append(nil), RelayPort: uint32(port)})
+		s.announce(epoch + 1)
+	}
+	answer := make([]byte, tunnel.HeaderSize)
+	_, err := s.worker.Read(answer)
+	if header, _, _ := tunnel.Parse(answer); header != (tunnel.Header{Flow: 3, Client: s.client}) {
+		t.Errorf("the first answer is %v, %v", header, err)
+	}
 }
 
 func TestARelayThatHasStalledListensBeforeItSends(t *testing.T) {

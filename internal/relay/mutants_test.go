@@ -25,6 +25,7 @@ var mutants = []struct {
 	{"addresses are learned from owners", "TestAnUpgradeLosesNoPacketAndNeverClosesThePort", mutate.Skip("relay-learns")},
 	{"a stopping relay goes on sending", "TestAnUpgradeLosesNoPacketAndNeverClosesThePort", mutate.Skip("relay-hand-over")},
 	{"sockets are emptied before a switch", "TestADrainedOwnersLastPacketsGoOutBeforeTheSwitch", mutate.False("relay-catch-up")},
+	{"a successor uses its predecessor's relay", "TestOnlyTheRelayThatTheOldOwnerUsedAnswersItsSuccessor", mutate.True("relay-same-port")},
 	{"a new relay listens first", "TestANewRelayHearsEveryOwnerBeforeItSends", mutate.Value("relay-settle", "time.After(0)")},
 	{"so does one that has stalled", "TestARelayThatHasStalledListensBeforeItSends", mutate.Skip("relay-stall")},
 }

@@ -144,7 +144,7 @@ func (r *relay) listenToWorkers() error {
 		if err != nil {
 			return fmt.Errorf("--listen: %w", err)
 		}
-		r.loops = append(r.loops, &loop{relay: r, number: len(r.loops), workers: socket})
+		r.loops = append(r.loops, &loop{relay: r, workers: socket})
 	}
 	if err := r.loops[0].workers.CheckBuffers(); err != nil {
 		slog.Warn("a short stall will lose media packets", "because", err)

@@ -265,6 +265,9 @@ func TestTURNNeedsCredentialsAndReachesOnlyTheRelay(t *testing.T) {
 	o, neighbour, stray := p.owner(t, 1), listen(t), check(transport, password)
 	c := overPackets(conn, p.media)
 	connect(t, c, o)
+	if header, _ := o.way(); header.Client.Address.String() != conn.LocalAddr().String() {
+		t.Errorf("the worker knows the allocation %v as %v", conn.LocalAddr(), header.Client.Address)
+	}
 	if _, err := conn.WriteTo(stray, neighbour.LocalAddr()); err != nil {
 		t.Fatal(err)
 	}

@@ -155,7 +155,7 @@ func (o *owner) read() {
 			o.path.Lock()
 			o.header, o.relay = header, from
 			o.path.Unlock()
-			o.flow.Reached(header)
+			o.flow.Reached(from, header)
 			o.add(packet)
 		}
 	}

@@ -2,10 +2,10 @@ package relay
 
 import (
 	"context"
-	"crypto/rand"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"sync"
@@ -33,8 +33,6 @@ type TURN struct {
 type allocator struct {
 	relay *relay
 	ctx   context.Context
-	// ip is the one that the server is bound to.
-	ip netip.Addr
 
 	mu     sync.Mutex
 	byUser map[string]int
@@ -53,7 +51,7 @@ func (r *relay) serveTURN(ctx context.Context, d *door) error {
 		},
 		ListenerConfigs: []turn.ListenerConfig{{
 			Listener:              tls.NewListener(d, r.TURN.TLS),
-			RelayAddressGenerator: &allocator{relay: r, ctx: ctx, ip: d.Addr().(*net.TCPAddr).AddrPort().Addr().Unmap(), byUser: map[string]int{}},
+			RelayAddressGenerator: &allocator{relay: r, ctx: ctx, byUser: map[string]int{}},
 		}},
 	})
 	return err
@@ -73,26 +71,21 @@ func (a *allocator) AllocatePacketConn(wanted turn.AllocateListenerConfig) (net.
 	if !a.count(wanted.UserID, 1) {
 		return nil, nil, errors.New("too many allocations")
 	}
-	// The allocation is known to workers by a random address from the prefix that is never routed (RFC 6666).
-	name := [16]byte{0x01}
-	rand.Read(name[8:])
-	s := a.relay.openStream(a.ctx, netip.AddrPortFrom(netip.AddrFrom16(name), discardPort))
+	s := a.relay.openStream(a.ctx, unroutedAddress(wanted.Network == "udp6"))
 	context.AfterFunc(s.ctx, func() { a.count(wanted.UserID, -1) })
-	conn := &allocation{stream: s, address: netip.AddrPortFrom(a.ipFor(wanted.Network == "udp6"), 1<<15|binary.BigEndian.Uint16(name[8:]))}
+	conn := &allocation{stream: s}
 	return conn, conn.LocalAddr(), nil
 }
 
-const discardPort = 9
-
-// ipFor returns the address that an allocation claims to have. Nothing is sent there, but a client pairs it only with peers of its kind.
-func (a *allocator) ipFor(ipv6 bool) netip.Addr {
-	switch {
-	case !a.ip.IsUnspecified() && a.ip.Is6() == ipv6:
-		return a.ip
-	case ipv6:
-		return netip.MustParseAddr("2001:db8::1")
+// unroutedAddress draws an allocation's address from the ranges for benchmarks (RFC 2544 and 5180). Nothing is sent there. Workers must know
+// the client by the same, or their answers would show it a peer-reflexive candidate, which it ranks above ICE-TCP.
+func unroutedAddress(ipv6 bool) netip.AddrPort {
+	n := rand.Uint32()
+	ip := netip.AddrFrom4([4]byte{198, 18 | byte(n>>31), byte(n >> 23), byte(n >> 15)})
+	if ipv6 {
+		ip = netip.AddrFrom16([16]byte{0x20, 0x01, 0, 2, 13: byte(n >> 31), byte(n >> 23), byte(n >> 15)})
 	}
-	return netip.MustParseAddr("192.0.2.1")
+	return netip.AddrPortFrom(ip, 1<<15|uint16(n))
 }
 
 // count changes a user's number of allocations, unless that would be too many.
@@ -110,8 +103,7 @@ func (a *allocator) count(user string, by int) bool {
 
 // allocation is the net.PacketConn that stands for an allocation's socket. Its one peer is the relay.
 type allocation struct {
-	stream  *stream
-	address netip.AddrPort
+	stream *stream
 	// peer is what the client called the relay in its first authentic check.
 	peer atomic.Pointer[net.UDPAddr]
 	// unread is what is left of frames.
@@ -143,7 +135,7 @@ func (a *allocation) WriteTo(packet []byte, to net.Addr) (int, error) {
 }
 
 func (a *allocation) LocalAddr() net.Addr {
-	return net.UDPAddrFromAddrPort(a.address)
+	return net.UDPAddrFromAddrPort(a.stream.from.Address)
 }
 
 func (a *allocation) Close() error {

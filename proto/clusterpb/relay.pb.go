@@ -82,7 +82,9 @@ type Flow struct {
 	Id uint64 `protobuf:"fixed64,5,opt,name=id,proto3" json:"id,omitempty"`
 	// The client's address, if the owner sends there through a relay. A relay that has seen no check learns it here.
 	Client []byte `protobuf:"bytes,6,opt,name=client,proto3" json:"client,omitempty"`
-	// The owner has no way to the client yet. A relay that has one answers.
+	// The port of the relay that it sends through, if that is at the IP address that this announcement goes to.
+	RelayPort uint32 `protobuf:"varint,8,opt,name=relay_port,json=relayPort,proto3" json:"relay_port,omitempty"`
+	// The owner has no way to the client yet. The relay that its predecessor used answers.
 	Seeking       bool `protobuf:"varint,7,opt,name=seeking,proto3" json:"seeking,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -160,6 +162,13 @@ func (x *Flow) GetClient() []byte {
 	return nil
 }
 
+func (x *Flow) GetRelayPort() uint32 {
+	if x != nil {
+		return x.RelayPort
+	}
+	return 0
+}
+
 func (x *Flow) GetSeeking() bool {
 	if x != nil {
 		return x.Seeking
@@ -173,14 +182,16 @@ const file_clusterpb_relay_proto_rawDesc = "" +
 	"\n" +
 	"\x15clusterpb/relay.proto\x12\x0flantern.cluster\";\n" +
 	"\fAnnouncement\x12+\n" +
-	"\x05flows\x18\x01 \x03(\v2\x15.lantern.cluster.FlowR\x05flows\"\xb6\x01\n" +
+	"\x05flows\x18\x01 \x03(\v2\x15.lantern.cluster.FlowR\x05flows\"\xd5\x01\n" +
 	"\x04Flow\x12\x1c\n" +
 	"\ttransport\x18\x01 \x01(\fR\ttransport\x12\x1c\n" +
 	"\tpasswords\x18\x02 \x03(\tR\tpasswords\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x0e\n" +
 	"\x02id\x18\x05 \x01(\x06R\x02id\x12\x16\n" +
-	"\x06client\x18\x06 \x01(\fR\x06client\x12\x18\n" +
+	"\x06client\x18\x06 \x01(\fR\x06client\x12\x1d\n" +
+	"\n" +
+	"relay_port\x18\b \x01(\rR\trelayPort\x12\x18\n" +
 	"\aseeking\x18\a \x01(\bR\aseekingB0Z.github.com/lanternwork/lantern/proto/clusterpbb\x06proto3"
 
 var (

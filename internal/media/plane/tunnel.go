@@ -97,9 +97,9 @@ func (p *peer) checkedThrough(header tunnel.Header, relay udp.Path, packet []byt
 // follow sends to a client by way of a relay from now on.
 func (p *peer) follow(header tunnel.Header, relay udp.Path) {
 	t := p.tunnel
-	if p.path = relay; header != t.header {
-		t.header = header
-		t.flow.Reached(header)
+	if relay != p.path || header != t.header {
+		p.path, t.header = relay, header
+		t.flow.Reached(relay.Remote, header)
 	}
 	if !p.handle.Reached() {
 		p.reach(relay)

@@ -22,7 +22,7 @@ const (
 	// MaxPools is how many the lowest byte of a flow's id can tell apart.
 	MaxPools = 1 << 8
 	// perDatagram flows fit in 1,280 bytes, with two passwords each.
-	perDatagram = 9
+	perDatagram = 8
 	// After a takeover a flow is announced this often, until a relay answers or it has had its tries.
 	retryInterval, retries = 15 * time.Millisecond, 6
 )
@@ -60,10 +60,10 @@ type Flow struct {
 	epoch     uint64
 	inherited bool
 
-	// The announcer's lock guards the rest. via is zero while the client is reached directly, or not at all.
-	reached bool
-	via     tunnel.Header
-	tries   int
+	// The announcer's lock guards the rest. The client is sent to by way of relay, behind via.
+	relay netip.AddrPort
+	via   tunnel.Header
+	tries int
 }
 
 // FlowID returns the Flow.ID of a datagram. Each pool is told an id that ends in its own number.
@@ -107,16 +107,16 @@ func (f *Flow) Start() {
 	actor.Signal(a.woken)
 }
 
-// Reached says how the worker now sends to the client: behind a header, or with a zero one directly.
-func (f *Flow) Reached(via tunnel.Header) {
+// Reached says how the worker now sends to the client.
+func (f *Flow) Reached(relay netip.AddrPort, via tunnel.Header) {
 	a := f.announcer
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if _, open := a.flows[f]; open && via != f.via {
+	if _, open := a.flows[f]; open && (relay != f.relay || via != f.via) {
 		a.urgent[f] = struct{}{}
 		actor.Signal(a.woken)
 	}
-	f.reached, f.via = true, via
+	f.relay, f.via = relay, via
 }
 
 // Close ends the announcements. The relays are not told, as a successor may be about to claim the flow.
@@ -173,7 +173,7 @@ func (a *Announcer) take(all bool) (due []Flow, sequence uint64, again bool) {
 	return due, a.sequence, len(a.urgent) > 0
 }
 
-func (f *Flow) seeking() bool { return f.inherited && !f.reached }
+func (f *Flow) seeking() bool { return f.inherited && !f.relay.IsValid() }
 
 // concerns reports whether a pool may have the client. The list of pools may have changed since that was told of one.
 func (f *Flow) concerns(pool int) bool {
@@ -181,23 +181,34 @@ func (f *Flow) concerns(pool int) bool {
 }
 
 func (a *Announcer) tell(pool int, due []Flow, sequence uint64, send func(netip.AddrPort, []byte)) {
-	var flows []*clusterpb.Flow
+	var concerned []*Flow
 	for i := range due {
-		if f := &due[i]; f.concerns(pool) {
-			flow := &clusterpb.Flow{
-				Transport: f.transport[:], Passwords: f.passwords, Epoch: f.epoch, Sequence: sequence, Id: f.ID + uint64(pool), Seeking: f.seeking(),
-			}
-			if flows = append(flows, flow); f.via.Flow == flow.Id {
-				flow.Client = f.via.Client.Append(nil)
-			}
+		if due[i].concerns(pool) {
+			concerned = append(concerned, &due[i])
 		}
 	}
-	for some := range slices.Chunk(flows, perDatagram) {
-		datagram := a.Key.Seal(&clusterpb.Announcement{Flows: some})
+	for some := range slices.Chunk(concerned, perDatagram) {
 		for _, n := range a.names[pool] {
-			for _, address := range *n.addresses.Load() {
-				send(address, datagram)
+			for _, relay := range *n.addresses.Load() {
+				var announcement clusterpb.Announcement
+				for _, f := range some {
+					announcement.Flows = append(announcement.Flows, f.describe(pool, relay.Addr(), sequence))
+				}
+				send(relay, a.Key.Seal(&announcement))
 			}
 		}
 	}
+}
+
+func (f *Flow) describe(pool int, to netip.Addr, sequence uint64) *clusterpb.Flow {
+	flow := &clusterpb.Flow{
+		Transport: f.transport[:], Passwords: f.passwords, Epoch: f.epoch, Sequence: sequence, Id: f.ID + uint64(pool), Seeking: f.seeking(),
+	}
+	if f.via.Flow == flow.Id {
+		flow.Client = f.via.Client.Append(nil)
+	}
+	if f.relay.Addr() == to {
+		flow.RelayPort = uint32(f.relay.Port())
+	}
+	return flow
 }

@@ -57,12 +57,12 @@ func TestAFlowIsAnnouncedOnlyWhereItsClientMayBe(t *testing.T) {
 		expect("while the client is sought", false, [3]int{1, 1, 1})
 	}
 	expect("after its tries", false, [3]int{})
-	f.Reached(tunnel.Header{Flow: f.ID + 2})
+	f.Reached(netip.MustParseAddrPort("[::1]:60000"), tunnel.Header{Flow: f.ID + 2})
 	expect("once it is found in the pool of an earlier configuration", false, [3]int{0, 1, 1})
-	f.Reached(tunnel.Header{})
-	expect("once it has gone direct", true, [3]int{0, 1, 0})
+	f.Reached(netip.MustParseAddrPort("[::1]:60000"), tunnel.Header{Flow: f.ID + 1})
+	expect("once it is in its own", true, [3]int{0, 1, 0})
 	f.Close()
-	f.Reached(tunnel.Header{Flow: f.ID})
+	f.Reached(netip.MustParseAddrPort("[::1]:60000"), tunnel.Header{Flow: f.ID})
 	expect("after it has closed", false, [3]int{})
 	expect("after it has closed", true, [3]int{})
 }
@@ -73,7 +73,7 @@ func TestAnAnnouncementFitsTheSmallestMTU(t *testing.T) {
 	for range 2 * perDatagram {
 		f := a.NewFlow(ice.ID{}, slices.Repeat([]string{strings.Repeat("p", 24)}, 2), math.MaxUint64, false)
 		f.Start()
-		f.Reached(tunnel.Header{Flow: f.ID})
+		f.Reached(netip.MustParseAddrPort("[::1]:60000"), tunnel.Header{Flow: f.ID})
 	}
 	if _, largest := round(a, true); largest == 0 || largest > 1280-48 {
 		t.Errorf("the largest had %d bytes", largest)

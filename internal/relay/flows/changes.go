@@ -65,6 +65,9 @@ func (t *Table) Refresh(a *clusterpb.Flow, from udp.Path, now time.Duration) boo
 
 func (f *flow) note(a *clusterpb.Flow, now time.Duration) {
 	f.epoch, f.sequence, f.announced, f.chosen = a.Epoch, a.Sequence, now, f.choice(a)
+	if !a.Seeking {
+		f.relayPort = uint16(a.RelayPort)
+	}
 }
 
 // lacks reports whether an address that another relay has checked is to be added to a flow.
@@ -94,9 +97,10 @@ func (t *Table) Announce(a *clusterpb.Flow, from udp.Path, now time.Duration) {
 	}
 }
 
-// Answer returns what to tell the sender of an announcement that has been taken, and from which loop. An old owner is told to stop,
-// or a relay that had not heard its successor might yet believe it. One that seeks its client is told where that is.
-func (t *Table) Answer(a *clusterpb.Flow, from udp.Path, now time.Duration) (h tunnel.Header, loop int, ok bool) {
+// Answer returns what to tell the sender of an announcement that has been taken, and from which port. An old owner is told to stop,
+// or a relay that had not heard its successor might yet believe it. One that seeks its client is told where that is,
+// but only from the port that its predecessor sent to. Another relay would let it overtake packets that still wait there.
+func (t *Table) Answer(a *clusterpb.Flow, from udp.Path, now time.Duration) (h tunnel.Header, port uint16, ok bool) {
 	f := t.byTransport[transport(a)]
 	if a.Epoch < f.epoch { //mutant:relay-tells-zombie
 		return tunnel.Header{Flow: a.Id}, 0, true
@@ -104,7 +108,7 @@ func (t *Table) Answer(a *clusterpb.Flow, from udp.Path, now time.Duration) (h t
 	if !a.Seeking || f.id != a.Id || f.owner != from || !t.carries(f, now) {
 		return tunnel.Header{}, 0, false
 	}
-	return tunnel.Header{Flow: f.id, Client: f.chosen}, t.byClient[f.chosen].entry.Load().Loop, true
+	return tunnel.Header{Flow: f.id, Client: f.chosen}, f.relayPort, true
 }
 
 func (t *Table) carries(f *flow, now time.Duration) bool {

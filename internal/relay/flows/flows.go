@@ -49,22 +49,18 @@ type flow struct {
 	chosen    tunnel.Client
 	clients   []*client
 	newcomers *rate.Limiter
+	// relayPort is the port on this machine that the owner sends to, or 0.
+	relayPort uint16
 }
 
 // client is an address or a stream that has passed a check, here or at another relay.
 type client struct {
 	flow   *flow
 	stream Stream
-	// heard is when it last sent anything to this relay, or 0, and entry where that arrived.
+	// heard is when it last sent anything to this relay, or 0, and local the address that it sent to.
 	heard atomic.Int64
-	entry atomic.Pointer[Entry]
+	local atomic.Pointer[netip.Addr]
 	tunnel.Client
-}
-
-// Entry is where a client's packets arrive: at one of the machine's addresses, and one of the relay's loops.
-type Entry struct {
-	Local netip.Addr
-	Loop  int
 }
 
 // New returns an empty table.
@@ -97,15 +93,15 @@ func (t *Table) Has(from tunnel.Client, stream Stream) bool {
 	return c != nil && c.stream == stream
 }
 
-// Up returns the flow and the owner for a packet of a client's.
-func (t *Table) Up(from tunnel.Client, at Entry, now time.Duration) (id uint64, owner udp.Path, ok bool) {
+// Up returns the flow and the owner for a packet that a client sent to a local address.
+func (t *Table) Up(from tunnel.Client, local netip.Addr, now time.Duration) (id uint64, owner udp.Path, ok bool) {
 	c := t.byClient[from]
 	if c == nil {
 		return 0, udp.Path{}, false
 	}
 	if heard := c.heard.Load(); heard == 0 || now-time.Duration(heard) >= heardPrecision {
-		if last := c.entry.Load(); last == nil || *last != at {
-			c.entry.Store(new(at))
+		if last := c.local.Load(); last == nil || *last != local {
+			c.local.Store(new(local))
 		}
 		c.heard.Store(int64(max(now, 1)))
 	}
@@ -121,9 +117,9 @@ func (t *Table) Down(h tunnel.Header, from netip.AddrPort) (to udp.Path, stream 
 		c.flow.owner.Remote != from { //mutant:relay-owner
 		return udp.Path{}, nil, false
 	}
-	entry := c.entry.Load()
-	if entry == nil {
+	local := c.local.Load()
+	if local == nil {
 		return udp.Path{}, nil, false
 	}
-	return udp.Path{Remote: h.Client.Address, Local: entry.Local}, c.stream, true
+	return udp.Path{Remote: h.Client.Address, Local: *local}, c.stream, true
 }

@@ -83,7 +83,7 @@ func (r *rig) join(transport ice.ID, from tunnel.Client) {
 
 // up returns the flow that a client's packet is passed on under, or 0.
 func (r *rig) up(from tunnel.Client) uint64 {
-	id, owner, ok := r.Up(from, Entry{}, r.now)
+	id, owner, ok := r.Up(from, netip.Addr{}, r.now)
 	if !ok || owner != worker(id>>8) {
 		return 0
 	}

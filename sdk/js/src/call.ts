@@ -338,7 +338,7 @@ export class Call {
       case "quiet":
         if (observation.first) this.session?.probe();
         else if (!this.media?.heard) this.session?.idle();
-        this.media?.checkReach();
+        this.media?.checkReach(observation.first);
         break;
       case "gap": {
         const { epoch, audioMs = 0, videoMs = 0 } = observation.gap;

@@ -1,3 +1,4 @@
+import { isRelayed } from "./fallback.js";
 import type { Route } from "./gen/signalpb/signal_pb.js";
 import { type RemoteIce, splitAddress } from "./sdp.js";
 
@@ -6,6 +7,8 @@ const digits = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/
 // Above every local candidate's, so that pairs rank by the way that they take before they rank by
 // their worker. Chromium then stops checking the standby through TURN when it has a direct way.
 const firstPriority = 2_124_000_000;
+/** Below a local UDP candidate, and above one from TURN. */
+const tcpPriority = 1_000_000_000;
 /** The priorities that one worker's addresses share. */
 const prioritySpan = 8;
 
@@ -21,17 +24,20 @@ export async function controlledUfrag(route: Route, offer: string, generation: n
   return route.iceUfrag + count + masked.join("");
 }
 
-function candidates(addresses: string[], best: number): string[] {
+function candidates(addresses: string[], best: number, protocol: "udp" | "tcp" = "udp"): string[] {
   return addresses.slice(0, prioritySpan).map((address, rank) => {
     const { host, port } = splitAddress(address);
-    return `candidate:${best - rank} 1 udp ${best - rank} ${host} ${port} typ host`;
+    return `candidate:${best - rank} 1 ${protocol} ${best - rank} ${host} ${port} typ host${protocol === "tcp" ? " tcptype passive" : ""}`;
   });
 }
 
 /** An ICE-lite worker, toward which the browser chooses the pair. */
 export function lite(route: Route): RemoteIce {
   const { iceUfrag: ufrag, icePassword: password } = route;
-  return { lite: true, ufrag, password, candidates: candidates(route.addresses, 2_000_000) };
+  const ways = isRelayed(route)
+    ? [...candidates(route.addresses, firstPriority), ...candidates(route.addresses, tcpPriority, "tcp")]
+    : candidates(route.addresses, 2_000_000);
+  return { lite: true, ufrag, password, candidates: ways };
 }
 
 type Standby = Pick<Route, "standby" | "standbyAddresses">;

@@ -1,5 +1,6 @@
 import { CheckReporter, type Checks } from "./checks.js";
 import { backOff, LanternError } from "./errors.js";
+import { Fallback, isRelayed, readBytesReceived } from "./fallback.js";
 import type { Valve } from "./gate/valve.js";
 import type { Route } from "./gen/signalpb/signal_pb.js";
 import { type Blueprint, draft, Peer } from "./peer.js";
@@ -23,14 +24,16 @@ export interface MediaListener {
 
 // Browsers take 15 to 30 s to call a connection failed.
 const patienceMs = { secured: 3000, fresh: 10_000 };
+// How long the first ICE checks of a worker may go unanswered, if there is a relay to turn to.
+const directPatienceMs = 2500;
 const reachIntervalMs = 150;
 const checksIntervalMs = 2000;
 // How long after a sign of a new network a silence is blamed on that.
 const suspectForMs = 1500;
 // By this long after a change, ICE has settled on a path.
 const pathSettlesMs = 2000;
-// A relay's credentials last a day, and some TURN servers end an open relay then.
-const relayRenewalMs = 8 * 3_600_000;
+// TURN credentials last a day, and some servers end an allocation then.
+const turnRenewalMs = 8 * 3_600_000;
 
 /** Media keeps a session's peer connection pointed at the room's owner, and replaces it if it dies. */
 export class Media {
@@ -44,6 +47,11 @@ export class Media {
   #orphaned = false;
   /** The present epoch directly follows the last one that this client knew of. */
   #direct = false;
+  /** The next connection is to go through a relay. */
+  #relayed = false;
+  readonly #fallback = new Fallback();
+  /** The next route is the first of a new owner. */
+  #moved = false;
   #needsTrailers = false;
   /** An older server ignores the wish for trailers, so each attachment may bring one that does not. */
   #trailers: "unasked" | "asked" | "refused" = "unasked";
@@ -51,10 +59,10 @@ export class Media {
   #heardAt = Number.NEGATIVE_INFINITY;
   #patience: ReturnType<typeof setTimeout> | undefined;
   #pathCheck: ReturnType<typeof setTimeout> | undefined;
-  readonly #relayRenewal = setInterval(() => this.#renewRelay(), relayRenewalMs);
+  readonly #turnRenewal = setInterval(() => this.#renewTurn(), turnRenewalMs);
   readonly #checks: CheckReporter;
   readonly #checksTimer = setInterval(() => this.#reportChecks(), checksIntervalMs);
-  /** The next route is awaited for its relay's credentials. */
+  /** The next route is awaited for its TURN credentials. */
   #renewing = false;
   #reach = { epoch: 0n, judge: new Reach(), lost: false, checkedAt: 0 };
 
@@ -82,6 +90,8 @@ export class Media {
     this.#direct = epoch === this.#reach.epoch + 1n;
     this.#trailers = "unasked";
     this.#checks.reset();
+    this.#moved ||= moved;
+    this.#fallback.reset(performance.now());
     if (moved && !seamless) this.#orphaned = true;
     // A new owner brings an ICE restart of its own.
     if (moved) this.#suspectUntil = 0;
@@ -93,6 +103,7 @@ export class Media {
   /** This machine's address may have changed, which a browser would take many seconds to act on. */
   suspectNetwork(): void {
     this.#suspectUntil = performance.now() + suspectForMs;
+    this.#fallback.reset(performance.now());
   }
 
   /** Frames are arriving, or a connection has come up, which settles whether the worker is in reach. */
@@ -123,10 +134,12 @@ export class Media {
       this.listener.failed(new LanternError("unsupported", `the browser made no media connection: ${cause}`));
       return;
     }
-    const peer = this.peer;
+    const [peer, moved] = [this.peer, this.#moved];
+    this.#moved = false;
+    if (route.probed) this.#fallback.probed(performance.now());
     if (route.transport !== peer?.route.transport) {
       this.#rebuild();
-    } else if (route.iceUfrag !== peer.route.iceUfrag && !(route.keyed && peer.secured)) {
+    } else if ((moved || route.iceUfrag !== peer.route.iceUfrag) && !(route.keyed && peer.secured)) {
       // The handshake was cut short, and the new owner cannot finish it.
       this.#rebuild();
     } else {
@@ -137,11 +150,13 @@ export class Media {
       if (this.#renewing && !moves) peer.regather();
       this.#renewing = false;
       if (moves && this.#orphaned) this.#awaitRescue(peer);
+      else if (moved && this.#orphaned) this.#rescued();
     }
   }
 
   /** Called while no frames come: looks for a new way to the worker, and tells the gateway if there is none. */
-  async checkReach(): Promise<void> {
+  async checkReach(justStopped: boolean): Promise<void> {
+    if (justStopped) this.#fallback.framesStopped(performance.now());
     const [reach, peer] = [this.#reach, this.peer];
     if (!peer?.secured || this.#closed) return;
     if (performance.now() < this.#suspectUntil) {
@@ -156,6 +171,28 @@ export class Media {
     const down = astray || ["disconnected", "failed"].includes(peer.connection.connectionState);
     this.#setLost(reach.judge.lost(readTraffic(stats, peer.route.addresses, down), performance.now()));
     this.#heardAt = reach.judge.heardAt;
+    if (!peer.route.relayAddresses.length || peer !== this.peer) return;
+    const verdict = this.#fallback.look(readBytesReceived(stats), performance.now());
+    if (verdict === "ask for a probe") this.session.send({ case: "report", value: { probe: true } });
+    else if (verdict === "lost") this.#turnToRelay();
+  }
+
+  #turnToRelay(): void {
+    this.#relayed = true;
+    this.#rebuild();
+  }
+
+  /** Gives a direct connection only a short while to find out that UDP gets through. */
+  #awaitFirstAnswer(peer: Peer): void {
+    const { connection, route } = peer;
+    if (!route.relayAddresses.length || isRelayed(route)) return;
+    const judge = () => {
+      const answered = peer.secured || ["connected", "completed"].includes(connection.iceConnectionState);
+      if (!answered && peer === this.peer && !this.#closed) this.#turnToRelay();
+    };
+    connection.addEventListener("iceconnectionstatechange", () => setTimeout(judge, directPatienceMs), {
+      once: true,
+    });
   }
 
   #setLost(lost: boolean): void {
@@ -169,13 +206,13 @@ export class Media {
     this.#closed = true;
     clearTimeout(this.#patience);
     clearTimeout(this.#pathCheck);
-    clearInterval(this.#relayRenewal);
+    clearInterval(this.#turnRenewal);
     clearInterval(this.#checksTimer);
     this.peer?.close();
   }
 
   /** A gateway gives fresh credentials with each route, so also at a resume. */
-  #renewRelay(): void {
+  #renewTurn(): void {
     this.#renewing = !!this.peer?.route.iceServers.length;
     if (this.#renewing) this.session.resume();
   }
@@ -202,13 +239,16 @@ export class Media {
   }
 
   async #awaitRescue(peer: Peer): Promise<void> {
-    if (!(await peer.arrival())) return;
+    if (await peer.arrival()) this.#rescued();
+  }
+
+  #rescued(): void {
     this.#orphaned = false;
     this.listener.rescued();
   }
 
   #replace(blueprint: Blueprint, route: Route): void {
-    this.#orphaned = false;
+    this.#orphaned = this.#moved = false;
     this.#next = undefined;
     this.#rebuilding = this.#broken = false;
     this.peer?.close();
@@ -226,6 +266,8 @@ export class Media {
     this.peer = peer;
     this.#checks.reset();
     this.listener.peer(peer);
+    this.#fallback.reset(performance.now());
+    this.#awaitFirstAnswer(peer);
     this.#watch(peer);
   }
 
@@ -250,6 +292,8 @@ export class Media {
         const guess =
           this.policy === "relay" ? "does the gateway name a TURN server that works?" : "is UDP blocked?";
         this.listener.error(new LanternError("unreachable", `no media connection to ${where}: ${guess}`));
+        // Try the other way, if there is one.
+        this.#relayed = peer.route.relayAddresses.length > 0 && !isRelayed(peer.route);
       } else if (!this.#broken) {
         // A new connection has to wait for the store, and a browser soon stops trying the old one.
         if (this.#rebuilding) peer.regather();
@@ -266,6 +310,7 @@ export class Media {
     try {
       const blueprint = await draft(this.first.transport);
       blueprint.transport.frameTrailers = this.#needsTrailers;
+      blueprint.transport.relayed = this.#relayed;
       for (const wait = backOff(); ; ) {
         const { counter, decided } = this.session.request({ case: "reconnect", value: blueprint.transport });
         this.#next = { blueprint, transport: counter };

@@ -1,4 +1,5 @@
 import { LanternError } from "./errors.js";
+import { isRelayed } from "./fallback.js";
 import type { Valve } from "./gate/valve.js";
 import type { Transport } from "./gen/signalpb/room_pb.js";
 import type { Route } from "./gen/signalpb/signal_pb.js";
@@ -133,7 +134,7 @@ export class Peer {
       bundlePolicy: "max-bundle",
       iceTransportPolicy,
     });
-    this.#useRelays(route);
+    this.#useTurn(route);
     this.receivers = addSlots(this.connection, transport);
     this.#mids = this.receivers.length;
     this.connection.onconnectionstatechange = () => {
@@ -146,7 +147,7 @@ export class Peer {
       listener.stateChanged();
     };
     // A page that is not a secure context cannot mask its password.
-    if (route.nominates && crypto.subtle) {
+    if (route.nominates && !isRelayed(route) && crypto.subtle) {
       this.#checklist = new Checklist();
       this.#enqueue(() => giveUpControl(this.connection));
     }
@@ -334,8 +335,8 @@ export class Peer {
     });
   }
 
-  /** Most people need no relay, so one that the browser will not take must not cost them the call. */
-  #useRelays(route: Route): void {
+  /** Most people need no TURN server, so one that the browser will not take must not cost them the call. */
+  #useTurn(route: Route): void {
     if (!route.iceServers.length) return;
     const iceServers = route.iceServers.map(({ urls, username, credential }) => ({
       urls,
@@ -362,7 +363,7 @@ export class Peer {
     // Chromium takes a restart of the worker's side alone, and so keeps its role, its sockets and its TURN allocations.
     const oneSided = !!checklist && this.#libwebrtc;
     if (oneSided && regather) {
-      this.#useRelays(this.route);
+      this.#useTurn(this.route);
       await restartControlled(this.connection);
     }
     await this.#describe(
@@ -384,7 +385,7 @@ export class Peer {
     ice: (route: Route, offer: string) => Promise<RemoteIce>,
   ): Promise<void> {
     const { connection } = this;
-    if (iceRestart) this.#useRelays(this.route);
+    if (iceRestart) this.#useTurn(this.route);
     const offer = await this.#setOffer((await connection.createOffer({ iceRestart })).sdp ?? "");
     this.#ice = await ice(this.route, offer);
     const sdp = writeAnswer(offer, this.#transport, this.route, this.#ice, ++this.#version, this.#stereo);

@@ -50,6 +50,8 @@ function start(engine: Engine): Promise<Browser> {
       "--disable-component-update",
       "--disable-features=WebRtcHideLocalIpsWithMdns",
       "--disable-gpu",
+      // For TURN over TLS.
+      "--ignore-certificate-errors",
       ...(engine === "strict chromium" ? ["--force-fieldtrials=WebRTC-NoSdpMangleReject/Enabled,68/"] : []),
       ...(process.getuid?.() === 0 ? ["--no-sandbox"] : []),
     ],

@@ -82,6 +82,8 @@ export class Probe {
   /** Every peer connection that was ever given a worker's answer, and its DTLS handshakes. */
   readonly connections: RTCPeerConnection[] = [];
   handshakes = 0;
+  /** TCP goes past the Link, which carries none. */
+  tcpPasses = false;
   /** By stream: "NAME camera", "NAME screen", or "audio N" for a slot. */
   readonly shown: Record<string, Shown[]> = {};
   readonly videos: Record<string, HTMLVideoElement> = {};
@@ -104,7 +106,9 @@ export class Probe {
       await probe.#answers;
       let { sdp = "" } = description;
       if ("detour" in globalThis) {
-        for (const [found, port] of sdp.matchAll(/ (\d+) typ host/g))
+        for (const [found, port] of sdp.matchAll(
+          probe.tcpPasses ? / (\d+) typ host(?! tcp)/g : / (\d+) typ host/g,
+        ))
           sdp = sdp.replace(found, ` ${await detour(Number(port))} typ host`);
       }
       return original.call(this, { type: "answer", sdp });

@@ -1,121 +1,132 @@
-// Where UDP is blocked: a browser that may use only coturn, over TCP.
-import { spawn } from "node:child_process";
-import { randomBytes, randomUUID } from "node:crypto";
+// Where UDP is blocked, and the cluster has relays.
+import { execFileSync } from "node:child_process";
+import { randomUUID } from "node:crypto";
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
-import { type AddressInfo, connect, createServer } from "node:net";
+import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { type AddressInfo, createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { beforeAll, expect, test, vi } from "vitest";
-import { Participant, sleep } from "./participant.js";
+import { beforeAll, describe, expect, onTestFinished, test } from "vitest";
+import type { Engine } from "./browsers.js";
+import { Link } from "./link.js";
+import { Participant } from "./participant.js";
 import { useRig } from "./rig.js";
 
-const env: Record<string, string> = {};
-
-/** Resolves once a STUN binding request over TCP has been answered. */
-async function askStun(host: string, port: number): Promise<void> {
-  const socket = connect(port, host);
-  socket.write(Buffer.concat([Buffer.from("000100002112a442", "hex"), randomBytes(12)]));
-  await once(socket, "data").finally(() => socket.destroy());
-}
+const folder = mkdtempSync(join(tmpdir(), "lantern-relay-"));
+const file = (name: string) => join(folder, name);
 
 beforeAll(async () => {
-  // Other programs' sockets are on 127.0.0.1 or on every address, so holding a port there keeps it free on the rest.
+  // Holding a port on 127.0.0.1 keeps it free on the next address.
   const holder = createServer().listen(0, "127.0.0.1");
   await once(holder, "listening");
-  const { port } = holder.address() as AddressInfo;
-
-  const [folder, secret] = [mkdtempSync(join(tmpdir(), "lantern-turn-")), randomUUID()];
-  // As many relays as two URLs take on a laptop with three networks.
-  const hosts = [2, 3, 4, 5, 6, 7].map((n) => `127.0.0.${n}`);
-  env.LANTERN_TURN_URL = hosts.map((host) => `turn:${host}:${port}?transport=tcp`).join();
-  const shipped = readFileSync(join(import.meta.dirname, "../../../deploy/coturn/turnserver.conf"), "utf8");
-  env.LANTERN_TURN_SECRET_FILE = join(folder, "secret");
-  writeFileSync(env.LANTERN_TURN_SECRET_FILE, secret);
-  // RFC 5780 would take the next port too.
-  const flags = `-n --no-cli --no-tls --no-dtls --no-udp ${hosts.map((host) => `--listening-ip=${host}`).join(" ")}
-    --listening-port=${port} --no-rfc5780 --${/^user-quota=\d+/m.exec(shipped)?.[0]}
-    --relay-ip=127.0.0.1 --allow-loopback-peers --use-auth-secret --static-auth-secret=${secret} --realm=test
-    --relay-threads=1 --simple-log --log-file=log --pidfile=pid --db=db`;
-  const coturn = spawn("turnserver", flags.split(/\s+/), { cwd: folder, stdio: "ignore" });
-  await once(coturn, "spawn");
-  const stop = async () => {
-    if (coturn.kill("SIGKILL")) await once(coturn, "exit");
+  const turn = `127.0.0.2:${(holder.address() as AddressInfo).port}`;
+  const request = "req -x509 -newkey rsa:2048 -nodes -subj /CN=relay -keyout key -out cert";
+  execFileSync("openssl", request.split(" "), { cwd: folder, stdio: "ignore" });
+  writeFileSync(file("secret"), randomUUID());
+  const secret = { "turn-secret-file": file("secret") };
+  const relay = { turn, "tls-cert": file("cert"), "tls-key": file("key"), ...secret };
+  writeFileSync(
+    file("config"),
+    JSON.stringify({ relay, gateway: { "turn-url": `turns:${turn}?transport=tcp`, ...secret } }),
+  );
+  return () => {
     holder.close();
     rmSync(folder, { recursive: true });
   };
-  try {
-    for (const host of hosts) await vi.waitFor(() => askStun(host, port), 60_000);
-  } catch (cause) {
-    const log = readFileSync(join(folder, "log"), "utf8");
-    await stop();
-    throw new Error(`coturn does not answer:\n${log}`, { cause });
-  }
-  return stop;
 });
 
-const rig = useRig(() => env);
+const rig = useRig(() => ({ LANTERN_CONFIG: file("config") }));
+let rooms = 0;
 
-test("a relay-only Chromium keeps its call and its allocations through a kill and a drain", async () => {
-  const ada = await Participant.join(rig, "chromium", "relay", "ada", { iceTransportPolicy: "relay" });
-  const bob = await Participant.join(rig, "chromium", "relay", "bob");
+/** Starts a call in which ada's UDP crosses a link. */
+async function call(engine: Engine, blocked: boolean) {
+  const [link, room] = [Object.assign(new Link(), { cut: blocked }), `room ${rooms++}`];
+  const prepare = () => {
+    probe.tcpPasses = true;
+    // Chromium keeps to TURN if that happens to connect first.
+    RTCPeerConnection.prototype.setConfiguration = () => {};
+  };
+  const bob = await Participant.join(rig, "chromium", room, "bob");
+  const ada = await Participant.join(rig, engine, room, "ada", { link, prepare });
+  onTestFinished(async () => {
+    await Promise.all([ada.leave(), bob.leave()]);
+    link.close();
+  });
   await Promise.all([ada.publish(), bob.publish()]);
   const flowing = () =>
     Promise.all([ada.sees("bob camera"), ada.hears(1), bob.sees("ada camera"), bob.hears(1)]);
   await flowing();
-  const session = () =>
-    ada.page.evaluate(() => probe.connections[0]?.localDescription?.sdp.match(/ice-ufrag:.*/)?.[0]);
-  const first = await session();
-  for (const [done, fault] of (["kill", "drain"] as const).entries()) {
-    await ada.standsBy();
-    await rig.cluster.dev.fault(fault, await ada.worker(), 1);
-    await expect.poll(() => ada.events(/^handoff/)).toHaveLength(done + 1);
-    await rig.cluster.whole();
+  return { link, ada, bob, flowing };
+}
+
+async function protocol(who: Participant): Promise<string | undefined> {
+  const [transport] = await who.stats<RTCTransportStats>("transport");
+  const pairs = await who.stats<RTCIceCandidatePairStats & { selected?: boolean }>("candidate-pair");
+  const pair = pairs.find(({ id, selected }) => selected || id === transport?.selectedCandidatePairId);
+  const remotes = await who.stats<{ id: string; protocol: string }>("remote-candidate");
+  return remotes.find(({ id }) => id === pair?.remoteCandidateId)?.protocol;
+}
+
+/** The longest time since a moment without sound, or without a picture. */
+async function gaps(who: Participant, moment: number): Promise<number[]> {
+  const shown = Object.entries(await who.shown(moment));
+  return [true, false].map((audio) => {
+    const streams = shown.filter(([key]) => key.startsWith("audio") === audio);
+    const times = [moment, ...streams.flatMap(([, all]) => all.map(({ at }) => at)).sort()];
+    return Math.max(...times.slice(1).map((at, index) => at - (times[index] ?? at)));
+  });
+}
+
+describe.each(["chromium", "firefox"] as const)("%s", (engine) => {
+  test("joins over TCP, and keeps that connection through a kill and a drain", async () => {
+    const { ada, bob, flowing } = await call(engine, true);
+    expect([await protocol(ada), await protocol(bob)]).toEqual(["tcp", "udp"]);
+    const connections = await ada.connections();
+    for (const fault of ["kill", "drain"] as const) {
+      const worker = await ada.worker();
+      await rig.cluster.dev.fault(fault, worker, 1);
+      await expect.poll(() => ada.worker()).not.toBe(worker);
+      await rig.cluster.whole();
+      await flowing();
+    }
+    expect(await ada.connections()).toEqual(connections);
+    expect(await ada.events(/^error/)).toEqual([]);
+  });
+
+  test("moves to TCP when UDP is lost in a call, and to another relay when its own dies", async () => {
+    const { link, ada, bob, flowing } = await call(engine, false);
+    expect(await protocol(ada)).toBe("udp");
+    const moment = Date.now();
+    link.cut = true;
+    await expect.poll(() => protocol(ada)).toBe("tcp");
     await flowing();
-  }
-  expect(await session(), "the ICE session, which owns the allocations").toBe(first);
-  const candidates = await ada.stats<{ candidateType: string }>("local-candidate");
-  expect(new Set(candidates.map(({ candidateType }) => candidateType))).toEqual(new Set(["relay"]));
-  expect(await ada.connections()).toEqual([1, 1]);
+    const [down, up] = [await gaps(ada, moment), await gaps(bob, moment)];
+    console.log(`${engine}: sound and picture were back in ${down} ms downward, and ${up} ms upward`);
+    expect(Math.max(down[0] ?? 0, up[0] ?? 0)).toBeLessThan(2000);
+
+    for (const relay of ["r1", "r2"]) {
+      await rig.cluster.dev.fault("kill", relay, 1);
+      await rig.cluster.whole();
+      await ada.sees("bob camera");
+    }
+    await flowing();
+    expect(await protocol(ada)).toBe("tcp");
+    expect(await bob.connections()).toEqual([1, 1]);
+  });
 });
 
-test("the shipped quota holds the relays that a run of handoffs leaves behind", async () => {
-  const ada = await Participant.join(rig, "chromium", "quota", "ada", { iceTransportPolicy: "relay" });
-  const bob = await Participant.join(rig, "chromium", "quota", "bob");
-  await bob.page.evaluate(() => probe.speak());
-  for (let done = 0; done < 7; done++) {
-    await ada.hears(1);
-    await rig.cluster.dev.fault("drain", await ada.worker(), 1);
-    await expect.poll(() => ada.events(/^handoff/)).toHaveLength(done + 1);
-    await rig.cluster.whole();
-  }
-  await ada.hears(1);
-  expect(await ada.connections()).toEqual([1, 1]);
-  await Promise.all([ada.leave(), bob.leave()]);
-});
-
-test("a relayed call moves to fresh credentials before its own run out", async () => {
-  const page = await rig.browsers.open("chromium");
-  const passHours = await page.evaluateHandle(() => probe.stageHours());
-  const access = { url: rig.cluster.gateways, token: await rig.cluster.dev.token("day", "ada") };
-  await page.evaluate((access) => probe.join({ ...access, iceTransportPolicy: "relay" }), access);
-  const relay = () =>
-    page.evaluate(async () => {
-      const stats = (await probe.room.getStats()) ?? new Map();
-      const pair = stats.get(
-        [...stats.values()].find(({ type }) => type === "transport")?.selectedCandidatePairId,
-      );
-      const expiry = Number.parseInt(
-        probe.connections[0]?.getConfiguration().iceServers?.[0]?.username ?? "",
-        10,
-      );
-      return { port: stats.get(pair?.localCandidateId)?.port, expiry };
-    });
-  await expect.poll(() => page.evaluate(() => probe.room.state)).toBe("connected");
-  const first = await relay();
-  await sleep(1100);
-  await passHours.evaluate((pass) => pass(23));
-  await expect.poll(async () => (await relay()).expiry).toBeGreaterThan(first.expiry);
-  await expect.poll(async () => (await relay()).port ?? first.port).not.toBe(first.port);
-  expect(await page.evaluate(() => [probe.connections.length, probe.room.state])).toEqual([1, "connected"]);
+test("a Chromium that has only TLS comes through the relay's TURN server, and stays through a kill", async () => {
+  const bob = await Participant.join(rig, "chromium", "tls", "bob");
+  const ada = await Participant.join(rig, "chromium", "tls", "ada", { iceTransportPolicy: "relay" });
+  onTestFinished(async () => void (await Promise.all([ada.leave(), bob.leave()])));
+  await Promise.all([ada.publish(), bob.publish()]);
+  const flowing = () => Promise.all([ada.sees("bob camera"), bob.sees("ada camera"), bob.hears(1)]);
+  await flowing();
+  const [worker, connections] = [await ada.worker(), await ada.connections()];
+  await rig.cluster.dev.fault("kill", worker, 1);
+  await expect.poll(() => ada.worker()).not.toBe(worker);
+  await flowing();
+  const candidates = await ada.stats<{ relayProtocol: string }>("local-candidate");
+  expect(new Set(candidates.map(({ relayProtocol }) => relayProtocol))).toEqual(new Set(["tls"]));
+  expect(await ada.connections()).toEqual(connections);
 });
