@@ -23,7 +23,7 @@ client ── UDP, ICE-TCP or TURN ──▶ relay ── the same packets, behi
    They go by UDP from the media port to every relay behind the client's address, sealed under a shared secret: at once when something changes, and otherwise every 250 ms. The highest epoch wins.
 2. **A tunnel.** A client's address joins a flow by an authentic check. From then on all its packets pass, STUN too, behind a header of the flow id and that address. The worker's own ICE answers the checks and
    chooses the path, as for a direct client. The flow id is new with each owner, and is known only from a sealed announcement. So it is both the epoch gate and the proof that a packet is the owner's.
-3. **Answers.** A new owner says that it has no way to the client yet. The relay that has heard the client replies with an empty packet, and the owner starts to send.
+3. **Answers.** A new owner says that it has no way to the client yet. The relay that the old owner sent through replies with an empty packet, and the owner starts to send.
    An owner of an older epoch is told that it has been superseded, and stops announcing for good.
 
 The log gains one bit, `Transport.relayed`. ICE credentials are those of [standbys](standbys.md), whose ufrag begins with the transport's id under every owner.
@@ -48,6 +48,57 @@ every owner is heard twice in 625 ms. That fails only if the client moves to a r
 have to keep its viewers dark for as long as an outage lasts. Such packets are also 2,048 indexes behind the successor's, so the client's replay window drops them.
 
 **Room for data channels.** They must end in a process that outlives the worker. The relay sees each packet's first byte, so DTLS records of a flow can go to another address than its media, and an announcement can name that address. None of it is built.
+
+## Cost
+
+The target was 1.3 times a bare loop. `internal/relay/bare` is that loop: the same sockets, batches and 1 ms of rest, one map lookup toward the worker and none toward the client.
+`scenarios/bench/relay-cost.yaml` sends 193,000 packets a second to 860 people. On 32 cores, in turns, in CPU-seconds over 18 s:
+
+| | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| Four bare loops | 31.4 | 27.5 | 26.5 |
+| Four relays of one loop | 33.0 | 28.0 | 29.8 |
+| Ratio | 1.05 | 1.02 | 1.12 |
+| One relay of four loops, sharing one port toward workers (16402f65) | 26.4, **78% delivered** | 27.2, 7 long gaps | 30.5, 172 long gaps |
+| The same with a port for each loop (3cad9b36) | 30.4, 11 long gaps | 27.4 | 32.2 |
+
+The first version was within the target, so nothing was tuned. At a twentieth of the load on one core the ratios were 1.10, 1.06 and 1.00.
+
+**A wrong guess:** that `SO_REUSEPORT` would spread the work. It hashes addresses and ports, and a worker sends from one. So two workers used two loops at most, and in one run seemingly the same one.
+Now each loop sends from a port of its own, and the worker answers there. A filter that steers by flow id would have kept one port, but on one machine it sees only the first packet of a segmented send, and would reorder the others.
+The price is that a NAT between relays and workers needs `--loops 1`.
+
+## No UDP
+
+A transport is either direct or relayed, and a client changes over with the `reconnect` that it already had.
+
+| Other ways | Why not |
+| --- | --- |
+| Offer every client the TCP candidate, and leave it to ICE | Every participant of the fleet would be announced, and could hold an idle connection. In the trial Chromium took 3.6 s to move to another pair, and Firefox never did |
+| Ask for the relay by an unlogged message, and restart ICE | It keeps the keys and needs no store. But a successor would not know of it until the client's resume, and a browser that has given up control of ICE would have to be controlled through the relay |
+
+The hard part is knowing when. A page cannot send a check at will, and a quiet room, a dead worker in a store outage and a second without Wi-Fi all look like blocked UDP. A new transport would make each of them worse.
+So after 450 ms of silence the SDK asks the *owner*, through the gateway, for a probe: three RTCP reports, and a `Route` that says so. It turns to the relay only if the Route comes promptly and the reports do not.
+
+Sound was back after losing UDP in 0.93 to 1.10 s in Chromium and 0.92 to 1.27 s in Firefox, over five calls each and both directions, on loopback with three busy cores. With coturn it had been 8.2 s.
+A real path adds about seven round trips. At a join the SDK gives UDP 2.5 s.
+
+Mistakes on the way:
+
+- The SDK first judged "steady" from the last time that frames *began*. Chromium then took 2.8 s, since a later change of the connection's state had reset that. It now judges when they stop.
+- A TURN allocation has no socket, so its address is made up. The first version told the client one and the worker another. Chromium took the difference for a peer-reflexive candidate, and ranked TURN above everything.
+- The Go client at first did nothing at a handoff behind a relay. Video then took up to 367 ms after a kill, against 70 directly: the successor's request fell within 300 ms of an earlier keyframe, and was ignored. With the keyframe that a direct client makes unasked, it is 102.
+- A new address's first check was passed to another goroutine, so a ClientHello right behind it would have been dropped. The loop now waits for the table.
+
+## What a review found
+
+| Attack | Answer |
+| --- | --- |
+| A zombie announces for ever, so any relay that restarts while its successor is silent believes it | Relays tell it, and it stops |
+| A viewer that only sends checks never leaves a dead relay | A check from the same address through another relay moves the path |
+| A relay is frozen for 350 ms with the old owner's packets in its socket, while another answers the successor. 34 old packets then reached a viewer after new ones | Only the relay that the old owner used answers |
+| A client that restarts on the same port is locked out while its old stay lasts | The address is freed after 10 s of silence |
+| The owner and every relay die together, and a client that never checks is lost | Open. Its address could go into checkpoints, as a hint |
 
 ## Designs that were not chosen
 
