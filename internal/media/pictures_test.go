@@ -168,3 +168,32 @@ func TestFlippingBetweenStillScreensDoesNotOutrunTheSkipOfPictureIDs(t *testing.
 func pictureStep(before, after *rtp.Packet) int16 {
 	return int16((binary.BigEndian.Uint16(after.Payload[2:])-binary.BigEndian.Uint16(before.Payload[2:]))<<1) / 2
 }
+
+// A browser that has seen a TL0PICIDX before takes the frame for received, and after a loss decodes from the wrong picture.
+func TestTheBaseLayersIndexMovesForwardAcrossACrash(t *testing.T) {
+	const baseAt = 4
+	s := newStudio(t)
+	publisher, viewer := s.join(0), s.join(0)
+	camera := publisher.publish(vp8Camera)
+	viewer.watch(0, camera)
+	var picture uint16
+	var base uint8
+	for turn, frames := range []int{140, 20, 900, 300, 3, 1500, 700, 60, 1} {
+		before := viewer.from(camera)
+		for frame := range frames {
+			// The frame rate and the number of temporal layers change.
+			temporal := uint8(min(frame%(4>>(turn%3)), 1))
+			picture, base = picture+1, base+1-temporal
+			payload := vp8Packet(true, frame == 0, picture, temporal, 100)
+			payload[baseAt] = base
+			publisher.send(camera.next(rtp.Header{Timestamp: s.ticks(90), Marker: true}, payload))
+			s.wait(time.Duration(1+frame/400%2) * 33 * ms)
+		}
+		if turn > 0 {
+			if step := int8(viewer.from(camera)[len(before)].Payload[baseAt] - before[len(before)-1].Payload[baseAt]); step <= 0 {
+				t.Errorf("at crash %d it moves by %d", turn, step)
+			}
+		}
+		s.crash(200 * ms)
+	}
+}

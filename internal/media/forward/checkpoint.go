@@ -45,7 +45,7 @@ func (m *Member) progress(now time.Duration) *logpb.Progress {
 	var slots []*logpb.Slot
 	for i := range m.slots.all {
 		if s := &m.slots.all[i]; s.indexes.Stale() || s.outrunsSkip(now) || s.lead() > s.loggedLead+leadStep || s.subscribed && s.track == nil || s.loggedUnshown && s.unshown == 0 ||
-			s.mappingIsStale(now) {
+			s.mappingIsStale(now) || s.baseIsStale(now) {
 			slots = append(slots, s.propose(now))
 		}
 	}
@@ -78,6 +78,7 @@ func (s *slot) propose(now time.Duration) *logpb.Slot {
 	news.Unshown, s.loggedUnshown = uint32(s.unshown), s.unshown > 0
 	s.subscribed = s.subscribed && s.track != nil
 	news.Idle = s.rate == videoRate && s.track == nil
+	s.proposeBase(news, now)
 	news.Mapping = s.proposeMapping(now)
 	return news
 }

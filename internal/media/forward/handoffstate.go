@@ -240,7 +240,7 @@ func (m *Member) importState(state *clusterpb.MemberState, now time.Duration) {
 func (s *slot) exportState(now time.Duration) *clusterpb.SlotState {
 	state := &clusterpb.SlotState{
 		Indexes: s.indexes.Export(), Open: s.playing() != nil, Seen: s.seen,
-		Picture: uint32(s.picture), BasePicture: uint32(s.base), Packets: s.packets, Octets: s.octets,
+		Picture: uint32(s.picture), BasePicture: uint32(s.base + s.bases.skip), Packets: s.packets, Octets: s.octets,
 		Skipped: uint32(s.skipped), SkippedTimestamp: s.skippedStamp,
 		Timestamp: s.timestamp, Stamped: int64(s.stamped), Stuck: s.stuck, Unshown: uint32(s.unshown),
 	}

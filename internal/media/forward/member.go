@@ -133,14 +133,16 @@ func (m *Member) Begin(logged *logpb.Member, now time.Duration) {
 	if logged.Claims > 0 {
 		m.prober.left, m.out.announcement.awaited, m.uplink.inherited = maxProbes, true, true
 	}
-	if crashed := logged.Progress.CrashedUs; crashed != 0 {
-		m.fetcher.plan(time.Duration(crashed) * time.Microsecond)
+	crashed := time.Duration(logged.Progress.CrashedUs) * time.Microsecond
+	if crashed != 0 {
+		m.fetcher.plan(crashed)
 		m.expectResume(slots, now)
 	}
 	for i, from := range slots {
 		s := &m.slots.all[i]
 		if s.rate == videoRate {
 			s.skipPictures(from, now)
+			s.skipBases(crashed, now)
 		}
 		if s.indexes.SSRC() != from.Ssrc && i != index.ControlSlot {
 			m.room.counts.Rotations++

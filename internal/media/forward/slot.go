@@ -54,6 +54,7 @@ type slot struct {
 	loggedUnshown bool
 	unshown       uint16
 	pictures      pictureLog
+	bases         baseLog
 
 	packets, octets uint32
 	// loggedLead is the last lead proposed, and safeLead the least that a successor could read.
@@ -244,6 +245,7 @@ func (s *slot) play(l *layer, p *Packet, now time.Duration) {
 // begin opens a segment at a packet from which the receiver can decode.
 func (s *slot) begin(l *layer, p *Packet, now time.Duration) {
 	s.leaveOldNumbers()
+	s.base, s.bases.skip = s.base+s.bases.skip, 0
 	g := segment{
 		layer: l, run: l.run, in: p.Index, end: p.Index, out: s.nextIndex(),
 		picture: s.picture - p.info.Picture, base: s.base - p.info.Base, temporal: s.temporalCap(l),
@@ -348,7 +350,7 @@ func (s *slot) sent(g *segment, p *Packet, now time.Duration) {
 	if !p.info.Numbered() {
 		return
 	}
-	if s.base = p.info.Base + g.base + 1; !g.resumed {
+	if s.noteBase(p.info.Base + g.base + 1); !g.resumed {
 		s.picture, s.unshown = (g.pictureOf(p)+1)&codec.PictureMask, 0
 	}
 }

@@ -35,6 +35,7 @@ func newSlots(m *Member, logged []*logpb.Slot) slots {
 		lead := s.rate.between(0, logged[i].Lead)
 		s.skew, s.loggedLead, s.safeLead = lead, lead, lead
 		s.pictures.start(pictureMarkOf(logged[i]))
+		s.bases = baseLogOf(logged[i])
 	}
 	return ss
 }
