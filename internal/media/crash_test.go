@@ -101,3 +101,18 @@ func TestAViewerOnAThinLinkStartsAtTheKeyframeThatItJustMissed(t *testing.T) {
 		t.Errorf("the viewer has %d frames of 4", len(viewer.from(camera)))
 	}
 }
+
+// Its one request for a keyframe, at the jump, crosses the keyframe and is not heeded. A browser then waits 3 s.
+func TestAViewerCanAskForTheFirstVideoPacketAfterACrash(t *testing.T) {
+	s := newStudio(t)
+	publisher, viewer := s.join(0), s.join(0)
+	camera := publisher.publish(vp8Camera)
+	viewer.watch(0, camera)
+	s.crash(100 * ms)
+	publisher.send(camera.frame(s.ticks(90), 0, true))
+	s.wait(10 * ms)
+	key := viewer.from(camera)[0]
+	if viewer.got[key.SSRC].packets[uint64(key.SequenceNumber)-1] == nil {
+		t.Error("no packet before the keyframe would show its loss")
+	}
+}

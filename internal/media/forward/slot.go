@@ -133,6 +133,10 @@ func (s *slot) pump(now time.Duration) {
 			if current != nil && l != current && !m.downlink.tight() {
 				s.catchUp(current, key.Captured-shortestFrame, now)
 			}
+			// Nobody asks for what lies before a jump, so the keyframe must not be the first packet after one.
+			if s.packets == 0 && s.indexes.Media().Jumped() {
+				s.pad(false, probePadding, now)
+			}
 			s.begin(l, key, now)
 			s.keyLayer, s.keyIndex, s.keyAt, s.stuck, s.abandoned = l, key.Index, now, false, false
 			s.keyCaptured = key.Captured

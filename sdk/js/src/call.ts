@@ -1,5 +1,5 @@
 import { check, checkChoice, checkOptions, checkRange } from "./arguments.js";
-import { isStuck } from "./decoding.js";
+import { watchDecoder } from "./decoding.js";
 import { backOff, gone, LanternError } from "./errors.js";
 import { GateThread, type Observation } from "./gate/thread.js";
 import type { Event, Grants as WireGrants } from "./gen/signalpb/room_pb.js";
@@ -315,9 +315,9 @@ export class Call {
 
   #observe(observation: Observation): void {
     switch (observation.kind) {
-      case "resumed": {
+      case "moved": {
         const receiver = this.#receivers[observation.slot];
-        if (receiver) isStuck(receiver).then((stuck) => stuck && this.#gate.stuck(observation.slot));
+        if (receiver) watchDecoder(receiver, () => this.#gate.stuck(observation.slot));
         break;
       }
       case "carrying":

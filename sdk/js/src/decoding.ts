@@ -1,20 +1,23 @@
 import { sleep } from "./timing.js";
 
-// A decoder that can go on from resumed frames has begun after the first of these, and takes one more within the second.
+// A decoder that can go on has begun after the first of these, and takes another frame within the second.
 const settleMs = 50;
 const patienceMs = 200;
+const looks = 4;
 
 /**
- * Tells whether a receiver that has just been given resumed frames decodes none. It then lacks a frame that the successor
- * could not fetch, and a browser would wait 3 s before it asked for a keyframe.
+ * Watches a receiver that has just had its first frame from a new owner, and calls `idle` while it decodes none.
+ * It may lack a frame that it cannot know to ask for, and a browser would wait 3 s before it asked for a keyframe.
  */
-export async function isStuck(receiver: RTCRtpReceiver): Promise<boolean> {
-  const countsAfter = async (ms: number): Promise<Partial<RTCInboundRtpStreamStats>> => {
+export async function watchDecoder(receiver: RTCRtpReceiver, idle: () => void): Promise<void> {
+  const decodedAfter = async (ms: number): Promise<number | undefined> => {
     await sleep(ms);
     const report = await receiver.getStats().catch(() => undefined);
-    return [...(report?.values() ?? [])].find(({ type }) => type === "inbound-rtp") ?? {};
+    return [...(report?.values() ?? [])].find(({ type }) => type === "inbound-rtp")?.framesDecoded;
   };
-  const before = await countsAfter(settleMs + (receiver.jitterBufferTarget ?? 0));
-  const after = await countsAfter(patienceMs);
-  return after.framesDecoded !== undefined && after.framesDecoded === before.framesDecoded;
+  const before = await decodedAfter(settleMs + (receiver.jitterBufferTarget ?? 0));
+  for (let look = 0; before !== undefined && look < looks; look++) {
+    if ((await decodedAfter(patienceMs)) !== before) return;
+    idle();
+  }
 }

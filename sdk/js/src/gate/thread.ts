@@ -55,7 +55,7 @@ export class GateThread {
     this.#post({ kind: "keyframe", slot });
   }
 
-  /** Has a slot ask for a keyframe until it gets one. */
+  /** Says that a slot decodes nothing. If it has had frames since a crash, it asks for a keyframe until it gets one. */
   stuck(slot: number): void {
     this.#post({ kind: "stuck", slot });
   }

@@ -27,8 +27,8 @@ export type Finding =
   | { kind: "verdict"; id: number; passed: boolean }
   /** A slot, counting audio slots too, has begun to carry this track, or was given an `expect` order. */
   | ({ kind: "carrying"; slot: number } & Carrying)
-  /** A video slot has begun to go on from a failed worker's frames. */
-  | { kind: "resumed"; slot: number }
+  /** A video slot has had its first frame from a new owner. */
+  | { kind: "moved"; slot: number }
   | { kind: "gap"; gap: Gap }
   /** A keyframe was dropped, since neither the browser nor a trailer told its epoch. */
   | { kind: "unidentified" }
@@ -59,7 +59,13 @@ interface Slot {
   filter: TrackFilter;
   transformer?: Transformer;
   mender?: Mender;
+  /** The epoch of the last video frame, when that epoch's first came, and how many have followed the first burst. */
+  tenure?: { epoch: number; since: number; frames: number };
 }
+
+// A decoder that takes nothing is stuck only if this many frames have come after the first burst. A screen's may be seconds apart.
+const burstMs = 100;
+const stuckFrames = 2;
 
 const slots: Slot[] = [];
 const openValves = new Set<number>();
@@ -125,9 +131,13 @@ scope.onmessage = ({ data: order }) => {
     case "keyframe":
       requestKeyframe(order.slot);
       break;
-    case "stuck":
-      if (slotAt(order.slot).mender?.asks(false, false, now)) requestKeyframe(order.slot);
+    case "stuck": {
+      const { mender, tenure } = slotAt(order.slot);
+      const crashed = meter.drained !== gate.mark;
+      if (crashed && (tenure?.frames ?? 0) >= stuckFrames && mender?.asks(false, false, now))
+        requestKeyframe(order.slot);
       break;
+    }
     case "rescued":
       for (const [port, at] of keyframes) if (now - at < recentKeyframeMs) port.postMessage("keyframe");
       break;
@@ -170,8 +180,7 @@ scope.onrtctransform = ({ transformer }) => {
 function guard(transformer: Transformer, index: number, video: boolean): void {
   const writer = transformer.writable.getWriter();
   const [mender, filter, pictures] = [new Mender(), new TrackFilter(), new Pictures()];
-  const slot = Object.assign(slotAt(index), { filter, transformer, mender });
-  let resumedIn: number | undefined;
+  const slot: Slot = Object.assign(slotAt(index), { filter, transformer, mender, tenure: undefined });
 
   /** Returns false if the decoder lacks frames that went before this one. */
   function pass(
@@ -188,10 +197,10 @@ function guard(transformer: Transformer, index: number, video: boolean): void {
     if (video) {
       const found = pictures.judge(track, tag, timestamp, key);
       if (found === "stranger") return false;
-      if (isResumed(tag) && resumedIn !== epoch) {
-        resumedIn = epoch;
-        scope.postMessage({ kind: "resumed", slot: index });
-      }
+      if (slot.tenure?.epoch !== epoch) {
+        if (slot.tenure) scope.postMessage({ kind: "moved", slot: index });
+        slot.tenure = { epoch, since: lastFrame, frames: 0 };
+      } else if (lastFrame - slot.tenure.since > burstMs) slot.tenure.frames++;
       if (found === "repeat") return true;
     } else {
       if (!voices.hears(index, epoch, track, tag, timestamp)) return true;
