@@ -36,6 +36,7 @@ func (w *Worker) takeStandby(shard int, s *clusterpb.Standby) {
 	} else {
 		delete(w.standbys, s.Room)
 	}
+	w.Plane.StandBy(s.Room, w.standsBy(s.Room))
 	w.tellStandby(s)
 }
 

@@ -1122,7 +1122,7 @@ type Route struct {
 	// Those of the worker that will take the room over, if one has been chosen. It
 	// moves a controlled client that has checked one of them, with no signalling.
 	StandbyAddresses []string `protobuf:"bytes,13,rep,name=standby_addresses,json=standbyAddresses,proto3" json:"standby_addresses,omitempty"`
-	// Tells that worker from any other, and from an earlier process at its addresses.
+	// Changes whenever a standby is named, even at the same addresses. 0 if there is none.
 	Standby       uint64 `protobuf:"fixed64,14,opt,name=standby,proto3" json:"standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -14,19 +14,29 @@ import (
 	"strings"
 )
 
-// ID names a transport, under every owner. Its first part is the same for all that an identity has in a room.
+// ID names a transport, under every owner. It begins with a hash of the room, and then one of the identity.
 type ID [16]byte
 
-type person [6]byte
+type (
+	roomID   [5]byte
+	personID [8]byte
+)
 
-func (id ID) person() person { return person(id[:]) }
+func (id ID) room() roomID     { return roomID(id[:]) }
+func (id ID) person() personID { return personID(id[:]) }
+
+func hashRoom(name string) roomID {
+	sum := sha256.Sum256([]byte(name))
+	return roomID(sum[:])
+}
 
 // NewID makes an ID from what a room's log has of a transport. counter is that of the request that set it.
 func NewID(room string, participant uint32, identity string, counter uint64, fingerprint []byte) ID {
 	b := append(append(binary.AppendUvarint(make([]byte, 0, 256), uint64(len(room))), room...), identity...)
-	who := sha256.Sum256(b)
+	where, who := hashRoom(room), sha256.Sum256(b)
 	which := sha256.Sum256(append(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(b, participant), counter), fingerprint...))
-	copy(which[:len(person{})], who[:])
+	copy(which[:len(personID{})], who[:])
+	copy(which[:], where[:])
 	return ID(which[:])
 }
 

@@ -6,7 +6,9 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"net/netip"
+	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -71,7 +73,9 @@ func (s sent) nomination() uint32 {
 }
 
 func newBench(t *testing.T) *bench {
-	return &bench{T: t, now: time.Hour, standby: NewStandby(rand.Uint64)}
+	b := &bench{T: t, now: time.Hour, standby: NewStandby(rand.Uint64)}
+	b.standby.Appoint("room")
+	return b
 }
 
 func (b *bench) send(to Path, datagram []byte) {
@@ -335,6 +339,24 @@ func TestAStalePairGivesWayToARestart(t *testing.T) {
 	b.expectPath(turn)
 }
 
+func TestADismissedStandbyForgetsClientsThatStillAnswer(t *testing.T) {
+	b := newBench(t)
+	b.check(1, direct)
+	b.standby.Dismiss("room", b.now)
+	b.standby.Appoint("room")
+	b.pass(time.Minute, direct)
+	b.standby.Dismiss("room", b.now)
+	if b.pass(dismissalGrace, direct); b.standby.Len() != 1 {
+		t.Fatal("the pair is gone before a takeover could have it")
+	}
+	if sent := b.pass(KeepAlive, direct); len(sent)+b.standby.Len()+len(b.standby.rooms) > 0 {
+		t.Error("the room is still stood by for")
+	}
+	if b.check(1, direct); len(b.sent) > 0 {
+		t.Error("a worker that neither owns the room nor stands by for it has answered")
+	}
+}
+
 func TestNobodyFillsAStandbyAlone(t *testing.T) {
 	b := newBench(t)
 	for counter := range uint64(100) {
@@ -375,5 +397,25 @@ func BenchmarkNominate(b *testing.B) {
 	a.Checked(&m, direct, 1, send)
 	for b.Loop() {
 		a.Own(Claim{Epoch: 2, Rank: 1, Proof: make([]byte, 64)}, 1, send)
+	}
+}
+
+// It reports the memory that a standby keeps for each client.
+func BenchmarkStandBy(b *testing.B) {
+	const clients = 2000
+	var before, after runtime.MemStats
+	for b.Loop() {
+		runtime.GC()
+		runtime.ReadMemStats(&before)
+		s, m := NewStandby(rand.Uint64), new(Message)
+		s.Appoint("room")
+		for i := range clients {
+			m.Parse(checkOf(NewID("room", 1, strconv.Itoa(i), 0, nil), 1, 1, direct, stun.AttrICEControlled))
+			m.Verify(Passwords(keys, m.Ufrag())...)
+			s.Checked(m, direct, 1, func(Path, []byte) {})
+		}
+		runtime.GC()
+		runtime.ReadMemStats(&after)
+		b.ReportMetric(float64(after.HeapAlloc-before.HeapAlloc)/float64(s.Len()), "B/client")
 	}
 }

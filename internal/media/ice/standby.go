@@ -2,6 +2,7 @@ package ice
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 	"time"
 )
@@ -13,16 +14,22 @@ const (
 	maxStandbys = 1 << 16
 	// maxPerPerson keeps somebody who makes transport after transport from filling it.
 	maxPerPerson = 8
+	// dismissalGrace keeps a room's pairs until a takeover has had the time to take them.
+	dismissalGrace = 10 * time.Second
 	// checksPerTick spreads the checks of clients that came together.
 	checksPerTick = 512
 )
 
-// Standby has the agents of transports whose clients check this worker, though it does not serve them.
+// Standby has an agent for each client that has checked this worker, in the rooms that it stands by for.
 type Standby struct {
+	// rooms has the time until which it does, and dismissed those for which that is not for ever, soonest first.
+	rooms     map[roomID]time.Duration
+	dismissed []roomID
+
 	byID map[ID]*standing
 	// bySeed finds the agent that an answer is for.
 	bySeed map[uint64]*standing
-	counts map[person]int
+	counts map[personID]int
 	// order is where Tick goes through them. It may still have some that were taken.
 	order  []*standing
 	random func() uint64
@@ -38,7 +45,19 @@ type standing struct {
 
 // NewStandby returns an empty Standby.
 func NewStandby(random func() uint64) *Standby {
-	return &Standby{byID: map[ID]*standing{}, bySeed: map[uint64]*standing{}, counts: map[person]int{}, random: random}
+	return &Standby{rooms: map[roomID]time.Duration{}, byID: map[ID]*standing{}, bySeed: map[uint64]*standing{}, counts: map[personID]int{}, random: random}
+}
+
+// Appoint has it stand by for a room.
+func (s *Standby) Appoint(room string) { s.rooms[hashRoom(room)] = forever }
+
+const forever = time.Duration(math.MaxInt64)
+
+// Dismiss undoes any Appoint. Clients cannot be relied on for that, since Chromium answers whoever has its password.
+func (s *Standby) Dismiss(room string, now time.Duration) {
+	if id := hashRoom(room); s.rooms[id] == forever {
+		s.rooms[id], s.dismissed = now+dismissalGrace, append(s.dismissed, id)
+	}
 }
 
 // Len returns how many transports it stands by for.
@@ -46,6 +65,9 @@ func (s *Standby) Len() int { return len(s.byID) }
 
 // Checked takes a verified check of a controlled client's.
 func (s *Standby) Checked(m *Message, from Path, now time.Duration, send Send) {
+	if now >= s.rooms[m.ID.room()] {
+		return
+	}
 	e := s.byID[m.ID]
 	if e == nil {
 		if len(s.byID) == maxStandbys || s.counts[m.ID.person()] == maxPerPerson {
@@ -89,16 +111,26 @@ func (s *Standby) forget(e *standing) {
 	e.agent = nil
 }
 
-// Tick sends the checks that are due, and forgets the transports that no longer answer.
+// Tick sends the checks that are due. It forgets the transports that no longer answer, and those of dismissed rooms.
 func (s *Standby) Tick(now time.Duration, send Send) {
+	for ; len(s.dismissed) > 0; s.dismissed = s.dismissed[1:] {
+		if until := s.rooms[s.dismissed[0]]; now >= until {
+			delete(s.rooms, s.dismissed[0])
+		} else if until != forever {
+			break
+		}
+	}
 	left := checksPerTick
 	s.order = slices.DeleteFunc(s.order, func(e *standing) bool {
-		if e.agent != nil && now >= e.due && left > 0 {
-			left--
+		if e.agent == nil || now < e.due || left == 0 {
+			return e.agent == nil
+		}
+		if left, e.due = left-1, 0; now < s.rooms[e.id.room()] {
 			e.agent.Tick(now, send)
-			if e.due = e.agent.Due(); e.due == 0 {
-				s.forget(e)
-			}
+			e.due = e.agent.Due()
+		}
+		if e.due == 0 {
+			s.forget(e)
 		}
 		return e.agent == nil
 	})

@@ -23,6 +23,18 @@ func (l *Loop) sendSTUN(to ice.Path, datagram []byte) {
 	l.send(udpPath(to), append(l.buffer(), datagram...))
 }
 
+// StandBy says whether this worker is a room's standby.
+func (p *Plane) StandBy(room string, is bool) {
+	s := &p.standby
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if is {
+		s.pairs.Appoint(room)
+	} else {
+		s.pairs.Dismiss(room, p.now())
+	}
+}
+
 func (s *standby) checked(l *Loop, m *ice.Message, from udp.Path) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -65,6 +65,8 @@ type transports struct {
 	proof []byte
 	// standby is the worker whom clients should keep a checked ICE pair to, or nil.
 	standby *logpb.Worker
+	// appointment is the standby's number in Routes, or 0, and appointments counts those so far.
+	appointment, appointments uint64
 	// lineage is the last of the store's that the room has run in.
 	lineage uint64
 }
@@ -103,7 +105,7 @@ func (t *transports) replace(p *person, description *signalpb.Transport, counter
 func (t *transports) sharedRoute() *signalpb.Route {
 	route := &signalpb.Route{Fingerprint: t.host.Fingerprint, Succession: t.proof}
 	if t.host.Plane.Direct() {
-		route.Nominates, route.Standby, route.StandbyAddresses = t.host.Store.Upgraded(t.shard), t.standby.GetId(), t.standby.GetMediaAddresses()
+		route.Nominates, route.Standby, route.StandbyAddresses = t.host.Store.Upgraded(t.shard), t.appointment, t.standby.GetMediaAddresses()
 	}
 	return route
 }
@@ -128,6 +130,12 @@ func (t *transports) tell(p *person, route *signalpb.Route) {
 // setStandby tells the clients of a new standby. They need not hear that there is none, since their pair to the last one does no harm.
 func (t *transports) setStandby(standby *logpb.Worker) {
 	news := standby != nil && standby.Id != t.standby.GetId()
+	if standby == nil {
+		t.appointment = 0
+	} else if news {
+		// A worker that is named a second time may have forgotten its pairs.
+		t.appointment, t.appointments = standby.Id+t.appointments, t.appointments+1
+	}
 	if t.standby = standby; !news || t.phase != Running {
 		return
 	}

@@ -27,7 +27,7 @@ async function join(engine: Engine, room: string, name: string, way: string) {
 test.each(cases)("720p to $engine by $way", async ({ engine, way }) => {
   const { browser: publisher } = await join("chromium", `${engine} by ${way}`, "publisher", way);
   const { browser: viewer } = await join(engine, `${engine} by ${way}`, engine, way);
-  await viewer.page.addStyleTag({ content: "video { width: 1000px; height: 563px; transform: scale(0.3) }" });
+  await viewer.page.addStyleTag({ content: "video { width: 1280px; height: 720px }" });
   await publisher.publish({ width: 1280, fps: 30, busy: true });
   await reaches(viewer, 1280);
   await sleep(3000);

@@ -1,5 +1,5 @@
 // One call between Chromium and Firefox, each behind a NAT, which standbys take over.
-import { afterAll, afterEach, beforeAll, beforeEach, expect, test } from "vitest";
+import { afterAll, afterEach, beforeAll, beforeEach, expect, onTestFinished, test } from "vitest";
 import { type Fault, unrelatedMs } from "../page/dev.js";
 import { isStun, Link } from "./link.js";
 import { Participant, sleep, total } from "./participant.js";
@@ -117,13 +117,18 @@ test("a nomination that never comes is followed by an ICE restart", async () => 
   }
 });
 
-test("slots roll to fresh SSRCs after takeovers that deliver nothing", async () => {
-  const ssrcs = () => both(async (browser) => (await browser.inbound("video")).map(({ ssrc }) => ssrc));
+test("slots roll to fresh SSRCs after takeovers that deliver nothing, with a standby or without", async () => {
+  const link = new Link();
+  const lite = await Participant.join(rig, "chromium", "call", "lite", { link, prepare: () => probe.forgoStandbys() });
+  onTestFinished(() => link.close());
+  const allFlowing = () => Promise.all([flowing(), lite.sees("chromium camera", "firefox camera")]);
+  const ssrcs = () => Promise.all([...call, lite].map(async (each) => (await each.inbound("video")).map(({ ssrc }) => ssrc)));
+  await allFlowing();
   const before = await ssrcs();
-  for (const link of links) link.drops = (datagram) => !isStun(datagram);
+  for (const each of [...links, link]) each.drops = (datagram) => !isStun(datagram);
   for (let kills = 0; kills < 3; kills++) await (await strike("kill"))();
-  for (const link of links) link.drops = () => false;
-  await flowing();
-  for (const [index, after] of (await ssrcs()).entries())
-    expect(after.filter((ssrc) => !before[index]?.includes(ssrc))).toHaveLength(1);
+  for (const each of [...links, link]) each.drops = () => false;
+  await allFlowing();
+  const fresh = (await ssrcs()).map((now, index) => now.filter((ssrc) => !before[index]?.includes(ssrc)).length);
+  expect(fresh).toEqual([1, 1, 2]);
 });

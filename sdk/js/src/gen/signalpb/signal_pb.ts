@@ -608,7 +608,7 @@ export type Route = Message<"lantern.signal.Route"> & {
   standbyAddresses: string[];
 
   /**
-   * Tells that worker from any other, and from an earlier process at its addresses.
+   * Changes whenever a standby is named, even at the same addresses. 0 if there is none.
    *
    * @generated from field: fixed64 standby = 14;
    */
