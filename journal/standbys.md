@@ -15,93 +15,123 @@ A fails. The store claims the room for B.                           client ◀�
 
 There are three mechanisms.
 
-1. **Credentials that any worker can verify.** So a standby needs to be told nothing, by anybody.
-2. **A table of checked pairs in each worker,** for transports that it does not serve. A peer that starts takes its entry.
-3. **One rule in the client:** when a Route names other workers than the last, check them all. Send to whoever has nominated with the highest value.
+1. **Credentials that any worker can verify.** So a standby needs to be told only the room's name.
+2. **A table of checked pairs in each worker,** for the rooms that it stands by for. A peer that starts takes its entry.
+3. **One rule in the client:** check the workers that a Route names, and send to whoever has nominated with the highest value.
 
-Nothing is added to the log, and workers say nothing new to each other. A `Route` gains `nominates` and `standby_addresses`, and the
-store tells an owner its room's standby, with that worker's media addresses.
+Nothing is added to the log, and workers say nothing new to each other. A `Route` gains `nominates`, `standby` and `standby_addresses`.
+[docs/protocol.md](../docs/protocol.md#standbys) has the formats.
 
 ### Credentials
 
 ```
-ufrag    = base64(room ‖ transport ‖ epoch)      8 bytes each, 32 characters
-password = base64(HMAC(workers' key, ufrag))     24 characters
+ufrag    = base64(transport ‖ epoch)             16 and 8 bytes
+password = base64(HMAC(workers' key, ufrag))
 ```
 
-`room` is a hash of the room's name. `transport` is a hash of the participant's id and identity, the transport's counter and its certificate's fingerprint,
-all of which are in the log. Each owner still hands out new credentials, so a released client restarts ICE as it always has. But a peer is found by the first
-16 bytes alone, and any worker can compute any password. So **every owner's credentials stay good under all later owners.** A WHIP or WHEP client, which can be told
-nothing, just keeps its first, and a relay reads the room from the ufrag.
+`transport` is made of hashes of the room, the participant, the transport's counter and its certificate, all of which are in the log. Each owner still hands out new credentials,
+so a released client restarts ICE as it always has. But a peer is found by the first 16 bytes alone, and any worker can compute any password. So **every owner's credentials stay good
+under all later owners.** A WHIP, WHEP or relayed client gets epoch 0, and so the same ones from every owner.
 
-The password is known to workers, to the client, and to the gateway that passed the Route on. The store and readers of the log never learn it.
-It opens no media, which takes the SRTP keys. Somebody who has left can still get answers to checks from any worker, but only of the kind below, which no stock client sends.
+The password is known to workers, to the client, and to the gateway that passed the Route on. The store and readers of the log never learn it. It opens no media, which takes the SRTP keys.
 All keys in the ring verify, so a rotation breaks only a client that is given no Route between the new key's start and the old one's removal.
 
 A controlling worker also needs the *client's* password, which a browser draws anew at each ICE restart. But the page writes the worker's ufrag into
-the remote description itself. So it appends its own password there, masked, with a count of its restarts:
+the remote description itself. So it appends its own password there, masked, with a count of its restarts. Two zeros under the mask expose a check that Chromium sends in the middle of a restart,
+with its new ufrag and the old suffix. **A check with this suffix comes from a client that wants to be controlled. Any other gets ICE-lite, as before,** and is never sent a check.
 
-```
-USERNAME = ufrag ‖ generation ‖ mask(client's password ‖ "AA") ":" client's ufrag
-```
-
-The generation is 3 base64 digits. The mask adds, digit by digit and modulo 64, the bytes of SHA-512(worker's password ‖ generation ‖ client's ufrag).
-The two zeros expose a check that Chromium sends in the middle of a restart, with its new ufrag and the old suffix. That one is ignored.
-**A check with this suffix comes from a client that wants to be controlled. Any other gets ICE-lite, exactly as before,** and is never sent a check.
-
-| Other ways to get the client's password | Why not |
+| Other ways to get the client's password, none of them built | Why not |
 | --- | --- |
-| In the `Transport`, and so in the log | A write at each restart, so none works in a store outage. The standby must follow the log |
+| In the `Transport`, and so in the log | A write at each restart, so none works in a store outage |
 | By signalling to the owner, which tells the standby | Two more messages, a link between most pairs of workers, and a race with the first check |
-| The page sets its own password by editing its offer | Firefox ignores that, and Chromium is removing it |
+| The page sets its own password by editing its offer | The standard forbids it, and browsers are closing such edits off |
 
 ### The standby
 
-A worker that gets an authentic check with a suffix, for a transport that it does not serve, answers it and sends a check back. That is how it learns the
-client's address, as the client's NAT or TURN server maps it *toward this worker*. It then checks every 15 s, which holds the mapping open, and forgets a pair that
-misses three checks in a row. It sends nothing else, has no keys and holds no index. The table is bounded, and an entry has at most 8 pairs.
+A standby answers an authentic check with a suffix, and sends a check back. That is how it learns the client's address, as the client's NAT or TURN server maps it *toward this worker*.
+It then checks every 15 s, which holds the mapping open. It repeats a lost check after a round trip, and forgets a pair that misses eight. It sends nothing else, and holds no index.
 
-A worker does not serve a transport if its room has been drained away, or if the ufrag's epoch is above its own. So a former owner, even one that
-does not know it yet, can be its successor's standby.
+A check whose ufrag has a later epoch than the worker's own goes to its table, and not to its peer. So a former owner that still relays can be its successor's standby.
 
 ### Nomination
 
-An owner nominates with `USE-CANDIDATE`, which Firefox needs, and the attribute `0xC001`, which Chromium needs. It sends media on the pair from that moment.
+An owner nominates with `USE-CANDIDATE`, which Firefox needs, and the attribute `0xC001`, which Chromium needs. After a crash it sends media on the pair from that moment.
 
 - **The value** cannot be the epoch, which has 64 bits and leaps. It is the epoch's *rank*: the number of claims since the transport's keys were logged. The log has that already,
-  since it picks each epoch's SSRCs, and it allows for claims in a lost history. The rank fills the upper 20 bits, and the owner counts its own nominations in the lower 12.
+  since it picks each epoch's SSRCs, and it allows for claims in a lost history. The rank fills the upper 20 bits. In the lower 12 the owner counts its changes of pair, and stops at 4,095.
   A zombie's values are all below its successor's.
-- **Firefox** ignores the value, and takes a nomination only of a pair of higher priority. The page therefore ranks the standby above the owner. That also keeps Chromium from pruning the standby's pair.
-- **A lost nomination** is sent twice at first, and again after 20, 40, 80 and then every 160 ms, until it is answered. Browsers play media from a checked pair meanwhile, so only the uplink waits.
-- **Which pair:** the newest generation's, and of those the one that the client ranks highest. With no path yet, the owner nominates the first that it sees. Otherwise it moves only to a pair that has answered a check of its own.
-- **A replayed check,** from whatever address, therefore gets one answer and three checks, and moves nothing. It cannot push out a pair that has answered. It is no sign of presence.
+- **Firefox** ignores the value, and takes a nomination only of a pair of higher priority. The page therefore ranks each worker above all before it. That also keeps Chromium from pruning the standby's pair.
+- **A lost nomination** is covered by a second copy, and then repeated after a round trip, and at doubling intervals. Browsers play media from a checked pair meanwhile, so only the uplink waits.
+- **Which pair:** the newest generation's, and of those the one that the client ranks highest. With no path yet, the owner nominates the first that it sees. Otherwise it moves only to a pair that has answered a check of its own, or brings fresh media.
+- **A replayed check,** from whatever address, therefore gets one answer and three checks, and moves nothing. It is no sign of presence.
 - **A replayed nomination** has a value that the client has seen already.
 
-### The client
+### The clients
 
-| A Route comes | The client |
+The Go client stays ICE-lite toward its owner, so a join costs what it did, and is controlled only toward the standby. After a crash the nomination carries the proof of succession,
+so the zombie is stopped with no gateway too. We had planned a second socket for the standby, so that the client could go on closing the one that a zombie sends to. But every user of `Config.Listen`
+took the newest socket for the one in use, and it would have doubled the ports of a load generator. The client now drops a failed owner's datagrams by their source.
+
+Browsers took four tries:
+
+| Try | What happened |
 | --- | --- |
-| With the same workers | Does nothing |
-| With another standby | Checks it. A browser needs an ICE restart for that, with both workers listed; media stays on the old pair until the owner nominates the new one |
-| Whose owner was the standby | Has usually been nominated already. If it still has not been after 150 ms, it restarts ICE |
-| With any other owner | Restarts ICE at once, as before |
+| One path for both: an ICE restart that lists owner and standby, with error 487 for a check that claims control | It worked in both. But a trace showed Chromium claiming control after every restart, for two round trips. While it has control it prefers a live standby, and prunes its owner |
+| Chromium: a restart of only the *worker's* side, which lists only the standby | It keeps its role, its sockets and its TURN allocations. Listing the former standby again with priority 8 removes that, for which there is no API. But after one full restart, as the fallback, each later offer made it claim control again |
+| Chromium never restarts by an offer of its own. The fallback is one-sided too, and a change of network is an offer in the worker's name | It never claims control. But when a room came back at the same address, the gap was 1.2 to 2.1 s: Chromium replaces any pair but the one that it is using |
+| **The same, with new sockets for the same address** | Chosen. That gap is 0.2 s |
 
-A client that was nominated makes no keyframe unless it is asked. The Go client keeps a second socket for the standby, so that it can still stop listening where a failed owner sends.
-After a crash the nomination carries the proof of succession, so that this works, and the zombie is stopped, with no gateway.
+Firefox checks nothing new once it is connected, so it keeps the first way. The rig had its owner wait until the standby's pair was checked. That is not needed:
+the standby ranks higher, so Firefox has begun to check it before the owner can nominate. Both begin by answering an offer with no media, to start out controlled.
+No one such offer suits both, since Chromium insists on a bundle and Firefox refuses an empty one.
 
-**Straying.** A browser that believes itself controlling would choose the standby, as the better pair. So its first description is an offer in the worker's name, and a standby answers
-a check that claims control with error 487. A controlled Chromium leaves the nominated pair only when that has been silent for over 2.5 s, and returns when it is heard again. The standby drops the media
-meanwhile. An owner also nominates again whenever a check claims control. None of that needs the store.
+**Straying.** A controlled Chromium leaves the nominated pair when that has been silent for some seconds, and calls that connected. The standby drops the media.
+The SDK then restarts ICE toward the owner until it is nominated, which needs no store. It does not while it has no signalling, since the standby may have taken over.
 
 ### Cases
 
 | Case | What happens |
 | --- | --- |
-| Crash | The claim goes to the standby. Its peers take their entries from the table when they start, and nominate. The first flight has the nomination, the requests to publishers and any media |
-| The standby is missing, dead or stale | The room goes elsewhere, or the table has no pair. Clients restart ICE, as before |
-| Drain | The same, but peers start only once the successor holds the handoff state. Nothing is relayed toward a nominated client, and its own packets are for one round trip |
-| Store outage | No claim, so no takeover. The standby goes on checking, since nothing that it does needs the store. Clients can restart ICE and be nominated by their owner |
-| A crash after an outage | The client may have been told of SSRCs and sequence numbers that the log lacks, and its resume brings them. So somebody whose logged progress is over 3 s old is nominated only when her resume has come |
-| TURN | The standby's pair uses the allocation that the owner's does, so a crash needs no new one. The restart for the next standby makes one, while the old one still carries the media |
+| Crash | The claim goes to the standby. Its peers take their entries from the table when they start. The first flight has the nomination, the requests to publishers and any media |
+| The standby is missing, dead or stale | The room goes elsewhere, or the table has no pair. Clients restart ICE, as before; browsers 150 ms later if they expected a nomination |
+| Drain | Peers start once the successor holds the handoff state. The old owner relays until the nomination is answered, which is one round trip |
+| Store outage | No claim, so no takeover. The standby goes on checking, since nothing that it does needs the store |
+| A crash after an outage | The client may have been told of SSRCs and sequence numbers that the log lacks, and its resume brings them. So for 10 s after an outage of over 2 s, a client is nominated only when its resume has come |
 | Released clients | They ignore the new fields, and send no suffix |
-| An upgrade | `nominates` is set, and standbys are named, only once the upgrade is finished. A connection that began before stays ICE-lite for its life, since a browser cannot give up control for good |
+| An upgrade | `nominates` is set, and standbys are named, only once the upgrade is finished. A browser's connection that began before stays ICE-lite |
+
+## What the review of the design found
+
+Two models that had not written it attacked the first draft (daaaea17) on paper.
+
+| Find | Change |
+| --- | --- |
+| A pair can be dead for a while before the standby knows. A drain that sent into it would break its 200 ms | The drain keeps its relay until the answer |
+| An owner that stalls before it starts could nominate pairs that were made for a later epoch, and Firefox would follow for good | An entry has its ufrag's epoch, and goes to no earlier owner |
+| The same owner would send media to clients that it has not heard from | One that starts 300 ms after its claim waits for the answer |
+| With lasting credentials, a released Chromium's checks of an *earlier* owner at the same address would choose the path | An ICE-lite check with an earlier epoch counts only once the client has been reached |
+| One participant could fill every table, with transport after transport | 8 entries for an identity in a room |
+| A client that misses two handoffs may see the same two workers again | A nomination is expected only from the very next epoch |
+| A restarted owner that answers checks as a standby seems healthy | Only a room's standby answers |
+| "Progress logged in the last 3 s" as the sign that the log knows all: quiet people are logged every 8 s | The successor goes by the outages that it has seen |
+
+Running it found more:
+
+- A standby that was restarted and named again had the same addresses, so Firefox never checked it. `Route.standby` now changes with each naming.
+- Three lost nominations left Firefox unconnected for 11 s, since it never checks a pair twice. There are now eight, and the SDK repeats a restart that leads to none.
+- The audit caught a Go client that was nominated before its handshake had finished. It now checks a standby only once it has keys.
+- From a room's third crash in a row, placement passed over the standby that it had named.
+
+## What it gains
+
+`real-storm.yaml` on an idle 32-core machine, at 05919394, in turns with the same build whose clients ignore standbys. So both have the warm copy of the room and the fetch of missed media. Cells are p50 / p99 in ms.
+
+| | Without | With |
+| --- | --- | --- |
+| Gap | 519 / 967 (failed: bystanders were hit); 471 / 602; 486 / 614 | 303 / 442; 311 / 457; 291 / 441 |
+| Audio gap, p99 | 739; 535; 528 | 219; 230; 224 |
+| Until the claim, p50 | 84; 70; 76 | 77; 81; 83 |
+| Until ICE is done, p50 | 299; 288; 298 | 145; 146; 146 |
+| Workers' CPU, s | 174; 173; 183 | 174; 170; 166 |
+
+The simulated browser follows a nomination at once. Real ones sent their next packet to the successor 1 to 20 ms after it reached them, which is the spacing of their audio.

@@ -1,7 +1,7 @@
 import { expect, test } from "vitest";
 import { Reach, readPath, readTraffic } from "./reach.js";
 
-test("only an unanswered check counts as losing the worker", () => {
+test("an unanswered check counts as losing the worker", () => {
   const reach = new Reach();
   const timeline = [
     [0, 10, 1, false],
@@ -12,8 +12,22 @@ test("only an unanswered check counts as losing the worker", () => {
     [9800, 11, 3, false],
   ] as const;
   for (const [now, heard, checksSent, lost] of timeline) {
-    expect(reach.lost({ heard, checksSent, down: false }, now), `at ${now}`).toBe(lost);
+    expect(reach.lost({ heard, checksSent, videoPacketsSent: 0, down: false }, now), `at ${now}`).toBe(lost);
   }
+});
+
+test("so does video that goes unacknowledged, and a replaced pair does not undo that", () => {
+  const reach = new Reach();
+  const lost = (now: number, heard: number) =>
+    reach.lost({ heard, checksSent: 1, videoPacketsSent: now, down: false }, now);
+  expect([lost(0, 10), lost(150, 10), lost(700, 10), lost(750, 10), lost(900, 0), lost(1000, 1)]).toEqual([
+    false,
+    false,
+    false,
+    true,
+    true,
+    false,
+  ]);
 });
 
 test("checks of an earlier owner, or over another interface, are not counted", () => {
@@ -48,6 +62,7 @@ test("a path through a relay is named so, even if its candidate is peer-reflexiv
 
 test("a moment without a pair, as in Firefox's ICE restart, is not held against the worker", () => {
   const reach = new Reach();
-  const lost = (down: boolean, now: number) => reach.lost({ heard: 0, checksSent: 0, down }, now);
+  const lost = (down: boolean, now: number) =>
+    reach.lost({ heard: 0, checksSent: 0, videoPacketsSent: 0, down }, now);
   expect([lost(false, 0), lost(true, 150), lost(false, 300), lost(false, 900)]).not.toContain(true);
 });

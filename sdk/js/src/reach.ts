@@ -1,17 +1,22 @@
 import { splitAddress } from "./sdp.js";
 import { lostAfterMs } from "./timing.js";
 
+/** The network may lose this many in a row. */
+const fewPackets = 3;
+
 export interface Traffic {
-  /** Bytes and STUN responses that came from the worker. Only a change matters. */
+  /** Bytes and STUN responses that came from the worker. Only a rise matters. */
   readonly heard: number;
   readonly checksSent: number;
+  /** The worker acknowledges these at once. */
+  readonly videoPacketsSent: number;
   /** The browser itself says that its checks fail. Firefox does not count them. */
   readonly down: boolean;
 }
 
 /**
  * Reach judges whether the worker has stopped answering. Silence alone proves nothing, as the room
- * may be quiet: a STUN check must have gone unanswered, and a page cannot choose when one is sent.
+ * may be quiet: video or a STUN check must have gone unanswered, and a page cannot choose when a check is sent.
  */
 export class Reach {
   /** When anything was last found to have come from the worker. */
@@ -20,13 +25,15 @@ export class Reach {
   #askedAt: number | undefined;
 
   lost(traffic: Traffic, now: number): boolean {
-    if (traffic.heard !== this.#last?.heard) {
-      [this.#last, this.heardAt] = [traffic, now];
-      this.#askedAt = undefined;
-    } else if (traffic.down || traffic.checksSent > this.#last.checksSent) {
-      this.#askedAt ??= now;
+    const last = this.#last;
+    // The counts fall when a restart replaces a pair.
+    if (traffic.heard !== last?.heard) this.#last = traffic;
+    if (!last || traffic.heard > last.heard) {
+      [this.heardAt, this.#askedAt] = [now, undefined];
     } else {
-      this.#askedAt = undefined;
+      const filming = traffic.videoPacketsSent > last.videoPacketsSent + fewPackets;
+      const asked = traffic.down || filming || traffic.checksSent > last.checksSent;
+      this.#askedAt = asked ? (this.#askedAt ?? now) : undefined;
     }
     return this.#askedAt !== undefined && now - this.#askedAt >= lostAfterMs;
   }
@@ -56,7 +63,10 @@ export function readTraffic(
     heard += (pair.bytesReceived ?? 0) + (pair.responsesReceived ?? 0);
     checksSent += pair.requestsSent ?? 0;
   }
-  return { heard, checksSent, down };
+  const videoPacketsSent = ([...stats.values()] as RTCOutboundRtpStreamStats[])
+    .filter(({ type, kind }) => type === "outbound-rtp" && kind === "video" && pairs.length)
+    .reduce((sum, { packetsSent = 0 }) => sum + packetsSent, 0);
+  return { heard, checksSent, videoPacketsSent, down };
 }
 
 function selectedPair(stats: ReadonlyMap<string, unknown>): RTCIceCandidatePairStats | undefined {

@@ -119,16 +119,22 @@ test("a nomination that never comes is followed by an ICE restart", async () => 
 
 test("slots roll to fresh SSRCs after takeovers that deliver nothing, with a standby or without", async () => {
   const link = new Link();
-  const lite = await Participant.join(rig, "chromium", "call", "lite", { link, prepare: () => probe.forgoStandbys() });
+  const lite = await Participant.join(rig, "chromium", "call", "lite", {
+    link,
+    prepare: () => probe.forgoStandbys(),
+  });
   onTestFinished(() => link.close());
   const allFlowing = () => Promise.all([flowing(), lite.sees("chromium camera", "firefox camera")]);
-  const ssrcs = () => Promise.all([...call, lite].map(async (each) => (await each.inbound("video")).map(({ ssrc }) => ssrc)));
+  const ssrcs = () =>
+    Promise.all([...call, lite].map(async (each) => (await each.inbound("video")).map(({ ssrc }) => ssrc)));
   await allFlowing();
   const before = await ssrcs();
   for (const each of [...links, link]) each.drops = (datagram) => !isStun(datagram);
   for (let kills = 0; kills < 3; kills++) await (await strike("kill"))();
   for (const each of [...links, link]) each.drops = () => false;
   await allFlowing();
-  const fresh = (await ssrcs()).map((now, index) => now.filter((ssrc) => !before[index]?.includes(ssrc)).length);
+  const fresh = (await ssrcs()).map(
+    (now, index) => now.filter((ssrc) => !before[index]?.includes(ssrc)).length,
+  );
   expect(fresh).toEqual([1, 1, 2]);
 });
