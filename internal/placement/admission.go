@@ -136,12 +136,14 @@ func (p *Placer) limitJoins() {
 	if r.exhausted || unmeasured > spare && p.margin() > 0 {
 		r.crowdAt = p.now
 	}
-	// The spare capacity lasts until the workers have told of their joins, and have heard their next limit.
-	rate := spare / p.usualCost / float64(r.workers) / (WatchedHeartbeatEvery + limitEvery).Seconds()
 	for _, w := range p.workers {
 		refuse := r.exhausted || w.full.lasted(p.now, fullPatience)
 		if w.alive() && (refuse || 2*unmeasured > spare || p.now.Sub(r.crowdAt) < fullPatience) {
-			p.plan.JoinLimits = append(p.plan.JoinLimits, JoinLimit{w.ID, refuse, rate})
+			// Half of the spare capacity is shared evenly, and half goes where people are joining.
+			part := (1/float64(r.workers) + (w.now.cost-w.measured.cost)/max(unmeasured, 1)) / 2
+			// It must last until the next limit. Joins in other shards show only in heartbeats.
+			lasts := limitEvery + time.Duration(min(w.shards()-1, 1))*WatchedHeartbeatEvery
+			p.plan.JoinLimits = append(p.plan.JoinLimits, JoinLimit{w.ID, refuse, part * spare / p.usualCost / lasts.Seconds()})
 		}
 	}
 }

@@ -69,9 +69,9 @@ func (f *fleet) refusing() (workers []uint64) {
 	return workers
 }
 
-// letsIn reports whether each worker may take 50 people in the next second.
+// letsIn reports whether each worker may take 15 people before it hears its next limit.
 func (f *fleet) letsIn() bool {
-	return !slices.ContainsFunc(f.limits(), func(l JoinLimit) bool { return l.Refuse || l.PerSecond < 50 })
+	return !slices.ContainsFunc(f.limits(), func(l JoinLimit) bool { return l.Refuse || l.PerSecond*limitEvery.Seconds() < 15 })
 }
 
 func TestAdmissionKeepsTheLoadOfALostHostSpare(t *testing.T) { fillFleet(t, 200*time.Millisecond) }

@@ -37,39 +37,47 @@ func (n need) of(capacity need) float64 {
 	return max(n.seats/max(capacity.seats, 1), n.cost/max(capacity.cost, 1))
 }
 
+// sample is what a report says of a room: its cost, and the part of that which its packets and bytes alone would explain.
+type sample struct{ cost, traffic float64 }
+
 // measurement is what some people were seen to cost.
 type measurement struct {
-	cost, people float64
+	sample
+	people float64
 	// present has the head counts at the last two reports. Somebody's media shows within a second of her join.
 	present [2]float64
 }
 
 // add takes a report, at a time when there are so many people.
-func (m *measurement) add(cost float64, people int, weight float64) {
+func (m *measurement) add(s sample, people int, weight float64) {
 	if weight == 1 {
 		m.present = [2]float64{float64(people), float64(people)}
 	}
-	covered, known := min(m.present[1], float64(people)), m.covered(people)
-	// A rise that newcomers explain needs no smoothing.
-	explained := max(min(cost-known.cost, cost*(covered-known.seats)/max(covered, 1)), 0)
-	m.cost, m.people = (1-weight)*(known.cost+explained)+weight*cost, covered
-	m.present = [2]float64{float64(people), m.present[0]}
-}
-
-// covered returns how many of some people the measurement covers, and what those cost.
-func (m *measurement) covered(people int) need {
-	if float64(people) < m.people {
-		return need{float64(people), exact(m.cost * float64(people) / m.people)}
+	covered := min(m.present[1], float64(people))
+	smooth := func(known need, reported float64) float64 {
+		// A rise that newcomers explain needs no smoothing.
+		explained := max(min(reported-known.cost, reported*(covered-known.seats)/max(covered, 1)), 0)
+		return (1-weight)*(known.cost+explained) + weight*reported
 	}
-	return need{exact(m.people), exact(m.cost)}
+	m.sample = sample{smooth(m.covered(m.cost, people), s.cost), smooth(m.covered(m.traffic, people), s.traffic)}
+	m.people, m.present = covered, [2]float64{float64(people), m.present[0]}
 }
 
-// estimate returns what some people would cost, of whom some are present. Those who are not covered cost as the others do, or as usual.
+// covered returns how many of some people the measurement covers, and their part of one of its figures.
+func (m *measurement) covered(figure float64, people int) need {
+	if float64(people) < m.people {
+		return need{float64(people), exact(figure * float64(people) / m.people)}
+	}
+	return need{m.people, exact(figure)}
+}
+
+// estimate returns what some people would cost, of whom some are present. Those who are not covered
+// bring as much traffic as the others do, or as usual. Their handshakes and first packets are about half of that already.
 func (m *measurement) estimate(people, present int, usual float64) float64 {
-	known := m.covered(people)
-	each := blend(known, usual, newRoomSize, known.cost/float64(max(present, 1)))
-	// The known cost may include a part of the newcomers' already.
-	return max(known.cost, exact(min(known.cost, known.seats*each)+(float64(people)-known.seats)*each))
+	traffic := m.covered(m.traffic, people)
+	each := blend(traffic, usual, newRoomSize, traffic.cost/float64(max(present, 1)))
+	known, newcomers := m.covered(m.cost, people).cost, (float64(people)-traffic.seats)*each
+	return exact(max(min(traffic.cost, traffic.seats*each, known)+newcomers, known+newcomers/2))
 }
 
 // blend returns a person's cost by what is known, and by a guess that counts for some people. Newcomers may be
@@ -85,14 +93,15 @@ func exact(x float64) float64 { return math.Round(x*0x1p16) / 0x1p16 }
 func (p *Placer) Measure(now time.Time, worker uint64, report *clusterpb.LoadReport) {
 	if i, found := p.find(worker); found && p.workers[i].alive() {
 		loads := make(map[string]*clusterpb.RoomLoad, len(report.GetRooms()))
-		rest := share(report.GetLoad())
+		rest := sample{share(report.GetLoad()), share(report.GetTraffic())}
 		for _, r := range report.GetRooms() {
-			loads[r.GetRoom()], rest = r, rest-share(r.GetLoad())
+			loads[r.GetRoom()], rest = r, sample{max(rest.cost-share(r.GetLoad()), 0), max(rest.traffic-share(r.GetTraffic()), 0)}
 		}
 		p.workers[i].reportDue = now.Add(3 * ReportEvery)
-		p.measure(p.workers[i], max(rest, 0), func(r *room) float64 {
-			r.bytesPerSecond = float64(loads[r.name].GetBytesPerSecond())
-			return share(loads[r.name].GetLoad())
+		p.measure(p.workers[i], rest, func(r *room) sample {
+			load := loads[r.name]
+			r.bytesPerSecond = float64(load.GetBytesPerSecond())
+			return sample{share(load.GetLoad()), share(load.GetTraffic())}
 		})
 	}
 }
@@ -102,11 +111,12 @@ func (p *Placer) measureByHeads(w *worker) {
 	load := share(w.Heartbeat.GetLoad())
 	each := load / float64(max(w.participants+w.elsewhere, 1))
 	w.reportDue = p.now.Add(ReportEvery)
-	p.measure(w, load-each*float64(w.participants), func(r *room) float64 { return each * float64(r.Participants) })
+	rest := load - each*float64(w.participants)
+	p.measure(w, sample{rest, rest}, func(r *room) sample { return sample{each * float64(r.Participants), each * float64(r.Participants)} })
 }
 
 // measure takes the load of each of a worker's rooms, and the rest of its load.
-func (p *Placer) measure(w *worker, rest float64, load func(*room) float64) {
+func (p *Placer) measure(w *worker, rest sample, load func(*room) sample) {
 	weight := 1.0
 	if w.wasMeasured {
 		if weight = reportWeight; p.now.Sub(p.stormAt) < recoveryTime {
@@ -114,11 +124,12 @@ func (p *Placer) measure(w *worker, rest float64, load func(*room) float64) {
 		}
 	}
 	w.wasMeasured = true
-	w.rest.add(rest*w.capacity.cost, w.elsewhere, weight)
+	inUnits := func(s sample) sample { return sample{s.cost * w.capacity.cost, s.traffic * w.capacity.cost} }
+	w.rest.add(inUnits(rest), w.elsewhere, weight)
 	for _, r := range w.rooms {
 		if r.previous == nil || p.now.Sub(r.claimed) >= recoveryTime {
 			p.change(r, func() {
-				r.measurement.add(load(r)*w.capacity.cost, int(r.Participants), weight)
+				r.measurement.add(inUnits(load(r)), int(r.Participants), weight)
 				r.opening *= 1 - reportWeight
 			})
 		}
@@ -154,9 +165,9 @@ func (p *Placer) observe(now time.Time, view []Observation) {
 		}
 		people := float64(w.participants + w.elsewhere)
 		if people > 0 {
-			busy = busy.plus(need{people, max(w.measured.cost-idleLoad*w.capacity.cost, 0)})
+			busy = busy.plus(need{people, max(w.traffic-idleLoad*w.capacity.cost, 0)})
 		}
-		if measured, capacity = measured.plus(w.measured), capacity.plus(w.capacity); w.home() {
+		if measured, capacity = measured.plus(need{w.measured.seats, w.traffic}), capacity.plus(w.capacity); w.home() {
 			unseen, homes = unseen.plus(w.soon.minus(need{people, w.now.cost})), homes+1
 		}
 	}
@@ -183,6 +194,6 @@ func (p *Placer) followHeartbeat(w *worker) {
 	}
 	rest := need{float64(w.elsewhere), w.rest.estimate(w.elsewhere, w.elsewhere, p.usualCost)}
 	w.add(w.restDemand, -1)
-	w.restDemand = demand{w.rest.covered(w.elsewhere), rest, rest}
+	w.restDemand = demand{w.rest.covered(w.rest.cost, w.elsewhere), rest, rest, w.rest.covered(w.rest.traffic, w.elsewhere).cost}
 	w.add(w.restDemand, 1)
 }

@@ -277,11 +277,12 @@ func (f *fleet) reportLoads() {
 			}
 			report, load := &reports[owner.id()-1], float32(people)*cmp.Or(shard.costs[name], owner.cost)
 			if report.Load += load; shard == f {
-				report.Rooms = append(report.Rooms, &clusterpb.RoomLoad{Room: name, Load: load, BytesPerSecond: uint64(people) * f.bytesEach})
+				report.Rooms = append(report.Rooms, &clusterpb.RoomLoad{Room: name, Load: load, Traffic: load, BytesPerSecond: uint64(people) * f.bytesEach})
 			}
 		}
 	}
 	for i, m := range f.members {
+		reports[i].Traffic = reports[i].Load
 		reports[i].Load += m.idleLoad
 		if m.load = reports[i].Load; !m.dead && !m.unheard[0] && !m.lastRelease {
 			f.Measure(f.time, m.id(), &reports[i])

@@ -23,10 +23,12 @@ type demand struct {
 	measured need
 	// now adds the people whom no report covers yet, and the seats that were announced. Soon adds those who seem about to come.
 	now, soon need
+	// traffic is that of the people who have been measured.
+	traffic float64
 }
 
 func (d *demand) add(other demand, sign float64) {
-	*d = demand{d.measured.plus(other.measured.times(sign)), d.now.plus(other.now.times(sign)), d.soon.plus(other.soon.times(sign))}
+	*d = demand{d.measured.plus(other.measured.times(sign)), d.now.plus(other.now.times(sign)), d.soon.plus(other.soon.times(sign)), d.traffic + sign*other.traffic}
 }
 
 type room struct {
@@ -93,7 +95,7 @@ func (p *Placer) change(r *room, edit func()) {
 // appraise brings a room's demand up to date.
 func (p *Placer) appraise(r *room) {
 	people := int(r.Participants)
-	r.measured = r.measurement.covered(people)
+	r.measured, r.traffic = r.measurement.covered(r.measurement.cost, people), r.measurement.covered(r.measurement.traffic, people).cost
 	r.now = need{float64(r.seats()), r.measurement.estimate(people, people, p.usualCost)}
 	// A room that is filling is likely to go on, so its newcomers count twice.
 	soon := max(r.seats(), int(max(2*float64(people)-r.measured.seats, r.opening)))

@@ -52,7 +52,10 @@ func (f *fleet) arrive(people, perSecond int, roomOf func(int) string) (in int, 
 			if limits[0].Refuse {
 				break
 			}
-			limitedUntil, rate = f.time.Add(LimitLife), limits[0].PerSecond*float64(len(limits))
+			limitedUntil, rate = f.time.Add(LimitLife), 0
+			for _, limit := range limits {
+				rate += limit.PerSecond
+			}
 		}
 		credit = min(max(credit, 0), 1) + rate*limitEvery.Seconds()
 		for came := min(people, int(f.time.Sub(began).Seconds()*float64(perSecond))); in < came && (credit >= 1 || !f.time.Before(limitedUntil)); in++ {

@@ -26,6 +26,8 @@ func heavyCapacity(loops int, cores, bandwidth float64) uint32 {
 // their time is not enough: they may be more than the cores, and do not do all the work.
 type loadMeter struct {
 	cpu, bandwidth usage.Meter
+	// cores is how many forward media.
+	cores float64
 	// These are the shares in use at the last reading.
 	cpuLoad, bandwidthLoad float32
 	// totals has each owner's traffic as of reportedAt.
@@ -51,7 +53,9 @@ func (m *loadMeter) report(w *Worker) {
 		work[o.Room()] = work[o.Room()].plus(last[o], total)
 	}
 	reports := map[int]*clusterpb.LoadReport{}
+	var traffic float32
 	for _, room := range m.divide(work, elapsed) {
+		traffic += room.GetTraffic()
 		shard := w.Store.For(room.GetRoom())
 		if reports[shard] == nil {
 			reports[shard] = &clusterpb.LoadReport{Load: max(m.cpuLoad, m.bandwidthLoad)}
@@ -59,6 +63,7 @@ func (m *loadMeter) report(w *Worker) {
 		reports[shard].Rooms = append(reports[shard].Rooms, room)
 	}
 	for shard, report := range reports {
+		report.Traffic = traffic
 		w.Store.Send(shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_LoadReport{LoadReport: report}})
 	}
 }
@@ -78,8 +83,8 @@ func (w *Worker) traffic() map[*owner.Owner]plane.Traffic {
 // roomWork is a room's traffic between two reports.
 type roomWork struct{ packets, sentBytes, receivedBytes float32 }
 
-// A packet that is received takes receivedWeight of the CPU time of one that is sent.
-const receivedWeight = 0.6
+// A packet that is received takes receivedWeight of the CPU time of one that is sent. Counted so, a busy core forwards packetsPerCore a second.
+const receivedWeight, packetsPerCore = 0.6, 135_000
 
 func (r roomWork) plus(before, after plane.Traffic) roomWork {
 	r.packets += float32(after.SentPackets-before.SentPackets) + receivedWeight*float32(after.ReceivedPackets-before.ReceivedPackets)
@@ -97,7 +102,11 @@ func (m *loadMeter) divide(rooms map[string]roomWork, elapsed time.Duration) (lo
 	for name, r := range rooms {
 		if r.packets > 0 {
 			load := max(m.cpuLoad*r.packets/packets, m.bandwidthLoad*max(r.sentBytes, r.receivedBytes)/bytes)
-			loads = append(loads, &clusterpb.RoomLoad{Room: name, Load: load, BytesPerSecond: uint64(float64(r.sentBytes) / elapsed.Seconds())})
+			seconds := float64(r.packets) / (packetsPerCore * m.cores)
+			if m.bandwidth.Limit > 0 {
+				seconds = max(seconds, 8*float64(max(r.sentBytes, r.receivedBytes))/m.bandwidth.Limit)
+			}
+			loads = append(loads, &clusterpb.RoomLoad{Room: name, Load: load, Traffic: float32(seconds / elapsed.Seconds()), BytesPerSecond: uint64(float64(r.sentBytes) / elapsed.Seconds())})
 		}
 	}
 	return loads

@@ -31,10 +31,13 @@ func TestALoadIsDividedByWhatIsScarce(t *testing.T) {
 		cpu, bandwidth float32
 		want           map[string]float64
 	}{{0.8, 0, map[string]float64{"voices": 0.6, "video": 0.2}}, {0.1, 0.5, map[string]float64{"voices": 0.1, "video": 0.4}}} {
-		m := loadMeter{cpuLoad: c.cpu, bandwidthLoad: c.bandwidth}
+		m := loadMeter{cores: 2, cpuLoad: c.cpu, bandwidthLoad: c.bandwidth}
+		m.bandwidth.Limit = 480e6
+		traffic := map[string]float64{"voices": 3000.0 / packetsPerCore, "video": 0.04}
 		loads := m.divide(rooms, time.Second/2)
 		for _, l := range loads {
-			if math.Abs(float64(l.GetLoad())-c.want[l.GetRoom()]) > 1e-6 || l.GetBytesPerSecond() != 2*uint64(rooms[l.GetRoom()].sentBytes) {
+			if math.Abs(float64(l.GetLoad())-c.want[l.GetRoom()]) > 1e-6 || math.Abs(float64(l.GetTraffic())-traffic[l.GetRoom()]) > 1e-6 ||
+				l.GetBytesPerSecond() != 2*uint64(rooms[l.GetRoom()].sentBytes) {
 				t.Errorf("%+v: got %v", c, l)
 			}
 		}

@@ -116,6 +116,7 @@ func Run(ctx context.Context, cfg Config) error {
 	heart := &w.heart
 	heart.agent, heart.capacity = agent, uint32(cfg.Capacity)
 	heart.load.cpu.Limit, heart.load.bandwidth.Limit = usage.Cores(), cfg.Bandwidth
+	heart.load.cores = min(float64(cfg.Loops), heart.load.cpu.Limit)
 	heart.heavyCapacity = heavyCapacity(cfg.Loops, heart.load.cpu.Limit, cfg.Bandwidth)
 	w.mu.Lock()
 	stores = shards.Dial(serving, shards.Config{

@@ -584,7 +584,9 @@ type LoadReport struct {
 	// As in a Heartbeat, over all shards.
 	Load float32 `protobuf:"fixed32,1,opt,name=load,proto3" json:"load,omitempty"`
 	// Rooms with no traffic are left out.
-	Rooms         []*RoomLoad `protobuf:"bytes,2,rep,name=rooms,proto3" json:"rooms,omitempty"`
+	Rooms []*RoomLoad `protobuf:"bytes,2,rep,name=rooms,proto3" json:"rooms,omitempty"`
+	// As in a RoomLoad, over all shards.
+	Traffic       float32 `protobuf:"fixed32,3,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -633,6 +635,13 @@ func (x *LoadReport) GetRooms() []*RoomLoad {
 	return nil
 }
 
+func (x *LoadReport) GetTraffic() float32 {
+	if x != nil {
+		return x.Traffic
+	}
+	return 0
+}
+
 type RoomLoad struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Room  string                 `protobuf:"bytes,1,opt,name=room,proto3" json:"room,omitempty"`
@@ -640,8 +649,11 @@ type RoomLoad struct {
 	Load float32 `protobuf:"fixed32,2,opt,name=load,proto3" json:"load,omitempty"`
 	// What it sends, and so what a drain must relay.
 	BytesPerSecond uint64 `protobuf:"varint,3,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The share that its packets or bytes take of what such a worker forwards when it is busy. Unlike the
+	// load, this leaves out handshakes and the cost of small batches, so it can be extrapolated.
+	Traffic       float32 `protobuf:"fixed32,4,opt,name=traffic,proto3" json:"traffic,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RoomLoad) Reset() {
@@ -691,6 +703,13 @@ func (x *RoomLoad) GetLoad() float32 {
 func (x *RoomLoad) GetBytesPerSecond() uint64 {
 	if x != nil {
 		return x.BytesPerSecond
+	}
+	return 0
+}
+
+func (x *RoomLoad) GetTraffic() float32 {
+	if x != nil {
+		return x.Traffic
 	}
 	return 0
 }
@@ -807,15 +826,17 @@ const file_clusterpb_liveness_proto_rawDesc = "" +
 	"\bvalid_ms\x18\x06 \x01(\rR\avalidMs\"3\n" +
 	"\tRoomReach\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x12\n" +
-	"\x04lost\x18\x02 \x03(\rR\x04lost\"Q\n" +
+	"\x04lost\x18\x02 \x03(\rR\x04lost\"k\n" +
 	"\n" +
 	"LoadReport\x12\x12\n" +
 	"\x04load\x18\x01 \x01(\x02R\x04load\x12/\n" +
-	"\x05rooms\x18\x02 \x03(\v2\x19.lantern.cluster.RoomLoadR\x05rooms\"\\\n" +
+	"\x05rooms\x18\x02 \x03(\v2\x19.lantern.cluster.RoomLoadR\x05rooms\x12\x18\n" +
+	"\atraffic\x18\x03 \x01(\x02R\atraffic\"v\n" +
 	"\bRoomLoad\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x12\n" +
 	"\x04load\x18\x02 \x01(\x02R\x04load\x12(\n" +
-	"\x10bytes_per_second\x18\x03 \x01(\x04R\x0ebytesPerSecond\"_\n" +
+	"\x10bytes_per_second\x18\x03 \x01(\x04R\x0ebytesPerSecond\x12\x18\n" +
+	"\atraffic\x18\x04 \x01(\x02R\atraffic\"_\n" +
 	"\x04Full\x12\x19\n" +
 	"\bvalid_ms\x18\x01 \x01(\rR\avalidMs\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\bR\x04wait\x12(\n" +
