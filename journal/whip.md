@@ -75,3 +75,23 @@ keyframe at once, and it makes no other on request. So the worker keeps up to 25
 An encoder cannot be told, so everybody else is: the owner sets the participant's attribute `lantern.problem`. A new field in `Track` would have been
 tidier, but needs a new event in every client. An attribute reaches released clients, the admin API and the meeting page as they are.
 A B slice counts only together with a timestamp that goes back, so that synthetic or encrypted payloads cannot look like one.
+
+Chromium showed 1.6 frames a second of a 30 fps film with B-frames. ffmpeg refuses to send such video itself, so the test sends it through GStreamer.
+The same attribute reports packets that are too large, and an encoder that has kept a viewer waiting 3 s for a keyframe. x264's default interval is over 8 s.
+
+## Repairs without RTX
+
+MediaMTX sends NACKs, and offers no RTX. A packet built again would have another transport-wide sequence number under the same index, which P4 forbids.
+So such a viewer's slot keeps its last 512 datagrams, up to 700 KB, and sends the same bytes again. With 5% of its packets dropped for 15 s, MediaMTX passed on all 450 frames,
+with gaps of at most 262 and 300 ms in two runs. A trial without repairs had frozen it for 2.1 s.
+Its sound then came in bursts up to 1.3 s apart, seemingly because it waits for each missing packet, and it asks for no audio again.
+
+## What was tried by hand
+
+| Trial | Result |
+| --- | --- |
+| ffmpeg 8.0, whose certificates had failed 4 handshakes of 8 | 8 of 8 connected, and the stream survived a kill, though that version sends no ICE checks |
+| Firefox playing from `lantern dev`, through four kills | It played on |
+| The store paused for 100 s | Publishers lost nothing. A talker slot's sound stopped after 80 s, and came back with the store. A DELETE got 202, and took effect afterwards |
+| The only store node restarted | The same player's sound did not come back, since its ceilings were frozen. Its stay now ends before it falls silent |
+| UDP to the relay blocked for 12 s | All five clients went on afterwards |

@@ -298,3 +298,19 @@ func TestANewHistoryOfTheStoreRotatesAPlayerButNotAnEncoder(t *testing.T) {
 		t.Error("an encoder, which receives nothing, has rotated")
 	}
 }
+
+func TestAnEncoderThatKeepsAViewerWaitingForAKeyframeIsNoted(t *testing.T) {
+	for interval, noted := range map[int]bool{200: false, 800: true} {
+		s := newStudio(t)
+		camera, viewer := s.join(0, encoder).publish(signalpb.Codec_CODEC_VP8), s.join(0, player)
+		for i := range 1000 {
+			camera.send(camera.frame(s.ticks(90), uint16(i), i%interval == 0))
+			if s.wait(10 * ms); i == 50 {
+				viewer.watch(0, camera)
+			}
+		}
+		if flaws := camera.member.Quality().Flaws; flaws != (forward.Flaws{RareKeyframes: noted}) {
+			t.Errorf("with a keyframe every %d0 ms: %q", interval, flaws)
+		}
+	}
+}

@@ -3,6 +3,7 @@
 package stock
 
 import (
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -33,6 +34,8 @@ func measure(b *testing.B, fault func(*cluster.Process) error, good func(stream 
 	s, gaps := broadcast(b), map[string][]time.Duration{}
 	s.flows("before the first fault", 3*settled)
 	for b.Loop() {
+		// A fault must not keep step with frames or keyframes.
+		time.Sleep(max(time.Until(s.handedOff.Add(unrelated)), 0) + rand.N(time.Second/2))
 		from := time.Now()
 		owner := s.handOff(fault)
 		s.flows("after the fault", 2*settled)

@@ -10,7 +10,7 @@ import (
 )
 
 // Flaws are the mistakes in an encoder's settings that keep viewers from playing its video.
-type Flaws struct{ BFrames, Oversize bool }
+type Flaws struct{ BFrames, Oversize, RareKeyframes bool }
 
 // String says what is wrong and what to do about it. It is empty if nothing is.
 func (f Flaws) String() string {
@@ -21,6 +21,9 @@ func (f Flaws) String() string {
 	if f.Oversize {
 		all = append(all, fmt.Sprintf("Packets of more than %d bytes are being dropped. Set the sender's packet size to 1200.", MaxDatagram))
 	}
+	if f.RareKeyframes {
+		all = append(all, "Viewers wait too long for a keyframe. Set the encoder's keyframe interval to 1 s.")
+	}
 	return strings.Join(all, " ")
 }
 
@@ -29,6 +32,16 @@ func (l *layer) noteBFrame(p *Packet) {
 	t := &l.timeline
 	if t.index != 0 && p.Index > t.index && int32(p.Timestamp+t.shift.timestamp-t.newest.timestamp) < 0 && codec.BeginsBFrame(p.Payload) {
 		l.track.publisher.quality.Flaws.BFrames = true
+	}
+}
+
+// noteIgnoredRequests comes before a keyframe is asked for again. It is for encoders. A publisher that follows
+// transport-wide feedback answers requests too, so it can only have missed them.
+func (l *layer) noteIgnoredRequests() {
+	const longestWait = 3 * time.Second
+	m := l.track.publisher
+	if m.transport.TransportSequenceExtension == 0 && l.heard-max(l.askedSince, l.track.since) > longestWait {
+		m.quality.Flaws.RareKeyframes = true
 	}
 }
 

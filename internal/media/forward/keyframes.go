@@ -58,6 +58,7 @@ func (l *layer) requestKeyframe(urgent bool, now time.Duration) {
 	if l.asks == 0 {
 		l.askedSince = now
 	}
+	l.noteIgnoredRequests()
 	l.asks++
 	l.asked = now
 	l.track.room.counts.KeyframeRequests++
