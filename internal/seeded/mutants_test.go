@@ -138,6 +138,7 @@ var mutants = []mutant{
 	{"a drain relays until a nomination is answered", TestADrainLosesNothingThoughThePairsToTheStandbyHaveDied, "P6", edits{mutate.True("relay-until-answered")}},
 	{"a late nomination brings no media", TestAStandbyThatStallsBeforeItsTakeoverSendsNoMedia, "P3", edits{mutate.True("late-takeover")}},
 	{"the answer to a late nomination brings none either", TestAStandbyThatStallsBeforeItsTakeoverSendsNoMedia, "P3", edits{mutate.True("answer-after-stall")}},
+	{"a late owner that has the store trusts the answer", TestSomebodyWhoOnlyListensHasMediaAtOnceFromALateOwner, "P6", edits{mutate.False("late-but-current")}},
 	{"clients are told of each new standby", TestAStandbyIsReplaced, "P6", edits{mutate.False("tell-standby")}},
 	{"news of a standby waits for the Assign", TestTheNewsOfAStandbyOvertakesTheAssign, "P6", edits{mutate.Skip("early-standby")}},
 

@@ -104,6 +104,9 @@ func (a *controlledICE) receive(from netip.AddrPort, m *stun.Message) {
 		return
 	}
 	t.send(from, orPanic(stun.Build(m, stun.BindingSuccess, stun.NewShortTermIntegrity(a.passwords[i]))).Raw)
+	if sw := t.c.w.sockets[from].of; sw.shards.Available(0) {
+		delete(sw.left, t) // It hears from the client afresh, and the store is about to revoke its claim.
+	}
 	if value := nominationIn(m); value > a.highest {
 		moved := from != t.target
 		if a.highest, t.target, t.answered = value, from, from == t.checking || from == a.standby; moved {

@@ -217,6 +217,23 @@ func TestAStandbyThatStallsBeforeItsTakeoverSendsNoMedia(t *testing.T) {
 	})
 }
 
+// She sends nothing by herself for seconds, so the answer to the nomination is all that the new owner hears of her.
+func TestSomebodyWhoOnlyListensHasMediaAtOnceFromALateOwner(t *testing.T) {
+	withStandbys(t, func(w *World, r *Room) {
+		listener := r.Visit()
+		w.Run(3 * second)
+		standby := r.Standby()
+		listener.transport.reported = w.Now + 4*second
+		for _, pair := range listener.transport.controlled.pairs {
+			pair.checked = w.Now + 2*second
+		}
+		r.at(claimCommitted, func() { standby.shards.served.stall(500 * ms) })
+		r.Owner().Kill()
+		w.Run(second)
+		r.requireMovedTo(standby)
+	})
+}
+
 // The clients have been told of SSRCs that the log lacks.
 func TestAStandbyTakesOverAtTheEndOfAnOutage(t *testing.T) {
 	scheduleWith(t, 1, ShortBlocks, func(w *World, r *Room) {

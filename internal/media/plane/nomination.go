@@ -81,7 +81,9 @@ func (p *peer) receiveAnswer(d *udp.Datagram) {
 	m := &p.partition.loop.message
 	if p.agent != nil && m.Parse(d.Data) && p.agent.Answered(m, icePath(d.Path()), p.partition.clock, p.sendSTUN) {
 		// A client that has moved on answers an old owner's nomination too, though it does not follow it.
-		if p.obeyAgent(); p.expected > p.partition.stall { //mutant:answer-after-stall
+		// An owner that has the store would have heard by now that it was replaced.
+		current := p.partition.Owner.StoreUp() //mutant:late-but-current
+		if p.obeyAgent(); current || p.expected > p.partition.stall { //mutant:answer-after-stall
 			p.consent(true)
 		}
 	}
