@@ -82,7 +82,7 @@ func (p *peer) receiveAnswer(d *udp.Datagram) {
 	if p.agent != nil && m.Parse(d.Data) && p.agent.Answered(m, icePath(d.Path()), p.partition.clock, p.sendSTUN) {
 		// A client that has moved on answers an old owner's nomination too, though it does not follow it.
 		// An owner that has the store would have heard by now that it was replaced.
-		current := p.partition.Owner.StoreUp() //mutant:late-but-current
+		current := p.partition.Owner.StoreUp()                        //mutant:late-but-current
 		if p.obeyAgent(); current || p.expected > p.partition.stall { //mutant:answer-after-stall
 			p.consent(true)
 		}
