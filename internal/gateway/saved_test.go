@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/cluster/clustertest"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -131,12 +133,21 @@ func TestAStoreThatIsShortOfMemorySaysSoAndKeepsCallsGoing(t *testing.T) {
 	c := clustertest.Start(t, cluster.Config{StoreNodes: 1, Gateways: 1, Workers: 2, Loops: 1, Env: []string{"GOMEMLIMIT=112MiB"}})
 	l := &live{c, t, c.Process("g1").URL()}
 	ada, bob := l.enter("call", "ada"), l.enter("call", "bob")
+	// On a slow machine, filling the store takes longer than a client may be silent.
+	keepAlive := func() {
+		for _, c := range []*caller{ada, bob} {
+			c.send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Ping{Ping: &signalpb.Ping{}}})
+			c.until(func(m *signalpb.ServerMessage) bool { return m.GetPong() != nil })
+		}
+	}
+	everySecond := rate.Sometimes{Interval: time.Second}
 	admin := l.sign(token.Claims{AllRooms: true, Grants: token.Grants{Admin: true}})
 	bulk, status, answer := fmt.Sprintf(`{"text": %q}`, strings.Repeat("x", 16_000)), http.StatusOK, ""
 	for i := range 8 {
 		l.api(http.StatusOK, "POST /v1/rooms", fmt.Sprintf(`{"name": "chat%d"}`, i))
 	}
 	for i := 0; i < 5000 && status == http.StatusOK; i++ {
+		everySecond.Do(keepAlive)
 		status, answer = l.curl(admin, fmt.Sprintf("POST /v1/rooms/chat%d/messages", i%8), bulk)
 	}
 	if status != http.StatusServiceUnavailable || !strings.Contains(answer, "short of memory") {
@@ -145,6 +156,7 @@ func TestAStoreThatIsShortOfMemorySaysSoAndKeepsCallsGoing(t *testing.T) {
 	// Each new room brings a sender who has yet to be heavy.
 	status = http.StatusOK
 	for i := 0; i < 1000 && status == http.StatusOK; i++ {
+		everySecond.Do(keepAlive)
 		status, answer = l.curl(admin, "POST /v1/rooms", fmt.Sprintf(`{"name": "more%d", "temporary": true, "metadata": %q}`, i, strings.Repeat("x", 16_000)))
 	}
 	if status != http.StatusServiceUnavailable || !strings.Contains(answer, "short of memory") {
@@ -157,6 +169,7 @@ func TestAStoreThatIsShortOfMemorySaysSoAndKeepsCallsGoing(t *testing.T) {
 	// So does each newcomer to a running meeting, until the store takes none.
 	message := &signalpb.Change{Kind: &signalpb.Change_Message{Message: &signalpb.AppMessage{Data: make([]byte, 16_000)}}}
 	for i := 0; ; i++ {
+		everySecond.Do(keepAlive)
 		visitor := l.dial()
 		visitor.join(l.sign(token.Claims{Room: fmt.Sprint("chat", i%8), Identity: fmt.Sprint(i), Grants: token.Grants{Subscribe: true}}), false)
 		first := visitor.next()
