@@ -10,8 +10,8 @@ const rig = useRig();
 let present: Participant[] = [];
 let rooms = 0;
 
-async function join(engine: Engine, name: string, link?: Link): Promise<Participant> {
-  const participant = await Participant.join(rig, engine, `room ${rooms}`, name, { link });
+async function join(engine: Engine, name: string, link?: Link, prepare?: () => void): Promise<Participant> {
+  const participant = await Participant.join(rig, engine, `room ${rooms}`, name, { link, prepare });
   present.push(participant);
   return participant;
 }
@@ -31,14 +31,24 @@ afterEach(async ({ task }) => {
   expect(errors.flat()).toEqual([]);
 });
 
+/** Runs in the page. Time all but stands still for the SDK's web worker, so to it every keyframe has only just been sent. */
+function slowGateClock(): void {
+  const slow = "{ const now = performance.now.bind(performance); performance.now = () => now() / 1000; }";
+  globalThis.Blob = class extends Blob {
+    constructor(parts: BlobPart[] = [], options?: BlobPropertyBag) {
+      super(options?.type === "text/javascript" ? [slow, ...parts] : parts, options);
+    }
+  };
+}
+
 describe.each([
   ["chromium", "firefox"],
   ["firefox", "chromium"],
 ] as const)("%s, with %s", (engine, other) => {
-  test("after a kill, a camera sends a keyframe without being asked", async () => {
+  test("after a kill, a camera that has just sent a keyframe sends another unasked", async () => {
     // The delay shows up a keyframe that leaves before the browser has moved to the successor.
     const link = Object.assign(openLink(), { delayMs: 80 });
-    const [ada, bob] = await Promise.all([join(engine, "ada", link), join(other, "bob")]);
+    const [ada, bob] = await Promise.all([join(engine, "ada", link, slowGateClock), join(other, "bob")]);
     await ada.page.evaluate((camera) => probe.film(camera), { width: 320, fps: 15 });
     await bob.sees("ada camera");
     const keyframeRequest = 206;
