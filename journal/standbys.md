@@ -135,3 +135,35 @@ Running it found more:
 | Workers' CPU, s | 174; 173; 183 | 174; 170; 166 |
 
 The simulated browser follows a nomination at once. Real ones sent their next packet to the successor 1 to 20 ms after it reached them, which is the spacing of their audio.
+Of the 145 ms, 80 are the verdict, 40 the way to the client, and 25 the successor's start of 150 rooms. The target of 210 / 320 is missed: the first frame comes at 237, which is one more round trip,
+and on these lossy links about 900 tracks still waited for a keyframe.
+
+**Real browsers** (`sdk/js/test/standby.measure.ts`): Chromium publishes 720p to one viewer, both 80 ms away. Cells are median / 95th percentile / longest in ms. These ran in turns on an idle 32-core machine,
+at 7cf670fa and bd018cc4, so "after" has the fetch of missed media too.
+
+| Fault | Trials | Chromium video | Chromium audio | Firefox video | Firefox audio |
+| --- | --- | --- | --- | --- | --- |
+| Kill, before | 27 | 314 / 366 / 368 | 270 / 314 / 319 | 320 / 373 / 395 | 219 / 257 / 269 |
+| Kill, after | 27 | 134 / 203 / 218 | 34 / 90 / 120 | 78 / 240 / 252 | 123 / 133 / 133 |
+| Pause, before | 27 | 368 / 434 / 435 | 340 / 410 / 414 | 389 / 432 / 435 | 235 / 284 / 308 |
+| Pause, after | 27 | 164 / 220 / 251 | 71 / 100 / 120 | 154 / 260 / 261 | 179 / 207 / 228 |
+
+The medians flatter. Fetched media deepens the jitter buffer, and the next fault came 4 s later. The first kill of each call had a median video gap of 167 in Chromium and 145 in Firefox. No pause was a first fault.
+
+The standby's own part is from one build (about 728622d1), with and without it, on four cores of a busy machine, where video had gaps of 110 to 135 with no fault. Cells are medians of 12, video / audio.
+
+| | Chromium, restart | Chromium, standby | Firefox, restart | Firefox, standby |
+| --- | --- | --- | --- | --- |
+| Kill | 410 / 339 | 150 / 57 | 345 / 294 | 135 / 135 |
+| Pause | 543 / 300 | 199 / 80 | 552 / 416 | 166 / 179 |
+
+## What it costs
+
+| | Without | With |
+| --- | --- | --- |
+| Chromium's ICE checks, both ways, over one minute | 0.76 kbit/s | 1.86 |
+| Firefox's | 0.38 | 0.59 |
+| The standby's table, for each client (`BenchmarkStandBy`) | | 570 bytes |
+| Making a nomination (`BenchmarkNominate`) | | 1 µs |
+
+Chromium checks each of its pairs every 2.5 s, and a page cannot slow that.

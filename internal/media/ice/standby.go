@@ -10,7 +10,7 @@ import (
 const (
 	// StandbyTick is how often a Standby needs a Tick.
 	StandbyTick = 100 * time.Millisecond
-	// maxStandbys bounds a Standby to about 30 MB. It is several times the people that any worker can take.
+	// maxStandbys bounds a Standby to about 40 MB. It is several times the people that any worker can take.
 	maxStandbys = 1 << 16
 	// maxPerPerson keeps somebody who makes transport after transport from filling it.
 	maxPerPerson = 8
