@@ -22,6 +22,9 @@ type door struct {
 	net.Listener
 	ctx context.Context
 
+	// proven has a *visitor for each address that has shown credentials.
+	proven sync.Map
+
 	mu sync.Mutex
 	// unproven has *visitor, oldest first.
 	unproven  list.List
@@ -70,6 +73,7 @@ func (d *door) enter(conn net.Conn) net.Conn {
 	unwatch := context.AfterFunc(d.ctx, func() { _ = conn.Close() })
 	v.release = sync.OnceFunc(func() {
 		unwatch()
+		d.proven.CompareAndDelete(conn.RemoteAddr().String(), v)
 		connections.Dec()
 	})
 	time.AfterFunc(proofTimeout, func() {
@@ -96,7 +100,14 @@ func (d *door) prove(address net.Addr) {
 	defer d.mu.Unlock()
 	if place := d.byAddress[address.String()]; place != nil {
 		delete(d.byAddress, address.String())
-		d.unproven.Remove(place)
+		d.proven.Store(address.String(), d.unproven.Remove(place))
+	}
+}
+
+// dismiss closes the proven connection from an address, once it has had time for a last answer.
+func (d *door) dismiss(address net.Addr) {
+	if v, found := d.proven.Load(address.String()); found {
+		time.AfterFunc(time.Second, func() { _ = v.(*visitor).Close() })
 	}
 }
 

@@ -169,6 +169,8 @@ func TestIdleStrangersMakeWayAndClientsStay(t *testing.T) {
 			t.Errorf("connection %d is closed: %v", i, got)
 		}
 	}
+	d.dismiss(conns[0].RemoteAddr())
+	eventually(t, "a client that was dismissed is gone", func() bool { return closed(conns[0].closed) })
 }
 
 func FuzzReadFrame(f *testing.F) {

@@ -48,6 +48,7 @@ func (r *relay) serveTURN(ctx context.Context, d *door) error {
 		AuthHandler:         turn.LongTermTURNRESTAuthHandler(string(r.TURN.Secret), silent.NewLogger("turn")),
 		EventHandler: turn.EventHandler{
 			OnAllocationCreated: func(client, _ net.Addr, _, _, _ string, _ net.Addr, _ int) { d.prove(client) },
+			OnAllocationDeleted: func(client, _ net.Addr, _, _, _ string) { d.dismiss(client) },
 		},
 		ListenerConfigs: []turn.ListenerConfig{{
 			Listener:              tls.NewListener(d, r.TURN.TLS),

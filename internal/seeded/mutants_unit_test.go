@@ -29,6 +29,10 @@ var unitMutants = []struct {
 	{"a report takes no index of a rotated control slot", "media", "TestAPlayersSenderReportsComeAloneAndNeverShareAnIndex", edits{mutate.Value("report-index", "s.unused")}},
 	{"standard clients wait for the upgrade", "room", "TestStandardClientsWaitForTheUpgrade", edits{mutate.False("standard-clients")}},
 
+	// Relays.
+	{"a drain's successor waits for the relay", "media/plane", "TestADrainsSuccessorKeepsItsPacketsUntilARelayAnswers", edits{mutate.False("keep-for-relay")}},
+	{"only fresh media moves a relayed client", "media/plane", "TestACheckMovesARelayedClientOnlyUntilItHasSentMedia", edits{mutate.True("fresh-address")}},
+
 	// Resuming media.
 	{"only a client that can resend safely is asked", "media", "TestNothingIsFetchedFromAClientThatDoesNotResume", edits{mutate.Value("fetch-only-if-safe", "true")}},
 	{"only an open track is fetched", "media", "TestOnlyWhatWasAskedForIsTakenFromBeforeATakeover", edits{mutate.False("fetch-only-if-open")}},

@@ -85,7 +85,7 @@ func (p *peer) checkedThrough(header tunnel.Header, relay udp.Path, packet []byt
 	if !m.Parse(packet) || !m.IsCheck() || m.Controlled() || m.ID != p.handle.Transport.ID || !m.Verify(p.handle.passwords...) {
 		return
 	}
-	nominated, silent := m.Contains(stun.AttrUseCandidate), p.mediaAt == 0 && p.rank == 0
+	nominated, silent := m.Contains(stun.AttrUseCandidate), p.rank == 0 && p.mediaAt == 0 //mutant:fresh-address
 	// The answer goes first, since a client takes nothing before it.
 	p.queue(relay, append(header.Append(p.Buffer()), m.Answer(header.Client.Address)...))
 	if !p.handle.Reached() || header.Client == p.tunnel.header.Client || nominated && silent {
@@ -126,7 +126,7 @@ func (p *peer) keep(datagram []byte) bool {
 	if t.keptSince == 0 {
 		t.keptSince = now
 	}
-	if now-t.keptSince < seekLimit {
+	if now-t.keptSince < seekLimit { //mutant:keep-for-relay
 		t.kept = append(t.kept, bytes.Clone(datagram))
 		return true
 	}

@@ -1,0 +1,124 @@
+package plane
+
+import (
+	"bytes"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/pion/stun/v4"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/internal/media/ice"
+	"github.com/lanternwork/lantern/internal/relay/announce"
+	"github.com/lanternwork/lantern/internal/relay/tunnel"
+	"github.com/lanternwork/lantern/internal/udp"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+)
+
+// drainedTunnel is the successor of a drain, with one relayed client that no relay has answered for.
+type drainedTunnel struct {
+	stubSocket
+	loop *Loop
+	peer *peer
+	now  time.Duration
+	// These have what went to the port, and to the old owner.
+	sent, passedBack [][]byte
+}
+
+func (d *drainedTunnel) Queue(_ udp.Path, datagram []byte) {
+	d.sent = append(d.sent, bytes.Clone(datagram))
+}
+
+func (d *drainedTunnel) Send(m proto.Message) {
+	for _, datagram := range m.(*clusterpb.Handoff).GetRelay().Datagrams {
+		d.passedBack = append(d.passedBack, datagram.Data)
+	}
+}
+
+func newDrainedTunnel() *drainedTunnel {
+	d := &drainedTunnel{now: time.Hour}
+	plane := New(func() time.Duration { return d.now }, nil, testKeys{})
+	plane.UseRelays(announce.Config{Pools: []announce.Pool{{}}})
+	d.loop = addLoop(plane, d)
+	room, part := bareRoom(plane)
+	h := &Peer{Transport: newTransport()}
+	h.Transport.Relayed, h.ufrag = true, h.Transport.ID.Ufrag(0)
+	h.passwords = ice.Passwords(testKeys{}, h.ufrag)
+	part.open(h)
+	d.peer, part.toPrevious.link = part.peers[0], d
+	room.Start()
+	plane.directory.addTransport(h.Transport.ID, part)
+	room.Nominate(Takeover{})
+	d.loop.Pass()
+	return d
+}
+
+type say string
+
+func (s say) apply(part *partition) { part.peers[0].sendCopy([]byte(s)) }
+
+func (d *drainedTunnel) say(text say) {
+	d.peer.partition.post(text)
+	d.loop.Pass()
+}
+
+func (d *drainedTunnel) receive(datagram []byte) {
+	d.now += time.Millisecond
+	d.input = []udp.Datagram{{Data: datagram, From: netip.MustParseAddrPort("10.0.0.1:7301")}}
+	d.loop.Pass()
+}
+
+func (d *drainedTunnel) header() []byte {
+	return tunnel.Header{Flow: d.peer.tunnel.flow.ID, Client: tunnel.Client{Address: netip.MustParseAddrPort("192.0.2.1:1")}}.Append(nil)
+}
+
+func TestADrainsSuccessorKeepsItsPacketsUntilARelayAnswers(t *testing.T) {
+	d := newDrainedTunnel()
+	d.say("one")
+	d.receive(d.header())
+	d.say("two")
+	if got, want := string(bytes.Join(d.sent, nil)), string(d.header())+"one"+string(d.header())+"two"; got != want {
+		t.Errorf("the relay got %q, want %q", got, want)
+	}
+}
+
+func TestAClientThatNoRelayHasIsReachedThroughTheOldOwner(t *testing.T) {
+	d := newDrainedTunnel()
+	d.say("one")
+	d.now += seekLimit
+	if d.say("two"); string(bytes.Join(d.passedBack, nil)) != "onetwo" {
+		t.Errorf("the old owner got %q", d.passedBack)
+	}
+}
+
+func TestARelayedTransportTakesOnlyItsOwnFlow(t *testing.T) {
+	d := newDrainedTunnel()
+	h, guessed := d.peer.handle, d.header()
+	check := stun.MustBuild(stun.BindingRequest, stun.NewUsername(h.ufrag+":x"), stun.NewShortTermIntegrity(h.passwords[0])).Raw
+	guessed[1]++
+	for _, datagram := range [][]byte{check, guessed, append(guessed, check...)} {
+		if d.receive(datagram); h.Reached() || len(d.sent) > 0 {
+			t.Fatalf("%x was taken", datagram)
+		}
+	}
+	if d.receive(append(d.header(), check...)); !h.Reached() || len(d.sent) != 1 {
+		t.Errorf("its own check got %d answers", len(d.sent))
+	}
+}
+
+func TestACheckMovesARelayedClientOnlyUntilItHasSentMedia(t *testing.T) {
+	d := newDrainedTunnel()
+	h := d.peer.handle
+	nomination := stun.MustBuild(stun.BindingRequest, stun.NewUsername(h.ufrag+":x"),
+		stun.RawAttribute{Type: stun.AttrUseCandidate}, stun.NewShortTermIntegrity(h.passwords[0])).Raw
+	for i, want := range []uint16{1, 2, 2} {
+		header := d.header()
+		if header[tunnel.HeaderSize-1] += byte(i); i == 2 {
+			d.peer.mediaAt = d.now
+		}
+		if d.receive(append(header, nomination...)); d.peer.address().Port() != want {
+			t.Errorf("after a nomination from port %d, media goes to %v", i+1, d.peer.address())
+		}
+	}
+}
