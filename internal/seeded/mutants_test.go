@@ -139,6 +139,9 @@ var mutants = []mutant{
 	{"a late nomination brings no media", TestAStandbyThatStallsBeforeItsTakeoverSendsNoMedia, "P3", edits{mutate.True("late-takeover")}},
 	{"the answer to a late nomination brings none either", TestAStandbyThatStallsBeforeItsTakeoverSendsNoMedia, "P3", edits{mutate.True("answer-after-stall")}},
 	{"a late owner that has the store trusts the answer", TestSomebodyWhoOnlyListensHasMediaAtOnceFromALateOwner, "P6", edits{mutate.False("late-but-current")}},
+	{"the first flight shuts an old owner out of the talker slots", TestTheFirstFlightShutsAnOldOwnerOutOfTheTalkerSlots, "P5", edits{mutate.False("probe-talkers")}},
+	{"a publisher who moves late is asked for a keyframe afresh", TestAPublisherWhoIsNominatedLateIsSeenAtOnce, "P6", edits{mutate.False("ask-on-arrival")}},
+	{"a client whose checks arrive has reached its worker", TestClientsWhoHearNothingDoNotHaveAFreshWorkerFailed, "P6", edits{mutate.True("checks-arrive")}},
 	{"clients are told of each new standby", TestAStandbyIsReplaced, "P6", edits{mutate.False("tell-standby")}},
 	{"news of a standby waits for the Assign", TestTheNewsOfAStandbyOvertakesTheAssign, "P6", edits{mutate.Skip("early-standby")}},
 

@@ -3,10 +3,12 @@
 package seeded
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/internal/media/speaker"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
@@ -147,6 +149,58 @@ func TestANominationThatIsLostIsRepeated(t *testing.T) {
 		w.Run(800 * ms)
 		r.requireMovedTo(standby)
 	})
+}
+
+// She gets the successor's requests for keyframes all along, and sends those to the old owner.
+func TestAPublisherWhoIsNominatedLateIsSeenAtOnce(t *testing.T) {
+	for _, wait := range []time.Duration{2 * second, 2500 * ms, 3 * second, 3500 * ms, 4 * second} {
+		t.Run(wait.String(), func(t *testing.T) {
+			withStandbys(t, func(w *World, r *Room) {
+				standby, late := r.Standby(), r.Clients[0].transport
+				r.cutSignalling(7 * second)
+				r.trouble(w.Now + 6*second)
+				late.ignoresSTUN = true
+				r.Owner().Kill()
+				w.Run(wait)
+				keyframes := w.Seen["keyframes"]
+				w.Until(func() bool { return w.Seen["keyframes"] > keyframes })
+				late.ignoresSTUN = false
+				late.checking = netip.MustParseAddrPort(standby.Plane.Addresses()[0])
+				late.controlled.restart()
+				w.Until(func() bool { return w.sockets[late.target].of == standby })
+				w.Run(450 * ms) // She makes one keyframe in 300 ms at most.
+				r.requireMovedTo(standby)
+			})
+		})
+	}
+}
+
+func TestTheFirstFlightShutsAnOldOwnerOutOfTheTalkerSlots(t *testing.T) {
+	withStandbys(t, func(w *World, r *Room) {
+		old := r.Owner()
+		r.cutSignalling(3 * second)
+		old.Isolate(3 * second)
+		w.Until(func() bool { return r.Owner() != old })
+		w.Run(50 * ms)
+		for _, c := range r.Clients {
+			for _, ssrc := range c.transport.route.Ssrcs[:speaker.TalkerSlots] {
+				s := c.transport.streams[ssrc]
+				w.Require(s != nil && s.highest > uint64(index.DefaultSettings().FirstIndex)+uint64(index.DefaultSettings().Guard), "P5", "%s would still play the old owner's sound on SSRC %d", c.name, ssrc)
+			}
+		}
+	})
+}
+
+func TestClientsWhoHearNothingDoNotHaveAFreshWorkerFailed(t *testing.T) {
+	withStandbys(t, func(w *World, r *Room) {
+		standby := r.Standby()
+		for _, c := range r.Clients[:2] {
+			c.Deafen(5 * second)
+		}
+		r.Owner().Stopping.Store(true)
+		w.Run(4 * second)
+		w.Require(r.Owner() == standby && standby.Census.Reachable() == nil, "P6", "the worker is taken to be out of reach")
+	}, "CAUSE_DRAINED")
 }
 
 func TestADrainThroughTheStandbyNeedsNoGatewayAndBarelyARelay(t *testing.T) {

@@ -98,8 +98,8 @@ type simTransport struct {
 	// target is where media goes, and checking where the route points.
 	target, checking netip.AddrPort
 	answered, keyed  bool
-	// deaf drops all that comes.
-	deaf bool
+	// deaf drops all that comes, and ignoresSTUN just that.
+	deaf, ignoresSTUN bool
 	// cutOffFrom is a worker that no datagram passes to or from, or nil.
 	cutOffFrom        *Worker
 	checked, reported time.Duration
@@ -284,6 +284,9 @@ func (t *simTransport) wire(from *simSocket, datagram []byte) {
 }
 
 func (t *simTransport) receiveSTUN(from netip.AddrPort, m *stun.Message) {
+	if t.ignoresSTUN {
+		return
+	}
 	if t.controlled != nil {
 		t.controlled.receive(from, m)
 	} else if !t.answered && stun.NewShortTermIntegrity(t.route.IcePassword).Check(m) == nil {

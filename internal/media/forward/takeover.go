@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/media/feedback"
+	"github.com/lanternwork/lantern/internal/media/speaker"
 )
 
 const (
@@ -20,7 +21,7 @@ type prober struct {
 	left   int
 }
 
-// start is part of a takeover's first flight. The probes wait for the member's first report,
+// start is part of a takeover's first flight. Most probes wait for the member's first report,
 // since they are ten packets for each member, and would hold up everybody else's media.
 func (pr *prober) start(now time.Duration) {
 	m := pr.member
@@ -30,6 +31,12 @@ func (pr *prober) start(now time.Duration) {
 	}
 	m.out.sendControl(feedback.AppendReceiverReport(m.out.path.Buffer(), 0, nil))
 	m.fetcher.start(now)
+	// An old owner that still runs may have another talker in a slot, with later timestamps than this owner's first.
+	for number := range speaker.TalkerSlots {
+		if s := m.slots.talker(number); s.indexes.Media().Jumped() && s.playing() == nil { //mutant:probe-talkers
+			s.pad(false, probePadding, now)
+		}
+	}
 }
 
 // probe sends on the silent streams. That moves the receiver's replay windows past the old owner, which may still be sending.
@@ -42,6 +49,19 @@ func (pr *prober) probe(now time.Duration) {
 		}
 		if s.indexes.RTX().Jumped() {
 			s.pad(true, probePadding, now)
+		}
+	}
+}
+
+// Arrive notes that the member has begun to send to this owner. If that took long, the keyframes
+// that it was asked for meanwhile went to the last one, so they are asked for afresh.
+func (m *Member) Arrive(now time.Duration) {
+	for _, t := range m.sources.tracks {
+		for _, l := range t.layers {
+			if l.asks > 0 && now-l.askedSince > eagerSpan { //mutant:ask-on-arrival
+				l.asks, t.awaited, t.lookAfter = 0, now, 0
+				t.wait()
+			}
 		}
 	}
 }

@@ -122,6 +122,9 @@ func (p *peer) reach(path udp.Path) {
 	} else if told != 0 && (p.tunnel == nil || p.member == nil) { // A relay answers for a client that it has already.
 		p.roundTrip = now - told
 	}
+	if p.member != nil && !part.cut {
+		p.member.Arrive(now)
+	}
 	if p.member != nil && p.roundTrip != 0 {
 		p.member.GuessRoundTrip(p.roundTrip)
 		resumeSeconds.Observe(p.roundTrip.Seconds())

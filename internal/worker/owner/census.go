@@ -83,7 +83,10 @@ func (o *Owner) countPerson(h *headcount, p *person, now time.Duration) {
 		p.reached = true
 		o.host.Census.reached.Add(1)
 	case len(p.sessions) > 0:
-		if now-p.routed > ReachPatience && p.relayed && p.peer.LastHeard() > p.routed+ReachPatience/2 {
+		// A client whose checks arrive has found this worker, even if it answers no nomination.
+		_, checked := p.peer.Checks()
+		if checked == 0 && //mutant:checks-arrive
+			now-p.routed > ReachPatience && p.relayed && p.peer.LastHeard() > p.routed+ReachPatience/2 {
 			h.stranded++
 		}
 	}
