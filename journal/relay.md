@@ -68,6 +68,19 @@ The first version was within the target, so nothing was tuned. At a twentieth of
 Now each loop sends from a port of its own, and the worker answers there. A filter that steers by flow id would have kept one port, but on one machine it sees only the first packet of a segmented send, and would reorder the others.
 The price is that a NAT between relays and workers needs `--loops 1`.
 
+The 11 long gaps in one run with four loops are unexplained. That run's machine was the most disturbed of the three. At the time, every change of the table also had one thread empty all loops' sockets while they waited.
+Now only a takeover does that, on all cores, and once for all announcements that wait. That change has not been measured at full size.
+
+## Faults
+
+`scenarios/relayed.yaml`, with 85 people on three cores and loopback. The longest gaps in two runs, in ms:
+
+| A worker's kill | Pause | Drain | A relay's kill | Upgrade |
+| --- | --- | --- | --- | --- |
+| 69, 67 | 155, 134 | 82, 42 | 347, 379 | 59, 50 |
+
+A relay's kill costs a listener the 300 ms after which its client sends a check. With both relays down for 8 s, no worker was failed, but the clients' complaints moved the 14 rooms 20 times.
+
 ## No UDP
 
 A transport is either direct or relayed, and a client changes over with the `reconnect` that it already had.
