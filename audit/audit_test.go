@@ -97,6 +97,25 @@ var doctorings = []struct {
 	{"a successor's timestamps go back", judge.Clocks, func(d doctor) {
 		d.forge(func(h *rtp.Header) { h.CSRC[0]++; h.SequenceNumber += 20000; h.Timestamp -= 90000 })
 	}},
+	{"sound is played twice", judge.Media, func(d doctor) {
+		d.tapes(func(e record.Entry) []record.Entry {
+			if e.Kind == record.GotFrame && !record.ParseStamp(e.Data[record.DeliverySize:]).Video {
+				return []record.Entry{e, e}
+			}
+			return []record.Entry{e}
+		})
+	}},
+	{"what is played after a crash is stamped earlier", judge.Clocks, func(d doctor) {
+		kill := d.fault(record.Worker, record.Kill).From
+		d.tapes(func(e record.Entry) []record.Entry {
+			if e.Kind == record.GotFrame && e.At > kill {
+				said := record.ParseDelivery(e.Data)
+				said.Timestamp -= 200_000
+				e.Data = append(said.Append(nil), e.Data[record.DeliverySize:]...)
+			}
+			return []record.Entry{e}
+		})
+	}},
 	{"a crash takes over 2 s", judge.Recovery, func(d doctor) { d.silence(d.fault(record.Worker, record.Kill).From, 2100*ms) }},
 	{"a drain takes 250 ms", judge.Drain, func(d doctor) { d.silence(d.fault(record.Worker, record.Drain).From, 250*ms) }},
 	{"a healthy room stops for 250 ms", judge.Bystander, func(d doctor) { d.silence(d.calm(), 250*ms) }},

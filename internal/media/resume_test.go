@@ -307,3 +307,20 @@ func TestANewcomerIsSentNothingFromBeforeSheCame(t *testing.T) {
 		t.Errorf("she was sent %d packets, or one from before %d", len(packets), next)
 	}
 }
+
+func TestAResumedSlotStartsFromNoKeyframeOlderThanWhatItHasSent(t *testing.T) {
+	p, viewer := audience(t, resumes)
+	p.outlive(80 * ms)
+	p.run(40 * ms)
+	p.keyframe = true
+	p.run(100 * ms)
+	before := viewer.from(p.camera)
+	viewer.watch(0, nil)
+	viewer.watch(0, p.camera)
+	p.run(300 * ms)
+	p.keyframe = true
+	p.run(40 * ms)
+	if next := viewer.from(p.camera)[len(before)]; sourceOf(next) <= sourceOf(before[len(before)-1]) {
+		t.Errorf("packet %d follows packet %d", sourceOf(next), sourceOf(before[len(before)-1]))
+	}
+}

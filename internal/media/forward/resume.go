@@ -171,7 +171,9 @@ func (s *slot) resumeVideo(now time.Duration) (waits bool) {
 	}
 	s.resume(g, first, now)
 	// A browser asks for a keyframe at any long jump. As if one had just been sent, that request is not heeded.
-	s.keyAt, s.stuck = now, from.lossy
+	s.keyAt = now
+	// Feedback cannot wait for the end of a screen's large frame, so its publisher may have forgotten the start.
+	s.stuck = from.lossy || t.screen() && !first.info.Start
 	return false
 }
 

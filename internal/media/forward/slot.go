@@ -172,7 +172,12 @@ func (s *slot) keyframe(l *layer, liveOnly bool, now time.Duration) *Packet {
 	if s.abandoned && l == s.keyLayer && l.key == s.keyIndex {
 		return nil
 	}
-	return l.keyframe(liveOnly, l.track.freshAt(now))
+	key := l.keyframe(liveOnly, l.track.freshAt(now))
+	// After a fetch the layers are far out of step, so one that has only just come may be older than what the viewer has played.
+	if key != nil && s.resumed && s.mapping.track == key.Track && s.rate.between(s.rate.ticks(key.Captured+s.skew), s.timestamp) > shortestFrame {
+		return nil
+	}
+	return key
 }
 
 // catchUp sends what the open segment's layer captured before a time.

@@ -513,7 +513,7 @@ func away(s *stage, recovery time.Duration) {
 
 func TestPlantedBugs(t *testing.T) {
 	planted := map[check.Kind]bool{}
-	for _, p := range slices.Concat(logPlots, meetingPlots, storePlots, wirePlots, mediaPlots, recoveryPlots, firstPicturePlots) {
+	for _, p := range slices.Concat(logPlots, meetingPlots, storePlots, wirePlots, mediaPlots, playedPlots, recoveryPlots, firstPicturePlots) {
 		for _, kind := range p.want {
 			planted[kind] = true
 		}

@@ -1,7 +1,7 @@
 import type { Participant } from "./participant.js";
 
 /** Runs in the page. It publishes an IVF file in a loop, through a canvas, since Firefox slows a video element down. */
-export async function publishFilm(base64: string): Promise<void> {
+export async function publishFilm(base64: string, width = 1280): Promise<void> {
   const film = await (await fetch(`data:;base64,${base64}`)).arrayBuffer();
   const [fileHeader, frameHeader, frames] = [32, 12, [] as Uint8Array[]];
   for (let at = fileHeader; at < film.byteLength; ) {
@@ -9,12 +9,12 @@ export async function publishFilm(base64: string): Promise<void> {
     frames.push(new Uint8Array(film, at + frameHeader, size));
     at += frameHeader + size;
   }
-  const canvas = Object.assign(document.createElement("canvas"), { width: 1280, height: 720 });
+  const canvas = Object.assign(document.createElement("canvas"), { width, height: (width * 9) / 16 });
   const pen = canvas.getContext("2d", { alpha: false });
   probe.canvases.push(canvas);
   const decoder = new VideoDecoder({
     output(frame) {
-      pen?.drawImage(frame, 0, 0);
+      pen?.drawImage(frame, 0, 0, canvas.width, canvas.height);
       frame.close();
     },
     error: reportError,

@@ -1,4 +1,5 @@
-// What a crash costs two browsers that are 80 ms from their worker. TRIALS sets the number of each fault, and WIDTH the cameras'.
+// What a crash costs two browsers that are 80 ms from their worker. Each case makes CALLS calls, with TRIALS faults in each.
+// A jitter buffer stays deep after a crash, so only a call's first fault shows what people would hear.
 import { expect, onTestFinished, test } from "vitest";
 import { unrelatedMs } from "../page/dev.js";
 import { Gaps } from "./gaps.js";
@@ -9,14 +10,14 @@ import { Uplink } from "./uplink.js";
 
 const rig = useRig();
 const trials = Number(process.env.TRIALS ?? 10);
-const width = Number(process.env.WIDTH ?? 640);
+const repeats = Number(process.env.CALLS ?? 1) - 1;
 
 test.each([
   { name: "resuming after a kill", fault: "kill", bufferMs: 0, loss: 0 },
   { name: "resuming after a pause", fault: "pause", bufferMs: 0, loss: 0 },
   { name: "resuming with a deep buffer", fault: "pause", bufferMs: 250, loss: 0 },
   { name: "resuming with 2% lost", fault: "pause", bufferMs: 0, loss: 0.02 },
-] as const)("$name", async ({ name, fault, bufferMs, loss }) => {
+] as const)("$name", { repeats }, async ({ name, fault, bufferMs, loss }) => {
   const uplinks: Uplink[] = [];
   const call = await Promise.all(
     (["chromium", "firefox"] as const).map(async (engine) => {
@@ -33,7 +34,7 @@ test.each([
       return Participant.join(rig, engine, name, engine, { link, url, bufferMs });
     }),
   );
-  await Promise.all(call.map((each) => each.publish({ width, fps: 30, busy: true })));
+  await Promise.all(call.map((each) => each.publish({ width: 640, fps: 30, busy: true })));
   await sleep(8000);
   const rows = call.map((viewer) => ({ gaps: new Gaps(viewer), concealed: [] as number[] }));
   const began = Date.now();
