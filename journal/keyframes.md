@@ -23,7 +23,7 @@ It saves few keyframes. What it removes is the tail, which without it is over th
 ## After a crash
 
 A successor's cache is empty, and the keyframe that set off the throttle went to the dead worker. Three cures
-were built. The last and smallest is the one that stays.
+were built. The last and smallest is the one that stayed. With standbys, the second was [built again in another form](fetching.md).
 
 ### Backfill: fetch that keyframe by NACK
 
