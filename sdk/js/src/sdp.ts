@@ -167,6 +167,10 @@ function answerSection(
         : fmtp
           ? [`a=fmtp:${type} ${fmtp}`]
           : []),
+      // Chromium then makes a keyframe only on the layer that is asked for, which spares the viewers of the others.
+      ...(name === "vp8" && !fmtp && /^a=simulcast:send/m.test(section)
+        ? [`a=fmtp:${type} x-google-per-layer-pli=1`]
+        : []),
       ...(sendsAudio ? [] : feedback(name)).map((what) => `a=rtcp-fb:${type} ${what}`),
     ]),
     ...(ssrc === undefined ? publishing(section) : slot(kind, index, ssrc)),
