@@ -21,7 +21,7 @@ const (
 	maxFetchAge = 900 * time.Millisecond
 	// A publisher takes about as long to send missed video as the outage has lasted. After
 	// this much of one, counted until the first packet could be here, a keyframe is quicker.
-	maxVideoOutage = 0
+	maxVideoOutage = 280 * time.Millisecond
 
 	// A stream that may be fetched is logged every fetchStep packets. The request for video
 	// covers that, the packets until the log has it, and those of the outage.
@@ -154,7 +154,7 @@ func (f *fetcher) start(now time.Duration) {
 		// Missed frames would hold up a keyframe in the publisher's pacer, and the two together would keep it full for a second.
 		if now+f.member.roundTrip-f.crashed > maxVideoOutage || slices.ContainsFunc(in.layer.track.watchers, (*slot).needsKeyframe) {
 			in.fetch = fetch{}
-			in.layer.track.layers[0].requestKeyframe(true, now)
+			in.layer.requestKeyframe(true, now)
 		}
 	}
 	f.ask(now)

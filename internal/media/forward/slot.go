@@ -127,13 +127,7 @@ func (s *slot) pump(now time.Duration) {
 	if g := s.playing(); g != nil {
 		current = g.layer
 	}
-	// The smallest layer's keyframe leaves its publisher first.
-	const smallSpan = 700 * time.Millisecond
-	top := min(s.want, s.cap.spatial)
-	if m.uplink.inherited && now-m.room.started < smallSpan {
-		top = 0
-	}
-	if want := t.choose(top, current, now); want != current || s.stuck {
+	if want := t.choose(min(s.want, s.cap.spatial), current, now); want != current || s.stuck {
 		if l, key := s.entry(want, current, now); key != nil && m.live && s.mayStart(l, now) {
 			// After a drain's cut or a long pass, frames from before the keyframe may wait.
 			if current != nil && l != current && !m.downlink.tight() {
