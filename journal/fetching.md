@@ -39,12 +39,16 @@ These are runs of the simulator on three cores: 173 people with HD simulcast, 80
 | An ICE restart and a keyframe, as released | 431 / 495 | 276 | 60 |
 | A keyframe | 279 / 441 | 278 | 62 |
 | Always fetch, and a keyframe too for those in doubt | 316 / **1,288** | 117 | 51 |
+| The smallest layer's keyframe | 245 / 327 | 264 | 65 |
 | **For each track, one or the other** | 245 / 369 | 137 | 43 |
+| The same, in a later run | 234 / **721** | 154 | 42 |
 
 | With 0.2% lost each way | Gap p50 / p99 | Freezes | Bitrate back, p50 / p99 |
 | --- | --- | --- | --- |
-@ROWS@
+| A keyframe | 258 / 479 | 273 | 269 / 700 |
+| The smallest layer's keyframe | 245 / 379 | 232 | 1,331 / 1,511 |
 | **For each track, one or the other** | 249 / 421 | 276 | 267 / 417 |
+| The same, in a later run | 246 / 402 | 267 | 275 / 494 |
 | The same, but fetching for viewers with losses too | 268 / 635 | 163 | 266 / 1,026 |
 
 **We expected fetching to be a bridge that could only help. Together with a keyframe it is far worse than either.** A publisher's pacer sends at about twice its bitrate, repairs first. So 210 ms of missed video takes some 150 ms to
@@ -54,6 +58,10 @@ For the same reason video is fetched only after an outage of up to 280 ms. With 
 
 **Loss is what limits it.** At 0.2%, about one HD viewer in twelve has an unrepaired loss at the crash, by arithmetic. The publisher has forgotten that packet, and finding out takes a round trip. Guessing that all is well saves two freezes in five and adds 200 ms to the p99, which is the number that matters here.
 So a viewer with a loss in the last 20 s gets a keyframe, and **in a scenario where everybody loses packets, video gains nothing.**
+
+**The smallest layer's keyframe had the best p99 in both tables,** and we still kept fetching. The small keyframe freezes nearly every tile and then leaves it at 180p for over a second, where fetching halves the freezes on clean links and keeps the quality.
+With loss the first, third and fourth rows do almost the same thing, so 80 ms of p99 is noise here. The 721 was not traced. A viewer who cannot go on, and was not expected to fail, takes about that long to find out and get her keyframe.
+The two designs can be combined, with the small keyframe for tracks that are not fetched. That was not tried, and none of this was compared at full size.
 
 ### What keyframes on one layer would allow
 
@@ -70,10 +78,10 @@ The third row has a seventh of today's freezes on lossy links at about the same 
 
 ## Sound
 
-In the runs with no loss, the audio gap's median was 179 with no fetch of video and 178 with it, as sound is not paced. The simulator's listener does not stretch sound, so it counts a fetched frame that comes late as lost: about 70 ms, of a gap of 180.
+The simulator's listener does not stretch sound, so it counts a fetched frame that comes late as lost: about 70 ms, of a gap of 180.
 
 - **Live sound must wait for what was said before it.** At first it went ahead and left holes for the rest, which then reached the application out of order. It now waits for a round trip and 50 ms at most.
-- **The request is by index, and the log predicts that from the time.** That is wrong after a pause, so a paused stream is logged as such.
+- **The request is by index, and the log predicts that from the time.** That is wrong after a pause, so a paused stream is logged as such. Until then such a talker was held for nothing: the audio gap's p99 was about 330 ms, and is now 180 to 203.
 - **The client drops repeats whether or not they are marked as resumed.** In an isolation a listener heard one frame from both owners.
 
 ## Real browsers
@@ -81,9 +89,13 @@ In the runs with no loss, the audio gap's median was 179 with no fetch of video 
 `sdk/js/test/resume.measure.ts` has Chromium and Firefox each send two layers with temporal layers, and a tone, 80 ms from an idle worker. Each watches the other's smaller layer.
 Cells are medians and worst cases in ms, for a Chromium viewer and then a Firefox one.
 
-@BROWSERS@
+| A pause, in five calls | Video gap | Sound concealed | Keyframes |
+| --- | --- | --- | --- |
+| Fetching | 151 (167), 168 (201) | 108 (144), 121 (152) | 0 |
+| The same, with `bufferMs` at 250 | 57 (87), 53 (66) | 0 (0), 0 (0) | 0 |
 
 - **Faults in quick succession flatter it.** Eight pauses 5 s apart had median video gaps of 53 and 67 ms, and no concealment after the first, because the first had deepened the buffers. The table has a new call for each fault.
+  With the deep buffer, 5 of 16 such later trials concealed 20 to 179 ms.
 - With 2% lost, where every crash takes a keyframe, 40 pauses had video gaps of 199 (300) and 200 (267), and no spoilt picture among 10,815. Getting there took [two fixes](bugs/680-pictures-after-a-crash-with-loss.md).
 - No browser sent two different packets under one index, in any of these.
 - A browser asks for a keyframe once at the jump, needed or not, and then not for 3 s. So that request is ignored, and the SDK asks again if frames come and none is decoded.
@@ -92,3 +104,5 @@ Cells are medians and worst cases in ms, for a Chromium viewer and then a Firefo
 
 - A checkpoint that came while a slot waited for its first packet erased the numbers that it was about to use. The tag showed the wrong offsets, so clients would have dropped those frames.
 - The simulated publisher sent again what was still in its pacer, which a browser does not. That made the p99 of fetching 1,663 in place of 1,288.
+- With an ICE restart at 720p, 12 kills showed 5 pictures that were older than one before. A resumed slot that was stopped could start again from a cached keyframe that it had already passed, and no longer can.
+  That this was the cause is a guess: 24 such kills at 360p showed none, and the run at 720p was not repeated.
