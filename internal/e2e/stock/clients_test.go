@@ -142,7 +142,7 @@ func (s *studio) chromium() *browser {
 	})
 	server := httptest.NewServer(mux)
 	s.Cleanup(server.Close)
-	// The profile goes with the cluster's files, since the browser's helpers may write to it until the cluster ends them.
+	// Its files go with the cluster's, since the browser's helpers may write to them until the cluster ends them.
 	args := strings.Fields("--headless --disable-gpu --disable-quic --no-first-run --disable-background-networking --disable-component-update --disable-sync " +
 		"--disable-audio-output --autoplay-policy=no-user-gesture-required --use-fake-device-for-media-stream --use-fake-ui-for-media-stream " +
 		"--allow-loopback-in-peer-connection --disable-features=WebRtcHideLocalIpsWithMdns,MediaRouter")
@@ -153,7 +153,7 @@ func (s *studio) chromium() *browser {
 	cmd := s.cluster.CommandOf(cmp.Or(os.Getenv("CHROMIUM"), "chromium"), slices.Concat(args, []string{
 		"--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--user-data-dir=" + profile, server.URL + "/page.html",
 	})...)
-	cmd.Env = append(os.Environ(), "PULSE_SERVER=unix:/dev/null")
+	cmd.Env = append(os.Environ(), "PULSE_SERVER=unix:/dev/null", "TMPDIR="+s.cluster.Logs())
 	s.start(cmd)
 	s.browser = b
 	return b
