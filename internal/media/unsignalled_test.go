@@ -12,6 +12,8 @@ import (
 	"github.com/pion/rtcp"
 	"github.com/pion/rtp"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
+	"github.com/lanternwork/lantern/internal/media/feedback"
 	"github.com/lanternwork/lantern/internal/media/forward"
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -312,5 +314,20 @@ func TestAnEncoderThatKeepsAViewerWaitingForAKeyframeIsNoted(t *testing.T) {
 		if flaws := camera.member.Quality().Flaws; flaws != (forward.Flaws{RareKeyframes: noted}) {
 			t.Errorf("with a keyframe every %d0 ms: %q", interval, flaws)
 		}
+	}
+}
+
+// Chromium takes such a leap for frames that are early, and holds them back. See journal/bugs/661.
+func TestASwitchAwayFromALatePublisherMakesNoLeapInTime(t *testing.T) {
+	knownbug.Expect(t, "the timestamps leap")
+	s := newStudio(t)
+	late, punctual, viewer := s.join(0, encoder).publish(signalpb.Codec_CODEC_VP8), s.join(0).publish(signalpb.Codec_CODEC_VP8), s.join(0, player)
+	viewer.watch(0, late)
+	late.sendRTCP(&rtcp.SenderReport{SSRC: late.ssrc, NTPTime: feedback.NTP(s.now), RTPTime: s.ticks(90) + 1300*90})
+	late.film(100)
+	viewer.watch(0, punctual)
+	punctual.film(10)
+	if leap := int32(viewer.from(punctual)[0].Timestamp-viewer.from(late)[99].Timestamp) / 90; leap > 200 {
+		t.Errorf("the timestamps leap by %d ms between frames that were sent 10 ms apart", leap)
 	}
 }
