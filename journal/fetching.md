@@ -59,7 +59,7 @@ For the same reason video is fetched only after an outage of up to 280 ms. With 
 **Loss is what limits it.** At 0.2%, about one HD viewer in twelve has an unrepaired loss at the crash, by arithmetic. The publisher has forgotten that packet, and finding out takes a round trip. Guessing that all is well saves two freezes in five and adds 200 ms to the p99, which is the number that matters here.
 So a viewer with a loss in the last 20 s gets a keyframe, and **in a scenario where everybody loses packets, video gains nothing.**
 
-**The smallest layer's keyframe had the best p99 in both tables,** and we still kept fetching. The small keyframe freezes nearly every tile and then leaves it at 180p for over a second, where fetching halves the freezes on clean links and keeps the quality.
+**The smallest layer's keyframe had the best p99 in both tables,** and we still kept fetching. Commit 6bb89415 builds it, and 58f6213e removes it. The small keyframe freezes nearly every tile and then leaves it at 180p for over a second, where fetching halves the freezes on clean links and keeps the quality.
 With loss the first, third and fourth rows do almost the same thing, so 80 ms of p99 is noise here. The 721 was not traced. A viewer who cannot go on, and was not expected to fail, takes about that long to find out and get her keyframe.
 The two designs can be combined, with the small keyframe for tracks that are not fetched. That was not tried, and none of this was compared at full size.
 
@@ -91,9 +91,11 @@ Cells are medians and worst cases in ms, for a Chromium viewer and then a Firefo
 
 | A pause, in five calls | Video gap | Sound concealed | Keyframes |
 | --- | --- | --- | --- |
+| A standby and a keyframe | 169 (189), 185 (215) | 178 (196), 167 (188) | 11 |
 | Fetching | 151 (167), 168 (201) | 108 (144), 121 (152) | 0 |
 | The same, with `bufferMs` at 250 | 57 (87), 53 (66) | 0 (0), 0 (0) | 0 |
 
+- The first row leaves out the sound of one call, which counted 3.5 s as concealed though sound was back in 123 ms. The talkers had probably changed slots.
 - **Faults in quick succession flatter it.** Eight pauses 5 s apart had median video gaps of 53 and 67 ms, and no concealment after the first, because the first had deepened the buffers. The table has a new call for each fault.
   With the deep buffer, 5 of 16 such later trials concealed 20 to 179 ms.
 - With 2% lost, where every crash takes a keyframe, 40 pauses had video gaps of 199 (300) and 200 (267), and no spoilt picture among 10,815. Getting there took [two fixes](bugs/680-pictures-after-a-crash-with-loss.md).

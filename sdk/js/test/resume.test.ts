@@ -9,7 +9,7 @@ import { Uplink } from "./uplink.js";
 const rig = useRig();
 const engines = ["chromium", "firefox"] as const;
 
-test("a crash costs no keyframe and no sound, and no nonce is used twice", async () => {
+test("a crash costs no keyframe, and sound is sent again byte for byte", async () => {
   const uplinks = engines.map(() => new Uplink());
   const call = await Promise.all(
     engines.map((engine, index) => {
