@@ -58,7 +58,7 @@ func (t *trial) checkTakeoversWithoutGateways() {
 				paused, woke = paused+1, min(woke, g.To)
 			}
 		}
-		if _, stormy := t.stormIn(f.Span); f.Role != record.Worker || paused < gateways || stormy {
+		if _, stormy := t.stormIn(f.Span); f.Role != record.Worker || paused < gateways || stormy || t.followsOutage(f.From) {
 			continue
 		}
 		back := 0
@@ -71,4 +71,9 @@ func (t *trial) checkTakeoversWithoutGateways() {
 			t.late(Recovery, span{From: f.From, To: woke}, time.Second-failureTimeout, "only %d of %d streams came back before the gateways woke", back, len(t.pairedGaps[i]))
 		}
 	}
+}
+
+// followsOutage reports a time in which, by docs/promises.md, a takeover needs signalling: the 10 s after a store outage.
+func (t *trial) followsOutage(at moment) bool {
+	return slices.ContainsFunc(t.outages, func(o outage) bool { return o.From < at && at < o.served+10*time.Second })
 }
