@@ -98,3 +98,33 @@ func TestJoinsThatWaitedWhileTheFleetFilledAreRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestACrowdThatWasBeingRefusedIsAnsweredAtOnceWhenSomeFit(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.join(d.pass("host"))
+		d.tellFull(false)
+		const rate = 10
+		var crowd []*deskSession
+		for i := range 300 {
+			if i%10 == 0 {
+				d.owner().LimitJoins(&clusterpb.Full{ValidMs: 500, Wait: true, JoinsPerSecond: rate})
+			}
+			join := d.asking(fmt.Sprint(i))
+			join.Room, join.Epoch, join.Admission.Retry = d.room, d.claim().Epoch, false
+			crowd = append(crowd, d.send(d.claim(), &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Attach{Attach: join}}))
+			d.w.Run(10 * ms)
+		}
+		d.w.Run(200 * ms)
+		admitted, refused := 0, 0
+		for _, s := range crowd {
+			if s.attached != nil {
+				admitted++
+			} else if s.closed.GetCode() == signalpb.Error_CODE_FULL {
+				refused++
+			}
+		}
+		if admitted < rate || admitted > 3*rate || admitted+refused != len(crowd) {
+			t.Errorf("of %d, %d got in and %d were refused", len(crowd), admitted, refused)
+		}
+	})
+}

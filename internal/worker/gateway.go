@@ -48,7 +48,7 @@ func (w *Worker) FromGateway(g *owner.Gateway, m *clusterpb.ToWorker) {
 
 // queueJoin routes a join when it is its turn, or turns it away at once.
 func (w *Worker) queueJoin(s *owner.Session) {
-	s.WorkerFull = w.refusesJoin()
+	s.WorkerFull = w.joins.refuses(w.refusesJoin())
 	enter := func() {
 		// Those who were ahead of it in the queue may have filled the fleet.
 		s.WorkerFull = s.WorkerFull || w.refusesJoin()

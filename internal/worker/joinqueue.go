@@ -36,6 +36,8 @@ type joinQueue struct {
 	// Until limitedUntil each join takes a credit too. Those come at the store's rate, in joins a second.
 	limitedUntil time.Duration
 	rate, credit float64
+	// crowdUntil is longestHold after the last refusal for lack of capacity.
+	crowdUntil time.Duration
 	// age is the time by the heartbeats.
 	age time.Duration
 	// rooms holds the joins that wait, and order the rooms' turns. waiting counts them all.
@@ -113,6 +115,17 @@ func (d *joinQueue) throttle(perSecond float64, valid time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.rate, d.credit, d.limitedUntil = perSecond, min(d.credit, math.Ceil(perSecond)), d.age+valid
+}
+
+// refuses reports whether a join that has just come must be turned away. A crowd that was being refused
+// is far more than the store's rate can let in, so those who would have to wait are still refused.
+func (d *joinQueue) refuses(full bool) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if full = full || d.age < d.crowdUntil && d.limited() && d.credit < float64(d.waiting+1); full {
+		d.crowdUntil = d.age + longestHold
+	}
+	return full
 }
 
 func (d *joinQueue) limited() bool { return d.age < d.limitedUntil }
