@@ -84,3 +84,21 @@ The median person in the two sound runs of `real-storm` had these milliseconds:
 
 So the first frame comes about 215 ms after the last. The gap is 305 at the median, because it is the longest of each person's streams, and many of those still need a keyframe.
 The targets of 210, 320 and 200 ms are missed, and so is that of 90 ms for `crash-storm`, where the machine is 80% busy, and more than half of that is the clients.
+
+## Quicker evidence: tried, and not kept yet
+
+Detection is now the largest step on the servers' side. We tried a build with three other constants: `QuickAfter` at 50 ms in place of 70, four urgent probes in place of six, and a Go client
+that reports a silent worker after 300 ms in place of 600. It took turns with commit aa9f76aa, with 159 people on four cores and no network delay. All runs are listed, in ms.
+
+| | As it is | Quicker |
+| --- | --- | --- |
+| A pause, until the claim | 71, 73, 82 | 61, 56, 57 |
+| Its gap, p50 | 114, 109, 109 | 98, 88, 96 |
+| Healthy workers failed by 16 cuts of 45 ms | 0, 0, 0 | 0, 0, 0 |
+| A worker that only its clients have lost, the longest gap | 881, 884, 945 | 649, 711, 617 |
+
+We had expected those cuts to fail a worker at 50 ms, and they did not. But that was a light load on a quiet machine, and [a busy one was once silent for 59 ms](quick-verdicts.md).
+The 16 ms are not worth taking until `wrong-suspicion`, `stutter` and the soak have passed at full size with them, and we have not run those.
+
+The client's shorter wait is not kept either. It falls inside the 450 ms of stall that the store may excuse, so a worker that only stood still could be emptied. That was not tested.
+Better evidence would be that the standby answers a client while its owner does not. A page cannot make a browser send such a check, so the owner would have to notice the silence and the standby would have to check its pairs. That is not built.
