@@ -120,6 +120,9 @@ Running it found more:
 - A standby that was restarted and named again had the same addresses, so Firefox never checked it. `Route.standby` now changes with each naming.
 - Three lost nominations left Firefox unconnected for 11 s, since it never checks a pair twice. There are now eight, and the SDK repeats a restart that leads to none.
 - The audit caught a Go client that was nominated before its handshake had finished. It now checks a standby only once it has keys.
+- Firefox through TURN alone mostly had no usable pair, and gaps of up to 3.5 s. Its allocations come late, and it then checks in the order of the SDP, so the owner's nomination cancelled the standby's check.
+  Lower priorities alone, which we tried first, did not help; listing the standby first did. With one TURN URL, twelve kills over loopback then had audio gaps of 31 to 96 ms.
+  With six URLs the sixth kill still cost 13 and 18 s, and that call failed with no standby too. We guessed that each `setConfiguration` adds to Firefox's allocations, but leaving it out changed nothing. The cause is not known.
 - From a room's third crash in a row, placement passed over the standby that it had named.
 
 ## What it gains

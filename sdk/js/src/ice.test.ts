@@ -41,3 +41,10 @@ test("each worker outranks all before it, and a former standby none", async () =
   expect([list.isOwners(owner), list.isOwners(standby)]).toEqual([false, true]);
   expect(priority(await list.restart(route(1), offer), 1)).toBeGreaterThan(standby);
 });
+
+test("Firefox checks the standby first, from every one of its addresses", async () => {
+  const ice = await new Checklist().restart(route(1, 2), `o=mozilla\r\n${offer}`, route(1, 2));
+  const turnOverTcp = 8_200_191;
+  expect(ice.candidates[0]).toContain(" 2 typ host");
+  expect(priority(ice, 2)).toBeLessThan(turnOverTcp);
+});

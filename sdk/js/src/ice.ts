@@ -4,9 +4,13 @@ import { type RemoteIce, splitAddress } from "./sdp.js";
 
 const digits = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/";
 
-// Above every local candidate's, so that pairs rank by the way that they take before they rank by
-// their worker. Chromium then stops checking the standby through TURN when it has a direct way.
-const firstPriority = 2_124_000_000;
+const firstPriority = {
+  // Above every local candidate's, so that pairs rank by their way before they rank by their worker.
+  // Chromium then stops checking the standby through TURN when it has a direct way.
+  libwebrtc: 2_124_000_000,
+  // Below them, so that any pair to the standby outranks all to the owner, and is checked before them.
+  firefox: 2_000_000,
+};
 /** Below a local UDP candidate, and above one from TURN. */
 const tcpPriority = 1_000_000_000;
 /** The priorities that one worker's addresses share. */
@@ -35,7 +39,10 @@ function candidates(addresses: string[], best: number, protocol: "udp" | "tcp" =
 export function lite(route: Route): RemoteIce {
   const { iceUfrag: ufrag, icePassword: password } = route;
   const ways = isRelayed(route)
-    ? [...candidates(route.addresses, firstPriority), ...candidates(route.addresses, tcpPriority, "tcp")]
+    ? [
+        ...candidates(route.addresses, firstPriority.libwebrtc),
+        ...candidates(route.addresses, tcpPriority, "tcp"),
+      ]
     : candidates(route.addresses, 2_000_000);
   return { lite: true, ufrag, password, candidates: ways };
 }
@@ -50,11 +57,12 @@ const nobody: Standby = { standby: 0n, standbyAddresses: [] };
 export class Checklist {
   #generation = 0;
   /** The highest priority of the owner's addresses. */
-  #owner = firstPriority;
+  #owner = 0;
   #standby: Standby = nobody;
 
   /** Lists a new owner, or the same one again. */
   restart(route: Route, offer: string, standby = nobody): Promise<RemoteIce> {
+    this.#owner ||= /^o=mozilla/m.test(offer) ? firstPriority.firefox : firstPriority.libwebrtc;
     this.#owner += 2 * prioritySpan;
     return this.#next(route, offer, standby, candidates(route.addresses, this.#owner));
   }
@@ -72,7 +80,8 @@ export class Checklist {
     this.#standby = standby;
     return {
       lite: false,
-      candidates: [...others, ...candidates(standby.standbyAddresses, this.#owner + prioritySpan)],
+      // From a TURN allocation Firefox checks in this order, and stops at the owner's nomination.
+      candidates: [...candidates(standby.standbyAddresses, this.#owner + prioritySpan), ...others],
       ufrag: await controlledUfrag(route, offer, ++this.#generation),
       password: route.icePassword,
     };

@@ -362,10 +362,8 @@ export class Peer {
     this.#restart = this.#regather = false;
     // Chromium takes a restart of the worker's side alone, and so keeps its role, its sockets and its TURN allocations.
     const oneSided = !!checklist && this.#libwebrtc;
-    if (oneSided && regather) {
-      this.#useTurn(this.route);
-      await restartControlled(this.connection);
-    }
+    if (oneSided ? regather : restart) this.#useTurn(this.route);
+    if (oneSided && regather) await restartControlled(this.connection);
     await this.#describe(
       restart && !oneSided,
       async (route, offer) => (!restart && this.#ice) || checklist?.restart(route, offer) || lite(route),
@@ -385,7 +383,6 @@ export class Peer {
     ice: (route: Route, offer: string) => Promise<RemoteIce>,
   ): Promise<void> {
     const { connection } = this;
-    if (iceRestart) this.#useTurn(this.route);
     const offer = await this.#setOffer((await connection.createOffer({ iceRestart })).sdp ?? "");
     this.#ice = await ice(this.route, offer);
     const sdp = writeAnswer(offer, this.#transport, this.route, this.#ice, ++this.#version, this.#stereo);
