@@ -118,3 +118,30 @@ They ran twice each with the 622 people, on a busy machine. Figures are the work
 
 None was kept. Ten milliseconds on every frame is twice what [the target](../docs/performance.md) allows forwarding at p99.
 Galene was not measured again, so the ratios to it stand as far as the shapes below match c2244db's.
+
+| Thousands of packets a CPU-second, in turns on six cores | c2244db | aa9f76aa |
+| --- | --- | --- |
+| `shape-meetings` | 143, 143, 145 | 146, 145, 147 |
+| `shape-small-packets` | 107, 105, 106 | 107, 110, 107 |
+| `shape-webinar` | 226, 274, 206 | 244, 209, 219 |
+| `real-storm` on 32 cores, not in turns | 87, 93 | 85, 94, 100 |
+
+## Every full-size run
+
+Each cell is a run's gap p99 in ms, on 32 cores, under the simulator of its own commit. Commit c2244db ran under those of b6703136 and bae132d9. A run passed unless it says otherwise.
+Standbys and the new placement came between b6703136 and bae132d9, and fetched media after that.
+
+| Servers | `real-storm` | `real-kill` | `real-galleries` | `real-upgrade` | `real-all-hands`: drain, pause | `real-stolen` |
+| --- | --- | --- | --- | --- | --- | --- |
+| c2244db | 9,470 and 10,420, both failed | | 604, failed for paused tiles | | | 571 |
+| b6703136 | 616, void | | 1,667 | 140 | 185, 565 | 208 |
+| bae132d9 | 647 | 402 | 633 | 142 | 171, 1,293 (bug 640) | 205 |
+| 6ffa5680 | Three void | Three void | Two void; 973 | Two void; 152 | Two void; 145, 772 | Two void; 246 |
+| aa9f76aa | 417; 475; 443 | 858; 391; 385 | 504; 526; 571 | 171, failed; 141; 140 | 145, 400; 143, 376; 144, 364 | 214; 247; 207 |
+
+The void run of b6703136 was the generator's: with nobody shed, its loops were too few, and it now makes half as many again.
+In the 14 void runs of 6ffa5680 the host withheld 28 to 56% of the CPU, and the generator ran 1 to 45 s late. Gaps were of the same order. Ten of those runs also counted `wrong_media`.
+The three examples that were printed were late audio that was no longer due. The rest were not examined.
+`full-fleet-kill` passed its one run on that commit, with a p99 of 383. On six cores or fewer it was void, twice with `wrong_media`, and the examples that were kept were again late audio.
+
+The failed upgrade had one video gap of 201 ms, which was not traced. Paced keyframes alone give those people gaps of about 140.
