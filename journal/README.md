@@ -10,7 +10,7 @@ These are records of their day. [docs/](../docs) describes the product as it is.
 2. [What goes in a room's log](room-log.md), and what is kept out of it.
 3. [Resuming a call, and the epoch gate](resume.md): what clients do at a handoff.
 4. [Deciding that a worker has failed](failure-detection.md), without failing healthy ones.
-5. [What a takeover waits for](takeover.md).
+5. [Standbys](standbys.md): how media moves to the next worker with no signalling.
 6. [The lossless drain](drain.md).
 7. [Raft directly, in place of embedded etcd](store-engine.md).
 8. [Restarting a store node on any disk](store-rejoin.md).
@@ -22,6 +22,7 @@ These are records of their day. [docs/](../docs) describes the product as it is.
 - [Packet indexes across owners](index-scheme.md)
 - [What goes in a room's log, and when it is checked](room-log.md)
 - [A room is a replica, and its owner is parts](replica.md)
+- [The worker as three packages](worker-packages.md)
 - [One name, many meetings](meetings.md)
 - [Rooms that outlast their meetings](saved-rooms.md)
 - [Joins and resumes that come late](late-joins.md)
@@ -46,6 +47,8 @@ These are records of their day. [docs/](../docs) describes the product as it is.
 - [What placement must remember, and what servers must be told](standing.md)
 - [What a takeover waits for](takeover.md)
 - [Keyframes, and the publisher's throttle](keyframes.md)
+- [Standbys](standbys.md), [choosing them](choosing-standbys.md), and [what is left to do after the claim](after-the-claim.md)
+- [Fetching what went to a failed worker](fetching.md)
 - [The lossless drain](drain.md)
 - [Drains and changes, at the size of the fleet](drain-at-scale.md)
 - [Resuming a call, and the epoch gate](resume.md)
@@ -57,6 +60,7 @@ These are records of their day. [docs/](../docs) describes the product as it is.
 
 - [Raft directly, in place of embedded etcd](store-engine.md)
 - [Catching up, and commits in flight](store-catch-up.md)
+- [Loading a shard's rooms](store-load.md)
 - [Naming a history](store-histories.md)
 - [The ids of stores and disks](store-identity.md)
 - [The list of shards, committed in every shard](shard-list.md)
@@ -89,6 +93,7 @@ These are records of their day. [docs/](../docs) describes the product as it is.
 ## Overload and cost
 
 - [Keeping a lost host's load spare](admission.md)
+- [One estimate of cost, and one back-off](room-costs.md)
 - [Who loses what when a loop falls behind](shedding.md)
 - [Sharing a link among rooms](links.md)
 - [What a room may put on a gateway's link](room-links.md)
@@ -99,6 +104,8 @@ These are records of their day. [docs/](../docs) describes the product as it is.
 
 - [The cost of a forwarded packet](data-plane.md)
 - [The media plane as a package](media-plane.md)
+- [All of a worker's cores, through one port](all-cores.md)
+- [One viewer's change of layer](layer-changes.md)
 - [The socket](sockets.md)
 - [A bound on each pass of a loop](turns.md)
 - [Fitting video to a downlink](bandwidth.md)
@@ -106,6 +113,8 @@ These are records of their day. [docs/](../docs) describes the product as it is.
 
 ## Clients
 
+- [The relay](relay.md)
+- [WHIP and WHEP](whip.md)
 - [The browser SDK](browser.md)
 - [Keeping a gateway, and finding another](client-signalling.md)
 - [Joining again, without the last meeting's ids](client-rejoin.md)

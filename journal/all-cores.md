@@ -85,7 +85,7 @@ A slot that is over 50 ms behind now sends one frame and goes to the back (e487e
 
 ## What went wrong
 
-- **Two loops ran one partition** ([bug 640](bugs/640-partition-queued-twice.md)). The first full-size run with standbys showed it, as a gap of 1.3 s that was within every limit.
+- **Two loops ran one partition** ([bug 640](bugs/641-partition-queued-twice.md)). The first full-size run with standbys showed it, as a gap of 1.3 s that was within every limit.
 - A command that had waited out a doze of 100 ms counted as a backlog, and woke other loops. A wait now counts only from when a loop is at work.
 - With 512 datagrams read for each round, as before, a bystander of a takeover waited 28 ms, since a round of 150 rooms is longer than a pass was. A reading now takes up to 2,048.
 

@@ -1,5 +1,5 @@
 # Galleries of 25 among rooms of every size, whose cameras come on once everybody is in.
-# Then one worker of four freezes, which leaves the others about 70% busy. Needs about 32 cores.
+# Then one worker of four freezes, which leaves the others an estimated 80 to 90% busy. Needs about 32 cores.
 name: real-galleries
 seed: 24
 duration: 28s

@@ -1,4 +1,4 @@
-# 640: Two loops ran one partition
+# 641: Two loops ran one partition
 
 This bug was never released. It lived from a4024e3f to 9068c77c.
 
