@@ -17,3 +17,6 @@ The models that tested the fixes wrote the second patch, and another model read 
 
 Five probes of older bugs are left failing, since they demand what has been deleted. `store/short-rollback`, `store/late-rollback`, `operator/restored_unnoticed` and `operator/k2` expect a late era
 ([generations](generations.md) replaced those). `api/slow-hooks` takes the founding's `events.lost` for a starved room.
+
+`media held-indexes` draws its faults with no fixed seed, and can kill its only room's owners often enough to put that room in quarantine. It then says that the viewers have no video.
+One run in five printed that, with no index used twice. Its logs were not kept, so the cause is inferred. With kills alone, this build and c2244db both print the same three lines at the same intervals. The probe is unchanged.
