@@ -85,7 +85,7 @@ A slot that is over 50 ms behind now sends one frame and goes to the back (e487e
 
 ## What went wrong
 
-- **Two loops ran one partition** ([bug 640](bugs/641-partition-queued-twice.md)). The first full-size run with standbys showed it, as a gap of 1.3 s that was within every limit.
+- **Two loops ran one partition** ([bug 641](bugs/641-partition-queued-twice.md)). The first full-size run with standbys showed it, as a gap of 1.3 s that was within every limit.
 - A command that had waited out a doze of 100 ms counted as a backlog, and woke other loops. A wait now counts only from when a loop is at work.
 - With 512 datagrams read for each round, as before, a bystander of a takeover waited 28 ms, since a round of 150 rooms is longer than a pass was. A reading now takes up to 2,048.
 
@@ -135,7 +135,7 @@ Standbys and the new placement came between b6703136 and bae132d9, and fetched m
 | --- | --- | --- | --- | --- | --- | --- |
 | c2244db | 9,470 and 10,420, both failed | | 604, failed for paused tiles | | | 571 |
 | b6703136 | 616, void | | 1,667 | 140 | 185, 565 | 208 |
-| bae132d9 | 647 | 402 | 633 | 142 | 171, 1,293 (bug 640) | 205 |
+| bae132d9 | 647 | 402 | 633 | 142 | 171, 1,293 (bug 641) | 205 |
 | 6ffa5680 | Three void | Three void | Two void; 973 | Two void; 152 | Two void; 145, 772 | Two void; 246 |
 | aa9f76aa | 417; 475; 443 | 858; 391; 385 | 504; 526; 571 | 171, failed; 141; 140 | 145, 400; 143, 376; 144, 364 | 214; 247; 207 |
 

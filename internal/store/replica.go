@@ -55,7 +55,7 @@ func (r *replica) run(ctx context.Context) error {
 	if !errors.Is(err, batchlog.ErrDamaged) {
 		return err
 	}
-	// The table has all the batches before the bad one, but can go no further.
+	// The table lacks the bad batch, and can go no further.
 	r.setLoading(true)
 	r.member.ReportDamage(err)
 	<-ctx.Done()
