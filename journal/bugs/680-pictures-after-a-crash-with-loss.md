@@ -27,3 +27,9 @@ The browser's one request for a keyframe crossed that keyframe, and was not heed
 **Fix.** One packet of padding goes just ahead of a slot's first keyframe. The SDK also asks for a keyframe if frames come after a crash and none is decoded.
 
 **Test.** `TestAViewerCanAskForTheFirstVideoPacketAfterACrash`. The longest gap in 40 more pauses was 300 ms.
+
+## The padding ahead of the keyframe was not enough
+
+`TestACrashOnALossyLinkFreezesForUnderASecond` later failed on 2 of 200 seeds, once a few more packets had changed which ones were lost. In both, the
+keyframe's first packet was lost, and the viewer never asked for it. The padding had left in the same instant, and we take it that the keyframe's other packets
+overtook it. A slot now also sends one padding packet as it begins to wait for its keyframe. The unchanged test passes 800 seeds.

@@ -68,6 +68,9 @@ type slot struct {
 	refresh
 	rotating
 	resumption
+
+	// jumpShown says that padding has gone ahead of the first keyframe after a crash.
+	jumpShown bool
 }
 
 // watch points a slot at a track, or at nothing.
@@ -144,6 +147,9 @@ func (s *slot) pump(now time.Duration) {
 				s.sendParameterSets(key, now)
 			}
 			current = l
+		} else if m.live && !s.jumpShown && s.packets == 0 && s.indexes.Media().Jumped() {
+			// Padding that leaves with the keyframe can be overtaken by it, so some also goes while the slot waits.
+			s.jumpShown = s.pad(false, probePadding, now)
 		}
 	}
 	if current != nil {
