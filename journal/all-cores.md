@@ -145,3 +145,17 @@ The three examples that were printed were late audio that was no longer due. The
 `full-fleet-kill` passed its one run on that commit, with a p99 of 383. On six cores or fewer it was void, twice with `wrong_media`, and the examples that were kept were again late audio.
 
 The failed upgrade had one video gap of 201 ms, which was not traced. Paced keyframes alone give those people gaps of about 140.
+
+## Beside the last release
+
+`real-storm` was played in turns by commit c2244db and commit 91f10278, which has this design, standbys and fetching, under one simulator on 32 cores.
+
+| | c2244db | 91f10278 |
+| --- | --- | --- |
+| Verdicts | Failed, passed, failed | Three passes |
+| Gap p50, ms | 483, 467, 443 | 317, 291, 300 |
+| Gap p99 | 10,387, 604, 575 | 443, **852**, 446 |
+| Audio p99 | 420, 406, 399 | 228, 216, 231 |
+| Thousand packets for each CPU-second | 85, 92, 91 | 84, 87, 86 |
+
+The run with 852 was not traced. [Fetching](fetching.md) has shown such a tail before.
