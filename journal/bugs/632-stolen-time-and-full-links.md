@@ -42,3 +42,14 @@ Each try of the upper layers fills the link again, which is why the wait doubles
 **Test.** `TestEveryRoomKeepsToItsLowestLayersOnlyIfTheLinkIsKnownToBeFull`.
 
 **Left.** The first gaps are still seconds, since estimates collapse before the worker can tell. A bottleneck outside the machine, such as a cloud's policer, leaves no count, and is met only by draining the worker. `--bandwidth` avoids both.
+
+## Still open: a full fleet
+
+`full-fleet-kill` was played in turns by c2244db and 442b4547, on 32 cores with no stolen time. The newer commit failed all three runs, which has not been traced.
+
+| | c2244db | 442b4547 |
+| --- | --- | --- |
+| Violations | None; 1,469; none | 115 unexplained gaps; 4 bystanders; 431 unexplained gaps |
+| Gap p50 at the kill, ms | 156, 224, 168 | 114, 120, 126 |
+| Gap p99 | 184, 14,025, 181 | 272, 252, 328 |
+| Join p99 | 3,916, 8,372, 7,504 | 27,918, 1,499, 3,875 |
