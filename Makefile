@@ -24,7 +24,7 @@ MEMBER := ./internal/store/member
 TIMED = $(addprefix ./internal/,store gateway e2e) \
         $(filter-out $(PURE) $(SEEDED) ./internal/seeded $(MEMBER),$(patsubst $(shell go list -m)/%,./%,$(shell go list ./...)))
 
-.PHONY: audit build programs node-modules old-releases check-mutants test test-quick test-untimed test-pure test-worker-seeds test-media-seeds test-libsrtp test-model test-seeds test-mutants fuzz lint lint-sdk check-generated cross compile-tests test-timed test-portable test-faults test-stock stock-clients bench-stock test-sdk test-browser build-example test-example test-example-meeting bench bench-recovery bench-overload bench-soak bench-browsers bench-cost bench-relay bench-features generate release clean
+.PHONY: audit build programs node-modules old-releases check-mutants test test-quick test-untimed test-pure test-worker-seeds test-media-seeds test-libsrtp test-model test-seeds test-mutants fuzz lint lint-sdk check-generated cross compile-tests test-timed test-portable test-faults test-stock stock-clients bench-stock livekit-clients test-livekit bench-livekit bench-recording test-sdk test-browser build-example test-example test-example-meeting bench bench-recovery bench-overload bench-soak bench-browsers bench-cost bench-galene bench-relay bench-features generate release clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -buildvcs=auto -o bin/lantern ./cmd/lantern
@@ -34,10 +34,10 @@ build:
 test:
 	$(MAKE) -j $$((2 * $(JOBS))) --output-sync=target test-untimed
 	sync
-	$(MAKE) -j 1 test-timed test-portable test-sdk test-faults test-stock test-browser test-example
+	$(MAKE) -j 1 test-timed test-portable test-sdk test-faults test-stock test-livekit test-browser test-example
 
 test-untimed: test-model test-media-seeds test-worker-seeds test-pure compile-tests lint lint-sdk \
-              check-generated check-mutants cross old-releases build-example test-libsrtp stock-clients
+              check-generated check-mutants cross old-releases build-example test-libsrtp stock-clients livekit-clients
 
 # For use while editing: the rules of rooms, the store and media, and the seeded simulation of a whole cluster.
 test-quick:
@@ -62,6 +62,7 @@ lint: $(GOLANGCI_LINT)
 lint-sdk: node-modules
 	$(MAKE) -C sdk/js lint
 	cd examples/meeting && ../../sdk/js/node_modules/.bin/biome lint --error-on-warnings *.js test
+	cd internal/e2e/livekit/js && $(CURDIR)/sdk/js/node_modules/.bin/biome check --error-on-warnings .
 
 check-generated: $(BUF)
 	@rm -rf .tools/generated
@@ -123,25 +124,49 @@ test-faults:
 	go test -tags faults -count 1 ./audit
 	go test -tags faults -count 1 -timeout 20m -run TestFaults ./internal/sim
 
-# Unmodified WHIP and WHEP clients. Debian's ffmpeg is too old for WHIP, and it has no MediaMTX.
+# Unmodified WHIP and WHEP clients, and servers for recordings. Debian's ffmpeg is too old for WHIP, and it has no MediaMTX or SeaweedFS.
 stock-clients: programs
 	@[ -x .tools/stock/bin/mediamtx ] || micromamba create --yes --quiet --prefix $(CURDIR)/.tools/stock --channel conda-forge ffmpeg=9 mediamtx=1.17.1
+	@[ -x .tools/seaweedfs/bin/weed ] || micromamba create --yes --quiet --prefix $(CURDIR)/.tools/seaweedfs --channel conda-forge seaweedfs=4.18
 	@{ command -v "$${CHROMIUM:-chromium}" && gst-inspect-1.0 nicesrc && /usr/bin/python3 -c 'import gi; gi.require_version("GstWebRTC", "1.0")'; } >/dev/null 2>&1 || \
 	  { apt-get update && apt-get install --yes --no-install-recommends chromium python3-gi gir1.2-gst-plugins-bad-1.0 \
 	  $(addprefix gstreamer1.0-,tools nice plugins-base plugins-good plugins-bad); }
 
 test-stock: stock-clients
-	go test -tags faults -count 1 -parallel 5 ./internal/e2e/stock
+	go test -tags faults -count 1 -parallel 5 -p $(JOBS) ./internal/e2e/stock ./internal/e2e/recording
 
 # The figures of docs/streaming.md, in about 3 minutes.
 bench-stock: stock-clients
 	go test -tags faults -run '^$$' -bench . -benchtime 10x -v ./internal/e2e/stock
 
-# An outside check of the promises, in about 4 minutes: see audit/README.md.
+# The figures of docs/recording.md, in about 4 minutes.
+bench-recording: stock-clients
+	go test -tags faults -run '^$$' -bench . -benchtime 1x -v ./internal/e2e/recording
+
+# LiveKit's own clients, unmodified.
+LIVEKIT := internal/e2e/livekit
+$(LIVEKIT)/js/node_modules examples/livekit-react/node_modules: %/node_modules: %/package-lock.json
+	cd $* && npm ci && touch node_modules
+
+livekit-clients: $(LIVEKIT)/js/node_modules examples/livekit-react/node_modules
+	cd examples/livekit-react && npm run --silent build
+	cd $(LIVEKIT)/js && npm run --silent build
+	go -C $(LIVEKIT)/goclient build -o $(CURDIR)/.tools/livekit-goclient
+
+test-livekit: programs livekit-clients
+	$(MAKE) -C sdk/js browsers
+	go test -tags faults -count 1 -timeout 20m -parallel $$((3 * $(JOBS))) ./$(LIVEKIT)
+
+# The figures of docs/livekit.md, in about half an hour. It needs livekit-server and redis-server.
+bench-livekit: programs livekit-clients
+	go test -tags faults -count 1 -timeout 0 -parallel $$((3 * $(JOBS))) -run Measure -v ./$(LIVEKIT) -rounds 3 | grep -v '^=== '
+
+# An outside check of the promises, in about 6 minutes: see audit/README.md.
 # SEED=N draws the same rooms and faults again. HOSTS=1 adds network namespaces and partitions.
 audit: build
 	go build -o bin/audit ./audit
 	bin/audit $(if $(SEED),--seed $(SEED)) $(if $(HOSTS),--hosts)
+	bin/audit --growth $(if $(SEED),--seed $(SEED)) $(if $(HOSTS),--hosts)
 
 test-sdk:
 	$(MAKE) -C sdk/js test
@@ -191,6 +216,13 @@ bench-cost: build
 	go test -run '^$$' -bench BareLoop ./internal/udp
 	@$(call play,scenarios/shape-*.yaml scenarios/crash-storm.yaml scenarios/bench/loops-*.yaml scenarios/all-hands.yaml)
 
+# About 15 minutes, on Linux with 10 cores or more.
+bench-galene: build
+	GOBIN=$(CURDIR)/bin go install github.com/jech/galene@9e03b36ba93f05e88fcfd6c3ea5468c16bcbae32
+	go -C internal/sim/galene build -o $(CURDIR)/bin/galene-load .
+	while read -r shape; do for server in galene lantern galene lantern galene lantern; do \
+		echo "$$shape, $$server: $$(internal/sim/galene/play $$server $$shape)"; done; done <internal/sim/galene/shapes
+
 # About 4 minutes.
 bench-relay: build
 	go build -o bin/bare ./internal/relay/bare
@@ -204,6 +236,7 @@ bench-features:
 
 generate: $(BUF)
 	cd proto && ../$(BUF) generate
+	go test ./internal/gateway/admin -run OpenAPI -update
 	$(MAKE) -C sdk/js generate page BUF=$(CURDIR)/$(BUF)
 
 # The manual, and all that it links to.

@@ -27,9 +27,11 @@ type options struct {
 	Seed     uint64   `help:"Draws the rooms and the faults. The default is new each run."`
 	Hosts    bool     `help:"Give each node a network namespace, and add partitions. Needs root, iproute2, nftables and strace."`
 	People   int      `default:"120" help:"How many are in calls at a time."`
+	HD       bool     `help:"Cameras send 500 and 1,700 kbit/s. The record then grows by about 50 MB a minute for each person."`
 	Meetings int      `default:"4" help:"How many scripted meetings, with roles and guests, run at a time."`
 	Lapses   bool     `default:"true" negatable:"" help:"Also hold scripted meetings whose clients' own networks fail."`
 	Plays    []string `help:"The faults to play, in order. The default is all of them, shuffled."`
+	Growth   bool     `help:"In place of the plays, add two shards under calls and faults."`
 	Keep     bool     `help:"Keep the record and the servers' logs of a run that passes too."`
 	Judge    string   `type:"existingfile" placeholder:"FILE" help:"Judge a kept record again, and run nothing."`
 	Inside   string   `hidden:"" help:"The prefix of the hosts, on one of which this process runs."`
@@ -76,6 +78,9 @@ func (o options) run(ctx context.Context) (int, error) {
 		return aborted, err
 	}
 	log.Printf("seed %d; the servers' logs are in %s", o.Seed, dir)
+	if o.Growth {
+		return o.grow(ctx, dir)
+	}
 	r, err := o.perform(ctx, dir)
 	if err != nil {
 		return aborted, err

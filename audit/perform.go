@@ -29,21 +29,13 @@ const calm = 3 * time.Second
 // perform starts a cluster under dir, fills it, fails it, and returns the record.
 func (o options) perform(ctx context.Context, dir string) (*record.Record, error) {
 	recorder, secret := record.NewRecorder(), rand.Text()
-	var hosts *cluster.Hosts
-	if o.Hosts {
-		hosts = &cluster.Hosts{Prefix: o.Inside}
-	}
-	servers := cluster.New(o.Lantern, dir, hosts, recorder)
+	servers, key, err := o.start(ctx, dir, secret, recorder)
 	defer servers.Stop()
-	if err := errors.Join(os.WriteFile(servers.Path("webhook.secret"), []byte(secret), 0o600), servers.Start(ctx)); err != nil {
-		return nil, err
-	}
-	key, err := tokenKey(servers.Path("credentials/admin/token.keys"))
 	if err != nil {
 		return nil, err
 	}
 	local := netip.MustParseAddrPort(servers.Address(cluster.Clients, cluster.WebhookPort))
-	people := &crowd.Crowd{Recorder: recorder, Gateways: servers.Gateways(), Key: key, Local: local.Addr()}
+	people := &crowd.Crowd{Recorder: recorder, Gateways: servers.Gateways(), Key: key, Local: local.Addr(), HD: o.HD}
 	listener, err := net.Listen("tcp", local.String())
 	if err != nil {
 		return nil, err
@@ -95,6 +87,20 @@ func (o options) perform(ctx context.Context, dir string) (*record.Record, error
 	time.Sleep(stormed - recorder.Now())
 	servers.Stop()
 	return recorder.Finish(), errors.Join(err, webhooks.Shutdown(ctx))
+}
+
+// start starts a cluster under dir, and returns it with the key that signs its tokens. Stop it after an error too.
+func (o options) start(ctx context.Context, dir, webhookSecret string, recorder *record.Recorder) (*cluster.Cluster, token.Key, error) {
+	var hosts *cluster.Hosts
+	if o.Hosts {
+		hosts = &cluster.Hosts{Prefix: o.Inside}
+	}
+	servers := cluster.New(o.Lantern, dir, hosts, recorder)
+	if err := errors.Join(os.WriteFile(servers.Path("webhook.secret"), []byte(webhookSecret), 0o600), servers.Start(ctx)); err != nil {
+		return servers, token.Key{}, err
+	}
+	key, err := tokenKey(servers.Path("credentials/admin/token.keys"))
+	return servers, key, err
 }
 
 // tokenKey reads the first key in the file, as an app would.

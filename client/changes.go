@@ -30,18 +30,28 @@ type requester struct {
 // may send a lower layer than the one asked for. Track 0 clears the slot.
 // The three loudest talkers are heard with no subscription.
 func (q requester) Subscribe(slot int, track uint32, layer int) *Request {
+	if own := q.client.cfg.VideoSlots; slot >= own {
+		slot = q.client.addedSlot(signalpb.SlotKind_SLOT_KIND_VIDEO, slot-own)
+	}
+	return q.subscribe(slot, track, layer)
+}
+
+func (q requester) subscribe(slot int, track uint32, layer int) *Request {
 	return q.Submit(&signalpb.Change{Kind: &signalpb.Change_Subscribe{
 		Subscribe: &signalpb.Subscription{Slot: uint32(slot), Track: track, Layer: uint32(layer)},
 	}})
 }
 
-// SubscribeAudio points one of Config.AudioSlots, counted from 0, at an audio track. That
+// SubscribeAudio points an audio slot, counted from 0, at an audio track. That
 // then arrives there however quiet it is, and not among the talkers. Track 0 clears the slot.
 func (q requester) SubscribeAudio(slot int, track uint32) *Request {
 	if slot < 0 {
 		return q.client.turnDown(&signalpb.Change{}, signalpb.Error_CODE_INVALID, "audio slots start at 0")
 	}
-	return q.Subscribe(q.client.cfg.VideoSlots+slot, track, 0)
+	if own := q.client.cfg.AudioSlots; slot >= own {
+		return q.subscribe(q.client.addedSlot(signalpb.SlotKind_SLOT_KIND_AUDIO, slot-own), track, 0)
+	}
+	return q.subscribe(q.client.cfg.VideoSlots+slot, track, 0)
 }
 
 // SetAttributes merges values into the participant's own. An empty value deletes its key.
@@ -63,6 +73,7 @@ func (c *Client) Leave() *Request {
 		c.tracks[0].stop()
 	}
 	c.leaving = true
+	c.session.freezes.watch(c, nil, clock())
 	leave := c.submit(&signalpb.Change{Kind: &signalpb.Change_Leave{Leave: &signalpb.Leave{}}}, nil, clock())
 	c.leaveWaitingRoom(clock())
 	return leave
@@ -113,6 +124,17 @@ func (q requester) Admit(identity string) *Request {
 // Deny turns a guest away, and keeps its present tokens out. It needs the moderate grant.
 func (q requester) Deny(identity string) *Request {
 	return q.Submit(&signalpb.Change{Kind: &signalpb.Change_Admit{Admit: &signalpb.Admit{Identity: identity, Deny: true}}})
+}
+
+// StartRecording has the meeting recorded as "mp4", "hls" or "tracks". It needs the moderate grant.
+// The event that answers it has the recording's id.
+func (q requester) StartRecording(format string) *Request {
+	return q.Submit(&signalpb.Change{Kind: &signalpb.Change_StartRecording{StartRecording: &signalpb.StartRecording{Format: format}}})
+}
+
+// StopRecording stops one of the roster's recordings. It needs the moderate grant.
+func (q requester) StopRecording(id string) *Request {
+	return q.Submit(&signalpb.Change{Kind: &signalpb.Change_StopRecording{StopRecording: &signalpb.StopRecording{Id: id}}})
 }
 
 // EndRoom ends the room for everybody. It needs the moderate grant.

@@ -41,15 +41,18 @@ type Client struct {
 	joinsSent  int // with the present token
 	tokenAt    time.Duration
 	rejoining  bool // from the end of one stay until the application is told of the next
+	move       move
 	gate       gate
 	transport  *transport // nil before Join
 	overTCP    bool       // media goes to the TCP port of a relay
 	media      mediaState
+	encryption encryption
 	tracks     []*Track
 	paused     []uint32
 	// These say which lists were not empty when the application was last told.
 	hasGuests, hasTalkers bool
 	qualities             *signalpb.Qualities
+	summaryAskers         []chan *signalpb.Summary
 	// leaving is set by Leave.
 	leaving bool
 
@@ -73,6 +76,12 @@ func New(cfg Config) (*Client, error) {
 		cfg.AfterFunc = func(d time.Duration, f func()) Timer { return time.AfterFunc(d, f) }
 	}
 	c := &Client{cfg: cfg, joined: make(chan struct{}), session: newSession(), tokenAt: clock()}
+	if cfg.EncryptionKeys != nil {
+		if err := c.encryption.set(cfg.EncryptionKeys); err != nil {
+			return nil, err
+		}
+		c.cfg.EncryptionKeys, c.encryption.failures = nil, map[trackOfStay]*failure{}
+	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.requester, c.signal.urls = requester{client: c}, urls
 	c.alarm.init(cfg.AfterFunc(math.MaxInt64, func() { c.step(c.tick) }))
@@ -169,7 +178,18 @@ func (c *Client) Session() Session {
 func (c *Client) Roster() *signalpb.Roster {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.session.roster.at(c.session.Life, c.session.Position)
+	return c.session.roster.At(c.session.Life, c.session.Position)
+}
+
+// Silence returns how long ago the worker last sent anything over the media connection, and false if it never has.
+// A worker sends something every second.
+func (c *Client) Silence() (time.Duration, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.transport == nil || c.transport.ice.lastHeard == 0 {
+		return 0, false
+	}
+	return clock() - c.transport.ice.lastHeard, true
 }
 
 // Stats returns the client's counts.

@@ -25,22 +25,31 @@ type Config struct {
 	// client that was disconnected at the time ends with CODE_REJOIN, since it
 	// may have been removed meanwhile. It runs on a goroutine of its own.
 	RefreshToken func(context.Context) (string, error)
-	// VideoSlots is how many videos can be watched at once.
+	// VideoSlots is how many videos can be watched at once, up to 32. GrowSlots adds more.
 	VideoSlots int
 	// AudioSlots is how many audio tracks can be heard by SubscribeAudio, besides the three loudest.
 	AudioSlots int
+	// View, if set, has the worker choose what the first video slot and the first audio slot carry:
+	// by default the newest shared screen, or else the camera of whoever talks.
+	View *signalpb.View
 	// H264 allows sending and receiving that codec as well as VP8. Frame.Codec tells them apart.
 	H264 bool
+	// EncryptionKeys, unless it is nil, turns on end-to-end encryption. Each key is 32 random bytes. The first encrypts
+	// every track, and frames under any of them are decrypted. Nothing is then sent or handed to OnFrame in the clear.
+	EncryptionKeys [][]byte
 	// UDPOnly keeps the client from turning to a relay's TCP port when UDP does not get through.
 	UDPOnly bool
-	// SkipRoster saves the memory of a roster, for a client that never calls Roster.
+	// SkipRoster saves the memory of a roster, for a client that never calls Roster. Such a client reports no freezes.
 	SkipRoster bool
 
 	// OnJoined brings the roster that the events continue from. It runs a
-	// second time if the store lost the room, or the client was away too long, and it joined again:
+	// second time if the client was moved to another room, which Session then names, or was shown or hidden,
+	// or if the store lost the room, or the client was away too long, and it joined again:
 	// its tracks are then published anew, but every id has changed and its
 	// slots are empty. Between the two stays, requests are refused with CODE_REJOIN.
 	OnJoined func(self uint32, roster *signalpb.Roster)
+	// OnMoveRefused says why the room to which the client was moved has not taken it. The client then joins the one that it came from.
+	OnMoveRefused func(error)
 	// OnEvent brings the room's changes, each once and in the log's order. After a join that had to be
 	// repeated, it begins with the messages since that join, whose positions are not past the roster's.
 	OnEvent func(*signalpb.Event)
@@ -48,14 +57,19 @@ type Config struct {
 	OnLossy func(*signalpb.LossyMessage)
 	// OnTalkers lists the audio tracks that are being heard, and carry speech.
 	OnTalkers func(tracks []uint32)
+	// OnLoudest names the audio track of the loudest talker, whenever that becomes another. A silence changes nothing.
+	OnLoudest func(track uint32)
 	// OnPaused lists the subscribed tracks whose video the worker is holding back
 	// for lack of bandwidth, whenever that changes. They start again by themselves.
 	OnPaused func(tracks []uint32)
 	// OnFrame brings audio frames as they arrive, and each slot's video frames
 	// in an order that a decoder can take. The frame is valid until it returns.
 	OnFrame func(*Frame)
-	// OnPacket brings each media packet once, as it arrives, valid until it returns.
+	// OnPacket brings each media packet once, as it arrives, valid until it returns. Its payload is not decrypted.
 	OnPacket func(*Packet)
+	// OnDecryption is called with ErrUndecryptable when a track's frames have failed
+	// to decrypt for half a second, and with nil when they decrypt again.
+	OnDecryption func(track uint32, err error)
 	// OnMediaState is called with nil when the media connection comes up, and
 	// with an error that wraps ErrUnreachable when the worker has not answered
 	// for five seconds. The client keeps trying.
@@ -97,6 +111,8 @@ type Trace struct {
 	// Keys is called after each handshake. Datagrams under these keys may have
 	// reached the socket already.
 	Keys func(Keys)
+	// Reported sees the worker's report on each slot that it has sent on in the last second.
+	Reported func(SenderReport)
 	// FrameBytes, if not 0, lets OnFrame have only this much of the start of a VP8 frame. That spares a load generator the copying.
 	FrameBytes int
 	// Answered is called at the first STUN answer on each new route.
@@ -117,6 +133,9 @@ type Trace struct {
 	Opened func(datagram []byte) (index uint64, ok bool)
 }
 
+// SenderReport counts the packets that a slot has been sent. A crash starts the count afresh.
+type SenderReport struct{ SSRC, Packets uint32 }
+
 // Keys are the SRTP_AEAD_AES_128_GCM master keys and salts of one socket.
 type Keys struct {
 	Socket                Socket
@@ -136,10 +155,12 @@ type Stats struct {
 	Nacked, Retransmitted uint64
 	// KeyframeRequests were sent as a receiver.
 	KeyframeRequests uint64
+	// Undecryptable frames were dropped, since they were under none of the encryption keys.
+	Undecryptable uint64
 	// JoinsRefused counts refusals that were followed by another try.
 	JoinsRefused uint64
 	// Resumes are new signalling connections, Reconnects new transports, and
-	// Rejoins new participants.
+	// Rejoins new participants, also after a move.
 	Resumes, Reconnects, Rejoins uint64
 	// SlotsRolled counts slots that moved to a fresh SSRC.
 	SlotsRolled uint64
@@ -152,6 +173,8 @@ func (cfg *Config) signalURLs() ([]string, error) {
 		return nil, errors.New("client: Config.Gateways is empty")
 	case cfg.Token == "":
 		return nil, errors.New("client: Config.Token is empty")
+	case cfg.EncryptionKeys != nil && cfg.Trace.FrameBytes != 0:
+		return nil, errors.New("client: a frame that Trace.FrameBytes has cut cannot be decrypted")
 	case cfg.VideoSlots < 0 || cfg.AudioSlots < 0:
 		return nil, errors.New("client: Config.VideoSlots or AudioSlots is negative")
 	}

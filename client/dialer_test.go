@@ -267,6 +267,22 @@ func TestARequestThatMeetsTheStartOfAJamAddsNoDial(t *testing.T) {
 	})
 }
 
+// A busy feed makes routine pings needless, so nothing else would show that the jam is over.
+func TestOneLatePongDoesNotMakeAGatewaySlowForGood(t *testing.T) {
+	inCall(t, func(r *rig) {
+		r.step(func(time.Duration) { r.signal.conn.slow, r.transport.ice.checkAt = true, 0 })
+		for range 13 {
+			time.Sleep(500 * time.Millisecond)
+			r.feed(1, 11, 11)
+		}
+		r.step(func(time.Duration) {
+			if r.signal.conn.slow {
+				r.t.Error("a request would still wait a beat for a silent gateway")
+			}
+		})
+	})
+}
+
 func TestAPongThatCouldWaitIsDueAsSoonAsTheClientNeedsItsGateway(t *testing.T) {
 	for name, c := range map[string]struct {
 		need   func(*rig)

@@ -84,6 +84,7 @@ func (e *encoding) bind(t *transport) {
 
 // send takes a sample that was written at some time, and may have been held since.
 func (e *encoding) send(s Sample, written, now time.Duration) {
+	s = e.track.encrypted(s)
 	perMillisecond, lasts := int64(videoRate/1000), time.Duration(0)
 	if !e.track.video {
 		perMillisecond, lasts = audioRate/1000, opusDuration(s.Data)
@@ -239,6 +240,17 @@ func (e *encoding) retransmit(nack feedback.Packet, now time.Duration) {
 		p.sequence = t.acknowledged.last
 	}
 	b.send()
+}
+
+// cut reports that feedback has covered only a part of some frame, which can then not be sent again whole.
+func (e *encoding) cut() bool {
+	size := uint64(len(e.history))
+	for back := uint64(1); back <= min(size, e.media.index); back++ {
+		if p := &e.history[(e.media.index-back)%size]; p.at != 0 && e.track.c.transport.acknowledged.has(p.sequence) {
+			return p.marker == 0
+		}
+	}
+	return false
 }
 
 // header starts a packet in the burst, with one-byte extensions (RFC 8285).

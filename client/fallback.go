@@ -10,8 +10,6 @@ import (
 const (
 	// probeAfter leaves time to replace a worker that has lost all of its clients.
 	probeAfter = time.Second
-	// A probe's packets may come this much later than the Route that tells of them.
-	probeMargin = 150 * time.Millisecond
 	// A Route that comes later than this was held up with everything else.
 	probeLimit = time.Second
 )
@@ -33,7 +31,7 @@ func (f *fallback) silent(c *Client, quiet, now time.Duration) {
 		return
 	}
 	f.asked = now
-	c.send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Report{Report: &signalpb.Report{Probe: true}}})
+	c.askForProbe()
 }
 
 func (f *fallback) probed(c *Client, now time.Duration) {

@@ -86,7 +86,7 @@ func (g *gap) event(c *Client, e *signalpb.Event, now time.Duration) {
 		case *signalpb.Event_Granted:
 			stopped = kind.Granted.Participant == c.session.Participant && !kind.Granted.Grants.GetSubscribe()
 		case *signalpb.Event_Left:
-			_, listed := find(c.session.roster.tracks, s.track)
+			listed := c.session.roster.Track(s.track) != nil
 			stopped = !listed
 		}
 		if stopped {
@@ -104,8 +104,8 @@ func (g *gap) tick(c *Client, now time.Duration) {
 	}
 	for i := range g.streams {
 		s := &g.streams[i]
-		at, listed := find(c.session.roster.tracks, s.track)
-		gone := listed && c.quality(c.session.roster.tracks[at].Participant) == QualityAway
+		track := c.session.roster.Track(s.track)
+		gone := track != nil && c.quality(track.Participant) == QualityAway
 		if s.awaited && i > 0 && !gone {
 			g.longest = max(g.longest, now-s.last)
 		}

@@ -20,6 +20,8 @@ var errStaleOwner = errors.New("the gateway is attached to an earlier owner")
 // gate keeps media and control of an older epoch from the application.
 type gate struct {
 	mark uint64
+	// named is the highest epoch of any authentic nomination. Packets carry only the low half, and a crash may have raised the other.
+	named uint64
 
 	// While next is set, everything of that epoch is held, in order of arrival.
 	next     uint64
@@ -31,6 +33,9 @@ type gate struct {
 
 // extend returns the epoch nearest to the mark that has these low bits.
 func (g *gate) extend(low uint32) uint64 {
+	if g.named > g.mark && uint32(g.named) == low {
+		return g.named
+	}
 	return uint64(max(int64(g.mark)+int64(int32(low-uint32(g.mark))), 0))
 }
 
@@ -53,7 +58,7 @@ func (c *Client) releaseGate(now time.Duration) {
 		return
 	}
 	held := c.gate.held
-	c.gate = gate{mark: c.gate.next}
+	c.gate = gate{mark: c.gate.next, named: c.gate.named}
 	for _, t := range c.tracks {
 		t.newEpoch()
 	}

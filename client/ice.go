@@ -40,6 +40,9 @@ type ice struct {
 	sendTo      netip.AddrPort // of media; until then it may be the last route's
 	rtt         time.Duration
 	reporter    checkReporter
+	probe       stallProbe
+	// trips are the last two round trips. One stall of the worker raises rtt for many checks, but not the lesser of these.
+	trips [2]time.Duration
 
 	outstanding []check
 	tries       int
@@ -63,7 +66,7 @@ type check struct {
 // turnTo forgets the last worker, but keeps its credentials, which the next accepts too.
 func (i *ice) turnTo(epoch uint64, candidates []netip.AddrPort, now time.Duration) {
 	*i = ice{
-		t: i.t, sendTo: i.sendTo, rtt: i.rtt, lastMedia: i.lastMedia,
+		t: i.t, sendTo: i.sendTo, rtt: i.rtt, trips: i.trips, lastMedia: i.lastMedia,
 		epoch: epoch, ufrag: i.ufrag, password: i.password, candidates: candidates,
 	}
 	i.t.c.alarm.set(&i.reporter.due, now+checksSettle)
@@ -178,7 +181,7 @@ func (i *ice) receive(m *stun.Message, from netip.AddrPort, now time.Duration) b
 	}
 	c, answered := i.t.c, i.outstanding[n]
 	firstGotThrough := n == 0 && i.tries <= maxOutstanding && !i.selected.IsValid()
-	i.rtt = smooth(i.rtt, now-answered.at)
+	i.rtt, i.trips = smooth(i.rtt, now-answered.at), [2]time.Duration{now - answered.at, i.trips[0]}
 	if i.connect(from, now); !answered.nominates {
 		i.check(now)
 	}
@@ -237,9 +240,12 @@ func (i *ice) tick(now time.Duration) {
 	if i.asking != 0 && !i.lost && now-i.checkAt > silence {
 		i.asking, i.tries, c.media.unanswered = now, 0, now
 	}
-	if conn := c.signal.conn; c.alarm.due(&i.stallAt, now) && conn != nil && conn.heard <= i.lastMedia {
-		c.probeGateway(now) // it may have been lost together with the worker
+	if conn := c.signal.conn; c.alarm.due(&i.stallAt, now) && conn != nil {
+		if i.probe.ask(i, now); conn.heard <= i.lastMedia {
+			c.probeGateway(now) // it may have been lost together with the worker
+		}
 	}
+	i.probe.tick(i, now)
 	if c.alarm.due(&i.silenceAt, now) {
 		c.probeGateway(now)
 		// A routine check may have gone out since the media stopped.
@@ -254,7 +260,8 @@ func (i *ice) tick(now time.Duration) {
 	if quiet >= silence {
 		c.probeGateway(now) // news of a successor can only come that way
 	}
-	if quiet >= lostAfter+i.rtt {
+	// A queue on the client's own network holds up pongs as well, and no other worker would be a cure for it.
+	if quiet >= lostAfter+max(i.rtt, c.signal.conn.lag(now)) {
 		i.setLost(true)
 	}
 	i.t.fallback.silent(c, quiet, now)

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"slices"
 	"time"
 
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -36,18 +35,10 @@ func (c *Client) quality(participant uint32) Quality {
 	if conn == nil || conn.silent || conn.attachment == 0 {
 		return QualityUnknown
 	}
-	for _, listed := range news.GetParticipants() {
-		if quality, known := qualityOfLevel[listed.Level]; listed.Participant == participant && known {
-			return quality
-		}
-	}
-	_, present := find(roster.participants, participant)
-	sends := func(t *signalpb.Track) bool { return t.Participant == participant && !t.Muted }
-	switch {
-	case participant > news.GetMeasuredThrough(), slices.Contains(news.GetUnmeasured(), participant):
-	case !present && !c.cfg.SkipRoster, participant == 0:
-	case news.GetSendersOnly() && !slices.ContainsFunc(roster.tracks, sends):
-	default:
+	level, known := roster.Quality(news, participant)
+	if quality, listed := qualityOfLevel[level]; listed {
+		return quality
+	} else if known && (c.cfg.SkipRoster || roster.Participant(participant) != nil) {
 		return QualityGood
 	}
 	return QualityUnknown

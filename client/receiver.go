@@ -22,9 +22,11 @@ const (
 
 // receiver turns the worker's RTP into packets of slots.
 type receiver struct {
-	t       *transport
-	ssrc    uint32 // signs its RTCP
-	slots   []slot
+	t     *transport
+	ssrc  uint32 // signs its RTCP
+	slots []*slot
+	// tiles is how many of those are for video.
+	tiles   int
 	sources []source
 
 	order      order
@@ -68,20 +70,24 @@ func (r *receiver) active(now time.Duration) bool { return now-r.lastPacket < ti
 
 // expect gets ready for a route's SSRCs. Those that they replace stay good
 // until the new ones bring a packet.
-func (r *receiver) expect(ssrcs []uint32) {
-	if r.slots == nil {
-		r.slots, r.sources = make([]slot, len(ssrcs)), make([]source, 0, len(ssrcs))
-	}
-	for i, ssrc := range ssrcs[:min(len(ssrcs), len(r.slots))] {
-		s := &r.slots[i]
-		if s.r != nil && ssrc <= s.newest {
+func (r *receiver) expect(ssrcs []uint32, added ...signalpb.SlotKind) {
+	for i, ssrc := range ssrcs {
+		video := i >= audioSlots && media.SlotKind(r.t.description, added, uint32(i-audioSlots)) == signalpb.SlotKind_SLOT_KIND_VIDEO
+		if i == len(r.slots) {
+			if r.slots = append(r.slots, &slot{r: r, number: i - r.tiles}); video {
+				r.slots[i].number = r.tiles
+				r.tiles++
+			}
+		}
+		s := r.slots[i]
+		if ssrc <= s.newest {
 			continue
 		}
-		if s.r != nil {
+		if s.newest != 0 {
 			r.t.c.stats.SlotsRolled++
 		}
-		s.r, s.newest = r, ssrc
-		r.sources = append(r.sources, source{ssrc: ssrc, slot: i, video: i >= audioSlots && i < audioSlots+r.t.c.cfg.VideoSlots})
+		s.newest = ssrc
+		r.sources = append(r.sources, source{ssrc: ssrc, slot: i, video: video})
 	}
 }
 
@@ -153,7 +159,7 @@ func (r *receiver) receive(d []byte, now time.Duration) (*slot, bool) {
 	var to *slot
 	r.recovered.Recovered = false
 	if s.video && r.unwrapVideo(s, header, now) || !s.video && r.unwrapAudio(s, header.PayloadType) {
-		to = &r.slots[s.slot]
+		to = r.slots[s.slot]
 		r.describe(s, rate, now)
 	}
 	if r.recovered.Recovered {

@@ -121,6 +121,19 @@ func TestALossIsRepairedBeforeLaterFramesAreReleased(t *testing.T) {
 	})
 }
 
+func TestOneLateAnswerToACheckDoesNotDelayASecondNack(t *testing.T) {
+	inCall(t, func(r *rig) {
+		r.step(r.transport.ice.check)
+		time.Sleep(90 * time.Millisecond)
+		r.answerCheck(1)
+		r.arrive(r.video(1, 1, 1, "Ka."), r.video(1, 3, 3, "Dc."))
+		time.Sleep(80 * time.Millisecond)
+		if nacks := takeRTCP[*rtcp.TransportLayerNack](r); len(nacks) < 2 {
+			r.t.Errorf("the NACKs were %v", nacks)
+		}
+	})
+}
+
 func TestFramesThatADrainLeftWaitingAreFetchedAgain(t *testing.T) {
 	inCall(t, func(r *rig) {
 		repair := func(index uint64, original byte, text string) []byte {
@@ -154,6 +167,21 @@ func TestALossBeyondRepairAsksForAKeyframe(t *testing.T) {
 		}
 		r.arrive(r.video(1, 5, 5, "Ke."))
 		r.wantGiven("epoch 1 frame Ka.", "epoch 1 frame Ke.")
+	})
+}
+
+func TestAFrameThatTakesSecondsToComeAsksForNoKeyframe(t *testing.T) {
+	inCall(t, func(r *rig) {
+		r.arrive(r.video(1, 1, 1, "Ka"))
+		for index := range uint64(4) {
+			time.Sleep(repairPatience / 2)
+			r.arrive(r.video(1, 2+index, 1, "b"))
+		}
+		r.arrive(r.video(1, 6, 1, "c."))
+		if asked := r.Stats().KeyframeRequests; asked != 0 {
+			r.t.Errorf("it asked for %d keyframes", asked)
+		}
+		r.wantGiven("epoch 1 frame Kabbbbc.")
 	})
 }
 

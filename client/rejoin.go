@@ -28,8 +28,15 @@ func (c *Client) rejoin(why *Error, trusted bool, now time.Duration) {
 		c.end(why)
 		return
 	}
+	if c.startOver(c.session.lastStay(), why, now); joined && c.cfg.RefreshToken != nil {
+		c.awaitToken(why)
+	}
+}
+
+// startOver prepares another join, which continues a previous stay unless that is nil.
+func (c *Client) startOver(previous *signalpb.PreviousStay, why *Error, now time.Duration) {
 	c.signal.abandon(func(*connection) bool { return true })
-	previous, store := c.session.lastStay(), c.session.store
+	store, joined := c.session.store, c.session.Participant != 0
 	c.session = newSession()
 	c.session.previous, c.session.store = previous, store
 	c.alarm.set(&c.signal.join.tellAt, now+beatInterval)
@@ -43,9 +50,6 @@ func (c *Client) rejoin(why *Error, trusted bool, now time.Duration) {
 	c.requests = requests{}
 	for _, t := range c.tracks {
 		t.announce(now)
-	}
-	if c.cfg.RefreshToken != nil {
-		c.awaitToken(why)
 	}
 }
 

@@ -11,8 +11,8 @@ import (
 const (
 	// repeatSeconds is further back than a successor fetches.
 	repeatSeconds = 2
-	// spareTalkers is how many are remembered besides one for each slot.
-	spareTalkers = 8
+	// maxTalkers are remembered, which is some more than there can be audio slots.
+	maxTalkers = 48
 )
 
 // playhead is the newest timestamp that was played, and the newest of any earlier epoch.
@@ -67,7 +67,7 @@ func (r *receiver) talker(track uint32) *talker {
 	if i := slices.IndexFunc(r.talkers, func(t talker) bool { return t.track == track }); i >= 0 {
 		t = r.talkers[i]
 		r.talkers = slices.Delete(r.talkers, i, i+1)
-	} else if len(r.talkers) == audioSlots+r.t.c.cfg.AudioSlots+spareTalkers {
+	} else if len(r.talkers) == maxTalkers {
 		r.talkers = slices.Delete(r.talkers, 0, 1)
 	}
 	r.talkers = append(r.talkers, t)

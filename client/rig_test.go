@@ -95,6 +95,7 @@ func inCall(t *testing.T, test func(r *rig), options ...func(*Config)) {
 		r.attach(1, false)
 		r.answerCheck(1)
 		r.transport.finishHandshake(testKeys)
+		r.answerCheck(1)
 		r.conn().take()
 		test(r)
 	}, options...)

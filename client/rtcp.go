@@ -44,15 +44,16 @@ func (r *receiver) tick(now time.Duration) {
 }
 
 func (r *receiver) addNacks(b *burst, now time.Duration) {
+	roundTrip := min(r.t.ice.trips[0], r.t.ice.trips[1])
 	for _, s := range r.sources {
 		if s.streams == nil || s.losses.Missing() == 0 {
 			continue
 		}
 		var space [32]uint16
-		due := s.losses.Due(now, r.t.ice.rtt, space[:0])
+		due := s.losses.Due(now, roundTrip, space[:0])
 		r.t.c.stats.Nacked += uint64(len(due))
 		b.addRTCP(feedback.AppendNack(b.buffer(), r.ssrc, s.ssrc, due))
-		r.t.c.alarm.setBy(&r.nackAt, now+max(nackInterval, r.t.ice.rtt/4))
+		r.t.c.alarm.setBy(&r.nackAt, now+max(nackInterval, roundTrip/4))
 	}
 }
 
@@ -138,6 +139,7 @@ func (t *transport) receiveReport(p feedback.Packet, now time.Duration) {
 		ntp, timestamp := p.SenderInfo()
 		t.receiver.slots[s.slot].clock.report(timestamp, feedback.FromNTP(ntp), now)
 		s.media.reception.SenderReport(ntp, now)
+		notify(t.c, t.c.cfg.Trace.Reported, SenderReport{s.ssrc, p.SenderPackets()})
 	}
 	for block := range p.Blocks() {
 		if e := t.c.encodingOf(block.SSRC); e != nil {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/room/roster"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -47,7 +48,12 @@ type session struct {
 	tokenRefused bool
 	ticket       []byte
 	route        *signalpb.Route // the newest
-	roster       roster
+	roster       roster.Roster
+	// addedSlots are those beyond the Config's.
+	addedSlots []signalpb.SlotKind
+	// loudest is what OnLoudest was last told.
+	loudest uint32
+	freezes freezes
 	// inWaitingRoom says that the application has been told so.
 	inWaitingRoom bool
 }
@@ -74,6 +80,12 @@ func (c *Client) apply(conn *connection, m *signalpb.ServerMessage, now time.Dur
 		c.hasTalkers = len(kind.Talkers.GetTracks()) > 0
 		c.transport.receiver.gap.talkers(c, kind.Talkers)
 		notify(c, c.cfg.OnTalkers, kind.Talkers.GetTracks())
+		if loudest := kind.Talkers.GetLoudest(); loudest != 0 && loudest != c.session.loudest {
+			c.session.loudest = loudest
+			notify(c, c.cfg.OnLoudest, loudest)
+		}
+	case *signalpb.ServerMessage_Summary:
+		c.takeSummary(kind.Summary)
 	case *signalpb.ServerMessage_Lossy:
 		notify(c, c.cfg.OnLossy, kind.Lossy)
 	case *signalpb.ServerMessage_Paused:
@@ -111,11 +123,12 @@ func (c *Client) attach(conn *connection, a *signalpb.Attached, now time.Duratio
 	tellList(c, c.cfg.OnGuests, &c.hasGuests, nil)
 	c.setQualities(nil)
 	c.transport.ice.reporter.attached(c, now)
+	s.freezes.attached(c, now)
 	if s.Participant == 0 {
 		s.Room, s.Participant, s.Grants, s.Position = a.Room, a.Participant, a.Grants, a.Roster.GetPosition()
 		s.Life = a.Roster.GetLife()
 		if !c.cfg.SkipRoster {
-			s.roster = newRoster(a.Roster)
+			s.roster = roster.New(a.Roster)
 		}
 		c.announceJoin(a)
 		for _, e := range a.Missed {
@@ -165,7 +178,11 @@ func (c *Client) applyFeed(feed *signalpb.Feed, now time.Duration) {
 		}
 		s.Position = e.Position
 		if !c.cfg.SkipRoster {
-			s.roster.apply(e)
+			s.roster.Apply(e)
+			s.freezes.event(c, e, now)
+		}
+		if grown := e.GetSlotsGrown(); grown != nil && e.Actor == s.Participant {
+			s.addedSlots = grown.Kinds
 		}
 		notify(c, c.cfg.OnEvent, e)
 		if granted := e.GetGranted(); granted.GetParticipant() == s.Participant {
@@ -193,7 +210,7 @@ func (s *session) endedBy(e *signalpb.Event) error {
 	switch left := e.GetLeft(); {
 	case e.GetEnded() != nil:
 		return gone(ErrRoomEnded)
-	case left.GetParticipant() != s.Participant:
+	case left.GetParticipant() != s.Participant, left.Reason == signalpb.Leave_REASON_MOVED: // The pass comes with the Closed.
 		return nil
 	case left.Reason == signalpb.Leave_REASON_LEFT:
 		return ErrLeft
@@ -209,7 +226,7 @@ func (s *session) endedBy(e *signalpb.Event) error {
 func (c *Client) applyClosed(conn *connection, m *signalpb.ServerMessage, now time.Duration) {
 	why := errorOf(m.GetClosed())
 	c.hangUp(why, now)
-	if c.acknowledgeGuestsLeave(why); c.err != nil || c.endIfGuestLeaves() {
+	if c.acknowledgeGuestsLeave(why); c.err != nil || c.endIfGuestLeaves() || c.followMove(m.Pass, why, now) {
 		return
 	}
 	switch why.Code {

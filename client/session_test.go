@@ -206,6 +206,42 @@ func TestASilentWorkerIsReported(t *testing.T) {
 	})
 }
 
+func TestAWorkerIsNotBlamedWhileTheGatewayIsAsLate(t *testing.T) {
+	inCall(t, func(r *rig) {
+		conn := r.conn()
+		r.arrive(r.audio(1, 1), r.audio(1, 2))
+		r.set(true, 100)
+		if time.Sleep(3 * lostAfter); len(conn.take()) > 0 {
+			r.t.Error("the client reported its worker lost")
+		}
+	})
+}
+
+func TestAStallIsReportedEarlyOnlyIfTheWorkerRunsAndItsProbeDoesNotCome(t *testing.T) {
+	for _, c := range []struct{ runs, heard, lost bool }{{runs: true, lost: true}, {runs: true, heard: true}, {}} {
+		inCall(t, func(r *rig) {
+			for index := range uint64(30) {
+				time.Sleep(20 * time.Millisecond)
+				r.arrive(r.audio(1, 1+index))
+			}
+			if time.Sleep(stall + time.Millisecond); !r.one().GetReport().GetProbe() {
+				r.t.Fatal("no probe was asked for")
+			}
+			if route := routeOf(1); c.runs {
+				route.Probed = true
+				r.say(&signalpb.ServerMessage{Epoch: 1, Kind: &signalpb.ServerMessage_Route{Route: route}})
+			}
+			if time.Sleep(probeMargin / 2); c.heard {
+				r.arrive(r.audio(1, 31))
+			}
+			time.Sleep(probeMargin)
+			if sent := r.conn().take(); c.lost != (len(sent) > 0 && sent[0].GetReach().GetLost()) {
+				r.t.Errorf("%+v: the client sent %v", c, sent)
+			}
+		})
+	}
+}
+
 func TestAFirewallIsReportedThoughTheRoomKeepsMoving(t *testing.T) {
 	inCall(t, func(r *rig) {
 		for epoch := range uint64(6) {

@@ -60,6 +60,8 @@ type connection struct {
 	// written, unless it is nil, is closed when the outbox is next empty.
 	written chan struct{}
 
+	// trip is how long the last pong took.
+	trip                            time.Duration
 	pingSent, heard, spoke          time.Duration
 	pingAt, pongBy, probeAt, openAt time.Duration
 }
@@ -104,7 +106,7 @@ func (c *Client) greet(conn *connection, now time.Duration) {
 		c.sendOn(conn, &signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Join{Join: &signalpb.Join{
 			Token: strings.TrimSpace(c.cfg.Token), Secret: s.secret[:], Transport: c.transport.description, Retry: s.joinUnanswered,
 			AgeMs: new(uint32((now - s.asked).Milliseconds())), Life: s.waitedIn, Previous: s.previous,
-			Probe: c.signal.probing(now), Store: s.store,
+			Probe: c.signal.probing(now), Store: s.store, Pass: c.move.pass, TurnBack: c.move.turnedBack,
 		}}})
 		return
 	}
@@ -211,6 +213,17 @@ func (c *Client) probeGateway(now time.Duration) {
 	}
 }
 
+// lag is the least that a round trip to the gateway now takes, or 0 without a connection.
+func (conn *connection) lag(now time.Duration) time.Duration {
+	switch {
+	case conn == nil:
+		return 0
+	case conn.pongBy != 0 || conn.silent:
+		return max(conn.trip, now-conn.pingSent)
+	}
+	return conn.trip
+}
+
 // canWait reports that no handoff can be missed, and that the client needs nothing or is behind a jam.
 // Leaving a gateway then would throw away what is on its way, and add to the jam.
 func (c *Client) canWait(conn *connection, now time.Duration) bool {
@@ -243,7 +256,11 @@ func (conn *connection) settled(now time.Duration) bool {
 // nextPing is when a routine ping is due. Any message shows as much as a pong would.
 // While the worker is heard, no handoff can be missed, so the gateway is asked less often.
 func (conn *connection) nextPing(workerHeard time.Duration) time.Duration {
-	return min(max(conn.heard, workerHeard)+idleInterval, conn.heard+beatInterval, conn.spoke+keepAlive)
+	known := conn.heard
+	if conn.slow {
+		known = min(known, max(conn.pingSent, conn.began)) // Only a pong shows that a jam is over.
+	}
+	return min(max(conn.heard, workerHeard)+idleInterval, known+beatInterval, conn.spoke+keepAlive)
 }
 
 func (c *Client) awaitPong(conn *connection, now time.Duration) {
@@ -273,7 +290,8 @@ func (c *Client) receiveMessage(conn *connection, m *signalpb.ServerMessage, now
 			s.unproven = 0
 		}
 		// A slow answer lengthens the next wait, so a busy gateway is not sent more dials.
-		s.rtt, conn.slow = smooth(s.rtt, now-conn.pingSent), now-conn.pingSent > silence
+		conn.trip = now - conn.pingSent
+		s.rtt, conn.slow = smooth(s.rtt, conn.trip), conn.trip > silence
 		c.tick(now) // spares an idle client the wake-up for that deadline
 	default:
 		c.awaitPong(conn, now) // it may be queued behind a backlog

@@ -25,6 +25,7 @@ const (
 // slot hands one slot's packets and frames to the application.
 type slot struct {
 	r      *receiver
+	number int    // as in Origin.Slot
 	newest uint32 // SSRC
 	clock  captureClock
 
@@ -36,14 +37,9 @@ type slot struct {
 func (s *slot) deliver(p *Packet, now time.Duration) {
 	c := s.r.t.c
 	if s.frames == nil {
-		s.frames = &assembler{emit: c.cfg.OnFrame, limit: c.cfg.Trace.FrameBytes}
+		s.frames = &assembler{emit: s.r.frameSink(), limit: c.cfg.Trace.FrameBytes}
 	}
-	if p.Video {
-		p.Slot -= audioSlots
-	} else if p.Slot >= audioSlots {
-		p.Slot -= c.cfg.VideoSlots
-	}
-	if !p.Video {
+	if p.Slot = s.number; !p.Video {
 		if s.hears(p) {
 			s.show(p)
 			s.frames.hand(p, p.Payload)
@@ -60,13 +56,23 @@ func (s *slot) deliver(p *Packet, now time.Duration) {
 		if !shown {
 			s.show(p)
 		}
-		s.frames.push(p, now)
+		s.push(p, now)
 	} else {
 		s.frames.waiting = cmp.Or(s.frames.waiting, now)
 	}
 	if s.frames.needsKeyframe(now) {
 		c.mu.Lock()
 		s.r.requestKeyframe(p.SSRC)
+		c.mu.Unlock()
+	}
+}
+
+// push adds a video packet to its frame, and notes the time if that lets any frame be decoded.
+func (s *slot) push(p *Packet, now time.Duration) {
+	c, before := s.r.t.c, s.frames.frame.Timestamp
+	if s.frames.push(p, now); s.frames.frame.Timestamp != before && !c.cfg.SkipRoster {
+		c.mu.Lock()
+		c.session.freezes.frame(c, s.frames.frame.Track, now)
 		c.mu.Unlock()
 	}
 }
@@ -120,8 +126,10 @@ type part struct {
 	start, end int
 }
 
+func (f *partial) begun() bool { return f.head.First || f.head.Codec == signalpb.Codec_CODEC_H264 }
+
 func (f *partial) complete() bool {
-	return (f.head.First || f.head.Codec == signalpb.Codec_CODEC_H264) && f.hasLast && uint64(len(f.parts)) == f.last-f.head.Index+1
+	return f.begun() && f.hasLast && uint64(len(f.parts)) == f.last-f.head.Index+1
 }
 
 // push takes a packet that follow has seen.
@@ -142,7 +150,10 @@ func (a *assembler) push(p *Packet, now time.Duration) {
 		a.release(p, p.Index, p.Payload, now)
 		return
 	}
-	a.add(p)
+	// A screen's frame may take seconds to come, and a keyframe would take as long again.
+	if f := a.add(p); p.Index == a.highest && f.begun() && a.decodable(&f.head) {
+		a.waiting = now
+	}
 	a.releaseReady(now)
 }
 
@@ -203,7 +214,7 @@ func (a *assembler) decodable(head *Packet) bool {
 	return head.Keyframe || (a.decoding && follows && head.Track == a.frame.Track)
 }
 
-func (a *assembler) add(p *Packet) {
+func (a *assembler) add(p *Packet) *partial {
 	for a.parts >= maxHeld {
 		a.discardOldest()
 	}
@@ -240,6 +251,7 @@ func (a *assembler) add(p *Packet) {
 	}
 	f.parts = append(f.parts, part{p.Index, start, len(f.data)})
 	a.parts++
+	return f
 }
 
 // ready returns the earliest frame that can be released.

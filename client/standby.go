@@ -12,11 +12,15 @@ import (
 	"github.com/pion/stun/v4"
 
 	wire "github.com/lanternwork/lantern/internal/media/ice"
+	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 // standbyRetry spreads a room's first checks of its standby, and is the wait before the second.
 const standbyRetry = 250 * time.Millisecond
+
+// formerStandbys is how many may still nominate the client.
+const formerStandbys = 4
 
 // standby is the controlled side of ICE toward the worker that will take the room over.
 // Once it has been checked, that worker keeps the pair alive, and nominates it after its claim.
@@ -25,6 +29,8 @@ type standby struct {
 	// route is the one that named the standby, or nil if there is none any more.
 	route      *signalpb.Route
 	candidates []netip.AddrPort
+	// former has the candidates of the last few standbys. Each keeps its pair until a keep-alive goes unanswered.
+	former     [][]netip.AddrPort
 	password   string
 	generation uint32
 	// paired says that a check of the standby's has reached the present socket.
@@ -41,6 +47,7 @@ func (s *standby) follow(route *signalpb.Route, now time.Duration) {
 	if route.Standby == 0 {
 		s.route = nil // Its candidates stay, since its nomination may be on the way.
 	} else if route.Standby != s.route.GetStandby() {
+		s.former = slice.Newest(append(s.former, s.candidates), formerStandbys)
 		s.route, s.candidates = route, parseAddresses(route.StandbyAddresses)
 		s.restart(now)
 	}
@@ -91,25 +98,47 @@ func (s *standby) receive(m *stun.Message, from netip.AddrPort, now time.Duratio
 	}
 	// A copy from any other address moves nothing. A former standby that gets no answer forgets the pair.
 	known := slices.Contains(s.candidates, from)
-	switch epoch := nominationEpoch(m); {
+	epoch, candidates := nominationEpoch(m), s.candidatesWith(from)
+	t.c.gate.named = max(t.c.gate.named, epoch)
+	switch {
 	case epoch == 0 && known && s.route != nil:
 		s.answer(m, from, password)
 		s.paired, s.tries = true, 0
 		s.checkAt = t.c.alarm.nextBeat(now + wire.KeepAlive + time.Second)
-	case t.cipher != nil && (epoch > t.ice.epoch && known || epoch == t.ice.epoch && slices.Contains(t.ice.candidates, from)):
-		s.answer(m, from, password)
+	case t.cipher != nil && (epoch > t.ice.epoch && candidates != nil || epoch == t.ice.epoch && slices.Contains(t.ice.candidates, from)):
+		if rolled, found := m.Attributes.Get(wire.AttrSSRCs); found {
+			rolled.Value = rolled.Value[:min(len(rolled.Value), 4*len(t.receiver.slots))] // Only a route says what an added slot is for.
+			t.receiver.expect(wire.ParseSSRCs(rolled.Value))
+			s.answer(m, from, rolled, password)
+		} else {
+			s.answer(m, from, password)
+		}
 		proof, _ := m.Get(wire.AttrSuccession)
 		if s.nominated = epoch; known {
 			s.route = nil
 		}
-		t.nominated(epoch, bytes.Clone(proof), from, s.candidates, now)
+		t.nominated(epoch, bytes.Clone(proof), from, candidates, now)
 	}
 	return true
 }
 
-func (s *standby) answer(check *stun.Message, to netip.AddrPort, password stun.MessageIntegrity) {
+// candidatesWith returns those of the standby that has an address, or else of a former one that is not the owner, or nil.
+func (s *standby) candidatesWith(address netip.AddrPort) []netip.AddrPort {
+	if slices.Contains(s.candidates, address) {
+		return s.candidates
+	}
+	for _, candidates := range slices.Backward(s.former) {
+		if slices.Contains(candidates, address) && !slices.Contains(s.t.ice.candidates, address) {
+			return candidates
+		}
+	}
+	return nil
+}
+
+// answer takes the attributes that follow the address, of which the last is the integrity.
+func (s *standby) answer(check *stun.Message, to netip.AddrPort, attributes ...stun.Setter) {
 	mapped := &stun.XORMappedAddress{IP: to.Addr().AsSlice(), Port: int(to.Port())}
-	if m, err := buildSTUN(check, stun.BindingSuccess, mapped, password, stun.Fingerprint); err == nil {
+	if m, err := buildSTUN(slices.Concat([]stun.Setter{check, stun.BindingSuccess, mapped}, attributes, []stun.Setter{stun.Fingerprint})...); err == nil {
 		s.t.socket.Send([][]byte{m.Raw}, to)
 	}
 }

@@ -53,7 +53,10 @@ func (r *rig) wantSendingTo(epoch uint64) {
 func TestANominationAndItsAttachedComeInEitherOrder(t *testing.T) {
 	for _, nominationFirst := range []bool{true, false} {
 		inCall(t, func(r *rig) {
-			r.step(func(time.Duration) { r.cfg.Trace.CheckDelay = func() time.Duration { return 0 } })
+			r.step(func(now time.Duration) {
+				r.cfg.Trace.CheckDelay = func() time.Duration { return 0 }
+				r.alarm.phase = beatInterval - now%beatInterval // A routine check would look like a restart.
+			})
 			if r.nameStandby(1); !nominationFirst {
 				r.attach(2, false)
 				r.wantSendingTo(1)
@@ -71,6 +74,40 @@ func TestANominationAndItsAttachedComeInEitherOrder(t *testing.T) {
 	}
 }
 
+// A former standby may get the room, and send to a client that does not follow its nomination.
+func TestMediaOfANewGenerationHasTheEpochOfItsNomination(t *testing.T) {
+	inCall(t, func(r *rig) {
+		const epoch = 7<<32 | 4
+		r.attach(2, true)
+		r.nameStandby(2)
+		r.nominate(epoch, workerOf(4))
+		r.arrive(r.audio(4, 5000))
+		if time.Sleep(2 * drainHold); r.Session().Epoch != epoch {
+			r.t.Errorf("the epoch is %x", r.Session().Epoch)
+		}
+	})
+}
+
+func TestANominationTellsOfRolledSlots(t *testing.T) {
+	inCall(t, func(r *rig) {
+		const rolled = audioSSRC + 4096
+		r.nameStandby(1)
+		ssrcs := stun.RawAttribute{Type: wire.AttrSSRCs, Value: binary.BigEndian.AppendUint32(nil, rolled)}
+		var password string
+		r.step(func(time.Duration) { password = r.transport.standby.password })
+		r.receiver(stun.MustBuild(
+			stun.BindingRequest, stun.TransactionID, stun.RawAttribute{Type: wire.AttrEpoch, Value: binary.BigEndian.AppendUint64(nil, 2)},
+			stun.RawAttribute{Type: wire.AttrSuccession, Value: []byte("proof")}, ssrcs, stun.NewShortTermIntegrity(password),
+		).Raw, workerOf(2))
+		var answer wire.Message
+		if sent := r.takeDatagrams(func(d []byte) bool { return d[0] == 1 }); len(sent) != 1 || !answer.Parse(sent[0].data) || !slices.Equal(answer.SSRCs(), []uint32{rolled}) {
+			r.t.Errorf("%d answers confirm %v", len(sent), answer.SSRCs())
+		}
+		r.receiver(r.protect(2, rolled, 1000, false, []byte("\x00new")), workerOf(2))
+		r.wantGiven("epoch 2 frame new")
+	})
+}
+
 func TestOnlyTheStandbyOfALaterEpochMovesMedia(t *testing.T) {
 	inCall(t, func(r *rig) {
 		r.nameStandby(1)
@@ -83,6 +120,24 @@ func TestOnlyTheStandbyOfALaterEpochMovesMedia(t *testing.T) {
 			r.t.Error("an earlier epoch was answered")
 		}
 		r.wantSendingTo(2)
+	})
+}
+
+// The store may go back to the last standby while the client has no gateway to tell it so.
+func TestAFormerStandbyThatStillHasItsPairMovesMedia(t *testing.T) {
+	inCall(t, func(r *rig) {
+		r.nameStandby(1)
+		route := routeOf(1)
+		route.Standby, route.StandbyAddresses = 7, routeOf(7).Addresses
+		r.say(&signalpb.ServerMessage{Epoch: 1, Kind: &signalpb.ServerMessage_Route{Route: route}})
+		if r.checkFrom(workerOf(2)) {
+			r.t.Error("a former standby's pair is kept alive")
+		}
+		r.nominate(2, workerOf(2))
+		r.wantSendingTo(2)
+		if r.nominate(3, workerOf(2)) {
+			r.t.Error("the owner was taken for its own standby")
+		}
 	})
 }
 

@@ -28,7 +28,7 @@ type timeline struct {
 // forward is guessed: it goes after the last, as far on as the clock has moved.
 func (l *timeline) place(captured, lasts, now time.Duration) (at time.Duration, guessed bool) {
 	at = captured + l.offset
-	if guessed = l.writtenAt != 0 && at <= l.last; guessed {
+	if guessed = !l.advances(captured); guessed {
 		step := now - l.writtenAt
 		if l.lasts > 0 && step < l.lasts+audioPause {
 			step = l.lasts // unbroken sound needs exact timestamps
@@ -38,6 +38,10 @@ func (l *timeline) place(captured, lasts, now time.Duration) (at time.Duration, 
 	}
 	l.last, l.writtenAt, l.lasts = at, now, lasts
 	return at, guessed
+}
+
+func (l *timeline) advances(captured time.Duration) bool {
+	return l.writtenAt == 0 || captured+l.offset > l.last
 }
 
 // opusDuration reads how much sound a packet holds (RFC 6716, section 3.1).

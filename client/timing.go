@@ -32,6 +32,8 @@ const (
 
 	// lostAfter is when the gateway hears that the worker is silent.
 	lostAfter = 600 * time.Millisecond
+	// probeMargin is how much later than the Route that tells of them a probe's packets may come.
+	probeMargin = 120 * time.Millisecond
 	// longestGap is how long after a handoff a stream is still waited for.
 	longestGap = 30 * time.Second
 )

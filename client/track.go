@@ -35,11 +35,14 @@ type Track struct {
 	demand     uint32
 	encodings  []encoding
 	muting
-	held []heldSample
+	held      []heldSample
+	encrypter encrypter
 
 	// The newest Sample.Time, and when it was first written.
 	captured, capturedAt time.Duration
 	keyframeAt           time.Duration // when it last sent one of VP8
+	// split says that the newest Sample.Time went to a crashed worker.
+	split bool
 }
 
 // Publish asks for a track. If the request is refused the track is dead, and
@@ -68,7 +71,7 @@ func (t *Track) announce(now time.Duration) *Request {
 	t.id, t.announceAt, t.held = 0, 0, nil
 	t.inRoom = t.muted()
 	t.setDemand(1<<len(t.encodings) - 1)
-	track := &signalpb.Track{Source: t.cfg.Source, Codec: signalpb.Codec_CODEC_OPUS, Mid: t.mid, Muted: t.inRoom}
+	track := &signalpb.Track{Source: t.cfg.Source, Codec: signalpb.Codec_CODEC_OPUS, Mid: t.mid, Muted: t.inRoom, Encryption: t.c.encryption.kind()}
 	if t.cfg.H264 {
 		track.Codec = signalpb.Codec_CODEC_H264
 	} else if t.video {
@@ -127,17 +130,25 @@ func (t *Track) Write(s Sample) error {
 	case !t.video && len(s.Data) > maxOpus:
 		return fmt.Errorf("client: an Opus packet of %d bytes is over the limit of %d", len(s.Data), maxOpus)
 	}
+	if err := t.checkEncryptable(s); err != nil {
+		return err
+	}
 	c := t.c
 	c.mu.Lock()
-	defer c.mu.Unlock()
+	defer c.unlock()
 	e := &t.encodings[s.Layer]
 	if t.cfg.H264 {
 		s.Data = e.sets.complete(s.Data)
 	}
 	switch {
 	case c.err != nil || t.stopped || t.id == 0 || t.silent() || s.Data == nil:
+	case t.live && t.split && s.Time == t.captured && e.timeline.advances(s.Time) && t.startsAt(s.Data):
+		// That worker may have shown another layer of this instant, and its successor would show it again.
+		e.pictureID++
+		t.startAfresh()
 	case t.live:
 		now := clock()
+		t.split = t.split && s.Time == t.captured
 		e.send(s, now, now)
 		c.alarm.set(&c.transport.receiver.pauseAt, now+pauseAfter)
 	case !e.started:
@@ -145,6 +156,9 @@ func (t *Track) Write(s Sample) error {
 	}
 	return c.err
 }
+
+// startsAt reports that a viewer might start at a sample. After a crash no other sample of H.264 is of any use.
+func (t *Track) startsAt(data []byte) bool { return t.cfg.H264 || t.video && isKeyframe(data) }
 
 // Unpublish stops sending at once, and for good.
 func (t *Track) Unpublish() *Request {
@@ -205,9 +219,17 @@ func (t *Track) startAfresh() {
 }
 
 // rescued is for a crashed worker's successor. That resumes VP8 with no keyframe, or else asks for one. But just after
-// a keyframe it is likely to ask, and the encoder to ignore that.
+// a camera's keyframe it is likely to ask, and the encoder to ignore that. A screen needs one only if the crash has cut a frame.
 func (t *Track) rescued() {
-	if t.cfg.H264 || clock()-t.keyframeAt < recentKeyframe {
+	t.split = true
+	needed := clock()-t.keyframeAt < recentKeyframe
+	if t.cfg.Source == signalpb.Source_SOURCE_SCREEN {
+		e := &t.encodings[len(t.encodings)-1]
+		if needed = e.cut(); needed {
+			e.history = nil // The rest of that frame would only hold the keyframe up.
+		}
+	}
+	if needed || t.cfg.H264 {
 		t.startAfresh()
 	}
 }

@@ -133,6 +133,23 @@ func TestACameraStartsAfreshAfterACrashThatFollowsAKeyframe(t *testing.T) {
 	})
 }
 
+func TestNoKeyframeRepeatsAnInstantThatACrashedWorkerHasHad(t *testing.T) {
+	inCall(t, func(r *rig) {
+		track := r.publish(TrackConfig{Source: signalpb.Source_SOURCE_CAMERA, Layers: make([]Layer, 2), OnLive: func() { r.note("live") }})
+		r.wantGiven("event 11", "live")
+		delta, key := []byte{1}, []byte{0}
+		r.write(track, Sample{Data: delta, Time: time.Second})
+		r.attach(2, false)
+		r.answerCheck(2)
+		r.write(track, Sample{Data: key, Time: time.Second, Layer: 1})
+		r.wantGiven("live")
+		r.write(track, Sample{Data: key, Time: 2 * time.Second, Layer: 1})
+		if sent := r.Stats().PacketsSent; sent != 2 {
+			t.Errorf("%d packets were sent of two instants", sent)
+		}
+	})
+}
+
 func TestAKeyframeThatWentAheadIsRepeatedOnlyIfTheFirstCheckWasLost(t *testing.T) {
 	inCall(t, func(r *rig) {
 		track := r.publish(TrackConfig{Source: signalpb.Source_SOURCE_CAMERA, OnLive: func() { r.note("live") }})

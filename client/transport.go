@@ -47,6 +47,7 @@ type transport struct {
 
 	certificate *tls.Certificate // until the handshake takes it
 	handshake   *handshake
+	overtaken   overtaken
 	early       [][]byte
 	cipher      *cipher // nil until the handshake has finished
 
@@ -90,10 +91,11 @@ func (c *Client) openTransport() {
 	}
 	t.certificate = certificate
 	t.description = &signalpb.Transport{
-		Fingerprint: fingerprint, Relayed: c.overTCP, VideoSlots: uint32(c.cfg.VideoSlots), AudioSlots: uint32(c.cfg.AudioSlots),
+		Fingerprint: fingerprint, Relayed: c.overTCP, VideoSlots: uint32(c.cfg.VideoSlots), AudioSlots: uint32(c.cfg.AudioSlots), View: c.cfg.View,
 		OpusPayloadType: opusType, RedPayloadType: redType, Vp8PayloadType: vp8Type, Vp8RtxPayloadType: vp8RTXType,
 		MidExtension: midExtension, RidExtension: ridExtension, RepairedRidExtension: repairedRIDExtension,
 		AudioLevelExtension: audioLevelExtension, TransportSequenceExtension: sequenceExtension, ResumesMedia: true,
+		Encryption: c.encryption.kind(), FollowsMoves: true, ReportsFreezes: !c.cfg.SkipRoster,
 	}
 	if c.cfg.H264 {
 		t.description.H264PayloadType, t.description.H264RtxPayloadType = h264Type, h264RTXType
@@ -190,6 +192,8 @@ func (t *transport) follow(epoch uint64, route *signalpb.Route, seamless bool, n
 	relayed := isRelayed(route)
 	switch {
 	case route.IceUfrag == t.ice.ufrag && (!relayed || epoch == t.ice.epoch) || epoch < t.ice.epoch: // A nomination may have overtaken the route.
+	case t.overtaken.holds(t, epoch, route, seamless, now):
+		return
 	case t.ice.ufrag != "" && (!route.Keyed || t.cipher == nil):
 		c.reconnect(now)
 		return
@@ -207,8 +211,9 @@ func (t *transport) follow(epoch uint64, route *signalpb.Route, seamless bool, n
 	}
 	if route.Probed {
 		t.fallback.probed(c, now)
+		t.ice.probe.probed(&t.ice, now)
 	}
-	t.receiver.expect(route.Ssrcs)
+	t.receiver.expect(route.Ssrcs, route.AddedSlots...)
 	if route.Confirm {
 		c.send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Confirm{Confirm: &signalpb.Confirm{Ssrcs: route.Ssrcs}}})
 	}
@@ -294,10 +299,12 @@ func (t *transport) keyed(keys Keys) (early [][]byte) {
 	t.cipher = &cipher{keys: keys}
 	t.traceKeys()
 	t.standby.restart(clock())
+	t.ice.check(clock()) // After a long handshake, the worker waits for a sign that the client has not given it up.
 	t.c.setMedia(nil)
 	for _, track := range t.c.tracks {
 		track.goLive()
 	}
+	t.overtaken.release(t, clock())
 	early, t.early = t.early, nil
 	return early
 }
@@ -376,4 +383,5 @@ func (t *transport) tick(now time.Duration) {
 	t.notice.tick(t, now)
 	t.receiver.tick(now)
 	t.fallback.tick(t, now)
+	t.overtaken.tick(t, now)
 }

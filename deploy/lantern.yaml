@@ -5,6 +5,8 @@
 #   # Workers only. A comment needs a line of its own.
 #   LANTERN_ADVERTISE=10.0.1.1:7100
 #   LANTERN_MEDIA_ADVERTISE=203.0.113.10
+#
+# The nodes of a further shard get a copy of this file with their own `peers` and `id`.
 
 log-format: json
 
@@ -27,6 +29,8 @@ worker:
   # Put the store's id in front of its addresses too, as ID@ADDRESS,ADDRESS,ADDRESS.
   store: &shards
     - 10.0.0.1:7000,10.0.0.2:7000,10.0.0.3:7000
+    # Once `lantern shards set` has added a shard, name it here too:
+    # - 10.0.4.1:7000,10.0.4.2:7000,10.0.4.3:7000
   listen: :7100
   media: 0.0.0.0:20000
   ops: :7109
@@ -46,3 +50,14 @@ gateway:
 relay:
   secret-file: /etc/lantern/relay.secret
   media: :3478
+
+# Optional. See docs/recording.md.
+recorder:
+  gateway: [https://meet.example.com]
+  token-keys: /etc/lantern/recorder/token.keys
+  ops: :7409
+  # All recorders must share this folder. Or use a bucket:
+  storage: /var/lib/lantern-recordings
+  # storage: s3://BUCKET/PREFIX
+  # s3-endpoint: https://s3.example.com
+  # s3-credentials: /etc/lantern/recorder/s3

@@ -1,7 +1,7 @@
 # Journal
 
 One file for each design decision: the problem, the options with their numbers, and what failed.
-[bugs/](bugs) has one for each bug: who found it, its cause, its fix and what that cost.
+[bugs/](bugs) has one for each bug: who found it, its cause, its fix and what that cost. [One entry](bugs/890-open-bugs-and-their-tests.md) lists the open ones with their tests.
 These are records of their day. [docs/](../docs) describes the product as it is.
 
 ## Ten to read first
@@ -49,6 +49,10 @@ These are records of their day. [docs/](../docs) describes the product as it is.
 - [Keyframes, and the publisher's throttle](keyframes.md)
 - [Standbys](standbys.md), [choosing them](choosing-standbys.md), and [what is left to do after the claim](after-the-claim.md)
 - [Fetching what went to a failed worker](fetching.md)
+- [Five ways to resume video on lossy links, and where each millisecond of a crash goes](viewers-in-doubt.md)
+- [Where a crash's time goes at full size, what each change gained, and what standbys cost](crash-milliseconds.md)
+- [A worker that only its clients have lost](lost-by-its-clients.md)
+- [Where an upgrade's gaps come from](upgrade-gaps.md)
 - [The lossless drain](drain.md)
 - [Drains and changes, at the size of the fleet](drain-at-scale.md)
 - [Resuming a call, and the epoch gate](resume.md)
@@ -65,6 +69,7 @@ These are records of their day. [docs/](../docs) describes the product as it is.
 - [The ids of stores and disks](store-identity.md)
 - [The list of shards, committed in every shard](shard-list.md)
 - [A command gives each shard its place](shard-place.md)
+- [Adding a shard under calls](shard-growth.md)
 - [Generations: fence after every comparison, and guess nothing](generations.md)
 - [Changing a shard's members](store-members.md)
 - [Damaged disks](store-damage.md)
@@ -87,6 +92,9 @@ These are records of their day. [docs/](../docs) describes the product as it is.
 - [The admin API under real use](admin-api.md)
 - [Roles, the waiting room and hidden participants](roles.md)
 - [Quality, one person's story, and recording](support.md)
+- [Recording: finding a recorder, fencing a woken one, and keeping sound in step](recording.md)
+- [Breakouts: one log's decision, and a sealed pass](breakouts.md)
+- [Who measures a freeze, and how a summary outlasts a worker](summaries.md)
 - [Webhooks that arrive, or say that they did not](webhooks.md)
 - [Failures that looked healthy](operating.md)
 
@@ -94,6 +102,9 @@ These are records of their day. [docs/](../docs) describes the product as it is.
 
 - [Keeping a lost host's load spare](admission.md)
 - [One estimate of cost, and one back-off](room-costs.md)
+- [Joins in a rush](rushes.md)
+- [Links on demand, with a few witnesses for each worker](witnesses.md)
+- [Room for three times the busiest hour](three-times.md)
 - [Who loses what when a loop falls behind](shedding.md)
 - [Sharing a link among rooms](links.md)
 - [What a room may put on a gateway's link](room-links.md)
@@ -104,6 +115,7 @@ These are records of their day. [docs/](../docs) describes the product as it is.
 
 - [The cost of a forwarded packet](data-plane.md)
 - [The media plane as a package](media-plane.md)
+- [How near a packet's cost is to its roofline](packet-cost.md)
 - [All of a worker's cores, through one port](all-cores.md)
 - [One viewer's change of layer](layer-changes.md)
 - [The socket](sockets.md)
@@ -115,6 +127,8 @@ These are records of their day. [docs/](../docs) describes the product as it is.
 
 - [The relay](relay.md)
 - [WHIP and WHEP](whip.md)
+- [LiveKit's clients](livekit.md), and [its room service and webhooks](livekit-server.md)
+- [Frozen relays and gateways](frozen-processes.md)
 - [The browser SDK](browser.md)
 - [Keeping a gateway, and finding another](client-signalling.md)
 - [Joining again, without the last meeting's ids](client-rejoin.md)
@@ -122,11 +136,15 @@ These are records of their day. [docs/](../docs) describes the product as it is.
 - [The user's own network, devices and windows](own-network.md)
 - [Never the wrong person in a tile](tiles.md)
 - [Sound and pictures in the SDK: more talkers, stereo, levels, rotation](hearing.md)
+- [Galleries: adding slots under the same keys](galleries.md)
+- [Older browsers](older-browsers.md)
+- [End-to-end encryption](encryption.md)
 
 ## Testing and measuring
 
 - [Reading the code against its libraries, the RFCs and browsers](assumptions.md)
 - [The outside audit](audit.md)
+- [Every promise, the check that covers it, and its result](last-check.md)
 - [Stored meetings that are compared by their answers](meeting-fixtures.md)
 - [The baseline](baseline.md)
 - [What the fixes since 024a566 cost](cost-of-the-fixes.md)
@@ -141,5 +159,6 @@ These are records of their day. [docs/](../docs) describes the product as it is.
 - [A cheaper generator](generator-cost.md)
 - [Mutants that survive renames](mutants.md)
 - [Trying to break the fixes of bugs 600 to 616](outside-check.md)
+- [Checking new shards, cheap links, recording and LiveKit's clients from outside](outside-check-of-growth.md)
 - [Keeping the probes in step](probes.md)
 - [The order of the tests](test-stages.md)

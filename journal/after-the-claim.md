@@ -101,4 +101,4 @@ We had expected those cuts to fail a worker at 50 ms, and they did not. But that
 The 16 ms are not worth taking until `wrong-suspicion`, `stutter` and the soak have passed at full size with them, and we have not run those.
 
 The client's shorter wait is not kept either. It falls inside the 450 ms of stall that the store may excuse, so a worker that only stood still could be emptied. That was not tested.
-Better evidence would be that the standby answers a client while its owner does not. A page cannot make a browser send such a check, so the owner would have to notice the silence and the standby would have to check its pairs. That is not built.
+Better evidence would be that the standby answers a client while its owner does not. A page cannot make a browser send such a check, so the owner would have to notice the silence and the standby would have to check its pairs. That is not built, but [a probe does as much](lost-by-its-clients.md).

@@ -62,7 +62,7 @@ Sending commands between machines needs an id for each of those, and an encoding
 
 The order of who sheds is unchanged ([shedding.md](shedding.md)), but one triage judges the whole worker, and only when its loops are 90% busy.
 
-Steps used to come back by trial: one after 5 s, and twice as late after each failure, up to 80 s. So a stall of two seconds cost ten of video. Now each step remembers the packets that it saved, and the meter knows what a packet costs.
+Steps used to come back by trial: one after 5 s, and twice as late after each failure, up to 80 s. So a stall of two seconds cost ten of video. Now each step remembers the packets that it saved ([bug 820](bugs/820-video-came-back-late.md) later replaced that), and the meter knows what a packet costs.
 Four times a second the triage takes back all steps that fit in 85% of the cores. Three things were needed to make that prediction good enough.
 
 | Trouble | Cure |
@@ -126,6 +126,23 @@ Galene was not measured again, so the ratios to it stand as far as the shapes be
 | `shape-webinar` | 226, 274, 206 | 244, 209, 219 |
 | `real-storm` on 32 cores, not in turns | 87, 93 | 85, 94, 100 |
 
+### A second look
+
+We later counted trips through the kernel, in the hope that some were needless. With a fifth of `real-storm`'s rooms, a worker made 46,000 a second for 82,000 datagrams: 29,000 for video, 14,800 for audio and 2,500 for RTCP and STUN.
+That is about one for each frame and viewer, which is the least that there can be while nothing waits. At full size, `sendmmsg` took 46% of the workers, `recvmmsg` 6% and AES-GCM 6%, and that run made 89,000 packets a CPU-second.
+
+| Idea | Estimated gain | Why it was not built |
+| --- | --- | --- |
+| `UDP_GRO` on the port | 2 to 3% | It gains where a sender's batch arrives whole, as on loopback. We doubt that one does over the internet |
+| Padding two frames of one burst to the same size | 3% | It takes about 5% more bandwidth |
+| One `iovec` for each GSO batch | 1% | That is well within the noise of any run |
+
+So nothing was changed, and the target stands missed. [A third look](packet-cost.md) built two of these. **One sign of a loss is open.** In the first second after the joins of `real-upgrade` and `real-stolen`, whose workers have two loops, this design made 7 to 15% fewer packets for each CPU-second than c2244db, in six pairs of runs.
+That second also holds the end of the rush and some moves for balance, but [whole runs](packet-cost.md#beside-the-last-release) later showed a loss of 8%.
+
+The comparison with Galene now has its rig in `internal/sim/galene`, and needs no change to Galene. [Its figures](../docs/performance.md#forwarding-cost) were 3.2 to 4.4 times, where they had been 2.1 to 4.2.
+Forwarding has not got cheaper, so the difference lies in the new rig and the machine. A first trial of the spread meetings of 100 gave 94 against 24.
+
 ## Every full-size run
 
 Each cell is a run's gap p99 in ms, on 32 cores, under the simulator of its own commit. Commit c2244db ran under those of b6703136 and bae132d9. A run passed unless it says otherwise.
@@ -138,6 +155,10 @@ Standbys and the new placement came between b6703136 and bae132d9, and fetched m
 | bae132d9 | 647 | 402 | 633 | 142 | 171, 1,293 (bug 641) | 205 |
 | 6ffa5680 | Three void | Three void | Two void; 973 | Two void; 152 | Two void; 145, 772 | Two void; 246 |
 | aa9f76aa | 417; 475; 443 | 858; 391; 385 | 504; 526; 571 | 171, failed; 141; 140 | 145, 400; 143, 376; 144, 364 | 214; 247; 207 |
+| 84afafbb | | | 486 | 148; 149 | 160, 341 | 218 |
+| a3f63ca3 | 860, under `perf` | | | | | |
+| 1b3e54fc | | | 475; 504; 471 | 143; 138; 138 | 102, 321; 109, 308; 132, 287 | |
+| 4fbca51e | | | | | | 208; 251; 264 |
 
 The void run of b6703136 was the generator's: with nobody shed, its loops were too few, and it now makes half as many again.
 In the 14 void runs of 6ffa5680 the host withheld 28 to 56% of the CPU, and the generator ran 1 to 45 s late. Gaps were of the same order. Ten of those runs also counted `wrong_media`.

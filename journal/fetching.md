@@ -61,7 +61,7 @@ So a viewer with a loss in the last 20 s gets a keyframe, and **in a scenario wh
 
 **The smallest layer's keyframe had the best p99 in both tables,** and we still kept fetching. Commit 6bb89415 builds it, and 58f6213e removes it. The small keyframe freezes nearly every tile and then leaves it at 180p for over a second, where fetching halves the freezes on clean links and keeps the quality.
 With loss the first, third and fourth rows do almost the same thing, so 80 ms of p99 is noise here. The 721 was not traced. A viewer who cannot go on, and was not expected to fail, takes about that long to find out and get her keyframe.
-The two designs can be combined, with the small keyframe for tracks that are not fetched. That was not tried, and none of this was compared at full size.
+The two designs can be combined, with the small keyframe for tracks that are not fetched. [A later entry](viewers-in-doubt.md) does that, compares the designs at full size, and replaces the rule of one or the other.
 
 ### What keyframes on one layer would allow
 
@@ -107,4 +107,4 @@ Cells are medians and worst cases in ms, for a Chromium viewer and then a Firefo
 - A checkpoint that came while a slot waited for its first packet erased the numbers that it was about to use. The tag showed the wrong offsets, so clients would have dropped those frames.
 - The simulated publisher sent again what was still in its pacer, which a browser does not. That made the p99 of fetching 1,663 in place of 1,288.
 - With an ICE restart at 720p, 12 kills showed 5 pictures that were older than one before. A resumed slot that was stopped could start again from a cached keyframe that it had already passed, and no longer can.
-  That this was the cause is a guess: 24 such kills at 360p showed none, and the run at 720p was not repeated.
+  That this was the cause is a guess: 24 such kills at 360p showed none, and [neither did 64 later ones at 720p](bugs/712-pictures-going-back.md).

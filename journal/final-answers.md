@@ -82,3 +82,17 @@ A refusal now needs the store, so in an outage a repeated join waits where it us
 - A try that got 504 without reaching a log leaves no shared trace. Its repeat at another gateway is a first try there. Only `?life=` can prevent that.
 - Until an upgrade is finished the store makes no log for a key, so that 404 holds only at its own gateway. An owner of the previous release answers as that release did.
 - A gateway refuses a token whose signing key has been retired without asking the room, so a copy that another gateway had accepted can still get in.
+
+### Why the retired key's case stays
+
+A refusal is final only if the room's log records it, since the other copy may reach any later owner. A gateway that no longer has the key cannot tell the honest repeat from a forgery.
+So any fix lets somebody whom the cluster does not trust write to the log of any room that he can name.
+
+| Option | Why not |
+| --- | --- |
+| Pass on the repeat unverified, as an expired one is | Any stranger could log refusals. Each 512 of them move the room's horizon, which turns away honest repeats |
+| Keep retired keys, only to log refusals | A key is retired above all when it has leaked, and its thief would keep that same power. The bound that stops floods of expired tokens does not work here, since the thief chooses the expiry, and nobody records when the last gateway dropped the key |
+| Have the owner remember the secret without logging it | A takeover or a flood forgets it, so the refusal is still not final |
+| Answer `REJOIN`, which promises nothing | Both clients already fetch a new token after `UNAUTHENTICATED`, and that join replaces the earlier one. An app with a fixed token would see the same error one round trip later. Only the test would pass |
+
+None was built. Instead the refusal of such a repeat says that an earlier try may still get in, so the answer is true. The copy that gets in had a valid token when a gateway checked it, so nobody enters by a retired key.

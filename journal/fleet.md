@@ -643,6 +643,8 @@ Each is one run of `bench/fleet-sixth` on 71 machines, and **each exited 1.**
 
 ### `leader-at-peak`, with the store's network capped
 
+That is 22,000 people in 11,000 rooms and 66,600 changes a second, on 60 workers, 105 gateways and one shard, whose three machines were capped at 200 Mbit/s.
+
 | Commit | Result | Gap p99 | Ack p99 | Join p99 | Why it failed |
 | --- | --- | --- | --- | --- | --- |
 | 66eced5 | Failed | No people on the victim | 182 | 1,544 | 9 joins refused as "no quorum" by gateways that had just started; 6 bystanders on a machine that stood still for 236 ms |
@@ -667,7 +669,7 @@ only one meeting for each name. The position was 17. `full-fleet-kill` then show
 
 ### The whole fleet
 
-[docs/scale.md](../docs/scale.md) has the one run, of commit 9cddfb3. Beside the first release, ack p99 fell from 4,325 to 776 ms, the worst crash from 6,046 to 1,188,
+[docs/scale.md](../docs/scale.md#the-whole-fleet) has the one run, of commit 9cddfb3. Beside the first release, ack p99 fell from 4,325 to 776 ms, the worst crash from 6,046 to 1,188,
 refusals for "no quorum" from 1.9 million to none, gateways from 58 cores to 35, and generators from 157 to 107. Workers stayed at 89.
 
 The sixth predicted neither of its two main failures:
@@ -683,3 +685,119 @@ The sixth predicted neither of its two main failures:
 Three store nodes on three machines lost their processes and their unsynced writes, while one client in each of ten rooms sent numbered messages, one at a time.
 One node lost power once, and all three together three times in 42 s. Each was started again 2 s later. All 30,400 acknowledged messages were in the logs afterwards,
 once and in order, in the same era, and nobody joined again. The longest wait for an acknowledgement was 2,649 ms.
+
+## With standbys
+
+Two questions were left that one machine cannot answer.
+
+1. **What does a room of 1,500 with media lose in a drain, across a real network?** On loopback the relay and the nominations cost no time on any wire. The smallest cluster
+   that answers it has five machines: one for the clients, one for the store and the gateways, and three for workers.
+2. **Does a tenth of the fleet keep every promise through a real partition of a zone, and a real power loss?** Its 60,000 people take about 40 cores, and on one machine
+   a kill loses no unsynced write and closes every connection.
+
+A gap without media now ends at the first authentic SRTP or SRTCP from the new owner's own address, since a standby answers STUN before it has a room.
+Each machine also logged its busy and stolen time, packets and drops every second. The causes below come from that.
+
+### A room of 1,500
+
+[docs/scale.md](../docs/scale.md#a-room-of-1500) has all twelve drains, of commit d70462e7 before it was rebased. Without media, behind 35 gateways, the last person had moved 68 to 82 ms after the claim.
+In the whole fleet that had taken 335 to 430, behind 105. So standbys have taken signalling out of the wait, as hoped.
+
+With media the room lost nothing in eight drains of nine. In the ninth it sent 120,000 packets a second, and its successor's machine was losing 9 to 14% of its time. The gap was 537 ms, and 12,748 packets were lost.
+The room ran 35 ms after the claim and everybody had been nominated 27 ms later, so the handoff was as quick as ever. We infer that the tunnel could not work off the burst, but that run logged the wrong interface's drops.
+The successor also sent each of the 1,500 an early report then, which it now sends only to those without media. That was not timed by itself.
+
+### A tenth, three times
+
+All runs had 65 machines: 20 for clients, and in each of three zones one for the store, four for gateways and ten for workers. The second cluster was to show what the first one's fixes had left,
+and the third whether a run can pass once the simulator dates outside faults rightly and machines have cores to spare. **The third differs from the second in both code and machines, so it does not show which of them mattered.**
+
+| | First | Second | Third |
+| --- | --- | --- | --- |
+| Build | b7a5d88d | With the fixes of [702](bugs/702-a-takeover-holds-up-the-successors-calls.md) (the queue) and [703](bugs/703-when-a-partition-heals.md), and a log of long passes | Also a reading bounded by time, [701](bugs/701-four-waits-in-the-audit.md), and fewer links between gateways and workers |
+| Cores: clients, store, gateways, workers | 4, 4, 3, 3 | 4, 4, 3, 4, chosen from 86 machines | 6, 6, 5, 6 |
+| Time stolen: the roles' medians; the worst machine | 2 to 16%; 45% | 0 to 9%; 57% | 2 to 7%; 33% |
+| **`fleet-short-tenth`** | **Failed** | **Failed** | **Passed** |
+| Violations | 194 `bystander_hit`, 1 `slow_drain` | 170 `bystander_hit` | |
+| Gap p99: kill; pause; two kills; with the leader; upgrade | 383; 429; 100; 245; 161 | 195; 1,888; 173; no people; 91 | 124; 432; 98; 160; 62 |
+| Ack p99; join p99 | 80; 457 | 51; 179 | 48; 178 |
+| Cores: workers, gateways, store, generators | 9.2, 3.0, 1.5, 10.2 | 8.9, 2.8, 1.3, 10.0 | 8.6, 2.6, 1.3, 8.8 |
+| **`-zones`** | **Failed** | **Failed** | **Passed** |
+| Violations | 11,647 `bystander_hit`, 7 `slow_recovery`, 2 `refused_with_quorum`, 1 `slow_first_picture` | 1,741 `acked_without_quorum`, 16 `request_unanswered`, 15 `bystander_hit` | |
+| Gap p99 of all lost workers' people | 7,324 | 1,012 | 715 |
+| Bystanders' longest gap at a zone's loss | 704 | 263 | 176 |
+| **`-media`** | **Failed** | **Failed** | **Failed** |
+| Workers; people with media; packets a second | 30; 20,408; 1,015,000 | 60; 12,187; 620,000 | 60; 12,214; 616,000 |
+| `bystander_hit`; `slow_drain`; `unexplained_gap`; `slow_first_picture` | 4,089; 2,281; 8,569; 399 | 1,120; 17; 710; 12 | 658; 7; 3; 4 |
+| Gap p99: kill; pause; drain; the largest room's drain | 6,128; no people; no people; 7,340 | 629; 537; 281; 139 | 85; 386; 88; 95 |
+
+- **Most violations of `-zones` were the simulator's own.** [703](bugs/703-when-a-partition-heals.md) has both mistakes. The first run's real ones were about 200 bystanders on successors, which is 702, and two refused joins.
+- **The first tenth.** 180 bystanders were on the worker that took a room of 1,500, whose clients' machine was losing 60% of its time and dropping packets. 14 were on a machine that stood still for 210 ms.
+  The slow drain was a newcomer's, whose first report we take to have followed her first handshake by most of a second. The checker now ends her wait at that handshake.
+- **The second tenth.** A worker restarted on a machine that was losing half of its time. It was empty, so it became the standby of a room of 1,500 and was given rooms for balance, 5 s before it was found sick.
+  That room's first flight was 12,000 packets, and its tunnel dropped as many. The other 71 bystanders were on a machine that lost 210 ms.
+- **The first `-media` asked too much.** Waking 2,000 people's media filled a worker's three cores before its fault came, and the store emptied it as sick. It also had 59 `wrong_media`, whose examples are audio over a second late, one `slow_recovery`, and one `call_dropped` for a tile
+  that had not come back at the end. The scenario now has workers of half the size, and media in 15% of the other rooms in place of 25%.
+- **The third `-media`** had no violation in its first 80 s, through a kill, a pause and a drain. In the last 10 s one client machine lost 50 to 59% of its time, and dropped 3,355 packets in the second of the longest gaps.
+  Those gaps were on many workers at once, which fits, but the report does not say which machine played whom.
+- **Choosing machines did not help.** We measured each one's stolen time for 15 s, and left out the worst quarter. The best client machine of all lost 88% six minutes later.
+- **Stolen time moves many rooms.** The store emptied sick workers by 1,600 to 4,000 drains in each run, and kept up to four of a zone's ten workers empty. No violation was traced to such a drain,
+  but the others then held 3,300 people each, and a room that has just moved has no standby for a moment. We did not try a run without that rule.
+- **A store outage is a burst at the gateways.** In the first `-zones` their machines went from 10,000 to 50,000 packets a second, and dropped up to 22,000. No promise broke, and we did not trace it.
+
+## The whole fleet, with standbys
+
+These questions need more than one machine, since a tenth of the fleet already takes 63 cores with its network.
+
+1. **Can machines of 8 cores carry three workers, two gateways or 6,700 clients each?** The lent network delays packets between idle pairs once it has over 256 machines, so the whole fleet should fit into that many.
+   A tenth at that density answers it, on 28 machines.
+2. **Does `fleet-short.yaml` keep its promises with standbys and links on demand?** Only the whole of it has three shards, 105 gateways that each use every worker, and thirty all-hands at once.
+3. **What is left once the storms of moves and the collapse of the write gap are mended, and gateways have half as many machines again?** Both faults need three shards with hundreds of workers.
+4. **Do rooms still move when only their clients' network is jammed?** That takes a real queue in front of both TCP and UDP, which our own machine's kernel cannot make. Eight small machines answer it.
+5. **What are the whole fleet's figures once jammed clients move no rooms, and the noisiest machines play no media?** The second run ended without a report.
+6. **Does a tenth still pass on 65 machines, and does it pass with media for a fifth now that stolen time moves no rooms?** It is the largest share that has ever passed.
+
+Each machine logged its stolen time, packets and drops every second, and its servers' metrics every few seconds. From the first whole run on, each also sent 50 plain datagrams a second to two others, which shows the network's stalls apart from ours.
+The report now names the hosts that played an incident's people, and counts the long gaps of the spans without faults.
+
+### The whole fleet, three times
+
+**All three runs failed.** [docs/scale.md](../docs/scale.md#the-whole-fleet) has the figures of the first and the third. The machines differed more than the builds, so the runs do not show what any fix gained in gaps.
+
+| | First | Second | Third |
+| --- | --- | --- | --- |
+| Build | b4b1fba7, before it was rebased | 8f186211 | ca81fc8b |
+| Machines for clients, gateways, workers; cores of each | 108, 35, 104; 8 | 90, 53, 104; 8 | 104, 35, 100; 7 |
+| Time stolen: the median machine; the worst | 8%; 33% | About 8%; 53% | 13%; 49% |
+| Warm-up | 45 s | 91 s | 40 s |
+| `bystander_hit`; `slow_drain`; `unexplained_gap`; `slow_first_picture` | 2,365; 453; 1,450; 47 | No report | 5,477; 17,035; 1,300; 73 |
+| `wrong_media`; `needless_move` | 40,856; 0 | 862,656 when it was cut off | 46,924; 4 |
+| Rooms moved: for balance; stolen time; impaired; unreachable | 22,754; 9,719; 3,299; 333 | 10,624; 0; 12,199; 6,374 | 6,029; 0; 3,484; 139 |
+| Silences of 200 ms in the plain datagrams | 3 | Not counted | 31 |
+| What it showed | [830](bugs/830-shards-overfilled-an-empty-worker.md), [831](bugs/831-the-write-gap-collapsed.md), and [the rule on stolen time](sick-workers.md#stolen-time-alone-empties-no-worker) | [832](bugs/832-jammed-clients-blamed-their-workers.md) | The rest of 830 |
+
+[Bug 833](bugs/833-open-finds-of-the-whole-fleet.md) lists what is still open.
+
+- **The second layout was our mistake.** We took 18 machines from the clients to relieve the gateways. A client machine with media then passed 70,000 packets a second, which one that loses half of its time cannot.
+  One stayed jammed for the last two minutes. Workers on eleven machines were failed as silent, one of them by the scenario's pause, and the upgrade waited for a minute. We ended the run 300 s after its start, before any log was read back.
+- **256 machines are too few, and more have their own delays.** Their cores were a third busy, but each has one tunnel. Between two gateways' machines a datagram waited 32 ms at the median, and between two workers' 4 ms.
+  That explains about 60 ms of an acknowledgement's 130. Proposal to commit took about 30. The earlier run, with a machine for each gateway, had a median of 56.
+- **Choosing machines half worked.** In the first two runs, the fifth of the machines that lost most time in 12 early seconds had half or more of all later seconds with 50% stolen. So before the third we probed for 12 s,
+  left out the worst eight, and gave the next 29 no media. The store, on the best nine, had no trouble. But workers' machines that had probed at under 14% then lost 18% at the median, and the rooms of 1,500 were played by the noisiest machines.
+- **The plain datagrams saw fewer stalls than people did.** They cover 500 of some 30,000 pairs of machines, and a queue that grows slowly makes media late with no silence. So they show that the network stalls, and not that it is to blame for every gap.
+
+### A tenth, four more times
+
+| | `fleet-short-tenth` | `-growth` | `fleet-short-tenth` | `-media` |
+| --- | --- | --- | --- | --- |
+| Build, before it was rebased | 155bdd89 | 155bdd89 | f433b529 | f433b529 |
+| Machines | 28 of 8 cores | The same | 64 of 4 or 5 cores | The same |
+| Result | **Failed:** 166 `bystander_hit` | Passed | **Failed:** 18 `bystander_hit` | Passed, for the first time |
+| Gap p99 of each worker's fault | 223; 541; 456; 213; 176 | 113; 388 | 130; 405; 151; 105; 126 | 145; 413; 58; 130 |
+| Ack p99; join p99 | 60; 162 | 57; 147 | 41; 126 | 42; 142 |
+| Rooms moved for stolen time | 0 | 0 | 0 | 0 |
+
+- All 166 were played by one client machine, on a dozen workers at once, and the longest of those gaps began 200 ms *before* their fault. That machine lost no CPU then, so we put it down to its network.
+- The 18 were on one successor, whose machine lost 46% of its time in that second, and dropped 694 datagrams at a full socket. That run had no long gap outside its faults.
+- In `-growth` a second shard was added in 0.5 s while a thousand rooms began, and two workers and the first shard's leader were then killed. The checker read all 4,000 logs back from the two shards.
+  Its slower kill coincided with 3,866 packets dropped at one worker's machine.

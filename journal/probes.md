@@ -20,3 +20,30 @@ Five probes of older bugs are left failing, since they demand what has been dele
 
 `media held-indexes` draws its faults with no fixed seed, and can kill its only room's owners often enough to put that room in quarantine. It then says that the viewers have no video.
 One run in five printed that, with no index used twice. Its logs were not kept, so the cause is inferred. With kills alone, this build and c2244db both print the same three lines at the same intervals. The probe is unchanged.
+
+`examples/recorder` has been deleted, so the first patch also takes it out of the build line of `client/run.sh`. The probes that run it, in `client` and `hosts`, no longer can.
+
+`answers soak` once said that two new tokens were barred. An admin had removed that identity 67 ms before the first refusal, and 333 ms before the meeting's end. A log can be read only during its meeting,
+so the judge had probably not seen the removal. That is inferred, since it did not print when the tokens were issued. It now prints that, and also takes the call's answer as evidence of a removal. Another model read that change.
+
+## The probes of bugs 1 to 99, on 84afafbb
+
+148 of the 169 were played, up to eight at once on three cores. 140 were right at their first run, and the other eight as follows. The last five rows were played again on 9c299c15.
+
+| Probe | First run | Second run |
+| --- | --- | --- |
+| `api/key-forgotten`, `leads/stale-key`, `leads/lost-notice` | Our own limit of 500 s ended them, and they wait longer than that | Right |
+| `kernel/debian` | **Wrong:** in the emulated machine no store node answered for a minute | Right, unchanged, with the cores to itself |
+| `media/screen-each` | **Wrong:** all 69 rooms had a gap of 200 ms or more, while two other rigs filled the cores | Right, unchanged, with the cores to itself. The longest gap was 80 ms |
+| `operator/helm_three_to_five` | The chart refuses its one step | Right, with the two steps that `values.yaml` now gives |
+| `sdk/publish-alone` | It relied on bug 48 to rebuild a connection | Right, when the store and the owner restart together |
+| `media/screen-clock` | Its screen ignored keyframe requests, and a crash no longer calls `OnLive` for it. The changelog says so | Right, when it answers them |
+
+That overload caused the two wrong runs is inferred. The first patch has the three changes. These 21 were not played:
+
+| Probes | Why |
+| --- | --- |
+| The five `leads/upgrade-*`, `operator/k7_rollback`, `rollback_blocks_a_name` and `new_era_in_upgrade`, `video/padding` and `video/dom` | They run the first release's servers or client |
+| The five that are named above as left failing | They expect a rule that has changed |
+| `client/clipped`, `client/recorder-blocked`, `hosts/recorder-hangup` | They run the deleted example recorder |
+| `scenario/two-zones-cut`, `full-fleet-kill` and `brownout-and-kill` | They need far more than three cores |

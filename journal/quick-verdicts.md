@@ -199,7 +199,18 @@ and **203, 179 and 179** for a kill. The pause is about what waiting for heartbe
 
 ## The last runs
 
-[docs/performance.md](../docs/performance.md#recovery) has commits aab1fd3 (the room of 1,500) and 89e6380 (`light` pauses). The `light` kills of 89e6380 were slower than the first release's, with a gap p99 of 166, 176 and 168 ms against 155, 134 and 137 (a ratio of 1.23), and hit
+Each of `scenarios/bench/recovery-*.yaml` below was cut to five kills and five pauses, with two workers, and the builds took three turns each under one simulator. Cells are each run's gap p99 in ms.
+
+| Scenario | Fault | People hit | These commits | First release | Ratio | Target |
+| --- | --- | --- | --- | --- | --- | --- |
+| `light` media | Pause | 3,600 | **226, 226, 220** | 569, 535, 535 | **0.42** | 180, or 0.36 |
+| | Kill | 2,300 | **165, 145, 146** | 171, 143, 151 | **0.97** | 120, or 0.7 |
+| With a room of 1,500 | Pause | 3,100 | **223, 223, 215** | 537, 537, 541 | **0.41** | 180, or 0.36 |
+| | Kill | 2,800 | **147, 170, 165** | 176, 178, 206 | **0.93** | 120, or 0.7 |
+
+With the room of 1,500, the first release's kills hit only 2,200 to 2,400 people. With 200 to 300 people hit, a pause took 140 and a kill 70.
+
+The table has commits aab1fd3 (the room of 1,500) and 89e6380 (`light` pauses). The `light` kills of 89e6380 were slower than the first release's, with a gap p99 of 166, 176 and 168 ms against 155, 134 and 137 (a ratio of 1.23), and hit
 2,950 people against 2,290. Our rule against oscillation had kept the larger rooms from moving to each replacement, and commit 0a59792 mends that. How much of the difference it explains is not known.
 
 The runs meant to show it, and `hd`, fell on a host that stole up to 53%. Only the first release's first kill run passed (p99 151, at 2% stolen). Ours had 1,208, 5,816 and 4,088 ms at 5, 36 and 53%,

@@ -47,7 +47,7 @@ So the cost is flows times the size of a pool, whatever the size of the fleet.
 every owner is heard twice in 625 ms. That fails only if the client moves to a relay that hears the old owner and not the new one. Asking the store would close that case, but a relay that cannot reach the store cannot tell a partition from an outage, and would
 have to keep its viewers dark for as long as an outage lasts. Such packets are also 2,048 indexes behind the successor's, so the client's replay window drops them.
 
-**Room for data channels.** They must end in a process that outlives the worker. The relay sees each packet's first byte, so DTLS records of a flow can go to another address than its media, and an announcement can name that address. None of it is built.
+**Data channels** must end in a process that outlives the worker. That is [a gateway](livekit.md), and the relay has no part in it.
 
 ## Cost
 

@@ -1,5 +1,7 @@
 # The list of shards, committed in every shard
 
+Shards are now [added under calls](shard-growth.md). The seals below remain for taking one out.
+
 ## The problem
 
 A room's name is hashed to a position in a list that lived only in each process's flags. A shard with rooms refused other lists. An empty one had nothing to go by, so three places voted:

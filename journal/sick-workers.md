@@ -44,3 +44,29 @@ keeps rooms from coming back, and covers the machine that had earned a longer wa
 
 `zone-loss.yaml` takes four workers of twelve and a gateway. Cut off from their clients, their people had media again within 950 ms at p99, where it had been 2.9 s. Paused,
 within 708, which misses the aim of 600: the claim came at 310, but those behind the paused gateway were told only at 590 to 660. Clients have since been changed to ask a quiet gateway sooner, and the next run had 533.
+
+## Stolen time alone empties no worker
+
+The rule above emptied a worker whose machine lost a quarter of its time. In a tenth of the fleet that made 1,600 to 4,000 moves in each run.
+Every machine of nine such runs had logged its stolen time and its longest stall each second, so we could ask what stolen time foretells. These are the 315 logs of machines without workers, which nothing emptied.
+
+| Stolen, averaged over 6 s | Seconds seen | Share of the next 15 s with a stall of 60 ms | Of 150 ms | Stolen in those 15 s |
+| --- | --- | --- | --- | --- |
+| 10 to 15% | 5,106 | 0.10% | 0.02% | 12% |
+| 25 to 30% | 1,143 | 0.14% | 0.03% | 23% |
+| 40 to 45% | 188 | 2.4% | 0.35% | 34% |
+| 55 to 60% | 44 | 12% | 3.5% | 50% |
+
+At a quarter the time goes in slices of a few milliseconds, and a machine is no worse than its neighbours.
+
+| Option | Result |
+| --- | --- |
+| Empty from 25% | It would have struck 141 times in the 270 logs of workers' machines |
+| The same, averaged over 30 s | 23 times, by the same logs. It comes too late for a real burst |
+| Empty from 40% (a457b6cd, removed by 8f186211) | 25 times by the logs, and no move in a tenth. But the whole fleet's machines were noisier, and it moved 9,719 rooms |
+| **From 40%, give it no new rooms. Empty it only if it stutters or its clients suffer** | Chosen |
+
+Emptying also fed on itself. An empty worker's machine loses less time, so after its minute it looked well, was [filled to the brim](bugs/830-shards-overfilled-an-empty-worker.md), and was emptied again.
+
+The price is that rooms stay on a bad machine until somebody has suffered there. In the later runs of the whole fleet, workers on machines that lost 35 to 55% of their time stood still for over 300 ms, and were failed with people on them.
+The first run had no such verdict, but neither had it such machines. So we have not measured that price.

@@ -27,6 +27,8 @@ two still photographs with sensor noise, blurred (*soft*) or not (*sharp*). The 
 The model follows the hardest of the six recordings. A test allows it to be 15% easier, or 50% harder, in each figure. We made the recordings twice. The second set failed that test in two figures, so the
 pacer's burst went from 40 to 44 ms, and the wait for a forced keyframe from 20 to 30.
 
+Most cameras have since been changed to [key one layer at a time](crash-milliseconds.md#what-chromium-does).
+
 ## What failed, and what is left out
 
 - Firefox slowed a captured `<video>` to one frame a second after about 7 s. We blamed the film's loop, but a longer film did the same. Decoding it with WebCodecs onto a canvas works.

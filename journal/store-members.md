@@ -24,6 +24,7 @@ Our first draft took the voters and the whole flag. On paper that began an era i
 
 A node cannot tell from its peers' answers whether they are a quorum: that depends on their disks and on the link between them. So it tries for a new ID for one second, and then redeems its receipt.
 Always redeeming it would be simpler. But such a node votes, and is ready, before it has caught up, and a rollout would go on to the next one.
+We have since made that change all the same, and made readiness wait: see the end of [bug 6](bugs/006-clean-restart.md).
 
 The keeper must then live long enough. We first had the returning node announce its claim, which raced with the redemption. The rule that needs no message is that a node
 stops only if a comparison can follow: losing a receipt then costs nothing. In turn a node that gives up leaves no receipt, or it would be back after a second, for ever.

@@ -16,19 +16,19 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/lanternwork/lantern/internal/names"
+	"github.com/lanternwork/lantern/internal/validity"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 // MinSecret is the length of the shortest signing secret (RFC 7518, section 3.2).
 const MinSecret = 32
 
-// issuerSkew is how far ahead an issuer's clock may run. It applies to "nbf"
-// and "iat", which many libraries set to the present, and never to the expiry.
-const issuerSkew = 30 * time.Second
-
 // lastExpiry is in the year 5138. As milliseconds it is in 1973, so an "exp" that was
 // given in those lies beyond it, and would otherwise admit its holder for ever.
 const lastExpiry = 1e11
+
+// maxMoveTargets bounds move_to, which is in the roster.
+const maxMoveTargets = 64
 
 var errUnknownKey = errors.New("the token's key (kid) is not known here: it was retired, or is another cluster's")
 
@@ -79,10 +79,14 @@ type Claims struct {
 	Identity string `json:"-"`
 	// AllRooms takes the place of Room in an admin token for the whole cluster.
 	AllRooms bool `json:"-"`
-	// Name and Attributes are shown to the rest of the room. The holder cannot change them.
+	// Name and Attributes are shown to the rest of the room. The holder cannot change them, but see EditableAttributes.
 	Name       string            `json:"name,omitempty"`
 	Attributes map[string]string `json:"attributes,omitempty"`
 	Grants     Grants            `json:"grants"`
+	// EditableAttributes makes Attributes mere starting values, which the holder may change.
+	EditableAttributes bool `json:"editable_attributes,omitempty"`
+	// MoveTo names up to 64 rooms to which the holder may move people, herself included, while she is a moderator.
+	MoveTo []string `json:"move_to,omitempty"`
 	// ExpectedSize is how many people the room should get. It helps to place a new room.
 	ExpectedSize uint32 `json:"expected_size,omitempty"`
 	// Expires is required. It bounds when the holder may join, not how long the call lasts.
@@ -132,7 +136,7 @@ func (p payload) claims() (Claims, error) {
 func (c Claims) check() error {
 	switch {
 	case c.Expires.IsZero():
-		return errors.New("the token has no expiry (exp)")
+		return validity.ErrNoExpiry
 	case c.Expires.Unix() > lastExpiry:
 		return errors.New("the token's expiry (exp) must be in seconds since 1970, not milliseconds")
 	case c.Room == "" && !c.Grants.Admin:
@@ -141,6 +145,8 @@ func (c Claims) check() error {
 		return errors.New("the token names no identity (sub)")
 	case c.Grants.Hidden && c.Grants.Publish:
 		return errors.New("the token's grants have both hidden and publish, but nobody can send tracks unseen")
+	case len(c.MoveTo) > maxMoveTargets:
+		return fmt.Errorf("the token's move_to names over %d rooms", maxMoveTargets)
 	case c.Identity == "" || c.Room == "":
 		return nil // It joins nothing.
 	}
@@ -168,12 +174,8 @@ func Sign(key Key, claims Claims) (string, error) {
 	return t.SignedString(key.Secret)
 }
 
-// ExpiredError is Verify's error for a genuine token whose time is over.
-type ExpiredError struct{ At time.Time }
-
-func (e *ExpiredError) Error() string {
-	return "the token expired at " + e.At.UTC().Format(time.RFC3339)
-}
+// ExpiredError is Verify's error for a genuine token whose time is over. Its field At is the expiry.
+type ExpiredError = validity.ExpiredError
 
 // Verify returns the claims of a token that one of keys signed and that is
 // valid at now. A token without a key id is tried against every key.
@@ -193,16 +195,14 @@ func Verify(keys []Key, token string, now time.Time) (Claims, error) {
 		return Claims{}, errors.New("the token's header has critical extensions (crit), and none is supported")
 	}
 	claims, err := p.claims()
-	switch latest := now.Add(issuerSkew); {
+	switch untimely := validity.Check(p.RegisteredClaims, now); {
 	case err != nil:
 		return Claims{}, err
 	case len(p.Audience) > 0 && !slices.Contains(p.Audience, audience):
 		return Claims{}, fmt.Errorf("the token is for another service: its audience (aud) lacks %q", audience)
-	case !now.Before(claims.Expires):
-		return Claims{}, &ExpiredError{At: claims.Expires}
-	case p.NotBefore != nil && latest.Before(p.NotBefore.Time):
-		return Claims{}, fmt.Errorf("the token is not valid before %s", p.NotBefore.UTC().Format(time.RFC3339))
-	case latest.Before(claims.Issued):
+	case untimely != nil:
+		return Claims{}, untimely
+	case now.Add(validity.IssuerSkew).Before(claims.Issued):
 		// It would outrank every removal until then.
 		return Claims{}, fmt.Errorf("the token's issue time (iat) is in the future, at %s", claims.Issued.UTC().Format(time.RFC3339))
 	}

@@ -10,7 +10,6 @@ import (
 	"math/rand/v2"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"github.com/lanternwork/lantern/audit/record"
@@ -33,18 +32,18 @@ type Cluster struct {
 
 	binary, dir string
 	subnet      string
-	storeID     string
+	firstID     uint64
 	recorder    *record.Recorder
 }
 
 // New lays a cluster out under dir. It starts nothing.
 func New(binary, dir string, hosts *Hosts, recorder *record.Recorder) *Cluster {
-	c := &Cluster{Hosts: hosts, binary: binary, dir: dir, recorder: recorder, subnet: hostSubnet, storeID: fmt.Sprintf("%016x", rand.Uint64()|1)}
+	c := &Cluster{Hosts: hosts, binary: binary, dir: dir, recorder: recorder, subnet: hostSubnet, firstID: rand.Uint64()>>1 | 1}
 	if hosts == nil {
 		c.subnet = fmt.Sprintf("127.%d.%d.", 100+rand.IntN(100), rand.IntN(256))
 	}
 	roles := map[byte]record.Role{'s': record.Store, 'g': record.Gateway, 'w': record.Worker}
-	for _, name := range hostNames[1:] {
+	for _, name := range firstNodes {
 		c.Nodes = append(c.Nodes, &Node{Name: name, Role: roles[name[0]], cluster: c})
 	}
 	return c
@@ -60,7 +59,7 @@ func (c *Cluster) Start(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := run(c.command(c.Nodes[0].Name, c.binary, "init", "--credentials", c.Path("credentials/store"), "--peers", c.peers(), "--shard", "1/1")); err != nil {
+	if err := run(c.command(c.Nodes[0].Name, c.binary, "init", "--credentials", c.Path("credentials/store"), "--peers", c.peers(0), "--shard", "1/1")); err != nil {
 		return err
 	}
 	for _, n := range c.Nodes {
@@ -122,27 +121,15 @@ func (c *Cluster) command(host string, args ...string) *exec.Cmd {
 	return exec.Command(args[0], args[1:]...)
 }
 
-func (c *Cluster) peers() string {
-	var peers []string
-	for _, s := range c.Of(record.Store) {
-		peers = append(peers, s.Name+"="+c.Address(s.Name, peerPort))
-	}
-	return strings.Join(peers, ",")
-}
-
 func (c *Cluster) arguments(n *Node) []string {
-	var stores []string
-	for _, s := range c.Of(record.Store) {
-		stores = append(stores, c.Address(s.Name, listenPort))
-	}
 	args := []string{
 		c.binary, string(n.Role), "--name", n.Name, "--credentials", c.Path("credentials/" + string(n.Role)),
 		"--listen", c.Address(n.Name, listenPort), "--ops", c.Address(n.Name, opsPort),
 	}
 	if n.Role == record.Store {
-		return append(args, "--data", n.disk(), "--peer-listen", c.Address(n.Name, peerPort), "--peers", c.peers(), "--id", c.storeID)
+		return append(args, "--data", n.disk(), "--peer-listen", c.Address(n.Name, peerPort), "--peers", c.peers(n.Shard), "--id", c.storeID(n.Shard))
 	}
-	args = append(args, "--store", c.storeID+"@"+strings.Join(stores, ","))
+	args = append(args, "--store", c.storeFlag(0))
 	if n.Role == record.Worker {
 		args = append(args, "--media", c.Address(n.Name, mediaPort), "--loops", "2", "--host", n.Name,
 			"--webhook-url", "http://"+c.Address(Clients, WebhookPort), "--webhook-secret-file", c.Path("webhook.secret"))

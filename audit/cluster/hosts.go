@@ -14,7 +14,12 @@ import (
 // Clients names the host of the clients, and of the audit itself.
 const Clients = "clients"
 
-var hostNames = []string{Clients, "s1", "s2", "s3", "g1", "g2", "g3", "w1", "w2", "w3", "w4", "w5", "w6"}
+var (
+	firstNodes = []string{"s1", "s2", "s3", "g1", "g2", "g3", "w1", "w2", "w3", "w4", "w5", "w6"}
+	// laterShards are the nodes that StartShard can add.
+	laterShards = [][]string{{"s4", "s5", "s6"}, {"s7", "s8", "s9"}}
+	hostNames   = slices.Concat([]string{Clients}, firstNodes, slices.Concat(laterShards...))
+)
 
 const (
 	// hostSubnet is set aside for tests by RFC 2544.

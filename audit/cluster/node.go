@@ -20,6 +20,8 @@ import (
 type Node struct {
 	Name string
 	Role record.Role
+	// Shard is a store node's, from 0.
+	Shard int
 
 	cluster *Cluster
 	process *process

@@ -58,6 +58,18 @@ func (c *Crowd) ReadBack(ctx context.Context, room string) bool {
 		c.call(ctx, record.Call{Method: http.MethodGet, Room: room, Path: "/log"}, "") == http.StatusOK
 }
 
+// A room is read back every readEvery, and readRetry after a read that failed.
+const readEvery, readRetry = 6 * time.Second, 500 * time.Millisecond
+
+// follow reads a room back until ctx ends, so that none of its history is trimmed unread. It waits for no other room.
+func (c *Crowd) follow(ctx context.Context, room string, wait time.Duration) {
+	for sleep(ctx, wait) {
+		if wait = readRetry; c.ReadBack(ctx, room) {
+			wait = readEvery
+		}
+	}
+}
+
 // StartApp acts as the app's server until ctx ends. It reads the rooms back in
 // turn, sends them messages, and makes and ends one more room again and again.
 func (c *Crowd) StartApp(ctx context.Context, rooms int) {
@@ -68,11 +80,9 @@ func (c *Crowd) StartApp(ctx context.Context, rooms int) {
 			}
 		})
 	}
-	every(6*time.Second/time.Duration(rooms), func(i int) {
-		if room := RoomName(i % rooms); !c.ReadBack(ctx, room) {
-			c.ReadBack(ctx, room)
-		}
-	})
+	for i := range rooms {
+		c.people.Go(func() { c.follow(ctx, RoomName(i), readEvery*time.Duration(i+1)/time.Duration(rooms)) })
+	}
 	every(100*time.Millisecond, func(i int) {
 		text := fmt.Sprint("notice-", i)
 		call := record.Call{Method: http.MethodPost, Room: RoomName(i % rooms), Path: "/messages", Body: fmt.Appendf(nil, `{"text": %q}`, text)}

@@ -23,6 +23,8 @@ type Crowd struct {
 	Key      token.Key
 	// Local is the address that media sockets bind.
 	Local netip.Addr
+	// HD makes every camera send 360p and 720p, at the bitrates of a browser.
+	HD bool
 	// Surge makes the first room's first camera send 1,200 packets a second, which uses up an index block in 10 s.
 	Surge atomic.Bool
 	// Swell makes every layer of the large room's cameras send 100 KB a second.

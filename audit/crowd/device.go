@@ -14,6 +14,9 @@ import (
 // keyframeThrottle is how long a browser ignores requests after a keyframe.
 const keyframeThrottle = 300 * time.Millisecond
 
+// hdLayers are a camera's layers in a crowd with HD set.
+var hdLayers = [2]client.Layer{{Width: 640, Height: 360, Bitrate: 500_000}, {Width: 1280, Height: 720, Bitrate: 1_700_000}}
+
 // device is a microphone, or a camera with two layers.
 type device struct {
 	person *person
@@ -81,6 +84,10 @@ func (d *device) publish() (request *client.Request) {
 		// The second layer rolls over early in the call, so that successors must find its count.
 		early := &client.Start{Sequence: uint16(65535 - d.random.IntN(600)), Timestamp: d.random.Uint32(), PictureID: 32700}
 		cfg.Layers = []client.Layer{{Width: 320, Height: 180, Bitrate: 100_000}, {Width: 640, Height: 360, Bitrate: 500_000, Start: early}}
+		if d.person.tap.crowd.HD {
+			copy(cfg.Layers, hdLayers[:])
+			cfg.Layers[1].Start = early
+		}
 	}
 	d.track, request = d.person.client.Publish(cfg)
 	return request
@@ -154,6 +161,12 @@ func (d *device) size(s record.Stamp) int {
 		return 60
 	case d.person.surges && d.person.tap.crowd.Surge.Load():
 		return 46_000
+	case d.person.tap.crowd.HD:
+		mean := hdLayers[s.Layer].Bitrate / 8 / 30
+		if s.Keyframe {
+			return 5 * mean
+		}
+		return mean*3/4 + d.random.IntN(mean/2)
 	case d.person.swells && d.person.tap.crowd.Swell.Load():
 		return 3300
 	case s.Keyframe:

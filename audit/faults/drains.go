@@ -3,6 +3,7 @@
 package faults
 
 import (
+	"bytes"
 	"io"
 	"log"
 	"os"
@@ -72,6 +73,9 @@ func (d *Injector) pauseQuorum(stores []*cluster.Node) {
 	d.wait(2500, 3000)
 }
 
+// claimPatience allows for a room that must first settle, then wait a second for its new standby, and then wait its turn.
+const claimPatience = 4 * time.Second
+
 // drainUntilClaim drains a room's owner, and returns once the store's leader logs the room's
 // move. No client hears of that before the cut. The taker is nil if the room does not move.
 func (d *Injector) drainUntilClaim(room int, leader *cluster.Node) (giver, taker *cluster.Node) {
@@ -87,11 +91,12 @@ func (d *Injector) drainUntilClaim(room int, leader *cluster.Node) (giver, taker
 	moved := regexp.MustCompile(`room=` + crowd.RoomName(room) + ` why=drain from=\S+ to=(\S+) `)
 	d.hit(record.Drain, giver, "")
 	text := make([]byte, 64<<10)
-	for deadline := time.Now().Add(time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Microsecond) {
+	for deadline := time.Now().Add(claimPatience); time.Now().Before(deadline); time.Sleep(100 * time.Microsecond) {
 		n, _ := file.ReadAt(text, from) // It always ends short.
 		if match := moved.FindSubmatch(text[:n]); match != nil {
 			return giver, d.Cluster.Named(string(match[1]))
 		}
+		from += int64(bytes.LastIndexByte(text[:n], '\n') + 1)
 	}
 	log.Printf("%s: %s did not move in time to be struck", d.play, crowd.RoomName(room))
 	return giver, nil

@@ -124,7 +124,7 @@ func (d *Injector) inject(action record.Action, n *cluster.Node, detail string, 
 
 // The disks that a killed store node may come back with.
 const (
-	keptDisk    = "with its own disk"
+	keptDisk    = record.KeptDisk
 	emptyDisk   = "with an empty disk"
 	oldDisk     = "with an old disk"
 	damagedDisk = "with a damaged disk"

@@ -18,13 +18,15 @@ const (
 	startLimit = 2 * time.Second
 	// switchTime is how long a slot may go on showing what it showed before.
 	switchTime = time.Second
+	// guardTime is how long, by docs/promises.md, rooms stay on workers that have lost the store together.
+	guardTime = 3 * time.Second
 )
 
 // gap is a wait for a usable frame of a stream that was due.
 type gap struct {
 	span
 	what string
-	// paired says that the sender and the viewer both keep a pair to their standby.
+	// paired says that the sender and the viewer can both be moved by their standby.
 	paired bool
 	// charged is the part after the last injection to the room's worker, and after the store came back.
 	charged moment
@@ -34,13 +36,7 @@ func (g gap) String() string { return fmt.Sprintf("%s for %v", g.what, ms(g.Leng
 
 // checkGaps is P6 and half of P7, for every stream that was due to one person.
 func (r *receiver) checkGaps() {
-	present := span{From: r.s.joinedAt, To: r.s.until}
-	// Keys must commit before the first packet, so a handshake that an outage overtook waits for the store.
-	for _, o := range r.outages {
-		if (span{From: o.From - failureTimeout, To: o.To}).Overlaps(span{From: r.s.joinedAt, To: r.s.joinedAt}) && r.s.keyedAt > o.To {
-			present.From = o.served
-		}
-	}
+	present := span{From: r.mediaDue(r.s), To: r.s.until}
 	for _, talker := range r.s.room.sessions {
 		if talker != r.s {
 			r.walk(source{person: talker.Number}, present, talker.captures[signalpb.Source_SOURCE_MICROPHONE])
@@ -61,6 +57,44 @@ func (r *receiver) checkGaps() {
 			}
 		}
 	}
+}
+
+// mediaDue returns the moment from which a newcomer's first media is awaited. Keys must commit before the first packet. So a handshake
+// that an outage overtook waits for the store, and one whose owner lost the store with over two workers waits until such rooms may move.
+func (t *trial) mediaDue(s *session) moment {
+	due := s.joinedAt
+	overtook := func(barred span) bool {
+		return barred.From-failureTimeout <= s.joinedAt && s.joinedAt <= barred.To && barred.To < s.keyedAt
+	}
+	for _, o := range t.outages {
+		if overtook(o.span) {
+			due = o.served
+		}
+	}
+	for _, e := range s.room.epochSpans {
+		for _, i := range e.faults {
+			f := t.faults[i]
+			guarded := span{From: f.From, To: min(f.Struck+guardTime, f.To)}
+			if e.From <= s.joinedAt && s.joinedAt < e.To && t.cutWithMany(f) && overtook(guarded) {
+				due = max(due, guarded.To)
+			}
+		}
+	}
+	return due
+}
+
+// cutWithMany reports whether a fault is one of over two that began together, and cut a worker from the store alone.
+func (t *trial) cutWithMany(f record.Fault) bool {
+	fromStore := func(f record.Fault) bool {
+		return f.Role == record.Worker && f.Action == record.Cut && f.Detail == "from [s1 s2 s3]"
+	}
+	cut := map[string]bool{}
+	for _, other := range t.faults {
+		if fromStore(other) && (other.From-f.From).Abs() < failureTimeout {
+			cut[other.Node] = true
+		}
+	}
+	return fromStore(f) && len(cut) > 2
 }
 
 // pending reports whether a request for the source was on its way.
@@ -140,7 +174,8 @@ func (r *receiver) walk(from source, wanted span, captures []span) {
 		for i, at := range append(arrivals[first:after:after], due.To) {
 			// A shorter wait is the pace of the frames.
 			if at-last > 25*time.Millisecond {
-				r.judgeGap(gap{span: span{From: last, To: at}, what: what, paired: !r.s.IgnoresStandbys && !r.sessions[from.person].IgnoresStandbys}, i == 0)
+				wait := span{From: last, To: at}
+				r.judgeGap(gap{span: wait, what: what, paired: r.s.paired(wait) && r.sessions[from.person].paired(wait)}, i == 0)
 			}
 			last = at
 		}

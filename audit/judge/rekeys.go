@@ -9,7 +9,7 @@ import (
 
 // checkRekeys allows a new handshake only where docs/store.md asks for one: most store nodes were
 // restarting at once, so their disks may have gone back, and the room's owner failed before it could
-// vouch for its log. Each such takeover allows one, if it dropped the keys. So does one that finds them worn out.
+// vouch for its log. Each such takeover allows one, if it dropped the keys. So does any but a drain that finds them worn out.
 func (t *trial) checkRekeys(s *session) {
 	var spent uint64
 	keyed := s.joinedAt
@@ -29,7 +29,7 @@ func (t *trial) checkRekeys(s *session) {
 
 // dropsKeys reports whether a claim may drop keys that were agreed at some time.
 func (t *trial) dropsKeys(r *room, keyed moment, claim epochSpan) bool {
-	return t.unvouched(r, claim) || t.wornOut(r, keyed, claim)
+	return t.unvouched(r, claim) || claim.cause != "drained" && t.wornOut(r, keyed, claim)
 }
 
 // keyedBefore returns when the last handshake before a moment finished. For the first, that is the time of the join.
@@ -56,7 +56,7 @@ func (s *session) lostKeys(epoch uint64) bool {
 // unvouched reports that one failure of the last owner both led to a claim, and began before a doubt had passed.
 func (t *trial) unvouched(r *room, claim epochSpan) bool {
 	old := r.epochSpanFrom(claim.epoch, -1)
-	return old != nil && claim.cause != "drained" && slices.ContainsFunc(t.twoAtOnce(restarting), func(doubt span) bool {
+	return old != nil && claim.cause != "drained" && slices.ContainsFunc(t.twoAtOnce(t.restarting), func(doubt span) bool {
 		passed := max(doubt.To, t.servedAfter(doubt.From)+failureTimeout)
 		return claim.claimed > doubt.From && slices.ContainsFunc(old.faults, func(i int) bool {
 			return t.explains(t.faults[i], claim) && t.faults[i].From < passed
@@ -64,23 +64,48 @@ func (t *trial) unvouched(r *room, claim epochSpan) bool {
 	})
 }
 
-// wornOut reports that keys have had all that docs/limits.md gives them: three restarts of most store nodes, and 15 moves after the last.
+// wornOut reports that keys have had all that docs/limits.md gives them: three restarts of most store nodes, or 15 moves after any one.
+// A drain keeps such keys, and no later restart renews them.
 func (t *trial) wornOut(r *room, keyed moment, claim epochSpan) bool {
+	const restarts, moves = 3, 15
 	down := func(f record.Fault) span { // With the time to catch up, restarts in a row would count as one.
-		return common(restarting(f), f.Span)
+		return common(t.restarting(f), f.Span)
 	}
 	doubts := slices.DeleteFunc(t.twoAtOnce(down), func(doubt span) bool { return t.servedAfter(doubt.From) < keyed || doubt.From > claim.claimed })
-	first := r.epochSpanFrom(claim.epoch, -15)
-	return len(doubts) > 3 || len(doubts) > 0 && first != nil && first.claimed > doubts[len(doubts)-1].From
+	if len(doubts) == 0 || len(doubts) > restarts {
+		return len(doubts) > restarts
+	}
+	// Nodes that were down together need not compare logs. Only a leap of the room's epoch shows that they did.
+	sinceLeap := 0
+	for i, e := range r.epochSpans[1:] {
+		switch {
+		case e.epoch > claim.epoch || e.claimed < doubts[0].From:
+		case uint32(e.epoch) != uint32(r.epochSpans[i].epoch)+1:
+			sinceLeap = 1
+		case sinceLeap == moves:
+			return true
+		case sinceLeap > 0:
+			sinceLeap++
+		}
+	}
+	return false
 }
 
-// restarting returns when a store node was not back from a restart. One that crashed must catch up, and one that was stopped only start.
-func restarting(f record.Fault) span {
+// restarting returns when a store node was not back from a restart. One that crashed or lost its disk must catch up,
+// which a store that is hindered as it starts may put off. One that was stopped and kept its disk need only start.
+func (t *trial) restarting(f record.Fault) span {
 	switch {
-	case f.Role == record.Store && f.Action == record.Kill:
-		return feltFor(f)
-	case f.Role == record.Store && f.Action == record.Drain:
+	case f.Role != record.Store:
+	case f.Action == record.Drain && f.Detail == record.KeptDisk:
 		return span{From: f.From, To: f.To + failureTimeout}
+	case f.Action == record.Kill, f.Action == record.Drain:
+		felt := feltFor(f)
+		for _, other := range t.faults {
+			if other.Role == record.Store && other.Action == record.Hinder && other.Overlaps(span{From: f.To, To: f.To + failureTimeout}) {
+				felt.To = max(felt.To, feltFor(other).To)
+			}
+		}
+		return felt
 	}
 	return span{}
 }

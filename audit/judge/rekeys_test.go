@@ -8,7 +8,8 @@ import (
 	"github.com/lanternwork/lantern/audit/record"
 )
 
-// In each story, r is a restart of most store nodes, m a move, and k a handshake. The last move is the one in question.
+// In each story, r is a restart of most store nodes, s one after which they compared no logs, m a move, and k a handshake.
+// The last move is the one in question.
 func TestKeysWearOutOnlyAtTheDocumentedLimits(t *testing.T) {
 	moves := func(n int) string { return strings.Repeat("m", n) }
 	for story, want := range map[string]bool{
@@ -23,18 +24,29 @@ func TestKeysWearOutOnlyAtTheDocumentedLimits(t *testing.T) {
 		"rk" + moves(16):                  false,
 		"r" + moves(10) + "r" + moves(15): false,
 		"r" + moves(10) + "r" + moves(16): true,
+		"r" + moves(15) + "rm":            false,
+		"r" + moves(16) + "rm":            true,
+		"r" + moves(16) + "krm":           false,
+		"s" + moves(20):                   false,
+		"r" + moves(10) + "s" + moves(5):  false,
+		"r" + moves(10) + "s" + moves(6):  true,
 	} {
 		var faults []record.Fault
 		var keyed moment
-		r := &room{epochSpans: []epochSpan{{epoch: 100}}}
+		epoch := uint64(100)
+		r := &room{epochSpans: []epochSpan{{epoch: epoch}}}
 		for i, step := range story {
 			switch at := moment(i+1) * 2 * time.Second; step {
 			case 'r':
+				epoch += 1 << 16
+				fallthrough
+			case 's':
 				for _, node := range []string{"s1", "s2"} {
 					faults = append(faults, record.Fault{Span: span{From: at, To: at + time.Second}, Action: record.Kill, Role: record.Store, Node: node})
 				}
 			case 'm':
-				r.epochSpans = append(r.epochSpans, epochSpan{epoch: 100 + uint64(len(r.epochSpans)), claimed: at})
+				epoch++
+				r.epochSpans = append(r.epochSpans, epochSpan{epoch: epoch, claimed: at})
 			case 'k':
 				keyed = at
 			}
@@ -42,6 +54,34 @@ func TestKeysWearOutOnlyAtTheDocumentedLimits(t *testing.T) {
 		judged := &trial{Verdict: newVerdict(&record.Record{Faults: faults})}
 		if got := judged.wornOut(r, keyed, r.epochSpans[len(r.epochSpans)-1]); got != want {
 			t.Errorf("after %s the keys are worn out: %v", story, got)
+		}
+	}
+}
+
+func TestOnlyAHindranceInTheStorePutsOffANodesReturn(t *testing.T) {
+	const s = time.Second
+	kill := record.Fault{Span: span{From: 10 * s, To: 11 * s}, Action: record.Kill, Role: record.Store, Node: "s1"}
+	for _, c := range []struct {
+		role   record.Role
+		during span
+		back   moment
+	}{
+		{record.Store, span{From: 10 * s, To: 15 * s}, 17 * s},
+		{record.Store, span{From: 12 * s, To: 15 * s}, 13 * s},
+		{record.Worker, span{From: 10 * s, To: 15 * s}, 13 * s},
+	} {
+		judged := &trial{Verdict: newVerdict(&record.Record{Faults: []record.Fault{kill, {Span: c.during, Action: record.Hinder, Role: c.role}}})}
+		if back := judged.restarting(kill).To; back != c.back {
+			t.Errorf("with %+v the node is back at %v", c, back)
+		}
+	}
+}
+
+func TestAStoppedNodeIsBackAtOnceOnlyWithItsOwnDisk(t *testing.T) {
+	for disk, want := range map[string]moment{record.KeptDisk: failureTimeout, "with an old disk": recoveryLimit} {
+		judged := &trial{Verdict: newVerdict(&record.Record{})}
+		if back := judged.restarting(record.Fault{Action: record.Drain, Role: record.Store, Detail: disk}).To; back != want {
+			t.Errorf("%s it is back after %v", disk, back)
 		}
 	}
 }

@@ -73,6 +73,11 @@ func (t *trial) checkTakeoversWithoutGateways() {
 	}
 }
 
+// paired reports that somebody uses standbys, and kept her keys through a gap. New keys need signalling, and checkRekeys judges whether they were due.
+func (s *session) paired(during span) bool {
+	return !s.IgnoresStandbys && !slices.ContainsFunc(s.rekeyed, func(at moment) bool { return during.Overlaps(span{From: at, To: at}) })
+}
+
 // followsOutage reports a time in which, by docs/promises.md, a takeover needs signalling: the 10 s after a store outage.
 func (t *trial) followsOutage(at moment) bool {
 	return slices.ContainsFunc(t.outages, func(o outage) bool { return o.From < at && at < o.served+10*time.Second })

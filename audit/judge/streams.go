@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/lanternwork/lantern/audit/record"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -23,15 +24,15 @@ type stream struct {
 type runs map[uint64]*run
 
 type run struct {
-	since       moment
-	least, most int64
+	since, until moment
+	least, most  int64
 }
 
 func (r runs) add(at moment, epoch uint64, n int64) {
 	if have := r[epoch]; have != nil {
-		have.least, have.most = min(have.least, n), max(have.most, n)
+		have.until, have.least, have.most = at, min(have.least, n), max(have.most, n)
 	} else {
-		r[epoch] = &run{at, n, n}
+		r[epoch] = &run{at, at, n, n}
 	}
 }
 
@@ -174,7 +175,7 @@ func (r *receiver) checkStreams(d *direction) {
 			switch {
 			case step < 1, step <= crashJump && r.s.room.epochSpan(to).cause == "failed":
 				r.fail(Sequence, at, "%v: the index of %d stepped by %d from epoch %d to %d", r.s, ssrc, step, from, to)
-			case step > 1 && r.s.room.epochSpanFrom(from, 1) == r.s.room.epochSpan(to) && seamless[to] && !r.failed(from, to):
+			case step > 1 && r.s.room.epochSpanFrom(from, 1) == r.s.room.epochSpan(to) && seamless[to] && !r.failed(from, to, span{From: st.index[from].until, To: at}):
 				r.fail(Seamless, at, "%v: %d skipped %d packets in the drain to epoch %d", r.s, ssrc, step-1, to)
 			}
 		})
@@ -184,10 +185,12 @@ func (r *receiver) checkStreams(d *direction) {
 	}
 }
 
-// failed reports whether the owner of either epoch failed near the handoff between them.
-func (r *receiver) failed(from, to uint64) bool {
+// failed reports whether the owner of either epoch failed near the handoff between them. A stream of repairs may be
+// silent for seconds around that, and a packet that a hindered worker loses meanwhile is not the handoff's doing.
+func (r *receiver) failed(from, to uint64, silence span) bool {
 	at := r.s.room.epochSpan(to).From
-	return len(r.injections(r.s.room, span{From: at, To: at + drainLimit}, from, to)) > 0
+	hindered := func(i int) bool { return r.faults[i].Action == record.Hinder && r.faults[i].Overlaps(silence) }
+	return len(r.injections(r.s.room, span{From: at, To: at + drainLimit}, from, to)) > 0 || slices.ContainsFunc(r.injections(r.s.room, silence, from, to), hindered)
 }
 
 // checkRoutes holds each slot to an SSRC that only rises.
@@ -204,8 +207,11 @@ func (r *receiver) checkRoutes() {
 			continue
 		}
 		// A route whose keys were dropped only tells the client to make another transport, and sets no new start for this one.
-		claim := r.s.room.epochSpan(m.in.Epoch)
-		dropped = !route.Keyed && route.Transport == last.GetTransport() && (dropped || claim != nil && r.dropsKeys(r.s.room, r.s.keyedBefore(m.at), *claim))
+		// A client that had no gateway may hear that only from a later owner.
+		drops := func(claim epochSpan) bool {
+			return (claim.epoch == m.in.Epoch || mark < claim.epoch && claim.epoch < m.in.Epoch) && r.dropsKeys(r.s.room, r.s.keyedBefore(m.at), claim)
+		}
+		dropped = !route.Keyed && route.Transport == last.GetTransport() && (dropped || slices.ContainsFunc(r.s.room.epochSpans, drops))
 		if mark = m.in.Epoch; dropped {
 			continue
 		}

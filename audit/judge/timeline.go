@@ -95,7 +95,7 @@ func (r *room) epochSpanOfPacket(low uint32) *epochSpan {
 // nodes have restarted. Then the low half may leap at the next claim, and the upper half at the next that is no drain.
 func (t *trial) follows(r *room, claim epochSpan) bool {
 	restartedSince := func(earlier epochSpan) bool {
-		return slices.ContainsFunc(t.twoAtOnce(restarting), func(doubt span) bool {
+		return slices.ContainsFunc(t.twoAtOnce(t.restarting), func(doubt span) bool {
 			return doubt.From < claim.claimed && earlier.claimed < t.servedAfter(doubt.To)
 		})
 	}
@@ -171,6 +171,10 @@ func (t *trial) checkTakeover(r *room, i int) {
 	suspects := old.faults
 	if claim.cause == "released" && i > 1 && old.cause == "drained" { // The handoff state may have died with the owner before.
 		suspects = slices.Concat(suspects, r.epochSpans[i-2].faults)
+	}
+	// The store sends no claim of an earlier history to its worker, and claims the room again. That takes nothing from anybody.
+	if claim.cause == "released" && old.Length() == 0 && uint32(claim.epoch) != uint32(old.epoch)+1 {
+		return
 	}
 	explains := func(j int) bool { return t.explains(t.faults[j], claim) }
 	if claim.cause != "drained" && !slices.ContainsFunc(suspects, explains) {

@@ -43,3 +43,21 @@ func TestAnEpochLeapsOnlyOnceAfterMostStoreNodesRestart(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAClaimThatNobodyHeardOfMayBeMadeAgainAfterAComparison(t *testing.T) {
+	for _, c := range []struct {
+		ran     moment
+		step    uint64
+		cause   string
+		allowed bool
+	}{{0, 1 << 16, "released", true}, {time.Second, 1 << 16, "released", false}, {0, 1, "released", false}, {0, 1 << 16, "failed", false}} {
+		judged := &trial{Verdict: newVerdict(&record.Record{})}
+		judged.checkTakeover(&room{epochSpans: []epochSpan{
+			{span: span{From: time.Minute - c.ran, To: time.Minute}, epoch: 100},
+			{span: span{From: time.Minute}, epoch: 100 + c.step, cause: c.cause},
+		}}, 1)
+		if (len(judged.Findings) == 0) != c.allowed {
+			t.Errorf("%+v gave %v", c, judged.Findings)
+		}
+	}
+}

@@ -95,6 +95,9 @@ type Fault struct {
 	Detail string
 }
 
+// KeptDisk is the Detail of a store node that comes back with the disk that it had.
+const KeptDisk = "with its own disk"
+
 // Call is one request to the admin API. Status is 0 if no answer came.
 type Call struct {
 	Span

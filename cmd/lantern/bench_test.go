@@ -25,16 +25,19 @@ import (
 type bench struct {
 	*cluster.Cluster
 	bearer string
-	// hooks gets a value for each participant.joined that the webhook endpoint receives.
-	hooks chan struct{}
+	// hooks gets a value for each participant.joined that the webhook endpoint receives, and messages for each message.sent.
+	hooks, messages chan struct{}
 }
 
 func newBench(b *testing.B) *bench {
-	h := &bench{hooks: make(chan struct{}, 1<<16)}
+	h := &bench{hooks: make(chan struct{}, 1<<16), messages: make(chan struct{}, 1<<16)}
 	endpoint := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
 		for range strings.Count(string(body), "participant.joined") {
 			h.hooks <- struct{}{}
+		}
+		for range strings.Count(string(body), "message.sent") {
+			h.messages <- struct{}{}
 		}
 	}))
 	b.Cleanup(endpoint.Close)
@@ -178,6 +181,55 @@ func BenchmarkOneRoom(b *testing.B) {
 			timeEach(b, "webhook", func(b *testing.B) {
 				join(b, time.Now().String())
 				receive(b, h.hooks, 1)
+			})
+		})
+	}
+}
+
+// BenchmarkBreakouts times a move until the last of its people has a media connection in the other room.
+func BenchmarkBreakouts(b *testing.B) {
+	for _, people := range []int{10, 150, 1500} {
+		b.Run(fmt.Sprint(people), func(b *testing.B) {
+			h, arrived := newBench(b), make(chan struct{}, people)
+			clients := make([]*client.Client, people)
+			concurrently(people, func(i int) {
+				signed, err := h.Token(token.Claims{Room: "a", Identity: fmt.Sprint(i), Grants: token.Grants{Subscribe: true, Moderate: i == 1}, MoveTo: []string{"a", "b"}})
+				succeed(b, err)
+				clients[i-1], err = client.New(client.Config{
+					Gateways: h.Gateways(), Token: signed, SkipRoster: true, OnMoveRefused: func(err error) { b.Error(err) },
+					OnMediaState: func(err error) {
+						if err == nil {
+							arrived <- struct{}{}
+						}
+					},
+				})
+				if succeed(b, err) {
+					b.Cleanup(clients[i-1].Close)
+					succeed(b, clients[i-1].Join(b.Context()))
+				}
+			})
+			receive(b, arrived, people)
+			host, from, to, hidden := clients[0], "a", "b", false
+			timeEach(b, "move everybody over HTTP", func(b *testing.B) {
+				h.call(b, "POST", "/v1/rooms/"+from+"/move", fmt.Sprintf(`{"to": %q, "everybody": true}`, to))
+				receive(b, arrived, people)
+				from, to = to, from
+			})
+			timeEach(b, "move everybody from a client", func(b *testing.B) {
+				succeed(b, host.MoveEverybody(to).Wait(b.Context()))
+				receive(b, arrived, people)
+				from, to = to, from
+			})
+			timeEach(b, "hide or show one", func(b *testing.B) {
+				hidden = !hidden
+				h.call(b, "PATCH", "/v1/rooms/"+from+"/participants/2/grants", fmt.Sprintf(`{"hidden": %v}`, hidden))
+				receive(b, arrived, 1)
+			})
+			h.timeCommand(b, "rooms", "move", from, "3", "--to", to)
+			h.call(b, "PATCH", "/v1/rooms/"+from+"/policy", `{"message_webhooks": true}`)
+			timeEach(b, "message to its webhook", func(b *testing.B) {
+				host.SendMessage(0, "chat", []byte("hello"))
+				receive(b, h.messages, 1)
 			})
 		})
 	}

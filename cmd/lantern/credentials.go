@@ -144,7 +144,10 @@ func (c *rotateRetireCommand) sealingKeyHolders(ctx context.Context) (map[string
 
 func sealingKeysOf(ctx context.Context, store *shards.Set, shard int, name string) ([]string, error) {
 	reply, err := callPatiently(ctx, store, shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Read{Read: &clusterpb.Read{Room: name, WithSnapshot: true}}})
-	if err != nil || reply.GetFailure() == clusterpb.Reply_FAILURE_NOT_FOUND {
+	switch failure := reply.GetFailure(); {
+	case failure == clusterpb.Reply_FAILURE_WRONG_SHARD:
+		return nil, shards.ErrWrongShard
+	case err != nil, failure == clusterpb.Reply_FAILURE_NOT_FOUND, failure == clusterpb.Reply_FAILURE_PASSED_ON, failure == clusterpb.Reply_FAILURE_NOT_CLEARED:
 		return nil, err
 	}
 	state, err := replica.Load(reply.GetLog())

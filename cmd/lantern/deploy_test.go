@@ -15,7 +15,7 @@ import (
 func TestShippedConfigurationsParse(t *testing.T) {
 	t.Setenv("LANTERN_NAME", "s1")
 	for _, file := range []string{"lantern.yaml", "kubernetes/lantern.yaml"} {
-		for _, args := range [][]string{{"store"}, {"init"}, {"recover", "--gone", "s1"}, {"gateway"}, {"worker", "--listen", "127.0.0.1:7100"}} {
+		for _, args := range [][]string{{"store"}, {"init"}, {"recover", "--gone", "s1"}, {"gateway"}, {"recorder"}, {"worker", "--listen", "127.0.0.1:7100"}} {
 			if _, err := kong.Must(&commandLine{}).Parse(append(args, "--config", "../../deploy/"+file)); err != nil {
 				t.Errorf("%s, %s: %v", file, args[0], err)
 			}

@@ -154,6 +154,13 @@ func TestTheKubernetesWorkerStartsOnNodesOfEitherFamily(t *testing.T) {
 	checkWorkerPod(t, shippedDeployment(t, "worker"), "../../deploy/kubernetes/lantern.yaml")
 }
 
+func TestTheKubernetesRecorderHasSoundSettings(t *testing.T) {
+	line := parseAsPod(t, shippedDeployment(t, "recorder"), "../../deploy/kubernetes/lantern.yaml", "10.0.0.7")
+	if err := line.Recorder.check(); err != nil {
+		t.Error(err)
+	}
+}
+
 // Kubernetes' defaults are 10 s and 3 failures.
 func checkGatewayPod(t *testing.T, w workload) {
 	probe := w.Spec.Template.Spec.Containers[0].Readiness
@@ -263,6 +270,18 @@ func TestTheHelmChart(t *testing.T) {
 			})
 		}
 	})
+	for storage, settings := range map[string]string{"/recordings": "recorder.claim=films", "s3://films": "recorder.bucket.url=s3://films,recorder.bucket.endpoint=https://s3.example"} {
+		t.Run("recorders write to "+storage, func(t *testing.T) {
+			objects, config := workloads(t, helm("template", "recorder.replicas=2", "recorder.gateway=https://meet.example", settings)), filepath.Join(t.TempDir(), "lantern.yaml")
+			if err := os.WriteFile(config, []byte(objects["ConfigMap/lantern-recorder"].Data["lantern.yaml"]), 0o600); err != nil {
+				t.Fatal(err)
+			}
+			recorder := parseAsPod(t, objects["Deployment/recorder"], config, "10.0.0.7").Recorder
+			if err := recorder.check(); err != nil || recorder.Storage != storage || recorder.Capacity != 4 {
+				t.Errorf("its settings are %+v: %v", recorder, err)
+			}
+		})
+	}
 	before, after := workloads(t, helm("template", everything...)), workloads(t, helm("template", append(everything, "worker.flags.capacity=900")...))
 	checkGatewayPod(t, before["Deployment/gateway"])
 	for role, name := range map[string]string{"store": "StatefulSet/store", "gateway": "Deployment/gateway", "worker": "Deployment/worker"} {

@@ -15,6 +15,7 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/alecthomas/kong"
 
+	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/internal/logging"
 	"github.com/lanternwork/lantern/internal/ops"
 	"github.com/lanternwork/lantern/internal/secret"
@@ -61,10 +62,12 @@ type commandLine struct {
 	Worker      workerCommand      `cmd:"" server:"" help:"Run a worker, which owns rooms and forwards their media. SIGTERM drains it."`
 	Gateway     gatewayCommand     `cmd:"" server:"" help:"Run a gateway, which holds clients' WebSockets and serves the admin API."`
 	Relay       relayCommand       `cmd:"" server:"" help:"Run a relay, which gives media one address that outlasts every worker, by UDP, TCP and TURN."`
+	Recorder    recorderCommand    `cmd:"" server:"" help:"Run a recorder, which records meetings to a folder or a bucket, and streams them out."`
 	Credentials credentialsCommand `cmd:"" help:"Make and rotate a cluster's certificates and keys."`
 	Token       tokenCommand       `cmd:"" help:"Print an access token."`
 	Status      statusCommand      `cmd:"" help:"Show the health of a cluster."`
 	Rooms       roomsCommand       `cmd:"" help:"List, inspect and change rooms."`
+	Recordings  recordingsCommand  `cmd:"" help:"Start, list and stop recordings and streams."`
 	Workers     workersCommand     `cmd:"" help:"List and drain workers."`
 
 	Init    initCommand    `cmd:"" section:"store" help:"Found a new store on nodes that are all up and empty."`
@@ -75,6 +78,7 @@ type commandLine struct {
 }
 
 func main() {
+	actor.Stagger()
 	var line commandLine
 	stderr := logging.NewWriter(os.Stderr)
 	exit := func(status int) {

@@ -4,8 +4,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+
+	"github.com/alecthomas/kong"
 )
 
 // The chart reads the running StatefulSet from Kubernetes. A copy of it reads one from a file.
@@ -71,4 +74,48 @@ func writeExecutable(t *testing.T, folder, name, text string) {
 	if err := os.WriteFile(filepath.Join(folder, name), []byte(text), 0o700); err != nil {
 		t.Fatal(err)
 	}
+}
+
+func TestAnAddedShardOnKubernetesIsAStoreAndAJobThatAddsIt(t *testing.T) {
+	shard := func(namespace string) string {
+		return strings.ReplaceAll("store-0.X,store-1.X,store-2.X", "X", "store."+namespace+".svc.cluster.local.:7000")
+	}
+	want := []string{shard("lantern"), shard("lantern-2")}
+	render := func(t *testing.T, program string, args ...string) map[string]workload {
+		if _, err := exec.LookPath(program); err != nil {
+			t.Skip("this needs", program)
+		}
+		out, err := exec.CommandContext(t.Context(), program, args...).Output()
+		if err != nil {
+			t.Fatalf("%s %q: %v", program, args, err)
+		}
+		return workloads(t, out)
+	}
+	helm := []string{"template", "../../deploy/helm/lantern", "--kube-version", "1.34.0"}
+	for program, args := range map[string][]string{
+		"helm":    slices.Concat(helm, []string{"-n", "lantern-2", "--set-json", `store.earlierShards=["` + want[0] + `"]`}),
+		"kubectl": {"kustomize", "../../deploy/kubernetes-shard"},
+	} {
+		t.Run(program, func(t *testing.T) {
+			objects := render(t, program, args...)
+			for name := range objects {
+				if strings.Contains(name, "worker") || strings.Contains(name, "gateway") {
+					t.Errorf("it has %s", name)
+				}
+			}
+			var line commandLine
+			_, err := kong.Must(&line).Parse(objects["Job/add-shard"].Spec.Template.Spec.Containers[0].Args)
+			if err != nil || !slices.Equal(line.Shards.Set.Store, want) || objects["StatefulSet/store"].Spec.Replicas != 3 {
+				t.Errorf("the job names %q: %v", line.Shards.Set.Store, err)
+			}
+		})
+	}
+	t.Run("the first release names it", func(t *testing.T) {
+		objects := render(t, "helm", slices.Concat(helm, []string{"--set-json", `store.laterShards=["` + want[1] + `"]`})...)
+		for _, role := range []string{"worker", "gateway"} {
+			if config := objects["ConfigMap/lantern-"+role].Data["lantern.yaml"]; !strings.Contains(config, ":7000\n  - "+want[1]) {
+				t.Errorf("the %s has:\n%s", role, config)
+			}
+		}
+	})
 }

@@ -27,12 +27,14 @@ type roomsCommand struct {
 	List       roomsListCommand       `cmd:"" default:"1" help:"List the rooms in which a meeting is running. This is the default."`
 	Saved      roomsSavedCommand      `cmd:"" help:"List the rooms whose settings outlast their meetings."`
 	Show       roomsShowCommand       `cmd:"" help:"Show a room's participants, their connections and their tracks."`
+	Summary    roomsSummaryCommand    `cmd:"" help:"Show how a participant's call has gone so far, and why it froze."`
 	Log        roomsLogCommand        `cmd:"" help:"Print a room's recent history, with its epochs."`
 	Create     roomsCreateCommand     `cmd:"" help:"Make a room ahead of its first join, and save its settings."`
 	End        roomsEndCommand        `cmd:"" help:"End a room's meeting for everybody. Its saved settings stay."`
 	Delete     roomsDeleteCommand     `cmd:"" help:"Delete a room's saved settings, and end any meeting in it."`
 	Mute       roomsMuteCommand       `cmd:"" help:"Mute a track."`
 	Remove     roomsRemoveCommand     `cmd:"" help:"Remove a participant, and keep its present tokens out."`
+	Move       roomsMoveCommand       `cmd:"" help:"Move people to another room, as for a breakout."`
 	Readmit    roomsReadmitCommand    `cmd:"" help:"Let a removed participant's tokens in again."`
 	Grants     roomsGrantsCommand     `cmd:"" help:"Change some of a participant's grants."`
 	Policy     roomsPolicyCommand     `cmd:"" help:"Lock a room, cap it, give it a waiting room, or set how long it may stand empty."`
@@ -188,7 +190,7 @@ func (c *roomsDenyCommand) Run(ctx context.Context, parent *roomsCommand) error 
 
 type roomsGrantsCommand struct {
 	roomsRemoveCommand `embed:""`
-	Values             []string `arg:"" name:"grant=true|false" help:"From publish, subscribe, message, moderate, microphone, camera and screen."`
+	Values             []string `arg:"" name:"grant=true|false" help:"From publish, subscribe, message, moderate, microphone, camera, screen and hidden."`
 }
 
 func (c *roomsGrantsCommand) Run(ctx context.Context, parent *roomsCommand) error {
@@ -197,7 +199,7 @@ func (c *roomsGrantsCommand) Run(ctx context.Context, parent *roomsCommand) erro
 
 type roomsPolicyCommand struct {
 	roomArgument `embed:""`
-	Values       []string `arg:"" name:"key=value" help:"From locked and waiting_room, which are true or false, max_participants, and empty_timeout in seconds."`
+	Values       []string `arg:"" name:"key=value" help:"From locked, waiting_room and message_webhooks, which are true or false, max_participants, and empty_timeout and arrival_timeout in seconds."`
 }
 
 func (c *roomsPolicyCommand) Run(ctx context.Context, parent *roomsCommand) error {

@@ -64,7 +64,9 @@ func policyWords(policy *signalpb.Policy) string {
 		return ""
 	}
 	return fmt.Sprintf("locked=%v waiting_room=%v max_participants=%d", policy.GetLocked(), policy.GetWaitingRoom(), policy.GetMaxParticipants()) +
-		when(policy.GetEmptyTimeout() != 0, fmt.Sprint(" empty_timeout=", policy.GetEmptyTimeout()))
+		when(policy.GetMessageWebhooks(), " message_webhooks=true") +
+		when(policy.GetEmptyTimeout() != 0, fmt.Sprint(" empty_timeout=", policy.GetEmptyTimeout())) +
+		when(policy.GetArrivalTimeout() != 0, fmt.Sprint(" arrival_timeout=", policy.GetArrivalTimeout()))
 }
 
 // showSaved adds a saved room's settings to its description.

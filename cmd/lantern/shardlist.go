@@ -16,7 +16,7 @@ import (
 const shardsPatience = time.Minute
 
 type shardsCommand struct {
-	Set shardsSetCommand `cmd:"" help:"Make the stores in --store the cluster's shards. They, and any that are left out, must have no rooms, unless only addresses change. It is safe to repeat."`
+	Set shardsSetCommand `cmd:"" help:"Make the stores in --store the cluster's shards. Shards can be added at the end under calls. To take one out, all must be empty. It is safe to repeat."`
 }
 
 type shardsSetCommand struct {

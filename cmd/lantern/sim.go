@@ -21,11 +21,12 @@ type simCommand struct {
 	KeepLogs bool    `help:"Keep the servers' logs even if the run is good."`
 	Servers  string  `help:"Start the servers from this build of lantern. The clients stay this one's." placeholder:"FILE"`
 
-	Hosts       []string   `group:"Many machines" help:"Every machine, in the same order on each: ADDRESS, or ADDRESS=ROLE+ROLE of store, gateway, worker and clients." placeholder:"HOST"`
+	Hosts       []string   `group:"Many machines" help:"Every machine, in the same order on each: ADDRESS, or ADDRESS=ROLE+ROLE of store, gateway, worker and clients. Add @ZONE to give its workers a zone." placeholder:"HOST"`
 	Index       int        `group:"Many machines" help:"This machine's place in --hosts, from 0. Host 0 conducts the run and writes the report."`
 	Bind        netip.Addr `group:"Many machines" help:"Listen on this address, such as 0.0.0.0, if the one in --hosts is not on an interface." placeholder:"IP"`
 	FirstPort   uint16     `group:"Many machines" help:"Each host uses ports from this one up." default:"7000"`
 	Credentials string     `group:"Many machines" help:"A copy of the folder that 'lantern credentials init' made for this run." placeholder:"DIR"`
+	Data        string     `group:"Many machines" help:"Keep the store nodes' data in this folder, so that the same command can bring the host back after a power loss." placeholder:"DIR"`
 }
 
 // simError carries one of the simulator's exit statuses.
@@ -60,7 +61,7 @@ func (c *simCommand) Run(ctx context.Context) error {
 func (c *simCommand) config(ctx context.Context) (cfg sim.Config, err error) {
 	cfg = sim.Config{
 		Progress: os.Stderr, KeepLogs: c.KeepLogs, Servers: c.Servers,
-		Host: c.Index, Bind: c.Bind, FirstPort: int(c.FirstPort), Credentials: c.Credentials,
+		Host: c.Index, Bind: c.Bind, FirstPort: int(c.FirstPort), Credentials: c.Credentials, Data: c.Data,
 	}
 	switch {
 	case (c.Scenario == "") == (c.Random == nil):

@@ -52,6 +52,8 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		return errors.New("a store shard is unavailable, and the counts leave it out")
 	case slices.ContainsFunc(status.GetShards(), (*adminpb.Shard).GetSealed):
 		return errors.New("a change of shards is unfinished, so rooms are refused: repeat 'lantern shards set', with the new list to finish it or the old one to undo it")
+	case slices.ContainsFunc(status.GetShards(), func(shard *adminpb.Shard) bool { return shard.GetPendingShards() > 0 }):
+		return errors.New("a new shard is pending, and gets no rooms yet: repeat 'lantern shards set', with the new list to finish adding it or the old one to take it out")
 	case workers[admin.Ready] == 0:
 		return errors.New("no worker is ready")
 	}

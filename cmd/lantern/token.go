@@ -18,6 +18,7 @@ type tokenCommand struct {
 	DisplayName  string            `placeholder:"NAME" help:"The name that others see."`
 	Attribute    map[string]string `placeholder:"KEY=VALUE" mapsep:"none" help:"An attribute that others see, and the holder cannot change. Repeat it for more."`
 	Grant        []string          `nonempty:"" enum:"publish,subscribe,message,no-message,no-microphone,no-camera,no-screen,moderate,hidden,wait,full-feed,full_feed,admin" default:"publish,subscribe" help:"What the holder may do, from: ${enum}. Publish, subscribe and moderate bring message along, unless no-message is given."`
+	MoveTo       []string          `placeholder:"ROOM" sep:"none" help:"A room to which the holder may move people, as a moderator. Repeat it for more."`
 	ExpectedSize uint32            `placeholder:"N" help:"How many people the room should get."`
 	ValidFor     time.Duration     `default:"1h" help:"How long the token admits its holder. A call outlives its token."`
 }
@@ -56,7 +57,7 @@ func (c *tokenCommand) Run() error {
 			Microphone: stated("microphone"), Camera: stated("camera"), Screen: stated("screen"), Hidden: granted("hidden"), Wait: granted("wait"),
 			FullFeed: granted("full-feed") || granted("full_feed"), Admin: granted("admin"),
 		},
-		ExpectedSize: c.ExpectedSize, Expires: time.Now().Add(c.ValidFor),
+		MoveTo: c.MoveTo, ExpectedSize: c.ExpectedSize, Expires: time.Now().Add(c.ValidFor),
 	})
 	if err != nil {
 		return err
@@ -75,4 +76,17 @@ func signingKey(dir string) (token.Key, error) {
 		return token.Key{}, fmt.Errorf("%s is for the %s role, which cannot sign tokens: use the admin folder", dir, set.Role())
 	}
 	return token.Key(keys[0]), nil
+}
+
+// keyFile checks a flag's file of token keys. The function that it returns reads the first afresh, since keys are rotated.
+func keyFile(flag, path string) (func() (token.Key, error), error) {
+	read := func() (token.Key, error) {
+		keys, err := credentials.ReadTokenKeys(path)
+		if err != nil {
+			return token.Key{}, fmt.Errorf("%s: %w", flag, err)
+		}
+		return token.Key(keys[0]), nil
+	}
+	_, err := read()
+	return read, err
 }

@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/livekit/hooks"
 	"github.com/lanternwork/lantern/internal/media/plane"
 	"github.com/lanternwork/lantern/internal/ops"
 	"github.com/lanternwork/lantern/internal/relay/announce"
@@ -42,6 +43,7 @@ type workerCommand struct {
 
 	WebhookURL        string `and:"webhook" placeholder:"URL" help:"Where to post room, participant and track events. Give every worker the same."`
 	WebhookSecretFile string `and:"webhook" placeholder:"FILE" help:"Holds the secret that signs them."`
+	WebhookFormat     string `enum:"lantern,livekit" default:"lantern" help:"lantern, or livekit for that product's receivers. Its secret's file has an API key and its secret, as token.keys does."`
 }
 
 // mediaAddress is IP:PORT, or :PORT for a file that machines of either family share.
@@ -107,6 +109,14 @@ func (c *workerCommand) check(media plane.Port) error {
 	return mistakes(found...)
 }
 
+func (c *workerCommand) webhooks() (*webhook.Sender, error) {
+	if c.WebhookFormat != "livekit" {
+		return webhook.NewSender(c.WebhookURL, c.WebhookSecretFile)
+	}
+	key, err := keyFile("--webhook-secret-file", c.WebhookSecretFile)
+	return webhook.NewFormatSender(c.WebhookURL, hooks.Format{Key: key}), err
+}
+
 func (c *workerCommand) Run(ctx context.Context) (err error) {
 	cfg := worker.Config{
 		Name: c.Name, Host: c.Host, Zone: c.Zone, Build: ops.Version(), Listen: c.Listen, Advertise: c.Advertise, Ops: c.Ops,
@@ -122,7 +132,7 @@ func (c *workerCommand) Run(ctx context.Context) (err error) {
 		return err
 	}
 	if c.WebhookURL != "" {
-		if cfg.Webhooks, err = webhook.NewSender(c.WebhookURL, c.WebhookSecretFile); err != nil {
+		if cfg.Webhooks, err = c.webhooks(); err != nil {
 			return secretError(err)
 		}
 	}

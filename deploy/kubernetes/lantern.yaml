@@ -23,6 +23,7 @@ worker:
   # Put the store's id in front of its addresses too, as ID@ADDRESS,ADDRESS,ADDRESS.
   store: &shards
     - store-0.store.lantern.svc.cluster.local.:7000,store-1.store.lantern.svc.cluster.local.:7000,store-2.store.lantern.svc.cluster.local.:7000
+    # Once ../kubernetes-shard has been added, name it here too.
   media: :20000
 
 gateway:
@@ -32,3 +33,14 @@ gateway:
   tls-cert: /tls/tls.crt
   tls-key: /tls/tls.key
   ops: :7209
+
+# For recorder.yaml.
+recorder:
+  gateway: [https://meet.example.com]
+  token-keys: /credentials/token.keys
+  storage: s3://meetings/recordings
+  s3-endpoint: https://s3.example.com
+  s3-credentials: /credentials/s3
+  # One for each core that the pod asks for.
+  capacity: 4
+  ops: :7409

@@ -104,7 +104,7 @@ groups:
           summary: The store lost a majority of its disks, and every client had to join again.
 
       - alert: LanternProcessIsDown
-        expr: up{job=~"lantern-(store|worker|gateway|relay)"} == 0
+        expr: up{job=~"lantern-(store|worker|gateway|relay|recorder)"} == 0
         for: 5m
         labels: {severity: ticket}
         annotations:
@@ -164,6 +164,20 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: A room keeps killing its owners. The store leader's log names it.
+
+      - alert: LanternRecordingsHaveNoRecorder
+        expr: sum(rate(lantern_worker_recording_vacant_seconds_total[1m])) > 0.5
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Recordings are waiting for a recorder, so their meetings are not being recorded."
+
+      - alert: LanternRecordingsAreInTrouble
+        expr: lantern_recorder_recordings_troubled > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} cannot store or finish some recordings."
 
       - alert: LanternWebhooksAreDropped
         expr: increase(lantern_worker_webhook_events_total{outcome="dropped"}[15m]) > 0

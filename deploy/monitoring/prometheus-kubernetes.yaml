@@ -9,6 +9,7 @@ scrape_configs:
   - job_name: lantern-kubernetes
     kubernetes_sd_configs:
       - role: pod
+        # Each further shard has a namespace of its own. Add it here.
         namespaces: {names: [lantern]}
     relabel_configs:
       - source_labels: [__meta_kubernetes_pod_label_app, __meta_kubernetes_pod_container_port_name]
@@ -20,3 +21,6 @@ scrape_configs:
         replacement: lantern-$1
       - source_labels: [__meta_kubernetes_pod_name]
         target_label: instance
+      - source_labels: [__meta_kubernetes_pod_label_role, __meta_kubernetes_namespace]
+        regex: store;(.*)
+        target_label: shard

@@ -19,3 +19,6 @@ scrape_configs:
   # - job_name: lantern-relay
   #   static_configs:
   #     - targets: ["10.0.2.1:7311", "10.0.2.1:7312"]
+  # - job_name: lantern-recorder
+  #   static_configs:
+  #     - targets: ["10.0.3.1:7409", "10.0.3.2:7409"]

@@ -6,7 +6,7 @@ build: node_modules
 	$(MAKE) -C ../../sdk/js pack TO=$(CURDIR)/build
 	npm install --no-save ./build/lanternwork-lantern-*.tgz
 	npx esbuild page.js --bundle --format=esm --outfile=build/page.js
-	go build -o build ../../cmd/lantern ../recorder
+	go build -o build ../../cmd/lantern
 
 node_modules: package-lock.json
 	npm ci

@@ -4,6 +4,12 @@ const find = (id) => document.getElementById(id);
 const say = (text) => (find("status").textContent = text);
 const post = (path) => fetch(path, { method: "POST", headers: { Authorization: location.hash.slice(1) } });
 
+const notices = {
+  starting: "A recording is starting",
+  active: "This meeting is being recorded",
+  interrupted: "The recording is interrupted",
+};
+
 function element(tag, properties, ...children) {
   const made = Object.assign(document.createElement(tag), properties);
   made.append(...children);
@@ -25,8 +31,6 @@ find("enter").onsubmit = async (event) => {
   showPeople(room);
   showVideos(room);
   showControls(room);
-  // Without this the others would wait 30 s for somebody who has closed the tab or gone back.
-  addEventListener("pagehide", () => room.leave());
   await room.connect().catch((error) => say(error.message));
 };
 
@@ -156,10 +160,11 @@ function showControls(room) {
       microphone && button(microphone.muted ? "Unmute" : "Mute", () => setMuted(microphone, !microphone.muted)),
       camera?.muted && button("Show camera", () => setMuted(camera, false)),
       publish && screen && !captures.has("screen") && button("Share", share),
-      moderate && !room.metadata.includes("being recorded") && button("Record", () => post("/record")),
+      moderate && room.recordings.length === 0 && button("Record", () => room.startRecording("tracks")),
+      ...room.recordings.map((recording) => moderate && button("Stop recording", () => room.stopRecording(recording))),
       moderate && button("End", () => room.end()),
     ];
-    find("controls").replaceChildren(room.metadata, ...offered.filter(Boolean));
+    find("controls").replaceChildren(...room.recordings.map(({ state }) => notices[state]), ...offered.filter(Boolean));
   };
   room.on("roster", draw);
   room.on("closed", draw);

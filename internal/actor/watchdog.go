@@ -21,7 +21,7 @@ func Watch(what string, progress *atomic.Int64, patience time.Duration) (stop fu
 			select {
 			case <-stopped:
 				return
-			case <-time.After(patience / watchdogLooks):
+			case <-time.After(UntilNext(patience / watchdogLooks)):
 			}
 			if now := progress.Load(); now == 0 || now != last {
 				last, same = now, -1

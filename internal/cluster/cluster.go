@@ -32,6 +32,8 @@ const (
 	Gateway Role = "gateway"
 	Worker  Role = "worker"
 	Relay   Role = "relay"
+	// Recorders are named rec1, rec2 and so on.
+	Recorder Role = "recorder"
 )
 
 // Config describes a cluster.
@@ -41,6 +43,8 @@ type Config struct {
 	// Relays may be 0. Those of one host share an address. With RelayOnly, clients are told of no other.
 	Relays    int
 	RelayOnly bool
+	// Recorders may be 0. Unless Args names another storage, they write to the folder that Recordings returns.
+	Recorders int
 	// Binary is the lantern command; by default, the running one.
 	Binary string
 	// Loops is each worker's; 2 by default, and at most one for each core.
@@ -70,6 +74,8 @@ type Config struct {
 	FirstPort int
 	// Credentials is a folder from `lantern credentials init`; by default they are fresh.
 	Credentials string
+	// Disks is the folder for the store nodes' data, which then outlasts the cluster. By default it is a temporary one.
+	Disks string
 	// Name tells apart clusters that share their credentials: their stores then have different ids.
 	Name string
 }
@@ -78,6 +84,8 @@ type Config struct {
 type Host struct {
 	IP    netip.Addr
 	Roles []Role
+	// Zone is its workers' --zone, or empty.
+	Zone string
 }
 
 // Cluster is a running cluster. It is safe for concurrent use.
@@ -109,7 +117,12 @@ type Cluster struct {
 
 // Start starts a cluster and waits until its processes are ready. If that
 // fails, the error names the folder where their logs were kept.
-func Start(ctx context.Context, cfg Config) (*Cluster, error) {
+func Start(ctx context.Context, cfg Config) (*Cluster, error) { return start(ctx, cfg, true) }
+
+// Reboot is Start for a host of a cluster that has run before. It founds no store.
+func Reboot(ctx context.Context, cfg Config) (*Cluster, error) { return start(ctx, cfg, false) }
+
+func start(ctx context.Context, cfg Config, found bool) (*Cluster, error) {
 	c, err := prepare(cfg)
 	if err != nil {
 		return nil, err
@@ -118,7 +131,7 @@ func Start(ctx context.Context, cfg Config) (*Cluster, error) {
 		c.Close()
 		return nil, err
 	}
-	if err := c.launch(ctx); err != nil {
+	if err := c.launch(ctx, found); err != nil {
 		if !errors.Is(ctx.Err(), context.Canceled) {
 			err = fmt.Errorf("%w\nlogs are in %s", err, c.KeepLogs())
 		}
@@ -130,7 +143,7 @@ func Start(ctx context.Context, cfg Config) (*Cluster, error) {
 
 func prepare(cfg Config) (_ *Cluster, err error) {
 	if len(cfg.Hosts) == 0 {
-		cfg.Hosts = []Host{{IP: loopback, Roles: []Role{Store, Gateway, Worker, Relay}}}
+		cfg.Hosts = []Host{{IP: loopback, Roles: []Role{Store, Gateway, Worker, Relay, Recorder}}}
 	}
 	cfg.Loops = cmp.Or(cfg.Loops, 2)
 	if cfg.Binary == "" {
@@ -149,15 +162,17 @@ func prepare(cfg Config) (_ *Cluster, err error) {
 	return c, nil
 }
 
-func (c *Cluster) launch(ctx context.Context) (err error) {
+func (c *Cluster) launch(ctx context.Context, found bool) (err error) {
 	local := c.Local()
 	for _, p := range local {
-		if err := p.start(p.Role == Store); err != nil {
+		if err := p.start(found && p.Role == Store); err != nil {
 			return err
 		}
 	}
-	if err := c.foundStores(ctx); err != nil {
-		return err
+	if found {
+		if err := c.foundStores(ctx); err != nil {
+			return err
+		}
 	}
 	for _, p := range local {
 		if err := p.Ready(ctx); err != nil {

@@ -39,6 +39,7 @@ func (c *Cluster) plan() (err error) {
 		slices.Repeat([]Role{Gateway}, c.cfg.Gateways),
 		slices.Repeat([]Role{Worker}, c.cfg.Workers),
 		slices.Repeat([]Role{Relay}, c.cfg.Relays),
+		slices.Repeat([]Role{Recorder}, c.cfg.Recorders),
 	) {
 		if _, err := c.place(role); err != nil {
 			return err
@@ -102,6 +103,9 @@ func (c *Cluster) place(role Role) (*Process, error) {
 	p := &Process{
 		Name: string(role[0]) + strconv.Itoa(number+1), Role: role, Host: host, Local: host == c.cfg.Host,
 		cluster: c, binary: c.cfg.Binary, cores: c.cores.of(role, number/len(hosts)),
+	}
+	if role == Recorder {
+		p.Name = "rec" + strconv.Itoa(number+1)
 	}
 	if role == Store {
 		p.Shard = number / c.shardSize()
@@ -170,6 +174,9 @@ func (c *Cluster) arguments(p *Process, found bool) []string {
 	if p.Role == Relay {
 		return append(c.relayArguments(p), c.cfg.Args[Relay]...)
 	}
+	if p.Role == Recorder {
+		return append(c.recorderArguments(p), c.cfg.Args[Recorder]...)
+	}
 	args := []string{
 		string(p.Role), "--name", p.Name, "--credentials", c.Credentials(credentials.Role(p.Role)),
 		"--listen", c.cfg.Bound(p.Listen).String(), "--ops", p.Ops.String(),
@@ -186,6 +193,9 @@ func (c *Cluster) arguments(p *Process, found bool) []string {
 		args = slices.Concat(args, c.storeFlags(p.binary), c.relayFlags())
 		args = append(args, "--advertise", p.advertised.String(), "--loops", strconv.Itoa(c.loops()),
 			"--media", c.cfg.Bound(p.Media[0]).String(), "--media-advertise", p.Media[0].Addr().String())
+		if zone := c.cfg.Hosts[p.Host].Zone; zone != "" {
+			args = append(args, "--zone", zone)
+		}
 		if len(c.cfg.Hosts) > 1 {
 			args = append(args, "--host", p.Listen.Addr().String())
 		} else {
@@ -215,4 +225,6 @@ func (c *Cluster) environment(p *Process) []string {
 }
 
 // Disk is a store node's --data.
-func (p *Process) Disk() string { return filepath.Join(p.cluster.private(), p.Name) }
+func (p *Process) Disk() string {
+	return filepath.Join(cmp.Or(p.cluster.cfg.Disks, p.cluster.private()), p.Name)
+}

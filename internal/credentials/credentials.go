@@ -4,6 +4,7 @@ package credentials
 
 import (
 	"bytes"
+	"crypto/cipher"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -51,6 +52,7 @@ type Set struct {
 
 	mu      sync.Mutex
 	held    *contents
+	text    []byte // What held was parsed from, or nil. Parsing checks signatures, which is most of a reading's cost.
 	checked time.Time
 	failure string // The last failure to reload, so that it is logged once.
 }
@@ -62,6 +64,8 @@ type contents struct {
 	trusted  *x509.CertPool
 	sealing  ring
 	tokens   ring
+	// ciphers has one for each sealing key.
+	ciphers []cipher.AEAD
 	// verified has the encoded certificates that trusted has accepted, as keys.
 	verified sync.Map
 }
@@ -101,17 +105,33 @@ func (s *Set) current() *contents {
 		return s.held
 	}
 	s.checked = time.Now()
+	text := folderText(s.dir)
+	if bytes.Equal(text, s.text) && s.checked.Before(s.held.identity.Leaf.NotAfter) {
+		s.failure = ""
+		return s.held
+	}
 	fresh, err := read(s.dir)
 	if err == nil && fresh.role != s.held.role {
 		err = fmt.Errorf("the role changed from %s to %s", s.held.role, fresh.role)
 	}
 	if err == nil {
-		s.held, s.failure = fresh, ""
+		if s.held, s.text, s.failure = fresh, nil, ""; bytes.Equal(text, folderText(s.dir)) {
+			s.text = text
+		}
 	} else if err.Error() != s.failure {
 		s.failure = err.Error()
 		slog.Error("cannot reload credentials; keeping the old ones", "dir", s.dir, "err", err)
 	}
 	return s.held
+}
+
+// folderText returns all of a folder's files together.
+func folderText(dir string) (all []byte) {
+	for _, name := range []string{trustFile, identityFile, sealingFile, tokenFile} {
+		text, _ := os.ReadFile(filepath.Join(dir, name)) // Not every role has every file.
+		all = append(append(all, text...), 0)
+	}
+	return all
 }
 
 // read returns a folder's credentials if they can be used now.
@@ -159,6 +179,9 @@ func readAnyAge(dir string) (*contents, error) {
 	if slices.Contains(sealers, c.role) {
 		if c.sealing, err = readRing(filepath.Join(dir, sealingFile)); err != nil {
 			return nil, err
+		}
+		for _, k := range c.sealing {
+			c.ciphers = append(c.ciphers, k.aead())
 		}
 	}
 	if slices.Contains(signers, c.role) {

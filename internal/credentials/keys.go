@@ -38,9 +38,17 @@ type TokenKey struct {
 
 // TokenKeys returns the keys of a gateway or an admin. The first signs, and all
 // verify. Ask at each use: they change when they are rotated.
-func (s *Set) TokenKeys() []TokenKey {
+func (s *Set) TokenKeys() []TokenKey { return s.current().tokens.tokenKeys() }
+
+// ReadTokenKeys reads a token.keys file by itself, for a process that needs no certificate.
+func ReadTokenKeys(path string) ([]TokenKey, error) {
+	r, err := readRing(path)
+	return r.tokenKeys(), err
+}
+
+func (r ring) tokenKeys() []TokenKey {
 	var keys []TokenKey
-	for _, k := range s.current().tokens {
+	for _, k := range r {
 		keys = append(keys, TokenKey{ID: k.id, Secret: []byte(k.secret)})
 	}
 	return keys
@@ -49,21 +57,21 @@ func (s *Set) TokenKeys() []TokenKey {
 // Seal encrypts plain so that only this role can open it, and only with the same
 // context. It is for workers and gateways: no other role has a sealing key.
 func (s *Set) Seal(plain, context []byte) []byte {
-	k := s.current().sealing[0]
+	c := s.current()
 	nonce := make([]byte, chacha20poly1305.NonceSizeX)
 	rand.Read(nonce)
-	return k.aead().Seal(append([]byte(k.id), nonce...), nonce, plain, context)
+	return c.ciphers[0].Seal(append([]byte(c.sealing[0].id), nonce...), nonce, plain, context)
 }
 
 // Open reverses Seal, under any key of the ring.
 func (s *Set) Open(sealed, context []byte) ([]byte, error) {
 	const header = keyIDSize + chacha20poly1305.NonceSizeX
-	keys := s.current().sealing
-	i := keys.index(SealedUnder(sealed))
+	c := s.current()
+	i := c.sealing.index(SealedUnder(sealed))
 	if i < 0 || len(sealed) < header {
 		return nil, ErrSealed
 	}
-	plain, err := keys[i].aead().Open(nil, sealed[keyIDSize:header], sealed[header:], context)
+	plain, err := c.ciphers[i].Open(nil, sealed[keyIDSize:header], sealed[header:], context)
 	if err != nil {
 		return nil, ErrSealed
 	}

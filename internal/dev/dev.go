@@ -24,6 +24,10 @@ type Config struct {
 	Port uint16
 	// WebhookURL is where to post webhooks, or empty. By default their secret is made up.
 	WebhookURL, WebhookSecretFile string
+	// LiveKitWebhooks gives them that format. By default the API key then signs them.
+	LiveKitWebhooks bool
+	// Recordings is the folder for them. By default they go with the logs.
+	Recordings string
 	// Binary is the lantern command; by default, the running one.
 	Binary string
 	// Out is told how to connect, and of each fault.
@@ -43,14 +47,21 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer removeSecrets()
-	layout := cluster.Config{StoreNodes: 3, Gateways: 2, Workers: 3, Relays: 2, Binary: cfg.Binary, Credentials: filepath.Join(secrets, credentialsDir), Manual: true}
+	layout := cluster.Config{StoreNodes: 3, Gateways: 2, Workers: 3, Relays: 2, Recorders: 1, Binary: cfg.Binary, Credentials: filepath.Join(secrets, credentialsDir), Manual: true}
+	layout.Args = map[cluster.Role][]string{}
+	if cfg.Recordings != "" {
+		layout.Args[cluster.Recorder] = []string{"--storage", cfg.Recordings}
+	}
 	if cfg.WebhookURL != "" {
-		secret := cmp.Or(cfg.WebhookSecretFile, filepath.Join(secrets, webhookSecretFile))
-		layout.Args = map[cluster.Role][]string{cluster.Worker: {"--webhook-url", cfg.WebhookURL, "--webhook-secret-file", secret}}
+		format, secret := "lantern", cmp.Or(cfg.WebhookSecretFile, filepath.Join(secrets, webhookSecretFile))
+		if cfg.LiveKitWebhooks {
+			format, secret = "livekit", cmp.Or(cfg.WebhookSecretFile, filepath.Join(layout.Credentials, string(credentials.Admin), "token.keys"))
+		}
+		layout.Args[cluster.Worker] = []string{"--webhook-url", cfg.WebhookURL, "--webhook-secret-file", secret, "--webhook-format", format}
 		_, _ = fmt.Fprintln(cfg.Out, "Webhooks are signed with the secret in", secret)
 	}
 
-	_, _ = fmt.Fprintln(cfg.Out, "Starting 3 store nodes, 2 gateways, 3 workers and 2 relays...")
+	_, _ = fmt.Fprintln(cfg.Out, "Starting 3 store nodes, 2 gateways, 3 workers, 2 relays and a recorder...")
 	starting, cancel := context.WithTimeoutCause(ctx, time.Minute, errors.New("waited for a minute"))
 	defer cancel()
 	c, err := cluster.Start(starting, layout)
@@ -71,7 +82,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer func() { _ = server.Close() }()
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(listener) }()
-	if err := welcome(cfg.Out, c, listener.Addr(), panel.gateways, api); err != nil {
+	if err := welcome(cfg, c, listener.Addr(), panel.gateways, api); err != nil {
 		return err
 	}
 	select {
@@ -84,7 +95,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 }
 
-func welcome(out io.Writer, c *cluster.Cluster, page net.Addr, gateways []string, api string) error {
+func welcome(cfg Config, c *cluster.Cluster, page net.Addr, gateways []string, api string) error {
 	guest, err := c.Token(token.Claims{Room: "demo", Identity: "guest", Grants: guestGrants})
 	if err != nil {
 		return err
@@ -93,12 +104,15 @@ func welcome(out io.Writer, c *cluster.Cluster, page net.Addr, gateways []string
 	if err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(out, `
+	key := c.Admin().TokenKeys()[0]
+	_, err = fmt.Fprintf(cfg.Out, `
   Meeting page  http://%s/?room=demo
   Gateways      %s  %s
   WHIP, WHEP    http://%s/v1/whip  http://%s/v1/whep
+  LiveKit       LIVEKIT_URL=ws://%s LIVEKIT_API_KEY=%s LIVEKIT_API_SECRET=%s
   Credentials   %s
   Logs          %s
+  Recordings    %s
 
 A token for the room "demo":
   %s
@@ -108,7 +122,7 @@ The admin API:
 
 Open the page in two tabs, then kill the room's worker from its panel.
 Ctrl-C stops everything and removes its logs.
-`, page, gateways[0], gateways[1], page, page, c.Credentials(credentials.Admin), c.Logs(),
-		guest, admin, api)
+`, page, gateways[0], gateways[1], page, page, page, key.ID, key.Secret, c.Credentials(credentials.Admin), c.Logs(),
+		cmp.Or(cfg.Recordings, c.Recordings()+" (removed at the end: --recordings DIR keeps them)"), guest, admin, api)
 	return err
 }

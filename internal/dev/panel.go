@@ -57,12 +57,14 @@ func (p *panel) handler() http.Handler {
 	protection := http.NewCrossOriginProtection()
 	// An app's page posts its goodbye from its own origin. That carries its own secret, as the WebSocket's messages do.
 	protection.AddInsecureBypassPattern("POST /{gateway}/v1/signal")
-	// A session's URL is a path from the root, so WHIP and WHEP have no gateway's prefix. Any origin may call, as at the gateway itself.
+	// A session's URL is a path from the root, so WHIP and WHEP have no gateway's prefix, and nor has LiveKit's protocol.
+	// Any origin may call, as at the gateway itself.
 	first := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: p.cluster.Processes(cluster.Gateway)[0].Listen.String()})
-	for _, pattern := range []string{"/v1/whip", "/v1/whip/", "/v1/whep", "/v1/whep/"} {
+	for _, pattern := range []string{"/v1/whip", "/v1/whip/", "/v1/whep", "/v1/whep/", "/rtc", "/rtc/validate", "/rtc/v1", "/rtc/v1/validate"} {
 		mux.Handle(pattern, first)
 		protection.AddInsecureBypassPattern(pattern)
 	}
+	mux.Handle("/twirp/", first)
 	return localOnly(protection.Handler(mux))
 }
 

@@ -44,6 +44,9 @@ func (p *panel) token(r tokenRequest) (any, error) {
 	}
 	// A browser keeps its identities from one meeting to the next, so having been a guest is no bar to being a host.
 	claims.Grants.Moderate = claims.Grants.Moderate || r.Moderate && p.openToAll(r.Room)
+	if claims.Grants.Moderate {
+		claims.MoveTo = []string{r.Room, r.Room + " group 1", r.Room + " group 2", r.Room + " group 3"}
+	}
 	claims.Name, claims.Expires = r.Name, time.Time{}
 	signed, err := p.cluster.Token(claims)
 	return map[string]string{"token": signed}, err

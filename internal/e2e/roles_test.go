@@ -120,7 +120,7 @@ func TestTheWorkerEnforcesGrantsThatChange(t *testing.T) {
 	if people := p.bob.Roster().Participants; len(people) != 2 || !people[0].Grants.GetMicrophone() {
 		t.Errorf("Bob's roster has %v", people)
 	}
-	for _, body := range []string{`{}`, `{"publish": null}`, `{"publish": "no"}`, `{"hidden": true}`, `{"participant": 1, "publish": false}`} {
+	for _, body := range []string{`{}`, `{"publish": null}`, `{"publish": "no"}`, `{"full_feed": true}`, `{"participant": 1, "publish": false}`} {
 		if status, answer := c.manage("PATCH", "/participants/bob/grants", body); status != http.StatusBadRequest {
 			t.Errorf("%s gets %d %s", body, status, answer)
 		}

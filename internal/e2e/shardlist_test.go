@@ -91,8 +91,8 @@ func TestProcessesThatMissedAChangeOfShardsLearnItAndSplitNoRoom(t *testing.T) {
 	for _, p := range asleep {
 		g.check(p.Pause())
 	}
-	g.setShards(true, "has version 2", g.first, g.second)
-	g.setShards(true, "has version 2", g.first, g.second)
+	g.setShards(true, "has version 3", g.first, g.second)
+	g.setShards(true, "has version 3", g.first, g.second)
 	for _, p := range asleep {
 		g.check(p.Resume())
 	}
@@ -115,8 +115,8 @@ func TestProcessesThatMissedAChangeOfShardsLearnItAndSplitNoRoom(t *testing.T) {
 
 func TestAShardThatWasTakenOutIsNeededNoMore(t *testing.T) {
 	g := startGrowing(t, cluster.Config{Gateways: 1, Workers: 1})
-	g.setShards(true, "has version 2", g.first, g.second)
-	g.setShards(true, "has version 3", g.first)
+	g.setShards(true, "has version 3", g.first, g.second)
+	g.setShards(true, "has version 4", g.first)
 	g.check(g.extra.Process("s1").Kill())
 	stale, moved := g.startStray(cluster.Gateway, g.first, g.second), roomOf(1, "moved")
 	g.wantOneMeeting(g.enter("ada", moved, g.Process("g1").SignalURL()), g.enter("bob", moved, "ws://"+stale.listen+"/v1/signal"))
@@ -153,7 +153,7 @@ func TestAChangeOfShardsThatIsInterruptedIsUndoneOrCompleted(t *testing.T) {
 
 func TestALostShardStaysInTheListAndItsMeetingsGoOnOnceItIsFoundedAgain(t *testing.T) {
 	g := startGrowing(t, cluster.Config{Gateways: 1, Workers: 1})
-	g.setShards(true, "has version 2", g.first, g.second)
+	g.setShards(true, "has version 3", g.first, g.second)
 	ada, lost := g.enter("ada", roomOf(1, "moved"), g.Process("g1").SignalURL()), g.extra.Process("s1")
 	g.check(lost.Kill())
 	<-lost.Exited()
@@ -176,7 +176,7 @@ func TestALostShardStaysInTheListAndItsMeetingsGoOnOnceItIsFoundedAgain(t *testi
 // Nothing that the stale processes can reach knows of the second shard, so only the operator's command can keep them out.
 func TestAShardThatIsFoundedAgainTakesNoListFromStaleSettings(t *testing.T) {
 	g := startGrowing(t, cluster.Config{Gateways: 1, Workers: 1})
-	g.setShards(true, "has version 2", g.first, g.second)
+	g.setShards(true, "has version 3", g.first, g.second)
 	moved := roomOf(1, "moved")
 	g.enter("eve", moved, g.Process("g1").SignalURL())
 	lost, stale := g.Process("s1"), []*cluster.Process{g.Process("g1"), g.Process("w1")}
@@ -194,14 +194,14 @@ func TestAShardThatIsFoundedAgainTakesNoListFromStaleSettings(t *testing.T) {
 	t.Log("a process with the present list brings it from the second shard, and the stale ones then take it")
 	current := g.startStray(cluster.Gateway, g.first, g.second)
 	g.wantOneMeeting(g.enter("ada", moved, "ws://"+current.listen+"/v1/signal"), g.enter("bob", moved, "ws://"+gateway.listen+"/v1/signal"))
-	if shard, err := g.Inspect(g.context(), 0); err != nil || len(shard.GetRooms()) > 0 || shard.GetList().GetVersion() != 2 {
+	if shard, err := g.Inspect(g.context(), 0); err != nil || len(shard.GetRooms()) > 0 || shard.GetList().GetVersion() != 3 {
 		t.Errorf("the first shard has the rooms %v and the list {%v}: %v", shard.GetRooms(), shard.GetList(), err)
 	}
 }
 
 func TestAShardThatIsFoundedAgainInTheWrongPlaceHarmsNoOtherAndCanBeCorrected(t *testing.T) {
 	g := startGrowing(t, cluster.Config{Gateways: 1, Workers: 1})
-	g.setShards(true, "has version 2", g.first, g.second)
+	g.setShards(true, "has version 3", g.first, g.second)
 	gateway, lost := g.Process("g1"), g.extra.Process("s1")
 	g.enter("ada", roomOf(1, "before"), gateway.SignalURL())
 	g.check(lost.Kill())
@@ -215,7 +215,7 @@ func TestAShardThatIsFoundedAgainInTheWrongPlaceHarmsNoOtherAndCanBeCorrected(t 
 	g.enter("bob", roomOf(0, "stays"), gateway.SignalURL())
 	g.admin(false, "", "rooms", "create", roomOf(1, "moved"), "--gateway", gateway.URL())
 
-	g.setShards(true, "has version 2", g.first, g.second)
+	g.setShards(true, "has version 3", g.first, g.second)
 	g.enter("cy", roomOf(1, "moved"), gateway.SignalURL())
 }
 

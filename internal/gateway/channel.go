@@ -30,11 +30,14 @@ type channel struct {
 	helped bool
 }
 
-// subscribe returns nil if the link is down.
+// subscribe returns nil if the link is down. If its first dial is under way, the room is told when that succeeds.
 func (w *worker) subscribe(r *localRoom) session.Channel {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.conn == nil {
+		if w.broken == nil {
+			w.waiting[r] = true
+		}
 		return nil
 	}
 	c := &channel{room: r, worker: w, conn: w.conn}

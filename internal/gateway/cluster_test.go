@@ -14,6 +14,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/cluster/clustertest"
+	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/proto/signalpb"
 	"github.com/lanternwork/lantern/token"
 )
@@ -58,9 +59,20 @@ func (l *live) dial() *caller {
 // enter joins as a retry, which the gateway holds if a stall of the machine makes the store seem down.
 func (l *live) enter(room, identity string) *caller {
 	l.t.Helper()
+	signed := l.sign(token.Claims{Room: room, Identity: identity, Grants: token.Grants{Publish: true, Subscribe: true}})
 	c := l.dial()
-	c.join(l.sign(token.Claims{Room: room, Identity: identity, Grants: token.Grants{Publish: true, Subscribe: true}}), true)
-	c.attached()
+	c.join(signed, true)
+	answer := c.next()
+	// A gateway's copy of the shard's clock lags, so a join just after a meeting's end can seem to be from before it.
+	if closed := answer.GetClosed(); closed.GetCode() == signalpb.Error_CODE_REJOIN && closed.GetMessage() == joining.JoinTooOld().GetMessage() {
+		time.Sleep(250 * time.Millisecond)
+		c = l.dial()
+		c.join(signed, true)
+		answer = c.next()
+	}
+	if answer.GetAttached() == nil {
+		l.t.Fatalf("got %v, want an Attached", answer)
+	}
 	return c
 }
 

@@ -49,13 +49,13 @@ func (g *gateway) pursue(ctx context.Context, m *clusterpb.Command, firstTried t
 	locate.Wake = !m.GetCreate() && room.SetsSaved(m)
 	question := &clusterpb.ToStore{Kind: &clusterpb.ToStore_Locate{Locate: locate}}
 	if m.GetCreate() && !m.GetRetry() {
-		if err := g.store.Outage(g.store.For(m.GetRoom())); err != nil {
+		if err := g.store.Outage(g.rooms.needed(m.GetRoom())); err != nil {
 			return nil, err
 		}
 		m.Retry = true // The question alone may make the room.
 	}
-	for {
-		reply, err := g.store.Call(ctx, g.store.For(m.GetRoom()), question)
+	for timedBy := 0; ; {
+		reply, shard, err := g.store.Ask(ctx, question)
 		switch {
 		case err != nil && !m.GetRetry():
 			return nil, err
@@ -71,14 +71,14 @@ func (g *gateway) pursue(ctx context.Context, m *clusterpb.Command, firstTried t
 		case reply.GetClaim() == nil:
 			return nil, admin.ErrNoRoom
 		default:
-			if m.GetLifeImplied() && !m.GetCreate() && m.GetFirstTriedUs() == 0 {
-				m.Life = cmp.Or(m.GetLife(), reply.GetClaim().GetEpoch())
-				m.FirstTriedUs = (g.store.Time(g.store.For(m.GetRoom())) - time.Since(firstTried)).Microseconds()
-				if !repeated {
+			if m.GetLifeImplied() && !m.GetCreate() && (m.GetFirstTriedUs() == 0 || shard != timedBy) {
+				if !repeated && m.GetFirstTriedUs() == 0 {
 					m.Position = reply.GetEnd() // Unlike the time, this is exact.
 				}
+				m.Life = cmp.Or(m.GetLife(), reply.GetClaim().GetEpoch())
+				m.FirstTriedUs, timedBy = (g.store.Time(shard) - time.Since(firstTried)).Microseconds(), shard // Each shard has its own clock.
 			}
-			if outcome := g.attempt(ctx, reply.GetClaim(), m); outcome != nil {
+			if outcome := g.attempt(ctx, shard, reply.GetClaim(), m); outcome != nil {
 				return outcome, nil
 			}
 		}
@@ -100,9 +100,13 @@ func tooManyAnswers() *signalpb.Error {
 }
 
 // attempt returns nil if the owner is lost or replaced, or the store is, before it answers.
-func (g *gateway) attempt(ctx context.Context, claim *logpb.Claim, m *clusterpb.Command) *clusterpb.FromWorker {
+func (g *gateway) attempt(ctx context.Context, shard int, claim *logpb.Claim, m *clusterpb.Command) *clusterpb.FromWorker {
 	m.Epoch = claim.GetEpoch()
 	w, outcome := g.fleet.worker(claim.GetOwner()), make(answer, 1)
+	select {
+	case <-w.dialled:
+	case <-time.After(commandRecheck):
+	}
 	// The store has just answered a call.
 	number := w.open(outcome, m.GetRoom(), &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Command{Command: m}, StoreAvailable: true})
 	if number == 0 {
@@ -110,7 +114,7 @@ func (g *gateway) attempt(ctx context.Context, claim *logpb.Claim, m *clusterpb.
 	}
 	defer w.forget(number)
 	m.Retry = true
-	for g.rooms.epoch(m.GetRoom()) <= m.GetEpoch() && g.store.Available(g.store.For(m.GetRoom())) {
+	for g.rooms.epoch(m.GetRoom()) <= m.GetEpoch() && g.store.Available(shard) {
 		select {
 		case reply := <-outcome:
 			return reply
@@ -122,11 +126,11 @@ func (g *gateway) attempt(ctx context.Context, claim *logpb.Claim, m *clusterpb.
 	return nil
 }
 
-// answer takes a session's first message: an outcome or connections, or nil for anything else.
+// answer takes a session's first message: an outcome, connections or an assignment, or nil for anything else.
 type answer chan *clusterpb.FromWorker
 
 func (a answer) hear(m *clusterpb.FromWorker) {
-	if m.GetOutcome() == nil && m.GetConnections() == nil {
+	if m.GetOutcome() == nil && m.GetConnections() == nil && m.GetAssignment() == nil {
 		a.put(nil)
 	} else {
 		a.put(&clusterpb.FromWorker{Kind: m.GetKind(), Life: m.GetLife()})

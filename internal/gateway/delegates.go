@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/gateway/delegate"
 	"github.com/lanternwork/lantern/internal/gateway/session"
+	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -17,7 +18,7 @@ func (g *gateway) opener(r *http.Request) delegate.Opener {
 	return func(first *signalpb.ClientMessage, recipient session.Client) (delegate.Session, *signalpb.Error) {
 		c := &client{g: g, conn: connOf(r), accepted: time.Now()}
 		name, hello, problem := c.hello(first)
-		if problem == nil && !g.clients.senders.allow(name, hello) {
+		if problem == nil && !g.clients.senders.allow(c, name, hello) {
 			problem = session.Failure(signalpb.Error_CODE_LIMIT, "this participant has begun too many sessions")
 		}
 		if problem == nil {
@@ -31,8 +32,20 @@ func (g *gateway) opener(r *http.Request) delegate.Opener {
 }
 
 func (d delegated) Send(m *signalpb.ClientMessage) {
-	d.client.room.Load().do(func(time.Time, *session.Room) { d.client.session.Receive(m) })
+	d.client.room.Load().do(func(now time.Time, _ *session.Room) {
+		if m.GetLossy() != nil {
+			d.client.admitLossy(now, m)
+		} else {
+			d.client.session.Receive(m)
+		}
+	})
 }
+
+func (d delegated) SendDTLS(epoch uint64, m *clusterpb.Dtls) {
+	d.client.room.Load().do(func(time.Time, *session.Room) { d.client.session.SendDTLS(epoch, m) })
+}
+
+func (d delegated) Charge(size int) time.Duration { return d.client.sender.delay(time.Now(), size) }
 
 func (d delegated) Close(goodbye *signalpb.Goodbye) {
 	c := d.client
@@ -44,4 +57,11 @@ func (d delegated) Close(goodbye *signalpb.Goodbye) {
 func (g *gateway) outdated(room string) bool {
 	shard := g.store.For(room)
 	return g.store.Available(shard) && !g.store.Upgraded(shard)
+}
+
+// hold keeps a request's connection from being shed, once its handler has taken it over for a client that has proved itself.
+func (g *gateway) hold(r *http.Request) (closed func()) {
+	conn := connOf(r)
+	g.connections.prove(conn)
+	return func() { g.connections.forget(conn) }
 }

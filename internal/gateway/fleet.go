@@ -6,105 +6,197 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
+	"github.com/lanternwork/lantern/internal/placement"
+	"github.com/lanternwork/lantern/internal/shardlist"
+	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
-// unlistedFor is how long a link is kept to a worker that no shard lists and nobody uses.
-const unlistedFor = 2 * time.Second
+const (
+	// unwantedFor is how long a link is kept that nobody uses, to a worker that the gateway does not witness.
+	unwantedFor = 2 * time.Second
+	// Nobody waits for a witness's dial, so those are paced. A fleet that starts at once then leaves its workers time for their heartbeats.
+	witnessDialRate, witnessDialBurst = 160, 8
+	// A gateway reports few of the lost links that it was not asked about, or a lost zone would cost a message for each worker and gateway.
+	unaskedRate, unaskedBurst = 40, 12
+	// rollCallSize is a sample in which a third of the fleet passes for most of it about once in 1,000 times.
+	rollCallSize = 64
+)
 
-// fleet keeps a link to every worker, so that a handoff needs no dial.
+// fleet knows every listed worker. It keeps links to those that it has people on, and those that it witnesses.
 type fleet struct {
 	g *gateway
 	// numbers names sessions and subscriptions across all links, so that a number alone is enough.
-	numbers atomic.Uint64
+	numbers               atomic.Uint64
+	witnessDials, unasked *rate.Limiter
+	// late has a value if some worker has left a question unanswered for lateAfter.
+	late chan struct{}
 
-	mu      sync.Mutex
-	members map[uint64]*fleetWorker
+	mu       sync.Mutex
+	listings map[uint64]listing
+	duties   [shardlist.MaxShards]placement.Duty
+	// undialled means that some witnessed worker may have no link.
+	undialled bool
+	links     map[uint64]*fleetLink
 }
 
-type fleetWorker struct {
+type listing struct {
+	who *logpb.Worker
+	by  map[int]bool
+}
+
+type fleetLink struct {
 	*worker
-	stop     context.CancelFunc
-	listedBy map[int]bool
-	wanted   time.Time
+	stop   context.CancelFunc
+	wanted time.Time
 }
 
-func newFleet(g *gateway) *fleet { return &fleet{g: g, members: map[uint64]*fleetWorker{}} }
+func newFleet(g *gateway) *fleet {
+	return &fleet{
+		g: g, late: make(chan struct{}, 1), listings: map[uint64]listing{}, links: map[uint64]*fleetLink{},
+		witnessDials: rate.NewLimiter(witnessDialRate, witnessDialBurst), unasked: rate.NewLimiter(unaskedRate, unaskedBurst),
+	}
+}
 
 func (f *fleet) update(shard int, listed []*logpb.Worker, unlisted []uint64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, id := range unlisted {
-		if m := f.members[id]; m != nil {
-			delete(m.listedBy, shard)
+		if delete(f.listings[id].by, shard); len(f.listings[id].by) == 0 {
+			delete(f.listings, id)
 		}
 	}
 	for _, who := range listed {
-		f.want(who).listedBy[shard] = true
+		if f.listings[who.GetId()].who == nil {
+			f.listings[who.GetId()] = listing{who, map[int]bool{}}
+		}
+		f.listings[who.GetId()].by[shard], f.undialled = true, true
 	}
+	f.dialWitnessed()
 }
 
-// worker returns the link to a worker. One that only a ticket names is dialled now.
+// assign takes a shard's word on which of its workers the gateway witnesses.
+func (f *fleet) assign(shard int, duty *clusterpb.WitnessDuty) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.duties[shard], f.undialled = placement.DutyOf(duty), true
+	f.dialWitnessed()
+}
+
+// witnesses reports whether a shard's leader counts on this gateway's word about a worker.
+func (f *fleet) witnesses(id uint64) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.witnessesLocked(id)
+}
+
+func (f *fleet) witnessesLocked(id uint64) bool {
+	for shard := range f.listings[id].by {
+		if f.duties[shard].Covers(id) {
+			return true
+		}
+	}
+	return false
+}
+
+func (f *fleet) dialWitnessed() {
+	if !f.undialled {
+		return
+	}
+	for id, l := range f.listings {
+		if f.links[id] == nil && f.witnessesLocked(id) {
+			if !f.witnessDials.Allow() {
+				return
+			}
+			f.dial(l.who, silence{})
+		}
+	}
+	f.undialled = false
+}
+
+// worker returns the link to a worker, and dials it if there is none.
 func (f *fleet) worker(who *logpb.Worker) *worker {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.want(who).worker
+	if f.links[who.GetId()] == nil {
+		f.dial(who, silence{})
+	}
+	l := f.links[who.GetId()]
+	l.wanted = time.Now()
+	return l.worker
 }
 
-func (f *fleet) want(who *logpb.Worker) *fleetWorker {
-	m := f.members[who.GetId()]
-	if m == nil {
-		ctx, stop := context.WithCancel(f.g.ctx)
-		m = &fleetWorker{worker: dialWorker(ctx, f.g, who), stop: stop, listedBy: map[int]bool{}}
-		f.members[who.GetId()] = m
-	}
-	m.wanted = time.Now()
-	return m
+func (f *fleet) dial(who *logpb.Worker, from silence) {
+	ctx, stop := context.WithCancel(f.g.ctx)
+	w := newWorker(f.g, who)
+	w.silence = from
+	f.links[who.GetId()] = &fleetLink{w, stop, time.Now()}
+	go w.keep(ctx)
 }
 
 // named returns the name and address that go with a worker's id, or nil.
 func (f *fleet) named(id uint64) *logpb.Worker {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if m := f.members[id]; m != nil {
-		return m.who
+	if l := f.links[id]; l != nil {
+		return l.who
 	}
-	return nil
+	return f.listings[id].who
 }
 
 // listed reports whether a shard counts on a worker.
 func (f *fleet) listed(id uint64, shard int) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	m := f.members[id]
-	return m != nil && m.listedBy[shard]
+	return f.listings[id].by[shard]
 }
 
-func (f *fleet) empty() bool {
+// size counts the workers that any shard lists.
+func (f *fleet) size() int {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return len(f.members) == 0
+	return len(f.listings)
 }
 
 func (f *fleet) repeatReports() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for _, m := range f.members {
-		m.repeatReport()
+	for _, l := range f.links {
+		l.repeatReport()
 	}
 }
 
-// sweep drops the workers that are gone, and appends the rest to workers.
-func (f *fleet) sweep(workers []*worker, now time.Time) []*worker {
+// sweptLink is a link as a sweep found it.
+type sweptLink struct {
+	*worker
+	witnessed bool
+}
+
+// sweep makes the links that are due, drops those that are no longer wanted, and appends the rest to workers.
+// A roll call adds links to workers at random, and each of its dials counts as a question.
+func (f *fleet) sweep(workers []sweptLink, now time.Time, rollCall bool) []sweptLink {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for id, m := range f.members {
-		if len(m.listedBy) == 0 && now.Sub(m.wanted) > unlistedFor && m.idle() {
-			m.stop()
-			delete(f.members, id)
+	if f.dialWitnessed(); rollCall {
+		for id, l := range f.listings {
+			if f.links[id] == nil && len(f.links) < rollCallSize {
+				f.dial(l.who, silence{waiting: true})
+			}
+		}
+	}
+	for id, l := range f.links {
+		witnessed := f.witnessesLocked(id)
+		switch listed := f.listings[id].who != nil; {
+		case witnessed || listed && (rollCall || !l.idle()):
+			l.wanted = now
+		case now.Sub(l.wanted) > unwantedFor && l.idle():
+			l.stop()
+			delete(f.links, id)
 			continue
 		}
-		workers = append(workers, m.worker)
+		workers = append(workers, sweptLink{l.worker, witnessed})
 	}
 	return workers
 }

@@ -29,6 +29,8 @@ import (
 	"github.com/lanternwork/lantern/internal/gateway/admin"
 	"github.com/lanternwork/lantern/internal/gateway/whip"
 	"github.com/lanternwork/lantern/internal/link"
+	"github.com/lanternwork/lantern/internal/livekit/roomservice"
+	"github.com/lanternwork/lantern/internal/livekit/rtc"
 	"github.com/lanternwork/lantern/internal/ops"
 	"github.com/lanternwork/lantern/internal/shards"
 	"github.com/lanternwork/lantern/internal/storeid"
@@ -86,6 +88,7 @@ type gateway struct {
 	health      health
 	stopping    atomic.Bool
 	clients     *clients
+	livekit     *rtc.Server
 	backlog     backlog
 	undecided   undecidedCalls
 	// goodbyes counts the sessions that ask for a leave in the place of a client that has gone.
@@ -120,11 +123,17 @@ func run(ctx context.Context, cfg Config, open func(context.Context, net.Listene
 		return err
 	}
 
+	if g.livekit, err = rtc.NewServer(rtc.Config{Keys: g.tokenKeys, Opener: g.opener, Outdated: g.outdated, Isolated: g.health.isolated.Load, Hold: g.hold}); err != nil {
+		return err
+	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /v1/signal", g.accept)
 	mux.HandleFunc("POST /v1/signal", g.takeBeacon)
 	whip.Register(mux, whip.Config{Verify: g.verify, Opener: g.opener, Sealer: g.credentials, Outdated: g.outdated})
-	mux.Handle("/v1/", admin.Handler(admin.Config{Gateway: cfg.Name, Store: g.store, Verify: g.verify, Trust: trust, Command: g.command}))
+	g.livekit.Register(mux)
+	api := admin.Handler(admin.Config{Gateway: cfg.Name, Store: g.store, Verify: g.verify, Trust: trust, Command: g.command, Sealer: g.credentials})
+	mux.Handle("/v1/", api)
+	mux.Handle("/twirp/", roomservice.Handler(roomservice.Config{Keys: g.tokenKeys, API: api}))
 	mux.HandleFunc("GET /readyz", g.serveReadiness)
 	mux.Handle("/", web.Handler())
 	server := &http.Server{
@@ -205,8 +214,10 @@ func start(ctx context.Context, cfg Config, conns *connections, backlog backlog)
 			<-dialled
 			if news := m.GetDirectory(); news != nil {
 				g.rooms.update(shard, news)
-			} else if standing := m.GetStanding(); standing != nil && shard == 0 {
-				g.health.unlinked.Store(standing.GetUnlinked())
+			} else if standing := m.GetStanding(); standing != nil {
+				if g.fleet.assign(shard, standing.GetDuty()); shard == 0 {
+					g.health.unlinked.Store(standing.GetUnlinked())
+				}
 			}
 		},
 	})
@@ -230,6 +241,7 @@ func (g *gateway) stop(server *http.Server) {
 			slog.Warn("gateway stopped with HTTP requests unanswered")
 		}
 	})
+	calls.Go(func() { g.livekit.Stop(ctx) })
 	began := time.Now()
 	for i, c := range clients {
 		time.Sleep(time.Until(began.Add(spread * time.Duration(i) / time.Duration(len(clients)))))

@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/internal/ops"
 	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/shards"
@@ -15,6 +17,8 @@ import (
 
 const (
 	watchEvery = 25 * time.Millisecond
+	// restEvery takes its place while all is well, in a gateway that would ask at most restingRate workers each time.
+	restEvery, restingRate = 4 * watchEvery, 2
 	// A gateway that missed its own clock for stalledAfter, or has just started,
 	// has not heard what the store said meanwhile. It passes no new judgement on
 	// the store for abstainFor.
@@ -71,13 +75,13 @@ func (g *gateway) ready() error {
 			return fmt.Errorf("store shard %d has yet to send its directory", shard)
 		}
 	}
-	if g.store.Available(0) && !g.fleet.empty() && !g.health.everLinked.Load() {
+	if g.store.Available(0) && g.fleet.size() > 0 && !g.health.everLinked.Load() {
 		return errors.New("this gateway has yet to reach a worker: check the firewall before the workers' --listen ports")
 	}
 	return g.health.progress.Check("the watch on workers and the store")
 }
 
-// survey is the state of every worker's link at one moment.
+// survey is the state of every link to a worker at one moment.
 type survey struct {
 	workerCounts
 	links map[uint64]linkState
@@ -90,12 +94,15 @@ type watch struct {
 	g        *gateway
 	judges   [shardlist.MaxShards]judge
 	notifier *notifier
-	workers  []*worker
+	workers  []sweptLink
 	survey   survey
 	sampler  sampler
 	started  time.Time
 	// keptUp is when clients' input was last found to be on time.
 	keptUp time.Time
+	// rollCall means that the gateway dials more workers than it needs. Its verdicts wait for the result until counted.
+	rollCall bool
+	counted  time.Time
 }
 
 func newWatch(g *gateway) *watch {
@@ -106,15 +113,18 @@ func newWatch(g *gateway) *watch {
 }
 
 func (w *watch) run() {
-	ticker := time.NewTicker(watchEvery)
-	defer ticker.Stop()
-	last := time.Now()
+	last, every := time.Now(), watchEvery
 	awake := last
-	for {
+	for timer := time.NewTimer(every); ; timer.Reset(actor.UntilNext(every)) {
+		var late <-chan struct{}
+		if every == restEvery {
+			late = w.g.fleet.late
+		}
 		select {
 		case <-w.g.ctx.Done():
 			return
-		case <-ticker.C:
+		case <-timer.C:
+		case <-late:
 		}
 		now := time.Now()
 		elapsed := now.Sub(last)
@@ -122,13 +132,32 @@ func (w *watch) run() {
 			awake = now
 		}
 		judging := now.Sub(awake) >= abstainFor
-		w.inspect(now, min(elapsed, 2*watchEvery))
+		w.inspect(now, min(elapsed, every+watchEvery))
+		listed := w.g.fleet.size()
+		rate, sampled := askRate(len(w.workers), listed), len(w.workers) < listed
+		w.callRoll(now, sampled) //mutant:roll-call
 		w.measureBacklog(now, judging)
 		if w.judge(now, judging); judging {
 			w.notifier.sweep(now, &w.survey)
 		}
+		if judging && sampled && rate <= restingRate && w.calm() {
+			every, rate = restEvery, rate*float64(restEvery/watchEvery)
+		} else if every == restEvery { // Whatever is amiss, a verdict on it needs every worker's fresh word.
+			every, rate = watchEvery, float64(len(w.workers))
+		}
+		w.sampler.ask(now, int(math.Ceil(rate)))
 		w.g.health.progress.Mark()
 	}
+}
+
+// calm reports that nothing is amiss, and that nothing but a worker's answer can become overdue within restEvery.
+func (w *watch) calm() bool {
+	for shard := range w.g.store.Count() {
+		if w.g.store.InDoubt(shard) {
+			return false
+		}
+	}
+	return w.sampler.late+w.survey.lost()+len(w.notifier.troubled) == 0 && !w.g.health.behind.Load()
 }
 
 // measureBacklog finds whether the gateway is behind. Just after a pause of the whole process
@@ -150,9 +179,9 @@ func (w *watch) inspect(now time.Time, listened time.Duration) {
 	s.workerCounts = workerCounts{}
 	clear(s.links)
 	clear(s.vouched[:])
-	w.workers = w.g.fleet.sweep(w.workers[:0], now)
+	w.workers = w.g.fleet.sweep(w.workers[:0], now, w.rollCall)
 	for _, worker := range w.workers {
-		state := worker.inspect(now, listened)
+		state := worker.inspect(now, listened, worker.witnessed)
 		w.sampler.consider(worker, state.silence)
 		s.links[worker.who.GetId()] = state
 		switch {
@@ -164,12 +193,28 @@ func (w *watch) inspect(now time.Time, listened time.Duration) {
 			s.heard++
 		}
 		for shard := range w.g.store.Count() {
-			s.vouched[shard] = s.vouched[shard] || state.vouches(shard)
+			s.vouched[shard] = s.vouched[shard] || state.vouches(shard) && state.silence.fresh()
 		}
 	}
-	w.sampler.ask(now)
 	workersGauge.Set(float64(len(w.workers)))
 	workersLostGauge.Set(float64(s.lost()))
+}
+
+// callRoll has more workers dialled while a shard is missing and some worker is silent. The gateway
+// must then know whether it hears most of the fleet, and a few workers are too small a sample for that.
+func (w *watch) callRoll(now time.Time, sampled bool) {
+	missing := false
+	for shard := range w.g.store.Count() {
+		missing = missing || !w.g.store.Available(shard) && w.g.rooms.synced(shard)
+	}
+	if !missing || w.survey.silent == 0 {
+		w.rollCall = false
+	} else if sampled && !w.rollCall && w.g.health.judging.Load() {
+		// One silent worker in a dozen is no sign of a minority, and must not hold up the refusals.
+		if w.rollCall = true; w.survey.silent > 1 {
+			w.counted = now.Add(watchEvery + answerWithin)
+		}
+	}
 }
 
 func (w *watch) judge(now time.Time, judging bool) {
@@ -179,6 +224,7 @@ func (w *watch) judge(now time.Time, judging bool) {
 		e := evidence{
 			available: g.store.Available(shard), nodesHeard: state != shards.Unreachable,
 			synced: g.rooms.synced(shard), vouched: w.survey.vouched[shard], workerCounts: w.survey.workerCounts,
+			counting: now.Before(w.counted),
 		}
 		if judging && (e.synced || now.Sub(w.started) >= startPatience) || e.available {
 			j.weigh(now, e)

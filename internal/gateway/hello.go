@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/gateway/session"
@@ -14,7 +15,7 @@ import (
 )
 
 // maxSSRCs is well above any transport's number of slots.
-const maxSSRCs = 4 * room.MaxVideoSlots
+const maxSSRCs = 4 * room.MaxTiles
 
 // hello checks a connection's first message, and returns the room that it is for.
 func (c *client) hello(m *signalpb.ClientMessage) (name string, hello session.Hello, problem *signalpb.Error) {
@@ -34,25 +35,56 @@ func (c *client) hello(m *signalpb.ClientMessage) (name string, hello session.He
 	return "", hello, session.Failure(signalpb.Error_CODE_INVALID, "the first message must be a Join or a Resume")
 }
 
-func (c *client) join(m *signalpb.Join) (name string, hello session.Hello, problem *signalpb.Error) {
-	claims, err := c.g.verify(m.GetToken())
+// permit is what a join's token or pass allows.
+type permit struct {
+	room      string
+	admission *clusterpb.Admission
+	// life is the one meeting that it is for, or 0.
+	life         uint64
+	expectedSize uint32
+	// expired is for a repeated join, which holds only if an earlier try has got in.
+	expired bool
+}
+
+func (g *gateway) byToken(m *signalpb.Join) (*permit, error) {
+	claims, err := g.verify(m.GetToken())
 	// A guest may wait for longer than a token lasts. Only the owner knows who is one.
 	expiry, expired := errors.AsType[*token.ExpiredError](err)
 	if expired && m.GetRetry() {
-		claims, err = c.g.verifyAt(m.GetToken(), expiry.At.Add(-time.Microsecond))
+		claims, err = g.verifyAt(m.GetToken(), expiry.At.Add(-time.Microsecond))
+	}
+	admission := &clusterpb.Admission{
+		Participant: &signalpb.Participant{Identity: claims.Identity, Name: claims.Name, Attributes: claims.Attributes},
+		Grants:      claims.Grants.Proto(), ExpiresUs: claims.Expires.UnixMicro(), EditableAttributes: claims.EditableAttributes,
+	}
+	if admission.Grants.MoveTo = claims.MoveTo; !claims.Issued.IsZero() {
+		admission.IssuedUs = claims.Issued.UnixMicro()
+	}
+	return &permit{room: claims.Room, admission: admission, expectedSize: claims.ExpectedSize, expired: expired}, err
+}
+
+func (c *client) join(m *signalpb.Join) (name string, hello session.Hello, problem *signalpb.Error) {
+	check := c.g.byToken
+	if len(m.GetPass()) > 0 {
+		check = c.g.byPass
+	}
+	p, err := check(m)
+	if err != nil && m.GetRetry() {
+		// Only the room could shut out the other copies, and nobody unverified may write to its log.
+		err = fmt.Errorf("%w; an earlier try of this join may still get in", err)
 	}
 	if err != nil {
 		return "", hello, session.Failure(signalpb.Error_CODE_UNAUTHENTICATED, "%v", err)
 	}
-	if claims.Room == "" || claims.Identity == "" {
+	admission := p.admission
+	if p.room == "" || admission.Participant.GetIdentity() == "" {
 		return "", hello, session.Failure(signalpb.Error_CODE_FORBIDDEN, "a token that joins must name a room and an identity")
 	}
-	c.joiner.Store(&joiner{claims.Room, claims.Identity})
-	if problem := checkHello(claims.Room, m.GetSecret()); problem != nil {
+	c.joiner.Store(&joiner{p.room, admission.Participant.Identity})
+	if problem := checkHello(p.room, m.GetSecret()); problem != nil {
 		return "", hello, problem
 	}
-	participant := &signalpb.Participant{Identity: claims.Identity, Name: claims.Name, Attributes: claims.Attributes}
-	if err := room.CheckJoin(participant, m.GetTransport()); err != nil {
+	if err := room.CheckJoin(admission.Participant, m.GetTransport()); err != nil {
 		return "", hello, session.Failure(signalpb.Error_CODE_INVALID, "%v", err)
 	}
 	if refusal := c.g.store.Refusal(); refusal != nil && !m.GetRetry() {
@@ -62,36 +94,22 @@ func (c *client) join(m *signalpb.Join) (name string, hello session.Hello, probl
 		joinsBehind.Inc()
 		return "", hello, session.Failure(signalpb.Error_CODE_UNAVAILABLE, "the gateway is overloaded")
 	}
-	var issuedUs int64
-	if !claims.Issued.IsZero() {
-		issuedUs = claims.Issued.UnixMicro()
-	}
-	var slack time.Duration
+	admission.Transport, admission.Retry, admission.TakesMissed, admission.Previous = m.GetTransport(), m.GetRetry(), m.AgeMs != nil, m.GetPrevious()
 	if m.GetAgeMs() != 0 {
-		slack = time.Since(c.accepted)
+		admission.AskedSlackUs = time.Since(c.accepted).Microseconds()
 	}
-	if !expired {
+	if !p.expired {
 		c.g.connections.prove(c.conn)
 	}
-	return claims.Room, session.Hello{
+	return p.room, session.Hello{
 		Secret:       m.GetSecret(),
-		Life:         m.GetLife(),
+		Life:         cmp.Or(p.life, m.GetLife()),
 		CannotRejoin: m.AgeMs == nil,
 		Asked:        c.accepted.Add(-session.AgeOf(m)),
-		Expired:      expired,
+		Expired:      p.expired,
 		Probe:        m.GetProbe(),
-		ExpectedSize: claims.ExpectedSize,
-		Admission: &clusterpb.Admission{
-			Participant:  participant,
-			Grants:       claims.Grants.Proto(),
-			Transport:    m.GetTransport(),
-			Retry:        m.GetRetry(),
-			IssuedUs:     issuedUs,
-			ExpiresUs:    claims.Expires.UnixMicro(),
-			TakesMissed:  m.AgeMs != nil,
-			AskedSlackUs: slack.Microseconds(),
-			Previous:     m.GetPrevious(),
-		},
+		ExpectedSize: p.expectedSize,
+		Admission:    admission,
 	}, nil
 }
 
@@ -106,7 +124,7 @@ func (c *client) resume(m *signalpb.Resume) (name string, hello session.Hello, p
 	if refusal := c.g.store.Refusal(); refusal != nil {
 		return "", hello, session.Failure(signalpb.Error_CODE_RESUME, "%v", refusal)
 	}
-	if m.GetProbe() && !c.g.store.Available(c.g.store.For(m.GetRoom())) {
+	if m.GetProbe() && !c.g.store.Available(c.g.rooms.needed(m.GetRoom())) {
 		return "", hello, session.Failure(signalpb.Error_CODE_RESUME, cutOffMessage)
 	}
 	hello = session.Hello{
@@ -138,12 +156,14 @@ func (c *client) enter(name string, hello session.Hello, recipient session.Clien
 	} else {
 		hellos.WithLabelValues("resume").Inc()
 	}
-	r, listed := c.g.rooms.acquire(name)
+	r, shard, listed := c.g.rooms.acquire(name)
 	r.do(func(now time.Time, sessions *session.Room) {
 		r.assumeStore(hello.StoreID)
 		if problem = r.checkStore(c.store); problem == nil {
 			c.room.Store(r)
+			r.noteClaim(shard, listed)
 			sessions.Follow(now, listed)
+			r.noteTicket(hello)
 			c.session = sessions.Enter(now, recipient, hello)
 		}
 	})
@@ -156,9 +176,12 @@ func (c *client) enter(name string, hello session.Hello, recipient session.Clien
 func (g *gateway) verify(signed string) (token.Claims, error) { return g.verifyAt(signed, time.Now()) }
 
 func (g *gateway) verifyAt(signed string, at time.Time) (token.Claims, error) {
-	var keys []token.Key
+	return token.Verify(g.tokenKeys(), signed, at)
+}
+
+func (g *gateway) tokenKeys() (keys []token.Key) {
 	for _, key := range g.credentials.TokenKeys() {
 		keys = append(keys, token.Key(key))
 	}
-	return token.Verify(keys, signed, at)
+	return keys
 }

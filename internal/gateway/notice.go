@@ -79,7 +79,7 @@ func (n *notifier) calm(now time.Time, s *survey) bool {
 			return false
 		}
 		for _, link := range s.links {
-			if link.lostFor > strandedAfter || !link.lost() && !link.vouches(shard) {
+			if link.lostFor > strandedAfter || link.lacks(shard) {
 				return false
 			}
 		}
@@ -115,7 +115,7 @@ func (n *notifier) assess(now time.Time, r *localRoom, s *survey) session.Notice
 		return session.Notice{Wait: session.Wait{Reason: signalpb.Waiting_REASON_QUARANTINE, Message: why, Until: quarantinedUntil}}
 	case owner.lostFor > strandedAfter && n.g.fleet.listed(id, r.shard()):
 		return session.Notice{Advise: n.unsure}
-	case linked && !owner.lost() && !owner.vouches(r.shard()):
+	case linked && owner.lacks(r.shard()):
 		return session.Notice{Wait: outage("the room's worker cannot reach the store")}
 	}
 	return session.Notice{}

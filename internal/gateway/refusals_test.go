@@ -59,6 +59,18 @@ func TestAJoinOfARunningRoomIsToldThatNoWorkerRuns(t *testing.T) {
 	})
 }
 
+func TestARepeatWhoseTokenCannotBeVerifiedIsToldThatAnEarlierTryMayGetIn(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		for _, repeat := range []bool{false, true} {
+			c := r.dial()
+			c.join("not a token", repeat)
+			if why := c.closed(signalpb.Error_CODE_UNAUTHENTICATED); strings.Contains(why.GetMessage(), "an earlier try") != repeat {
+				t.Errorf("with retry set to %v, the join was told %q", repeat, why.GetMessage())
+			}
+		}
+	})
+}
+
 // A gateway cannot ask a room anything for a token that it cannot verify, so it refuses by itself.
 func TestAJoinThatMayCommitIsNotRefusedForItsRetiredKey(t *testing.T) {
 	knownbug.Expect(t, "the repeat was refused for good")

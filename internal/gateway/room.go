@@ -21,23 +21,26 @@ type localRoom struct {
 	users int // Guarded by the lock of all rooms.
 	// assumed is the store that the room's first ticket named while the gateway did not know its own, or 0.
 	assumed atomic.Uint64
+	// found is the shard that was last known to answer for the room, or noShard. It changes only under mu.
+	found atomic.Int32
 
 	mu       sync.Mutex
 	sessions *session.Room
 	// epoch is that of the last owner that the sessions followed, or 0 if the room has none.
 	epoch uint64
+	// awaited is the shard that the last question about the room ended at, or noShard.
+	awaited int
 	// timer is set for due, unless that is zero.
 	timer *time.Timer
 	due   time.Time
 }
 
 func newLocalRoom(g *gateway, name string) *localRoom {
-	r := &localRoom{g: g, name: name}
+	r := &localRoom{g: g, name: name, awaited: noShard}
+	r.found.Store(noShard)
 	r.sessions = session.NewRoom(name, r)
 	return r
 }
-
-func (r *localRoom) shard() int { return r.g.store.For(r.name) }
 
 // do is the only way to the room's sessions.
 func (r *localRoom) do(action func(now time.Time, sessions *session.Room)) {
@@ -73,16 +76,16 @@ func (r *localRoom) countHandoff() {
 }
 
 func (r *localRoom) Store() session.Store {
-	h := &r.g.health
-	v, available := h.verdict(r.shard()), r.g.store.Available(r.shard())
+	h, shard, needed := &r.g.health, r.shard(), r.needed()
+	v, available := h.verdict(needed), r.g.store.Available(needed)
 	// Until the gateway finds the store down, it may be cut off together with the worker, and the client will move.
-	store := session.Store{Expected: available || h.judging.Load() && !v.refuses(), EraStart: r.g.rooms.eraStart[r.shard()].Load()}
+	store := session.Store{Expected: available || h.judging.Load() && !v.refuses(), EraStart: r.g.rooms.eraStart[shard].Load()}
 	store.NoWorker = h.noWorker.Load()
-	leader := r.g.store.LastHeartbeat(r.shard())
+	leader := r.g.store.LastHeartbeat(shard)
 	store.ID, store.History = leader.GetStore(), leader.GetHistory()
-	store.NothingSurvived = leader.GetFounded() && leader.GetEra() == r.g.rooms.firstEra[r.shard()].Load()
+	store.NothingSurvived = leader.GetFounded() && leader.GetEra() == r.g.rooms.firstEra[shard].Load()
 	if store.EraStart != 0 { // Otherwise the store has never been heard.
-		store.Clock = r.g.store.Time(r.shard())
+		store.Clock = r.g.store.Time(shard)
 	}
 	if v.refuses() && !available { // The verdict lags the store's return.
 		store.Outage, store.InDoubt = v.refusal(), v == shardUnreachable
@@ -91,13 +94,18 @@ func (r *localRoom) Store() session.Store {
 }
 
 func (r *localRoom) Locate(question *clusterpb.Locate) {
+	known := r.sessions.Claim()
 	go func() {
-		reply, err := r.g.store.Call(r.g.ctx, r.shard(), &clusterpb.ToStore{Kind: &clusterpb.ToStore_Locate{Locate: question}})
+		reply, shard, err := r.g.store.Ask(r.g.ctx, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Locate{Locate: question}})
 		if err != nil {
 			reply = nil
 		}
-		r.g.rooms.noteEra(r.shard(), reply.GetEra())
+		r.g.rooms.noteEra(shard, reply.GetEra())
 		r.do(func(now time.Time, sessions *session.Room) {
+			if r.awaited = shard; reply != nil && sessions.Claim() == known { // No news has overtaken the answer.
+				r.found.Store(int32(shard))
+			}
+			r.noteClaim(shard, reply.GetClaim())
 			sessions.Located(now, reply)
 			r.g.rooms.noteQuarantine(sessions.QuarantinedUntil())
 		})
@@ -111,7 +119,7 @@ func (r *localRoom) Subscribe(owner *logpb.Worker) session.Channel {
 func (r *localRoom) Lost(owner *logpb.Worker) bool { return r.g.fleet.worker(owner).lost() }
 
 func (r *localRoom) Ticket(claim *logpb.Claim) []byte {
-	return r.g.sealTicket(r.name, claim, r.assumed.Load())
+	return r.g.sealTicket(r.name, r.shard(), claim, r.assumed.Load())
 }
 
 func (r *localRoom) Relays(participant uint32) []*signalpb.IceServer {

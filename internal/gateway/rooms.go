@@ -39,7 +39,7 @@ func newRooms(g *gateway) *rooms {
 	return rs
 }
 
-// relist takes a newer list of shards. It forgets the stores that some positions had, and looks for each room in its present shard.
+// relist takes a newer list of shards. It forgets the stores that some positions had, and looks again for the rooms that cannot be where they were.
 func (rs *rooms) relist(replaced []int) {
 	rs.mu.Lock()
 	for _, shard := range replaced {
@@ -50,7 +50,9 @@ func (rs *rooms) relist(replaced []int) {
 	}
 	rs.mu.Unlock()
 	for _, r := range rs.all() {
-		r.do(func(now time.Time, sessions *session.Room) { sessions.Locate(now) })
+		if shard := int(r.found.Load()); slices.Contains(replaced, shard) || !slices.Contains(rs.g.store.Chain(r.name), shard) {
+			r.do(func(now time.Time, sessions *session.Room) { sessions.Locate(now) })
+		}
 	}
 }
 
@@ -60,8 +62,8 @@ func (rs *rooms) synced(shard int) bool {
 	return rs.shards[shard].Complete()
 }
 
-// acquire returns a room, which lasts until its release, and its claim if that is listed.
-func (rs *rooms) acquire(name string) (*localRoom, *logpb.Claim) {
+// acquire returns a room, which lasts until its release, and its shard and claim if that is listed.
+func (rs *rooms) acquire(name string) (*localRoom, int, *logpb.Claim) {
 	rs.mu.Lock()
 	r := rs.local[name]
 	if r == nil {
@@ -70,9 +72,9 @@ func (rs *rooms) acquire(name string) (*localRoom, *logpb.Claim) {
 		roomsGauge.Inc()
 	}
 	r.users++
-	listed := rs.shards[r.shard()].Owner(name)
+	shard, listed := rs.find(name)
 	rs.mu.Unlock()
-	return r, rs.claim(listed)
+	return r, shard, rs.claim(listed)
 }
 
 func (rs *rooms) release(r *localRoom) {
@@ -110,7 +112,8 @@ func (rs *rooms) anyQuarantined(now time.Time) bool {
 func (rs *rooms) epoch(name string) uint64 {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
-	return rs.shards[rs.g.store.For(name)].Owner(name).Epoch
+	_, listed := rs.find(name)
+	return listed.Epoch
 }
 
 func (rs *rooms) claim(o directory.Owner) *logpb.Claim {
@@ -141,7 +144,10 @@ func (rs *rooms) update(shard int, m *clusterpb.Directory) {
 		claim := rs.claim(move.to)
 		move.room.do(func(now time.Time, sessions *session.Room) {
 			switch {
+			case shard < int(move.room.found.Load()):
+				sessions.Locate(now) // The name had passed on from this shard, so its news may be old.
 			case claim.GetOwner() != nil:
+				move.room.noteClaim(shard, claim)
 				sessions.Follow(now, claim)
 			case move.to.Epoch != 0 && move.to.Worker == 0:
 				sessions.Deleted(now, move.to.Epoch)
@@ -169,7 +175,7 @@ func (rs *rooms) apply(shard int, m *clusterpb.Directory) (u directory.Update, m
 	// Under the lock, so that nobody finds a room whose worker is still unknown.
 	rs.g.fleet.update(shard, u.Listed, u.Unlisted)
 	for _, entry := range u.Rooms {
-		if r := rs.local[entry.GetRoom()]; r != nil {
+		if r := rs.local[entry.GetRoom()]; rs.reconcile(entry.GetRoom()) <= shard && r != nil {
 			moves = append(moves, move{r, directory.Owner{Epoch: entry.GetEpoch(), Worker: entry.GetWorker()}})
 		}
 	}

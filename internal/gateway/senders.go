@@ -62,11 +62,11 @@ func (ss *senders) admit(c *client, room string, hello session.Hello) (pause tim
 }
 
 // allow counts a session that has no connection, and reports whether its sender may open one now.
-func (ss *senders) allow(room string, hello session.Hello) bool {
+func (ss *senders) allow(c *client, room string, hello session.Hello) bool {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	s := ss.find(room, hello)
-	s.left = time.Now()
+	c.sender, s.left = s, time.Now()
 	return s.hellos.Allow()
 }
 

@@ -10,12 +10,14 @@ import (
 // size of the fleet. So any message counts as one, and the gateway asks only the
 // workers that have been quiet for longest, a fixed number at a time.
 const (
-	// A worker may be asked after minQuiet, and always is after maxQuiet. The second
+	// A worker may be asked after minQuiet, and is after maxQuiet. The second
 	// keeps a silent worker's word on the store from outliving the store's own.
 	minQuiet = 100 * time.Millisecond
 	maxQuiet = 500 * time.Millisecond
-	// sampleSize is how many workers are asked at each inspection. Up to 48 workers, that is all that may be.
+	// sampleSize is how many workers a gateway with a link to each would ask at each inspection. Up to 48 workers, that is all that may be.
 	sampleSize = 12
+	// maxSample is the most, besides the witnessed. With over 320 quiet links, the others wait longer than maxQuiet.
+	maxSample = 16
 
 	// answerWithin is how long an asked worker has before it counts as lost. It is asked
 	// again after askAgain, as the second segment gets a lost first one resent at once.
@@ -24,7 +26,7 @@ const (
 	// askAtLeast keeps a busy link from being closed by its worker.
 	askAtLeast = 3 * time.Second
 
-	// When manyLate answers have taken lateAfter, a zone may be gone, and the store
+	// When manyLate answers, or a smaller sample's, have taken lateAfter, a zone may be gone, and the store
 	// waits for the gateways' word on each of its workers. Then all are asked.
 	lateAfter = 50 * time.Millisecond
 	manyLate  = 3
@@ -49,7 +51,7 @@ func (s *silence) pass(listened time.Duration, heard bool) bool {
 		s.unanswered += listened
 		return !s.lost() && s.sinceAsked >= askAgain
 	}
-	return s.quiet >= maxQuiet || s.sinceAsked >= askAtLeast
+	return s.sinceAsked >= askAtLeast
 }
 
 // doubt is pass for a worker that has yet to answer a dial.
@@ -62,6 +64,9 @@ func (s *silence) ask() { s.waiting, s.sinceAsked = true, 0 }
 
 func (s *silence) lost() bool { return s.unanswered >= answerWithin }
 
+// fresh reports whether the worker's word on the store is recent enough to be set against the store's own.
+func (s *silence) fresh() bool { return s.quiet <= maxQuiet+answerWithin }
+
 // length leaves out the quiet for which the worker may have been well.
 func (s *silence) length() time.Duration { return min(s.quiet-s.unanswered, minQuiet) + s.unanswered }
 
@@ -73,11 +78,11 @@ type sampler struct {
 }
 
 type candidate struct {
-	worker *worker
+	worker sweptLink
 	quiet  time.Duration
 }
 
-func (s *sampler) consider(w *worker, of silence) {
+func (s *sampler) consider(w sweptLink, of silence) {
 	switch {
 	case of.unanswered >= lateAfter:
 		s.late++
@@ -86,19 +91,24 @@ func (s *sampler) consider(w *worker, of silence) {
 	}
 }
 
-// ask ends an inspection. Answers are late too when the gateway itself is behind,
-// so it asks everybody only once in a while.
-func (s *sampler) ask(now time.Time) {
-	chosen := s.candidates
-	if s.late >= manyLate && now.Sub(s.askedAll) >= maxQuiet {
+// askRate returns how many of a gateway's links into a fleet are asked in each watchEvery.
+func askRate(links, fleet int) float64 {
+	each := max(sampleSize/float64(max(fleet, links, 1)), float64(watchEvery)/float64(maxQuiet))
+	return min(each*float64(links), maxSample)
+}
+
+// ask ends an inspection, and asks a sample of the workers. Answers are late too when
+// the gateway itself is behind, so it asks everybody only once in a while.
+func (s *sampler) ask(now time.Time, sample int) {
+	all := s.late >= max(min(manyLate, manyLate*sample/sampleSize), 1) && now.Sub(s.askedAll) >= maxQuiet
+	if all {
 		s.askedAll = now
-	} else {
-		chosen = slices.DeleteFunc(chosen, func(c candidate) bool { return c.quiet < minQuiet })
-		slices.SortFunc(chosen, func(a, b candidate) int { return cmp.Compare(b.quiet, a.quiet) })
-		chosen = chosen[:min(len(chosen), sampleSize)]
 	}
-	for _, c := range chosen {
-		c.worker.ask()
+	slices.SortFunc(s.candidates, func(a, b candidate) int { return cmp.Compare(b.quiet, a.quiet) })
+	for i, c := range s.candidates {
+		if all || c.quiet >= minQuiet && i < sample || c.quiet >= maxQuiet && c.worker.witnessed {
+			c.worker.ask()
+		}
 	}
 	s.candidates, s.late = s.candidates[:0], 0
 }

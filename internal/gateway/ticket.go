@@ -13,8 +13,7 @@ import (
 // A ticket is a room's claim, sealed with the room's name, and says which store and history that was in. It is
 // no credential. It is sealed so that no client can point a gateway at an address of its choice.
 // A gateway that does not know its store names the one that the room's first ticket did.
-func (g *gateway) sealTicket(name string, claim *logpb.Claim, assumedStore uint64) []byte {
-	shard := g.store.For(name)
+func (g *gateway) sealTicket(name string, shard int, claim *logpb.Claim, assumedStore uint64) []byte {
 	ticket := &clusterpb.Ticket{Epoch: claim.GetEpoch(), Owner: claim.GetOwner(), Commit: &clusterpb.LeaderHeartbeat{
 		Store: cmp.Or(uint64(g.store.StoreID(shard)), assumedStore), History: g.store.LastHeartbeat(shard).GetHistory(),
 	}}

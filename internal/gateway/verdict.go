@@ -59,6 +59,8 @@ type evidence struct {
 	synced bool
 	// vouched says that a worker which can be heard has the shard.
 	vouched bool
+	// counting says that workers which have just been dialled count as heard, though they may be silent.
+	counting bool
 	workerCounts
 }
 
@@ -105,6 +107,8 @@ func (j *judge) decide(now time.Time, e evidence) verdict {
 		return shardDown
 	case !e.synced:
 		return shardUnreachable
+	case e.counting && e.heard > e.silent:
+		return j.verdict
 	case e.silent == 0 || e.heard > e.silent:
 		return shardDown
 	case j.verdict == shardAvailable, j.verdict == shardCutOff && now.Sub(j.since) < holdFor:

@@ -13,6 +13,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/gateway/session"
 	"github.com/lanternwork/lantern/internal/link"
@@ -48,11 +49,17 @@ type worker struct {
 	who *logpb.Worker
 	// heard is set by each message, and cleared by each inspection.
 	heard atomic.Bool
+	// dialled is closed once the first dial has succeeded or failed.
+	dialled chan struct{}
+	// overdue runs from each question to its answer, and ends the watch's rest.
+	overdue *time.Timer
 
 	mu        sync.Mutex
 	conn      *link.Conn // nil while the link is down.
 	listeners map[uint64]listener
-	reach     reachReporter
+	// waiting has the rooms that wait for the first dial, and is nil after that.
+	waiting map[*localRoom]bool
+	reach   reachReporter
 	// broken is why the last link or dial failed, and nil while there is a link.
 	broken  error
 	silence silence
@@ -65,7 +72,9 @@ type linkState struct {
 	// lostFor is how long nothing has come from a worker that counts as lost, and else 0.
 	lostFor time.Duration
 	// dead says that the worker's machine closed the link, or turned the dial away.
-	dead       bool
+	dead bool
+	// dialling says that the first dial is under way, so the worker has yet to say which shards it has.
+	dialling   bool
 	silence    silence
 	shardHints []uint32
 }
@@ -75,25 +84,32 @@ func (s linkState) lost() bool { return s.lostFor > 0 }
 // vouches reports that the worker can be heard, and has a shard.
 func (s linkState) vouches(shard int) bool { return slices.Contains(s.shardHints, uint32(shard)) }
 
-func dialWorker(ctx context.Context, g *gateway, who *logpb.Worker) *worker {
-	w := &worker{g: g, who: who, listeners: map[uint64]listener{}, reach: newReachReporter()}
-	go func() {
-		for pause := firstRedial; ctx.Err() == nil; pause = min(2*pause, lastRedial) {
-			began := time.Now()
-			err := w.serve(ctx)
-			if ctx.Err() == nil {
-				w.fail(err)
-			}
-			if time.Since(began) > lastRedial {
-				pause = firstRedial
-			}
-			select {
-			case <-ctx.Done():
-			case <-time.After(pause):
-			}
+// lacks reports that the worker can be heard, and says that it does not have a shard.
+func (s linkState) lacks(shard int) bool { return !s.lost() && !s.dialling && !s.vouches(shard) }
+
+func newWorker(g *gateway, who *logpb.Worker) *worker {
+	return &worker{
+		g: g, who: who, dialled: make(chan struct{}), overdue: time.AfterFunc(lateAfter, func() { actor.Signal(g.fleet.late) }),
+		listeners: map[uint64]listener{}, waiting: map[*localRoom]bool{}, reach: newReachReporter(),
+	}
+}
+
+// keep holds a link open until ctx ends.
+func (w *worker) keep(ctx context.Context) {
+	for pause := firstRedial; ctx.Err() == nil; pause = min(2*pause, lastRedial) {
+		began := time.Now()
+		err := w.serve(ctx)
+		if ctx.Err() == nil {
+			w.fail(err)
 		}
-	}()
-	return w
+		if time.Since(began) > lastRedial {
+			pause = firstRedial
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(pause):
+		}
+	}
 }
 
 // serve makes one link and reads it to its end.
@@ -125,6 +141,17 @@ func (w *worker) connected(conn *link.Conn, greeting *clusterpb.FromWorker) {
 	w.g.health.everLinked.Store(true)
 	w.shardHints = greeting.GetShardsAvailable()
 	w.askLocked() // This stops the keepalives that nobody asked for.
+	for r := range w.waiting {
+		go r.do(func(now time.Time, sessions *session.Room) { sessions.Linked(now) })
+	}
+	w.dialledLocked()
+}
+
+func (w *worker) dialledLocked() {
+	if w.waiting != nil {
+		w.waiting = nil
+		close(w.dialled)
+	}
 }
 
 func (w *worker) receive(encoded []byte) error {
@@ -148,6 +175,7 @@ func (w *worker) route(m *clusterpb.FromWorker) listener {
 	defer w.mu.Unlock()
 	if m.GetKind() == nil && len(m.GetSessions()) == 0 {
 		w.shardHints = m.GetShardsAvailable()
+		w.overdue.Stop()
 	}
 	for number := range session.Numbers(m) {
 		if l := w.listeners[number]; l != nil {
@@ -159,10 +187,12 @@ func (w *worker) route(m *clusterpb.FromWorker) listener {
 
 // fail tells the store of a lost link before anybody else, since that starts the failover.
 func (w *worker) fail(cause error) {
+	witnessed := w.g.fleet.witnesses(w.who.GetId())
 	w.mu.Lock()
 	listeners, sessions, known := w.listeners, len(w.reach.attached), w.broken != nil
 	w.conn, w.broken, w.listeners = nil, cause, map[uint64]listener{}
-	w.report(time.Now())
+	w.report(time.Now(), witnessed)
+	w.dialledLocked()
 	for number := range listeners {
 		w.reach.forget(number)
 	}
@@ -224,7 +254,7 @@ func (w *worker) lostLocked() bool { return w.broken != nil || w.silence.lost() 
 
 // inspect does the link's timed work. Listened is for how long since the last
 // inspection the gateway itself was running.
-func (w *worker) inspect(now time.Time, listened time.Duration) linkState {
+func (w *worker) inspect(now time.Time, listened time.Duration, witnessed bool) linkState {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	switch {
@@ -236,11 +266,11 @@ func (w *worker) inspect(now time.Time, listened time.Duration) linkState {
 	case w.silence.length() >= redialAfter:
 		w.conn.Close()
 	}
-	w.report(now)
+	w.report(now, witnessed)
 	if w.lostLocked() {
 		return linkState{lostFor: max(w.silence.length(), listened), dead: turnedAway(w.broken)}
 	}
-	return linkState{silence: w.silence, shardHints: w.shardHints}
+	return linkState{dialling: w.conn == nil, silence: w.silence, shardHints: w.shardHints}
 }
 
 // ask has the worker show that it is alive.
@@ -254,6 +284,7 @@ func (w *worker) ask() {
 
 func (w *worker) askLocked() {
 	w.silence.ask()
+	w.overdue.Reset(lateAfter)
 	w.conn.Send(&clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Keepalive{Keepalive: &clusterpb.Keepalive{Ask: true}}})
 	w.conn.Hurry()
 }
@@ -265,8 +296,9 @@ func turnedAway(err error) bool {
 }
 
 // report tells each shard's leader what is wrong, or once that nothing is any more.
-func (w *worker) report(now time.Time) {
-	if report := w.reach.due(now, w.who.GetId(), w.lostLocked()); report != nil {
+func (w *worker) report(now time.Time, witnessed bool) {
+	report := w.reach.due(now, w.who.GetId(), w.lostLocked())
+	if report != nil && (!report.GetLinkLost() || witnessed || w.g.fleet.unasked.AllowN(now, 1)) {
 		for shard := range w.g.store.Count() {
 			w.g.store.Send(shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_ReachReport{ReachReport: report}})
 		}

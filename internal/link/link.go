@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/internal/actor"
 )
 
 const (
@@ -63,7 +65,7 @@ func start(conn *tls.Conn, t *trust) *Conn {
 	limitUnsent(conn.NetConn())
 	c.reader = bufio.NewReaderSize(&c.input, 16<<10)
 	go c.write()
-	time.AfterFunc(trustEvery, c.checkTrust)
+	time.AfterFunc(actor.UntilNext(trustEvery), c.checkTrust)
 	return c
 }
 

@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/lanternwork/lantern/internal/actor"
 )
 
 // A link outlives the certificates of its handshake, so each end goes on checking the other's. A closed link is
@@ -96,7 +98,7 @@ func (c *Conn) checkTrust() {
 		_ = c.fail(ErrRetired)
 		return
 	}
-	time.AfterFunc(trustEvery, c.checkTrust)
+	time.AfterFunc(actor.UntilNext(trustEvery), c.checkTrust)
 }
 
 func warnRetired(conn *tls.Conn) {

@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"cmp"
 	"context"
 	"net/netip"
 	"slices"
@@ -13,7 +14,10 @@ import (
 )
 
 const (
-	beatEvery = 10 * time.Millisecond
+	// BeatEvery is how often an agent sends a heartbeat, and reads its socket.
+	BeatEvery = 10 * time.Millisecond
+	// sealAhead is how many heartbeats are sealed together. After a rest the caches are cold, and the first costs as much as the other 24.
+	sealAhead = 25
 	// watchLife is how long a Watch holds if it is not repeated.
 	watchLife = 3 * placement.ProbeEvery
 	// maxBatches bounds the reading in one tick, so that a flood cannot stop the heartbeats.
@@ -42,8 +46,12 @@ type Agent struct {
 	Report func(*clusterpb.Silence)
 	// Rest sleeps between ticks. It may return early.
 	Rest func(time.Duration)
+	// FirstTick is when the ticks begin, or zero for at once.
+	FirstTick time.Time
 
-	watch      atomic.Pointer[watch]
+	watch atomic.Pointer[watch]
+	// sealed has the next heartbeats, of which the last has this sequence number.
+	sealed     [][]byte
 	sequence   uint64
 	subjects   subjects
 	steadiness steadiness
@@ -85,13 +93,13 @@ func (a *Agent) Steadiness() Steadiness {
 // Run serves on a socket until ctx ends.
 func (a *Agent) Run(ctx context.Context, socket Socket) {
 	a.subjects = subjects{all: map[uint64]*subject{}, ticked: time.Now()}
-	for next := time.Now(); ctx.Err() == nil; {
+	for next := cmp.Or(a.FirstTick, time.Now()); ctx.Err() == nil; {
 		if wait := time.Until(next); wait > 0 {
 			a.Rest(wait)
 			continue
 		}
 		// A late tick is not made up for.
-		next = next.Add(time.Since(next).Truncate(beatEvery) + beatEvery)
+		next = next.Add(time.Since(next).Truncate(BeatEvery) + BeatEvery)
 		a.tick(socket)
 	}
 }
@@ -105,15 +113,14 @@ func (a *Agent) tick(socket Socket) {
 		}
 	}
 	if healthy && len(observers) > 0 {
-		a.sequence++
-		sealed := heartbeat{a.Worker, a.sequence}.seal(a.Keys)
+		sealed := a.nextHeartbeat()
 		for _, observer := range observers {
 			socket.Queue(udp.Path{Remote: observer}, append(socket.Buffer(), sealed...))
 		}
 	}
 	caughtUp := receive(socket, func(d *udp.Datagram) {
 		if h, ok := openHeartbeat(a.Keys, d.Data); ok {
-			a.subjects.hear(now, h)
+			a.subjects.hear(arrival(d, now), h)
 		} else if healthy && isProbeFor(a.Worker, d.Data) {
 			socket.Queue(d.Path(), appendAnswer(socket.Buffer(), d.Data))
 		}
@@ -124,6 +131,26 @@ func (a *Agent) tick(socket Socket) {
 			a.Report(report)
 		}
 	}
+}
+
+// arrival returns when a datagram came. Taking the time of the poll for that would add up to a beat to every verdict.
+// The kernel goes by the wall clock, which may be stepped, so its word counts for no more than that beat.
+func arrival(d *udp.Datagram, now time.Time) time.Time {
+	if d.Arrived == 0 {
+		return now
+	}
+	return now.Add(-min(max(now.Sub(time.Unix(0, d.Arrived)), 0), BeatEvery))
+}
+
+func (a *Agent) nextHeartbeat() (sealed []byte) {
+	if len(a.sealed) == 0 {
+		for range sealAhead {
+			a.sequence++
+			a.sealed = append(a.sealed, heartbeat{a.Worker, a.sequence}.seal(a.Keys))
+		}
+	}
+	sealed, a.sealed = a.sealed[0], a.sealed[1:]
+	return sealed
 }
 
 // receive handles what is waiting, and reports whether that was all of it.

@@ -90,7 +90,7 @@ func play(t *testing.T, test func(*testing.T, *pair)) {
 		time.Sleep(time.Millisecond)
 		go observer.Run(t.Context(), socket{p.network, 2})
 		time.Sleep(101 * time.Millisecond)
-		t.Cleanup(func() { time.Sleep(beatEvery) }) // The agents see their context end.
+		t.Cleanup(func() { time.Sleep(BeatEvery) }) // The agents see their context end.
 		test(t, p)
 	})
 }
@@ -144,10 +144,10 @@ func TestOnlyAHealthyWorkerAnswersAndOnlyForItself(t *testing.T) {
 		first := time.Now()
 		p.prober.Probe(first, 1, address(1))
 		p.prober.Probe(first, 7, address(1))
-		time.Sleep(beatEvery)
+		time.Sleep(BeatEvery)
 		p.stuck.Store(true)
 		p.prober.Probe(time.Now(), 1, address(1))
-		time.Sleep(beatEvery)
+		time.Sleep(BeatEvery)
 		p.replay(3)
 		if got := p.answers(); !slices.EqualFunc(got, []time.Time{first, first}, time.Time.Equal) {
 			t.Errorf("the answers are to probes of %v, want the first and its replay", got)

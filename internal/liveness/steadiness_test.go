@@ -31,8 +31,8 @@ func (m *machine) stand(d time.Duration) Steadiness {
 }
 
 func (m *machine) run(d time.Duration) (last Steadiness) {
-	for range d / beatEvery {
-		last = m.stand(beatEvery)
+	for range d / BeatEvery {
+		last = m.stand(BeatEvery)
 	}
 	return last
 }
@@ -47,10 +47,10 @@ func TestPatienceFollowsWhatTheMachineHasLatelyShown(t *testing.T) {
 		"ordinary use":        {0.7, 0.02, 25 * ms, placement.QuickAfter, placement.QuickAfter},
 		"a stall":             {0.5, 0, 60 * ms, 120 * ms, 120 * ms},
 		"a failure":           {0.5, 0, time.Second, placement.QuickAfter, placement.QuickAfter},
-		"a tenth stolen":      {0.5, 0.1, beatEvery, 200 * ms, 200 * ms},
-		"half stolen":         {0.2, 0.5, beatEvery, placement.FailAfter, placement.FailAfter},
+		"a tenth stolen":      {0.5, 0.1, BeatEvery, 200 * ms, 200 * ms},
+		"half stolen":         {0.2, 0.5, BeatEvery, placement.FailAfter, placement.FailAfter},
 		"a long stall":        {0.5, 0, 280 * ms, placement.MaxPatience, placement.MaxPatience},
-		"a moment of no rest": {0.95, 0, beatEvery, placement.FailAfter, placement.QuickAfter},
+		"a moment of no rest": {0.95, 0, BeatEvery, placement.FailAfter, placement.QuickAfter},
 	} {
 		m := machine{now: time.Unix(1e9, 0), busy: c.busy, stolen: c.stolen}
 		m.run(time.Second)
@@ -74,7 +74,7 @@ func TestAStutterIsFoundWithinAFewStops(t *testing.T) {
 				found = stops
 			}
 		}
-		if found != c.found || m.run(stutterWindow+beatEvery).Stutters {
+		if found != c.found || m.run(stutterWindow+BeatEvery).Stutters {
 			t.Errorf("%v in every %v was found at stop %d, want %d, and then forgotten", c.stop, c.period, found, c.found)
 		}
 	}
@@ -93,23 +93,23 @@ func TestLoopsThatAreHeldUpAgainAndAgainAreAStutter(t *testing.T) {
 		delay, stall, period time.Duration
 		found                int
 	}{
-		"a neighbour's bursts": {250 * ms, beatEvery, 9 * time.Second, 3},
-		"harmless ones":        {100 * ms, beatEvery, 3 * time.Second, 0},
-		"rare ones":            {250 * ms, beatEvery, 40 * time.Second, 3},
-		"isolated ones":        {250 * ms, beatEvery, 3 * time.Minute, 0},
+		"a neighbour's bursts": {250 * ms, BeatEvery, 9 * time.Second, 3},
+		"harmless ones":        {100 * ms, BeatEvery, 3 * time.Second, 0},
+		"rare ones":            {250 * ms, BeatEvery, 40 * time.Second, 3},
+		"isolated ones":        {250 * ms, BeatEvery, 3 * time.Minute, 0},
 		"failures":             {time.Second, time.Second, 6 * time.Second, 0},
 	} {
 		m, found := machine{now: time.Unix(1e9, 0)}, 0
 		for bursts := 1; bursts <= 20 && found == 0; bursts++ {
 			m.run(c.period)
-			for _, stall := range []time.Duration{c.stall, beatEvery, beatEvery} { // Three loops report each.
+			for _, stall := range []time.Duration{c.stall, BeatEvery, BeatEvery} { // Three loops report each.
 				m.delay = c.delay
 				if s := m.stand(stall); s.Stutters && s.Longest == c.delay && s.Patience == placement.QuickAfter {
 					found = bursts
 				}
 			}
 		}
-		if found != c.found || m.run(delayWindow+beatEvery).Stutters {
+		if found != c.found || m.run(delayWindow+BeatEvery).Stutters {
 			t.Errorf("%s were found at %d, want %d, and then forgotten", name, found, c.found)
 		}
 	}
@@ -119,7 +119,7 @@ func TestLoopsThatAreHeldUpEveryFortySecondsAreFoundInTheEnd(t *testing.T) {
 	m := machine{now: time.Unix(1e9, 0)}
 	for range 90 {
 		m.run(40 * time.Second)
-		if m.delay = 250 * ms; m.stand(beatEvery).Stutters {
+		if m.delay = 250 * ms; m.stand(BeatEvery).Stutters {
 			return
 		}
 	}

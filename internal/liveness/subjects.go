@@ -8,7 +8,7 @@ import (
 )
 
 // stalledAfter is the gap between ticks that shows the observer itself was not running.
-const stalledAfter = 2 * beatEvery
+const stalledAfter = 2 * BeatEvery
 
 // subjects are the workers that one observer hears. It needs no list of them:
 // whoever sends it heartbeats is watched until they have long stopped.
@@ -34,7 +34,7 @@ func (s *subjects) hear(now time.Time, h heartbeat) {
 	case h.sequence <= x.last.sequence:
 		return
 	case now.Sub(x.arrived) < placement.QuickAfter:
-		x.jitter.Note(now, now.Sub(x.arrived)-beatEvery)
+		x.jitter.Note(now, now.Sub(x.arrived)-BeatEvery)
 	}
 	x.last, x.arrived, x.heard = h, now, now
 }
@@ -46,12 +46,12 @@ func (s *subjects) tick(now time.Time) (reports []*clusterpb.Silence) {
 	for worker, x := range s.all {
 		if gap > stalledAfter {
 			// What stalled this worker may have held up its machine's network too.
-			x.heard = x.heard.Add(min(gap-beatEvery, now.Sub(x.heard)))
+			x.heard = x.heard.Add(min(gap-BeatEvery, now.Sub(x.heard)))
 		}
 		switch silent := now.Sub(x.heard); {
 		case silent > 2*placement.FailAfter: // By now the store's own timeout has passed.
 			delete(s.all, worker)
-		case silent >= placement.SuspectAfter-beatEvery/2 && now.Sub(x.reported) >= placement.SilenceEvery-beatEvery/2:
+		case silent >= placement.SuspectAfter-BeatEvery/2 && now.Sub(x.reported) >= placement.SilenceEvery-BeatEvery/2:
 			x.reported = now
 			reports = append(reports, &clusterpb.Silence{Worker: worker, SilentMs: uint32(silent.Milliseconds()), JitterMs: uint32(x.jitter.At(now).Milliseconds())})
 		}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pion/rtp"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/knownbug"
@@ -144,4 +145,30 @@ func holdAudioUpAcrossADrain(t *testing.T, frames int, listeners ...func(*signal
 		}
 	}
 	listener.checkOrder()
+}
+
+// The pacer may hold a viewer's video for longer than anybody could ask for it again.
+func TestADrainSkipsNothingThatAThinLinkStillAwaits(t *testing.T) {
+	s := newStudio(t)
+	camera, viewer := s.join(0).publish(vp8Camera), s.join(400_000)
+	viewer.watch(0, camera)
+	const frames = 60
+	for frame := range frames {
+		size, packets := 100, 1
+		if frame == 0 {
+			size, packets = 1000, 24
+		}
+		for i := range packets {
+			camera.send(camera.next(rtp.Header{Timestamp: s.ticks(90), Marker: i == packets-1}, vp8Packet(i == 0, frame == 0, uint16(frame), 0, size)))
+		}
+		if s.wait(30 * ms); frame == 13 {
+			if sent := len(viewer.from(camera)); sent == 0 || sent >= 24 {
+				t.Fatalf("%d packets have passed the pacer", sent)
+			}
+			s.drain()
+		}
+	}
+	if got := len(viewer.from(camera)); got != int(camera.index) {
+		t.Errorf("%d packets of %d came", got, camera.index)
+	}
 }

@@ -45,6 +45,11 @@ func PayloadTypes(t *signalpb.Transport, codec signalpb.Codec) (media, rtx uint8
 	}
 }
 
+// Readable reports whether a track is in the clear, or has the encryption that a transport's client knows. Any other client would play it as noise.
+func Readable(t *signalpb.Transport, track *signalpb.Track) bool {
+	return track.Encryption == signalpb.Encryption_ENCRYPTION_NONE || track.Encryption == t.Encryption
+}
+
 // TalkerSlots returns how many of the slots for the loudest talkers a transport takes.
 func TalkerSlots(t *signalpb.Transport) int {
 	if t.TalkerSlots == nil {
@@ -58,4 +63,17 @@ func TalkerSlots(t *signalpb.Transport) int {
 func SendsTwoByteExtensions(t *signalpb.Transport) bool {
 	const highestOneByteID = 14
 	return max(t.GetTransportSequenceExtension(), t.GetOrientationExtension()) > highestOneByteID
+}
+
+// SlotKind returns the kind of a slot, by its number in a Subscription. It is unspecified if there is no such slot.
+func SlotKind(t *signalpb.Transport, added []signalpb.SlotKind, slot uint32) signalpb.SlotKind {
+	switch own := t.GetVideoSlots() + t.GetAudioSlots(); {
+	case slot < t.GetVideoSlots():
+		return signalpb.SlotKind_SLOT_KIND_VIDEO
+	case slot < own:
+		return signalpb.SlotKind_SLOT_KIND_AUDIO
+	case slot-own < uint32(len(added)):
+		return added[slot-own]
+	}
+	return signalpb.SlotKind_SLOT_KIND_UNSPECIFIED
 }

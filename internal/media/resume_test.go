@@ -209,6 +209,21 @@ func TestAfterALongOutageSoundIsFetchedAndVideoStartsOnAKeyframe(t *testing.T) {
 	checkUnbroken(t, viewer.from(p.voice))
 }
 
+// As when a successor fails too, and the next one's clients must restart ICE.
+func TestSoundThatWouldBeHeardASecondLateIsNotFetched(t *testing.T) {
+	p, viewer := audience(t, resumes)
+	heard := len(viewer.from(p.voice))
+	p.outlive(700 * ms)
+	p.lost = true
+	p.run(400 * ms)
+	p.lost = false
+	live := p.voice.index
+	p.run(200 * ms)
+	if late := time.Duration(int64(live-sourceOf(viewer.from(p.voice)[heard]))) * 20 * ms; late > 800*ms || late < 700*ms {
+		t.Errorf("the sound resumed %v late", late)
+	}
+}
+
 func TestAViewerThatCannotResumeGetsAKeyframeUnderNewNumbers(t *testing.T) {
 	for name, complain := range map[string]func(p *presenter, last *rtp.Packet) rtcp.Packet{
 		"it lacks a packet of the failed worker's": func(_ *presenter, last *rtp.Packet) rtcp.Packet {
@@ -322,5 +337,52 @@ func TestAResumedSlotStartsFromNoKeyframeOlderThanWhatItHasSent(t *testing.T) {
 	p.run(40 * ms)
 	if next := viewer.from(p.camera)[len(before)]; sourceOf(next) <= sourceOf(before[len(before)-1]) {
 		t.Errorf("packet %d follows packet %d", sourceOf(next), sourceOf(before[len(before)-1]))
+	}
+}
+
+// Without RTX a browser sends a packet again under its old index, but with a new transport-wide number.
+func TestAPublisherThatWouldReuseAnIndexIsAskedForNoVideo(t *testing.T) {
+	s := newStudio(t)
+	p := s.present(resumes, func(t *signalpb.Transport) { t.Vp8RtxPayloadType = 0 })
+	p.onControl = func(packet feedback.Packet) {
+		if packet.Kind() == feedback.Nack && packet.Media() == p.camera.ssrc {
+			t.Fatalf("it was sent a NACK in epoch %d", p.epoch)
+		}
+	}
+	s.join(0, resumes).watch(0, p.camera)
+	for range 2 {
+		p.run(3 * time.Second)
+		p.camera.index++
+		p.run(100 * ms)
+		p.outlive(80 * ms)
+	}
+}
+
+// The first successor may have left the logged numbers behind, and failed before it could log that.
+func TestLoggedNumbersServeOnlyOneCrash(t *testing.T) {
+	for name, first := range map[string]func(*presenter){
+		"it began on a keyframe": func(p *presenter) { p.outlive(400 * ms) },
+		"it resumed, and logged that": func(p *presenter) {
+			p.outlive(80 * ms)
+			p.run(time.Second)
+			p.guests[1].sendRTCP(&rtcp.PictureLossIndication{MediaSSRC: p.guests[1].from(p.camera)[0].SSRC})
+		},
+	} {
+		p, viewer := audience(t, resumes)
+		key := func() {
+			p.run(40 * ms)
+			p.keyframe = true
+			p.run(200 * ms)
+		}
+		first(p)
+		p.storeDown = true
+		key()
+		before := viewer.from(p.camera)
+		p.outlive(80 * ms)
+		key()
+		last, next := before[len(before)-1], viewer.from(p.camera)[len(before)]
+		if step := pictureStep(last, next); last.CSRC[0] != 2 || step <= 0 {
+			t.Errorf("%s: the picture id stepped by %d from epoch %d to %d", name, step, last.CSRC[0], next.CSRC[0])
+		}
 	}
 }

@@ -72,10 +72,11 @@ type capture struct {
 	packets map[uint64]*rtp.Packet
 }
 
-// feed is a track's only layer, as its publisher sends it.
+// feed is one layer of a track, as its publisher sends it.
 type feed struct {
 	*guest
 	id, ssrc    uint32
+	layer       uint32
 	payloadType uint8
 	index       uint64
 }
@@ -92,10 +93,10 @@ func currentSettings() *logpb.Settings {
 	return settings
 }
 
-func (*studio) Share(*forward.Packet)               {}
-func (*studio) Ask(uint32, int, bool)               {}
-func (*studio) Rotating(*forward.Member)            {}
-func (*studio) Talking([speaker.TalkerSlots]uint32) {}
+func (*studio) Share(*forward.Packet)                       {}
+func (*studio) Ask(uint32, int, bool)                       {}
+func (*studio) Rotating(*forward.Member)                    {}
+func (*studio) Talking([speaker.TalkerSlots]uint32, uint32) {}
 
 // join adds a client whose downlink is known to carry some bits a second, or anything if that is 0.
 func (s *studio) join(downlink uint32, changes ...func(*signalpb.Transport)) *guest {
@@ -122,23 +123,33 @@ func (g *guest) publish(codec signalpb.Codec) *feed {
 }
 
 func (g *guest) publishFrom(source signalpb.Source, codec signalpb.Codec) *feed {
+	return g.publishLayers(source, codec, 1)[0]
+}
+
+// publishLayers returns a feed for each of a track's layers, smallest first.
+func (g *guest) publishLayers(source signalpb.Source, codec signalpb.Codec, layers uint32) (feeds []*feed) {
 	id := uint32(len(g.tracks) + 1)
-	f := &feed{guest: g, id: id, ssrc: 2 * id, payloadType: map[signalpb.Codec]uint8{
-		signalpb.Codec_CODEC_OPUS: opus, signalpb.Codec_CODEC_VP8: vp8, signalpb.Codec_CODEC_H264: h264,
-	}[codec]}
-	track := &signalpb.Track{
-		Id: id, Participant: g.member.ID(), Source: source, Codec: codec, Mid: string(rune('a' + id)), Layers: []*signalpb.Layer{{Ssrc: f.ssrc, RtxSsrc: f.ssrc + 1}},
+	track := &signalpb.Track{Id: id, Participant: g.member.ID(), Source: source, Codec: codec, Mid: string(rune('a' + id))}
+	track.Encryption = g.logged.Credentials.Transport.Encryption
+	for layer := range layers {
+		f := &feed{guest: g, id: id, layer: layer, ssrc: layer<<16 + 2*id, payloadType: map[signalpb.Codec]uint8{
+			signalpb.Codec_CODEC_OPUS: opus, signalpb.Codec_CODEC_VP8: vp8, signalpb.Codec_CODEC_H264: h264,
+		}[codec]}
+		feeds, track.Layers = append(feeds, f), append(track.Layers, &signalpb.Layer{Ssrc: f.ssrc, RtxSsrc: f.ssrc + 1})
+		if layers > 1 {
+			track.Layers[layer].Rid = string(rune('0' + layer))
+		}
 	}
 	g.tracks = append(g.tracks, track)
 	g.room.Publish(track)
-	return f
+	return feeds
 }
 
 // watch shows a feed in a slot, or nothing.
 func (g *guest) watch(slot uint32, f *feed) {
 	sub := &signalpb.Subscription{Slot: slot}
 	if f != nil {
-		sub.Track = f.id
+		sub.Track, sub.Layer = f.id, f.layer
 	}
 	g.logged.Subscriptions = append(slices.DeleteFunc(g.logged.Subscriptions, func(old *signalpb.Subscription) bool { return old.Slot == slot }), sub)
 	g.member.Subscribe(sub)

@@ -183,3 +183,17 @@ func loseTheDownlinkAcross(t *testing.T, handoff func(*studio)) {
 		}
 	}
 }
+
+func TestAnEncryptedTalkerIsSentOnlyToThoseWhoCanDecrypt(t *testing.T) {
+	s := newStudio(t)
+	keyed := func(t *signalpb.Transport) { t.Encryption = signalpb.Encryption_ENCRYPTION_SFRAME }
+	ada, bob, keyless, standard := s.join(0, keyed), s.join(0, keyed), s.join(0), s.join(0, player)
+	voice := ada.publish(signalpb.Codec_CODEC_OPUS)
+	for range 50 {
+		s.wait(20 * ms)
+		voice.send(voice.sound(s.ticks(48), 20))
+	}
+	if got := [...]int{len(bob.from(voice)), len(keyless.from(voice)), len(standard.from(voice))}; got != [...]int{50, 0, 0} {
+		t.Errorf("a client with encryption, one without and a standard player got %v frames of 50", got)
+	}
+}

@@ -21,5 +21,8 @@ func VideoTag(layer int, picture uint16, base uint8) Tag {
 // AudioTag is the Tag of audio to whose timestamp a slot adds an offset.
 func AudioTag(offset uint32) Tag { return tagged | Tag(offset)%tagged }
 
+// TrackTag is the Tag for a client that resumes no media, and sees a packet's CSRCs in no order. It shows which of the other two is the track.
+func TrackTag(track uint32) Tag { return Tag(^track) }
+
 // Spoken returns the low 30 bits of the timestamp that an audio packet had at its publisher, times four so that it wraps as a uint32 does.
 func (t Tag) Spoken(timestamp uint32) uint32 { return (timestamp - uint32(t)) << 2 }

@@ -66,6 +66,22 @@ func TestAnUnsignalledClientGetsOnlyTheSSRCsOfItsAnswerThroughTwentyCrashes(t *t
 	}
 }
 
+func TestATetheredClientIsSentNothingOnIdleSlotsAfterACrash(t *testing.T) {
+	s := newStudio(t)
+	camera, viewer := s.join(0).publish(signalpb.Codec_CODEC_VP8), s.join(0, func(t *signalpb.Transport) {
+		t.GatewayDtls, t.TalkerSlots, t.VideoSlots, t.AudioSlots = true, new(uint32(0)), 4, 4
+	})
+	viewer.watch(0, camera)
+	camera.film(100)
+	s.crash(100 * ms)
+	camera.film(300)
+	for ssrc := range viewer.got {
+		if ssrc&^1 != index.InitialSSRC(index.FirstVideo) {
+			t.Errorf("the viewer got the SSRC %d", ssrc)
+		}
+	}
+}
+
 func TestAnUnsignalledViewersVideoWaitsOutALongOutageUnderItsSSRC(t *testing.T) {
 	s := newStudio(t)
 	camera, viewer := s.join(0).publish(signalpb.Codec_CODEC_VP8), s.join(0, player)
@@ -298,6 +314,19 @@ func TestANewHistoryOfTheStoreRotatesAPlayerButNotAnEncoder(t *testing.T) {
 	camera.logged.Claims = index.Skip(camera.logged.Claims)
 	if s.crash(100 * ms); !camera.keepsItsSSRCs() {
 		t.Error("an encoder, which receives nothing, has rotated")
+	}
+}
+
+// The successor must skip whatever the store may have forgotten, and a player can be told of no new SSRC.
+func TestAPlayerKeepsItsSessionThroughANewHistoryOfTheStore(t *testing.T) {
+	knownbug.Expect(t, "the player must make a new offer")
+	s := newStudio(t)
+	camera, viewer := s.join(0, encoder).publish(signalpb.Codec_CODEC_VP8), s.join(0, player)
+	viewer.watch(0, camera)
+	camera.film(10)
+	viewer.logged.Claims = index.Skip(viewer.logged.Claims)
+	if s.crash(100 * ms); !viewer.keepsItsSSRCs() {
+		t.Error("the player must make a new offer")
 	}
 }
 

@@ -2,6 +2,7 @@ package media_test
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/pion/rtp"
@@ -17,6 +18,10 @@ const deadline = 400 * ms
 type viewer struct {
 	// videoFeedbackOnly leaves audio out of its transport-wide feedback, as Firefox does before 152.
 	videoFeedbackOnly bool
+	// rolled are the SSRCs of the last route that it has followed, if any.
+	rolled []uint32
+	// dropsUnnamed has it drop what comes under any other new SSRC, as real clients do. Otherwise that panics.
+	dropsUnnamed bool
 
 	arrivals feedback.Arrivals
 	slots    [index.FirstVideo + videoSlots]inbound
@@ -77,7 +82,7 @@ func (p *peer) tiles() (tiles []tile) {
 func (p *peer) receive(datagram []byte) {
 	if datagram[1] >= 200 && datagram[1] <= 206 {
 		for packet := range feedback.Packets(must(p.open.DecryptRTCP(nil, datagram, nil))) {
-			if ntp, timestamp := packet.SenderInfo(); ntp != 0 {
+			if ntp, timestamp := packet.SenderInfo(); ntp != 0 && (!p.dropsUnnamed || p.slotOf(packet.Sender()) != nil) {
 				s := p.slotOf(packet.Sender())
 				s.reception[0].SenderReport(ntp, p.now)
 				s.reported, s.timestamp = feedback.FromNTP(ntp), timestamp
@@ -88,6 +93,9 @@ func (p *peer) receive(datagram []byte) {
 	}
 	packet := new(rtp.Packet)
 	must(0, packet.Unmarshal(must(p.open.DecryptRTP(nil, datagram, nil))))
+	if p.dropsUnnamed && p.slotOf(packet.SSRC) == nil {
+		return
+	}
 	if !p.videoFeedbackOnly || packet.PayloadType != opus && packet.PayloadType != redundant {
 		p.arrivals.Record(binary.BigEndian.Uint16(packet.GetExtension(sequenceID)), p.now)
 	}
@@ -118,7 +126,16 @@ func (p *peer) receive(datagram []byte) {
 	}
 }
 
-func (p *peer) slotOf(ssrc uint32) *inbound { return &p.slots[(ssrc-index.InitialSSRC(0))/2] }
+// slotOf returns nil for an SSRC that no route has named.
+func (p *peer) slotOf(ssrc uint32) *inbound {
+	if i := slices.Index(p.rolled, ssrc&^1); i >= 0 {
+		return &p.slots[index.FirstAudio+i]
+	}
+	if ssrc >= index.InitialSSRC(len(p.slots)) {
+		return nil
+	}
+	return &p.slots[(ssrc-index.InitialSSRC(0))/2]
+}
 
 // decode shows every frame that the packet at an index has made decodable.
 func (p *peer) decode(s *inbound, at uint64) {

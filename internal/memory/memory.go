@@ -6,13 +6,18 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
+
+	"github.com/lanternwork/lantern/internal/actor"
 )
 
 const (
 	hugePage = 2 << 20
-	// reserve is what some 2,000 people need in the first moments of a takeover.
-	reserve     = 64 << 20
+	// reserve is what some 2,000 people need in the first moments of a takeover, but for their video.
+	reserve = 64 << 20
+	// maxExpected bounds what clients can add to that, by what they declare of their tracks.
+	maxExpected = 448 << 20
 	refillEvery = 100 * time.Millisecond
 	// Filling a page keeps the runtime from mapping memory, so it is done with pauses.
 	fillPause = 5 * time.Millisecond
@@ -25,7 +30,11 @@ const (
 
 // Heap is the address space into which the Go heap will grow. It is held as
 // numbers, since a pointer would keep whatever comes to lie there alive.
-type Heap struct{ start, size uintptr }
+type Heap struct {
+	start, size uintptr
+	// Expected, if it is set, has how many bytes the next burst may need beyond the usual reserve.
+	Expected *atomic.Int64
+}
 
 // Tend keeps the heap ready for bursts of allocation until ctx ends. Each value
 // on bursts says that one has begun, or goes on.
@@ -48,12 +57,19 @@ func (h Heap) Tend(ctx context.Context, bursts <-chan struct{}) {
 		if end < last {
 			ready, shrank = end, time.Now()
 		}
-		last, wait = end, refillEvery
-		if ready = max(ready, end); ready+hugePage <= min(end+reserve, h.size, heapLimit()) && time.Since(shrank) > settleTime {
+		last, wait = end, actor.UntilNext(refillEvery)
+		if ready = max(ready, end); ready+hugePage <= min(end+h.reserve(), h.size, heapLimit()) && time.Since(shrank) > settleTime {
 			h.fill(ready)
 			ready, wait = ready+hugePage, fillPause
 		}
 	}
+}
+
+func (h Heap) reserve() uintptr {
+	if h.Expected == nil {
+		return reserve
+	}
+	return reserve + uintptr(min(h.Expected.Load(), maxExpected))
 }
 
 // postponeCollection returns when a burst is over. One that doubles the live heap

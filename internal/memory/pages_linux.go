@@ -20,7 +20,7 @@ func PreferHugePages(size int) Heap {
 	var space strings.Builder
 	space.Grow(size)
 	space.WriteByte(0)
-	h := Heap{uintptr(unsafe.Pointer(unsafe.StringData(space.String()))), uintptr(size)} //nolint:gosec // Never made a pointer again.
+	h := Heap{start: uintptr(unsafe.Pointer(unsafe.StringData(space.String()))), size: uintptr(size)} //nolint:gosec // Never made a pointer again.
 	h.advise(0, h.size, unix.MADV_HUGEPAGE)
 	debug.FreeOSMemory()
 	return h

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"runtime/debug"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -48,6 +49,15 @@ func TestTheReserveLiesWithinTheMemoryLimit(t *testing.T) {
 	heap.Tend(ctx, nil)
 	if after, _ := usage(t); after-before > 3*margin {
 		t.Errorf("with %d bytes left under the limit, the process grew by %d", margin, after-before)
+	}
+}
+
+func TestTheReserveGrowsWithWhatIsExpectedUpToABound(t *testing.T) {
+	heap := Heap{Expected: new(atomic.Int64)}
+	for expected, want := range map[int64]uintptr{0: 64 << 20, 100 << 20: 164 << 20, 1 << 40: 512 << 20} {
+		if heap.Expected.Store(expected); heap.reserve() != want {
+			t.Errorf("for %d bytes of video the reserve is %d", expected, heap.reserve())
+		}
 	}
 }
 

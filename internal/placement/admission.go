@@ -190,6 +190,9 @@ func (p *Placer) workersNeeded() int {
 		return 0
 	}
 	used, _ := p.used()
+	for _, w := range p.workers {
+		used.seats += max(float64(w.participants+w.elsewhere)-w.capacity.seats, 0) // Meetings grow past their workers' seats.
+	}
 	worker := r.serving.times(1 / float64(r.workers))
 	busy, lost := used.of(worker)/targetLoad, max(r.loss.of(worker), 1)
 	if r.ofZone {

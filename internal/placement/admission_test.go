@@ -130,6 +130,23 @@ func TestTheReserveIsSpentOnALostWorkerBeforeAnybodyIsRefused(t *testing.T) {
 	}
 }
 
+// Workers that were drained and stopped for good look like those of an upgrade, which come back.
+func TestAFleetThatHasJustShrunkKeepsAReserve(t *testing.T) {
+	knownbug.Expect(t, "people were let in, and the survivors of a crash")
+	f := newFleet(t, 10)
+	for _, m := range f.members[5:] {
+		f.Drain(m.id(), true)
+		f.run(time.Second)
+		f.kill(m)
+	}
+	f.run(time.Minute)
+	for f.create(fmt.Sprint(len(f.owners)), 100, 100) {
+	}
+	if seats := 100 * len(f.owners); seats > 4*testCapacity {
+		t.Errorf("%d people were let in, and the survivors of a crash would seat %d", seats, 4*testCapacity)
+	}
+}
+
 func TestAFailureLetsInNobodyWhoWasBeingRefused(t *testing.T) {
 	f := newFleet(t, 3)
 	f.populate(162, 10)

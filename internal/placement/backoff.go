@@ -12,12 +12,15 @@ const (
 	leastAvoidance, mostAvoidance = 2 * time.Second, time.Minute
 	// cleanSlate is how long a worker must behave for its offences to be forgotten.
 	cleanSlate = 5 * time.Minute
+	// A process that dies within slowLoop of replacing one that died is in a crash loop, as is any that dies within mostAvoidance.
+	slowLoop = 30 * time.Minute
 )
 
 // These are reasons to avoid a worker, beside those for moving its rooms.
 const (
 	whyCrashed = "crashed"        // The last process of its name died.
 	whyEarlier = "failed_or_sick" // An earlier leader found it so.
+	whyStolen  = "stolen"         // A hypervisor takes much of its machine's time.
 )
 
 type backOff struct {
@@ -26,6 +29,8 @@ type backOff struct {
 	length time.Duration
 	// emptiedFor is the symptom for which the worker gives up its rooms too, if it does.
 	emptiedFor string
+	// followsCrash says that the last process of its name died.
+	followsCrash bool
 }
 
 // offend starts a worker's next back-off.
@@ -66,13 +71,14 @@ type legacy struct {
 	worker uint64
 	diedAt time.Time
 	// length is that of its back-off, and life is how long it ran.
-	length, life time.Duration
+	length, life  time.Duration
+	followedCrash bool
 }
 
 func (p *Placer) rememberDeath(w *worker) {
 	maps.DeleteFunc(p.legacies, func(_ string, l legacy) bool { return p.now.Sub(l.diedAt) > cleanSlate })
 	if name := w.identity.GetName(); name != "" {
-		p.legacies[name] = legacy{w.ID, p.now, w.backOff.length, p.now.Sub(w.Started)}
+		p.legacies[name] = legacy{w.ID, p.now, w.backOff.length, p.now.Sub(w.Started), w.backOff.followsCrash}
 	}
 }
 
@@ -81,8 +87,11 @@ func (p *Placer) inheritBackOff(w *worker) {
 	if delete(p.legacies, w.identity.GetName()); !died || last.worker == w.ID {
 		return
 	}
-	w.backOff.length = last.length
+	w.backOff.length, w.backOff.followsCrash = last.length, true
+	// It must outlast the other, to show that it is in no crash loop.
 	if p.avoid(w, whyCrashed, last.length); last.life < mostAvoidance {
-		p.avoid(w, whyCrashed, min(2*last.life, mostAvoidance)) // It must outlast the other, to show that it is in no crash loop.
+		p.avoid(w, whyCrashed, min(2*last.life, mostAvoidance))
+	} else if last.followedCrash && last.life < slowLoop {
+		p.avoid(w, whyCrashed, 2*last.life)
 	}
 }

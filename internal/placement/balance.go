@@ -34,8 +34,8 @@ func (p *Placer) balance() {
 		return
 	}
 	p.nextBalance = p.now.Add(balanceEvery)
-	preferred := p.cheapest(func(w *worker) float64 { return w.fill(need{}) + p.unfitForBalance(w, false) })
-	emptiest := p.cheapest(func(w *worker) float64 { return w.fill(need{}) + p.unfitForBalance(w, true) })
+	preferred := p.cheapest(func(w *worker) float64 { return w.fill(w.boundElsewhere()) + p.unfitForBalance(w, false) })
+	emptiest := p.cheapest(func(w *worker) float64 { return w.fill(w.boundElsewhere()) + p.unfitForBalance(w, true) })
 	for _, w := range p.workers {
 		// A worker that is avoided will do if the alternative is no better, or is to refuse joins.
 		lightest, desperate := preferred, p.avoided(w) || w.load() >= (maxLoad+fullLoad)/2
@@ -43,7 +43,7 @@ func (p *Placer) balance() {
 			lightest = emptiest
 		}
 		fit := w.serving() && p.reachable(w) && !p.sidelined(w)
-		if w.heavy.track(p.now, fit && lightest != nil && p.heavy(w.fill(need{}), lightest.fill(need{}))); !fit || !w.standbyPace.idle(p.now) {
+		if w.heavy.track(p.now, fit && lightest != nil && p.heavy(w.fill(need{}), lightest.fill(lightest.boundElsewhere()))); !fit || !w.standbyPace.idle(p.now) {
 			continue
 		}
 		if w.large > 0 && w.largeRooms() > 1 {
@@ -71,7 +71,9 @@ func (p *Placer) heavy(fill, lightest float64) bool {
 // shed moves one room that narrows the gap to the lightest worker, and cannot reverse it.
 func (p *Placer) shed(from, lightest *worker, desperate bool) {
 	anchor := p.largest(from, 0, func(*room) bool { return true })
-	narrows := func(r *room, to *worker) bool { return to.fill(r.soon) <= min(from.fill(r.soon.times(-1)), fullLoad) }
+	narrows := func(r *room, to *worker) bool {
+		return to.fill(r.soon.plus(to.boundElsewhere())) <= min(from.fill(r.soon.times(-1)), fullLoad)
+	}
 	movable := func(r *room) bool {
 		return r != anchor && !r.Ended && !r.quarantined && r.balancedAt.Before(later(lightest.Started, p.now.Add(-reversalTime))) && narrows(r, lightest)
 	}

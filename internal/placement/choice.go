@@ -20,9 +20,9 @@ const (
 	// standbyBonus is how much fuller than the emptiest worker a room's standby may be, when all are short of space.
 	standbyBonus = 0.15
 
-	// In a fleet of more than rushRooms workers, one that got half of the last rushRooms
-	// within rushTime gets the next only if the others are hot.
-	rushRooms, rushTime = 4, 2 * time.Second
+	// Any room that was not announced may be an all-hands. So in a fleet of more than
+	// fewWorkers, those that begin within rushTime go to different workers, unless the others are hot.
+	fewWorkers, rushTime = 4, 2 * time.Second
 
 	// Penalties rank the last resorts. Each outweighs any difference in fill.
 	penaltyLost        = 100
@@ -52,6 +52,20 @@ func cheapestOf(workers []*worker, rank func(*worker) float64) (best *worker) {
 	return best
 }
 
+// sampleSize is how many workers are compared for a standby or an ordinary new room, so that the search does not grow with the fleet.
+const sampleSize = 96
+
+// sample returns the workers whose turn it is, and moves the turn on.
+func (p *Placer) sample(turn *int) []*worker {
+	all := p.workers
+	if len(all) <= sampleSize {
+		return all
+	}
+	*turn = (*turn + sampleSize) % len(all)
+	end := *turn + sampleSize
+	return slices.Concat(all[*turn:min(end, len(all))], all[:max(end-len(all), 0)])
+}
+
 // searchesPerStep bounds the work that can wait, since the shard commits nothing during a Step.
 const searchesPerStep = 32
 
@@ -65,10 +79,14 @@ func (p *Placer) maySearch() bool {
 func (p *Placer) rank(w *worker, r *room) float64 {
 	// Rooms that arrive together count twice: their people all resume at once,
 	// so even an empty worker should not get the whole storm.
-	rank := w.fill(r.soon.plus(w.arriving))
+	coming := r.soon.plus(w.arriving)
+	if r.seats() <= smallRoom { // A larger one goes to a home worker, and must not be turned away from it.
+		coming = coming.plus(w.boundElsewhere())
+	}
+	rank := w.fill(coming)
 	if !w.home() {
 		// Its home shard is filling it too, probably as fast as this one fills its own.
-		rank = awayFactor * w.fill(r.soon.plus(w.arriving).plus(p.unseen))
+		rank = awayFactor * w.fill(coming.plus(p.unseen))
 	}
 	switch {
 	case w.overloadedBy(r) || !w.fits(r.present()):
@@ -117,37 +135,25 @@ func (p *Placer) admit(r *room) *worker {
 	if loaded || !p.hasSeats(r) {
 		return nil
 	}
-	owner := p.cheapest(func(w *worker) float64 {
+	spread := r.Expected == 0 && len(p.workers) > fewWorkers
+	rank := func(w *worker) float64 {
 		if w.draining() || w.load() >= maxLoad {
 			return math.Inf(1)
 		}
 		rank := p.rank(w, r) + w.crowding(r)
-		if r.Expected == 0 && p.rushed(w) {
-			return max(rank, hotFill)
+		if spread && (p.now.Sub(w.openedAt) < rushTime || !w.home() || rank >= hotFill) {
+			return rank + hotFill
 		}
 		return rank
-	})
-	if owner != nil && r.Expected == 0 {
-		p.newest = append(p.newest[max(len(p.newest)+1-rushRooms, 0):], opening{owner, p.now})
+	}
+	owner := cheapestOf(p.sample(&p.nextOpening), rank)
+	if len(p.workers) > sampleSize && (owner == nil || !spread || p.rank(owner, r)+owner.crowding(r) >= hotFill) {
+		owner = p.cheapest(rank)
+	}
+	if owner != nil && spread {
+		owner.openedAt = p.now
 	}
 	return owner
-}
-
-// opening is a room that began with no announcement.
-type opening struct {
-	owner *worker
-	at    time.Time
-}
-
-// rushed reports whether a worker has had its share of the rooms that have just begun. Any of those may be an all-hands.
-func (p *Placer) rushed(w *worker) bool {
-	count := 0
-	for _, o := range p.newest {
-		if o.owner == w && p.now.Sub(o.at) < rushTime {
-			count++
-		}
-	}
-	return count >= rushRooms/2 && len(p.workers) > rushRooms
 }
 
 // maxClaims keeps a commit to about half a megabyte. It is the rooms of 30 full workers.

@@ -366,3 +366,37 @@ func TestARoomThatHasOutgrownEveryWorkerIsDrainedIfItsLoadFits(t *testing.T) {
 	f.members[0].cost, f.members[1].cost = 0.0001, 0.0001
 	f.expectWithin(f.emptied(from), 0, time.Second)
 }
+
+func TestAllHandsThatStartTogetherUnannouncedGetAWorkerEach(t *testing.T) {
+	f := newFleet(t, 9)
+	f.populate(90, 20)
+	for range 3 {
+		f.add()
+	}
+	f.run(3 * time.Second)
+	owners := map[*member]bool{}
+	for i := range 10 {
+		name := fmt.Sprint("all-hands-", i)
+		f.create(name, 0, 0)
+		owners[f.owners[name]] = true
+	}
+	if len(owners) != 10 {
+		t.Errorf("ten of them began on %d workers", len(owners))
+	}
+}
+
+func TestANewWorkerDoesNotGetEverybodysCostliestRoom(t *testing.T) {
+	f := newFleet(t, 30)
+	f.populate(1200, 30)
+	for i := range 90 {
+		name := fmt.Sprint("video", i)
+		f.costs[name] = 0.002
+		f.create(name, 10, 0)
+	}
+	f.settleAt(0.00002)
+	added := f.add()
+	added.cost = 0.00002
+	if f.run(20 * time.Second); added.load > 2*f.members[0].load || f.roomsOn(added) < 20 {
+		t.Errorf("it has %d rooms and a load of %.2f, and another worker has %.2f", f.roomsOn(added), added.load, f.members[0].load)
+	}
+}

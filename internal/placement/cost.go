@@ -44,16 +44,16 @@ type sample struct{ cost, traffic float64 }
 type measurement struct {
 	sample
 	people float64
-	// present has the head counts at the last two reports. Somebody's media shows within a second of her join.
+	// present has the head counts at the last two reports. Somebody who has no media a second after her join is taken to want none.
 	present [2]float64
 }
 
-// add takes a report, at a time when there are so many people.
-func (m *measurement) add(s sample, people int, weight float64) {
+// add takes a report in which some people were being sent media, at a time when so many are present.
+func (m *measurement) add(s sample, receivers float64, people int, weight float64) {
 	if weight == 1 {
 		m.present = [2]float64{float64(people), float64(people)}
 	}
-	covered := min(m.present[1], float64(people))
+	covered := min(max(m.present[1], exact(receivers)), float64(people))
 	smooth := func(known need, reported float64) float64 {
 		// A rise that newcomers explain needs no smoothing.
 		explained := max(min(reported-known.cost, reported*(covered-known.seats)/max(covered, 1)), 0)
@@ -97,11 +97,12 @@ func (p *Placer) Measure(now time.Time, worker uint64, report *clusterpb.LoadRep
 		for _, r := range report.GetRooms() {
 			loads[r.GetRoom()], rest = r, sample{max(rest.cost-share(r.GetLoad()), 0), max(rest.traffic-share(r.GetTraffic()), 0)}
 		}
+		p.workers[i].countAbsent(report)
 		p.workers[i].reportDue = now.Add(3 * ReportEvery)
-		p.measure(p.workers[i], rest, func(r *room) sample {
+		p.measure(p.workers[i], rest, func(r *room) (sample, float64) {
 			load := loads[r.name]
 			r.bytesPerSecond = float64(load.GetBytesPerSecond())
-			return sample{share(load.GetLoad()), share(load.GetTraffic())}
+			return sample{share(load.GetLoad()), share(load.GetTraffic())}, float64(r.Participants) * share(load.GetReceivers()/float32(r.Participants))
 		})
 	}
 }
@@ -112,11 +113,13 @@ func (p *Placer) measureByHeads(w *worker) {
 	each := load / float64(max(w.participants+w.elsewhere, 1))
 	w.reportDue = p.now.Add(ReportEvery)
 	rest := load - each*float64(w.participants)
-	p.measure(w, sample{rest, rest}, func(r *room) sample { return sample{each * float64(r.Participants), each * float64(r.Participants)} })
+	p.measure(w, sample{rest, rest}, func(r *room) (sample, float64) {
+		return sample{each * float64(r.Participants), each * float64(r.Participants)}, 0
+	})
 }
 
 // measure takes the load of each of a worker's rooms, and the rest of its load.
-func (p *Placer) measure(w *worker, rest sample, load func(*room) sample) {
+func (p *Placer) measure(w *worker, rest sample, load func(*room) (_ sample, receivers float64)) {
 	weight := 1.0
 	if w.wasMeasured {
 		if weight = reportWeight; p.now.Sub(p.stormAt) < recoveryTime {
@@ -125,11 +128,12 @@ func (p *Placer) measure(w *worker, rest sample, load func(*room) sample) {
 	}
 	w.wasMeasured = true
 	inUnits := func(s sample) sample { return sample{s.cost * w.capacity.cost, s.traffic * w.capacity.cost} }
-	w.rest.add(inUnits(rest), w.elsewhere, weight)
+	w.rest.add(inUnits(rest), 0, w.elsewhere, weight)
 	for _, r := range w.rooms {
 		if r.previous == nil || p.now.Sub(r.claimed) >= recoveryTime {
 			p.change(r, func() {
-				r.measurement.add(inUnits(load(r)), int(r.Participants), weight)
+				s, receivers := load(r)
+				r.measurement.add(inUnits(s), receivers, int(r.Participants), weight)
 				r.opening *= 1 - reportWeight
 			})
 		}

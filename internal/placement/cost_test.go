@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -93,6 +94,18 @@ func TestTheWorkersNeededDoNotDependOnHowManyThereAre(t *testing.T) {
 	}
 	if needed := newFleet(t, 5).Census().Needed; needed != 2 {
 		t.Errorf("an idle fleet needs %d", needed)
+	}
+}
+
+func TestTheWorkersNeededCountPeopleBeyondTheSeats(t *testing.T) {
+	f := newFleet(t, 4)
+	f.populate(8, 1)
+	for room := range 8 {
+		f.resize(fmt.Sprint("room-", room), testCapacity*8/10)
+	}
+	// They fill 6.4 workers, or 10.7 at the target load, and one more may be lost.
+	if f.tick(); f.Census().Needed != 12 {
+		t.Errorf("%d are needed", f.Census().Needed)
 	}
 }
 

@@ -40,6 +40,8 @@ type fleet struct {
 	costs map[string]float32
 	// bytesEach is what each person is sent in a second.
 	bytesEach uint64
+	// absent is how many people of each room have vanished, and are still in its roster.
+	absent uint32
 	// past has the rooms' sizes at the last three reports, newest first.
 	past [3]map[string]int
 
@@ -83,6 +85,8 @@ type member struct {
 	lastBeat  time.Time
 	// cost is the load of each participant, and idleLoad that of nobody.
 	cost, idleLoad float32
+	// countsReceivers has people weigh half a second after they join, and reports say how many do.
+	countsReceivers bool
 	// On a worker that lags, people weigh a second after they join. One of the last release sends no reports.
 	lags, lastRelease bool
 	load              float32
@@ -232,7 +236,7 @@ func (f *fleet) tick() {
 	if f.stalled[0] {
 		return
 	}
-	f.SetGateways(f.gateways)
+	f.SetGateways([]string{"a", "b"}[:f.gateways])
 	f.NameStandbys()
 	plan := f.Step(f.time, f.observers[0].Tick(f.time), 2)
 	f.verdicts, f.alerts = append(f.verdicts, plan.Verdicts...), append(f.alerts, plan.Quarantined...)
@@ -275,9 +279,14 @@ func (f *fleet) reportLoads() {
 			if owner.lags {
 				people = min(people, shard.past[2][name])
 			}
+			receivers := 0
+			if owner.countsReceivers {
+				people = min(people, shard.past[1][name])
+				receivers = people
+			}
 			report, load := &reports[owner.id()-1], float32(people)*cmp.Or(shard.costs[name], owner.cost)
 			if report.Load += load; shard == f {
-				report.Rooms = append(report.Rooms, &clusterpb.RoomLoad{Room: name, Load: load, Traffic: load, BytesPerSecond: uint64(people) * f.bytesEach})
+				report.Rooms = append(report.Rooms, &clusterpb.RoomLoad{Room: name, Load: load, Traffic: load, Receivers: float32(receivers), BytesPerSecond: uint64(people) * f.bytesEach, Absent: f.absent})
 			}
 		}
 	}

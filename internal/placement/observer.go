@@ -97,6 +97,10 @@ type Observer struct {
 	started   time.Time
 	ticked    time.Time
 	probedAll time.Time
+	// stalled is the sum of the observer's own stalls.
+	stalled time.Duration
+	// expected is set by the first Expect.
+	expected bool
 }
 
 type watched struct {
@@ -166,14 +170,18 @@ func (w *Observer) Closed(now time.Time, id uint64) {
 }
 
 // Expect names the workers that own rooms. Their silence counts even if they
-// died before this observer started.
+// died before this observer started. One that the first call names has been silent since it should have dialled, however long the rooms took to load.
 func (w *Observer) Expect(now time.Time, owners iter.Seq[uint64]) {
 	for _, x := range w.watched {
 		x.owner = false
 	}
+	if due := w.started.Add(dialGrace + w.stalled); !w.expected && due.Before(now) {
+		now = due
+	}
 	for id := range owners {
 		w.watch(now, id).owner = true
 	}
+	w.expected = true
 }
 
 // Tick returns the observer's view, sorted by id.
@@ -194,7 +202,7 @@ func (w *Observer) Tick(now time.Time) []Observation {
 		view = append(view, x.Observation)
 		return false
 	})
-	w.ticked = now
+	w.ticked, w.stalled = now, w.stalled+stall
 	return view
 }
 

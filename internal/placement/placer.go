@@ -38,11 +38,10 @@ const (
 	WhyUnreachable = "unreachable"
 	WhyImpaired    = "impaired"
 	WhyStutters    = "stutters"
-	WhyStolen      = "stolen"
 )
 
 // Whys lists them all.
-var Whys = []string{WhyCreated, WhyNoMeeting, WhyFailed, WhyReleased, WhyDrain, WhyQuarantine, WhyBalance, WhyUnreachable, WhyImpaired, WhyStutters, WhyStolen}
+var Whys = []string{WhyCreated, WhyNoMeeting, WhyFailed, WhyReleased, WhyDrain, WhyQuarantine, WhyBalance, WhyUnreachable, WhyImpaired, WhyStutters}
 
 // Successor names the worker that is likely to own a room next.
 type Successor struct {
@@ -90,18 +89,17 @@ type Placer struct {
 	absent []roomlog.Drain
 
 	evidence evidence
+	panel    panel
 	ration   ration
 	reserve  reserve
-	// newest has the last rushRooms rooms that began.
-	newest []opening
 	// pace bounds the planned moves of the whole shard, and rescues those of rooms that are out of reach.
 	pace, rescues pace
 	// standbyPace bounds the changes of standbys, and newStandbys has those that nobody has been told of.
 	standbyPace   pace
 	newStandbys   []*room
 	namesStandbys bool
-	// nextOwner and nextSample are positions among the workers, which take turns.
-	nextOwner, nextSample int
+	// nextOwner, nextSample and nextOpening are positions among the workers, which take turns.
+	nextOwner, nextSample, nextOpening int
 	// searches counts this step's passes over the workers, for work that can wait.
 	searches int
 	// backOffs holds those that an earlier leader imposed, by worker.
@@ -166,6 +164,7 @@ func (p *Placer) Step(now time.Time, view []Observation, quorum int) Plan {
 	p.plan.Rest, p.searches = Rest(view), 0
 	p.observe(now, view)
 	p.judge(quorum)
+	p.inquire()
 	p.diagnose()
 	p.keepReserve()
 	p.rehome()

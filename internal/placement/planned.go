@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -130,10 +131,15 @@ func (p *Placer) settled(w *worker, age time.Duration, chosen func(*room) bool) 
 	return rooms
 }
 
-// largest returns the first of those that is not about to leave, or nil.
+// largest returns the one of those that is not about to leave, and takes most of what the worker is shorter of, or nil.
+// If workers that are short of seats gave up their costliest rooms, those would all meet on one that was empty.
 func (p *Placer) largest(w *worker, age time.Duration, chosen func(*room) bool) (largest *room) {
+	order := largestFirst
+	if w.fill(need{}) == (need{seats: w.soon.seats}).of(w.capacity) {
+		order = func(a, b *room) int { return cmp.Or(b.seats()-a.seats(), cmp.Compare(a.name, b.name)) }
+	}
 	for _, r := range w.rooms {
-		if !r.released && r.next == nil && p.now.Sub(r.claimed) >= age && (largest == nil || largestFirst(r, largest) < 0) && chosen(r) {
+		if !r.released && r.next == nil && p.now.Sub(r.claimed) >= age && (largest == nil || order(r, largest) < 0) && chosen(r) {
 			largest = r
 		}
 	}
@@ -167,6 +173,10 @@ func (p *Placer) destination(r *room, penalty func(*worker) float64) *worker {
 		return cost
 	})
 }
+
+// boundElsewhere is what the other shards are probably about to move to a worker.
+// They see the same fleet as this one, and none learns of another's move before it is over.
+func (w *worker) boundElsewhere() need { return w.bound.times(float64(w.shards() - 1)) }
 
 // bind is the first step of a planned move.
 func (p *Placer) bind(r *room, to *worker, why string) {

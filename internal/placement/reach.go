@@ -34,12 +34,16 @@ type reach struct {
 	reports map[string]reachReport
 	// changed means that the counts below are out of date.
 	changed bool
-	// lostLinks counts the gateways that have no link to the worker.
-	lostLinks int
+	// lostLinks counts the gateways that have tried the worker and have no link to it, and lostWitnesses its witnesses among them.
+	lostLinks, lostWitnesses int
 	// lostIn counts, for each room of any shard, the people who cannot reach the worker. LostPeople is the sum.
 	lostIn     map[string]int
 	lostPeople int
-	// losing holds while anybody cannot reach it, and unlinked while half of the gateways have lost their links to it.
+	// absentIn and absentPeople are the same for those who have vanished, in this shard's rooms. They keep their places
+	// for up to five minutes, and say nothing, which must not count as saying that all is well.
+	absentIn     map[string]int
+	absentPeople int
+	// losing holds while anybody cannot reach it, and unlinked while half of the gateways have lost it, or are presumed to have.
 	losing, unlinked spell
 	// outOfReach is unlinked without the word of gateways that reach no worker at all.
 	outOfReach bool
@@ -74,27 +78,27 @@ func (p *Placer) Sight(now time.Time, gateway string, report *clusterpb.ReachRep
 	r.reports[gateway], r.changed = reachReport{report, now.Add(max(milliseconds(report.GetValidMs()), reachReportLife))}, true
 }
 
-// SetGateways says how many gateways are connected.
-func (p *Placer) SetGateways(count int) { p.evidence.gateways = count }
-
 // assess brings the counts up to date, and reports whether most gateways have long lost the worker.
-func (r *reach) assess(now time.Time, gateways int) (cutOff bool) {
-	r.lostLinks = 0
-	for gateway, report := range r.reports {
-		if now.After(report.expires) {
-			delete(r.reports, gateway)
-			r.changed = true
+func (p *Placer) assess(w *worker) (cutOff bool) {
+	w.lostLinks, w.lostWitnesses = 0, 0
+	for gateway, report := range w.reports {
+		if p.now.After(report.expires) {
+			delete(w.reports, gateway)
+			w.changed = true
 		} else if report.GetLinkLost() {
-			r.lostLinks++
+			if w.lostLinks++; p.panel.witnesses(gateway, w.ID) {
+				w.lostWitnesses++
+			}
 		}
 	}
-	if r.changed {
-		r.countLost()
+	if w.changed {
+		w.countLost()
 	}
-	r.losing.track(now, r.lostPeople > 0)
+	w.losing.track(p.now, w.lostPeople > 0)
 	// Half is enough to confirm a silence, since the other half may have failed too.
-	r.unlinked.track(now, r.lostLinks > 0 && 2*r.lostLinks >= gateways)
-	return 2*r.lostLinks > gateways && r.unlinked.lasted(now, cutOffAfter)
+	gateways := p.evidence.gateways
+	w.unlinked.track(p.now, w.lostLinks > 0 && 2*w.lostLinks >= gateways || p.presumedUnlinked(w))
+	return 2*w.lostLinks > gateways && w.unlinked.lasted(p.now, cutOffAfter)
 }
 
 // weighGateways finds the gateways that have lost every worker. The fault is then on their
@@ -129,24 +133,27 @@ func (p *Placer) weighGateways() {
 					credible++
 				}
 			}
-			w.outOfReach = 2*credible >= e.gateways-len(blind)
+			w.outOfReach = 2*credible >= e.gateways-len(blind) || credible > 0 && p.presumedUnlinked(w)
 		}
 	}
 }
 
-// gatewaysThatLost returns those that have lost every worker that the store hears, of an age or more.
+// gatewaysThatLost returns those that have lost every worker that they witness and the store hears, of an age or more.
 func (p *Placer) gatewaysThatLost(age time.Duration) (gateways []string) {
-	heard, lost := 0, map[string]int{}
+	var heard []uint64
+	lost := map[string]int{}
 	for _, w := range p.workers {
 		if w.alive() && !w.doubted() && (age == 0 || p.now.Sub(w.Started) >= age) {
-			heard++
+			heard = append(heard, w.ID)
 			for gateway := range w.lostBy {
-				lost[gateway]++
+				if p.panel.arcs[gateway].Contains(w.ID) {
+					lost[gateway]++
+				}
 			}
 		}
 	}
 	for gateway, count := range lost {
-		if count == heard {
+		if _, witnessed := p.panel.arcs[gateway].among(heard); count == witnessed {
 			gateways = append(gateways, gateway)
 		}
 	}
@@ -178,6 +185,15 @@ func (r *reach) countLost() {
 	}
 }
 
+func (r *reach) countAbsent(report *clusterpb.LoadReport) {
+	r.absentIn, r.absentPeople = map[string]int{}, 0
+	for _, room := range report.GetRooms() {
+		if absent := int(room.GetAbsent()); absent > 0 {
+			r.absentIn[room.GetRoom()], r.absentPeople = absent, r.absentPeople+absent
+		}
+	}
+}
+
 // stranded returns a worker's rooms that most of their people cannot reach, and that are due a rescue.
 func (p *Placer) stranded(from *worker) (rooms []*room) {
 	if !from.losing.lasted(p.now, rescuePatience) {
@@ -185,7 +201,7 @@ func (p *Placer) stranded(from *worker) (rooms []*room) {
 	}
 	for name, lost := range from.lostIn {
 		r := from.rooms[name]
-		if r != nil && lost >= fewestLostInRoom && 2*lost > int(r.Participants) && !r.released && p.now.Sub(r.rescuedAt) >= r.rescueWait {
+		if r != nil && lost >= fewestLostInRoom && 2*lost > int(r.Participants)-from.absentIn[name] && !r.released && p.now.Sub(r.rescuedAt) >= r.rescueWait {
 			rooms = append(rooms, r)
 		}
 	}
@@ -195,7 +211,7 @@ func (p *Placer) stranded(from *worker) (rooms []*room) {
 
 // untold returns the rooms that a worker got when no gateway could reach it, so that nobody has been given their route.
 func (p *Placer) untold(from *worker) (rooms []*room) {
-	if !from.unlinked.lasted(p.now, cutOffAfter) || from.lostLinks < p.evidence.gateways {
+	if !from.unlinked.lasted(p.now, cutOffAfter) || from.lostLinks < p.evidence.gateways && !p.presumedUnlinked(from) {
 		return nil
 	}
 	for _, r := range from.rooms {

@@ -95,6 +95,19 @@ func TestARoomThatCannotReachItsWorkerMovesAloneAndEverMoreRarely(t *testing.T) 
 	}
 }
 
+func TestPeopleWhoHaveVanishedDoNotKeepARoomOnAWorkerThatTheOthersHaveLost(t *testing.T) {
+	for absent, moves := range map[uint32]int{2: 0, 6: 1} {
+		f := newFleet(t, 5)
+		f.absent = absent
+		f.populate(50, 10)
+		f.run(2 * ReportEvery)
+		f.owners["room-7"].lost = func(room string) int { return map[string]int{"room-7": 4}[room] }
+		if f.run(rescuePatience + TickEvery); len(f.moves) != moves {
+			t.Errorf("4 people of 10 have lost the worker, and %d are absent: %d moves", absent, len(f.moves))
+		}
+	}
+}
+
 func TestARolloutHaltsAtTheFirstUnreachedWorker(t *testing.T) {
 	f := newFleet(t, 4)
 	f.populate(80, 5)
@@ -179,7 +192,6 @@ func TestAGatewayThatReachesNoWorkerStopsNoDrain(t *testing.T) {
 
 func TestANewWorkerDoesNotClearABlindGateway(t *testing.T) {
 	f := newFleet(t, 2)
-	f.SetGateways(2)
 	lost := f.members
 	f.eachTick = func() {
 		for _, m := range lost {

@@ -112,3 +112,18 @@ func TestACrashDuringAHeldRushKeepsTheReserve(t *testing.T) {
 		t.Errorf("with %d people, two survivors have a load of %.2f", people, load)
 	}
 }
+
+func TestAWorkerThatCrashesEveryFewMinutesGetsNoRoomsAfterItsSecondCrash(t *testing.T) {
+	f := youngFleet(t, 300)
+	faulty := f.members[0]
+	for life := range 4 {
+		for i := range 4 {
+			f.run(30 * time.Second)
+			f.create(fmt.Sprint(life, "-", i), 2, 0)
+		}
+		if rooms := f.roomsOn(faulty); (rooms > 0) != (life < 2) {
+			t.Errorf("after %d crashes it got %d rooms", life, rooms)
+		}
+		faulty = f.restart(faulty, time.Second)
+	}
+}

@@ -16,9 +16,13 @@ const observersEach = 3
 func (w *Observer) Watches(now time.Time) map[uint64][]Target {
 	ring := slices.DeleteFunc(slices.Clone(w.watched), func(x *watched) bool { return x.Closed || !x.answers(now) || x.Hello.GetShard() != 0 })
 	watches := make(map[uint64][]Target, len(ring))
+	farthest := 2 // In a fleet with one zone, a search for another would pass every worker for each.
+	for _, x := range ring {
+		farthest = min(farthest, closeness(&x.Observation, &ring[0].Observation))
+	}
 	for i, x := range ring {
 		var byCloseness [3][]Target
-		for step := 1; step < len(ring) && len(byCloseness[0]) < observersEach; step++ {
+		for step := 1; step < len(ring) && len(byCloseness[farthest]) < observersEach; step++ {
 			other := ring[(i+step)%len(ring)]
 			if c := closeness(&x.Observation, &other.Observation); len(byCloseness[c]) < observersEach {
 				byCloseness[c] = append(byCloseness[c], Target{other.ID, other.address})

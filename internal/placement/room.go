@@ -119,6 +119,7 @@ func (r *room) count(sign int) {
 	}
 	if r.next != nil {
 		r.owner.leaving += sign
+		w.bound = w.bound.plus(r.soon.times(float64(sign)))
 	} else if r.standby != nil {
 		r.standby.standsBy = r.standby.standsBy.plus(r.now.times(float64(sign)))
 	}

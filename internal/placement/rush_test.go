@@ -189,3 +189,17 @@ func TestANewRoomThatFitsIsMadeAtTheStartOfARush(t *testing.T) { expectRoomInARu
 func TestOnePeakInARushGetsNoRoomRefused(t *testing.T) {
 	expectRoomInARush(t, 0.8)
 }
+
+// 1,400 people leave the fleet at 0.77, and 1,455 fill it.
+func TestNewcomersWhoseMediaAlreadyShowsAreNotCountedTwice(t *testing.T) {
+	for _, people := range []int{1400, 3000} {
+		f := idleFleet(t, 0.0011)
+		for _, m := range f.members {
+			m.heavyCapacity, m.lags, m.countsReceivers = 600, false, true
+		}
+		f.run(5 * time.Second)
+		if in, took := f.crowd(people, 400); in < 1400 || in > 1500 || in == people && took > 3600*time.Millisecond {
+			t.Errorf("%d of %d got in, in %v", in, people, took)
+		}
+	}
+}

@@ -186,3 +186,36 @@ func TestFreshWorkersOnOneHostAreFilledAtThePaceOfOne(t *testing.T) {
 		}
 	}
 }
+
+func TestShardsTogetherFillANewWorkerOnlyOnce(t *testing.T) {
+	s := newSharded(t, 60, 20, 60)
+	s.add()
+	for range 12 {
+		s.run(time.Second)
+		if people, _ := s[0].whole(); people[60] > 1300 {
+			t.Fatalf("it has %d people, and the others had 1,200 each", people[60])
+		}
+	}
+	if moves := len(s[0].moves) + len(s[1].moves) + len(s[2].moves); moves < 12 {
+		t.Errorf("it was given only %d rooms", moves)
+	}
+}
+
+func TestShardsTogetherDoNotOverfillTheOnlyFreshWorkerOfAnUpgrade(t *testing.T) {
+	s := newSharded(t, 60, 20, 60)
+	s.add()
+	for _, f := range s {
+		for _, m := range f.members[:12] {
+			m.stopping = true
+		}
+	}
+	for range 12 {
+		s.run(time.Second)
+		if people, _ := s[0].whole(); people[60] > maxLoad*testCapacity {
+			t.Fatalf("it has %d people", people[60])
+		}
+	}
+	if people, _ := s[0].whole(); slices.Max(people[:12]) > 0 || people[60] < 1200 {
+		t.Errorf("the workers have %v people", people)
+	}
+}

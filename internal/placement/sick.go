@@ -15,9 +15,9 @@ import (
 const (
 	// sickPatience lets workers that share a cause all report it before the first is drained.
 	sickPatience = 50 * time.Millisecond
-	// A worker is sick if it stutters, or from maxStolen. But there must be somewhere better
+	// A worker is sick if it stutters, and is avoided from maxStolen. But there must be somewhere better
 	// to go, so its stalls or its stolen time must also be worseFactor times the median worker's.
-	maxStolen   = 0.25
+	maxStolen   = 0.4
 	worseFactor = 2
 	// fewestLostPeople keeps one household's bad network from emptying a quiet worker.
 	fewestLostPeople = 3
@@ -34,7 +34,11 @@ func (p *Placer) diagnose() {
 		var symptom string
 		if w.alive() {
 			fleet++
-			symptom = p.symptom(w, usualStall, usualStolen)
+			symptom = p.symptom(w, usualStall)
+			// Stolen time is only a warning. Mostly it comes in slices that nobody notices, and soon passes (journal/sick-workers.md).
+			if stolen := w.Heartbeat.GetStolen(); stolen >= maxStolen && stolen >= worseFactor*usualStolen() {
+				p.avoid(w, whyStolen, leastAvoidance)
+			}
 		}
 		if symptom != "" && !p.avoided(w) {
 			p.offend(w, symptom)
@@ -74,16 +78,14 @@ func (p *Placer) canSideline(sick []*worker, symptoms []string, fleet int) bool 
 	return 2*len(sick) < fleet && !mass(unexplained+1, fleet) && p.canCarry(hotFill, well)
 }
 
-func (p *Placer) symptom(w *worker, usualStall func() uint32, usualStolen func() float32) string {
+func (p *Placer) symptom(w *worker, usualStall func() uint32) string {
 	switch {
-	case w.lostPeople >= fewestLostPeople && 2*w.lostPeople > int(w.Heartbeat.GetParticipants()) && !p.broughtIn(w):
+	case w.lostPeople >= fewestLostPeople && 2*w.lostPeople > int(w.Heartbeat.GetParticipants())-w.absentPeople && !p.broughtIn(w):
 		return WhyUnreachable
 	case w.Heartbeat.GetImpaired() && !p.broughtIn(w):
 		return WhyImpaired
 	case w.Heartbeat.GetStutters() && w.Heartbeat.GetStallMs() >= worseFactor*usualStall():
 		return WhyStutters
-	case w.Heartbeat.GetStolen() >= maxStolen && w.Heartbeat.GetStolen() >= worseFactor*usualStolen():
-		return WhyStolen
 	}
 	return ""
 }

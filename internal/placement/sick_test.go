@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -12,11 +13,6 @@ func TestASickWorkerIsDrainedUnlessManyAre(t *testing.T) {
 	for why, afflict := range map[string]func(*member, bool){
 		WhyImpaired: func(m *member, on bool) { m.impaired = on },
 		WhyStutters: func(m *member, on bool) { m.stutters = on },
-		WhyStolen: func(m *member, on bool) {
-			if m.stolen = 0.1; on {
-				m.stolen = 0.4
-			}
-		},
 	} {
 		f := newFleet(t, 5)
 		f.populate(500, 10)
@@ -32,6 +28,37 @@ func TestASickWorkerIsDrainedUnlessManyAre(t *testing.T) {
 		afflict(f.members[0], false)
 		if f.run(mostAvoidance / 2); f.roomsOn(f.members[0]) > 0 || f.moves[0].Cause != logpb.Claim_CAUSE_DRAINED || f.moves[0].Why != why {
 			t.Errorf("it has %d rooms again, and the first move was %+v", f.roomsOn(f.members[0]), f.moves[0])
+		}
+	}
+}
+
+func TestStolenTimeKeepsNewRoomsAwayAndOnlyStallsMoveAny(t *testing.T) {
+	f := newFleet(t, 10)
+	f.populate(100, 10)
+	robbed := f.members[0]
+	before := f.roomsOn(robbed)
+	robbed.stolen = 0.5
+	f.run(5 * time.Second)
+	for i := range 30 {
+		f.create(fmt.Sprint("new", i), 10, 0)
+	}
+	if f.expectCalm(); f.roomsOn(robbed) != before {
+		t.Errorf("it had %d rooms, and has %d", before, f.roomsOn(robbed))
+	}
+	robbed.stutters = true
+	f.expectWithin(f.emptied(robbed), 0, time.Second)
+}
+
+func TestStolenTimeThatIsUsualKeepsNoRoomAway(t *testing.T) {
+	for _, stolen := range []struct{ own, others float32 }{{0.35, 0}, {0.5, 0.3}} {
+		f := newFleet(t, 10)
+		for _, m := range f.members {
+			m.stolen = stolen.others
+		}
+		f.members[0].stolen = stolen.own
+		f.run(time.Second)
+		if f.populate(100, 10); f.roomsOn(f.members[0]) == 0 {
+			t.Errorf("%+v: the worker got no room", stolen)
 		}
 	}
 }

@@ -14,8 +14,6 @@ import (
 const (
 	// Standbys are reviewed within reviewSoon of a change in the fleet, and else at reviewTime for each room of the shard.
 	reviewSoon, reviewTime = 500 * time.Millisecond, 500 * time.Microsecond
-	// A standby is the best of sampleSize workers, so that the search does not grow with the fleet.
-	sampleSize = 96
 	// standbyLead is how long clients get to check their path to a new standby, before a move that can wait.
 	standbyLead = time.Second
 	// standbyDuties is how many times its capacity a worker stands by for.
@@ -155,13 +153,7 @@ func (w *worker) countShares() map[*worker]need {
 
 // bestStandby returns a worker other than a room's present standby, or nil, and its flaws.
 func (p *Placer) bestStandby(r *room, shares map[*worker]need) (best *worker, flaws int) {
-	sample := p.workers
-	if len(sample) > sampleSize {
-		p.nextSample = (p.nextSample + sampleSize) % len(sample)
-		end := p.nextSample + sampleSize
-		sample = slices.Concat(sample[p.nextSample:min(end, len(sample))], sample[:max(end-len(sample), 0)])
-	}
-	best = cheapestOf(sample, func(w *worker) float64 {
+	best = cheapestOf(p.sample(&p.nextSample), func(w *worker) float64 {
 		if w == r.owner || w == r.standby || !w.serving() || !w.inReach() {
 			return math.Inf(1)
 		}

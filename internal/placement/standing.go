@@ -1,7 +1,10 @@
 package placement
 
-// Standing is what a server must know to say whether it is ready. The fields are those of clusterpb.Standing.
-type Standing struct{ Drained, Unlinked, NoGateways bool }
+// Standing is what a server must know to say whether it is ready, and a gateway to choose its links. The fields are those of clusterpb.Standing.
+type Standing struct {
+	Drained, Unlinked, NoGateways bool
+	Duty                          Duty
+}
 
 // WorkerStanding returns a worker's standing.
 func (p *Placer) WorkerStanding(id uint64) Standing {
@@ -21,8 +24,14 @@ func (p *Placer) Knows(id uint64) bool {
 	return found && p.workers[i].observed
 }
 
+// Hears reports whether a worker's heartbeats arrive on time.
+func (p *Placer) Hears(id uint64) bool {
+	i, found := p.find(id)
+	return found && p.workers[i].alive() && !p.workers[i].doubted()
+}
+
 // GatewayStanding returns a gateway's standing.
 func (p *Placer) GatewayStanding(name string) Standing {
 	blind := p.evidence.blind[name]
-	return Standing{Unlinked: blind.lasted(p.now, cutOffAfter) && !p.evidence.allBlind()}
+	return Standing{Unlinked: blind.lasted(p.now, cutOffAfter) && !p.evidence.allBlind(), Duty: Duty{p.panel.arcOf(name), p.panel.inquiries}}
 }

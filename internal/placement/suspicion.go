@@ -125,7 +125,10 @@ func (w *Observer) Probe(now time.Time) Probes {
 			every = lateBy
 		}
 		if probes.Rest = min(probes.Rest, every); len(x.silences) > 0 {
-			probes.Rest = urgentProbeEvery
+			probes.Rest = min(probes.Rest, urgentProbeEvery)
+		}
+		if left := x.Patience - now.Sub(x.suspectedSince); x.Suspected && left > 0 {
+			probes.Rest = min(probes.Rest, left)
 		}
 		if began || now.Sub(x.probed) > every-urgentProbeEvery/2 {
 			x.probed, probes.UDP = now, append(probes.UDP, Target{x.ID, x.address})

@@ -95,6 +95,10 @@ func newEvidence(now time.Time, outage time.Duration) evidence {
 	return e
 }
 
+// Guard begins the guard that follows a long outage. It is for a shard whose nodes have restarted, however briefly. Workers that
+// have yet to dial again count as silent only later, so nothing would show that one's silence is shared by the rest.
+func (p *Placer) Guard(now time.Time) { p.evidence.guardUntil = now.Add(guardLinger) }
+
 func (e *evidence) guarded(now time.Time) bool { return now.Before(e.guardUntil) }
 
 func (e *evidence) allBlind() bool { return len(e.blind) >= e.gateways }
@@ -126,6 +130,7 @@ func (p *Placer) judge(quorum int) {
 	var unreachable []*worker
 	var foundUnreachable, justFailed, late int
 	anyLost := false
+	p.appointWitnesses()
 	for _, w := range p.workers {
 		if w.failed == Unreachable {
 			foundUnreachable++
@@ -139,7 +144,7 @@ func (p *Placer) judge(quorum int) {
 		if anyLost = anyLost || w.Lost(); !w.doubted() && w.Silence >= lateAfter {
 			late++
 		}
-		if cutOff := w.assess(p.now, p.evidence.gateways); w.doubted() {
+		if cutOff := p.assess(w); w.doubted() {
 			doubted++
 		} else if w.unlinked.holds() {
 			// Workers that are lost together are reported one by one, and the first must not be judged alone.
@@ -149,6 +154,7 @@ func (p *Placer) judge(quorum int) {
 		}
 	}
 	p.weighGateways()
+	p.poolWitnesses()
 	quiet := doubted + justFailed
 	if anyLost {
 		quiet += late
@@ -214,7 +220,7 @@ func (p *Placer) silence(w *worker, quorum int, spare bool) Finding {
 	}
 	silence := min(w.Silence, p.now.Sub(p.evidence.began))
 	switch agreed := p.votes(w) >= quorum; {
-	case p.evidence.guarded(p.now) && !w.unlinked.holds() && !p.replaced(w):
+	case p.evidence.guarded(p.now) && !p.confirmed(w) && !p.replaced(w):
 		// Its calls go on but cannot change, which beats only overloading the rest.
 		if agreed && spare && silence > partitionAfter {
 			return CutOff

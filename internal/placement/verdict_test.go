@@ -262,3 +262,25 @@ func TestAWorkerThatDiedUnderTheGuardIsReplacedOnceGatewaysAreBack(t *testing.T)
 	f.gateways = 2
 	f.expectWithin(f.emptied(dead), 0, 2*TickEvery)
 }
+
+func TestAnOwnerThatNeverDialsIsSilentWhileTheRoomsLoadButNotWhileTheObserverStalls(t *testing.T) {
+	for tick, lost := range map[time.Duration]bool{RestEvery: true, 2 * time.Second: false} {
+		now := time.Unix(1e9, 0)
+		w := NewObserver(now)
+		for range 2 * time.Second / tick {
+			now = now.Add(tick)
+			w.Tick(now)
+		}
+		w.Expect(now, slices.Values([]uint64{9}))
+		if view := w.Tick(now); view[0].Lost() != lost {
+			t.Errorf("with a tick every %v, its silence is %v", tick, view[0].Silence)
+		}
+		for range FailAfter / RestEvery {
+			now = now.Add(RestEvery)
+			w.Tick(now)
+		}
+		if len(Lost(w.Tick(now))) == 0 {
+			t.Errorf("with a tick every %v, it is still not lost %v after the load", tick, FailAfter)
+		}
+	}
+}

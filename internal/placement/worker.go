@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -20,6 +21,10 @@ type worker struct {
 	prepared bool
 	standing
 	reach
+	// witnesses counts the gateways that must keep a link to it.
+	witnesses int
+	// inquiry holds while all gateways must.
+	inquiry spell
 	backOff backOff
 	// ailing holds while it shows a symptom.
 	ailing spell
@@ -33,6 +38,8 @@ type worker struct {
 	capacity need
 	// standsBy sums the rooms that it stands by for, and arriving those that were moved here in this step.
 	standsBy, arriving need
+	// bound sums the rooms that planned moves are about to bring.
+	bound need
 	// elsewhere and largeElsewhere count the worker's participants and large rooms in other shards.
 	elsewhere, largeElsewhere int
 	// rest is the load that no room of this shard accounts for.
@@ -55,8 +62,8 @@ type worker struct {
 	heavy, full spell
 	// roomsBefore is how many rooms it reported at the last step.
 	roomsBefore uint32
-	// shedAt is when it last gave up a room for balance.
-	shedAt time.Time
+	// shedAt is when it last gave up a room for balance, and openedAt when it last got a new one that was not announced.
+	shedAt, openedAt time.Time
 	trial
 	// waiting says why its drain cannot go on, and stuck for how long. A Plan has told of stallTold.
 	waiting, stallTold string
@@ -76,7 +83,7 @@ func (w *worker) draining() bool {
 func (w *worker) drainsHere() bool { return w.drained || w.cordoned || w.Heartbeat.GetStopping() }
 
 // shards is how many shards place rooms on the worker, each unaware of the others' plans.
-func (w *worker) shards() int { return max(int(w.Hello.GetShards()), 1) }
+func (w *worker) shards() int { return int(cmp.Or(w.Heartbeat.GetShards(), w.Hello.GetShards(), 1)) }
 
 // home reports whether this shard has the first call on a worker. Each worker has one home shard.
 func (w *worker) home() bool { return w.ID%uint64(w.shards()) == uint64(w.Hello.GetShard()) }

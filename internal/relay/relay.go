@@ -16,6 +16,7 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/actor"
@@ -58,6 +59,8 @@ type relay struct {
 	table  *flows.Table
 	loops  []*loop
 	keeper *keeper
+	// listeners are those for ICE-TCP and TURN.
+	listeners []syscall.RawConn
 
 	// settled is when clients may be sent to. active is when a packet last passed.
 	settled, active atomic.Int64
@@ -101,6 +104,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := r.listenToClients(streaming, &background); err != nil {
 		return err
 	}
+	stopWatching := r.watchSiblings()
 	r.unready.Store(nil)
 	slog.Info("relaying", "media", cfg.Media, "listen", cfg.Listen, "loops", cfg.Loops)
 
@@ -108,6 +112,7 @@ func Run(ctx context.Context, cfg Config) error {
 	r.unready.Store(&errStopping)
 	slog.Info("handing clients to other relays")
 	r.awaitQuiet(cfg.Grace)
+	stopWatching()
 	stopStreams()
 	for _, l := range r.loops {
 		if err := l.clients.Load().Yield(); err != nil {
@@ -154,14 +159,13 @@ func (r *relay) listenToWorkers() error {
 
 // listenToClients serves streams until ctx ends. UDP comes last, so that a relay which cannot start has taken no clients.
 func (r *relay) listenToClients(ctx context.Context, background *sync.WaitGroup) error {
-	shared := net.ListenConfig{Control: udp.ReusePort}
-	listener, err := shared.Listen(ctx, "tcp", r.Media.String())
+	listener, err := r.listenToTCP(ctx, r.Media.String())
 	if err != nil {
 		return fmt.Errorf("--media: %w", err)
 	}
 	background.Go(func() { r.serveTCP(ctx, newDoor(ctx, listener)) })
 	if r.TURN != nil {
-		listener, err := shared.Listen(ctx, "tcp", r.TURN.Listen)
+		listener, err := r.listenToTCP(ctx, r.TURN.Listen)
 		if err == nil {
 			err = r.serveTURN(ctx, newDoor(ctx, listener))
 		}
@@ -170,6 +174,16 @@ func (r *relay) listenToClients(ctx context.Context, background *sync.WaitGroup)
 		}
 	}
 	return r.listenToUDP()
+}
+
+func (r *relay) listenToTCP(ctx context.Context, address string) (net.Listener, error) {
+	listener, err := (&net.ListenConfig{Control: udp.ReusePort}).Listen(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	raw, err := listener.(*net.TCPListener).SyscallConn()
+	r.listeners = append(r.listeners, raw)
+	return listener, err
 }
 
 func (r *relay) listenToUDP() error {

@@ -42,6 +42,9 @@ func (s *State) entriesOfJoin(secret []byte, admission *clusterpb.Admission, now
 	if refusal := s.checkExtensions(admission.GetTransport()); refusal != nil {
 		return nil, refusal
 	}
+	if s.recordings.Stray(who.Identity) { //mutant:stray-recorder
+		return nil, refuse(signalpb.Error_CODE_FORBIDDEN, "the identity is that of a recorder, whose recording has stopped or has gone to another")
+	}
 	if s.Barred(who.Identity, admission.IssuedUs, now) {
 		return nil, refuse(signalpb.Error_CODE_FORBIDDEN, "you were removed from the room, and the token was not issued after that")
 	}
@@ -49,7 +52,16 @@ func (s *State) entriesOfJoin(secret []byte, admission *clusterpb.Admission, now
 	if s.Spent(secret) {
 		return nil, refuse(signalpb.Error_CODE_REJOIN, "the participant that joined with this secret has left")
 	}
-	departed := s.LastSession(who.Identity)
+	departed, signedKeys := s.LastSession(who.Identity), slices.Sorted(maps.Keys(who.Attributes))
+	var brought *logpb.Former
+	if admission.Pass != nil {
+		var refusal *signalpb.Error
+		if brought, refusal = joining.Bring(admission, departed); refusal != nil {
+			return nil, refusal
+		}
+		// With a record she counts as somebody who has been in the meeting, whom no lock or waiting room holds up.
+		departed, signedKeys = brought, admission.Pass.SignedKeys
+	}
 	grants, override := carriedGrants(departed, admission)
 	if wait, refusal := s.Screen(secret, admission, grants, departed); refusal != nil {
 		return nil, refusal
@@ -66,18 +78,23 @@ func (s *State) entriesOfJoin(secret []byte, admission *clusterpb.Admission, now
 		SecretHash: joining.HashSecret(secret), Grants: grants, Override: override, Transport: admission.Transport,
 		IssuedUs: admission.IssuedUs, ExpiresUs: admission.ExpiresUs, AskedUs: admission.AskedUs, //mutant:join-time
 		Continues: joining.Continued(admission.Previous), ContinuesLife: admission.Previous.GetLife(), DatesJoins: admission.TakesMissed,
-		SignedKeys: slices.Sorted(maps.Keys(who.Attributes)),
+		SignedKeys: signedKeys, EditableAttributes: admission.EditableAttributes,
 	}
 	who.Id, who.Grants = s.lastID+1, cmp.Or(grants, &signalpb.Grants{})
 	_, imposed := carriedRulings(departed, credentials, who.Attributes)
+	// A pass's attributes already show the rulings that it brings.
+	maps.DeleteFunc(imposed, func(key, _ string) bool {
+		return brought != nil && brought.Rulings[key] == admission.Pass.Decided.GetRulings()[key]
+	})
 	// An empty value only reserves its key, so the merge drops it.
 	who.Attributes = merged(who.Attributes, imposed)
-	if err := checkAttributes(who.Attributes); err != nil {
+	if err := CheckAttributes(who.Attributes); err != nil {
 		return nil, refuse(signalpb.Error_CODE_LIMIT, "with those that the admin API set, %v", err)
 	}
 	return append(entries, s.NoteEntered(secret, admission, &logpb.Entry{
 		Event:       &signalpb.Event{Actor: who.Id, Kind: &signalpb.Event_Joined{Joined: who}},
 		Detail:      &logpb.Entry_Credentials{Credentials: credentials},
 		ClockSkewUs: admission.ClockSkewUs,
+		Brought:     brought,
 	})), nil
 }

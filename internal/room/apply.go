@@ -23,7 +23,7 @@ func (s *State) Claim(claim *logpb.Claim) {
 	s.enterHistory(claim)
 	s.predecessors, s.tenures = s.predecessors.after(claim), s.tenures.after(claim)
 	for _, m := range s.members {
-		if m.Progress == nil {
+		if s.countHandoff(m, claim); m.Progress == nil {
 			continue
 		}
 		m.Claims++
@@ -38,10 +38,10 @@ func (s *State) Claim(claim *logpb.Claim) {
 func NeedsTime(entry *logpb.Entry) bool {
 	switch entry.Event.GetKind().(type) {
 	case *signalpb.Event_Moved, *signalpb.Event_Ended, *signalpb.Event_Joined, *signalpb.Event_Left,
-		*signalpb.Event_Published, *signalpb.Event_Unpublished, *signalpb.Event_Granted, *signalpb.Event_Guest:
+		*signalpb.Event_Published, *signalpb.Event_Unpublished, *signalpb.Event_Granted, *signalpb.Event_Guest, *signalpb.Event_MoveResult:
 		return true
 	}
-	return entry.Command != 0 || entry.GetRefusedSecret() != 0 || entry.GetRecovered() != nil || entry.GetOpened() != nil
+	return entry.Command != 0 || entry.GetRefusedSecret() != 0 || entry.GetRecovered() != nil || entry.GetOpened() != nil || entry.GetRecording() != nil || entry.Sender != nil
 }
 
 // Add applies the log's next entry, and never changes it.
@@ -60,6 +60,7 @@ func (s *State) Absorb(entry *logpb.Entry) {
 		s.absorbLegacy(entry)
 		return
 	}
+	s.ApplyTime(entry.TimeUs)
 	s.ApplyArrivals(entry)
 	s.trackSilences(entry)
 	s.applyEvent(entry, s.happen)
@@ -99,6 +100,12 @@ func (s *State) applyDetail(entry *logpb.Entry) {
 		s.keepsLosses = detail.KeepsLosses
 	case *logpb.Entry_Recovered:
 		s.ApplyRecovery(detail.Recovered, entry.TimeUs)
+	case *logpb.Entry_Recording:
+		s.recordings = s.recordings.With(entry)
+	case *logpb.Entry_Moving:
+		s.applyMoving(detail.Moving, entry.TimeUs)
+	case *logpb.Entry_Tallies:
+		s.applyTallies(detail.Tallies)
 	case *logpb.Entry_PlacesLapsed:
 		s.ApplyLapse()
 	case *logpb.Entry_FeedLost:
@@ -113,7 +120,7 @@ func (s *State) applyDetail(entry *logpb.Entry) {
 			m.SealedKeys, m.Claims, m.MediaOnly = detail.Keys.Sealed, 0, true //mutant:keys-are-presence
 			m.Progress = &logpb.Progress{
 				Participant: detail.Keys.Participant, KeyedAt: s.position,
-				Slots: index.Initial(s.settings, Slots(m.Credentials.GetTransport()), detail.Keys.TimeUs),
+				Slots: index.Initial(s.settings, slotsOf(m), detail.Keys.TimeUs),
 			}
 		}
 	case *logpb.Entry_Checkpoint:
@@ -163,6 +170,10 @@ func (s *State) happen(event *signalpb.Event, entry *logpb.Entry) {
 		if m := s.members[kind.Attributes.Participant]; m != nil {
 			s.applyAttributes(m, kind.Attributes.Values, entry)
 		}
+	case *signalpb.Event_Message:
+		if m := s.members[event.Actor]; Hidden(m.GetParticipant()) && kind.Message.GetTo() == 0 && s.Version() >= movesVersion {
+			m.HasWritten = true
+		}
 	case *signalpb.Event_Metadata:
 		s.metadata = kind.Metadata.Value
 	case *signalpb.Event_Ended:
@@ -178,14 +189,19 @@ func (s *State) happen(event *signalpb.Event, entry *logpb.Entry) {
 				markBusy(m)
 			}
 		}
+	case *signalpb.Event_SlotsGrown:
+		if m := s.members[event.Actor]; m != nil {
+			applyAddedSlots(m, kind.SlotsGrown)
+		}
 	case *signalpb.Event_Reconnected:
 		if m := s.members[event.Actor]; m != nil {
 			transport := entry.GetTransport()
 			credentials := &logpb.Credentials{}
 			proto.Merge(credentials, m.Credentials)
-			credentials.Transport, m.Credentials = transport, credentials
-			m.TransportCounter, m.SealedKeys, m.Progress = event.Counter, nil, nil
-			dropSubscriptions(m, func(old *signalpb.Subscription) bool { return !fits(transport, old.Slot, s.tracks[old.Track]) })
+			if credentials.Transport, m.Credentials = transport, credentials; !kind.Reconnected.GetExtended() {
+				m.TransportCounter, m.SealedKeys, m.Progress = event.Counter, nil, nil
+			}
+			dropSubscriptions(m, func(old *signalpb.Subscription) bool { return !fits(m, old.Slot, s.tracks[old.Track]) })
 		}
 	}
 }
@@ -194,8 +210,11 @@ func (s *State) applyJoin(who *signalpb.Participant, entry *logpb.Entry, inherit
 	s.lastID = who.Id
 	credentials := entry.GetCredentials()
 	departed := s.ApplyJoin(who.Identity, credentials, entry.TimeUs)
-	m := &logpb.Member{Participant: who, Credentials: credentials, JoinedAt: s.position, Override: credentials.GetOverride(), SilencedBefore: departed.GetSilenced()}
-	inherit(m, departed)
+	before := cmp.Or(entry.Brought, departed)
+	m := &logpb.Member{Participant: who, Credentials: credentials, JoinedAt: s.position, Override: credentials.GetOverride(), SilencedBefore: before.GetSilenced()}
+	if inherit(m, before); s.KeepsTallies() {
+		m.JoinedUs = entry.TimeUs
+	}
 	s.decidedSize += decidedSize(who.Identity, m) - decidedSize(who.Identity, departed)
 	s.add(m)
 }
@@ -222,6 +241,9 @@ func (s *State) applyLeave(left *signalpb.Leave, entry *logpb.Entry) {
 	m := s.members[left.Participant]
 	held := m.GetCredentials()
 	if m != nil {
+		if left.Reason == signalpb.Leave_REASON_MOVED {
+			s.ApplyPass(&logpb.KeptPass{SecretHash: held.GetSecretHash(), Pass: s.passOf(m, left.To), UntilUs: entry.TimeUs + PassMemory.Microseconds()})
+		}
 		s.ApplyDeparture(m)
 		s.remove(m)
 	}
@@ -230,7 +252,7 @@ func (s *State) applyLeave(left *signalpb.Leave, entry *logpb.Entry) {
 		s.bar(left.Identity, held, entry.TimeUs)
 	case left.Reason == signalpb.Leave_REASON_TIMED_OUT && departed != nil:
 		departed.TimedOut, departed.Silenced = joining.HashStart(held.GetSecretHash()), silencedSources(m)
-	case m.GetFeedLost() && departed != nil:
+	case (m.GetFeedLost() || Tethered(m)) && departed != nil: // A standard client publishes its tracks afresh at each join.
 		departed.Silenced = silencedSources(m)
 	case m.GetRepublishedUs() == 0 && departed != nil: // Its client may be about to try again.
 		departed.Silenced = m.GetSilencedBefore()

@@ -91,7 +91,22 @@ func (s *State) enterHistory(claim *logpb.Claim) {
 		s.breakLog(epochs.Epoch(claim.Epoch), s.position)
 	}
 	if s.carryKeysInto(cmp.Or(claim.History, c.history)); c.history != 0 {
+		s.wearKeys(claim)
+	}
+}
+
+// wearKeys deals with the keys that have no range of SSRCs left for a claim. After a crash they are dropped,
+// since the successor could not rotate a slot. A drain's successor is given the rest of the old owner's range.
+func (s *State) wearKeys(claim *logpb.Claim) {
+	if claim.Cause != logpb.Claim_CAUSE_DRAINED || s.Version() < 4 {
 		s.dropKeys(index.Exhausted)
+		return
+	}
+	s.dropKeys(func(claims uint32) bool { return !index.Countable(claims) })
+	for _, m := range s.members {
+		if m.Progress != nil && index.Exhausted(m.Claims) {
+			m.Claims = index.Rangeless(m.Claims)
+		}
 	}
 }
 

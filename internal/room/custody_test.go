@@ -3,6 +3,8 @@ package room
 import (
 	"testing"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
+	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -53,7 +55,15 @@ func TestKeysOutliveAHistoryOnlyIfTheirOwnerVouchedForTheLog(t *testing.T) {
 }
 
 func TestKeysSkipRangesInEachHistoryUntilNoneIsLeft(t *testing.T) {
-	for _, c := range []struct{ histories, moves int }{{0, 1023}, {1, 15}, {3, 15}, {4, 0}, {40, 0}} {
+	const crash, drain = logpb.Claim_CAUSE_FAILED, logpb.Claim_CAUSE_DRAINED
+	for _, c := range []struct {
+		cause            logpb.Claim_Cause
+		histories, moves int
+	}{
+		{crash, 0, 1023}, {crash, 1, 15}, {crash, 3, 15}, {crash, 4, 0}, {crash, 40, 0},
+		// A drain needs no range, so only the count of claims ends its keys.
+		{drain, 0, 1023 + 255}, {drain, 1, 15 + 255}, {drain, 4, 255}, {drain, 40, 255},
+	} {
 		s := meeting()
 		s.Add(s.Vouch(1))
 		id := s.Members()[0].Participant.Id
@@ -63,10 +73,44 @@ func TestKeysSkipRangesInEachHistoryUntilNoneIsLeft(t *testing.T) {
 		}
 		moves := -1
 		for ; s.Member(id).SealedKeys != nil && moves < 2000; moves++ {
-			s.Claim(&logpb.Claim{Epoch: uint64(s.Epoch()) + 1, Cause: logpb.Claim_CAUSE_DRAINED})
+			s.Claim(&logpb.Claim{Epoch: uint64(s.Epoch()) + 1, Cause: c.cause})
 		}
 		if moves != c.moves {
-			t.Errorf("after %d new histories the keys lasted for %d moves, want %d", c.histories, moves, c.moves)
+			t.Errorf("after %d new histories the keys lasted for %d moves by %v, want %d", c.histories, moves, c.cause, c.moves)
+		}
+	}
+}
+
+func TestKeysThatOnlyDrainsHaveKeptNeverGetARangeAgain(t *testing.T) {
+	for drains := 16; drains < 50; drains++ {
+		s := meeting()
+		s.Add(s.Vouch(1))
+		id := s.Members()[0].Participant.Id
+		s.Add(&logpb.Entry{Detail: &logpb.Entry_Keys{Keys: &logpb.Keys{Participant: id, Sealed: []byte("keys")}}})
+		s.Add(s.Vouch(2))
+		for range drains {
+			s.Claim(&logpb.Claim{Epoch: uint64(s.Epoch()) + 1, Cause: logpb.Claim_CAUSE_DRAINED})
+		}
+		rank := s.Member(id).Claims
+		if s.Add(s.Vouch(3)); rank != index.Rangeless(rank) || s.Member(id).Claims < rank {
+			t.Fatalf("%d drains led to the count %d, and a new history to %d", drains, rank, s.Member(id).Claims)
+		}
+		if s.Claim(&logpb.Claim{Epoch: uint64(s.Epoch()) + 1, Cause: logpb.Claim_CAUSE_FAILED}); s.Member(id).SealedKeys != nil {
+			t.Fatalf("after %d drains, the keys outlived a crash", drains)
+		}
+	}
+}
+
+func TestKeysOutlastAnyNumberOfDrainsAfterANewHistory(t *testing.T) {
+	knownbug.Expect(t, "has dropped the keys")
+	s := meeting()
+	s.Add(s.Vouch(1))
+	id := s.Members()[0].Participant.Id
+	s.Add(&logpb.Entry{Detail: &logpb.Entry_Keys{Keys: &logpb.Keys{Participant: id, Sealed: []byte("keys")}}})
+	s.Add(s.Vouch(2))
+	for drain := range 1000 {
+		if s.Claim(&logpb.Claim{Epoch: uint64(s.Epoch()) + 1, Cause: logpb.Claim_CAUSE_DRAINED}); s.Member(id).SealedKeys == nil {
+			t.Fatalf("drain %d has dropped the keys", drain+1)
 		}
 	}
 }

@@ -74,7 +74,7 @@ func Rejection(why *signalpb.Error) *signalpb.Event {
 // Reject turns an entry that is yet to be added into the rejection of what it answers.
 func Reject(entry *logpb.Entry, why *signalpb.Error) {
 	entry.Event = &signalpb.Event{Actor: entry.Event.GetActor(), Counter: entry.Event.GetCounter(), Kind: Rejection(why).Kind}
-	entry.Detail, entry.Saving, entry.Temporary = nil, nil, false
+	entry.Detail, entry.Saving, entry.Sender, entry.Temporary = nil, nil, nil, false
 }
 
 // decision fills in its entry as it goes; a refusal discards that.
@@ -102,6 +102,10 @@ func (d decision) validate(change *signalpb.Change) *signalpb.Error {
 		return d.leave(kind.Leave)
 	case *signalpb.Change_Reconnect:
 		return d.reconnect(kind.Reconnect)
+	case *signalpb.Change_Extend:
+		return d.extend(kind.Extend)
+	case *signalpb.Change_GrowSlots:
+		return d.growSlots(kind.GrowSlots)
 	case *signalpb.Change_Attributes:
 		return d.attributes(kind.Attributes)
 	case *signalpb.Change_Message:
@@ -123,6 +127,12 @@ func (d decision) validate(change *signalpb.Change) *signalpb.Error {
 		return d.setPolicy(kind.Policy)
 	case *signalpb.Change_Admit:
 		return d.admit(kind.Admit)
+	case *signalpb.Change_Move:
+		return d.move(kind.Move)
+	case *signalpb.Change_StartRecording:
+		return d.startRecording(kind.StartRecording)
+	case *signalpb.Change_StopRecording:
+		return d.stopRecording(kind.StopRecording)
 	}
 	return refuse(signalpb.Error_CODE_INVALID, "the change is empty, or of a kind that this worker does not know")
 }
@@ -168,12 +178,12 @@ func (d decision) mute(mute *signalpb.Mute) *signalpb.Error {
 }
 
 func (d decision) subscribe(sub *signalpb.Subscription) *signalpb.Error {
-	if refusal := needs(d.grants.GetSubscribe(), "subscribe"); refusal != nil {
+	if refusal := needs(d.grants.GetSubscribe() && (sub.GetTrack() == 0 || d.mayReceive(d.actor)), "subscribe"); refusal != nil {
 		return refusal
 	}
 	transport := d.actor.Credentials.Transport
-	if sub.GetSlot() >= Slots(transport) {
-		return refuse(signalpb.Error_CODE_INVALID, "there is no slot %d: the transport has %d", sub.GetSlot(), Slots(transport))
+	if sub.GetSlot() >= slotsOf(d.actor) {
+		return refuse(signalpb.Error_CODE_INVALID, "there is no slot %d: the transport has %d", sub.GetSlot(), slotsOf(d.actor))
 	}
 	d.entry.Event.Kind = &signalpb.Event_Subscribed{Subscribed: sub}
 	if sub.Track == 0 {
@@ -183,11 +193,14 @@ func (d decision) subscribe(sub *signalpb.Subscription) *signalpb.Error {
 	if track == nil {
 		return refuse(signalpb.Error_CODE_NOT_FOUND, "there is no track %d", sub.Track)
 	}
-	if !fits(transport, sub.Slot, track) {
-		return refuse(signalpb.Error_CODE_INVALID, "track %d is %v, and of the transport's slots the first %d are for video and the rest for audio", sub.Track, track.Codec, transport.VideoSlots)
+	if !fits(d.actor, sub.Slot, track) {
+		return refuse(signalpb.Error_CODE_INVALID, "track %d is %v, and slot %d is for the other kind of media", sub.Track, track.Codec, sub.Slot)
 	}
 	if payloadType, _ := media.PayloadTypes(transport, track.Codec); payloadType == 0 {
 		return refuse(signalpb.Error_CODE_INVALID, "track %d is %v, which the transport cannot receive", sub.Track, track.Codec)
+	}
+	if !media.Readable(transport, track) {
+		return refuse(signalpb.Error_CODE_INVALID, "track %d is encrypted end to end, and this client has no key for it", sub.Track)
 	}
 	return nil
 }
@@ -235,7 +248,7 @@ func (d decision) attributes(change *signalpb.Attributes) *signalpb.Error {
 		return refusal
 	}
 	for _, set := range []map[string]string{change.GetValues(), merged(d.members[id].Participant.Attributes, change.GetValues())} {
-		if err := checkAttributes(set); err != nil {
+		if err := CheckAttributes(set); err != nil {
 			return refuse(signalpb.Error_CODE_LIMIT, "%v", err)
 		}
 	}
@@ -250,11 +263,18 @@ func (d decision) message(message *signalpb.AppMessage) *signalpb.Error {
 	if refusal := needs(MaySend(d.grants), "message"); refusal != nil {
 		return refusal
 	}
-	if size := len(message.GetTopic()) + len(message.GetData()); size > MaxMessage {
-		return refuse(signalpb.Error_CODE_LIMIT, "%v", tooLong("the message", size, MaxMessage))
+	limit := MaxMessage
+	if Tethered(d.actor) {
+		limit = MaxChannelMessage
+	}
+	if size := len(message.GetTopic()) + len(message.GetData()); size > limit {
+		return refuse(signalpb.Error_CODE_LIMIT, "%v", tooLong("the message", size, limit))
 	}
 	if to := message.GetTo(); to != 0 && !d.reaches(to) {
 		return refuse(signalpb.Error_CODE_NOT_FOUND, "there is no participant %d", to)
+	}
+	if who := d.actor.GetParticipant(); message.GetTo() == 0 && d.Policy().GetMessageWebhooks() {
+		d.entry.Sender = &signalpb.Participant{Id: who.GetId(), Identity: who.GetIdentity(), Name: who.GetName()}
 	}
 	d.entry.Event.Kind = &signalpb.Event_Message{Message: message}
 	return nil

@@ -1,6 +1,8 @@
 package room
 
 import (
+	"cmp"
+
 	"github.com/lanternwork/lantern/internal/media"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -13,5 +15,5 @@ func (s *State) checkExtensions(t *signalpb.Transport) *signalpb.Error {
 	if s.Version() < twoByteExtensionsVersion && media.SendsTwoByteExtensions(t) {
 		return refuse(signalpb.Error_CODE_INVALID, "header extension ids above 14 need the cluster's upgrade to be finished")
 	}
-	return s.checkStandardClient(t)
+	return cmp.Or(s.checkStandardClient(t), s.checkEncryption(t))
 }

@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/room/recording"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -53,10 +54,13 @@ type Audience struct {
 func AudienceOf(event *signalpb.Event) Audience {
 	a := Audience{Everybody: true, Actor: event.GetActor()}
 	switch kind := event.GetKind().(type) {
-	case *signalpb.Event_Subscribed, *signalpb.Event_Reconnected, *signalpb.Event_Rejected, *signalpb.Event_Readmitted, *signalpb.Event_Barred, *signalpb.Event_Guest:
+	case *signalpb.Event_Subscribed, *signalpb.Event_Reconnected, *signalpb.Event_Rejected, *signalpb.Event_Readmitted, *signalpb.Event_Barred, *signalpb.Event_Guest,
+		*signalpb.Event_SlotsGrown, *signalpb.Event_MoveResult:
 		a.Everybody = false
 	case *signalpb.Event_Joined:
 		a.Everybody = !Hidden(kind.Joined)
+	case *signalpb.Event_Recording: // One that is over has left the roster before, and the next meeting may have begun since.
+		a.Everybody = !recording.Over(kind.Recording.State)
 	case *signalpb.Event_Left:
 		if kind.Left.Hidden {
 			a.Everybody, a.Other = false, kind.Left.Participant

@@ -40,7 +40,7 @@ func Hidden(p *signalpb.Participant) bool { return p.GetGrants().GetHidden() }
 func lockedKey(holder *logpb.Member, changes map[string]string) (key string, found bool) {
 	for _, key := range slices.Sorted(maps.Keys(changes)) {
 		_, signed := slices.BinarySearch(signedKeys(holder), key)
-		if _, set := slices.BinarySearch(holder.GetAdminKeys(), key); set || signed {
+		if _, set := slices.BinarySearch(holder.GetAdminKeys(), key); set || signed && !holder.GetCredentials().GetEditableAttributes() {
 			return key, true
 		}
 	}

@@ -21,27 +21,22 @@ const (
 	MaxName         = 256
 	MaxAttributes   = 4 << 10 // Keys and values of one participant, together.
 	MaxMetadata     = 16 << 10
-	MaxMessage      = 16 << 10 // Topic and data, together.
-	MaxVideoSlots   = 32
+	MaxMessage      = 16 << 10        // Topic and data, together.
+	MaxVideoSlots   = 32              // Those that a transport starts with.
+	MaxTiles        = 64              // Video slots, with those that are added.
 	MaxAudioSlots   = 32              // Besides those of the loudest talkers.
 	MaxTracks       = media.MaxTracks // For each participant.
+	MaxTrackNotes   = 1 << 10         // Keys and values of one track's attributes, together.
 	MaxLayers       = media.MaxLayers
 	MaxLabel        = media.MaxLabel
 	MaxInbound      = media.MaxInbound
 
+	// MaxChannelMessage takes the place of MaxMessage for what a client sends over a data channel, which has no way to refuse one.
+	MaxChannelMessage = 65 << 10
+
 	// SecretSize is the length of a resume secret.
 	SecretSize = 32
 )
-
-// Slots returns how many slots a transport fills by subscription: video, and then audio.
-func Slots(t *signalpb.Transport) uint32 {
-	return min(t.GetVideoSlots(), MaxVideoSlots) + min(t.GetAudioSlots(), MaxAudioSlots)
-}
-
-// fits reports whether a transport has a slot, and that slot is of a track's kind.
-func fits(t *signalpb.Transport, slot uint32, track *signalpb.Track) bool {
-	return slot < Slots(t) && (slot >= t.GetVideoSlots()) == (track.GetCodec() == signalpb.Codec_CODEC_OPUS)
-}
 
 // CheckName says why a room cannot have this name, if it cannot.
 func CheckName(name string) error {
@@ -66,15 +61,19 @@ func CheckJoin(p *signalpb.Participant, t *signalpb.Transport) error {
 	case len(p.Name) > MaxName:
 		return tooLong("the name", len(p.Name), MaxName)
 	}
-	return errors.Join(checkAttributes(p.Attributes), checkTransport(t))
+	return errors.Join(CheckAttributes(p.Attributes), checkTransport(t))
 }
 
-func checkAttributes(attributes map[string]string) error {
-	size := 0
+func attributesSize(attributes map[string]string) (size int) {
 	for key, value := range attributes {
 		size += len(key) + len(value)
 	}
-	if size > MaxAttributes {
+	return size
+}
+
+// CheckAttributes says why no participant can have these attributes, if none can.
+func CheckAttributes(attributes map[string]string) error {
+	if size := attributesSize(attributes); size > MaxAttributes {
 		return tooLong("the set of attributes", size, MaxAttributes)
 	}
 	return nil
@@ -124,10 +123,16 @@ func checkTrack(track *signalpb.Track, t *signalpb.Transport) error {
 		return fmt.Errorf("the transport has no payload type for %v", track.Codec)
 	case audio != (track.Codec == signalpb.Codec_CODEC_OPUS):
 		return fmt.Errorf("%v cannot carry %v", track.Codec, track.Source)
+	case !media.Readable(t, track):
+		return fmt.Errorf("the track has %v, and the transport %v", track.Encryption, t.Encryption)
+	case track.Encryption == signalpb.Encryption_ENCRYPTION_SFRAME && track.Codec == signalpb.Codec_CODEC_H264:
+		return errors.New("H.264 cannot be encrypted end to end")
 	case track.Mid == "" || len(track.Mid) > MaxLabel:
 		return fmt.Errorf("a MID has 1 to %d bytes", MaxLabel)
 	case len(track.Layers) == 0 || len(track.Layers) > MaxLayers || audio && len(track.Layers) > 1:
 		return fmt.Errorf("video has 1 to %d layers, and audio has one", MaxLayers)
+	case attributesSize(track.Attributes) > MaxTrackNotes:
+		return tooLong("the track's set of attributes", attributesSize(track.Attributes), MaxTrackNotes)
 	}
 	rids := map[string]bool{}
 	for _, layer := range track.Layers {

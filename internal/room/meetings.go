@@ -9,9 +9,10 @@ import (
 )
 
 // NeededUntil is when, on the room's clock, the last repeat of a command or of a
-// join, or the last removed participant's token stops depending on the log.
+// join, the last removed participant's token, or the last recording stops depending on the log.
 func (s *State) NeededUntil() time.Duration {
-	return time.Duration(max(s.commands.repeatableUntilUs, s.RemembersUntilUs())) * time.Microsecond
+	return max(time.Duration(max(s.commands.repeatableUntilUs, s.RemembersUntilUs()))*time.Microsecond,
+		s.recordings.NeededUntil()) //mutant:recording-keeps-log
 }
 
 // End returns the entry that ends the meeting.

@@ -68,7 +68,7 @@ func denialsOf(override *logpb.Override) *signalpb.GrantsChange {
 	proto.Merge(denials, override.Superseded.GetDenials())
 	proto.Merge(denials, override.Change)
 	denials.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
-		if value.Interface() == true {
+		if gives := field.Name() != "hidden"; value.Interface() == gives {
 			denials.ProtoReflect().Clear(field)
 		}
 		return true

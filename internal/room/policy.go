@@ -8,6 +8,9 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
+// NewPolicy describes, for TooNew, the parts of a policy that a worker of the previous release would ignore.
+const NewPolicy = "message_webhooks, empty_timeout and arrival_timeout can be set"
+
 func (d decision) admit(admit *signalpb.Admit) *signalpb.Error {
 	if refusal := needs(d.grants.GetModerate(), "moderate"); refusal != nil {
 		return refusal
@@ -33,6 +36,9 @@ func CheckPolicy(policy *signalpb.Policy) *signalpb.Error {
 	if seconds, most := policy.GetEmptyTimeout(), uint32(MaxEmptyTimeout/time.Second); seconds > most {
 		return refuse(signalpb.Error_CODE_LIMIT, "empty_timeout is %d seconds, over the limit of %d", seconds, most)
 	}
+	if seconds, most := policy.GetArrivalTimeout(), uint32(MaxEmptyTimeout/time.Second); seconds > most {
+		return refuse(signalpb.Error_CODE_LIMIT, "arrival_timeout is %d seconds, over the limit of %d", seconds, most)
+	}
 	return nil
 }
 
@@ -40,8 +46,8 @@ func (d decision) setPolicy(change *signalpb.Policy) *signalpb.Error {
 	if refusal := cmp.Or(needs(d.grants.GetModerate(), "moderate"), CheckPolicy(change)); refusal != nil {
 		return refusal
 	}
-	if change.EmptyTimeout != nil && d.Version() < savingVersion {
-		return EmptyTimeoutTooNew()
+	if (cmp.Or(change.EmptyTimeout, change.ArrivalTimeout) != nil || change.MessageWebhooks != nil) && d.Version() < savingVersion {
+		return TooNew(NewPolicy)
 	}
 	d.entry.Event.Kind = &signalpb.Event_Policy{Policy: changedPolicy(d.Policy(), change)}
 	return nil

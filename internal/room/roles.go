@@ -49,6 +49,7 @@ func mayHave(g *signalpb.Grants, track *signalpb.Track) bool {
 func changed(g *signalpb.Grants, change *signalpb.GrantsChange) *signalpb.Grants {
 	next := &signalpb.Grants{}
 	proto.Merge(next, g)
+	next.Hidden = *cmp.Or(change.Hidden, &next.Hidden)
 	next.Publish = *cmp.Or(change.Publish, &next.Publish) && !next.Hidden
 	next.Subscribe = *cmp.Or(change.Subscribe, &next.Subscribe)
 	next.Moderate = *cmp.Or(change.Moderate, &next.Moderate)
@@ -60,6 +61,9 @@ func changed(g *signalpb.Grants, change *signalpb.GrantsChange) *signalpb.Grants
 }
 
 func (d decision) setGrants(change *signalpb.GrantsChange) *signalpb.Error {
+	if m := d.changesVisibility(change); m != nil {
+		return d.showOrHide(m, change)
+	}
 	id, refusal := d.subject(change.GetParticipant())
 	if refusal = cmp.Or(needs(d.grants.GetModerate(), "moderate"), refusal, d.notHidden(id)); refusal != nil {
 		return refusal
@@ -73,7 +77,7 @@ func (d decision) setGrants(change *signalpb.GrantsChange) *signalpb.Error {
 // notHidden refuses a change whose event would tell everybody of a hidden participant.
 func (s *State) notHidden(id uint32) *signalpb.Error {
 	if Hidden(s.members[id].GetParticipant()) {
-		return refuse(signalpb.Error_CODE_INVALID, "a hidden participant's grants and attributes cannot change")
+		return refuse(signalpb.Error_CODE_INVALID, "a hidden participant's grants and attributes cannot change, unless she is shown with hidden set to false")
 	}
 	return nil
 }
@@ -99,13 +103,26 @@ func (s *State) grant(m *logpb.Member, grants *signalpb.Grants, override *logpb.
 	}
 }
 
-// Owed returns the entries that mute or end the tracks which their publishers may no longer send.
+// Owed returns the entries that mute or end the tracks which their publishers may no longer send, and those of owedToRecordings, owedByReceivers and owedByMovers.
 // The owner adds them after a takeover, since its predecessor may have failed before it added OwedAfter's.
-func (s *State) Owed() []*logpb.Entry { return s.owed(maps.Keys(s.tracks)) }
+func (s *State) Owed() []*logpb.Entry {
+	return slices.Concat(s.owed(maps.Keys(s.tracks)), s.owedToRecordings(), s.owedByReceivers(),
+		s.owedByMovers()) //mutant:finish-moves
+}
 
 // OwedAfter is Owed for what an event that has just been added can have changed.
 func (s *State) OwedAfter(event *signalpb.Event) []*logpb.Entry {
-	return s.owed(slices.Values(s.tracksOf[cmp.Or(event.GetGranted().GetParticipant(), event.GetPublished().GetParticipant())]))
+	if event.GetEnded() != nil || event.GetRecording() != nil { //mutant:enforce-recordings
+		return s.owedToRecordings()
+	}
+	if event.GetMoveResult() != nil {
+		return s.owedByMovers()
+	}
+	entries := s.owed(slices.Values(s.tracksOf[cmp.Or(event.GetGranted().GetParticipant(), event.GetPublished().GetParticipant())]))
+	if event.GetLeft() != nil && !event.GetLeft().Hidden || event.GetGranted() != nil { //mutant:receivers-follow
+		entries = append(entries, s.owedByReceivers()...)
+	}
+	return entries
 }
 
 func (s *State) owed(tracks iter.Seq[uint32]) []*logpb.Entry {

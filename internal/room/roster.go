@@ -38,7 +38,7 @@ func (r *encodedRoster) note(event *signalpb.Event) {
 		return
 	}
 	switch kind := event.Kind.(type) {
-	case *signalpb.Event_Subscribed, *signalpb.Event_Message, *signalpb.Event_Rejected:
+	case *signalpb.Event_Subscribed, *signalpb.Event_SlotsGrown, *signalpb.Event_Message, *signalpb.Event_Rejected:
 	case *signalpb.Event_Joined:
 		if !Hidden(kind.Joined) {
 			r.put(kind.Joined.Id, kind.Joined, &signalpb.Roster{Participants: []*signalpb.Participant{kind.Joined}})

@@ -66,5 +66,7 @@ func carriedRulings(departed *logpb.Former, token *logpb.Credentials, attributes
 // inherit gives a member that has just joined what the admin API decided about its attributes in earlier sessions.
 func inherit(m *logpb.Member, departed *logpb.Former) {
 	rulings, imposed := carriedRulings(departed, m.Credentials, m.Participant.Attributes)
+	// Somebody who was moved here may have set a key that the admin API had freed.
+	maps.DeleteFunc(imposed, func(key, value string) bool { return value == "" && m.Participant.Attributes[key] != "" })
 	m.Rulings, m.AdminKeys = rulings, adminKeys(m, imposed, true)
 }

@@ -87,19 +87,14 @@ func (s *State) trackSaved(entry *logpb.Entry) {
 }
 
 // EmptyTimeout returns how long the meeting may stand empty, and since when, on the room's clock, that counts.
-// It returns 0 if the default holds, as it does until somebody has come.
+// It returns 0 if the default holds.
 func (s *State) EmptyTimeout() (timeout, since time.Duration) {
 	if s.visitedUs == 0 { //mutant:empty-timeout
-		return 0, 0
+		return time.Duration(s.Policy().GetArrivalTimeout()) * time.Second, s.Started()
 	}
 	timeout = min(time.Duration(s.Policy().GetEmptyTimeout())*time.Second, MaxEmptyTimeout)
 	if s.LapsePlaces() != nil { // Those whom a new era put out have their usual time to come back.
 		timeout = max(timeout, joining.JoinMemory)
 	}
 	return timeout, time.Duration(s.visitedUs) * time.Microsecond
-}
-
-// EmptyTimeoutTooNew is the refusal of an empty timeout that a worker of the previous release would ignore.
-func EmptyTimeoutTooNew() *signalpb.Error {
-	return refuse(signalpb.Error_CODE_INVALID, "empty_timeout can be set only after 'lantern upgrade finish'")
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/internal/room/joining"
+	"github.com/lanternwork/lantern/internal/room/recording"
 	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -43,6 +44,7 @@ type State struct {
 	budgetUntilUs int64
 	commands      commandMemory
 	tenures       tenures
+	recordings    recording.List
 	// These three are as in logpb.State.
 	saved     *logpb.Saved
 	visitedUs int64
@@ -72,8 +74,8 @@ func Restore(from *logpb.State) *State {
 		position: from.Position, settings: from.Settings, lastID: from.LastId,
 		metadata: from.Metadata, notified: from.Notified, webhooksLost: from.WebhooksLost, keepsLosses: from.KeepsLosses,
 		budgetUntilUs: from.BudgetUntilUs,
-		tenures:       from.Tenures,
-		saved:         from.Saved, visitedUs: from.VisitedUs, temporary: from.Temporary,
+		tenures:       from.Tenures, recordings: slices.Clone(from.Recordings),
+		saved: from.Saved, visitedUs: from.VisitedUs, temporary: from.Temporary,
 		boundary: boundary{from.BoundaryAt, from.BoundaryUs},
 		custody:  restoreCustody(from), predecessors: from.Predecessors,
 		commands: commandMemory{byID: map[uint64]*logpb.Command{}, repeatableUntilUs: from.RepeatableUntilUs},
@@ -114,7 +116,7 @@ func (s *State) Snapshot() *logpb.State {
 		BoundaryAt: s.boundary.position, BoundaryUs: s.boundary.timeUs,
 		Saved: s.saved, VisitedUs: s.visitedUs, Temporary: s.temporary,
 		History: s.custody.history, Unvouched: s.custody.unvouched, Breaks: s.custody.breaks, Predecessors: s.predecessors,
-		BudgetUntilUs: s.budgetUntilUs, Tenures: s.tenures, Members: s.Members(), Tracks: s.Tracks(),
+		BudgetUntilUs: s.budgetUntilUs, Tenures: s.tenures, Members: s.Members(), Tracks: s.Tracks(), Recordings: s.recordings,
 	}
 	s.Meetings.SaveTo(snapshot)
 	s.Entrance.SaveTo(snapshot)
@@ -135,7 +137,7 @@ func (s *State) Roster() *signalpb.Roster {
 
 // RosterHead is Roster without the participants and tracks.
 func (s *State) RosterHead() *signalpb.Roster {
-	return &signalpb.Roster{Position: s.position, Life: uint64(s.MeetingID()), Metadata: s.metadata, Policy: s.Policy()}
+	return &signalpb.Roster{Position: s.position, Life: uint64(s.MeetingID()), Metadata: s.metadata, Policy: s.Policy(), Recordings: s.recordings.Announced()}
 }
 
 // Position is that of the last record applied.

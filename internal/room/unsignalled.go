@@ -1,6 +1,11 @@
 package room
 
 import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lanternwork/lantern/internal/media/speaker"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -15,6 +20,9 @@ const ProblemAttribute = "lantern.problem"
 // Unsignalled reports whether a participant's client can be told nothing after its first Route.
 func Unsignalled(m *logpb.Member) bool { return m.GetCredentials().GetTransport().GetUnsignalled() }
 
+// Tethered reports whether a participant's DTLS ends in a gateway, so that she cannot stay without that one.
+func Tethered(m *logpb.Member) bool { return m.GetCredentials().GetTransport().GetGatewayDtls() }
+
 // MayPublish reports whether grants allow sending from a source.
 func MayPublish(g *signalpb.Grants, source signalpb.Source) bool { return mayUnmute(g, source) == nil }
 
@@ -25,7 +33,7 @@ func (s *State) checkStandardClient(t *signalpb.Transport) *signalpb.Error {
 		return refuse(signalpb.Error_CODE_INVALID, "a transport has 0, 1 or %d talker slots", speaker.TalkerSlots)
 	case len(identity) > MaxIdentity:
 		return refuse(signalpb.Error_CODE_INVALID, "%v", tooLong("the identity to be shown", len(identity), MaxIdentity))
-	case s.Version() < standardClientsVersion && (t.Unsignalled || t.DtlsPassive || t.TalkerSlots != nil || t.View != nil): //mutant:standard-clients
+	case s.Version() < standardClientsVersion && (t.Unsignalled || t.GatewayDtls || t.DtlsPassive || t.TalkerSlots != nil || t.View != nil): //mutant:standard-clients
 		return refuse(signalpb.Error_CODE_INVALID, "WHIP and WHEP need the cluster's upgrade to be finished")
 	}
 	return nil
@@ -35,9 +43,66 @@ func (s *State) checkStandardClient(t *signalpb.Transport) *signalpb.Error {
 // video, since its own client cannot be told. It returns nil if there is nothing to add.
 func (s *State) ReportProblem(id uint32, problem string) *logpb.Entry {
 	m, values := s.members[id], map[string]string{ProblemAttribute: problem}
-	if !Unsignalled(m) || m.Participant.Attributes[ProblemAttribute] == problem || checkAttributes(merged(m.Participant.Attributes, values)) != nil {
+	if !Unsignalled(m) || m.Participant.Attributes[ProblemAttribute] == problem || CheckAttributes(merged(m.Participant.Attributes, values)) != nil {
 		return nil
 	}
 	// As the participant's own doing it ends with her stay. What the admin API sets would carry over to the next.
 	return &logpb.Entry{Event: &signalpb.Event{Actor: id, Kind: &signalpb.Event_Attributes{Attributes: &signalpb.Attributes{Participant: id, Values: values}}}}
+}
+
+// extend adds to a transport's numbering, since a standard client numbers a kind of media only when it first offers some.
+// What has a number keeps it, so no packet that is on its way changes its meaning.
+func (d decision) extend(more *signalpb.Transport) *signalpb.Error {
+	if !Tethered(d.actor) {
+		return refuse(signalpb.Error_CODE_INVALID, "only a transport whose DTLS ends in a gateway can be extended")
+	}
+	transport := proto.CloneOf(d.actor.Credentials.Transport)
+	offered := numbering(more)
+	for i, number := range numbering(transport) {
+		*number = cmp.Or(*number, *offered[i])
+	}
+	refusal := d.reconnect(transport)
+	if refusal == nil {
+		d.entry.Event.GetReconnected().Extended = true
+	}
+	return refusal
+}
+
+func numbering(t *signalpb.Transport) []*uint32 {
+	return []*uint32{
+		&t.OpusPayloadType, &t.RedPayloadType, &t.Vp8PayloadType, &t.Vp8RtxPayloadType, &t.H264PayloadType, &t.H264RtxPayloadType,
+		&t.MidExtension, &t.RidExtension, &t.RepairedRidExtension, &t.AudioLevelExtension, &t.TransportSequenceExtension, &t.OrientationExtension,
+	}
+}
+
+// mayReceive reports whether a participant may subscribe, as far as that depends on the one whom she receives for.
+func (s *State) mayReceive(m *logpb.Member) bool {
+	principal := m.GetCredentials().GetTransport().GetReceivesFor()
+	return principal == 0 || !Tethered(m) || !Hidden(m.Participant) || s.members[principal].GetCredentials().GetGrants().GetSubscribe()
+}
+
+// owedByReceivers returns the entries that make second connections follow their participants' departures and
+// grants. Their gateways do that too, but a removal must hold even if the gateway is frozen.
+func (s *State) owedByReceivers() (entries []*logpb.Entry) {
+	if s.hidden == 0 {
+		return nil
+	}
+	var barred []uint32
+	for id, m := range s.members {
+		if !s.mayReceive(m) {
+			barred = append(barred, id)
+		}
+	}
+	slices.Sort(barred)
+	for _, id := range barred {
+		m := s.members[id]
+		if s.members[m.Credentials.Transport.ReceivesFor] == nil {
+			entries = append(entries, s.Dismiss(id, signalpb.Leave_REASON_LEFT))
+			continue
+		}
+		for _, sub := range m.Subscriptions {
+			entries = append(entries, &logpb.Entry{Event: &signalpb.Event{Actor: id, Kind: &signalpb.Event_Subscribed{Subscribed: &signalpb.Subscription{Slot: sub.Slot}}}})
+		}
+	}
+	return entries
 }

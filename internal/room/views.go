@@ -42,7 +42,7 @@ func (s *State) FollowViews(viewers []uint32, talking Talking) []*logpb.Entry {
 			q := question{t.View.Identity, shownIn(m, slot), t.Vp8PayloadType != 0, t.H264PayloadType != 0, slot < t.VideoSlots}
 			track, known := answers[q]
 			if !known {
-				track = s.choose(t, slot, q.shown, videos, talking).GetId()
+				track = s.choose(m, slot, q.shown, videos, talking).GetId()
 				answers[q] = track
 			}
 			if track != q.shown {
@@ -64,7 +64,8 @@ func shownIn(m *logpb.Member, slot uint32) uint32 {
 }
 
 // choose returns the best track for a viewer's slot, or nil.
-func (s *State) choose(t *signalpb.Transport, slot, shown uint32, candidates []*signalpb.Track, talking Talking) *signalpb.Track {
+func (s *State) choose(m *logpb.Member, slot, shown uint32, candidates []*signalpb.Track, talking Talking) *signalpb.Track {
+	t := m.Credentials.Transport
 	if t.View.Identity != "" {
 		candidates = nil
 		for _, id := range s.tracksOf[s.byIdentity[t.View.Identity]] {
@@ -75,7 +76,7 @@ func (s *State) choose(t *signalpb.Transport, slot, shown uint32, candidates []*
 	var best *signalpb.Track
 	var bestRank []int64
 	for _, track := range candidates {
-		if payloadType, _ := media.PayloadTypes(t, track.Codec); payloadType == 0 || !fits(t, slot, track) {
+		if payloadType, _ := media.PayloadTypes(t, track.Codec); payloadType == 0 || !fits(m, slot, track) || !media.Readable(t, track) {
 			continue
 		}
 		talked := talking[track.Participant]

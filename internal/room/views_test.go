@@ -25,6 +25,7 @@ func joinWith(s *State, identity string, change func(*signalpb.Transport)) (uint
 func TestStandardClientsWaitForTheUpgrade(t *testing.T) {
 	for i, change := range []func(*signalpb.Transport){
 		func(t *signalpb.Transport) { t.Unsignalled = true },
+		func(t *signalpb.Transport) { t.GatewayDtls = true },
 		func(t *signalpb.Transport) { t.DtlsPassive = true },
 		func(t *signalpb.Transport) { t.TalkerSlots = new(uint32(0)) },
 		func(t *signalpb.Transport) { t.View = &signalpb.View{} },

@@ -32,3 +32,12 @@ func expand(batch []byte, space *[]byte) ([]byte, error) {
 	*space = expanded
 	return expanded, nil
 }
+
+// expandedSize returns how long expand's result is, or anything if the batch is damaged.
+func expandedSize(batch []byte) int {
+	if len(batch) == 0 || batch[0] != compressedFormat {
+		return len(batch)
+	}
+	size, _ := s2.DecodedLen(batch[1:])
+	return size
+}

@@ -78,12 +78,12 @@ type Header struct {
 	Floor uint64
 	// Founded says that the era began on empty disks. Only a batch with a cluster version keeps it.
 	Founded bool
-	// Shard is the shard's position among Shards. Both are 0 until that is known, and once it has been taken out of the list.
+	// Shard is the shard's position among Shards. Both are 0 until that is known, while it is pending, and once it has been taken out of the list.
 	Shard, Shards uint32
 	// ListVersion is that of the list of shards, or 0 if the shard has none. The list itself is kept encoded.
 	ListVersion uint64
 	list        string
-	// Seal is set while the list is being changed, when the shard makes no rooms. It names the attempt.
+	// Seal is set while a new series of lists is begun, when the shard makes no rooms. It names the attempt.
 	Seal uint64
 	// Draining lists the workers that an operator is draining.
 	Draining []Drain
@@ -112,6 +112,14 @@ func (h *Header) Upgrade() { h.version = version.Current }
 
 // Place returns the shard's place among the cluster's shards, which is zero if it has none.
 func (h Header) Place() shardlist.Place { return shardlist.Place{Shard: h.Shard, Shards: h.Shards} }
+
+// Layout returns how the names are divided among the shards.
+func (h Header) Layout() shardlist.Layout {
+	if h.ListVersion == 0 {
+		return shardlist.Even(int(h.Shards))
+	}
+	return shardlist.LayoutOf(h.List())
+}
 
 // List returns the list of shards, or nil.
 func (h Header) List() *logpb.ShardList {
@@ -200,30 +208,33 @@ func appendString[S string | []byte](b []byte, s S) []byte {
 
 // reader takes a batch apart. After its first error it returns zeros.
 type reader struct {
-	rest []byte
-	err  error
+	data []byte
+	// at is an index, since moving a slice on would cost a write barrier for each number.
+	at  int
+	err error
 }
 
 func (r *reader) number() uint64 {
-	n, size := binary.Uvarint(r.rest)
+	n, size := binary.Uvarint(r.data[r.at:])
 	if size <= 0 {
 		r.fail()
 		return 0
 	}
-	r.rest = r.rest[size:]
+	r.at += size
 	return n
 }
 
 // bytes returns a part of the batch, not a copy.
 func (r *reader) bytes() []byte {
 	size := r.number()
-	if size > uint64(len(r.rest)) {
+	if size > uint64(r.left()) {
 		r.fail()
 		return nil
 	}
-	b := r.rest[:size]
-	r.rest = r.rest[size:]
-	return b
+	r.at += int(size)
+	return r.data[r.at-int(size) : r.at]
 }
 
-func (r *reader) fail() { r.rest, r.err = nil, errDamaged }
+func (r *reader) left() int { return len(r.data) - r.at }
+
+func (r *reader) fail() { r.at, r.err = len(r.data), errDamaged }

@@ -30,8 +30,8 @@ func TestAHeadersBytes(t *testing.T) {
 		if got := string(c.appendTo(nil, plainFormat)); got != c.stored {
 			t.Errorf("%s is written as %q", name, got)
 		}
-		r := &reader{rest: []byte(c.stored)}
-		if got, _, err := readHeader(r); err != nil || len(r.rest) > 0 || !reflect.DeepEqual(got, c.Header) {
+		r := &reader{data: []byte(c.stored)}
+		if got, _, err := readHeader(r); err != nil || r.left() > 0 || !reflect.DeepEqual(got, c.Header) {
 			t.Errorf("%s is read as %+v: %v", name, got, err)
 		}
 	}
@@ -42,7 +42,7 @@ func TestAHeadersBytes(t *testing.T) {
 			Era: math.MaxUint32, Time: now, Floor: math.MaxUint64, Shard: math.MaxUint32, Shards: math.MaxUint32, Refused: now - refusalMemory + 1,
 		},
 	} {
-		if got, _, err := readHeader(&reader{rest: []byte(stored)}); err != nil || !reflect.DeepEqual(got, want) {
+		if got, _, err := readHeader(&reader{data: []byte(stored)}); err != nil || !reflect.DeepEqual(got, want) {
 			t.Errorf("%q is read as %+v: %v", stored, got, err)
 		}
 	}
@@ -58,7 +58,7 @@ func TestTheBytesOfARoomsTraits(t *testing.T) {
 		"\x81\x80\x80\x80\x10" + "\x02" + "\x03": {Participants: 1, Version: 2, Expected: 3, Ended: true},
 		"\xff\xff\xff\xff\x0f" + "\x00" + "\x00": {Participants: math.MaxUint32},
 	} {
-		if written, read := string(traits.appendTo(nil)), readTraits(&reader{rest: []byte(stored)}); written != stored || read != traits {
+		if written, read := string(traits.appendTo(nil)), readTraits(&reader{data: []byte(stored)}); written != stored || read != traits {
 			t.Errorf("%+v is written as %q, and read as %+v", traits, written, read)
 		}
 	}

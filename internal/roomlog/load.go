@@ -4,15 +4,24 @@ import (
 	"cmp"
 	"hash/maphash"
 	"maps"
+	"math"
 	"slices"
 	"sync"
+
+	"github.com/lanternwork/lantern/internal/prefetch"
 )
 
 // Applying a record mostly waits for memory, since each is for another room than the last. Rooms do not depend on each
-// other, so a load divides them among several tables that work side by side, and joins those at the end. See journal/store-load.md.
+// other, so a load divides them among several tables that work side by side, and joins those at the end. Each table takes
+// a round of many batches room by room, so that a room is fetched from memory once for several records. See journal/store-load.md.
 
-// roundSize is how many bytes of stored batches are applied together.
-const roundSize = 4 << 20
+const (
+	// A round has the bytes of this share of the rooms so far, and at least roundSize. It takes up to four times that in memory.
+	roundShare = 8
+	roundSize  = 8 << 20
+	// readAhead is how many operations are on their way from memory.
+	readAhead = 8
+)
 
 // Load returns what Apply would make of a new table, and the time of each batch, using some number of cores.
 // next returns one batch after another, and then nil. Each must be good until the next call.
@@ -23,10 +32,14 @@ func Load(next func() ([]byte, error), cores int) (_ *Table, times []int64, _ er
 	}
 	var applying, reading round
 	for {
+		size := 0
+		for _, p := range l.parts {
+			size += p.size
+		}
 		var applied error
 		var background sync.WaitGroup
 		background.Go(func() { applied = l.apply(applying) })
-		read := reading.fill(next)
+		read := reading.fill(next, max(size/roundShare, roundSize))
 		if background.Wait(); applied != nil || read != nil {
 			return nil, nil, cmp.Or(applied, read)
 		}
@@ -50,7 +63,17 @@ type part struct {
 	*Table
 	// changed has those of the present round.
 	changed []placedChange
+	// sorted is space for its operations.
+	sorted []placedOperation
 }
+
+// placedOperation is where an operation is in a round. All of one room's have the same group.
+type placedOperation struct {
+	offset       uint32
+	batch, group uint16
+}
+
+const groups = 1 << 12
 
 // placedChange is a change with its batch's place in the round, and its operation's in that batch.
 type placedChange struct {
@@ -66,18 +89,20 @@ type loadedBatch struct {
 	header        Header
 	format        uint64
 	operations    []byte
-	// offsets has the places of each part's operations.
-	offsets [][]int
+	// chunked says that some of them use the chunked write.
+	chunked bool
+	// shares has each part's operations.
+	shares [][]placedOperation
 }
 
-func (r *round) fill(next func() ([]byte, error)) error {
+func (r *round) fill(next func() ([]byte, error), limit int) error {
 	*r = (*r)[:0]
-	for size := 0; size < roundSize; {
+	for size := 0; size < limit && len(*r) <= math.MaxUint16; {
 		batch, err := next()
 		if batch == nil {
 			return err
 		}
-		*r, size = slices.Grow(*r, 1)[:len(*r)+1], size+max(len(batch), minCompressed)
+		*r, size = slices.Grow(*r, 1)[:len(*r)+1], size+max(expandedSize(batch), minCompressed)
 		last := &(*r)[len(*r)-1]
 		last.stored = append(last.stored[:0], batch...)
 	}
@@ -87,7 +112,7 @@ func (r *round) fill(next func() ([]byte, error)) error {
 func (l *loader) apply(batches round) error {
 	err := l.onEachCore(func(core int) (err error) {
 		for i := core; i < len(batches) && err == nil; i += len(l.parts) {
-			err = l.divide(&batches[i])
+			err = l.divide(&batches[i], uint16(i))
 		}
 		return err
 	})
@@ -122,31 +147,34 @@ func (l *loader) onEachCore(work func(core int) error) error {
 }
 
 // divide expands a batch, and finds each part's operations in it.
-func (l *loader) divide(b *loadedBatch) error {
+func (l *loader) divide(b *loadedBatch, place uint16) error {
 	expanded, err := expand(b.stored, &b.space)
 	if err != nil {
 		return err
 	}
-	r := &reader{rest: expanded}
+	r := &reader{data: expanded}
 	if b.header, b.format, err = readHeader(r); err != nil {
 		return err
 	}
-	b.operations, b.offsets = r.rest, slices.Grow(b.offsets[:0], len(l.parts))[:len(l.parts)]
-	for i := range b.offsets {
-		b.offsets[i] = b.offsets[i][:0]
+	b.operations, b.shares = expanded[r.at:], slices.Grow(b.shares[:0], len(l.parts))[:len(l.parts)]
+	for i := range b.shares {
+		b.shares[i] = b.shares[i][:0]
 	}
-	for o := (operation{}); len(r.rest) > 0; {
-		offset, takers := len(b.operations)-len(r.rest), b.offsets
-		switch err := o.read(r); {
-		case err != nil:
+	b.chunked = false
+	for o := (operation{}); r.left() > 0; {
+		offset := len(b.operations) - r.left()
+		if err := o.read(r); err != nil {
 			return err
-		case o.kind == opPage:
+		}
+		b.chunked = b.chunked || o.kind == opPiece || o.kind&opChunked != 0
+		hash, takers := maphash.Bytes(l.seed, o.name), b.shares
+		if o.kind == opPage {
 			takers = takers[:1]
-		case o.kind != opPiece: // A piece does not say which room it is for.
-			takers = takers[maphash.Bytes(l.seed, o.name)%uint64(len(takers)):][:1]
+		} else if o.kind != opPiece { // A piece does not say which room it is for.
+			takers = takers[uint32(hash>>32)%uint32(len(takers)):][:1]
 		}
 		for i := range takers {
-			takers[i] = append(takers[i], offset)
+			takers[i] = append(takers[i], placedOperation{uint32(offset), place, uint16(hash % groups)})
 		}
 	}
 	return nil
@@ -154,18 +182,68 @@ func (l *loader) divide(b *loadedBatch) error {
 
 func (p *part) applyShare(batches round, share int) error {
 	p.changed = p.changed[:0]
+	for rest := batches; len(rest) > 0; {
+		run, order := rest.independent(), rest[0].shares[share]
+		if run > 1 {
+			order = p.sort(rest[:run], share)
+		}
+		p.begin(rest[0].header, rest[0].format)
+		if err := p.applyInOrder(batches, order); err != nil {
+			return err
+		}
+		rest = rest[run:]
+	}
+	return nil
+}
+
+// independent returns how many of the first batches may be applied room by room, or 1. Rooms share only the era and the chunked write.
+func (r round) independent() int {
+	for i := range r {
+		if r[i].chunked || r[i].header.Era != r[0].header.Era {
+			return max(i, 1)
+		}
+	}
+	return len(r)
+}
+
+// sort is a counting sort by group, which keeps each room's operations in their order.
+func (p *part) sort(batches round, share int) []placedOperation {
+	var next [groups]int32
+	for i := range batches {
+		for _, at := range batches[i].shares[share] {
+			next[at.group]++
+		}
+	}
+	var total int32
+	for group, count := range next {
+		next[group], total = total, total+count
+	}
+	p.sorted = slices.Grow(p.sorted[:0], int(total))[:total]
+	for i := range batches {
+		for _, at := range batches[i].shares[share] {
+			p.sorted[next[at.group]] = at
+			next[at.group]++
+		}
+	}
+	return p.sorted
+}
+
+func (p *part) applyInOrder(batches round, order []placedOperation) error {
 	var o operation
-	for i, b := range batches {
-		p.begin(b.header, b.format)
-		for _, offset := range b.offsets[share] {
-			_ = o.read(&reader{rest: b.operations[offset:]}) // divide has read it before.
-			change, err := p.apply(&o)
-			if err != nil {
-				return err
-			}
-			if change != nil {
-				p.changed = append(p.changed, placedChange{change, i, offset})
-			}
+	for i, at := range order {
+		ahead := order[min(i+readAhead, len(order)-1)]
+		soon := batches[ahead.batch].operations[ahead.offset:]
+		prefetch.Slice(soon[:min(len(soon), 128)])
+
+		b := &batches[at.batch]
+		_ = o.read(&reader{data: b.operations[at.offset:]}) // divide has read it before.
+		p.header.Time = b.header.Time
+		change, err := p.apply(&o)
+		if err != nil {
+			return err
+		}
+		if change != nil {
+			p.changed = append(p.changed, placedChange{change, int(at.batch), int(at.offset)})
 		}
 	}
 	return nil

@@ -47,7 +47,7 @@ type pageRooms []byte
 
 func (p pageRooms) all() iter.Seq[SavedRoom] {
 	return func(yield func(SavedRoom) bool) {
-		for r := (reader{rest: p}); len(r.rest) > 0; {
+		for r := (reader{data: p}); r.left() > 0; {
 			if room := (SavedRoom{r.bytes(), r.number(), r.bytes()}); r.err != nil || !yield(room) {
 				return
 			}

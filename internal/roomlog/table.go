@@ -109,13 +109,13 @@ func (t *Table) Apply(batch []byte) error {
 	if err != nil {
 		return err
 	}
-	r := &reader{rest: batch}
+	r := &reader{data: batch}
 	header, format, err := readHeader(r)
 	if err != nil {
 		return err
 	}
 	t.begin(header, format)
-	for o := (operation{}); len(r.rest) > 0; {
+	for o := (operation{}); r.left() > 0; {
 		if err := o.read(r); err != nil {
 			return err
 		}

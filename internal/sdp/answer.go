@@ -1,6 +1,7 @@
 package sdp
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -11,7 +12,7 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// streamID names the one stream that all played sections are in, so that a player keeps them in step.
+// streamID names the one stream that played sections are in by default, so that a player keeps them in step.
 const streamID = "lantern"
 
 // Endpoint is the server's end of a transport.
@@ -26,7 +27,7 @@ type Endpoint struct {
 // Answer returns the answer of an ICE-lite server.
 func (o *Offer) Answer(at Endpoint) string {
 	answer := &pion.SessionDescription{
-		Origin:      pion.Origin{Username: "-", SessionID: 1, SessionVersion: 1, NetworkType: "IN", AddressType: "IP4", UnicastAddress: "0.0.0.0"},
+		Origin:      pion.Origin{Username: "-", SessionID: 1, SessionVersion: 1 + o.earlier, NetworkType: "IN", AddressType: "IP4", UnicastAddress: "0.0.0.0"},
 		SessionName: "-", TimeDescriptions: []pion.TimeDescription{{}},
 	}
 	var bundle []string
@@ -37,8 +38,9 @@ func (o *Offer) Answer(at Endpoint) string {
 		}
 		answer.WithMedia(m.WithValueAttribute("mid", s.MID))
 		if s.chosen == nil {
-			m.MediaName.Formats = s.name.Formats
-			continue
+			if m.MediaName.Formats = s.name.Formats; s.maxMessage == 0 {
+				continue
+			}
 		}
 		const discardPort = 9
 		m.MediaName.Port.Value = discardPort
@@ -46,10 +48,10 @@ func (o *Offer) Answer(at Endpoint) string {
 		if bundle = append(bundle, s.MID); len(bundle) == 1 {
 			at.writeCandidates(m)
 		}
-		if s.writeFormats(m); s.track != nil {
-			s.writePublished(m)
+		if s.Kind == Data {
+			add(m.WithValueAttribute("sctp-port", "5000"), "max-message-size", "%d", s.maxMessage)
 		} else {
-			s.writePlayed(m)
+			s.writeMedia(m)
 		}
 	}
 	if answer.WithPropertyAttribute("ice-lite"); o.bundled {
@@ -90,6 +92,19 @@ func (at Endpoint) writeCandidates(m *pion.MediaDescription) {
 	m.WithPropertyAttribute("end-of-candidates")
 }
 
+func (s *Section) writeMedia(m *pion.MediaDescription) {
+	s.writeFormats(m)
+	directions := map[[2]bool]string{{false, false}: "inactive", {true, false}: "sendonly", {false, true}: "recvonly", {true, true}: "sendrecv"}
+	// An offer of inactive has pion stop the section's receiver for good.
+	m.WithPropertyAttribute(directions[[2]bool{s.played, s.track != nil || s.offer.own && !s.played}])
+	if s.track != nil {
+		s.writePublished(m)
+	}
+	if s.played {
+		s.writePlayed(m)
+	}
+}
+
 func (s *Section) writeFormats(m *pion.MediaDescription) {
 	if s.attributes.has("rtcp-rsize") {
 		m.WithPropertyAttribute("rtcp-rsize")
@@ -99,7 +114,7 @@ func (s *Section) writeFormats(m *pion.MediaDescription) {
 		understood = []string{"nack", "nack pli", "ccm fir"}
 	}
 	for _, e := range s.extensions {
-		if add(m, "extmap", "%d %s", e.id, e.uri); e.uri == pion.TransportCCURI {
+		if add(m, "extmap", "%d%s %s", e.id, e.direction, e.uri); e.uri == pion.TransportCCURI {
 			understood = append(understood, "transport-cc")
 		}
 	}
@@ -129,14 +144,14 @@ func (s *Section) answerParameters(f format) string {
 		return f.parameters
 	case s.track == nil:
 		return "minptime=10;useinbandfec=1;stereo=1;sprop-stereo=1"
-	case s.track.Source == signalpb.Source_SOURCE_SCREEN_AUDIO || parameter(f.parameters, "sprop-stereo") == "1":
+	case s.Stereo || s.track.Source == signalpb.Source_SOURCE_SCREEN_AUDIO || parameter(f.parameters, "sprop-stereo") == "1":
 		return "minptime=10;useinbandfec=1;stereo=1"
 	}
 	return "minptime=10;useinbandfec=1"
 }
 
 func (s *Section) writePublished(m *pion.MediaDescription) {
-	if m.WithPropertyAttribute("recvonly"); len(s.track.Layers) > 1 {
+	if len(s.track.Layers) > 1 {
 		for _, layer := range s.track.Layers {
 			add(m, "rid", "%s recv", layer.Rid)
 		}
@@ -146,8 +161,7 @@ func (s *Section) writePublished(m *pion.MediaDescription) {
 }
 
 func (s *Section) writePlayed(m *pion.MediaDescription) {
-	m.WithPropertyAttribute("sendonly")
-	msid := fmt.Sprintf("%s %s%d", streamID, s.Kind, s.SSRC)
+	msid := cmp.Or(s.Stream, streamID) + " " + cmp.Or(s.Track, fmt.Sprintf("%s%d", s.Kind, s.SSRC))
 	m.WithValueAttribute("msid", msid)
 	ssrcs := []uint32{s.SSRC}
 	if slices.ContainsFunc(s.chosen, func(f format) bool { return f.rtx != 0 }) {
@@ -155,7 +169,7 @@ func (s *Section) writePlayed(m *pion.MediaDescription) {
 		add(m, "ssrc-group", "FID %d %d", s.SSRC, s.SSRC+1)
 	}
 	for _, ssrc := range ssrcs {
-		add(m, "ssrc", "%d cname:%s", ssrc, streamID)
+		add(m, "ssrc", "%d cname:%s", ssrc, cmp.Or(s.Stream, streamID))
 		add(m, "ssrc", "%d msid:%s", ssrc, msid)
 	}
 }

@@ -7,6 +7,7 @@
 package sdp
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
@@ -16,12 +17,13 @@ import (
 	"strings"
 
 	pion "github.com/pion/sdp/v3"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// maxSections is above a participant's slots and tracks together.
-const maxSections = 128
+// maxSections is above a participant's slots and tracks together, and maxAttributes twice what a browser has in one.
+const maxSections, maxAttributes = 128, 600
 
 // Offer is a client's offer of one bundled transport.
 type Offer struct {
@@ -32,6 +34,9 @@ type Offer struct {
 	// transport gathers the numbering of the sections that have been accepted.
 	transport                *signalpb.Transport
 	bundled, mixedExtensions bool
+	// earlier counts the descriptions before this one, and own marks one that the server offers.
+	earlier uint64
+	own     bool
 }
 
 // ParseOffer reads an offer, and checks that a worker could make a transport with its client.
@@ -50,14 +55,19 @@ func ParseOffer(text string) (*Offer, error) {
 	}
 	session := attributes(description.Attributes)
 	o := &Offer{transport: &signalpb.Transport{}, mixedExtensions: session.has("extmap-allow-mixed")}
-	_, o.bundled = session.after("group", "BUNDLE")
+	var bundle string
+	bundle, o.bundled = session.after("group", "BUNDLE")
 	var live []*Section
 	for _, m := range description.MediaDescriptions {
+		if len(session)+len(m.Attributes) > maxAttributes {
+			return nil, fmt.Errorf("a section of the offer has more than %d attributes", maxAttributes)
+		}
 		s := newSection(o, session, m)
 		if s.MID == "" || strings.ContainsAny(s.MID, " \t") || slices.ContainsFunc(o.Sections, func(other *Section) bool { return other.MID == s.MID }) {
 			return nil, errors.New("each section of the offer needs an a=mid of its own")
 		}
-		if o.Sections = append(o.Sections, s); s.Sends || s.Receives {
+		s.channels = s.Kind == Data && s.usable() && slices.Contains(strings.Fields(bundle), s.MID)
+		if o.Sections = append(o.Sections, s); s.Sends || s.Receives || s.channels {
 			live = append(live, s)
 		}
 	}
@@ -83,7 +93,7 @@ func checkBundle(session attributes, live []*Section) error {
 		if len(live) > 1 && !slices.Contains(strings.Fields(bundle), s.MID) {
 			return errors.New("all audio and video sections must be in one a=group:BUNDLE")
 		}
-		if !slices.Contains(s.name.Protos, "SAVPF") && !slices.Contains(s.name.Protos, "SAVP") {
+		if s.Kind != Data && !slices.Contains(s.name.Protos, "SAVPF") && !slices.Contains(s.name.Protos, "SAVP") {
 			return errors.New("media must be encrypted, as UDP/TLS/RTP/SAVPF")
 		}
 	}
@@ -102,12 +112,24 @@ func (o *Offer) readTransport(shared attributes) error {
 		return errors.New("the offer needs an a=fingerprint with sha-256")
 	case o.Ufrag == "" || shared.has("ice-lite"):
 		return errors.New("the client must be a full ICE agent, with an a=ice-ufrag")
-	case !shared.has("rtcp-mux") && !shared.has("rtcp-mux-only"):
+	case !shared.has("rtcp-mux") && !shared.has("rtcp-mux-only") && slices.ContainsFunc(o.Sections, func(s *Section) bool { return s.Sends || s.Receives }):
 		return errors.New("the offer needs a=rtcp-mux")
 	case setup != "actpass" && setup != "active" && setup != "passive":
 		return errors.New("a=setup must be actpass, active or passive")
 	}
 	o.transport.Fingerprint, o.transport.DtlsPassive = fingerprint, setup == "passive"
+	return nil
+}
+
+// Follow makes the offer the next of a session, whose numbering it must keep. Call it before any section is accepted.
+func (o *Offer) Follow(last *Offer) error {
+	if last == nil {
+		return nil
+	}
+	if !bytes.Equal(o.transport.Fingerprint, last.transport.Fingerprint) {
+		return errors.New("the client's certificate has changed")
+	}
+	o.transport, o.earlier = proto.CloneOf(last.transport), last.earlier+1
 	return nil
 }
 

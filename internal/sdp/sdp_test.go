@@ -100,6 +100,15 @@ func TestRealOffersAreRead(t *testing.T) {
 	}
 }
 
+// Firefox offers the RID extensions for sending only.
+func TestSimulcastIsTakenWithExtensionsOfOneDirection(t *testing.T) {
+	offer, tracks, err := accept(strings.TrimSpace(captured(t, "whip-firefox-153")) +
+		"\na=extmap:9/sendonly " + pion.SDESRTPStreamIDURI + "\na=rid:q send\na=rid:h send\na=simulcast:send q;h")
+	if err != nil || len(tracks[1].Layers) != 2 || !strings.Contains(offer.Answer(server), "a=extmap:9/recvonly ") {
+		t.Errorf("%v: %v", err, tracks)
+	}
+}
+
 func TestAnswers(t *testing.T) {
 	for _, name := range []string{"whip-ffmpeg-9.0.2", "whip-chromium-156", "whep-chromium-156", "whep-mediamtx-1.17.1"} {
 		offer, _, err := accept(captured(t, name))

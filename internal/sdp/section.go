@@ -20,6 +20,7 @@ type Kind string
 const (
 	Audio Kind = "audio"
 	Video Kind = "video"
+	Data  Kind = "application"
 )
 
 const orientationURI = "urn:3gpp:video-orientation"
@@ -32,26 +33,34 @@ type Section struct {
 	Sends, Receives bool
 	// SSRC is what the worker sends on a section that is played, with retransmissions one above it. Set it before the answer.
 	SSRC uint32
+	// Stream and Track name what is played there, and have defaults. A client keeps one stream's tracks in step.
+	Stream, Track string
+	// Stereo asks for two channels of the sound that is published.
+	Stereo bool
 
 	offer      *Offer
 	name       pion.MediaName
 	attributes attributes
+	// channels says that it offers data channels, within the bundle.
+	channels bool
 
-	// The rest is set once the section has been accepted. track is nil if it is played.
+	// The rest is set once the section has been accepted. track is nil unless it is published.
+	played     bool
+	maxMessage int
 	chosen     []format
 	extensions []extension
 	track      *signalpb.Track
 }
 
 type extension struct {
-	id  uint32
-	uri string
+	id             uint32
+	direction, uri string
 }
 
 func newSection(o *Offer, session attributes, m *pion.MediaDescription) *Section {
 	s := &Section{Kind: Kind(m.MediaName.Media), offer: o, name: m.MediaName, attributes: m.Attributes}
 	s.MID = s.attributes.first("mid")
-	if s.Kind != Audio && s.Kind != Video || m.MediaName.Port.Value == 0 && !s.attributes.has("bundle-only") {
+	if s.Kind != Audio && s.Kind != Video || !s.usable() {
 		return s
 	}
 	direction := pion.DirectionSendRecv
@@ -63,6 +72,39 @@ func newSection(o *Offer, session attributes, m *pion.MediaDescription) *Section
 	s.Sends = direction == pion.DirectionSendRecv || direction == pion.DirectionSendOnly
 	s.Receives = direction == pion.DirectionSendRecv || direction == pion.DirectionRecvOnly
 	return s
+}
+
+// usable reports that the client has not rejected or stopped the section.
+func (s *Section) usable() bool { return s.name.Port.Value != 0 || s.attributes.has("bundle-only") }
+
+// SentTrack returns the client's id of the track that it sends in the section, if it states one.
+func (s *Section) SentTrack() string {
+	for _, track := range s.attributes.each("msid") {
+		return track
+	}
+	return ""
+}
+
+// CarryData accepts a section of data channels (RFC 8841), whose messages to the server may have some size.
+func (s *Section) CarryData(maxMessage int) {
+	if s.channels {
+		s.maxMessage = maxMessage
+	}
+}
+
+// Reserve prepares for later offers. It keeps an audio or video section that is neither published nor played, if it could ever be used.
+func (s *Section) Reserve() {
+	if s.chosen == nil && s.usable() && (s.Kind == Audio || s.Kind == Video) {
+		_ = s.Play(Codecs()) // One that cannot be used is rejected.
+		s.played = false
+	}
+	// libwebrtc offers a new section only the extensions that earlier ones have negotiated.
+	if t := s.offer.transport; s.chosen != nil {
+		s.acceptSent(pion.AudioLevelURI, &t.AudioLevelExtension)
+		s.acceptSent(pion.SDESMidURI, &t.MidExtension)
+		s.acceptSent(pion.SDESRTPStreamIDURI, &t.RidExtension)
+		s.acceptSent(pion.SDESRepairRTPStreamIDURI, &t.RepairedRidExtension)
+	}
 }
 
 // Codecs returns all that a room carries.
@@ -79,11 +121,11 @@ func (s *Section) Publish(source signalpb.Source, codecs []signalpb.Codec) (*sig
 	}
 	// The orientation is left out, since not every viewer can turn a picture. The sender then does.
 	t := s.offer.transport
-	s.acceptExtension(pion.AudioLevelURI, &t.AudioLevelExtension)
-	labelled := s.acceptExtension(pion.SDESMidURI, &t.MidExtension)
+	s.acceptSent(pion.AudioLevelURI, &t.AudioLevelExtension)
+	labelled := s.acceptSent(pion.SDESMidURI, &t.MidExtension)
 	layers := s.simulcast()
-	if labelled && layers != nil && s.acceptExtension(pion.SDESRTPStreamIDURI, &t.RidExtension) {
-		s.acceptExtension(pion.SDESRepairRTPStreamIDURI, &t.RepairedRidExtension)
+	if labelled && layers != nil && s.acceptSent(pion.SDESRTPStreamIDURI, &t.RidExtension) {
+		s.acceptSent(pion.SDESRepairRTPStreamIDURI, &t.RepairedRidExtension)
 	} else if layers = []*signalpb.Layer{s.onlyLayer()}; layers[0].Ssrc == 0 && !labelled {
 		return nil, fmt.Errorf("the %s section needs an a=ssrc, or the MID header extension", s.Kind)
 	}
@@ -95,6 +137,7 @@ func (s *Section) Publish(source signalpb.Source, codecs []signalpb.Codec) (*sig
 }
 
 // Play accepts the section as one of the client's slots, which may carry any of some codecs that the client has.
+// It may follow Publish.
 func (s *Section) Play(codecs []signalpb.Codec) error {
 	chosen, err := s.choose(codecs, false)
 	if err != nil {
@@ -105,6 +148,7 @@ func (s *Section) Play(codecs []signalpb.Codec) error {
 	if err := s.accept(chosen); err != nil {
 		return err
 	}
+	s.played = true
 	// Sound is repeated toward a listener who loses packets, if she can take that (RFC 2198).
 	t := s.offer.transport
 	for _, f := range s.formats() {
@@ -122,21 +166,36 @@ func (s *Section) accept(chosen []format) error {
 		if *payloadType != 0 && (*payloadType != f.payloadType || *rtx != f.rtx) {
 			return errors.New("a codec must have the same payload type in every section")
 		}
-		*payloadType, *rtx = f.payloadType, f.rtx
 	}
-	s.chosen = chosen
+	for _, f := range chosen {
+		payloadType, rtx := numbers(t, f.codec)
+		if *payloadType, *rtx = f.payloadType, f.rtx; !slices.Contains(s.chosen, f) {
+			s.chosen = append(s.chosen, f)
+		}
+	}
 	s.acceptExtension(pion.TransportCCURI, &t.TransportSequenceExtension)
 	return nil
 }
 
 // acceptExtension reports whether the section offers a header extension under the id that the transport has, or can take, for it.
 func (s *Section) acceptExtension(uri string, shared *uint32) bool {
+	return s.acceptDirected(uri, shared, "", "")
+}
+
+// acceptSent is acceptExtension for one that only the client need send.
+func (s *Section) acceptSent(uri string, shared *uint32) bool {
+	return s.acceptExtension(uri, shared) || s.acceptDirected(uri, shared, "/sendonly", "/recvonly")
+}
+
+func (s *Section) acceptDirected(uri string, shared *uint32, direction, opposite string) bool {
 	const highestID = 255
 	for label, rest := range s.attributes.each("extmap") {
-		// One that is limited to a direction, as in "2/recvonly", is no number.
+		// One that is limited to another direction, as in "2/recvonly", is no number.
 		offered, _, _ := strings.Cut(rest, " ")
-		if id := number(label); offered == uri && id != 0 && id <= highestID && cmp.Or(*shared, id) == id {
-			*shared, s.extensions = id, append(s.extensions, extension{id, uri})
+		if id := number(strings.TrimSuffix(label, direction)); offered == uri && id != 0 && id <= highestID && cmp.Or(*shared, id) == id {
+			if e := (extension{id, opposite, uri}); !slices.Contains(s.extensions, e) {
+				*shared, s.extensions = id, append(s.extensions, e)
+			}
 			return true
 		}
 	}

@@ -54,3 +54,15 @@ func TestAStoppingWorkerWaitsOutAnOutageOnlyForCalls(t *testing.T) {
 	expect(t, "the worker has exited", r.Owner().dead, true)
 	w.Verdict(t)
 }
+
+func TestOnlyThoseWithNeitherSignallingNorMediaCountAsAbsent(t *testing.T) {
+	t.Parallel()
+	w := New(1, nil)
+	r := w.Rooms[0]
+	w.Run(4 * second)
+	r.Clients[1].vanish()
+	leave(4*second, r.Clients[0])
+	if w.Run(3 * second); r.running().Absent() != 1 {
+		t.Errorf("%d count as absent", r.running().Absent())
+	}
+}

@@ -17,6 +17,9 @@ import (
 // Client is a participant's signalling. It checks what it is told against
 // the committed log, which a real one cannot see.
 type Client struct {
+	// slot is the one that it watches in.
+	slot uint32
+
 	process
 	w    *World
 	room *Room
@@ -258,7 +261,7 @@ func (c *Client) wish() {
 			c.submit(&signalpb.Change{Kind: &signalpb.Change_Publish{Publish: t.description()}})
 		}
 	}
-	subscribe := &signalpb.Change{Kind: &signalpb.Change_Subscribe{Subscribe: &signalpb.Subscription{Track: c.watches.tracks[1].id}}}
+	subscribe := &signalpb.Change{Kind: &signalpb.Change_Subscribe{Subscribe: &signalpb.Subscription{Slot: c.slot, Track: c.watches.tracks[1].id}}}
 	switch {
 	case c.watching != c.watches.tracks[1].id && !c.asking(func(m *signalpb.Change) bool { return m.GetSubscribe() != nil }):
 		c.submit(subscribe)

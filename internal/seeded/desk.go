@@ -36,7 +36,9 @@ type deskSession struct {
 
 	attached *signalpb.Attached
 	closed   *signalpb.Error
+	moved    *logpb.Pass
 	outcome  *signalpb.Event
+	assigned *clusterpb.SealedAssignment
 	detached bool
 	// events are without the data of large messages.
 	events   []*signalpb.Event
@@ -118,6 +120,8 @@ func (s *deskSession) handle(m *clusterpb.FromWorker) {
 		s.detached = true
 	case m.GetOutcome() != nil:
 		s.outcome = m.GetOutcome()
+	case m.GetAssignment() != nil:
+		s.assigned = m.GetAssignment()
 	case message.GetAttached() != nil:
 		s.attached = message.GetAttached()
 		s.position = max(s.position, s.attached.GetRoster().GetPosition())
@@ -130,7 +134,7 @@ func (s *deskSession) handle(m *clusterpb.FromWorker) {
 	case message.GetLossy() != nil:
 		s.lossy = append(s.lossy, message.GetLossy())
 	case message.GetClosed() != nil:
-		s.closed = message.GetClosed()
+		s.closed, s.moved = message.GetClosed(), m.GetPass()
 	case m.GetDelivery() != nil:
 		s.d.w.Require(m.GetDelivery().Position >= s.position, "P2", "a feed goes back from %d to %d", s.position, m.GetDelivery().Position)
 		if s.position = m.GetDelivery().Position; len(m.GetDelivery().Event) > 0 {
@@ -150,7 +154,7 @@ func (d *desk) open(create bool, first func(epoch uint64) *clusterpb.ToWorker) *
 		d.w.Require(d.w.Now < end, "P1", "no owner of %s answers", d.room)
 		if claim := d.claim(); claim != nil {
 			s := d.send(claim, first(claim.Epoch))
-			answered := func() bool { return s.attached != nil || s.closed != nil || s.outcome != nil }
+			answered := func() bool { return s.attached != nil || s.closed != nil || s.outcome != nil || s.assigned != nil }
 			if d.w.Until(func() bool { return answered() || s.detached || !s.link.open() }); answered() {
 				return s
 			}

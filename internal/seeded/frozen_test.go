@@ -92,3 +92,35 @@ func TestASuccessorLeavesTheBlocksAndSSRCsOfOneThatTheStoreMayHaveLost(t *testin
 		w.Require(r.Clients[0].transport == transport, "P6", "the crash cost a handshake")
 	}, "CAUSE_FAILED")
 }
+
+// After these restarts and drains, the log has no range of SSRCs left to give under the clients' keys.
+func TestADrainAfterRestartsOfMostStoreNodesNeedsNoHandshake(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ restarts, drains int }{{4, 3}, {1, 18}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			schedule(t, newestShortBlocks(), func(w *World, r *Room) {
+				transport := r.Clients[0].transport
+				for range c.restarts {
+					restoreDisks(w, r)
+					w.Run(5 * second)
+				}
+				for range c.drains {
+					old := r.Owner()
+					old.Drain()
+					w.Until(func() bool { return r.Owner() != old })
+					w.Run(2 * second)
+				}
+				// Each slot must now roll, into what is left of the last range that the log gave.
+				for i := 0; i < 2 && r.Clients[0].transport == transport && w.broken == ""; i++ {
+					rolls, check := w.Seen["rolls"], restoreDisks(w, r)
+					w.Run(30 * second)
+					check()
+					w.Require(w.Seen["rolls"] > rolls, "P7", "no slot has rolled")
+					r.Owner().Drain()
+					w.Run(3 * second)
+				}
+				w.Require(r.Clients[0].transport == transport, "P6", "a drain cost a handshake")
+			}, "CAUSE_DRAINED")
+		})
+	}
+}

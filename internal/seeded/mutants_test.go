@@ -28,6 +28,14 @@ type mutant struct {
 type edits = []mutate.Edit
 
 var mutants = []mutant{
+	// Added shards.
+	{"a saved room stays in its shard", TestRandomSchedulesOfAddedShards, "P1", edits{mutate.False("saved-stays")}},
+	{"an added shard needs a clearance", TestRandomSchedulesOfAddedShards, "P1|P3", edits{mutate.False("needs-clearance")}},
+	{"every earlier shard must clear a name", TestRandomSchedulesOfAddedShards, "P1|P3", edits{mutate.False("every-shard-clears")}},
+	{"a shard with another list clears nothing", TestRandomSchedulesOfAddedShards, "P1|P3", edits{mutate.Skip("same-list")}},
+	{"a name takes its epochs along", TestRandomSchedulesOfAddedShards, "P3", edits{mutate.Skip("cleared-floor")}},
+	{"a shard whose list is behind makes no room", TestAShardThatGoesBackToAnEarlierListMakesNoRoom, "P1", edits{mutate.False("list-behind")}},
+
 	// The log.
 	{"the store refuses an old epoch", TestAZombieThatNobodyCanTellCommitsNothing, "P1|P2", edits{mutate.True("held-epoch"), mutate.True("held-owner")}},
 	{"a repeated append is skipped", TestLeadersFallWithCommitsInFlight, "P1", edits{mutate.Zero("known-entries")}},
@@ -47,6 +55,7 @@ var mutants = []mutant{
 	{"a drain keeps them frozen", TestADrainHandsFrozenCeilingsOn, "P4", edits{mutate.False("import-frozen")}},
 	{"a drain's claim tells of its history", TestAnOwnerLearnsOfAHistoryFromItsSuccessor, "P4", edits{mutate.Skip("drain-history")}},
 	{"a new history skips ranges", TestADrainHandsFrozenCeilingsOn, "P4", edits{mutate.Value("skip-ranges", "min($1, $)")}},
+	{"a drain hands on the rest of its range", TestADrainAfterRestartsOfMostStoreNodesNeedsNoHandshake, "P6|P7", edits{mutate.False("import-range")}},
 	{"a successor rotates from before a skip", TestASuccessorLeavesTheBlocksAndSSRCsOfOneThatTheStoreMayHaveLost, "P4", edits{mutate.False("rotate-after-skip")}},
 	{"keys commit before the handshake ends", TestAnOwnerDiesBeforeItsKeysCommit, "P1", edits{mutate.Value("keys-commit", "func(f func()) { f() }")}},
 	{"a stream's name commits before it is reported on", TestAnOwnerDiesBeforeItLogsAStreamsName, "P6", edits{mutate.True("name-committed")}},
@@ -67,6 +76,13 @@ var mutants = []mutant{
 	{"the next meeting starts with the saved policy", TestSavedSettingsOutlastEveryFault, "expectation", edits{mutate.Skip("saved-policy")}},
 	{"what is set during a meeting is not saved", TestWhatIsSetOnceSomebodyHasComeIsForThatMeetingOnly, "expectation", edits{mutate.False("for-meeting")}},
 	{"nothing is saved until the upgrade is finished", TestNothingIsSavedUntilTheUpgradeIsFinished, "expectation", edits{mutate.False("saving-version")}},
+	{"nothing is recorded until the upgrade is finished", TestNothingIsRecordedUntilTheUpgradeIsFinished, "expectation", edits{mutate.False("recording-version")}},
+	{"a silent recorder is replaced", TestARecorderThatIsReplacedCanChangeNothing, "expectation", edits{mutate.False("silent-recorder")}},
+	{"a track that no recorder has is a hole", TestATrackThatTheRecorderHasNotAskedForIsAHole, "expectation", edits{mutate.True("recorder-lacks")}},
+	{"only its holder changes a recording", TestARecorderThatIsReplacedCanChangeNothing, "expectation", edits{mutate.False("recording-holder")}},
+	{"a recorder joins only for its own part", TestARecorderIsInTheRoomOnlyWhileEverybodyIsTold, "expectation", edits{mutate.False("stray-recorder")}},
+	{"a recorder is put out with its recording", TestARecorderIsInTheRoomOnlyWhileEverybodyIsTold, "expectation", edits{mutate.False("enforce-recordings")}},
+	{"a recording keeps its log until it is over", TestARecordingOutlastsItsMeetingUntilItIsOver, "expectation", edits{mutate.Zero("recording-keeps-log")}},
 	{"an empty meeting waits out its timeout", TestAMeetingWaitsOutABreakout, "expectation", edits{mutate.True("empty-timeout")}},
 	{"a new era keeps saved rooms", TestSavedSettingsOutlastEveryFault, "expectation", edits{mutate.False("era-keeps-saved")}},
 	{"a saved room's log knows when the last one went", TestACallFromAnEarlierMeetingLeavesTheSavedSettingsAlone, "expectation", edits{mutate.Zero("idle-since")}},
@@ -125,6 +141,7 @@ var mutants = []mutant{
 	{"a successor sends on silent streams", TestTakeoversThatAClientFollowsNeverRotate, "P5", edits{mutate.Statement("probe-silent", "$; return")}},
 	{"a slot rotates when its block runs out", TestAnOutageOutlastsEveryBlockAndTimeout, "P7", edits{mutate.Skip("rotate-spent")}},
 	{"each epoch has its own SSRCs", TestOwnerAfterOwnerRotatesUnloggedAndDies, "P4|P5", edits{mutate.True("epoch-ssrcs")}},
+	{"successors know of added slots", TestAddedSlotsKeepThePromises, "P5|P6", edits{mutate.Skip("log-added-slots")}},
 	{"a first ceiling binds once proposed", TestARotatedSlotsFirstCeilingCommitsUnheard, "P4|P5", edits{mutate.False("first-ceiling"), mutate.Zero("ceiling-never-falls")}},
 	{"a slot never goes back to an old SSRC", TestOwnerAfterOwnerRotatesUnloggedAndDies, "P5", edits{mutate.False("rotate-past")}},
 	{"retransmissions use RTX", TestTakeoversThatAClientFollowsNeverRotate, "P4", edits{mutate.Value("rtx-stream", "${media-stream}"), mutate.Value("rtx-index", "${nacked-index}"), mutate.False("index-once")}},
@@ -132,6 +149,7 @@ var mutants = []mutant{
 	{"a late Assign does not set the clock", TestAnAssignWaitsOutAStallWhileTheOldOwnerStillSends, "P5", edits{mutate.Zero("store-time")}},
 
 	// Standbys.
+	{"a nomination names the slots that have rolled", TestRolledSlotsReturnThroughTheStandbyWithNoGateway, "P6", edits{mutate.Skip("nominate-rolled")}},
 	{"a standby nominates after its claim", TestMediaReturnsThroughTheStandbyWithNoGateway, "P6", edits{mutate.Skip("nominate")}},
 	{"the epoch orders nominations", TestMediaReturnsThroughTheStandbyWithNoGateway, "P3|P6", edits{mutate.Zero("nomination-rank")}},
 	{"a lost nomination is repeated", TestANominationThatIsLostIsRepeated, "P6", edits{mutate.Skip("repeat-nomination")}},
@@ -139,7 +157,7 @@ var mutants = []mutant{
 	{"a late nomination brings no media", TestAStandbyThatStallsBeforeItsTakeoverSendsNoMedia, "P3", edits{mutate.True("late-takeover")}},
 	{"the answer to a late nomination brings none either", TestAStandbyThatStallsBeforeItsTakeoverSendsNoMedia, "P3", edits{mutate.True("answer-after-stall")}},
 	{"a late owner that has the store trusts the answer", TestSomebodyWhoOnlyListensHasMediaAtOnceFromALateOwner, "P6", edits{mutate.False("late-but-current")}},
-	{"the first flight shuts an old owner out of the talker slots", TestTheFirstFlightShutsAnOldOwnerOutOfTheTalkerSlots, "P5", edits{mutate.False("probe-talkers")}},
+	{"the first flight shuts an old owner out of the talker slots", TestTheFirstFlightShutsAnOldOwnerOutOfTheTalkerSlots, "P5", edits{mutate.Skip("probe-talkers")}},
 	{"a publisher who moves late is asked for a keyframe afresh", TestAPublisherWhoIsNominatedLateIsSeenAtOnce, "P6", edits{mutate.False("ask-on-arrival")}},
 	{"a client whose checks arrive has reached its worker", TestClientsWhoHearNothingDoNotHaveAFreshWorkerFailed, "P6", edits{mutate.True("checks-arrive")}},
 	{"clients are told of each new standby", TestAStandbyIsReplaced, "P6", edits{mutate.False("tell-standby")}},

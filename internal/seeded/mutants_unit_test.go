@@ -15,6 +15,7 @@ var unitMutants = []struct {
 	rule, pkg, test string
 	edits           edits
 }{
+	{"a node's own disk counts only if the store has the same entries", "store", "TestANodeKeepsNoRoomFromAHistoryThatWasLost", edits{mutate.True("head-start-term")}},
 	{"a partition's packets leave within its turn", "media/plane", "TestAPartitionsPacketsLeaveBeforeAnotherLoopCanTakeIt", edits{mutate.Skip("flush-before-release")}},
 	{"a partition has one turn at a time", "media/plane", "TestCamerasThatComeOnLateAreServedByAllCores", edits{mutate.Statement("one-turn-at-a-time", "first = true")}},
 	{"a partition is its owner's until it starts", "media/plane", "TestNoLoopTakesAPartitionThatItsOwnerStillHas", edits{mutate.Skip("owners-turn")}},
@@ -22,6 +23,10 @@ var unitMutants = []struct {
 	{"a stall empties the sockets", "media/plane", "TestNoCoreSendsAfterAStallUntilItHearsFromAClient", edits{mutate.Skip("stalled-socket")}},
 	{"a stall empties the inboxes", "media/plane", "TestNoCoreSendsAfterAStallUntilItHearsFromAClient", edits{mutate.Value("stalled-inbox", "part.closed")}},
 
+	{"an added slot without an SSRC gets no block", "media/index", "TestAddedSlotsThatFindNoSSRCSendNothing", edits{mutate.False("no-block-without-ssrc")}},
+	{"adding slots waits for the upgrade", "room", "TestAddedSlots", edits{mutate.False("added-slots-version")}},
+	{"a drain hands over what a pacer holds", "media", "TestADrainSkipsNothingThatAThinLinkStillAwaits", edits{mutate.False("give-backlog")}},
+	{"a slot that rolls at a crash waits for its client", "media", "TestSlotsThatRollAtACrashWaitForALateRoute", edits{mutate.Skip("roll-awaits-confirm")}},
 	{"an unsignalled client keeps its SSRCs", "media", "TestAnUnsignalledClientGetsOnlyTheSSRCsOfItsAnswerThroughTwentyCrashes", edits{mutate.Skip("fixed-ssrcs")}},
 	{"a slot that the answer lacks is not probed", "media", "TestAnUnsignalledClientGetsOnlyTheSSRCsOfItsAnswerThroughTwentyCrashes", edits{mutate.Skip("unused-slots")}},
 	{"a player that is out of reach is given up", "media", "TestAnUnsignalledViewerWhoHasMissedTooManyJumpsRotates", edits{mutate.True("stranded")}},
@@ -29,15 +34,39 @@ var unitMutants = []struct {
 	{"a report takes no index of a rotated control slot", "media", "TestAPlayersSenderReportsComeAloneAndNeverShareAnIndex", edits{mutate.Value("report-index", "s.unused")}},
 	{"standard clients wait for the upgrade", "room", "TestStandardClientsWaitForTheUpgrade", edits{mutate.False("standard-clients")}},
 
+	// DTLS that ends in a gateway.
+	{"a gateway's keys are logged once", "seeded", "TestAGatewaysKeysAreLoggedOnce", edits{mutate.Value("gateway-keys-once", "true")}},
+	{"only a tethered transport takes a gateway's keys", "seeded", "TestAGatewaysKeysAreLoggedOnce", edits{mutate.False("gateway-keys-only")}},
+	{"a second connection follows its participant", "seeded", "TestASecondConnectionFollowsItsParticipantWithoutItsGateway", edits{mutate.False("receivers-follow")}},
+	{"a slot that a client does not know is not probed", "media", "TestATetheredClientIsSentNothingOnIdleSlotsAfterACrash", edits{mutate.False("idle-slots-unknown")}},
+	{"a stay ends without the gateway that has its DTLS", "seeded", "TestATetheredStayEndsSoonAfterItsGateway", edits{mutate.False("tether")}},
+
+	// Moves to another room.
+	{"a moderator moves people only where her token says", "seeded", "TestAModeratorMovesPeopleOnlyWhereHerTokenSays", edits{mutate.False("move-targets")}},
+	{"a client that cannot follow is not moved", "seeded", "TestAMoveIsSafeToRepeat", edits{mutate.True("move-followers")}},
+	{"a resume gets the pass", "seeded", "TestAPassWaitsThroughHandoffsAndTheMeetingsEnd", edits{mutate.Skip("pass-at-resume")}},
+	{"a pass keeps the log", "seeded", "TestAPassWaitsThroughHandoffsAndTheMeetingsEnd", edits{mutate.Value("pass-keeps-log", "0")}},
+	{"an old pass undoes no decision", "seeded", "TestDecisionsGoAlongWithAMove", edits{mutate.False("pass-undoes-nothing")}},
+	{"a successor finishes a move", "room", "TestASuccessorOwesTheRestOfAMove", edits{mutate.Value("finish-moves", "nil")}},
+
+	// Witnesses.
+	{"the witnesses of a lost zone are pooled", "placement", "TestALostZoneIsConfirmedThoughItTakesWitnessesAlong", edits{mutate.Value("pooled-witnesses", "false")}},
+	{"all gateways are asked about a disputed worker", "placement", "TestWorkersThatMostGatewaysCannotReachAreFailedInTime", edits{mutate.False("inquiries")}},
+	{"a gateway without the store takes a larger sample", "gateway", "TestAGatewayInAMinorityIsNotMisledByItsSample", edits{mutate.Skip("roll-call")}},
+
 	// Relays.
 	{"a drain's successor waits for the relay", "media/plane", "TestADrainsSuccessorKeepsItsPacketsUntilARelayAnswers", edits{mutate.False("keep-for-relay")}},
 	{"only fresh media moves a relayed client", "media/plane", "TestACheckMovesARelayedClientOnlyUntilItHasSentMedia", edits{mutate.True("fresh-address")}},
 
 	// Resuming media.
 	{"only a client that can resend safely is asked", "media", "TestNothingIsFetchedFromAClientThatDoesNotResume", edits{mutate.Value("fetch-only-if-safe", "true")}},
+	{"video is asked for again only where that reuses no index", "media", "TestAPublisherThatWouldReuseAnIndexIsAskedForNoVideo", edits{mutate.Value("nack-only-if-safe", "true")}},
+	{"logged picture ids serve one crash", "media", "TestLoggedNumbersServeOnlyOneCrash", edits{mutate.True("mapping-serves-once")}},
 	{"only an open track is fetched", "media", "TestOnlyWhatWasAskedForIsTakenFromBeforeATakeover", edits{mutate.False("fetch-only-if-open")}},
 	{"nothing older than the request is taken", "media", "TestOnlyWhatWasAskedForIsTakenFromBeforeATakeover", edits{mutate.Value("fetch-span", "true")}},
 	{"only a resumed slot takes what is fetched", "media", "TestAClientThatDoesNotResumeIsSentNothingTwice", edits{mutate.False("fetched-only-if-resumed")}},
+	{"a slot plays no instant twice after a crash", "media", "TestAfterACrashAViewerReachesALateLayerAndIsShownNoInstantTwice", edits{mutate.False("entry-is-later")}},
+	{"no slot starts on what an earlier owner has shown", "media", "TestNoViewerStartsOnAKeyframeWhoseInstantACutOffOwnerHasShown", edits{mutate.Value("entry-is-news", "p.fetched")}},
 	{"a newcomer is not resumed", "media", "TestANewcomerIsSentNothingFromBeforeSheCame", edits{mutate.False("resume-only-if-entitled")}},
 	{"a mute ends what may be fetched", "room", "TestAMuteOrALostGrantEndsWhatMayBeResumed", edits{mutate.False("mute-shuts-fetch")}},
 	{"a lost grant ends what may be resumed", "room", "TestAMuteOrALostGrantEndsWhatMayBeResumed", edits{mutate.True("grant-ends-resuming")}},
@@ -54,8 +83,9 @@ func TestEachRuleIsNeededInItsPackage(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			// It is meant to fail.
-			out, _ := exec.Command("go", "test", "-count=1", "-vet=off", "-overlay", overlay, "-run=^"+m.test+"$", "../"+m.pkg).CombinedOutput()
+			test := exec.Command("go", "test", "-count=1", "-vet=off", "-run=^"+m.test+"$", "../"+m.pkg)
+			test.Env = append(test.Environ(), "GOFLAGS=-buildvcs=false -overlay="+overlay) // The test may build servers too.
+			out, _ := test.CombinedOutput()                                                // It is meant to fail.
 			if !strings.Contains(string(out), "--- FAIL: "+m.test) && !strings.Contains(string(out), "panic: ") {
 				t.Fatalf("%s should fail:\n%s", m.test, out)
 			}

@@ -34,6 +34,8 @@ type controlledICE struct {
 	highest uint32
 	// restartAt is when it gives up on a nomination, or 0.
 	restartAt time.Duration
+	// confirms has it take rolled SSRCs from a nomination, as the Go client does and no browser can.
+	confirms bool
 }
 
 type checkedPair struct {
@@ -103,7 +105,14 @@ func (a *controlledICE) receive(from netip.AddrPort, m *stun.Message) {
 	if t.c.w.Require(i >= 0, "P6", "a check to %s is not under its password", t.c.name); i < 0 {
 		return
 	}
-	t.send(from, orPanic(stun.Build(m, stun.BindingSuccess, stun.NewShortTermIntegrity(a.passwords[i]))).Raw)
+	answer := []stun.Setter{m, stun.BindingSuccess}
+	if rolled, found := m.Attributes.Get(ice.AttrSSRCs); found && a.confirms {
+		answer = append(answer, rolled)
+		for _, ssrc := range ice.ParseSSRCs(rolled.Value) {
+			t.told[ssrc] = true
+		}
+	}
+	t.send(from, orPanic(stun.Build(append(answer, stun.NewShortTermIntegrity(a.passwords[i]))...)).Raw)
 	if sw := t.c.w.sockets[from].of; sw.shards.Available(0) {
 		delete(sw.left, t) // It hears from the client afresh, and the store is about to revoke its claim.
 	}

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/internal/worker/owner"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -141,6 +142,16 @@ func TestSomebodyWhomARestoreLostStaysOut(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAStayThatARestoreLostReplacesNoPhoneBeforeTheUpgradeIsFinished(t *testing.T) {
+	knownbug.Expect(t, "her lost stay has replaced her phone")
+	atDesk(t, func(d *desk) {
+		d.foundAtPreviousVersion()
+		ada, _ := d.loseAReload()
+		d.arrive(d.asking("ada"))
+		expect(t, "her lost stay has replaced her phone", d.arrive(ada.again("ada")).attached != nil, false)
+	})
 }
 
 func TestSomebodyWhomARestoreLostIsToldWhy(t *testing.T) {

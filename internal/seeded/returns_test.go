@@ -123,6 +123,24 @@ func TestWorkersThatLoseOnlyTheStoreRefuseNothing(t *testing.T) {
 	}, "CAUSE_FAILED")
 }
 
+// When a zone's partition heals, its gateways may find the store a moment before its workers do.
+func TestAWorkerThatIsTheLastToFindTheStoreRefusesNothing(t *testing.T) {
+	schedule(t, index.DefaultSettings(), func(w *World, r *Room) {
+		const cut = owner.CutOffPatience + 3*second
+		for _, g := range w.Gateways {
+			g.Isolate(cut)
+		}
+		for _, sw := range w.Workers {
+			sw.Isolate(cut + second)
+		}
+		w.Run(cut + 400*ms)
+		refused := w.Seen["joins refused"]
+		visitor := r.Visit()
+		w.Run(2 * second)
+		w.Require(visitor.id != 0 && w.Seen["joins refused"] == refused, "P7", "%s was refused with a quorum", visitor.name)
+	})
+}
+
 func TestAWorkerThatStaysCutOffRefusesInTheEnd(t *testing.T) {
 	schedule(t, index.DefaultSettings(), func(w *World, _ *Room) {
 		for _, sw := range w.Workers {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/internal/worker/owner"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -159,5 +160,29 @@ func TestNothingIsSavedUntilTheUpgradeIsFinished(t *testing.T) {
 		d.w.Store.betweenLeaders(func() { d.w.Store.commitChange(func(b *roomlog.PendingBatch) { b.Header.Upgrade() }) })
 		d.makeLocked()
 		expect(t, "the saved rooms afterwards", d.w.Store.table.SavedCount(), 1)
+	})
+}
+
+func TestALockOutlastsAnEmptyRoomBeforeTheUpgradeIsFinished(t *testing.T) {
+	knownbug.Expect(t, "a stranger is in the locked room")
+	atDesk(t, func(d *desk) {
+		d.foundAtPreviousVersion()
+		d.makeLocked()
+		expect(t, "the lock holds at first", d.locksOut(), true)
+		d.host().ask(`leave {}`)
+		d.awaitNoLog()
+		expect(t, "a stranger is in the locked room", d.arrive(d.asking("eve")).attached != nil, false)
+	})
+}
+
+func TestAMeetingWaitsForItsFirstParticipantAsLongAsItsPolicySays(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.command(&clusterpb.Command{Create: true, Temporary: true, Change: changeOf(`policy {arrival_timeout: 100}`)})
+		made := d.w.Now
+		d.crash()
+		d.w.Run(made + 98*time.Second - d.w.Now)
+		expect(t, "it runs just before", d.meetingRuns(), true)
+		d.w.Run(4 * time.Second)
+		expect(t, "it runs just after", d.meetingRuns(), false)
 	})
 }

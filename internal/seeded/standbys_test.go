@@ -31,7 +31,7 @@ func (r *Room) requireMovedTo(sw *Worker) {
 	w := r.w
 	w.Require(r.Owner() == sw, "P6", "the room has gone to %s, and not to its standby", r.Owner().Name)
 	for _, c := range r.Clients {
-		moved := w.sockets[c.transport.target].of == sw && c.mark == r.Claim.Epoch
+		moved := w.sockets[c.transport.target].of == sw && uint32(c.mark) == uint32(r.Claim.Epoch) // Packets carry only that half.
 		w.Require(moved && w.Now-min(c.played[0], c.played[1]) < 100*ms, "P6", "%s has no media through the standby", c.name)
 	}
 }
@@ -44,6 +44,19 @@ func (r *Room) crashUnannounced() {
 	r.w.Run(400 * ms)
 	r.requireMovedTo(standby)
 	r.w.Run(4 * second)
+}
+
+// Every slot rolls at the first crash after most store nodes have restarted.
+func TestRolledSlotsReturnThroughTheStandbyWithNoGateway(t *testing.T) {
+	withStandbys(t, func(w *World, r *Room) {
+		w.Store.Depose(second)
+		w.Store.history++
+		w.Run(5 * second)
+		for _, c := range r.Clients {
+			c.transport.controlled.confirms = true
+		}
+		r.crashUnannounced()
+	}, "rolls", movesWithoutSignalling)
 }
 
 func TestMediaReturnsThroughTheStandbyWithNoGateway(t *testing.T) {
@@ -254,21 +267,28 @@ func TestEverybodyWithAStandbyReachesTheNewOwnerSoonBehindBusyGateways(t *testin
 
 // Its pairs are still good when it wakes, and it has yet to hear that the room has gone on to a third worker.
 func TestAStandbyThatStallsBeforeItsTakeoverSendsNoMedia(t *testing.T) {
-	withStandbys(t, func(w *World, r *Room) {
-		standby := r.Standby()
-		deliver := standby.shards.onMessage
-		standby.shards.onMessage = func(shard int, m *clusterpb.FromStore) {
-			if deliver(shard, m); m.GetAssign() != nil {
-				standby.shards.onMessage = deliver
-				standby.Isolate(4 * second)
-				standby.Pause(3 * second)
-			}
-		}
-		standby.hideFromWorkers(func() bool { return standby.shards.isolated })
-		r.Owner().Kill()
-		w.Run(5 * second)
-		w.Require(len(standby.left) > 0, "schedule", "nobody had moved on when it woke")
-	})
+	t.Parallel()
+	// Not every instant leads to a nomination that is answered late.
+	for _, wait := range []time.Duration{0, 14 * ms, 28 * ms} {
+		t.Run(wait.String(), func(t *testing.T) {
+			withStandbys(t, func(w *World, r *Room) {
+				w.Run(wait)
+				standby := r.Standby()
+				deliver := standby.shards.onMessage
+				standby.shards.onMessage = func(shard int, m *clusterpb.FromStore) {
+					if deliver(shard, m); m.GetAssign() != nil {
+						standby.shards.onMessage = deliver
+						standby.Isolate(4 * second)
+						standby.Pause(3 * second)
+					}
+				}
+				standby.hideFromWorkers(func() bool { return standby.shards.isolated })
+				r.Owner().Kill()
+				w.Run(5 * second)
+				w.Require(len(standby.left) > 0, "schedule", "nobody had moved on when it woke")
+			})
+		})
+	}
 }
 
 // She sends nothing by herself for seconds, so the answer to the nomination is all that the new owner hears of her.

@@ -293,7 +293,7 @@ func (c *simShards) Time(int) time.Duration           { return c.clock.At(c.stor
 func (*simShards) Count() int                         { return 1 }
 func (c *simShards) Upgraded(int) bool                { return c.clusterVersion >= room.Version }
 func (c *simShards) Version(int) uint32               { return max(c.clusterVersion, version.Previous) }
-func (c *simShards) For(string) int                   { return 0 }
+func (c *simShards) Chain(string) []int               { return []int{0} }
 func (c *simShards) Send(_ int, m *clusterpb.ToStore) { c.leader.Send(m) }
 func (c *simShards) Available(int) bool {
 	return c.leader != nil && c.store.w.Now-c.heardLeader < 750*ms

@@ -118,7 +118,7 @@ func newTransport(c *Client, counter uint64) *simTransport {
 	}
 	t.description = &signalpb.Transport{
 		Fingerprint: t.keys[:32], VideoSlots: 2, OpusPayloadType: opusType, Vp8PayloadType: vp8Type, Vp8RtxPayloadType: rtxType,
-		MidExtension: midID, AudioLevelExtension: levelID, TransportSequenceExtension: sequenceID,
+		MidExtension: midID, AudioLevelExtension: levelID, TransportSequenceExtension: sequenceID, ReportsFreezes: true,
 	}
 	t.seal = orPanic(srtp.CreateContext(t.keys[:16], t.keys[32:44], srtp.ProtectionProfileAeadAes128Gcm))
 	t.audit = newAudit(&t.keys)
@@ -144,11 +144,16 @@ func (t *simTransport) follow(route *signalpb.Route, seamless bool) {
 	}
 	moved := route.IceUfrag != old.GetIceUfrag()
 	if moved && (old != nil || route.Keyed) && (!route.Keyed || !t.keyed) {
-		c.w.Require(!t.keyed, "P1", "%s finished a handshake whose keys are not in the log", c.name)
+		if t.keyed {
+			logged := c.room.replay(uint64(len(c.room.records))).Member(c.id).GetSealedKeys() != nil
+			c.w.Require(logged, "P1", "%s finished a handshake whose keys are not in the log", c.name)
+			c.w.Require(false, "P6", "%s is asked for a new handshake", c.name)
+		}
 		c.reconnect()
 		return
 	}
-	for i, ssrc := range old.GetSsrcs() {
+	c.w.Require(len(route.Ssrcs) >= len(old.GetSsrcs()), "P5", "%s has lost slots", c.name)
+	for i, ssrc := range old.GetSsrcs()[:min(len(old.GetSsrcs()), len(route.Ssrcs))] {
 		c.w.Require(route.Ssrcs[i] >= ssrc, "P5", "slot %d of %s goes back from SSRC %d to %d", i, c.name, ssrc, route.Ssrcs[i])
 		if route.Ssrcs[i] > ssrc {
 			c.w.Seen["rolls"]++

@@ -7,8 +7,8 @@ import (
 	"strings"
 )
 
-// Place is a shard's position in the list, from 0, and the length of the list. Together they say which
-// names are the shard's. The zero Place is that of a store which is not in the list.
+// Place is a shard's position in the list, from 0, and the number of shards that have names.
+// The zero Place is that of a store which is pending, or not in the list.
 type Place struct {
 	Shard, Shards uint32
 }

@@ -4,8 +4,6 @@ package shardlist
 import (
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -16,11 +14,6 @@ const (
 	rememberedLists = 16
 )
 
-// Position returns which of count shards holds a room.
-func Position(room string, count int) int {
-	return int(xxhash.Sum64String(room) % uint64(count))
-}
-
 // Stores returns the ids of some shards' stores, in order.
 func Stores(shards []*logpb.ShardList_Shard) (stores []uint64) {
 	for _, shard := range shards {
@@ -29,9 +22,47 @@ func Stores(shards []*logpb.ShardList_Shard) (stores []uint64) {
 	return stores
 }
 
-// Next returns the list that follows another. Floor is the highest epoch that any of their shards has given out.
+// Next returns a list that begins a new series, in which any name may have another shard. Floor is the highest epoch
+// that the shards of either list have given out.
 func Next(list *logpb.ShardList, shards []*logpb.ShardList_Shard, floor uint64) *logpb.ShardList {
-	next := &logpb.ShardList{Version: list.GetVersion() + 1, Shards: shards, Earlier: list.GetEarlier(), Floor: max(floor, list.GetFloor())}
+	next := successor(list, shards)
+	next.Series, next.Floor = list.GetSeries()+1, max(floor, list.GetFloor())
+	return next
+}
+
+// Keeps reports whether some shards begin with all those of a list that have names.
+func Keeps(list *logpb.ShardList, shards []*logpb.ShardList_Shard) bool {
+	serving := Stores(Serving(list))
+	return len(shards) >= len(serving) && slices.Equal(Stores(shards[:len(serving)]), serving)
+}
+
+// Extend returns the next list of a series. The shards must be ones that Keeps accepts, and those without names are pending.
+func Extend(list *logpb.ShardList, shards []*logpb.ShardList_Shard) *logpb.ShardList {
+	next, layout := successor(list, shards), LayoutOf(list)
+	next.Added, next.Pending = uint32(len(shards)-layout.Base), uint32(len(shards)-layout.Count)
+	return next
+}
+
+// Activate returns the next list of a series, which gives the pending shards their names.
+func Activate(list *logpb.ShardList) *logpb.ShardList {
+	next := Extend(list, list.GetShards())
+	next.Pending = 0
+	return next
+}
+
+// Serving returns the shards that are not pending.
+func Serving(list *logpb.ShardList) []*logpb.ShardList_Shard {
+	return list.GetShards()[:len(list.GetShards())-int(list.GetPending())]
+}
+
+// Valid reports whether a list's numbers agree with each other. The other functions take only such a list.
+func Valid(list *logpb.ShardList) bool {
+	count := len(list.GetShards())
+	return count <= MaxShards && int(list.GetAdded()) < count && list.GetPending() <= list.GetAdded()
+}
+
+func successor(list *logpb.ShardList, shards []*logpb.ShardList_Shard) *logpb.ShardList {
+	next := &logpb.ShardList{Version: list.GetVersion() + 1, Shards: shards, Earlier: list.GetEarlier(), Floor: list.GetFloor(), Series: list.GetSeries()}
 	if stores := Stores(list.GetShards()); len(stores) > 0 && !slices.Equal(stores, Stores(shards)) {
 		next.Earlier = append([]*logpb.ShardList_Earlier{{Stores: stores}}, next.Earlier[:min(len(next.Earlier), rememberedLists-1)]...)
 	}

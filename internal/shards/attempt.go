@@ -24,7 +24,7 @@ func (r *route) mark(c *call) *clusterpb.ToStore {
 		return c.request
 	}
 	attempt := &clusterpb.Attempt{Sender: r.sender, Route: r.number, Term: r.term, ExpiresUs: r.clock() + c.lifetime.Microseconds()}
-	return &clusterpb.ToStore{Call: c.request.GetCall(), Kind: c.request.GetKind(), Attempt: attempt}
+	return &clusterpb.ToStore{Call: c.request.GetCall(), Kind: c.request.GetKind(), Clearance: c.request.GetClearance(), Attempt: attempt}
 }
 
 func changesSomething(m *clusterpb.ToStore) bool {

@@ -32,7 +32,7 @@ func (cs *calls) open(m *clusterpb.ToStore) *call {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	cs.last++
-	c := &call{request: &clusterpb.ToStore{Call: cs.last, Kind: m.GetKind()}, reply: make(chan *clusterpb.Reply, 1), lifetime: firstLifetime}
+	c := &call{request: &clusterpb.ToStore{Call: cs.last, Kind: m.GetKind(), Clearance: m.GetClearance()}, reply: make(chan *clusterpb.Reply, 1), lifetime: firstLifetime}
 	cs.waiting[cs.last] = c
 	if cs.leader != nil {
 		cs.leader.Send(cs.route.mark(c))

@@ -16,9 +16,11 @@ import (
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
-// A change of the list moves most names to other shards, so it first seals every shard, old or new, which works only
-// if that is empty. One commit in the first shard then decides the change. Before it the seals can be lifted, and
-// after it anybody who knows the new list may pass it on. So a command that is interrupted can always be repeated.
+// One commit in the first shard decides each list, and after it anybody who knows the list may pass it on. So a command
+// that is interrupted can always be repeated. Adding shards takes two lists, as growth.go says. Any other change of the
+// stores moves most names, so it first seals every shard, old or new, which works only if that is empty.
+
+var errOvertaken = errors.New("another command has changed the list meanwhile")
 
 // listed is a link to one shard, whatever list that has, with what the shard last said of itself.
 type listed struct {
@@ -29,7 +31,11 @@ type listed struct {
 // dialAlone links to a shard, with the credentials of a Config, and asks how it stands.
 func dialAlone(ctx context.Context, cfg Config, id storeid.ID, addresses []string) (*listed, error) {
 	l := &listed{set: Dial(ctx, Config{Shards: [][]string{addresses}, IDs: []storeid.ID{id}, TLS: cfg.TLS, Hello: cfg.Hello, alone: true})}
-	return l, l.call(ctx, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Inspect{Inspect: &clusterpb.Inspect{}}})
+	return l, l.inspect(ctx)
+}
+
+func (l *listed) inspect(ctx context.Context) error {
+	return l.call(ctx, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Inspect{Inspect: &clusterpb.Inspect{}}})
 }
 
 func (l *listed) listing() *logpb.ShardList_Shard { return l.set.shard(0).listing() }
@@ -62,7 +68,7 @@ type change struct {
 }
 
 // SetList makes the shards of a Config the cluster's, and returns the list. It needs admin credentials, and every
-// shard of both lists. If the list stays the same, it lifts the seals that an interrupted change has left.
+// shard of both lists that has names or is to get any. Given the shards that have names, it undoes an interrupted change.
 func SetList(ctx context.Context, cfg Config) (*logpb.ShardList, error) {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
@@ -73,7 +79,10 @@ func SetList(ctx context.Context, cfg Config) (*logpb.ShardList, error) {
 	if err := c.passOn(ctx, c.from, c.members()); err != nil {
 		return nil, fmt.Errorf("the last change is not complete: %w", err)
 	}
-	list, err := c.decide(ctx)
+	if shardlist.Keeps(c.from, listings(c.wanted)) {
+		return c.grow(ctx)
+	}
+	list, err := c.rehash(ctx)
 	if err != nil {
 		if stuck := c.unseal(ctx); stuck != nil {
 			return nil, fmt.Errorf("%w\nRooms may be refused until this command is repeated, with either list: %w", err, stuck)
@@ -112,7 +121,7 @@ func (c *change) dial(ctx context.Context, cfg Config) error {
 	if c.from == nil {
 		return errors.New("these shards have no list yet: they get one from the cluster's workers and gateways, once any upgrade has been finished")
 	}
-	for _, shard := range c.from.GetShards() {
+	for _, shard := range shardlist.Serving(c.from) {
 		if !slices.Contains(shardlist.Stores(listings(c.wanted)), shard.GetStore()) {
 			l, err := dialAlone(ctx, cfg, storeid.ID(shard.GetStore()), shard.GetAddresses())
 			if err != nil {
@@ -146,29 +155,29 @@ func (c *change) passOn(ctx context.Context, list *logpb.ShardList, to []*listed
 	return err
 }
 
-// decide returns the list that holds from now on.
-func (c *change) decide(ctx context.Context) (*logpb.ShardList, error) {
-	first, shards := c.wanted[0], listings(c.wanted)
-	if proto.Equal(&logpb.ShardList{Shards: shards}, &logpb.ShardList{Shards: c.from.GetShards()}) {
-		return c.from, c.unseal(ctx)
-	}
+// rehash decides a list of a new series.
+func (c *change) rehash(ctx context.Context) (*logpb.ShardList, error) {
 	var seal, floor uint64
-	if !shardlist.Is(c.from, shardlist.Stores(shards)) { // New addresses alone move no room.
-		for _, l := range c.involved {
-			if err := l.seal(ctx, &clusterpb.SealShard{Seal: seal}); err != nil {
-				return nil, err
-			}
-			seal, floor = cmp.Or(seal, l.state.GetSeal()), max(floor, l.state.GetFloor())
+	for _, l := range c.involved {
+		if err := l.seal(ctx, &clusterpb.SealShard{Seal: seal}); err != nil {
+			return nil, err
 		}
+		seal, floor = cmp.Or(seal, l.state.GetSeal()), max(floor, l.state.GetFloor())
 	}
-	next := shardlist.Next(c.from, shards, floor)
+	next := shardlist.Next(c.from, listings(c.wanted), floor)
+	return next, c.decide(ctx, next, seal)
+}
+
+// decide has the first shard commit the list that follows its own.
+func (c *change) decide(ctx context.Context, next *logpb.ShardList, seal uint64) error {
+	first := c.wanted[0]
 	if err := first.start(ctx, next, seal); err != nil {
-		return nil, err
+		return err
 	}
 	if !proto.Equal(first.state.GetList(), next) {
-		return nil, errors.New("another command has changed the list meanwhile")
+		return errOvertaken
 	}
-	return next, nil
+	return nil
 }
 
 // unseal lifts the seals that the shards have told of. It begins with the first shard, which can then no longer decide that change.

@@ -66,8 +66,9 @@ func (s *shard) untilDoubt() time.Duration { return s.promptFor() - (freshFor - 
 // While the leader is heard, the others need say nothing.
 func (s *shard) askWhileInDoubt(ctx context.Context) {
 	for wait, turn := doubtAfter, 0; ; {
+		s.overdue.Reset(wait)
 		select {
-		case <-time.After(wait):
+		case <-s.overdue.C:
 		case <-ctx.Done():
 			return
 		}
@@ -109,7 +110,7 @@ func (s *shard) outage() error {
 	if err := s.set.Refusal(); err != nil {
 		return err
 	}
-	if s.heardLeader.Load() == 0 && s.set.uptime() < startupWait {
+	if s.heardLeader.Load() == 0 && s.set.uptime()-s.made < startupWait {
 		return nil
 	}
 	switch health := s.health(); {

@@ -185,7 +185,7 @@ func TestARefusedSetHoldsNoLinkUntilItIsAccepted(t *testing.T) {
 }
 
 func TestAShardIsUsedOnceAllAgreeOrItKnowsTheLayout(t *testing.T) {
-	s := &Set{cfg: Config{Hello: &clusterpb.Hello{}}}
+	s := &Set{cfg: Config{Shards: make([][]string, 3), Hello: &clusterpb.Hello{}}}
 	s.shards.Store(&[]*shard{newShard(s, 0, 0, nil), newShard(s, 1, 0, nil), newShard(s, 2, 0, nil)})
 	l := &layout{set: s}
 	l.reset(func() {})

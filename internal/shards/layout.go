@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 
+	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/internal/link"
 	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/storeid"
@@ -27,8 +29,6 @@ type layout struct {
 	refusal atomic.Pointer[error]
 
 	mu sync.Mutex
-	// list is the newest that the process has taken for its own, or nil.
-	list *logpb.ShardList
 	// accepted has the shards that have accepted the process, with their last heartbeats. It is nil after an objection.
 	accepted map[*shard]*clusterpb.LeaderHeartbeat
 	hangUp   context.CancelFunc
@@ -41,12 +41,7 @@ func (l *layout) reset(hangUp context.CancelFunc) {
 	l.accepted, l.hangUp = map[*shard]*clusterpb.LeaderHeartbeat{}, hangUp
 }
 
-// version returns that of the process's list, or 0.
-func (l *layout) version() uint64 {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.list.GetVersion()
-}
+func (l *layout) list() *logpb.ShardList { return l.set.list.Load() }
 
 // hear takes the list that a shard has committed.
 func (l *layout) hear(from *shard, list *logpb.ShardList) {
@@ -55,15 +50,18 @@ func (l *layout) hear(from *shard, list *logpb.ShardList) {
 	own := l.set.stores()
 	// Only ids that are not known yet can make it both, and the shard that keeps silent may be one that was taken out.
 	is, was := shardlist.Is(list, own), shardlist.Was(list, own)
-	newer := list.GetVersion() > l.list.GetVersion() && (is || was)
-	from.hasOtherList.Store(!is && !newer)
+	newer := list.GetVersion() > l.list().GetVersion() && (is || was)
+	behind := list.GetVersion() < l.list().GetVersion() && list.GetSeries() == l.list().GetSeries() // It takes this process's list at once.
+	from.hasOtherList.Store(!is && !newer && !behind)
 	switch {
 	case newer:
-		if l.list = list; was {
+		if was {
 			l.set.adopt(list)
 		}
-	case is:
-	case l.agreed.Load(), list.GetVersion() < l.list.GetVersion(): // Calls in the other shards go on.
+		l.set.list.Store(list)
+		actor.Signal(l.set.adopted)
+	case is, behind:
+	case l.agreed.Load(), list.GetVersion() < l.list().GetVersion(): // Calls in the other shards go on.
 		slog.Warn("a shard has another list of shards, and is not used until that changes", "shard", from.index, "its_list", describeStores(shardlist.Stores(list.GetShards())))
 	default: // The links stay, since another shard may yet show a newer list, if this one has lost its disks.
 		l.refuseLocked(l.mismatch(list))
@@ -94,15 +92,15 @@ func (l *layout) accept(sh *shard, leader *link.Conn, beat *clusterpb.LeaderHear
 	switch own := l.set.stores(); {
 	case shardlist.Repeats(own):
 		l.hangUpLocked(fmt.Errorf("%w: --store names one store as several shards (%s): put all of a shard's nodes in one flag, with commas", ErrRefused, describeStores(own)))
-	case l.list != nil && !shardlist.Is(l.list, own): // A shard that had yet to answer is another store.
-		l.hangUpLocked(l.mismatch(l.list))
+	case l.list() != nil && !shardlist.Is(l.list(), own): // A shard that had yet to answer is another store.
+		l.hangUpLocked(l.mismatch(l.list()))
 	}
 	if l.accepted == nil || !slices.Contains(l.set.all(), sh) {
 		return false
 	}
-	agrees := !sh.hasOtherList.Load() && beat.GetListVersion() == l.list.GetVersion()
+	agrees := !sh.hasOtherList.Load() && beat.GetListVersion() == l.list().GetVersion()
 	if beat.GetListVersion() == 0 { // It has checked the place that the process gives it, unless that has a list to offer.
-		agrees = l.list == nil || !l.isServer() || beat.GetClusterVersion() < version.Current
+		agrees = l.list() == nil || !l.isServer() || beat.GetClusterVersion() < version.Current
 	}
 	if agrees {
 		l.accepted[sh] = beat
@@ -114,12 +112,12 @@ func (l *layout) accept(sh *shard, leader *link.Conn, beat *clusterpb.LeaderHear
 	if first != nil && sh.index == 0 {
 		l.offer(first, leader, beat)
 	} else {
-		l.offer(l.list, leader, beat)
+		l.offer(l.list(), leader, beat)
 	}
 	if !agrees || first != nil && !l.agreed.Load() {
 		return false
 	}
-	all := l.set.all()
+	all := l.set.all()[:l.set.Count()]
 	everywhere := !slices.ContainsFunc(all, func(other *shard) bool { return l.accepted[other] == nil })
 	if everywhere {
 		l.agreed.Store(true)
@@ -130,7 +128,7 @@ func (l *layout) accept(sh *shard, leader *link.Conn, beat *clusterpb.LeaderHear
 	}
 	// A shard that knows its place need not wait for the others, which may be down. But where there
 	// should be a list, only that shows whether a store which was founded for the place is the one that has it.
-	placed := int(beat.GetShards()) == len(all) && (l.list != nil || beat.GetClusterVersion() < version.Current)
+	placed := beat.GetListVersion() != 0 || int(beat.GetShards()) == len(all) && (l.list() != nil || beat.GetClusterVersion() < version.Current)
 	return everywhere || placed && l.refusal.Load() == nil
 }
 
@@ -149,7 +147,7 @@ func (l *layout) offer(list *logpb.ShardList, leader *link.Conn, beat *clusterpb
 
 // firstList returns the process's shards as a list, if none of them has one, and each has accepted it for the place that it gives them.
 func (l *layout) firstList() *logpb.ShardList {
-	if l.list != nil || !l.isServer() {
+	if l.list() != nil || !l.isServer() {
 		return nil
 	}
 	var shards []*logpb.ShardList_Shard
@@ -159,7 +157,7 @@ func (l *layout) firstList() *logpb.ShardList {
 		}
 		shards = append(shards, sh.listing())
 	}
-	return shardlist.Next(nil, shards, 0)
+	return &logpb.ShardList{Version: 1, Shards: shards, Series: rand.Uint64()}
 }
 
 // refuse closes the links to every shard.
@@ -187,5 +185,5 @@ func (l *layout) refuseLocked(why error) {
 func (s *Set) EverHad(id storeid.ID) bool {
 	s.layout.mu.Lock()
 	defer s.layout.mu.Unlock()
-	return slices.Contains(s.stores(), uint64(id)) || shardlist.EverHad(s.layout.list, uint64(id))
+	return slices.Contains(s.stores(), uint64(id)) || shardlist.EverHad(s.list.Load(), uint64(id))
 }

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/internal/link"
 	"github.com/lanternwork/lantern/internal/storeid"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -21,6 +22,8 @@ const (
 	askAfter      = 750 * time.Millisecond
 	lookEvery     = 500 * time.Millisecond
 	maxUnanswered = 2
+	// While the leader is heard, nothing waits for another node's link, so calmAskAfter takes the place of askAfter.
+	calmAskAfter = 2750 * time.Millisecond
 	// dialLimit is below TCP's second SYN retry, for the same reason.
 	dialLimit = 2 * time.Second
 	// answerGap spaces the answers to the leader's heartbeats, by which it counts the gateways.
@@ -32,7 +35,7 @@ const (
 	otherStoreRedial = 2 * time.Second
 )
 
-var errOutdated = errors.New("its build is too old for this one: upgrade the store first, as the runbook says")
+var errOutdated = errors.New("its build is too old for this one: upgrade the store first, as docs/upgrade.md says")
 
 var ask = &clusterpb.ToStore{Ask: true}
 
@@ -68,7 +71,7 @@ func (n *node) keep(ctx context.Context) {
 				old.Close()
 			}
 			go n.read(ctx, conn, said, false)
-			awaitQuiet(ctx, conn)
+			n.shard.awaitQuiet(ctx, conn)
 		} else if ctx.Err() == nil {
 			if n.shard.roster.dialled(n, false); errors.Is(err, errOtherStore) {
 				redial = otherStoreRedial
@@ -200,17 +203,17 @@ func (n *node) read(ctx context.Context, conn *link.Conn, said answer, tunnelled
 
 // awaitQuiet returns when a link has ended or stopped answering. It counts looks and
 // not time, since a process that was itself stopped has yet to read what came meanwhile.
-func awaitQuiet(ctx context.Context, conn *link.Conn) {
+func (s *shard) awaitQuiet(ctx context.Context, conn *link.Conn) {
 	for unanswered := 0; ; {
 		select {
 		case <-conn.Done():
 			return
 		case <-ctx.Done():
 			return
-		case <-time.After(lookEvery):
+		case <-time.After(actor.UntilNext(lookEvery)):
 		}
 		switch {
-		case conn.Quiet() < askAfter:
+		case conn.Quiet() < askAfter, unanswered == 0 && conn.Quiet() < calmAskAfter && s.untilDoubt() > 0:
 			unanswered = 0
 		case unanswered == maxUnanswered:
 			return

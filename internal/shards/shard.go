@@ -25,6 +25,8 @@ type shard struct {
 	set      *Set
 	index    int
 	identity *identity
+	// made is the Set's uptime when it learnt of the shard.
+	made time.Duration
 	// addresses are those that it was made with.
 	addresses []string
 	// hasOtherList says that the last list from this shard had other stores than the Set.
@@ -37,8 +39,10 @@ type shard struct {
 	// heardLeader is the Set's uptime at the leader's last heartbeat, or 0 before
 	// the first. heardUs is the shard's clock in the last one, used or not.
 	heardLeader, heardUs atomic.Int64
-	clock                Clock
-	clusterVersion       atomic.Uint32
+	// overdue is put off by each heartbeat, so that it wakes nobody while they come.
+	overdue        *time.Timer
+	clock          Clock
+	clusterVersion atomic.Uint32
 
 	// delivery orders the callbacks, and guards term.
 	delivery sync.Mutex
@@ -48,7 +52,8 @@ type shard struct {
 }
 
 func newShard(set *Set, index int, id storeid.ID, addresses []string) *shard {
-	s := &shard{set: set, index: index, addresses: addresses, identity: newIdentity(id, addresses), calls: calls{waiting: map[uint64]*call{}}}
+	s := &shard{set: set, index: index, made: set.uptime(), addresses: addresses, identity: newIdentity(id, addresses), calls: calls{waiting: map[uint64]*call{}}}
+	s.overdue = time.NewTimer(doubtAfter)
 	s.calls.route = route{sender: rand.Uint64(), clock: s.reckoning}
 	s.tunnel = tunnel{shard: s, offers: make(chan *node)}
 	for _, address := range addresses {
@@ -78,7 +83,7 @@ func (s *shard) hello() *clusterpb.Hello {
 		Store:        uint64(s.identity.get()),
 		UptimeMs:     uint64(s.set.uptime().Milliseconds()),
 		LayoutAgreed: s.set.layout.agreed.Load(),
-		ListVersion:  s.set.layout.version(),
+		ListVersion:  s.set.list.Load().GetVersion(),
 		Version:      version.Current,
 		TakesParts:   true,
 		Asks:         true,
@@ -140,6 +145,9 @@ func (s *shard) broadcast(m *clusterpb.ToStore) {
 // objected takes a node's refusal of the process. A process that every
 // shard has accepted has calls to lose, so it then takes the word of most nodes.
 func (s *shard) objected(address, reason string) {
+	if s.index >= s.set.Count() {
+		return // No call depends on a pending shard.
+	}
 	objections := 0
 	for _, n := range s.roster.given {
 		if n.objects.Load() {
@@ -190,6 +198,7 @@ func (s *shard) heartbeat(from *link.Conn, beat *clusterpb.LeaderHeartbeat) bool
 	s.clock.Observe(beat.GetTimeUs(), now)
 	s.clusterVersion.Store(beat.GetClusterVersion())
 	s.heardLeader.Store(int64(max(now, 1)))
+	s.overdue.Reset(doubtAfter)
 	s.tunnel.deposed.Store(nil)
 	if s.set.cfg.Hello.GetWorker() != nil {
 		from.Pace(max(MinWriteGap, time.Duration(beat.GetWriteGapUs())*time.Microsecond))

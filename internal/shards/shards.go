@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -14,11 +15,14 @@ import (
 	"github.com/lanternwork/lantern/internal/storeid"
 	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
 )
 
 const (
-	// startupWait is how long calls wait for the links of a new Set.
+	// startupWait is how long calls wait for the links to a shard that the Set has just learnt of.
 	startupWait = 2 * time.Second
+	// listWait is how long a question about a room waits for its shards to agree on the list. A process passes a list on at each heartbeat.
+	listWait = 2 * time.Second
 	// recheckEvery is how often a call to a slow shard looks whether it still has a quorum.
 	recheckEvery = 25 * time.Millisecond
 )
@@ -38,7 +42,7 @@ type Config struct {
 	// OnMessage gets the current leader's messages in order, except for LeaderHeartbeat
 	// and Reply, and any node's Ping. It may keep them.
 	OnMessage func(shard int, m *clusterpb.FromStore)
-	// OnList reports that the Set has taken a newer list of shards, so that Count and For have changed. The positions
+	// OnList reports that the Set has taken a list with other stores. The positions
 	// that it names now have another store, or none. Their old stores are heard no more, and their new ones not yet.
 	OnList func(replaced []int)
 
@@ -53,6 +57,8 @@ type Set struct {
 	// shards changes when the Set takes a newer list, which adopted then signals.
 	shards  atomic.Pointer[[]*shard]
 	adopted chan struct{}
+	// list is the newest that the process has taken for its own, or nil. Only layout changes it, and after shards.
+	list atomic.Pointer[logpb.ShardList]
 	// absent stands for any position that the list no longer has. It is never linked.
 	absent *shard
 	layout layout
@@ -92,11 +98,40 @@ func (s *Set) stores() (ids []uint64) {
 	return ids
 }
 
-// Count returns the number of shards. It changes with the list, and is shardlist.MaxShards at most.
-func (s *Set) Count() int { return len(s.all()) }
+// Count returns the number of shards, without those that are pending. It changes with the list, and is shardlist.MaxShards at most.
+func (s *Set) Count() int { return s.layoutOf(s.list.Load()).Count }
 
-// For returns the shard that holds a room.
-func (s *Set) For(room string) int { return shardlist.Position(room, s.Count()) }
+// layoutOf goes by the settings until there is a list.
+func (s *Set) layoutOf(list *logpb.ShardList) shardlist.Layout {
+	if list == nil {
+		return shardlist.Even(len(s.cfg.Shards))
+	}
+	return shardlist.LayoutOf(list)
+}
+
+// Chain returns the shards that may have a room, in rising order.
+func (s *Set) Chain(room string) []int { return s.layoutOf(s.list.Load()).Chain(room) }
+
+// For returns the shard that takes a name which none has. An earlier one of its Chain may still have it.
+func (s *Set) For(room string) int { return slices.Max(s.Chain(room)) }
+
+// Ask is Call for a Locate or a Read. It finds the shard that answers for the room, and returns that too. With an error it returns the one that is in the way.
+func (s *Set) Ask(ctx context.Context, m *clusterpb.ToStore) (_ *clusterpb.Reply, shard int, _ error) {
+	room := cmp.Or(m.GetLocate().GetRoom(), m.GetRead().GetRoom())
+	for range listWait / recheckEvery {
+		list := s.list.Load()
+		reply, answered, err := shardlist.Search(s.layoutOf(list).Chain(room), list.GetVersion(), func(shard int, c *clusterpb.Clearance) (*clusterpb.Reply, error) {
+			return s.Call(ctx, shard, &clusterpb.ToStore{Kind: m.GetKind(), Clearance: c})
+		})
+		if shard = answered; reply.GetFailure() != clusterpb.Reply_FAILURE_WRONG_SHARD {
+			return reply, shard, err
+		}
+		if pause(ctx, recheckEvery); ctx.Err() != nil {
+			return nil, shard, ctx.Err()
+		}
+	}
+	return nil, shard, ErrWrongShard
+}
 
 // Send queues m for a shard's leader, or drops it if there is none.
 func (s *Set) Send(shard int, m *clusterpb.ToStore) {
@@ -128,9 +163,6 @@ func (s *Set) Call(ctx context.Context, shard int, m *clusterpb.ToStore) (*clust
 	for {
 		select {
 		case reply := <-c.reply:
-			if reply.GetFailure() == clusterpb.Reply_FAILURE_WRONG_SHARD {
-				return nil, ErrWrongShard
-			}
 			return reply, nil
 		case <-ctx.Done():
 			return nil, ctx.Err()
@@ -169,14 +201,17 @@ func (s *Set) Available(shard int) bool { return s.Health(shard) >= Slow }
 // Prompt reports whether a shard's leader has shown lately that it commits.
 func (s *Set) Prompt(shard int) bool { return s.Health(shard) == Prompt }
 
+// InDoubt reports whether the next heartbeat of a shard's leader is overdue. Otherwise the shard stays Prompt for 300 ms at least.
+func (s *Set) InDoubt(shard int) bool { return s.shard(shard).untilDoubt() <= 0 }
+
 // Refusal returns why the store refuses this process's list of shards, or is not the store that it names, or nil.
 // A refused Set uses no shard, and asks again every few seconds.
 func (s *Set) Refusal() error {
 	if err := s.layout.refusal.Load(); err != nil {
 		return *err
 	}
-	for _, sh := range s.all() {
-		if err := sh.identity.refusal.Load(); err != nil {
+	for position := range s.Count() { // No call depends on a pending shard.
+		if err := s.shard(position).identity.refusal.Load(); err != nil {
 			return *err
 		}
 	}

@@ -12,7 +12,6 @@ import (
 	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/sim/check"
 	"github.com/lanternwork/lantern/internal/sim/load"
-	"github.com/lanternwork/lantern/internal/sim/scenario"
 	"github.com/lanternwork/lantern/internal/sim/share"
 )
 
@@ -41,7 +40,7 @@ func conduct(ctx context.Context, cfg Config, own *share.Share, report *Report) 
 	c.ctx, c.fail = context.WithCancelCause(ctx)
 	defer c.fail(nil)
 	var err error
-	if c.members, err = gather(ctx, cfg, own); err == nil {
+	if c.members, err = gather(c.ctx, cfg, own); err == nil {
 		err = c.run(own, report)
 	}
 	if err != nil {
@@ -51,13 +50,8 @@ func conduct(ctx context.Context, cfg Config, own *share.Share, report *Report) 
 }
 
 func (c *coordinator) run(own *share.Share, report *Report) error {
-	for _, fault := range c.Scenario.Faults {
-		if fault.Do == scenario.Lose {
-			c.members[fault.Host].dispensable = true
-		}
-	}
 	for _, m := range c.members {
-		go func() { _, err := call[share.Nothing](c.ctx, m, "Watch", share.Nothing{}); c.blame(m, err) }()
+		go c.watch(m)
 	}
 	unsettled, err := c.warmUp(own)
 	if err != nil {
@@ -79,8 +73,9 @@ func (c *coordinator) run(own *share.Share, report *Report) error {
 	return nil
 }
 
-// blame fails the run for a share's error, unless it is that of a host meant to be lost.
-func (c *coordinator) blame(m *member, err error) {
+// watch fails the run when a share fails, unless that is the silence of a host that is meant to be lost.
+func (c *coordinator) watch(m *member) {
+	_, err := call[share.Nothing](c.ctx, m, "Watch", share.Nothing{})
 	if excused := m.dispensable && isSilence(err); err != nil && !excused {
 		c.fail(err)
 	}
@@ -188,6 +183,7 @@ func (c *coordinator) judge(servers *cluster.Cluster, faults *injector, report *
 	}
 	var summary check.Summary
 	for i := range parts {
+		parts[i].PlayedOn(i)
 		summary.Merge(&parts[i])
 	}
 	report.fill(summary.Report(c.Scenario, timeline), usages, c.Scenario.Duration)
@@ -205,7 +201,7 @@ func (c *coordinator) dismiss(ctx context.Context, status int) {
 		if m != nil {
 			told.Go(func() {
 				_, _ = call[share.Nothing](ctx, m, "End", status) // One that does not hear it fails by itself.
-				_ = m.client.Close()
+				m.hangUp()
 			})
 		}
 	}

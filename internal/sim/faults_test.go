@@ -5,9 +5,12 @@
 package sim_test
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -21,6 +24,7 @@ import (
 	"github.com/lanternwork/lantern/internal/sim"
 	"github.com/lanternwork/lantern/internal/sim/check"
 	"github.com/lanternwork/lantern/internal/sim/scenario"
+	"github.com/lanternwork/lantern/internal/sim/share"
 	"github.com/lanternwork/lantern/internal/sim/standstill"
 )
 
@@ -123,15 +127,17 @@ func TestFaultsOfEverydayMeetingsShowInTheReport(t *testing.T) {
 	}
 }
 
-func TestFaultsOnSeveralHosts(t *testing.T) {
-	cfg := configure(t, "testdata/hosts.yaml")
-	cfg.Credentials, cfg.FirstPort = filepath.Join(t.TempDir(), "credentials"), 7000
+// spread gives a run one host for each of the roles, and returns them as --hosts spells them.
+func spread(t *testing.T, cfg *sim.Config, firstPort int, hostRoles ...string) (spelled []string) {
+	t.Helper()
+	cfg.Credentials, cfg.FirstPort = filepath.Join(t.TempDir(), "credentials"), firstPort
 	if err := credentials.Init(cfg.Credentials); err != nil {
 		t.Fatal(err)
 	}
-	for i, roles := range []string{"store+clients", "worker+gateway", "worker+clients"} {
+	for i, roles := range hostRoles {
 		// Linux answers on all of 127.0.0.0/8. The process id keeps two runs of this test apart.
-		host, err := sim.ParseHost(t.Context(), fmt.Sprintf("127.%d.%d.%d=%s", 1+os.Getpid()/256%250, os.Getpid()%256, i+1, roles))
+		spelled = append(spelled, fmt.Sprintf("127.%d.%d.%d=%s", 1+os.Getpid()/256%250, os.Getpid()%256, i+1, roles))
+		host, err := sim.ParseHost(t.Context(), spelled[i])
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -140,6 +146,49 @@ func TestFaultsOnSeveralHosts(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux has many loopback addresses")
 	}
+	return spelled
+}
+
+// cue calls a function when a line of progress has some text.
+type cue struct {
+	text string
+	then func()
+}
+
+func (c cue) Write(line []byte) (int, error) {
+	if strings.Contains(string(line), c.text) {
+		c.then()
+	}
+	return len(line), nil
+}
+
+func TestFaultsOfAHostThatIsStartedAgain(t *testing.T) {
+	t.Parallel()
+	const path = "testdata/reboot.yaml"
+	cfg := configure(t, path)
+	hosts, data := spread(t, &cfg, 7100, "clients+gateway+worker@a", "store"), t.TempDir()
+	power, cut := context.WithCancel(t.Context())
+	cfg.Progress = io.MultiWriter(cfg.Progress, cue{"may now be cut off", cut})
+	var host sync.WaitGroup
+	t.Cleanup(host.Wait)
+	host.Go(func() {
+		for _, life := range []context.Context{power, t.Context()} {
+			output, err := exec.CommandContext(life, cfg.Binary, "sim", path, "--servers", cfg.Servers, "--index", "1", "--data", data,
+				"--hosts", strings.Join(hosts, ","), "--first-port", "7100", "--credentials", cfg.Credentials).CombinedOutput()
+			t.Logf("the store's host ended with %v: %s", err, output)
+			share.Sleep(t.Context(), time.Second)
+		}
+	})
+	report := sim.Run(t.Context(), cfg)
+	if passed(t, report); report.LogsAudited != 4 || report.ChangesRefused == 0 {
+		t.Errorf("%d of 4 logs were read back, and %d changes were refused in the outage", report.LogsAudited, report.ChangesRefused)
+	}
+}
+
+func TestFaultsOnSeveralHosts(t *testing.T) {
+	t.Parallel()
+	cfg := configure(t, "testdata/hosts.yaml")
+	spread(t, &cfg, 7000, "store+clients", "worker+gateway", "worker+clients")
 	reports := make([]*sim.Report, len(cfg.Hosts))
 	var shares sync.WaitGroup
 	for cfg.Host = range cfg.Hosts {

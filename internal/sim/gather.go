@@ -25,18 +25,28 @@ var errGather = fmt.Errorf("waited for %v", gatherLimit)
 
 // member is the coordinator's line to one share.
 type member struct {
-	index  int
-	client *rpc.Client
+	index int
+	line  atomic.Pointer[rpc.Client]
 	// dispensable is set for a host that the scenario expects the operator to cut off, and lost while it is.
 	dispensable bool
 	lost        atomic.Bool
+	// rebooted delivers the line to a share that was started on the same host again.
+	rebooted chan *rpc.Client
 }
+
+func newMember(conn net.Conn) *member {
+	m := &member{rebooted: make(chan *rpc.Client, 1)}
+	m.line.Store(rpc.NewClient(conn))
+	return m
+}
+
+func (m *member) hangUp() { _ = m.line.Load().Close() }
 
 // call calls one of share.Share's methods.
 func call[Reply any](ctx context.Context, m *member, method string, argument any) (Reply, error) {
 	var reply, none Reply
 	select {
-	case done := <-m.client.Go("Share."+method, argument, &reply, nil).Done:
+	case done := <-m.line.Load().Go("Share."+method, argument, &reply, nil).Done:
 		if done.Error != nil && m.index > 0 {
 			return none, fmt.Errorf("host %d: %w", m.index, done.Error)
 		}
@@ -63,11 +73,12 @@ func (cfg Config) admin() (*credentials.Set, error) {
 }
 
 // gather waits for the other shares to call in. On an error, some members are nil.
+// Until ctx ends, it then hands any later call to the member whose place that is to take.
 func gather(ctx context.Context, cfg Config, own *share.Share) ([]*member, error) {
 	near, far := net.Pipe()
 	go serve(own, far)
 	members := make([]*member, max(len(cfg.Hosts), 1))
-	members[0] = &member{client: rpc.NewClient(near)}
+	members[0] = newMember(near)
 	if len(members) == 1 {
 		return members, nil
 	}
@@ -79,34 +90,59 @@ func gather(ctx context.Context, cfg Config, own *share.Share) ([]*member, error
 	if err != nil {
 		return members, err
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, gatherLimit, errGather)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	defer time.AfterFunc(gatherLimit, func() { cancel(errGather) }).Stop()
 	cfg.tell("waiting at %s for %d more hosts", listener.Addr(), len(members)-1)
-	for waiting := len(members) - 1; waiting > 0; {
-		conn, err := listener.Accept()
+	for range len(members) - 1 {
+		m, err := accept(ctx, cfg, listener)
 		if err != nil {
 			return members, fmt.Errorf("hosts %v have not called in: %w", missing(members), errors.Join(context.Cause(ctx), err))
 		}
-		m, id, err := greet(ctx, conn.(*tls.Conn))
-		switch {
-		case err != nil:
-			cfg.tell("turned away %s: %v", conn.RemoteAddr(), err)
-			_ = conn.Close()
-			continue
-		case id.Digest != cfg.digest():
-			err = fmt.Errorf("host %d was given another scenario, host list or first port", id.Host)
-		case members[id.Host] != nil:
-			err = fmt.Errorf("two hosts were given the index %d", id.Host)
+		if members[m.index] != nil {
+			m.hangUp()
+			return members, fmt.Errorf("two hosts were given the index %d", m.index)
 		}
-		if err != nil {
-			_ = conn.Close()
-			return members, err
-		}
-		m.index, members[id.Host] = id.Host, m
-		waiting--
+		members[m.index] = m
 	}
+	go acceptReboots(ctx, cfg, listener, members)
 	return members, nil
+}
+
+// accept returns the next share that calls in.
+func accept(ctx context.Context, cfg Config, listener net.Listener) (*member, error) {
+	for {
+		conn, err := listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		m, id, err := greet(ctx, conn.(*tls.Conn))
+		if err == nil && id.Digest == cfg.digest() {
+			m.index, m.dispensable = id.Host, cfg.loses(id.Host)
+			return m, nil
+		}
+		if _ = conn.Close(); err == nil {
+			return nil, fmt.Errorf("host %d was given another scenario, host list or first port", id.Host)
+		}
+		cfg.tell("turned away %s: %v", conn.RemoteAddr(), err)
+	}
+}
+
+func acceptReboots(ctx context.Context, cfg Config, listener net.Listener, members []*member) {
+	for {
+		m, err := accept(ctx, cfg, listener)
+		switch {
+		case ctx.Err() != nil:
+			return
+		case err != nil:
+			cfg.tell("turned away a host: %v", err)
+		case members[m.index].dispensable && len(members[m.index].rebooted) == 0:
+			members[m.index].rebooted <- m.line.Load()
+		default:
+			cfg.tell("turned away a second host with the index %d", m.index)
+			m.hangUp()
+		}
+	}
 }
 
 func greet(ctx context.Context, conn *tls.Conn) (m *member, id share.Identity, err error) {
@@ -118,7 +154,7 @@ func greet(ctx context.Context, conn *tls.Conn) (m *member, id share.Identity, e
 	if role := credentials.PeerRole(conn.ConnectionState()); role != credentials.Admin {
 		return nil, id, fmt.Errorf("its role is %s", role)
 	}
-	m = &member{client: rpc.NewClient(conn)}
+	m = newMember(conn)
 	id, err = call[share.Identity](ctx, m, "Identify", share.Nothing{})
 	return m, id, err
 }

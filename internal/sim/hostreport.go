@@ -70,13 +70,17 @@ func (r *Report) writeHosts(w io.Writer) {
 	}
 }
 
-// blameThefts notes beside each incident what its workers' hosts lost meanwhile.
+// blameThefts notes beside each incident what the hosts of its workers and its clients lost meanwhile.
 func (r *Report) blameThefts() {
 	for _, incident := range r.Incidents {
 		span := incident.Span()
-		for _, h := range r.Hosts {
+		for index, h := range r.Hosts {
+			lost := float64(h.WorstTheft(span.From, span.To).Milliseconds())
+			if incident.Hosts[index] > 0 {
+				incident.ClientsStolenMs = max(incident.ClientsStolenMs, lost)
+			}
 			if slices.ContainsFunc(incident.Workers, func(name string) bool { return slices.Contains(h.Processes, name) }) {
-				incident.StolenMs = max(incident.StolenMs, float64(h.WorstTheft(span.From, span.To).Milliseconds()))
+				incident.StolenMs = max(incident.StolenMs, lost)
 			}
 		}
 	}
@@ -95,6 +99,9 @@ func (r *Report) writeIncidents(w io.Writer) {
 func circumstances(i *check.Incident) (text string) {
 	if i.StolenMs > 0 {
 		text += fmt.Sprintf("; a core of a worker's host lost %.0f ms", i.StolenMs)
+	}
+	if i.ClientsStolenMs > 0 {
+		text += fmt.Sprintf("; a core of their clients' host lost %.0f ms", i.ClientsStolenMs)
 	}
 	if i.Stalled > 0 {
 		text += fmt.Sprintf("; the generator's stall accounts for %d", i.Stalled)

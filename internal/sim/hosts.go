@@ -24,8 +24,9 @@ type Host struct {
 	Clients bool
 }
 
-// ParseHost reads ADDRESS or ADDRESS=ROLE+ROLE. An address alone takes every role.
+// ParseHost reads ADDRESS or ADDRESS=ROLE+ROLE, either of which @ZONE may follow. An address alone takes every role.
 func ParseHost(ctx context.Context, spelled string) (Host, error) {
+	spelled, zone, _ := strings.Cut(spelled, "@")
 	name, roles, limited := strings.Cut(spelled, "=")
 	host := Host{cluster.Host{Roles: serverRoles}, true}
 	if limited {
@@ -45,7 +46,7 @@ func ParseHost(ctx context.Context, spelled string) (Host, error) {
 	if err != nil {
 		return host, fmt.Errorf("host %s: %w", name, err)
 	}
-	host.IP = ips[0].Unmap()
+	host.IP, host.Zone = ips[0].Unmap(), zone
 	return host, nil
 }
 
@@ -95,6 +96,11 @@ func (cfg Config) checkFaultOnHosts(fault scenario.Fault) error {
 		}
 	}
 	return nil
+}
+
+// loses reports whether the scenario expects the operator to take a host away.
+func (cfg Config) loses(host int) bool {
+	return slices.ContainsFunc(cfg.Scenario.Faults, func(f scenario.Fault) bool { return f.Do == scenario.Lose && f.Host == host })
 }
 
 func (cfg Config) clientHosts() []int {

@@ -1,9 +1,7 @@
 package sim
 
 import (
-	"context"
 	"errors"
-	"net/rpc"
 	"slices"
 	"sync"
 	"time"
@@ -120,61 +118,6 @@ func (d *injector) follow(b *injection) {
 		b.fault.Do != scenario.Upgrade && b.fault.Do != scenario.Add {
 		d.note(b.ready, "%s is back", name)
 	}
-}
-
-const (
-	pingEvery = 10 * time.Millisecond
-	// silenceLimit is how long a host's share may leave a ping unanswered before it counts as lost.
-	silenceLimit = time.Second
-)
-
-// watchHost records a fault that the operator makes: from the host's last
-// answer before a silence, to its next.
-func (d *injector) watchHost(index int) {
-	host := d.members[d.Scenario.Faults[index].Host]
-	answers := func(limit time.Duration) bool {
-		ctx, cancel := context.WithTimeout(d.playing, limit)
-		defer cancel()
-		_, err := call[time.Duration](ctx, host, "Clock", share.Nothing{})
-		return err == nil
-	}
-	d.note(d.now(), "host %d may now be cut off or destroyed", host.index)
-	heard := d.now()
-	for asked := heard; answers(silenceLimit); asked = d.now() {
-		heard = asked
-		share.Sleep(d.playing, pingEvery)
-	}
-	if d.playing.Err() != nil {
-		d.fail(errors.New("the scenario expects a host to be lost, and it never was"))
-		return
-	}
-	host.lost.Store(true)
-	var names []string
-	var injections []*injection
-	for _, p := range d.cluster.Processes(d.Scenario.Faults[index].Target.ProcessRole()) {
-		if p.Host == host.index {
-			names, injections = append(names, p.Name), append(injections, d.enter(index, p.Name, heard))
-		}
-	}
-	d.open(index, names, heard)
-	back := answers(check.Never)
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	for _, b := range injections {
-		if b.gone = heard + 2*pingEvery; back {
-			b.returning, b.ready = d.now(), d.now()
-			d.down[b.process.Name]--
-		}
-	}
-	if host.lost.Store(!back); back {
-		d.note(d.now(), "host %d is back", host.index)
-	}
-}
-
-// isSilence tells a broken line from an error that a share reported.
-func isSilence(err error) bool {
-	_, reported := errors.AsType[rpc.ServerError](err)
-	return !reported
 }
 
 // timeline returns what the faults did, once they have stopped.

@@ -47,6 +47,8 @@ type Config struct {
 	Credentials string
 	// Bind is the address that this host listens on, if not the one in Hosts.
 	Bind netip.Addr
+	// Data is the folder for this host's store nodes, if it is to outlast the run.
+	Data string
 }
 
 // Check says what keeps the scenario from being played as configured.
@@ -105,7 +107,7 @@ func (cfg Config) share() share.Config {
 		Relays: s.Cluster.Relays, RelayOnly: true,
 		Binary: cmp.Or(cfg.Servers, cfg.Binary), Loops: loopsFor(s, rooms),
 		TLS: s.Cluster.TLS, Cores: s.Cluster.Cores, Added: map[cluster.Role]int{},
-		Host: cfg.Host, Bind: cfg.Bind, Credentials: cfg.Credentials,
+		Host: cfg.Host, Bind: cfg.Bind, Credentials: cfg.Credentials, Disks: cfg.Data,
 	}
 	if s.Cluster.Capacity > 0 {
 		servers.Args = map[cluster.Role][]string{cluster.Worker: {"--capacity", strconv.Itoa(s.Cluster.Capacity)}}

@@ -120,8 +120,11 @@ func (d *injector) count(role cluster.Role, census load.Census) (people, largest
 		case cluster.Gateway:
 			book(gateways[room.Gateway], room.Participants)
 		default:
-			for _, node := range d.cluster.Shards()[d.cluster.Store().For(name)] {
-				book(node.Name, room.Participants)
+			// No fault can hit a shard that the operator has added.
+			if shard := d.cluster.Store().For(name); shard < len(d.cluster.Shards()) {
+				for _, node := range d.cluster.Shards()[shard] {
+					book(node.Name, room.Participants)
+				}
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"os"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -105,19 +106,22 @@ func hasMetric(ctx context.Context, p *cluster.Process, line string) bool {
 	return strings.Contains(string(text), "\n"+line+"\n")
 }
 
-// BenchmarkWholeRestart kills every node under the busiest hour's load, and a worker with them. It
-// reports how long after the nodes' start a change is acknowledged, and that worker's rooms have new owners.
+// BenchmarkWholeRestart kills every node under the busiest hour's load, and two workers with them. It reports how long after
+// the nodes' start a change is acknowledged, and each worker's rooms have new owners. The gateway reports the first worker lost, as real
+// ones do with any that is dead. The second stands for one that only the store cannot reach. No other room may move.
 func BenchmarkWholeRestart(b *testing.B) {
 	debug.SetGCPercent(generatorGC)
 	s, c := startProcesses(b)
 	m := &meeting{shard: s, cluster: c, workers: s.populate(*benchWorkers, peakRooms**benchWorkers/peakWorkers)}
-	defer offer(b.Context(), m.workers[1:], *benchRate**benchWorkers/peakWorkers)()
+	defer offer(b.Context(), m.workers[2:], *benchRate**benchWorkers/peakWorkers)()
 	time.Sleep(*benchFor)
 	b.ReportMetric(0, "ns/op")
 
-	rooms, nodes := held(m.workers...), c.Processes(cluster.Store)
+	rooms, cutOff, nodes := held(m.workers...), held(m.workers[1]), c.Processes(cluster.Store)
 	m.kill(nodes...)
 	m.workers[0].kill()
+	m.workers[1].kill()
+	go m.reportLost(m.workers[0])
 	time.Sleep(time.Second)
 	takeWaits(m.workers...)
 	began := time.Now()
@@ -135,5 +139,16 @@ func BenchmarkWholeRestart(b *testing.B) {
 		b.ReportMetric(time.Since(began).Seconds(), what+"-s")
 	}
 	await("acknowledgement", func() bool { return len(takeWaits(m.workers...)) > 0 })
-	await("takeover", func() bool { return held(m.workers[1:]...) == rooms })
+	await("takeover", func() bool { return held(m.workers[2:]...) >= rooms-cutOff })
+	await("unconfirmed-takeover", func() bool { return held(m.workers[2:]...) == rooms })
+	if failed := metric(b, m.leader(), "lantern_store_detection_seconds_count"); failed != 2 {
+		b.Errorf("%v workers were failed", failed)
+	}
+	for _, p := range nodes {
+		for line := range strings.Lines(string(must(os.ReadFile(p.Log())))) {
+			if testing.Verbose() && !strings.Contains(line, "moved a room") {
+				b.Log(p.Name, strings.TrimSpace(line))
+			}
+		}
+	}
 }

@@ -123,12 +123,12 @@ func newestFormat(t *testing.T, node *localNode) (format byte) {
 }
 
 func contents(log *logpb.Log) map[string]proto.Message {
-	// The first archives are from before a state had these, which follow from the log's claims and positions.
+	// The archives are from before a state had these, which follow from the log's claims, positions and times.
 	state := must(roomreplica.Load(log)).Snapshot()
 	state.Life, state.Era, state.Formers, state.Predecessors, state.Tenures = 0, 0, nil, nil, nil
 	state.BoundaryAt, state.BoundaryUs = 0, 0
 	for _, m := range state.GetMembers() {
-		m.JoinedAt = 0
+		m.JoinedAt, m.JoinedUs, m.Drains, m.Crashes = 0, 0, 0, 0
 	}
 	return map[string]proto.Message{"logs/": log, "states/": state}
 }

@@ -58,6 +58,14 @@ func (s *shard) config(role credentials.Role, hello *clusterpb.Hello) shards.Con
 	return shards.Config{Shards: [][]string{s.addresses}, TLS: s.credentials[role].ClientTLS(credentials.Store), Hello: hello}
 }
 
+// reportLost has the gateway say that it has no link to a worker, until the test ends.
+func (s *shard) reportLost(w *fakeWorker) {
+	report := &clusterpb.ToStore{Kind: &clusterpb.ToStore_ReachReport{ReachReport: &clusterpb.ReachReport{Worker: w.id, LinkLost: true}}}
+	for ticks := time.Tick(100 * time.Millisecond); s.Context().Err() == nil; <-ticks {
+		s.gateway.Send(0, report)
+	}
+}
+
 // startProcesses starts three nodes that can be killed and paused.
 func startProcesses(t testing.TB) (*shard, *cluster.Cluster) { return startProcessesOf(t, 3) }
 

@@ -143,7 +143,7 @@ func (l *leader) fence(ctx context.Context) error {
 		}
 		l.clock.resume(ctx, l.table.Len() > 0)
 		now := time.Now()
-		previous := l.table.Header()
+		previous, restarted := l.table.Header(), l.beginsHistory() && l.table.Len() > 0
 		l.raftTerm = l.member.Term()
 		batch := l.fenceBatch(l.clock.at(now))
 		switch err := l.batchlog.Append(ctx, batch); {
@@ -163,7 +163,9 @@ func (l *leader) fence(ctx context.Context) error {
 		}
 		cfg.Store, cfg.History = l.member.History()
 		cfg.Kept = progressOf(l.table.Header().Era, l.member.Kept())
-		l.term = lead.New(now, l.table, cfg)
+		if l.term = lead.New(now, l.table, cfg); restarted {
+			l.term.Placer.Guard(now)
+		}
 		l.number, l.writeGap = l.progress(), newWriteGap(now, l.table.OwnerCount())
 		terms.Inc()
 		slog.Info("leading", "term", l.number, "era", l.table.Header().Era, "rooms", l.table.Len(), "since_last_commit", cfg.Outage, "took", time.Since(began))
@@ -178,11 +180,14 @@ func (r *replica) fenceBatch(clock int64) []byte {
 	switch _, history := r.member.History(); {
 	case r.table.Header().Time == 0:
 		return roomlog.FirstFence(r.table, era, clock, history, r.member.FoundedFor())
-	case revision <= r.member.Kept():
+	case r.beginsHistory():
 		return roomlog.FenceHistory(r.table, era, clock, history)
 	}
 	return roomlog.Fence(r.table, era, clock)
 }
+
+// beginsHistory reports whether nothing has been committed since the nodes compared their logs.
+func (r *replica) beginsHistory() bool { return uint64(r.batchlog.Revision()) <= r.member.Kept() }
 
 // progress numbers the last batch. It rises with every batch and every era.
 func (r *replica) progress() uint64 {

@@ -37,9 +37,9 @@ type links struct {
 	// newcomer means that a link is waiting for its first LeaderHeartbeat.
 	newcomer atomic.Bool
 
-	peers    peers
-	standing standing
-	tunnels  *tunnels
+	peers     peers
+	nodeState nodeState
+	tunnels   *tunnels
 }
 
 func newLinks(w *observer, c *clock) *links {
@@ -61,8 +61,8 @@ func (l *links) setLeading(leading bool) {
 // pin shows the links the table. The replica's loop calls it for as long as it makes progress.
 func (l *links) pin(table *roomlog.Table) {
 	header := table.Header()
-	l.standing.progress.Mark()
-	l.standing.committedUs.Store(header.Time)
+	l.nodeState.progress.Mark()
+	l.nodeState.committedUs.Store(header.Time)
 	l.peers.header.Store(&header)
 }
 
@@ -88,7 +88,7 @@ func (l *links) serve(conn *link.Conn) {
 		l.servePeer(p)
 	}
 	if err != nil {
-		refuse(conn, l.standing.current(), err)
+		refuse(conn, l.nodeState.current(), err)
 		conn.SetReadDeadline(time.Now().Add(helloLimit))
 		_ = conn.Receive(&first) // Closing at once would drop the refusal.
 	}
@@ -104,7 +104,7 @@ func (l *links) admit(role credentials.Role, hello *clusterpb.Hello) error {
 	case worker != nil && worker.GetId() == 0:
 		return errors.New("a worker needs an id")
 	}
-	if err := l.standing.checkStore(hello); err != nil {
+	if err := l.nodeState.checkStore(hello); err != nil {
 		return err
 	}
 	return l.peers.check(hello)
@@ -117,9 +117,9 @@ func (l *links) servePeer(p *peer) {
 		go l.observer.resolve(p.Hello)
 	}
 	if node := p.Hello.GetNode(); node != "" {
-		l.standing.ports.Store(node, p.Hello.GetPort())
+		l.nodeState.ports.Store(node, p.Hello.GetPort())
 	}
-	p.conn.Send(&clusterpb.FromStore{Node: l.standing.current()})
+	p.conn.Send(&clusterpb.FromStore{Node: l.nodeState.current()})
 	l.peers.add(p)
 	defer l.peers.remove(p)
 	l.newcomer.Store(true)
@@ -140,7 +140,7 @@ func (l *links) read(p *peer) error {
 		if err != nil {
 			return nil //nolint:nilerr // Links end all the time.
 		}
-		if err := l.standing.checkStore(p.Hello); err != nil {
+		if err := l.nodeState.checkStore(p.Hello); err != nil {
 			return err // The node was empty when it took the link.
 		}
 		p.unanswered.Store(0)
@@ -178,23 +178,23 @@ func (l *links) read(p *peer) error {
 			}
 		case nil:
 			if m.GetAsk() {
-				p.conn.Send(&clusterpb.FromStore{Node: l.standing.current()})
+				p.conn.Send(&clusterpb.FromStore{Node: l.nodeState.current()})
 			}
 			if role != credentials.Gateway {
 				continue // Only gateways are counted by their signs of life.
 			}
 		case *clusterpb.ToStore_Sync, *clusterpb.ToStore_LastLeaderHeartbeat:
 			queue = &l.greetings
-		case *clusterpb.ToStore_Prepared, *clusterpb.ToStore_Reload, *clusterpb.ToStore_ReadHistory, *clusterpb.ToStore_LoadReport:
+		case *clusterpb.ToStore_Prepared, *clusterpb.ToStore_Reload, *clusterpb.ToStore_ReadHistory, *clusterpb.ToStore_LoadReport, *clusterpb.ToStore_Vacancy:
 			allowed = role == credentials.Worker
-		case *clusterpb.ToStore_ReachReport:
+		case *clusterpb.ToStore_ReachReport, *clusterpb.ToStore_Yield:
 			allowed = role == credentials.Gateway
 		case *clusterpb.ToStore_Drain, *clusterpb.ToStore_FinishUpgrade:
 			allowed = role != credentials.Worker
 		case *clusterpb.ToStore_SealShard:
 			allowed = role == credentials.Admin
 		case *clusterpb.ToStore_StartList:
-			allowed = role != credentials.Store && len(kind.StartList.GetList().GetShards()) <= shardlist.MaxShards
+			allowed = role != credentials.Store && shardlist.Valid(kind.StartList.GetList())
 		case *clusterpb.ToStore_Locate:
 			if kind.Locate.GetCreate() {
 				allowed = role != credentials.Worker && room.CheckName(kind.Locate.GetRoom()) == nil

@@ -28,7 +28,7 @@ func (n *node) probe(ctx context.Context, prober *liveness.Prober) {
 		probes := n.observer.probe(now, prober)
 		rest.Reset(probes.Rest)
 		messages := map[uint64]*clusterpb.FromStore{}
-		if now.After(nextWatches) && n.links.standing.leader() == n.cfg.Member.Name {
+		if now.After(nextWatches) && n.links.nodeState.leader() == n.cfg.Member.Name {
 			nextWatches, messages = now.Add(placement.ProbeEvery/2), n.observer.watches(now)
 		}
 		for _, id := range probes.Ping {

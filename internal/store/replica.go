@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -53,6 +52,7 @@ func (r *replica) run(ctx context.Context) error {
 	background.Go(func() { r.avoidStarving(ctx) })
 	err := r.serve(ctx, &background)
 	if !errors.Is(err, batchlog.ErrDamaged) {
+		r.leaveHeadStart()
 		return err
 	}
 	// The table lacks the bad batch, and can go no further.
@@ -70,23 +70,22 @@ func (r *replica) load(ctx context.Context) error {
 		r.cfg.beforeLoad(r)
 	}
 	began := time.Now()
-	var revisions []int64
-	table, times, err := roomlog.Load(func() ([]byte, error) {
-		if ctx.Err() != nil {
-			return nil, nil
-		}
-		batch, err := r.batchlog.Next()
-		revisions = append(revisions, r.batchlog.Revision())
-		return batch, err
-	}, runtime.GOMAXPROCS(0))
+	rooms := r.takeHeadStart()
+	var err error
+	if rooms.table == nil {
+		rooms, err = loadTable(ctx, func() ([]byte, int64, error) {
+			batch, err := r.batchlog.Next()
+			return batch, r.batchlog.Revision(), err
+		})
+	}
 	if errors.Is(err, batchlog.ErrTrimmed) {
 		return r.load(ctx)
 	} else if err != nil {
 		return err
 	}
-	r.table = table
-	for i, at := range times {
-		r.reach(milestone{revisions[i], at})
+	r.table = rooms.table
+	for _, batch := range rooms.batches {
+		r.reach(batch)
 	}
 	if _, err := r.catchUp(ctx); err != nil {
 		return err
@@ -96,11 +95,37 @@ func (r *replica) load(ctx context.Context) error {
 	return nil
 }
 
+// takeHeadStart returns the node's, and moves the batch log past it. It returns no table unless that is part of the present log.
+func (r *replica) takeHeadStart() loaded {
+	h := r.headStart
+	if r.headStart = nil; h == nil {
+		return loaded{}
+	}
+	if h.trimmed > r.batchlog.Trimmed() || !r.batchlog.Has(h.through) {
+		h.abandon()
+		return loaded{}
+	}
+	rooms := <-h.result
+	if len(rooms.batches) == 0 {
+		return loaded{}
+	}
+	r.batchlog.SkipThrough(rooms.batches[len(rooms.batches)-1].revision)
+	return rooms
+}
+
+// leaveHeadStart keeps the table for the node's next run.
+func (r *replica) leaveHeadStart() {
+	if r.ready.Load() {
+		r.milestones = append(r.milestones, milestone{r.batchlog.Revision(), r.table.Header().Time})
+		r.headStart = keptFromLastRun(loaded{r.table, r.milestones}, r.batchlog.Position())
+	}
+}
+
 func (r *replica) serve(ctx context.Context, background *sync.WaitGroup) error {
+	background.Go(func() { r.reportSuspicions(ctx) })
 	if err := r.load(ctx); err != nil {
 		return err
 	}
-	background.Go(func() { r.reportSuspicions(ctx) })
 
 	ticker := time.NewTicker(placement.RestEvery)
 	defer ticker.Stop()
@@ -132,19 +157,23 @@ func (r *replica) setLoading(loading bool) {
 	r.member.SetLoading(loading)
 }
 
-// watch runs the watchdog. A node that is elected while it loads the rooms does not wait for that.
+// watch runs the watchdog. A node that leads while it loads the rooms hands over as soon as another has them.
 func (r *replica) watch(ctx context.Context) {
 	var dog watchdog
 	for {
+		elected := false
 		select {
 		case <-time.After(watchEvery):
 		case <-r.member.LeaderChanged():
-			if !r.ready.Load() {
-				r.member.HandOver(ctx)
-			}
-			continue
+			elected = true
 		case <-ctx.Done():
 			return
+		}
+		if !r.ready.Load() {
+			r.member.HandOver(ctx)
+		}
+		if elected {
+			continue
 		}
 		seen := progress{
 			batches: r.commits.Load(), leading: r.leading(), loading: !r.ready.Load(),

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/knownbug"
+	"github.com/lanternwork/lantern/internal/sim/standstill"
 )
 
 func TestCleanRestartWithANodeDownServesAgain(t *testing.T) {
@@ -81,4 +82,70 @@ func TestAShardServesWithinTwoSecondsOfItsQuorumHoweverLongItsLog(t *testing.T) 
 		}
 	}
 	t.Error("no answer while the nodes load")
+}
+
+func TestAShardThatRestartsWholeTakesOverWithinThreeSeconds(t *testing.T) {
+	t.Parallel()
+	for _, outage := range []time.Duration{0, time.Second} {
+		t.Run("after "+outage.String(), func(t *testing.T) { checkWholeRestart(t, outage) })
+	}
+}
+
+func checkWholeRestart(t *testing.T, outage time.Duration) {
+	t.Parallel()
+	m := startMeeting(t)
+	m.workers = append(m.workers, m.startWorker("w3"))
+	dead, late, rest := m.workers[0], m.workers[1], m.workers[1:]
+	defer keepChanging(t.Context(), rest...)()
+	m.awaitProgress(late)
+	rooms, nodes := held(m.workers...), m.nodes()
+	m.kill(nodes...)
+	dead.kill()
+	go m.reportLost(dead)
+	late.silent.Store(true) // It stands for a healthy worker that is slow to find the store again.
+	time.Sleep(outage)
+
+	machine := standstill.Watch(t)
+	m.start(nodes...)
+	m.await("the takeover", func() bool { return held(rest...) == rooms })
+	late.silent.Store(false)
+	if took := machine.Elapsed(); took > 3*time.Second {
+		t.Errorf("the takeover came %v after the nodes' start", took)
+	}
+	for _, room := range m.inspect().GetRooms() {
+		if from := room.GetClaim().GetPrevious(); from != nil && from.GetId() != dead.id {
+			t.Errorf("%s was taken from the healthy %s", room.GetRoom(), from.GetName())
+		}
+	}
+}
+
+// A node loads the rooms from its own disk before it knows from which log the store goes on.
+func TestANodeKeepsNoRoomFromAHistoryThatWasLost(t *testing.T) {
+	t.Parallel()
+	m := startMeeting(t)
+	commit := func(batches int) {
+		for range batches {
+			m.call(locate("room-0", false))
+		}
+	}
+	nodes, rooms := m.nodes(), held(m.workers...)
+	ahead, restored := nodes[0], nodes[1:]
+	for _, p := range restored {
+		check(p.SaveDisk())
+	}
+	m.call(locate("lost", true))
+	commit(2 * unsettled)
+	m.kill(nodes...)
+	for _, p := range restored {
+		check(p.RollBackDisk())
+		check(p.Restart(t.Context()))
+	}
+	check(m.cluster.Recover(t.Context(), 0, "--gone", ahead.Name))
+	commit(6 * unsettled)
+	check(ahead.Restart(t.Context()))
+	check(ahead.Ready(t.Context()))
+	m.await("its count of rooms", func() bool { return metric(t, ahead, "lantern_store_rooms") > 0 })
+	if has := metric(t, ahead, "lantern_store_rooms"); int(has) != rooms {
+		t.Errorf("it has %v rooms, and the store has %d", has, rooms)
+	}
 }

@@ -63,15 +63,15 @@ func (s *siblings) serve(ctx context.Context, name string) {
 		return
 	}
 	defer context.AfterFunc(ctx, conn.Close)()
-	standing := &s.tunnels.links.standing
-	hello := &clusterpb.Hello{Version: version.Current, Node: s.tunnels.cfg.Name, Port: s.port, Store: standing.store.Load()}
+	nodeState := &s.tunnels.links.nodeState
+	hello := &clusterpb.Hello{Version: version.Current, Node: s.tunnels.cfg.Name, Port: s.port, Store: nodeState.store.Load()}
 	conn.Send(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Hello{Hello: hello}})
 	defer conn.Close()
 	s.conns.Store(name, conn)
 	for {
 		conn.SetReadDeadline(time.Now().Add(siblingQuiet))
 		var m clusterpb.FromStore
-		if conn.Receive(&m) != nil || storeid.ID(standing.store.Load()).Conflicts(storeid.ID(m.GetNode().GetStore())) {
+		if conn.Receive(&m) != nil || storeid.ID(nodeState.store.Load()).Conflicts(storeid.ID(m.GetNode().GetStore())) {
 			return
 		}
 		conn.Send(&clusterpb.ToStore{})

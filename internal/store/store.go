@@ -21,6 +21,7 @@ import (
 	"github.com/lanternwork/lantern/internal/liveness"
 	"github.com/lanternwork/lantern/internal/memory"
 	"github.com/lanternwork/lantern/internal/ops"
+	"github.com/lanternwork/lantern/internal/store/logfile"
 	"github.com/lanternwork/lantern/internal/store/member"
 	"github.com/lanternwork/lantern/internal/udp"
 )
@@ -71,6 +72,8 @@ type node struct {
 	siblings siblings
 	links    *links
 	ready    atomic.Bool
+	// headStart is nil once a replica has taken it. Only the goroutine of Run uses it.
+	headStart *headStart
 	// obstacle is what keeps the member from joining, once that has taken a while.
 	obstacle atomic.Pointer[error]
 }
@@ -87,11 +90,16 @@ func Run(ctx context.Context, cfg Config) error {
 	var serving sync.WaitGroup
 	defer serving.Wait()
 	defer unlink()
-	n.links.standing.name, n.links.standing.peers = cfg.Member.Name, cfg.Member.Peers
+	n.links.nodeState.name, n.links.nodeState.peers = cfg.Member.Name, cfg.Member.Peers
 	n.links.tunnels = &tunnels{ctx: linked, cfg: cfg.Member, links: n.links}
 	n.cfg.Member.Tunnel = n.links.tunnels
-	n.links.standing.belongTo(cfg.Member.ID)
-	n.cfg.Member.OnStore = n.links.standing.belongTo
+	n.links.nodeState.belongTo(cfg.Member.ID)
+	n.cfg.Member.OnStore = n.links.nodeState.belongTo
+	n.cfg.Member.OnLog = func(log *logfile.File) {
+		if n.headStart == nil {
+			n.headStart = readAhead(linked, log)
+		}
+	}
 	n.cfg.Member.OnWaiting = func(obstacle error) { n.obstacle.Store(&obstacle) }
 	if err := ops.Start(linked, ops.Config{Role: "store", Address: cfg.Ops, Ready: n.readiness}); err != nil {
 		return err
@@ -109,7 +117,7 @@ func Run(ctx context.Context, cfg Config) error {
 		_ = probing.Close()
 	})
 	serving.Go(func() { link.Serve(linked, listener, cfg.Member.Credentials.ServerTLS(), n.links.serve) })
-	serving.Go(func() { n.links.standing.publish(linked, n.links.peers.keepAlive) })
+	serving.Go(func() { n.links.nodeState.publish(linked, n.links.peers.keepAlive) })
 	n.siblings.tunnels, n.siblings.port = n.links.tunnels, uint32(listener.Addr().(*net.TCPAddr).Port)
 	serving.Go(func() { n.siblings.connect(linked) })
 
@@ -132,7 +140,7 @@ func (n *node) readiness() error {
 	if !n.ready.Load() {
 		return errors.New("this node does not vote yet, or is still loading the rooms")
 	}
-	if m := n.links.standing.member.Load(); m != nil {
+	if m := n.links.nodeState.member.Load(); m != nil {
 		if m.Stalled() {
 			return errors.New("this node's disk is stalled")
 		}
@@ -140,7 +148,7 @@ func (n *node) readiness() error {
 			return err
 		}
 	}
-	return n.links.standing.progress.Check("the loop that applies commits")
+	return n.links.nodeState.progress.Check("the loop that applies commits")
 }
 
 // runMember serves for one run of the Raft member.
@@ -152,9 +160,9 @@ func (n *node) runMember(ctx context.Context) error {
 	defer m.Close()
 	n.obstacle.Store(nil)
 	defer n.ready.Store(false)
-	n.links.standing.member.Store(m)
-	defer n.links.standing.member.Store(nil)
-	defer n.links.standing.progress.Stop()
+	n.links.nodeState.member.Store(m)
+	defer n.links.nodeState.member.Store(nil)
+	defer n.links.nodeState.progress.Stop()
 
 	running, stop := context.WithCancel(ctx)
 	defer stop()

@@ -41,7 +41,7 @@ type tunnels struct {
 
 // carry answers a Hello that asks for a tunnel, and returns when that has ended.
 func (t *tunnels) carry(conn *link.Conn) error {
-	leader := t.links.standing.leader()
+	leader := t.links.nodeState.leader()
 	if leader == "" || leader == t.cfg.Name {
 		return errors.New("this node follows no leader")
 	}

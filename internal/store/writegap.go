@@ -23,9 +23,9 @@ type writeGap struct {
 	busy float64
 	// commit is a moving average of how long commits take.
 	commit time.Duration
-	// writes have been answered since a time.
-	writes int
-	since  time.Time
+	// writes have been answered in so many rounds since a time.
+	writes, rounds int
+	since          time.Time
 }
 
 // newWriteGap begins as if every worker were busy, as they are after an election.
@@ -35,15 +35,17 @@ func newWriteGap(now time.Time, workers int) writeGap {
 
 // note takes a round, by the workers that it answered and the time that its commit took.
 func (g *writeGap) note(writers int, commit time.Duration) {
-	g.writes += writers
+	g.writes, g.rounds = g.writes+writers, g.rounds+1
 	g.commit += (commit - g.commit) / 32
 }
 
 // adjust returns the gap for the next heartbeat.
 func (g *writeGap) adjust(now time.Time) time.Duration {
 	if elapsed := now.Sub(g.since); elapsed >= leaderHeartbeatEvery/2 {
-		g.busy += (float64(g.writes)*g.gap.Seconds()/elapsed.Seconds() - g.busy) / 8
-		g.writes, g.since = 0, now
+		// A busy worker is answered once in each gap, or once in each round if those are rarer.
+		turns := min(elapsed.Seconds()/g.gap.Seconds(), float64(max(g.rounds, 1)))
+		g.busy += (float64(g.writes)/turns - g.busy) / 8
+		g.writes, g.rounds, g.since = 0, 0, now
 	}
 	gap := min(max(g.commit*3/2, usualWriteGap), time.Duration(g.busy/freeWrites*float64(time.Second)))
 	g.gap = min(max(gap, shards.MinWriteGap), maxWriteGap)

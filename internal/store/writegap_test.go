@@ -41,3 +41,20 @@ func TestWriteGapFollowsTheWritesAndTheCommits(t *testing.T) {
 		}
 	}
 }
+
+// A round answers each worker once, however many of its writes it holds.
+func TestWriteGapStaysWideWhileRoundsAreRare(t *testing.T) {
+	const workers, commit = 200, 150 * time.Millisecond
+	now := time.Now()
+	g := newWriteGap(now, workers)
+	for range 100 {
+		now = now.Add(leaderHeartbeatEvery)
+		for range leaderHeartbeatEvery * maxInFlight / commit {
+			g.note(workers, commit)
+		}
+		g.adjust(now)
+	}
+	if gap := g.adjust(now); gap < 19*time.Millisecond {
+		t.Errorf("the gap has fallen to %v", gap)
+	}
+}

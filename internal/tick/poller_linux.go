@@ -23,8 +23,9 @@ const (
 	acceptsPerCore = 4
 	// acceptAtLeastEvery keeps a process that is always behind from shutting everybody out.
 	acceptAtLeastEvery = 100 * time.Millisecond
-	// longestPause takes its place while media waits. It is the time that a takeover is given.
-	longestPause = 2 * time.Second
+	// longestPause takes its place while media has waited for mediaHeldUp. It is the time that a takeover is given.
+	// A starved process is a little late with everything, and would otherwise always pause.
+	longestPause, mediaHeldUp = 2 * time.Second, 150 * time.Millisecond
 )
 
 // Poller watches connections with an epoll instance of its own. It is safe for concurrent use.
@@ -59,6 +60,7 @@ func Start(ctx context.Context) (*Poller, error) {
 		epoll: epoll, alarm: alarm, queue: newQueue(cores), stopped: ctx.Done(),
 		accepts: make(chan struct{}, acceptsPerCore*cores), conns: map[int32]*conn{},
 	}
+	p.allowAccepts(time.Now()) // Or the first connection would seem to have waited.
 	go p.run(ctx)
 	return p, nil
 }
@@ -68,16 +70,16 @@ func (p *Poller) Backlog() (waiting int, delay time.Duration) {
 	return p.queue.backlog(Prompt, time.Now())
 }
 
-// late reports that a line is not being served on time.
-func (p *Poller) late(line Priority, now time.Time) bool {
+// delay returns how long the first of a line has waited.
+func (p *Poller) delay(line Priority, now time.Time) time.Duration {
 	_, delay := p.queue.backlog(line, now)
-	return delay > onTime
+	return delay
 }
 
 func (p *Poller) run(ctx context.Context) {
 	defer p.stop()
 	events, ready := make([]unix.EpollEvent, batch), make([]*conn, batch)
-	for ctx.Err() == nil {
+	for lull := true; ctx.Err() == nil; {
 		began := time.Now()
 		p.allowAccepts(began)
 		count := poll(p.epoll, events)
@@ -96,10 +98,14 @@ func (p *Poller) run(ctx context.Context) {
 		clear(ready[:count])
 		switch {
 		case count == batch:
-		case count > 0 || len(p.accepts) < cap(p.accepts):
+		case count > 0 && !lull || len(p.accepts) < cap(p.accepts):
+			lull = false
 			time.Sleep(every - time.Since(began))
-		default:
+		default: // Input after a lull mostly comes alone, and another look would be a wake-up for nothing.
 			p.alarm.wait()
+			if lull = time.Since(began) > 2*every; count > 0 {
+				time.Sleep(every - time.Since(began))
+			}
 		}
 	}
 }
@@ -107,15 +113,15 @@ func (p *Poller) run(ctx context.Context) {
 // allowAccepts lets new connections in at full pace only while those that are open are served on time,
 // and hardly at all while media waits.
 func (p *Poller) allowAccepts(now time.Time) {
-	if p.late(Urgent, now) && now.Sub(p.granted) < longestPause {
+	if p.delay(Urgent, now) > mediaHeldUp && now.Sub(p.granted) < longestPause {
 		return
 	}
 	allowed := cap(p.accepts)
-	if p.late(Prompt, now) {
-		if now.Sub(p.granted) < acceptAtLeastEvery {
+	if max(p.delay(Urgent, now), p.delay(Prompt, now)) > onTime {
+		// A starved process may come here less often than it should accept.
+		if allowed = min(int(now.Sub(p.granted)/acceptAtLeastEvery), acceptsPerCore); allowed <= 0 {
 			return
 		}
-		allowed = 1
 	}
 	for p.granted = now; len(p.accepts) < allowed; {
 		signal(p.accepts)
@@ -136,7 +142,7 @@ func (p *Poller) accept(from net.Listener) (net.Conn, error) {
 		if waited && hungUp(accepted) {
 			_ = accepted.Close()
 			// Thousands of these may be next, and together they cost as much as a takeover.
-			if !paused && p.late(Urgent, time.Now()) {
+			if !paused && p.delay(Urgent, time.Now()) > mediaHeldUp {
 				paused = true
 				p.awaitAccept()
 			}

@@ -100,6 +100,17 @@ func TestNewConnectionsPauseWhileMediaWaitsButNotForEver(t *testing.T) {
 	}
 }
 
+func TestAStarvedProcessThatIsLateWithEverythingKeepsItsLeastPaceOfAccepts(t *testing.T) {
+	p := &Poller{queue: stopped(), accepts: make(chan struct{}, 8)}
+	urgent := &job{server: serveFunc(func() {})}
+	p.queue.add(urgent, Urgent)
+	now := urgent.since.Add(50 * time.Millisecond)
+	p.granted = now.Add(-3 * acceptAtLeastEvery)
+	if p.allowAccepts(now); len(p.accepts) != 3 {
+		t.Errorf("%d new connections may come", len(p.accepts))
+	}
+}
+
 func TestAJobThatIsWokenAsItRunsRunsAgainButNeverTwiceAtOnce(t *testing.T) {
 	const jobs, wakes = 200, 2000
 	q := newQueue(4)
@@ -155,6 +166,12 @@ func TestBehindDialledConnectionsComeFirstAndNewOnesLast(t *testing.T) {
 	}
 }
 
+func TestANewPollerKeepsNoConnectionWaiting(t *testing.T) {
+	if p, err := Start(t.Context()); err != nil || len(p.accepts) == 0 {
+		t.Errorf("no connection may come yet (%v)", err)
+	}
+}
+
 func TestDialsThatWereGivenUpWhileTheyWaitedAreSkipped(t *testing.T) { skipDials(t, false) }
 
 func TestDialsThatWereGivenUpPauseOnlyOnceWhileMediaWaits(t *testing.T) { skipDials(t, true) }
@@ -178,10 +195,10 @@ func skipDials(t *testing.T, mediaWaits bool) {
 			must(conn.Close())
 		}
 	}
-	// A poller that is not running grants no turn until the test does.
+	// A poller that is not running grants no turn until the test does, and a channel without a buffer holds none before accept waits.
 	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	must(err)
-	p := &Poller{epoll: epoll, queue: newQueue(1), accepts: make(chan struct{}, 1), conns: map[int32]*conn{}}
+	p := &Poller{epoll: epoll, queue: newQueue(1), accepts: make(chan struct{}), conns: map[int32]*conn{}}
 	defer p.stop()
 	turns := 1
 	if mediaWaits {

@@ -5,6 +5,7 @@ package udp
 import (
 	"encoding/binary"
 	"net/netip"
+	"slices"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -13,6 +14,7 @@ import (
 // message is the kernel's struct mmsghdr.
 type message struct {
 	unix.Msghdr
+	// size is the kernel's count of the bytes that it moved. Until a message is sent, it is the size of its first datagram.
 	size uint32
 }
 
@@ -31,13 +33,20 @@ type control struct {
 	source  pktinfo
 }
 
+// notes are an arrival's control messages. The socket may ask for either.
+type notes struct {
+	_       unix.Cmsghdr
+	arrived unix.Timespec
+	local   pktinfo
+}
+
 // calls holds the arguments of the system calls. They are raw calls, which spare the scheduler's
 // bookkeeping but cannot be preempted, so each covers about Batch datagrams at most.
 type calls struct {
 	in      [Batch]message
 	inData  [Batch]unix.Iovec
 	sources [Batch]sockaddr
-	locals  [Batch]pktinfo
+	notes   [Batch]notes
 
 	gsoBatches   gsoBatches
 	out          [Batch]message
@@ -54,12 +63,25 @@ func (s *Socket) prepare() {
 	for i := range c.in {
 		c.inData[i] = iovec(s.input[i][:])
 		c.in[i].Msghdr = unix.Msghdr{Name: &c.sources[i][0], Namelen: unix.SizeofSockaddrInet6, Iov: &c.inData[i], Iovlen: 1}
-		if local := c.locals[i].bytes(); s.unbound() {
+		if local := c.notes[i].local.bytes(); s.unbound() {
 			c.in[i].Control = &local[0]
 			c.in[i].SetControllen(len(local))
 		}
 	}
 	s.fragment(false)
+}
+
+// DateArrivals has the kernel note when each datagram came.
+func (s *Socket) DateArrivals() error {
+	if err := unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1); err != nil {
+		return err
+	}
+	for i := range s.calls.in {
+		m, n := &s.calls.in[i], &s.calls.notes[i]
+		m.Control = (*byte)(unsafe.Pointer(n))
+		m.SetControllen(int(m.Controllen) + int(unsafe.Offsetof(n.local)))
+	}
+	return nil
 }
 
 func (s *Socket) call(trap uintptr, messages []message) (int, unix.Errno) {
@@ -75,23 +97,24 @@ func (s *Socket) receive() int {
 	c := &s.calls
 	n, _ := s.call(unix.SYS_RECVMMSG, c.in[:])
 	for i := range n {
-		s.accept(i, int(c.in[i].size), c.sources[i].get(), c.locals[i].get())
+		s.accept(i, int(c.in[i].size), c.sources[i].get(), c.notes[i].local.get(), c.notes[i].arrived.Nano())
 	}
 	return n
 }
 
 func (s *Socket) send() {
 	c := &s.calls
-	messages, datagrams := 0, 0
+	messages, vectors, datagrams := 0, 0, 0
 	defer c.gso.settle()
 	for _, t := range c.gsoBatches.form(s.queue, c.gso.limit()) {
-		first, m := s.queue[t.first], &c.out[messages]
+		first, m, data := s.queue[t.first], &c.out[messages], s.appendVectors(c.outData[vectors:vectors], t)
 		m.Msghdr = unix.Msghdr{
 			Name:    &c.destinations[messages][0],
 			Namelen: c.destinations[messages].set(first.to.Remote, s.addr.Addr().Is4()),
-			Iov:     &c.outData[datagrams],
+			Iov:     &data[0],
 		}
-		m.SetIovlen(int(t.count))
+		m.SetIovlen(len(data))
+		m.size = uint32(len(first.data))
 		control := &c.controls[messages]
 		sourceSize := control.source.set(first.to.Local)
 		if t.count > 1 {
@@ -104,17 +127,38 @@ func (s *Socket) send() {
 			m.Control = &control.source.bytes()[0]
 			m.SetControllen(sourceSize)
 		}
-		place := t.first
-		for range t.count {
-			c.outData[datagrams], place = iovec(s.queue[place].data), c.gsoBatches.next[place]
-			datagrams++
-		}
+		vectors, datagrams = vectors+len(data), datagrams+int(t.count)
 		if messages++; datagrams >= Batch {
 			s.sendAll(c.out[:messages])
-			messages, datagrams = 0, 0
+			messages, vectors, datagrams = 0, 0, 0
 		}
 	}
 	s.sendAll(c.out[:messages])
+}
+
+// appendVectors adds a batch's datagrams. Neighbours in the queue share an iovec, since the kernel checks and copies each by itself.
+func (s *Socket) appendVectors(vectors []unix.Iovec, t gsoBatch) []unix.Iovec {
+	run := s.queue[t.first].data
+	for place := t.first; place != t.last; {
+		next := s.calls.gsoBatches.next[place]
+		if data := s.queue[next].data; next == place+1 {
+			run = run[:len(run)+len(data)]
+		} else {
+			vectors, run = append(vectors, iovec(run)), data
+		}
+		place = next
+	}
+	return append(vectors, iovec(run))
+}
+
+// datagrams cuts a message that has not been sent into its datagrams.
+func (m *message) datagrams() (all []unix.Iovec) {
+	for _, v := range unsafe.Slice(m.Iov, m.Iovlen) {
+		for data := range slices.Chunk(unsafe.Slice(v.Base, v.Len), int(m.size)) {
+			all = append(all, iovec(data))
+		}
+	}
+	return all
 }
 
 // sendAll steps over each message that the kernel refuses, since sendmmsg stops there.
@@ -133,7 +177,7 @@ func (s *Socket) sendAll(messages []message) {
 // if its route cannot segment (EIO) or has a smaller MTU.
 func (s *Socket) refused(one []message, errno unix.Errno) {
 	m := &one[0]
-	datagrams := unsafe.Slice(m.Iov, m.Iovlen)
+	datagrams := m.datagrams()
 	if s.calls.fragmenting || errno != unix.EIO && errno != unix.EINVAL && errno != unix.EMSGSIZE {
 		s.dropped += uint64(len(datagrams))
 		return

@@ -71,3 +71,23 @@ func TestASmallBufferAndItsOverflowsAreReported(t *testing.T) {
 		t.Errorf("of %d, %d were received and %d counted as dropped", sent, received, overflows)
 	}
 }
+
+func TestADatedArrivalKeepsItsLocalAddress(t *testing.T) {
+	for address, local := range map[string]netip.Addr{"127.0.0.1:0": {}, "0.0.0.0:0": netip.MustParseAddr("127.0.0.1")} {
+		server, client := listen(t, address), listen(t, "127.0.0.1:0")
+		if err := server.DateArrivals(); err != nil {
+			t.Fatal(err)
+		}
+		for range 2 {
+			client.Queue(Path{Remote: netip.AddrPortFrom(client.Addr().Addr(), server.Addr().Port())}, []byte("beat"))
+			client.Flush()
+			var got []Datagram
+			for deadline := time.Now().Add(5 * time.Second); len(got) == 0 && time.Now().Before(deadline); {
+				got = server.Receive()
+			}
+			if len(got) != 1 || got[0].To != local || time.Since(time.Unix(0, got[0].Arrived)).Abs() > time.Hour {
+				t.Fatalf("a socket on %s received %v", address, got)
+			}
+		}
+	}
+}

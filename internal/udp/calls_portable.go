@@ -17,6 +17,9 @@ type calls struct {
 
 func (*Socket) prepare() {}
 
+// DateArrivals does nothing here.
+func (*Socket) DateArrivals() error { return nil }
+
 func (*Socket) kernelDrops() uint32 { return 0 }
 
 // receive fills the batch, and returns how many datagrams it took from the kernel.
@@ -29,9 +32,9 @@ func (s *Socket) receive() int {
 		}
 		switch from := from.(type) {
 		case *unix.SockaddrInet4:
-			s.accept(i, size, netip.AddrPortFrom(netip.AddrFrom4(from.Addr), uint16(from.Port)), s.calls.local.get())
+			s.accept(i, size, netip.AddrPortFrom(netip.AddrFrom4(from.Addr), uint16(from.Port)), s.calls.local.get(), 0)
 		case *unix.SockaddrInet6:
-			s.accept(i, size, netip.AddrPortFrom(netip.AddrFrom16(from.Addr), uint16(from.Port)), s.calls.local.get())
+			s.accept(i, size, netip.AddrPortFrom(netip.AddrFrom16(from.Addr), uint16(from.Port)), s.calls.local.get(), 0)
 		}
 	}
 	return Batch

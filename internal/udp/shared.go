@@ -27,12 +27,35 @@ func Share(addr netip.AddrPort) (*Socket, error) {
 
 // Yield leaves further arrivals to the other sockets that share the address, by connecting the socket to itself.
 // What has arrived can still be read, and on Linux it can still send.
-func (s *Socket) Yield() error {
-	self, err := unix.Getsockname(s.fd)
+func (s *Socket) Yield() error { return Yield(s.fd) }
+
+// Yield is [Socket.Yield] for a descriptor, which may be a copy of another process's.
+func Yield(fd int) error {
+	self, err := unix.Getsockname(fd)
 	if err != nil {
 		return err
 	}
-	return unix.Connect(s.fd, self)
+	return unix.Connect(fd, self)
+}
+
+// Rejoin reverses Yield. Linux takes no socket back into a port, so a new one is put behind the same descriptor.
+// Nobody may use the socket meanwhile, except for Await.
+func (s *Socket) Rejoin() error {
+	fresh, err := Share(s.addr)
+	if err != nil {
+		return err
+	}
+	if err = unix.Dup2(fresh.fd, s.fd); err == nil {
+		unix.CloseOnExec(s.fd)
+		s.overflows = 0
+	}
+	return errors.Join(err, fresh.Close())
+}
+
+// Control is that of [syscall.RawConn]. Any goroutine may call it until Close.
+func (s *Socket) Control(f func(fd uintptr)) error {
+	f(uintptr(s.fd))
+	return nil
 }
 
 // SendNow sends one datagram past the queue. Any goroutine may call it until Close.

@@ -34,6 +34,8 @@ type Datagram struct {
 	From netip.AddrPort // never an IPv4-mapped IPv6 address
 	// To is the local address that it came to, on a socket that is bound to every address.
 	To netip.Addr
+	// Arrived is the Unix time in nanoseconds at which it came, after DateArrivals on Linux. Otherwise it is 0.
+	Arrived int64
 }
 
 // Path returns the way back to the datagram's sender.
@@ -166,9 +168,9 @@ func (s *Socket) Receive() []Datagram {
 }
 
 // accept adds the first size bytes of an input buffer to the batch.
-func (s *Socket) accept(buffer, size int, from netip.AddrPort, to netip.Addr) {
+func (s *Socket) accept(buffer, size int, from netip.AddrPort, to netip.Addr, arrived int64) {
 	if size > 0 && size <= MaxDatagram {
-		s.received = append(s.received, Datagram{s.input[buffer][:size], unmap(from), to})
+		s.received = append(s.received, Datagram{s.input[buffer][:size], unmap(from), to, arrived})
 	}
 }
 

@@ -1,10 +1,6 @@
 package webhook
 
-import (
-	"time"
-
-	"github.com/lanternwork/lantern/proto/adminpb"
-)
+import "time"
 
 const (
 	// An event is given up once it has waited for maxAge under one owner, or has
@@ -29,7 +25,7 @@ type backlog struct {
 }
 
 type pending struct {
-	*adminpb.Notice
+	Event
 	since time.Time
 }
 
@@ -55,16 +51,16 @@ func (b *backlog) giveUp(n int, now time.Time) {
 }
 
 // batch returns what to send next: as much as fits in size, but at least one notice.
-func (b *backlog) batch(size int) (notices []*adminpb.Notice) {
+func (b *backlog) batch(size int) (notices []Event) {
 	if b.loss != nil {
-		notices = append(notices, b.loss.Notice)
+		notices = append(notices, b.loss.Event)
 	}
 	for _, p := range b.waiting[:min(len(b.waiting), maxBatch-len(notices))] {
 		encoded, _ := encoding.Marshal(p.Notice) // Sending it meets the same error.
 		if size -= len(encoded); size < 0 && len(notices) > 0 {
 			break
 		}
-		notices = append(notices, p.Notice)
+		notices = append(notices, p.Event)
 	}
 	return notices
 }

@@ -30,7 +30,7 @@ func TestLargeEventsReachAnEndpointWithASmallLimit(t *testing.T) {
 			for position := range uint64(150) {
 				event := joined(position + 2)
 				event.GetJoined().Attributes = map[string]string{"about": strings.Repeat("x", 1024)}
-				q.Add(7, event, 0)
+				q.Add(7, &logpb.Entry{Event: event})
 			}
 			time.Sleep(5 * time.Second)
 			if got := len(e.handled()); got != 150 || limit == 100_000 && e.tooLarge > 0 {
@@ -45,9 +45,9 @@ func TestLargeEventsReachAnEndpointWithASmallLimit(t *testing.T) {
 func TestALossIsAnnouncedBeforeLaterEvents(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q, e := start(t, http.StatusBadGateway, &logpb.Log{}, 0)
-		q.Add(7, joined(2), 0)
+		q.Add(7, &logpb.Entry{Event: joined(2)})
 		time.Sleep(6 * time.Minute)
-		q.Add(7, joined(3), 0)
+		q.Add(7, &logpb.Entry{Event: joined(3)})
 		e.recover()
 		time.Sleep(time.Minute)
 		e.want("events.lost", "participant.joined")
@@ -105,7 +105,7 @@ func TestASilentlyDroppedConnectionIsReplaced(t *testing.T) {
 	listener.muted.Store(true)
 	// Several rooms' requests overlap, so that the connection is never idle.
 	for range 3 {
-		resume(t, sender, &logpb.Log{}, 0).Add(7, joined(2), 0)
+		resume(t, sender, &logpb.Log{}, 0).Add(7, &logpb.Entry{Event: joined(2)})
 		time.Sleep(time.Second)
 	}
 	for range 3 {
@@ -159,7 +159,7 @@ func TestASlowEndpointHasItsWholeTimeForEachOfManyRooms(t *testing.T) {
 		})
 		const rooms = 300
 		for range rooms {
-			resume(t, sender, &logpb.Log{}, 0).Add(7, joined(2), 0)
+			resume(t, sender, &logpb.Log{}, 0).Add(7, &logpb.Entry{Event: joined(2)})
 		}
 		if time.Sleep(time.Minute); answered.Load() != rooms || cutShort.Load() > 0 {
 			t.Errorf("%d requests were answered, and %d cut short", answered.Load(), cutShort.Load())
@@ -172,7 +172,7 @@ func TestRetriesFollowTheAppToANewAddress(t *testing.T) {
 		var now atomic.Int32
 		old := func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }
 		q := resume(t, inMemory(t, &now, old, func(http.ResponseWriter, *http.Request) {}), &logpb.Log{}, 0)
-		q.Add(7, joined(2), 0)
+		q.Add(7, &logpb.Entry{Event: joined(2)})
 		time.Sleep(time.Second)
 		now.Store(1)
 		time.Sleep(time.Minute)

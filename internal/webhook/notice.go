@@ -7,7 +7,9 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/lanternwork/lantern/internal/enum"
+	"github.com/lanternwork/lantern/internal/room/recording"
 	"github.com/lanternwork/lantern/proto/adminpb"
+	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -17,8 +19,9 @@ const (
 	typeLost = "events.lost"
 )
 
-// typeOf returns "" for an event that has no webhook.
-func typeOf(event *signalpb.Event) string {
+// typeOf returns "" for an entry that has no webhook.
+func typeOf(entry *logpb.Entry) string {
+	event := entry.GetEvent()
 	switch kind := event.GetKind().(type) {
 	case *signalpb.Event_Moved:
 		if event.GetPosition() == 1 || kind.Moved.GetStarted() {
@@ -38,23 +41,54 @@ func typeOf(event *signalpb.Event) string {
 		return "track.published"
 	case *signalpb.Event_Unpublished:
 		return "track.unpublished"
+	case *signalpb.Event_Message:
+		if entry.GetSender() != nil {
+			return "message.sent"
+		}
+	case *signalpb.Event_Recording:
+		if entry.GetRecording().GetSameState() {
+			return "recording.updated"
+		} else if entry.GetRecording() != nil { // A second stop has an event, and changes nothing.
+			return "recording." + kind.Recording.GetState()
+		}
 	}
 	return ""
 }
 
-// newNotice takes 0 for a time that is not known.
-func (q *Queue) newNotice(kind string, epoch uint64, era uint32, event *signalpb.Event, timeUs int64) *adminpb.Notice {
+func (q *Queue) newNotice(kind string, epoch uint64, era uint32, entry *logpb.Entry) Event {
+	event, timeUs := entry.GetEvent(), entry.GetTimeUs()
 	if q.shownEra != nil {
 		era = q.shownEra(epoch, era)
 	}
-	notice := &adminpb.Notice{Id: fmt.Sprintf("%016x-%016x", epoch, event.GetPosition()), Type: kind, Era: era, Event: event}
+	notice := &adminpb.Notice{Id: fmt.Sprintf("%016x-%016x", epoch, event.GetPosition()), Type: kind, Era: era, Event: event, Sender: entry.GetSender()}
+	notice.Recording = recording.In(entry).GetShown()
+	if all := entry.GetSummaries(); len(all) > 0 && kind == typeEnded {
+		notice.Stays = staysOf(entry)
+	} else if len(all) > 0 {
+		notice.Summary = all[0]
+	}
 	if timeUs != 0 {
 		notice.Time = timestamppb.New(time.UnixMicro(timeUs))
 	}
-	return notice
+	return Event{notice, sceneOf(epoch, entry)}
 }
 
-func lossThrough(last *adminpb.Notice) *adminpb.Notice {
+// staysOf lists as many of the summaries at a meeting's end as leave its notice within one request.
+func staysOf(entry *logpb.Entry) *adminpb.Stays {
+	const restOfRequest = 4 << 10
+	stays, left := &adminpb.Stays{}, maxBatchBytes-restOfRequest
+	for _, summary := range entry.GetSummaries() {
+		encoded, _ := encoding.Marshal(summary) // Sending it meets the same error.
+		if left -= len(encoded); left < 0 {
+			break
+		}
+		stays.Summaries = append(stays.Summaries, summary)
+	}
+	stays.Omitted = uint32(len(entry.GetStays()) - len(stays.Summaries))
+	return stays
+}
+
+func lossThrough(last *adminpb.Notice) Event {
 	position := &signalpb.Event{Position: last.GetEvent().GetPosition()}
-	return &adminpb.Notice{Id: last.GetId(), Type: typeLost, Era: last.GetEra(), Time: last.GetTime(), Event: position}
+	return Event{Notice: &adminpb.Notice{Id: last.GetId(), Type: typeLost, Era: last.GetEra(), Time: last.GetTime(), Event: position}}
 }

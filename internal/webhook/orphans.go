@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -26,7 +27,7 @@ func (s *Sender) AnnounceLoss() {
 	q, now := s.orphans.queue, time.Now()
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.backlog.loss = &pending{q.newNotice(typeLost, 0, 0, &signalpb.Event{Position: uint64(now.UnixMicro())}, now.UnixMicro()), now}
+	q.backlog.loss = &pending{q.newNotice(typeLost, 0, 0, &logpb.Entry{Event: &signalpb.Event{Position: uint64(now.UnixMicro())}, TimeUs: now.UnixMicro()}), now}
 	q.wake()
 }
 

@@ -41,16 +41,20 @@ type Queue struct {
 	sender *Sender
 	room   string
 	shard  uint32
+	// progress belongs to the goroutine that is sending.
+	progress progress
 
 	mu      sync.Mutex
 	backlog backlog
 	sending bool
-	// epoch is the newest one seen, and ended says that the room's last webhook was its end.
+	// epoch is the newest one seen, and ended says that no meeting has begun since the last room.ended.
 	epoch uint64
 	ended bool
 	// era is that of the owner's claim, and shownEra is as in From.
 	era      uint32
 	shownEra func(epoch uint64, era uint32) uint32
+	// release ends the hold of StoreReset, and is nil without one.
+	release func()
 }
 
 // From is where a room's earlier owners got to, as its log records.
@@ -96,43 +100,46 @@ func (s *Sender) Resume(ctx context.Context, log *logpb.Log, from From) (*Queue,
 			if err != nil {
 				return nil, err
 			}
-			q.add(epoch, eras[i], entry.Event, entry.TimeUs)
+			q.add(epoch, eras[i], entry)
 		}
 	}
 	if from.Lost > from.Notified {
-		q.backlog.loss = &pending{q.newNotice(typeLost, lossEpoch, lossEra, &signalpb.Event{Position: from.Lost}, 0), time.Now()}
+		q.backlog.loss = &pending{q.newNotice(typeLost, lossEpoch, lossEra, &logpb.Entry{Event: &signalpb.Event{Position: from.Lost}}), time.Now()}
 	}
 	q.wake()
 	return q, nil
 }
 
-// Add takes the room's next committed event, with the epoch that wrote it and its time. It
+// Add takes the room's next committed entry, with the epoch that wrote it. It
 // keeps those that have a webhook, and never changes them.
-func (q *Queue) Add(epoch uint64, event *signalpb.Event, timeUs int64) {
-	if typeOf(event) == "" {
+func (q *Queue) Add(epoch uint64, entry *logpb.Entry) {
+	if typeOf(entry) == "" {
 		return
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.add(epoch, q.era, event, timeUs)
+	q.add(epoch, q.era, entry)
 	q.wake()
 }
 
-func (q *Queue) add(epoch uint64, era uint32, event *signalpb.Event, timeUs int64) {
-	if kind := typeOf(event); kind != "" {
-		q.epoch, q.ended = max(q.epoch, epoch), kind == typeEnded
-		q.backlog.waiting = append(q.backlog.waiting, pending{q.newNotice(kind, epoch, era, event, timeUs), time.Now()})
+func (q *Queue) add(epoch uint64, era uint32, entry *logpb.Entry) {
+	if kind := typeOf(entry); kind != "" {
+		q.epoch, q.ended = max(q.epoch, epoch), kind == typeEnded || q.ended && entry.GetRecording() != nil
+		q.backlog.waiting = append(q.backlog.waiting, pending{q.newNotice(kind, epoch, era, entry), time.Now()})
 	}
 }
 
 // StoreReset tells the app that the room was lost with the store's last era. No log
 // has that event, so it takes the last id of the room's generation, which is the same from any owner.
-func (q *Queue) StoreReset() {
+// The room's next meeting waits for it, since the app would skip that id after a higher one.
+func (q *Queue) StoreReset(scene *logpb.Scene) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if !q.ended {
 		end := &signalpb.End{Reason: signalpb.End_REASON_STORE_RESET}
-		q.add(q.epoch|math.MaxUint32, q.era, &signalpb.Event{Position: math.MaxInt64, Kind: &signalpb.Event_Ended{Ended: end}}, time.Now().UnixMicro())
+		event := &signalpb.Event{Position: math.MaxInt64, Kind: &signalpb.Event_Ended{Ended: end}}
+		q.add(q.epoch|math.MaxUint32, q.era, &logpb.Entry{Event: event, TimeUs: time.Now().UnixMicro(), Scene: scene})
+		q.release = q.sender.Hold(q.room, q.epoch)
 		q.wake()
 	}
 }
@@ -197,21 +204,26 @@ func (q *Queue) wake() {
 func (q *Queue) send() {
 	size, pause := maxBatchBytes, time.Duration(0)
 	for q.pending() {
-		var batch []*adminpb.Notice
+		if released := q.held(); released != nil {
+			select {
+			case <-released:
+			case <-q.ctx.Done():
+			case <-time.After(lastRetry): // Events that are held can become overdue too.
+			}
+			continue
+		}
+		var batch []Event
 		var err error
 		// The batch is made last, so that it has all that came during the wait.
 		q.sender.connections.inTurn(q.ctx, func() {
 			if batch = q.batch(size); len(batch) > 0 {
-				err = q.sender.post(q.ctx, &adminpb.Webhook{Room: q.room, Shard: q.shard, Events: batch})
+				err = q.deliver(batch)
 			}
 		})
 		switch {
 		case len(batch) == 0:
 			continue
 		case err == nil:
-			q.mu.Lock()
-			delivered.Add(float64(q.backlog.acknowledge(batch[len(batch)-1].GetEvent().GetPosition())))
-			q.mu.Unlock()
 			pause = 0
 			continue
 		case q.ctx.Err() != nil:
@@ -231,6 +243,28 @@ func (q *Queue) send() {
 	}
 }
 
+// deliver posts a batch, and forgets as much of it as the app has taken.
+func (q *Queue) deliver(batch []Event) (err error) {
+	var taken int
+	if q.sender.format != nil {
+		taken, err = q.sender.postEach(q.ctx, q.room, batch, &q.progress)
+	} else {
+		all := &adminpb.Webhook{Room: q.room, Shard: q.shard}
+		for _, event := range batch {
+			all.Events = append(all.Events, event.Notice)
+		}
+		if err = q.sender.post(q.ctx, all); err == nil {
+			taken = len(batch)
+		}
+	}
+	if taken > 0 {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		delivered.Add(float64(q.backlog.acknowledge(batch[taken-1].GetEvent().GetPosition())))
+	}
+	return err
+}
+
 // pending gives up what is overdue, and reports whether there is more to send.
 func (q *Queue) pending() bool {
 	q.mu.Lock()
@@ -240,10 +274,20 @@ func (q *Queue) pending() bool {
 		q.drop(b.overdue(time.Now()))
 		q.sending = b.loss != nil || len(b.waiting) > 0
 	}
+	if !q.sending && q.release != nil {
+		q.release()
+		q.release = nil
+	}
 	return q.sending
 }
 
-func (q *Queue) batch(size int) []*adminpb.Notice {
+func (q *Queue) held() <-chan struct{} {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.sender.holds.before(q.room, q.epoch)
+}
+
+func (q *Queue) batch(size int) []Event {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	return q.backlog.batch(size)

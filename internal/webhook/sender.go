@@ -38,10 +38,13 @@ var errTooLarge = errors.New("the endpoint answered 413, that the request is too
 
 // Sender posts to one endpoint. All of a worker's rooms share it.
 type Sender struct {
-	url         string
-	secret      []byte
+	url  string
+	sign func(header http.Header, body []byte) error
+	// format is nil for our own.
+	format      Format
 	connections *connections
 	orphans     orphans
+	holds       holds
 }
 
 // NewSender reads the signing secret from a file.
@@ -53,9 +56,19 @@ func NewSender(endpoint, secretFile string) (*Sender, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--webhook-secret-file: %w", err)
 	}
-	s := &Sender{url: endpoint, secret: key, connections: newConnections()}
+	return senderTo(endpoint, func(header http.Header, body []byte) error {
+		now, mac := time.Now().Unix(), hmac.New(sha256.New, key)
+		_, _ = fmt.Fprintf(mac, "%d.%s", now, body)
+		header.Set(SignatureHeader, fmt.Sprintf("t=%d,v1=%x", now, mac.Sum(nil)))
+		header.Set("Content-Type", "application/json")
+		return nil
+	}), nil
+}
+
+func senderTo(endpoint string, sign func(http.Header, []byte) error) *Sender {
+	s := &Sender{url: endpoint, sign: sign, connections: newConnections()}
 	s.orphans.queue = s.newQueue(context.Background(), "", 0)
-	return s, nil
+	return s
 }
 
 // CheckURL refuses an endpoint to which nothing could be posted.
@@ -75,20 +88,23 @@ func usable(endpoint string) bool {
 	return err == nil && port != 0
 }
 
-// post returns errors without the URL, which may hold a secret of the app's.
-func (s *Sender) post(ctx context.Context, m *adminpb.Webhook) (err error) {
+func (s *Sender) post(ctx context.Context, m *adminpb.Webhook) error {
 	body, err := encoding.Marshal(m)
 	if err != nil {
 		return err
 	}
+	return s.postBody(ctx, body)
+}
+
+// postBody returns errors without the URL, which may hold a secret of the app's.
+func (s *Sender) postBody(ctx context.Context, body []byte) (err error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.url, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
-	now, mac := time.Now().Unix(), hmac.New(sha256.New, s.secret)
-	_, _ = fmt.Fprintf(mac, "%d.%s", now, body)
-	request.Header.Set(SignatureHeader, fmt.Sprintf("t=%d,v1=%x", now, mac.Sum(nil)))
-	request.Header.Set("Content-Type", "application/json")
+	if err := s.sign(request.Header, body); err != nil {
+		return err
+	}
 	client := s.connections.current()
 	defer func() {
 		if err != nil && ctx.Err() == nil {

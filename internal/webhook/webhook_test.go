@@ -136,9 +136,9 @@ func TestABurstIsDeliveredInOrderOnceTheEndpointRecovers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q, e := start(t, http.StatusFound, &logpb.Log{}, 0)
 		for position := range uint64(1500) {
-			q.Add(7, joined(position+2), 0)
+			q.Add(7, &logpb.Entry{Event: joined(position + 2)})
 		}
-		q.Add(7, &signalpb.Event{Position: 1502, Kind: &signalpb.Event_Subscribed{}}, 0)
+		q.Add(7, &logpb.Entry{Event: &signalpb.Event{Position: 1502, Kind: &signalpb.Event_Subscribed{}}})
 		time.Sleep(time.Minute)
 		wantProgress(t, q, 0, 2)
 		e.recover()
@@ -156,7 +156,7 @@ func TestASuccessorRepeatsEventsUnderTheSameIDs(t *testing.T) {
 		entry, _ := proto.Marshal(&logpb.Entry{Event: joined(0)})
 		records := []*logpb.Record{{Claim: &logpb.Claim{Epoch: 15}}, {Entry: entry}, {Entry: entry}, {Claim: &logpb.Claim{Epoch: 16}}}
 		first, before := start(t, http.StatusOK, &logpb.Log{Claim: records[0].GetClaim(), First: 1, Records: records[:2]}, 0)
-		first.Add(15, joined(3), 0)
+		first.Add(15, &logpb.Entry{Event: joined(3)})
 		second, after := start(t, http.StatusOK, &logpb.Log{Claim: records[3].GetClaim(), First: 2, Records: records[1:]}, 2)
 		time.Sleep(time.Second)
 		wantProgress(t, first, 3, 0)
@@ -171,7 +171,7 @@ func TestADeadEndpointHoldsHistoryOnlyWithinTheBounds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q, _ := start(t, http.StatusInternalServerError, &logpb.Log{}, 0)
 		for position := range uint64(maxQueued + 5) {
-			q.Add(7, joined(position+1), 0)
+			q.Add(7, &logpb.Entry{Event: joined(position + 1)})
 		}
 		time.Sleep(maxAge - time.Second)
 		if wantProgress(t, q, 0, 6); q.Lost() != 5 {
@@ -187,7 +187,7 @@ func TestADeadEndpointHoldsHistoryOnlyWithinTheBounds(t *testing.T) {
 func TestASuccessorAnnouncesALoss(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		first, e := start(t, http.StatusOK, &logpb.Log{}, 0)
-		first.Add(15, joined(2), 0)
+		first.Add(15, &logpb.Entry{Event: joined(2)})
 		time.Sleep(time.Second)
 		entry, _ := proto.Marshal(&logpb.Entry{Event: joined(0)})
 		claim := &logpb.Claim{Epoch: 16}
@@ -207,8 +207,8 @@ func TestASuccessorAnnouncesALoss(t *testing.T) {
 // endedWithALoss returns the queue of a room that has ended, and whose events will all be given up.
 func endedWithALoss(t *testing.T, sender *Sender) *Queue {
 	q := resume(t, sender, &logpb.Log{}, 0)
-	q.Add(7, joined(2), 0)
-	q.Add(7, ended(3), 0)
+	q.Add(7, &logpb.Entry{Event: joined(2)})
+	q.Add(7, &logpb.Entry{Event: ended(3)})
 	if q.GiveUp(3); q.Lost() != 2 {
 		t.Errorf("lost through %d, want 2", q.Lost())
 	}
@@ -259,15 +259,45 @@ func TestAStoreResetEndsARoomOnce(t *testing.T) {
 		const era = 9 << 32
 		zombie, e := start(t, http.StatusOK, &logpb.Log{Claim: &logpb.Claim{Epoch: era + 1}}, 0)
 		owner := resume(t, zombie.sender, &logpb.Log{Claim: &logpb.Claim{Epoch: era + 2}}, 0)
-		owner.Add(era+2, joined(5), 0)
-		owner.StoreReset()
+		owner.Add(era+2, &logpb.Entry{Event: joined(5)})
+		owner.StoreReset(nil)
 		time.Sleep(time.Second)
-		zombie.StoreReset()
+		zombie.StoreReset(nil)
 		time.Sleep(time.Second)
 		next := resume(t, zombie.sender, &logpb.Log{}, 0)
-		next.Add(10<<32+1, ended(2), 0)
-		next.StoreReset()
+		next.Add(10<<32+1, &logpb.Entry{Event: ended(2)})
+		next.StoreReset(nil)
 		time.Sleep(time.Second)
 		e.want("participant.joined", "room.ended", "room.ended")
 	})
+}
+
+func TestTheNextMeetingWaitsForTheEndOfOneThatTheStoreLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const before, after = 9<<32 + 1, 10<<32 + 1
+		old, e := start(t, http.StatusOK, &logpb.Log{Claim: &logpb.Claim{Epoch: before}}, 0)
+		release := old.sender.Hold("r", before)
+		next := resume(t, old.sender, &logpb.Log{Claim: &logpb.Claim{Epoch: after}}, 0)
+		next.Add(after, &logpb.Entry{Event: joined(2)})
+		time.Sleep(time.Minute) // The old owner is slow to hear of the reset.
+		old.StoreReset(nil)
+		release()
+		time.Sleep(75 * time.Millisecond) // A request takes 50.
+		e.want("room.ended")
+		time.Sleep(time.Second)
+		e.want("room.ended", "participant.joined")
+		if left := old.sender.holds.before("r", after); left != nil {
+			t.Error("a hold is left")
+		}
+	})
+}
+
+func TestTheEndOfALargeMeetingFitsOneRequest(t *testing.T) {
+	summary := &signalpb.Summary{Identity: strings.Repeat("\x01", 256)}
+	entry := &logpb.Entry{Stays: make([]*logpb.Stay, 3000), Summaries: slices.Repeat([]*signalpb.Summary{summary}, 200)}
+	notice := new(Queue).newNotice(typeEnded, 1, 1, entry).Notice
+	body, _ := encoding.Marshal(notice)
+	if listed := len(notice.Stays.Summaries); len(body) > maxBatchBytes || listed == 0 || listed+int(notice.Stays.Omitted) != 3000 {
+		t.Errorf("%d summaries take %d bytes, and %d are omitted", listed, len(body), notice.Stays.Omitted)
+	}
 }

@@ -3,6 +3,7 @@ package worker
 import (
 	"time"
 
+	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/internal/link"
 	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/internal/worker/owner"
@@ -48,6 +49,7 @@ func (w *Worker) FromGateway(g *owner.Gateway, m *clusterpb.ToWorker) {
 
 // queueJoin routes a join when it is its turn, or turns it away at once.
 func (w *Worker) queueJoin(s *owner.Session) {
+	actor.Signal(w.heart.stirred)
 	s.WorkerFull = w.joins.refuses(w.refusesJoin())
 	enter := func() {
 		// Those who were ahead of it in the queue may have filled the fleet.

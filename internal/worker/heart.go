@@ -17,6 +17,8 @@ import (
 const (
 	// HeartbeatInterval is how often a worker makes a heartbeat, and calls Expire and AdmitJoins.
 	HeartbeatInterval = placement.HeartbeatEvery
+	// calmInterval takes its place in a worker that others watch, that has under fewPeople, and that nothing has stirred for calmAfter.
+	calmInterval, calmAfter, fewPeople = placement.WatchedHeartbeatEvery / 2, 2 * time.Second, 20
 	// A stopping worker waits this long with no rooms, for any that the store
 	// gave it before it heard.
 	stopLinger = 200 * time.Millisecond
@@ -33,8 +35,8 @@ type heart struct {
 	capacity, heavyCapacity uint32
 	agent                   *liveness.Agent
 	load                    loadMeter
-	// pinged has a value if the store wants a heartbeat at once.
-	pinged chan struct{}
+	// pinged has a value if the store wants a heartbeat at once, and stirred if a room, a join or a new leader has come.
+	pinged, stirred chan struct{}
 	// These are when the worker last had any, or was not stopping.
 	hadCalls, hadMeetings, hadRooms time.Duration
 	progress                        ops.Progress
@@ -42,15 +44,22 @@ type heart struct {
 
 // run beats until the worker has drained.
 func (h *heart) run(stores *shards.Set) {
-	ticker := time.NewTicker(HeartbeatInterval)
-	defer ticker.Stop()
 	w := h.worker
 	var sent *clusterpb.Heartbeat
-	for skipped := time.Duration(0); ; {
+	var due, stirred time.Duration
+	every := HeartbeatInterval
+	for timer := time.NewTimer(every); ; timer.Reset(actor.UntilNext(every)) {
+		var stirs <-chan struct{}
+		if every == calmInterval {
+			stirs = h.stirred
+		}
 		select {
-		case <-ticker.C:
+		case <-timer.C:
+		case <-stirs:
+			stirred, every = w.Now(), HeartbeatInterval
+			continue
 		case <-h.pinged:
-			skipped = placement.WatchedHeartbeatEvery
+			due, every = 0, HeartbeatInterval
 		}
 		beat, drained := w.NextHeartbeat()
 		if drained {
@@ -59,16 +68,30 @@ func (h *heart) run(stores *shards.Set) {
 		h.measure(beat)
 		w.Expire()
 		observeLoad(beat)
-		if skipped += HeartbeatInterval; w.Plane.Progressing() {
+		if w.Plane.Progressing() {
 			h.progress.Mark()
-			if skipped >= placement.WatchedHeartbeatEvery || urgent(sent, beat) {
-				sent, skipped = beat, 0
+			if w.Now() >= due || urgent(sent, beat) {
+				sent, due = beat, w.Now()+actor.UntilNext(placement.WatchedHeartbeatEvery)-HeartbeatInterval/2
 				stores.Broadcast(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Heartbeat{Heartbeat: beat}})
 			}
 		}
-		w.AdmitJoins(beat.Load)
+		for range every / HeartbeatInterval {
+			w.AdmitJoins(beat.Load)
+		}
 		h.load.report(w)
+		select {
+		case <-h.stirred:
+			stirred = w.Now()
+		default:
+		}
+		if every = HeartbeatInterval; w.Now()-stirred > calmAfter && h.calm(beat) {
+			every, h.hadRooms = calmInterval, w.Now()+calmInterval // The store hears of a stop only then.
+		}
 	}
+}
+
+func (h *heart) calm(beat *clusterpb.Heartbeat) bool {
+	return beat.Observers > 0 && !beat.Stopping && !beat.NeverLinked && beat.Participants < fewPeople && h.worker.JoinsWaiting() == 0
 }
 
 // measure adds what comes from the machine and the network.
@@ -78,6 +101,7 @@ func (h *heart) measure(beat *clusterpb.Heartbeat) {
 	beat.PatienceMs, beat.Stutters, beat.Stolen = uint32(steadiness.Patience.Milliseconds()), steadiness.Stutters, steadiness.Stolen
 	beat.StallMs, beat.Observers = uint32(steadiness.Longest.Milliseconds()), uint32(len(h.agent.Observers()))
 	beat.NeverLinked, beat.DrainedIn = !h.worker.keepalives.linked.Load(), h.worker.Shards.DrainedIn()
+	beat.Shards = uint32(h.worker.Store.Count())
 	beat.NoticeOverdue = h.worker.Webhooks != nil && h.worker.Webhooks.NoticeOverdue()
 }
 

@@ -14,6 +14,7 @@ const (
 	// JoinsPerTurn is how many joins one heartbeat lets in for each turn: about
 	// as many as a core can shake hands with until the next.
 	JoinsPerTurn = 16
+	joinTime     = HeartbeatInterval / JoinsPerTurn
 	// MaxQueuedJoins is some seconds' worth, and more than any one room may take of it.
 	MaxQueuedJoins = 4096
 	// longestHold is how long the store's limit may keep a join without an answer.

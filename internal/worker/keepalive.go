@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/internal/link"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
@@ -40,11 +41,9 @@ func (w *Worker) keepalive() *clusterpb.FromWorker {
 }
 
 func (k *keepalives) run(ctx context.Context, w *Worker) {
-	ticker := time.NewTicker(keepaliveInterval)
-	defer ticker.Stop()
 	for {
 		select {
-		case <-ticker.C:
+		case <-time.After(actor.UntilNext(keepaliveInterval)):
 			k.mu.Lock()
 			k.send(w.keepalive(), func(_ *link.Conn, asks bool) bool { return !asks })
 			k.mu.Unlock()

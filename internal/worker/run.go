@@ -72,6 +72,7 @@ func Run(ctx context.Context, cfg Config) error {
 	w.Plane.UseRelays(cfg.Relays)
 	loaders := newLoaders(runtime.GOMAXPROCS(0), background.Go)
 	w.Webhooks = cfg.Webhooks
+	heap.Expected = &w.takeoverBytes
 	background.Go(func() { heap.Tend(serving, w.takeovers) })
 	if err := w.Plane.Listen(serving, plane.Port{Bind: cfg.Media, Loops: cfg.Loops, Advertise: cfg.MediaAdvertise}, &background); err != nil {
 		return err
@@ -116,6 +117,7 @@ func Run(ctx context.Context, cfg Config) error {
 	heart := &w.heart
 	heart.agent, heart.capacity = agent, uint32(cfg.Capacity)
 	heart.load.cpu.Limit, heart.load.bandwidth.Limit = usage.Cores(), cfg.Bandwidth
+	heart.load.calls.Limit, heart.load.cpuSeconds, heart.load.handshakes = heart.load.cpu.Limit, usage.CPUSeconds, dtls.Completed.Load
 	heart.load.cores = min(float64(cfg.Loops), heart.load.cpu.Limit)
 	heart.heavyCapacity = heavyCapacity(cfg.Loops, heart.load.cpu.Limit, cfg.Bandwidth)
 	w.mu.Lock()
@@ -134,7 +136,10 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	slog.Info("worker started", "name", cfg.Name, "address", self.Address, "media", w.Plane.Addresses(), "loops", cfg.Loops)
-	defer context.AfterFunc(ctx, func() { w.Stopping.Store(true) })()
+	defer context.AfterFunc(ctx, func() {
+		w.Stopping.Store(true)
+		actor.Signal(heart.stirred)
+	})()
 	heart.run(stores)
 	slog.Info("worker drained", "name", cfg.Name)
 	return nil

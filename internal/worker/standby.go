@@ -48,3 +48,14 @@ func (w *Worker) tellStandby(s *clusterpb.Standby) {
 }
 
 func (w *Worker) standsBy(room string) bool { return w.standbys[room].GetStandby().GetId() == w.ID }
+
+// expectTakeover sizes the heap's reserve for the worker whose failure would bring the most video here.
+func (w *Worker) expectTakeover() {
+	byOwner, most := map[uint64]int64{}, int64(0)
+	for name, p := range w.preparations {
+		owner := w.standbys[name].GetOwner().GetId()
+		byOwner[owner] += p.VideoBytes()
+		most = max(most, byOwner[owner])
+	}
+	w.takeoverBytes.Store(most)
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net/netip"
+	"time"
 
 	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/internal/liveness"
@@ -31,5 +32,9 @@ func runAgent(ctx context.Context, agent *liveness.Agent, address netip.AddrPort
 		return
 	}
 	defer func() { _ = socket.Close() }()
+	if err := socket.DateArrivals(); err != nil {
+		slog.Warn("this worker will notice another's silence a little later", "error", err)
+	}
+	agent.FirstTick = time.Now().Add(actor.UntilNext(liveness.BeatEvery))
 	agent.Run(ctx, socket)
 }

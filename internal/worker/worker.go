@@ -46,12 +46,14 @@ type Worker struct {
 	fullUntil atomic.Int64
 	// takeovers has a value if a room has come from another worker since it was last received from.
 	takeovers chan struct{}
+	// takeoverBytes is the most memory that one owner's rooms would at once need for their video here.
+	takeoverBytes atomic.Int64
 
 	mu     sync.Mutex
 	owners map[string][]*owner.Owner // An older epoch may linger, to relay.
 	// started has the newest epoch that was run here. Running one twice
 	// would use its index blocks twice.
-	started map[string]uint64
+	started map[string]startedEpoch
 	// ended lists the owners that have stopped, oldest first. The store has
 	// revoked each and will not assign it again, so started need not keep it for ever.
 	ended        []endedEpoch
@@ -62,6 +64,11 @@ type Worker struct {
 	// sweepDue is when all owners and preparations are next looked at.
 	sweepDue   time.Duration
 	oldestTurn atomic.Int64
+}
+
+type startedEpoch struct {
+	shard int
+	epoch uint64
 }
 
 type endedEpoch struct {
@@ -83,16 +90,18 @@ func New(name string, keys replica.Sealer, cores int) *Worker {
 	w := &Worker{
 		Host: owner.Host{Name: name, Keys: keys, Now: func() time.Duration { return time.Since(start) }, Wall: time.Now},
 		ID:   rand.Uint64() | 1, joins: newJoinQueue(cores), takeovers: make(chan struct{}, 1),
-		owners: map[string][]*owner.Owner{}, started: map[string]uint64{}, early: map[string][]earlySessions{},
+		owners: map[string][]*owner.Owner{}, started: map[string]startedEpoch{}, early: map[string][]earlySessions{},
 		preparations: map[string]preparation{}, standbys: map[string]standby{},
 	}
-	w.Stopped, w.heart.worker, w.heart.pinged = w.forget, w, make(chan struct{}, 1)
+	w.Stopped, w.heart.worker = w.forget, w
+	w.heart.pinged, w.heart.stirred = make(chan struct{}, 1), make(chan struct{}, 1)
 	w.Handoffs = handoff.NewHub(handoff.Network{Now: func() time.Duration { return w.Now() }, Find: w.oldOwner})
 	return w
 }
 
 // Sync tells a shard's new leader what runs here.
 func (w *Worker) Sync(shard int) {
+	actor.Signal(w.heart.stirred)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	sync := &clusterpb.Sync{Prepared: w.preparedIn(shard)}
@@ -100,7 +109,7 @@ func (w *Worker) Sync(shard int) {
 	for _, name := range slices.Sorted(maps.Keys(w.owners)) {
 		owners := w.owners[name]
 		o := owners[len(owners)-1]
-		if holding := o.Holding(); holding != nil && w.Store.For(name) == shard {
+		if holding := o.Holding(); holding != nil && w.answerable(o) == shard {
 			sync.Holdings, held = append(sync.Holdings, holding), append(held, o)
 		}
 	}
@@ -110,14 +119,25 @@ func (w *Worker) Sync(shard int) {
 	}
 }
 
-// relist takes a newer list of shards. A room that still runs here from before it is revoked by the shard that now has its name.
+// answerable returns the shard to tell of an owner. If its own has been taken out of the list, the first one revokes it.
+func (w *Worker) answerable(o *owner.Owner) int {
+	if o.Shard() >= w.Store.Count() {
+		return 0
+	}
+	return o.Shard()
+}
+
+// relist takes a newer list of shards.
 func (w *Worker) relist(replaced []int) {
 	w.Shards.Forget(replaced)
 	w.mu.Lock()
-	count := w.Store.Count()
+	orphans := false
+	for _, owners := range w.owners {
+		orphans = orphans || slices.ContainsFunc(owners, func(o *owner.Owner) bool { return w.answerable(o) != o.Shard() })
+	}
 	w.mu.Unlock()
-	for shard := range count {
-		w.Sync(shard)
+	if orphans {
+		w.Sync(0)
 	}
 }
 
@@ -125,7 +145,7 @@ func (w *Worker) relist(replaced []int) {
 func (w *Worker) FromStore(shard int, m *clusterpb.FromStore) {
 	switch kind := m.Kind.(type) {
 	case *clusterpb.FromStore_Assign:
-		if !w.assign(kind.Assign) {
+		if !w.assign(shard, kind.Assign) {
 			w.Store.Send(shard, reload(kind.Assign.Log.Room, kind.Assign.Log.Claim.Epoch))
 		}
 	case *clusterpb.FromStore_Standing:
@@ -158,16 +178,21 @@ func (w *Worker) FromStore(shard int, m *clusterpb.FromStore) {
 }
 
 // assign reports false if the Assign continues a preparation that the worker does not have.
-func (w *Worker) assign(assign *clusterpb.Assign) bool {
+func (w *Worker) assign(shard int, assign *clusterpb.Assign) bool {
 	name, claim := assign.Log.GetRoom(), assign.Log.GetClaim()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.ownerLocked(name, claim.GetEpoch()) != nil {
 		return true
 	}
-	if claim.GetEpoch() <= w.started[name] { //mutant:epoch-once
+	last := w.started[name]
+	if shard < last.shard && slices.Contains(w.Store.Chain(name), last.shard) {
+		slog.Warn("ignoring a room that its shard had passed on to a later one", "room", name, "shard", shard)
+		return true // A gateway has the shard yield it.
+	}
+	if shard == last.shard && claim.GetEpoch() <= last.epoch { //mutant:epoch-once
 		slog.Warn("refusing to run an epoch again", "room", name, "epoch", claim.GetEpoch())
-		w.Store.Send(w.Store.For(name), owner.Release(name, claim.GetEpoch(), clusterpb.Release_REASON_RECLAIM))
+		w.Store.Send(shard, owner.Release(name, claim.GetEpoch(), clusterpb.Release_REASON_RECLAIM))
 		return true
 	}
 	prepared := w.takePreparation(assign)
@@ -180,8 +205,9 @@ func (w *Worker) assign(assign *clusterpb.Assign) bool {
 	if claim.GetPrevious() != nil {
 		actor.Signal(w.takeovers)
 	}
-	o := owner.New(&w.Host, assign, prepared)
-	w.started[name] = o.Epoch()
+	actor.Signal(w.heart.stirred)
+	o := owner.New(&w.Host, shard, assign, prepared)
+	w.started[name] = startedEpoch{shard, o.Epoch()}
 	w.owners[name] = append(w.owners[name], o)
 	// The news of a standby may have overtaken the Assign.
 	w.tellStandby(w.standbys[name].Standby) //mutant:early-standby
@@ -250,7 +276,7 @@ func (w *Worker) route(sessions []*owner.Session) {
 	switch o := w.ownerLocked(room, epoch); {
 	case o != nil:
 		o.Take(sessions)
-	case epoch <= w.started[room]:
+	case epoch <= w.started[room].epoch:
 		owner.Detach(sessions, &clusterpb.Detach{})
 	default:
 		w.early[room] = append(w.early[room], earlySessions{sessions, w.Now()})
@@ -294,9 +320,10 @@ func (w *Worker) Expire() {
 		w.sweepDue = now + owner.TickInterval
 		w.checkTurns()
 		w.expirePreparations(now)
+		w.expectTakeover()
 	}
 	for ; len(w.ended) > 0 && now-w.ended[0].at > epochMemory; w.ended = w.ended[1:] {
-		if old := w.ended[0]; w.started[old.room] == old.epoch {
+		if old := w.ended[0]; w.started[old.room].epoch == old.epoch {
 			delete(w.started, old.room)
 		}
 	}

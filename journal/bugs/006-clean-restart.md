@@ -18,5 +18,7 @@ The probes `store/stuck-restart`, `store/link-restart`, `store/busy-restart` and
 
 **Cost.** One reading of the clock for each sync. Beside a broken link the shard is still down for a second or two after the node has read its disk (1.3 s in the probe). A stop may take 4 s longer if peers hang.
 
-**Left.** A node that has been admitted under a new ID has given up its receipt. If another node fails before it has its vote, the shard waits for that one.
-No fix was tried. `TestCleanRestartWhileAnotherNodeFails` is expected to fail.
+**A later fix.** A node that had been admitted under a new ID had given up its receipt. If another node failed before it had its vote, the shard waited for that one.
+A node now redeems its receipt at once, whether or not there is a quorum, and is not ready while it is over 200 entries behind a peer. Only a node at a new address still tries for a new ID first, and so still has that window.
+A node cannot know whether it left a receipt, so beside a paused peer any start now takes up to 200 ms longer. `rejoin.pml` already let a receipt be redeemed at any moment, and needed no new rule.
+`TestCleanRestartWhileAnotherNodeFails` was an expected failure, and passes. `TestANodeThatResumesIsNotInReachUntilItHasCaughtUp` is new.

@@ -25,3 +25,5 @@ So the only harm is a takeover that starts when a gateway is back, and not befor
 With only the gateways cut off, so that no guard held the verdict, it took 1.5 to 1.9 s (three runs each). A wrong verdict would silence a live call from when its worker has the store again until the gateways do.
 
 We left the rule as it is. `TestAWorkerThatDiesUnderTheGuardIsReplacedWithNoGateway` is marked as expected to fail, and `TestAWorkerThatDiedUnderTheGuardIsReplacedOnceGatewaysAreBack` bounds the wait.
+
+We looked at this again once there were standbys, since a right verdict would now move media with no gateway. But a wrong one would still silence every client that has no pair to the standby, and the store still has nothing to tell the two apart. We built nothing.

@@ -17,4 +17,4 @@ A model that tested the fix saw epochs go back on one connection, as the old own
 **Left.** A feed whose turn comes between the cut and the `Attached` is still stale, and its client resumes as the protocol says. Where turns take seconds, that is few of them. Behind a gateway that is stopped for up to 100 ms at a time
 but keeps up, it was 272 and 398 of 900 moves, as before the fix. Such a gateway takes them back at once, and nothing was lost. Stamping at the claim would cure it, but would make clients drop the media of an owner whose successor never comes.
 The gateway cannot know that the cut has happened, so a cure needs a client that asks for its feed again on the same connection: a new message, which released clients would not send.
-`TestAFeedThatADrainsMediaOvertookCostsNoConnection` is marked as expected to fail.
+`TestAFeedThatADrainsMediaOvertookCostsNoConnection` is marked as expected to fail. [Bug 730](730-a-client-relabelled-an-old-feed.md) is a later attempt without such a message.

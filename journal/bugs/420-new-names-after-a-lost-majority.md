@@ -1,4 +1,4 @@
-# 420. New names for a lost majority took the shard down. Open
+# 420. New names for a lost majority took the shard down
 
 **Found by** a model that followed the runbook.
 
@@ -11,4 +11,4 @@
 **Rejected, by reading.** Stamping only the voters at a recovery: followers keep any earlier holder that is in `--peers`, so it needs a new rule in what decides whether an era begins.
 Letting `--gone` name a node that `--peers` lacks: `recover` could then not check that it is silent, and might split a running store.
 
-**Tests.** `TestCompare` has the refusal and the way out. `TestNewNamesReplaceALostMajority` is expected to fail.
+**Tests.** `TestCompare` has the refusal and the way out. `TestNewNamesReplaceALostMajority` was an expected failure until 0cb2921c, which [gave disks their ids](../store-identity.md) and fixed this too.

@@ -12,5 +12,4 @@
 
 **Left.** The same record still breaks `seamless`, and has no excuse for that: a drain that finds keys worn out cost 3 to 5 frames of each stream.
 To play it, give `bin/audit --people 24 --meetings 0 --no-lapses --seed 4` five plays of `lose-quorum`, and then drains.
-That is a cost of the fix of [3](003-rollback-without-a-witness.md), and 024a566 had no such limit, so it is a known issue. No fix was tried.
-The case "four" of `TestADrainAfterRestartsOfMostStoreNodesNeedsNoHandshake` is expected to fail.
+That was a cost of the fix of [3](003-rollback-without-a-witness.md), and [700](700-a-drain-with-worn-keys.md) has since removed it.

@@ -1,4 +1,4 @@
-# 504. A quorum lost while a node was being replaced did not return. Open
+# 504. A quorum lost while a node was being replaced did not return. Open for a new name
 
 **Found by** a model that recorded clients' requests under faults.
 
@@ -16,6 +16,12 @@ It had the most complete log, so the others waited for it to lead, while it wait
 **Rejected, by reading.** Letting a waiting node keep an address that it has heard. A peer's word would then decide whose disk stands for a name in a comparison, and that may be a replaced machine's, or another shard's.
 The winner would also write its own flag's addresses into the new cluster. And it does nothing for a new name, since nodes whose lists differ must not compare.
 
-**Tests.** `TestAQuorumLostInAReplacementReturnsOnceAllHaveTheNewPeers` has the way out. `TestAQuorumLostInAReplacementReturnsByItself` is expected to fail.
+**Fixed for a new address.** The trial had failed because the uninformed node had to lead. It no longer does. Nodes state the addresses that they dial. One that has no leader looks for a silent peer where a waiting node dials it, and uses
+the answer only to decide that it may stop. The comparison is then led by a node that has the new address, which borrows the best log as it would from a full disk. No peer's word decides whose disk counts, since the leader goes by its own flags.
+If another machine answers at the old address, the uninformed node sees a comparison of its own, and the choice of leader is as before. `rejoin.pml` already lets any node stop, and any waiting node borrow.
 
-**Cost.** The shard refuses changes until the operator acts.
+**Still open for a new name.** The same borrowing would work, but we did not build it. The nodes with the new list would go on without asking the old name's disk, which may be the only one with a write, on the word of a flag that not all have.
+
+**Tests.** `TestAQuorumLostInAReplacementReturnsByItself` was an expected failure, and passes. `TestAQuorumLostInARenamingReturnsByItself` is expected to fail, and `TestAQuorumLostInAReplacementReturnsOnceAllHaveTheNewPeers` has the way out.
+
+**Cost.** After a renaming, the shard refuses changes until the operator acts.

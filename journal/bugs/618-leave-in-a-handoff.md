@@ -45,5 +45,15 @@ A publisher who never reaches the successor no longer shows in her viewers' gaps
 
 **Left.** A page that is closed with no gateway, or whose gateway stops before the room is back, still waits out its time.
 
-**Still open.** In one full run of the tests, the goodbye of a closed Firefox tab did not arrive, by the socket or by the beacon. We guess that Firefox ended the page's process first, and have not traced it.
-That case of the test is skipped unless `TEST_KNOWN_BUGS` is set. Reloads and navigations are still tested.
+**A closed Firefox tab still lost its goodbye,** rarely on an idle machine, and in 6 of 12 tries on two cores. There were two causes, and our first guess found only the smaller one.
+
+| Change | Goodbyes that arrived |
+| --- | --- |
+| In a bare page, a beacon or a `keepalive` fetch whose body is a Blob | 10 and 9 of 20 |
+| In that page, a beacon of plain bytes | 20 of 20 |
+| The SDK with plain bytes | 14 of 26 |
+| The same, with the beacon ahead of the WebSocket's goodbye | 13 of 24 |
+| **The same, with each goodbye in a `pagehide` listener of its own** | 60 of 60, of which 36 were in an outage |
+
+In the failures the SDK's listener never reached `sendBeacon`, raised no error, and was followed by another listener that ran to its end. So Firefox aborts whichever script is running at one moment of a tab's
+closing. We take that moment to be when the tab's process is told to end, but have not seen it in Firefox's logs. One abort can stop only one of two listeners.

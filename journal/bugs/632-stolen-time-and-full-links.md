@@ -43,9 +43,9 @@ Each try of the upper layers fills the link again, which is why the wait doubles
 
 **Left.** The first gaps are still seconds, since estimates collapse before the worker can tell. A bottleneck outside the machine, such as a cloud's policer, leaves no count, and is met only by draining the worker. `--bandwidth` avoids both.
 
-## Still open: a full fleet
+## A full fleet
 
-`full-fleet-kill` was played in turns by c2244db and 442b4547, on 32 cores with no stolen time. The newer commit failed all three runs, which has not been traced.
+**Seen.** `full-fleet-kill` was played in turns by c2244db and 442b4547, on 32 cores with no stolen time. The newer commit failed all three runs.
 
 | | c2244db | 442b4547 |
 | --- | --- | --- |
@@ -53,3 +53,34 @@ Each try of the upper layers fills the link again, which is why the wait doubles
 | Gap p50 at the kill, ms | 156, 224, 168 | 114, 120, 126 |
 | Gap p99 | 184, 14,025, 181 | 272, 252, 328 |
 | Join p99 | 3,916, 8,372, 7,504 | 27,918, 1,499, 3,875 |
+
+**Tracing.** We guessed that admission overshot, or that the waiting crowd flooded in after the kill. Three traced runs showed neither. The fleet stopped at a load of 0.79 to 0.83, and its two survivors then ran at 80 to 95%.
+One run failed, with 651 gaps of about 500 ms in one second, during a garbage collection. A collection takes only some 50 ms of CPU there, which did not seem to be enough.
+
+A lone one-core worker at the same load then showed it without any collection. Its core was slower for a second, so that it fell 140 ms of work behind. But some video was 600 ms late, and all 115 gaps were in the 30 busiest rooms.
+
+**Cause.** Rooms shared each round of the loop by their heads. A room of eight with four cameras has nearly three times as many packets for each head as a room of three.
+So the busiest rooms bore all of a shortage, and their frames passed the 400 ms after which they are of no use. That also set off shedding, which paused tiles for seconds.
+
+**Fix** (a00b98ba). A room's share grows by its own size for each 25 ms that its video has waited, up to six times. Rounds then get longer for everybody, which also makes a packet cheaper. Rooms that a crash has just brought get no such help.
+
+That worker, with 660 people, was held to 75% of its CPU for a second, five times in each run. The first two rows ran in turns, on five shared cores.
+
+| | Gap p99, ms | Paused tile-seconds | Frames usable, % |
+| --- | --- | --- | --- |
+| Shares by heads | 7,029; 4,899 | 2,847; 793 | 89.3; 95.7 |
+| **Shares that grow with lateness** | 496; 236 | 0; 0 | 99.5; 99.9 |
+| Commit c2244db, once | 29,994 | 20,861 | 68.5 |
+
+The audio gap p99 was 125 and 107 ms before, and 126 and 115 after. On 32 cores `full-fleet-kill` then passed three runs of three, with gap p99s of 181, 236 and 215 ms. Collections on the survivors made video 80 to 112 ms late.
+
+**Test.** `TestAShortShortageIsNotBorneByTheBusiestRoomsAlone`, in which a loop lost 133 ms and some video waited 349.
+
+**The join p99 of 28 s is no queue.** It came again in the first of those runs. Two workers carry the same calls for a little less than three did, so after the kill the load fell under 0.7.
+The fleet then let in 211 people whom it had refused for up to half a minute, and the figure counts from their first try. The other runs refuse them to the end, and so never count them.
+
+**Still open.** Commit d6213b0b passed only two runs of three, on a host that withheld 0, 1 and 11% of the time. The second had 127 gaps near no fault, which were not traced.
+The gap p99s at the kill were 224, 246 and 404 ms. Survivors at a load of 0.8 have little to spare for a core that slows down, so the next thing to try is a lower limit for admission.
+
+Four later runs all passed, on hosts that withheld nothing: one of 84afafbb, and three in a row of 9ed221bf, on 22 cores while a soak ran on the other ten. Their gap p99s at the kill were 345, 291, 196 and 317 ms.
+So the 127 gaps did not come again, and their cause is still unknown. Admission's limit was not changed. [Bug 820](820-video-came-back-late.md) was mended in between, but nothing shows that it was the cause.

@@ -168,7 +168,11 @@ type Room struct {
 	// What each meeting starts with. Unset if the room is not saved.
 	Saved *SavedRoom `protobuf:"bytes,20,opt,name=saved,proto3" json:"saved,omitempty"`
 	// No meeting is running. The roster then has only what the next one will start with.
-	Idle          *bool `protobuf:"varint,21,opt,name=idle,proto3,oneof" json:"idle,omitempty"`
+	Idle *bool `protobuf:"varint,21,opt,name=idle,proto3,oneof" json:"idle,omitempty"`
+	// Those that are not over, and the last few that are.
+	Recordings []*Recording `protobuf:"bytes,22,rep,name=recordings,proto3" json:"recordings,omitempty"`
+	// When the meeting began.
+	Started       *timestamppb.Timestamp `protobuf:"bytes,23,opt,name=started,proto3" json:"started,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -292,6 +296,20 @@ func (x *Room) GetIdle() bool {
 		return *x.Idle
 	}
 	return false
+}
+
+func (x *Room) GetRecordings() []*Recording {
+	if x != nil {
+		return x.Recordings
+	}
+	return nil
+}
+
+func (x *Room) GetStarted() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Started
+	}
+	return nil
 }
 
 // SavedRoom is a room's own settings, which outlast its meetings.
@@ -432,7 +450,9 @@ type Person struct {
 	Participant *signalpb.Participant  `protobuf:"bytes,1,opt,name=participant,proto3" json:"participant,omitempty"`
 	Tracks      []*signalpb.Track      `protobuf:"bytes,2,rep,name=tracks,proto3" json:"tracks,omitempty"`
 	// Unset if the room's worker does not answer within a second.
-	Connection    *signalpb.Connection `protobuf:"bytes,3,opt,name=connection,proto3" json:"connection,omitempty"`
+	Connection *signalpb.Connection `protobuf:"bytes,3,opt,name=connection,proto3" json:"connection,omitempty"`
+	// How the stay has gone so far. It is unset whenever the connection is.
+	Summary       *signalpb.Summary `protobuf:"bytes,410,opt,name=summary,proto3" json:"summary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -484,6 +504,13 @@ func (x *Person) GetTracks() []*signalpb.Track {
 func (x *Person) GetConnection() *signalpb.Connection {
 	if x != nil {
 		return x.Connection
+	}
+	return nil
+}
+
+func (x *Person) GetSummary() *signalpb.Summary {
+	if x != nil {
+		return x.Summary
 	}
 	return nil
 }
@@ -543,7 +570,9 @@ type LogEntry struct {
 	//	*LogEntry_Event
 	//	*LogEntry_Claim
 	//	*LogEntry_Bookkeeping
-	Kind          isLogEntry_Kind `protobuf_oneof:"kind"`
+	Kind isLogEntry_Kind `protobuf_oneof:"kind"`
+	// With a left event.
+	Summary       *signalpb.Summary `protobuf:"bytes,410,opt,name=summary,proto3" json:"summary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -624,6 +653,13 @@ func (x *LogEntry) GetBookkeeping() string {
 		}
 	}
 	return ""
+}
+
+func (x *LogEntry) GetSummary() *signalpb.Summary {
+	if x != nil {
+		return x.Summary
+	}
+	return nil
 }
 
 type isLogEntry_Kind interface {
@@ -1191,7 +1227,9 @@ type Shard struct {
 	// The version of the list of shards that it has committed, or 0 if it has none yet.
 	ListVersion uint64 `protobuf:"varint,20,opt,name=list_version,json=listVersion,proto3" json:"list_version,omitempty"`
 	// A change of that list was begun and not finished, so the shard makes no rooms.
-	Sealed        bool `protobuf:"varint,21,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	Sealed bool `protobuf:"varint,21,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	// By this shard's list, how many shards are being added and have no names yet. They are not among the shards.
+	PendingShards uint32 `protobuf:"varint,22,opt,name=pending_shards,json=pendingShards,proto3" json:"pending_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1280,6 +1318,13 @@ func (x *Shard) GetSealed() bool {
 		return x.Sealed
 	}
 	return false
+}
+
+func (x *Shard) GetPendingShards() uint32 {
+	if x != nil {
+		return x.PendingShards
+	}
+	return 0
 }
 
 type Node struct {
@@ -1468,7 +1513,15 @@ type Notice struct {
 	// The shard's era. A new one ends every meeting of the shard's earlier eras.
 	Era uint32 `protobuf:"varint,4,opt,name=era,proto3" json:"era,omitempty"`
 	// When it happened, on the room's clock. Unset for what an older worker logged.
-	Time          *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=time,proto3" json:"time,omitempty"`
+	Time *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=time,proto3" json:"time,omitempty"`
+	// For the types that begin with "recording.".
+	Recording *Recording `protobuf:"bytes,6,opt,name=recording,proto3" json:"recording,omitempty"`
+	// For message.sent: the sender's id, identity and name. They are empty if the admin API sent it.
+	Sender *signalpb.Participant `protobuf:"bytes,180,opt,name=sender,proto3" json:"sender,omitempty"`
+	// For participant.left.
+	Summary *signalpb.Summary `protobuf:"bytes,410,opt,name=summary,proto3" json:"summary,omitempty"`
+	// For room.ended, if anybody was still there.
+	Stays         *Stays `protobuf:"bytes,411,opt,name=stays,proto3" json:"stays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1538,11 +1591,94 @@ func (x *Notice) GetTime() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *Notice) GetRecording() *Recording {
+	if x != nil {
+		return x.Recording
+	}
+	return nil
+}
+
+func (x *Notice) GetSender() *signalpb.Participant {
+	if x != nil {
+		return x.Sender
+	}
+	return nil
+}
+
+func (x *Notice) GetSummary() *signalpb.Summary {
+	if x != nil {
+		return x.Summary
+	}
+	return nil
+}
+
+func (x *Notice) GetStays() *Stays {
+	if x != nil {
+		return x.Stays
+	}
+	return nil
+}
+
+// Stays are those that a meeting's end has ended.
+type Stays struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As many as fit in one request, worst first.
+	Summaries []*signalpb.Summary `protobuf:"bytes,1,rep,name=summaries,proto3" json:"summaries,omitempty"`
+	// How many others there were.
+	Omitted       uint32 `protobuf:"varint,2,opt,name=omitted,proto3" json:"omitted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stays) Reset() {
+	*x = Stays{}
+	mi := &file_adminpb_admin_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stays) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stays) ProtoMessage() {}
+
+func (x *Stays) ProtoReflect() protoreflect.Message {
+	mi := &file_adminpb_admin_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stays.ProtoReflect.Descriptor instead.
+func (*Stays) Descriptor() ([]byte, []int) {
+	return file_adminpb_admin_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Stays) GetSummaries() []*signalpb.Summary {
+	if x != nil {
+		return x.Summaries
+	}
+	return nil
+}
+
+func (x *Stays) GetOmitted() uint32 {
+	if x != nil {
+		return x.Omitted
+	}
+	return 0
+}
+
 var File_adminpb_admin_proto protoreflect.FileDescriptor
 
 const file_adminpb_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x13adminpb/admin.proto\x12\rlantern.admin\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x13signalpb/room.proto\"\xaf\x01\n" +
+	"\x13adminpb/admin.proto\x12\rlantern.admin\x1a\x17adminpb/recording.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x13signalpb/room.proto\x1a\x16signalpb/summary.proto\"\xaf\x01\n" +
 	"\n" +
 	"CreateRoom\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
@@ -1551,7 +1687,7 @@ const file_adminpb_admin_proto_rawDesc = "" +
 	"\x06policy\x18\x04 \x01(\v2\x16.lantern.signal.PolicyR\x06policy\x12\x1c\n" +
 	"\ttemporary\x18\x05 \x01(\bR\ttemporary\"2\n" +
 	"\x05Rooms\x12)\n" +
-	"\x05rooms\x18\x01 \x03(\v2\x13.lantern.admin.RoomR\x05rooms\"\xfd\x03\n" +
+	"\x05rooms\x18\x01 \x03(\v2\x13.lantern.admin.RoomR\x05rooms\"\xed\x04\n" +
 	"\x04Room\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -1566,7 +1702,11 @@ const file_adminpb_admin_proto_rawDesc = "" +
 	" \x03(\v2\x15.lantern.signal.GuestR\x06guests\x12<\n" +
 	"\vconnections\x18\v \x03(\v2\x1a.lantern.signal.ConnectionR\vconnections\x12.\n" +
 	"\x05saved\x18\x14 \x01(\v2\x18.lantern.admin.SavedRoomR\x05saved\x12\x17\n" +
-	"\x04idle\x18\x15 \x01(\bH\x01R\x04idle\x88\x01\x01B\x0e\n" +
+	"\x04idle\x18\x15 \x01(\bH\x01R\x04idle\x88\x01\x01\x128\n" +
+	"\n" +
+	"recordings\x18\x16 \x03(\v2\x18.lantern.admin.RecordingR\n" +
+	"recordings\x124\n" +
+	"\astarted\x18\x17 \x01(\v2\x1a.google.protobuf.TimestampR\astartedB\x0e\n" +
 	"\f_quarantinedB\a\n" +
 	"\x05_idle\"\xc6\x01\n" +
 	"\tSavedRoom\x12\x12\n" +
@@ -1578,21 +1718,23 @@ const file_adminpb_admin_proto_rawDesc = "" +
 	"\n" +
 	"SavedRooms\x12.\n" +
 	"\x05rooms\x18\x01 \x03(\v2\x18.lantern.admin.SavedRoomR\x05rooms\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\tR\bnextPage\"\xb2\x01\n" +
+	"\tnext_page\x18\x02 \x01(\tR\bnextPage\"\xe6\x01\n" +
 	"\x06Person\x12=\n" +
 	"\vparticipant\x18\x01 \x01(\v2\x1b.lantern.signal.ParticipantR\vparticipant\x12-\n" +
 	"\x06tracks\x18\x02 \x03(\v2\x15.lantern.signal.TrackR\x06tracks\x12:\n" +
 	"\n" +
 	"connection\x18\x03 \x01(\v2\x1a.lantern.signal.ConnectionR\n" +
-	"connection\"8\n" +
+	"connection\x122\n" +
+	"\asummary\x18\x9a\x03 \x01(\v2\x17.lantern.signal.SummaryR\asummary\"8\n" +
 	"\x03Log\x121\n" +
-	"\aentries\x18\x01 \x03(\v2\x17.lantern.admin.LogEntryR\aentries\"\xc5\x01\n" +
+	"\aentries\x18\x01 \x03(\v2\x17.lantern.admin.LogEntryR\aentries\"\xf9\x01\n" +
 	"\bLogEntry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12-\n" +
 	"\x05event\x18\x03 \x01(\v2\x15.lantern.signal.EventH\x00R\x05event\x12,\n" +
 	"\x05claim\x18\x04 \x01(\v2\x14.lantern.admin.ClaimH\x00R\x05claim\x12\"\n" +
-	"\vbookkeeping\x18\x05 \x01(\tH\x00R\vbookkeepingB\x06\n" +
+	"\vbookkeeping\x18\x05 \x01(\tH\x00R\vbookkeeping\x122\n" +
+	"\asummary\x18\x9a\x03 \x01(\v2\x17.lantern.signal.SummaryR\asummaryB\x06\n" +
 	"\x04kind\"\x81\x01\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05cause\x18\x01 \x01(\tR\x05cause\x12\x16\n" +
@@ -1638,7 +1780,7 @@ const file_adminpb_admin_proto_rawDesc = "" +
 	"\aUpgrade\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\rR\x06target\x12\x14\n" +
-	"\x05older\x18\x03 \x03(\tR\x05older\"\xd9\x01\n" +
+	"\x05older\x18\x03 \x03(\tR\x05older\"\x80\x02\n" +
 	"\x05Shard\x12\x1c\n" +
 	"\tavailable\x18\x01 \x01(\bR\tavailable\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -1648,7 +1790,8 @@ const file_adminpb_admin_proto_rawDesc = "" +
 	"\x02id\x18\n" +
 	" \x01(\tR\x02id\x12!\n" +
 	"\flist_version\x18\x14 \x01(\x04R\vlistVersion\x12\x16\n" +
-	"\x06sealed\x18\x15 \x01(\bR\x06sealed\"P\n" +
+	"\x06sealed\x18\x15 \x01(\bR\x06sealed\x12%\n" +
+	"\x0epending_shards\x18\x16 \x01(\rR\rpendingShards\"P\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06voting\x18\x02 \x01(\bR\x06voting\x12\x1c\n" +
@@ -1659,13 +1802,20 @@ const file_adminpb_admin_proto_rawDesc = "" +
 	"\aWebhook\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12-\n" +
 	"\x06events\x18\x02 \x03(\v2\x15.lantern.admin.NoticeR\x06events\x12\x14\n" +
-	"\x05shard\x18\x03 \x01(\rR\x05shard\"\x9b\x01\n" +
+	"\x05shard\x18\x03 \x01(\rR\x05shard\"\xea\x02\n" +
 	"\x06Notice\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12+\n" +
 	"\x05event\x18\x03 \x01(\v2\x15.lantern.signal.EventR\x05event\x12\x10\n" +
 	"\x03era\x18\x04 \x01(\rR\x03era\x12.\n" +
-	"\x04time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x04timeB.Z,github.com/lanternwork/lantern/proto/adminpbb\x06proto3"
+	"\x04time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x126\n" +
+	"\trecording\x18\x06 \x01(\v2\x18.lantern.admin.RecordingR\trecording\x124\n" +
+	"\x06sender\x18\xb4\x01 \x01(\v2\x1b.lantern.signal.ParticipantR\x06sender\x122\n" +
+	"\asummary\x18\x9a\x03 \x01(\v2\x17.lantern.signal.SummaryR\asummary\x12+\n" +
+	"\x05stays\x18\x9b\x03 \x01(\v2\x14.lantern.admin.StaysR\x05stays\"X\n" +
+	"\x05Stays\x125\n" +
+	"\tsummaries\x18\x01 \x03(\v2\x17.lantern.signal.SummaryR\tsummaries\x12\x18\n" +
+	"\aomitted\x18\x02 \x01(\rR\aomittedB.Z,github.com/lanternwork/lantern/proto/adminpbb\x06proto3"
 
 var (
 	file_adminpb_admin_proto_rawDescOnce sync.Once
@@ -1679,7 +1829,7 @@ func file_adminpb_admin_proto_rawDescGZIP() []byte {
 	return file_adminpb_admin_proto_rawDescData
 }
 
-var file_adminpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_adminpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_adminpb_admin_proto_goTypes = []any{
 	(*CreateRoom)(nil),            // 0: lantern.admin.CreateRoom
 	(*Rooms)(nil),                 // 1: lantern.admin.Rooms
@@ -1700,47 +1850,59 @@ var file_adminpb_admin_proto_goTypes = []any{
 	(*Error)(nil),                 // 16: lantern.admin.Error
 	(*Webhook)(nil),               // 17: lantern.admin.Webhook
 	(*Notice)(nil),                // 18: lantern.admin.Notice
-	nil,                           // 19: lantern.admin.Status.WorkersEntry
-	(*signalpb.Policy)(nil),       // 20: lantern.signal.Policy
-	(*signalpb.Roster)(nil),       // 21: lantern.signal.Roster
-	(*signalpb.Participant)(nil),  // 22: lantern.signal.Participant
-	(*signalpb.Guest)(nil),        // 23: lantern.signal.Guest
-	(*signalpb.Connection)(nil),   // 24: lantern.signal.Connection
-	(*timestamppb.Timestamp)(nil), // 25: google.protobuf.Timestamp
-	(*signalpb.Track)(nil),        // 26: lantern.signal.Track
-	(*signalpb.Event)(nil),        // 27: lantern.signal.Event
+	(*Stays)(nil),                 // 19: lantern.admin.Stays
+	nil,                           // 20: lantern.admin.Status.WorkersEntry
+	(*signalpb.Policy)(nil),       // 21: lantern.signal.Policy
+	(*signalpb.Roster)(nil),       // 22: lantern.signal.Roster
+	(*signalpb.Participant)(nil),  // 23: lantern.signal.Participant
+	(*signalpb.Guest)(nil),        // 24: lantern.signal.Guest
+	(*signalpb.Connection)(nil),   // 25: lantern.signal.Connection
+	(*Recording)(nil),             // 26: lantern.admin.Recording
+	(*timestamppb.Timestamp)(nil), // 27: google.protobuf.Timestamp
+	(*signalpb.Track)(nil),        // 28: lantern.signal.Track
+	(*signalpb.Summary)(nil),      // 29: lantern.signal.Summary
+	(*signalpb.Event)(nil),        // 30: lantern.signal.Event
 }
 var file_adminpb_admin_proto_depIdxs = []int32{
-	20, // 0: lantern.admin.CreateRoom.policy:type_name -> lantern.signal.Policy
+	21, // 0: lantern.admin.CreateRoom.policy:type_name -> lantern.signal.Policy
 	2,  // 1: lantern.admin.Rooms.rooms:type_name -> lantern.admin.Room
-	21, // 2: lantern.admin.Room.roster:type_name -> lantern.signal.Roster
-	22, // 3: lantern.admin.Room.hidden:type_name -> lantern.signal.Participant
-	23, // 4: lantern.admin.Room.guests:type_name -> lantern.signal.Guest
-	24, // 5: lantern.admin.Room.connections:type_name -> lantern.signal.Connection
+	22, // 2: lantern.admin.Room.roster:type_name -> lantern.signal.Roster
+	23, // 3: lantern.admin.Room.hidden:type_name -> lantern.signal.Participant
+	24, // 4: lantern.admin.Room.guests:type_name -> lantern.signal.Guest
+	25, // 5: lantern.admin.Room.connections:type_name -> lantern.signal.Connection
 	3,  // 6: lantern.admin.Room.saved:type_name -> lantern.admin.SavedRoom
-	20, // 7: lantern.admin.SavedRoom.policy:type_name -> lantern.signal.Policy
-	25, // 8: lantern.admin.SavedRoom.expires:type_name -> google.protobuf.Timestamp
-	3,  // 9: lantern.admin.SavedRooms.rooms:type_name -> lantern.admin.SavedRoom
-	22, // 10: lantern.admin.Person.participant:type_name -> lantern.signal.Participant
-	26, // 11: lantern.admin.Person.tracks:type_name -> lantern.signal.Track
-	24, // 12: lantern.admin.Person.connection:type_name -> lantern.signal.Connection
-	7,  // 13: lantern.admin.Log.entries:type_name -> lantern.admin.LogEntry
-	27, // 14: lantern.admin.LogEntry.event:type_name -> lantern.signal.Event
-	8,  // 15: lantern.admin.LogEntry.claim:type_name -> lantern.admin.Claim
-	25, // 16: lantern.admin.Claim.time:type_name -> google.protobuf.Timestamp
-	11, // 17: lantern.admin.Workers.workers:type_name -> lantern.admin.Worker
-	14, // 18: lantern.admin.Status.shards:type_name -> lantern.admin.Shard
-	19, // 19: lantern.admin.Status.workers:type_name -> lantern.admin.Status.WorkersEntry
-	13, // 20: lantern.admin.Status.upgrade:type_name -> lantern.admin.Upgrade
-	15, // 21: lantern.admin.Shard.nodes:type_name -> lantern.admin.Node
-	18, // 22: lantern.admin.Webhook.events:type_name -> lantern.admin.Notice
-	27, // 23: lantern.admin.Notice.event:type_name -> lantern.signal.Event
-	25, // 24: lantern.admin.Notice.time:type_name -> google.protobuf.Timestamp
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	26, // 7: lantern.admin.Room.recordings:type_name -> lantern.admin.Recording
+	27, // 8: lantern.admin.Room.started:type_name -> google.protobuf.Timestamp
+	21, // 9: lantern.admin.SavedRoom.policy:type_name -> lantern.signal.Policy
+	27, // 10: lantern.admin.SavedRoom.expires:type_name -> google.protobuf.Timestamp
+	3,  // 11: lantern.admin.SavedRooms.rooms:type_name -> lantern.admin.SavedRoom
+	23, // 12: lantern.admin.Person.participant:type_name -> lantern.signal.Participant
+	28, // 13: lantern.admin.Person.tracks:type_name -> lantern.signal.Track
+	25, // 14: lantern.admin.Person.connection:type_name -> lantern.signal.Connection
+	29, // 15: lantern.admin.Person.summary:type_name -> lantern.signal.Summary
+	7,  // 16: lantern.admin.Log.entries:type_name -> lantern.admin.LogEntry
+	30, // 17: lantern.admin.LogEntry.event:type_name -> lantern.signal.Event
+	8,  // 18: lantern.admin.LogEntry.claim:type_name -> lantern.admin.Claim
+	29, // 19: lantern.admin.LogEntry.summary:type_name -> lantern.signal.Summary
+	27, // 20: lantern.admin.Claim.time:type_name -> google.protobuf.Timestamp
+	11, // 21: lantern.admin.Workers.workers:type_name -> lantern.admin.Worker
+	14, // 22: lantern.admin.Status.shards:type_name -> lantern.admin.Shard
+	20, // 23: lantern.admin.Status.workers:type_name -> lantern.admin.Status.WorkersEntry
+	13, // 24: lantern.admin.Status.upgrade:type_name -> lantern.admin.Upgrade
+	15, // 25: lantern.admin.Shard.nodes:type_name -> lantern.admin.Node
+	18, // 26: lantern.admin.Webhook.events:type_name -> lantern.admin.Notice
+	30, // 27: lantern.admin.Notice.event:type_name -> lantern.signal.Event
+	27, // 28: lantern.admin.Notice.time:type_name -> google.protobuf.Timestamp
+	26, // 29: lantern.admin.Notice.recording:type_name -> lantern.admin.Recording
+	23, // 30: lantern.admin.Notice.sender:type_name -> lantern.signal.Participant
+	29, // 31: lantern.admin.Notice.summary:type_name -> lantern.signal.Summary
+	19, // 32: lantern.admin.Notice.stays:type_name -> lantern.admin.Stays
+	29, // 33: lantern.admin.Stays.summaries:type_name -> lantern.signal.Summary
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_adminpb_admin_proto_init() }
@@ -1748,6 +1910,7 @@ func file_adminpb_admin_proto_init() {
 	if File_adminpb_admin_proto != nil {
 		return
 	}
+	file_adminpb_recording_proto_init()
 	file_adminpb_admin_proto_msgTypes[2].OneofWrappers = []any{}
 	file_adminpb_admin_proto_msgTypes[7].OneofWrappers = []any{
 		(*LogEntry_Event)(nil),
@@ -1764,7 +1927,7 @@ func file_adminpb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_adminpb_admin_proto_rawDesc), len(file_adminpb_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

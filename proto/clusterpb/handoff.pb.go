@@ -410,7 +410,11 @@ type HandoffState struct {
 	// The audio track in each talker slot.
 	TalkerSlots []uint32 `protobuf:"varint,3,rep,packed,name=talker_slots,json=talkerSlots,proto3" json:"talker_slots,omitempty"`
 	// The layers that each track's publisher was last told to send.
-	Demands       map[uint32]uint32 `protobuf:"bytes,4,rep,name=demands,proto3" json:"demands,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Demands map[uint32]uint32 `protobuf:"bytes,4,rep,name=demands,proto3" json:"demands,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Packets that are too old for layers, and that a viewer's pacer still holds.
+	Backlogs []*LayerState `protobuf:"bytes,5,rep,name=backlogs,proto3" json:"backlogs,omitempty"`
+	// What the old owner has measured and not logged.
+	Tallies       []*logpb.Tally `protobuf:"bytes,410,rep,name=tallies,proto3" json:"tallies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -473,6 +477,20 @@ func (x *HandoffState) GetDemands() map[uint32]uint32 {
 	return nil
 }
 
+func (x *HandoffState) GetBacklogs() []*LayerState {
+	if x != nil {
+		return x.Backlogs
+	}
+	return nil
+}
+
+func (x *HandoffState) GetTallies() []*logpb.Tally {
+	if x != nil {
+		return x.Tallies
+	}
+	return nil
+}
+
 type MemberState struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Participant uint32                 `protobuf:"varint,1,opt,name=participant,proto3" json:"participant,omitempty"`
@@ -486,7 +504,9 @@ type MemberState struct {
 	Slots             []*SlotState    `protobuf:"bytes,7,rep,name=slots,proto3" json:"slots,omitempty"`
 	Inbound           []*InboundState `protobuf:"bytes,8,rep,name=inbound,proto3" json:"inbound,omitempty"`
 	// Until when its audio is sent with redundancy.
-	LossyUntil    int64 `protobuf:"varint,9,opt,name=lossy_until,json=lossyUntil,proto3" json:"lossy_until,omitempty"`
+	LossyUntil int64 `protobuf:"varint,9,opt,name=lossy_until,json=lossyUntil,proto3" json:"lossy_until,omitempty"`
+	// The SSRCs that the old owner could still have rotated to. A successor takes them if its claim has brought none.
+	FreshSsrcs    *SsrcRange `protobuf:"bytes,10,opt,name=fresh_ssrcs,json=freshSsrcs,proto3" json:"fresh_ssrcs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -584,6 +604,66 @@ func (x *MemberState) GetLossyUntil() int64 {
 	return 0
 }
 
+func (x *MemberState) GetFreshSsrcs() *SsrcRange {
+	if x != nil {
+		return x.FreshSsrcs
+	}
+	return nil
+}
+
+type SsrcRange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	First uint32                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	// The first SSRC that is not in the range.
+	End           uint32 `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SsrcRange) Reset() {
+	*x = SsrcRange{}
+	mi := &file_clusterpb_handoff_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SsrcRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SsrcRange) ProtoMessage() {}
+
+func (x *SsrcRange) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_handoff_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SsrcRange.ProtoReflect.Descriptor instead.
+func (*SsrcRange) Descriptor() ([]byte, []int) {
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SsrcRange) GetFirst() uint32 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *SsrcRange) GetEnd() uint32 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
 type SlotState struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Indexes  *IndexState            `protobuf:"bytes,1,opt,name=indexes,proto3" json:"indexes,omitempty"`
@@ -607,14 +687,16 @@ type SlotState struct {
 	// As in the log's Slot.
 	Unshown uint32 `protobuf:"varint,14,opt,name=unshown,proto3" json:"unshown,omitempty"`
 	// The most that the viewer's link has room for. Unset if the tile is paused.
-	Allowed       *Quality `protobuf:"bytes,15,opt,name=allowed,proto3" json:"allowed,omitempty"`
+	Allowed *Quality `protobuf:"bytes,15,opt,name=allowed,proto3" json:"allowed,omitempty"`
+	// Nothing is to be sent until the client confirms the slot's SSRC.
+	Unexpected    bool `protobuf:"varint,16,opt,name=unexpected,proto3" json:"unexpected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SlotState) Reset() {
 	*x = SlotState{}
-	mi := &file_clusterpb_handoff_proto_msgTypes[7]
+	mi := &file_clusterpb_handoff_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +708,7 @@ func (x *SlotState) String() string {
 func (*SlotState) ProtoMessage() {}
 
 func (x *SlotState) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_handoff_proto_msgTypes[7]
+	mi := &file_clusterpb_handoff_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +721,7 @@ func (x *SlotState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlotState.ProtoReflect.Descriptor instead.
 func (*SlotState) Descriptor() ([]byte, []int) {
-	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{7}
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SlotState) GetIndexes() *IndexState {
@@ -747,6 +829,13 @@ func (x *SlotState) GetAllowed() *Quality {
 	return nil
 }
 
+func (x *SlotState) GetUnexpected() bool {
+	if x != nil {
+		return x.Unexpected
+	}
+	return false
+}
+
 type Quality struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Spatial       uint32                 `protobuf:"varint,1,opt,name=spatial,proto3" json:"spatial,omitempty"`
@@ -757,7 +846,7 @@ type Quality struct {
 
 func (x *Quality) Reset() {
 	*x = Quality{}
-	mi := &file_clusterpb_handoff_proto_msgTypes[8]
+	mi := &file_clusterpb_handoff_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +858,7 @@ func (x *Quality) String() string {
 func (*Quality) ProtoMessage() {}
 
 func (x *Quality) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_handoff_proto_msgTypes[8]
+	mi := &file_clusterpb_handoff_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +871,7 @@ func (x *Quality) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quality.ProtoReflect.Descriptor instead.
 func (*Quality) Descriptor() ([]byte, []int) {
-	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{8}
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Quality) GetSpatial() uint32 {
@@ -815,7 +904,7 @@ type IndexState struct {
 
 func (x *IndexState) Reset() {
 	*x = IndexState{}
-	mi := &file_clusterpb_handoff_proto_msgTypes[9]
+	mi := &file_clusterpb_handoff_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +916,7 @@ func (x *IndexState) String() string {
 func (*IndexState) ProtoMessage() {}
 
 func (x *IndexState) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_handoff_proto_msgTypes[9]
+	mi := &file_clusterpb_handoff_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +929,7 @@ func (x *IndexState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexState.ProtoReflect.Descriptor instead.
 func (*IndexState) Descriptor() ([]byte, []int) {
-	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{9}
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *IndexState) GetSsrc() uint32 {
@@ -882,7 +971,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_clusterpb_handoff_proto_msgTypes[10]
+	mi := &file_clusterpb_handoff_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +983,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_handoff_proto_msgTypes[10]
+	mi := &file_clusterpb_handoff_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +996,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{10}
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Window) GetNext() uint64 {
@@ -951,7 +1040,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_clusterpb_handoff_proto_msgTypes[11]
+	mi := &file_clusterpb_handoff_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +1052,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_handoff_proto_msgTypes[11]
+	mi := &file_clusterpb_handoff_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +1065,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{11}
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Segment) GetTrack() uint32 {
@@ -1100,7 +1189,7 @@ type InboundState struct {
 
 func (x *InboundState) Reset() {
 	*x = InboundState{}
-	mi := &file_clusterpb_handoff_proto_msgTypes[12]
+	mi := &file_clusterpb_handoff_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1201,7 @@ func (x *InboundState) String() string {
 func (*InboundState) ProtoMessage() {}
 
 func (x *InboundState) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_handoff_proto_msgTypes[12]
+	mi := &file_clusterpb_handoff_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1214,7 @@ func (x *InboundState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InboundState.ProtoReflect.Descriptor instead.
 func (*InboundState) Descriptor() ([]byte, []int) {
-	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{12}
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *InboundState) GetSsrc() uint32 {
@@ -1202,7 +1291,7 @@ type LayerState struct {
 
 func (x *LayerState) Reset() {
 	*x = LayerState{}
-	mi := &file_clusterpb_handoff_proto_msgTypes[13]
+	mi := &file_clusterpb_handoff_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1303,7 @@ func (x *LayerState) String() string {
 func (*LayerState) ProtoMessage() {}
 
 func (x *LayerState) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_handoff_proto_msgTypes[13]
+	mi := &file_clusterpb_handoff_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1316,7 @@ func (x *LayerState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LayerState.ProtoReflect.Descriptor instead.
 func (*LayerState) Descriptor() ([]byte, []int) {
-	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{13}
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LayerState) GetTrack() uint32 {
@@ -1344,7 +1433,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_clusterpb_handoff_proto_msgTypes[14]
+	mi := &file_clusterpb_handoff_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1445,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_handoff_proto_msgTypes[14]
+	mi := &file_clusterpb_handoff_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1458,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{14}
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Timeline) GetTimestamp() uint32 {
@@ -1452,7 +1541,7 @@ type CachedPacket struct {
 
 func (x *CachedPacket) Reset() {
 	*x = CachedPacket{}
-	mi := &file_clusterpb_handoff_proto_msgTypes[15]
+	mi := &file_clusterpb_handoff_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1553,7 @@ func (x *CachedPacket) String() string {
 func (*CachedPacket) ProtoMessage() {}
 
 func (x *CachedPacket) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_handoff_proto_msgTypes[15]
+	mi := &file_clusterpb_handoff_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1566,7 @@ func (x *CachedPacket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CachedPacket.ProtoReflect.Descriptor instead.
 func (*CachedPacket) Descriptor() ([]byte, []int) {
-	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{15}
+	return file_clusterpb_handoff_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CachedPacket) GetIndex() uint64 {
@@ -1533,7 +1622,7 @@ var File_clusterpb_handoff_proto protoreflect.FileDescriptor
 
 const file_clusterpb_handoff_proto_rawDesc = "" +
 	"\n" +
-	"\x17clusterpb/handoff.proto\x12\x0flantern.cluster\x1a\x12logpb/record.proto\"\x92\x01\n" +
+	"\x17clusterpb/handoff.proto\x12\x0flantern.cluster\x1a\x11logpb/entry.proto\x1a\x12logpb/record.proto\"\x92\x01\n" +
 	"\x0eHandoffRequest\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12(\n" +
 	"\x05claim\x18\x02 \x01(\v2\x12.lantern.log.ClaimR\x05claim\x12\x16\n" +
@@ -1554,15 +1643,17 @@ const file_clusterpb_handoff_proto_rawDesc = "" +
 	"\tdatagrams\x18\x01 \x03(\v2\x19.lantern.cluster.DatagramR\tdatagrams\"@\n" +
 	"\bDatagram\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xa0\x02\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\x88\x03\n" +
 	"\fHandoffState\x126\n" +
 	"\amembers\x18\x01 \x03(\v2\x1c.lantern.cluster.MemberStateR\amembers\x123\n" +
 	"\x06layers\x18\x02 \x03(\v2\x1b.lantern.cluster.LayerStateR\x06layers\x12!\n" +
 	"\ftalker_slots\x18\x03 \x03(\rR\vtalkerSlots\x12D\n" +
-	"\ademands\x18\x04 \x03(\v2*.lantern.cluster.HandoffState.DemandsEntryR\ademands\x1a:\n" +
+	"\ademands\x18\x04 \x03(\v2*.lantern.cluster.HandoffState.DemandsEntryR\ademands\x127\n" +
+	"\bbacklogs\x18\x05 \x03(\v2\x1b.lantern.cluster.LayerStateR\bbacklogs\x12-\n" +
+	"\atallies\x18\x9a\x03 \x03(\v2\x12.lantern.log.TallyR\atallies\x1a:\n" +
 	"\fDemandsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xd4\x02\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x91\x03\n" +
 	"\vMemberState\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12\x19\n" +
 	"\bkeyed_at\x18\x02 \x01(\x04R\akeyedAt\x12\x12\n" +
@@ -1574,7 +1665,13 @@ const file_clusterpb_handoff_proto_rawDesc = "" +
 	"\x05slots\x18\a \x03(\v2\x1a.lantern.cluster.SlotStateR\x05slots\x127\n" +
 	"\ainbound\x18\b \x03(\v2\x1d.lantern.cluster.InboundStateR\ainbound\x12\x1f\n" +
 	"\vlossy_until\x18\t \x01(\x03R\n" +
-	"lossyUntil\"\xf2\x03\n" +
+	"lossyUntil\x12;\n" +
+	"\vfresh_ssrcs\x18\n" +
+	" \x01(\v2\x1a.lantern.cluster.SsrcRangeR\n" +
+	"freshSsrcs\"3\n" +
+	"\tSsrcRange\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\rR\x05first\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\rR\x03end\"\x92\x04\n" +
 	"\tSlotState\x125\n" +
 	"\aindexes\x18\x01 \x01(\v2\x1b.lantern.cluster.IndexStateR\aindexes\x124\n" +
 	"\bsegments\x18\x02 \x03(\v2\x18.lantern.cluster.SegmentR\bsegments\x12\x12\n" +
@@ -1591,7 +1688,10 @@ const file_clusterpb_handoff_proto_rawDesc = "" +
 	"\astamped\x18\f \x01(\x03R\astamped\x12\x14\n" +
 	"\x05stuck\x18\r \x01(\bR\x05stuck\x12\x18\n" +
 	"\aunshown\x18\x0e \x01(\rR\aunshown\x122\n" +
-	"\aallowed\x18\x0f \x01(\v2\x18.lantern.cluster.QualityR\aallowed\"?\n" +
+	"\aallowed\x18\x0f \x01(\v2\x18.lantern.cluster.QualityR\aallowed\x12\x1e\n" +
+	"\n" +
+	"unexpected\x18\x10 \x01(\bR\n" +
+	"unexpected\"?\n" +
 	"\aQuality\x12\x18\n" +
 	"\aspatial\x18\x01 \x01(\rR\aspatial\x12\x1a\n" +
 	"\btemporal\x18\x02 \x01(\rR\btemporal\"b\n" +
@@ -1679,7 +1779,7 @@ func file_clusterpb_handoff_proto_rawDescGZIP() []byte {
 	return file_clusterpb_handoff_proto_rawDescData
 }
 
-var file_clusterpb_handoff_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_clusterpb_handoff_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_clusterpb_handoff_proto_goTypes = []any{
 	(*HandoffRequest)(nil), // 0: lantern.cluster.HandoffRequest
 	(*Handoff)(nil),        // 1: lantern.cluster.Handoff
@@ -1688,42 +1788,47 @@ var file_clusterpb_handoff_proto_goTypes = []any{
 	(*Datagram)(nil),       // 4: lantern.cluster.Datagram
 	(*HandoffState)(nil),   // 5: lantern.cluster.HandoffState
 	(*MemberState)(nil),    // 6: lantern.cluster.MemberState
-	(*SlotState)(nil),      // 7: lantern.cluster.SlotState
-	(*Quality)(nil),        // 8: lantern.cluster.Quality
-	(*IndexState)(nil),     // 9: lantern.cluster.IndexState
-	(*Window)(nil),         // 10: lantern.cluster.Window
-	(*Segment)(nil),        // 11: lantern.cluster.Segment
-	(*InboundState)(nil),   // 12: lantern.cluster.InboundState
-	(*LayerState)(nil),     // 13: lantern.cluster.LayerState
-	(*Timeline)(nil),       // 14: lantern.cluster.Timeline
-	(*CachedPacket)(nil),   // 15: lantern.cluster.CachedPacket
-	nil,                    // 16: lantern.cluster.HandoffState.DemandsEntry
-	(*logpb.Claim)(nil),    // 17: lantern.log.Claim
+	(*SsrcRange)(nil),      // 7: lantern.cluster.SsrcRange
+	(*SlotState)(nil),      // 8: lantern.cluster.SlotState
+	(*Quality)(nil),        // 9: lantern.cluster.Quality
+	(*IndexState)(nil),     // 10: lantern.cluster.IndexState
+	(*Window)(nil),         // 11: lantern.cluster.Window
+	(*Segment)(nil),        // 12: lantern.cluster.Segment
+	(*InboundState)(nil),   // 13: lantern.cluster.InboundState
+	(*LayerState)(nil),     // 14: lantern.cluster.LayerState
+	(*Timeline)(nil),       // 15: lantern.cluster.Timeline
+	(*CachedPacket)(nil),   // 16: lantern.cluster.CachedPacket
+	nil,                    // 17: lantern.cluster.HandoffState.DemandsEntry
+	(*logpb.Claim)(nil),    // 18: lantern.log.Claim
+	(*logpb.Tally)(nil),    // 19: lantern.log.Tally
 }
 var file_clusterpb_handoff_proto_depIdxs = []int32{
-	17, // 0: lantern.cluster.HandoffRequest.claim:type_name -> lantern.log.Claim
-	17, // 1: lantern.cluster.HandoffRequest.notice:type_name -> lantern.log.Claim
+	18, // 0: lantern.cluster.HandoffRequest.claim:type_name -> lantern.log.Claim
+	18, // 1: lantern.cluster.HandoffRequest.notice:type_name -> lantern.log.Claim
 	2,  // 2: lantern.cluster.Handoff.precopy:type_name -> lantern.cluster.Parts
 	2,  // 3: lantern.cluster.Handoff.handoff_state:type_name -> lantern.cluster.Parts
 	3,  // 4: lantern.cluster.Handoff.relay:type_name -> lantern.cluster.Relay
 	0,  // 5: lantern.cluster.Handoff.request:type_name -> lantern.cluster.HandoffRequest
 	4,  // 6: lantern.cluster.Relay.datagrams:type_name -> lantern.cluster.Datagram
 	6,  // 7: lantern.cluster.HandoffState.members:type_name -> lantern.cluster.MemberState
-	13, // 8: lantern.cluster.HandoffState.layers:type_name -> lantern.cluster.LayerState
-	16, // 9: lantern.cluster.HandoffState.demands:type_name -> lantern.cluster.HandoffState.DemandsEntry
-	7,  // 10: lantern.cluster.MemberState.slots:type_name -> lantern.cluster.SlotState
-	12, // 11: lantern.cluster.MemberState.inbound:type_name -> lantern.cluster.InboundState
-	9,  // 12: lantern.cluster.SlotState.indexes:type_name -> lantern.cluster.IndexState
-	11, // 13: lantern.cluster.SlotState.segments:type_name -> lantern.cluster.Segment
-	8,  // 14: lantern.cluster.SlotState.allowed:type_name -> lantern.cluster.Quality
-	10, // 15: lantern.cluster.InboundState.window:type_name -> lantern.cluster.Window
-	15, // 16: lantern.cluster.LayerState.packets:type_name -> lantern.cluster.CachedPacket
-	14, // 17: lantern.cluster.LayerState.timeline:type_name -> lantern.cluster.Timeline
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	14, // 8: lantern.cluster.HandoffState.layers:type_name -> lantern.cluster.LayerState
+	17, // 9: lantern.cluster.HandoffState.demands:type_name -> lantern.cluster.HandoffState.DemandsEntry
+	14, // 10: lantern.cluster.HandoffState.backlogs:type_name -> lantern.cluster.LayerState
+	19, // 11: lantern.cluster.HandoffState.tallies:type_name -> lantern.log.Tally
+	8,  // 12: lantern.cluster.MemberState.slots:type_name -> lantern.cluster.SlotState
+	13, // 13: lantern.cluster.MemberState.inbound:type_name -> lantern.cluster.InboundState
+	7,  // 14: lantern.cluster.MemberState.fresh_ssrcs:type_name -> lantern.cluster.SsrcRange
+	10, // 15: lantern.cluster.SlotState.indexes:type_name -> lantern.cluster.IndexState
+	12, // 16: lantern.cluster.SlotState.segments:type_name -> lantern.cluster.Segment
+	9,  // 17: lantern.cluster.SlotState.allowed:type_name -> lantern.cluster.Quality
+	11, // 18: lantern.cluster.InboundState.window:type_name -> lantern.cluster.Window
+	16, // 19: lantern.cluster.LayerState.packets:type_name -> lantern.cluster.CachedPacket
+	15, // 20: lantern.cluster.LayerState.timeline:type_name -> lantern.cluster.Timeline
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_handoff_proto_init() }
@@ -1745,7 +1850,7 @@ func file_clusterpb_handoff_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_handoff_proto_rawDesc), len(file_clusterpb_handoff_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

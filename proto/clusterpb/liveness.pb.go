@@ -63,6 +63,8 @@ type Heartbeat struct {
 	NoticeOverdue bool `protobuf:"varint,19,opt,name=notice_overdue,json=noticeOverdue,proto3" json:"notice_overdue,omitempty"`
 	// How many people it could carry if each watched a page of HD video. Older builds do not say.
 	HeavyCapacity uint32 `protobuf:"varint,20,opt,name=heavy_capacity,json=heavyCapacity,proto3" json:"heavy_capacity,omitempty"`
+	// How many shards have names. Shards may have been added since the Hello.
+	Shards        uint32 `protobuf:"varint,170,opt,name=shards,proto3" json:"shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -219,6 +221,13 @@ func (x *Heartbeat) GetNoticeOverdue() bool {
 func (x *Heartbeat) GetHeavyCapacity() uint32 {
 	if x != nil {
 		return x.HeavyCapacity
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetShards() uint32 {
+	if x != nil {
+		return x.Shards
 	}
 	return 0
 }
@@ -525,6 +534,69 @@ func (x *ReachReport) GetValidMs() uint32 {
 	return 0
 }
 
+// WitnessDuty names the workers that a gateway must keep a link to and report on, whether or not it has people there.
+type WitnessDuty struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ids from first up to, but not including, end. They wrap around, and equal values mean all ids.
+	First uint64 `protobuf:"fixed64,1,opt,name=first,proto3" json:"first,omitempty"`
+	End   uint64 `protobuf:"fixed64,2,opt,name=end,proto3" json:"end,omitempty"`
+	// Further workers, on which the leader wants every gateway's word.
+	Inquiries     []uint64 `protobuf:"fixed64,3,rep,packed,name=inquiries,proto3" json:"inquiries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessDuty) Reset() {
+	*x = WitnessDuty{}
+	mi := &file_clusterpb_liveness_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessDuty) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessDuty) ProtoMessage() {}
+
+func (x *WitnessDuty) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_liveness_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessDuty.ProtoReflect.Descriptor instead.
+func (*WitnessDuty) Descriptor() ([]byte, []int) {
+	return file_clusterpb_liveness_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *WitnessDuty) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *WitnessDuty) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+func (x *WitnessDuty) GetInquiries() []uint64 {
+	if x != nil {
+		return x.Inquiries
+	}
+	return nil
+}
+
 // RoomReach lists the participants of a room who cannot reach its worker.
 type RoomReach struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -536,7 +608,7 @@ type RoomReach struct {
 
 func (x *RoomReach) Reset() {
 	*x = RoomReach{}
-	mi := &file_clusterpb_liveness_proto_msgTypes[6]
+	mi := &file_clusterpb_liveness_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -548,7 +620,7 @@ func (x *RoomReach) String() string {
 func (*RoomReach) ProtoMessage() {}
 
 func (x *RoomReach) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_liveness_proto_msgTypes[6]
+	mi := &file_clusterpb_liveness_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -561,7 +633,7 @@ func (x *RoomReach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomReach.ProtoReflect.Descriptor instead.
 func (*RoomReach) Descriptor() ([]byte, []int) {
-	return file_clusterpb_liveness_proto_rawDescGZIP(), []int{6}
+	return file_clusterpb_liveness_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RoomReach) GetRoom() string {
@@ -593,7 +665,7 @@ type LoadReport struct {
 
 func (x *LoadReport) Reset() {
 	*x = LoadReport{}
-	mi := &file_clusterpb_liveness_proto_msgTypes[7]
+	mi := &file_clusterpb_liveness_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +677,7 @@ func (x *LoadReport) String() string {
 func (*LoadReport) ProtoMessage() {}
 
 func (x *LoadReport) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_liveness_proto_msgTypes[7]
+	mi := &file_clusterpb_liveness_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +690,7 @@ func (x *LoadReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadReport.ProtoReflect.Descriptor instead.
 func (*LoadReport) Descriptor() ([]byte, []int) {
-	return file_clusterpb_liveness_proto_rawDescGZIP(), []int{7}
+	return file_clusterpb_liveness_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LoadReport) GetLoad() float32 {
@@ -651,14 +723,18 @@ type RoomLoad struct {
 	BytesPerSecond uint64 `protobuf:"varint,3,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
 	// The share that its packets or bytes take of what such a worker forwards when it is busy. Unlike the
 	// load, this leaves out handshakes and the cost of small batches, so it can be extrapolated.
-	Traffic       float32 `protobuf:"fixed32,4,opt,name=traffic,proto3" json:"traffic,omitempty"`
+	Traffic float32 `protobuf:"fixed32,4,opt,name=traffic,proto3" json:"traffic,omitempty"`
+	// How many people were being sent media, on average over the time that the figures cover.
+	Receivers float32 `protobuf:"fixed32,5,opt,name=receivers,proto3" json:"receivers,omitempty"`
+	// How many in the roster have neither signalling nor media, and so could not say that they have lost the worker.
+	Absent        uint32 `protobuf:"varint,6,opt,name=absent,proto3" json:"absent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RoomLoad) Reset() {
 	*x = RoomLoad{}
-	mi := &file_clusterpb_liveness_proto_msgTypes[8]
+	mi := &file_clusterpb_liveness_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -670,7 +746,7 @@ func (x *RoomLoad) String() string {
 func (*RoomLoad) ProtoMessage() {}
 
 func (x *RoomLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_liveness_proto_msgTypes[8]
+	mi := &file_clusterpb_liveness_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -683,7 +759,7 @@ func (x *RoomLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomLoad.ProtoReflect.Descriptor instead.
 func (*RoomLoad) Descriptor() ([]byte, []int) {
-	return file_clusterpb_liveness_proto_rawDescGZIP(), []int{8}
+	return file_clusterpb_liveness_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RoomLoad) GetRoom() string {
@@ -714,6 +790,20 @@ func (x *RoomLoad) GetTraffic() float32 {
 	return 0
 }
 
+func (x *RoomLoad) GetReceivers() float32 {
+	if x != nil {
+		return x.Receivers
+	}
+	return 0
+}
+
+func (x *RoomLoad) GetAbsent() uint32 {
+	if x != nil {
+		return x.Absent
+	}
+	return 0
+}
+
 // Full tells a worker to refuse joins, because the calls in progress need what capacity is left.
 type Full struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -729,7 +819,7 @@ type Full struct {
 
 func (x *Full) Reset() {
 	*x = Full{}
-	mi := &file_clusterpb_liveness_proto_msgTypes[9]
+	mi := &file_clusterpb_liveness_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +831,7 @@ func (x *Full) String() string {
 func (*Full) ProtoMessage() {}
 
 func (x *Full) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_liveness_proto_msgTypes[9]
+	mi := &file_clusterpb_liveness_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +844,7 @@ func (x *Full) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Full.ProtoReflect.Descriptor instead.
 func (*Full) Descriptor() ([]byte, []int) {
-	return file_clusterpb_liveness_proto_rawDescGZIP(), []int{9}
+	return file_clusterpb_liveness_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Full) GetValidMs() uint32 {
@@ -782,7 +872,7 @@ var File_clusterpb_liveness_proto protoreflect.FileDescriptor
 
 const file_clusterpb_liveness_proto_rawDesc = "" +
 	"\n" +
-	"\x18clusterpb/liveness.proto\x12\x0flantern.cluster\"\xa3\x04\n" +
+	"\x18clusterpb/liveness.proto\x12\x0flantern.cluster\"\xbc\x04\n" +
 	"\tHeartbeat\x12\x1a\n" +
 	"\bstopping\x18\x01 \x01(\bR\bstopping\x12\"\n" +
 	"\fparticipants\x18\x02 \x01(\rR\fparticipants\x12\x14\n" +
@@ -805,7 +895,8 @@ const file_clusterpb_liveness_proto_rawDesc = "" +
 	"\n" +
 	"drained_in\x18\x12 \x03(\rR\tdrainedIn\x12%\n" +
 	"\x0enotice_overdue\x18\x13 \x01(\bR\rnoticeOverdue\x12%\n" +
-	"\x0eheavy_capacity\x18\x14 \x01(\rR\rheavyCapacity\"%\n" +
+	"\x0eheavy_capacity\x18\x14 \x01(\rR\rheavyCapacity\x12\x17\n" +
+	"\x06shards\x18\xaa\x01 \x01(\rR\x06shards\"%\n" +
 	"\x05Watch\x12\x1c\n" +
 	"\tobservers\x18\x01 \x03(\tR\tobservers\"\x06\n" +
 	"\x04Ping\"[\n" +
@@ -823,7 +914,11 @@ const file_clusterpb_liveness_proto_rawDesc = "" +
 	"\aclients\x18\x03 \x01(\rR\aclients\x12!\n" +
 	"\fclients_lost\x18\x04 \x01(\rR\vclientsLost\x120\n" +
 	"\x05rooms\x18\a \x03(\v2\x1a.lantern.cluster.RoomReachR\x05rooms\x12\x19\n" +
-	"\bvalid_ms\x18\x06 \x01(\rR\avalidMs\"3\n" +
+	"\bvalid_ms\x18\x06 \x01(\rR\avalidMs\"S\n" +
+	"\vWitnessDuty\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\x06R\x03end\x12\x1c\n" +
+	"\tinquiries\x18\x03 \x03(\x06R\tinquiries\"3\n" +
 	"\tRoomReach\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x12\n" +
 	"\x04lost\x18\x02 \x03(\rR\x04lost\"k\n" +
@@ -831,12 +926,14 @@ const file_clusterpb_liveness_proto_rawDesc = "" +
 	"LoadReport\x12\x12\n" +
 	"\x04load\x18\x01 \x01(\x02R\x04load\x12/\n" +
 	"\x05rooms\x18\x02 \x03(\v2\x19.lantern.cluster.RoomLoadR\x05rooms\x12\x18\n" +
-	"\atraffic\x18\x03 \x01(\x02R\atraffic\"v\n" +
+	"\atraffic\x18\x03 \x01(\x02R\atraffic\"\xac\x01\n" +
 	"\bRoomLoad\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x12\n" +
 	"\x04load\x18\x02 \x01(\x02R\x04load\x12(\n" +
 	"\x10bytes_per_second\x18\x03 \x01(\x04R\x0ebytesPerSecond\x12\x18\n" +
-	"\atraffic\x18\x04 \x01(\x02R\atraffic\"_\n" +
+	"\atraffic\x18\x04 \x01(\x02R\atraffic\x12\x1c\n" +
+	"\treceivers\x18\x05 \x01(\x02R\treceivers\x12\x16\n" +
+	"\x06absent\x18\x06 \x01(\rR\x06absent\"_\n" +
 	"\x04Full\x12\x19\n" +
 	"\bvalid_ms\x18\x01 \x01(\rR\avalidMs\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\bR\x04wait\x12(\n" +
@@ -854,7 +951,7 @@ func file_clusterpb_liveness_proto_rawDescGZIP() []byte {
 	return file_clusterpb_liveness_proto_rawDescData
 }
 
-var file_clusterpb_liveness_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_clusterpb_liveness_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_clusterpb_liveness_proto_goTypes = []any{
 	(*Heartbeat)(nil),       // 0: lantern.cluster.Heartbeat
 	(*Watch)(nil),           // 1: lantern.cluster.Watch
@@ -862,14 +959,15 @@ var file_clusterpb_liveness_proto_goTypes = []any{
 	(*Silence)(nil),         // 3: lantern.cluster.Silence
 	(*SuspicionReport)(nil), // 4: lantern.cluster.SuspicionReport
 	(*ReachReport)(nil),     // 5: lantern.cluster.ReachReport
-	(*RoomReach)(nil),       // 6: lantern.cluster.RoomReach
-	(*LoadReport)(nil),      // 7: lantern.cluster.LoadReport
-	(*RoomLoad)(nil),        // 8: lantern.cluster.RoomLoad
-	(*Full)(nil),            // 9: lantern.cluster.Full
+	(*WitnessDuty)(nil),     // 6: lantern.cluster.WitnessDuty
+	(*RoomReach)(nil),       // 7: lantern.cluster.RoomReach
+	(*LoadReport)(nil),      // 8: lantern.cluster.LoadReport
+	(*RoomLoad)(nil),        // 9: lantern.cluster.RoomLoad
+	(*Full)(nil),            // 10: lantern.cluster.Full
 }
 var file_clusterpb_liveness_proto_depIdxs = []int32{
-	6, // 0: lantern.cluster.ReachReport.rooms:type_name -> lantern.cluster.RoomReach
-	8, // 1: lantern.cluster.LoadReport.rooms:type_name -> lantern.cluster.RoomLoad
+	7, // 0: lantern.cluster.ReachReport.rooms:type_name -> lantern.cluster.RoomReach
+	9, // 1: lantern.cluster.LoadReport.rooms:type_name -> lantern.cluster.RoomLoad
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
@@ -888,7 +986,7 @@ func file_clusterpb_liveness_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_liveness_proto_rawDesc), len(file_clusterpb_liveness_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

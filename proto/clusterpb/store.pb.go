@@ -95,6 +95,10 @@ const (
 	Reply_FAILURE_REFUSED Reply_Failure = 100
 	// By the shard's list, the room belongs to another shard.
 	Reply_FAILURE_WRONG_SHARD Reply_Failure = 101
+	// The shard does not have the name, and a later shard takes it. This comes with a clearance.
+	Reply_FAILURE_PASSED_ON Reply_Failure = 170
+	// The shard does not have the name, and an earlier shard may.
+	Reply_FAILURE_NOT_CLEARED Reply_Failure = 171
 )
 
 // Enum value maps for Reply_Failure.
@@ -107,6 +111,8 @@ var (
 		70:  "FAILURE_EXPIRED",
 		100: "FAILURE_REFUSED",
 		101: "FAILURE_WRONG_SHARD",
+		170: "FAILURE_PASSED_ON",
+		171: "FAILURE_NOT_CLEARED",
 	}
 	Reply_Failure_value = map[string]int32{
 		"FAILURE_UNSPECIFIED": 0,
@@ -116,6 +122,8 @@ var (
 		"FAILURE_EXPIRED":     70,
 		"FAILURE_REFUSED":     100,
 		"FAILURE_WRONG_SHARD": 101,
+		"FAILURE_PASSED_ON":   170,
+		"FAILURE_NOT_CLEARED": 171,
 	}
 )
 
@@ -143,7 +151,7 @@ func (x Reply_Failure) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reply_Failure.Descriptor instead.
 func (Reply_Failure) EnumDescriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{39, 0}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{41, 0}
 }
 
 type ToStore struct {
@@ -157,6 +165,8 @@ type ToStore struct {
 	Ask bool `protobuf:"varint,21,opt,name=ask,proto3" json:"ask,omitempty"`
 	// With a call that changes something: a Drain, or a Locate that creates.
 	Attempt *Attempt `protobuf:"bytes,70,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// With a Locate or a Read, after FAILURE_NOT_CLEARED.
+	Clearance *Clearance `protobuf:"bytes,170,opt,name=clearance,proto3" json:"clearance,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*ToStore_Hello
@@ -173,6 +183,7 @@ type ToStore struct {
 	//	*ToStore_Reload
 	//	*ToStore_ReadHistory
 	//	*ToStore_LoadReport
+	//	*ToStore_Vacancy
 	//	*ToStore_Locate
 	//	*ToStore_Read
 	//	*ToStore_Inspect
@@ -181,6 +192,7 @@ type ToStore struct {
 	//	*ToStore_FinishUpgrade
 	//	*ToStore_SealShard
 	//	*ToStore_StartList
+	//	*ToStore_Yield
 	Kind          isToStore_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -240,6 +252,13 @@ func (x *ToStore) GetAsk() bool {
 func (x *ToStore) GetAttempt() *Attempt {
 	if x != nil {
 		return x.Attempt
+	}
+	return nil
+}
+
+func (x *ToStore) GetClearance() *Clearance {
+	if x != nil {
+		return x.Clearance
 	}
 	return nil
 }
@@ -377,6 +396,15 @@ func (x *ToStore) GetLoadReport() *LoadReport {
 	return nil
 }
 
+func (x *ToStore) GetVacancy() string {
+	if x != nil {
+		if x, ok := x.Kind.(*ToStore_Vacancy); ok {
+			return x.Vacancy
+		}
+	}
+	return ""
+}
+
 func (x *ToStore) GetLocate() *Locate {
 	if x != nil {
 		if x, ok := x.Kind.(*ToStore_Locate); ok {
@@ -449,6 +477,15 @@ func (x *ToStore) GetStartList() *StartList {
 	return nil
 }
 
+func (x *ToStore) GetYield() *Yield {
+	if x != nil {
+		if x, ok := x.Kind.(*ToStore_Yield); ok {
+			return x.Yield
+		}
+	}
+	return nil
+}
+
 type isToStore_Kind interface {
 	isToStore_Kind()
 }
@@ -513,6 +550,11 @@ type ToStore_LoadReport struct {
 	LoadReport *LoadReport `protobuf:"bytes,30,opt,name=load_report,json=loadReport,proto3,oneof"`
 }
 
+type ToStore_Vacancy struct {
+	// Names a room that has a recording with no recorder. Its owner repeats this for as long as that lasts.
+	Vacancy string `protobuf:"bytes,160,opt,name=vacancy,proto3,oneof"`
+}
+
 type ToStore_Locate struct {
 	// Calls, to the leader.
 	Locate *Locate `protobuf:"bytes,9,opt,name=locate,proto3,oneof"`
@@ -547,6 +589,10 @@ type ToStore_StartList struct {
 	StartList *StartList `protobuf:"bytes,102,opt,name=start_list,json=startList,proto3,oneof"`
 }
 
+type ToStore_Yield struct {
+	Yield *Yield `protobuf:"bytes,171,opt,name=yield,proto3,oneof"`
+}
+
 func (*ToStore_Hello) isToStore_Kind() {}
 
 func (*ToStore_Heartbeat) isToStore_Kind() {}
@@ -575,6 +621,8 @@ func (*ToStore_ReadHistory) isToStore_Kind() {}
 
 func (*ToStore_LoadReport) isToStore_Kind() {}
 
+func (*ToStore_Vacancy) isToStore_Kind() {}
+
 func (*ToStore_Locate) isToStore_Kind() {}
 
 func (*ToStore_Read) isToStore_Kind() {}
@@ -590,6 +638,8 @@ func (*ToStore_FinishUpgrade) isToStore_Kind() {}
 func (*ToStore_SealShard) isToStore_Kind() {}
 
 func (*ToStore_StartList) isToStore_Kind() {}
+
+func (*ToStore_Yield) isToStore_Kind() {}
 
 // Attempt marks one copy of a call, so that a copy that comes late undoes nothing.
 type Attempt struct {
@@ -1043,7 +1093,9 @@ type Standing struct {
 	// That history. A worker tells the app once for each.
 	History uint64 `protobuf:"varint,140,opt,name=history,proto3" json:"history,omitempty"`
 	// For workers. Unset while the shard has space for everything.
-	Shortage      *Shortage `protobuf:"bytes,120,opt,name=shortage,proto3" json:"shortage,omitempty"`
+	Shortage *Shortage `protobuf:"bytes,120,opt,name=shortage,proto3" json:"shortage,omitempty"`
+	// For gateways. Unset means that the gateway is a witness of every worker.
+	Duty          *WitnessDuty `protobuf:"bytes,150,opt,name=duty,proto3" json:"duty,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1130,6 +1182,13 @@ func (x *Standing) GetHistory() uint64 {
 func (x *Standing) GetShortage() *Shortage {
 	if x != nil {
 		return x.Shortage
+	}
+	return nil
+}
+
+func (x *Standing) GetDuty() *WitnessDuty {
+	if x != nil {
+		return x.Duty
 	}
 	return nil
 }
@@ -3497,7 +3556,9 @@ type Inspect struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	WithRooms bool                   `protobuf:"varint,1,opt,name=with_rooms,json=withRooms,proto3" json:"with_rooms,omitempty"`
 	// Asks for some of the saved rooms: the first at 0, and then from each answer's saved_next.
-	SavedFrom     *uint32 `protobuf:"varint,120,opt,name=saved_from,json=savedFrom,proto3,oneof" json:"saved_from,omitempty"`
+	SavedFrom *uint32 `protobuf:"varint,120,opt,name=saved_from,json=savedFrom,proto3,oneof" json:"saved_from,omitempty"`
+	// Asks for nothing but some of the rooms that have a vacancy.
+	Vacancies     bool `protobuf:"varint,160,opt,name=vacancies,proto3" json:"vacancies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3544,6 +3605,13 @@ func (x *Inspect) GetSavedFrom() uint32 {
 		return *x.SavedFrom
 	}
 	return 0
+}
+
+func (x *Inspect) GetVacancies() bool {
+	if x != nil {
+		return x.Vacancies
+	}
+	return false
 }
 
 // Drain moves every room off a worker and keeps new ones away, or undoes that.
@@ -3792,6 +3860,116 @@ func (x *StartList) GetSeal() uint64 {
 	return 0
 }
 
+// Clearance says that some shards have passed a name on. They have neither its log nor its saved room, and never will again.
+type Clearance struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the list by which they come before another shard in the name's chain.
+	ListVersion uint64 `protobuf:"varint,1,opt,name=list_version,json=listVersion,proto3" json:"list_version,omitempty"`
+	// They gave the name no higher epoch.
+	Floor uint64 `protobuf:"varint,2,opt,name=floor,proto3" json:"floor,omitempty"`
+	// How long ago any of them last refused a join to it, at least 1, or 0 if none remembers that.
+	RefusedAgoUs  int64 `protobuf:"varint,3,opt,name=refused_ago_us,json=refusedAgoUs,proto3" json:"refused_ago_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Clearance) Reset() {
+	*x = Clearance{}
+	mi := &file_clusterpb_store_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Clearance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Clearance) ProtoMessage() {}
+
+func (x *Clearance) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_store_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Clearance.ProtoReflect.Descriptor instead.
+func (*Clearance) Descriptor() ([]byte, []int) {
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *Clearance) GetListVersion() uint64 {
+	if x != nil {
+		return x.ListVersion
+	}
+	return 0
+}
+
+func (x *Clearance) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
+func (x *Clearance) GetRefusedAgoUs() int64 {
+	if x != nil {
+		return x.RefusedAgoUs
+	}
+	return 0
+}
+
+// Yield has a shard delete a room's log and its saved settings, because a later shard of its chain has had that name.
+// Only a shard whose disks were restored can still have either.
+type Yield struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Room          string                 `protobuf:"bytes,1,opt,name=room,proto3" json:"room,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Yield) Reset() {
+	*x = Yield{}
+	mi := &file_clusterpb_store_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Yield) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Yield) ProtoMessage() {}
+
+func (x *Yield) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_store_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Yield.ProtoReflect.Descriptor instead.
+func (*Yield) Descriptor() ([]byte, []int) {
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *Yield) GetRoom() string {
+	if x != nil {
+		return x.Room
+	}
+	return ""
+}
+
 // Reply answers a call, after a fenced commit that began after the call came.
 type Reply struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -3815,14 +3993,15 @@ type Reply struct {
 	// For Read, also with FAILURE_NOT_FOUND: set if the room is saved.
 	Saved *SavedRoom `protobuf:"bytes,120,opt,name=saved,proto3" json:"saved,omitempty"`
 	// With FAILURE_FULL: as Shortage.resource, or empty if it is workers that are lacking.
-	ShortOf       string `protobuf:"bytes,121,opt,name=short_of,json=shortOf,proto3" json:"short_of,omitempty"`
+	ShortOf       string     `protobuf:"bytes,121,opt,name=short_of,json=shortOf,proto3" json:"short_of,omitempty"`
+	Clearance     *Clearance `protobuf:"bytes,170,opt,name=clearance,proto3" json:"clearance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_clusterpb_store_proto_msgTypes[39]
+	mi := &file_clusterpb_store_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3834,7 +4013,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[39]
+	mi := &file_clusterpb_store_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3847,7 +4026,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{39}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Reply) GetCall() uint64 {
@@ -3927,6 +4106,13 @@ func (x *Reply) GetShortOf() string {
 	return ""
 }
 
+func (x *Reply) GetClearance() *Clearance {
+	if x != nil {
+		return x.Clearance
+	}
+	return nil
+}
+
 type SavedRoom struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Room  string                 `protobuf:"bytes,1,opt,name=room,proto3" json:"room,omitempty"`
@@ -3939,7 +4125,7 @@ type SavedRoom struct {
 
 func (x *SavedRoom) Reset() {
 	*x = SavedRoom{}
-	mi := &file_clusterpb_store_proto_msgTypes[40]
+	mi := &file_clusterpb_store_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3951,7 +4137,7 @@ func (x *SavedRoom) String() string {
 func (*SavedRoom) ProtoMessage() {}
 
 func (x *SavedRoom) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[40]
+	mi := &file_clusterpb_store_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3964,7 +4150,7 @@ func (x *SavedRoom) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedRoom.ProtoReflect.Descriptor instead.
 func (*SavedRoom) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{40}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SavedRoom) GetRoom() string {
@@ -4002,7 +4188,7 @@ type ReplyPart struct {
 
 func (x *ReplyPart) Reset() {
 	*x = ReplyPart{}
-	mi := &file_clusterpb_store_proto_msgTypes[41]
+	mi := &file_clusterpb_store_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4014,7 +4200,7 @@ func (x *ReplyPart) String() string {
 func (*ReplyPart) ProtoMessage() {}
 
 func (x *ReplyPart) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[41]
+	mi := &file_clusterpb_store_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4027,7 +4213,7 @@ func (x *ReplyPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplyPart.ProtoReflect.Descriptor instead.
 func (*ReplyPart) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{41}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ReplyPart) GetCall() uint64 {
@@ -4077,14 +4263,17 @@ type Shard struct {
 	Floor uint64       `protobuf:"varint,104,opt,name=floor,proto3" json:"floor,omitempty"`
 	Saved []*SavedRoom `protobuf:"bytes,120,rep,name=saved,proto3" json:"saved,omitempty"`
 	// Where the list of saved rooms goes on, or 0 at its end.
-	SavedNext     uint32 `protobuf:"varint,121,opt,name=saved_next,json=savedNext,proto3" json:"saved_next,omitempty"`
+	SavedNext uint32 `protobuf:"varint,121,opt,name=saved_next,json=savedNext,proto3" json:"saved_next,omitempty"`
+	// Names the workers and gateways that the leader serves and hears. Only an Inspect has it.
+	Linked        []string `protobuf:"bytes,170,rep,name=linked,proto3" json:"linked,omitempty"`
+	Vacancies     []string `protobuf:"bytes,160,rep,name=vacancies,proto3" json:"vacancies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_clusterpb_store_proto_msgTypes[42]
+	mi := &file_clusterpb_store_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4096,7 +4285,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[42]
+	mi := &file_clusterpb_store_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4109,7 +4298,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{42}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Shard) GetLeader() string {
@@ -4203,6 +4392,20 @@ func (x *Shard) GetSavedNext() uint32 {
 	return 0
 }
 
+func (x *Shard) GetLinked() []string {
+	if x != nil {
+		return x.Linked
+	}
+	return nil
+}
+
+func (x *Shard) GetVacancies() []string {
+	if x != nil {
+		return x.Vacancies
+	}
+	return nil
+}
+
 type WorkerStatus struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Hello     *Hello                 `protobuf:"bytes,1,opt,name=hello,proto3" json:"hello,omitempty"`
@@ -4223,7 +4426,7 @@ type WorkerStatus struct {
 
 func (x *WorkerStatus) Reset() {
 	*x = WorkerStatus{}
-	mi := &file_clusterpb_store_proto_msgTypes[43]
+	mi := &file_clusterpb_store_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4235,7 +4438,7 @@ func (x *WorkerStatus) String() string {
 func (*WorkerStatus) ProtoMessage() {}
 
 func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[43]
+	mi := &file_clusterpb_store_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4248,7 +4451,7 @@ func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerStatus.ProtoReflect.Descriptor instead.
 func (*WorkerStatus) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{43}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *WorkerStatus) GetHello() *Hello {
@@ -4328,7 +4531,7 @@ type RoomStatus struct {
 
 func (x *RoomStatus) Reset() {
 	*x = RoomStatus{}
-	mi := &file_clusterpb_store_proto_msgTypes[44]
+	mi := &file_clusterpb_store_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4340,7 +4543,7 @@ func (x *RoomStatus) String() string {
 func (*RoomStatus) ProtoMessage() {}
 
 func (x *RoomStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[44]
+	mi := &file_clusterpb_store_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4353,7 +4556,7 @@ func (x *RoomStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomStatus.ProtoReflect.Descriptor instead.
 func (*RoomStatus) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{44}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RoomStatus) GetRoom() string {
@@ -4402,7 +4605,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_clusterpb_store_proto_msgTypes[45]
+	mi := &file_clusterpb_store_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4414,7 +4617,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_store_proto_msgTypes[45]
+	mi := &file_clusterpb_store_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4427,7 +4630,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_clusterpb_store_proto_rawDescGZIP(), []int{45}
+	return file_clusterpb_store_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -4455,12 +4658,13 @@ var File_clusterpb_store_proto protoreflect.FileDescriptor
 
 const file_clusterpb_store_proto_rawDesc = "" +
 	"\n" +
-	"\x15clusterpb/store.proto\x12\x0flantern.cluster\x1a\x18clusterpb/liveness.proto\x1a\x11logpb/entry.proto\x1a\x12logpb/record.proto\"\x8a\v\n" +
+	"\x15clusterpb/store.proto\x12\x0flantern.cluster\x1a\x18clusterpb/liveness.proto\x1a\x11logpb/entry.proto\x1a\x12logpb/record.proto\"\x93\f\n" +
 	"\aToStore\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12\x17\n" +
 	"\atime_us\x18\x11 \x01(\x03R\x06timeUs\x12\x10\n" +
 	"\x03ask\x18\x15 \x01(\bR\x03ask\x122\n" +
-	"\aattempt\x18F \x01(\v2\x18.lantern.cluster.AttemptR\aattempt\x12.\n" +
+	"\aattempt\x18F \x01(\v2\x18.lantern.cluster.AttemptR\aattempt\x129\n" +
+	"\tclearance\x18\xaa\x01 \x01(\v2\x1a.lantern.cluster.ClearanceR\tclearance\x12.\n" +
 	"\x05hello\x18\x02 \x01(\v2\x16.lantern.cluster.HelloH\x00R\x05hello\x12:\n" +
 	"\theartbeat\x18\x03 \x01(\v2\x1a.lantern.cluster.HeartbeatH\x00R\theartbeat\x12A\n" +
 	"\freach_report\x18\x04 \x01(\v2\x1c.lantern.cluster.ReachReportH\x00R\vreachReport\x12M\n" +
@@ -4475,7 +4679,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x06reload\x18\x12 \x01(\v2\x17.lantern.cluster.ReloadH\x00R\x06reload\x12A\n" +
 	"\fread_history\x18\x13 \x01(\v2\x1c.lantern.cluster.ReadHistoryH\x00R\vreadHistory\x12>\n" +
 	"\vload_report\x18\x1e \x01(\v2\x1b.lantern.cluster.LoadReportH\x00R\n" +
-	"loadReport\x121\n" +
+	"loadReport\x12\x1b\n" +
+	"\avacancy\x18\xa0\x01 \x01(\tH\x00R\avacancy\x121\n" +
 	"\x06locate\x18\t \x01(\v2\x17.lantern.cluster.LocateH\x00R\x06locate\x12+\n" +
 	"\x04read\x18\n" +
 	" \x01(\v2\x15.lantern.cluster.ReadH\x00R\x04read\x124\n" +
@@ -4486,7 +4691,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\n" +
 	"seal_shard\x18e \x01(\v2\x1a.lantern.cluster.SealShardH\x00R\tsealShard\x12;\n" +
 	"\n" +
-	"start_list\x18f \x01(\v2\x1a.lantern.cluster.StartListH\x00R\tstartListB\x06\n" +
+	"start_list\x18f \x01(\v2\x1a.lantern.cluster.StartListH\x00R\tstartList\x12/\n" +
+	"\x05yield\x18\xab\x01 \x01(\v2\x16.lantern.cluster.YieldH\x00R\x05yieldB\x06\n" +
 	"\x04kind\"j\n" +
 	"\aAttempt\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12\x14\n" +
@@ -4518,7 +4724,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"shard_list\x18d \x01(\v2\x16.lantern.log.ShardListH\x00R\tshardList\x12.\n" +
 	"\x04node\x18\v \x01(\v2\x1a.lantern.cluster.NodeStateR\x04node\x12'\n" +
 	"\x0frefuses_process\x18\f \x01(\bR\x0erefusesProcessB\x06\n" +
-	"\x04kindJ\x04\b\x0e\x10\x0f\"\x80\x02\n" +
+	"\x04kindJ\x04\b\x0e\x10\x0f\"\xb3\x02\n" +
 	"\bStanding\x12\x18\n" +
 	"\adrained\x18\x01 \x01(\bR\adrained\x12\x1a\n" +
 	"\bunlinked\x18\x02 \x01(\bR\bunlinked\x12\x1f\n" +
@@ -4529,7 +4735,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"noticeOwed\x12\x18\n" +
 	"\acrowded\x18Q \x01(\bR\acrowded\x12\x19\n" +
 	"\ahistory\x18\x8c\x01 \x01(\x04R\ahistory\x125\n" +
-	"\bshortage\x18x \x01(\v2\x19.lantern.cluster.ShortageR\bshortage\"]\n" +
+	"\bshortage\x18x \x01(\v2\x19.lantern.cluster.ShortageR\bshortage\x121\n" +
+	"\x04duty\x18\x96\x01 \x01(\v2\x1c.lantern.cluster.WitnessDutyR\x04duty\"]\n" +
 	"\bShortage\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x16\n" +
 	"\x06severe\x18\x02 \x01(\bR\x06severe\x12\x1d\n" +
@@ -4721,12 +4928,13 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12#\n" +
 	"\rwith_snapshot\x18\x03 \x01(\bR\fwithSnapshot\x12'\n" +
-	"\x0fwithout_history\x18\x04 \x01(\bR\x0ewithoutHistory\"[\n" +
+	"\x0fwithout_history\x18\x04 \x01(\bR\x0ewithoutHistory\"z\n" +
 	"\aInspect\x12\x1d\n" +
 	"\n" +
 	"with_rooms\x18\x01 \x01(\bR\twithRooms\x12\"\n" +
 	"\n" +
-	"saved_from\x18x \x01(\rH\x00R\tsavedFrom\x88\x01\x01B\r\n" +
+	"saved_from\x18x \x01(\rH\x00R\tsavedFrom\x88\x01\x01\x12\x1d\n" +
+	"\tvacancies\x18\xa0\x01 \x01(\bR\tvacanciesB\r\n" +
 	"\v_saved_from\"K\n" +
 	"\x05Drain\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\x06R\x06worker\x12\x12\n" +
@@ -4739,7 +4947,13 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x04undo\x18\x02 \x01(\bR\x04undo\"K\n" +
 	"\tStartList\x12*\n" +
 	"\x04list\x18\x01 \x01(\v2\x16.lantern.log.ShardListR\x04list\x12\x12\n" +
-	"\x04seal\x18\x02 \x01(\x04R\x04seal\"\xac\x04\n" +
+	"\x04seal\x18\x02 \x01(\x04R\x04seal\"j\n" +
+	"\tClearance\x12!\n" +
+	"\flist_version\x18\x01 \x01(\x04R\vlistVersion\x12\x14\n" +
+	"\x05floor\x18\x02 \x01(\x04R\x05floor\x12$\n" +
+	"\x0erefused_ago_us\x18\x03 \x01(\x03R\frefusedAgoUs\"\x1b\n" +
+	"\x05Yield\x12\x12\n" +
+	"\x04room\x18\x01 \x01(\tR\x04room\"\x99\x05\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x128\n" +
 	"\afailure\x18\x02 \x01(\x0e2\x1e.lantern.cluster.Reply.FailureR\afailure\x12(\n" +
@@ -4751,7 +4965,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\rquarantine_ms\x18\b \x01(\rR\fquarantineMs\x12\x1a\n" +
 	"\bobstacle\x18d \x01(\tR\bobstacle\x120\n" +
 	"\x05saved\x18x \x01(\v2\x1a.lantern.cluster.SavedRoomR\x05saved\x12\x19\n" +
-	"\bshort_of\x18y \x01(\tR\ashortOf\"\xa0\x01\n" +
+	"\bshort_of\x18y \x01(\tR\ashortOf\x129\n" +
+	"\tclearance\x18\xaa\x01 \x01(\v2\x1a.lantern.cluster.ClearanceR\tclearance\"\xd2\x01\n" +
 	"\aFailure\x12\x17\n" +
 	"\x13FAILURE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11FAILURE_NOT_FOUND\x10\x01\x12\x10\n" +
@@ -4759,7 +4974,9 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\fFAILURE_BUSY\x10\x03\x12\x13\n" +
 	"\x0fFAILURE_EXPIRED\x10F\x12\x13\n" +
 	"\x0fFAILURE_REFUSED\x10d\x12\x17\n" +
-	"\x13FAILURE_WRONG_SHARD\x10eJ\x04\b\t\x10\n" +
+	"\x13FAILURE_WRONG_SHARD\x10e\x12\x16\n" +
+	"\x11FAILURE_PASSED_ON\x10\xaa\x01\x12\x18\n" +
+	"\x13FAILURE_NOT_CLEARED\x10\xab\x01J\x04\b\t\x10\n" +
 	"\"h\n" +
 	"\tSavedRoom\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12(\n" +
@@ -4770,7 +4987,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\rR\x04size\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xbb\x03\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xf3\x03\n" +
 	"\x05Shard\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x10\n" +
@@ -4785,7 +5002,9 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x05floor\x18h \x01(\x04R\x05floor\x120\n" +
 	"\x05saved\x18x \x03(\v2\x1a.lantern.cluster.SavedRoomR\x05saved\x12\x1d\n" +
 	"\n" +
-	"saved_next\x18y \x01(\rR\tsavedNext\"\xb7\x02\n" +
+	"saved_next\x18y \x01(\rR\tsavedNext\x12\x17\n" +
+	"\x06linked\x18\xaa\x01 \x03(\tR\x06linked\x12\x1d\n" +
+	"\tvacancies\x18\xa0\x01 \x03(\tR\tvacancies\"\xb7\x02\n" +
 	"\fWorkerStatus\x12,\n" +
 	"\x05hello\x18\x01 \x01(\v2\x16.lantern.cluster.HelloR\x05hello\x128\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x1a.lantern.cluster.HeartbeatR\theartbeat\x12\x16\n" +
@@ -4823,7 +5042,7 @@ func file_clusterpb_store_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_clusterpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_clusterpb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_clusterpb_store_proto_goTypes = []any{
 	(Release_Reason)(0),     // 0: lantern.cluster.Release.Reason
 	(Reply_Failure)(0),      // 1: lantern.cluster.Reply.Failure
@@ -4866,113 +5085,120 @@ var file_clusterpb_store_proto_goTypes = []any{
 	(*FinishUpgrade)(nil),   // 38: lantern.cluster.FinishUpgrade
 	(*SealShard)(nil),       // 39: lantern.cluster.SealShard
 	(*StartList)(nil),       // 40: lantern.cluster.StartList
-	(*Reply)(nil),           // 41: lantern.cluster.Reply
-	(*SavedRoom)(nil),       // 42: lantern.cluster.SavedRoom
-	(*ReplyPart)(nil),       // 43: lantern.cluster.ReplyPart
-	(*Shard)(nil),           // 44: lantern.cluster.Shard
-	(*WorkerStatus)(nil),    // 45: lantern.cluster.WorkerStatus
-	(*RoomStatus)(nil),      // 46: lantern.cluster.RoomStatus
-	(*NodeStatus)(nil),      // 47: lantern.cluster.NodeStatus
-	(*Heartbeat)(nil),       // 48: lantern.cluster.Heartbeat
-	(*ReachReport)(nil),     // 49: lantern.cluster.ReachReport
-	(*SuspicionReport)(nil), // 50: lantern.cluster.SuspicionReport
-	(*Silence)(nil),         // 51: lantern.cluster.Silence
-	(*LoadReport)(nil),      // 52: lantern.cluster.LoadReport
-	(*Watch)(nil),           // 53: lantern.cluster.Watch
-	(*Ping)(nil),            // 54: lantern.cluster.Ping
-	(*Full)(nil),            // 55: lantern.cluster.Full
-	(*logpb.ShardList)(nil), // 56: lantern.log.ShardList
-	(*logpb.Worker)(nil),    // 57: lantern.log.Worker
-	(*logpb.Log)(nil),       // 58: lantern.log.Log
-	(*logpb.Saving)(nil),    // 59: lantern.log.Saving
-	(*logpb.Record)(nil),    // 60: lantern.log.Record
-	(*logpb.Claim)(nil),     // 61: lantern.log.Claim
-	(*logpb.Saved)(nil),     // 62: lantern.log.Saved
+	(*Clearance)(nil),       // 41: lantern.cluster.Clearance
+	(*Yield)(nil),           // 42: lantern.cluster.Yield
+	(*Reply)(nil),           // 43: lantern.cluster.Reply
+	(*SavedRoom)(nil),       // 44: lantern.cluster.SavedRoom
+	(*ReplyPart)(nil),       // 45: lantern.cluster.ReplyPart
+	(*Shard)(nil),           // 46: lantern.cluster.Shard
+	(*WorkerStatus)(nil),    // 47: lantern.cluster.WorkerStatus
+	(*RoomStatus)(nil),      // 48: lantern.cluster.RoomStatus
+	(*NodeStatus)(nil),      // 49: lantern.cluster.NodeStatus
+	(*Heartbeat)(nil),       // 50: lantern.cluster.Heartbeat
+	(*ReachReport)(nil),     // 51: lantern.cluster.ReachReport
+	(*SuspicionReport)(nil), // 52: lantern.cluster.SuspicionReport
+	(*Silence)(nil),         // 53: lantern.cluster.Silence
+	(*LoadReport)(nil),      // 54: lantern.cluster.LoadReport
+	(*Watch)(nil),           // 55: lantern.cluster.Watch
+	(*Ping)(nil),            // 56: lantern.cluster.Ping
+	(*Full)(nil),            // 57: lantern.cluster.Full
+	(*logpb.ShardList)(nil), // 58: lantern.log.ShardList
+	(*WitnessDuty)(nil),     // 59: lantern.cluster.WitnessDuty
+	(*logpb.Worker)(nil),    // 60: lantern.log.Worker
+	(*logpb.Log)(nil),       // 61: lantern.log.Log
+	(*logpb.Saving)(nil),    // 62: lantern.log.Saving
+	(*logpb.Record)(nil),    // 63: lantern.log.Record
+	(*logpb.Claim)(nil),     // 64: lantern.log.Claim
+	(*logpb.Saved)(nil),     // 65: lantern.log.Saved
 }
 var file_clusterpb_store_proto_depIdxs = []int32{
 	3,  // 0: lantern.cluster.ToStore.attempt:type_name -> lantern.cluster.Attempt
-	9,  // 1: lantern.cluster.ToStore.hello:type_name -> lantern.cluster.Hello
-	48, // 2: lantern.cluster.ToStore.heartbeat:type_name -> lantern.cluster.Heartbeat
-	49, // 3: lantern.cluster.ToStore.reach_report:type_name -> lantern.cluster.ReachReport
-	50, // 4: lantern.cluster.ToStore.suspicion_report:type_name -> lantern.cluster.SuspicionReport
-	51, // 5: lantern.cluster.ToStore.silence:type_name -> lantern.cluster.Silence
-	12, // 6: lantern.cluster.ToStore.sync:type_name -> lantern.cluster.Sync
-	26, // 7: lantern.cluster.ToStore.append:type_name -> lantern.cluster.Append
-	29, // 8: lantern.cluster.ToStore.snapshot:type_name -> lantern.cluster.Snapshot
-	30, // 9: lantern.cluster.ToStore.release:type_name -> lantern.cluster.Release
-	10, // 10: lantern.cluster.ToStore.last_leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
-	24, // 11: lantern.cluster.ToStore.prepared:type_name -> lantern.cluster.Prepared
-	21, // 12: lantern.cluster.ToStore.reload:type_name -> lantern.cluster.Reload
-	22, // 13: lantern.cluster.ToStore.read_history:type_name -> lantern.cluster.ReadHistory
-	52, // 14: lantern.cluster.ToStore.load_report:type_name -> lantern.cluster.LoadReport
-	33, // 15: lantern.cluster.ToStore.locate:type_name -> lantern.cluster.Locate
-	34, // 16: lantern.cluster.ToStore.read:type_name -> lantern.cluster.Read
-	35, // 17: lantern.cluster.ToStore.inspect:type_name -> lantern.cluster.Inspect
-	36, // 18: lantern.cluster.ToStore.drain:type_name -> lantern.cluster.Drain
-	37, // 19: lantern.cluster.ToStore.cancel:type_name -> lantern.cluster.Cancel
-	38, // 20: lantern.cluster.ToStore.finish_upgrade:type_name -> lantern.cluster.FinishUpgrade
-	39, // 21: lantern.cluster.ToStore.seal_shard:type_name -> lantern.cluster.SealShard
-	40, // 22: lantern.cluster.ToStore.start_list:type_name -> lantern.cluster.StartList
-	10, // 23: lantern.cluster.FromStore.leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
-	16, // 24: lantern.cluster.FromStore.assign:type_name -> lantern.cluster.Assign
-	25, // 25: lantern.cluster.FromStore.revoke:type_name -> lantern.cluster.Revoke
-	27, // 26: lantern.cluster.FromStore.acks:type_name -> lantern.cluster.Acks
-	31, // 27: lantern.cluster.FromStore.directory:type_name -> lantern.cluster.Directory
-	41, // 28: lantern.cluster.FromStore.reply:type_name -> lantern.cluster.Reply
-	15, // 29: lantern.cluster.FromStore.synced:type_name -> lantern.cluster.Synced
-	43, // 30: lantern.cluster.FromStore.reply_part:type_name -> lantern.cluster.ReplyPart
-	17, // 31: lantern.cluster.FromStore.prepare:type_name -> lantern.cluster.Prepare
-	23, // 32: lantern.cluster.FromStore.history:type_name -> lantern.cluster.History
-	53, // 33: lantern.cluster.FromStore.watch:type_name -> lantern.cluster.Watch
-	54, // 34: lantern.cluster.FromStore.ping:type_name -> lantern.cluster.Ping
-	55, // 35: lantern.cluster.FromStore.full:type_name -> lantern.cluster.Full
-	5,  // 36: lantern.cluster.FromStore.standing:type_name -> lantern.cluster.Standing
-	19, // 37: lantern.cluster.FromStore.standbys:type_name -> lantern.cluster.Standbys
-	56, // 38: lantern.cluster.FromStore.shard_list:type_name -> lantern.log.ShardList
-	7,  // 39: lantern.cluster.FromStore.node:type_name -> lantern.cluster.NodeState
-	6,  // 40: lantern.cluster.Standing.shortage:type_name -> lantern.cluster.Shortage
-	8,  // 41: lantern.cluster.NodeState.others:type_name -> lantern.cluster.NodeAddress
-	57, // 42: lantern.cluster.Hello.worker:type_name -> lantern.log.Worker
-	57, // 43: lantern.cluster.Ticket.owner:type_name -> lantern.log.Worker
-	10, // 44: lantern.cluster.Ticket.commit:type_name -> lantern.cluster.LeaderHeartbeat
-	14, // 45: lantern.cluster.Sync.holdings:type_name -> lantern.cluster.Holding
-	13, // 46: lantern.cluster.Sync.directory:type_name -> lantern.cluster.DirectoryCursor
-	24, // 47: lantern.cluster.Sync.prepared:type_name -> lantern.cluster.Prepared
-	58, // 48: lantern.cluster.Assign.log:type_name -> lantern.log.Log
-	18, // 49: lantern.cluster.Assign.kept:type_name -> lantern.cluster.Kept
-	59, // 50: lantern.cluster.Assign.saving:type_name -> lantern.log.Saving
-	58, // 51: lantern.cluster.Prepare.log:type_name -> lantern.log.Log
-	18, // 52: lantern.cluster.Prepare.kept:type_name -> lantern.cluster.Kept
-	20, // 53: lantern.cluster.Standbys.rooms:type_name -> lantern.cluster.Standby
-	57, // 54: lantern.cluster.Standby.owner:type_name -> lantern.log.Worker
-	57, // 55: lantern.cluster.Standby.standby:type_name -> lantern.log.Worker
-	60, // 56: lantern.cluster.History.records:type_name -> lantern.log.Record
-	61, // 57: lantern.cluster.Revoke.claim:type_name -> lantern.log.Claim
-	59, // 58: lantern.cluster.Append.saving:type_name -> lantern.log.Saving
-	28, // 59: lantern.cluster.Acks.acks:type_name -> lantern.cluster.Ack
-	0,  // 60: lantern.cluster.Release.reason:type_name -> lantern.cluster.Release.Reason
-	57, // 61: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
-	32, // 62: lantern.cluster.Directory.rooms:type_name -> lantern.cluster.Ownership
-	56, // 63: lantern.cluster.StartList.list:type_name -> lantern.log.ShardList
-	1,  // 64: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
-	61, // 65: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
-	58, // 66: lantern.cluster.Reply.log:type_name -> lantern.log.Log
-	44, // 67: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
-	42, // 68: lantern.cluster.Reply.saved:type_name -> lantern.cluster.SavedRoom
-	62, // 69: lantern.cluster.SavedRoom.saved:type_name -> lantern.log.Saved
-	45, // 70: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
-	46, // 71: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
-	47, // 72: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
-	56, // 73: lantern.cluster.Shard.list:type_name -> lantern.log.ShardList
-	42, // 74: lantern.cluster.Shard.saved:type_name -> lantern.cluster.SavedRoom
-	9,  // 75: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
-	48, // 76: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
-	61, // 77: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
-	78, // [78:78] is the sub-list for method output_type
-	78, // [78:78] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	41, // 1: lantern.cluster.ToStore.clearance:type_name -> lantern.cluster.Clearance
+	9,  // 2: lantern.cluster.ToStore.hello:type_name -> lantern.cluster.Hello
+	50, // 3: lantern.cluster.ToStore.heartbeat:type_name -> lantern.cluster.Heartbeat
+	51, // 4: lantern.cluster.ToStore.reach_report:type_name -> lantern.cluster.ReachReport
+	52, // 5: lantern.cluster.ToStore.suspicion_report:type_name -> lantern.cluster.SuspicionReport
+	53, // 6: lantern.cluster.ToStore.silence:type_name -> lantern.cluster.Silence
+	12, // 7: lantern.cluster.ToStore.sync:type_name -> lantern.cluster.Sync
+	26, // 8: lantern.cluster.ToStore.append:type_name -> lantern.cluster.Append
+	29, // 9: lantern.cluster.ToStore.snapshot:type_name -> lantern.cluster.Snapshot
+	30, // 10: lantern.cluster.ToStore.release:type_name -> lantern.cluster.Release
+	10, // 11: lantern.cluster.ToStore.last_leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
+	24, // 12: lantern.cluster.ToStore.prepared:type_name -> lantern.cluster.Prepared
+	21, // 13: lantern.cluster.ToStore.reload:type_name -> lantern.cluster.Reload
+	22, // 14: lantern.cluster.ToStore.read_history:type_name -> lantern.cluster.ReadHistory
+	54, // 15: lantern.cluster.ToStore.load_report:type_name -> lantern.cluster.LoadReport
+	33, // 16: lantern.cluster.ToStore.locate:type_name -> lantern.cluster.Locate
+	34, // 17: lantern.cluster.ToStore.read:type_name -> lantern.cluster.Read
+	35, // 18: lantern.cluster.ToStore.inspect:type_name -> lantern.cluster.Inspect
+	36, // 19: lantern.cluster.ToStore.drain:type_name -> lantern.cluster.Drain
+	37, // 20: lantern.cluster.ToStore.cancel:type_name -> lantern.cluster.Cancel
+	38, // 21: lantern.cluster.ToStore.finish_upgrade:type_name -> lantern.cluster.FinishUpgrade
+	39, // 22: lantern.cluster.ToStore.seal_shard:type_name -> lantern.cluster.SealShard
+	40, // 23: lantern.cluster.ToStore.start_list:type_name -> lantern.cluster.StartList
+	42, // 24: lantern.cluster.ToStore.yield:type_name -> lantern.cluster.Yield
+	10, // 25: lantern.cluster.FromStore.leader_heartbeat:type_name -> lantern.cluster.LeaderHeartbeat
+	16, // 26: lantern.cluster.FromStore.assign:type_name -> lantern.cluster.Assign
+	25, // 27: lantern.cluster.FromStore.revoke:type_name -> lantern.cluster.Revoke
+	27, // 28: lantern.cluster.FromStore.acks:type_name -> lantern.cluster.Acks
+	31, // 29: lantern.cluster.FromStore.directory:type_name -> lantern.cluster.Directory
+	43, // 30: lantern.cluster.FromStore.reply:type_name -> lantern.cluster.Reply
+	15, // 31: lantern.cluster.FromStore.synced:type_name -> lantern.cluster.Synced
+	45, // 32: lantern.cluster.FromStore.reply_part:type_name -> lantern.cluster.ReplyPart
+	17, // 33: lantern.cluster.FromStore.prepare:type_name -> lantern.cluster.Prepare
+	23, // 34: lantern.cluster.FromStore.history:type_name -> lantern.cluster.History
+	55, // 35: lantern.cluster.FromStore.watch:type_name -> lantern.cluster.Watch
+	56, // 36: lantern.cluster.FromStore.ping:type_name -> lantern.cluster.Ping
+	57, // 37: lantern.cluster.FromStore.full:type_name -> lantern.cluster.Full
+	5,  // 38: lantern.cluster.FromStore.standing:type_name -> lantern.cluster.Standing
+	19, // 39: lantern.cluster.FromStore.standbys:type_name -> lantern.cluster.Standbys
+	58, // 40: lantern.cluster.FromStore.shard_list:type_name -> lantern.log.ShardList
+	7,  // 41: lantern.cluster.FromStore.node:type_name -> lantern.cluster.NodeState
+	6,  // 42: lantern.cluster.Standing.shortage:type_name -> lantern.cluster.Shortage
+	59, // 43: lantern.cluster.Standing.duty:type_name -> lantern.cluster.WitnessDuty
+	8,  // 44: lantern.cluster.NodeState.others:type_name -> lantern.cluster.NodeAddress
+	60, // 45: lantern.cluster.Hello.worker:type_name -> lantern.log.Worker
+	60, // 46: lantern.cluster.Ticket.owner:type_name -> lantern.log.Worker
+	10, // 47: lantern.cluster.Ticket.commit:type_name -> lantern.cluster.LeaderHeartbeat
+	14, // 48: lantern.cluster.Sync.holdings:type_name -> lantern.cluster.Holding
+	13, // 49: lantern.cluster.Sync.directory:type_name -> lantern.cluster.DirectoryCursor
+	24, // 50: lantern.cluster.Sync.prepared:type_name -> lantern.cluster.Prepared
+	61, // 51: lantern.cluster.Assign.log:type_name -> lantern.log.Log
+	18, // 52: lantern.cluster.Assign.kept:type_name -> lantern.cluster.Kept
+	62, // 53: lantern.cluster.Assign.saving:type_name -> lantern.log.Saving
+	61, // 54: lantern.cluster.Prepare.log:type_name -> lantern.log.Log
+	18, // 55: lantern.cluster.Prepare.kept:type_name -> lantern.cluster.Kept
+	20, // 56: lantern.cluster.Standbys.rooms:type_name -> lantern.cluster.Standby
+	60, // 57: lantern.cluster.Standby.owner:type_name -> lantern.log.Worker
+	60, // 58: lantern.cluster.Standby.standby:type_name -> lantern.log.Worker
+	63, // 59: lantern.cluster.History.records:type_name -> lantern.log.Record
+	64, // 60: lantern.cluster.Revoke.claim:type_name -> lantern.log.Claim
+	62, // 61: lantern.cluster.Append.saving:type_name -> lantern.log.Saving
+	28, // 62: lantern.cluster.Acks.acks:type_name -> lantern.cluster.Ack
+	0,  // 63: lantern.cluster.Release.reason:type_name -> lantern.cluster.Release.Reason
+	60, // 64: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
+	32, // 65: lantern.cluster.Directory.rooms:type_name -> lantern.cluster.Ownership
+	58, // 66: lantern.cluster.StartList.list:type_name -> lantern.log.ShardList
+	1,  // 67: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
+	64, // 68: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
+	61, // 69: lantern.cluster.Reply.log:type_name -> lantern.log.Log
+	46, // 70: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
+	44, // 71: lantern.cluster.Reply.saved:type_name -> lantern.cluster.SavedRoom
+	41, // 72: lantern.cluster.Reply.clearance:type_name -> lantern.cluster.Clearance
+	65, // 73: lantern.cluster.SavedRoom.saved:type_name -> lantern.log.Saved
+	47, // 74: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
+	48, // 75: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
+	49, // 76: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
+	58, // 77: lantern.cluster.Shard.list:type_name -> lantern.log.ShardList
+	44, // 78: lantern.cluster.Shard.saved:type_name -> lantern.cluster.SavedRoom
+	9,  // 79: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
+	50, // 80: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
+	64, // 81: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
+	82, // [82:82] is the sub-list for method output_type
+	82, // [82:82] is the sub-list for method input_type
+	82, // [82:82] is the sub-list for extension type_name
+	82, // [82:82] is the sub-list for extension extendee
+	0,  // [0:82] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_store_proto_init() }
@@ -4996,6 +5222,7 @@ func file_clusterpb_store_proto_init() {
 		(*ToStore_Reload)(nil),
 		(*ToStore_ReadHistory)(nil),
 		(*ToStore_LoadReport)(nil),
+		(*ToStore_Vacancy)(nil),
 		(*ToStore_Locate)(nil),
 		(*ToStore_Read)(nil),
 		(*ToStore_Inspect)(nil),
@@ -5004,6 +5231,7 @@ func file_clusterpb_store_proto_init() {
 		(*ToStore_FinishUpgrade)(nil),
 		(*ToStore_SealShard)(nil),
 		(*ToStore_StartList)(nil),
+		(*ToStore_Yield)(nil),
 	}
 	file_clusterpb_store_proto_msgTypes[2].OneofWrappers = []any{
 		(*FromStore_LeaderHeartbeat)(nil),
@@ -5032,7 +5260,7 @@ func file_clusterpb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_store_proto_rawDesc), len(file_clusterpb_store_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   46,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -11,6 +11,7 @@
 package clusterpb
 
 import (
+	adminpb "github.com/lanternwork/lantern/proto/adminpb"
 	logpb "github.com/lanternwork/lantern/proto/logpb"
 	signalpb "github.com/lanternwork/lantern/proto/signalpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
@@ -43,6 +44,7 @@ type ToWorker struct {
 	//	*ToWorker_Lossy
 	//	*ToWorker_ReadThrough
 	//	*ToWorker_Evictions
+	//	*ToWorker_Dtls
 	Kind isToWorker_Kind `protobuf_oneof:"kind"`
 	// With a join, a request or a command: the gateway has no reason to think that the
 	// room's shard is down. A worker that has lately lost the store then holds it.
@@ -194,6 +196,15 @@ func (x *ToWorker) GetEvictions() *Evictions {
 	return nil
 }
 
+func (x *ToWorker) GetDtls() *Dtls {
+	if x != nil {
+		if x, ok := x.Kind.(*ToWorker_Dtls); ok {
+			return x.Dtls
+		}
+	}
+	return nil
+}
+
 func (x *ToWorker) GetStoreAvailable() bool {
 	if x != nil {
 		return x.StoreAvailable
@@ -255,6 +266,10 @@ type ToWorker_Evictions struct {
 	Evictions *Evictions `protobuf:"bytes,90,opt,name=evictions,proto3,oneof"`
 }
 
+type ToWorker_Dtls struct {
+	Dtls *Dtls `protobuf:"bytes,170,opt,name=dtls,proto3,oneof"`
+}
+
 func (*ToWorker_Attach) isToWorker_Kind() {}
 
 func (*ToWorker_Detach) isToWorker_Kind() {}
@@ -277,6 +292,8 @@ func (*ToWorker_ReadThrough) isToWorker_Kind() {}
 
 func (*ToWorker_Evictions) isToWorker_Kind() {}
 
+func (*ToWorker_Dtls) isToWorker_Kind() {}
+
 type FromWorker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Whom this is for, all in one room. Welcomes and roster updates name nobody here.
@@ -289,6 +306,7 @@ type FromWorker struct {
 	//	*FromWorker_Detach
 	//	*FromWorker_Outcome
 	//	*FromWorker_Connections
+	//	*FromWorker_Assignment
 	//	*FromWorker_Welcomes
 	//	*FromWorker_Roster
 	Kind isFromWorker_Kind `protobuf_oneof:"kind"`
@@ -297,6 +315,8 @@ type FromWorker struct {
 	ShardsAvailable []uint32 `protobuf:"varint,6,rep,packed,name=shards_available,json=shardsAvailable,proto3" json:"shards_available,omitempty"`
 	// With the outcome of a Command that creates: the life of the meeting in which it took effect, or 0 if that is not known.
 	Life uint64 `protobuf:"varint,110,opt,name=life,proto3" json:"life,omitempty"`
+	// With a closed, for somebody who has been moved. The gateway seals it into the message.
+	Pass *logpb.Pass `protobuf:"bytes,180,opt,name=pass,proto3" json:"pass,omitempty"`
 	// With news for a whole room: its size, over all gateways.
 	Audience uint32 `protobuf:"varint,8,opt,name=audience,proto3" json:"audience,omitempty"`
 	// In a keepalive: the worker's id, which shows a gateway who answered its dial.
@@ -403,6 +423,15 @@ func (x *FromWorker) GetConnections() *signalpb.Connections {
 	return nil
 }
 
+func (x *FromWorker) GetAssignment() *SealedAssignment {
+	if x != nil {
+		if x, ok := x.Kind.(*FromWorker_Assignment); ok {
+			return x.Assignment
+		}
+	}
+	return nil
+}
+
 func (x *FromWorker) GetWelcomes() *Welcomes {
 	if x != nil {
 		if x, ok := x.Kind.(*FromWorker_Welcomes); ok {
@@ -433,6 +462,13 @@ func (x *FromWorker) GetLife() uint64 {
 		return x.Life
 	}
 	return 0
+}
+
+func (x *FromWorker) GetPass() *logpb.Pass {
+	if x != nil {
+		return x.Pass
+	}
+	return nil
 }
 
 func (x *FromWorker) GetAudience() uint32 {
@@ -510,6 +546,11 @@ type FromWorker_Connections struct {
 	Connections *signalpb.Connections `protobuf:"bytes,30,opt,name=connections,proto3,oneof"`
 }
 
+type FromWorker_Assignment struct {
+	// Answers a Command that has a recorder's report.
+	Assignment *SealedAssignment `protobuf:"bytes,160,opt,name=assignment,proto3,oneof"`
+}
+
 type FromWorker_Welcomes struct {
 	// Answers some of the sessions of a Resumes. Refusals come singly.
 	Welcomes *Welcomes `protobuf:"bytes,10,opt,name=welcomes,proto3,oneof"`
@@ -530,9 +571,149 @@ func (*FromWorker_Outcome) isFromWorker_Kind() {}
 
 func (*FromWorker_Connections) isFromWorker_Kind() {}
 
+func (*FromWorker_Assignment) isFromWorker_Kind() {}
+
 func (*FromWorker_Welcomes) isFromWorker_Kind() {}
 
 func (*FromWorker_Roster) isFromWorker_Kind() {}
+
+// SealedAssignment is an assignment whose URL the gateway has yet to open.
+type SealedAssignment struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Assignment    *adminpb.Assignment    `protobuf:"bytes,1,opt,name=assignment,proto3" json:"assignment,omitempty"`
+	SealedUrl     []byte                 `protobuf:"bytes,2,opt,name=sealed_url,json=sealedUrl,proto3" json:"sealed_url,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SealedAssignment) Reset() {
+	*x = SealedAssignment{}
+	mi := &file_clusterpb_worker_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealedAssignment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealedAssignment) ProtoMessage() {}
+
+func (x *SealedAssignment) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_worker_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealedAssignment.ProtoReflect.Descriptor instead.
+func (*SealedAssignment) Descriptor() ([]byte, []int) {
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SealedAssignment) GetAssignment() *adminpb.Assignment {
+	if x != nil {
+		return x.Assignment
+	}
+	return nil
+}
+
+func (x *SealedAssignment) GetSealedUrl() []byte {
+	if x != nil {
+		return x.SealedUrl
+	}
+	return nil
+}
+
+// Dtls comes from the gateway in which a client's DTLS ends. It may be dropped on the way.
+type Dtls struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Kind:
+	//
+	//	*Dtls_Datagram
+	//	*Dtls_Keys
+	Kind          isDtls_Kind `protobuf_oneof:"kind"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Dtls) Reset() {
+	*x = Dtls{}
+	mi := &file_clusterpb_worker_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Dtls) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Dtls) ProtoMessage() {}
+
+func (x *Dtls) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_worker_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Dtls.ProtoReflect.Descriptor instead.
+func (*Dtls) Descriptor() ([]byte, []int) {
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Dtls) GetKind() isDtls_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return nil
+}
+
+func (x *Dtls) GetDatagram() []byte {
+	if x != nil {
+		if x, ok := x.Kind.(*Dtls_Datagram); ok {
+			return x.Datagram
+		}
+	}
+	return nil
+}
+
+func (x *Dtls) GetKeys() []byte {
+	if x != nil {
+		if x, ok := x.Kind.(*Dtls_Keys); ok {
+			return x.Keys
+		}
+	}
+	return nil
+}
+
+type isDtls_Kind interface {
+	isDtls_Kind()
+}
+
+type Dtls_Datagram struct {
+	// For the client.
+	Datagram []byte `protobuf:"bytes,1,opt,name=datagram,proto3,oneof"`
+}
+
+type Dtls_Keys struct {
+	// The handshake's SRTP keys. A keyed Route says that they have committed. Only one owner may be given them.
+	Keys []byte `protobuf:"bytes,2,opt,name=keys,proto3,oneof"`
+}
+
+func (*Dtls_Datagram) isDtls_Kind() {}
+
+func (*Dtls_Keys) isDtls_Kind() {}
 
 // Evictions stop a failed worker's rooms, when their new owner cannot reach it.
 type Evictions struct {
@@ -545,7 +726,7 @@ type Evictions struct {
 
 func (x *Evictions) Reset() {
 	*x = Evictions{}
-	mi := &file_clusterpb_worker_proto_msgTypes[2]
+	mi := &file_clusterpb_worker_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +738,7 @@ func (x *Evictions) String() string {
 func (*Evictions) ProtoMessage() {}
 
 func (x *Evictions) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[2]
+	mi := &file_clusterpb_worker_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +751,7 @@ func (x *Evictions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evictions.ProtoReflect.Descriptor instead.
 func (*Evictions) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{2}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Evictions) GetOf() *logpb.Worker {
@@ -626,7 +807,7 @@ type Attach struct {
 
 func (x *Attach) Reset() {
 	*x = Attach{}
-	mi := &file_clusterpb_worker_proto_msgTypes[3]
+	mi := &file_clusterpb_worker_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +819,7 @@ func (x *Attach) String() string {
 func (*Attach) ProtoMessage() {}
 
 func (x *Attach) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[3]
+	mi := &file_clusterpb_worker_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +832,7 @@ func (x *Attach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attach.ProtoReflect.Descriptor instead.
 func (*Attach) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{3}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Attach) GetRoom() string {
@@ -771,7 +952,7 @@ type Resumes struct {
 
 func (x *Resumes) Reset() {
 	*x = Resumes{}
-	mi := &file_clusterpb_worker_proto_msgTypes[4]
+	mi := &file_clusterpb_worker_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +964,7 @@ func (x *Resumes) String() string {
 func (*Resumes) ProtoMessage() {}
 
 func (x *Resumes) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[4]
+	mi := &file_clusterpb_worker_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +977,7 @@ func (x *Resumes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resumes.ProtoReflect.Descriptor instead.
 func (*Resumes) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{4}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Resumes) GetRoom() string {
@@ -840,7 +1021,7 @@ type Resumption struct {
 
 func (x *Resumption) Reset() {
 	*x = Resumption{}
-	mi := &file_clusterpb_worker_proto_msgTypes[5]
+	mi := &file_clusterpb_worker_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +1033,7 @@ func (x *Resumption) String() string {
 func (*Resumption) ProtoMessage() {}
 
 func (x *Resumption) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[5]
+	mi := &file_clusterpb_worker_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +1046,7 @@ func (x *Resumption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resumption.ProtoReflect.Descriptor instead.
 func (*Resumption) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{5}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Resumption) GetSession() uint64 {
@@ -958,7 +1139,7 @@ type Welcomes struct {
 
 func (x *Welcomes) Reset() {
 	*x = Welcomes{}
-	mi := &file_clusterpb_worker_proto_msgTypes[6]
+	mi := &file_clusterpb_worker_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +1151,7 @@ func (x *Welcomes) String() string {
 func (*Welcomes) ProtoMessage() {}
 
 func (x *Welcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[6]
+	mi := &file_clusterpb_worker_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +1164,7 @@ func (x *Welcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcomes.ProtoReflect.Descriptor instead.
 func (*Welcomes) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{6}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Welcomes) GetEpoch() uint64 {
@@ -1018,7 +1199,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_clusterpb_worker_proto_msgTypes[7]
+	mi := &file_clusterpb_worker_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1211,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[7]
+	mi := &file_clusterpb_worker_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1224,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{7}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Welcome) GetSession() uint64 {
@@ -1083,7 +1264,7 @@ type RosterUpdate struct {
 
 func (x *RosterUpdate) Reset() {
 	*x = RosterUpdate{}
-	mi := &file_clusterpb_worker_proto_msgTypes[8]
+	mi := &file_clusterpb_worker_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1276,7 @@ func (x *RosterUpdate) String() string {
 func (*RosterUpdate) ProtoMessage() {}
 
 func (x *RosterUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[8]
+	mi := &file_clusterpb_worker_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1289,7 @@ func (x *RosterUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterUpdate.ProtoReflect.Descriptor instead.
 func (*RosterUpdate) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{8}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RosterUpdate) GetSubscription() uint64 {
@@ -1151,7 +1332,7 @@ type RosterItem struct {
 
 func (x *RosterItem) Reset() {
 	*x = RosterItem{}
-	mi := &file_clusterpb_worker_proto_msgTypes[9]
+	mi := &file_clusterpb_worker_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1344,7 @@ func (x *RosterItem) String() string {
 func (*RosterItem) ProtoMessage() {}
 
 func (x *RosterItem) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[9]
+	mi := &file_clusterpb_worker_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1357,7 @@ func (x *RosterItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterItem.ProtoReflect.Descriptor instead.
 func (*RosterItem) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{9}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RosterItem) GetId() uint32 {
@@ -1217,14 +1398,18 @@ type Admission struct {
 	AskedSlackUs int64                  `protobuf:"varint,81,opt,name=asked_slack_us,json=askedSlackUs,proto3" json:"asked_slack_us,omitempty"`
 	Previous     *signalpb.PreviousStay `protobuf:"bytes,90,opt,name=previous,proto3" json:"previous,omitempty"`
 	// How far the gateway's wall clock is ahead of the shard's.
-	ClockSkewUs   int64 `protobuf:"varint,91,opt,name=clock_skew_us,json=clockSkewUs,proto3" json:"clock_skew_us,omitempty"`
+	ClockSkewUs int64 `protobuf:"varint,91,opt,name=clock_skew_us,json=clockSkewUs,proto3" json:"clock_skew_us,omitempty"`
+	// The participant may change the attributes that her token has.
+	EditableAttributes bool `protobuf:"varint,170,opt,name=editable_attributes,json=editableAttributes,proto3" json:"editable_attributes,omitempty"`
+	// Set if the participant has been moved here. The gateway has filled the rest in from it.
+	Pass          *logpb.Pass `protobuf:"bytes,180,opt,name=pass,proto3" json:"pass,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Admission) Reset() {
 	*x = Admission{}
-	mi := &file_clusterpb_worker_proto_msgTypes[10]
+	mi := &file_clusterpb_worker_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1421,7 @@ func (x *Admission) String() string {
 func (*Admission) ProtoMessage() {}
 
 func (x *Admission) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[10]
+	mi := &file_clusterpb_worker_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1434,7 @@ func (x *Admission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admission.ProtoReflect.Descriptor instead.
 func (*Admission) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{10}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Admission) GetParticipant() *signalpb.Participant {
@@ -1336,6 +1521,20 @@ func (x *Admission) GetClockSkewUs() int64 {
 	return 0
 }
 
+func (x *Admission) GetEditableAttributes() bool {
+	if x != nil {
+		return x.EditableAttributes
+	}
+	return false
+}
+
+func (x *Admission) GetPass() *logpb.Pass {
+	if x != nil {
+		return x.Pass
+	}
+	return nil
+}
+
 type Detach struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From a worker that has handed the room over: its successor's claim. The
@@ -1349,7 +1548,7 @@ type Detach struct {
 
 func (x *Detach) Reset() {
 	*x = Detach{}
-	mi := &file_clusterpb_worker_proto_msgTypes[11]
+	mi := &file_clusterpb_worker_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1560,7 @@ func (x *Detach) String() string {
 func (*Detach) ProtoMessage() {}
 
 func (x *Detach) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[11]
+	mi := &file_clusterpb_worker_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1573,7 @@ func (x *Detach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detach.ProtoReflect.Descriptor instead.
 func (*Detach) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{11}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Detach) GetSuccessor() *logpb.Claim {
@@ -1402,7 +1601,7 @@ type Keepalive struct {
 
 func (x *Keepalive) Reset() {
 	*x = Keepalive{}
-	mi := &file_clusterpb_worker_proto_msgTypes[12]
+	mi := &file_clusterpb_worker_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1414,7 +1613,7 @@ func (x *Keepalive) String() string {
 func (*Keepalive) ProtoMessage() {}
 
 func (x *Keepalive) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[12]
+	mi := &file_clusterpb_worker_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1427,7 +1626,7 @@ func (x *Keepalive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keepalive.ProtoReflect.Descriptor instead.
 func (*Keepalive) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{12}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Keepalive) GetAsk() bool {
@@ -1449,7 +1648,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_clusterpb_worker_proto_msgTypes[13]
+	mi := &file_clusterpb_worker_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1461,7 +1660,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[13]
+	mi := &file_clusterpb_worker_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1474,7 +1673,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{13}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Delivery) GetPosition() uint64 {
@@ -1534,14 +1733,16 @@ type Command struct {
 	// With a change that ends the meeting: delete the room's saved settings too.
 	Delete bool `protobuf:"varint,120,opt,name=delete,proto3" json:"delete,omitempty"`
 	// With create: save nothing of this meeting.
-	Temporary     bool `protobuf:"varint,121,opt,name=temporary,proto3" json:"temporary,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Temporary bool `protobuf:"varint,121,opt,name=temporary,proto3" json:"temporary,omitempty"`
+	// In place of a change. It is safe to repeat, so it has no id, and most leave nothing in the log.
+	RecorderReport *adminpb.RecorderReport `protobuf:"bytes,160,opt,name=recorder_report,json=recorderReport,proto3" json:"recorder_report,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_clusterpb_worker_proto_msgTypes[14]
+	mi := &file_clusterpb_worker_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1754,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[14]
+	mi := &file_clusterpb_worker_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1767,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{14}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Command) GetRoom() string {
@@ -1702,11 +1903,18 @@ func (x *Command) GetTemporary() bool {
 	return false
 }
 
+func (x *Command) GetRecorderReport() *adminpb.RecorderReport {
+	if x != nil {
+		return x.RecorderReport
+	}
+	return nil
+}
+
 var File_clusterpb_worker_proto protoreflect.FileDescriptor
 
 const file_clusterpb_worker_proto_rawDesc = "" +
 	"\n" +
-	"\x16clusterpb/worker.proto\x12\x0flantern.cluster\x1a\x17clusterpb/handoff.proto\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x15signalpb/signal.proto\"\x96\x05\n" +
+	"\x16clusterpb/worker.proto\x12\x0flantern.cluster\x1a\x17adminpb/recording.proto\x1a\x17clusterpb/handoff.proto\x1a\x11logpb/entry.proto\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x15signalpb/signal.proto\"\xc4\x05\n" +
 	"\bToWorker\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x121\n" +
 	"\x06attach\x18\x02 \x01(\v2\x17.lantern.cluster.AttachH\x00R\x06attach\x121\n" +
@@ -1720,9 +1928,10 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\x05lossy\x18\n" +
 	" \x01(\v2\x1c.lantern.signal.LossyMessageH\x00R\x05lossy\x12#\n" +
 	"\fread_through\x18( \x01(\x04H\x00R\vreadThrough\x12:\n" +
-	"\tevictions\x18Z \x01(\v2\x1a.lantern.cluster.EvictionsH\x00R\tevictions\x12'\n" +
+	"\tevictions\x18Z \x01(\v2\x1a.lantern.cluster.EvictionsH\x00R\tevictions\x12,\n" +
+	"\x04dtls\x18\xaa\x01 \x01(\v2\x15.lantern.cluster.DtlsH\x00R\x04dtls\x12'\n" +
 	"\x0fstore_available\x18\x0f \x01(\bR\x0estoreAvailableB\x06\n" +
-	"\x04kind\"\xd8\x05\n" +
+	"\x04kind\"\xc6\x06\n" +
 	"\n" +
 	"FromWorker\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\x04R\bsessions\x129\n" +
@@ -1730,18 +1939,32 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\bdelivery\x18\x03 \x01(\v2\x19.lantern.cluster.DeliveryH\x00R\bdelivery\x121\n" +
 	"\x06detach\x18\x04 \x01(\v2\x17.lantern.cluster.DetachH\x00R\x06detach\x121\n" +
 	"\aoutcome\x18\x05 \x01(\v2\x15.lantern.signal.EventH\x00R\aoutcome\x12?\n" +
-	"\vconnections\x18\x1e \x01(\v2\x1b.lantern.signal.ConnectionsH\x00R\vconnections\x127\n" +
+	"\vconnections\x18\x1e \x01(\v2\x1b.lantern.signal.ConnectionsH\x00R\vconnections\x12D\n" +
+	"\n" +
+	"assignment\x18\xa0\x01 \x01(\v2!.lantern.cluster.SealedAssignmentH\x00R\n" +
+	"assignment\x127\n" +
 	"\bwelcomes\x18\n" +
 	" \x01(\v2\x19.lantern.cluster.WelcomesH\x00R\bwelcomes\x127\n" +
 	"\x06roster\x18\v \x01(\v2\x1d.lantern.cluster.RosterUpdateH\x00R\x06roster\x12)\n" +
 	"\x10shards_available\x18\x06 \x03(\rR\x0fshardsAvailable\x12\x12\n" +
-	"\x04life\x18n \x01(\x04R\x04life\x12\x1a\n" +
+	"\x04life\x18n \x01(\x04R\x04life\x12&\n" +
+	"\x04pass\x18\xb4\x01 \x01(\v2\x11.lantern.log.PassR\x04pass\x12\x1a\n" +
 	"\baudience\x18\b \x01(\rR\baudience\x12\x16\n" +
 	"\x06worker\x18\t \x01(\x06R\x06worker\x12#\n" +
 	"\rtakes_batches\x18\f \x01(\bR\ftakesBatches\x12#\n" +
 	"\rtakes_expired\x18[ \x01(\bR\ftakesExpired\x12\"\n" +
 	"\fsubscription\x18\r \x01(\x04R\fsubscription\x128\n" +
 	"\tevictions\x18Z \x01(\v2\x1a.lantern.cluster.EvictionsR\tevictionsB\x06\n" +
+	"\x04kind\"l\n" +
+	"\x10SealedAssignment\x129\n" +
+	"\n" +
+	"assignment\x18\x01 \x01(\v2\x19.lantern.admin.AssignmentR\n" +
+	"assignment\x12\x1d\n" +
+	"\n" +
+	"sealed_url\x18\x02 \x01(\fR\tsealedUrl\"B\n" +
+	"\x04Dtls\x12\x1c\n" +
+	"\bdatagram\x18\x01 \x01(\fH\x00R\bdatagram\x12\x14\n" +
+	"\x04keys\x18\x02 \x01(\fH\x00R\x04keysB\x06\n" +
 	"\x04kind\"m\n" +
 	"\tEvictions\x12#\n" +
 	"\x02of\x18\x01 \x01(\v2\x13.lantern.log.WorkerR\x02of\x12;\n" +
@@ -1795,7 +2018,7 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\n" +
 	"RosterItem\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
-	"\aencoded\x18\x02 \x01(\fR\aencoded\"\xea\x03\n" +
+	"\aencoded\x18\x02 \x01(\fR\aencoded\"\xc4\x04\n" +
 	"\tAdmission\x12=\n" +
 	"\vparticipant\x18\x01 \x01(\v2\x1b.lantern.signal.ParticipantR\vparticipant\x12.\n" +
 	"\x06grants\x18\x02 \x01(\v2\x16.lantern.signal.GrantsR\x06grants\x127\n" +
@@ -1809,7 +2032,9 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\fcarried_over\x18P \x01(\bR\vcarriedOver\x12$\n" +
 	"\x0easked_slack_us\x18Q \x01(\x03R\faskedSlackUs\x128\n" +
 	"\bprevious\x18Z \x01(\v2\x1c.lantern.signal.PreviousStayR\bprevious\x12\"\n" +
-	"\rclock_skew_us\x18[ \x01(\x03R\vclockSkewUs\"Z\n" +
+	"\rclock_skew_us\x18[ \x01(\x03R\vclockSkewUs\x120\n" +
+	"\x13editable_attributes\x18\xaa\x01 \x01(\bR\x12editableAttributes\x12&\n" +
+	"\x04pass\x18\xb4\x01 \x01(\v2\x11.lantern.log.PassR\x04pass\"Z\n" +
 	"\x06Detach\x120\n" +
 	"\tsuccessor\x18\x01 \x01(\v2\x12.lantern.log.ClaimR\tsuccessor\x12\x1e\n" +
 	"\n" +
@@ -1819,7 +2044,7 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\x03ask\x18\x01 \x01(\bR\x03ask\"<\n" +
 	"\bDelivery\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
-	"\x05event\x18\x02 \x01(\fR\x05event\"\x92\x04\n" +
+	"\x05event\x18\x02 \x01(\fR\x05event\"\xdb\x04\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12.\n" +
@@ -1839,7 +2064,8 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\bposition\x18n \x01(\x04R\bposition\x12$\n" +
 	"\x0efirst_tried_us\x18o \x01(\x03R\ffirstTriedUs\x12\x16\n" +
 	"\x06delete\x18x \x01(\bR\x06delete\x12\x1c\n" +
-	"\ttemporary\x18y \x01(\bR\ttemporaryB0Z.github.com/lanternwork/lantern/proto/clusterpbb\x06proto3"
+	"\ttemporary\x18y \x01(\bR\ttemporary\x12G\n" +
+	"\x0frecorder_report\x18\xa0\x01 \x01(\v2\x1d.lantern.admin.RecorderReportR\x0erecorderReportB0Z.github.com/lanternwork/lantern/proto/clusterpbb\x06proto3"
 
 var (
 	file_clusterpb_worker_proto_rawDescOnce sync.Once
@@ -1853,80 +2079,91 @@ func file_clusterpb_worker_proto_rawDescGZIP() []byte {
 	return file_clusterpb_worker_proto_rawDescData
 }
 
-var file_clusterpb_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_clusterpb_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_clusterpb_worker_proto_goTypes = []any{
 	(*ToWorker)(nil),               // 0: lantern.cluster.ToWorker
 	(*FromWorker)(nil),             // 1: lantern.cluster.FromWorker
-	(*Evictions)(nil),              // 2: lantern.cluster.Evictions
-	(*Attach)(nil),                 // 3: lantern.cluster.Attach
-	(*Resumes)(nil),                // 4: lantern.cluster.Resumes
-	(*Resumption)(nil),             // 5: lantern.cluster.Resumption
-	(*Welcomes)(nil),               // 6: lantern.cluster.Welcomes
-	(*Welcome)(nil),                // 7: lantern.cluster.Welcome
-	(*RosterUpdate)(nil),           // 8: lantern.cluster.RosterUpdate
-	(*RosterItem)(nil),             // 9: lantern.cluster.RosterItem
-	(*Admission)(nil),              // 10: lantern.cluster.Admission
-	(*Detach)(nil),                 // 11: lantern.cluster.Detach
-	(*Keepalive)(nil),              // 12: lantern.cluster.Keepalive
-	(*Delivery)(nil),               // 13: lantern.cluster.Delivery
-	(*Command)(nil),                // 14: lantern.cluster.Command
-	(*signalpb.Request)(nil),       // 15: lantern.signal.Request
-	(*signalpb.Confirm)(nil),       // 16: lantern.signal.Confirm
-	(*signalpb.Report)(nil),        // 17: lantern.signal.Report
-	(*signalpb.LossyMessage)(nil),  // 18: lantern.signal.LossyMessage
-	(*signalpb.ServerMessage)(nil), // 19: lantern.signal.ServerMessage
-	(*signalpb.Event)(nil),         // 20: lantern.signal.Event
-	(*signalpb.Connections)(nil),   // 21: lantern.signal.Connections
-	(*logpb.Worker)(nil),           // 22: lantern.log.Worker
-	(*HandoffRequest)(nil),         // 23: lantern.cluster.HandoffRequest
-	(*signalpb.Attached)(nil),      // 24: lantern.signal.Attached
-	(*signalpb.Route)(nil),         // 25: lantern.signal.Route
-	(*signalpb.Participant)(nil),   // 26: lantern.signal.Participant
-	(*signalpb.Grants)(nil),        // 27: lantern.signal.Grants
-	(*signalpb.Transport)(nil),     // 28: lantern.signal.Transport
-	(*signalpb.PreviousStay)(nil),  // 29: lantern.signal.PreviousStay
-	(*logpb.Claim)(nil),            // 30: lantern.log.Claim
-	(*signalpb.Change)(nil),        // 31: lantern.signal.Change
+	(*SealedAssignment)(nil),       // 2: lantern.cluster.SealedAssignment
+	(*Dtls)(nil),                   // 3: lantern.cluster.Dtls
+	(*Evictions)(nil),              // 4: lantern.cluster.Evictions
+	(*Attach)(nil),                 // 5: lantern.cluster.Attach
+	(*Resumes)(nil),                // 6: lantern.cluster.Resumes
+	(*Resumption)(nil),             // 7: lantern.cluster.Resumption
+	(*Welcomes)(nil),               // 8: lantern.cluster.Welcomes
+	(*Welcome)(nil),                // 9: lantern.cluster.Welcome
+	(*RosterUpdate)(nil),           // 10: lantern.cluster.RosterUpdate
+	(*RosterItem)(nil),             // 11: lantern.cluster.RosterItem
+	(*Admission)(nil),              // 12: lantern.cluster.Admission
+	(*Detach)(nil),                 // 13: lantern.cluster.Detach
+	(*Keepalive)(nil),              // 14: lantern.cluster.Keepalive
+	(*Delivery)(nil),               // 15: lantern.cluster.Delivery
+	(*Command)(nil),                // 16: lantern.cluster.Command
+	(*signalpb.Request)(nil),       // 17: lantern.signal.Request
+	(*signalpb.Confirm)(nil),       // 18: lantern.signal.Confirm
+	(*signalpb.Report)(nil),        // 19: lantern.signal.Report
+	(*signalpb.LossyMessage)(nil),  // 20: lantern.signal.LossyMessage
+	(*signalpb.ServerMessage)(nil), // 21: lantern.signal.ServerMessage
+	(*signalpb.Event)(nil),         // 22: lantern.signal.Event
+	(*signalpb.Connections)(nil),   // 23: lantern.signal.Connections
+	(*logpb.Pass)(nil),             // 24: lantern.log.Pass
+	(*adminpb.Assignment)(nil),     // 25: lantern.admin.Assignment
+	(*logpb.Worker)(nil),           // 26: lantern.log.Worker
+	(*HandoffRequest)(nil),         // 27: lantern.cluster.HandoffRequest
+	(*signalpb.Attached)(nil),      // 28: lantern.signal.Attached
+	(*signalpb.Route)(nil),         // 29: lantern.signal.Route
+	(*signalpb.Participant)(nil),   // 30: lantern.signal.Participant
+	(*signalpb.Grants)(nil),        // 31: lantern.signal.Grants
+	(*signalpb.Transport)(nil),     // 32: lantern.signal.Transport
+	(*signalpb.PreviousStay)(nil),  // 33: lantern.signal.PreviousStay
+	(*logpb.Claim)(nil),            // 34: lantern.log.Claim
+	(*signalpb.Change)(nil),        // 35: lantern.signal.Change
+	(*adminpb.RecorderReport)(nil), // 36: lantern.admin.RecorderReport
 }
 var file_clusterpb_worker_proto_depIdxs = []int32{
-	3,  // 0: lantern.cluster.ToWorker.attach:type_name -> lantern.cluster.Attach
-	11, // 1: lantern.cluster.ToWorker.detach:type_name -> lantern.cluster.Detach
-	15, // 2: lantern.cluster.ToWorker.request:type_name -> lantern.signal.Request
-	16, // 3: lantern.cluster.ToWorker.confirm:type_name -> lantern.signal.Confirm
-	17, // 4: lantern.cluster.ToWorker.report:type_name -> lantern.signal.Report
-	14, // 5: lantern.cluster.ToWorker.command:type_name -> lantern.cluster.Command
-	12, // 6: lantern.cluster.ToWorker.keepalive:type_name -> lantern.cluster.Keepalive
-	4,  // 7: lantern.cluster.ToWorker.resumes:type_name -> lantern.cluster.Resumes
-	18, // 8: lantern.cluster.ToWorker.lossy:type_name -> lantern.signal.LossyMessage
-	2,  // 9: lantern.cluster.ToWorker.evictions:type_name -> lantern.cluster.Evictions
-	19, // 10: lantern.cluster.FromWorker.message:type_name -> lantern.signal.ServerMessage
-	13, // 11: lantern.cluster.FromWorker.delivery:type_name -> lantern.cluster.Delivery
-	11, // 12: lantern.cluster.FromWorker.detach:type_name -> lantern.cluster.Detach
-	20, // 13: lantern.cluster.FromWorker.outcome:type_name -> lantern.signal.Event
-	21, // 14: lantern.cluster.FromWorker.connections:type_name -> lantern.signal.Connections
-	6,  // 15: lantern.cluster.FromWorker.welcomes:type_name -> lantern.cluster.Welcomes
-	8,  // 16: lantern.cluster.FromWorker.roster:type_name -> lantern.cluster.RosterUpdate
-	2,  // 17: lantern.cluster.FromWorker.evictions:type_name -> lantern.cluster.Evictions
-	22, // 18: lantern.cluster.Evictions.of:type_name -> lantern.log.Worker
-	23, // 19: lantern.cluster.Evictions.requests:type_name -> lantern.cluster.HandoffRequest
-	10, // 20: lantern.cluster.Attach.admission:type_name -> lantern.cluster.Admission
-	10, // 21: lantern.cluster.Attach.expired:type_name -> lantern.cluster.Admission
-	5,  // 22: lantern.cluster.Resumes.items:type_name -> lantern.cluster.Resumption
-	24, // 23: lantern.cluster.Welcomes.common:type_name -> lantern.signal.Attached
-	7,  // 24: lantern.cluster.Welcomes.items:type_name -> lantern.cluster.Welcome
-	25, // 25: lantern.cluster.Welcome.route:type_name -> lantern.signal.Route
-	9,  // 26: lantern.cluster.RosterUpdate.items:type_name -> lantern.cluster.RosterItem
-	26, // 27: lantern.cluster.Admission.participant:type_name -> lantern.signal.Participant
-	27, // 28: lantern.cluster.Admission.grants:type_name -> lantern.signal.Grants
-	28, // 29: lantern.cluster.Admission.transport:type_name -> lantern.signal.Transport
-	29, // 30: lantern.cluster.Admission.previous:type_name -> lantern.signal.PreviousStay
-	30, // 31: lantern.cluster.Detach.successor:type_name -> lantern.log.Claim
-	31, // 32: lantern.cluster.Command.change:type_name -> lantern.signal.Change
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	5,  // 0: lantern.cluster.ToWorker.attach:type_name -> lantern.cluster.Attach
+	13, // 1: lantern.cluster.ToWorker.detach:type_name -> lantern.cluster.Detach
+	17, // 2: lantern.cluster.ToWorker.request:type_name -> lantern.signal.Request
+	18, // 3: lantern.cluster.ToWorker.confirm:type_name -> lantern.signal.Confirm
+	19, // 4: lantern.cluster.ToWorker.report:type_name -> lantern.signal.Report
+	16, // 5: lantern.cluster.ToWorker.command:type_name -> lantern.cluster.Command
+	14, // 6: lantern.cluster.ToWorker.keepalive:type_name -> lantern.cluster.Keepalive
+	6,  // 7: lantern.cluster.ToWorker.resumes:type_name -> lantern.cluster.Resumes
+	20, // 8: lantern.cluster.ToWorker.lossy:type_name -> lantern.signal.LossyMessage
+	4,  // 9: lantern.cluster.ToWorker.evictions:type_name -> lantern.cluster.Evictions
+	3,  // 10: lantern.cluster.ToWorker.dtls:type_name -> lantern.cluster.Dtls
+	21, // 11: lantern.cluster.FromWorker.message:type_name -> lantern.signal.ServerMessage
+	15, // 12: lantern.cluster.FromWorker.delivery:type_name -> lantern.cluster.Delivery
+	13, // 13: lantern.cluster.FromWorker.detach:type_name -> lantern.cluster.Detach
+	22, // 14: lantern.cluster.FromWorker.outcome:type_name -> lantern.signal.Event
+	23, // 15: lantern.cluster.FromWorker.connections:type_name -> lantern.signal.Connections
+	2,  // 16: lantern.cluster.FromWorker.assignment:type_name -> lantern.cluster.SealedAssignment
+	8,  // 17: lantern.cluster.FromWorker.welcomes:type_name -> lantern.cluster.Welcomes
+	10, // 18: lantern.cluster.FromWorker.roster:type_name -> lantern.cluster.RosterUpdate
+	24, // 19: lantern.cluster.FromWorker.pass:type_name -> lantern.log.Pass
+	4,  // 20: lantern.cluster.FromWorker.evictions:type_name -> lantern.cluster.Evictions
+	25, // 21: lantern.cluster.SealedAssignment.assignment:type_name -> lantern.admin.Assignment
+	26, // 22: lantern.cluster.Evictions.of:type_name -> lantern.log.Worker
+	27, // 23: lantern.cluster.Evictions.requests:type_name -> lantern.cluster.HandoffRequest
+	12, // 24: lantern.cluster.Attach.admission:type_name -> lantern.cluster.Admission
+	12, // 25: lantern.cluster.Attach.expired:type_name -> lantern.cluster.Admission
+	7,  // 26: lantern.cluster.Resumes.items:type_name -> lantern.cluster.Resumption
+	28, // 27: lantern.cluster.Welcomes.common:type_name -> lantern.signal.Attached
+	9,  // 28: lantern.cluster.Welcomes.items:type_name -> lantern.cluster.Welcome
+	29, // 29: lantern.cluster.Welcome.route:type_name -> lantern.signal.Route
+	11, // 30: lantern.cluster.RosterUpdate.items:type_name -> lantern.cluster.RosterItem
+	30, // 31: lantern.cluster.Admission.participant:type_name -> lantern.signal.Participant
+	31, // 32: lantern.cluster.Admission.grants:type_name -> lantern.signal.Grants
+	32, // 33: lantern.cluster.Admission.transport:type_name -> lantern.signal.Transport
+	33, // 34: lantern.cluster.Admission.previous:type_name -> lantern.signal.PreviousStay
+	24, // 35: lantern.cluster.Admission.pass:type_name -> lantern.log.Pass
+	34, // 36: lantern.cluster.Detach.successor:type_name -> lantern.log.Claim
+	35, // 37: lantern.cluster.Command.change:type_name -> lantern.signal.Change
+	36, // 38: lantern.cluster.Command.recorder_report:type_name -> lantern.admin.RecorderReport
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_worker_proto_init() }
@@ -1947,6 +2184,7 @@ func file_clusterpb_worker_proto_init() {
 		(*ToWorker_Lossy)(nil),
 		(*ToWorker_ReadThrough)(nil),
 		(*ToWorker_Evictions)(nil),
+		(*ToWorker_Dtls)(nil),
 	}
 	file_clusterpb_worker_proto_msgTypes[1].OneofWrappers = []any{
 		(*FromWorker_Message)(nil),
@@ -1954,8 +2192,13 @@ func file_clusterpb_worker_proto_init() {
 		(*FromWorker_Detach)(nil),
 		(*FromWorker_Outcome)(nil),
 		(*FromWorker_Connections)(nil),
+		(*FromWorker_Assignment)(nil),
 		(*FromWorker_Welcomes)(nil),
 		(*FromWorker_Roster)(nil),
+	}
+	file_clusterpb_worker_proto_msgTypes[3].OneofWrappers = []any{
+		(*Dtls_Datagram)(nil),
+		(*Dtls_Keys)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1963,7 +2206,7 @@ func file_clusterpb_worker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_worker_proto_rawDesc), len(file_clusterpb_worker_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -9,6 +9,7 @@
 package logpb
 
 import (
+	adminpb "github.com/lanternwork/lantern/proto/adminpb"
 	signalpb "github.com/lanternwork/lantern/proto/signalpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -54,7 +55,16 @@ type Entry struct {
 	//	*Entry_FeedLost
 	//	*Entry_PlacesLapsed
 	//	*Entry_Recovered
+	//	*Entry_Recording
+	//	*Entry_Moving
+	//	*Entry_Tallies
 	Detail isEntry_Detail `protobuf_oneof:"detail"`
+	// With a left event, that of the stay. With an ended event, those of the worst stays, worst first. No decision depends on them.
+	Summaries []*signalpb.Summary `protobuf:"bytes,411,rep,name=summaries,proto3" json:"summaries,omitempty"`
+	// With the join of somebody who was moved here: what holds for her, in place of the room's own record. From version 4.
+	Brought *Former `protobuf:"bytes,181,opt,name=brought,proto3" json:"brought,omitempty"`
+	// With a message that has a webhook: its sender's id, identity and name, which the admin API lacks. From version 4.
+	Sender *signalpb.Participant `protobuf:"bytes,182,opt,name=sender,proto3" json:"sender,omitempty"`
 	// With a room's first entry: as in Assign. A copy of a join that was asked for before may have been refused.
 	RefusedUs int64 `protobuf:"varint,85,opt,name=refused_us,json=refusedUs,proto3" json:"refused_us,omitempty"`
 	// With a join, or a guest who begins to wait: how far wall time is ahead of the room's clock, if they differ by much. From version 3.
@@ -76,7 +86,9 @@ type Entry struct {
 	// The entry changes the room's saved settings. From version 4.
 	Saving *Saving `protobuf:"bytes,120,opt,name=saving,proto3" json:"saving,omitempty"`
 	// The admin API asked that nothing of this meeting be saved. From version 4.
-	Temporary     bool `protobuf:"varint,121,opt,name=temporary,proto3" json:"temporary,omitempty"`
+	Temporary bool `protobuf:"varint,121,opt,name=temporary,proto3" json:"temporary,omitempty"`
+	// Set only by a worker whose webhooks have another product's format. No decision depends on it.
+	Scene         *Scene `protobuf:"bytes,161,opt,name=scene,proto3" json:"scene,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -305,6 +317,54 @@ func (x *Entry) GetRecovered() *Former {
 	return nil
 }
 
+func (x *Entry) GetRecording() *Recording {
+	if x != nil {
+		if x, ok := x.Detail.(*Entry_Recording); ok {
+			return x.Recording
+		}
+	}
+	return nil
+}
+
+func (x *Entry) GetMoving() *Moving {
+	if x != nil {
+		if x, ok := x.Detail.(*Entry_Moving); ok {
+			return x.Moving
+		}
+	}
+	return nil
+}
+
+func (x *Entry) GetTallies() *Tallies {
+	if x != nil {
+		if x, ok := x.Detail.(*Entry_Tallies); ok {
+			return x.Tallies
+		}
+	}
+	return nil
+}
+
+func (x *Entry) GetSummaries() []*signalpb.Summary {
+	if x != nil {
+		return x.Summaries
+	}
+	return nil
+}
+
+func (x *Entry) GetBrought() *Former {
+	if x != nil {
+		return x.Brought
+	}
+	return nil
+}
+
+func (x *Entry) GetSender() *signalpb.Participant {
+	if x != nil {
+		return x.Sender
+	}
+	return nil
+}
+
 func (x *Entry) GetRefusedUs() int64 {
 	if x != nil {
 		return x.RefusedUs
@@ -373,6 +433,13 @@ func (x *Entry) GetTemporary() bool {
 		return x.Temporary
 	}
 	return false
+}
+
+func (x *Entry) GetScene() *Scene {
+	if x != nil {
+		return x.Scene
+	}
+	return nil
 }
 
 type isEntry_Detail interface {
@@ -477,6 +544,21 @@ type Entry_Recovered struct {
 	Recovered *Former `protobuf:"bytes,140,opt,name=recovered,proto3,oneof"`
 }
 
+type Entry_Recording struct {
+	// Replaces the recording that has its id. From version 4.
+	Recording *Recording `protobuf:"bytes,160,opt,name=recording,proto3,oneof"`
+}
+
+type Entry_Moving struct {
+	// With a move's result. From version 4.
+	Moving *Moving `protobuf:"bytes,180,opt,name=moving,proto3,oneof"`
+}
+
+type Entry_Tallies struct {
+	// From version 4.
+	Tallies *Tallies `protobuf:"bytes,410,opt,name=tallies,proto3,oneof"`
+}
+
 func (*Entry_Opened) isEntry_Detail() {}
 
 func (*Entry_Credentials) isEntry_Detail() {}
@@ -517,6 +599,651 @@ func (*Entry_PlacesLapsed) isEntry_Detail() {}
 
 func (*Entry_Recovered) isEntry_Detail() {}
 
+func (*Entry_Recording) isEntry_Detail() {}
+
+func (*Entry_Moving) isEntry_Detail() {}
+
+func (*Entry_Tallies) isEntry_Detail() {}
+
+// Moving marks some participants, whose departures are then owed.
+type Moving struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for their own meeting.
+	To           string   `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
+	Participants []uint32 `protobuf:"varint,2,rep,packed,name=participants,proto3" json:"participants,omitempty"`
+	// For somebody who is shown or hidden, and without its time.
+	Override      *Override `protobuf:"bytes,3,opt,name=override,proto3" json:"override,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Moving) Reset() {
+	*x = Moving{}
+	mi := &file_logpb_entry_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Moving) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Moving) ProtoMessage() {}
+
+func (x *Moving) ProtoReflect() protoreflect.Message {
+	mi := &file_logpb_entry_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Moving.ProtoReflect.Descriptor instead.
+func (*Moving) Descriptor() ([]byte, []int) {
+	return file_logpb_entry_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Moving) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *Moving) GetParticipants() []uint32 {
+	if x != nil {
+		return x.Participants
+	}
+	return nil
+}
+
+func (x *Moving) GetOverride() *Override {
+	if x != nil {
+		return x.Override
+	}
+	return nil
+}
+
+// Pass is what somebody who has been moved joins with. Her client gets it sealed under a key that only gateways have.
+type Pass struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in Moving.
+	To string `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
+	// The meeting that she has left.
+	FromLife uint64 `protobuf:"varint,2,opt,name=from_life,json=fromLife,proto3" json:"from_life,omitempty"`
+	// Without an id or grants.
+	Participant *signalpb.Participant `protobuf:"bytes,3,opt,name=participant,proto3" json:"participant,omitempty"`
+	// These three are those of her token.
+	Grants             *signalpb.Grants `protobuf:"bytes,4,opt,name=grants,proto3" json:"grants,omitempty"`
+	SignedKeys         []string         `protobuf:"bytes,5,rep,name=signed_keys,json=signedKeys,proto3" json:"signed_keys,omitempty"`
+	EditableAttributes bool             `protobuf:"varint,6,opt,name=editable_attributes,json=editableAttributes,proto3" json:"editable_attributes,omitempty"`
+	// What has been decided about her since, and her token's times.
+	Decided *Former `protobuf:"bytes,7,opt,name=decided,proto3" json:"decided,omitempty"`
+	// The gateway that seals it sets these. The time is in microseconds since 1970.
+	From          string `protobuf:"bytes,8,opt,name=from,proto3" json:"from,omitempty"`
+	ExpiresUs     int64  `protobuf:"varint,9,opt,name=expires_us,json=expiresUs,proto3" json:"expires_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pass) Reset() {
+	*x = Pass{}
+	mi := &file_logpb_entry_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pass) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pass) ProtoMessage() {}
+
+func (x *Pass) ProtoReflect() protoreflect.Message {
+	mi := &file_logpb_entry_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pass.ProtoReflect.Descriptor instead.
+func (*Pass) Descriptor() ([]byte, []int) {
+	return file_logpb_entry_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Pass) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *Pass) GetFromLife() uint64 {
+	if x != nil {
+		return x.FromLife
+	}
+	return 0
+}
+
+func (x *Pass) GetParticipant() *signalpb.Participant {
+	if x != nil {
+		return x.Participant
+	}
+	return nil
+}
+
+func (x *Pass) GetGrants() *signalpb.Grants {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
+func (x *Pass) GetSignedKeys() []string {
+	if x != nil {
+		return x.SignedKeys
+	}
+	return nil
+}
+
+func (x *Pass) GetEditableAttributes() bool {
+	if x != nil {
+		return x.EditableAttributes
+	}
+	return false
+}
+
+func (x *Pass) GetDecided() *Former {
+	if x != nil {
+		return x.Decided
+	}
+	return nil
+}
+
+func (x *Pass) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *Pass) GetExpiresUs() int64 {
+	if x != nil {
+		return x.ExpiresUs
+	}
+	return 0
+}
+
+// KeptPass waits for its holder until a time on the room's clock.
+type KeptPass struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SecretHash    []byte                 `protobuf:"bytes,1,opt,name=secret_hash,json=secretHash,proto3" json:"secret_hash,omitempty"`
+	Pass          *Pass                  `protobuf:"bytes,2,opt,name=pass,proto3" json:"pass,omitempty"`
+	UntilUs       int64                  `protobuf:"varint,3,opt,name=until_us,json=untilUs,proto3" json:"until_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeptPass) Reset() {
+	*x = KeptPass{}
+	mi := &file_logpb_entry_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeptPass) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeptPass) ProtoMessage() {}
+
+func (x *KeptPass) ProtoReflect() protoreflect.Message {
+	mi := &file_logpb_entry_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeptPass.ProtoReflect.Descriptor instead.
+func (*KeptPass) Descriptor() ([]byte, []int) {
+	return file_logpb_entry_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *KeptPass) GetSecretHash() []byte {
+	if x != nil {
+		return x.SecretHash
+	}
+	return nil
+}
+
+func (x *KeptPass) GetPass() *Pass {
+	if x != nil {
+		return x.Pass
+	}
+	return nil
+}
+
+func (x *KeptPass) GetUntilUs() int64 {
+	if x != nil {
+		return x.UntilUs
+	}
+	return 0
+}
+
+// Tallies has what an owner has measured of some participants since their last.
+type Tallies struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tallies       []*Tally               `protobuf:"bytes,1,rep,name=tallies,proto3" json:"tallies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tallies) Reset() {
+	*x = Tallies{}
+	mi := &file_logpb_entry_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tallies) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tallies) ProtoMessage() {}
+
+func (x *Tallies) ProtoReflect() protoreflect.Message {
+	mi := &file_logpb_entry_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tallies.ProtoReflect.Descriptor instead.
+func (*Tallies) Descriptor() ([]byte, []int) {
+	return file_logpb_entry_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Tallies) GetTallies() []*Tally {
+	if x != nil {
+		return x.Tallies
+	}
+	return nil
+}
+
+// Tally is what was measured over a part of a stay, in a form that adds up. The fields are those of a Summary.
+type Tally struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unset in a Member.
+	Participant uint32 `protobuf:"varint,1,opt,name=participant,proto3" json:"participant,omitempty"`
+	MeasuredMs  uint64 `protobuf:"varint,2,opt,name=measured_ms,json=measuredMs,proto3" json:"measured_ms,omitempty"`
+	// Losses can be negative, since a packet that was counted as lost may only have been late.
+	UplinkPackets       uint64            `protobuf:"varint,3,opt,name=uplink_packets,json=uplinkPackets,proto3" json:"uplink_packets,omitempty"`
+	UplinkLost          int64             `protobuf:"zigzag64,4,opt,name=uplink_lost,json=uplinkLost,proto3" json:"uplink_lost,omitempty"`
+	DownlinkPackets     uint64            `protobuf:"varint,5,opt,name=downlink_packets,json=downlinkPackets,proto3" json:"downlink_packets,omitempty"`
+	DownlinkLost        int64             `protobuf:"zigzag64,6,opt,name=downlink_lost,json=downlinkLost,proto3" json:"downlink_lost,omitempty"`
+	RoundTripSumMs      uint64            `protobuf:"varint,7,opt,name=round_trip_sum_ms,json=roundTripSumMs,proto3" json:"round_trip_sum_ms,omitempty"`
+	RoundTrips          uint32            `protobuf:"varint,8,opt,name=round_trips,json=roundTrips,proto3" json:"round_trips,omitempty"`
+	LongestRoundTripMs  uint32            `protobuf:"varint,9,opt,name=longest_round_trip_ms,json=longestRoundTripMs,proto3" json:"longest_round_trip_ms,omitempty"`
+	FairMs              uint64            `protobuf:"varint,10,opt,name=fair_ms,json=fairMs,proto3" json:"fair_ms,omitempty"`
+	PoorMs              uint64            `protobuf:"varint,11,opt,name=poor_ms,json=poorMs,proto3" json:"poor_ms,omitempty"`
+	AwayMs              uint64            `protobuf:"varint,12,opt,name=away_ms,json=awayMs,proto3" json:"away_ms,omitempty"`
+	Paths               []string          `protobuf:"bytes,13,rep,name=paths,proto3" json:"paths,omitempty"`
+	LongestHandoffGapMs uint32            `protobuf:"varint,14,opt,name=longest_handoff_gap_ms,json=longestHandoffGapMs,proto3" json:"longest_handoff_gap_ms,omitempty"`
+	Freezes             *signalpb.Freezes `protobuf:"bytes,15,opt,name=freezes,proto3" json:"freezes,omitempty"`
+	// The number of the last FreezeReport that is counted.
+	LastReport    uint32 `protobuf:"varint,16,opt,name=last_report,json=lastReport,proto3" json:"last_report,omitempty"`
+	Relayed       bool   `protobuf:"varint,17,opt,name=relayed,proto3" json:"relayed,omitempty"`
+	Reconnects    uint32 `protobuf:"varint,18,opt,name=reconnects,proto3" json:"reconnects,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tally) Reset() {
+	*x = Tally{}
+	mi := &file_logpb_entry_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tally) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tally) ProtoMessage() {}
+
+func (x *Tally) ProtoReflect() protoreflect.Message {
+	mi := &file_logpb_entry_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tally.ProtoReflect.Descriptor instead.
+func (*Tally) Descriptor() ([]byte, []int) {
+	return file_logpb_entry_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Tally) GetParticipant() uint32 {
+	if x != nil {
+		return x.Participant
+	}
+	return 0
+}
+
+func (x *Tally) GetMeasuredMs() uint64 {
+	if x != nil {
+		return x.MeasuredMs
+	}
+	return 0
+}
+
+func (x *Tally) GetUplinkPackets() uint64 {
+	if x != nil {
+		return x.UplinkPackets
+	}
+	return 0
+}
+
+func (x *Tally) GetUplinkLost() int64 {
+	if x != nil {
+		return x.UplinkLost
+	}
+	return 0
+}
+
+func (x *Tally) GetDownlinkPackets() uint64 {
+	if x != nil {
+		return x.DownlinkPackets
+	}
+	return 0
+}
+
+func (x *Tally) GetDownlinkLost() int64 {
+	if x != nil {
+		return x.DownlinkLost
+	}
+	return 0
+}
+
+func (x *Tally) GetRoundTripSumMs() uint64 {
+	if x != nil {
+		return x.RoundTripSumMs
+	}
+	return 0
+}
+
+func (x *Tally) GetRoundTrips() uint32 {
+	if x != nil {
+		return x.RoundTrips
+	}
+	return 0
+}
+
+func (x *Tally) GetLongestRoundTripMs() uint32 {
+	if x != nil {
+		return x.LongestRoundTripMs
+	}
+	return 0
+}
+
+func (x *Tally) GetFairMs() uint64 {
+	if x != nil {
+		return x.FairMs
+	}
+	return 0
+}
+
+func (x *Tally) GetPoorMs() uint64 {
+	if x != nil {
+		return x.PoorMs
+	}
+	return 0
+}
+
+func (x *Tally) GetAwayMs() uint64 {
+	if x != nil {
+		return x.AwayMs
+	}
+	return 0
+}
+
+func (x *Tally) GetPaths() []string {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+func (x *Tally) GetLongestHandoffGapMs() uint32 {
+	if x != nil {
+		return x.LongestHandoffGapMs
+	}
+	return 0
+}
+
+func (x *Tally) GetFreezes() *signalpb.Freezes {
+	if x != nil {
+		return x.Freezes
+	}
+	return nil
+}
+
+func (x *Tally) GetLastReport() uint32 {
+	if x != nil {
+		return x.LastReport
+	}
+	return 0
+}
+
+func (x *Tally) GetRelayed() bool {
+	if x != nil {
+		return x.Relayed
+	}
+	return false
+}
+
+func (x *Tally) GetReconnects() uint32 {
+	if x != nil {
+		return x.Reconnects
+	}
+	return 0
+}
+
+// Scene is what a webhook may need to say about an event, and a later owner could not tell from the event alone.
+type Scene struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It has only the participants and tracks that the event begins or ends, and such a track's publisher.
+	Roster *signalpb.Roster `protobuf:"bytes,1,opt,name=roster,proto3" json:"roster,omitempty"`
+	// When the meeting began, in microseconds since 1970.
+	StartedUs int64 `protobuf:"varint,2,opt,name=started_us,json=startedUs,proto3" json:"started_us,omitempty"`
+	// For a join or a leave: how many are in the meeting afterwards, and how many of them have tracks.
+	Participants  uint32 `protobuf:"varint,3,opt,name=participants,proto3" json:"participants,omitempty"`
+	Publishers    uint32 `protobuf:"varint,4,opt,name=publishers,proto3" json:"publishers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Scene) Reset() {
+	*x = Scene{}
+	mi := &file_logpb_entry_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Scene) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Scene) ProtoMessage() {}
+
+func (x *Scene) ProtoReflect() protoreflect.Message {
+	mi := &file_logpb_entry_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Scene.ProtoReflect.Descriptor instead.
+func (*Scene) Descriptor() ([]byte, []int) {
+	return file_logpb_entry_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Scene) GetRoster() *signalpb.Roster {
+	if x != nil {
+		return x.Roster
+	}
+	return nil
+}
+
+func (x *Scene) GetStartedUs() int64 {
+	if x != nil {
+		return x.StartedUs
+	}
+	return 0
+}
+
+func (x *Scene) GetParticipants() uint32 {
+	if x != nil {
+		return x.Participants
+	}
+	return 0
+}
+
+func (x *Scene) GetPublishers() uint32 {
+	if x != nil {
+		return x.Publishers
+	}
+	return 0
+}
+
+// Recording is all that the room holds for one recording.
+type Recording struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In an entry, the time of a start or a stop that the entry itself makes is left out.
+	Shown *adminpb.Recording `protobuf:"bytes,1,opt,name=shown,proto3" json:"shown,omitempty"`
+	// The recorder that has it, as in a RecorderReport, or 0.
+	Holder uint64 `protobuf:"fixed64,2,opt,name=holder,proto3" json:"holder,omitempty"`
+	// How often it has been taken.
+	Part      uint32 `protobuf:"varint,3,opt,name=part,proto3" json:"part,omitempty"`
+	SealedUrl []byte `protobuf:"bytes,4,opt,name=sealed_url,json=sealedUrl,proto3" json:"sealed_url,omitempty"`
+	// How many recorders have given it up for a problem.
+	Failures uint32 `protobuf:"varint,5,opt,name=failures,proto3" json:"failures,omitempty"`
+	// Only in an entry: the state is the same as before.
+	SameState bool `protobuf:"varint,6,opt,name=same_state,json=sameState,proto3" json:"same_state,omitempty"`
+	// Only in a State: the time of its last entry, in microseconds since 1970.
+	ChangedUs     int64 `protobuf:"varint,7,opt,name=changed_us,json=changedUs,proto3" json:"changed_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recording) Reset() {
+	*x = Recording{}
+	mi := &file_logpb_entry_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recording) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recording) ProtoMessage() {}
+
+func (x *Recording) ProtoReflect() protoreflect.Message {
+	mi := &file_logpb_entry_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recording.ProtoReflect.Descriptor instead.
+func (*Recording) Descriptor() ([]byte, []int) {
+	return file_logpb_entry_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Recording) GetShown() *adminpb.Recording {
+	if x != nil {
+		return x.Shown
+	}
+	return nil
+}
+
+func (x *Recording) GetHolder() uint64 {
+	if x != nil {
+		return x.Holder
+	}
+	return 0
+}
+
+func (x *Recording) GetPart() uint32 {
+	if x != nil {
+		return x.Part
+	}
+	return 0
+}
+
+func (x *Recording) GetSealedUrl() []byte {
+	if x != nil {
+		return x.SealedUrl
+	}
+	return nil
+}
+
+func (x *Recording) GetFailures() uint32 {
+	if x != nil {
+		return x.Failures
+	}
+	return 0
+}
+
+func (x *Recording) GetSameState() bool {
+	if x != nil {
+		return x.SameState
+	}
+	return false
+}
+
+func (x *Recording) GetChangedUs() int64 {
+	if x != nil {
+		return x.ChangedUs
+	}
+	return 0
+}
+
 // Saved is a room's own settings, with which each of its meetings starts. They outlast its log.
 type Saved struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -529,7 +1256,7 @@ type Saved struct {
 
 func (x *Saved) Reset() {
 	*x = Saved{}
-	mi := &file_logpb_entry_proto_msgTypes[1]
+	mi := &file_logpb_entry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +1268,7 @@ func (x *Saved) String() string {
 func (*Saved) ProtoMessage() {}
 
 func (x *Saved) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[1]
+	mi := &file_logpb_entry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +1281,7 @@ func (x *Saved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Saved.ProtoReflect.Descriptor instead.
 func (*Saved) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{1}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Saved) GetMetadata() string {
@@ -590,7 +1317,7 @@ type Saving struct {
 
 func (x *Saving) Reset() {
 	*x = Saving{}
-	mi := &file_logpb_entry_proto_msgTypes[2]
+	mi := &file_logpb_entry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +1329,7 @@ func (x *Saving) String() string {
 func (*Saving) ProtoMessage() {}
 
 func (x *Saving) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[2]
+	mi := &file_logpb_entry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +1342,7 @@ func (x *Saving) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Saving.ProtoReflect.Descriptor instead.
 func (*Saving) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{2}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Saving) GetSaved() *Saved {
@@ -649,7 +1376,7 @@ type Stay struct {
 
 func (x *Stay) Reset() {
 	*x = Stay{}
-	mi := &file_logpb_entry_proto_msgTypes[3]
+	mi := &file_logpb_entry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +1388,7 @@ func (x *Stay) String() string {
 func (*Stay) ProtoMessage() {}
 
 func (x *Stay) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[3]
+	mi := &file_logpb_entry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +1401,7 @@ func (x *Stay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stay.ProtoReflect.Descriptor instead.
 func (*Stay) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{3}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Stay) GetParticipant() uint32 {
@@ -749,7 +1476,7 @@ type Arrivals struct {
 
 func (x *Arrivals) Reset() {
 	*x = Arrivals{}
-	mi := &file_logpb_entry_proto_msgTypes[4]
+	mi := &file_logpb_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +1488,7 @@ func (x *Arrivals) String() string {
 func (*Arrivals) ProtoMessage() {}
 
 func (x *Arrivals) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[4]
+	mi := &file_logpb_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +1501,7 @@ func (x *Arrivals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrivals.ProtoReflect.Descriptor instead.
 func (*Arrivals) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{4}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Arrivals) GetHorizonUs() int64 {
@@ -837,7 +1564,7 @@ type Presence struct {
 
 func (x *Presence) Reset() {
 	*x = Presence{}
-	mi := &file_logpb_entry_proto_msgTypes[5]
+	mi := &file_logpb_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -849,7 +1576,7 @@ func (x *Presence) String() string {
 func (*Presence) ProtoMessage() {}
 
 func (x *Presence) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[5]
+	mi := &file_logpb_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -862,7 +1589,7 @@ func (x *Presence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Presence.ProtoReflect.Descriptor instead.
 func (*Presence) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{5}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Presence) GetMediaOnly() []uint32 {
@@ -899,7 +1626,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_logpb_entry_proto_msgTypes[6]
+	mi := &file_logpb_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +1638,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[6]
+	mi := &file_logpb_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +1651,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{6}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Settings) GetVersion() uint32 {
@@ -996,14 +1723,16 @@ type Credentials struct {
 	// The client says how old its joins are, and which stay they continue. Only workers of version 3 read it.
 	DatesJoins bool `protobuf:"varint,53,opt,name=dates_joins,json=datesJoins,proto3" json:"dates_joins,omitempty"`
 	// In a joined entry: the changes of grants that carry over from an earlier stay.
-	Override      *Override `protobuf:"bytes,30,opt,name=override,proto3" json:"override,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Override *Override `protobuf:"bytes,30,opt,name=override,proto3" json:"override,omitempty"`
+	// The holder may change the attributes that are in her token.
+	EditableAttributes bool `protobuf:"varint,180,opt,name=editable_attributes,json=editableAttributes,proto3" json:"editable_attributes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_logpb_entry_proto_msgTypes[7]
+	mi := &file_logpb_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1744,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[7]
+	mi := &file_logpb_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1757,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{7}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Credentials) GetSecretHash() []byte {
@@ -1108,6 +1837,13 @@ func (x *Credentials) GetOverride() *Override {
 	return nil
 }
 
+func (x *Credentials) GetEditableAttributes() bool {
+	if x != nil {
+		return x.EditableAttributes
+	}
+	return false
+}
+
 // Override is how a participant's grants have come to differ from those of its token.
 type Override struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1124,7 +1860,7 @@ type Override struct {
 
 func (x *Override) Reset() {
 	*x = Override{}
-	mi := &file_logpb_entry_proto_msgTypes[8]
+	mi := &file_logpb_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1872,7 @@ func (x *Override) String() string {
 func (*Override) ProtoMessage() {}
 
 func (x *Override) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[8]
+	mi := &file_logpb_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1885,7 @@ func (x *Override) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Override.ProtoReflect.Descriptor instead.
 func (*Override) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{8}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Override) GetSigned() *signalpb.Grants {
@@ -1201,7 +1937,7 @@ type Superseded struct {
 
 func (x *Superseded) Reset() {
 	*x = Superseded{}
-	mi := &file_logpb_entry_proto_msgTypes[9]
+	mi := &file_logpb_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1949,7 @@ func (x *Superseded) String() string {
 func (*Superseded) ProtoMessage() {}
 
 func (x *Superseded) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[9]
+	mi := &file_logpb_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1962,7 @@ func (x *Superseded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Superseded.ProtoReflect.Descriptor instead.
 func (*Superseded) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{9}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Superseded) GetDenials() *signalpb.GrantsChange {
@@ -1264,7 +2000,7 @@ type Ruling struct {
 
 func (x *Ruling) Reset() {
 	*x = Ruling{}
-	mi := &file_logpb_entry_proto_msgTypes[10]
+	mi := &file_logpb_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +2012,7 @@ func (x *Ruling) String() string {
 func (*Ruling) ProtoMessage() {}
 
 func (x *Ruling) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[10]
+	mi := &file_logpb_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +2025,7 @@ func (x *Ruling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ruling.ProtoReflect.Descriptor instead.
 func (*Ruling) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{10}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Ruling) GetValue() string {
@@ -1327,7 +2063,7 @@ type Guest struct {
 
 func (x *Guest) Reset() {
 	*x = Guest{}
-	mi := &file_logpb_entry_proto_msgTypes[11]
+	mi := &file_logpb_entry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +2075,7 @@ func (x *Guest) String() string {
 func (*Guest) ProtoMessage() {}
 
 func (x *Guest) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[11]
+	mi := &file_logpb_entry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +2088,7 @@ func (x *Guest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guest.ProtoReflect.Descriptor instead.
 func (*Guest) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{11}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Guest) GetGuest() *signalpb.Guest {
@@ -1397,7 +2133,7 @@ type Keys struct {
 
 func (x *Keys) Reset() {
 	*x = Keys{}
-	mi := &file_logpb_entry_proto_msgTypes[12]
+	mi := &file_logpb_entry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1409,7 +2145,7 @@ func (x *Keys) String() string {
 func (*Keys) ProtoMessage() {}
 
 func (x *Keys) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[12]
+	mi := &file_logpb_entry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1422,7 +2158,7 @@ func (x *Keys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keys.ProtoReflect.Descriptor instead.
 func (*Keys) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{12}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Keys) GetParticipant() uint32 {
@@ -1456,7 +2192,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_logpb_entry_proto_msgTypes[13]
+	mi := &file_logpb_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +2204,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[13]
+	mi := &file_logpb_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +2217,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{13}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Checkpoint) GetProgress() []*Progress {
@@ -1511,7 +2247,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_logpb_entry_proto_msgTypes[14]
+	mi := &file_logpb_entry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +2259,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[14]
+	mi := &file_logpb_entry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +2272,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{14}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Progress) GetParticipant() uint32 {
@@ -1593,10 +2329,11 @@ type Slot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 carries the worker's own RTCP, 1 to 3 audio, and the rest video.
 	Number uint32 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	Ssrc   uint32 `protobuf:"varint,2,opt,name=ssrc,proto3" json:"ssrc,omitempty"`
-	Media  *Block `protobuf:"bytes,3,opt,name=media,proto3" json:"media,omitempty"`
-	Rtx    *Block `protobuf:"bytes,4,opt,name=rtx,proto3" json:"rtx,omitempty"`
-	Rtcp   *Block `protobuf:"bytes,5,opt,name=rtcp,proto3" json:"rtcp,omitempty"`
+	// 0, with no blocks, for a slot that was added under the present keys and is in no checkpoint yet.
+	Ssrc  uint32 `protobuf:"varint,2,opt,name=ssrc,proto3" json:"ssrc,omitempty"`
+	Media *Block `protobuf:"bytes,3,opt,name=media,proto3" json:"media,omitempty"`
+	Rtx   *Block `protobuf:"bytes,4,opt,name=rtx,proto3" json:"rtx,omitempty"`
+	Rtcp  *Block `protobuf:"bytes,5,opt,name=rtcp,proto3" json:"rtcp,omitempty"`
 	// The next VP8 picture id when the media stream stood at picture_index, at time_us.
 	Picture      uint32 `protobuf:"varint,6,opt,name=picture,proto3" json:"picture,omitempty"`
 	PictureIndex uint64 `protobuf:"varint,7,opt,name=picture_index,json=pictureIndex,proto3" json:"picture_index,omitempty"`
@@ -1618,7 +2355,7 @@ type Slot struct {
 
 func (x *Slot) Reset() {
 	*x = Slot{}
-	mi := &file_logpb_entry_proto_msgTypes[15]
+	mi := &file_logpb_entry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +2367,7 @@ func (x *Slot) String() string {
 func (*Slot) ProtoMessage() {}
 
 func (x *Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[15]
+	mi := &file_logpb_entry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +2380,7 @@ func (x *Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slot.ProtoReflect.Descriptor instead.
 func (*Slot) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{15}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Slot) GetNumber() uint32 {
@@ -1764,7 +2501,7 @@ type Mapping struct {
 
 func (x *Mapping) Reset() {
 	*x = Mapping{}
-	mi := &file_logpb_entry_proto_msgTypes[16]
+	mi := &file_logpb_entry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1776,7 +2513,7 @@ func (x *Mapping) String() string {
 func (*Mapping) ProtoMessage() {}
 
 func (x *Mapping) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[16]
+	mi := &file_logpb_entry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1789,7 +2526,7 @@ func (x *Mapping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mapping.ProtoReflect.Descriptor instead.
 func (*Mapping) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{16}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Mapping) GetTrack() uint32 {
@@ -1862,7 +2599,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_logpb_entry_proto_msgTypes[17]
+	mi := &file_logpb_entry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1874,7 +2611,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[17]
+	mi := &file_logpb_entry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1887,7 +2624,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{17}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Block) GetFloor() uint64 {
@@ -1940,7 +2677,7 @@ type Inbound struct {
 
 func (x *Inbound) Reset() {
 	*x = Inbound{}
-	mi := &file_logpb_entry_proto_msgTypes[18]
+	mi := &file_logpb_entry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +2689,7 @@ func (x *Inbound) String() string {
 func (*Inbound) ProtoMessage() {}
 
 func (x *Inbound) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[18]
+	mi := &file_logpb_entry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +2702,7 @@ func (x *Inbound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inbound.ProtoReflect.Descriptor instead.
 func (*Inbound) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{18}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Inbound) GetSsrc() uint32 {
@@ -2127,14 +2864,18 @@ type State struct {
 	// When a guest, or a participant who is not hidden, last came or left. 0 if nobody has come to the meeting.
 	VisitedUs int64 `protobuf:"varint,121,opt,name=visited_us,json=visitedUs,proto3" json:"visited_us,omitempty"`
 	// As in Entry.
-	Temporary     bool `protobuf:"varint,122,opt,name=temporary,proto3" json:"temporary,omitempty"`
+	Temporary bool `protobuf:"varint,122,opt,name=temporary,proto3" json:"temporary,omitempty"`
+	// Oldest first. From version 4.
+	Recordings []*Recording `protobuf:"bytes,160,rep,name=recordings,proto3" json:"recordings,omitempty"`
+	// Oldest first. From version 4.
+	Passes        []*KeptPass `protobuf:"bytes,180,rep,name=passes,proto3" json:"passes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_logpb_entry_proto_msgTypes[19]
+	mi := &file_logpb_entry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2146,7 +2887,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[19]
+	mi := &file_logpb_entry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2159,7 +2900,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{19}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *State) GetPosition() uint64 {
@@ -2456,6 +3197,20 @@ func (x *State) GetTemporary() bool {
 	return false
 }
 
+func (x *State) GetRecordings() []*Recording {
+	if x != nil {
+		return x.Recordings
+	}
+	return nil
+}
+
+func (x *State) GetPasses() []*KeptPass {
+	if x != nil {
+		return x.Passes
+	}
+	return nil
+}
+
 // Tenure says which worker had an epoch.
 type Tenure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2467,7 +3222,7 @@ type Tenure struct {
 
 func (x *Tenure) Reset() {
 	*x = Tenure{}
-	mi := &file_logpb_entry_proto_msgTypes[20]
+	mi := &file_logpb_entry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2479,7 +3234,7 @@ func (x *Tenure) String() string {
 func (*Tenure) ProtoMessage() {}
 
 func (x *Tenure) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[20]
+	mi := &file_logpb_entry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2492,7 +3247,7 @@ func (x *Tenure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenure.ProtoReflect.Descriptor instead.
 func (*Tenure) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{20}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Tenure) GetEpoch() uint64 {
@@ -2526,7 +3281,7 @@ type Predecessor struct {
 
 func (x *Predecessor) Reset() {
 	*x = Predecessor{}
-	mi := &file_logpb_entry_proto_msgTypes[21]
+	mi := &file_logpb_entry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2538,7 +3293,7 @@ func (x *Predecessor) String() string {
 func (*Predecessor) ProtoMessage() {}
 
 func (x *Predecessor) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[21]
+	mi := &file_logpb_entry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2551,7 +3306,7 @@ func (x *Predecessor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Predecessor.ProtoReflect.Descriptor instead.
 func (*Predecessor) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{21}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Predecessor) GetWorker() *Worker {
@@ -2600,7 +3355,7 @@ type Break struct {
 
 func (x *Break) Reset() {
 	*x = Break{}
-	mi := &file_logpb_entry_proto_msgTypes[22]
+	mi := &file_logpb_entry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2612,7 +3367,7 @@ func (x *Break) String() string {
 func (*Break) ProtoMessage() {}
 
 func (x *Break) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[22]
+	mi := &file_logpb_entry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2625,7 +3380,7 @@ func (x *Break) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Break.ProtoReflect.Descriptor instead.
 func (*Break) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{22}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Break) GetEpoch() uint64 {
@@ -2680,7 +3435,7 @@ type Former struct {
 
 func (x *Former) Reset() {
 	*x = Former{}
-	mi := &file_logpb_entry_proto_msgTypes[23]
+	mi := &file_logpb_entry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2692,7 +3447,7 @@ func (x *Former) String() string {
 func (*Former) ProtoMessage() {}
 
 func (x *Former) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[23]
+	mi := &file_logpb_entry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2705,7 +3460,7 @@ func (x *Former) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Former.ProtoReflect.Descriptor instead.
 func (*Former) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{23}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Former) GetIdentity() string {
@@ -2852,7 +3607,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_logpb_entry_proto_msgTypes[24]
+	mi := &file_logpb_entry_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2864,7 +3619,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[24]
+	mi := &file_logpb_entry_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2877,7 +3632,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{24}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Removal) GetIdentity() string {
@@ -2931,7 +3686,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_logpb_entry_proto_msgTypes[25]
+	mi := &file_logpb_entry_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2943,7 +3698,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[25]
+	mi := &file_logpb_entry_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2956,7 +3711,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{25}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Command) GetId() uint64 {
@@ -3032,7 +3787,19 @@ type Member struct {
 	// It was told to join again without the rest of its feed. From version 3.
 	FeedLost bool `protobuf:"varint,80,opt,name=feed_lost,json=feedLost,proto3" json:"feed_lost,omitempty"`
 	// The position of the last Keys entry whose keys were dropped.
-	KeyedBefore   uint64             `protobuf:"varint,81,opt,name=keyed_before,json=keyedBefore,proto3" json:"keyed_before,omitempty"`
+	KeyedBefore uint64 `protobuf:"varint,81,opt,name=keyed_before,json=keyedBefore,proto3" json:"keyed_before,omitempty"`
+	// As in AddedSlots. From version 4.
+	AddedSlots []signalpb.SlotKind `protobuf:"varint,410,rep,packed,name=added_slots,json=addedSlots,proto3,enum=lantern.signal.SlotKind" json:"added_slots,omitempty"`
+	// As in Moving, if it has been marked. From version 4, as is the next.
+	MovingTo *string `protobuf:"bytes,180,opt,name=moving_to,json=movingTo,proto3,oneof" json:"moving_to,omitempty"`
+	// It is hidden, and has sent a message to the whole room.
+	HasWritten bool `protobuf:"varint,181,opt,name=has_written,json=hasWritten,proto3" json:"has_written,omitempty"`
+	// The rest is for the stay's Summary, from version 4. The tally is the sum of all that were logged.
+	Tally *Tally `protobuf:"bytes,411,opt,name=tally,proto3" json:"tally,omitempty"`
+	// In microseconds since 1970.
+	JoinedUs      int64              `protobuf:"varint,412,opt,name=joined_us,json=joinedUs,proto3" json:"joined_us,omitempty"`
+	Drains        uint32             `protobuf:"varint,413,opt,name=drains,proto3" json:"drains,omitempty"`
+	Crashes       uint32             `protobuf:"varint,414,opt,name=crashes,proto3" json:"crashes,omitempty"`
 	Rulings       map[string]*Ruling `protobuf:"bytes,70,rep,name=rulings,proto3" json:"rulings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3040,7 +3807,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_logpb_entry_proto_msgTypes[26]
+	mi := &file_logpb_entry_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3052,7 +3819,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[26]
+	mi := &file_logpb_entry_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3065,7 +3832,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{26}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Member) GetParticipant() *signalpb.Participant {
@@ -3208,6 +3975,55 @@ func (x *Member) GetKeyedBefore() uint64 {
 	return 0
 }
 
+func (x *Member) GetAddedSlots() []signalpb.SlotKind {
+	if x != nil {
+		return x.AddedSlots
+	}
+	return nil
+}
+
+func (x *Member) GetMovingTo() string {
+	if x != nil && x.MovingTo != nil {
+		return *x.MovingTo
+	}
+	return ""
+}
+
+func (x *Member) GetHasWritten() bool {
+	if x != nil {
+		return x.HasWritten
+	}
+	return false
+}
+
+func (x *Member) GetTally() *Tally {
+	if x != nil {
+		return x.Tally
+	}
+	return nil
+}
+
+func (x *Member) GetJoinedUs() int64 {
+	if x != nil {
+		return x.JoinedUs
+	}
+	return 0
+}
+
+func (x *Member) GetDrains() uint32 {
+	if x != nil {
+		return x.Drains
+	}
+	return 0
+}
+
+func (x *Member) GetCrashes() uint32 {
+	if x != nil {
+		return x.Crashes
+	}
+	return 0
+}
+
 func (x *Member) GetRulings() map[string]*Ruling {
 	if x != nil {
 		return x.Rulings
@@ -3219,7 +4035,7 @@ var File_logpb_entry_proto protoreflect.FileDescriptor
 
 const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\"\xe1\t\n" +
+	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x17adminpb/recording.proto\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x16signalpb/summary.proto\"\xc6\f\n" +
 	"\x05Entry\x12+\n" +
 	"\x05event\x18\x01 \x01(\v2\x15.lantern.signal.EventR\x05event\x12/\n" +
 	"\x06opened\x18\x02 \x01(\v2\x15.lantern.log.SettingsH\x00R\x06opened\x12<\n" +
@@ -3243,7 +4059,13 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x0erefused_secret\x18P \x01(\x06H\x00R\rrefusedSecret\x12\x1d\n" +
 	"\tfeed_lost\x18Q \x01(\rH\x00R\bfeedLost\x12%\n" +
 	"\rplaces_lapsed\x18R \x01(\bH\x00R\fplacesLapsed\x124\n" +
-	"\trecovered\x18\x8c\x01 \x01(\v2\x13.lantern.log.FormerH\x00R\trecovered\x12\x1d\n" +
+	"\trecovered\x18\x8c\x01 \x01(\v2\x13.lantern.log.FormerH\x00R\trecovered\x127\n" +
+	"\trecording\x18\xa0\x01 \x01(\v2\x16.lantern.log.RecordingH\x00R\trecording\x12.\n" +
+	"\x06moving\x18\xb4\x01 \x01(\v2\x13.lantern.log.MovingH\x00R\x06moving\x121\n" +
+	"\atallies\x18\x9a\x03 \x01(\v2\x14.lantern.log.TalliesH\x00R\atallies\x126\n" +
+	"\tsummaries\x18\x9b\x03 \x03(\v2\x17.lantern.signal.SummaryR\tsummaries\x12.\n" +
+	"\abrought\x18\xb5\x01 \x01(\v2\x13.lantern.log.FormerR\abrought\x124\n" +
+	"\x06sender\x18\xb6\x01 \x01(\v2\x1b.lantern.signal.ParticipantR\x06sender\x12\x1d\n" +
 	"\n" +
 	"refused_us\x18U \x01(\x03R\trefusedUs\x12\"\n" +
 	"\rclock_skew_us\x18V \x01(\x03R\vclockSkewUs\x12&\n" +
@@ -3255,8 +4077,77 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\atime_us\x18\n" +
 	" \x01(\x03R\x06timeUs\x12+\n" +
 	"\x06saving\x18x \x01(\v2\x13.lantern.log.SavingR\x06saving\x12\x1c\n" +
-	"\ttemporary\x18y \x01(\bR\ttemporaryB\b\n" +
-	"\x06detailJ\x04\bT\x10UJ\x04\bW\x10X\"x\n" +
+	"\ttemporary\x18y \x01(\bR\ttemporary\x12)\n" +
+	"\x05scene\x18\xa1\x01 \x01(\v2\x12.lantern.log.SceneR\x05sceneB\b\n" +
+	"\x06detailJ\x04\bT\x10UJ\x04\bW\x10X\"o\n" +
+	"\x06Moving\x12\x0e\n" +
+	"\x02to\x18\x01 \x01(\tR\x02to\x12\"\n" +
+	"\fparticipants\x18\x02 \x03(\rR\fparticipants\x121\n" +
+	"\boverride\x18\x03 \x01(\v2\x15.lantern.log.OverrideR\boverride\"\xd6\x02\n" +
+	"\x04Pass\x12\x0e\n" +
+	"\x02to\x18\x01 \x01(\tR\x02to\x12\x1b\n" +
+	"\tfrom_life\x18\x02 \x01(\x04R\bfromLife\x12=\n" +
+	"\vparticipant\x18\x03 \x01(\v2\x1b.lantern.signal.ParticipantR\vparticipant\x12.\n" +
+	"\x06grants\x18\x04 \x01(\v2\x16.lantern.signal.GrantsR\x06grants\x12\x1f\n" +
+	"\vsigned_keys\x18\x05 \x03(\tR\n" +
+	"signedKeys\x12/\n" +
+	"\x13editable_attributes\x18\x06 \x01(\bR\x12editableAttributes\x12-\n" +
+	"\adecided\x18\a \x01(\v2\x13.lantern.log.FormerR\adecided\x12\x12\n" +
+	"\x04from\x18\b \x01(\tR\x04from\x12\x1d\n" +
+	"\n" +
+	"expires_us\x18\t \x01(\x03R\texpiresUs\"m\n" +
+	"\bKeptPass\x12\x1f\n" +
+	"\vsecret_hash\x18\x01 \x01(\fR\n" +
+	"secretHash\x12%\n" +
+	"\x04pass\x18\x02 \x01(\v2\x11.lantern.log.PassR\x04pass\x12\x19\n" +
+	"\buntil_us\x18\x03 \x01(\x03R\auntilUs\"7\n" +
+	"\aTallies\x12,\n" +
+	"\atallies\x18\x01 \x03(\v2\x12.lantern.log.TallyR\atallies\"\x85\x05\n" +
+	"\x05Tally\x12 \n" +
+	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12\x1f\n" +
+	"\vmeasured_ms\x18\x02 \x01(\x04R\n" +
+	"measuredMs\x12%\n" +
+	"\x0euplink_packets\x18\x03 \x01(\x04R\ruplinkPackets\x12\x1f\n" +
+	"\vuplink_lost\x18\x04 \x01(\x12R\n" +
+	"uplinkLost\x12)\n" +
+	"\x10downlink_packets\x18\x05 \x01(\x04R\x0fdownlinkPackets\x12#\n" +
+	"\rdownlink_lost\x18\x06 \x01(\x12R\fdownlinkLost\x12)\n" +
+	"\x11round_trip_sum_ms\x18\a \x01(\x04R\x0eroundTripSumMs\x12\x1f\n" +
+	"\vround_trips\x18\b \x01(\rR\n" +
+	"roundTrips\x121\n" +
+	"\x15longest_round_trip_ms\x18\t \x01(\rR\x12longestRoundTripMs\x12\x17\n" +
+	"\afair_ms\x18\n" +
+	" \x01(\x04R\x06fairMs\x12\x17\n" +
+	"\apoor_ms\x18\v \x01(\x04R\x06poorMs\x12\x17\n" +
+	"\aaway_ms\x18\f \x01(\x04R\x06awayMs\x12\x14\n" +
+	"\x05paths\x18\r \x03(\tR\x05paths\x123\n" +
+	"\x16longest_handoff_gap_ms\x18\x0e \x01(\rR\x13longestHandoffGapMs\x121\n" +
+	"\afreezes\x18\x0f \x01(\v2\x17.lantern.signal.FreezesR\afreezes\x12\x1f\n" +
+	"\vlast_report\x18\x10 \x01(\rR\n" +
+	"lastReport\x12\x18\n" +
+	"\arelayed\x18\x11 \x01(\bR\arelayed\x12\x1e\n" +
+	"\n" +
+	"reconnects\x18\x12 \x01(\rR\n" +
+	"reconnects\"\x9a\x01\n" +
+	"\x05Scene\x12.\n" +
+	"\x06roster\x18\x01 \x01(\v2\x16.lantern.signal.RosterR\x06roster\x12\x1d\n" +
+	"\n" +
+	"started_us\x18\x02 \x01(\x03R\tstartedUs\x12\"\n" +
+	"\fparticipants\x18\x03 \x01(\rR\fparticipants\x12\x1e\n" +
+	"\n" +
+	"publishers\x18\x04 \x01(\rR\n" +
+	"publishers\"\xe0\x01\n" +
+	"\tRecording\x12.\n" +
+	"\x05shown\x18\x01 \x01(\v2\x18.lantern.admin.RecordingR\x05shown\x12\x16\n" +
+	"\x06holder\x18\x02 \x01(\x06R\x06holder\x12\x12\n" +
+	"\x04part\x18\x03 \x01(\rR\x04part\x12\x1d\n" +
+	"\n" +
+	"sealed_url\x18\x04 \x01(\fR\tsealedUrl\x12\x1a\n" +
+	"\bfailures\x18\x05 \x01(\rR\bfailures\x12\x1d\n" +
+	"\n" +
+	"same_state\x18\x06 \x01(\bR\tsameState\x12\x1d\n" +
+	"\n" +
+	"changed_us\x18\a \x01(\x03R\tchangedUs\"x\n" +
 	"\x05Saved\x12\x1a\n" +
 	"\bmetadata\x18\x01 \x01(\tR\bmetadata\x12.\n" +
 	"\x06policy\x18\x02 \x01(\v2\x16.lantern.signal.PolicyR\x06policy\x12#\n" +
@@ -3298,7 +4189,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"rtcp_block\x18\x05 \x01(\rR\trtcpBlock\x12\x14\n" +
 	"\x05guard\x18\x06 \x01(\rR\x05guard\x12\x1f\n" +
 	"\vfirst_index\x18\a \x01(\rR\n" +
-	"firstIndex\"\xa8\x03\n" +
+	"firstIndex\"\xda\x03\n" +
 	"\vCredentials\x12\x1f\n" +
 	"\vsecret_hash\x18\x01 \x01(\fR\n" +
 	"secretHash\x12.\n" +
@@ -3314,7 +4205,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x0econtinues_life\x184 \x01(\x04R\rcontinuesLife\x12\x1f\n" +
 	"\vdates_joins\x185 \x01(\bR\n" +
 	"datesJoins\x121\n" +
-	"\boverride\x18\x1e \x01(\v2\x15.lantern.log.OverrideR\boverride\"\xfb\x01\n" +
+	"\boverride\x18\x1e \x01(\v2\x15.lantern.log.OverrideR\boverride\x120\n" +
+	"\x13editable_attributes\x18\xb4\x01 \x01(\bR\x12editableAttributes\"\xfb\x01\n" +
 	"\bOverride\x12.\n" +
 	"\x06signed\x18\x01 \x01(\v2\x16.lantern.signal.GrantsR\x06signed\x124\n" +
 	"\x06change\x18\x02 \x01(\v2\x1c.lantern.signal.GrantsChangeR\x06change\x12\x17\n" +
@@ -3400,7 +4292,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
 	"open_track\x18\x1e \x01(\rR\topenTrack\x12\x17\n" +
 	"\aopen_us\x18\x1f \x01(\x03R\x06openUs\x12\x1a\n" +
-	"\bduration\x18  \x01(\rR\bduration\"\x83\r\n" +
+	"\bduration\x18  \x01(\rR\bduration\"\xec\r\n" +
 	"\x05State\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x121\n" +
@@ -3448,7 +4340,11 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x05saved\x18x \x01(\v2\x12.lantern.log.SavedR\x05saved\x12\x1d\n" +
 	"\n" +
 	"visited_us\x18y \x01(\x03R\tvisitedUs\x12\x1c\n" +
-	"\ttemporary\x18z \x01(\bR\ttemporaryJ\x04\b[\x10\\J\x04\b\\\x10]J\x04\b^\x10_J\x04\b_\x10`J\x04\ba\x10bJ\x04\bc\x10dJ\x04\bd\x10e\"6\n" +
+	"\ttemporary\x18z \x01(\bR\ttemporary\x127\n" +
+	"\n" +
+	"recordings\x18\xa0\x01 \x03(\v2\x16.lantern.log.RecordingR\n" +
+	"recordings\x12.\n" +
+	"\x06passes\x18\xb4\x01 \x03(\v2\x15.lantern.log.KeptPassR\x06passesJ\x04\b[\x10\\J\x04\b\\\x10]J\x04\b^\x10_J\x04\b_\x10`J\x04\ba\x10bJ\x04\bc\x10dJ\x04\bd\x10e\"6\n" +
 	"\x06Tenure\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\x06R\x06worker\"\xb2\x01\n" +
@@ -3505,7 +4401,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\aoutcome\x18\x02 \x01(\v2\x15.lantern.signal.EventR\aoutcome\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12\x12\n" +
 	"\x04life\x18n \x01(\x04R\x04life\x12\x19\n" +
-	"\buntil_us\x18F \x01(\x03R\auntilUs\"\xd5\a\n" +
+	"\buntil_us\x18F \x01(\x03R\auntilUs\"\xe1\t\n" +
 	"\x06Member\x12=\n" +
 	"\vparticipant\x18\x01 \x01(\v2\x1b.lantern.signal.ParticipantR\vparticipant\x12:\n" +
 	"\vcredentials\x18\x02 \x01(\v2\x18.lantern.log.CredentialsR\vcredentials\x12\x18\n" +
@@ -3533,10 +4429,21 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x0erepublished_us\x185 \x01(\x03R\rrepublishedUs\x12\x1b\n" +
 	"\tfeed_lost\x18P \x01(\bR\bfeedLost\x12!\n" +
 	"\fkeyed_before\x18Q \x01(\x04R\vkeyedBefore\x12:\n" +
+	"\vadded_slots\x18\x9a\x03 \x03(\x0e2\x18.lantern.signal.SlotKindR\n" +
+	"addedSlots\x12!\n" +
+	"\tmoving_to\x18\xb4\x01 \x01(\tH\x00R\bmovingTo\x88\x01\x01\x12 \n" +
+	"\vhas_written\x18\xb5\x01 \x01(\bR\n" +
+	"hasWritten\x12)\n" +
+	"\x05tally\x18\x9b\x03 \x01(\v2\x12.lantern.log.TallyR\x05tally\x12\x1c\n" +
+	"\tjoined_us\x18\x9c\x03 \x01(\x03R\bjoinedUs\x12\x17\n" +
+	"\x06drains\x18\x9d\x03 \x01(\rR\x06drains\x12\x19\n" +
+	"\acrashes\x18\x9e\x03 \x01(\rR\acrashes\x12:\n" +
 	"\arulings\x18F \x03(\v2 .lantern.log.Member.RulingsEntryR\arulings\x1aO\n" +
 	"\fRulingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
-	"\x05value\x18\x02 \x01(\v2\x13.lantern.log.RulingR\x05value:\x028\x01B,Z*github.com/lanternwork/lantern/proto/logpbb\x06proto3"
+	"\x05value\x18\x02 \x01(\v2\x13.lantern.log.RulingR\x05value:\x028\x01B\f\n" +
+	"\n" +
+	"_moving_toB,Z*github.com/lanternwork/lantern/proto/logpbb\x06proto3"
 
 var (
 	file_logpb_entry_proto_rawDescOnce sync.Once
@@ -3550,123 +4457,155 @@ func file_logpb_entry_proto_rawDescGZIP() []byte {
 	return file_logpb_entry_proto_rawDescData
 }
 
-var file_logpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_logpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_logpb_entry_proto_goTypes = []any{
 	(*Entry)(nil),                 // 0: lantern.log.Entry
-	(*Saved)(nil),                 // 1: lantern.log.Saved
-	(*Saving)(nil),                // 2: lantern.log.Saving
-	(*Stay)(nil),                  // 3: lantern.log.Stay
-	(*Arrivals)(nil),              // 4: lantern.log.Arrivals
-	(*Presence)(nil),              // 5: lantern.log.Presence
-	(*Settings)(nil),              // 6: lantern.log.Settings
-	(*Credentials)(nil),           // 7: lantern.log.Credentials
-	(*Override)(nil),              // 8: lantern.log.Override
-	(*Superseded)(nil),            // 9: lantern.log.Superseded
-	(*Ruling)(nil),                // 10: lantern.log.Ruling
-	(*Guest)(nil),                 // 11: lantern.log.Guest
-	(*Keys)(nil),                  // 12: lantern.log.Keys
-	(*Checkpoint)(nil),            // 13: lantern.log.Checkpoint
-	(*Progress)(nil),              // 14: lantern.log.Progress
-	(*Slot)(nil),                  // 15: lantern.log.Slot
-	(*Mapping)(nil),               // 16: lantern.log.Mapping
-	(*Block)(nil),                 // 17: lantern.log.Block
-	(*Inbound)(nil),               // 18: lantern.log.Inbound
-	(*State)(nil),                 // 19: lantern.log.State
-	(*Tenure)(nil),                // 20: lantern.log.Tenure
-	(*Predecessor)(nil),           // 21: lantern.log.Predecessor
-	(*Break)(nil),                 // 22: lantern.log.Break
-	(*Former)(nil),                // 23: lantern.log.Former
-	(*Removal)(nil),               // 24: lantern.log.Removal
-	(*Command)(nil),               // 25: lantern.log.Command
-	(*Member)(nil),                // 26: lantern.log.Member
-	nil,                           // 27: lantern.log.Former.AdminAttributesEntry
-	nil,                           // 28: lantern.log.Former.RulingsEntry
-	nil,                           // 29: lantern.log.Member.RulingsEntry
-	(*signalpb.Event)(nil),        // 30: lantern.signal.Event
-	(*signalpb.Transport)(nil),    // 31: lantern.signal.Transport
-	(*signalpb.Policy)(nil),       // 32: lantern.signal.Policy
-	(*signalpb.Grants)(nil),       // 33: lantern.signal.Grants
-	(*signalpb.GrantsChange)(nil), // 34: lantern.signal.GrantsChange
-	(*signalpb.Guest)(nil),        // 35: lantern.signal.Guest
-	(*signalpb.Track)(nil),        // 36: lantern.signal.Track
-	(signalpb.End_Reason)(0),      // 37: lantern.signal.End.Reason
-	(*Worker)(nil),                // 38: lantern.log.Worker
-	(signalpb.Source)(0),          // 39: lantern.signal.Source
+	(*Moving)(nil),                // 1: lantern.log.Moving
+	(*Pass)(nil),                  // 2: lantern.log.Pass
+	(*KeptPass)(nil),              // 3: lantern.log.KeptPass
+	(*Tallies)(nil),               // 4: lantern.log.Tallies
+	(*Tally)(nil),                 // 5: lantern.log.Tally
+	(*Scene)(nil),                 // 6: lantern.log.Scene
+	(*Recording)(nil),             // 7: lantern.log.Recording
+	(*Saved)(nil),                 // 8: lantern.log.Saved
+	(*Saving)(nil),                // 9: lantern.log.Saving
+	(*Stay)(nil),                  // 10: lantern.log.Stay
+	(*Arrivals)(nil),              // 11: lantern.log.Arrivals
+	(*Presence)(nil),              // 12: lantern.log.Presence
+	(*Settings)(nil),              // 13: lantern.log.Settings
+	(*Credentials)(nil),           // 14: lantern.log.Credentials
+	(*Override)(nil),              // 15: lantern.log.Override
+	(*Superseded)(nil),            // 16: lantern.log.Superseded
+	(*Ruling)(nil),                // 17: lantern.log.Ruling
+	(*Guest)(nil),                 // 18: lantern.log.Guest
+	(*Keys)(nil),                  // 19: lantern.log.Keys
+	(*Checkpoint)(nil),            // 20: lantern.log.Checkpoint
+	(*Progress)(nil),              // 21: lantern.log.Progress
+	(*Slot)(nil),                  // 22: lantern.log.Slot
+	(*Mapping)(nil),               // 23: lantern.log.Mapping
+	(*Block)(nil),                 // 24: lantern.log.Block
+	(*Inbound)(nil),               // 25: lantern.log.Inbound
+	(*State)(nil),                 // 26: lantern.log.State
+	(*Tenure)(nil),                // 27: lantern.log.Tenure
+	(*Predecessor)(nil),           // 28: lantern.log.Predecessor
+	(*Break)(nil),                 // 29: lantern.log.Break
+	(*Former)(nil),                // 30: lantern.log.Former
+	(*Removal)(nil),               // 31: lantern.log.Removal
+	(*Command)(nil),               // 32: lantern.log.Command
+	(*Member)(nil),                // 33: lantern.log.Member
+	nil,                           // 34: lantern.log.Former.AdminAttributesEntry
+	nil,                           // 35: lantern.log.Former.RulingsEntry
+	nil,                           // 36: lantern.log.Member.RulingsEntry
+	(*signalpb.Event)(nil),        // 37: lantern.signal.Event
+	(*signalpb.Transport)(nil),    // 38: lantern.signal.Transport
+	(*signalpb.Summary)(nil),      // 39: lantern.signal.Summary
 	(*signalpb.Participant)(nil),  // 40: lantern.signal.Participant
-	(*signalpb.Subscription)(nil), // 41: lantern.signal.Subscription
+	(*signalpb.Grants)(nil),       // 41: lantern.signal.Grants
+	(*signalpb.Freezes)(nil),      // 42: lantern.signal.Freezes
+	(*signalpb.Roster)(nil),       // 43: lantern.signal.Roster
+	(*adminpb.Recording)(nil),     // 44: lantern.admin.Recording
+	(*signalpb.Policy)(nil),       // 45: lantern.signal.Policy
+	(*signalpb.GrantsChange)(nil), // 46: lantern.signal.GrantsChange
+	(*signalpb.Guest)(nil),        // 47: lantern.signal.Guest
+	(*signalpb.Track)(nil),        // 48: lantern.signal.Track
+	(signalpb.End_Reason)(0),      // 49: lantern.signal.End.Reason
+	(*Worker)(nil),                // 50: lantern.log.Worker
+	(signalpb.Source)(0),          // 51: lantern.signal.Source
+	(*signalpb.Subscription)(nil), // 52: lantern.signal.Subscription
+	(signalpb.SlotKind)(0),        // 53: lantern.signal.SlotKind
 }
 var file_logpb_entry_proto_depIdxs = []int32{
-	30, // 0: lantern.log.Entry.event:type_name -> lantern.signal.Event
-	6,  // 1: lantern.log.Entry.opened:type_name -> lantern.log.Settings
-	7,  // 2: lantern.log.Entry.credentials:type_name -> lantern.log.Credentials
-	31, // 3: lantern.log.Entry.transport:type_name -> lantern.signal.Transport
-	12, // 4: lantern.log.Entry.keys:type_name -> lantern.log.Keys
-	13, // 5: lantern.log.Entry.checkpoint:type_name -> lantern.log.Checkpoint
-	5,  // 6: lantern.log.Entry.presence:type_name -> lantern.log.Presence
-	8,  // 7: lantern.log.Entry.override:type_name -> lantern.log.Override
-	11, // 8: lantern.log.Entry.guest:type_name -> lantern.log.Guest
-	23, // 9: lantern.log.Entry.recovered:type_name -> lantern.log.Former
-	3,  // 10: lantern.log.Entry.stays:type_name -> lantern.log.Stay
-	2,  // 11: lantern.log.Entry.saving:type_name -> lantern.log.Saving
-	32, // 12: lantern.log.Saved.policy:type_name -> lantern.signal.Policy
-	1,  // 13: lantern.log.Saving.saved:type_name -> lantern.log.Saved
-	33, // 14: lantern.log.Stay.grants:type_name -> lantern.signal.Grants
-	33, // 15: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
-	31, // 16: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
-	8,  // 17: lantern.log.Credentials.override:type_name -> lantern.log.Override
-	33, // 18: lantern.log.Override.signed:type_name -> lantern.signal.Grants
-	34, // 19: lantern.log.Override.change:type_name -> lantern.signal.GrantsChange
-	33, // 20: lantern.log.Override.decided_for:type_name -> lantern.signal.Grants
-	9,  // 21: lantern.log.Override.superseded:type_name -> lantern.log.Superseded
-	34, // 22: lantern.log.Superseded.denials:type_name -> lantern.signal.GrantsChange
-	33, // 23: lantern.log.Superseded.decided_for:type_name -> lantern.signal.Grants
-	35, // 24: lantern.log.Guest.guest:type_name -> lantern.signal.Guest
-	14, // 25: lantern.log.Checkpoint.progress:type_name -> lantern.log.Progress
-	15, // 26: lantern.log.Progress.slots:type_name -> lantern.log.Slot
-	18, // 27: lantern.log.Progress.inbound:type_name -> lantern.log.Inbound
-	17, // 28: lantern.log.Slot.media:type_name -> lantern.log.Block
-	17, // 29: lantern.log.Slot.rtx:type_name -> lantern.log.Block
-	17, // 30: lantern.log.Slot.rtcp:type_name -> lantern.log.Block
-	16, // 31: lantern.log.Slot.mapping:type_name -> lantern.log.Mapping
-	6,  // 32: lantern.log.State.settings:type_name -> lantern.log.Settings
-	26, // 33: lantern.log.State.members:type_name -> lantern.log.Member
-	36, // 34: lantern.log.State.tracks:type_name -> lantern.signal.Track
-	25, // 35: lantern.log.State.commands:type_name -> lantern.log.Command
-	37, // 36: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
-	24, // 37: lantern.log.State.removals:type_name -> lantern.log.Removal
-	23, // 38: lantern.log.State.formers:type_name -> lantern.log.Former
-	32, // 39: lantern.log.State.policy:type_name -> lantern.signal.Policy
-	11, // 40: lantern.log.State.guests:type_name -> lantern.log.Guest
-	4,  // 41: lantern.log.State.arrivals:type_name -> lantern.log.Arrivals
-	22, // 42: lantern.log.State.breaks:type_name -> lantern.log.Break
-	23, // 43: lantern.log.State.decided:type_name -> lantern.log.Former
-	35, // 44: lantern.log.State.returning:type_name -> lantern.signal.Guest
-	21, // 45: lantern.log.State.predecessors:type_name -> lantern.log.Predecessor
-	23, // 46: lantern.log.State.sleepers:type_name -> lantern.log.Former
-	20, // 47: lantern.log.State.tenures:type_name -> lantern.log.Tenure
-	23, // 48: lantern.log.State.continued:type_name -> lantern.log.Former
-	1,  // 49: lantern.log.State.saved:type_name -> lantern.log.Saved
-	38, // 50: lantern.log.Predecessor.worker:type_name -> lantern.log.Worker
-	27, // 51: lantern.log.Former.admin_attributes:type_name -> lantern.log.Former.AdminAttributesEntry
-	8,  // 52: lantern.log.Former.override:type_name -> lantern.log.Override
-	39, // 53: lantern.log.Former.silenced:type_name -> lantern.signal.Source
-	28, // 54: lantern.log.Former.rulings:type_name -> lantern.log.Former.RulingsEntry
-	30, // 55: lantern.log.Command.outcome:type_name -> lantern.signal.Event
-	40, // 56: lantern.log.Member.participant:type_name -> lantern.signal.Participant
-	7,  // 57: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
-	41, // 58: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
-	14, // 59: lantern.log.Member.progress:type_name -> lantern.log.Progress
-	8,  // 60: lantern.log.Member.override:type_name -> lantern.log.Override
-	39, // 61: lantern.log.Member.silenced:type_name -> lantern.signal.Source
-	39, // 62: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
-	29, // 63: lantern.log.Member.rulings:type_name -> lantern.log.Member.RulingsEntry
-	10, // 64: lantern.log.Former.RulingsEntry.value:type_name -> lantern.log.Ruling
-	10, // 65: lantern.log.Member.RulingsEntry.value:type_name -> lantern.log.Ruling
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	37, // 0: lantern.log.Entry.event:type_name -> lantern.signal.Event
+	13, // 1: lantern.log.Entry.opened:type_name -> lantern.log.Settings
+	14, // 2: lantern.log.Entry.credentials:type_name -> lantern.log.Credentials
+	38, // 3: lantern.log.Entry.transport:type_name -> lantern.signal.Transport
+	19, // 4: lantern.log.Entry.keys:type_name -> lantern.log.Keys
+	20, // 5: lantern.log.Entry.checkpoint:type_name -> lantern.log.Checkpoint
+	12, // 6: lantern.log.Entry.presence:type_name -> lantern.log.Presence
+	15, // 7: lantern.log.Entry.override:type_name -> lantern.log.Override
+	18, // 8: lantern.log.Entry.guest:type_name -> lantern.log.Guest
+	30, // 9: lantern.log.Entry.recovered:type_name -> lantern.log.Former
+	7,  // 10: lantern.log.Entry.recording:type_name -> lantern.log.Recording
+	1,  // 11: lantern.log.Entry.moving:type_name -> lantern.log.Moving
+	4,  // 12: lantern.log.Entry.tallies:type_name -> lantern.log.Tallies
+	39, // 13: lantern.log.Entry.summaries:type_name -> lantern.signal.Summary
+	30, // 14: lantern.log.Entry.brought:type_name -> lantern.log.Former
+	40, // 15: lantern.log.Entry.sender:type_name -> lantern.signal.Participant
+	10, // 16: lantern.log.Entry.stays:type_name -> lantern.log.Stay
+	9,  // 17: lantern.log.Entry.saving:type_name -> lantern.log.Saving
+	6,  // 18: lantern.log.Entry.scene:type_name -> lantern.log.Scene
+	15, // 19: lantern.log.Moving.override:type_name -> lantern.log.Override
+	40, // 20: lantern.log.Pass.participant:type_name -> lantern.signal.Participant
+	41, // 21: lantern.log.Pass.grants:type_name -> lantern.signal.Grants
+	30, // 22: lantern.log.Pass.decided:type_name -> lantern.log.Former
+	2,  // 23: lantern.log.KeptPass.pass:type_name -> lantern.log.Pass
+	5,  // 24: lantern.log.Tallies.tallies:type_name -> lantern.log.Tally
+	42, // 25: lantern.log.Tally.freezes:type_name -> lantern.signal.Freezes
+	43, // 26: lantern.log.Scene.roster:type_name -> lantern.signal.Roster
+	44, // 27: lantern.log.Recording.shown:type_name -> lantern.admin.Recording
+	45, // 28: lantern.log.Saved.policy:type_name -> lantern.signal.Policy
+	8,  // 29: lantern.log.Saving.saved:type_name -> lantern.log.Saved
+	41, // 30: lantern.log.Stay.grants:type_name -> lantern.signal.Grants
+	41, // 31: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
+	38, // 32: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
+	15, // 33: lantern.log.Credentials.override:type_name -> lantern.log.Override
+	41, // 34: lantern.log.Override.signed:type_name -> lantern.signal.Grants
+	46, // 35: lantern.log.Override.change:type_name -> lantern.signal.GrantsChange
+	41, // 36: lantern.log.Override.decided_for:type_name -> lantern.signal.Grants
+	16, // 37: lantern.log.Override.superseded:type_name -> lantern.log.Superseded
+	46, // 38: lantern.log.Superseded.denials:type_name -> lantern.signal.GrantsChange
+	41, // 39: lantern.log.Superseded.decided_for:type_name -> lantern.signal.Grants
+	47, // 40: lantern.log.Guest.guest:type_name -> lantern.signal.Guest
+	21, // 41: lantern.log.Checkpoint.progress:type_name -> lantern.log.Progress
+	22, // 42: lantern.log.Progress.slots:type_name -> lantern.log.Slot
+	25, // 43: lantern.log.Progress.inbound:type_name -> lantern.log.Inbound
+	24, // 44: lantern.log.Slot.media:type_name -> lantern.log.Block
+	24, // 45: lantern.log.Slot.rtx:type_name -> lantern.log.Block
+	24, // 46: lantern.log.Slot.rtcp:type_name -> lantern.log.Block
+	23, // 47: lantern.log.Slot.mapping:type_name -> lantern.log.Mapping
+	13, // 48: lantern.log.State.settings:type_name -> lantern.log.Settings
+	33, // 49: lantern.log.State.members:type_name -> lantern.log.Member
+	48, // 50: lantern.log.State.tracks:type_name -> lantern.signal.Track
+	32, // 51: lantern.log.State.commands:type_name -> lantern.log.Command
+	49, // 52: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
+	31, // 53: lantern.log.State.removals:type_name -> lantern.log.Removal
+	30, // 54: lantern.log.State.formers:type_name -> lantern.log.Former
+	45, // 55: lantern.log.State.policy:type_name -> lantern.signal.Policy
+	18, // 56: lantern.log.State.guests:type_name -> lantern.log.Guest
+	11, // 57: lantern.log.State.arrivals:type_name -> lantern.log.Arrivals
+	29, // 58: lantern.log.State.breaks:type_name -> lantern.log.Break
+	30, // 59: lantern.log.State.decided:type_name -> lantern.log.Former
+	47, // 60: lantern.log.State.returning:type_name -> lantern.signal.Guest
+	28, // 61: lantern.log.State.predecessors:type_name -> lantern.log.Predecessor
+	30, // 62: lantern.log.State.sleepers:type_name -> lantern.log.Former
+	27, // 63: lantern.log.State.tenures:type_name -> lantern.log.Tenure
+	30, // 64: lantern.log.State.continued:type_name -> lantern.log.Former
+	8,  // 65: lantern.log.State.saved:type_name -> lantern.log.Saved
+	7,  // 66: lantern.log.State.recordings:type_name -> lantern.log.Recording
+	3,  // 67: lantern.log.State.passes:type_name -> lantern.log.KeptPass
+	50, // 68: lantern.log.Predecessor.worker:type_name -> lantern.log.Worker
+	34, // 69: lantern.log.Former.admin_attributes:type_name -> lantern.log.Former.AdminAttributesEntry
+	15, // 70: lantern.log.Former.override:type_name -> lantern.log.Override
+	51, // 71: lantern.log.Former.silenced:type_name -> lantern.signal.Source
+	35, // 72: lantern.log.Former.rulings:type_name -> lantern.log.Former.RulingsEntry
+	37, // 73: lantern.log.Command.outcome:type_name -> lantern.signal.Event
+	40, // 74: lantern.log.Member.participant:type_name -> lantern.signal.Participant
+	14, // 75: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
+	52, // 76: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
+	21, // 77: lantern.log.Member.progress:type_name -> lantern.log.Progress
+	15, // 78: lantern.log.Member.override:type_name -> lantern.log.Override
+	51, // 79: lantern.log.Member.silenced:type_name -> lantern.signal.Source
+	51, // 80: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
+	53, // 81: lantern.log.Member.added_slots:type_name -> lantern.signal.SlotKind
+	5,  // 82: lantern.log.Member.tally:type_name -> lantern.log.Tally
+	36, // 83: lantern.log.Member.rulings:type_name -> lantern.log.Member.RulingsEntry
+	17, // 84: lantern.log.Former.RulingsEntry.value:type_name -> lantern.log.Ruling
+	17, // 85: lantern.log.Member.RulingsEntry.value:type_name -> lantern.log.Ruling
+	86, // [86:86] is the sub-list for method output_type
+	86, // [86:86] is the sub-list for method input_type
+	86, // [86:86] is the sub-list for extension type_name
+	86, // [86:86] is the sub-list for extension extendee
+	0,  // [0:86] is the sub-list for field type_name
 }
 
 func init() { file_logpb_entry_proto_init() }
@@ -3696,14 +4635,18 @@ func file_logpb_entry_proto_init() {
 		(*Entry_FeedLost)(nil),
 		(*Entry_PlacesLapsed)(nil),
 		(*Entry_Recovered)(nil),
+		(*Entry_Recording)(nil),
+		(*Entry_Moving)(nil),
+		(*Entry_Tallies)(nil),
 	}
+	file_logpb_entry_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_logpb_entry_proto_rawDesc), len(file_logpb_entry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

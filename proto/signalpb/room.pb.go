@@ -132,6 +132,107 @@ func (Codec) EnumDescriptor() ([]byte, []int) {
 	return file_signalpb_room_proto_rawDescGZIP(), []int{1}
 }
 
+// Encryption is how a publisher encrypts its frames end to end. No server has the keys.
+type Encryption int32
+
+const (
+	Encryption_ENCRYPTION_NONE Encryption = 0
+	// RFC 9605, for Opus and VP8. docs/encryption.md has the format.
+	Encryption_ENCRYPTION_SFRAME Encryption = 1
+	// That of LiveKit's clients.
+	Encryption_ENCRYPTION_LIVEKIT Encryption = 2
+)
+
+// Enum value maps for Encryption.
+var (
+	Encryption_name = map[int32]string{
+		0: "ENCRYPTION_NONE",
+		1: "ENCRYPTION_SFRAME",
+		2: "ENCRYPTION_LIVEKIT",
+	}
+	Encryption_value = map[string]int32{
+		"ENCRYPTION_NONE":    0,
+		"ENCRYPTION_SFRAME":  1,
+		"ENCRYPTION_LIVEKIT": 2,
+	}
+)
+
+func (x Encryption) Enum() *Encryption {
+	p := new(Encryption)
+	*p = x
+	return p
+}
+
+func (x Encryption) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Encryption) Descriptor() protoreflect.EnumDescriptor {
+	return file_signalpb_room_proto_enumTypes[2].Descriptor()
+}
+
+func (Encryption) Type() protoreflect.EnumType {
+	return &file_signalpb_room_proto_enumTypes[2]
+}
+
+func (x Encryption) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Encryption.Descriptor instead.
+func (Encryption) EnumDescriptor() ([]byte, []int) {
+	return file_signalpb_room_proto_rawDescGZIP(), []int{2}
+}
+
+type SlotKind int32
+
+const (
+	SlotKind_SLOT_KIND_UNSPECIFIED SlotKind = 0
+	SlotKind_SLOT_KIND_VIDEO       SlotKind = 1
+	SlotKind_SLOT_KIND_AUDIO       SlotKind = 2
+)
+
+// Enum value maps for SlotKind.
+var (
+	SlotKind_name = map[int32]string{
+		0: "SLOT_KIND_UNSPECIFIED",
+		1: "SLOT_KIND_VIDEO",
+		2: "SLOT_KIND_AUDIO",
+	}
+	SlotKind_value = map[string]int32{
+		"SLOT_KIND_UNSPECIFIED": 0,
+		"SLOT_KIND_VIDEO":       1,
+		"SLOT_KIND_AUDIO":       2,
+	}
+)
+
+func (x SlotKind) Enum() *SlotKind {
+	p := new(SlotKind)
+	*p = x
+	return p
+}
+
+func (x SlotKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (SlotKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_signalpb_room_proto_enumTypes[3].Descriptor()
+}
+
+func (SlotKind) Type() protoreflect.EnumType {
+	return &file_signalpb_room_proto_enumTypes[3]
+}
+
+func (x SlotKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use SlotKind.Descriptor instead.
+func (SlotKind) EnumDescriptor() ([]byte, []int) {
+	return file_signalpb_room_proto_rawDescGZIP(), []int{3}
+}
+
 type Guest_State int32
 
 const (
@@ -171,11 +272,11 @@ func (x Guest_State) String() string {
 }
 
 func (Guest_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_signalpb_room_proto_enumTypes[2].Descriptor()
+	return file_signalpb_room_proto_enumTypes[4].Descriptor()
 }
 
 func (Guest_State) Type() protoreflect.EnumType {
-	return &file_signalpb_room_proto_enumTypes[2]
+	return &file_signalpb_room_proto_enumTypes[4]
 }
 
 func (x Guest_State) Number() protoreflect.EnumNumber {
@@ -195,6 +296,7 @@ const (
 	Leave_REASON_REMOVED     Leave_Reason = 2
 	Leave_REASON_REPLACED    Leave_Reason = 3
 	Leave_REASON_TIMED_OUT   Leave_Reason = 4
+	Leave_REASON_MOVED       Leave_Reason = 5
 )
 
 // Enum value maps for Leave_Reason.
@@ -205,6 +307,7 @@ var (
 		2: "REASON_REMOVED",
 		3: "REASON_REPLACED",
 		4: "REASON_TIMED_OUT",
+		5: "REASON_MOVED",
 	}
 	Leave_Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED": 0,
@@ -212,6 +315,7 @@ var (
 		"REASON_REMOVED":     2,
 		"REASON_REPLACED":    3,
 		"REASON_TIMED_OUT":   4,
+		"REASON_MOVED":       5,
 	}
 )
 
@@ -226,11 +330,11 @@ func (x Leave_Reason) String() string {
 }
 
 func (Leave_Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_signalpb_room_proto_enumTypes[3].Descriptor()
+	return file_signalpb_room_proto_enumTypes[5].Descriptor()
 }
 
 func (Leave_Reason) Type() protoreflect.EnumType {
-	return &file_signalpb_room_proto_enumTypes[3]
+	return &file_signalpb_room_proto_enumTypes[5]
 }
 
 func (x Leave_Reason) Number() protoreflect.EnumNumber {
@@ -239,7 +343,7 @@ func (x Leave_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Leave_Reason.Descriptor instead.
 func (Leave_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{19, 0}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{26, 0}
 }
 
 type End_Reason int32
@@ -280,11 +384,11 @@ func (x End_Reason) String() string {
 }
 
 func (End_Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_signalpb_room_proto_enumTypes[4].Descriptor()
+	return file_signalpb_room_proto_enumTypes[6].Descriptor()
 }
 
 func (End_Reason) Type() protoreflect.EnumType {
-	return &file_signalpb_room_proto_enumTypes[4]
+	return &file_signalpb_room_proto_enumTypes[6]
 }
 
 func (x End_Reason) Number() protoreflect.EnumNumber {
@@ -293,7 +397,7 @@ func (x End_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use End_Reason.Descriptor instead.
 func (End_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{23, 0}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{30, 0}
 }
 
 type Error_Code int32
@@ -362,11 +466,11 @@ func (x Error_Code) String() string {
 }
 
 func (Error_Code) Descriptor() protoreflect.EnumDescriptor {
-	return file_signalpb_room_proto_enumTypes[5].Descriptor()
+	return file_signalpb_room_proto_enumTypes[7].Descriptor()
 }
 
 func (Error_Code) Type() protoreflect.EnumType {
-	return &file_signalpb_room_proto_enumTypes[5]
+	return &file_signalpb_room_proto_enumTypes[7]
 }
 
 func (x Error_Code) Number() protoreflect.EnumNumber {
@@ -375,7 +479,7 @@ func (x Error_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Code.Descriptor instead.
 func (Error_Code) EnumDescriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{28, 0}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{35, 0}
 }
 
 // Roster is a room's public state at one log position.
@@ -387,8 +491,10 @@ type Roster struct {
 	Tracks       []*Track               `protobuf:"bytes,4,rep,name=tracks,proto3" json:"tracks,omitempty"`
 	// Tells this meeting from every other of the same name: the epoch in which it
 	// began. Ids mean something only within one life. 0 if an older worker began it.
-	Life          uint64  `protobuf:"varint,5,opt,name=life,proto3" json:"life,omitempty"`
-	Policy        *Policy `protobuf:"bytes,6,opt,name=policy,proto3" json:"policy,omitempty"`
+	Life   uint64  `protobuf:"varint,5,opt,name=life,proto3" json:"life,omitempty"`
+	Policy *Policy `protobuf:"bytes,6,opt,name=policy,proto3" json:"policy,omitempty"`
+	// Those that have been started and not stopped, oldest first.
+	Recordings    []*Recording `protobuf:"bytes,160,rep,name=recordings,proto3" json:"recordings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -461,6 +567,13 @@ func (x *Roster) GetLife() uint64 {
 func (x *Roster) GetPolicy() *Policy {
 	if x != nil {
 		return x.Policy
+	}
+	return nil
+}
+
+func (x *Roster) GetRecordings() []*Recording {
+	if x != nil {
+		return x.Recordings
 	}
 	return nil
 }
@@ -560,6 +673,8 @@ type Grants struct {
 	Hidden bool `protobuf:"varint,9,opt,name=hidden,proto3" json:"hidden,omitempty"`
 	// Goes through the waiting room, whatever the room's policy.
 	Wait bool `protobuf:"varint,10,opt,name=wait,proto3" json:"wait,omitempty"`
+	// The rooms to which a moderator may move people.
+	MoveTo []string `protobuf:"bytes,180,rep,name=move_to,json=moveTo,proto3" json:"move_to,omitempty"`
 	// The keys of the token's attributes, for somebody whom a worker of the first version let in, since that logs them nowhere else.
 	SignedKeys    []string `protobuf:"bytes,70,rep,name=signed_keys,json=signedKeys,proto3" json:"signed_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -666,6 +781,13 @@ func (x *Grants) GetWait() bool {
 	return false
 }
 
+func (x *Grants) GetMoveTo() []string {
+	if x != nil {
+		return x.MoveTo
+	}
+	return nil
+}
+
 func (x *Grants) GetSignedKeys() []string {
 	if x != nil {
 		return x.SignedKeys
@@ -675,15 +797,17 @@ func (x *Grants) GetSignedKeys() []string {
 
 // GrantsChange sets some of a participant's grants, and leaves the others.
 type GrantsChange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Participant   uint32                 `protobuf:"varint,1,opt,name=participant,proto3" json:"participant,omitempty"`
-	Publish       *bool                  `protobuf:"varint,2,opt,name=publish,proto3,oneof" json:"publish,omitempty"`
-	Subscribe     *bool                  `protobuf:"varint,3,opt,name=subscribe,proto3,oneof" json:"subscribe,omitempty"`
-	Moderate      *bool                  `protobuf:"varint,4,opt,name=moderate,proto3,oneof" json:"moderate,omitempty"`
-	Message       *bool                  `protobuf:"varint,5,opt,name=message,proto3,oneof" json:"message,omitempty"`
-	Microphone    *bool                  `protobuf:"varint,6,opt,name=microphone,proto3,oneof" json:"microphone,omitempty"`
-	Camera        *bool                  `protobuf:"varint,7,opt,name=camera,proto3,oneof" json:"camera,omitempty"`
-	Screen        *bool                  `protobuf:"varint,8,opt,name=screen,proto3,oneof" json:"screen,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Participant uint32                 `protobuf:"varint,1,opt,name=participant,proto3" json:"participant,omitempty"`
+	Publish     *bool                  `protobuf:"varint,2,opt,name=publish,proto3,oneof" json:"publish,omitempty"`
+	Subscribe   *bool                  `protobuf:"varint,3,opt,name=subscribe,proto3,oneof" json:"subscribe,omitempty"`
+	Moderate    *bool                  `protobuf:"varint,4,opt,name=moderate,proto3,oneof" json:"moderate,omitempty"`
+	Message     *bool                  `protobuf:"varint,5,opt,name=message,proto3,oneof" json:"message,omitempty"`
+	Microphone  *bool                  `protobuf:"varint,6,opt,name=microphone,proto3,oneof" json:"microphone,omitempty"`
+	Camera      *bool                  `protobuf:"varint,7,opt,name=camera,proto3,oneof" json:"camera,omitempty"`
+	Screen      *bool                  `protobuf:"varint,8,opt,name=screen,proto3,oneof" json:"screen,omitempty"`
+	// If this changes, her client joins again by itself, and the answer is a MoveResult. It needs room version 4.
+	Hidden        *bool `protobuf:"varint,180,opt,name=hidden,proto3,oneof" json:"hidden,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -774,6 +898,13 @@ func (x *GrantsChange) GetScreen() bool {
 	return false
 }
 
+func (x *GrantsChange) GetHidden() bool {
+	if x != nil && x.Hidden != nil {
+		return *x.Hidden
+	}
+	return false
+}
+
 // Granted has all of a participant's grants after a change. Without subscribe its
 // slots are cleared. Further events mute or end the tracks that it may no longer send.
 type Granted struct {
@@ -840,9 +971,13 @@ type Policy struct {
 	WaitingRoom *bool `protobuf:"varint,3,opt,name=waiting_room,json=waitingRoom,proto3,oneof" json:"waiting_room,omitempty"`
 	// How many seconds the meeting may stand empty, once somebody has been in it, before
 	// it ends. Unset or 0 means 30. An event has this field only if it has been set.
-	EmptyTimeout  *uint32 `protobuf:"varint,4,opt,name=empty_timeout,json=emptyTimeout,proto3,oneof" json:"empty_timeout,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EmptyTimeout *uint32 `protobuf:"varint,4,opt,name=empty_timeout,json=emptyTimeout,proto3,oneof" json:"empty_timeout,omitempty"`
+	// The same for a meeting that nobody has come to, counted from its start.
+	ArrivalTimeout *uint32 `protobuf:"varint,160,opt,name=arrival_timeout,json=arrivalTimeout,proto3,oneof" json:"arrival_timeout,omitempty"`
+	// Each message to the whole room also goes to the webhook. An event has this field only if it has been set.
+	MessageWebhooks *bool `protobuf:"varint,180,opt,name=message_webhooks,json=messageWebhooks,proto3,oneof" json:"message_webhooks,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Policy) Reset() {
@@ -901,6 +1036,20 @@ func (x *Policy) GetEmptyTimeout() uint32 {
 		return *x.EmptyTimeout
 	}
 	return 0
+}
+
+func (x *Policy) GetArrivalTimeout() uint32 {
+	if x != nil && x.ArrivalTimeout != nil {
+		return *x.ArrivalTimeout
+	}
+	return 0
+}
+
+func (x *Policy) GetMessageWebhooks() bool {
+	if x != nil && x.MessageWebhooks != nil {
+		return *x.MessageWebhooks
+	}
+	return false
 }
 
 // Guest is somebody in the waiting room, who has not joined and sees nothing of the meeting.
@@ -1017,17 +1166,191 @@ func (x *Admit) GetDeny() bool {
 	return false
 }
 
+// Recording is what participants are told of a recording, or of a stream that leaves the room.
+type Recording struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// starting, active or interrupted. An event with any other state takes the recording out of the roster.
+	// A recorder is sent media only while its recording is in the roster.
+	State string `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	// mp4, hls, rtmp or tracks.
+	Format        string `protobuf:"bytes,3,opt,name=format,proto3" json:"format,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recording) Reset() {
+	*x = Recording{}
+	mi := &file_signalpb_room_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recording) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recording) ProtoMessage() {}
+
+func (x *Recording) ProtoReflect() protoreflect.Message {
+	mi := &file_signalpb_room_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recording.ProtoReflect.Descriptor instead.
+func (*Recording) Descriptor() ([]byte, []int) {
+	return file_signalpb_room_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Recording) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Recording) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *Recording) GetFormat() string {
+	if x != nil {
+		return x.Format
+	}
+	return ""
+}
+
+// StartRecording needs the moderate grant, and room version 4.
+type StartRecording struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in Recording. Only the admin API can ask for rtmp.
+	Format string `protobuf:"bytes,1,opt,name=format,proto3" json:"format,omitempty"`
+	// Of the picture, for all formats but tracks: 360, 540, 720 or 1080. The default is 720.
+	Height uint32 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	// For rtmp: the stream's URL, which only gateways can open.
+	SealedUrl     []byte `protobuf:"bytes,3,opt,name=sealed_url,json=sealedUrl,proto3" json:"sealed_url,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartRecording) Reset() {
+	*x = StartRecording{}
+	mi := &file_signalpb_room_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartRecording) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartRecording) ProtoMessage() {}
+
+func (x *StartRecording) ProtoReflect() protoreflect.Message {
+	mi := &file_signalpb_room_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartRecording.ProtoReflect.Descriptor instead.
+func (*StartRecording) Descriptor() ([]byte, []int) {
+	return file_signalpb_room_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *StartRecording) GetFormat() string {
+	if x != nil {
+		return x.Format
+	}
+	return ""
+}
+
+func (x *StartRecording) GetHeight() uint32 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *StartRecording) GetSealedUrl() []byte {
+	if x != nil {
+		return x.SealedUrl
+	}
+	return nil
+}
+
+type StopRecording struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StopRecording) Reset() {
+	*x = StopRecording{}
+	mi := &file_signalpb_room_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StopRecording) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StopRecording) ProtoMessage() {}
+
+func (x *StopRecording) ProtoReflect() protoreflect.Message {
+	mi := &file_signalpb_room_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StopRecording.ProtoReflect.Descriptor instead.
+func (*StopRecording) Descriptor() ([]byte, []int) {
+	return file_signalpb_room_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *StopRecording) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
 // Connections is what a room's owner has measured of its participants.
 type Connections struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Connections   []*Connection          `protobuf:"bytes,1,rep,name=connections,proto3" json:"connections,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Connections []*Connection          `protobuf:"bytes,1,rep,name=connections,proto3" json:"connections,omitempty"`
+	// Only for a question about one participant.
+	Summary       *Summary `protobuf:"bytes,2,opt,name=summary,proto3" json:"summary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Connections) Reset() {
 	*x = Connections{}
-	mi := &file_signalpb_room_proto_msgTypes[8]
+	mi := &file_signalpb_room_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1362,7 @@ func (x *Connections) String() string {
 func (*Connections) ProtoMessage() {}
 
 func (x *Connections) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[8]
+	mi := &file_signalpb_room_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,12 +1375,19 @@ func (x *Connections) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Connections.ProtoReflect.Descriptor instead.
 func (*Connections) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{8}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Connections) GetConnections() []*Connection {
 	if x != nil {
 		return x.Connections
+	}
+	return nil
+}
+
+func (x *Connections) GetSummary() *Summary {
+	if x != nil {
+		return x.Summary
 	}
 	return nil
 }
@@ -1092,7 +1422,7 @@ type Connection struct {
 
 func (x *Connection) Reset() {
 	*x = Connection{}
-	mi := &file_signalpb_room_proto_msgTypes[9]
+	mi := &file_signalpb_room_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1434,7 @@ func (x *Connection) String() string {
 func (*Connection) ProtoMessage() {}
 
 func (x *Connection) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[9]
+	mi := &file_signalpb_room_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1447,7 @@ func (x *Connection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Connection.ProtoReflect.Descriptor instead.
 func (*Connection) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{9}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Connection) GetParticipant() uint32 {
@@ -1214,15 +1544,18 @@ type Track struct {
 	// The MID that the publisher puts on this track's packets.
 	Mid string `protobuf:"bytes,5,opt,name=mid,proto3" json:"mid,omitempty"`
 	// One to three, smallest first. Audio has one.
-	Layers        []*Layer `protobuf:"bytes,6,rep,name=layers,proto3" json:"layers,omitempty"`
-	Muted         bool     `protobuf:"varint,7,opt,name=muted,proto3" json:"muted,omitempty"`
+	Layers []*Layer `protobuf:"bytes,6,rep,name=layers,proto3" json:"layers,omitempty"`
+	Muted  bool     `protobuf:"varint,7,opt,name=muted,proto3" json:"muted,omitempty"`
+	// The publisher's own notes, such as a name. They cannot be changed.
+	Attributes    map[string]string `protobuf:"bytes,8,rep,name=attributes,proto3" json:"attributes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Encryption    Encryption        `protobuf:"varint,9,opt,name=encryption,proto3,enum=lantern.signal.Encryption" json:"encryption,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Track) Reset() {
 	*x = Track{}
-	mi := &file_signalpb_room_proto_msgTypes[10]
+	mi := &file_signalpb_room_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1567,7 @@ func (x *Track) String() string {
 func (*Track) ProtoMessage() {}
 
 func (x *Track) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[10]
+	mi := &file_signalpb_room_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1580,7 @@ func (x *Track) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Track.ProtoReflect.Descriptor instead.
 func (*Track) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{10}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Track) GetId() uint32 {
@@ -1299,6 +1632,20 @@ func (x *Track) GetMuted() bool {
 	return false
 }
 
+func (x *Track) GetAttributes() map[string]string {
+	if x != nil {
+		return x.Attributes
+	}
+	return nil
+}
+
+func (x *Track) GetEncryption() Encryption {
+	if x != nil {
+		return x.Encryption
+	}
+	return Encryption_ENCRYPTION_NONE
+}
+
 type Layer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty if the track has one layer.
@@ -1316,7 +1663,7 @@ type Layer struct {
 
 func (x *Layer) Reset() {
 	*x = Layer{}
-	mi := &file_signalpb_room_proto_msgTypes[11]
+	mi := &file_signalpb_room_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1675,7 @@ func (x *Layer) String() string {
 func (*Layer) ProtoMessage() {}
 
 func (x *Layer) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[11]
+	mi := &file_signalpb_room_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1688,7 @@ func (x *Layer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layer.ProtoReflect.Descriptor instead.
 func (*Layer) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{11}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Layer) GetRid() string {
@@ -1416,9 +1763,16 @@ type Transport struct {
 	// The client cannot read a video frame's CSRCs, so the worker repeats them in a
 	// trailer at the end of each frame. docs/protocol.md has the format.
 	FrameTrailers bool `protobuf:"varint,17,opt,name=frame_trailers,json=frameTrailers,proto3" json:"frame_trailers,omitempty"`
+	// The client sees CSRCs only in no order, so the worker adds a third that tells the track from the
+	// epoch: the track id with every bit inverted. It does not go with resumes_media.
+	TrackTags bool `protobuf:"varint,18,opt,name=track_tags,json=trackTags,proto3" json:"track_tags,omitempty"`
+	// Beside tracks in the clear, the client is sent those with this encryption, and no others.
+	Encryption Encryption `protobuf:"varint,19,opt,name=encryption,proto3,enum=lantern.signal.Encryption" json:"encryption,omitempty"`
 	// After a crash the client sends again what the failed worker was sent, and takes such media of others.
 	// Its audio has no transport-wide sequence number. docs/protocol.md has the rules, under "Resumed media".
 	ResumesMedia bool `protobuf:"varint,50,opt,name=resumes_media,json=resumesMedia,proto3" json:"resumes_media,omitempty"`
+	// The client sends Report.freezes, so if none comes, it has had none.
+	ReportsFreezes bool `protobuf:"varint,410,opt,name=reports_freezes,json=reportsFreezes,proto3" json:"reports_freezes,omitempty"`
 	// The client can be told nothing after its first Route. Its SSRCs never change,
 	// and where it would need a new transport, its stay ends.
 	Unsignalled bool `protobuf:"varint,30,opt,name=unsignalled,proto3" json:"unsignalled,omitempty"`
@@ -1430,14 +1784,21 @@ type Transport struct {
 	// If set, the worker chooses the subscriptions of the first video slot and the first audio slot.
 	View *View `protobuf:"bytes,33,opt,name=view,proto3" json:"view,omitempty"`
 	// The client comes through Route.relay_addresses, if the cluster has any.
-	Relayed       bool `protobuf:"varint,40,opt,name=relayed,proto3" json:"relayed,omitempty"`
+	Relayed bool `protobuf:"varint,40,opt,name=relayed,proto3" json:"relayed,omitempty"`
+	// The client's DTLS ends in the gateway that joins for it, and so outlasts workers. The owner passes DTLS
+	// both ways, takes the SRTP keys from that gateway, and ends the stay without it. It needs room version 4.
+	GatewayDtls bool `protobuf:"varint,170,opt,name=gateway_dtls,json=gatewayDtls,proto3" json:"gateway_dtls,omitempty"`
+	// With gateway_dtls: this hidden stay is another participant's second connection. It receives only while she may, and ends with hers.
+	ReceivesFor uint32 `protobuf:"varint,171,opt,name=receives_for,json=receivesFor,proto3" json:"receives_for,omitempty"`
+	// The client joins with ServerMessage.pass when it is moved. Nobody else is moved.
+	FollowsMoves  bool `protobuf:"varint,180,opt,name=follows_moves,json=followsMoves,proto3" json:"follows_moves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Transport) Reset() {
 	*x = Transport{}
-	mi := &file_signalpb_room_proto_msgTypes[12]
+	mi := &file_signalpb_room_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1810,7 @@ func (x *Transport) String() string {
 func (*Transport) ProtoMessage() {}
 
 func (x *Transport) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[12]
+	mi := &file_signalpb_room_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1823,7 @@ func (x *Transport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transport.ProtoReflect.Descriptor instead.
 func (*Transport) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{12}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Transport) GetFingerprint() []byte {
@@ -1577,9 +1938,30 @@ func (x *Transport) GetFrameTrailers() bool {
 	return false
 }
 
+func (x *Transport) GetTrackTags() bool {
+	if x != nil {
+		return x.TrackTags
+	}
+	return false
+}
+
+func (x *Transport) GetEncryption() Encryption {
+	if x != nil {
+		return x.Encryption
+	}
+	return Encryption_ENCRYPTION_NONE
+}
+
 func (x *Transport) GetResumesMedia() bool {
 	if x != nil {
 		return x.ResumesMedia
+	}
+	return false
+}
+
+func (x *Transport) GetReportsFreezes() bool {
+	if x != nil {
+		return x.ReportsFreezes
 	}
 	return false
 }
@@ -1619,6 +2001,27 @@ func (x *Transport) GetRelayed() bool {
 	return false
 }
 
+func (x *Transport) GetGatewayDtls() bool {
+	if x != nil {
+		return x.GatewayDtls
+	}
+	return false
+}
+
+func (x *Transport) GetReceivesFor() uint32 {
+	if x != nil {
+		return x.ReceivesFor
+	}
+	return 0
+}
+
+func (x *Transport) GetFollowsMoves() bool {
+	if x != nil {
+		return x.FollowsMoves
+	}
+	return false
+}
+
 // View is what a client that makes no subscriptions of its own is shown.
 type View struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1631,7 +2034,7 @@ type View struct {
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_signalpb_room_proto_msgTypes[13]
+	mi := &file_signalpb_room_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1643,7 +2046,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[13]
+	mi := &file_signalpb_room_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1656,7 +2059,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{13}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *View) GetIdentity() string {
@@ -1684,6 +2087,11 @@ type Change struct {
 	//	*Change_Grants
 	//	*Change_Policy
 	//	*Change_Admit
+	//	*Change_StartRecording
+	//	*Change_StopRecording
+	//	*Change_Extend
+	//	*Change_GrowSlots
+	//	*Change_Move
 	Kind          isChange_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1691,7 +2099,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_signalpb_room_proto_msgTypes[14]
+	mi := &file_signalpb_room_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1703,7 +2111,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[14]
+	mi := &file_signalpb_room_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1716,7 +2124,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{14}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Change) GetKind() isChange_Kind {
@@ -1852,6 +2260,51 @@ func (x *Change) GetAdmit() *Admit {
 	return nil
 }
 
+func (x *Change) GetStartRecording() *StartRecording {
+	if x != nil {
+		if x, ok := x.Kind.(*Change_StartRecording); ok {
+			return x.StartRecording
+		}
+	}
+	return nil
+}
+
+func (x *Change) GetStopRecording() *StopRecording {
+	if x != nil {
+		if x, ok := x.Kind.(*Change_StopRecording); ok {
+			return x.StopRecording
+		}
+	}
+	return nil
+}
+
+func (x *Change) GetExtend() *Transport {
+	if x != nil {
+		if x, ok := x.Kind.(*Change_Extend); ok {
+			return x.Extend
+		}
+	}
+	return nil
+}
+
+func (x *Change) GetGrowSlots() *GrowSlots {
+	if x != nil {
+		if x, ok := x.Kind.(*Change_GrowSlots); ok {
+			return x.GrowSlots
+		}
+	}
+	return nil
+}
+
+func (x *Change) GetMove() *Move {
+	if x != nil {
+		if x, ok := x.Kind.(*Change_Move); ok {
+			return x.Move
+		}
+	}
+	return nil
+}
+
 type isChange_Kind interface {
 	isChange_Kind()
 }
@@ -1914,6 +2367,27 @@ type Change_Admit struct {
 	Admit *Admit `protobuf:"bytes,14,opt,name=admit,proto3,oneof"`
 }
 
+type Change_StartRecording struct {
+	StartRecording *StartRecording `protobuf:"bytes,160,opt,name=start_recording,json=startRecording,proto3,oneof"`
+}
+
+type Change_StopRecording struct {
+	StopRecording *StopRecording `protobuf:"bytes,161,opt,name=stop_recording,json=stopRecording,proto3,oneof"`
+}
+
+type Change_Extend struct {
+	// Gives a transport with gateway_dtls those of these payload types and extension ids that it lacks.
+	Extend *Transport `protobuf:"bytes,170,opt,name=extend,proto3,oneof"`
+}
+
+type Change_GrowSlots struct {
+	GrowSlots *GrowSlots `protobuf:"bytes,410,opt,name=grow_slots,json=growSlots,proto3,oneof"`
+}
+
+type Change_Move struct {
+	Move *Move `protobuf:"bytes,180,opt,name=move,proto3,oneof"`
+}
+
 func (*Change_Publish) isChange_Kind() {}
 
 func (*Change_Unpublish) isChange_Kind() {}
@@ -1942,6 +2416,16 @@ func (*Change_Policy) isChange_Kind() {}
 
 func (*Change_Admit) isChange_Kind() {}
 
+func (*Change_StartRecording) isChange_Kind() {}
+
+func (*Change_StopRecording) isChange_Kind() {}
+
+func (*Change_Extend) isChange_Kind() {}
+
+func (*Change_GrowSlots) isChange_Kind() {}
+
+func (*Change_Move) isChange_Kind() {}
+
 // Event is one entry of the room's log, less its secrets.
 type Event struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1964,12 +2448,15 @@ type Event struct {
 	//	*Event_Moved
 	//	*Event_Granted
 	//	*Event_Policy
+	//	*Event_Recording
 	//	*Event_Subscribed
 	//	*Event_Reconnected
 	//	*Event_Rejected
 	//	*Event_Readmitted
 	//	*Event_Barred
 	//	*Event_Guest
+	//	*Event_SlotsGrown
+	//	*Event_MoveResult
 	Kind          isEvent_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1977,7 +2464,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_signalpb_room_proto_msgTypes[15]
+	mi := &file_signalpb_room_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1989,7 +2476,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[15]
+	mi := &file_signalpb_room_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2002,7 +2489,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{15}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Event) GetPosition() uint64 {
@@ -2141,6 +2628,15 @@ func (x *Event) GetPolicy() *Policy {
 	return nil
 }
 
+func (x *Event) GetRecording() *Recording {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_Recording); ok {
+			return x.Recording
+		}
+	}
+	return nil
+}
+
 func (x *Event) GetSubscribed() *Subscription {
 	if x != nil {
 		if x, ok := x.Kind.(*Event_Subscribed); ok {
@@ -2190,6 +2686,24 @@ func (x *Event) GetGuest() *Guest {
 	if x != nil {
 		if x, ok := x.Kind.(*Event_Guest); ok {
 			return x.Guest
+		}
+	}
+	return nil
+}
+
+func (x *Event) GetSlotsGrown() *AddedSlots {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_SlotsGrown); ok {
+			return x.SlotsGrown
+		}
+	}
+	return nil
+}
+
+func (x *Event) GetMoveResult() *MoveResult {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_MoveResult); ok {
+			return x.MoveResult
 		}
 	}
 	return nil
@@ -2249,6 +2763,10 @@ type Event_Policy struct {
 	Policy *Policy `protobuf:"bytes,20,opt,name=policy,proto3,oneof"`
 }
 
+type Event_Recording struct {
+	Recording *Recording `protobuf:"bytes,160,opt,name=recording,proto3,oneof"`
+}
+
 type Event_Subscribed struct {
 	// The rest go only to their actor, and to holders of the full feed.
 	Subscribed *Subscription `protobuf:"bytes,14,opt,name=subscribed,proto3,oneof"`
@@ -2275,6 +2793,14 @@ type Event_Guest struct {
 	Guest *Guest `protobuf:"bytes,21,opt,name=guest,proto3,oneof"`
 }
 
+type Event_SlotsGrown struct {
+	SlotsGrown *AddedSlots `protobuf:"bytes,410,opt,name=slots_grown,json=slotsGrown,proto3,oneof"`
+}
+
+type Event_MoveResult struct {
+	MoveResult *MoveResult `protobuf:"bytes,180,opt,name=move_result,json=moveResult,proto3,oneof"`
+}
+
 func (*Event_Joined) isEvent_Kind() {}
 
 func (*Event_Left) isEvent_Kind() {}
@@ -2299,6 +2825,8 @@ func (*Event_Granted) isEvent_Kind() {}
 
 func (*Event_Policy) isEvent_Kind() {}
 
+func (*Event_Recording) isEvent_Kind() {}
+
 func (*Event_Subscribed) isEvent_Kind() {}
 
 func (*Event_Reconnected) isEvent_Kind() {}
@@ -2311,6 +2839,144 @@ func (*Event_Barred) isEvent_Kind() {}
 
 func (*Event_Guest) isEvent_Kind() {}
 
+func (*Event_SlotsGrown) isEvent_Kind() {}
+
+func (*Event_MoveResult) isEvent_Kind() {}
+
+// Move sends people to another room. It needs room version 4, and of a participant the moderate grant.
+type Move struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	To         string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
+	Identities []string               `protobuf:"bytes,2,rep,name=identities,proto3" json:"identities,omitempty"`
+	// In place of identities: all who are not hidden.
+	Everybody     bool `protobuf:"varint,3,opt,name=everybody,proto3" json:"everybody,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Move) Reset() {
+	*x = Move{}
+	mi := &file_signalpb_room_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Move) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Move) ProtoMessage() {}
+
+func (x *Move) ProtoReflect() protoreflect.Message {
+	mi := &file_signalpb_room_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Move.ProtoReflect.Descriptor instead.
+func (*Move) Descriptor() ([]byte, []int) {
+	return file_signalpb_room_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Move) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *Move) GetIdentities() []string {
+	if x != nil {
+		return x.Identities
+	}
+	return nil
+}
+
+func (x *Move) GetEverybody() bool {
+	if x != nil {
+		return x.Everybody
+	}
+	return false
+}
+
+// MoveResult counts the people of a Move. The departures of those who were moved follow it.
+type MoveResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty if somebody was shown or hidden, and so joins the same meeting again.
+	To    string `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
+	Moved uint32 `protobuf:"varint,2,opt,name=moved,proto3" json:"moved,omitempty"`
+	// Their clients cannot follow a move, so they are still in the room.
+	Stayed uint32 `protobuf:"varint,3,opt,name=stayed,proto3" json:"stayed,omitempty"`
+	// These identities were not in the room.
+	Absent        uint32 `protobuf:"varint,4,opt,name=absent,proto3" json:"absent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MoveResult) Reset() {
+	*x = MoveResult{}
+	mi := &file_signalpb_room_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MoveResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MoveResult) ProtoMessage() {}
+
+func (x *MoveResult) ProtoReflect() protoreflect.Message {
+	mi := &file_signalpb_room_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MoveResult.ProtoReflect.Descriptor instead.
+func (*MoveResult) Descriptor() ([]byte, []int) {
+	return file_signalpb_room_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *MoveResult) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *MoveResult) GetMoved() uint32 {
+	if x != nil {
+		return x.Moved
+	}
+	return 0
+}
+
+func (x *MoveResult) GetStayed() uint32 {
+	if x != nil {
+		return x.Stayed
+	}
+	return 0
+}
+
+func (x *MoveResult) GetAbsent() uint32 {
+	if x != nil {
+		return x.Absent
+	}
+	return 0
+}
+
 type Unpublish struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Track         uint32                 `protobuf:"varint,1,opt,name=track,proto3" json:"track,omitempty"`
@@ -2320,7 +2986,7 @@ type Unpublish struct {
 
 func (x *Unpublish) Reset() {
 	*x = Unpublish{}
-	mi := &file_signalpb_room_proto_msgTypes[16]
+	mi := &file_signalpb_room_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2332,7 +2998,7 @@ func (x *Unpublish) String() string {
 func (*Unpublish) ProtoMessage() {}
 
 func (x *Unpublish) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[16]
+	mi := &file_signalpb_room_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2345,7 +3011,7 @@ func (x *Unpublish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unpublish.ProtoReflect.Descriptor instead.
 func (*Unpublish) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{16}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Unpublish) GetTrack() uint32 {
@@ -2365,7 +3031,7 @@ type Mute struct {
 
 func (x *Mute) Reset() {
 	*x = Mute{}
-	mi := &file_signalpb_room_proto_msgTypes[17]
+	mi := &file_signalpb_room_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2377,7 +3043,7 @@ func (x *Mute) String() string {
 func (*Mute) ProtoMessage() {}
 
 func (x *Mute) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[17]
+	mi := &file_signalpb_room_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2390,7 +3056,7 @@ func (x *Mute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mute.ProtoReflect.Descriptor instead.
 func (*Mute) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{17}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Mute) GetTrack() uint32 {
@@ -2411,7 +3077,7 @@ func (x *Mute) GetMuted() bool {
 // track that is then heard there, and only there, however quiet it is.
 type Subscription struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Counts the transport's video slots from 0, and then its audio slots.
+	// Counts the transport's video slots from 0, then its audio slots, and then any added slots.
 	Slot uint32 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
 	// 0 clears the slot.
 	Track uint32 `protobuf:"varint,2,opt,name=track,proto3" json:"track,omitempty"`
@@ -2423,7 +3089,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_signalpb_room_proto_msgTypes[18]
+	mi := &file_signalpb_room_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2435,7 +3101,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[18]
+	mi := &file_signalpb_room_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2448,7 +3114,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{18}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Subscription) GetSlot() uint32 {
@@ -2472,21 +3138,123 @@ func (x *Subscription) GetLayer() uint32 {
 	return 0
 }
 
+// GrowSlots adds slots, video first, until the participant has at least so many of each kind.
+// Its media goes on meanwhile, under the same keys. It needs room version 4.
+type GrowSlots struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	VideoSlots    uint32                 `protobuf:"varint,1,opt,name=video_slots,json=videoSlots,proto3" json:"video_slots,omitempty"`
+	AudioSlots    uint32                 `protobuf:"varint,2,opt,name=audio_slots,json=audioSlots,proto3" json:"audio_slots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GrowSlots) Reset() {
+	*x = GrowSlots{}
+	mi := &file_signalpb_room_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GrowSlots) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GrowSlots) ProtoMessage() {}
+
+func (x *GrowSlots) ProtoReflect() protoreflect.Message {
+	mi := &file_signalpb_room_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GrowSlots.ProtoReflect.Descriptor instead.
+func (*GrowSlots) Descriptor() ([]byte, []int) {
+	return file_signalpb_room_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *GrowSlots) GetVideoSlots() uint32 {
+	if x != nil {
+		return x.VideoSlots
+	}
+	return 0
+}
+
+func (x *GrowSlots) GetAudioSlots() uint32 {
+	if x != nil {
+		return x.AudioSlots
+	}
+	return 0
+}
+
+// AddedSlots lists all the slots that a participant has beyond those of its transport, in
+// the order of their numbers. They last for the stay, through any reconnect.
+type AddedSlots struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kinds         []SlotKind             `protobuf:"varint,1,rep,packed,name=kinds,proto3,enum=lantern.signal.SlotKind" json:"kinds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddedSlots) Reset() {
+	*x = AddedSlots{}
+	mi := &file_signalpb_room_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddedSlots) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddedSlots) ProtoMessage() {}
+
+func (x *AddedSlots) ProtoReflect() protoreflect.Message {
+	mi := &file_signalpb_room_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddedSlots.ProtoReflect.Descriptor instead.
+func (*AddedSlots) Descriptor() ([]byte, []int) {
+	return file_signalpb_room_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *AddedSlots) GetKinds() []SlotKind {
+	if x != nil {
+		return x.Kinds
+	}
+	return nil
+}
+
 type Leave struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In a request, 0 means oneself.
 	Participant uint32 `protobuf:"varint,1,opt,name=participant,proto3" json:"participant,omitempty"`
 	// The worker sets the rest.
-	Reason        Leave_Reason `protobuf:"varint,2,opt,name=reason,proto3,enum=lantern.signal.Leave_Reason" json:"reason,omitempty"`
-	Identity      string       `protobuf:"bytes,3,opt,name=identity,proto3" json:"identity,omitempty"`
-	Hidden        bool         `protobuf:"varint,4,opt,name=hidden,proto3" json:"hidden,omitempty"`
+	Reason   Leave_Reason `protobuf:"varint,2,opt,name=reason,proto3,enum=lantern.signal.Leave_Reason" json:"reason,omitempty"`
+	Identity string       `protobuf:"bytes,3,opt,name=identity,proto3" json:"identity,omitempty"`
+	Hidden   bool         `protobuf:"varint,4,opt,name=hidden,proto3" json:"hidden,omitempty"`
+	// With REASON_MOVED: as in MoveResult.
+	To            string `protobuf:"bytes,180,opt,name=to,proto3" json:"to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_signalpb_room_proto_msgTypes[19]
+	mi := &file_signalpb_room_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2498,7 +3266,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[19]
+	mi := &file_signalpb_room_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2511,7 +3279,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{19}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Leave) GetParticipant() uint32 {
@@ -2542,6 +3310,13 @@ func (x *Leave) GetHidden() bool {
 	return false
 }
 
+func (x *Leave) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
 // Attributes are merged into the participant's. An empty value deletes its key.
 type Attributes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2554,7 +3329,7 @@ type Attributes struct {
 
 func (x *Attributes) Reset() {
 	*x = Attributes{}
-	mi := &file_signalpb_room_proto_msgTypes[20]
+	mi := &file_signalpb_room_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2566,7 +3341,7 @@ func (x *Attributes) String() string {
 func (*Attributes) ProtoMessage() {}
 
 func (x *Attributes) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[20]
+	mi := &file_signalpb_room_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2579,7 +3354,7 @@ func (x *Attributes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attributes.ProtoReflect.Descriptor instead.
 func (*Attributes) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{20}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Attributes) GetParticipant() uint32 {
@@ -2605,7 +3380,7 @@ type Metadata struct {
 
 func (x *Metadata) Reset() {
 	*x = Metadata{}
-	mi := &file_signalpb_room_proto_msgTypes[21]
+	mi := &file_signalpb_room_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2617,7 +3392,7 @@ func (x *Metadata) String() string {
 func (*Metadata) ProtoMessage() {}
 
 func (x *Metadata) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[21]
+	mi := &file_signalpb_room_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2630,7 +3405,7 @@ func (x *Metadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Metadata.ProtoReflect.Descriptor instead.
 func (*Metadata) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{21}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Metadata) GetValue() string {
@@ -2653,7 +3428,7 @@ type AppMessage struct {
 
 func (x *AppMessage) Reset() {
 	*x = AppMessage{}
-	mi := &file_signalpb_room_proto_msgTypes[22]
+	mi := &file_signalpb_room_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2665,7 +3440,7 @@ func (x *AppMessage) String() string {
 func (*AppMessage) ProtoMessage() {}
 
 func (x *AppMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[22]
+	mi := &file_signalpb_room_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2678,7 +3453,7 @@ func (x *AppMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppMessage.ProtoReflect.Descriptor instead.
 func (*AppMessage) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{22}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AppMessage) GetTopic() string {
@@ -2712,7 +3487,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_signalpb_room_proto_msgTypes[23]
+	mi := &file_signalpb_room_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2724,7 +3499,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[23]
+	mi := &file_signalpb_room_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2737,7 +3512,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{23}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *End) GetReason() End_Reason {
@@ -2757,7 +3532,7 @@ type Barred struct {
 
 func (x *Barred) Reset() {
 	*x = Barred{}
-	mi := &file_signalpb_room_proto_msgTypes[24]
+	mi := &file_signalpb_room_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2769,7 +3544,7 @@ func (x *Barred) String() string {
 func (*Barred) ProtoMessage() {}
 
 func (x *Barred) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[24]
+	mi := &file_signalpb_room_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2782,7 +3557,7 @@ func (x *Barred) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Barred.ProtoReflect.Descriptor instead.
 func (*Barred) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{24}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Barred) GetIdentity() string {
@@ -2802,7 +3577,7 @@ type Readmit struct {
 
 func (x *Readmit) Reset() {
 	*x = Readmit{}
-	mi := &file_signalpb_room_proto_msgTypes[25]
+	mi := &file_signalpb_room_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2814,7 +3589,7 @@ func (x *Readmit) String() string {
 func (*Readmit) ProtoMessage() {}
 
 func (x *Readmit) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[25]
+	mi := &file_signalpb_room_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2827,7 +3602,7 @@ func (x *Readmit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readmit.ProtoReflect.Descriptor instead.
 func (*Readmit) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{25}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Readmit) GetIdentity() string {
@@ -2838,14 +3613,16 @@ func (x *Readmit) GetIdentity() string {
 }
 
 type Reconnected struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The transport was only extended, and keeps its keys.
+	Extended      bool `protobuf:"varint,1,opt,name=extended,proto3" json:"extended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reconnected) Reset() {
 	*x = Reconnected{}
-	mi := &file_signalpb_room_proto_msgTypes[26]
+	mi := &file_signalpb_room_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2857,7 +3634,7 @@ func (x *Reconnected) String() string {
 func (*Reconnected) ProtoMessage() {}
 
 func (x *Reconnected) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[26]
+	mi := &file_signalpb_room_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2870,7 +3647,14 @@ func (x *Reconnected) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reconnected.ProtoReflect.Descriptor instead.
 func (*Reconnected) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{26}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *Reconnected) GetExtended() bool {
+	if x != nil {
+		return x.Extended
+	}
+	return false
 }
 
 // Moved records that the room got a new owner.
@@ -2887,7 +3671,7 @@ type Moved struct {
 
 func (x *Moved) Reset() {
 	*x = Moved{}
-	mi := &file_signalpb_room_proto_msgTypes[27]
+	mi := &file_signalpb_room_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2899,7 +3683,7 @@ func (x *Moved) String() string {
 func (*Moved) ProtoMessage() {}
 
 func (x *Moved) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[27]
+	mi := &file_signalpb_room_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2912,7 +3696,7 @@ func (x *Moved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moved.ProtoReflect.Descriptor instead.
 func (*Moved) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{27}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Moved) GetEpoch() uint64 {
@@ -2949,7 +3733,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_signalpb_room_proto_msgTypes[28]
+	mi := &file_signalpb_room_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2961,7 +3745,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_room_proto_msgTypes[28]
+	mi := &file_signalpb_room_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2974,7 +3758,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_signalpb_room_proto_rawDescGZIP(), []int{28}
+	return file_signalpb_room_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Error) GetCode() Error_Code {
@@ -3009,14 +3793,17 @@ var File_signalpb_room_proto protoreflect.FileDescriptor
 
 const file_signalpb_room_proto_rawDesc = "" +
 	"\n" +
-	"\x13signalpb/room.proto\x12\x0elantern.signal\"\xf4\x01\n" +
+	"\x13signalpb/room.proto\x12\x0elantern.signal\x1a\x16signalpb/summary.proto\"\xb0\x02\n" +
 	"\x06Roster\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1a\n" +
 	"\bmetadata\x18\x02 \x01(\tR\bmetadata\x12?\n" +
 	"\fparticipants\x18\x03 \x03(\v2\x1b.lantern.signal.ParticipantR\fparticipants\x12-\n" +
 	"\x06tracks\x18\x04 \x03(\v2\x15.lantern.signal.TrackR\x06tracks\x12\x12\n" +
 	"\x04life\x18\x05 \x01(\x04R\x04life\x12.\n" +
-	"\x06policy\x18\x06 \x01(\v2\x16.lantern.signal.PolicyR\x06policy\"\x89\x02\n" +
+	"\x06policy\x18\x06 \x01(\v2\x16.lantern.signal.PolicyR\x06policy\x12:\n" +
+	"\n" +
+	"recordings\x18\xa0\x01 \x03(\v2\x19.lantern.signal.RecordingR\n" +
+	"recordings\"\x89\x02\n" +
 	"\vParticipant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1a\n" +
 	"\bidentity\x18\x02 \x01(\tR\bidentity\x12\x12\n" +
@@ -3027,7 +3814,7 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\x06grants\x18\x05 \x01(\v2\x16.lantern.signal.GrantsR\x06grants\x1a=\n" +
 	"\x0fAttributesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf5\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8f\x03\n" +
 	"\x06Grants\x12\x18\n" +
 	"\apublish\x18\x01 \x01(\bR\apublish\x12\x1c\n" +
 	"\tsubscribe\x18\x02 \x01(\bR\tsubscribe\x12\x1a\n" +
@@ -3041,14 +3828,15 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\x06screen\x18\b \x01(\bH\x03R\x06screen\x88\x01\x01\x12\x16\n" +
 	"\x06hidden\x18\t \x01(\bR\x06hidden\x12\x12\n" +
 	"\x04wait\x18\n" +
-	" \x01(\bR\x04wait\x12\x1f\n" +
+	" \x01(\bR\x04wait\x12\x18\n" +
+	"\amove_to\x18\xb4\x01 \x03(\tR\x06moveTo\x12\x1f\n" +
 	"\vsigned_keys\x18F \x03(\tR\n" +
 	"signedKeysB\n" +
 	"\n" +
 	"\b_messageB\r\n" +
 	"\v_microphoneB\t\n" +
 	"\a_cameraB\t\n" +
-	"\a_screen\"\xe9\x02\n" +
+	"\a_screen\"\x92\x03\n" +
 	"\fGrantsChange\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12\x1d\n" +
 	"\apublish\x18\x02 \x01(\bH\x00R\apublish\x88\x01\x01\x12!\n" +
@@ -3059,7 +3847,8 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"microphone\x18\x06 \x01(\bH\x04R\n" +
 	"microphone\x88\x01\x01\x12\x1b\n" +
 	"\x06camera\x18\a \x01(\bH\x05R\x06camera\x88\x01\x01\x12\x1b\n" +
-	"\x06screen\x18\b \x01(\bH\x06R\x06screen\x88\x01\x01B\n" +
+	"\x06screen\x18\b \x01(\bH\x06R\x06screen\x88\x01\x01\x12\x1c\n" +
+	"\x06hidden\x18\xb4\x01 \x01(\bH\aR\x06hidden\x88\x01\x01B\n" +
 	"\n" +
 	"\b_publishB\f\n" +
 	"\n" +
@@ -3069,19 +3858,24 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\b_messageB\r\n" +
 	"\v_microphoneB\t\n" +
 	"\a_cameraB\t\n" +
-	"\a_screen\"[\n" +
+	"\a_screenB\t\n" +
+	"\a_hidden\"[\n" +
 	"\aGranted\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12.\n" +
-	"\x06grants\x18\x02 \x01(\v2\x16.lantern.signal.GrantsR\x06grants\"\xea\x01\n" +
+	"\x06grants\x18\x02 \x01(\v2\x16.lantern.signal.GrantsR\x06grants\"\xf3\x02\n" +
 	"\x06Policy\x12\x1b\n" +
 	"\x06locked\x18\x01 \x01(\bH\x00R\x06locked\x88\x01\x01\x12.\n" +
 	"\x10max_participants\x18\x02 \x01(\rH\x01R\x0fmaxParticipants\x88\x01\x01\x12&\n" +
 	"\fwaiting_room\x18\x03 \x01(\bH\x02R\vwaitingRoom\x88\x01\x01\x12(\n" +
-	"\rempty_timeout\x18\x04 \x01(\rH\x03R\femptyTimeout\x88\x01\x01B\t\n" +
+	"\rempty_timeout\x18\x04 \x01(\rH\x03R\femptyTimeout\x88\x01\x01\x12-\n" +
+	"\x0farrival_timeout\x18\xa0\x01 \x01(\rH\x04R\x0earrivalTimeout\x88\x01\x01\x12/\n" +
+	"\x10message_webhooks\x18\xb4\x01 \x01(\bH\x05R\x0fmessageWebhooks\x88\x01\x01B\t\n" +
 	"\a_lockedB\x13\n" +
 	"\x11_max_participantsB\x0f\n" +
 	"\r_waiting_roomB\x10\n" +
-	"\x0e_empty_timeout\"\xd3\x01\n" +
+	"\x0e_empty_timeoutB\x12\n" +
+	"\x10_arrival_timeoutB\x13\n" +
+	"\x11_message_webhooks\"\xd3\x01\n" +
 	"\x05Guest\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
@@ -3095,9 +3889,21 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"STATE_LEFT\x10\x04\"7\n" +
 	"\x05Admit\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x12\n" +
-	"\x04deny\x18\x02 \x01(\bR\x04deny\"K\n" +
+	"\x04deny\x18\x02 \x01(\bR\x04deny\"I\n" +
+	"\tRecording\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
+	"\x05state\x18\x02 \x01(\tR\x05state\x12\x16\n" +
+	"\x06format\x18\x03 \x01(\tR\x06format\"_\n" +
+	"\x0eStartRecording\x12\x16\n" +
+	"\x06format\x18\x01 \x01(\tR\x06format\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\rR\x06height\x12\x1d\n" +
+	"\n" +
+	"sealed_url\x18\x03 \x01(\fR\tsealedUrl\"\x1f\n" +
+	"\rStopRecording\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"~\n" +
 	"\vConnections\x12<\n" +
-	"\vconnections\x18\x01 \x03(\v2\x1a.lantern.signal.ConnectionR\vconnections\"\x97\x03\n" +
+	"\vconnections\x18\x01 \x03(\v2\x1a.lantern.signal.ConnectionR\vconnections\x121\n" +
+	"\asummary\x18\x02 \x01(\v2\x17.lantern.signal.SummaryR\asummary\"\x97\x03\n" +
 	"\n" +
 	"Connection\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12\x18\n" +
@@ -3115,7 +3921,7 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\x11downlink_estimate\x18\n" +
 	" \x01(\rR\x10downlinkEstimate\x12\x16\n" +
 	"\x06paused\x18\v \x03(\rR\x06paused\x12\x12\n" +
-	"\x04path\x18\f \x01(\tR\x04path\"\xed\x01\n" +
+	"\x04path\x18\f \x01(\tR\x04path\"\xaf\x03\n" +
 	"\x05Track\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12 \n" +
 	"\vparticipant\x18\x02 \x01(\rR\vparticipant\x12.\n" +
@@ -3123,14 +3929,23 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\x05codec\x18\x04 \x01(\x0e2\x15.lantern.signal.CodecR\x05codec\x12\x10\n" +
 	"\x03mid\x18\x05 \x01(\tR\x03mid\x12-\n" +
 	"\x06layers\x18\x06 \x03(\v2\x15.lantern.signal.LayerR\x06layers\x12\x14\n" +
-	"\x05muted\x18\a \x01(\bR\x05muted\"\x90\x01\n" +
+	"\x05muted\x18\a \x01(\bR\x05muted\x12E\n" +
+	"\n" +
+	"attributes\x18\b \x03(\v2%.lantern.signal.Track.AttributesEntryR\n" +
+	"attributes\x12:\n" +
+	"\n" +
+	"encryption\x18\t \x01(\x0e2\x1a.lantern.signal.EncryptionR\n" +
+	"encryption\x1a=\n" +
+	"\x0fAttributesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x90\x01\n" +
 	"\x05Layer\x12\x10\n" +
 	"\x03rid\x18\x01 \x01(\tR\x03rid\x12\x14\n" +
 	"\x05width\x18\x02 \x01(\rR\x05width\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\rR\x06height\x12\x18\n" +
 	"\abitrate\x18\x04 \x01(\rR\abitrate\x12\x12\n" +
 	"\x04ssrc\x18\x05 \x01(\rR\x04ssrc\x12\x19\n" +
-	"\brtx_ssrc\x18\x06 \x01(\rR\artxSsrc\"\xb8\a\n" +
+	"\brtx_ssrc\x18\x06 \x01(\rR\artxSsrc\"\xab\t\n" +
 	"\tTransport\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\fR\vfingerprint\x12\x1f\n" +
 	"\vvideo_slots\x18\x02 \x01(\rR\n" +
@@ -3150,16 +3965,25 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\x15audio_level_extension\x18\v \x01(\rR\x13audioLevelExtension\x12@\n" +
 	"\x1ctransport_sequence_extension\x18\f \x01(\rR\x1atransportSequenceExtension\x123\n" +
 	"\x15orientation_extension\x18\x10 \x01(\rR\x14orientationExtension\x12%\n" +
-	"\x0eframe_trailers\x18\x11 \x01(\bR\rframeTrailers\x12#\n" +
-	"\rresumes_media\x182 \x01(\bR\fresumesMedia\x12 \n" +
+	"\x0eframe_trailers\x18\x11 \x01(\bR\rframeTrailers\x12\x1d\n" +
+	"\n" +
+	"track_tags\x18\x12 \x01(\bR\ttrackTags\x12:\n" +
+	"\n" +
+	"encryption\x18\x13 \x01(\x0e2\x1a.lantern.signal.EncryptionR\n" +
+	"encryption\x12#\n" +
+	"\rresumes_media\x182 \x01(\bR\fresumesMedia\x12(\n" +
+	"\x0freports_freezes\x18\x9a\x03 \x01(\bR\x0ereportsFreezes\x12 \n" +
 	"\vunsignalled\x18\x1e \x01(\bR\vunsignalled\x12!\n" +
 	"\fdtls_passive\x18\x1f \x01(\bR\vdtlsPassive\x12&\n" +
 	"\ftalker_slots\x18  \x01(\rH\x00R\vtalkerSlots\x88\x01\x01\x12(\n" +
 	"\x04view\x18! \x01(\v2\x14.lantern.signal.ViewR\x04view\x12\x18\n" +
-	"\arelayed\x18( \x01(\bR\arelayedB\x0f\n" +
+	"\arelayed\x18( \x01(\bR\arelayed\x12\"\n" +
+	"\fgateway_dtls\x18\xaa\x01 \x01(\bR\vgatewayDtls\x12\"\n" +
+	"\freceives_for\x18\xab\x01 \x01(\rR\vreceivesFor\x12$\n" +
+	"\rfollows_moves\x18\xb4\x01 \x01(\bR\ffollowsMovesB\x0f\n" +
 	"\r_talker_slots\"\"\n" +
 	"\x04View\x12\x1a\n" +
-	"\bidentity\x18\x01 \x01(\tR\bidentity\"\xf7\x05\n" +
+	"\bidentity\x18\x01 \x01(\tR\bidentity\"\xac\b\n" +
 	"\x06Change\x121\n" +
 	"\apublish\x18\x01 \x01(\v2\x15.lantern.signal.TrackH\x00R\apublish\x129\n" +
 	"\tunpublish\x18\x02 \x01(\v2\x19.lantern.signal.UnpublishH\x00R\tunpublish\x12*\n" +
@@ -3177,8 +4001,14 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\areadmit\x18\v \x01(\v2\x17.lantern.signal.ReadmitH\x00R\areadmit\x126\n" +
 	"\x06grants\x18\f \x01(\v2\x1c.lantern.signal.GrantsChangeH\x00R\x06grants\x120\n" +
 	"\x06policy\x18\r \x01(\v2\x16.lantern.signal.PolicyH\x00R\x06policy\x12-\n" +
-	"\x05admit\x18\x0e \x01(\v2\x15.lantern.signal.AdmitH\x00R\x05admitB\x06\n" +
-	"\x04kind\"\xa6\b\n" +
+	"\x05admit\x18\x0e \x01(\v2\x15.lantern.signal.AdmitH\x00R\x05admit\x12J\n" +
+	"\x0fstart_recording\x18\xa0\x01 \x01(\v2\x1e.lantern.signal.StartRecordingH\x00R\x0estartRecording\x12G\n" +
+	"\x0estop_recording\x18\xa1\x01 \x01(\v2\x1d.lantern.signal.StopRecordingH\x00R\rstopRecording\x124\n" +
+	"\x06extend\x18\xaa\x01 \x01(\v2\x19.lantern.signal.TransportH\x00R\x06extend\x12;\n" +
+	"\n" +
+	"grow_slots\x18\x9a\x03 \x01(\v2\x19.lantern.signal.GrowSlotsH\x00R\tgrowSlots\x12+\n" +
+	"\x04move\x18\xb4\x01 \x01(\v2\x14.lantern.signal.MoveH\x00R\x04moveB\x06\n" +
+	"\x04kind\"\xe2\t\n" +
 	"\x05Event\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\rR\x05actor\x12\x18\n" +
@@ -3197,7 +4027,8 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\x05ended\x18\f \x01(\v2\x13.lantern.signal.EndH\x00R\x05ended\x12-\n" +
 	"\x05moved\x18\r \x01(\v2\x15.lantern.signal.MovedH\x00R\x05moved\x123\n" +
 	"\agranted\x18\x13 \x01(\v2\x17.lantern.signal.GrantedH\x00R\agranted\x120\n" +
-	"\x06policy\x18\x14 \x01(\v2\x16.lantern.signal.PolicyH\x00R\x06policy\x12>\n" +
+	"\x06policy\x18\x14 \x01(\v2\x16.lantern.signal.PolicyH\x00R\x06policy\x12:\n" +
+	"\trecording\x18\xa0\x01 \x01(\v2\x19.lantern.signal.RecordingH\x00R\trecording\x12>\n" +
 	"\n" +
 	"subscribed\x18\x0e \x01(\v2\x1c.lantern.signal.SubscriptionH\x00R\n" +
 	"subscribed\x12?\n" +
@@ -3207,8 +4038,24 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"readmitted\x18\x11 \x01(\v2\x17.lantern.signal.ReadmitH\x00R\n" +
 	"readmitted\x120\n" +
 	"\x06barred\x18\x12 \x01(\v2\x16.lantern.signal.BarredH\x00R\x06barred\x12-\n" +
-	"\x05guest\x18\x15 \x01(\v2\x15.lantern.signal.GuestH\x00R\x05guestB\x06\n" +
-	"\x04kind\"!\n" +
+	"\x05guest\x18\x15 \x01(\v2\x15.lantern.signal.GuestH\x00R\x05guest\x12>\n" +
+	"\vslots_grown\x18\x9a\x03 \x01(\v2\x1a.lantern.signal.AddedSlotsH\x00R\n" +
+	"slotsGrown\x12>\n" +
+	"\vmove_result\x18\xb4\x01 \x01(\v2\x1a.lantern.signal.MoveResultH\x00R\n" +
+	"moveResultB\x06\n" +
+	"\x04kind\"T\n" +
+	"\x04Move\x12\x0e\n" +
+	"\x02to\x18\x01 \x01(\tR\x02to\x12\x1e\n" +
+	"\n" +
+	"identities\x18\x02 \x03(\tR\n" +
+	"identities\x12\x1c\n" +
+	"\teverybody\x18\x03 \x01(\bR\teverybody\"b\n" +
+	"\n" +
+	"MoveResult\x12\x0e\n" +
+	"\x02to\x18\x01 \x01(\tR\x02to\x12\x14\n" +
+	"\x05moved\x18\x02 \x01(\rR\x05moved\x12\x16\n" +
+	"\x06stayed\x18\x03 \x01(\rR\x06stayed\x12\x16\n" +
+	"\x06absent\x18\x04 \x01(\rR\x06absent\"!\n" +
 	"\tUnpublish\x12\x14\n" +
 	"\x05track\x18\x01 \x01(\rR\x05track\"2\n" +
 	"\x04Mute\x12\x14\n" +
@@ -3217,18 +4064,28 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\fSubscription\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x14\n" +
 	"\x05track\x18\x02 \x01(\rR\x05track\x12\x14\n" +
-	"\x05layer\x18\x03 \x01(\rR\x05layer\"\x85\x02\n" +
+	"\x05layer\x18\x03 \x01(\rR\x05layer\"M\n" +
+	"\tGrowSlots\x12\x1f\n" +
+	"\vvideo_slots\x18\x01 \x01(\rR\n" +
+	"videoSlots\x12\x1f\n" +
+	"\vaudio_slots\x18\x02 \x01(\rR\n" +
+	"audioSlots\"<\n" +
+	"\n" +
+	"AddedSlots\x12.\n" +
+	"\x05kinds\x18\x01 \x03(\x0e2\x18.lantern.signal.SlotKindR\x05kinds\"\xa9\x02\n" +
 	"\x05Leave\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x124\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x1c.lantern.signal.Leave.ReasonR\x06reason\x12\x1a\n" +
 	"\bidentity\x18\x03 \x01(\tR\bidentity\x12\x16\n" +
-	"\x06hidden\x18\x04 \x01(\bR\x06hidden\"p\n" +
+	"\x06hidden\x18\x04 \x01(\bR\x06hidden\x12\x0f\n" +
+	"\x02to\x18\xb4\x01 \x01(\tR\x02to\"\x82\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vREASON_LEFT\x10\x01\x12\x12\n" +
 	"\x0eREASON_REMOVED\x10\x02\x12\x13\n" +
 	"\x0fREASON_REPLACED\x10\x03\x12\x14\n" +
-	"\x10REASON_TIMED_OUT\x10\x04\"\xa9\x01\n" +
+	"\x10REASON_TIMED_OUT\x10\x04\x12\x10\n" +
+	"\fREASON_MOVED\x10\x05\"\xa9\x01\n" +
 	"\n" +
 	"Attributes\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12>\n" +
@@ -3253,8 +4110,9 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\x06Barred\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\"%\n" +
 	"\aReadmit\x12\x1a\n" +
-	"\bidentity\x18\x01 \x01(\tR\bidentity\"\r\n" +
-	"\vReconnected\"O\n" +
+	"\bidentity\x18\x01 \x01(\tR\bidentity\")\n" +
+	"\vReconnected\x12\x1a\n" +
+	"\bextended\x18\x01 \x01(\bR\bextended\"O\n" +
 	"\x05Moved\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x18\n" +
@@ -3290,7 +4148,16 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"CODEC_OPUS\x10\x01\x12\r\n" +
 	"\tCODEC_VP8\x10\x02\x12\x0e\n" +
 	"\n" +
-	"CODEC_H264\x10\x03B/Z-github.com/lanternwork/lantern/proto/signalpbb\x06proto3"
+	"CODEC_H264\x10\x03*P\n" +
+	"\n" +
+	"Encryption\x12\x13\n" +
+	"\x0fENCRYPTION_NONE\x10\x00\x12\x15\n" +
+	"\x11ENCRYPTION_SFRAME\x10\x01\x12\x16\n" +
+	"\x12ENCRYPTION_LIVEKIT\x10\x02*O\n" +
+	"\bSlotKind\x12\x19\n" +
+	"\x15SLOT_KIND_UNSPECIFIED\x10\x00\x12\x13\n" +
+	"\x0fSLOT_KIND_VIDEO\x10\x01\x12\x13\n" +
+	"\x0fSLOT_KIND_AUDIO\x10\x02B/Z-github.com/lanternwork/lantern/proto/signalpbb\x06proto3"
 
 var (
 	file_signalpb_room_proto_rawDescOnce sync.Once
@@ -3304,101 +4171,126 @@ func file_signalpb_room_proto_rawDescGZIP() []byte {
 	return file_signalpb_room_proto_rawDescData
 }
 
-var file_signalpb_room_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_signalpb_room_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_signalpb_room_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
+var file_signalpb_room_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_signalpb_room_proto_goTypes = []any{
-	(Source)(0),          // 0: lantern.signal.Source
-	(Codec)(0),           // 1: lantern.signal.Codec
-	(Guest_State)(0),     // 2: lantern.signal.Guest.State
-	(Leave_Reason)(0),    // 3: lantern.signal.Leave.Reason
-	(End_Reason)(0),      // 4: lantern.signal.End.Reason
-	(Error_Code)(0),      // 5: lantern.signal.Error.Code
-	(*Roster)(nil),       // 6: lantern.signal.Roster
-	(*Participant)(nil),  // 7: lantern.signal.Participant
-	(*Grants)(nil),       // 8: lantern.signal.Grants
-	(*GrantsChange)(nil), // 9: lantern.signal.GrantsChange
-	(*Granted)(nil),      // 10: lantern.signal.Granted
-	(*Policy)(nil),       // 11: lantern.signal.Policy
-	(*Guest)(nil),        // 12: lantern.signal.Guest
-	(*Admit)(nil),        // 13: lantern.signal.Admit
-	(*Connections)(nil),  // 14: lantern.signal.Connections
-	(*Connection)(nil),   // 15: lantern.signal.Connection
-	(*Track)(nil),        // 16: lantern.signal.Track
-	(*Layer)(nil),        // 17: lantern.signal.Layer
-	(*Transport)(nil),    // 18: lantern.signal.Transport
-	(*View)(nil),         // 19: lantern.signal.View
-	(*Change)(nil),       // 20: lantern.signal.Change
-	(*Event)(nil),        // 21: lantern.signal.Event
-	(*Unpublish)(nil),    // 22: lantern.signal.Unpublish
-	(*Mute)(nil),         // 23: lantern.signal.Mute
-	(*Subscription)(nil), // 24: lantern.signal.Subscription
-	(*Leave)(nil),        // 25: lantern.signal.Leave
-	(*Attributes)(nil),   // 26: lantern.signal.Attributes
-	(*Metadata)(nil),     // 27: lantern.signal.Metadata
-	(*AppMessage)(nil),   // 28: lantern.signal.AppMessage
-	(*End)(nil),          // 29: lantern.signal.End
-	(*Barred)(nil),       // 30: lantern.signal.Barred
-	(*Readmit)(nil),      // 31: lantern.signal.Readmit
-	(*Reconnected)(nil),  // 32: lantern.signal.Reconnected
-	(*Moved)(nil),        // 33: lantern.signal.Moved
-	(*Error)(nil),        // 34: lantern.signal.Error
-	nil,                  // 35: lantern.signal.Participant.AttributesEntry
-	nil,                  // 36: lantern.signal.Attributes.ValuesEntry
+	(Source)(0),            // 0: lantern.signal.Source
+	(Codec)(0),             // 1: lantern.signal.Codec
+	(Encryption)(0),        // 2: lantern.signal.Encryption
+	(SlotKind)(0),          // 3: lantern.signal.SlotKind
+	(Guest_State)(0),       // 4: lantern.signal.Guest.State
+	(Leave_Reason)(0),      // 5: lantern.signal.Leave.Reason
+	(End_Reason)(0),        // 6: lantern.signal.End.Reason
+	(Error_Code)(0),        // 7: lantern.signal.Error.Code
+	(*Roster)(nil),         // 8: lantern.signal.Roster
+	(*Participant)(nil),    // 9: lantern.signal.Participant
+	(*Grants)(nil),         // 10: lantern.signal.Grants
+	(*GrantsChange)(nil),   // 11: lantern.signal.GrantsChange
+	(*Granted)(nil),        // 12: lantern.signal.Granted
+	(*Policy)(nil),         // 13: lantern.signal.Policy
+	(*Guest)(nil),          // 14: lantern.signal.Guest
+	(*Admit)(nil),          // 15: lantern.signal.Admit
+	(*Recording)(nil),      // 16: lantern.signal.Recording
+	(*StartRecording)(nil), // 17: lantern.signal.StartRecording
+	(*StopRecording)(nil),  // 18: lantern.signal.StopRecording
+	(*Connections)(nil),    // 19: lantern.signal.Connections
+	(*Connection)(nil),     // 20: lantern.signal.Connection
+	(*Track)(nil),          // 21: lantern.signal.Track
+	(*Layer)(nil),          // 22: lantern.signal.Layer
+	(*Transport)(nil),      // 23: lantern.signal.Transport
+	(*View)(nil),           // 24: lantern.signal.View
+	(*Change)(nil),         // 25: lantern.signal.Change
+	(*Event)(nil),          // 26: lantern.signal.Event
+	(*Move)(nil),           // 27: lantern.signal.Move
+	(*MoveResult)(nil),     // 28: lantern.signal.MoveResult
+	(*Unpublish)(nil),      // 29: lantern.signal.Unpublish
+	(*Mute)(nil),           // 30: lantern.signal.Mute
+	(*Subscription)(nil),   // 31: lantern.signal.Subscription
+	(*GrowSlots)(nil),      // 32: lantern.signal.GrowSlots
+	(*AddedSlots)(nil),     // 33: lantern.signal.AddedSlots
+	(*Leave)(nil),          // 34: lantern.signal.Leave
+	(*Attributes)(nil),     // 35: lantern.signal.Attributes
+	(*Metadata)(nil),       // 36: lantern.signal.Metadata
+	(*AppMessage)(nil),     // 37: lantern.signal.AppMessage
+	(*End)(nil),            // 38: lantern.signal.End
+	(*Barred)(nil),         // 39: lantern.signal.Barred
+	(*Readmit)(nil),        // 40: lantern.signal.Readmit
+	(*Reconnected)(nil),    // 41: lantern.signal.Reconnected
+	(*Moved)(nil),          // 42: lantern.signal.Moved
+	(*Error)(nil),          // 43: lantern.signal.Error
+	nil,                    // 44: lantern.signal.Participant.AttributesEntry
+	nil,                    // 45: lantern.signal.Track.AttributesEntry
+	nil,                    // 46: lantern.signal.Attributes.ValuesEntry
+	(*Summary)(nil),        // 47: lantern.signal.Summary
 }
 var file_signalpb_room_proto_depIdxs = []int32{
-	7,  // 0: lantern.signal.Roster.participants:type_name -> lantern.signal.Participant
-	16, // 1: lantern.signal.Roster.tracks:type_name -> lantern.signal.Track
-	11, // 2: lantern.signal.Roster.policy:type_name -> lantern.signal.Policy
-	35, // 3: lantern.signal.Participant.attributes:type_name -> lantern.signal.Participant.AttributesEntry
-	8,  // 4: lantern.signal.Participant.grants:type_name -> lantern.signal.Grants
-	8,  // 5: lantern.signal.Granted.grants:type_name -> lantern.signal.Grants
-	2,  // 6: lantern.signal.Guest.state:type_name -> lantern.signal.Guest.State
-	15, // 7: lantern.signal.Connections.connections:type_name -> lantern.signal.Connection
-	0,  // 8: lantern.signal.Track.source:type_name -> lantern.signal.Source
-	1,  // 9: lantern.signal.Track.codec:type_name -> lantern.signal.Codec
-	17, // 10: lantern.signal.Track.layers:type_name -> lantern.signal.Layer
-	19, // 11: lantern.signal.Transport.view:type_name -> lantern.signal.View
-	16, // 12: lantern.signal.Change.publish:type_name -> lantern.signal.Track
-	22, // 13: lantern.signal.Change.unpublish:type_name -> lantern.signal.Unpublish
-	23, // 14: lantern.signal.Change.mute:type_name -> lantern.signal.Mute
-	24, // 15: lantern.signal.Change.subscribe:type_name -> lantern.signal.Subscription
-	25, // 16: lantern.signal.Change.leave:type_name -> lantern.signal.Leave
-	18, // 17: lantern.signal.Change.reconnect:type_name -> lantern.signal.Transport
-	26, // 18: lantern.signal.Change.attributes:type_name -> lantern.signal.Attributes
-	27, // 19: lantern.signal.Change.metadata:type_name -> lantern.signal.Metadata
-	28, // 20: lantern.signal.Change.message:type_name -> lantern.signal.AppMessage
-	29, // 21: lantern.signal.Change.end:type_name -> lantern.signal.End
-	31, // 22: lantern.signal.Change.readmit:type_name -> lantern.signal.Readmit
-	9,  // 23: lantern.signal.Change.grants:type_name -> lantern.signal.GrantsChange
-	11, // 24: lantern.signal.Change.policy:type_name -> lantern.signal.Policy
-	13, // 25: lantern.signal.Change.admit:type_name -> lantern.signal.Admit
-	7,  // 26: lantern.signal.Event.joined:type_name -> lantern.signal.Participant
-	25, // 27: lantern.signal.Event.left:type_name -> lantern.signal.Leave
-	16, // 28: lantern.signal.Event.published:type_name -> lantern.signal.Track
-	22, // 29: lantern.signal.Event.unpublished:type_name -> lantern.signal.Unpublish
-	23, // 30: lantern.signal.Event.muted:type_name -> lantern.signal.Mute
-	26, // 31: lantern.signal.Event.attributes:type_name -> lantern.signal.Attributes
-	27, // 32: lantern.signal.Event.metadata:type_name -> lantern.signal.Metadata
-	28, // 33: lantern.signal.Event.message:type_name -> lantern.signal.AppMessage
-	29, // 34: lantern.signal.Event.ended:type_name -> lantern.signal.End
-	33, // 35: lantern.signal.Event.moved:type_name -> lantern.signal.Moved
-	10, // 36: lantern.signal.Event.granted:type_name -> lantern.signal.Granted
-	11, // 37: lantern.signal.Event.policy:type_name -> lantern.signal.Policy
-	24, // 38: lantern.signal.Event.subscribed:type_name -> lantern.signal.Subscription
-	32, // 39: lantern.signal.Event.reconnected:type_name -> lantern.signal.Reconnected
-	34, // 40: lantern.signal.Event.rejected:type_name -> lantern.signal.Error
-	31, // 41: lantern.signal.Event.readmitted:type_name -> lantern.signal.Readmit
-	30, // 42: lantern.signal.Event.barred:type_name -> lantern.signal.Barred
-	12, // 43: lantern.signal.Event.guest:type_name -> lantern.signal.Guest
-	3,  // 44: lantern.signal.Leave.reason:type_name -> lantern.signal.Leave.Reason
-	36, // 45: lantern.signal.Attributes.values:type_name -> lantern.signal.Attributes.ValuesEntry
-	4,  // 46: lantern.signal.End.reason:type_name -> lantern.signal.End.Reason
-	5,  // 47: lantern.signal.Error.code:type_name -> lantern.signal.Error.Code
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	9,  // 0: lantern.signal.Roster.participants:type_name -> lantern.signal.Participant
+	21, // 1: lantern.signal.Roster.tracks:type_name -> lantern.signal.Track
+	13, // 2: lantern.signal.Roster.policy:type_name -> lantern.signal.Policy
+	16, // 3: lantern.signal.Roster.recordings:type_name -> lantern.signal.Recording
+	44, // 4: lantern.signal.Participant.attributes:type_name -> lantern.signal.Participant.AttributesEntry
+	10, // 5: lantern.signal.Participant.grants:type_name -> lantern.signal.Grants
+	10, // 6: lantern.signal.Granted.grants:type_name -> lantern.signal.Grants
+	4,  // 7: lantern.signal.Guest.state:type_name -> lantern.signal.Guest.State
+	20, // 8: lantern.signal.Connections.connections:type_name -> lantern.signal.Connection
+	47, // 9: lantern.signal.Connections.summary:type_name -> lantern.signal.Summary
+	0,  // 10: lantern.signal.Track.source:type_name -> lantern.signal.Source
+	1,  // 11: lantern.signal.Track.codec:type_name -> lantern.signal.Codec
+	22, // 12: lantern.signal.Track.layers:type_name -> lantern.signal.Layer
+	45, // 13: lantern.signal.Track.attributes:type_name -> lantern.signal.Track.AttributesEntry
+	2,  // 14: lantern.signal.Track.encryption:type_name -> lantern.signal.Encryption
+	2,  // 15: lantern.signal.Transport.encryption:type_name -> lantern.signal.Encryption
+	24, // 16: lantern.signal.Transport.view:type_name -> lantern.signal.View
+	21, // 17: lantern.signal.Change.publish:type_name -> lantern.signal.Track
+	29, // 18: lantern.signal.Change.unpublish:type_name -> lantern.signal.Unpublish
+	30, // 19: lantern.signal.Change.mute:type_name -> lantern.signal.Mute
+	31, // 20: lantern.signal.Change.subscribe:type_name -> lantern.signal.Subscription
+	34, // 21: lantern.signal.Change.leave:type_name -> lantern.signal.Leave
+	23, // 22: lantern.signal.Change.reconnect:type_name -> lantern.signal.Transport
+	35, // 23: lantern.signal.Change.attributes:type_name -> lantern.signal.Attributes
+	36, // 24: lantern.signal.Change.metadata:type_name -> lantern.signal.Metadata
+	37, // 25: lantern.signal.Change.message:type_name -> lantern.signal.AppMessage
+	38, // 26: lantern.signal.Change.end:type_name -> lantern.signal.End
+	40, // 27: lantern.signal.Change.readmit:type_name -> lantern.signal.Readmit
+	11, // 28: lantern.signal.Change.grants:type_name -> lantern.signal.GrantsChange
+	13, // 29: lantern.signal.Change.policy:type_name -> lantern.signal.Policy
+	15, // 30: lantern.signal.Change.admit:type_name -> lantern.signal.Admit
+	17, // 31: lantern.signal.Change.start_recording:type_name -> lantern.signal.StartRecording
+	18, // 32: lantern.signal.Change.stop_recording:type_name -> lantern.signal.StopRecording
+	23, // 33: lantern.signal.Change.extend:type_name -> lantern.signal.Transport
+	32, // 34: lantern.signal.Change.grow_slots:type_name -> lantern.signal.GrowSlots
+	27, // 35: lantern.signal.Change.move:type_name -> lantern.signal.Move
+	9,  // 36: lantern.signal.Event.joined:type_name -> lantern.signal.Participant
+	34, // 37: lantern.signal.Event.left:type_name -> lantern.signal.Leave
+	21, // 38: lantern.signal.Event.published:type_name -> lantern.signal.Track
+	29, // 39: lantern.signal.Event.unpublished:type_name -> lantern.signal.Unpublish
+	30, // 40: lantern.signal.Event.muted:type_name -> lantern.signal.Mute
+	35, // 41: lantern.signal.Event.attributes:type_name -> lantern.signal.Attributes
+	36, // 42: lantern.signal.Event.metadata:type_name -> lantern.signal.Metadata
+	37, // 43: lantern.signal.Event.message:type_name -> lantern.signal.AppMessage
+	38, // 44: lantern.signal.Event.ended:type_name -> lantern.signal.End
+	42, // 45: lantern.signal.Event.moved:type_name -> lantern.signal.Moved
+	12, // 46: lantern.signal.Event.granted:type_name -> lantern.signal.Granted
+	13, // 47: lantern.signal.Event.policy:type_name -> lantern.signal.Policy
+	16, // 48: lantern.signal.Event.recording:type_name -> lantern.signal.Recording
+	31, // 49: lantern.signal.Event.subscribed:type_name -> lantern.signal.Subscription
+	41, // 50: lantern.signal.Event.reconnected:type_name -> lantern.signal.Reconnected
+	43, // 51: lantern.signal.Event.rejected:type_name -> lantern.signal.Error
+	40, // 52: lantern.signal.Event.readmitted:type_name -> lantern.signal.Readmit
+	39, // 53: lantern.signal.Event.barred:type_name -> lantern.signal.Barred
+	14, // 54: lantern.signal.Event.guest:type_name -> lantern.signal.Guest
+	33, // 55: lantern.signal.Event.slots_grown:type_name -> lantern.signal.AddedSlots
+	28, // 56: lantern.signal.Event.move_result:type_name -> lantern.signal.MoveResult
+	3,  // 57: lantern.signal.AddedSlots.kinds:type_name -> lantern.signal.SlotKind
+	5,  // 58: lantern.signal.Leave.reason:type_name -> lantern.signal.Leave.Reason
+	46, // 59: lantern.signal.Attributes.values:type_name -> lantern.signal.Attributes.ValuesEntry
+	6,  // 60: lantern.signal.End.reason:type_name -> lantern.signal.End.Reason
+	7,  // 61: lantern.signal.Error.code:type_name -> lantern.signal.Error.Code
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_signalpb_room_proto_init() }
@@ -3406,11 +4298,12 @@ func file_signalpb_room_proto_init() {
 	if File_signalpb_room_proto != nil {
 		return
 	}
+	file_signalpb_summary_proto_init()
 	file_signalpb_room_proto_msgTypes[2].OneofWrappers = []any{}
 	file_signalpb_room_proto_msgTypes[3].OneofWrappers = []any{}
 	file_signalpb_room_proto_msgTypes[5].OneofWrappers = []any{}
-	file_signalpb_room_proto_msgTypes[12].OneofWrappers = []any{}
-	file_signalpb_room_proto_msgTypes[14].OneofWrappers = []any{
+	file_signalpb_room_proto_msgTypes[15].OneofWrappers = []any{}
+	file_signalpb_room_proto_msgTypes[17].OneofWrappers = []any{
 		(*Change_Publish)(nil),
 		(*Change_Unpublish)(nil),
 		(*Change_Mute)(nil),
@@ -3425,8 +4318,13 @@ func file_signalpb_room_proto_init() {
 		(*Change_Grants)(nil),
 		(*Change_Policy)(nil),
 		(*Change_Admit)(nil),
+		(*Change_StartRecording)(nil),
+		(*Change_StopRecording)(nil),
+		(*Change_Extend)(nil),
+		(*Change_GrowSlots)(nil),
+		(*Change_Move)(nil),
 	}
-	file_signalpb_room_proto_msgTypes[15].OneofWrappers = []any{
+	file_signalpb_room_proto_msgTypes[18].OneofWrappers = []any{
 		(*Event_Joined)(nil),
 		(*Event_Left)(nil),
 		(*Event_Published)(nil),
@@ -3439,20 +4337,23 @@ func file_signalpb_room_proto_init() {
 		(*Event_Moved)(nil),
 		(*Event_Granted)(nil),
 		(*Event_Policy)(nil),
+		(*Event_Recording)(nil),
 		(*Event_Subscribed)(nil),
 		(*Event_Reconnected)(nil),
 		(*Event_Rejected)(nil),
 		(*Event_Readmitted)(nil),
 		(*Event_Barred)(nil),
 		(*Event_Guest)(nil),
+		(*Event_SlotsGrown)(nil),
+		(*Event_MoveResult)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_signalpb_room_proto_rawDesc), len(file_signalpb_room_proto_rawDesc)),
-			NumEnums:      6,
-			NumMessages:   31,
+			NumEnums:      8,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

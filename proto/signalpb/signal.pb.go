@@ -357,8 +357,12 @@ type ServerMessage struct {
 	//	*ServerMessage_Qualities
 	//	*ServerMessage_WaitingRoom
 	//	*ServerMessage_Guests
+	//	*ServerMessage_Summary
+	//	*ServerMessage_Dtls
 	//	*ServerMessage_Closed
-	Kind          isServerMessage_Kind `protobuf_oneof:"kind"`
+	Kind isServerMessage_Kind `protobuf_oneof:"kind"`
+	// With closed: the participant has been moved, and is to join with this. Opaque.
+	Pass          []byte `protobuf:"bytes,180,opt,name=pass,proto3" json:"pass,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -533,11 +537,36 @@ func (x *ServerMessage) GetGuests() *Guests {
 	return nil
 }
 
+func (x *ServerMessage) GetSummary() *Summary {
+	if x != nil {
+		if x, ok := x.Kind.(*ServerMessage_Summary); ok {
+			return x.Summary
+		}
+	}
+	return nil
+}
+
+func (x *ServerMessage) GetDtls() []byte {
+	if x != nil {
+		if x, ok := x.Kind.(*ServerMessage_Dtls); ok {
+			return x.Dtls
+		}
+	}
+	return nil
+}
+
 func (x *ServerMessage) GetClosed() *Error {
 	if x != nil {
 		if x, ok := x.Kind.(*ServerMessage_Closed); ok {
 			return x.Closed
 		}
+	}
+	return nil
+}
+
+func (x *ServerMessage) GetPass() []byte {
+	if x != nil {
+		return x.Pass
 	}
 	return nil
 }
@@ -602,6 +631,16 @@ type ServerMessage_Guests struct {
 	Guests *Guests `protobuf:"bytes,16,opt,name=guests,proto3,oneof"`
 }
 
+type ServerMessage_Summary struct {
+	// Answers Report.wants_summary.
+	Summary *Summary `protobuf:"bytes,410,opt,name=summary,proto3,oneof"`
+}
+
+type ServerMessage_Dtls struct {
+	// A datagram from a client with Transport.gateway_dtls, for its gateway.
+	Dtls []byte `protobuf:"bytes,170,opt,name=dtls,proto3,oneof"`
+}
+
 type ServerMessage_Closed struct {
 	// The last message on a connection.
 	Closed *Error `protobuf:"bytes,9,opt,name=closed,proto3,oneof"`
@@ -635,6 +674,10 @@ func (*ServerMessage_WaitingRoom) isServerMessage_Kind() {}
 
 func (*ServerMessage_Guests) isServerMessage_Kind() {}
 
+func (*ServerMessage_Summary) isServerMessage_Kind() {}
+
+func (*ServerMessage_Dtls) isServerMessage_Kind() {}
+
 func (*ServerMessage_Closed) isServerMessage_Kind() {}
 
 type Join struct {
@@ -657,7 +700,11 @@ type Join struct {
 	// is down, or only out of its own reach, answers with TryElsewhere, and does not refuse.
 	Probe bool `protobuf:"varint,8,opt,name=probe,proto3" json:"probe,omitempty"`
 	// From the last Attached or WaitingRoom, if this join continues a call. See Resume.store.
-	Store         uint64 `protobuf:"fixed64,15,opt,name=store,proto3" json:"store,omitempty"`
+	Store uint64 `protobuf:"fixed64,15,opt,name=store,proto3" json:"store,omitempty"`
+	// The newest ServerMessage.pass, if there has been one. It names the room and the participant, in place of the token.
+	Pass []byte `protobuf:"bytes,180,opt,name=pass,proto3" json:"pass,omitempty"`
+	// With pass: its room has refused the join, so this one is for the meeting that the client came from.
+	TurnBack      bool `protobuf:"varint,181,opt,name=turn_back,json=turnBack,proto3" json:"turn_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -753,6 +800,20 @@ func (x *Join) GetStore() uint64 {
 		return x.Store
 	}
 	return 0
+}
+
+func (x *Join) GetPass() []byte {
+	if x != nil {
+		return x.Pass
+	}
+	return nil
+}
+
+func (x *Join) GetTurnBack() bool {
+	if x != nil {
+		return x.TurnBack
+	}
+	return false
 }
 
 // PreviousStay is the last one that a client was told of. The join gets GONE if that meeting is
@@ -1099,6 +1160,8 @@ type Route struct {
 	// transport's audio slots as the room supports. A video slot's RTX stream is its
 	// SSRC plus one. Under one set of keys, a slot's SSRC only ever rises.
 	Ssrcs []uint32 `protobuf:"varint,7,rep,packed,name=ssrcs,proto3" json:"ssrcs,omitempty"`
+	// As in AddedSlots. Theirs are the last of the SSRCs. One is 0 while the owner has none left to give.
+	AddedSlots []SlotKind `protobuf:"varint,410,rep,packed,name=added_slots,json=addedSlots,proto3,enum=lantern.signal.SlotKind" json:"added_slots,omitempty"`
 	// The worker waits for a Confirm before it uses the changed SSRCs.
 	Confirm bool `protobuf:"varint,8,opt,name=confirm,proto3" json:"confirm,omitempty"`
 	// TURN servers for clients that cannot send UDP to the addresses. Set by the gateway.
@@ -1203,6 +1266,13 @@ func (x *Route) GetKeyed() bool {
 func (x *Route) GetSsrcs() []uint32 {
 	if x != nil {
 		return x.Ssrcs
+	}
+	return nil
+}
+
+func (x *Route) GetAddedSlots() []SlotKind {
+	if x != nil {
+		return x.AddedSlots
 	}
 	return nil
 }
@@ -1689,7 +1759,13 @@ type Report struct {
 	Checks *Checks `protobuf:"bytes,4,opt,name=checks,proto3" json:"checks,omitempty"`
 	// Nothing has come from the worker for a while. It sends some RTCP, and a Route that says so.
 	// A client that gets only the Route has lost its path, and not its worker or its network.
-	Probe         bool `protobuf:"varint,40,opt,name=probe,proto3" json:"probe,omitempty"`
+	Probe bool `protobuf:"varint,40,opt,name=probe,proto3" json:"probe,omitempty"`
+	// At most 128.
+	Freezes      []*FreezeReport `protobuf:"bytes,410,rep,name=freezes,proto3" json:"freezes,omitempty"`
+	WantsSummary bool            `protobuf:"varint,411,opt,name=wants_summary,json=wantsSummary,proto3" json:"wants_summary,omitempty"`
+	// Stands for a PLI on each of these, for a browser that does not let its page send one.
+	// The worker follows it at most twice a second, however many PLIs went before.
+	KeyframeSsrcs []uint32 `protobuf:"varint,20,rep,packed,name=keyframe_ssrcs,json=keyframeSsrcs,proto3" json:"keyframe_ssrcs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1757,6 +1833,27 @@ func (x *Report) GetProbe() bool {
 		return x.Probe
 	}
 	return false
+}
+
+func (x *Report) GetFreezes() []*FreezeReport {
+	if x != nil {
+		return x.Freezes
+	}
+	return nil
+}
+
+func (x *Report) GetWantsSummary() bool {
+	if x != nil {
+		return x.WantsSummary
+	}
+	return false
+}
+
+func (x *Report) GetKeyframeSsrcs() []uint32 {
+	if x != nil {
+		return x.KeyframeSsrcs
+	}
+	return nil
 }
 
 // Checks is how a client's ICE checks of its present route fare. It holds until
@@ -1869,7 +1966,10 @@ type Talkers struct {
 	Tracks []uint32               `protobuf:"varint,1,rep,packed,name=tracks,proto3" json:"tracks,omitempty"`
 	// Everybody with an open microphone has been heard by this owner. So if no track
 	// is listed, the silence is their own, and not a handoff's doing.
-	Complete      bool `protobuf:"varint,2,opt,name=complete,proto3" json:"complete,omitempty"`
+	Complete bool `protobuf:"varint,2,opt,name=complete,proto3" json:"complete,omitempty"`
+	// The track of the loudest talker, or in a silence of the last one. It is 0 until
+	// this owner has heard somebody talk, and the client then keeps the one that it has.
+	Loudest       uint32 `protobuf:"varint,3,opt,name=loudest,proto3" json:"loudest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1916,6 +2016,13 @@ func (x *Talkers) GetComplete() bool {
 		return x.Complete
 	}
 	return false
+}
+
+func (x *Talkers) GetLoudest() uint32 {
+	if x != nil {
+		return x.Loudest
+	}
+	return 0
 }
 
 // Demand tells a publisher which layers of a track to send. A track starts
@@ -2418,7 +2525,7 @@ var File_signalpb_signal_proto protoreflect.FileDescriptor
 
 const file_signalpb_signal_proto_rawDesc = "" +
 	"\n" +
-	"\x15signalpb/signal.proto\x12\x0elantern.signal\x1a\x13signalpb/room.proto\"\xf3\x03\n" +
+	"\x15signalpb/signal.proto\x12\x0elantern.signal\x1a\x13signalpb/room.proto\x1a\x16signalpb/summary.proto\"\xf3\x03\n" +
 	"\rClientMessage\x12*\n" +
 	"\x04join\x18\x01 \x01(\v2\x14.lantern.signal.JoinH\x00R\x04join\x120\n" +
 	"\x06resume\x18\x02 \x01(\v2\x16.lantern.signal.ResumeH\x00R\x06resume\x123\n" +
@@ -2430,7 +2537,7 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x05lossy\x18\b \x01(\v2\x1c.lantern.signal.LossyMessageH\x00R\x05lossy\x123\n" +
 	"\agoodbye\x18\t \x01(\v2\x17.lantern.signal.GoodbyeH\x00R\agoodbye\x12\x1a\n" +
 	"\bposition\x18\x0f \x01(\x04R\bpositionB\x06\n" +
-	"\x04kind\"\xca\x06\n" +
+	"\x04kind\"\xac\a\n" +
 	"\rServerMessage\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x126\n" +
 	"\battached\x18\x02 \x01(\v2\x18.lantern.signal.AttachedH\x00R\battached\x12-\n" +
@@ -2447,9 +2554,12 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x05lossy\x18\r \x01(\v2\x1c.lantern.signal.LossyMessageH\x00R\x05lossy\x129\n" +
 	"\tqualities\x18\x0e \x01(\v2\x19.lantern.signal.QualitiesH\x00R\tqualities\x12@\n" +
 	"\fwaiting_room\x18\x0f \x01(\v2\x1b.lantern.signal.WaitingRoomH\x00R\vwaitingRoom\x120\n" +
-	"\x06guests\x18\x10 \x01(\v2\x16.lantern.signal.GuestsH\x00R\x06guests\x12/\n" +
-	"\x06closed\x18\t \x01(\v2\x15.lantern.signal.ErrorH\x00R\x06closedB\x06\n" +
-	"\x04kind\"\xa4\x02\n" +
+	"\x06guests\x18\x10 \x01(\v2\x16.lantern.signal.GuestsH\x00R\x06guests\x124\n" +
+	"\asummary\x18\x9a\x03 \x01(\v2\x17.lantern.signal.SummaryH\x00R\asummary\x12\x15\n" +
+	"\x04dtls\x18\xaa\x01 \x01(\fH\x00R\x04dtls\x12/\n" +
+	"\x06closed\x18\t \x01(\v2\x15.lantern.signal.ErrorH\x00R\x06closed\x12\x13\n" +
+	"\x04pass\x18\xb4\x01 \x01(\fR\x04passB\x06\n" +
+	"\x04kind\"\xd7\x02\n" +
 	"\x04Join\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\fR\x06secret\x127\n" +
@@ -2459,7 +2569,9 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x04life\x18\x06 \x01(\x04R\x04life\x128\n" +
 	"\bprevious\x18\a \x01(\v2\x1c.lantern.signal.PreviousStayR\bprevious\x12\x14\n" +
 	"\x05probe\x18\b \x01(\bR\x05probe\x12\x14\n" +
-	"\x05store\x18\x0f \x01(\x06R\x05storeB\t\n" +
+	"\x05store\x18\x0f \x01(\x06R\x05store\x12\x13\n" +
+	"\x04pass\x18\xb4\x01 \x01(\fR\x04pass\x12\x1c\n" +
+	"\tturn_back\x18\xb5\x01 \x01(\bR\bturnBackB\t\n" +
 	"\a_age_ms\"D\n" +
 	"\fPreviousStay\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x04R\x04life\x12 \n" +
@@ -2490,7 +2602,7 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x04life\x18\n" +
 	" \x01(\x04R\x04life\x12-\n" +
 	"\x06missed\x18\v \x03(\v2\x15.lantern.signal.EventR\x06missed\x12\x14\n" +
-	"\x05store\x18\x0f \x01(\x06R\x05store\"\x9c\x04\n" +
+	"\x05store\x18\x0f \x01(\x06R\x05store\"\xd8\x04\n" +
 	"\x05Route\x12\x1c\n" +
 	"\ttransport\x18\x01 \x01(\x04R\ttransport\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x1b\n" +
@@ -2498,7 +2610,9 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\fice_password\x18\x04 \x01(\tR\vicePassword\x12 \n" +
 	"\vfingerprint\x18\x05 \x01(\fR\vfingerprint\x12\x14\n" +
 	"\x05keyed\x18\x06 \x01(\bR\x05keyed\x12\x14\n" +
-	"\x05ssrcs\x18\a \x03(\rR\x05ssrcs\x12\x18\n" +
+	"\x05ssrcs\x18\a \x03(\rR\x05ssrcs\x12:\n" +
+	"\vadded_slots\x18\x9a\x03 \x03(\x0e2\x18.lantern.signal.SlotKindR\n" +
+	"addedSlots\x12\x18\n" +
 	"\aconfirm\x18\b \x01(\bR\aconfirm\x12:\n" +
 	"\vice_servers\x18\t \x03(\v2\x19.lantern.signal.IceServerR\n" +
 	"iceServers\x12-\n" +
@@ -2540,23 +2654,27 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x06checks\x18\x02 \x01(\v2\x16.lantern.signal.ChecksR\x06checks\"1\n" +
 	"\x05Reach\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04lost\x18\x02 \x01(\bR\x04lost\"\x8f\x01\n" +
+	"\x04lost\x18\x02 \x01(\bR\x04lost\"\x95\x02\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x15\n" +
 	"\x06gap_ms\x18\x02 \x01(\rR\x05gapMs\x12\x12\n" +
 	"\x04path\x18\x03 \x01(\tR\x04path\x12.\n" +
 	"\x06checks\x18\x04 \x01(\v2\x16.lantern.signal.ChecksR\x06checks\x12\x14\n" +
-	"\x05probe\x18( \x01(\bR\x05probe\"L\n" +
+	"\x05probe\x18( \x01(\bR\x05probe\x127\n" +
+	"\afreezes\x18\x9a\x03 \x03(\v2\x1c.lantern.signal.FreezeReportR\afreezes\x12$\n" +
+	"\rwants_summary\x18\x9b\x03 \x01(\bR\fwantsSummary\x12%\n" +
+	"\x0ekeyframe_ssrcs\x18\x14 \x03(\rR\rkeyframeSsrcs\"L\n" +
 	"\x06Checks\x12\"\n" +
 	"\rround_trip_ms\x18\x01 \x01(\rR\vroundTripMs\x12\x1e\n" +
 	"\n" +
 	"unanswered\x18\x02 \x01(\bR\n" +
 	"unanswered\"#\n" +
 	"\aGoodbye\x12\x18\n" +
-	"\acounter\x18\x01 \x01(\x04R\acounter\"=\n" +
+	"\acounter\x18\x01 \x01(\x04R\acounter\"W\n" +
 	"\aTalkers\x12\x16\n" +
 	"\x06tracks\x18\x01 \x03(\rR\x06tracks\x12\x1a\n" +
-	"\bcomplete\x18\x02 \x01(\bR\bcomplete\"6\n" +
+	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x12\x18\n" +
+	"\aloudest\x18\x03 \x01(\rR\aloudest\"6\n" +
 	"\x06Demand\x12\x14\n" +
 	"\x05track\x18\x01 \x01(\rR\x05track\x12\x16\n" +
 	"\x06layers\x18\x02 \x01(\rR\x06layers\" \n" +
@@ -2643,13 +2761,16 @@ var file_signalpb_signal_proto_goTypes = []any{
 	(*Guests)(nil),        // 26: lantern.signal.Guests
 	(*Qualities)(nil),     // 27: lantern.signal.Qualities
 	(*Quality)(nil),       // 28: lantern.signal.Quality
-	(*Error)(nil),         // 29: lantern.signal.Error
-	(*Transport)(nil),     // 30: lantern.signal.Transport
-	(*Roster)(nil),        // 31: lantern.signal.Roster
-	(*Grants)(nil),        // 32: lantern.signal.Grants
-	(*Event)(nil),         // 33: lantern.signal.Event
-	(*Change)(nil),        // 34: lantern.signal.Change
-	(*Guest)(nil),         // 35: lantern.signal.Guest
+	(*Summary)(nil),       // 29: lantern.signal.Summary
+	(*Error)(nil),         // 30: lantern.signal.Error
+	(*Transport)(nil),     // 31: lantern.signal.Transport
+	(*Roster)(nil),        // 32: lantern.signal.Roster
+	(*Grants)(nil),        // 33: lantern.signal.Grants
+	(*Event)(nil),         // 34: lantern.signal.Event
+	(SlotKind)(0),         // 35: lantern.signal.SlotKind
+	(*Change)(nil),        // 36: lantern.signal.Change
+	(*FreezeReport)(nil),  // 37: lantern.signal.FreezeReport
+	(*Guest)(nil),         // 38: lantern.signal.Guest
 }
 var file_signalpb_signal_proto_depIdxs = []int32{
 	4,  // 0: lantern.signal.ClientMessage.join:type_name -> lantern.signal.Join
@@ -2675,28 +2796,31 @@ var file_signalpb_signal_proto_depIdxs = []int32{
 	27, // 20: lantern.signal.ServerMessage.qualities:type_name -> lantern.signal.Qualities
 	25, // 21: lantern.signal.ServerMessage.waiting_room:type_name -> lantern.signal.WaitingRoom
 	26, // 22: lantern.signal.ServerMessage.guests:type_name -> lantern.signal.Guests
-	29, // 23: lantern.signal.ServerMessage.closed:type_name -> lantern.signal.Error
-	30, // 24: lantern.signal.Join.transport:type_name -> lantern.signal.Transport
-	5,  // 25: lantern.signal.Join.previous:type_name -> lantern.signal.PreviousStay
-	31, // 26: lantern.signal.Attached.roster:type_name -> lantern.signal.Roster
-	8,  // 27: lantern.signal.Attached.route:type_name -> lantern.signal.Route
-	32, // 28: lantern.signal.Attached.grants:type_name -> lantern.signal.Grants
-	33, // 29: lantern.signal.Attached.missed:type_name -> lantern.signal.Event
-	9,  // 30: lantern.signal.Route.ice_servers:type_name -> lantern.signal.IceServer
-	34, // 31: lantern.signal.Request.change:type_name -> lantern.signal.Change
-	29, // 32: lantern.signal.Refusal.error:type_name -> lantern.signal.Error
-	33, // 33: lantern.signal.Feed.events:type_name -> lantern.signal.Event
-	17, // 34: lantern.signal.Ping.checks:type_name -> lantern.signal.Checks
-	17, // 35: lantern.signal.Report.checks:type_name -> lantern.signal.Checks
-	0,  // 36: lantern.signal.Waiting.reason:type_name -> lantern.signal.Waiting.Reason
-	35, // 37: lantern.signal.Guests.guests:type_name -> lantern.signal.Guest
-	28, // 38: lantern.signal.Qualities.participants:type_name -> lantern.signal.Quality
-	1,  // 39: lantern.signal.Quality.level:type_name -> lantern.signal.Quality.Level
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	29, // 23: lantern.signal.ServerMessage.summary:type_name -> lantern.signal.Summary
+	30, // 24: lantern.signal.ServerMessage.closed:type_name -> lantern.signal.Error
+	31, // 25: lantern.signal.Join.transport:type_name -> lantern.signal.Transport
+	5,  // 26: lantern.signal.Join.previous:type_name -> lantern.signal.PreviousStay
+	32, // 27: lantern.signal.Attached.roster:type_name -> lantern.signal.Roster
+	8,  // 28: lantern.signal.Attached.route:type_name -> lantern.signal.Route
+	33, // 29: lantern.signal.Attached.grants:type_name -> lantern.signal.Grants
+	34, // 30: lantern.signal.Attached.missed:type_name -> lantern.signal.Event
+	35, // 31: lantern.signal.Route.added_slots:type_name -> lantern.signal.SlotKind
+	9,  // 32: lantern.signal.Route.ice_servers:type_name -> lantern.signal.IceServer
+	36, // 33: lantern.signal.Request.change:type_name -> lantern.signal.Change
+	30, // 34: lantern.signal.Refusal.error:type_name -> lantern.signal.Error
+	34, // 35: lantern.signal.Feed.events:type_name -> lantern.signal.Event
+	17, // 36: lantern.signal.Ping.checks:type_name -> lantern.signal.Checks
+	17, // 37: lantern.signal.Report.checks:type_name -> lantern.signal.Checks
+	37, // 38: lantern.signal.Report.freezes:type_name -> lantern.signal.FreezeReport
+	0,  // 39: lantern.signal.Waiting.reason:type_name -> lantern.signal.Waiting.Reason
+	38, // 40: lantern.signal.Guests.guests:type_name -> lantern.signal.Guest
+	28, // 41: lantern.signal.Qualities.participants:type_name -> lantern.signal.Quality
+	1,  // 42: lantern.signal.Quality.level:type_name -> lantern.signal.Quality.Level
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_signalpb_signal_proto_init() }
@@ -2705,6 +2829,7 @@ func file_signalpb_signal_proto_init() {
 		return
 	}
 	file_signalpb_room_proto_init()
+	file_signalpb_summary_proto_init()
 	file_signalpb_signal_proto_msgTypes[0].OneofWrappers = []any{
 		(*ClientMessage_Join)(nil),
 		(*ClientMessage_Resume)(nil),
@@ -2731,6 +2856,8 @@ func file_signalpb_signal_proto_init() {
 		(*ServerMessage_Qualities)(nil),
 		(*ServerMessage_WaitingRoom)(nil),
 		(*ServerMessage_Guests)(nil),
+		(*ServerMessage_Summary)(nil),
+		(*ServerMessage_Dtls)(nil),
 		(*ServerMessage_Closed)(nil),
 	}
 	file_signalpb_signal_proto_msgTypes[2].OneofWrappers = []any{}

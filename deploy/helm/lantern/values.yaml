@@ -22,6 +22,11 @@ store:
   # How many nodes are named in --peers, or 0 for as many as replicas. To go from 3 to 5
   # or back, change this and run roll-store.sh, and then change replicas.
   peers: 0
+  # Each shard is a release in a namespace of its own: see "Add a shard" in docs/deploy.md. Write each as ADDRESS,ADDRESS,ADDRESS, with ID@ in front if you like.
+  # A release with earlierShards has only a store, which its installation adds to the cluster that has those shards.
+  earlierShards: []
+  # For the first release, once others have been added. Its workers and gateways then start with the whole list.
+  laterShards: []
   flags: {}
   storage: 32Gi
   # Empty for the cluster's default.
@@ -91,6 +96,29 @@ relay:
     tlsSecret: lantern-relay-tls
   resources:
     requests: {cpu: "2", memory: 1Gi}
+  nodeSelector: {}
+  tolerations: []
+
+# Recorders record meetings, and stream them out. See docs/recording.md.
+recorder:
+  # The image that has ffmpeg.
+  repository: registry.example.com/lantern-recorder
+  tag: v0.1.0
+  # 0 for none. With two or more, one takes over from another.
+  replicas: 0
+  # The gateways' URL, under a name that their certificate has.
+  gateway: ""
+  # Give either a bucket, whose key is `s3` in the secret lantern-recorder, or a claim.
+  bucket:
+    # s3://BUCKET/PREFIX
+    url: ""
+    endpoint: ""
+  # A PersistentVolumeClaim that all recorders can write to.
+  claim: ""
+  # One recording for each core that a pod asks for.
+  flags: {capacity: 4}
+  resources:
+    requests: {cpu: "4", memory: 4Gi}
   nodeSelector: {}
   tolerations: []
 

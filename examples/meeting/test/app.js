@@ -1,8 +1,5 @@
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, rmSync } from "node:fs";
-import { tmpdir } from "node:os";
-import { join } from "node:path";
 import { expect, onTestFinished } from "vitest";
 import { room, sign } from "../tokens.js";
 
@@ -30,14 +27,12 @@ export async function startApp() {
   onTestFinished(({ task }) => {
     if (task.result.state === "fail") console.log(execFileSync("sh", ["-c", "sort w*.log | tail -n 60"], { cwd: logs, encoding: "utf8" }));
   });
-  const recordings = mkdtempSync(join(tmpdir(), "lantern-recordings-"));
-  onTestFinished(() => rmSync(recordings, { recursive: true }));
-  const startServer = () => start("node", "server.js", "--gateway", signal, "--credentials", credentials, "--port", "0", "--recordings", recordings);
-  const app = startServer();
+  const app = start("node", "server.js", "--gateway", signal, "--credentials", credentials, "--port", "0");
   const [guestLink, hostLink] = [await app(/Guests: (\S+)/), await app(/Host: (\S+)/)];
-  const show = (...flags) =>
-    execFileSync("build/lantern", ["rooms", "show", "town-hall", "--gateway", gateway, "--credentials", credentials, ...flags], { encoding: "utf8" });
+  const lantern = (command, verb, ...flags) =>
+    execFileSync("build/lantern", [command, verb, "town-hall", "--gateway", gateway, "--credentials", credentials, ...flags], { encoding: "utf8" });
+  const show = (...flags) => lantern("rooms", "show", ...flags);
   const admin = (method, path) =>
     fetch(`${gateway}/v1/rooms/${room}${path}`, { method, headers: { Authorization: `Bearer ${sign(credentials, "test", { grants: { admin: true } })}` } });
-  return { admin, panel, gateway, guestLink, hostLink, show, startServer, printed: app, pid: app.pid };
+  return { admin, panel, gateway, guestLink, hostLink, lantern, show };
 }

@@ -1,5 +1,4 @@
 // What is captured and sent is what the buttons say.
-import { spawnSync } from "node:child_process";
 import { once } from "node:events";
 import { connect } from "node:net";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -123,42 +122,18 @@ test("Back leaves the meeting at once, and End leaves no button", async () => {
   expect(await host.page.$$eval("button", (all) => all.filter((each) => each.checkVisibility()).length)).toBe(0);
 });
 
-test("everybody is told when the app's server stops, and its recorder with it", async () => {
+test("everybody is told of a recording, of its recorder's death and of its end", async () => {
   const app = await startApp();
   const host = await Visitor.open("chromium", "Hana", app.hostLink, app.gateway);
   await host.press("Record");
   await host.reads("being recorded");
-  await expect.poll(() => app.show()).toContain("recorder");
-  process.kill(app.pid, "SIGTERM");
-  await host.reads("The recording has stopped");
-  expect(app.show()).not.toContain("recorder");
-});
-
-test("a server that starts after a crash ends the recording of the last one", async () => {
-  const app = await startApp();
-  const host = await Visitor.open("chromium", "Hana", app.hostLink, app.gateway);
-  await host.press("Record");
-  await expect.poll(() => app.show()).toContain("recorder");
-  process.kill(app.pid, "SIGKILL");
-  app.startServer();
-  await host.reads("The recording has stopped");
-  expect(JSON.parse(app.show("--json")).hidden ?? []).toEqual([]);
-});
-
-test("everybody is told when the recorder dies", async () => {
-  const app = await startApp();
-  const host = await Visitor.open("chromium", "Hana", app.hostLink, app.gateway);
-  await host.press("Record");
+  expect(app.show()).toContain("recorder");
+  await fetch(`${app.panel}/dev/fault`, { method: "POST", body: JSON.stringify({ do: "kill", target: "rec1", for_ms: 6000 }) });
+  await expect.poll(() => host.text(), { timeout: 5000 }).toContain("The recording is interrupted");
   await host.reads("being recorded");
-  const children = ["-o", "pid=", "--ppid", app.pid];
-  const recorder = () => spawnSync("ps", children, { encoding: "utf8" }).stdout;
-  await expect.poll(recorder).toMatch(/\d/);
-  process.kill(Number(recorder()), "SIGKILL");
-  await expect.poll(() => host.text(), { timeout: 5000 }).toContain("The recording has stopped");
-  await host.press("Record");
-  await host.reads("being recorded");
-  await host.press("End");
-  await expect.poll(recorder, { message: "the recorder outlives its meeting" }).toBe("");
+  await host.press("Stop recording");
+  await expect.poll(() => host.text()).not.toContain("being recorded");
+  expect(JSON.parse(app.show("--json")).hidden).toEqual([]);
 });
 
 test("a malformed request does not end the server", async () => {

@@ -31,7 +31,7 @@ function detect(file, option, filter, pattern) {
 }
 
 test("a recorded meeting with a waiting room, a promotion and a shared tab outlasts a kill, a new address and a sleep", async () => {
-  const { panel, gateway, guestLink, hostLink, show, printed } = await startApp();
+  const { panel, gateway, guestLink, hostLink, show, lantern } = await startApp();
   const killWorker = async () => {
     const owner = () => JSON.parse(show("--json")).worker;
     const target = owner();
@@ -116,7 +116,9 @@ test("a recorded meeting with a waiting room, a promotion and a shared tab outla
   expect(await host.text()).not.toContain("recorder");
 
   await host.press("End");
-  const folder = await printed(/Recorded (.+)/);
+  const recording = () => JSON.parse(lantern("recordings", "list", "--json")).recordings[0];
+  await expect.poll(recording).toMatchObject({ state: "finished", holes: [] });
+  const folder = (await recording()).location;
   const files = readdirSync(folder).map((name) => join(folder, name));
   const of = (source) => files.filter((file) => file.endsWith(`-${source}.mkv`));
   // Each guest has one file from before the sleep, and one from after.

@@ -3,7 +3,6 @@ package admin
 import (
 	"strconv"
 
-	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/structpb"
 
 	"github.com/lanternwork/lantern/internal/room"
@@ -16,13 +15,13 @@ func end() *signalpb.Change {
 	return &signalpb.Change{Kind: &signalpb.Change_End{End: &signalpb.End{}}}
 }
 
-func (c *call) endMeeting() (proto.Message, error) { return c.change(end()) }
+func (c *call) endMeeting() (*signalpb.Event, error) { return c.change(end()) }
 
-func (c *call) deleteRoom() (proto.Message, error) {
+func (c *call) deleteRoom() (*signalpb.Event, error) {
 	return c.submit(&clusterpb.Command{Change: end(), Delete: true})
 }
 
-func (c *call) setMetadata() (proto.Message, error) {
+func (c *call) setMetadata() (*signalpb.Event, error) {
 	var m signalpb.Metadata
 	if err := c.decode(&m); err != nil {
 		return nil, err
@@ -30,7 +29,7 @@ func (c *call) setMetadata() (proto.Message, error) {
 	return c.change(&signalpb.Change{Kind: &signalpb.Change_Metadata{Metadata: &m}})
 }
 
-func (c *call) sendMessage() (proto.Message, error) {
+func (c *call) sendMessage() (*signalpb.Event, error) {
 	var m adminpb.SendMessage
 	if err := c.decode(&m); err != nil {
 		return nil, err
@@ -48,7 +47,7 @@ func (c *call) sendMessage() (proto.Message, error) {
 	return c.change(message(0))
 }
 
-func (c *call) mute() (proto.Message, error) {
+func (c *call) mute() (*signalpb.Event, error) {
 	track, err := strconv.ParseUint(c.PathValue("track"), 10, 32)
 	if err != nil {
 		return nil, refusal(signalpb.Error_CODE_INVALID, "%q is not a track id", c.PathValue("track"))
@@ -56,18 +55,18 @@ func (c *call) mute() (proto.Message, error) {
 	return c.change(&signalpb.Change{Kind: &signalpb.Change_Mute{Mute: &signalpb.Mute{Track: uint32(track), Muted: true}}})
 }
 
-func (c *call) remove() (proto.Message, error) {
+func (c *call) remove() (*signalpb.Event, error) {
 	return c.changePerson(c.PathValue("identity"), func(id uint32) *signalpb.Change {
 		return &signalpb.Change{Kind: &signalpb.Change_Leave{Leave: &signalpb.Leave{Participant: id}}}
 	})
 }
 
-func (c *call) readmit() (proto.Message, error) {
+func (c *call) readmit() (*signalpb.Event, error) {
 	return c.change(&signalpb.Change{Kind: &signalpb.Change_Readmit{Readmit: &signalpb.Readmit{Identity: c.PathValue("identity")}}})
 }
 
 // setAttributes takes a JSON merge patch, where null deletes a key.
-func (c *call) setAttributes() (proto.Message, error) {
+func (c *call) setAttributes() (*signalpb.Event, error) {
 	var patch structpb.Struct
 	if err := c.decode(&patch); err != nil {
 		return nil, err
@@ -85,7 +84,7 @@ func (c *call) setAttributes() (proto.Message, error) {
 	})
 }
 
-func (c *call) setGrants() (proto.Message, error) {
+func (c *call) setGrants() (*signalpb.Event, error) {
 	var m signalpb.GrantsChange
 	if err := c.decodePatch(&m); err != nil {
 		return nil, err
@@ -93,10 +92,13 @@ func (c *call) setGrants() (proto.Message, error) {
 	if c.bodyHas("participant") {
 		return nil, refusal(signalpb.Error_CODE_INVALID, "the path names the participant, and the body only grants")
 	}
+	if err := c.needsUpgrade("people can be shown or hidden"); err != nil && m.Hidden != nil {
+		return nil, err
+	}
 	return c.submit(&clusterpb.Command{Identity: c.PathValue("identity"), Change: &signalpb.Change{Kind: &signalpb.Change_Grants{Grants: &m}}})
 }
 
-func (c *call) setPolicy() (proto.Message, error) {
+func (c *call) setPolicy() (*signalpb.Event, error) {
 	var m signalpb.Policy
 	if err := c.decodePatch(&m); err != nil {
 		return nil, err
@@ -112,15 +114,23 @@ func (c *call) checkPolicy(policy *signalpb.Policy) error {
 	if refused := room.CheckPolicy(policy); refused != nil {
 		return rejection(refused)
 	}
-	if shard := c.Store.For(c.room); policy.GetEmptyTimeout() != 0 && c.Store.Available(shard) && !c.Store.Upgraded(shard) {
-		return rejection(room.EmptyTimeoutTooNew())
+	if policy.GetEmptyTimeout()+policy.GetArrivalTimeout() != 0 || policy.GetMessageWebhooks() {
+		return c.needsUpgrade(room.NewPolicy)
 	}
 	return nil
 }
 
-func (c *call) admit() (proto.Message, error) { return c.decideGuest(false) }
-func (c *call) deny() (proto.Message, error)  { return c.decideGuest(true) }
+// needsUpgrade refuses something while the room's shard is known not to have finished its upgrade.
+func (c *call) needsUpgrade(what string) error {
+	if shard := c.Store.For(c.room); c.Store.Available(shard) && !c.Store.Upgraded(shard) {
+		return rejection(room.TooNew(what))
+	}
+	return nil
+}
 
-func (c *call) decideGuest(deny bool) (proto.Message, error) {
+func (c *call) admit() (*signalpb.Event, error) { return c.decideGuest(false) }
+func (c *call) deny() (*signalpb.Event, error)  { return c.decideGuest(true) }
+
+func (c *call) decideGuest(deny bool) (*signalpb.Event, error) {
 	return c.change(&signalpb.Change{Kind: &signalpb.Change_Admit{Admit: &signalpb.Admit{Identity: c.PathValue("identity"), Deny: deny}}})
 }

@@ -30,10 +30,12 @@ type Client struct {
 	// URL is the gateway's, such as https://meet.example.com.
 	URL   string
 	Token string
+	// Transport may be nil, for net/http's default.
+	Transport http.RoundTripper
 }
 
-// direct follows no redirect: that would turn a DELETE into a GET, whose success means nothing.
-var direct = &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+// refuseRedirect is needed since a redirect would turn a DELETE into a GET, whose success means nothing.
+func refuseRedirect(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 
 // Call sends in, which may be nil, and reads the answer into out. If the
 // gateway turns the call down, the error is an *Error.
@@ -52,7 +54,7 @@ func (c Client) Call(ctx context.Context, method, path string, in, out proto.Mes
 		return err
 	}
 	request.Header.Set("Authorization", "Bearer "+c.Token)
-	response, err := direct.Do(request)
+	response, err := (&http.Client{Transport: c.Transport, CheckRedirect: refuseRedirect}).Do(request)
 	if err != nil {
 		return err
 	}

@@ -23,7 +23,7 @@ const (
 )
 
 // status answers during an outage too, which is when it is wanted.
-func (c *call) status() (proto.Message, error) {
+func (c *call) status() (*adminpb.Status, error) {
 	shards, _ := c.inspect(false)
 	status := &adminpb.Status{Gateway: c.Gateway, Build: ops.Version(), Workers: map[string]uint32{Ready: 0, Draining: 0, Failed: 0}}
 	status.Upgrade = upgradeOf(shards)
@@ -33,6 +33,7 @@ func (c *call) status() (proto.Message, error) {
 			s.Id = id.String()
 		}
 		s.ListVersion, s.Sealed = shard.GetList().GetVersion(), shard.GetSeal() != 0
+		s.PendingShards = shard.GetList().GetPending()
 		nodes := shard.GetNodes()
 		if shard == nil {
 			nodes = c.Store.Nodes(i)
@@ -52,7 +53,7 @@ func (c *call) status() (proto.Message, error) {
 	return status, nil
 }
 
-func (c *call) listWorkers() (proto.Message, error) {
+func (c *call) listWorkers() (*adminpb.Workers, error) {
 	shards, err := c.inspect(false)
 	return &adminpb.Workers{Workers: workers(shards)}, err
 }
@@ -107,14 +108,20 @@ func (c *call) inspect(withRooms bool) ([]*clusterpb.Shard, error) {
 	return shards, err
 }
 
-func (c *call) askAll(m *clusterpb.ToStore) ([]*clusterpb.Reply, error) {
-	replies, errs := make([]*clusterpb.Reply, c.Store.Count()), make([]error, c.Store.Count())
-	var asking sync.WaitGroup
-	for shard := range replies {
-		asking.Go(func() { replies[shard], errs[shard] = c.askShard(c.Context(), shard, proto.CloneOf(m)) })
-	}
-	if asking.Wait(); len(replies) != c.Store.Count() {
-		return replies, shards.ErrWrongShard
+// askAll goes on to any shard that is added meanwhile.
+func (c *call) askAll(m *clusterpb.ToStore) (replies []*clusterpb.Reply, _ error) {
+	var errs []error
+	for count := c.Store.Count(); len(replies) != count; count = c.Store.Count() {
+		asked := len(replies)
+		if count < asked {
+			return replies, shards.ErrWrongShard
+		}
+		replies, errs = append(replies, make([]*clusterpb.Reply, count-asked)...), append(errs, make([]error, count-asked)...)
+		var asking sync.WaitGroup
+		for shard := asked; shard < count; shard++ {
+			asking.Go(func() { replies[shard], errs[shard] = c.askShard(c.Context(), shard, proto.CloneOf(m)) })
+		}
+		asking.Wait()
 	}
 	return replies, errors.Join(errs...)
 }

@@ -73,11 +73,11 @@ func (c *call) commandID() uint64 {
 
 // connections asks the room's owner what it has measured: of one identity, or of everybody for "".
 // It returns none if no owner answers soon, since the rest of a read is most needed just then.
-func (c *call) connections(ctx context.Context, identity string) []*signalpb.Connection {
+func (c *call) connections(ctx context.Context, identity string) *signalpb.Connections {
 	ctx, cancel := context.WithTimeout(ctx, inspectTimeout)
 	defer cancel()
 	reply, _ := c.Command(ctx, &clusterpb.Command{Room: c.room, Identity: identity, Inspect: true})
-	return reply.GetConnections().GetConnections()
+	return reply.GetConnections()
 }
 
 // hash is never 0, which stands for none.

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -15,7 +13,7 @@ import (
 // for want of the store. Once a change has been sent it may take effect, so a failure is pending.
 
 // drain starts a drain, and returns the worker at once. A name stands for every live process that has it.
-func (c *call) drain() (proto.Message, error) {
+func (c *call) drain() (*adminpb.Workers, error) {
 	named, err := c.namedWorkers(false)
 	if err != nil {
 		return nil, err
@@ -27,7 +25,7 @@ func (c *call) drain() (proto.Message, error) {
 }
 
 // cordon drains every process of a name, and those that start later too.
-func (c *call) cordon() (proto.Message, error) {
+func (c *call) cordon() (*adminpb.Workers, error) {
 	if _, err := c.inspect(false); err != nil {
 		return nil, err
 	}
@@ -44,7 +42,7 @@ func (c *call) cordon() (proto.Message, error) {
 }
 
 // undrain undoes a drain and a cordon. A failed worker may come back, and would still be drained.
-func (c *call) undrain() (proto.Message, error) {
+func (c *call) undrain() (*adminpb.Workers, error) {
 	named, err := c.namedWorkers(true)
 	if err != nil {
 		return nil, err
@@ -59,7 +57,7 @@ func (c *call) undrain() (proto.Message, error) {
 	return c.setDrains(named, true)
 }
 
-func (c *call) setDrains(named []*adminpb.Worker, undo bool) (proto.Message, error) {
+func (c *call) setDrains(named []*adminpb.Worker, undo bool) (*adminpb.Workers, error) {
 	for _, w := range named {
 		if _, err := c.tellAll(&clusterpb.Drain{Worker: w.GetId(), Undo: undo}); err != nil {
 			return nil, err
@@ -82,7 +80,7 @@ func (c *call) tellAll(drain *clusterpb.Drain) (refusals int, err error) {
 	return refusals, nil
 }
 
-func (c *call) changedWorkers() (proto.Message, error) {
+func (c *call) changedWorkers() (*adminpb.Workers, error) {
 	named, err := c.namedWorkers(false)
 	if err != nil {
 		return nil, pending("the workers have changed", err)

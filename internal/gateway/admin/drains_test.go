@@ -10,8 +10,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/link"
 	"github.com/lanternwork/lantern/internal/link/memnet"
@@ -77,7 +75,7 @@ func TestAWorkerThatOnlyOneShardHasLostCanBeDrained(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var changes atomic.Int32
 		answer, err := callAbout(t, failingShard(&changes, true, never), failingShard(&changes, false, never)).drain()
-		if listed, _ := answer.(*adminpb.Workers); err != nil || changes.Load() != 2 || len(listed.GetWorkers()) != 1 {
+		if err != nil || changes.Load() != 2 || len(answer.GetWorkers()) != 1 {
 			t.Errorf("got %v and %v, with %d changes sent", answer, err, changes.Load())
 		}
 	})
@@ -93,7 +91,7 @@ func TestTheDrainOfAWorkerThatIsOutOfTouchCanBeUndone(t *testing.T) {
 }
 
 func TestADrainIsRefusedOnlyIfNoShardWasSentIt(t *testing.T) {
-	for name, handle := range map[string]func(*call) (proto.Message, error){"drain": (*call).drain, "cordon": (*call).cordon, "undo": (*call).undrain} {
+	for name, handle := range map[string]func(*call) (*adminpb.Workers, error){"drain": (*call).drain, "cordon": (*call).cordon, "undo": (*call).undrain} {
 		for want, failsAt := range map[int]func(*clusterpb.ToStore) bool{
 			http.StatusServiceUnavailable: func(m *clusterpb.ToStore) bool { return m.GetCall() != 0 },
 			http.StatusGatewayTimeout:     func(m *clusterpb.ToStore) bool { return m.GetDrain() != nil },

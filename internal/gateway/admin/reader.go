@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/room/replica"
@@ -50,6 +51,7 @@ func newRoomReader(read readFunc) *roomReader {
 }
 
 // describe returns a room that other calls may have too, and so must not be changed.
+// Between meetings the error is ErrNoRoom, and the room has only the log's recordings.
 func (r *roomReader) describe(ctx context.Context, name string) (*adminpb.Room, error) {
 	shared := r.enqueue(name)
 	select {
@@ -130,13 +132,13 @@ func (c *roomCopy) refresh(read readFunc) (*adminpb.Room, error) {
 		return nil, err
 	}
 	if c.state.Ended() {
-		return nil, ErrNoRoom
+		return &adminpb.Room{Recordings: c.state.Recordings().Shown()}, ErrNoRoom
 	}
 	roster := c.state.Roster()
 	described := &adminpb.Room{
 		Name: c.name, Epoch: c.claim.GetEpoch(), Worker: c.claim.GetOwner().GetName(), Position: roster.GetPosition(),
 		Participants: uint32(c.state.Size()), Roster: roster, Removed: c.state.Removed(), Guests: c.state.Guests(),
-		Saved: savedRoom(c.name, c.state.Saved()),
+		Saved: savedRoom(c.name, c.state.Saved()), Recordings: c.state.Recordings().Shown(), Started: timestamppb.New(time.Unix(0, int64(c.state.Started()))),
 	}
 	for _, m := range c.state.Members() {
 		if room.Hidden(m.Participant) {

@@ -22,7 +22,7 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-func (c *call) listRooms() (proto.Message, error) {
+func (c *call) listRooms() (*adminpb.Rooms, error) {
 	shards, err := c.inspect(true)
 	if err != nil {
 		return nil, err
@@ -41,7 +41,7 @@ func (c *call) listRooms() (proto.Message, error) {
 }
 
 // createRoom also succeeds for a room that exists.
-func (c *call) createRoom() (proto.Message, error) {
+func (c *call) createRoom() (*adminpb.Room, error) {
 	var m adminpb.CreateRoom
 	if err := c.decode(&m); err != nil {
 		return nil, err
@@ -72,7 +72,7 @@ func (c *call) open(m *adminpb.CreateRoom) (*signalpb.Event, error) {
 	return c.submit(command)
 }
 
-func (c *call) create(m *adminpb.CreateRoom) (proto.Message, error) {
+func (c *call) create(m *adminpb.CreateRoom) (*adminpb.Room, error) {
 	event, err := c.open(m)
 	if err != nil {
 		return nil, err
@@ -83,7 +83,7 @@ func (c *call) create(m *adminpb.CreateRoom) (proto.Message, error) {
 		roster := &signalpb.Roster{Life: c.life, Position: event.GetPosition(), Metadata: m.GetMetadata(), Policy: m.GetPolicy()}
 		return &adminpb.Room{Name: c.room, Position: event.GetPosition(), Roster: roster}, nil
 	} else if err == nil {
-		_, err = c.encodeInTurn(created)
+		err = c.encodeInTurn(created)
 	}
 	if err != nil {
 		return nil, pending("the room was made, and could not then be read", err)
@@ -91,7 +91,7 @@ func (c *call) create(m *adminpb.CreateRoom) (proto.Message, error) {
 	return created, nil
 }
 
-func (c *call) showRoom() (proto.Message, error) {
+func (c *call) showRoom() (*adminpb.Room, error) {
 	include := c.query.Get("include")
 	if include != "" && include != "connections" {
 		return nil, refusal(signalpb.Error_CODE_INVALID, "include may only be connections")
@@ -103,26 +103,29 @@ func (c *call) showRoom() (proto.Message, error) {
 		return nil, err
 	}
 	if include == "" {
-		return c.encodeInTurn(r)
+		return r, c.encodeInTurn(r)
 	}
-	connections, _, _ := c.inspections.Do(c.room, func() (any, error) { return c.connections(context.WithoutCancel(c.Context()), ""), nil })
+	connections, _, _ := c.inspections.Do(c.room, func() (any, error) {
+		return c.connections(context.WithoutCancel(c.Context()), "").GetConnections(), nil
+	})
 	whole := new(adminpb.Room)
 	r.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
 		whole.ProtoReflect().Set(field, value) // A clone would copy everybody.
 		return true
 	})
 	whole.Connections, _ = connections.([]*signalpb.Connection)
-	return c.encodeInTurn(whole)
+	return whole, c.encodeInTurn(whole)
 }
 
-func (c *call) showPerson() (proto.Message, error) {
+func (c *call) showPerson() (*adminpb.Person, error) {
 	person, err := c.lookUp(c.PathValue("identity"))
 	if err != nil {
 		return nil, err
 	}
-	for _, connection := range c.connections(c.Context(), c.PathValue("identity")) {
+	measured := c.connections(c.Context(), c.PathValue("identity"))
+	for _, connection := range measured.GetConnections() {
 		if connection.GetParticipant() == person.GetParticipant().GetId() {
-			person.Connection = connection
+			person.Connection, person.Summary = connection, measured.GetSummary()
 		}
 	}
 	return person, nil
@@ -147,7 +150,7 @@ func (c *call) lookUp(identity string) (*adminpb.Person, error) {
 	return person, nil
 }
 
-func (c *call) readLog() (proto.Message, error) {
+func (c *call) readLog() (*adminpb.Log, error) {
 	from, err := strconv.ParseUint(cmp.Or(c.query.Get("from"), "0"), 10, 64)
 	if err != nil {
 		return nil, refusal(signalpb.Error_CODE_INVALID, "from must be a log position")
@@ -167,7 +170,8 @@ func (c *call) readLog() (proto.Message, error) {
 			return nil, err
 		}
 	}
-	return c.encodeInTurn(&adminpb.Log{Entries: entries})
+	answer := &adminpb.Log{Entries: entries}
+	return answer, c.encodeInTurn(answer)
 }
 
 // logEntry copies only what is known to hold no secret.
@@ -178,18 +182,18 @@ func logEntry(position, epoch uint64, record *logpb.Record) (*adminpb.LogEntry, 
 			Time: timestamppb.New(time.UnixMicro(claim.GetTimeUs())),
 		}}}, nil
 	}
-	event, err := room.EventOf(position, record)
+	entry, err := room.EntryOf(position, record)
 	if err != nil {
 		return nil, err
 	}
-	if event != nil {
-		return &adminpb.LogEntry{Position: position, Epoch: epoch, Kind: &adminpb.LogEntry_Event{Event: event}}, nil
+	if event := entry.GetEvent(); event != nil {
+		shown := &adminpb.LogEntry{Position: position, Epoch: epoch, Kind: &adminpb.LogEntry_Event{Event: event}}
+		if all := entry.GetSummaries(); len(all) > 0 && event.GetLeft() != nil {
+			shown.Summary = all[0]
+		}
+		return shown, nil
 	}
-	var entry logpb.Entry
-	if err := proto.Unmarshal(record.GetEntry(), &entry); err != nil {
-		return nil, err
-	}
-	kind, _ := Which(&entry, "detail")
+	kind, _ := Which(entry, "detail")
 	if entry.GetSaving() != nil && entry.GetSaving().GetSaved() == nil {
 		kind = "deleted"
 	}
@@ -207,7 +211,7 @@ func Which(m proto.Message, oneof protoreflect.Name) (string, protoreflect.Value
 }
 
 func (cfg Config) read(ctx context.Context, m *clusterpb.Read) (*logpb.Log, error) {
-	reply, err := cfg.askShard(ctx, cfg.Store.For(m.GetRoom()), &clusterpb.ToStore{Kind: &clusterpb.ToStore_Read{Read: m}})
+	reply, err := cfg.askRoom(ctx, m)
 	if reply.GetFailure() == clusterpb.Reply_FAILURE_NOT_FOUND {
 		return nil, ErrNoRoom
 	}
@@ -215,7 +219,16 @@ func (cfg Config) read(ctx context.Context, m *clusterpb.Read) (*logpb.Log, erro
 }
 
 func (cfg Config) askShard(ctx context.Context, shard int, m *clusterpb.ToStore) (*clusterpb.Reply, error) {
-	reply, err := cfg.Store.Call(ctx, shard, m)
+	return unlessBusy(cfg.Store.Call(ctx, shard, m))
+}
+
+// askRoom asks whichever shard answers for a room.
+func (cfg Config) askRoom(ctx context.Context, m *clusterpb.Read) (*clusterpb.Reply, error) {
+	reply, _, err := cfg.Store.Ask(ctx, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Read{Read: m}})
+	return unlessBusy(reply, err)
+}
+
+func unlessBusy(reply *clusterpb.Reply, err error) (*clusterpb.Reply, error) {
 	if reply.GetFailure() == clusterpb.Reply_FAILURE_BUSY {
 		return nil, busy("the store has too many large reads waiting", time.Second)
 	}

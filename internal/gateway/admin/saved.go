@@ -32,9 +32,9 @@ func storedRoom(stored *clusterpb.SavedRoom) *adminpb.SavedRoom {
 }
 
 // showIdle describes a room in which no meeting was found, if it is saved.
-func (c *call) showIdle() (proto.Message, error) {
+func (c *call) showIdle() (*adminpb.Room, error) {
 	read := &clusterpb.Read{Room: c.room, From: math.MaxUint64}
-	reply, err := c.askShard(c.Context(), c.Store.For(c.room), &clusterpb.ToStore{Kind: &clusterpb.ToStore_Read{Read: read}})
+	reply, err := c.askRoom(c.Context(), read)
 	if reply.GetSaved() == nil {
 		return nil, cmp.Or[error](err, ErrNoRoom)
 	}
@@ -44,7 +44,7 @@ func (c *call) showIdle() (proto.Message, error) {
 }
 
 // listSaved returns a part of the list. A page names a shard, and a place in that shard's own list.
-func (c *call) listSaved() (proto.Message, error) {
+func (c *call) listSaved() (*adminpb.SavedRooms, error) {
 	const pageFormat = "%d-%d"
 	var shard int
 	var from uint32

@@ -4,6 +4,7 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"io"
@@ -21,7 +22,9 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/bearer"
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/replica"
 	"github.com/lanternwork/lantern/internal/shards"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -49,6 +52,8 @@ type Config struct {
 	Trust func(*http.Request)
 	// Command has a room's owner decide a change or inspect the room, and returns its answer.
 	Command func(context.Context, *clusterpb.Command) (*clusterpb.FromWorker, error)
+	// Sealer keeps streams' URLs, which hold their keys, from workers and the store.
+	Sealer replica.Sealer
 }
 
 // call is one authenticated request.
@@ -73,52 +78,16 @@ type call struct {
 	written func()
 }
 
-type route struct {
-	handle func(*call) (proto.Message, error)
-	// option is the one parameter, if any, that the query may have besides the path's names.
-	option string
-}
-
-var routes = map[string]route{
-	"GET /v1/status":                    {(*call).status, ""},
-	"POST /v1/upgrade/finish":           {(*call).finishUpgrade, ""},
-	"GET /v1/workers":                   {(*call).listWorkers, ""},
-	"PUT /v1/workers/{worker}/drain":    {(*call).drain, ""},
-	"PUT /v1/workers/{worker}/cordon":   {(*call).cordon, ""},
-	"DELETE /v1/workers/{worker}/drain": {(*call).undrain, ""},
-
-	"GET /v1/rooms":            {(*call).listRooms, ""},
-	"GET /v1/saved-rooms":      {(*call).listSaved, "page"},
-	"POST /v1/rooms":           {(*call).createRoom, ""},
-	"GET /v1/rooms/{room}":     {(*call).showRoom, "include"},
-	"GET /v1/rooms/{room}/log": {(*call).readLog, "from"},
-
-	"GET /v1/rooms/{room}/participants/{identity}": {(*call).showPerson, ""},
-
-	"DELETE /v1/rooms/{room}":                                   {(*call).deleteRoom, "life"},
-	"POST /v1/rooms/{room}/end":                                 {(*call).endMeeting, "life"},
-	"PUT /v1/rooms/{room}/metadata":                             {(*call).setMetadata, "life"},
-	"POST /v1/rooms/{room}/messages":                            {(*call).sendMessage, "life"},
-	"POST /v1/rooms/{room}/tracks/{track}/mute":                 {(*call).mute, "life"},
-	"DELETE /v1/rooms/{room}/participants/{identity}":           {(*call).remove, "life"},
-	"PATCH /v1/rooms/{room}/participants/{identity}/attributes": {(*call).setAttributes, "life"},
-	"DELETE /v1/rooms/{room}/removals/{identity}":               {(*call).readmit, "life"},
-	"PATCH /v1/rooms/{room}/participants/{identity}/grants":     {(*call).setGrants, "life"},
-	"PATCH /v1/rooms/{room}/policy":                             {(*call).setPolicy, "life"},
-	"POST /v1/rooms/{room}/guests/{identity}/admit":             {(*call).admit, "life"},
-	"POST /v1/rooms/{room}/guests/{identity}/deny":              {(*call).deny, "life"},
-}
-
 // Handler serves the API under /v1/.
 func Handler(cfg Config) http.Handler {
 	mux, rooms, answers, inspections := http.NewServeMux(), newRoomReader(cfg.read), new(answers), new(singleflight.Group)
-	add := func(pattern string, to route) {
+	add := func(pattern string, target route) {
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-			serve(&call{Config: cfg, Request: r, route: to, rooms: rooms, answers: answers, inspections: inspections}, w)
+			serve(&call{Config: cfg, Request: r, route: target, rooms: rooms, answers: answers, inspections: inspections}, w)
 		})
 	}
-	for pattern, to := range routes {
-		add(pattern, to)
+	for pattern, target := range routes {
+		add(pattern, target)
 	}
 	add(anyOther, route{handle: (*call).unknown})
 	return mux
@@ -146,7 +115,7 @@ func serve(c *call, w http.ResponseWriter) {
 		}
 	}
 	calls.WithLabelValues(c.Pattern, code).Inc()
-	if admitted && c.Method != http.MethodGet {
+	if admitted && c.Method != http.MethodGet && c.URL.Path != ReportPath {
 		slog.Info("admin call", "method", c.Method, "path", c.target(), "by", c.claims.Identity,
 			"remote", c.RemoteAddr, "forwarded_for", strings.Join(c.Header.Values("X-Forwarded-For"), ", "), "outcome", code)
 	}
@@ -164,21 +133,33 @@ func serve(c *call, w http.ResponseWriter) {
 }
 
 // encodeInTurn ends a handler whose answer grows with the room.
-func (c *call) encodeInTurn(m proto.Message) (_ proto.Message, err error) {
+func (c *call) encodeInTurn(m proto.Message) (err error) {
 	c.answer, c.written, err = c.answers.encode(c.Context(), c.room, m)
-	return m, err
+	return err
 }
 
-func (c *call) authenticate() (err error) {
-	scheme, signed, _ := strings.Cut(c.Header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") {
+// identify sets the call's claims, which are an administrator's unless it fails.
+func (c *call) identify() (err error) {
+	if by, local := c.Context().Value(localCaller{}).(string); local {
+		c.claims = token.Claims{AllRooms: true, Identity: by, Grants: token.Grants{Admin: true}}
+		return nil
+	}
+	signed := bearer.Token(c.Request)
+	if signed == "" {
 		return refusal(signalpb.Error_CODE_UNAUTHENTICATED, "send an admin token as \"Authorization: Bearer TOKEN\"")
 	}
-	if c.claims, err = c.Verify(strings.TrimSpace(signed)); err != nil {
+	if c.claims, err = c.Verify(signed); err != nil {
 		return refusal(signalpb.Error_CODE_UNAUTHENTICATED, "%v", err)
 	}
 	if !c.claims.Grants.Admin {
 		return refusal(signalpb.Error_CODE_FORBIDDEN, "the token lacks the admin grant")
+	}
+	return nil
+}
+
+func (c *call) authenticate() error {
+	if err := c.identify(); err != nil {
+		return err
 	}
 	if c.Pattern == anyOther {
 		return c.allow("")
@@ -189,7 +170,7 @@ func (c *call) authenticate() (err error) {
 	if c.Pattern == "POST /v1/rooms" {
 		return nil // The room is in the body.
 	}
-	if name := c.PathValue("room"); name != "" {
+	if name := cmp.Or(c.PathValue("room"), c.query.Get("room")); name != "" || c.route.option == "room" {
 		return c.enter(name)
 	}
 	return c.allow("")
@@ -212,6 +193,9 @@ func (c *call) allow(name string) error {
 }
 
 func (c *call) unknown() (proto.Message, error) {
+	if c.Method == http.MethodGet && strings.Contains(c.URL.Path, "/recordings") {
+		return nil, refusal(signalpb.Error_CODE_NOT_FOUND, "recordings are read with GET /v1/recordings?room=ROOM and GET /v1/recordings/ID?room=ROOM")
+	}
 	return nil, refusal(signalpb.Error_CODE_NOT_FOUND, "the API has no %s %s", c.Method, c.URL.Path)
 }
 

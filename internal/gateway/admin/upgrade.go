@@ -6,8 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -35,7 +33,7 @@ func upgradeOf(shards []*clusterpb.Shard) *adminpb.Upgrade {
 
 // finishUpgrade commits this build's version in every shard. It first asks them all, so that an older
 // server which only one of them knows of leaves every shard as it was, and a rollback stays possible.
-func (c *call) finishUpgrade() (proto.Message, error) {
+func (c *call) finishUpgrade() (*adminpb.Upgrade, error) {
 	shards, err := c.inspect(false)
 	if err != nil {
 		return nil, err

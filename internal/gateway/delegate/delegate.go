@@ -5,6 +5,7 @@
 package delegate
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -12,12 +13,18 @@ import (
 
 	"github.com/lanternwork/lantern/internal/gateway/session"
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// Session stands where a client's connection would.
+// Session stands where a client's connection would. Any goroutine may call it.
 type Session interface {
 	Send(*signalpb.ClientMessage)
+	// SendDTLS is that of [session.Session].
+	SendDTLS(epoch uint64, m *clusterpb.Dtls)
+	// Charge counts a message from the participant's own client against her limits, or returns how long
+	// that must wait before it asks again.
+	Charge(size int) (pause time.Duration)
 	// Close ends the session. With a goodbye, the gateway goes on to ask for the participant's leave.
 	Close(*signalpb.Goodbye)
 }
@@ -26,7 +33,11 @@ type Session interface {
 type Opener func(first *signalpb.ClientMessage, recipient session.Client) (Session, *signalpb.Error)
 
 // RefusedError is why a join or a change was refused, or the session ended.
-type RefusedError struct{ Why *signalpb.Error }
+type RefusedError struct {
+	Why *signalpb.Error
+	// Pass is set if the participant has been moved.
+	Pass []byte
+}
 
 func (e *RefusedError) Error() string { return e.Why.GetMessage() }
 
@@ -39,17 +50,20 @@ type Delegate struct {
 	inbox   *inbox
 	// resume is what a later Delegate needs.
 	resume     *signalpb.Resume
+	first      *signalpb.Attached
 	route      *signalpb.Route
+	epoch      uint64
+	open       []*request
 	attachment uint32
 	counter    uint64
 	guest      bool
 }
 
-// Join returns once a new participant is in the token's room.
-func Join(ctx context.Context, open Opener, token string, transport *signalpb.Transport) (*Delegate, error) {
+// Join returns once a new participant is in the token's room. It gives the join its secret.
+func Join(ctx context.Context, open Opener, join *signalpb.Join) (*Delegate, error) {
 	secret := make([]byte, room.SecretSize)
 	rand.Read(secret)
-	join := &signalpb.Join{Token: token, Secret: secret, Transport: transport, AgeMs: new(uint32(0))}
+	join.Secret, join.AgeMs = secret, new(uint32(0))
 	d := &Delegate{resume: &signalpb.Resume{Secret: secret}}
 	return d, d.attach(ctx, open, &signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Join{Join: join}})
 }
@@ -65,7 +79,7 @@ func (d *Delegate) attach(ctx context.Context, open Opener, first *signalpb.Clie
 	var problem *signalpb.Error
 	d.inbox = newInbox()
 	if d.session, problem = open(first, d.inbox); problem != nil {
-		return &RefusedError{problem}
+		return &RefusedError{Why: problem}
 	}
 	for d.attachment == 0 {
 		if _, err := d.Next(ctx); err != nil {
@@ -78,51 +92,72 @@ func (d *Delegate) attach(ctx context.Context, open Opener, first *signalpb.Clie
 	return nil
 }
 
-// Next returns the session's next message. The last one comes as an error.
+// Next returns the session's next message, after any answers that it brings. The last one comes as an error.
 func (d *Delegate) Next(ctx context.Context) (*signalpb.ServerMessage, error) {
-	m, err := d.inbox.take(ctx)
+	for {
+		if m, err := d.Poll(); m != nil || err != nil {
+			return m, err
+		}
+		select {
+		case <-d.Ready():
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// Ready has a value if a message may have come since Poll last returned none.
+func (d *Delegate) Ready() <-chan struct{} { return d.inbox.filled }
+
+// Poll is Next, but returns nil where that would wait.
+func (d *Delegate) Poll() (*signalpb.ServerMessage, error) {
+	m, err := d.inbox.take()
 	switch kind := m.GetKind().(type) {
 	case *signalpb.ServerMessage_Attached:
 		a, r := kind.Attached, d.resume
-		d.attachment, d.route = a.GetAttachment(), a.GetRoute()
+		d.first, d.attachment, d.route, d.epoch = cmp.Or(d.first, a), a.GetAttachment(), a.GetRoute(), m.GetEpoch()
 		r.Room, r.Participant, r.Life, r.Store = a.GetRoom(), a.GetParticipant(), a.GetLife(), a.GetStore()
+		d.repeatRequests()
 	case *signalpb.ServerMessage_Route:
 		d.route = kind.Route
+	case *signalpb.ServerMessage_Refusal:
+		d.takeRefusal(kind.Refusal)
+	case *signalpb.ServerMessage_Feed:
+		d.takeAnswers(kind.Feed)
 	case *signalpb.ServerMessage_WaitingRoom:
 		d.guest = true
 	case *signalpb.ServerMessage_Closed:
-		return nil, &RefusedError{kind.Closed}
+		return nil, &RefusedError{kind.Closed, m.GetPass()}
 	}
 	return m, err
 }
 
-// Ask returns a change's event once it has committed. If ctx or the session ends first, it may yet commit.
-func (d *Delegate) Ask(ctx context.Context, change *signalpb.Change) (*signalpb.Event, error) {
-	d.counter++
-	send := func(retry bool) {
-		request := &signalpb.Request{Counter: d.counter, Attachment: d.attachment, Retry: retry, Change: change}
-		d.session.Send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Request{Request: request}})
-	}
-	send(false)
-	for repeated := false; ; {
-		m, err := d.Next(ctx)
-		switch refusal := m.GetRefusal(); {
-		case err != nil:
-			return nil, err
-		case m.GetAttached() != nil:
-			repeated = true
-			send(true)
-		case refusal.GetCounter() == d.counter && (refusal.GetFinal() || !repeated):
-			return nil, &RefusedError{refusal.GetError()}
-		}
-		for _, event := range m.GetFeed().GetEvents() {
-			if event.GetActor() != d.resume.GetParticipant() || event.GetCounter() != d.counter {
-				continue
-			}
-			if why := event.GetRejected(); why != nil {
-				return nil, &RefusedError{why}
-			}
-			return event, nil
+// First returns the session's first Attached.
+func (d *Delegate) First() *signalpb.Attached { return d.first }
+
+// Epoch returns that of the newest Attached.
+func (d *Delegate) Epoch() uint64 { return d.epoch }
+
+// SendKeys gives the present owner the SRTP keys of a handshake that has ended in this gateway.
+func (d *Delegate) SendKeys(keys []byte) {
+	d.session.SendDTLS(d.epoch, &clusterpb.Dtls{Kind: &clusterpb.Dtls_Keys{Keys: keys}})
+}
+
+// SendDTLS has the owner send the client a datagram. Any goroutine may call it.
+func (d *Delegate) SendDTLS(datagram []byte) {
+	d.session.SendDTLS(0, &clusterpb.Dtls{Kind: &clusterpb.Dtls_Datagram{Datagram: datagram}})
+}
+
+// Send sends a message that has no answer, and may be dropped in a handoff. Any goroutine may call it.
+func (d *Delegate) Send(m *signalpb.ClientMessage) { d.session.Send(m) }
+
+// Pace waits until the participant's limits allow a message from her own client, or ctx ends. Any goroutine may call it.
+func (d *Delegate) Pace(ctx context.Context, size int) {
+	for pause := d.session.Charge(size); pause > 0; pause = d.session.Charge(size) {
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return
 		}
 	}
 }

@@ -15,6 +15,7 @@ import (
 
 // script is a session that has said all that it will when it opens, and records what it is sent.
 type script struct {
+	Session
 	says, sent []string
 }
 
@@ -58,7 +59,7 @@ func TestARequestIsDecidedAsTheProtocolSays(t *testing.T) {
 		"context canceled": {handoff},
 	} {
 		s := &script{says: append([]string{`attached{attachment:1 participant:7}`}, says...)}
-		d, err := Join(over(t), s.open, "", nil)
+		d, err := Join(over(t), s.open, &signalpb.Join{})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -74,7 +75,7 @@ func TestARequestIsDecidedAsTheProtocolSays(t *testing.T) {
 
 func TestAGuestWhoIsNotAdmittedInTimeGivesUpHerSession(t *testing.T) {
 	s := &script{says: []string{`waiting_room{}`}}
-	if _, err := Join(over(t), s.open, "", nil); !errors.Is(err, ErrNotAdmitted) || !slices.Equal(s.sent, []string{"close"}) {
+	if _, err := Join(over(t), s.open, &signalpb.Join{}); !errors.Is(err, ErrNotAdmitted) || !slices.Equal(s.sent, []string{"close"}) {
 		t.Errorf("got %v after %q", err, s.sent)
 	}
 }

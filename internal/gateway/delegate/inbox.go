@@ -1,7 +1,6 @@
 package delegate
 
 import (
-	"context"
 	"slices"
 	"sync"
 	"time"
@@ -45,20 +44,15 @@ func (in *inbox) add(size int, decode func() (*signalpb.ServerMessage, error)) {
 	actor.Signal(in.filled)
 }
 
-func (in *inbox) take(ctx context.Context) (*signalpb.ServerMessage, error) {
-	for {
-		switch next, ended := in.pop(); {
-		case next.decode != nil:
-			return next.decode()
-		case ended:
-			return session.Goodbye(session.Failure(signalpb.Error_CODE_UNAVAILABLE, "the gateway has lost the session")), nil
-		}
-		select {
-		case <-in.filled:
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
+// take returns nil if no message waits.
+func (in *inbox) take() (*signalpb.ServerMessage, error) {
+	switch next, ended := in.pop(); {
+	case next.decode != nil:
+		return next.decode()
+	case ended:
+		return session.Goodbye(session.Failure(signalpb.Error_CODE_UNAVAILABLE, "the gateway has lost the session")), nil
 	}
+	return nil, nil
 }
 
 func (in *inbox) pop() (next unread, ended bool) {

@@ -176,6 +176,9 @@ func (r *Room) tell(now time.Time, m *clusterpb.FromWorker, message *signalpb.Se
 			s.client.Replace(kind.Demand.GetTrack(), Encode(message))
 			s.flushSoon()
 		case *signalpb.ServerMessage_Closed:
+			if m.GetPass() != nil {
+				message.Pass = r.host.Pass(m.GetPass())
+			}
 			s.finish(message)
 		case *signalpb.ServerMessage_WaitingRoom:
 			s.wait()
@@ -229,7 +232,8 @@ func (s *Session) attached(now time.Time, epoch uint64, m *signalpb.Attached, sh
 		s.expectRepeat(dropped.GetCounter())
 	}
 	s.attachment++
-	s.life, s.history = cmp.Or(m.GetLife(), s.life, epoch), r.host.Store().History
+	store := r.host.Store()
+	s.life, s.history, s.storeID = cmp.Or(m.GetLife(), s.life, epoch), store.History, cmp.Or(store.ID, s.storeID)
 	s.handedOff, s.dropped, s.served = false, nil, s.tried
 	// A ticket needs a key that may since have been rotated, so a connection's first is fresh.
 	if s.attachment == 1 && !s.outdated() {

@@ -26,6 +26,8 @@ type Host interface {
 	Lost(*logpb.Worker) bool
 	// Ticket seals a claim, for a client to show to its next gateway.
 	Ticket(*logpb.Claim) []byte
+	// Pass seals a pass, for a client to show to any gateway.
+	Pass(*logpb.Pass) []byte
 	// Relays returns the TURN servers to offer to a participant.
 	Relays(participant uint32) []*signalpb.IceServer
 	// Jitter returns a random duration below a limit.

@@ -42,6 +42,7 @@ func (s *Session) join(now time.Time, store Store) *clusterpb.Attach {
 func (s *Session) wait() {
 	if s.joining() {
 		s.life, s.waited, s.admission.CarriedOver = cmp.Or(s.life, s.epoch), true, false
+		s.storeID = s.room.host.Store().ID
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/internal/room/joining"
+	"github.com/lanternwork/lantern/internal/storeid"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -35,7 +36,7 @@ func (r *Room) fallBackTo(now time.Time, newest *logpb.Claim) {
 
 // whyNoRoom returns the reason for which a session ends if the store has no log of its room.
 func (s *Session) whyNoRoom() *signalpb.Error {
-	if store := s.room.host.Store(); s.fromEarlierEra(store) || s.history != 0 && s.history != store.History {
+	if store := s.room.host.Store(); s.fromEarlierEra(store) || s.history != 0 && s.history != store.History && !s.fromOtherStore(store) {
 		return joining.SessionLost()
 	}
 	return joining.MeetingEnded()
@@ -44,7 +45,13 @@ func (s *Session) whyNoRoom() *signalpb.Error {
 // fromEarlierEra reports that the session dates from before the store's present era.
 func (s *Session) fromEarlierEra(store Store) bool {
 	epoch := cmp.Or(s.served.GetEpoch(), s.life, s.admission.GetPrevious().GetLife())
-	return epoch != 0 && epoch < store.EraStart
+	return epoch != 0 && epoch < store.EraStart && !s.fromOtherStore(store)
+}
+
+// fromOtherStore reports that the room's name has passed to another shard since the session's meeting, which was over by then.
+// That shard's eras and histories say nothing about it.
+func (s *Session) fromOtherStore(store Store) bool {
+	return storeid.ID(s.storeID).Conflicts(storeid.ID(store.ID))
 }
 
 // recoverable reports that a resume may be added to a log which a new era has left without it. A client that has been

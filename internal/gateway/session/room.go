@@ -163,6 +163,16 @@ func (r *Room) fallback(s *Session, store Store) *logpb.Claim {
 	return r.claim
 }
 
+// Linked says that a link is up for which [Host.Subscribe] had no channel, so the sessions need not wait for their next try.
+func (r *Room) Linked(now time.Time) {
+	for _, s := range r.sessions {
+		if s.state == detached {
+			s.tried = nil // That attempt reached nobody.
+		}
+	}
+	r.retry(now)
+}
+
 func (r *Room) retryLater(now time.Time) {
 	if r.retryAt.IsZero() {
 		r.backoff = min(max(2*r.backoff, firstRetry), lastRetry)

@@ -65,7 +65,8 @@ type Hello struct {
 type Session struct {
 	// These are as in the session's Hello.
 	probe, cannotRejoin bool
-	storeID             uint64
+	// storeID names the store in which the session was last served, or is 0.
+	storeID uint64
 
 	room   *Room
 	client Client
@@ -140,6 +141,14 @@ func (s *Session) Receive(m *signalpb.ClientMessage) {
 		s.End(Failure(signalpb.Error_CODE_INVALID, "only the first message may be a Join or a Resume"))
 	}
 	// Any other kind is from a newer client.
+}
+
+// SendDTLS is for a client whose DTLS ends in this gateway. A datagram is dropped if the link is full,
+// and keys go only to the owner of the epoch.
+func (s *Session) SendDTLS(epoch uint64, m *clusterpb.Dtls) {
+	if m.GetKeys() == nil && !s.Congested() || m.GetKeys() != nil && epoch == s.epoch {
+		s.pass(&clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Dtls{Dtls: m}})
+	}
 }
 
 // HasRead takes the position that the client has come to. Buffers on the way can hold

@@ -15,11 +15,11 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
-	"strings"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/lanternwork/lantern/internal/bearer"
 	"github.com/lanternwork/lantern/internal/gateway/delegate"
 	"github.com/lanternwork/lantern/internal/room/replica"
 	"github.com/lanternwork/lantern/internal/sdp"
@@ -68,11 +68,10 @@ func Register(mux *http.ServeMux, cfg Config) {
 }
 
 func (e *endpoint) post(w http.ResponseWriter, r *http.Request) error {
-	scheme, signed, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") {
+	signed := bearer.Token(r)
+	if signed == "" {
 		return refuse(http.StatusUnauthorized, `send an access token as "Authorization: Bearer TOKEN"`)
 	}
-	signed = strings.TrimSpace(signed)
 	claims, err := e.Verify(signed)
 	if err != nil {
 		return refuse(http.StatusUnauthorized, "%v", err)
@@ -109,7 +108,7 @@ func (e *endpoint) answer(w http.ResponseWriter, r *http.Request, signed string,
 	transport.Unsignalled, transport.Relayed = true, true
 	ctx, cancel := context.WithTimeout(r.Context(), joinTimeout)
 	defer cancel()
-	d, err := delegate.Join(ctx, e.Opener(r), signed, transport)
+	d, err := delegate.Join(ctx, e.Opener(r), &signalpb.Join{Token: signed, Transport: transport})
 	if err != nil {
 		return err
 	}

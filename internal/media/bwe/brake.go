@@ -1,9 +1,6 @@
 package bwe
 
-import (
-	"cmp"
-	"time"
-)
+import "time"
 
 const (
 	// A surge is a queue that grows by surgeRise within surgeSpan, over at least surgeBytes.
@@ -30,8 +27,8 @@ const (
 // spill audio while the detector waits for proof. Such a sign is often only a keyframe, so one
 // surge changes no estimate and no layer. A second, during the trial that follows, is overload.
 type brake struct {
-	from, last progress      // the last arrival that found no queue, and the newest
-	low        time.Duration // the least delay lately
+	from progress      // the last arrival that found no queue
+	low  time.Duration // the least delay lately
 	// scatter is the recent delay that no queue explains. A bottleneck adds a little with each
 	// packet and keeps their order, unlike a radio, a new route or a processor that stands still.
 	scatter time.Duration
@@ -52,10 +49,10 @@ type surge struct {
 	remeasured bool
 }
 
-// observe takes each newly reported arrival.
-func (b *brake) observe(at progress) (s surge, surging bool) {
-	delay, last := at.delay(), cmp.Or(b.last, at)
-	b.last, b.low = at, min(b.low, delay)
+// observe takes each newly reported arrival, and the last before it.
+func (b *brake) observe(last, at progress) (s surge, surging bool) {
+	delay := at.delay()
+	b.low = min(b.low, delay)
 	b.scatter = min(max(b.scatter-b.scatter/256, last.arrived-at.arrived, delay-last.delay()-noise), surgeSpan)
 	afresh := at.sent-b.from.sent > surgeSpan || last.sent < b.drained
 	if afresh {
@@ -90,8 +87,8 @@ func (b *brake) remeasure(at progress) (s surge, slower bool) {
 }
 
 // refuted reports that the link has since been faster than the surge on trial allows.
-func (b *brake) refuted(now time.Duration) bool {
-	return now < b.end && b.last.rateSince(b.since) > b.rate/100*probePercent
+func (b *brake) refuted(newest progress, now time.Duration) bool {
+	return now < b.end && newest.rateSince(b.since) > b.rate/100*probePercent
 }
 
 // confirms reports that a surge shows the link to be as slow as the one on trial did. One
@@ -102,10 +99,10 @@ func (b *brake) confirms(s surge) bool {
 }
 
 // apply starts a trial, and returns when the link will have delivered the bytes in flight.
-func (b *brake) apply(s surge, inFlight int64, now time.Duration) time.Duration {
-	queued := min(b.last.delay()-b.low+timeFor(inFlight, s.rate)-(now-b.last.sent), maxDrain)
+func (b *brake) apply(s surge, newest progress, inFlight int64, now time.Duration) time.Duration {
+	queued := min(newest.delay()-b.low+timeFor(inFlight, s.rate)-(now-newest.sent), maxDrain)
 	b.surge, b.drained = s, now+max(queued-paceBurst, 0)
-	b.end, b.applied, b.alarm = b.drained+trialLength, now, b.last
+	b.end, b.applied, b.alarm = b.drained+trialLength, now, newest
 	return now + queued
 }
 

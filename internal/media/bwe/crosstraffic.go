@@ -34,14 +34,14 @@ type crossTraffic struct {
 	from  progress      // the first arrival that was sent at or after since
 	since time.Duration // when the queue last shrank or, once it is shared, was last seen
 
-	last, window progress // the newest arrival, and where the open lossWindow began
-	loss         float64  // in the window before
+	window progress // where the open lossWindow began
+	loss   float64  // in the window before
 }
 
 // cut takes each overload that has lowered the estimate.
 func (x *crossTraffic) cut(at progress, base time.Duration, measured int, now time.Duration) {
 	if x.measured == 0 {
-		*x = crossTraffic{measured: measured, base: base, last: at, window: at}
+		*x = crossTraffic{measured: measured, base: base, window: at}
 	}
 	x.since = now
 }
@@ -54,19 +54,19 @@ func (x *crossTraffic) retest(estimate int, now time.Duration) {
 }
 
 // draining reports that a test is under way, and that the queue is still long.
-func (x *crossTraffic) draining() bool {
-	return x.measured > 0 && !x.shared && x.last.delay()-x.base > longQueue
+func (x *crossTraffic) draining(newest progress) bool {
+	return x.measured > 0 && !x.shared && newest.delay()-x.base > longQueue
 }
 
-// observe takes each newly reported arrival, and reports whether it has brought the verdict.
-func (x *crossTraffic) observe(at progress) (found bool) {
+// observe takes each newly reported arrival and the last before it, and reports whether it has brought the verdict.
+func (x *crossTraffic) observe(last, at progress) (found bool) {
 	if x.measured == 0 {
 		return false
 	}
 	if at.sent-x.window.sent > lossWindow {
 		x.loss, x.window = at.lossSince(x.window), at
 	}
-	x.base, x.last = min(x.base+(at.sent-x.last.sent)/driftDivisor, at.delay()), at
+	x.base = min(x.base+(at.sent-last.sent)/driftDivisor, at.delay())
 	switch queue := at.delay() - x.base; {
 	case at.sent < x.since:
 	case queue <= shortQueue:
@@ -83,6 +83,6 @@ func (x *crossTraffic) observe(at progress) (found bool) {
 }
 
 // explains reports whether an overload may be the other flow's doing, because the link still delivered most of what it was given.
-func (x *crossTraffic) explains(since progress) bool {
-	return x.measured > 0 && x.last.deliveredSince(since) > fallPercent && min(x.loss, x.last.lossSince(since)) < crowdedLoss
+func (x *crossTraffic) explains(since, newest progress) bool {
+	return x.measured > 0 && newest.deliveredSince(since) > fallPercent && min(x.loss, newest.lossSince(since)) < crowdedLoss
 }

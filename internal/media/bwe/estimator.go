@@ -51,6 +51,7 @@ type Estimator struct {
 	// not buy a keyframe at every step.
 	granted  int
 	history  history
+	newest   progress // the last arrival that feedback has reported
 	detector detector
 	prober   prober
 	brake    brake
@@ -124,7 +125,7 @@ func (e *Estimator) pace(now time.Duration) int {
 	case trial > 0 && (trial < e.estimate || e.estimate == 0):
 		return trial
 	case e.cross.shared:
-	case e.cross.draining() && !e.Probing(now):
+	case e.cross.draining(e.newest) && !e.Probing(now):
 		return min(e.estimate, max(e.cross.measured, minEstimate)) / 2
 	case e.detector.queue > longQueue && !e.Probing(now):
 		return e.estimate / 2 // better that video waits here than audio at the bottleneck
@@ -188,7 +189,7 @@ func (e *Estimator) calm(now time.Duration) bool {
 		return true
 	}
 	return (e.busy <= now || now-e.idle < probeLength || now-e.idle > 2*maxDebt) &&
-		e.detector.filled == len(e.detector.marks) && (e.detector.queue <= shortQueue && !e.cross.draining() || e.cross.shared)
+		e.detector.filled == len(e.detector.marks) && (e.detector.queue <= shortQueue && !e.cross.draining(e.newest) || e.cross.shared)
 }
 
 // Probing reports whether a probe is being sent. While one is, ask Pad at least every 10 ms.
@@ -218,15 +219,16 @@ func (e *Estimator) Feedback(p feedback.Packet, now time.Duration) bool {
 			}
 		}
 		at := progress{sent, status.At, e.history.totals}
-		if e.cross.observe(at) {
+		before := cmp.Or(e.newest, at)
+		if e.newest = at; e.cross.observe(before, at) {
 			e.Start(max(e.estimate, e.cross.measured, doubtfulEstimate))
 			e.busy = min(e.busy, now)
 		}
-		if s, surging := e.brake.observe(at); surging {
+		if s, surging := e.brake.observe(before, at); surging {
 			alarm = s
 		}
-		if since, overloaded := e.detector.observe(at, now); overloaded && !e.cross.explains(since) {
-			e.overloaded(surge{rate: at.rateSince(since), since: since, spilled: at.spilledSince(since)}, now)
+		if since, overloaded := e.detector.observe(at, now); overloaded && !e.cross.explains(since, at) {
+			e.overloaded(surge{rate: at.rateSince(since), since: since, spilled: at.spilledSince(since)}, at, now)
 			alarm = surge{}
 		} else if rate, done := e.prober.observe(at, e.cross.shared, now); done {
 			if rate > e.estimate/100*newsPercent {
@@ -245,7 +247,7 @@ func (e *Estimator) Feedback(p feedback.Packet, now time.Duration) bool {
 	// A probe or a keyframe that fills a link of about the known rate is no news.
 	if alarm.rate > 0 && (e.estimate == 0 || alarm.rate < e.estimate/100*fallPercent) {
 		e.surged(alarm, now)
-	} else if e.brake.refuted(now) {
+	} else if e.brake.refuted(e.newest, now) {
 		e.brake.release(now)
 		e.busy = min(e.busy, now)
 	}
@@ -254,17 +256,18 @@ func (e *Estimator) Feedback(p feedback.Packet, now time.Duration) bool {
 
 func (e *Estimator) surged(s surge, now time.Duration) {
 	confirmed := e.brake.confirms(s)
-	e.busy = max(e.busy, e.brake.apply(s, e.history.inFlight(), now))
+	e.busy = max(e.busy, e.brake.apply(s, e.newest, e.history.inFlight(), now))
 	if e.prober.rate = 0; confirmed {
-		e.overloaded(s, now)
+		e.overloaded(s, e.newest, now)
 	}
 }
 
-func (e *Estimator) overloaded(s surge, now time.Duration) {
+// overloaded cuts the estimate to what the link has delivered, up to the arrival at.
+func (e *Estimator) overloaded(s surge, at progress, now time.Duration) {
 	capacity := max(s.rate/100*measuredPercent, 1)
 	e.prober.overloaded(s.spilled && capacity < e.Budget(), now)
 	before, least := cmp.Or(e.estimate, maxEstimate), 0
-	if !s.spilled && now-e.spilled > standingFor && now-e.cut > confirmWithin || e.brake.last.deliveredSince(s.since) > copingPercent {
+	if !s.spilled && now-e.spilled > standingFor && now-e.cut > confirmWithin || at.deliveredSince(s.since) > copingPercent {
 		least = min(before, doubtfulEstimate)
 	}
 	if e.cross.shared { // As TCP does.
@@ -273,7 +276,7 @@ func (e *Estimator) overloaded(s surge, now time.Duration) {
 	e.cut = now
 	e.brake.release(now)
 	if e.Start(max(capacity, least)); e.estimate < before {
-		e.cross.cut(e.brake.last, e.detector.base, capacity, now)
+		e.cross.cut(at, e.detector.base, capacity, now)
 	}
 }
 

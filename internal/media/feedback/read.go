@@ -92,6 +92,14 @@ func (p Packet) SenderInfo() (ntp uint64, timestamp uint32) {
 	return be.Uint64(p.data[8:]), be.Uint32(p.data[16:])
 }
 
+// SenderPackets returns how many packets a SenderReport says that its stream has sent.
+func (p Packet) SenderPackets() uint32 {
+	if p.kind != SenderReport {
+		return 0
+	}
+	return be.Uint32(p.data[20:])
+}
+
 // Block is a reception report on one stream (RFC 3550, section 6.4.1).
 type Block struct {
 	SSRC         uint32

@@ -1,6 +1,9 @@
 package forward
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Every packet that a participant sends can cost one for each of a room's members.
 // These limits keep that in proportion, whatever the packets say. Each is a rate
@@ -58,7 +61,7 @@ func (l *layer) afford(in *inbound, p *Packet, now time.Duration) bool {
 	case p.Index > l.next:
 		cost += p.Index - l.next
 	}
-	if t.budget.take(cost, limit, now) && (t.audio() || t.publisher.sources.budget.take(cost, publisherLimit, now)) {
+	if !l.crowdsOut(now) && t.budget.take(cost, limit, now) && (t.audio() || t.publisher.sources.budget.take(cost, publisherLimit, now)) {
 		return true
 	}
 	t.publisher.throttled()
@@ -67,6 +70,25 @@ func (l *layer) afford(in *inbound, p *Packet, now time.Duration) bool {
 		l.restart(l.run + 1)
 	}
 	return false
+}
+
+// excess is how far a layer and those below it are together over a track's limit, whether or not their packets are taken.
+type excess struct {
+	budget
+	// over holds from when they have used half of the burst until that is down to a quarter.
+	over bool
+}
+
+// crowdsOut counts a packet, and reports whether to drop it so that the layers below stay within the track's limit.
+// The layer's viewers have been leaving it since half of the burst was used.
+func (l *layer) crowdsOut(now time.Duration) bool {
+	t, burst := l.track, videoLimit.burst
+	for i := l.number; i < len(t.layers); i++ {
+		e := &t.excess[i]
+		e.over = e.full > now+burst/2 || e.over && e.full > now+burst/4
+		e.full = min(max(e.full, now)+videoLimit.each, now+burst)
+	}
+	return t.excess[l.number].full > now+burst-burst/8 && slices.ContainsFunc(t.layers[:l.number], (*layer).sending)
 }
 
 func (m *Member) throttled() {

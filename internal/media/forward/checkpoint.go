@@ -43,8 +43,8 @@ func (r *Room) Checkpoint(now time.Duration) *logpb.Checkpoint {
 
 func (m *Member) progress(now time.Duration) *logpb.Progress {
 	var slots []*logpb.Slot
-	for i := range m.slots.all {
-		if s := &m.slots.all[i]; s.indexes.Stale() || s.outrunsSkip(now) || s.lead() > s.loggedLead+leadStep || s.subscribed && s.track == nil || s.loggedUnshown && s.unshown == 0 ||
+	for _, s := range m.slots.all {
+		if s.indexes.Stale() || s.outrunsSkip(now) || s.lead() > s.loggedLead+leadStep || s.subscribed && s.track == nil || s.loggedUnshown && s.unshown == 0 ||
 			s.mappingIsStale(now) || s.baseIsStale(now) {
 			slots = append(slots, s.propose(now))
 		}
@@ -96,7 +96,7 @@ func (m *Member) Commit(progress *logpb.Progress) {
 		return
 	}
 	for _, news := range progress.Slots {
-		s := &m.slots.all[news.Number]
+		s := m.slots.all[news.Number]
 		s.indexes.Commit(news)
 		s.pictures.committed = pictureMarkOf(news)
 		s.safeLead = min(s.rate.between(0, news.Lead), s.loggedLead)

@@ -23,10 +23,10 @@ func TestABurstAtAStreamsStartDoesNotOutrunASuccessor(t *testing.T) {
 			b.forwards(datagram)
 			b.room.Flush(b.now)
 		}
-		old := &b.members[1].slots.all[number]
+		old := b.members[1].slots.all[number]
 		b.handOff(logpb.Claim_CAUSE_FAILED) // Before any checkpoint.
 		b.talk(2*frame, ssrc)
-		next := &b.members[1].slots.all[number]
+		next := b.members[1].slots.all[number]
 		if step := old.rate.between(old.timestamp, next.timestamp); old.packets == 0 || next.packets == 0 || step < 0 {
 			t.Errorf("slot %d: after %d packets, the successor's %d step by %v", number, old.packets, next.packets, step)
 		}

@@ -21,6 +21,10 @@ type departure struct {
 	// unanswered is for how long it has been sent packets since then.
 	unanswered time.Duration
 	departed   bool
+	// unacknowledged is for how long it has been sent packets since fedBack.
+	unacknowledged time.Duration
+	// confirmed is what expected was at fedBack.
+	confirmed int
 }
 
 // NoticeDepartures stops sending to members that seem to have moved, if the owner
@@ -33,6 +37,9 @@ func (r *Room) NoticeDepartures(cutOff bool, now time.Duration) {
 			d.answered, d.unanswered = now, 0
 		case d.expected != d.sent && d.answered-d.fedBack < feedbackSpacing:
 			d.unanswered += DepartureInterval
+		}
+		if d.expected != d.sent {
+			d.unacknowledged += DepartureInterval
 		}
 		d.received, d.sent = m.quality.Received, d.expected
 		if d.departed = cutOff && d.unanswered >= max(departureSilence, m.roundTrip+feedbackSpacing); d.departed && m.live {

@@ -47,7 +47,7 @@ type downlink struct {
 // transportFeedback takes the member's report of what reached it, and when.
 func (d *downlink) transportFeedback(packet feedback.Packet, now time.Duration) {
 	m := d.member
-	m.departure.fedBack = now
+	m.noteFeedback(now)
 	m.out.sender.NoteReport()
 	before, lost := d.Estimate(), d.Lost()
 	changed := d.Feedback(packet, now)
@@ -133,9 +133,9 @@ func (d *downlink) allocate(now time.Duration) {
 		case !d.limited:
 			s.limit(fullQuality)
 		case s.track == nil || s.track.muted:
-			s.limit(m.room.ceiling(true))
+			s.limit(ceiling(m.room.shed, true))
 		default:
-			all.add(s, m.room.ceiling(s == main), now)
+			all.add(s, ceiling(m.room.shed, s == main), now)
 		}
 	}
 	d.Want(bwe.Allocate(cmp.Or(d.Budget(), math.MaxInt32), d.audioRate, all.tiles), now)

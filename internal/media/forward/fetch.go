@@ -19,6 +19,8 @@ const (
 	audioFetchSpan, videoFetchSpan = 40 * time.Millisecond, 400 * time.Millisecond
 	// maxFetchAge is the most by which any of it precedes the takeover.
 	maxFetchAge = 900 * time.Millisecond
+	// Sound that is older than maxSoundAge when it comes would reach its listeners about a second late.
+	maxSoundAge = 800 * time.Millisecond
 	// A publisher takes about as long to send missed video as the outage has lasted. After
 	// this much of one, counted until the first packet could be here, a keyframe is quicker.
 	maxVideoOutage = 280 * time.Millisecond
@@ -44,6 +46,8 @@ type origin struct {
 	shift frameID
 	// fetchable says that a successor could fetch the stream, and continued that this owner has.
 	fetchable, continued bool
+	// excessive says that the layer puts its track over the limit, and will be dropped if that goes on.
+	excessive bool
 }
 
 // opening is what the log says may be fetched of a stream: what it has carried of a track since some time.
@@ -83,7 +87,7 @@ type fetcher struct {
 func (l *layer) fetchable() bool {
 	t := l.track
 	return t.publisher.resumes && //mutant:fetch-only-if-safe
-		t.info.Codec != signalpb.Codec_CODEC_H264 && t.room.settings.Version >= media.ResumingVersion
+		(t.audio() || t.info.Codec == signalpb.Codec_CODEC_VP8 && t.resendsSafely()) && t.room.settings.Version >= media.ResumingVersion
 }
 
 // openingNow returns what the log should say may be fetched of the stream.
@@ -122,6 +126,10 @@ func (f *fetcher) plan(crashed time.Duration) {
 		if l == nil || l.in != in {
 			continue
 		}
+		// A layer's first packets wait in the publisher's pacer, each for another time, so they would date its frames wrongly.
+		if !l.track.audio() {
+			l.clock = clock{logged.timestamp, logged.at}
+		}
 		if in.opening.track != l.track.info.Id { //mutant:fetch-only-if-open
 			continue
 		}
@@ -147,17 +155,33 @@ func (f *fetcher) plan(crashed time.Duration) {
 
 // start sends the requests, when the member is first reached.
 func (f *fetcher) start(now time.Duration) {
-	for _, in := range f.member.sources.inbound {
-		if !in.fetching(now) || in.layer.track.audio() {
+	late := now+f.member.roundTrip-f.crashed > maxVideoOutage
+	for _, t := range f.member.sources.tracks {
+		// A screen's keyframe takes longer to leave than all that may have been missed.
+		if t.audio() || t.screen() {
 			continue
 		}
-		// Missed frames would hold up a keyframe in the publisher's pacer, and the two together would keep it full for a second.
-		if now+f.member.roundTrip-f.crashed > maxVideoOutage || slices.ContainsFunc(in.layer.track.watchers, (*slot).needsKeyframe) {
-			in.fetch = fetch{}
-			in.layer.requestKeyframe(true, now)
+		// Missed frames would hold up a keyframe in the publisher's pacer, and the two together would overload the successor.
+		if !late && !slices.ContainsFunc(t.watchers, (*slot).needsKeyframe) {
+			continue
+		}
+		for _, l := range t.layers {
+			l.forgoFetch(now)
 		}
 	}
 	f.ask(now)
+}
+
+// forgoFetch has the viewers of a layer start on a keyframe.
+func (l *layer) forgoFetch(now time.Duration) {
+	if l.in == nil || !l.in.fetching(now) {
+		return
+	}
+	l.in.fetch = fetch{}
+	l.requestKeyframe(true, now)
+	for _, s := range l.track.watchers {
+		s.pending = s.pending && int(s.mapping.layer) != l.number
+	}
 }
 
 // heard notes an RTP packet, which shows that the member sends here.
@@ -188,29 +212,36 @@ func (f *fetcher) service(now time.Duration) {
 	}
 }
 
+// ask goes from the smallest layer up, since a publisher may answer in that order.
 func (f *fetcher) ask(now time.Duration) {
 	m := f.member
-	for _, in := range m.sources.inbound {
-		if !in.fetching(now) || in.fetch.answered {
-			continue
-		}
-		to := in.fetch.to
-		if l := in.layer; l.next != 0 {
-			to = min(to, l.first-indexBase)
-		}
-		if in.fetch.from < to {
-			m.out.sendControl(feedback.AppendNackRange(m.out.path.Buffer(), 0, in.ssrc, uint16(in.fetch.from), int(to-in.fetch.from)))
+	for _, t := range m.sources.tracks {
+		for _, l := range t.layers {
+			in := l.in
+			if in == nil || !in.fetching(now) || in.fetch.answered {
+				continue
+			}
+			to := in.fetch.to
+			if l.next != 0 {
+				to = min(to, l.first-indexBase)
+			}
+			if in.fetch.from < to {
+				m.out.sendControl(feedback.AppendNackRange(m.out.path.Buffer(), 0, in.ssrc, uint16(in.fetch.from), int(to-in.fetch.from)))
+			}
 		}
 	}
 }
 
 func (in *inbound) fetching(now time.Duration) bool {
-	return in.fetch.since != 0 && in.layer != nil && in.layer.in == in && now-in.layer.track.room.started < eagerSpan
+	return in.fetch.since != 0 && in.layer != nil && in.layer.in == in && now-in.layer.track.room.started < in.layer.track.fetchSpan()
 }
 
 // mayFetch reports whether a packet from before the takeover is one that was asked for.
 func (in *inbound) mayFetch(timestamp uint32, now time.Duration) bool {
-	return in.fetching(now) && now-in.lateBy(timestamp, now) >= in.fetch.since //mutant:fetch-span
+	if !in.fetching(now) || in.layer.track.audio() && in.lateBy(timestamp, now) > maxSoundAge {
+		return false
+	}
+	return now-in.lateBy(timestamp, now) >= in.fetch.since //mutant:fetch-span
 }
 
 // wentElsewhere reports that a packet was first sent before the publisher turned to this owner. The last one may have forwarded it.
@@ -276,13 +307,12 @@ func (l *layer) takeFetched(sequence uint16, p *Packet, now time.Duration) {
 		l.first = p.Index
 		l.continueRun(now)
 	}
-	p.resent = true
 	l.admit(p, now)
 }
 
 // noteOrigin tells the other Rooms and the slots how a local publisher's packet came in.
 func (l *layer) noteOrigin(p *Packet) {
-	p.origin = origin{l.timeline.shift, l.fetchable(), l.continued}
+	p.origin = origin{l.timeline.shift, l.fetchable(), l.continued, l.track.excess[l.number].over}
 	if p.fetched {
 		// A drain's successor would not know who may have it.
 		p.given, l.in.fetch.answered = true, true

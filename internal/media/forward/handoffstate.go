@@ -86,7 +86,7 @@ func (all *sources) running() iter.Seq[*layer] {
 
 // TakePrecopy caches the packets of a pre-copy, or of a handoff state.
 func (r *Room) TakePrecopy(state *clusterpb.HandoffState, now time.Duration) {
-	for _, from := range state.Layers {
+	for _, from := range slices.Concat(state.Backlogs, state.Layers) {
 		l := r.layerOf(from.Track, from.Layer)
 		if l == nil {
 			continue
@@ -123,6 +123,11 @@ func (r *Room) ExportParts() Parts {
 		members = r.inParts(func(m *Member, state *clusterpb.HandoffState, now time.Duration) bool {
 			for l := range m.sources.running() {
 				state.Layers = append(state.Layers, l.give(math.MaxInt, now))
+			}
+			for s := range m.slots.video() {
+				if backlog := s.giveBacklog(now); backlog != nil { //mutant:give-backlog
+					state.Backlogs = append(state.Backlogs, backlog)
+				}
 			}
 			state.Members = append(state.Members, m.exportState(now))
 			return true
@@ -191,6 +196,7 @@ func (m *Member) exportState(now time.Duration) *clusterpb.MemberState {
 	for i := range m.slots.all {
 		state.Slots = append(state.Slots, m.slots.all[i].exportState(now))
 	}
+	state.FreshSsrcs = m.out.sender.ExportRange()
 	for _, in := range m.sources.inbound {
 		if window := in.indexes.Export(); window != nil {
 			stream := &clusterpb.InboundState{Ssrc: in.ssrc, Mid: in.mid, Rid: in.rid, Rtx: in.rtx, Window: window}
@@ -217,6 +223,7 @@ func (all *sources) importState(state *clusterpb.MemberState) {
 }
 
 func (m *Member) importState(state *clusterpb.MemberState, now time.Duration) {
+	m.out.sender.ImportRange(state.GetFreshSsrcs())
 	for i := range m.slots.all {
 		var from *clusterpb.SlotState
 		if i < len(state.GetSlots()) {
@@ -242,7 +249,7 @@ func (s *slot) exportState(now time.Duration) *clusterpb.SlotState {
 		Indexes: s.indexes.Export(), Open: s.playing() != nil, Seen: s.seen,
 		Picture: uint32(s.picture), BasePicture: uint32(s.base + s.bases.skip), Packets: s.packets, Octets: s.octets,
 		Skipped: uint32(s.skipped), SkippedTimestamp: s.skippedStamp,
-		Timestamp: s.timestamp, Stamped: int64(s.stamped), Stuck: s.stuck, Unshown: uint32(s.unshown),
+		Timestamp: s.timestamp, Stamped: int64(s.stamped), Stuck: s.stuck, Unshown: uint32(s.unshown), Unexpected: s.unexpected,
 	}
 	if s.cap != noQuality {
 		state.Allowed = &clusterpb.Quality{Spatial: uint32(s.cap.spatial), Temporal: uint32(s.cap.temporal)}
@@ -269,7 +276,7 @@ func (s *slot) importState(state *clusterpb.SlotState) {
 	if s.cap = noQuality; state.Allowed != nil {
 		s.cap = quality{int(state.Allowed.Spatial), uint8(state.Allowed.Temporal)}
 	}
-	s.unshown, s.loggedUnshown = uint16(state.Unshown), state.Unshown > 0
+	s.unshown, s.loggedUnshown, s.unexpected = uint16(state.Unshown), state.Unshown > 0, state.Unexpected
 	for _, g := range state.Segments {
 		l := s.member.room.layerOf(g.Track, g.Layer)
 		// The log may also hold a subscription that the old owner never heard of.
@@ -316,15 +323,38 @@ func (l *layer) give(bytes int, now time.Duration) *clusterpb.LayerState {
 	}
 	for i := first; i < l.next && bytes > 0; i++ {
 		if p := l.at(i); p != nil && !p.given {
-			p.given, bytes = true, bytes-len(p.Payload)
-			cached := &clusterpb.CachedPacket{Index: i, Timestamp: p.Timestamp, Captured: int64(p.Captured), Marker: p.Marker, Payload: p.Payload, Orientation: uint32(p.Orientation)}
-			if p.parameterSets != nil {
-				cached.ParameterSets = *p.parameterSets
-			}
-			state.Packets = append(state.Packets, cached)
+			state.Packets, bytes = append(state.Packets, p.give()), bytes-len(p.Payload)
 		}
 	}
 	return state
+}
+
+// giveBacklog returns the stale packets that the slot has yet to send, or nil. The publisher's Room cannot see this one's slots.
+func (s *slot) giveBacklog(now time.Duration) *clusterpb.LayerState {
+	g := s.playing()
+	if g == nil {
+		return nil
+	}
+	l := g.layer
+	var packets []*clusterpb.CachedPacket
+	for i := max(s.seen, l.next-maxCache); i < l.next; i++ {
+		if p := l.at(i); p != nil && !p.given && l.stale(i, now) {
+			packets = append(packets, p.give())
+		}
+	}
+	if packets == nil {
+		return nil
+	}
+	return &clusterpb.LayerState{Track: l.track.info.Id, Layer: uint32(l.number), Run: l.run, Packets: packets}
+}
+
+func (p *Packet) give() *clusterpb.CachedPacket {
+	p.given = true
+	cached := &clusterpb.CachedPacket{Index: p.Index, Timestamp: p.Timestamp, Captured: int64(p.Captured), Marker: p.Marker, Payload: p.Payload, Orientation: uint32(p.Orientation)}
+	if p.parameterSets != nil {
+		cached.ParameterSets = *p.parameterSets
+	}
+	return cached
 }
 
 // importState goes on with the run whose packets are in the cache. state is nil if

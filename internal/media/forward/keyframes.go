@@ -15,6 +15,8 @@ const (
 	// answerTime is how long, beyond the round trip, a publisher takes to answer:
 	// a frame's interval and its encoding.
 	answerTime = 45 * time.Millisecond
+	// A pacer with a backlog sends a burst more often than this.
+	pacerPause = 60 * time.Millisecond
 	// After unanswered requests for this long, the rest come at calmSpacing.
 	eagerSpan = time.Second
 
@@ -46,10 +48,14 @@ func (l *layer) requestKeyframe(urgent bool, now time.Duration) {
 	if urgent {
 		spacing = urgentSpacing
 	}
+	if l.asks > 0 && l.sendsBacklog(l.asked+m.roundTrip, now) {
+		return
+	}
 	if l.asks > 0 && now-l.askedSince >= retry {
 		l.reachBack(now)
 	}
-	if l.asks > 0 && now-l.askedSince > eagerSpan {
+	// A screen answers with its next frame, and a request that crosses that would bring a second keyframe.
+	if l.asks > 0 && (now-l.askedSince > eagerSpan || l.track.screen()) {
 		retry = calmSpacing
 	}
 	if l.key != 0 && now-l.keyArrived < spacing || now-l.asked < retry {
@@ -63,6 +69,13 @@ func (l *layer) requestKeyframe(urgent bool, now time.Duration) {
 	l.asked = now
 	l.track.room.counts.KeyframeRequests++
 	m.out.sendControl(feedback.AppendPLI(m.out.path.Buffer(), 0, l.in.ssrc))
+}
+
+// sendsBacklog reports that the layer is still sending what it had captured by some time. A keyframe
+// of that time may be waiting in the publisher's pacer, and a second would only wait behind it.
+func (l *layer) sendsBacklog(by, now time.Duration) bool {
+	newest := l.at(l.next - 1)
+	return newest != nil && newest.Captured < by && now-l.heard < pacerPause
 }
 
 // reachBack asks for what came before a successor's first packet, when frames flow

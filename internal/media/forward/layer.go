@@ -78,8 +78,8 @@ type upstream struct {
 	timeline timeline
 	clock    clock
 	losses   feedback.Losses
-	// first is the index at which the run began.
-	first uint64
+	// first is the index at which the run began, and direct that of the first packet that was not a repair, or 0.
+	first, direct uint64
 	// continued says that the run began with a fetch.
 	continued bool
 	// asks counts keyframe requests since the last keyframe, from askedSince.
@@ -96,7 +96,7 @@ type upstream struct {
 // and wait for a keyframe.
 func (l *layer) restart(run uint64) {
 	l.run, l.next, l.key, l.idr, l.spokenIndex, l.hole, l.inherited = run, 0, 0, 0, 0, 0, 0
-	l.timeline, l.clock, l.losses, l.reachDue, l.reach, l.continued = timeline{}, clock{}, feedback.Losses{}, 0, 0, false
+	l.timeline, l.clock, l.losses, l.reachDue, l.reach, l.direct, l.continued = timeline{}, clock{}, feedback.Losses{}, 0, 0, 0, false
 	for i := range l.cache {
 		l.cache[i].Index = 0
 	}
@@ -149,8 +149,7 @@ func (l *layer) keep(p *Packet, now time.Duration) *Packet {
 		l.frame, l.largest = p.Timestamp, 0
 	}
 	l.largest = max(l.largest, len(p.Payload))
-	// A viewer may have played past a fetched keyframe.
-	if key := l.keyStart(kept); key > l.key && !p.fetched {
+	if key := l.keyStart(kept); key > l.key && !p.played {
 		l.key, l.keyArrived, l.asks = key, now, 0
 	}
 	return kept

@@ -70,6 +70,8 @@ type Quality struct {
 	// Nacked of those Sent were asked for again, and Repaired of those Received
 	// came only when the worker asked, or as redundancy.
 	Sent, Nacked, Received, Repaired int
+	// ReceivedRTCP of those Received were SRTCP.
+	ReceivedRTCP int
 	// Throttled is how many of its packets were dropped for being over a limit.
 	Throttled int
 	// Lost is how many of its packets never came in their own stream, whether or not they were repaired.
@@ -82,6 +84,12 @@ type Quality struct {
 	Estimate int
 	// Flaws is what has been found wrong with the video that it sends.
 	Flaws Flaws
+	// CameraSilent is a time when nothing of its camera came, and Unacknowledged one when it was sent packets and gave no feedback.
+	CameraSilent, Unacknowledged Lapse
+	// WorkerStalled is when the worker last found that it had stood still, or 0.
+	WorkerStalled time.Duration
+	// Shed says that the worker's own load or link is what limits video.
+	Shed bool
 }
 
 // Add adds a member as the log has it, and keeps nothing of logged that the log
@@ -102,7 +110,7 @@ func (r *Room) Add(logged *logpb.Member, ciphers *index.Ciphers, path Path, now 
 	m.downlink.member, m.pacer.member, m.reporter.member, m.rotator.member = m, m, m, m
 	m.prober.member, m.sources.member, m.acks.member, m.responder.member, m.fetcher.member = m, m, m, m, m
 	m.stir(now)
-	m.slots = newSlots(m, progress.Slots)
+	m.slots = newSlots(m, logged)
 	m.recallMappings(progress.Slots)
 	m.Listen(logged.Credentials.Grants.GetSubscribe())
 	for _, in := range progress.Inbound {
@@ -139,7 +147,7 @@ func (m *Member) Begin(logged *logpb.Member, now time.Duration) {
 		m.expectResume(slots, now)
 	}
 	for i, from := range slots {
-		s := &m.slots.all[i]
+		s := m.slots.all[i]
 		if s.rate == videoRate {
 			s.skipPictures(from, now)
 			s.skipBases(crashed, now)
@@ -147,6 +155,8 @@ func (m *Member) Begin(logged *logpb.Member, now time.Duration) {
 		if s.indexes.SSRC() != from.Ssrc && i != index.ControlSlot {
 			m.room.counts.Rotations++
 			s.unshown = 0
+			// A nomination can reach the client long before the route that names the new SSRC.
+			s.unexpected = !m.standard() //mutant:roll-awaits-confirm
 		}
 	}
 }
@@ -166,7 +176,7 @@ func (m *Member) ID() uint32 { return m.id }
 
 // Quality returns how the member's transport has fared.
 func (m *Member) Quality() Quality {
-	m.quality.Estimate = m.downlink.Estimate()
+	m.quality.Estimate, m.quality.Shed = m.downlink.Estimate(), m.room.shed > 0 || m.room.impaired
 	m.quality.Reported, m.quality.Missed = int(m.downlink.Reported()), int(m.downlink.Lost())
 	return m.quality
 }
@@ -182,6 +192,14 @@ func (m *Member) Subscribe(sub *signalpb.Subscription) {
 	}
 	s.watch(t, int(min(sub.Layer, media.MaxLayers)))
 	m.downlink.reallocate()
+}
+
+// standard reports that the client is not one of ours, and knows only WebRTC's own rules.
+func (m *Member) standard() bool { return m.transport.Unsignalled || m.transport.GatewayDtls }
+
+// Extend takes the member's transport with more payload types or extension ids.
+func (m *Member) Extend(transport *signalpb.Transport) {
+	m.transport, m.out.twoByteExtensions = transport, media.SendsTwoByteExtensions(transport)
 }
 
 // Listen says whether the member may receive media. One that may not loses its subscriptions.

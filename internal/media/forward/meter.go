@@ -15,13 +15,13 @@ const (
 	packetOverhead = 28 + 16 + bwe.Headers
 )
 
-// meter measures what a layer weighs, in bits a second. A publisher's declared
+// meter measures what a layer weighs, in bits and packets a second. A publisher's declared
 // bitrate is only a limit, and a still picture takes a small part of it.
 type meter struct {
 	// rates[t] includes the temporal layers below t. All are 0 until a window ends.
-	rates [allTemporal]int
-	bytes [allTemporal]int
-	since time.Duration
+	rates, packetRates [allTemporal]int
+	bytes, packets     [allTemporal]int32
+	since              time.Duration
 }
 
 // measure counts a packet of the layer.
@@ -34,9 +34,11 @@ func (l *layer) measure(p *Packet, now time.Duration) {
 		if now-l.heard < meterWindow { // Otherwise the layer had stopped.
 			m.close(span, l.declaredRate())
 		}
-		m.bytes, m.since = [allTemporal]int{}, now
+		m.bytes, m.packets, m.since = [allTemporal]int32{}, [allTemporal]int32{}, now
 	}
-	m.bytes[min(p.info.Temporal, allTemporal-1)] += len(p.Payload) + packetOverhead
+	temporal := min(p.info.Temporal, allTemporal-1)
+	m.bytes[temporal] += int32(len(p.Payload) + packetOverhead)
+	m.packets[temporal]++
 }
 
 func (m *meter) close(span time.Duration, declared int) {
@@ -56,19 +58,34 @@ func (m *meter) close(span time.Duration, declared int) {
 	case total > 2*old:
 		share = 0.5
 	}
+	packets := 0.0
 	for t := range m.rates {
+		packets += float64(m.packets[t]) / span.Seconds()
+		m.packetRates[t] += int(share * (scale*packets - float64(m.packetRates[t])))
 		m.rates[t] += int(share * (scale*sample[t] - float64(m.rates[t])))
 	}
 }
 
-// declaredRate adds to the publisher's figure the overhead of 30 frames a
-// second, each of which leaves half a packet empty. It is 0 if there is none.
+// declaredRate adds its packets' overhead to the publisher's figure. It is 0 if there is none.
 func (l *layer) declaredRate() int {
-	rate := int(l.track.info.Layers[l.number].Bitrate)
+	return int(l.track.info.Layers[l.number].Bitrate) + int(8*l.declaredPacketRate())*packetOverhead
+}
+
+// declaredPacketRate assumes 30 frames a second, each of which leaves half a packet empty.
+func (l *layer) declaredPacketRate() float64 {
+	rate := l.track.info.Layers[l.number].Bitrate
 	if rate == 0 {
 		return 0
 	}
-	return rate + (rate/1200+30*8/2)*packetOverhead
+	return float64(rate)/1200/8 + 30/2
+}
+
+// packetRate returns the layer's packets a second up to a temporal layer. One that has stopped keeps its last.
+func (l *layer) packetRate(temporal uint8) float64 {
+	if l.meter.rates[allTemporal-1] == 0 {
+		return l.declaredPacketRate()
+	}
+	return float64(l.meter.packetRates[min(temporal, allTemporal-1)])
 }
 
 // unweighed reports that a successor has only the declared rate to go by. The

@@ -3,8 +3,6 @@ package forward
 import (
 	"math"
 	"time"
-
-	"github.com/lanternwork/lantern/internal/media/index"
 )
 
 const (
@@ -35,10 +33,10 @@ func (pc *pacer) service(now time.Duration) {
 	for released := 0; released < maxReleases && pc.held && d.Ready(now); released++ {
 		pc.release(now)
 	}
-	video := m.slots.all[index.FirstVideo:m.slots.videoEnd]
+	video := m.slots.tiles
 	for sent, refused := 0, 0; sent < maxPadding && refused < len(video) && d.Pad(now); pc.turn++ {
 		refused++
-		if s := &video[pc.turn%len(video)]; s.track != nil && !s.indexes.Low() && s.pad(true, math.MaxUint8, now) {
+		if s := video[pc.turn%len(video)]; s.track != nil && !s.indexes.Low() && s.pad(true, math.MaxUint8, now) {
 			sent, refused = sent+1, 0
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/pion/rtp"
 
+	"github.com/lanternwork/lantern/internal/media"
 	"github.com/lanternwork/lantern/internal/media/codec"
 	"github.com/lanternwork/lantern/internal/media/feedback"
 	"github.com/lanternwork/lantern/internal/media/index"
@@ -49,6 +50,8 @@ type uplink struct {
 	preceding refusals
 	// inherited says that a crashed owner had these keys, and may have forwarded streams that the log never heard of.
 	inherited bool
+	// began is when the first RTP came, or 0.
+	began time.Duration
 	// ntpOffset takes the member's wall clock to the room's; 0 until its first report.
 	ntpOffset time.Duration
 	// early is what the last report on an unknown SSRC said. It dates the stream's first packets, if they follow.
@@ -110,11 +113,14 @@ func (u *uplink) receiveRTP(datagram []byte, now time.Duration) bool {
 	first := !in.indexes.Locked()
 	in.indexes.Accept(at)
 	m.Hear(now)
+	u.began = cmp.Or(u.began, now)
 	m.fetcher.heard(now)
 	if sequence, ok := u.sequenceOf(header); ok {
 		// An old packet's number may seem to lie ahead, so only a timely one starts the span.
-		if u.sequences.first != 0 || in.layer != nil && !in.rtx && in.lateBy(header.Timestamp, now).Abs() <= 2*farLate {
+		if u.sequences.first != 0 {
 			u.sequences.add(sequence, !first && !in.rtx && at == in.indexes.Highest())
+		} else if in.layer != nil && !in.rtx && in.lateBy(header.Timestamp, now).Abs() <= 2*farLate {
+			u.sequences.start(sequence, now-in.lateBy(header.Timestamp, now))
 		}
 		m.acks.arrived(sequence, now)
 	}
@@ -146,7 +152,7 @@ func (u *uplink) receiveRTP(datagram []byte, now time.Duration) bool {
 	}
 	if level := extension(header, m.transport.AudioLevelExtension); len(level) > 0 {
 		p.Level = level[0] & silentLevel
-	} else if l.track.audio() && (m.transport.AudioLevelExtension == 0 || m.transport.Unsignalled) {
+	} else if l.track.audio() && (m.transport.AudioLevelExtension == 0 || m.standard()) {
 		p.Level = guessLevel(payload)
 	}
 	if t := m.transport; l.track.audio() && t.RedPayloadType != 0 && uint32(header.PayloadType) == t.RedPayloadType {
@@ -212,6 +218,7 @@ func (l *layer) arrived(in *inbound, p *Packet, now time.Duration) {
 		l.continueRun(now)
 		l.recallParameterSets()
 	}
+	l.direct = cmp.Or(l.direct, p.Index)
 	l.admit(p, now)
 	in.release(now)
 }
@@ -222,7 +229,7 @@ func (l *layer) retransmitted(p *Packet, now time.Duration) {
 		return
 	}
 	sequence := binary.BigEndian.Uint16(p.Payload)
-	p.Index, p.Payload = index.Extend(l.next, sequence), p.Payload[2:]
+	p.Index, p.Payload, p.resent = index.Extend(l.next, sequence), p.Payload[2:], true
 	switch t := l.track; {
 	case l.in != nil && l.in.fetching(now) && (l.continued || !l.in.fetch.continued):
 		l.takeFetched(sequence, p, now)
@@ -246,6 +253,7 @@ func (l *layer) admit(p *Packet, now time.Duration) {
 		l.noteBFrame(p)
 	}
 	p.fetched = l.continued && l.wentElsewhere(p, now)
+	p.played = p.fetched || l.key == 0 && !t.audio() && l.predatesTurn(p, now) //mutant:entry-is-news
 	if p.info = codec.Inspect(t.info.Codec, p.Payload); !l.order(p, now) {
 		return
 	}
@@ -254,6 +262,9 @@ func (l *layer) admit(p *Packet, now time.Duration) {
 		l.noteParameterSets(p)
 	}
 	p.Captured = l.clock.captured(p.Timestamp, t.rate, p.Index >= l.next && len(p.Payload) > 0, now)
+	if p.info.Key && t.screen() && p.Index >= l.next {
+		l.losses = feedback.Losses{} // Their repairs would go ahead of the keyframe, which makes them needless.
+	}
 	if !t.audio() {
 		if l.losses.Observe(p.Index, now); l.losses.Missing() > 0 {
 			t.publisher.wake(now)
@@ -263,13 +274,21 @@ func (l *layer) admit(p *Packet, now time.Duration) {
 	t.accept(p, now)
 }
 
+// resendsSafely reports whether a local publisher may be asked for the track's video again. Without RTX a browser
+// repeats the packet's index, and a new transport-wide number would have that index protect two different packets.
+func (t *track) resendsSafely() bool {
+	transport := t.publisher.transport
+	_, rtx := media.PayloadTypes(transport, t.info.Codec)
+	return rtx != 0 || transport.TransportSequenceExtension == 0 //mutant:nack-only-if-safe
+}
+
 // repair asks the member again for the video packets that are missing.
 func (u *uplink) repair(now time.Duration) {
 	m := u.member
 	scratch := m.room.scratch
 	for _, t := range m.sources.tracks {
 		for _, l := range t.layers {
-			if l.losses.Missing() == 0 {
+			if l.losses.Missing() == 0 || !t.resendsSafely() {
 				continue
 			}
 			if m.wake(now); m.room.swamped {

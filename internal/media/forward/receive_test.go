@@ -94,6 +94,7 @@ func (b *bench) handOff(cause logpb.Claim_Cause) {
 		m := b.room.Add(logged, b.keys.Derive(), b, b.now)
 		if b.members = append(b.members, m); cause != logpb.Claim_CAUSE_DRAINED {
 			m.Begin(logged, b.now)
+			m.Confirm(m.RolledSSRCs())
 			m.Hear(b.now)
 		}
 	}
@@ -122,10 +123,10 @@ func (b *bench) Share(p *Packet) {
 	}
 }
 
-func (*bench) Ask(uint32, int, bool)               {}
-func (*bench) Rotating(*Member)                    {}
-func (*bench) Talking([speaker.TalkerSlots]uint32) {}
-func (b *bench) Buffer() []byte                    { return b.buffer[:0] }
+func (*bench) Ask(uint32, int, bool)                       {}
+func (*bench) Rotating(*Member)                            {}
+func (*bench) Talking([speaker.TalkerSlots]uint32, uint32) {}
+func (b *bench) Buffer() []byte                            { return b.buffer[:0] }
 
 func (b *bench) Send(datagram []byte) {
 	if b.sent += len(datagram); len(datagram) > 1500-28 {

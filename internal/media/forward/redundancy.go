@@ -91,7 +91,7 @@ func (s *slot) repeats(g *segment, p *Packet, now time.Duration) bool {
 // jitter buffer sorts by timestamp, and drops whichever copy comes second. A standard player may have none, and play both.
 func (s *slot) echo(p *Packet, now time.Duration) {
 	m, g := s.member, &s.segments[len(s.segments)-1]
-	if m.transport.RedPayloadType != 0 || m.transport.Unsignalled || p.Index != s.seen || !s.repeats(g, p, now) {
+	if m.transport.RedPayloadType != 0 || m.standard() || p.Index != s.seen || !s.repeats(g, p, now) {
 		return
 	}
 	spoken := g.layer.spoken

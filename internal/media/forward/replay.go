@@ -29,6 +29,8 @@ type replayGuard struct {
 	// trusted says that the log had the stream's last index.
 	trusted  bool
 	refusals refusals
+	// refused is the timestamp of the last.
+	refused uint32
 }
 
 // refusals is the first and the last of a run.
@@ -60,8 +62,16 @@ func (u *uplink) replayed(in *inbound, header *rtp.Header, index uint64, payload
 	if !logged && !unlogged {
 		return false
 	}
+	var due time.Duration
+	var key bool
+	if logged {
+		info := codec.Inspect(in.layer.track.info.Codec, payload)
+		due, key = now-in.lateBy(header.Timestamp, now), info.Key || info.Units.Has(codec.SPS)
+	}
 	// Whatever was sent before a packet that this owner has accepted went to an earlier one.
-	if sequence, ok := u.sequenceOf(header); ok && u.sequences.precedes(sequence) {
+	// Video that is no older than that packet was only overtaken, by another layer's.
+	overtaken := logged && !in.layer.track.audio() && due > u.sequences.firstDue-shortestFrame
+	if sequence, ok := u.sequenceOf(header); ok && u.sequences.precedes(sequence) && !overtaken {
 		// After a long loss a live number seems so too.
 		u.preceding.add(u.member.connected, now)
 		return true
@@ -70,15 +80,40 @@ func (u *uplink) replayed(in *inbound, header *rtp.Header, index uint64, payload
 		return false
 	}
 	fence := u.member.room.started + maxEarly
-	if info := codec.Inspect(in.layer.track.info.Codec, payload); info.Key || info.Units.Has(codec.SPS) {
+	if key {
 		// A publisher makes a keyframe as soon as it hears of the takeover. To refuse that
 		// over an error in the prediction would freeze every viewer until the next.
 		fence = u.member.room.started - maxLate
 	}
-	if in.unproven = now-in.lateBy(header.Timestamp, now) <= fence; in.unproven {
-		in.refusals.add(u.member.connected, now)
+	if in.unproven = due <= fence; in.unproven {
+		in.refuse(header.Timestamp, now)
 	}
 	return in.unproven
+}
+
+// predatesTurn reports that a video packet's instant may have gone, in this layer or another, to a crashed owner. One that was only cut off has shown it.
+func (l *layer) predatesTurn(p *Packet, now time.Duration) bool {
+	m := l.track.publisher
+	if !m.uplink.inherited || l.in.logged.at == 0 || now-m.connected > eagerSpan {
+		return false
+	}
+	due, turned := now-l.in.lateBy(p.Timestamp, now), min(m.connected+m.roundTrip, m.uplink.began)
+	if direct := l.at(l.direct); p.resent && (l.direct == 0 || p.Index < l.direct && (direct == nil || direct.Timestamp != p.Timestamp)) {
+		return due < turned+maxEarly
+	}
+	// It has waited in the publisher's pacer, while another layer has gone past it.
+	return due < min(m.room.started, m.uplink.sequences.firstDue)-sameInstant
+}
+
+// refuse notes a packet that was due before the takeover. A screen's frame may take seconds to come, so each counts once.
+func (in *inbound) refuse(timestamp uint32, now time.Duration) {
+	t := in.layer.track
+	if t.audio() || timestamp != in.refused {
+		in.refusals.add(t.publisher.connected, now)
+	}
+	if in.refused = timestamp; t.screen() {
+		in.layer.forgoFetch(now)
+	}
 }
 
 // trustPauses frees paused streams from the test of their timestamps, which a browser stops
@@ -104,17 +139,23 @@ func (m *Member) NeedsKeys(now time.Duration) bool {
 
 // sequences is the span of transport-wide sequence numbers that a member has
 // sent to this owner. It is 0 to 0 before the first.
-type sequences struct{ first, newest uint64 }
+type sequences struct {
+	first, newest uint64
+	// firstDue is when the log expected the first.
+	firstDue time.Duration
+}
 
-// add takes a packet's number. One that leads its stream and seems long before the first has followed a long loss.
+func (s *sequences) start(sequence uint16, due time.Duration) {
+	*s = sequences{indexBase + uint64(sequence), indexBase + uint64(sequence), due}
+}
+
+// add takes a later packet's number. One that leads its stream and seems long before the first has followed a long loss.
 func (s *sequences) add(sequence uint16, leads bool) {
 	const overtaken = 512
-	if s.first == 0 {
-		s.first = indexBase + uint64(sequence)
-	} else if leads && s.precedes(sequence+overtaken) {
+	if leads && s.precedes(sequence+overtaken) {
 		s.newest += uint64(sequence - uint16(s.newest))
 	}
-	s.newest = max(s.newest, index.Extend(max(s.newest, s.first), sequence))
+	s.newest = max(s.newest, index.Extend(s.newest, sequence))
 }
 
 func (s *sequences) precedes(sequence uint16) bool { return index.Extend(s.newest, sequence) < s.first }

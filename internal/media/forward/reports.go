@@ -56,7 +56,7 @@ func (r *reporter) service(now time.Duration) {
 // with nothing in it, since it also tells a client without media that its worker is alive.
 func (r *reporter) send(now time.Duration) {
 	m := r.member
-	alone := m.transport.Unsignalled && r.sendAlone(now)
+	alone := m.standard() && r.sendAlone(now)
 	if m.quiet(now) {
 		m.out.sendControl(feedback.AppendReceiverReport(m.out.path.Buffer(), 0, nil))
 		return
@@ -114,11 +114,25 @@ func (s *slot) realign(now time.Duration) {
 	}
 }
 
+// ReportIfIdle brings the next report forward for a member that is sent no media. It learns by nothing else that a new path carries SRTCP.
+func (m *Member) ReportIfIdle(now time.Duration) {
+	for s := range m.slots.media() {
+		if s.playing() != nil {
+			return
+		}
+	}
+	m.reportNow(now)
+}
+
+func (m *Member) reportNow(now time.Duration) {
+	m.reporter.due = now
+	m.wake(now)
+}
+
 // ReportPromptly sends the member a report at once, and again in case that is lost.
 func (m *Member) ReportPromptly(now time.Duration) {
 	if m.reporter.prompt == 0 {
-		m.reporter.due = now
-		m.wake(now)
+		m.reportNow(now)
 	}
 	m.reporter.prompt = promptReports
 }

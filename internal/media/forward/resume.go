@@ -71,8 +71,8 @@ func (s *slot) mappingNow(now time.Duration) mapping {
 	if s.rate == audioRate {
 		return current
 	}
-	// A paced slot may lack frames that the publisher has forgotten.
-	if m.transport.FrameTrailers || s.thinned || m.downlink.tight() || g.stamp(l.frame) != l.frame+g.offset {
+	// A paced slot may lack frames that the publisher has forgotten. A resumed one skips far ahead if it starts on a keyframe.
+	if m.transport.FrameTrailers || s.resumed || s.thinned || m.downlink.tight() || g.stamp(l.frame) != l.frame+g.offset {
 		return mapping{}
 	}
 	current.layer, current.sequence, current.lossy = uint8(l.number), uint16(g.out-g.in), now < m.downlink.lossiness.until
@@ -91,7 +91,7 @@ func (s *slot) mappingIsStale(now time.Duration) bool {
 }
 
 func (s *slot) proposeMapping(now time.Duration) *logpb.Mapping {
-	if s.mapping = s.mappingNow(now); s.mapping.track == 0 {
+	if s.mapping = s.mappingNow(now); s.mapping.track == 0 || s.pending && s.rate == videoRate {
 		return nil
 	}
 	m, from := s.member, s.mapping
@@ -124,8 +124,10 @@ func (m *Member) expectResume(logged []*logpb.Slot, now time.Duration) {
 		return
 	}
 	for i, from := range logged {
-		s := &m.slots.all[i]
-		s.pending = s.indexes.SSRC() == from.Ssrc && (s.rate == audioRate || s.track != nil && s.track.info.Id == s.mapping.track)
+		s := m.slots.all[i]
+		// Each crash moves the floor on by a block. An owner in between may have skipped far ahead of the logged picture ids.
+		first := from.Media.GetFloor()-from.PictureIndex <= uint64(m.room.settings.VideoBlock+m.room.settings.Guard) //mutant:mapping-serves-once
+		s.pending = s.indexes.SSRC() == from.Ssrc && (s.rate == audioRate || first && s.track != nil && s.track.info.Id == s.mapping.track)
 	}
 	// A talker who stays in her slot stays in its jitter buffer.
 	for place := range speaker.TalkerSlots {
@@ -136,9 +138,9 @@ func (m *Member) expectResume(logged []*logpb.Slot, now time.Duration) {
 }
 
 // needsKeyframe reports, just after a crash, that a video slot cannot be trusted to resume.
-// A loss that the failed worker had yet to repair would stop it, and it takes a round trip to find out.
+// A loss that the failed worker had yet to repair would stop it, and it takes a round trip to find out. Only a screen's keyframe is dearer than that.
 func (s *slot) needsKeyframe() bool {
-	return s.cap != noQuality && (!s.pending || s.mapping.lossy || min(s.want, len(s.track.layers)-1) != int(s.mapping.layer))
+	return s.cap != noQuality && (!s.pending || s.mapping.lossy && !s.track.screen() || s.stuck || min(s.want, len(s.track.layers)-1) != int(s.mapping.layer))
 }
 
 // resumeVideo opens a pending slot on its old layer once that has a packet. It reports whether the slot
@@ -147,7 +149,7 @@ func (s *slot) resumeVideo(now time.Duration) (waits bool) {
 	t, m, from := s.track, s.member, s.mapping
 	l := t.layers[min(int(from.layer), len(t.layers)-1)]
 	absent := l.next == 0 && t.heard != 0 && now-t.since > 2*layerGrace
-	if now-m.room.started >= eagerSpan || absent || l.next != 0 && !l.origin.continued || l.key != 0 ||
+	if now-m.room.started >= t.fetchSpan() || absent || l.next != 0 && !l.origin.continued || l.key != 0 ||
 		m.downlink.tight() || (quality{l.number, allTemporal}).above(s.cap) {
 		s.pending = false
 		return false
@@ -157,6 +159,7 @@ func (s *slot) resumeVideo(now time.Duration) (waits bool) {
 		t.wait()
 		return !s.needsKeyframe()
 	}
+	doubtful := s.needsKeyframe()
 	s.pending = false
 	g := segment{
 		layer: l, run: l.run, in: l.oldest - headroom, end: l.oldest, out: s.nextIndex(), temporal: allTemporal,
@@ -173,7 +176,7 @@ func (s *slot) resumeVideo(now time.Duration) (waits bool) {
 	// A browser asks for a keyframe at any long jump. As if one had just been sent, that request is not heeded.
 	s.keyAt = now
 	// Feedback cannot wait for the end of a screen's large frame, so its publisher may have forgotten the start.
-	s.stuck = from.lossy || t.screen() && !first.info.Start
+	s.stuck = doubtful || t.screen() && !first.info.Start
 	return false
 }
 
@@ -228,21 +231,18 @@ func (s *slot) keepOldNumbers(g *segment, p *Packet, now time.Duration) {
 
 // lacks takes a viewer's NACK for an index that the slot has no record of. If the failed worker sent it, resuming may be of no use.
 func (s *slot) lacks(index uint64) {
-	switch {
-	case s.pending:
-		s.mapping.lossy = true
-	case s.resumed && s.open && index < s.segments[0].out:
+	if s.pending || s.resumed && s.open && index < s.segments[0].out {
 		s.stuck = true
-	default:
-		return
+		s.track.touch()
 	}
-	s.track.touch()
 }
 
 // tag returns what a member's copy of p says of the segment. For video only a frame's first packet has one.
 func (g *segment) tag(m *Member, p *Packet) (tag media.Tag) {
 	l := g.layer
 	switch {
+	case !m.resumes && m.transport.TrackTags:
+		return media.TrackTag(p.Track)
 	case !m.resumes || !l.origin.fetchable:
 		return 0
 	case l.track.rate == audioRate:

@@ -49,6 +49,7 @@ type Room struct {
 	overdue bool
 
 	speakers  speaker.Selector
+	dominant  speaker.Dominant
 	announced [speaker.TalkerSlots]uint32
 	// loudestOnly are the listeners who have a single talker slot.
 	loudestOnly []*Member
@@ -69,8 +70,8 @@ type Host interface {
 	Ask(track uint32, layer int, urgent bool)
 	// Rotating says that a member must be told of new SSRCs, and Confirm them.
 	Rotating(m *Member)
-	// Talking says that the talkers have changed.
-	Talking(tracks [speaker.TalkerSlots]uint32)
+	// Talking says that the talkers, or the loudest of them, have changed.
+	Talking(tracks [speaker.TalkerSlots]uint32, loudest uint32)
 }
 
 // Counts are events since the last call of TakeCounts.
@@ -219,9 +220,9 @@ func (r *Room) Service(now time.Duration) {
 	}
 
 	r.speakers.Expire(now)
-	if speaking := r.speakers.Speaking(now); speaking != r.announced {
+	if speaking, changed := r.speakers.Speaking(now), r.dominant.Review(&r.speakers, now); changed || speaking != r.announced {
 		r.announced = speaking
-		r.host.Talking(speaking)
+		r.host.Talking(speaking, r.dominant.Track)
 	}
 }
 

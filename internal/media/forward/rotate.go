@@ -19,8 +19,9 @@ type rotating struct {
 	lowSince, strandedSince time.Duration
 	// reported is the highest sequence number in the viewer's last report.
 	reported uint16
-	// retired says that the client has left the present SSRC already.
-	retired bool
+	// unexpected says that the client has left the present SSRC already, or has yet to confirm one that a crash gave the slot.
+	// It would drop what came on that, and report it as lost.
+	unexpected bool
 }
 
 // rotator watches a member's slots for running out of indexes.
@@ -33,12 +34,28 @@ type rotator struct {
 // video slot, and whether any of them waits for Confirm.
 func (m *Member) SSRCs() (ssrcs []uint32, confirm bool) {
 	for s := range m.slots.media() {
-		slot := s.indexes
-		ssrcs = append(ssrcs, slot.Newest())
-		confirm = confirm || slot.Newest() != slot.SSRC()
+		ssrcs = append(ssrcs, s.indexes.Newest())
+		confirm = confirm || s.unconfirmed()
 	}
 	return ssrcs, confirm
 }
+
+// RolledSSRCs returns every slot's present SSRC, or nil if the client expects all of them.
+func (m *Member) RolledSSRCs() (ssrcs []uint32) {
+	rolled := false
+	for s := range m.slots.media() {
+		rolled = rolled || s.unexpected
+	}
+	if !rolled {
+		return nil
+	}
+	for s := range m.slots.media() {
+		ssrcs = append(ssrcs, s.indexes.SSRC())
+	}
+	return ssrcs
+}
+
+func (s *slot) unconfirmed() bool { return s.unexpected || s.indexes.Newest() != s.indexes.SSRC() }
 
 // RotatePast takes the SSRCs that a resuming client names. A slot that the client
 // knows under a newer one was rotated by an earlier owner, which may have used
@@ -46,7 +63,7 @@ func (m *Member) SSRCs() (ssrcs []uint32, confirm bool) {
 func (m *Member) RotatePast(ssrcs []uint32) {
 	for s, ssrc := range m.slots.named(ssrcs) {
 		if ssrc > s.indexes.Newest() {
-			s.retired = s.indexes.Reserve() != s.indexes.SSRC()
+			s.unexpected = s.indexes.Reserve() != s.indexes.SSRC()
 			s.stop()
 		}
 	}
@@ -55,14 +72,17 @@ func (m *Member) RotatePast(ssrcs []uint32) {
 // Confirm takes the SSRCs that the client is ready for.
 func (m *Member) Confirm(ssrcs []uint32) {
 	for s, ssrc := range m.slots.named(ssrcs) {
-		if ssrc == s.indexes.Newest() && ssrc != s.indexes.SSRC() {
+		if ssrc != s.indexes.Newest() || !s.unconfirmed() {
+			continue
+		}
+		if ssrc != s.indexes.SSRC() {
 			s.stop()
 			s.indexes.Rotate()
-			s.rotating, s.packets, s.octets, s.pictures.unlogged = rotating{}, 0, 0, true
+			s.packets, s.octets, s.pictures.unlogged = 0, 0, true
 			m.room.counts.Rotations++
-			if s.track != nil {
-				s.track.touch()
-			}
+		}
+		if s.rotating = (rotating{}); s.track != nil {
+			s.track.touch()
 		}
 	}
 }

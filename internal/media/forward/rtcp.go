@@ -45,6 +45,7 @@ func (r *responder) receiveRTCP(datagram []byte, now time.Duration) bool {
 		return false
 	}
 	m.Hear(now)
+	m.quality.ReceivedRTCP++
 	for packet := range feedback.Packets(plain) {
 		if !r.messages.take(1, reportLimit, now) {
 			m.throttled()
@@ -119,7 +120,7 @@ func (m *Member) noteRoundTrip(sample, now time.Duration) {
 func (r *responder) nack(packet feedback.Packet, now time.Duration) {
 	m := r.member
 	s := m.slots.bySSRC(packet.Media())
-	if s == nil || !s.watching() || s.retired {
+	if s == nil || !s.watching() || s.unexpected {
 		return
 	}
 	for sequence := range packet.Nacked() {
@@ -144,6 +145,15 @@ func (r *responder) repair(s *slot, sequence uint16, now time.Duration) bool {
 		m.room.counts.Retransmitted++
 	}
 	return true
+}
+
+// RequestKeyframe takes a request that came by signalling, and so from the page itself. It does not wait out the distance that
+// the browser's own requests have built up, as they do for as long as the page has no key for a slot's frames.
+func (m *Member) RequestKeyframe(ssrc uint32, now time.Duration) {
+	if s := m.slots.bySSRC(ssrc); s != nil {
+		s.spacing = min(s.spacing, minRefreshSpacing)
+		s.requestRefresh(now)
+	}
 }
 
 func (s *slot) requestRefresh(now time.Duration) {

@@ -23,6 +23,14 @@ const (
 
 func (t *track) screen() bool { return t.info.Source == signalpb.Source_SOURCE_SCREEN }
 
+// fetchSpan is how long after a crash a track's first packet may come, for slots to resume at it. A screen's frames can be seconds apart.
+func (t *track) fetchSpan() time.Duration {
+	if t.screen() {
+		return resumeSpan - eagerSpan/2
+	}
+	return eagerSpan
+}
+
 // still reports that a screen has been asked for a keyframe, and sends nothing.
 // Its last one will then do, however old it is.
 func (t *track) still() bool { return t.lookAfter > 0 && t.screen() }
@@ -79,7 +87,7 @@ func (pc *pacer) owes() bool { return len(pc.owed) > 0 }
 
 func (pc *pacer) repay(now time.Duration) {
 	for ; pc.owes(); pc.owed = pc.owed[1:] {
-		if r := pc.owed[0]; r.slot.watching() && !r.slot.retired && !pc.member.responder.repair(r.slot, r.sequence, now) {
+		if r := pc.owed[0]; r.slot.watching() && !r.slot.unexpected && !pc.member.responder.repair(r.slot, r.sequence, now) {
 			pc.member.wake(now)
 			return
 		}

@@ -140,7 +140,7 @@ func (s *slot) pad(rtx bool, size uint8, now time.Duration) bool {
 	if rtx {
 		payloadType, stream, next = rtxType, s.indexes.RTX(), s.indexes.RTX().Next()
 	}
-	if payloadType == 0 || s.retired {
+	if payloadType == 0 || s.unexpected {
 		return false
 	}
 	return s.transmit(stream, next, appendPadding(m.out.header(payloadType, s.timestamp, 0), size), now)

@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/media"
@@ -50,7 +51,7 @@ func (r *Room) NextShed(steps int) int {
 	for _, m := range r.members {
 		main := m.slots.main()
 		for s := range m.slots.video() {
-			if s.track == nil || s.track.muted || s.track.heard == 0 {
+			if s.track == nil || !s.track.filming() {
 				continue
 			}
 			for step := 1; step < shedFrames; step++ {
@@ -67,24 +68,97 @@ func (r *Room) NextShed(steps int) int {
 	return next
 }
 
-// ceiling is the best that a tile may have.
-func (r *Room) ceiling(main bool) quality {
-	if r.shed >= shedMainFrames || r.shed >= shedFrames && !main {
+// Demand is the packets of video a second that a Room takes in and sends out.
+type Demand struct {
+	// After is what each number of steps would leave. Playing lags behind a change of steps, until slots have their keyframes.
+	After   [MaxShed + 1]float64
+	Playing float64
+}
+
+// Demand goes by the subscriptions and the layers' weights, since what an overloaded worker sends says little of what it is asked for.
+func (r *Room) Demand() (d Demand) {
+	for _, t := range r.tracks {
+		if t.filming() {
+			d.addTrack(t)
+		}
+	}
+	var tiles []*slot
+	for _, m := range r.members {
+		tiles = slices.AppendSeq(tiles[:0], m.slots.video())
+		tiles = slices.DeleteFunc(tiles, func(s *slot) bool { return s.track == nil || !s.track.filming() })
+		slices.SortStableFunc(tiles, func(a, b *slot) int { return b.size() - a.size() })
+		for steps := range d.After {
+			d.After[steps] += packetsFor(tiles, steps, m.downlink.Estimate())
+		}
+	}
+	return d
+}
+
+// addTrack adds what a track's publisher sends, and what its slots now play.
+func (d *Demand) addTrack(t *track) {
+	for _, l := range t.layers {
+		rate := l.packetRate(allTemporal)
+		for steps := 0; steps <= MaxShed && l.number < ShedLayers(steps); steps++ {
+			d.After[steps] += rate
+		}
+		if l.sending() {
+			d.Playing += rate
+		}
+	}
+	for _, s := range t.watchers {
+		if g := s.playing(); g != nil {
+			d.Playing += g.layer.packetRate(g.temporal)
+		}
+	}
+}
+
+// packetsFor returns the packets a second of a member's tiles, largest first, on a link with an estimate or with 0.
+func packetsFor(tiles []*slot, steps, estimate int) (packets float64) {
+	bits := 0
+	for rank, s := range tiles[:tilesLeft(steps, len(tiles))] {
+		best := ceiling(steps, rank == 0)
+		l, temporal := s.track.layers[min(s.want, best.spatial, len(s.track.layers)-1)], min(best.temporal, allTemporal-1)
+		packets, bits = packets+l.packetRate(temporal), bits+l.rates()[temporal]
+	}
+	if estimate > 0 && bits > estimate {
+		return packets * float64(estimate) / float64(bits)
+	}
+	return packets
+}
+
+func (t *track) filming() bool { return !t.audio() && !t.muted && t.heard != 0 }
+
+// ceiling is the best that a tile may have after some steps.
+func ceiling(steps int, main bool) quality {
+	if steps >= shedMainFrames || steps >= shedFrames && !main {
 		return quality{0, 0}
 	}
-	return quality{ShedLayers(r.shed) - 1, allTemporal}
+	return quality{ShedLayers(steps) - 1, allTemporal}
+}
+
+// tilesLeft returns how many of a member's tiles play on after some steps.
+func tilesLeft(steps, tiles int) int {
+	switch {
+	case steps == MaxShed:
+		return 0
+	case steps >= ShedSmall:
+		return min(tiles, 1)
+	case steps == shedHalf:
+		return (tiles + 1) / 2
+	}
+	return tiles
 }
 
 // sheds reports whether one of a member's tiles is to be paused.
 func (r *Room) sheds(tiles []bwe.Tile, which int) bool {
-	if r.shed < shedHalf {
+	left := tilesLeft(r.shed, len(tiles))
+	if left == len(tiles) {
 		return false
 	}
-	ahead := 0
 	for i, t := range tiles {
 		if t.Size > tiles[which].Size || t.Size == tiles[which].Size && i < which {
-			ahead++
+			left--
 		}
 	}
-	return r.shed == MaxShed || r.shed >= ShedSmall && ahead > 0 || 2*ahead >= len(tiles)
+	return left <= 0
 }

@@ -44,6 +44,9 @@ type slot struct {
 	duration  uint16
 	stamped   time.Duration
 	skew      time.Duration
+	// shown is the track of that frame, and captured its time.
+	shown    uint32
+	captured time.Duration
 	// reportedSkew is the skew that the viewer was last told of, or is about to be.
 	reportedSkew time.Duration
 	// The VP8 counters for the next keyframe.
@@ -69,7 +72,7 @@ type slot struct {
 	rotating
 	resumption
 
-	// jumpShown says that padding has gone ahead of the first keyframe after a crash.
+	// jumpShown says that showJump has sent padding.
 	jumpShown bool
 }
 
@@ -119,8 +122,8 @@ func (s *slot) playing() *segment {
 func (s *slot) pump(now time.Duration) {
 	t, m := s.track, s.member
 	// Just after a takeover, a keyframe is fetched for those still on their way.
-	expected := now-m.room.started < time.Second
-	if t.muted || s.retired || s.cap == noQuality || !m.live && !expected || s.indexes.Media().Spent() {
+	ready, awaited := m.live && !s.unexpected, now-m.room.started < time.Second
+	if t.muted || s.cap == noQuality || !ready && !awaited || s.indexes.Media().Spent() {
 		return
 	}
 	if s.pending && s.resumeVideo(now) {
@@ -130,15 +133,15 @@ func (s *slot) pump(now time.Duration) {
 	if g := s.playing(); g != nil {
 		current = g.layer
 	}
-	if want := t.choose(min(s.want, s.cap.spatial), current, now); want != current || s.stuck {
-		if l, key := s.entry(want, current, now); key != nil && m.live && s.mayStart(l, now) {
+	want := t.choose(min(s.want, s.cap.spatial), current, now)
+	if want != current || s.stuck {
+		l, key := s.entry(want, current, now)
+		starts := key != nil && ready && s.mayStart(l, now)
+		s.pending = s.pending && !starts
+		if s.showJump(starts, now); starts {
 			// After a drain's cut or a long pass, frames from before the keyframe may wait.
 			if current != nil && l != current && !m.downlink.tight() {
-				s.catchUp(current, key.Captured-shortestFrame, now)
-			}
-			// Nobody asks for what lies before a jump, so the keyframe must not be the first packet after one.
-			if s.packets == 0 && s.indexes.Media().Jumped() {
-				s.pad(false, probePadding, now)
+				s.catchUp(current, current, key.Captured-sameInstant, now)
 			}
 			s.begin(l, key, now)
 			s.keyLayer, s.keyIndex, s.keyAt, s.stuck, s.abandoned = l, key.Index, now, false, false
@@ -147,13 +150,10 @@ func (s *slot) pump(now time.Duration) {
 				s.sendParameterSets(key, now)
 			}
 			current = l
-		} else if m.live && !s.jumpShown && s.packets == 0 && s.indexes.Media().Jumped() {
-			// Padding that leaves with the keyframe can be overtaken by it, so some also goes while the slot waits.
-			s.jumpShown = s.pad(false, probePadding, now)
 		}
 	}
 	if current != nil {
-		s.catchUp(current, forever, now)
+		s.catchUp(current, want, forever, now)
 	}
 }
 
@@ -173,21 +173,8 @@ func (s *slot) abandon() {
 	s.abandoned = true
 }
 
-// keyframe returns the layer's keyframe, if the slot may start from it.
-func (s *slot) keyframe(l *layer, liveOnly bool, now time.Duration) *Packet {
-	if s.abandoned && l == s.keyLayer && l.key == s.keyIndex {
-		return nil
-	}
-	key := l.keyframe(liveOnly, l.track.freshAt(now))
-	// After a fetch the layers are far out of step, so one that has only just come may be older than what the viewer has played.
-	if key != nil && s.resumed && s.mapping.track == key.Track && s.rate.between(s.rate.ticks(key.Captured+s.skew), s.timestamp) > shortestFrame {
-		return nil
-	}
-	return key
-}
-
-// catchUp sends what the open segment's layer captured before a time.
-func (s *slot) catchUp(l *layer, before, now time.Duration) {
+// catchUp sends what the open segment's layer captured before a time. want is the layer that the slot is to show next.
+func (s *slot) catchUp(l, want *layer, before, now time.Duration) {
 	left := &l.track.room.backlog.left
 	// An overloaded worker would only fall further behind with video that is too late to be of use.
 	if p := l.at(s.seen); l.next > s.seen+maxCache || l.track.room.shed > 0 && p != nil && l.tooLate(p) {
@@ -196,7 +183,7 @@ func (s *slot) catchUp(l *layer, before, now time.Duration) {
 	for i := s.seen; s.open && i < l.next; i++ {
 		if p := l.at(i); p != nil {
 			// A slot that is about to switch layers cannot go on later.
-			if p.Captured >= before || *left <= 0 && before == forever || s.member.pacer.hold(s, p, now) {
+			if p.Captured >= before || *left <= 0 && before == forever || s.outruns(want, p, now) || s.member.pacer.hold(s, p, now) {
 				return
 			}
 			*left--
@@ -210,35 +197,9 @@ func (s *slot) catchUp(l *layer, before, now time.Duration) {
 	}
 }
 
-// entry returns the keyframe at which a slot can get to the layer that it wants,
-// and asks for one if there is none. A slot with no picture takes another
-// layer's meanwhile, as that keyframe may be why the publisher will not make one.
-func (s *slot) entry(want, current *layer, now time.Duration) (*layer, *Packet) {
-	blank := current == nil || !current.sending() && want != current
-	liveOnly := !blank || s.member.downlink.tight() && !s.track.still()
-	// After a takeover everybody needs the same keyframe. A short backlog on a thin link is better than the wait for another.
-	justMissed := blank && now-s.member.room.started < eagerSpan && now-want.keyArrived < keyframeLife/2
-	if key := s.keyframe(want, liveOnly && !justMissed, now); key != nil && (want != current || key.Index != s.keyIndex) {
-		return want, key
-	}
-	// A viewer that loses the first packets after a takeover's jump cannot know
-	// to ask for them, and has no picture until the next keyframe.
-	want.wantKeyframe(blank || s.stuck && now-s.member.room.started < eagerSpan, now)
-	if liveOnly {
-		return nil, nil
-	}
-	for _, l := range s.track.layers[:min(s.cap.spatial+1, len(s.track.layers))] {
-		// A keyframe that has only just come may be the first of a set.
-		if key := s.keyframe(l, false, now); key != nil && l != current && now-l.keyArrived >= keyframeLive {
-			return l, key
-		}
-	}
-	return nil, nil
-}
-
 // play sends a talker's packet on an audio slot.
 func (s *slot) play(l *layer, p *Packet, now time.Duration) {
-	if s.retired {
+	if s.unexpected {
 		return
 	}
 	s.resumeAudio(l, p, now)
@@ -361,6 +322,7 @@ func (s *slot) advance(p *Packet, now time.Duration) {
 func (s *slot) sent(g *segment, p *Packet, now time.Duration) {
 	if len(p.Payload) > 0 {
 		s.timestamp, s.stamped, s.duration = g.stamp(p.Timestamp), now, p.duration
+		s.shown, s.captured = p.Track, p.Captured
 	}
 	if !p.info.Numbered() {
 		return

@@ -2,66 +2,79 @@ package forward
 
 import (
 	"iter"
+	"slices"
+	"time"
 
 	"github.com/lanternwork/lantern/internal/media"
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 // slots are a member's receive streams.
 type slots struct {
 	// all has them by their numbers in the log. The control slot's entry is not used.
-	all []slot
-	// videoEnd is the number of the first audio slot that is filled by subscription.
-	videoEnd int
+	all []*slot
+	// tiles are the video slots, and pinned the audio slots that are filled by subscription.
+	tiles, pinned []*slot
 }
 
-func newSlots(m *Member, logged []*logpb.Slot) slots {
-	ss := slots{make([]slot, len(logged)), min(index.FirstVideo+int(m.transport.VideoSlots), len(logged))}
+func newSlots(m *Member, logged *logpb.Member) (ss slots) {
 	if m.transport.Unsignalled {
 		m.out.sender.FixSSRCs() //mutant:fixed-ssrcs
 	}
-	for i := range ss.all {
-		s := &ss.all[i]
-		if *s = (slot{member: m, indexes: m.out.sender.Slot(i), rate: audioRate, cap: fullQuality}); i >= index.FirstVideo && i < ss.videoEnd {
-			s.rate = videoRate
+	ss.add(m, logged.Progress.Slots, logged.AddedSlots)
+	return ss
+}
+
+// GrowSlots takes the list of all the slots that have been added to the member's transport. The new ones have SSRCs at once.
+func (m *Member) GrowSlots(added []signalpb.SlotKind, now time.Duration) {
+	more := index.FirstVideo + int(m.transport.VideoSlots+m.transport.AudioSlots) + len(added) - len(m.slots.all)
+	m.out.sender.Grow(more)
+	m.slots.add(m, slices.Repeat([]*logpb.Slot{{TimeUs: now.Microseconds()}}, more), added)
+	m.downlink.reallocate()
+	m.stir(now) // The next checkpoint then has them, so that a crash does not change their SSRCs.
+}
+
+// add appends slots that the member's Sender has already. Those that are there stay in place, since tracks point to them.
+func (ss *slots) add(m *Member, logged []*logpb.Slot, added []signalpb.SlotKind) {
+	together := make([]slot, len(logged))
+	ss.all, ss.tiles = slices.Grow(ss.all, len(logged)), slices.Grow(ss.tiles, len(logged))
+	for n, from := range logged {
+		i, s := len(ss.all), &together[n]
+		*s = slot{member: m, indexes: m.out.sender.Slot(i), rate: audioRate, cap: fullQuality}
+		switch ss.all = append(ss.all, s); {
+		case i < index.FirstVideo:
+		case media.SlotKind(m.transport, added, uint32(i-index.FirstVideo)) == signalpb.SlotKind_SLOT_KIND_VIDEO:
+			s.rate, ss.tiles = videoRate, append(ss.tiles, s)
+		default:
+			ss.pinned = append(ss.pinned, s)
 		}
-		if s.rate == audioRate || m.transport.Vp8RtxPayloadType == 0 && m.transport.H264RtxPayloadType == 0 {
+		if s.rate == audioRate || m.transport.Vp8RtxPayloadType == 0 && m.transport.H264RtxPayloadType == 0 && !m.transport.GatewayDtls {
 			s.indexes.DisableRTX()
 		}
 		if i >= index.FirstAudio+media.TalkerSlots(m.transport) && i < index.FirstVideo {
 			s.indexes.Disable() //mutant:unused-slots
 		}
-		lead := s.rate.between(0, logged[i].Lead)
+		lead := s.rate.between(0, from.Lead)
 		s.skew, s.loggedLead, s.safeLead = lead, lead, lead
-		s.pictures.start(pictureMarkOf(logged[i]))
-		s.bases = baseLogOf(logged[i])
+		s.pictures.start(pictureMarkOf(from))
+		s.bases = baseLogOf(from)
 	}
-	return ss
 }
 
 // talker returns one of the slots that carry the loudest talkers.
-func (ss *slots) talker(number int) *slot { return &ss.all[index.FirstAudio+number] }
+func (ss *slots) talker(number int) *slot { return ss.all[index.FirstAudio+number] }
 
 // media yields all but the control slot, in the order of a Route.
-func (ss *slots) media() iter.Seq[*slot] { return each(ss.all[index.FirstAudio:]) }
+func (ss *slots) media() iter.Seq[*slot] { return slices.Values(ss.all[index.FirstAudio:]) }
 
-func (ss *slots) video() iter.Seq[*slot] { return each(ss.all[index.FirstVideo:ss.videoEnd]) }
-
-func each(some []slot) iter.Seq[*slot] {
-	return func(yield func(*slot) bool) {
-		for i := range some {
-			if !yield(&some[i]) {
-				return
-			}
-		}
-	}
-}
+func (ss *slots) video() iter.Seq[*slot] { return slices.Values(ss.tiles) }
 
 // subscribed returns a slot by its number in a Subscription, or nil.
 func (ss *slots) subscribed(number uint32) *slot {
 	if i := index.FirstVideo + int(number); i < len(ss.all) {
-		return &ss.all[i]
+		return ss.all[i]
 	}
 	return nil
 }
@@ -88,7 +101,7 @@ func (ss *slots) screens() (count int) {
 
 // pins reports whether an audio track has a slot of its own.
 func (ss *slots) pins(t *track) bool {
-	for s := range each(ss.all[ss.videoEnd:]) {
+	for _, s := range ss.pinned {
 		if s.track == t {
 			return true
 		}
@@ -111,7 +124,7 @@ func (ss *slots) named(ssrcs []uint32) iter.Seq2[*slot, uint32] {
 	return func(yield func(*slot, uint32) bool) {
 		media := ss.all[index.FirstAudio:]
 		for i := range min(len(ssrcs), len(media)) {
-			if !yield(&media[i], ssrcs[i]) {
+			if !yield(media[i], ssrcs[i]) {
 				return
 			}
 		}

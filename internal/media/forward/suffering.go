@@ -40,6 +40,16 @@ func (r *Room) Suffering(now time.Duration) (people, measured int) {
 	return people, measured
 }
 
+// Receivers counts the members who have been sent media.
+func (r *Room) Receivers() (count int) {
+	for _, m := range r.members {
+		if m.quality.Sent > 0 {
+			count++
+		}
+	}
+	return count
+}
+
 // SetImpaired says whether the worker's own link is what limits its members. Their
 // estimates then say nothing of their links, and are kept from any successor.
 func (r *Room) SetImpaired(impaired bool) { r.impaired = impaired }

@@ -25,17 +25,14 @@ type prober struct {
 // since they are ten packets for each member, and would hold up everybody else's media.
 func (pr *prober) start(now time.Duration) {
 	m := pr.member
-	for i := range m.slots.all {
-		s := &m.slots.all[i]
+	for _, s := range m.slots.all {
 		s.timestamp, s.stamped = s.rate.ticks(now+s.loggedLead+leadStep+clockMargin), now
 	}
 	m.out.sendControl(feedback.AppendReceiverReport(m.out.path.Buffer(), 0, nil))
 	m.fetcher.start(now)
 	// An old owner that still runs may have another talker in a slot, with later timestamps than this owner's first.
 	for number := range speaker.TalkerSlots {
-		if s := m.slots.talker(number); s.indexes.Media().Jumped() && s.playing() == nil { //mutant:probe-talkers
-			s.pad(false, probePadding, now)
-		}
+		m.slots.talker(number).showJump(false, now) //mutant:probe-talkers
 	}
 }
 
@@ -43,13 +40,24 @@ func (pr *prober) start(now time.Duration) {
 func (pr *prober) probe(now time.Duration) {
 	pr.left-- //mutant:probe-silent
 	for s := range pr.member.slots.media() {
-		// Until it sees the jump, a viewer goes on asking for what the failed worker left unrepaired.
-		if s.indexes.Media().Jumped() && s.playing() == nil && (!s.pending || s.rate == audioRate) {
-			s.pad(false, probePadding, now)
+		// Such a client is told only of the slots that have a track, and Firefox gives any other SSRC to one of those.
+		if s.track == nil && pr.member.transport.GatewayDtls { //mutant:idle-slots-unknown
+			continue
 		}
-		if s.indexes.RTX().Jumped() {
+		if s.showJump(true, now); s.indexes.RTX().Jumped() {
 			s.pad(true, probePadding, now)
 		}
+	}
+}
+
+// showJump sends padding on a silent stream whose receiver has yet to report the jump in its indexes. That shuts out
+// the old owner, and lets a viewer ask for a keyframe's first packet, since nobody asks for what lies before a jump.
+// Padding can be lost or overtaken, so it goes again just ahead of that keyframe, and with each report.
+func (s *slot) showJump(again bool, now time.Duration) {
+	// Until it sees the jump, a viewer goes on asking for what the failed worker left unrepaired, which a slot that may resume must hear.
+	mayResume := s.pending && s.rate == videoRate
+	if (again || !s.jumpShown) && s.member.live && !mayResume && s.playing() == nil && s.indexes.Media().Jumped() {
+		s.jumpShown = s.pad(false, probePadding, now)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/media"
 	"github.com/lanternwork/lantern/internal/media/codec"
 	"github.com/lanternwork/lantern/internal/media/speaker"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -43,9 +44,9 @@ type Packet struct {
 	// given says that a drain's successor has been sent it.
 	given bool
 	// fetched says that it was first sent to an earlier owner. Only a resumed slot takes it.
-	// resent says that it came over RTX during a fetch.
-	fetched, resent bool
-	origin          origin
+	// resent says that it came over RTX, and played that an earlier owner may have shown its instant, so that no slot starts at it.
+	fetched, resent, played bool
+	origin                  origin
 	// parameterSets is a payload that must go ahead of this H.264 keyframe, for a viewer that starts here.
 	parameterSets *[]byte
 }
@@ -71,6 +72,7 @@ type track struct {
 	watchers  []*slot
 	loss      listenerLoss
 	budget    budget
+	excess    [media.MaxLayers]excess
 	gathering gathering
 	voice     speaker.Voice
 
@@ -152,7 +154,7 @@ func (t *track) accept(p *Packet, now time.Duration) {
 			s.fill(l, p, now)
 		}
 	} else if len(p.Payload) > 0 {
-		if now-t.heard > layerTimeout {
+		if t.noteArrival(now); now-t.heard > layerTimeout {
 			t.since = now
 		}
 		t.heard, l.heard, t.lookAfter = now, now, 0
@@ -190,7 +192,7 @@ func (t *track) talk(l *layer, p *Packet, now time.Duration) bool {
 	for batch := range slices.Chunk(t.room.members, prefetchBatch) {
 		prefetchTalkerSlot(batch, talkerSlot)
 		for _, m := range batch {
-			if m.live && m.listens && m.id != t.info.Participant && (len(t.watchers) == 0 || !m.slots.pins(t)) {
+			if m.live && m.listens && m.id != t.info.Participant && (len(t.watchers) == 0 || !m.slots.pins(t)) && media.Readable(m.transport, t.info) {
 				m.slots.talker(talkerSlot).play(l, p, now)
 			}
 		}
@@ -198,22 +200,22 @@ func (t *track) talk(l *layer, p *Packet, now time.Duration) bool {
 	return true
 }
 
-// choose returns the highest layer up to want that is being sent, or else the
-// lowest one above it. current is what the slot shows now, if anything.
+// choose returns the highest layer up to want that is being sent within the track's limit, or else the
+// lowest one that is being sent. current is what the slot shows now, if anything.
 func (t *track) choose(want int, current *layer, now time.Duration) *layer {
 	want = min(want, len(t.layers)-1)
 	if now-t.since < layerGrace {
-		if current != nil {
+		if current != nil && !t.layers[want].sending() {
 			return current
 		}
 		return t.layers[want]
 	}
 	for i := want; i >= 0; i-- {
-		if t.layers[i].sending() {
-			return t.layers[i]
+		if l := t.layers[i]; l.sending() && !l.origin.excessive {
+			return l
 		}
 	}
-	for _, l := range t.layers[want+1:] {
+	for _, l := range t.layers {
 		if l.sending() {
 			return l
 		}

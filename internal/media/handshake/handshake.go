@@ -11,6 +11,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pion/dtls/v3"
@@ -25,8 +26,8 @@ const (
 	timeout = 10 * time.Second
 	// flightInterval is the first wait before a flight is sent again; it doubles.
 	flightInterval = 200 * time.Millisecond
-	// maxBacklog is in datagrams.
-	maxBacklog = 32
+	// These are in datagrams: during the handshake, and after it.
+	maxBacklog, maxDataBacklog = 32, 1024
 	// maxInput bounds the bytes of a handshake, where a datagram counts as at least minDatagram,
 	// since pion parses all of them again for each. A client's flights take 2 to 4 KB, and are repeated.
 	maxInput, minDatagram = 64 << 10, 512
@@ -53,10 +54,12 @@ type Session interface {
 	Cancel()
 }
 
-// Server is the worker's end of handshakes.
+// Server is a worker's or a gateway's end of handshakes.
 type Server struct {
 	// Fingerprint is the SHA-256 of its certificate.
 	Fingerprint []byte
+	// Completed counts the handshakes that have agreed keys.
+	Completed   atomic.Int64
 	certificate tls.Certificate
 	turn        func() (end func())
 }
@@ -72,7 +75,7 @@ func NewServer(turn func() (end func())) (*Server, error) {
 	return &Server{Fingerprint: fingerprint[:], certificate: certificate, turn: turn}, nil
 }
 
-// handshake runs pion's DTLS server for just long enough to export the SRTP
+// handshake runs pion's DTLS, as a rule for just long enough to export the SRTP
 // keys. It is the net.PacketConn that pion talks through.
 type handshake struct {
 	server *Server
@@ -82,24 +85,46 @@ type handshake struct {
 	// received belongs to the caller of Receive.
 	received int
 
+	// lasting says that the connection is kept after the handshake, and opened that it carries data.
+	lasting bool
+	opened  atomic.Bool
+
 	mu         sync.Mutex
+	conn       *dtls.Conn
 	lastFlight [][]byte
 	endTurn    func()
 }
 
 // Start runs a handshake on a goroutine of its own.
-func (s *Server) Start(client Client) Session {
+func (s *Server) Start(client Client) Session { return s.start(client, false) }
+
+// Lasting is a Session whose connection goes on after the handshake, until it is cancelled.
+type Lasting interface {
+	Session
+	// Open follows Client.Agreed. It sends the last flight, and returns the connection.
+	Open() net.Conn
+}
+
+// StartLasting is Start for a client that has data channels.
+func (s *Server) StartLasting(client Client) Lasting { return s.start(client, true) }
+
+func (s *Server) start(client Client, lasting bool) *handshake {
 	ctx, cancel := context.WithCancelCause(context.Background())
-	h := &handshake{server: s, client: client, input: packetio.NewBuffer(), cancel: cancel}
+	h := &handshake{server: s, client: client, input: packetio.NewBuffer(), cancel: cancel, lasting: lasting}
 	h.input.SetLimitCount(maxBacklog)
+	context.AfterFunc(ctx, h.closeConn)
 	go func() {
 		ctx, stop := context.WithTimeout(ctx, timeout)
 		defer stop()
 		keys, err := h.run(ctx, s.certificate)
+		if err != nil || !lasting {
+			h.closeConn()
+		}
 		if h.passTurn(nil); err != nil {
 			client.Failed(cmp.Or(context.Cause(ctx), err))
 			return
 		}
+		s.Completed.Add(1)
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		client.Agreed(keys, h.lastFlight)
@@ -109,7 +134,7 @@ func (s *Server) Start(client Client) Session {
 
 // Receive drops a datagram if too many wait. The client will repeat it.
 func (h *handshake) Receive(datagram []byte) {
-	if h.received += max(len(datagram), minDatagram); h.received > maxInput {
+	if h.received += max(len(datagram), minDatagram); h.received > maxInput && !h.opened.Load() {
 		h.cancel(errTooMuchInput)
 		return
 	}
@@ -118,12 +143,34 @@ func (h *handshake) Receive(datagram []byte) {
 
 func (h *handshake) Cancel() { h.cancel(nil) }
 
+func (h *handshake) Open() net.Conn {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.opened.Store(true)
+	h.input.SetLimitCount(maxDataBacklog)
+	for _, datagram := range h.lastFlight {
+		h.client.Send(datagram)
+	}
+	return h.conn
+}
+
+func (h *handshake) closeConn() {
+	h.mu.Lock()
+	conn := h.conn
+	h.mu.Unlock()
+	if conn != nil {
+		_ = conn.Close()
+	}
+}
+
 func (h *handshake) run(ctx context.Context, certificate tls.Certificate) (index.Material, error) {
 	conn, err := h.open(certificate)
 	if err != nil {
 		return nil, err
 	}
-	defer func() { _ = conn.Close() }()
+	h.mu.Lock()
+	h.conn = conn
+	h.mu.Unlock()
 	if err := conn.HandshakeContext(ctx); err != nil {
 		return nil, err
 	}
@@ -204,7 +251,7 @@ func (h *handshake) WriteTo(b []byte, _ net.Addr) (int, error) {
 	datagram, kind := bytes.Clone(b), protocol.ContentType(b[0])
 	switch {
 	case kind == protocol.ContentTypeAlert:
-	case kind == protocol.ContentTypeChangeCipherSpec && !h.client.Passive || h.lastFlight != nil:
+	case !h.opened.Load() && (kind == protocol.ContentTypeChangeCipherSpec && !h.client.Passive || h.lastFlight != nil):
 		h.lastFlight = append(h.lastFlight, datagram)
 	default:
 		h.client.Send(datagram)

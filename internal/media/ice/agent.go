@@ -39,6 +39,8 @@ type Claim struct {
 	Rank uint32
 	// Proof shows that earlier owners were replaced after a crash. It goes with each nomination until one is answered.
 	Proof []byte
+	// SSRCs go with it, if any slot has rolled.
+	SSRCs []uint32
 }
 
 // Send takes a datagram, which it must not keep.
@@ -205,7 +207,7 @@ func (a *Agent) choose(p *pair, now time.Duration, send Send) {
 func (a *Agent) settle(now time.Duration) {
 	// Tick may be going through the old list.
 	a.pairs = slices.DeleteFunc(slices.Clone(a.pairs), func(p *pair) bool { return p.generation < a.selected.generation })
-	if a.claim.Proof, a.reached = nil, a.owns(); !a.owns() {
+	if a.claim.Proof, a.claim.SSRCs, a.reached = nil, nil, a.owns(); !a.owns() {
 		a.selected.due = now + KeepAlive
 	}
 }
@@ -237,6 +239,10 @@ func (a *Agent) check(p *pair, now time.Duration, send Send) {
 		m.Add(AttrEpoch, binary.BigEndian.AppendUint64(nil, a.claim.Epoch))
 		if a.claim.Proof != nil {
 			m.Add(AttrSuccession, a.claim.Proof)
+		}
+		if a.claim.SSRCs != nil {
+			ssrcs, _ := binary.Append(nil, binary.BigEndian, a.claim.SSRCs) // It fails only for other types.
+			m.Add(AttrSSRCs, ssrcs)
 		}
 	}
 	_, _ = p.password.AddTo(m), stun.Fingerprint.AddTo(m) // They fail only in the other order.

@@ -15,6 +15,8 @@ const (
 	AttrSuccession stun.AttrType = 0xc0e5
 	// AttrEpoch holds the epoch of the owner that nominates.
 	AttrEpoch stun.AttrType = 0xc0e6
+	// AttrSSRCs holds the SSRC of each slot, if any has rolled at a crash. A client confirms them by copying it to its answer.
+	AttrSSRCs stun.AttrType = 0xc0e7
 )
 
 // BindingIndication is the type of the message in which a client shows an old owner that proof.
@@ -97,4 +99,18 @@ func (m *Message) priority() uint32 {
 		return binary.BigEndian.Uint32(b)
 	}
 	return 0
+}
+
+// SSRCs returns those in the message's AttrSSRCs.
+func (m *Message) SSRCs() []uint32 {
+	value, _ := m.Get(AttrSSRCs)
+	return ParseSSRCs(value)
+}
+
+// ParseSSRCs reads the value of an AttrSSRCs.
+func ParseSSRCs(value []byte) (ssrcs []uint32) {
+	for ; len(value) >= 4; value = value[4:] {
+		ssrcs = append(ssrcs, binary.BigEndian.Uint32(value))
+	}
+	return ssrcs
 }

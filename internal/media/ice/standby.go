@@ -26,16 +26,16 @@ type Standby struct {
 	rooms     map[roomID]time.Duration
 	dismissed []roomID
 
-	byID map[ID]*standing
+	byID map[ID]*keptPair
 	// bySeed finds the agent that an answer is for.
-	bySeed map[uint64]*standing
+	bySeed map[uint64]*keptPair
 	counts map[personID]int
 	// order is where Tick goes through them. It may still have some that were taken.
-	order  []*standing
+	order  []*keptPair
 	random func() uint64
 }
 
-type standing struct {
+type keptPair struct {
 	id ID
 	// epoch is the latest whose credentials the client has used.
 	epoch uint64
@@ -45,7 +45,7 @@ type standing struct {
 
 // NewStandby returns an empty Standby.
 func NewStandby(random func() uint64) *Standby {
-	return &Standby{rooms: map[roomID]time.Duration{}, byID: map[ID]*standing{}, bySeed: map[uint64]*standing{}, counts: map[personID]int{}, random: random}
+	return &Standby{rooms: map[roomID]time.Duration{}, byID: map[ID]*keptPair{}, bySeed: map[uint64]*keptPair{}, counts: map[personID]int{}, random: random}
 }
 
 // Appoint has it stand by for a room.
@@ -74,7 +74,7 @@ func (s *Standby) Checked(m *Message, from Path, now time.Duration, send Send) {
 			return
 		}
 		s.counts[m.ID.person()]++
-		e = &standing{id: m.ID, agent: NewAgent(s.random())}
+		e = &keptPair{id: m.ID, agent: NewAgent(s.random())}
 		s.byID[e.id], s.bySeed[e.agent.seed], s.order = e, e, append(s.order, e)
 	}
 	e.agent.Checked(m, from, now, send)
@@ -102,7 +102,7 @@ func (s *Standby) Take(id ID, epoch uint64) *Agent {
 	return e.agent
 }
 
-func (s *Standby) forget(e *standing) {
+func (s *Standby) forget(e *keptPair) {
 	delete(s.byID, e.id)
 	delete(s.bySeed, e.agent.seed)
 	if s.counts[e.id.person()]--; s.counts[e.id.person()] == 0 {
@@ -121,7 +121,7 @@ func (s *Standby) Tick(now time.Duration, send Send) {
 		}
 	}
 	left := checksPerTick
-	s.order = slices.DeleteFunc(s.order, func(e *standing) bool {
+	s.order = slices.DeleteFunc(s.order, func(e *keptPair) bool {
 		if e.agent == nil || now < e.due || left == 0 {
 			return e.agent == nil
 		}

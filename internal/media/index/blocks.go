@@ -27,6 +27,8 @@ const (
 	// Keys have firstRanges until the store begins a new history, and laterRanges in each one after that.
 	firstRanges = 1 << 10
 	laterRanges = 1 << 4
+	// Keys that have run out of ranges go on counting their claims from ranges up. The count ranks nominations, which have 20 bits for it.
+	lastClaim = 1<<20 - 1
 
 	// RFC 3711 section 9.2.
 	rtpLimit  = 1 << 48
@@ -106,6 +108,14 @@ func Initial(settings *logpb.Settings, videoSlots uint32, timeUs int64) []*logpb
 	return slots
 }
 
+// Grow adds slots to keys that are in use, until they have as many as Initial would give. A new slot has no SSRC and no blocks.
+// Each owner that finds it so rotates it, which takes an SSRC from that owner's own range.
+func Grow(progress *logpb.Progress, slots uint32) {
+	for number := uint32(len(progress.Slots)); number < FirstVideo+slots; number++ {
+		progress.Slots = append(progress.Slots, &logpb.Slot{Number: number})
+	}
+}
+
 // Advance gives a crashed owner's successor the next block of every stream.
 func Advance(settings *logpb.Settings, progress *logpb.Progress) {
 	for _, slot := range progress.Slots { //mutant:advance-blocks
@@ -122,7 +132,15 @@ func Advance(settings *logpb.Settings, progress *logpb.Progress) {
 // Skip returns the count of claims with which keys go on in a new history of the store. The log may have lost
 // claims, whose owners had the next ranges, and they may have skipped too. So each count has a run of ranges
 // to itself, and only one sequence of claims and skips leads to any range.
-func Skip(claims uint32) uint32 { return min(firstRanges+claims*laterRanges, ranges) } //mutant:skip-ranges
+func Skip(claims uint32) uint32 {
+	return min(firstRanges+claims*laterRanges, Rangeless(claims)) //mutant:skip-ranges
+}
+
+// Rangeless returns a count of claims from which on no claim brings a range. A drain needs none, since the old owner hands over the rest of its own.
+func Rangeless(claims uint32) uint32 { return max(claims, ranges) }
+
+// Countable reports whether keys that have had so many claims can have one more.
+func Countable(claims uint32) bool { return claims < lastClaim }
 
 // Exhausted reports whether keys that have had so many claims leave the next no range of SSRCs in their run.
 func Exhausted(claims uint32) bool {

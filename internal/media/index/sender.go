@@ -14,7 +14,7 @@ import (
 type Sender struct {
 	rtp, rtcp session
 	settings  *logpb.Settings
-	slots     []Slot
+	slots     []*Slot
 	// The rest of this epoch's range of SSRCs.
 	fresh, freshEnd uint64
 	// fixed says that the receiver cannot be told of a new SSRC.
@@ -52,17 +52,31 @@ type Stream struct {
 // NewSender returns a Sender for a participant as the log has it. It cannot
 // encrypt until Begin or Import says where in its blocks to start.
 func NewSender(c *Ciphers, settings *logpb.Settings, logged []*logpb.Slot, claims uint32) *Sender {
-	s := &Sender{rtp: c.send, rtcp: c.sendRTCP, settings: settings, slots: make([]Slot, len(logged))}
+	s := &Sender{rtp: c.send, rtcp: c.sendRTCP, settings: settings, slots: make([]*Slot, 0, len(logged))}
 	s.fresh = firstSSRC + uint64(claims)*ssrcsPerEpoch
 	s.freshEnd = min(s.fresh+ssrcsPerEpoch, math.MaxUint32)
 	if claims == 0 { //mutant:epoch-ssrcs
 		s.fresh = uint64(InitialSSRC(len(logged)))
 	}
+	s.add(logged)
+	return s
+}
+
+// Grow follows the log's Grow, for a Sender that has begun. The new slots start on fresh SSRCs.
+func (s *Sender) Grow(more int) {
+	s.add(make([]*logpb.Slot, more))
+	for _, slot := range s.slots[len(s.slots)-more:] {
+		slot.Rotate()
+	}
+}
+
+func (s *Sender) add(logged []*logpb.Slot) {
+	together := make([]Slot, len(logged))
 	for i, from := range logged {
-		slot := &s.slots[i]
-		*slot = Slot{sender: s, number: uint32(i), ssrc: from.Ssrc}
-		for k, block := range blocksOf(from) {
-			b := *block
+		slot := &together[i]
+		*slot = Slot{sender: s, number: uint32(len(s.slots)), ssrc: from.GetSsrc()}
+		s.slots = append(s.slots, slot)
+		for k, b := range [kinds]*logpb.Block{from.GetMedia(), from.GetRtx(), from.GetRtcp()} {
 			slot.streams[k] = Stream{
 				slot: slot, kind: kind(k), window: startingAt(b.GetCeiling()),
 				ceiling: b.GetCeiling(), proposed: b.GetCeiling(),
@@ -70,7 +84,6 @@ func NewSender(c *Ciphers, settings *logpb.Settings, logged []*logpb.Slot, claim
 			}
 		}
 	}
-	return s
 }
 
 // Begin starts every stream at its floor. That is right under new keys and
@@ -78,8 +91,7 @@ func NewSender(c *Ciphers, settings *logpb.Settings, logged []*logpb.Slot, claim
 // the receiver rotates instead. So does one from before a Skip, whose next block a lost claim may have had.
 func (s *Sender) Begin(logged []*logpb.Slot) {
 	first := s.fresh
-	for i := range s.slots {
-		slot := &s.slots[i]
+	for i, slot := range s.slots {
 		for k, block := range blocksOf(logged[i]) {
 			slot.streams[k].window = startingAt((*block).GetFloor())
 		}
@@ -101,11 +113,25 @@ func (s *Sender) Freeze() {
 	}
 }
 
+// ExportRange gives away the SSRCs that no slot has reserved.
+func (s *Sender) ExportRange() *clusterpb.SsrcRange {
+	rest := &clusterpb.SsrcRange{First: uint32(min(s.fresh, s.freshEnd)), End: uint32(s.freshEnd)}
+	s.fresh = s.freshEnd
+	return rest
+}
+
+// ImportRange takes what the previous owner's ExportRange gave, if this epoch has no range of its own. Call it before any slot's Import.
+func (s *Sender) ImportRange(rest *clusterpb.SsrcRange) {
+	if s.fresh >= s.freshEnd { //mutant:import-range
+		s.fresh, s.freshEnd = uint64(rest.GetFirst()), uint64(rest.GetEnd())
+	}
+}
+
 // Prefetch starts to load the key that Seal will use.
 func (s *Sender) Prefetch() { prefetch.Dynamic(s.rtp.aead) }
 
 // Slot returns a slot by its number.
-func (s *Sender) Slot(number int) *Slot { return &s.slots[number] }
+func (s *Sender) Slot(number int) *Slot { return s.slots[number] }
 
 // SSRC is the SSRC of the slot's media, or of the control slot's RTCP.
 func (s *Slot) SSRC() uint32 { return s.ssrc }
@@ -176,6 +202,9 @@ func (s *Slot) Low() bool {
 // Stale reports that the log should hear of this slot: it has rotated, used a
 // quarter of a block, or learned that the receiver followed a jump, or that it reports at all.
 func (s *Slot) Stale() bool {
+	if s.ssrc == 0 {
+		return false
+	}
 	if rtcp := &s.streams[kindRTCP]; rtcp.known > rtcp.proposedKnown {
 		return true
 	}
@@ -196,7 +225,8 @@ func (s *Slot) Propose() *logpb.Slot {
 	news := &logpb.Slot{Number: s.number, Ssrc: s.ssrc}
 	for k, block := range blocksOf(news) {
 		stream := &s.streams[k]
-		if stream.blockSize() == 0 {
+		// All slots that have found no SSRC share the number 0, so none may get indexes under it.
+		if stream.blockSize() == 0 || s.ssrc == 0 { //mutant:no-block-without-ssrc
 			continue
 		}
 		stream.proposed = max(stream.proposed, stream.next+stream.blockSize())
@@ -244,6 +274,7 @@ func (s *Slot) Export() *clusterpb.IndexState {
 // If the handoff state does not fit the log, the slot rotates and Import reports false.
 func (s *Slot) Import(handoffState *clusterpb.IndexState) bool {
 	if handoffState.GetSsrc() < s.ssrc || len(handoffState.Next) != int(kinds) || len(handoffState.Known) != int(kinds) {
+		s.frozen = true // It may have no SSRC to rotate to.
 		s.Rotate()
 		return false
 	}
@@ -271,7 +302,7 @@ func (s *Slot) SealRTCP(packet []byte) []byte { return s.sealRTCP(s.ssrc, packet
 // SealReport is SealRTCP for any other slot. It takes an index of the control slot's, and those
 // are unique only until that slot rotates, so from then on it returns nil. So it does for a disabled slot.
 func (s *Slot) SealReport(packet []byte) []byte {
-	control := &s.sender.slots[ControlSlot]
+	control := s.sender.slots[ControlSlot]
 	if s.unused || control.ssrc != InitialSSRC(ControlSlot) { //mutant:report-index
 		return nil
 	}

@@ -161,3 +161,14 @@ func TestAReceiverStillReportsOnceTheControlSlotHasRotated(t *testing.T) {
 		t.Errorf("on SSRC %d it is known to report: %v", control.SSRC(), sender.Reports())
 	}
 }
+
+func TestAddedSlotsThatFindNoSSRCSendNothing(t *testing.T) {
+	s, _ := begun(new(Keys), DefaultSettings())
+	s.ExportRange()
+	s.Grow(2)
+	for _, slot := range []*Slot{s.Slot(FirstVideo + 1), s.Slot(FirstVideo + 2)} {
+		if slot.Commit(slot.Propose()); slot.Stale() || slot.Media().Seal(slot.Media().Next(), emptyRTP()) != nil {
+			t.Errorf("a slot sends, or asks for blocks, under the SSRC %d", slot.SSRC())
+		}
+	}
+}

@@ -40,8 +40,14 @@ type streamState struct {
 	at       time.Duration
 }
 
-// onMachine runs a test on a machine with some cores.
-func onMachine(t *testing.T, cores int, test func(*machine)) {
+// onMachine runs a test on a machine with some cores. No two of them act in the same nanosecond,
+// so the test has one outcome, whatever Go's scheduler does.
+func onMachine(t *testing.T, cores int, test func(*machine)) { runMachine(t, cores, false, test) }
+
+// onRacingMachine leaves the order of the cores to Go's scheduler. It is for what must hold in every order.
+func onRacingMachine(t *testing.T, cores int, test func(*machine)) { runMachine(t, cores, true, test) }
+
+func runMachine(t *testing.T, cores int, racing bool, test func(*machine)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		start := time.Now()
@@ -49,7 +55,7 @@ func onMachine(t *testing.T, cores int, test func(*machine)) {
 		m.plane, m.stoppedUntil = New(func() time.Duration { return time.Hour + time.Since(start) }, nil, testKeys{}), make([]time.Duration, cores)
 		m.plane.Serve(nil, &core{machine: m})
 		for number := range cores {
-			c := &core{machine: m, number: number}
+			c := &core{machine: m, number: number, racing: racing}
 			m.plane.AddLoop(c).rest = c.spend
 		}
 		ctx, stop := context.WithCancel(t.Context())
@@ -57,7 +63,7 @@ func onMachine(t *testing.T, cores int, test func(*machine)) {
 		defer loops.Wait()
 		defer stop()
 		for _, l := range m.plane.loops {
-			loops.Go(func() { l.run(ctx) })
+			loops.Go(func() { l.rest(0); l.run(ctx) })
 		}
 		m.mu.Lock()
 		defer m.mu.Unlock()
@@ -100,16 +106,25 @@ func (m *machine) steal(length time.Duration, cores ...int) {
 type core struct {
 	*machine
 	number int
+	racing bool
 	buffer [udp.MaxDatagram]byte
 	queued []heldDatagram
 }
 
-func (c *core) spend(d time.Duration) {
+// sleep ends in one of the core's own nanoseconds. Each eighth is, and the test has those that end a microsecond.
+func (c *core) sleep(d time.Duration) {
+	if d = max(d, 0); !c.racing {
+		d += (time.Duration(1+c.number) - c.plane.now() - d) & 7
+	}
 	time.Sleep(d)
+}
+
+func (c *core) spend(d time.Duration) {
+	c.sleep(d)
 	c.mu.Lock()
 	stopped := c.stoppedUntil[c.number] - c.plane.now()
 	c.mu.Unlock()
-	time.Sleep(stopped)
+	c.sleep(stopped)
 }
 
 func (c *core) Receive() []udp.Datagram {
@@ -185,7 +200,10 @@ func TestCamerasThatComeOnLateAreServedByAllCores(t *testing.T) {
 		if got := m.plane.Load().Busy; (time.Duration(got*float32(time.Second)) - busy).Abs() > 30*ms {
 			m.t.Errorf("the load is %.2f, want %.2f", got, busy.Seconds())
 		}
-		if got := all[0].Traffic(); got.ReceivedPackets < 1050 || got.ReceivedPackets > 1125 || got.SentPackets/got.ReceivedPackets != 7 {
+		// A count in the middle of a frame has packets whose copies have yet to be sent.
+		m.silent = true
+		m.play(3 * surveyInterval)
+		if got := all[0].Traffic(); got.ReceivedPackets != 1125 || got.SentPackets/got.ReceivedPackets != 7 {
 			m.t.Errorf("a room that was sent 1,125 packets for 7 viewers counts %+v", got)
 		}
 	})
@@ -251,7 +269,7 @@ func TestVideoIsBackWithinASecondOfThereBeingRoom(t *testing.T) {
 
 // What waits in the socket, in inboxes and in loops' output is all from before the stall.
 func TestNoCoreSendsAfterAStallUntilItHearsFromAClient(t *testing.T) {
-	onMachine(t, 3, func(m *machine) {
+	onRacingMachine(t, 3, func(m *machine) {
 		m.open(30, 7, 12)
 		m.viewersReport = true
 		for range 10 {

@@ -67,11 +67,20 @@ type PeerStats struct {
 	Address netip.AddrPort
 }
 
+// LastStats has the totals of a transport that has been replaced.
+type LastStats struct {
+	Peer *Peer
+	forward.Quality
+}
+
 // Shedding says that Room.Layers may have changed.
 type Shedding struct{}
 
-// Talking lists the audio tracks that are heard now.
-type Talking struct{ Tracks []uint32 }
+// Talking lists the audio tracks that are heard now, and names the one that was last the loudest.
+type Talking struct {
+	Tracks  []uint32
+	Loudest uint32
+}
 
 // Checkpoint is to be logged, and passed to Room.Commit once it has committed.
 // Its partition makes no other until then.

@@ -259,6 +259,60 @@ func TestATakeoverOfManyRoomsHoldsUpNoBystander(t *testing.T) {
 	}
 }
 
+func TestARecoveringRoomIsHeldBackOnlyForBystandersWhoAreBehind(t *testing.T) {
+	for behind, want := range map[bool]int{false: roundPackets / 8, true: minPackets} {
+		var q runQueue
+		for range 8 {
+			recovering := &partition{}
+			recovering.weight.Store(1)
+			recovering.recovering.Store(true)
+			q.admit(0, recovering)
+		}
+		// Another loop has read the port since the round began.
+		end, bystander := q.roundEnd(), &partition{}
+		bystander.weight.Store(500)
+		bystander.unfinished.Store(behind)
+		q.push(0, bystander)
+		if batch, _, _ := q.take(nil, end, 1); len(batch) != 8 || batch[0].packets != want {
+			t.Errorf("bystanders are behind: %v; %d rooms may send %d packets each", behind, len(batch), batch[0].packets)
+		}
+	}
+}
+
+// A room's first turn nominates and probes all of its people, which no share of video bounds.
+func TestTheFirstFlightsOfManyRoomsHoldUpNoBystander(t *testing.T) {
+	const rooms = 150
+	s, done := newSharedLoop(1), 0
+	s.run(100*ms, func() {})
+	for range rooms {
+		s.peers[s.inherit(19)].handle.room.each(inTurn(func(*partition) { s.now, done = s.now+ms, done+1 }))
+	}
+	if s.run((rooms+20)*ms, func() {}); s.longestWait > 25*ms || done != rooms {
+		t.Errorf("a bystander's frame waited %v, and %d rooms of %d have had their turn", s.longestWait, done, rooms)
+	}
+}
+
+// dearInput is a socket that always has a full batch, each of which takes some time to deal with.
+type dearInput struct {
+	stubSocket
+	took func()
+}
+
+func (d *dearInput) Receive() []udp.Datagram {
+	d.took()
+	return make([]udp.Datagram, udp.Batch)
+}
+
+// As when thousands of clients check a new standby.
+func TestDearInputDoesNotKeepALoopFromItsRooms(t *testing.T) {
+	s := newSharedLoop(1)
+	s.loop.plane.inlets[0].socket = &dearInput{took: func() { s.now += 4 * ms }}
+	began := s.now
+	if s.loop.Pass(); s.now-began < 4*ms || s.now-began > 20*ms {
+		t.Errorf("a pass took %v", s.now-began)
+	}
+}
+
 // flushWatcher calls a function at each flush that has something to send.
 type flushWatcher struct {
 	stubSocket

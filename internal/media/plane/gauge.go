@@ -3,6 +3,8 @@ package plane
 import (
 	"sync"
 	"time"
+
+	"github.com/lanternwork/lantern/internal/media/forward"
 )
 
 const (
@@ -23,6 +25,8 @@ type reading struct {
 	// steps is how much it sheds, and next the first further step that would take anything away.
 	// That is dear to find, and is 0 until it may be needed.
 	steps, next int
+	// demand is found along with next.
+	demand forward.Demand
 	// suffering of the measured people who have given feedback lately are short of bandwidth.
 	suffering, measured int
 }
@@ -31,6 +35,8 @@ type reading struct {
 type gauge struct {
 	// surveyed is when the last was made, lag the longest since, and behindSince 0 while the partition keeps up.
 	surveyed, lag, behindSince time.Duration
+	// recoveredAt is when all that it has shed will be playing again, if it sheds no more.
+	recoveredAt time.Duration
 
 	mu   sync.Mutex
 	last reading
@@ -70,9 +76,13 @@ func (part *partition) survey() {
 		r.behind = part.clock - g.behindSince
 	}
 	if !r.quiet {
+		part.totals.receiverTime.Add(int64(part.media.Receivers()) * int64(min(span, loadWindow)))
 		r.suffering, r.measured = part.media.Suffering(now)
-		if part.plane.triage.strained.Load() || r.rate > part.maxRate() {
-			r.next = part.media.NextShed(r.steps)
+		if r.steps > 0 {
+			g.recoveredAt = part.clock + restoreTime
+		}
+		if part.clock < g.recoveredAt || part.plane.triage.strained.Load() || r.rate > part.maxRate() {
+			r.next, r.demand = part.media.NextShed(r.steps), part.media.Demand()
 		}
 	}
 	part.media.SetImpaired(part.plane.impaired(part.clock))

@@ -25,7 +25,7 @@ const (
 
 // dispatchSTUN passes a message to the partition that serves its transport, or else to the standby.
 // known is the recipient of the sender's other datagrams, if it has one.
-func (l *Loop) dispatchSTUN(d *udp.Datagram, known recipient) {
+func (in *inlet) dispatchSTUN(l *Loop, d *udp.Datagram, known recipient) {
 	p, m := l.plane, &l.message
 	if !m.Parse(d.Data) {
 		return
@@ -35,7 +35,9 @@ func (l *Loop) dispatchSTUN(d *udp.Datagram, known recipient) {
 			known.partition.accept(l, known.peer, d)
 		}
 	} else if part := p.directory.partition(m.ID); part != nil && m.Epoch <= part.Epoch {
-		part.accept(l, nil, d)
+		if part.accept(l, nil, d); known.partition == nil {
+			in.noteCaller(d.From, m.ID)
+		}
 	} else if m.IsCheck() && m.Controlled() && m.Verify(ice.Passwords(p.keys, m.Ufrag())...) {
 		p.standby.checked(l, m, d.Path())
 	}
@@ -60,7 +62,8 @@ func (part *partition) receiveCheck(d *udp.Datagram) {
 
 func (p *peer) verify(m *ice.Message) bool {
 	// A browser goes on checking its earlier owners, and this worker may have been one. That must not choose the path.
-	if m.Epoch != 0 && m.Epoch != p.partition.Epoch && !m.Controlled() && !p.handle.Reached() {
+	// Nor can an earlier owner's client be moved here without its keys. It must make another transport.
+	if m.Epoch != 0 && m.Epoch != p.partition.Epoch && (!m.Controlled() || p.member == nil) && !p.handle.Reached() {
 		return false
 	}
 	return m.Ufrag() == p.handle.ufrag && m.Verify(p.handle.passwords...) || m.Verify(ice.Passwords(p.partition.plane.keys, m.Ufrag())...)
@@ -124,6 +127,9 @@ func (p *peer) reach(path udp.Path) {
 	}
 	if p.member != nil && !part.cut {
 		p.member.Arrive(now)
+		if p.pathSwitch != nil {
+			p.member.ReportIfIdle(now)
+		}
 	}
 	if p.member != nil && p.roundTrip != 0 {
 		p.member.GuessRoundTrip(p.roundTrip)

@@ -1,7 +1,9 @@
 package plane
 
 import (
+	"crypto/rand"
 	"crypto/sha256"
+	"log/slog"
 	"net/netip"
 	"sync/atomic"
 	"testing"
@@ -9,7 +11,9 @@ import (
 
 	"github.com/pion/stun/v4"
 
+	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/internal/media/ice"
+	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/udp"
 )
 
@@ -74,7 +78,8 @@ func FuzzCheck(f *testing.F) {
 		plane.directory.addTransport(transport.ID, part)
 		socket.input = []udp.Datagram{{Data: request.Raw, From: from}}
 		l.Pass()
-		if answered, letIn := len(socket.sent) > 0, plane.directory.byAddress[from].peer != nil; answered != want || letIn != want {
+		_, letIn := plane.directory.byAddress.Load(from)
+		if answered := len(socket.sent) > 0; answered != want || letIn != want {
 			t.Fatalf("answered: %v, let in: %v, want %v", answered, letIn, want)
 		}
 		if want {
@@ -84,4 +89,27 @@ func FuzzCheck(f *testing.F) {
 			}
 		}
 	})
+}
+
+// A claim may drop a client's keys while it is checking that worker as its standby. A nomination
+// would then have the rank of a new transport's, below those of all earlier owners.
+func TestAnEarlierOwnersClientIsNotNominatedWithoutKeys(t *testing.T) {
+	socket := &echoSocket{}
+	now := time.Hour
+	plane := New(func() time.Duration { return now }, nil, testKeys{})
+	l := addLoop(plane, socket)
+	room := plane.NewRoom(RoomConfig{Owner: bareOwner{actor.NewMailbox[Event]()}, Epoch: 2, Settings: index.DefaultSettings, Log: slog.Default()})
+	h := room.Connect(1, "ada", newTransport())
+	room.Start()
+	for _, epoch := range []uint64{1, 2} {
+		ufrag := h.Transport.ID.Ufrag(epoch)
+		worker := ice.Credentials{Ufrag: ufrag, Password: ice.Passwords(testKeys{}, ufrag)[0]}
+		username := stun.NewUsername(ice.ControlledUfrag(worker, ice.Credentials{Ufrag: "ada", Password: rand.Text()}, 1) + ":ada")
+		check := stun.MustBuild(stun.BindingRequest, username, stun.NewShortTermIntegrity(worker.Password))
+		socket.input = []udp.Datagram{{Data: check.Raw, From: netip.MustParseAddrPort("192.0.2.1:1")}}
+		now += readSpacing
+		if l.Pass(); (len(socket.sent) > 0) != (epoch == 2) {
+			t.Errorf("%d datagrams followed a check of epoch %d", len(socket.sent), epoch)
+		}
+	}
 }

@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// A worker's link is impaired if half of its people suffer at once. A handful, or
-	// those of one room, may only share an office.
+	// A worker's link is impaired if half of its people suffer at once, in half of its rooms. A handful, or
+	// those of a few large rooms, may only share an office.
 	minImpairedPeople, minImpairedRooms = 10, 2
 	// That must outlast the queues that a takeover's keyframes leave on everybody's own link.
 	impairmentPatience = 500 * time.Millisecond
@@ -18,8 +18,8 @@ const (
 	maxLinkHold = 80 * time.Second
 )
 
-// tally counts the people who have given feedback lately, those of them who suffer, and the rooms in which most do.
-type tally struct{ people, measured, rooms int32 }
+// tally counts the people who have given feedback lately, those of them who suffer, the rooms in which most do, and all rooms with feedback.
+type tally struct{ people, measured, rooms, measuredRooms int32 }
 
 // impairment is how the worker's clients fare. Any goroutine may read its instants.
 type impairment struct {
@@ -79,11 +79,14 @@ func (t *tally) add(people, measured int, first bool) {
 	if t.people, t.measured = t.people+int32(people), t.measured+int32(measured); first && 2*people > measured {
 		t.rooms++
 	}
+	if first && measured > 0 {
+		t.measuredRooms++
+	}
 }
 
 func (i *impairment) judge(all tally, now time.Duration) {
 	switch {
-	case all.people < minImpairedPeople || 2*all.people < all.measured || all.rooms < minImpairedRooms:
+	case all.people < minImpairedPeople || 2*all.people < all.measured || all.rooms < minImpairedRooms || 2*all.rooms < all.measuredRooms:
 		i.since = 0
 	case i.since == 0:
 		i.since = now

@@ -9,7 +9,7 @@ import (
 func TestARoomOfTwoPartitionsIsOneRoomThatSuffers(t *testing.T) {
 	var all tally
 	all.add(20, 20, true)
-	if all.add(20, 20, false); all != (tally{people: 40, measured: 40, rooms: 1}) {
+	if all.add(20, 20, false); all != (tally{people: 40, measured: 40, rooms: 1, measuredRooms: 1}) {
 		t.Errorf("it counts as %+v", all)
 	}
 }
@@ -22,6 +22,7 @@ func TestAWorkerIsImpairedOnlyIfMostOfSeveralRoomsSuffer(t *testing.T) {
 		"most of most rooms":       {[][2]int{{4, 4}, {5, 6}, {3, 4}, {0, 4}}, true},
 		"one large room":           {[][2]int{{200, 200}, {0, 4}, {1, 4}}, false},
 		"two offices among others": {[][2]int{{8, 8}, {8, 8}, {0, 30}}, false},
+		"one large office":         {[][2]int{{100, 100}, {4, 4}, {0, 4}, {0, 5}, {0, 4}}, false},
 		"a handful":                {[][2]int{{2, 2}, {2, 2}, {3, 3}}, false},
 	} {
 		var all tally

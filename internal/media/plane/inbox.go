@@ -30,7 +30,7 @@ var inputPool = sync.Pool{New: func() any { return &input{} }}
 
 type arrival struct {
 	udp.Datagram
-	// peer is nil for a STUN message that names its transport.
+	// peer is nil for a STUN message that names its transport, and for what came right behind an address's first.
 	recipient
 	// read is no later than when it left the socket.
 	read time.Duration

@@ -1,22 +1,27 @@
 package plane
 
 import (
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/media/ice"
 	"github.com/lanternwork/lantern/internal/prefetch"
 	"github.com/lanternwork/lantern/internal/udp"
 )
 
 const (
 	// maxBatches bounds one reading of a socket, so that a flood cannot keep a loop from its other work.
-	maxBatches = 32
+	// So does readTime, since a standby's checks are answered as they are read, and cost ten times as much as media.
+	maxBatches, readTime = 32, 10 * time.Millisecond
 	// A socket that one loop has emptied is left alone by the others for this long.
 	readSpacing = 400 * time.Microsecond
 	// Input that has waited for staleInput is dropped, or a worker that cannot
 	// keep up would forward only what is too late to be played.
 	staleInput = 400 * time.Millisecond
+	// maxCallers bounds an inlet's callers. Each matters only until its partition's next turn.
+	maxCallers = 4096
 )
 
 // Receiver is the receiving half of a udp.Socket.
@@ -38,6 +43,9 @@ type inlet struct {
 	behindSince time.Duration
 	// stall is the end of the last stall that its input was dropped for.
 	stall time.Duration
+	// callers has the transport that each unknown address has named in a check. Only that transport's partition
+	// can verify the check, so what comes right behind it follows it there.
+	callers map[netip.AddrPort]ice.ID
 }
 
 // read sorts the port's input into inboxes, and reports whether it left any.
@@ -57,10 +65,10 @@ func (in *inlet) read(l *Loop) (left bool) {
 		in.socket.DiscardInput() //mutant:stalled-socket
 	}
 	left = true
-	for batch := 0; left && batch < maxBatches; batch++ {
+	for batch := 0; left && batch < maxBatches && (batch == 0 || l.plane.now()-l.now < readTime); batch++ {
 		datagrams := in.socket.Receive()
 		left = len(datagrams) == udp.Batch
-		l.dispatch(datagrams)
+		in.dispatch(l, datagrams)
 	}
 	in.note(left, l.now, &l.plane.meter.inletsBehind)
 	return left
@@ -84,8 +92,8 @@ func (in *inlet) note(left bool, now time.Duration, behind *atomic.Int32) {
 	}
 }
 
-// dispatch is the one way in. Only STUN is taken from an address that has not passed STUN.
-func (l *Loop) dispatch(datagrams []udp.Datagram) {
+// dispatch is the one way in.
+func (in *inlet) dispatch(l *Loop, datagrams []udp.Datagram) {
 	if len(datagrams) == 0 {
 		return
 	}
@@ -104,11 +112,22 @@ func (l *Loop) dispatch(datagrams []udp.Datagram) {
 		}
 		l.traffic.received(len(d.Data))
 		if isSTUN(d.Data) {
-			l.dispatchSTUN(d, to)
+			in.dispatchSTUN(l, d, to)
 		} else if to.partition != nil {
 			to.partition.accept(l, to.peer, d)
+		} else if id, called := in.callers[d.From]; called {
+			if part := l.plane.directory.partition(id); part != nil {
+				part.accept(l, nil, d)
+			}
 		}
 	}
+}
+
+func (in *inlet) noteCaller(from netip.AddrPort, id ice.ID) {
+	if len(in.callers)%maxCallers == 0 {
+		in.callers = map[netip.AddrPort]ice.ID{}
+	}
+	in.callers[from] = id
 }
 
 // isSTUN follows RFC 7983.

@@ -21,6 +21,8 @@ type keying struct {
 	lastFlight [][]byte
 	// early is the media that came while the keys had yet to commit.
 	early [][]byte
+	// passed limits the DTLS that goes on to a gateway. It is nil until some has.
+	passed *rate.Limiter
 }
 
 // maxEarly is in datagrams, and holds the keyframe of an HD stream.
@@ -47,6 +49,8 @@ func newHandshakeLimit() *rate.Limiter { return rate.NewLimiter(1, 3) }
 func (p *peer) receiveDTLS(datagram []byte) {
 	k, flight := &p.keying, protocol.ContentType(datagram[0]) == protocol.ContentTypeHandshake
 	switch {
+	case p.handle.Transport.Tethered:
+		p.passDTLS(datagram)
 	case p.member != nil:
 		if flight {
 			p.sendLastFlight()

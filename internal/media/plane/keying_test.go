@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pion/stun/v4"
+
 	"github.com/lanternwork/lantern/internal/media/handshake"
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/udp"
@@ -74,5 +76,26 @@ func TestAPassiveClientIsCalledAndItsFirstKeyframeWaitsForItsKeys(t *testing.T) 
 	s.play(200*ms, 1)
 	if s.play(100*ms, 0); handshakes.begun != 1 || s.got[viewer.id] != int(s.sequences[1]) {
 		t.Errorf("%d handshakes began, and the viewer has %d packets of %d", handshakes.begun, s.got[viewer.id], s.sequences[1])
+	}
+}
+
+// The Go client sends its hello, or after a handoff its media, without waiting for the answer to its check.
+func TestWhatComesRightBehindACheckIsTakenIfThatIsAuthentic(t *testing.T) {
+	for _, authentic := range []bool{true, false} {
+		handshakes, socket := &idleHandshakes{}, &stubSocket{}
+		plane := New(func() time.Duration { return time.Hour }, handshakes, testKeys{})
+		loop := addLoop(plane, socket)
+		room, _ := bareRoom(plane)
+		h, from := room.Connect(1, "ada", newTransport()), netip.MustParseAddrPort("192.0.2.1:1")
+		room.Start()
+		password := "guess"
+		if authentic {
+			password = h.passwords[0]
+		}
+		check := stun.MustBuild(stun.BindingRequest, stun.NewUsername(h.ufrag+":x"), stun.NewShortTermIntegrity(password))
+		socket.input = []udp.Datagram{{Data: check.Raw, From: from}, {Data: []byte{22}, From: from}}
+		if loop.Pass(); (handshakes.begun == 1) != authentic {
+			t.Errorf("authentic %v: %d handshakes began", authentic, handshakes.begun)
+		}
 	}
 }

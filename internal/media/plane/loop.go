@@ -98,10 +98,10 @@ func (l *Loop) queueReady() {
 	}
 }
 
-// serveRound gives turns, beside the other loops, until all partitions that
-// were waiting have had one. It reports whether any waits for another.
+// serveRound gives turns, beside the other loops, until all partitions that were waiting have had one,
+// or those that are recovering have used up their time. It reports whether any waits for a turn.
 func (l *Loop) serveRound() (left bool) {
-	p := l.plane
+	p, began, recoveryEnds := l.plane, l.now, never
 	for end := p.queue.roundEnd(); ; {
 		var since time.Duration
 		if l.batch, since, left = p.queue.take(l.batch[:0], end, len(p.loops)); len(l.batch) == 0 {
@@ -110,7 +110,12 @@ func (l *Loop) serveRound() (left bool) {
 		if l.advance(); left && l.waited(since) > p.pace.patience(l.now) {
 			p.recruit()
 		}
-		l.serve(l.batch)
+		if recoveryEnds == never && l.batch[0].recovering.Load() {
+			recoveryEnds = l.now + max(recoveryTime, l.now-began)
+		}
+		if l.serve(l.batch); l.now >= recoveryEnds {
+			end.recovering = 0
+		}
 		clear(l.batch)
 		l.queueReady()
 	}

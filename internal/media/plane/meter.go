@@ -18,14 +18,18 @@ const (
 // meter measures the plane's load. The loops add to its atomics, and its timers end each window.
 type meter struct {
 	traffic trafficTotal
+	// worked is all the time that the loops have worked.
+	worked atomic.Int64
 	// busy is a float32: the share of all loops' time that they have lately worked.
 	busy atomic.Uint32
 	// inletsBehind counts the sockets whose last reading left input.
 	inletsBehind atomic.Int32
 
-	// The window so far: the loops' time, the part of it that went on some packets of video, and the input that inboxes dropped.
-	worked, videoTime, videoPackets, overflows atomic.Int64
-	began                                      time.Duration
+	// The window so far: the time that went on some packets of video, and the input that inboxes dropped.
+	videoTime, videoPackets, overflows atomic.Int64
+	began                              time.Duration
+	// workedBefore is what worked was when the window began.
+	workedBefore time.Duration
 	// reported is the traffic that the metrics have.
 	reported   Traffic
 	packetCost float64
@@ -71,7 +75,8 @@ func (m *meter) endWindow(p *Plane, now time.Duration) (w window, ended bool) {
 	}
 	m.began = now
 	w = window{end: now, loops: float64(len(p.loops)), settling: p.pace.settling(now)}
-	w.cores = min(float64(m.worked.Swap(0))/float64(length), w.loops)
+	worked := time.Duration(m.worked.Load())
+	w.cores, m.workedBefore = min(float64(worked-m.workedBefore)/float64(length), w.loops), worked
 	m.busy.Store(math.Float32bits((m.load() + float32(w.cores/w.loops)) / 2))
 
 	if spent, packets := time.Duration(m.videoTime.Swap(0)), m.videoPackets.Swap(0); packets >= minCostSample {

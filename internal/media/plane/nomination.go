@@ -55,8 +55,12 @@ func (p *peer) adopt() {
 
 func (p *peer) own() {
 	part := p.partition
+	var rolled []uint32
+	if p.member != nil {
+		rolled = p.member.RolledSSRCs() //mutant:nominate-rolled
+	}
 	p.agent.Own(ice.Claim{
-		Epoch: part.Epoch, Proof: part.takeover.Proof,
+		Epoch: part.Epoch, Proof: part.takeover.Proof, SSRCs: rolled,
 		Rank: p.rank, //mutant:nomination-rank
 	}, part.clock, p.sendSTUN)
 }
@@ -80,6 +84,9 @@ func (p *peer) checkedAsControlling(m *ice.Message, path udp.Path) {
 func (p *peer) receiveAnswer(d *udp.Datagram) {
 	m := &p.partition.loop.message
 	if p.agent != nil && m.Parse(d.Data) && p.agent.Answered(m, icePath(d.Path()), p.partition.clock, p.sendSTUN) {
+		if ssrcs := m.SSRCs(); ssrcs != nil && !p.partition.cut {
+			p.confirm(ssrcs)
+		}
 		// A client that has moved on answers an old owner's nomination too, though it does not follow it.
 		// An owner that has the store would have heard by now that it was replaced.
 		current := p.partition.Owner.StoreUp()                        //mutant:late-but-current

@@ -23,11 +23,13 @@ const (
 // partition is a part of a room: some of its peers, and a forwarder that knows all of its tracks.
 // It is its owner's until it starts, and from then on belongs to the loop that is giving it a turn.
 type partition struct {
-	// Any goroutine may use these. weight is its claim on the loops, steps how much
-	// it is to shed, and tickDue when it needs a turn if nothing comes for it.
-	inbox         inbox
-	weight, steps atomic.Int32
-	tickDue       instant
+	// Any goroutine may use these. weight is its claim on the loops, overdue how many more shares its
+	// late video earns it, steps how much it is to shed, and tickDue when it needs a turn if nothing comes for it.
+	inbox                  inbox
+	weight, overdue, steps atomic.Int32
+	// recovering says that a crash has just brought it, and unfinished that its last turn left video unsent.
+	recovering, unfinished atomic.Bool
+	tickDue                instant
 
 	// These do not change once it has started.
 	RoomConfig
@@ -106,7 +108,7 @@ func (part *partition) start() {
 	}
 	p.timers.add(part)
 	p.stalls.arm(now)
-	p.queue.push(now, part)
+	p.queue.admit(now, part)
 	if p.wake(); part.inherited {
 		p.recruit() // The loops that poll may be resting, and a takeover has work for all.
 	}
@@ -243,8 +245,8 @@ func (part *partition) flush(packets int) {
 func (part *partition) Rotating(m *forward.Member) { part.Owner.Notify(part.peers[m.ID()].rotated()) }
 
 // Talking implements forward.Host.
-func (part *partition) Talking(talkerSlots [speaker.TalkerSlots]uint32) {
+func (part *partition) Talking(talkerSlots [speaker.TalkerSlots]uint32, loudest uint32) {
 	if part.first {
-		part.Owner.Notify(Talking{slice.Without(talkerSlots[:], 0)})
+		part.Owner.Notify(Talking{slice.Without(talkerSlots[:], 0), loudest})
 	}
 }

@@ -5,16 +5,32 @@ import (
 	"maps"
 	"slices"
 	"sync/atomic"
+
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 // partitionSize people take about half a core in galleries of 25, and one at their cap. A partition can use only one
 // core at a time, so it should be no larger. Each gets a copy of its room's every packet, so it should be no smaller.
 const partitionSize = 48
 
+// VideoBytes estimates the memory that a room's video takes in its first second. Each partition keeps its own copy.
+func VideoBytes(people int, tracks []*signalpb.Track) (bytes int64) {
+	for _, t := range tracks {
+		for _, l := range t.Layers {
+			if !t.Muted {
+				bytes += int64(l.Bitrate / 8)
+			}
+		}
+	}
+	return bytes * int64(1+people/partitionSize)
+}
+
 // roomTotals is what a room's partitions have in common. Any goroutine may use it.
 type roomTotals struct {
 	people  atomic.Int32
 	traffic trafficTotal
+	// receiverTime is as in RoomTraffic.
+	receiverTime atomic.Int64
 }
 
 // placement is the owner's record of a partition.

@@ -68,11 +68,15 @@ type Load struct {
 	People int
 	// Busy is the share of all loops' time that is in use, or 1 while video is shed for want of it.
 	Busy float32
+	// Worked is all the time that the loops have worked.
+	Worked time.Duration
 	Traffic
 }
 
 // Load returns the present load.
-func (p *Plane) Load() Load { return Load{int(p.people.Load()), p.pressure(), p.meter.traffic.read()} }
+func (p *Plane) Load() Load {
+	return Load{int(p.people.Load()), p.pressure(), time.Duration(p.meter.worked.Load()), p.meter.traffic.read()}
+}
 
 // pressure counts a plane that sheds as full, however much time that has won back.
 func (p *Plane) pressure() float32 {

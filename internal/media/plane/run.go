@@ -140,7 +140,7 @@ func (l *Loop) run(ctx context.Context) {
 		case idle && l.number > 0:
 			alarm.Stop()
 		case idle:
-			alarm.Reset(dozeInterval) // A worker without rooms may still be a standby.
+			alarm.Reset(actor.UntilNext(dozeInterval)) // A worker without rooms may still be a standby.
 		case l.now < p.pace.awakeUntil.get() || rest == 0 || l.number > 0:
 			l.rest(rest)
 			continue
@@ -154,5 +154,6 @@ func (l *Loop) run(ctx context.Context) {
 		case <-alarm.C:
 		case <-ctx.Done():
 		}
+		l.rest(0) // Every wait ends in a rest, where tests put the loops in a fixed order.
 	}
 }

@@ -8,12 +8,10 @@ import (
 const (
 	// maxRoomRate caps a partition's datagrams a second, in and out, for each person in its room: some 30 Mbit/s.
 	maxRoomRate = 3000
-	// A partition that is behind sends less than its people ask for, which is taken to be this many times its rate.
-	demandMargin = 1.25
-	// What a step saves halves in memory over this long, since its publishers may have come to send less. So each is tried in the end.
+	// What a step saves halves in memory over this long, since a layer that was stopped may have come to weigh less. So each is tried in the end.
 	savingHalfLife = 10 * time.Second
 	// A step back takes up to restoreTime to show in the load. If it is shed again within probation,
-	// it is expected to cost twice as much the next time, up to maxDoubt times.
+	// it needs twice as much room the next time, up to maxDoubt times.
 	restoreTime, probation = time.Second, 3 * time.Second
 	maxDoubt               = 4
 )
@@ -23,10 +21,11 @@ type burden struct {
 	reading
 	// taken are its steps, oldest first.
 	taken []step
-	// restored is when it last took one back, and expected the rate that it should then come to.
+	// restored is when it last took one back, or 0 if it has shed since.
 	restored time.Duration
-	expected float64
 	doubt    float64
+	// played is the least of its demand that was playing throughout the last window.
+	played float64
 	// overCapSince is when its rate passed its cap, or 0.
 	overCapSince time.Duration
 	// It keeps the reason for its last step until blamedUntil, since shedding hides the evidence.
@@ -36,11 +35,10 @@ type burden struct {
 
 // step is one act of shedding.
 type step struct {
-	// from is the partition's steps before it, and rate the datagrams a second that it needed for each person.
-	from int
-	rate float64
-	at   time.Duration
-	why  reason
+	// from and to are the partition's steps before it and after.
+	from, to int
+	at       time.Duration
+	why      reason
 }
 
 func (part *partition) maxRate() float64 { return maxRoomRate * float64(part.totals.people.Load()) }
@@ -56,14 +54,10 @@ func (part *partition) shedStep(why reason, now time.Duration) {
 	b := part.burden
 	if b.onProbation(now) {
 		b.doubt = min(2*b.doubt, maxDoubt)
-	} else {
+	} else if b.restored != 0 || len(b.taken) == 0 {
 		b.doubt = 1
 	}
-	demand := b.rate
-	if b.behind > 0 {
-		demand *= demandMargin
-	}
-	b.taken = append(b.taken, step{b.steps, demand / float64(max(b.people, 1)), now, why})
+	b.taken = append(b.taken, step{b.steps, b.next, now, why})
 	b.blamed, b.restored = why, 0
 	part.steps.Store(int32(b.next))
 	sheds.WithLabelValues(string(why)).Inc()
@@ -72,10 +66,13 @@ func (part *partition) shedStep(why reason, now time.Duration) {
 // restoreStep takes the last step back.
 func (part *partition) restoreStep(now time.Duration) {
 	b := part.burden
-	b.restored, b.expected = now, b.rate+b.promised(now)+b.saving(now)
+	b.restored = now
 	part.steps.Store(int32(b.last().from))
 	b.taken = b.taken[:len(b.taken)-1]
 }
+
+// note takes the reading that ends a window.
+func (b *burden) note(r reading) { b.played, b.reading = min(b.demand.Playing, r.demand.Playing), r }
 
 func (b *burden) last() step { return b.taken[len(b.taken)-1] }
 
@@ -83,15 +80,16 @@ func (b *burden) last() step { return b.taken[len(b.taken)-1] }
 func (b *burden) saving(now time.Duration) float64 {
 	s := b.last()
 	fading := math.Exp2(-(now - s.at).Seconds() / savingHalfLife.Seconds())
-	return max(s.rate*float64(b.people)-b.rate-b.promised(now), 0) * b.doubt * fading
+	return max(b.demand.After[s.from]-b.demand.After[s.to], 0) * b.doubt * fading
 }
 
 // promised returns the datagrams a second that it has been given back, and that have yet to show.
-func (b *burden) promised(now time.Duration) float64 {
+func (part *partition) promised(now time.Duration) float64 {
+	b := part.burden
 	if b.restored == 0 || now-b.restored >= restoreTime {
 		return 0
 	}
-	return max(b.expected-b.rate, 0)
+	return max(b.demand.After[part.steps.Load()]-b.played, 0)
 }
 
 func (b *burden) onProbation(now time.Duration) bool {

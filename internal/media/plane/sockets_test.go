@@ -19,7 +19,11 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-func startLoops(t *testing.T, bind string, advertise ...string) (*Plane, error) {
+// slowMotion is how many times slower than real time a plane's clock goes in these tests. A busy machine can stop
+// the process for longer than StallTimeout, and the plane would then drop the checks that the test sends only once.
+const slowMotion = 40
+
+func startLoops(t *testing.T, slowdown time.Duration, bind string, advertise ...string) (*Plane, error) {
 	ports := Port{Bind: netip.MustParseAddrPort(bind), Loops: 3}
 	for _, ip := range advertise {
 		ports.Advertise = append(ports.Advertise, netip.MustParseAddr(ip))
@@ -28,13 +32,13 @@ func startLoops(t *testing.T, bind string, advertise ...string) (*Plane, error) 
 	var background sync.WaitGroup
 	t.Cleanup(func() { cancel(); background.Wait() })
 	start := time.Now()
-	w := New(func() time.Duration { return time.Since(start) }, nil, testKeys{})
+	w := New(func() time.Duration { return time.Since(start) / slowdown }, nil, testKeys{})
 	return w, w.Listen(ctx, ports, &background)
 }
 
 func TestAFamilyThatIsNotBoundIsRefused(t *testing.T) {
 	for _, c := range [][]string{{"0.0.0.0:0", "127.0.0.1", "::1"}, {"127.0.0.1:0", "::1"}, {"[::1]:0", "127.0.0.1"}} {
-		if _, err := startLoops(t, c[0], c[1:]...); err == nil || !strings.Contains(err.Error(), "--media-advertise") {
+		if _, err := startLoops(t, slowMotion, c[0], c[1:]...); err == nil || !strings.Contains(err.Error(), "--media-advertise") {
 			t.Errorf("binding %s and advertising %v: %v", c[0], c[1:], err)
 		}
 	}
@@ -45,7 +49,7 @@ func TestAWorkerAnswersFromTheAddressThatWasChecked(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux has all of 127.0.0.0/8")
 	}
-	w, err := startLoops(t, "0.0.0.0:0", "203.0.113.10")
+	w, err := startLoops(t, slowMotion, "0.0.0.0:0", "203.0.113.10")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -57,7 +61,7 @@ func TestAWorkerAnswersFromTheAddressThatWasChecked(t *testing.T) {
 	defer func() { _ = client.Close() }()
 	expectFrom := func(want netip.AddrPort) {
 		t.Helper()
-		_ = client.SetReadDeadline(time.Now().Add(5 * time.Second))
+		_ = client.SetReadDeadline(time.Now().Add(time.Minute))
 		if _, from, err := client.ReadFromUDPAddrPort(make([]byte, 1500)); from != want {
 			t.Fatalf("a datagram came from %v (%v), want %v", from, err, want)
 		}
@@ -79,7 +83,7 @@ func TestAWorkerAnswersFromTheAddressThatWasChecked(t *testing.T) {
 
 // A worker once took another port for each 256 people, and a firewall that let only the first through locked the rest out.
 func TestEverybodyIsServedOnOnePort(t *testing.T) {
-	w := orPanic(startLoops(t, "127.0.0.1:0"))
+	w := orPanic(startLoops(t, slowMotion, "127.0.0.1:0"))
 	room, _ := bareRoom(w)
 	room.Start()
 	var clients []*net.UDPConn
@@ -97,7 +101,7 @@ func TestEverybodyIsServedOnOnePort(t *testing.T) {
 			continue
 		}
 		for _, client := range clients {
-			_ = client.SetReadDeadline(time.Now().Add(10 * time.Second))
+			_ = client.SetReadDeadline(time.Now().Add(time.Minute))
 			if _, err := client.Read(make([]byte, udp.MaxDatagram)); err != nil {
 				t.Fatal(err)
 			}

@@ -174,8 +174,8 @@ func TestNoLoopTakesAPartitionThatItsOwnerStillHas(t *testing.T) {
 		t.Fatal("it had a turn before it started")
 	}
 	second.postRoutine(inTurn(func(*partition) { turns++ }))
-	if room.Start(); len(plane.queue.waiting) != 2 {
-		t.Fatalf("two partitions have %d places in the queue", len(plane.queue.waiting))
+	if room.Start(); plane.queue.settled.len() != 2 {
+		t.Fatalf("two partitions have %d places in the queue", plane.queue.settled.len())
 	}
 	if loop.Pass(); turns != 2 {
 		t.Errorf("%d of the 2 commands that waited for it were carried out", turns)

@@ -69,6 +69,7 @@ func (part *partition) catchUp() {
 	}
 	part.stall = part.loop.stall
 	part.media.Silence()
+	part.media.NoteStall(part.now())
 	part.dropPathSwitches()
 	part.toPrevious.stale = true //mutant:stale-to-previous
 	part.toNext.stale = part.cut //mutant:stale-to-next

@@ -24,3 +24,11 @@ func (part *partition) reportStats() {
 		part.Owner.Notify(stats)
 	}
 }
+
+type lastStats struct{}
+
+func (lastStats) apply(p *peer) {
+	if p.member != nil {
+		p.partition.Owner.Notify(LastStats{p.handle, p.member.LastQuality(p.partition.now())})
+	}
+}

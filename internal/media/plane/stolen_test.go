@@ -37,3 +37,27 @@ func TestTilesAreBackOnceALoopHasItsCoreAgain(t *testing.T) {
 		t.Errorf("a tile stayed paused for %v", paused)
 	}
 }
+
+// As on the survivors of a full fleet: the loop is 85% busy, and loses a third of its core for a moment.
+func TestAShortShortageIsNotBorneByTheBusiestRoomsAlone(t *testing.T) {
+	t.Parallel()
+	const shortage = 400 * ms
+	s := newSlowLoop()
+	s.buffers = 8
+	s.open(40, 4, 1, true)
+	s.open(3, 7, 13, true)
+	s.run(time.Second)
+	var latest time.Duration
+	for began := s.now; s.now < began+4*time.Second; {
+		before := s.now
+		s.act()
+		rest, _ := s.loop.Pass()
+		if s.now < began+shortage {
+			s.now += (s.now - before) / 2
+		}
+		s.now, latest = s.now+max(rest, time.Microsecond), max(latest, s.plane.triage.lag)
+	}
+	if latest > shortage/3 {
+		t.Errorf("the loop lost %v, and some video waited for %v", shortage/3, latest)
+	}
+}

@@ -2,6 +2,7 @@ package plane
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/lanternwork/lantern/internal/media/bwe"
 )
@@ -35,5 +36,13 @@ func (t *trafficTotal) read() Traffic {
 	return Traffic{t.sentPackets.Load(), t.receivedPackets.Load(), t.sentBytes.Load(), t.receivedBytes.Load()}
 }
 
+// RoomTraffic is a room's traffic, and the sum of the times for which its people have been sent media.
+type RoomTraffic struct {
+	Traffic
+	ReceiverTime time.Duration
+}
+
 // Traffic returns the room's totals under this owner, which follow its media within 100 ms. Any goroutine may call it.
-func (r *Room) Traffic() Traffic { return r.totals.traffic.read() }
+func (r *Room) Traffic() RoomTraffic {
+	return RoomTraffic{r.totals.traffic.read(), time.Duration(r.totals.receiverTime.Load())}
+}

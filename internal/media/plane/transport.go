@@ -21,6 +21,8 @@ type Transport struct {
 	Relayed, Unsignalled bool
 	// Passive says that the client waits for the worker to begin the DTLS handshake.
 	Passive bool
+	// Tethered says that the client's DTLS ends in a gateway.
+	Tethered bool
 }
 
 // Peer is the owner's handle on one participant's transport.
@@ -66,6 +68,7 @@ func (r *Room) connect(h *Peer) *Peer {
 
 // Replace ends the transport, and gives its participant a new one.
 func (h *Peer) Replace(t Transport) *Peer {
+	h.do(lastStats{})
 	h.Disconnect()
 	return h.room.connect(&Peer{ID: h.ID, Identity: h.Identity, Transport: t, handshakes: h.handshakes})
 }

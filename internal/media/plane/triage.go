@@ -64,7 +64,7 @@ func (t *triage) observe(partitions []*partition, w window) {
 	var behind, lag time.Duration
 	for _, part := range partitions {
 		b := part.burden
-		if b.reading = part.gauge.read(); len(b.taken) > 0 {
+		if b.note(part.gauge.read()); len(b.taken) > 0 {
 			b.blamedUntil = w.end + newcomerAge
 		}
 		behind, lag = max(behind, b.behind), max(lag, b.lag)
@@ -146,7 +146,7 @@ func (t *triage) relieveLoops(partitions []*partition, w window) {
 func restore(partitions []*partition, w window) {
 	spare := restoreShare*w.loops - w.cores
 	for _, part := range partitions {
-		spare -= part.burden.promised(w.end) * w.packetCost
+		spare -= part.promised(w.end) * w.packetCost
 	}
 	for fitted := true; fitted; {
 		waiting := matching(partitions, func(part *partition) bool { return part.mayRestore(w) })
@@ -171,9 +171,8 @@ func (part *partition) mayRestore(w window) bool {
 	if len(b.taken) == 0 {
 		return false
 	}
-	rate := b.rate + b.promised(w.end) + b.saving(w.end)
-	// Slots play on until their next keyframe, so at first a step seems to save nothing.
-	return w.end-b.last().at >= shedAgain && rate <= part.maxRate() && rate*w.packetCost <= restoreShare
+	rate := b.rate + part.promised(w.end) + b.saving(w.end)
+	return rate <= part.maxRate() && rate*w.packetCost <= restoreShare
 }
 
 // claim ranks the partitions that wait for a step back. The highest goes first.

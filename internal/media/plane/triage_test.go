@@ -10,6 +10,7 @@ import (
 	"github.com/pion/rtp"
 	"github.com/pion/srtp/v3"
 
+	"github.com/lanternwork/lantern/internal/media/forward"
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/udp"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -322,6 +323,43 @@ func TestUnderASteadyOverloadRoomsSeldomChangeQuality(t *testing.T) {
 			if most := slices.Max(changes); most > 6 {
 				t.Errorf("a room changed %d times in 40 s", most)
 			}
+		})
+	}
+}
+
+// The rooms are sent two thirds of what they ask for, in fits and starts.
+func TestWhatRoomsHaveShedIsKnownHoweverLittleTheyWereSent(t *testing.T) {
+	t.Parallel()
+	s := newSlowLoop()
+	s.buffers = 8
+	part := s.open(1, 7, 10, true)[0].placements[0].partition
+	s.run(2 * time.Second)
+	s.open(17, 7, 10, true)
+	s.run(2 * time.Second)
+	for range 10 {
+		// Seven viewers each want 25 frames a second of 11 packets.
+		if got := part.burden.demand.After[0] - part.burden.demand.After[forward.MaxShed]; got < 1925*0.85 || got > 1925*1.15 {
+			t.Errorf("its video is thought to be %.0f packets a second, want 1925", got)
+		}
+		s.run(loadWindow)
+	}
+}
+
+func TestVideoIsBackWithinASecondWheneverAnOverloadEnds(t *testing.T) {
+	for overload := 950 * ms; overload < 6*time.Second; overload += 2 * time.Second {
+		t.Run(overload.String(), func(t *testing.T) {
+			t.Parallel()
+			s := newSlowLoop()
+			s.buffers = 4
+			staying, leaving := s.open(7, 7, 10, false), s.open(11, 7, 10, false)
+			s.run(overload)
+			for _, m := range leaving {
+				m.Close()
+			}
+			s.meetings = staying
+			s.run(time.Second)
+			s.run(2 * time.Second)
+			expect(t, "those who stayed", staying, 0.98, 0.98, 0.98)
 		})
 	}
 }

@@ -75,6 +75,8 @@ func (p *peer) receiveTunnelled(d *udp.Datagram) {
 	case p.receive(packet):
 		p.follow(header, d.Path())
 		p.mediaAt = p.partition.now()
+	case p.movesByDTLS(packet):
+		p.follow(header, d.Path())
 	}
 }
 

@@ -76,7 +76,7 @@ func prefetchArrivals(arrivals []*arrival) {
 	forward.Prefetch(media)
 }
 
-// receive sorts a datagram by its first byte (RFC 7983).
+// receive sorts a datagram by its first byte (RFC 7983). Only STUN is taken from an address that has not passed STUN.
 func (l *Loop) receive(a *arrival) {
 	part, p := a.partition, a.peer
 	if l.current = part; part.closed || a.read < l.stall { //mutant:stalled-inbox
@@ -87,10 +87,13 @@ func (l *Loop) receive(a *arrival) {
 		return
 	}
 	if p == nil {
-		part.receiveCheck(&a.Datagram)
-		return
+		if isSTUN(a.Data) {
+			part.receiveCheck(&a.Datagram)
+			return
+		}
+		p = l.plane.directory.peerAt(a.From, part)
 	}
-	if p.closed {
+	if p == nil || p.closed {
 		return
 	}
 	p.count(len(a.Data))
@@ -155,9 +158,13 @@ func (l *Loop) release(t ticket) {
 // weigh sets the partition's claim on the loops, against the others in the queue.
 func (part *partition) weigh() {
 	weight := len(part.peers)
-	if part.crashed && part.clock < part.arrived+eagerSpan+settleSpan {
-		weight /= recoveringDiscount
+	waited, left := part.media.Backlog(part.now())
+	part.unfinished.Store(left)
+	recovering := part.crashed && part.clock < part.arrived+eagerSpan+settleSpan
+	if part.recovering.Store(recovering); recovering {
+		weight, waited = weight/recoveringDiscount, 0
 	}
+	part.overdue.Store(int32(min(waited/urgentAfter, maxUrgency-1)))
 	part.weight.Store(int32(max(weight, 1)))
 }
 

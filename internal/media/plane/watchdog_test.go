@@ -17,7 +17,7 @@ import (
 func TestAStuckWorkerExitsAndAPausedOneDoesNot(t *testing.T) {
 	const inside = "WORKER_TEST_STUCK"
 	if os.Getenv(inside) != "" {
-		w := orPanic(startLoops(t, "127.0.0.1:0"))
+		w := orPanic(startLoops(t, 1, "127.0.0.1:0"))
 		room, part := bareRoom(w)
 		room.Start()
 		part.post(inTurn(func(*partition) { fmt.Println("running") }))

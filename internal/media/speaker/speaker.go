@@ -53,6 +53,7 @@ type talkerSlot struct {
 	lastPeak int           // in the window before it
 	heard    time.Duration // its last audible packet
 	disputed bool          // the last call of Follow lacked it
+	activity activity
 	cadence
 }
 
@@ -130,6 +131,7 @@ func (s *Selector) Observe(track uint32, sound Sound, now time.Duration) (int, b
 				own.peak, own.heard = max(own.peak, loudness), now
 			}
 			own.sender = sound.Sender
+			own.activity.hear(loudness, sound.Duration, now)
 			own.observe(sound, now)
 			return i, true
 		}

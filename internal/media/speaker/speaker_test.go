@@ -1,6 +1,7 @@
 package speaker
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -156,5 +157,36 @@ func TestOneParticipantsMicrophonesLeaveASlotToAnybodyWhoSpeaks(t *testing.T) {
 				t.Errorf("%d of the other's packets and %d of hers were heard, want %d and %d", got[other], got[hog], c.otherGot, c.hogGot)
 			}
 		})
+	}
+}
+
+func TestWhoIsDominant(t *testing.T) {
+	const second = time.Second
+	for name, c := range map[string]struct {
+		voices []voice
+		want   []uint32
+	}{
+		"nobody but open microphones": {[]voice{steady(70), steady(60)}, nil},
+		"the louder of two":           {[]voice{steady(35), steady(25)}, []uint32{2}},
+		"turns, and then silence":     {[]voice{between(0, 2*second, 25), between(2*second, 4*second, 42)}, []uint32{1, 2}},
+		"a louder interruption":       {[]voice{steady(35), between(2*second, 4*second, 20)}, []uint32{1, 2, 1}},
+		"an equal who joins in":       {[]voice{steady(30), between(2*second, 9*second, 29)}, []uint32{1}},
+		"a cough in a pause":          {[]voice{between(0, 2*second, 35), between(3*second, 3200*ms, 5)}, []uint32{1}},
+		"slow words":                  {[]voice{steady(70), words(30)}, []uint32{2}},
+	} {
+		var s Selector
+		var d Dominant
+		var got []uint32
+		for at := time.Duration(0); at < 8*second; at += 20 * ms {
+			for i, v := range c.voices {
+				s.Observe(uint32(i+1), Sound{Sender: uint32(i + 1), Level: v(at), Captured: start + at, Duration: 20 * ms}, start+at)
+			}
+			if s.Expire(start + at); d.Review(&s, start+at) {
+				got = append(got, d.Track)
+			}
+		}
+		if !slices.Equal(got, c.want) {
+			t.Errorf("%s: the dominant tracks were %v, want %v", name, got, c.want)
+		}
 	}
 }

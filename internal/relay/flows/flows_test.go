@@ -9,6 +9,7 @@ import (
 	"github.com/pion/stun/v4"
 	"pgregory.net/rapid"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/media/ice"
 	"github.com/lanternwork/lantern/internal/relay/tunnel"
 	"github.com/lanternwork/lantern/internal/udp"
@@ -127,6 +128,20 @@ func TestAnOldOwnerIsShutOut(t *testing.T) {
 		if !r.superseded {
 			t.Error("it was not told")
 		}
+	}
+}
+
+// Only the first relay has heard the successor. Nothing tells the second that the owner it hears has been replaced.
+func TestARelayThatTheSuccessorCannotReachShutsTheOldOwnerOut(t *testing.T) {
+	knownbug.Expect(t, "the second relay passes on the old owner's packets")
+	first, second := newRig(), newRig()
+	first.join(alice, address(1))
+	if first.announce(alice, 2); first.down(alice, 1, address(1)) {
+		t.Fatal("the owner was not replaced")
+	}
+	second.announce(alice, 1, address(1))
+	if second.up(address(1)); second.down(alice, 1, address(1)) {
+		t.Error("the second relay passes on the old owner's packets")
 	}
 }
 

@@ -10,7 +10,8 @@ import (
 // and coming back sheds nothing that the app's server has decided.
 type departures []*logpb.Former
 
-func recordOf(m *logpb.Member) *logpb.Former {
+// RecordOf returns what would still hold for a member once she had left.
+func RecordOf(m *logpb.Member) *logpb.Former {
 	f := &logpb.Former{
 		Identity: m.Participant.GetIdentity(), IssuedUs: m.Credentials.GetIssuedUs(), ExpiresUs: m.Credentials.GetExpiresUs(),
 		AdminAttributes: map[string]string{}, AdminSetUs: m.AdminSetUs, Override: m.Override, Rulings: m.Rulings,
@@ -26,7 +27,7 @@ func recordOf(m *logpb.Member) *logpb.Former {
 // ApplyDeparture returns the new record of a member who is leaving, for the caller to complete.
 func (e *Entrance) ApplyDeparture(m *logpb.Member) *logpb.Former {
 	excess := max(0, len(e.recent)+1-rememberedDepartures)
-	added := e.placed(recordOf(m), m)
+	added := e.placed(RecordOf(m), m)
 	for _, departed := range e.recent[:excess] { // A log that an earlier release lowered can have several too many.
 		e.archive.add(departed)
 	}
@@ -68,7 +69,7 @@ func (e *Entrance) takeDeparted(identity string) *logpb.Former {
 // LastSession returns what holds for an identity that is in the meeting or has been, or else nil.
 func (e *Entrance) LastSession(identity string) *logpb.Former {
 	if m := e.present.Identified(identity); m != nil {
-		return recordOf(m)
+		return RecordOf(m)
 	}
 	return e.Departed(identity)
 }

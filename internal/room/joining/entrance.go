@@ -4,6 +4,7 @@ package joining
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/internal/slice"
@@ -48,6 +49,9 @@ type Entrance struct {
 	// arrivals is nil in a log of the first two releases.
 	arrivals *logpb.Arrivals
 
+	// passes wait for those who have been moved, oldest first.
+	passes []*logpb.KeptPass
+
 	removals removals
 	// These are how far wall time, and the app's clock, are known to run ahead of the room's.
 	clockSkewUs, issuerAheadUs int64
@@ -58,7 +62,7 @@ func Restore(from *logpb.State, present Participants, meetings *epochs.Meetings)
 	e := Entrance{
 		present: present, meetings: meetings, policy: from.Policy, guests: from.Guests, returning: restorePlaces(from.Returning),
 		recent: from.Formers, archive: restoreArchive(from), spent: from.Departed, arrivals: from.Arrivals,
-		removals: removals{}, clockSkewUs: from.ClockSkewUs, issuerAheadUs: from.IssuerAheadUs,
+		passes: slices.Clone(from.Passes), removals: removals{}, clockSkewUs: from.ClockSkewUs, issuerAheadUs: from.IssuerAheadUs,
 	}
 	for _, r := range from.Removals {
 		e.removals[r.Identity] = r
@@ -70,18 +74,20 @@ func Restore(from *logpb.State, present Participants, meetings *epochs.Meetings)
 func (e *Entrance) SaveTo(to *logpb.State) {
 	to.Policy, to.Guests, to.Returning = e.policy, e.guests, e.returning.sorted()
 	to.Formers, to.Decided, to.Sleepers, to.Attended = e.recent, e.archive.sorted(), e.archive.queued(), e.archive.attended
-	to.Departed, to.Arrivals = e.spent, e.arrivals
+	to.Departed, to.Arrivals, to.Passes = e.spent, e.arrivals, e.passes
 	to.Removals, to.ClockSkewUs, to.IssuerAheadUs = e.removals.sorted(), e.clockSkewUs, e.issuerAheadUs
 }
 
-// RemembersUntilUs is when, on the room's clock, the last repeat of a join or the last removed participant's token stops depending on the log.
+// RemembersUntilUs is when, on the room's clock, the last repeat of a join, the last pass or the last removed participant's token stops depending on the log.
 func (e *Entrance) RemembersUntilUs() int64 {
-	return max(e.arrivals.GetGuestsUntilUs(), e.removals.untilUs())
+	return max(e.arrivals.GetGuestsUntilUs(), e.removals.untilUs(),
+		e.passesUntilUs()) //mutant:pass-keeps-log
 }
 
 // ApplyJoin takes an identity off every list, and returns the record of its last session, which may be nil.
 func (e *Entrance) ApplyJoin(identity string, token HeldToken, nowUs int64) *logpb.Former {
 	e.drop(identity)
+	e.dropPass(identity)
 	e.noteToken(token, nowUs)
 	departed := e.takeDeparted(identity)
 	if hash := departed.GetInterrupted(); hash != 0 && e.arrivals != nil {

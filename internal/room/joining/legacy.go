@@ -18,7 +18,7 @@ func (e *Entrance) ApplyLegacyDeparture(m *logpb.Member) (forgotten []*logpb.For
 		return nil
 	}
 	excess := max(0, len(e.recent)+1-rememberedDepartures)
-	forgotten, e.recent = e.recent[:excess], append(e.recent[excess:], recordOf(m))
+	forgotten, e.recent = e.recent[:excess], append(e.recent[excess:], RecordOf(m))
 	return forgotten
 }
 

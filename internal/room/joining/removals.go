@@ -75,6 +75,7 @@ func (e *Entrance) ApplyRemoval(identity string, held HeldToken, nowUs int64) {
 		ExpiresUs: max(min(expiresUs, untilUs), earlier.GetExpiresUs()),
 	}
 	delete(e.returning, identity)
+	e.dropPass(identity)
 	if i := e.recent.index(identity); i >= 0 {
 		e.recent[i] = putOut(e.recent[i], e.meetings.MeetingID())
 	} else if departed := e.archive.take(identity); departed != nil {

@@ -83,7 +83,7 @@ func (e *Entrance) Screen(secret []byte, admission *clusterpb.Admission, grants 
 		return false, refuse(signalpb.Error_CODE_FORBIDDEN, "the room is locked")
 	case !known && (MakesWait(policy, grants) || e.unplaced(secret, admission)):
 		return true, nil
-	case exempt(grants) || admitted || e.present.Identified(identity) != nil:
+	case exempt(grants) || admitted || e.present.Identified(identity) != nil || e.keepsSeat(admission):
 		return false, nil
 	}
 	return false, e.CheckCap(identity)

@@ -15,15 +15,21 @@ const noFault, firstPicture = -1, -2
 // explains. A participant counts once for each fault, with its longest, once for all
 // first pictures, and once for all the rest.
 func (t *trial) judgeGaps(p *Participant, gaps []gap) {
-	worst := map[int]gap{}
+	worst, calm := map[int]gap{}, time.Duration(0)
 	for _, g := range gaps {
 		if g.lead+g.length < noticeableGap || touches(g.Span, t.failed) {
 			continue
 		}
 		fault, limit := t.blame(g)
+		if fault == noFault && g.To >= t.measured.From {
+			calm = max(calm, g.length)
+		}
 		if g.length-g.overlap(t.timeline.Standstill...) >= limit && g.length > worst[fault].length {
 			worst[fault] = g
 		}
+	}
+	if calm > 0 {
+		t.group.CalmGap.Add(calm)
 	}
 	for i, g := range worst {
 		kind, when := UnexplainedGap, "near no fault"

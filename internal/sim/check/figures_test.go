@@ -245,6 +245,14 @@ func TestGapWithoutMedia(t *testing.T) {
 	}
 }
 
+func TestAGapWithoutMediaLastsUntilTheNewOwnerSendsUnderTheKeys(t *testing.T) {
+	s := newStage(t, func(g *scenario.Group) { g.Media.Kind = scenario.None })
+	s.firstReportAfter = 250 * ms
+	s.crash("w2", 300*ms)
+	s.now += time.Second
+	about(t, "the gap", s.report().Faults[0].Gap.P50, 560)
+}
+
 func TestOneLossyViewersGapIsReportedButNotJudged(t *testing.T) {
 	s := newStage(t, func(g *scenario.Group) { g.Network.Loss = 0.01 })
 	drain(s, 500*ms)

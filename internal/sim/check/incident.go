@@ -25,8 +25,11 @@ type Incident struct {
 	Stalled int `json:"stalled"`
 	// StolenMs is the most that a core of those workers' hosts lost meanwhile, in a quarter of a second.
 	StolenMs float64 `json:"stolen_ms"`
-	// Gateways counts the people by the URL of their gateway.
+	// ClientsStolenMs is the same for the hosts that played those people.
+	ClientsStolenMs float64 `json:"clients_stolen_ms"`
+	// Gateways counts the people by the URL of their gateway, and Hosts by the index of the host that played them.
 	Gateways map[string]int `json:"gateways"`
+	Hosts    map[int]int    `json:"hosts"`
 }
 
 // incidents are a Summary's, by a key that is the same for those that belong together.
@@ -43,6 +46,16 @@ func (is *incidents) add(more Incident) {
 	i.Stalled += more.Stalled
 	for url, n := range more.Gateways {
 		put(&i.Gateways, url, i.Gateways[url]+n)
+	}
+	for host, n := range more.Hosts {
+		put(&i.Hosts, host, i.Hosts[host]+n)
+	}
+}
+
+// PlayedOn notes which host played all of a summary's people. It comes before summaries are merged.
+func (s *Summary) PlayedOn(host int) {
+	for _, i := range s.Incidents {
+		i.Hosts = map[int]int{host: i.People}
 	}
 }
 

@@ -38,10 +38,12 @@ type Participant struct {
 	// resumed is when an owner last attached it as the participant that it was.
 	resumed  time.Duration
 	handoffs []handoff
-	route    *signalpb.Route
-	feed     feed
-	requests []*Request
-	pending  int
+	// lastHeard is the last datagram that Hears was told of.
+	lastHeard hearing
+	route     *signalpb.Route
+	feed      feed
+	requests  []*Request
+	pending   int
 
 	received, acknowledged uint64
 }
@@ -50,14 +52,6 @@ type Participant struct {
 type visit struct {
 	url   string
 	since time.Duration
-}
-
-// handoff is how a client met an epoch. What has not happened is Never.
-type handoff struct {
-	epoch                    uint64
-	noticed, answered, shown time.Duration
-	// stayed says that the epoch attached it as the participant that it was.
-	stayed bool
 }
 
 // Arrive adds a participant that starts to connect.
@@ -234,40 +228,14 @@ func (p *Participant) routed(route *signalpb.Route) {
 	p.wire.AddRoute(route.GetSsrcs())
 }
 
-func (p *Participant) handoff(epoch uint64) *handoff {
-	i := slices.IndexFunc(p.handoffs, func(h handoff) bool { return h.epoch == epoch })
-	if i < 0 {
-		i = len(p.handoffs)
-		p.handoffs = append(p.handoffs, handoff{epoch: epoch, noticed: Never, answered: Never, shown: Never})
-	}
-	return &p.handoffs[i]
-}
-
-// since returns the first time that each step of a handoff was taken under an epoch or a later one.
-func (p *Participant) since(epoch uint64) handoff {
-	first := handoff{epoch: epoch, noticed: Never, answered: Never, shown: Never}
-	for _, h := range p.handoffs {
-		if h.epoch >= epoch {
-			first.noticed = min(first.noticed, h.noticed)
-			first.answered = min(first.answered, h.answered)
-			first.shown = min(first.shown, h.shown)
-		}
-	}
-	return first
-}
-
-// Answered records the first STUN answer from an epoch's owner.
-func (p *Participant) Answered(epoch uint64, now time.Duration) {
-	p.control(func() {
-		h := p.handoff(epoch)
-		h.answered = min(h.answered, now)
-	})
-}
-
 // Connected records that ICE and DTLS are done. Nothing is due before that:
 // until then the wait counts as the time to join.
 func (p *Participant) Connected(now time.Duration) {
 	p.control(func() {
+		// A first handshake shows that the owner runs the room. Its first report is routine, and may be 750 ms away.
+		if last := len(p.handoffs) - 1; p.connected == Never && last >= 0 {
+			p.handoffs[last].heard = min(p.handoffs[last].heard, now)
+		}
 		p.connected = min(p.connected, now)
 		if p.room.woke == Never {
 			p.served = min(p.served, now)

@@ -37,6 +37,8 @@ type Figures struct {
 	ChangeAck Distribution `json:"change_ack_ms"`
 	// CalmAck is ChangeAck less the changes that waited while a fault was watched.
 	CalmAck Distribution `json:"calm_ack_ms"`
+	// CalmGap has the longest gap of each person who had one of 200 ms or more while no fault was watched.
+	CalmGap Distribution `json:"calm_gap_ms"`
 	Forward Distribution `json:"forward_ms"`
 	// Gap is each participant's longest in the whole run, near a fault or not.
 	Gap Distribution `json:"gap_ms"`
@@ -226,6 +228,7 @@ func (g *GroupSummary) figures(duration time.Duration, timeline Timeline) Figure
 		Join:                  g.Join.Distribution(),
 		ChangeAck:             g.ChangeAck.Distribution(),
 		CalmAck:               g.CalmAck.Distribution(),
+		CalmGap:               g.CalmGap.Distribution(),
 		Forward:               g.Forward.Distribution(),
 		Gap:                   g.Gap.Distribution(),
 		FirstPicture:          g.FirstPicture.Distribution(),

@@ -3,6 +3,7 @@ package check_test
 import (
 	"bytes"
 	"fmt"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -38,6 +39,9 @@ var (
 // stage is a correct cluster and its clients, in virtual time, whose steps a
 // test can replace with wrong ones. Ann sends a camera, and Bob watches it.
 type stage struct {
+	// firstReportAfter is the time from a new owner's STUN answer to its first SRTCP.
+	firstReportAfter time.Duration
+
 	t        *testing.T
 	scenario *scenario.Scenario
 	run      *check.Run
@@ -160,7 +164,7 @@ func (s *stage) join(id uint32, edits ...func(*signalpb.Roster)) {
 		edit(roster)
 	}
 	s.attach(id, &signalpb.Attached{Roster: roster})
-	p.Answered(s.epoch, s.now)
+	p.Answered(s.epoch, s.address(s.epoch), s.now)
 	p.Connected(s.now)
 }
 
@@ -196,6 +200,11 @@ func (s *stage) claim(worker string, cause logpb.Claim_Cause) {
 	s.log.Records = append(s.log.Records, &logpb.Record{Claim: s.log.Claim})
 }
 
+// address is where an epoch's owner sends from.
+func (s *stage) address(epoch uint64) netip.AddrPort {
+	return netip.AddrPortFrom(netip.IPv6Loopback(), uint16(epoch))
+}
+
 // move hands the room over: the clients hear of it after 5 ms, and have their answer after 10.
 func (s *stage) move(worker string, cause logpb.Claim_Cause) {
 	s.claim(worker, cause)
@@ -203,7 +212,9 @@ func (s *stage) move(worker string, cause logpb.Claim_Cause) {
 	seamless := cause == logpb.Claim_CAUSE_DRAINED
 	for id, p := range s.people {
 		s.attach(id, &signalpb.Attached{Seamless: seamless})
-		p.Answered(s.epoch, s.now+5*ms)
+		p.Answered(s.epoch, s.address(s.epoch), s.now+5*ms)
+		p.Hears(s.address(s.epoch-1), s.now+5*ms)
+		p.Hears(s.address(s.epoch), s.now+5*ms+s.firstReportAfter)
 	}
 	s.tell(&signalpb.Event{Position: s.position(), Kind: &signalpb.Event_Moved{Moved: &signalpb.Moved{Epoch: s.epoch, Worker: worker}}})
 	s.now += 5 * ms

@@ -28,10 +28,10 @@ type Presence struct {
 
 // GroupSummary is a group's part of a Summary.
 type GroupSummary struct {
-	Join, ChangeAck, CalmAck, Forward, Gap Histogram
-	FirstPicture                           Histogram
-	Experience                             ExperienceSummary
-	Counts                                 [counters]uint64
+	Join, ChangeAck, CalmAck, Forward, Gap, CalmGap Histogram
+	FirstPicture                                    Histogram
+	Experience                                      ExperienceSummary
+	Counts                                          [counters]uint64
 	// Ticks follow the measured time.
 	Ticks []Tick
 	// Faults are by their index in the scenario.
@@ -144,6 +144,7 @@ func (g *GroupSummary) merge(other *GroupSummary) {
 	g.Join.Merge(other.Join)
 	g.ChangeAck.Merge(other.ChangeAck)
 	g.CalmAck.Merge(other.CalmAck)
+	g.CalmGap.Merge(other.CalmGap)
 	g.Forward.Merge(other.Forward)
 	g.Gap.Merge(other.Gap)
 	g.FirstPicture.Merge(other.FirstPicture)

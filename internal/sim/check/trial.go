@@ -186,8 +186,8 @@ func (t *trial) judgeMedia(p *Participant) {
 }
 
 // silentGaps stands in for the gaps of a participant without media: from each
-// injection to the new owner's STUN answer. A draining or degraded worker serves the
-// room until it moves, so there the gap starts with the move.
+// injection to the first SRTP or SRTCP from the new owner's own address. A draining or degraded worker
+// serves the room until it moves, so there the gap starts with the move.
 func (t *trial) silentGaps(p *Participant) (gaps []gap) {
 	for i, f := range t.timeline.Faults {
 		for _, b := range t.injections[i] {
@@ -198,7 +198,7 @@ func (t *trial) silentGaps(p *Participant) (gaps []gap) {
 			case b.next == nil && f.Do != scenario.Kill:
 				s.To = min(s.To, f.Until)
 			case b.next != nil:
-				s.To = min(s.To, p.since(b.next.epoch).answered)
+				s.To = min(s.To, p.since(b.next.epoch).heard)
 			}
 			if served {
 				s.From = b.next.since()

@@ -19,6 +19,9 @@ type viewer struct {
 	shown    uint64 // The epoch of the last usable frame.
 	delays   []time.Duration
 
+	// forgotten says until when each inflow that is gone was allowed. A starved generator reads packets seconds after their arrival.
+	forgotten map[inflowID]time.Duration
+
 	firstPictures []gap
 	// withheld are the times in which the worker declared a tile paused behind a downlink, which are in no gap.
 	withheld []gap
@@ -26,6 +29,11 @@ type viewer struct {
 	// speech is the jitter buffer of all talkers, and speechLost is by the time of capture.
 	speech     jitterBuffer
 	speechLost []Span
+}
+
+type inflowID struct {
+	slot  int
+	track uint32
 }
 
 // tile is a video slot. It has one watch whichever track it shows, so that a
@@ -92,6 +100,7 @@ func (p *Participant) Receives(packet Packet, now time.Duration) {
 		packet.Slot = audioSlot
 	}
 	in := p.inflow(packet.Slot, packet.Track)
+	allowed, known := p.allowedUntil(in, inflowID{packet.Slot, packet.Track})
 	var wrong string
 	switch {
 	case !intact:
@@ -100,13 +109,24 @@ func (p *Participant) Receives(packet Packet, now time.Duration) {
 		wrong = "a payload from another room"
 	case frame.Track != packet.Track || frame.Video != packet.Video:
 		wrong = fmt.Sprintf("a payload of track %d", frame.Track)
-	case in == nil || now-mediaGrace > in.allowed+frame.Sent-frame.Captured: // The generator's own lateness is not the worker's.
+	case !known || now-mediaGrace > allowed+frame.Sent-frame.Captured: // The generator's own lateness is not the worker's.
 		wrong = fmt.Sprintf("frame %d, captured %v ago, though it was not due in the last second", frame.Number, now-frame.Captured)
+	case in == nil: // Its frames have been counted as lost.
+		return
 	default:
 		p.accept(in, &frame, offset, packet, now)
 		return
 	}
 	p.found(WrongMedia, now, "%s in epoch %s brought %s", streamName(packet.Slot, packet.Track), epochName(packet.Epoch), wrong)
+}
+
+// allowedUntil takes an inflow, which is nil if there is none under that id, and says when it last had a reason to come.
+func (v *viewer) allowedUntil(in *inflow, id inflowID) (allowed time.Duration, known bool) {
+	if in != nil {
+		return in.allowed, true
+	}
+	allowed, known = v.forgotten[id]
+	return allowed, known
 }
 
 func streamName(slot int, track uint32) string {
@@ -324,7 +344,10 @@ func (p *Participant) forget(since time.Duration) {
 		if in.allowed > since {
 			return false
 		}
-		in.settle(p, in.cadence.Next(in.allowed))
+		if in.settle(p, in.cadence.Next(in.allowed)); p.forgotten == nil {
+			p.forgotten = map[inflowID]time.Duration{}
+		}
+		p.forgotten[inflowID{in.slot, in.track}] = in.allowed
 		return true
 	})
 }

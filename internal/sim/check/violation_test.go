@@ -325,6 +325,20 @@ var mediaPlots = []plot{
 		s.change(bob, subscription(0, 0))
 		s.play(1100 * ms)
 	}},
+	{"a starved generator is seconds late with a packet that came in time", nil, func(s *stage) { readLate(s, 900*ms) }},
+	{"a starved generator is seconds late with a packet that came late", kinds(check.WrongMedia), func(s *stage) { readLate(s, 1100*ms) }},
+}
+
+// readLate has a talker's last frame reach Bob's socket after a time. It is read only when another talker has begun, seconds later.
+func readLate(s *stage, after time.Duration) {
+	s.speakBriefly()
+	stopped := s.now
+	frame := check.Frame{Room: s.room.Tag, Track: microphone, Number: cadence.Next(stopped) - 1, Size: 80}
+	s.play(3 * time.Second)
+	next := s.people[ann].Captures(microphone+1, false, cadence)
+	next.Capture(true, s.now)
+	next.Capture(false, s.now)
+	s.people[bob].Receives(check.Packet{Epoch: s.epoch, Track: microphone, Payload: frame.Append(nil)}, stopped+after)
 }
 
 func lastWords(s *stage, ago time.Duration) {

@@ -45,19 +45,19 @@ func (p *Participant) Keyed(masterKey, masterSalt []byte) error {
 	return nil
 }
 
-// Reaches judges a datagram that reached the socket, and keeps none of it. If that is an RTP packet
-// under the newest key, it returns the packet decrypted, in the scratch, and the index that authenticated it.
-func (p *Participant) Reaches(d []byte, now time.Duration, scratch *Scratch) (plain []byte, index uint64) {
+// Reaches judges a datagram that reached the socket, keeps none of it, and reports whether it is authentic SRTP or SRTCP.
+// If it is an RTP packet under the newest key, Reaches also returns it decrypted, in the scratch, and the index that authenticated it.
+func (p *Participant) Reaches(d []byte, now time.Duration, scratch *Scratch) (plain []byte, index uint64, authentic bool) {
 	if !tap.Protected(d) {
-		return nil, 0
+		return nil, 0, false
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.over {
-		return nil, 0
+		return nil, 0, false
 	}
 	if packet, ok := p.inspect(d, now, scratch); ok {
-		return packet.Plain, packet.Index
+		return packet.Plain, packet.Index, true
 	}
 	w := &p.wire
 	if len(w.early) == earlyKept {
@@ -65,7 +65,7 @@ func (p *Participant) Reaches(d []byte, now time.Duration, scratch *Scratch) (pl
 		p.counts[unauthenticated]++
 	}
 	w.early = append(w.early, datagram{slices.Clone(d), now})
-	return nil, 0
+	return nil, 0, false
 }
 
 // inspect reports whether some key and index protected the datagram.

@@ -59,7 +59,7 @@ func simulated() (frames [][5]int) {
 			continue
 		}
 		key := min(number%keyframeEvery, 1) ^ 1
-		factors := scene.next(key == 1, random)
+		factors := scene.next(uint32(key)*allLayers, random)
 		for layer, rate := range slices.Backward(sdkLayers) {
 			row, encoded, size := len(frames), now, sizeOf(rate/8/frameRate, factors[layer])
 			frames = append(frames, [5]int{int(now / ms), layer, key, size})

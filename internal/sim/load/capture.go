@@ -2,7 +2,6 @@ package load
 
 import (
 	"math/rand/v2"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -47,6 +46,7 @@ func (p *person) newCapture(kind signalpb.Source) *capture {
 		c.cadence.Period, c.rates, c.scene = screenPeriod, []int{scenario.ScreenBitrate}, &screenScene{}
 	case group.Paced:
 		c.cadence.Period, c.rates, c.scene = videoPeriod, group.Media.Bitrates(), &cameraScene{}
+		c.encoder.perLayer = p.seed%firefoxEvery != 0
 	default:
 		c.cadence.Period, c.rates, c.scene = videoPeriod, group.Media.Bitrates(), plainScene{}
 	}
@@ -68,12 +68,15 @@ func (c *capture) publish() {
 	cfg := client.TrackConfig{
 		Source:            c.kind,
 		OnDemand:          c.encoder.demand,
-		OnKeyframeRequest: func(int) { c.encoder.request(r.g.now()) },
+		OnKeyframeRequest: func(layer int) { c.encoder.request(layer, r.g.now()) },
 		OnLive: func() {
-			if r.group.Client == scenario.Native {
-				c.encoder.restart(0)
+			if c.screen() {
+				c.p.loop.do(c.restartScreen)
+			}
+			if r.group.Client == scenario.Native || c.screen() {
+				c.encoder.restart(r.g.now(), 0)
 			} else {
-				c.encoder.restart(r.g.now() + forcingKeyframe)
+				c.encoder.restart(r.g.now(), r.g.now()+forcingKeyframe)
 			}
 			r.after(0, c.live)
 		},
@@ -88,6 +91,14 @@ func (c *capture) publish() {
 		c.track, request = c.p.client.Publish(cfg)
 		return request
 	}, func() bool { return !c.p.leaving })
+}
+
+// restartScreen does what Chromium does when the SDK restarts a screen's encoder: it drops
+// what the pacer holds, and takes the next frame without waiting out its second.
+func (c *capture) restartScreen() {
+	now := c.p.room.g.now()
+	c.due = min(c.due, now+restartingScreen)
+	c.p.sockets.discard(screenStream, now)
 }
 
 // live puts the track to use, the first time that it can be sent.
@@ -151,18 +162,20 @@ func (c *capture) shoot() {
 		return
 	}
 	estimate, available := c.bitrates(frame.Captured)
-	var shares [3]float64
-	if shares, frame.Key = c.encoder.next(frame.Captured, c.rates, available); frame.Key {
+	shares, keys := c.encoder.next(frame.Captured, c.rates, available)
+	if keys != 0 {
 		c.source.Keyframe(frame.Captured)
 	}
-	factors := c.scene.next(frame.Key, c.random)
-	// A browser's encoder hands the largest layer over first.
-	for layer, rate := range slices.Backward(c.rates) {
+	factors := c.scene.next(keys<<(len(shares)-len(c.rates)), c.random)
+	for layer := range c.rates {
+		if !c.encoder.perLayer {
+			layer = len(c.rates) - 1 - layer
+		}
 		if shares[layer] == 0 {
 			continue
 		}
-		mean, factor := int(float64(rate)/8*c.cadence.Period.Seconds()+0.5), factors[len(factors)-len(c.rates)+layer]
-		frame.Layer, frame.Size = layer, sizeOf(mean, shares[layer]*factor)
+		mean, factor := int(float64(c.rates[layer])/8*c.cadence.Period.Seconds()+0.5), factors[len(factors)-len(c.rates)+layer]
+		frame.Layer, frame.Key, frame.Size = layer, keys&(1<<layer) != 0, sizeOf(mean, shares[layer]*factor)
 		switch number, write := frame.Number, func() { c.write(&frame) }; {
 		case c.screen():
 			c.p.sockets.pace(screenStream, estimate, func(at time.Duration) { c.source.Left(number, at) }, write)

@@ -9,31 +9,46 @@ const (
 	keyframeThrottle = 300 * time.Millisecond
 	// forcingKeyframe is how long a browser takes to act on the page's call for a keyframe.
 	forcingKeyframe = 30 * time.Millisecond
+	// restartingScreen is how long Chromium takes to start a screen's encoder again.
+	restartingScreen = 350 * time.Millisecond
+	// One in this many paced cameras encodes as Firefox does, and the others as Chromium does for the SDK.
+	firefoxEvery = 5
+
+	allLayers = 0b111
 )
 
 // encoder decides, as a browser's does, which layers are encoded and when they
 // get a keyframe.
 type encoder struct {
+	// perLayer is Chromium's way: each layer has keyframes of its own, and the smallest layer's
+	// frame leaves first. Otherwise a keyframe is made on all of them, and the largest leaves first.
+	perLayer bool
+
 	mu sync.Mutex
-	// In these, bit n stands for layer n.
-	demanded, encoded uint32
-	wanted            bool // The next frame is a keyframe.
-	// There is no keyframe before notBefore.
-	lastKey, notBefore time.Duration
+	// In these, bit n stands for layer n. The next frame is a keyframe on those that are wanted.
+	demanded, encoded, wanted uint32
+	// A layer has no keyframe before notBefore.
+	lastKey, notBefore [3]time.Duration
 }
 
-// restart is for a new stream or a crash, when the browser SDK too forces a keyframe.
-func (e *encoder) restart(at time.Duration) {
+// restart is for a new stream or a crash, when the browser SDK too forces a keyframe. The client then asks for one on each layer.
+func (e *encoder) restart(now, at time.Duration) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.wanted, e.notBefore = true, at
+	for layer, last := range e.lastKey {
+		if !e.perLayer || now-last < keyframeThrottle {
+			e.wanted, e.notBefore[layer] = e.wanted|1<<layer, at
+		}
+	}
 }
 
 // request takes a PLI.
-func (e *encoder) request(now time.Duration) {
+func (e *encoder) request(layer int, now time.Duration) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.wanted = e.wanted || now-e.lastKey >= keyframeThrottle
+	if now-e.lastKey[layer] >= keyframeThrottle {
+		e.wanted |= 1 << layer
+	}
 }
 
 // demand sets the layers that anybody watches.
@@ -44,9 +59,9 @@ func (e *encoder) demand(layers uint32) {
 	e.encoded &= layers
 }
 
-// next says what the frame that is captured now is to be. It returns the share of its bitrate that each layer
-// gets, given the layers' bitrates and that of them all. A layer that was off comes back on a keyframe.
-func (e *encoder) next(now time.Duration, rates []int, available int) (shares [3]float64, key bool) {
+// next says what the frame that is captured now is to be. It returns the share of its bitrate that each layer gets, given
+// the layers' bitrates and that of them all, and the layers on which it is a keyframe. A layer that comes back brings one on all.
+func (e *encoder) next(now time.Duration, rates []int, available int) (shares [3]float64, keys uint32) {
 	// With less than this share of its bitrate a layer is not sent, unless it is the lowest.
 	const leastShare = 0.4
 	e.mu.Lock()
@@ -61,9 +76,19 @@ func (e *encoder) next(now time.Duration, rates []int, available int) (shares [3
 		}
 		shares[layer], layers, available = share, layers|1<<layer, available-rate
 	}
-	if key = e.wanted && now >= e.notBefore || layers&^e.encoded != 0; key {
-		e.wanted, e.lastKey = false, now
+	for layer, notBefore := range e.notBefore {
+		if now >= notBefore {
+			keys |= e.wanted & (1 << layer)
+		}
 	}
-	e.encoded = layers
-	return shares, key
+	if keys != 0 && !e.perLayer || layers&^e.encoded != 0 {
+		keys = allLayers
+	}
+	for layer := range e.lastKey {
+		if keys&(1<<layer) != 0 {
+			e.lastKey[layer] = now
+		}
+	}
+	e.encoded, e.wanted = layers, e.wanted&^keys
+	return shares, keys
 }

@@ -27,8 +27,8 @@ func frameSizes(media scenario.Media) (sizes []int) {
 // A scene decides the sizes of a video track's frames.
 type scene interface {
 	// next draws one frame. It returns each layer's size as a multiple of that layer's mean, smallest layer first.
-	// A track with fewer layers takes the last ones.
-	next(key bool, random *rand.Rand) [3]float64
+	// A track with fewer layers takes the last ones. Bit n of keys says that the frame is a keyframe on layer n.
+	next(keys uint32, random *rand.Rand) [3]float64
 }
 
 func sizeOf(mean int, factor float64) int {
@@ -41,10 +41,10 @@ func vary(share float64, random *rand.Rand) float64 { return 1 + share*(2*random
 // plainScene is a steady load, and no model of a real encoder.
 type plainScene struct{}
 
-func (plainScene) next(key bool, random *rand.Rand) (factors [3]float64) {
+func (plainScene) next(keys uint32, random *rand.Rand) (factors [3]float64) {
 	const keyframe, spread = 8, 0.2
 	for layer := range factors {
-		if factors[layer] = vary(spread, random); key {
+		if factors[layer] = vary(spread, random); keys&(1<<layer) != 0 {
 			factors[layer] *= keyframe
 		}
 	}
@@ -62,21 +62,25 @@ var (
 
 // cameraScene follows a browser's VP8 encoder.
 type cameraScene struct {
-	sinceKeyframe int
-	fineness      float64 // Of the last keyframe, from 0 to 1.
+	sinceKeyframe [3]int
+	fineness      [3]float64 // Of the last keyframe, from 0 to 1.
 	// excess is how far each layer is ahead of its bitrate, in frames. The encoder makes up for it.
 	excess [3]float64
 }
 
-func (s *cameraScene) next(key bool, random *rand.Rand) (factors [3]float64) {
+func (s *cameraScene) next(keys uint32, random *rand.Rand) (factors [3]float64) {
 	const spread, repaidOver, mostExcess = 0.3, 24, 16
-	if s.sinceKeyframe++; key {
-		s.sinceKeyframe, s.fineness = 0, math.Pow(random.Float64(), 1.5)
+	fineness := 0.0
+	if keys != 0 {
+		fineness = math.Pow(random.Float64(), 1.5)
 	}
 	motion := vary(spread, random)
 	for layer := range factors {
-		if n := s.sinceKeyframe; n < len(roughKeyframe[layer]) {
-			factors[layer] = (1-s.fineness)*roughKeyframe[layer][n] + s.fineness*fineKeyframe[layer][n]
+		if s.sinceKeyframe[layer]++; keys&(1<<layer) != 0 {
+			s.sinceKeyframe[layer], s.fineness[layer] = 0, fineness
+		}
+		if n := s.sinceKeyframe[layer]; n < len(roughKeyframe[layer]) {
+			factors[layer] = (1-s.fineness[layer])*roughKeyframe[layer][n] + s.fineness[layer]*fineKeyframe[layer][n]
 		} else {
 			factors[layer] = motion * temporalLayers[n%len(temporalLayers)] * (1 - s.excess[layer]/repaidOver)
 		}
@@ -97,9 +101,9 @@ var pageTurn = [8]float64{2.9, 0.01, 0.13, 0.6, 0.5, 0.5, 0.6, 0.5}
 // screenScene is a shared document whose pages are turned.
 type screenScene struct{ frame int }
 
-func (s *screenScene) next(key bool, random *rand.Rand) [3]float64 {
+func (s *screenScene) next(keys uint32, random *rand.Rand) [3]float64 {
 	const spread = 0.2
-	if s.frame++; key {
+	if s.frame++; keys != 0 {
 		s.frame = 0
 	}
 	return [3]float64{2: pageTurn[s.frame%len(pageTurn)] * vary(spread, random)}

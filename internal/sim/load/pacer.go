@@ -24,6 +24,8 @@ type pacer struct {
 	send  func(datagram []byte, to netip.AddrPort, at time.Duration)
 	alarm *timer
 
+	// to is where the client sends now. A browser's pacer lies above ICE, so what waits in it follows a nomination.
+	to      netip.AddrPort
 	link    link
 	rate    int
 	waiting int // Packets, in all streams.
@@ -51,33 +53,53 @@ func (p *pacer) end() { p.writing = nil }
 // take sends a datagram or queues it, and reports whether it did. Only video waits.
 func (p *pacer) take(datagram []byte, to netip.AddrPort, now time.Duration) bool {
 	const vp8, rtx = 96, 97
+	if datagram[0]>>6 != 2 {
+		return false
+	}
+	if to != p.to {
+		p.turnTo(to)
+	}
 	s, payloadType := p.writing, datagram[1]&0x7f
 	if payloadType == rtx && p.rate > 0 {
 		s = &p.streams[repairStream]
 	}
-	if s == nil || datagram[0]>>6 != 2 || payloadType != vp8 && payloadType != rtx {
+	if s == nil || payloadType != vp8 && payloadType != rtx {
 		return false
 	}
 	if endsFrame(datagram) {
 		s.left = append(s.left, s.next)
 	}
 	if p.waiting == 0 && p.link.busy-now <= pacerBurst {
-		p.pass(s, datagram, to, now)
+		p.pass(s, datagram, now)
 		return true
 	}
-	s.add(datagram, passage{peer: to, lands: now}, check.Never)
+	s.add(datagram, passage{lands: now}, check.Never)
 	if p.waiting++; p.waiting == 1 {
 		p.alarm.set(p.link.busy)
 	}
 	return true
 }
 
+// turnTo has the packet that has waited longest reach a new worker first. The client numbers its packets
+// before this pacer and a browser after its own, and a worker takes numbers from before the first for replays.
+func (p *pacer) turnTo(to netip.AddrPort) {
+	p.to = to
+	var oldest []byte
+	for i := range p.streams {
+		if waiting := p.streams[i].flights; len(waiting) > 0 && (oldest == nil || int16(sequenceOf(waiting[0].bytes())-sequenceOf(oldest)) < 0) {
+			oldest, p.turn = waiting[0].bytes(), i+len(p.streams)-1
+		}
+	}
+}
+
+// sequenceOf returns a packet's transport-wide number. The client puts that extension first.
+func sequenceOf(packet []byte) uint16 { return binary.BigEndian.Uint16(packet[17:]) }
+
 func (p *pacer) holds(sequence uint16) bool {
-	const sequenceAt = 17 // The client puts that extension first.
 	for i := range p.streams {
 		flights := p.streams[i].flights
 		for f := range flights {
-			if binary.BigEndian.Uint16(flights[f].bytes()[sequenceAt:]) == sequence {
+			if sequenceOf(flights[f].bytes()) == sequence {
 				return true
 			}
 		}
@@ -87,9 +109,9 @@ func (p *pacer) holds(sequence uint16) bool {
 
 func endsFrame(packet []byte) bool { return packet[1]&0x80 != 0 }
 
-func (p *pacer) pass(s *pacedStream, datagram []byte, to netip.AddrPort, now time.Duration) {
+func (p *pacer) pass(s *pacedStream, datagram []byte, now time.Duration) {
 	p.link.send(len(datagram), now, p.rate, check.Never)
-	if p.send(datagram, to, now); endsFrame(datagram) {
+	if p.send(datagram, p.to, now); endsFrame(datagram) {
 		s.leave(1, now)
 	}
 }
@@ -113,7 +135,7 @@ func (p *pacer) release(now time.Duration) {
 			}
 			if s := &p.streams[p.turn]; len(s.flights) > 0 {
 				p.waiting--
-				p.pass(s, s.flights[0].bytes(), s.flights[0].peer, at)
+				p.pass(s, s.flights[0].bytes(), at)
 				s.drop(1)
 			}
 		}
@@ -123,9 +145,17 @@ func (p *pacer) release(now time.Duration) {
 	}
 }
 
-// abandon is for a socket that is closed. What it still held counts as having left, and is lost.
+// discard empties a stream. What it held counts as having left, and is lost.
+func (p *pacer) discard(stream int, now time.Duration) {
+	s := &p.streams[stream]
+	p.waiting -= len(s.flights)
+	s.drop(len(s.flights))
+	s.leave(len(s.left), now)
+}
+
+// abandon is for a socket that is closed.
 func (p *pacer) abandon(now time.Duration) {
-	for i := range p.streams {
-		p.streams[i].leave(len(p.streams[i].left), now)
+	for stream := range p.streams {
+		p.discard(stream, now)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -53,6 +54,8 @@ type person struct {
 
 	sockets sockets
 	line    line
+	// stunFrom is the sender of the last datagram that was no media, such as a STUN answer.
+	stunFrom atomic.Pointer[netip.AddrPort]
 	// arrival is when the datagram came that the client is working on, or 0.
 	arrival atomic.Int64
 	// opened is that datagram's first byte, if the checker has decrypted it under an index. The
@@ -139,7 +142,7 @@ func (p *person) config(gateways []string, signed string) client.Config {
 			FrameBytes: check.MinFrame,
 			Queued:     p.sockets.queued,
 			Admitted:   p.admitted,
-			Answered:   func(epoch uint64) { p.record.Answered(epoch, p.now()) },
+			Answered:   func(epoch uint64) { p.record.Answered(epoch, *p.stunFrom.Load(), p.now()) },
 			Waited:     func() time.Duration { return max(0, r.g.now()-p.now()) },
 			Opened:     func(datagram []byte) (uint64, bool) { return p.index.Load(), p.opened.Load() == &datagram[0] },
 			Keys: func(keys client.Keys) {

@@ -34,9 +34,9 @@ type flight struct {
 type passage struct {
 	peer  netip.AddrPort
 	lands time.Duration
-	// opened says that the checker has decrypted it, under an SRTP index.
-	opened bool
-	index  uint64
+	// authentic says that it is SRTP or SRTCP under one of the client's keys, and opened that the checker has decrypted it, under an SRTP index.
+	authentic, opened bool
+	index             uint64
 }
 
 // add keeps a copy of a datagram.

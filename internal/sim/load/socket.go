@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternwork/lantern/client"
 	"github.com/lanternwork/lantern/internal/sim/load/poll"
+	"github.com/lanternwork/lantern/internal/sim/scenario"
 )
 
 const (
@@ -108,6 +109,15 @@ func (ss *sockets) pace(stream, estimate int, left func(at time.Duration), write
 	s.mu.Unlock()
 }
 
+// discard empties a stream of the pacer.
+func (ss *sockets) discard(stream int, now time.Duration) {
+	if s := ss.newest(); s != nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.pacer.discard(stream, now)
+	}
+}
+
 // queued reports whether the pacer holds the packet with a transport-wide sequence number.
 func (ss *sockets) queued(sequence uint16) bool {
 	s := ss.newest()
@@ -174,7 +184,8 @@ func (s *socket) arrive(datagram []byte, from netip.AddrPort, at time.Duration) 
 	l.waited = max(l.waited, l.polled-at-r.patience)
 	size, p := len(datagram), passage{peer: from, lands: at}
 	// The checker has to decrypt each packet to learn its index, so the client is spared doing that again.
-	if plain, index := s.p.record.Reaches(datagram, at, &l.scratch); plain != nil {
+	plain, index, authentic := s.p.record.Reaches(datagram, at, &l.scratch)
+	if p.authentic = authentic; plain != nil {
 		datagram, p.opened, p.index = plain, true, index
 	}
 	passes, passed := at, true
@@ -197,6 +208,11 @@ func (s *socket) deliver(datagram []byte, p passage) {
 		return
 	}
 	s.p.arrival.Store(int64(p.lands))
+	if !p.authentic {
+		s.p.stunFrom.Store(new(p.peer))
+	} else if s.p.room.plan.Media.Kind == scenario.None {
+		s.p.record.Hears(p.peer, p.lands)
+	}
 	if p.opened {
 		s.p.index.Store(p.index)
 		s.p.opened.Store(&datagram[0])

@@ -27,7 +27,7 @@ func Draw(seed uint64) string {
 	calls := []any{15 + d.IntN(20), 1 + d.IntN(2), pick(d, "0", "30s", "60s")}
 	count, media, client := 2+d.IntN(5), pick(d, HD, Light, Audio, None), pick(d, "native", "browser")
 	if media == None {
-		// Its gap lasts until the STUN answer, and a browser's wait alone is over a drain's limit.
+		// Its gap lasts until it has reached the new owner, and a browser's wait alone is over a drain's limit.
 		client = "native"
 	}
 	others := []any{count, media, client, pick(d, "0", "10ms", "30ms"), d.faults.String()}

@@ -39,7 +39,7 @@ type logStore interface {
 	For(room string) int
 	Prompt(shard int) bool
 	Time(shard int) time.Duration
-	Call(ctx context.Context, shard int, m *clusterpb.ToStore) (*clusterpb.Reply, error)
+	Ask(ctx context.Context, m *clusterpb.ToStore) (_ *clusterpb.Reply, shard int, _ error)
 }
 
 // logReader reads rooms' logs back from the store and hands them to the checker. The
@@ -57,7 +57,7 @@ type logReader struct {
 // bookmark is how far a room's log has been read.
 type bookmark struct {
 	room     string
-	shard    int
+	shard    int // The one that last answered for it, since shards may be added.
 	due      time.Time
 	position uint64
 	record   *logpb.Record
@@ -127,12 +127,14 @@ func (r *logReader) each(ctx, reading context.Context, rooms []*bookmark, read f
 		if err := group.Wait(); err != nil {
 			return err
 		}
-		logs = slices.DeleteFunc(logs, func(log *logpb.Log) bool { return log == nil })
 		cost := 0
-		for _, log := range logs {
-			cost += max(proto.Size(log), leastRead)
-			r.clocks.localizeLog(r.store.For(log.GetRoom()), log)
+		for i, log := range logs {
+			if log != nil {
+				cost += max(proto.Size(log), leastRead)
+				r.clocks.localizeLog(batch[i].shard, log)
+			}
 		}
+		logs = slices.DeleteFunc(logs, func(log *logpb.Log) bool { return log == nil })
 		r.rested = began.Add(time.Duration(float64(cost) / r.budget * float64(time.Second)))
 		if len(logs) > 0 {
 			if err := r.audit(ctx, logs); err != nil {
@@ -170,11 +172,12 @@ func (b *bookmark) begins(log *logpb.Log) bool {
 
 // read returns nil for a room that the store does not have. Position 0 reads the snapshot too.
 func (r *logReader) read(ctx context.Context, b *bookmark, from uint64) (*logpb.Log, error) {
-	reply, err := r.store.Call(ctx, b.shard, &clusterpb.ToStore{
+	reply, shard, err := r.store.Ask(ctx, &clusterpb.ToStore{
 		Kind: &clusterpb.ToStore_Read{Read: &clusterpb.Read{Room: b.room, From: from, WithSnapshot: from == 0}},
 	})
 	if errors.Is(err, shards.ErrUnavailable) || err != nil && ctx.Err() != nil || reply.GetFailure() == clusterpb.Reply_FAILURE_BUSY {
 		return nil, errNotNow
 	}
+	b.shard = shard
 	return reply.GetLog(), err
 }

@@ -43,19 +43,19 @@ func (s *fakeShard) Time(int) (now time.Duration) {
 	return now
 }
 
-func (s *fakeShard) Call(_ context.Context, _ int, m *clusterpb.ToStore) (*clusterpb.Reply, error) {
+func (s *fakeShard) Ask(_ context.Context, m *clusterpb.ToStore) (*clusterpb.Reply, int, error) {
 	time.Sleep(10 * time.Millisecond)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.reads[time.Now().Unix()]++
 	switch {
 	case s.down:
-		return nil, shards.ErrNoQuorum
+		return nil, 0, shards.ErrNoQuorum
 	case s.busy:
-		return &clusterpb.Reply{Failure: clusterpb.Reply_FAILURE_BUSY}, nil
+		return &clusterpb.Reply{Failure: clusterpb.Reply_FAILURE_BUSY}, 0, nil
 	}
 	first := max(m.GetRead().GetFrom(), 1)
-	return &clusterpb.Reply{Log: &logpb.Log{Room: m.GetRead().GetRoom(), First: first, Records: append([]*logpb.Record{}, s.records[first-1:]...)}}, nil
+	return &clusterpb.Reply{Log: &logpb.Log{Room: m.GetRead().GetRoom(), First: first, Records: append([]*logpb.Record{}, s.records[first-1:]...)}}, 0, nil
 }
 
 func pairs(count int) *scenario.Scenario {

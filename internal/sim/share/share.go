@@ -101,11 +101,21 @@ func (s *Share) Watch(Nothing, *Nothing) error {
 
 // StartServers returns when this host's servers are ready.
 func (s *Share) StartServers(Nothing, *Nothing) error {
+	if left, _ := os.ReadDir(s.cfg.Cluster.Disks); len(left) > 0 { // The store reports a folder that it cannot use.
+		return fmt.Errorf("--data: %s is not empty", s.cfg.Cluster.Disks)
+	}
+	return s.startServers(cluster.Start)
+}
+
+// RebootServers takes the place of StartServers on a host that comes back in the middle of a run.
+func (s *Share) RebootServers(Nothing, *Nothing) error { return s.startServers(cluster.Reboot) }
+
+func (s *Share) startServers(start func(context.Context, cluster.Config) (*cluster.Cluster, error)) error {
 	s.steps.Lock()
 	defer s.steps.Unlock()
 	ctx, cancel := context.WithTimeoutCause(s.ctx, readyLimit, fmt.Errorf("waited for %v", readyLimit))
 	defer cancel()
-	c, err := cluster.Start(ctx, s.cfg.Cluster)
+	c, err := start(ctx, s.cfg.Cluster)
 	if err != nil {
 		return err
 	}

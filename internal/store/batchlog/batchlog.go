@@ -46,6 +46,21 @@ func Open(node *replication.Node) *Log {
 // Revision names the last batch read or appended. It rises with every batch.
 func (l *Log) Revision() int64 { return int64(l.revision) }
 
+// Position names the last batch among those of every log, whatever their histories.
+func (l *Log) Position() logfile.Position {
+	return logfile.Position{Term: l.node.Status().File.Terms().At(l.revision), Index: l.revision}
+}
+
+// Has reports whether this log has committed an entry of some log, and so all before it too, and still keeps it.
+func (l *Log) Has(entry logfile.Position) bool {
+	at := l.node.Status()
+	return entry.Index > at.Trimmed && entry.Index <= at.Applied &&
+		at.File.Terms().At(entry.Index) == entry.Term //mutant:head-start-term
+}
+
+// SkipThrough moves past a batch, for a reader that has had the log through there by other means.
+func (l *Log) SkipThrough(revision int64) { l.moveTo(uint64(revision)) }
+
 // Trimmed returns the revision of the last batch that was dropped, or 0.
 func (l *Log) Trimmed() int64 { return int64(l.node.Status().Trimmed) }
 

@@ -15,6 +15,9 @@ type call struct {
 	from    *Peer
 	request *clusterpb.ToStore
 	failure clusterpb.Reply_Failure
+	// elsewhere means that this shard does not answer for the call's room. It gives a clearance if it has passed the name on.
+	elsewhere bool
+	clearance *clusterpb.Clearance
 	// obstacle is why the shard refused an operator's call, or nil.
 	obstacle error
 	// subscribed means that a gateway's Sync has had its Directory already.
@@ -36,8 +39,8 @@ func (t *Term) overtaken(attempt *clusterpb.Attempt) bool {
 
 // decide adds what a call changes to the pending batch.
 func (t *Term) decide(c *call) {
-	if name := cmp.Or(c.request.GetLocate().GetRoom(), c.request.GetRead().GetRoom()); name != "" && !t.answersFor(name) {
-		c.failure = clusterpb.Reply_FAILURE_WRONG_SHARD
+	if name := cmp.Or(c.request.GetLocate().GetRoom(), c.request.GetRead().GetRoom()); name != "" && !t.checkName(c, name) {
+		c.elsewhere = true
 		return
 	}
 	switch kind := c.request.GetKind().(type) {
@@ -140,8 +143,8 @@ func (t *Term) answer(r *round) {
 		if c.from.gone() {
 			continue
 		}
-		reply := &clusterpb.Reply{Call: c.request.GetCall(), Failure: c.failure, Era: t.table.Header().Era}
-		if c.failure == clusterpb.Reply_FAILURE_WRONG_SHARD {
+		reply := &clusterpb.Reply{Call: c.request.GetCall(), Failure: c.failure, Era: t.table.Header().Era, Clearance: c.clearance}
+		if c.elsewhere {
 			c.from.reply(reply)
 			continue
 		}

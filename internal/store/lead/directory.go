@@ -154,17 +154,18 @@ func (d *directory) list() []roomlog.Change {
 	return d.listing
 }
 
-// countGateways counts the gateways that could report a lost worker. One whose
+// heardGateways returns, in order, the names of the gateways that could report a lost worker. One whose
 // machine is gone has an open link for a while yet, and must not block a verdict.
-func (d *directory) countGateways(now time.Time) int {
+func (d *directory) heardGateways(now time.Time) []string {
 	d.gateways = slices.DeleteFunc(d.gateways, (*Peer).gone)
-	heard := make(map[string]struct{}, len(d.gateways)) // One that has used a tunnel has two links.
+	heard := make([]string, 0, len(d.gateways))
 	for _, gateway := range d.gateways {
 		if now.Sub(gateway.heard) < gatewayQuiet {
-			heard[gateway.Hello.GetGateway()] = struct{}{}
+			heard = append(heard, gateway.Hello.GetGateway())
 		}
 	}
-	return len(heard)
+	slices.Sort(heard)
+	return slices.Compact(heard) // One that has used a tunnel has two links.
 }
 
 // directoryPages cuts up a copy of the directory.

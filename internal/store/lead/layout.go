@@ -25,16 +25,7 @@ func (t *Term) pinPosition(hello *clusterpb.Hello) {
 	}
 }
 
-// answersFor reports whether a room's name belongs to this shard. One that has been taken out of the list has no names.
-func (t *Term) answersFor(name string) bool {
-	h := &t.pendingBatch.Header
-	if h.Shards == 0 {
-		return h.ListVersion == 0
-	}
-	return shardlist.Position(name, int(h.Shards)) == int(h.Shard)
-}
-
-// seal keeps the shard empty while the list is changed, or undoes that.
+// seal keeps the shard empty while a new series is begun, or undoes that.
 func (t *Term) seal(m *clusterpb.SealShard) error {
 	switch h := &t.pendingBatch.Header; {
 	case m.GetUndo():
@@ -55,11 +46,11 @@ func (t *Term) seal(m *clusterpb.SealShard) error {
 	return nil
 }
 
-// startList commits a list that is newer than the shard's. No room may be left in a shard that the list does not hash it to.
-// A worker or gateway may have missed a change, so its list moves the shard only if a command has sealed it for that.
+// startList commits a list that is newer than the shard's. No room may be left in a shard that is not in its chain, and within
+// a series none is. A worker or gateway may have missed a change of series, so its list moves the shard only if a command has sealed it for that.
 func (t *Term) startList(m *clusterpb.StartList, from *clusterpb.Hello) error {
 	h, list := &t.pendingBatch.Header, m.GetList()
-	place := shardlist.PlaceOf(t.cfg.Store, shardlist.Stores(list.GetShards()))
+	place := shardlist.PlaceOf(t.cfg.Store, shardlist.Stores(shardlist.Serving(list)))
 	switch {
 	case list.GetVersion() <= h.ListVersion:
 		return nil
@@ -68,13 +59,16 @@ func (t *Term) startList(m *clusterpb.StartList, from *clusterpb.Hello) error {
 	// A shard that is being added must not become another cluster's first.
 	case m.GetSeal() != h.Seal && (m.GetSeal() != 0 || list.GetVersion() == 1):
 		return errOtherChange
-	case place == h.Place():
-	case h.Seal == 0 && (from.GetWorker() != nil || from.GetGateway() != ""):
+	case h.ListVersion != 0 && h.List().GetSeries() == list.GetSeries():
+	case place == h.Place() && shardlist.LayoutOf(list) == h.Layout():
+	case place != h.Place() && h.Seal == 0 && (from.GetWorker() != nil || from.GetGateway() != ""):
 		return errNotSealed
 	case !t.empty():
 		return errHoldsRooms
 	}
-	h.SetList(list)
+	if h.SetList(list); place == (shardlist.Place{}) {
+		t.notice = lossNotice{} // A store that has no names has lost nothing that an app could know of.
+	}
 	// A name's epochs must rise when it moves to another shard, since its webhooks' ids do.
 	h.Shard, h.Shards, h.Seal, h.Floor = place.Shard, place.Shards, 0, max(h.Floor, list.GetFloor())
 	return nil

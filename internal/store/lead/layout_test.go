@@ -30,8 +30,9 @@ func newListedService(t *testing.T) *listedService {
 	return s
 }
 
+// listOf returns a list that begins a series.
 func listOf(version uint64, stores ...uint64) *logpb.ShardList {
-	list := &logpb.ShardList{Version: version}
+	list := &logpb.ShardList{Version: version, Series: version}
 	for _, store := range stores {
 		list.Shards = append(list.Shards, &logpb.ShardList_Shard{Store: store})
 	}

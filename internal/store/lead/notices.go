@@ -108,7 +108,7 @@ func (p *Peer) tell(s standing, era uint32, history uint64) {
 	if p.told == nil || *p.told != s {
 		p.told = new(s)
 		m := &clusterpb.Standing{Drained: s.Drained, Unlinked: s.Unlinked, NoGateways: s.NoGateways, Era: era, NoticeOwed: s.noticeOwed, History: history, Crowded: s.crowded}
-		m.Shortage = s.shortage.message()
+		m.Shortage, m.Duty = s.shortage.message(), s.Duty.Message()
 		p.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Standing{Standing: m}})
 	}
 }

@@ -52,6 +52,11 @@ func (t *Term) describe() *clusterpb.Shard {
 
 // inspect answers an Inspect.
 func (t *Term) inspect(r *round, c call, reply *clusterpb.Reply, rooms func() []*clusterpb.RoomStatus) {
+	if c.request.GetInspect().GetVacancies() {
+		reply.Shard = &clusterpb.Shard{Vacancies: t.vacancies.take(t.now)}
+		c.from.reply(reply)
+		return
+	}
 	if from := c.request.GetInspect().SavedFrom; from != nil { //nolint:protogetter // The getter cannot tell 0 from unset.
 		if !t.refuseBusy(r, c, roomListTopic) {
 			reply.Shard = new(clusterpb.Shard)
@@ -61,6 +66,7 @@ func (t *Term) inspect(r *round, c call, reply *clusterpb.Reply, rooms func() []
 	}
 	shard := t.describe()
 	shard.Workers = t.workerStatus()
+	shard.Linked = t.linked(shard.GetWorkers())
 	if !c.request.GetInspect().GetWithRooms() {
 		reply.Shard = shard
 		c.from.reply(reply)
@@ -91,6 +97,20 @@ func (t *Term) workerStatus() []*clusterpb.WorkerStatus {
 		w.Rooms = uint32(t.table.RoomCount(id) - ended[id])
 	}
 	return status
+}
+
+// linked names the live workers and gateways that have sent a Sync.
+func (t *Term) linked(workers []*clusterpb.WorkerStatus) (names []string) {
+	for _, w := range workers {
+		if who := w.GetHello().GetWorker(); t.workers[who.GetId()] != nil && t.Placer.Hears(who.GetId()) {
+			names = append(names, "worker "+who.GetName())
+		}
+	}
+	for _, name := range t.directory.heardGateways(t.now) {
+		names = append(names, "gateway "+name)
+	}
+	slices.Sort(names)
+	return names
 }
 
 func (t *Term) roomStatus() []*clusterpb.RoomStatus {

@@ -12,19 +12,21 @@ type refusals struct {
 	inherited int64
 }
 
-func (r *refusals) add(name string, now int64) {
+func (r *refusals) add(name string, at, now int64) {
 	if r.recent == nil || now-r.turned > joining.JoinMemory.Microseconds() {
 		r.recent, r.earlier, r.turned = map[string]int64{}, r.recent, now
 	}
-	r.recent[name] = now
+	r.recent[name] = max(r.recent[name], at)
 }
 
 func (r *refusals) latest(name string) int64 {
 	return max(r.earlier[name], r.recent[name], r.inherited)
 }
 
-func (t *Term) noteRefusal(name string) {
+func (t *Term) noteRefusal(name string) { t.noteRefusalAt(name, t.pendingBatch.Header.Time) }
+
+func (t *Term) noteRefusalAt(name string, at int64) {
 	header := &t.pendingBatch.Header
-	header.Refused = header.Time
-	t.refusals.add(name, header.Time)
+	header.Refused = max(header.Refused, at)
+	t.refusals.add(name, at, header.Time)
 }

@@ -61,11 +61,14 @@ type Term struct {
 
 	// routes has the latest by which each sender's calls have come.
 	routes map[uint64]uint64
+	// workersList is the latest version of the list of shards that a worker has named.
+	workersList uint64
 
 	preparing  map[string]*preparation
 	preloads   preloads
 	refusals   refusals
 	answerLogs answerLogs
+	vacancies  vacancies
 
 	// round is being filled, and those inFlight are being committed, oldest first.
 	round    round
@@ -168,6 +171,9 @@ func (t *Term) Handle(from *Peer, m *clusterpb.ToStore) {
 	case *clusterpb.ToStore_Release:
 		t.release(from, kind.Release)
 		t.round.news = true
+	case *clusterpb.ToStore_Yield: // Like any deletion, it comes before the round's claims.
+		t.yield(kind.Yield.GetRoom())
+		t.round.calls = append(t.round.calls, call{from: from, request: m})
 	case *clusterpb.ToStore_Prepared:
 		t.prepared(from, kind.Prepared)
 		t.round.news = true
@@ -177,6 +183,8 @@ func (t *Term) Handle(from *Peer, m *clusterpb.ToStore) {
 		t.readHistory(from, kind.ReadHistory)
 	case *clusterpb.ToStore_LoadReport:
 		t.Placer.Measure(t.now, from.worker(), kind.LoadReport)
+	case *clusterpb.ToStore_Vacancy:
+		t.vacancies.note(t.now, kind.Vacancy)
 	case *clusterpb.ToStore_Cancel:
 		t.Bulk.Cancel(from.Link, m.GetCall())
 	case *clusterpb.ToStore_ReachReport:
@@ -194,7 +202,7 @@ func (t *Term) Handle(from *Peer, m *clusterpb.ToStore) {
 func (t *Term) Seal(view []placement.Observation, quorum int, force bool) []byte {
 	r := &t.round
 	t.notice.renew(t.now, view)
-	t.Placer.SetGateways(t.directory.countGateways(t.now))
+	t.Placer.SetGateways(t.directory.heardGateways(t.now))
 	if t.pendingBatch.Header.Upgraded() {
 		t.Placer.NameStandbys()
 	}
@@ -204,6 +212,7 @@ func (t *Term) Seal(view []placement.Observation, quorum int, force bool) []byte
 	if len(r.Claims)+len(r.Preloads) == 0 {
 		t.refreshStandbys()
 	}
+	t.workersList = latestList(view)
 	for i := range r.calls {
 		t.decide(&r.calls[i])
 	}

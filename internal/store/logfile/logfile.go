@@ -6,14 +6,12 @@ package logfile
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"go.etcd.io/etcd/server/v3/storage/wal"
-	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 )
@@ -157,48 +155,6 @@ func (f *File) EnsureSpare() {
 	}
 	paths, err := spares(f.dir) // If the folder cannot be opened, nor could the log be again.
 	f.lacksSpare.Store(err == nil && !slices.ContainsFunc(paths, whole))
-}
-
-// reopen prepares a verified log for writing.
-func (f *File) reopen() (*wal.WAL, error) {
-	if f.last != nil {
-		if err := f.last.rewrite(); err != nil {
-			return nil, err
-		}
-		f.last = nil
-	}
-	// The library would take what a crash left in these for empty space.
-	unused, err := spares(f.dir)
-	if err != nil {
-		return nil, err
-	}
-	for _, path := range unused {
-		if err := os.Remove(path); err != nil {
-			return nil, err
-		}
-	}
-	w, err := wal.Open(zap.NewNop(), f.dir, &walpb.Snapshot{Index: new(f.Terms().Last), Term: new(uint64(0))})
-	if err != nil {
-		return nil, err
-	}
-	if _, _, _, err := w.ReadAll(); err != nil && !errors.Is(err, wal.ErrSnapshotNotFound) {
-		return nil, errors.Join(err, w.Close())
-	}
-	return w, nil
-}
-
-// rewrite drops a segment's torn record, and has the next sync write all the others again. After a sync has
-// failed, the page cache shows records that it will never write, and later ones would lie behind that hole.
-func (o *outline) rewrite() error {
-	file, err := os.OpenFile(o.path, os.O_RDWR, 0)
-	if err != nil {
-		return err
-	}
-	_, err = io.Copy(io.NewOffsetWriter(file, 0), io.NewSectionReader(file, 0, o.size))
-	if err == nil && o.torn {
-		err = file.Truncate(o.size)
-	}
-	return errors.Join(err, file.Close())
 }
 
 // Trim deletes the segments that hold nothing after an index.

@@ -21,6 +21,7 @@ import (
 const (
 	lengthSize = 8
 	sectorSize = 512
+	readSize   = 64 << 10
 	// headRecords open each segment: the checksum so far, and metadata.
 	headRecords = 2
 )
@@ -47,7 +48,7 @@ func openSegment(s segment) (*segmentReader, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &segmentReader{file: file, in: bufio.NewReader(file)}, nil
+	return &segmentReader{file: file, in: bufio.NewReaderSize(file, readSize)}, nil
 }
 
 // next returns nil at the end. The entry's data is good until the next call.

@@ -16,12 +16,15 @@ type segment struct {
 	next uint64
 }
 
+// nameFormat is a segment's sequence and next, and is followed by ".wal".
+const nameFormat = "%016x-%016x"
+
 // listSegments returns them in order. It leaves out any before a gap, which a power loss during a trim may leave.
 func listSegments(dir string) (segments []segment, err error) {
 	files, err := os.ReadDir(dir)
 	for _, file := range files {
 		s := segment{path: filepath.Join(dir, file.Name())}
-		if _, err := fmt.Sscanf(file.Name(), "%016x-%016x", &s.sequence, &s.next); err != nil || !strings.HasSuffix(s.path, ".wal") {
+		if _, err := fmt.Sscanf(file.Name(), nameFormat, &s.sequence, &s.next); err != nil || !strings.HasSuffix(s.path, ".wal") {
 			continue
 		}
 		if n := len(segments); n > 0 && segments[n-1].sequence+1 != s.sequence {

@@ -13,7 +13,7 @@ import (
 
 // outline is what a segment holds, less its data.
 type outline struct {
-	path    string
+	segment
 	entries []Position
 	// memberChanges are the entries that hold no batch, but a list of members.
 	memberChanges []*raftpb.Entry
@@ -90,7 +90,7 @@ func (o *outline) read(s segment, last bool) error {
 	for {
 		entry, err := r.next()
 		if entry == nil {
-			o.path, o.vote, o.follows, o.ends, o.size = s.path, r.vote, r.follows, r.sum, r.offset
+			o.segment, o.vote, o.follows, o.ends, o.size = s, r.vote, r.follows, r.sum, r.offset
 			if o.torn = last && errors.Is(err, errTorn); o.torn {
 				return nil
 			}

@@ -9,8 +9,8 @@ import (
 	"github.com/lanternwork/lantern/internal/store/logfile"
 )
 
-// A node that cannot write, or has yet to get its vote on a new disk, may still have the most complete log. It then lends
-// that to the best of the others, which leads in its place.
+// A node that cannot write, lacks a peer's new address, or has yet to get its vote on a new disk, may still have the most
+// complete log. It then lends that to the best of the others, which leads in its place.
 
 var errWritable = errors.New("this node may be able to write again")
 

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -33,7 +34,7 @@ type ruling struct {
 // reaches the same one.
 type verdict struct {
 	// source has the most complete log, and leader starts the new cluster from that.
-	// They differ only if the source cannot write, or has no vote.
+	// They differ only if the source cannot write, has no vote, or lacks a peer's new address.
 	source  status
 	leader  string
 	lineage lineage
@@ -71,7 +72,10 @@ func compare(v view, names []string, rule ruling, now time.Time) (verdict, error
 		result.lineage.Era = max(result.lineage.Era, s.Disk.Era)
 	}
 	seated := seating(v.named(names), best.Disk, len(names))
-	if result.leader = v.best(names, func(s status) bool { return seated(s) && !s.Unwritable }).Name; result.leader == "" {
+	mayLead := func(s status) bool { return seated(s) && !s.Unwritable }
+	// A node that still has a peer's old address does not see this comparison, so the others must not wait for it to lead.
+	informed := v.best(names, func(s status) bool { return mayLead(s) && !v.hiddenFrom(s) })
+	if result.leader = cmp.Or(informed.Name, v.best(names, mayLead).Name); result.leader == "" {
 		return verdict{}, errors.New("no node can write to its disk")
 	}
 	result.members = seats(v, names, best.Disk, seated)

@@ -34,11 +34,14 @@ func (m *Member) join(ctx context.Context) error {
 		return err
 	}
 	disk := own.evidence
-	self := status{Name: m.cfg.Name, Phase: waiting, ID: newID(), Peers: m.names, Given: m.cfg.ID, DiskID: m.data.identify(), Disk: disk}
+	self := status{Name: m.cfg.Name, Phase: waiting, ID: newID(), Peers: m.names, Addresses: m.cfg.Peers, Given: m.cfg.ID, DiskID: m.data.identify(), Disk: disk}
 	if self.store().Conflicts(m.cfg.ID) {
 		return fmt.Errorf("%w: %s belongs to store %s, and --id is %s", errForeign, m.cfg.Data, self.store(), m.cfg.ID)
 	}
 	m.belongTo(disk.Store)
+	if own.log != nil && m.cfg.OnLog != nil {
+		m.cfg.OnLog(own.log)
+	}
 	mayWrite := m.judgeDisk()
 	self.Unwritable = !mayWrite()
 	m.mu.Lock()
@@ -52,8 +55,12 @@ func (m *Member) join(ctx context.Context) error {
 	}
 
 	keepsReceipt := func(s status) bool {
-		_, keeps := s.depositFor(receiptFor(own.member, own.log))
-		return keeps && m.data.checkSpace(0) == nil
+		return s.keptSeat(own).Name == self.Name && m.data.checkSpace(0) == nil
+	}
+	// A node at a new address first tries for a new ID, since the others dial its old one where it was.
+	keepsSeat := func(s status) bool { return keepsReceipt(s) && s.keptSeat(own).Address == m.cfg.Peers[self.Name] }
+	if keeper, ok := m.glance(ctx, keepsSeat).find(keepsSeat); ok {
+		return m.resume(ctx, keeper, own)
 	}
 
 	began := time.Now()
@@ -66,10 +73,13 @@ func (m *Member) join(ctx context.Context) error {
 		v := m.survey(ctx, func(s status) bool {
 			return offersMembership(s) || leads(s) && !overdue || keepsReceipt(s) && (overdue || s.Follows == 0)
 		})
+		m.mu.Lock()
+		m.self.Unanswered = len(v) < len(m.names)
+		m.mu.Unlock()
 		var obstacle error
 		if source, ok := v.find(offersMembership); ok {
 			return m.takeMembership(ctx, self, source, own)
-		} else if keeper, ok := v.find(keepsReceipt); ok && (overdue || m.lacksQuorum(ctx, keeper)) {
+		} else if keeper, ok := v.find(keepsReceipt); ok && (overdue || hopeless(keeper, m.glance(ctx, nil))) {
 			return m.resume(ctx, keeper, own)
 		} else if leader, ok := v.find(leads); ok {
 			if self.store().Conflicts(leader.store()) {

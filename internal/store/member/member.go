@@ -31,6 +31,7 @@ import (
 	"unicode"
 
 	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/store/logfile"
 	"github.com/lanternwork/lantern/internal/store/replication"
 	"github.com/lanternwork/lantern/internal/storeid"
 )
@@ -50,6 +51,9 @@ type Config struct {
 	Credentials *credentials.Set
 	// OnStore, if set, is told which store the node belongs to, each time that it learns so from its disk or its peers.
 	OnStore func(storeid.ID)
+	// OnLog, if set, is given the node's log each time that it has been verified, before the node has joined.
+	// The store may go on without any part of that log. The caller may only read it.
+	OnLog func(*logfile.File)
 	// OnWaiting, if set, is told every few seconds what keeps the node from joining.
 	OnWaiting func(obstacle error)
 	// Tunnel, if set, serves other nodes' requests for TunnelPath.

@@ -109,9 +109,7 @@ func (m *Member) HandOverToFitter(ctx context.Context) bool {
 
 // chooseHeir looks briefly for a fit one, and then takes any.
 func (m *Member) chooseHeir(ctx context.Context, self status) (status, bool) {
-	quick, cancel := context.WithTimeout(ctx, quickSurvey)
-	defer cancel()
-	if heir, ok := m.survey(quick, self.wouldLeaveTo).find(self.wouldLeaveTo); ok {
+	if heir, ok := m.glance(ctx, self.wouldLeaveTo).find(self.wouldLeaveTo); ok {
 		return heir, true
 	}
 	return m.survey(ctx, self.mayLeaveTo).find(self.mayLeaveTo)

@@ -1,6 +1,9 @@
 package member
 
-import "context"
+import (
+	"context"
+	"maps"
+)
 
 // A node that goes on from a receipt may be at an address that its peers have yet to be given.
 // Raft needs only one end to dial, but a peer that is far behind must fetch a copy from it.
@@ -37,4 +40,22 @@ func (m *Member) movedAddresses() map[string]string {
 		}
 	}
 	return addresses
+}
+
+// addMovedPeers looks for the silent nodes of a view where a waiting peer dials them, if that is elsewhere. That peer may have been given
+// a new address that this node lacks. Its word only lets this run end: the node that leads a comparison goes by its own --peers.
+func (m *Member) addMovedPeers(ctx context.Context, v view) {
+	elsewhere := map[string]string{}
+	for _, name := range v.missing(m.names, ruling{}) {
+		for _, peer := range v {
+			if address := peer.Addresses[name]; peer.Phase == waiting && address != "" && address != m.cfg.Peers[name] {
+				elsewhere[name] = address
+			}
+		}
+	}
+	if v[m.cfg.Name].Follows == 0 {
+		found := m.peers.at(elsewhere).survey(ctx, "", nil)
+		maps.DeleteFunc(found, func(_ string, s status) bool { return s.Phase != waiting })
+		maps.Copy(v, found)
+	}
 }

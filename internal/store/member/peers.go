@@ -211,6 +211,13 @@ func (m *Member) survey(ctx context.Context, enough func(status) bool) view {
 	return v
 }
 
+// glance is a survey that takes slow peers for absent.
+func (m *Member) glance(ctx context.Context, enough func(status) bool) view {
+	ctx, cancel := context.WithTimeout(ctx, quickSurvey)
+	defer cancel()
+	return m.survey(ctx, enough)
+}
+
 func (m *Member) askForMembership(ctx context.Context, leader status, caughtUp bool) error {
 	self := m.status()
 	request := membershipRequest{ID: self.ID, Name: self.Name, Address: m.cfg.Peers[self.Name], Disk: self.DiskID, Store: self.store(), CaughtUp: caughtUp}

@@ -76,7 +76,10 @@ func (m *Member) checkReach(ctx context.Context) error {
 	if leader := m.Leader(); leader != self.Name && reached[leader].Name == "" {
 		return errors.New("this node does not reach a leader yet")
 	}
-	for name := range reached {
+	for name, peer := range reached {
+		if m.status().lags(peer) { // A node that goes on from a receipt votes before it has caught up.
+			return fmt.Errorf("this node has yet to catch up with %s", name)
+		}
 		var theirs []string
 		if err := m.peers.at(self.Members.Addresses()).call(ctx, answerTimeout, name, reachPath, nil, &theirs); err != nil {
 			return err

@@ -13,7 +13,7 @@ import (
 // A new ID needs a quorum to admit it, so with one node down, restarting another
 // would halt the store. A node that stops cleanly therefore leaves a receipt for
 // its log with one running peer. If its disk still matches that, it has forgotten
-// nothing, and may run under its old ID again.
+// nothing, and runs under its old ID again. It so has its vote throughout, whenever another node fails.
 //
 // A receipt is given to one peer, in one attempt, and is redeemed before Raft starts.
 // So it works at most once, and a disk that is rolled back to it later gains nothing.
@@ -25,7 +25,7 @@ const (
 	keeperSurveys = 3
 	// keepTimeout bounds the one attempt to hand a receipt over.
 	keepTimeout = 3 * time.Second
-	// admitWithin is how long a node with a receipt tries for a new ID. Voters that
+	// admitWithin is how long a node with a receipt and a new address tries for a new ID. Voters that
 	// all answer may still be no quorum, as when a link between two of them is broken.
 	admitWithin = time.Second
 )
@@ -109,27 +109,25 @@ func (r *run) listDeposits(members replication.Members) (kept []deposit) {
 	return kept
 }
 
-// depositFor returns what a node keeps for a receipt.
-func (s status) depositFor(claimed receipt) (deposit, bool) {
+// depositFor returns what a node keeps for a disk, or a zero deposit.
+func (s status) depositFor(own stored) deposit {
 	for _, kept := range s.Deposits {
-		if kept.Receipt == claimed {
-			return kept, true
+		if kept.Receipt == receiptFor(own.member, own.log) {
+			return kept
 		}
 	}
-	return deposit{}, false
+	return deposit{}
 }
 
-// lacksQuorum reports whether the cluster that a node is in could admit no new ID.
-func (m *Member) lacksQuorum(ctx context.Context, peer status) bool {
-	ctx, cancel := context.WithTimeout(ctx, quickSurvey)
-	defer cancel()
-	return hopeless(peer, m.survey(ctx, nil))
+// keptSeat returns the member whose receipt for a disk a node keeps, or a zero one.
+func (s status) keptSeat(own stored) replication.Member {
+	return s.depositFor(own).Checkpoint.Members.Find(own.member)
 }
 
 // resume starts Raft on the old log, under the ID in a receipt that a peer keeps.
 func (m *Member) resume(ctx context.Context, keeper status, own stored) error {
 	m.setPhase(busy)
-	kept, _ := keeper.depositFor(receiptFor(own.member, own.log))
+	kept := keeper.depositFor(own)
 	if _, err := m.peers.ask(ctx, answerTimeout, keeper.Name, redeemPath, kept.Receipt); err != nil {
 		return fmt.Errorf("redeeming this node's receipt: %w", err)
 	}

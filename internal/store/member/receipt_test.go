@@ -7,8 +7,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/lanternwork/lantern/internal/knownbug"
 )
 
 func TestCleanRestartWithANodeDown(t *testing.T) {
@@ -183,38 +181,31 @@ func TestANodeThatIsStoppedAsItResumesLeavesAnotherReceipt(t *testing.T) {
 	s.checkWhole(era, keeper, n)
 }
 
-// admit takes a node that has stopped cleanly through Start, up to where it has a new ID and has yet to ask for its vote.
+// admit takes a node through Start, up to where it runs Raft and has yet to see a leader.
 func (n *testNode) admit() *Member {
 	t, cfg := n.store.t, n.cfg
-	for {
-		data, err := openDataDir(cfg.Data)
-		must(t, err)
-		m := &Member{
-			cfg: cfg, names: slices.Sorted(maps.Keys(cfg.Peers)), log: slog.Default(), data: data,
-			peers: newPeers(cfg.Peers, cfg.Credentials), badSources: map[uint64]bool{},
-		}
-		must(t, m.listen())
-		must(t, m.join(t.Context()))
-		if !m.running().resumed {
-			t.Cleanup(m.release)
-			return m
-		}
-		m.retire(true) // The leader was slow, so it has used its receipt.
-		m.release()
+	data, err := openDataDir(cfg.Data)
+	must(t, err)
+	m := &Member{
+		cfg: cfg, names: slices.Sorted(maps.Keys(cfg.Peers)), log: slog.Default(), data: data,
+		peers: newPeers(cfg.Peers, cfg.Credentials), badSources: map[uint64]bool{},
 	}
+	must(t, m.listen())
+	t.Cleanup(m.release)
+	must(t, m.join(t.Context()))
+	return m
 }
 
-// Had the other failed a moment sooner, the node would have used its receipt.
 func TestCleanRestartWhileAnotherNodeFails(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "it gets no vote")
 	s := startStore(t, 3)
 	n := s.followers()[0]
 	stopCleanly(n)
-	m := n.admit()
-	kill(s.nodes[slices.IndexFunc(s.nodes, func(other *testNode) bool {
+	other := s.nodes[slices.IndexFunc(s.nodes, func(other *testNode) bool {
 		return other.use(func(m *Member) bool { return len(m.status().Deposits) == 0 })
-	})])
+	})]
+	m := n.admit()
+	kill(other)
 	ctx, cancel := context.WithTimeout(t.Context(), 3*admitWithin)
 	defer cancel()
 	if m.watch(ctx, m.settled) != nil {
@@ -222,4 +213,22 @@ func TestCleanRestartWhileAnotherNodeFails(t *testing.T) {
 			t.Error("it gets no vote, and the store has no quorum")
 		}
 	}
+}
+
+// A rollout that took it for ready would stop the next node, and nothing would commit until this one had caught up.
+func TestANodeThatResumesIsNotInReachUntilItHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	s := startStore(t, 3)
+	n := s.followers()[0]
+	reaches := func(m *Member) bool { return m.checkReach(t.Context()) == nil }
+	stopCleanly(n)
+	s.outrunMemory()
+	m := n.admit()
+	s.eventually("it has a leader", m.settled)
+	if reaches(m) {
+		t.Error("it is in reach before it has copied what it missed")
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	must(t, m.watch(ctx, func() bool { return reaches(m) }))
 }

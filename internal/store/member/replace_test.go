@@ -34,14 +34,25 @@ func underANewName(old *testNode) *testNode {
 
 func TestAQuorumLostInAReplacementReturnsByItself(t *testing.T) {
 	t.Parallel()
+	checkReturnByItself(t, atANewAddress)
+}
+
+func TestAQuorumLostInARenamingReturnsByItself(t *testing.T) {
+	t.Parallel()
 	knownbug.Expect(t, "the shard waits for the node with the old --peers")
+	checkReturnByItself(t, underANewName)
+}
+
+func checkReturnByItself(t *testing.T, replace func(old *testNode) *testNode) {
 	s := startStore(t, 3)
-	_, restarted := s.loseQuorumInAReplacement(atANewAddress)
+	era := s.era()
+	stale, restarted := s.loseQuorumInAReplacement(replace)
 	for deadline := time.Now().Add(3 * time.Second); !slices.ContainsFunc(restarted, (*testNode).serves); time.Sleep(pollEvery) {
 		if time.Now().After(deadline) {
 			t.Fatal("the shard waits for the node with the old --peers")
 		}
 	}
+	s.checkWhole(era, append(restarted, stale)...)
 }
 
 // This is the runbook's way out.

@@ -25,6 +25,8 @@ type status struct {
 	// ID is drawn for each attempt to join, and Raft runs at most once under it, unless a receipt lets that run go on.
 	ID    uint64
 	Peers []string
+	// Addresses is where it dials each of those. The previous release does not say.
+	Addresses map[string]string `json:",omitempty"`
 	// Given is the node's --id, if it has one.
 	Given storeid.ID `json:",omitzero"`
 	// DiskID is that of its data directory, or 0 if it has none.
@@ -33,6 +35,8 @@ type status struct {
 	Disk evidence
 	// Unwritable means that it can only lend its log to a node that will lead. It is fixed for an ID that waits.
 	Unwritable bool
+	// Unanswered means that it waits, and that some peer was silent when it last asked.
+	Unanswered bool `json:",omitempty"`
 	// WantsEra means that it waits, and that an operator has asked it for a new era. Any node may be the one to lead.
 	WantsEra bool `json:",omitempty"`
 
@@ -80,8 +84,10 @@ const heirLag = 200
 // mayLeaveTo reports whether a leader could hand over to a node.
 func (s status) mayLeaveTo(heir status) bool {
 	return heir.ID != s.ID && heir.canVote(s.Cluster, s.Members) &&
-		!heir.Loading && !heir.Damaged && heir.Applied+heirLag >= s.Committed
+		!heir.Loading && !heir.Damaged && !heir.lags(s)
 }
+
+func (s status) lags(other status) bool { return s.Applied+heirLag < other.Committed }
 
 // Starved is the starvation from which a leader should leave. Its heir must have under half as much.
 const Starved = 0.3
@@ -102,6 +108,14 @@ func (v view) find(match func(status) bool) (status, bool) {
 		}
 	}
 	return status{}, false
+}
+
+// hiddenFrom reports whether a node has an old address for a peer, and gets no answer. If another machine answers there, that node sees a comparison of its own.
+func (v view) hiddenFrom(s status) bool {
+	_, moved := v.find(func(other status) bool {
+		return s.Addresses[other.Name] != cmp.Or(other.Addresses[other.Name], s.Addresses[other.Name])
+	})
+	return moved && s.Unanswered
 }
 
 // store returns one that some node belongs to, or 0.

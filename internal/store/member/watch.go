@@ -73,6 +73,7 @@ func (m *Member) watch(ctx context.Context, until func() bool) error {
 
 		leads := func(s status) bool { return s.Leading && s.Cluster == self.Cluster && s.ID != self.ID }
 		v := m.survey(ctx, leads)
+		m.addMovedPeers(ctx, v)
 		self = v[self.Name] // It may have won an election meanwhile.
 		m.seen.Store(&v)
 		if later, ok := v.find(func(s status) bool { return s.Disk.Store == self.Disk.Store && s.Disk.Era > self.Disk.Era }); ok {

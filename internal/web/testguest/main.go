@@ -1,6 +1,8 @@
 // Testguest is the Go participant of the browser tests. It joins through the
 // gateways in its arguments with $TOKEN, sends a picture and a tone, watches
 // every camera, and answers each line of input with what it has seen, as JSON.
+// $KEYS may have encryption keys, in hexadecimal and with spaces between them. With $SILENT it sends no tone.
+// With several tokens in $CROWD, it only sends a camera for each.
 package main
 
 import (
@@ -8,8 +10,10 @@ import (
 	"context"
 	"encoding/hex"
 	"encoding/json"
+	"io"
 	"log"
 	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,19 +43,34 @@ type guest struct {
 
 	mu   sync.Mutex
 	seen struct {
-		Frames     map[string]int `json:"frames"`
-		VideoIndex uint64         `json:"videoIndex"`
-		Comings    int            `json:"comings"`
-		Goings     int            `json:"goings"`
+		Frames        map[string]int `json:"frames"`
+		VideoIndex    uint64         `json:"videoIndex"`
+		Comings       int            `json:"comings"`
+		Goings        int            `json:"goings"`
+		Undecryptable uint64         `json:"undecryptable"`
 	}
 }
 
 func main() {
+	if crowd := strings.Fields(os.Getenv("CROWD")); len(crowd) > 0 {
+		for number, token := range crowd {
+			go film(os.Args[1:], token, number)
+		}
+		_, err := io.Copy(io.Discard, os.Stdin) // It ends with its parent.
+		check(err)
+		return
+	}
 	g := &guest{names: map[uint32]string{}, labels: map[uint32]string{}}
 	g.seen.Frames = map[string]int{}
+	var keys [][]byte
+	for text := range strings.FieldsSeq(os.Getenv("KEYS")) {
+		key, err := hex.DecodeString(text)
+		check(err)
+		keys = append(keys, key)
+	}
 	var err error
 	g.client, err = client.New(client.Config{
-		Gateways: os.Args[1:], Token: os.Getenv("TOKEN"), VideoSlots: videoSlots,
+		Gateways: os.Args[1:], Token: os.Getenv("TOKEN"), VideoSlots: videoSlots, EncryptionKeys: keys,
 		OnJoined: g.joined, OnEvent: g.event, OnFrame: g.frame, OnPacket: g.packet,
 		OnClose: func(err error) { log.Fatal(err) },
 	})
@@ -60,6 +79,7 @@ func main() {
 	go g.send()
 	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
 		g.mu.Lock()
+		g.seen.Undecryptable = g.client.Stats().Undecryptable
 		check(json.NewEncoder(os.Stdout).Encode(g.seen))
 		g.mu.Unlock()
 	}
@@ -86,7 +106,9 @@ func (g *guest) send() {
 	}
 	for start, at := time.Now(), time.Duration(0); ; at += tick {
 		time.Sleep(at - time.Since(start))
-		write(microphone, tone, at)
+		if os.Getenv("SILENT") == "" {
+			write(microphone, tone, at)
+		}
 		switch {
 		case at%(3*tick) != 0:
 		case wantKey.Swap(false):

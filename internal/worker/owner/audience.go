@@ -159,6 +159,7 @@ func (a *audience) dismiss(p *person, why string, most int) {
 	through := a.journal.Committed()
 	for _, s := range slices.Clone(p.sessions) {
 		behind := s.behind
+		s.pass = a.state.PassFor(p.secretHash)
 		farewell := func() {
 			if behind && a.retention.holds(s.position) && !s.ended.Load() {
 				a.sendLast(s, &p.reader, s.position, through, most)

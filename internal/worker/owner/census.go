@@ -42,6 +42,7 @@ type headcount struct {
 // count brings the owner's part of the census up to date.
 func (o *Owner) count(now time.Duration) {
 	var h headcount
+	var absent uint32
 	c := &o.host.Census
 	if o.state != nil && o.state.Ended() && o.phase != Stopped {
 		h.ended = 1
@@ -51,9 +52,12 @@ func (o *Owner) count(now time.Duration) {
 			h.large = 1
 		}
 		for _, p := range o.people {
-			o.countPerson(&h, p, now)
+			if o.countPerson(&h, p, now); len(p.sessions) == 0 && now-max(p.lastSign(), o.since) > TickInterval {
+				absent++
+			}
 		}
 	}
+	o.absent.Store(absent)
 	if o.inUse(now) {
 		c.inUse.Store(int64(o.host.Now()))
 	}
@@ -63,6 +67,9 @@ func (o *Owner) count(now time.Duration) {
 	c.unreached.Add(h.unreached - o.counted.unreached)
 	o.counted = h
 }
+
+// Absent returns how many people in the roster have neither signalling nor media. Any goroutine may call it.
+func (o *Owner) Absent() uint32 { return o.absent.Load() }
 
 func (o *Owner) inUse(now time.Duration) bool {
 	if len(o.audience.sessions) > 0 || o.phase == Relaying {

@@ -78,11 +78,13 @@ func (c *connection) measure(q forward.Quality, now time.Duration) {
 	if !c.current(now) {
 		c.up, c.down, elapsed = flow{}, flow{}, plane.StatsInterval
 	}
-	lost := q.Lost - before.Lost
-	c.up.add(q.Received-before.Received+lost-(q.Repaired-before.Repaired), lost, q.ReceivedBytes-before.ReceivedBytes, elapsed)
+	c.up.add(uplinkPackets(&q)-uplinkPackets(&before), q.Lost-before.Lost, q.ReceivedBytes-before.ReceivedBytes, elapsed)
 	c.down.add(q.Reported-before.Reported, q.Missed-before.Missed, q.SentBytes-before.SentBytes, elapsed)
 	c.totals, c.measured = q, now
 }
+
+// uplinkPackets counts those that a client has sent, other than repairs.
+func uplinkPackets(q *forward.Quality) int { return q.Received + q.Lost - q.Repaired }
 
 // current reports whether media has flowed lately. The figures are old otherwise.
 func (c *connection) current(now time.Duration) bool { return now-c.measured < 2*plane.StatsInterval }

@@ -157,7 +157,7 @@ func (d *outgoingDrain) exported(parts *clusterpb.Parts) {
 	if o.phase != Relaying {
 		return
 	}
-	own := &clusterpb.HandoffState{Demands: map[uint32]uint32{}}
+	own := &clusterpb.HandoffState{Demands: map[uint32]uint32{}, Tallies: o.summaries.export()}
 	for id, d := range o.demands.byTrack {
 		own.Demands[id] = d.layers
 	}

@@ -19,7 +19,7 @@ import (
 // Store is the worker's side of shards.Set.
 type Store interface {
 	Count() int
-	For(room string) int
+	Chain(room string) []int
 	Send(shard int, m *clusterpb.ToStore)
 	Available(shard int) bool
 	Time(shard int) time.Duration

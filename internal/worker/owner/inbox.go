@@ -14,6 +14,9 @@ import (
 // Room returns the room's name.
 func (o *Owner) Room() string { return o.name }
 
+// Shard returns the position of the shard that assigned the room.
+func (o *Owner) Shard() int { return o.shard }
+
 // Epoch returns the epoch of the owner's claim.
 func (o *Owner) Epoch() uint64 { return o.epoch }
 
@@ -21,7 +24,7 @@ func (o *Owner) Epoch() uint64 { return o.epoch }
 func (o *Owner) TurnBegan() time.Duration { return time.Duration(o.turnBegan.Load()) }
 
 // Traffic returns what the room has sent and received under this owner.
-func (o *Owner) Traffic() plane.Traffic { return o.media.Traffic() }
+func (o *Owner) Traffic() plane.RoomTraffic { return o.media.Traffic() }
 
 // Holding returns what a shard's new leader must be told of the room, or nil if the claim is known to be revoked.
 func (o *Owner) Holding() *clusterpb.Holding {
@@ -58,8 +61,13 @@ func (o *Owner) Revoke(m *clusterpb.Revoke) {
 }
 
 // GiveWay tells the owner that its own worker has been assigned a newer claim on the room.
+// The caller holds the worker's lock, as for Take.
 func (o *Owner) GiveWay(claim *logpb.Claim) {
-	o.Post(func() { o.revoke(&clusterpb.Revoke{Claim: claim}) })
+	release := o.webhooks.holdSuccessors()
+	o.Post(func() {
+		defer release()
+		o.revoke(&clusterpb.Revoke{Claim: claim})
+	})
 }
 
 // Evict takes the word of a later owner, which is serving the room, that the store has replaced this one.

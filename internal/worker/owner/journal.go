@@ -9,6 +9,7 @@ import (
 	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 const (
@@ -22,6 +23,8 @@ const (
 type journal struct {
 	*ownership
 	*replica.Writer
+	// summariesOf returns those of the stays that an event is about to end.
+	summariesOf func(*signalpb.Event) []*signalpb.Summary
 	// waiting is in order of position.
 	waiting []waiter
 	// resending is set while the uncommitted entries wait for their turn to be sent again.
@@ -44,6 +47,10 @@ type waiter struct {
 // propose adds an entry to the log. Nothing outside the owner hears of it before it commits.
 func (j *journal) propose(entry *logpb.Entry) {
 	now := j.clock()
+	if j.host.Webhooks.NeedsScenes() {
+		entry.Scene = j.state.SceneOf(entry.Event, now)
+	}
+	entry.Summaries = j.summariesOf(entry.Event)
 	if err := j.Propose(entry, now); err != nil {
 		panic(err) // As in mustMarshal.
 	}

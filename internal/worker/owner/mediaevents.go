@@ -13,6 +13,8 @@ func (o *Owner) fromMedia(event plane.Event) {
 	switch e := event.(type) {
 	case plane.Handshaken:
 		t.with(e.Peer, func(p *person) { t.handshaken(p, e) })
+	case plane.DTLS:
+		t.with(e.Peer, func(p *person) { t.toGateway(p, e.Datagram) })
 	case plane.NeedsKeys:
 		t.with(e.Peer, t.askForKeys)
 	case plane.Rotated:
@@ -27,9 +29,12 @@ func (o *Owner) fromMedia(event plane.Event) {
 		for _, stats := range e.Peers {
 			t.with(stats.Peer, func(p *person) {
 				t.reportFlaws(p, stats.Flaws)
+				o.summaries.measure(p, &p.connection, stats.Quality)
 				o.qualities.measure(p, stats)
 			})
 		}
+	case plane.LastStats:
+		o.summaries.measureLast(e)
 	case plane.Moved:
 		t.with(e.Peer, func(p *person) { p.relayed = false })
 	case plane.Checkpoint:
@@ -39,6 +44,7 @@ func (o *Owner) fromMedia(event plane.Event) {
 		o.log.Info("shedding has changed how many layers are forwarded", "layers", layers)
 		o.demands.limit(layers)
 	case plane.Talking:
+		o.talkers.loudest = e.Loudest
 		o.talkers.set(e.Tracks)
 		o.views.hear(e.Tracks)
 	case plane.Notice:

@@ -16,6 +16,8 @@ var (
 	drainsUnreached = counter("drain_unreached_total", "Participants whose media stopped because a drain's relay ended before they had moved.")
 	overBudget      = counter("over_budget_total", "Changes rejected because their room was over its budget.")
 	roomFailures    = counter("room_failures_total", "Rooms given up after a panic or an unreadable log.")
+	recordersLost   = counter("recorders_lost_total", "Recordings taken from a recorder that had fallen silent.")
+	vacantSeconds   = counter("recording_vacant_seconds_total", "Time that recordings have spent with no recorder.")
 
 	commitSeconds    = histogram("commit_seconds", "From an entry's proposal to its commit.").WithLabelValues()
 	takeoverSeconds  = histogram("takeover_seconds", "From a room's assignment to its running, by the claim's cause.", "cause")

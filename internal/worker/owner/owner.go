@@ -37,6 +37,7 @@ type Owner struct {
 	audience    *audience
 	talkers     *talkers
 	qualities   *qualities
+	summaries   *summaries
 	guestList   *guestList
 	waitingRoom *waitingRoom
 	demands     *demands
@@ -46,6 +47,7 @@ type Owner struct {
 	meeting     *meeting
 	lossy       *lossy
 	requests    *requests
+	recorders   *recorders
 	reception   *reception
 	// These are the two ends of a drain. They also change the owner's phase.
 	incoming *incomingDrain
@@ -54,11 +56,12 @@ type Owner struct {
 	takeover takeover
 	released clusterpb.Release_Reason
 	counted  headcount
+	absent   atomic.Uint32
 }
 
 // New returns an owner whose first Step loads the room. The preparation is nil unless the Assign continues one.
-func New(host *Host, assign *clusterpb.Assign, prepared *Preparation) *Owner {
-	shared := newOwnership(host, assign)
+func New(host *Host, shard int, assign *clusterpb.Assign, prepared *Preparation) *Owner {
+	shared := newOwnership(host, shard, assign)
 	o := &Owner{ownership: shared, people: people{}}
 	o.acked.Store(max(assign.Log.SnapshotPosition, assign.Log.First+uint64(len(assign.Log.Records))-1))
 	o.intake = &intake{ownership: shared, people: o.people, queue: actor.NewMailbox[arrival]()}
@@ -71,6 +74,8 @@ func New(host *Host, assign *clusterpb.Assign, prepared *Preparation) *Owner {
 	o.audience = &audience{ownership: shared, journal: o.journal, retention: o.retention, people: o.people, sessions: map[*Session]bool{}}
 	o.talkers = &talkers{ownership: shared, people: o.people, audience: o.audience}
 	o.qualities = &qualities{ownership: shared, people: o.people, audience: o.audience}
+	o.summaries = &summaries{ownership: shared, journal: o.journal, people: o.people, senders: map[uint32]*person{}}
+	o.journal.summariesOf = o.summaries.endedBy
 	o.guestList = &guestList{ownership: shared, journal: o.journal, audience: o.audience}
 	o.meeting = &meeting{ownership: shared, journal: o.journal, webhooks: o.webhooks, refusedUs: assign.RefusedUs, saving: assign.Saving}
 	o.waitingRoom = &waitingRoom{ownership: shared, journal: o.journal, meeting: o.meeting, audience: o.audience, list: o.guestList}
@@ -80,9 +85,11 @@ func New(host *Host, assign *clusterpb.Assign, prepared *Preparation) *Owner {
 	o.attendance = &attendance{ownership: shared, journal: o.journal, people: o.people}
 	o.lossy = &lossy{ownership: shared, audience: o.audience, people: o.people}
 	o.requests = &requests{ownership: shared, journal: o.journal, budget: &budget{ownership: shared}, meeting: o.meeting}
+	o.recorders = &recorders{ownership: shared, journal: o.journal, meeting: o.meeting, people: o.people}
 	o.reception = &reception{
 		ownership: shared, journal: o.journal, retention: o.retention, people: o.people, audience: o.audience,
 		talkers: o.talkers, qualities: o.qualities, waitingRoom: o.waitingRoom, demands: o.demands, transports: o.transports, requests: o.requests,
+		recorders: o.recorders, summaries: o.summaries,
 	}
 	o.incoming, o.outgoing = &incomingDrain{owner: o}, &outgoingDrain{owner: o}
 	o.Post(func() {
@@ -115,6 +122,7 @@ func (o *Owner) tick() {
 			o.retention.fetch(now)
 			o.attendance.check(now)
 			o.views.tick(now)
+			o.recorders.tick(now)
 			o.waitingRoom.tick()
 			o.webhooks.note()
 			if reason, over := o.meeting.tick(); over && len(o.audience.farewells) == 0 {
@@ -123,6 +131,7 @@ func (o *Owner) tick() {
 		}
 		o.talkers.settle(now)
 		o.qualities.tick(now)
+		o.summaries.tick(now)
 		o.demands.lower(now)
 	case Releasing:
 		o.tickWithin(TickInterval / 4)
@@ -144,6 +153,7 @@ func (o *Owner) committed(through uint64) { //mutant:apply-committed
 		}
 		o.apply(p.Entry)
 		o.views.note(p.Event)
+		o.recorders.note(p.Entry)
 		o.intake.charge(o.people[p.Event.GetActor()], began)
 	})
 }
@@ -162,6 +172,11 @@ func (o *Owner) apply(entry *logpb.Entry) {
 		for _, track := range p.tracks {
 			o.removeTrack(track)
 		}
+	case *signalpb.Event_MoveResult:
+		// They go now, or each would first be told of the others' departures.
+		for _, id := range entry.GetMoving().GetParticipants() {
+			o.audience.dismiss(o.people[id], "the participant has been moved", shortCatchUp)
+		}
 	case *signalpb.Event_Granted:
 		p := o.people[kind.Granted.Participant]
 		p.reader.Grant(kind.Granted.Grants, event.Position)
@@ -177,8 +192,15 @@ func (o *Owner) apply(entry *logpb.Entry) {
 	case *signalpb.Event_Subscribed:
 		o.demands.raise(kind.Subscribed)
 		o.people[event.Actor].peer.Subscribe(kind.Subscribed)
+	case *signalpb.Event_SlotsGrown:
+		o.transports.grow(o.people[event.Actor], kind.SlotsGrown.GetKinds())
 	case *signalpb.Event_Reconnected:
-		o.transports.replace(o.people[event.Actor], entry.GetTransport(), event.Counter)
+		if p := o.people[event.Actor]; kind.Reconnected.GetExtended() {
+			p.peer.Extend(entry.GetTransport())
+		} else {
+			o.summaries.reconnected(p)
+			o.transports.replace(p, entry.GetTransport(), event.Counter)
+		}
 	case *signalpb.Event_Ended:
 		for _, id := range slices.Sorted(maps.Keys(o.people)) { // In order, so that a seed replays.
 			o.audience.dismiss(o.people[id], "the room has ended", min(shortCatchUp, sweepFanOut/len(o.people)))
@@ -194,21 +216,24 @@ func (o *Owner) apply(entry *logpb.Entry) {
 
 func (o *Owner) addPerson(member *logpb.Member) *person {
 	p := newPerson(member, o.awake)
+	p.unlogged, p.counted = &logpb.Tally{Participant: p.id}, o.clock()
 	o.people[p.id] = p
 	o.views.add(member)
-	o.transports.connect(p, member.Credentials.Transport, member.TransportCounter)
+	o.transports.connect(p, member)
 	return p
 }
 
 func (o *Owner) addTrack(track *signalpb.Track) {
 	p := o.people[track.Participant]
 	p.tracks = append(p.tracks, track.Id)
+	o.summaries.senders[track.Id] = p
 	o.demands.add(track)
 	o.media.Publish(track)
 }
 
 func (o *Owner) removeTrack(track uint32) {
 	delete(o.demands.byTrack, track)
+	o.summaries.trackEnded(track)
 	o.media.Unpublish(track)
 }
 
@@ -233,6 +258,8 @@ func (o *Owner) fromClient(s *Session, m *clusterpb.ToWorker, waited uint64) {
 		} else {
 			o.lossy.relay(p, kind.Lossy)
 		}
+	case *clusterpb.ToWorker_Dtls:
+		o.transports.fromGateway(p, kind.Dtls)
 	case *clusterpb.ToWorker_ReadThrough:
 		p.readThrough = kind.ReadThrough
 	case *clusterpb.ToWorker_Confirm:
@@ -240,7 +267,9 @@ func (o *Owner) fromClient(s *Session, m *clusterpb.ToWorker, waited uint64) {
 	case *clusterpb.ToWorker_Report:
 		o.transports.noteGap(p, kind.Report)
 		o.transports.probe(p, kind.Report)
+		o.transports.requestKeyframes(p, kind.Report.KeyframeSsrcs)
 		o.qualities.note(p, kind.Report)
+		o.summaries.note(s, kind.Report)
 	}
 }
 

@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"cmp"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -73,14 +74,14 @@ type ownership struct {
 	since, ticked, due time.Duration
 	// awake is how long the owner has run with a store quorum. Timeouts for people are on this clock.
 	awake time.Duration
-	// storeSeen is the last tick with a store quorum.
-	storeSeen time.Duration
+	// cutOffSince is since when gateways have vouched for a store that this worker has lost, or 0.
+	cutOffSince time.Duration
 	// stageEnds is when the work in hand must give way.
 	stageEnds time.Duration
 }
 
-func newOwnership(host *Host, assign *clusterpb.Assign) *ownership {
-	name, claim, shard := assign.Log.Room, assign.Log.Claim, host.Store.For(assign.Log.Room)
+func newOwnership(host *Host, shard int, assign *clusterpb.Assign) *ownership {
+	name, claim := assign.Log.Room, assign.Log.Claim
 	// The Assign may have waited out a stall. A clock that late would take timestamps back.
 	now := max(
 		time.Duration(assign.TimeUs)*time.Microsecond,
@@ -90,7 +91,7 @@ func newOwnership(host *Host, assign *clusterpb.Assign) *ownership {
 		host: host, name: name, shard: shard, epoch: claim.Epoch, claim: claim,
 		log: slog.With("room", name, "epoch", claim.Epoch), inbox: actor.NewMailbox[func()](),
 		offset: now - host.Now(), //mutant:clock-offset
-		since:  now, ticked: now, storeSeen: now, due: now + firstTick - host.Now()%tickGrid,
+		since:  now, ticked: now, due: now + firstTick - host.Now()%tickGrid,
 	}
 }
 
@@ -123,7 +124,7 @@ func (o *ownership) startTick() time.Duration {
 	if o.storeUp() { //mutant:timeouts-stop
 		// A long step is a stall, in which nobody could have come back.
 		o.awake += min(now-o.ticked, 2*TickInterval)
-		o.storeSeen = now
+		o.cutOffSince = 0
 	}
 	o.ticked, o.due = now, now+TickInterval-o.host.Now()%tickGrid
 	return now
@@ -132,8 +133,14 @@ func (o *ownership) startTick() time.Duration {
 // expectsStore reports whether a change is likely to commit soon. If a gateway
 // vouches for a store that this worker has lost, then either the link comes
 // back, or the room moves and the change is repeated to its next owner.
+// The time in which gateways had lost the store too does not count against that.
 func (o *ownership) expectsStore(storeHint bool) bool {
-	return o.storeUp() || storeHint && o.clock()-o.storeSeen < CutOffPatience
+	if up := o.storeUp(); up || !storeHint {
+		o.cutOffSince = 0
+		return up
+	}
+	o.cutOffSince = cmp.Or(o.cutOffSince, o.clock())
+	return o.clock()-o.cutOffSince < CutOffPatience
 }
 
 // outage counts a change that could not commit soon, and says why.

@@ -27,6 +27,7 @@ type person struct {
 	sessions []*Session
 	presence
 	transport
+	experience
 	// allowance is the participant's own part of the room's budget.
 	allowance meter
 	// ownerTime counts the microseconds that the owner has spent on what it sent.

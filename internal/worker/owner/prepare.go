@@ -2,8 +2,10 @@ package owner
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/lanternwork/lantern/internal/actor"
+	"github.com/lanternwork/lantern/internal/media/plane"
 	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/internal/room/replica"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -59,7 +61,8 @@ type Preparation struct {
 	epoch   epochs.Epoch
 	last    uint64
 	// unloaded has the messages that are yet to be applied.
-	unloaded *actor.Mailbox[*clusterpb.Prepare]
+	unloaded   *actor.Mailbox[*clusterpb.Prepare]
+	videoBytes atomic.Int64
 
 	mu      sync.Mutex
 	replica *loadedRoom
@@ -125,11 +128,16 @@ func (p *Preparation) Load() (err error) {
 			p.err = p.replica.follow(m.Log, m.Kept)
 		}
 		if p.err == nil {
-			p.replica.keyring.derive(p.replica.State().Members())
+			members := p.replica.State().Members()
+			p.replica.keyring.derive(members)
+			p.videoBytes.Store(plane.VideoBytes(len(members), p.replica.State().Tracks()))
 		}
 	}
 	return nil
 }
+
+// VideoBytes returns the memory that the room's video would take, as of the last Load.
+func (p *Preparation) VideoBytes() int64 { return p.videoBytes.Load() }
 
 // complete returns the replica through an Assign's claim. The preparation is nil unless the Assign continues it.
 func (p *Preparation) complete(assign *clusterpb.Assign, keys replica.Sealer) (*loadedRoom, error) {

@@ -16,6 +16,9 @@ const (
 	// CutOffWindow is the same for somebody who may have lost media to a handoff, and has no signalling.
 	// Without signalling the client cannot learn its new route, however healthy it is.
 	CutOffWindow = 5 * time.Minute
+	// TetherWindow is how long a participant whose DTLS ends in a gateway may be without that, whatever her media does.
+	// Her data channels are dead meanwhile, and unanswered checks are all that some clients notice.
+	TetherWindow = 10 * time.Second
 	// mediaSilence outlasts the interval of RTCP reports, which is all that a listener sends.
 	mediaSilence = 8 * time.Second
 	// Media is steady if it is heard at tick after tick, and has stopped after steadySilence.
@@ -73,6 +76,7 @@ func (a *attendance) check(now time.Duration) {
 		if member == nil {
 			continue
 		}
+		absentSince := p.absentSince
 		p.hear(p.peer.LastHeard(), a.awake)
 		// A break in the log takes the keys of those who were there, and only signalling can tell them so.
 		keyed := member.SealedKeys != nil || member.MediaOnly && p.attachedUntil(now) == 0
@@ -80,6 +84,9 @@ func (a *attendance) check(now time.Duration) {
 		// No handoff cuts an unsignalled client off, since its relay follows the room.
 		if there && !room.Unsignalled(member) {
 			window = CutOffWindow
+		}
+		if room.Tethered(member) { //mutant:tether
+			window, p.absentSince = TetherWindow, absentSince
 		}
 		switch {
 		// The awake clock moves in ticks, so an absence may have begun a tick later than it says.

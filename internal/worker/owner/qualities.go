@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/media/plane"
 	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -118,13 +119,17 @@ func (q *qualities) tell(sessions ...*Session) {
 }
 
 // inspect answers the admin API, about one identity or with "" about everybody.
-func (q *qualities) inspect(identity string) *clusterpb.FromWorker {
+func (q *qualities) inspect(identity string, summarize func(*logpb.Member) *signalpb.Summary) *clusterpb.FromWorker {
 	var all []*signalpb.Connection
+	var summary *signalpb.Summary
 	for _, p := range q.people {
 		if identity == "" || p.identity == identity {
 			all = append(all, p.connection.describe(p, q.clock()))
 		}
+		if p.identity == identity && q.state.Member(p.id) != nil {
+			summary = summarize(q.state.Member(p.id))
+		}
 	}
 	slices.SortFunc(all, func(a, b *signalpb.Connection) int { return cmp.Compare(a.Participant, b.Participant) })
-	return &clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Connections{Connections: &signalpb.Connections{Connections: all}}}
+	return &clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Connections{Connections: &signalpb.Connections{Connections: all, Summary: summary}}}
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/room/epochs"
+	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -26,11 +27,13 @@ type reception struct {
 	people      people
 	audience    *audience
 	talkers     *talkers
+	summaries   *summaries
 	qualities   *qualities
 	waitingRoom *waitingRoom
 	demands     *demands
 	transports  *transports
 	requests    *requests
+	recorders   *recorders
 
 	// queue holds the sessions that wait for their turn, and parked those that wait for older records, a link or the store, or for the next tick.
 	queue, parked []*Session
@@ -93,13 +96,18 @@ func (r *reception) serve() {
 			r.detach(s)
 		case s.command.GetInspect():
 			r.audience.close(s)
-			s.finish(r.qualities.inspect(s.command.Identity))
+			s.finish(r.qualities.inspect(s.command.Identity, r.summaries.of))
 		// The epoch is given back once all has committed, which a stream of refusals would put off.
 		case s.resume == nil && r.requests.meeting.wanted != 0:
 			r.detach(s)
 		// A repeat cannot be refused for the backlog, since an earlier copy may yet take effect.
 		case (s.command.GetRetry() || s.join.GetAdmission().GetRetry()) && r.journal.backlogged(), s.command != nil && !r.state.TakesCommands(r.clock()):
 			r.park(s)
+		case s.command.GetRecorderReport() != nil:
+			r.recorders.report(s.command.RecorderReport, func(answer *clusterpb.FromWorker) {
+				r.audience.close(s)
+				s.finish(answer)
+			})
 		case s.command != nil:
 			r.command(s)
 		case s.join != nil:
@@ -126,6 +134,7 @@ func (r *reception) command(s *Session) {
 func (r *reception) join(s *Session) {
 	join := s.join
 	if logged, refusal := r.requests.join(s); refusal != nil {
+		s.pass = r.state.PassFor(joining.HashSecret(join.Secret)) // She may have been moved before she heard that she was in.
 		r.refuse(s, refusal)
 		return
 	} else if !logged {
@@ -232,7 +241,8 @@ func (r *reception) turnAway(s *Session) {
 	resume := s.resume
 	over := r.state.Over(epochs.Epoch(resume.Life))
 	timedOut := !over && r.state.TimedOut(resume.Secret)
-	wasIn := timedOut || r.state.Spent(resume.Secret) || r.state.Outlived(resume.Secret)
+	s.pass = r.state.PassFor(joining.HashSecret(resume.Secret)) //mutant:pass-at-resume
+	wasIn := s.pass != nil || timedOut || r.state.Spent(resume.Secret) || r.state.Outlived(resume.Secret)
 	switch {
 	case wasIn && (r.retention.awaits(resume.Position) || s.gateway.conn.Full(r.name)):
 		r.park(s)

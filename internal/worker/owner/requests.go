@@ -42,7 +42,7 @@ func (r *requests) request(s *Session, request *signalpb.Request, storeHint, she
 		r.budget.charge(&p.allowance, entry)
 		// What the store has no space for is refused outside the log, since a rejection takes space too.
 		if refusal.Error = entry.Event.GetRejected(); refusal.Error.GetCode() != signalpb.Error_CODE_FULL {
-			r.meeting.propose(entry)
+			r.journal.Together(func() { r.meeting.propose(entry) }) // A move must not commit without its departures.
 			return
 		}
 	case shed:

@@ -38,6 +38,8 @@ type Session struct {
 	guestList *clusterpb.FromWorker
 	// displaced says that its identity joined on another connection while its join was in the waiting room.
 	displaced bool
+	// pass goes with its last message, if its participant has been moved.
+	pass *logpb.Pass
 }
 
 // Room returns the name of the room that the session is for.
@@ -102,6 +104,7 @@ func (s *Session) abandon() {
 // finish sends a session's last message.
 func (s *Session) finish(m *clusterpb.FromWorker) {
 	if s.end() {
+		m.Pass = s.pass
 		s.send(m)
 	}
 }

@@ -120,7 +120,10 @@ type takeover struct {
 // takeover. The line bears the time at which the room began to run.
 func (o *Owner) logTakeover() {
 	t, ctx := o.takeover, context.Background()
-	if o.takeover = (takeover{}); t.ran == 0 || o.claim.Previous == nil || !o.log.Enabled(ctx, slog.LevelInfo) {
+	if t.ran == 0 {
+		return
+	}
+	if o.takeover = (takeover{}); o.claim.Previous == nil || !o.log.Enabled(ctx, slog.LevelInfo) {
 		return
 	}
 	line := slog.NewRecord(time.Now().Add(t.ran-o.clock()), slog.LevelInfo, "room taken over", 0)

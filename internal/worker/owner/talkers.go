@@ -17,12 +17,14 @@ type talkers struct {
 	people   people
 	// complete is set once everybody with an open microphone has had time to be heard since the takeover.
 	complete bool
+	// loudest is as in the Talkers message.
+	loudest uint32
 	// message is nil until this owner has listened for long enough to know.
 	message *clusterpb.FromWorker
 }
 
 func (t *talkers) set(tracks []uint32) {
-	t.message = t.forClient(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Talkers{Talkers: &signalpb.Talkers{Tracks: tracks, Complete: t.complete}}})
+	t.message = t.forClient(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Talkers{Talkers: &signalpb.Talkers{Tracks: tracks, Complete: t.complete, Loudest: t.loudest}}})
 	t.audience.broadcast(t.message, t.audience.crowdWait())
 }
 

@@ -27,6 +27,9 @@ type transport struct {
 	keyed, confirm bool
 	ssrcs, paused  []uint32
 	sequence       uint32
+	// added are the slots beyond the transport's own. Their SSRCs start at firstAdded, and the newest may be yet to come.
+	added      []signalpb.SlotKind
+	firstAdded int
 
 	// routed is when the client was first told its route, and reached that it has used that.
 	routed  time.Duration
@@ -72,23 +75,38 @@ type transports struct {
 }
 
 // connect gives a participant a transport, which has no keys yet.
-func (t *transports) connect(p *person, description *signalpb.Transport, counter uint64) {
-	p.transport = unkeyed(t.media.Connect(p.id, p.identity, t.describe(p, description, counter)), description, counter)
+func (t *transports) connect(p *person, member *logpb.Member) {
+	description, counter := member.Credentials.Transport, member.TransportCounter
+	p.transport = unkeyed(t.media.Connect(p.id, p.identity, t.describe(p, description, counter)), description, member.AddedSlots, counter)
 }
 
 func (t *transports) describe(p *person, description *signalpb.Transport, counter uint64) plane.Transport {
 	return plane.Transport{
 		ID: ice.NewID(t.name, p.id, p.identity, counter, description.Fingerprint), Fingerprint: description.Fingerprint,
-		Relayed: description.Relayed, Unsignalled: description.Unsignalled, Passive: description.DtlsPassive,
+		Relayed: description.Relayed, Unsignalled: description.Unsignalled, Passive: description.DtlsPassive, Tethered: description.GatewayDtls,
 	}
 }
 
-func unkeyed(peer *plane.Peer, description *signalpb.Transport, counter uint64) transport {
-	ssrcs := make([]uint32, index.FirstVideo-index.FirstAudio+int(room.Slots(description)))
+func unkeyed(peer *plane.Peer, description *signalpb.Transport, added []signalpb.SlotKind, counter uint64) transport {
+	own := index.FirstVideo - index.FirstAudio + int(room.Slots(description))
+	return transport{peer: peer, counter: counter, ssrcs: initialSSRCs(own + len(added)), added: added, firstAdded: own}
+}
+
+func initialSSRCs(slots int) []uint32 {
+	ssrcs := make([]uint32, slots)
 	for i := range ssrcs {
 		ssrcs[i] = index.InitialSSRC(index.FirstAudio + i)
 	}
-	return transport{peer: peer, counter: counter, ssrcs: ssrcs}
+	return ssrcs
+}
+
+// grow takes all of a participant's added slots. Its client is sent a Route once the new ones have SSRCs.
+func (t *transports) grow(p *person, added []signalpb.SlotKind) {
+	if p.added = added; p.keyed {
+		p.peer.GrowSlots(added)
+	} else {
+		t.rotated(p, initialSSRCs(p.firstAdded+len(added)), false)
+	}
 }
 
 // replace is connect for a participant that has a transport already.
@@ -96,7 +114,7 @@ func (t *transports) replace(p *person, description *signalpb.Transport, counter
 	t.setPaused(p, nil)
 	said := p.connection.verdict
 	said.earlierSign = p.lastSign()
-	p.transport = unkeyed(p.peer.Replace(t.describe(p, description, counter)), description, counter)
+	p.transport = unkeyed(p.peer.Replace(t.describe(p, description, counter)), description, p.added, counter)
 	p.connection.verdict = said
 	t.tell(p, t.route(p))
 }
@@ -114,6 +132,7 @@ func (t *transports) ownRoute(p *person) *signalpb.Route {
 	p.routed = cmp.Or(p.routed, t.clock())
 	route := p.peer.Route()
 	route.Transport, route.Keyed, route.Ssrcs, route.Confirm, route.TransportSequence = p.counter, p.keyed, p.ssrcs, p.confirm, p.sequence
+	route.AddedSlots = p.added[:max(len(p.ssrcs)-p.firstAdded, 0)]
 	return route
 }
 
@@ -204,6 +223,9 @@ func (t *transports) handshaken(p *person, agreed plane.Handshaken) {
 		if t.lineage != proposedIn {
 			t.media.Freeze() // The keys may have committed in both.
 		}
+		if agreed.Peer.Transport.Tethered {
+			t.tell(p, t.route(p))
+		}
 	})
 }
 
@@ -238,6 +260,12 @@ func (t *transports) probe(p *person, report *signalpb.Report) {
 		route := t.route(p)
 		route.Probed = true
 		t.tell(p, route)
+	}
+}
+
+func (t *transports) requestKeyframes(p *person, ssrcs []uint32) {
+	if len(ssrcs) > 0 && len(ssrcs) <= len(p.ssrcs) && t.forwarding() {
+		p.peer.RequestKeyframes(ssrcs)
 	}
 }
 

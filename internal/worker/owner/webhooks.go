@@ -62,7 +62,7 @@ func (h *webhooks) leaveToSuccessor() {
 
 func (h *webhooks) add(committed *logpb.Entry) {
 	if h.queue != nil {
-		h.queue.Add(h.epoch, committed.Event, committed.TimeUs)
+		h.queue.Add(h.epoch, committed)
 	}
 }
 
@@ -98,9 +98,18 @@ func (h *webhooks) giveUpBefore(first uint64) {
 // announceReset tells the app of a meeting whose log the store has lost, since no successor can.
 func (h *webhooks) announceReset() {
 	if h.state != nil && h.start(true) == nil && h.queue != nil {
-		h.queue.StoreReset()
+		h.queue.StoreReset(h.state.SceneOfEnd())
 		h.cancel = nil
 	}
+}
+
+// holdSuccessors keeps later owners on this worker from overtaking an announceReset that may be about to come.
+// Any goroutine may call it.
+func (h *webhooks) holdSuccessors() (release func()) {
+	if h.host.Webhooks == nil {
+		return func() {}
+	}
+	return h.host.Webhooks.Hold(h.name, h.epoch)
 }
 
 // note logs how far deliveries have come.

@@ -10,6 +10,8 @@ export type Device = (typeof sources)[number];
 // What cleans up a voice would spoil music, and make it mono.
 const untouched = { echoCancellation: false, noiseSuppression: false, autoGainControl: false };
 
+const thrifty = { maxBitrate: 150_000, maxFramerate: 15 };
+
 /** Controls runs the buttons that turn one's own microphone, camera and screen on and off. */
 export class Controls {
   readonly #switches = new Map<Device, Switch>();
@@ -27,6 +29,12 @@ export class Controls {
       this.#switches.set(source, control);
       find(`#${source}`).onclick = () => control.set(!control.on).catch(toast);
     }
+    const less = find<HTMLInputElement>("#thrifty");
+    less.onchange = () =>
+      this.#switches
+        .get("camera")
+        ?.limit(less.checked ? thrifty : {})
+        .catch(toast);
     // Phones cannot share a screen.
     find("#screen").hidden = !navigator.mediaDevices?.getDisplayMedia;
     room.on("roster", this.#draw);

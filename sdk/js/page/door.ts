@@ -5,14 +5,14 @@ import { nameOf } from "./people.js";
 /** Lets a moderator say who may join, and answer those in the waiting room. */
 export function keepDoor(room: Room): void {
   const cap = find<HTMLInputElement>("#cap");
-  const switches = ["locked", "waitingRoom"] as const;
+  const switches = ["locked", "waitingRoom", "messageWebhooks"] as const;
   const box = (rule: string) => find<HTMLInputElement>(`[data-rule="${rule}"]`);
   const drawCap = () => {
     cap.value = String(room.policy.maxParticipants || "");
   };
   const drawPolicy = () => {
     find("#policy").hidden = !room.grants?.moderate;
-    for (const rule of switches) box(rule).checked = room.policy[rule];
+    for (const rule of switches) box(rule).checked = !!room.policy[rule];
     if (document.activeElement !== cap) drawCap();
   };
   for (const rule of switches)

@@ -1,16 +1,23 @@
 // The meeting page. Under `lantern dev` it asks for a name and a room. From a gateway it needs a
-// token, in the address as #token=... or in a field; #invite=... sets the link that Invite copies.
+// token, in the address as #token=... or in a field; #invite=... sets the link that Invite copies,
+// and #key=... the key of an encrypted meeting.
 import { type ConnectOptions, Room } from "../src/index.js";
 import { showTrouble } from "./banner.js";
+import { followMoves } from "./breakouts.js";
+import { showChat } from "./chat.js";
 import { Controls } from "./controls.js";
 import { Dev } from "./dev.js";
 import { describe, find, guardRows, toast } from "./dom.js";
 import { keepDoor } from "./door.js";
-import { Lobby } from "./lobby.js";
+import { encryptionOptions, lacksKey, offerEncryption, showEncryption, withKey } from "./encryption.js";
+import { choose, Lobby } from "./lobby.js";
 import { Panel } from "./panel.js";
 import { listPeople } from "./people.js";
+import { showRecording } from "./recording.js";
 import { tokenSource } from "./seat.js";
-import { mostTiles, Stage } from "./stage.js";
+import { Stage } from "./stage.js";
+import { showSummary } from "./summary.js";
+import { hearViewers } from "./viewers.js";
 
 const field = (id: string) => find<HTMLInputElement>(`#${id}`);
 const here = new URL(".", location.href).href;
@@ -18,8 +25,10 @@ const here = new URL(".", location.href).href;
 const invited = new URLSearchParams(location.search).has("invited");
 
 // What the fragment brings outlasts a reload, but stays out of the history and of shared screens.
-for (const [key, value] of new URLSearchParams(location.hash.slice(1))) {
-  if (key === "token" || key === "invite") sessionStorage.setItem(key, value);
+const fragment = new URLSearchParams(location.hash.slice(1));
+if (fragment.has("token")) sessionStorage.removeItem("key");
+for (const [key, value] of fragment) {
+  if (["token", "invite", "key"].includes(key)) sessionStorage.setItem(key, value);
 }
 history.replaceState(null, "", location.pathname + location.search);
 addEventListener("hashchange", () => location.reload());
@@ -30,6 +39,7 @@ guardRows();
 const dev = new Dev(location.origin);
 const gateways = (await dev.config().catch(() => undefined))?.gateways;
 const lobby = new Lobby();
+offerEncryption();
 
 field("name").value = sessionStorage.getItem("name") ?? "";
 field("room").value = new URLSearchParams(location.search).get("room")?.toLowerCase() ?? "";
@@ -68,7 +78,11 @@ function access(): ConnectOptions {
 }
 
 async function meet(): Promise<void> {
-  const room = new Room({ ...access(), videoSlots: mostTiles, talkers: field("talkers").valueAsNumber });
+  const room = new Room({
+    ...access(),
+    ...encryptionOptions(),
+    talkers: field("talkers").valueAsNumber,
+  });
   const stage = new Stage(room, (source) => controls.track(source));
   const controls = new Controls(room, () => field("synthetic").checked, stage.redraw);
   if (gateways) new Panel(room, dev, gateways);
@@ -79,6 +93,12 @@ async function meet(): Promise<void> {
   showTrouble(room);
   listPeople(room);
   keepDoor(room);
+  followMoves(room);
+  hearViewers(room);
+  showChat(room);
+  showRecording(room);
+  showSummary(room);
+  showEncryption(room);
   room.on("waitingRoom", () => {
     find("#enter").textContent = "Waiting for a host to let you in…";
     find("#cancel").hidden = false;
@@ -90,7 +110,6 @@ async function meet(): Promise<void> {
   });
   find("#leave").onclick = find("#cancel").onclick = () => room.leave();
   find("#invite").onclick = invite;
-  addEventListener("pagehide", () => room.leave());
   room.on("closed", backToLobby);
 
   // A join that fails, or is cancelled, also closes the room.
@@ -98,17 +117,16 @@ async function meet(): Promise<void> {
   if (room.state === "closed") return;
   lobby.close();
   drawState();
-  find("#title").textContent = room.name ?? "";
-  document.title = `${room.name} · Lantern`;
   find("#lobby").hidden = true;
   find("#meeting").hidden = false;
+  if (lacksKey(room)) for (const source of ["microphone", "camera"] as const) choose(source, false);
   controls.start();
 }
 
 /** Never copies one's own token: a guest who used it would take one's place. */
 async function invite(): Promise<void> {
   const given = gateways ? location.href + (invited ? "" : "&invited") : sessionStorage.getItem("invite");
-  const link = given ?? here;
+  const link = withKey(given ?? here);
   const caveat = given ? "" : " Each guest needs a token of their own.";
   try {
     await navigator.clipboard.writeText(link);

@@ -2,6 +2,7 @@ import { type Gap, Room } from "../src/index.js";
 import { sleep } from "../src/timing.js";
 import { type Dev, type DevState, type Fault, unrelatedMs } from "./dev.js";
 import { find, instantiate, toast } from "./dom.js";
+import { encryptionOptions } from "./encryption.js";
 import { testPicture, testTone } from "./testcard.js";
 
 const guestNames = ["Amber", "Birch", "Cedar", "Dune", "Elm", "Fern", "Glen", "Heath"];
@@ -134,7 +135,13 @@ export class Panel {
       last = await this.dev.token(this.room.name ?? "", name, false, last);
       return last;
     };
-    const guest = new Room({ url: this.gateways, token, videoSlots: 0, playAudio: false });
+    const guest = new Room({
+      url: this.gateways,
+      token,
+      videoSlots: 0,
+      playAudio: false,
+      ...encryptionOptions(),
+    });
     this.#guests.push(guest);
     await guest.connect();
     await Promise.all([guest.publish(testPicture(name)), guest.publish(testTone(name))]);

@@ -1,5 +1,7 @@
 import type { Grants, Participant, Room } from "../src/index.js";
+import { offerMoves } from "./breakouts.js";
 import { find, instantiate, reconcile, toast } from "./dom.js";
+import { checkMicrophone } from "./miccheck.js";
 
 export function nameOf({ name, identity }: Pick<Participant, "name" | "identity">): string {
   return name || identity;
@@ -17,6 +19,7 @@ interface Hearing {
 /** Row is one person in the list: how they are heard here, and for moderators what they may do. */
 class Row {
   readonly element = instantiate("#person");
+  #stopCheck: (() => void) | undefined;
 
   constructor(
     private readonly room: Room,
@@ -33,6 +36,7 @@ class Row {
       hearing.unpin?.();
       hearing.unpin = pin.checked ? room.pin(this.participant) : undefined;
     };
+    this.#input("meter").onchange = () => this.#check(!this.#stopCheck);
     for (const grant of switchable) {
       // The box follows the room, which may refuse.
       this.#input(grant).onclick = (event) => {
@@ -56,12 +60,26 @@ class Row {
     find("bdi", element).textContent = `${nameOf(participant)} ${shown && `(${shown})`}`;
     const own = participant.id === room.self?.id;
     find(".hearing", element).hidden = own;
+    offerMoves(room, find(".move", element), () => [this.participant]);
     find(".roles", element).hidden = own || !room.grants?.moderate;
     for (const grant of switchable) this.#input(grant).checked = participant.grants?.[grant] ?? false;
   }
 
   remove(): void {
+    this.#check(false);
     this.element.remove();
+  }
+
+  #check(on: boolean): void {
+    const meter = find<HTMLMeterElement>("meter", this.element);
+    this.#stopCheck?.();
+    this.#stopCheck = undefined;
+    try {
+      if (on) this.#stopCheck = checkMicrophone(this.room, this.participant, meter, () => this.#check(false));
+    } catch (error) {
+      toast(error);
+    }
+    [this.#input("meter").checked, meter.hidden] = [!!this.#stopCheck, !this.#stopCheck];
   }
 
   #input(name: string): HTMLInputElement {

@@ -5,13 +5,12 @@ import { spacing, tileSize } from "./layout.js";
 import { nameOf } from "./people.js";
 import { type Subject, Tile } from "./tile.js";
 
-/** A page holds at most this many tiles, so the page needs this many video slots. */
-export const mostTiles = 9;
 const levelIntervalMs = 100;
 
-/** Stage draws one page of tiles. Only those exist, so a room of thousands costs no more than nine. */
+/** Stage draws one page of tiles. Only those exist, so a room of thousands costs no more than a page. */
 export class Stage {
   readonly #element = find("#stage");
+  readonly #layout = find<HTMLSelectElement>("#layout");
   readonly #tiles = new Map<string, Tile>();
   #page = 0;
   #talkers: number[] = [];
@@ -32,6 +31,9 @@ export class Stage {
     });
     room.on("paused", this.redraw);
     room.on("quality", this.redraw);
+    room.on("undecryptable", this.redraw);
+    room.on("loudest", this.redraw);
+    this.#layout.onchange = this.redraw;
     room.on("lossy", ({ from, topic }) => topic === "wave" && this.#tiles.get(String(from))?.wave());
     find("#wave").onclick = () => {
       room.sendLossy("wave", "");
@@ -96,9 +98,13 @@ export class Stage {
   #draw(): void {
     const { clientWidth: width, clientHeight: height, style } = this.#element;
     const { screens, people } = this.#subjects();
-    // The newest screen stays above the pages. Any others take their turn among the people.
-    const pinned = screens.slice(0, 1).map((subject) => ({ ...subject, pinned: true }));
-    const paged = [...screens.slice(1), ...people];
+    const speaker = this.#layout.value === "speaker" ? this.room.loudest : undefined;
+    // The newest screen, or else the speaker, stays above the pages. Other screens take their turn among the people.
+    const main = screens[0] ?? people.find(({ participant }) => participant.id === speaker?.id);
+    const pinned = main ? [{ ...main, pinned: true }] : [];
+    const paged = [...screens, ...people].filter((subject) => subject !== main);
+    const mostTiles = Number(this.#layout.value) || 9;
+    this.#layout.hidden = width < 600;
     const perPage = width < 600 ? (pinned.length ? 2 : 4) : pinned.length ? 5 : mostTiles;
     const pages = Math.max(1, Math.ceil(paged.length / perPage));
     this.#page = Math.max(0, Math.min(this.#page, pages - 1));

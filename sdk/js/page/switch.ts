@@ -1,4 +1,4 @@
-import type { Publication, Room, Source } from "../src/index.js";
+import type { Publication, Room, SendLimits, Source } from "../src/index.js";
 import { describeRefusal, toast } from "./dom.js";
 
 interface Run {
@@ -26,6 +26,7 @@ export class Switch {
   trouble = "";
   /** The last press was to turn it off. */
   mutedByChoice = false;
+  #limits: SendLimits = {};
 
   constructor(
     private readonly room: Room,
@@ -51,6 +52,12 @@ export class Switch {
     const done = mutes ? publication.setMuted(!on) : on ? this.#start() : this.stop();
     this.changed();
     await done.finally(this.changed);
+  }
+
+  /** Sets how much is sent, now and whenever it is turned on again. */
+  async limit(limits: SendLimits): Promise<void> {
+    this.#limits = limits;
+    await this.#run?.publication?.setLimits(limits);
   }
 
   async stop(): Promise<void> {
@@ -87,7 +94,7 @@ export class Switch {
       if (this.#run !== run || !run.track) return;
       run.track.addEventListener("ended", () => this.#run === run && this.#ended());
       this.changed();
-      run.publication = await this.room.publish(run.track, { source: this.source });
+      run.publication = await this.room.publish(run.track, { source: this.source, ...this.#limits });
       if (run.sound && this.#run === run) this.#sendSound(run, run.sound).catch(toast);
     } catch (error) {
       if (this.#run !== run) return;

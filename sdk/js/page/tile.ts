@@ -1,5 +1,6 @@
 import type { Participant, Quality, Room, Track } from "../src/index.js";
 import { find, instantiate, toast } from "./dom.js";
+import { undecryptableTexts } from "./encryption.js";
 import { nameOf } from "./people.js";
 import { hueOf } from "./testcard.js";
 
@@ -52,8 +53,12 @@ export class Tile {
     for (const [name, on] of Object.entries(classes)) this.element.classList.toggle(name, on);
     const why = dark ? undefined : this.room.pauseReason(video);
     const paused = why && `Video paused: ${why === "slots" ? "too many videos" : "slow connection"}`;
+    const [, locked] =
+      [...this.room.undecryptable].find(([id]) => this.room.tracks.get(id)?.participant === participant.id) ??
+      [];
     // The server says here what is wrong with an encoder's video.
-    const textContent = paused ?? participant.attributes["lantern.problem"] ?? "";
+    const textContent =
+      (locked && undecryptableTexts[locked]) ?? paused ?? participant.attributes["lantern.problem"] ?? "";
     Object.assign(find(".paused", this.element), { textContent, hidden: !textContent });
     const quality = qualities[this.room.quality(participant)];
     Object.assign(find(".quality", this.element), { textContent: quality, hidden: !quality || screen });

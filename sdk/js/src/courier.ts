@@ -43,8 +43,9 @@ function deliverTo(url: string, messages: Outgoing[]): Promise<boolean> {
  * Firefox closes a page's WebSockets before `pagehide`, or drops what is sent on them then.
  */
 export function sendBeacon(url: string, messages: Outgoing[]): void {
-  const parts = messages.map((kind) =>
-    sizeDelimitedEncode(ClientMessageSchema, create(ClientMessageSchema, { kind })).slice(),
-  );
-  navigator.sendBeacon(url.replace(/^ws/, "http"), new Blob(parts));
+  const bytes = messages.flatMap((kind) => [
+    ...sizeDelimitedEncode(ClientMessageSchema, create(ClientMessageSchema, { kind })),
+  ]);
+  // When a tab is closed, Firefox loses about half of the beacons whose body is a Blob.
+  navigator.sendBeacon(url.replace(/^ws/, "http"), new Uint8Array(bytes));
 }

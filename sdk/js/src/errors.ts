@@ -19,6 +19,8 @@ export type ErrorCode =
   | "gone"
   /** Signalling works, but no media connection to the worker could be made. */
   | "unreachable"
+  /** A track is not played, for lack of its key. `Room.undecryptable` lists them all. */
+  | "undecryptable"
   /** The browser, or the page's security policy, lacks something that is needed. */
   | "unsupported";
 

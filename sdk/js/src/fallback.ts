@@ -1,12 +1,10 @@
 import type { Route } from "./gen/signalpb/signal_pb.js";
-import { silenceMs } from "./timing.js";
+import { probeMarginMs, silenceMs } from "./timing.js";
 
 /** How long a silence may last before the worker is asked for a probe. An idle worker sends something every second. */
 const patienceMs = { steady: 450, idle: 2200 };
 /** Traffic is steady once so many looks in a row have each found more. */
 const steadyLooks = 3;
-/** A probe's packets may come this much later than the route that tells of them. */
-const probeMarginMs = 120;
 /** A route that comes later than this was held up with everything else. */
 const probeLimitMs = 1000;
 const askAgainMs = 5000;

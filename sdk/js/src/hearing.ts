@@ -1,3 +1,4 @@
+import type { Growth } from "./growth.js";
 import { talkerSlots } from "./sdp.js";
 import type { Subscriptions } from "./subscriptions.js";
 import type { Participant, Track } from "./types.js";
@@ -27,6 +28,11 @@ export class Hearing {
     },
     private readonly talkers: number,
     readonly subscriptions: Pick<Subscriptions, "choices" | "choose" | "ask">,
+    /** How many slots there are for what the SDK plays. */
+    readonly ownSlots: number,
+    /** Returns the tracks that the application receives for itself. Those have slots besides. */
+    private readonly tapped: () => ReadonlySet<number>,
+    readonly growth: Growth,
   ) {}
 
   pin({ identity }: Participant): () => void {
@@ -54,9 +60,12 @@ export class Hearing {
 
   update(): void {
     const { subscriptions } = this;
-    const tracks = this.#wanted().slice(0, subscriptions.choices.length);
-    subscriptions.choose(new Map(tracks.map(({ id }) => [id, 0])));
+    const tapped = [...this.tapped()].filter((id) => this.roster.tracks.has(id));
+    const played = this.#wanted().slice(0, this.ownSlots);
+    const tracks = [...new Set([...tapped, ...played.map(({ id }) => id)])];
+    subscriptions.choose(new Map(tracks.slice(0, subscriptions.choices.length).map((id) => [id, 0])));
     subscriptions.ask();
+    this.growth.want(tracks.length);
   }
 
   /** Pinned people first, then screens, then the open microphones that spoke last. */

@@ -65,8 +65,10 @@ export class LipSync {
     for (const { receiver } of this.#slots) receiver.jitterBufferTarget = ms || null;
   }
 
-  connect(receivers: readonly RTCRtpReceiver[]): void {
-    this.#slots = receivers.map((receiver) => ({ receiver, track: 0, delay: 0, emitted: 0 }));
+  /** Takes all receivers, of which those from `first` on are new. */
+  connect(receivers: readonly RTCRtpReceiver[], first: number): void {
+    const added = receivers.slice(first).map((receiver) => ({ receiver, track: 0, delay: 0, emitted: 0 }));
+    this.#slots = [...this.#slots.slice(0, first), ...added];
     this.setBuffer(this.#bufferMs);
   }
 

@@ -1,17 +1,23 @@
 import { CheckReporter, type Checks } from "./checks.js";
+import { encryptTransport } from "./encryption.js";
 import { backOff, LanternError } from "./errors.js";
 import { Fallback, isRelayed, readBytesReceived } from "./fallback.js";
-import type { Valve } from "./gate/valve.js";
+import type { KeyframeRequest, Valve } from "./gate/valve.js";
 import type { Route } from "./gen/signalpb/signal_pb.js";
+import { gatherKeyframeRequests } from "./keyframes.js";
 import { type Blueprint, draft, Peer } from "./peer.js";
 import { Reach, readPath, readRoundTrip, readTraffic } from "./reach.js";
 import type { Session } from "./session.js";
-import { idleIntervalMs } from "./timing.js";
+import { idleIntervalMs, lostAfterMs } from "./timing.js";
 
 export interface MediaListener {
   /** A new connection takes the place of any earlier one. It has not negotiated yet. */
   peer(peer: Peer): void;
-  valve(sender: RTCRtpSender, needsKeyframe: () => void): Valve;
+  /** The connection has more slots, from this one on. They have not been negotiated yet. */
+  adding(peer: Peer, first: number): void;
+  /** All of the connection's slots can take media. */
+  added(peer: Peer): void;
+  valve(sender: RTCRtpSender, needsKeyframe: KeyframeRequest): Valve;
   stateChanged(): void;
   /** Tells whether an owner serves the connection to the gateway. */
   served(): boolean;
@@ -56,6 +62,7 @@ export class Media {
   /** An older server ignores the wish for trailers, so each attachment may bring one that does not. */
   #trailers: "unasked" | "asked" | "refused" = "unasked";
   #suspectUntil = 0;
+  #attachedAt = 0;
   #heardAt = Number.NEGATIVE_INFINITY;
   #patience: ReturnType<typeof setTimeout> | undefined;
   #pathCheck: ReturnType<typeof setTimeout> | undefined;
@@ -89,6 +96,7 @@ export class Media {
     const moved = epoch !== this.#reach.epoch;
     this.#direct = epoch === this.#reach.epoch + 1n;
     this.#trailers = "unasked";
+    this.#attachedAt = performance.now();
     this.#checks.reset();
     this.#moved ||= moved;
     this.#fallback.reset(performance.now());
@@ -126,6 +134,12 @@ export class Media {
     }
   }
 
+  /** Asks by signalling, where the gate cannot send a PLI, or that would not be followed. */
+  readonly requestKeyframe = gatherKeyframeRequests((slots) => {
+    const keyframeSsrcs = slots.flatMap((slot) => this.peer?.route.ssrcs[slot] ?? []);
+    this.session.send({ case: "report", value: { keyframeSsrcs } });
+  });
+
   route(route: Route): void {
     if (this.#closed) return;
     try {
@@ -136,7 +150,7 @@ export class Media {
     }
     const [peer, moved] = [this.peer, this.#moved];
     this.#moved = false;
-    if (route.probed) this.#fallback.probed(performance.now());
+    if (route.probed) this.#probed();
     if (route.transport !== peer?.route.transport) {
       this.#rebuild();
     } else if ((moved || route.iceUfrag !== peer.route.iceUfrag) && !(route.keyed && peer.secured)) {
@@ -147,11 +161,37 @@ export class Media {
       peer.follow(route, this.#direct).then(() => {
         if (route.confirm) this.session.send({ case: "confirm", value: { ssrcs: route.ssrcs } });
       });
-      if (this.#renewing && !moves) peer.regather();
+      if (this.#renewing && !moves) peer.steering.regather();
       this.#renewing = false;
       if (moves && this.#orphaned) this.#awaitRescue(peer);
       else if (moved && this.#orphaned) this.#rescued();
     }
+  }
+
+  /** Frames that were coming steadily have stopped. A probe tells a quiet room from a worker that is out of reach. */
+  async stalled(): Promise<void> {
+    const [reach, peer] = [this.#reach, this.peer];
+    // A new owner gets the time for an ICE restart.
+    if (performance.now() - this.#attachedAt < lostAfterMs) return;
+    const stats = await peer?.connection.getStats().catch(() => undefined);
+    if (!peer || !stats || reach !== this.#reach || this.#closed) return;
+    reach.judge.probing(
+      readTraffic(stats, peer.route.addresses, false),
+      readRoundTrip(stats),
+      performance.now(),
+    );
+    this.session.send({ case: "report", value: { probe: true } });
+  }
+
+  #probed(): void {
+    this.#fallback.probed(performance.now());
+    const reach = this.#reach;
+    const waitMs = reach.judge.probed(performance.now());
+    if (waitMs === undefined) return;
+    setTimeout(() => {
+      reach.checkedAt = 0;
+      if (reach === this.#reach) this.checkReach(false);
+    }, waitMs + 1);
   }
 
   /** Called while no frames come: looks for a new way to the worker, and tells the gateway if there is none. */
@@ -161,15 +201,16 @@ export class Media {
     if (!peer?.secured || this.#closed) return;
     if (performance.now() < this.#suspectUntil) {
       this.#suspectUntil = 0;
-      peer.regather();
+      peer.steering.regather();
     }
     if (performance.now() - reach.checkedAt < reachIntervalMs) return;
     reach.checkedAt = performance.now();
     const stats = await peer.connection.getStats().catch(() => undefined);
-    const astray = await peer.astray();
+    const astray = await peer.steering.astray();
     if (!stats || reach !== this.#reach) return;
     const down = astray || ["disconnected", "failed"].includes(peer.connection.connectionState);
-    this.#setLost(reach.judge.lost(readTraffic(stats, peer.route.addresses, down), performance.now()));
+    const traffic = readTraffic(stats, peer.route.addresses, down);
+    this.#setLost(reach.judge.lost(traffic, performance.now(), reach.lost ? 0 : this.session.lagMs));
     this.#heardAt = reach.judge.heardAt;
     if (!peer.route.relayAddresses.length || peer !== this.peer) return;
     const verdict = this.#fallback.look(readBytesReceived(stats), performance.now());
@@ -239,7 +280,7 @@ export class Media {
   }
 
   async #awaitRescue(peer: Peer): Promise<void> {
-    if (await peer.arrival()) this.#rescued();
+    if (await peer.steering.arrival()) this.#rescued();
   }
 
   #rescued(): void {
@@ -257,6 +298,8 @@ export class Media {
       served: () => this.listener.served(),
       warn: (error) => this.listener.error(error),
       valve: (...args) => this.listener.valve(...args),
+      adding: (first) => this.listener.adding(peer, first),
+      added: () => this.listener.added(peer),
       broken: (cause) => {
         this.listener.error(new LanternError("unsupported", `the browser refused a negotiation: ${cause}`));
         this.#broken = true;
@@ -296,7 +339,7 @@ export class Media {
         this.#relayed = peer.route.relayAddresses.length > 0 && !isRelayed(peer.route);
       } else if (!this.#broken) {
         // A new connection has to wait for the store, and a browser soon stops trying the old one.
-        if (this.#rebuilding) peer.regather();
+        if (this.#rebuilding) peer.steering.regather();
         this.#giveUpLater(peer);
       }
       this.#rebuild();
@@ -310,7 +353,8 @@ export class Media {
     try {
       const blueprint = await draft(this.first.transport);
       blueprint.transport.frameTrailers = this.#needsTrailers;
-      blueprint.transport.relayed = this.#relayed;
+      blueprint.transport.relayed ||= this.#relayed;
+      if (this.first.transport.encryption) encryptTransport(blueprint.transport);
       for (const wait = backOff(); ; ) {
         const { counter, decided } = this.session.request({ case: "reconnect", value: blueprint.transport });
         this.#next = { blueprint, transport: counter };

@@ -1,9 +1,8 @@
 import { LanternError } from "./errors.js";
-import { isRelayed } from "./fallback.js";
-import type { Valve } from "./gate/valve.js";
-import type { Transport } from "./gen/signalpb/room_pb.js";
+import { accessConfiguration, frameAccess } from "./gate/access.js";
+import type { KeyframeRequest, Valve } from "./gate/valve.js";
+import { SlotKind, type Transport } from "./gen/signalpb/room_pb.js";
 import type { Route } from "./gen/signalpb/signal_pb.js";
-import { Checklist, giveUpControl, isLibwebrtc, lite, restartControlled, selectedPriority } from "./ice.js";
 import type { Encoding } from "./layers.js";
 import {
   askForStereo,
@@ -11,16 +10,12 @@ import {
   type RemoteIce,
   readTransport,
   type SlotCounts,
-  splitAddress,
   talkerSlots,
   writeAnswer,
 } from "./sdp.js";
-import { silenceMs, stallMs } from "./timing.js";
+import { Steering } from "./steering.js";
 import type { Codec } from "./types.js";
 
-const arrivalPollMs = 10;
-// An ICE restart that leads to no nomination is repeated, after twice as long each time.
-const restartPatienceMs = { first: 1000, last: 4000 };
 // Firefox cannot connect with some 128 sections. Stopped ones are used again.
 const mostIdleSections = 24;
 
@@ -35,15 +30,19 @@ export interface PeerListener {
   /** Tells whether an owner serves the connection to the gateway. */
   served(): boolean;
   warn(error: LanternError): void;
-  valve(sender: RTCRtpSender, needsKeyframe: () => void): Valve;
+  valve(sender: RTCRtpSender, needsKeyframe: KeyframeRequest): Valve;
+  /** Slots have been added, from this one on. They are about to be negotiated. */
+  adding(first: number): void;
+  /** All of `receivers` can take media. */
+  added(): void;
   /** A negotiation failed, so this connection is of no more use. */
   broken(cause: unknown): void;
 }
 
 /** Makes a certificate, and learns from a throwaway offer how this browser numbers things. */
 export async function draft(slots: SlotCounts): Promise<Blueprint> {
-  if (typeof RTCPeerConnection === "undefined" || typeof RTCRtpScriptTransform === "undefined") {
-    throw new LanternError("unsupported", "this browser lacks WebRTC with encoded transforms; update it");
+  if (!globalThis.RTCRtpTransceiver?.prototype.setCodecPreferences) {
+    throw new LanternError("unsupported", "this browser's WebRTC is switched off, or too old; update it");
   }
   const algorithm = { name: "ECDSA", namedCurve: "P-256" };
   const certificate = await RTCPeerConnection.generateCertificate(algorithm);
@@ -53,7 +52,12 @@ export async function draft(slots: SlotCounts): Promise<Blueprint> {
     // Firefox offers the RID extensions only where it sends simulcast.
     add(connection, ["vp8"], { direction: "sendonly", sendEncodings: [{ rid: "0" }, { rid: "1" }] });
     const { sdp = "" } = await connection.createOffer();
-    return { certificate, transport: readTransport(sdp, slots) };
+    const transport = readTransport(sdp, slots);
+    transport.followsMoves = true;
+    // With no epoch gate here, a relay must drop old epochs, and nothing could check resumed media.
+    if (frameAccess() === "none")
+      Object.assign(transport, { relayed: true, trackTags: true, resumesMedia: false });
+    return { certificate, transport };
   } finally {
     connection.close();
   }
@@ -78,21 +82,30 @@ function add(connection: RTCPeerConnection, codecs: Codec[], init: RTCRtpTransce
   return transceiver;
 }
 
-function addSlots(connection: RTCPeerConnection, { videoSlots, audioSlots }: SlotCounts): RTCRtpReceiver[] {
-  const slots = (length: number, codecs: Codec[]) =>
-    Array.from({ length }, () => add(connection, codecs, { direction: "recvonly" }).receiver);
+function addSlots(
+  connection: RTCPeerConnection,
+  { videoSlots, audioSlots }: SlotCounts,
+): RTCRtpTransceiver[] {
+  const slots = (length: number, kind: SlotKind) => Array.from({ length }, () => addSlot(connection, kind));
   return [
-    ...slots(talkerSlots, ["opus"]),
-    ...slots(videoSlots, ["vp8", "h264"]),
-    ...slots(audioSlots, ["opus"]),
+    ...slots(talkerSlots, SlotKind.AUDIO),
+    ...slots(videoSlots, SlotKind.VIDEO),
+    ...slots(audioSlots, SlotKind.AUDIO),
   ];
+}
+
+function addSlot(connection: RTCPeerConnection, kind: SlotKind): RTCRtpTransceiver {
+  return add(connection, kind === SlotKind.VIDEO ? ["vp8", "h264"] : ["opus"], { direction: "recvonly" });
 }
 
 /** Peer is one RTCPeerConnection. It negotiates with itself, and outlives any number of workers. */
 export class Peer {
   readonly connection: RTCPeerConnection;
+  readonly steering: Steering;
   /** One for each slot, in the order of a Route's SSRCs. */
-  readonly receivers: RTCRtpReceiver[];
+  readonly #slots: RTCRtpTransceiver[];
+  /** How many of the route's added slots are there, or are queued. */
+  #added = 0;
   /** The handshake has finished, so the SRTP keys exist on this side. */
   secured = false;
   route: Route;
@@ -107,19 +120,8 @@ export class Peer {
     this.#abandon = resolve;
   });
   #version = 0;
-  #ice: RemoteIce | undefined;
-  /** Set if workers are the controlling ICE agents. */
-  readonly #checklist: Checklist | undefined;
-  #review: ReturnType<typeof setTimeout> | undefined;
-  /** The next negotiation is to restart ICE, and also to look for new addresses of this machine. */
-  #restart = false;
-  #regather = false;
-  /** How many MIDs have been used. */
-  #mids: number;
-  #libwebrtc = false;
-  #hurried = false;
-  /** How long the owner's nomination is waited for, or 0 if it is known to have come. */
-  #patienceMs = 0;
+  /** How many MIDs will have been used, once the queued negotiations are over. */
+  mids: number;
 
   constructor(
     { certificate, transport }: Blueprint,
@@ -133,25 +135,30 @@ export class Peer {
       certificates: [certificate],
       bundlePolicy: "max-bundle",
       iceTransportPolicy,
+      ...accessConfiguration(),
     });
-    this.#useTurn(route);
-    this.receivers = addSlots(this.connection, transport);
-    this.#mids = this.receivers.length;
+    this.steering = new Steering(this.connection, {
+      route: () => this.route,
+      settled: () => this.#negotiations,
+      enqueue: (step) => this.#enqueue(step),
+      describe: (iceRestart, ice) => this.#describe(iceRestart, ice),
+      served: () => listener.served(),
+      warn: (error) => listener.warn(error),
+    });
+    this.#slots = addSlots(this.connection, transport);
+    this.mids = this.#slots.length;
     this.connection.onconnectionstatechange = () => {
       if (this.connection.connectionState === "connected") {
         this.secured = true;
-        this.#libwebrtc ||= isLibwebrtc(this.connection);
-        this.#hurryChecks();
-        this.#reviewSoon();
+        this.steering.connected();
       }
       listener.stateChanged();
     };
-    // A page that is not a secure context cannot mask its password.
-    if (route.nominates && !isRelayed(route) && crypto.subtle) {
-      this.#checklist = new Checklist();
-      this.#enqueue(() => giveUpControl(this.connection));
-    }
     this.#negotiate();
+  }
+
+  get receivers(): RTCRtpReceiver[] {
+    return this.#slots.map(({ receiver }) => receiver);
   }
 
   /**
@@ -162,53 +169,8 @@ export class Peer {
     const before = this.route;
     // The browser would start a new handshake if the fingerprint changed.
     this.route = { ...route, fingerprint: before.fingerprint };
-    if (route.iceUfrag !== before.iceUfrag) {
-      const promoted = direct && !!this.#checklist?.promotes(route);
-      this.#restart ||= !promoted;
-      // Chromium does not replace the pair that it is using, so the same address takes a new socket.
-      this.#regather ||= !promoted && route.addresses.join() === before.addresses.join();
-      clearTimeout(this.#review);
-      [this.#review, this.#patienceMs] = [undefined, promoted ? stallMs : restartPatienceMs.first];
-    }
-    this.#reviewSoon();
-    const same = !this.#restart && route.ssrcs.join() === before.ssrcs.join();
-    return same ? this.#negotiations : this.#negotiate();
-  }
-
-  /** Looks for a new way to the same worker, from whatever addresses this machine has now. The old way stays in use meanwhile. */
-  regather(): void {
-    this.#restart = this.#regather = true;
-    this.#negotiate();
-  }
-
-  /** Resolves once media goes to the present route's worker, with false if the route has changed first. */
-  async arrival(): Promise<boolean> {
-    const { iceUfrag } = this.route;
-    const ice = this.receivers[0]?.transport?.iceTransport;
-    const current = () => this.route.iceUfrag === iceUfrag && this.connection.signalingState !== "closed";
-    if (!this.#checklist && ice?.onselectedcandidatepairchange !== undefined) {
-      await new Promise((resolve) =>
-        ice.addEventListener("selectedcandidatepairchange", resolve, { once: true }),
-      );
-      return current();
-    }
-    await this.#negotiations;
-    while (current()) {
-      if (await this.#arrived()) return current();
-      await new Promise((resolve) => setTimeout(resolve, arrivalPollMs));
-    }
-    return false;
-  }
-
-  /**
-   * Tells whether media goes elsewhere than to the owner, and if so sees to its return. Chromium leaves
-   * a silent owner for the standby, and calls that connected. After 30 s it would never go back.
-   */
-  async astray(): Promise<boolean> {
-    if (!this.#checklist || (await this.#arrived())) return false;
-    this.#patienceMs ||= restartPatienceMs.first;
-    this.#reviewSoon();
-    return true;
+    const same = !this.steering.follow(before, direct) && route.ssrcs.join() === before.ssrcs.join();
+    return this.#addSlots(Infinity) ?? (same ? this.#negotiations : this.#negotiate());
   }
 
   /**
@@ -220,7 +182,7 @@ export class Peer {
     codec: Codec,
     layers: readonly Encoding[],
     stereo: boolean,
-    needsKeyframe: () => void,
+    needsKeyframe: KeyframeRequest,
   ): Promise<void> {
     if (stereo) this.#stereo.add(mid);
     const sendEncodings = layers.map(({ rid, scale, bitrate }) => ({
@@ -228,13 +190,16 @@ export class Peer {
       ...(rid && { rid }),
       ...(codec !== "opus" && { scaleResolutionDownBy: scale }),
     }));
+    // On an earlier connection, added slots may have had the MIDs before this one.
+    this.#addSlots(mid - this.mids);
+    const unused = mid - this.mids;
+    this.mids = mid + 1;
     return this.#enqueue(async () => {
-      await this.#skipMids(mid - this.#mids);
-      this.#mids = mid + 1;
+      await this.#skipMids(unused);
       const transceiver = add(this.connection, [codec], { direction: "sendonly", sendEncodings });
       // Taking a track away waits for negotiations, and Firefox disables one late, on another thread.
       const valve = this.listener.valve(transceiver.sender, needsKeyframe);
-      await this.#exchange();
+      await this.steering.exchange();
       if (transceiver.mid !== String(mid)) throw new Error(`a sender got MID ${transceiver.mid}, not ${mid}`);
       this.#senders.set(mid, { transceiver, valve });
     });
@@ -245,7 +210,7 @@ export class Peer {
       this.#senders.get(mid)?.transceiver.stop();
       this.#senders.get(mid)?.valve.close();
       this.#senders.delete(mid);
-      await this.#exchange();
+      await this.steering.exchange();
     });
   }
 
@@ -258,8 +223,12 @@ export class Peer {
 
   /** Drops a sender's frames at once, until the next `send`. */
   shut(mid: number): void {
-    const valve = this.#senders.get(mid)?.valve;
+    const valve = this.valve(mid);
     if (valve) valve.open = false;
+  }
+
+  valve(mid: number): Valve | undefined {
+    return this.#senders.get(mid)?.valve;
   }
 
   /** Changes a sender when no negotiation is under way, if it is there by then. */
@@ -277,34 +246,19 @@ export class Peer {
     this.connection.close();
   }
 
-  /** Tells whether media goes to the owner. Toward ICE-lite only Firefox can tell, whose statistics list just the newest pairs. */
-  async #arrived(): Promise<boolean> {
-    const priority = await selectedPriority(this.connection);
-    return priority !== undefined && (this.#checklist?.isOwners(priority) ?? true);
-  }
-
-  /**
-   * Restarts ICE if a nomination is overdue, or else adds a new standby. That waits until media goes
-   * to the owner, since a browser that has no nominated pair would send to whoever answers first.
-   */
-  #reviewSoon(): void {
-    const checklist = this.#checklist;
-    if (!checklist || this.#review || !this.secured || this.connection.signalingState === "closed") return;
-    if (!this.#patienceMs && !checklist.lacksStandby(this.route)) return;
-    const review = setTimeout(async () => {
-      await this.#negotiations;
-      const arrived = await this.#arrived();
-      if (this.#review !== review) return;
-      const overdue = this.#patienceMs > 0;
-      const { first, last } = restartPatienceMs;
-      this.#patienceMs = arrived ? 0 : Math.min(Math.max(2 * this.#patienceMs, first), last);
-      this.#review = undefined;
-      if (arrived) this.#enqueue(() => this.#addStandby());
-      // Without signalling, it may as well be that the standby has taken over.
-      else if (overdue && this.listener.served()) this.regather();
-      else this.#reviewSoon();
-    }, this.#patienceMs || silenceMs);
-    this.#review = review;
+  /** Adds up to so many of the route's slots that are missing. It returns their negotiation, if there are any. */
+  #addSlots(most: number): Promise<void> | undefined {
+    const kinds = this.route.addedSlots.slice(this.#added, this.#added + most);
+    if (!kinds.length) return undefined;
+    this.#added += kinds.length;
+    this.mids += kinds.length;
+    return this.#enqueue(async () => {
+      const first = this.#slots.length;
+      this.#slots.push(...kinds.map((kind) => addSlot(this.connection, kind)));
+      this.listener.adding(first);
+      await this.steering.exchange();
+      this.listener.added();
+    });
   }
 
   /** Browsers count MIDs up, so idle sections use up those that an earlier connection did. */
@@ -313,9 +267,9 @@ export class Peer {
       const idle = Array.from({ length: Math.min(left, mostIdleSections) }, () =>
         add(this.connection, ["opus"], { direction: "inactive" }),
       );
-      await this.#exchange();
+      await this.steering.exchange();
       for (const transceiver of idle) transceiver.stop();
-      await this.#exchange();
+      await this.steering.exchange();
     }
   }
 
@@ -335,47 +289,8 @@ export class Peer {
     });
   }
 
-  /** Most people need no TURN server, so one that the browser will not take must not cost them the call. */
-  #useTurn(route: Route): void {
-    if (!route.iceServers.length) return;
-    const iceServers = route.iceServers.map(({ urls, username, credential }) => ({
-      urls,
-      username,
-      credential,
-    }));
-    try {
-      this.connection.setConfiguration({ ...this.connection.getConfiguration(), iceServers });
-    } catch (cause) {
-      const urls = iceServers.flatMap((server) => server.urls).join(", ");
-      this.listener.warn(
-        new LanternError("unsupported", `the browser refuses the TURN servers ${urls}: ${cause}`),
-      );
-    }
-  }
-
   #negotiate(): Promise<void> {
-    return this.#enqueue(() => this.#exchange());
-  }
-
-  async #exchange(): Promise<void> {
-    const [checklist, restart, regather] = [this.#checklist, this.#restart, this.#regather];
-    this.#restart = this.#regather = false;
-    // Chromium takes a restart of the worker's side alone, and so keeps its role, its sockets and its TURN allocations.
-    const oneSided = !!checklist && this.#libwebrtc;
-    if (oneSided ? regather : restart) this.#useTurn(this.route);
-    if (oneSided && regather) await restartControlled(this.connection);
-    await this.#describe(
-      restart && !oneSided,
-      async (route, offer) => (!restart && this.#ice) || checklist?.restart(route, offer) || lite(route),
-    );
-  }
-
-  /** Firefox checks nothing new once it is connected, so it needs a restart. Media keeps its way meanwhile. */
-  async #addStandby(): Promise<void> {
-    const checklist = this.#checklist;
-    if (this.#restart || !checklist?.lacksStandby(this.route)) return;
-    const how = this.#libwebrtc ? "amend" : "restart";
-    await this.#describe(how === "restart", (route, offer) => checklist[how](route, offer, route));
+    return this.#enqueue(() => this.steering.exchange());
   }
 
   async #describe(
@@ -384,30 +299,15 @@ export class Peer {
   ): Promise<void> {
     const { connection } = this;
     const offer = await this.#setOffer((await connection.createOffer({ iceRestart })).sdp ?? "");
-    this.#ice = await ice(this.route, offer);
-    const sdp = writeAnswer(offer, this.#transport, this.route, this.#ice, ++this.#version, this.#stereo);
+    const remote = await ice(this.route, offer);
+    const slots = this.#slots.map(({ mid }) => mid);
+    const sdp = writeAnswer(offer, this.#transport, this.route, remote, ++this.#version, slots, this.#stereo);
     await connection.setRemoteDescription({ type: "answer", sdp });
-    this.#reviewSoon();
   }
 
   /** Returns the offer that was set. A browser may refuse one that was edited, and then only stereo is lost. */
   async #setOffer(untouched: string): Promise<string> {
     const set = (sdp: string) => this.connection.setLocalDescription({ type: "offer", sdp }).then(() => sdp);
     return set(askForStereo(untouched, this.#transport)).catch(() => set(untouched));
-  }
-
-  /**
-   * Once connected, Chromium looks for ICE checks to send only every 250 ms, and a restart waits for
-   * that timer. It looks every 48 ms while any candidate is still unchecked. So give it one that it
-   * can never check, having no password for it, and that ranks too high to be pruned. Nothing is
-   * ever sent there. A browser that follows the standard refuses the unknown ufrag, which is fine.
-   */
-  #hurryChecks(): void {
-    if (this.#hurried) return;
-    this.#hurried = true;
-    const { host } = splitAddress(this.route.addresses[0] ?? "");
-    // The lowest port that Chromium accepts, and one that IANA keeps unassigned.
-    const candidate = `candidate:9 1 udp 2130706431 ${host} 1024 typ host ufrag never`;
-    this.connection.addIceCandidate({ candidate, sdpMid: "0", usernameFragment: "never" }).catch(() => {});
   }
 }

@@ -1,6 +1,6 @@
 const pollMs = 10;
 // Firefox gives a new element the frame before the newest too, until about 30 ms after the decoder is done.
-const settleMs = 80;
+const videoSettleMs = 80;
 
 /** What the gate says that it is passing to a video slot. */
 export interface Carrying {
@@ -27,11 +27,18 @@ export class Picture {
   constructor(
     private readonly order: (track: number) => void,
     private readonly changed: () => void,
+    private readonly settleMs = videoSettleMs,
   ) {}
 
   connect(receiver: RTCRtpReceiver): void {
     this.clear();
     [this.#receiver, this.stream] = [receiver, new MediaStream([receiver.track])];
+  }
+
+  /** The RTP timestamp of the last frame to have left the decoder. */
+  get lastFrame(): number | undefined {
+    return this.#receiver?.getSynchronizationSources().sort((a, b) => b.timestamp - a.timestamp)[0]
+      ?.rtpTimestamp;
   }
 
   /** Call it before the slot is asked for a track, or for none. */
@@ -44,9 +51,14 @@ export class Picture {
   }
 
   carrying({ track, since, orders }: Carrying): void {
-    if (orders !== this.#orders || (this.#expected && track !== this.#expected)) return;
-    if (track === this.track) return;
+    if (orders !== this.#orders || track === this.track) return;
+    const shown = this.track;
     this.clear();
+    if (this.#expected && track !== this.#expected) {
+      // Without a gate, a track that was wanted for a moment can turn up after all.
+      if (shown) this.changed();
+      return;
+    }
     const arrived = () => {
       this.track = track;
       this.changed();
@@ -55,7 +67,7 @@ export class Picture {
       // A source's timestamp is that of the last frame to have left the decoder.
       const sources = this.#receiver?.getSynchronizationSources() ?? [];
       const decoded = sources.some(({ rtpTimestamp }) => ((rtpTimestamp - from) | 0) >= 0);
-      this.#timer = decoded ? setTimeout(arrived, settleMs) : setTimeout(() => poll(from), pollMs);
+      this.#timer = decoded ? setTimeout(arrived, this.settleMs) : setTimeout(() => poll(from), pollMs);
     };
     if (since === undefined) arrived();
     else poll(since);

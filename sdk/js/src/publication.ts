@@ -1,7 +1,8 @@
 import { checkLiveTrack, checkType } from "./arguments.js";
 import { backOff, LanternError } from "./errors.js";
-import type { Event, Track } from "./gen/signalpb/room_pb.js";
+import { Encryption, type Event, type Track } from "./gen/signalpb/room_pb.js";
 import { type Encoding, planLayers } from "./layers.js";
+import { checkLimits, limitLayers, type SendLimits } from "./limits.js";
 import type { Peer } from "./peer.js";
 import type { Change } from "./requests.js";
 import { wireCodecs, wireSources } from "./roster.js";
@@ -20,6 +21,8 @@ export interface Publication {
   readonly stopped: boolean;
   /** Acts on the track at once. Resolves when the room knows, which waits through an outage. */
   setMuted(muted: boolean): Promise<void>;
+  /** Replaces the limits on the track's bitrate and frame rate. It acts at once, also in an outage. */
+  setLimits(limits: SendLimits): Promise<void>;
   /** Sends another device's track in this one's place. The old track is left running. */
   replaceTrack(track: MediaStreamTrack): Promise<void>;
   /** Stops sending at once, and resolves when the room knows. The track is left running. */
@@ -31,17 +34,23 @@ const allLayers = 0b111;
 const sizeCheckMs = 500;
 
 /** A browser ignores a keyframe request from the network for 300 ms after the last, but not one from the page. */
-async function forceKeyframe(sender: RTCRtpSender): Promise<void> {
+async function forceKeyframe(sender: RTCRtpSender, layers: readonly boolean[]): Promise<void> {
   const parameters = sender.getParameters();
+  const sent = parameters.encodings.filter(({ active }) => active);
   let understood = false;
   await sender.setParameters(parameters, {
     get encodingOptions() {
       understood = true;
-      return parameters.encodings.map(() => ({ keyFrame: true }));
+      return parameters.encodings.map((each) => ({ keyFrame: layers[sent.indexOf(each)] ?? true }));
     },
   });
-  if (understood) return;
-  // Firefox does not read that option, but starts a stopped layer on a keyframe.
+  // Firefox does not read that option.
+  if (!understood) await restart(sender);
+}
+
+/** Stops a sender's layers and starts them again. The browser drops the packets that have yet to leave, and makes a keyframe. */
+async function restart(sender: RTCRtpSender): Promise<void> {
+  const parameters = sender.getParameters();
   for (const on of [false, true]) {
     const next = sender.getParameters();
     for (const [layer, each] of next.encodings.entries())
@@ -56,6 +65,7 @@ interface OutletOwner {
   /** Announces the outlet under a new MID, and gives it a new sender. */
   renew(session: Session): void;
   error(error: unknown): void;
+  readonly encrypted: boolean;
 }
 
 /** Outlet is a Publication's inside. It outlives peer connections, and sessions too. */
@@ -91,6 +101,7 @@ export class Outlet implements Publication {
     public track: MediaStreamTrack,
     readonly source: Source,
     readonly codec: Codec,
+    private limits: SendLimits,
     private readonly owner: OutletOwner,
   ) {
     // A track reports no size until its first frame, and the layers are only a guide to viewers.
@@ -142,7 +153,7 @@ export class Outlet implements Publication {
     this.#link = { peer, mid: this.mid };
     const stereo = this.source === "screen_audio";
     peer
-      .addSender(this.mid, this.codec, this.#layers, stereo, () => this.forceKeyframe())
+      .addSender(this.mid, this.codec, this.#layers, stereo, (layers) => this.forceKeyframe(layers))
       .then(() => {
         this.#tune();
       });
@@ -165,6 +176,13 @@ export class Outlet implements Publication {
     if (muted) this.#link?.peer.shut(this.#link.mid);
     this.#upright?.toggled();
     this.#tune();
+  }
+
+  async setLimits(limits: SendLimits): Promise<void> {
+    checkLimits("limits", limits, this.track.kind);
+    this.#checkRunning();
+    this.limits = { ...limits };
+    await this.#tune();
   }
 
   async replaceTrack(track: MediaStreamTrack): Promise<void> {
@@ -207,10 +225,17 @@ export class Outlet implements Publication {
     this.#tune();
   }
 
-  forceKeyframe(): void {
+  /** Follows a crash. Its successor cannot resume H.264. */
+  rescued(): void {
+    if (this.codec === "h264") this.forceKeyframe();
+    else this.#link?.peer.valve(this.#link.mid)?.rescued(this.source === "screen");
+  }
+
+  forceKeyframe(layers: readonly boolean[] = []): void {
     if (!this.#link || this.codec === "opus") return;
     const { peer, mid } = this.#link;
-    if (!this.stopped) peer.adjust(mid, forceKeyframe).catch(this.#report);
+    const force = (sender: RTCRtpSender) => forceKeyframe(sender, layers);
+    if (!this.stopped) peer.adjust(mid, this.source === "screen" ? restart : force).catch(this.#report);
   }
 
   #hold(): void {
@@ -256,8 +281,7 @@ export class Outlet implements Publication {
       const track = this.id && !this.stopped ? (this.#upright?.track ?? this.track) : null;
       await peer.send(mid, track, this.muted || this.stopped);
       // Chromium sets each layer's state from an answer, which repeats the state at its offer.
-      if (track && this.codec !== "opus")
-        peer.adjust(mid, (sender) => this.#switchLayers(sender)).catch(this.#report);
+      if (track) peer.adjust(mid, (sender) => this.#switchLayers(sender)).catch(this.#report);
     };
     const tuned = this.#tuning.then(step);
     this.#tuning = tuned.catch(this.#report);
@@ -267,11 +291,16 @@ export class Outlet implements Publication {
   async #switchLayers(sender: RTCRtpSender): Promise<void> {
     const parameters = sender.getParameters();
     const before = JSON.stringify(parameters.encodings);
+    const layers = limitLayers(this.#sending, this.limits.maxBitrate);
     for (const [index, encoding] of parameters.encodings.entries()) {
-      const layer = this.#sending[index];
-      encoding.active = layer !== undefined && !this.muted && (this.#demand & (1 << index)) !== 0;
-      encoding.scaleResolutionDownBy = layer?.scale ?? 1;
+      const layer = layers[index];
       if (layer) encoding.maxBitrate = layer.bitrate;
+      if (this.codec === "opus") continue;
+      // The largest layer that is sent also serves those who want a larger one.
+      const wanted = index === layers.length - 1 ? this.#demand >> index : this.#demand & (1 << index);
+      encoding.active = layer !== undefined && !this.muted && wanted !== 0;
+      encoding.scaleResolutionDownBy = this.#sending[index]?.scale ?? 1;
+      encoding.maxFramerate = this.limits.maxFramerate;
     }
     if (JSON.stringify(parameters.encodings) !== before) await sender.setParameters(parameters);
   }
@@ -283,7 +312,14 @@ export class Outlet implements Publication {
     if (this.stopped) return undefined;
     if (track) return muted === this.#mutedInRoom ? undefined : { case: "mute", value: { track, muted } };
     const [source, codec] = [wireSources[this.source], wireCodecs[this.codec]];
-    return { case: "publish", value: { source, codec, mid: String(this.mid), layers: this.#layers, muted } };
+    // A layer that the limit leaves out is announced all the same, since the limit may rise.
+    const limited = limitLayers(this.#layers, this.limits.maxBitrate);
+    const layers = this.#layers.map((layer, index) => limited[index] ?? layer);
+    const encryption = this.owner.encrypted ? Encryption.SFRAME : Encryption.NONE;
+    return {
+      case: "publish",
+      value: { source, codec, encryption, mid: String(this.mid), layers, muted },
+    };
   }
 
   /** Brings the room in line with this object, one request at a time, asking again if refused. */

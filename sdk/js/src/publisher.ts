@@ -2,13 +2,14 @@ import { checkChoice, checkLiveTrack, checkOptions } from "./arguments.js";
 import { LanternError } from "./errors.js";
 import type { Event } from "./gen/signalpb/room_pb.js";
 import type { Demand } from "./gen/signalpb/signal_pb.js";
+import { checkLimits, type SendLimits } from "./limits.js";
 import { type Peer, supports } from "./peer.js";
 import { Outlet, type Publication } from "./publication.js";
 import { isAudio, wireSources } from "./roster.js";
 import type { Session } from "./session.js";
 import type { Codec, Source, VideoCodec } from "./types.js";
 
-export interface PublishOptions {
+export interface PublishOptions extends SendLimits {
   /** The default is `microphone` for an audio track and `camera` for a video track. `screen_audio` is sent in stereo. */
   source?: Source;
   /** The default is `vp8`, which every browser can play. */
@@ -17,6 +18,7 @@ export interface PublishOptions {
 
 /** Publisher holds what this participant sends, and carries it over to each new connection. */
 export class Publisher {
+  encrypted = false;
   // In order of MID, which is how a new connection must add them.
   readonly #outlets = new Set<Outlet>();
   #peer: Peer | undefined;
@@ -35,6 +37,9 @@ export class Publisher {
     checkOptions(options);
     checkChoice("options.source", options.source, Object.keys(wireSources));
     checkChoice("options.codec", options.codec, ["vp8", "h264"]);
+    const { maxBitrate, maxFramerate } = options;
+    const limits = { maxBitrate, maxFramerate };
+    checkLimits("options", limits, track.kind);
     const earlier = this.carrying(track);
     const source = options.source ?? earlier?.source ?? (track.kind === "audio" ? "microphone" : "camera");
     if (isAudio(source) !== (track.kind === "audio")) {
@@ -44,6 +49,8 @@ export class Publisher {
     const codec = isAudio(source) ? "opus" : (options.codec ?? earlier?.codec ?? "vp8");
     if (!supports(RTCRtpSender, codec))
       throw new LanternError("unsupported", `this browser cannot send ${codec}`);
+    if (codec === "h264" && this.encrypted)
+      throw new LanternError("invalid", "H.264 cannot be encrypted end to end; use vp8");
     if (source === "screen") track.contentHint ||= "detail";
     if (source === "screen_audio") track.contentHint ||= "music";
     if (earlier && (earlier.source !== source || earlier.codec !== codec))
@@ -52,7 +59,8 @@ export class Publisher {
         `track is being sent already, as a ${earlier.source} in ${earlier.codec}`,
       );
 
-    const outlet = earlier ?? this.#add(session, track, source, codec);
+    if (earlier && (maxBitrate || maxFramerate)) await earlier.setLimits(limits);
+    const outlet = earlier ?? this.#add(session, track, source, codec, limits);
     await outlet.announced;
     return outlet;
   }
@@ -83,9 +91,13 @@ export class Publisher {
     this.#find(track)?.demand(layers);
   }
 
-  /** A crashed worker's successor cannot resume H.264. */
   rescued(): void {
-    for (const outlet of this.#outlets) if (outlet.codec === "h264") outlet.forceKeyframe();
+    for (const outlet of this.#outlets) outlet.rescued();
+  }
+
+  /** A newcomer starts from the worker's last keyframe, and may have only the new key. */
+  rekeyed(): void {
+    for (const outlet of this.#outlets) outlet.forceKeyframe();
   }
 
   /** Takes every event in the feed's order, which a request's promise would not keep. */
@@ -100,12 +112,13 @@ export class Publisher {
     for (const outlet of this.#outlets) outlet.stop();
   }
 
-  #add(session: Session, track: MediaStreamTrack, source: Source, codec: Codec): Outlet {
-    const outlet = new Outlet(track, source, codec, {
+  #add(session: Session, track: MediaStreamTrack, source: Source, codec: Codec, limits: SendLimits): Outlet {
+    const outlet = new Outlet(track, source, codec, limits, {
       carrying: (other) => this.carrying(other),
       forget: () => this.#outlets.delete(outlet),
       renew: (current) => this.#start(outlet, current).catch(this.error),
       error: this.error,
+      encrypted: this.encrypted,
     });
     outlet.announced = this.#start(outlet, session);
     return outlet;
@@ -114,6 +127,8 @@ export class Publisher {
   #start(outlet: Outlet, session: Session): Promise<void> {
     this.#outlets.delete(outlet);
     this.#outlets.add(outlet);
+    // Added slots take MIDs too.
+    this.#nextMid = Math.max(this.#nextMid, this.#peer?.mids ?? 0);
     const announced = outlet.announce(session, this.#nextMid++);
     if (this.#peer) outlet.connect(this.#peer);
     return announced;

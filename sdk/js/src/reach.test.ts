@@ -16,6 +16,24 @@ test("an unanswered check counts as losing the worker", () => {
   }
 });
 
+test("a check that is only as late as the pongs does not count", () => {
+  const [reach, traffic] = [new Reach(), { heard: 10, videoPacketsSent: 0, down: false }];
+  reach.lost({ ...traffic, checksSent: 1 }, 0);
+  const lost = (now: number, lagMs: number) => reach.lost({ ...traffic, checksSent: 2 }, now, lagMs);
+  expect([lost(100, 0), lost(1500, 1400), lost(1800, 1400)]).toEqual([false, false, true]);
+});
+
+test("a probe counts that the worker has sent, and that does not come", () => {
+  const lost = (sent: boolean, heard: number) => {
+    const [reach, idle] = [new Reach(), { checksSent: 1, videoPacketsSent: 0, down: false }];
+    reach.probing({ ...idle, heard: 10 }, 80, 1000);
+    if (sent) expect(reach.probed(1020)).toBe(180);
+    return [1190, 1200].map((now) => reach.lost({ ...idle, heard }, now));
+  };
+  expect(lost(true, 10)).toEqual([false, true]);
+  expect([...lost(true, 11), ...lost(false, 10)]).not.toContain(true);
+});
+
 test("so does video that goes unacknowledged, and a replaced pair does not undo that", () => {
   const reach = new Reach();
   const lost = (now: number, heard: number) =>

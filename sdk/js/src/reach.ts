@@ -1,5 +1,5 @@
 import { splitAddress } from "./sdp.js";
-import { lostAfterMs } from "./timing.js";
+import { lostAfterMs, probeMarginMs, silenceMs } from "./timing.js";
 
 /** The network may lose this many in a row. */
 const fewPackets = 3;
@@ -17,25 +17,43 @@ export interface Traffic {
 /**
  * Reach judges whether the worker has stopped answering. Silence alone proves nothing, as the room
  * may be quiet: video or a STUN check must have gone unanswered, and a page cannot choose when a check is sent.
+ * A probe is quicker evidence, since the worker has then said by way of the gateway that it runs, and has sent something.
  */
 export class Reach {
   /** When anything was last found to have come from the worker. */
   heardAt = 0;
   #last: Traffic | undefined;
   #askedAt: number | undefined;
+  /** When the packets of the probe that was asked for could first come, and by when they should have. */
+  #probe: { earliest: number; due: number } | undefined;
 
-  lost(traffic: Traffic, now: number): boolean {
+  /** Takes the traffic up to a request for a probe. */
+  probing(traffic: Traffic, roundTripMs: number, now: number): void {
+    this.lost(traffic, now);
+    this.#probe = { earliest: now + roundTripMs, due: Number.POSITIVE_INFINITY };
+  }
+
+  /** Takes the worker's word that it has sent a probe, and returns how soon `lost` can judge that. */
+  probed(now: number): number | undefined {
+    if (!this.#probe || this.#probe.due <= now) return undefined;
+    this.#probe.due = Math.max(now, this.#probe.earliest) + probeMarginMs;
+    return this.#probe.due - now;
+  }
+
+  /** `lagMs` is how late pongs are. A queue on the page's own network holds up those as well, and no other worker would cure it. */
+  lost(traffic: Traffic, now: number, lagMs = 0): boolean {
     const last = this.#last;
     // The counts fall when a restart replaces a pair.
     if (traffic.heard !== last?.heard) this.#last = traffic;
     if (!last || traffic.heard > last.heard) {
-      [this.heardAt, this.#askedAt] = [now, undefined];
+      [this.heardAt, this.#askedAt, this.#probe] = [now, undefined, undefined];
     } else {
       const filming = traffic.videoPacketsSent > last.videoPacketsSent + fewPackets;
       const asked = traffic.down || filming || traffic.checksSent > last.checksSent;
       this.#askedAt = asked ? (this.#askedAt ?? now) : undefined;
     }
-    return this.#askedAt !== undefined && now - this.#askedAt >= lostAfterMs;
+    if (this.#probe && now >= this.#probe.due) return true;
+    return this.#askedAt !== undefined && now - this.#askedAt >= Math.max(lostAfterMs, lagMs + silenceMs);
   }
 }
 

@@ -2,6 +2,7 @@ import {
   attributesOf,
   bytesOf,
   check,
+  checkChoice,
   checkFields,
   checkRange,
   checkTrack,
@@ -12,30 +13,37 @@ import {
 import { Call } from "./call.js";
 import { Emitter } from "./emitter.js";
 import { LanternError } from "./errors.js";
+import { mostSlots } from "./growth.js";
 import { mostBufferMs } from "./lipsync.js";
 import type { Publication } from "./publication.js";
 import type { PublishOptions } from "./publisher.js";
 import type { Change } from "./requests.js";
 import { grantsOf } from "./roster.js";
 import type { Session } from "./session.js";
+import type { Summary } from "./summary.js";
 import type {
   ConnectOptions,
   Grants,
   Guest,
+  MoveResult,
   Owner,
   Participant,
   PauseReason,
   Policy,
   Quality,
+  Recording,
+  RemoteAudio,
   RoomEvents,
   State,
   Track,
+  Undecryptable,
   Waiting,
 } from "./types.js";
 import type { AttachOptions } from "./viewer.js";
 
 const joinTimeoutMs = 15_000;
 const maxLossyBytes = 1024;
+const maxMoveBytes = 60_000;
 
 /**
  * Room is one participant's place in a meeting. Add listeners, then `connect`. From there on it
@@ -58,7 +66,7 @@ export class Room extends Emitter<RoomEvents> {
     return this.#call.state;
   }
 
-  /** The room's name, which comes from the token. */
+  /** The room's name, which comes from the token, and changes with a move. */
   get name(): string | undefined {
     return this.#call.membership?.room;
   }
@@ -70,6 +78,11 @@ export class Room extends Emitter<RoomEvents> {
 
   get grants(): Grants | undefined {
     return this.#call.membership?.grants;
+  }
+
+  /** The rooms to which one may `move` people: for a moderator, her token's `move_to`. */
+  get moveTargets(): readonly string[] {
+    return this.#call.moveTargets;
   }
 
   get owner(): Owner | undefined {
@@ -97,6 +110,21 @@ export class Room extends Emitter<RoomEvents> {
     return this.#call.roster.outdated(track) ? undefined : this.#call.presence.pauseReason(track.id);
   }
 
+  /** Whether this page encrypts end to end, as it does for the whole call if it was given `encryptionKeys`. */
+  get encrypted(): boolean {
+    return this.#call.encryption.on;
+  }
+
+  /** The ids of the tracks that are not played because of end-to-end encryption, each with the reason. */
+  get undecryptable(): ReadonlyMap<number, Undecryptable> {
+    return this.#call.encryption.undecryptable;
+  }
+
+  /** The loudest talker, or in a silence the last one. It changes at most once a second, and not for a cough. */
+  get loudest(): Participant | undefined {
+    return this.participants.get(this.#call.loudest);
+  }
+
   /** Set while joins and changes are pending on an outage. */
   get waiting(): Waiting | undefined {
     return this.#call.waiting;
@@ -108,6 +136,11 @@ export class Room extends Emitter<RoomEvents> {
 
   get policy(): Policy {
     return this.#call.roster.policy;
+  }
+
+  /** Those that have been started and not stopped, oldest first. Tell people while there is one. */
+  get recordings(): readonly Recording[] {
+    return [...this.#call.roster.recordings.values()];
   }
 
   /** For moderators: everybody in the waiting room, oldest first. */
@@ -181,9 +214,34 @@ export class Room extends Emitter<RoomEvents> {
     return this.#call.viewer.attach(track, element, options);
   }
 
+  /**
+   * Replaces the option `encryptionKeys` at once. To lose no frame, everybody sets `[old, new]`, then
+   * `[new, old]`, and then `[new]`. It can turn encryption neither on nor off.
+   */
+  setEncryptionKeys(keys: readonly Uint8Array[]): void {
+    this.#call.encryption.setKeys(keys);
+  }
+
+  /**
+   * Returns the sound of one audio track, however quiet it is, as for captions or spatial audio. The SDK goes on
+   * playing it too, unless `playAudio` is false or `setVolume` is 0. Neither changes what this returns.
+   */
+  receiveAudio(track: Track): RemoteAudio {
+    check(isId(track?.id) && track.codec === "opus", "track", "an audio Track from room.tracks", track);
+    if (this.state === "closed") throw new LanternError("gone", "the call is over");
+    if (!this.tracks.has(this.#idOf(track))) throw new LanternError("not_found", "the track has ended");
+    if (!this.grants?.subscribe) throw new LanternError("forbidden", "receiving needs the subscribe grant");
+    const { taps, hearing } = this.#call;
+    const most = mostSlots.audioSlots - hearing.ownSlots;
+    if (taps.tracks.add(track.id).size > most)
+      throw new LanternError("limit", `at most ${most} audio tracks can be received at once`);
+    return taps.open(track.id);
+  }
+
   /** Starts the sound after `audioBlocked`. Call it from a click. */
   startAudio(): void {
     this.#call.speakers?.play();
+    this.#call.taps.resume();
   }
 
   /** Sets how loud somebody is played here, from 0 to 1. It holds if they leave and come back. */
@@ -285,6 +343,18 @@ export class Room extends Emitter<RoomEvents> {
     await this.#change({ case: "policy", value: { ...policy } });
   }
 
+  /** For moderators: has the meeting recorded. The new recording is in `recordings` once this resolves. */
+  async startRecording(format: "mp4" | "hls" | "tracks" = "mp4"): Promise<void> {
+    checkChoice("format", format, ["mp4", "hls", "tracks"]);
+    await this.#change({ case: "startRecording", value: { format } });
+  }
+
+  /** For moderators: stops one of `recordings`. */
+  async stopRecording(recording: Recording): Promise<void> {
+    checkType("recording.id", recording?.id, "string");
+    await this.#change({ case: "stopRecording", value: { id: recording.id } });
+  }
+
   /** For moderators: lets a guest in from the waiting room. */
   async admit(identity: string): Promise<void> {
     checkType("identity", identity, "string");
@@ -303,9 +373,40 @@ export class Room extends Emitter<RoomEvents> {
     await this.#change({ case: "leave", value: { participant: this.#idOf(participant) } });
   }
 
+  /** For moderators: sends people, who may include oneself, to one of `moveTargets`. Their tracks go along. */
+  async move(people: readonly Participant[] | "everybody", to: string): Promise<MoveResult> {
+    const everybody = people === "everybody";
+    const named = everybody ? [] : people;
+    check(Array.isArray(named), "people", 'a list of Participants, or "everybody"', people);
+    checkType("to", to, "string");
+    for (const each of named) checkParticipant(each);
+    const value = { to, everybody, identities: named.map(({ identity }) => identity) };
+    if (bytesOf(JSON.stringify(value)).length > maxMoveBytes)
+      throw new LanternError("limit", "move so many people in several calls");
+    const { kind } = await this.#session.request({ case: "move", value }).decided;
+    const { moved, stayed, absent } = kind.value as MoveResult;
+    return { moved, stayed, absent };
+  }
+
+  /**
+   * For moderators: shows a hidden viewer, and lets her publish. Her id is the `from` of a message that she
+   * has sent to the whole room. She then joins again by herself, under another id.
+   */
+  async promote(id: number): Promise<void> {
+    check(isId(id), "id", "the `from` of a message", id);
+    await this.#change({ case: "grants", value: { participant: id, hidden: false, publish: true } });
+  }
+
   /** For moderators: ends the meeting for everybody. */
   end(): Promise<void> {
     return this.#change({ case: "end", value: {} });
+  }
+
+  /** Asks how one's own call has gone so far: path, loss, round trip, and freezes with their causes. */
+  async getSummary(): Promise<Summary> {
+    const { summarizer } = this.#call;
+    if (this.#session.over || !summarizer) throw new LanternError("gone", "the call is over");
+    return summarizer.get();
   }
 
   /** The browser's statistics for the media connection, if there is one. */

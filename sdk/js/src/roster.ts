@@ -1,5 +1,15 @@
 import * as wire from "./gen/signalpb/room_pb.js";
-import type { Codec, Grants, LeaveReason, Participant, Policy, RoomEvents, Source, Track } from "./types.js";
+import type {
+  Codec,
+  Grants,
+  LeaveReason,
+  Participant,
+  Policy,
+  Recording,
+  RoomEvents,
+  Source,
+  Track,
+} from "./types.js";
 
 export const wireSources: Record<Source, wire.Source> = {
   microphone: wire.Source.MICROPHONE,
@@ -14,11 +24,14 @@ export const wireCodecs: Record<Codec, wire.Codec> = {
   h264: wire.Codec.H264,
 };
 
+const wireEncryptions = { sframe: wire.Encryption.SFRAME, livekit: wire.Encryption.LIVEKIT };
+
 const wireReasons: Record<Exclude<LeaveReason, "rejoined">, wire.Leave_Reason> = {
   left: wire.Leave_Reason.LEFT,
   removed: wire.Leave_Reason.REMOVED,
   replaced: wire.Leave_Reason.REPLACED,
   timed_out: wire.Leave_Reason.TIMED_OUT,
+  moved: wire.Leave_Reason.MOVED,
 };
 
 function nameOf<Name extends string>(table: Record<Name, number>, value: number): Name | undefined {
@@ -49,8 +62,9 @@ function policyOf({
   locked = false,
   maxParticipants = 0,
   waitingRoom = false,
+  messageWebhooks = false,
 }: Partial<Policy> = {}): Policy {
-  return { locked, maxParticipants, waitingRoom };
+  return { locked, maxParticipants, waitingRoom, messageWebhooks };
 }
 
 const byId = (a: { id: number }, b: { id: number }) => a.id - b.id;
@@ -67,6 +81,7 @@ const origins = new WeakMap<Participant | Track, symbol>();
 export class Roster {
   readonly participants = new Map<number, Participant>();
   readonly tracks = new Map<number, Track>();
+  readonly recordings = new Map<string, Recording>();
   metadata = "";
   policy = policyOf();
   #origin = Symbol();
@@ -83,6 +98,8 @@ export class Roster {
     const gone = [...this.participants.keys()].flatMap((id) => this.#leave(id, "rejoined"));
     this.#origin = Symbol();
     [this.metadata, this.policy] = [roster.metadata, policyOf(roster.policy)];
+    this.recordings.clear();
+    for (const recording of roster.recordings) this.#record(recording);
     return [
       ...gone,
       ...roster.participants.sort(byId).flatMap((participant) => this.#join(participant)),
@@ -131,6 +148,9 @@ export class Roster {
       case "policy":
         this.policy = policyOf(kind.value);
         return [];
+      case "recording":
+        this.#record(kind.value);
+        return [];
       case "metadata":
         this.metadata = kind.value.value;
         return [];
@@ -142,6 +162,12 @@ export class Roster {
   #put<Entry extends Participant | Track>(entries: Map<number, Entry>, entry: Entry): void {
     entries.set(entry.id, entry);
     origins.set(entry, this.#origin);
+  }
+
+  #record({ id, state, format }: wire.Recording): void {
+    if (state === "starting" || state === "active" || state === "interrupted")
+      this.recordings.set(id, { id, state, format: format as Recording["format"] });
+    else this.recordings.delete(id);
   }
 
   #join({ id, identity, name, attributes, grants }: wire.Participant): Notice[] {
@@ -162,10 +188,19 @@ export class Roster {
   #publish(from: wire.Track): Notice[] {
     const source = nameOf(wireSources, from.source);
     const codec = nameOf(wireCodecs, from.codec);
+    const encryption = nameOf(wireEncryptions, from.encryption);
     // A newer server may know kinds of track that this version cannot play.
-    if (!source || !codec) return [];
+    if (!source || !codec || (from.encryption && !encryption)) return [];
     const layers = from.layers.map(({ width, height, bitrate }) => ({ width, height, bitrate }));
-    const track = { id: from.id, participant: from.participant, source, codec, layers, muted: from.muted };
+    const track = {
+      id: from.id,
+      participant: from.participant,
+      source,
+      codec,
+      layers,
+      muted: from.muted,
+      ...(encryption && { encryption }),
+    };
     this.#put(this.tracks, track);
     return [["published", track]];
   }

@@ -65,6 +65,7 @@ test("answers with redundant audio first if the browser offers it so", () => {
     create(RouteSchema),
     lite(create(RouteSchema)),
     1,
+    [],
   );
   expect(answer).toContain("m=audio 9 UDP/TLS/RTP/SAVPF 63 109");
   expect(answer).toContain("a=fmtp:63 109/109");
@@ -72,7 +73,7 @@ test("answers with redundant audio first if the browser offers it so", () => {
 
 test("answers each section by its role", () => {
   const route = create(RouteSchema, { addresses: ["[2001:db8::1]:4000"], ssrcs: [10, 20] });
-  const sections = writeAnswer(offer, transport, route, lite(route), 1).split(/^(?=m=)/m);
+  const sections = writeAnswer(offer, transport, route, lite(route), 1, ["0", "1"]).split(/^(?=m=)/m);
   const [session, audio, slot, closed, sender] = sections.map((section) => section.split("\r\n"));
   const having = (...lines: string[]) => expect.arrayContaining(lines);
   expect(session).toEqual(having("a=ice-lite", "a=extmap-allow-mixed", "a=group:BUNDLE 0 1 3"));

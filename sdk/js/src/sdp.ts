@@ -58,6 +58,7 @@ export function readTransport(offer: string, { videoSlots, audioSlots }: SlotCou
     h264PayloadType: h264,
     h264RtxPayloadType: rtx(h264),
     resumesMedia: true,
+    reportsFreezes: true,
     ...Object.fromEntries(Object.entries(extensions).map(([field, uri]) => [field, extensionId(offer, uri)])),
   });
 }
@@ -81,7 +82,7 @@ export interface RemoteIce {
 }
 
 /**
- * Writes the worker's answer. The offer's first sections are the receive slots, in the Route's order.
+ * Writes the worker's answer. `slots` has the MIDs of the receive slots, in the Route's order.
  * `stereo` has the MIDs that are to be sent in stereo.
  */
 export function writeAnswer(
@@ -90,6 +91,7 @@ export function writeAnswer(
   route: Route,
   ice: RemoteIce,
   version: number,
+  slots: readonly (string | null)[],
   stereo: ReadonlySet<number> = new Set(),
 ): string {
   const sections = offer.split(/^(?=m=)/m).slice(1);
@@ -105,7 +107,14 @@ export function writeAnswer(
     `a=group:BUNDLE ${sections.filter(isOpen).map(midOf).join(" ")}`,
     `a=fingerprint:sha-256 ${digest.toUpperCase()}`,
     ...sections.flatMap((section, index) =>
-      answerSection(section, index, transport, route, ice, stereo.has(Number(midOf(section)))),
+      answerSection(
+        section,
+        slots.indexOf(midOf(section)),
+        transport,
+        route,
+        index ? { ...ice, candidates: [] } : ice,
+        stereo.has(Number(midOf(section))),
+      ),
     ),
     "",
   ].join("\r\n");
@@ -119,6 +128,7 @@ function isOpen(section: string): boolean {
   return !/^m=\w+ 0 /.test(section) || /^a=bundle-only/m.test(section);
 }
 
+/** `index` is the section's place among the slots, or -1. */
 function answerSection(
   section: string,
   index: number,
@@ -148,7 +158,7 @@ function answerSection(
     ...head,
     `a=ice-ufrag:${ice.ufrag}`,
     `a=ice-pwd:${ice.password}`,
-    ...(index === 0 ? ice.candidates.map((candidate) => `a=${candidate}`) : []),
+    ...ice.candidates.map((candidate) => `a=${candidate}`),
     "a=setup:passive",
     "a=rtcp-mux",
     "a=rtcp-rsize",

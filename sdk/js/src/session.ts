@@ -5,6 +5,7 @@ import { type Connection, type ControlGate, Gateways } from "./gateways.js";
 import { Error_Code, type Event, type Transport, type Error as WireError } from "./gen/signalpb/room_pb.js";
 import type { Attached, Feed, Route, ServerMessage } from "./gen/signalpb/signal_pb.js";
 import * as wire from "./gen/signalpb/signal_pb.js";
+import { Move } from "./move.js";
 import { type Change, type Pending, Requests } from "./requests.js";
 import type { Outgoing } from "./socket.js";
 import { beatIntervalMs, idleIntervalMs, silenceMs } from "./timing.js";
@@ -37,6 +38,7 @@ export interface SessionConfig {
   store?: bigint | undefined;
   /** A token that is refused is worth replacing, even if it is new. */
   renewsToken?: boolean;
+  move?: Move | undefined;
 }
 
 /** A guest's has no participant. */
@@ -51,6 +53,8 @@ export class Session {
   greeted = false;
   /** The session ended since a gateway turned its token down. */
   tokenRefused = false;
+  /** Set if the session has ended with a move. */
+  endedBy: Move | undefined;
   readonly #secret = crypto.getRandomValues(new Uint8Array(32));
   readonly #requests = new Requests((value) => this.send({ case: "request", value }));
   readonly #gateways: Gateways;
@@ -171,6 +175,11 @@ export class Session {
     if (this.#requests.open && !this.#gateways.socket?.backlogged) this.send(message);
   }
 
+  /** The least that a round trip to the gateway now takes. */
+  get lagMs(): number {
+    return this.#gateways.socket?.lagMs ?? 0;
+  }
+
   /** Checks at once that the gateway still answers, and looks for another if it does not. */
   probe(): void {
     this.#gateways.socket?.ping();
@@ -202,7 +211,7 @@ export class Session {
     this.greeted = true;
     if (!this.#attachment) {
       this.#askedAt ??= performance.now();
-      const { previous } = this.config;
+      const { previous, move } = this.config;
       const ageMs = Math.floor(performance.now() - this.#askedAt);
       return {
         case: "join",
@@ -214,6 +223,7 @@ export class Session {
           ageMs,
           retry: this.#joinUnanswered,
           ...(previous && { previous }),
+          ...(move && { pass: move.pass, turnBack: move.turnBack }),
         },
       };
     }
@@ -233,7 +243,7 @@ export class Session {
     this.listener.waiting(this.#waiting);
   }
 
-  #receive({ epoch, kind }: ServerMessage, from: Connection): void {
+  #receive({ epoch, kind, pass }: ServerMessage, from: Connection): void {
     switch (kind.case) {
       case "attached":
         this.#attached(kind.value, epoch);
@@ -248,8 +258,9 @@ export class Session {
         this.#requests.refused(kind.value);
         break;
       case "closed":
+        if (pass.length) this.#moved(pass);
         // An owner knows who was removed, and a client that stayed attached would have been told.
-        this.#closed(kind.value, epoch !== 0n || from.attached || from.probe);
+        else this.#closed(kind.value, epoch !== 0n || from.attached || from.probe);
         break;
       default:
         if (kind.case === "waitingRoom") [this.#life, this.#store] = [epoch, kind.value.store || this.#store];
@@ -298,7 +309,7 @@ export class Session {
 
   #closed(reason: WireError, vouched: boolean): void {
     const error = fromWire(reason);
-    if (error.code === "unavailable" || error.code === "full") {
+    if (error.code === "unavailable" || (error.code === "full" && !this.config.move?.refusedBy(error))) {
       this.#gateways.obstacle = error;
       this.#gateways.hangUp(reason.code !== Error_Code.RESUME, error.retryAfterMs);
       return;
@@ -309,6 +320,11 @@ export class Session {
     this.tokenRefused = reason.code === Error_Code.UNAUTHENTICATED;
     if (this.tokenRefused && (aged || this.config.renewsToken)) this.#end(error, "yes");
     else this.#end(error, reason.code !== Error_Code.REJOIN ? "no" : vouched ? "yes" : "unvouched");
+  }
+
+  #moved(pass: Uint8Array): void {
+    this.endedBy = new Move(pass);
+    this.#end(new LanternError("gone", "you were moved"), "yes");
   }
 
   #end(error: LanternError, rejoin: Rejoin): void {

@@ -61,6 +61,7 @@ export class Socket {
   #heardAt = this.#askedAt;
   #spokeAt = this.#askedAt;
   #roundTrip = 0;
+  #lastTrip = 0;
   /** The pong that is due may take a beat. */
   #patient = false;
   /** The last pong, or else the dial, was late. */
@@ -117,6 +118,11 @@ export class Socket {
     return this.#pongDue !== undefined;
   }
 
+  /** How long the last pong took, or the one that is due if that is longer. */
+  get lagMs(): number {
+    return Math.max(this.#lastTrip, this.pinged ? performance.now() - this.#askedAt : 0);
+  }
+
   ping(): void {
     if (this.#pongDue === undefined) this.#ask(false);
     else if (this.#patient) {
@@ -149,7 +155,9 @@ export class Socket {
 
   /** The gateway closes a connection that says nothing, so routine pings go out even while a pong is due. */
   #beat(): void {
-    const since = this.checks ? Math.min(this.#heardAt, this.#askedAt) : this.#heardAt;
+    // Only a pong shows that a jam is over.
+    const wantsPong = this.checks || (this.#slow && this.#pongDue === undefined);
+    const since = wantsPong ? Math.min(this.#heardAt, this.#askedAt) : this.#heardAt;
     const wait = Math.min(since + beatIntervalMs, this.#spokeAt + keepAliveMs) - performance.now();
     if (wait <= 0) this.#ask(true);
     this.#pinger = setTimeout(() => this.#beat(), wait > 0 ? Math.ceil(wait) : beatIntervalMs);
@@ -179,9 +187,10 @@ export class Socket {
     if (this.#pongDue !== undefined && pong) {
       clearTimeout(this.#pongDue);
       this.#pongDue = undefined;
-      this.#slow = performance.now() - this.#askedAt > silenceMs;
+      this.#lastTrip = performance.now() - this.#askedAt;
+      this.#slow = this.#lastTrip > silenceMs;
       // A slow answer lengthens the next wait, so a busy gateway is not sent more dials.
-      this.#roundTrip += (Math.min(performance.now() - this.#askedAt, beatIntervalMs) - this.#roundTrip) / 4;
+      this.#roundTrip += (Math.min(this.#lastTrip, beatIntervalMs) - this.#roundTrip) / 4;
     } else if (this.#pongDue !== undefined) {
       // The pong may be queued behind a backlog.
       this.#awaitPong();

@@ -12,7 +12,7 @@ interface Slot {
 /** Speakers plays the audio slots, each at the volume of whoever it carries. */
 export class Speakers {
   /** By the number of the slot. */
-  readonly #slots: Map<number, Slot>;
+  readonly #slots = new Map<number, Slot>();
   /** By identity, so that a volume outlasts its owner's reload. */
   readonly #volumes = new Map<string, number>();
   /** Made only for an application that asks for levels. */
@@ -26,30 +26,40 @@ export class Speakers {
       tracks: ReadonlyMap<number, Track>;
     },
     slots: number[],
-    blocked: () => void,
+    private readonly blocked: () => void,
   ) {
-    // One refusal stands for all, since a click lets every element play.
-    const refused = () => {
-      if (!this.#blocked) blocked();
-      this.#blocked = true;
-    };
-    const newSlot = (): Slot => {
-      const element = new Audio();
-      element.onplaying = () => {
-        this.#blocked = false;
-        this.#context?.resume();
-      };
-      return { element, playback: new Playback(element, { blocked: refused }), track: 0 };
-    };
-    this.#slots = new Map(slots.map((slot) => [slot, newSlot()]));
+    for (const slot of slots) this.#add(slot);
   }
 
-  connect(receivers: readonly RTCRtpReceiver[]): void {
-    for (const [index, slot] of this.#slots) {
+  /** Takes all receivers, of which those from `first` on are new. */
+  connect(receivers: readonly RTCRtpReceiver[], first: number): void {
+    for (const [index, { track }] of receivers.entries()) {
+      if (index < first || track.kind !== "audio") continue;
+      const slot = this.#slots.get(index) ?? this.#add(index);
       slot.meter = undefined;
-      slot.element.srcObject = new MediaStream(receivers.slice(index, index + 1).map(({ track }) => track));
+      slot.element.srcObject = new MediaStream([track]);
+      if (first) slot.playback.play();
     }
-    this.play();
+    if (!first) this.play();
+  }
+
+  #add(index: number): Slot {
+    const element = new Audio();
+    element.onplaying = () => {
+      this.#blocked = false;
+      this.#context?.resume();
+    };
+    const device = this.#slots.get(0)?.element.sinkId;
+    // If that device has gone, the default one plays.
+    if (device) element.setSinkId(device).catch(() => {});
+    // One refusal stands for all, since a click lets every element play.
+    const blocked = () => {
+      if (!this.#blocked) this.blocked();
+      this.#blocked = true;
+    };
+    const slot = { element, playback: new Playback(element, { blocked }), track: 0 };
+    this.#slots.set(index, slot);
+    return slot;
   }
 
   carrying(index: number, track: number): void {

@@ -11,8 +11,8 @@ test.each([
 ])("a subscription is asked for again if the grant went and came back around %s", async (_, answer) => {
   const answers: ((event: object) => void)[] = [];
   const request = () => ({ decided: new Promise((resolve) => answers.push(resolve)) });
-  const subscriptions = new Subscriptions(0, new Map([[7, {} as Track]]), () => expect.unreachable());
-  subscriptions.joined({ request } as unknown as Session, 1);
+  const subscriptions = new Subscriptions(new Map([[7, {} as Track]]), () => expect.unreachable());
+  subscriptions.joined({ request } as unknown as Session, [3]);
   const allow = (allowed: boolean) => {
     subscriptions.allow(allowed);
     subscriptions.choose(new Map([[7, 0]]));

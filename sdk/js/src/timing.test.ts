@@ -20,6 +20,7 @@ test("the timeouts are those of the protocol", () => {
     "Last back-off": timing.lastBackoffMs,
     Settled: timing.settledAfterMs,
     Lost: timing.lostAfterMs,
+    "Probe margin": timing.probeMarginMs,
     "Longest gap": timing.longestGapMs,
   });
 });

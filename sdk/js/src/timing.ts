@@ -20,6 +20,8 @@ export const firstBackoffMs = 100;
 export const lastBackoffMs = 2000;
 /** When the gateway hears that the worker is silent. */
 export const lostAfterMs = 600;
+/** A probe's packets may come this much later than the route that tells of them. */
+export const probeMarginMs = 120;
 /** How long after a handoff a stream is still waited for. */
 export const longestGapMs = 30_000;
 

@@ -10,8 +10,9 @@ export interface ConnectOptions {
    */
   token: string | (() => Promise<string>);
   /**
-   * The most video tracks that can be shown at once, up to 32. The default is 9. They go to unmuted tracks whose
+   * The most video tracks that can be shown at once, up to the default of 64. They go to unmuted tracks whose
    * elements can be seen, screens first. Any that are left out are listed in `paused`.
+   * Up to 32 slots are made at the join. With a higher limit nine are, and the rest as they are needed.
    */
   videoSlots?: number;
   /**
@@ -28,6 +29,12 @@ export interface ConnectOptions {
   bufferMs?: number;
   /** `relay` sends all media through the TURN servers that the gateway names. */
   iceTransportPolicy?: RTCIceTransportPolicy;
+  /**
+   * Turns on end-to-end encryption of sound and video. Each key is 32 random bytes. The first encrypts all that is sent,
+   * and frames under any of them are played. Nothing is then sent or played in the clear. To have no encryption, leave
+   * the option out: `undefined` is an error.
+   */
+  encryptionKeys?: readonly Uint8Array[];
 }
 
 export type Source = "microphone" | "camera" | "screen" | "screen_audio";
@@ -58,7 +65,15 @@ export interface Track {
   /** Smallest first. */
   readonly layers: readonly Layer[];
   readonly muted: boolean;
+  /** Set if the server says that the track is encrypted end to end: by this SDK or the Go client, or by one of LiveKit's. */
+  readonly encryption?: "sframe" | "livekit";
 }
+
+/**
+ * Why a track is not played. With `wrong_key`, its frames are under none of `encryptionKeys`. With `no_key` it is encrypted, and
+ * this page has no keys, or it is LiveKit's. With `unencrypted` it is in the clear, and this page has keys.
+ */
+export type Undecryptable = "wrong_key" | "no_key" | "unencrypted";
 
 export interface Grants {
   readonly publish: boolean;
@@ -73,6 +88,22 @@ export interface Grants {
   readonly screen: boolean;
 }
 
+/** The sound of one of the room's audio tracks, from `Room.receiveAudio`. */
+export interface RemoteAudio {
+  /** It stays the same through handoffs and reconnections. It ends, with an `ended` event, when the room's track does. */
+  readonly track: MediaStreamTrack;
+  /** Ends the track, and stops receiving it for the application. */
+  close(): void;
+}
+
+/** A recording of the meeting, or a stream that leaves it. */
+export interface Recording {
+  readonly id: string;
+  /** In the other two states nothing is being kept, and that can change at any moment. */
+  readonly state: "active" | "starting" | "interrupted";
+  readonly format: "mp4" | "hls" | "rtmp" | "tracks";
+}
+
 /** Who may join. Moderators always may. */
 export interface Policy {
   /** Only those who have been in the meeting may join. */
@@ -81,6 +112,17 @@ export interface Policy {
   readonly maxParticipants: number;
   /** Newcomers wait until a moderator admits them. */
   readonly waitingRoom: boolean;
+  /** Messages to the whole room also go to the application's server, which can keep them. */
+  readonly messageWebhooks?: boolean;
+}
+
+/** What became of the people whom `Room.move` named. */
+export interface MoveResult {
+  readonly moved: number;
+  /** Their clients cannot follow a move, so they are still here. */
+  readonly stayed: number;
+  /** They had left already. */
+  readonly absent: number;
 }
 
 /** Somebody in the waiting room. */
@@ -126,7 +168,7 @@ export interface Gap {
 export type State = "connecting" | "connected" | "reconnecting" | "closed";
 
 /** `rejoined` means that one has joined the room anew oneself, and so has a new roster, whose ids may mean other people. */
-export type LeaveReason = "left" | "removed" | "replaced" | "timed_out" | "rejoined";
+export type LeaveReason = "left" | "removed" | "replaced" | "timed_out" | "moved" | "rejoined";
 
 /** Why joins and changes are not being answered. They stay pending. */
 export interface Waiting {
@@ -140,7 +182,7 @@ export interface Waiting {
 /** What `Room.on` listens to, with each listener's arguments. */
 export interface RoomEvents {
   state: [state: State];
-  /** Follows every change to the participants, tracks, metadata or policy: enough to redraw by. */
+  /** Follows every change to the participants, tracks, metadata, policy or recordings: enough to redraw by. */
   roster: [];
   joined: [participant: Participant];
   left: [participant: Participant, reason: LeaveReason];
@@ -160,15 +202,21 @@ export interface RoomEvents {
   quality: [];
   /** The ids of the participants who are speaking. */
   talkers: [participants: number[]];
+  /** Somebody else has become the loudest talker, who may be oneself. It is undefined once the last one has left. */
+  loudest: [participant: Participant | undefined];
   /** The ids of the attached tracks that get no video for now. `Room.pauseReason` says why. They start again by themselves. */
   paused: [tracks: ReadonlySet<number>];
+  /** `Room.undecryptable` has changed. */
+  undecryptable: [tracks: ReadonlyMap<number, Undecryptable>];
   /** The room has a new owner. `seamless` tells a drain from a failure. */
   handoff: [owner: Owner, seamless: boolean];
   gap: [gap: Gap];
   /** A wait has begun or changed, or is over. */
   waiting: [waiting: Waiting | undefined];
-  /** The service has lost this participant or the whole room, and the SDK is joining anew. */
+  /** The service has moved this participant, or has lost her or the whole room, and the SDK is joining anew. */
   rejoining: [why: LanternError];
+  /** One has arrived in another room, and has its roster. The names are the same for somebody who was shown or hidden. */
+  moved: [to: string, from: string];
   /** The browser will not play sound before a click. Call `startAudio` from one. */
   audioBlocked: [];
   /** Something went wrong that did not end the call. */

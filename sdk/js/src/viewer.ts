@@ -1,11 +1,11 @@
 import { check, checkChoice, checkOptions } from "./arguments.js";
 import { LanternError } from "./errors.js";
+import { Growth, nextGrid } from "./growth.js";
 import { pickLayer } from "./layers.js";
 import { supports } from "./peer.js";
 import { type Carrying, Picture } from "./picture.js";
 import { Playback } from "./playback.js";
 import { isAudio } from "./roster.js";
-import { talkerSlots } from "./sdp.js";
 import type { Session } from "./session.js";
 import { resizeSettleMs, Sight } from "./sight.js";
 import { type Candidate, chooseTracks } from "./slots.js";
@@ -25,7 +25,7 @@ interface View extends AttachOptions {
   readonly playback: Playback;
 }
 
-/** The gate's side of the video slots, which it counts after the talker slots. */
+/** The gate's side of the video slots. */
 export interface SlotGate {
   expect(slot: number, track: number): void;
   requestKeyframe(slot: number): void;
@@ -34,43 +34,48 @@ export interface SlotGate {
 // An element shows only the frames that come after it is given a stream, and a still picture sends few.
 const firstFrameMs = 500;
 const longestSettleMs = 1000;
+const overdueMs = 2000;
 
 /** Viewer points the video slots at the tracks whose elements can be seen, as `chooseTracks` ranks them. */
 export class Viewer {
   readonly #views = new Map<HTMLVideoElement, View>();
-  readonly #pictures: Picture[];
+  /** By the slot's place among a route's SSRCs. */
+  readonly #pictures = new Map<number, Picture>();
+  /** The slot that shows each track. */
+  readonly #showing = new Map<number, number>();
   readonly subscriptions: Subscriptions;
+  readonly growth = new Growth("videoSlots", () => this.update());
   #batching: ReturnType<typeof setTimeout> | undefined;
   #settling: ReturnType<typeof setTimeout> | undefined;
+  #awaiting: ReturnType<typeof setTimeout> | undefined;
+  /** By track. */
+  #awaitedSince = new Map<number, number>();
   #unsettledSince: number | undefined;
 
   constructor(
-    private readonly slotCount: number,
+    private readonly mostSlots: number,
     private readonly tracks: ReadonlyMap<number, Track>,
     private readonly gate: SlotGate,
     error: (error: unknown) => void,
     /** Takes the live tracks that can be seen and have no slot, after each update. */
     private readonly leftOut: (tracks: number[]) => void,
   ) {
-    this.subscriptions = new Subscriptions(0, tracks, error);
-    this.#pictures = Array.from(
-      { length: slotCount },
-      (_, index) => new Picture((track) => gate.expect(talkerSlots + index, track), this.#show),
-    );
+    this.subscriptions = new Subscriptions(tracks, error);
   }
 
   /** Starts afresh for a new participant. Track ids do not carry over, so no element stays attached. */
-  joined(session: Session): void {
+  joined(session: Session, slots: readonly number[]): void {
     for (const element of this.#views.keys()) this.#detach(element);
-    this.subscriptions.joined(session, this.slotCount);
-    for (const picture of this.#pictures) {
+    this.subscriptions.joined(session, slots);
+    this.growth.joined(session, slots.length);
+    for (const picture of this.#pictures.values()) {
       picture.clear();
       picture.expect(0);
     }
   }
 
-  connect(receivers: readonly RTCRtpReceiver[]): void {
-    for (const [index, receiver] of receivers.entries()) this.#pictures[index]?.connect(receiver);
+  connect(slot: number, receiver: RTCRtpReceiver): void {
+    this.#picture(slot).connect(receiver);
   }
 
   attach(track: Track, element: HTMLVideoElement, options: AttachOptions): () => void {
@@ -105,9 +110,18 @@ export class Viewer {
     };
   }
 
-  carrying(index: number, carrying: Carrying): void {
-    this.#pictures[index]?.carrying(carrying);
+  carrying(slot: number, carrying: Carrying): void {
+    this.#pictures.get(slot)?.carrying(carrying);
   }
+
+  /** The unmuted cameras that have a slot. */
+  get cameras(): number[] {
+    const tracks = this.subscriptions.choices.flatMap(({ track }) => this.tracks.get(track) ?? []);
+    return tracks.filter(({ source, muted }) => source === "camera" && !muted).map(({ id }) => id);
+  }
+
+  readonly lastFrame = (track: number): number | undefined =>
+    this.#pictures.get(this.#showing.get(track) ?? -1)?.lastFrame;
 
   /** Works out the subscriptions again, and asks for those that differ. */
   readonly update = (): void => {
@@ -119,19 +133,43 @@ export class Viewer {
     }
     const { chosen, leftOut } = chooseTracks(this.subscriptions.choices, candidates);
     this.subscriptions.choose(chosen);
-    for (const [index, { track }] of this.subscriptions.choices.entries())
-      this.#pictures[index]?.expect(track);
+    for (const [slot, track] of this.subscriptions.tracksBySlot) this.#picture(slot).expect(track);
     this.#show();
     this.subscriptions.ask();
-    this.leftOut(leftOut);
+    const slots = this.subscriptions.choices.length;
+    this.growth.want(leftOut.length && nextGrid(slots + leftOut.length, this.mostSlots));
+    this.#tellLeftOut(leftOut);
   };
 
+  /** A track whose slot is on its way counts only once that is overdue, as in a store outage. */
+  #tellLeftOut(unchosen: number[]): void {
+    const now = performance.now();
+    const coming = this.growth.refused ? 0 : this.mostSlots - this.subscriptions.choices.length;
+    const awaited = [
+      ...this.subscriptions.awaited.filter((id) => !this.tracks.get(id)?.muted),
+      ...unchosen.slice(0, coming),
+    ];
+    this.#awaitedSince = new Map(awaited.map((track) => [track, this.#awaitedSince.get(track) ?? now]));
+    clearTimeout(this.#awaiting);
+    if (awaited.length) this.#awaiting = setTimeout(() => this.#tellLeftOut(unchosen), overdueMs / 10);
+    const overdue = awaited.filter((track) => now - (this.#awaitedSince.get(track) ?? now) >= overdueMs);
+    this.leftOut([...overdue, ...unchosen.slice(coming)]);
+  }
+
   close(): void {
+    clearTimeout(this.#awaiting);
     clearTimeout(this.#batching);
     clearTimeout(this.#settling);
     for (const element of this.#views.keys()) this.#detach(element);
-    for (const picture of this.#pictures) picture.clear();
+    for (const picture of this.#pictures.values()) picture.clear();
     this.subscriptions.close();
+  }
+
+  #picture(slot: number): Picture {
+    const picture =
+      this.#pictures.get(slot) ?? new Picture((track) => this.gate.expect(slot, track), this.#show);
+    this.#pictures.set(slot, picture);
+    return picture;
   }
 
   /** Elements that appear together report one by one, in any order, and must get slots in the order of attaching. */
@@ -154,17 +192,21 @@ export class Viewer {
 
   /** Goes by the frames, since a slot plays its old track for a while after the room has granted a new one. */
   readonly #show = (): void => {
+    const slots = this.#showing;
+    slots.clear();
+    for (const [slot, chosen] of this.subscriptions.tracksBySlot) {
+      const { track } = this.#picture(slot);
+      if (track === chosen || !slots.has(track)) slots.set(track, slot);
+    }
     for (const [element, view] of this.#views) {
-      const showing = [...this.#pictures.keys()].filter((slot) => this.#pictures[slot]?.track === view.track);
-      const slot =
-        showing.find((each) => this.subscriptions.choices[each]?.track === view.track) ?? showing[0] ?? -1;
-      const stream = this.#pictures[slot]?.stream ?? null;
+      const slot = slots.get(view.track) ?? -1;
+      const stream = this.#pictures.get(slot)?.stream ?? null;
       if (element.srcObject === stream) continue;
       element.srcObject = stream;
       // Browsers hold autoplay back for an element that is not on the page.
       if (stream) view.playback.play();
       const blank = () => element.srcObject === stream && element.readyState < element.HAVE_CURRENT_DATA;
-      if (stream) setTimeout(() => blank() && this.gate.requestKeyframe(talkerSlots + slot), firstFrameMs);
+      if (stream) setTimeout(() => blank() && this.gate.requestKeyframe(slot), firstFrameMs);
     }
   };
 

@@ -52,6 +52,7 @@ function start(engine: Engine): Promise<Browser> {
       "--disable-gpu",
       // For TURN over TLS.
       "--ignore-certificate-errors",
+      "--js-flags=--expose-gc",
       ...(engine === "strict chromium" ? ["--force-fieldtrials=WebRTC-NoSdpMangleReject/Enabled,68/"] : []),
       ...(process.getuid?.() === 0 ? ["--no-sandbox"] : []),
     ],
@@ -76,7 +77,10 @@ export class Browsers {
       bundle({ absWorkingDir, entryPoints: ["test/probe.ts"], write: false }).outputFiles?.[0]?.text ?? "";
   }
 
-  /** Opens a window of its own, since a tab behind another pauses its video. The default is the probe. */
+  /**
+   * Opens a page, by default the probe. A tab behind another pauses its video. Chromium gives each page
+   * a window, but Firefox gives it a tab, so only the newest of a Firefox's pages gets pictures.
+   */
   async open(engine: Engine, url?: string): Promise<Page> {
     const browser = this.#running.get(engine) ?? start(engine);
     this.#running.set(engine, browser);

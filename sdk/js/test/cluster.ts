@@ -21,6 +21,8 @@ export interface GuestReport {
   videoIndex: number;
   comings: number;
   goings: number;
+  /** Frames that were in the clear, or under another key. */
+  undecryptable: number;
 }
 
 /** Cluster is `lantern dev`, built from this checkout. */
@@ -61,9 +63,23 @@ export class Cluster {
     }).trim();
   }
 
+  /** Runs `lantern rooms`. */
+  rooms(...args: string[]): string {
+    const gateway = new URL(this.gateways[0] ?? "").origin.replace(/^ws/, "http");
+    const flags = ["--credentials", this.#credentials, "--gateway", gateway];
+    return execFileSync(join(this.#folder, "lantern"), ["rooms", ...args, ...flags], { encoding: "utf8" });
+  }
+
   /** Adds a participant that uses the Go client, and returns the function that asks what it has seen. */
-  async guest(room: string, name: string): Promise<() => Promise<GuestReport>> {
+  async guest(
+    room: string,
+    name: string,
+    keys: number[] = [],
+    silent = false,
+  ): Promise<() => Promise<GuestReport>> {
     const { stdin, stdout } = this.#spawn("testguest", this.gateways, {
+      SILENT: silent ? "yes" : "",
+      KEYS: keys.map((fill) => Buffer.alloc(32, fill).toString("hex")).join(" "),
       TOKEN: await this.dev.token(room, name),
     });
     const lines = createInterface(stdout)[Symbol.asyncIterator]();
@@ -71,6 +87,14 @@ export class Cluster {
       stdin.write("\n");
       return JSON.parse((await lines.next()).value);
     };
+  }
+
+  /** Adds Go participants who only send a camera, and returns what stops them. They are named by their pictures' sizes, such as "50x33". */
+  async crowd(room: string, length: number): Promise<() => void> {
+    const names = Array.from({ length }, (_, n) => `${50 + 2 * (n % 8)}x${33 + Math.floor(n / 8)}`);
+    const tokens = await Promise.all(names.map((name) => this.dev.token(room, name)));
+    const child = this.#spawn("testguest", this.gateways, { CROWD: tokens.join(" ") });
+    return () => void child.stdin.end();
   }
 
   /** The end of each worker's log, for a failure's report. */

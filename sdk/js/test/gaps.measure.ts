@@ -2,6 +2,7 @@
 import { expect, onTestFinished, test } from "vitest";
 import { unrelatedMs } from "../page/dev.js";
 import { Gaps } from "./gaps.js";
+import { withoutFrameAccess, withoutScriptTransforms } from "./imitations.js";
 import { Link } from "./link.js";
 import { Participant, sleep, total } from "./participant.js";
 import { useRig } from "./rig.js";
@@ -9,6 +10,7 @@ import { useRig } from "./rig.js";
 const rig = useRig();
 const trials = Number(process.env.TRIALS ?? 20);
 
+const encrypted = { keys: [1] };
 const cases = [
   { name: "no fault", fault: undefined, limit: 200 },
   { name: "kill", fault: "kill", limit: 2000 },
@@ -24,6 +26,27 @@ const cases = [
     afterKeyframe: true,
     link: { delayMs: 80 },
   },
+  {
+    name: "older: kill, as Chrome 127",
+    fault: "kill",
+    limit: 2000,
+    options: { prepare: withoutScriptTransforms },
+  },
+  {
+    name: "older: drain, as Chrome 127",
+    fault: "drain",
+    limit: 200,
+    options: { prepare: withoutScriptTransforms },
+  },
+  { name: "older: kill, with no gate", fault: "kill", limit: 2000, options: { prepare: withoutFrameAccess } },
+  {
+    name: "older: drain, with no gate",
+    fault: "drain",
+    limit: 200,
+    options: { prepare: withoutFrameAccess },
+  },
+  { name: "encrypted: kill", fault: "kill", limit: 2000, options: encrypted },
+  { name: "encrypted: drain", fault: "drain", limit: 200, options: encrypted },
 ] as const;
 
 /** Has every viewer subscribe anew, and returns when the publishers have just been asked for a keyframe. */
@@ -50,7 +73,8 @@ async function provokeKeyframes(call: Participant[]): Promise<void> {
 test.each(cases)("$name", async ({ name, fault, limit, ...rest }) => {
   const call = await Promise.all(
     (["chromium", "firefox"] as const).map(async (engine) => {
-      if (!("link" in rest)) return Participant.join(rig, engine, name);
+      if (!("link" in rest))
+        return Participant.join(rig, engine, name, engine, "options" in rest ? rest.options : {});
       const link = Object.assign(new Link(), rest.link);
       onTestFinished(() => link.close());
       const url = await Promise.all(rig.cluster.gateways.map((gateway) => link.toGateway(gateway)));

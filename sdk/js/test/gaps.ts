@@ -57,6 +57,18 @@ export class Gaps {
     };
   }
 
+  /** Takes in another viewer's trials. */
+  add(other: Gaps): this {
+    this.#video.push(...other.#video);
+    this.#audio.push(...other.#audio);
+    this.#rewinds += other.#rewinds;
+    this.#sums = {
+      keyframes: this.#sums.keyframes + other.#sums.keyframes,
+      lost: this.#sums.lost + other.#sums.lost,
+    };
+    return this;
+  }
+
   /** The case, the browser, its trials, its video and audio gaps, keyframes, lost packets and rewinds. */
   row(name: string): string {
     const { keyframes, lost } = this.#sums;

@@ -162,3 +162,15 @@ test("with no worker up, a joiner is told just that", async () => {
   for (const worker of ["w1", "w2", "w3"]) await rig.cluster.dev.fault("kill", worker, 20_000);
   expect(await refusal(bob)).toMatch(/no media server can be reached/i);
 });
+
+test("a host records the meeting, and everybody is told, also somebody who comes later", async () => {
+  const ada = await enter("room=taped", "Ada");
+  await connected(ada);
+  await ada.click("#record");
+  await expect.poll(() => texts(ada, "#recording")).toEqual(["Recording"]);
+  const bob = await enter("room=taped&invited", "Bob");
+  await bob.waitForSelector("#recording:not([hidden])");
+  await bob.waitForSelector("#record[hidden]");
+  await ada.click("#record");
+  await bob.waitForSelector("#recording[hidden]");
+});

@@ -51,6 +51,8 @@ export class Link {
   refusing = false;
   /** How many more connections to a gateway are accepted and never answered. */
   deadEnds = 0;
+  /** Nothing passes to or from the worker with this port. */
+  blockedPort = 0;
   /** Picks downlink datagrams to lose. */
   drops: (datagram: Buffer) => boolean = () => false;
   /** Sees each datagram as the browser sends it. */
@@ -76,12 +78,12 @@ export class Link {
       const far =
         mappings.get(browser.port) ??
         this.#open().on("message", (reply) => {
-          if (!this.drops(reply) && !this.#deadPorts.has(browser.port))
+          if (workerPort !== this.blockedPort && !this.drops(reply) && !this.#deadPorts.has(browser.port))
             this.#enqueue(reply.length, () => near.send(reply, browser.port, browser.address));
         });
       mappings.set(browser.port, far);
       this.onSent(datagram, workerPort);
-      if (this.cut || Math.random() < this.uplinkLoss) return;
+      if (this.cut || workerPort === this.blockedPort || Math.random() < this.uplinkLoss) return;
       this.#uplink.enqueue(datagram.length, this.uplinkBitrate, () =>
         far.send(datagram, workerPort, loopback),
       );

@@ -17,6 +17,8 @@ interface Entrance {
 export interface JoinOptions extends Partial<ConnectOptions> {
   link?: Link;
   host?: boolean;
+  /** Encryption keys, each as the byte that it repeats. */
+  keys?: number[];
   /** Runs in the page before the join. */
   prepare?(): void;
 }

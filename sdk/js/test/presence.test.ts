@@ -82,9 +82,7 @@ test.each(["reloads", "presses Leave with no gateway"])(
 
 test.for(["reloaded", "sent to another address", "closed"] as const)(
   "a Firefox page that is %s in an outage has left",
-  async (how, { skip }) => {
-    // This is a known issue. It shows only now and then, so the test cannot be marked as expected to fail.
-    skip(how === "closed" && !process.env.TEST_KNOWN_BUGS, "the goodbye of a closed tab is sometimes lost");
+  async (how) => {
     const room = how.replaceAll(" ", "-");
     const [ada, bob] = await Promise.all([join(room, "ada"), join(room, "bob", {}, "firefox")]);
     await expect.poll(() => ada.events(/^joined bob/)).toHaveLength(1);

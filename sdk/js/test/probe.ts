@@ -3,7 +3,7 @@
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { testTone } from "../page/testcard.js";
 import { Error_Code } from "../src/gen/signalpb/room_pb.js";
-import { ServerMessageSchema } from "../src/gen/signalpb/signal_pb.js";
+import { type Route, ServerMessageSchema } from "../src/gen/signalpb/signal_pb.js";
 import {
   type ConnectOptions,
   type Participant,
@@ -123,16 +123,18 @@ export class Probe {
     addEventListener("unhandledrejection", ({ reason }) => this.events.push(`error ${reason}`));
   }
 
-  async join(options: ConnectOptions): Promise<void> {
-    const room = new Room(options);
+  async join({ keys, ...options }: ConnectOptions & { keys?: number[] }): Promise<void> {
+    const room = new Room({ ...options, ...(keys && { encryptionKeys: this.keys(keys) }) });
     this.room = room;
     const note = (text: string) => this.events.push(text);
     room.on("joined", ({ name }) => note(`joined ${name}`));
     room.on("left", ({ name }) => note(`left ${name}`));
+    room.on("moved", (to, from) => note(`moved from ${from} to ${to}`));
     room.on("state", (state) => note(`state ${state}`));
     room.on("handoff", (_, seamless) => note(seamless ? "handoff seamless" : "handoff abrupt"));
     room.on("gap", ({ audioMs, videoMs }) => note(`gap ${audioMs} ${videoMs}`));
     room.on("talkers", (ids) => note(`talkers ${ids.map((id) => room.participants.get(id)?.name).sort()}`));
+    room.on("loudest", (who) => note(`loudest ${who?.name}`));
     room.on("paused", (tracks) => note(`paused ${tracks.size}`));
     room.on("message", ({ topic, data }) => note(`message ${topic} ${new TextDecoder().decode(data)}`));
     room.on("lossy", ({ topic, data }) => note(`lossy ${topic} ${new TextDecoder().decode(data)}`));
@@ -140,6 +142,11 @@ export class Probe {
     room.on("closed", (error) => note(`closed ${error?.code}`));
     room.on("published", (track) => this.#show(track));
     await room.connect();
+  }
+
+  /** Makes encryption keys that each repeat one byte. */
+  keys(fills: number[]): Uint8Array[] {
+    return fills.map((fill) => new Uint8Array(32).fill(fill));
   }
 
   async speak(): Promise<void> {
@@ -199,19 +206,28 @@ export class Probe {
 
   /** Makes every route that comes with an attachment name this TURN server. */
   spoilRelays(url: string): void {
+    const relay = {
+      $typeName: "lantern.signal.IceServer" as const,
+      urls: [url],
+      username: "u",
+      credential: "c",
+    };
+    this.#editRoutes((route) => route.iceServers.push(relay));
+  }
+
+  /** Makes them look like those of a cluster with no relay. */
+  hideRelays(): void {
+    this.#editRoutes((route) => route.relayAddresses.splice(0));
+  }
+
+  #editRoutes(edit: (route: Route) => void): void {
     const { get } = Object.getOwnPropertyDescriptor(MessageEvent.prototype, "data") ?? {};
     Object.defineProperty(MessageEvent.prototype, "data", {
       get() {
         const data = get?.call(this);
         if (!(data instanceof ArrayBuffer)) return data;
         const message = fromBinary(ServerMessageSchema, new Uint8Array(data));
-        const relay = {
-          $typeName: "lantern.signal.IceServer" as const,
-          urls: [url],
-          username: "u",
-          credential: "c",
-        };
-        if (message.kind.case === "attached") message.kind.value.route?.iceServers.push(relay);
+        if (message.kind.case === "attached" && message.kind.value.route) edit(message.kind.value.route);
         return toBinary(ServerMessageSchema, message).slice().buffer;
       },
     });
@@ -230,6 +246,13 @@ export class Probe {
       );
     };
     await this.room.send("lost", "").catch(() => {});
+  }
+
+  /** Makes the media connection seem to have failed, so that the SDK replaces it. */
+  stageFailure(): void {
+    const connection = this.connections.at(-1);
+    Object.defineProperty(connection, "connectionState", { value: "failed" });
+    connection?.onconnectionstatechange?.(new Event("connectionstatechange"));
   }
 
   /** Call it before joining. What it returns announces a roll of every slot, which the worker will never make. */

@@ -86,6 +86,42 @@ test("two unmutes at once are both refused under a lasting mute", async () => {
   expect(outcomes).toEqual(["forbidden", "forbidden"]);
 });
 
+test("Chromium sends although the gate's worker collects garbage while a sender is set up", async () => {
+  const page = await rig.browsers.open("chromium");
+  onTestFinished(() => page.browserContext().close());
+  await page.evaluate(
+    (url, token) => probe.join({ url, token }),
+    rig.cluster.gateways,
+    rig.cluster.token("collected", "ada", "publish"),
+  );
+  await expect.poll(() => page.workers()).toHaveLength(1);
+  await page.workers()[0]?.evaluate(() => {
+    const collect = globalThis.gc;
+    if (!collect) throw new Error("Chromium was started without --expose-gc");
+    addEventListener("rtctransform", () => setTimeout(() => collect()));
+  });
+  await page.evaluate(async (camera) => {
+    globalThis.RTCRtpScriptTransform = class extends RTCRtpScriptTransform {
+      constructor(...args: ConstructorParameters<typeof RTCRtpScriptTransform>) {
+        super(...args);
+        // Chromium connects the worker's transformer only when this thread is free again.
+        for (const until = performance.now() + 100; performance.now() < until; );
+      }
+    };
+    await probe.speak();
+    await probe.film(camera);
+  }, small);
+  const sending = () =>
+    page.evaluate(async () => {
+      const stats = [...((await probe.connections.at(-1)?.getStats())?.values() ?? [])];
+      return stats
+        .filter((each) => each.type === "outbound-rtp" && each.bytesSent)
+        .map(({ kind }) => kind)
+        .sort();
+    });
+  await expect.poll(sending).toEqual(["audio", "video"]);
+});
+
 test("Firefox sends tracks that are published together after an unpublish", async () => {
   const { ada, host } = await call("firefox");
   await ada.page.evaluate((camera) => probe.film({ ...camera, source: "screen" }), small);

@@ -47,3 +47,28 @@ test("a viewer at 1 Mbit/s sees each page within 5 s at full size, and so does o
   console.log(`Each page took ${waits.join(", ")} ms.`);
   expect(Math.max(...waits)).toBeLessThan(5000);
 }, 600_000);
+
+// The page is turned this long before its worker is killed, so that the kill finds it at rest, half sent, or being sharpened.
+test.each([0, 0.005])("a screen through kills, with %d lost", async (loss) => {
+  const links = [0, 1].map(() => Object.assign(new Link(), { delayMs: 80, loss }));
+  onTestFinished(() => void links.map((link) => link.close()));
+  const ada = await Participant.join(rig, "chromium", `crash ${loss}`, "ada", { link: links[0] });
+  const bob = await Participant.join(rig, "chromium", `crash ${loss}`, "bob", { link: links[1] });
+  const tab = await ada.shareTab();
+  const keyframes = async () =>
+    (await ada.stats<RTCOutboundRtpStreamStats>("outbound-rtp", "video"))[0]?.keyFramesEncoded ?? 0;
+  const leads = [undefined, undefined, ...Array.from({ length: pages }, (_, i) => [0, 500, 2200][i % 3])];
+  for (const [index, leadMs] of leads.entries()) {
+    await Promise.all([rig.cluster.whole(), ada.standsBy(), bob.standsBy()]);
+    const [began, before, number] = [Date.now(), await keyframes(), 2 * index + 1];
+    await tab.evaluate(turnPage, leadMs === 2200 ? number - 1 : number);
+    await sleep(leadMs ?? 0);
+    const at = leadMs === undefined ? began : await rig.cluster.dev.fault("kill", await bob.worker(), 1);
+    if (leadMs === 2200) await tab.evaluate(turnPage, number);
+    await expect.poll(() => bob.page.evaluate(readPage), { timeout: 12_000 }).toEqual([number % 10, 1920]);
+    const tookMs = Date.now() - at;
+    await sleep(at + 6000 - Date.now());
+    console.log(`| ${leadMs ?? "no kill"} | ${tookMs} ms | ${(await keyframes()) - before} keyframes |`);
+  }
+  await Promise.all([ada.leave(), bob.leave()]);
+});

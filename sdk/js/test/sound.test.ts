@@ -109,6 +109,6 @@ describe("a roll whose Confirm has not reached the worker", () => {
     await Promise.all([bob.leave(), page.browserContext().close()]);
   });
 
-  // Bug 109: see "Known issues" in README.md.
+  // Bug 109: see docs/known-issues.md.
   test.fails("leaves the old SSRCs playing", () => expect(played).toBeGreaterThan(0));
 });

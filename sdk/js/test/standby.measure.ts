@@ -63,3 +63,25 @@ test.each(cases)("the ICE checks of $engine, ready for $way", async ({ engine, w
   await sleep(60_000);
   console.log(`| ${engine} | ${way} | ${((bytes * 8) / 60_000).toFixed(2)} kbit/s, both ways together |`);
 });
+
+test("a worker that only its clients have lost", { repeats: trials - 1 }, async () => {
+  const room = `lost ${Date.now()}`;
+  const call = await Promise.all(
+    (["chromium", "firefox"] as const).map((engine) => join(engine, room, engine, "a standby")),
+  );
+  await Promise.all(call.map(({ browser }) => browser.publish().then(() => browser.standsBy())));
+  await sleep(2000);
+  const at = Date.now();
+  for (const { link } of call)
+    link.onSent = (datagram, port) => {
+      if (!isStun(datagram)) link.blockedPort ||= port;
+    };
+  await sleep(unrelatedMs);
+  for (const { browser, link } of call) {
+    const gaps = new Gaps(browser);
+    await gaps.end(at, at + unrelatedMs);
+    console.log(gaps.row("lost by its clients"));
+    link.onSent = () => {};
+    link.blockedPort = 0;
+  }
+});

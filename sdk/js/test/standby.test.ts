@@ -130,7 +130,11 @@ test("slots roll to fresh SSRCs after takeovers that deliver nothing, with a sta
   await allFlowing();
   const before = await ssrcs();
   for (const each of [...links, link]) each.drops = (datagram) => !isStun(datagram);
-  for (let kills = 0; kills < 3; kills++) await (await strike("kill"))();
+  // A kill misses the room if the store has just drained a stuttering owner, so count the takeovers.
+  const takeovers = async () =>
+    Math.min(...(await both(async (browser) => (await browser.events(/^handoff abrupt/)).length)));
+  const earlier = await takeovers();
+  while ((await takeovers()) < earlier + 3) await (await strike("kill"))();
   for (const each of [...links, link]) each.drops = () => false;
   await allFlowing();
   const fresh = (await ssrcs()).map(

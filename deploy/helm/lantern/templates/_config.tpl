@@ -32,7 +32,7 @@ peers: {{- include "lantern.peers" . | indent 2 }}
 {{- end }}
 
 {{- define "lantern.flags.gateway" -}}
-store: [{{ include "lantern.shard" . | quote }}]
+store: {{ prepend .Values.store.laterShards (include "lantern.shard" .) | toJson }}
 listen: ":8443"
 ops: ":7209"
 {{- if .Values.gateway.tlsSecret }}
@@ -48,7 +48,7 @@ turn-secret-file: /turn/secret
 {{- end }}
 
 {{- define "lantern.flags.worker" -}}
-store: [{{ include "lantern.shard" . | quote }}]
+store: {{ prepend .Values.store.laterShards (include "lantern.shard" .) | toJson }}
 media: ":{{ .Values.worker.mediaPort }}"
 {{- with .Values.worker.webhook.url }}
 webhook-url: {{ quote . }}
@@ -77,10 +77,23 @@ tls-key: /tls/tls.key
 {{- end }}
 {{- end }}
 
+{{- define "lantern.flags.recorder" -}}
+{{- $recorder := .Values.recorder -}}
+{{- if eq (empty $recorder.bucket.url) (empty $recorder.claim) }}{{ fail "recorder.replicas needs either recorder.bucket.url or recorder.claim" }}{{ end -}}
+gateway: [{{ required "recorder.replicas needs recorder.gateway" $recorder.gateway | quote }}]
+token-keys: /credentials/token.keys
+ops: ":7409"
+storage: {{ $recorder.bucket.url | default "/recordings" | quote }}
+{{- if $recorder.bucket.url }}
+s3-endpoint: {{ required "recorder.bucket.url needs recorder.bucket.endpoint" $recorder.bucket.endpoint | quote }}
+s3-credentials: /credentials/s3
+{{- end }}
+{{- end }}
+
 {{/* The whole file. It takes the chart's root and a role. */}}
 {{- define "lantern.config" -}}
 {{- $flags := include (print "lantern.flags." .role) .root | fromYaml }}
-{{- if ne .role "relay" }}{{ $_ := set $flags "credentials" "/credentials" }}{{ end }}
+{{- if has .role (list "store" "gateway" "worker") }}{{ $_ := set $flags "credentials" "/credentials" }}{{ end }}
 {{- $flags = mergeOverwrite $flags (get .root.Values .role).flags }}
 {{- $file := dict "log-format" "json" "log-level" .root.Values.logLevel .role $flags }}
 {{- toYaml $file }}

@@ -13,6 +13,7 @@ annotations:
   checksum/config: {{ include "lantern.config" . | sha256sum }}
 {{- end }}
 
+{{/* It ends with the volumes, so that a role can add some. */}}
 {{- define "lantern.pod" -}}
 {{- $values := get .root.Values .role -}}
 automountServiceAccountToken: false
@@ -39,7 +40,7 @@ volumes:
 {{- define "lantern.container" -}}
 {{- $values := get .root.Values .role -}}
 name: {{ .role }}
-image: {{ printf "%s:%s" .root.Values.image.repository $values.tag | quote }}
+image: {{ printf "%s:%s" ($values.repository | default .root.Values.image.repository) $values.tag | quote }}
 args: [{{ .role }}, --config, /config/lantern.yaml]
 livenessProbe:
   httpGet: {path: /livez, port: ops}

@@ -1,3 +1,4 @@
+{{- if not .Values.store.earlierShards }}
 {{- $this := dict "root" . "role" "gateway" "secrets" dict }}
 {{- with .Values.gateway.tlsSecret }}{{ $_ := set $this.secrets "tls" . }}{{ end }}
 {{- if or .Values.gateway.turn.urls .Values.relay.turn.host }}
@@ -46,3 +47,4 @@ spec:
           ports:
             - {name: clients, containerPort: 8443}
             - {name: ops, containerPort: 7209}
+{{- end }}

@@ -14,6 +14,9 @@ spec:
       relabelings:
         - {sourceLabels: [__meta_kubernetes_pod_label_role], targetLabel: job, replacement: lantern-$1}
         - {sourceLabels: [__meta_kubernetes_pod_name], targetLabel: instance}
+        # Each shard has a namespace of its own.
+        - {sourceLabels: [__meta_kubernetes_pod_label_role, __meta_kubernetes_namespace], regex: "store;(.*)", targetLabel: shard}
+{{- if not .Values.store.earlierShards }}
 ---
 apiVersion: monitoring.coreos.com/v1
 kind: PrometheusRule
@@ -22,4 +25,5 @@ metadata:
   labels: {{ toJson .Values.monitoring.labels }}
 spec:
   {{- .Files.Get "alerts.yaml" | nindent 2 }}
+{{- end }}
 {{- end }}

@@ -1,5 +1,6 @@
 {{- if and (not .Values.relay.replicas) (or .Values.relay.only .Values.relay.turn.host) }}{{ fail "relay.only and relay.turn.host need relay.replicas" }}{{ end }}
-{{- range $role := compact (list "store" "gateway" "worker" (and .Values.relay.replicas "relay")) }}
+{{- range $role := compact (list "store" "gateway" "worker" (and .Values.relay.replicas "relay") (and .Values.recorder.replicas "recorder")) }}
+{{- if or (eq $role "store") (not $.Values.store.earlierShards) }}
 {{- $this := dict "root" $ "role" $role }}
 ---
 apiVersion: v1
@@ -22,4 +23,5 @@ spec:
   {{- end }}
   selector:
     matchLabels: {{ include "lantern.labels" $this }}
+{{- end }}
 {{- end }}

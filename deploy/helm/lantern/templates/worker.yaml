@@ -1,3 +1,4 @@
+{{- if not .Values.store.earlierShards }}
 {{- $this := dict "root" . "role" "worker" "secrets" dict }}
 {{- if .Values.relay.replicas }}{{ $_ := set $this.secrets "relay" "lantern-relay" }}{{ end }}
 {{- if .Values.worker.webhook.url }}
@@ -47,3 +48,4 @@ spec:
             - {name: links, containerPort: 7100}
             - {name: liveness, containerPort: 7100, protocol: UDP}
             - {name: ops, containerPort: 7109}
+{{- end }}

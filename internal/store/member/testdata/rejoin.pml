@@ -160,7 +160,7 @@ end:	do
 #endif
 		vote[n] = (termOf(log[n]) > vote[n] -> termOf(log[n]) : vote[n]) }
 
-	/* borrow.go: a node copies the most complete log from one that cannot write, and may give up after any entry. */
+	/* borrow.go: a node copies the most complete log from one that cannot lead, and may give up after any entry. */
 #define lends(p, n) (ahead(log[p], log[n]) && comparable && (phase[third(n, p)] == gone || !ahead(log[third(n, p)], log[p])))
 	:: d_step { phase[n] == waiting && phase[p] == waiting && lends(p, n) ->
 		dropSeat(n); fetch(log[n], log[p]); vote[n] = (termOf(log[n]) > vote[n] -> termOf(log[n]) : vote[n]) }

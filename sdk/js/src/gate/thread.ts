@@ -1,6 +1,10 @@
 import { LanternError } from "../errors.js";
+import type { CipherOptions } from "../sframe/cipher.js";
+import type { Bytes } from "../sframe/sframe.js";
+import { divert, frameAccess } from "./access.js";
 import type { Handoff, Verdict } from "./gate.js";
-import { Valve } from "./valve.js";
+import { PlayedWatcher } from "./played.js";
+import { type KeyframeRequest, Valve } from "./valve.js";
 import type { Finding, Order } from "./worker.js";
 
 /** The text of worker.ts, put here by build.js. */
@@ -13,7 +17,13 @@ export class GateThread {
   readonly #url = URL.createObjectURL(new Blob([GATE_WORKER], { type: "text/javascript" }));
   readonly #worker = new Worker(this.#url, { name: "lantern gate" });
   readonly #asked = new Map<number, Verdict>();
+  readonly #played =
+    frameAccess() === "none"
+      ? new PlayedWatcher((played) => this.#post({ kind: "played", played }))
+      : undefined;
   #id = 0;
+  /** Set in an encrypted call, before it has any sender or receiver. */
+  cipher: CipherOptions | undefined;
 
   constructor(observe: (observation: Observation) => void, fail: (error: LanternError) => void) {
     // A worker that was not allowed to load gives no message.
@@ -34,16 +44,26 @@ export class GateThread {
     this.#post({ kind: "admit", id, epoch, handoff });
   }
 
-  /** Sends a slot's frames through the gate. */
-  guard(receiver: RTCRtpReceiver, slot: number): void {
-    receiver.transform = new RTCRtpScriptTransform(this.#worker, {
-      slot,
-      video: receiver.track.kind === "video",
-    });
+  /** Starts afresh for another room, which counts its own epochs. No frame passes from a receiver that was guarded before this has resolved. */
+  reset(): Promise<unknown> {
+    this.#played?.forget();
+    this.#post({ kind: "reset" });
+    return new Promise((resolve) => this.admit(0n, undefined, resolve));
   }
 
-  valve(sender: RTCRtpSender, needsKeyframe: () => void): Valve {
-    return new Valve(this.#worker, sender, needsKeyframe);
+  /** Sends a slot's frames through the gate. */
+  guard(receiver: RTCRtpReceiver, slot: number): void {
+    divert(receiver, this.#worker, { slot, video: receiver.track.kind === "video", cipher: this.cipher });
+    if (this.#played) this.#post({ kind: "unguarded", slot });
+    this.#played?.watch(receiver, slot);
+  }
+
+  valve(sender: RTCRtpSender, needsKeyframe: KeyframeRequest): Valve {
+    return new Valve(this.#worker, sender, needsKeyframe, this.cipher);
+  }
+
+  setKeys(keys: Bytes[]): void {
+    this.#post({ kind: "keys", keys });
   }
 
   /** Names the track that a video slot is about to be asked for. It may change to no other. */
@@ -58,14 +78,6 @@ export class GateThread {
   /** Says that a slot decodes nothing. If it has had frames since a crash, it asks for a keyframe until it gets one. */
   stuck(slot: number): void {
     this.#post({ kind: "stuck", slot });
-  }
-
-  /**
-   * Media has turned to a crashed worker's successor, so each sender that has just made a keyframe needs another.
-   * The successor does not know which layers its viewers changed to, and the browser would ignore its request.
-   */
-  rescued(): void {
-    this.#post({ kind: "rescued" });
   }
 
   /** A track was muted or has ended, so its silence is no handoff's doing. */
@@ -91,6 +103,7 @@ export class GateThread {
   }
 
   close(): void {
+    this.#played?.close();
     this.#worker.onmessage = null;
     this.#worker.terminate();
     URL.revokeObjectURL(this.#url);

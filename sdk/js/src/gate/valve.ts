@@ -1,11 +1,17 @@
+import type { CipherOptions } from "../sframe/cipher.js";
+import { divert, frameAccess } from "./access.js";
 import type { Order } from "./worker.js";
 
 const askAgainMs = 500;
 let valves = 0;
 
+/** Asks for a keyframe on each layer that is being sent, smallest first, unless its entry is false. */
+export type KeyframeRequest = (layers: readonly boolean[]) => void;
+
 /**
  * Valve drops a sender's encoded frames while it is shut, as it is at first. A sender with no track would send
  * nothing either, but its RTP clock would stop, and a crashed worker's successor tells replays by that clock.
+ * In a browser with no access to frames it drops nothing, and a mute rests on the disabled track and on the worker.
  */
 export class Valve {
   readonly #id = ++valves;
@@ -14,12 +20,13 @@ export class Valve {
   constructor(
     private readonly worker: Worker,
     sender: RTCRtpSender,
-    needsKeyframe: () => void,
+    private readonly needsKeyframe: KeyframeRequest,
+    cipher: CipherOptions | undefined,
   ) {
     const { port1, port2 } = new MessageChannel();
     this.#port = port1;
-    port1.onmessage = needsKeyframe;
-    sender.transform = new RTCRtpScriptTransform(worker, { valve: this.#id, port: port2 }, [port2]);
+    port1.onmessage = ({ data }) => needsKeyframe(data);
+    divert(sender, worker, { valve: this.#id, port: port2, cipher });
   }
 
   set open(open: boolean) {
@@ -27,8 +34,16 @@ export class Valve {
     this.worker.postMessage({ kind: "valve", valve: this.#id, open } satisfies Order);
   }
 
+  /** Calls `needsKeyframe` if the crash that has just happened calls for one. */
+  rescued(screen: boolean): void {
+    if (frameAccess() === "none") this.needsKeyframe([]);
+    else this.worker.postMessage({ kind: "rescued", valve: this.#id, screen } satisfies Order);
+  }
+
   close(): void {
     this.open = false;
+    // Chromium does not end a sender's streams when their connection closes.
+    this.worker.postMessage({ kind: "closed", valve: this.#id } satisfies Order);
     this.#port.close();
   }
 }
@@ -43,7 +58,7 @@ interface Encoded {
 export function throughValve<Frame extends Encoded>(
   isOpen: () => boolean,
   ask: () => void,
-  sentKeyframe: () => void = () => {},
+  sent: (frame: Frame) => void = () => {},
 ): TransformStream<Frame, Frame> {
   let askedAt = Number.NEGATIVE_INFINITY;
   const broken = new Set<number | undefined>();
@@ -53,7 +68,7 @@ export function throughValve<Frame extends Encoded>(
       const layer = frame.type ? frame.getMetadata().synchronizationSource : 0;
       if (open && (frame.type !== "delta" || !broken.has(layer))) {
         broken.delete(layer);
-        if (frame.type === "key") sentKeyframe();
+        sent(frame);
         return controller.enqueue(frame);
       }
       broken.add(layer);

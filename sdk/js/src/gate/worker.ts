@@ -1,27 +1,39 @@
 // The web worker that every received frame passes through. It owns the epoch mark, so the page asks
 // it about control messages too, and acts on them in the order of its answers.
 import type { Carrying } from "../picture.js";
-import { recentKeyframeMs, silenceMs, stallMs, steadyAfterMs } from "../timing.js";
+import { Cipher, type CipherOptions } from "../sframe/cipher.js";
+import type { Bytes } from "../sframe/sframe.js";
+import { silenceMs, stallMs, steadyAfterMs } from "../timing.js";
 import type { Gap } from "../types.js";
+import type { Frame, Transformer } from "./access.js";
 import { TrackFilter } from "./filter.js";
 import { Gate, type Handoff } from "./gate.js";
 import { Mender } from "./mender.js";
 import { Meter } from "./meter.js";
 import { takeTrailer } from "./origin.js";
+import type { Played } from "./played.js";
+import { Recent } from "./recent.js";
 import { isResumed, Pictures, Voices } from "./resumed.js";
 import { throughValve } from "./valve.js";
 
 /** What the page sends: see the methods of GateThread. */
 export type Order =
   | { kind: "admit"; id: number; epoch: bigint; handoff?: Handoff }
+  | { kind: "reset" }
   | { kind: "expect"; slot: number; track: number }
   | { kind: "keyframe"; slot: number }
   | { kind: "stuck"; slot: number }
-  | { kind: "rescued" }
+  | { kind: "rescued"; valve: number; screen: boolean }
   | { kind: "hushed"; hushed: boolean; complete: boolean }
   | { kind: "away"; tracks: number[] }
   | { kind: "valve"; valve: number; open: boolean }
-  | { kind: "stopped"; track: number };
+  | { kind: "closed"; valve: number }
+  | { kind: "stopped"; track: number }
+  | { kind: "keys"; keys: Bytes[] }
+  | { kind: "transform"; transformer: Transformer }
+  /** A slot has a new receiver, whose frames cannot be had. */
+  | { kind: "unguarded"; slot: number }
+  | { kind: "played"; played: Played[] };
 
 export type Finding =
   | { kind: "verdict"; id: number; passed: boolean }
@@ -32,6 +44,10 @@ export type Finding =
   | { kind: "gap"; gap: Gap }
   /** A keyframe was dropped, since neither the browser nor a trailer told its epoch. */
   | { kind: "unidentified" }
+  /** A slot needs a keyframe, which the page is to ask for by signalling. */
+  | { kind: "keyframe"; slot: number }
+  /** A track's frames have been failing to decrypt, or no longer do. */
+  | { kind: "decryption"; track: number; decrypts: boolean }
   /** Frames have begun to come, after none did. */
   | { kind: "flowing" }
   /** Frames that were coming steadily have stopped. */
@@ -39,12 +55,7 @@ export type Finding =
   /** Repeated while no frame comes. `first` is set when frames were flowing until now. */
   | { kind: "quiet"; first: boolean };
 
-type Frame = RTCEncodedAudioFrame | RTCEncodedVideoFrame;
-
-interface Transformer extends ReadableWritablePair<Frame, Frame> {
-  options: { slot: number; video: boolean } | { valve: number; port: MessagePort };
-  sendKeyFrameRequest?(): Promise<void>;
-}
+const isKey = (frame: Frame) => "type" in frame && frame.type === "key";
 
 const scope = self as unknown as {
   postMessage(finding: Finding): void;
@@ -69,12 +80,17 @@ const stuckFrames = 2;
 
 const slots: Slot[] = [];
 const openValves = new Set<number>();
-/** When each valve's sender last made a keyframe. */
-const keyframes = new Map<MessagePort, number>();
-const voices = new Voices();
+/**
+ * By valve. Each transformer must be kept, as a slot keeps its own: Chromium connects one to its sender
+ * some time after its event, and holds it only weakly. If it is collected by then, no frame ever comes.
+ */
+const senders = new Map<number, { transformer: Transformer; port: MessagePort; recent: Recent }>();
+let voices = new Voices();
 let lastAudioTrack = 0;
-const gate = new Gate();
-const meter = new Meter((gap) => scope.postMessage({ kind: "gap", gap }));
+const newMeter = () => new Meter((gap) => scope.postMessage({ kind: "gap", gap }));
+let gate = new Gate();
+let meter = newMeter();
+const cipher = new Cipher((track, decrypts) => scope.postMessage({ kind: "decryption", track, decrypts }));
 let lastFrame = Number.NEGATIVE_INFINITY;
 let steadySince = 0;
 let stallTimer: ReturnType<typeof setTimeout> | undefined;
@@ -106,8 +122,26 @@ function tellCarrying(slot: number): void {
   scope.postMessage({ kind: "carrying", slot, track: filter.carrying, since: filter.since, orders });
 }
 
-function requestKeyframe(slot: number): void {
-  slotAt(slot).transformer?.sendKeyFrameRequest?.().catch(ignoreClosed);
+/** A worker follows PLIs less and less often while they keep coming, but not `signalled` requests. */
+function requestKeyframe(slot: number, signalled = false): void {
+  const { transformer } = slotAt(slot);
+  if (transformer?.sendKeyFrameRequest && !signalled) transformer.sendKeyFrameRequest().catch(ignoreClosed);
+  else scope.postMessage({ kind: "keyframe", slot });
+}
+
+/** Takes a frame that has been played without passing the gate. */
+function notePlayed({ slot: index, epoch, track, timestamp, video }: Played, now: number): void {
+  noteFrame(now);
+  const { filter } = slotAt(index);
+  const before = filter.carrying;
+  filter.judge(track, timestamp, track);
+  if (track !== before) tellCarrying(index);
+  if (!video) lastAudioTrack = track;
+  gate.frame(epoch, now, (current) => {
+    meter.epoch(gate.mark, now);
+    if (current) meter.frame(video ? index : "audio", now);
+  });
+  schedule();
 }
 
 scope.onmessage = ({ data: order }) => {
@@ -120,6 +154,10 @@ scope.onmessage = ({ data: order }) => {
         scope.postMessage({ kind: "verdict", id: order.id, passed });
       });
       schedule();
+      break;
+    case "reset":
+      gate.tick(gate.deadline);
+      [gate, meter, voices] = [new Gate(), newMeter(), new Voices()];
       break;
     case "expect": {
       const slot = slotAt(order.slot);
@@ -138,9 +176,12 @@ scope.onmessage = ({ data: order }) => {
         requestKeyframe(order.slot);
       break;
     }
-    case "rescued":
-      for (const [port, at] of keyframes) if (now - at < recentKeyframeMs) port.postMessage("keyframe");
+    case "rescued": {
+      const sender = senders.get(order.valve);
+      if (sender?.recent.needsKeyframe(order.screen, now))
+        sender.port.postMessage(sender.recent.justKeyed(now));
       break;
+    }
     case "hushed":
       meter.hushed = order.hushed;
       if (order.hushed && order.complete) meter.excuse("audio");
@@ -154,6 +195,21 @@ scope.onmessage = ({ data: order }) => {
       if (order.open) openValves.add(order.valve);
       else openValves.delete(order.valve);
       break;
+    case "closed":
+      senders.delete(order.valve);
+      break;
+    case "keys":
+      cipher.setKeys(order.keys);
+      break;
+    case "transform":
+      transform(order.transformer);
+      break;
+    case "unguarded":
+      slotAt(order.slot).filter = new TrackFilter();
+      break;
+    case "played":
+      for (const played of order.played) notePlayed(played, now);
+      break;
     case "stopped":
       if (order.track === lastAudioTrack) meter.stopped("audio", now);
       for (const [index, slot] of slots.entries()) {
@@ -162,22 +218,36 @@ scope.onmessage = ({ data: order }) => {
   }
 };
 
-scope.onrtctransform = ({ transformer }) => {
+scope.onrtctransform = ({ transformer }) => transform(transformer);
+
+function transform(transformer: Transformer): void {
   const { options, readable, writable } = transformer;
-  if ("slot" in options) return guard(transformer, options.slot, options.video);
+  if ("slot" in options) {
+    guard(transformer, options.slot, options.video, options.cipher);
+    return;
+  }
+  const recent = new Recent();
+  senders.set(options.valve, { transformer, port: options.port, recent });
   const valve = throughValve<Frame>(
     () => openValves.has(options.valve),
-    () => options.port.postMessage("keyframe"),
-    () => keyframes.set(options.port, performance.now()),
+    () => options.port.postMessage([]),
+    (frame) => recent.note(isKey(frame), frame.data.byteLength, performance.now(), frame.getMetadata()),
   );
-  readable
-    .pipeThrough(valve)
+  const passed = readable.pipeThrough(valve);
+  (options.cipher ? passed.pipeThrough(cipher.encrypter(options.cipher)) : passed)
     .pipeTo(writable)
-    .catch(ignoreClosed)
-    .finally(() => keyframes.delete(options.port));
-};
+    .catch(ignoreClosed);
+}
 
-function guard(transformer: Transformer, index: number, video: boolean): void {
+function guard(
+  transformer: Transformer,
+  index: number,
+  video: boolean,
+  encrypted: CipherOptions | undefined,
+): void {
+  const decrypt = encrypted && cipher.decrypter(encrypted);
+  /** A frame has failed to decrypt since the last keyframe. */
+  let undecrypted = false;
   const writer = transformer.writable.getWriter();
   const [mender, filter, pictures] = [new Mender(), new TrackFilter(), new Pictures()];
   const slot: Slot = Object.assign(slotAt(index), { filter, transformer, mender, tenure: undefined });
@@ -212,23 +282,32 @@ function guard(transformer: Transformer, index: number, video: boolean): void {
     return verdict === "pass" || key;
   }
 
+  const ownGate = gate;
   function write(frame: Frame): void {
     const { contributingSources: sources, rtpTimestamp = frame.timestamp } = frame.getMetadata();
     if (!sources && !video)
       reportError(new Error("this browser does not tell a frame's contributing sources"));
     const origin = video && !sources?.length ? takeTrailer(frame) : sources;
-    const key = "type" in frame && frame.type === "key";
+    const key = isKey(frame);
     if (!origin && key) scope.postMessage({ kind: "unidentified" });
     const marks: readonly number[] = origin ?? [];
     const [epoch = 0, track = 0, tag = 0] = marks;
     // Track 0 is padding, which moves the receiver's replay window and holds nothing to play.
     if (track === 0) return;
     const judged = (passed: boolean) => {
-      const whole = passed && pass(frame, marks, rtpTimestamp, key);
-      if (video && mender.asks(whole, key, performance.now())) requestKeyframe(index);
+      const whole = passed && pass(frame, marks, rtpTimestamp, key) && !undecrypted;
+      if (video && mender.asks(whole, key, performance.now())) requestKeyframe(index, undecrypted);
     };
-    gate.frame(epoch, performance.now(), judged, isResumed(tag));
-    schedule();
+    // Decryption takes time, so it comes first: the mark could otherwise rise between a verdict and its frame.
+    const offer = (decrypted: boolean) => {
+      if (ownGate !== gate) return;
+      undecrypted = !decrypted || (undecrypted && !key);
+      if (decrypted) gate.frame(epoch, performance.now(), judged, isResumed(tag));
+      else meter.stopped(video ? index : "audio", performance.now());
+      schedule();
+    };
+    if (decrypt) decrypt(frame, track, offer);
+    else offer(true);
   }
 
   transformer.readable.pipeTo(new WritableStream({ write })).catch(ignoreClosed);

@@ -7,13 +7,15 @@
 
 import type { GenEnum, GenFile, GenMessage } from "@bufbuild/protobuf/codegenv2";
 import { enumDesc, fileDesc, messageDesc } from "@bufbuild/protobuf/codegenv2";
+import type { Summary } from "./summary_pb.js";
+import { file_signalpb_summary } from "./summary_pb.js";
 import type { Message } from "@bufbuild/protobuf";
 
 /**
  * Describes the file signalpb/room.proto.
  */
 export const file_signalpb_room: GenFile = /*@__PURE__*/
-  fileDesc("ChNzaWduYWxwYi9yb29tLnByb3RvEg5sYW50ZXJuLnNpZ25hbCK8AQoGUm9zdGVyEhAKCHBvc2l0aW9uGAEgASgEEhAKCG1ldGFkYXRhGAIgASgJEjEKDHBhcnRpY2lwYW50cxgDIAMoCzIbLmxhbnRlcm4uc2lnbmFsLlBhcnRpY2lwYW50EiUKBnRyYWNrcxgEIAMoCzIVLmxhbnRlcm4uc2lnbmFsLlRyYWNrEgwKBGxpZmUYBSABKAQSJgoGcG9saWN5GAYgASgLMhYubGFudGVybi5zaWduYWwuUG9saWN5ItUBCgtQYXJ0aWNpcGFudBIKCgJpZBgBIAEoDRIQCghpZGVudGl0eRgCIAEoCRIMCgRuYW1lGAMgASgJEj8KCmF0dHJpYnV0ZXMYBCADKAsyKy5sYW50ZXJuLnNpZ25hbC5QYXJ0aWNpcGFudC5BdHRyaWJ1dGVzRW50cnkSJgoGZ3JhbnRzGAUgASgLMhYubGFudGVybi5zaWduYWwuR3JhbnRzGjEKD0F0dHJpYnV0ZXNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAk6AjgBIo4CCgZHcmFudHMSDwoHcHVibGlzaBgBIAEoCBIRCglzdWJzY3JpYmUYAiABKAgSEAoIbW9kZXJhdGUYAyABKAgSEQoJZnVsbF9mZWVkGAQgASgIEhQKB21lc3NhZ2UYBSABKAhIAIgBARIXCgptaWNyb3Bob25lGAYgASgISAGIAQESEwoGY2FtZXJhGAcgASgISAKIAQESEwoGc2NyZWVuGAggASgISAOIAQESDgoGaGlkZGVuGAkgASgIEgwKBHdhaXQYCiABKAgSEwoLc2lnbmVkX2tleXMYRiADKAlCCgoIX21lc3NhZ2VCDQoLX21pY3JvcGhvbmVCCQoHX2NhbWVyYUIJCgdfc2NyZWVuIpkCCgxHcmFudHNDaGFuZ2USEwoLcGFydGljaXBhbnQYASABKA0SFAoHcHVibGlzaBgCIAEoCEgAiAEBEhYKCXN1YnNjcmliZRgDIAEoCEgBiAEBEhUKCG1vZGVyYXRlGAQgASgISAKIAQESFAoHbWVzc2FnZRgFIAEoCEgDiAEBEhcKCm1pY3JvcGhvbmUYBiABKAhIBIgBARITCgZjYW1lcmEYByABKAhIBYgBARITCgZzY3JlZW4YCCABKAhIBogBAUIKCghfcHVibGlzaEIMCgpfc3Vic2NyaWJlQgsKCV9tb2RlcmF0ZUIKCghfbWVzc2FnZUINCgtfbWljcm9waG9uZUIJCgdfY2FtZXJhQgkKB19zY3JlZW4iRgoHR3JhbnRlZBITCgtwYXJ0aWNpcGFudBgBIAEoDRImCgZncmFudHMYAiABKAsyFi5sYW50ZXJuLnNpZ25hbC5HcmFudHMitgEKBlBvbGljeRITCgZsb2NrZWQYASABKAhIAIgBARIdChBtYXhfcGFydGljaXBhbnRzGAIgASgNSAGIAQESGQoMd2FpdGluZ19yb29tGAMgASgISAKIAQESGgoNZW1wdHlfdGltZW91dBgEIAEoDUgDiAEBQgkKB19sb2NrZWRCEwoRX21heF9wYXJ0aWNpcGFudHNCDwoNX3dhaXRpbmdfcm9vbUIQCg5fZW1wdHlfdGltZW91dCK8AQoFR3Vlc3QSEAoIaWRlbnRpdHkYASABKAkSDAoEbmFtZRgCIAEoCRIqCgVzdGF0ZRgDIAEoDjIbLmxhbnRlcm4uc2lnbmFsLkd1ZXN0LlN0YXRlImcKBVN0YXRlEhUKEVNUQVRFX1VOU1BFQ0lGSUVEEAASEQoNU1RBVEVfV0FJVElORxABEhIKDlNUQVRFX0FETUlUVEVEEAISEAoMU1RBVEVfREVOSUVEEAMSDgoKU1RBVEVfTEVGVBAEIicKBUFkbWl0EhAKCGlkZW50aXR5GAEgASgJEgwKBGRlbnkYAiABKAgiPgoLQ29ubmVjdGlvbnMSLwoLY29ubmVjdGlvbnMYASADKAsyGi5sYW50ZXJuLnNpZ25hbC5Db25uZWN0aW9uIoUCCgpDb25uZWN0aW9uEhMKC3BhcnRpY2lwYW50GAEgASgNEg8KB3F1YWxpdHkYAiABKAkSEgoKc2lnbmFsbGluZxgDIAEoCBIPCgdhZGRyZXNzGAQgASgJEhUKDXJvdW5kX3RyaXBfbXMYBSABKA0SEwoLdXBsaW5rX2xvc3MYBiABKAISFQoNZG93bmxpbmtfbG9zcxgHIAEoAhIWCg51cGxpbmtfYml0cmF0ZRgIIAEoDRIYChBkb3dubGlua19iaXRyYXRlGAkgASgNEhkKEWRvd25saW5rX2VzdGltYXRlGAogASgNEg4KBnBhdXNlZBgLIAMoDRIMCgRwYXRoGAwgASgJIrkBCgVUcmFjaxIKCgJpZBgBIAEoDRITCgtwYXJ0aWNpcGFudBgCIAEoDRImCgZzb3VyY2UYAyABKA4yFi5sYW50ZXJuLnNpZ25hbC5Tb3VyY2USJAoFY29kZWMYBCABKA4yFS5sYW50ZXJuLnNpZ25hbC5Db2RlYxILCgNtaWQYBSABKAkSJQoGbGF5ZXJzGAYgAygLMhUubGFudGVybi5zaWduYWwuTGF5ZXISDQoFbXV0ZWQYByABKAgiZAoFTGF5ZXISCwoDcmlkGAEgASgJEg0KBXdpZHRoGAIgASgNEg4KBmhlaWdodBgDIAEoDRIPCgdiaXRyYXRlGAQgASgNEgwKBHNzcmMYBSABKA0SEAoIcnR4X3NzcmMYBiABKA0i3gQKCVRyYW5zcG9ydBITCgtmaW5nZXJwcmludBgBIAEoDBITCgt2aWRlb19zbG90cxgCIAEoDRITCgthdWRpb19zbG90cxgOIAEoDRIZChFvcHVzX3BheWxvYWRfdHlwZRgDIAEoDRIYChB2cDhfcGF5bG9hZF90eXBlGAQgASgNEhwKFHZwOF9ydHhfcGF5bG9hZF90eXBlGAUgASgNEhkKEWgyNjRfcGF5bG9hZF90eXBlGAYgASgNEh0KFWgyNjRfcnR4X3BheWxvYWRfdHlwZRgHIAEoDRIYChByZWRfcGF5bG9hZF90eXBlGA0gASgNEhUKDW1pZF9leHRlbnNpb24YCCABKA0SFQoNcmlkX2V4dGVuc2lvbhgJIAEoDRIeChZyZXBhaXJlZF9yaWRfZXh0ZW5zaW9uGAogASgNEh0KFWF1ZGlvX2xldmVsX2V4dGVuc2lvbhgLIAEoDRIkChx0cmFuc3BvcnRfc2VxdWVuY2VfZXh0ZW5zaW9uGAwgASgNEh0KFW9yaWVudGF0aW9uX2V4dGVuc2lvbhgQIAEoDRIWCg5mcmFtZV90cmFpbGVycxgRIAEoCBIVCg1yZXN1bWVzX21lZGlhGDIgASgIEhMKC3Vuc2lnbmFsbGVkGB4gASgIEhQKDGR0bHNfcGFzc2l2ZRgfIAEoCBIZCgx0YWxrZXJfc2xvdHMYICABKA1IAIgBARIiCgR2aWV3GCEgASgLMhQubGFudGVybi5zaWduYWwuVmlldxIPCgdyZWxheWVkGCggASgIQg8KDV90YWxrZXJfc2xvdHMiGAoEVmlldxIQCghpZGVudGl0eRgBIAEoCSL8BAoGQ2hhbmdlEigKB3B1Ymxpc2gYASABKAsyFS5sYW50ZXJuLnNpZ25hbC5UcmFja0gAEi4KCXVucHVibGlzaBgCIAEoCzIZLmxhbnRlcm4uc2lnbmFsLlVucHVibGlzaEgAEiQKBG11dGUYAyABKAsyFC5sYW50ZXJuLnNpZ25hbC5NdXRlSAASMQoJc3Vic2NyaWJlGAQgASgLMhwubGFudGVybi5zaWduYWwuU3Vic2NyaXB0aW9uSAASJgoFbGVhdmUYBSABKAsyFS5sYW50ZXJuLnNpZ25hbC5MZWF2ZUgAEi4KCXJlY29ubmVjdBgGIAEoCzIZLmxhbnRlcm4uc2lnbmFsLlRyYW5zcG9ydEgAEjAKCmF0dHJpYnV0ZXMYByABKAsyGi5sYW50ZXJuLnNpZ25hbC5BdHRyaWJ1dGVzSAASLAoIbWV0YWRhdGEYCCABKAsyGC5sYW50ZXJuLnNpZ25hbC5NZXRhZGF0YUgAEi0KB21lc3NhZ2UYCSABKAsyGi5sYW50ZXJuLnNpZ25hbC5BcHBNZXNzYWdlSAASIgoDZW5kGAogASgLMhMubGFudGVybi5zaWduYWwuRW5kSAASKgoHcmVhZG1pdBgLIAEoCzIXLmxhbnRlcm4uc2lnbmFsLlJlYWRtaXRIABIuCgZncmFudHMYDCABKAsyHC5sYW50ZXJuLnNpZ25hbC5HcmFudHNDaGFuZ2VIABIoCgZwb2xpY3kYDSABKAsyFi5sYW50ZXJuLnNpZ25hbC5Qb2xpY3lIABImCgVhZG1pdBgOIAEoCzIVLmxhbnRlcm4uc2lnbmFsLkFkbWl0SABCBgoEa2luZCLjBgoFRXZlbnQSEAoIcG9zaXRpb24YASABKAQSDQoFYWN0b3IYAiABKA0SDwoHY291bnRlchgDIAEoBBItCgZqb2luZWQYBCABKAsyGy5sYW50ZXJuLnNpZ25hbC5QYXJ0aWNpcGFudEgAEiUKBGxlZnQYBSABKAsyFS5sYW50ZXJuLnNpZ25hbC5MZWF2ZUgAEioKCXB1Ymxpc2hlZBgGIAEoCzIVLmxhbnRlcm4uc2lnbmFsLlRyYWNrSAASMAoLdW5wdWJsaXNoZWQYByABKAsyGS5sYW50ZXJuLnNpZ25hbC5VbnB1Ymxpc2hIABIlCgVtdXRlZBgIIAEoCzIULmxhbnRlcm4uc2lnbmFsLk11dGVIABIwCgphdHRyaWJ1dGVzGAkgASgLMhoubGFudGVybi5zaWduYWwuQXR0cmlidXRlc0gAEiwKCG1ldGFkYXRhGAogASgLMhgubGFudGVybi5zaWduYWwuTWV0YWRhdGFIABItCgdtZXNzYWdlGAsgASgLMhoubGFudGVybi5zaWduYWwuQXBwTWVzc2FnZUgAEiQKBWVuZGVkGAwgASgLMhMubGFudGVybi5zaWduYWwuRW5kSAASJgoFbW92ZWQYDSABKAsyFS5sYW50ZXJuLnNpZ25hbC5Nb3ZlZEgAEioKB2dyYW50ZWQYEyABKAsyFy5sYW50ZXJuLnNpZ25hbC5HcmFudGVkSAASKAoGcG9saWN5GBQgASgLMhYubGFudGVybi5zaWduYWwuUG9saWN5SAASMgoKc3Vic2NyaWJlZBgOIAEoCzIcLmxhbnRlcm4uc2lnbmFsLlN1YnNjcmlwdGlvbkgAEjIKC3JlY29ubmVjdGVkGA8gASgLMhsubGFudGVybi5zaWduYWwuUmVjb25uZWN0ZWRIABIpCghyZWplY3RlZBgQIAEoCzIVLmxhbnRlcm4uc2lnbmFsLkVycm9ySAASLQoKcmVhZG1pdHRlZBgRIAEoCzIXLmxhbnRlcm4uc2lnbmFsLlJlYWRtaXRIABIoCgZiYXJyZWQYEiABKAsyFi5sYW50ZXJuLnNpZ25hbC5CYXJyZWRIABImCgVndWVzdBgVIAEoCzIVLmxhbnRlcm4uc2lnbmFsLkd1ZXN0SABCBgoEa2luZCIaCglVbnB1Ymxpc2gSDQoFdHJhY2sYASABKA0iJAoETXV0ZRINCgV0cmFjaxgBIAEoDRINCgVtdXRlZBgCIAEoCCI6CgxTdWJzY3JpcHRpb24SDAoEc2xvdBgBIAEoDRINCgV0cmFjaxgCIAEoDRINCgVsYXllchgDIAEoDSLeAQoFTGVhdmUSEwoLcGFydGljaXBhbnQYASABKA0SLAoGcmVhc29uGAIgASgOMhwubGFudGVybi5zaWduYWwuTGVhdmUuUmVhc29uEhAKCGlkZW50aXR5GAMgASgJEg4KBmhpZGRlbhgEIAEoCCJwCgZSZWFzb24SFgoSUkVBU09OX1VOU1BFQ0lGSUVEEAASDwoLUkVBU09OX0xFRlQQARISCg5SRUFTT05fUkVNT1ZFRBACEhMKD1JFQVNPTl9SRVBMQUNFRBADEhQKEFJFQVNPTl9USU1FRF9PVVQQBCKIAQoKQXR0cmlidXRlcxITCgtwYXJ0aWNpcGFudBgBIAEoDRI2CgZ2YWx1ZXMYAiADKAsyJi5sYW50ZXJuLnNpZ25hbC5BdHRyaWJ1dGVzLlZhbHVlc0VudHJ5Gi0KC1ZhbHVlc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoCToCOAEiGQoITWV0YWRhdGESDQoFdmFsdWUYASABKAkiNQoKQXBwTWVzc2FnZRINCgV0b3BpYxgBIAEoCRIMCgRkYXRhGAIgASgMEgoKAnRvGAMgASgNIpMBCgNFbmQSKgoGcmVhc29uGAEgASgOMhoubGFudGVybi5zaWduYWwuRW5kLlJlYXNvbiJgCgZSZWFzb24SFgoSUkVBU09OX1VOU1BFQ0lGSUVEEAASFAoQUkVBU09OX1JFUVVFU1RFRBABEhAKDFJFQVNPTl9FTVBUWRACEhYKElJFQVNPTl9TVE9SRV9SRVNFVBADIhoKBkJhcnJlZBIQCghpZGVudGl0eRgBIAEoCSIbCgdSZWFkbWl0EhAKCGlkZW50aXR5GAEgASgJIg0KC1JlY29ubmVjdGVkIjcKBU1vdmVkEg0KBWVwb2NoGAEgASgEEg4KBndvcmtlchgCIAEoCRIPCgdzdGFydGVkGAMgASgIIsECCgVFcnJvchIoCgRjb2RlGAEgASgOMhoubGFudGVybi5zaWduYWwuRXJyb3IuQ29kZRIPCgdtZXNzYWdlGAIgASgJEhYKDnJldHJ5X2FmdGVyX21zGAMgASgNEgwKBGxvc3QYDCABKAgi1gEKBENvZGUSFAoQQ09ERV9VTlNQRUNJRklFRBAAEhAKDENPREVfSU5WQUxJRBABEhgKFENPREVfVU5BVVRIRU5USUNBVEVEEAISEgoOQ09ERV9GT1JCSURERU4QAxISCg5DT0RFX05PVF9GT1VORBAEEg4KCkNPREVfTElNSVQQBRIUChBDT0RFX1VOQVZBSUxBQkxFEAYSDQoJQ09ERV9GVUxMEAcSDQoJQ09ERV9HT05FEAgSDwoLQ09ERV9SRVNVTUUQCRIPCgtDT0RFX1JFSk9JThAKKnYKBlNvdXJjZRIWChJTT1VSQ0VfVU5TUEVDSUZJRUQQABIVChFTT1VSQ0VfTUlDUk9QSE9ORRABEhEKDVNPVVJDRV9DQU1FUkEQAhIRCg1TT1VSQ0VfU0NSRUVOEAMSFwoTU09VUkNFX1NDUkVFTl9BVURJTxAEKk0KBUNvZGVjEhUKEUNPREVDX1VOU1BFQ0lGSUVEEAASDgoKQ09ERUNfT1BVUxABEg0KCUNPREVDX1ZQOBACEg4KCkNPREVDX0gyNjQQA0IvWi1naXRodWIuY29tL2xhbnRlcm53b3JrL2xhbnRlcm4vcHJvdG8vc2lnbmFscGJiBnByb3RvMw");
+  fileDesc("ChNzaWduYWxwYi9yb29tLnByb3RvEg5sYW50ZXJuLnNpZ25hbCLsAQoGUm9zdGVyEhAKCHBvc2l0aW9uGAEgASgEEhAKCG1ldGFkYXRhGAIgASgJEjEKDHBhcnRpY2lwYW50cxgDIAMoCzIbLmxhbnRlcm4uc2lnbmFsLlBhcnRpY2lwYW50EiUKBnRyYWNrcxgEIAMoCzIVLmxhbnRlcm4uc2lnbmFsLlRyYWNrEgwKBGxpZmUYBSABKAQSJgoGcG9saWN5GAYgASgLMhYubGFudGVybi5zaWduYWwuUG9saWN5Ei4KCnJlY29yZGluZ3MYoAEgAygLMhkubGFudGVybi5zaWduYWwuUmVjb3JkaW5nItUBCgtQYXJ0aWNpcGFudBIKCgJpZBgBIAEoDRIQCghpZGVudGl0eRgCIAEoCRIMCgRuYW1lGAMgASgJEj8KCmF0dHJpYnV0ZXMYBCADKAsyKy5sYW50ZXJuLnNpZ25hbC5QYXJ0aWNpcGFudC5BdHRyaWJ1dGVzRW50cnkSJgoGZ3JhbnRzGAUgASgLMhYubGFudGVybi5zaWduYWwuR3JhbnRzGjEKD0F0dHJpYnV0ZXNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAk6AjgBIqACCgZHcmFudHMSDwoHcHVibGlzaBgBIAEoCBIRCglzdWJzY3JpYmUYAiABKAgSEAoIbW9kZXJhdGUYAyABKAgSEQoJZnVsbF9mZWVkGAQgASgIEhQKB21lc3NhZ2UYBSABKAhIAIgBARIXCgptaWNyb3Bob25lGAYgASgISAGIAQESEwoGY2FtZXJhGAcgASgISAKIAQESEwoGc2NyZWVuGAggASgISAOIAQESDgoGaGlkZGVuGAkgASgIEgwKBHdhaXQYCiABKAgSEAoHbW92ZV90bxi0ASADKAkSEwoLc2lnbmVkX2tleXMYRiADKAlCCgoIX21lc3NhZ2VCDQoLX21pY3JvcGhvbmVCCQoHX2NhbWVyYUIJCgdfc2NyZWVuIroCCgxHcmFudHNDaGFuZ2USEwoLcGFydGljaXBhbnQYASABKA0SFAoHcHVibGlzaBgCIAEoCEgAiAEBEhYKCXN1YnNjcmliZRgDIAEoCEgBiAEBEhUKCG1vZGVyYXRlGAQgASgISAKIAQESFAoHbWVzc2FnZRgFIAEoCEgDiAEBEhcKCm1pY3JvcGhvbmUYBiABKAhIBIgBARITCgZjYW1lcmEYByABKAhIBYgBARITCgZzY3JlZW4YCCABKAhIBogBARIUCgZoaWRkZW4YtAEgASgISAeIAQFCCgoIX3B1Ymxpc2hCDAoKX3N1YnNjcmliZUILCglfbW9kZXJhdGVCCgoIX21lc3NhZ2VCDQoLX21pY3JvcGhvbmVCCQoHX2NhbWVyYUIJCgdfc2NyZWVuQgkKB19oaWRkZW4iRgoHR3JhbnRlZBITCgtwYXJ0aWNpcGFudBgBIAEoDRImCgZncmFudHMYAiABKAsyFi5sYW50ZXJuLnNpZ25hbC5HcmFudHMingIKBlBvbGljeRITCgZsb2NrZWQYASABKAhIAIgBARIdChBtYXhfcGFydGljaXBhbnRzGAIgASgNSAGIAQESGQoMd2FpdGluZ19yb29tGAMgASgISAKIAQESGgoNZW1wdHlfdGltZW91dBgEIAEoDUgDiAEBEh0KD2Fycml2YWxfdGltZW91dBigASABKA1IBIgBARIeChBtZXNzYWdlX3dlYmhvb2tzGLQBIAEoCEgFiAEBQgkKB19sb2NrZWRCEwoRX21heF9wYXJ0aWNpcGFudHNCDwoNX3dhaXRpbmdfcm9vbUIQCg5fZW1wdHlfdGltZW91dEISChBfYXJyaXZhbF90aW1lb3V0QhMKEV9tZXNzYWdlX3dlYmhvb2tzIrwBCgVHdWVzdBIQCghpZGVudGl0eRgBIAEoCRIMCgRuYW1lGAIgASgJEioKBXN0YXRlGAMgASgOMhsubGFudGVybi5zaWduYWwuR3Vlc3QuU3RhdGUiZwoFU3RhdGUSFQoRU1RBVEVfVU5TUEVDSUZJRUQQABIRCg1TVEFURV9XQUlUSU5HEAESEgoOU1RBVEVfQURNSVRURUQQAhIQCgxTVEFURV9ERU5JRUQQAxIOCgpTVEFURV9MRUZUEAQiJwoFQWRtaXQSEAoIaWRlbnRpdHkYASABKAkSDAoEZGVueRgCIAEoCCI2CglSZWNvcmRpbmcSCgoCaWQYASABKAkSDQoFc3RhdGUYAiABKAkSDgoGZm9ybWF0GAMgASgJIkQKDlN0YXJ0UmVjb3JkaW5nEg4KBmZvcm1hdBgBIAEoCRIOCgZoZWlnaHQYAiABKA0SEgoKc2VhbGVkX3VybBgDIAEoDCIbCg1TdG9wUmVjb3JkaW5nEgoKAmlkGAEgASgJImgKC0Nvbm5lY3Rpb25zEi8KC2Nvbm5lY3Rpb25zGAEgAygLMhoubGFudGVybi5zaWduYWwuQ29ubmVjdGlvbhIoCgdzdW1tYXJ5GAIgASgLMhcubGFudGVybi5zaWduYWwuU3VtbWFyeSKFAgoKQ29ubmVjdGlvbhITCgtwYXJ0aWNpcGFudBgBIAEoDRIPCgdxdWFsaXR5GAIgASgJEhIKCnNpZ25hbGxpbmcYAyABKAgSDwoHYWRkcmVzcxgEIAEoCRIVCg1yb3VuZF90cmlwX21zGAUgASgNEhMKC3VwbGlua19sb3NzGAYgASgCEhUKDWRvd25saW5rX2xvc3MYByABKAISFgoOdXBsaW5rX2JpdHJhdGUYCCABKA0SGAoQZG93bmxpbmtfYml0cmF0ZRgJIAEoDRIZChFkb3dubGlua19lc3RpbWF0ZRgKIAEoDRIOCgZwYXVzZWQYCyADKA0SDAoEcGF0aBgMIAEoCSLXAgoFVHJhY2sSCgoCaWQYASABKA0SEwoLcGFydGljaXBhbnQYAiABKA0SJgoGc291cmNlGAMgASgOMhYubGFudGVybi5zaWduYWwuU291cmNlEiQKBWNvZGVjGAQgASgOMhUubGFudGVybi5zaWduYWwuQ29kZWMSCwoDbWlkGAUgASgJEiUKBmxheWVycxgGIAMoCzIVLmxhbnRlcm4uc2lnbmFsLkxheWVyEg0KBW11dGVkGAcgASgIEjkKCmF0dHJpYnV0ZXMYCCADKAsyJS5sYW50ZXJuLnNpZ25hbC5UcmFjay5BdHRyaWJ1dGVzRW50cnkSLgoKZW5jcnlwdGlvbhgJIAEoDjIaLmxhbnRlcm4uc2lnbmFsLkVuY3J5cHRpb24aMQoPQXR0cmlidXRlc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoCToCOAEiZAoFTGF5ZXISCwoDcmlkGAEgASgJEg0KBXdpZHRoGAIgASgNEg4KBmhlaWdodBgDIAEoDRIPCgdiaXRyYXRlGAQgASgNEgwKBHNzcmMYBSABKA0SEAoIcnR4X3NzcmMYBiABKA0iggYKCVRyYW5zcG9ydBITCgtmaW5nZXJwcmludBgBIAEoDBITCgt2aWRlb19zbG90cxgCIAEoDRITCgthdWRpb19zbG90cxgOIAEoDRIZChFvcHVzX3BheWxvYWRfdHlwZRgDIAEoDRIYChB2cDhfcGF5bG9hZF90eXBlGAQgASgNEhwKFHZwOF9ydHhfcGF5bG9hZF90eXBlGAUgASgNEhkKEWgyNjRfcGF5bG9hZF90eXBlGAYgASgNEh0KFWgyNjRfcnR4X3BheWxvYWRfdHlwZRgHIAEoDRIYChByZWRfcGF5bG9hZF90eXBlGA0gASgNEhUKDW1pZF9leHRlbnNpb24YCCABKA0SFQoNcmlkX2V4dGVuc2lvbhgJIAEoDRIeChZyZXBhaXJlZF9yaWRfZXh0ZW5zaW9uGAogASgNEh0KFWF1ZGlvX2xldmVsX2V4dGVuc2lvbhgLIAEoDRIkChx0cmFuc3BvcnRfc2VxdWVuY2VfZXh0ZW5zaW9uGAwgASgNEh0KFW9yaWVudGF0aW9uX2V4dGVuc2lvbhgQIAEoDRIWCg5mcmFtZV90cmFpbGVycxgRIAEoCBISCgp0cmFja190YWdzGBIgASgIEi4KCmVuY3J5cHRpb24YEyABKA4yGi5sYW50ZXJuLnNpZ25hbC5FbmNyeXB0aW9uEhUKDXJlc3VtZXNfbWVkaWEYMiABKAgSGAoPcmVwb3J0c19mcmVlemVzGJoDIAEoCBITCgt1bnNpZ25hbGxlZBgeIAEoCBIUCgxkdGxzX3Bhc3NpdmUYHyABKAgSGQoMdGFsa2VyX3Nsb3RzGCAgASgNSACIAQESIgoEdmlldxghIAEoCzIULmxhbnRlcm4uc2lnbmFsLlZpZXcSDwoHcmVsYXllZBgoIAEoCBIVCgxnYXRld2F5X2R0bHMYqgEgASgIEhUKDHJlY2VpdmVzX2ZvchirASABKA0SFgoNZm9sbG93c19tb3Zlcxi0ASABKAhCDwoNX3RhbGtlcl9zbG90cyIYCgRWaWV3EhAKCGlkZW50aXR5GAEgASgJIvkGCgZDaGFuZ2USKAoHcHVibGlzaBgBIAEoCzIVLmxhbnRlcm4uc2lnbmFsLlRyYWNrSAASLgoJdW5wdWJsaXNoGAIgASgLMhkubGFudGVybi5zaWduYWwuVW5wdWJsaXNoSAASJAoEbXV0ZRgDIAEoCzIULmxhbnRlcm4uc2lnbmFsLk11dGVIABIxCglzdWJzY3JpYmUYBCABKAsyHC5sYW50ZXJuLnNpZ25hbC5TdWJzY3JpcHRpb25IABImCgVsZWF2ZRgFIAEoCzIVLmxhbnRlcm4uc2lnbmFsLkxlYXZlSAASLgoJcmVjb25uZWN0GAYgASgLMhkubGFudGVybi5zaWduYWwuVHJhbnNwb3J0SAASMAoKYXR0cmlidXRlcxgHIAEoCzIaLmxhbnRlcm4uc2lnbmFsLkF0dHJpYnV0ZXNIABIsCghtZXRhZGF0YRgIIAEoCzIYLmxhbnRlcm4uc2lnbmFsLk1ldGFkYXRhSAASLQoHbWVzc2FnZRgJIAEoCzIaLmxhbnRlcm4uc2lnbmFsLkFwcE1lc3NhZ2VIABIiCgNlbmQYCiABKAsyEy5sYW50ZXJuLnNpZ25hbC5FbmRIABIqCgdyZWFkbWl0GAsgASgLMhcubGFudGVybi5zaWduYWwuUmVhZG1pdEgAEi4KBmdyYW50cxgMIAEoCzIcLmxhbnRlcm4uc2lnbmFsLkdyYW50c0NoYW5nZUgAEigKBnBvbGljeRgNIAEoCzIWLmxhbnRlcm4uc2lnbmFsLlBvbGljeUgAEiYKBWFkbWl0GA4gASgLMhUubGFudGVybi5zaWduYWwuQWRtaXRIABI6Cg9zdGFydF9yZWNvcmRpbmcYoAEgASgLMh4ubGFudGVybi5zaWduYWwuU3RhcnRSZWNvcmRpbmdIABI4Cg5zdG9wX3JlY29yZGluZxihASABKAsyHS5sYW50ZXJuLnNpZ25hbC5TdG9wUmVjb3JkaW5nSAASLAoGZXh0ZW5kGKoBIAEoCzIZLmxhbnRlcm4uc2lnbmFsLlRyYW5zcG9ydEgAEjAKCmdyb3dfc2xvdHMYmgMgASgLMhkubGFudGVybi5zaWduYWwuR3Jvd1Nsb3RzSAASJQoEbW92ZRi0ASABKAsyFC5sYW50ZXJuLnNpZ25hbC5Nb3ZlSABCBgoEa2luZCL8BwoFRXZlbnQSEAoIcG9zaXRpb24YASABKAQSDQoFYWN0b3IYAiABKA0SDwoHY291bnRlchgDIAEoBBItCgZqb2luZWQYBCABKAsyGy5sYW50ZXJuLnNpZ25hbC5QYXJ0aWNpcGFudEgAEiUKBGxlZnQYBSABKAsyFS5sYW50ZXJuLnNpZ25hbC5MZWF2ZUgAEioKCXB1Ymxpc2hlZBgGIAEoCzIVLmxhbnRlcm4uc2lnbmFsLlRyYWNrSAASMAoLdW5wdWJsaXNoZWQYByABKAsyGS5sYW50ZXJuLnNpZ25hbC5VbnB1Ymxpc2hIABIlCgVtdXRlZBgIIAEoCzIULmxhbnRlcm4uc2lnbmFsLk11dGVIABIwCgphdHRyaWJ1dGVzGAkgASgLMhoubGFudGVybi5zaWduYWwuQXR0cmlidXRlc0gAEiwKCG1ldGFkYXRhGAogASgLMhgubGFudGVybi5zaWduYWwuTWV0YWRhdGFIABItCgdtZXNzYWdlGAsgASgLMhoubGFudGVybi5zaWduYWwuQXBwTWVzc2FnZUgAEiQKBWVuZGVkGAwgASgLMhMubGFudGVybi5zaWduYWwuRW5kSAASJgoFbW92ZWQYDSABKAsyFS5sYW50ZXJuLnNpZ25hbC5Nb3ZlZEgAEioKB2dyYW50ZWQYEyABKAsyFy5sYW50ZXJuLnNpZ25hbC5HcmFudGVkSAASKAoGcG9saWN5GBQgASgLMhYubGFudGVybi5zaWduYWwuUG9saWN5SAASLwoJcmVjb3JkaW5nGKABIAEoCzIZLmxhbnRlcm4uc2lnbmFsLlJlY29yZGluZ0gAEjIKCnN1YnNjcmliZWQYDiABKAsyHC5sYW50ZXJuLnNpZ25hbC5TdWJzY3JpcHRpb25IABIyCgtyZWNvbm5lY3RlZBgPIAEoCzIbLmxhbnRlcm4uc2lnbmFsLlJlY29ubmVjdGVkSAASKQoIcmVqZWN0ZWQYECABKAsyFS5sYW50ZXJuLnNpZ25hbC5FcnJvckgAEi0KCnJlYWRtaXR0ZWQYESABKAsyFy5sYW50ZXJuLnNpZ25hbC5SZWFkbWl0SAASKAoGYmFycmVkGBIgASgLMhYubGFudGVybi5zaWduYWwuQmFycmVkSAASJgoFZ3Vlc3QYFSABKAsyFS5sYW50ZXJuLnNpZ25hbC5HdWVzdEgAEjIKC3Nsb3RzX2dyb3duGJoDIAEoCzIaLmxhbnRlcm4uc2lnbmFsLkFkZGVkU2xvdHNIABIyCgttb3ZlX3Jlc3VsdBi0ASABKAsyGi5sYW50ZXJuLnNpZ25hbC5Nb3ZlUmVzdWx0SABCBgoEa2luZCI5CgRNb3ZlEgoKAnRvGAEgASgJEhIKCmlkZW50aXRpZXMYAiADKAkSEQoJZXZlcnlib2R5GAMgASgIIkcKCk1vdmVSZXN1bHQSCgoCdG8YASABKAkSDQoFbW92ZWQYAiABKA0SDgoGc3RheWVkGAMgASgNEg4KBmFic2VudBgEIAEoDSIaCglVbnB1Ymxpc2gSDQoFdHJhY2sYASABKA0iJAoETXV0ZRINCgV0cmFjaxgBIAEoDRINCgVtdXRlZBgCIAEoCCI6CgxTdWJzY3JpcHRpb24SDAoEc2xvdBgBIAEoDRINCgV0cmFjaxgCIAEoDRINCgVsYXllchgDIAEoDSI1CglHcm93U2xvdHMSEwoLdmlkZW9fc2xvdHMYASABKA0SEwoLYXVkaW9fc2xvdHMYAiABKA0iNQoKQWRkZWRTbG90cxInCgVraW5kcxgBIAMoDjIYLmxhbnRlcm4uc2lnbmFsLlNsb3RLaW5kIv4BCgVMZWF2ZRITCgtwYXJ0aWNpcGFudBgBIAEoDRIsCgZyZWFzb24YAiABKA4yHC5sYW50ZXJuLnNpZ25hbC5MZWF2ZS5SZWFzb24SEAoIaWRlbnRpdHkYAyABKAkSDgoGaGlkZGVuGAQgASgIEgsKAnRvGLQBIAEoCSKCAQoGUmVhc29uEhYKElJFQVNPTl9VTlNQRUNJRklFRBAAEg8KC1JFQVNPTl9MRUZUEAESEgoOUkVBU09OX1JFTU9WRUQQAhITCg9SRUFTT05fUkVQTEFDRUQQAxIUChBSRUFTT05fVElNRURfT1VUEAQSEAoMUkVBU09OX01PVkVEEAUiiAEKCkF0dHJpYnV0ZXMSEwoLcGFydGljaXBhbnQYASABKA0SNgoGdmFsdWVzGAIgAygLMiYubGFudGVybi5zaWduYWwuQXR0cmlidXRlcy5WYWx1ZXNFbnRyeRotCgtWYWx1ZXNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAk6AjgBIhkKCE1ldGFkYXRhEg0KBXZhbHVlGAEgASgJIjUKCkFwcE1lc3NhZ2USDQoFdG9waWMYASABKAkSDAoEZGF0YRgCIAEoDBIKCgJ0bxgDIAEoDSKTAQoDRW5kEioKBnJlYXNvbhgBIAEoDjIaLmxhbnRlcm4uc2lnbmFsLkVuZC5SZWFzb24iYAoGUmVhc29uEhYKElJFQVNPTl9VTlNQRUNJRklFRBAAEhQKEFJFQVNPTl9SRVFVRVNURUQQARIQCgxSRUFTT05fRU1QVFkQAhIWChJSRUFTT05fU1RPUkVfUkVTRVQQAyIaCgZCYXJyZWQSEAoIaWRlbnRpdHkYASABKAkiGwoHUmVhZG1pdBIQCghpZGVudGl0eRgBIAEoCSIfCgtSZWNvbm5lY3RlZBIQCghleHRlbmRlZBgBIAEoCCI3CgVNb3ZlZBINCgVlcG9jaBgBIAEoBBIOCgZ3b3JrZXIYAiABKAkSDwoHc3RhcnRlZBgDIAEoCCLBAgoFRXJyb3ISKAoEY29kZRgBIAEoDjIaLmxhbnRlcm4uc2lnbmFsLkVycm9yLkNvZGUSDwoHbWVzc2FnZRgCIAEoCRIWCg5yZXRyeV9hZnRlcl9tcxgDIAEoDRIMCgRsb3N0GAwgASgIItYBCgRDb2RlEhQKEENPREVfVU5TUEVDSUZJRUQQABIQCgxDT0RFX0lOVkFMSUQQARIYChRDT0RFX1VOQVVUSEVOVElDQVRFRBACEhIKDkNPREVfRk9SQklEREVOEAMSEgoOQ09ERV9OT1RfRk9VTkQQBBIOCgpDT0RFX0xJTUlUEAUSFAoQQ09ERV9VTkFWQUlMQUJMRRAGEg0KCUNPREVfRlVMTBAHEg0KCUNPREVfR09ORRAIEg8KC0NPREVfUkVTVU1FEAkSDwoLQ09ERV9SRUpPSU4QCip2CgZTb3VyY2USFgoSU09VUkNFX1VOU1BFQ0lGSUVEEAASFQoRU09VUkNFX01JQ1JPUEhPTkUQARIRCg1TT1VSQ0VfQ0FNRVJBEAISEQoNU09VUkNFX1NDUkVFThADEhcKE1NPVVJDRV9TQ1JFRU5fQVVESU8QBCpNCgVDb2RlYxIVChFDT0RFQ19VTlNQRUNJRklFRBAAEg4KCkNPREVDX09QVVMQARINCglDT0RFQ19WUDgQAhIOCgpDT0RFQ19IMjY0EAMqUAoKRW5jcnlwdGlvbhITCg9FTkNSWVBUSU9OX05PTkUQABIVChFFTkNSWVBUSU9OX1NGUkFNRRABEhYKEkVOQ1JZUFRJT05fTElWRUtJVBACKk8KCFNsb3RLaW5kEhkKFVNMT1RfS0lORF9VTlNQRUNJRklFRBAAEhMKD1NMT1RfS0lORF9WSURFTxABEhMKD1NMT1RfS0lORF9BVURJTxACQi9aLWdpdGh1Yi5jb20vbGFudGVybndvcmsvbGFudGVybi9wcm90by9zaWduYWxwYmIGcHJvdG8z", [file_signalpb_summary]);
 
 /**
  * Roster is a room's public state at one log position.
@@ -53,6 +55,13 @@ export type Roster = Message<"lantern.signal.Roster"> & {
    * @generated from field: lantern.signal.Policy policy = 6;
    */
   policy?: Policy | undefined;
+
+  /**
+   * Those that have been started and not stopped, oldest first.
+   *
+   * @generated from field: repeated lantern.signal.Recording recordings = 160;
+   */
+  recordings: Recording[];
 };
 
 /**
@@ -168,6 +177,13 @@ export type Grants = Message<"lantern.signal.Grants"> & {
   wait: boolean;
 
   /**
+   * The rooms to which a moderator may move people.
+   *
+   * @generated from field: repeated string move_to = 180;
+   */
+  moveTo: string[];
+
+  /**
    * The keys of the token's attributes, for somebody whom a worker of the first version let in, since that logs them nowhere else.
    *
    * @generated from field: repeated string signed_keys = 70;
@@ -227,6 +243,13 @@ export type GrantsChange = Message<"lantern.signal.GrantsChange"> & {
    * @generated from field: optional bool screen = 8;
    */
   screen?: boolean | undefined;
+
+  /**
+   * If this changes, her client joins again by itself, and the answer is a MoveResult. It needs room version 4.
+   *
+   * @generated from field: optional bool hidden = 180;
+   */
+  hidden?: boolean | undefined;
 };
 
 /**
@@ -296,6 +319,20 @@ export type Policy = Message<"lantern.signal.Policy"> & {
    * @generated from field: optional uint32 empty_timeout = 4;
    */
   emptyTimeout?: number | undefined;
+
+  /**
+   * The same for a meeting that nobody has come to, counted from its start.
+   *
+   * @generated from field: optional uint32 arrival_timeout = 160;
+   */
+  arrivalTimeout?: number | undefined;
+
+  /**
+   * Each message to the whole room also goes to the webhook. An event has this field only if it has been set.
+   *
+   * @generated from field: optional bool message_webhooks = 180;
+   */
+  messageWebhooks?: boolean | undefined;
 };
 
 /**
@@ -395,6 +432,92 @@ export const AdmitSchema: GenMessage<Admit> = /*@__PURE__*/
   messageDesc(file_signalpb_room, 7);
 
 /**
+ * Recording is what participants are told of a recording, or of a stream that leaves the room.
+ *
+ * @generated from message lantern.signal.Recording
+ */
+export type Recording = Message<"lantern.signal.Recording"> & {
+  /**
+   * @generated from field: string id = 1;
+   */
+  id: string;
+
+  /**
+   * starting, active or interrupted. An event with any other state takes the recording out of the roster.
+   * A recorder is sent media only while its recording is in the roster.
+   *
+   * @generated from field: string state = 2;
+   */
+  state: string;
+
+  /**
+   * mp4, hls, rtmp or tracks.
+   *
+   * @generated from field: string format = 3;
+   */
+  format: string;
+};
+
+/**
+ * Describes the message lantern.signal.Recording.
+ * Use `create(RecordingSchema)` to create a new message.
+ */
+export const RecordingSchema: GenMessage<Recording> = /*@__PURE__*/
+  messageDesc(file_signalpb_room, 8);
+
+/**
+ * StartRecording needs the moderate grant, and room version 4.
+ *
+ * @generated from message lantern.signal.StartRecording
+ */
+export type StartRecording = Message<"lantern.signal.StartRecording"> & {
+  /**
+   * As in Recording. Only the admin API can ask for rtmp.
+   *
+   * @generated from field: string format = 1;
+   */
+  format: string;
+
+  /**
+   * Of the picture, for all formats but tracks: 360, 540, 720 or 1080. The default is 720.
+   *
+   * @generated from field: uint32 height = 2;
+   */
+  height: number;
+
+  /**
+   * For rtmp: the stream's URL, which only gateways can open.
+   *
+   * @generated from field: bytes sealed_url = 3;
+   */
+  sealedUrl: Uint8Array;
+};
+
+/**
+ * Describes the message lantern.signal.StartRecording.
+ * Use `create(StartRecordingSchema)` to create a new message.
+ */
+export const StartRecordingSchema: GenMessage<StartRecording> = /*@__PURE__*/
+  messageDesc(file_signalpb_room, 9);
+
+/**
+ * @generated from message lantern.signal.StopRecording
+ */
+export type StopRecording = Message<"lantern.signal.StopRecording"> & {
+  /**
+   * @generated from field: string id = 1;
+   */
+  id: string;
+};
+
+/**
+ * Describes the message lantern.signal.StopRecording.
+ * Use `create(StopRecordingSchema)` to create a new message.
+ */
+export const StopRecordingSchema: GenMessage<StopRecording> = /*@__PURE__*/
+  messageDesc(file_signalpb_room, 10);
+
+/**
  * Connections is what a room's owner has measured of its participants.
  *
  * @generated from message lantern.signal.Connections
@@ -404,6 +527,13 @@ export type Connections = Message<"lantern.signal.Connections"> & {
    * @generated from field: repeated lantern.signal.Connection connections = 1;
    */
   connections: Connection[];
+
+  /**
+   * Only for a question about one participant.
+   *
+   * @generated from field: lantern.signal.Summary summary = 2;
+   */
+  summary?: Summary | undefined;
 };
 
 /**
@@ -411,7 +541,7 @@ export type Connections = Message<"lantern.signal.Connections"> & {
  * Use `create(ConnectionsSchema)` to create a new message.
  */
 export const ConnectionsSchema: GenMessage<Connections> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 8);
+  messageDesc(file_signalpb_room, 11);
 
 /**
  * @generated from message lantern.signal.Connection
@@ -502,7 +632,7 @@ export type Connection = Message<"lantern.signal.Connection"> & {
  * Use `create(ConnectionSchema)` to create a new message.
  */
 export const ConnectionSchema: GenMessage<Connection> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 9);
+  messageDesc(file_signalpb_room, 12);
 
 /**
  * @generated from message lantern.signal.Track
@@ -548,6 +678,18 @@ export type Track = Message<"lantern.signal.Track"> & {
    * @generated from field: bool muted = 7;
    */
   muted: boolean;
+
+  /**
+   * The publisher's own notes, such as a name. They cannot be changed.
+   *
+   * @generated from field: map<string, string> attributes = 8;
+   */
+  attributes: { [key: string]: string };
+
+  /**
+   * @generated from field: lantern.signal.Encryption encryption = 9;
+   */
+  encryption: Encryption;
 };
 
 /**
@@ -555,7 +697,7 @@ export type Track = Message<"lantern.signal.Track"> & {
  * Use `create(TrackSchema)` to create a new message.
  */
 export const TrackSchema: GenMessage<Track> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 10);
+  messageDesc(file_signalpb_room, 13);
 
 /**
  * @generated from message lantern.signal.Layer
@@ -603,7 +745,7 @@ export type Layer = Message<"lantern.signal.Layer"> & {
  * Use `create(LayerSchema)` to create a new message.
  */
 export const LayerSchema: GenMessage<Layer> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 11);
+  messageDesc(file_signalpb_room, 14);
 
 /**
  * Transport describes a client's end of its one bundled media connection. The
@@ -709,12 +851,34 @@ export type Transport = Message<"lantern.signal.Transport"> & {
   frameTrailers: boolean;
 
   /**
+   * The client sees CSRCs only in no order, so the worker adds a third that tells the track from the
+   * epoch: the track id with every bit inverted. It does not go with resumes_media.
+   *
+   * @generated from field: bool track_tags = 18;
+   */
+  trackTags: boolean;
+
+  /**
+   * Beside tracks in the clear, the client is sent those with this encryption, and no others.
+   *
+   * @generated from field: lantern.signal.Encryption encryption = 19;
+   */
+  encryption: Encryption;
+
+  /**
    * After a crash the client sends again what the failed worker was sent, and takes such media of others.
    * Its audio has no transport-wide sequence number. docs/protocol.md has the rules, under "Resumed media".
    *
    * @generated from field: bool resumes_media = 50;
    */
   resumesMedia: boolean;
+
+  /**
+   * The client sends Report.freezes, so if none comes, it has had none.
+   *
+   * @generated from field: bool reports_freezes = 410;
+   */
+  reportsFreezes: boolean;
 
   /**
    * The client can be told nothing after its first Route. Its SSRCs never change,
@@ -752,6 +916,28 @@ export type Transport = Message<"lantern.signal.Transport"> & {
    * @generated from field: bool relayed = 40;
    */
   relayed: boolean;
+
+  /**
+   * The client's DTLS ends in the gateway that joins for it, and so outlasts workers. The owner passes DTLS
+   * both ways, takes the SRTP keys from that gateway, and ends the stay without it. It needs room version 4.
+   *
+   * @generated from field: bool gateway_dtls = 170;
+   */
+  gatewayDtls: boolean;
+
+  /**
+   * With gateway_dtls: this hidden stay is another participant's second connection. It receives only while she may, and ends with hers.
+   *
+   * @generated from field: uint32 receives_for = 171;
+   */
+  receivesFor: number;
+
+  /**
+   * The client joins with ServerMessage.pass when it is moved. Nobody else is moved.
+   *
+   * @generated from field: bool follows_moves = 180;
+   */
+  followsMoves: boolean;
 };
 
 /**
@@ -759,7 +945,7 @@ export type Transport = Message<"lantern.signal.Transport"> & {
  * Use `create(TransportSchema)` to create a new message.
  */
 export const TransportSchema: GenMessage<Transport> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 12);
+  messageDesc(file_signalpb_room, 15);
 
 /**
  * View is what a client that makes no subscriptions of its own is shown.
@@ -781,7 +967,7 @@ export type View = Message<"lantern.signal.View"> & {
  * Use `create(ViewSchema)` to create a new message.
  */
 export const ViewSchema: GenMessage<View> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 13);
+  messageDesc(file_signalpb_room, 16);
 
 /**
  * @generated from message lantern.signal.Change
@@ -878,6 +1064,38 @@ export type Change = Message<"lantern.signal.Change"> & {
      */
     value: Admit;
     case: "admit";
+  } | {
+    /**
+     * @generated from field: lantern.signal.StartRecording start_recording = 160;
+     */
+    value: StartRecording;
+    case: "startRecording";
+  } | {
+    /**
+     * @generated from field: lantern.signal.StopRecording stop_recording = 161;
+     */
+    value: StopRecording;
+    case: "stopRecording";
+  } | {
+    /**
+     * Gives a transport with gateway_dtls those of these payload types and extension ids that it lacks.
+     *
+     * @generated from field: lantern.signal.Transport extend = 170;
+     */
+    value: Transport;
+    case: "extend";
+  } | {
+    /**
+     * @generated from field: lantern.signal.GrowSlots grow_slots = 410;
+     */
+    value: GrowSlots;
+    case: "growSlots";
+  } | {
+    /**
+     * @generated from field: lantern.signal.Move move = 180;
+     */
+    value: Move;
+    case: "move";
   } | { case: undefined; value?: undefined };
 };
 
@@ -886,7 +1104,7 @@ export type Change = Message<"lantern.signal.Change"> & {
  * Use `create(ChangeSchema)` to create a new message.
  */
 export const ChangeSchema: GenMessage<Change> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 14);
+  messageDesc(file_signalpb_room, 17);
 
 /**
  * Event is one entry of the room's log, less its secrets.
@@ -993,6 +1211,12 @@ export type Event = Message<"lantern.signal.Event"> & {
     case: "policy";
   } | {
     /**
+     * @generated from field: lantern.signal.Recording recording = 160;
+     */
+    value: Recording;
+    case: "recording";
+  } | {
+    /**
      * The rest go only to their actor, and to holders of the full feed.
      *
      * @generated from field: lantern.signal.Subscription subscribed = 14;
@@ -1031,6 +1255,18 @@ export type Event = Message<"lantern.signal.Event"> & {
      */
     value: Guest;
     case: "guest";
+  } | {
+    /**
+     * @generated from field: lantern.signal.AddedSlots slots_grown = 410;
+     */
+    value: AddedSlots;
+    case: "slotsGrown";
+  } | {
+    /**
+     * @generated from field: lantern.signal.MoveResult move_result = 180;
+     */
+    value: MoveResult;
+    case: "moveResult";
   } | { case: undefined; value?: undefined };
 };
 
@@ -1039,7 +1275,78 @@ export type Event = Message<"lantern.signal.Event"> & {
  * Use `create(EventSchema)` to create a new message.
  */
 export const EventSchema: GenMessage<Event> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 15);
+  messageDesc(file_signalpb_room, 18);
+
+/**
+ * Move sends people to another room. It needs room version 4, and of a participant the moderate grant.
+ *
+ * @generated from message lantern.signal.Move
+ */
+export type Move = Message<"lantern.signal.Move"> & {
+  /**
+   * @generated from field: string to = 1;
+   */
+  to: string;
+
+  /**
+   * @generated from field: repeated string identities = 2;
+   */
+  identities: string[];
+
+  /**
+   * In place of identities: all who are not hidden.
+   *
+   * @generated from field: bool everybody = 3;
+   */
+  everybody: boolean;
+};
+
+/**
+ * Describes the message lantern.signal.Move.
+ * Use `create(MoveSchema)` to create a new message.
+ */
+export const MoveSchema: GenMessage<Move> = /*@__PURE__*/
+  messageDesc(file_signalpb_room, 19);
+
+/**
+ * MoveResult counts the people of a Move. The departures of those who were moved follow it.
+ *
+ * @generated from message lantern.signal.MoveResult
+ */
+export type MoveResult = Message<"lantern.signal.MoveResult"> & {
+  /**
+   * Empty if somebody was shown or hidden, and so joins the same meeting again.
+   *
+   * @generated from field: string to = 1;
+   */
+  to: string;
+
+  /**
+   * @generated from field: uint32 moved = 2;
+   */
+  moved: number;
+
+  /**
+   * Their clients cannot follow a move, so they are still in the room.
+   *
+   * @generated from field: uint32 stayed = 3;
+   */
+  stayed: number;
+
+  /**
+   * These identities were not in the room.
+   *
+   * @generated from field: uint32 absent = 4;
+   */
+  absent: number;
+};
+
+/**
+ * Describes the message lantern.signal.MoveResult.
+ * Use `create(MoveResultSchema)` to create a new message.
+ */
+export const MoveResultSchema: GenMessage<MoveResult> = /*@__PURE__*/
+  messageDesc(file_signalpb_room, 20);
 
 /**
  * @generated from message lantern.signal.Unpublish
@@ -1056,7 +1363,7 @@ export type Unpublish = Message<"lantern.signal.Unpublish"> & {
  * Use `create(UnpublishSchema)` to create a new message.
  */
 export const UnpublishSchema: GenMessage<Unpublish> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 16);
+  messageDesc(file_signalpb_room, 21);
 
 /**
  * @generated from message lantern.signal.Mute
@@ -1078,7 +1385,7 @@ export type Mute = Message<"lantern.signal.Mute"> & {
  * Use `create(MuteSchema)` to create a new message.
  */
 export const MuteSchema: GenMessage<Mute> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 17);
+  messageDesc(file_signalpb_room, 22);
 
 /**
  * Subscription points a video slot at a layer of a track, or an audio slot at a
@@ -1088,7 +1395,7 @@ export const MuteSchema: GenMessage<Mute> = /*@__PURE__*/
  */
 export type Subscription = Message<"lantern.signal.Subscription"> & {
   /**
-   * Counts the transport's video slots from 0, and then its audio slots.
+   * Counts the transport's video slots from 0, then its audio slots, and then any added slots.
    *
    * @generated from field: uint32 slot = 1;
    */
@@ -1114,7 +1421,52 @@ export type Subscription = Message<"lantern.signal.Subscription"> & {
  * Use `create(SubscriptionSchema)` to create a new message.
  */
 export const SubscriptionSchema: GenMessage<Subscription> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 18);
+  messageDesc(file_signalpb_room, 23);
+
+/**
+ * GrowSlots adds slots, video first, until the participant has at least so many of each kind.
+ * Its media goes on meanwhile, under the same keys. It needs room version 4.
+ *
+ * @generated from message lantern.signal.GrowSlots
+ */
+export type GrowSlots = Message<"lantern.signal.GrowSlots"> & {
+  /**
+   * @generated from field: uint32 video_slots = 1;
+   */
+  videoSlots: number;
+
+  /**
+   * @generated from field: uint32 audio_slots = 2;
+   */
+  audioSlots: number;
+};
+
+/**
+ * Describes the message lantern.signal.GrowSlots.
+ * Use `create(GrowSlotsSchema)` to create a new message.
+ */
+export const GrowSlotsSchema: GenMessage<GrowSlots> = /*@__PURE__*/
+  messageDesc(file_signalpb_room, 24);
+
+/**
+ * AddedSlots lists all the slots that a participant has beyond those of its transport, in
+ * the order of their numbers. They last for the stay, through any reconnect.
+ *
+ * @generated from message lantern.signal.AddedSlots
+ */
+export type AddedSlots = Message<"lantern.signal.AddedSlots"> & {
+  /**
+   * @generated from field: repeated lantern.signal.SlotKind kinds = 1;
+   */
+  kinds: SlotKind[];
+};
+
+/**
+ * Describes the message lantern.signal.AddedSlots.
+ * Use `create(AddedSlotsSchema)` to create a new message.
+ */
+export const AddedSlotsSchema: GenMessage<AddedSlots> = /*@__PURE__*/
+  messageDesc(file_signalpb_room, 25);
 
 /**
  * @generated from message lantern.signal.Leave
@@ -1143,6 +1495,13 @@ export type Leave = Message<"lantern.signal.Leave"> & {
    * @generated from field: bool hidden = 4;
    */
   hidden: boolean;
+
+  /**
+   * With REASON_MOVED: as in MoveResult.
+   *
+   * @generated from field: string to = 180;
+   */
+  to: string;
 };
 
 /**
@@ -1150,7 +1509,7 @@ export type Leave = Message<"lantern.signal.Leave"> & {
  * Use `create(LeaveSchema)` to create a new message.
  */
 export const LeaveSchema: GenMessage<Leave> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 19);
+  messageDesc(file_signalpb_room, 26);
 
 /**
  * @generated from enum lantern.signal.Leave.Reason
@@ -1180,13 +1539,18 @@ export enum Leave_Reason {
    * @generated from enum value: REASON_TIMED_OUT = 4;
    */
   TIMED_OUT = 4,
+
+  /**
+   * @generated from enum value: REASON_MOVED = 5;
+   */
+  MOVED = 5,
 }
 
 /**
  * Describes the enum lantern.signal.Leave.Reason.
  */
 export const Leave_ReasonSchema: GenEnum<Leave_Reason> = /*@__PURE__*/
-  enumDesc(file_signalpb_room, 19, 0);
+  enumDesc(file_signalpb_room, 26, 0);
 
 /**
  * Attributes are merged into the participant's. An empty value deletes its key.
@@ -1212,7 +1576,7 @@ export type Attributes = Message<"lantern.signal.Attributes"> & {
  * Use `create(AttributesSchema)` to create a new message.
  */
 export const AttributesSchema: GenMessage<Attributes> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 20);
+  messageDesc(file_signalpb_room, 27);
 
 /**
  * @generated from message lantern.signal.Metadata
@@ -1229,7 +1593,7 @@ export type Metadata = Message<"lantern.signal.Metadata"> & {
  * Use `create(MetadataSchema)` to create a new message.
  */
 export const MetadataSchema: GenMessage<Metadata> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 21);
+  messageDesc(file_signalpb_room, 28);
 
 /**
  * AppMessage carries an application's own bytes, in order with the changes.
@@ -1260,7 +1624,7 @@ export type AppMessage = Message<"lantern.signal.AppMessage"> & {
  * Use `create(AppMessageSchema)` to create a new message.
  */
 export const AppMessageSchema: GenMessage<AppMessage> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 22);
+  messageDesc(file_signalpb_room, 29);
 
 /**
  * @generated from message lantern.signal.End
@@ -1279,7 +1643,7 @@ export type End = Message<"lantern.signal.End"> & {
  * Use `create(EndSchema)` to create a new message.
  */
 export const EndSchema: GenMessage<End> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 23);
+  messageDesc(file_signalpb_room, 30);
 
 /**
  * @generated from enum lantern.signal.End.Reason
@@ -1314,7 +1678,7 @@ export enum End_Reason {
  * Describes the enum lantern.signal.End.Reason.
  */
 export const End_ReasonSchema: GenEnum<End_Reason> = /*@__PURE__*/
-  enumDesc(file_signalpb_room, 23, 0);
+  enumDesc(file_signalpb_room, 30, 0);
 
 /**
  * Barred is the removal of somebody who had already left.
@@ -1333,7 +1697,7 @@ export type Barred = Message<"lantern.signal.Barred"> & {
  * Use `create(BarredSchema)` to create a new message.
  */
 export const BarredSchema: GenMessage<Barred> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 24);
+  messageDesc(file_signalpb_room, 31);
 
 /**
  * Readmit lifts a removal, so that the identity's older tokens work again.
@@ -1352,12 +1716,18 @@ export type Readmit = Message<"lantern.signal.Readmit"> & {
  * Use `create(ReadmitSchema)` to create a new message.
  */
 export const ReadmitSchema: GenMessage<Readmit> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 25);
+  messageDesc(file_signalpb_room, 32);
 
 /**
  * @generated from message lantern.signal.Reconnected
  */
 export type Reconnected = Message<"lantern.signal.Reconnected"> & {
+  /**
+   * The transport was only extended, and keeps its keys.
+   *
+   * @generated from field: bool extended = 1;
+   */
+  extended: boolean;
 };
 
 /**
@@ -1365,7 +1735,7 @@ export type Reconnected = Message<"lantern.signal.Reconnected"> & {
  * Use `create(ReconnectedSchema)` to create a new message.
  */
 export const ReconnectedSchema: GenMessage<Reconnected> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 26);
+  messageDesc(file_signalpb_room, 33);
 
 /**
  * Moved records that the room got a new owner.
@@ -1397,7 +1767,7 @@ export type Moved = Message<"lantern.signal.Moved"> & {
  * Use `create(MovedSchema)` to create a new message.
  */
 export const MovedSchema: GenMessage<Moved> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 27);
+  messageDesc(file_signalpb_room, 34);
 
 /**
  * @generated from message lantern.signal.Error
@@ -1431,7 +1801,7 @@ export type Error = Message<"lantern.signal.Error"> & {
  * Use `create(ErrorSchema)` to create a new message.
  */
 export const ErrorSchema: GenMessage<Error> = /*@__PURE__*/
-  messageDesc(file_signalpb_room, 28);
+  messageDesc(file_signalpb_room, 35);
 
 /**
  * @generated from enum lantern.signal.Error.Code
@@ -1515,7 +1885,7 @@ export enum Error_Code {
  * Describes the enum lantern.signal.Error.Code.
  */
 export const Error_CodeSchema: GenEnum<Error_Code> = /*@__PURE__*/
-  enumDesc(file_signalpb_room, 28, 0);
+  enumDesc(file_signalpb_room, 35, 0);
 
 /**
  * @generated from enum lantern.signal.Source
@@ -1585,4 +1955,62 @@ export enum Codec {
  */
 export const CodecSchema: GenEnum<Codec> = /*@__PURE__*/
   enumDesc(file_signalpb_room, 1);
+
+/**
+ * Encryption is how a publisher encrypts its frames end to end. No server has the keys.
+ *
+ * @generated from enum lantern.signal.Encryption
+ */
+export enum Encryption {
+  /**
+   * @generated from enum value: ENCRYPTION_NONE = 0;
+   */
+  NONE = 0,
+
+  /**
+   * RFC 9605, for Opus and VP8. docs/encryption.md has the format.
+   *
+   * @generated from enum value: ENCRYPTION_SFRAME = 1;
+   */
+  SFRAME = 1,
+
+  /**
+   * That of LiveKit's clients.
+   *
+   * @generated from enum value: ENCRYPTION_LIVEKIT = 2;
+   */
+  LIVEKIT = 2,
+}
+
+/**
+ * Describes the enum lantern.signal.Encryption.
+ */
+export const EncryptionSchema: GenEnum<Encryption> = /*@__PURE__*/
+  enumDesc(file_signalpb_room, 2);
+
+/**
+ * @generated from enum lantern.signal.SlotKind
+ */
+export enum SlotKind {
+  /**
+   * @generated from enum value: SLOT_KIND_UNSPECIFIED = 0;
+   */
+  UNSPECIFIED = 0,
+
+  /**
+   * @generated from enum value: SLOT_KIND_VIDEO = 1;
+   */
+  VIDEO = 1,
+
+  /**
+   * @generated from enum value: SLOT_KIND_AUDIO = 2;
+   */
+  AUDIO = 2,
+}
+
+/**
+ * Describes the enum lantern.signal.SlotKind.
+ */
+export const SlotKindSchema: GenEnum<SlotKind> = /*@__PURE__*/
+  enumDesc(file_signalpb_room, 3);
 

@@ -7,15 +7,17 @@
 
 import type { GenEnum, GenFile, GenMessage } from "@bufbuild/protobuf/codegenv2";
 import { enumDesc, fileDesc, messageDesc } from "@bufbuild/protobuf/codegenv2";
-import type { Change, Error, Event, Grants, Guest, Roster, Transport } from "./room_pb.js";
+import type { Change, Error, Event, Grants, Guest, Roster, SlotKind, Transport } from "./room_pb.js";
 import { file_signalpb_room } from "./room_pb.js";
+import type { FreezeReport, Summary } from "./summary_pb.js";
+import { file_signalpb_summary } from "./summary_pb.js";
 import type { Message } from "@bufbuild/protobuf";
 
 /**
  * Describes the file signalpb/signal.proto.
  */
 export const file_signalpb_signal: GenFile = /*@__PURE__*/
-  fileDesc("ChVzaWduYWxwYi9zaWduYWwucHJvdG8SDmxhbnRlcm4uc2lnbmFsIqQDCg1DbGllbnRNZXNzYWdlEiQKBGpvaW4YASABKAsyFC5sYW50ZXJuLnNpZ25hbC5Kb2luSAASKAoGcmVzdW1lGAIgASgLMhYubGFudGVybi5zaWduYWwuUmVzdW1lSAASKgoHcmVxdWVzdBgDIAEoCzIXLmxhbnRlcm4uc2lnbmFsLlJlcXVlc3RIABIkCgRwaW5nGAQgASgLMhQubGFudGVybi5zaWduYWwuUGluZ0gAEioKB2NvbmZpcm0YBSABKAsyFy5sYW50ZXJuLnNpZ25hbC5Db25maXJtSAASJgoFcmVhY2gYBiABKAsyFS5sYW50ZXJuLnNpZ25hbC5SZWFjaEgAEigKBnJlcG9ydBgHIAEoCzIWLmxhbnRlcm4uc2lnbmFsLlJlcG9ydEgAEi0KBWxvc3N5GAggASgLMhwubGFudGVybi5zaWduYWwuTG9zc3lNZXNzYWdlSAASKgoHZ29vZGJ5ZRgJIAEoCzIXLmxhbnRlcm4uc2lnbmFsLkdvb2RieWVIABIQCghwb3NpdGlvbhgPIAEoBEIGCgRraW5kIr4FCg1TZXJ2ZXJNZXNzYWdlEg0KBWVwb2NoGAEgASgEEiwKCGF0dGFjaGVkGAIgASgLMhgubGFudGVybi5zaWduYWwuQXR0YWNoZWRIABImCgVyb3V0ZRgDIAEoCzIVLmxhbnRlcm4uc2lnbmFsLlJvdXRlSAASJAoEZmVlZBgEIAEoCzIULmxhbnRlcm4uc2lnbmFsLkZlZWRIABIqCgdyZWZ1c2FsGAUgASgLMhcubGFudGVybi5zaWduYWwuUmVmdXNhbEgAEiQKBHBvbmcYBiABKAsyFC5sYW50ZXJuLnNpZ25hbC5QaW5nSAASKgoHdGFsa2VycxgHIAEoCzIXLmxhbnRlcm4uc2lnbmFsLlRhbGtlcnNIABIoCgZkZW1hbmQYCCABKAsyFi5sYW50ZXJuLnNpZ25hbC5EZW1hbmRIABIoCgZwYXVzZWQYCiABKAsyFi5sYW50ZXJuLnNpZ25hbC5QYXVzZWRIABIqCgd3YWl0aW5nGAsgASgLMhcubGFudGVybi5zaWduYWwuV2FpdGluZ0gAEjUKDXRyeV9lbHNld2hlcmUYDCABKAsyHC5sYW50ZXJuLnNpZ25hbC5UcnlFbHNld2hlcmVIABItCgVsb3NzeRgNIAEoCzIcLmxhbnRlcm4uc2lnbmFsLkxvc3N5TWVzc2FnZUgAEi4KCXF1YWxpdGllcxgOIAEoCzIZLmxhbnRlcm4uc2lnbmFsLlF1YWxpdGllc0gAEjMKDHdhaXRpbmdfcm9vbRgPIAEoCzIbLmxhbnRlcm4uc2lnbmFsLldhaXRpbmdSb29tSAASKAoGZ3Vlc3RzGBAgASgLMhYubGFudGVybi5zaWduYWwuR3Vlc3RzSAASJwoGY2xvc2VkGAkgASgLMhUubGFudGVybi5zaWduYWwuRXJyb3JIAEIGCgRraW5kIt4BCgRKb2luEg0KBXRva2VuGAEgASgJEg4KBnNlY3JldBgCIAEoDBIsCgl0cmFuc3BvcnQYAyABKAsyGS5sYW50ZXJuLnNpZ25hbC5UcmFuc3BvcnQSDQoFcmV0cnkYBCABKAgSEwoGYWdlX21zGAUgASgNSACIAQESDAoEbGlmZRgGIAEoBBIuCghwcmV2aW91cxgHIAEoCzIcLmxhbnRlcm4uc2lnbmFsLlByZXZpb3VzU3RheRINCgVwcm9iZRgIIAEoCBINCgVzdG9yZRgPIAEoBkIJCgdfYWdlX21zIjEKDFByZXZpb3VzU3RheRIMCgRsaWZlGAEgASgEEhMKC3BhcnRpY2lwYW50GAIgASgNIrQBCgZSZXN1bWUSDAoEcm9vbRgBIAEoCRITCgtwYXJ0aWNpcGFudBgCIAEoDRIOCgZzZWNyZXQYAyABKAwSEAoIcG9zaXRpb24YBCABKAQSDgoGdGlja2V0GAUgASgMEg0KBXNzcmNzGAYgAygNEhoKEnRyYW5zcG9ydF9zZXF1ZW5jZRgHIAEoDRINCgVwcm9iZRgIIAEoCBIMCgRsaWZlGAkgASgEEg0KBXN0b3JlGA8gASgGIq0CCghBdHRhY2hlZBISCgphdHRhY2htZW50GAEgASgNEgwKBHJvb20YAiABKAkSEwoLcGFydGljaXBhbnQYAyABKA0SDgoGd29ya2VyGAQgASgJEg4KBnRpY2tldBgFIAEoDBImCgZyb3N0ZXIYBiABKAsyFi5sYW50ZXJuLnNpZ25hbC5Sb3N0ZXISJAoFcm91dGUYByABKAsyFS5sYW50ZXJuLnNpZ25hbC5Sb3V0ZRIQCghzZWFtbGVzcxgIIAEoCBImCgZncmFudHMYCSABKAsyFi5sYW50ZXJuLnNpZ25hbC5HcmFudHMSDAoEbGlmZRgKIAEoBBIlCgZtaXNzZWQYCyADKAsyFS5sYW50ZXJuLnNpZ25hbC5FdmVudBINCgVzdG9yZRgPIAEoBiLiAgoFUm91dGUSEQoJdHJhbnNwb3J0GAEgASgEEhEKCWFkZHJlc3NlcxgCIAMoCRIRCglpY2VfdWZyYWcYAyABKAkSFAoMaWNlX3Bhc3N3b3JkGAQgASgJEhMKC2ZpbmdlcnByaW50GAUgASgMEg0KBWtleWVkGAYgASgIEg0KBXNzcmNzGAcgAygNEg8KB2NvbmZpcm0YCCABKAgSLgoLaWNlX3NlcnZlcnMYCSADKAsyGS5sYW50ZXJuLnNpZ25hbC5JY2VTZXJ2ZXISGgoSdHJhbnNwb3J0X3NlcXVlbmNlGAogASgNEhIKCnN1Y2Nlc3Npb24YCyABKAwSFwoPcmVsYXlfYWRkcmVzc2VzGCggAygJEg4KBnByb2JlZBgpIAEoCBIRCglub21pbmF0ZXMYDCABKAgSGQoRc3RhbmRieV9hZGRyZXNzZXMYDSADKAkSDwoHc3RhbmRieRgOIAEoBiI/CglJY2VTZXJ2ZXISDAoEdXJscxgBIAMoCRIQCgh1c2VybmFtZRgCIAEoCRISCgpjcmVkZW50aWFsGAMgASgJIhgKB0NvbmZpcm0SDQoFc3NyY3MYASADKA0iZQoHUmVxdWVzdBIPCgdjb3VudGVyGAEgASgEEhIKCmF0dGFjaG1lbnQYAiABKA0SDQoFcmV0cnkYAyABKAgSJgoGY2hhbmdlGAQgASgLMhYubGFudGVybi5zaWduYWwuQ2hhbmdlIk8KB1JlZnVzYWwSDwoHY291bnRlchgBIAEoBBIkCgVlcnJvchgCIAEoCzIVLmxhbnRlcm4uc2lnbmFsLkVycm9yEg0KBWZpbmFsGAMgASgIIkoKBEZlZWQSDQoFZmlyc3QYASABKAQSDAoEbGFzdBgCIAEoBBIlCgZldmVudHMYAyADKAsyFS5sYW50ZXJuLnNpZ25hbC5FdmVudCI9CgRQaW5nEg0KBW5vbmNlGAEgASgEEiYKBmNoZWNrcxgCIAEoCzIWLmxhbnRlcm4uc2lnbmFsLkNoZWNrcyIkCgVSZWFjaBINCgVlcG9jaBgBIAEoBBIMCgRsb3N0GAIgASgIImwKBlJlcG9ydBINCgVlcG9jaBgBIAEoBBIOCgZnYXBfbXMYAiABKA0SDAoEcGF0aBgDIAEoCRImCgZjaGVja3MYBCABKAsyFi5sYW50ZXJuLnNpZ25hbC5DaGVja3MSDQoFcHJvYmUYKCABKAgiMwoGQ2hlY2tzEhUKDXJvdW5kX3RyaXBfbXMYASABKA0SEgoKdW5hbnN3ZXJlZBgCIAEoCCIaCgdHb29kYnllEg8KB2NvdW50ZXIYASABKAQiKwoHVGFsa2VycxIOCgZ0cmFja3MYASADKA0SEAoIY29tcGxldGUYAiABKAgiJwoGRGVtYW5kEg0KBXRyYWNrGAEgASgNEg4KBmxheWVycxgCIAEoDSIYCgZQYXVzZWQSDgoGdHJhY2tzGAEgAygNIqYBCgdXYWl0aW5nEi4KBnJlYXNvbhgBIAEoDjIeLmxhbnRlcm4uc2lnbmFsLldhaXRpbmcuUmVhc29uEg8KB21lc3NhZ2UYAiABKAkSDgoGZm9yX21zGAMgASgNIkoKBlJlYXNvbhIWChJSRUFTT05fVU5TUEVDSUZJRUQQABIRCg1SRUFTT05fT1VUQUdFEAESFQoRUkVBU09OX1FVQVJBTlRJTkUQAiIOCgxUcnlFbHNld2hlcmUiRQoMTG9zc3lNZXNzYWdlEg0KBXRvcGljGAEgASgJEgwKBGRhdGEYAiABKAwSCgoCdG8YAyABKA0SDAoEZnJvbRgEIAEoDSIcCgtXYWl0aW5nUm9vbRINCgVzdG9yZRgPIAEoBiIvCgZHdWVzdHMSJQoGZ3Vlc3RzGAEgAygLMhUubGFudGVybi5zaWduYWwuR3Vlc3QifgoJUXVhbGl0aWVzEi0KDHBhcnRpY2lwYW50cxgBIAMoCzIXLmxhbnRlcm4uc2lnbmFsLlF1YWxpdHkSGAoQbWVhc3VyZWRfdGhyb3VnaBgCIAEoDRISCgp1bm1lYXN1cmVkGAMgAygNEhQKDHNlbmRlcnNfb25seRgEIAEoCCKcAQoHUXVhbGl0eRITCgtwYXJ0aWNpcGFudBgBIAEoDRIsCgVsZXZlbBgCIAEoDjIdLmxhbnRlcm4uc2lnbmFsLlF1YWxpdHkuTGV2ZWwiTgoFTGV2ZWwSFQoRTEVWRUxfVU5TUEVDSUZJRUQQABIOCgpMRVZFTF9GQUlSEAESDgoKTEVWRUxfUE9PUhACEg4KCkxFVkVMX0FXQVkQA0IvWi1naXRodWIuY29tL2xhbnRlcm53b3JrL2xhbnRlcm4vcHJvdG8vc2lnbmFscGJiBnByb3RvMw", [file_signalpb_room]);
+  fileDesc("ChVzaWduYWxwYi9zaWduYWwucHJvdG8SDmxhbnRlcm4uc2lnbmFsIqQDCg1DbGllbnRNZXNzYWdlEiQKBGpvaW4YASABKAsyFC5sYW50ZXJuLnNpZ25hbC5Kb2luSAASKAoGcmVzdW1lGAIgASgLMhYubGFudGVybi5zaWduYWwuUmVzdW1lSAASKgoHcmVxdWVzdBgDIAEoCzIXLmxhbnRlcm4uc2lnbmFsLlJlcXVlc3RIABIkCgRwaW5nGAQgASgLMhQubGFudGVybi5zaWduYWwuUGluZ0gAEioKB2NvbmZpcm0YBSABKAsyFy5sYW50ZXJuLnNpZ25hbC5Db25maXJtSAASJgoFcmVhY2gYBiABKAsyFS5sYW50ZXJuLnNpZ25hbC5SZWFjaEgAEigKBnJlcG9ydBgHIAEoCzIWLmxhbnRlcm4uc2lnbmFsLlJlcG9ydEgAEi0KBWxvc3N5GAggASgLMhwubGFudGVybi5zaWduYWwuTG9zc3lNZXNzYWdlSAASKgoHZ29vZGJ5ZRgJIAEoCzIXLmxhbnRlcm4uc2lnbmFsLkdvb2RieWVIABIQCghwb3NpdGlvbhgPIAEoBEIGCgRraW5kIosGCg1TZXJ2ZXJNZXNzYWdlEg0KBWVwb2NoGAEgASgEEiwKCGF0dGFjaGVkGAIgASgLMhgubGFudGVybi5zaWduYWwuQXR0YWNoZWRIABImCgVyb3V0ZRgDIAEoCzIVLmxhbnRlcm4uc2lnbmFsLlJvdXRlSAASJAoEZmVlZBgEIAEoCzIULmxhbnRlcm4uc2lnbmFsLkZlZWRIABIqCgdyZWZ1c2FsGAUgASgLMhcubGFudGVybi5zaWduYWwuUmVmdXNhbEgAEiQKBHBvbmcYBiABKAsyFC5sYW50ZXJuLnNpZ25hbC5QaW5nSAASKgoHdGFsa2VycxgHIAEoCzIXLmxhbnRlcm4uc2lnbmFsLlRhbGtlcnNIABIoCgZkZW1hbmQYCCABKAsyFi5sYW50ZXJuLnNpZ25hbC5EZW1hbmRIABIoCgZwYXVzZWQYCiABKAsyFi5sYW50ZXJuLnNpZ25hbC5QYXVzZWRIABIqCgd3YWl0aW5nGAsgASgLMhcubGFudGVybi5zaWduYWwuV2FpdGluZ0gAEjUKDXRyeV9lbHNld2hlcmUYDCABKAsyHC5sYW50ZXJuLnNpZ25hbC5UcnlFbHNld2hlcmVIABItCgVsb3NzeRgNIAEoCzIcLmxhbnRlcm4uc2lnbmFsLkxvc3N5TWVzc2FnZUgAEi4KCXF1YWxpdGllcxgOIAEoCzIZLmxhbnRlcm4uc2lnbmFsLlF1YWxpdGllc0gAEjMKDHdhaXRpbmdfcm9vbRgPIAEoCzIbLmxhbnRlcm4uc2lnbmFsLldhaXRpbmdSb29tSAASKAoGZ3Vlc3RzGBAgASgLMhYubGFudGVybi5zaWduYWwuR3Vlc3RzSAASKwoHc3VtbWFyeRiaAyABKAsyFy5sYW50ZXJuLnNpZ25hbC5TdW1tYXJ5SAASDwoEZHRscxiqASABKAxIABInCgZjbG9zZWQYCSABKAsyFS5sYW50ZXJuLnNpZ25hbC5FcnJvckgAEg0KBHBhc3MYtAEgASgMQgYKBGtpbmQigQIKBEpvaW4SDQoFdG9rZW4YASABKAkSDgoGc2VjcmV0GAIgASgMEiwKCXRyYW5zcG9ydBgDIAEoCzIZLmxhbnRlcm4uc2lnbmFsLlRyYW5zcG9ydBINCgVyZXRyeRgEIAEoCBITCgZhZ2VfbXMYBSABKA1IAIgBARIMCgRsaWZlGAYgASgEEi4KCHByZXZpb3VzGAcgASgLMhwubGFudGVybi5zaWduYWwuUHJldmlvdXNTdGF5Eg0KBXByb2JlGAggASgIEg0KBXN0b3JlGA8gASgGEg0KBHBhc3MYtAEgASgMEhIKCXR1cm5fYmFjaxi1ASABKAhCCQoHX2FnZV9tcyIxCgxQcmV2aW91c1N0YXkSDAoEbGlmZRgBIAEoBBITCgtwYXJ0aWNpcGFudBgCIAEoDSK0AQoGUmVzdW1lEgwKBHJvb20YASABKAkSEwoLcGFydGljaXBhbnQYAiABKA0SDgoGc2VjcmV0GAMgASgMEhAKCHBvc2l0aW9uGAQgASgEEg4KBnRpY2tldBgFIAEoDBINCgVzc3JjcxgGIAMoDRIaChJ0cmFuc3BvcnRfc2VxdWVuY2UYByABKA0SDQoFcHJvYmUYCCABKAgSDAoEbGlmZRgJIAEoBBINCgVzdG9yZRgPIAEoBiKtAgoIQXR0YWNoZWQSEgoKYXR0YWNobWVudBgBIAEoDRIMCgRyb29tGAIgASgJEhMKC3BhcnRpY2lwYW50GAMgASgNEg4KBndvcmtlchgEIAEoCRIOCgZ0aWNrZXQYBSABKAwSJgoGcm9zdGVyGAYgASgLMhYubGFudGVybi5zaWduYWwuUm9zdGVyEiQKBXJvdXRlGAcgASgLMhUubGFudGVybi5zaWduYWwuUm91dGUSEAoIc2VhbWxlc3MYCCABKAgSJgoGZ3JhbnRzGAkgASgLMhYubGFudGVybi5zaWduYWwuR3JhbnRzEgwKBGxpZmUYCiABKAQSJQoGbWlzc2VkGAsgAygLMhUubGFudGVybi5zaWduYWwuRXZlbnQSDQoFc3RvcmUYDyABKAYikgMKBVJvdXRlEhEKCXRyYW5zcG9ydBgBIAEoBBIRCglhZGRyZXNzZXMYAiADKAkSEQoJaWNlX3VmcmFnGAMgASgJEhQKDGljZV9wYXNzd29yZBgEIAEoCRITCgtmaW5nZXJwcmludBgFIAEoDBINCgVrZXllZBgGIAEoCBINCgVzc3JjcxgHIAMoDRIuCgthZGRlZF9zbG90cxiaAyADKA4yGC5sYW50ZXJuLnNpZ25hbC5TbG90S2luZBIPCgdjb25maXJtGAggASgIEi4KC2ljZV9zZXJ2ZXJzGAkgAygLMhkubGFudGVybi5zaWduYWwuSWNlU2VydmVyEhoKEnRyYW5zcG9ydF9zZXF1ZW5jZRgKIAEoDRISCgpzdWNjZXNzaW9uGAsgASgMEhcKD3JlbGF5X2FkZHJlc3NlcxgoIAMoCRIOCgZwcm9iZWQYKSABKAgSEQoJbm9taW5hdGVzGAwgASgIEhkKEXN0YW5kYnlfYWRkcmVzc2VzGA0gAygJEg8KB3N0YW5kYnkYDiABKAYiPwoJSWNlU2VydmVyEgwKBHVybHMYASADKAkSEAoIdXNlcm5hbWUYAiABKAkSEgoKY3JlZGVudGlhbBgDIAEoCSIYCgdDb25maXJtEg0KBXNzcmNzGAEgAygNImUKB1JlcXVlc3QSDwoHY291bnRlchgBIAEoBBISCgphdHRhY2htZW50GAIgASgNEg0KBXJldHJ5GAMgASgIEiYKBmNoYW5nZRgEIAEoCzIWLmxhbnRlcm4uc2lnbmFsLkNoYW5nZSJPCgdSZWZ1c2FsEg8KB2NvdW50ZXIYASABKAQSJAoFZXJyb3IYAiABKAsyFS5sYW50ZXJuLnNpZ25hbC5FcnJvchINCgVmaW5hbBgDIAEoCCJKCgRGZWVkEg0KBWZpcnN0GAEgASgEEgwKBGxhc3QYAiABKAQSJQoGZXZlbnRzGAMgAygLMhUubGFudGVybi5zaWduYWwuRXZlbnQiPQoEUGluZxINCgVub25jZRgBIAEoBBImCgZjaGVja3MYAiABKAsyFi5sYW50ZXJuLnNpZ25hbC5DaGVja3MiJAoFUmVhY2gSDQoFZXBvY2gYASABKAQSDAoEbG9zdBgCIAEoCCLMAQoGUmVwb3J0Eg0KBWVwb2NoGAEgASgEEg4KBmdhcF9tcxgCIAEoDRIMCgRwYXRoGAMgASgJEiYKBmNoZWNrcxgEIAEoCzIWLmxhbnRlcm4uc2lnbmFsLkNoZWNrcxINCgVwcm9iZRgoIAEoCBIuCgdmcmVlemVzGJoDIAMoCzIcLmxhbnRlcm4uc2lnbmFsLkZyZWV6ZVJlcG9ydBIWCg13YW50c19zdW1tYXJ5GJsDIAEoCBIWCg5rZXlmcmFtZV9zc3JjcxgUIAMoDSIzCgZDaGVja3MSFQoNcm91bmRfdHJpcF9tcxgBIAEoDRISCgp1bmFuc3dlcmVkGAIgASgIIhoKB0dvb2RieWUSDwoHY291bnRlchgBIAEoBCI8CgdUYWxrZXJzEg4KBnRyYWNrcxgBIAMoDRIQCghjb21wbGV0ZRgCIAEoCBIPCgdsb3VkZXN0GAMgASgNIicKBkRlbWFuZBINCgV0cmFjaxgBIAEoDRIOCgZsYXllcnMYAiABKA0iGAoGUGF1c2VkEg4KBnRyYWNrcxgBIAMoDSKmAQoHV2FpdGluZxIuCgZyZWFzb24YASABKA4yHi5sYW50ZXJuLnNpZ25hbC5XYWl0aW5nLlJlYXNvbhIPCgdtZXNzYWdlGAIgASgJEg4KBmZvcl9tcxgDIAEoDSJKCgZSZWFzb24SFgoSUkVBU09OX1VOU1BFQ0lGSUVEEAASEQoNUkVBU09OX09VVEFHRRABEhUKEVJFQVNPTl9RVUFSQU5USU5FEAIiDgoMVHJ5RWxzZXdoZXJlIkUKDExvc3N5TWVzc2FnZRINCgV0b3BpYxgBIAEoCRIMCgRkYXRhGAIgASgMEgoKAnRvGAMgASgNEgwKBGZyb20YBCABKA0iHAoLV2FpdGluZ1Jvb20SDQoFc3RvcmUYDyABKAYiLwoGR3Vlc3RzEiUKBmd1ZXN0cxgBIAMoCzIVLmxhbnRlcm4uc2lnbmFsLkd1ZXN0In4KCVF1YWxpdGllcxItCgxwYXJ0aWNpcGFudHMYASADKAsyFy5sYW50ZXJuLnNpZ25hbC5RdWFsaXR5EhgKEG1lYXN1cmVkX3Rocm91Z2gYAiABKA0SEgoKdW5tZWFzdXJlZBgDIAMoDRIUCgxzZW5kZXJzX29ubHkYBCABKAginAEKB1F1YWxpdHkSEwoLcGFydGljaXBhbnQYASABKA0SLAoFbGV2ZWwYAiABKA4yHS5sYW50ZXJuLnNpZ25hbC5RdWFsaXR5LkxldmVsIk4KBUxldmVsEhUKEUxFVkVMX1VOU1BFQ0lGSUVEEAASDgoKTEVWRUxfRkFJUhABEg4KCkxFVkVMX1BPT1IQAhIOCgpMRVZFTF9BV0FZEANCL1otZ2l0aHViLmNvbS9sYW50ZXJud29yay9sYW50ZXJuL3Byb3RvL3NpZ25hbHBiYgZwcm90bzM", [file_signalpb_room, file_signalpb_summary]);
 
 /**
  * The first message on a connection is a Join or a Resume.
@@ -198,6 +200,22 @@ export type ServerMessage = Message<"lantern.signal.ServerMessage"> & {
     case: "guests";
   } | {
     /**
+     * Answers Report.wants_summary.
+     *
+     * @generated from field: lantern.signal.Summary summary = 410;
+     */
+    value: Summary;
+    case: "summary";
+  } | {
+    /**
+     * A datagram from a client with Transport.gateway_dtls, for its gateway.
+     *
+     * @generated from field: bytes dtls = 170;
+     */
+    value: Uint8Array;
+    case: "dtls";
+  } | {
+    /**
      * The last message on a connection.
      *
      * @generated from field: lantern.signal.Error closed = 9;
@@ -205,6 +223,13 @@ export type ServerMessage = Message<"lantern.signal.ServerMessage"> & {
     value: Error;
     case: "closed";
   } | { case: undefined; value?: undefined };
+
+  /**
+   * With closed: the participant has been moved, and is to join with this. Opaque.
+   *
+   * @generated from field: bytes pass = 180;
+   */
+  pass: Uint8Array;
 };
 
 /**
@@ -279,6 +304,20 @@ export type Join = Message<"lantern.signal.Join"> & {
    * @generated from field: fixed64 store = 15;
    */
   store: bigint;
+
+  /**
+   * The newest ServerMessage.pass, if there has been one. It names the room and the participant, in place of the token.
+   *
+   * @generated from field: bytes pass = 180;
+   */
+  pass: Uint8Array;
+
+  /**
+   * With pass: its room has refused the join, so this one is for the meeting that the client came from.
+   *
+   * @generated from field: bool turn_back = 181;
+   */
+  turnBack: boolean;
 };
 
 /**
@@ -543,6 +582,13 @@ export type Route = Message<"lantern.signal.Route"> & {
    * @generated from field: repeated uint32 ssrcs = 7;
    */
   ssrcs: number[];
+
+  /**
+   * As in AddedSlots. Theirs are the last of the SSRCs. One is 0 while the owner has none left to give.
+   *
+   * @generated from field: repeated lantern.signal.SlotKind added_slots = 410;
+   */
+  addedSlots: SlotKind[];
 
   /**
    * The worker waits for a Confirm before it uses the changed SSRCs.
@@ -853,6 +899,26 @@ export type Report = Message<"lantern.signal.Report"> & {
    * @generated from field: bool probe = 40;
    */
   probe: boolean;
+
+  /**
+   * At most 128.
+   *
+   * @generated from field: repeated lantern.signal.FreezeReport freezes = 410;
+   */
+  freezes: FreezeReport[];
+
+  /**
+   * @generated from field: bool wants_summary = 411;
+   */
+  wantsSummary: boolean;
+
+  /**
+   * Stands for a PLI on each of these, for a browser that does not let its page send one.
+   * The worker follows it at most twice a second, however many PLIs went before.
+   *
+   * @generated from field: repeated uint32 keyframe_ssrcs = 20;
+   */
+  keyframeSsrcs: number[];
 };
 
 /**
@@ -932,6 +998,14 @@ export type Talkers = Message<"lantern.signal.Talkers"> & {
    * @generated from field: bool complete = 2;
    */
   complete: boolean;
+
+  /**
+   * The track of the loudest talker, or in a silence of the last one. It is 0 until
+   * this owner has heard somebody talk, and the client then keeps the one that it has.
+   *
+   * @generated from field: uint32 loudest = 3;
+   */
+  loudest: number;
 };
 
 /**

@@ -1,0 +1,79 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"path/filepath"
+	"runtime"
+	"strings"
+
+	"github.com/lanternwork/lantern/internal/recorder"
+	"github.com/lanternwork/lantern/internal/recorder/storage"
+)
+
+type recorderCommand struct {
+	Name      string   `required:"" help:"A name for logs, which the admin API shows too."`
+	Gateway   []string `required:"" placeholder:"URL" help:"The gateways, or their load balancer, such as https://meet.example.com."`
+	TokenKeys string   `required:"" placeholder:"FILE" help:"A copy of admin/token.keys from 'lantern credentials init'. A changed file is picked up."`
+	Storage   string   `required:"" placeholder:"DIR|s3://BUCKET/PREFIX" help:"Where recordings go. All of a cluster's recorders must share it."`
+	Capacity  uint16   `placeholder:"N" help:"How many recordings to take at once. The default is one for each core."`
+	FFmpeg    string   `name:"ffmpeg" default:"ffmpeg" nonempty:"" placeholder:"PROGRAM" help:"Version 5.1 or later, with libx264. The format tracks needs none."`
+	Ops       string   `placeholder:"HOST:PORT" help:"Where to serve /livez, /readyz, /metrics and profiles."`
+
+	S3Endpoint    string `name:"s3-endpoint" placeholder:"URL" help:"The bucket's server, such as https://s3.eu-west-1.amazonaws.com."`
+	S3Region      string `name:"s3-region" placeholder:"REGION" help:"The bucket's region. By default the endpoint's name, or else its server, says."`
+	S3Credentials string `name:"s3-credentials" placeholder:"FILE" help:"Holds the access key, as ~/.aws/credentials does. The default is AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY."`
+}
+
+// webURL returns nil unless a text is an http or https URL with no password in it.
+func webURL(text string) *url.URL {
+	if u, err := url.Parse(text); err == nil && u.Host != "" && u.User == nil && (u.Scheme == "http" || u.Scheme == "https") {
+		return u
+	}
+	return nil
+}
+
+// check reads no file.
+func (c *recorderCommand) check() error {
+	found := []error{checkName(c.Name), checkGiven("--gateway", strings.Join(c.Gateway, "")), checkGiven("--token-keys", c.TokenKeys), checkGiven("--storage", c.Storage), checkOps(c.Ops)}
+	for _, gateway := range c.Gateway {
+		if webURL(gateway) == nil {
+			found = append(found, fmt.Errorf("--gateway: %q must start with http:// or https://", gateway))
+		}
+	}
+	switch endpoint, bucket := webURL(c.S3Endpoint), strings.HasPrefix(c.Storage, "s3://"); {
+	case bucket && (endpoint == nil || strings.Trim(endpoint.Path, "/") != ""):
+		found = append(found, errors.New("a bucket needs --s3-endpoint, as http://HOST or https://HOST"))
+	case !bucket && (strings.Contains(c.Storage, "://") || c.S3Endpoint+c.S3Region+c.S3Credentials != ""):
+		found = append(found, errors.New("--storage must be s3://BUCKET/PREFIX, or else a folder with no --s3 flags"))
+	}
+	return mistakes(found...)
+}
+
+func (c *recorderCommand) storage() (storage.Storage, error) {
+	place, isBucket := strings.CutPrefix(c.Storage, "s3://")
+	if !isBucket {
+		folder, err := filepath.Abs(c.Storage)
+		return storage.Folder(folder), err
+	}
+	cfg := storage.BucketConfig{Endpoint: webURL(c.S3Endpoint), Region: c.S3Region, CredentialsFile: c.S3Credentials}
+	cfg.Bucket, cfg.Prefix, _ = strings.Cut(place, "/")
+	return storage.NewBucket(cfg)
+}
+
+func (c *recorderCommand) Run(ctx context.Context) (err error) {
+	if err := c.check(); err != nil {
+		return err
+	}
+	cfg := recorder.Config{Name: c.Name, Gateways: c.Gateway, FFmpeg: c.FFmpeg, Capacity: cmp.Or(int(c.Capacity), runtime.GOMAXPROCS(0)), Ops: c.Ops}
+	if cfg.Key, err = keyFile("--token-keys", c.TokenKeys); err != nil {
+		return err
+	}
+	if cfg.Storage, err = c.storage(); err != nil {
+		return err
+	}
+	return recorder.Run(ctx, cfg)
+}

@@ -1,0 +1,48 @@
+// An ordinary LiveKit app's server. Only the values of its three variables are lantern's.
+import { randomUUID } from "node:crypto";
+import { readFileSync } from "node:fs";
+import { createServer, type IncomingMessage, type ServerResponse } from "node:http";
+import type { AddressInfo } from "node:net";
+import { AccessToken } from "livekit-server-sdk";
+
+const {
+  LIVEKIT_URL: url,
+  LIVEKIT_API_KEY: key,
+  LIVEKIT_API_SECRET: secret,
+  PORT: port = "3000",
+} = process.env;
+if (!url || !key || !secret) throw new Error("set LIVEKIT_URL, LIVEKIT_API_KEY and LIVEKIT_API_SECRET");
+
+const files: Record<string, [path: string, type: string]> = {
+  "GET /": ["../index.html", "text/html"],
+  "GET /page.js": ["page.js", "text/javascript"],
+  "GET /page.css": ["page.css", "text/css"],
+};
+
+async function serve(request: IncomingMessage, response: ServerResponse) {
+  const { pathname, searchParams } = new URL(`http://app${request.url}`);
+  const route = `${request.method} ${pathname}`;
+  if (files[route]) {
+    const [path, type] = files[route];
+    response.setHeader("Content-Type", type).end(readFileSync(new URL(path, import.meta.url)));
+  } else if (route === "POST /token") {
+    // A real app would check who is asking, and choose the room.
+    const token = new AccessToken(key, secret, {
+      identity: randomUUID(),
+      name: searchParams.get("name") ?? "",
+    });
+    token.addGrant({ roomJoin: true, room: "demo" });
+    response.end(JSON.stringify({ url, token: await token.toJwt() }));
+  } else {
+    response.writeHead(404).end();
+  }
+}
+
+const server = createServer((request, response) => {
+  serve(request, response).catch((error) => {
+    console.error(error);
+    response.writeHead(500).end();
+  });
+}).listen(Number(port), "127.0.0.1", () =>
+  console.log(`http://127.0.0.1:${(server.address() as AddressInfo).port}/`),
+);

@@ -1,0 +1,167 @@
+package e2e
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/client"
+	"github.com/lanternwork/lantern/internal/cluster"
+	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/shardlist"
+	"github.com/lanternwork/lantern/internal/shards"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+	"github.com/lanternwork/lantern/token"
+)
+
+func inRoomVia(room string, gateways ...string) option {
+	return func(cfg *client.Config, claims *token.Claims) { cfg.Gateways, claims.Room = gateways, room }
+}
+
+// locate asks one shard alone, without a clearance.
+func (g *growing) locate(shard int, room string) (*clusterpb.Reply, error) {
+	return g.Store().Call(g.context(), shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Locate{Locate: &clusterpb.Locate{Room: room}}})
+}
+
+// awaitLogIn waits until just these of the two shards have a room's log.
+func (g *growing) awaitLogIn(room string, holders ...int) {
+	g.t.Helper()
+	g.await(func() error {
+		for shard := range 2 {
+			if reply, err := g.locate(shard, room); err != nil || reply.GetFailure() == clusterpb.Reply_FAILURE_WRONG_SHARD || (reply.GetClaim() != nil) != slices.Contains(holders, shard) {
+				return errors.Join(err, fmt.Errorf("shard %d says of %s: %v", shard, room, reply))
+			}
+		}
+		return nil
+	})
+}
+
+func (g *growing) rooms(want string, args ...string) {
+	g.t.Helper()
+	g.admin(true, want, append([]string{"rooms", "--gateway", g.Process("g1").URL()}, args...)...)
+}
+
+func TestAShardIsAddedUnderCallsAndFaults(t *testing.T) {
+	g := startGrowing(t, cluster.Config{Gateways: 2, Workers: 3})
+	kept, saved, fresh, awake := roomOf(1, "kept"), roomOf(1, "saved"), roomOf(1, "fresh"), g.Process("g1").SignalURL()
+	p := g.pair(inRoomVia(kept, awake))
+	g.rooms("", "create", saved, "--metadata", "agenda")
+	epoch, sleeper := p.ada.Session().Epoch, g.Process("g2")
+	g.check(sleeper.Pause())
+
+	t.Log("two operators add the shard at once, and nobody who starts a meeting meanwhile is refused")
+	var operators sync.WaitGroup
+	for range 2 {
+		operators.Go(func() {
+			if output, err := g.Command("shards", "set", "--store", g.first, "--store", g.second, "--credentials", g.Credentials(credentials.Admin)).CombinedOutput(); err != nil {
+				t.Errorf("%v: %s", err, output)
+			}
+		})
+	}
+	for i := 0; i < 200 && g.Store().Count() == 1; i++ {
+		eve := g.invite("eve", inRoomVia(roomOf(1, fmt.Sprint("meanwhile", i)), awake))
+		eve.onMessage = func(m *signalpb.ServerMessage) {
+			if m.GetClosed() != nil {
+				t.Errorf("a join was refused: %v", m.GetClosed())
+			}
+		}
+		g.check(eve.Join(g.context()))
+		time.Sleep(25 * time.Millisecond)
+	}
+	operators.Wait()
+	g.check(sleeper.Resume())
+	if p.flows(); p.ada.Session().Epoch != epoch {
+		t.Error("the running room has moved")
+	}
+
+	stale := "ws://" + g.startStray(cluster.Gateway, g.first).listen + "/v1/signal"
+	q := g.pair(inRoomVia(fresh, awake))
+	g.wantOneMeeting(p.ada, g.enter("cy", kept, sleeper.SignalURL()), g.enter("dee", kept, stale))
+	g.wantOneMeeting(q.ada, g.enter("cy", fresh, sleeper.SignalURL()), g.enter("dee", fresh, stale))
+	g.awaitLogIn(kept, 0)
+	g.awaitLogIn(fresh, 1)
+	g.rooms(kept, "list")
+	g.rooms(fresh, "list")
+	g.rooms("agenda", "show", saved)
+
+	t.Log("each shard hands its own rooms over, and the first serves those that it kept while the second is down")
+	p.ada.handOff((*cluster.Process).Kill)
+	p.flows()
+	q.ada.must(q.ada.SetAttributes(map[string]string{"owner": "alive"}))
+	q.ada.handOff((*cluster.Process).Kill)
+	q.flows()
+	g.check(g.extra.Process("s1").Kill())
+	g.wantOneMeeting(p.ada, g.join("fay", inRoomVia(kept, awake)))
+	g.rooms("", "metadata", kept, "changed")
+	g.join("gus", inRoomVia(saved, awake))
+	trying, giveUp := context.WithCancel(g.context())
+	hal := g.invite("hal", inRoomVia(roomOf(1, "refused"), awake))
+	hal.onMessage = func(m *signalpb.ServerMessage) {
+		if m.GetClosed().GetCode() == signalpb.Error_CODE_UNAVAILABLE {
+			giveUp()
+		}
+	}
+	if err := hal.Join(trying); !errors.Is(trying.Err(), context.Canceled) {
+		t.Errorf("a join that needs the second shard was not refused: %v", err)
+	}
+	p.flows()
+	q.flows()
+	keptTheirKeys(t, p.ada, p.bob, q.ada, q.bob)
+}
+
+func TestAPendingShardThatDiesCostsNothingAndIsTakenOutAgain(t *testing.T) {
+	g := startGrowing(t, cluster.Config{Gateways: 1, Workers: 1})
+	first, err := g.Inspect(g.context(), 0)
+	g.check(errors.Join(err, g.extra.Process("s1").Kill()))
+	added := &logpb.ShardList_Shard{Store: uint64(g.extra.StoreID(0)), Addresses: []string{g.second}}
+	pending := shardlist.Extend(first.GetList(), append(slices.Clone(first.GetList().GetShards()), added))
+	_, err = g.Store().Call(g.context(), 0, &clusterpb.ToStore{Kind: &clusterpb.ToStore_StartList{StartList: &clusterpb.StartList{List: pending}}})
+	g.check(err)
+
+	gateway := g.Process("g1")
+	status := []string{"status", "--gateway", gateway.URL()}
+	g.admin(false, "a new shard is pending", status...)
+	ada := g.join("ada", inRoomVia(roomOf(1, "room"), gateway.SignalURL()))
+	g.check(errors.Join(gateway.Ready(g.context()), g.Process("w1").Ready(g.context())))
+	g.setShards(true, "has version 3", g.first)
+	g.admin(true, "", status...)
+	g.wantOneMeeting(ada, g.join("bob", inRoomVia(roomOf(1, "room"), gateway.SignalURL())))
+}
+
+func TestARestoredShardYieldsANameThatItHadPassedOn(t *testing.T) {
+	g := startGrowing(t, cluster.Config{Gateways: 1, Workers: 1})
+	name, gateway, first := roomOf(1, "moved"), g.Process("g1").SignalURL(), g.Process("s1")
+	g.rooms("", "create", name, "--metadata", "old")
+	before, err := g.locate(0, name)
+	g.check(errors.Join(err, first.SaveDisk()))
+	g.setShards(true, "has version 3", g.first, g.second)
+	// This stands for deleting the room, and waiting 30 s for its log to go.
+	set, err := credentials.Load(g.Credentials(credentials.Gateway))
+	g.check(err)
+	store := shards.Dial(g.context(), shards.Config{Shards: [][]string{{g.first}}, TLS: set.ClientTLS(credentials.Store), Hello: new(clusterpb.Hello)})
+	_, err = store.Call(g.context(), 0, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Yield{Yield: &clusterpb.Yield{Room: name}}})
+	g.check(err)
+	g.awaitLogIn(name)
+	g.rooms("", "create", name, "--metadata", "new")
+	p := g.pair(inRoomVia(name, gateway))
+	if g.awaitLogIn(name, 1); p.ada.Session().Epoch <= before.GetClaim().GetEpoch() {
+		t.Errorf("the epoch went from %x to %x", before.GetClaim().GetEpoch(), p.ada.Session().Epoch)
+	}
+
+	g.check(first.Kill())
+	<-first.Exited()
+	g.check(errors.Join(first.RollBackDisk(), first.Restart(g.context())))
+	g.awaitList(g.Cluster, 3)
+	g.awaitLogIn(name, 1)
+	g.rooms("new", "show", name)
+	g.wantOneMeeting(p.ada, g.join("cy", inRoomVia(name, gateway)))
+	p.ada.must(p.ada.SetAttributes(map[string]string{"still": "here"}))
+	p.flows()
+	keptTheirKeys(t, p.ada, p.bob)
+}

@@ -1,0 +1,145 @@
+//go:build faults
+
+package recording
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/lanternwork/lantern/client"
+	"github.com/lanternwork/lantern/internal/cluster"
+	"github.com/lanternwork/lantern/internal/recorder/parts"
+	"github.com/lanternwork/lantern/internal/recorder/storage"
+	"github.com/lanternwork/lantern/proto/adminpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// BenchmarkRecording prints the figures of docs/recording.md. Run it with -benchtime 1x.
+func BenchmarkRecording(b *testing.B) {
+	for _, room := range []struct{ cameras, audience int }{{3, 0}, {49, 1000}} {
+		b.Run(fmt.Sprint(room.cameras+room.audience, " people"), func(b *testing.B) {
+			m := newMeeting(b, cluster.Config{Recorders: 1, Loops: 8}, nil)
+			for i := range room.cameras + room.audience {
+				if p := m.enter(fmt.Sprint("person", i)); i >= room.audience {
+					p.quiet.Store(i > room.audience)
+					p.hum(adaPitch)
+					p.play(client.TrackConfig{Source: signalpb.Source_SOURCE_CAMERA}, clip(b, "testsrc2=1280x720:30 -c:v libvpx -auto-alt-ref 0 -b:v 1500k"))
+				}
+			}
+			for _, format := range []string{"mp4", "tracks"} {
+				m.measure(format)
+			}
+		})
+	}
+}
+
+func (m *meeting) measure(format string) {
+	pid, _ := m.cluster.Process("rec1").PID()
+	// The kernel counts in hundredths of a second, and adds ffmpeg's share once that has ended.
+	used := func() (own, children float64) {
+		process, err := procfs.NewProc(pid)
+		check(m, err)
+		stat, err := process.Stat()
+		check(m, err)
+		return stat.CPUTime(), float64(stat.CUTime+stat.CSTime) / 100
+	}
+	timed := func(do func()) time.Duration {
+		began := time.Now()
+		do()
+		return time.Since(began).Round(100 * time.Microsecond)
+	}
+	const length = 15 * time.Second
+	var id string
+	var r *adminpb.Recording
+	own, children := used()
+	start := timed(func() { id = m.start(&adminpb.StartRecording{Format: format}) })
+	active := timed(func() { m.awaitState("active", id) })
+	time.Sleep(length - active)
+	get, stop := timed(func() { m.get(id) }), timed(func() { m.stop(id) })
+	finish := timed(func() { r = m.awaitEnd(id, unbroken) })
+	ownAfter, childrenAfter := used()
+	var size uint64
+	var first, last time.Duration = length, 0
+	holes := len(r.Holes)
+	for _, file := range r.Files {
+		began := file.Span.GetFrom().AsTime().Sub(r.Started.AsTime()).Round(time.Millisecond)
+		size, holes, first, last = size+file.Size, holes+len(file.Holes), min(first, began), max(last, began)
+	}
+	_, _ = fmt.Fprintf(m.Output(), "%s: calls %v %v %v; media from %v to %v; active %v; finished %v; cores %.2f + %.2f; %d files, %d MB, %d holes\n", format, start, get, stop,
+		first, last, active, finish, (ownAfter-own)/length.Seconds(), (childrenAfter-children)/length.Seconds(), len(r.Files), size/1e6, holes)
+}
+
+// BenchmarkFinishingAnHour makes an MP4 file of an hour at 720p.
+func BenchmarkFinishingAnHour(b *testing.B) {
+	for _, kind := range []string{"folder", "bucket"} {
+		b.Run(kind, func(b *testing.B) {
+			var store storage.Storage = storage.Folder(b.TempDir())
+			if kind == "bucket" {
+				store = newBucket(b).storage()
+			}
+			const segments, each = 1800, 2 * time.Second
+			source := write(b, "source.mkv", "")
+			run(b, "ffmpeg", strings.Fields("-f lavfi -i testsrc2=1280x720:30 -f lavfi -i sine=r=48000 -t 8 -bf 0 -g 60 -b:v 2500k -y "+source)...)
+			hour := run(b, "ffmpeg", strings.Fields("-stream_loop -1 -i "+source+" -t 3600 -c copy -pes_payload_size 0 -f mpegts -")...)
+			for b.Loop() {
+				b.StopTimer()
+				start := time.Now()
+				place := parts.PlaceOf(store, "room", fmt.Sprint(start.UnixNano()))
+				w := parts.Begin(b.Context(), place, start, 1)
+				for i := range segments {
+					at := start.Add(time.Duration(i) * each)
+					w.AppendProgramme(slices.Clip(hour[i*len(hour)/segments:(i+1)*len(hour)/segments]), at, at.Add(each))
+					time.Sleep(10 * time.Millisecond) // So that most become a piece of their own.
+				}
+				check(b, w.Close())
+				b.StartTimer()
+				r, err := parts.Finish(b.Context(), place, &adminpb.Recording{Format: "mp4", Started: timestamppb.New(start)}, "ffmpeg")
+				check(b, err)
+				b.SetBytes(int64(r.Files[0].Size))
+			}
+		})
+	}
+}
+
+// BenchmarkAStreamThroughKills times what a viewer of an RTMP server misses when the room's worker is killed, and then its recorder.
+func BenchmarkAStreamThroughKills(b *testing.B) {
+	server, url := newRTMPServer(b)
+	m := newMeeting(b, cluster.Config{Workers: 2, Recorders: 1}, nil)
+	m.converse()
+	id := m.start(&adminpb.StartRecording{Url: url, Height: 360})
+	m.awaitState("active", id)
+	m.addRecorder()
+	connections := func() int { return strings.Count(contents(b, server.folder)["log"], "is publishing") }
+	watch := func(unit string) {
+		film := filepath.Join(b.TempDir(), "film.flv")
+		run(b, "ffmpeg", "-i", url, "-t", "6", "-c", "copy", film)
+		voice := listen(b, film)(bobPitch)
+		if lasts(voice, true) < 4*time.Second || !strings.HasSuffix(scenes(look(b, film)), "r") {
+			b.Error("the stream lacks its voice or its picture")
+		}
+		b.ReportMetric(float64(lasts(voice, false).Milliseconds()), unit)
+	}
+
+	owner := m.cluster.Process(m.host.Session().Worker)
+	time.AfterFunc(3*time.Second, func() { _ = owner.Kill() }) // The check below shows whether it has died.
+	watch("ms-silent-at-worker-kill")
+	if m.host.Session().Worker == owner.Name || connections() != 1 {
+		b.Errorf("the room is on %s, and the stream has had %d connections", m.host.Session().Worker, connections())
+	}
+
+	killed := time.Now()
+	check(b, m.cluster.Process("rec1").Kill())
+	await(b, "the next recorder's connection", func() bool { return connections() == 2 })
+	b.ReportMetric(float64(time.Since(killed).Milliseconds()), "ms-to-next-recorder")
+	watch("ms-silent-afterwards")
+	m.awaitState("active", id)
+	m.stop(id)
+	m.awaitEnd(id, "starting active interrupted active finishing finished")
+}

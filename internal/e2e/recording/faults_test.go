@@ -1,0 +1,176 @@
+//go:build faults
+
+package recording
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/cluster"
+	"github.com/lanternwork/lantern/internal/recorder/storage/storagetest"
+)
+
+// replaceWithin is the promise of docs/recording.md.
+const replaceWithin = 5 * time.Second
+
+func forEachStorage(t *testing.T, test func(*testing.T, *bucket)) {
+	t.Parallel()
+	t.Run("folder", func(t *testing.T) { t.Parallel(); test(t, nil) })
+	t.Run("bucket", func(t *testing.T) { t.Parallel(); test(t, newBucket(t)) })
+}
+
+func TestARecorderThatDiesOrStandsStillIsReplaced(t *testing.T) {
+	forEachStorage(t, func(t *testing.T, b *bucket) {
+		m := newMeeting(t, cluster.Config{Recorders: 1}, b)
+		m.converse()
+		ids := m.record("mp4", "hls", "tracks")
+		var faults []time.Time
+		for i, fault := range []func(*cluster.Process) error{(*cluster.Process).Kill, (*cluster.Process).Pause} {
+			m.addRecorder()
+			time.Sleep(3 * time.Second)
+			faults = append(faults, time.Now())
+			check(t, fault(m.cluster.Processes(cluster.Recorder)[i]))
+			// What it had stored plays as it is, with no recorder's help.
+			if got := scenes(look(t, m.playlistSoFar(ids[1]))); !strings.HasSuffix(got, "r") {
+				t.Errorf("the live playlist shows %q", got)
+			}
+			for _, id := range ids {
+				await(t, "the next recorder", func() bool { types, _ := m.hooks(id); return strings.Count(types, "active") == i+2 })
+			}
+		}
+		time.Sleep(time.Second)
+		m.stop(ids...)
+		var finished []map[string]string
+		for _, id := range ids {
+			finished = append(finished, contents(t, m.folder(m.awaitEnd(id, "starting active interrupted active interrupted active finishing finished"))))
+		}
+
+		zombie := m.cluster.Process("rec2")
+		check(t, zombie.Resume())
+		check(t, zombie.Drain())
+		<-zombie.Exited()
+		for i, id := range ids {
+			r := m.get(id)
+			after := contents(t, m.folder(r))
+			for name, content := range finished[i] {
+				if after[name] != content || strings.HasPrefix(name, "parts/") {
+					t.Errorf("%s was left over, or has changed since the recording was finished", name)
+				}
+			}
+			if m.checkFiles(r); len(r.Holes) != len(faults) {
+				t.Fatalf("%s has the holes %v", r.Format, r.Holes)
+			}
+			for i, hole := range r.Holes {
+				lost, replaced := faults[i].Sub(hole.From.AsTime()), hole.To.AsTime().Sub(faults[i])
+				if t.Logf("%s lost the %v before a fault, and went on %v after it", r.Format, lost, replaced); lost > 4*time.Second || replaced > replaceWithin {
+					t.Fail()
+				}
+			}
+		}
+	})
+}
+
+// playlistSoFar returns a copy of a live playlist that a player will not wait at the end of.
+func (m *meeting) playlistSoFar(id string) string {
+	folder := m.folder(m.get(id))
+	playlist, err := os.ReadFile(filepath.Join(folder, "index.m3u8"))
+	check(m, err)
+	return write(m, "index.m3u8", strings.ReplaceAll(string(playlist), "\nsegments/", "\n"+folder+"/segments/")+"#EXT-X-ENDLIST\n")
+}
+
+func TestARecordingIsFinishedThoughItsMeetingItsWorkerAndItsRecorderAreGone(t *testing.T) {
+	forEachStorage(t, func(t *testing.T, b *bucket) {
+		// The first ffmpeg that is to make an MP4 file waits for its recorder's death.
+		mark := filepath.Join(t.TempDir(), "finishing")
+		slow := write(t, "ffmpeg", fmt.Sprintf("#!/bin/sh\ncase \"$*\" in *mp4*) mkdir %s && while echo >&2; do sleep 0.1; done;; esac\nexec ffmpeg \"$@\"\n", mark))
+		m := newMeeting(t, cluster.Config{Workers: 2, Recorders: 1}, b, "--ffmpeg", slow)
+		m.converse()
+		id, owner := m.record("mp4")[0], m.host.Session().Worker
+		time.Sleep(3 * time.Second)
+		check(t, m.host.EndRoom().Wait(m.deadline()))
+		await(t, "the recorder to begin finishing", func() bool { _, err := os.Stat(mark); return err == nil })
+		check(t, m.cluster.Process("rec1").Kill())
+		check(t, m.cluster.Process(owner).Kill())
+		m.awaitProblem(id, "rec1 stopped answering")
+		if m.stop(id); m.get(id).State != "finishing" {
+			t.Errorf("with no file, the recording is %v", m.get(id))
+		}
+		if next := m.enter("early"); len(next.Roster().Recordings) > 0 {
+			t.Errorf("the next meeting has the recordings %v", next.Roster().Recordings)
+		}
+		m.addRecorder()
+		r := m.awaitEnd(id, unbroken)
+		if m.checkFiles(r); len(r.Holes) > 0 {
+			t.Errorf("the holes are %v", r.Holes)
+		}
+	})
+}
+
+func TestNothingIsLostOrCalledFinishedWhileTheBucketIsDown(t *testing.T) {
+	t.Parallel()
+	b := newBucket(t)
+	storagetest.Run(t, b.storage())
+	m := newMeeting(t, cluster.Config{Recorders: 1}, b)
+	m.converse()
+	ids := m.record("mp4", "tracks")
+	check(t, b.cmd.Process.Signal(syscall.SIGSTOP))
+	time.Sleep(6 * time.Second)
+	m.stop(ids...)
+	for _, id := range ids {
+		m.awaitProblem(id, "cannot be stored")
+	}
+	check(t, b.cmd.Process.Signal(syscall.SIGCONT))
+	for _, id := range ids {
+		r := m.awaitEnd(id, unbroken)
+		if m.checkFiles(r); len(r.Holes) > 0 || r.Problem != "" {
+			t.Errorf("the recording is %v", r)
+		}
+	}
+}
+
+func TestARecordingGoesOnWithoutTheStoreOrAGateway(t *testing.T) {
+	t.Parallel()
+	m := newMeeting(t, cluster.Config{Recorders: 2}, nil)
+	m.converse()
+	id := m.record("tracks")[0]
+	for _, name := range []string{"s1", "g1"} {
+		check(t, m.cluster.Process(name).Pause())
+		time.Sleep(5 * time.Second)
+		check(t, m.cluster.Process(name).Resume())
+		await(t, "a change to commit", func() bool { return m.host.SetMetadata(name).Wait(m.deadline()) == nil })
+	}
+	m.stop(id)
+	r := m.awaitEnd(id, unbroken)
+	if m.checkFiles(r); len(r.Holes) > 0 {
+		t.Errorf("the holes are %v", r.Holes)
+	}
+}
+
+func TestARecorderWithNoGatewayGoesOnUntilAnotherCanDoBetter(t *testing.T) {
+	t.Parallel()
+	m := newMeeting(t, cluster.Config{Recorders: 1}, nil)
+	m.converse()
+	id := m.record("tracks")[0]
+	other, err := m.cluster.Add(cluster.Gateway) // The recorder knows only the first.
+	check(t, cmp.Or(err, other.Ready(m.deadline()), m.cluster.Process("g1").Pause()))
+	m.enter("late").hum(adaPitch)
+	began := time.Now()
+	time.Sleep(5 * time.Second)
+	if types, _ := m.hooks(id); strings.Contains(types, "interrupted") {
+		t.Errorf("with no successor, the webhooks were %q", types)
+	}
+	m.addRecorder()
+	await(t, "the next recorder", func() bool { types, _ := m.hooks(id); return strings.Count(types, "active") == 2 })
+	check(t, m.cluster.Process("g1").Resume())
+	m.stop(id)
+	r := m.awaitEnd(id, "starting active interrupted active finishing finished")
+	if len(r.Holes) == 0 || r.Holes[0].From.AsTime().Sub(began).Abs() > time.Second || r.Holes[0].To.AsTime().Sub(began) < 5*time.Second {
+		t.Errorf("a track was missing from %v, and the holes are %v", began, r.Holes)
+	}
+}

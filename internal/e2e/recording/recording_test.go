@@ -1,0 +1,175 @@
+//go:build faults
+
+package recording
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/cluster"
+	"github.com/lanternwork/lantern/internal/gateway/admin"
+	"github.com/lanternwork/lantern/proto/adminpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+func TestEachFormatHoldsThroughAWorkersKillAndDrain(t *testing.T) {
+	t.Parallel()
+	m := newMeeting(t, cluster.Config{Workers: 3, Recorders: 1}, nil)
+	m.converse()
+	ids := m.record("mp4", "hls", "tracks")
+	for _, fault := range []func(*cluster.Process) error{(*cluster.Process).Kill, (*cluster.Process).Drain} {
+		time.Sleep(2 * time.Second)
+		m.handOff(fault)
+	}
+	time.Sleep(4 * time.Second) // By now an owner would have given up on a recorder that it did not hear.
+	m.stop(ids...)
+	m.awaitState("", ids...)
+	for _, id := range ids {
+		r := m.awaitEnd(id, unbroken)
+		if m.checkFiles(r); len(r.Holes) > 0 {
+			t.Errorf("%s has the holes %v", r.Format, r.Holes)
+		}
+	}
+}
+
+func TestTheProgrammeShowsTheScreenOrElseTheTalker(t *testing.T) {
+	t.Parallel()
+	m := newMeeting(t, cluster.Config{Recorders: 1}, nil)
+	ada, bob := m.converse()
+	started := m.host.StartRecording("mp4")
+	check(t, started.Wait(m.deadline()))
+	id := m.host.Roster().Recordings[0].Id
+	m.awaitState("active", id)
+	const scene = 2 * time.Second
+	ada.quiet.Store(true)
+	bob.quiet.Store(false)
+	time.Sleep(2 * scene)
+	screen := ada.show(signalpb.Source_SOURCE_SCREEN, "lime", "302x700", false)
+	time.Sleep(scene)
+	check(t, screen.Unpublish().Wait(m.deadline()))
+	time.Sleep(scene)
+	for _, track := range m.host.Roster().Tracks {
+		if track.Source == signalpb.Source_SOURCE_CAMERA {
+			check(t, m.host.Mute(track.Id).Wait(m.deadline()))
+		}
+	}
+	time.Sleep(scene / 2)
+	check(t, m.host.StopRecording(id).Wait(m.deadline()))
+	r := m.awaitEnd(id, unbroken)
+	if got := strings.TrimPrefix(scenes(look(t, filepath.Join(r.Location, "recording.mp4"))), "-"); got != "rbgb-" || r.StartedBy != "host" {
+		t.Errorf("the programme of %q shows %q, want red, blue, green, blue and black", r.StartedBy, got)
+	}
+}
+
+func TestAStreamOutlastsItsServerAndKeepsItsKeySecret(t *testing.T) {
+	t.Parallel()
+	server, url := newRTMPServer(t)
+	m := newMeeting(t, cluster.Config{Recorders: 1}, nil)
+	m.converse()
+	id, refused := m.start(&adminpb.StartRecording{Url: url, Height: 360}), m.start(&adminpb.StartRecording{Url: url + "-mistyped", Height: 360})
+	m.awaitState("active", id)
+	server.kill()
+	m.awaitState("interrupted", id)
+	server.start()
+	m.awaitState("active", id)
+	await(t, "MediaMTX to offer the stream", func() bool { return strings.Contains(contents(t, server.folder)["log"], "is publishing") })
+	film := filepath.Join(t.TempDir(), "film.flv")
+	run(t, "ffmpeg", "-i", url, "-t", "5", "-c", "copy", film)
+	sounds := listen(t, film)
+	if checkInStep(t, "the stream", look(t, film), sounds(beepPitch+adaPitch), 2*time.Second); lasts(sounds(bobPitch), true) < 4*time.Second {
+		t.Error("the stream lacks the quiet voice")
+	}
+	m.stop(id)
+	m.awaitEnd(id, "starting active interrupted active finishing finished")
+	if r := m.awaitEnd(refused, "starting finishing failed"); !strings.Contains(r.Problem, "rtmp://127.0.0.1:") {
+		t.Errorf("a wrong key gives the problem %q", r.Problem)
+	}
+
+	var log adminpb.Log
+	check(t, m.call(http.MethodGet, nil, &log, admin.Path("rooms", roomName, "log")))
+	m.note(append(admin.JSON(&log), admin.JSON(m.get(refused))...), nil)
+	for name, content := range contents(t, m.cluster.Logs()) { // The store's disk is in there too.
+		if strings.Contains(content, streamKey) {
+			t.Errorf("%s has the stream's key", name)
+		}
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if bytes.Contains(m.shown, []byte(streamKey)) {
+		t.Error("a feed, a webhook or an answer has the stream's key")
+	}
+}
+
+// contents returns all files under a folder, by their paths from there.
+func contents(t testing.TB, folder string) map[string]string {
+	files := map[string]string{}
+	check(t, filepath.WalkDir(folder, func(path string, _ os.DirEntry, err error) error {
+		if content, unreadable := os.ReadFile(path); unreadable == nil {
+			files[strings.TrimPrefix(path, folder+"/")] = string(content)
+		}
+		return err
+	}))
+	return files
+}
+
+func TestARecordingWaitsForARecorderAndSaysSo(t *testing.T) {
+	t.Parallel()
+	m := newMeeting(t, cluster.Config{}, nil)
+	m.converse()
+	for _, wish := range []*adminpb.StartRecording{
+		{Format: "avi"}, {Format: "rtmp"}, {Format: "tracks", Height: 720}, {Height: 721}, {Format: "mp4", Url: "rtmp://127.0.0.1/live/key"},
+		{Url: "/tmp/film.flv"}, {Url: "http://127.0.0.1/live"}, {Url: "rtmp://127.0.0.1/live/key timeout=1"}, {Url: "rtmp:///live/key"},
+	} {
+		if refusal, _ := errors.AsType[*admin.Error](m.call(http.MethodPost, wish, new(adminpb.Recording), admin.Path("rooms", roomName, "recordings"))); refusal == nil || refusal.Status != http.StatusBadRequest {
+			t.Errorf("%v gets %v", wish, refusal)
+		}
+	}
+	abandoned, id := m.start(&adminpb.StartRecording{}), m.start(&adminpb.StartRecording{Format: "tracks"})
+	m.awaitProblem(id, "no recorder")
+	m.awaitState("starting", id)
+	m.stop(abandoned)
+	m.awaitEnd(abandoned, "starting finishing failed")
+	m.addRecorder()
+	m.awaitState("active", id)
+	time.Sleep(4 * time.Second)
+	m.stop(id, id)
+	r := m.awaitEnd(id, unbroken)
+	var list adminpb.Recordings
+	check(t, m.call(http.MethodGet, nil, &list, admin.RecordingsPath(roomName)))
+	if m.checkFiles(r); len(r.Holes) != 1 || r.Problem != "" || len(list.Recordings) != 2 {
+		t.Errorf("the recording is %v, and the list %v", r, &list)
+	}
+}
+
+func TestMoreTracksThanAParticipantHasSlotsForAreAllRecorded(t *testing.T) {
+	t.Parallel()
+	const people = 40
+	m := newMeeting(t, cluster.Config{Recorders: 1}, nil)
+	id := m.record("tracks")[0]
+	for i := range people {
+		p := m.enter(fmt.Sprint("person", i))
+		p.hum(adaPitch)
+		p.show(signalpb.Source_SOURCE_CAMERA, "red", "320x180", false)
+	}
+	time.Sleep(4 * time.Second)
+	m.stop(id)
+	r := m.awaitEnd(id, unbroken)
+	if len(r.Files) != 2*people {
+		t.Fatalf("there are %d files", len(r.Files))
+	}
+	for _, file := range r.Files {
+		var frames float64
+		_, err := fmt.Sscan(string(run(t, "ffprobe", "-count_packets", "-show_entries", "stream=nb_read_packets", "-of", "csv=p=0", filepath.Join(r.Location, file.Name))), &frames)
+		length, rate := file.Span.To.AsTime().Sub(file.Span.From.AsTime()).Seconds(), map[string]float64{"camera": 30, "microphone": 50}[file.Source]
+		if err != nil || frames < 3*rate || frames > (length+0.2)*rate {
+			t.Errorf("%s has %v frames in %.2f s: %v", file.Name, frames, length, err)
+		}
+	}
+}

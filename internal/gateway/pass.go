@@ -1,0 +1,50 @@
+package gateway
+
+import (
+	"errors"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/internal/gateway/session"
+	"github.com/lanternwork/lantern/internal/room/joining"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// passLife outlasts most outages of the store that could come between a move and its join.
+const passLife = 15 * time.Minute
+
+// passContext is no room's name, so no ticket can be taken for a pass.
+var passContext = []byte("\x00pass")
+
+// Pass implements session.Host.
+func (r *localRoom) Pass(pass *logpb.Pass) []byte {
+	pass.From, pass.ExpiresUs = r.name, time.Now().Add(passLife).UnixMicro()
+	return r.g.credentials.Seal(session.Encode(pass), passContext)
+}
+
+// byPass is byToken for somebody who has been moved. Long after that she may have to join again, and have a
+// token only for her first room. An expired pass is good for that, with a token to show that she is still welcome.
+func (g *gateway) byPass(m *signalpb.Join) (*permit, error) {
+	pass := new(logpb.Pass)
+	if plain, err := g.credentials.Open(m.GetPass(), passContext); err != nil || proto.Unmarshal(plain, pass) != nil {
+		return nil, errors.New("the pass is not one of this cluster's, or its key was retired")
+	}
+	p := &permit{expired: time.Now().UnixMicro() >= pass.ExpiresUs}
+	if previous := m.GetPrevious(); p.expired && previous.GetLife() != 0 && previous.GetParticipant() != 0 {
+		claims, err := g.verify(m.GetToken())
+		p.expired = err != nil || claims.Identity != pass.Participant.GetIdentity()
+	}
+	if p.expired && !m.GetRetry() {
+		return nil, errors.New("the pass that came with the move has expired")
+	}
+	if m.GetTurnBack() || pass.To == "" {
+		pass.To = pass.From
+	}
+	if pass.To == pass.From && m.GetPrevious() == nil {
+		p.life = pass.FromLife
+	}
+	p.room, p.admission = pass.To, joining.AdmissionBy(pass)
+	return p, nil
+}

@@ -1,0 +1,48 @@
+package gateway
+
+import (
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+	"github.com/lanternwork/lantern/token"
+)
+
+func TestAnExpiredPassOnlyContinuesAStayWithItsHoldersToken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		folder := t.TempDir()
+		if err := credentials.Init(folder); err != nil {
+			t.Fatal(err)
+		}
+		set, err := credentials.Load(filepath.Join(folder, string(credentials.Gateway)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		g := &gateway{credentials: set}
+		pass := (&localRoom{g: g, name: "a"}).Pass(&logpb.Pass{To: "b", Participant: &signalpb.Participant{Identity: "ada"}})
+		leadsTo := func(what, want string, join *signalpb.Join) {
+			t.Helper()
+			if p, err := g.byPass(join); (err != nil) != (want == "") || err == nil && (p.room != want || p.expired) {
+				t.Errorf("%s gives %+v, %v", what, p, err)
+			}
+		}
+		leadsTo("a fresh pass", "b", &signalpb.Join{Pass: pass})
+		leadsTo("turning back", "a", &signalpb.Join{Pass: pass, TurnBack: true})
+		leadsTo("a pass that was cut short", "", &signalpb.Join{Pass: pass[:len(pass)-1]})
+
+		time.Sleep(passLife)
+		tokenOf := func(identity string) string {
+			signed, _ := token.Sign(g.tokenKeys()[0], token.Claims{Room: "a", Identity: identity, Expires: time.Now().Add(time.Minute)})
+			return signed
+		}
+		stay := &signalpb.PreviousStay{Life: 1, Participant: 1}
+		leadsTo("a rejoin", "b", &signalpb.Join{Pass: pass, Previous: stay, Token: tokenOf("ada")})
+		leadsTo("no token", "", &signalpb.Join{Pass: pass, Previous: stay})
+		leadsTo("another's token", "", &signalpb.Join{Pass: pass, Previous: stay, Token: tokenOf("bob")})
+		leadsTo("no stay", "", &signalpb.Join{Pass: pass, Token: tokenOf("ada")})
+	})
+}

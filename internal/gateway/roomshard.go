@@ -1,0 +1,86 @@
+package gateway
+
+import (
+	"log/slog"
+	"slices"
+
+	"github.com/lanternwork/lantern/internal/gateway/directory"
+	"github.com/lanternwork/lantern/internal/gateway/session"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+// Once shards have been added, a name alone does not say which shard has its room: any of its chain may.
+// So a room takes the shard of the claim that it follows, whether that came from a directory, an answer or a ticket.
+
+const noShard = -1
+
+// shard returns the one whose clock, era and history the room's sessions go by.
+func (r *localRoom) shard() int {
+	if found := int(r.found.Load()); found != noShard && found < r.g.store.Count() {
+		return found
+	}
+	return r.g.store.Chain(r.name)[0]
+}
+
+// needed returns the shard whose outage is the room's. It needs the room's lock.
+func (r *localRoom) needed() int {
+	if r.sessions.Claim().GetOwner() != nil {
+		return r.shard()
+	}
+	chain := r.g.store.Chain(r.name)
+	if slices.Contains(chain, r.awaited) {
+		return r.awaited
+	}
+	return chain[max(slices.IndexFunc(chain, r.g.store.Available), 0)] // It may be saved there.
+}
+
+// noteClaim precedes the offer of a claim to the sessions, which follow it if it is news. It needs the room's lock.
+func (r *localRoom) noteClaim(shard int, claim *logpb.Claim) {
+	if claim.GetOwner() != nil && claim.GetEpoch() > r.sessions.Claim().GetEpoch() {
+		r.found.Store(int32(shard))
+	}
+}
+
+func (r *localRoom) noteTicket(hello session.Hello) {
+	for shard := range r.g.store.Count() {
+		if hello.StoreID != 0 && uint64(r.g.store.StoreID(shard)) == hello.StoreID {
+			r.noteClaim(shard, hello.Ticket)
+		}
+	}
+}
+
+// find returns the last shard whose directory lists a room, or noShard. It needs the lock of all rooms.
+func (rs *rooms) find(name string) (int, directory.Owner) {
+	for _, shard := range slices.Backward(rs.g.store.Chain(name)) {
+		if owner := rs.shards[shard].Owner(name); owner != (directory.Owner{}) {
+			return shard, owner
+		}
+	}
+	return noShard, directory.Owner{}
+}
+
+// needed returns the shard that lists a room. One that none lists may need its whole chain, and then this is the worst of those.
+func (rs *rooms) needed(name string) int {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	if shard, _ := rs.find(name); shard != noShard {
+		return shard
+	}
+	return slices.MinFunc(rs.g.store.Chain(name), func(a, b int) int { return int(rs.g.store.Health(a) - rs.g.store.Health(b)) })
+}
+
+// reconcile has every shard but the last that lists a room yield it, and returns that last one. Two list it if the earlier one's
+// directory lags, and that then has nothing to yield; or if its disks were restored. It needs the lock of all rooms.
+func (rs *rooms) reconcile(name string) int {
+	holder, _ := rs.find(name)
+	for _, shard := range rs.g.store.Chain(name) {
+		if shard < holder && rs.shards[shard].Owner(name) != (directory.Owner{}) {
+			slog.Warn("two shards list a room, so the earlier one is told to yield it", "room", name, "shard", shard, "to", holder)
+			go func() { // If the shard is lost again, its next directory brings this up again.
+				_, _ = rs.g.store.Call(rs.g.ctx, shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Yield{Yield: &clusterpb.Yield{Room: name}}})
+			}()
+		}
+	}
+	return holder
+}

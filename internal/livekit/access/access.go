@@ -1,0 +1,109 @@
+// Package access signs and checks LiveKit's tokens.
+//
+// An API key is the name of one of the cluster's token keys, and its API secret is that key's secret. So there
+// is nothing to set up, and both kinds of token are rotated together. Neither kind is valid as the other.
+package access
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/lanternwork/lantern/internal/validity"
+	"github.com/lanternwork/lantern/proto/livekitpb"
+	"github.com/lanternwork/lantern/token"
+)
+
+var errUnknownKey = errors.New("the token's API key (iss) is not the name of one of this cluster's token keys")
+
+// Claims are a token's contents. The issuer is the API key, and the subject is the identity.
+type Claims struct {
+	jwt.RegisteredClaims
+	Name       string            `json:"name,omitempty"`
+	Kind       string            `json:"kind,omitempty"`
+	Metadata   string            `json:"metadata,omitempty"`
+	Attributes map[string]string `json:"attributes,omitempty"`
+	Video      Grants            `json:"video,omitzero"`
+	// RoomConfig has those settings for a new room that must not be ignored.
+	RoomConfig struct {
+		MaxParticipants uint32 `json:"maxParticipants,omitempty"`
+		Agents          []any  `json:"agents,omitempty"`
+	} `json:"roomConfig,omitzero"`
+	// SHA256 is the digest of a webhook's body, in base64.
+	SHA256 string `json:"sha256,omitempty"`
+	// Stay is in the tokens that a gateway gives its clients for coming back.
+	Stay Stay `json:"lantern_stay,omitzero"`
+	// Pass takes its place for a client that has been moved.
+	Pass []byte `json:"lantern_pass,omitempty"`
+}
+
+// Stay is a participant of one meeting.
+type Stay struct {
+	Life        uint64 `json:"life,string"`
+	Participant uint32 `json:"participant"`
+}
+
+// Grants say what a token's holder may do.
+type Grants struct {
+	RoomCreate bool `json:"roomCreate,omitempty"`
+	RoomList   bool `json:"roomList,omitempty"`
+	// RoomAdmin, RoomJoin and the rest hold for Room alone.
+	Room      string `json:"room,omitempty"`
+	RoomAdmin bool   `json:"roomAdmin,omitempty"`
+	RoomJoin  bool   `json:"roomJoin,omitempty"`
+	// DestinationRoom is where RoomAdmin may move people.
+	DestinationRoom string `json:"destinationRoom,omitempty"`
+	// If these are nil, the first two are allowed, and data is allowed with publishing.
+	CanPublish     *bool `json:"canPublish,omitempty"`
+	CanSubscribe   *bool `json:"canSubscribe,omitempty"`
+	CanPublishData *bool `json:"canPublishData,omitempty"`
+
+	CanPublishSources    []string `json:"canPublishSources,omitempty"`
+	CanUpdateOwnMetadata bool     `json:"canUpdateOwnMetadata,omitempty"`
+	Hidden               bool     `json:"hidden,omitempty"`
+}
+
+// Permission returns the grants of a participant, with the defaults filled in.
+func (g Grants) Permission() *livekitpb.ParticipantPermission {
+	stated := func(value *bool, otherwise bool) bool { return value == nil && otherwise || value != nil && *value }
+	p := &livekitpb.ParticipantPermission{
+		CanPublish: stated(g.CanPublish, true), CanSubscribe: stated(g.CanSubscribe, true), Hidden: g.Hidden, CanUpdateMetadata: g.CanUpdateOwnMetadata,
+	}
+	p.CanPublishData = stated(g.CanPublishData, p.CanPublish)
+	for _, source := range g.CanPublishSources {
+		p.CanPublishSources = append(p.CanPublishSources, livekitpb.TrackSource(livekitpb.TrackSource_value[strings.ToUpper(source)]))
+	}
+	return p
+}
+
+// Sign returns a token that holds claims, with the key as its issuer.
+func Sign(key token.Key, claims Claims) (string, error) {
+	claims.Issuer = key.ID
+	return jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString(key.Secret)
+}
+
+// Verify returns the claims of a token that one of keys signed and that is valid at now.
+func Verify(keys []token.Key, signed string, now time.Time) (Claims, error) {
+	var c Claims
+	_, err := jwt.ParseWithClaims(signed, &c, func(*jwt.Token) (any, error) {
+		if i := slices.IndexFunc(keys, func(key token.Key) bool { return key.ID == c.Issuer }); i >= 0 {
+			return keys[i].Secret, nil
+		}
+		return nil, errUnknownKey
+	}, jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Alg()}), jwt.WithoutClaimsValidation())
+	switch {
+	case signed == "":
+		err = errors.New("the request has no access token")
+	case errors.Is(err, errUnknownKey):
+		err = errUnknownKey // Without the library's account of its callback.
+	case err == nil:
+		err = validity.Check(c.RegisteredClaims, now)
+	}
+	if err != nil {
+		return Claims{}, err
+	}
+	return c, nil
+}

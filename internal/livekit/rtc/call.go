@@ -1,0 +1,362 @@
+package rtc
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/actor"
+	"github.com/lanternwork/lantern/internal/gateway/delegate"
+	"github.com/lanternwork/lantern/internal/livekit/model"
+	"github.com/lanternwork/lantern/internal/room/roster"
+	"github.com/lanternwork/lantern/proto/livekitpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+const (
+	tick = time.Second
+	// resumeTicks is how long a call waits for a client that has lost its WebSocket. Ticks do not count a pause of the gateway.
+	resumeTicks = 20
+	// Clients are asked to ping this often, and to give a gateway up after this long. Both are in seconds.
+	pingInterval, pingTimeout = 2, 5
+	// signalDiscount is how many bytes of signalling count as one, since SDP is long and does not reach the room.
+	signalDiscount = 16
+	// turnLength is how many of the room's messages are taken before the client gets a turn.
+	turnLength = 256
+)
+
+// about names the oldest release of LiveKit's server that has all that is supported, since clients switch features by that.
+// From protocol 18 on, they would expect data channels that are open without a word.
+func about() *livekitpb.Server {
+	return &livekitpb.Server{Version: "1.9.2", Protocol: 17, Note: "lantern"}
+}
+
+// call serves one client. Its goroutine hands each message to the part whose job that is, and then lets the parts catch up.
+type call struct {
+	*stay
+	cancel func()
+	// up is the peer connection on which the client sends. It receives on down, which may be the same.
+	up, down      *connection
+	news          *news
+	profile       *profile
+	publications  *publications
+	subscriptions *subscriptions
+	negotiator    *negotiator
+	messages      *messages
+	// absent counts the ticks without a socket, and astray those for which the client has stayed with an earlier owner.
+	absent, astray int
+}
+
+func newCall(server *Server, h *hello, main, receiver *delegate.Delegate) *call {
+	first := main.First()
+	s := &stay{
+		mail: actor.NewMailbox[func()](), server: server, hello: h, session: main,
+		meeting: model.Meeting{Name: first.GetRoom(), Life: first.GetRoster().GetLife()}, roster: roster.New(first.GetRoster()),
+	}
+	if s.self = s.roster.Participant(first.GetParticipant()); s.self == nil {
+		claims, _ := h.ownClaims(time.Now()) // The join has checked them.
+		s.self = &signalpb.Participant{Id: first.GetParticipant(), Identity: claims.Identity, Name: claims.Name, Attributes: claims.Attributes, Grants: first.GetGrants()}
+	}
+	c := &call{stay: s, up: &connection{stay: s, session: main, changes: s.newQueue(main)}}
+	s.ctx, c.cancel = context.WithCancel(context.Background())
+	if c.down = c.up; receiver != main {
+		c.down = &connection{stay: s, session: receiver, changes: s.newQueue(receiver), opensChannels: true}
+	}
+	c.profile = &profile{stay: s, changes: s.newQueue(main)}
+	c.publications = &publications{stay: s, changes: c.up.changes}
+	c.subscriptions = newSubscriptions(s, receiver)
+	c.news = newNews(s, c.publications)
+	c.negotiator = &negotiator{stay: s, up: c.up, down: c.down, publications: c.publications, subscriptions: c.subscriptions}
+	c.messages = &messages{stay: s, channels: &c.down.channels, sending: s.newQueue(main)}
+	c.up.receive, c.down.receive = c.messages.fromClient, c.messages.fromClient
+	return c
+}
+
+func (c *call) connections() []*connection {
+	if c.up == c.down {
+		return []*connection{c.up}
+	}
+	return []*connection{c.up, c.down}
+}
+
+func (c *call) run(sock *socket) {
+	defer c.finish()
+	if sock == nil {
+		c.end(stop(livekitpb.DisconnectReason_CLIENT_INITIATED, "the client did not wait for its join"))
+		return
+	}
+	c.welcome(sock)
+	ticks := time.NewTicker(tick)
+	defer ticks.Stop()
+	for c.catchUp(); c.ending == nil; c.catchUp() {
+		select {
+		case <-c.up.session.Ready():
+		case <-c.down.session.Ready():
+		case <-c.mail.Filled:
+			for _, f := range c.mail.Take() {
+				f()
+			}
+		case <-ticks.C:
+			c.tick()
+		}
+	}
+}
+
+// finish also keeps a panic to the call that has caused it.
+func (c *call) finish() {
+	if cause := recover(); cause != nil {
+		slog.Error("call failed", "protocol", "livekit", "room", c.meeting.Name, "error", actor.Panicked(cause))
+		c.end(rejoin(livekitpb.DisconnectReason_STATE_MISMATCH, "the gateway has a bug"))
+	}
+	level := slog.LevelDebug
+	if c.ending.next == livekitpb.Leave_NEXT_REJOIN || c.ending.reason == livekitpb.DisconnectReason_JOIN_FAILURE {
+		level = slog.LevelInfo
+	}
+	slog.Log(c.ctx, level, "call ended", "protocol", "livekit", "room", c.meeting.Name, "identity", c.self.GetIdentity(), "why", c.ending.why)
+	c.send(c.ending.message())
+	c.socket.close()
+	c.cancel()
+	for _, conn := range c.connections() {
+		conn.close()
+	}
+	if c.socket != nil {
+		<-c.socket.flushed
+	}
+}
+
+func (c *call) evict() {
+	c.post(func() { c.end(rejoin(livekitpb.DisconnectReason_SERVER_SHUTDOWN, "the gateway is stopping")) })
+}
+
+// catchUp takes what the room has sent, and brings the client and the room into line with all that has changed.
+func (c *call) catchUp() {
+	for _, conn := range c.connections() {
+		c.hear(conn)
+	}
+	if c.ending == nil {
+		c.news.flush()
+		c.negotiator.catchUp()
+		// A keyframe that overtook the end of the handshake would be lost.
+		if c.down.keyed && c.down.unnumbered == 0 {
+			c.subscriptions.catchUp()
+		}
+	}
+	c.messages.flush()
+}
+
+func (c *call) tick() {
+	if c.absent++; c.socket != nil {
+		c.absent = 0
+		// A client ignores the request while it is busy with an earlier one.
+		if c.astray++; !c.moved() {
+			c.astray = 0
+		} else if c.astray > 1 {
+			c.askForResume()
+		}
+		// server-sdk-go sends no pings. With this, a proxy's idle timeout can tell it of a frozen gateway.
+		if c.hello.GetClient().GetSdk() == goSDK {
+			c.sendOldPong()
+		}
+		c.checkPath()
+		c.news.tick()
+		c.publications.tick()
+		c.negotiator.tick()
+		for _, conn := range c.connections() {
+			conn.tick()
+		}
+	} else if c.absent > resumeTicks {
+		c.end(stop(livekitpb.DisconnectReason_CONNECTION_TIMEOUT, "the client has not resumed"))
+	}
+}
+
+func (c *call) welcome(sock *socket) {
+	c.listen(sock)
+	c.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_Joined{Joined: &livekitpb.Joined{
+		Room: c.news.room(), Self: c.news.describeSelf(), Others: c.news.describeOthers(), IceServers: c.up.iceServers(),
+		Server: about(), ServerVersion: about().GetVersion(), PingIntervalS: pingInterval, PingTimeoutS: pingTimeout,
+		PublishCodecs: model.Codecs(), SubscriberPrimary: c.hello.twoConnections, FastPublish: true,
+	}}})
+	c.news.renewToken()
+	for _, event := range c.session.First().GetMissed() {
+		c.messages.fromRoom(event)
+	}
+	for _, add := range c.hello.GetTracks() {
+		c.publications.announce(add)
+	}
+	if offer := c.hello.GetOffer(); offer.GetSdp() != "" {
+		// server-sdk-go reads messages before it has applied its own offer, and fails if the answer is there by then.
+		if c.negotiator.takeOffer(offer); c.hello.GetClient().GetSdk() != goSDK {
+			c.negotiator.sendAnswer()
+		}
+	}
+}
+
+func (c *call) resume(sock *socket, h *hello) {
+	resumes.WithLabelValues("here").Inc()
+	c.socket.close()
+	c.listen(sock)
+	// A client that is told 0 drops all that it has held back. With 1 it loses at most its very first packet.
+	resumed := &livekitpb.Resumed{IceServers: c.up.iceServers(), Server: about(), LastSequence: max(c.messages.sequence, 1)}
+	c.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_Resumed{Resumed: resumed}})
+	c.publications.repeat()
+	c.news.repeat()
+	c.negotiator.repeat()
+	if sync := h.GetSync(); sync != nil {
+		c.subscriptions.sync(sync)
+	}
+	for _, conn := range c.connections() {
+		conn.silence = 0
+	}
+}
+
+func (c *call) listen(sock *socket) {
+	c.socket = sock
+	go func() {
+		for {
+			m, size, err := sock.read()
+			if err != nil {
+				break
+			}
+			c.session.Pace(c.ctx, size/signalDiscount)
+			c.do(func() {
+				if c.socket == sock {
+					c.fromClient(m)
+					c.negotiator.sendAnswer()
+				}
+			})
+		}
+		sock.close()
+		c.post(func() {
+			if c.socket == sock {
+				c.socket = nil
+			}
+		})
+	}()
+}
+
+// fromClient ignores what it does not know, such as candidates, for which an ICE-lite server has no use.
+func (c *call) fromClient(m *livekitpb.FromClient) {
+	switch kind := m.GetKind().(type) {
+	case *livekitpb.FromClient_Offer:
+		c.negotiator.takeOffer(kind.Offer)
+	case *livekitpb.FromClient_Answer:
+		c.negotiator.takeAnswer(kind.Answer)
+	case *livekitpb.FromClient_AddTrack:
+		c.publications.announce(kind.AddTrack)
+	case *livekitpb.FromClient_Mute:
+		c.publications.mute(kind.Mute)
+	case *livekitpb.FromClient_Audience:
+		c.publications.restrict(!kind.Audience.GetEverybody())
+	case *livekitpb.FromClient_Subscribe:
+		c.subscriptions.choose(kind.Subscribe)
+	case *livekitpb.FromClient_TrackSettings:
+		c.subscriptions.adjust(kind.TrackSettings)
+	case *livekitpb.FromClient_Sync:
+		c.subscriptions.sync(kind.Sync)
+	case *livekitpb.FromClient_UpdateSelf:
+		c.profile.update(kind.UpdateSelf)
+	case *livekitpb.FromClient_Leave:
+		c.end(stop(livekitpb.DisconnectReason_CLIENT_INITIATED, "the client has left"))
+		// It may be leaving only to join again, and would then take our own goodbye for the end.
+		c.socket.close()
+	case *livekitpb.FromClient_OldPing:
+		c.sendOldPong()
+	case *livekitpb.FromClient_Ping:
+		c.up.noteRoundTrip(kind.Ping.GetRoundTripMs())
+		c.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_Pong{Pong: &livekitpb.Pong{PingTimeMs: kind.Ping.GetTimeMs(), TimeMs: time.Now().UnixMilli()}}})
+	case *livekitpb.FromClient_Simulate:
+		if s := kind.Simulate; s.GetNodeFailure() || s.GetMigration() {
+			c.askForResume()
+		} else if s.GetServerLeave() || s.GetFullReconnect() {
+			c.end(rejoin(livekitpb.DisconnectReason_SERVER_SHUTDOWN, "the client has asked for a fault"))
+		}
+	case *livekitpb.FromClient_PublishDataTrack:
+		repeated := &livekitpb.Outcome_PublishDataTrack{PublishDataTrack: kind.PublishDataTrack}
+		c.tellOutcome(&livekitpb.Outcome{Code: livekitpb.Outcome_CODE_FORBIDDEN, Message: "unimplemented: lantern has no data tracks", Repeats: repeated})
+	case *livekitpb.FromClient_StoreBlob, *livekitpb.FromClient_GetBlob:
+		request := max(m.GetStoreBlob().GetRequest(), m.GetGetBlob().GetRequest())
+		c.tellOutcome(&livekitpb.Outcome{Code: livekitpb.Outcome_CODE_UNSUPPORTED, Message: "unimplemented: lantern has no data blobs", Request: request})
+	}
+}
+
+func (c *call) sendOldPong() {
+	c.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_OldPong{OldPong: time.Now().UnixMilli()}})
+}
+
+func (c *call) moved() bool { return c.up.moved() || c.down.moved() }
+
+// checkPath has a client that its owner no longer hears send from new ports, which may lead to another relay.
+func (c *call) checkPath() {
+	if c.news.qualities[c.self.GetId()] == signalpb.Quality_LEVEL_AWAY {
+		c.up.checkPath(c.askForResume)
+	}
+}
+
+// askForResume has the client restart ICE, which some do for no other reason.
+func (c *call) askForResume() {
+	c.astray = 0
+	leave := &livekitpb.Leave{Reason: livekitpb.DisconnectReason_MIGRATION, Next: livekitpb.Leave_NEXT_RESUME}
+	c.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_Leave{Leave: leave}})
+}
+
+func (c *call) hear(conn *connection) {
+	for range turnLength {
+		m, err := conn.session.Poll()
+		if refused, ok := errors.AsType[*delegate.RefusedError](err); ok && refused.Pass != nil {
+			c.news.sendToken(c.hello.moved(refused.Pass, time.Now()))
+			c.end(rejoin(livekitpb.DisconnectReason_MIGRATION, "the participant has been moved"))
+		} else if ok && conn == c.up && !passing(refused.Why) {
+			c.end(stop(livekitpb.DisconnectReason_STATE_MISMATCH, err.Error()))
+		} else if err != nil {
+			conn.lose(err)
+		}
+		if m == nil || c.ending != nil {
+			return
+		}
+		if m.GetAttached() != nil || m.GetRoute() != nil {
+			c.subscriptions.changed = true
+		}
+		if conn.fromRoom(m); conn == c.down {
+			c.news.notePauses(m)
+		}
+		if m.GetAttached() != nil && c.up.session.Epoch() == c.down.session.Epoch() && c.moved() {
+			c.askForResume()
+		}
+		if conn == c.up {
+			c.fromRoom(m)
+		}
+	}
+	c.post(func() {})
+}
+
+func (c *call) fromRoom(m *signalpb.ServerMessage) {
+	switch kind := m.GetKind().(type) {
+	case *signalpb.ServerMessage_Feed:
+		for _, event := range kind.Feed.GetEvents() {
+			if event.GetMessage() != nil {
+				c.news.flush() // The client must know the sender.
+				c.messages.fromRoom(event)
+				continue
+			}
+			c.publications.note(event)
+			c.news.apply(event)
+			c.subscriptions.changed = true
+		}
+	case *signalpb.ServerMessage_Lossy:
+		c.messages.lossyFromRoom(kind.Lossy)
+	case *signalpb.ServerMessage_Talkers:
+		c.news.setTalkers(kind.Talkers.GetTracks())
+		c.subscriptions.hear(kind.Talkers.GetTracks())
+	case *signalpb.ServerMessage_Qualities:
+		c.news.setQualities(kind.Qualities)
+		c.checkPath()
+	case *signalpb.ServerMessage_TryElsewhere:
+		// These clients cannot try another gateway without giving their call up.
+		if c.server.Isolated() {
+			c.end(rejoin(livekitpb.DisconnectReason_SERVER_SHUTDOWN, "the gateway cannot reach the store"))
+		}
+	case *signalpb.ServerMessage_Demand:
+		c.publications.demand(kind.Demand)
+	}
+}

@@ -1,0 +1,104 @@
+package rtc
+
+import (
+	"bytes"
+	"cmp"
+	"compress/gzip"
+	"encoding/base64"
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/internal/bearer"
+	"github.com/lanternwork/lantern/internal/livekit/access"
+	"github.com/lanternwork/lantern/internal/livekit/model"
+	"github.com/lanternwork/lantern/proto/livekitpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// goSDK is the number by which server-sdk-go names itself.
+const goSDK = 5
+
+// hello is what a client says in its request for a WebSocket.
+type hello struct {
+	*livekitpb.Hello
+	signed string
+	claims access.Claims
+	// twoConnections says that the client receives on a second peer connection, for which it awaits offers.
+	twoConnections bool
+}
+
+func (s *Server) readHello(r *http.Request) (*hello, error) {
+	query := r.URL.Query()
+	h := &hello{signed: cmp.Or(bearer.Token(r), query.Get("access_token")), twoConnections: !query.Has("join_request")}
+	var err error
+	switch h.claims, err = access.Verify(s.Keys(), h.signed, time.Now()); {
+	case err != nil:
+		return nil, refuse(signalpb.Error_CODE_UNAUTHENTICATED, "%v", err)
+	case !h.claims.Video.RoomJoin || h.claims.Video.Room == "" || h.claims.Subject == "":
+		return nil, refuse(signalpb.Error_CODE_UNAUTHENTICATED, "a token that joins needs an identity, a room and the grant roomJoin")
+	case model.IsReceiver(h.claims.Subject):
+		return nil, refuse(signalpb.Error_CODE_FORBIDDEN, "this identity is reserved")
+	case h.claims.RoomConfig.MaxParticipants != 0 || len(h.claims.RoomConfig.Agents) > 0:
+		return nil, refuse(signalpb.Error_CODE_INVALID, "unimplemented: a token's roomConfig can neither limit a room nor dispatch agents")
+	case s.Outdated(h.claims.Video.Room):
+		return nil, refuse(signalpb.Error_CODE_INVALID, "LiveKit's clients need the cluster's upgrade to be finished: run `lantern upgrade finish`")
+	}
+	if h.Hello, err = parseHello(query); err != nil {
+		return nil, refuse(signalpb.Error_CODE_INVALID, "the URL's parameters cannot be read: %v", err)
+	}
+	return h, nil
+}
+
+func parseHello(query url.Values) (*livekitpb.Hello, error) {
+	if query.Has("join_request") {
+		return unpackHello(query.Get("join_request"))
+	}
+	set := func(name string) bool { return query.Get(name) == "1" || query.Get(name) == "true" }
+	protocol, _ := strconv.ParseInt(query.Get("client_protocol"), 10, 32) // Older clients have none.
+	h := &livekitpb.Hello{
+		Client:   &livekitpb.Hello_Client{ClientProtocol: int32(protocol)},
+		Settings: &livekitpb.Hello_Settings{AutoSubscribe: !query.Has("auto_subscribe") || set("auto_subscribe")},
+		Resume:   set("reconnect"), ParticipantSid: strings.ToValidUTF8(query.Get("sid"), "?"),
+	}
+	if query.Get("sdk") == "go" {
+		h.Client.Sdk = goSDK
+	}
+	attributes, err := decodeParameter(query.Get("attributes"))
+	if err == nil && len(attributes) > 0 {
+		err = json.Unmarshal(attributes, &h.Attributes)
+	}
+	return h, err
+}
+
+func decodeParameter(text string) ([]byte, error) {
+	return base64.RawURLEncoding.DecodeString(strings.NewReplacer("+", "-", "/", "_", "=", "").Replace(text))
+}
+
+func unpackHello(text string) (*livekitpb.Hello, error) {
+	encoded, err := decodeParameter(text)
+	if err != nil {
+		return nil, err
+	}
+	var packed livekitpb.PackedHello
+	if err := proto.Unmarshal(encoded, &packed); err != nil {
+		return nil, err
+	}
+	if encoded = packed.GetHello(); packed.GetGzip() {
+		unzipped, err := gzip.NewReader(bytes.NewReader(encoded))
+		if err != nil {
+			return nil, err
+		}
+		if encoded, err = io.ReadAll(http.MaxBytesReader(nil, unzipped, maxSignal)); err != nil {
+			return nil, err
+		}
+	}
+	h := new(livekitpb.Hello)
+	return h, proto.Unmarshal(encoded, h)
+}

@@ -1,0 +1,150 @@
+package rtc
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/lanternwork/lantern/internal/gateway/delegate"
+	"github.com/lanternwork/lantern/internal/livekit/access"
+	"github.com/lanternwork/lantern/internal/livekit/model"
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/joining"
+	"github.com/lanternwork/lantern/proto/livekitpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+	"github.com/lanternwork/lantern/token"
+)
+
+// A client is given a token for coming back that lasts for tokenLife, and a new one every tokenRenewal.
+const tokenLife, tokenRenewal = 10 * time.Minute, 2 * time.Minute
+
+// join enters the room. A participant has one transport, so a hidden one joins too for a second peer connection.
+func (s *Server) join(r *http.Request, h *hello) (*call, error) {
+	ctx, cancel := context.WithTimeout(r.Context(), joinTimeout)
+	defer cancel()
+	enter := func(claims token.Claims, join *signalpb.Join) (d *delegate.Delegate, err error) {
+		if join.Token, err = token.Sign(s.Keys()[0], claims); err != nil {
+			return nil, refuse(signalpb.Error_CODE_UNAUTHENTICATED, "%v", err)
+		}
+		return delegate.Join(ctx, s.Opener(r), join)
+	}
+	claims, err := h.ownClaims(time.Now())
+	if err != nil {
+		return nil, refuse(signalpb.Error_CODE_INVALID, "%v", err)
+	}
+	join := &signalpb.Join{Transport: newTransport(!h.twoConnections), Pass: h.claims.Pass}
+	join.Transport.FollowsMoves = true
+	if stay := h.claims.Stay; stay.Participant != 0 {
+		join.Previous = &signalpb.PreviousStay{Life: stay.Life, Participant: stay.Participant}
+	}
+	main, err := enter(claims, join)
+	for redirect(join, err) {
+		main, err = enter(claims, join)
+	}
+	if err != nil {
+		return nil, err
+	}
+	h.claims.Video.Room, h.claims.Pass = main.First().GetRoom(), nil
+	receiver := main
+	if h.twoConnections {
+		hidden := token.Claims{
+			Room: h.claims.Video.Room, Identity: model.ReceiverIdentity(claims.Identity), Expires: time.Now().Add(joinTimeout),
+			Grants: token.Grants{Subscribe: true, Hidden: true},
+		}
+		transport := newTransport(true)
+		transport.ReceivesFor = main.First().GetParticipant()
+		if receiver, err = enter(hidden, &signalpb.Join{Transport: transport}); err != nil {
+			main.Leave()
+			return nil, err
+		}
+	}
+	return newCall(s, h, main, receiver), nil
+}
+
+// redirect changes a join whose refusal sends it to another room, and reports whether it has.
+func redirect(join *signalpb.Join, err error) bool {
+	switch refused, ok := errors.AsType[*delegate.RefusedError](err); {
+	case ok && refused.Pass != nil:
+		join.Pass, join.TurnBack, join.Previous = refused.Pass, false, nil
+	case ok && join.Pass != nil && !join.TurnBack && joining.TurnsBack(refused.Why.GetCode()):
+		join.TurnBack = true
+	default:
+		return false
+	}
+	return true
+}
+
+// newTransport has no payload types, since most clients offer only after they have joined.
+// The gateway checks the client's certificate, so the fingerprint only makes the ICE credentials unique.
+func newTransport(receives bool) *signalpb.Transport {
+	t := &signalpb.Transport{Fingerprint: make([]byte, sha256.Size), GatewayDtls: true, Relayed: true, TalkerSlots: new(uint32(0))}
+	t.Encryption = signalpb.Encryption_ENCRYPTION_LIVEKIT // A client does not say whether it has keys.
+	if rand.Read(t.Fingerprint); receives {
+		t.VideoSlots, t.AudioSlots = room.MaxVideoSlots, room.MaxAudioSlots
+	}
+	return t
+}
+
+// issued is when the app made the token, which decides whether it outranks a removal. One that does not say counts as ancient.
+func (h *hello) issued() time.Time {
+	ancient := time.Unix(1, 0)
+	if stated := cmp.Or(h.claims.IssuedAt, h.claims.NotBefore); stated != nil && stated.After(ancient) {
+		return stated.Time
+	}
+	return ancient
+}
+
+// ownClaims returns what a token of ours would say for the client.
+func (h *hello) ownClaims(now time.Time) (token.Claims, error) {
+	c := h.claims
+	own := map[string]string{}
+	if maps.Copy(own, c.Attributes); c.Video.CanUpdateOwnMetadata {
+		maps.Copy(own, h.GetAttributes())
+		c.Metadata = cmp.Or(h.GetMetadata(), c.Metadata)
+	}
+	attributes, err := model.Attributes("", c.Metadata, own)
+	if err != nil {
+		return token.Claims{}, err
+	}
+	attributes[model.CanUpdateKey] = fmt.Sprint(c.Video.CanUpdateOwnMetadata)
+	attributes[model.ClientKey] = model.Client{
+		JoinedMs: now.UnixMilli(), Kind: livekitpb.ParticipantInfo_Kind(livekitpb.ParticipantInfo_Kind_value[strings.ToUpper(c.Kind)]),
+		Protocol: h.GetClient().GetClientProtocol(), Capabilities: h.GetClient().GetCapabilities(),
+	}.String()
+	g := model.Grants(0, c.Video.Permission())
+	return token.Claims{
+		Room: c.Video.Room, Identity: c.Subject, Name: c.Name, Issued: h.issued(), Expires: c.ExpiresAt.Time,
+		// Only her call acts for her, and that asks for a change only while she may make one.
+		Attributes: attributes, EditableAttributes: true,
+		Grants: token.Grants{
+			Publish: g.GetPublish(), Subscribe: g.GetSubscribe(), Message: g.Message, Microphone: g.Microphone, Camera: g.Camera, Screen: g.Screen, Hidden: c.Video.Hidden,
+		},
+	}, nil
+}
+
+// renewed returns the claims with which the client can come back as she is now. They are as old as the app's token, and name
+// her stay, so they undo no removal, replace nobody who has joined as her since, and enter no later meeting.
+func (h *hello) renewed(self *livekitpb.ParticipantInfo, stay access.Stay, now time.Time) access.Claims {
+	c := h.claims
+	c.Name, c.Metadata, c.Attributes, c.Stay = self.GetName(), self.GetMetadata(), self.GetAttributes(), stay
+	c.IssuedAt, c.ExpiresAt = jwt.NewNumericDate(h.issued()), jwt.NewNumericDate(now.Add(tokenLife))
+	c.Video.CanUpdateOwnMetadata = self.GetPermission().GetCanUpdateMetadata()
+	c.Video.RoomCreate, c.Video.RoomList, c.Video.RoomAdmin = false, false, false
+	return c
+}
+
+// moved is renewed for a client that is to join with a pass, which has her name and attributes.
+func (h *hello) moved(pass []byte, now time.Time) access.Claims {
+	c := h.renewed(nil, access.Stay{}, now)
+	c.Pass = pass
+	return c
+}

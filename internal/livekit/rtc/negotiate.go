@@ -1,0 +1,157 @@
+package rtc
+
+import (
+	"math"
+	"slices"
+
+	"github.com/lanternwork/lantern/internal/sdp"
+	"github.com/lanternwork/lantern/proto/livekitpb"
+)
+
+// negotiationTicks is how long a client has for its part of a negotiation.
+const negotiationTicks = 15
+
+// negotiator exchanges descriptions with the client. With one peer connection only the
+// client offers, when it is asked to. On a second one, only the server does.
+type negotiator struct {
+	*stay
+	up, down      *connection
+	publications  *publications
+	subscriptions *subscriptions
+
+	// last is the client's last offer, and answer is that one's until it has been sent.
+	last   *sdp.Offer
+	answer *livekitpb.Description
+	// awaited counts the ticks since the client was asked for an offer or an answer, from 1, or is 0.
+	awaited int
+	// The server has made some offers, with sections of these kinds. due says that it owes another.
+	offers uint32
+	kinds  []sdp.Kind
+	due    bool
+}
+
+func (n *negotiator) takeOffer(m *livekitpb.Description) {
+	offer, err := sdp.ParseOffer(m.GetSdp())
+	if err == nil {
+		err = offer.Follow(n.last)
+	}
+	if err != nil {
+		n.fail(err)
+		return
+	}
+	// Firefox refuses new ICE credentials that it has not asked for.
+	restarts := n.last == nil || n.last.Ufrag != offer.Ufrag
+	if restarts {
+		n.up.endpoint = n.up.present()
+	}
+	answer := &livekitpb.Description{Type: "answer", Id: m.GetId()}
+	fresh := n.publications.accept(offer)
+	if n.up == n.down {
+		// A client offers only once it has applied the last answer, unless that was lost and it restarts ICE.
+		if !restarts {
+			n.subscriptions.told(n.subscriptions.placements)
+		}
+		answer.TrackSidsByMid, n.awaited = n.subscriptions.place(offer), 0
+	}
+	n.complete(offer)
+	n.up.expect(offer.Transport())
+	n.publications.publish(fresh)
+	n.last, n.answer, answer.Sdp = offer, answer, offer.Answer(n.up.endpoint)
+}
+
+func (n *negotiator) sendAnswer() {
+	if n.answer != nil {
+		n.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_Answer{Answer: n.answer}})
+		n.answer = nil
+	}
+}
+
+// fail has a client start afresh, unless it has only just done so.
+func (n *negotiator) fail(err error) {
+	if n.down.keyed {
+		n.end(rejoin(livekitpb.DisconnectReason_STATE_MISMATCH, err.Error()))
+	}
+	n.end(stop(livekitpb.DisconnectReason_JOIN_FAILURE, err.Error()))
+}
+
+// complete accepts the sections that carry no track.
+func (n *negotiator) complete(offer *sdp.Offer) {
+	stated := maxPacket
+	// server-sdk-go drops a packet over the stated limit, and reports success. If it sends that, its call ends, which the app sees.
+	if n.hello.GetClient().GetSdk() == goSDK {
+		stated = math.MaxInt32
+	}
+	for _, s := range offer.Sections {
+		s.CarryData(stated)
+		s.Reserve()
+	}
+}
+
+// catchUp begins a negotiation if the client's sections no longer have the tracks that they should.
+func (n *negotiator) catchUp() {
+	if n.down.keyed {
+		n.subscriptions.told(1)
+	}
+	if n.awaited != 0 || n.answer != nil || n.socket == nil {
+		return
+	}
+	switch lacking, outdated := n.subscriptions.outdated(); {
+	case n.up != n.down && (outdated || n.due || n.offers == 0):
+		n.offer(lacking)
+	// An answer has no other acknowledgement than the next offer.
+	case outdated || n.down.keyed && n.subscriptions.untold():
+		wanted := &livekitpb.SectionsWanted{Audio: uint32(lacking[sdp.Audio]), Video: uint32(lacking[sdp.Video])}
+		n.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_SectionsWanted{SectionsWanted: wanted}})
+	default:
+		return
+	}
+	n.awaited = 1
+}
+
+func (n *negotiator) offer(lacking map[sdp.Kind]int) {
+	if n.offers == 0 {
+		n.kinds, n.down.endpoint = []sdp.Kind{sdp.Data}, n.down.present()
+	}
+	for _, kind := range mediaKinds {
+		n.kinds = append(n.kinds, slices.Repeat([]sdp.Kind{kind}, lacking[kind])...)
+	}
+	offer := sdp.Imagine(n.kinds, uint64(n.offers))
+	n.offers, n.due = n.offers+1, false
+	m := &livekitpb.Description{Type: "offer", Id: n.offers, TrackSidsByMid: n.subscriptions.place(offer)}
+	n.complete(offer)
+	m.Sdp = offer.Answer(n.down.endpoint)
+	n.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_Offer{Offer: m}})
+}
+
+func (n *negotiator) takeAnswer(m *livekitpb.Description) {
+	if n.offers == 0 || m.GetId() != 0 && m.GetId() != n.offers {
+		return
+	}
+	answer, err := sdp.ParseOffer(m.GetSdp())
+	if err != nil {
+		n.fail(err)
+		return
+	}
+	n.awaited = 0
+	n.complete(answer) // That gathers the codecs which the client has taken.
+	n.subscriptions.told(n.subscriptions.placements)
+	// pion says that it will wait for an ICE-lite peer to begin DTLS, and then begins, as the offer has asked.
+	answer.Transport().DtlsPassive = false
+	n.down.expect(answer.Transport())
+}
+
+// repeat follows a resume. The client restarts ICE by itself where it offers.
+func (n *negotiator) repeat() {
+	if n.awaited, n.subscriptions.changed = 0, true; n.up != n.down {
+		n.due, n.down.endpoint = true, n.down.present()
+	}
+}
+
+func (n *negotiator) tick() {
+	if n.sendAnswer(); n.awaited == 0 {
+		return
+	}
+	if n.awaited++; n.awaited > negotiationTicks {
+		n.end(rejoin(livekitpb.DisconnectReason_STATE_MISMATCH, "the client does not negotiate"))
+	}
+}

@@ -1,0 +1,284 @@
+package rtc
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/internal/livekit/access"
+	"github.com/lanternwork/lantern/internal/livekit/model"
+	"github.com/lanternwork/lantern/proto/livekitpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+const (
+	// departureMemory outlasts the time for which a socket can be dead unnoticed, and then the wait for a resume.
+	departureMemory = time.Minute
+	// talkingLevel stands for the loudness of every talker, which a room does not announce.
+	talkingLevel = 0.5
+)
+
+// ratings has LiveKit's level and score for each of a room's.
+var ratings = map[signalpb.Quality_Level]struct {
+	level livekitpb.Qualities_Level
+	score float32
+}{
+	signalpb.Quality_LEVEL_UNSPECIFIED: {livekitpb.Qualities_LEVEL_EXCELLENT, 4.5},
+	signalpb.Quality_LEVEL_FAIR:        {livekitpb.Qualities_LEVEL_GOOD, 3.5},
+	signalpb.Quality_LEVEL_POOR:        {livekitpb.Qualities_LEVEL_POOR, 2},
+	signalpb.Quality_LEVEL_AWAY:        {livekitpb.Qualities_LEVEL_LOST, 1},
+}
+
+// news follows the feed, and tells the client who is in the room and how they are. LiveKit's clients are sent states, and not events.
+type news struct {
+	*stay
+	publications *publications
+	// version counts the events.
+	version uint32
+	// The client has yet to be told of stale participants, of the departures from untold on, and of the room if that is stale.
+	stale      map[uint32]bool
+	departures []departure
+	untold     int
+	staleRoom  bool
+	// What the client has been told of participants, and of tracks.
+	talking, paused map[uint32]bool
+	qualities       map[uint32]signalpb.Quality_Level
+	renewed         time.Time
+}
+
+type departure struct {
+	who *livekitpb.ParticipantInfo
+	at  time.Time
+}
+
+func newNews(s *stay, own *publications) *news {
+	return &news{stay: s, publications: own, version: 1, stale: map[uint32]bool{}}
+}
+
+func (n *news) room() *livekitpb.Room { return n.meeting.Room(n.roster.At(n.meeting.Life, 0)) }
+
+func (n *news) describe(p *signalpb.Participant, tracks []*signalpb.Track) *livekitpb.ParticipantInfo {
+	info := n.meeting.Participant(p, tracks)
+	info.Version = n.version
+	return info
+}
+
+// describeSelf lists her tracks as she knows them, since a client undoes any mute that it finds to differ.
+func (n *news) describeSelf() *livekitpb.ParticipantInfo {
+	return n.describe(n.self, n.publications.tracks())
+}
+
+func (n *news) describeOthers() (others []*livekitpb.ParticipantInfo) {
+	tracks := map[uint32][]*signalpb.Track{}
+	for _, t := range n.roster.Tracks {
+		tracks[t.Participant] = append(tracks[t.Participant], t)
+	}
+	for _, p := range n.roster.Participants {
+		if p.Id != n.self.GetId() {
+			others = append(others, n.describe(p, tracks[p.Id]))
+		}
+	}
+	return others
+}
+
+func (n *news) apply(event *signalpb.Event) {
+	n.version++
+	switch kind := event.GetKind().(type) {
+	case *signalpb.Event_Joined:
+		n.stale[kind.Joined.GetId()], n.staleRoom = true, true
+	case *signalpb.Event_Left:
+		n.noteDeparture(kind.Left)
+	case *signalpb.Event_Published:
+		n.stale[kind.Published.GetParticipant()], n.staleRoom = true, true
+	case *signalpb.Event_Unpublished:
+		n.stale[n.roster.Track(kind.Unpublished.GetTrack()).GetParticipant()], n.staleRoom = true, true
+	case *signalpb.Event_Muted:
+		n.stale[n.roster.Track(kind.Muted.GetTrack()).GetParticipant()] = true
+	case *signalpb.Event_Attributes:
+		n.noteChange(cmp.Or(kind.Attributes.GetParticipant(), event.GetActor()))
+	case *signalpb.Event_Granted:
+		n.noteChange(kind.Granted.GetParticipant())
+	case *signalpb.Event_Ended:
+		if kind.Ended.GetReason() == signalpb.End_REASON_STORE_RESET {
+			n.end(rejoin(livekitpb.DisconnectReason_STATE_MISMATCH, "the store has begun a new era"))
+		}
+		n.end(stop(livekitpb.DisconnectReason_ROOM_DELETED, "the meeting has ended"))
+	case *signalpb.Event_Metadata, *signalpb.Event_Policy, *signalpb.Event_Recording:
+		n.staleRoom = true
+	}
+	n.roster.Apply(event)
+	n.self = cmp.Or(n.roster.Participant(n.self.GetId()), n.self)
+}
+
+func (n *news) noteChange(participant uint32) {
+	if n.stale[participant] = true; participant == n.self.GetId() {
+		n.renewed = time.Time{}
+	}
+}
+
+func (n *news) noteDeparture(left *signalpb.Leave) {
+	reason := model.Reason(left.GetReason())
+	switch p := n.roster.Participant(left.GetParticipant()); {
+	case left.GetParticipant() == n.self.GetId() && left.GetReason() == signalpb.Leave_REASON_TIMED_OUT:
+		n.end(rejoin(reason, "the room's owner had lost this gateway"))
+	case left.GetParticipant() == n.self.GetId() && left.GetReason() == signalpb.Leave_REASON_MOVED: // Her pass follows.
+	case left.GetParticipant() == n.self.GetId():
+		n.end(stop(reason, "the participant is no longer in the room"))
+	case p != nil:
+		who := n.describe(p, nil)
+		who.State, who.DisconnectReason = livekitpb.ParticipantInfo_DISCONNECTED, reason
+		n.departures, n.untold, n.staleRoom = append(n.departures, departure{who, time.Now()}), n.untold+1, true
+	}
+}
+
+// flush lists departures first, since clients go by identity, and somebody may have come back.
+func (n *news) flush() {
+	var changed []*livekitpb.ParticipantInfo
+	for _, d := range n.departures[len(n.departures)-n.untold:] {
+		changed = append(changed, d.who)
+	}
+	for _, id := range slices.Sorted(maps.Keys(n.stale)) {
+		if p := n.roster.Participant(id); id == n.self.GetId() {
+			changed = append(changed, n.describeSelf())
+		} else if p != nil {
+			changed = append(changed, n.describe(p, n.roster.Tracks))
+		}
+	}
+	// The token goes first, so that a client comes back with every change that it has seen take effect.
+	if n.renewed.IsZero() {
+		n.renewToken()
+	}
+	if changed != nil {
+		n.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_Participants{Participants: &livekitpb.Participants{Changed: changed}}})
+	}
+	if n.staleRoom {
+		n.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_Room{Room: &livekitpb.RoomChanged{Room: n.room()}}})
+	}
+	clear(n.stale)
+	n.untold, n.staleRoom = 0, false
+}
+
+// repeat sends all that a client which has resumed may have missed.
+func (n *news) repeat() {
+	present := map[string]bool{}
+	talking, paused, qualities := n.talking, n.paused, n.qualities
+	n.talking, n.paused, n.qualities = map[uint32]bool{}, map[uint32]bool{}, nil
+	for _, p := range n.roster.Participants {
+		present[p.Identity], n.stale[p.Id], n.talking[p.Id] = true, true, !talking[p.Id]
+	}
+	for _, t := range n.roster.Tracks {
+		n.paused[t.Id] = t.Codec != signalpb.Codec_CODEC_OPUS && !paused[t.Id]
+	}
+	n.departures = slices.DeleteFunc(n.departures, func(d departure) bool { return present[d.who.GetIdentity()] })
+	n.untold, n.staleRoom, n.renewed = len(n.departures), true, time.Time{}
+	n.flush()
+	n.tellTalking(talking)
+	n.tellPaused(paused)
+	n.tellQualities(qualities)
+}
+
+func (n *news) tick() {
+	for len(n.departures) > n.untold && time.Since(n.departures[0].at) > departureMemory {
+		n.departures = n.departures[1:]
+	}
+	if time.Since(n.renewed) > tokenRenewal {
+		n.renewToken()
+	}
+}
+
+func (n *news) renewToken() {
+	n.renewed = time.Now()
+	n.sendToken(n.hello.renewed(n.describeSelf(), access.Stay{Life: n.meeting.Life, Participant: n.self.GetId()}, n.renewed))
+}
+
+func (n *news) sendToken(claims access.Claims) {
+	signed, _ := access.Sign(n.server.Keys()[0], claims) // Claims that were read from JSON can be written again.
+	n.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_Token{Token: signed}})
+}
+
+// differing returns the ids that are in only one of two sets.
+func differing(a, b map[uint32]bool) []uint32 {
+	ids := slices.AppendSeq(slices.Collect(maps.Keys(a)), maps.Keys(b))
+	slices.Sort(ids)
+	return slices.DeleteFunc(slices.Compact(ids), func(id uint32) bool { return a[id] == b[id] })
+}
+
+func (n *news) setTalkers(tracks []uint32) {
+	talking := map[uint32]bool{}
+	for _, id := range tracks {
+		if t := n.roster.Track(id); t != nil {
+			talking[t.Participant] = true
+		}
+	}
+	n.flush()
+	n.tellTalking(talking)
+}
+
+func (n *news) tellTalking(talking map[uint32]bool) {
+	m := &livekitpb.Speakers{}
+	for _, id := range differing(n.talking, talking) {
+		speaker := &livekitpb.Speakers_Speaker{ParticipantSid: n.meeting.ParticipantSID(id), Active: talking[id]}
+		if m.Changed = append(m.Changed, speaker); talking[id] {
+			speaker.Level = talkingLevel
+		}
+	}
+	n.talking = talking
+	n.sendIfAny(m, &livekitpb.ToClient{Kind: &livekitpb.ToClient_Speakers{Speakers: m}})
+}
+
+// notePauses takes any message of the session that receives.
+func (n *news) notePauses(m *signalpb.ServerMessage) {
+	if m.GetPaused() != nil || m.GetAttached() != nil {
+		paused := map[uint32]bool{}
+		for _, id := range m.GetPaused().GetTracks() {
+			paused[id] = true
+		}
+		n.tellPaused(paused)
+	}
+}
+
+func (n *news) tellPaused(paused map[uint32]bool) {
+	m := &livekitpb.Pauses{}
+	for _, id := range differing(n.paused, paused) {
+		if t := n.roster.Track(id); t != nil {
+			m.Changed = append(m.Changed, &livekitpb.Pauses_Pause{ParticipantSid: n.meeting.ParticipantSID(t.Participant), TrackSid: n.meeting.TrackSID(t), Paused: paused[id]})
+		}
+	}
+	n.paused = paused
+	n.sendIfAny(m, &livekitpb.ToClient{Kind: &livekitpb.ToClient_Pauses{Pauses: m}})
+}
+
+func (n *news) setQualities(news *signalpb.Qualities) {
+	qualities := map[uint32]signalpb.Quality_Level{}
+	for _, p := range n.roster.Participants {
+		if level, known := n.roster.Quality(news, p.Id); known {
+			qualities[p.Id] = level
+		} else if earlier, told := n.qualities[p.Id]; told && earlier != signalpb.Quality_LEVEL_AWAY {
+			qualities[p.Id] = earlier
+		} else if told { // LiveKit has no word for unknown, and a client that stays lost joins again.
+			qualities[p.Id] = signalpb.Quality_LEVEL_FAIR
+		}
+	}
+	n.flush()
+	n.tellQualities(qualities)
+}
+
+func (n *news) tellQualities(qualities map[uint32]signalpb.Quality_Level) {
+	m := &livekitpb.Qualities{}
+	for id, level := range qualities {
+		if earlier, told := n.qualities[id]; !told || earlier != level {
+			m.Changed = append(m.Changed, &livekitpb.Qualities_Quality{ParticipantSid: n.meeting.ParticipantSID(id), Level: ratings[level].level, Score: ratings[level].score})
+		}
+	}
+	n.qualities = qualities
+	n.sendIfAny(m, &livekitpb.ToClient{Kind: &livekitpb.ToClient_Qualities{Qualities: m}})
+}
+
+func (n *news) sendIfAny(list proto.Message, m *livekitpb.ToClient) {
+	if proto.Size(list) > 0 {
+		n.send(m)
+	}
+}

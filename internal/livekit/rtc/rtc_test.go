@@ -1,0 +1,260 @@
+package rtc
+
+import (
+	"context"
+	"encoding/json"
+	"net/url"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+	"google.golang.org/protobuf/encoding/prototext"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/internal/actor"
+	"github.com/lanternwork/lantern/internal/gateway/delegate"
+	"github.com/lanternwork/lantern/internal/gateway/session"
+	"github.com/lanternwork/lantern/internal/livekit/model"
+	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/internal/media/speaker"
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/livekitpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+	"github.com/lanternwork/lantern/token"
+)
+
+func parse[M proto.Message](m M, text string) M {
+	if err := prototext.Unmarshal([]byte(text), m); err != nil {
+		panic(err)
+	}
+	return m
+}
+
+// bench plays both the room and the client for a call, on the test's goroutine. Ada joins, and Bob has a camera.
+type bench struct {
+	testing.TB
+	*call
+	inbox    session.Client
+	requests []*signalpb.Request
+}
+
+func (b *bench) SendDTLS(uint64, *clusterpb.Dtls) {}
+func (b *bench) Charge(int) time.Duration         { return 0 }
+func (b *bench) Close(*signalpb.Goodbye)          {}
+func (b *bench) Send(m *signalpb.ClientMessage) {
+	if m.GetRequest() != nil {
+		b.requests = append(b.requests, m.GetRequest())
+	}
+}
+
+var testServer, _ = NewServer(Config{Keys: func() []token.Key { return []token.Key{{ID: "key", Secret: []byte("secret")}} }})
+
+func newBench(t testing.TB) *bench {
+	b := &bench{TB: t}
+	d, err := delegate.Join(context.Background(), func(_ *signalpb.ClientMessage, inbox session.Client) (delegate.Session, *signalpb.Error) {
+		first := parse(&signalpb.ServerMessage{}, `epoch:1 attached{attachment:1 participant:3 room:"r" route{ice_ufrag:"u" ice_password:"p" addresses:"192.0.2.1:1"} roster{
+			participants{id:1 identity:"bob"} participants{id:3 identity:"ada" grants{publish:true subscribe:true}}
+			tracks{id:2 participant:1 source:SOURCE_CAMERA codec:CODEC_VP8 layers{}}}}`)
+		for route := first.GetAttached().Route; len(route.Ssrcs) < speaker.TalkerSlots+room.MaxVideoSlots+room.MaxAudioSlots; {
+			route.Ssrcs = append(route.Ssrcs, index.InitialSSRC(len(route.Ssrcs)))
+		}
+		b.inbox = inbox
+		inbox.Queue(session.Encode(first), nil)
+		return b, nil
+	}, &signalpb.Join{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	b.call = newCall(testServer, &hello{Hello: parse(&livekitpb.Hello{}, `settings{auto_subscribe:true}`)}, d, d)
+	b.socket, b.up.keyed = &socket{output: actor.NewMailbox[[]byte]()}, true
+	t.Cleanup(b.cancel)
+	t.Cleanup(b.up.close)
+	return b
+}
+
+func (b *bench) settle() {
+	for b.catchUp(); !b.mail.Empty() && b.ending == nil; b.catchUp() {
+		for _, f := range b.mail.Take() {
+			f()
+		}
+	}
+}
+
+func (b *bench) takes(m *livekitpb.FromClient) {
+	b.fromClient(m)
+	b.negotiator.sendAnswer()
+	b.settle()
+}
+
+func (b *bench) clientSays(text string) { b.takes(parse(&livekitpb.FromClient{}, text)) }
+
+func (b *bench) roomSays(text string) {
+	b.inbox.Queue(session.Encode(parse(&signalpb.ServerMessage{}, text)), nil)
+	b.settle()
+}
+
+func offerOf(t testing.TB, client string) *livekitpb.FromClient {
+	text, err := os.ReadFile("testdata/" + client + ".sdp")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &livekitpb.FromClient{Kind: &livekitpb.FromClient_Offer{Offer: &livekitpb.Description{Sdp: string(text)}}}
+}
+
+// commit acknowledges every request, and those that follow from that, and returns their changes.
+func (b *bench) commit() (changes []*signalpb.Change) {
+	for len(b.requests) > 0 {
+		r := b.requests[0]
+		b.requests, changes = b.requests[1:], append(changes, r.Change)
+		event := &signalpb.Event{Actor: 3, Counter: r.Counter}
+		if track := proto.CloneOf(r.Change.GetPublish()); track != nil {
+			track.Id, event.Kind = 100+uint32(r.Counter), &signalpb.Event_Published{Published: track}
+		}
+		b.inbox.Account(1, 0, 0, session.Encode(event))
+		b.settle()
+	}
+	return changes
+}
+
+func TestTracksFindTheirSectionsWhateverTheirIDs(t *testing.T) {
+	for client, mids := range map[string]string{"chromium": "87", "firefox": "87", "go": "30"} {
+		b := newBench(t)
+		b.clientSays(`add_track{cid:"x" type:VIDEO source:SCREEN_SHARE}`)
+		b.clientSays(`add_track{cid:"y" source:MICROPHONE}`)
+		b.takes(offerOf(t, client))
+		got := ""
+		for _, change := range b.commit() {
+			got += change.GetPublish().GetMid()
+		}
+		if got != mids {
+			t.Errorf("%s publishes in the sections %q", client, got)
+		}
+	}
+}
+
+func TestATrackIsAskedForOnlyOnceTheClientHasAppliedItsAnswer(t *testing.T) {
+	b := newBench(t)
+	b.takes(offerOf(t, "firefox"))
+	b.commit()
+	b.roomSays(`feed{events{published{id:4 participant:1 source:SOURCE_SCREEN codec:CODEC_VP8 layers{}}}}`)
+	if b.takes(offerOf(t, "firefox")); len(b.requests) > 0 {
+		t.Fatalf("with the answer on its way, the room is asked for %v", b.requests)
+	}
+	if b.takes(offerOf(t, "firefox")); len(b.requests) != 1 || b.requests[0].Change.GetSubscribe().GetTrack() != 4 {
+		t.Errorf("after the next offer, the room is asked for %v", b.requests)
+	}
+}
+
+func TestAChangeThatIsRefusedForAWhileIsNotOvertaken(t *testing.T) {
+	b := newBench(t)
+	q := b.newQueue(b.session)
+	for _, value := range []string{"first", "second"} {
+		q.add(func() *signalpb.Change { return parse(&signalpb.Change{}, `metadata{value:"`+value+`"}`) }, func(*signalpb.Event, *signalpb.Error) {})
+	}
+	b.requests = nil
+	for b.roomSays(`refusal{counter:1 error{code:CODE_UNAVAILABLE retry_after_ms:1}}`); b.requests == nil; b.settle() {
+		<-b.mail.Filled
+	}
+	if got := b.commit(); len(got) != 2 || got[0].GetMetadata().GetValue() != "first" {
+		t.Errorf("the room has taken %v", got)
+	}
+}
+
+func TestKeysThatAnOwnerLacksAreNotSentAgain(t *testing.T) {
+	b := newBench(t)
+	b.up.agreed, b.up.keyed = true, false
+	if b.roomSays(`epoch:2 attached{attachment:2 participant:3 route{}}`); b.ending == nil || b.ending.next != livekitpb.Leave_NEXT_REJOIN {
+		t.Errorf("the call's end is %v", b.ending)
+	}
+}
+
+func TestAProfileChangesOnlyWithTheGrant(t *testing.T) {
+	b := newBench(t)
+	b.clientSays(`update_self{metadata:"admin"}`)
+	b.roomSays(`feed{events{attributes{participant:3 values{key:"livekit.can_update" value:"true"}}}}`)
+	b.clientSays(`update_self{attributes{key:"livekit.client" value:"{}"}}`)
+	b.clientSays(`update_self{name:"Ada"}`)
+	if got := b.commit(); len(got) != 1 || got[0].GetAttributes().GetValues()[model.NameKey] != "Ada" {
+		t.Errorf("the room has taken %v", got)
+	}
+}
+
+func TestATokensGrantsComeBackAsItsPermission(t *testing.T) {
+	for grants, want := range map[string]string{
+		`{}`:                    `can_publish:true can_subscribe:true can_publish_data:true`,
+		`{"canPublish": false}`: `can_subscribe:true`,
+		`{"hidden": true}`:      `hidden:true can_subscribe:true can_publish_data:true`,
+		`{"canPublishSources": ["microphone"], "canSubscribe": false, "canPublishData": false}`: `can_publish:true can_publish_sources:MICROPHONE`,
+		`{"canPublishSources": ["misspelt"], "canUpdateOwnMetadata": true}`:                     `can_subscribe:true can_publish_data:true can_update_metadata:true`,
+	} {
+		h := new(hello)
+		h.claims.ExpiresAt = jwt.NewNumericDate(time.Now())
+		if err := json.Unmarshal([]byte(grants), &h.claims.Video); err != nil {
+			t.Fatal(err)
+		}
+		claims, err := h.ownClaims(time.Now())
+		got := model.Permission(&signalpb.Participant{Grants: claims.Grants.Proto(), Attributes: claims.Attributes})
+		if err != nil || !proto.Equal(got, parse(&livekitpb.ParticipantPermission{}, want)) {
+			t.Errorf("%s gives %v (%v)", grants, got, err)
+		}
+	}
+}
+
+func FuzzSignalling(f *testing.F) {
+	for _, client := range []string{"firefox", "go"} {
+		for _, text := range []string{
+			`add_track{type:VIDEO layers{width:1} layers{} encodings{codec:"h264"}}`, `subscribe{sids:"x" subscribe:true}`, `sync{}`, `audience{}`,
+			`track_settings{sids:"` + (model.Meeting{Name: "r"}).TrackSID(&signalpb.Track{Id: 2}) + `" quality:OFF}`,
+		} {
+			other := session.Encode(parse(&livekitpb.FromClient{}, text))
+			f.Add(other, offerOf(f, client).GetOffer().GetSdp(), other)
+		}
+	}
+	f.Fuzz(func(t *testing.T, before []byte, offer string, after []byte) {
+		b := newBench(t)
+		offered := session.Encode(&livekitpb.FromClient{Kind: &livekitpb.FromClient_Offer{Offer: &livekitpb.Description{Sdp: strings.ToValidUTF8(offer, "")}}})
+		for _, encoded := range [][]byte{before, offered, after, offered} {
+			if m := new(livekitpb.FromClient); proto.Unmarshal(encoded, m) == nil {
+				b.takes(m)
+				b.commit()
+			}
+		}
+	})
+}
+
+func FuzzHello(f *testing.F) {
+	f.Add("join_request=CAESKx-LCAAAAAAAAAPjEuRgFGIz0jMy0zOWEEpgzmJkEmLiYAQAt7O08hcAAAA%3D")
+	f.Add("reconnect=1&sid=PA_1&attributes=eyJhIjoiYiJ9&client_protocol=2")
+	f.Fuzz(func(t *testing.T, text string) {
+		query, _ := url.ParseQuery(text)
+		if h, err := parseHello(query); err == nil {
+			if _, err := proto.Marshal(h); err != nil {
+				t.Error(err)
+			}
+		}
+	})
+}
+
+// Whatever a client of either protocol sends, it arrives as hers.
+func FuzzPacket(f *testing.F) {
+	forged := session.Encode(parse(&livekitpb.DataPacket{}, `participant_identity:"ada" sequence:9 user{participant_identity:"ada" topic:"livekit.packet"}`))
+	f.Add(forged)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		packet, encoded := new(livekitpb.DataPacket), newBench(t).messages.encode(livekitpb.DataPacket_RELIABLE, 1, "livekit.packet", data)
+		if err := proto.Unmarshal(encoded, packet); encoded != nil &&
+			(err != nil || packet.ParticipantIdentity != "bob" || packet.Sequence != 0 || packet.User != nil && packet.User.ParticipantIdentity != "bob") {
+			t.Errorf("%v (%v)", packet, err)
+		}
+	})
+}
+
+func BenchmarkAnswer(b *testing.B) {
+	call, offer := newBench(b), offerOf(b, "chromium")
+	for b.Loop() {
+		call.takes(offer)
+		call.socket.output.Take()
+	}
+}

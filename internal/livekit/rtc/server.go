@@ -1,0 +1,202 @@
+// Package rtc serves LiveKit's clients at /rtc.
+//
+// For each client a gateway runs a call, which is to the room what one of our own clients would be: it has a session, follows
+// the feed, publishes, and fills slots. Media goes between the client and the room's owner, through a relay if the cluster has one.
+// DTLS is passed on to the gateway, so that data channels outlast workers. A call cannot move to another gateway: its client joins again.
+package rtc
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/lanternwork/lantern/internal/gateway/delegate"
+	"github.com/lanternwork/lantern/internal/gateway/session"
+	"github.com/lanternwork/lantern/internal/media/handshake"
+	"github.com/lanternwork/lantern/proto/livekitpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+	"github.com/lanternwork/lantern/token"
+)
+
+const (
+	// joinTimeout is mostly for the waiting room. It is within the minute that proxies allow a response.
+	joinTimeout = 45 * time.Second
+	// Only notedRefusals a second are logged, and kept for refusalMemory.
+	notedRefusals, refusalMemory = 100, 5 * time.Second
+	// A stopping gateway sends one client away in each evictionGap, but takes no longer than evictionSpread over it.
+	evictionGap, evictionSpread = 2 * time.Millisecond, time.Second
+)
+
+// Config is the rest of the gateway.
+type Config struct {
+	// Keys returns the token keys, of which the first signs.
+	Keys   func() []token.Key
+	Opener func(*http.Request) delegate.Opener
+	// Outdated reports that a room's shard is known not to have finished its upgrade to this build's version.
+	Outdated func(room string) bool
+	// Isolated reports that other gateways reach the store, and this one does not.
+	Isolated func() bool
+	// Hold counts a request's connection as a client's, until it is closed.
+	Hold func(*http.Request) (closed func())
+}
+
+// Server has a gateway's calls.
+type Server struct {
+	Config
+	dtls      *handshake.Server
+	noteLimit *rate.Limiter
+	// refusals has the errors of recent joins, by token.
+	refusals sync.Map
+
+	mu sync.Mutex
+	// calls is by the participant's sid.
+	calls    map[string]*call
+	stopping bool
+}
+
+// NewServer makes the certificate that all of the gateway's calls use.
+func NewServer(cfg Config) (*Server, error) {
+	dtls, err := handshake.NewServer(func() func() { return func() {} })
+	return &Server{Config: cfg, dtls: dtls, noteLimit: rate.NewLimiter(notedRefusals, notedRefusals), calls: map[string]*call{}}, err
+}
+
+// Register adds /rtc and what lies under it.
+func (s *Server) Register(mux *http.ServeMux) {
+	for _, path := range []string{"/rtc", "/rtc/v1"} {
+		mux.HandleFunc("GET "+path, answer(s.connect))
+		mux.HandleFunc("GET "+path+"/validate", answer(s.validate))
+	}
+	mux.HandleFunc("/agent", func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, "unimplemented: lantern dispatches no agents. An agent can join a room with a token", http.StatusNotImplemented)
+	})
+}
+
+// answer lets any origin call, since no cookie counts here. A handler that returns an error has written nothing.
+func answer(handle func(http.ResponseWriter, *http.Request) error) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Access-Control-Allow-Origin", "*")
+		if err := handle(w, r); err != nil {
+			http.Error(w, err.Error(), status(err))
+		}
+	}
+}
+
+// status is 401 or 403 for all that another attempt would not change, since clients show the message only with those.
+func status(err error) int {
+	refused, _ := errors.AsType[*delegate.RefusedError](err)
+	switch {
+	case refused == nil:
+		return http.StatusServiceUnavailable
+	case refused.Why.GetCode() == signalpb.Error_CODE_UNAUTHENTICATED:
+		return http.StatusUnauthorized
+	case passing(refused.Why):
+		return http.StatusServiceUnavailable
+	}
+	return http.StatusForbidden
+}
+
+// passing reports that a join may succeed after a refusal, or after the end of a session.
+func passing(why *signalpb.Error) bool {
+	codes := []signalpb.Error_Code{signalpb.Error_CODE_UNAVAILABLE, signalpb.Error_CODE_FULL, signalpb.Error_CODE_RESUME, signalpb.Error_CODE_REJOIN}
+	return why.GetRetryAfterMs() != 0 || slices.Contains(codes, why.GetCode())
+}
+
+func refuse(code signalpb.Error_Code, format string, args ...any) error {
+	return &delegate.RefusedError{Why: session.Failure(code, format, args...)}
+}
+
+// validate tells a client why it could not connect, since a browser hides the answer to a WebSocket's request.
+func (s *Server) validate(w http.ResponseWriter, r *http.Request) error {
+	h, err := s.readHello(r)
+	if err != nil {
+		return err
+	}
+	if earlier, found := s.refusals.LoadAndDelete(h.signed); found {
+		return earlier.(error)
+	}
+	_, _ = io.WriteString(w, "success")
+	return nil
+}
+
+func (s *Server) connect(w http.ResponseWriter, r *http.Request) error {
+	h, err := s.readHello(r)
+	switch {
+	case err != nil:
+		return err
+	// A join replaces whoever has that identity, so a link preview must not make one.
+	case r.Header.Get("Sec-WebSocket-Key") == "":
+		return refuse(signalpb.Error_CODE_INVALID, "this URL takes a WebSocket")
+	case h.GetResume():
+		s.resume(w, r, h)
+		return nil
+	}
+	c, err := s.join(r, h)
+	if err != nil {
+		if s.noteLimit.Allow() {
+			slog.Warn("join refused", "protocol", "livekit", "room", h.claims.Video.Room, "identity", h.claims.Subject, "why", err)
+			s.refusals.Store(h.signed, err)
+			time.AfterFunc(refusalMemory, func() { s.refusals.Delete(h.signed) })
+		}
+		return err
+	}
+	go s.run(c, s.accept(w, r))
+	return nil
+}
+
+func (s *Server) resume(w http.ResponseWriter, r *http.Request, h *hello) {
+	sock := s.accept(w, r)
+	if sock == nil {
+		return
+	}
+	s.mu.Lock()
+	c := s.calls[h.GetParticipantSid()]
+	s.mu.Unlock()
+	hers := c != nil && c.hello.claims.Subject == h.claims.Subject && c.hello.claims.Video.Room == h.claims.Video.Room
+	if !hers || !c.do(func() { c.resume(sock, h) }) {
+		resumes.WithLabelValues("elsewhere").Inc()
+		sock.send(rejoin(livekitpb.DisconnectReason_STATE_MISMATCH, "").message())
+		sock.close()
+	}
+}
+
+// run takes a nil socket if the client did not wait for its join.
+func (s *Server) run(c *call, sock *socket) {
+	sid := c.meeting.ParticipantSID(c.self.GetId())
+	s.mu.Lock()
+	if s.calls[sid] = c; s.stopping {
+		c.evict()
+	}
+	s.mu.Unlock()
+	calls.Inc()
+	c.run(sock)
+	calls.Dec()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.calls, sid)
+}
+
+// Stop sends every client to another gateway, and returns once they have been told or ctx has ended.
+func (s *Server) Stop(ctx context.Context) {
+	remaining := func() []*call {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.stopping = true
+		return slices.Collect(maps.Values(s.calls))
+	}
+	all := remaining()
+	for _, c := range all {
+		c.evict()
+		time.Sleep(min(evictionGap, evictionSpread/time.Duration(len(all))))
+	}
+	for len(remaining()) > 0 && ctx.Err() == nil {
+		time.Sleep(10 * time.Millisecond)
+	}
+}

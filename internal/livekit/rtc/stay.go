@@ -1,0 +1,141 @@
+package rtc
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/actor"
+	"github.com/lanternwork/lantern/internal/gateway/delegate"
+	"github.com/lanternwork/lantern/internal/livekit/model"
+	"github.com/lanternwork/lantern/internal/room/roster"
+	"github.com/lanternwork/lantern/proto/livekitpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// stay is what all parts of a call share. It belongs to the call's goroutine, and others use only ctx, post and do.
+type stay struct {
+	ctx     context.Context
+	mail    *actor.Mailbox[func()]
+	server  *Server
+	hello   *hello
+	session *delegate.Delegate
+
+	meeting model.Meeting
+	roster  roster.Roster
+	// self is the participant, who is not in the roster if she is hidden.
+	self *signalpb.Participant
+	// socket is nil while the client has none.
+	socket *socket
+	ending *ending
+}
+
+// post has the call's goroutine run f, unless the call is over.
+func (s *stay) post(f func()) {
+	if s.ctx.Err() == nil {
+		s.mail.Post(f)
+	}
+}
+
+// do is post, but waits, and reports whether f has run.
+func (s *stay) do(f func()) bool {
+	done := make(chan struct{})
+	s.post(func() {
+		f()
+		close(done)
+	})
+	return s.await(done)
+}
+
+func (s *stay) await(done <-chan struct{}) bool {
+	select {
+	case <-done:
+		return true
+	case <-s.ctx.Done():
+		return false
+	}
+}
+
+func (s *stay) after(wait time.Duration, f func()) { time.AfterFunc(wait, func() { s.post(f) }) }
+
+func (s *stay) send(m *livekitpb.ToClient) { s.socket.send(m) }
+
+// end takes the first of a call's reasons to end.
+func (s *stay) end(e *ending) { s.ending = cmp.Or(s.ending, e) }
+
+// ending is how a call ends: what its client is told, and what the log says.
+type ending struct {
+	reason livekitpb.DisconnectReason
+	next   livekitpb.Leave_Next
+	why    string
+}
+
+func stop(reason livekitpb.DisconnectReason, why string) *ending {
+	return &ending{reason, livekitpb.Leave_NEXT_STOP, why}
+}
+
+func rejoin(reason livekitpb.DisconnectReason, why string) *ending {
+	return &ending{reason, livekitpb.Leave_NEXT_REJOIN, why}
+}
+
+func (e *ending) message() *livekitpb.ToClient {
+	leave := &livekitpb.Leave{Reason: e.reason, Next: e.next, Rejoin: e.next != livekitpb.Leave_NEXT_STOP}
+	return &livekitpb.ToClient{Kind: &livekitpb.ToClient_Leave{Leave: leave}}
+}
+
+func (s *stay) tellOutcome(outcome *livekitpb.Outcome) {
+	s.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_Outcome{Outcome: outcome}})
+}
+
+// maxQueued is far more changes than a client makes in an outage.
+const maxQueued = 2000
+
+// queue asks for changes one after another. LiveKit's clients take most of their requests for granted, and never
+// repeat one. So a change that is refused for a while, as in a store outage, is asked for again, and none overtakes it.
+type queue struct {
+	*stay
+	asker   *delegate.Delegate
+	waiting []queued
+}
+
+type queued struct {
+	// change is called when its turn has come, and returns nil if there is nothing left to do.
+	change func() *signalpb.Change
+	answer delegate.Answer
+}
+
+func (s *stay) newQueue(asker *delegate.Delegate) *queue { return &queue{stay: s, asker: asker} }
+
+func (q *queue) add(change func() *signalpb.Change, answer delegate.Answer) {
+	if q.waiting = append(q.waiting, queued{change, answer}); len(q.waiting) == 1 {
+		q.ask()
+	} else if len(q.waiting) > maxQueued {
+		q.end(rejoin(livekitpb.DisconnectReason_STATE_MISMATCH, "too many of the client's changes are waiting"))
+	}
+}
+
+func (q *queue) ask() {
+	for ; len(q.waiting) > 0; q.waiting = q.waiting[1:] {
+		if change := q.waiting[0].change(); change != nil {
+			q.asker.Request(change, q.decided)
+			return
+		}
+	}
+}
+
+func (q *queue) decided(event *signalpb.Event, why *signalpb.Error) {
+	if why.GetRetryAfterMs() != 0 {
+		q.after(retryAfter(why), q.ask)
+		return
+	}
+	q.waiting[0].answer(event, why)
+	// By then the roster has the event.
+	q.post(func() {
+		q.waiting = q.waiting[1:]
+		q.ask()
+	})
+}
+
+func retryAfter(why *signalpb.Error) time.Duration {
+	return time.Duration(why.GetRetryAfterMs()) * time.Millisecond
+}

@@ -1,0 +1,195 @@
+package rtc
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/gateway/delegate"
+	"github.com/lanternwork/lantern/internal/media/speaker"
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/sdp"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// refusalRest is the least time before a slot whose change was refused asks again.
+const refusalRest = 50 * time.Millisecond
+
+// slot is one of a transport's streams toward the client. It is tied to a section for as long as it has one track.
+type slot struct {
+	kind sdp.Kind
+	// The last description has the track in the section mid, on ssrc, as all have since the placement of that number.
+	track, ssrc uint32
+	mid         string
+	since       int
+	// playing and layer are what the room has. asking says that a change of them is on its way.
+	playing, layer uint32
+	asking         bool
+}
+
+// subscriptions gives the tracks that a client should receive their slots and sections.
+//
+// Clients notice a new track only in a section that was idle, so a slot and a section rest for one description between
+// tracks. The room is asked for a track only once the client has applied the description, since
+// Firefox gives a packet with an SSRC that it does not know to another section, and may then never play it.
+type subscriptions struct {
+	wishes
+	// receiver is the session whose transport has the slots.
+	receiver *delegate.Delegate
+	slots    [room.MaxVideoSlots + room.MaxAudioSlots]slot
+	wanted   []*signalpb.Track
+	// placements counts the descriptions, and the client has applied the first known of them.
+	placements, known int
+	// idle counts the last description's sections that could receive, and do not.
+	idle      map[sdp.Kind]int
+	confirmed *signalpb.Route
+}
+
+func newSubscriptions(s *stay, receiver *delegate.Delegate) *subscriptions {
+	ss := &subscriptions{wishes: wishes{stay: s, byTrack: map[uint32]wish{}, talked: map[uint32]int{}, changed: true}, receiver: receiver}
+	for i := range ss.slots {
+		if ss.slots[i].kind = sdp.Video; i >= room.MaxVideoSlots {
+			ss.slots[i].kind = sdp.Audio
+		}
+	}
+	return ss
+}
+
+func (ss *subscriptions) decide() {
+	if ss.changed {
+		ss.wanted, ss.changed = slices.Concat(ss.best(sdp.Audio, room.MaxAudioSlots), ss.best(sdp.Video, room.MaxVideoSlots)), false
+	}
+}
+
+// want returns a track if it is wanted.
+func (ss *subscriptions) want(id uint32) *signalpb.Track {
+	if i := slices.IndexFunc(ss.wanted, func(t *signalpb.Track) bool { return t.Id == id }); i >= 0 {
+		return ss.wanted[i]
+	}
+	return nil
+}
+
+func (ss *subscriptions) unplaced() []*signalpb.Track {
+	return slices.DeleteFunc(slices.Clone(ss.wanted), func(t *signalpb.Track) bool {
+		return slices.ContainsFunc(ss.slots[:], func(s slot) bool { return s.track == t.Id })
+	})
+}
+
+// free returns the slots of a kind in which the client expects nothing, and the room plays nothing. Those that have rested longest come first.
+func (ss *subscriptions) free(kind sdp.Kind) (numbers []int) {
+	for i, s := range ss.slots {
+		if s.kind == kind && s.track == 0 && s.playing == 0 && !s.asking {
+			numbers = append(numbers, i)
+		}
+	}
+	slices.SortStableFunc(numbers, func(a, b int) int { return ss.slots[a].since - ss.slots[b].since })
+	return numbers
+}
+
+func (ss *subscriptions) ssrc(slot int) uint32 {
+	return ss.receiver.Route().GetSsrcs()[speaker.TalkerSlots+slot]
+}
+
+// outdated reports whether another description would differ from the last, and how many more sections it would need.
+func (ss *subscriptions) outdated() (lacking map[sdp.Kind]int, outdated bool) {
+	ss.decide()
+	for i, s := range ss.slots {
+		outdated = outdated || s.track != 0 && (ss.want(s.track) == nil || s.ssrc != ss.ssrc(i))
+	}
+	lacking = map[sdp.Kind]int{}
+	for _, t := range ss.unplaced() {
+		lacking[kindOf(t)]++
+	}
+	for kind, tracks := range lacking {
+		tracks = min(tracks, len(ss.free(kind)))
+		outdated, lacking[kind] = outdated || tracks > 0, max(tracks-ss.idle[kind], 0)
+	}
+	return lacking, outdated
+}
+
+// place puts tracks into an offer's sections, and returns their sids by MID.
+func (ss *subscriptions) place(offer *sdp.Offer) (sids map[string]string) {
+	ss.decide()
+	ss.placements++
+	open := slices.DeleteFunc(slices.Clone(offer.Sections), func(s *sdp.Section) bool { return !s.Receives })
+	for _, t := range ss.unplaced() {
+		rested := slices.IndexFunc(open, func(section *sdp.Section) bool {
+			return section.Kind == kindOf(t) && !slices.ContainsFunc(ss.slots[:], func(s slot) bool { return s.mid == section.MID })
+		})
+		if free := ss.free(kindOf(t)); rested >= 0 && free != nil {
+			ss.slots[free[0]] = slot{kind: kindOf(t), track: t.Id, mid: open[rested].MID}
+		}
+	}
+	sids, ss.idle = map[string]string{}, map[sdp.Kind]int{}
+	for i := range ss.slots {
+		s := &ss.slots[i]
+		t, at := ss.want(s.track), slices.IndexFunc(open, func(section *sdp.Section) bool { return section.MID == s.mid })
+		if t != nil && at >= 0 && open[at].Play(sdp.Codecs()) != nil {
+			ss.giveUp(t)
+			t = nil
+		}
+		if t == nil || at < 0 {
+			s.track, s.mid = 0, ""
+			continue
+		}
+		if s.ssrc != ss.ssrc(i) {
+			s.ssrc, s.since = ss.ssrc(i), ss.placements
+		}
+		sid := ss.meeting.TrackSID(t)
+		open[at].SSRC, open[at].Stream, open[at].Track, sids[s.mid] = s.ssrc, ss.meeting.ParticipantSID(t.Participant)+"|"+sid, sid, sid
+	}
+	for _, section := range open {
+		if sids[section.MID] == "" {
+			ss.idle[section.Kind]++
+		}
+	}
+	return sids
+}
+
+// told says that the client has applied the description of a placement.
+func (ss *subscriptions) told(placement int) { ss.known = max(ss.known, placement) }
+
+// untold reports whether any slot waits for that.
+func (ss *subscriptions) untold() bool {
+	return slices.ContainsFunc(ss.slots[:], func(s slot) bool { return s.track != 0 && s.since > ss.known })
+}
+
+// catchUp asks the room for what each slot should play, and lets it move slots to SSRCs that the client now knows.
+func (ss *subscriptions) catchUp() {
+	ss.decide()
+	ready := true
+	for i := range ss.slots {
+		s, next := &ss.slots[i], &signalpb.Subscription{Slot: uint32(i)}
+		if s.track == 0 && s.playing == 0 {
+			continue
+		}
+		ready = ready && (s.track == 0 || s.ssrc == ss.ssrc(i) && s.since <= ss.known)
+		if ss.roster.Track(s.playing) == nil {
+			s.playing, s.layer = 0, 0 // The room has cleared the slot by itself.
+		}
+		if t := ss.want(s.track); t != nil && (s.since <= ss.known || s.playing == t.Id) && !ss.byTrack[t.Id].settings.GetDisabled() {
+			next.Track, next.Layer = t.Id, ss.layer(t)
+		}
+		if !s.asking && (next.Track != s.playing || next.Layer != s.layer) {
+			ss.ask(s, next)
+		}
+	}
+	if route := ss.receiver.Route(); ready && route.GetConfirm() && route != ss.confirmed {
+		ss.confirmed = route
+		ss.receiver.Send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Confirm{Confirm: &signalpb.Confirm{Ssrcs: route.GetSsrcs()}}})
+	}
+}
+
+func (ss *subscriptions) ask(s *slot, next *signalpb.Subscription) {
+	s.asking = true
+	ss.receiver.Request(&signalpb.Change{Kind: &signalpb.Change_Subscribe{Subscribe: next}}, func(_ *signalpb.Event, why *signalpb.Error) {
+		if why == nil {
+			s.playing, s.layer, s.asking = next.Track, next.Layer, false
+			return
+		}
+		if t := ss.roster.Track(next.Track); t != nil && why.GetCode() == signalpb.Error_CODE_INVALID {
+			ss.giveUp(t)
+		}
+		// Any other reason passes, or is about to show in the roster.
+		ss.after(max(retryAfter(why), refusalRest), func() { s.asking = false })
+	})
+}

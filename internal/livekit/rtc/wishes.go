@@ -1,0 +1,152 @@
+package rtc
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/lanternwork/lantern/internal/sdp"
+	"github.com/lanternwork/lantern/proto/livekitpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+var mediaKinds = []sdp.Kind{sdp.Audio, sdp.Video}
+
+func kindOf(t *signalpb.Track) sdp.Kind {
+	if t.GetCodec() == signalpb.Codec_CODEC_OPUS {
+		return sdp.Audio
+	}
+	return sdp.Video
+}
+
+// wish is what a client has said of one track.
+type wish struct {
+	// contrary says that it departs from its default, which is to receive all or none.
+	contrary bool
+	// unplayable says that it lacks the track's codec.
+	unplayable bool
+	settings   *livekitpb.TrackSettings
+}
+
+// wishes decides which tracks a client should receive, and at what size.
+type wishes struct {
+	*stay
+	byTrack map[uint32]wish
+	// talked has, for each participant, how many lists of talkers had come when she was last in one.
+	talked map[uint32]int
+	lists  int
+	// changed says that the decision may be out of date.
+	changed bool
+}
+
+// edit changes the wishes for some tracks, and returns the sids that name none.
+func (w *wishes) edit(sids []string, change func(*wish)) (unknown map[string]bool) {
+	unknown, w.changed = map[string]bool{}, true
+	for _, sid := range sids {
+		unknown[sid] = true
+	}
+	for _, t := range w.roster.Tracks {
+		if sid := w.meeting.TrackSID(t); unknown[sid] {
+			edited := w.byTrack[t.Id]
+			change(&edited)
+			w.byTrack[t.Id] = edited
+			delete(unknown, sid)
+		}
+	}
+	return unknown
+}
+
+func (w *wishes) choose(m *livekitpb.Subscribe) {
+	sids := m.GetSids()
+	for _, group := range m.GetGroups() {
+		sids = append(sids, group.GetSids()...)
+	}
+	unknown := w.edit(sids, func(of *wish) { of.contrary = m.GetSubscribe() != w.hello.GetSettings().GetAutoSubscribe() })
+	for sid := range unknown {
+		if m.GetSubscribe() {
+			w.tellFailed(sid, livekitpb.SubscribeFailed_WHY_NOT_FOUND)
+		}
+	}
+}
+
+func (w *wishes) adjust(m *livekitpb.TrackSettings) {
+	sids := m.GetSids()
+	m.Sids = nil
+	w.edit(sids, func(of *wish) { of.settings = m })
+}
+
+// sync takes a resumed client's word for all that it has chosen.
+func (w *wishes) sync(m *livekitpb.Sync) {
+	for id, of := range w.byTrack {
+		if of.contrary = false; of.settings.GetDisabled() {
+			of.settings = nil
+		}
+		w.byTrack[id] = of
+	}
+	w.choose(m.GetSubscribe())
+	w.adjust(&livekitpb.TrackSettings{Sids: m.GetDisabledSids(), Disabled: true})
+}
+
+func (w *wishes) giveUp(t *signalpb.Track) {
+	w.byTrack[t.Id], w.changed = wish{unplayable: true}, true
+	w.tellFailed(w.meeting.TrackSID(t), livekitpb.SubscribeFailed_WHY_CODEC)
+}
+
+func (w *wishes) tellFailed(sid string, why livekitpb.SubscribeFailed_Why) {
+	w.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_SubscribeFailed{SubscribeFailed: &livekitpb.SubscribeFailed{Sid: sid, Why: why}}})
+}
+
+func (w *wishes) hear(talking []uint32) {
+	w.lists, w.changed = w.lists+1, true
+	maps.DeleteFunc(w.talked, func(id uint32, _ int) bool { return w.roster.Participant(id) == nil })
+	for _, id := range talking {
+		w.talked[w.roster.Track(id).GetParticipant()] = w.lists
+	}
+}
+
+// best returns the tracks of a kind that the client should have. If it wants more than it has slots for, those
+// come first that are not muted, then screens, then those of whoever has talked last, and then the oldest.
+func (w *wishes) best(kind sdp.Kind, slots int) (tracks []*signalpb.Track) {
+	maps.DeleteFunc(w.byTrack, func(id uint32, _ wish) bool { return w.roster.Track(id) == nil })
+	for _, t := range w.roster.Tracks {
+		of := w.byTrack[t.Id]
+		wanted := of.contrary != w.hello.GetSettings().GetAutoSubscribe() && !of.unplayable
+		if wanted && kindOf(t) == kind && t.Participant != w.self.GetId() && w.self.GetGrants().GetSubscribe() {
+			tracks = append(tracks, t)
+		}
+	}
+	if len(tracks) <= slots {
+		return tracks
+	}
+	class := func(t *signalpb.Track) int {
+		switch {
+		case t.Muted:
+			return 2
+		case t.Source == signalpb.Source_SOURCE_SCREEN || t.Source == signalpb.Source_SOURCE_SCREEN_AUDIO:
+			return 0
+		}
+		return 1
+	}
+	slices.SortStableFunc(tracks, func(a, b *signalpb.Track) int {
+		return cmp.Or(class(a)-class(b), w.talked[b.Participant]-w.talked[a.Participant])
+	})
+	return tracks[:slots]
+}
+
+// layer returns the smallest of a track's layers that nearly fills the client's view of it.
+func (w *wishes) layer(t *signalpb.Track) uint32 {
+	settings, top := w.byTrack[t.Id].settings, uint32(len(t.Layers)-1)
+	switch {
+	case settings == nil:
+		return top
+	case settings.GetWidth() == 0 && settings.GetHeight() == 0:
+		return min(uint32(settings.GetQuality()), top)
+	}
+	for i, l := range t.Layers {
+		const nearly = 0.9
+		if float64(l.Width) >= nearly*float64(settings.GetWidth()) && float64(l.Height) >= nearly*float64(settings.GetHeight()) {
+			return uint32(i)
+		}
+	}
+	return top
+}

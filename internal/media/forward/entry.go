@@ -1,0 +1,87 @@
+package forward
+
+import (
+	"slices"
+	"time"
+)
+
+// A video slot starts, or changes layers, at a keyframe: its entry. Of the keyframes that it may play, it takes the one that is nearest to the layer that it wants.
+const (
+	// Frames of two layers that were captured within sameInstant show the same picture. It is just under a frame at 60 a second.
+	sameInstant = 15 * time.Millisecond
+	// maxLayerLag is the most by which a publisher's pacer has been seen to leave one layer behind another.
+	maxLayerLag = 150 * time.Millisecond
+)
+
+// entry returns the keyframe at which the slot should start now, if there is one, and asks for those that it lacks.
+// A slot with no picture takes another layer's meanwhile, as that keyframe may be why the publisher will not make one.
+func (s *slot) entry(want, current *layer, now time.Duration) (*layer, *Packet) {
+	t, blank := s.track, current == nil || !current.sending() && want != current
+	// Just after a takeover everybody needs the same keyframe. A short backlog on a thin link is then better than the wait for another.
+	urgent, thin := now-s.member.takenOver() < eagerSpan, s.member.downlink.tight() && !t.still()
+	// A crash fills the publisher's pacer, so a keyframe that has begun may be far from its end.
+	wholeOnly := blank && urgent && !thin && s.recovering(now) && slices.ContainsFunc(t.layers, (*layer).keyframeIsWhole)
+
+	for i := range min(max(s.cap.spatial, want.number)+1, len(t.layers)) {
+		l := t.layers[i]
+		if i <= want.number {
+			l = t.layers[want.number-i]
+		}
+		key := s.keyframe(l, current, !blank || thin && !urgent, now)
+		if key == nil || wholeOnly && !l.keyframeIsWhole() {
+			continue
+		}
+		// Another layer's keyframe that has only just come may be the first of a set.
+		if l == want || l == current || blank && !thin && now-l.keyArrived >= keyframeLive {
+			return l, key
+		}
+	}
+	// A viewer that loses the first packets after a takeover's jump cannot know
+	// to ask for them, and has no picture until the next keyframe.
+	want.wantKeyframe(blank || s.stuck && urgent, now)
+	return nil, nil
+}
+
+// keyframe returns the layer's keyframe, if the slot may play it.
+func (s *slot) keyframe(l, current *layer, liveOnly bool, now time.Duration) *Packet {
+	key := l.keyframe(liveOnly, l.track.freshAt(now))
+	switch {
+	case key == nil, s.abandoned && l == s.keyLayer && key.Index == s.keyIndex:
+	case l == current && (!s.stuck || key.Index == s.keyIndex || !l.sending()):
+	case s.recovering(now) && key.Track == s.shown && key.Captured < s.captured+sameInstant: //mutant:entry-is-later
+	default:
+		return key
+	}
+	return nil
+}
+
+// recovering reports that a crash has lately brought the slot here. It then plays no instant twice.
+func (s *slot) recovering(now time.Duration) bool {
+	return s.member.uplink.inherited && now-s.member.takenOver() < resumeSpan
+}
+
+// takenOver is when the room came here, or after a crash when the member did, which may be much later.
+func (m *Member) takenOver() time.Duration {
+	if m.uplink.inherited {
+		return max(m.room.started, m.connected)
+	}
+	return m.room.started
+}
+
+// outruns reports that p must wait for the layer that the slot is about to change to. Otherwise
+// a recovering slot would always have passed the keyframe of a layer that comes a little later than its own.
+func (s *slot) outruns(want *layer, p *Packet, now time.Duration) bool {
+	if want.number == p.Layer || !s.recovering(now) || now-p.Captured > maxLayerLag || now-s.keyAt < urgentSpacing && !s.stuck {
+		return false
+	}
+	newest := want.at(want.next - 1)
+	return newest != nil && p.Captured >= newest.Captured+sameInstant
+}
+
+func (l *layer) keyframeIsWhole() bool {
+	p := l.cachedKeyframe()
+	for p != nil && !p.endsFrame() {
+		p = l.at(p.Index + 1)
+	}
+	return p != nil
+}

@@ -1,0 +1,60 @@
+package plane
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/pion/dtls/v3/pkg/protocol"
+	"golang.org/x/time/rate"
+
+	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// This file serves a client whose DTLS ends in a gateway, so that its data channels outlast this worker.
+
+// A client's gateway is passed dtlsRate datagrams a second, after dtlsBurst. That is over twice what the limits on its messages allow.
+const dtlsRate, dtlsBurst = 1000, 1000
+
+// DTLS is an Event with a datagram for a peer's gateway.
+type DTLS struct {
+	Peer     *Peer
+	Datagram []byte
+}
+
+func (p *peer) passDTLS(datagram []byte) {
+	k := &p.keying
+	if k.passed == nil {
+		k.passed = rate.NewLimiter(dtlsRate, dtlsBurst)
+	}
+	if k.passed.AllowN(time.Time{}.Add(p.partition.now()), 1) {
+		p.partition.Owner.Notify(DTLS{p.handle, bytes.Clone(datagram)})
+	}
+}
+
+// movesByDTLS reports whether a packet from a checked address shows where a relayed client is. Only its
+// gateway can tell whether DTLS is fresh, so that counts only for a client that has no SRTP or SRTCP to show.
+func (p *peer) movesByDTLS(packet []byte) bool {
+	const mediaSilence = 2 * time.Second
+	return p.handle.Transport.Tethered && protocol.ContentType(packet[0]) == protocol.ContentTypeApplicationData &&
+		(p.mediaAt == 0 || p.partition.now()-p.mediaAt > mediaSilence)
+}
+
+// SendDTLS sends the client a datagram from its gateway.
+func (h *Peer) SendDTLS(datagram []byte) { h.do(sendFlight{datagram}) }
+
+// Agreed returns what stands for the end of a handshake here, for keys that the client's gateway has agreed.
+func (h *Peer) Agreed(keys index.Material) Handshaken {
+	return Handshaken{Peer: h, Keys: keys, at: h.room.plane.now()}
+}
+
+// Extend takes the transport's description with more payload types or extension ids.
+func (h *Peer) Extend(description *signalpb.Transport) { h.do(extend{description}) }
+
+type extend struct{ description *signalpb.Transport }
+
+func (c extend) apply(p *peer) {
+	if p.member != nil {
+		p.member.Extend(c.description)
+	}
+}

@@ -1,0 +1,66 @@
+package capture
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/client"
+	"github.com/lanternwork/lantern/internal/knownbug"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+func TestAPauseIsAHoleOnlyInACameraOrWithPacketsLost(t *testing.T) {
+	const camera, screen = signalpb.Source_SOURCE_CAMERA, signalpb.Source_SOURCE_SCREEN
+	for name, c := range map[string]struct {
+		source signalpb.Source
+		// indexes are those of the packets that come after packet 1 and a pause.
+		indexes      []uint64
+		frame, holed bool
+	}{
+		"a camera that stops":            {camera, nil, false, true},
+		"a still screen":                 {screen, []uint64{2, 3}, true, false},
+		"a loss that is repaired":        {screen, []uint64{3, 2}, true, false},
+		"a loss that a keyframe ends":    {screen, []uint64{8, 9}, true, true},
+		"a loss that no frame ever ends": {screen, []uint64{9}, false, true},
+	} {
+		all, seen, start := flows{missing: map[uint32]time.Time{}}, highest{}, time.Now()
+		take := func(after time.Duration) map[uint32]time.Time {
+			return all.take(map[uint32]Track{7: {Track: &signalpb.Track{Source: c.source}}}, func(Track) bool { return true }, nil, start.Add(after))
+		}
+		take(0)
+		for _, index := range append([]uint64{1}, c.indexes...) {
+			all.lose(7, seen.lost(&client.Packet{Index: index}), start.Add(5*time.Second))
+		}
+		if c.frame {
+			all.frame(7, start.Add(5*time.Second))
+		}
+		if since := take(7 * time.Second)[7]; since.Equal(start) != c.holed {
+			t.Errorf("%s is missing since %v", name, since)
+		}
+	}
+}
+
+func TestAReportShowsALossOnlyIfItsCountRisesWithNoPacket(t *testing.T) {
+	all := tails{}
+	packet := func() uint32 { return all.packet(&client.Packet{Origin: client.Origin{SSRC: 1, Track: 7}}) }
+	report := func(packets uint32) uint32 { return all.report(client.SenderReport{SSRC: 1, Packets: packets}) }
+	got := [...]uint32{packet(), report(1), report(1), report(50), report(100), packet(), report(101)}
+	if want := [...]uint32{0, 0, 0, 7, 0, 7, 0}; got != want {
+		t.Errorf("the tracks that lose a packet, or get it back, are %v, want %v", got, want)
+	}
+}
+
+// A report names only an SSRC, and the recorder learns an SSRC's track from its packets.
+func TestAScreenOfWhichNoPacketEverComesIsAHole(t *testing.T) {
+	knownbug.Expect(t, "the screen is not missing")
+	all, reports, now := flows{missing: map[uint32]time.Time{}}, tails{}, time.Unix(2e9, 0)
+	tracks := map[uint32]Track{7: {Track: &signalpb.Track{Source: signalpb.Source_SOURCE_SCREEN}}}
+	for second := range uint32(10) {
+		all.lose(reports.report(client.SenderReport{SSRC: 1, Packets: 50 * second}), 1, now)
+		if _, missing := all.take(tracks, func(Track) bool { return true }, nil, now)[7]; missing {
+			return
+		}
+		now = now.Add(time.Second)
+	}
+	t.Error("the screen is not missing, though the worker has reported 450 packets and none has come")
+}

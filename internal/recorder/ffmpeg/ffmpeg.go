@@ -1,0 +1,90 @@
+// Package ffmpeg runs that program on pipes.
+package ffmpeg
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"syscall"
+)
+
+// Process is one run. It ends when its context does, or when its pipes close, as they do if the recorder dies.
+type Process struct {
+	// Done is closed once it has ended.
+	Done chan struct{}
+	err  error
+}
+
+func start(ctx context.Context, program string, args []string, files []*os.File) (*Process, error) {
+	var complaints lastLines
+	cmd := exec.CommandContext(ctx, program, slices.Concat([]string{"-nostdin", "-nostats", "-loglevel", "error"}, args)...)
+	cmd.ExtraFiles, cmd.Stderr = files, &complaints
+	// It decodes what participants send, so it is not shown the recorder's secrets.
+	cmd.Env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "AWS_") || strings.HasPrefix(v, "LANTERN_") })
+	// Ctrl-C goes to a whole group, and the recorder still has its last second to encode.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	if err := cmd.Start(); err != nil {
+		return nil, fmt.Errorf("every format but tracks needs ffmpeg: %w", err)
+	}
+	p := &Process{Done: make(chan struct{})}
+	go func() {
+		defer close(p.Done)
+		if err := cmd.Wait(); err != nil {
+			p.err = fmt.Errorf("ffmpeg: %w: %s", err, cmp.Or(strings.Join(complaints.lines, "; "), "it gave no reason"))
+		}
+	}()
+	return p, nil
+}
+
+// Direction says which way a pipe leads.
+type Direction bool
+
+// The directions, as ffmpeg sees them.
+const (
+	In  Direction = true
+	Out Direction = false
+)
+
+// Start gives ffmpeg new pipes as pipe:3, pipe:4 and so on, and any files under the numbers after those.
+// It returns the caller's end of each pipe, which is closed when ctx ends.
+func Start(ctx context.Context, program string, args []string, directions []Direction, files ...*os.File) (*Process, []*os.File, error) {
+	var ours, theirs []*os.File
+	for _, direction := range directions {
+		our, their, err := os.Pipe()
+		if err != nil {
+			return nil, nil, err
+		}
+		if direction == In {
+			our, their = their, our
+		}
+		defer func() { _ = their.Close() }()
+		context.AfterFunc(ctx, func() { _ = our.Close() })
+		ours, theirs = append(ours, our), append(theirs, their)
+	}
+	p, err := start(ctx, program, args, append(theirs, files...))
+	return p, ours, err
+}
+
+// Wait returns nil if the run ends well, and otherwise what it said last.
+func (p *Process) Wait() error {
+	<-p.Done
+	return p.err
+}
+
+// lastLines keeps whole lines, so that a secret in one can still be found and taken out.
+type lastLines struct {
+	lines   []string
+	partial string
+}
+
+func (l *lastLines) Write(text []byte) (int, error) {
+	const kept = 3
+	lines := strings.Split(l.partial+string(text), "\n")
+	l.lines, l.partial = append(l.lines, lines[:len(lines)-1]...), lines[len(lines)-1]
+	l.lines = l.lines[max(len(l.lines)-kept, 0):]
+	return len(text), nil
+}

@@ -1,0 +1,116 @@
+package recorder
+
+import (
+	"context"
+	"log/slog"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/internal/actor"
+	"github.com/lanternwork/lantern/internal/room/recording"
+	"github.com/lanternwork/lantern/proto/adminpb"
+)
+
+const (
+	// reportInterval lets three reports in a row be lost before the room's owner gives the recording to another.
+	reportInterval = 700 * time.Millisecond
+	longestProblem = 1000
+)
+
+// hold is a recorder's possession of one recording. It reports to the room's owner, and follows what that answers.
+type hold struct {
+	gateways *gateways
+	clock    roomClock
+	log      *slog.Logger
+	// Each of these ends no later than the one before: when the recording is over, when another recorder may have it, and when it is stopped.
+	open, held, running          context.Context
+	endOpen, endHeld, endRunning context.CancelFunc
+	changed                      chan struct{}
+
+	mu     sync.Mutex
+	report *adminpb.RecorderReport
+}
+
+func newHold(ctx context.Context, g *gateways, report *adminpb.RecorderReport) *hold {
+	h := &hold{gateways: g, report: report, log: slog.With("room", report.Room), changed: make(chan struct{}, 1)}
+	h.open, h.endOpen = context.WithCancel(ctx)
+	h.held, h.endHeld = context.WithCancel(h.open)
+	h.running, h.endRunning = context.WithCancel(h.held)
+	return h
+}
+
+// send makes one report.
+func (h *hold) send() (*adminpb.Assignment, error) {
+	h.mu.Lock()
+	report, asked := proto.CloneOf(h.report), time.Now()
+	h.mu.Unlock()
+	answer, err := h.gateways.report(h.open, report)
+	if err != nil {
+		return nil, err
+	}
+	if answer.Now != nil {
+		h.clock.observe(answer.Now.AsTime(), asked, time.Now())
+	}
+	switch state := answer.Recording.GetState(); {
+	case answer.Recording == nil || recording.Over(state):
+		h.endOpen()
+	case answer.Part == 0:
+		h.endHeld()
+	case !recording.Running(state):
+		h.endRunning()
+	}
+	return answer, nil
+}
+
+// confirm reports until the owner has answered, and returns nil if the hold ends first.
+func (h *hold) confirm() *adminpb.Assignment {
+	for {
+		if answer, err := h.send(); err == nil || !sleep(h.held, reportInterval) {
+			return answer
+		}
+	}
+}
+
+// keep reports until the recording is over. No report waits for the last, since a slow answer is no reason to fall silent.
+func (h *hold) keep() {
+	for ticks := time.Tick(reportInterval); ; {
+		select {
+		case <-ticks:
+		case <-h.changed:
+		case <-h.open.Done():
+			return
+		}
+		go func() { _, _ = h.send() }()
+	}
+}
+
+func (h *hold) edit(change func(*adminpb.RecorderReport)) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	change(h.report)
+}
+
+// tell sets what the reports say, and sends one at once if that is news.
+func (h *hold) tell(capturing bool, problem string) {
+	problem = strings.ToValidUTF8(problem[:min(len(problem), longestProblem)], "")
+	h.edit(func(report *adminpb.RecorderReport) {
+		if report.Problem == "" && problem != "" {
+			h.log.Error("a recording has a problem", "problem", problem)
+			troubledGauge.Inc()
+		} else if report.Problem != "" && problem == "" {
+			troubledGauge.Dec()
+		}
+		if report.Capturing != capturing || report.Problem != problem {
+			report.Capturing, report.Problem = capturing, problem
+			actor.Signal(h.changed)
+		}
+	})
+}
+
+func (h *hold) close() {
+	h.endOpen()
+	h.tell(false, "")
+}

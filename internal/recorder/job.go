@@ -1,0 +1,125 @@
+package recorder
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/lanternwork/lantern/internal/recorder/parts"
+	"github.com/lanternwork/lantern/internal/room/recording"
+	"github.com/lanternwork/lantern/proto/adminpb"
+)
+
+const (
+	// After a failure, at least shortestTry lies between one part's start and the next's.
+	shortestTry = 3 * time.Second
+	// finishTries take about a minute. The recording is then given up, in case another recorder can do better.
+	finishTries = 10
+	// largestResult is how much JSON of files and holes goes into the room's log, and so into one webhook.
+	largestResult = 40 << 10
+)
+
+// job is a recorder's work on one recording.
+type job struct {
+	Config
+	*hold
+	room   string
+	holder uint64
+	// assigned is the answer with which the recorder got the recording.
+	assigned *adminpb.Assignment
+	place    parts.Place
+}
+
+// take makes one part of a room's recording, if it gets one, and then finishes the recording or gives it up.
+func (r *recorder) take(running, wanted context.Context, room string) {
+	j := &job{Config: r.Config, room: room, holder: rand.Uint64() | 1}
+	j.hold = newHold(running, r.gateways, &adminpb.RecorderReport{Room: room, Holder: j.holder, Recorder: r.Name})
+	defer j.close()
+	// If an answer is lost, the owner soon finds its holder silent.
+	if j.assigned, _ = j.send(); j.assigned.GetPart() == 0 {
+		return
+	}
+	id := j.assigned.Recording.Id
+	j.place, j.log = parts.PlaceOf(r.Storage, room, id), j.log.With("recording", id, "part", j.assigned.Part)
+	j.edit(func(report *adminpb.RecorderReport) {
+		if report.Id = id; !j.isStream() {
+			report.Location = j.place.String()
+		}
+	})
+	j.log.Info("took a recording", "format", j.assigned.Recording.Format, "state", j.assigned.Recording.State)
+	recordingsGauge.Inc()
+	defer recordingsGauge.Dec()
+	go j.keep()
+	j.run(wanted)
+}
+
+func (j *job) isStream() bool { return j.assigned.Recording.Format == recording.RTMP }
+
+func (j *job) run(wanted context.Context) {
+	defer context.AfterFunc(wanted, j.endRunning)()
+	var failure error
+	began := time.Now()
+	if j.running.Err() == nil {
+		failure = j.record()
+	}
+	// Only the owner can say whether the capture ended because the recording did.
+	switch answer := j.confirm(); {
+	case answer.GetPart() == 0:
+		j.log.Warn("the recording is no longer this recorder's")
+		return
+	case answer.Recording.State == recording.Finishing:
+		if j.finish(wanted, answer.Recording) {
+			return
+		}
+	case failure != nil:
+		j.tell(false, failure.Error())
+		sleep(j.running, shortestTry-time.Since(began))
+	}
+	j.edit(func(report *adminpb.RecorderReport) { report.Release = true })
+	j.confirm()
+	j.log.Info("gave a recording up")
+}
+
+// finish tries to make the files, and reports whether it got as far as telling the owner.
+func (j *job) finish(wanted context.Context, stopped *adminpb.Recording) bool {
+	ctx, cancel := context.WithCancel(j.held)
+	defer cancel()
+	defer context.AfterFunc(wanted, cancel)()
+	result, began := new(adminpb.Recording), time.Now()
+	for tries := 0; !j.isStream(); tries++ {
+		var err error
+		if result, err = parts.Finish(ctx, j.place, stopped, j.FFmpeg); err == nil {
+			break
+		}
+		if tries == 0 && ctx.Err() == nil {
+			j.tell(false, "the recording cannot be finished yet: "+err.Error())
+		}
+		if tries == finishTries || !sleep(ctx, time.Duration(tries+1)*time.Second) {
+			return false
+		}
+	}
+	j.edit(func(report *adminpb.RecorderReport) { report.Result = summary(result) })
+	j.confirm()
+	j.log.Info("finished a recording", "files", len(result.Files), "holes", len(result.Holes), "problem", result.Problem, "took", time.Since(began))
+	return true
+}
+
+// summary returns as much of a result as the room's log takes, the holes first.
+func summary(result *adminpb.Recording) *adminpb.Recording {
+	short, size := &adminpb.Recording{Problem: result.Problem}, 0
+	for _, hole := range result.Holes {
+		if size += len(protojson.Format(hole)); size < largestResult/2 {
+			short.Holes = append(short.Holes, hole)
+		}
+	}
+	size = min(size, largestResult/2)
+	for _, file := range result.Files {
+		if size += len(protojson.Format(file)); size < largestResult {
+			short.Files = append(short.Files, file)
+		}
+	}
+	short.Truncated = len(short.Holes) < len(result.Holes) || len(short.Files) < len(result.Files)
+	return short
+}

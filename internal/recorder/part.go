@@ -1,0 +1,99 @@
+package recorder
+
+import (
+	"cmp"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/recorder/capture"
+	"github.com/lanternwork/lantern/internal/recorder/parts"
+	"github.com/lanternwork/lantern/internal/recorder/programme"
+	"github.com/lanternwork/lantern/internal/room/recording"
+	"github.com/lanternwork/lantern/token"
+)
+
+// output turns what is captured into one of the formats.
+type output interface {
+	capture.Sink
+	// Flowing may be called only beside the sink's own methods.
+	Flowing() bool
+	Close() error
+}
+
+// part is the sink that joins a capture to its output and its writer. A stream's writer is never given anything to store.
+type part struct {
+	output
+	writer    *parts.Writer
+	capturing atomic.Bool
+	// encrypted is as in capture.State.
+	encrypted atomic.Bool
+}
+
+func (p *part) problem() string {
+	if p.encrypted.Load() {
+		return cmp.Or(p.writer.Problem(), "some tracks are encrypted end to end, and are left out")
+	}
+	return p.writer.Problem()
+}
+
+func (p *part) Tick(state capture.State) error {
+	defer func() { p.capturing.Store(p.Flowing()) }()
+	p.encrypted.Store(state.Encrypted)
+	for _, since := range state.Missing {
+		p.writer.Miss(since, state.Heard)
+	}
+	return cmp.Or(p.writer.Hear(state.Heard), p.output.Tick(state))
+}
+
+// record makes one part, and returns once that is stored. Meanwhile it tells the room's owner how things stand.
+func (j *job) record() error {
+	p := &part{writer: parts.Begin(j.open, j.place, j.assigned.Now.AsTime(), j.holder)}
+	done := make(chan error, 1)
+	go func() { done <- cmp.Or(j.capture(p), p.writer.Close()) }()
+	for ticks := time.Tick(50 * time.Millisecond); ; {
+		select {
+		case <-ticks:
+			j.tell(p.capturing.Load(), p.problem())
+		case err := <-done:
+			j.tell(false, "")
+			return err
+		}
+	}
+}
+
+func (j *job) capture(p *part) (err error) {
+	if p.output, err = j.startOutput(p.writer); err != nil {
+		return err
+	}
+	wish := j.assigned.Recording
+	err = capture.Run(j.running, capture.Config{
+		Gateways: j.gateways.inTurn(), Clock: j.clock.now, OnePicture: wish.Format != recording.Tracks, Sink: p,
+		Token: func(connection int) (string, error) {
+			identity := recording.Identity(wish.Id, j.assigned.Part, connection)
+			return j.gateways.sign(token.Claims{Room: j.room, Identity: identity, Name: j.Name, Grants: token.Grants{Subscribe: true, Hidden: true}})
+		},
+	})
+	p.capturing.Store(false)
+	return cmp.Or(err, p.Close())
+}
+
+func (j *job) startOutput(writer *parts.Writer) (output, error) {
+	wish := j.assigned.Recording
+	cfg := programme.Config{FFmpeg: j.FFmpeg, Height: int(wish.Height), Clock: j.clock.now}
+	switch wish.Format {
+	case recording.Tracks:
+		return parts.NewTracks(writer, wish.Started.AsTime(), j.assigned.Now.AsTime()), nil
+	case recording.MP4:
+		cfg.Segment = writer.AppendProgramme
+	case recording.HLS:
+		cfg.Segment = writer.AddSegment
+	case recording.RTMP:
+		if cfg.URL, cfg.Untried = j.assigned.Url, wish.State == recording.Starting; cfg.URL == "" {
+			return nil, errors.New("the stream's URL was sealed under a key that the gateways no longer have: start the stream again")
+		}
+	default:
+		return nil, errors.New("this recorder does not know the format " + wish.Format)
+	}
+	return programme.Start(j.open, cfg)
+}

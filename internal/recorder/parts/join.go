@@ -1,0 +1,114 @@
+package parts
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternwork/lantern/internal/recorder/matroska"
+	"github.com/lanternwork/lantern/proto/adminpb"
+)
+
+const tracksAtOnce = 8
+
+func (f *finisher) joinTracks(ctx context.Context) ([]*adminpb.RecordedFile, error) {
+	files := map[uint32]*adminpb.RecordedFile{}
+	var joins errgroup.Group
+	joins.SetLimit(tracksAtOnce)
+	for _, part := range f.parts {
+		for id, share := range part.Tracks {
+			if files[id] == nil {
+				file := &adminpb.RecordedFile{Name: share.Name, Track: id, Identity: share.Identity, Source: share.Source}
+				files[id] = file
+				joins.Go(func() error { return f.joinTrack(ctx, file) })
+			}
+		}
+	}
+	err := joins.Wait()
+	return slices.SortedFunc(maps.Values(files), func(a, b *adminpb.RecordedFile) int { return cmp.Compare(a.Track, b.Track) }), err
+}
+
+// joinTrack puts the clusters that each part has of a track behind one header, and fills in the rest of the file's description.
+func (f *finisher) joinTrack(ctx context.Context, described *adminpb.RecordedFile) error {
+	var whole file
+	var shares []file
+	for _, part := range f.parts {
+		share := *cmp.Or(part.Tracks[described.Track], &file{})
+		described.Holes = append(described.Holes, share.Missing.shown()...)
+		if share.Name = f.path(partsFolder, part.Name, share.Name); share.Size > 0 {
+			shares, whole.Size, whole.Span = append(shares, share), whole.Size+share.Size-int64(len(share.Header)), whole.Span.through(share.Span)
+		}
+	}
+	if len(shares) == 0 {
+		described.Name = "" // The track was missing all along.
+		return nil
+	}
+	header, err := matroska.WithDuration(shares[0].Header, whole.Span.To.Sub(f.recording.Started.AsTime()))
+	if err != nil {
+		return err
+	}
+	described.Span = whole.Span.shown()
+	described.Size, err = f.ensure(ctx, described.Name, func() error {
+		clusters, w := io.Pipe()
+		defer func() { _ = clusters.Close() }()
+		go func() { _ = w.CloseWithError(f.copyShares(ctx, w, shares)) }()
+		return f.Create(ctx, f.path(described.Name), io.MultiReader(bytes.NewReader(header), clusters), int64(len(header))+whole.Size)
+	})
+	return err
+}
+
+// copyShares leaves out their headers. Their names are whole paths.
+func (f *finisher) copyShares(ctx context.Context, w io.Writer, shares []file) error {
+	for _, share := range shares {
+		if err := f.CopyAppended(ctx, &skipping{w, len(share.Header)}, share.Name, share.Size); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// skipping drops the first bytes that are written to it.
+type skipping struct {
+	to   io.Writer
+	skip int
+}
+
+func (s *skipping) Write(data []byte) (int, error) {
+	skipped := min(s.skip, len(data))
+	s.skip -= skipped
+	n, err := s.to.Write(data[skipped:])
+	return skipped + n, err
+}
+
+// programme returns the parts' shares of it, its description but for the size, and its length without what is cut out.
+func (f *finisher) programme(name string) (shares []file, described *adminpb.RecordedFile, length time.Duration) {
+	var whole span
+	var missing spans
+	for _, part := range f.parts {
+		if share := part.Programme; share.Span.length() > 0 {
+			share.Name = f.path(partsFolder, part.Name, share.Name)
+			shares, missing = append(shares, share), append(missing, share.Missing...)
+			whole, length = whole.through(share.Span), length+share.Span.length()
+		}
+	}
+	return shares, &adminpb.RecordedFile{Name: name, Span: whole.shown(), Holes: missing.shown()}, length
+}
+
+func (f *finisher) endPlaylist(ctx context.Context) ([]*adminpb.RecordedFile, error) {
+	_, described, _ := f.programme(playlistFile)
+	playlist := finishedPlaylist(f.parts)
+	err := f.Update(ctx, f.path(playlistFile), func(old []byte) []byte {
+		if bytes.HasSuffix(old, []byte(playlistEnd)) {
+			return nil
+		}
+		return playlist
+	})
+	described.Size = uint64(len(playlist))
+	return []*adminpb.RecordedFile{described}, err
+}

@@ -1,0 +1,96 @@
+package parts
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/recorder/ffmpeg"
+	"github.com/lanternwork/lantern/internal/recorder/programme"
+	"github.com/lanternwork/lantern/proto/adminpb"
+)
+
+const mp4File = "recording.mp4"
+
+func (f *finisher) makeMP4(ctx context.Context) ([]*adminpb.RecordedFile, error) {
+	shares, described, length := f.programme(mp4File)
+	size, err := f.ensure(ctx, mp4File, func() error {
+		// The file has no name, so that it goes even if the recorder dies.
+		film, err := os.CreateTemp("", "lantern-recorder-")
+		if err != nil {
+			return err
+		}
+		defer func() { _ = film.Close() }()
+		if err := cmp.Or(os.Remove(film.Name()), f.remux(ctx, shares, length, film)); err != nil {
+			return err
+		}
+		size, err := film.Seek(0, io.SeekEnd)
+		if err != nil {
+			return err
+		}
+		return f.Create(ctx, f.path(mp4File), io.NewSectionReader(film, 0, size), size)
+	})
+	described.Size = size
+	return []*adminpb.RecordedFile{described}, err
+}
+
+// remux copies transport streams into an MP4 file, one after another.
+func (f *finisher) remux(ctx context.Context, shares []file, length time.Duration, film *os.File) error {
+	// Each starts exactly where the last one's sound ends. Many players ignore the times of sound, so any gap or overlap would put it out of step.
+	const firstSharePipe = 4
+	var list []byte
+	for i, share := range shares {
+		list = fmt.Appendf(list, "file pipe:%d\nduration %dus\n", firstSharePipe+i, programme.SoundLength(share.Span.length()).Microseconds())
+	}
+	// The index goes first, so that the file plays while it is fetched. A second has 77 frames, each of which takes at most 44 bytes there.
+	indexSize := 8<<10 + int(length.Seconds()+float64(len(shares)))*77*44
+	args := fmt.Sprintf("-f concat -safe 0 -protocol_whitelist pipe -i pipe:3 -c copy -moov_size %d -f mp4 -y /dev/fd/%d", indexSize, firstSharePipe+len(shares))
+	ctx, cancel := context.WithTimeout(ctx, time.Minute+length) // Only an ffmpeg that stands still is slower than the meeting was.
+	defer cancel()
+	process, pipes, err := ffmpeg.Start(ctx, f.ffmpeg, strings.Fields(args), slices.Repeat([]ffmpeg.Direction{ffmpeg.In}, 1+len(shares)), film)
+	if err != nil {
+		return err
+	}
+	_, err = pipes[0].Write(list)
+	for i, pipe := range pipes {
+		if i > 0 && err == nil {
+			err = f.copyShares(ctx, pipe, shares[i-1:i])
+		}
+		_ = pipe.Close()
+	}
+	// The parts are removed afterwards, so the exit status alone is not trusted.
+	ended := cmp.Or(process.Wait(), checkIndexed(film))
+	if errors.Is(err, syscall.EPIPE) {
+		return cmp.Or(ended, err)
+	}
+	return cmp.Or(err, ended)
+}
+
+// checkIndexed fails unless an MP4 file has an index, and boxes that fill it exactly (ISO/IEC 14496-12, section 4.2).
+func checkIndexed(film *os.File) error {
+	end, err := film.Seek(0, io.SeekEnd)
+	offset, indexed := int64(0), false
+	for box := make([]byte, 16); err == nil && offset < end; {
+		_, err = film.ReadAt(box, offset)
+		size := int64(binary.BigEndian.Uint32(box))
+		if size == 1 {
+			size = int64(binary.BigEndian.Uint64(box[8:]))
+		}
+		if size <= 0 {
+			break
+		}
+		offset, indexed = offset+size, indexed || string(box[4:8]) == "moov"
+	}
+	if offset != end || !indexed {
+		return cmp.Or(err, fmt.Errorf("ffmpeg did not complete the MP4 file: %s may be full", os.TempDir()))
+	}
+	return err
+}

@@ -1,0 +1,208 @@
+package parts
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"regexp"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/lanternwork/lantern/client"
+	"github.com/lanternwork/lantern/internal/knownbug"
+	"github.com/lanternwork/lantern/internal/recorder/capture"
+	"github.com/lanternwork/lantern/internal/recorder/storage"
+	"github.com/lanternwork/lantern/proto/adminpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+var origin = time.Date(2027, 1, 6, 9, 30, 0, 0, time.UTC)
+
+func second(n int) time.Time { return origin.Add(time.Duration(n) * time.Second) }
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// faulty calls before ahead of each write, which fails if that does.
+type faulty struct {
+	storage.Storage
+	before func() error
+}
+
+func (f faulty) Create(ctx context.Context, name string, content io.Reader, size int64) error {
+	if err := f.before(); err != nil {
+		return err
+	}
+	return f.Storage.Create(ctx, name, content, size)
+}
+
+// Append writes half of what it fails to write, as on a disk that fills.
+func (f faulty) Append(ctx context.Context, name string, offset int64, data []byte) error {
+	if err := f.before(); err != nil {
+		_ = f.Storage.Append(ctx, name, offset, data[:len(data)/2])
+		return err
+	}
+	return f.Storage.Append(ctx, name, offset, data)
+}
+
+func (f faulty) RemoveAll(ctx context.Context, folder string) error {
+	if err := f.before(); err != nil {
+		return err
+	}
+	return f.Storage.RemoveAll(ctx, folder)
+}
+
+// speak begins a part, and gives it a word for each of some seconds.
+func speak(t *testing.T, place Place, from, to int) *Writer {
+	w, track := Begin(t.Context(), place, second(from), 1), capture.Track{Track: &signalpb.Track{Id: 7}, Identity: "ada"}
+	sink := NewTracks(w, origin, second(from))
+	for n := from; n <= to; n++ {
+		sink.Frame(track, &client.Frame{Timestamp: uint32(n + 1), Captured: second(n), Data: fmt.Appendf(nil, "<%d>", n)})
+		check(t, w.Hear(second(n)))
+		check(t, sink.Tick(capture.State{Heard: second(n), Tracks: map[uint32]capture.Track{7: track}}))
+	}
+	check(t, sink.Close())
+	return w
+}
+
+func stopped(at int) *adminpb.Recording {
+	return &adminpb.Recording{Format: "tracks", Started: timestamppb.New(origin), Stopped: timestamppb.New(second(at))}
+}
+
+// describe returns a finished recording's words, and its holes in seconds.
+func describe(t *testing.T, place Place, r *adminpb.Recording) string {
+	content, err := place.Read(t.Context(), place.path(r.Files[0].Name))
+	if check(t, err); len(content) != int(r.Files[0].Size) {
+		t.Errorf("the file has %d bytes, and is described as %v", len(content), r.Files[0])
+	}
+	text := strings.Join(regexp.MustCompile(`<\d+>`).FindAllString(string(content), -1), "")
+	for _, hole := range r.Holes {
+		text += fmt.Sprintf(" %d-%d", hole.From.Seconds-origin.Unix(), hole.To.Seconds-origin.Unix())
+	}
+	return text
+}
+
+func TestAFullDiskLosesNothingThatMemoryCanHold(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var spacious atomic.Bool
+		place := PlaceOf(faulty{storage.Folder(t.TempDir()), func() error { return map[bool]error{false: syscall.ENOSPC}[spacious.Load()] }}, "room", "id")
+		w := speak(t, place, 0, 5)
+		time.Sleep(time.Minute)
+		if problem := w.Problem(); !strings.Contains(problem, "no space") {
+			t.Errorf("the problem is %q", problem)
+		}
+		w.mu.Lock()
+		w.backlog += maxBacklog
+		w.mu.Unlock()
+		if w.Hear(second(6)) == nil {
+			t.Error("the capture may go on for ever")
+		}
+		spacious.Store(true)
+		check(t, w.Close())
+		r, err := Finish(t.Context(), place, stopped(60), "")
+		if check(t, err); describe(t, place, r) != "<0><1><2><3><4><5> 5-60" || w.Problem() != "" {
+			t.Errorf("got %s, and the problem %q", describe(t, place, r), w.Problem())
+		}
+	})
+}
+
+func TestAFinisherMayStandStillBeforeAnyWrite(t *testing.T) {
+	for stall := range 4 {
+		folder := storage.Folder(t.TempDir())
+		place := PlaceOf(folder, "room", "id")
+		check(t, speak(t, place, 3, 5).Close())
+		check(t, speak(t, place, 9, 10).Close())
+		var announced *adminpb.Recording
+		var then string
+		writes := 0
+		late, err := Finish(t.Context(), PlaceOf(faulty{folder, func() (err error) {
+			if writes++; writes == stall+1 {
+				check(t, speak(t, place, 6, 7).Close()) // A recorder that was replaced stores its backlog only now.
+				announced, err = Finish(t.Context(), place, stopped(11), "")
+				then = describe(t, place, announced)
+			}
+			return err
+		}}, "room", "id"), stopped(11), "")
+		if err != nil {
+			late, err = Finish(t.Context(), place, stopped(11), "")
+		}
+		check(t, err)
+		want := map[bool]string{true: "<3><4><5><6><7><9><10> 0-3 5-6 7-9", false: "<3><4><5><9><10> 0-3 5-9"}[stall == 0]
+		left, _ := os.ReadDir(place.String())
+		if now := describe(t, place, late); then != want || now != want || !proto.Equal(late, announced) || len(left) != 2 {
+			t.Errorf("after %d writes, the recording was %q and is %q, in the files %v", stall, then, now, left)
+		}
+	}
+}
+
+// slowToList calls before ahead of each list.
+type slowToList faulty
+
+func (s slowToList) Folders(ctx context.Context, folder string) ([]string, error) {
+	if err := s.before(); err != nil {
+		return nil, err
+	}
+	return s.Storage.Folders(ctx, folder)
+}
+
+func TestPartsThatAnotherHasJustJoinedAreNotTakenForAnEmptyRecording(t *testing.T) {
+	folder := storage.Folder(t.TempDir())
+	place := PlaceOf(folder, "room", "id")
+	check(t, speak(t, place, 0, 1).Close())
+	r, err := Finish(t.Context(), PlaceOf(slowToList{folder, func() error {
+		_, err := Finish(t.Context(), place, stopped(1), "")
+		return err
+	}}, "room", "id"), stopped(1), "")
+	if err != nil || len(r.Files) != 1 {
+		t.Errorf("got %v, %v", r, err)
+	}
+}
+
+func TestFramesThatTwoPartsHaveAreInTheFileOnce(t *testing.T) {
+	knownbug.Expect(t, "the file has <0><1><2><2>")
+	place := PlaceOf(storage.Folder(t.TempDir()), "room", "id")
+	check(t, speak(t, place, 0, 2).Close())
+	w := Begin(t.Context(), place, second(3), 2)
+	next := NewTracks(w, origin, second(3))
+	next.Frame(capture.Track{Track: &signalpb.Track{Id: 7}, Identity: "ada"}, &client.Frame{Timestamp: 3, Captured: second(2), Data: []byte("<2>")})
+	check(t, cmp.Or(next.Tick(capture.State{Heard: second(3)}), next.Close(), w.Close()))
+	r, err := Finish(t.Context(), place, stopped(3), "")
+	if check(t, err); describe(t, place, r) != "<0><1><2>" {
+		t.Errorf("the file has %s", describe(t, place, r))
+	}
+}
+
+func TestAnEarlierPartLeavesThePlaylistAlone(t *testing.T) {
+	first, second := &manifest{Name: "1", SegmentsMs: []int64{2000}}, &manifest{Name: "2", SegmentsMs: []int64{2000}}
+	live := second.extend(first.extend(first.extend(nil)))
+	second.SegmentsMs = append(second.SegmentsMs, 500)
+	finished := finishedPlaylist([]manifest{*first, *second})
+	if first.extend(live) != nil || second.extend(finished) != nil || string(second.extend(live))+playlistEnd != string(finished) {
+		t.Errorf("the live playlist is\n%s\nand the finished one\n%s", live, finished)
+	}
+}
+
+func FuzzNamesAreSafeAndApart(f *testing.F) {
+	for _, pair := range [][2]string{{"a/b", "a_b"}, {"..", "."}, {"-rf", "rf"}, {"-", "--"}, {"会议", "会社"}, {strings.Repeat("x", 127), strings.Repeat("x", 128)}} {
+		f.Add(pair[0], pair[1])
+	}
+	safe := regexp.MustCompile(`^\w[\w.-]{0,99}$`)
+	f.Fuzz(func(t *testing.T, a, b string) {
+		if a != "" && (!safe.MatchString(roomFolder(a)) || !safe.MatchString(trackFile(1, a, "camera")) || a != b && roomFolder(a) == roomFolder(b)) {
+			t.Errorf("%q gives %q and %q, and %q gives %q", a, roomFolder(a), trackFile(1, a, "camera"), b, roomFolder(b))
+		}
+	})
+}

@@ -1,0 +1,131 @@
+package programme
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"os"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/recorder/ffmpeg"
+)
+
+const (
+	// aacFrame is in samples. The encoder puts a frame of its own first, so that much of the sound is left out.
+	aacFrame = 1024
+	// These count the pictures from one keyframe to the next. A segment's are exactly 75 frames of AAC,
+	// so a part that ends in a crash has as much sound as picture. Streaming services ask for 2 s.
+	segmentFrames, streamFrames = 48, 2 * frameRate
+	// An encoder has stuckAfter to take a frame, and slowPatience to connect or to end.
+	stuckAfter, slowPatience = 3 * time.Second, 15 * time.Second
+)
+
+var errStuck = errors.New("ffmpeg has stopped taking media")
+
+// encoder is the ffmpeg that turns raw pictures and sound into H.264 and AAC.
+type encoder struct {
+	Config
+	process              *ffmpeg.Process
+	video, audio, output *os.File
+	flowing              atomic.Bool
+	// pictures counts those written, and ended the inputs that are closed.
+	pictures, ended atomic.Int32
+}
+
+func startEncoder(ctx context.Context, cfg Config) (*encoder, error) {
+	const atOnce = "-probesize 32 -analyzeduration 1 -thread_queue_size 16"
+	kilobits := cfg.width() * cfg.Height / 300 // 3 Mbit/s at 720p.
+	args := strings.Fields(fmt.Sprintf(`
+		%[1]s -f rawvideo -pixel_format yuv420p -video_size %[2]dx%[3]d -framerate %[4]d -i pipe:3
+		%[1]s -f f32le -ar %[5]d -ac %[6]d -i pipe:4
+		-filter_threads 1 -threads 4 -c:v libx264 -preset veryfast -tune zerolatency -x264-params sliced-threads=0 -crf 23 -maxrate %[7]dk -bufsize %[8]dk -sc_threshold 0
+		-af atrim=start_sample=%[9]d,alimiter=level=disabled -c:a aac -aac_coder fast -b:a 128k`,
+		atOnce, cfg.width(), cfg.Height, frameRate, sampleRate, channels, kilobits, 2*kilobits, aacFrame))
+	if cfg.URL == "" {
+		// With these periods the muxer repeats its tables only before each keyframe, which is where segments begin.
+		args = append(append(args, "-g", fmt.Sprint(segmentFrames)), strings.Fields("-f mpegts -pat_period 1000000 -sdt_period 1000000 -pes_payload_size 0 -flush_packets 1 pipe:5")...)
+	} else {
+		if strings.HasPrefix(cfg.URL, "rtmps:") {
+			args = append(args, "-tls_verify", "1") // By default ffmpeg 5.1 takes any certificate.
+		}
+		args = append(append(args, strings.Fields("-progress pipe:5 -rw_timeout 10000000 -f flv -flvflags no_duration_filesize")...), "-g", fmt.Sprint(streamFrames), cfg.URL)
+	}
+	process, pipes, err := ffmpeg.Start(ctx, cfg.FFmpeg, args, []ffmpeg.Direction{ffmpeg.In, ffmpeg.In, ffmpeg.Out})
+	if err != nil {
+		return nil, err
+	}
+	return &encoder{Config: cfg, process: process, video: pipes[0], audio: pipes[1], output: pipes[2]}, nil
+}
+
+func (e *encoder) write(input *os.File, data []byte) error {
+	patience := slowPatience
+	if e.flowing.Load() && e.URL == "" { // A stream's network may stall for a while, and another recorder's would too.
+		patience = stuckAfter
+	}
+	_ = input.SetWriteDeadline(time.Now().Add(patience)) // The write fails too, if the pipe is closed.
+	switch _, err := input.Write(data); {
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return errStuck
+	case err != nil:
+		return cmp.Or(e.wait(), err)
+	case input == e.video:
+		e.pictures.Add(1)
+	}
+	return nil
+}
+
+// end closes an input. After both, the encoder has only its last frames to put out.
+func (e *encoder) end(input *os.File) error {
+	if e.ended.Add(1) == 2 {
+		_ = e.output.SetReadDeadline(time.Now().Add(slowPatience))
+	}
+	return input.Close()
+}
+
+// drain reads what the encoder puts out, until it has ended.
+func (e *encoder) drain(start time.Time) (err error) {
+	output := bufio.NewReaderSize(e.output, 64<<10)
+	_, err = output.Peek(1)
+	if e.flowing.Store(err == nil); e.URL != "" {
+		_, err = io.Copy(io.Discard, output)
+	} else {
+		err = cutSegments(output, start, e.Segment)
+	}
+	if err != nil {
+		return fmt.Errorf("reading from ffmpeg: %w", err)
+	}
+	return e.wait()
+}
+
+func (e *encoder) wait() error {
+	if err := e.process.Wait(); err != nil {
+		return errors.New(withoutSecrets(err.Error(), e.URL))
+	}
+	return nil
+}
+
+// withoutSecrets takes all of a stream's URL but its host out of a text. ffmpeg quotes the whole, and a server may quote the key.
+func withoutSecrets(text, streamURL string) string {
+	u, err := url.Parse(streamURL)
+	if streamURL == "" || err != nil {
+		return text
+	}
+	const shortestSecret, hidden = 4, "***"
+	text = strings.ReplaceAll(text, streamURL, u.Scheme+"://"+u.Host+"/"+hidden)
+	secrets := strings.Replace(strings.TrimPrefix(streamURL, u.Scheme), u.Host, "/", 1)
+	words := strings.FieldsFunc(secrets, func(r rune) bool { return strings.ContainsRune(":/@?&=#", r) })
+	slices.SortFunc(words, func(a, b string) int { return len(b) - len(a) }) // A key may begin with the name of its app.
+	for _, word := range words {
+		if decoded, _ := url.QueryUnescape(word); len(word) >= shortestSecret {
+			text = strings.NewReplacer(word, hidden, cmp.Or(decoded, word), hidden).Replace(text)
+		}
+	}
+	return text
+}

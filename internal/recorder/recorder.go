@@ -1,0 +1,115 @@
+// Package recorder is the role that records meetings and streams them out. It keeps nothing that matters: what is to be
+// recorded is in each room's log, and what has been is in the storage. It reaches the cluster as an app and its clients do.
+package recorder
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os/exec"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/lanternwork/lantern/internal/ops"
+	"github.com/lanternwork/lantern/internal/recorder/storage"
+	"github.com/lanternwork/lantern/token"
+)
+
+const (
+	// An idle recorder asks for work every pollInterval. A full one would ask at a third of that rate, so the idle get more.
+	pollInterval = 200 * time.Millisecond
+	// stopGrace is how long a stopping recorder has to store what it holds.
+	stopGrace = 25 * time.Second
+)
+
+// Config describes a recorder.
+type Config struct {
+	Name     string
+	Gateways []string
+	// Key returns the one that signs tokens now.
+	Key     func() (token.Key, error)
+	Storage storage.Storage
+	// FFmpeg is that program's name or path.
+	FFmpeg string
+	// Capacity is how many recordings it takes at once.
+	Capacity int
+	// Ops is the address for health checks and metrics, and may be empty.
+	Ops string
+}
+
+type recorder struct {
+	Config
+	gateways *gateways
+	jobs     sync.WaitGroup
+	// taken has an element for each job.
+	taken chan struct{}
+	// unready is why the last poll failed, or nil.
+	unready    atomic.Pointer[error]
+	complaints rate.Sometimes
+}
+
+// Run records until ctx ends. It then stores what it has, and leaves its recordings to other recorders.
+func Run(ctx context.Context, cfg Config) error {
+	running, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	if err := storage.Check(ctx, cfg.Storage); err != nil {
+		return fmt.Errorf("--storage: %w", err)
+	}
+	if _, err := exec.LookPath(cfg.FFmpeg); err != nil {
+		slog.Warn("only the format tracks can be recorded, since there is no ffmpeg", "error", err)
+	}
+	r := &recorder{Config: cfg, gateways: newGateways(cfg), taken: make(chan struct{}, cfg.Capacity), complaints: rate.Sometimes{Interval: 10 * time.Second}}
+	r.unready.Store(new(errors.New("no gateway has answered yet")))
+	capacityGauge.Set(float64(cfg.Capacity))
+	if err := ops.Start(running, ops.Config{Role: "recorder", Address: cfg.Ops, Ready: func() error { return *r.unready.Load() }}); err != nil {
+		return err
+	}
+	slog.Info("recorder started", "name", cfg.Name, "storage", cfg.Storage.Location(""), "capacity", cfg.Capacity)
+	for ctx.Err() == nil {
+		// No poll waits for the last, which a gateway that stands still may have.
+		r.jobs.Go(func() { r.poll(running, ctx) })
+		wait := pollInterval + 2*pollInterval*time.Duration(len(r.taken))/time.Duration(cfg.Capacity)
+		sleep(ctx, wait/2+rand.N(wait))
+	}
+	slog.Info("recorder stopping", "recordings", len(r.taken))
+	defer time.AfterFunc(stopGrace, stop).Stop()
+	r.jobs.Wait()
+	return nil
+}
+
+// poll takes on what recordings it can. They are given up when wanted ends, and abandoned when running does.
+func (r *recorder) poll(running, wanted context.Context) {
+	for len(r.taken) < r.Capacity {
+		rooms, err := r.gateways.vacancies(wanted)
+		if r.unready.Store(&err); err != nil && wanted.Err() == nil {
+			r.complaints.Do(func() { slog.Warn("cannot ask for recordings", "error", err) })
+		}
+		if len(rooms) == 0 {
+			return
+		}
+		for _, room := range rooms {
+			select {
+			case r.taken <- struct{}{}:
+				r.jobs.Go(func() {
+					defer func() { <-r.taken }()
+					r.take(running, wanted, room)
+				})
+			default:
+			}
+		}
+	}
+}
+
+// sleep reports whether ctx outlasted the wait.
+func sleep(ctx context.Context, wait time.Duration) bool {
+	select {
+	case <-time.After(wait):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

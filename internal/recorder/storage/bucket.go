@@ -1,0 +1,238 @@
+package storage
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"net/url"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// A request has requestPatience, and the time that its bytes take at slowestRate a second.
+	requestPatience, slowestRate = 15 * time.Second, 256 << 10
+	// listPatience is for all the pages of a list.
+	listPatience = 10 * time.Minute
+	// piecesAtOnce is how many pieces of a file are fetched together.
+	piecesAtOnce = 16
+)
+
+var contentTypes = map[string]string{
+	".mp4": "video/mp4", ".mkv": "video/x-matroska", ".ts": "video/mp2t", ".m3u8": "application/vnd.apple.mpegurl", ".json": "application/json",
+}
+
+// BucketConfig names a place in a bucket.
+type BucketConfig struct {
+	// Endpoint has only a scheme and a host.
+	Endpoint               *url.URL
+	Region, Bucket, Prefix string
+	// CredentialsFile is in the format of ~/.aws/credentials. If it is empty, AWS's environment variables are used.
+	CredentialsFile string
+}
+
+// Bucket is a place in an S3-compatible bucket. Objects cannot grow, so an appended file is a folder of pieces.
+type Bucket struct {
+	client       minio.Core
+	name, prefix string
+}
+
+// NewBucket makes no request. It never looks for credentials anywhere but where cfg says.
+func NewBucket(cfg BucketConfig) (*Bucket, error) {
+	keys := credentials.NewEnvAWS()
+	if cfg.CredentialsFile != "" {
+		keys = credentials.NewFileAWSCredentials(cfg.CredentialsFile, "default")
+	}
+	// A parser's error would quote the file's line.
+	if found, _ := keys.GetWithContext(nil); found.AccessKeyID == "" || found.SecretAccessKey == "" {
+		return nil, errors.New("found no access key and secret in " + cmp.Or(cfg.CredentialsFile, "AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"))
+	}
+	// The callers try again by themselves, and report the trouble meanwhile.
+	client, err := minio.New(cfg.Endpoint.Host, &minio.Options{Creds: keys, Secure: cfg.Endpoint.Scheme == "https", Region: cfg.Region, MaxRetries: 1})
+	return &Bucket{client: minio.Core{Client: client}, name: cfg.Bucket, prefix: strings.Trim(cfg.Prefix, "/")}, err
+}
+
+func (b *Bucket) key(name string) string { return path.Join(b.prefix, name) }
+
+// Location implements Storage.
+func (b *Bucket) Location(name string) string { return "s3://" + b.name + "/" + b.key(name) }
+
+func within(ctx context.Context, size int64) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, requestPatience+time.Duration(size/slowestRate)*time.Second)
+}
+
+// explain names the object that an error is about, and gives it the meaning that it would have in a folder.
+func (b *Bucket) explain(name string, err error) error {
+	switch answer := minio.ToErrorResponse(err); {
+	case err == nil:
+		return nil
+	case answer.Code == minio.NoSuchKey:
+		err = fs.ErrNotExist
+	case answer.StatusCode == http.StatusPreconditionFailed:
+		err = fs.ErrExist
+	}
+	return fmt.Errorf("%s: %w", b.Location(name), err)
+}
+
+func (b *Bucket) put(ctx context.Context, name string, content io.Reader, size int64, options minio.PutObjectOptions) error {
+	const largestSinglePut = 5 << 30
+	ctx, cancel := within(ctx, size)
+	defer cancel()
+	// A recorder that died in a multipart upload would leave its parts behind, unseen and paid for.
+	options.ContentType, options.DisableMultipart = contentTypes[path.Ext(name)], size <= largestSinglePut
+	_, err := b.client.Client.PutObject(ctx, b.name, b.key(name), content, size, options)
+	return b.explain(name, err)
+}
+
+// Create implements Storage.
+func (b *Bucket) Create(ctx context.Context, name string, content io.Reader, size int64) error {
+	var options minio.PutObjectOptions
+	options.SetMatchETagExcept("*")
+	return b.put(ctx, name, content, size, options)
+}
+
+// Replace implements Storage.
+func (b *Bucket) Replace(ctx context.Context, name string, content []byte) error {
+	return b.put(ctx, name, bytes.NewReader(content), int64(len(content)), minio.PutObjectOptions{})
+}
+
+// Update implements Storage.
+func (b *Bucket) Update(ctx context.Context, name string, edit func(old []byte) []byte) error {
+	options := minio.PutObjectOptions{CacheControl: "no-cache"}
+	old, tag, err := b.get(ctx, name, 0)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		options.SetMatchETagExcept("*")
+	case err != nil:
+		return err
+	default:
+		options.SetMatchETag(tag)
+	}
+	content := edit(old)
+	if content == nil {
+		return nil
+	}
+	return b.put(ctx, name, bytes.NewReader(content), int64(len(content)), options)
+}
+
+// get returns an object of about the given size, and its ETag.
+func (b *Bucket) get(ctx context.Context, name string, size int64) ([]byte, string, error) {
+	ctx, cancel := within(ctx, size)
+	defer cancel()
+	body, info, _, err := b.client.GetObject(ctx, b.name, b.key(name), minio.GetObjectOptions{})
+	if err != nil {
+		return nil, "", b.explain(name, err)
+	}
+	defer func() { _ = body.Close() }()
+	content := bytes.NewBuffer(make([]byte, 0, size+bytes.MinRead))
+	_, err = content.ReadFrom(body)
+	return content.Bytes(), info.ETag, b.explain(name, err)
+}
+
+// Read implements Storage.
+func (b *Bucket) Read(ctx context.Context, name string) ([]byte, error) {
+	content, _, err := b.get(ctx, name, 0)
+	return content, err
+}
+
+// Size implements Storage.
+func (b *Bucket) Size(ctx context.Context, name string) (int64, error) {
+	ctx, cancel := within(ctx, 0)
+	defer cancel()
+	info, err := b.client.StatObject(ctx, b.name, b.key(name), minio.StatObjectOptions{})
+	return info.Size, b.explain(name, err)
+}
+
+// pieceName sorts in the order of the offsets, so that `cat` can put a file together.
+func pieceName(name string, offset int64) string { return fmt.Sprintf("%s/%013d", name, offset) }
+
+// Append implements Storage.
+func (b *Bucket) Append(ctx context.Context, name string, offset int64, data []byte) error {
+	return b.Replace(ctx, pieceName(name, offset), data)
+}
+
+// CopyAppended implements Storage.
+func (b *Bucket) CopyAppended(ctx context.Context, w io.Writer, name string, size int64) error {
+	pieces, err := b.list(ctx, name, true)
+	if err != nil {
+		return err
+	}
+	var offset int64
+	for batch := range slices.Chunk(pieces, piecesAtOnce) {
+		var fetches errgroup.Group
+		contents := make([][]byte, len(batch))
+		for i := 0; i < len(batch) && offset < size; i++ {
+			piece := pieceName(name, offset)
+			fetches.Go(func() (err error) {
+				contents[i], _, err = b.get(ctx, piece, batch[i].Size)
+				return err
+			})
+			offset += batch[i].Size
+		}
+		if err := fetches.Wait(); err != nil {
+			return err
+		}
+		for _, content := range contents {
+			if _, err := io.Copy(w, bytes.NewReader(content)); err != nil {
+				return err
+			}
+		}
+	}
+	if offset != size {
+		return b.explain(name, io.ErrUnexpectedEOF)
+	}
+	return nil
+}
+
+func (b *Bucket) list(ctx context.Context, folder string, recursive bool) (objects []minio.ObjectInfo, err error) {
+	ctx, cancel := context.WithTimeout(ctx, listPatience)
+	defer cancel()
+	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.key(folder) + "/", Recursive: recursive}) {
+		if object.Err != nil {
+			return nil, b.explain(folder, object.Err)
+		}
+		objects = append(objects, object)
+	}
+	return objects, ctx.Err() // The iterator ends in silence when its context does.
+}
+
+// Folders implements Storage.
+func (b *Bucket) Folders(ctx context.Context, folder string) (names []string, err error) {
+	objects, err := b.list(ctx, folder, false)
+	for _, object := range objects {
+		if strings.HasSuffix(object.Key, "/") && object.Key != b.key(folder)+"/" {
+			names = append(names, path.Base(object.Key))
+		}
+	}
+	slices.Sort(names)
+	return names, err
+}
+
+// RemoveAll implements Storage.
+func (b *Bucket) RemoveAll(ctx context.Context, folder string) error {
+	objects, err := b.list(ctx, folder, true)
+	if err != nil || len(objects) == 0 {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, listPatience)
+	defer cancel()
+	results, err := b.client.RemoveObjectsWithIter(ctx, b.name, slices.Values(objects), minio.RemoveObjectsOptions{})
+	if err != nil {
+		return b.explain(folder, err)
+	}
+	for result := range results {
+		err = cmp.Or(err, result.Err)
+	}
+	return b.explain(folder, cmp.Or(err, ctx.Err()))
+}

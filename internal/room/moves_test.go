@@ -1,0 +1,43 @@
+package room
+
+import (
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+func roomOfFollowers(version uint32) *State {
+	s := replay(nil)
+	s.Add(Open(version))
+	for _, identity := range []string{"ada", "bob"} {
+		_, _ = joinWith(s, identity, func(t *signalpb.Transport) { t.FollowsMoves = true })
+	}
+	return s
+}
+
+func TestASuccessorOwesTheRestOfAMove(t *testing.T) {
+	s := roomOfFollowers(Version)
+	entry := s.Request(1, 1, parse(`grants{participant:2 hidden:true}`))
+	s.Add(entry)
+	s = Restore(proto.CloneOf(s.Snapshot()))
+	secretHash := s.Member(2).Credentials.SecretHash
+	for _, owed := range s.Owed() {
+		s.Add(owed)
+	}
+	s = Restore(proto.CloneOf(s.Snapshot()))
+	if pass := s.PassFor(secretHash); s.Size() != 1 || !pass.GetDecided().GetOverride().GetChange().GetHidden() {
+		t.Errorf("%d people are left, and the pass is %v", s.Size(), pass)
+	}
+}
+
+func TestMovesAndWebhooksForMessagesWaitForTheUpgrade(t *testing.T) {
+	for _, change := range []string{`move{to:"b" everybody:true}`, `grants{participant:1 hidden:true}`, `policy{message_webhooks:true}`} {
+		for version, want := range map[uint32]signalpb.Error_Code{3: invalid, 4: accepted} {
+			if got := ask(roomOfFollowers(version), admin, parse(change)); got != want {
+				t.Errorf("%s under version %d: %v", change, version, got)
+			}
+		}
+	}
+}

@@ -1,0 +1,61 @@
+package recording
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/lanternwork/lantern/proto/adminpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+const (
+	// maxRunning is how many recordings and streams a meeting may have at once.
+	maxRunning    = 4
+	defaultHeight = 720
+)
+
+// Check says why no room would start this recording, if none would.
+func Check(wish *signalpb.StartRecording) error {
+	switch format := wish.GetFormat(); {
+	case !slices.Contains([]string{MP4, HLS, RTMP, Tracks}, format):
+		return errors.New("the format must be mp4, hls, rtmp or tracks")
+	case (format == RTMP) != (len(wish.SealedUrl) > 0):
+		return errors.New("the format rtmp needs a url, and no other takes one")
+	case format == Tracks && wish.Height != 0:
+		return errors.New("the format tracks takes no height, since it keeps each track as it was sent")
+	case !slices.Contains([]uint32{0, 360, 540, 720, 1080}, wish.Height):
+		return errors.New("the height must be 360, 540, 720 or 1080")
+	}
+	return nil
+}
+
+// CheckSpace says why the list can take no further recording, if it cannot.
+func (l List) CheckSpace() error {
+	switch {
+	case len(l.Announced()) >= maxRunning:
+		return fmt.Errorf("a meeting may have %d recordings and streams at once", maxRunning)
+	case len(l) >= maxListed && !slices.ContainsFunc(l, isOver):
+		return fmt.Errorf("the room has %d recordings that are yet to be finished", maxListed)
+	}
+	return nil
+}
+
+// Start returns the entry that starts a recording, for a wish that has passed Check.
+func Start(id, by string, wish *signalpb.StartRecording) *logpb.Entry {
+	shown := &adminpb.Recording{Id: id, State: Starting, Format: wish.Format, StartedBy: by}
+	if wish.Format != Tracks {
+		shown.Height = cmp.Or(wish.Height, defaultHeight)
+	}
+	return entryOf(&logpb.Recording{Shown: shown, SealedUrl: wish.SealedUrl})
+}
+
+// Stop returns the entry that stops a recording. For one that has been stopped, it only repeats the state.
+func Stop(r *logpb.Recording) *logpb.Entry {
+	if !Running(r.Shown.State) {
+		return &logpb.Entry{Event: announcement(r)}
+	}
+	return change(r, func(r *logpb.Recording) { r.Shown.State = Finishing })
+}

@@ -1,0 +1,95 @@
+package room
+
+import (
+	"fmt"
+
+	"github.com/lanternwork/lantern/internal/room/recording"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// recordingVersion is the first room version whose workers all keep recordings.
+const recordingVersion = 4
+
+// Recordings returns the room's recordings, which may outlast their meeting.
+func (s *State) Recordings() recording.List { return s.recordings }
+
+// RecordingTooNew is the refusal of a recording that a worker of the previous release would forget.
+func RecordingTooNew() *signalpb.Error {
+	return refuse(signalpb.Error_CODE_INVALID, "recording is possible only after 'lantern upgrade finish'")
+}
+
+func (d decision) startRecording(wish *signalpb.StartRecording) *signalpb.Error {
+	if refusal := needs(d.grants.GetModerate(), "moderate"); refusal != nil {
+		return refusal
+	}
+	if d.Version() < recordingVersion { //mutant:recording-version
+		return RecordingTooNew()
+	}
+	if d.actor != nil && wish.GetFormat() == recording.RTMP {
+		return refuse(signalpb.Error_CODE_FORBIDDEN, "only the admin API can send a meeting to another server")
+	}
+	if err := recording.Check(wish); err != nil {
+		return refuse(signalpb.Error_CODE_INVALID, "%v", err)
+	}
+	if refusal := d.checkRecordable(); refusal != nil {
+		return refusal
+	}
+	if err := d.recordings.CheckSpace(); err != nil {
+		return refuse(signalpb.Error_CODE_LIMIT, "%v", err)
+	}
+	// A room's name never has one epoch twice, in this log or in a later one.
+	id := fmt.Sprintf("%x-%x", uint64(d.Epoch()), d.position+1)
+	started := recording.Start(id, d.actor.GetParticipant().GetIdentity(), wish)
+	d.entry.Event, d.entry.Detail = started.Event, started.Detail
+	return nil
+}
+
+func (d decision) stopRecording(wish *signalpb.StopRecording) *signalpb.Error {
+	if refusal := needs(d.grants.GetModerate(), "moderate"); refusal != nil {
+		return refusal
+	}
+	r := d.recordings.Find(wish.GetId())
+	if r == nil {
+		return refuse(signalpb.Error_CODE_NOT_FOUND, "the room has no recording %s", quoted(wish.GetId()))
+	}
+	stopped := recording.Stop(r)
+	d.entry.Event, d.entry.Detail = stopped.Event, stopped.Detail
+	return nil
+}
+
+// RecorderLacks reports whether a recording needs an unmuted track to which its recorder has not subscribed. The owner chooses
+// a programme's picture itself, but never an encrypted one.
+func (s *State) RecorderLacks(r *logpb.Recording) bool {
+	subscribed := map[uint32]bool{}
+	for connection := range recording.MaxConnections {
+		for _, sub := range s.Identified(recording.Identity(r.Shown.Id, r.Part, connection)).GetSubscriptions() {
+			subscribed[sub.Track] = true
+		}
+	}
+	for id, track := range s.tracks {
+		if !track.Muted && !subscribed[id] && (r.Shown.Format == recording.Tracks || track.Codec == signalpb.Codec_CODEC_OPUS || encrypted(track)) {
+			return true
+		}
+	}
+	return false
+}
+
+// owedToRecordings returns the entries that stop the recordings of a meeting that is over, and put out
+// the recorders that have been stopped or replaced. So nobody is recorded unless the roster says so.
+func (s *State) owedToRecordings() (entries []*logpb.Entry) {
+	if len(s.recordings) == 0 {
+		return nil
+	}
+	for _, r := range s.recordings {
+		if s.EndedForGood() && recording.Running(r.Shown.State) {
+			entries = append(entries, recording.Stop(r))
+		}
+	}
+	for _, m := range s.Members() {
+		if s.recordings.Stray(m.Participant.Identity) {
+			entries = append(entries, s.Dismiss(m.Participant.Id, signalpb.Leave_REASON_LEFT))
+		}
+	}
+	return entries
+}

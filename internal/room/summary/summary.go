@@ -1,0 +1,125 @@
+// Package summary says how somebody's call has gone. Owners measure a stay in
+// tallies, which add up in the room's log, and find the cause of each freeze that its client reports.
+package summary
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+const maxPaths, maxListed = 4, 5
+
+// Sum returns the tally of two parts of a stay, of which either may be nil. It changes neither.
+func Sum(a, b *logpb.Tally) *logpb.Tally {
+	return &logpb.Tally{
+		MeasuredMs:    a.GetMeasuredMs() + b.GetMeasuredMs(),
+		UplinkPackets: a.GetUplinkPackets() + b.GetUplinkPackets(), UplinkLost: a.GetUplinkLost() + b.GetUplinkLost(),
+		DownlinkPackets: a.GetDownlinkPackets() + b.GetDownlinkPackets(), DownlinkLost: a.GetDownlinkLost() + b.GetDownlinkLost(),
+		RoundTripSumMs: a.GetRoundTripSumMs() + b.GetRoundTripSumMs(), RoundTrips: a.GetRoundTrips() + b.GetRoundTrips(),
+		Reconnects: a.GetReconnects() + b.GetReconnects(),
+		FairMs:     a.GetFairMs() + b.GetFairMs(), PoorMs: a.GetPoorMs() + b.GetPoorMs(), AwayMs: a.GetAwayMs() + b.GetAwayMs(),
+
+		LongestRoundTripMs:  max(a.GetLongestRoundTripMs(), b.GetLongestRoundTripMs()),
+		LongestHandoffGapMs: max(a.GetLongestHandoffGapMs(), b.GetLongestHandoffGapMs()),
+		LastReport:          max(a.GetLastReport(), b.GetLastReport()),
+		Relayed:             a.GetRelayed() || b.GetRelayed(),
+		Paths:               WithPaths(a.GetPaths(), b.GetPaths()...),
+		Freezes:             sumFreezes(a.GetFreezes(), b.GetFreezes()),
+	}
+}
+
+// WithPaths returns a list of paths with any that are new, while there is room.
+func WithPaths(paths []string, more ...string) []string {
+	for _, path := range more {
+		if path != "" && len(paths) < maxPaths && !slices.Contains(paths, path) {
+			paths = append(slices.Clip(paths), path)
+		}
+	}
+	return paths
+}
+
+func sumFreezes(a, b *signalpb.Freezes) *signalpb.Freezes {
+	if a == nil || b == nil {
+		return cmp.Or(a, b)
+	}
+	sum := &signalpb.Freezes{ByCause: slices.Clone(a.ByCause)}
+	for _, more := range b.ByCause {
+		if i := slices.IndexFunc(sum.ByCause, func(t *signalpb.FreezeTotal) bool { return t.Cause == more.Cause }); i < 0 {
+			sum.ByCause = append(sum.ByCause, more)
+		} else {
+			sum.ByCause[i] = &signalpb.FreezeTotal{Cause: more.Cause, Count: sum.ByCause[i].Count + more.Count, TotalMs: sum.ByCause[i].TotalMs + more.TotalMs}
+		}
+	}
+	slices.SortStableFunc(sum.ByCause, func(x, y *signalpb.FreezeTotal) int { return cmp.Compare(y.TotalMs, x.TotalMs) })
+	all := slices.Concat(a.Longest, b.Longest)
+	slices.SortStableFunc(all, func(x, y *signalpb.Freeze) int { return cmp.Compare(y.LengthMs, x.LengthMs) })
+	for _, f := range all {
+		same := func(listed *signalpb.Freeze) bool {
+			return listed.Cause == f.Cause && spanOf(listed).overlap(spanOf(f)) > 0
+		}
+		if len(sum.Longest) < maxListed && !slices.ContainsFunc(sum.Longest, same) {
+			sum.Longest = append(sum.Longest, f)
+		}
+	}
+	return sum
+}
+
+func spanOf(f *signalpb.Freeze) Span {
+	from := time.Duration(f.Began.AsTime().UnixNano())
+	return Span{from, from + time.Duration(f.LengthMs)*time.Millisecond}
+}
+
+// Of returns the summary of a stay until now, from what the log has of it and what its owner has measured since.
+func Of(m *logpb.Member, unlogged *logpb.Tally, now time.Duration) *signalpb.Summary {
+	t := Sum(m.Tally, unlogged)
+	s := &signalpb.Summary{
+		Participant: m.Participant.GetId(), Identity: m.Participant.GetIdentity(), Seconds: seconds(t.MeasuredMs),
+		Paths: t.Paths, Relayed: t.Relayed, Reconnects: t.Reconnects, Drains: m.Drains, Crashes: m.Crashes,
+		Uplink: traffic(t.UplinkPackets, t.UplinkLost), Downlink: traffic(t.DownlinkPackets, t.DownlinkLost),
+		FairSeconds: seconds(t.FairMs), PoorSeconds: seconds(t.PoorMs), AwaySeconds: seconds(t.AwayMs),
+	}
+	if joinedUs := cmp.Or(m.JoinedUs, m.Credentials.GetAskedUs()); joinedUs != 0 {
+		lengthMs := uint64(max(now.Microseconds()-joinedUs, 0) / 1000)
+		s.Joined, s.Seconds = timestamppb.New(time.UnixMilli(joinedUs/1000)), seconds(lengthMs)
+		s.UnmeasuredSeconds = uint32((lengthMs - min(t.MeasuredMs, lengthMs)) / 1000)
+	}
+	if t.RoundTrips > 0 {
+		s.RoundTripMs, s.LongestRoundTripMs = new(uint32(t.RoundTripSumMs/uint64(t.RoundTrips))), &t.LongestRoundTripMs
+	}
+	if t.LongestHandoffGapMs > 0 {
+		s.LongestHandoffGapMs = &t.LongestHandoffGapMs
+	}
+	if m.Credentials.GetTransport().GetReportsFreezes() {
+		s.Freezes = cmp.Or(t.Freezes, &signalpb.Freezes{})
+	}
+	return s
+}
+
+func seconds(ms uint64) uint32 { return uint32((ms + 500) / 1000) }
+
+func traffic(packets uint64, lost int64) *signalpb.Traffic {
+	if packets == 0 {
+		return nil
+	}
+	return &signalpb.Traffic{Packets: uint32(min(packets, math.MaxUint32)), Loss: min(float32(max(lost, 0))/float32(packets), 1)}
+}
+
+// Worst returns up to so many of some summaries, beginning with the one that has the most time in trouble.
+func Worst(all []*signalpb.Summary, most int) []*signalpb.Summary {
+	troubleMs := func(s *signalpb.Summary) int64 {
+		ms := 1000 * int64(s.FairSeconds+s.PoorSeconds+s.AwaySeconds)
+		for _, total := range s.Freezes.GetByCause() {
+			ms += int64(total.TotalMs)
+		}
+		return ms
+	}
+	slices.SortStableFunc(all, func(a, b *signalpb.Summary) int { return cmp.Compare(troubleMs(b), troubleMs(a)) })
+	return all[:min(len(all), most)]
+}

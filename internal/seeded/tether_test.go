@@ -1,0 +1,118 @@
+//go:build !race
+
+package seeded
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/internal/worker/owner"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// joinTethered joins as a gateway does for a client whose DTLS ends there.
+func (d *desk) joinTethered(identity string) *deskSession {
+	pass := d.pass(identity)
+	pass.Transport.GatewayDtls = true
+	return d.join(pass)
+}
+
+// sendKeys returns by how many entries the log grows.
+func (s *deskSession) sendKeys() uint64 {
+	before := s.d.w.Store.table.Room(s.d.room).End
+	keys := &clusterpb.Dtls{Kind: &clusterpb.Dtls_Keys{Keys: make([]byte, index.KeysSize)}}
+	s.link.Send(&clusterpb.ToWorker{Session: s.id, Kind: &clusterpb.ToWorker_Dtls{Dtls: keys}})
+	s.d.w.Run(30 * ms)
+	return s.d.w.Store.table.Room(s.d.room).End - before
+}
+
+func TestAGatewaysKeysAreLoggedOnce(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		ada := d.joinTethered("ada")
+		expect(t, "keys for a transport with its own handshake", d.join(d.pass("bob")).sendKeys(), 0)
+		expect(t, "the first copy", ada.sendKeys(), 1)
+		expect(t, "a second copy", ada.sendKeys(), 0)
+		d.move((*Worker).Kill)
+		expect(t, "a copy for the next owner", ada.resume().sendKeys(), 0)
+	})
+}
+
+func TestATetheredStayEndsSoonAfterItsGateway(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		ada, bob := d.joinTethered("ada"), d.join(d.pass("bob"))
+		left := func() bool {
+			return slices.ContainsFunc(bob.events, func(e *signalpb.Event) bool { return e.GetLeft() != nil })
+		}
+		ada.sendKeys()
+		d.w.Run(2 * owner.TetherWindow)
+		ada.hangUp()
+		d.w.Run(owner.TetherWindow - second)
+		expect(t, "she has left early", left(), false)
+		d.w.Run(4 * second)
+		expect(t, "she has left", left(), true)
+	})
+}
+
+func TestAnExtendedTransportKeepsItsKeysAndItsNumbers(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		const publish, invalid = `publish{source:SOURCE_CAMERA codec:CODEC_VP8 mid:"1" layers{}}`, signalpb.Error_CODE_INVALID
+		ada := d.joinTethered("ada")
+		ada.sendKeys()
+		expect(t, "another kind of transport", d.join(d.pass("bob")).ask(`extend{vp8_payload_type:96}`), invalid)
+		expect(t, "a track with no payload type", ada.ask(publish), invalid)
+		expect(t, "a first number", ada.ask(`extend{vp8_payload_type:96}`), 0)
+		expect(t, "a number that stays taken", ada.ask(`extend{vp8_payload_type:97 opus_payload_type:96}`), invalid)
+		d.move((*Worker).Kill)
+		ada = ada.resume()
+		expect(t, "the keys under the next owner", ada.attached.Route.Keyed, true)
+		expect(t, "the track under the next owner", ada.ask(publish), 0)
+	})
+}
+
+func TestATokenCanLeaveItsAttributesEditable(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		for _, editable := range []bool{false, true} {
+			pass := d.pass("ada")
+			pass.Participant.Attributes, pass.EditableAttributes = map[string]string{"mood": "new"}, editable
+			expect(t, "the change is taken", d.join(pass).ask(`attributes{values{key:"mood" value:"glad"}}`) == 0, editable)
+		}
+	})
+}
+
+func TestASecondConnectionFollowsItsParticipantWithoutItsGateway(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		bob, ada, pass := d.joinTethered("bob"), d.joinTethered("ada"), d.pass("second")
+		bob.ask(`extend{vp8_payload_type:96}`)
+		bob.ask(`publish{source:SOURCE_CAMERA codec:CODEC_VP8 mid:"1" layers{}}`)
+		id, transport := ada.attached.Participant, pass.Transport
+		transport.GatewayDtls, transport.ReceivesFor, transport.VideoSlots, transport.Vp8PayloadType = true, id, 1, 96
+		pass.Grants = &signalpb.Grants{Subscribe: true, Hidden: true}
+		second, watch := d.join(pass), fmt.Sprintf(`subscribe{track:%d}`, id+1)
+		expect(t, "a subscription", second.ask(watch), 0)
+
+		d.admin(fmt.Sprintf(`grants{participant:%d subscribe:false}`, id))
+		d.w.Run(50 * ms)
+		last := second.events[len(second.events)-1].GetSubscribed()
+		expect(t, "its slot is cleared", last != nil && last.Track == 0, true)
+		expect(t, "another subscription", second.ask(watch), signalpb.Error_CODE_FORBIDDEN)
+		d.admin(fmt.Sprintf(`leave{participant:%d}`, id))
+		d.w.Run(50 * ms)
+		expect(t, "it has left with her", second.closed != nil, true)
+	})
+}
+
+func TestAModeratorsMuteOutlastsATetheredStay(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		speak := func() *signalpb.Event {
+			ada := d.joinTethered("ada")
+			ada.ask(`extend{opus_payload_type:111}`)
+			ada.ask(`publish{source:SOURCE_MICROPHONE codec:CODEC_OPUS mid:"1" layers{}}`)
+			return ada.events[len(ada.events)-1]
+		}
+		d.admin(fmt.Sprintf(`mute{track:%d muted:true}`, speak().GetPublished().GetId()))
+		expect(t, "her next microphone is muted", speak().GetMuted().GetMuted(), true)
+	})
+}

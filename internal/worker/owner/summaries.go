@@ -1,0 +1,280 @@
+package owner
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/media/forward"
+	"github.com/lanternwork/lantern/internal/media/plane"
+	"github.com/lanternwork/lantern/internal/room/summary"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+const (
+	// A room logs tallies at most every tallyInterval. A person's is logged once it covers as much time as all
+	// before it, or calmTally. One with trouble in it goes at once, unless another did within troubledTally.
+	tallyInterval, troubledTally, calmTally = 2 * time.Second, 10 * time.Second, 2 * time.Minute
+	// firstTally leaves a newcomer the time to name her path.
+	firstTally = 5 * time.Second
+	// evidenceWait is how long after a freeze the media plane has surely told what it saw of that time.
+	evidenceWait = plane.StatsInterval + plane.StatsInterval/4
+	// maxReports of one participant may wait for that. It is four for each tile.
+	maxReports = 256
+	// senderMemory is how long after a track's end a report about it is expected.
+	senderMemory = time.Minute
+	// maxEndSummaries is more than fit in a webhook.
+	maxEndSummaries = 200
+)
+
+// experience is what this owner knows of how a participant's call is going.
+type experience struct {
+	// unlogged is what has been measured since the last tally, until counted.
+	unlogged *logpb.Tally
+	counted  time.Duration
+	// troubleLogged is when a tally with trouble in it last was.
+	troubleLogged time.Duration
+
+	// replaced is the last transport, until its last totals have come.
+	replaced *transport
+
+	evidence summary.Evidence
+	// reports wait for their causes, in the order of their numbers.
+	reports []freezeReport
+	freezes summary.Counter
+}
+
+type freezeReport struct {
+	summary.Span
+	number, track uint32
+}
+
+// summaries measures each stay for its summary, and logs enough of that for the summary to outlast this owner.
+type summaries struct {
+	*ownership
+	journal *journal
+	people  people
+	// senders has the publisher of each track, and of those in ended.
+	senders map[uint32]*person
+	ended   []endedTrack
+	logged  time.Duration
+}
+
+type endedTrack struct {
+	id uint32
+	at time.Duration
+}
+
+func (s *summaries) trackEnded(id uint32) { s.ended = append(s.ended, endedTrack{id, s.clock()}) }
+
+// measure takes a transport's new totals, before its connection does.
+func (s *summaries) measure(p *person, c *connection, q forward.Quality) {
+	t, before, now := p.unlogged, &c.totals, s.clock()
+	interval := summary.Span{From: max(c.measured, now-evidenceWait), To: now}
+	count := func(packets *uint64, losses *int64, more, lost int, sign summary.Sign) {
+		*packets, *losses = *packets+uint64(max(more, 0)), *losses+int64(lost)
+		if lost >= minLost && float64(lost) >= fairLoss*float64(more) {
+			p.evidence.Note(sign, interval)
+		}
+	}
+	count(&t.UplinkPackets, &t.UplinkLost, uplinkPackets(&q)-uplinkPackets(before)-(q.ReceivedRTCP-before.ReceivedRTCP), q.Lost-before.Lost, summary.UplinkLossy)
+	count(&t.DownlinkPackets, &t.DownlinkLost, q.Reported-before.Reported, q.Missed-before.Missed, summary.DownlinkBad)
+	if q.CameraSilent != before.CameraSilent {
+		p.evidence.Note(summary.CameraSilent, summary.Span(q.CameraSilent))
+	}
+	if q.Unacknowledged != before.Unacknowledged {
+		p.evidence.Note(summary.Unacknowledged, summary.Span(q.Unacknowledged))
+	}
+	if q.WorkerStalled != before.WorkerStalled {
+		p.evidence.Note(summary.WorkerBad, summary.Span{From: q.WorkerStalled - plane.StallTimeout, To: q.WorkerStalled})
+	}
+}
+
+// reconnected notes that a client has given its media connection up, which that connection can no longer show.
+func (s *summaries) reconnected(p *person) {
+	now := s.clock()
+	p.replaced = new(p.transport)
+	p.unlogged.Reconnects++
+	for _, sign := range []summary.Sign{summary.UplinkLossy, summary.DownlinkBad} {
+		p.evidence.Note(sign, summary.Span{From: now - TickInterval, To: now})
+	}
+}
+
+func (s *summaries) measureLast(stats plane.LastStats) {
+	if p := s.people[stats.Peer.ID]; p != nil && p.replaced != nil && p.replaced.peer == stats.Peer {
+		s.measure(p, &p.replaced.connection, stats.Quality)
+		p.replaced = nil
+	}
+}
+
+// note takes a client's report, after qualities has.
+func (s *summaries) note(from *Session, report *signalpb.Report) {
+	p, now := from.person, s.clock()
+	member, t := s.state.Member(p.id), p.unlogged
+	if member == nil {
+		return
+	}
+	if report.Path != "" {
+		t.Paths = summary.WithPaths(t.Paths, p.connection.path)
+	}
+	t.LongestHandoffGapMs = max(t.LongestHandoffGapMs, report.GapMs)
+	for _, f := range report.Freezes {
+		last := max(member.Tally.GetLastReport(), t.LastReport)
+		if n := len(p.reports); n > 0 {
+			last = p.reports[n-1].number
+		}
+		to := now - time.Duration(f.AgeMs)*time.Millisecond
+		span := summary.Span{From: max(to-time.Duration(f.LengthMs)*time.Millisecond, time.Duration(member.JoinedUs)*time.Microsecond), To: to}
+		if f.Number > last && span.From < span.To && len(p.reports) < maxReports {
+			p.reports = append(p.reports, freezeReport{span, f.Number, f.Track})
+		}
+	}
+	if report.WantsSummary {
+		from.send(s.forClient(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Summary{Summary: s.of(member)}}))
+	}
+}
+
+func (s *summaries) tick(now time.Duration) {
+	var due []*logpb.Tally
+	mayLog := s.phase == Running && now-s.logged >= tallyInterval && s.state.KeepsTallies() && s.storeUp() && s.shortage() == nil && !s.journal.backlogged()
+	for id, p := range s.people {
+		s.sample(p, now)
+		s.judge(p, now-evidenceWait)
+		if member := s.state.Member(id); mayLog && member != nil && p.tallyIsDue(member, now) {
+			due = append(due, p.takeTally(now))
+		}
+	}
+	if len(due) > 0 {
+		slices.SortFunc(due, func(a, b *logpb.Tally) int { return cmp.Compare(a.Participant, b.Participant) })
+		s.logged = now
+		s.journal.propose(&logpb.Entry{Detail: &logpb.Entry_Tallies{Tallies: &logpb.Tallies{Tallies: due}}})
+	}
+	for ; len(s.ended) > 0 && now-s.ended[0].at > senderMemory; s.ended = s.ended[1:] {
+		delete(s.senders, s.ended[0].id)
+	}
+}
+
+// sample counts the time since the last call, as having been the way that the connection is now.
+func (s *summaries) sample(p *person, now time.Duration) {
+	t, c := p.unlogged, &p.connection
+	interval, elapsedMs := summary.Span{From: p.counted, To: now}, uint64(max(now.Milliseconds()-p.counted.Milliseconds(), 0))
+	p.counted, t.MeasuredMs, t.Relayed = now, t.MeasuredMs+elapsedMs, t.Relayed || p.peer.Transport.Relayed
+	switch c.level {
+	case signalpb.Quality_LEVEL_FAIR:
+		t.FairMs += elapsedMs
+	case signalpb.Quality_LEVEL_POOR:
+		t.PoorMs += elapsedMs
+	case signalpb.Quality_LEVEL_AWAY:
+		t.AwayMs += elapsedMs
+	default:
+	}
+	if ms := uint32(c.roundTrip(p, now).Milliseconds()); ms > 0 && c.level != signalpb.Quality_LEVEL_AWAY {
+		t.RoundTripSumMs, t.RoundTrips, t.LongestRoundTripMs = t.RoundTripSumMs+uint64(ms), t.RoundTrips+1, max(t.LongestRoundTripMs, ms)
+	}
+	switch {
+	case len(p.paused) > 0 && c.totals.Shed:
+		p.evidence.Note(summary.WorkerBad, interval)
+	case len(p.paused) > 0, !p.keyed, c.level == signalpb.Quality_LEVEL_AWAY, c.unanswered(p):
+		p.evidence.Note(summary.DownlinkBad, interval)
+	}
+}
+
+// judge counts the freezes that ended by a time, each with its cause.
+func (s *summaries) judge(p *person, endedBy time.Duration) {
+	for ; len(p.reports) > 0 && p.reports[0].To <= endedBy; p.reports = p.reports[1:] {
+		report, identity := p.reports[0], ""
+		var evidence *summary.Evidence
+		if sender := s.senders[report.track]; sender != nil {
+			// The media plane tells of a silence only once it is over.
+			if last := max(sender.peer.LastRTP(), s.since); last < report.To {
+				sender.evidence.Note(summary.CameraSilent, summary.Span{From: last, To: report.To})
+			}
+			evidence, identity = &sender.evidence, sender.identity
+		}
+		p.freezes.Count(p.unlogged, report.Span, summary.Cause(report.Span, &p.evidence, evidence, s.lastTakeover()), identity)
+		p.unlogged.LastReport = report.number
+	}
+}
+
+func (s *summaries) lastTakeover() summary.Takeover {
+	if s.claim.Previous == nil {
+		return summary.Takeover{}
+	}
+	at, silence := claimedAt(s.claim), time.Duration(s.claim.SilenceUs)*time.Microsecond
+	return summary.Takeover{Span: summary.Span{From: at - silence, To: at}, Crash: s.claim.Cause != logpb.Claim_CAUSE_DRAINED}
+}
+
+func troubled(t *logpb.Tally) bool {
+	return t.Freezes != nil || t.FairMs+t.PoorMs+t.AwayMs > 0 || t.LongestHandoffGapMs > 0 || t.Reconnects > 0
+}
+
+// tallyIsDue is false for somebody without media, so that an idle room writes nothing.
+func (e *experience) tallyIsDue(member *logpb.Member, now time.Duration) bool {
+	t, before := e.unlogged, time.Duration(member.Tally.GetMeasuredMs())*time.Millisecond
+	switch {
+	case t.UplinkPackets+t.DownlinkPackets == 0 && t.Freezes == nil:
+		return false
+	case troubled(t) && now-e.troubleLogged >= troubledTally:
+		return true
+	}
+	return time.Duration(t.MeasuredMs)*time.Millisecond >= min(max(before, firstTally), calmTally)
+}
+
+func (e *experience) takeTally(now time.Duration) *logpb.Tally {
+	t := e.unlogged
+	if e.unlogged = (&logpb.Tally{Participant: t.Participant}); troubled(t) {
+		e.troubleLogged = now
+	}
+	return t
+}
+
+// of returns the summary of a stay so far.
+func (s *summaries) of(member *logpb.Member) *signalpb.Summary {
+	now, p := s.clock(), s.people[member.Participant.Id]
+	if p == nil { // Her join has yet to commit.
+		return summary.Of(member, nil, now)
+	}
+	uncounted := &logpb.Tally{MeasuredMs: uint64(max(now-p.counted, 0).Milliseconds())}
+	return summary.Of(member, summary.Sum(p.unlogged, uncounted), now)
+}
+
+// endedBy returns the summaries of the stays that an event is about to end.
+func (s *summaries) endedBy(event *signalpb.Event) (all []*signalpb.Summary) {
+	var members []*logpb.Member
+	if left := s.state.Member(event.GetLeft().GetParticipant()); left != nil {
+		members = append(members, left)
+	} else if event.GetEnded() != nil {
+		members = s.state.Members()
+	}
+	for _, member := range members {
+		p, vanished := s.people[member.Participant.Id], event.GetLeft().GetReason() == signalpb.Leave_REASON_TIMED_OUT
+		if p != nil {
+			s.judge(p, s.clock())
+			vanished = vanished || len(p.sessions) == 0 && p.connection.level == signalpb.Quality_LEVEL_AWAY
+		}
+		last := s.of(member)
+		last.Vanished, all = vanished, append(all, last)
+	}
+	return summary.Worst(all, maxEndSummaries)
+}
+
+// export returns what a drain's successor is to go on from. The log no longer takes it from this owner.
+func (s *summaries) export() (tallies []*logpb.Tally) {
+	now := s.clock()
+	for _, p := range s.people {
+		s.sample(p, now)
+		s.judge(p, now)
+		tallies = append(tallies, p.unlogged)
+	}
+	return tallies
+}
+
+func (s *summaries) importState(tallies []*logpb.Tally) {
+	now := s.clock()
+	for _, tally := range tallies {
+		if p := s.people[tally.Participant]; p != nil {
+			p.unlogged, p.counted = tally, now
+		}
+	}
+}

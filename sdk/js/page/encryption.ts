@@ -1,0 +1,62 @@
+// An encrypted meeting's key travels in the fragment of its link, which a browser sends to no server.
+import type { ConnectOptions, Room, Undecryptable } from "../src/index.js";
+import { find } from "./dom.js";
+
+const box = find<HTMLInputElement>("#encrypt");
+/** The address says that there is a key, so a copy of it that lacks the key does not lead into a call in the clear. */
+let required = new URLSearchParams(location.search).has("encrypted");
+
+export const undecryptableTexts: Record<Undecryptable, string> = {
+  wrong_key: "Encrypted under a different key from yours",
+  no_key: "Encrypted, and you have no key",
+  unencrypted: "Not encrypted, so not played",
+};
+
+/** Call it once the address's fragment has been stored. */
+export function offerEncryption(): void {
+  box.checked = required || sessionStorage.getItem("key") !== null;
+  box.disabled = required;
+  // The guests of one room must not know the key of the next.
+  find("#room").addEventListener("change", () => {
+    sessionStorage.removeItem("key");
+    required = box.disabled = false;
+  });
+}
+
+/** The room's options for the lobby's choice. The first to encrypt makes the key. */
+export function encryptionOptions(): Pick<ConnectOptions, "encryptionKeys"> {
+  box.disabled = true;
+  if (!box.checked) return {};
+  const random = crypto.getRandomValues(new Uint8Array(32));
+  const fresh = required ? "" : Array.from(random, (byte) => byte.toString(16).padStart(2, "0")).join("");
+  const key = sessionStorage.getItem("key") ?? fresh;
+  if (!/^[0-9a-f]{64}$/.test(key))
+    throw new Error("this meeting is encrypted, and your link lacks its key: ask for a new invitation");
+  sessionStorage.setItem("key", key);
+  const address = new URL(location.href);
+  address.searchParams.set("encrypted", "");
+  history.replaceState(null, "", address);
+  return { encryptionKeys: [Uint8Array.from(key.match(/../g) ?? [], (byte) => Number.parseInt(byte, 16))] };
+}
+
+export function withKey(link: string): string {
+  return box.checked ? `${link}${link.includes("#") ? "&" : "#"}key=${sessionStorage.getItem("key")}` : link;
+}
+
+/** Whether this page would send in the clear, where others encrypt. */
+export function lacksKey(room: Room): boolean {
+  return !room.encrypted && room.undecryptable.size > 0;
+}
+
+export function showEncryption(room: Room): void {
+  find("#encrypted").hidden = find("#clear-chat").hidden = !room.encrypted;
+  room.on("undecryptable", (tracks) => {
+    let textContent = "";
+    if (lacksKey(room))
+      textContent =
+        "This meeting is encrypted, and you have no key. What you send is not encrypted. Ask for an invitation.";
+    else if ([...tracks.values()].includes("wrong_key"))
+      textContent = "Somebody has a different key from yours. Everybody needs the same invitation.";
+    Object.assign(find("#key-trouble"), { textContent, hidden: !textContent });
+  });
+}

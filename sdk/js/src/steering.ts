@@ -1,0 +1,204 @@
+import { LanternError } from "./errors.js";
+import { isRelayed } from "./fallback.js";
+import type { Route } from "./gen/signalpb/signal_pb.js";
+import { Checklist, giveUpControl, isLibwebrtc, lite, restartControlled, selectedPriority } from "./ice.js";
+import { type RemoteIce, splitAddress } from "./sdp.js";
+import { silenceMs, stallMs } from "./timing.js";
+
+const arrivalPollMs = 10;
+// An ICE restart that leads to no nomination is repeated, after twice as long each time.
+const restartPatienceMs = { first: 1000, last: 4000 };
+
+type ChooseIce = (route: Route, offer: string) => Promise<RemoteIce>;
+
+/** What Steering needs of its Peer. */
+export interface Steered {
+  route(): Route;
+  /** Resolves when the negotiations so far are over. */
+  settled(): Promise<void>;
+  /** Runs a step when no negotiation is under way. */
+  enqueue(step: () => Promise<void>): void;
+  /** Sets an offer, and an answer with the chosen candidates and credentials. */
+  describe(iceRestart: boolean, ice: ChooseIce): Promise<void>;
+  served(): boolean;
+  warn(error: LanternError): void;
+}
+
+/** Steering is a connection's ICE. It keeps media going to the room's owner, and a pair ready to its standby. */
+export class Steering {
+  #ice: RemoteIce | undefined;
+  /** Set if workers are the controlling ICE agents. */
+  readonly #checklist: Checklist | undefined;
+  #review: ReturnType<typeof setTimeout> | undefined;
+  /** The next negotiation is to restart ICE, and also to look for new addresses of this machine. */
+  #restart = false;
+  #regather = false;
+  #libwebrtc = false;
+  #connected = false;
+  /** How long the owner's nomination is waited for, or 0 if it is known to have come. */
+  #patienceMs = 0;
+
+  constructor(
+    private readonly connection: RTCPeerConnection,
+    private readonly peer: Steered,
+  ) {
+    const route = peer.route();
+    this.#useTurn(route);
+    // A page that is not a secure context cannot mask its password.
+    if (route.nominates && !isRelayed(route) && crypto.subtle) {
+      this.#checklist = new Checklist();
+      peer.enqueue(() => giveUpControl(connection));
+    }
+  }
+
+  /** Call it each time that the connection comes up. */
+  connected(): void {
+    this.#libwebrtc ||= isLibwebrtc(this.connection);
+    if (!this.#connected) this.#hurryChecks();
+    this.#connected = true;
+    this.#reviewSoon();
+  }
+
+  /** Takes a change of route, and tells whether ICE must restart. `direct` is as for `Peer.follow`. */
+  follow(before: Route, direct: boolean): boolean {
+    const route = this.peer.route();
+    if (route.iceUfrag !== before.iceUfrag) {
+      const promoted = direct && !!this.#checklist?.promotes(route);
+      this.#restart ||= !promoted;
+      // Chromium does not replace the pair that it is using, so the same address takes a new socket.
+      this.#regather ||= !promoted && route.addresses.join() === before.addresses.join();
+      clearTimeout(this.#review);
+      [this.#review, this.#patienceMs] = [undefined, promoted ? stallMs : restartPatienceMs.first];
+    }
+    this.#reviewSoon();
+    return this.#restart;
+  }
+
+  /** Looks for a new way to the same worker, from whatever addresses this machine has now. The old way stays in use meanwhile. */
+  regather(): void {
+    this.#restart = this.#regather = true;
+    this.peer.enqueue(() => this.exchange());
+  }
+
+  /** Resolves once media goes to the present route's worker, with false if the route has changed first. */
+  async arrival(): Promise<boolean> {
+    const { iceUfrag } = this.peer.route();
+    const ice = this.connection.getReceivers()[0]?.transport?.iceTransport;
+    const current = () =>
+      this.peer.route().iceUfrag === iceUfrag && this.connection.signalingState !== "closed";
+    if (!this.#checklist && ice?.onselectedcandidatepairchange !== undefined) {
+      await new Promise((resolve) =>
+        ice.addEventListener("selectedcandidatepairchange", resolve, { once: true }),
+      );
+      return current();
+    }
+    await this.peer.settled();
+    while (current()) {
+      if (await this.#arrived()) return current();
+      await new Promise((resolve) => setTimeout(resolve, arrivalPollMs));
+    }
+    return false;
+  }
+
+  /**
+   * Tells whether media goes elsewhere than to the owner, and if so sees to its return. Chromium leaves
+   * a silent owner for the standby, and calls that connected. After 30 s it would never go back.
+   */
+  async astray(): Promise<boolean> {
+    if (!this.#checklist || (await this.#arrived())) return false;
+    this.#patienceMs ||= restartPatienceMs.first;
+    this.#reviewSoon();
+    return true;
+  }
+
+  /** Makes an offer and answers it, with any restart that is due. */
+  async exchange(): Promise<void> {
+    const [checklist, restart, regather] = [this.#checklist, this.#restart, this.#regather];
+    this.#restart = this.#regather = false;
+    // Chromium takes a restart of the worker's side alone, and so keeps its role, its sockets and its TURN allocations.
+    const oneSided = !!checklist && this.#libwebrtc;
+    if (oneSided ? regather : restart) this.#useTurn(this.peer.route());
+    if (oneSided && regather) await restartControlled(this.connection);
+    await this.#describe(
+      restart && !oneSided,
+      async (route, offer) => (!restart && this.#ice) || checklist?.restart(route, offer) || lite(route),
+    );
+  }
+
+  /** Tells whether media goes to the owner. Toward ICE-lite only Firefox can tell, whose statistics list just the newest pairs. */
+  async #arrived(): Promise<boolean> {
+    const priority = await selectedPriority(this.connection);
+    return priority !== undefined && (this.#checklist?.isOwners(priority) ?? true);
+  }
+
+  /**
+   * Restarts ICE if a nomination is overdue, or else adds a new standby. That waits until media goes
+   * to the owner, since a browser that has no nominated pair would send to whoever answers first.
+   */
+  #reviewSoon(): void {
+    const checklist = this.#checklist;
+    if (!checklist || this.#review || !this.#connected || this.connection.signalingState === "closed") return;
+    if (!this.#patienceMs && !checklist.lacksStandby(this.peer.route())) return;
+    const review = setTimeout(async () => {
+      await this.peer.settled();
+      const arrived = await this.#arrived();
+      if (this.#review !== review) return;
+      const overdue = this.#patienceMs > 0;
+      const { first, last } = restartPatienceMs;
+      this.#patienceMs = arrived ? 0 : Math.min(Math.max(2 * this.#patienceMs, first), last);
+      this.#review = undefined;
+      if (arrived) this.peer.enqueue(() => this.#addStandby());
+      // Without signalling, it may as well be that the standby has taken over.
+      else if (overdue && this.peer.served()) this.regather();
+      else this.#reviewSoon();
+    }, this.#patienceMs || silenceMs);
+    this.#review = review;
+  }
+
+  /** Firefox checks nothing new once it is connected, so it needs a restart. Media keeps its way meanwhile. */
+  async #addStandby(): Promise<void> {
+    const checklist = this.#checklist;
+    if (this.#restart || !checklist?.lacksStandby(this.peer.route())) return;
+    const how = this.#libwebrtc ? "amend" : "restart";
+    await this.#describe(how === "restart", (route, offer) => checklist[how](route, offer, route));
+  }
+
+  async #describe(iceRestart: boolean, ice: ChooseIce): Promise<void> {
+    await this.peer.describe(iceRestart, async (route, offer) => {
+      this.#ice = await ice(route, offer);
+      return this.#ice;
+    });
+    this.#reviewSoon();
+  }
+
+  /** Most people need no TURN server, so one that the browser will not take must not cost them the call. */
+  #useTurn(route: Route): void {
+    if (!route.iceServers.length) return;
+    const iceServers = route.iceServers.map(({ urls, username, credential }) => ({
+      urls,
+      username,
+      credential,
+    }));
+    try {
+      this.connection.setConfiguration({ ...this.connection.getConfiguration(), iceServers });
+    } catch (cause) {
+      const urls = iceServers.flatMap((server) => server.urls).join(", ");
+      this.peer.warn(
+        new LanternError("unsupported", `the browser refuses the TURN servers ${urls}: ${cause}`),
+      );
+    }
+  }
+
+  /**
+   * Once connected, Chromium looks for ICE checks to send only every 250 ms, and a restart waits for
+   * that timer. It looks every 48 ms while any candidate is still unchecked. So give it one that it
+   * can never check, having no password for it, and that ranks too high to be pruned. Nothing is
+   * ever sent there. A browser that follows the standard refuses the unknown ufrag, which is fine.
+   */
+  #hurryChecks(): void {
+    const { host } = splitAddress(this.peer.route().addresses[0] ?? "");
+    // The lowest port that Chromium accepts, and one that IANA keeps unassigned.
+    const candidate = `candidate:9 1 udp 2130706431 ${host} 1024 typ host ufrag never`;
+    this.connection.addIceCandidate({ candidate, sdpMid: "0", usernameFragment: "never" }).catch(() => {});
+  }
+}
