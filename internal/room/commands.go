@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/room/epochs"
-	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -231,7 +230,7 @@ func (s *State) Command(command *clusterpb.Command) (entry *logpb.Entry) {
 	case command.Identity == "":
 		entry = s.decide(nil, &signalpb.Grants{Moderate: true}, command.Change)
 	case id == 0:
-		entry = &logpb.Entry{Event: s.aboutAbsent(command.Identity, command.Change)}
+		entry = s.decideAbsent(command.Identity, command.Change)
 	default:
 		entry = s.decide(nil, &signalpb.Grants{Moderate: true}, about(id, command.Change))
 	}
@@ -239,19 +238,6 @@ func (s *State) Command(command *clusterpb.Command) (entry *logpb.Entry) {
 		entry.Saving, entry.Temporary = s.saving(command), command.Create && command.Temporary && s.Version() >= savingVersion
 	}
 	return s.fit(entry)
-}
-
-// aboutAbsent decides a change about somebody who is not in the room. A guest can be removed,
-// and so can one who has left, or leaving for a moment would be a way to avoid it.
-func (s *State) aboutAbsent(identity string, change *signalpb.Change) *signalpb.Event {
-	guest, departed := s.Guest(identity), s.Departed(identity)
-	switch {
-	case change.GetLeave() == nil || guest == nil && (departed == nil || departed.Removed && joining.Bars(s.Removal(identity), departed.IssuedUs)):
-		return Rejection(refuse(signalpb.Error_CODE_NOT_FOUND, "nobody in the room has the identity %s", quoted(identity)))
-	case guest != nil:
-		return joining.GuestEntry(guest.Guest, signalpb.Guest_STATE_DENIED).Event
-	}
-	return &signalpb.Event{Kind: &signalpb.Event_Barred{Barred: &signalpb.Barred{Identity: identity}}}
 }
 
 // about returns a copy of a change with its participant filled in.
