@@ -1468,11 +1468,17 @@ components:
             - CODE_RESUME
             - CODE_REJOIN
           type: string
+        ended:
+          description: 'With CODE_GONE: the meeting is over.'
+          type: boolean
         lost:
           description: 'With CODE_GONE: the store has no record of the stay, and may have lost it with its disks.'
           type: boolean
         message:
           type: string
+        replaced:
+          description: 'With CODE_GONE: the identity has joined, or is waiting, on another connection.'
+          type: boolean
         retry_after_ms:
           format: int64
           type: integer

@@ -1395,8 +1395,10 @@ type Admission struct {
 	// She was a guest when the store began a new era, and her connection has held since.
 	CarriedOver bool `protobuf:"varint,80,opt,name=carried_over,json=carriedOver,proto3" json:"carried_over,omitempty"`
 	// How much later than asked_us the client may have asked, since it told its age some time after its connection was accepted.
-	AskedSlackUs int64                  `protobuf:"varint,81,opt,name=asked_slack_us,json=askedSlackUs,proto3" json:"asked_slack_us,omitempty"`
-	Previous     *signalpb.PreviousStay `protobuf:"bytes,90,opt,name=previous,proto3" json:"previous,omitempty"`
+	AskedSlackUs int64 `protobuf:"varint,81,opt,name=asked_slack_us,json=askedSlackUs,proto3" json:"asked_slack_us,omitempty"`
+	// How long before asked_us the application asked, as in Join.delay_ms.
+	DelayUs  int64                  `protobuf:"varint,82,opt,name=delay_us,json=delayUs,proto3" json:"delay_us,omitempty"`
+	Previous *signalpb.PreviousStay `protobuf:"bytes,90,opt,name=previous,proto3" json:"previous,omitempty"`
 	// How far the gateway's wall clock is ahead of the shard's.
 	ClockSkewUs int64 `protobuf:"varint,91,opt,name=clock_skew_us,json=clockSkewUs,proto3" json:"clock_skew_us,omitempty"`
 	// The participant may change the attributes that her token has.
@@ -1503,6 +1505,13 @@ func (x *Admission) GetCarriedOver() bool {
 func (x *Admission) GetAskedSlackUs() int64 {
 	if x != nil {
 		return x.AskedSlackUs
+	}
+	return 0
+}
+
+func (x *Admission) GetDelayUs() int64 {
+	if x != nil {
+		return x.DelayUs
 	}
 	return 0
 }
@@ -2018,7 +2027,7 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\n" +
 	"RosterItem\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
-	"\aencoded\x18\x02 \x01(\fR\aencoded\"\xc4\x04\n" +
+	"\aencoded\x18\x02 \x01(\fR\aencoded\"\xdf\x04\n" +
 	"\tAdmission\x12=\n" +
 	"\vparticipant\x18\x01 \x01(\v2\x1b.lantern.signal.ParticipantR\vparticipant\x12.\n" +
 	"\x06grants\x18\x02 \x01(\v2\x16.lantern.signal.GrantsR\x06grants\x127\n" +
@@ -2030,7 +2039,8 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\basked_us\x18( \x01(\x03R\aaskedUs\x12!\n" +
 	"\ftakes_missed\x18) \x01(\bR\vtakesMissed\x12!\n" +
 	"\fcarried_over\x18P \x01(\bR\vcarriedOver\x12$\n" +
-	"\x0easked_slack_us\x18Q \x01(\x03R\faskedSlackUs\x128\n" +
+	"\x0easked_slack_us\x18Q \x01(\x03R\faskedSlackUs\x12\x19\n" +
+	"\bdelay_us\x18R \x01(\x03R\adelayUs\x128\n" +
 	"\bprevious\x18Z \x01(\v2\x1c.lantern.signal.PreviousStayR\bprevious\x12\"\n" +
 	"\rclock_skew_us\x18[ \x01(\x03R\vclockSkewUs\x120\n" +
 	"\x13editable_attributes\x18\xaa\x01 \x01(\bR\x12editableAttributes\x12&\n" +

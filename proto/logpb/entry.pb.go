@@ -1716,6 +1716,8 @@ type Credentials struct {
 	SignedKeys []string `protobuf:"bytes,6,rep,name=signed_keys,json=signedKeys,proto3" json:"signed_keys,omitempty"`
 	// When the join was first asked for, on the shard's clock, or 0.
 	AskedUs int64 `protobuf:"varint,50,opt,name=asked_us,json=askedUs,proto3" json:"asked_us,omitempty"`
+	// How long before that the application asked, as in Join.delay_ms. No replay depends on it.
+	DelayUs int64 `protobuf:"varint,54,opt,name=delay_us,json=delayUs,proto3" json:"delay_us,omitempty"`
 	// The participant whose client made this join after a REJOIN, 2^32-1 for a guest, or 0.
 	Continues uint32 `protobuf:"varint,51,opt,name=continues,proto3" json:"continues,omitempty"`
 	// That one's meeting.
@@ -1805,6 +1807,13 @@ func (x *Credentials) GetSignedKeys() []string {
 func (x *Credentials) GetAskedUs() int64 {
 	if x != nil {
 		return x.AskedUs
+	}
+	return 0
+}
+
+func (x *Credentials) GetDelayUs() int64 {
+	if x != nil {
+		return x.DelayUs
 	}
 	return 0
 }
@@ -4189,7 +4198,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"rtcp_block\x18\x05 \x01(\rR\trtcpBlock\x12\x14\n" +
 	"\x05guard\x18\x06 \x01(\rR\x05guard\x12\x1f\n" +
 	"\vfirst_index\x18\a \x01(\rR\n" +
-	"firstIndex\"\xda\x03\n" +
+	"firstIndex\"\xf5\x03\n" +
 	"\vCredentials\x12\x1f\n" +
 	"\vsecret_hash\x18\x01 \x01(\fR\n" +
 	"secretHash\x12.\n" +
@@ -4200,7 +4209,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"expires_us\x18\x05 \x01(\x03R\texpiresUs\x12\x1f\n" +
 	"\vsigned_keys\x18\x06 \x03(\tR\n" +
 	"signedKeys\x12\x19\n" +
-	"\basked_us\x182 \x01(\x03R\aaskedUs\x12\x1c\n" +
+	"\basked_us\x182 \x01(\x03R\aaskedUs\x12\x19\n" +
+	"\bdelay_us\x186 \x01(\x03R\adelayUs\x12\x1c\n" +
 	"\tcontinues\x183 \x01(\rR\tcontinues\x12%\n" +
 	"\x0econtinues_life\x184 \x01(\x04R\rcontinuesLife\x12\x1f\n" +
 	"\vdates_joins\x185 \x01(\bR\n" +

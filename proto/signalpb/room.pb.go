@@ -3726,7 +3726,11 @@ type Error struct {
 	Message      string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	RetryAfterMs uint32                 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// With CODE_GONE: the store has no record of the stay, and may have lost it with its disks.
-	Lost          bool `protobuf:"varint,12,opt,name=lost,proto3" json:"lost,omitempty"`
+	Lost bool `protobuf:"varint,12,opt,name=lost,proto3" json:"lost,omitempty"`
+	// With CODE_GONE: the meeting is over.
+	Ended bool `protobuf:"varint,13,opt,name=ended,proto3" json:"ended,omitempty"`
+	// With CODE_GONE: the identity has joined, or is waiting, on another connection.
+	Replaced      bool `protobuf:"varint,14,opt,name=replaced,proto3" json:"replaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3785,6 +3789,20 @@ func (x *Error) GetRetryAfterMs() uint32 {
 func (x *Error) GetLost() bool {
 	if x != nil {
 		return x.Lost
+	}
+	return false
+}
+
+func (x *Error) GetEnded() bool {
+	if x != nil {
+		return x.Ended
+	}
+	return false
+}
+
+func (x *Error) GetReplaced() bool {
+	if x != nil {
+		return x.Replaced
 	}
 	return false
 }
@@ -4116,12 +4134,14 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\x05Moved\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x18\n" +
-	"\astarted\x18\x03 \x01(\bR\astarted\"\xe4\x02\n" +
+	"\astarted\x18\x03 \x01(\bR\astarted\"\x96\x03\n" +
 	"\x05Error\x12.\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x1a.lantern.signal.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12\x12\n" +
-	"\x04lost\x18\f \x01(\bR\x04lost\"\xd6\x01\n" +
+	"\x04lost\x18\f \x01(\bR\x04lost\x12\x14\n" +
+	"\x05ended\x18\r \x01(\bR\x05ended\x12\x1a\n" +
+	"\breplaced\x18\x0e \x01(\bR\breplaced\"\xd6\x01\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fCODE_INVALID\x10\x01\x12\x18\n" +

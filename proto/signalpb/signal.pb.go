@@ -132,7 +132,7 @@ func (Quality_Level) EnumDescriptor() ([]byte, []int) {
 	return file_signalpb_signal_proto_rawDescGZIP(), []int{26, 0}
 }
 
-// The first message on a connection is a Join or a Resume.
+// The first message on a connection is a Join, a Resume or a withdrawal.
 type ClientMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Kind:
@@ -146,6 +146,7 @@ type ClientMessage struct {
 	//	*ClientMessage_Report
 	//	*ClientMessage_Lossy
 	//	*ClientMessage_Goodbye
+	//	*ClientMessage_Withdrawal
 	Kind isClientMessage_Kind `protobuf_oneof:"kind"`
 	// The last log position that the client's feed has accounted for. The room keeps
 	// its history from there, however slowly the client reads.
@@ -272,6 +273,15 @@ func (x *ClientMessage) GetGoodbye() *Goodbye {
 	return nil
 }
 
+func (x *ClientMessage) GetWithdrawal() *Join {
+	if x != nil {
+		if x, ok := x.Kind.(*ClientMessage_Withdrawal); ok {
+			return x.Withdrawal
+		}
+	}
+	return nil
+}
+
 func (x *ClientMessage) GetPosition() uint64 {
 	if x != nil {
 		return x.Position
@@ -319,6 +329,12 @@ type ClientMessage_Goodbye struct {
 	Goodbye *Goodbye `protobuf:"bytes,9,opt,name=goodbye,proto3,oneof"`
 }
 
+type ClientMessage_Withdrawal struct {
+	// A Join that went unanswered, and that the client has given up. It lets nobody in, and
+	// only finds the stay that an earlier copy may have begun. A Goodbye follows it.
+	Withdrawal *Join `protobuf:"bytes,10,opt,name=withdrawal,proto3,oneof"`
+}
+
 func (*ClientMessage_Join) isClientMessage_Kind() {}
 
 func (*ClientMessage_Resume) isClientMessage_Kind() {}
@@ -336,6 +352,8 @@ func (*ClientMessage_Report) isClientMessage_Kind() {}
 func (*ClientMessage_Lossy) isClientMessage_Kind() {}
 
 func (*ClientMessage_Goodbye) isClientMessage_Kind() {}
+
+func (*ClientMessage_Withdrawal) isClientMessage_Kind() {}
 
 type ServerMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -699,6 +717,9 @@ type Join struct {
 	// The client would try another gateway. So one that cannot tell whether the store
 	// is down, or only out of its own reach, answers with TryElsewhere, and does not refuse.
 	Probe bool `protobuf:"varint,8,opt,name=probe,proto3" json:"probe,omitempty"`
+	// How long before the Join that age_ms counts from the application asked to join. That covers
+	// dials, refusals and earlier secrets, and serves only to order the joins of one identity.
+	DelayMs uint32 `protobuf:"varint,9,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
 	// From the last Attached or WaitingRoom, if this join continues a call. See Resume.store.
 	Store uint64 `protobuf:"fixed64,15,opt,name=store,proto3" json:"store,omitempty"`
 	// The newest ServerMessage.pass, if there has been one. It names the room and the participant, in place of the token.
@@ -793,6 +814,13 @@ func (x *Join) GetProbe() bool {
 		return x.Probe
 	}
 	return false
+}
+
+func (x *Join) GetDelayMs() uint32 {
+	if x != nil {
+		return x.DelayMs
+	}
+	return 0
 }
 
 func (x *Join) GetStore() uint64 {
@@ -1914,7 +1942,7 @@ func (x *Checks) GetUnanswered() bool {
 
 // Goodbye says that the client is leaving, and will not resume. If the connection
 // ends while the participant is still in the room, the gateway asks for the leave
-// in its place, through any handoff or outage.
+// in its place, through any handoff or outage. A join that has had no Attached is withdrawn.
 type Goodbye struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The client has used no request counter above this one.
@@ -2525,7 +2553,7 @@ var File_signalpb_signal_proto protoreflect.FileDescriptor
 
 const file_signalpb_signal_proto_rawDesc = "" +
 	"\n" +
-	"\x15signalpb/signal.proto\x12\x0elantern.signal\x1a\x13signalpb/room.proto\x1a\x16signalpb/summary.proto\"\xf3\x03\n" +
+	"\x15signalpb/signal.proto\x12\x0elantern.signal\x1a\x13signalpb/room.proto\x1a\x16signalpb/summary.proto\"\xab\x04\n" +
 	"\rClientMessage\x12*\n" +
 	"\x04join\x18\x01 \x01(\v2\x14.lantern.signal.JoinH\x00R\x04join\x120\n" +
 	"\x06resume\x18\x02 \x01(\v2\x16.lantern.signal.ResumeH\x00R\x06resume\x123\n" +
@@ -2535,7 +2563,11 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x05reach\x18\x06 \x01(\v2\x15.lantern.signal.ReachH\x00R\x05reach\x120\n" +
 	"\x06report\x18\a \x01(\v2\x16.lantern.signal.ReportH\x00R\x06report\x124\n" +
 	"\x05lossy\x18\b \x01(\v2\x1c.lantern.signal.LossyMessageH\x00R\x05lossy\x123\n" +
-	"\agoodbye\x18\t \x01(\v2\x17.lantern.signal.GoodbyeH\x00R\agoodbye\x12\x1a\n" +
+	"\agoodbye\x18\t \x01(\v2\x17.lantern.signal.GoodbyeH\x00R\agoodbye\x126\n" +
+	"\n" +
+	"withdrawal\x18\n" +
+	" \x01(\v2\x14.lantern.signal.JoinH\x00R\n" +
+	"withdrawal\x12\x1a\n" +
 	"\bposition\x18\x0f \x01(\x04R\bpositionB\x06\n" +
 	"\x04kind\"\xac\a\n" +
 	"\rServerMessage\x12\x14\n" +
@@ -2559,7 +2591,7 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x04dtls\x18\xaa\x01 \x01(\fH\x00R\x04dtls\x12/\n" +
 	"\x06closed\x18\t \x01(\v2\x15.lantern.signal.ErrorH\x00R\x06closed\x12\x13\n" +
 	"\x04pass\x18\xb4\x01 \x01(\fR\x04passB\x06\n" +
-	"\x04kind\"\xd7\x02\n" +
+	"\x04kind\"\xf2\x02\n" +
 	"\x04Join\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\fR\x06secret\x127\n" +
@@ -2568,7 +2600,8 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x06age_ms\x18\x05 \x01(\rH\x00R\x05ageMs\x88\x01\x01\x12\x12\n" +
 	"\x04life\x18\x06 \x01(\x04R\x04life\x128\n" +
 	"\bprevious\x18\a \x01(\v2\x1c.lantern.signal.PreviousStayR\bprevious\x12\x14\n" +
-	"\x05probe\x18\b \x01(\bR\x05probe\x12\x14\n" +
+	"\x05probe\x18\b \x01(\bR\x05probe\x12\x19\n" +
+	"\bdelay_ms\x18\t \x01(\rR\adelayMs\x12\x14\n" +
 	"\x05store\x18\x0f \x01(\x06R\x05store\x12\x13\n" +
 	"\x04pass\x18\xb4\x01 \x01(\fR\x04pass\x12\x1c\n" +
 	"\tturn_back\x18\xb5\x01 \x01(\bR\bturnBackB\t\n" +
@@ -2782,45 +2815,46 @@ var file_signalpb_signal_proto_depIdxs = []int32{
 	16, // 6: lantern.signal.ClientMessage.report:type_name -> lantern.signal.Report
 	24, // 7: lantern.signal.ClientMessage.lossy:type_name -> lantern.signal.LossyMessage
 	18, // 8: lantern.signal.ClientMessage.goodbye:type_name -> lantern.signal.Goodbye
-	7,  // 9: lantern.signal.ServerMessage.attached:type_name -> lantern.signal.Attached
-	8,  // 10: lantern.signal.ServerMessage.route:type_name -> lantern.signal.Route
-	13, // 11: lantern.signal.ServerMessage.feed:type_name -> lantern.signal.Feed
-	12, // 12: lantern.signal.ServerMessage.refusal:type_name -> lantern.signal.Refusal
-	14, // 13: lantern.signal.ServerMessage.pong:type_name -> lantern.signal.Ping
-	19, // 14: lantern.signal.ServerMessage.talkers:type_name -> lantern.signal.Talkers
-	20, // 15: lantern.signal.ServerMessage.demand:type_name -> lantern.signal.Demand
-	21, // 16: lantern.signal.ServerMessage.paused:type_name -> lantern.signal.Paused
-	22, // 17: lantern.signal.ServerMessage.waiting:type_name -> lantern.signal.Waiting
-	23, // 18: lantern.signal.ServerMessage.try_elsewhere:type_name -> lantern.signal.TryElsewhere
-	24, // 19: lantern.signal.ServerMessage.lossy:type_name -> lantern.signal.LossyMessage
-	27, // 20: lantern.signal.ServerMessage.qualities:type_name -> lantern.signal.Qualities
-	25, // 21: lantern.signal.ServerMessage.waiting_room:type_name -> lantern.signal.WaitingRoom
-	26, // 22: lantern.signal.ServerMessage.guests:type_name -> lantern.signal.Guests
-	29, // 23: lantern.signal.ServerMessage.summary:type_name -> lantern.signal.Summary
-	30, // 24: lantern.signal.ServerMessage.closed:type_name -> lantern.signal.Error
-	31, // 25: lantern.signal.Join.transport:type_name -> lantern.signal.Transport
-	5,  // 26: lantern.signal.Join.previous:type_name -> lantern.signal.PreviousStay
-	32, // 27: lantern.signal.Attached.roster:type_name -> lantern.signal.Roster
-	8,  // 28: lantern.signal.Attached.route:type_name -> lantern.signal.Route
-	33, // 29: lantern.signal.Attached.grants:type_name -> lantern.signal.Grants
-	34, // 30: lantern.signal.Attached.missed:type_name -> lantern.signal.Event
-	35, // 31: lantern.signal.Route.added_slots:type_name -> lantern.signal.SlotKind
-	9,  // 32: lantern.signal.Route.ice_servers:type_name -> lantern.signal.IceServer
-	36, // 33: lantern.signal.Request.change:type_name -> lantern.signal.Change
-	30, // 34: lantern.signal.Refusal.error:type_name -> lantern.signal.Error
-	34, // 35: lantern.signal.Feed.events:type_name -> lantern.signal.Event
-	17, // 36: lantern.signal.Ping.checks:type_name -> lantern.signal.Checks
-	17, // 37: lantern.signal.Report.checks:type_name -> lantern.signal.Checks
-	37, // 38: lantern.signal.Report.freezes:type_name -> lantern.signal.FreezeReport
-	0,  // 39: lantern.signal.Waiting.reason:type_name -> lantern.signal.Waiting.Reason
-	38, // 40: lantern.signal.Guests.guests:type_name -> lantern.signal.Guest
-	28, // 41: lantern.signal.Qualities.participants:type_name -> lantern.signal.Quality
-	1,  // 42: lantern.signal.Quality.level:type_name -> lantern.signal.Quality.Level
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	4,  // 9: lantern.signal.ClientMessage.withdrawal:type_name -> lantern.signal.Join
+	7,  // 10: lantern.signal.ServerMessage.attached:type_name -> lantern.signal.Attached
+	8,  // 11: lantern.signal.ServerMessage.route:type_name -> lantern.signal.Route
+	13, // 12: lantern.signal.ServerMessage.feed:type_name -> lantern.signal.Feed
+	12, // 13: lantern.signal.ServerMessage.refusal:type_name -> lantern.signal.Refusal
+	14, // 14: lantern.signal.ServerMessage.pong:type_name -> lantern.signal.Ping
+	19, // 15: lantern.signal.ServerMessage.talkers:type_name -> lantern.signal.Talkers
+	20, // 16: lantern.signal.ServerMessage.demand:type_name -> lantern.signal.Demand
+	21, // 17: lantern.signal.ServerMessage.paused:type_name -> lantern.signal.Paused
+	22, // 18: lantern.signal.ServerMessage.waiting:type_name -> lantern.signal.Waiting
+	23, // 19: lantern.signal.ServerMessage.try_elsewhere:type_name -> lantern.signal.TryElsewhere
+	24, // 20: lantern.signal.ServerMessage.lossy:type_name -> lantern.signal.LossyMessage
+	27, // 21: lantern.signal.ServerMessage.qualities:type_name -> lantern.signal.Qualities
+	25, // 22: lantern.signal.ServerMessage.waiting_room:type_name -> lantern.signal.WaitingRoom
+	26, // 23: lantern.signal.ServerMessage.guests:type_name -> lantern.signal.Guests
+	29, // 24: lantern.signal.ServerMessage.summary:type_name -> lantern.signal.Summary
+	30, // 25: lantern.signal.ServerMessage.closed:type_name -> lantern.signal.Error
+	31, // 26: lantern.signal.Join.transport:type_name -> lantern.signal.Transport
+	5,  // 27: lantern.signal.Join.previous:type_name -> lantern.signal.PreviousStay
+	32, // 28: lantern.signal.Attached.roster:type_name -> lantern.signal.Roster
+	8,  // 29: lantern.signal.Attached.route:type_name -> lantern.signal.Route
+	33, // 30: lantern.signal.Attached.grants:type_name -> lantern.signal.Grants
+	34, // 31: lantern.signal.Attached.missed:type_name -> lantern.signal.Event
+	35, // 32: lantern.signal.Route.added_slots:type_name -> lantern.signal.SlotKind
+	9,  // 33: lantern.signal.Route.ice_servers:type_name -> lantern.signal.IceServer
+	36, // 34: lantern.signal.Request.change:type_name -> lantern.signal.Change
+	30, // 35: lantern.signal.Refusal.error:type_name -> lantern.signal.Error
+	34, // 36: lantern.signal.Feed.events:type_name -> lantern.signal.Event
+	17, // 37: lantern.signal.Ping.checks:type_name -> lantern.signal.Checks
+	17, // 38: lantern.signal.Report.checks:type_name -> lantern.signal.Checks
+	37, // 39: lantern.signal.Report.freezes:type_name -> lantern.signal.FreezeReport
+	0,  // 40: lantern.signal.Waiting.reason:type_name -> lantern.signal.Waiting.Reason
+	38, // 41: lantern.signal.Guests.guests:type_name -> lantern.signal.Guest
+	28, // 42: lantern.signal.Qualities.participants:type_name -> lantern.signal.Quality
+	1,  // 43: lantern.signal.Quality.level:type_name -> lantern.signal.Quality.Level
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_signalpb_signal_proto_init() }
@@ -2840,6 +2874,7 @@ func file_signalpb_signal_proto_init() {
 		(*ClientMessage_Report)(nil),
 		(*ClientMessage_Lossy)(nil),
 		(*ClientMessage_Goodbye)(nil),
+		(*ClientMessage_Withdrawal)(nil),
 	}
 	file_signalpb_signal_proto_msgTypes[1].OneofWrappers = []any{
 		(*ServerMessage_Attached)(nil),
