@@ -219,3 +219,26 @@ func TestALongCallKeepsItsSealingKey(t *testing.T) {
 		}
 	}
 }
+
+func TestAFullRingTakesNoMoreSealingKeys(t *testing.T) {
+	dir := newCluster(t)
+	var full ring
+	for range 32 {
+		full = append(full, newKey())
+	}
+	must(t, os.WriteFile(filepath.Join(dir, string(Worker), sealingFile), full.text(), 0o600))
+	if err := Add(dir, everything); err == nil || !strings.Contains(err.Error(), "retire") {
+		t.Fatalf("another key was added, or the reason is unclear: %v", err)
+	}
+	must(t, errors.Join(Add(dir, []Kind{Certificates}), Use(dir)))
+	_, err := Retire(dir, everything, func(string) bool { return false })
+	must(t, errors.Join(err, Add(dir, everything)))
+}
+
+func TestASecondUseSaysThatTheFirstIsDone(t *testing.T) {
+	dir := newCluster(t)
+	must(t, errors.Join(Add(dir, everything), Use(dir)))
+	if err := Use(dir); err == nil || !strings.Contains(err.Error(), "already in use") {
+		t.Errorf("got %v", err)
+	}
+}

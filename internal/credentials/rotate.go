@@ -31,6 +31,9 @@ const (
 // nextDir holds a second set of role folders, between Add and Use. It is made and deleted as draftDir.
 const nextDir, draftDir = "next", "next.tmp"
 
+// maxSealingKeys bounds the workers' ring. A relay is told of a password under each key, for every client, in one datagram.
+const maxSealingKeys = 32
+
 type keyFile struct {
 	kind  Kind
 	name  string
@@ -46,6 +49,9 @@ func Add(dir string, kinds []Kind) error {
 	}
 	next := filepath.Join(dir, nextDir)
 	if _, err := os.Stat(next); errors.Is(err, fs.ErrNotExist) {
+		if err := checkRingHasRoom(dir, kinds); err != nil {
+			return err
+		}
 		draft := filepath.Join(dir, draftDir)
 		if err := errors.Join(os.RemoveAll(draft), Init(draft)); err != nil {
 			return err
@@ -76,6 +82,14 @@ func Add(dir string, kinds []Kind) error {
 	})
 }
 
+func checkRingHasRoom(dir string, kinds []Kind) error {
+	keys, err := readRing(filepath.Join(dir, string(Worker), sealingFile))
+	if slices.Contains(kinds, Sealing) && len(keys) >= maxSealingKeys {
+		return fmt.Errorf("workers have %d sealing keys, and can take no more: run `lantern credentials rotate retire` first, or pass --only certificates,tokens", len(keys))
+	}
+	return err
+}
+
 // Use switches to whatever Add added. The old credentials are still accepted.
 func Use(dir string) error {
 	if err := checkFolders(dir); err != nil {
@@ -83,7 +97,7 @@ func Use(dir string) error {
 	}
 	next := filepath.Join(dir, nextDir)
 	if _, err := os.Stat(next); err != nil {
-		return fmt.Errorf("nothing new to use in %s: `lantern credentials rotate add` comes first", dir)
+		return fmt.Errorf("nothing new to use in %s: the newest credentials are already in use, and `lantern credentials rotate add` makes others", dir)
 	}
 	if err := useCertificates(dir, next); err != nil {
 		return err

@@ -21,8 +21,8 @@ import (
 const (
 	// MaxPools is how many the lowest byte of a flow's id can tell apart.
 	MaxPools = 1 << 8
-	// perDatagram flows fit in 1,280 bytes, with two passwords each.
-	perDatagram = 8
+	// maxPasswords is how many fit in a datagram with the rest of their flow. It is more than a rotation leaves.
+	maxPasswords = 40
 	// After a takeover a flow is announced this often, until a relay answers or it has had its tries.
 	retryInterval, retries = 15 * time.Millisecond, 6
 )
@@ -92,7 +92,11 @@ func (a *Announcer) poolOf(transport ice.ID) int {
 }
 
 // NewFlow returns a flow that has yet to Start. An inherited one has had an earlier owner.
+// The passwords are in the order of their keys: from the one in use back to the oldest, and then any that is about to be used.
 func (a *Announcer) NewFlow(transport ice.ID, passwords []string, epoch uint64, inherited bool) *Flow {
+	if len(passwords) > maxPasswords {
+		passwords = slices.Concat(passwords[:maxPasswords-1], passwords[len(passwords)-1:])
+	}
 	var id [8]byte
 	rand.Read(id[:7])
 	return &Flow{ID: binary.BigEndian.Uint64(id[:]), announcer: a, transport: transport, passwords: passwords, epoch: epoch, inherited: inherited}
@@ -187,14 +191,14 @@ func (a *Announcer) tell(pool int, due []Flow, sequence uint64, send func(netip.
 			concerned = append(concerned, &due[i])
 		}
 	}
-	for some := range slices.Chunk(concerned, perDatagram) {
-		for _, n := range a.names[pool] {
-			for _, relay := range *n.addresses.Load() {
-				var announcement clusterpb.Announcement
-				for _, f := range some {
-					announcement.Flows = append(announcement.Flows, f.describe(pool, relay.Addr(), sequence))
-				}
-				send(relay, a.Key.Seal(&announcement))
+	for _, n := range a.names[pool] {
+		for _, relay := range *n.addresses.Load() {
+			flows := make([]*clusterpb.Flow, len(concerned))
+			for i, f := range concerned {
+				flows[i] = f.describe(pool, relay.Addr(), sequence)
+			}
+			for announcement := range tunnel.Pack(flows) {
+				send(relay, a.Key.Seal(announcement))
 			}
 		}
 	}

@@ -68,15 +68,23 @@ func TestAFlowIsAnnouncedOnlyWhereItsClientMayBe(t *testing.T) {
 }
 
 func TestAnAnnouncementFitsTheSmallestMTU(t *testing.T) {
-	a := threePools()
-	a.sequence = 1 << 40
-	for range 2 * perDatagram {
-		f := a.NewFlow(ice.ID{}, slices.Repeat([]string{strings.Repeat("p", 24)}, 2), math.MaxUint64, false)
-		f.Start()
-		f.Reached(netip.MustParseAddrPort("[::1]:60000"), tunnel.Header{Flow: f.ID})
-	}
-	if _, largest := round(a, true); largest == 0 || largest > 1280-48 {
-		t.Errorf("the largest had %d bytes", largest)
+	const flows = 33
+	for keys := 1; keys <= 60; keys++ {
+		a := threePools()
+		a.sequence = 1 << 40
+		passwords := append(slices.Repeat([]string{strings.Repeat("p", 24)}, keys-1), strings.Repeat("n", 24))
+		for range flows {
+			f := a.NewFlow(ice.ID{}, passwords, math.MaxUint64, false)
+			f.Start()
+			f.Reached(netip.MustParseAddrPort("[::1]:60000"), tunnel.Header{Flow: f.ID})
+		}
+		told, largest := round(a, true)
+		if len(told[0]) != flows || largest > 1280-48 {
+			t.Fatalf("with %d keys, %d of %d flows were announced, and the largest datagram had %d bytes", keys, len(told[0]), flows, largest)
+		}
+		if got := told[0][0].Passwords; len(got) < min(keys, 40) || !slices.Contains(got, passwords[keys-1]) {
+			t.Fatalf("with %d keys, a flow has the passwords %q", keys, got)
+		}
 	}
 }
 

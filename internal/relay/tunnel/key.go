@@ -4,6 +4,7 @@ import (
 	"crypto/cipher"
 	"crypto/rand"
 	"crypto/sha256"
+	"iter"
 
 	"golang.org/x/crypto/chacha20poly1305"
 	"google.golang.org/protobuf/proto"
@@ -13,6 +14,29 @@ import (
 
 // sealedAt is where an announcement's ciphertext begins. Its nonce is long enough for all workers to draw at random.
 const sealedAt = 1 + chacha20poly1305.NonceSizeX
+
+// maxAnnouncement is the size of the largest whose datagram fits in IPv6's smallest MTU, behind the headers of IP and UDP.
+const maxAnnouncement = 1280 - 48 - sealedAt - chacha20poly1305.Overhead
+
+// Pack puts flows into announcements that each fit in a datagram.
+func Pack(flows []*clusterpb.Flow) iter.Seq[*clusterpb.Announcement] {
+	return func(yield func(*clusterpb.Announcement) bool) {
+		first, filled := 0, 0
+		for i := range flows {
+			size := proto.Size(&clusterpb.Announcement{Flows: flows[i : i+1]})
+			if filled += size; filled <= maxAnnouncement || i == first {
+				continue
+			}
+			if !yield(&clusterpb.Announcement{Flows: flows[first:i]}) {
+				return
+			}
+			first, filled = i, size
+		}
+		if first < len(flows) {
+			yield(&clusterpb.Announcement{Flows: flows[first:]})
+		}
+	}
+}
 
 // Key seals and opens announcements. It is safe for concurrent use.
 type Key struct{ aead cipher.AEAD }
