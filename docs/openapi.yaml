@@ -1392,7 +1392,7 @@ components:
           type: object
       type: object
     signal.Barred:
-      description: Barred is the removal of somebody who had already left.
+      description: Barred is the removal of somebody who is not in the room.
       properties:
         identity:
           type: string
@@ -1591,6 +1591,9 @@ components:
         participant:
           format: int64
           type: integer
+        unlisted_identity:
+          description: 'Set only for somebody who is in no roster: she is hidden, or with participant 0 not in the room. The event then goes only to her, its actor and holders of the full feed. It needs room version 5.'
+          type: string
       type: object
     signal.Grants:
       properties:

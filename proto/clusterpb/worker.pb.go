@@ -1404,7 +1404,9 @@ type Admission struct {
 	// The participant may change the attributes that her token has.
 	EditableAttributes bool `protobuf:"varint,170,opt,name=editable_attributes,json=editableAttributes,proto3" json:"editable_attributes,omitempty"`
 	// Set if the participant has been moved here. The gateway has filled the rest in from it.
-	Pass          *logpb.Pass `protobuf:"bytes,180,opt,name=pass,proto3" json:"pass,omitempty"`
+	Pass *logpb.Pass `protobuf:"bytes,180,opt,name=pass,proto3" json:"pass,omitempty"`
+	// As in Join.
+	Tracks        []*signalpb.Track `protobuf:"bytes,230,rep,name=tracks,proto3" json:"tracks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1540,6 +1542,13 @@ func (x *Admission) GetEditableAttributes() bool {
 func (x *Admission) GetPass() *logpb.Pass {
 	if x != nil {
 		return x.Pass
+	}
+	return nil
+}
+
+func (x *Admission) GetTracks() []*signalpb.Track {
+	if x != nil {
+		return x.Tracks
 	}
 	return nil
 }
@@ -2027,7 +2036,7 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\n" +
 	"RosterItem\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
-	"\aencoded\x18\x02 \x01(\fR\aencoded\"\xdf\x04\n" +
+	"\aencoded\x18\x02 \x01(\fR\aencoded\"\x8f\x05\n" +
 	"\tAdmission\x12=\n" +
 	"\vparticipant\x18\x01 \x01(\v2\x1b.lantern.signal.ParticipantR\vparticipant\x12.\n" +
 	"\x06grants\x18\x02 \x01(\v2\x16.lantern.signal.GrantsR\x06grants\x127\n" +
@@ -2044,7 +2053,8 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\bprevious\x18Z \x01(\v2\x1c.lantern.signal.PreviousStayR\bprevious\x12\"\n" +
 	"\rclock_skew_us\x18[ \x01(\x03R\vclockSkewUs\x120\n" +
 	"\x13editable_attributes\x18\xaa\x01 \x01(\bR\x12editableAttributes\x12&\n" +
-	"\x04pass\x18\xb4\x01 \x01(\v2\x11.lantern.log.PassR\x04pass\"Z\n" +
+	"\x04pass\x18\xb4\x01 \x01(\v2\x11.lantern.log.PassR\x04pass\x12.\n" +
+	"\x06tracks\x18\xe6\x01 \x03(\v2\x15.lantern.signal.TrackR\x06tracks\"Z\n" +
 	"\x06Detach\x120\n" +
 	"\tsuccessor\x18\x01 \x01(\v2\x12.lantern.log.ClaimR\tsuccessor\x12\x1e\n" +
 	"\n" +
@@ -2125,9 +2135,10 @@ var file_clusterpb_worker_proto_goTypes = []any{
 	(*signalpb.Grants)(nil),        // 31: lantern.signal.Grants
 	(*signalpb.Transport)(nil),     // 32: lantern.signal.Transport
 	(*signalpb.PreviousStay)(nil),  // 33: lantern.signal.PreviousStay
-	(*logpb.Claim)(nil),            // 34: lantern.log.Claim
-	(*signalpb.Change)(nil),        // 35: lantern.signal.Change
-	(*adminpb.RecorderReport)(nil), // 36: lantern.admin.RecorderReport
+	(*signalpb.Track)(nil),         // 34: lantern.signal.Track
+	(*logpb.Claim)(nil),            // 35: lantern.log.Claim
+	(*signalpb.Change)(nil),        // 36: lantern.signal.Change
+	(*adminpb.RecorderReport)(nil), // 37: lantern.admin.RecorderReport
 }
 var file_clusterpb_worker_proto_depIdxs = []int32{
 	5,  // 0: lantern.cluster.ToWorker.attach:type_name -> lantern.cluster.Attach
@@ -2166,14 +2177,15 @@ var file_clusterpb_worker_proto_depIdxs = []int32{
 	32, // 33: lantern.cluster.Admission.transport:type_name -> lantern.signal.Transport
 	33, // 34: lantern.cluster.Admission.previous:type_name -> lantern.signal.PreviousStay
 	24, // 35: lantern.cluster.Admission.pass:type_name -> lantern.log.Pass
-	34, // 36: lantern.cluster.Detach.successor:type_name -> lantern.log.Claim
-	35, // 37: lantern.cluster.Command.change:type_name -> lantern.signal.Change
-	36, // 38: lantern.cluster.Command.recorder_report:type_name -> lantern.admin.RecorderReport
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	34, // 36: lantern.cluster.Admission.tracks:type_name -> lantern.signal.Track
+	35, // 37: lantern.cluster.Detach.successor:type_name -> lantern.log.Claim
+	36, // 38: lantern.cluster.Command.change:type_name -> lantern.signal.Change
+	37, // 39: lantern.cluster.Command.recorder_report:type_name -> lantern.admin.RecorderReport
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_worker_proto_init() }

@@ -684,8 +684,10 @@ type Pass struct {
 	// What has been decided about her since, and her token's times.
 	Decided *Former `protobuf:"bytes,7,opt,name=decided,proto3" json:"decided,omitempty"`
 	// The gateway that seals it sets these. The time is in microseconds since 1970.
-	From          string `protobuf:"bytes,8,opt,name=from,proto3" json:"from,omitempty"`
-	ExpiresUs     int64  `protobuf:"varint,9,opt,name=expires_us,json=expiresUs,proto3" json:"expires_us,omitempty"`
+	From      string `protobuf:"bytes,8,opt,name=from,proto3" json:"from,omitempty"`
+	ExpiresUs int64  `protobuf:"varint,9,opt,name=expires_us,json=expiresUs,proto3" json:"expires_us,omitempty"`
+	// When she was moved, by wall time, as far as the room knows that.
+	MovedUs       int64 `protobuf:"varint,230,opt,name=moved_us,json=movedUs,proto3" json:"moved_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -779,6 +781,13 @@ func (x *Pass) GetFrom() string {
 func (x *Pass) GetExpiresUs() int64 {
 	if x != nil {
 		return x.ExpiresUs
+	}
+	return 0
+}
+
+func (x *Pass) GetMovedUs() int64 {
+	if x != nil {
+		return x.MovedUs
 	}
 	return 0
 }
@@ -1728,8 +1737,10 @@ type Credentials struct {
 	Override *Override `protobuf:"bytes,30,opt,name=override,proto3" json:"override,omitempty"`
 	// The holder may change the attributes that are in her token.
 	EditableAttributes bool `protobuf:"varint,180,opt,name=editable_attributes,json=editableAttributes,proto3" json:"editable_attributes,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// For a hidden participant: the identity has been admitted to the meeting, or has been in it visibly.
+	Admitted      bool `protobuf:"varint,230,opt,name=admitted,proto3" json:"admitted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Credentials) Reset() {
@@ -1853,6 +1864,13 @@ func (x *Credentials) GetEditableAttributes() bool {
 	return false
 }
 
+func (x *Credentials) GetAdmitted() bool {
+	if x != nil {
+		return x.Admitted
+	}
+	return false
+}
+
 // Override is how a participant's grants have come to differ from those of its token.
 type Override struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1861,8 +1879,10 @@ type Override struct {
 	Change *signalpb.GrantsChange `protobuf:"bytes,2,opt,name=change,proto3" json:"change,omitempty"`
 	TimeUs int64                  `protobuf:"varint,3,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
 	// The grants of the token that was held at the last change, if that is not signed. From version 3.
-	DecidedFor    *signalpb.Grants `protobuf:"bytes,70,opt,name=decided_for,json=decidedFor,proto3" json:"decided_for,omitempty"`
-	Superseded    *Superseded      `protobuf:"bytes,71,opt,name=superseded,proto3" json:"superseded,omitempty"`
+	DecidedFor *signalpb.Grants `protobuf:"bytes,70,opt,name=decided_for,json=decidedFor,proto3" json:"decided_for,omitempty"`
+	Superseded *Superseded      `protobuf:"bytes,71,opt,name=superseded,proto3" json:"superseded,omitempty"`
+	// When each grant in change was last set, by its name, if that was before time_us. From version 5.
+	SetUs         map[string]int64 `protobuf:"bytes,230,rep,name=set_us,json=setUs,proto3" json:"set_us,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1928,6 +1948,13 @@ func (x *Override) GetDecidedFor() *signalpb.Grants {
 func (x *Override) GetSuperseded() *Superseded {
 	if x != nil {
 		return x.Superseded
+	}
+	return nil
+}
+
+func (x *Override) GetSetUs() map[string]int64 {
+	if x != nil {
+		return x.SetUs
 	}
 	return nil
 }
@@ -2065,7 +2092,9 @@ type Guest struct {
 	IssuedUs  int64                  `protobuf:"varint,2,opt,name=issued_us,json=issuedUs,proto3" json:"issued_us,omitempty"`
 	ExpiresUs int64                  `protobuf:"varint,3,opt,name=expires_us,json=expiresUs,proto3" json:"expires_us,omitempty"`
 	// She waited in a history that the store has lost, so she waits on until the policy is next set.
-	Unplaced      bool `protobuf:"varint,50,opt,name=unplaced,proto3" json:"unplaced,omitempty"`
+	Unplaced bool `protobuf:"varint,50,opt,name=unplaced,proto3" json:"unplaced,omitempty"`
+	// Those that she would join with. From version 5.
+	Grants        *signalpb.Grants `protobuf:"bytes,230,opt,name=grants,proto3" json:"grants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2128,6 +2157,76 @@ func (x *Guest) GetUnplaced() bool {
 	return false
 }
 
+func (x *Guest) GetGrants() *signalpb.Grants {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
+// Exit says who has left, so that a decision which was on its way still finds her. From version 5.
+type Exit struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Identity string                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	// 0 for a guest.
+	Participant uint32 `protobuf:"varint,2,opt,name=participant,proto3" json:"participant,omitempty"`
+	// For a guest, in microseconds since 1970.
+	TimeUs        int64 `protobuf:"varint,3,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Exit) Reset() {
+	*x = Exit{}
+	mi := &file_logpb_entry_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Exit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Exit) ProtoMessage() {}
+
+func (x *Exit) ProtoReflect() protoreflect.Message {
+	mi := &file_logpb_entry_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Exit.ProtoReflect.Descriptor instead.
+func (*Exit) Descriptor() ([]byte, []int) {
+	return file_logpb_entry_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Exit) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
+}
+
+func (x *Exit) GetParticipant() uint32 {
+	if x != nil {
+		return x.Participant
+	}
+	return 0
+}
+
+func (x *Exit) GetTimeUs() int64 {
+	if x != nil {
+		return x.TimeUs
+	}
+	return 0
+}
+
 // Keys are a transport's SRTP master keys. They start its slots afresh.
 type Keys struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -2142,7 +2241,7 @@ type Keys struct {
 
 func (x *Keys) Reset() {
 	*x = Keys{}
-	mi := &file_logpb_entry_proto_msgTypes[19]
+	mi := &file_logpb_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2154,7 +2253,7 @@ func (x *Keys) String() string {
 func (*Keys) ProtoMessage() {}
 
 func (x *Keys) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[19]
+	mi := &file_logpb_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2167,7 +2266,7 @@ func (x *Keys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keys.ProtoReflect.Descriptor instead.
 func (*Keys) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{19}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Keys) GetParticipant() uint32 {
@@ -2201,7 +2300,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_logpb_entry_proto_msgTypes[20]
+	mi := &file_logpb_entry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2213,7 +2312,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[20]
+	mi := &file_logpb_entry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2226,7 +2325,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{20}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Checkpoint) GetProgress() []*Progress {
@@ -2256,7 +2355,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_logpb_entry_proto_msgTypes[21]
+	mi := &file_logpb_entry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2268,7 +2367,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[21]
+	mi := &file_logpb_entry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2281,7 +2380,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{21}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Progress) GetParticipant() uint32 {
@@ -2364,7 +2463,7 @@ type Slot struct {
 
 func (x *Slot) Reset() {
 	*x = Slot{}
-	mi := &file_logpb_entry_proto_msgTypes[22]
+	mi := &file_logpb_entry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2376,7 +2475,7 @@ func (x *Slot) String() string {
 func (*Slot) ProtoMessage() {}
 
 func (x *Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[22]
+	mi := &file_logpb_entry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2389,7 +2488,7 @@ func (x *Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slot.ProtoReflect.Descriptor instead.
 func (*Slot) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{22}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Slot) GetNumber() uint32 {
@@ -2510,7 +2609,7 @@ type Mapping struct {
 
 func (x *Mapping) Reset() {
 	*x = Mapping{}
-	mi := &file_logpb_entry_proto_msgTypes[23]
+	mi := &file_logpb_entry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2522,7 +2621,7 @@ func (x *Mapping) String() string {
 func (*Mapping) ProtoMessage() {}
 
 func (x *Mapping) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[23]
+	mi := &file_logpb_entry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2535,7 +2634,7 @@ func (x *Mapping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mapping.ProtoReflect.Descriptor instead.
 func (*Mapping) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{23}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Mapping) GetTrack() uint32 {
@@ -2608,7 +2707,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_logpb_entry_proto_msgTypes[24]
+	mi := &file_logpb_entry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2620,7 +2719,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[24]
+	mi := &file_logpb_entry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2633,7 +2732,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{24}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Block) GetFloor() uint64 {
@@ -2686,7 +2785,7 @@ type Inbound struct {
 
 func (x *Inbound) Reset() {
 	*x = Inbound{}
-	mi := &file_logpb_entry_proto_msgTypes[25]
+	mi := &file_logpb_entry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2698,7 +2797,7 @@ func (x *Inbound) String() string {
 func (*Inbound) ProtoMessage() {}
 
 func (x *Inbound) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[25]
+	mi := &file_logpb_entry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2711,7 +2810,7 @@ func (x *Inbound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inbound.ProtoReflect.Descriptor instead.
 func (*Inbound) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{25}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Inbound) GetSsrc() uint32 {
@@ -2877,14 +2976,17 @@ type State struct {
 	// Oldest first. From version 4.
 	Recordings []*Recording `protobuf:"bytes,160,rep,name=recordings,proto3" json:"recordings,omitempty"`
 	// Oldest first. From version 4.
-	Passes        []*KeptPass `protobuf:"bytes,180,rep,name=passes,proto3" json:"passes,omitempty"`
+	Passes []*KeptPass `protobuf:"bytes,180,rep,name=passes,proto3" json:"passes,omitempty"`
+	// Those of the meeting's last visible stays, and of its last guests, oldest first.
+	StayExits     []*Exit `protobuf:"bytes,230,rep,name=stay_exits,json=stayExits,proto3" json:"stay_exits,omitempty"`
+	GuestExits    []*Exit `protobuf:"bytes,231,rep,name=guest_exits,json=guestExits,proto3" json:"guest_exits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_logpb_entry_proto_msgTypes[26]
+	mi := &file_logpb_entry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2896,7 +2998,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[26]
+	mi := &file_logpb_entry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2909,7 +3011,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{26}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *State) GetPosition() uint64 {
@@ -3220,6 +3322,20 @@ func (x *State) GetPasses() []*KeptPass {
 	return nil
 }
 
+func (x *State) GetStayExits() []*Exit {
+	if x != nil {
+		return x.StayExits
+	}
+	return nil
+}
+
+func (x *State) GetGuestExits() []*Exit {
+	if x != nil {
+		return x.GuestExits
+	}
+	return nil
+}
+
 // Tenure says which worker had an epoch.
 type Tenure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3231,7 +3347,7 @@ type Tenure struct {
 
 func (x *Tenure) Reset() {
 	*x = Tenure{}
-	mi := &file_logpb_entry_proto_msgTypes[27]
+	mi := &file_logpb_entry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3243,7 +3359,7 @@ func (x *Tenure) String() string {
 func (*Tenure) ProtoMessage() {}
 
 func (x *Tenure) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[27]
+	mi := &file_logpb_entry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3256,7 +3372,7 @@ func (x *Tenure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenure.ProtoReflect.Descriptor instead.
 func (*Tenure) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{27}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Tenure) GetEpoch() uint64 {
@@ -3290,7 +3406,7 @@ type Predecessor struct {
 
 func (x *Predecessor) Reset() {
 	*x = Predecessor{}
-	mi := &file_logpb_entry_proto_msgTypes[28]
+	mi := &file_logpb_entry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3302,7 +3418,7 @@ func (x *Predecessor) String() string {
 func (*Predecessor) ProtoMessage() {}
 
 func (x *Predecessor) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[28]
+	mi := &file_logpb_entry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3315,7 +3431,7 @@ func (x *Predecessor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Predecessor.ProtoReflect.Descriptor instead.
 func (*Predecessor) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{28}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Predecessor) GetWorker() *Worker {
@@ -3364,7 +3480,7 @@ type Break struct {
 
 func (x *Break) Reset() {
 	*x = Break{}
-	mi := &file_logpb_entry_proto_msgTypes[29]
+	mi := &file_logpb_entry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3376,7 +3492,7 @@ func (x *Break) String() string {
 func (*Break) ProtoMessage() {}
 
 func (x *Break) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[29]
+	mi := &file_logpb_entry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3389,7 +3505,7 @@ func (x *Break) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Break.ProtoReflect.Descriptor instead.
 func (*Break) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{29}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Break) GetEpoch() uint64 {
@@ -3436,7 +3552,11 @@ type Former struct {
 	// An older server passed its join on, and dropped any stay that it continued. From version 3.
 	MayContinue bool `protobuf:"varint,57,opt,name=may_continue,json=mayContinue,proto3" json:"may_continue,omitempty"`
 	// Nothing shows that its client had the answer to its join. From version 3.
-	Unanswered    bool               `protobuf:"varint,58,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
+	Unanswered bool `protobuf:"varint,58,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
+	// It has only been hidden or a guest, and nobody has admitted it. So it is a newcomer to a lock and the waiting room. From version 5.
+	Outsider bool `protobuf:"varint,230,opt,name=outsider,proto3" json:"outsider,omitempty"`
+	// Those of its token, while it is among the last to leave and has no override. From version 5.
+	Grants        *signalpb.Grants   `protobuf:"bytes,231,opt,name=grants,proto3" json:"grants,omitempty"`
 	Rulings       map[string]*Ruling `protobuf:"bytes,70,rep,name=rulings,proto3" json:"rulings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3444,7 +3564,7 @@ type Former struct {
 
 func (x *Former) Reset() {
 	*x = Former{}
-	mi := &file_logpb_entry_proto_msgTypes[30]
+	mi := &file_logpb_entry_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3456,7 +3576,7 @@ func (x *Former) String() string {
 func (*Former) ProtoMessage() {}
 
 func (x *Former) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[30]
+	mi := &file_logpb_entry_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3469,7 +3589,7 @@ func (x *Former) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Former.ProtoReflect.Descriptor instead.
 func (*Former) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{30}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Former) GetIdentity() string {
@@ -3591,6 +3711,20 @@ func (x *Former) GetUnanswered() bool {
 	return false
 }
 
+func (x *Former) GetOutsider() bool {
+	if x != nil {
+		return x.Outsider
+	}
+	return false
+}
+
+func (x *Former) GetGrants() *signalpb.Grants {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
 func (x *Former) GetRulings() map[string]*Ruling {
 	if x != nil {
 		return x.Rulings
@@ -3616,7 +3750,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_logpb_entry_proto_msgTypes[31]
+	mi := &file_logpb_entry_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3628,7 +3762,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[31]
+	mi := &file_logpb_entry_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3641,7 +3775,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{31}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Removal) GetIdentity() string {
@@ -3695,7 +3829,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_logpb_entry_proto_msgTypes[32]
+	mi := &file_logpb_entry_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3707,7 +3841,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[32]
+	mi := &file_logpb_entry_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3720,7 +3854,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{32}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Command) GetId() uint64 {
@@ -3816,7 +3950,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_logpb_entry_proto_msgTypes[33]
+	mi := &file_logpb_entry_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3828,7 +3962,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[33]
+	mi := &file_logpb_entry_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3841,7 +3975,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{33}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Member) GetParticipant() *signalpb.Participant {
@@ -4092,7 +4226,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x06Moving\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\"\n" +
 	"\fparticipants\x18\x02 \x03(\rR\fparticipants\x121\n" +
-	"\boverride\x18\x03 \x01(\v2\x15.lantern.log.OverrideR\boverride\"\xd6\x02\n" +
+	"\boverride\x18\x03 \x01(\v2\x15.lantern.log.OverrideR\boverride\"\xf2\x02\n" +
 	"\x04Pass\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x1b\n" +
 	"\tfrom_life\x18\x02 \x01(\x04R\bfromLife\x12=\n" +
@@ -4104,7 +4238,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\adecided\x18\a \x01(\v2\x13.lantern.log.FormerR\adecided\x12\x12\n" +
 	"\x04from\x18\b \x01(\tR\x04from\x12\x1d\n" +
 	"\n" +
-	"expires_us\x18\t \x01(\x03R\texpiresUs\"m\n" +
+	"expires_us\x18\t \x01(\x03R\texpiresUs\x12\x1a\n" +
+	"\bmoved_us\x18\xe6\x01 \x01(\x03R\amovedUs\"m\n" +
 	"\bKeptPass\x12\x1f\n" +
 	"\vsecret_hash\x18\x01 \x01(\fR\n" +
 	"secretHash\x12%\n" +
@@ -4198,7 +4333,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"rtcp_block\x18\x05 \x01(\rR\trtcpBlock\x12\x14\n" +
 	"\x05guard\x18\x06 \x01(\rR\x05guard\x12\x1f\n" +
 	"\vfirst_index\x18\a \x01(\rR\n" +
-	"firstIndex\"\xf5\x03\n" +
+	"firstIndex\"\x92\x04\n" +
 	"\vCredentials\x12\x1f\n" +
 	"\vsecret_hash\x18\x01 \x01(\fR\n" +
 	"secretHash\x12.\n" +
@@ -4216,7 +4351,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\vdates_joins\x185 \x01(\bR\n" +
 	"datesJoins\x121\n" +
 	"\boverride\x18\x1e \x01(\v2\x15.lantern.log.OverrideR\boverride\x120\n" +
-	"\x13editable_attributes\x18\xb4\x01 \x01(\bR\x12editableAttributes\"\xfb\x01\n" +
+	"\x13editable_attributes\x18\xb4\x01 \x01(\bR\x12editableAttributes\x12\x1b\n" +
+	"\badmitted\x18\xe6\x01 \x01(\bR\badmitted\"\xef\x02\n" +
 	"\bOverride\x12.\n" +
 	"\x06signed\x18\x01 \x01(\v2\x16.lantern.signal.GrantsR\x06signed\x124\n" +
 	"\x06change\x18\x02 \x01(\v2\x1c.lantern.signal.GrantsChangeR\x06change\x12\x17\n" +
@@ -4225,7 +4361,12 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"decidedFor\x127\n" +
 	"\n" +
 	"superseded\x18G \x01(\v2\x17.lantern.log.SupersededR\n" +
-	"superseded\"\x9a\x01\n" +
+	"superseded\x128\n" +
+	"\x06set_us\x18\xe6\x01 \x03(\v2 .lantern.log.Override.SetUsEntryR\x05setUs\x1a8\n" +
+	"\n" +
+	"SetUsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x9a\x01\n" +
 	"\n" +
 	"Superseded\x126\n" +
 	"\adenials\x18\x01 \x01(\v2\x1c.lantern.signal.GrantsChangeR\adenials\x12\x1b\n" +
@@ -4237,13 +4378,18 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\tcutoff_us\x18\x02 \x01(\x03R\bcutoffUs\x12\x1e\n" +
 	"\n" +
 	"superseded\x18\x03 \x01(\bR\n" +
-	"superseded\"\x8c\x01\n" +
+	"superseded\"\xbd\x01\n" +
 	"\x05Guest\x12+\n" +
 	"\x05guest\x18\x01 \x01(\v2\x15.lantern.signal.GuestR\x05guest\x12\x1b\n" +
 	"\tissued_us\x18\x02 \x01(\x03R\bissuedUs\x12\x1d\n" +
 	"\n" +
 	"expires_us\x18\x03 \x01(\x03R\texpiresUs\x12\x1a\n" +
-	"\bunplaced\x182 \x01(\bR\bunplaced\"Y\n" +
+	"\bunplaced\x182 \x01(\bR\bunplaced\x12/\n" +
+	"\x06grants\x18\xe6\x01 \x01(\v2\x16.lantern.signal.GrantsR\x06grants\"]\n" +
+	"\x04Exit\x12\x1a\n" +
+	"\bidentity\x18\x01 \x01(\tR\bidentity\x12 \n" +
+	"\vparticipant\x18\x02 \x01(\rR\vparticipant\x12\x17\n" +
+	"\atime_us\x18\x03 \x01(\x03R\x06timeUs\"Y\n" +
 	"\x04Keys\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\fR\x06sealed\x12\x17\n" +
@@ -4302,7 +4448,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
 	"open_track\x18\x1e \x01(\rR\topenTrack\x12\x17\n" +
 	"\aopen_us\x18\x1f \x01(\x03R\x06openUs\x12\x1a\n" +
-	"\bduration\x18  \x01(\rR\bduration\"\xec\r\n" +
+	"\bduration\x18  \x01(\rR\bduration\"\xd4\x0e\n" +
 	"\x05State\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x121\n" +
@@ -4354,7 +4500,11 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
 	"recordings\x18\xa0\x01 \x03(\v2\x16.lantern.log.RecordingR\n" +
 	"recordings\x12.\n" +
-	"\x06passes\x18\xb4\x01 \x03(\v2\x15.lantern.log.KeptPassR\x06passesJ\x04\b[\x10\\J\x04\b\\\x10]J\x04\b^\x10_J\x04\b_\x10`J\x04\ba\x10bJ\x04\bc\x10dJ\x04\bd\x10e\"6\n" +
+	"\x06passes\x18\xb4\x01 \x03(\v2\x15.lantern.log.KeptPassR\x06passes\x121\n" +
+	"\n" +
+	"stay_exits\x18\xe6\x01 \x03(\v2\x11.lantern.log.ExitR\tstayExits\x123\n" +
+	"\vguest_exits\x18\xe7\x01 \x03(\v2\x11.lantern.log.ExitR\n" +
+	"guestExitsJ\x04\b[\x10\\J\x04\b\\\x10]J\x04\b^\x10_J\x04\b_\x10`J\x04\ba\x10bJ\x04\bc\x10dJ\x04\bd\x10e\"6\n" +
 	"\x06Tenure\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\x06R\x06worker\"\xb2\x01\n" +
@@ -4367,7 +4517,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\toverruled\x18\x05 \x01(\bR\toverruled\"9\n" +
 	"\x05Break\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\xc7\x06\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\x95\a\n" +
 	"\x06Former\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x1b\n" +
 	"\tissued_us\x18\x02 \x01(\x03R\bissuedUs\x12\x1d\n" +
@@ -4390,7 +4540,9 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\fmay_continue\x189 \x01(\bR\vmayContinue\x12\x1e\n" +
 	"\n" +
 	"unanswered\x18: \x01(\bR\n" +
-	"unanswered\x12:\n" +
+	"unanswered\x12\x1b\n" +
+	"\boutsider\x18\xe6\x01 \x01(\bR\boutsider\x12/\n" +
+	"\x06grants\x18\xe7\x01 \x01(\v2\x16.lantern.signal.GrantsR\x06grants\x12:\n" +
 	"\arulings\x18F \x03(\v2 .lantern.log.Former.RulingsEntryR\arulings\x1aB\n" +
 	"\x14AdminAttributesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -4467,7 +4619,7 @@ func file_logpb_entry_proto_rawDescGZIP() []byte {
 	return file_logpb_entry_proto_rawDescData
 }
 
-var file_logpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_logpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_logpb_entry_proto_goTypes = []any{
 	(*Entry)(nil),                 // 0: lantern.log.Entry
 	(*Moving)(nil),                // 1: lantern.log.Moving
@@ -4488,134 +4640,141 @@ var file_logpb_entry_proto_goTypes = []any{
 	(*Superseded)(nil),            // 16: lantern.log.Superseded
 	(*Ruling)(nil),                // 17: lantern.log.Ruling
 	(*Guest)(nil),                 // 18: lantern.log.Guest
-	(*Keys)(nil),                  // 19: lantern.log.Keys
-	(*Checkpoint)(nil),            // 20: lantern.log.Checkpoint
-	(*Progress)(nil),              // 21: lantern.log.Progress
-	(*Slot)(nil),                  // 22: lantern.log.Slot
-	(*Mapping)(nil),               // 23: lantern.log.Mapping
-	(*Block)(nil),                 // 24: lantern.log.Block
-	(*Inbound)(nil),               // 25: lantern.log.Inbound
-	(*State)(nil),                 // 26: lantern.log.State
-	(*Tenure)(nil),                // 27: lantern.log.Tenure
-	(*Predecessor)(nil),           // 28: lantern.log.Predecessor
-	(*Break)(nil),                 // 29: lantern.log.Break
-	(*Former)(nil),                // 30: lantern.log.Former
-	(*Removal)(nil),               // 31: lantern.log.Removal
-	(*Command)(nil),               // 32: lantern.log.Command
-	(*Member)(nil),                // 33: lantern.log.Member
-	nil,                           // 34: lantern.log.Former.AdminAttributesEntry
-	nil,                           // 35: lantern.log.Former.RulingsEntry
-	nil,                           // 36: lantern.log.Member.RulingsEntry
-	(*signalpb.Event)(nil),        // 37: lantern.signal.Event
-	(*signalpb.Transport)(nil),    // 38: lantern.signal.Transport
-	(*signalpb.Summary)(nil),      // 39: lantern.signal.Summary
-	(*signalpb.Participant)(nil),  // 40: lantern.signal.Participant
-	(*signalpb.Grants)(nil),       // 41: lantern.signal.Grants
-	(*signalpb.Freezes)(nil),      // 42: lantern.signal.Freezes
-	(*signalpb.Roster)(nil),       // 43: lantern.signal.Roster
-	(*adminpb.Recording)(nil),     // 44: lantern.admin.Recording
-	(*signalpb.Policy)(nil),       // 45: lantern.signal.Policy
-	(*signalpb.GrantsChange)(nil), // 46: lantern.signal.GrantsChange
-	(*signalpb.Guest)(nil),        // 47: lantern.signal.Guest
-	(*signalpb.Track)(nil),        // 48: lantern.signal.Track
-	(signalpb.End_Reason)(0),      // 49: lantern.signal.End.Reason
-	(*Worker)(nil),                // 50: lantern.log.Worker
-	(signalpb.Source)(0),          // 51: lantern.signal.Source
-	(*signalpb.Subscription)(nil), // 52: lantern.signal.Subscription
-	(signalpb.SlotKind)(0),        // 53: lantern.signal.SlotKind
+	(*Exit)(nil),                  // 19: lantern.log.Exit
+	(*Keys)(nil),                  // 20: lantern.log.Keys
+	(*Checkpoint)(nil),            // 21: lantern.log.Checkpoint
+	(*Progress)(nil),              // 22: lantern.log.Progress
+	(*Slot)(nil),                  // 23: lantern.log.Slot
+	(*Mapping)(nil),               // 24: lantern.log.Mapping
+	(*Block)(nil),                 // 25: lantern.log.Block
+	(*Inbound)(nil),               // 26: lantern.log.Inbound
+	(*State)(nil),                 // 27: lantern.log.State
+	(*Tenure)(nil),                // 28: lantern.log.Tenure
+	(*Predecessor)(nil),           // 29: lantern.log.Predecessor
+	(*Break)(nil),                 // 30: lantern.log.Break
+	(*Former)(nil),                // 31: lantern.log.Former
+	(*Removal)(nil),               // 32: lantern.log.Removal
+	(*Command)(nil),               // 33: lantern.log.Command
+	(*Member)(nil),                // 34: lantern.log.Member
+	nil,                           // 35: lantern.log.Override.SetUsEntry
+	nil,                           // 36: lantern.log.Former.AdminAttributesEntry
+	nil,                           // 37: lantern.log.Former.RulingsEntry
+	nil,                           // 38: lantern.log.Member.RulingsEntry
+	(*signalpb.Event)(nil),        // 39: lantern.signal.Event
+	(*signalpb.Transport)(nil),    // 40: lantern.signal.Transport
+	(*signalpb.Summary)(nil),      // 41: lantern.signal.Summary
+	(*signalpb.Participant)(nil),  // 42: lantern.signal.Participant
+	(*signalpb.Grants)(nil),       // 43: lantern.signal.Grants
+	(*signalpb.Freezes)(nil),      // 44: lantern.signal.Freezes
+	(*signalpb.Roster)(nil),       // 45: lantern.signal.Roster
+	(*adminpb.Recording)(nil),     // 46: lantern.admin.Recording
+	(*signalpb.Policy)(nil),       // 47: lantern.signal.Policy
+	(*signalpb.GrantsChange)(nil), // 48: lantern.signal.GrantsChange
+	(*signalpb.Guest)(nil),        // 49: lantern.signal.Guest
+	(*signalpb.Track)(nil),        // 50: lantern.signal.Track
+	(signalpb.End_Reason)(0),      // 51: lantern.signal.End.Reason
+	(*Worker)(nil),                // 52: lantern.log.Worker
+	(signalpb.Source)(0),          // 53: lantern.signal.Source
+	(*signalpb.Subscription)(nil), // 54: lantern.signal.Subscription
+	(signalpb.SlotKind)(0),        // 55: lantern.signal.SlotKind
 }
 var file_logpb_entry_proto_depIdxs = []int32{
-	37, // 0: lantern.log.Entry.event:type_name -> lantern.signal.Event
+	39, // 0: lantern.log.Entry.event:type_name -> lantern.signal.Event
 	13, // 1: lantern.log.Entry.opened:type_name -> lantern.log.Settings
 	14, // 2: lantern.log.Entry.credentials:type_name -> lantern.log.Credentials
-	38, // 3: lantern.log.Entry.transport:type_name -> lantern.signal.Transport
-	19, // 4: lantern.log.Entry.keys:type_name -> lantern.log.Keys
-	20, // 5: lantern.log.Entry.checkpoint:type_name -> lantern.log.Checkpoint
+	40, // 3: lantern.log.Entry.transport:type_name -> lantern.signal.Transport
+	20, // 4: lantern.log.Entry.keys:type_name -> lantern.log.Keys
+	21, // 5: lantern.log.Entry.checkpoint:type_name -> lantern.log.Checkpoint
 	12, // 6: lantern.log.Entry.presence:type_name -> lantern.log.Presence
 	15, // 7: lantern.log.Entry.override:type_name -> lantern.log.Override
 	18, // 8: lantern.log.Entry.guest:type_name -> lantern.log.Guest
-	30, // 9: lantern.log.Entry.recovered:type_name -> lantern.log.Former
+	31, // 9: lantern.log.Entry.recovered:type_name -> lantern.log.Former
 	7,  // 10: lantern.log.Entry.recording:type_name -> lantern.log.Recording
 	1,  // 11: lantern.log.Entry.moving:type_name -> lantern.log.Moving
 	4,  // 12: lantern.log.Entry.tallies:type_name -> lantern.log.Tallies
-	39, // 13: lantern.log.Entry.summaries:type_name -> lantern.signal.Summary
-	30, // 14: lantern.log.Entry.brought:type_name -> lantern.log.Former
-	40, // 15: lantern.log.Entry.sender:type_name -> lantern.signal.Participant
+	41, // 13: lantern.log.Entry.summaries:type_name -> lantern.signal.Summary
+	31, // 14: lantern.log.Entry.brought:type_name -> lantern.log.Former
+	42, // 15: lantern.log.Entry.sender:type_name -> lantern.signal.Participant
 	10, // 16: lantern.log.Entry.stays:type_name -> lantern.log.Stay
 	9,  // 17: lantern.log.Entry.saving:type_name -> lantern.log.Saving
 	6,  // 18: lantern.log.Entry.scene:type_name -> lantern.log.Scene
 	15, // 19: lantern.log.Moving.override:type_name -> lantern.log.Override
-	40, // 20: lantern.log.Pass.participant:type_name -> lantern.signal.Participant
-	41, // 21: lantern.log.Pass.grants:type_name -> lantern.signal.Grants
-	30, // 22: lantern.log.Pass.decided:type_name -> lantern.log.Former
+	42, // 20: lantern.log.Pass.participant:type_name -> lantern.signal.Participant
+	43, // 21: lantern.log.Pass.grants:type_name -> lantern.signal.Grants
+	31, // 22: lantern.log.Pass.decided:type_name -> lantern.log.Former
 	2,  // 23: lantern.log.KeptPass.pass:type_name -> lantern.log.Pass
 	5,  // 24: lantern.log.Tallies.tallies:type_name -> lantern.log.Tally
-	42, // 25: lantern.log.Tally.freezes:type_name -> lantern.signal.Freezes
-	43, // 26: lantern.log.Scene.roster:type_name -> lantern.signal.Roster
-	44, // 27: lantern.log.Recording.shown:type_name -> lantern.admin.Recording
-	45, // 28: lantern.log.Saved.policy:type_name -> lantern.signal.Policy
+	44, // 25: lantern.log.Tally.freezes:type_name -> lantern.signal.Freezes
+	45, // 26: lantern.log.Scene.roster:type_name -> lantern.signal.Roster
+	46, // 27: lantern.log.Recording.shown:type_name -> lantern.admin.Recording
+	47, // 28: lantern.log.Saved.policy:type_name -> lantern.signal.Policy
 	8,  // 29: lantern.log.Saving.saved:type_name -> lantern.log.Saved
-	41, // 30: lantern.log.Stay.grants:type_name -> lantern.signal.Grants
-	41, // 31: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
-	38, // 32: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
+	43, // 30: lantern.log.Stay.grants:type_name -> lantern.signal.Grants
+	43, // 31: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
+	40, // 32: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
 	15, // 33: lantern.log.Credentials.override:type_name -> lantern.log.Override
-	41, // 34: lantern.log.Override.signed:type_name -> lantern.signal.Grants
-	46, // 35: lantern.log.Override.change:type_name -> lantern.signal.GrantsChange
-	41, // 36: lantern.log.Override.decided_for:type_name -> lantern.signal.Grants
+	43, // 34: lantern.log.Override.signed:type_name -> lantern.signal.Grants
+	48, // 35: lantern.log.Override.change:type_name -> lantern.signal.GrantsChange
+	43, // 36: lantern.log.Override.decided_for:type_name -> lantern.signal.Grants
 	16, // 37: lantern.log.Override.superseded:type_name -> lantern.log.Superseded
-	46, // 38: lantern.log.Superseded.denials:type_name -> lantern.signal.GrantsChange
-	41, // 39: lantern.log.Superseded.decided_for:type_name -> lantern.signal.Grants
-	47, // 40: lantern.log.Guest.guest:type_name -> lantern.signal.Guest
-	21, // 41: lantern.log.Checkpoint.progress:type_name -> lantern.log.Progress
-	22, // 42: lantern.log.Progress.slots:type_name -> lantern.log.Slot
-	25, // 43: lantern.log.Progress.inbound:type_name -> lantern.log.Inbound
-	24, // 44: lantern.log.Slot.media:type_name -> lantern.log.Block
-	24, // 45: lantern.log.Slot.rtx:type_name -> lantern.log.Block
-	24, // 46: lantern.log.Slot.rtcp:type_name -> lantern.log.Block
-	23, // 47: lantern.log.Slot.mapping:type_name -> lantern.log.Mapping
-	13, // 48: lantern.log.State.settings:type_name -> lantern.log.Settings
-	33, // 49: lantern.log.State.members:type_name -> lantern.log.Member
-	48, // 50: lantern.log.State.tracks:type_name -> lantern.signal.Track
-	32, // 51: lantern.log.State.commands:type_name -> lantern.log.Command
-	49, // 52: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
-	31, // 53: lantern.log.State.removals:type_name -> lantern.log.Removal
-	30, // 54: lantern.log.State.formers:type_name -> lantern.log.Former
-	45, // 55: lantern.log.State.policy:type_name -> lantern.signal.Policy
-	18, // 56: lantern.log.State.guests:type_name -> lantern.log.Guest
-	11, // 57: lantern.log.State.arrivals:type_name -> lantern.log.Arrivals
-	29, // 58: lantern.log.State.breaks:type_name -> lantern.log.Break
-	30, // 59: lantern.log.State.decided:type_name -> lantern.log.Former
-	47, // 60: lantern.log.State.returning:type_name -> lantern.signal.Guest
-	28, // 61: lantern.log.State.predecessors:type_name -> lantern.log.Predecessor
-	30, // 62: lantern.log.State.sleepers:type_name -> lantern.log.Former
-	27, // 63: lantern.log.State.tenures:type_name -> lantern.log.Tenure
-	30, // 64: lantern.log.State.continued:type_name -> lantern.log.Former
-	8,  // 65: lantern.log.State.saved:type_name -> lantern.log.Saved
-	7,  // 66: lantern.log.State.recordings:type_name -> lantern.log.Recording
-	3,  // 67: lantern.log.State.passes:type_name -> lantern.log.KeptPass
-	50, // 68: lantern.log.Predecessor.worker:type_name -> lantern.log.Worker
-	34, // 69: lantern.log.Former.admin_attributes:type_name -> lantern.log.Former.AdminAttributesEntry
-	15, // 70: lantern.log.Former.override:type_name -> lantern.log.Override
-	51, // 71: lantern.log.Former.silenced:type_name -> lantern.signal.Source
-	35, // 72: lantern.log.Former.rulings:type_name -> lantern.log.Former.RulingsEntry
-	37, // 73: lantern.log.Command.outcome:type_name -> lantern.signal.Event
-	40, // 74: lantern.log.Member.participant:type_name -> lantern.signal.Participant
-	14, // 75: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
-	52, // 76: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
-	21, // 77: lantern.log.Member.progress:type_name -> lantern.log.Progress
-	15, // 78: lantern.log.Member.override:type_name -> lantern.log.Override
-	51, // 79: lantern.log.Member.silenced:type_name -> lantern.signal.Source
-	51, // 80: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
-	53, // 81: lantern.log.Member.added_slots:type_name -> lantern.signal.SlotKind
-	5,  // 82: lantern.log.Member.tally:type_name -> lantern.log.Tally
-	36, // 83: lantern.log.Member.rulings:type_name -> lantern.log.Member.RulingsEntry
-	17, // 84: lantern.log.Former.RulingsEntry.value:type_name -> lantern.log.Ruling
-	17, // 85: lantern.log.Member.RulingsEntry.value:type_name -> lantern.log.Ruling
-	86, // [86:86] is the sub-list for method output_type
-	86, // [86:86] is the sub-list for method input_type
-	86, // [86:86] is the sub-list for extension type_name
-	86, // [86:86] is the sub-list for extension extendee
-	0,  // [0:86] is the sub-list for field type_name
+	35, // 38: lantern.log.Override.set_us:type_name -> lantern.log.Override.SetUsEntry
+	48, // 39: lantern.log.Superseded.denials:type_name -> lantern.signal.GrantsChange
+	43, // 40: lantern.log.Superseded.decided_for:type_name -> lantern.signal.Grants
+	49, // 41: lantern.log.Guest.guest:type_name -> lantern.signal.Guest
+	43, // 42: lantern.log.Guest.grants:type_name -> lantern.signal.Grants
+	22, // 43: lantern.log.Checkpoint.progress:type_name -> lantern.log.Progress
+	23, // 44: lantern.log.Progress.slots:type_name -> lantern.log.Slot
+	26, // 45: lantern.log.Progress.inbound:type_name -> lantern.log.Inbound
+	25, // 46: lantern.log.Slot.media:type_name -> lantern.log.Block
+	25, // 47: lantern.log.Slot.rtx:type_name -> lantern.log.Block
+	25, // 48: lantern.log.Slot.rtcp:type_name -> lantern.log.Block
+	24, // 49: lantern.log.Slot.mapping:type_name -> lantern.log.Mapping
+	13, // 50: lantern.log.State.settings:type_name -> lantern.log.Settings
+	34, // 51: lantern.log.State.members:type_name -> lantern.log.Member
+	50, // 52: lantern.log.State.tracks:type_name -> lantern.signal.Track
+	33, // 53: lantern.log.State.commands:type_name -> lantern.log.Command
+	51, // 54: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
+	32, // 55: lantern.log.State.removals:type_name -> lantern.log.Removal
+	31, // 56: lantern.log.State.formers:type_name -> lantern.log.Former
+	47, // 57: lantern.log.State.policy:type_name -> lantern.signal.Policy
+	18, // 58: lantern.log.State.guests:type_name -> lantern.log.Guest
+	11, // 59: lantern.log.State.arrivals:type_name -> lantern.log.Arrivals
+	30, // 60: lantern.log.State.breaks:type_name -> lantern.log.Break
+	31, // 61: lantern.log.State.decided:type_name -> lantern.log.Former
+	49, // 62: lantern.log.State.returning:type_name -> lantern.signal.Guest
+	29, // 63: lantern.log.State.predecessors:type_name -> lantern.log.Predecessor
+	31, // 64: lantern.log.State.sleepers:type_name -> lantern.log.Former
+	28, // 65: lantern.log.State.tenures:type_name -> lantern.log.Tenure
+	31, // 66: lantern.log.State.continued:type_name -> lantern.log.Former
+	8,  // 67: lantern.log.State.saved:type_name -> lantern.log.Saved
+	7,  // 68: lantern.log.State.recordings:type_name -> lantern.log.Recording
+	3,  // 69: lantern.log.State.passes:type_name -> lantern.log.KeptPass
+	19, // 70: lantern.log.State.stay_exits:type_name -> lantern.log.Exit
+	19, // 71: lantern.log.State.guest_exits:type_name -> lantern.log.Exit
+	52, // 72: lantern.log.Predecessor.worker:type_name -> lantern.log.Worker
+	36, // 73: lantern.log.Former.admin_attributes:type_name -> lantern.log.Former.AdminAttributesEntry
+	15, // 74: lantern.log.Former.override:type_name -> lantern.log.Override
+	53, // 75: lantern.log.Former.silenced:type_name -> lantern.signal.Source
+	43, // 76: lantern.log.Former.grants:type_name -> lantern.signal.Grants
+	37, // 77: lantern.log.Former.rulings:type_name -> lantern.log.Former.RulingsEntry
+	39, // 78: lantern.log.Command.outcome:type_name -> lantern.signal.Event
+	42, // 79: lantern.log.Member.participant:type_name -> lantern.signal.Participant
+	14, // 80: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
+	54, // 81: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
+	22, // 82: lantern.log.Member.progress:type_name -> lantern.log.Progress
+	15, // 83: lantern.log.Member.override:type_name -> lantern.log.Override
+	53, // 84: lantern.log.Member.silenced:type_name -> lantern.signal.Source
+	53, // 85: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
+	55, // 86: lantern.log.Member.added_slots:type_name -> lantern.signal.SlotKind
+	5,  // 87: lantern.log.Member.tally:type_name -> lantern.log.Tally
+	38, // 88: lantern.log.Member.rulings:type_name -> lantern.log.Member.RulingsEntry
+	17, // 89: lantern.log.Former.RulingsEntry.value:type_name -> lantern.log.Ruling
+	17, // 90: lantern.log.Member.RulingsEntry.value:type_name -> lantern.log.Ruling
+	91, // [91:91] is the sub-list for method output_type
+	91, // [91:91] is the sub-list for method input_type
+	91, // [91:91] is the sub-list for extension type_name
+	91, // [91:91] is the sub-list for extension extendee
+	0,  // [0:91] is the sub-list for field type_name
 }
 
 func init() { file_logpb_entry_proto_init() }
@@ -4649,14 +4808,14 @@ func file_logpb_entry_proto_init() {
 		(*Entry_Moving)(nil),
 		(*Entry_Tallies)(nil),
 	}
-	file_logpb_entry_proto_msgTypes[33].OneofWrappers = []any{}
+	file_logpb_entry_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_logpb_entry_proto_rawDesc), len(file_logpb_entry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   37,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

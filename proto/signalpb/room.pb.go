@@ -908,11 +908,14 @@ func (x *GrantsChange) GetHidden() bool {
 // Granted has all of a participant's grants after a change. Without subscribe its
 // slots are cleared. Further events mute or end the tracks that it may no longer send.
 type Granted struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Participant   uint32                 `protobuf:"varint,1,opt,name=participant,proto3" json:"participant,omitempty"`
-	Grants        *Grants                `protobuf:"bytes,2,opt,name=grants,proto3" json:"grants,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Participant uint32                 `protobuf:"varint,1,opt,name=participant,proto3" json:"participant,omitempty"`
+	Grants      *Grants                `protobuf:"bytes,2,opt,name=grants,proto3" json:"grants,omitempty"`
+	// Set only for somebody who is in no roster: she is hidden, or with participant 0 not in the room.
+	// The event then goes only to her, its actor and holders of the full feed. It needs room version 5.
+	UnlistedIdentity string `protobuf:"bytes,230,opt,name=unlisted_identity,json=unlistedIdentity,proto3" json:"unlisted_identity,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Granted) Reset() {
@@ -957,6 +960,13 @@ func (x *Granted) GetGrants() *Grants {
 		return x.Grants
 	}
 	return nil
+}
+
+func (x *Granted) GetUnlistedIdentity() string {
+	if x != nil {
+		return x.UnlistedIdentity
+	}
+	return ""
 }
 
 // Policy says who may join. A change sets the fields that it has, and an event has
@@ -3522,7 +3532,7 @@ func (x *End) GetReason() End_Reason {
 	return End_REASON_UNSPECIFIED
 }
 
-// Barred is the removal of somebody who had already left.
+// Barred is the removal of somebody who is not in the room.
 type Barred struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Identity      string                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
@@ -3877,10 +3887,11 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\v_microphoneB\t\n" +
 	"\a_cameraB\t\n" +
 	"\a_screenB\t\n" +
-	"\a_hidden\"[\n" +
+	"\a_hidden\"\x89\x01\n" +
 	"\aGranted\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12.\n" +
-	"\x06grants\x18\x02 \x01(\v2\x16.lantern.signal.GrantsR\x06grants\"\xf3\x02\n" +
+	"\x06grants\x18\x02 \x01(\v2\x16.lantern.signal.GrantsR\x06grants\x12,\n" +
+	"\x11unlisted_identity\x18\xe6\x01 \x01(\tR\x10unlistedIdentity\"\xf3\x02\n" +
 	"\x06Policy\x12\x1b\n" +
 	"\x06locked\x18\x01 \x01(\bH\x00R\x06locked\x88\x01\x01\x12.\n" +
 	"\x10max_participants\x18\x02 \x01(\rH\x01R\x0fmaxParticipants\x88\x01\x01\x12&\n" +

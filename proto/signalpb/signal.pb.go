@@ -725,7 +725,10 @@ type Join struct {
 	// The newest ServerMessage.pass, if there has been one. It names the room and the participant, in place of the token.
 	Pass []byte `protobuf:"bytes,180,opt,name=pass,proto3" json:"pass,omitempty"`
 	// With pass: its room has refused the join, so this one is for the meeting that the client came from.
-	TurnBack      bool `protobuf:"varint,181,opt,name=turn_back,json=turnBack,proto3" json:"turn_back,omitempty"`
+	TurnBack bool `protobuf:"varint,181,opt,name=turn_back,json=turnBack,proto3" json:"turn_back,omitempty"`
+	// For an unsignalled transport: tracks that are published with the join. If one is refused, so is the join.
+	// A worker of room version 4 ignores them, which the roster shows.
+	Tracks        []*Track `protobuf:"bytes,230,rep,name=tracks,proto3" json:"tracks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -842,6 +845,13 @@ func (x *Join) GetTurnBack() bool {
 		return x.TurnBack
 	}
 	return false
+}
+
+func (x *Join) GetTracks() []*Track {
+	if x != nil {
+		return x.Tracks
+	}
+	return nil
 }
 
 // PreviousStay is the last one that a client was told of. The join gets GONE if that meeting is
@@ -2591,7 +2601,7 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x04dtls\x18\xaa\x01 \x01(\fH\x00R\x04dtls\x12/\n" +
 	"\x06closed\x18\t \x01(\v2\x15.lantern.signal.ErrorH\x00R\x06closed\x12\x13\n" +
 	"\x04pass\x18\xb4\x01 \x01(\fR\x04passB\x06\n" +
-	"\x04kind\"\xf2\x02\n" +
+	"\x04kind\"\xa2\x03\n" +
 	"\x04Join\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\fR\x06secret\x127\n" +
@@ -2604,7 +2614,8 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\bdelay_ms\x18\t \x01(\rR\adelayMs\x12\x14\n" +
 	"\x05store\x18\x0f \x01(\x06R\x05store\x12\x13\n" +
 	"\x04pass\x18\xb4\x01 \x01(\fR\x04pass\x12\x1c\n" +
-	"\tturn_back\x18\xb5\x01 \x01(\bR\bturnBackB\t\n" +
+	"\tturn_back\x18\xb5\x01 \x01(\bR\bturnBack\x12.\n" +
+	"\x06tracks\x18\xe6\x01 \x03(\v2\x15.lantern.signal.TrackR\x06tracksB\t\n" +
 	"\a_age_ms\"D\n" +
 	"\fPreviousStay\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x04R\x04life\x12 \n" +
@@ -2797,13 +2808,14 @@ var file_signalpb_signal_proto_goTypes = []any{
 	(*Summary)(nil),       // 29: lantern.signal.Summary
 	(*Error)(nil),         // 30: lantern.signal.Error
 	(*Transport)(nil),     // 31: lantern.signal.Transport
-	(*Roster)(nil),        // 32: lantern.signal.Roster
-	(*Grants)(nil),        // 33: lantern.signal.Grants
-	(*Event)(nil),         // 34: lantern.signal.Event
-	(SlotKind)(0),         // 35: lantern.signal.SlotKind
-	(*Change)(nil),        // 36: lantern.signal.Change
-	(*FreezeReport)(nil),  // 37: lantern.signal.FreezeReport
-	(*Guest)(nil),         // 38: lantern.signal.Guest
+	(*Track)(nil),         // 32: lantern.signal.Track
+	(*Roster)(nil),        // 33: lantern.signal.Roster
+	(*Grants)(nil),        // 34: lantern.signal.Grants
+	(*Event)(nil),         // 35: lantern.signal.Event
+	(SlotKind)(0),         // 36: lantern.signal.SlotKind
+	(*Change)(nil),        // 37: lantern.signal.Change
+	(*FreezeReport)(nil),  // 38: lantern.signal.FreezeReport
+	(*Guest)(nil),         // 39: lantern.signal.Guest
 }
 var file_signalpb_signal_proto_depIdxs = []int32{
 	4,  // 0: lantern.signal.ClientMessage.join:type_name -> lantern.signal.Join
@@ -2834,27 +2846,28 @@ var file_signalpb_signal_proto_depIdxs = []int32{
 	30, // 25: lantern.signal.ServerMessage.closed:type_name -> lantern.signal.Error
 	31, // 26: lantern.signal.Join.transport:type_name -> lantern.signal.Transport
 	5,  // 27: lantern.signal.Join.previous:type_name -> lantern.signal.PreviousStay
-	32, // 28: lantern.signal.Attached.roster:type_name -> lantern.signal.Roster
-	8,  // 29: lantern.signal.Attached.route:type_name -> lantern.signal.Route
-	33, // 30: lantern.signal.Attached.grants:type_name -> lantern.signal.Grants
-	34, // 31: lantern.signal.Attached.missed:type_name -> lantern.signal.Event
-	35, // 32: lantern.signal.Route.added_slots:type_name -> lantern.signal.SlotKind
-	9,  // 33: lantern.signal.Route.ice_servers:type_name -> lantern.signal.IceServer
-	36, // 34: lantern.signal.Request.change:type_name -> lantern.signal.Change
-	30, // 35: lantern.signal.Refusal.error:type_name -> lantern.signal.Error
-	34, // 36: lantern.signal.Feed.events:type_name -> lantern.signal.Event
-	17, // 37: lantern.signal.Ping.checks:type_name -> lantern.signal.Checks
-	17, // 38: lantern.signal.Report.checks:type_name -> lantern.signal.Checks
-	37, // 39: lantern.signal.Report.freezes:type_name -> lantern.signal.FreezeReport
-	0,  // 40: lantern.signal.Waiting.reason:type_name -> lantern.signal.Waiting.Reason
-	38, // 41: lantern.signal.Guests.guests:type_name -> lantern.signal.Guest
-	28, // 42: lantern.signal.Qualities.participants:type_name -> lantern.signal.Quality
-	1,  // 43: lantern.signal.Quality.level:type_name -> lantern.signal.Quality.Level
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	32, // 28: lantern.signal.Join.tracks:type_name -> lantern.signal.Track
+	33, // 29: lantern.signal.Attached.roster:type_name -> lantern.signal.Roster
+	8,  // 30: lantern.signal.Attached.route:type_name -> lantern.signal.Route
+	34, // 31: lantern.signal.Attached.grants:type_name -> lantern.signal.Grants
+	35, // 32: lantern.signal.Attached.missed:type_name -> lantern.signal.Event
+	36, // 33: lantern.signal.Route.added_slots:type_name -> lantern.signal.SlotKind
+	9,  // 34: lantern.signal.Route.ice_servers:type_name -> lantern.signal.IceServer
+	37, // 35: lantern.signal.Request.change:type_name -> lantern.signal.Change
+	30, // 36: lantern.signal.Refusal.error:type_name -> lantern.signal.Error
+	35, // 37: lantern.signal.Feed.events:type_name -> lantern.signal.Event
+	17, // 38: lantern.signal.Ping.checks:type_name -> lantern.signal.Checks
+	17, // 39: lantern.signal.Report.checks:type_name -> lantern.signal.Checks
+	38, // 40: lantern.signal.Report.freezes:type_name -> lantern.signal.FreezeReport
+	0,  // 41: lantern.signal.Waiting.reason:type_name -> lantern.signal.Waiting.Reason
+	39, // 42: lantern.signal.Guests.guests:type_name -> lantern.signal.Guest
+	28, // 43: lantern.signal.Qualities.participants:type_name -> lantern.signal.Quality
+	1,  // 44: lantern.signal.Quality.level:type_name -> lantern.signal.Quality.Level
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_signalpb_signal_proto_init() }
