@@ -506,7 +506,9 @@ type MemberState struct {
 	// Until when its audio is sent with redundancy.
 	LossyUntil int64 `protobuf:"varint,9,opt,name=lossy_until,json=lossyUntil,proto3" json:"lossy_until,omitempty"`
 	// The SSRCs that the old owner could still have rotated to. A successor takes them if its claim has brought none.
-	FreshSsrcs    *SsrcRange `protobuf:"bytes,10,opt,name=fresh_ssrcs,json=freshSsrcs,proto3" json:"fresh_ssrcs,omitempty"`
+	FreshSsrcs *SsrcRange `protobuf:"bytes,10,opt,name=fresh_ssrcs,json=freshSsrcs,proto3" json:"fresh_ssrcs,omitempty"`
+	// A time from which on the participant has been allowed to receive media, or 0.
+	ReceivesSince int64 `protobuf:"varint,11,opt,name=receives_since,json=receivesSince,proto3" json:"receives_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -609,6 +611,13 @@ func (x *MemberState) GetFreshSsrcs() *SsrcRange {
 		return x.FreshSsrcs
 	}
 	return nil
+}
+
+func (x *MemberState) GetReceivesSince() int64 {
+	if x != nil {
+		return x.ReceivesSince
+	}
+	return 0
 }
 
 type SsrcRange struct {
@@ -1653,7 +1662,7 @@ const file_clusterpb_handoff_proto_rawDesc = "" +
 	"\atallies\x18\x9a\x03 \x03(\v2\x12.lantern.log.TallyR\atallies\x1a:\n" +
 	"\fDemandsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x91\x03\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xb8\x03\n" +
 	"\vMemberState\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12\x19\n" +
 	"\bkeyed_at\x18\x02 \x01(\x04R\akeyedAt\x12\x12\n" +
@@ -1668,7 +1677,8 @@ const file_clusterpb_handoff_proto_rawDesc = "" +
 	"lossyUntil\x12;\n" +
 	"\vfresh_ssrcs\x18\n" +
 	" \x01(\v2\x1a.lantern.cluster.SsrcRangeR\n" +
-	"freshSsrcs\"3\n" +
+	"freshSsrcs\x12%\n" +
+	"\x0ereceives_since\x18\v \x01(\x03R\rreceivesSince\"3\n" +
 	"\tSsrcRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\rR\x03end\"\x92\x04\n" +

@@ -2778,7 +2778,9 @@ type Inbound struct {
 	OpenTrack uint32 `protobuf:"varint,30,opt,name=open_track,json=openTrack,proto3" json:"open_track,omitempty"`
 	OpenUs    int64  `protobuf:"varint,31,opt,name=open_us,json=openUs,proto3" json:"open_us,omitempty"`
 	// The length of an audio packet, in ticks.
-	Duration      uint32 `protobuf:"varint,32,opt,name=duration,proto3" json:"duration,omitempty"`
+	Duration uint32 `protobuf:"varint,32,opt,name=duration,proto3" json:"duration,omitempty"`
+	// The stream had sent nothing for a second, muted or not, so index was its last. A build that does not know the mark may leave it standing.
+	Stopped       bool `protobuf:"varint,33,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2895,6 +2897,13 @@ func (x *Inbound) GetDuration() uint32 {
 		return x.Duration
 	}
 	return 0
+}
+
+func (x *Inbound) GetStopped() bool {
+	if x != nil {
+		return x.Stopped
+	}
+	return false
 }
 
 // State is a room's snapshot.
@@ -4434,7 +4443,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x05Block\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12\x18\n" +
 	"\aceiling\x18\x02 \x01(\x04R\aceiling\x12\x14\n" +
-	"\x05known\x18\x03 \x01(\x04R\x05known\"\xb3\x02\n" +
+	"\x05known\x18\x03 \x01(\x04R\x05known\"\xcd\x02\n" +
 	"\aInbound\x12\x12\n" +
 	"\x04ssrc\x18\x01 \x01(\rR\x04ssrc\x12\x10\n" +
 	"\x03mid\x18\x02 \x01(\tR\x03mid\x12\x10\n" +
@@ -4448,7 +4457,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
 	"open_track\x18\x1e \x01(\rR\topenTrack\x12\x17\n" +
 	"\aopen_us\x18\x1f \x01(\x03R\x06openUs\x12\x1a\n" +
-	"\bduration\x18  \x01(\rR\bduration\"\xd4\x0e\n" +
+	"\bduration\x18  \x01(\rR\bduration\x12\x18\n" +
+	"\astopped\x18! \x01(\bR\astopped\"\xd4\x0e\n" +
 	"\x05State\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x121\n" +
