@@ -53,11 +53,10 @@ func (b *backlog) giveUp(n int, now time.Time) {
 // batch returns what to send next: as much as fits in size, but at least one notice.
 func (b *backlog) batch(size int) (notices []Event) {
 	if b.loss != nil {
-		notices = append(notices, b.loss.Event)
+		notices, size = append(notices, b.loss.Event), size-sizeInList(b.loss.Notice)
 	}
 	for _, p := range b.waiting[:min(len(b.waiting), maxBatch-len(notices))] {
-		encoded, _ := encoding.Marshal(p.Notice) // Sending it meets the same error.
-		if size -= len(encoded); size < 0 && len(notices) > 0 {
+		if size -= sizeInList(p.Notice); size < 0 && len(notices) > 0 {
 			break
 		}
 		notices = append(notices, p.Event)

@@ -78,8 +78,7 @@ func staysOf(entry *logpb.Entry) *adminpb.Stays {
 	const restOfRequest = 4 << 10
 	stays, left := &adminpb.Stays{}, maxBatchBytes-restOfRequest
 	for _, summary := range entry.GetSummaries() {
-		encoded, _ := encoding.Marshal(summary) // Sending it meets the same error.
-		if left -= len(encoded); left < 0 {
+		if left -= sizeInList(summary); left < 0 {
 			break
 		}
 		stays.Summaries = append(stays.Summaries, summary)

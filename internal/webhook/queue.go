@@ -249,7 +249,7 @@ func (q *Queue) deliver(batch []Event) (err error) {
 	if q.sender.format != nil {
 		taken, err = q.sender.postEach(q.ctx, q.room, batch, &q.progress)
 	} else {
-		all := &adminpb.Webhook{Room: q.room, Shard: q.shard}
+		all := q.envelope()
 		for _, event := range batch {
 			all.Events = append(all.Events, event.Notice)
 		}
@@ -290,5 +290,8 @@ func (q *Queue) held() <-chan struct{} {
 func (q *Queue) batch(size int) []Event {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return q.backlog.batch(size)
+	return q.backlog.batch(size - sizeInList(q.envelope()))
 }
+
+// envelope returns a request with no events.
+func (q *Queue) envelope() *adminpb.Webhook { return &adminpb.Webhook{Room: q.room, Shard: q.shard} }

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/secret"
 	"github.com/lanternwork/lantern/proto/adminpb"
@@ -33,6 +34,12 @@ const (
 
 // encoding spells out zeros and empty lists, as the admin API does.
 var encoding = protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}
+
+// sizeInList returns the most that a message takes of a request, with the separator after it.
+func sizeInList(m proto.Message) int {
+	encoded, _ := encoding.Marshal(m) // Sending it meets the same error.
+	return len(encoded) + len(", ")
+}
 
 var errTooLarge = errors.New("the endpoint answered 413, that the request is too large")
 

@@ -301,3 +301,21 @@ func TestTheEndOfALargeMeetingFitsOneRequest(t *testing.T) {
 		t.Errorf("%d summaries take %d bytes, and %d are omitted", listed, len(body), notice.Stays.Omitted)
 	}
 }
+
+func TestNoBatchIsOverTheLimitWithItsEnvelope(t *testing.T) {
+	for size := 500; size < 540; size++ {
+		synctest.Test(t, func(t *testing.T) {
+			q, e := start(t, http.StatusOK, &logpb.Log{}, 0)
+			e.limit = maxBatchBytes
+			for position := range uint64(300) {
+				event := joined(position + 2)
+				event.GetJoined().Name = strings.Repeat("x", size)
+				q.Add(7, &logpb.Entry{Event: event})
+			}
+			time.Sleep(time.Minute)
+			if handled := len(e.handled()); e.tooLarge > 0 || handled != 300 {
+				t.Errorf("with names of %d bytes, %d requests were too large and %d events came", size, e.tooLarge, handled)
+			}
+		})
+	}
+}
