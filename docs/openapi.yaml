@@ -905,6 +905,9 @@ components:
       properties:
         code:
           type: string
+        first_tried:
+          description: 'With a 504 to a call that has an Idempotency-Key: what its repeats must send as Lantern-First-Tried.'
+          type: string
         message:
           type: string
       type: object
@@ -1467,6 +1470,7 @@ components:
             - CODE_GONE
             - CODE_RESUME
             - CODE_REJOIN
+            - CODE_CONFLICT
           type: string
         ended:
           description: 'With CODE_GONE: the meeting is over.'

@@ -179,7 +179,7 @@ func withContents(outcome *signalpb.Event, command *clusterpb.Command) *signalpb
 	case *signalpb.Event_Message:
 		kind.Message.Topic, kind.Message.Data = change.GetMessage().GetTopic(), change.GetMessage().GetData()
 	case *signalpb.Event_Metadata:
-		kind.Metadata.Value = cmp.Or(command.Metadata, change.GetMetadata().GetValue())
+		kind.Metadata.Value = cmp.Or(command.GetMetadata(), change.GetMetadata().GetValue())
 	case *signalpb.Event_Attributes:
 		kind.Attributes.Values = change.GetAttributes().GetValues()
 	}
@@ -197,14 +197,14 @@ func (s *State) Decide(command *clusterpb.Command, afford func(*logpb.Entry)) []
 	} else {
 		last = s.Command(command)
 	}
-	if (command.Metadata != "" || command.RestId != 0) && last.Event.GetRejected() == nil {
+	if (command.GetMetadata() != "" || command.RestId != 0) && last.Event.GetRejected() == nil {
 		if entries = append(entries, last); command.RestId == 0 {
 			last.Command, last.Digest = 0, 0
 		}
 		// The first entry has saved all that is to be saved.
 		rest := &clusterpb.Command{Id: cmp.Or(command.RestId, command.Id), Digest: command.Digest, Temporary: true}
-		if command.Metadata != "" {
-			rest.Change = &signalpb.Change{Kind: &signalpb.Change_Metadata{Metadata: &signalpb.Metadata{Value: command.Metadata}}}
+		if command.GetMetadata() != "" {
+			rest.Change = &signalpb.Change{Kind: &signalpb.Change_Metadata{Metadata: &signalpb.Metadata{Value: command.GetMetadata()}}}
 		}
 		last = s.Command(rest)
 	}

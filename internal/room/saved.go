@@ -33,18 +33,18 @@ func SetsSaved(command *clusterpb.Command) bool {
 // saving returns what an admin command that is not refused does to the saved settings, or nil.
 func (s *State) saving(command *clusterpb.Command) *logpb.Saving {
 	policy, metadata := command.Change.GetPolicy(), command.Change.GetMetadata()
-	if command.Metadata != "" {
-		metadata = &signalpb.Metadata{Value: command.Metadata}
+	if command.GetMetadata() != "" {
+		metadata = &signalpb.Metadata{Value: command.GetMetadata()}
 	}
 	forMeeting := command.Temporary || !command.Create && !s.Ended() && (s.visited() || s.temporary) //mutant:for-meeting
 	switch {
 	case command.Delete && s.saved != nil:
 		return &logpb.Saving{}
 	case s.Version() < savingVersion, //mutant:saving-version
-		forMeeting, policy == nil && metadata == nil && command.ExpectedSize == 0:
+		forMeeting, policy == nil && metadata == nil && command.GetExpectedSize() == 0:
 		return nil
 	}
-	saved := &logpb.Saved{Metadata: s.saved.GetMetadata(), Policy: s.saved.GetPolicy(), ExpectedSize: cmp.Or(command.ExpectedSize, s.saved.GetExpectedSize())}
+	saved := &logpb.Saved{Metadata: s.saved.GetMetadata(), Policy: s.saved.GetPolicy(), ExpectedSize: cmp.Or(command.GetExpectedSize(), s.saved.GetExpectedSize())}
 	if policy != nil {
 		saved.Policy = changedPolicy(saved.Policy, policy)
 	}

@@ -262,7 +262,7 @@ func TestAMessageDoesNotFindAHiddenParticipant(t *testing.T) {
 func TestMakingARoomIsOneDecision(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		create := func(digest uint64, policy, metadata string) *signalpb.Event {
-			return d.command(&clusterpb.Command{Id: digest + 1, Digest: digest, Create: true, Change: changeOf(policy), Metadata: metadata})
+			return d.command(&clusterpb.Command{Id: digest + 1, Digest: digest, Create: true, Change: changeOf(policy), Metadata: new(metadata)})
 		}
 		first := create(1, `policy {waiting_room: true}`, "agenda")
 		expect(t, "the outcome", first.GetMetadata().GetValue(), "agenda")
@@ -281,7 +281,7 @@ func TestAnOlderGatewaysRepeatOfMakingARoomChangesNothing(t *testing.T) {
 		t.Run(metadata, func(t *testing.T) {
 			atDesk(t, func(d *desk) {
 				open := changeOf(`policy {locked: false}`)
-				d.command(&clusterpb.Command{Id: 1, RestId: 2, Digest: 1, Create: true, Change: open, Metadata: metadata})
+				d.command(&clusterpb.Command{Id: 1, RestId: 2, Digest: 1, Create: true, Change: open, Metadata: new(metadata)})
 				d.admin(`policy {locked: true}`)
 				d.admin(`metadata {value: "changed"}`)
 				d.command(&clusterpb.Command{Id: 1, Digest: 1, Create: true, Change: open})

@@ -15,7 +15,7 @@ import (
 
 // makeLocked is the admin API's call that makes the room.
 func (d *desk) makeLocked() {
-	outcome := d.command(&clusterpb.Command{Create: true, Change: changeOf(`policy {locked: true}`), Metadata: "agenda"})
+	outcome := d.command(&clusterpb.Command{Create: true, Change: changeOf(`policy {locked: true}`), Metadata: new("agenda")})
 	d.w.Require(outcome.GetRejected() == nil, "schedule", "the room is not made: %v", outcome)
 }
 

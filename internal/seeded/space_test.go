@@ -136,7 +136,7 @@ func TestSavedRoomsThatFillTheirSpaceCanStillBeLockedAndDeleted(t *testing.T) {
 
 		d.w.setSpace(lead.Space{SavedFull: true})
 		create := func(temporary bool) string {
-			return fmt.Sprint(d.command(&clusterpb.Command{Create: true, Temporary: temporary, Change: changeOf(`policy {locked: true}`), Metadata: "agenda"}).GetRejected())
+			return fmt.Sprint(d.command(&clusterpb.Command{Create: true, Temporary: temporary, Change: changeOf(`policy {locked: true}`), Metadata: new("agenda")}).GetRejected())
 		}
 		expect(t, "a new saved room is refused", strings.Contains(create(false), "saved rooms take all the space"), true)
 		expect(t, "the refusal of a temporary one", create(true), "<nil>")

@@ -144,7 +144,7 @@ func TestWriteFixture(t *testing.T) {
 	// Of two saved rooms, one will have no log.
 	api := admin.Client{URL: c.Process("g1").URL(), Token: must(c.Token(token.Claims{AllRooms: true, Grants: token.Grants{Admin: true}}))}
 	save := func(name string, policy *signalpb.Policy) {
-		made := &adminpb.CreateRoom{Name: name, Metadata: "saved", Policy: policy, ExpectedSize: 5}
+		made := &adminpb.CreateRoom{Name: name, Metadata: new("saved"), Policy: policy, ExpectedSize: new(uint32(5))}
 		check(api.Call(t.Context(), http.MethodPost, admin.Path("rooms"), made, new(adminpb.Room)))
 	}
 	save("idle", &signalpb.Policy{Locked: new(true)})

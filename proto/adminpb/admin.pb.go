@@ -28,8 +28,8 @@ const (
 type CreateRoom struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Name         string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	ExpectedSize uint32                 `protobuf:"varint,2,opt,name=expected_size,json=expectedSize,proto3" json:"expected_size,omitempty"`
-	Metadata     string                 `protobuf:"bytes,3,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	ExpectedSize *uint32                `protobuf:"varint,2,opt,name=expected_size,json=expectedSize,proto3,oneof" json:"expected_size,omitempty"`
+	Metadata     *string                `protobuf:"bytes,3,opt,name=metadata,proto3,oneof" json:"metadata,omitempty"`
 	Policy       *signalpb.Policy       `protobuf:"bytes,4,opt,name=policy,proto3" json:"policy,omitempty"`
 	// The settings are for one meeting only, and the room is not saved.
 	Temporary     bool `protobuf:"varint,5,opt,name=temporary,proto3" json:"temporary,omitempty"`
@@ -75,15 +75,15 @@ func (x *CreateRoom) GetName() string {
 }
 
 func (x *CreateRoom) GetExpectedSize() uint32 {
-	if x != nil {
-		return x.ExpectedSize
+	if x != nil && x.ExpectedSize != nil {
+		return *x.ExpectedSize
 	}
 	return 0
 }
 
 func (x *CreateRoom) GetMetadata() string {
-	if x != nil {
-		return x.Metadata
+	if x != nil && x.Metadata != nil {
+		return *x.Metadata
 	}
 	return ""
 }
@@ -1388,9 +1388,11 @@ func (x *Node) GetReachable() bool {
 }
 
 type Error struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Code          string                 `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
-	Message       string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Code    string                 `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
+	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	// With a 504 to a call that has an Idempotency-Key: what its repeats must send as Lantern-First-Tried.
+	FirstTried    *string `protobuf:"bytes,3,opt,name=first_tried,json=firstTried,proto3,oneof" json:"first_tried,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1435,6 +1437,13 @@ func (x *Error) GetCode() string {
 func (x *Error) GetMessage() string {
 	if x != nil {
 		return x.Message
+	}
+	return ""
+}
+
+func (x *Error) GetFirstTried() string {
+	if x != nil && x.FirstTried != nil {
+		return *x.FirstTried
 	}
 	return ""
 }
@@ -1678,14 +1687,16 @@ var File_adminpb_admin_proto protoreflect.FileDescriptor
 
 const file_adminpb_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x13adminpb/admin.proto\x12\rlantern.admin\x1a\x17adminpb/recording.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x13signalpb/room.proto\x1a\x16signalpb/summary.proto\"\xaf\x01\n" +
+	"\x13adminpb/admin.proto\x12\rlantern.admin\x1a\x17adminpb/recording.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x13signalpb/room.proto\x1a\x16signalpb/summary.proto\"\xd8\x01\n" +
 	"\n" +
 	"CreateRoom\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
-	"\rexpected_size\x18\x02 \x01(\rR\fexpectedSize\x12\x1a\n" +
-	"\bmetadata\x18\x03 \x01(\tR\bmetadata\x12.\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
+	"\rexpected_size\x18\x02 \x01(\rH\x00R\fexpectedSize\x88\x01\x01\x12\x1f\n" +
+	"\bmetadata\x18\x03 \x01(\tH\x01R\bmetadata\x88\x01\x01\x12.\n" +
 	"\x06policy\x18\x04 \x01(\v2\x16.lantern.signal.PolicyR\x06policy\x12\x1c\n" +
-	"\ttemporary\x18\x05 \x01(\bR\ttemporary\"2\n" +
+	"\ttemporary\x18\x05 \x01(\bR\ttemporaryB\x10\n" +
+	"\x0e_expected_sizeB\v\n" +
+	"\t_metadata\"2\n" +
 	"\x05Rooms\x12)\n" +
 	"\x05rooms\x18\x01 \x03(\v2\x13.lantern.admin.RoomR\x05rooms\"\xed\x04\n" +
 	"\x04Room\x12\x12\n" +
@@ -1795,10 +1806,13 @@ const file_adminpb_admin_proto_rawDesc = "" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06voting\x18\x02 \x01(\bR\x06voting\x12\x1c\n" +
-	"\treachable\x18\x03 \x01(\bR\treachable\"5\n" +
+	"\treachable\x18\x03 \x01(\bR\treachable\"k\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"b\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
+	"\vfirst_tried\x18\x03 \x01(\tH\x00R\n" +
+	"firstTried\x88\x01\x01B\x0e\n" +
+	"\f_first_tried\"b\n" +
 	"\aWebhook\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12-\n" +
 	"\x06events\x18\x02 \x03(\v2\x15.lantern.admin.NoticeR\x06events\x12\x14\n" +
@@ -1911,6 +1925,7 @@ func file_adminpb_admin_proto_init() {
 		return
 	}
 	file_adminpb_recording_proto_init()
+	file_adminpb_admin_proto_msgTypes[0].OneofWrappers = []any{}
 	file_adminpb_admin_proto_msgTypes[2].OneofWrappers = []any{}
 	file_adminpb_admin_proto_msgTypes[7].OneofWrappers = []any{
 		(*LogEntry_Event)(nil),
@@ -1921,6 +1936,7 @@ func file_adminpb_admin_proto_init() {
 		(*SendMessage_Text)(nil),
 		(*SendMessage_Data)(nil),
 	}
+	file_adminpb_admin_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

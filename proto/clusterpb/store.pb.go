@@ -2841,7 +2841,9 @@ type Append struct {
 	// That of the last of the entries which has one. It commits with them.
 	Saving *logpb.Saving `protobuf:"bytes,120,opt,name=saving,proto3" json:"saving,omitempty"`
 	// None of the entries is of a kind that a severe Shortage refuses.
-	Essential     bool `protobuf:"varint,8,opt,name=essential,proto3" json:"essential,omitempty"`
+	Essential bool `protobuf:"varint,8,opt,name=essential,proto3" json:"essential,omitempty"`
+	// Set if one of the entries changes how many people are announced. From version 5.
+	ExpectedSize  *uint32 `protobuf:"varint,9,opt,name=expected_size,json=expectedSize,proto3,oneof" json:"expected_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2937,6 +2939,13 @@ func (x *Append) GetEssential() bool {
 		return x.Essential
 	}
 	return false
+}
+
+func (x *Append) GetExpectedSize() uint32 {
+	if x != nil && x.ExpectedSize != nil {
+		return *x.ExpectedSize
+	}
+	return 0
 }
 
 type Acks struct {
@@ -3124,10 +3133,12 @@ func (x *Snapshot) GetKeepFrom() uint64 {
 
 // Release gives up an epoch. It is repeated until a Revoke answers it.
 type Release struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Room          string                 `protobuf:"bytes,1,opt,name=room,proto3" json:"room,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Reason        Release_Reason         `protobuf:"varint,3,opt,name=reason,proto3,enum=lantern.cluster.Release_Reason" json:"reason,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Room   string                 `protobuf:"bytes,1,opt,name=room,proto3" json:"room,omitempty"`
+	Epoch  uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Reason Release_Reason         `protobuf:"varint,3,opt,name=reason,proto3,enum=lantern.cluster.Release_Reason" json:"reason,omitempty"`
+	// With REASON_ENDED: for the next log, if the room is saved. From version 5.
+	Timeline      *logpb.Timeline `protobuf:"bytes,4,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3181,6 +3192,13 @@ func (x *Release) GetReason() Release_Reason {
 		return x.Reason
 	}
 	return Release_REASON_UNSPECIFIED
+}
+
+func (x *Release) GetTimeline() *logpb.Timeline {
+	if x != nil {
+		return x.Timeline
+	}
+	return nil
 }
 
 // Directory tells gateways who owns what. The answer to a Sync comes first, and
@@ -3396,7 +3414,11 @@ type Locate struct {
 	// above the room's, the log has gone back, and the store claims the room again.
 	KnownEpoch uint64 `protobuf:"varint,60,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
 	// If the room is saved and has no log, make one, in which no meeting runs.
-	Wake          bool `protobuf:"varint,120,opt,name=wake,proto3" json:"wake,omitempty"`
+	Wake bool `protobuf:"varint,120,opt,name=wake,proto3" json:"wake,omitempty"`
+	// With wake: the call deletes nothing, so the log can only take space.
+	WakeKeeps bool `protobuf:"varint,121,opt,name=wake_keeps,json=wakeKeeps,proto3" json:"wake_keeps,omitempty"`
+	// With wake_keeps: the call does not lock the room either.
+	WakeCanWait   bool `protobuf:"varint,122,opt,name=wake_can_wait,json=wakeCanWait,proto3" json:"wake_can_wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3476,6 +3498,20 @@ func (x *Locate) GetKnownEpoch() uint64 {
 func (x *Locate) GetWake() bool {
 	if x != nil {
 		return x.Wake
+	}
+	return false
+}
+
+func (x *Locate) GetWakeKeeps() bool {
+	if x != nil {
+		return x.WakeKeeps
+	}
+	return false
+}
+
+func (x *Locate) GetWakeCanWait() bool {
+	if x != nil {
+		return x.WakeCanWait
 	}
 	return false
 }
@@ -4865,7 +4901,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12(\n" +
 	"\x05claim\x18\x03 \x01(\v2\x12.lantern.log.ClaimR\x05claim\x12\x10\n" +
 	"\x03era\x18\x04 \x01(\rR\x03era\x12\x1c\n" +
-	"\tunwritten\x18\x05 \x01(\bR\tunwritten\"\x8d\x02\n" +
+	"\tunwritten\x18\x05 \x01(\bR\tunwritten\"\xc9\x02\n" +
 	"\x06Append\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -4875,7 +4911,9 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\aversion\x18\x06 \x01(\rR\aversion\x12\x14\n" +
 	"\x05ended\x18\a \x01(\bR\x05ended\x12+\n" +
 	"\x06saving\x18x \x01(\v2\x13.lantern.log.SavingR\x06saving\x12\x1c\n" +
-	"\tessential\x18\b \x01(\bR\tessentialJ\x04\by\x10z\"0\n" +
+	"\tessential\x18\b \x01(\bR\tessential\x12(\n" +
+	"\rexpected_size\x18\t \x01(\rH\x00R\fexpectedSize\x88\x01\x01B\x10\n" +
+	"\x0e_expected_sizeJ\x04\by\x10z\"0\n" +
 	"\x04Acks\x12(\n" +
 	"\x04acks\x18\x01 \x03(\v2\x14.lantern.cluster.AckR\x04acks\"K\n" +
 	"\x03Ack\x12\x12\n" +
@@ -4887,11 +4925,12 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05state\x18\x04 \x01(\fR\x05state\x12\x1b\n" +
-	"\tkeep_from\x18\x05 \x01(\x04R\bkeepFrom\"\xc9\x01\n" +
+	"\tkeep_from\x18\x05 \x01(\x04R\bkeepFrom\"\xfc\x01\n" +
 	"\aRelease\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x127\n" +
-	"\x06reason\x18\x03 \x01(\x0e2\x1f.lantern.cluster.Release.ReasonR\x06reason\"[\n" +
+	"\x06reason\x18\x03 \x01(\x0e2\x1f.lantern.cluster.Release.ReasonR\x06reason\x121\n" +
+	"\btimeline\x18\x04 \x01(\v2\x15.lantern.log.TimelineR\btimeline\"[\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fREASON_ENDED\x10\x01\x12\x12\n" +
@@ -4913,7 +4952,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\tOwnership\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06worker\x18\x03 \x01(\x06R\x06worker\"\xd2\x01\n" +
+	"\x06worker\x18\x03 \x01(\x06R\x06worker\"\x95\x02\n" +
 	"\x06Locate\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x16\n" +
 	"\x06create\x18\x02 \x01(\bR\x06create\x12#\n" +
@@ -4923,7 +4962,10 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\frefuses_join\x18o \x01(\bR\vrefusesJoin\x12\x1f\n" +
 	"\vknown_epoch\x18< \x01(\x04R\n" +
 	"knownEpoch\x12\x12\n" +
-	"\x04wake\x18x \x01(\bR\x04wake\"|\n" +
+	"\x04wake\x18x \x01(\bR\x04wake\x12\x1d\n" +
+	"\n" +
+	"wake_keeps\x18y \x01(\bR\twakeKeeps\x12\"\n" +
+	"\rwake_can_wait\x18z \x01(\bR\vwakeCanWait\"|\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12#\n" +
@@ -5109,7 +5151,8 @@ var file_clusterpb_store_proto_goTypes = []any{
 	(*logpb.Saving)(nil),    // 62: lantern.log.Saving
 	(*logpb.Record)(nil),    // 63: lantern.log.Record
 	(*logpb.Claim)(nil),     // 64: lantern.log.Claim
-	(*logpb.Saved)(nil),     // 65: lantern.log.Saved
+	(*logpb.Timeline)(nil),  // 65: lantern.log.Timeline
+	(*logpb.Saved)(nil),     // 66: lantern.log.Saved
 }
 var file_clusterpb_store_proto_depIdxs = []int32{
 	3,  // 0: lantern.cluster.ToStore.attempt:type_name -> lantern.cluster.Attempt
@@ -5176,29 +5219,30 @@ var file_clusterpb_store_proto_depIdxs = []int32{
 	62, // 61: lantern.cluster.Append.saving:type_name -> lantern.log.Saving
 	28, // 62: lantern.cluster.Acks.acks:type_name -> lantern.cluster.Ack
 	0,  // 63: lantern.cluster.Release.reason:type_name -> lantern.cluster.Release.Reason
-	60, // 64: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
-	32, // 65: lantern.cluster.Directory.rooms:type_name -> lantern.cluster.Ownership
-	58, // 66: lantern.cluster.StartList.list:type_name -> lantern.log.ShardList
-	1,  // 67: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
-	64, // 68: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
-	61, // 69: lantern.cluster.Reply.log:type_name -> lantern.log.Log
-	46, // 70: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
-	44, // 71: lantern.cluster.Reply.saved:type_name -> lantern.cluster.SavedRoom
-	41, // 72: lantern.cluster.Reply.clearance:type_name -> lantern.cluster.Clearance
-	65, // 73: lantern.cluster.SavedRoom.saved:type_name -> lantern.log.Saved
-	47, // 74: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
-	48, // 75: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
-	49, // 76: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
-	58, // 77: lantern.cluster.Shard.list:type_name -> lantern.log.ShardList
-	44, // 78: lantern.cluster.Shard.saved:type_name -> lantern.cluster.SavedRoom
-	9,  // 79: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
-	50, // 80: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
-	64, // 81: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
-	82, // [82:82] is the sub-list for method output_type
-	82, // [82:82] is the sub-list for method input_type
-	82, // [82:82] is the sub-list for extension type_name
-	82, // [82:82] is the sub-list for extension extendee
-	0,  // [0:82] is the sub-list for field type_name
+	65, // 64: lantern.cluster.Release.timeline:type_name -> lantern.log.Timeline
+	60, // 65: lantern.cluster.Directory.workers:type_name -> lantern.log.Worker
+	32, // 66: lantern.cluster.Directory.rooms:type_name -> lantern.cluster.Ownership
+	58, // 67: lantern.cluster.StartList.list:type_name -> lantern.log.ShardList
+	1,  // 68: lantern.cluster.Reply.failure:type_name -> lantern.cluster.Reply.Failure
+	64, // 69: lantern.cluster.Reply.claim:type_name -> lantern.log.Claim
+	61, // 70: lantern.cluster.Reply.log:type_name -> lantern.log.Log
+	46, // 71: lantern.cluster.Reply.shard:type_name -> lantern.cluster.Shard
+	44, // 72: lantern.cluster.Reply.saved:type_name -> lantern.cluster.SavedRoom
+	41, // 73: lantern.cluster.Reply.clearance:type_name -> lantern.cluster.Clearance
+	66, // 74: lantern.cluster.SavedRoom.saved:type_name -> lantern.log.Saved
+	47, // 75: lantern.cluster.Shard.workers:type_name -> lantern.cluster.WorkerStatus
+	48, // 76: lantern.cluster.Shard.rooms:type_name -> lantern.cluster.RoomStatus
+	49, // 77: lantern.cluster.Shard.nodes:type_name -> lantern.cluster.NodeStatus
+	58, // 78: lantern.cluster.Shard.list:type_name -> lantern.log.ShardList
+	44, // 79: lantern.cluster.Shard.saved:type_name -> lantern.cluster.SavedRoom
+	9,  // 80: lantern.cluster.WorkerStatus.hello:type_name -> lantern.cluster.Hello
+	50, // 81: lantern.cluster.WorkerStatus.heartbeat:type_name -> lantern.cluster.Heartbeat
+	64, // 82: lantern.cluster.RoomStatus.claim:type_name -> lantern.log.Claim
+	83, // [83:83] is the sub-list for method output_type
+	83, // [83:83] is the sub-list for method input_type
+	83, // [83:83] is the sub-list for extension type_name
+	83, // [83:83] is the sub-list for extension extendee
+	0,  // [0:83] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_store_proto_init() }
@@ -5253,6 +5297,7 @@ func file_clusterpb_store_proto_init() {
 		(*FromStore_Standbys)(nil),
 		(*FromStore_ShardList)(nil),
 	}
+	file_clusterpb_store_proto_msgTypes[24].OneofWrappers = []any{}
 	file_clusterpb_store_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

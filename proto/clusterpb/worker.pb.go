@@ -1406,7 +1406,9 @@ type Admission struct {
 	// Set if the participant has been moved here. The gateway has filled the rest in from it.
 	Pass *logpb.Pass `protobuf:"bytes,180,opt,name=pass,proto3" json:"pass,omitempty"`
 	// As in Join.
-	Tracks        []*signalpb.Track `protobuf:"bytes,230,rep,name=tracks,proto3" json:"tracks,omitempty"`
+	Tracks []*signalpb.Track `protobuf:"bytes,230,rep,name=tracks,proto3" json:"tracks,omitempty"`
+	// As in the token.
+	ExpectedSize  uint32 `protobuf:"varint,520,opt,name=expected_size,json=expectedSize,proto3" json:"expected_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1551,6 +1553,13 @@ func (x *Admission) GetTracks() []*signalpb.Track {
 		return x.Tracks
 	}
 	return nil
+}
+
+func (x *Admission) GetExpectedSize() uint32 {
+	if x != nil {
+		return x.ExpectedSize
+	}
+	return 0
 }
 
 type Detach struct {
@@ -1718,8 +1727,8 @@ type Command struct {
 	// effect once.
 	Id    uint64 `protobuf:"fixed64,4,opt,name=id,proto3" json:"id,omitempty"`
 	Retry bool   `protobuf:"varint,5,opt,name=retry,proto3" json:"retry,omitempty"`
-	// Any epoch of the meeting that the command is meant for, so that it cannot reach
-	// the next meeting of that name. 0 stands for whichever is running.
+	// The id of the meeting that the caller named. With life_implied, the epoch at which
+	// the gateway found the room. 0 stands for whichever meeting is running.
 	Life uint64 `protobuf:"varint,6,opt,name=life,proto3" json:"life,omitempty"`
 	// Whom the change is about, or a message's recipient. The owner looks up the id.
 	Identity string `protobuf:"bytes,7,opt,name=identity,proto3" json:"identity,omitempty"`
@@ -1732,12 +1741,12 @@ type Command struct {
 	Inspect bool `protobuf:"varint,30,opt,name=inspect,proto3" json:"inspect,omitempty"`
 	// With create and a change of policy: metadata to set in the same decision, whose event
 	// is then the outcome. An owner that does not know this field answers with the policy's.
-	Metadata string `protobuf:"bytes,70,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	Metadata *string `protobuf:"bytes,70,opt,name=metadata,proto3,oneof" json:"metadata,omitempty"`
 	// With create, a change of policy and a digest: a second id, under which the rest of the decision is
 	// remembered. Gateways of the second version send that rest as a command of its own.
 	RestId uint64 `protobuf:"fixed64,80,opt,name=rest_id,json=restId,proto3" json:"rest_id,omitempty"`
 	// With create: as in Locate.
-	ExpectedSize uint32 `protobuf:"varint,71,opt,name=expected_size,json=expectedSize,proto3" json:"expected_size,omitempty"`
+	ExpectedSize *uint32 `protobuf:"varint,71,opt,name=expected_size,json=expectedSize,proto3,oneof" json:"expected_size,omitempty"`
 	// With a digest: random for each call. A refusal that asks for another try is remembered under this.
 	Attempt uint64 `protobuf:"fixed64,72,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// The caller named no meeting, so life also stands for any that continues it in a new era.
@@ -1859,8 +1868,8 @@ func (x *Command) GetInspect() bool {
 }
 
 func (x *Command) GetMetadata() string {
-	if x != nil {
-		return x.Metadata
+	if x != nil && x.Metadata != nil {
+		return *x.Metadata
 	}
 	return ""
 }
@@ -1873,8 +1882,8 @@ func (x *Command) GetRestId() uint64 {
 }
 
 func (x *Command) GetExpectedSize() uint32 {
-	if x != nil {
-		return x.ExpectedSize
+	if x != nil && x.ExpectedSize != nil {
+		return *x.ExpectedSize
 	}
 	return 0
 }
@@ -2036,7 +2045,7 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\n" +
 	"RosterItem\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
-	"\aencoded\x18\x02 \x01(\fR\aencoded\"\x8f\x05\n" +
+	"\aencoded\x18\x02 \x01(\fR\aencoded\"\xb5\x05\n" +
 	"\tAdmission\x12=\n" +
 	"\vparticipant\x18\x01 \x01(\v2\x1b.lantern.signal.ParticipantR\vparticipant\x12.\n" +
 	"\x06grants\x18\x02 \x01(\v2\x16.lantern.signal.GrantsR\x06grants\x127\n" +
@@ -2054,7 +2063,8 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\rclock_skew_us\x18[ \x01(\x03R\vclockSkewUs\x120\n" +
 	"\x13editable_attributes\x18\xaa\x01 \x01(\bR\x12editableAttributes\x12&\n" +
 	"\x04pass\x18\xb4\x01 \x01(\v2\x11.lantern.log.PassR\x04pass\x12.\n" +
-	"\x06tracks\x18\xe6\x01 \x03(\v2\x15.lantern.signal.TrackR\x06tracks\"Z\n" +
+	"\x06tracks\x18\xe6\x01 \x03(\v2\x15.lantern.signal.TrackR\x06tracks\x12$\n" +
+	"\rexpected_size\x18\x88\x04 \x01(\rR\fexpectedSize\"Z\n" +
 	"\x06Detach\x120\n" +
 	"\tsuccessor\x18\x01 \x01(\v2\x12.lantern.log.ClaimR\tsuccessor\x12\x1e\n" +
 	"\n" +
@@ -2064,7 +2074,7 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\x03ask\x18\x01 \x01(\bR\x03ask\"<\n" +
 	"\bDelivery\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
-	"\x05event\x18\x02 \x01(\fR\x05event\"\xdb\x04\n" +
+	"\x05event\x18\x02 \x01(\fR\x05event\"\x84\x05\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12.\n" +
@@ -2075,17 +2085,19 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\bidentity\x18\a \x01(\tR\bidentity\x12\x16\n" +
 	"\x06digest\x18\b \x01(\x06R\x06digest\x12\x16\n" +
 	"\x06create\x18\t \x01(\bR\x06create\x12\x18\n" +
-	"\ainspect\x18\x1e \x01(\bR\ainspect\x12\x1a\n" +
-	"\bmetadata\x18F \x01(\tR\bmetadata\x12\x17\n" +
-	"\arest_id\x18P \x01(\x06R\x06restId\x12#\n" +
-	"\rexpected_size\x18G \x01(\rR\fexpectedSize\x12\x18\n" +
+	"\ainspect\x18\x1e \x01(\bR\ainspect\x12\x1f\n" +
+	"\bmetadata\x18F \x01(\tH\x00R\bmetadata\x88\x01\x01\x12\x17\n" +
+	"\arest_id\x18P \x01(\x06R\x06restId\x12(\n" +
+	"\rexpected_size\x18G \x01(\rH\x01R\fexpectedSize\x88\x01\x01\x12\x18\n" +
 	"\aattempt\x18H \x01(\x06R\aattempt\x12!\n" +
 	"\flife_implied\x18Z \x01(\bR\vlifeImplied\x12\x1a\n" +
 	"\bposition\x18n \x01(\x04R\bposition\x12$\n" +
 	"\x0efirst_tried_us\x18o \x01(\x03R\ffirstTriedUs\x12\x16\n" +
 	"\x06delete\x18x \x01(\bR\x06delete\x12\x1c\n" +
 	"\ttemporary\x18y \x01(\bR\ttemporary\x12G\n" +
-	"\x0frecorder_report\x18\xa0\x01 \x01(\v2\x1d.lantern.admin.RecorderReportR\x0erecorderReportB0Z.github.com/lanternwork/lantern/proto/clusterpbb\x06proto3"
+	"\x0frecorder_report\x18\xa0\x01 \x01(\v2\x1d.lantern.admin.RecorderReportR\x0erecorderReportB\v\n" +
+	"\t_metadataB\x10\n" +
+	"\x0e_expected_sizeB0Z.github.com/lanternwork/lantern/proto/clusterpbb\x06proto3"
 
 var (
 	file_clusterpb_worker_proto_rawDescOnce sync.Once
@@ -2222,6 +2234,7 @@ func file_clusterpb_worker_proto_init() {
 		(*Dtls_Datagram)(nil),
 		(*Dtls_Keys)(nil),
 	}
+	file_clusterpb_worker_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

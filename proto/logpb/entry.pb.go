@@ -88,7 +88,9 @@ type Entry struct {
 	// The admin API asked that nothing of this meeting be saved. From version 4.
 	Temporary bool `protobuf:"varint,121,opt,name=temporary,proto3" json:"temporary,omitempty"`
 	// Set only by a worker whose webhooks have another product's format. No decision depends on it.
-	Scene         *Scene `protobuf:"bytes,161,opt,name=scene,proto3" json:"scene,omitempty"`
+	Scene *Scene `protobuf:"bytes,161,opt,name=scene,proto3" json:"scene,omitempty"`
+	// Replaces the number of people who are announced for the meeting. From version 5.
+	ExpectedSize  *uint32 `protobuf:"varint,520,opt,name=expected_size,json=expectedSize,proto3,oneof" json:"expected_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -440,6 +442,13 @@ func (x *Entry) GetScene() *Scene {
 		return x.Scene
 	}
 	return nil
+}
+
+func (x *Entry) GetExpectedSize() uint32 {
+	if x != nil && x.ExpectedSize != nil {
+		return *x.ExpectedSize
+	}
+	return 0
 }
 
 type isEntry_Detail interface {
@@ -1255,10 +1264,12 @@ func (x *Recording) GetChangedUs() int64 {
 
 // Saved is a room's own settings, with which each of its meetings starts. They outlast its log.
 type Saved struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Metadata      string                 `protobuf:"bytes,1,opt,name=metadata,proto3" json:"metadata,omitempty"`
-	Policy        *signalpb.Policy       `protobuf:"bytes,2,opt,name=policy,proto3" json:"policy,omitempty"`
-	ExpectedSize  uint32                 `protobuf:"varint,3,opt,name=expected_size,json=expectedSize,proto3" json:"expected_size,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Metadata     string                 `protobuf:"bytes,1,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	Policy       *signalpb.Policy       `protobuf:"bytes,2,opt,name=policy,proto3" json:"policy,omitempty"`
+	ExpectedSize uint32                 `protobuf:"varint,3,opt,name=expected_size,json=expectedSize,proto3" json:"expected_size,omitempty"`
+	// Only in the store, and from there in the entry that opens a log: as the last log left it. From version 5.
+	Timeline      *Timeline `protobuf:"bytes,4,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1314,6 +1325,140 @@ func (x *Saved) GetExpectedSize() uint32 {
 	return 0
 }
 
+func (x *Saved) GetTimeline() *Timeline {
+	if x != nil {
+		return x.Timeline
+	}
+	return nil
+}
+
+// Timeline says when the things last happened that decide what an admin call is for. A new era is none of them.
+type Timeline struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A meeting began.
+	Started *Moment `protobuf:"bytes,1,opt,name=started,proto3" json:"started,omitempty"`
+	// Its changes stopped being saved, since somebody came or it was made temporary. Unset until then.
+	Detached *Moment `protobuf:"bytes,2,opt,name=detached,proto3" json:"detached,omitempty"`
+	// A meeting ended.
+	Ended *Moment `protobuf:"bytes,3,opt,name=ended,proto3" json:"ended,omitempty"`
+	// Somebody set a policy, metadata or saved settings, or made the meeting temporary.
+	Configured    *Moment `protobuf:"bytes,4,opt,name=configured,proto3" json:"configured,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Timeline) Reset() {
+	*x = Timeline{}
+	mi := &file_logpb_entry_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Timeline) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Timeline) ProtoMessage() {}
+
+func (x *Timeline) ProtoReflect() protoreflect.Message {
+	mi := &file_logpb_entry_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
+func (*Timeline) Descriptor() ([]byte, []int) {
+	return file_logpb_entry_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Timeline) GetStarted() *Moment {
+	if x != nil {
+		return x.Started
+	}
+	return nil
+}
+
+func (x *Timeline) GetDetached() *Moment {
+	if x != nil {
+		return x.Detached
+	}
+	return nil
+}
+
+func (x *Timeline) GetEnded() *Moment {
+	if x != nil {
+		return x.Ended
+	}
+	return nil
+}
+
+func (x *Timeline) GetConfigured() *Moment {
+	if x != nil {
+		return x.Configured
+	}
+	return nil
+}
+
+type Moment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 if it was in an earlier log.
+	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	// The room's clock, in microseconds since 1970.
+	TimeUs        int64 `protobuf:"varint,2,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Moment) Reset() {
+	*x = Moment{}
+	mi := &file_logpb_entry_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Moment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Moment) ProtoMessage() {}
+
+func (x *Moment) ProtoReflect() protoreflect.Message {
+	mi := &file_logpb_entry_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Moment.ProtoReflect.Descriptor instead.
+func (*Moment) Descriptor() ([]byte, []int) {
+	return file_logpb_entry_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Moment) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Moment) GetTimeUs() int64 {
+	if x != nil {
+		return x.TimeUs
+	}
+	return 0
+}
+
 // Saving replaces a room's saved settings, or deletes them if it has none.
 type Saving struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1326,7 +1471,7 @@ type Saving struct {
 
 func (x *Saving) Reset() {
 	*x = Saving{}
-	mi := &file_logpb_entry_proto_msgTypes[9]
+	mi := &file_logpb_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1483,7 @@ func (x *Saving) String() string {
 func (*Saving) ProtoMessage() {}
 
 func (x *Saving) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[9]
+	mi := &file_logpb_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1496,7 @@ func (x *Saving) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Saving.ProtoReflect.Descriptor instead.
 func (*Saving) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{9}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Saving) GetSaved() *Saved {
@@ -1385,7 +1530,7 @@ type Stay struct {
 
 func (x *Stay) Reset() {
 	*x = Stay{}
-	mi := &file_logpb_entry_proto_msgTypes[10]
+	mi := &file_logpb_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1542,7 @@ func (x *Stay) String() string {
 func (*Stay) ProtoMessage() {}
 
 func (x *Stay) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[10]
+	mi := &file_logpb_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1555,7 @@ func (x *Stay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stay.ProtoReflect.Descriptor instead.
 func (*Stay) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{10}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Stay) GetParticipant() uint32 {
@@ -1485,7 +1630,7 @@ type Arrivals struct {
 
 func (x *Arrivals) Reset() {
 	*x = Arrivals{}
-	mi := &file_logpb_entry_proto_msgTypes[11]
+	mi := &file_logpb_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1497,7 +1642,7 @@ func (x *Arrivals) String() string {
 func (*Arrivals) ProtoMessage() {}
 
 func (x *Arrivals) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[11]
+	mi := &file_logpb_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +1655,7 @@ func (x *Arrivals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrivals.ProtoReflect.Descriptor instead.
 func (*Arrivals) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{11}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Arrivals) GetHorizonUs() int64 {
@@ -1573,7 +1718,7 @@ type Presence struct {
 
 func (x *Presence) Reset() {
 	*x = Presence{}
-	mi := &file_logpb_entry_proto_msgTypes[12]
+	mi := &file_logpb_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1585,7 +1730,7 @@ func (x *Presence) String() string {
 func (*Presence) ProtoMessage() {}
 
 func (x *Presence) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[12]
+	mi := &file_logpb_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1598,7 +1743,7 @@ func (x *Presence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Presence.ProtoReflect.Descriptor instead.
 func (*Presence) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{12}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Presence) GetMediaOnly() []uint32 {
@@ -1635,7 +1780,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_logpb_entry_proto_msgTypes[13]
+	mi := &file_logpb_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1647,7 +1792,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[13]
+	mi := &file_logpb_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1660,7 +1805,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{13}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Settings) GetVersion() uint32 {
@@ -1745,7 +1890,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_logpb_entry_proto_msgTypes[14]
+	mi := &file_logpb_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1757,7 +1902,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[14]
+	mi := &file_logpb_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1770,7 +1915,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{14}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Credentials) GetSecretHash() []byte {
@@ -1889,7 +2034,7 @@ type Override struct {
 
 func (x *Override) Reset() {
 	*x = Override{}
-	mi := &file_logpb_entry_proto_msgTypes[15]
+	mi := &file_logpb_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1901,7 +2046,7 @@ func (x *Override) String() string {
 func (*Override) ProtoMessage() {}
 
 func (x *Override) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[15]
+	mi := &file_logpb_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1914,7 +2059,7 @@ func (x *Override) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Override.ProtoReflect.Descriptor instead.
 func (*Override) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{15}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Override) GetSigned() *signalpb.Grants {
@@ -1973,7 +2118,7 @@ type Superseded struct {
 
 func (x *Superseded) Reset() {
 	*x = Superseded{}
-	mi := &file_logpb_entry_proto_msgTypes[16]
+	mi := &file_logpb_entry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1985,7 +2130,7 @@ func (x *Superseded) String() string {
 func (*Superseded) ProtoMessage() {}
 
 func (x *Superseded) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[16]
+	mi := &file_logpb_entry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1998,7 +2143,7 @@ func (x *Superseded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Superseded.ProtoReflect.Descriptor instead.
 func (*Superseded) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{16}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Superseded) GetDenials() *signalpb.GrantsChange {
@@ -2036,7 +2181,7 @@ type Ruling struct {
 
 func (x *Ruling) Reset() {
 	*x = Ruling{}
-	mi := &file_logpb_entry_proto_msgTypes[17]
+	mi := &file_logpb_entry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2048,7 +2193,7 @@ func (x *Ruling) String() string {
 func (*Ruling) ProtoMessage() {}
 
 func (x *Ruling) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[17]
+	mi := &file_logpb_entry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2061,7 +2206,7 @@ func (x *Ruling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ruling.ProtoReflect.Descriptor instead.
 func (*Ruling) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{17}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Ruling) GetValue() string {
@@ -2101,7 +2246,7 @@ type Guest struct {
 
 func (x *Guest) Reset() {
 	*x = Guest{}
-	mi := &file_logpb_entry_proto_msgTypes[18]
+	mi := &file_logpb_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2113,7 +2258,7 @@ func (x *Guest) String() string {
 func (*Guest) ProtoMessage() {}
 
 func (x *Guest) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[18]
+	mi := &file_logpb_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2126,7 +2271,7 @@ func (x *Guest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guest.ProtoReflect.Descriptor instead.
 func (*Guest) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{18}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Guest) GetGuest() *signalpb.Guest {
@@ -2178,7 +2323,7 @@ type Exit struct {
 
 func (x *Exit) Reset() {
 	*x = Exit{}
-	mi := &file_logpb_entry_proto_msgTypes[19]
+	mi := &file_logpb_entry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2190,7 +2335,7 @@ func (x *Exit) String() string {
 func (*Exit) ProtoMessage() {}
 
 func (x *Exit) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[19]
+	mi := &file_logpb_entry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2203,7 +2348,7 @@ func (x *Exit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exit.ProtoReflect.Descriptor instead.
 func (*Exit) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{19}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Exit) GetIdentity() string {
@@ -2241,7 +2386,7 @@ type Keys struct {
 
 func (x *Keys) Reset() {
 	*x = Keys{}
-	mi := &file_logpb_entry_proto_msgTypes[20]
+	mi := &file_logpb_entry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2253,7 +2398,7 @@ func (x *Keys) String() string {
 func (*Keys) ProtoMessage() {}
 
 func (x *Keys) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[20]
+	mi := &file_logpb_entry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2266,7 +2411,7 @@ func (x *Keys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keys.ProtoReflect.Descriptor instead.
 func (*Keys) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{20}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Keys) GetParticipant() uint32 {
@@ -2300,7 +2445,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_logpb_entry_proto_msgTypes[21]
+	mi := &file_logpb_entry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2312,7 +2457,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[21]
+	mi := &file_logpb_entry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2325,7 +2470,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{21}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Checkpoint) GetProgress() []*Progress {
@@ -2355,7 +2500,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_logpb_entry_proto_msgTypes[22]
+	mi := &file_logpb_entry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2367,7 +2512,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[22]
+	mi := &file_logpb_entry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2380,7 +2525,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{22}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Progress) GetParticipant() uint32 {
@@ -2463,7 +2608,7 @@ type Slot struct {
 
 func (x *Slot) Reset() {
 	*x = Slot{}
-	mi := &file_logpb_entry_proto_msgTypes[23]
+	mi := &file_logpb_entry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2475,7 +2620,7 @@ func (x *Slot) String() string {
 func (*Slot) ProtoMessage() {}
 
 func (x *Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[23]
+	mi := &file_logpb_entry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2488,7 +2633,7 @@ func (x *Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slot.ProtoReflect.Descriptor instead.
 func (*Slot) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{23}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Slot) GetNumber() uint32 {
@@ -2609,7 +2754,7 @@ type Mapping struct {
 
 func (x *Mapping) Reset() {
 	*x = Mapping{}
-	mi := &file_logpb_entry_proto_msgTypes[24]
+	mi := &file_logpb_entry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2621,7 +2766,7 @@ func (x *Mapping) String() string {
 func (*Mapping) ProtoMessage() {}
 
 func (x *Mapping) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[24]
+	mi := &file_logpb_entry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2634,7 +2779,7 @@ func (x *Mapping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mapping.ProtoReflect.Descriptor instead.
 func (*Mapping) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{24}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Mapping) GetTrack() uint32 {
@@ -2707,7 +2852,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_logpb_entry_proto_msgTypes[25]
+	mi := &file_logpb_entry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2719,7 +2864,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[25]
+	mi := &file_logpb_entry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2732,7 +2877,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{25}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Block) GetFloor() uint64 {
@@ -2787,7 +2932,7 @@ type Inbound struct {
 
 func (x *Inbound) Reset() {
 	*x = Inbound{}
-	mi := &file_logpb_entry_proto_msgTypes[26]
+	mi := &file_logpb_entry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2799,7 +2944,7 @@ func (x *Inbound) String() string {
 func (*Inbound) ProtoMessage() {}
 
 func (x *Inbound) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[26]
+	mi := &file_logpb_entry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2812,7 +2957,7 @@ func (x *Inbound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inbound.ProtoReflect.Descriptor instead.
 func (*Inbound) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{26}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Inbound) GetSsrc() uint32 {
@@ -2987,15 +3132,19 @@ type State struct {
 	// Oldest first. From version 4.
 	Passes []*KeptPass `protobuf:"bytes,180,rep,name=passes,proto3" json:"passes,omitempty"`
 	// Those of the meeting's last visible stays, and of its last guests, oldest first.
-	StayExits     []*Exit `protobuf:"bytes,230,rep,name=stay_exits,json=stayExits,proto3" json:"stay_exits,omitempty"`
-	GuestExits    []*Exit `protobuf:"bytes,231,rep,name=guest_exits,json=guestExits,proto3" json:"guest_exits,omitempty"`
+	StayExits  []*Exit `protobuf:"bytes,230,rep,name=stay_exits,json=stayExits,proto3" json:"stay_exits,omitempty"`
+	GuestExits []*Exit `protobuf:"bytes,231,rep,name=guest_exits,json=guestExits,proto3" json:"guest_exits,omitempty"`
+	// From version 5, as is the next.
+	Timeline *Timeline `protobuf:"bytes,520,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	// How many people are announced for the meeting.
+	ExpectedSize  uint32 `protobuf:"varint,521,opt,name=expected_size,json=expectedSize,proto3" json:"expected_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_logpb_entry_proto_msgTypes[27]
+	mi := &file_logpb_entry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3007,7 +3156,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[27]
+	mi := &file_logpb_entry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3020,7 +3169,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{27}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *State) GetPosition() uint64 {
@@ -3345,6 +3494,20 @@ func (x *State) GetGuestExits() []*Exit {
 	return nil
 }
 
+func (x *State) GetTimeline() *Timeline {
+	if x != nil {
+		return x.Timeline
+	}
+	return nil
+}
+
+func (x *State) GetExpectedSize() uint32 {
+	if x != nil {
+		return x.ExpectedSize
+	}
+	return 0
+}
+
 // Tenure says which worker had an epoch.
 type Tenure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3356,7 +3519,7 @@ type Tenure struct {
 
 func (x *Tenure) Reset() {
 	*x = Tenure{}
-	mi := &file_logpb_entry_proto_msgTypes[28]
+	mi := &file_logpb_entry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3368,7 +3531,7 @@ func (x *Tenure) String() string {
 func (*Tenure) ProtoMessage() {}
 
 func (x *Tenure) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[28]
+	mi := &file_logpb_entry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3381,7 +3544,7 @@ func (x *Tenure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenure.ProtoReflect.Descriptor instead.
 func (*Tenure) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{28}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Tenure) GetEpoch() uint64 {
@@ -3415,7 +3578,7 @@ type Predecessor struct {
 
 func (x *Predecessor) Reset() {
 	*x = Predecessor{}
-	mi := &file_logpb_entry_proto_msgTypes[29]
+	mi := &file_logpb_entry_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3427,7 +3590,7 @@ func (x *Predecessor) String() string {
 func (*Predecessor) ProtoMessage() {}
 
 func (x *Predecessor) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[29]
+	mi := &file_logpb_entry_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3440,7 +3603,7 @@ func (x *Predecessor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Predecessor.ProtoReflect.Descriptor instead.
 func (*Predecessor) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{29}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Predecessor) GetWorker() *Worker {
@@ -3489,7 +3652,7 @@ type Break struct {
 
 func (x *Break) Reset() {
 	*x = Break{}
-	mi := &file_logpb_entry_proto_msgTypes[30]
+	mi := &file_logpb_entry_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3501,7 +3664,7 @@ func (x *Break) String() string {
 func (*Break) ProtoMessage() {}
 
 func (x *Break) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[30]
+	mi := &file_logpb_entry_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3514,7 +3677,7 @@ func (x *Break) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Break.ProtoReflect.Descriptor instead.
 func (*Break) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{30}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Break) GetEpoch() uint64 {
@@ -3573,7 +3736,7 @@ type Former struct {
 
 func (x *Former) Reset() {
 	*x = Former{}
-	mi := &file_logpb_entry_proto_msgTypes[31]
+	mi := &file_logpb_entry_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3585,7 +3748,7 @@ func (x *Former) String() string {
 func (*Former) ProtoMessage() {}
 
 func (x *Former) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[31]
+	mi := &file_logpb_entry_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3598,7 +3761,7 @@ func (x *Former) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Former.ProtoReflect.Descriptor instead.
 func (*Former) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{31}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Former) GetIdentity() string {
@@ -3759,7 +3922,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_logpb_entry_proto_msgTypes[32]
+	mi := &file_logpb_entry_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3771,7 +3934,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[32]
+	mi := &file_logpb_entry_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3784,7 +3947,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{32}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Removal) GetIdentity() string {
@@ -3838,7 +4001,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_logpb_entry_proto_msgTypes[33]
+	mi := &file_logpb_entry_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3850,7 +4013,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[33]
+	mi := &file_logpb_entry_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3863,7 +4026,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{33}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Command) GetId() uint64 {
@@ -3959,7 +4122,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_logpb_entry_proto_msgTypes[34]
+	mi := &file_logpb_entry_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3971,7 +4134,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[34]
+	mi := &file_logpb_entry_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3984,7 +4147,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{34}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Member) GetParticipant() *signalpb.Participant {
@@ -4187,7 +4350,7 @@ var File_logpb_entry_proto protoreflect.FileDescriptor
 
 const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x17adminpb/recording.proto\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x16signalpb/summary.proto\"\xc6\f\n" +
+	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x17adminpb/recording.proto\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x16signalpb/summary.proto\"\x83\r\n" +
 	"\x05Entry\x12+\n" +
 	"\x05event\x18\x01 \x01(\v2\x15.lantern.signal.EventR\x05event\x12/\n" +
 	"\x06opened\x18\x02 \x01(\v2\x15.lantern.log.SettingsH\x00R\x06opened\x12<\n" +
@@ -4230,8 +4393,10 @@ const file_logpb_entry_proto_rawDesc = "" +
 	" \x01(\x03R\x06timeUs\x12+\n" +
 	"\x06saving\x18x \x01(\v2\x13.lantern.log.SavingR\x06saving\x12\x1c\n" +
 	"\ttemporary\x18y \x01(\bR\ttemporary\x12)\n" +
-	"\x05scene\x18\xa1\x01 \x01(\v2\x12.lantern.log.SceneR\x05sceneB\b\n" +
-	"\x06detailJ\x04\bT\x10UJ\x04\bW\x10X\"o\n" +
+	"\x05scene\x18\xa1\x01 \x01(\v2\x12.lantern.log.SceneR\x05scene\x12)\n" +
+	"\rexpected_size\x18\x88\x04 \x01(\rH\x01R\fexpectedSize\x88\x01\x01B\b\n" +
+	"\x06detailB\x10\n" +
+	"\x0e_expected_sizeJ\x04\bT\x10UJ\x04\bW\x10X\"o\n" +
 	"\x06Moving\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\"\n" +
 	"\fparticipants\x18\x02 \x03(\rR\fparticipants\x121\n" +
@@ -4300,11 +4465,22 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
 	"same_state\x18\x06 \x01(\bR\tsameState\x12\x1d\n" +
 	"\n" +
-	"changed_us\x18\a \x01(\x03R\tchangedUs\"x\n" +
+	"changed_us\x18\a \x01(\x03R\tchangedUs\"\xab\x01\n" +
 	"\x05Saved\x12\x1a\n" +
 	"\bmetadata\x18\x01 \x01(\tR\bmetadata\x12.\n" +
 	"\x06policy\x18\x02 \x01(\v2\x16.lantern.signal.PolicyR\x06policy\x12#\n" +
-	"\rexpected_size\x18\x03 \x01(\rR\fexpectedSize\"V\n" +
+	"\rexpected_size\x18\x03 \x01(\rR\fexpectedSize\x121\n" +
+	"\btimeline\x18\x04 \x01(\v2\x15.lantern.log.TimelineR\btimeline\"\xca\x01\n" +
+	"\bTimeline\x12-\n" +
+	"\astarted\x18\x01 \x01(\v2\x13.lantern.log.MomentR\astarted\x12/\n" +
+	"\bdetached\x18\x02 \x01(\v2\x13.lantern.log.MomentR\bdetached\x12)\n" +
+	"\x05ended\x18\x03 \x01(\v2\x13.lantern.log.MomentR\x05ended\x123\n" +
+	"\n" +
+	"configured\x18\x04 \x01(\v2\x13.lantern.log.MomentR\n" +
+	"configured\"=\n" +
+	"\x06Moment\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x17\n" +
+	"\atime_us\x18\x02 \x01(\x03R\x06timeUs\"V\n" +
 	"\x06Saving\x12(\n" +
 	"\x05saved\x18\x01 \x01(\v2\x12.lantern.log.SavedR\x05saved\x12\"\n" +
 	"\ridle_since_us\x18\x02 \x01(\x03R\vidleSinceUs\"\xec\x01\n" +
@@ -4458,7 +4634,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"open_track\x18\x1e \x01(\rR\topenTrack\x12\x17\n" +
 	"\aopen_us\x18\x1f \x01(\x03R\x06openUs\x12\x1a\n" +
 	"\bduration\x18  \x01(\rR\bduration\x12\x18\n" +
-	"\astopped\x18! \x01(\bR\astopped\"\xd4\x0e\n" +
+	"\astopped\x18! \x01(\bR\astopped\"\xae\x0f\n" +
 	"\x05State\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x121\n" +
@@ -4514,7 +4690,9 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
 	"stay_exits\x18\xe6\x01 \x03(\v2\x11.lantern.log.ExitR\tstayExits\x123\n" +
 	"\vguest_exits\x18\xe7\x01 \x03(\v2\x11.lantern.log.ExitR\n" +
-	"guestExitsJ\x04\b[\x10\\J\x04\b\\\x10]J\x04\b^\x10_J\x04\b_\x10`J\x04\ba\x10bJ\x04\bc\x10dJ\x04\bd\x10e\"6\n" +
+	"guestExits\x122\n" +
+	"\btimeline\x18\x88\x04 \x01(\v2\x15.lantern.log.TimelineR\btimeline\x12$\n" +
+	"\rexpected_size\x18\x89\x04 \x01(\rR\fexpectedSizeJ\x04\b[\x10\\J\x04\b\\\x10]J\x04\b^\x10_J\x04\b_\x10`J\x04\ba\x10bJ\x04\bc\x10dJ\x04\bd\x10e\"6\n" +
 	"\x06Tenure\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\x06R\x06worker\"\xb2\x01\n" +
@@ -4629,7 +4807,7 @@ func file_logpb_entry_proto_rawDescGZIP() []byte {
 	return file_logpb_entry_proto_rawDescData
 }
 
-var file_logpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_logpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_logpb_entry_proto_goTypes = []any{
 	(*Entry)(nil),                 // 0: lantern.log.Entry
 	(*Moving)(nil),                // 1: lantern.log.Moving
@@ -4640,151 +4818,159 @@ var file_logpb_entry_proto_goTypes = []any{
 	(*Scene)(nil),                 // 6: lantern.log.Scene
 	(*Recording)(nil),             // 7: lantern.log.Recording
 	(*Saved)(nil),                 // 8: lantern.log.Saved
-	(*Saving)(nil),                // 9: lantern.log.Saving
-	(*Stay)(nil),                  // 10: lantern.log.Stay
-	(*Arrivals)(nil),              // 11: lantern.log.Arrivals
-	(*Presence)(nil),              // 12: lantern.log.Presence
-	(*Settings)(nil),              // 13: lantern.log.Settings
-	(*Credentials)(nil),           // 14: lantern.log.Credentials
-	(*Override)(nil),              // 15: lantern.log.Override
-	(*Superseded)(nil),            // 16: lantern.log.Superseded
-	(*Ruling)(nil),                // 17: lantern.log.Ruling
-	(*Guest)(nil),                 // 18: lantern.log.Guest
-	(*Exit)(nil),                  // 19: lantern.log.Exit
-	(*Keys)(nil),                  // 20: lantern.log.Keys
-	(*Checkpoint)(nil),            // 21: lantern.log.Checkpoint
-	(*Progress)(nil),              // 22: lantern.log.Progress
-	(*Slot)(nil),                  // 23: lantern.log.Slot
-	(*Mapping)(nil),               // 24: lantern.log.Mapping
-	(*Block)(nil),                 // 25: lantern.log.Block
-	(*Inbound)(nil),               // 26: lantern.log.Inbound
-	(*State)(nil),                 // 27: lantern.log.State
-	(*Tenure)(nil),                // 28: lantern.log.Tenure
-	(*Predecessor)(nil),           // 29: lantern.log.Predecessor
-	(*Break)(nil),                 // 30: lantern.log.Break
-	(*Former)(nil),                // 31: lantern.log.Former
-	(*Removal)(nil),               // 32: lantern.log.Removal
-	(*Command)(nil),               // 33: lantern.log.Command
-	(*Member)(nil),                // 34: lantern.log.Member
-	nil,                           // 35: lantern.log.Override.SetUsEntry
-	nil,                           // 36: lantern.log.Former.AdminAttributesEntry
-	nil,                           // 37: lantern.log.Former.RulingsEntry
-	nil,                           // 38: lantern.log.Member.RulingsEntry
-	(*signalpb.Event)(nil),        // 39: lantern.signal.Event
-	(*signalpb.Transport)(nil),    // 40: lantern.signal.Transport
-	(*signalpb.Summary)(nil),      // 41: lantern.signal.Summary
-	(*signalpb.Participant)(nil),  // 42: lantern.signal.Participant
-	(*signalpb.Grants)(nil),       // 43: lantern.signal.Grants
-	(*signalpb.Freezes)(nil),      // 44: lantern.signal.Freezes
-	(*signalpb.Roster)(nil),       // 45: lantern.signal.Roster
-	(*adminpb.Recording)(nil),     // 46: lantern.admin.Recording
-	(*signalpb.Policy)(nil),       // 47: lantern.signal.Policy
-	(*signalpb.GrantsChange)(nil), // 48: lantern.signal.GrantsChange
-	(*signalpb.Guest)(nil),        // 49: lantern.signal.Guest
-	(*signalpb.Track)(nil),        // 50: lantern.signal.Track
-	(signalpb.End_Reason)(0),      // 51: lantern.signal.End.Reason
-	(*Worker)(nil),                // 52: lantern.log.Worker
-	(signalpb.Source)(0),          // 53: lantern.signal.Source
-	(*signalpb.Subscription)(nil), // 54: lantern.signal.Subscription
-	(signalpb.SlotKind)(0),        // 55: lantern.signal.SlotKind
+	(*Timeline)(nil),              // 9: lantern.log.Timeline
+	(*Moment)(nil),                // 10: lantern.log.Moment
+	(*Saving)(nil),                // 11: lantern.log.Saving
+	(*Stay)(nil),                  // 12: lantern.log.Stay
+	(*Arrivals)(nil),              // 13: lantern.log.Arrivals
+	(*Presence)(nil),              // 14: lantern.log.Presence
+	(*Settings)(nil),              // 15: lantern.log.Settings
+	(*Credentials)(nil),           // 16: lantern.log.Credentials
+	(*Override)(nil),              // 17: lantern.log.Override
+	(*Superseded)(nil),            // 18: lantern.log.Superseded
+	(*Ruling)(nil),                // 19: lantern.log.Ruling
+	(*Guest)(nil),                 // 20: lantern.log.Guest
+	(*Exit)(nil),                  // 21: lantern.log.Exit
+	(*Keys)(nil),                  // 22: lantern.log.Keys
+	(*Checkpoint)(nil),            // 23: lantern.log.Checkpoint
+	(*Progress)(nil),              // 24: lantern.log.Progress
+	(*Slot)(nil),                  // 25: lantern.log.Slot
+	(*Mapping)(nil),               // 26: lantern.log.Mapping
+	(*Block)(nil),                 // 27: lantern.log.Block
+	(*Inbound)(nil),               // 28: lantern.log.Inbound
+	(*State)(nil),                 // 29: lantern.log.State
+	(*Tenure)(nil),                // 30: lantern.log.Tenure
+	(*Predecessor)(nil),           // 31: lantern.log.Predecessor
+	(*Break)(nil),                 // 32: lantern.log.Break
+	(*Former)(nil),                // 33: lantern.log.Former
+	(*Removal)(nil),               // 34: lantern.log.Removal
+	(*Command)(nil),               // 35: lantern.log.Command
+	(*Member)(nil),                // 36: lantern.log.Member
+	nil,                           // 37: lantern.log.Override.SetUsEntry
+	nil,                           // 38: lantern.log.Former.AdminAttributesEntry
+	nil,                           // 39: lantern.log.Former.RulingsEntry
+	nil,                           // 40: lantern.log.Member.RulingsEntry
+	(*signalpb.Event)(nil),        // 41: lantern.signal.Event
+	(*signalpb.Transport)(nil),    // 42: lantern.signal.Transport
+	(*signalpb.Summary)(nil),      // 43: lantern.signal.Summary
+	(*signalpb.Participant)(nil),  // 44: lantern.signal.Participant
+	(*signalpb.Grants)(nil),       // 45: lantern.signal.Grants
+	(*signalpb.Freezes)(nil),      // 46: lantern.signal.Freezes
+	(*signalpb.Roster)(nil),       // 47: lantern.signal.Roster
+	(*adminpb.Recording)(nil),     // 48: lantern.admin.Recording
+	(*signalpb.Policy)(nil),       // 49: lantern.signal.Policy
+	(*signalpb.GrantsChange)(nil), // 50: lantern.signal.GrantsChange
+	(*signalpb.Guest)(nil),        // 51: lantern.signal.Guest
+	(*signalpb.Track)(nil),        // 52: lantern.signal.Track
+	(signalpb.End_Reason)(0),      // 53: lantern.signal.End.Reason
+	(*Worker)(nil),                // 54: lantern.log.Worker
+	(signalpb.Source)(0),          // 55: lantern.signal.Source
+	(*signalpb.Subscription)(nil), // 56: lantern.signal.Subscription
+	(signalpb.SlotKind)(0),        // 57: lantern.signal.SlotKind
 }
 var file_logpb_entry_proto_depIdxs = []int32{
-	39, // 0: lantern.log.Entry.event:type_name -> lantern.signal.Event
-	13, // 1: lantern.log.Entry.opened:type_name -> lantern.log.Settings
-	14, // 2: lantern.log.Entry.credentials:type_name -> lantern.log.Credentials
-	40, // 3: lantern.log.Entry.transport:type_name -> lantern.signal.Transport
-	20, // 4: lantern.log.Entry.keys:type_name -> lantern.log.Keys
-	21, // 5: lantern.log.Entry.checkpoint:type_name -> lantern.log.Checkpoint
-	12, // 6: lantern.log.Entry.presence:type_name -> lantern.log.Presence
-	15, // 7: lantern.log.Entry.override:type_name -> lantern.log.Override
-	18, // 8: lantern.log.Entry.guest:type_name -> lantern.log.Guest
-	31, // 9: lantern.log.Entry.recovered:type_name -> lantern.log.Former
+	41, // 0: lantern.log.Entry.event:type_name -> lantern.signal.Event
+	15, // 1: lantern.log.Entry.opened:type_name -> lantern.log.Settings
+	16, // 2: lantern.log.Entry.credentials:type_name -> lantern.log.Credentials
+	42, // 3: lantern.log.Entry.transport:type_name -> lantern.signal.Transport
+	22, // 4: lantern.log.Entry.keys:type_name -> lantern.log.Keys
+	23, // 5: lantern.log.Entry.checkpoint:type_name -> lantern.log.Checkpoint
+	14, // 6: lantern.log.Entry.presence:type_name -> lantern.log.Presence
+	17, // 7: lantern.log.Entry.override:type_name -> lantern.log.Override
+	20, // 8: lantern.log.Entry.guest:type_name -> lantern.log.Guest
+	33, // 9: lantern.log.Entry.recovered:type_name -> lantern.log.Former
 	7,  // 10: lantern.log.Entry.recording:type_name -> lantern.log.Recording
 	1,  // 11: lantern.log.Entry.moving:type_name -> lantern.log.Moving
 	4,  // 12: lantern.log.Entry.tallies:type_name -> lantern.log.Tallies
-	41, // 13: lantern.log.Entry.summaries:type_name -> lantern.signal.Summary
-	31, // 14: lantern.log.Entry.brought:type_name -> lantern.log.Former
-	42, // 15: lantern.log.Entry.sender:type_name -> lantern.signal.Participant
-	10, // 16: lantern.log.Entry.stays:type_name -> lantern.log.Stay
-	9,  // 17: lantern.log.Entry.saving:type_name -> lantern.log.Saving
+	43, // 13: lantern.log.Entry.summaries:type_name -> lantern.signal.Summary
+	33, // 14: lantern.log.Entry.brought:type_name -> lantern.log.Former
+	44, // 15: lantern.log.Entry.sender:type_name -> lantern.signal.Participant
+	12, // 16: lantern.log.Entry.stays:type_name -> lantern.log.Stay
+	11, // 17: lantern.log.Entry.saving:type_name -> lantern.log.Saving
 	6,  // 18: lantern.log.Entry.scene:type_name -> lantern.log.Scene
-	15, // 19: lantern.log.Moving.override:type_name -> lantern.log.Override
-	42, // 20: lantern.log.Pass.participant:type_name -> lantern.signal.Participant
-	43, // 21: lantern.log.Pass.grants:type_name -> lantern.signal.Grants
-	31, // 22: lantern.log.Pass.decided:type_name -> lantern.log.Former
+	17, // 19: lantern.log.Moving.override:type_name -> lantern.log.Override
+	44, // 20: lantern.log.Pass.participant:type_name -> lantern.signal.Participant
+	45, // 21: lantern.log.Pass.grants:type_name -> lantern.signal.Grants
+	33, // 22: lantern.log.Pass.decided:type_name -> lantern.log.Former
 	2,  // 23: lantern.log.KeptPass.pass:type_name -> lantern.log.Pass
 	5,  // 24: lantern.log.Tallies.tallies:type_name -> lantern.log.Tally
-	44, // 25: lantern.log.Tally.freezes:type_name -> lantern.signal.Freezes
-	45, // 26: lantern.log.Scene.roster:type_name -> lantern.signal.Roster
-	46, // 27: lantern.log.Recording.shown:type_name -> lantern.admin.Recording
-	47, // 28: lantern.log.Saved.policy:type_name -> lantern.signal.Policy
-	8,  // 29: lantern.log.Saving.saved:type_name -> lantern.log.Saved
-	43, // 30: lantern.log.Stay.grants:type_name -> lantern.signal.Grants
-	43, // 31: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
-	40, // 32: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
-	15, // 33: lantern.log.Credentials.override:type_name -> lantern.log.Override
-	43, // 34: lantern.log.Override.signed:type_name -> lantern.signal.Grants
-	48, // 35: lantern.log.Override.change:type_name -> lantern.signal.GrantsChange
-	43, // 36: lantern.log.Override.decided_for:type_name -> lantern.signal.Grants
-	16, // 37: lantern.log.Override.superseded:type_name -> lantern.log.Superseded
-	35, // 38: lantern.log.Override.set_us:type_name -> lantern.log.Override.SetUsEntry
-	48, // 39: lantern.log.Superseded.denials:type_name -> lantern.signal.GrantsChange
-	43, // 40: lantern.log.Superseded.decided_for:type_name -> lantern.signal.Grants
-	49, // 41: lantern.log.Guest.guest:type_name -> lantern.signal.Guest
-	43, // 42: lantern.log.Guest.grants:type_name -> lantern.signal.Grants
-	22, // 43: lantern.log.Checkpoint.progress:type_name -> lantern.log.Progress
-	23, // 44: lantern.log.Progress.slots:type_name -> lantern.log.Slot
-	26, // 45: lantern.log.Progress.inbound:type_name -> lantern.log.Inbound
-	25, // 46: lantern.log.Slot.media:type_name -> lantern.log.Block
-	25, // 47: lantern.log.Slot.rtx:type_name -> lantern.log.Block
-	25, // 48: lantern.log.Slot.rtcp:type_name -> lantern.log.Block
-	24, // 49: lantern.log.Slot.mapping:type_name -> lantern.log.Mapping
-	13, // 50: lantern.log.State.settings:type_name -> lantern.log.Settings
-	34, // 51: lantern.log.State.members:type_name -> lantern.log.Member
-	50, // 52: lantern.log.State.tracks:type_name -> lantern.signal.Track
-	33, // 53: lantern.log.State.commands:type_name -> lantern.log.Command
-	51, // 54: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
-	32, // 55: lantern.log.State.removals:type_name -> lantern.log.Removal
-	31, // 56: lantern.log.State.formers:type_name -> lantern.log.Former
-	47, // 57: lantern.log.State.policy:type_name -> lantern.signal.Policy
-	18, // 58: lantern.log.State.guests:type_name -> lantern.log.Guest
-	11, // 59: lantern.log.State.arrivals:type_name -> lantern.log.Arrivals
-	30, // 60: lantern.log.State.breaks:type_name -> lantern.log.Break
-	31, // 61: lantern.log.State.decided:type_name -> lantern.log.Former
-	49, // 62: lantern.log.State.returning:type_name -> lantern.signal.Guest
-	29, // 63: lantern.log.State.predecessors:type_name -> lantern.log.Predecessor
-	31, // 64: lantern.log.State.sleepers:type_name -> lantern.log.Former
-	28, // 65: lantern.log.State.tenures:type_name -> lantern.log.Tenure
-	31, // 66: lantern.log.State.continued:type_name -> lantern.log.Former
-	8,  // 67: lantern.log.State.saved:type_name -> lantern.log.Saved
-	7,  // 68: lantern.log.State.recordings:type_name -> lantern.log.Recording
-	3,  // 69: lantern.log.State.passes:type_name -> lantern.log.KeptPass
-	19, // 70: lantern.log.State.stay_exits:type_name -> lantern.log.Exit
-	19, // 71: lantern.log.State.guest_exits:type_name -> lantern.log.Exit
-	52, // 72: lantern.log.Predecessor.worker:type_name -> lantern.log.Worker
-	36, // 73: lantern.log.Former.admin_attributes:type_name -> lantern.log.Former.AdminAttributesEntry
-	15, // 74: lantern.log.Former.override:type_name -> lantern.log.Override
-	53, // 75: lantern.log.Former.silenced:type_name -> lantern.signal.Source
-	43, // 76: lantern.log.Former.grants:type_name -> lantern.signal.Grants
-	37, // 77: lantern.log.Former.rulings:type_name -> lantern.log.Former.RulingsEntry
-	39, // 78: lantern.log.Command.outcome:type_name -> lantern.signal.Event
-	42, // 79: lantern.log.Member.participant:type_name -> lantern.signal.Participant
-	14, // 80: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
-	54, // 81: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
-	22, // 82: lantern.log.Member.progress:type_name -> lantern.log.Progress
-	15, // 83: lantern.log.Member.override:type_name -> lantern.log.Override
-	53, // 84: lantern.log.Member.silenced:type_name -> lantern.signal.Source
-	53, // 85: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
-	55, // 86: lantern.log.Member.added_slots:type_name -> lantern.signal.SlotKind
-	5,  // 87: lantern.log.Member.tally:type_name -> lantern.log.Tally
-	38, // 88: lantern.log.Member.rulings:type_name -> lantern.log.Member.RulingsEntry
-	17, // 89: lantern.log.Former.RulingsEntry.value:type_name -> lantern.log.Ruling
-	17, // 90: lantern.log.Member.RulingsEntry.value:type_name -> lantern.log.Ruling
-	91, // [91:91] is the sub-list for method output_type
-	91, // [91:91] is the sub-list for method input_type
-	91, // [91:91] is the sub-list for extension type_name
-	91, // [91:91] is the sub-list for extension extendee
-	0,  // [0:91] is the sub-list for field type_name
+	46, // 25: lantern.log.Tally.freezes:type_name -> lantern.signal.Freezes
+	47, // 26: lantern.log.Scene.roster:type_name -> lantern.signal.Roster
+	48, // 27: lantern.log.Recording.shown:type_name -> lantern.admin.Recording
+	49, // 28: lantern.log.Saved.policy:type_name -> lantern.signal.Policy
+	9,  // 29: lantern.log.Saved.timeline:type_name -> lantern.log.Timeline
+	10, // 30: lantern.log.Timeline.started:type_name -> lantern.log.Moment
+	10, // 31: lantern.log.Timeline.detached:type_name -> lantern.log.Moment
+	10, // 32: lantern.log.Timeline.ended:type_name -> lantern.log.Moment
+	10, // 33: lantern.log.Timeline.configured:type_name -> lantern.log.Moment
+	8,  // 34: lantern.log.Saving.saved:type_name -> lantern.log.Saved
+	45, // 35: lantern.log.Stay.grants:type_name -> lantern.signal.Grants
+	45, // 36: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
+	42, // 37: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
+	17, // 38: lantern.log.Credentials.override:type_name -> lantern.log.Override
+	45, // 39: lantern.log.Override.signed:type_name -> lantern.signal.Grants
+	50, // 40: lantern.log.Override.change:type_name -> lantern.signal.GrantsChange
+	45, // 41: lantern.log.Override.decided_for:type_name -> lantern.signal.Grants
+	18, // 42: lantern.log.Override.superseded:type_name -> lantern.log.Superseded
+	37, // 43: lantern.log.Override.set_us:type_name -> lantern.log.Override.SetUsEntry
+	50, // 44: lantern.log.Superseded.denials:type_name -> lantern.signal.GrantsChange
+	45, // 45: lantern.log.Superseded.decided_for:type_name -> lantern.signal.Grants
+	51, // 46: lantern.log.Guest.guest:type_name -> lantern.signal.Guest
+	45, // 47: lantern.log.Guest.grants:type_name -> lantern.signal.Grants
+	24, // 48: lantern.log.Checkpoint.progress:type_name -> lantern.log.Progress
+	25, // 49: lantern.log.Progress.slots:type_name -> lantern.log.Slot
+	28, // 50: lantern.log.Progress.inbound:type_name -> lantern.log.Inbound
+	27, // 51: lantern.log.Slot.media:type_name -> lantern.log.Block
+	27, // 52: lantern.log.Slot.rtx:type_name -> lantern.log.Block
+	27, // 53: lantern.log.Slot.rtcp:type_name -> lantern.log.Block
+	26, // 54: lantern.log.Slot.mapping:type_name -> lantern.log.Mapping
+	15, // 55: lantern.log.State.settings:type_name -> lantern.log.Settings
+	36, // 56: lantern.log.State.members:type_name -> lantern.log.Member
+	52, // 57: lantern.log.State.tracks:type_name -> lantern.signal.Track
+	35, // 58: lantern.log.State.commands:type_name -> lantern.log.Command
+	53, // 59: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
+	34, // 60: lantern.log.State.removals:type_name -> lantern.log.Removal
+	33, // 61: lantern.log.State.formers:type_name -> lantern.log.Former
+	49, // 62: lantern.log.State.policy:type_name -> lantern.signal.Policy
+	20, // 63: lantern.log.State.guests:type_name -> lantern.log.Guest
+	13, // 64: lantern.log.State.arrivals:type_name -> lantern.log.Arrivals
+	32, // 65: lantern.log.State.breaks:type_name -> lantern.log.Break
+	33, // 66: lantern.log.State.decided:type_name -> lantern.log.Former
+	51, // 67: lantern.log.State.returning:type_name -> lantern.signal.Guest
+	31, // 68: lantern.log.State.predecessors:type_name -> lantern.log.Predecessor
+	33, // 69: lantern.log.State.sleepers:type_name -> lantern.log.Former
+	30, // 70: lantern.log.State.tenures:type_name -> lantern.log.Tenure
+	33, // 71: lantern.log.State.continued:type_name -> lantern.log.Former
+	8,  // 72: lantern.log.State.saved:type_name -> lantern.log.Saved
+	7,  // 73: lantern.log.State.recordings:type_name -> lantern.log.Recording
+	3,  // 74: lantern.log.State.passes:type_name -> lantern.log.KeptPass
+	21, // 75: lantern.log.State.stay_exits:type_name -> lantern.log.Exit
+	21, // 76: lantern.log.State.guest_exits:type_name -> lantern.log.Exit
+	9,  // 77: lantern.log.State.timeline:type_name -> lantern.log.Timeline
+	54, // 78: lantern.log.Predecessor.worker:type_name -> lantern.log.Worker
+	38, // 79: lantern.log.Former.admin_attributes:type_name -> lantern.log.Former.AdminAttributesEntry
+	17, // 80: lantern.log.Former.override:type_name -> lantern.log.Override
+	55, // 81: lantern.log.Former.silenced:type_name -> lantern.signal.Source
+	45, // 82: lantern.log.Former.grants:type_name -> lantern.signal.Grants
+	39, // 83: lantern.log.Former.rulings:type_name -> lantern.log.Former.RulingsEntry
+	41, // 84: lantern.log.Command.outcome:type_name -> lantern.signal.Event
+	44, // 85: lantern.log.Member.participant:type_name -> lantern.signal.Participant
+	16, // 86: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
+	56, // 87: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
+	24, // 88: lantern.log.Member.progress:type_name -> lantern.log.Progress
+	17, // 89: lantern.log.Member.override:type_name -> lantern.log.Override
+	55, // 90: lantern.log.Member.silenced:type_name -> lantern.signal.Source
+	55, // 91: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
+	57, // 92: lantern.log.Member.added_slots:type_name -> lantern.signal.SlotKind
+	5,  // 93: lantern.log.Member.tally:type_name -> lantern.log.Tally
+	40, // 94: lantern.log.Member.rulings:type_name -> lantern.log.Member.RulingsEntry
+	19, // 95: lantern.log.Former.RulingsEntry.value:type_name -> lantern.log.Ruling
+	19, // 96: lantern.log.Member.RulingsEntry.value:type_name -> lantern.log.Ruling
+	97, // [97:97] is the sub-list for method output_type
+	97, // [97:97] is the sub-list for method input_type
+	97, // [97:97] is the sub-list for extension type_name
+	97, // [97:97] is the sub-list for extension extendee
+	0,  // [0:97] is the sub-list for field type_name
 }
 
 func init() { file_logpb_entry_proto_init() }
@@ -4818,14 +5004,14 @@ func file_logpb_entry_proto_init() {
 		(*Entry_Moving)(nil),
 		(*Entry_Tallies)(nil),
 	}
-	file_logpb_entry_proto_msgTypes[34].OneofWrappers = []any{}
+	file_logpb_entry_proto_msgTypes[36].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_logpb_entry_proto_rawDesc), len(file_logpb_entry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   39,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -423,6 +423,8 @@ const (
 	Error_CODE_RESUME Error_Code = 9
 	// The participant timed out, or the store has lost it or its feed: join again.
 	Error_CODE_REJOIN Error_Code = 10
+	// Only for the admin API: the room has moved on since the call was first tried.
+	Error_CODE_CONFLICT Error_Code = 20
 )
 
 // Enum value maps for Error_Code.
@@ -439,6 +441,7 @@ var (
 		8:  "CODE_GONE",
 		9:  "CODE_RESUME",
 		10: "CODE_REJOIN",
+		20: "CODE_CONFLICT",
 	}
 	Error_Code_value = map[string]int32{
 		"CODE_UNSPECIFIED":     0,
@@ -452,6 +455,7 @@ var (
 		"CODE_GONE":            8,
 		"CODE_RESUME":          9,
 		"CODE_REJOIN":          10,
+		"CODE_CONFLICT":        20,
 	}
 )
 
@@ -4145,14 +4149,14 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\x05Moved\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x18\n" +
-	"\astarted\x18\x03 \x01(\bR\astarted\"\x96\x03\n" +
+	"\astarted\x18\x03 \x01(\bR\astarted\"\xa9\x03\n" +
 	"\x05Error\x12.\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x1a.lantern.signal.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12\x12\n" +
 	"\x04lost\x18\f \x01(\bR\x04lost\x12\x14\n" +
 	"\x05ended\x18\r \x01(\bR\x05ended\x12\x1a\n" +
-	"\breplaced\x18\x0e \x01(\bR\breplaced\"\xd6\x01\n" +
+	"\breplaced\x18\x0e \x01(\bR\breplaced\"\xe9\x01\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fCODE_INVALID\x10\x01\x12\x18\n" +
@@ -4166,7 +4170,8 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\tCODE_GONE\x10\b\x12\x0f\n" +
 	"\vCODE_RESUME\x10\t\x12\x0f\n" +
 	"\vCODE_REJOIN\x10\n" +
-	"*v\n" +
+	"\x12\x11\n" +
+	"\rCODE_CONFLICT\x10\x14*v\n" +
 	"\x06Source\x12\x16\n" +
 	"\x12SOURCE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11SOURCE_MICROPHONE\x10\x01\x12\x11\n" +

@@ -63,9 +63,9 @@ func (c *call) createRoom() (*adminpb.Room, error) {
 
 // open has the owner start a meeting and set its policy and metadata, in one decision.
 func (c *call) open(m *adminpb.CreateRoom) (*signalpb.Event, error) {
-	command := &clusterpb.Command{Create: true, ExpectedSize: m.GetExpectedSize(), Temporary: m.GetTemporary()}
+	command := &clusterpb.Command{Create: true, ExpectedSize: m.ExpectedSize, Temporary: m.GetTemporary()}
 	if m.GetPolicy() != nil {
-		command.Change, command.Metadata = &signalpb.Change{Kind: &signalpb.Change_Policy{Policy: m.GetPolicy()}}, m.GetMetadata()
+		command.Change, command.Metadata = &signalpb.Change{Kind: &signalpb.Change_Policy{Policy: m.GetPolicy()}}, m.Metadata
 	} else if m.GetMetadata() != "" {
 		command.Change = &signalpb.Change{Kind: &signalpb.Change_Metadata{Metadata: &signalpb.Metadata{Value: m.GetMetadata()}}}
 	}

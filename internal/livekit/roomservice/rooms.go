@@ -39,8 +39,11 @@ func (c *call) createRoom(wish *livekitpb.NewRoom) (proto.Message, error) {
 	if wish.DepartureTimeout != 0 {
 		policy.EmptyTimeout = &wish.DepartureTimeout
 	}
-	made := new(adminpb.Room)
-	err := c.ask(http.MethodPost, admin.Path("rooms"), &adminpb.CreateRoom{Name: wish.Name, Metadata: wish.Metadata, Policy: policy, Temporary: true}, made)
+	settings, made := &adminpb.CreateRoom{Name: wish.Name, Policy: policy, Temporary: true}, new(adminpb.Room)
+	if wish.Metadata != "" {
+		settings.Metadata = &wish.Metadata
+	}
+	err := c.ask(http.MethodPost, admin.Path("rooms"), settings, made)
 	return c.meetingOf(made).room(), err
 }
 
