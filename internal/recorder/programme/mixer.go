@@ -2,6 +2,7 @@ package programme
 
 import (
 	"encoding/binary"
+	"maps"
 	"math"
 	"slices"
 	"sort"
@@ -34,6 +35,9 @@ type mixer struct {
 	mu sync.Mutex
 	// waiting is in order of time.
 	waiting []sound
+	// mixed is where the next block begins.
+	mixed time.Time
+	lags  map[uint32]lag
 
 	voices map[uint32]*voice
 	// sum begins at the next block. It also holds the ends of the packets that reach beyond that.
@@ -56,11 +60,14 @@ type voice struct {
 	timestamp uint32
 }
 
-func newMixer() *mixer { return &mixer{voices: map[uint32]*voice{}} }
+func newMixer() *mixer { return &mixer{voices: map[uint32]*voice{}, lags: map[uint32]lag{}} }
 
 func (m *mixer) add(f *client.Frame, at time.Time) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	late := m.lags[f.Track]
+	at = late.place(at, f.Timestamp, m.mixed)
+	m.lags[f.Track] = late
 	m.waiting = slices.Insert(m.waiting, m.countThrough(at), sound{at, f.Track, f.Timestamp, slices.Clone(f.Data)})
 }
 
@@ -68,10 +75,13 @@ func (m *mixer) countThrough(at time.Time) int {
 	return sort.Search(len(m.waiting), func(i int) bool { return m.waiting[i].at.After(at) })
 }
 
+// due returns the packets for the block that begins at a time.
 func (m *mixer) due(at time.Time) (due []sound) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	n := m.countThrough(at)
+	m.mixed = at.Add(lengthOfSound(block))
+	maps.DeleteFunc(m.lags, func(_ uint32, l lag) bool { return at.Sub(l.captured)-l.by > lengthOfSound(forgetAfter) })
+	n := m.countThrough(at.Add(lengthOfSound(block + slack)))
 	due, m.waiting = m.waiting[:n], m.waiting[n:]
 	return due
 }
@@ -79,7 +89,7 @@ func (m *mixer) due(at time.Time) (due []sound) {
 // next returns the block that begins at a time, which must follow the last, as little-endian floats.
 // They may pass 1, for the encoder's limiter to deal with. The block is valid until the next call.
 func (m *mixer) next(at time.Time) ([]byte, error) {
-	for _, s := range m.due(at.Add((block + slack) * time.Second / sampleRate)) {
+	for _, s := range m.due(at) {
 		m.place(s, int(s.at.Sub(at).Microseconds()*millisecond/1000))
 	}
 	m.encoded = m.encoded[:0]

@@ -73,6 +73,28 @@ func TestSoundRunsOnThroughJitterAndLossAndStaysWithItsClock(t *testing.T) {
 	}
 }
 
+func TestAVoiceThatComesLateIsMixedLateAndThenCatchesUp(t *testing.T) {
+	const each = 20 * time.Millisecond
+	tone, start, m := tone(t), time.Now(), newMixer()
+	// From the 2nd second to the 12th, the uplink takes 1.4 s.
+	arrival := func(n int) time.Duration {
+		if sent := time.Duration(n) * each; sent >= 2*time.Second {
+			return max(sent, min(sent, 12*time.Second)+1400*time.Millisecond)
+		}
+		return time.Duration(n) * each
+	}
+	silent, n := 0, 0
+	for frame := range 80 * frameRate {
+		for ; arrival(n) <= lengthOf(frame)+delay; n++ {
+			m.add(&client.Frame{Timestamp: uint32(n * 960), Data: tone[n%len(tone)]}, start.Add(time.Duration(n)*each))
+		}
+		silent += silentMs(m, start.Add(lengthOf(frame)), 1)
+	}
+	if silent > 600 || m.lags[0].by != 0 {
+		t.Errorf("%d ms are silent, and the voice is still %v behind", silent, m.lags[0].by)
+	}
+}
+
 func FuzzNoSoundStopsTheMixer(f *testing.F) {
 	f.Add([]byte{0xf8, 0xff, 0xfe}, []byte{0x7b, 0x86, 1, 2, 3}, uint32(1920), int16(40))
 	f.Fuzz(func(t *testing.T, first, second []byte, timestamp uint32, ms int16) {
