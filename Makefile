@@ -82,7 +82,7 @@ compile-tests:
 
 # The upgrade tests start this.
 old-releases:
-	.ci/build-release c2244db
+	.ci/build-release 9f26f971
 
 test-pure:
 	go test $(PURE)

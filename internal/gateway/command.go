@@ -25,19 +25,11 @@ func (g *gateway) command(ctx context.Context, m *clusterpb.Command) (*clusterpb
 	if m.GetDigest() == 0 || m.GetLife() != 0 || m.GetCreate() {
 		return g.pursue(ctx, m, time.Now(), false)
 	}
-	first, repeated := g.undecided.begin(m.GetId(), firstTry{time.Now(), g.rooms.epoch(m.GetRoom())})
-	if repeated && !g.store.Upgraded(g.store.For(m.GetRoom())) {
-		m.Life, m.LifeImplied = first.life, first.life != noMeeting
-	}
-	reply, err := g.pursue(ctx, m, first.at, repeated)
+	first, repeated := g.undecided.begin(m.GetId(), time.Now())
+	reply, err := g.pursue(ctx, m, first, repeated)
 	outcome := reply.GetOutcome()
-	switch tryAgain := outcome.GetRejected().GetRetryAfterMs() != 0; {
-	case tryAgain && !repeated, !tryAgain && outcome.GetPosition() != 0:
+	if tryAgain := outcome.GetRejected().GetRetryAfterMs() != 0; tryAgain && !repeated || !tryAgain && outcome.GetPosition() != 0 {
 		g.undecided.forget(m.GetId())
-	case errors.Is(err, admin.ErrNoRoom), outcome.GetRejected().GetCode() == signalpb.Error_CODE_NOT_FOUND:
-		g.undecided.remember(m.GetId(), firstTry{first.at, noMeeting}) // Once the upgrade is finished, a log has every 404.
-	default:
-		g.undecided.remember(m.GetId(), firstTry{first.at, cmp.Or(m.GetLife(), first.life)})
 	}
 	return reply, err
 }

@@ -9,40 +9,23 @@ import (
 // An undecided call is remembered for between one and two generations. Each ends by its age, or its size.
 const generationAge, generationSize = 30 * time.Minute, 1 << 16
 
-// noMeeting is a life that every meeting follows.
-const noMeeting = 1
-
-// firstTry is what a gateway remembers of an admin call.
-type firstTry struct {
-	at time.Time
-	// life is any epoch of the meeting that the call is taken to be for, or 0 if that is not known. It is used
-	// only until the cluster's upgrade is finished, since an owner of the previous release ignores the time.
-	life uint64
-}
-
 // undecidedCalls has the first try of each admin call with an idempotency key whose answer no log is known
 // to have. If that try reached no owner, only this keeps its repeat out of a meeting that has begun since.
 type undecidedCalls struct {
 	mu sync.Mutex
 	// These are by the command's id.
-	young, old map[uint64]firstTry
+	young, old map[uint64]time.Time
 	youngSince time.Time
 }
 
 // begin remembers a try unless it has an earlier one. It returns the first, and whether that was another.
-func (u *undecidedCalls) begin(id uint64, try firstTry) (first firstTry, repeated bool) {
+func (u *undecidedCalls) begin(id uint64, try time.Time) (first time.Time, repeated bool) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.age()
 	earlier := cmp.Or(u.young[id], u.old[id])
 	u.young[id] = cmp.Or(earlier, try)
-	return u.young[id], earlier != firstTry{}
-}
-
-func (u *undecidedCalls) remember(id uint64, first firstTry) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	u.young[id] = first
+	return u.young[id], !earlier.IsZero()
 }
 
 func (u *undecidedCalls) forget(id uint64) {
@@ -58,6 +41,6 @@ func (u *undecidedCalls) age() {
 		u.young = nil
 	}
 	if age >= generationAge || len(u.young) >= generationSize {
-		u.old, u.young, u.youngSince = u.young, map[uint64]firstTry{}, time.Now()
+		u.old, u.young, u.youngSince = u.young, map[uint64]time.Time{}, time.Now()
 	}
 }

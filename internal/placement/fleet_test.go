@@ -237,7 +237,6 @@ func (f *fleet) tick() {
 		return
 	}
 	f.SetGateways([]string{"a", "b"}[:f.gateways])
-	f.NameStandbys()
 	plan := f.Step(f.time, f.observers[0].Tick(f.time), 2)
 	f.verdicts, f.alerts = append(f.verdicts, plan.Verdicts...), append(f.alerts, plan.Quarantined...)
 	f.lastPlan, f.holds = plan, append(f.holds, plan.Held...)

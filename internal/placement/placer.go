@@ -95,9 +95,8 @@ type Placer struct {
 	// pace bounds the planned moves of the whole shard, and rescues those of rooms that are out of reach.
 	pace, rescues pace
 	// standbyPace bounds the changes of standbys, and newStandbys has those that nobody has been told of.
-	standbyPace   pace
-	newStandbys   []*room
-	namesStandbys bool
+	standbyPace pace
+	newStandbys []*room
 	// nextOwner, nextSample and nextOpening are positions among the workers, which take turns.
 	nextOwner, nextSample, nextOpening int
 	// searches counts this step's passes over the workers, for work that can wait.

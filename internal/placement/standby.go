@@ -27,9 +27,6 @@ const (
 	flawMissing
 )
 
-// NameStandbys has rooms given standbys from now on.
-func (p *Placer) NameStandbys() { p.namesStandbys = true }
-
 // NewStandbys returns the rooms whose standbys have changed since the last call. A room that is left with none has no Worker.
 func (p *Placer) NewStandbys() (changes []Successor) {
 	for _, r := range p.newStandbys {
@@ -49,7 +46,7 @@ func (p *Placer) NewStandbys() (changes []Successor) {
 
 // setStandby reports whether that is a change.
 func (p *Placer) setStandby(r *room, to *worker) bool {
-	if !p.namesStandbys || to == r.standby {
+	if to == r.standby {
 		return false
 	}
 	p.change(r, func() { r.standby = to })
@@ -59,7 +56,7 @@ func (p *Placer) setStandby(r *room, to *worker) bool {
 
 // firstStandby gives a meeting its standby as it begins. Nobody is connected yet, so that needs no pace.
 func (p *Placer) firstStandby(r *room) {
-	if p.namesStandbys && r.standby == nil {
+	if r.standby == nil {
 		to, _ := p.bestStandby(r, r.owner.countShares())
 		p.setStandby(r, to)
 	}
@@ -67,9 +64,6 @@ func (p *Placer) firstStandby(r *room) {
 
 // keepStandbys replaces the standbys that are missing or flawed. It waits until a takeover is over.
 func (p *Placer) keepStandbys() {
-	if !p.namesStandbys {
-		return
-	}
 	changed := false
 	for _, w := range p.workers {
 		flaws := p.ownFlaws(w)

@@ -39,7 +39,7 @@ func (s *State) entriesOfJoin(secret []byte, admission *clusterpb.Admission, now
 	if err := CheckJoin(who, admission.GetTransport()); err != nil {
 		return nil, refuse(signalpb.Error_CODE_INVALID, "%v", err)
 	}
-	if refusal := s.checkExtensions(admission.GetTransport()); refusal != nil {
+	if refusal := s.checkServable(admission.GetTransport()); refusal != nil {
 		return nil, refusal
 	}
 	if s.recordings.Stray(who.Identity) { //mutant:stray-recorder

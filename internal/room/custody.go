@@ -95,10 +95,13 @@ func (s *State) enterHistory(claim *logpb.Claim) {
 	}
 }
 
+// handedRangeVersion is the first room version whose workers all hand their spare SSRCs on in a drain.
+const handedRangeVersion = 5
+
 // wearKeys deals with the keys that have no range of SSRCs left for a claim. After a crash they are dropped,
 // since the successor could not rotate a slot. A drain's successor is given the rest of the old owner's range.
 func (s *State) wearKeys(claim *logpb.Claim) {
-	if claim.Cause != logpb.Claim_CAUSE_DRAINED || s.Version() < 4 {
+	if claim.Cause != logpb.Claim_CAUSE_DRAINED || s.Version() < handedRangeVersion {
 		s.dropKeys(index.Exhausted)
 		return
 	}

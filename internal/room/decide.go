@@ -234,7 +234,7 @@ func (d decision) reconnect(transport *signalpb.Transport) *signalpb.Error {
 	if err := checkTransport(transport); err != nil {
 		return refuse(signalpb.Error_CODE_INVALID, "%v", err)
 	}
-	if refusal := d.checkExtensions(transport); refusal != nil {
+	if refusal := d.checkServable(transport); refusal != nil {
 		return refusal
 	}
 	d.entry.Event.Kind = &signalpb.Event_Reconnected{Reconnected: &signalpb.Reconnected{}}

@@ -7,7 +7,7 @@ import (
 )
 
 // encryptionVersion is the first room version whose workers all keep encrypted tracks from those who would play them as noise.
-const encryptionVersion = 4
+const encryptionVersion = 5
 
 func encrypted(track *signalpb.Track) bool {
 	return track.Encryption != signalpb.Encryption_ENCRYPTION_NONE
@@ -22,7 +22,7 @@ func (s *State) checkEncryption(t *signalpb.Transport) *signalpb.Error {
 	case signalpb.Encryption_name[int32(t.Encryption)] == "":
 		return refuse(signalpb.Error_CODE_INVALID, "there is no encryption %d", t.Encryption)
 	case s.Version() < encryptionVersion && t.Encryption != signalpb.Encryption_ENCRYPTION_NONE:
-		return refuse(signalpb.Error_CODE_INVALID, "end-to-end encryption is possible only after 'lantern upgrade finish'")
+		return TooNew("end-to-end encryption is possible")
 	case t.Unsignalled && t.View != nil && slices.ContainsFunc(s.Tracks(), shown):
 		return refuse(signalpb.Error_CODE_INVALID, "the meeting is encrypted end to end, and a WHEP player has no key")
 	}

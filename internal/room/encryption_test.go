@@ -8,7 +8,7 @@ import (
 )
 
 func TestEncryptionWaitsForTheUpgrade(t *testing.T) {
-	for version, want := range map[uint32]signalpb.Error_Code{3: invalid, 4: accepted} {
+	for version, want := range map[uint32]signalpb.Error_Code{4: invalid, 5: accepted} {
 		s := replay(nil)
 		s.Add(Open(version))
 		if _, refusal := joinWith(s, "ada", func(t *signalpb.Transport) { t.Encryption = signalpb.Encryption_ENCRYPTION_SFRAME }); refusal.GetCode() != want {

@@ -7,11 +7,11 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-func TestExtensionIDsAbove14AreTakenOnceEveryWorkerCanSendThem(t *testing.T) {
+func TestExtensionIDsAbove14AreTaken(t *testing.T) {
 	for _, c := range []struct {
 		version, mid, orientation uint32
 		want                      signalpb.Error_Code
-	}{{4, 15, 255, accepted}, {4, 1, 256, invalid}, {3, 15, 14, accepted}, {3, 1, 15, invalid}} {
+	}{{4, 15, 255, accepted}, {4, 1, 256, invalid}, {5, 15, 255, accepted}} {
 		s, described := replay(nil), transport()
 		s.Add(Open(c.version))
 		described.MidExtension, described.OrientationExtension = c.mid, c.orientation

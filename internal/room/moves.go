@@ -20,15 +20,10 @@ import (
 
 const (
 	// movesVersion is the first room version that has moves.
-	movesVersion = 4
+	movesVersion = 5
 	// PassMemory is how long a pass is kept for somebody who has yet to hear of her move.
 	PassMemory = 5 * time.Minute
 )
-
-// TooNew is the refusal of something that a worker of the previous release would not understand.
-func TooNew(what string) *signalpb.Error {
-	return refuse(signalpb.Error_CODE_INVALID, "%s only after 'lantern upgrade finish'", what)
-}
 
 // follows reports whether a participant's client would go where it is sent.
 func follows(m *logpb.Member) bool {

@@ -9,7 +9,7 @@ import (
 )
 
 // recordingVersion is the first room version whose workers all keep recordings.
-const recordingVersion = 4
+const recordingVersion = 5
 
 // Recordings returns the room's recordings, which may outlast their meeting.
 func (s *State) Recordings() recording.List { return s.recordings }

@@ -40,8 +40,7 @@ func (s *State) saving(command *clusterpb.Command) *logpb.Saving {
 	switch {
 	case command.Delete && s.saved != nil:
 		return &logpb.Saving{}
-	case s.Version() < savingVersion, //mutant:saving-version
-		forMeeting, policy == nil && metadata == nil && command.GetExpectedSize() == 0:
+	case forMeeting, policy == nil && metadata == nil && command.GetExpectedSize() == 0:
 		return nil
 	}
 	saved := &logpb.Saved{Metadata: s.saved.GetMetadata(), Policy: s.saved.GetPolicy(), ExpectedSize: cmp.Or(command.GetExpectedSize(), s.saved.GetExpectedSize())}

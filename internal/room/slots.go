@@ -10,7 +10,7 @@ import (
 )
 
 // addedSlotsVersion is the first room version whose workers all know of added slots.
-const addedSlotsVersion = 4
+const addedSlotsVersion = 5
 
 // Slots returns how many slots a transport fills by subscription: video, and then audio.
 func Slots(t *signalpb.Transport) uint32 {
@@ -38,7 +38,7 @@ func (d decision) growSlots(to *signalpb.GrowSlots) *signalpb.Error {
 	case to.GetVideoSlots() > MaxTiles || to.GetAudioSlots() > MaxAudioSlots:
 		return refuse(signalpb.Error_CODE_LIMIT, "a participant may have at most %d video slots and %d audio slots", MaxTiles, MaxAudioSlots)
 	case d.Version() < addedSlotsVersion: //mutant:added-slots-version
-		return refuse(signalpb.Error_CODE_INVALID, "adding slots needs the cluster's upgrade to be finished")
+		return TooNew("slots can be added")
 	}
 	kinds := slices.Concat(d.actor.AddedSlots,
 		lacking(d.actor, signalpb.SlotKind_SLOT_KIND_VIDEO, to.GetVideoSlots()),

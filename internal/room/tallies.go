@@ -6,7 +6,7 @@ import (
 )
 
 // talliesVersion is the first room version whose workers all keep what the summaries of stays need.
-const talliesVersion = 4
+const talliesVersion = 5
 
 // KeepsTallies reports whether the log may have tallies.
 func (s *State) KeepsTallies() bool { return s.Version() >= talliesVersion }

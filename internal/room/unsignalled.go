@@ -11,8 +11,8 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// standardClientsVersion is the first room version whose workers can all serve clients that speak WHIP or WHEP.
-const standardClientsVersion = 4
+// tetherVersion is the first room version whose workers can all serve clients whose DTLS ends in a gateway.
+const tetherVersion = 5
 
 // ProblemAttribute is the attribute that says why viewers cannot play an unsignalled participant's video.
 const ProblemAttribute = "lantern.problem"
@@ -33,8 +33,8 @@ func (s *State) checkStandardClient(t *signalpb.Transport) *signalpb.Error {
 		return refuse(signalpb.Error_CODE_INVALID, "a transport has 0, 1 or %d talker slots", speaker.TalkerSlots)
 	case len(identity) > MaxIdentity:
 		return refuse(signalpb.Error_CODE_INVALID, "%v", tooLong("the identity to be shown", len(identity), MaxIdentity))
-	case s.Version() < standardClientsVersion && (t.Unsignalled || t.GatewayDtls || t.DtlsPassive || t.TalkerSlots != nil || t.View != nil): //mutant:standard-clients
-		return refuse(signalpb.Error_CODE_INVALID, "WHIP and WHEP need the cluster's upgrade to be finished")
+	case s.Version() < tetherVersion && t.GatewayDtls: //mutant:standard-clients
+		return TooNew("LiveKit's clients can join")
 	}
 	return nil
 }

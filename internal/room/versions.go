@@ -1,9 +1,12 @@
 package room
 
 import (
+	"cmp"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 // Raise returns the entry that brings a log up to the cluster's version, or nil if none is needed.
@@ -15,4 +18,14 @@ func (s *State) Raise(cluster uint32) *logpb.Entry {
 	settings := proto.CloneOf(s.settings)
 	settings.Version = cluster
 	return &logpb.Entry{Detail: &logpb.Entry_Opened{Opened: settings}}
+}
+
+// TooNew is the refusal of something that a worker of the previous release would not understand.
+func TooNew(what string) *signalpb.Error {
+	return refuse(signalpb.Error_CODE_INVALID, "%s only after 'lantern upgrade finish'", what)
+}
+
+// checkServable refuses a transport that some worker which may take the room over could not serve.
+func (s *State) checkServable(t *signalpb.Transport) *signalpb.Error {
+	return cmp.Or(s.checkStandardClient(t), s.checkEncryption(t))
 }

@@ -22,20 +22,20 @@ func joinWith(s *State, identity string, change func(*signalpb.Transport)) (uint
 	return s.Holder(secret), refusal
 }
 
-func TestStandardClientsWaitForTheUpgrade(t *testing.T) {
-	for i, change := range []func(*signalpb.Transport){
-		func(t *signalpb.Transport) { t.Unsignalled = true },
-		func(t *signalpb.Transport) { t.GatewayDtls = true },
-		func(t *signalpb.Transport) { t.DtlsPassive = true },
-		func(t *signalpb.Transport) { t.TalkerSlots = new(uint32(0)) },
-		func(t *signalpb.Transport) { t.View = &signalpb.View{} },
-	} {
-		for version, want := range map[uint32]signalpb.Error_Code{3: invalid, 4: accepted} {
-			s := replay(nil)
-			s.Add(Open(version))
-			if _, refusal := joinWith(s, "ada", change); refusal.GetCode() != want {
-				t.Errorf("transport %d under version %d: %v", i, version, refusal)
-			}
+func TestOnlyClientsWhoseDTLSEndsInAGatewayWaitForTheUpgrade(t *testing.T) {
+	for version, tethered := range map[uint32]signalpb.Error_Code{4: invalid, 5: accepted} {
+		s := replay(nil)
+		s.Add(Open(version))
+		if _, refusal := joinWith(s, "ada", func(t *signalpb.Transport) { t.GatewayDtls = true }); refusal.GetCode() != tethered {
+			t.Errorf("LiveKit's client under version %d: %v", version, refusal)
+		}
+		player := func(t *signalpb.Transport) {
+			t.Unsignalled, t.DtlsPassive, t.TalkerSlots, t.View = true, true, new(uint32(0)), &signalpb.View{}
+		}
+		s = replay(nil)
+		s.Add(Open(version))
+		if _, refusal := joinWith(s, "bob", player); refusal != nil {
+			t.Errorf("a WHEP player under version %d: %v", version, refusal)
 		}
 	}
 }

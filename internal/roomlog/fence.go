@@ -42,10 +42,6 @@ func liftedFloor(t *Table, timeUs int64, history uint64) uint64 {
 	for _, r := range t.rooms {
 		highest = max(highest, r.epoch)
 	}
-	// The previous release takes any rise of the upper half for a new era.
-	if !t.header.Upgraded() {
-		return highest + leap(history)
-	}
 	// The clock outranks generations that the log has lost.
 	generation := max(highest>>generationShift+1, uint64(epochs.GenerationAt(time.UnixMicro(timeUs))))
 	return generation<<generationShift + leap(history)

@@ -55,7 +55,7 @@ func TestEpochsAfterARestoreOutrankThoseThatWereLost(t *testing.T) {
 			if epochs.Before(kept) != epochs.Epoch(before.Epoch) || epochs.EraOf(kept) != before.Era || epochs.EraOf(other) != before.Era {
 				t.Errorf("%v and %v follow %v", kept, other, before)
 			}
-			if rose := kept.Epoch>>generationShift > before.Epoch>>generationShift; rose != (upgraded && cause != logpb.Claim_CAUSE_DRAINED) {
+			if rose := kept.Epoch>>generationShift > before.Epoch>>generationShift; rose != (cause != logpb.Claim_CAUSE_DRAINED) {
 				t.Errorf("upgraded %v, %v: the epoch went from %x to %x", upgraded, cause, before.Epoch, kept.Epoch)
 			}
 			if next := claim("kept", logpb.Claim_CAUSE_FAILED); uint32(next.Epoch) != uint32(kept.Epoch)+1 || next.Epoch>>generationShift != other.Epoch>>generationShift {

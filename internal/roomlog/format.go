@@ -25,7 +25,7 @@ const (
 	// compressedFormat is followed by an S2 block, which holds a batch in one of the others.
 	compressedFormat = 4
 	// versionedFormat is followed by the cluster version, the seal and the list of shards, and then by a batch in one of the first three
-	// formats. Builds of version 3 cannot read it, so it appears only once an upgrade has been finished.
+	// formats. Every batch is written in it.
 	versionedFormat = 5
 )
 
@@ -36,7 +36,7 @@ const (
 	opClaim    = 2 // claim
 	opSnapshot = 3 // newest claim, position, keep-from, state
 	opDelete   = 4
-	opStandby  = 7 // worker, or nothing; it needs versionedFormat
+	opStandby  = 7 // worker, or nothing
 
 	// opChunked, added to opRecords or opSnapshot, replaces the last string with its start and end in the chunked write.
 	opChunked = 8
@@ -45,7 +45,7 @@ const (
 // opPiece belongs to no room. It has an offset in the chunked write, and the bytes that go there.
 const opPiece = 5
 
-// opPage belongs to no room either. It has the key of a page of saved rooms, and all of that page. It needs versionedFormat.
+// opPage belongs to no room either. It has the key of a page of saved rooms, and all of that page.
 const opPage = 6
 
 // endedBit is Traits.Ended. It lies above the 32 bits of Participants, where older builds drop it.
@@ -69,14 +69,14 @@ var errDamaged = errors.New("the stored log is damaged")
 // Header is the state of a shard as a whole. Every batch repeats it, so that
 // the newest batch alone is enough to know it.
 type Header struct {
-	// version is the committed cluster version, or 0 if the batch is from before there was one.
+	// version is the committed cluster version, or 0 if the batch was read from before there was one.
 	version uint32
 	Era     uint32
 	// Time is the shard's clock in microseconds. It rises with every batch.
 	Time int64
 	// Floor is the epoch above which new rooms start. It rises when a room is deleted, and in each new history.
 	Floor uint64
-	// Founded says that the era began on empty disks. Only a batch with a cluster version keeps it.
+	// Founded says that the era began on empty disks.
 	Founded bool
 	// Shard is the shard's position among Shards. Both are 0 until that is known, while it is pending, and once it has been taken out of the list.
 	Shard, Shards uint32
@@ -96,7 +96,7 @@ type Header struct {
 // Drain is an operator's drain of a worker.
 type Drain struct {
 	ID uint64
-	// Name is a hash of the worker's name, or 0 if that is not known. Only an upgraded shard stores it.
+	// Name is a hash of the worker's name, or 0 if that is not known.
 	Name uint64
 }
 
@@ -130,7 +130,7 @@ func (h Header) List() *logpb.ShardList {
 	return list
 }
 
-// SetList replaces the list of shards. Only a shard that is Upgraded can keep one.
+// SetList replaces the list of shards.
 func (h *Header) SetList(list *logpb.ShardList) {
 	h.ListVersion, h.list = list.GetVersion(), string(encode(list))
 }
@@ -142,18 +142,14 @@ const noticeShift = 60
 const refusalMemory, refusalShift = 60_000_000, 32
 
 func (h *Header) appendTo(b []byte, format uint64) []byte {
-	if h.version != 0 {
-		b = appendString(appendNumbers(b, versionedFormat, uint64(h.version), flag(h.Founded), h.Seal, h.ListVersion), h.list)
-	}
+	b = appendString(appendNumbers(b, versionedFormat, uint64(h.Version()), flag(h.Founded), h.Seal, h.ListVersion), h.list)
 	shards := flag(h.NoticeOwed)<<noticeShift | uint64(h.Shards)
 	if age := h.Time - h.Refused; h.Refused != 0 && age < refusalMemory {
 		shards |= uint64(age+1) << refusalShift
 	}
 	b = appendNumbers(b, format, uint64(h.Era), uint64(h.Time), h.Floor, uint64(h.Shard), shards, uint64(len(h.Draining)))
 	for _, drain := range h.Draining {
-		if b = appendNumbers(b, drain.ID); h.version != 0 {
-			b = appendNumbers(b, drain.Name)
-		}
+		b = appendNumbers(b, drain.ID, drain.Name)
 	}
 	return b
 }

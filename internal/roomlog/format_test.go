@@ -9,10 +9,12 @@ import (
 // Disks hold headers like these, so they must never be regenerated. Each string is one number.
 func TestAHeadersBytes(t *testing.T) {
 	const (
-		now   = 1 << 28
-		time  = "\x80\x80\x80\x80\x01"
-		ones  = "\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01"
-		start = "\x01" + "\x02" + time + "\x03" + "\x04"
+		now  = 1 << 28
+		time = "\x80\x80\x80\x80\x01"
+		ones = "\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01"
+		// versioned has the format, the cluster version, and no seal or list.
+		versioned = "\x05\x04\x00\x00\x00\x00"
+		start     = "\x01" + "\x02" + time + "\x03" + "\x04"
 	)
 	plain := func(change func(*Header)) Header {
 		h := Header{Era: 2, Time: now, Floor: 3, Shard: 4, Shards: 5}
@@ -23,10 +25,11 @@ func TestAHeadersBytes(t *testing.T) {
 		Header
 		stored string
 	}{
-		"as released":     {plain(func(h *Header) { h.Draining = []Drain{{ID: 6}, {ID: 7}} }), start + "\x05" + "\x02\x06\x07"},
+		"as released":     {plain(func(h *Header) { h.Draining = []Drain{{ID: 6}, {ID: 7}} }), start + "\x05" + "\x02\x06\x00\x07\x00"},
 		"a fresh refusal": {plain(func(h *Header) { h.Refused = now }), start + "\x85\x80\x80\x80\x10" + "\x00"},
 		"a notice":        {plain(func(h *Header) { h.NoticeOwed = true }), start + "\x85\x80\x80\x80\x80\x80\x80\x80\x10" + "\x00"},
 	} {
+		c.version, c.stored = 4, versioned+c.stored
 		if got := string(c.appendTo(nil, plainFormat)); got != c.stored {
 			t.Errorf("%s is written as %q", name, got)
 		}
@@ -35,8 +38,10 @@ func TestAHeadersBytes(t *testing.T) {
 			t.Errorf("%s is read as %+v: %v", name, got, err)
 		}
 	}
-	// Earlier builds kept other things in the upper bits.
+	// Earlier builds wrote no version, and kept other things in the upper bits.
 	for stored, want := range map[string]Header{
+		start + "\x05" + "\x02\x06\x07":                                                            plain(func(h *Header) { h.Draining = []Drain{{ID: 6}, {ID: 7}} }),
+		start + "\x85\x80\x80\x80\x80\x80\x80\x80\x10" + "\x00":                                    plain(func(h *Header) { h.NoticeOwed = true }),
 		"\x01" + "\x82\x80\x80\x80\x60" + time + "\x03" + "\x84\x80\x80\x80\x70" + "\x05" + "\x00": plain(func(*Header) {}),
 		"\x01" + ones + time + ones + ones + "\xff\xff\xff\xff\x8f\xe0\xe1\xc9\x23" + "\x00": {
 			Era: math.MaxUint32, Time: now, Floor: math.MaxUint64, Shard: math.MaxUint32, Shards: math.MaxUint32, Refused: now - refusalMemory + 1,
@@ -47,7 +52,7 @@ func TestAHeadersBytes(t *testing.T) {
 		}
 	}
 	old := plain(func(h *Header) { h.Refused = now - refusalMemory })
-	if got := string(old.appendTo([]byte{}, plainFormat)); got != start+"\x05"+"\x00" {
+	if got := string(old.appendTo([]byte{}, plainFormat)); got != versioned+start+"\x05"+"\x00" {
 		t.Errorf("a refusal that is too old is written as %q", got)
 	}
 }

@@ -146,7 +146,7 @@ func (d *PendingBatch) putPage(key pageKey, rooms pageRooms) {
 // Saved returns a saved room as the pending batch leaves it, and whether there is one of that name.
 func (d *PendingBatch) Saved(name string) (SavedRoom, bool) { return d.page(pageOf(name)).find(name) }
 
-// Save replaces a room's saved settings, and keeps them for SavedFor from now. The shard must be Upgraded.
+// Save replaces a room's saved settings, and keeps them for SavedFor from now.
 func (d *PendingBatch) Save(name string, settings []byte) {
 	expires := time.UnixMicro(d.Header.Time).Add(SavedFor).Unix()
 	key, others := d.pageWithout(name)

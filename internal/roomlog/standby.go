@@ -16,7 +16,7 @@ import (
 // Standby returns a room's standby, or nil.
 func (d *PendingBatch) Standby(room string) *logpb.Worker { return d.head(room).standby }
 
-// SetStandby replaces the standby of a room that exists. Nil leaves it with none. The shard must be Upgraded.
+// SetStandby replaces the standby of a room that exists. Nil leaves it with none.
 func (d *PendingBatch) SetStandby(room string, standby *logpb.Worker) {
 	h := d.head(room)
 	h.standby = standby

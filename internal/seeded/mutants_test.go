@@ -75,7 +75,6 @@ var mutants = []mutant{
 	{"a 404 is logged", TestAKeysNotFoundHoldsAtAnotherGateway, "expectation", edits{mutate.Statement("log-not-found", "return []*logpb.Entry{{Event: ${log-not-found}.Event}}")}},
 	{"the next meeting starts with the saved policy", TestSavedSettingsOutlastEveryFault, "expectation", edits{mutate.Skip("saved-policy")}},
 	{"what is set during a meeting is not saved", TestWhatIsSetOnceSomebodyHasComeIsForThatMeetingOnly, "expectation", edits{mutate.False("for-meeting")}},
-	{"nothing is saved until the upgrade is finished", TestNothingIsSavedUntilTheUpgradeIsFinished, "expectation", edits{mutate.False("saving-version")}},
 	{"nothing is recorded until the upgrade is finished", TestNothingIsRecordedUntilTheUpgradeIsFinished, "expectation", edits{mutate.False("recording-version")}},
 	{"a silent recorder is replaced", TestARecorderThatIsReplacedCanChangeNothing, "expectation", edits{mutate.False("silent-recorder")}},
 	{"a track that no recorder has is a hole", TestATrackThatTheRecorderHasNotAskedForIsAHole, "expectation", edits{mutate.True("recorder-lacks")}},

@@ -5,11 +5,9 @@ package seeded
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/internal/worker/owner"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -133,19 +131,16 @@ func TestSomebodyWhomARestoreLostStaysOut(t *testing.T) {
 				for _, step := range steps {
 					step(d)
 				}
-				// Until the upgrade is finished no ids are skipped, and a join has nothing else to tell her stay from her phone's.
-				byJoin := d.w.Store.table.Header().Upgraded() || lost != "her reload" || !strings.HasPrefix(since, "her phone")
-				expect(t, "she reopens the room", byJoin && d.arrive(ada.again("ada")).attached != nil, false)
+				expect(t, "she reopens the room", d.arrive(ada.again("ada")).attached != nil, false)
 				d.arrive(d.asking("newcomer"))
 				expect(t, "her resume", d.arrive(resume).closed.GetCode(), codeGone)
-				expect(t, "she is back", byJoin && d.arrive(ada.again("ada")).attached != nil, false)
+				expect(t, "she is back", d.arrive(ada.again("ada")).attached != nil, false)
 			})
 		}
 	}
 }
 
 func TestAStayThatARestoreLostReplacesNoPhoneBeforeTheUpgradeIsFinished(t *testing.T) {
-	knownbug.Expect(t, "her lost stay has replaced her phone")
 	atDesk(t, func(d *desk) {
 		d.foundAtPreviousVersion()
 		ada, _ := d.loseAReload()

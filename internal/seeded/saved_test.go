@@ -6,8 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/knownbug"
-	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/internal/worker/owner"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -151,20 +149,7 @@ func TestACallFromAnEarlierMeetingLeavesTheSavedSettingsAlone(t *testing.T) {
 	})
 }
 
-func TestNothingIsSavedUntilTheUpgradeIsFinished(t *testing.T) {
-	atDesk(t, func(d *desk) {
-		d.foundAtPreviousVersion()
-		d.makeLocked()
-		expect(t, "the saved rooms", d.w.Store.table.SavedCount(), 0)
-		expect(t, "an empty timeout", d.host().ask(`policy {empty_timeout: 60}`), signalpb.Error_CODE_INVALID)
-		d.w.Store.betweenLeaders(func() { d.w.Store.commitChange(func(b *roomlog.PendingBatch) { b.Header.Upgrade() }) })
-		d.makeLocked()
-		expect(t, "the saved rooms afterwards", d.w.Store.table.SavedCount(), 1)
-	})
-}
-
 func TestALockOutlastsAnEmptyRoomBeforeTheUpgradeIsFinished(t *testing.T) {
-	knownbug.Expect(t, "a stranger is in the locked room")
 	atDesk(t, func(d *desk) {
 		d.foundAtPreviousVersion()
 		d.makeLocked()

@@ -184,7 +184,7 @@ func TestALossThatOnlyAResumeShowsIsAnnounced(t *testing.T) {
 	})
 }
 
-// A change of shards has lifted the epochs above the era, and the previous release showed their upper half.
+// A change of shards has lifted the epochs above the era.
 func TestWebhooksEraRisesOnlyWithANewEra(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		d.foundAtPreviousVersion()
@@ -198,7 +198,7 @@ func TestWebhooksEraRisesOnlyWithANewEra(t *testing.T) {
 			return a.era
 		}
 		commit(func(b *roomlog.PendingBatch) { b.Header.Floor = uint64(epochs.FirstEpoch(5)) })
-		expect(t, "before the upgrade is finished", shown(), 5)
+		expect(t, "before the upgrade is finished", shown(), 1)
 		commit(func(b *roomlog.PendingBatch) { b.Header.Upgrade() })
 		s.term.TellStandings() // The simulated leader does not, as a rule. So this one is stale in the new era.
 		expect(t, "after it", shown(), 1)

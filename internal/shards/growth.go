@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/shardlist"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -25,6 +26,11 @@ const (
 
 // grow brings the list to the wanted shards, which keep all that have names. Another command may be doing the same.
 func (c *change) grow(ctx context.Context) (*logpb.ShardList, error) {
+	adds := len(c.wanted) > len(shardlist.Serving(c.from))
+	unfinished := slices.ContainsFunc(c.wanted, func(l *listed) bool { return l.state.GetVersion() < version.Current })
+	if adds && unfinished { // A server of the previous release would look for names in the wrong shard.
+		return nil, errors.New("a shard can be added only after 'lantern upgrade finish'")
+	}
 	if err := c.liftSeals(ctx); err != nil {
 		return nil, fmt.Errorf("an interrupted change could not be undone: %w", err)
 	}

@@ -12,7 +12,7 @@ import (
 // A sealed shard is about to get another position, and a process that knows the new list may be the one to tell it.
 // A process that holds a committed list may offer it, and uses the shard only once that has taken it.
 func checkPosition(h *roomlog.Header, hello *clusterpb.Hello) error {
-	if h.ListVersion != 0 || h.Seal != 0 || h.Upgraded() && hello.GetListVersion() != 0 {
+	if h.ListVersion != 0 || h.Seal != 0 || hello.GetListVersion() != 0 {
 		return nil
 	}
 	if h.Shards == 0 || hello.GetShards() == 0 || h.Shard == hello.GetShard() && h.Shards == hello.GetShards() {

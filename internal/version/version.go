@@ -7,7 +7,8 @@ package version
 
 const (
 	// Previous is the version of the last release, which is the oldest that may run beside this build.
-	Previous = 3
+	// Data of any earlier version rises to it when it is opened.
+	Previous = 4
 	// Current is this build's version. It rises when an older build would misread something new.
-	Current = 4
+	Current = 5
 )

@@ -57,9 +57,6 @@ func typeOf(entry *logpb.Entry) string {
 
 func (q *Queue) newNotice(kind string, epoch uint64, era uint32, entry *logpb.Entry) Event {
 	event, timeUs := entry.GetEvent(), entry.GetTimeUs()
-	if q.shownEra != nil {
-		era = q.shownEra(epoch, era)
-	}
 	notice := &adminpb.Notice{Id: fmt.Sprintf("%016x-%016x", epoch, event.GetPosition()), Type: kind, Era: era, Event: event, Sender: entry.GetSender()}
 	notice.Recording = recording.In(entry).GetShown()
 	if all := entry.GetSummaries(); len(all) > 0 && kind == typeEnded {

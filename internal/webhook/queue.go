@@ -50,9 +50,8 @@ type Queue struct {
 	// epoch is the newest one seen, and ended says that no meeting has begun since the last room.ended.
 	epoch uint64
 	ended bool
-	// era is that of the owner's claim, and shownEra is as in From.
-	era      uint32
-	shownEra func(epoch uint64, era uint32) uint32
+	// era is that of the owner's claim.
+	era uint32
 	// release ends the hold of StoreReset, and is nil without one.
 	release func()
 }
@@ -66,8 +65,6 @@ type From struct {
 	GapIsLoss bool
 	// Ended says that the log's last meeting is over, and KeepsLosses that the log stands for those of others.
 	Ended, KeepsLosses bool
-	// ShownEra returns the era that the app is told of, for an event of an epoch and of an era in the log. If it is nil, that is the log's.
-	ShownEra func(epoch uint64, era uint32) uint32
 }
 
 func (s *Sender) newQueue(ctx context.Context, room string, shard int) *Queue {
@@ -88,7 +85,7 @@ func (s *Sender) Resume(ctx context.Context, log *logpb.Log, from From) (*Queue,
 	defer q.mu.Unlock()
 	q.backlog.done, q.epoch, q.ended = from.Notified, log.GetClaim().GetEpoch(), from.Ended
 	// Ids must rise, so a loss takes the epoch of the last event that was lost, or else of the oldest one kept.
-	q.era, q.shownEra = epochs.EraOf(log.GetClaim()), from.ShownEra
+	q.era = epochs.EraOf(log.GetClaim())
 	lossEpoch, lossEra, eras := q.epoch, q.era, epochs.Eras(log)
 	for i, epoch := range epochs.Epochs(log) {
 		position := log.GetFirst() + uint64(i)

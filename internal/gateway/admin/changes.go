@@ -114,7 +114,7 @@ func (c *call) checkPolicy(policy *signalpb.Policy) error {
 	if refused := room.CheckPolicy(policy); refused != nil {
 		return rejection(refused)
 	}
-	if policy.GetEmptyTimeout()+policy.GetArrivalTimeout() != 0 || policy.GetMessageWebhooks() {
+	if room.IsNewPolicy(policy) {
 		return c.needsUpgrade(room.NewPolicy)
 	}
 	return nil

@@ -18,11 +18,8 @@ func upgradeOf(shards []*clusterpb.Shard) *adminpb.Upgrade {
 		if shard == nil {
 			continue
 		}
-		if committed := max(shard.GetVersion(), version.Previous); upgrade.Version == 0 || committed < upgrade.Version {
+		if committed := shard.GetVersion(); upgrade.Version == 0 || committed < upgrade.Version {
 			upgrade.Version = committed
-		}
-		if shard.GetVersion() == 0 { // Its leader is too old to say, or to name the others.
-			upgrade.Older = append(upgrade.Older, "store node "+shard.GetLeader())
 		}
 		upgrade.Older = append(upgrade.Older, shard.GetOlder()...)
 	}

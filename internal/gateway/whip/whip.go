@@ -45,8 +45,6 @@ type Config struct {
 	Opener func(*http.Request) delegate.Opener
 	// Sealer is shared by all gateways.
 	Sealer replica.Sealer
-	// Outdated reports that a room's shard is known not to have finished its upgrade to this build's version.
-	Outdated func(room string) bool
 }
 
 // endpoint serves one of the two protocols.
@@ -99,10 +97,6 @@ func (e *endpoint) answer(w http.ResponseWriter, r *http.Request, signed string,
 	overTCP, err := choice(r.URL.Query(), "transport", transportChoices)
 	if err != nil {
 		return err
-	}
-	// A worker of the last release would take the join, and ignore what is new in its transport.
-	if e.Outdated(claims.Room) {
-		return refuse(http.StatusServiceUnavailable, "WHIP and WHEP need the cluster's upgrade to be finished: run `lantern upgrade finish`")
 	}
 	transport := offer.Transport()
 	transport.Unsignalled, transport.Relayed = true, true

@@ -20,7 +20,7 @@ func afterComparison(t *testing.T) (s *service, w1, g *Peer, next string, reclai
 	}
 	s.term = New(s.now, s.table, Config{Retention: time.Minute, History: 5, Kept: 100})
 	s.term.Begin(s.now, s.now.UnixMicro())
-	next = fmt.Sprint("w1/", 2+1<<16+5)
+	next = fmt.Sprint("w1/", 1<<32+2+1<<16+5)
 	return s, w1, g, next, []string{"w1: revoke r/1 for " + next, "w1: assign r " + next + " CAUSE_RELEASED, 3 records"}
 }
 

@@ -11,12 +11,9 @@ func (s *service) ask(from *Peer, l *clusterpb.Locate) {
 	s.term.Handle(from, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Locate{Locate: l}})
 }
 
-func TestOnlyAnUpgradedShardMakesALogToKeepAnAnswer(t *testing.T) {
+func TestAShardMakesALogToKeepAnAnswer(t *testing.T) {
 	s := newService(t)
 	_, g := s.worker(), s.gateway("g")
-	s.ask(g, &clusterpb.Locate{Room: "r", KeepAnswer: true})
-	s.commit("g: FAILURE_NOT_FOUND")
-	s.term.pendingBatch.Header.Upgrade()
 	s.ask(g, &clusterpb.Locate{Room: "r", KeepAnswer: true})
 	s.commit("g: reply w1/1")
 	if s.expectListed(0); !s.table.Room("r").Claim.GetNoMeeting() {

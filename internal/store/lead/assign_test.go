@@ -34,6 +34,6 @@ func TestALogDoesNotWaitForALinkThatItsOwnerHasLeft(t *testing.T) {
 	s.commit("tunnel: synced")
 	s.append(w1, 1, 2, make([]byte, 200<<10))
 	s.view[0].Silence = s.step
-	const assign = ": assign r w2/2 CAUSE_FAILED, 3 records"
+	const assign = ": assign r w2/2 CAUSE_FAILED, 2 records after 1"
 	s.commit("w1: ack r@2", "g: directory -w1 r=w2/2", "w1: revoke r/1 for w2/2", "tunnel"+assign, "w2"+assign)
 }

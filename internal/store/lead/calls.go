@@ -78,7 +78,7 @@ func (t *Term) decideLocate(l *clusterpb.Locate) (failure clusterpb.Reply_Failur
 		}
 	case l.GetRefusesJoin():
 		t.noteRefusal(l.GetRoom())
-	case !l.GetKeepAnswer() || !t.pendingBatch.Header.Upgraded():
+	case !l.GetKeepAnswer():
 	case t.answerLogs.full(len(t.workers)):
 		return clusterpb.Reply_FAILURE_BUSY
 	case !t.create(l):

@@ -54,8 +54,6 @@ func (t *Term) startList(m *clusterpb.StartList, from *clusterpb.Hello) error {
 	switch {
 	case list.GetVersion() <= h.ListVersion:
 		return nil
-	case !h.Upgraded():
-		return errUnfinishedUpgrade
 	// A shard that is being added must not become another cluster's first.
 	case m.GetSeal() != h.Seal && (m.GetSeal() != 0 || list.GetVersion() == 1):
 		return errOtherChange

@@ -97,7 +97,7 @@ func TestAShardAnswersOnlyForTheNamesThatItsListGivesIt(t *testing.T) {
 			s.start(list, 0, done)
 			s.w.Hello.Shards, s.g.Hello.Shards = 1, 1
 			s.sync(s.w)
-			s.commit("w1: all standbys", "w1: synced")
+			s.commit("w1: synced")
 			s.create("g: FAILURE_WRONG_SHARD")
 			s.locate(s.g, false)
 			s.commit("g: FAILURE_WRONG_SHARD")

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/placement"
-	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -24,8 +23,7 @@ func (t *Term) notify(plan *placement.Plan) {
 		t.tellSuccessors(failed)
 	}
 	for _, limit := range plan.JoinLimits {
-		// A worker of the last release would take any rate for none.
-		if w := t.workers[limit.Worker]; w != nil && (limit.Refuse || limit.PerSecond == 0 || w.links[0].Hello.GetVersion() >= version.Current) {
+		if w := t.workers[limit.Worker]; w != nil {
 			full := &clusterpb.Full{ValidMs: uint32(placement.LimitLife.Milliseconds()), Wait: !limit.Refuse, JoinsPerSecond: float32(limit.PerSecond)}
 			w.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Full{Full: full}})
 		}

@@ -76,14 +76,6 @@ func (t *Term) loaded(worker *subscriber, room *roomlog.Room) preload {
 	return p
 }
 
-// extensible is loaded for a further Prepare. Workers of the previous release take only one that has the whole log.
-func (t *Term) extensible(worker *subscriber, room *roomlog.Room) preload {
-	if !t.table.Header().Upgraded() {
-		return preload{}
-	}
-	return t.loaded(worker, room)
-}
-
 // renewPreload is for a standby that is about to be relieved, since the room will be drained to it. It then keeps its copy as it would a new one.
 func (t *Term) renewPreload(worker *subscriber, name string) {
 	if p := t.loaded(worker, t.table.Room(name)); p.position > 0 {
@@ -102,7 +94,7 @@ func unloadedSize(room *roomlog.Room, p preload) int {
 
 // sendLog fills in a Prepare with what a worker lacks of a room, and sends it.
 func (t *Term) sendLog(to *subscriber, room *roomlog.Room, m *clusterpb.Prepare) {
-	p := t.extensible(to, room)
+	p := t.loaded(to, room)
 	if m.Prepared, m.Kept = p.position, t.kept(room); p.position > 0 {
 		m.Log = room.Log(p.position+1, false)
 	} else {
@@ -135,7 +127,7 @@ func (t *Term) sendPreloads(plan []placement.Successor) {
 		if to == nil || room == nil || to.backedUp() || t.now.Sub(t.loaded(to, room).suspected) < preloadFresh {
 			continue
 		}
-		if t.preloads.suspicionBudget.AllowN(t.now, unloadedSize(room, t.extensible(to, room))) {
+		if t.preloads.suspicionBudget.AllowN(t.now, unloadedSize(room, t.loaded(to, room))) {
 			t.sendLog(to, room, &clusterpb.Prepare{TimeUs: t.pendingBatch.Header.Time, Standby: true})
 			t.preloads.unreported++
 		}

@@ -23,6 +23,12 @@ func (s *service) suspect(successor *Peer) {
 	s.term.sendPreloads([]placement.Successor{{Room: "r", Worker: successor.Hello.GetWorker()}})
 }
 
+// dropStandby leaves the room without a standby, whose copy would be kept up to date whatever is suspected.
+func (s *service) dropStandby() {
+	s.term.pendingBatch.SetStandby("r", nil)
+	s.commit()
+}
+
 func (s *service) wait(span time.Duration) {
 	for range span / s.step {
 		s.commit()
@@ -48,7 +54,7 @@ func TestAStandbyServesNoLaterEpochAndNoOtherCause(t *testing.T) {
 
 	s, _, _ = withPreload(t)
 	s.view[0].Heartbeat.Stopping = true
-	s.commit("w2: prepare r w1/1, 1 records")
+	s.commit("w2: prepare r w1/1, 0 records") // A drain still waits for its answer.
 }
 
 func TestAStandbyLapsesWithTimeAndWithASync(t *testing.T) {
@@ -60,6 +66,7 @@ func TestAStandbyLapsesWithTimeAndWithASync(t *testing.T) {
 		},
 	} {
 		s, _, w2 := withPreload(t)
+		s.dropStandby()
 		lapse(s, w2)
 		s.view[0].Silence = time.Second
 		s.commit("g: directory -w1 r=w2/2", "w1: revoke r/1 for w2/2", "w2: assign r w2/2 CAUSE_FAILED, 2 records")
@@ -68,17 +75,20 @@ func TestAStandbyLapsesWithTimeAndWithASync(t *testing.T) {
 
 func TestWrongSuspicionsKeepToABudget(t *testing.T) {
 	s, w1, w2 := withPreload(t)
+	s.dropStandby()
 	s.append(w1, 1, 2, make([]byte, preloadBurst*2/3))
 	s.commit("w1: ack r@2")
-	s.wait(preloadFresh)
-	s.suspect(w2)
-	s.sent("w2: prepare r w1/1, 2 records")
-	s.wait(preloadFresh)
-	s.suspect(w2)
-	s.sent()
-	s.wait(preloadFresh)
-	s.suspect(w2)
-	s.sent("w2: prepare r w1/1, 2 records")
+	suspectAfresh := func(want ...string) {
+		t.Helper()
+		s.sync(w2) // It then needs the whole log again.
+		s.commit("w2: synced")
+		s.wait(preloadFresh - s.step)
+		s.suspect(w2)
+		s.sent(want...)
+	}
+	suspectAfresh("w2: prepare r w1/1, 2 records")
+	suspectAfresh()
+	suspectAfresh("w2: prepare r w1/1, 2 records")
 }
 
 func (s *service) refreshed(want ...string) {

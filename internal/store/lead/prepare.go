@@ -98,7 +98,7 @@ func (t *Term) claim(move placement.Move, loaded uint64) {
 	delete(t.preloads.sent, move.Room)
 	t.alertStandby(move.Room)
 	claim := &logpb.Claim{Owner: move.To, Cause: move.Cause, Crashes: move.Crashes, History: t.cfg.History, NoMeeting: move.Why == placement.WhyNoMeeting}
-	if move.Cause == logpb.Claim_CAUSE_FAILED && t.pendingBatch.Header.Upgraded() {
+	if move.Cause == logpb.Claim_CAUSE_FAILED {
 		claim.SilenceUs = uint64(r.silenceOf(t.pendingBatch.Holder(move.Room).GetOwner()).Microseconds())
 	}
 	r.Moves, r.loaded, r.Claims = append(r.Moves, move), append(r.loaded, loaded), append(r.Claims, t.pendingBatch.PutClaim(move.Room, claim))

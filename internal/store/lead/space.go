@@ -1,7 +1,6 @@
 package lead
 
 import (
-	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
@@ -29,10 +28,8 @@ func (t *Term) SetSpace(space Space) {
 
 // hasSpace is the last resort against entries that their owner proposed before it heard that the shard sheds.
 // If they do not fit, the room is claimed again, and its next owner refuses their repeats.
-// A room of the previous release's version has no write marked as essential, so to refuse its writes would stop its call.
 func (t *Term) hasSpace(a *clusterpb.Append) bool {
-	if !t.space.Sheds || a.GetEssential() || //mutant:essential-write
-		a.GetVersion() == version.Previous {
+	if !t.space.Sheds || a.GetEssential() { //mutant:essential-write
 		return true
 	}
 	total := t.lateBytes

@@ -53,9 +53,6 @@ func (t *Term) tellStandbys(news []standbyNews) {
 
 // syncStandbys answers a worker's Sync.
 func (t *Term) syncStandbys(worker *Peer) {
-	if !t.table.Header().Upgraded() {
-		return
-	}
 	owned := slices.DeleteFunc(t.table.RoomsOf(worker.worker()), func(name string) bool { return t.table.Room(name).Standby == nil })
 	t.sendStandbys(worker, append(owned, t.table.StandbyRoomsOf(worker.worker())...), true)
 }

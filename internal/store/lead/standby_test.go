@@ -7,10 +7,10 @@ import (
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
-// withStandby returns an upgraded service of three workers, in which w1 owns room r and w2 stands by for it.
+// withStandby returns a service of three workers, in which w1 owns room r and w2 stands by for it.
 func withStandby(t *testing.T) (s *service, workers []*Peer) {
 	s = newService(t)
-	s.term.pendingBatch.Header.Upgrade()
+	s.showsStandbys = true
 	workers = []*Peer{s.worker(), s.worker(), s.worker()}
 	for _, w := range workers {
 		w.Hello.MediaAddresses = []string{w.Hello.GetWorker().GetName() + ":7000"}
@@ -59,12 +59,4 @@ func TestANewLeaderRepeatsTheStandbysAndNeedsNobodyToTellItThem(t *testing.T) {
 	if owner := s.table.Room("r").Claim.GetOwner(); owner.GetName() != "w2" {
 		t.Errorf("the room went to %v", owner)
 	}
-}
-
-// Builds of the last release could not read the batch.
-func TestNoStandbyIsNamedUntilTheUpgradeIsFinished(t *testing.T) {
-	s, _, _, _ := withRoom(t)
-	s.wait(5 * time.Second)
-	s.term.pendingBatch.Header.Upgrade()
-	s.commit("w1: standbys r w1/1>w2", "w2: standbys r w1/1>w2")
 }

@@ -203,9 +203,6 @@ func (t *Term) Seal(view []placement.Observation, quorum int, force bool) []byte
 	r := &t.round
 	t.notice.renew(t.now, view)
 	t.Placer.SetGateways(t.directory.heardGateways(t.now))
-	if t.pendingBatch.Header.Upgraded() {
-		t.Placer.NameStandbys()
-	}
 	r.Plan = t.Placer.Step(t.now, view, quorum)
 	t.claimMoves()
 	t.sendPreloads(r.Preloads)

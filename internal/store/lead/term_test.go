@@ -26,6 +26,8 @@ type service struct {
 	transcript []string
 	// refreshes has the routine Prepares, which wait for no commit.
 	refreshes []string
+	// showsStandbys puts the naming of standbys in the transcript too.
+	showsStandbys bool
 	// inFlight has the batches that are sealed and not yet committed.
 	inFlight [][]byte
 }
@@ -56,7 +58,9 @@ func (r recorder) Send(sent proto.Message) {
 		r.refreshes = append(r.refreshes, r.name+": "+describe(m))
 		return
 	}
-	r.transcript = append(r.transcript, r.name+": "+describe(m))
+	if m.GetStandbys() == nil || r.showsStandbys {
+		r.transcript = append(r.transcript, r.name+": "+describe(m))
+	}
 }
 
 func describe(m *clusterpb.FromStore) (text string) {
@@ -320,7 +324,7 @@ func TestRoundsInFlightBuildOnEachOtherAndAnswerInOrder(t *testing.T) {
 	s.overtake()
 	s.append(w1, 1, 4, nil)
 	s.commit("w1: ack r@2", "g: reply w1/1",
-		"w1: ack r@3", "g: directory -w1 r=w2/2", "w1: revoke r/1 for w2/2", "w2: assign r w2/2 CAUSE_FAILED, 4 records",
+		"w1: ack r@3", "g: directory -w1 r=w2/2", "w1: revoke r/1 for w2/2", "w2: assign r w2/2 CAUSE_FAILED, 3 records after 1",
 		"w1: revoke r/1 for w2/2")
 }
 
@@ -344,7 +348,7 @@ func TestAWorkerIsToldOnWhicheverLinkItKeeps(t *testing.T) {
 	s.commit("tunnel: synced")
 	close(tunnel.done)
 	s.view[0].Silence = time.Second
-	s.commit("g: directory -w1 r=w2/2", "w1: revoke r/1 for w2/2", "w2: assign r w2/2 CAUSE_FAILED, 2 records")
+	s.commit("g: directory -w1 r=w2/2", "w1: revoke r/1 for w2/2", "w2: assign r w2/2 CAUSE_FAILED, 1 records after 1")
 }
 
 type closable struct {

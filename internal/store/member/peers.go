@@ -125,19 +125,13 @@ func (p *peers) call(ctx context.Context, timeout time.Duration, name, path stri
 
 // ask makes a request that is answered with the peer's status.
 func (p *peers) ask(ctx context.Context, timeout time.Duration, name, path string, body any) (status, error) {
-	var answer struct {
-		status
-		// Every build since the third release states this.
-		LogSize *int64
-	}
-	if err := p.call(ctx, timeout, name, path, body, &answer); err != nil {
+	var s status
+	if err := p.call(ctx, timeout, name, path, body, &s); err != nil {
 		return status{}, err
 	}
-	if answer.LogSize == nil {
+	if s.Addresses == nil { // Every build that may run beside this one states them.
 		return status{}, errEarlierBuild
 	}
-	s := answer.status
-	s.LogSize = *answer.LogSize
 	if s.Name != name {
 		return status{}, fmt.Errorf("%s is the address of %s, not of %s", p.known()[name], s.Name, name)
 	}

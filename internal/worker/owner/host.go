@@ -25,7 +25,6 @@ type Store interface {
 	Time(shard int) time.Duration
 	History(shard int) uint64
 	Version(shard int) uint32
-	Upgraded(shard int) bool
 }
 
 // Host is all that an owner may use of its worker. The worker's owners share it, and its fields are set before the first starts.

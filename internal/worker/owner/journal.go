@@ -6,7 +6,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/room/replica"
-	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -120,8 +119,6 @@ func (j *journal) flush() {
 
 func (j *journal) sendAppend(a *clusterpb.Append) {
 	a.Room, a.Epoch, a.Participants, a.Version, a.Ended = j.name, j.epoch, uint32(j.state.Size()), j.state.Version(), j.state.Ended()
-	// A store node of the previous release would take the flag for an unknown field, which is slow to parse.
-	a.Essential = a.Essential && a.Version > version.Previous
 	j.toStore(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Append{Append: a}})
 }
 

@@ -62,13 +62,6 @@ func (s *ShardStatuses) Heard(shard int) bool {
 	return s.byShard[shard] != nil
 }
 
-// era returns a shard's, or 0 if that is not known yet.
-func (s *ShardStatuses) era(shard int) uint32 {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.byShard[shard].GetEra()
-}
-
 func (s *ShardStatuses) crowded(shard int) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -123,7 +123,7 @@ func (t *transports) replace(p *person, description *signalpb.Transport, counter
 func (t *transports) sharedRoute() *signalpb.Route {
 	route := &signalpb.Route{Fingerprint: t.host.Fingerprint, Succession: t.proof}
 	if t.host.Plane.Direct() {
-		route.Nominates, route.Standby, route.StandbyAddresses = t.host.Store.Upgraded(t.shard), t.appointment, t.standby.GetMediaAddresses()
+		route.Nominates, route.Standby, route.StandbyAddresses = true, t.appointment, t.standby.GetMediaAddresses()
 	}
 	return route
 }

@@ -1,10 +1,8 @@
 package owner
 
 import (
-	"cmp"
 	"context"
 
-	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/internal/webhook"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -31,7 +29,7 @@ func (h *webhooks) start(wholeLog bool) (err error) {
 	h.trimmedUnvouched = h.trimmedUnvouched || h.state.Legacy()
 	from := webhook.From{
 		Shard: h.shard, Notified: h.state.Notified(), Lost: h.state.WebhooksLost(),
-		GapIsLoss: !h.trimmedUnvouched || j.cutShort, Ended: h.state.Ended(), KeepsLosses: h.state.KeepsLosses(), ShownEra: h.shownEra,
+		GapIsLoss: !h.trimmedUnvouched || j.cutShort, Ended: h.state.Ended(), KeepsLosses: h.state.KeepsLosses(),
 	}
 	if !h.waiting() || !wholeLog && from.Notified < j.First() {
 		return nil
@@ -40,18 +38,6 @@ func (h *webhooks) start(wholeLog bool) (err error) {
 	ctx, h.cancel = context.WithCancel(context.Background())
 	h.queue, err = h.host.Webhooks.Resume(ctx, &logpb.Log{Room: h.name, Claim: h.claim, First: j.First(), Records: j.Records(j.Committed())}, from)
 	return err
-}
-
-// shownEra keeps webhooks' era from rising in an upgrade. The previous release shows an epoch's upper half, which
-// is above the true era in a cluster of several shards, and its claims name no other. So the era falls once, at the finish.
-func (h *webhooks) shownEra(epoch uint64, logged uint32) uint32 {
-	switch {
-	case !h.host.Store.Upgraded(h.shard):
-		return epochs.Epoch(epoch).Generation()
-	case h.claim.Era == 0: // A leader of the previous release made it.
-		return min(logged, cmp.Or(h.host.Shards.era(h.shard), logged))
-	}
-	return logged
 }
 
 func (h *webhooks) leaveToSuccessor() {
