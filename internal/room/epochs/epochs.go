@@ -25,8 +25,11 @@ func (e Epoch) Generation() uint32 { return uint32(e >> generationShift) }
 // generationZero is the time from which generations count, in seconds.
 var generationZero = time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
 
+// Elapsed returns how long generations have been counting at a time.
+func Elapsed(now time.Time) time.Duration { return max(0, now.Sub(generationZero)) }
+
 // GenerationAt returns the lowest generation, or era, that a store begins at a time.
-func GenerationAt(now time.Time) uint32 { return uint32(max(0, now.Sub(generationZero)/time.Second)) }
+func GenerationAt(now time.Time) uint32 { return uint32(Elapsed(now) / time.Second) }
 
 // EraOf returns the era in which a claim was made. Earlier builds named it only in a log's first claim.
 func EraOf(claim *logpb.Claim) uint32 {

@@ -55,6 +55,9 @@ func (v verdict) mayRepeatAnEra(began time.Time) bool {
 	return v.lineage.Era != v.source.Disk.Era && v.lineage.Era <= EraAfter(0, began) && time.Since(began) < time.Second
 }
 
+// dataAtRiskError is a refusal to write off a disk. It lasts until an operator acts.
+type dataAtRiskError struct{ error }
+
 // compare decides how a store with no quorum goes on, or says why it cannot yet.
 //
 // An acknowledged write is on a majority of disks. If only a minority is empty,
@@ -86,8 +89,8 @@ func compare(v view, names []string, rule ruling, now time.Time) (verdict, error
 		return result, checkFounding(v, names, rule)
 	}
 	lost := slices.DeleteFunc(slices.Clone(best.Disk.Holders), func(name string) bool { return best.Disk.countsOn(v[name]) })
-	if err := checkLosses(v, names, best, lost, rule); err != nil {
-		return verdict{}, err
+	if err := cmp.Or(checkBranch(v.named(names), best), checkLosses(v, names, best, lost, rule)); err != nil {
+		return verdict{}, dataAtRiskError{err}
 	}
 	_, wanted := v.find(func(s status) bool { return s.WantsEra })
 	if len(lost) >= majority(len(best.Disk.Holders)) || rule.NewEra || wanted || best.Disk.Era < result.lineage.Era {
@@ -144,7 +147,7 @@ func seats(v view, names []string, log evidence, seated func(status) bool) (memb
 }
 
 // checkLosses says why a log may not go on without some of its disks, or is nil. The nodes cannot tell whether those
-// are lost, or run the store somewhere else. So it takes most of them, or an operator's word for the rest.
+// are lost, or run the store somewhere else. So it takes most of them, or an operator's word for each one that is missing.
 func checkLosses(v view, names []string, best status, lost []string, rule ruling) error {
 	gone := func(name string) bool { return slices.Contains(rule.Gone, name) }
 	if later, ok := v.find(func(s status) bool { return s.Disk.Era > best.Disk.Era && !gone(s.Name) }); ok {
@@ -152,14 +155,15 @@ func checkLosses(v view, names []string, best status, lost []string, rule ruling
 	}
 	holders, unexplained := best.Disk.Holders, slices.DeleteFunc(slices.Clone(lost), gone)
 	switch {
-	case len(unexplained) == 0 || len(holders)-len(unexplained) >= majority(len(holders)):
+	case len(unexplained) == 0 || len(holders)-len(lost) >= majority(len(holders)):
 		return nil
 	case slices.ContainsFunc(unexplained, func(name string) bool { return !slices.Contains(names, name) }):
 		return fmt.Errorf("the data is from a store of %s, and --peers leaves out most of it; "+
 			"if those nodes are gone for good, run `lantern recover` with them added to its --peers, and in --gone", strings.Join(holders, ", "))
 	}
 	return fmt.Errorf("most of the store's disks are missing: %s answer, but not with the disks that the log of %s counts on; "+
-		"if the store has moved to other machines, stop these; if those disks are gone for good, run `lantern recover --gone %s`",
+		"if a volume is not mounted, stop its node and mount it; if the store has moved to other machines, stop these; "+
+		"if those disks are gone for good, run `lantern recover --gone %s`",
 		strings.Join(unexplained, ", "), best.Name, strings.Join(lost, ","))
 }
 

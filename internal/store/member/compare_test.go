@@ -73,7 +73,10 @@ func TestCompare(t *testing.T) {
 			disks: disks{"a": log(2, 8), "b": log(2, 9)}, rule: ruling{Gone: []string{"c"}}, leader: "b", era: era, term: 3, members: 3,
 		},
 		"one gone and one empty": {
-			disks: disks{"a": log(2, 8), "b": {}}, rule: ruling{Gone: []string{"c"}}, leader: "a", era: clock, term: 3, members: 3,
+			disks: disks{"a": log(2, 8), "b": {}}, rule: ruling{Gone: []string{"c"}}, refusal: "`lantern recover --gone b,c`",
+		},
+		"one gone and one empty, once both are said to be gone": {
+			disks: disks{"a": log(2, 8), "b": {}}, rule: ruling{Gone: []string{"b", "c"}}, leader: "a", era: clock, term: 3, members: 3,
 		},
 		"the operator doubts a disk": {
 			disks: disks{"a": log(2, 8), "b": log(2, 9)}, rule: ruling{Gone: []string{"c"}, NewEra: true}, leader: "b", era: clock, term: 3, members: 3,

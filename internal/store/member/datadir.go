@@ -143,7 +143,7 @@ func (d *dataDir) examine(peers []string) (stored, error) {
 	if err != nil {
 		return stored{evidence: evidence{lineage: s.lineage, holding: s.holding, Damaged: true}}, err
 	}
-	own.Term, own.Index = end.Term, end.Index
+	own.Term, own.Index, own.Histories = end.Term, end.Index, s.Past.histories()
 	d.sweep(s.Replica)
 	return own, nil
 }

@@ -112,6 +112,29 @@ func TestMostDisksEmptyWaitForAnOperator(t *testing.T) {
 	}
 }
 
+func TestRecoverWritesOffOnlyTheDisksThatItIsGiven(t *testing.T) {
+	t.Parallel()
+	s := startStore(t, 3)
+	era, lagging, unmounted := s.era(), s.nodes[0], s.nodes[1]
+	kill(lagging)
+	s.write(10)
+	kill(s.nodes...)
+	volume := unmounted.saveDisk()
+	unmounted.setDisk("")
+	start(lagging, unmounted)
+	if _, err := s.recover("s3"); err == nil || !strings.Contains(err.Error(), "`lantern recover --gone s2,s3`") {
+		t.Fatalf("Recover = %v", err)
+	}
+	kill(unmounted)
+	unmounted.setDisk(volume)
+	start(unmounted)
+	s.checkHalted(lagging, unmounted) // The command that failed has left no order behind.
+	if newEra, err := s.recover("s3"); err != nil || newEra {
+		t.Fatalf("with the volume, Recover = %t, %v", newEra, err)
+	}
+	s.checkWhole(era, lagging, unmounted)
+}
+
 // Each new disk takes the place of an old one, whether it joins a quorum or follows a comparison.
 func TestDisksThatAreLostOneAtATimeNeedNoOperator(t *testing.T) {
 	t.Parallel()

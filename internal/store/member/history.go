@@ -3,15 +3,59 @@ package member
 import (
 	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"slices"
+	"strings"
+	"time"
 
+	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/store/logfile"
 )
 
 // A cluster loses nothing that it has committed, so a log can go back only at a comparison.
-// Each therefore begins a history, which is named by its first term. That is random, so
-// two histories that begin from the same log have different names.
+// Each therefore begins a history, which is named by its first term. After a restore, two histories
+// begin from the same log, and disks from either branch may meet. testdata/branches.pml is a model of that.
+
+// nameHistory returns a first term that is no lower than least. It is partly random, so that two branches
+// share no term, and a position still names one entry. It follows the clock, so that the later branch outranks the other.
+func nameHistory(least uint64, now time.Time) uint64 {
+	if clock := uint64(epochs.Elapsed(now)); clock > least {
+		return clock + rand.Uint64N(uint64(time.Millisecond))
+	}
+	return max(least, logfile.FirstTerm) + uint64(rand.Uint32())
+}
+
+// history returns the one in which a log's last entry was written, or 0 if the node does not say.
+func (e evidence) history() uint64 {
+	for _, name := range slices.Backward(e.Histories) {
+		if name <= e.Term {
+			return name
+		}
+	}
+	return 0
+}
+
+// checkBranch says why the best log may be from a branch that a restore abandoned, or is nil. Clocks can be wrong, so
+// its rank does not settle that. Either most disks have been in its history, or it has been in that of every other log.
+func checkBranch(present []status, best status) error {
+	history, witnesses := best.Disk.history(), 0
+	var rivals []string
+	for _, s := range present {
+		switch theirs := s.Disk.history(); {
+		case s.Disk.Era != best.Disk.Era:
+		case slices.Contains(s.Disk.Histories, history):
+			witnesses++
+		case theirs != 0 && !slices.Contains(best.Disk.Histories, theirs):
+			rivals = append(rivals, s.Name)
+		}
+	}
+	if history == 0 || len(rivals) == 0 || witnesses >= majority(len(best.Disk.Holders)) {
+		return nil
+	}
+	return fmt.Errorf("the log of %s does not follow from that of %s, as happens when disks from before and after a restore meet; "+
+		"stop the nodes whose disks are out of date, move their --data aside, and start them again", best.Name, strings.Join(rivals, ", "))
+}
 
 // comparison says that the history named Term goes on after a position.
 type comparison struct {
@@ -23,16 +67,26 @@ type comparison struct {
 	Place shardlist.Place `json:",omitzero"`
 }
 
-// comparisons ends with the last one behind a log. Before that it has the one that began the era, whose
-// first batch may still be owed. Stamps of earlier builds have a longer list.
+// comparisons are the latest behind a log, in order. They keep the one that began the era, whose first batch may still be owed.
 type comparisons []comparison
+
+// maxComparisons bounds a stamp. A disk from further back passes for one of another branch.
+const maxComparisons = 64
 
 func (all comparisons) with(last comparison) comparisons {
 	last.Place = cmp.Or(last.Place, all.last().Place)
-	if i := slices.IndexFunc(all, func(c comparison) bool { return c.NewEra }); i >= 0 && !last.NewEra {
-		return comparisons{all[i], last}
+	if last.NewEra {
+		return comparisons{last}
 	}
-	return comparisons{last}
+	all = append(slices.Clone(all), last)
+	return slices.Delete(all, 1, 1+max(0, len(all)-maxComparisons))
+}
+
+func (all comparisons) histories() (names []uint64) {
+	for _, c := range all {
+		names = append(names, c.Term)
+	}
+	return names
 }
 
 func (all comparisons) last() comparison {

@@ -1,7 +1,11 @@
 package member
 
 import (
+	"slices"
 	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/store/logfile"
 )
 
 type commit struct{ term, index uint64 }
@@ -69,5 +73,67 @@ func TestASecondComparisonKeepsTheEraThatLostDisksCalledFor(t *testing.T) {
 	kill(s.nodes...)
 	if start(s.nodes...); !rises() {
 		t.Error("the fence stays in the old era")
+	}
+}
+
+// abandonABranch restores every disk from before some power cuts, and returns the last node's disk from after those.
+// With a lead, the clocks were ahead by so much until the restore.
+func (s *testStore) abandonABranch(lead time.Duration) (abandoned string) {
+	kill(s.nodes...)
+	var saved []string
+	for _, n := range s.nodes {
+		saved = append(saved, n.saveDisk())
+	}
+	copied := slices.Clone(s.acked)
+	log, err := logfile.Open(s.nodes[0].logDir())
+	must(s.t, err)
+	must(s.t, log.Append(logfile.Vote{Term: log.Vote().Term + uint64(lead)}, nil))
+	log.Close()
+	for range 5 {
+		start(s.nodes...)
+		s.checkWhole(s.era(), s.nodes...)
+		kill(s.nodes...)
+	}
+	abandoned, s.acked = s.nodes[2].saveDisk(), copied
+	for i, n := range s.nodes {
+		n.setDisk(saved[i])
+	}
+	start(s.nodes...)
+	s.write(10)
+	s.checkWhole(s.era(), s.nodes...)
+	return abandoned
+}
+
+func TestADiskFromAnAbandonedBranchReplacesNoOther(t *testing.T) {
+	t.Parallel()
+	s := startStore(t, 3)
+	era, abandoned := s.era(), s.abandonABranch(0)
+	kill(s.nodes[1:]...)
+	s.nodes[2].setDisk(abandoned)
+	start(s.nodes[1:]...)
+	s.checkWhole(era, s.nodes...)
+}
+
+func TestBranchesThatTheClockMisordersWaitForAnOperator(t *testing.T) {
+	t.Parallel()
+	s := startStore(t, 3)
+	era, abandoned := s.era(), s.abandonABranch(time.Hour)
+	kill(s.nodes...)
+	s.nodes[2].setDisk(abandoned)
+	start(s.nodes...)
+	s.awaitObstacle("the log of s3 does not follow from that of s1, s2")
+	kill(s.nodes[2])
+	s.nodes[2].setDisk("")
+	start(s.nodes[2])
+	s.checkWhole(era, s.nodes...)
+}
+
+func TestAStampKeepsItsErasFirstComparisonAndTheLatest(t *testing.T) {
+	past := comparisons{{Term: 1}}.with(comparison{Term: 2, NewEra: true})
+	for term := range uint64(200) {
+		past = past.with(comparison{Term: 3 + term})
+	}
+	if len(past) != 64 || past[0].Term != 2 || past[1].Term != 140 || past.last().Term != 202 {
+		t.Errorf("got %v", past)
 	}
 }

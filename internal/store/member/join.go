@@ -147,9 +147,7 @@ func (m *Member) lead(ctx context.Context, self status, result verdict, own stor
 	if err != nil {
 		return err
 	}
-	// Terms go on from a random point. Two clusters that start from the same log, as after old disks
-	// on every node, then share none, and a position still names one entry.
-	from := origin{lineage: result.lineage, Cluster: newID(), Term: max(result.term, logfile.FirstTerm) + uint64(rand.Uint32())}
+	from := origin{lineage: result.lineage, Cluster: newID(), Term: nameHistory(result.term, time.Now())}
 	from.Past = own.past.with(comparison{After: log.Terms().End(), Term: from.Term, NewEra: from.Era != result.source.Disk.Era, Place: result.place})
 	// The whole log counts as committed: its last entries may have been acknowledged, and no node can say that they were not.
 	at := replication.Checkpoint{Applied: log.Terms().Last, Trimmed: log.Trimmed()}

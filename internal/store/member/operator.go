@@ -91,10 +91,13 @@ func Recover(ctx context.Context, set *credentials.Set, addresses map[string]str
 // awaitService repeats a ruling until a leader serves, and reports whether an era has begun.
 func awaitService(ctx context.Context, p *peers, before view, rule ruling) (newEra bool, err error) {
 	for {
-		for name := range before {
-			_, _ = p.ask(ctx, answerTimeout, name, rulingPath, rule) // The next round tells a node that did not answer.
+		p.tell(ctx, before, rule)
+		v := p.survey(ctx, "", nil)
+		if err := checkSuffices(v, rule); err != nil {
+			p.tell(ctx, before, ruling{})
+			return false, fmt.Errorf("nothing was changed: %w", err)
 		}
-		if leader, ok := p.survey(ctx, "", nil).find(func(s status) bool { return s.Leading && !s.Loading }); ok {
+		if leader, ok := v.find(func(s status) bool { return s.Leading && !s.Loading }); ok {
 			_, continued := before.find(func(old status) bool { return old.Disk.Era == leader.Disk.Era })
 			return !continued, nil
 		}
@@ -102,6 +105,23 @@ func awaitService(ctx context.Context, p *peers, before view, rule ruling) (newE
 			return false, fmt.Errorf("no leader yet; the nodes' logs say why: %w", ctx.Err())
 		}
 	}
+}
+
+// tell gives some nodes a ruling in place of any that they have.
+func (p *peers) tell(ctx context.Context, nodes view, rule ruling) {
+	for name := range nodes {
+		_, _ = p.ask(ctx, answerTimeout, name, rulingPath, rule) // A ruling is repeated, or else lapses.
+	}
+}
+
+// checkSuffices returns the nodes' refusal if going on would write off a disk that a ruling does not name.
+func checkSuffices(v view, rule ruling) error {
+	s, _ := v.find(func(s status) bool { return s.Phase == waiting })
+	_, err := compare(v, s.Peers, rule, time.Now())
+	if refusal, ok := errors.AsType[dataAtRiskError](err); ok {
+		return refusal
+	}
+	return nil
 }
 
 // surveyDisks waits for nodes that have yet to read their disks, and so seem to have no data.

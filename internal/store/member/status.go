@@ -140,6 +140,8 @@ type evidence struct {
 	Term, Index uint64
 	// Vote is the highest term that the node has heard of.
 	Vote uint64
+	// Histories names the latest that the log has been in, oldest first. The previous release does not say.
+	Histories []uint64 `json:",omitempty"`
 	// Damaged means that there is data, and that it cannot be read.
 	Damaged bool
 }

@@ -1,0 +1,37 @@
+# Disks from both sides of a restore
+
+## The problem
+
+Raft's order of logs, by last term and index, holds only among logs that share one past. A restore of all disks forks that past. Each history began at a random term,
+so a disk from the abandoned branch beat the live one at least half of the time, and one such disk then overwrote two good ones ([bug 1010](bugs/1010-old-disk-wins.md)).
+
+## Options
+
+| Option | Why, or why not |
+| --- | --- |
+| The branch with most disks wins | Two abandoned disks would overwrite the one live disk. It also changes the order of logs, and nodes of two releases would each wait for the other to lead. |
+| Any fork waits for an operator | One old disk is a fault that the store promises to survive by itself. |
+| A history's first term follows the clock | It is one line, keeps the order of logs, and picks the later branch. But machines that are restored from snapshots are just those whose clocks may be wrong. |
+| Keep the ranges of terms that a log has heard of | A later fork can draw its term inside such a range, and would pass for an ancestor. |
+| Order by the clock, and demand a proof that needs no clock | **Chosen.** |
+
+The stamp keeps the era's first comparison and the latest 63. The previous release already reads and checksums a list of any length, so no format changes.
+The best log goes on if most disks have been in its history, or if every other log is in a history that the best one has been through. The second case is what an ordinary
+minority of faults leaves: one good disk, one that missed the last history, and one that is old or empty. Anything else waits, and the nodes name both sides.
+
+`testdata/branches.pml` gives histories their names in any order, restores all disks at will, and lets one node return on any disk that it ever had. Spin finds the loss without the proof, and none with it.
+A first model that could also take the copy at any moment gave the same results, but took 198 s against 6.
+
+## What the review found
+
+Another model read the design.
+
+- The majority must be one of all voters, and not of the disks that have the best log. It is.
+- The proof shows that a history began earlier, and not that its log is a prefix. The entries that such a log has beyond the fork are those that the operator gave up in the restore.
+- Terms now pass 2^53. They travel as 64-bit integers in Go's JSON and in protocol buffers, and clients see them only inside sealed tickets.
+- A stamp can name a history in which nothing was committed. A log's history is therefore that of its last entry, and not the last in its stamp.
+
+## What is left
+
+If most disks are put on an abandoned branch and a clock was also set back, they overwrite the rest. That is a restore of most disks, whose cost the manual states.
+A node of the previous release that leads a comparison makes neither check.
