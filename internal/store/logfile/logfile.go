@@ -19,6 +19,8 @@ import (
 var (
 	// ErrDamaged means that a copy of the log is not what was written.
 	ErrDamaged = errors.New("the log is damaged")
+	// ErrDeleted is damage after which nothing that is appended will last either.
+	ErrDeleted = fmt.Errorf("%w: its files have been deleted", ErrDamaged)
 	// ErrTrimmed means that an entry is gone, as nobody should need it.
 	ErrTrimmed = errors.New("the log has been trimmed past that entry")
 )
@@ -56,7 +58,9 @@ type File struct {
 	// wal is nil until a write opens it.
 	wal *wal.WAL
 	// last is the last segment as it was verified, or nil for a log that is new or has been written since.
-	last   *outline
+	last *outline
+	// newest is the last segment that CheckPresent has seen, or nil.
+	newest os.FileInfo
 	closed bool
 }
 

@@ -3,6 +3,8 @@ package logfile
 import (
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"runtime"
 	"slices"
 
@@ -59,6 +61,32 @@ func Open(dir string) (*File, error) {
 	// A later record for the same index replaces an entry, and all after it.
 	f.memberChanges = slices.DeleteFunc(f.memberChanges, func(e *raftpb.Entry) bool { return f.terms.At(e.GetIndex()) != e.GetTerm() })
 	return f, nil
+}
+
+// CheckPresent returns ErrDeleted if the folder no longer has the segments that the log needs. Writes to a deleted file go on succeeding.
+func (f *File) CheckPresent() error {
+	f.mu.Lock()
+	seen := f.newest
+	f.mu.Unlock()
+	deleted := fmt.Errorf("%w from %s", ErrDeleted, f.dir)
+	segments, err := listSegments(f.dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if segmentOf(segments, f.Trimmed()+1) < 0 {
+		return deleted
+	}
+	newest, err := os.Stat(segments[len(segments)-1].path)
+	if err != nil {
+		return err
+	}
+	if seen != nil && newest.Name() <= seen.Name() && !os.SameFile(newest, seen) {
+		return deleted
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.newest = newest
+	return nil
 }
 
 // MemberChanges returns the entries of that kind which the log had when it was opened, oldest first.

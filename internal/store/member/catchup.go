@@ -43,11 +43,19 @@ func (m *Member) takeMembership(ctx context.Context, self, source status, own st
 	return err
 }
 
-// makeSpace deletes this node's copy, once a peer has verified its own.
+// makeSpace deletes this node's copy, if a peer has verified its own and that would then fit.
 func (m *Member) makeSpace(ctx context.Context, source status) error {
-	if err := m.peers.scrub(ctx, scrubTimeout, source.Name); err != nil {
+	wouldFit := func(s status) bool { return m.data.checkSpace(s.LogSize-m.data.size()) == nil }
+	if !wouldFit(source) {
+		return nil
+	}
+	verified, err := m.peers.scrub(ctx, scrubTimeout, source.Name)
+	if err != nil {
 		m.badSources[source.ID] = true
 		return err
+	}
+	if !wouldFit(verified) {
+		return nil
 	}
 	m.log.Warn("no room for two copies of the store; deleting the old one")
 	return m.data.discard()
@@ -66,6 +74,8 @@ func (m *Member) catchUp(ctx context.Context, r *run) error {
 	source = m.chooseSource(ctx, self, source)
 	c := &copier{Member: m, id: r.id, origin: r.origin, source: source.Name, paced: true}
 	votingMetric(0)
+	r.copying.Lock()
+	defer r.copying.Unlock()
 	c.log, c.at = r.Suspend()
 	c.vote = c.log.Vote()
 	err := c.copy(ctx)
@@ -87,7 +97,7 @@ func (m *Member) catchUp(ctx context.Context, r *run) error {
 func (m *Member) blame(ctx context.Context, source status, err error) {
 	m.badSources[source.ID] = true
 	if errors.Is(err, logfile.ErrDamaged) {
-		_ = m.peers.scrub(ctx, answerTimeout, source.Name) // It goes on, and mends itself.
+		_, _ = m.peers.scrub(ctx, answerTimeout, source.Name) // It goes on, and mends itself.
 	}
 }
 

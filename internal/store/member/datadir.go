@@ -35,6 +35,8 @@ type dataDir struct {
 	// stamping lets one goroutine at a time write the stamp, and none once the directory is closed.
 	stamping sync.Mutex
 	closed   bool
+	// current is the stamp that was last found sound, or written.
+	current stamp
 }
 
 type stamp struct {
@@ -103,11 +105,16 @@ func (d *dataDir) close() {
 	_ = d.lock.Close()
 }
 
+var errNoStamp = fmt.Errorf("%w: %s is missing", logfile.ErrDamaged, stampFile)
+
 // readStamp returns a zero stamp for a directory with no data.
 func (d *dataDir) readStamp() (stamp, error) {
 	var s stamp
 	text, err := os.ReadFile(filepath.Join(d.path, stampFile))
 	if errors.Is(err, fs.ErrNotExist) {
+		if len(d.replicas()) > 0 {
+			return s, errNoStamp
+		}
 		return s, nil
 	}
 	if err != nil {
@@ -144,6 +151,9 @@ func (d *dataDir) examine(peers []string) (stored, error) {
 		return stored{evidence: evidence{lineage: s.lineage, holding: s.holding, Damaged: true}}, err
 	}
 	own.Term, own.Index, own.Histories = end.Term, end.Index, s.Past.histories()
+	d.stamping.Lock()
+	defer d.stamping.Unlock()
+	d.current = s
 	d.sweep(s.Replica)
 	return own, nil
 }
@@ -192,15 +202,21 @@ func (d *dataDir) commit(log *logfile.File, id uint64, from origin, held holding
 }
 
 // reviseHolding brings that of the log that counts up to a checkpoint, and changes nothing else.
+// It puts back a stamp that has been deleted, so the caller must have seen that the log is there.
 func (d *dataDir) reviseHolding(at replication.Checkpoint, peers []string) error {
 	d.stamping.Lock()
 	defer d.stamping.Unlock()
 	s, err := d.readStamp()
+	missing := errors.Is(err, errNoStamp)
+	if missing {
+		damageFound.Inc()
+		s, err = d.current, nil
+	}
 	if err != nil || s.Store == 0 || d.closed {
 		return err
 	}
 	held := s.under(at.Members, peers)
-	if held.equal(s.holding) {
+	if held.equal(s.holding) && !missing {
 		return nil
 	}
 	s.holding, s.HeldAt = held, at.Applied
@@ -214,12 +230,16 @@ func (d *dataDir) writeStamp(s stamp) error {
 		return err
 	}
 	defer d.restoreOwner()
-	return disk.Replace(filepath.Join(d.path, stampFile), text)
+	if err := disk.Replace(filepath.Join(d.path, stampFile), text); err != nil {
+		return err
+	}
+	d.current = s
+	return nil
 }
 
 // discard leaves the directory with no data.
 func (d *dataDir) discard() error {
-	if err := os.Remove(filepath.Join(d.path, stampFile)); err != nil {
+	if err := os.Remove(filepath.Join(d.path, stampFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	d.sweep("")
@@ -228,12 +248,31 @@ func (d *dataDir) discard() error {
 
 // sweep deletes every replica but one. What it cannot delete only takes room.
 func (d *dataDir) sweep(keep string) {
-	entries, _ := os.ReadDir(d.path)
-	for _, entry := range entries {
-		if name := entry.Name(); strings.HasPrefix(name, replicaPrefix) && name != keep {
+	for _, name := range d.replicas() {
+		if name != keep {
 			_ = os.RemoveAll(filepath.Join(d.path, name))
 		}
 	}
+}
+
+// replicas names the folders that hold a log, or part of one.
+func (d *dataDir) replicas() []string {
+	names, _ := fs.Glob(os.DirFS(d.path), replicaPrefix+"*") // The pattern is valid.
+	return names
+}
+
+// size returns the bytes that deleting every replica would free.
+func (d *dataDir) size() (bytes int64) {
+	const blockSize = 512
+	for _, name := range d.replicas() {
+		_ = filepath.Walk(filepath.Join(d.path, name), func(_ string, info fs.FileInfo, err error) error {
+			if err == nil {
+				bytes += info.Sys().(*syscall.Stat_t).Blocks * blockSize
+			}
+			return nil
+		})
+	}
+	return bytes
 }
 
 // isDiskFull goes by the text too, since the write-ahead log does not wrap every error.

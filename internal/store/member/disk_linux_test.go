@@ -79,7 +79,12 @@ func TestFullDiskKeepsItsCopyWhileTheOthersAreDamaged(t *testing.T) {
 	s.appendBatches(20, 5000)
 	want, own := n.batches(), n.logDir()
 	kill(n)
+	// That is too little for its log to run, and enough for a new one once the old is gone.
+	slack := filepath.Join(n.cfg.Data, "slack")
+	must(t, os.WriteFile(slack, make([]byte, logfile.SpareSpace()-256<<10), 0o600))
+	must(t, os.WriteFile(filepath.Join(own, "9.tmp"), make([]byte, 1<<20), 0o600))
 	defer disktest.Fill(t, n.cfg.Data)()
+	must(t, os.Remove(slack))
 	for _, other := range s.nodes[1:] {
 		other.damageBatch(want[3])
 	}
@@ -146,5 +151,23 @@ func TestADiskThatWasFullFailsNoLaterWrite(t *testing.T) {
 	s.appendBatches(64, 32<<10)
 	if s.checkWhole(s.era(), s.nodes...); n.runs.Load() != runs {
 		t.Error("the node started over")
+	}
+}
+
+func TestAFullNodeKeepsItsCopyUnlessANewOneWouldFit(t *testing.T) {
+	if !disktest.MayMount(t) {
+		return
+	}
+	s, n := startWithASmallDisk(t)
+	own := n.logDir()
+	kill(n)
+	s.appendBatches(256, 32<<10)
+	defer disktest.Fill(t, n.cfg.Data)()
+	var tried atomic.Bool
+	n.cfg.OnWaiting = func(obstacle error) { tried.Store(tried.Load() || isDiskFull(obstacle)) }
+	start(n)
+	s.eventually("an attempt to join", tried.Load)
+	if _, err := logfile.Open(own); err != nil {
+		t.Errorf("its copy is gone: %v", err)
 	}
 }

@@ -86,7 +86,10 @@ func (m *Member) join(ctx context.Context) error {
 				return fmt.Errorf("%w: %s belongs to store %s, and %s leads store %s; correct --peers or --data, or empty the folder to join that store",
 					errForeign, m.cfg.Data, self.store(), leader.Name, leader.store())
 			}
-			if obstacle = m.askForMembership(ctx, leader, false); obstacle == nil {
+			if obstacle = checkReplaced(self, leader); obstacle == nil {
+				obstacle = m.askForMembership(ctx, leader, false)
+			}
+			if obstacle == nil {
 				continue
 			} else if isSuperseded(obstacle) {
 				return obstacle

@@ -166,9 +166,8 @@ func (p *peers) survey(ctx context.Context, except string, enough func(status) b
 }
 
 // scrub has a node verify its own copy, and fails unless it is whole.
-func (p *peers) scrub(ctx context.Context, timeout time.Duration, name string) error {
-	_, err := p.ask(ctx, timeout, name, scrubPath, nil)
-	return err
+func (p *peers) scrub(ctx context.Context, timeout time.Duration, name string) (status, error) {
+	return p.ask(ctx, timeout, name, scrubPath, nil)
 }
 
 // download opens a copy of a node's log.

@@ -36,6 +36,25 @@ func (m *Member) checkApplicant(ctx context.Context, current replication.Members
 	return nil
 }
 
+// checkReplaced says why a node must not ask a leader for its name's vote, or is nil. Its disk once had that vote, and
+// another disk at another address has it now. That machine may only be restarting, so its silence is no reason to unseat it.
+func checkReplaced(self, leader status) error {
+	if self.DiskID == 0 || self.Disk.Disks[self.Name] != self.DiskID {
+		return nil
+	}
+	var replaced error
+	for _, s := range leader.Members {
+		switch {
+		case s.Name != self.Name:
+		case s.Disk == self.DiskID || s.Disk == 0 || s.Address == self.Addresses[self.Name]:
+			return nil
+		default:
+			replaced = fmt.Errorf("this machine has been replaced by the %s at %s; stop it, or empty its --data to have it take that one's place", s.Name, s.Address)
+		}
+	}
+	return replaced
+}
+
 func isSuperseded(refusal error) bool {
 	return strings.HasSuffix(refusal.Error(), errSuperseded.Error())
 }

@@ -3,6 +3,7 @@ package member
 import (
 	"maps"
 	"strings"
+	"sync/atomic"
 	"testing"
 )
 
@@ -12,7 +13,7 @@ func TestSupersededMachineStopsAndSaysWhy(t *testing.T) {
 	era, n := s.era(), s.followers()[0]
 	kill(n)
 	old := n.cfg
-	old.Data, old.Peers = n.saveDisk(), maps.Clone(n.cfg.Peers)
+	old.Data, old.Peers = t.TempDir(), maps.Clone(n.cfg.Peers)
 	n.setDisk("")
 	n.move()
 	start(n)
@@ -30,4 +31,30 @@ func TestSupersededMachineStopsAndSaysWhy(t *testing.T) {
 	if n.runs.Load() != runs {
 		t.Error("the new machine had to start over")
 	}
+}
+
+func TestAReplacedMachineWaitsWhileItsReplacementRestarts(t *testing.T) {
+	t.Parallel()
+	s := startStore(t, 3)
+	era, n := s.era(), s.followers()[0]
+	old := n.retire(&testStore{t: t, set: s.set, addresses: maps.Clone(s.addresses)})
+	start(n)
+	s.checkWhole(era, s.nodes...)
+
+	kill(n)
+	var waits atomic.Bool
+	old.cfg.OnWaiting = func(obstacle error) { waits.Store(strings.Contains(obstacle.Error(), "has been replaced")) }
+	start(old)
+	s.eventually("the old machine's fate", func() bool { return waits.Load() || old.serves() })
+	if old.serves() {
+		t.Fatal("the old machine has taken its vote back")
+	}
+	start(n)
+	s.checkWhole(era, s.nodes...)
+
+	// An operator who wants it back empties it.
+	kill(n, old)
+	old.setDisk("")
+	start(old)
+	s.eventually("the emptied machine serves", old.serves)
 }

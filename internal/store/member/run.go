@@ -30,6 +30,10 @@ type run struct {
 	resumed, moved bool
 	// moves maps the ID of each such peer to where it is now.
 	moves sync.Map
+	// copying is held while a copy may take the place of its log.
+	copying sync.Mutex
+	// deleted means that its log is no longer on the disk.
+	deleted atomic.Bool
 	// fetched counts the bytes of log that peers have sent for this run, other than through Raft.
 	fetched atomic.Int64
 	// receipts maps each that peers have left here to its deposit.

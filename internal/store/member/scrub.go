@@ -36,11 +36,26 @@ func (m *Member) scrub(r *run) error {
 	if m.status().Damaged {
 		return errMustHeal
 	}
-	_, err := m.data.readStamp()
-	if err = errors.Join(err, verify(r.Status())); errors.Is(err, logfile.ErrDamaged) {
+	err := errors.Join(m.checkFiles(r), verify(r.Status()))
+	if errors.Is(err, logfile.ErrDamaged) {
 		m.ReportDamage(err)
 	}
+	m.measureDisk(r)
 	return err
+}
+
+// checkFiles sees that a run's log and its stamp are there, and keeps the stamp's holders up to date.
+func (m *Member) checkFiles(r *run) error {
+	r.copying.Lock()
+	defer r.copying.Unlock()
+	at := r.Status()
+	if err := at.File.CheckPresent(); err != nil {
+		if errors.Is(err, logfile.ErrDeleted) {
+			r.deleted.Store(true)
+		}
+		return err
+	}
+	return m.data.reviseHolding(at.Checkpoint, m.names)
 }
 
 func verify(at replication.Status) error {
@@ -54,15 +69,14 @@ func verify(at replication.Status) error {
 	})
 }
 
-// tendDisk measures the disk, sees to a spare segment, and checks the stamp and keeps its holders up to date, until ctx ends.
-// The log needs no such check: it turns over in two minutes, and whatever reads it verifies it.
+// tendDisk measures the disk, sees to a spare segment, and checks the files, until ctx ends.
+// The log's contents need no check: they turn over in two minutes, and whatever reads them verifies them.
 func (m *Member) tendDisk(ctx context.Context, r *run) {
 	for ; ctx.Err() == nil; pause(ctx, time.Second) {
 		if m.measureDisk(r); m.data.checkSpace(0) == nil {
 			r.Status().File.EnsureSpare()
 		}
-		err := m.data.reviseHolding(r.Status().Checkpoint, m.names)
-		if errors.Is(err, logfile.ErrDamaged) {
+		if err := m.checkFiles(r); errors.Is(err, logfile.ErrDamaged) {
 			m.ReportDamage(err)
 		}
 	}

@@ -151,3 +151,74 @@ func TestReaderFindsDamageAndItsNodeHeals(t *testing.T) {
 	s.eventually("its next run", func() bool { return n.runs.Load() > 1 })
 	s.checkSameBatches(want)
 }
+
+// remove deletes what matches a pattern in a node's data directory.
+func (n *testNode) remove(pattern string) {
+	paths, err := filepath.Glob(filepath.Join(n.cfg.Data, pattern))
+	must(n.store.t, err)
+	for _, path := range paths {
+		must(n.store.t, os.Rename(path, filepath.Join(n.store.t.TempDir(), "removed"))) // One step, since the node may be writing.
+	}
+}
+
+func TestANodeWhoseFilesAreDeletedTakesANewCopy(t *testing.T) {
+	t.Parallel()
+	for name, pattern := range map[string]string{"log": replicaPrefix + "*", "segment": "*/*.wal", "directory": ""} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startStore(t, 3)
+			era, n := s.era(), s.followers()[0]
+			n.remove(pattern)
+			s.eventually("its next run", func() bool { return n.runs.Load() > 1 })
+			s.checkWhole(era, s.nodes...)
+
+			other := s.nodes[(slices.Index(s.nodes, n)+1)%3]
+			kill(s.nodes...)
+			other.setDisk("")
+			start(s.nodes...)
+			s.checkWhole(era, s.nodes...)
+		})
+	}
+}
+
+// Its vote would acknowledge writes that only one disk has.
+func TestANodeWhoseFilesAreDeletedLeavesThoughTheQuorumNeedsIt(t *testing.T) {
+	t.Parallel()
+	s := startStore(t, 3)
+	era, followers := s.era(), s.followers()
+	kill(followers[0])
+	followers[1].remove(replicaPrefix + "*")
+	s.eventually("it leaves", func() bool { return !followers[1].serves() })
+	s.checkHalted(followers...)
+	start(followers[0])
+	s.checkWhole(era, s.nodes...)
+}
+
+func TestRunningNodesPutTheirStampsBack(t *testing.T) {
+	t.Parallel()
+	s := startStore(t, 3)
+	era := s.era()
+	for _, n := range s.nodes {
+		n.remove(stampFile)
+	}
+	for _, n := range s.nodes {
+		s.eventually("a stamp", func() bool { _, err := os.Stat(filepath.Join(n.cfg.Data, stampFile)); return err == nil })
+	}
+	kill(s.nodes...)
+	start(s.nodes...)
+	s.checkWhole(era, s.nodes...)
+}
+
+func TestALogWithoutAStampIsKept(t *testing.T) {
+	t.Parallel()
+	data := crashedDisk(t)
+	before, err := data.examine(nil)
+	must(t, err)
+	must(t, os.Remove(filepath.Join(data.path, stampFile)))
+	if own, _ := data.examine(nil); !own.Damaged {
+		t.Error("the disk passes for an empty one")
+	}
+	if _, err := logfile.Open(before.log.Dir()); err != nil {
+		t.Errorf("the log is gone: %v", err)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/store/logfile"
 	"github.com/lanternwork/lantern/internal/store/replication"
 )
 
@@ -57,6 +58,9 @@ func (m *Member) watch(ctx context.Context, until func() bool) error {
 		}
 		if !self.Members.Has(self.ID) {
 			return errUnseated
+		}
+		if r.deleted.Load() {
+			return logfile.ErrDeleted // Even if the quorum needs it, since its vote would vouch for writes that it does not keep.
 		}
 		if reason := r.mustRejoin(self); reason != nil && time.Since(triedToLeave) >= leaderSurveyEvery {
 			if m.mayLeave(ctx) {
