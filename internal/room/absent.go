@@ -16,7 +16,7 @@ func (s *State) decideAbsent(identity string, change *signalpb.Change) *logpb.En
 func (s *State) aboutAbsent(identity string, change *signalpb.Change) *signalpb.Event {
 	guest, departed := s.Guest(identity), s.Departed(identity)
 	switch {
-	case change.GetLeave() == nil || guest == nil && (departed == nil || departed.Removed && joining.Bars(s.Removal(identity), departed.IssuedUs)):
+	case change.GetLeave() == nil || guest == nil && (departed == nil || departed.Removed && s.Removal(identity) != nil):
 		return Rejection(refuse(signalpb.Error_CODE_NOT_FOUND, "nobody in the room has the identity %s", quoted(identity)))
 	case guest != nil:
 		return joining.GuestEntry(guest.Guest, signalpb.Guest_STATE_DENIED).Event

@@ -59,14 +59,13 @@ func (s *State) entriesOfJoin(secret []byte, admission *clusterpb.Admission, now
 		if brought, refusal = joining.Bring(admission, departed); refusal != nil {
 			return nil, refusal
 		}
-		// With a record she counts as somebody who has been in the meeting, whom no lock or waiting room holds up.
 		departed, signedKeys = brought, admission.Pass.SignedKeys
 	}
 	grants, override := carriedGrants(departed, admission)
-	if wait, refusal := s.Screen(secret, admission, grants, departed); refusal != nil {
+	if wait, refusal := s.Screen(secret, admission, grants, brought); refusal != nil {
 		return nil, refusal
 	} else if wait {
-		return s.EnterWaitingRoom(secret, admission)
+		return s.EnterWaitingRoom(secret, admission, grants)
 	}
 	var entries []*logpb.Entry
 	if earlier := s.byIdentity[who.Identity]; earlier != 0 {
@@ -79,6 +78,7 @@ func (s *State) entriesOfJoin(secret []byte, admission *clusterpb.Admission, now
 		IssuedUs: admission.IssuedUs, ExpiresUs: admission.ExpiresUs, AskedUs: admission.AskedUs, //mutant:join-time
 		Continues: joining.Continued(admission.Previous), ContinuesLife: admission.Previous.GetLife(), DatesJoins: admission.TakesMissed,
 		SignedKeys: signedKeys, EditableAttributes: admission.EditableAttributes,
+		Admitted: grants.GetHidden() && s.Admitted(who.Identity),
 	}
 	who.Id, who.Grants = s.lastID+1, cmp.Or(grants, &signalpb.Grants{})
 	_, imposed := carriedRulings(departed, credentials, who.Attributes)

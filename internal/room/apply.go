@@ -63,6 +63,7 @@ func (s *State) Absorb(entry *logpb.Entry) {
 	s.ApplyTime(entry.TimeUs)
 	s.ApplyArrivals(entry)
 	s.trackSilences(entry)
+	s.trackVisits(entry)
 	s.applyEvent(entry, s.happen)
 	s.noteOver(entry)
 	s.applyDetail(entry)

@@ -56,6 +56,7 @@ func (s *State) endMeeting(reason signalpb.End_Reason, nowUs int64) {
 	if s.ApplyEnd(reason); s.EndedForGood() {
 		s.boundary = boundary{s.position, nowUs}
 		s.ApplyFinalEnd()
+		s.visitedUs = 0
 	}
 	s.dropEverybody()
 }

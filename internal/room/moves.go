@@ -82,8 +82,8 @@ func (d decision) showOrHide(m *logpb.Member, change *signalpb.GrantsChange) *si
 		return refuse(signalpb.Error_CODE_INVALID, "this participant's client cannot join again by itself, so it needs a new token to be shown or hidden")
 	case grants.Hidden && change.GetPublish():
 		return refuse(signalpb.Error_CODE_INVALID, "nobody can be hidden and publish")
-	case !grants.Hidden && !grants.Moderate:
-		if refusal := d.CheckCap(m.Participant.Identity); refusal != nil {
+	default:
+		if refusal := d.CheckCap(m.Participant.Identity, grants); refusal != nil {
 			return refusal
 		}
 	}

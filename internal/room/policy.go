@@ -30,7 +30,7 @@ func (d decision) admit(admit *signalpb.Admit) *signalpb.Error {
 		return refuse(signalpb.Error_CODE_NOT_FOUND, "nobody in the waiting room has the identity %s", quoted(admit.GetIdentity()))
 	case !admit.Deny:
 		d.entry.Event.Kind = joining.GuestEntry(guest, signalpb.Guest_STATE_ADMITTED).Event.Kind
-		return d.CheckCap(guest.Identity)
+		return d.CheckCap(guest.Identity, d.Guest(guest.Identity).Grants)
 	}
 	d.entry.Event.Kind = joining.GuestEntry(guest, signalpb.Guest_STATE_DENIED).Event.Kind
 	return nil

@@ -2,11 +2,9 @@ package room
 
 import (
 	"cmp"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -18,9 +16,6 @@ import (
 
 // savingVersion adds saved settings and a policy's empty timeout, and forgets no command early.
 const savingVersion = 4
-
-// MaxEmptyTimeout is the longest for which a meeting may stand empty.
-const MaxEmptyTimeout = 24 * time.Hour
 
 // Saved returns the room's saved settings, or nil.
 func (s *State) Saved() *logpb.Saved { return s.saved }
@@ -61,9 +56,6 @@ func changedPolicy(old, change *signalpb.Policy) *signalpb.Policy {
 	return policy
 }
 
-// visited reports whether anybody has come to the meeting. A hidden participant does not count.
-func (s *State) visited() bool { return s.visitedUs != 0 || s.Occupied() }
-
 // trackSaved takes each entry once its event has been applied.
 func (s *State) trackSaved(entry *logpb.Entry) {
 	if s.Version() < savingVersion {
@@ -73,27 +65,10 @@ func (s *State) trackSaved(entry *logpb.Entry) {
 		s.saved, s.boundary.timeUs = entry.Saving.Saved, max(s.boundary.timeUs,
 			entry.Saving.IdleSinceUs) //mutant:idle-since
 	}
-	switch event := entry.Event; {
-	case s.EndedForGood():
+	if s.EndedForGood() {
 		// The next meeting's first join is decided before that meeting starts.
 		s.ApplyPolicy(s.saved.GetPolicy()) //mutant:saved-policy
-		s.visitedUs, s.temporary = 0, false
-	case event.GetJoined() != nil && !Hidden(event.GetJoined()), event.GetLeft() != nil && !event.GetLeft().Hidden, event.GetGuest() != nil,
-		event.GetMoved() != nil && s.visitedUs != 0: // A new era has just put everybody out.
-		s.visitedUs = entry.TimeUs
+		s.temporary = false
 	}
 	s.temporary = s.temporary || entry.Temporary
-}
-
-// EmptyTimeout returns how long the meeting may stand empty, and since when, on the room's clock, that counts.
-// It returns 0 if the default holds.
-func (s *State) EmptyTimeout() (timeout, since time.Duration) {
-	if s.visitedUs == 0 { //mutant:empty-timeout
-		return time.Duration(s.Policy().GetArrivalTimeout()) * time.Second, s.Started()
-	}
-	timeout = min(time.Duration(s.Policy().GetEmptyTimeout())*time.Second, MaxEmptyTimeout)
-	if s.LapsePlaces() != nil { // Those whom a new era put out have their usual time to come back.
-		timeout = max(timeout, joining.JoinMemory)
-	}
-	return timeout, time.Duration(s.visitedUs) * time.Microsecond
 }

@@ -207,9 +207,5 @@ func (s *State) addViewer(track, id uint32) {
 	s.viewers[track][id] = struct{}{}
 }
 
-// Occupied reports whether anybody is in the meeting or waits for it. Hidden
-// participants do not count, so that a recorder does not keep a meeting going.
-func (s *State) Occupied() bool { return s.Visible() > 0 || s.HasGuests() }
-
 // Visible is the number of participants who are not hidden.
 func (s *State) Visible() int { return len(s.members) - s.hidden }

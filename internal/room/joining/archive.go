@@ -76,7 +76,7 @@ func (b *archive) enqueue(queue *departures, f *logpb.Former) {
 
 func (b *archive) forget(f *logpb.Former) {
 	delete(b.bySecret, awaySecret(f))
-	if hash := identityHash(f.Identity); !f.Removed && !slices.Contains(b.attended, hash) {
+	if hash := identityHash(f.Identity); insider(f) && !slices.Contains(b.attended, hash) {
 		b.attended = append(b.attended[max(0, len(b.attended)+1-maxAttended):], hash)
 	}
 }

@@ -60,8 +60,7 @@ func (e *Entrance) Waited(secret []byte, admission *clusterpb.Admission) bool {
 		return false
 	}
 	// Once she has got in on any page, she is no longer waiting on the others.
-	session := e.LastSession(identity)
-	return session == nil || session.Removed
+	return !insider(e.LastSession(identity))
 }
 
 // guestHash covers the token too, so that a guest's secret revives no other token that has expired.

@@ -3,6 +3,8 @@ package joining
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -24,15 +26,56 @@ func RecordOf(m *logpb.Member) *logpb.Former {
 	return f
 }
 
+// outsider reports whether a member is in only because no policy holds for those who are hidden.
+func outsider(m *logpb.Member) bool {
+	return m.Participant.GetGrants().GetHidden() && !m.Credentials.GetAdmitted()
+}
+
+// insider reports whether a record, which may be nil, takes its identity past a lock and the waiting room.
+func insider(f *logpb.Former) bool { return f != nil && !f.Removed && !f.Outsider }
+
 // ApplyDeparture returns the new record of a member who is leaving, for the caller to complete.
 func (e *Entrance) ApplyDeparture(m *logpb.Member) *logpb.Former {
-	excess := max(0, len(e.recent)+1-rememberedDepartures)
 	added := e.placed(RecordOf(m), m)
+	if e.tracksIdentities() {
+		e.noteStayExit(m)
+		if added.Outsider = outsider(m); m.Override == nil {
+			added.Grants = m.Credentials.GetGrants()
+		}
+	}
+	e.remember(added)
+	return added
+}
+
+func (e *Entrance) remember(added *logpb.Former) {
+	excess := max(0, len(e.recent)+1-rememberedDepartures)
 	for _, departed := range e.recent[:excess] { // A log that an earlier release lowered can have several too many.
+		departed = proto.CloneOf(departed)
+		departed.Grants = nil
 		e.archive.add(departed)
 	}
 	e.recent = append(e.recent[excess:], added)
-	return added
+}
+
+// ApplyOverride takes a change of the grants of an identity that is not in the room.
+func (e *Entrance) ApplyOverride(identity string, override *logpb.Override) {
+	if e.Departed(identity) == nil {
+		e.remember(&logpb.Former{Identity: identity, Outsider: true})
+	}
+	e.amend(identity, func(departed *logpb.Former) *logpb.Former {
+		departed = proto.CloneOf(departed)
+		departed.Override, departed.Grants = override, nil
+		return departed
+	})
+}
+
+// amend replaces the record of an identity, if it has one.
+func (e *Entrance) amend(identity string, change func(*logpb.Former) *logpb.Former) {
+	if i := e.recent.index(identity); i >= 0 {
+		e.recent[i] = change(e.recent[i])
+	} else if departed := e.archive.take(identity); departed != nil {
+		e.archive.add(change(departed))
+	}
 }
 
 func (f *departures) index(identity string) int {
@@ -69,7 +112,9 @@ func (e *Entrance) takeDeparted(identity string) *logpb.Former {
 // LastSession returns what holds for an identity that is in the meeting or has been, or else nil.
 func (e *Entrance) LastSession(identity string) *logpb.Former {
 	if m := e.present.Identified(identity); m != nil {
-		return RecordOf(m)
+		session := RecordOf(m)
+		session.Outsider = outsider(m)
+		return session
 	}
 	return e.Departed(identity)
 }

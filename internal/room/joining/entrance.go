@@ -22,12 +22,16 @@ const (
 	rememberedDepartures = 1024
 )
 
+// IdentityVersion is the first room version whose replay keeps what decisions about hidden and absent people need.
+const IdentityVersion = 5
+
 // Participants is what an Entrance needs to know of those who are in the room.
 type Participants interface {
 	Identified(identity string) *logpb.Member
 	Members() []*logpb.Member
 	Size() int
 	Visible() int
+	Version() uint32
 }
 
 // Entrance is the part of a room's state that decides joins. Only a log's replay may call the methods named Apply.
@@ -44,6 +48,8 @@ type Entrance struct {
 
 	recent  departures
 	archive archive
+	// stayExits and guestExits say who left last, oldest first.
+	stayExits, guestExits []*logpb.Exit
 	// spent has the secrets of the last to leave.
 	spent []uint64
 	// arrivals is nil in a log of the first two releases.
@@ -62,6 +68,7 @@ func Restore(from *logpb.State, present Participants, meetings *epochs.Meetings)
 	e := Entrance{
 		present: present, meetings: meetings, policy: from.Policy, guests: from.Guests, returning: restorePlaces(from.Returning),
 		recent: from.Formers, archive: restoreArchive(from), spent: from.Departed, arrivals: from.Arrivals,
+		stayExits: from.StayExits, guestExits: from.GuestExits,
 		passes: slices.Clone(from.Passes), removals: removals{}, clockSkewUs: from.ClockSkewUs, issuerAheadUs: from.IssuerAheadUs,
 	}
 	for _, r := range from.Removals {
@@ -75,6 +82,7 @@ func (e *Entrance) SaveTo(to *logpb.State) {
 	to.Policy, to.Guests, to.Returning = e.policy, e.guests, e.returning.sorted()
 	to.Formers, to.Decided, to.Sleepers, to.Attended = e.recent, e.archive.sorted(), e.archive.queued(), e.archive.attended
 	to.Departed, to.Arrivals, to.Passes = e.spent, e.arrivals, e.passes
+	to.StayExits, to.GuestExits = e.stayExits, e.guestExits
 	to.Removals, to.ClockSkewUs, to.IssuerAheadUs = e.removals.sorted(), e.clockSkewUs, e.issuerAheadUs
 }
 
@@ -99,18 +107,21 @@ func (e *Entrance) ApplyJoin(identity string, token HeldToken, nowUs int64) *log
 // ApplyFinalEnd forgets a meeting that no other continues. It cannot wait for the next one's start, whose first join is decided before that.
 func (e *Entrance) ApplyFinalEnd() {
 	e.policy, e.returning, e.recent, e.archive = nil, nil, nil, archive{}
+	e.stayExits, e.guestExits = nil, nil
 }
 
 // ApplyFreshStart takes the start of a meeting that continues no other.
 func (e *Entrance) ApplyFreshStart(nowUs int64) {
 	e.issuerAheadUs = 0
-	e.removals.expire(nowUs)
+	e.expireRemovals(nowUs)
 }
 
 // ApplyEmptyWaitingRoom drops every guest, and keeps the policy.
 func (e *Entrance) ApplyEmptyWaitingRoom() {
 	e.guests = nil //mutant:keep-policy
 }
+
+func (e *Entrance) tracksIdentities() bool { return e.present.Version() >= IdentityVersion }
 
 func refuse(code signalpb.Error_Code, format string, args ...any) *signalpb.Error {
 	return &signalpb.Error{Code: code, Message: fmt.Sprintf(format, args...)}

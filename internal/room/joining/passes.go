@@ -63,12 +63,6 @@ func TurnsBack(refusal signalpb.Error_Code) bool {
 	return slices.Contains([]signalpb.Error_Code{signalpb.Error_CODE_FORBIDDEN, signalpb.Error_CODE_LIMIT, signalpb.Error_CODE_FULL, signalpb.Error_CODE_INVALID}, refusal)
 }
 
-// keepsSeat reports that a join is that of somebody who has just been moved out of this meeting.
-func (e *Entrance) keepsSeat(admission *clusterpb.Admission) bool {
-	pass := admission.Pass
-	return pass != nil && pass.To == pass.From && e.passIndex(admission.Participant.Identity) >= 0
-}
-
 // Bring returns what holds for somebody who joins with a pass, given this room's own record of her, which may be nil.
 // Of two decisions the later holds, so that showing a pass again undoes nothing.
 func Bring(admission *clusterpb.Admission, local *logpb.Former) (*logpb.Former, *signalpb.Error) {

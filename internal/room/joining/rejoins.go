@@ -79,7 +79,7 @@ func (e *Entrance) checkPrevious(identity string, previous *signalpb.PreviousSta
 	}
 	last := e.Departed(identity)
 	if m := e.present.Identified(identity); m != nil {
-		last = e.placed(&logpb.Former{}, m)
+		last = e.placed(&logpb.Former{Outsider: outsider(m)}, m)
 	}
 	// Ids rise only within a meeting. The log may have lost hers, and have an earlier one. 0 is for what is not known.
 	order, meeting := 0, previous.Life
@@ -93,7 +93,7 @@ func (e *Entrance) checkPrevious(identity string, previous *signalpb.PreviousSta
 		order = cmp.Compare(last.Participant, previous.Participant)
 	}
 	// A guest has no id. Whoever had been in the meeting, and was not removed, would not have waited.
-	afterWait := order == 0 && previous.Participant == 0 && last.GetParticipant() != 0
+	afterWait := order == 0 && previous.Participant == 0 && last.GetParticipant() != 0 && !last.Outsider
 	switch {
 	case previous.Life != 0 && !e.meetings.GoesOn(epochs.Epoch(previous.Life)):
 		return e.whyOver(epochs.Epoch(previous.Life))

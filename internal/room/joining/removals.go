@@ -21,7 +21,7 @@ const (
 
 // removals keeps removed participants from coming back with the tokens that they had. A removal
 // holds for the whole meeting, and in those that start within a day. A token with no iat
-// cannot show that it is new, so it is barred only in those that start before the one in use expires.
+// cannot show that it is new, so all of those are barred.
 type removals map[string]*logpb.Removal
 
 // HeldToken has the times of the token that somebody joined with.
@@ -76,11 +76,7 @@ func (e *Entrance) ApplyRemoval(identity string, held HeldToken, nowUs int64) {
 	}
 	delete(e.returning, identity)
 	e.dropPass(identity)
-	if i := e.recent.index(identity); i >= 0 {
-		e.recent[i] = putOut(e.recent[i], e.meetings.MeetingID())
-	} else if departed := e.archive.take(identity); departed != nil {
-		e.archive.add(putOut(departed, e.meetings.MeetingID()))
-	}
+	e.amend(identity, func(departed *logpb.Former) *logpb.Former { return putOut(departed, e.meetings.MeetingID()) })
 }
 
 func putOut(departed *logpb.Former, in epochs.MeetingID) *logpb.Former {
@@ -92,28 +88,15 @@ func putOut(departed *logpb.Former, in epochs.MeetingID) *logpb.Former {
 // Barred reports whether a removal keeps a token out of the meeting, or out of the one that its join would start.
 func (e *Entrance) Barred(identity string, issuedUs int64, now time.Duration) bool {
 	removal := e.removals[identity]
-	if e.meetings.Ended() {
-		removal = carriedOver(removal, now.Microseconds())
+	if e.meetings.Ended() && !carriesOver(removal, now.Microseconds()) {
+		return false
 	}
-	return Bars(removal, issuedUs)
+	return removal != nil && issuedUs <= removal.CutoffUs
 }
 
-// Bars reports whether a removal, which may be nil, keeps out a token that was issued at some time.
-func Bars(removal *logpb.Removal, issuedUs int64) bool {
-	return removal != nil && issuedUs <= removal.CutoffUs && (issuedUs != 0 || !removal.DatedOnly)
-}
-
-// carriedOver returns what is left of a removal in a meeting that starts now, which may be nil.
-func carriedOver(removal *logpb.Removal, nowUs int64) *logpb.Removal {
-	switch {
-	case removal.GetExpiresUs() > nowUs:
-		return removal
-	case removal.GetUntilUs() > nowUs:
-		removal = proto.CloneOf(removal)
-		removal.DatedOnly = true
-		return removal
-	}
-	return nil
+// carriesOver reports whether a removal holds in a meeting that starts now.
+func carriesOver(removal *logpb.Removal, nowUs int64) bool {
+	return max(removal.GetExpiresUs(), removal.GetUntilUs()) > nowUs
 }
 
 // ApplyReadmission lifts a removal.
@@ -127,10 +110,13 @@ func (e *Entrance) CanRemove(identity string) bool {
 	return len(e.removals) < MaxRemovals || e.removals[identity] != nil
 }
 
-func (r removals) expire(nowUs int64) {
-	for identity, removal := range r {
-		if r[identity] = carriedOver(removal, nowUs); r[identity] == nil {
-			delete(r, identity)
+func (e *Entrance) expireRemovals(nowUs int64) {
+	for identity, removal := range e.removals {
+		if !carriesOver(removal, nowUs) {
+			delete(e.removals, identity)
+		} else if removal.ExpiresUs <= nowUs && !e.tracksIdentities() {
+			e.removals[identity] = proto.CloneOf(removal)
+			e.removals[identity].DatedOnly = true // Only workers of version 4 heed this.
 		}
 	}
 }

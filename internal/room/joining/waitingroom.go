@@ -28,8 +28,10 @@ func (e *Entrance) drop(identity string) {
 	}
 }
 
-// HasGuests reports whether Guests would return any.
-func (e *Entrance) HasGuests() bool { return len(e.guests) > 0 }
+// HasVisibleGuests reports whether any guest would be in the roster once she had joined.
+func (e *Entrance) HasVisibleGuests() bool {
+	return slices.ContainsFunc(e.guests, func(g *logpb.Guest) bool { return !g.Grants.GetHidden() })
+}
 
 // Policy returns nil if none has been set.
 func (e *Entrance) Policy() *signalpb.Policy { return e.policy }
@@ -43,27 +45,6 @@ func (e *Entrance) Guests() []*signalpb.Guest {
 	return guests
 }
 
-// SeatsHeld counts those, besides one, who were admitted or are returning, and have yet to join.
-func (e *Entrance) SeatsHeld(besides string) (seats int) {
-	for _, g := range e.guests {
-		if g.Guest.GetState() == signalpb.Guest_STATE_ADMITTED && g.Guest.Identity != besides {
-			seats++
-		}
-	}
-	return seats + e.returning.seats(besides)
-}
-
-// CheckCap refuses an identity that holds no seat, unless there is one for it.
-func (e *Entrance) CheckCap(identity string) *signalpb.Error {
-	most, held := int(e.policy.GetMaxParticipants()), e.SeatsHeld(identity)
-	if most == 0 || e.present.Visible()+held < most {
-		if most = MaxParticipants; e.present.Size()+held < most {
-			return nil
-		}
-	}
-	return refuse(signalpb.Error_CODE_LIMIT, "the room is at its limit of %d participants", most)
-}
-
 func exempt(grants *signalpb.Grants) bool { return grants.GetModerate() || grants.GetHidden() }
 
 // MakesWait reports whether a policy keeps a guest with some grants in the waiting room.
@@ -71,22 +52,27 @@ func MakesWait(policy *signalpb.Policy, grants *signalpb.Grants) bool {
 	return grants.GetWait() || !exempt(grants) && (policy.GetWaitingRoom() || policy.GetLocked())
 }
 
-// Screen applies the policy to a join with some grants, and reports whether it must wait.
-func (e *Entrance) Screen(secret []byte, admission *clusterpb.Admission, grants *signalpb.Grants, departed *logpb.Former) (wait bool, refusal *signalpb.Error) {
+// Admitted reports whether an identity has passed the door of this meeting: it was let in as a guest, or has been in the roster.
+func (e *Entrance) Admitted(identity string) bool {
+	const admitted = signalpb.Guest_STATE_ADMITTED
+	return e.Guest(identity).GetGuest().GetState() == admitted || e.returning[identity] == admitted || insider(e.LastSession(identity))
+}
+
+// Screen applies the policy to a join with some grants, and reports whether it must wait. Brought is nil unless she was moved here.
+func (e *Entrance) Screen(secret []byte, admission *clusterpb.Admission, grants *signalpb.Grants, brought *logpb.Former) (wait bool, refusal *signalpb.Error) {
 	identity := admission.Participant.Identity
-	policy, guest := e.policy, e.Guest(identity).GetGuest()
-	place, returning := e.returning[identity]
-	admitted := guest.GetState() == signalpb.Guest_STATE_ADMITTED || place == signalpb.Guest_STATE_ADMITTED
-	known := departed != nil && !departed.Removed || admitted
+	_, returning := e.returning[identity]
+	waiting := returning || e.Guest(identity) != nil
+	known := brought != nil && !brought.Removed || e.Admitted(identity)
 	switch {
-	case !known && !exempt(grants) && policy.GetLocked() && guest == nil && !returning:
+	case !known && !exempt(grants) && e.policy.GetLocked() && !waiting:
 		return false, refuse(signalpb.Error_CODE_FORBIDDEN, "the room is locked")
-	case !known && (MakesWait(policy, grants) || e.unplaced(secret, admission)):
+	case !known && (MakesWait(e.policy, grants) || e.unplaced(secret, admission)):
 		return true, nil
-	case exempt(grants) || admitted || e.present.Identified(identity) != nil || e.keepsSeat(admission):
+	case e.holdsSeat(admission):
 		return false, nil
 	}
-	return false, e.CheckCap(identity)
+	return false, e.CheckCap(identity, grants)
 }
 
 // unplaced reports a guest who was held by a policy that the log may have lost: one from an earlier
@@ -105,7 +91,7 @@ func (e *Entrance) unplaced(secret []byte, admission *clusterpb.Admission) bool 
 }
 
 // EnterWaitingRoom returns the entry that lists a guest, or none if the log has all that it would say.
-func (e *Entrance) EnterWaitingRoom(secret []byte, admission *clusterpb.Admission) ([]*logpb.Entry, *signalpb.Error) {
+func (e *Entrance) EnterWaitingRoom(secret []byte, admission *clusterpb.Admission, grants *signalpb.Grants) ([]*logpb.Entry, *signalpb.Error) {
 	who := admission.Participant
 	switch {
 	case e.Guest(who.Identity) != nil:
@@ -115,6 +101,9 @@ func (e *Entrance) EnterWaitingRoom(secret []byte, admission *clusterpb.Admissio
 	}
 	entry := GuestEntry(&signalpb.Guest{Identity: who.Identity, Name: who.Name}, signalpb.Guest_STATE_WAITING)
 	entry.Detail = &logpb.Entry_Guest{Guest: &logpb.Guest{IssuedUs: admission.IssuedUs, ExpiresUs: admission.ExpiresUs, Unplaced: e.unplaced(secret, admission)}}
+	if e.tracksIdentities() {
+		entry.GetGuest().Grants = grants
+	}
 	entry.ClockSkewUs = admission.ClockSkewUs
 	return e.noteGuest(secret, admission, []*logpb.Entry{entry}), nil
 }
@@ -135,6 +124,9 @@ func (e *Entrance) ApplyGuest(guest *signalpb.Guest, entry *logpb.Entry) {
 	if guest.State == signalpb.Guest_STATE_WAITING {
 		e.noteToken(entry.GetGuest(), entry.TimeUs)
 	}
+	if guest.State == signalpb.Guest_STATE_LEFT && e.tracksIdentities() {
+		e.noteGuestExit(guest.Identity, entry.TimeUs)
+	}
 	e.applyGuest(guest, entry.GetGuest())
 }
 
@@ -142,10 +134,10 @@ func (e *Entrance) applyGuest(guest *signalpb.Guest, token *logpb.Guest) {
 	switch listed := e.Guest(guest.Identity); {
 	case guest.State == signalpb.Guest_STATE_WAITING:
 		delete(e.returning, guest.Identity)
-		e.guests = append(e.guests, &logpb.Guest{Guest: guest, IssuedUs: token.GetIssuedUs(), ExpiresUs: token.GetExpiresUs(), Unplaced: token.GetUnplaced()})
+		e.guests = append(e.guests, &logpb.Guest{Guest: guest, IssuedUs: token.GetIssuedUs(), ExpiresUs: token.GetExpiresUs(), Unplaced: token.GetUnplaced(), Grants: token.GetGrants()})
 	case listed == nil:
 	case guest.State == signalpb.Guest_STATE_ADMITTED:
-		e.guests[e.index(guest.Identity)] = &logpb.Guest{Guest: guest, IssuedUs: listed.IssuedUs, ExpiresUs: listed.ExpiresUs}
+		e.guests[e.index(guest.Identity)] = &logpb.Guest{Guest: guest, IssuedUs: listed.IssuedUs, ExpiresUs: listed.ExpiresUs, Grants: listed.Grants}
 	default:
 		e.drop(guest.Identity)
 	}
@@ -156,7 +148,7 @@ func (e *Entrance) ApplyPolicy(policy *signalpb.Policy) {
 	e.policy = policy
 	for i, g := range e.guests {
 		if g.Unplaced {
-			e.guests[i] = &logpb.Guest{Guest: g.Guest, IssuedUs: g.IssuedUs, ExpiresUs: g.ExpiresUs}
+			e.guests[i] = &logpb.Guest{Guest: g.Guest, IssuedUs: g.IssuedUs, ExpiresUs: g.ExpiresUs, Grants: g.Grants}
 		}
 	}
 }

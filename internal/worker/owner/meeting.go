@@ -23,8 +23,8 @@ type meeting struct {
 	// These are from the Assign, to open the log with if it is new.
 	refusedUs int64
 	saving    *logpb.Saving
-	// occupied is when the room last had anybody in it, on the awake clock.
-	occupied time.Duration
+	// On the awake clock, held is when somebody last kept the meeting going, and used is when anybody at all was last in it.
+	held, used time.Duration
 	// wanted is when somebody first asked for the name of a meeting that has ended, or 0.
 	wanted time.Duration
 }
@@ -52,6 +52,7 @@ func (m *meeting) open() {
 // propose logs a decision, and then what follows from it.
 func (m *meeting) propose(entry *logpb.Entry) {
 	m.journal.propose(entry)
+	m.notePresence()
 	m.enforce(m.state.OwedAfter(entry.Event))
 }
 
@@ -91,42 +92,54 @@ func (m *meeting) possible() bool {
 	return false
 }
 
-// ensure reports whether a meeting is running, and starts one if that is possible.
-// It also restarts the wait for a first participant.
-func (m *meeting) ensure() bool {
+// start reports whether a meeting is running, and starts one if that is possible.
+func (m *meeting) start() bool {
 	if !m.possible() {
 		return false
 	}
 	if m.state.Ended() {
+		m.held = m.awake
 		m.propose(m.state.Start(m.host.Name))
 		m.tickWithin(0)
 	}
-	m.occupied = m.awake
 	return true
 }
 
-// emptied takes a meeting's end, and how many were in it. Hidden participants count here.
-func (m *meeting) emptied(people int) {
-	if people > 0 {
-		m.occupied = m.awake
+// ensure is start for a caller who expects people, and so also restarts the wait for them.
+func (m *meeting) ensure() bool {
+	running := m.start()
+	if running {
+		m.held = m.awake
 	}
+	return running
+}
+
+func (m *meeting) notePresence() {
+	if m.state.HeldOpen() {
+		m.held = m.awake
+	}
+	if m.state.Size() > 0 {
+		m.used = m.awake
+	}
+}
+
+// longSince reports whether people who were there at some time can no longer repeat a join or resume. A successor counts afresh.
+func (m *meeting) longSince(awake time.Duration) bool {
+	return m.awake-awake > max(ResumeWindow, joining.JoinMemory)+TickInterval
 }
 
 // timedOut reports whether the meeting has stood empty for long enough. Time in a store outage counts
 // toward a long timeout, but its people then still have ResumeWindow in which the store lets them in.
-func (m *meeting) timedOut(deserted bool) bool {
+func (m *meeting) timedOut() bool {
+	deserted := m.longSince(m.held)
 	timeout, since := m.state.EmptyTimeout()
-	return timeout == 0 && deserted || timeout != 0 && m.clock() >= since+timeout && (deserted || m.awake-m.occupied >= timeout)
+	return timeout == 0 && deserted || timeout != 0 && m.clock() >= since+timeout && (deserted || m.awake-m.held >= timeout)
 }
 
 // tick ends a meeting that has been empty for too long, and reports when the epoch should be given back.
 func (m *meeting) tick() (_ clusterpb.Release_Reason, release bool) {
-	if m.state.Occupied() {
-		m.occupied = m.awake
-	}
-	// Until then, its people may repeat a join or resume. A successor counts afresh.
-	deserted := m.awake-m.occupied > max(ResumeWindow, joining.JoinMemory)+TickInterval
-	if !m.state.Ended() && m.timedOut(deserted) {
+	m.notePresence()
+	if !m.state.Ended() && m.timedOut() {
 		m.propose(room.End(signalpb.End_REASON_EMPTY))
 	}
 	if lapse := m.state.LapsePlaces(); lapse != nil && m.awake > ResumeWindow+TickInterval {
@@ -141,7 +154,7 @@ func (m *meeting) tick() (_ clusterpb.Release_Reason, release bool) {
 	// An ended meeting's log is deleted once nothing depends on it. If its name is wanted
 	// before that, the log is claimed again and the next meeting goes on in it.
 	switch owes := m.webhooks.owes(); {
-	case !owes && deserted && m.clock() >= m.state.NeededUntil():
+	case !owes && m.longSince(max(m.held, m.used)) && m.clock() >= m.state.NeededUntil():
 	case m.wanted == 0, owes && m.clock()-m.wanted < endedPatience:
 		return 0, false
 	default:

@@ -206,7 +206,6 @@ func (o *Owner) apply(entry *logpb.Entry) {
 			o.audience.dismiss(o.people[id], "the room has ended", min(shortCatchUp, sweepFanOut/len(o.people)))
 		}
 		o.startServing()
-		o.meeting.emptied(len(o.people))
 		clear(o.people)
 		clear(o.demands.byTrack)
 		o.media.Close()

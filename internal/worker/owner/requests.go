@@ -88,7 +88,7 @@ func (r *requests) join(s *Session) (logged bool, refusal *signalpb.Error) {
 	if refusal == nil && r.state.Refused(secret, admission) { //mutant:refused-copy
 		refusal = rejoin("another copy of the join was refused")
 	}
-	if refusal != nil || !r.meeting.ensure() {
+	if refusal != nil || !r.meeting.start() {
 		return false, refusal
 	}
 	for _, entry := range entries {

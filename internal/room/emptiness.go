@@ -1,0 +1,70 @@
+package room
+
+import (
+	"time"
+
+	"github.com/lanternwork/lantern/internal/room/joining"
+	"github.com/lanternwork/lantern/internal/room/recording"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// MaxEmptyTimeout is the longest for which a meeting may stand empty.
+const MaxEmptyTimeout = 24 * time.Hour
+
+// Occupied reports whether anybody who is not hidden is in the meeting or waits for it.
+func (s *State) Occupied() bool { return s.Visible() > 0 || s.HasVisibleGuests() }
+
+// visited reports whether anybody who is not hidden has come to the meeting.
+func (s *State) visited() bool { return s.visitedUs != 0 || s.Occupied() }
+
+// HeldOpen reports whether somebody keeps the meeting going. A hidden viewer may wait for one that nobody has
+// come to, but never prolongs one that people have left. A recorder does neither.
+func (s *State) HeldOpen() bool {
+	if s.visited() {
+		return s.Occupied()
+	}
+	for identity := range s.byIdentity {
+		if !recording.IsRecorder(identity) {
+			return true
+		}
+	}
+	return len(s.Guests()) > 0
+}
+
+// isVisit reports whether an event that is yet to be applied shows that somebody who is not hidden is there.
+func (s *State) isVisit(event *signalpb.Event) bool {
+	switch kind := event.GetKind().(type) {
+	case *signalpb.Event_Joined:
+		return !Hidden(kind.Joined)
+	case *signalpb.Event_Left:
+		return !kind.Left.Hidden
+	case *signalpb.Event_Guest:
+		guest := s.Guest(kind.Guest.Identity)
+		return guest != nil && !guest.Grants.GetHidden()
+	case *signalpb.Event_Moved: // A new era has just put everybody out.
+		return s.visitedUs != 0
+	}
+	return false
+}
+
+// trackVisits takes each entry before it is applied.
+func (s *State) trackVisits(entry *logpb.Entry) {
+	knocks := beginsWait(entry.Event) && !entry.GetGuest().GetGrants().GetHidden()
+	if s.Version() >= savingVersion && (knocks || s.isVisit(entry.Event)) {
+		s.visitedUs = entry.TimeUs
+	}
+}
+
+// EmptyTimeout returns how long the meeting may stand empty, and since when, on the room's clock, that counts.
+// It returns 0 if the default holds.
+func (s *State) EmptyTimeout() (timeout, since time.Duration) {
+	if s.visitedUs == 0 { //mutant:empty-timeout
+		return time.Duration(s.Policy().GetArrivalTimeout()) * time.Second, s.Started()
+	}
+	timeout = min(time.Duration(s.Policy().GetEmptyTimeout())*time.Second, MaxEmptyTimeout)
+	if s.LapsePlaces() != nil { // Those whom a new era put out have their usual time to come back.
+		timeout = max(timeout, joining.JoinMemory)
+	}
+	return timeout, time.Duration(s.visitedUs) * time.Microsecond
+}

@@ -1,0 +1,48 @@
+package joining
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/slice"
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+// A moderator decides about somebody whom her page shows. By the time that arrives, the person may have left, or be back under a new id.
+
+func (e *Entrance) noteStayExit(m *logpb.Member) {
+	if who := m.Participant; !who.GetGrants().GetHidden() {
+		e.stayExits = slice.Newest(append(e.stayExits, &logpb.Exit{Identity: who.GetIdentity(), Participant: who.GetId()}), rememberedDepartures)
+	}
+}
+
+func (e *Entrance) noteGuestExit(identity string, nowUs int64) {
+	others := slice.Without(e.guestExits, e.guestExit(identity))
+	e.guestExits = slice.Newest(append(others, &logpb.Exit{Identity: identity, TimeUs: nowUs}), rememberedGuests)
+}
+
+// FormerIdentity returns the identity that had an id in one of the last visible stays to end, or else "".
+func (e *Entrance) FormerIdentity(id uint32) string {
+	if i := slices.IndexFunc(e.stayExits, func(exit *logpb.Exit) bool { return exit.Participant == id }); i >= 0 {
+		return e.stayExits[i].Identity
+	}
+	return ""
+}
+
+func (e *Entrance) guestExit(identity string) *logpb.Exit {
+	if i := slices.IndexFunc(e.guestExits, func(exit *logpb.Exit) bool { return exit.Identity == identity }); i >= 0 {
+		return e.guestExits[i]
+	}
+	return nil
+}
+
+// StoppedWaiting reports whether an identity has left the waiting room, and has not got in since.
+func (e *Entrance) StoppedWaiting(identity string) bool {
+	return e.guestExit(identity) != nil && !insider(e.LastSession(identity))
+}
+
+// WaitedLately reports whether an identity is a guest, or was until so recently that her client may still be finding its way back.
+func (e *Entrance) WaitedLately(identity string, now time.Duration) bool {
+	exit := e.guestExit(identity)
+	return e.Guest(identity) != nil || exit != nil && now.Microseconds() <= exit.TimeUs+JoinMemory.Microseconds()
+}

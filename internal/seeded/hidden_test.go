@@ -1,0 +1,69 @@
+//go:build !race
+
+package seeded
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/proto/clusterpb"
+)
+
+func (d *desk) viewer(identity string) *clusterpb.Admission {
+	pass := d.pass(identity)
+	pass.Grants.Hidden, pass.Grants.Publish = true, false
+	return pass
+}
+
+func TestHiddenViewersDoNotProlongAMeetingThatPeopleHaveLeft(t *testing.T) {
+	for _, timeout := range []int{0, 35} {
+		for _, waits := range []bool{false, true} {
+			t.Run(fmt.Sprint("timeout ", timeout, " wait ", waits), func(t *testing.T) {
+				atDesk(t, func(d *desk) {
+					ada := d.join(d.pass("ada"))
+					d.admin(fmt.Sprintf(`policy {empty_timeout: %d}`, timeout))
+					ada.submit(changeOf(`leave {}`))
+					d.w.Run(20 * time.Second)
+					eve := d.viewer("eve")
+					eve.Grants.Wait = waits
+					d.sendJoin(eve)
+					d.w.Run(20 * time.Second)
+					expect(t, "it runs", d.meetingRuns(), false)
+				})
+			})
+		}
+	}
+}
+
+func TestAHiddenViewerWaitsForAMeetingThatNobodyHasComeTo(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		screen := d.join(d.viewer("lobby"))
+		d.w.Run(2 * time.Minute)
+		expect(t, "the screen is still there", screen.closed == nil && d.meetingRuns(), true)
+		d.join(d.pass("ada")).submit(changeOf(`leave {}`))
+		d.timeOut()
+		expect(t, "it runs once she has come and gone", d.meetingRuns(), false)
+	})
+}
+
+func TestARecorderDoesNotWaitForAMeetingThatNobodyHasComeTo(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.command(&clusterpb.Command{Create: true})
+		expect(t, "the recorder is in", d.joinAsRecorder(d.record(), 1).attached != nil, true)
+		d.timeOut()
+		expect(t, "it runs", d.meetingRuns(), false)
+	})
+}
+
+func TestALogOutlastsItsLastHiddenStay(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.join(d.pass("ada")).submit(changeOf(`leave {}`))
+		d.w.Run(25 * time.Second)
+		join := d.asking("eve")
+		join.Admission.Grants = d.viewer("eve").Grants
+		d.arrive(join).submit(changeOf(`leave {}`))
+		d.w.Run(15 * time.Second)
+		expect(t, "a late copy of her join gets in", d.arrive(join).attached != nil, false)
+	})
+}
