@@ -1,25 +1,70 @@
 package room
 
 import (
+	"cmp"
+
 	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
+// Removals and grants belong to an identity, whether or not it is in the room. Otherwise stepping out for a moment would escape them.
+
 // decideAbsent returns the entry that decides an admin command about somebody who is not in the room.
 func (s *State) decideAbsent(identity string, change *signalpb.Change) *logpb.Entry {
-	return &logpb.Entry{Event: s.aboutAbsent(identity, change)}
+	d := s.newDecision(nil, &signalpb.Grants{Moderate: true})
+	return d.outcome(d.aboutAbsent(identity, change))
 }
 
-// aboutAbsent decides a change about somebody who is not in the room. A guest can be removed,
-// and so can one who has left, or leaving for a moment would be a way to avoid it.
-func (s *State) aboutAbsent(identity string, change *signalpb.Change) *signalpb.Event {
-	guest, departed := s.Guest(identity), s.Departed(identity)
+func (d decision) aboutAbsent(identity string, change *signalpb.Change) *signalpb.Error {
+	guest, departed := d.Guest(identity), d.Departed(identity)
 	switch {
-	case change.GetLeave() == nil || guest == nil && (departed == nil || departed.Removed && s.Removal(identity) != nil):
-		return Rejection(refuse(signalpb.Error_CODE_NOT_FOUND, "nobody in the room has the identity %s", quoted(identity)))
-	case guest != nil:
-		return joining.GuestEntry(guest.Guest, signalpb.Guest_STATE_DENIED).Event
+	case len(identity) > MaxIdentity:
+	case change.GetLeave() != nil:
+		d.barAbsent(identity)
+		return nil
+	case change.GetGrants() != nil && (guest != nil || departed != nil):
+		override := overridden(cmp.Or(guest.GetGrants(), departed.GetGrants()), departed.GetOverride(), change.GetGrants())
+		return d.override(&signalpb.Granted{UnlistedIdentity: identity}, override, change.GetGrants())
 	}
-	return &signalpb.Event{Kind: &signalpb.Event_Barred{Barred: &signalpb.Barred{Identity: identity}}}
+	return refuse(signalpb.Error_CODE_NOT_FOUND, "nobody in the room has the identity %s", quoted(identity))
+}
+
+func (d decision) barAbsent(identity string) {
+	if guest := d.Guest(identity); guest != nil {
+		d.entry.Event.Kind = joining.GuestEntry(guest.Guest, signalpb.Guest_STATE_DENIED).Event.Kind
+	} else {
+		d.entry.Event.Kind = &signalpb.Event_Barred{Barred: &signalpb.Barred{Identity: identity}}
+	}
+}
+
+// formerSubject returns the identity that a moderator's removal or change of grants means, if it names a stay that has ended, or else "".
+func (d decision) formerSubject(change *signalpb.Change) string {
+	id := cmp.Or(change.GetLeave().GetParticipant(), change.GetGrants().GetParticipant())
+	if id == 0 || d.members[id] != nil || !d.grants.GetModerate() {
+		return ""
+	}
+	if identity := d.FormerIdentity(id); identity != d.actor.GetParticipant().GetIdentity() {
+		return identity
+	}
+	return ""
+}
+
+// aboutFormer decides a change about somebody who has left, and may be back under another id.
+func (d decision) aboutFormer(identity string, change *signalpb.Change) *signalpb.Error {
+	if d.followed = d.byIdentity[identity]; d.followed != 0 {
+		return d.validate(about(d.followed, change))
+	}
+	return d.aboutAbsent(identity, change)
+}
+
+// owedByRemoval returns what puts out the rest of an identity that has just been removed. It may have been hidden on one page, and a guest on another.
+func (s *State) owedByRemoval(identity string) []*logpb.Entry {
+	if id := s.byIdentity[identity]; id != 0 {
+		return []*logpb.Entry{s.Dismiss(id, signalpb.Leave_REASON_REMOVED)}
+	}
+	if guest := s.Guest(identity); guest != nil {
+		return []*logpb.Entry{joining.GuestEntry(guest.Guest, signalpb.Guest_STATE_DENIED)}
+	}
+	return nil
 }

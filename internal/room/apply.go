@@ -38,7 +38,8 @@ func (s *State) Claim(claim *logpb.Claim) {
 func NeedsTime(entry *logpb.Entry) bool {
 	switch entry.Event.GetKind().(type) {
 	case *signalpb.Event_Moved, *signalpb.Event_Ended, *signalpb.Event_Joined, *signalpb.Event_Left,
-		*signalpb.Event_Published, *signalpb.Event_Unpublished, *signalpb.Event_Granted, *signalpb.Event_Guest, *signalpb.Event_MoveResult:
+		*signalpb.Event_Published, *signalpb.Event_Unpublished, *signalpb.Event_Granted, *signalpb.Event_Guest, *signalpb.Event_MoveResult,
+		*signalpb.Event_Barred:
 		return true
 	}
 	return entry.Command != 0 || entry.GetRefusedSecret() != 0 || entry.GetRecovered() != nil || entry.GetOpened() != nil || entry.GetRecording() != nil || entry.Sender != nil

@@ -58,12 +58,11 @@ func (s *State) Request(actor uint32, counter uint64, change *signalpb.Change) *
 
 // decide takes a nil actor for the admin API.
 func (s *State) decide(actor *logpb.Member, grants *signalpb.Grants, change *signalpb.Change) *logpb.Entry {
-	d := decision{State: s, actor: actor, self: actor.GetParticipant().GetId(), grants: grants}
-	d.entry = &logpb.Entry{Event: &signalpb.Event{}}
-	if refusal := d.validate(change); refusal != nil {
-		return &logpb.Entry{Event: Rejection(refusal)}
+	d := s.newDecision(actor, grants)
+	if identity := d.formerSubject(change); identity != "" {
+		return d.outcome(d.aboutFormer(identity, change))
 	}
-	return d.entry
+	return d.outcome(d.validate(change))
 }
 
 // Rejection returns the event that turns a change down.
@@ -84,6 +83,19 @@ type decision struct {
 	self   uint32
 	grants *signalpb.Grants
 	entry  *logpb.Entry
+	// followed is the new id of somebody whom the actor has named by that of an earlier, visible stay.
+	followed uint32
+}
+
+func (s *State) newDecision(actor *logpb.Member, grants *signalpb.Grants) decision {
+	return decision{State: s, actor: actor, self: actor.GetParticipant().GetId(), grants: grants, entry: &logpb.Entry{Event: &signalpb.Event{}}}
+}
+
+func (d decision) outcome(refusal *signalpb.Error) *logpb.Entry {
+	if refusal != nil {
+		return &logpb.Entry{Event: Rejection(refusal)}
+	}
+	return d.entry
 }
 
 func (d decision) validate(change *signalpb.Change) *signalpb.Error {
@@ -294,7 +306,7 @@ func (d decision) subject(id uint32) (uint32, *signalpb.Error) {
 // reaches reports whether a participant exists for the actor. A hidden one does only for the admin API, and for itself.
 func (d decision) reaches(id uint32) bool {
 	m := d.members[id]
-	return m != nil && (!Hidden(m.Participant) || d.actor == nil || id == d.self)
+	return m != nil && (!Hidden(m.Participant) || d.actor == nil || id == d.self || id == d.followed)
 }
 
 func (d decision) mayTouchTrack(id uint32) *signalpb.Error {

@@ -1,6 +1,7 @@
 package room
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/room/joining"
@@ -9,8 +10,12 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// MaxEmptyTimeout is the longest for which a meeting may stand empty.
-const MaxEmptyTimeout = 24 * time.Hour
+const (
+	// MaxEmptyTimeout is the longest for which a meeting may stand empty.
+	MaxEmptyTimeout = 24 * time.Hour
+	// shutTimeout is the default for a meeting whose end would open the room to strangers. It outlasts a breakout or a lunch.
+	shutTimeout = time.Hour
+)
 
 // Occupied reports whether anybody who is not hidden is in the meeting or waits for it.
 func (s *State) Occupied() bool { return s.Visible() > 0 || s.HasVisibleGuests() }
@@ -60,11 +65,23 @@ func (s *State) trackVisits(entry *logpb.Entry) {
 // It returns 0 if the default holds.
 func (s *State) EmptyTimeout() (timeout, since time.Duration) {
 	if s.visitedUs == 0 { //mutant:empty-timeout
-		return time.Duration(s.Policy().GetArrivalTimeout()) * time.Second, s.Started()
+		return s.timeoutOf(s.Policy().GetArrivalTimeout()), s.Started()
 	}
-	timeout = min(time.Duration(s.Policy().GetEmptyTimeout())*time.Second, MaxEmptyTimeout)
+	timeout = s.timeoutOf(s.Policy().GetEmptyTimeout())
 	if s.LapsePlaces() != nil { // Those whom a new era put out have their usual time to come back.
 		timeout = max(timeout, joining.JoinMemory)
 	}
 	return timeout, time.Duration(s.visitedUs) * time.Microsecond
 }
+
+// timeoutOf takes one of the policy's timeouts, which may be unset.
+func (s *State) timeoutOf(seconds uint32) time.Duration {
+	timeout := min(time.Duration(seconds)*time.Second, MaxEmptyTimeout)
+	if shut(s.Policy()) && !shut(s.saved.GetPolicy()) {
+		return cmp.Or(timeout, shutTimeout)
+	}
+	return timeout
+}
+
+// shut reports whether a policy keeps a stranger from walking in.
+func shut(policy *signalpb.Policy) bool { return joining.MakesWait(policy, nil) }

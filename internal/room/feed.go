@@ -61,6 +61,10 @@ func AudienceOf(event *signalpb.Event) Audience {
 		a.Everybody = !Hidden(kind.Joined)
 	case *signalpb.Event_Recording: // One that is over has left the roster before, and the next meeting may have begun since.
 		a.Everybody = !recording.Over(kind.Recording.State)
+	case *signalpb.Event_Granted:
+		if kind.Granted.UnlistedIdentity != "" {
+			a.Everybody, a.Other = false, kind.Granted.Participant
+		}
 	case *signalpb.Event_Left:
 		if kind.Left.Hidden {
 			a.Everybody, a.Other = false, kind.Left.Participant

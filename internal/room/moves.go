@@ -74,14 +74,14 @@ func (d decision) move(move *signalpb.Move) *signalpb.Error {
 
 // showOrHide moves somebody into her own meeting, with other grants. To everybody else that is a join or a leave like any other.
 func (d decision) showOrHide(m *logpb.Member, change *signalpb.GrantsChange) *signalpb.Error {
-	override := overridden(m, change)
+	override := overridden(m.Credentials.GetGrants(), m.Override, change)
 	switch grants := changed(override.Signed, override.Change); {
 	case d.Version() < movesVersion:
 		return TooNew("people can be shown or hidden")
 	case !follows(m):
 		return refuse(signalpb.Error_CODE_INVALID, "this participant's client cannot join again by itself, so it needs a new token to be shown or hidden")
 	case grants.Hidden && change.GetPublish():
-		return refuse(signalpb.Error_CODE_INVALID, "nobody can be hidden and publish")
+		return hiddenPublisher()
 	default:
 		if refusal := d.CheckCap(m.Participant.Identity, grants); refusal != nil {
 			return refusal

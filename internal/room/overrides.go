@@ -11,11 +11,11 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// overridden returns a member's override with one more change.
-func overridden(m *logpb.Member, change *signalpb.GrantsChange) *logpb.Override {
-	override := &logpb.Override{Signed: m.Credentials.GetGrants()}
-	if m.Override != nil {
-		override = proto.CloneOf(m.Override)
+// overridden returns an override, which may be nil, with one more change. Signed has the grants of the token, or is nil if those are forgotten.
+func overridden(signed *signalpb.Grants, earlier *logpb.Override, change *signalpb.GrantsChange) *logpb.Override {
+	override := &logpb.Override{Signed: signed}
+	if earlier != nil {
+		override = proto.CloneOf(earlier)
 	}
 	proto.Merge(override, &logpb.Override{Change: change})
 	override.Change.Participant, override.DecidedFor = 0, nil
@@ -30,7 +30,7 @@ func carriedGrants(departed *logpb.Former, admission *clusterpb.Admission) (*sig
 	if earlier == nil {
 		return admission.Grants, nil
 	}
-	decidedFor := cmp.Or(earlier.DecidedFor, earlier.Signed)
+	decidedFor := cmp.Or(earlier.DecidedFor, earlier.Signed, admission.Grants)
 	if earlier.Change != nil && admission.IssuedUs > earlier.TimeUs && !sameGrants(admission.Grants, decidedFor) {
 		superseded := &logpb.Superseded{Denials: denialsOf(earlier), IssuedUs: admission.IssuedUs, DecidedFor: decidedFor}
 		return admission.Grants, &logpb.Override{Signed: admission.Grants, Superseded: superseded}

@@ -25,6 +25,9 @@ func (d decision) admit(admit *signalpb.Admit) *signalpb.Error {
 	}
 	guest := d.Guest(admit.GetIdentity()).GetGuest()
 	switch {
+	case guest == nil && admit.Deny && d.StoppedWaiting(admit.Identity):
+		d.barAbsent(admit.Identity)
+		return nil
 	// An admission can be taken back until the guest has joined.
 	case guest == nil, guest.State != signalpb.Guest_STATE_WAITING && !admit.Deny:
 		return refuse(signalpb.Error_CODE_NOT_FOUND, "nobody in the waiting room has the identity %s", quoted(admit.GetIdentity()))

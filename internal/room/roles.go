@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -61,29 +62,68 @@ func changed(g *signalpb.Grants, change *signalpb.GrantsChange) *signalpb.Grants
 }
 
 func (d decision) setGrants(change *signalpb.GrantsChange) *signalpb.Error {
+	if own := d.actor != nil && cmp.Or(change.GetParticipant(), d.self) == d.self; own && d.grants.GetModerate() {
+		if gains(d.grants, change) {
+			return refuse(signalpb.Error_CODE_FORBIDDEN, "nobody can give herself a grant, or show or hide herself")
+		}
+		change = denialsOf(&logpb.Override{Change: change}) // What she has now must not carry over to a token that lacks it.
+	}
 	if m := d.changesVisibility(change); m != nil {
 		return d.showOrHide(m, change)
 	}
 	id, refusal := d.subject(change.GetParticipant())
-	if refusal = cmp.Or(needs(d.grants.GetModerate(), "moderate"), refusal, d.notHidden(id)); refusal != nil {
+	if refusal = cmp.Or(needs(d.grants.GetModerate(), "moderate"), refusal); refusal != nil {
 		return refusal
 	}
-	override := overridden(d.members[id], change)
-	granted := &signalpb.Granted{Participant: id, Grants: Explicit(changed(override.Signed, override.Change))}
+	m, granted := d.members[id], &signalpb.Granted{Participant: id}
+	if Hidden(m.Participant) {
+		granted.UnlistedIdentity = m.Participant.Identity
+	}
+	return d.override(granted, overridden(m.Credentials.GetGrants(), m.Override, change), change)
+}
+
+// override completes the entry of a change of grants, whose event so far says only whom it is about.
+func (d decision) override(granted *signalpb.Granted, override *logpb.Override, change *signalpb.GrantsChange) *signalpb.Error {
+	if override.Signed != nil || granted.Participant != 0 {
+		granted.Grants = Explicit(changed(override.Signed, override.Change))
+	}
+	switch {
+	case granted.Grants.GetHidden() && change.GetPublish():
+		return hiddenPublisher()
+	case granted.UnlistedIdentity != "" && d.Version() < joining.IdentityVersion:
+		return TooNew("the grants of somebody who is hidden or absent can be changed")
+	}
 	d.entry.Event.Kind, d.entry.Detail = &signalpb.Event_Granted{Granted: granted}, &logpb.Entry_Override{Override: override}
 	return nil
+}
+
+func hiddenPublisher() *signalpb.Error {
+	return refuse(signalpb.Error_CODE_INVALID, "nobody can be hidden and publish: set hidden to false too")
+}
+
+// gains reports whether a change would give the holder of some grants anything that she lacks. Being hidden and being seen each count.
+func gains(held *signalpb.Grants, change *signalpb.GrantsChange) bool {
+	rights := func(g *signalpb.Grants) []bool {
+		return []bool{g.Publish, g.Subscribe, g.Moderate, MaySend(g), !forbids(g.Microphone), !forbids(g.Camera), !forbids(g.Screen), g.Hidden, !g.Hidden}
+	}
+	return !slices.EqualFunc(rights(held), rights(changed(held, change)), func(had, has bool) bool { return had || !has })
 }
 
 // notHidden refuses a change whose event would tell everybody of a hidden participant.
 func (s *State) notHidden(id uint32) *signalpb.Error {
 	if Hidden(s.members[id].GetParticipant()) {
-		return refuse(signalpb.Error_CODE_INVALID, "a hidden participant's grants and attributes cannot change, unless she is shown with hidden set to false")
+		return refuse(signalpb.Error_CODE_INVALID, "a hidden participant's attributes cannot change until she is shown")
 	}
 	return nil
 }
 
 func (s *State) applyGrants(granted *signalpb.Granted, entry *logpb.Entry) {
 	m := s.members[granted.Participant]
+	if identity := granted.UnlistedIdentity; m == nil && identity != "" {
+		override := proto.CloneOf(entry.GetOverride())
+		override.TimeUs = s.Cutoff(s.Departed(identity), entry.TimeUs)
+		s.redecideDeparted(identity, func() { s.ApplyOverride(identity, override) })
+	}
 	if m == nil || entry.GetOverride() == nil {
 		return
 	}
@@ -119,8 +159,12 @@ func (s *State) OwedAfter(event *signalpb.Event) []*logpb.Entry {
 		return s.owedByMovers()
 	}
 	entries := s.owed(slices.Values(s.tracksOf[cmp.Or(event.GetGranted().GetParticipant(), event.GetPublished().GetParticipant())]))
-	if event.GetLeft() != nil && !event.GetLeft().Hidden || event.GetGranted() != nil { //mutant:receivers-follow
+	removed, leftRoster := barredBy(event), event.GetLeft() != nil && !event.GetLeft().Hidden
+	if leftRoster || removed != "" || event.GetGranted() != nil { //mutant:receivers-follow
 		entries = append(entries, s.owedByReceivers()...)
+	}
+	if removed != "" {
+		entries = append(entries, s.owedByRemoval(removed)...)
 	}
 	return entries
 }

@@ -248,7 +248,7 @@ func TestSomebodyWhoCameBackAfterARemovalCanBeRemovedLongAfterSheLeft(t *testing
 	snapshot := s.Snapshot()
 	snapshot.Attended = []uint64{joining.HashStart(joining.HashSecret([]byte("eve")))}
 	s = Restore(snapshot)
-	if outcome := s.aboutAbsent("eve", parse(`leave {}`)); outcome.GetBarred() == nil {
+	if outcome := s.decideAbsent("eve", parse(`leave {}`)).Event; outcome.GetBarred() == nil {
 		t.Errorf("her removal gets %v", outcome)
 	}
 }

@@ -177,7 +177,7 @@ func TestTheNewestWordOnEachAttributeHolds(t *testing.T) {
 	}
 }
 
-func TestARemovalOutlastsTheTokenInUseOnlyForDatedOnes(t *testing.T) {
+func TestARemovalOutlastsTheTokenInUse(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		spare, used := d.pass("eve"), d.pass("eve")
 		used.ExpiresUs = used.IssuedUs + 5e6
@@ -191,7 +191,8 @@ func TestARemovalOutlastsTheTokenInUseOnlyForDatedOnes(t *testing.T) {
 		undated := d.pass("eve")
 		undated.IssuedUs = 0
 		for _, when := range []string{"starts the next meeting", "joins it"} {
-			expect(t, "a token with no iat "+when, d.join(undated).attached != nil, true)
+			expect(t, "a token with no iat "+when, d.join(undated).closed.GetCode(), forbidden)
+			expect(t, "somebody else "+when, d.join(d.pass("ada")).attached != nil, true)
 		}
 		expect(t, "the older token in that meeting", d.join(spare).closed.GetCode(), forbidden)
 	})

@@ -239,8 +239,11 @@ func TestSomebodyWhoHasJustLeftCanStillBeRemoved(t *testing.T) {
 		}
 		expect(t, "her removal", remove("eve"), 0)
 		expect(t, "her return", d.join(pass).closed.GetCode(), forbidden)
-		expect(t, "a second removal", remove("eve"), notFound)
-		expect(t, "that of a stranger", remove("bob"), notFound)
+		for _, identity := range []string{"eve", "stranger"} {
+			unused := d.pass(identity)
+			expect(t, "the next removal of "+identity, remove(identity), 0)
+			expect(t, "a token from before that", d.join(unused).closed.GetCode(), forbidden)
+		}
 		expect(t, "Ada's call", ada.resume().closed, nil)
 	})
 }

@@ -271,6 +271,11 @@ func (v *venue) apply(m *venueMeeting, e *signalpb.Event, entry *logpb.Entry) {
 			}
 		}
 	case *signalpb.Event_Granted:
+		if absent := kind.Granted.UnlistedIdentity; absent != "" {
+			last := v.lastParticipation(absent)
+			w.Require(last == nil || last.until != 0 || last.meeting != m, "P1", "%s is in the room, and is not told of {%v}", absent, e)
+			break
+		}
 		m.participations[kind.Granted.Participant].grants = kind.Granted.Grants
 		w.Seen["changes of grants"]++
 	case *signalpb.Event_Policy:
@@ -308,7 +313,7 @@ func (s *participation) sees(e *signalpb.Event) bool {
 	case message != nil:
 		return message.To == s.id || message.To == 0 && room.MayRead(s.grants)
 	}
-	return e.GetRejected() == nil && e.GetBarred() == nil && e.GetGuest() == nil
+	return e.GetRejected() == nil && e.GetBarred() == nil && e.GetGuest() == nil && e.GetGranted().GetUnlistedIdentity() == ""
 }
 
 func (v *venue) enter(m *venueMeeting, e *signalpb.Event, credentials *logpb.Credentials) {

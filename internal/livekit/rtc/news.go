@@ -100,7 +100,10 @@ func (n *news) apply(event *signalpb.Event) {
 	case *signalpb.Event_Attributes:
 		n.noteChange(cmp.Or(kind.Attributes.GetParticipant(), event.GetActor()))
 	case *signalpb.Event_Granted:
-		n.noteChange(kind.Granted.GetParticipant())
+		if n.noteChange(kind.Granted.GetParticipant()); kind.Granted.GetParticipant() == n.self.GetId() {
+			n.self = proto.CloneOf(n.self) // No roster has her if she is hidden.
+			n.self.Grants = kind.Granted.GetGrants()
+		}
 	case *signalpb.Event_Ended:
 		if kind.Ended.GetReason() == signalpb.End_REASON_STORE_RESET {
 			n.end(rejoin(livekitpb.DisconnectReason_STATE_MISMATCH, "the store has begun a new era"))

@@ -26,7 +26,12 @@ func logEvent(to *slog.Logger, all people, event *signalpb.Event) {
 		p.log(to, "participant left", "reason", enum.Word(kind.Left.Reason), "by", event.Actor,
 			"bytes_up", t.ReceivedBytes, "bytes_down", t.SentBytes, "lost_up", t.Lost, "lost_down", t.Missed)
 	case *signalpb.Event_Granted:
-		all[kind.Granted.Participant].log(to, "grants changed", "by", event.Actor, "grants", prototext.MarshalOptions{}.Format(kind.Granted.Grants))
+		grants := prototext.MarshalOptions{}.Format(kind.Granted.Grants)
+		if p := all[kind.Granted.Participant]; p != nil {
+			p.log(to, "grants changed", "by", event.Actor, "grants", grants)
+		} else {
+			to.Info("grants changed", "identity", kind.Granted.UnlistedIdentity, "by", event.Actor, "grants", grants)
+		}
 	case *signalpb.Event_Guest:
 		to.Info("guest "+enum.Word(kind.Guest.State), "identity", kind.Guest.Identity, "by", event.Actor)
 	case *signalpb.Event_Ended:

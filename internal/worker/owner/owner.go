@@ -178,10 +178,11 @@ func (o *Owner) apply(entry *logpb.Entry) {
 			o.audience.dismiss(o.people[id], "the participant has been moved", shortCatchUp)
 		}
 	case *signalpb.Event_Granted:
-		p := o.people[kind.Granted.Participant]
-		p.reader.Grant(kind.Granted.Grants, event.Position)
-		p.peer.Listen(p.grants().Subscribe)
-		o.guestList.granted(p)
+		if p := o.people[kind.Granted.Participant]; p != nil {
+			p.reader.Grant(kind.Granted.Grants, event.Position)
+			p.peer.Listen(p.grants().Subscribe)
+			o.guestList.granted(p)
+		}
 	case *signalpb.Event_Published:
 		o.addTrack(kind.Published)
 	case *signalpb.Event_Unpublished:

@@ -1,0 +1,55 @@
+//go:build !race
+
+package seeded
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+func TestADroppedGuestsExpiredTokenCountsOnlyForAWhile(t *testing.T) {
+	for away, want := range map[time.Duration]signalpb.Error_Code{20 * time.Second: 0, 45 * time.Second: signalpb.Error_CODE_UNAUTHENTICATED} {
+		t.Run(away.String(), func(t *testing.T) {
+			atDesk(t, func(d *desk) {
+				d.join(d.pass("host"))
+				d.admin(`policy {waiting_room: true}`)
+				join := d.asking("eve")
+				guest := d.sendCopy(join)
+				d.w.Run(time.Second)
+				expect(t, "the guests", d.guests(), "eve waiting")
+				guest.hangUp()
+				d.w.Run(away)
+				d.admin(`policy {waiting_room: false}`)
+				expect(t, "her repeat", d.expired(join).closed.GetCode(), want)
+			})
+		})
+	}
+}
+
+func TestAMeetingWhoseEndWouldOpenTheRoomWaitsLonger(t *testing.T) {
+	for _, policy := range []string{`policy {locked: true}`, `policy {waiting_room: true}`} {
+		t.Run(policy, func(t *testing.T) {
+			atDesk(t, func(d *desk) {
+				chair := d.addModerators(1)[0]
+				chair.ask(policy)
+				chair.submit(changeOf(`leave {}`))
+				d.w.Run(2 * time.Minute)
+				expect(t, "it runs after a breakout", d.meetingRuns(), true)
+			})
+		})
+	}
+}
+
+func TestATemporaryLockWaitsForItsFirstParticipant(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.command(&clusterpb.Command{Create: true, Temporary: true, Change: changeOf(`policy {locked: true}`)})
+		d.w.Run(2 * time.Minute)
+		expect(t, "the lock holds", d.locksOut(), true)
+		d.admin(`policy {arrival_timeout: 30}`)
+		d.w.Run(2 * time.Second)
+		expect(t, "it runs past a timeout that the app has set", d.meetingRuns(), false)
+	})
+}
