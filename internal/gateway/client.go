@@ -41,6 +41,8 @@ type client struct {
 	*socket.Socket
 	g    *gateway
 	conn net.Conn
+	// delegated says that its messages come from the gateway itself.
+	delegated bool
 	// forwardedFor is what the client or its proxies claim, and is only for the log.
 	forwardedFor string
 	// accepted is from before the client could send anything, however late that then arrives.

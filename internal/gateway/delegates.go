@@ -16,7 +16,7 @@ type delegated struct{ client *client }
 // opener opens sessions on behalf of an HTTP request, under the same checks and limits as a connection's.
 func (g *gateway) opener(r *http.Request) delegate.Opener {
 	return func(first *signalpb.ClientMessage, recipient session.Client) (delegate.Session, *signalpb.Error) {
-		c := &client{g: g, conn: connOf(r), accepted: time.Now()}
+		c := &client{g: g, conn: connOf(r), accepted: time.Now(), delegated: true}
 		name, hello, problem := c.hello(first)
 		if problem == nil && !g.clients.senders.allow(c, name, hello) {
 			problem = session.Failure(signalpb.Error_CODE_LIMIT, "this participant has begun too many sessions")
@@ -65,3 +65,5 @@ func (g *gateway) hold(r *http.Request) (closed func()) {
 	g.connections.prove(conn)
 	return func() { g.connections.forget(conn) }
 }
+
+func (g *gateway) upgraded(room string) bool { return g.store.Upgraded(g.store.For(room)) }

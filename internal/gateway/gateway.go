@@ -129,7 +129,7 @@ func run(ctx context.Context, cfg Config, open func(context.Context, net.Listene
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /v1/signal", g.accept)
 	mux.HandleFunc("POST /v1/signal", g.takeBeacon)
-	whip.Register(mux, whip.Config{Verify: g.verify, Opener: g.opener, Sealer: g.credentials})
+	whip.Register(mux, whip.Config{Verify: g.verify, Opener: g.opener, Sealer: g.credentials, Upgraded: g.upgraded})
 	g.livekit.Register(mux)
 	api := admin.Handler(admin.Config{Gateway: cfg.Name, Store: g.store, Verify: g.verify, Trust: trust, Command: g.command, Sealer: g.credentials})
 	mux.Handle("/v1/", api)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/gateway/delegate"
 	"github.com/lanternwork/lantern/internal/gateway/session"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/storeid"
@@ -81,7 +82,7 @@ func (c *client) join(m *signalpb.Join) (name string, hello session.Hello, probl
 		return "", hello, session.Failure(signalpb.Error_CODE_FORBIDDEN, "a token that joins must name a room and an identity")
 	}
 	c.joiner.Store(&joiner{p.room, admission.Participant.Identity})
-	if problem := checkHello(p.room, m.GetSecret()); problem != nil {
+	if problem := c.checkHello(p.room, m.GetSecret()); problem != nil {
 		return "", hello, problem
 	}
 	if err := room.CheckJoin(admission.Participant, m.GetTransport()); err != nil {
@@ -95,6 +96,7 @@ func (c *client) join(m *signalpb.Join) (name string, hello session.Hello, probl
 		return "", hello, session.Failure(signalpb.Error_CODE_UNAVAILABLE, "the gateway is overloaded")
 	}
 	admission.Transport, admission.Retry, admission.TakesMissed, admission.Previous = m.GetTransport(), m.GetRetry(), m.AgeMs != nil, m.GetPrevious()
+	admission.Tracks = m.GetTracks()
 	if m.GetAgeMs() != 0 {
 		admission.AskedSlackUs = time.Since(c.accepted).Microseconds()
 	}
@@ -115,7 +117,7 @@ func (c *client) join(m *signalpb.Join) (name string, hello session.Hello, probl
 
 // resume leaves the secret to the room's owner, which alone can check it.
 func (c *client) resume(m *signalpb.Resume) (name string, hello session.Hello, problem *signalpb.Error) {
-	if problem := checkHello(m.GetRoom(), m.GetSecret()); problem != nil {
+	if problem := c.checkHello(m.GetRoom(), m.GetSecret()); problem != nil {
 		return "", hello, problem
 	}
 	if m.GetParticipant() == 0 || len(m.GetSsrcs()) > maxSSRCs {
@@ -139,11 +141,11 @@ func (c *client) resume(m *signalpb.Resume) (name string, hello session.Hello, p
 	return m.GetRoom(), hello, nil
 }
 
-func checkHello(name string, secret []byte) *signalpb.Error {
+func (c *client) checkHello(name string, secret []byte) *signalpb.Error {
 	if err := room.CheckName(name); err != nil {
 		return session.Failure(signalpb.Error_CODE_INVALID, "%v", err)
 	}
-	if len(secret) != room.SecretSize {
+	if len(secret) != room.SecretSize || delegate.Reserved(secret) && !c.delegated {
 		return session.Failure(signalpb.Error_CODE_INVALID, "the secret must be %d random bytes", room.SecretSize)
 	}
 	return nil

@@ -91,3 +91,12 @@ func TestAJoinThatMayCommitIsNotRefusedForItsRetiredKey(t *testing.T) {
 		}
 	})
 }
+
+func TestNoClientCanUseTheSecretInASessionsURL(t *testing.T) {
+	inRig(t, 1, func(_ *testing.T, r *rig) {
+		c := r.dial()
+		copy(c.secret, "delegate")
+		c.send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Resume{Resume: &signalpb.Resume{Room: "r", Participant: 1, Secret: c.secret}}})
+		c.closed(signalpb.Error_CODE_INVALID)
+	})
+}

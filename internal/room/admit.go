@@ -17,13 +17,15 @@ import (
 // Holder returns the participant that joined with a secret, or 0.
 func (s *State) Holder(secret []byte) uint32 { return s.bySecret[string(joining.HashSecret(secret))] }
 
-// Admit returns the entries that let somebody in. The first of two removes an
+// Admit returns the entries that let somebody in, which must commit together. The first removes any
 // earlier participant of the same identity. For somebody who must wait they only
 // list a guest, so that the secret still has no Holder: ask again after a change.
 func (s *State) Admit(secret []byte, admission *clusterpb.Admission, now time.Duration) ([]*logpb.Entry, *signalpb.Error) {
 	entries, refusal := s.entriesOfJoin(secret, admission, now)
-	if len(entries) > 0 {
-		refusal = s.checkSpace(entries[len(entries)-1])
+	for _, entry := range entries {
+		if refusal == nil {
+			refusal = s.checkSpace(entry)
+		}
 	}
 	if refusal != nil {
 		return nil, refusal
@@ -62,6 +64,10 @@ func (s *State) entriesOfJoin(secret []byte, admission *clusterpb.Admission, now
 		departed, signedKeys = brought, admission.Pass.SignedKeys
 	}
 	grants, override := carriedGrants(departed, admission)
+	offered, refusal := s.judgeOffer(admission, grants)
+	if refusal != nil {
+		return nil, refusal
+	}
 	if wait, refusal := s.Screen(secret, admission, grants, brought); refusal != nil {
 		return nil, refusal
 	} else if wait {
@@ -91,10 +97,11 @@ func (s *State) entriesOfJoin(secret []byte, admission *clusterpb.Admission, now
 	if err := CheckAttributes(who.Attributes); err != nil {
 		return nil, refuse(signalpb.Error_CODE_LIMIT, "with those that the admin API set, %v", err)
 	}
-	return append(entries, s.NoteEntered(secret, admission, &logpb.Entry{
+	entries = append(entries, s.NoteEntered(secret, admission, &logpb.Entry{
 		Event:       &signalpb.Event{Actor: who.Id, Kind: &signalpb.Event_Joined{Joined: who}},
 		Detail:      &logpb.Entry_Credentials{Credentials: credentials},
 		ClockSkewUs: admission.ClockSkewUs,
 		Brought:     brought,
-	})), nil
+	}))
+	return append(entries, offered...), nil
 }

@@ -153,24 +153,33 @@ func (d decision) publish(track *signalpb.Track) *signalpb.Error {
 	if refusal := needs(d.grants.GetPublish(), "publish"); refusal != nil {
 		return refusal
 	}
-	if err := checkTrack(track, d.actor.Credentials.Transport); err != nil {
-		return refuse(signalpb.Error_CODE_INVALID, "%v", err)
+	var others []*signalpb.Track
+	for _, id := range d.tracksOf[d.self] {
+		others = append(others, d.tracks[id])
+	}
+	if refusal := checkNewTrack(track, d.actor.Credentials.Transport, others); refusal != nil {
+		return refusal
 	}
 	silenced := slices.Contains(d.actor.SilencedBefore, track.Source) && mayKeepMuted(d.grants, track.Source)
 	if !mayHave(d.grants, track) && !silenced {
 		return mayUnmute(d.grants, track.Source)
 	}
-	for _, other := range d.tracksOf[d.self] {
-		if d.tracks[other].Mid == track.Mid {
-			return refuse(signalpb.Error_CODE_INVALID, "another track has the MID %q", track.Mid)
-		}
-	}
-	if len(d.tracksOf[d.self]) >= MaxTracks {
-		return refuse(signalpb.Error_CODE_LIMIT, "a participant may publish at most %d tracks", MaxTracks)
-	}
 	track = proto.CloneOf(track)
 	track.Id, track.Participant = d.lastID+1, d.self
 	d.entry.Event.Kind = &signalpb.Event_Published{Published: track}
+	return nil
+}
+
+// checkNewTrack refuses a track that does not fit its publisher's transport, or her other tracks.
+func checkNewTrack(track *signalpb.Track, transport *signalpb.Transport, others []*signalpb.Track) *signalpb.Error {
+	switch err := checkTrack(track, transport); {
+	case err != nil:
+		return refuse(signalpb.Error_CODE_INVALID, "%v", err)
+	case slices.ContainsFunc(others, func(other *signalpb.Track) bool { return other.Mid == track.Mid }):
+		return refuse(signalpb.Error_CODE_INVALID, "another track has the MID %q", track.Mid)
+	case len(others) >= MaxTracks:
+		return refuse(signalpb.Error_CODE_LIMIT, "a participant may publish at most %d tracks", MaxTracks)
+	}
 	return nil
 }
 

@@ -62,6 +62,8 @@ func (s *State) LoseFeed(id uint32) *logpb.Entry {
 }
 
 // owesMute reports whether a track is open only because its publisher may have missed that it was muted.
+// An unsignalled one cannot unmute, so for it, connecting again is that.
 func (s *State) owesMute(track *signalpb.Track) bool {
-	return !track.GetMuted() && slices.Contains(s.members[track.GetParticipant()].GetSilencedBefore(), track.GetSource())
+	m := s.members[track.GetParticipant()]
+	return !track.GetMuted() && !Unsignalled(m) && slices.Contains(m.GetSilencedBefore(), track.GetSource())
 }

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/media/speaker"
+	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -23,6 +24,11 @@ func Unsignalled(m *logpb.Member) bool { return m.GetCredentials().GetTransport(
 // Tethered reports whether a participant's DTLS ends in a gateway, so that she cannot stay without that one.
 func Tethered(m *logpb.Member) bool { return m.GetCredentials().GetTransport().GetGatewayDtls() }
 
+// NoRelay refuses a client that could reach no successor of its worker. No other refusal of a join has its code.
+func NoRelay() *signalpb.Error {
+	return refuse(signalpb.Error_CODE_NOT_FOUND, "WHIP and WHEP need a relay, and this cluster has none: run `lantern relay`, and name it to the workers")
+}
+
 // MayPublish reports whether grants allow sending from a source.
 func MayPublish(g *signalpb.Grants, source signalpb.Source) bool { return mayUnmute(g, source) == nil }
 
@@ -37,6 +43,27 @@ func (s *State) checkStandardClient(t *signalpb.Transport) *signalpb.Error {
 		return TooNew("LiveKit's clients can join")
 	}
 	return nil
+}
+
+// judgeOffer decides what an unsignalled client has come for, since it can be refused nothing once it has joined.
+// It returns the entries that publish its tracks, straight after that of its join.
+func (s *State) judgeOffer(admission *clusterpb.Admission, grants *signalpb.Grants) (entries []*logpb.Entry, refusal *signalpb.Error) {
+	transport := admission.GetTransport()
+	switch {
+	case !transport.GetUnsignalled() && len(admission.Tracks) > 0:
+		return nil, refuse(signalpb.Error_CODE_INVALID, "only an unsignalled transport can bring tracks with its join")
+	case transport.GetUnsignalled() && transport.View != nil && !grants.GetSubscribe():
+		return nil, needs(false, "subscribe")
+	}
+	for i, track := range admission.Tracks {
+		if refusal := cmp.Or(mayUnmute(grants, track.GetSource()), checkNewTrack(track, transport, admission.Tracks[:i])); refusal != nil {
+			return nil, refusal
+		}
+		track = proto.CloneOf(track)
+		track.Participant, track.Id = s.lastID+1, s.lastID+2+uint32(i)
+		entries = append(entries, &logpb.Entry{Event: &signalpb.Event{Actor: track.Participant, Kind: &signalpb.Event_Published{Published: track}}})
+	}
+	return entries, nil
 }
 
 // ReportProblem returns the entry that shows everybody what is wrong with a participant's

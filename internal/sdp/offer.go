@@ -28,8 +28,10 @@ const maxSections, maxAttributes = 128, 600
 // Offer is a client's offer of one bundled transport.
 type Offer struct {
 	// Ufrag is the client's ICE username fragment. It changes when the client restarts ICE.
-	Ufrag    string
-	Sections []*Section
+	Ufrag string
+	// OtherUfrags are those of active sections that have their own, as they may until the bundle is agreed.
+	OtherUfrags []string
+	Sections    []*Section
 
 	// transport gathers the numbering of the sections that have been accepted.
 	transport                *signalpb.Transport
@@ -83,6 +85,11 @@ func ParseOffer(text string) (*Offer, error) {
 	}
 	if err := o.readTransport(append(shared, session...)); err != nil {
 		return nil, err
+	}
+	for _, s := range live {
+		if own := s.attributes.first("ice-ufrag"); own != "" && own != o.Ufrag {
+			o.OtherUfrags = append(o.OtherUfrags, own)
+		}
 	}
 	return o, nil
 }

@@ -3,6 +3,7 @@
 package seeded
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -51,5 +52,34 @@ func TestATemporaryLockWaitsForItsFirstParticipant(t *testing.T) {
 		d.admin(`policy {arrival_timeout: 30}`)
 		d.w.Run(2 * time.Second)
 		expect(t, "it runs past a timeout that the app has set", d.meetingRuns(), false)
+	})
+}
+
+func (d *desk) encoder() *clusterpb.Admission {
+	pass := d.pass("encoder")
+	pass.Transport.Unsignalled, pass.Transport.OpusPayloadType, pass.Grants.Publish = true, 111, true
+	pass.Tracks = []*signalpb.Track{changeOf(`publish {source: SOURCE_MICROPHONE codec: CODEC_OPUS mid: "a" layers {}}`).GetPublish()}
+	return pass
+}
+
+func TestAMutedEncoderThatTimedOutComesBackUnmuted(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.join(d.pass("host"))
+		d.join(d.encoder()).hangUp()
+		d.admin(fmt.Sprintf(`mute {track: %d muted: true}`, d.state().Tracks()[0].Id))
+		d.timeOut()
+		expect(t, "the people left", d.state().Size(), 1)
+		d.join(d.encoder())
+		expect(t, "its track is muted", d.state().Tracks()[0].Muted, false)
+	})
+}
+
+func TestAnEncoderWhoseLeaveIsOnItsWayIsGone(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		first := d.join(d.encoder())
+		first.submit(changeOf(`leave {}`))
+		second := d.sendCopy(&clusterpb.Attach{Secret: first.secret, Participant: first.attached.Participant})
+		d.w.Run(time.Second)
+		expect(t, "a second request to leave", second.closed.GetCode(), signalpb.Error_CODE_GONE)
 	})
 }

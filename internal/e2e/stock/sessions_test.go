@@ -86,13 +86,11 @@ func TestARefusalNamesItsCauseAndLetsNobodyIn(t *testing.T) {
 	if r := s.want(s.call(0, http.MethodOptions, "/v1/whip", ""), http.StatusOK, ""); r.Get("Accept-Post") != "application/sdp" {
 		t.Errorf("OPTIONS has the headers %v", r.Header)
 	}
+	s.want(s.post("/v1/whip", encoder, both), http.StatusNotImplemented, "relay")
 	s.do(s.host.SetMetadata("a barrier"))
 	if _, came := s.left.Load("ada"); came || s.participant("ada") != nil {
 		t.Error("a refused offer has joined the room")
 	}
-
-	s.want(s.post("/v1/whip", encoder, both), http.StatusNotImplemented, "relay")
-	s.awaitLeave("ada", signalpb.Leave_REASON_LEFT)
 }
 
 func TestASessionIsAnOrdinaryParticipantAtAnyGateway(t *testing.T) {

@@ -5,6 +5,7 @@
 package delegate
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -41,7 +42,7 @@ type RefusedError struct {
 
 func (e *RefusedError) Error() string { return e.Why.GetMessage() }
 
-// ErrNotAdmitted says that the time ran out in the waiting room.
+// ErrNotAdmitted says that the time ran out in the waiting room, and that the room has taken the guest's leave.
 var ErrNotAdmitted = errors.New("nobody has admitted this participant from the waiting room")
 
 // Delegate acts for one participant. One goroutine at a time may use it.
@@ -59,10 +60,21 @@ type Delegate struct {
 	guest      bool
 }
 
+const (
+	// secretPrefix begins the secret of every participant that a Delegate joins for.
+	secretPrefix = "delegate"
+	// leaveTimeout is how long a guest's leave may take. It outlasts a handoff.
+	leaveTimeout = 5 * time.Second
+)
+
+// Reserved reports whether a secret is a Delegate's. Gateways take such a secret from no client, so whoever learns
+// one can do only what a Delegate offers to do with it.
+func Reserved(secret []byte) bool { return bytes.HasPrefix(secret, []byte(secretPrefix)) }
+
 // Join returns once a new participant is in the token's room. It gives the join its secret.
 func Join(ctx context.Context, open Opener, join *signalpb.Join) (*Delegate, error) {
 	secret := make([]byte, room.SecretSize)
-	rand.Read(secret)
+	rand.Read(secret[copy(secret, secretPrefix):])
 	join.Secret, join.AgeMs = secret, new(uint32(0))
 	d := &Delegate{resume: &signalpb.Resume{Secret: secret}}
 	return d, d.attach(ctx, open, &signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Join{Join: join}})
@@ -81,13 +93,36 @@ func (d *Delegate) attach(ctx context.Context, open Opener, first *signalpb.Clie
 	if d.session, problem = open(first, d.inbox); problem != nil {
 		return &RefusedError{Why: problem}
 	}
-	for d.attachment == 0 {
-		if _, err := d.Next(ctx); err != nil {
-			if d.Close(); d.guest && ctx.Err() != nil {
-				return ErrNotAdmitted
-			}
+	var err error
+	for d.attachment == 0 && err == nil {
+		_, err = d.Next(ctx)
+	}
+	if d.guest && errors.Is(err, context.DeadlineExceeded) {
+		err = d.stopWaiting(ctx)
+	}
+	if err != nil && first.GetJoin() != nil {
+		d.Leave() // The join may yet commit.
+	} else if err != nil {
+		d.Close()
+	}
+	return err
+}
+
+// stopWaiting lets the room decide between a guest's leave and her admission. It returns nil if she is in after all.
+func (d *Delegate) stopWaiting(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaveTimeout)
+	defer cancel()
+	for waits := true; d.attachment == 0; {
+		if waits {
+			d.send(&request{change: &signalpb.Change{Kind: &signalpb.Change_Leave{Leave: &signalpb.Leave{}}}})
+		}
+		m, err := d.Next(ctx)
+		if refused, ok := errors.AsType[*RefusedError](err); ok && refused.Why.GetCode() == signalpb.Error_CODE_GONE {
+			return ErrNotAdmitted
+		} else if err != nil {
 			return err
 		}
+		waits = m.GetWaitingRoom() != nil // A new owner has yet to hear of it.
 	}
 	return nil
 }

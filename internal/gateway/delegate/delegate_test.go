@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"google.golang.org/protobuf/encoding/prototext"
 
@@ -17,20 +19,31 @@ import (
 type script struct {
 	Session
 	says, sent []string
+	// answer is what it says to each request besides, if anything.
+	answer    string
+	recipient session.Client
 }
 
 func (s *script) open(_ *signalpb.ClientMessage, recipient session.Client) (Session, *signalpb.Error) {
+	s.recipient = recipient
 	for _, text := range s.says {
-		m := new(signalpb.ServerMessage)
-		if err := prototext.Unmarshal([]byte(text), m); err != nil {
-			panic(err)
-		}
-		recipient.Queue(session.Encode(m), nil)
+		s.say(text)
 	}
 	return s, nil
 }
 
+func (s *script) say(text string) {
+	m := new(signalpb.ServerMessage)
+	if err := prototext.Unmarshal([]byte(text), m); err != nil {
+		panic(err)
+	}
+	s.recipient.Queue(session.Encode(m), nil)
+}
+
 func (s *script) Send(m *signalpb.ClientMessage) {
+	if s.answer != "" {
+		s.say(s.answer)
+	}
 	r := m.GetRequest()
 	s.sent = append(s.sent, fmt.Sprintf("request %d in attachment %d, retry %v", r.Counter, r.Attachment, r.Retry))
 }
@@ -73,9 +86,16 @@ func TestARequestIsDecidedAsTheProtocolSays(t *testing.T) {
 	}
 }
 
-func TestAGuestWhoIsNotAdmittedInTimeGivesUpHerSession(t *testing.T) {
-	s := &script{says: []string{`waiting_room{}`}}
-	if _, err := Join(over(t), s.open, &signalpb.Join{}); !errors.Is(err, ErrNotAdmitted) || !slices.Equal(s.sent, []string{"close"}) {
-		t.Errorf("got %v after %q", err, s.sent)
+func TestOnlyTheRoomRefusesAGuestWhoseTimeIsUp(t *testing.T) {
+	for answer, want := range map[string]error{`closed{code:CODE_GONE}`: ErrNotAdmitted, `attached{attachment:1}`: nil, ``: context.DeadlineExceeded} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			s := &script{says: []string{`waiting_room{}`}, answer: answer}
+			_, err := Join(ctx, s.open, &signalpb.Join{})
+			if !errors.Is(err, want) || slices.Contains(s.sent, "close") != (want != nil) {
+				t.Errorf("her leave is answered with %q, and she gets %v after %q", answer, err, s.sent)
+			}
+		})
 	}
 }

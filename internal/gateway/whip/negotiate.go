@@ -32,7 +32,7 @@ var (
 	}
 )
 
-// ingest negotiates WHIP. The room checks the grants too, but by then the join has replaced any other participant of that identity.
+// ingest negotiates WHIP. The room has the last word on grants, since it knows what has been changed.
 func ingest(offer *sdp.Offer, grants token.Grants, query url.Values) ([]*signalpb.Track, error) {
 	sections, codecs, err := pick(offer, query, "source", "sends", func(s *sdp.Section) bool { return s.Sends })
 	if err != nil {

@@ -1,6 +1,7 @@
 package whip
 
 import (
+	"bytes"
 	"context"
 	"encoding/base64"
 	"encoding/binary"
@@ -8,6 +9,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"net/http"
+	"net/url"
+	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -17,13 +20,16 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-const fragmentType = "application/trickle-ice-sdpfrag"
+const (
+	fragmentType = "application/trickle-ice-sdpfrag"
+	// otherUfrags is the URL's parameter for the checksums of an offer's further ICE usernames.
+	otherUfrags = "ufrag"
+)
 
 var errNoSession = refuse(http.StatusNotFound, "there is no such session")
 
-// session is what a session's URL holds. URLs end up in logs, so it is sealed: the secret
-// itself would allow all that the participant may do, and the URL allows only her leave.
-// No token is asked for with it, since a stream can outlast its token.
+// session is what a session's URL holds. A stream can outlast its token and every key, so the URL depends on neither.
+// URLs end up in logs, but this one allows only her leave, since its secret is [delegate.Reserved].
 type session struct {
 	resume *signalpb.Resume
 	// ufrag is a checksum of the client's, which tells an ICE restart from trickled candidates.
@@ -34,25 +40,42 @@ func newSession(resume *signalpb.Resume, ufrag string) session {
 	return session{resume, crc32.ChecksumIEEE([]byte(ufrag))}
 }
 
+// began reports whether the session's offer had an ICE username.
+func (s session) began(ufrag string, location *url.URL) bool {
+	sum := newSession(nil, ufrag).ufrag
+	return sum == s.ufrag || slices.Contains(location.Query()[otherUfrags], fmt.Sprint(sum))
+}
+
 func (s session) entityTag() string { return fmt.Sprintf(`"%08x"`, s.ufrag) }
 
-// sealContext is no room's name, and so no ticket's context.
-func (e *endpoint) sealContext() []byte { return []byte("\x00" + e.name) }
+// mark begins a session that is not sealed, and is the context of one that is. It is no room's name, and so no ticket's context.
+func (e *endpoint) mark() []byte { return []byte("\x00" + e.name) }
 
-func (e *endpoint) seal(s session) string {
+func (e *endpoint) location(s session, offer *sdp.Offer) string {
 	// Its only text is a room's name that has been checked.
 	plain, _ := proto.MarshalOptions{}.MarshalAppend(binary.BigEndian.AppendUint32(nil, s.ufrag), s.resume)
-	return base64.RawURLEncoding.EncodeToString(e.Sealer.Seal(plain, e.sealContext()))
+	encoded := append(e.mark(), plain...)
+	if !e.Upgraded(s.resume.Room) { // A gateway of version 4 would take the secret from anybody.
+		encoded = e.Sealer.Seal(plain, e.mark())
+	}
+	query := url.Values{}
+	for _, ufrag := range offer.OtherUfrags {
+		query.Add(otherUfrags, fmt.Sprint(newSession(nil, ufrag).ufrag))
+	}
+	return (&url.URL{Path: "/v1/" + e.name + "/" + base64.RawURLEncoding.EncodeToString(encoded), RawQuery: query.Encode()}).String()
 }
 
 func (e *endpoint) open(r *http.Request) (session, error) {
-	sealed, err := base64.RawURLEncoding.DecodeString(r.PathValue("session"))
+	encoded, err := base64.RawURLEncoding.DecodeString(r.PathValue("session"))
 	if err != nil {
 		return session{}, errNoSession
 	}
 	resume := new(signalpb.Resume)
-	plain, err := e.Sealer.Open(sealed, e.sealContext())
-	if err != nil || proto.Unmarshal(plain[crc32.Size:], resume) != nil {
+	plain, unsealed := bytes.CutPrefix(encoded, e.mark())
+	if !unsealed {
+		plain, err = e.Sealer.Open(encoded, e.mark())
+	}
+	if err != nil || len(plain) < crc32.Size || proto.Unmarshal(plain[crc32.Size:], resume) != nil {
 		return session{}, errNoSession
 	}
 	return session{resume, binary.BigEndian.Uint32(plain)}, nil
@@ -74,7 +97,7 @@ func (e *endpoint) patch(w http.ResponseWriter, r *http.Request) error {
 		return refuse(http.StatusBadRequest, "%v", err)
 	case strings.Trim(match, `"*`) != "" && !strings.Contains(match, s.entityTag()):
 		return refuse(http.StatusPreconditionFailed, "If-Match names another ICE session")
-	case ufrag != "" && newSession(nil, ufrag).ufrag != s.ufrag:
+	case ufrag != "" && !s.began(ufrag, r.URL):
 		return refuse(http.StatusUnprocessableEntity, "ICE restarts are not supported: keep the present credentials, or POST a new offer")
 	}
 	w.WriteHeader(http.StatusNoContent)

@@ -2,7 +2,7 @@
 //
 // A POST joins the token's room and answers the offer. After that the gateway keeps nothing: the room's owner
 // follows the participant's presence and chooses what a player is shown, and a relay follows the owner.
-// All that a later request needs is sealed in the session's URL.
+// All that a later request needs is in the session's URL.
 package whip
 
 import (
@@ -15,12 +15,14 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/lanternwork/lantern/internal/bearer"
 	"github.com/lanternwork/lantern/internal/gateway/delegate"
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/room/replica"
 	"github.com/lanternwork/lantern/internal/sdp"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -43,6 +45,8 @@ const (
 type Config struct {
 	Verify func(signed string) (token.Claims, error)
 	Opener func(*http.Request) delegate.Opener
+	// Upgraded reports that a room's shard has committed this build's version.
+	Upgraded func(room string) bool
 	// Sealer is shared by all gateways.
 	Sealer replica.Sealer
 }
@@ -102,8 +106,10 @@ func (e *endpoint) answer(w http.ResponseWriter, r *http.Request, signed string,
 	transport.Unsignalled, transport.Relayed = true, true
 	ctx, cancel := context.WithTimeout(r.Context(), joinTimeout)
 	defer cancel()
-	d, err := delegate.Join(ctx, e.Opener(r), &signalpb.Join{Token: signed, Transport: transport})
-	if err != nil {
+	d, err := delegate.Join(ctx, e.Opener(r), &signalpb.Join{Token: signed, Transport: transport, Tracks: tracks})
+	if refused, ok := errors.AsType[*delegate.RefusedError](err); ok && refused.Why.GetCode() == room.NoRelay().Code {
+		return errNoRelay
+	} else if err != nil {
 		return err
 	}
 	if err := publish(r.Context(), d, tracks); err != nil {
@@ -119,7 +125,7 @@ func (e *endpoint) answer(w http.ResponseWriter, r *http.Request, signed string,
 			w.Header().Add("Link", fmt.Sprintf(`<%s>; rel="ice-server"; username=%q; credential=%q; credential-type="password"`, address, server.GetUsername(), server.GetCredential()))
 		}
 	}
-	w.Header().Set("Location", "/v1/"+e.name+"/"+e.seal(session))
+	w.Header().Set("Location", e.location(session, offer))
 	w.Header().Set("ETag", session.entityTag())
 	w.Header().Set("Accept-Patch", fragmentType)
 	w.Header().Set("Content-Type", sdpType)
@@ -130,9 +136,16 @@ func (e *endpoint) answer(w http.ResponseWriter, r *http.Request, signed string,
 	return nil
 }
 
+var errNoRelay = refuse(http.StatusNotImplemented, "%s", room.NoRelay().Message)
+
+// publish completes a join that a worker of version 4 has taken, which neither looks for a relay nor takes tracks with it.
 func publish(ctx context.Context, d *delegate.Delegate, tracks []*signalpb.Track) error {
 	if len(d.Route().GetRelayAddresses()) == 0 {
-		return refuse(http.StatusNotImplemented, "WHIP and WHEP need a relay, and this cluster has none: run `lantern relay`, and name it to the workers")
+		return errNoRelay
+	}
+	own := func(t *signalpb.Track) bool { return t.Participant == d.First().GetParticipant() }
+	if slices.ContainsFunc(d.First().GetRoster().GetTracks(), own) {
+		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()

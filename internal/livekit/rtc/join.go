@@ -29,12 +29,12 @@ const tokenLife, tokenRenewal = 10 * time.Minute, 2 * time.Minute
 
 // join enters the room. A participant has one transport, so a hidden one joins too for a second peer connection.
 func (s *Server) join(r *http.Request, h *hello) (*call, error) {
-	ctx, cancel := context.WithTimeout(r.Context(), joinTimeout)
-	defer cancel()
 	enter := func(claims token.Claims, join *signalpb.Join) (d *delegate.Delegate, err error) {
 		if join.Token, err = token.Sign(s.Keys()[0], claims); err != nil {
 			return nil, refuse(signalpb.Error_CODE_UNAUTHENTICATED, "%v", err)
 		}
+		ctx, cancel := context.WithTimeout(r.Context(), joinTimeout)
+		defer cancel()
 		return delegate.Join(ctx, s.Opener(r), join)
 	}
 	claims, err := h.ownClaims(time.Now())

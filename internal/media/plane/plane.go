@@ -91,3 +91,6 @@ type instant struct{ atomic.Int64 }
 
 func (i *instant) get() time.Duration   { return time.Duration(i.Load()) }
 func (i *instant) set(to time.Duration) { i.Store(int64(to)) }
+
+// HasRelays reports whether the worker has been told of any relay.
+func (p *Plane) HasRelays() bool { return p.relays != nil }

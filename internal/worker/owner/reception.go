@@ -216,6 +216,8 @@ func (r *reception) resume(s *Session) bool {
 		r.turnAway(s)
 	case r.state.Member(p.id) == nil && r.state.TimedOut(resume.Secret):
 		r.park(s) // Its own departure in the feed would end the client, which is to join again.
+	case r.state.Member(p.id) == nil && resume.Position == 0:
+		r.park(s) // An unsignalled client is turned away once its departure has committed.
 	case resume.Position < p.reader.JoinedAt: //mutant:resume-before-join
 		r.audience.hangUp(s, invalid("the position is from before the join"))
 	case resume.Position > r.journal.Committed():

@@ -71,6 +71,9 @@ func (r *requests) join(s *Session) (logged bool, refusal *signalpb.Error) {
 	admission.AskedUs = min(admission.AskedUs, r.clock().Microseconds())
 	admission.ClockSkewUs = joining.AgreedSkew(admission.ClockSkewUs, r.host.Wall().UnixMicro()-r.clock().Microseconds())
 	entries, refusal := r.state.Admit(secret, admission, r.clock())
+	if t := admission.Transport; t.GetUnsignalled() && t.GetRelayed() && !r.host.Plane.HasRelays() {
+		refusal = cmp.Or(refusal, room.NoRelay())
+	}
 	switch late := r.state.Late(secret, epochs.Epoch(s.join.Life), admission); {
 	// A client that is told to join again, or that its token has expired, may fetch a fresh one, which would lift a removal.
 	case late.GetCode() != signalpb.Error_CODE_GONE && refusal.GetCode() == signalpb.Error_CODE_FORBIDDEN:
@@ -91,9 +94,11 @@ func (r *requests) join(s *Session) (logged bool, refusal *signalpb.Error) {
 	if refusal != nil || !r.meeting.start() {
 		return false, refusal
 	}
-	for _, entry := range entries {
-		r.meeting.propose(entry)
-	}
+	r.journal.Together(func() {
+		for _, entry := range entries {
+			r.meeting.propose(entry)
+		}
+	})
 	return true, nil
 }
 
