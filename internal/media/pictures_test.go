@@ -133,7 +133,7 @@ func TestFlippingBetweenStillScreensDoesNotOutrunTheSkipOfPictureIDs(t *testing.
 		uncommitted bool
 	}{{0, false}, {time.Second, false}, {time.Second, true}} {
 		s := newStudio(t)
-		presenter, early := s.join(0), s.join(0)
+		presenter, early, viewer := s.join(0), s.join(0), s.join(0)
 		screens := []*feed{presenter.publishFrom(signalpb.Source_SOURCE_SCREEN, vp8Camera), presenter.publishFrom(signalpb.Source_SOURCE_SCREEN, vp8Camera)}
 		for picture := range uint16(pictures) {
 			presenter.send(screens[0].frame(s.ticks(90), picture, picture == 0), screens[1].frame(s.ticks(90), picture, picture == 0))
@@ -143,7 +143,6 @@ func TestFlippingBetweenStillScreensDoesNotOutrunTheSkipOfPictureIDs(t *testing.
 		early.watch(0, screens[0]) // Both are then known to be still.
 		early.watch(1, screens[1])
 		s.wait(2 * time.Second)
-		viewer := s.join(0)
 		for _, screen := range screens {
 			viewer.watch(0, screen)
 			s.wait(0)

@@ -101,8 +101,8 @@ func TestALateViewerSeesAStillScreen(t *testing.T) {
 			}
 			return 0
 		})
-		c.run(30 * time.Second)
 		v := c.join(0)
+		c.run(30 * time.Second)
 		v.down.Rate = rate
 		v.watch(0, screen, 0)
 		if c.run(4 * time.Second); v.slots[index.FirstVideo].newest != start+800*ms {
@@ -152,13 +152,12 @@ func TestAScreensOldFramesDoNotRunAheadOfTheClock(t *testing.T) {
 // lateViewer has been sent the pictures of a padded still screen. Each run of padding begins a segment, and a still screen makes no other keyframe.
 func lateViewer(t *testing.T, pictures int) (viewer *guest, screen *feed) {
 	s := newStudio(t)
-	screen = s.join(0).publishFrom(signalpb.Source_SOURCE_SCREEN, h264Camera)
+	screen, viewer = s.join(0).publishFrom(signalpb.Source_SOURCE_SCREEN, h264Camera), s.join(0)
 	for _, picture := range append([][]byte{aggregate(sps, pps, idr)}, slices.Repeat([][]byte{interSlice}, pictures-1)...) {
 		screen.send(screen.next(rtp.Header{Timestamp: s.ticks(90), Marker: true}, picture), screen.next(rtp.Header{Timestamp: s.ticks(90)}, nil))
 		s.wait(33 * ms)
 	}
 	s.wait(5 * time.Second)
-	viewer = s.join(0)
 	viewer.watch(0, screen)
 	s.wait(5 * time.Second)
 	if got := len(viewer.from(screen)); got != pictures {
@@ -193,5 +192,60 @@ func TestALateViewerOfAPaddedStillScreenCanAskForAnyPacketAgain(t *testing.T) {
 	// The last is also repeated unasked.
 	if repairs := len(viewer.got[got[0].SSRC+1].ordered()); repairs < pictures {
 		t.Errorf("%d packets of %d were sent again", repairs, pictures)
+	}
+}
+
+func TestNobodyIsSentASlideThatLeftTheScreenBeforeSheCouldReceiveIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		slides, want int
+		still        time.Duration
+		present      bool
+		then         func(*guest)
+	}{
+		"a newcomer":                         {slides: 8, still: 10 * time.Second},
+		"who comes just after the last turn": {slides: 2},
+		"and whose room is drained":          {slides: 8, still: time.Second, then: (*guest).drain},
+		"who is given the right to subscribe": {slides: 8, still: time.Second, present: true, then: func(g *guest) {
+			g.member.Listen(false, g.now)
+			g.member.Listen(true, g.now)
+		}},
+		"but the only slide is still there": {slides: 1, want: 1, still: 10 * time.Second},
+		"but she was there":                 {slides: 8, want: 8, still: time.Second, present: true},
+		"but she was there, before a drain": {slides: 8, want: 8, still: time.Second, present: true, then: (*guest).drain},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStudio(t)
+			screen, viewer := s.join(0).publishFrom(signalpb.Source_SOURCE_SCREEN, vp8Camera), s.join(0)
+			for slide := range c.slides {
+				screen.send(screen.frame(s.ticks(90), uint16(slide), slide == 0))
+				s.wait(100 * ms)
+			}
+			if s.wait(c.still); !c.present {
+				viewer = s.join(0)
+			}
+			if c.then != nil {
+				c.then(viewer)
+			}
+			viewer.watch(0, screen)
+			if s.wait(5 * time.Second); len(viewer.from(screen)) != c.want || screen.keyframeRequests == 0 {
+				t.Fatalf("she got %d slides, want %d, and the presenter had %d requests for a keyframe", len(viewer.from(screen)), c.want, screen.keyframeRequests)
+			}
+			screen.send(screen.frame(s.ticks(90), uint16(c.slides), true))
+			if s.wait(50 * ms); len(viewer.from(screen)) != c.want+1 {
+				t.Error("the present picture did not come")
+			}
+		})
+	}
+}
+
+func TestAViewerWhoWaitsForAStillScreenDelaysNoOther(t *testing.T) {
+	s := newStudio(t)
+	screen, early := s.join(0).publishFrom(signalpb.Source_SOURCE_SCREEN, vp8Camera), s.join(0)
+	screen.film(3)
+	s.join(0).watch(0, screen)
+	s.wait(time.Minute)
+	early.watch(0, screen)
+	if s.wait(100 * ms); len(early.from(screen)) != 3 {
+		t.Errorf("%d frames of 3 came", len(early.from(screen)))
 	}
 }

@@ -176,6 +176,11 @@ func (f *feed) sound(timestamp uint32, level uint8) []byte {
 	return f.next(header, binary.BigEndian.AppendUint64([]byte{twentyMilliseconds}, f.index+1))
 }
 
+// speech returns an audio datagram that states no level, and is too large to be silence.
+func (f *feed) speech(timestamp uint32) []byte {
+	return f.next(rtp.Header{Timestamp: timestamp}, bytes.Repeat([]byte{0xf8}, 60))
+}
+
 // vp8Packet returns a payload with every field of the descriptor.
 func vp8Packet(first, key bool, picture uint16, temporal uint8, size int) []byte {
 	payload := append([]byte{0x80, 0xe0, 0x80 | byte(picture>>8), byte(picture), 0, temporal << 6, 1}, make([]byte, size)...)

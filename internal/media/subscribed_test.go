@@ -40,7 +40,7 @@ func TestSubscribedAudioIsHeardOnceAndTakesNoTalkersSlot(t *testing.T) {
 	play()
 	s.crash(100 * ms)
 	play()
-	recorder.member.Listen(false)
+	recorder.member.Listen(false, recorder.now)
 	play()
 	for i, f := range feeds {
 		if got := len(recorder.from(f)); got != 3*frames {

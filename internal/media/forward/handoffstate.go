@@ -191,7 +191,7 @@ func (m *Member) exportState(now time.Duration) *clusterpb.MemberState {
 	state := &clusterpb.MemberState{
 		Participant: m.id, KeyedAt: m.keyedAt, Live: m.live,
 		TransportSequence: m.out.sequence, RoundTrip: int64(m.roundTrip), Downlink: uint32(m.downlink.ownEstimate()),
-		LossyUntil: int64(m.downlink.lossiness.until),
+		LossyUntil: int64(m.downlink.lossiness.until), ReceivesSince: int64(m.receivesSince),
 	}
 	for i := range m.slots.all {
 		state.Slots = append(state.Slots, m.slots.all[i].exportState(now))
@@ -237,6 +237,9 @@ func (m *Member) importState(state *clusterpb.MemberState, now time.Duration) {
 	m.out.sequence, m.roundTrip = state.TransportSequence, time.Duration(state.RoundTrip)
 	m.downlink.importState(state.Downlink, now)
 	m.downlink.lossiness.until = time.Duration(state.LossyUntil)
+	if since := time.Duration(state.ReceivesSince); since != 0 {
+		m.receivesSince = min(m.receivesSince, since)
+	}
 	if state.Live {
 		m.Hear(now)
 	} else if m.slots.all[index.FirstAudio].indexes.Media().Jumped() {
@@ -377,6 +380,9 @@ func (l *layer) importState(state *clusterpb.LayerState, now time.Duration) {
 	l.clock, l.first = clock{state.AnchorTimestamp, time.Duration(state.AnchorTime)}, state.Next
 	if l.timeline = importTimeline(state.Timeline); l.timeline.index != 0 && t.audio() {
 		l.timeline.remember(l.timeline.index, l.timeline.newest.timestamp)
+	}
+	if line := &l.timeline; line.index != 0 {
+		l.in.newest = sighting{l.in.indexes.Highest(), line.newest.timestamp - line.shift.timestamp, line.at}
 	}
 	l.parameterSets.Restore(state.ParameterSets)
 	for i := state.First; i < state.Next; i++ {

@@ -35,6 +35,7 @@ type inbound struct {
 	quickest sighting
 	punctual time.Duration
 	replayGuard
+	stoppage
 	// labelled says that the log was told of mid and rid, and committed that it has them.
 	labelled, committed bool
 	// paused is what the log was told of the stream since its track was last muted.
@@ -57,7 +58,8 @@ func resumeInbound(from *logpb.Inbound, now time.Duration) *inbound {
 		ssrc: from.Ssrc, mid: from.Mid, rid: from.Rid, rtx: from.Rtx, parameterSets: from.ParameterSets,
 		indexes: index.ResumeSource(from.Index, now-logged.at),
 		newest:  logged, logged: logged, labelled: true, committed: true, paused: from.Paused, punctual: now, replayGuard: replayGuard{unproven: true},
-		opening: opening{from.OpenTrack, time.Duration(from.OpenUs) * time.Microsecond, uint16(from.Duration)},
+		opening:  opening{from.OpenTrack, time.Duration(from.OpenUs) * time.Microsecond, uint16(from.Duration)},
+		stoppage: stoppage{stopped: from.Stopped, marked: from.Stopped},
 	}
 }
 
@@ -76,17 +78,20 @@ func (in *inbound) sight(index uint64, timestamp uint32, media bool, now time.Du
 // progress returns what the log should now be told of the stream, or nil.
 func (in *inbound) progress(now time.Duration) *logpb.Inbound {
 	correction := in.correction(now)
-	if in.mid == "" || !in.indexes.Locked() && !in.trusted {
+	stopped, known := in.hasStopped(now), in.indexes.Locked() || in.trusted
+	if in.mid == "" || !known && stopped == in.marked {
 		return nil
 	}
 	timed := !in.rtx && in.layer != nil
-	silent := timed && in.newest.index != in.logged.index && now-in.newest.at > inboundSilence
-	paused := in.mutedAudio() && now-in.newest.at > pauseAfter
+	paused := known && in.mutedAudio() && now-in.newest.at > pauseAfter
 	// After a drain only the window knows the last index.
 	in.newest.index = in.indexes.Highest()
 	sets, opening := in.parameterSetsToLog(), in.openingNow(now)
-	if in.labelled && bytes.Equal(sets, in.parameterSets) && in.newest.index < in.logged.index+inboundStep && !silent && correction == 0 &&
-		paused == in.paused && (!paused || in.newest.index == in.logged.index) && opening == in.opening && !in.outrunsFetch() {
+	advanced := in.newest.index != in.logged.index
+	restChanged := !known || paused != in.paused || stopped && !in.marked || (paused || stopped) && advanced
+	strayed := in.woke || correction != 0 || in.newest.index >= in.logged.index+inboundStep || in.outrunsFetch()
+	described := in.labelled && bytes.Equal(sets, in.parameterSets) && opening == in.opening
+	if described && !restChanged && !strayed {
 		return nil
 	}
 	logged := in.newest
@@ -94,11 +99,20 @@ func (in *inbound) progress(now time.Duration) *logpb.Inbound {
 		logged.at += correction - in.lateBy(logged.timestamp, logged.at)
 	}
 	in.logged, in.labelled, in.paused, in.parameterSets, in.opening = logged, true, paused, sets, opening
+	in.marked = stopped
+	if known {
+		in.stopped, in.woke = stopped, false
+	}
 	return &logpb.Inbound{
 		Ssrc: in.ssrc, Mid: in.mid, Rid: in.rid, Rtx: in.rtx, ParameterSets: sets,
-		Index: logged.index, Timestamp: logged.timestamp, TimeUs: logged.at.Microseconds(), Paused: paused,
+		Index: logged.index, Timestamp: logged.timestamp, TimeUs: logged.at.Microseconds(), Paused: paused, Stopped: stopped,
 		OpenTrack: opening.track, OpenUs: opening.since.Microseconds(), Duration: uint32(opening.duration),
 	}
+}
+
+// urgent reports that the stream is being forwarded, and that the log would let a successor take replays of it.
+func (in *inbound) urgent() bool {
+	return (in.woke || !in.labelled) && in.layer != nil && !in.rtx && in.indexes.Locked()
 }
 
 func (in *inbound) mutedAudio() bool {

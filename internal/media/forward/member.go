@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/media"
@@ -106,13 +107,18 @@ func (r *Room) Add(logged *logpb.Member, ciphers *index.Ciphers, path Path, now 
 		sequence: sequence, loggedSequence: sequence, announcement: announcement{sequence: sequence},
 		twoByteExtensions: media.SendsTwoByteExtensions(transport),
 	}
-	m.uplink = uplink{member: m, receiver: index.NewReceiver(ciphers)}
+	m.uplink = uplink{member: m, receiver: index.NewReceiver(ciphers), oldest: now}
+	for _, s := range progress.Slots {
+		if s.TimeUs != 0 {
+			m.uplink.oldest = min(m.uplink.oldest, time.Duration(s.TimeUs)*time.Microsecond)
+		}
+	}
 	m.downlink.member, m.pacer.member, m.reporter.member, m.rotator.member = m, m, m, m
 	m.prober.member, m.sources.member, m.acks.member, m.responder.member, m.fetcher.member = m, m, m, m, m
 	m.stir(now)
 	m.slots = newSlots(m, logged)
 	m.recallMappings(progress.Slots)
-	m.Listen(logged.Credentials.Grants.GetSubscribe())
+	m.Listen(logged.Credentials.Grants.GetSubscribe(), now)
 	for _, in := range progress.Inbound {
 		m.sources.inbound = append(m.sources.inbound, resumeInbound(in, now))
 	}
@@ -164,7 +170,7 @@ func (m *Member) Begin(logged *logpb.Member, now time.Duration) {
 // Remove takes the member out of its Room. Its tracks stay.
 func (m *Member) Remove() {
 	m.lose()
-	m.Listen(false)
+	m.Listen(false, 0)
 	for len(m.sources.tracks) > 0 {
 		m.sources.disown(m.sources.tracks[0])
 	}
@@ -173,6 +179,9 @@ func (m *Member) Remove() {
 
 // ID returns the participant's id.
 func (m *Member) ID() uint32 { return m.id }
+
+// Live reports whether the member is being sent to.
+func (m *Member) Live() bool { return m.live }
 
 // Quality returns how the member's transport has fared.
 func (m *Member) Quality() Quality {
@@ -203,12 +212,14 @@ func (m *Member) Extend(transport *signalpb.Transport) {
 }
 
 // Listen says whether the member may receive media. One that may not loses its subscriptions.
-func (m *Member) Listen(may bool) {
+func (m *Member) Listen(may bool, now time.Duration) {
 	hears, slots := may && m.transport.OpusPayloadType != 0, media.TalkerSlots(m.transport)
 	if m.listens = hears && slots == speaker.TalkerSlots; slots == 1 {
 		m.room.hearLoudest(m, hears)
 	}
-	if !may {
+	if may {
+		m.receivesSince = cmp.Or(m.receivesSince, now)
+	} else {
 		m.slots.clear()
 		m.forgetMappings()
 	}

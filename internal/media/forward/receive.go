@@ -50,6 +50,8 @@ type uplink struct {
 	preceding refusals
 	// inherited says that a crashed owner had these keys, and may have forwarded streams that the log never heard of.
 	inherited bool
+	// oldest is the earliest time at which a stream that the log does not have can have begun.
+	oldest time.Duration
 	// began is when the first RTP came, or 0.
 	began time.Duration
 	// ntpOffset takes the member's wall clock to the room's; 0 until its first report.
@@ -100,11 +102,14 @@ func (u *uplink) receiveRTP(datagram []byte, now time.Duration) bool {
 	if !ok {
 		return false
 	}
-	if _, err := header.Unmarshal(datagram); err != nil || u.replayed(in, header, at, payload, now) {
+	if _, err := header.Unmarshal(datagram); err != nil {
 		return false
 	}
 	if header.Padding && len(payload) > 0 {
 		payload = payload[:max(0, len(payload)-int(payload[len(payload)-1]))]
+	}
+	if u.replayed(in, header, at, payload, now) {
+		return false
 	}
 	if in == nil {
 		in = &inbound{ssrc: ssrc}
@@ -131,6 +136,9 @@ func (u *uplink) receiveRTP(datagram []byte, now time.Duration) bool {
 		in.indexes.CloseHoles()
 	}
 	in.sight(at, header.Timestamp, len(payload) > 0, now)
+	if in.woke = in.woke || in.wakes(at, header.Timestamp, payload); in.urgent() {
+		m.room.overdue = true
+	}
 	l := in.layer
 	if l == nil {
 		return true
@@ -169,7 +177,7 @@ func (u *uplink) receiveRTP(datagram []byte, now time.Duration) bool {
 
 // open decrypts a packet of a stream, or of an unknown one if in is nil.
 func (u *uplink) open(datagram []byte, in *inbound, now time.Duration) (payload []byte, index uint64, ok bool) {
-	source, last := &u.unknown, u.member.room.started
+	source, last := &u.unknown, u.oldest
 	if in != nil {
 		source, last = &in.indexes, cmp.Or(in.newest.at, last)
 	}

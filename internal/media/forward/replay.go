@@ -50,6 +50,9 @@ func (r *refusals) persist(now time.Duration) bool {
 
 // replayed judges an authentic packet that no replay window covers. in is nil for an unknown stream.
 func (u *uplink) replayed(in *inbound, header *rtp.Header, index uint64, payload []byte, now time.Duration) bool {
+	if in != nil && in.unproven && in.wakes(index, header.Timestamp, payload) {
+		in.redate(header.Timestamp, now)
+	}
 	// What was asked for is no replay. Audio is sent again as it was, so its replay window has kept holes for that.
 	if in != nil && index < in.fetch.to && in.layer != nil && in.lateBy(header.Timestamp, u.member.room.started+maxEarly) >= 0 {
 		if asked := in.mayFetch(header.Timestamp, now); asked || index < in.indexes.Highest() {

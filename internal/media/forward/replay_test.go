@@ -76,7 +76,7 @@ func TestABrowserThatWasMutedThroughACrashIsHeardAtOnce(t *testing.T) {
 
 // Released SDKs stop the clock. What she sends then can be the same bytes, at the same times, as a replay.
 func TestABrowserWhoseClockStoppedIsHeardAfterAnUnmuteJustBeforeACrash(t *testing.T) {
-	knownbug.Expect(t, "it needs keys: true")
+	knownbug.Expect(t, "15 packets are lost, and it needs keys: false")
 	b := newMutedBrowser(t)
 	b.wait(5 * time.Second)
 	b.mute(false)
@@ -200,5 +200,37 @@ func TestAFrameThatWasRecoveredIsNotForwardedAgainAfterAMute(t *testing.T) {
 	}
 	if lost := b.speak(10 * frame); lost > 0 {
 		t.Errorf("%d packets are lost", lost)
+	}
+}
+
+func TestAStreamThatBeginsOrResumesIsLoggedAtOnce(t *testing.T) {
+	for name, before := range map[string]func(*browser){
+		"begins": func(*browser) {},
+		"resumes": func(b *browser) {
+			b.speak(time.Second)
+			b.wait(0)
+			b.wait(2 * time.Second)
+			b.wait(20 * time.Second)
+			b.room.TakeOverdue()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := &browser{bench: newBench(t)}
+			before(b)
+			if b.speak(frame); !b.room.TakeOverdue() {
+				t.Fatal("it waits for the next checkpoint")
+			}
+			b.state.Add(&logpb.Entry{Detail: &logpb.Entry_Checkpoint{Checkpoint: b.room.OverdueCheckpoint(b.now)}})
+			if b.speak(10 * frame); b.room.TakeOverdue() {
+				t.Error("it asks for a second checkpoint")
+			}
+			b.handOff(logpb.Claim_CAUSE_FAILED)
+			if i := slices.IndexFunc(b.recorded, b.forwards); i >= 0 {
+				t.Errorf("packet %d is forwarded twice", i)
+			}
+			if lost := b.speak(time.Second); lost > 1 {
+				t.Errorf("%d packets are lost", lost)
+			}
+		})
 	}
 }

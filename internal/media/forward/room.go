@@ -29,6 +29,8 @@ type Room struct {
 	settings *logpb.Settings
 	epoch    uint32
 	started  time.Duration
+	// unloggedSince is when a store outage began that the last owner may not have outlived, or 0.
+	unloggedSince time.Duration
 
 	members []*Member
 	// due is no later than any member's.
@@ -45,7 +47,7 @@ type Room struct {
 	active time.Duration
 	// checkpoints counts the calls of Checkpoint.
 	checkpoints int
-	// overdue says that some member's transport-wide sequence cannot wait for the next of those.
+	// overdue says that a transport-wide sequence, or the start of a stream, cannot wait for the next of those.
 	overdue bool
 
 	speakers  speaker.Selector

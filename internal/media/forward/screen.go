@@ -32,8 +32,19 @@ func (t *track) fetchSpan() time.Duration {
 }
 
 // still reports that a screen has been asked for a keyframe, and sends nothing.
-// Its last one will then do, however old it is.
+// Its last one will then do, however old it is, for a viewer who may see all that followed.
 func (t *track) still() bool { return t.lookAfter > 0 && t.screen() }
+
+// turnedBefore reports whether another frame had replaced a keyframe before some time. Whoever could
+// not receive until then must wait for a new keyframe, or she would be sent what the presenter had put away.
+func (l *layer) turnedBefore(key *Packet, at time.Duration) bool {
+	for i := key.Index + 1; i < l.next && key.Captured < at; i++ {
+		if p := l.at(i); p != nil && len(p.Payload) > 0 && p.Timestamp != key.Timestamp {
+			return p.Captured < at
+		}
+	}
+	return false
+}
 
 // tooLate reports whether a slot that has yet to send p should give up, and wait for a keyframe.
 func (l *layer) tooLate(p *Packet) bool {

@@ -3,6 +3,7 @@ package forward
 import (
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -32,19 +33,30 @@ func (m *Member) SequenceNews() (uint32, bool) {
 	return m.out.sequence, news
 }
 
-// TakeOverdue reports whether SequenceNews or SequenceCheckpoint has been needed at once, since the last call.
+// TakeOverdue reports whether SequenceNews or OverdueCheckpoint has been needed at once, since the last call.
 func (r *Room) TakeOverdue() (overdue bool) {
 	overdue, r.overdue = r.overdue, false
 	return overdue
 }
 
-// SequenceCheckpoint is Checkpoint for nothing but the sequences that are overdue.
-func (r *Room) SequenceCheckpoint() *logpb.Checkpoint {
+// OverdueCheckpoint is Checkpoint for nothing but the sequences that are overdue, and the streams that have just begun or resumed.
+func (r *Room) OverdueCheckpoint(now time.Duration) *logpb.Checkpoint {
 	var all []*logpb.Progress
 	for _, m := range r.members {
-		if o := &m.out; o.sequence-o.loggedSequence >= overdueStep {
+		var streams []*logpb.Inbound
+		for _, in := range m.sources.inbound {
+			if !in.urgent() {
+				continue
+			}
+			if news := in.progress(now); news != nil {
+				streams = append(streams, news)
+			}
+		}
+		if o := &m.out; streams != nil || o.sequence-o.loggedSequence >= overdueStep {
 			o.loggedSequence = o.sequence
-			all = append(all, &logpb.Progress{Participant: m.id, KeyedAt: m.keyedAt, TransportSequence: o.sequence, Downlink: uint32(m.downlink.logged)})
+			all = append(all, &logpb.Progress{
+				Participant: m.id, KeyedAt: m.keyedAt, Inbound: streams, TransportSequence: o.sequence, Downlink: uint32(m.downlink.logged),
+			})
 		}
 	}
 	if all == nil {

@@ -91,7 +91,8 @@ func (s *slot) watch(t *track, want int) {
 		s.track = t
 		s.stop()
 	}
-	if t != nil && !t.dormant() {
+	// A still screen may have a picture for this viewer, while others wait.
+	if t != nil && (!t.dormant() || t.screen()) {
 		t.touch()
 	}
 }

@@ -14,24 +14,32 @@ type Takeover struct {
 	Claimed time.Duration
 	// Proof shows that earlier owners were replaced. Only a crash has one.
 	Proof []byte
-	// AwaitResumes says that clients may know more of their streams than the log does.
-	// Each is then nominated only at its Peer.ResumeSequence.
-	AwaitResumes bool
+	// Outage is when a store outage began that has only just ended, on the room's clock, or 0. Clients may then
+	// know more of their streams than the log does. Each is nominated only at its Peer.ResumeSequence, unless a drain handed it over.
+	Outage time.Duration
 }
 
 // Nominate moves the clients that have checked this worker as their standby, and those behind relays. It follows Start.
 func (r *Room) Nominate(t Takeover) { r.each(t) }
 
 func (t Takeover) apply(part *partition) {
+	if part.takeover = t; t.Proof != nil {
+		part.media.DoubtLog(t.Outage)
+	}
 	for _, p := range part.peers {
+		p.handedOver = t.Proof == nil && p.member != nil && p.member.Live()
 		p.announce(true)
 	}
-	if part.takeover = t; t.AwaitResumes {
-		return
-	}
 	for m := range part.media.Members() {
-		part.peers[m.ID()].adopt() //mutant:nominate
+		if p := part.peers[m.ID()]; !p.awaitsResume() {
+			p.adopt() //mutant:nominate
+		}
 	}
+}
+
+// awaitsResume reports that the client may know more of its streams than this owner does.
+func (p *peer) awaitsResume() bool {
+	return p.partition.takeover.Outage != 0 && !p.handedOver && p.handle.told.Load() == 0
 }
 
 // adopt takes the peer's agent from the standby, if it has one there, and nominates.
@@ -68,7 +76,7 @@ func (p *peer) own() {
 // checkedAsControlling takes an authentic check from a client that wants to be controlled.
 func (p *peer) checkedAsControlling(m *ice.Message, path udp.Path) {
 	if p.agent == nil {
-		if p.partition.takeover.AwaitResumes && p.handle.told.Load() == 0 {
+		if p.awaitsResume() {
 			p.partition.plane.standby.checked(p.partition.loop, m, path)
 			return
 		}

@@ -156,7 +156,7 @@ func (part *partition) tick() {
 			part.peers[m.ID()].announceSequence()
 		}
 		if part.mayCheckpoint() {
-			part.propose(part.media.SequenceCheckpoint())
+			part.propose(part.media.OverdueCheckpoint(now))
 		}
 	}
 }

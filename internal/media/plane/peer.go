@@ -43,6 +43,8 @@ type peer struct {
 	agent *ice.Agent
 	// rank is how many claims its keys have seen.
 	rank uint32
+	// handedOver says that the old owner of a drain was serving the client, and so knew all that it knows.
+	handedOver bool
 	// checking says that it is in its partition's list of that name.
 	checking bool
 
@@ -169,7 +171,7 @@ func (p *peer) probe() {
 
 func (p *peer) listen(may bool) {
 	if p.member != nil {
-		p.member.Listen(may)
+		p.member.Listen(may, p.partition.now())
 	}
 }
 

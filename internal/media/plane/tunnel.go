@@ -12,12 +12,14 @@ import (
 	"github.com/lanternwork/lantern/internal/udp"
 )
 
-// seekLimit is how long the successor of a drain keeps a client's packets for a relay to answer.
+// seekLimit is how long a successor waits for a relay to say where a client is.
 const seekLimit = 100 * time.Millisecond
 
 // tunnelEnd is what a peer has if its client comes through a relay. Its path is then that relay's.
 type tunnelEnd struct {
 	flow *announce.Flow
+	// announced is when the flow began.
+	announced time.Duration
 	// header goes before all that the client is sent.
 	header tunnel.Header
 	// kept has what was sent since keptSince, before any relay had answered.
@@ -46,7 +48,7 @@ func (p *peer) announce(inherited bool) {
 	if !h.Transport.Relayed || p.tunnel != nil {
 		return
 	}
-	p.tunnel = &tunnelEnd{flow: part.plane.relays.NewFlow(h.Transport.ID, h.passwords, part.Epoch, inherited)}
+	p.tunnel = &tunnelEnd{flow: part.plane.relays.NewFlow(h.Transport.ID, h.passwords, part.Epoch, inherited), announced: part.now()}
 	part.plane.directory.addFlow(p.tunnel.flow.ID, p)
 	p.tunnel.flow.Start()
 }
@@ -63,8 +65,7 @@ func (p *peer) receiveTunnelled(d *udp.Datagram) {
 	switch header, packet, _ := tunnel.Parse(d.Data); {
 	case header.Superseded():
 		p.tunnel.flow.Close() // What is still on its way here is taken, for the sake of a drain.
-	case p.partition.takeover.AwaitResumes && p.handle.told.Load() == 0 && !p.handle.Transport.Unsignalled:
-		// The client may know more of its streams than the log does.
+	case p.awaitsResume() && !p.handle.Transport.Unsignalled:
 	case len(packet) == 0:
 		if !p.handle.Reached() {
 			p.follow(header, d.Path())
@@ -90,7 +91,8 @@ func (p *peer) checkedThrough(header tunnel.Header, relay udp.Path, packet []byt
 	nominated, silent := m.Contains(stun.AttrUseCandidate), p.rank == 0 && p.mediaAt == 0 //mutant:fresh-address
 	// The answer goes first, since a client takes nothing before it.
 	p.queue(relay, append(header.Append(p.Buffer()), m.Answer(header.Client.Address)...))
-	if !p.handle.Reached() || header.Client == p.tunnel.header.Client || nominated && silent {
+	sought := p.rank > 0 && p.partition.now()-p.tunnel.announced < seekLimit
+	if unplaced := !p.handle.Reached() && !sought; unplaced || header.Client == p.tunnel.header.Client || nominated && silent {
 		p.follow(header, relay)
 		p.consent(nominated)
 	}

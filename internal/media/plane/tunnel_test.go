@@ -10,10 +10,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/media/ice"
+	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/relay/announce"
 	"github.com/lanternwork/lantern/internal/relay/tunnel"
 	"github.com/lanternwork/lantern/internal/udp"
 	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 // drainedTunnel is the successor of a drain, with one relayed client that no relay has answered for.
@@ -36,7 +39,9 @@ func (d *drainedTunnel) Send(m proto.Message) {
 	}
 }
 
-func newDrainedTunnel() *drainedTunnel {
+func newDrainedTunnel() *drainedTunnel { return takeOverTunnel(Takeover{}, func(*peer) {}) }
+
+func takeOverTunnel(takeover Takeover, restore func(*peer)) *drainedTunnel {
 	d := &drainedTunnel{now: time.Hour}
 	plane := New(func() time.Duration { return d.now }, nil, testKeys{})
 	plane.UseRelays(announce.Config{Pools: []announce.Pool{{}}})
@@ -47,9 +52,10 @@ func newDrainedTunnel() *drainedTunnel {
 	h.passwords = ice.Passwords(testKeys{}, h.ufrag)
 	part.open(h)
 	d.peer, part.toPrevious.link = part.peers[0], d
+	restore(d.peer)
 	room.Start()
 	plane.directory.addTransport(h.Transport.ID, part)
-	room.Nominate(Takeover{})
+	room.Nominate(takeover)
 	d.loop.Pass()
 	return d
 }
@@ -119,6 +125,44 @@ func TestACheckMovesARelayedClientOnlyUntilItHasSentMedia(t *testing.T) {
 		}
 		if d.receive(append(header, nomination...)); d.peer.address().Port() != want {
 			t.Errorf("after a nomination from port %d, media goes to %v", i+1, d.peer.address())
+		}
+	}
+}
+
+// restoreKeys gives a peer the keys that it had under an earlier owner.
+func restoreKeys(p *peer) {
+	p.key(&logpb.Member{
+		Participant: &signalpb.Participant{}, Credentials: &logpb.Credentials{Transport: &signalpb.Transport{}}, Claims: 1,
+		Progress: &logpb.Progress{KeyedAt: 1, Slots: index.Initial(index.DefaultSettings(), 0, 0)},
+	}, new(index.Keys).Derive(), p.partition.now())
+}
+
+func TestAfterAnOutageOnlyAClientThatWasHandedOverNeedsNoResume(t *testing.T) {
+	for _, handedOver := range []bool{true, false} {
+		d := takeOverTunnel(Takeover{Outage: time.Minute}, func(p *peer) {
+			restoreKeys(p)
+			p.partition.media.Import(&clusterpb.HandoffState{Members: []*clusterpb.MemberState{{KeyedAt: 1, Live: handedOver}}}, p.partition.now())
+		})
+		if d.receive(d.header()); d.peer.handle.Reached() != handedOver {
+			t.Errorf("the old owner served the client: %v, and its successor does: %v", handedOver, d.peer.handle.Reached())
+		}
+	}
+}
+
+func TestAReplayedCheckDoesNotOvertakeTheRelaysAnswerAtATakeover(t *testing.T) {
+	for _, answered := range []bool{true, false} {
+		d := takeOverTunnel(Takeover{}, restoreKeys)
+		h, elsewhere := d.peer.handle, d.header()
+		elsewhere[tunnel.HeaderSize-1]++
+		elsewhere = append(elsewhere, stun.MustBuild(stun.BindingRequest, stun.NewUsername(h.ufrag+":x"), stun.NewShortTermIntegrity(h.passwords[0])).Raw...)
+		want := uint16(2) // With no relay to say where the client is, a check is all that there is to go by.
+		if d.receive(bytes.Clone(elsewhere)); answered {
+			want = 1
+			d.receive(d.header())
+		}
+		d.now += seekLimit
+		if d.receive(elsewhere); d.peer.address().Port() != want {
+			t.Errorf("a relay has answered: %v, and media goes to %v", answered, d.peer.address())
 		}
 	}
 }

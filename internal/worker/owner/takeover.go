@@ -79,7 +79,11 @@ func (o *Owner) begin() {
 		p := o.people[r.Peer.ID]
 		p.ssrcs, p.confirm = r.SSRCs, r.Confirm
 	}
-	o.media.Nominate(plane.Takeover{Claimed: claimedAt(o.claim), Proof: o.transports.proof, AwaitResumes: o.host.outages.recent(o.shard, o.host.Now())})
+	arrival := plane.Takeover{Claimed: claimedAt(o.claim), Proof: o.transports.proof}
+	if age, recent := o.host.outages.recent(o.shard, o.host.Now()); recent {
+		arrival.Outage = o.clock() - age
+	}
+	o.media.Nominate(arrival)
 	o.takeover.loading = o.clock() - o.since
 	o.enter(Running)
 	o.takeover.ran, o.takeover.logSize = o.since, o.retention.size+o.journal.SizeAfter(0)

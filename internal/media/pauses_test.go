@@ -1,0 +1,150 @@
+package media_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// tape is a feed whose RTP clock stands still while it sends nothing.
+type tape struct {
+	*feed
+	viewer   *guest
+	position time.Duration
+	recorded [][]byte
+}
+
+func newTape(t *testing.T, codec signalpb.Codec) *tape {
+	s := newStudio(t)
+	p := &tape{feed: s.join(0, encoder).publish(codec), viewer: s.join(0)}
+	if codec != microphone {
+		p.viewer.watch(0, p.feed)
+	}
+	p.play(3 * time.Second)
+	return p
+}
+
+// play returns how much did not reach the viewer.
+func (p *tape) play(length time.Duration) (lost time.Duration) {
+	before := len(p.viewer.from(p.feed))
+	for end := p.position + length; p.position < end; p.position += 20 * ms {
+		var datagram []byte
+		if at := uint32(p.position / ms); p.payloadType == opus {
+			datagram = p.speech(48 * at)
+		} else {
+			datagram = p.frame(90*at, uint16(p.index), p.index%5 == 0)
+		}
+		p.recorded = append(p.recorded, datagram)
+		p.send(datagram)
+		p.wait(20 * ms)
+	}
+	return length - time.Duration(len(p.viewer.from(p.feed))-before)*20*ms
+}
+
+// replay fails the test if anything that was sent so far is forwarded again.
+func (p *tape) replay() {
+	p.Helper()
+	before := len(p.viewer.from(p.feed))
+	for _, datagram := range p.recorded {
+		p.send(datagram)
+		p.wait(ms)
+	}
+	if again := len(p.viewer.from(p.feed)) - before; again > 0 {
+		p.Errorf("%d packets were played again", again)
+	}
+}
+
+func TestAStreamThatPausedBeforeACrashIsPlayedAsSoonAsItResumes(t *testing.T) {
+	crash := func(s *studio) { s.crash(100 * ms) }
+	for name, moves := range map[string][]func(*studio){
+		"a crash": {crash}, "two": {crash, crash}, "and a drain": {crash, (*studio).drain}, "after a drain": {(*studio).drain, crash},
+	} {
+		for _, codec := range []signalpb.Codec{microphone, vp8Camera} {
+			t.Run(name+"/"+codec.String(), func(t *testing.T) {
+				p := newTape(t, codec)
+				for _, move := range moves {
+					p.wait(20 * time.Second)
+					move(p.studio)
+				}
+				p.wait(time.Second)
+				p.replay()
+				if lost := p.play(2 * time.Second); lost > 0 {
+					t.Errorf("%v were lost", lost)
+				}
+				crash(p.studio)
+				p.wait(time.Second)
+				p.replay()
+			})
+		}
+	}
+}
+
+func TestAPauseThatBeganJustBeforeADrainOutlastsACrash(t *testing.T) {
+	p := newTape(t, microphone)
+	p.drain()
+	p.wait(20 * time.Second)
+	p.crash(100 * ms)
+	p.wait(time.Second)
+	if lost := p.play(2 * time.Second); lost > 0 {
+		t.Errorf("%v were lost", lost)
+	}
+}
+
+func TestAStreamThatResumedJustBeforeACrashIsNotPlayedAgain(t *testing.T) {
+	p := newTape(t, microphone)
+	p.wait(20 * time.Second)
+	p.uncommitted = true
+	p.play(200 * ms)
+	p.crash(0)
+	p.replay()
+	if lost := p.play(2 * time.Second); lost > 400*ms {
+		t.Errorf("%v were lost", lost)
+	}
+}
+
+func TestAStreamWhoseClockRanThroughAPauseIsNotPlayedAgain(t *testing.T) {
+	p := newTape(t, microphone)
+	p.wait(2 * time.Second)
+	p.position, p.uncommitted = p.position+2*time.Second, true
+	p.play(time.Second)
+	p.crash(100 * ms)
+	p.wait(time.Second)
+	p.replay()
+}
+
+func TestAStreamThatBeganInALongOutageIsFoundAtOnceAfterACrash(t *testing.T) {
+	s := newStudio(t)
+	camera, viewer := s.join(0).publish(vp8Camera), s.join(0)
+	viewer.watch(0, camera)
+	s.storeDown = true
+	s.wait(2 * time.Minute)
+	camera.index = 6 << 16
+	s.crash(100 * ms)
+	s.storeDown = false
+	if camera.film(200); len(viewer.from(camera)) < 100 {
+		t.Errorf("%d frames came in 2 s", len(viewer.from(camera)))
+	}
+}
+
+func TestWhatWasSaidBetweenTwoPausesInAnOutageIsNotPlayedAgain(t *testing.T) {
+	for _, secondCrash := range []bool{false, true} {
+		p := newTape(t, microphone)
+		p.wait(time.Minute)
+		outage := p.now
+		p.storeDown = true
+		p.play(time.Second)
+		p.wait(time.Second)
+		p.crash(0)
+		p.room.DoubtLog(outage)
+		p.storeDown = false
+		if p.wait(time.Second); secondCrash {
+			p.crash(0)
+			p.wait(time.Second)
+		}
+		p.replay()
+		if lost := p.play(5 * time.Second); lost > 2*time.Second && !secondCrash {
+			t.Errorf("%v were lost after an outage of 2 s", lost)
+		}
+	}
+}

@@ -1,0 +1,17 @@
+# 1050. Replays after a crash
+
+**Found by** a model that read the journal for what had been left open. **Narrowed, and still open.**
+
+| Window | Now |
+| --- | --- |
+| A stream that the log has not heard of is not judged | A new stream is logged at its first packet, and not at the next checkpoint. The window is 30 ms and a commit in place of 500 ms. It still lasts through a store outage |
+| A replayed ICE check drew a relayed client's ciphertext to another address at a takeover | A keyed client's address now comes from the relay's answer, or from fresh SRTP. A check counts only once no relay has answered for 100 ms |
+| Two replayed packets could force a new transport | Unchanged. It needs packets above the logged index, of a stream that sends nothing live, so one that stopped in the last 1.5 s or in an outage |
+| A keyframe of the last 30 ms, and what a cut-off owner received | Unchanged |
+
+We considered refusing an unlogged stream until its publisher had sent something that is provably new. A publisher with only that stream has nothing else to show, so a WHIP encoder would be shut out for good.
+New keys for such publishers would close the window for our own clients alone, and cost a handshake for each camera that has an idle layer.
+
+**Cost.** A few more checkpoints as people start to publish, at most one in 30 ms for each partition.
+
+**Tests.** `TestAStreamThatBeginsOrResumesIsLoggedAtOnce` and `TestAReplayedCheckDoesNotOvertakeTheRelaysAnswerAtATakeover`. `TestAStreamThatBeganJustBeforeACrashIsNotPlayedAgain`, whose log hears nothing, is still expected to fail.
