@@ -9,7 +9,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"sync"
@@ -38,7 +37,8 @@ type Client struct {
 	signal     signalling
 	session    session
 	requests   requests
-	joinsSent  int // with the present token
+	wanted     time.Duration // when the application, or a move, asked for this room
+	joinsSent  int           // with the present token
 	tokenAt    time.Duration
 	rejoining  bool // from the end of one stay until the application is told of the next
 	move       move
@@ -90,10 +90,12 @@ func New(cfg Config) (*Client, error) {
 
 // Join enters the room, and returns when the roster has come. It keeps trying
 // through temporary refusals and dead gateways. If it fails, or ctx ends first,
-// the client is closed.
+// the client is closed. If ctx ends while the join may yet commit, the error wraps
+// ErrUndecided, and the gateway withdraws the join or has the participant leave.
 func (c *Client) Join(ctx context.Context) error {
 	c.mu.Lock()
 	if c.err == nil && c.transport == nil {
+		c.wanted = clock()
 		c.openTransport()
 		if c.err == nil {
 			c.alarm.set(&c.signal.join.tellAt, clock()+beatInterval)
@@ -107,9 +109,7 @@ func (c *Client) Join(ctx context.Context) error {
 		return nil
 	case <-c.ctx.Done():
 	case <-ctx.Done():
-		c.mu.Lock()
-		c.end(fmt.Errorf("join: %w", errors.Join(context.Cause(ctx), c.signal.obstacle())))
-		c.unlock()
+		c.abandonJoin(context.Cause(ctx))
 	}
 	return c.Err()
 }
@@ -137,12 +137,11 @@ func (c *Client) WaitMedia(ctx context.Context) error {
 }
 
 // Close ends the client at once. If Leave has been called and is still pending, or was refused, the gateway
-// goes on asking in the client's place. Otherwise the others see it leave when its resume window has passed.
+// goes on asking in the client's place. It also withdraws a pending join. Otherwise the others see the client
+// leave when its resume window has passed.
 func (c *Client) Close() {
-	c.sayGoodbye()
 	c.mu.Lock()
-	defer c.unlock()
-	c.end(ErrClosed)
+	c.depart(ErrClosed, c.leaving || c.session.Participant == 0)
 }
 
 // Done is closed when the client has ended.

@@ -27,7 +27,7 @@ var (
 	ErrLost = errors.New("the service has no record of the participant")
 	// ErrUnreachable means that signalling works but UDP to the worker does not.
 	ErrUnreachable = errors.New("the room's worker does not answer over UDP")
-	// ErrUndecided means that the session ended before a request was decided.
+	// ErrUndecided means that the session ended before a request, or the join, was decided.
 	// It may or may not have taken effect.
 	ErrUndecided = errors.New("the session ended before the request was decided")
 )
@@ -50,8 +50,13 @@ func (e *Error) Unwrap() error { return e.reason }
 
 func errorOf(e *signalpb.Error) *Error {
 	err := &Error{Code: e.GetCode(), Message: e.GetMessage(), RetryAfter: time.Duration(e.GetRetryAfterMs()) * time.Millisecond}
-	if e.GetLost() {
+	switch {
+	case e.GetLost():
 		err.reason = ErrLost
+	case e.GetEnded():
+		err.reason = ErrRoomEnded
+	case e.GetReplaced():
+		err.reason = ErrReplaced
 	}
 	return err
 }

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -9,21 +11,38 @@ import (
 // goodbyePatience bounds the wait for a Goodbye to be written. The program may exit right after Close.
 const goodbyePatience = 200 * time.Millisecond
 
-// sayGoodbye hands a Leave that has not been acknowledged over to the gateway.
-func (c *Client) sayGoodbye() {
+// abandonJoin ends a client whose application has stopped waiting for Join.
+func (c *Client) abandonJoin(cause error) {
 	c.mu.Lock()
-	conn, written := c.signal.conn, make(chan struct{})
-	if c.err != nil || !c.leaving || conn == nil || c.session.Participant == 0 {
+	why := c.signal.obstacle()
+	switch mayBeIn := c.signal.conn != nil || c.session.joinUnanswered || c.session.Participant != 0; {
+	case mayBeIn && why != nil:
+		why = fmt.Errorf("%w: %s", ErrUndecided, why.Error()) // An *Error would say that the join had no effect.
+	case mayBeIn:
+		why = ErrUndecided
+	}
+	c.depart(fmt.Errorf("join: %w", errors.Join(cause, why)), true)
+}
+
+// depart ends the client. With a goodbye, its gateway sees to it that the participant is not left in the room.
+// It is entered with mu, and releases it.
+func (c *Client) depart(why error, goodbye bool) {
+	conn := c.signal.conn
+	if conn == nil || !goodbye {
+		c.end(why)
 		c.unlock()
 		return
 	}
-	c.leaving, conn.written = false, written
 	c.send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Goodbye{Goodbye: &signalpb.Goodbye{Counter: c.requests.counter}}})
-	writing := conn.writing
+	written, writing := make(chan struct{}), conn.writing
+	// The connection outlasts the client until the goodbye has been written.
+	conn.written, c.signal.conn = written, nil
+	c.end(why)
 	if c.unlock(); writing {
 		select {
 		case <-written:
 		case <-time.After(goodbyePatience):
 		}
 	}
+	conn.hangUp()
 }

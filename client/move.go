@@ -44,6 +44,7 @@ func (c *Client) followMove(pass []byte, why *Error, now time.Duration) bool {
 		c.move = move{pass: pass, at: now}
 	}
 	c.gate = gate{} // Each room counts its own epochs.
+	c.wanted = now
 	c.startOver(nil, why, now)
 	c.dial(false, now)
 	return true

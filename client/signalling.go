@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"strings"
 	"time"
 
@@ -106,7 +107,8 @@ func (c *Client) greet(conn *connection, now time.Duration) {
 		c.sendOn(conn, &signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Join{Join: &signalpb.Join{
 			Token: strings.TrimSpace(c.cfg.Token), Secret: s.secret[:], Transport: c.transport.description, Retry: s.joinUnanswered,
 			AgeMs: new(uint32((now - s.asked).Milliseconds())), Life: s.waitedIn, Previous: s.previous,
-			Probe: c.signal.probing(now), Store: s.store, Pass: c.move.pass, TurnBack: c.move.turnedBack,
+			DelayMs: uint32(min((s.asked - c.wanted).Milliseconds(), math.MaxUint32)),
+			Probe:   c.signal.probing(now), Store: s.store, Pass: c.move.pass, TurnBack: c.move.turnedBack,
 		}}})
 		return
 	}
@@ -137,8 +139,11 @@ func (c *Client) release(why error, now time.Duration) {
 	if refusal, ok := errors.AsType[*Error](why); !ok || refusal.Code == signalpb.Error_CODE_RESUME {
 		c.session.joinUnanswered = true
 	}
-	go func() { _ = conn.Close() }() // closing may wait for the reader, which may be the caller
+	conn.hangUp()
 }
+
+// hangUp does not wait, since closing may wait for the reader, which may be the caller.
+func (conn *connection) hangUp() { go func() { _ = conn.Close() }() }
 
 // obstacle says what has kept the client out so far, or is nil.
 func (s *signalling) obstacle() error {

@@ -110,7 +110,7 @@ func (c *client) Receive(message []byte) (pause time.Duration) {
 			c.answer(r, m.GetPing())
 		}
 	case m.GetGoodbye() != nil:
-		r.do(func(time.Time, *session.Room) { c.session.NoteGoodbye(m.GetGoodbye()) })
+		r.do(func(now time.Time, _ *session.Room) { c.session.NoteGoodbye(now, m.GetGoodbye()) })
 		pause = c.sender.delay(time.Now(), len(message))
 	default:
 		r.do(func(now time.Time, _ *session.Room) { pause = c.admit(now, m, len(message)) })
@@ -181,7 +181,7 @@ func (c *client) sweep(grace time.Duration) {
 // reason, since a client gives up on most of those, and its page may only have been blocked.
 func (c *client) evict(why string) {
 	if r := c.room.Load(); r != nil {
-		r.do(func(time.Time, *session.Room) { c.session.Evict(why) })
+		r.do(func(now time.Time, _ *session.Room) { c.session.Evict(now, why) })
 	} else {
 		c.End(nil)
 	}

@@ -21,19 +21,21 @@ const (
 	maxGoodbyes = 20_000
 )
 
-// takeBeacon takes a Resume and a Goodbye from a page that is going away, and may have lost its WebSocket already.
+// takeBeacon takes a Resume or a withdrawal, and a Goodbye, from a page that is going away, and may have lost its WebSocket already.
 // It treats them as a connection that has sent both and closed.
 func (g *gateway) takeBeacon(w http.ResponseWriter, r *http.Request) {
 	body := bufio.NewReader(io.LimitReader(r.Body, socket.MaxMessage))
 	read := protodelim.UnmarshalOptions{UnmarshalOptions: decoder, MaxSize: socket.MaxMessage}.UnmarshalFrom
 	var first, second signalpb.ClientMessage
-	if read(body, &first) != nil || read(body, &second) != nil || first.GetResume() == nil || second.GetGoodbye() == nil {
-		http.Error(w, "the body must be a Resume and a Goodbye, each behind its size", http.StatusBadRequest)
+	readable := read(body, &first) == nil && read(body, &second) == nil
+	namesSession := first.GetResume() != nil || first.GetWithdrawal() != nil
+	if !readable || !namesSession || second.GetGoodbye() == nil {
+		http.Error(w, "the body must be a Resume or a withdrawal, and a Goodbye, each behind its size", http.StatusBadRequest)
 		return
 	}
 	c := &client{g: g}
 	name, hello, problem := c.hello(&first)
-	if problem == nil && hello.Ticket == nil {
+	if problem == nil && !hello.Withdrawn && hello.Ticket == nil {
 		problem = session.Failure(signalpb.Error_CODE_INVALID, "the Resume needs the ticket of its last Attached")
 	}
 	if problem == nil {
@@ -52,11 +54,11 @@ func (g *gateway) takeBeacon(w http.ResponseWriter, r *http.Request) {
 // A beacon's goodbye is noted under the same lock, so that two beacons never take each other for the one that asks.
 func (c *client) leaveRoom(r *localRoom, beacon *signalpb.Goodbye) {
 	orphaned := false
-	r.do(func(time.Time, *session.Room) {
+	r.do(func(now time.Time, _ *session.Room) {
 		if beacon != nil {
-			c.session.NoteGoodbye(beacon)
+			c.session.NoteGoodbye(now, beacon)
 		}
-		orphaned = c.session.Orphan()
+		orphaned = c.session.Orphan(now)
 	})
 	release := func() {
 		c.end(nil)

@@ -5,11 +5,13 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"github.com/lanternwork/lantern/internal/gateway"
 	"github.com/lanternwork/lantern/proto/signalpb"
+	"github.com/lanternwork/lantern/token"
 )
 
 // beacon posts messages as a page does that is going away, and returns the status.
@@ -108,5 +110,51 @@ func TestABeaconAsksForTheLeaveOnlyOnceTheOwnerHasTakenItsSecret(t *testing.T) {
 		if request := r.workers[0].next().GetRequest(); request.GetChange().GetLeave() == nil || request.GetCounter() <= 4 {
 			t.Errorf("the owner is then sent %v", request)
 		}
+	})
+}
+
+// withdrawn takes the attempt that may only find what an earlier copy of a join has begun.
+func (w *fakeWorker) withdrawn(t *testing.T) session {
+	t.Helper()
+	s := w.nextAttach()
+	if attach := s.GetAttach(); attach.GetAdmission() != nil || !attach.GetExpired().GetRetry() {
+		t.Fatalf("the owner is sent %v", attach)
+	}
+	return s
+}
+
+func TestAJoinThatIsGivenUpIsWithdrawnAndItsStayIsEnded(t *testing.T) {
+	for name, answer := range map[string]func(session){"a participant": func(s session) { s.accept(7) }, "a guest": session.hold} {
+		t.Run(name, func(t *testing.T) {
+			inRig(t, 2, func(t *testing.T, r *rig) {
+				c := r.join("r", false)
+				r.workers[0].nextAttach()
+				c.send(goodbyeAt(0))
+				r.workers[0].withdrawn(t)
+				_ = c.ws.CloseNow()
+				time.Sleep(10 * time.Second)
+				r.store.move([]string{"r"}, r.workers[1])
+				answer(r.workers[1].withdrawn(t))
+				if got := r.workers[1].next(); got.GetRequest().GetChange().GetLeave() == nil {
+					t.Errorf("the owner is then sent %v", got)
+				}
+			})
+		})
+	}
+}
+
+func TestAWithdrawalLetsNobodyInAndMakesNoRoom(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		c := r.dial()
+		join := c.joinWith(r.sign(token.Claims{Room: "r", Identity: "ada"}))
+		withdrawal := &signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Withdrawal{Withdrawal: join}}
+		c.send(withdrawal)
+		c.closed(signalpb.Error_CODE_GONE)
+		r.wantNoRoom()
+		r.enter("r", 1)
+		if status := r.beacon(withdrawal, goodbyeAt(0)); status != http.StatusAccepted {
+			t.Fatalf("a beacon has the status %d", status)
+		}
+		r.workers[0].withdrawn(t)
 	})
 }

@@ -22,11 +22,12 @@ const maxSSRCs = 4 * room.MaxTiles
 func (c *client) hello(m *signalpb.ClientMessage) (name string, hello session.Hello, problem *signalpb.Error) {
 	switch kind := m.GetKind().(type) {
 	case *signalpb.ClientMessage_Join:
-		// This comes before the token, which another cluster's keys may have signed.
-		if c.store = storeid.ID(kind.Join.GetStore()); c.g.isForeign(c.store) {
-			return "", hello, passOver(c.store)
-		}
 		return c.join(kind.Join)
+	case *signalpb.ClientMessage_Withdrawal:
+		kind.Withdrawal.Retry = true
+		name, hello, problem = c.join(kind.Withdrawal)
+		hello.Withdrawn = true
+		return name, hello, problem
 	case *signalpb.ClientMessage_Resume:
 		name, hello, problem = c.resume(kind.Resume)
 		// Clients of the first two releases state neither. A meeting that the first began has no life.
@@ -65,6 +66,10 @@ func (g *gateway) byToken(m *signalpb.Join) (*permit, error) {
 }
 
 func (c *client) join(m *signalpb.Join) (name string, hello session.Hello, problem *signalpb.Error) {
+	// This comes before the token, which another cluster's keys may have signed.
+	if c.store = storeid.ID(m.GetStore()); c.g.isForeign(c.store) {
+		return "", hello, passOver(c.store)
+	}
 	check := c.g.byToken
 	if len(m.GetPass()) > 0 {
 		check = c.g.byPass
@@ -97,7 +102,8 @@ func (c *client) join(m *signalpb.Join) (name string, hello session.Hello, probl
 	}
 	admission.Transport, admission.Retry, admission.TakesMissed, admission.Previous = m.GetTransport(), m.GetRetry(), m.AgeMs != nil, m.GetPrevious()
 	admission.Tracks = m.GetTracks()
-	if m.GetAgeMs() != 0 {
+	admission.DelayUs = (time.Duration(m.GetDelayMs()) * time.Millisecond).Microseconds()
+	if m.GetAgeMs() != 0 || m.GetDelayMs() != 0 {
 		admission.AskedSlackUs = time.Since(c.accepted).Microseconds()
 	}
 	if !p.expired {

@@ -83,8 +83,8 @@ func (s *State) entriesOfJoin(secret []byte, admission *clusterpb.Admission, now
 		SecretHash: joining.HashSecret(secret), Grants: grants, Override: override, Transport: admission.Transport,
 		IssuedUs: admission.IssuedUs, ExpiresUs: admission.ExpiresUs, AskedUs: admission.AskedUs, //mutant:join-time
 		Continues: joining.Continued(admission.Previous), ContinuesLife: admission.Previous.GetLife(), DatesJoins: admission.TakesMissed,
-		SignedKeys: signedKeys, EditableAttributes: admission.EditableAttributes,
-		Admitted: grants.GetHidden() && s.Admitted(who.Identity),
+		Admitted:   grants.GetHidden() && s.Admitted(who.Identity),
+		SignedKeys: signedKeys, EditableAttributes: admission.EditableAttributes, DelayUs: admission.DelayUs,
 	}
 	who.Id, who.Grants = s.lastID+1, cmp.Or(grants, &signalpb.Grants{})
 	_, imposed := carriedRulings(departed, credentials, who.Attributes)

@@ -54,6 +54,9 @@ func (s *State) WhyGone(resume *clusterpb.Resumption) *signalpb.Error {
 	if !s.knows(resume.Secret) && (s.MayHaveLost(epochs.Epoch(resume.Life)) || s.Forked(resume)) {
 		return joining.SessionLost()
 	}
+	if meeting := epochs.Epoch(resume.Life); s.Over(meeting) && !s.GoesOn(meeting) {
+		return joining.MeetingEnded()
+	}
 	return refuse(signalpb.Error_CODE_GONE, "the participant is not in the room")
 }
 

@@ -10,12 +10,18 @@ import (
 )
 
 // NoteGoodbye takes the client's word that it is leaving, and will not resume.
-func (s *Session) NoteGoodbye(m *signalpb.Goodbye) { s.goodbye = m }
+func (s *Session) NoteGoodbye(now time.Time, m *signalpb.Goodbye) {
+	// A guest is waiting for the answer to her own leave.
+	if s.goodbye = m; !s.waited && s.state != ended {
+		s.withdraw(now)
+	}
+}
 
 // Orphan lets the session outlive its connection, so that AskToLeave can go on for a client that has said goodbye.
-// It reports false if there is nothing to ask, if another session already asks it, or if nothing shows that the client was ever in the room.
-func (s *Session) Orphan() bool {
-	if s.goodbye == nil || s.state == ended || s.joining() || s.served == nil {
+// It reports false if there is nothing to ask, if another session already asks it, or if nothing shows that the client may be in the room.
+func (s *Session) Orphan(now time.Time) bool {
+	mayBeIn := s.served != nil || s.joining() && !s.freshJoin()
+	if s.goodbye == nil || s.state == ended || !mayBeIn {
 		return false
 	}
 	orphans := 0
@@ -34,7 +40,18 @@ func (s *Session) Orphan() bool {
 		return false
 	}
 	s.client = nobody{}
+	s.withdraw(now)
 	return true
+}
+
+// withdraw takes a join back from the owner that has it. The next attempt finds
+// the stay if the join has been logged, and otherwise has every copy of it refused.
+func (s *Session) withdraw(now time.Time) {
+	if s.joining() && !s.withdrawn {
+		s.withdrawn = true
+		s.tellDetached()
+		s.lose(now)
+	}
 }
 
 // AskToLeave asks for the participant's leave if an owner could log that now. Each try has a new counter, since
@@ -44,7 +61,9 @@ func (s *Session) AskToLeave() (over bool) {
 		s.goodbye.Counter++
 		leave := &signalpb.Change{Kind: &signalpb.Change_Leave{Leave: &signalpb.Leave{}}}
 		request := &signalpb.Request{Counter: s.goodbye.Counter, Attachment: s.attachment, Change: leave}
-		s.pass(&clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Request{Request: request}, StoreAvailable: store.Expected})
+		if !s.passGuestsLeave(request) {
+			s.pass(&clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Request{Request: request}, StoreAvailable: store.Expected})
+		}
 	}
 	return s.state == ended
 }

@@ -32,11 +32,14 @@ func (s *Session) join(now time.Time, store Store) *clusterpb.Attach {
 	if s.cannotRejoin { // Its age is a guess.
 		s.admission.AskedSlackUs = now.Sub(s.asked).Microseconds()
 	}
-	if s.expired {
+	if s.admitsNobody() {
 		return &clusterpb.Attach{Secret: s.secret, Life: s.life, Expired: s.admission}
 	}
 	return &clusterpb.Attach{Secret: s.secret, Life: s.life, Admission: s.admission}
 }
+
+// admitsNobody reports that the join holds only for somebody whom the meeting has already.
+func (s *Session) admitsNobody() bool { return s.expired || s.withdrawn }
 
 // wait takes an owner's word that the join is a guest's, which ties it to that meeting.
 func (s *Session) wait() {
@@ -51,7 +54,7 @@ func (s *Session) whyNotStart(now time.Time) *signalpb.Error {
 	switch {
 	case s.life != 0, s.admission.GetPrevious().GetLife() != 0:
 		return s.whyNoRoom()
-	case s.expired:
+	case s.admitsNobody():
 		return joining.TokenExpired()
 	case now.Sub(s.asked) > maxFounderAge && !s.admission.GetCarriedOver():
 		return joining.JoinTooOld()

@@ -47,10 +47,11 @@ type notices struct {
 func (r *Room) Notify(now time.Time, n Notice) (advised int) {
 	for _, s := range r.all() {
 		if n.Evict != "" && (s.state != live || r.host.Lost(s.served.GetOwner())) && now.Sub(s.entered) >= stayFor {
-			s.Evict(n.Evict)
+			s.Evict(now, n.Evict)
 			continue
 		}
-		if n.Advise != nil && s.joining() && now.Sub(s.entered) >= joinPatience && n.Advise.AllowN(now, 1) {
+		stuck := s.joining() && s.goodbye == nil && now.Sub(s.entered) >= joinPatience
+		if n.Advise != nil && stuck && n.Advise.AllowN(now, 1) {
 			s.End(nil) // With no answer, as it may yet commit.
 			continue
 		}

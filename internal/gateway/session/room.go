@@ -77,7 +77,7 @@ func (r *Room) Enter(now time.Time, client Client, hello Hello) *Session {
 	s := &Session{
 		room: r, client: client, index: len(r.sessions), entered: now,
 		secret: hello.Secret, admission: hello.Admission, expectedSize: hello.ExpectedSize,
-		asked: hello.Asked, expired: hello.Expired, probe: hello.Probe, cannotRejoin: hello.CannotRejoin, life: cmp.Or(hello.Life, hello.Ticket.GetEpoch()),
+		asked: hello.Asked, expired: hello.Expired, withdrawn: hello.Withdrawn, probe: hello.Probe, cannotRejoin: hello.CannotRejoin, life: cmp.Or(hello.Life, hello.Ticket.GetEpoch()),
 		participant: hello.Participant, position: hello.Position,
 		route: routeMemory{ssrcs: hello.SSRCs, sequence: hello.Sequence},
 		epoch: hello.Ticket.GetEpoch(), served: hello.Ticket, storeID: hello.StoreID, history: hello.History,

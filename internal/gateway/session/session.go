@@ -48,6 +48,8 @@ type Hello struct {
 	Asked time.Time
 	// Expired says that the token no longer lets anybody in who is new to the meeting.
 	Expired bool
+	// Withdrawn says that the client has given the join up.
+	Withdrawn bool
 	// Probe says that the client would try another gateway.
 	Probe bool
 
@@ -82,6 +84,8 @@ type Session struct {
 	expectedSize uint32
 	asked        time.Time
 	expired      bool
+	// withdrawn is set once the client has given the join up. It then only looks for what an earlier copy has begun.
+	withdrawn bool
 	// waited is set once an owner has held the join as a guest's.
 	waited bool
 	// life is any epoch of the meeting that the session is for, or 0 while any will do.
@@ -259,14 +263,13 @@ func (s *Session) detach() {
 
 // Evict sends the client to another gateway. A join has nothing to resume, and
 // may yet commit, so its connection ends without an answer.
-func (s *Session) Evict(why string) {
-	if s.joining() {
-		s.End(nil)
-		return
+func (s *Session) Evict(now time.Time, why string) {
+	var reason *signalpb.Error
+	if !s.joining() {
+		reason = Failure(signalpb.Error_CODE_RESUME, "%s", why)
 	}
-	reason := Failure(signalpb.Error_CODE_RESUME, "%s", why)
 	// A client that has said goodbye may never go elsewhere, so its leave stays this gateway's to finish.
-	if client := s.client; s.Orphan() {
+	if client := s.client; s.Orphan(now) {
 		client.End(Goodbye(reason))
 		return
 	}
@@ -276,13 +279,20 @@ func (s *Session) Evict(why string) {
 // End closes the connection, with a reason unless that is nil, and tells the worker.
 // It must be called when a connection is lost, too. A second call does nothing.
 func (s *Session) End(reason *signalpb.Error) {
-	if s.subscription != nil {
-		s.subscription.Send(&clusterpb.ToWorker{Session: s.number, Kind: &clusterpb.ToWorker_Detach{Detach: &clusterpb.Detach{}}})
-	}
+	s.tellDetached()
 	s.finish(Goodbye(reason))
 }
 
+func (s *Session) tellDetached() {
+	if s.subscription != nil {
+		s.subscription.Send(&clusterpb.ToWorker{Session: s.number, Kind: &clusterpb.ToWorker_Detach{Detach: &clusterpb.Detach{}}})
+	}
+}
+
 func (s *Session) finish(last *signalpb.ServerMessage) {
+	if s.withdrawn && last.GetClosed().GetCode() == signalpb.Error_CODE_UNAUTHENTICATED {
+		last = Goodbye(Failure(signalpb.Error_CODE_GONE, "the join was withdrawn"))
+	}
 	if s.cannotRejoin && last.GetClosed().GetCode() == signalpb.Error_CODE_REJOIN { //mutant:old-client
 		// Its join would pass for a newcomer's, and could undo a removal or enter another meeting.
 		last = Goodbye(Failure(signalpb.Error_CODE_GONE, "%s, and this client is too old to join again by itself: upgrade it", last.GetClosed().GetMessage()))

@@ -39,10 +39,13 @@ func TokenExpired() *signalpb.Error {
 }
 
 // MeetingEnded turns away somebody whose meeting is over.
-func MeetingEnded() *signalpb.Error { return refuse(signalpb.Error_CODE_GONE, "the room has ended") }
+func MeetingEnded() *signalpb.Error {
+	return &signalpb.Error{Code: signalpb.Error_CODE_GONE, Message: "the room has ended", Ended: true}
+}
 
-func joinedElsewhere() *signalpb.Error {
-	return refuse(signalpb.Error_CODE_GONE, "the identity has joined on another connection")
+// JoinedElsewhere turns away a join that another of its identity has overtaken.
+func JoinedElsewhere() *signalpb.Error {
+	return &signalpb.Error{Code: signalpb.Error_CODE_GONE, Message: "the identity has joined on another connection", Replaced: true}
 }
 
 // Outlived reports whether a secret is that of a participant of a meeting that has ended.
@@ -71,13 +74,17 @@ func guestHash(secret []byte, admission *clusterpb.Admission) uint64 {
 // Late returns the refusal for a join whose time is past, or else nil. Its secret has no Holder.
 func (e *Entrance) Late(secret []byte, meeting epochs.Epoch, admission *clusterpb.Admission) *signalpb.Error {
 	identity, asked := admission.GetParticipant().GetIdentity(), admission.GetAskedUs()
-	overtaken := time.Duration(e.present.Identified(identity).GetCredentials().GetAskedUs()-asked) * time.Microsecond
+	// The identity's present stay may have come from a later try than this join, and from a later wish of the application.
+	present := e.present.Identified(identity).GetCredentials()
+	overtaken := time.Duration(present.GetAskedUs()-asked) * time.Microsecond
+	wantedLater := overtaken + time.Duration(admission.GetDelayUs()-present.GetDelayUs())*time.Microsecond
+	superseded := asked != 0 && present.GetAskedUs() != 0 && wantedLater > clockSpread+time.Duration(admission.GetAskedSlackUs())*time.Microsecond
 	if refusal := e.checkPrevious(identity, admission.GetPrevious()); refusal != nil { //mutant:previous-stay
 		return refusal
 	}
 	switch {
-	case asked != 0 && overtaken > clockSpread+time.Duration(admission.GetAskedSlackUs())*time.Microsecond && (meeting == 0 || e.meetings.GoesOn(meeting)):
-		return joinedElsewhere()
+	case superseded && (meeting == 0 || e.meetings.GoesOn(meeting)):
+		return JoinedElsewhere()
 	case e.meetings.Over(meeting) && e.meetings.GoesOn(meeting):
 		return refuse(signalpb.Error_CODE_REJOIN, "the store began a new era")
 	case e.meetings.Over(meeting):

@@ -70,7 +70,7 @@ func Bring(admission *clusterpb.Admission, local *logpb.Former) (*logpb.Former, 
 	if admission.Previous != nil && local != nil {
 		// A gateway takes a pass of any age for this, so it must be the one that the stay began with.
 		if local.IssuedUs != brought.GetIssuedUs() || local.ExpiresUs != brought.GetExpiresUs() {
-			return nil, joinedElsewhere()
+			return nil, JoinedElsewhere()
 		}
 		return local, nil
 	}

@@ -101,7 +101,7 @@ func (e *Entrance) checkPrevious(identity string, previous *signalpb.PreviousSta
 	case last.GetRemoved() && e.removals[identity] != nil && (order > 0 || order == 0 && previous.Participant != 0 || afterWait && last.Unanswered):
 		return refuse(signalpb.Error_CODE_FORBIDDEN, "you were removed from the room")
 	case order > 0 && !e.yields(last, previous), afterWait && !last.Removed && !last.Unanswered:
-		return joinedElsewhere()
+		return JoinedElsewhere()
 	case previous.Participant != 0 && (last == nil || order < 0) && !e.meetings.Recovered(previous.Life, previous.Participant): //mutant:stay-lost
 		return SessionLost()
 	}

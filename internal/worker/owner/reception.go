@@ -132,6 +132,13 @@ func (r *reception) command(s *Session) {
 }
 
 func (r *reception) join(s *Session) {
+	// What is logged at the start of an outage commits at its end, when its client may long have given up.
+	// That must not cost her the call that she has, so the store first has to show that it commits.
+	if !s.storeConfirmed && r.requests.mayReplace(s) {
+		s.storeConfirmed = true
+		r.journal.confirm(func() { r.retry(s) })
+		return
+	}
 	join := s.join
 	if logged, refusal := r.requests.join(s); refusal != nil {
 		s.pass = r.state.PassFor(joining.HashSecret(join.Secret)) // She may have been moved before she heard that she was in.

@@ -54,6 +54,16 @@ func (r *requests) request(s *Session, request *signalpb.Request, storeHint, she
 	s.send(r.forClient(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Refusal{Refusal: refusal}}))
 }
 
+// mayReplace reports whether a join could put out another connection of its identity, were it decided now.
+func (r *requests) mayReplace(s *Session) bool {
+	isNew := r.state.Holder(s.join.Secret) == 0 && s.join.Expired == nil && !s.displaced
+	if !isNew || r.state.Identified(identityOf(s)) == nil {
+		return false
+	}
+	timely := r.state.Late(s.join.Secret, epochs.Epoch(s.join.Life), s.join.Admission) == nil
+	return timely && (s.IsRetry() || r.commitsSoon(s.storeHint))
+}
+
 // join logs a join, or a guest who must wait, unless the log has that already. It reports false, with no
 // refusal, if the meeting that it is for must start under the next epoch.
 func (r *requests) join(s *Session) (logged bool, refusal *signalpb.Error) {
@@ -62,7 +72,7 @@ func (r *requests) join(s *Session) (logged bool, refusal *signalpb.Error) {
 		return true, nil
 	}
 	if s.displaced { //mutant:displaced-guest
-		return false, gone("the identity has joined on another connection")
+		return false, joining.JoinedElsewhere()
 	}
 	if !admission.Retry && //mutant:retried-join
 		!r.commitsSoon(s.storeHint) {

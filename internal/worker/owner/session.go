@@ -38,6 +38,8 @@ type Session struct {
 	guestList *clusterpb.FromWorker
 	// displaced says that its identity joined on another connection while its join was in the waiting room.
 	displaced bool
+	// storeConfirmed says that its join has waited for a commit, as one must that replaces a participant.
+	storeConfirmed bool
 	// pass goes with its last message, if its participant has been moved.
 	pass *logpb.Pass
 }

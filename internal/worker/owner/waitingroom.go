@@ -41,7 +41,7 @@ func (w *waitingRoom) hold(s *Session) {
 		}
 		hers := append(slices.DeleteFunc(w.take(identityOf(s)), func(s *Session) bool { return s.ended.Load() }), s)
 		excess := max(len(hers)-MaxSessions, 0)
-		w.hangUp(hers[:excess], gone("the identity is waiting on newer connections"))
+		w.hangUp(hers[:excess], &signalpb.Error{Code: signalpb.Error_CODE_GONE, Message: "the identity is waiting on newer connections", Replaced: true})
 		w.held = append(w.held, hers[excess:]...)
 		s.send(w.forClient(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_WaitingRoom{WaitingRoom: &signalpb.WaitingRoom{}}}))
 	})
@@ -98,7 +98,7 @@ func (w *waitingRoom) apply(event *signalpb.Event) (again []*Session) {
 			}
 		}
 	case *signalpb.Event_Ended:
-		w.hangUp(w.held, gone("the room has ended"))
+		w.hangUp(w.held, joining.MeetingEnded())
 		w.held, w.seen, w.list.message = nil, nil, nil
 	}
 	return newestFirst(again)
@@ -114,8 +114,9 @@ func newestFirst(joins []*Session) []*Session {
 	for i, s := range slices.Backward(joins) {
 		turn[identityOf(s)] = i
 	}
+	wantedUs := func(s *Session) int64 { return s.join.Admission.AskedUs - s.join.Admission.DelayUs }
 	slices.SortStableFunc(joins, func(a, b *Session) int {
-		return cmp.Or(cmp.Compare(turn[identityOf(a)], turn[identityOf(b)]), cmp.Compare(b.join.Admission.AskedUs, a.join.Admission.AskedUs))
+		return cmp.Or(cmp.Compare(turn[identityOf(a)], turn[identityOf(b)]), cmp.Compare(wantedUs(b), wantedUs(a)))
 	})
 	return joins
 }

@@ -24,7 +24,7 @@ import { Subscriptions } from "./subscriptions.js";
 import { Summarizer } from "./summary.js";
 import { Taps } from "./taps.js";
 import { sleep, stallMs } from "./timing.js";
-import { persistentToken } from "./token.js";
+import { firstToken, persistentToken } from "./token.js";
 import type { ConnectOptions, Grants, Message, Owner, RoomEvents, State, Waiting } from "./types.js";
 import { Viewer } from "./viewer.js";
 
@@ -70,6 +70,7 @@ export class Call {
   #talkers: Talkers | undefined;
   #attached = false;
   #move: Move | undefined;
+  #wantedAt = 0;
 
   constructor(
     private readonly options: ConnectOptions,
@@ -129,10 +130,12 @@ export class Call {
   async join(again = false): Promise<void> {
     const { token: source, iceTransportPolicy = "all" } = this.options;
     const moving = this.#move?.arrived === false;
+    if (!again) this.#wantedAt = performance.now();
     const session: Session = new Session(
       {
         urls: this.#urls,
         gate: this.#gate,
+        wantedAt: this.#wantedAt,
         previous: moving ? undefined : this.session?.lastStay,
         move: this.#move,
         store: this.session?.store,
@@ -152,7 +155,11 @@ export class Call {
     this.summarizer?.close();
     this.summarizer = new Summarizer(session, () => this.#attached, this.viewer.lastFrame);
     const ask = () =>
-      typeof source !== "function" ? source : again ? persistentToken(source, () => !session.over) : source();
+      typeof source !== "function"
+        ? source
+        : again
+          ? persistentToken(source, () => !session.over)
+          : firstToken(source);
     const [blueprint, token] = await Promise.all([
       draft(this.#slots),
       moving ? "" : ask(),
@@ -194,6 +201,13 @@ export class Call {
     return this.#leaving;
   }
 
+  /** Stops waiting for the join. Only one that cannot commit any more is called refused. */
+  giveUp(): void {
+    const { session } = this;
+    if (!session?.greeted) this.close(session?.obstacle);
+    else this.#fail(new LanternError("gone", `the join got no answer: ${session.obstacle.message}`));
+  }
+
   close(error: LanternError | undefined): void {
     if (this.state === "closed") return;
     [this.state, this.rejoining, this.waiting] = ["closed", false, undefined];
@@ -233,11 +247,12 @@ export class Call {
   #ended(why: LanternError, rejoin: Rejoin): void {
     const turnsBack = this.#move?.turnsBackAt(why);
     this.#move = this.session?.endedBy ?? this.#move;
+    if (turnsBack || this.session?.endedBy) this.#wantedAt = performance.now();
     if (turnsBack) this.#warn(new LanternError(why.code, `the move has failed: ${why.message}`));
     // No token can make up for a pass.
     const passRefused = this.#move?.arrived === false && why.code === "unauthenticated";
     if ((rejoin === "no" && !turnsBack) || passRefused || this.#leaving) {
-      this.close(why.code === "gone" ? gone("lost", why.message) : why);
+      this.close(why);
     } else if (rejoin === "unvouched" && this.membership && typeof this.options.token !== "function") {
       this.close(gone("lost", `${why.message}, and the SDK joins again only with a token function`));
     } else {

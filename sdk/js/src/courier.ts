@@ -7,6 +7,8 @@ import { backoffMs, sleep } from "./timing.js";
 
 // A room keeps the place of somebody who was there at a crash for five minutes.
 const patienceMs = 300_000;
+// In the middle of an upgrade, a withdrawal is `invalid` to some gateways and not to others.
+const passedOn = ["unavailable", "invalid"];
 
 /** Gets a session's last messages to some gateway, over connections of their own. It goes on after the call has closed. */
 export async function deliver(urls: readonly string[], messages: Outgoing[]): Promise<void> {
@@ -30,7 +32,7 @@ function deliverTo(url: string, messages: Outgoing[]): Promise<boolean> {
         socket.ping();
       },
       position: () => 0n,
-      message: ({ kind }) => kind.case === "closed" && end(fromWire(kind.value).code !== "unavailable"),
+      message: ({ kind }) => kind.case === "closed" && end(!passedOn.includes(fromWire(kind.value).code)),
       pong: () => end(true),
       silent: () => {},
       lost: () => end(false),

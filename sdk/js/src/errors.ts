@@ -15,7 +15,7 @@ export type ErrorCode =
   | "unavailable"
   /** No worker has room. */
   | "full"
-  /** The participant is no longer in the room. A pending change may or may not have happened. */
+  /** The participant is no longer in the room. A pending change or join may or may not have happened. */
   | "gone"
   /** Signalling works, but no media connection to the worker could be made. */
   | "unreachable"
@@ -35,7 +35,7 @@ export class LanternError extends Error {
     message: string,
     /** If above zero, the same request may succeed after this long. */
     readonly retryAfterMs = 0,
-    /** Set if the code is `gone` and the call is over. */
+    /** With the code `gone`: why the call is over, if that is known. */
     readonly reason?: EndReason,
   ) {
     super(message);
@@ -69,7 +69,8 @@ const codes: Partial<Record<Error_Code, ErrorCode>> = {
 
 export function fromWire(error: WireError | undefined): LanternError {
   if (!error) return new LanternError("invalid", "refused with no reason given");
-  return new LanternError(codes[error.code] ?? "invalid", error.message, error.retryAfterMs);
+  const reason = (["lost", "ended", "replaced"] as const).find((each) => error[each]);
+  return new LanternError(codes[error.code] ?? "invalid", error.message, error.retryAfterMs, reason);
 }
 
 /**

@@ -60,7 +60,7 @@ export class Gateways {
   obstacle = new LanternError("unavailable", "the gateway did not answer the join");
   /** The end of the patience of the last connection that followed a silent one. */
   slowUntil = Number.NEGATIVE_INFINITY;
-  /** The gateway that most recently attached the session. */
+  /** The gateway that most recently was sent the join, or attached the session. */
   lastUrl = "";
   #current: Connection | undefined;
   /** These have yet to answer. On a slow link the first is nearest to success, so only the second gives way. */
@@ -209,7 +209,10 @@ export class Gateways {
       this.#adopt(connection);
     }
     const greeting = this.listener.greeting(connection.probe);
-    if (greeting.case === "join") greeting.value.probe = this.#probing;
+    if (greeting.case === "join") {
+      greeting.value.probe = this.#probing;
+      this.lastUrl = this.urls[connection.index] ?? "";
+    }
     connection.socket.send(greeting);
   }
 

@@ -165,7 +165,7 @@ export class Room extends Emitter<RoomEvents> {
       const leftMs =
         (call.session?.slowUntil ?? Number.NEGATIVE_INFINITY) + joinTimeoutMs - performance.now();
       if (leftMs > 0) timer = setTimeout(expire, leftMs);
-      else call.close(call.session?.obstacle);
+      else call.giveUp();
     };
     let timer = setTimeout(expire, joinTimeoutMs);
     try {
@@ -177,10 +177,9 @@ export class Room extends Emitter<RoomEvents> {
         );
         call.join().catch(reject);
       });
-    } catch (error) {
-      call.close(
-        error instanceof LanternError ? error : new LanternError("unauthenticated", `no token: ${error}`),
-      );
+    } catch (cause) {
+      const error = cause instanceof LanternError ? cause : new LanternError("unsupported", String(cause));
+      call.close(error);
       throw error;
     } finally {
       clearTimeout(timer);

@@ -585,3 +585,35 @@ test("a gateway that hangs up on a join is not said to be missing", () => {
   Wire.newest.onclose?.();
   expect(session.obstacle.message).toBe("the gateway hung up at a");
 });
+
+test("a join that may yet commit is withdrawn, and one that was refused is not", () => {
+  const { session } = setUp();
+  const first = Wire.newest;
+  first.say({ case: "closed", value: { code: Error_Code.UNAVAILABLE, retryAfterMs: 1000 } });
+  session.depart();
+  expect([session.greeted, Wire.newest]).toEqual([false, first]);
+
+  vi.advanceTimersByTime(1600);
+  const second = Wire.newest;
+  session.depart();
+  vi.advanceTimersByTime(1);
+  expect(second.heard).toMatchObject([{ case: "join" }, { case: "goodbye" }]);
+  expect(Wire.newest.heard).toMatchObject([
+    { case: "withdrawal", value: { token: "t" } },
+    { case: "goodbye" },
+    { case: "ping" },
+  ]);
+});
+
+test("a try after a refusal says when the application asked", () => {
+  setUp();
+  Wire.newest.say({ case: "closed", value: { code: Error_Code.UNAVAILABLE, retryAfterMs: 1000 } });
+  vi.advanceTimersByTime(1600);
+  expect(Wire.newest.heard).toMatchObject([{ value: { ageMs: 0, delayMs: expect.closeTo(1250, -3) } }]);
+});
+
+test.each(["ended", "replaced", "lost"] as const)("a guest whose wait is over is told %s", (reason) => {
+  const { listener } = setUp();
+  Wire.newest.say({ case: "closed", value: { code: Error_Code.GONE, [reason]: true } });
+  expect(listener.ended).toHaveBeenCalledWith(expect.objectContaining({ code: "gone", reason }), "no");
+});

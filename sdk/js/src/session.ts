@@ -32,6 +32,8 @@ export interface SessionListener {
 export interface SessionConfig {
   urls: readonly string[];
   gate: ControlGate;
+  /** When the application, or a move, asked for this room, if that was before the session was made. */
+  wantedAt?: number;
   /** The stay that this one continues, after a `REJOIN`. */
   previous?: Stay | undefined;
   /** The store of that stay. */
@@ -49,8 +51,6 @@ export interface Stay {
 
 /** Session is one participant's signalling: it joins once, and resumes on any gateway after that. */
 export class Session {
-  /** A gateway has been sent the join, so the participant may be in the room. */
-  greeted = false;
   /** The session ended since a gateway turned its token down. */
   tokenRefused = false;
   /** Set if the session has ended with a move. */
@@ -58,6 +58,7 @@ export class Session {
   readonly #secret = crypto.getRandomValues(new Uint8Array(32));
   readonly #requests = new Requests((value) => this.send({ case: "request", value }));
   readonly #gateways: Gateways;
+  readonly #wantedAt: number;
   #admission: { token: string; transport: Transport } | undefined;
   #joinUnanswered = false;
   #joinRepeated = false;
@@ -77,6 +78,7 @@ export class Session {
     private readonly config: SessionConfig,
     private readonly listener: SessionListener,
   ) {
+    this.#wantedAt = config.wantedAt ?? performance.now();
     this.#gateways = new Gateways(config.urls, config.gate, {
       greeting: (probe) => this.#greeting(probe),
       position: () => this.#position,
@@ -97,6 +99,16 @@ export class Session {
     this.#admission = { token, transport };
     this.#tokenAt = performance.now();
     this.#gateways.start();
+  }
+
+  /** A gateway has been sent a join that it did not refuse, so the participant may be in the room. */
+  get greeted(): boolean {
+    return this.answered || this.#askedAt !== undefined;
+  }
+
+  /** The room has taken the join as a participant's or a guest's. */
+  get answered(): boolean {
+    return this.#attachment !== undefined || this.#life !== 0n;
   }
 
   /** Why the session has ended, if it has. */
@@ -141,19 +153,28 @@ export class Session {
   /** Asks to leave, and has the gateway go on asking if the connection ends first. */
   leave(): Promise<Event> {
     const { decided } = this.request({ case: "leave", value: {} });
-    if (this.#attachment) this.send(this.#goodbye());
+    this.send(this.#goodbye());
     return decided;
   }
 
   /** Call it before `close`, if the participant may still be in the room and will not be back. */
   depart(): void {
-    if (this.#attachment && !this.#over) deliver(this.config.urls, [this.#greeting(false), this.#goodbye()]);
+    this.#departBy((messages) => deliver(this.config.urls, messages));
   }
 
   /** Like `depart`, for a page that is going away and can open no connection. */
   departByBeacon(): void {
-    if (this.#attachment && !this.#over)
-      sendBeacon(this.#gateways.lastUrl, [this.#greeting(false), this.#goodbye()]);
+    this.#departBy((messages) => sendBeacon(this.#gateways.lastUrl, messages));
+  }
+
+  #departBy(courier: (messages: Outgoing[]) => void): void {
+    if (!this.greeted || this.#over) return;
+    const greeting = this.#greeting(false);
+    this.send(this.#goodbye());
+    courier([
+      greeting.case === "join" ? { case: "withdrawal", value: greeting.value } : greeting,
+      this.#goodbye(),
+    ]);
   }
 
   #goodbye(): Outgoing {
@@ -208,7 +229,6 @@ export class Session {
 
   #greeting(probe: boolean): Outgoing {
     const [secret, life, store] = [this.#secret, this.#life, this.store];
-    this.greeted = true;
     if (!this.#attachment) {
       this.#askedAt ??= performance.now();
       const { previous, move } = this.config;
@@ -221,6 +241,7 @@ export class Session {
           life,
           store,
           ageMs,
+          delayMs: Math.min(Math.floor(this.#askedAt - this.#wantedAt), 2 ** 32 - 1),
           retry: this.#joinUnanswered,
           ...(previous && { previous }),
           ...(move && { pass: move.pass, turnBack: move.turnBack }),

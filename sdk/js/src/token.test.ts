@@ -1,7 +1,7 @@
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
 import { LanternError } from "./errors.js";
 import { sleep } from "./timing.js";
-import { persistentToken } from "./token.js";
+import { firstToken, persistentToken } from "./token.js";
 
 beforeEach(() => void vi.useFakeTimers());
 afterEach(() => void vi.useRealTimers());
@@ -25,4 +25,13 @@ test.each([
   await vi.runAllTimersAsync();
   expect(await outcome).toBe(expected);
   if (calls.length > 1) expect(asked).toBeLessThanOrEqual(calls.length);
+});
+
+test("the failure of the first call has a code, and keeps its cause", async () => {
+  const cause = new TypeError("Failed to fetch");
+  await expect(firstToken(() => Promise.reject(cause))).rejects.toMatchObject({
+    code: "unauthenticated",
+    message: "no token: Failed to fetch",
+    cause,
+  });
 });

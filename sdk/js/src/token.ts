@@ -4,6 +4,17 @@ import { backoffMs, dialTimeoutMs, sleep } from "./timing.js";
 // A new era sends every browser to the application's server at once.
 const patienceMs = 120_000;
 
+/** Asks for a token once. Whatever else the function throws becomes the `cause` of a `LanternError`. */
+export async function firstToken(ask: () => Promise<string>): Promise<string> {
+  try {
+    return await ask();
+  } catch (cause) {
+    if (cause instanceof LanternError) throw cause;
+    const why = cause instanceof Error ? cause.message : cause;
+    throw Object.assign(new LanternError("unauthenticated", `no token: ${why}`), { cause });
+  }
+}
+
 /**
  * Asks for a token until one comes, or none is wanted. A call that hangs is joined by another, and
  * may still win. A `LanternError` other than `unavailable` is the application's final word.

@@ -1,0 +1,58 @@
+//go:build !race
+
+package seeded
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/proto/clusterpb"
+)
+
+func TestAJoinThatIsGivenUpInAnOutageReplacesNobody(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		laptop, join, claim := d.arrive(d.asking("ada")), d.asking("ada"), d.claim()
+		join.Room, join.Epoch = d.room, claim.Epoch
+		d.w.Store.Depose(5 * time.Second)
+		phone := d.send(claim, &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Attach{Attach: join}, StoreAvailable: true})
+		d.w.Run(2 * time.Second)
+		phone.hangUp()
+		d.w.Run(6 * time.Second)
+		expect(t, "her call on the laptop", laptop.closed, nil)
+		expect(t, "the phone's stay", d.state().Holder(join.Secret), 0)
+	})
+}
+
+func TestJoinsAreOrderedByWhenTheApplicationAsked(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		try := func(wanted time.Time) *clusterpb.Attach {
+			join := d.asking("ada")
+			join.Admission.DelayUs = d.w.clock().Sub(wanted).Microseconds()
+			return join
+		}
+		d.arrive(d.asking("host"))
+		first, second := d.w.clock(), d.w.clock().Add(3*time.Second)
+		d.w.Run(6 * time.Second)
+		heldUp := try(second)
+		d.w.Run(time.Second)
+		earlier := d.arrive(try(first))
+		expect(t, "a try of the later join that was held up", d.arrive(heldUp).closed.GetCode(), codeRejoin)
+		later := d.arrive(try(second))
+		expect(t, "the earlier join's call", earlier.closed.GetCode(), codeGone)
+		expect(t, "another try of the earlier join is told that it was replaced", d.arrive(try(first)).closed.GetReplaced(), true)
+		expect(t, "the later join's call", later.closed, nil)
+	})
+}
+
+func TestAGuestIsToldWhyHerWaitIsOver(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.arrive(d.asking("host"))
+		older, _, bob := d.wait(d.asking("ada")), d.wait(d.asking("ada")), d.wait(d.asking("bob"))
+		d.admin(`admit {identity: "ada"}`)
+		d.w.Run(300 * ms)
+		d.admin(`end {}`)
+		d.w.Run(300 * ms)
+		expect(t, "Ada's older page is replaced", older.closed.GetReplaced(), true)
+		expect(t, "Bob's meeting has ended", bob.closed.GetEnded(), true)
+	})
+}

@@ -1,0 +1,22 @@
+# 1030. A join that was given up ended her other call
+
+**Found by** a model that tested the SDK and the Go client as an app uses them.
+
+**Showed as.** Somebody in a call on her laptop joined on her phone just as the store lost its quorum. After 15 s `connect` failed with `unavailable`, which promises that nothing happened. When the store came back the join committed, and put the laptop out.
+Somebody who left or closed her page during such a join was listed for 30 s after the outage.
+
+**Causes.** There were three. The clients reported the outage as a refusal, though the join was unanswered. A goodbye needed a participant's id, so nothing could take a join back. And the owner logged the laptop's departure at once, after which nothing could save that call.
+
+**Fix.**
+
+- While a copy may commit, `connect` fails with `gone`, and `Join` with `ErrUndecided`.
+- `Goodbye` may follow a `Join`, and a new first message, `withdrawal`, does the same from another connection or a beacon. The gateway sends the join on as it sends one whose token has expired. That finds a stay or a guest, whom the gateway then has leave, or else has the log refuse every copy. Workers of the last release understand it.
+- A join that would replace somebody first waits for a barrier to commit, and is dropped if its client has gone by then.
+
+**Options that we dropped.** Keeping the join going until it is decided, and then leaving, would itself put the laptop out. A flag in `Join` would be ignored by a gateway of the last release, which would then let the join in; an unknown kind of message is only refused.
+
+**What is left.** If the store fails between the barrier and the join, a few milliseconds apart, the laptop is still replaced. The phone has then been told `gone`, and its stay ends at once. A Go client with no connection cannot withdraw.
+
+**Cost.** A join that replaces somebody, as after a crash of her browser, takes one more commit and one more small entry.
+
+**Tests.** `TestAJoinThatIsGivenUpInAnOutageReplacesNobody` in `seeded`, `TestAJoinThatIsGivenUpIsWithdrawnAndItsStayIsEnded` and `TestAWithdrawalLetsNobodyInAndMakesNoRoom` in `gateway`, `client/goodbye_test.go`, and "a join that may yet commit is withdrawn" in the SDK.
