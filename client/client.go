@@ -36,6 +36,7 @@ type Client struct {
 	alarm      alarm
 	signal     signalling
 	session    session
+	shown      shownRoster
 	requests   requests
 	wanted     time.Duration // when the application, or a move, asked for this room
 	joinsSent  int           // with the present token
@@ -44,7 +45,7 @@ type Client struct {
 	move       move
 	gate       gate
 	transport  *transport // nil before Join
-	overTCP    bool       // media goes to the TCP port of a relay
+	next       *transport // has been asked for while transport is still in use, or is nil
 	media      mediaState
 	encryption encryption
 	tracks     []*Track
@@ -96,7 +97,7 @@ func (c *Client) Join(ctx context.Context) error {
 	c.mu.Lock()
 	if c.err == nil && c.transport == nil {
 		c.wanted = clock()
-		c.openTransport()
+		c.useTransport(c.newTransport(false))
 		if c.err == nil {
 			c.alarm.set(&c.signal.join.tellAt, clock()+beatInterval)
 			c.dial(false, clock())
@@ -172,14 +173,6 @@ func (c *Client) Session() Session {
 	return s
 }
 
-// Roster returns the room as of the last event, in order of id. Its
-// participants and tracks are shared, and must not be modified.
-func (c *Client) Roster() *signalpb.Roster {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.session.roster.At(c.session.Life, c.session.Position)
-}
-
 // Silence returns how long ago the worker last sent anything over the media connection, and false if it never has.
 // A worker sends something every second.
 func (c *Client) Silence() (time.Duration, bool) {
@@ -251,6 +244,7 @@ func (c *Client) tick(now time.Duration) {
 	if c.err == nil {
 		c.tickSignalling(now)
 		c.transport.tick(now)
+		c.tickNextTransport(now)
 		for _, t := range c.tracks {
 			t.tick(now)
 		}

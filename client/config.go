@@ -72,7 +72,7 @@ type Config struct {
 	OnDecryption func(track uint32, err error)
 	// OnMediaState is called with nil when the media connection comes up, and
 	// with an error that wraps ErrUnreachable when the worker has not answered
-	// for five seconds. The client keeps trying.
+	// for five seconds, or the connection is being replaced. The client keeps trying.
 	OnMediaState func(error)
 	// OnWaiting says why joins and requests are not being answered, as in an outage
 	// of the store. Those that were under way stay pending, and later ones are

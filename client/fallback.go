@@ -26,8 +26,9 @@ type fallback struct {
 
 // silent is called while checks go unanswered.
 func (f *fallback) silent(c *Client, quiet, now time.Duration) {
-	if quiet < probeAfter || f.judgeAt != 0 || f.asked != 0 && now-f.asked < unreachableAfter ||
-		c.cfg.UDPOnly || c.signal.conn == nil || len(c.session.route.GetRelayAddresses()) == 0 {
+	underWay := f.judgeAt != 0 || f.asked != 0 && now-f.asked < unreachableAfter || c.next != nil
+	possible := !c.cfg.UDPOnly && c.signal.conn != nil && len(c.session.route.GetRelayAddresses()) > 0
+	if quiet < probeAfter || underWay || !possible {
 		return
 	}
 	f.asked = now
@@ -44,8 +45,7 @@ func (f *fallback) probed(c *Client, now time.Duration) {
 // tick turns to a relay's TCP port, or back to UDP if that has never answered.
 func (f *fallback) tick(t *transport, now time.Duration) {
 	if c := t.c; c.alarm.due(&f.judgeAt, now) && now-t.ice.quietSince(now) >= probeAfter {
-		c.overTCP = !c.overTCP || t.cipher != nil
-		c.reconnect(now)
+		c.askForTransport(!t.overTCP || t.cipher != nil, now)
 	}
 }
 

@@ -101,9 +101,9 @@ func (c *Client) gateMessage(conn *connection, m *signalpb.ServerMessage, now ti
 	if attached != nil {
 		conn.open, conn.openAt = false, 0 // the gateway would drop a request with the last attachment
 		c.transport.ice.lost = false
-		c.transport.follow(m.Epoch, attached.Route, attached.Seamless, now)
+		c.followRoute(m.Epoch, attached.Route, attached.Seamless, now)
 	} else {
-		c.transport.follow(m.Epoch, m.GetRoute(), false, now)
+		c.followRoute(m.Epoch, m.GetRoute(), false, now)
 	}
 	if m.Epoch > g.mark {
 		g.held = append(g.held, func(now time.Duration) { c.apply(conn, m, now) })

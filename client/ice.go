@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
@@ -19,6 +20,8 @@ const (
 	firstRetry = 20 * time.Millisecond
 	// unreachableAfter is when the application hears that the worker is silent.
 	unreachableAfter = 5 * time.Second
+	// quietAfter is when the path is in doubt though no media was flowing: two of the worker's reports are missing.
+	quietAfter = idleInterval + reportInterval
 	// maxOutstanding is how many unanswered checks are remembered.
 	maxOutstanding = 32
 	ownUfrag       = "lantern"
@@ -52,8 +55,11 @@ type ice struct {
 	lost        bool          // the gateway has been told
 
 	steadySince time.Duration
+	// doubted is since when the path has had to prove itself with SRTP or SRTCP, or 0. An answered check
+	// proves too little: neither a relay nor a worker sends media to a new address for that alone.
+	doubted time.Duration
 
-	checkAt, stallAt, silenceAt time.Duration
+	checkAt, stallAt, silenceAt, quietAt time.Duration
 }
 
 type check struct {
@@ -66,7 +72,7 @@ type check struct {
 // turnTo forgets the last worker, but keeps its credentials, which the next accepts too.
 func (i *ice) turnTo(epoch uint64, candidates []netip.AddrPort, now time.Duration) {
 	*i = ice{
-		t: i.t, sendTo: i.sendTo, rtt: i.rtt, trips: i.trips, lastMedia: i.lastMedia,
+		t: i.t, sendTo: i.sendTo, rtt: i.rtt, trips: i.trips, lastMedia: i.lastMedia, doubted: i.doubted, quietAt: i.quietAt,
 		epoch: epoch, ufrag: i.ufrag, password: i.password, candidates: candidates,
 	}
 	i.t.c.alarm.set(&i.reporter.due, now+checksSettle)
@@ -185,6 +191,10 @@ func (i *ice) receive(m *stun.Message, from netip.AddrPort, now time.Duration) b
 	if i.connect(from, now); !answered.nominates {
 		i.check(now)
 	}
+	if i.doubted != 0 {
+		i.t.receiver.sendEmptyReport(now)
+		c.alarm.setBy(&i.checkAt, now+max(silence, now-i.doubted))
+	}
 	i.reporter.note(c, max(now-answered.at, 1))
 	i.t.reached(firstGotThrough)
 	c.tick(now) // spares an idle client the wake-up for the retry
@@ -214,9 +224,18 @@ func (i *ice) heard(now time.Duration) {
 	} else if now-i.steadySince >= steadyAfter {
 		i.t.c.alarm.set(&i.stallAt, now+stall)
 	}
-	i.lastMedia, i.lastHeard = now, now
+	i.lastMedia, i.lastHeard, i.doubted = now, now, 0
 	i.setLost(false)
 }
+
+// heardRTCP notes authentic SRTCP, which a worker sends even when it has no media.
+func (i *ice) heardRTCP(now time.Duration) {
+	i.lastHeard, i.doubted = now, 0
+	i.t.c.alarm.set(&i.quietAt, now+quietAfter)
+}
+
+// doubt has checks repeated, and a report follow each answer, until the path is proven.
+func (i *ice) doubt(now time.Duration) { i.doubted = cmp.Or(i.doubted, now) }
 
 // quietSince returns when the worker is first known to have been silent.
 func (i *ice) quietSince(now time.Duration) time.Duration {
@@ -246,7 +265,17 @@ func (i *ice) tick(now time.Duration) {
 		}
 	}
 	i.probe.tick(i, now)
+	switch {
+	case !c.alarm.due(&i.quietAt, now) || i.doubted != 0:
+	case now-i.lastMedia < quietAfter:
+		c.alarm.set(&i.quietAt, i.lastMedia+quietAfter)
+	case i.selected.IsValid():
+		i.doubted, i.checkAt = now, now
+	default:
+		i.doubted = now
+	}
 	if c.alarm.due(&i.silenceAt, now) {
+		i.doubt(now)
 		c.probeGateway(now)
 		// A routine check may have gone out since the media stopped.
 		if (i.asking == 0 || i.asking > now-silence) && i.selected.IsValid() {

@@ -243,7 +243,7 @@ func keyedClient(b *testing.B) *Client {
 		Listen: func(Receiver) (Socket, error) { return nullSocket{}, nil },
 	}))
 	b.Cleanup(c.Close)
-	c.openTransport()
+	c.useTransport(c.newTransport(false))
 	c.gate.mark = 1
 	c.transport.receiver.expect(routeOf(1).Ssrcs)
 	c.transport.finishHandshake(testKeys)

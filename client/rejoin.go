@@ -40,7 +40,7 @@ func (c *Client) startOver(previous *signalpb.PreviousStay, why *Error, now time
 	c.session = newSession()
 	c.session.previous, c.session.store = previous, store
 	c.alarm.set(&c.signal.join.tellAt, now+beatInterval)
-	c.openTransport()
+	c.useTransport(c.newTransport(c.transport.overTCP))
 	if !joined {
 		return
 	}

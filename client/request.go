@@ -28,6 +28,7 @@ type Request struct {
 	effect  func(Outcome) // the client's own, run under its lock
 	then    []func(Outcome)
 	done    chan struct{}
+	inFeed  bool // an event answers it, so done is closed when the roster shows that
 }
 
 // Outcome is how a request ended.
@@ -120,6 +121,20 @@ func (c *Client) sendRequest(r *Request, now time.Duration) {
 	}}})
 }
 
+// answeredBy returns the undecided request that e answers, or nil. Its caller must close the request's done.
+func (c *Client) answeredBy(e *signalpb.Event) *Request {
+	if e.Actor != c.session.Participant {
+		return nil
+	}
+	for _, r := range c.requests.undecided {
+		if r.Counter == e.Counter {
+			r.inFeed = true
+			return r
+		}
+	}
+	return nil
+}
+
 // decide settles the request that e answers, and those that it overtook.
 func (c *Client) decide(e *signalpb.Event) {
 	for len(c.requests.undecided) > 0 && c.requests.undecided[0].Counter <= e.Counter {
@@ -165,5 +180,7 @@ func (r *Request) settle(e *signalpb.Event, err error) {
 	if r.effect != nil {
 		r.effect(*r.outcome)
 	}
-	close(r.done)
+	if !r.inFeed {
+		close(r.done)
+	}
 }

@@ -77,7 +77,13 @@ func (r *receiver) addReports(b *burst, now time.Duration) {
 // showPresence sends an empty report. Without signalling the worker keeps a
 // participant only on fresh SRTP or SRTCP, and a quiet room gives no cause for either.
 func (r *receiver) showPresence(now time.Duration) {
-	if r.t.cipher == nil || now-r.presenceShown < pauseAfter {
+	if now-r.presenceShown >= pauseAfter {
+		r.sendEmptyReport(now)
+	}
+}
+
+func (r *receiver) sendEmptyReport(now time.Duration) {
+	if r.t.cipher == nil {
 		return
 	}
 	r.presenceShown = now
@@ -112,7 +118,7 @@ func (t *transport) receiveRTCP(d []byte, now time.Duration) bool {
 	if err != nil {
 		return false
 	}
-	t.ice.lastHeard = now
+	t.ice.heardRTCP(now)
 	for p := range feedback.Packets(compound) {
 		switch p.Kind() {
 		case feedback.SenderReport, feedback.ReceiverReport:

@@ -130,6 +130,7 @@ func (c *Client) attach(conn *connection, a *signalpb.Attached, now time.Duratio
 		if !c.cfg.SkipRoster {
 			s.roster = roster.New(a.Roster)
 		}
+		c.showJoin(a.Roster)
 		c.announceJoin(a)
 		for _, e := range a.Missed {
 			notify(c, c.cfg.OnEvent, e)
@@ -184,6 +185,7 @@ func (c *Client) applyFeed(feed *signalpb.Feed, now time.Duration) {
 		if grown := e.GetSlotsGrown(); grown != nil && e.Actor == s.Participant {
 			s.addedSlots = grown.Kinds
 		}
+		c.showEvent(e)
 		notify(c, c.cfg.OnEvent, e)
 		if granted := e.GetGranted(); granted.GetParticipant() == s.Participant {
 			if s.Grants = granted.Grants; !s.Grants.GetModerate() {
@@ -202,7 +204,10 @@ func (c *Client) applyFeed(feed *signalpb.Feed, now time.Duration) {
 			return
 		}
 	}
-	s.Position = max(s.Position, feed.Last)
+	if feed.Last > s.Position {
+		s.Position = feed.Last
+		c.show(func(shown *shownRoster) { shown.position = feed.Last })
+	}
 }
 
 // endedBy returns why e is the participant's last event, or nil.

@@ -7,53 +7,73 @@ import (
 	"io"
 	"net"
 	"net/netip"
+
+	"github.com/pion/stun/v4"
 )
 
 // maxBursts bounds what waits for a slow connection: about a second of a camera's and a microphone's.
 const maxBursts = 128
 
-// tcpSocket is a Socket over ICE-TCP (RFC 6544). It dials each address that it is asked to send to, once.
+// tcpSocket is a Socket over ICE-TCP (RFC 6544). It dials whenever it has a check for an address, and no connection.
 type tcpSocket struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	receive Receiver
-	bursts  map[netip.AddrPort]chan []byte
+	lines   map[netip.AddrPort]*tcpLine
+}
+
+// tcpLine is one connection, from its dial to its end.
+type tcpLine struct {
+	ctx    context.Context
+	end    context.CancelFunc
+	bursts chan []byte
 }
 
 func listenTCP(receive Receiver) (Socket, error) {
-	s := &tcpSocket{receive: receive, bursts: map[netip.AddrPort]chan []byte{}}
+	s := &tcpSocket{receive: receive, lines: map[netip.AddrPort]*tcpLine{}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s, nil
 }
 
 func (s *tcpSocket) Send(datagrams [][]byte, to netip.AddrPort) {
-	if s.bursts[to] == nil {
-		s.bursts[to] = make(chan []byte, maxBursts)
-		go s.write(to, s.bursts[to])
+	line := s.lines[to]
+	if line == nil || line.ctx.Err() != nil {
+		// A relay takes nothing ahead of a check, and checks are paced.
+		if len(datagrams) == 0 || !stun.IsMessage(datagrams[0]) {
+			return
+		}
+		line = &tcpLine{bursts: make(chan []byte, maxBursts)}
+		line.ctx, line.end = context.WithCancel(s.ctx)
+		s.lines[to] = line
+		go s.write(line, to)
 	}
 	var frames []byte
 	for _, d := range datagrams {
 		frames = append(binary.BigEndian.AppendUint16(frames, uint16(len(d))), d...)
 	}
 	select {
-	case s.bursts[to] <- frames:
+	case line.bursts <- frames:
 	default:
 	}
 }
 
-// write ends at the first failure, which ICE checks then notice.
-func (s *tcpSocket) write(to netip.AddrPort, bursts <-chan []byte) {
-	conn, err := new(net.Dialer).DialContext(s.ctx, "tcp", to.String())
+// write ends the line at the first failure either way.
+func (s *tcpSocket) write(line *tcpLine, to netip.AddrPort) {
+	defer line.end()
+	conn, err := (&net.Dialer{Timeout: quietAfter}).DialContext(line.ctx, "tcp", to.String())
 	if err != nil {
 		return
 	}
-	context.AfterFunc(s.ctx, func() { _ = conn.Close() })
-	go s.read(bufio.NewReader(conn), to)
+	context.AfterFunc(line.ctx, func() { _ = conn.Close() })
+	go func() {
+		defer line.end()
+		s.read(bufio.NewReader(conn), to)
+	}()
 	for err == nil {
 		select {
-		case frames := <-bursts:
+		case frames := <-line.bursts:
 			_, err = conn.Write(frames)
-		case <-s.ctx.Done():
+		case <-line.ctx.Done():
 			return
 		}
 	}

@@ -2,7 +2,6 @@ package client
 
 import (
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
@@ -41,6 +40,8 @@ type transport struct {
 	description *signalpb.Transport
 	socket      Socket
 	closed      bool
+	overTCP     bool // media goes to the TCP port of a relay
+	made        time.Duration
 
 	refusals  int
 	requestAt time.Duration
@@ -68,30 +69,19 @@ type transport struct {
 	acknowledged acknowledged
 }
 
-// openTransport replaces the transport with a new one, or ends the client.
-func (c *Client) openTransport() {
-	if c.transport != nil {
-		c.transport.close()
-	}
+// newTransport returns one that has no socket yet. If that is closed, the client has ended.
+func (c *Client) newTransport(overTCP bool) *transport {
 	// SSRCs count up from here, so that no two streams under these keys share one.
-	t := &transport{c: c, nextSSRC: 1<<30 + rand.Uint32N(1<<31)}
+	t := &transport{c: c, overTCP: overTCP, made: clock(), nextSSRC: 1<<30 + rand.Uint32N(1<<31)}
 	t.ice.t, t.standby.t, t.receiver.t, t.receiver.ssrc = t, t, t, t.newSSRC()
-	c.transport, c.media.up = t, false
-	for _, track := range c.tracks {
-		track.live = false
-	}
 	certificate, fingerprint, err := newCertificate()
-	if err == nil {
-		t.socket, err = t.listen()
-	}
 	if err != nil {
-		t.closed = true
-		c.end(fmt.Errorf("client: open a media connection: %w", err))
-		return
+		t.fail(err)
+		return t
 	}
 	t.certificate = certificate
 	t.description = &signalpb.Transport{
-		Fingerprint: fingerprint, Relayed: c.overTCP, VideoSlots: uint32(c.cfg.VideoSlots), AudioSlots: uint32(c.cfg.AudioSlots), View: c.cfg.View,
+		Fingerprint: fingerprint, Relayed: overTCP, VideoSlots: uint32(c.cfg.VideoSlots), AudioSlots: uint32(c.cfg.AudioSlots), View: c.cfg.View,
 		OpusPayloadType: opusType, RedPayloadType: redType, Vp8PayloadType: vp8Type, Vp8RtxPayloadType: vp8RTXType,
 		MidExtension: midExtension, RidExtension: ridExtension, RepairedRidExtension: repairedRIDExtension,
 		AudioLevelExtension: audioLevelExtension, TransportSequenceExtension: sequenceExtension, ResumesMedia: true,
@@ -100,10 +90,16 @@ func (c *Client) openTransport() {
 	if c.cfg.H264 {
 		t.description.H264PayloadType, t.description.H264RtxPayloadType = h264Type, h264RTXType
 	}
+	return t
+}
+
+func (t *transport) fail(err error) {
+	t.closed = true
+	t.c.end(fmt.Errorf("client: open a media connection: %w", err))
 }
 
 func (t *transport) listen() (Socket, error) {
-	if t.c.overTCP {
+	if t.overTCP {
 		return listenTCP(t.receive)
 	}
 	return t.c.cfg.Listen(t.receive)
@@ -138,6 +134,7 @@ func (c *Client) Rebind() error {
 		return err
 	}
 	if t.ice.ufrag != "" {
+		t.ice.doubt(clock())
 		t.ice.check(clock())
 	}
 	return nil
@@ -155,28 +152,6 @@ func (t *transport) rebind() error {
 		t.traceKeys()
 	}
 	return nil
-}
-
-// reconnect gives up the transport and asks for a new one.
-func (c *Client) reconnect(now time.Duration) {
-	c.stats.Reconnects++
-	c.openTransport()
-	c.transport.request(now)
-}
-
-func (t *transport) request(now time.Duration) {
-	change := &signalpb.Change{Kind: &signalpb.Change_Reconnect{Reconnect: t.description}}
-	t.id = t.c.submit(change, func(o Outcome) {
-		refusal, refused := errors.AsType[*Error](o.Err)
-		switch {
-		case !refused || t.closed || refusal.Code == signalpb.Error_CODE_GONE:
-		case refusal.Temporary() || refusal.Code == signalpb.Error_CODE_LIMIT:
-			t.refusals++
-			t.c.alarm.set(&t.requestAt, clock()+Backoff(t.refusals, refusal))
-		default:
-			t.c.end(fmt.Errorf("client: replace the media connection: %w", refusal))
-		}
-	}, now).Counter
 }
 
 // follow acts on a route, which may be nil.

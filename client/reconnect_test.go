@@ -1,0 +1,98 @@
+package client
+
+import (
+	"net"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/pion/rtcp"
+	"github.com/pion/stun/v4"
+
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+func TestAReportFollowsEachAnsweredCheckUntilTheWorkerIsHeard(t *testing.T) {
+	for name, move := range map[string]func(*rig){
+		"Rebind":                   func(r *rig) { _ = r.Rebind() },
+		"media stops":              func(r *rig) { r.arrive(r.audio(1, 1), r.audio(1, 2)); time.Sleep(1500 * time.Millisecond) },
+		"a quiet worker is missed": func(r *rig) { r.sendRTCP(&rtcp.ReceiverReport{SSRC: audioSSRC}); time.Sleep(beatInterval) },
+	} {
+		inCall(t, func(r *rig) {
+			reports := func() int {
+				r.takeDatagrams(isRTCP)
+				r.answerCheck(1)
+				return len(takeRTCP[*rtcp.ReceiverReport](r))
+			}
+			move(r)
+			for try := range 2 {
+				if reports() != 1 {
+					r.t.Errorf("%s: no report follows answer %d", name, try)
+				}
+				time.Sleep(beatInterval)
+			}
+			if r.sendRTCP(&rtcp.ReceiverReport{SSRC: audioSSRC}); reports() != 0 {
+				r.t.Errorf("%s: reports go on after the worker was heard", name)
+			}
+		})
+	}
+}
+
+// loseUDP has a client find that only its path is lost, and returns its request for a relayed transport.
+func (r *rig) loseUDP() *signalpb.Request {
+	route := routeOf(1)
+	route.Keyed, route.RelayAddresses = true, []string{"127.0.0.1:0"}
+	tell := func() { r.say(&signalpb.ServerMessage{Epoch: 1, Kind: &signalpb.ServerMessage_Route{Route: route}}) }
+	tell()
+	r.arrive(r.audio(1, 1), r.audio(1, 2))
+	time.Sleep(probeAfter + silence)
+	route.Probed = true
+	tell()
+	r.conn().take()
+	time.Sleep(probeMargin)
+	return r.one().GetRequest()
+}
+
+func TestATransportIsKeptWhileTheRoomRefusesAnother(t *testing.T) {
+	inCall(t, func(r *rig) {
+		r.refuse(r.loseUDP().GetCounter())
+		r.arrive(r.audio(1, 3))
+		r.wantGiven("epoch 1 frame 1", "epoch 1 frame 2", "epoch 1 frame 3")
+		r.conn().take()
+		if time.Sleep(firstBackoff); len(r.conn().take()) > 0 {
+			r.t.Error("the client still asks for another transport")
+		}
+	})
+}
+
+func TestTheApplicationHearsWhenATransportIsGivenUp(t *testing.T) {
+	states := make(chan error, 8)
+	inCall(t, func(r *rig) {
+		route := &signalpb.Route{Transport: r.loseUDP().GetCounter(), IceUfrag: "relayed"}
+		if <-states != nil || len(states) > 0 {
+			r.t.Error("the connection is said to be down before it is replaced")
+		}
+		r.say(&signalpb.ServerMessage{Epoch: 1, Kind: &signalpb.ServerMessage_Route{Route: route}})
+		if len(states) != 1 || <-states == nil || r.Stats().Reconnects != 1 {
+			r.t.Error("the connection is not said to be down, or was not replaced")
+		}
+	}, func(cfg *Config) { cfg.OnMediaState = func(err error) { states <- err } })
+}
+
+func TestARelayIsDialledAgainAfterItsConnectionEnds(t *testing.T) {
+	relay := must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	defer func() { _ = relay.Close() }()
+	socket := must(listenTCP(func([]byte, netip.AddrPort) {}))
+	defer func() { _ = socket.Close() }()
+	for accepted, deadline := 0, time.Now().Add(10*time.Second); accepted < 3; {
+		if time.Now().After(deadline) {
+			t.Fatalf("the relay was dialled %d times", accepted)
+		}
+		socket.Send([][]byte{stun.MustBuild(stun.BindingRequest).Raw}, netip.MustParseAddrPort(relay.Addr().String()))
+		_ = relay.SetDeadline(time.Now().Add(firstRetry))
+		if conn, err := relay.Accept(); err == nil {
+			accepted++
+			_ = conn.Close()
+		}
+	}
+}
