@@ -76,6 +76,12 @@ paths:
           required: false
           schema:
             type: string
+        - description: 'For a repeat: the `first_tried` of the 504, or the time of a first try that got no answer. It keeps the call out of later meetings.'
+          in: header
+          name: Lantern-First-Tried
+          required: false
+          schema:
+            type: string
       requestBody:
         content:
           application/json:
@@ -111,6 +117,12 @@ paths:
         - description: Makes the call safe to repeat with the same key and body.
           in: header
           name: Idempotency-Key
+          required: false
+          schema:
+            type: string
+        - description: 'For a repeat: the `first_tried` of the 504, or the time of a first try that got no answer. It keeps the call out of later meetings.'
+          in: header
+          name: Lantern-First-Tried
           required: false
           schema:
             type: string
@@ -171,6 +183,12 @@ paths:
           required: false
           schema:
             type: string
+        - description: 'For a repeat: the `first_tried` of the 504, or the time of a first try that got no answer. It keeps the call out of later meetings.'
+          in: header
+          name: Lantern-First-Tried
+          required: false
+          schema:
+            type: string
       responses:
         "200":
           content:
@@ -209,6 +227,12 @@ paths:
           required: false
           schema:
             type: string
+        - description: 'For a repeat: the `first_tried` of the 504, or the time of a first try that got no answer. It keeps the call out of later meetings.'
+          in: header
+          name: Lantern-First-Tried
+          required: false
+          schema:
+            type: string
       responses:
         "200":
           content:
@@ -244,6 +268,12 @@ paths:
         - description: Makes the call safe to repeat with the same key and body.
           in: header
           name: Idempotency-Key
+          required: false
+          schema:
+            type: string
+        - description: 'For a repeat: the `first_tried` of the 504, or the time of a first try that got no answer. It keeps the call out of later meetings.'
+          in: header
+          name: Lantern-First-Tried
           required: false
           schema:
             type: string
@@ -305,6 +335,12 @@ paths:
           required: false
           schema:
             type: string
+        - description: 'For a repeat: the `first_tried` of the 504, or the time of a first try that got no answer. It keeps the call out of later meetings.'
+          in: header
+          name: Lantern-First-Tried
+          required: false
+          schema:
+            type: string
       requestBody:
         content:
           application/json:
@@ -343,6 +379,12 @@ paths:
           required: false
           schema:
             type: string
+        - description: 'For a repeat: the `first_tried` of the 504, or the time of a first try that got no answer. It keeps the call out of later meetings.'
+          in: header
+          name: Lantern-First-Tried
+          required: false
+          schema:
+            type: string
       requestBody:
         content:
           application/json:
@@ -378,6 +420,12 @@ paths:
         - description: Makes the call safe to repeat with the same key and body.
           in: header
           name: Idempotency-Key
+          required: false
+          schema:
+            type: string
+        - description: 'For a repeat: the `first_tried` of the 504, or the time of a first try that got no answer. It keeps the call out of later meetings.'
+          in: header
+          name: Lantern-First-Tried
           required: false
           schema:
             type: string
@@ -422,6 +470,12 @@ paths:
         - description: Makes the call safe to repeat with the same key and body.
           in: header
           name: Idempotency-Key
+          required: false
+          schema:
+            type: string
+        - description: 'For a repeat: the `first_tried` of the 504, or the time of a first try that got no answer. It keeps the call out of later meetings.'
+          in: header
+          name: Lantern-First-Tried
           required: false
           schema:
             type: string
@@ -488,6 +542,12 @@ paths:
           required: false
           schema:
             type: string
+        - description: 'For a repeat: the `first_tried` of the 504, or the time of a first try that got no answer. It keeps the call out of later meetings.'
+          in: header
+          name: Lantern-First-Tried
+          required: false
+          schema:
+            type: string
       requestBody:
         content:
           application/json:
@@ -536,6 +596,12 @@ paths:
           required: false
           schema:
             type: string
+        - description: 'For a repeat: the `first_tried` of the 504, or the time of a first try that got no answer. It keeps the call out of later meetings.'
+          in: header
+          name: Lantern-First-Tried
+          required: false
+          schema:
+            type: string
       requestBody:
         content:
           application/json:
@@ -571,6 +637,12 @@ paths:
         - description: Makes the call safe to repeat with the same key and body.
           in: header
           name: Idempotency-Key
+          required: false
+          schema:
+            type: string
+        - description: 'For a repeat: the `first_tried` of the 504, or the time of a first try that got no answer. It keeps the call out of later meetings.'
+          in: header
+          name: Lantern-First-Tried
           required: false
           schema:
             type: string
@@ -612,6 +684,12 @@ paths:
           required: false
           schema:
             type: string
+        - description: 'For a repeat: the `first_tried` of the 504, or the time of a first try that got no answer. It keeps the call out of later meetings.'
+          in: header
+          name: Lantern-First-Tried
+          required: false
+          schema:
+            type: string
       requestBody:
         content:
           application/json:
@@ -647,6 +725,12 @@ paths:
         - description: Makes the call safe to repeat with the same key and body.
           in: header
           name: Idempotency-Key
+          required: false
+          schema:
+            type: string
+        - description: 'For a repeat: the `first_tried` of the 504, or the time of a first try that got no answer. It keeps the call out of later meetings.'
+          in: header
+          name: Lantern-First-Tried
           required: false
           schema:
             type: string
@@ -688,6 +772,12 @@ paths:
           required: false
           schema:
             type: string
+        - description: 'For a repeat: the `first_tried` of the 504, or the time of a first try that got no answer. It keeps the call out of later meetings.'
+          in: header
+          name: Lantern-First-Tried
+          required: false
+          schema:
+            type: string
       responses:
         "200":
           content:
@@ -723,6 +813,12 @@ paths:
         - description: Makes the call safe to repeat with the same key and body.
           in: header
           name: Idempotency-Key
+          required: false
+          schema:
+            type: string
+        - description: 'For a repeat: the `first_tried` of the 504, or the time of a first try that got no answer. It keeps the call out of later meetings.'
+          in: header
+          name: Lantern-First-Tried
           required: false
           schema:
             type: string

@@ -53,7 +53,7 @@ The empty timeout counts from the last departure in the log, so a handoff does n
 
 Between meetings a change of policy now succeeds where it got 404. So the repeat of an unlock that was meant for an earlier meeting could have unlocked all later ones.
 A log knows when its last meeting ended, but a new log does not. The store therefore tells it when the last log went, and a call that was first tried before then gets 404.
-That refuses a few calls that were first tried just after the end, which is the safe side.
+That refuses a few calls that were first tried just after the end, which we took for the safe side. It lost locks, and [a timeline](what-a-call-is-for.md) has replaced it.
 
 ## What it costs
 

@@ -28,7 +28,12 @@ type adminFlags struct {
 }
 
 func (f *adminFlags) call(ctx context.Context, method, path string, in, out proto.Message) error {
-	client := admin.Client{URL: f.Gateway, Token: strings.TrimSpace(f.Token)}
+	return f.callWith(ctx, admin.Client{}, method, path, in, out)
+}
+
+// callWith fills in the client's gateway and token.
+func (f *adminFlags) callWith(ctx context.Context, client admin.Client, method, path string, in, out proto.Message) error {
+	client.URL, client.Token = f.Gateway, strings.TrimSpace(f.Token)
 	switch {
 	case !strings.HasPrefix(f.Gateway, "http://") && !strings.HasPrefix(f.Gateway, "https://"):
 		return fmt.Errorf("--gateway: %q must start with http:// or https://", f.Gateway)

@@ -23,6 +23,7 @@ import (
 
 type roomsCommand struct {
 	adminFlags `embed:""`
+	Repeat     string `nonempty:"" placeholder:"CALL" help:"Repeat a change that was left undecided, as its error named it. It then acts at most once, and on no later meeting."`
 
 	List       roomsListCommand       `cmd:"" default:"1" help:"List the rooms in which a meeting is running. This is the default."`
 	Saved      roomsSavedCommand      `cmd:"" help:"List the rooms whose settings outlast their meetings."`
@@ -120,17 +121,20 @@ func (c *roomsLogCommand) Run(ctx context.Context, parent *roomsCommand) error {
 
 type roomsCreateCommand struct {
 	roomArgument `embed:""`
-	ExpectedSize uint32   `placeholder:"N" help:"How many people the room should get."`
-	Metadata     string   `placeholder:"TEXT" help:"Text that every participant sees."`
+	ExpectedSize *uint32  `placeholder:"N" help:"How many people the room should get."`
+	Metadata     *string  `placeholder:"TEXT" help:"Text that every participant sees."`
 	Policy       []string `placeholder:"KEY=VALUE" help:"As for 'lantern rooms policy', such as locked=true,empty_timeout=600."`
 	Temporary    bool     `help:"Use these settings for one meeting only, and do not save them."`
 }
 
 func (c *roomsCreateCommand) Run(ctx context.Context, parent *roomsCommand) error {
-	body := &structpb.Struct{Fields: map[string]*structpb.Value{
-		"name": structpb.NewStringValue(c.Room), "metadata": structpb.NewStringValue(c.Metadata),
-		"expected_size": structpb.NewNumberValue(float64(c.ExpectedSize)),
-	}}
+	body := &structpb.Struct{Fields: map[string]*structpb.Value{"name": structpb.NewStringValue(c.Room)}}
+	if c.Metadata != nil {
+		body.Fields["metadata"] = structpb.NewStringValue(*c.Metadata)
+	}
+	if c.ExpectedSize != nil {
+		body.Fields["expected_size"] = structpb.NewNumberValue(float64(*c.ExpectedSize))
+	}
 	if c.Temporary {
 		body.Fields["temporary"] = structpb.NewBoolValue(true)
 	}

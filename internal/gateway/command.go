@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/gateway/admin"
@@ -18,30 +19,32 @@ import (
 // commandRecheck is how often a command that waits looks for a new owner.
 const commandRecheck = 50 * time.Millisecond
 
-// command has a room's owner decide a change. Unless the change names its meeting, it is for none that begins
-// after the room is found. The repeat of a try that was left undecided is for none that began after that try.
-func (g *gateway) command(ctx context.Context, m *clusterpb.Command) (*clusterpb.FromWorker, error) {
+// command has a room's owner decide a change. It only dates the call: the room decides what that is for.
+// A call with a key comes with what its caller says of earlier tries, to which this adds what the gateway remembers.
+func (g *gateway) command(ctx context.Context, m *clusterpb.Command, try *admin.Try) (*clusterpb.FromWorker, error) {
 	m.LifeImplied = m.GetLife() == 0
-	if m.GetDigest() == 0 || m.GetLife() != 0 || m.GetCreate() {
-		return g.pursue(ctx, m, time.Now(), false)
+	if m.GetDigest() == 0 {
+		return g.pursue(ctx, m, admin.Try{First: time.Now()})
 	}
-	first, repeated := g.undecided.begin(m.GetId(), time.Now())
-	reply, err := g.pursue(ctx, m, first, repeated)
-	outcome := reply.GetOutcome()
-	if tryAgain := outcome.GetRejected().GetRetryAfterMs() != 0; tryAgain && !repeated || !tryAgain && outcome.GetPosition() != 0 {
-		g.undecided.forget(m.GetId())
+	call := m.GetId() ^ m.GetDigest() // The same key with another body repeats nothing.
+	first, remembered := g.undecided.begin(call, try.First)
+	if try.Repeat = try.Repeat || remembered; first.Before(try.First) {
+		try.First = first
+	}
+	reply, err := g.pursue(ctx, m, *try)
+	// An answer that asks for another try settles only this one.
+	if outcome := reply.GetOutcome(); outcome != nil && (outcome.GetRejected().GetRetryAfterMs() == 0 || !try.Repeat) {
+		g.undecided.forget(call)
 	}
 	return reply, err
 }
 
 // pursue follows a room from owner to owner until one of them decides a
 // change. It refuses the change only while nothing can come of it.
-func (g *gateway) pursue(ctx context.Context, m *clusterpb.Command, firstTried time.Time, repeated bool) (*clusterpb.FromWorker, error) {
-	locate := &clusterpb.Locate{Room: m.GetRoom(), Create: m.GetCreate(), ExpectedSize: m.GetExpectedSize(), KeepAnswer: m.GetDigest() != 0 && m.GetLifeImplied()}
-	locate.Wake = !m.GetCreate() && room.SetsSaved(m)
-	question := &clusterpb.ToStore{Kind: &clusterpb.ToStore_Locate{Locate: locate}}
+func (g *gateway) pursue(ctx context.Context, m *clusterpb.Command, try admin.Try) (*clusterpb.FromWorker, error) {
+	question := &clusterpb.ToStore{Kind: &clusterpb.ToStore_Locate{Locate: room.Question(m)}}
 	if m.GetCreate() && !m.GetRetry() {
-		if err := g.store.Outage(g.rooms.needed(m.GetRoom())); err != nil {
+		if err := g.outageOf(ctx, m.GetRoom()); err != nil {
 			return nil, err
 		}
 		m.Retry = true // The question alone may make the room.
@@ -63,12 +66,12 @@ func (g *gateway) pursue(ctx context.Context, m *clusterpb.Command, firstTried t
 		case reply.GetClaim() == nil:
 			return nil, admin.ErrNoRoom
 		default:
-			if m.GetLifeImplied() && !m.GetCreate() && (m.GetFirstTriedUs() == 0 || shard != timedBy) {
-				if !repeated && m.GetFirstTriedUs() == 0 {
+			if m.GetFirstTriedUs() == 0 || shard != timedBy {
+				if !try.Repeat && m.GetFirstTriedUs() == 0 {
 					m.Position = reply.GetEnd() // Unlike the time, this is exact.
 				}
 				m.Life = cmp.Or(m.GetLife(), reply.GetClaim().GetEpoch())
-				m.FirstTriedUs, timedBy = (g.store.Time(shard) - time.Since(firstTried)).Microseconds(), shard // Each shard has its own clock.
+				m.FirstTriedUs, timedBy = (g.store.Time(shard) - time.Since(try.First)).Microseconds(), shard // Each shard has its own clock.
 			}
 			if outcome := g.attempt(ctx, shard, reply.GetClaim(), m); outcome != nil {
 				return outcome, nil
@@ -80,6 +83,15 @@ func (g *gateway) pursue(ctx context.Context, m *clusterpb.Command, firstTried t
 		case <-time.After(commandRecheck):
 		}
 	}
+}
+
+// outageOf returns the outage that keeps the store from answering for a room, or nil. It makes nothing.
+func (g *gateway) outageOf(ctx context.Context, name string) error {
+	err := g.store.Outage(g.rooms.needed(name))
+	if err != nil && slices.ContainsFunc(g.store.Chain(name), g.store.Available) { // The room may be saved there.
+		_, _, err = g.store.Ask(ctx, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Locate{Locate: &clusterpb.Locate{Room: name}}})
+	}
+	return err
 }
 
 func refused(why *signalpb.Error) *clusterpb.FromWorker {

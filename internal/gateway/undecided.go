@@ -13,7 +13,7 @@ const generationAge, generationSize = 30 * time.Minute, 1 << 16
 // to have. If that try reached no owner, only this keeps its repeat out of a meeting that has begun since.
 type undecidedCalls struct {
 	mu sync.Mutex
-	// These are by the command's id.
+	// These are by the command's id and digest.
 	young, old map[uint64]time.Time
 	youngSince time.Time
 }

@@ -42,7 +42,7 @@ func NeedsTime(entry *logpb.Entry) bool {
 		*signalpb.Event_Barred:
 		return true
 	}
-	return entry.Command != 0 || entry.GetRefusedSecret() != 0 || entry.GetRecovered() != nil || entry.GetOpened() != nil || entry.GetRecording() != nil || entry.Sender != nil
+	return entry.Command != 0 || configures(entry) || entry.GetRefusedSecret() != 0 || entry.GetRecovered() != nil || entry.GetOpened() != nil || entry.GetRecording() != nil || entry.Sender != nil
 }
 
 // Add applies the log's next entry, and never changes it.
@@ -135,6 +135,7 @@ func (s *State) applyDetail(entry *logpb.Entry) {
 		}
 	}
 	s.trackSaved(entry)
+	s.trackTimeline(entry)
 }
 
 func (s *State) happen(event *signalpb.Event, entry *logpb.Entry) {

@@ -130,49 +130,6 @@ func (s *State) MeetingOf(command *clusterpb.Command, now time.Duration) epochs.
 	return epochs.MeetingID(s.commands.find(command, now).GetLife())
 }
 
-// misses returns the refusal of a command that has no meeting to act on, or else nil.
-func (s *State) misses(command *clusterpb.Command) *signalpb.Error {
-	switch readmit := command.Change.GetReadmit(); {
-	case command.Create:
-	// A removal outlasts its meeting, so it can be lifted in any later one, or between them.
-	case readmit != nil && (s.isFor(command) || command.LifeImplied &&
-		!s.RemovedSince(readmit.Identity, command.FirstTriedUs)): //mutant:later-removal
-	// Between meetings, these change the room's saved settings.
-	case s.saved != nil && SetsSaved(command) && s.isFor(command):
-	case s.saved != nil && SetsSaved(command) && command.Position != 0: // No earlier try ties it to a meeting, and the room is still there.
-		return &signalpb.Error{Code: signalpb.Error_CODE_UNAVAILABLE, Message: "a meeting began or ended while the call was on its way", RetryAfterMs: 1}
-	case s.Ended():
-		return refuse(signalpb.Error_CODE_NOT_FOUND, "the room has no meeting")
-	case !s.isFor(command):
-		return refuse(signalpb.Error_CODE_NOT_FOUND, "the call is for an earlier meeting than the one that is running")
-	}
-	return nil
-}
-
-// isFor reports whether a command is meant for the present meeting, or for the time since the last one ended.
-// The people whom a new era put out come back by themselves, so one that names neither a meeting nor a track follows them.
-func (s *State) isFor(command *clusterpb.Command) bool {
-	if command.Position == 0 && command.FirstTriedUs != 0 && s.boundary.timeUs != 0 { //mutant:time-over-life
-		return !s.boundary.follows(command) // The meeting id of a repeat may come from a gateway's stale directory.
-	}
-	meeting, namesTrack := epochs.Epoch(command.Life), command.Change.GetMute() != nil || command.Change.GetUnpublish() != nil
-	return !s.boundary.follows(command) && (meeting == 0 || !s.MeetingID().Follows(meeting) || command.LifeImplied && !namesTrack && s.GoesOn(meeting)) //mutant:command-meeting
-}
-
-// boundary is where a meeting last began or ended. A new era's end and start do not count, since the meeting goes on.
-type boundary struct {
-	position uint64
-	timeUs   int64
-}
-
-// follows reports whether the boundary came after a command's first try.
-func (b boundary) follows(command *clusterpb.Command) bool {
-	if command.Position != 0 {
-		return b.position > command.Position //mutant:boundary-position
-	}
-	return command.FirstTriedUs != 0 && b.timeUs > command.FirstTriedUs //mutant:boundary-time
-}
-
 func withContents(outcome *signalpb.Event, command *clusterpb.Command) *signalpb.Event {
 	outcome, change := proto.CloneOf(outcome), command.Change
 	switch kind := outcome.Kind.(type) {
@@ -189,31 +146,28 @@ func withContents(outcome *signalpb.Event, command *clusterpb.Command) *signalpb
 // Decide returns the entries that decide an admin command for which there is no Answer. They must commit
 // together, and the last is the outcome. Afford may turn that one into a rejection, which then stands alone.
 // Every refusal is logged, so that each later copy and repeat of the command gets the same.
-func (s *State) Decide(command *clusterpb.Command, afford func(*logpb.Entry)) []*logpb.Entry {
+func (s *State) Decide(command *clusterpb.Command, afford func([]*logpb.Entry)) []*logpb.Entry {
 	var entries []*logpb.Entry
-	var last *logpb.Entry
-	if refusal := s.misses(command); refusal != nil {
-		last = s.fit(&logpb.Entry{Event: Rejection(refusal), Digest: command.Digest}) //mutant:log-not-found
-	} else {
-		last = s.Command(command)
-	}
-	if (command.GetMetadata() != "" || command.RestId != 0) && last.Event.GetRejected() == nil {
+	last := s.Command(command)
+	if (command.Metadata != nil || command.RestId != 0) && last.Event.GetRejected() == nil {
 		if entries = append(entries, last); command.RestId == 0 {
 			last.Command, last.Digest = 0, 0
 		}
 		// The first entry has saved all that is to be saved.
-		rest := &clusterpb.Command{Id: cmp.Or(command.RestId, command.Id), Digest: command.Digest, Temporary: true}
-		if command.GetMetadata() != "" {
+		rest := &clusterpb.Command{Id: cmp.Or(command.RestId, command.Id), Digest: command.Digest}
+		if command.Metadata != nil {
 			rest.Change = &signalpb.Change{Kind: &signalpb.Change_Metadata{Metadata: &signalpb.Metadata{Value: command.GetMetadata()}}}
 		}
-		last = s.Command(rest)
+		last = s.carryOut(rest, target{meeting: true})
 	}
-	afford(last)
+	entries = append(entries, last)
+	afford(entries)
 	refusal := last.Event.GetRejected()
 	if refusal == nil {
-		return append(entries, last)
+		return entries
 	}
-	if last.Command = command.Id; refusal.RetryAfterMs > 0 && command.Digest != 0 {
+	last.Command = command.Id //mutant:log-not-found
+	if refusal.RetryAfterMs > 0 && command.Digest != 0 {
 		// It is the fate of this attempt's copies, and leaves the key free for the next.
 		last.Command, last.Digest = command.Attempt, 0
 	}
@@ -221,11 +175,19 @@ func (s *State) Decide(command *clusterpb.Command, afford func(*logpb.Entry)) []
 }
 
 // Command returns the entry that decides an admin command's change.
-func (s *State) Command(command *clusterpb.Command) (entry *logpb.Entry) {
+func (s *State) Command(command *clusterpb.Command) *logpb.Entry {
+	on, refusal := s.target(command)
+	if refusal != nil {
+		return s.fit(&logpb.Entry{Event: Rejection(refusal), Command: command.Id, Digest: command.Digest})
+	}
+	return s.carryOut(command, on)
+}
+
+func (s *State) carryOut(command *clusterpb.Command, on target) (entry *logpb.Entry) {
 	switch id := s.byIdentity[command.Identity]; {
 	case command.Change == nil:
 		entry = &logpb.Entry{Detail: &logpb.Entry_Created{Created: true}}
-	case command.Delete && s.Ended():
+	case command.Delete && !on.meeting:
 		entry = &logpb.Entry{}
 	case command.Identity == "":
 		entry = s.decide(nil, &signalpb.Grants{Moderate: true}, command.Change)
@@ -235,7 +197,9 @@ func (s *State) Command(command *clusterpb.Command) (entry *logpb.Entry) {
 		entry = s.decide(nil, &signalpb.Grants{Moderate: true}, about(id, command.Change))
 	}
 	if entry.Command, entry.Digest = command.Id, command.Digest; entry.Event.GetRejected() == nil {
-		entry.Saving, entry.Temporary = s.saving(command), command.Create && command.Temporary && s.Version() >= savingVersion
+		if entry.Temporary = command.Create && command.Temporary; on.saved {
+			entry.Saving = s.saving(command)
+		}
 	}
 	return s.fit(entry)
 }

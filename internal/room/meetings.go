@@ -1,6 +1,7 @@
 package room
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/room/joining"
@@ -85,4 +86,10 @@ func (s *State) dropEverybody() {
 	clear(s.byIdentity)
 	clear(s.bySecret)
 	s.countDecided()
+}
+
+// StillRemoved returns the identities whose removal would keep an old token out now.
+func (s *State) StillRemoved(now time.Duration) []string {
+	const longAgoUs = 1
+	return slices.DeleteFunc(s.Removed(), func(identity string) bool { return !s.Barred(identity, longAgoUs, now) })
 }

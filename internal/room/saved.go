@@ -1,8 +1,6 @@
 package room
 
 import (
-	"cmp"
-
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -20,32 +18,42 @@ const savingVersion = 4
 // Saved returns the room's saved settings, or nil.
 func (s *State) Saved() *logpb.Saved { return s.saved }
 
-// SetsSaved reports whether a command, if it finds a saved room between meetings, is meant for the saved settings.
-func SetsSaved(command *clusterpb.Command) bool {
-	return command.LifeImplied && (command.Delete || command.Change.GetPolicy() != nil || command.Change.GetMetadata() != nil)
+// settingsOf returns the policy and the metadata that a command sets. Either may be nil.
+func settingsOf(command *clusterpb.Command) (*signalpb.Policy, *signalpb.Metadata) {
+	if command.Metadata != nil {
+		return command.Change.GetPolicy(), &signalpb.Metadata{Value: *command.Metadata}
+	}
+	return command.Change.GetPolicy(), command.Change.GetMetadata()
 }
 
-// saving returns what an admin command that is not refused does to the saved settings, or nil.
+// saving returns what a command whose target is the saved room does to that, or nil.
 func (s *State) saving(command *clusterpb.Command) *logpb.Saving {
-	policy, metadata := command.Change.GetPolicy(), command.Change.GetMetadata()
-	if command.GetMetadata() != "" {
-		metadata = &signalpb.Metadata{Value: command.GetMetadata()}
-	}
-	forMeeting := command.Temporary || !command.Create && !s.Ended() && (s.visited() || s.temporary) //mutant:for-meeting
+	policy, metadata := settingsOf(command)
 	switch {
 	case command.Delete && s.saved != nil:
 		return &logpb.Saving{}
-	case forMeeting, policy == nil && metadata == nil && command.GetExpectedSize() == 0:
+	case !sets(command) && command.ExpectedSize == nil:
 		return nil
 	}
-	saved := &logpb.Saved{Metadata: s.saved.GetMetadata(), Policy: s.saved.GetPolicy(), ExpectedSize: cmp.Or(command.GetExpectedSize(), s.saved.GetExpectedSize())}
+	saved := settingsOnly(s.saved)
 	if policy != nil {
 		saved.Policy = changedPolicy(saved.Policy, policy)
 	}
 	if metadata != nil {
 		saved.Metadata = metadata.Value
 	}
+	if command.ExpectedSize != nil {
+		saved.ExpectedSize = *command.ExpectedSize
+	}
+	if proto.Equal(saved, settingsOnly(s.saved)) {
+		return nil
+	}
 	return &logpb.Saving{Saved: saved}
+}
+
+// settingsOnly returns a copy without the timeline.
+func settingsOnly(saved *logpb.Saved) *logpb.Saved {
+	return &logpb.Saved{Metadata: saved.GetMetadata(), Policy: saved.GetPolicy(), ExpectedSize: saved.GetExpectedSize()}
 }
 
 // changedPolicy returns a policy with the fields that a change has.
@@ -64,6 +72,9 @@ func (s *State) trackSaved(entry *logpb.Entry) {
 	if entry.Saving != nil {
 		s.saved, s.boundary.timeUs = entry.Saving.Saved, max(s.boundary.timeUs,
 			entry.Saving.IdleSinceUs) //mutant:idle-since
+		if s.saved.GetTimeline() != nil {
+			s.saved = settingsOnly(s.saved)
+		}
 	}
 	if s.EndedForGood() {
 		// The next meeting's first join is decided before that meeting starts.

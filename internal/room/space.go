@@ -3,6 +3,8 @@ package room
 import (
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -42,11 +44,33 @@ type Space struct {
 // MeasureWith gives the state its source of Space. Without one, only the limits that it can measure itself hold.
 func (s *State) MeasureWith(measure func() Space) { s.measure = measure }
 
-// Essential reports whether a call in progress needs an entry, so that even a store that is all but full takes it.
-func Essential(entry *logpb.Entry) bool {
-	event := entry.Event
-	newcomer := event.GetJoined() != nil && entry.GetCredentials().GetContinues() == 0 || beginsWait(event)
-	return !newcomer && event.GetMessage() == nil && event.GetAttributes() == nil && event.GetMetadata() == nil
+// Cost is what an entry asks of the store's space.
+type Cost struct {
+	// Bulk is the size of an entry that carries a caller's text, be it only in the saved settings. Others are small, and have 0.
+	Bulk int
+	// Essential means that even a store that is all but full takes it.
+	Essential bool
+}
+
+// Cost returns that of an entry that is yet to be added.
+func (s *State) Cost(entry *logpb.Entry) Cost { return costOf(entry, s.saved) }
+
+// Essential reports whether an entry may have been essential when it was added.
+func Essential(entry *logpb.Entry) bool { return costOf(entry, nil).Essential }
+
+// costOf takes for essential what calls in progress need, the deletion of a saved room, and the locking of an open one.
+func costOf(entry *logpb.Entry, before *logpb.Saved) (cost Cost) {
+	event, saved := entry.Event, entry.GetSaving().GetSaved()
+	text := event.GetMessage() != nil || event.GetAttributes() != nil || event.GetMetadata() != nil
+	saves := saved != nil && entry.GetOpened() == nil // The store allowed for the opening when it made the log.
+	if text || saves {                                //mutant:saving-costs
+		cost.Bulk = proto.Size(entry)
+	}
+	locks := saves && !text && closes(before.GetPolicy(), saved.Policy)
+	inCall := entry.GetCredentials().GetContinues() != 0 || entry.Brought != nil
+	newcomer := event.GetJoined() != nil && !inCall || beginsWait(event)
+	cost.Essential = !newcomer && (cost.Bulk == 0 || locks)
+	return cost
 }
 
 func beginsWait(event *signalpb.Event) bool {

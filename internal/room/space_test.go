@@ -17,7 +17,7 @@ func callAt(s *State, now time.Duration, id, key uint64, change string) *signalp
 	if answer := s.Answer(command, now); answer != nil {
 		return answer
 	}
-	entry := s.Decide(command, func(*logpb.Entry) {})[0]
+	entry := s.Decide(command, func([]*logpb.Entry) {})[0]
 	entry.TimeUs = now.Microseconds()
 	s.Add(entry)
 	return entry.Event

@@ -262,7 +262,7 @@ func (d *PendingBatch) Delete(w Writer) error {
 	d.op(opDelete, w.Room, h)
 	d.Header.Floor = max(d.Header.Floor, w.Epoch)
 	d.heads[w.Room] = head{}
-	if saved, ok := d.Saved(w.Room); ok {
+	if saved, ok := d.Saved(w.Room); ok && saved.Expires != d.expiry() {
 		d.Save(w.Room, saved.Settings)
 	}
 	return nil

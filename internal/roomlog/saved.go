@@ -148,9 +148,13 @@ func (d *PendingBatch) Saved(name string) (SavedRoom, bool) { return d.page(page
 
 // Save replaces a room's saved settings, and keeps them for SavedFor from now.
 func (d *PendingBatch) Save(name string, settings []byte) {
-	expires := time.UnixMicro(d.Header.Time).Add(SavedFor).Unix()
 	key, others := d.pageWithout(name)
-	d.putPage(key, others.with(SavedRoom{[]byte(name), uint64(expires), settings}))
+	d.putPage(key, others.with(SavedRoom{[]byte(name), d.expiry(), settings}))
+}
+
+// expiry is that of a room which is used now.
+func (d *PendingBatch) expiry() uint64 {
+	return uint64(time.UnixMicro(d.Header.Time).Add(SavedFor).Unix())
 }
 
 // Unsave deletes a room's saved settings.

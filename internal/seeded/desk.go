@@ -54,8 +54,10 @@ type deskSession struct {
 }
 
 // newDesk starts a world with no other room.
-func newDesk() *desk {
-	d := &desk{w: New(1), room: "desk", links: map[*Worker]*simConn{}}
+func newDesk() *desk { return deskOf(1) }
+
+func deskOf(seed uint64) *desk {
+	d := &desk{w: New(seed), room: "desk", links: map[*Worker]*simConn{}}
 	d.w.Run(time.Second)
 	return d
 }
@@ -165,6 +167,13 @@ func (d *desk) open(create bool, first func(epoch uint64) *clusterpb.ToWorker) *
 		}
 	}
 	return &deskSession{d: d}
+}
+
+// locate puts the question to the store that a gateway would for a command, and leaves it time to answer.
+func (d *desk) locate(m *clusterpb.Command) {
+	m.Room = d.room
+	d.w.Gateways[0].shards.Send(0, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Locate{Locate: room.Question(m)}})
+	d.w.Run(50 * ms)
 }
 
 // command returns a rejection as not found if there is no room.

@@ -142,3 +142,45 @@ func TestSavedRoomsThatFillTheirSpaceCanStillBeLockedAndDeleted(t *testing.T) {
 		expect(t, "the refusal of a temporary one", create(true), "<nil>")
 	})
 }
+
+func TestAChangeOfPolicyIsChargedForTheSettingsThatItSaves(t *testing.T) {
+	for _, space := range []lead.Space{{Resource: "memory"}, allButFull} {
+		t.Run(fmt.Sprint("shedding ", space.Sheds), func(t *testing.T) {
+			atDesk(t, func(d *desk) {
+				d.command(creation(fmt.Sprintf(`metadata {value: %q}`, strings.Repeat("x", room.MaxMetadata))))
+				d.admin(`end {}`)
+				d.w.setSpace(space)
+				size := d.w.Store.table.Room(d.room).Size()
+				for range 100 {
+					d.command(call(`policy {locked: false}`))
+					expect(t, "the refusal of a lock", d.command(call(`policy {locked: true}`)).GetRejected(), nil)
+				}
+				expect(t, "the room grows by under 64 KiB", d.w.Store.table.Room(d.room).Size()-size < 64<<10, true)
+			})
+		})
+	}
+}
+
+func TestAStoreThatIsAllButFullWakesFewSavedRooms(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		inEach := func(do func()) (logs int) {
+			for i := range 100 {
+				d.room = fmt.Sprint("saved", i)
+				if do(); d.claim() != nil {
+					logs++
+				}
+			}
+			return logs
+		}
+		inEach(func() {
+			d.command(creation(fmt.Sprintf(`metadata {value: %q}`, strings.Repeat("x", room.MaxMetadata))))
+			d.admin(`end {}`)
+		})
+		inEach(d.awaitNoLog)
+		d.w.setSpace(allButFull)
+		expect(t, "the logs for metadata", inEach(func() { d.locate(call(`metadata {}`)) }), 0)
+		woken := inEach(func() { d.locate(call(`policy {locked: true}`)) })
+		expect(t, "some are woken for a lock", woken > 0, true)
+		expect(t, "their copies keep near what is spare", int64(woken*4*room.MaxMetadata) < 3*allButFull.Spare/2, true)
+	})
+}

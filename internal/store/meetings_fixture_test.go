@@ -212,7 +212,7 @@ func repeat(s *room.State, id, digest uint64, now time.Duration) string {
 	end := &signalpb.Change{Kind: &signalpb.Change_End{End: &signalpb.End{}}}
 	command := &clusterpb.Command{Id: id, Digest: digest, Change: end, Retry: true}
 	answer := s.Answer(command, now)
-	if fresh := s.Decide(command, func(*logpb.Entry) {})[0].Event; answer == nil && fresh.GetRejected() != nil {
+	if fresh := s.Decide(command, func([]*logpb.Entry) {})[0].Event; answer == nil && fresh.GetRejected() != nil {
 		answer = fresh
 	}
 	switch {

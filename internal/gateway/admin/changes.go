@@ -23,7 +23,7 @@ func (c *call) deleteRoom() (*signalpb.Event, error) {
 
 func (c *call) setMetadata() (*signalpb.Event, error) {
 	var m signalpb.Metadata
-	if err := c.decode(&m); err != nil {
+	if err := c.decodeSettings(&m); err != nil {
 		return nil, err
 	}
 	return c.change(&signalpb.Change{Kind: &signalpb.Change_Metadata{Metadata: &m}})

@@ -30,6 +30,8 @@ type Client struct {
 	// URL is the gateway's, such as https://meet.example.com.
 	URL   string
 	Token string
+	// Key is the idempotency key, if any. A repeat also has FirstTried.
+	Key, FirstTried string
 	// Transport may be nil, for net/http's default.
 	Transport http.RoundTripper
 }
@@ -54,6 +56,11 @@ func (c Client) Call(ctx context.Context, method, path string, in, out proto.Mes
 		return err
 	}
 	request.Header.Set("Authorization", "Bearer "+c.Token)
+	for name, value := range map[string]string{keyHeader: c.Key, firstTriedHeader: c.FirstTried} {
+		if value != "" {
+			request.Header.Set(name, value)
+		}
+	}
 	response, err := (&http.Client{Transport: c.Transport, CheckRedirect: refuseRedirect}).Do(request)
 	if err != nil {
 		return err
@@ -68,7 +75,7 @@ func (c Client) Call(ctx context.Context, method, path string, in, out proto.Mes
 	case response.StatusCode == http.StatusOK && lenient.Unmarshal(body, out) == nil:
 		return nil
 	case lenient.Unmarshal(body, &failed) == nil && failed.GetCode() != "":
-		return &Error{Status: response.StatusCode, Code: failed.GetCode(), Message: failed.GetMessage()}
+		return &Error{Status: response.StatusCode, Code: failed.GetCode(), Message: failed.GetMessage(), FirstTried: failed.GetFirstTried()}
 	case response.Header.Get("Location") != "":
 		return fmt.Errorf("%s answered %q, with a redirect to %q: give the gateway's final URL", c.URL, response.Status, response.Header.Get("Location"))
 	}

@@ -18,7 +18,6 @@ import (
 )
 
 const (
-	keyHeader      = "Idempotency-Key"
 	inspectTimeout = time.Second
 	// nobody stands in a change for the participant whom the owner finds by identity. 0 would mean everybody.
 	nobody = math.MaxUint32
@@ -36,6 +35,11 @@ func (c *call) changePerson(identity string, change func(participant uint32) *si
 
 // submit has the room's owner decide a command.
 func (c *call) submit(command *clusterpb.Command) (_ *signalpb.Event, err error) {
+	if c.body == nil {
+		if err := c.decodeNothing(); err != nil {
+			return nil, err
+		}
+	}
 	var life uint64
 	if c.query.Has("life") {
 		if life, err = strconv.ParseUint(c.query.Get("life"), 10, 64); err != nil || life == 0 || command.Create {
@@ -43,9 +47,9 @@ func (c *call) submit(command *clusterpb.Command) (_ *signalpb.Event, err error)
 		}
 		command.Life = life
 	}
-	key := c.Header.Get(keyHeader)
-	if len(c.Header.Values(keyHeader)) > 0 && key == "" {
-		return nil, refusal(signalpb.Error_CODE_INVALID, "the %s header is empty", keyHeader)
+	key, err := c.readTry()
+	if err != nil {
+		return nil, err
 	}
 	if key != "" {
 		// A call with a key may be the repeat of one that is still pending, so it is never refused.
@@ -58,7 +62,7 @@ func (c *call) submit(command *clusterpb.Command) (_ *signalpb.Event, err error)
 	}
 	command.Room, command.Id = c.room, c.commandID()
 
-	reply, err := c.Command(c.Context(), command)
+	reply, err := c.Command(c.Context(), command, c.try)
 	if rejected := reply.GetOutcome().GetRejected(); rejected != nil {
 		return nil, rejection(rejected)
 	}
@@ -76,7 +80,7 @@ func (c *call) commandID() uint64 {
 func (c *call) connections(ctx context.Context, identity string) *signalpb.Connections {
 	ctx, cancel := context.WithTimeout(ctx, inspectTimeout)
 	defer cancel()
-	reply, _ := c.Command(ctx, &clusterpb.Command{Room: c.room, Identity: identity, Inspect: true})
+	reply, _ := c.Command(ctx, &clusterpb.Command{Room: c.room, Identity: identity, Inspect: true}, nil)
 	return reply.GetConnections()
 }
 

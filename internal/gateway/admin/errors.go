@@ -19,6 +19,8 @@ type Error struct {
 	Code, Message string
 	// RetryAfter is set if the same call may succeed later.
 	RetryAfter time.Duration
+	// FirstTried is set by a Client whose call has a key and is undecided.
+	FirstTried string
 }
 
 func (e *Error) Error() string { return e.Message }
@@ -34,6 +36,7 @@ var statuses = map[signalpb.Error_Code]int{
 	signalpb.Error_CODE_FORBIDDEN:       http.StatusForbidden,
 	signalpb.Error_CODE_NOT_FOUND:       http.StatusNotFound,
 	signalpb.Error_CODE_GONE:            http.StatusNotFound,
+	signalpb.Error_CODE_CONFLICT:        http.StatusConflict,
 	signalpb.Error_CODE_LIMIT:           http.StatusRequestEntityTooLarge,
 	signalpb.Error_CODE_UNAVAILABLE:     http.StatusServiceUnavailable,
 	signalpb.Error_CODE_FULL:            http.StatusServiceUnavailable,

@@ -72,6 +72,8 @@ var parameters = map[string]string{
 	"include":   "`connections` adds each person's quality.",
 	"from":      "The first position to return.",
 	keyHeader:   "Makes the call safe to repeat with the same key and body.",
+
+	firstTriedHeader: "For a repeat: the `first_tried` of the 504, or the time of a first try that got no answer. It keeps the call out of later meetings.",
 }
 
 func TestTheOpenAPIDescriptionIsCurrent(t *testing.T) {
@@ -139,6 +141,7 @@ func describeOperation(s *schemas, pattern string) object {
 	}
 	if !strings.HasPrefix(pattern, "GET") && strings.Contains(pattern, "/v1/rooms") {
 		add(keyHeader, "header", false)
+		add(firstTriedHeader, "header", false)
 	}
 	operation := object{"operationId": about.id, "summary": about.summary, "parameters": list, "responses": object{
 		"200":     object{"description": "Done.", "content": s.content(routes[pattern].answer)},

@@ -28,6 +28,8 @@ type readFunc func(context.Context, *clusterpb.Read) (*logpb.Log, error)
 // shares the next read to begin, so it sees every change that committed before it came.
 type roomReader struct {
 	read readFunc
+	// clock returns the time on a room's clock.
+	clock func(room string) time.Duration
 
 	mu sync.Mutex
 	// queues has, for each room that a goroutine follows, the read that is yet to begin.
@@ -46,12 +48,12 @@ type sharedRead struct {
 	err  error
 }
 
-func newRoomReader(read readFunc) *roomReader {
-	return &roomReader{read: read, queues: map[string]*readQueue{}}
+func newRoomReader(read readFunc, clock func(room string) time.Duration) *roomReader {
+	return &roomReader{read: read, clock: clock, queues: map[string]*readQueue{}}
 }
 
 // describe returns a room that other calls may have too, and so must not be changed.
-// Between meetings the error is ErrNoRoom, and the room has only the log's recordings.
+// Between meetings the error is ErrNoRoom, and the room has only the log's recordings and removals.
 func (r *roomReader) describe(ctx context.Context, name string) (*adminpb.Room, error) {
 	shared := r.enqueue(name)
 	select {
@@ -91,7 +93,7 @@ func (r *roomReader) follow(name string, q *readQueue) {
 			r.mu.Lock()
 			q.next = nil
 			r.mu.Unlock()
-			shared.room, shared.err = state.refresh(r.read)
+			shared.room, shared.err = state.refresh(r.read, r.clock(name))
 			close(shared.done)
 		case <-time.After(linger):
 			if r.retire(name) {
@@ -120,7 +122,7 @@ type roomCopy struct {
 	loaded int
 }
 
-func (c *roomCopy) refresh(read readFunc) (*adminpb.Room, error) {
+func (c *roomCopy) refresh(read readFunc, now time.Duration) (*adminpb.Room, error) {
 	// The read serves several calls, so no one caller's leaving may cancel it.
 	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
 	defer cancel()
@@ -132,7 +134,7 @@ func (c *roomCopy) refresh(read readFunc) (*adminpb.Room, error) {
 		return nil, err
 	}
 	if c.state.Ended() {
-		return &adminpb.Room{Recordings: c.state.Recordings().Shown()}, ErrNoRoom
+		return &adminpb.Room{Recordings: c.state.Recordings().Shown(), Removed: c.state.StillRemoved(now)}, ErrNoRoom
 	}
 	roster := c.state.Roster()
 	described := &adminpb.Room{

@@ -53,7 +53,7 @@ func (s *oneRoom) read(_ context.Context, m *clusterpb.Read) (*logpb.Log, error)
 func TestCallsShareReadsAndNeverSeeThePast(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := new(oneRoom)
-		reader := newRoomReader(store.read)
+		reader := newRoomReader(store.read, func(string) time.Duration { return 0 })
 		want := func(metadata string) {
 			if r, err := reader.describe(t.Context(), "r"); err != nil || r.GetRoster().GetMetadata() != metadata {
 				t.Errorf("got %.20q and %v, want %.20q", r.GetRoster().GetMetadata(), err, metadata)

@@ -44,7 +44,7 @@ func (c *call) takeReport() (*adminpb.Assignment, error) {
 	if report.GetHolder() == 0 {
 		return nil, refusal(signalpb.Error_CODE_INVALID, "a report needs a holder")
 	}
-	reply, err := c.Command(c.Context(), &clusterpb.Command{Room: c.room, RecorderReport: &report})
+	reply, err := c.Command(c.Context(), &clusterpb.Command{Room: c.room, RecorderReport: &report}, nil)
 	switch {
 	case errors.Is(err, ErrNoRoom):
 		return new(adminpb.Assignment), nil

@@ -43,7 +43,7 @@ func (c *call) listRooms() (*adminpb.Rooms, error) {
 // createRoom also succeeds for a room that exists.
 func (c *call) createRoom() (*adminpb.Room, error) {
 	var m adminpb.CreateRoom
-	if err := c.decode(&m); err != nil {
+	if err := c.decodeSettings(&m); err != nil {
 		return nil, err
 	}
 	if err := c.enter(m.GetName()); err != nil {
@@ -66,7 +66,7 @@ func (c *call) open(m *adminpb.CreateRoom) (*signalpb.Event, error) {
 	command := &clusterpb.Command{Create: true, ExpectedSize: m.ExpectedSize, Temporary: m.GetTemporary()}
 	if m.GetPolicy() != nil {
 		command.Change, command.Metadata = &signalpb.Change{Kind: &signalpb.Change_Policy{Policy: m.GetPolicy()}}, m.Metadata
-	} else if m.GetMetadata() != "" {
+	} else if m.Metadata != nil {
 		command.Change = &signalpb.Change{Kind: &signalpb.Change_Metadata{Metadata: &signalpb.Metadata{Value: m.GetMetadata()}}}
 	}
 	return c.submit(command)
@@ -98,7 +98,7 @@ func (c *call) showRoom() (*adminpb.Room, error) {
 	}
 	r, err := c.rooms.describe(c.Context(), c.room)
 	if errors.Is(err, ErrNoRoom) {
-		return c.showIdle()
+		return c.showIdle(r)
 	} else if err != nil {
 		return nil, err
 	}
@@ -217,6 +217,8 @@ func (cfg Config) read(ctx context.Context, m *clusterpb.Read) (*logpb.Log, erro
 	}
 	return reply.GetLog(), err
 }
+
+func (cfg Config) clock(name string) time.Duration { return cfg.Store.Time(cfg.Store.For(name)) }
 
 func (cfg Config) askShard(ctx context.Context, shard int, m *clusterpb.ToStore) (*clusterpb.Reply, error) {
 	return unlessBusy(cfg.Store.Call(ctx, shard, m))

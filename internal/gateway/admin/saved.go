@@ -31,8 +31,8 @@ func storedRoom(stored *clusterpb.SavedRoom) *adminpb.SavedRoom {
 	return saved
 }
 
-// showIdle describes a room in which no meeting was found, if it is saved.
-func (c *call) showIdle() (*adminpb.Room, error) {
+// showIdle describes a room in which no meeting was found, if it is saved. Left is what its log still has, or nil.
+func (c *call) showIdle(left *adminpb.Room) (*adminpb.Room, error) {
 	read := &clusterpb.Read{Room: c.room, From: math.MaxUint64}
 	reply, err := c.askRoom(c.Context(), read)
 	if reply.GetSaved() == nil {
@@ -40,7 +40,7 @@ func (c *call) showIdle() (*adminpb.Room, error) {
 	}
 	saved := storedRoom(reply.GetSaved())
 	roster := &signalpb.Roster{Metadata: saved.GetMetadata(), Policy: saved.GetPolicy()}
-	return &adminpb.Room{Name: c.room, Idle: new(true), Saved: saved, Roster: roster}, nil
+	return &adminpb.Room{Name: c.room, Idle: new(true), Saved: saved, Roster: roster, Removed: left.GetRemoved(), Recordings: left.GetRecordings()}, nil
 }
 
 // listSaved returns a part of the list. A page names a shard, and a place in that shard's own list.

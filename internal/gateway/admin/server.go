@@ -3,11 +3,8 @@
 package admin
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
-	"io"
 	"log/slog"
 	"math"
 	"net/http"
@@ -19,7 +16,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/singleflight"
-	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/bearer"
@@ -33,7 +29,6 @@ import (
 )
 
 const (
-	maxBody     = 128 << 10
 	callTimeout = 10 * time.Second
 	// anyOther is the pattern of the calls that the API does not have.
 	anyOther = "/v1/"
@@ -51,7 +46,8 @@ type Config struct {
 	// Trust hears of each request that has a valid token.
 	Trust func(*http.Request)
 	// Command has a room's owner decide a change or inspect the room, and returns its answer.
-	Command func(context.Context, *clusterpb.Command) (*clusterpb.FromWorker, error)
+	// A call with an idempotency key has a Try, which it brings up to date.
+	Command func(context.Context, *clusterpb.Command, *Try) (*clusterpb.FromWorker, error)
 	// Sealer keeps streams' URLs, which hold their keys, from workers and the store.
 	Sealer replica.Sealer
 }
@@ -70,6 +66,8 @@ type call struct {
 	room        string
 	// life is set by submit, to that of the meeting which a command has made or found.
 	life uint64
+	// try is set by submit, if the call has an idempotency key.
+	try *Try
 	// body is set by decode, from rawBody.
 	body    proto.Message
 	rawBody []byte
@@ -80,7 +78,7 @@ type call struct {
 
 // Handler serves the API under /v1/.
 func Handler(cfg Config) http.Handler {
-	mux, rooms, answers, inspections := http.NewServeMux(), newRoomReader(cfg.read), new(answers), new(singleflight.Group)
+	mux, rooms, answers, inspections := http.NewServeMux(), newRoomReader(cfg.read, cfg.clock), new(answers), new(singleflight.Group)
 	add := func(pattern string, target route) {
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 			serve(&call{Config: cfg, Request: r, route: target, rooms: rooms, answers: answers, inspections: inspections}, w)
@@ -109,7 +107,11 @@ func serve(c *call, w http.ResponseWriter) {
 	if err != nil {
 		failed := explain(err)
 		status, code = failed.Status, failed.Code
-		body = &adminpb.Error{Code: code, Message: strings.ToValidUTF8(failed.Message, "?")}
+		described := &adminpb.Error{Code: code, Message: strings.ToValidUTF8(failed.Message, "?")}
+		if body = described; status == http.StatusGatewayTimeout && c.try != nil {
+			described.FirstTried = new(c.try.First.UTC().Format(time.RFC3339Nano))
+			w.Header().Set(firstTriedHeader, described.GetFirstTried())
+		}
 		if failed.RetryAfter > 0 {
 			w.Header().Set("Retry-After", strconv.Itoa(int(math.Ceil(failed.RetryAfter.Seconds()))))
 		}
@@ -197,43 +199,4 @@ func (c *call) unknown() (proto.Message, error) {
 		return nil, refusal(signalpb.Error_CODE_NOT_FOUND, "recordings are read with GET /v1/recordings?room=ROOM and GET /v1/recordings/ID?room=ROOM")
 	}
 	return nil, refusal(signalpb.Error_CODE_NOT_FOUND, "the API has no %s %s", c.Method, c.URL.Path)
-}
-
-// decode reads the body as JSON whatever its Content-Type, so that curl -d works.
-func (c *call) decode(m proto.Message) error {
-	body, err := io.ReadAll(io.LimitReader(c.Body, maxBody+1))
-	if len(body) > maxBody {
-		return refusal(signalpb.Error_CODE_LIMIT, "the body may be %d bytes at most", maxBody)
-	}
-	if c.body, c.rawBody = m, bytes.TrimPrefix(body, []byte("\uFEFF")); err == nil {
-		err = protojson.Unmarshal(c.rawBody, m)
-	}
-	if err != nil {
-		return refusal(signalpb.Error_CODE_INVALID, "the body is not the JSON that this call takes: %v", err)
-	}
-	return nil
-}
-
-// decodePatch is decode for a body that sets some fields. One that sets nothing, or has
-// a null, is refused: an unset variable must not pass for a lock or a mute that was applied.
-func (c *call) decodePatch(m proto.Message) error {
-	if err := c.decode(m); err != nil {
-		return err
-	}
-	var fields map[string]any
-	if _ = json.Unmarshal(c.rawBody, &fields); len(fields) == 0 {
-		return refusal(signalpb.Error_CODE_INVALID, "the body changes nothing")
-	}
-	for key, value := range fields {
-		if value == nil {
-			return refusal(signalpb.Error_CODE_INVALID, "%q is null: give it a value, or leave it out", key)
-		}
-	}
-	return nil
-}
-
-// bodyHas reports whether the decoded body has a key, even if its value is null.
-func (c *call) bodyHas(key string) bool {
-	var fields map[string]json.RawMessage
-	return json.Unmarshal(c.rawBody, &fields) != nil || fields[key] != nil
 }

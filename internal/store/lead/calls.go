@@ -109,7 +109,7 @@ func (t *Term) create(l *clusterpb.Locate) bool {
 		if t.pendingBatch.Header.Seal != 0 {
 			return false
 		}
-		if t.space.Refuses && (saved == nil || !l.GetWake()) { // A saved room can always be deleted.
+		if !t.hasSpaceForLog(l, saved) {
 			return false
 		}
 		owner := t.Placer.Create(name, expected)

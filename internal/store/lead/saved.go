@@ -24,6 +24,14 @@ func (t *Term) save(room string, saving *logpb.Saving) {
 	}
 }
 
+// bequeath keeps the timeline of a log that is about to go, for a saved room's next log.
+func (t *Term) bequeath(w roomlog.Writer, timeline *logpb.Timeline) {
+	if saved := t.savedNow(w.Room); saved != nil && t.pendingBatch.Holds(w) {
+		saved.Timeline = timeline
+		t.pendingBatch.Save(w.Room, mustMarshal(saved))
+	}
+}
+
 // savedNow returns a room's settings as the pending batch leaves them, or nil if it is not saved.
 func (t *Term) savedNow(name string) *logpb.Saved {
 	room, ok := t.pendingBatch.Saved(name)

@@ -1,7 +1,13 @@
 package lead
 
 import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
 )
 
 // Space is what the store's disks and memory allow. Owners refuse what does not fit, since an
@@ -40,6 +46,33 @@ func (t *Term) hasSpace(a *clusterpb.Append) bool {
 		return false
 	}
 	t.lateBytes = total //mutant:late-bytes
+	return true
+}
+
+const (
+	// wakePeriod is the time in which the saved rooms that are woken in a shortage may take all that is spare.
+	wakePeriod = 30 * time.Second
+	// emptyLogSize is about what a log's claim and first entries take.
+	emptyLogSize = 256
+)
+
+// hasSpaceForLog reports whether a question may have a new log. A shard that takes no new meetings still wakes saved
+// rooms, so that they can be locked and deleted. That copies their settings, so it is paced by the space that is left.
+func (t *Term) hasSpaceForLog(l *clusterpb.Locate, saved *logpb.Saved) bool {
+	switch {
+	case !t.space.Refuses:
+		return true
+	case saved == nil, !l.GetWake(), t.space.Sheds && l.GetWakeCanWait(), t.wokenUntil.Sub(t.now) > wakePeriod:
+		return false
+	}
+	// The opening entry has the settings. Unless they are deleted, so do the change, its page, and the page that renews them.
+	copies := 1
+	if l.GetWakeKeeps() {
+		copies = 4
+	}
+	size := copies * (emptyLogSize + proto.Size(saved) + t.table.SavedSize()/roomlog.Pages)
+	share := min(float64(size)/float64(max(t.space.Spare, 1)), 1)
+	t.wokenUntil = t.now.Add(max(t.wokenUntil.Sub(t.now), 0) + time.Duration(share*float64(wakePeriod)))
 	return true
 }
 

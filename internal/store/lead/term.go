@@ -80,6 +80,8 @@ type Term struct {
 	space  Space
 	// lateBytes is how much has been taken, since the shard began to shed, that calls in progress do not need.
 	lateBytes int64
+	// wokenUntil is when the saved rooms that were woken in a shortage have been paid for.
+	wokenUntil time.Time
 }
 
 // round is what waits for the commit.

@@ -73,6 +73,7 @@ func (t *Term) release(from *Peer, r *clusterpb.Release) {
 	w := roomlog.Writer{Room: r.GetRoom(), Epoch: r.GetEpoch(), Worker: from.worker()}
 	switch {
 	case r.GetReason() == clusterpb.Release_REASON_ENDED:
+		t.bequeath(w, r.GetTimeline())
 		t.delete(w)
 	case t.pendingBatch.Holds(w):
 		// The next claim answers it.

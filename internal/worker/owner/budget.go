@@ -4,15 +4,13 @@ import (
 	"fmt"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 const (
-	// A room's messages, attributes and metadata may come at roomRate bytes a second, which
+	// A room's messages, attributes, metadata and saved settings may come at roomRate bytes a second, which
 	// lets RetentionWindow of them fit in its log, after a burst of RoomBurst.
 	roomRate = 256 << 10
 	// RoomBurst is in bytes.
@@ -56,20 +54,26 @@ func (b *budget) spend(own *meter, size int, now time.Duration) *signalpb.Error 
 		refusedRoomRate.Inc()
 		return &signalpb.Error{
 			Code: signalpb.Error_CODE_LIMIT, RetryAfterMs: uint32(over.Milliseconds() + 1),
-			Message: fmt.Sprintf("the room is over its limit of %d KiB a second for messages, attributes and metadata", roomRate>>10),
+			Message: fmt.Sprintf("the room is over its limit of %d KiB a second for messages, attributes, metadata and saved settings", roomRate>>10),
 		}
 	}
 	b.room, *own = next, ownNext-meter(max(ownOver, 0))
 	return nil
 }
 
-// charge turns an entry that the room has no budget for into a rejection. That is
-// logged like any other, so every copy of the request has the same fate.
-func (b *budget) charge(own *meter, entry *logpb.Entry) {
-	if event := entry.Event; event.GetMessage() == nil && event.GetAttributes() == nil && event.GetMetadata() == nil {
+// charge turns the last entry of a decision that the room has no budget for into a rejection.
+// That is logged like any other, so every copy of the request has the same fate.
+func (b *budget) charge(own *meter, entries ...*logpb.Entry) {
+	entry, size := entries[len(entries)-1], 0
+	for _, part := range entries {
+		if cost := b.state.Cost(part); !cost.Essential {
+			size += cost.Bulk
+		}
+	}
+	if size == 0 || entry.Event.GetRejected() != nil {
 		return
 	}
-	if refusal := b.spend(own, proto.Size(entry), b.clock()); refusal != nil {
+	if refusal := b.spend(own, size, b.clock()); refusal != nil {
 		overBudget.Inc()
 		room.Reject(entry, refusal)
 	} else if until := time.Duration(b.room); until > b.clock()+unloggedUse {

@@ -313,7 +313,11 @@ func (o *Owner) resend() {
 	case Running:
 		o.journal.rewind() //mutant:resend-appends
 	case Releasing:
-		o.toStore(Release(o.name, o.epoch, o.released))
+		release := Release(o.name, o.epoch, o.released)
+		if o.released == clusterpb.Release_REASON_ENDED {
+			release.GetRelease().Timeline = o.state.Bequest()
+		}
+		o.toStore(release)
 	default:
 	}
 }

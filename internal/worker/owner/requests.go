@@ -121,10 +121,10 @@ func (r *requests) command(command *clusterpb.Command, storeHint bool, answer fu
 			answer(room.Rejection(r.outage(storeHint)), 0)
 			return true
 		}
-		afford := func(entry *logpb.Entry) { r.budget.charge(&r.budget.admin, entry) }
+		afford := func(entries []*logpb.Entry) { r.budget.charge(&r.budget.admin, entries...) }
 		if command.Create {
 			if refusal := r.meeting.crowdedOut(); refusal != nil {
-				afford = func(entry *logpb.Entry) { room.Reject(entry, refusal) }
+				afford = func(entries []*logpb.Entry) { room.Reject(entries[len(entries)-1], refusal) }
 			} else if !r.meeting.possible() {
 				return false
 			}
@@ -137,9 +137,12 @@ func (r *requests) command(command *clusterpb.Command, storeHint bool, answer fu
 }
 
 // decide logs all that a command comes to, or only its refusal, and returns the outcome.
-func (r *requests) decide(command *clusterpb.Command, afford func(*logpb.Entry)) *signalpb.Event {
+func (r *requests) decide(command *clusterpb.Command, afford func([]*logpb.Entry)) *signalpb.Event {
 	entries := r.state.Decide(command, afford)
 	outcome := entries[len(entries)-1].Event
+	if outcome.GetRejected().GetCode() == signalpb.Error_CODE_FULL && !command.Retry {
+		return outcome // A rejection takes space too, and no other copy of the command exists.
+	}
 	r.journal.Together(func() {
 		if command.Create && outcome.GetRejected() == nil {
 			r.meeting.ensure()

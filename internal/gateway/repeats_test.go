@@ -1,0 +1,103 @@
+package gateway_test
+
+import (
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/lanternwork/lantern/internal/gateway/admin"
+	"github.com/lanternwork/lantern/proto/adminpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+	"github.com/lanternwork/lantern/token"
+)
+
+func TestARepeatTellsAnotherGatewayWhenItWasFirstTried(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		app := admin.Client{URL: r.url, Transport: r.http.Transport, Key: "key", Token: r.sign(token.Claims{AllRooms: true, Grants: token.Grants{Admin: true}})}
+		create := func() error {
+			defer r.http.CloseIdleConnections()
+			return app.Call(t.Context(), "POST", "/v1/rooms", &adminpb.CreateRoom{Name: "r"}, new(adminpb.Room))
+		}
+		time.Sleep(time.Second) // The gateway finds the store.
+		r.outage()
+		began := time.Now()
+		pending, _ := errors.AsType[*admin.Error](create())
+		r.setStore(true)
+		r.store.move([]string{"r"}, r.workers[0])
+		time.Sleep(20 * time.Second)
+
+		app.Key, app.FirstTried = "a key that this gateway has not seen", pending.FirstTried
+		answer := make(chan error, 1)
+		go func() { answer <- create() }()
+		s := r.workers[0].next()
+		if m := s.GetCommand(); m.GetPosition() != 0 || time.UnixMicro(m.GetFirstTriedUs()).Sub(began).Abs() > 10*time.Millisecond {
+			t.Errorf("the call was first tried at %d, and the owner got {%v}", began.UnixMicro(), m)
+		}
+		s.decide(rejected(signalpb.Error_CODE_CONFLICT, "a meeting has begun"))
+		if refused, _ := errors.AsType[*admin.Error](take(t, answer)); refused.Status != http.StatusConflict {
+			t.Errorf("the repeat got %+v", refused)
+		}
+	})
+}
+
+func TestAGatewayForgetsATryThatGotAnyFinalAnswer(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		r.store.move([]string{"r"}, r.workers[0])
+		for range 2 {
+			status := r.call("DELETE", "/rooms/r", "", "key")
+			s := r.workers[0].next()
+			if s.GetCommand().GetPosition() == 0 {
+				t.Errorf("a new call is taken for a repeat: {%v}", s.GetCommand())
+			}
+			s.decide(rejected(signalpb.Error_CODE_INVALID, "the idempotency key was already used with another body"))
+			wantStatus(t, status, http.StatusBadRequest)
+		}
+	})
+}
+
+func TestAnUndecidedChangeSaysHowToRepeatIt(t *testing.T) {
+	l := startLive(t, 1)
+	dying := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+	defer dying.Close()
+	l.enter("r", "ada")
+	out, _ := (&live{l.Cluster, t, dying.URL}).try("rooms", "end", "r")
+	_, call, _ := strings.Cut(strings.TrimSpace(out), "--repeat ")
+	l.cli("rooms", "end", "r")
+	l.enter("r", "bob")
+	out, _ = l.try("rooms", "end", "r", "--repeat", call)
+	contains(t, out, "earlier meeting")
+	l.want(200, "GET /v1/rooms/r/participants/bob", "")
+}
+
+func TestNothingInABodyIsIgnored(t *testing.T) {
+	l := startLive(t, 1)
+	const first = `{"name": "r", "metadata": "patient: Ada", "expected_size": 500, "policy": {"locked": true}}`
+	for _, next := range []string{`{"name": "r", "metadata": "", "expected_size": 0}`, `{"name": "r", "metadata": "", "expectedSize": 0, "policy": {"locked": true}}`} {
+		l.want(200, "POST /v1/rooms", first)
+		contains(t, l.cli("rooms", "create", "r"), "patient: Ada")
+		var r adminpb.Room
+		must(t, protojson.Unmarshal([]byte(l.want(200, "POST /v1/rooms", next)), &r))
+		if r.GetRoster().GetMetadata()+r.GetSaved().GetMetadata() != "" || r.GetSaved().GetExpectedSize() != 0 {
+			t.Errorf("%s leaves {%v}", next, &r)
+		}
+	}
+	l.want(400, "POST /v1/rooms", `{"name": "r", "policy": {"locked": null}}`)
+	l.want(400, "PUT /v1/rooms/r/metadata", `{"value": null}`)
+	l.want(400, "POST /v1/rooms/r/end", `{"life": "5"}`)
+	l.want(400, "POST /v1/rooms/r/end", "", "Idempotency-Key", "k", "Lantern-First-Tried", "undefined")
+	l.want(200, "POST /v1/rooms/r/end", `{}`)
+}
+
+func TestAnIdleRoomListsWhoIsStillRemoved(t *testing.T) {
+	l := startLive(t, 1)
+	l.want(200, "POST /v1/rooms", `{"name": "r", "metadata": "weekly"}`)
+	l.enter("r", "mallory")
+	l.want(200, "DELETE /v1/rooms/r/participants/mallory", "")
+	l.want(200, "POST /v1/rooms/r/end", "")
+	contains(t, l.want(200, "GET /v1/rooms/r", ""), `"idle": true`, "mallory")
+}

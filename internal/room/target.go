@@ -1,0 +1,149 @@
+package room
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/internal/room/epochs"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// An admin call means what it meant when it was first tried, however late it is decided. A gateway only dates
+// that try. State.target alone decides from there whether the call is for a meeting, the saved room, both or neither.
+
+// target is what a command acts on.
+type target struct{ meeting, saved bool }
+
+// Question returns what a gateway asks the store, to find the log that can decide a command.
+func Question(command *clusterpb.Command) *clusterpb.Locate {
+	question := &clusterpb.Locate{
+		Room: command.Room, Create: command.Create, ExpectedSize: command.GetExpectedSize(),
+		KeepAnswer: command.Digest != 0 && !namesMeeting(command),
+	}
+	question.Wake = !command.Create && !namesMeeting(command) && (command.Delete || sets(command) || removes(command))
+	question.WakeKeeps = question.Wake && !command.Delete
+	question.WakeCanWait = question.Wake && sets(command) && !closes(nil, command.Change.GetPolicy())
+	return question
+}
+
+// target returns what a command acts on, or why there is nothing for it to act on.
+func (s *State) target(command *clusterpb.Command) (target, *signalpb.Error) {
+	t := s.history()
+	switch readmit := command.Change.GetReadmit(); {
+	// Its caller cannot have meant to lift a lock that came later.
+	case isRepeat(command) && since(t.Configured, command) && s.opens(command): //mutant:stale-unlock
+		return target{}, outdated(command, "the room's settings have changed")
+	case command.Create:
+		return s.targetOfCreate(command)
+	case namesMeeting(command):
+		return s.targetOfNamed(command)
+	// A removal outlasts its meeting, so it can be lifted in any later one, or between them.
+	case readmit != nil && (!s.begunSince(command) && !since(t.Ended, command) ||
+		!s.RemovedSince(readmit.Identity, command.FirstTriedUs)): //mutant:later-removal
+		return target{meeting: true}, nil
+	}
+
+	// Somebody who comes while a call is undecided does not keep it from being saved.
+	wasDetached := t.Detached != nil && !since(t.Detached, command) && (!s.Ended() || since(t.Ended, command)) //mutant:for-meeting
+	forRoom := command.Delete || sets(command) && !wasDetached
+	switch begun := s.begunSince(command); {
+	case begun && forRoom && s.saved != nil: // A 404 would say that the room is gone.
+		return target{}, outdated(command, "a meeting has begun or ended")
+	case begun && !s.Ended():
+		return target{}, refuse(signalpb.Error_CODE_NOT_FOUND, "the call is for an earlier meeting than the one that is running")
+	case !s.Ended():
+		return target{meeting: true, saved: forRoom}, nil
+	case s.saved != nil && !begun && (forRoom || removes(command)):
+		return target{saved: forRoom}, nil
+	}
+	return target{}, noMeeting()
+}
+
+// targetOfNamed takes a command whose caller named its meeting. Only a deletion reaches beyond that meeting.
+func (s *State) targetOfNamed(command *clusterpb.Command) (target, *signalpb.Error) {
+	switch {
+	case s.Ended() && command.Change.GetReadmit() == nil:
+		return target{}, noMeeting()
+	case epochs.MeetingID(command.Life) != s.MeetingID(): //mutant:command-meeting
+		return target{}, refuse(signalpb.Error_CODE_NOT_FOUND, "the call names another meeting than the room's latest")
+	}
+	return target{meeting: true, saved: command.Delete}, nil
+}
+
+// targetOfCreate takes a command that asks for a meeting. It is for the one that ran at its first try, or else for the next.
+func (s *State) targetOfCreate(command *clusterpb.Command) (target, *signalpb.Error) {
+	t := s.history()
+	laterRuns := since(t.Ended, command) && !s.Ended() //mutant:create-later
+	// An unsaved room's earlier meetings leave no trace, so settings that are newer than the call must stand for them.
+	overruled := isRepeat(command) && since(t.Configured, command) && (since(t.Started, command) || since(t.Ended, command))
+	if (laterRuns || overruled) && s.changedBy(command) {
+		return target{}, outdated(command, "a meeting has begun or ended")
+	}
+	return target{meeting: true, saved: !command.Temporary && !s.temporary}, nil
+}
+
+// begunSince reports whether a meeting has begun since the first try of a command that names none.
+func (s *State) begunSince(command *clusterpb.Command) bool {
+	started := s.history().Started
+	if isRepeat(command) && started.GetTimeUs() != 0 { //mutant:time-over-life
+		return since(started, command)
+	}
+	// A position says nothing of a later log, and an epoch does. The people whom a new era
+	// put out come back by themselves, so a command that names no track follows them.
+	found, namesTrack := epochs.Epoch(command.Life), command.Change.GetMute() != nil || command.Change.GetUnpublish() != nil
+	return since(started, command) || found != 0 && s.MeetingID().Follows(found) && (namesTrack || !s.GoesOn(found))
+}
+
+// changedBy reports whether a command that asks for a meeting would alter any setting.
+func (s *State) changedBy(command *clusterpb.Command) bool {
+	policy, metadata := settingsOf(command)
+	switch saving := s.saving(command); {
+	case policy != nil && !proto.Equal(changedPolicy(s.Policy(), policy), changedPolicy(s.Policy(), nil)),
+		metadata != nil && metadata.Value != s.metadata:
+		return true
+	case command.Temporary:
+		return !s.temporary
+	default:
+		return saving != nil && !proto.Equal(saving.Saved, s.saved)
+	}
+}
+
+// opens reports whether a command would take a lock or a waiting room from the meeting or the saved room.
+func (s *State) opens(command *clusterpb.Command) bool {
+	change := command.Change.GetPolicy()
+	from := func(old *signalpb.Policy) bool { return closes(changedPolicy(old, change), old) }
+	return change != nil && (from(s.Policy()) || from(s.saved.GetPolicy()))
+}
+
+// closes reports whether a policy has a lock or a waiting room that the one before it lacks.
+func closes(before, after *signalpb.Policy) bool {
+	return after.GetLocked() && !before.GetLocked() || after.GetWaitingRoom() && !before.GetWaitingRoom()
+}
+
+func namesMeeting(command *clusterpb.Command) bool { return command.Life != 0 && !command.LifeImplied }
+
+// isRepeat reports whether an earlier try of the call was left undecided.
+func isRepeat(command *clusterpb.Command) bool {
+	return command.Position == 0 && command.FirstTriedUs != 0
+}
+
+func sets(command *clusterpb.Command) bool {
+	policy, metadata := settingsOf(command)
+	return policy != nil || metadata != nil
+}
+
+func removes(command *clusterpb.Command) bool {
+	return command.Identity != "" && command.Change.GetLeave() != nil
+}
+
+func noMeeting() *signalpb.Error {
+	return refuse(signalpb.Error_CODE_NOT_FOUND, "the room has no meeting")
+}
+
+// outdated refuses a call that the room has moved on from. A first try leaves its key free.
+func outdated(command *clusterpb.Command, what string) *signalpb.Error {
+	if isRepeat(command) {
+		return refuse(signalpb.Error_CODE_CONFLICT, "%s since the call was first tried, so it did nothing: if you still want it, make it again with a new key", what)
+	}
+	return &signalpb.Error{Code: signalpb.Error_CODE_UNAVAILABLE, Message: what + " while the call was on its way", RetryAfterMs: 1}
+}

@@ -1,0 +1,90 @@
+package room
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
+)
+
+// timelineVersion adds the timeline, in a room's state and with its saved settings.
+const timelineVersion = 5
+
+// boundary is where a meeting last began or ended. A new era's end and start do not count, since the meeting goes on.
+type boundary struct {
+	position uint64
+	timeUs   int64
+}
+
+// since reports whether something happened after a command's first try.
+func since(moment *logpb.Moment, command *clusterpb.Command) bool {
+	if command.Position != 0 {
+		return moment.GetPosition() > command.Position //mutant:boundary-position
+	}
+	return command.FirstTriedUs != 0 && moment.GetTimeUs() > command.FirstTriedUs //mutant:boundary-time
+}
+
+// history returns the timeline. A log that has none yet may have had anything happen as late as its last boundary.
+func (s *State) history() *logpb.Timeline {
+	if s.timeline != nil {
+		return s.timeline
+	}
+	last := &logpb.Moment{Position: s.boundary.position, TimeUs: s.boundary.timeUs}
+	guess := &logpb.Timeline{Started: last}
+	if s.EndedForGood() {
+		guess.Ended = last
+	}
+	if s.EndedForGood() || s.detached() {
+		guess.Detached = last
+	}
+	if s.saved != nil || s.Policy() != nil || s.metadata != "" {
+		guess.Configured = last
+	}
+	return guess
+}
+
+// detached reports whether changes to the running meeting are its own, and no longer the saved room's.
+func (s *State) detached() bool { return s.visited() || s.temporary }
+
+// trackTimeline takes each entry once all else has been applied.
+func (s *State) trackTimeline(entry *logpb.Entry) {
+	if s.Version() < timelineVersion {
+		return
+	}
+	if inherited := entry.GetSaving().GetSaved().GetTimeline(); inherited != nil { //mutant:inherit-timeline
+		s.timeline = proto.CloneOf(inherited)
+	}
+	s.timeline = s.history()
+	t, now := s.timeline, func() *logpb.Moment { return &logpb.Moment{Position: s.position, TimeUs: entry.TimeUs} }
+	switch crossed := s.boundary.position == s.position; {
+	case crossed && s.Ended():
+		t.Ended = now()
+	case crossed:
+		t.Started, t.Detached = now(), nil
+	case t.Detached == nil && s.detached():
+		t.Detached = now()
+	}
+	if configures(entry) {
+		t.Configured = now() //mutant:note-configured
+	}
+}
+
+// configures reports whether somebody has set something for the meeting or the room.
+func configures(entry *logpb.Entry) bool {
+	saves := entry.Saving != nil && entry.GetOpened() == nil
+	return saves || entry.Temporary || entry.Event.GetPolicy() != nil || entry.Event.GetMetadata() != nil
+}
+
+// Bequest returns the timeline for the room's next log, or nil if that needs none.
+func (s *State) Bequest() *logpb.Timeline {
+	if s.saved == nil || s.timeline == nil {
+		return nil
+	}
+	t := proto.CloneOf(s.timeline)
+	for _, moment := range []*logpb.Moment{t.Started, t.Detached, t.Ended, t.Configured} {
+		if moment != nil {
+			moment.Position = 0
+		}
+	}
+	return t
+}

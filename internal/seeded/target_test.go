@@ -1,0 +1,160 @@
+//go:build !race
+
+package seeded
+
+import (
+	"testing"
+
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+const conflict = signalpb.Error_CODE_CONFLICT
+
+// undecided is a call with a key whose first try, just now, reached no log.
+func (d *desk) undecided(m *clusterpb.Command) *clusterpb.Command {
+	d.w.Run(10 * ms)
+	m.Room, m.Digest, m.Retry, m.LifeImplied, m.FirstTriedUs = d.room, 1, true, true, d.w.clock().UnixMicro()
+	d.w.Run(10 * ms)
+	return m
+}
+
+// settle repeats such a call as a gateway does, and returns the code of its refusal or 0.
+func (d *desk) settle(m *clusterpb.Command) signalpb.Error_Code {
+	d.locate(m)
+	m.Life = d.claim().GetEpoch()
+	return d.command(m).GetRejected().GetCode()
+}
+
+func call(change string) *clusterpb.Command { return &clusterpb.Command{Change: changeOf(change)} }
+
+func creation(change string) *clusterpb.Command {
+	return &clusterpb.Command{Create: true, Change: changeOf(change)}
+}
+
+func deletion() *clusterpb.Command {
+	return &clusterpb.Command{Delete: true, Change: changeOf(`end {}`)}
+}
+
+func TestTheRepeatOfAChangeToASavedRoomTakesEffect(t *testing.T) {
+	end := func(d *desk) { d.admin(`end {}`) }
+	knock := func(d *desk) {
+		d.wake()
+		d.awaitNoLog()
+	}
+	for name, c := range map[string]struct{ before, between func(*desk) }{
+		"its log goes":                        {func(d *desk) { d.host(); end(d) }, (*desk).awaitNoLog},
+		"a meeting that nobody came to ends":  {func(*desk) {}, end},
+		"that meeting ends, and its log goes": {func(*desk) {}, (*desk).awaitNoLog},
+		"another log comes and goes":          {(*desk).awaitNoLog, knock},
+		"somebody comes":                      {func(*desk) {}, func(d *desk) { d.host() }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			atDesk(t, func(d *desk) {
+				d.command(creation(`metadata {value: "agenda"}`))
+				c.before(d)
+				lock, remove := d.undecided(call(`policy {locked: true}`)), d.undecided(deletion())
+				c.between(d)
+				expect(t, "the repeat of a lock", d.settle(lock), 0)
+				d.command(call(`end {}`))
+				expect(t, "the next meeting is locked", d.locksOut(), true)
+				expect(t, "the repeat of a deletion", d.settle(remove), 0)
+				expect(t, "the saved rooms", d.w.Store.table.SavedCount(), 0)
+			})
+		})
+	}
+}
+
+func TestARepeatThatAMeetingHasOvertakenIsNotToldThatItsRoomIsGone(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.makeLocked()
+		d.awaitNoLog()
+		remove := d.undecided(deletion())
+		host := d.host()
+		expect(t, "the repeat", d.settle(remove), conflict)
+		expect(t, "the meeting goes on", host.closed == nil && d.meetingRuns(), true)
+	})
+}
+
+func TestARepeatedCreationOpensNoLaterMeeting(t *testing.T) {
+	for name, c := range map[string]struct{ before, between func(*desk) }{
+		"the app has locked it":              {func(*desk) {}, func(d *desk) { d.admin(`end {}`); d.makeLocked() }},
+		"the earlier meeting left no trace":  {func(*desk) {}, func(d *desk) { d.endAndForget(); d.makeLocked() }},
+		"it was saved as locked":             {(*desk).makeLocked, func(d *desk) { d.admin(`end {}`); d.host() }},
+		"the later meeting has gone as well": {func(*desk) {}, func(d *desk) { d.endAndForget(); d.makeLocked(); d.awaitNoLog() }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			atDesk(t, func(d *desk) {
+				c.before(d)
+				d.host()
+				open, title := d.undecided(creation(`policy {locked: false}`)), d.undecided(creation(`metadata {value: "open day"}`))
+				c.between(d)
+				expect(t, "the repeat that opens", d.settle(open), conflict)
+				expect(t, "the repeat with metadata", d.settle(title), conflict)
+				expect(t, "the lock holds", d.locksOut(), true)
+			})
+		})
+	}
+}
+
+// Joins that have waited out an outage are often quicker than the app's repeat.
+func TestARepeatedCreationLocksTheMeetingThatAJoinHasStarted(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		one, same := d.undecided(creation(`policy {locked: true}`)), d.undecided(creation(`policy {locked: true}`))
+		d.host()
+		expect(t, "the repeat", d.settle(one), 0)
+		expect(t, "that of another server of the app", d.settle(same), 0)
+		expect(t, "the lock holds", d.locksOut(), true)
+	})
+}
+
+func TestARepeatLiftsNoLockThatCameAfterIt(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.command(creation(`metadata {value: "agenda"}`))
+		d.admin(`end {}`)
+		unlock := d.undecided(call(`policy {locked: false}`))
+		d.admin(`policy {locked: true}`)
+		d.awaitNoLog()
+		expect(t, "the repeat", d.settle(unlock), conflict)
+		expect(t, "the lock holds", d.locksOut(), true)
+	})
+}
+
+func TestACallThatNamesAMeetingIsForThatAlone(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.makeLocked()
+		unlock := func(life uint64) signalpb.Error_Code {
+			return d.command(&clusterpb.Command{Life: life, Change: changeOf(`policy {locked: false}`)}).GetRejected().GetCode()
+		}
+		expect(t, "a higher number", unlock(d.claim().Epoch+1), notFound)
+		expect(t, "the meeting's own", unlock(d.claim().Epoch), 0)
+		expect(t, "that meeting is locked", d.locksOut(), false)
+		d.admin(`end {}`)
+		expect(t, "the next is locked", d.locksOut(), true)
+	})
+}
+
+func TestNothingOfATemporaryMeetingIsSaved(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.makeLocked()
+		d.admin(`end {}`)
+		d.command(&clusterpb.Command{Create: true, Temporary: true})
+		expect(t, "a second creation", d.command(creation(`policy {locked: false}`)).GetRejected(), nil)
+		expect(t, "that meeting is locked", d.locksOut(), false)
+		d.admin(`end {}`)
+		expect(t, "the next is locked", d.locksOut(), true)
+	})
+}
+
+func TestACreationCanClearWhatWasSaved(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.makeLocked()
+		d.admin(`end {}`)
+		next := creation(`policy {locked: true}`)
+		next.Metadata = new("")
+		d.command(next)
+		expect(t, "that meeting's metadata", d.host().attached.GetRoster().GetMetadata(), "")
+		d.admin(`end {}`)
+		expect(t, "the next one's", d.host().attached.GetRoster().GetMetadata(), "")
+	})
+}
