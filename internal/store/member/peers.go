@@ -125,13 +125,19 @@ func (p *peers) call(ctx context.Context, timeout time.Duration, name, path stri
 
 // ask makes a request that is answered with the peer's status.
 func (p *peers) ask(ctx context.Context, timeout time.Duration, name, path string, body any) (status, error) {
-	var s status
-	if err := p.call(ctx, timeout, name, path, body, &s); err != nil {
+	var answer struct {
+		status
+		// Every build that may run beside this one states this.
+		DiskID *uint64
+	}
+	if err := p.call(ctx, timeout, name, path, body, &answer); err != nil {
 		return status{}, err
 	}
-	if s.Addresses == nil { // Every build that may run beside this one states them.
+	if answer.DiskID == nil {
 		return status{}, errEarlierBuild
 	}
+	s := answer.status
+	s.DiskID = *answer.DiskID
 	if s.Name != name {
 		return status{}, fmt.Errorf("%s is the address of %s, not of %s", p.known()[name], s.Name, name)
 	}
