@@ -103,9 +103,9 @@ func checkRelays(pools []announce.Pool, only bool) error {
 }
 
 func readRelayKey(file string) (tunnel.Key, error) {
-	shared, err := secret.Read(file)
+	shared, err := secret.Follow(file)
 	if err != nil {
 		return tunnel.Key{}, secretError(fmt.Errorf("the relays' secret: %w", err))
 	}
-	return tunnel.NewKey(shared), nil
+	return tunnel.ChangingKey(shared.Secrets), nil
 }

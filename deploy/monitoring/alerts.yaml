@@ -16,6 +16,7 @@ groups:
           label_replace(absent(up{job="lantern-gateway"} == 1), "job", "lantern-gateway", "", "")
           or label_replace(absent(up{job="lantern-worker"} == 1), "job", "lantern-worker", "", "")
           or label_replace(absent(up{job="lantern-store"} == 1), "job", "lantern-store", "", "")
+          or (count by (job) (last_over_time(up{job="lantern-relay"}[1h])) unless count by (job) (up{job="lantern-relay"} == 1))
         for: 30s
         labels: {severity: page}
         annotations:

@@ -59,6 +59,22 @@ tests:
           - exp_labels: {severity: page, job: lantern-gateway}
             exp_annotations: {summary: No lantern-gateway process answers.}
 
+  - name: losing every relay pages, even if their targets go too
+    interval: 15s
+    input_series:
+      - {series: 'up{job="lantern-relay",instance="r1"}', values: 1 0x7 stale}
+      - {series: 'up{job="lantern-relay",instance="r2"}', values: 1x8 stale}
+      - {series: 'up{job="lantern-gateway",instance="g1"}', values: 1x21}
+      - {series: 'up{job="lantern-worker",instance="w1"}', values: 1x21}
+      - {series: 'up{job="lantern-store",instance="s1"}', values: 1x21}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: LanternRoleIsAbsent, exp_alerts: []}
+      - eval_time: 4m
+        alertname: LanternRoleIsAbsent
+        exp_alerts:
+          - exp_labels: {severity: page, job: lantern-relay}
+            exp_annotations: {summary: No lantern-relay process answers.}
+
   - name: a worker that its people cannot reach pages, and a few firewalls do not
     interval: 15s
     input_series:

@@ -360,3 +360,22 @@ func TestASwitchAwayFromALatePublisherMakesNoLeapInTime(t *testing.T) {
 		t.Errorf("the timestamps leap by %d ms between frames that were sent 10 ms apart", leap)
 	}
 }
+
+func TestSilenceAtAConstantBitrateKeepsNobodyFromBeingHeard(t *testing.T) {
+	for name, silence := range map[string][]byte{
+		"zeros in the frame": append([]byte{0xfc, 0xff, 0xfe}, make([]byte, 237)...),
+		"padding":            append([]byte{0xff, 0x41, 255, 60, 0xff, 0xfe}, bytes.Repeat([]byte{1}, 254+60)...),
+	} {
+		s := newStudio(t)
+		silent, talker, listener := s.join(0, encoder).publish(microphone), s.join(0, encoder).publish(microphone), s.join(0, player)
+		for frame := range 200 {
+			if silent.send(silent.next(rtp.Header{Timestamp: s.ticks(48)}, silence)); frame >= 100 {
+				talker.send(talker.speech(s.ticks(48)))
+			}
+			s.wait(20 * ms)
+		}
+		if heard := len(listener.from(talker)); heard < 90 {
+			t.Errorf("%s: %d of the talker's 100 frames were heard", name, heard)
+		}
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -35,6 +36,8 @@ type door struct {
 type visitor struct {
 	net.Conn
 	release func()
+	// proofs counts the times that it has shown credentials, and grants its TURN permissions and channels.
+	proofs, grants atomic.Int32
 }
 
 func newDoor(ctx context.Context, listener net.Listener) *door {
@@ -102,13 +105,30 @@ func (d *door) prove(address net.Addr) {
 		delete(d.byAddress, address.String())
 		d.proven.Store(address.String(), d.unproven.Remove(place))
 	}
+	if v := d.find(address); v != nil {
+		v.proofs.Add(1)
+	}
 }
 
-// dismiss closes the proven connection from an address, once it has had time for a last answer.
+// find returns the proven connection from an address, or nil.
+func (d *door) find(address net.Addr) *visitor {
+	found, _ := d.proven.Load(address.String())
+	v, _ := found.(*visitor)
+	return v
+}
+
+// dismiss closes the proven connection from an address, once it has had time for a last answer, unless it has been proven again by then.
 func (d *door) dismiss(address net.Addr) {
-	if v, found := d.proven.Load(address.String()); found {
-		time.AfterFunc(time.Second, func() { _ = v.(*visitor).Close() })
+	v := d.find(address)
+	if v == nil {
+		return
 	}
+	proofs := v.proofs.Load()
+	time.AfterFunc(time.Second, func() {
+		if v.proofs.Load() == proofs {
+			_ = v.Close()
+		}
+	})
 }
 
 func (v *visitor) Close() error {

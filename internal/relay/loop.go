@@ -138,7 +138,7 @@ func (l *loop) fromClients() int {
 		if check, authentic := r.table.Verify(d.Data, &l.scratch); authentic && !r.table.Admitted(from, check) && !l.admit(from, check) {
 			l.counts.noFlow++
 		} else if id, owner, ok := r.table.Up(from, d.To, l.now); ok {
-			l.workers.Queue(owner, append(tunnel.Header{Flow: id, Client: from}.Append(l.workers.Buffer()), d.Data...))
+			l.workers.Queue(owner, append(tunnel.Header{Flow: id, Client: from}.Append(l.workers.Buffer()), fitted(d.Data)...))
 			l.counts.up.add(d.Data)
 		} else {
 			l.counts.noFlow++
@@ -146,6 +146,15 @@ func (l *loop) fromClients() int {
 	}
 	l.workers.Flush()
 	return len(datagrams)
+}
+
+// fitted returns a client's packet, or its stub if it is too large, so that the owner can say what is wrong.
+func fitted(packet []byte) []byte {
+	if len(packet) <= maxPacket {
+		return packet
+	}
+	dropsRefused.Inc()
+	return packet[:tunnel.StubSize]
 }
 
 // admit interrupts a pass for the check of a new address, so that what the client has sent behind it is not lost.
@@ -168,7 +177,7 @@ func (l *loop) sendUp(from tunnel.Client, packet []byte) {
 		return
 	}
 	var buffer [udp.MaxDatagram]byte
-	if l.workers.SendNow(owner, append(tunnel.Header{Flow: id, Client: from}.Append(buffer[:0]), packet...)) != nil {
+	if l.workers.SendNow(owner, append(tunnel.Header{Flow: id, Client: from}.Append(buffer[:0]), fitted(packet)...)) != nil {
 		dropsRefused.Inc()
 		return
 	}

@@ -192,6 +192,7 @@ func (r *relay) listenToUDP() error {
 		if err != nil {
 			return fmt.Errorf("--media: %w", err)
 		}
+		socket.KeepOversize()
 		l.clients.Store(socket)
 	}
 	return nil

@@ -33,6 +33,10 @@ func (p *pool) withTURN(t testing.TB) *pool {
 }
 
 func (p *pool) allocate(t testing.TB, secret string, lifetime time.Duration) (net.PacketConn, error) {
+	return p.dialTURN(t, secret, lifetime).Allocate()
+}
+
+func (p *pool) dialTURN(t testing.TB, secret string, lifetime time.Duration) *turn.Client {
 	address := p.configs[0].TURN.Listen
 	conn, err := tls.Dial("tcp", address, &tls.Config{InsecureSkipVerify: true})
 	if err != nil {
@@ -50,7 +54,7 @@ func (p *pool) allocate(t testing.TB, secret string, lifetime time.Duration) (ne
 		client.Close()
 		_ = conn.Close()
 	})
-	return client.Allocate()
+	return client
 }
 
 func (p *pool) turn(t testing.TB) *caller {
@@ -313,5 +317,19 @@ func TestTwoRelaysCannotShareThePortForWorkers(t *testing.T) {
 	p.configs[1].Listen = p.configs[0].Listen
 	if err := Run(t.Context(), p.configs[1]); err == nil || !strings.Contains(err.Error(), "--listen") {
 		t.Errorf("the second relay ended with %v", err)
+	}
+}
+
+func TestAnOwnerHearsOfPacketsThatAreTooLargeForTheTunnel(t *testing.T) {
+	t.Parallel()
+	p := newPool(t, 1)
+	p.start(t, 0)
+	o := p.owner(t, 1)
+	for way, c := range []*caller{p.udp(t), p.tcp(t)} {
+		connect(t, c, o)
+		for _, size := range []int{maxPacket + 1, 2000} {
+			packet := append(media(byte(way), size), make([]byte, size-6)...)
+			deliver(t, func([]byte) { c.send(packet) }, &o.inbox, packet[:12])
+		}
 	}
 }

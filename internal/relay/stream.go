@@ -53,7 +53,7 @@ func (r *relay) openStream(ctx context.Context, from netip.AddrPort) *stream {
 // receive takes a packet of the client's. Until a check has passed, all else is dropped: Chromium sends media first when it dials again.
 func (s *stream) receive(packet []byte) {
 	switch {
-	case len(packet) == 0 || len(packet) > maxPacket:
+	case len(packet) == 0:
 		dropsRefused.Inc()
 	case s.admitted:
 		s.loop.sendUp(s.from, packet)

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,8 +17,14 @@ import (
 	"github.com/pion/turn/v5"
 )
 
-// maxAllocations bounds those of one participant. A browser makes one for each network and each ICE restart.
-const maxAllocations = 32
+const (
+	// maxAllocations bounds those of one identity in a room. A browser makes one for each network and each ICE restart.
+	maxAllocations = 32
+	// maxGrants bounds an allocation's permissions and channels, which each take memory. A browser needs two for each address that it tries.
+	maxGrants = 128
+	// An allocation has checkTimeout to pass an ICE check. Credentials outlast a stay, and a flow does not.
+	checkTimeout = time.Minute
+)
 
 // TURN describes a relay's TURN server (RFC 8656), for networks that pass only TLS.
 // An allocation has no socket. It leads into the relay's own table, as an ICE-TCP connection does,
@@ -41,6 +48,10 @@ type allocator struct {
 // serveTURN returns once it serves, which it does until the door closes.
 func (r *relay) serveTURN(ctx context.Context, d *door) error {
 	silent := &logging.DefaultLoggerFactory{DefaultLogLevel: logging.LogLevelDisabled} // Any stranger could fill the log.
+	grant := func(client net.Addr, by int32) (allowed bool) {
+		v := d.find(client)
+		return v != nil && v.grants.Add(by) < maxGrants
+	}
 	_, err := turn.NewServer(turn.ServerConfig{
 		Realm:               "lantern",
 		LoggerFactory:       silent,
@@ -49,9 +60,14 @@ func (r *relay) serveTURN(ctx context.Context, d *door) error {
 		EventHandler: turn.EventHandler{
 			OnAllocationCreated: func(client, _ net.Addr, _, _, _ string, _ net.Addr, _ int) { d.prove(client) },
 			OnAllocationDeleted: func(client, _ net.Addr, _, _, _ string) { d.dismiss(client) },
+			OnPermissionCreated: func(client, _ net.Addr, _, _, _ string, _ net.Addr, _ net.IP) { grant(client, 1) },
+			OnPermissionDeleted: func(client, _ net.Addr, _, _, _ string, _ net.Addr, _ net.IP) { grant(client, -1) },
+			OnChannelCreated:    func(client, _ net.Addr, _, _, _ string, _, _ net.Addr, _ uint16) { grant(client, 1) },
+			OnChannelDeleted:    func(client, _ net.Addr, _, _, _ string, _, _ net.Addr, _ uint16) { grant(client, -1) },
 		},
 		ListenerConfigs: []turn.ListenerConfig{{
 			Listener:              tls.NewListener(d, r.TURN.TLS),
+			PermissionHandler:     func(client net.Addr, _ net.IP) bool { return grant(client, 0) },
 			RelayAddressGenerator: &allocator{relay: r, ctx: ctx, byUser: map[string]int{}},
 		}},
 	})
@@ -73,8 +89,11 @@ func (a *allocator) AllocatePacketConn(wanted turn.AllocateListenerConfig) (net.
 		return nil, nil, errors.New("too many allocations")
 	}
 	s := a.relay.openStream(a.ctx, unroutedAddress(wanted.Network == "udp6"))
-	context.AfterFunc(s.ctx, func() { a.count(wanted.UserID, -1) })
-	conn := &allocation{stream: s}
+	conn := &allocation{stream: s, unchecked: time.AfterFunc(checkTimeout, s.Close)}
+	context.AfterFunc(s.ctx, func() {
+		conn.unchecked.Stop()
+		a.count(wanted.UserID, -1)
+	})
 	return conn, conn.LocalAddr(), nil
 }
 
@@ -105,6 +124,10 @@ func (a *allocator) count(user string, by int) bool {
 // allocation is the net.PacketConn that stands for an allocation's socket. Its one peer is the relay.
 type allocation struct {
 	stream *stream
+	// unchecked ends the stream, unless a check passes first.
+	unchecked *time.Timer
+	// deleted says that the TURN server has closed it.
+	deleted atomic.Bool
 	// peer is what the client called the relay in its first authentic check.
 	peer atomic.Pointer[net.UDPAddr]
 	// unread is what is left of frames.
@@ -114,6 +137,10 @@ type allocation struct {
 func (a *allocation) ReadFrom(packet []byte) (int, net.Addr, error) {
 	if len(a.unread) == 0 {
 		if a.frames = a.stream.next(a.frames); a.frames == nil {
+			if a.deleted.Load() {
+				// pion's reader answers an error by deleting the connection's allocation, which may by now be a new one.
+				runtime.Goexit()
+			}
 			return 0, nil, net.ErrClosed
 		}
 		a.unread = a.frames
@@ -128,8 +155,10 @@ func (a *allocation) WriteTo(packet []byte, to net.Addr) (int, error) {
 	peer := to.(*net.UDPAddr).AddrPort()
 	if !a.stream.admitted {
 		a.peer.Store(net.UDPAddrFromAddrPort(peer))
-	}
-	if peer == a.peer.Load().AddrPort() {
+		if a.stream.receive(packet); a.stream.admitted {
+			a.unchecked.Stop()
+		}
+	} else if peer == a.peer.Load().AddrPort() {
 		a.stream.receive(packet)
 	}
 	return len(packet), nil
@@ -140,6 +169,7 @@ func (a *allocation) LocalAddr() net.Addr {
 }
 
 func (a *allocation) Close() error {
+	a.deleted.Store(true)
 	a.stream.Close()
 	return nil
 }

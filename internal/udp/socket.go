@@ -61,9 +61,10 @@ type Socket struct {
 	input    [Batch][MaxDatagram + 1]byte
 	received []Datagram
 
-	output  []byte // the queued datagrams, end to end
-	queue   []outgoing
-	dropped uint64
+	output        []byte // the queued datagrams, end to end
+	queue         []outgoing
+	dropped       uint64
+	keepsOversize bool
 	// overflows is the kernel's count, as of the last TakeOverflows.
 	overflows uint32
 
@@ -167,9 +168,12 @@ func (s *Socket) Receive() []Datagram {
 	return s.received
 }
 
+// KeepOversize has Receive also return datagrams that are too large, cut to one byte more than MaxDatagram.
+func (s *Socket) KeepOversize() { s.keepsOversize = true }
+
 // accept adds the first size bytes of an input buffer to the batch.
 func (s *Socket) accept(buffer, size int, from netip.AddrPort, to netip.Addr, arrived int64) {
-	if size > 0 && size <= MaxDatagram {
+	if size > 0 && (size <= MaxDatagram || s.keepsOversize) {
 		s.received = append(s.received, Datagram{s.input[buffer][:size], unmap(from), to, arrived})
 	}
 }

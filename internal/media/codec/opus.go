@@ -1,6 +1,9 @@
 package codec
 
-import "time"
+import (
+	"bytes"
+	"time"
+)
 
 // The least and the most audio that one packet can hold.
 const (
@@ -30,4 +33,22 @@ func OpusDuration(payload []byte) time.Duration {
 		frame *= time.Duration(max(payload[1]&0x3f, 1))
 	}
 	return min(frame, MaxOpusDuration)
+}
+
+// OpusContent returns about how many of a payload's bytes say anything. A constant bitrate is
+// reached with padding (RFC 6716 section 3.2.5), or with zeros inside the frames.
+func OpusContent(payload []byte) int {
+	const arbitraryFrames, padded = 3, 0x40
+	if len(payload) < 2 {
+		return len(payload)
+	}
+	frames := payload[1:]
+	if payload[0]&3 == arbitraryFrames {
+		frames = frames[1:]
+		for more := payload[1]&padded != 0; more && len(frames) > 0; {
+			more = frames[0] == 255
+			frames = frames[1:max(len(frames)-int(min(frames[0], 254)), 1)]
+		}
+	}
+	return 1 + len(frames) - bytes.Count(frames, []byte{0})
 }

@@ -52,3 +52,11 @@ func (u *uplink) noteOversize(datagram []byte, now time.Duration) {
 		_, _, m.quality.Flaws.Oversize = u.open(datagram, in, now)
 	}
 }
+
+// NoteCutShort takes the header of an RTP packet that was too large for a relay to pass on. That cannot
+// be authenticated, but it came from the member's own address, and must name one of its streams.
+func (m *Member) NoteCutShort(header []byte) {
+	if m.sources.find(binary.BigEndian.Uint32(header[8:])) != nil {
+		m.quality.Flaws.Oversize = true
+	}
+}

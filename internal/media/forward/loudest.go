@@ -12,7 +12,7 @@ import (
 // for silence. Anything else counts as quiet speech, so it is heard, and gives way to people who talk.
 func guessLevel(payload []byte) uint8 {
 	const quietSpeech, silentBytes = 45, 10
-	if time.Duration(len(payload))*audioFrame <= silentBytes*max(codec.OpusDuration(payload), audioFrame) {
+	if time.Duration(codec.OpusContent(payload))*audioFrame <= silentBytes*max(codec.OpusDuration(payload), audioFrame) {
 		return silentLevel
 	}
 	return quietSpeech

@@ -7,6 +7,7 @@ import (
 
 	"github.com/pion/stun/v4"
 
+	"github.com/lanternwork/lantern/internal/media/forward"
 	"github.com/lanternwork/lantern/internal/relay/announce"
 	"github.com/lanternwork/lantern/internal/relay/tunnel"
 	"github.com/lanternwork/lantern/internal/udp"
@@ -70,6 +71,10 @@ func (p *peer) receiveTunnelled(d *udp.Datagram) {
 		if !p.handle.Reached() {
 			p.follow(header, d.Path())
 			p.consent(true)
+		}
+	case len(packet) == tunnel.StubSize:
+		if p.member != nil && forward.IsRTP(packet) {
+			p.member.NoteCutShort(packet)
 		}
 	case isSTUN(packet):
 		p.checkedThrough(header, d.Path(), packet)

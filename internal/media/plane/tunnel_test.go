@@ -166,3 +166,17 @@ func TestAReplayedCheckDoesNotOvertakeTheRelaysAnswerAtATakeover(t *testing.T) {
 		}
 	}
 }
+
+func TestAPacketThatARelayHasCutShortIsReported(t *testing.T) {
+	const ssrc = 7
+	d := takeOverTunnel(Takeover{}, func(p *peer) {
+		p.partition.media.Publish(&signalpb.Track{Id: 1, Mid: "0", Codec: signalpb.Codec_CODEC_VP8, Layers: []*signalpb.Layer{{Ssrc: ssrc}}})
+		restoreKeys(p)
+	})
+	for _, named := range []byte{ssrc + 1, ssrc} {
+		d.receive(append(d.header(), 0x80, 96, 0, 0, 0, 0, 0, 0, 0, 0, 0, named))
+		if got := d.peer.member.Quality().Flaws.Oversize; got != (named == ssrc) {
+			t.Errorf("after the stub of SSRC %d, the flaw is noted: %v", named, got)
+		}
+	}
+}

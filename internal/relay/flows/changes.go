@@ -16,7 +16,7 @@ import (
 const (
 	// A flow that is no longer announced keeps its client's address from other flows for holdFor,
 	// and is passed to its owner for lapseAfter. It is remembered for as long as a room keeps the
-	// place of somebody whose owner has crashed, and while its client sends.
+	// place of somebody whose owner has crashed, and while its client sends by UDP.
 	holdFor     = 4 * tunnel.Interval
 	lapseAfter  = 10 * time.Second
 	forgetAfter = 5 * time.Minute
@@ -181,11 +181,16 @@ type Census struct {
 	Due []ice.ID
 }
 
+// forgotten reports that a flow has long had no owner. Somebody who has been removed cannot keep her connections by sending on.
+func (t *Table) forgotten(f *flow, now time.Duration) bool {
+	return now-f.announced >= forgetAfter && (f.chosen.Stream || !t.carries(f, now))
+}
+
 // Due looks at every flow.
 func (t *Table) Due(now time.Duration) (census Census) {
 	for name, f := range t.byTransport {
 		switch silent := now - f.announced; {
-		case silent >= forgetAfter && !t.carries(f, now) || silent >= lapseAfter && !f.lapsed:
+		case t.forgotten(f, now) || silent >= lapseAfter && !f.lapsed:
 			census.Due = append(census.Due, name)
 		case !f.lapsed:
 			if census.Announced++; t.carries(f, now) {
@@ -200,7 +205,7 @@ func (t *Table) Due(now time.Duration) (census Census) {
 func (t *Table) Expire(names []ice.ID, now time.Duration) {
 	for _, name := range names {
 		f := t.byTransport[name]
-		if f.lapsed = true; now-f.announced >= forgetAfter && !t.carries(f, now) {
+		if f.lapsed = true; t.forgotten(f, now) {
 			for len(f.clients) > 0 {
 				t.remove(f.clients[0])
 			}

@@ -282,3 +282,16 @@ func FuzzVerify(f *testing.F) {
 		}
 	})
 }
+
+func TestAConnectionWithNoOwnerEndsThoughItSendsOn(t *testing.T) {
+	r, from := newRig(), address(1)
+	from.Stream = true
+	r.join(alice, from)
+	for range forgetAfter / time.Second {
+		r.up(from)
+		r.wait(time.Second)
+	}
+	if r.Has(from, nil) {
+		t.Error("the relay still holds the connection")
+	}
+}

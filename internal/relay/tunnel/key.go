@@ -39,13 +39,18 @@ func Pack(flows []*clusterpb.Flow) iter.Seq[*clusterpb.Announcement] {
 }
 
 // Key seals and opens announcements. It is safe for concurrent use.
-type Key struct{ aead cipher.AEAD }
+type Key struct{ secrets func() [][]byte }
 
-// NewKey derives a key from the secret that workers and relays share.
-func NewKey(secret []byte) Key {
+// NewKey returns the key for a secret that workers and relays share.
+func NewKey(secret []byte) Key { return ChangingKey(func() [][]byte { return [][]byte{secret} }) }
+
+// ChangingKey returns a key that asks for its secrets at each use. It seals with the first, and opens with any.
+func ChangingKey(secrets func() [][]byte) Key { return Key{secrets} }
+
+func derive(secret []byte) cipher.AEAD {
 	sum := sha256.Sum256(append([]byte("lantern relay announcements\x00"), secret...))
 	aead, _ := chacha20poly1305.NewX(sum[:]) // Only a wrong key size can fail.
-	return Key{aead}
+	return aead
 }
 
 // Seal returns an announcement's datagram.
@@ -54,10 +59,10 @@ func (k Key) Seal(a *clusterpb.Announcement) []byte {
 	if err != nil {
 		panic(err) // Its strings are ICE credentials that the worker made.
 	}
-	datagram := make([]byte, sealedAt, sealedAt+len(plain)+k.aead.Overhead())
+	datagram := make([]byte, sealedAt, sealedAt+len(plain)+chacha20poly1305.Overhead)
 	datagram[0] = announcementKind
 	rand.Read(datagram[1:])
-	return k.aead.Seal(datagram, datagram[1:], plain, nil)
+	return derive(k.secrets()[0]).Seal(datagram, datagram[1:], plain, nil)
 }
 
 // Open reverses Seal. It returns nil for anything that this key did not seal.
@@ -65,9 +70,11 @@ func (k Key) Open(datagram []byte) *clusterpb.Announcement {
 	if len(datagram) < sealedAt || datagram[0] != announcementKind {
 		return nil
 	}
-	a := new(clusterpb.Announcement)
-	if plain, err := k.aead.Open(nil, datagram[1:sealedAt], datagram[sealedAt:], nil); err != nil || proto.Unmarshal(plain, a) != nil {
-		return nil
+	for _, secret := range k.secrets() {
+		a := new(clusterpb.Announcement)
+		if plain, err := derive(secret).Open(nil, datagram[1:sealedAt], datagram[sealedAt:], nil); err == nil && proto.Unmarshal(plain, a) == nil {
+			return a
+		}
 	}
-	return a
+	return nil
 }

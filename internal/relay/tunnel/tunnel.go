@@ -12,6 +12,7 @@
 // A flow's id is known only from its announcements, so it shows who sent the datagram, and under
 // which epoch. With no packet, the datagram is a relay's answer to an announcement: that it has
 // the client whom a new owner seeks, or with no client either, that a later owner has the flow.
+// Of a client's packet that is too large for the tunnel, only the first StubSize bytes are carried.
 package tunnel
 
 import (
@@ -26,6 +27,8 @@ const (
 	clientSize = 1 + 16 + 2
 	// HeaderSize is what the tunnel adds to a packet.
 	HeaderSize = 1 + 8 + clientSize
+	// StubSize is that of an RTP header. No whole packet is so short.
+	StubSize = 12
 
 	// Interval is the longest time between two announcements of a flow.
 	Interval = 250 * time.Millisecond

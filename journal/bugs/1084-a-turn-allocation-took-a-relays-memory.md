@@ -1,0 +1,18 @@
+# 1084. One TURN allocation took a relay's memory
+
+**Found by** a model that tested relays.
+
+**Showed as** a relay that grew by over 500 MiB when a player asked for a million permissions. Each new join also brought 32 more allocations, and they could be refreshed for a day after a removal.
+
+**Cause.** An allocation reaches no other host, so we granted every permission. pion keeps an entry and a timer for each, and for each channel. The quota went by a participant's number, which is new at each join.
+
+**Fix.** An allocation gets 128 permissions and channels together. The user name now comes from the start of the ICE ufrag, which is a hash of the room and the identity.
+A relay cannot ask who has been removed, but it knows whose flows are announced. So an allocation ends if it passes no ICE check in a minute, or once its flow has had no owner for five.
+
+We did not refuse allocations of people without a flow, since a client gathers candidates before its transport has committed.
+
+**Left.** Somebody who was removed can still make her 32 allocations again, until her credentials expire. They reach nothing, and each lasts a minute.
+
+**Cost.** A TCP or TURN client whose room has had no owner for five minutes must connect again.
+
+**Tests.** `TestAnAllocationGetsOnlySomePermissions`, `TestAnAllocationThatPassesNoCheckEnds` and `TestAConnectionWithNoOwnerEndsThoughItSendsOn` failed before.
