@@ -25,8 +25,12 @@ const (
 
 // Announcement lists some of the flows that its sender serves.
 type Announcement struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Flows         []*Flow                `protobuf:"bytes,1,rep,name=flows,proto3" json:"flows,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Flows []*Flow                `protobuf:"bytes,1,rep,name=flows,proto3" json:"flows,omitempty"`
+	// The IP:PORT of each relay in the pool.
+	Relays []string `protobuf:"bytes,2,rep,name=relays,proto3" json:"relays,omitempty"`
+	// From one relay to the others: flows whose clients it has served for a successor. Each has only its transport and epoch.
+	Succeeded     []*Flow `protobuf:"bytes,3,rep,name=succeeded,proto3" json:"succeeded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -68,6 +72,20 @@ func (x *Announcement) GetFlows() []*Flow {
 	return nil
 }
 
+func (x *Announcement) GetRelays() []string {
+	if x != nil {
+		return x.Relays
+	}
+	return nil
+}
+
+func (x *Announcement) GetSucceeded() []*Flow {
+	if x != nil {
+		return x.Succeeded
+	}
+	return nil
+}
+
 // Flow is one transport's way through the relays.
 type Flow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -81,6 +99,7 @@ type Flow struct {
 	// Drawn by each owner. Every datagram between the worker and a relay carries it.
 	Id uint64 `protobuf:"fixed64,5,opt,name=id,proto3" json:"id,omitempty"`
 	// The client's address, if the owner sends there through a relay. A relay that has seen no check learns it here.
+	// While the owner is seeking, it is the address that the log has, if any.
 	Client []byte `protobuf:"bytes,6,opt,name=client,proto3" json:"client,omitempty"`
 	// The port of the relay that it sends through, if that is at the IP address that this announcement goes to.
 	RelayPort uint32 `protobuf:"varint,8,opt,name=relay_port,json=relayPort,proto3" json:"relay_port,omitempty"`
@@ -180,9 +199,11 @@ var File_clusterpb_relay_proto protoreflect.FileDescriptor
 
 const file_clusterpb_relay_proto_rawDesc = "" +
 	"\n" +
-	"\x15clusterpb/relay.proto\x12\x0flantern.cluster\";\n" +
+	"\x15clusterpb/relay.proto\x12\x0flantern.cluster\"\x88\x01\n" +
 	"\fAnnouncement\x12+\n" +
-	"\x05flows\x18\x01 \x03(\v2\x15.lantern.cluster.FlowR\x05flows\"\xd5\x01\n" +
+	"\x05flows\x18\x01 \x03(\v2\x15.lantern.cluster.FlowR\x05flows\x12\x16\n" +
+	"\x06relays\x18\x02 \x03(\tR\x06relays\x123\n" +
+	"\tsucceeded\x18\x03 \x03(\v2\x15.lantern.cluster.FlowR\tsucceeded\"\xd5\x01\n" +
 	"\x04Flow\x12\x1c\n" +
 	"\ttransport\x18\x01 \x01(\fR\ttransport\x12\x1c\n" +
 	"\tpasswords\x18\x02 \x03(\tR\tpasswords\x12\x14\n" +
@@ -213,11 +234,12 @@ var file_clusterpb_relay_proto_goTypes = []any{
 }
 var file_clusterpb_relay_proto_depIdxs = []int32{
 	1, // 0: lantern.cluster.Announcement.flows:type_name -> lantern.cluster.Flow
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	1, // 1: lantern.cluster.Announcement.succeeded:type_name -> lantern.cluster.Flow
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_relay_proto_init() }

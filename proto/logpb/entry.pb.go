@@ -2493,7 +2493,9 @@ type Progress struct {
 	// The estimate of its downlink, in bits a second; 0 if there is none.
 	Downlink uint32 `protobuf:"varint,6,opt,name=downlink,proto3" json:"downlink,omitempty"`
 	// Only in a State: when the last owner to crash stopped, in microseconds since 1970, or 0 if its claim did not say.
-	CrashedUs     int64 `protobuf:"varint,30,opt,name=crashed_us,json=crashedUs,proto3" json:"crashed_us,omitempty"`
+	CrashedUs int64 `protobuf:"varint,30,opt,name=crashed_us,json=crashedUs,proto3" json:"crashed_us,omitempty"`
+	// Where a relay sees a client that may send no ICE checks, as the tunnel encodes that. A log keeps it from version 5.
+	RelayedFrom   []byte `protobuf:"bytes,31,opt,name=relayed_from,json=relayedFrom,proto3" json:"relayed_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2575,6 +2577,13 @@ func (x *Progress) GetCrashedUs() int64 {
 		return x.CrashedUs
 	}
 	return 0
+}
+
+func (x *Progress) GetRelayedFrom() []byte {
+	if x != nil {
+		return x.RelayedFrom
+	}
+	return nil
 }
 
 // Slot is a receive slot's streams, which share an SSRC generation.
@@ -4581,7 +4590,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\atime_us\x18\x03 \x01(\x03R\x06timeUs\"?\n" +
 	"\n" +
 	"Checkpoint\x121\n" +
-	"\bprogress\x18\x02 \x03(\v2\x15.lantern.log.ProgressR\bprogress\"\x8a\x02\n" +
+	"\bprogress\x18\x02 \x03(\v2\x15.lantern.log.ProgressR\bprogress\"\xad\x02\n" +
 	"\bProgress\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12\x19\n" +
 	"\bkeyed_at\x18\x02 \x01(\x04R\akeyedAt\x12'\n" +
@@ -4590,7 +4599,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x12transport_sequence\x18\x05 \x01(\rR\x11transportSequence\x12\x1a\n" +
 	"\bdownlink\x18\x06 \x01(\rR\bdownlink\x12\x1d\n" +
 	"\n" +
-	"crashed_us\x18\x1e \x01(\x03R\tcrashedUs\"\xae\x03\n" +
+	"crashed_us\x18\x1e \x01(\x03R\tcrashedUs\x12!\n" +
+	"\frelayed_from\x18\x1f \x01(\fR\vrelayedFrom\"\xae\x03\n" +
 	"\x04Slot\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04ssrc\x18\x02 \x01(\rR\x04ssrc\x12(\n" +
