@@ -1438,7 +1438,7 @@ components:
           format: int64
           type: integer
         state:
-          description: ready, draining or failed.
+          description: ready, draining, failed, or unheard while some shard has no heartbeat from it and no verdict on it.
           type: string
         waiting:
           description: Why its drain is waiting, if it is.

@@ -27,7 +27,8 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		if status.GetUpgrade().GetVersion() != 0 {
 			row("Version", describeVersion(status.GetUpgrade()))
 		}
-		row("Workers", fmt.Sprintf("%d ready, %d draining, %d failed", workers[admin.Ready], workers[admin.Draining], workers[admin.Failed]))
+		row("Workers", fmt.Sprintf("%d ready, %d draining, %d failed", workers[admin.Ready], workers[admin.Draining], workers[admin.Failed])+
+			when(workers[admin.Unheard] > 0, fmt.Sprintf(", %d unheard", workers[admin.Unheard])))
 		row("Rooms", status.GetRooms())
 		row("Participants", status.GetParticipants())
 		row()

@@ -2,12 +2,12 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"strings"
 
 	"github.com/lanternwork/lantern/internal/gateway/admin"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/adminpb"
 )
 
@@ -21,11 +21,11 @@ type upgradeFinishCommand struct {
 
 func (c *upgradeFinishCommand) Run(ctx context.Context) error {
 	var upgrade adminpb.Upgrade
-	err := c.call(ctx, http.MethodPost, admin.Path("upgrade", "finish"), nil, &upgrade)
-	if failed, ok := errors.AsType[*admin.Error](err); ok && failed.Status == http.StatusNotFound {
-		return fmt.Errorf("nothing was changed: first upgrade the gateway at %s", c.Gateway)
-	} else if err != nil {
+	if err := c.call(ctx, http.MethodPost, admin.Path("upgrade", "finish"), nil, &upgrade); err != nil {
 		return err
+	}
+	if upgrade.GetVersion() < version.Current { // An older gateway knows of no upgrade.
+		return fmt.Errorf("the cluster is still at version %d: first upgrade the gateway at %s, and every other server", upgrade.GetVersion(), c.Gateway)
 	}
 	return c.show(&upgrade, func(row func(...any)) { row("Version", describeVersion(&upgrade)) })
 }

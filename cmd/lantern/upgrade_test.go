@@ -165,7 +165,6 @@ func TestRunbookUpgradeFromTheLastRelease(t *testing.T) {
 	for _, p := range d.servers[:len(d.servers)-1] {
 		d.replace(p, d.this)
 	}
-	// The nodes that were upgraded first joined under a leader that dropped their disks' ids.
 	for _, node := range d.cluster.Processes(cluster.Store) {
 		d.eventually(node.Name+" knows the id of every disk", func() bool {
 			var stamp struct{ Disks map[string]uint64 }
@@ -215,7 +214,6 @@ func TestRunbookRollBackBeforeTheUpgradeIsFinished(t *testing.T) {
 	d.wantOneHandshake()
 }
 
-// The last release had no `lantern init`, so its shards have only the places that their first processes gave them.
 func TestShardsOfTheLastReleaseKeepTheirPlacesAndGetOneList(t *testing.T) {
 	d := newUpgradeDrill(t, 2)
 	for shard := range 2 {
@@ -236,4 +234,31 @@ func TestShardsOfTheLastReleaseKeepTheirPlacesAndGetOneList(t *testing.T) {
 	}
 	d.crashOwner()
 	d.wantOneHandshake()
+}
+
+func TestAShardThatIsFoundedAgainDuringAnUpgradeKeepsTheVersion(t *testing.T) {
+	for name, upgraded := range map[string][]cluster.Role{
+		"the workers are older": {cluster.Store, cluster.Gateway},
+		"every server is new":   {cluster.Store, cluster.Gateway, cluster.Worker},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newUpgradeDrill(t, 1)
+			for _, role := range upgraded {
+				d.install(d.this, d.cluster.Processes(role)...)
+			}
+			era, nodes := d.era(), d.cluster.Processes(cluster.Store)
+			d.wipe(nodes...)
+			for _, node := range nodes {
+				d.must(node.Restart(t.Context()))
+			}
+			d.must(d.cluster.Init(t.Context(), 0))
+			d.eventually("the shard is back", func() bool {
+				status, _ := d.cluster.Inspect(t.Context(), 0)
+				return status.GetEra() > era
+			})
+			d.says("status", true, "is unfinished")
+			d.install(d.released, d.cluster.Processes(cluster.Worker)...)
+			d.must(d.joinRoom("afterwards", "ada", client.Config{}).WaitMedia(t.Context()))
+		})
+	}
 }

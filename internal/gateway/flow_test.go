@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -160,6 +161,7 @@ func TestAFullLinkRefusesOnlyTheFirstAttemptsOfTheRoomThatFilledIt(t *testing.T)
 		victim.request(&signalpb.Request{Counter: 102, Attachment: 1, Retry: true})
 		calm.request(&signalpb.Request{Counter: 103, Attachment: 1})
 		calm.quiet()
+		synctest.Wait() // The gateway has then read the lossy message too, while the link is still full.
 		<-r.workers[0].deaf
 		var order []uint64
 		for !slices.Contains(order, 102) {

@@ -38,7 +38,7 @@ func TestAJoinThatIsRefusedAsFullLeavesALogLine(t *testing.T) {
 func TestAJoinOfANewRoomIsToldThatNoWorkerRuns(t *testing.T) {
 	inRig(t, 0, func(t *testing.T, r *rig) {
 		time.Sleep(time.Second)
-		if why := r.join("new", false).closed(signalpb.Error_CODE_FULL); why.GetMessage() != "no media server can be reached" {
+		if why := r.join("new", false).closed(signalpb.Error_CODE_UNAVAILABLE); why.GetMessage() != "no media server can be reached" {
 			t.Errorf("the join was told %q", why.GetMessage())
 		}
 	})

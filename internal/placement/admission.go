@@ -1,8 +1,8 @@
 package placement
 
 import (
-	"cmp"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -23,9 +23,6 @@ const (
 	limitEvery = 100 * time.Millisecond
 	// LimitLife is how long one holds.
 	LimitLife = 5 * limitEvery
-	// reserveMemory is how long the reserve stands in for workers that have gone. After
-	// that they are not coming back, and the rest must keep a reserve of their own.
-	reserveMemory = 5 * time.Minute
 )
 
 // JoinLimit tells a worker to refuse joins, or to let them in no faster than a rate.
@@ -33,76 +30,6 @@ type JoinLimit struct {
 	Worker    uint64
 	Refuse    bool
 	PerSecond float64
-}
-
-// reserve works out how much of the fleet may be used.
-type reserve struct {
-	// serving is what the workers that take rooms have, and workers counts them.
-	serving need
-	workers int
-	// loss is what the fleet plans to lose: a zone, if ofZone is set.
-	loss   need
-	ofZone bool
-	// allowed is the greatest afterLoss since allowedAt.
-	allowed   need
-	allowedAt time.Time
-	// exhausted means that joins are refused everywhere.
-	exhausted bool
-	// crowdAt is when newcomers were last refused or slowed to keep the margin.
-	crowdAt, nextLimits time.Time
-}
-
-// afterLoss holds back no more than a third.
-func (r *reserve) afterLoss() need {
-	return r.serving.minus(need{min(r.loss.seats, r.serving.seats/3), min(r.loss.cost, r.serving.cost/3)})
-}
-
-func (r *reserve) usable() need {
-	return need{min(r.allowed.seats, r.serving.seats), max(min(r.allowed.cost, r.serving.cost), 1)}
-}
-
-// keepReserve brings the reserve up to date.
-func (p *Placer) keepReserve() {
-	r := &p.reserve
-	var serving need
-	r.workers = 0
-	for _, w := range p.workers {
-		if w.serving() {
-			serving, r.workers = serving.plus(w.capacity), r.workers+1
-		}
-		rooms := w.Heartbeat.GetRooms()
-		w.full.track(p.now, w.load() >= fullLoad && rooms >= w.roomsBefore && w.leaving == 0)
-		w.roomsBefore = rooms
-	}
-	if serving != r.serving {
-		r.serving = serving
-		p.planLoss()
-	}
-	if r.afterLoss().cost >= r.allowed.cost || p.now.Sub(r.allowedAt) > reserveMemory {
-		r.allowed, r.allowedAt = r.afterLoss(), p.now
-	}
-}
-
-// planLoss finds the largest zone. A fleet in one zone can only plan for the loss of a host,
-// one host for a worker, and a lone worker for nothing.
-func (p *Placer) planLoss() {
-	r := &p.reserve
-	zone := func(o *Observation) string { return cmp.Or(o.Hello.GetZone(), o.host()) }
-	for i, label := range []func(*Observation) string{zone, (*Observation).host, (*Observation).process} {
-		shares := map[string]need{}
-		r.loss, r.ofZone = need{}, false
-		for _, w := range p.workers {
-			if w.serving() {
-				share := shares[label(&w.Observation)].plus(w.capacity)
-				shares[label(&w.Observation)] = share
-				r.loss, r.ofZone = need{max(r.loss.seats, share.seats), max(r.loss.cost, share.cost)}, i == 0 && w.Hello.GetZone() != ""
-			}
-		}
-		if len(shares) > 1 {
-			return
-		}
-	}
-	r.loss = need{}
 }
 
 // used returns the seats that are taken and the cost that has been measured, and the cost of the people whom no report covers yet.
@@ -114,7 +41,7 @@ func (p *Placer) used() (used need, unmeasured float64) {
 }
 
 func (p *Placer) margin() float64 {
-	if r := &p.reserve; r.afterLoss().cost < r.allowed.cost && p.now.Sub(r.crowdAt) > crowdMemory {
+	if r := &p.reserve; r.afterLoss().cost < r.allowed().cost && p.now.Sub(r.crowdAt) > crowdMemory {
 		return 0
 	}
 	return stormMargin
@@ -146,6 +73,11 @@ func (p *Placer) limitJoins() {
 			p.plan.JoinLimits = append(p.plan.JoinLimits, JoinLimit{w.ID, refuse, part * spare / p.usualCost / lasts.Seconds()})
 		}
 	}
+}
+
+// NoWorker reports that no worker could be given a new room, whatever the load.
+func (p *Placer) NoWorker() bool {
+	return !slices.ContainsFunc(p.workers, func(w *worker) bool { return w.heard() && !w.draining() })
 }
 
 // Crowded reports that even the smallest new room would be refused.

@@ -42,7 +42,7 @@ func (p *Placer) cheapest(rank func(*worker) float64) *worker { return cheapestO
 func cheapestOf(workers []*worker, rank func(*worker) float64) (best *worker) {
 	lowest := math.Inf(1)
 	for _, w := range workers {
-		if !w.alive() || w.Lost() {
+		if !w.heard() {
 			continue
 		}
 		if c := rank(w); c < lowest {

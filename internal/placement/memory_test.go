@@ -32,7 +32,7 @@ func (f *fleet) elect() {
 	}
 	commit(f.time, func() {
 		batch.Header.Upgrade()
-		batch.Header.Draining = f.Drained()
+		batch.Header.Draining, batch.Header.Reserve = f.Drained(), f.Reserve(batch.Header.Time)
 		for name, standby := range f.standbys {
 			batch.SetStandby(name, standby.hello.GetWorker())
 		}

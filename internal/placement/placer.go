@@ -132,6 +132,7 @@ func New(now time.Time, table *roomlog.Table, outage time.Duration) *Placer {
 		usualCost:  1,
 	}
 	header := table.Header()
+	p.reserve = recallReserve(now, header)
 	for stored := range table.Rooms() {
 		age := time.Duration(header.Time-stored.Claim.GetTimeUs()) * time.Microsecond
 		r := &room{name: stored.Name, Traits: stored.Traits, claimed: now.Add(-age)}
@@ -264,6 +265,7 @@ func (p *Placer) Status() (status []*clusterpb.WorkerStatus) {
 			Heartbeat:    w.Heartbeat,
 			Failed:       w.failed != "",
 			Draining:     w.drainsHere(),
+			Unheard:      !w.heard(),
 			Waiting:      p.whyWaiting(w),
 			Rooms:        uint32(len(w.rooms)),
 			Participants: uint32(w.participants),

@@ -70,7 +70,10 @@ type worker struct {
 	stuck              spell
 }
 
-// alive reports whether the leader could hand the worker a room right now.
+// heard reports whether the leader could hand the worker a room right now.
+func (w *worker) heard() bool { return w.alive() && !w.Lost() }
+
+// alive includes a worker that has gone silent, and awaits its verdict.
 func (w *worker) alive() bool { return w.Heartbeat != nil && w.failed == "" && !w.Closed }
 
 func (w *worker) serving() bool { return w.alive() && !w.draining() }

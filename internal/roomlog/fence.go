@@ -28,9 +28,9 @@ func FenceHistory(t *Table, era uint32, time int64, history uint64) []byte {
 	return fence(t, t.header, era, time, history)
 }
 
-// FirstFence is FenceHistory for a shard's very first batch. It commits the place that the shard was founded for.
-func FirstFence(t *Table, era uint32, time int64, history uint64, place shardlist.Place) []byte {
-	return fence(t, Header{Shard: place.Shard, Shards: place.Shards}, era, time, history)
+// FirstFence is FenceHistory for a shard's very first batch. It commits the place and the cluster version that the shard was founded for.
+func FirstFence(t *Table, era uint32, time int64, history uint64, place shardlist.Place, version uint32) []byte {
+	return fence(t, Header{version: version, Shard: place.Shard, Shards: place.Shards}, era, time, history)
 }
 
 // leap returns how far epochs move on in a history. Two histories that begin from the same copy leap differently.
@@ -63,9 +63,6 @@ func nextEpoch(last, claim *logpb.Claim, floor uint64) uint64 {
 func fence(t *Table, header Header, era uint32, time int64, history uint64) []byte {
 	d := &PendingBatch{table: t, Header: header, format: plainFormat}
 	d.Header.Time = max(time, t.header.Time+1)
-	if t.header.Time == 0 { // A new shard has no older build to stay readable for.
-		d.Header.Upgrade()
-	}
 	if era != t.header.Era {
 		era = max(era, uint32(t.header.Floor>>generationShift)+1)
 		d.Header.Era, d.Header.Floor = era, uint64(era)<<generationShift

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/room/epochs"
+	"github.com/lanternwork/lantern/internal/shardlist"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -25,7 +27,7 @@ func copyOfALog(t *testing.T, upgraded bool, history uint64, days int) (claim fu
 		apply(batch.Batch())
 		return made
 	}
-	apply(FenceHistory(table, epochs.GenerationAt(now), now.UnixMicro(), current))
+	apply(FirstFence(table, epochs.GenerationAt(now), now.UnixMicro(), current, shardlist.Place{}, version.Current))
 	if !upgraded {
 		table.header.version = 0
 	}

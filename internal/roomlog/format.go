@@ -91,6 +91,8 @@ type Header struct {
 	Refused int64
 	// NoticeOwed says that the app must be told to read its rooms again. It is set from the start of a history until workers have had time to do that.
 	NoticeOwed bool
+	// Reserve is empty before reserveVersion.
+	Reserve Reserve
 }
 
 // Drain is an operator's drain of a worker.
@@ -151,6 +153,9 @@ func (h *Header) appendTo(b []byte, format uint64) []byte {
 	for _, drain := range h.Draining {
 		b = appendNumbers(b, drain.ID, drain.Name)
 	}
+	if h.version >= reserveVersion {
+		b = h.Reserve.appendTo(b, h.Time)
+	}
 	return b
 }
 
@@ -180,6 +185,9 @@ func readHeader(r *reader) (_ Header, format uint64, _ error) {
 			drain.Name = r.number()
 		}
 		h.Draining = append(h.Draining, drain)
+	}
+	if h.version >= reserveVersion {
+		h.Reserve = readReserve(r, h.Time)
 	}
 	return h, format, r.err
 }

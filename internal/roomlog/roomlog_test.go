@@ -12,6 +12,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/shardlist"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -29,7 +31,7 @@ type shard struct {
 func newShard(t *testing.T) *shard {
 	s := &shard{T: t, table: NewTable()}
 	s.PendingBatch = NewPendingBatch(s.table)
-	s.apply(Fence(s.table, 1, 1))
+	s.apply(FirstFence(s.table, 1, 1, 0, shardlist.Place{}, version.Current))
 	return s
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/store/lead"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -137,7 +138,7 @@ func newGrowth(t *testing.T, seed uint64) *growth {
 			list.Shards, place = append(list.Shards, s.listing), shardlist.Place{Shard: uint32(i), Shards: uint32(base)}
 		}
 		// A store that is added may be older than the others.
-		s.batches = [][]byte{roomlog.FirstFence(roomlog.NewTable(), 1+g.random.Uint32N(9), g.now.UnixMicro(), 0, place)}
+		s.batches = [][]byte{roomlog.FirstFence(roomlog.NewTable(), 1+g.random.Uint32N(9), g.now.UnixMicro(), 0, place, version.Current)}
 		s.restore(1)
 		g.shards, g.names = append(g.shards, s), append(g.names, fmt.Sprint("room", seed, "-", i))
 	}

@@ -88,7 +88,7 @@ func NewLargeFleet(seed uint64, workers int) *LargeFleet {
 	for number := range workers * 35 / 100 {
 		f.addModelGateway(number)
 	}
-	f.commit(roomlog.Fence(f.table, 1, f.micros()))
+	f.commit(fence(f.table, 1, f.micros(), 0))
 	upgrade := roomlog.NewPendingBatch(f.table)
 	upgrade.Begin(f.micros())
 	upgrade.Header.Upgrade()
@@ -110,7 +110,7 @@ func (f *LargeFleet) commit(batch []byte) {
 
 func (f *LargeFleet) elect(outage time.Duration) {
 	f.work(func() {
-		f.commit(roomlog.Fence(f.table, 1, f.micros()))
+		f.commit(fence(f.table, 1, f.micros(), 0))
 		f.term = lead.New(f.clock(), f.table, lead.Config{Outage: outage, Retention: time.Hour})
 	})
 	for _, w := range f.workers {

@@ -42,7 +42,7 @@ func (d *desk) newEra(losesRoom bool) {
 				b.Header.Floor = floor // A copy that lacks a room lacks its deletion too.
 			})
 		}
-		s.commit(roomlog.Fence(s.table, epochs.GenerationAt(d.w.clock()), s.micros()))
+		s.commit(fence(s.table, epochs.GenerationAt(d.w.clock()), s.micros(), 0))
 	})
 }
 
@@ -341,7 +341,7 @@ func TestTwoErasBeforeAnyOwnerRunsInviteThoseWhoseJoinsWereLost(t *testing.T) {
 		meetingID, s := d.arrive(d.asking("host")).attached.GetLife(), d.w.Store
 		s.betweenLeaders(func() {
 			for range 2 {
-				s.commit(roomlog.Fence(s.table, max(epochs.GenerationAt(d.w.clock()), s.table.Header().Era+1), s.micros()))
+				s.commit(fence(s.table, max(epochs.GenerationAt(d.w.clock()), s.table.Header().Era+1), s.micros(), 0))
 			}
 		})
 		lost := &deskSession{d: d, secret: d.asking("").Secret, attached: &signalpb.Attached{Life: meetingID, Participant: 2}, position: 20}
@@ -424,7 +424,7 @@ func TestALogThatAnEraFindsUnopenedTakesNoLateJoin(t *testing.T) {
 		late, s := d.asking("ada"), d.w.Store
 		s.betweenLeaders(func() {
 			s.commitChange(func(b *roomlog.PendingBatch) { b.Claim(d.room, d.w.Workers[0].self, logpb.Claim_CAUSE_CREATED) })
-			s.commit(roomlog.Fence(s.table, epochs.GenerationAt(d.w.clock()), s.micros()))
+			s.commit(fence(s.table, epochs.GenerationAt(d.w.clock()), s.micros(), 0))
 		})
 		expect(t, "a join from before the era", d.arrive(late).closed.GetCode(), codeRejoin)
 	})

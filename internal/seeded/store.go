@@ -8,6 +8,7 @@ import (
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/internal/roomlog"
+	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/shards"
 	"github.com/lanternwork/lantern/internal/store/lead"
 	"github.com/lanternwork/lantern/internal/version"
@@ -63,7 +64,7 @@ type simBatch struct {
 
 func newStore(w *World) *Store {
 	s := &Store{w: w, table: roomlog.NewTable(), observer: placement.NewObserver(w.clock()), history: 1, fenced: 1}
-	s.commit(roomlog.Fence(s.table, 1, s.micros()))
+	s.commit(fence(s.table, 1, s.micros(), 0))
 	w.every(placement.RestEvery, nil, func() { s.view() })
 	w.every(1700*ms, nil, func() {
 		if s.trusting {
@@ -121,9 +122,9 @@ func (s *Store) elect() {
 		r.compare(s.table.Room(r.name))
 	}
 	if s.history == s.fenced {
-		s.commit(roomlog.Fence(s.table, era, s.micros()))
+		s.commit(fence(s.table, era, s.micros(), 0))
 	} else {
-		s.commit(roomlog.FenceHistory(s.table, era, s.micros(), s.history))
+		s.commit(fence(s.table, era, s.micros(), s.history))
 	}
 	s.fenced = s.history
 	s.number++
@@ -297,4 +298,12 @@ func (c *simShards) Chain(string) []int               { return []int{0} }
 func (c *simShards) Send(_ int, m *clusterpb.ToStore) { c.leader.Send(m) }
 func (c *simShards) Available(int) bool {
 	return c.leader != nil && c.store.w.Now-c.heardLeader < 750*ms
+}
+
+// fence returns the first batch of a term. History is 0 unless the term begins one.
+func fence(table *roomlog.Table, era uint32, timeUs int64, history uint64) []byte {
+	if table.Header().Time == 0 {
+		return roomlog.FirstFence(table, era, timeUs, history, shardlist.Place{}, version.Current)
+	}
+	return roomlog.FenceHistory(table, era, timeUs, history)
 }

@@ -3,6 +3,7 @@ package shards
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -85,6 +86,7 @@ func (s *shard) hello() *clusterpb.Hello {
 		LayoutAgreed: s.set.layout.agreed.Load(),
 		ListVersion:  s.set.list.Load().GetVersion(),
 		Version:      version.Current,
+		Upgrading:    slices.ContainsFunc(s.set.all(), func(sh *shard) bool { return sh.clusterVersion.Load() == version.Previous }),
 		TakesParts:   true,
 		Asks:         true,
 	}

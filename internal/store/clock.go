@@ -51,17 +51,15 @@ func (c *clock) remember(now time.Time, reading int64) {
 
 // resume starts a clock that stood still because every node was down. Workers and
 // gateways have kept the time meanwhile, and the wall clock counts only if none has.
-// If the shard has rooms, it waits for them to dial.
-func (c *clock) resume(ctx context.Context, hasRooms bool) {
+// So it waits for them to dial, which the first decisions of a term need too.
+func (c *clock) resume(ctx context.Context) {
 	if c.live {
 		return
 	}
-	if hasRooms {
-		select {
-		case <-time.After(time.Until(c.origin.Add(redialWait))):
-		case <-ctx.Done():
-			return
-		}
+	select {
+	case <-time.After(time.Until(c.origin.Add(redialWait))):
+	case <-ctx.Done():
+		return
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

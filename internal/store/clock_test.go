@@ -32,7 +32,7 @@ func TestWallClockCountsOnlyIfNobodyKeptTheTime(t *testing.T) {
 					clock.remember(time.Now(), time.Now().UnixMicro()+c.peer)
 				}
 			})
-			clock.resume(t.Context(), true)
+			clock.resume(t.Context())
 			if got := clock.at(time.Now()) - time.Now().UnixMicro(); got != c.want {
 				t.Errorf("%s: it is %d µs from the wall clock, want %d", c.name, got, c.want)
 			}

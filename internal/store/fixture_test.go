@@ -24,6 +24,7 @@ import (
 	"github.com/lanternwork/lantern/internal/gateway/admin"
 	"github.com/lanternwork/lantern/internal/room/joining"
 	roomreplica "github.com/lanternwork/lantern/internal/room/replica"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -69,8 +70,8 @@ func TestOpensTheDataOfEarlierVersions(t *testing.T) {
 			node.start(t)
 
 			s.checkFixture(archive)
-			if got := fmt.Sprintf("format-%d", newestFormat(t, node)); !strings.HasPrefix(filepath.Base(path), got) {
-				t.Errorf("its newest batch is of %s", got)
+			if got := s.inspect().GetVersion(); got != version.Previous {
+				t.Errorf("it is at version %d, so the last release could not run on it", got)
 			}
 		})
 	}
@@ -114,21 +115,13 @@ func (s *shard) savedRooms() *clusterpb.Shard {
 	}
 }
 
-func newestFormat(t *testing.T, node *localNode) (format byte) {
-	r, _ := node.restart(t)
-	for batch := must(r.batchlog.Next()); batch != nil; batch = must(r.batchlog.Next()) {
-		format = max(format, batch[0])
-	}
-	return format
-}
-
 func contents(log *logpb.Log) map[string]proto.Message {
-	// The archives are from before a state had these, which follow from the log's claims, positions and times.
+	// The first archives are from before a state had these, which follow from the log's claims and positions.
 	state := must(roomreplica.Load(log)).Snapshot()
 	state.Life, state.Era, state.Formers, state.Predecessors, state.Tenures = 0, 0, nil, nil, nil
 	state.BoundaryAt, state.BoundaryUs = 0, 0
 	for _, m := range state.GetMembers() {
-		m.JoinedAt, m.JoinedUs, m.Drains, m.Crashes = 0, 0, 0, 0
+		m.JoinedAt = 0
 	}
 	return map[string]proto.Message{"logs/": log, "states/": state}
 }

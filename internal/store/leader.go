@@ -141,7 +141,7 @@ func (l *leader) fence(ctx context.Context) error {
 		if _, err := l.catchUp(ctx); err != nil {
 			return err
 		}
-		l.clock.resume(ctx, l.table.Len() > 0)
+		l.clock.resume(ctx)
 		now := time.Now()
 		previous, restarted := l.table.Header(), l.beginsHistory() && l.table.Len() > 0
 		l.raftTerm = l.member.Term()
@@ -179,7 +179,7 @@ func (r *replica) fenceBatch(clock int64) []byte {
 	era := r.member.EraOfFence(r.table.Header().Era, revision)
 	switch _, history := r.member.History(); {
 	case r.table.Header().Time == 0:
-		return roomlog.FirstFence(r.table, era, clock, history, r.member.FoundedFor())
+		return roomlog.FirstFence(r.table, era, clock, history, r.member.FoundedFor(), foundingVersion(r.links.peers.hellos()))
 	case r.beginsHistory():
 		return roomlog.FenceHistory(r.table, era, clock, history)
 	}

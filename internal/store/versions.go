@@ -40,6 +40,20 @@ func tooOld(committed uint32, hello *clusterpb.Hello) error {
 		senderOf(hello), committed, cmp.Or(hello.GetBuild(), "unknown"))}
 }
 
+func isOlderServer(hello *clusterpb.Hello) bool {
+	isServer := hello.GetWorker() != nil || hello.GetGateway() != "" || hello.GetNode() != ""
+	return isServer && versionOf(hello) < version.Current
+}
+
+// foundingVersion returns the version at which a shard begins on empty disks, by the processes that wait for it.
+// One that is founded again during an upgrade must serve the older build too, and leave the rollback open.
+func foundingVersion(linked []*clusterpb.Hello) uint32 {
+	if slices.ContainsFunc(linked, isOlderServer) || slices.ContainsFunc(linked, (*clusterpb.Hello).GetUpgrading) {
+		return version.Previous
+	}
+	return version.Current
+}
+
 // olderServers names the servers that keep the shard from committing this build's version. Every server links to every
 // node. A member that has no link counts too, since it could not read the log if it came back with the older build.
 func (l *leader) olderServers() (older []string) {
@@ -49,8 +63,7 @@ func (l *leader) olderServers() (older []string) {
 	linked := map[string]bool{l.cfg.Member.Name: true}
 	for _, hello := range l.links.peers.hellos() {
 		linked[hello.GetNode()] = true
-		isServer := hello.GetWorker() != nil || hello.GetGateway() != "" || hello.GetNode() != ""
-		if isServer && versionOf(hello) < version.Current {
+		if isOlderServer(hello) {
 			older = append(older, senderOf(hello))
 		}
 	}

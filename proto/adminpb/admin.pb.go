@@ -904,7 +904,7 @@ type Worker struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// New at each start of the process.
 	Id uint64 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
-	// ready, draining or failed.
+	// ready, draining, failed, or unheard while some shard has no heartbeat from it and no verdict on it.
 	State        string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
 	Rooms        uint32 `protobuf:"varint,4,opt,name=rooms,proto3" json:"rooms,omitempty"`
 	Participants uint32 `protobuf:"varint,5,opt,name=participants,proto3" json:"participants,omitempty"`

@@ -1434,8 +1434,10 @@ type Hello struct {
 	ListVersion uint64 `protobuf:"varint,41,opt,name=list_version,json=listVersion,proto3" json:"list_version,omitempty"`
 	// Set by workers only: where clients send them media.
 	MediaAddresses []string `protobuf:"bytes,42,rep,name=media_addresses,json=mediaAddresses,proto3" json:"media_addresses,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// When the sender last heard them, one of its shards had yet to commit the sender's version.
+	Upgrading     bool `protobuf:"varint,43,opt,name=upgrading,proto3" json:"upgrading,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -1613,6 +1615,13 @@ func (x *Hello) GetMediaAddresses() []string {
 		return x.MediaAddresses
 	}
 	return nil
+}
+
+func (x *Hello) GetUpgrading() bool {
+	if x != nil {
+		return x.Upgrading
+	}
+	return false
 }
 
 // LeaderHeartbeat comes from the leader every 200 to 300 ms, each after a fenced commit,
@@ -4029,7 +4038,9 @@ type Reply struct {
 	// For Read, also with FAILURE_NOT_FOUND: set if the room is saved.
 	Saved *SavedRoom `protobuf:"bytes,120,opt,name=saved,proto3" json:"saved,omitempty"`
 	// With FAILURE_FULL: as Shortage.resource, or empty if it is workers that are lacking.
-	ShortOf       string     `protobuf:"bytes,121,opt,name=short_of,json=shortOf,proto3" json:"short_of,omitempty"`
+	ShortOf string `protobuf:"bytes,121,opt,name=short_of,json=shortOf,proto3" json:"short_of,omitempty"`
+	// With FAILURE_FULL: the shard hears no worker that takes rooms.
+	NoWorker      bool       `protobuf:"varint,250,opt,name=no_worker,json=noWorker,proto3" json:"no_worker,omitempty"`
 	Clearance     *Clearance `protobuf:"bytes,170,opt,name=clearance,proto3" json:"clearance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4140,6 +4151,13 @@ func (x *Reply) GetShortOf() string {
 		return x.ShortOf
 	}
 	return ""
+}
+
+func (x *Reply) GetNoWorker() bool {
+	if x != nil {
+		return x.NoWorker
+	}
+	return false
 }
 
 func (x *Reply) GetClearance() *Clearance {
@@ -4454,8 +4472,10 @@ type WorkerStatus struct {
 	// Why its drain is waiting, if it is.
 	Waiting string `protobuf:"bytes,7,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	// Why it gets rooms only as a last resort, if it does, and for how much longer if that is known.
-	Avoided       string `protobuf:"bytes,8,opt,name=avoided,proto3" json:"avoided,omitempty"`
-	AvoidedMs     uint32 `protobuf:"varint,9,opt,name=avoided_ms,json=avoidedMs,proto3" json:"avoided_ms,omitempty"`
+	Avoided   string `protobuf:"bytes,8,opt,name=avoided,proto3" json:"avoided,omitempty"`
+	AvoidedMs uint32 `protobuf:"varint,9,opt,name=avoided_ms,json=avoidedMs,proto3" json:"avoided_ms,omitempty"`
+	// The leader could not give it a room now.
+	Unheard       bool `protobuf:"varint,10,opt,name=unheard,proto3" json:"unheard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4551,6 +4571,13 @@ func (x *WorkerStatus) GetAvoidedMs() uint32 {
 		return x.AvoidedMs
 	}
 	return 0
+}
+
+func (x *WorkerStatus) GetUnheard() bool {
+	if x != nil {
+		return x.Unheard
+	}
+	return false
 }
 
 type RoomStatus struct {
@@ -4789,7 +4816,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	" \x01(\x06R\x05store\";\n" +
 	"\vNodeAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xd5\x04\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xf3\x04\n" +
 	"\x05Hello\x12+\n" +
 	"\x06worker\x18\x01 \x01(\v2\x13.lantern.log.WorkerR\x06worker\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x14\n" +
@@ -4813,7 +4840,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x04port\x18\x0f \x01(\rR\x04port\x12\x14\n" +
 	"\x05store\x18( \x01(\x06R\x05store\x12!\n" +
 	"\flist_version\x18) \x01(\x04R\vlistVersion\x12'\n" +
-	"\x0fmedia_addresses\x18* \x03(\tR\x0emediaAddresses\"\xfd\x02\n" +
+	"\x0fmedia_addresses\x18* \x03(\tR\x0emediaAddresses\x12\x1c\n" +
+	"\tupgrading\x18+ \x01(\bR\tupgrading\"\xfd\x02\n" +
 	"\x0fLeaderHeartbeat\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bprogress\x18\x02 \x01(\x04R\bprogress\x12\x17\n" +
@@ -4995,7 +5023,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\x12$\n" +
 	"\x0erefused_ago_us\x18\x03 \x01(\x03R\frefusedAgoUs\"\x1b\n" +
 	"\x05Yield\x12\x12\n" +
-	"\x04room\x18\x01 \x01(\tR\x04room\"\x99\x05\n" +
+	"\x04room\x18\x01 \x01(\tR\x04room\"\xb7\x05\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x128\n" +
 	"\afailure\x18\x02 \x01(\x0e2\x1e.lantern.cluster.Reply.FailureR\afailure\x12(\n" +
@@ -5007,7 +5035,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\rquarantine_ms\x18\b \x01(\rR\fquarantineMs\x12\x1a\n" +
 	"\bobstacle\x18d \x01(\tR\bobstacle\x120\n" +
 	"\x05saved\x18x \x01(\v2\x1a.lantern.cluster.SavedRoomR\x05saved\x12\x19\n" +
-	"\bshort_of\x18y \x01(\tR\ashortOf\x129\n" +
+	"\bshort_of\x18y \x01(\tR\ashortOf\x12\x1c\n" +
+	"\tno_worker\x18\xfa\x01 \x01(\bR\bnoWorker\x129\n" +
 	"\tclearance\x18\xaa\x01 \x01(\v2\x1a.lantern.cluster.ClearanceR\tclearance\"\xd2\x01\n" +
 	"\aFailure\x12\x17\n" +
 	"\x13FAILURE_UNSPECIFIED\x10\x00\x12\x15\n" +
@@ -5046,7 +5075,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\n" +
 	"saved_next\x18y \x01(\rR\tsavedNext\x12\x17\n" +
 	"\x06linked\x18\xaa\x01 \x03(\tR\x06linked\x12\x1d\n" +
-	"\tvacancies\x18\xa0\x01 \x03(\tR\tvacancies\"\xb7\x02\n" +
+	"\tvacancies\x18\xa0\x01 \x03(\tR\tvacancies\"\xd1\x02\n" +
 	"\fWorkerStatus\x12,\n" +
 	"\x05hello\x18\x01 \x01(\v2\x16.lantern.cluster.HelloR\x05hello\x128\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x1a.lantern.cluster.HeartbeatR\theartbeat\x12\x16\n" +
@@ -5057,7 +5086,9 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\awaiting\x18\a \x01(\tR\awaiting\x12\x18\n" +
 	"\aavoided\x18\b \x01(\tR\aavoided\x12\x1d\n" +
 	"\n" +
-	"avoided_ms\x18\t \x01(\rR\tavoidedMs\"\xac\x01\n" +
+	"avoided_ms\x18\t \x01(\rR\tavoidedMs\x12\x18\n" +
+	"\aunheard\x18\n" +
+	" \x01(\bR\aunheard\"\xac\x01\n" +
 	"\n" +
 	"RoomStatus\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12(\n" +

@@ -20,7 +20,21 @@ const (
 	Ready    = "ready"
 	Draining = "draining"
 	Failed   = "failed"
+	Unheard  = "unheard"
 )
+
+// worseState returns the state of a worker for which one more shard's view counts.
+func worseState(state string, seen *clusterpb.WorkerStatus) string {
+	switch {
+	case state == Failed, seen.GetFailed():
+		return Failed
+	case state == Draining, seen.GetDraining(), seen.GetHeartbeat().GetStopping():
+		return Draining
+	case seen.GetUnheard():
+		return Unheard
+	}
+	return state
+}
 
 // status answers during an outage too, which is when it is wanted.
 func (c *call) status() (*adminpb.Status, error) {
@@ -80,11 +94,7 @@ func workers(shards []*clusterpb.Shard) []*adminpb.Worker {
 			}
 			w.Rooms += seen.GetRooms()
 			w.Participants += seen.GetParticipants()
-			if seen.GetFailed() {
-				w.State = Failed
-			} else if w.GetState() == Ready && (seen.GetDraining() || beat.GetStopping()) {
-				w.State = Draining
-			}
+			w.State = worseState(w.GetState(), seen)
 		}
 	}
 	for id, w := range byID {

@@ -32,8 +32,8 @@ func Full(refusal *clusterpb.Reply, noWorker bool) *signalpb.Error {
 	if resource := refusal.GetShortOf(); resource != "" {
 		return room.StoreShort(resource)
 	}
-	if noWorker {
-		return Failure(signalpb.Error_CODE_FULL, NoWorker)
+	if noWorker || refusal.GetNoWorker() {
+		return Failure(signalpb.Error_CODE_UNAVAILABLE, NoWorker)
 	}
 	return Failure(signalpb.Error_CODE_FULL, "the cluster has no room for another meeting")
 }

@@ -178,8 +178,12 @@ func (t *Term) answer(r *round) {
 func (t *Term) locate(name string, reply *clusterpb.Reply) {
 	room := t.table.Room(name)
 	if room == nil {
-		if reply.Failure = cmp.Or(reply.GetFailure(), clusterpb.Reply_FAILURE_NOT_FOUND); reply.GetFailure() == clusterpb.Reply_FAILURE_FULL && t.space.Refuses {
+		switch reply.Failure = cmp.Or(reply.GetFailure(), clusterpb.Reply_FAILURE_NOT_FOUND); {
+		case reply.GetFailure() != clusterpb.Reply_FAILURE_FULL:
+		case t.space.Refuses:
 			reply.ShortOf = t.space.Resource
+		default:
+			reply.NoWorker = t.Placer.NoWorker()
 		}
 		return
 	}

@@ -216,6 +216,7 @@ func (t *Term) Seal(view []placement.Observation, quorum int, force bool) []byte
 		t.decide(&r.calls[i])
 	}
 	t.pendingBatch.Header.NoticeOwed = t.notice.owed
+	t.pendingBatch.Header.Reserve = t.Placer.Reserve(t.pendingBatch.Header.Time)
 	t.pendingBatch.Header.Draining, t.rest = t.Placer.Drained(), r.Rest
 	return t.SealWrites(force)
 }
