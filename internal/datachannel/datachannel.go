@@ -54,8 +54,10 @@ type Association struct {
 	byLabel map[string]*datachannel.DataChannel
 }
 
-// Serve runs the association over a DTLS connection, until that or ctx ends.
+// Serve runs the association over a DTLS connection, until that or ctx ends. It returns once all that had arrived has been received.
 func (a *Association) Serve(ctx context.Context, conn net.Conn, cfg Config) error {
+	var readers sync.WaitGroup
+	defer readers.Wait()
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	tooLarge := fmt.Errorf("the client has sent a data packet of over %d bytes", cfg.MaxMessage)
@@ -87,7 +89,7 @@ func (a *Association) Serve(ctx context.Context, conn net.Conn, cfg Config) erro
 		if err != nil {
 			return err
 		}
-		go read(channel)
+		readers.Go(func() { read(channel) })
 	}
 	for range maxChannels {
 		channel, err := datachannel.Accept(association, &datachannel.Config{LoggerFactory: quiet})
@@ -95,7 +97,7 @@ func (a *Association) Serve(ctx context.Context, conn net.Conn, cfg Config) erro
 			fail(err)
 			return context.Cause(ctx)
 		}
-		go read(channel)
+		readers.Go(func() { read(channel) })
 	}
 	return fmt.Errorf("the client has opened %d data channels", maxChannels)
 }

@@ -49,11 +49,11 @@ type permit struct {
 }
 
 func (g *gateway) byToken(m *signalpb.Join) (*permit, error) {
-	claims, err := g.verify(m.GetToken())
 	// A guest may wait for longer than a token lasts. Only the owner knows who is one.
-	expiry, expired := errors.AsType[*token.ExpiredError](err)
-	if expired && m.GetRetry() {
-		claims, err = g.verifyAt(m.GetToken(), expiry.At.Add(-time.Microsecond))
+	claims, expiry, err := g.verifyAnyAge(m.GetToken())
+	expired := expiry != nil
+	if expired && !m.GetRetry() {
+		err = expiry
 	}
 	admission := &clusterpb.Admission{
 		Participant: &signalpb.Participant{Identity: claims.Identity, Name: claims.Name, Attributes: claims.Attributes},
@@ -182,6 +182,16 @@ func (c *client) enter(name string, hello session.Hello, recipient session.Clien
 }
 
 func (g *gateway) verify(signed string) (token.Claims, error) { return g.verifyAt(signed, time.Now()) }
+
+// verifyAnyAge also takes a token that has expired, and then says so.
+func (g *gateway) verifyAnyAge(signed string) (claims token.Claims, expiry *token.ExpiredError, err error) {
+	claims, err = g.verify(signed)
+	expiry, expired := errors.AsType[*token.ExpiredError](err)
+	if expired {
+		claims, err = g.verifyAt(signed, expiry.At.Add(-time.Microsecond))
+	}
+	return claims, expiry, err
+}
 
 func (g *gateway) verifyAt(signed string, at time.Time) (token.Claims, error) {
 	return token.Verify(g.tokenKeys(), signed, at)

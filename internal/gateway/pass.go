@@ -7,9 +7,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/gateway/session"
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
+	"github.com/lanternwork/lantern/token"
 )
 
 // passLife outlasts most outages of the store that could come between a move and its join.
@@ -46,5 +48,22 @@ func (g *gateway) byPass(m *signalpb.Join) (*permit, error) {
 		p.life = pass.FromLife
 	}
 	p.room, p.admission = pass.To, joining.AdmissionBy(pass)
+	switch claims, found := g.newerToken(m, pass); {
+	case !found:
+	case claims.Room == pass.To:
+		return g.byToken(m)
+	default: // A token for another room gives nothing here.
+		p.admission.Grants = room.Narrowed(pass.Grants, claims.Grants.Proto())
+	}
 	return p, nil
+}
+
+// newerToken returns what the app has said of a pass's holder since her first token, if she joins again and shows that. It may have expired.
+func (g *gateway) newerToken(m *signalpb.Join, pass *logpb.Pass) (_ token.Claims, found bool) {
+	if m.GetPrevious() == nil {
+		return token.Claims{}, false
+	}
+	claims, _, err := g.verifyAnyAge(m.GetToken())
+	newer := claims.Issued.IsZero() || claims.Issued.UnixMicro() > pass.Decided.GetIssuedUs()
+	return claims, err == nil && newer && claims.Identity == pass.Participant.GetIdentity()
 }

@@ -14,15 +14,7 @@ import (
 
 func TestAnExpiredPassOnlyContinuesAStayWithItsHoldersToken(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		folder := t.TempDir()
-		if err := credentials.Init(folder); err != nil {
-			t.Fatal(err)
-		}
-		set, err := credentials.Load(filepath.Join(folder, string(credentials.Gateway)))
-		if err != nil {
-			t.Fatal(err)
-		}
-		g := &gateway{credentials: set}
+		g := gatewayWithKeys(t)
 		pass := (&localRoom{g: g, name: "a"}).Pass(&logpb.Pass{To: "b", Participant: &signalpb.Participant{Identity: "ada"}})
 		leadsTo := func(what, want string, join *signalpb.Join) {
 			t.Helper()
@@ -45,4 +37,28 @@ func TestAnExpiredPassOnlyContinuesAStayWithItsHoldersToken(t *testing.T) {
 		leadsTo("another's token", "", &signalpb.Join{Pass: pass, Previous: stay, Token: tokenOf("bob")})
 		leadsTo("no stay", "", &signalpb.Join{Pass: pass, Token: tokenOf("ada")})
 	})
+}
+
+func gatewayWithKeys(t *testing.T) *gateway {
+	folder := t.TempDir()
+	if err := credentials.Init(folder); err != nil {
+		t.Fatal(err)
+	}
+	set, err := credentials.Load(filepath.Join(folder, string(credentials.Gateway)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &gateway{credentials: set}
+}
+
+func TestANewerTokenCountsWhenSomebodyWhoWasMovedJoinsAgain(t *testing.T) {
+	g := gatewayWithKeys(t)
+	pass := (&localRoom{g: g, name: "a"}).Pass(&logpb.Pass{To: "b", Participant: &signalpb.Participant{Identity: "ada"}, Grants: &signalpb.Grants{Moderate: true}})
+	for name, gives := range map[string]bool{"a": false, "b": true} {
+		signed, _ := token.Sign(g.tokenKeys()[0], token.Claims{Room: name, Identity: "ada", Grants: token.Grants{Subscribe: true}, Issued: time.Now(), Expires: time.Now().Add(time.Hour)})
+		p, err := g.byPass(&signalpb.Join{Pass: pass, Previous: &signalpb.PreviousStay{Life: 1, Participant: 1}, Token: signed})
+		if err != nil || p.room != "b" || p.admission.Grants.Moderate || p.admission.Grants.Subscribe != gives {
+			t.Errorf("a token for %s gives %+v, %v", name, p, err)
+		}
+	}
 }

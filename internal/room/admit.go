@@ -54,11 +54,15 @@ func (s *State) entriesOfJoin(secret []byte, admission *clusterpb.Admission, now
 	if s.Spent(secret) {
 		return nil, refuse(signalpb.Error_CODE_REJOIN, "the participant that joined with this secret has left")
 	}
+	if s.PassOfStay(admission) != nil {
+		return nil, refuse(signalpb.Error_CODE_GONE, "the participant has been moved")
+	}
 	departed, signedKeys := s.LastSession(who.Identity), slices.Sorted(maps.Keys(who.Attributes))
 	var brought *logpb.Former
 	if admission.Pass != nil {
 		var refusal *signalpb.Error
-		if brought, refusal = joining.Bring(admission, departed); refusal != nil {
+		brought, refusal = joining.Bring(admission, departed)
+		if refusal = cmp.Or(refusal, s.CheckPass(admission)); refusal != nil {
 			return nil, refusal
 		}
 		departed, signedKeys = brought, admission.Pass.SignedKeys

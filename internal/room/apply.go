@@ -230,6 +230,8 @@ func (s *State) applyAttributes(m *logpb.Member, changes map[string]string, entr
 	actor := entry.Event.Actor
 	if actor != m.Participant.Id {
 		s.rule(m, changes, actor == 0, entry.TimeUs)
+	} else if m.Credentials.GetEditableAttributes() {
+		s.reclaim(m, changes)
 	}
 	setAttributes(m, changes, actor == 0)
 }
@@ -245,7 +247,7 @@ func (s *State) applyLeave(left *signalpb.Leave, entry *logpb.Entry) {
 	held := m.GetCredentials()
 	if m != nil {
 		if left.Reason == signalpb.Leave_REASON_MOVED {
-			s.ApplyPass(&logpb.KeptPass{SecretHash: held.GetSecretHash(), Pass: s.passOf(m, left.To), UntilUs: entry.TimeUs + PassMemory.Microseconds()})
+			s.ApplyPass(&logpb.KeptPass{SecretHash: held.GetSecretHash(), Pass: s.passOf(m, left.To, entry.TimeUs), UntilUs: entry.TimeUs + PassMemory.Microseconds()})
 		}
 		s.ApplyDeparture(m)
 		s.remove(m)

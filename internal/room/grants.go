@@ -32,6 +32,17 @@ func Explicit(g *signalpb.Grants) *signalpb.Grants {
 	return explicit
 }
 
+// Narrowed returns grants without what some others lack.
+func Narrowed(g, limit *signalpb.Grants) *signalpb.Grants {
+	all := &signalpb.GrantsChange{
+		Publish: &limit.Publish, Subscribe: &limit.Subscribe, Moderate: &limit.Moderate,
+		Message: limit.Message, Microphone: limit.Microphone, Camera: limit.Camera, Screen: limit.Screen,
+	}
+	g = changed(g, denialsOf(&logpb.Override{Change: all}))
+	g.FullFeed = g.FullFeed && limit.FullFeed
+	return g
+}
+
 // Hidden reports whether a participant is left out of rosters.
 func Hidden(p *signalpb.Participant) bool { return p.GetGrants().GetHidden() }
 
@@ -68,7 +79,7 @@ func signs(token *logpb.Credentials, key string) bool {
 
 // adminKeys returns the keys that the admin API holds once a change has been merged.
 // Deleting one frees it, so that the app can lower a hand that its owner may raise again.
-// A token's key stays, so that joining again does not bring it back.
+// A token's key stays, unless its holder may edit it.
 func adminKeys(m *logpb.Member, changes map[string]string, byAdmin bool) []string {
 	keys := slices.Clone(m.AdminKeys)
 	if byAdmin {
@@ -76,6 +87,6 @@ func adminKeys(m *logpb.Member, changes map[string]string, byAdmin bool) []strin
 		slices.Sort(keys)
 	}
 	return slices.DeleteFunc(slices.Compact(keys), func(key string) bool {
-		return m.Participant.Attributes[key] == "" && !signs(m.Credentials, key)
+		return m.Participant.Attributes[key] == "" && (!signs(m.Credentials, key) || m.Credentials.EditableAttributes)
 	})
 }

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/lanternwork/lantern/internal/names"
 	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/internal/room/recording"
@@ -110,9 +108,7 @@ func (s *State) applyMoving(moving *logpb.Moving, nowUs int64) {
 			continue
 		}
 		if m.MovingTo = &moving.To; moving.Override != nil {
-			override := proto.CloneOf(moving.Override)
-			override.TimeUs = s.Cutoff(m.Credentials, nowUs)
-			s.redecide(m, m.Rulings, override)
+			s.redecide(m, m.Rulings, s.dated(moving.Override, m.Credentials, nowUs))
 		}
 	}
 }
@@ -138,13 +134,13 @@ func (s *State) owedByMovers() (entries []*logpb.Entry) {
 }
 
 // passOf describes a member who is being moved to a room, or with no name to her own meeting.
-func (s *State) passOf(m *logpb.Member, to string) *logpb.Pass {
+func (s *State) passOf(m *logpb.Member, to string, nowUs int64) *logpb.Pass {
 	who := shallowCopy(m.Participant)
 	who.Id, who.Grants = 0, nil
 	decided := joining.RecordOf(m)
-	decided.Silenced = silencedSources(m)
+	decided.Participant, decided.Silenced = m.Participant.Id, silencedSources(m)
 	return &logpb.Pass{
-		To: to, FromLife: uint64(s.MeetingID()), Participant: who, Decided: decided,
+		To: to, FromLife: uint64(s.MeetingID()), Participant: who, Decided: decided, MovedUs: s.WallUs(nowUs),
 		Grants: cmp.Or(m.Override.GetSigned(), m.Credentials.GetGrants()), SignedKeys: signedKeys(m), EditableAttributes: m.Credentials.GetEditableAttributes(),
 	}
 }

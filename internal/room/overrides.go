@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -17,9 +18,28 @@ func overridden(signed *signalpb.Grants, earlier *logpb.Override, change *signal
 	if earlier != nil {
 		override = proto.CloneOf(earlier)
 	}
+	override.SetUs = joining.SetTimes(earlier)
+	for grant := range joining.SetTimes(&logpb.Override{Change: change}) {
+		delete(override.SetUs, grant)
+	}
 	proto.Merge(override, &logpb.Override{Change: change})
 	override.Change.Participant, override.DecidedFor = 0, nil
 	return override
+}
+
+// dated returns an entry's override with its time.
+func (s *State) dated(override *logpb.Override, held joining.HeldToken, nowUs int64) *logpb.Override {
+	override = proto.CloneOf(override)
+	override.TimeUs = s.cutoffAfter(joining.OverriddenUs(override), held, nowUs)
+	return override
+}
+
+// cutoffAfter is Cutoff for a decision that follows another. That may have been made in a room which knew the app's clock to be ahead.
+func (s *State) cutoffAfter(earlierUs int64, held joining.HeldToken, nowUs int64) int64 {
+	if s.Version() < joining.IdentityVersion {
+		return s.Cutoff(held, nowUs)
+	}
+	return max(s.Cutoff(held, nowUs), earlierUs+1)
 }
 
 // carriedGrants returns the grants that a join starts with. What was changed in this
@@ -35,7 +55,7 @@ func carriedGrants(departed *logpb.Former, admission *clusterpb.Admission) (*sig
 		superseded := &logpb.Superseded{Denials: denialsOf(earlier), IssuedUs: admission.IssuedUs, DecidedFor: decidedFor}
 		return admission.Grants, &logpb.Override{Signed: admission.Grants, Superseded: superseded}
 	}
-	next := &logpb.Override{Signed: admission.Grants, Change: earlier.Change, TimeUs: earlier.TimeUs, Superseded: earlier.Superseded}
+	next := &logpb.Override{Signed: admission.Grants, Change: earlier.Change, TimeUs: earlier.TimeUs, SetUs: earlier.SetUs, Superseded: earlier.Superseded}
 	if predates(admission, earlier.Superseded) {
 		next.Signed = changed(admission.Grants, earlier.Superseded.Denials)
 	}

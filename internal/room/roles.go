@@ -120,15 +120,14 @@ func (s *State) notHidden(id uint32) *signalpb.Error {
 func (s *State) applyGrants(granted *signalpb.Granted, entry *logpb.Entry) {
 	m := s.members[granted.Participant]
 	if identity := granted.UnlistedIdentity; m == nil && identity != "" {
-		override := proto.CloneOf(entry.GetOverride())
-		override.TimeUs = s.Cutoff(s.Departed(identity), entry.TimeUs)
+		override := s.dated(entry.GetOverride(), s.Departed(identity), entry.TimeUs)
 		s.redecideDeparted(identity, func() { s.ApplyOverride(identity, override) })
 	}
 	if m == nil || entry.GetOverride() == nil {
 		return
 	}
 	s.trackReading(m, granted.Grants) //mutant:grant-position
-	s.grant(m, granted.Grants, entry.GetOverride(), s.Cutoff(m.Credentials, entry.TimeUs))
+	s.grant(m, granted.Grants, entry.GetOverride(), s.dated(entry.GetOverride(), m.Credentials, entry.TimeUs).TimeUs)
 }
 
 // grant gives a member new grants, which hold against its tokens up to a time of issue.

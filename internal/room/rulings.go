@@ -1,14 +1,16 @@
 package room
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
+	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
-// spareRulings is how many rulings an identity may have before it stops remembering the
-// deletion of keys that its present token lacks, which only some older token could bring back.
+// spareRulings is how many rulings an identity may have before it forgets the oldest
+// deletions of keys that its present token lacks, which only some older token could bring back.
 const spareRulings = 64
 
 // rule records a change of attributes that a member did not make itself. A moderator's
@@ -18,16 +20,37 @@ func (s *State) rule(m *logpb.Member, changes map[string]string, byAdmin bool, n
 	maps.Copy(rulings, m.Rulings)
 	for _, key := range slices.Sorted(maps.Keys(changes)) {
 		_, held := slices.BinarySearch(m.AdminKeys, key)
+		crowded := changes[key] == "" && !signs(m.Credentials, key) && len(rulings) >= spareRulings
 		switch value := changes[key]; {
 		case !byAdmin && !held:
-		case value == "" && !signs(m.Credentials, key) && len(rulings) >= spareRulings:
+			continue
+		case crowded && s.Version() < joining.IdentityVersion:
 			delete(rulings, key)
+			continue
 		case byAdmin:
-			rulings[key] = &logpb.Ruling{Value: value, CutoffUs: s.Cutoff(m.Credentials, nowUs)}
+			rulings[key] = &logpb.Ruling{Value: value, CutoffUs: s.cutoffAfter(rulings[key].GetCutoffUs(), m.Credentials, nowUs)}
 		default:
 			rulings[key] = &logpb.Ruling{Value: value, CutoffUs: max(rulings[key].GetCutoffUs(), m.AdminSetUs, m.Credentials.GetIssuedUs())}
 		}
+		if crowded {
+			delete(rulings, oldestDeletion(rulings, m.Credentials))
+		}
 	}
+	s.redecide(m, rulings, m.Override)
+}
+
+// oldestDeletion returns the key that was deleted first, of those that a token lacks. There must be one.
+func oldestDeletion(rulings map[string]*logpb.Ruling, token *logpb.Credentials) string {
+	deleted := slices.DeleteFunc(slices.Collect(maps.Keys(rulings)), func(key string) bool { return rulings[key].Value != "" || signs(token, key) })
+	return slices.MinFunc(deleted, func(a, b string) int {
+		return cmp.Or(cmp.Compare(rulings[a].CutoffUs, rulings[b].CutoffUs), cmp.Compare(a, b))
+	})
+}
+
+// reclaim forgets the deletion of keys that a member has set again herself. Her next token may carry her own values, as a LiveKit client's does.
+func (s *State) reclaim(m *logpb.Member, changes map[string]string) {
+	rulings := maps.Clone(m.Rulings)
+	maps.DeleteFunc(rulings, func(key string, ruling *logpb.Ruling) bool { return changes[key] != "" && ruling.Value == "" })
 	s.redecide(m, rulings, m.Override)
 }
 

@@ -50,10 +50,11 @@ func (w *Worker) FromGateway(g *owner.Gateway, m *clusterpb.ToWorker) {
 // queueJoin routes a join when it is its turn, or turns it away at once.
 func (w *Worker) queueJoin(s *owner.Session) {
 	actor.Signal(w.heart.stirred)
-	s.WorkerFull = w.joins.refuses(w.refusesJoin())
+	newcomer := !s.TurnsBack()
+	s.WorkerFull = newcomer && w.joins.refuses(w.refusesJoin())
 	enter := func() {
 		// Those who were ahead of it in the queue may have filled the fleet.
-		s.WorkerFull = s.WorkerFull || w.refusesJoin()
+		s.WorkerFull = s.WorkerFull || newcomer && w.refusesJoin()
 		w.route([]*owner.Session{s})
 	}
 	switch retry := s.IsRetry(); {

@@ -60,6 +60,7 @@ func newCall(server *Server, h *hello, main, receiver *delegate.Delegate) *call 
 	}
 	c := &call{stay: s, up: &connection{stay: s, session: main, changes: s.newQueue(main)}}
 	s.ctx, c.cancel = context.WithCancel(context.Background())
+	s.staying, s.leave = context.WithCancel(s.ctx)
 	if c.down = c.up; receiver != main {
 		c.down = &connection{stay: s, session: receiver, changes: s.newQueue(receiver), opensChannels: true}
 	}
@@ -133,6 +134,9 @@ func (c *call) evict() {
 func (c *call) catchUp() {
 	for _, conn := range c.connections() {
 		c.hear(conn)
+	}
+	if c.staying.Err() != nil && c.reading == 0 {
+		c.end(stop(livekitpb.DisconnectReason_CLIENT_INITIATED, "the client has left"))
 	}
 	if c.ending == nil {
 		c.news.flush()
@@ -257,7 +261,7 @@ func (c *call) fromClient(m *livekitpb.FromClient) {
 	case *livekitpb.FromClient_UpdateSelf:
 		c.profile.update(kind.UpdateSelf)
 	case *livekitpb.FromClient_Leave:
-		c.end(stop(livekitpb.DisconnectReason_CLIENT_INITIATED, "the client has left"))
+		c.leave()
 		// It may be leaving only to join again, and would then take our own goodbye for the end.
 		c.socket.close()
 	case *livekitpb.FromClient_OldPing:

@@ -131,8 +131,13 @@ func (c *connection) serveChannels() {
 	if c.opensChannels {
 		cfg.Own = []datachannel.Channel{{Label: reliableLabel}, {Label: lossyLabel, Lossy: true}}
 	}
-	err := c.channels.Serve(c.ctx, c.dtls.Open(), cfg)
-	c.post(func() { c.lose(err) })
+	c.post(func() { c.reading++ })
+	err := c.channels.Serve(c.staying, c.dtls.Open(), cfg)
+	c.post(func() {
+		if c.reading--; c.staying.Err() == nil {
+			c.lose(err)
+		}
+	})
 }
 
 // lose has the client join again, unless a better reason to end comes first.

@@ -13,7 +13,7 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// stay is what all parts of a call share. It belongs to the call's goroutine, and others use only ctx, post and do.
+// stay is what all parts of a call share. It belongs to the call's goroutine, and others use only its contexts, post and do.
 type stay struct {
 	ctx     context.Context
 	mail    *actor.Mailbox[func()]
@@ -28,6 +28,11 @@ type stay struct {
 	// socket is nil while the client has none.
 	socket *socket
 	ending *ending
+
+	// staying ends when the client leaves. The call goes on while reading counts connections with packets that have yet to commit.
+	staying context.Context
+	leave   func()
+	reading int
 }
 
 // post has the call's goroutine run f, unless the call is over.

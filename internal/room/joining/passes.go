@@ -6,6 +6,9 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -21,6 +24,43 @@ func (e *Entrance) PassFor(secretHash []byte) *logpb.Pass {
 	}
 	return nil
 }
+
+// PassOfStay returns the pass that waits for the stay which a join continues, or else nil. Its client has missed the move.
+func (e *Entrance) PassOfStay(admission *clusterpb.Admission) *logpb.Pass {
+	i, previous := e.passIndex(admission.GetParticipant().GetIdentity()), admission.GetPrevious()
+	if i < 0 || previous == nil {
+		return nil
+	}
+	if pass := e.passes[i].Pass; pass.FromLife == previous.Life && pass.Decided.GetParticipant() == previous.Participant {
+		return pass
+	}
+	return nil
+}
+
+// AfterWholeFeed returns a pass, which may be nil, for a client that has been told of all that was done to its tracks.
+func (e *Entrance) AfterWholeFeed(pass *logpb.Pass) *logpb.Pass {
+	if pass == nil || len(pass.Decided.GetSilenced()) == 0 {
+		return pass
+	}
+	if departed := e.RecentlyDeparted(pass.Participant.GetIdentity()); departed != nil {
+		pass = proto.CloneOf(pass)
+		pass.Decided.Silenced = departed.Silenced
+	}
+	return pass
+}
+
+// CheckPass refuses a join with a pass if the identity has joined by a token since that move.
+func (e *Entrance) CheckPass(admission *clusterpb.Admission) *signalpb.Error {
+	present := e.present.Identified(admission.Participant.Identity).GetCredentials()
+	otherToken := present.GetIssuedUs() != admission.IssuedUs || present.GetExpiresUs() != admission.ExpiresUs
+	if present != nil && admission.Previous == nil && otherToken && e.WallUs(present.AskedUs) > admission.Pass.MovedUs {
+		return JoinedElsewhere()
+	}
+	return nil
+}
+
+// WallUs turns a time on the room's clock into wall time, which all rooms share.
+func (e *Entrance) WallUs(roomUs int64) int64 { return roomUs + e.clockSkewUs }
 
 // ApplyPass keeps a pass, also past the meeting's end: an app may end a breakout as soon as it has moved everybody out.
 func (e *Entrance) ApplyPass(kept *logpb.KeptPass) { e.passes = append(e.passes, kept) }
@@ -58,6 +98,9 @@ func AdmissionBy(pass *logpb.Pass) *clusterpb.Admission {
 	}
 }
 
+// LeadsBack reports whether a pass that a gateway has opened, which may be nil, is for the room that issued it.
+func LeadsBack(pass *logpb.Pass) bool { return pass != nil && pass.To == pass.From }
+
 // TurnsBack reports whether somebody whose join with a pass gets this refusal should return to the meeting that she came from.
 func TurnsBack(refusal signalpb.Error_Code) bool {
 	return slices.Contains([]signalpb.Error_Code{signalpb.Error_CODE_FORBIDDEN, signalpb.Error_CODE_LIMIT, signalpb.Error_CODE_FULL, signalpb.Error_CODE_INVALID}, refusal)
@@ -76,11 +119,13 @@ func Bring(admission *clusterpb.Admission, local *logpb.Former) (*logpb.Former, 
 	}
 	merged := &logpb.Former{
 		Identity: brought.GetIdentity(), IssuedUs: brought.GetIssuedUs(), AdminAttributes: brought.GetAdminAttributes(), AdminSetUs: brought.GetAdminSetUs(),
-		Override: brought.GetOverride(), Silenced: brought.GetSilenced(), Rulings: map[string]*logpb.Ruling{},
+		Silenced: brought.GetSilenced(), Rulings: map[string]*logpb.Ruling{},
 	}
-	if overriddenUs(local.GetOverride()) >= overriddenUs(merged.Override) { //mutant:pass-undoes-nothing
-		merged.Override = cmp.Or(local.GetOverride(), merged.Override)
+	earlier, later := local.GetOverride(), brought.GetOverride()
+	if OverriddenUs(earlier) >= OverriddenUs(later) { //mutant:pass-undoes-nothing
+		earlier, later = later, earlier
 	}
+	merged.Override = combined(earlier, later)
 	maps.Copy(merged.Rulings, brought.GetRulings())
 	for key, ruling := range local.GetRulings() {
 		if ruling.CutoffUs > merged.Rulings[key].GetCutoffUs() {
@@ -90,6 +135,33 @@ func Bring(admission *clusterpb.Admission, local *logpb.Former) (*logpb.Former, 
 	return merged, nil
 }
 
-func overriddenUs(o *logpb.Override) int64 {
+// combined returns the later of two overrides, either of which may be nil, with each grant that the earlier has set more recently.
+func combined(earlier, later *logpb.Override) *logpb.Override {
+	if earlier == nil || later == nil {
+		return cmp.Or(later, earlier)
+	}
+	all := proto.CloneOf(later)
+	all.SetUs = SetTimes(later)
+	for grant, us := range SetTimes(earlier) {
+		if us > max(all.SetUs[grant], later.Superseded.GetIssuedUs()) {
+			all.Change, all.SetUs[grant], all.TimeUs = cmp.Or(all.Change, &signalpb.GrantsChange{}), us, max(all.TimeUs, us)
+			field := all.Change.ProtoReflect().Descriptor().Fields().ByName(protoreflect.Name(grant))
+			all.Change.ProtoReflect().Set(field, earlier.Change.ProtoReflect().Get(field))
+		}
+	}
+	return all
+}
+
+// SetTimes returns when each grant that an override changes was last set, by its name.
+func SetTimes(o *logpb.Override) map[string]int64 {
+	times := map[string]int64{}
+	for field := range o.GetChange().ProtoReflect().Range {
+		times[string(field.Name())] = cmp.Or(o.SetUs[string(field.Name())], o.TimeUs)
+	}
+	return times
+}
+
+// OverriddenUs returns the time of the last decision in an override.
+func OverriddenUs(o *logpb.Override) int64 {
 	return max(o.GetTimeUs(), o.GetSuperseded().GetIssuedUs())
 }

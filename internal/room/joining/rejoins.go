@@ -51,7 +51,10 @@ func Continued(previous *signalpb.PreviousStay) uint32 {
 }
 
 // unanswered reports that nothing shows a participant's client to have had the answer to its join.
-func unanswered(m *logpb.Member) bool { return m.SealedKeys == nil && m.Counter == 0 }
+// A request shows nothing if a gateway makes them for her.
+func unanswered(m *logpb.Member) bool {
+	return m.SealedKeys == nil && (m.Counter == 0 || m.Credentials.GetTransport().GetGatewayDtls())
+}
 
 // placed gives the record of a session its place among the identity's others.
 func (e *Entrance) placed(f *logpb.Former, m *logpb.Member) *logpb.Former {

@@ -62,7 +62,7 @@ func (e *Entrance) holdsSeat(admission *clusterpb.Admission) bool {
 
 // comesBack reports that a join is that of somebody who has just been moved out of her seat in this meeting, or into one.
 func (e *Entrance) comesBack(admission *clusterpb.Admission) bool {
-	if pass := admission.Pass; pass == nil || pass.To != pass.From {
+	if !LeadsBack(admission.Pass) {
 		return false
 	}
 	i := e.passIndex(admission.Participant.Identity)

@@ -159,7 +159,9 @@ func (a *audience) dismiss(p *person, why string, most int) {
 	through := a.journal.Committed()
 	for _, s := range slices.Clone(p.sessions) {
 		behind := s.behind
-		s.pass = a.state.PassFor(p.secretHash)
+		if s.pass = a.state.PassFor(p.secretHash); !behind {
+			s.pass = a.state.AfterWholeFeed(s.pass)
+		}
 		farewell := func() {
 			if behind && a.retention.holds(s.position) && !s.ended.Load() {
 				a.sendLast(s, &p.reader, s.position, through, most)

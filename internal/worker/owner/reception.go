@@ -141,7 +141,12 @@ func (r *reception) join(s *Session) {
 	}
 	join := s.join
 	if logged, refusal := r.requests.join(s); refusal != nil {
-		s.pass = r.state.PassFor(joining.HashSecret(join.Secret)) // She may have been moved before she heard that she was in.
+		// She may have been moved before she heard that she was in, or without hearing of it.
+		s.pass = r.state.PassFor(joining.HashSecret(join.Secret))
+		goodToken := join.Expired == nil && !r.state.Barred(identityOf(s), join.Admission.IssuedUs, r.clock())
+		if s.pass == nil && goodToken && refusal.Code == signalpb.Error_CODE_GONE {
+			s.pass = r.state.PassOfStay(join.Admission)
+		}
 		r.refuse(s, refusal)
 		return
 	} else if !logged {

@@ -2,6 +2,7 @@ package owner
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/room/epochs"
@@ -39,6 +40,7 @@ func (r *requests) request(s *Session, request *signalpb.Request, storeHint, she
 		r.commitsSoon(storeHint) && //mutant:change-in-outage
 		!shed:
 		entry := r.state.Request(p.id, request.Counter, request.Change)
+		r.checkDestination(entry)
 		r.budget.charge(&p.allowance, entry)
 		// What the store has no space for is refused outside the log, since a rejection takes space too.
 		if refusal.Error = entry.Event.GetRejected(); refusal.Error.GetCode() != signalpb.Error_CODE_FULL {
@@ -121,7 +123,10 @@ func (r *requests) command(command *clusterpb.Command, storeHint bool, answer fu
 			answer(room.Rejection(r.outage(storeHint)), 0)
 			return true
 		}
-		afford := func(entries []*logpb.Entry) { r.budget.charge(&r.budget.admin, entries...) }
+		afford := func(entries []*logpb.Entry) {
+			r.checkDestination(entries[len(entries)-1])
+			r.budget.charge(&r.budget.admin, entries...)
+		}
 		if command.Create {
 			if refusal := r.meeting.crowdedOut(); refusal != nil {
 				afford = func(entries []*logpb.Entry) { room.Reject(entries[len(entries)-1], refusal) }
@@ -152,4 +157,12 @@ func (r *requests) decide(command *clusterpb.Command, afford func([]*logpb.Entry
 		}
 	})
 	return cmp.Or(outcome, &signalpb.Event{Position: r.state.Position()})
+}
+
+// checkDestination refuses a move to a room that nobody could join now. Its people would have no media until the store was back.
+func (r *requests) checkDestination(entry *logpb.Entry) {
+	down := func(shard int) bool { return !r.host.Store.Available(shard) }
+	if to := entry.GetMoving().GetTo(); to != "" && slices.ContainsFunc(r.host.Store.Chain(to), down) {
+		room.Reject(entry, unavailable(refusedNoQuorum, "the store of the other room is down"))
+	}
 }

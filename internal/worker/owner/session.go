@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -152,3 +153,6 @@ func byGateway(sessions []*Session) (groups [][]*Session) {
 	}
 	return groups
 }
+
+// TurnsBack reports that a join is for the meeting that its pass came from, which was carrying her a moment ago.
+func (s *Session) TurnsBack() bool { return joining.LeadsBack(s.join.GetAdmission().GetPass()) }

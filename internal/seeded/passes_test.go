@@ -1,0 +1,136 @@
+//go:build !race
+
+package seeded
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+func (s *deskSession) mayTalk() bool {
+	return room.MayPublish(s.attached.GetGrants(), signalpb.Source_SOURCE_MICROPHONE)
+}
+
+func (s *deskSession) stay() *signalpb.PreviousStay {
+	return &signalpb.PreviousStay{Life: s.attached.Life, Participant: s.attached.Participant}
+}
+
+func TestABreakoutsDecisionsHoldThoughTheAppsClockIsAhead(t *testing.T) {
+	atDesk(t, func(a *desk) {
+		b, token := a.next("b"), a.follower("ada")
+		token.IssuedUs += 20e6
+		ada := a.join(token)
+		a.w.Run(25 * time.Second) // Her token no longer shows it.
+		a.about("ada", `grants{microphone:true}`)
+		a.about("ada", `attributes{values{key:"role" value:"leader"}}`)
+		ada = ada.sendTo(b)
+		b.about("ada", `grants{microphone:false}`)
+		b.about("ada", `attributes{values{key:"role" value:"pupil"}}`)
+		ada = ada.sendTo(a)
+		expect(t, "her role and her microphone", fmt.Sprint(ada.shown().GetAttributes(), ada.mayTalk()), "map[role:pupil] false")
+	})
+}
+
+func TestTwoRoomsDecisionsAreMergedGrantByGrant(t *testing.T) {
+	atDesk(t, func(a *desk) {
+		b := a.next("b")
+		a.join(a.follower("ada")).ask(`leave{}`)
+		a.about("ada", `grants{microphone:false subscribe:true}`)
+		ada := b.join(b.follower("ada"))
+		b.about("ada", `grants{subscribe:false}`)
+		ada = ada.sendTo(a)
+		expect(t, "she may talk or listen", ada.mayTalk() || ada.attached.Grants.Subscribe, false)
+
+		ada = ada.sendTo(b)
+		b.about("ada", `grants{microphone:true}`)
+		a.about("ada", `grants{subscribe:true}`)
+		ada = ada.sendTo(a)
+		expect(t, "she may talk and listen", ada.mayTalk() && ada.attached.Grants.Subscribe, true)
+	})
+}
+
+func TestABreakoutsDeletionHoldsAfterManyOthers(t *testing.T) {
+	atDesk(t, func(a *desk) {
+		b, ada := a.next("b"), a.join(a.follower("ada"))
+		a.about("ada", `attributes{values{key:"role" value:"presenter"}}`)
+		for i := range 70 {
+			a.about("ada", fmt.Sprintf(`attributes{values{key:"question %d" value:""}}`, i))
+		}
+		ada = ada.sendTo(b)
+		b.about("ada", `attributes{values{key:"role" value:""}}`)
+		expect(t, "her attributes", fmt.Sprint(ada.sendTo(a).shown().Attributes), "map[]")
+	})
+}
+
+func TestAPassDoesNotReplaceAStayFromAfterItsMove(t *testing.T) {
+	atDesk(t, func(a *desk) {
+		b, laptop := a.next("b"), a.join(a.follower("ada"))
+		a.admin(`move{to:"b" everybody:true}`)
+		a.w.Run(time.Second)
+		phone := b.arrive(b.asking("ada"))
+		expect(t, "her laptop", b.join(b.byPass(laptop.moved, a)).closed.GetCode(), signalpb.Error_CODE_GONE)
+		expect(t, "her phone", phone.closed, nil)
+	})
+}
+
+func TestAMoveMutesNothingThatHerClientKnowsWasStopped(t *testing.T) {
+	atDesk(t, func(a *desk) {
+		const screen = `publish{source:SOURCE_SCREEN_AUDIO codec:CODEC_OPUS mid:"s" layers{}}`
+		token := a.follower("ada")
+		token.Transport.OpusPayloadType = 111
+		b, ada := a.next("b"), a.join(token)
+		ada.ask(screen)
+		a.admin(fmt.Sprintf(`unpublish{track:%d}`, a.state().Tracks()[0].Id))
+		a.admin(`move{to:"b" everybody:true}`)
+		a.w.Run(time.Second)
+		pass := b.byPass(ada.moved, a)
+		pass.Transport = token.Transport
+		b.join(pass).ask(screen)
+		expect(t, "her new screen is muted", b.state().Tracks()[0].Muted, false)
+	})
+}
+
+func TestAJoinThatContinuesAMovedStayGetsItsPass(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		ada, again := d.join(d.follower("ada")), d.follower("ada")
+		d.admin(`move{to:"b" everybody:true}`)
+		again.Previous = ada.stay()
+		expect(t, "where she is sent", d.join(again).moved.GetTo(), "b")
+	})
+}
+
+func TestAGatewaysOwnRequestDoesNotShowThatItsClientHadAnAnswer(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		again := d.pass("ada")
+		again.Previous, again.Transport.GatewayDtls = d.joinTethered("ada").stay(), true
+		expect(t, "the gateway's request", d.join(again).ask(`extend{vp8_payload_type:96}`), 0)
+		expect(t, "her next attempt", d.join(again).closed, nil)
+	})
+}
+
+func TestAHandThatTheAppLoweredCanBeRaisedThroughARejoin(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		token := d.signed("ada", "hand", "up")
+		token.EditableAttributes = true
+		ada := d.join(token)
+		d.about("ada", `attributes{values{key:"hand" value:""}}`)
+		expect(t, "raising it", ada.ask(`attributes{values{key:"hand" value:"up"}}`), 0)
+		expect(t, "after a rejoin", d.attributesWith(token), "map[hand:up]")
+		d.about("ada", `attributes{values{key:"hand" value:""}}`)
+		expect(t, "once it is lowered again", d.attributesWith(token), "map[]")
+	})
+}
+
+func TestSomebodyWhoWasMovedCanTurnBackInAFullFleet(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		ada := d.join(d.follower("ada"))
+		d.admin(`move{to:"b" everybody:true}`)
+		d.tellFull(false)
+		expect(t, "a newcomer", d.join(d.pass("bob")).closed.GetCode(), signalpb.Error_CODE_FULL)
+		expect(t, "her return", d.join(d.byPass(ada.moved, d)).closed, nil)
+	})
+}
