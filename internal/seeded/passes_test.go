@@ -134,3 +134,11 @@ func TestSomebodyWhoWasMovedCanTurnBackInAFullFleet(t *testing.T) {
 		expect(t, "her return", d.join(d.byPass(ada.moved, d)).closed, nil)
 	})
 }
+
+func TestAHiddenParticipantWhoWasMovedIsToldWhoSheIs(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		token := d.viewer("ada")
+		token.Participant.Name, token.Transport.FollowsMoves = "Ada", true
+		expect(t, "her name", d.join(token).sendTo(d.next("b")).attached.GetHiddenSelf().GetName(), "Ada")
+	})
+}

@@ -1059,7 +1059,9 @@ type Attached struct {
 	// join and the roster's position, oldest first. They come ahead of the feed.
 	Missed []*Event `protobuf:"bytes,11,rep,name=missed,proto3" json:"missed,omitempty"`
 	// The id of the store that keeps the room.
-	Store         uint64 `protobuf:"fixed64,15,opt,name=store,proto3" json:"store,omitempty"`
+	Store uint64 `protobuf:"fixed64,15,opt,name=store,proto3" json:"store,omitempty"`
+	// Only in answer to the Join of a hidden participant, whom the roster lacks.
+	HiddenSelf    *Participant `protobuf:"bytes,230,opt,name=hidden_self,json=hiddenSelf,proto3" json:"hidden_self,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1176,6 +1178,13 @@ func (x *Attached) GetStore() uint64 {
 		return x.Store
 	}
 	return 0
+}
+
+func (x *Attached) GetHiddenSelf() *Participant {
+	if x != nil {
+		return x.HiddenSelf
+	}
+	return nil
 }
 
 // Route says where a participant's media goes and what arrives from there.
@@ -2630,7 +2639,7 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x12transport_sequence\x18\a \x01(\rR\x11transportSequence\x12\x14\n" +
 	"\x05probe\x18\b \x01(\bR\x05probe\x12\x12\n" +
 	"\x04life\x18\t \x01(\x04R\x04life\x12\x14\n" +
-	"\x05store\x18\x0f \x01(\x06R\x05store\"\x92\x03\n" +
+	"\x05store\x18\x0f \x01(\x06R\x05store\"\xd1\x03\n" +
 	"\bAttached\x12\x1e\n" +
 	"\n" +
 	"attachment\x18\x01 \x01(\rR\n" +
@@ -2646,7 +2655,9 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x04life\x18\n" +
 	" \x01(\x04R\x04life\x12-\n" +
 	"\x06missed\x18\v \x03(\v2\x15.lantern.signal.EventR\x06missed\x12\x14\n" +
-	"\x05store\x18\x0f \x01(\x06R\x05store\"\xd8\x04\n" +
+	"\x05store\x18\x0f \x01(\x06R\x05store\x12=\n" +
+	"\vhidden_self\x18\xe6\x01 \x01(\v2\x1b.lantern.signal.ParticipantR\n" +
+	"hiddenSelf\"\xd8\x04\n" +
 	"\x05Route\x12\x1c\n" +
 	"\ttransport\x18\x01 \x01(\x04R\ttransport\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x1b\n" +
@@ -2812,10 +2823,11 @@ var file_signalpb_signal_proto_goTypes = []any{
 	(*Roster)(nil),        // 33: lantern.signal.Roster
 	(*Grants)(nil),        // 34: lantern.signal.Grants
 	(*Event)(nil),         // 35: lantern.signal.Event
-	(SlotKind)(0),         // 36: lantern.signal.SlotKind
-	(*Change)(nil),        // 37: lantern.signal.Change
-	(*FreezeReport)(nil),  // 38: lantern.signal.FreezeReport
-	(*Guest)(nil),         // 39: lantern.signal.Guest
+	(*Participant)(nil),   // 36: lantern.signal.Participant
+	(SlotKind)(0),         // 37: lantern.signal.SlotKind
+	(*Change)(nil),        // 38: lantern.signal.Change
+	(*FreezeReport)(nil),  // 39: lantern.signal.FreezeReport
+	(*Guest)(nil),         // 40: lantern.signal.Guest
 }
 var file_signalpb_signal_proto_depIdxs = []int32{
 	4,  // 0: lantern.signal.ClientMessage.join:type_name -> lantern.signal.Join
@@ -2851,23 +2863,24 @@ var file_signalpb_signal_proto_depIdxs = []int32{
 	8,  // 30: lantern.signal.Attached.route:type_name -> lantern.signal.Route
 	34, // 31: lantern.signal.Attached.grants:type_name -> lantern.signal.Grants
 	35, // 32: lantern.signal.Attached.missed:type_name -> lantern.signal.Event
-	36, // 33: lantern.signal.Route.added_slots:type_name -> lantern.signal.SlotKind
-	9,  // 34: lantern.signal.Route.ice_servers:type_name -> lantern.signal.IceServer
-	37, // 35: lantern.signal.Request.change:type_name -> lantern.signal.Change
-	30, // 36: lantern.signal.Refusal.error:type_name -> lantern.signal.Error
-	35, // 37: lantern.signal.Feed.events:type_name -> lantern.signal.Event
-	17, // 38: lantern.signal.Ping.checks:type_name -> lantern.signal.Checks
-	17, // 39: lantern.signal.Report.checks:type_name -> lantern.signal.Checks
-	38, // 40: lantern.signal.Report.freezes:type_name -> lantern.signal.FreezeReport
-	0,  // 41: lantern.signal.Waiting.reason:type_name -> lantern.signal.Waiting.Reason
-	39, // 42: lantern.signal.Guests.guests:type_name -> lantern.signal.Guest
-	28, // 43: lantern.signal.Qualities.participants:type_name -> lantern.signal.Quality
-	1,  // 44: lantern.signal.Quality.level:type_name -> lantern.signal.Quality.Level
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	36, // 33: lantern.signal.Attached.hidden_self:type_name -> lantern.signal.Participant
+	37, // 34: lantern.signal.Route.added_slots:type_name -> lantern.signal.SlotKind
+	9,  // 35: lantern.signal.Route.ice_servers:type_name -> lantern.signal.IceServer
+	38, // 36: lantern.signal.Request.change:type_name -> lantern.signal.Change
+	30, // 37: lantern.signal.Refusal.error:type_name -> lantern.signal.Error
+	35, // 38: lantern.signal.Feed.events:type_name -> lantern.signal.Event
+	17, // 39: lantern.signal.Ping.checks:type_name -> lantern.signal.Checks
+	17, // 40: lantern.signal.Report.checks:type_name -> lantern.signal.Checks
+	39, // 41: lantern.signal.Report.freezes:type_name -> lantern.signal.FreezeReport
+	0,  // 42: lantern.signal.Waiting.reason:type_name -> lantern.signal.Waiting.Reason
+	40, // 43: lantern.signal.Guests.guests:type_name -> lantern.signal.Guest
+	28, // 44: lantern.signal.Qualities.participants:type_name -> lantern.signal.Quality
+	1,  // 45: lantern.signal.Quality.level:type_name -> lantern.signal.Quality.Level
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_signalpb_signal_proto_init() }

@@ -53,6 +53,9 @@ func Attributes(name, metadata string, own map[string]string) (map[string]string
 		}
 		values[key] = value
 	}
+	if len(name) > room.MaxName { // It will be in the token that she comes back with.
+		return nil, fmt.Errorf("the name has %d bytes, over the limit of %d", len(name), room.MaxName)
+	}
 	if name != "" {
 		values[NameKey] = name
 	}

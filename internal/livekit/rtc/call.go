@@ -1,6 +1,7 @@
 package rtc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -54,10 +55,7 @@ func newCall(server *Server, h *hello, main, receiver *delegate.Delegate) *call 
 		mail: actor.NewMailbox[func()](), server: server, hello: h, session: main,
 		meeting: model.Meeting{Name: first.GetRoom(), Life: first.GetRoster().GetLife()}, roster: roster.New(first.GetRoster()),
 	}
-	if s.self = s.roster.Participant(first.GetParticipant()); s.self == nil {
-		claims, _ := h.ownClaims(time.Now()) // The join has checked them.
-		s.self = &signalpb.Participant{Id: first.GetParticipant(), Identity: claims.Identity, Name: claims.Name, Attributes: claims.Attributes, Grants: first.GetGrants()}
-	}
+	s.self = cmp.Or(s.roster.Participant(first.GetParticipant()), first.GetHiddenSelf())
 	c := &call{stay: s, up: &connection{stay: s, session: main, changes: s.newQueue(main)}}
 	s.ctx, c.cancel = context.WithCancel(context.Background())
 	s.staying, s.leave = context.WithCancel(s.ctx)
@@ -70,7 +68,7 @@ func newCall(server *Server, h *hello, main, receiver *delegate.Delegate) *call 
 	c.news = newNews(s, c.publications)
 	c.negotiator = &negotiator{stay: s, up: c.up, down: c.down, publications: c.publications, subscriptions: c.subscriptions}
 	c.messages = &messages{stay: s, channels: &c.down.channels, sending: s.newQueue(main)}
-	c.up.receive, c.down.receive = c.messages.fromClient, c.messages.fromClient
+	c.up.messages, c.down.messages = c.messages, c.messages
 	return c
 }
 
@@ -164,6 +162,7 @@ func (c *call) tick() {
 		}
 		c.checkPath()
 		c.news.tick()
+		c.messages.tick()
 		c.publications.tick()
 		c.negotiator.tick()
 		for _, conn := range c.connections() {
@@ -201,7 +200,7 @@ func (c *call) resume(sock *socket, h *hello) {
 	c.socket.close()
 	c.listen(sock)
 	// A client that is told 0 drops all that it has held back. With 1 it loses at most its very first packet.
-	resumed := &livekitpb.Resumed{IceServers: c.up.iceServers(), Server: about(), LastSequence: max(c.messages.sequence, 1)}
+	resumed := &livekitpb.Resumed{IceServers: c.up.iceServers(), Server: about(), LastSequence: max(c.messages.order.last, 1)}
 	c.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_Resumed{Resumed: resumed}})
 	c.publications.repeat()
 	c.news.repeat()

@@ -35,7 +35,7 @@ type connection struct {
 	// session is that of the transport's participant.
 	session       *delegate.Delegate
 	opensChannels bool
-	receive       func(label string, message []byte)
+	messages      *messages
 
 	// changes has those of the transport and its tracks. unnumbered of them bring payload types, and the last has described.
 	changes    *queue
@@ -127,12 +127,13 @@ func (c *connection) fromRoom(m *signalpb.ServerMessage) {
 }
 
 func (c *connection) serveChannels() {
-	cfg := datachannel.Config{MaxMessage: maxPacket, Receive: c.receive, Opened: func() { c.post(func() {}) }}
+	cfg := datachannel.Config{MaxMessage: maxPacket, Receive: c.messages.fromClient, Opened: func() { c.post(func() {}) }}
 	if c.opensChannels {
 		cfg.Own = []datachannel.Channel{{Label: reliableLabel}, {Label: lossyLabel, Lossy: true}}
 	}
 	c.post(func() { c.reading++ })
 	err := c.channels.Serve(c.staying, c.dtls.Open(), cfg)
+	c.messages.skipGaps()
 	c.post(func() {
 		if c.reading--; c.staying.Err() == nil {
 			c.lose(err)

@@ -115,6 +115,9 @@ func (h *hello) ownClaims(now time.Time) (token.Claims, error) {
 	if err != nil {
 		return token.Claims{}, err
 	}
+	if c.Name != "" {
+		attributes[model.NameKey] = "" // So the name in a newer token outranks one that the app's server has set.
+	}
 	attributes[model.CanUpdateKey] = fmt.Sprint(c.Video.CanUpdateOwnMetadata)
 	attributes[model.ClientKey] = model.Client{
 		JoinedMs: now.UnixMilli(), Kind: livekitpb.ParticipantInfo_Kind(livekitpb.ParticipantInfo_Kind_value[strings.ToUpper(c.Kind)]),

@@ -2,6 +2,7 @@ package rtc
 
 import (
 	"slices"
+	"sync"
 
 	"google.golang.org/protobuf/proto"
 
@@ -19,6 +20,8 @@ const (
 	maxPacket = 64 << 10
 	// A client with more than lossyBacklog bytes on their way gets no lossy packets. With maxBacklog, which is above a room's burst, it must join again.
 	lossyBacklog, maxBacklog = 64 << 10, 16 << 20
+	// gapTicks is how long a client that seems to have a socket has to resume, and send a packet that it has skipped.
+	gapTicks = 2 * pingTimeout
 )
 
 // messages carries packets between the client's data channels and the room.
@@ -27,8 +30,11 @@ type messages struct {
 	// channels are those on which the client receives.
 	channels *datachannel.Association
 	sending  *queue
-	// sequence is that of the client's last reliable packet.
-	sequence uint32
+	order    sequencer
+	// gap counts the ticks for which order has waited for a packet.
+	gap int
+	// forwarding is held by the goroutine that passes reliable packets on.
+	forwarding sync.Mutex
 	// held has the reliable packets for which no channel is open yet, and heldBytes their size.
 	held      [][]byte
 	heldBytes int
@@ -41,19 +47,44 @@ func (ms *messages) fromClient(label string, encoded []byte) {
 	if label != reliableLabel && label != lossyLabel || proto.Unmarshal(encoded, packet) != nil {
 		return
 	}
+	if label == lossyLabel {
+		ms.forward(label, packet)
+	} else {
+		ms.forwardInOrder(func() []*livekitpb.DataPacket { return ms.order.take(packet) })
+	}
+}
+
+func (ms *messages) tick() {
+	if ms.gap++; len(ms.order.early) == 0 {
+		ms.gap = 0
+	} else if ms.gap%gapTicks == 0 {
+		go ms.skipGaps()
+	}
+}
+
+func (ms *messages) skipGaps() { ms.forwardInOrder(ms.order.skip) }
+
+// forwardInOrder must not run on the call's goroutine, which is the one to call due.
+func (ms *messages) forwardInOrder(due func() []*livekitpb.DataPacket) {
+	ms.forwarding.Lock()
+	defer ms.forwarding.Unlock()
+	var packets []*livekitpb.DataPacket
+	if ms.do(func() { packets = due() }) {
+		for _, packet := range packets {
+			ms.forward(reliableLabel, packet)
+		}
+	}
+}
+
+func (ms *messages) forward(label string, packet *livekitpb.DataPacket) {
 	topic, data := model.Message(packet)
 	var recipients []uint32
-	taken := ms.do(func() {
-		if label == lossyLabel || ms.isNew(packet.GetSequence()) {
-			recipients = ms.recipients(packet)
-		}
-	})
-	if !taken {
+	if !ms.do(func() { recipients = ms.recipients(packet) }) {
 		return
 	}
 	for i, to := range recipients {
 		if i > 0 {
-			ms.session.Pace(ms.ctx, len(encoded))
+			ms.session.Pace(ms.ctx, proto.Size(packet))
 		}
 		// A lossy packet that is too large for that goes through the log.
 		if label == lossyLabel && len(topic)+len(data) <= room.MaxLossy {
@@ -68,13 +99,6 @@ func (ms *messages) fromClient(label string, encoded []byte) {
 		})
 		ms.await(decided)
 	}
-}
-
-// isNew tells a reliable packet from its copy. After a resume a client repeats those that were on their way, which arrive too.
-func (ms *messages) isNew(sequence uint32) bool {
-	last := ms.sequence
-	ms.sequence = max(last, sequence)
-	return sequence == 0 || sequence > last
 }
 
 // recipients returns the participants that a packet is for, or a single 0 for the whole room.

@@ -176,6 +176,7 @@ func TestAProfileChangesOnlyWithTheGrant(t *testing.T) {
 	b.clientSays(`update_self{metadata:"admin"}`)
 	b.roomSays(`feed{events{attributes{participant:3 values{key:"livekit.can_update" value:"true"}}}}`)
 	b.clientSays(`update_self{attributes{key:"livekit.client" value:"{}"}}`)
+	b.clientSays(`update_self{name:"` + strings.Repeat("x", room.MaxName+1) + `"}`)
 	b.clientSays(`update_self{name:"Ada"}`)
 	if got := b.commit(); len(got) != 1 || got[0].GetAttributes().GetValues()[model.NameKey] != "Ada" {
 		t.Errorf("the room has taken %v", got)
@@ -200,6 +201,15 @@ func TestATokensGrantsComeBackAsItsPermission(t *testing.T) {
 		if err != nil || !proto.Equal(got, parse(&livekitpb.ParticipantPermission{}, want)) {
 			t.Errorf("%s gives %v (%v)", grants, got, err)
 		}
+	}
+}
+
+func TestATokenWithANameSignsTheKeyThatWouldReplaceIt(t *testing.T) {
+	h := new(hello)
+	h.claims.Name, h.claims.ExpiresAt = "Ada", jwt.NewNumericDate(time.Now())
+	claims, err := h.ownClaims(time.Now())
+	if _, signed := claims.Attributes[model.NameKey]; err != nil || !signed {
+		t.Errorf("it has the attributes %v (%v)", claims.Attributes, err)
 	}
 }
 

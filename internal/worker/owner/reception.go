@@ -171,6 +171,7 @@ func (r *reception) join(s *Session) {
 		return
 	}
 	roster, update := r.audience.rosterFor(s.gateway, join.Subscription)
+	self := r.state.Member(id).Participant
 	copied := r.people[id] != nil // Another copy of the join has committed.
 	r.journal.after(func() {
 		if update != nil {
@@ -188,6 +189,9 @@ func (r *reception) join(s *Session) {
 		r.audience.bind(s, p)
 		attached := r.attached(p)
 		attached.Roster, attached.Grants, attached.Missed = roster, room.Explicit(p.grants()), missed
+		if room.Hidden(self) {
+			attached.HiddenSelf = self
+		}
 		m := r.forClient(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Attached{Attached: attached}})
 		m.Subscription = update.GetRoster().GetSubscription()
 		s.send(m)

@@ -1,0 +1,58 @@
+package rtc
+
+import (
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/proto/livekitpb"
+)
+
+// A sequencer gives up on a gap once this many packets or bytes wait behind it.
+const maxEarlyPackets, maxEarlyBytes = 4096, 1 << 20
+
+// sequencer puts a client's reliable packets in order, and drops copies. livekit-client holds packets back during each attempt
+// to resume, and sends later ones between attempts. Once it has resumed, it repeats all that follow the number that it is told.
+type sequencer struct {
+	// last is the number up to which no packet is awaited.
+	last       uint32
+	early      map[uint32]*livekitpb.DataPacket
+	earlyBytes int
+}
+
+// take returns the packets whose turn has come.
+func (s *sequencer) take(packet *livekitpb.DataPacket) (due []*livekitpb.DataPacket) {
+	number := packet.GetSequence()
+	switch {
+	case number == 0:
+		return []*livekitpb.DataPacket{packet}
+	case number <= s.last || s.early[number] != nil:
+		return nil
+	case s.early == nil: // A client may count on from an earlier call.
+		s.last, s.early = number-1, map[uint32]*livekitpb.DataPacket{}
+	}
+	s.early[number], s.earlyBytes = packet, s.earlyBytes+proto.Size(packet)
+	for s.early[s.last+1] != nil {
+		due = append(due, s.release(s.last+1))
+	}
+	if len(s.early) > maxEarlyPackets || s.earlyBytes > maxEarlyBytes {
+		return append(due, s.skip()...)
+	}
+	return due
+}
+
+// skip gives up on every gap, and returns what has waited behind them.
+func (s *sequencer) skip() (due []*livekitpb.DataPacket) {
+	for _, number := range slices.Sorted(maps.Keys(s.early)) {
+		due = append(due, s.release(number))
+	}
+	return due
+}
+
+func (s *sequencer) release(number uint32) *livekitpb.DataPacket {
+	packet := s.early[number]
+	delete(s.early, number)
+	s.last, s.earlyBytes = number, s.earlyBytes-proto.Size(packet)
+	return packet
+}

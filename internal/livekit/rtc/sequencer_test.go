@@ -1,0 +1,31 @@
+package rtc
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/lanternwork/lantern/proto/livekitpb"
+)
+
+func TestPacketsThatAResumeHeldBackAreAwaited(t *testing.T) {
+	var s sequencer
+	var got []uint32
+	note := func(due []*livekitpb.DataPacket) {
+		for _, packet := range due {
+			got = append(got, packet.Sequence)
+		}
+	}
+	send := func(numbers ...uint32) {
+		for _, number := range numbers {
+			note(s.take(&livekitpb.DataPacket{Sequence: number}))
+		}
+	}
+	if send(7, 8, 11, 13); s.last != 8 {
+		t.Errorf("the client would be told that all up to %d have come", s.last)
+	}
+	send(8, 9, 10, 11, 12, 13, 15)
+	note(s.skip())
+	if send(14, 16); !slices.Equal(got, []uint32{7, 8, 9, 10, 11, 12, 13, 15, 16}) || s.earlyBytes != 0 {
+		t.Errorf("the room gets %v, and %d bytes wait", got, s.earlyBytes)
+	}
+}
