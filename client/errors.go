@@ -45,7 +45,7 @@ func gone(reason error) *Error {
 	return &Error{Code: signalpb.Error_CODE_GONE, Message: reason.Error(), reason: reason}
 }
 
-// Unwrap returns why the call ended, if the service said so.
+// Unwrap returns why the call ended, if the service said so. It is ErrUndecided if an earlier try of a refused join may yet get in.
 func (e *Error) Unwrap() error { return e.reason }
 
 func errorOf(e *signalpb.Error) *Error {
@@ -57,6 +57,8 @@ func errorOf(e *signalpb.Error) *Error {
 		err.reason = ErrRoomEnded
 	case e.GetReplaced():
 		err.reason = ErrReplaced
+	case e.GetUndecided():
+		err.reason = ErrUndecided
 	}
 	return err
 }

@@ -1582,6 +1582,9 @@ components:
         retry_after_ms:
           format: int64
           type: integer
+        undecided:
+          description: 'With CODE_UNAUTHENTICATED: only this try of a join is refused, and an earlier one may yet get in.'
+          type: boolean
       type: object
     signal.Event:
       description: Event is one entry of the room's log, less its secrets.

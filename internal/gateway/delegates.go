@@ -2,10 +2,12 @@ package gateway
 
 import (
 	"net/http"
+	"syscall"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/gateway/delegate"
 	"github.com/lanternwork/lantern/internal/gateway/session"
+	"github.com/lanternwork/lantern/internal/tcp"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -17,6 +19,9 @@ type delegated struct{ client *client }
 func (g *gateway) opener(r *http.Request) delegate.Opener {
 	return func(first *signalpb.ClientMessage, recipient session.Client) (delegate.Session, *signalpb.Error) {
 		c := &client{g: g, conn: connOf(r), accepted: time.Now(), delegated: true}
+		if join := first.GetJoin(); join != nil {
+			join.DelayMs = uint32(sinceRequest(r).Milliseconds())
+		}
 		name, hello, problem := c.hello(first)
 		if problem == nil && !g.clients.senders.allow(c, name, hello) {
 			problem = session.Failure(signalpb.Error_CODE_LIMIT, "this participant has begun too many sessions")
@@ -29,6 +34,16 @@ func (g *gateway) opener(r *http.Request) delegate.Opener {
 		}
 		return delegated{c}, problem
 	}
+}
+
+// sinceRequest includes the time for which a request lay unread, as in a paused gateway. Its client may have joined elsewhere since.
+func sinceRequest(r *http.Request) time.Duration {
+	if socket, ok := pacedConnOf(r).Stream.(syscall.Conn); ok {
+		if raw, err := socket.SyscallConn(); err == nil {
+			return tcp.SinceData(raw)
+		}
+	}
+	return 0
 }
 
 func (d delegated) Send(m *signalpb.ClientMessage) {

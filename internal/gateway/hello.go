@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/gateway/delegate"
@@ -75,12 +74,13 @@ func (c *client) join(m *signalpb.Join) (name string, hello session.Hello, probl
 		check = c.g.byPass
 	}
 	p, err := check(m)
-	if err != nil && m.GetRetry() {
-		// Only the room could shut out the other copies, and nobody unverified may write to its log.
-		err = fmt.Errorf("%w; an earlier try of this join may still get in", err)
-	}
 	if err != nil {
-		return "", hello, session.Failure(signalpb.Error_CODE_UNAUTHENTICATED, "%v", err)
+		problem = session.Failure(signalpb.Error_CODE_UNAUTHENTICATED, "%v", err)
+		// Only the room could shut out the other copies, and nobody unverified may write to its log.
+		if problem.Undecided = m.GetRetry(); problem.Undecided {
+			problem.Message += "; an earlier try of this join may still get in"
+		}
+		return "", hello, problem
 	}
 	admission := p.admission
 	if p.room == "" || admission.Participant.GetIdentity() == "" {

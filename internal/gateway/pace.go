@@ -59,10 +59,12 @@ func (c *pacedConn) CloseWrite() error {
 }
 
 // trust takes a request that has shown a valid admin token.
-func trust(r *http.Request) {
+func trust(r *http.Request) { pacedConnOf(r).refill() }
+
+func pacedConnOf(r *http.Request) *pacedConn {
 	conn := connOf(r)
 	if secure, ok := conn.(*tls.Conn); ok {
 		conn = secure.NetConn()
 	}
-	conn.(*pacedConn).refill()
+	return conn.(*pacedConn)
 }

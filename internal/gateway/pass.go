@@ -31,6 +31,9 @@ func (r *localRoom) Pass(pass *logpb.Pass) []byte {
 func (g *gateway) byPass(m *signalpb.Join) (*permit, error) {
 	pass := new(logpb.Pass)
 	if plain, err := g.credentials.Open(m.GetPass(), passContext); err != nil || proto.Unmarshal(plain, pass) != nil {
+		if m.GetPrevious().GetLife() != 0 { // Her token may do, and her last stay keeps her out of any other meeting.
+			return g.byToken(m)
+		}
 		return nil, errors.New("the pass is not one of this cluster's, or its key was retired")
 	}
 	p := &permit{expired: time.Now().UnixMicro() >= pass.ExpiresUs}

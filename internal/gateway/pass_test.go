@@ -33,6 +33,7 @@ func TestAnExpiredPassOnlyContinuesAStayWithItsHoldersToken(t *testing.T) {
 		}
 		stay := &signalpb.PreviousStay{Life: 1, Participant: 1}
 		leadsTo("a rejoin", "b", &signalpb.Join{Pass: pass, Previous: stay, Token: tokenOf("ada")})
+		leadsTo("a rejoin once the pass's key has gone", "a", &signalpb.Join{Pass: pass[1:], Previous: stay, Token: tokenOf("ada")})
 		leadsTo("no token", "", &signalpb.Join{Pass: pass, Previous: stay})
 		leadsTo("another's token", "", &signalpb.Join{Pass: pass, Previous: stay, Token: tokenOf("bob")})
 		leadsTo("no stay", "", &signalpb.Join{Pass: pass, Token: tokenOf("ada")})

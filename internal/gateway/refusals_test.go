@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/knownbug"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 	"github.com/lanternwork/lantern/token"
@@ -71,9 +71,8 @@ func TestARepeatWhoseTokenCannotBeVerifiedIsToldThatAnEarlierTryMayGetIn(t *test
 	})
 }
 
-// A gateway cannot ask a room anything for a token that it cannot verify, so it refuses by itself.
+// A gateway cannot ask a room anything for a token that it cannot verify, so its answer is not final.
 func TestAJoinThatMayCommitIsNotRefusedForItsRetiredKey(t *testing.T) {
-	knownbug.Expect(t, "the repeat was refused for good")
 	inRig(t, 1, func(t *testing.T, r *rig) {
 		first := r.join("r", false)
 		r.workers[0].next() // The owner has this copy, and has yet to decide it.
@@ -86,7 +85,7 @@ func TestAJoinThatMayCommitIsNotRefusedForItsRetiredKey(t *testing.T) {
 		repeat := r.dial()
 		repeat.secret = first.secret
 		repeat.join(signed, true)
-		if m, _ := repeat.receive(); m.GetClosed().GetCode() == signalpb.Error_CODE_UNAUTHENTICATED {
+		if m, _ := repeat.receive(); !m.GetClosed().GetUndecided() {
 			t.Error("the repeat was refused for good")
 		}
 	})
@@ -98,5 +97,21 @@ func TestNoClientCanUseTheSecretInASessionsURL(t *testing.T) {
 		copy(c.secret, "delegate")
 		c.send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Resume{Resume: &signalpb.Resume{Room: "r", Participant: 1, Secret: c.secret}}})
 		c.closed(signalpb.Error_CODE_INVALID)
+	})
+}
+
+func TestNoOlderWorkerGetsAChangeThatItWouldMisread(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		r.store.version.Store(version.Previous)
+		c, _ := r.enter("r", 1)
+		hide := &signalpb.Change{Kind: &signalpb.Change_Grants{Grants: &signalpb.GrantsChange{Participant: 2, Hidden: new(true)}}}
+		c.request(&signalpb.Request{Counter: 1, Attachment: 1, Retry: true, Change: hide})
+		if got := r.workers[0].next().GetRequest(); got.GetChange() != nil {
+			t.Fatalf("the worker gets the repeat %v", got)
+		}
+		c.request(&signalpb.Request{Counter: 2, Attachment: 1, Change: hide})
+		if got := c.next().GetRefusal(); !strings.Contains(got.GetError().GetMessage(), "upgrade finish") {
+			t.Errorf("a first try gets %v", got)
+		}
 	})
 }

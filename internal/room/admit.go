@@ -62,7 +62,7 @@ func (s *State) entriesOfJoin(secret []byte, admission *clusterpb.Admission, now
 	if admission.Pass != nil {
 		var refusal *signalpb.Error
 		brought, refusal = joining.Bring(admission, departed)
-		if refusal = cmp.Or(refusal, s.CheckPass(admission)); refusal != nil {
+		if refusal = cmp.Or(refusal, s.checkArrival(admission, now)); refusal != nil {
 			return nil, refusal
 		}
 		departed, signedKeys = brought, admission.Pass.SignedKeys
@@ -72,7 +72,7 @@ func (s *State) entriesOfJoin(secret []byte, admission *clusterpb.Admission, now
 	if refusal != nil {
 		return nil, refusal
 	}
-	if wait, refusal := s.Screen(secret, admission, grants, brought); refusal != nil {
+	if wait, refusal := s.Screen(secret, admission, grants, s.opensDoor(admission, brought)); refusal != nil {
 		return nil, refusal
 	} else if wait {
 		return s.EnterWaitingRoom(secret, admission, grants)

@@ -61,7 +61,6 @@ func (s *State) Absorb(entry *logpb.Entry) {
 		s.absorbLegacy(entry)
 		return
 	}
-	s.ApplyTime(entry.TimeUs)
 	s.ApplyArrivals(entry)
 	s.trackSilences(entry)
 	s.trackVisits(entry)
@@ -110,6 +109,8 @@ func (s *State) applyDetail(entry *logpb.Entry) {
 		s.applyTallies(detail.Tallies)
 	case *logpb.Entry_PlacesLapsed:
 		s.ApplyLapse()
+	case *logpb.Entry_PassesLapsedUs:
+		s.ApplyPassesLapse(detail.PassesLapsedUs)
 	case *logpb.Entry_FeedLost:
 		if m := s.members[detail.FeedLost]; m != nil {
 			m.FeedLost = true

@@ -8,6 +8,7 @@ import (
 	"github.com/lanternwork/lantern/internal/names"
 	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/internal/room/recording"
+	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -143,4 +144,26 @@ func (s *State) passOf(m *logpb.Member, to string, nowUs int64) *logpb.Pass {
 		To: to, FromLife: uint64(s.MeetingID()), Participant: who, Decided: decided, MovedUs: s.WallUs(nowUs),
 		Grants: cmp.Or(m.Override.GetSigned(), m.Credentials.GetGrants()), SignedKeys: signedKeys(m), EditableAttributes: m.Credentials.GetEditableAttributes(),
 	}
+}
+
+// checkArrival refuses a join with a pass if something has come between.
+func (s *State) checkArrival(admission *clusterpb.Admission, now time.Duration) *signalpb.Error {
+	identity, pass := admission.Participant.Identity, admission.Pass
+	last, ended := s.LastSession(identity), s.history().GetEnded()
+	arriving := admission.Previous == nil && !joining.LeadsBack(pass)
+	switch {
+	// Her token was signed for another room, so however new it is, it lifts no removal here.
+	case s.Barred(identity, 0, now) && (last == nil || last.Removed):
+		return refuse(signalpb.Error_CODE_FORBIDDEN, "you were removed from the room")
+	case arriving && ended != nil && s.WallUs(ended.TimeUs) > pass.MovedUs:
+		return refuse(signalpb.Error_CODE_FORBIDDEN, "the meeting that you were moved to has ended")
+	}
+	return s.CheckPass(admission)
+}
+
+// opensDoor reports whether a pass takes its holder past a lock and the waiting room. Brought is nil if she has none.
+// A meeting that began long after the move may follow the one that she was sent to, whose log has gone.
+func (s *State) opensDoor(admission *clusterpb.Admission, brought *logpb.Former) bool {
+	later := !s.Ended() && s.WallUs((s.Started()-joining.JoinMemory).Microseconds()) > admission.Pass.GetMovedUs()
+	return brought != nil && !brought.Removed && !later
 }

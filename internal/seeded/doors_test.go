@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/worker/owner"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -82,4 +83,32 @@ func TestAnEncoderWhoseLeaveIsOnItsWayIsGone(t *testing.T) {
 		d.w.Run(time.Second)
 		expect(t, "a second request to leave", second.closed.GetCode(), signalpb.Error_CODE_GONE)
 	})
+}
+
+func TestAGuestWhoIsTurnedAwayDoesNotGetInByALateCopy(t *testing.T) {
+	for name, turnAway := range map[string]func(d *desk) (undo string){
+		"by her newer pages": func(d *desk) string {
+			for range owner.MaxSessions {
+				defer d.wait(d.asking("eve")).hangUp()
+			}
+			d.w.Run(time.Second)
+			return `admit {identity: "eve"}`
+		},
+		"by a denial": func(d *desk) string {
+			d.admin(`admit {identity: "eve" deny: true}`)
+			d.w.Run(time.Second)
+			return `readmit {identity: "eve"}`
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			atDesk(t, func(d *desk) {
+				d.join(d.pass("host"))
+				join := d.asking("eve")
+				first := d.wait(join)
+				d.admin(turnAway(d))
+				expect(t, "she is refused", first.closed != nil, true)
+				expect(t, "so is a late copy", d.wait(join).closed != nil, true)
+			})
+		})
+	}
 }

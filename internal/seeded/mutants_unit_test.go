@@ -45,7 +45,7 @@ var unitMutants = []struct {
 	{"a moderator moves people only where her token says", "seeded", "TestAModeratorMovesPeopleOnlyWhereHerTokenSays", edits{mutate.False("move-targets")}},
 	{"a client that cannot follow is not moved", "seeded", "TestAMoveIsSafeToRepeat", edits{mutate.True("move-followers")}},
 	{"a resume gets the pass", "seeded", "TestAPassWaitsThroughHandoffsAndTheMeetingsEnd", edits{mutate.Skip("pass-at-resume")}},
-	{"a pass keeps the log", "seeded", "TestAPassWaitsThroughHandoffsAndTheMeetingsEnd", edits{mutate.Value("pass-keeps-log", "0")}},
+	{"a pass keeps the log", "seeded", "TestAPassWaitsThroughHandoffsAndTheMeetingsEnd", edits{mutate.False("pass-keeps-log")}},
 	{"an old pass undoes no decision", "seeded", "TestDecisionsGoAlongWithAMove", edits{mutate.False("pass-undoes-nothing")}},
 	{"a successor finishes a move", "room", "TestASuccessorOwesTheRestOfAMove", edits{mutate.Value("finish-moves", "nil")}},
 

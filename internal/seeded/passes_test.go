@@ -139,6 +139,47 @@ func TestAHiddenParticipantWhoWasMovedIsToldWhoSheIs(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		token := d.viewer("ada")
 		token.Participant.Name, token.Transport.FollowsMoves = "Ada", true
-		expect(t, "her name", d.join(token).sendTo(d.next("b")).attached.GetHiddenSelf().GetName(), "Ada")
+		expect(t, "her name", d.join(token).sendTo(d.next("breakout")).attached.GetHiddenSelf().GetName(), "Ada")
+	})
+}
+
+func TestAPassDoesNotOpenTheNextMeeting(t *testing.T) {
+	for _, pause := range []time.Duration{time.Second, time.Minute} {
+		t.Run(pause.String(), func(t *testing.T) {
+			atDesk(t, func(a *desk) {
+				b, ada := a.next("b"), a.join(a.follower("ada"))
+				b.join(b.pass("host"))
+				a.admin(`move{to:"b" everybody:true}`)
+				a.w.Run(time.Second)
+				b.admin(`end{}`)
+				a.w.Run(pause)
+				b.join(b.pass("host"))
+				b.admin(`policy{locked:true}`)
+				expect(t, "her pass", b.join(b.byPass(ada.moved, a)).closed.GetCode(), forbidden)
+			})
+		})
+	}
+}
+
+func TestATokenForAnotherRoomLiftsNoRemoval(t *testing.T) {
+	atDesk(t, func(a *desk) {
+		b := a.next("b")
+		a.join(a.follower("ada"))
+		a.about("ada", `leave{}`)
+		a.w.Run(2 * time.Second)
+		expect(t, "her move", b.join(b.follower("ada")).sendTo(a).closed.GetCode(), forbidden)
+		expect(t, "her return, once the app has let her back", a.join(a.follower("ada")).sendTo(b).sendTo(a).closed, nil)
+	})
+}
+
+func TestAPassOutlastsALongOutage(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		ada := d.join(d.follower("ada"))
+		ada.hangUp()
+		d.admin(`move{to:"b" everybody:true}`)
+		d.w.Store.Depose(room.PassMemory + time.Minute)
+		d.w.Run(room.PassMemory + time.Minute + 5*time.Second)
+		d.admin(`metadata{value:"back"}`)
+		expect(t, "her pass", ada.resume().moved.GetTo(), "b")
 	})
 }

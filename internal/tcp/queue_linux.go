@@ -17,3 +17,13 @@ func QueueDelay(socket syscall.RawConn) (delay time.Duration) {
 	})
 	return delay
 }
+
+// SinceData returns how long ago the last data reached the kernel, however late the process has read it. It is 0 if unknown.
+func SinceData(socket syscall.RawConn) (since time.Duration) {
+	_ = socket.Control(func(fd uintptr) {
+		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			since = time.Duration(info.Last_data_recv) * time.Millisecond
+		}
+	})
+	return since
+}

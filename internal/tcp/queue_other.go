@@ -9,3 +9,6 @@ import (
 
 // QueueDelay is known only on Linux.
 func QueueDelay(syscall.RawConn) time.Duration { return 0 }
+
+// SinceData is known only on Linux.
+func SinceData(syscall.RawConn) time.Duration { return 0 }

@@ -3744,7 +3744,9 @@ type Error struct {
 	// With CODE_GONE: the meeting is over.
 	Ended bool `protobuf:"varint,13,opt,name=ended,proto3" json:"ended,omitempty"`
 	// With CODE_GONE: the identity has joined, or is waiting, on another connection.
-	Replaced      bool `protobuf:"varint,14,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	Replaced bool `protobuf:"varint,14,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	// With CODE_UNAUTHENTICATED: only this try of a join is refused, and an earlier one may yet get in.
+	Undecided     bool `protobuf:"varint,230,opt,name=undecided,proto3" json:"undecided,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3817,6 +3819,13 @@ func (x *Error) GetEnded() bool {
 func (x *Error) GetReplaced() bool {
 	if x != nil {
 		return x.Replaced
+	}
+	return false
+}
+
+func (x *Error) GetUndecided() bool {
+	if x != nil {
+		return x.Undecided
 	}
 	return false
 }
@@ -4149,14 +4158,15 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\x05Moved\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x18\n" +
-	"\astarted\x18\x03 \x01(\bR\astarted\"\xa9\x03\n" +
+	"\astarted\x18\x03 \x01(\bR\astarted\"\xc8\x03\n" +
 	"\x05Error\x12.\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x1a.lantern.signal.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12\x12\n" +
 	"\x04lost\x18\f \x01(\bR\x04lost\x12\x14\n" +
 	"\x05ended\x18\r \x01(\bR\x05ended\x12\x1a\n" +
-	"\breplaced\x18\x0e \x01(\bR\breplaced\"\xe9\x01\n" +
+	"\breplaced\x18\x0e \x01(\bR\breplaced\x12\x1d\n" +
+	"\tundecided\x18\xe6\x01 \x01(\bR\tundecided\"\xe9\x01\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fCODE_INVALID\x10\x01\x12\x18\n" +

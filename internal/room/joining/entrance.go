@@ -86,10 +86,9 @@ func (e *Entrance) SaveTo(to *logpb.State) {
 	to.Removals, to.ClockSkewUs, to.IssuerAheadUs = e.removals.sorted(), e.clockSkewUs, e.issuerAheadUs
 }
 
-// RemembersUntilUs is when, on the room's clock, the last repeat of a join, the last pass or the last removed participant's token stops depending on the log.
+// RemembersUntilUs is when, on the room's clock, the last repeat of a join or the last removed participant's token stops depending on the log.
 func (e *Entrance) RemembersUntilUs() int64 {
-	return max(e.arrivals.GetGuestsUntilUs(), e.removals.untilUs(),
-		e.passesUntilUs()) //mutant:pass-keeps-log
+	return max(e.arrivals.GetGuestsUntilUs(), e.removals.untilUs())
 }
 
 // ApplyJoin takes an identity off every list, and returns the record of its last session, which may be nil.

@@ -5,6 +5,7 @@ import (
 	"crypto/subtle"
 	"maps"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -65,18 +66,22 @@ func (e *Entrance) WallUs(roomUs int64) int64 { return roomUs + e.clockSkewUs }
 // ApplyPass keeps a pass, also past the meeting's end: an app may end a breakout as soon as it has moved everybody out.
 func (e *Entrance) ApplyPass(kept *logpb.KeptPass) { e.passes = append(e.passes, kept) }
 
-// ApplyTime drops the passes that have waited for long enough.
-func (e *Entrance) ApplyTime(nowUs int64) {
-	for len(e.passes) > 0 && e.passes[0].UntilUs <= nowUs {
-		e.passes = e.passes[1:]
+// KeepsPasses reports whether any pass still waits for its holder.
+func (e *Entrance) KeepsPasses() bool { return len(e.passes) > 0 }
+
+// LapsePasses returns the entry that drops the passes which will have had their time by then, or nil if there are none.
+func (e *Entrance) LapsePasses(then time.Duration) *logpb.Entry {
+	if !e.KeepsPasses() || e.passes[0].UntilUs > then.Microseconds() {
+		return nil
 	}
+	return &logpb.Entry{Detail: &logpb.Entry_PassesLapsedUs{PassesLapsedUs: then.Microseconds()}}
 }
 
-func (e *Entrance) passesUntilUs() int64 {
-	if len(e.passes) == 0 {
-		return 0
+// ApplyPassesLapse takes such an entry.
+func (e *Entrance) ApplyPassesLapse(throughUs int64) {
+	for len(e.passes) > 0 && e.passes[0].UntilUs <= throughUs {
+		e.passes = e.passes[1:]
 	}
-	return e.passes[len(e.passes)-1].UntilUs
 }
 
 func (e *Entrance) passIndex(identity string) int {

@@ -58,12 +58,12 @@ func (e *Entrance) Admitted(identity string) bool {
 	return e.Guest(identity).GetGuest().GetState() == admitted || e.returning[identity] == admitted || insider(e.LastSession(identity))
 }
 
-// Screen applies the policy to a join with some grants, and reports whether it must wait. Brought is nil unless she was moved here.
-func (e *Entrance) Screen(secret []byte, admission *clusterpb.Admission, grants *signalpb.Grants, brought *logpb.Former) (wait bool, refusal *signalpb.Error) {
+// Screen applies the policy to a join with some grants, and reports whether it must wait. Somebody who was sent here passes the door.
+func (e *Entrance) Screen(secret []byte, admission *clusterpb.Admission, grants *signalpb.Grants, sentHere bool) (wait bool, refusal *signalpb.Error) {
 	identity := admission.Participant.Identity
 	_, returning := e.returning[identity]
 	waiting := returning || e.Guest(identity) != nil
-	known := brought != nil && !brought.Removed || e.Admitted(identity)
+	known := sentHere || e.Admitted(identity)
 	switch {
 	case !known && !exempt(grants) && e.policy.GetLocked() && !waiting:
 		return false, refuse(signalpb.Error_CODE_FORBIDDEN, "the room is locked")

@@ -25,6 +25,9 @@ type meeting struct {
 	saving    *logpb.Saving
 	// On the awake clock, held is when somebody last kept the meeting going, and used is when anybody at all was last in it.
 	held, used time.Duration
+	// lapse drops some passes, and has been put off since lapseSince, on the awake clock.
+	lapse      *logpb.Entry
+	lapseSince time.Duration
 	// wanted is when somebody first asked for the name of a meeting that has ended, or 0.
 	wanted time.Duration
 }
@@ -136,6 +139,17 @@ func (m *meeting) timedOut() bool {
 	return timeout == 0 && deserted || timeout != 0 && m.clock() >= since+timeout && (deserted || m.awake-m.held >= timeout)
 }
 
+// lapsePasses counts the end of a pass's time on the awake clock, so that its holder can still fetch it after an outage of any length.
+func (m *meeting) lapsePasses() {
+	if m.lapse != nil && m.longSince(m.lapseSince) {
+		m.journal.propose(m.lapse)
+		m.lapse = nil
+	}
+	if m.lapse == nil {
+		m.lapse, m.lapseSince = m.state.LapsePasses(m.clock()+ResumeWindow), m.awake
+	}
+}
+
 // tick ends a meeting that has been empty for too long, and reports when the epoch should be given back.
 func (m *meeting) tick() (_ clusterpb.Release_Reason, release bool) {
 	m.notePresence()
@@ -145,6 +159,7 @@ func (m *meeting) tick() (_ clusterpb.Release_Reason, release bool) {
 	if lapse := m.state.LapsePlaces(); lapse != nil && m.awake > ResumeWindow+TickInterval {
 		m.journal.propose(lapse)
 	}
+	m.lapsePasses()
 	if m.wanted != 0 {
 		m.tickWithin(busyTickInterval)
 	}
@@ -153,8 +168,10 @@ func (m *meeting) tick() (_ clusterpb.Release_Reason, release bool) {
 	}
 	// An ended meeting's log is deleted once nothing depends on it. If its name is wanted
 	// before that, the log is claimed again and the next meeting goes on in it.
+	needed := m.clock() < m.state.NeededUntil() ||
+		m.state.KeepsPasses() //mutant:pass-keeps-log
 	switch owes := m.webhooks.owes(); {
-	case !owes && m.longSince(max(m.held, m.used)) && m.clock() >= m.state.NeededUntil():
+	case !owes && m.longSince(max(m.held, m.used)) && !needed:
 	case m.wanted == 0, owes && m.clock()-m.wanted < endedPatience:
 		return 0, false
 	default:

@@ -155,7 +155,7 @@ func (r *reception) join(s *Session) {
 	}
 	id := r.state.Holder(join.Secret)
 	if id == 0 {
-		r.waitingRoom.hold(s)
+		r.waitingRoom.hold(s, r.park)
 		return
 	}
 	// A join that was repeated gets the roster of now, which has no messages.

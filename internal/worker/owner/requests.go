@@ -58,7 +58,7 @@ func (r *requests) request(s *Session, request *signalpb.Request, storeHint, she
 
 // mayReplace reports whether a join could put out another connection of its identity, were it decided now.
 func (r *requests) mayReplace(s *Session) bool {
-	isNew := r.state.Holder(s.join.Secret) == 0 && s.join.Expired == nil && !s.displaced
+	isNew := r.state.Holder(s.join.Secret) == 0 && s.join.Expired == nil && s.turnedAway == nil
 	if !isNew || r.state.Identified(identityOf(s)) == nil {
 		return false
 	}
@@ -73,8 +73,8 @@ func (r *requests) join(s *Session) (logged bool, refusal *signalpb.Error) {
 	if r.state.Holder(secret) != 0 { //mutant:join-once
 		return true, nil
 	}
-	if s.displaced { //mutant:displaced-guest
-		return false, joining.JoinedElsewhere()
+	if s.turnedAway != nil { //mutant:displaced-guest
+		return false, s.turnedAway
 	}
 	if !admission.Retry && //mutant:retried-join
 		!r.commitsSoon(s.storeHint) {

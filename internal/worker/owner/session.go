@@ -8,6 +8,7 @@ import (
 	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 // Session is one client connection's attachment to one epoch of a room, or one admin command.
@@ -37,8 +38,8 @@ type Session struct {
 	position uint64
 	// guestList is the one that its client shows, or nil if that is empty.
 	guestList *clusterpb.FromWorker
-	// displaced says that its identity joined on another connection while its join was in the waiting room.
-	displaced bool
+	// turnedAway is why the waiting room has ended its join, or nil.
+	turnedAway *signalpb.Error
 	// storeConfirmed says that its join has waited for a commit, as one must that replaces a participant.
 	storeConfirmed bool
 	// pass goes with its last message, if its participant has been moved.

@@ -30,8 +30,8 @@ type waitingRoom struct {
 
 func identityOf(join *Session) string { return join.join.Admission.GetParticipant().GetIdentity() }
 
-// hold keeps a guest's join, once the entry that lists the guest has committed.
-func (w *waitingRoom) hold(s *Session) {
+// hold keeps a guest's join, once the entry that lists the guest has committed. Those that it pushes out go to decideAgain.
+func (w *waitingRoom) hold(s *Session, decideAgain func(*Session)) {
 	// From here on the join is for this meeting alone, and needs neither a fresh token nor a second seat.
 	s.join.Life, s.join.Expired, s.WorkerFull = w.epoch, nil, false
 	delete(w.seen, identityOf(s))
@@ -41,7 +41,14 @@ func (w *waitingRoom) hold(s *Session) {
 		}
 		hers := append(slices.DeleteFunc(w.take(identityOf(s)), func(s *Session) bool { return s.ended.Load() }), s)
 		excess := max(len(hers)-MaxSessions, 0)
-		w.hangUp(hers[:excess], &signalpb.Error{Code: signalpb.Error_CODE_GONE, Message: "the identity is waiting on newer connections", Replaced: true})
+		for _, oldest := range hers[:excess] {
+			if slices.ContainsFunc(hers[excess:], func(kept *Session) bool { return bytes.Equal(kept.join.Secret, oldest.join.Secret) }) {
+				w.audience.hangUp(oldest, &signalpb.Error{Code: signalpb.Error_CODE_RESUME, Message: "the join is waiting on newer connections"})
+				continue
+			}
+			turnAway(&signalpb.Error{Code: signalpb.Error_CODE_GONE, Message: "the identity is waiting on newer connections", Replaced: true}, oldest)
+			decideAgain(oldest)
+		}
 		w.held = append(w.held, hers[excess:]...)
 		s.send(w.forClient(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_WaitingRoom{WaitingRoom: &signalpb.WaitingRoom{}}}))
 	})
@@ -85,23 +92,28 @@ func (w *waitingRoom) apply(event *signalpb.Event) (again []*Session) {
 		case signalpb.Guest_STATE_ADMITTED, signalpb.Guest_STATE_LEFT:
 			again = w.take(kind.Guest.Identity)
 		case signalpb.Guest_STATE_DENIED:
-			w.hangUp(w.take(kind.Guest.Identity), &signalpb.Error{Code: signalpb.Error_CODE_FORBIDDEN, Message: "the request to join was denied"})
+			again = w.take(kind.Guest.Identity)
+			turnAway(&signalpb.Error{Code: signalpb.Error_CODE_FORBIDDEN, Message: "the request to join was denied"}, again...)
 		default:
 		}
 	case *signalpb.Event_Joined:
 		if w.list.message != nil || len(w.held) > 0 {
 			w.list.changed()
-			// Another copy of such a join may have got in since, or may yet come, so it is refused like any other join.
 			again = w.take(kind.Joined.Identity)
-			for _, s := range again {
-				s.displaced = true
-			}
+			turnAway(joining.JoinedElsewhere(), again...)
 		}
 	case *signalpb.Event_Ended:
 		w.hangUp(w.held, joining.MeetingEnded())
 		w.held, w.seen, w.list.message = nil, nil, nil
 	}
 	return newestFirst(again)
+}
+
+// turnAway marks joins that are to be decided again. Another copy of one may have got in since, or may yet come, so only the log can refuse it.
+func turnAway(why *signalpb.Error, joins ...*Session) {
+	for _, s := range joins {
+		s.turnedAway, s.join.Admission.Retry = why, true
+	}
 }
 
 // newestFirst keeps the order of identities, and puts the joins of each in order of age. So a

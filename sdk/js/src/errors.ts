@@ -37,6 +37,8 @@ export class LanternError extends Error {
     readonly retryAfterMs = 0,
     /** With the code `gone`: why the call is over, if that is known. */
     readonly reason?: EndReason,
+    /** With the code `unauthenticated`: an earlier try of the join may yet get in, and would time out. */
+    readonly undecided = false,
   ) {
     super(message);
   }
@@ -70,7 +72,8 @@ const codes: Partial<Record<Error_Code, ErrorCode>> = {
 export function fromWire(error: WireError | undefined): LanternError {
   if (!error) return new LanternError("invalid", "refused with no reason given");
   const reason = (["lost", "ended", "replaced"] as const).find((each) => error[each]);
-  return new LanternError(codes[error.code] ?? "invalid", error.message, error.retryAfterMs, reason);
+  const code = codes[error.code] ?? "invalid";
+  return new LanternError(code, error.message, error.retryAfterMs, reason, error.undecided);
 }
 
 /**
