@@ -3,6 +3,10 @@ declare const MediaStreamTrackProcessor: new (init: {
   track: MediaStreamTrack;
 }) => { readable: ReadableStream<Frame> };
 
+declare const MediaStreamTrackGenerator: new (init: {
+  kind: string;
+}) => MediaStreamTrack & { writable: WritableStream };
+
 type Frame = VideoFrame & { rotation?: number };
 
 export function canReadFrames(): boolean {
@@ -20,4 +24,24 @@ export function readFrames(track: MediaStreamTrack, take: (frame?: Frame) => unk
     .catch(() => {})
     .then(() => take());
   return () => void reader.cancel().catch(() => {});
+}
+
+/** Calls back when a track ends, even by `stop`, which fires no event. Returns the function that calls that off. */
+export function whenEnded(track: MediaStreamTrack, ended: () => void): () => void {
+  const reader = new MediaStreamTrackProcessor({ track }).readable.getReader();
+  let wanted = true;
+  const tell = () => wanted && ended();
+  reader.closed.then(tell, tell);
+  return () => {
+    wanted = false;
+    reader.cancel().catch(() => {});
+  };
+}
+
+/** Makes a track that carries whatever is written. */
+export function makeTrack<Data>(
+  kind: "audio" | "video",
+): [MediaStreamTrack, WritableStreamDefaultWriter<Data>] {
+  const track = new MediaStreamTrackGenerator({ kind });
+  return [track, track.writable.getWriter()];
 }

@@ -35,6 +35,24 @@ export function planLayers(source: Source, { width, height }: Size, contentHint 
 // The next layer up costs three times the bits, so a little stretching is a good trade.
 const maxStretch = 1.3;
 
+// A camera may turn, which swaps its sides.
+const longSide = ({ width, height }: Size) => Math.max(width, height);
+
+/** Tells whether a plan has more layers than the room was told of, or far larger ones. */
+export function outgrows(plan: readonly Layer[], announced: readonly Layer[]): boolean {
+  const [largest, known] = [plan, announced].map((layers) => Math.max(...layers.map(longSide))) as [
+    number,
+    number,
+  ];
+  return plan.length > announced.length || (plan.length > 1 && largest > known * maxStretch);
+}
+
+/** Leaves out a plan's smallest layers until none is clearly smaller than viewers expect in its place. */
+export function fitLayers(plan: Encoding[], announced: readonly Layer[]): Encoding[] {
+  const least = 0.9 * Math.min(...announced.map(longSide));
+  return plan.filter((layer) => layer.scale === 1 || longSide(layer) >= least);
+}
+
 /** Picks the smallest layer that fills a box of device pixels. */
 export function pickLayer(layers: readonly Layer[], box: Size): number {
   const index = layers.findIndex(

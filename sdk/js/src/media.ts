@@ -101,8 +101,9 @@ export class Media {
     this.#moved ||= moved;
     this.#fallback.reset(performance.now());
     if (moved && !seamless) this.#orphaned = true;
-    // A new owner brings an ICE restart of its own.
-    if (moved) this.#suspectUntil = 0;
+    // A new owner brings an ICE restart of its own, except behind a relay.
+    const relayed = this.peer !== undefined && isRelayed(this.peer.route);
+    if (moved && !relayed) this.#suspectUntil = 0;
     else if (resumed) this.suspectNetwork();
     this.#reach = { epoch, judge: new Reach(), lost: false, checkedAt: 0 };
     this.#reportPathSoon();

@@ -1,18 +1,20 @@
 import { checkLiveTrack, checkType } from "./arguments.js";
 import { backOff, LanternError } from "./errors.js";
 import { Encryption, type Event, type Track } from "./gen/signalpb/room_pb.js";
-import { type Encoding, planLayers } from "./layers.js";
+import { type Encoding, fitLayers, outgrows, planLayers } from "./layers.js";
 import { checkLimits, limitLayers, type SendLimits } from "./limits.js";
 import type { Peer } from "./peer.js";
+import { mayStandStill } from "./repeater.js";
 import type { Change } from "./requests.js";
 import { wireCodecs, wireSources } from "./roster.js";
 import type { Session } from "./session.js";
+import { Silence } from "./silence.js";
 import type { Codec, Source } from "./types.js";
-import { isCanvas, Upright } from "./upright.js";
+import { Upright } from "./upright.js";
 
 /** A track that this participant sends. */
 export interface Publication {
-  /** The track's id in the room. It changes at a rejoin, and when a camera grows to need more layers. */
+  /** The track's id in the room. It changes at a rejoin, and when a camera grows to need more or far larger layers. */
   readonly id: number;
   readonly source: Source;
   readonly track: MediaStreamTrack;
@@ -88,6 +90,9 @@ export class Outlet implements Publication {
   readonly #sizeCheck: ReturnType<typeof setInterval> | undefined;
   #link: { peer: Peer; mid: number } | undefined;
   #upright: Upright | undefined;
+  #silence: Silence | undefined;
+  /** Those who wait for the next session, or for the publication's end. */
+  #awaitingSession: (() => void)[] = [];
   #demand = allLayers;
   #mutedInRoom = false;
   #telling: Promise<void> = Promise.resolve();
@@ -118,6 +123,7 @@ export class Outlet implements Publication {
   announce(session: Session, mid: number): Promise<void> {
     [this.#session, this.mid, this.#demand, this.#asked] = [session, mid, allLayers, 0n];
     if (this.#outgrown) this.#layers = this.#sending;
+    this.#wakeWaiters();
     return this.#tell();
   }
 
@@ -167,7 +173,24 @@ export class Outlet implements Publication {
     this.#applyMuted(muted);
     const earlier = this.#unmuteRefusal;
     await this.#tell();
-    if (!muted && this.muted && this.#unmuteRefusal !== earlier) throw this.#unmuteRefusal;
+    if (muted) return;
+    // In a rejoin it is the next session's room that allows an unmute, or refuses it.
+    while (!this.#session && !this.stopped) {
+      await new Promise<void>((resolve) => this.#awaitingSession.push(resolve));
+      await this.#tell();
+      if (this.stopped)
+        throw new LanternError("gone", "the publication stopped before the room had it again");
+    }
+    if (this.muted && this.#unmuteRefusal !== earlier) throw this.#unmuteRefusal;
+  }
+
+  #wakeWaiters(): void {
+    for (const wake of this.#awaitingSession.splice(0)) wake();
+  }
+
+  #refuseUnmute(error: unknown): void {
+    this.#unmuteRefusal = error;
+    this.#applyMuted(true);
   }
 
   #applyMuted(muted: boolean): void {
@@ -216,6 +239,7 @@ export class Outlet implements Publication {
     clearInterval(this.#sizeCheck);
     this.#letGo();
     this.owner.forget();
+    this.#wakeWaiters();
     this.#tune();
     this.#link?.peer.removeSender(this.#link.mid);
   }
@@ -240,20 +264,24 @@ export class Outlet implements Publication {
 
   #hold(): void {
     this.track.addEventListener("ended", this.#ended);
-    const watched = this.source === "camera" || isCanvas(this.track);
-    this.#upright = watched ? new Upright(this.track, () => this.#tune()) : undefined;
+    const repeats = mayStandStill(this.track, this.source === "screen");
+    const watched = this.source === "camera" || repeats;
+    this.#upright = watched ? new Upright(this.track, repeats, () => this.#tune()) : undefined;
+    this.#silence = this.codec === "opus" ? new Silence(this.track, () => this.#tune()) : undefined;
   }
 
   #letGo(): void {
     this.track.removeEventListener("ended", this.#ended);
     this.#upright?.close();
+    this.#silence?.close();
   }
 
   /** Chromium would drop the largest layers of a smaller picture, and a larger one needs more of them. */
   #followSize(): void {
     const { width, height } = this.track.getSettings();
     if (!width || !height || !this.id || !this.#session) return;
-    const plan = planLayers(this.source, { width, height }, this.track.contentHint);
+    const whole = planLayers(this.source, { width, height }, this.track.contentHint);
+    const plan = outgrows(whole, this.#layers) ? whole : fitLayers(whole, this.#layers);
     if (JSON.stringify(plan) === JSON.stringify(this.#sending)) return;
     this.#sending = plan;
     this.#tune();
@@ -261,7 +289,7 @@ export class Outlet implements Publication {
   }
 
   get #outgrown(): boolean {
-    return this.#sending.length > this.#layers.length;
+    return outgrows(this.#sending, this.#layers);
   }
 
   #unlink(): void {
@@ -278,7 +306,7 @@ export class Outlet implements Publication {
     const step = async () => {
       if (!this.#link) return;
       const { peer, mid } = this.#link;
-      const track = this.id && !this.stopped ? (this.#upright?.track ?? this.track) : null;
+      const track = this.id && !this.stopped ? ((this.#upright ?? this.#silence)?.track ?? this.track) : null;
       await peer.send(mid, track, this.muted || this.stopped);
       // Chromium sets each layer's state from an answer, which repeats the state at its offer.
       if (track) peer.adjust(mid, (sender) => this.#switchLayers(sender)).catch(this.#report);
@@ -346,17 +374,15 @@ export class Outlet implements Publication {
       const code = error instanceof LanternError && error.code;
       const ended = code === "not_found" || (code === "gone" && change.case === "unpublish");
       // A moderator's lasting mute holds here too.
-      if (code === "forbidden" && change.case === "mute" && this.#mutedInRoom && !this.stopped) {
-        this.#unmuteRefusal = error;
-        this.#applyMuted(true);
-      }
+      if (code === "forbidden" && change.case === "mute" && this.#mutedInRoom && !this.stopped)
+        this.#refuseUnmute(error);
       if (ended && this.stopped) this.detach();
       // The request is moot if the track has gone from the room, or has a new session to go to.
       if (this.#accepted && session !== this.#session) return;
       // The grant went while this was away. The room keeps a microphone or a camera without one, muted.
       const kept = this.#accepted && ["microphone", "camera"].includes(this.source);
       if (kept && code === "forbidden" && change.case === "publish" && !change.value.muted && !this.stopped)
-        return this.#applyMuted(true);
+        return this.#refuseUnmute(error);
       // The application hears of a first refusal, and may try again. Later requests are this object's own.
       await (this.#accepted ? wait(error) : Promise.reject(error)).catch((final) => {
         if (change.case === "publish") this.stop();

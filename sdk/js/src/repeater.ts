@@ -4,21 +4,32 @@ import { Witness } from "./witness.js";
 // A page is not told when a keyframe is wanted, and an encoder makes one only of a new frame.
 const repeatMs = 500;
 
-/** Repeater repeats the last frame of a canvas, which makes none while nobody draws on it. */
+function isCanvas(track: MediaStreamTrack): track is CanvasCaptureMediaStreamTrack {
+  return "canvas" in track;
+}
+
+/** Tells whether a track may stop making frames while its picture stands still. The browser repeats those of a display by itself. */
+export function mayStandStill(track: MediaStreamTrack, screen: boolean): boolean {
+  return isCanvas(track) || (screen && !track.getSettings().displaySurface);
+}
+
+/** Repeater repeats the last frame of a source that makes none while its picture stands still, such as a canvas. */
 export class Repeater {
   /** A disabled track gives black for what is drawn meanwhile. */
   #last: { frame: VideoFrame; at: number; black: boolean } | undefined;
   #witness: Witness | undefined;
-  /** Set for a canvas that is captured only on request. Its other drawings are drafts, so it is never read itself. */
+  /** Set unless the source is a canvas that can be read. The drawings of one that is captured only on request are drafts. */
   readonly #requested: MediaStreamTrack | undefined;
+  readonly #canvas: HTMLCanvasElement | undefined;
   #toggledAt = 0;
   #timer: ReturnType<typeof setInterval> | undefined;
 
   constructor(
-    private readonly source: CanvasCaptureMediaStreamTrack,
+    private readonly source: MediaStreamTrack,
     private readonly write: (frame: VideoFrame) => Promise<void>,
   ) {
-    if (source.getSettings().frameRate !== 0) return;
+    this.#canvas = isCanvas(source) && source.getSettings().frameRate !== 0 ? source.canvas : undefined;
+    if (this.#canvas) return;
     const clone = Object.assign(source.clone(), { enabled: true });
     this.#requested = clone;
     readFrames(
@@ -41,7 +52,7 @@ export class Repeater {
     // A track that came disabled has the only copy of what a WebGL canvas showed by then.
     const earlier = this.#toggledAt ? undefined : this.source;
     this.#toggledAt = performance.now();
-    if (!this.source.enabled && !this.#requested) this.#witness ??= new Witness(this.source.canvas, earlier);
+    if (!this.source.enabled && this.#canvas) this.#witness ??= new Witness(this.#canvas, earlier);
     this.#restart();
   }
 
@@ -72,7 +83,7 @@ export class Repeater {
   async #repeat(): Promise<void> {
     if (!this.#last || !this.source.enabled) return;
     const { frame, at, black } = this.#last;
-    const image = black ? (this.#witness?.image ?? this.source.canvas) : frame;
+    const image = black ? (this.#witness?.image ?? this.#canvas ?? frame) : frame;
     const timestamp = frame.timestamp + Math.round((performance.now() - at) * 1000);
     await this.write(new VideoFrame(image, { timestamp, alpha: "discard" }));
   }

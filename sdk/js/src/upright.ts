@@ -1,14 +1,10 @@
-import { canReadFrames, readFrames } from "./frames.js";
+import { canReadFrames, makeTrack, readFrames } from "./frames.js";
 import { Repeater } from "./repeater.js";
-
-declare const MediaStreamTrackGenerator: new (init: {
-  kind: "video";
-}) => MediaStreamTrack & { writable: WritableStream<VideoFrame> };
 
 /**
  * Upright turns the frames of a camera that marks them as rotated, as a phone's may. Chromium encodes
  * such frames only if it can pass the mark on, and Firefox or a recorder would show them sideways.
- * It also sends what a canvas's Repeater makes.
+ * It also sends what a still source's Repeater makes.
  */
 export class Upright {
   /** What to send: the source's own track, until a frame has had to be turned or repeated. */
@@ -19,11 +15,12 @@ export class Upright {
 
   constructor(
     private readonly source: MediaStreamTrack,
+    repeats: boolean,
     private readonly changed: () => void,
   ) {
     this.track = source;
     if (!canReadFrames()) return;
-    if (isCanvas(source)) this.#repeater = new Repeater(source, (frame) => this.#write(frame));
+    if (repeats) this.#repeater = new Repeater(source, (frame) => this.#write(frame));
     this.toggled();
     let canvas: OffscreenCanvas | undefined;
     this.#stop = readFrames(source, async (frame) => {
@@ -54,17 +51,12 @@ export class Upright {
 
   #write(frame: VideoFrame): Promise<void> {
     if (!this.#writer) {
-      const made = new MediaStreamTrackGenerator({ kind: "video" });
-      made.contentHint = this.source.contentHint;
-      [this.track, this.#writer] = [made, made.writable.getWriter()];
+      [this.track, this.#writer] = makeTrack<VideoFrame>("video");
+      this.track.contentHint = this.source.contentHint;
       this.changed();
     }
     return this.#writer.write(frame);
   }
-}
-
-export function isCanvas(track: MediaStreamTrack): track is CanvasCaptureMediaStreamTrack {
-  return "canvas" in track;
 }
 
 /** Drawing a frame applies its rotation. */
