@@ -124,7 +124,7 @@ func (c *client) Receive(message []byte) (pause time.Duration) {
 // answer sends the pong, and then passes on the report that the ping may carry, unless the owner's link is full.
 func (c *client) answer(r *localRoom, ping *signalpb.Ping) {
 	pong := &signalpb.Ping{Nonce: ping.GetNonce()}
-	c.Queue(session.Encode(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Pong{Pong: pong}}), nil)
+	c.Queue(session.Encode(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Pong{Pong: pong}}))
 	if c.Flush(); ping.GetChecks() == nil {
 		return
 	}
@@ -217,7 +217,7 @@ func (c *client) End(last *signalpb.ServerMessage) {
 
 func (c *client) Refuse(refusal *signalpb.Refusal) {
 	refusals.WithLabelValues(enum.Word(refusal.GetError().GetCode())).Inc()
-	c.Queue(session.Encode(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Refusal{Refusal: refusal}}), nil)
+	c.Queue(session.Encode(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Refusal{Refusal: refusal}}))
 	c.Flush()
 }
 

@@ -338,9 +338,9 @@ func (c *simClientConn) ping() {
 	}
 }
 
-func (c *simClientConn) Queue(head, tail []byte) {
+func (c *simClientConn) Queue(head []byte, tail ...[]byte) {
 	m := &signalpb.ServerMessage{}
-	mustUnmarshal(slices.Concat(head, tail), m)
+	mustUnmarshal(slices.Concat(head, slices.Concat(tail...)), m)
 	c.queued = append(c.queued, m)
 }
 

@@ -65,10 +65,14 @@ func (in *inbox) pop() (next unread, ended bool) {
 	return next, in.ended
 }
 
-func (in *inbox) Queue(head, tail []byte) {
-	in.add(len(head)+len(tail), func() (*signalpb.ServerMessage, error) {
+func (in *inbox) Queue(head []byte, tail ...[]byte) {
+	parts, size := append([][]byte{head}, tail...), 0
+	for _, part := range parts {
+		size += len(part)
+	}
+	in.add(size, func() (*signalpb.ServerMessage, error) {
 		m := new(signalpb.ServerMessage)
-		return m, proto.Unmarshal(slices.Concat(head, tail), m)
+		return m, proto.Unmarshal(slices.Concat(parts...), m)
 	})
 }
 

@@ -73,7 +73,7 @@ func Nobody() Client { return nobody{} }
 
 type nobody struct{}
 
-func (nobody) Queue(_, _ []byte)                {}
+func (nobody) Queue([]byte, ...[]byte)          {}
 func (nobody) Offer([]byte)                     {}
 func (nobody) Replace(uint32, []byte)           {}
 func (nobody) Account(_, _, _ uint64, _ []byte) {}

@@ -194,7 +194,7 @@ func (r *Room) tell(now time.Time, m *clusterpb.FromWorker, message *signalpb.Se
 			case message.GetGuests() != nil:
 				s.client.Replace(guestListKey, encoded)
 			default:
-				s.client.Queue(encoded, nil)
+				s.client.Queue(encoded)
 			}
 			if s.lingering = true; !lingers {
 				s.flushSoon()
@@ -251,7 +251,8 @@ func (s *Session) attached(now time.Time, epoch uint64, m *signalpb.Attached, sh
 		s.client.Restamp(epoch)
 	}
 	if sharedRoster {
-		s.client.Queue(s.subscription.roster.complete(epoch, m))
+		head, tail := s.subscription.roster.complete(epoch, m)
+		s.client.Queue(head, tail...)
 		s.flushSoon()
 	} else {
 		s.send(&signalpb.ServerMessage{Epoch: epoch, Kind: &signalpb.ServerMessage_Attached{Attached: m}})

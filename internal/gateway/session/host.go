@@ -75,8 +75,8 @@ type Channel interface {
 // Client is a client's connection. What is queued on it waits for a flush. It keeps the
 // bytes that it is given, which are shared and never change.
 type Client interface {
-	// Queue adds a ServerMessage that is encoded in two parts, of which the second may be empty.
-	Queue(head, tail []byte)
+	// Queue adds a ServerMessage that is encoded in one or more parts.
+	Queue(head []byte, tail ...[]byte)
 	// Offer adds an encoded ServerMessage, unless the client or the gateway is behind.
 	Offer(encoded []byte)
 	// Replace adds an encoded ServerMessage, and drops any with the same key that has yet to leave.

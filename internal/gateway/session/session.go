@@ -246,7 +246,7 @@ func (s *Session) pass(m *clusterpb.ToWorker) {
 }
 
 func (s *Session) send(m *signalpb.ServerMessage) {
-	s.client.Queue(Encode(m), nil)
+	s.client.Queue(Encode(m))
 	s.flushSoon()
 }
 

@@ -29,16 +29,25 @@ const (
 	abandoned
 )
 
-// item is one frame in the queue: encoded already, in two parts, or a feed that can still grow.
+// item is one frame in the queue: encoded already, in parts, or a feed that can still grow.
 type item struct {
 	op ws.OpCode
 	// key is set for a message that a later one may replace.
-	key        uint32
-	head, tail []byte
-	feed       feed
+	key  uint32
+	head []byte
+	tail [][]byte
+	feed feed
 }
 
-func (i *item) size() int { return itemCost + len(i.head) + len(i.tail) + i.feed.size }
+func (i *item) size() int { return itemCost + i.encodedSize() + i.feed.size }
+
+func (i *item) encodedSize() int {
+	size := len(i.head)
+	for _, part := range i.tail {
+		size += len(part)
+	}
+	return size
+}
 
 // output is what a socket has yet to send.
 type output struct {
@@ -46,8 +55,9 @@ type output struct {
 	backlog int
 	// pongs answer Ping frames, and leave ahead of the queue.
 	pongs [][]byte
-	// rest is what remains of a frame that has begun to leave.
-	rest [2][]byte
+	// part and then rest are what remains of a frame that has begun to leave.
+	part []byte
+	rest [][]byte
 
 	phase  phase
 	lagged bool
@@ -74,26 +84,28 @@ func (o *output) push(i item) {
 }
 
 func (o *output) abandon() {
-	o.queue, o.pongs, o.backlog, o.rest, o.phase = nil, nil, 0, [2][]byte{}, abandoned
+	o.queue, o.pongs, o.backlog, o.part, o.rest, o.phase = nil, nil, 0, nil, nil, abandoned
 }
 
 func (o *output) empty() bool {
-	return len(o.queue)+len(o.pongs) == 0 && len(o.rest[0])+len(o.rest[1]) == 0
+	return len(o.queue)+len(o.pongs) == 0 && len(o.part)+len(o.rest) == 0
 }
 
 // take moves about a turn's worth of frames into a buffer.
 func (o *output) take(buffer []byte) []byte {
 	for {
-		for i, part := range o.rest {
-			n := min(len(part), max(turnOutput-len(buffer), 0))
-			if buffer, o.rest[i] = append(buffer, part[:n]...), part[n:]; n < len(part) {
-				return buffer
-			}
+		n := min(len(o.part), max(turnOutput-len(buffer), 0))
+		if buffer, o.part = append(buffer, o.part[:n]...), o.part[n:]; len(o.part) > 0 {
+			return buffer
+		}
+		if len(o.rest) > 0 {
+			o.part, o.rest = o.rest[0], o.rest[1:]
+			continue
 		}
 		for _, payload := range o.pongs {
 			buffer = append(appendHeader(buffer, ws.OpPong, len(payload)), payload...)
 		}
-		if o.rest, o.pongs = [2][]byte{}, nil; len(o.queue) == 0 {
+		if o.part, o.rest, o.pongs = nil, nil, nil; len(o.queue) == 0 {
 			o.queue, o.due = nil, false
 			return buffer
 		}
@@ -104,7 +116,7 @@ func (o *output) take(buffer []byte) []byte {
 		if next.feed.last != 0 {
 			buffer = next.feed.appendTo(appendHeader(buffer, next.op, next.feed.encodedSize()))
 		} else {
-			buffer, o.rest = appendHeader(buffer, next.op, len(next.head)+len(next.tail)), [2][]byte{next.head, next.tail}
+			buffer, o.part, o.rest = appendHeader(buffer, next.op, next.encodedSize()), next.head, next.tail
 		}
 		o.backlog -= next.size()
 		*next, o.queue = item{}, o.queue[1:]

@@ -16,9 +16,9 @@ const (
 	maxLossyBacklog = 64 << 10
 )
 
-// Queue adds an encoded ServerMessage, in two parts of which the second may be empty. It
+// Queue adds an encoded ServerMessage, in one or more parts. It
 // shares them and never changes them. Like all that is queued, the message waits for a flush.
-func (s *Socket) Queue(head, tail []byte) {
+func (s *Socket) Queue(head []byte, tail ...[]byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.output.admit() {
