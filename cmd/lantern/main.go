@@ -88,7 +88,7 @@ func main() {
 	parser := kong.Must(&line,
 		kong.Name("lantern"),
 		kong.Description("A WebRTC media server whose calls survive the loss of a worker."),
-		kong.Writers(os.Stdout, stderr), kong.Exit(exit),
+		kong.Writers(os.Stdout, stderr), kong.Exit(exit), settings.Strict(),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 	)
 	args := os.Args[1:]

@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -122,6 +123,9 @@ func (r ring) text() []byte {
 	return text
 }
 
+// cutShort matches a file that ends within a secret of newKey's, which has 52 characters and then a newline.
+var cutShort = regexp.MustCompile(`(?m)^[a-z2-7]{8} [A-Z2-7]{1,51}\z`)
+
 func readRing(path string) (ring, error) {
 	text, err := readText(path)
 	if err != nil {
@@ -143,6 +147,9 @@ func readRing(path string) (ring, error) {
 	}
 	if len(r) == 0 {
 		return nil, fmt.Errorf("%s holds no key", path)
+	}
+	if cutShort.Match(text) {
+		return nil, fmt.Errorf("%s seems to have been cut short in its last key: copy it again, or end the line if the key is whole", path)
 	}
 	return r, nil
 }

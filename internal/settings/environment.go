@@ -37,7 +37,10 @@ func checkEnvironment(root *kong.Node) error {
 		return next(nil)
 	})
 	for _, pair := range os.Environ() {
-		name, _, _ := strings.Cut(pair, "=")
+		name, value, _ := strings.Cut(pair, "=")
+		if known[name] && strings.Contains(value, " # ") {
+			return fmt.Errorf("%s: %q seems to end in a comment, which would be part of the value: put it on a line of its own", name, value)
+		}
 		if strings.HasPrefix(strings.ToUpper(name), prefix) && !known[name] && !serviceLink.MatchString(name) {
 			return fmt.Errorf("%s: no command has such a setting; a flag such as --log-level is set by %s", name, variable("log-level"))
 		}

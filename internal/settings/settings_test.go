@@ -14,6 +14,8 @@ import (
 type worker struct {
 	Name    string `required:""`
 	Loops   int    `default:"4"`
+	Data    string `placeholder:"DIR"`
+	Hook    string `placeholder:"URL"`
 	Found   bool
 	Timeout time.Duration
 	Store   []string          `sep:";"`
@@ -23,7 +25,7 @@ type worker struct {
 type grammar struct {
 	Flags
 	LogFormat string `enum:"text,json" default:"text"`
-	Worker    worker `cmd:""`
+	Worker    worker `cmd:"" server:""`
 	Gateway   struct {
 		Port uint16
 	} `cmd:""`
@@ -36,7 +38,7 @@ func parse(t *testing.T, file string, args ...string) (grammar, error) {
 		t.Fatal(err)
 	}
 	var g grammar
-	_, err := kong.Must(&g).Parse(append([]string{"worker", "--config", path}, args...))
+	_, err := kong.Must(&g, Strict()).Parse(append([]string{"worker", "--config", path}, args...))
 	return g, err
 }
 
@@ -95,5 +97,35 @@ func TestErrorsNameTheKeyAndLine(t *testing.T) {
 		if _, err := parse(t, file, "--name", "w1"); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want %q", file, err, want)
 		}
+	}
+}
+
+func TestAValueThatWouldBeMisreadIsRefusedFromEverySource(t *testing.T) {
+	for _, c := range []struct{ flag, value, want, meant string }{
+		{"data", "~/data", "only a shell expands", "./~/data"},
+		{"loops", "0500", "octal", "0"},
+		{"hook", "https://app/hooks ", "white space", "https://app/hooks"},
+	} {
+		t.Run(c.flag, func(t *testing.T) {
+			if _, err := parse(t, "", "--name", "w", "--"+c.flag, c.meant); err != nil {
+				t.Error(err)
+			}
+			_, fromFlag := parse(t, "", "--name", "w", "--"+c.flag+"="+c.value)
+			_, fromFile := parse(t, "worker: {name: w, "+c.flag+": '"+c.value+"'}")
+			t.Setenv(variable(c.flag), c.value)
+			_, fromVariable := parse(t, "", "--name", "w")
+			for _, err := range []error{fromFlag, fromFile, fromVariable} {
+				if err == nil || !strings.Contains(err.Error(), c.want) {
+					t.Errorf("got %v, want %q", err, c.want)
+				}
+			}
+		})
+	}
+}
+
+func TestAServerRefusesACommentInAVariable(t *testing.T) {
+	t.Setenv("LANTERN_NAME", "w1 # first")
+	if _, err := parse(t, ""); err == nil || !strings.Contains(err.Error(), "comment") {
+		t.Errorf("got %v", err)
 	}
 }
