@@ -69,3 +69,22 @@ func TestAGuestLearnsWhyHerWaitIsOver(t *testing.T) {
 		})
 	}
 }
+
+func TestAGuestIsToldWhileNoGatewayAnswers(t *testing.T) {
+	var current *rig
+	inRig(t, func(r *rig) {
+		current = r
+		knock := &signalpb.ServerMessage{Epoch: 1, Kind: &signalpb.ServerMessage_WaitingRoom{WaitingRoom: &signalpb.WaitingRoom{}}}
+		r.say(knock)
+		time.Sleep(3 * beatInterval)
+		r.wantGiven()
+		r.set(true, 1000)
+		_ = r.conn().Close()
+		time.Sleep(3 * beatInterval)
+		r.wantGiven("waiting: true")
+		r.set(false, 0)
+		time.Sleep(2 * dialTimeout)
+		r.say(knock)
+		r.wantGiven("waiting: false")
+	}, func(cfg *Config) { cfg.OnWaiting = func(w *signalpb.Waiting) { current.note("waiting: %v", w != nil) } })
+}

@@ -93,7 +93,7 @@ func (c *Client) apply(conn *connection, m *signalpb.ServerMessage, now time.Dur
 	case *signalpb.ServerMessage_WaitingRoom:
 		c.session.waitedIn, conn.guest = m.Epoch, true
 		c.session.store = cmp.Or(kind.WaitingRoom.GetStore(), c.session.store)
-		c.signal.join.end(c)
+		c.signal.join.waits(c, now)
 		c.enterWaitingRoom(now)
 	case *signalpb.ServerMessage_Guests:
 		tellList(c, c.cfg.OnGuests, &c.hasGuests, kind.Guests.GetGuests())

@@ -17,7 +17,12 @@ func (u *unanswered) tick(c *Client, now time.Duration) {
 	if !c.alarm.due(&u.tellAt, now) {
 		return
 	}
-	if c.alarm.set(&u.tellAt, now+beatInterval); u.told || c.signal.waiting != nil {
+	c.alarm.set(&u.tellAt, now+beatInterval)
+	if conn := c.signal.conn; conn != nil && conn.guest && !conn.silent {
+		u.waits(c, now)
+		return
+	}
+	if u.told || c.signal.waiting != nil {
 		return
 	}
 	message := "no gateway has answered the join"
@@ -26,6 +31,12 @@ func (u *unanswered) tick(c *Client, now time.Duration) {
 	}
 	u.told = true
 	notify(c, c.cfg.OnWaiting, &signalpb.Waiting{Message: message})
+}
+
+// waits is called when a guest is known to be in the waiting room. Her gateways may yet all fail.
+func (u *unanswered) waits(c *Client, now time.Duration) {
+	u.end(c)
+	c.alarm.set(&u.tellAt, now+beatInterval)
 }
 
 // end is called when the room's owner has answered.

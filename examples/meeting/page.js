@@ -23,7 +23,10 @@ const button = (label, action) =>
 find("enter").onsubmit = async (event) => {
   event.preventDefault();
   event.target.hidden = true;
-  const query = new URLSearchParams(new FormData(event.target));
+  await meet(new URLSearchParams(new FormData(event.target))).catch((error) => say(error.message));
+};
+
+async function meet(query) {
   const access = async () => (await post(`/token?${query}`)).json();
   // With a function for its token, the SDK can join again by itself after a long sleep.
   const room = new Room({ url: (await access()).url, token: async () => (await access()).token });
@@ -31,8 +34,8 @@ find("enter").onsubmit = async (event) => {
   showPeople(room);
   showVideos(room);
   showControls(room);
-  await room.connect().catch((error) => say(error.message));
-};
+  await room.connect();
+}
 
 // A page that Forward brings out of the browser's cache has left its call.
 addEventListener("pageshow", ({ persisted }) => persisted && location.reload());

@@ -52,12 +52,14 @@ func (p *panel) token(r tokenRequest) (any, error) {
 	return map[string]string{"token": signed}, err
 }
 
-// openToAll reports whether a room is known to have no policy and no removal. A new moderator could get past either.
+// openToAll reports whether a room is known to have no policy, and no removal while anybody is in it. A new moderator could get past either.
 func (p *panel) openToAll(name string) bool {
 	return slices.ContainsFunc(p.cluster.Processes(cluster.Gateway), func(gateway *cluster.Process) bool {
 		found, err := p.readRoom(gateway, name)
 		policy := found.GetRoster().GetPolicy()
-		return err == nil && !policy.GetLocked() && !policy.GetWaitingRoom() && policy.GetMaxParticipants() == 0 && len(found.GetRemoved()) == 0
+		guarded := policy.GetLocked() || policy.GetWaitingRoom() || policy.GetMaxParticipants() != 0
+		barsSomebody := len(found.GetRemoved()) > 0 && len(found.GetRoster().GetParticipants()) > 0
+		return err == nil && !guarded && !barsSomebody
 	})
 }
 

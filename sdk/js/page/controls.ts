@@ -95,12 +95,12 @@ export class Controls {
     for (const [source, control] of this.#switches) {
       control.tidy();
       this.#noteGrant(source, control);
-      // Whoever turned it off, a reload leaves it so. The end of the call is no choice.
+      // Whoever turned it off, a reload leaves it so. Neither the end of the call nor a device that fails is a choice.
       if (source !== "screen" && this.#started && this.room.self && this.room.state !== "closed")
-        choose(source, control.on);
+        choose(source, control.on || control.failed);
       const button = find<HTMLButtonElement>(`#${source}`);
-      button.ariaPressed = String(control.on);
-      Object.assign(find(`#${source}-trouble`), { hidden: !control.trouble, textContent: control.trouble });
+      button.ariaPressed = control.pending ? "mixed" : String(control.on);
+      Object.assign(find(`#${source}-trouble`), { hidden: !control.notice, textContent: control.notice });
       button.disabled = !this.#allowed(source);
       button.title = button.disabled ? "A host has to allow this" : "";
     }

@@ -1,8 +1,8 @@
 // The meeting page. Under `lantern dev` it asks for a name and a room. From a gateway it needs a
 // token, in the address as #token=... or in a field; #invite=... sets the link that Invite copies,
 // and #key=... the key of an encrypted meeting.
-import { type ConnectOptions, Room } from "../src/index.js";
-import { showTrouble } from "./banner.js";
+import { type ConnectOptions, LanternError, Room } from "../src/index.js";
+import { showLostRules, showTrouble } from "./banner.js";
 import { followMoves } from "./breakouts.js";
 import { showChat } from "./chat.js";
 import { Controls } from "./controls.js";
@@ -91,6 +91,7 @@ async function meet(): Promise<void> {
   };
   room.on("state", drawState);
   showTrouble(room);
+  showLostRules(room);
   listPeople(room);
   keepDoor(room);
   followMoves(room);
@@ -101,7 +102,6 @@ async function meet(): Promise<void> {
   showEncryption(room);
   room.on("waitingRoom", () => {
     find("#enter").textContent = "Waiting for a host to let you in…";
-    find("#cancel").hidden = false;
   });
   room.on("error", toast);
   room.on("audioBlocked", () => {
@@ -112,6 +112,7 @@ async function meet(): Promise<void> {
   find("#invite").onclick = invite;
   room.on("closed", backToLobby);
 
+  find("#cancel").hidden = false;
   // A join that fails, or is cancelled, also closes the room.
   await room.connect().catch(() => {});
   if (room.state === "closed") return;
@@ -136,10 +137,21 @@ async function invite(): Promise<void> {
   }
 }
 
+/** The room bars a guest who was denied as it bars somebody who was removed. */
+function explain(reason: unknown): string {
+  const barred =
+    reason instanceof LanternError && reason.code === "forbidden" && /removed/.test(reason.message);
+  if (!barred) return describe(reason);
+  const wayIn = gateways
+    ? "A new tab is still you. To join as somebody else, use a private window or another browser."
+    : "To come back, you need a new token.";
+  return `You were removed from the room, or not let in. ${wayIn}`;
+}
+
 /** A fresh page is the surest way to release every timer, but only a server that answers can give one. */
 async function backToLobby(reason?: unknown): Promise<void> {
   lobby.close();
-  if (reason) sessionStorage.setItem("notice", describe(reason));
+  if (reason) sessionStorage.setItem("notice", explain(reason));
   const response = await fetch(location.href, { cache: "no-store", signal: AbortSignal.timeout(2000) }).catch(
     () => {},
   );

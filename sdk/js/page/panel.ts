@@ -17,6 +17,7 @@ export class Panel {
   readonly #rows = new Map<bigint, HTMLElement>();
   readonly #guests: Room[] = [];
   #worker = "";
+  #down: string[] | "all" = [];
   /** The start of `lantern dev` that this page joined, whose workers alone it may break. */
   #run = "";
   /** From a rejoin until the next roster has been taken in. A new owner is then no handoff of this call. */
@@ -74,11 +75,16 @@ export class Panel {
     const state = await this.dev.state().catch(() => undefined);
     this.#run ||= state?.run ?? "";
     find("#down").textContent = state ? state.down.join(" ") || "none" : "all";
+    this.#down = state?.down ?? "all";
+    this.#drawOwner();
     return state;
   }
 
   get #ownerless(): boolean {
-    return this.#rejoining || this.room.waiting?.reason === "quarantine";
+    const { waiting, state } = this.room;
+    const down = this.#down === "all" || this.#down.includes(this.#worker);
+    const unserved = waiting !== undefined || state === "reconnecting";
+    return this.#rejoining || waiting?.reason === "quarantine" || (down && unserved);
   }
 
   #drawOwner(): void {

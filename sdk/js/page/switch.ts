@@ -1,7 +1,12 @@
 import type { Publication, Room, SendLimits, Source } from "../src/index.js";
 import { describeRefusal, toast } from "./dom.js";
 
+// A device that needs no prompt is usually open by then.
+const promptAfterMs = 1000;
+
 interface Run {
+  /** The device is long in coming, so the browser is likely to be asking for permission. */
+  prompting?: boolean;
   track?: MediaStreamTrack;
   /** A screen's sound. */
   sound?: MediaStreamTrack;
@@ -24,6 +29,8 @@ export class Switch {
   #run: Run | undefined;
   /** Why it is off, if that is not by choice. */
   trouble = "";
+  /** The last try to turn it on got no device. */
+  failed = false;
   /** The last press was to turn it off. */
   mutedByChoice = false;
   #limits: SendLimits = {};
@@ -40,13 +47,24 @@ export class Switch {
     return this.#run !== undefined && !this.#run.publication?.muted;
   }
 
+  /** It is on, but the browser is holding the device back. */
+  get pending(): boolean {
+    return !!this.#run?.prompting && !this.track;
+  }
+
+  /** What its user should know or do, if anything. */
+  get notice(): string {
+    const prompting = this.pending && this.source !== "screen";
+    return prompting ? `Waiting for the ${this.source}. If your browser asks, allow it.` : this.trouble;
+  }
+
   get track(): MediaStreamTrack | undefined {
     return this.#run?.track;
   }
 
   async set(on: boolean): Promise<void> {
     if (on === this.on) return;
-    [this.trouble, this.mutedByChoice] = ["", !on];
+    [this.trouble, this.mutedByChoice, this.failed] = ["", !on, false];
     const publication = this.#run?.publication;
     const mutes = publication && (on || this.source === "microphone");
     const done = mutes ? publication.setMuted(!on) : on ? this.#start() : this.stop();
@@ -89,6 +107,10 @@ export class Switch {
   async #start(): Promise<void> {
     const run: Run = {};
     this.#run = run;
+    const prompt = setTimeout(() => {
+      run.prompting = true;
+      this.changed();
+    }, promptAfterMs);
     try {
       [run.track, run.sound] = await this.capture();
       if (this.#run !== run || !run.track) return;
@@ -98,10 +120,11 @@ export class Switch {
       if (run.sound && this.#run === run) this.#sendSound(run, run.sound).catch(toast);
     } catch (error) {
       if (this.#run !== run) return;
-      this.#run = undefined;
+      [this.#run, this.failed] = [undefined, !run.track];
       if (this.source !== "screen" || !declined(error))
         this.trouble = `No ${this.source}: ${describeRefusal(error).replace(/\.?$/, ".")}`;
     } finally {
+      clearTimeout(prompt);
       if (this.#run !== run) for (const track of tracksOf(run)) track.stop();
     }
   }

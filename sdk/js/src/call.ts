@@ -104,15 +104,22 @@ export class Call {
     this.#slots = { videoSlots, audioSlots };
     this.#gate = new GateThread((observation) => this.#observe(observation), this.#fail);
     this.publisher = new Publisher(talkerSlots + videoSlots + audioSlots, this.#warn);
-    this.viewer = new Viewer(mostTiles, this.roster.tracks, this.#gate, this.#warn, (tracks) => {
-      this.summarizer?.freezes.watch(this.viewer.cameras, performance.now());
-      this.presence.setPaused("slots", tracks);
-    });
+    this.viewer = new Viewer(
+      mostTiles,
+      this.roster.tracks,
+      this.#gate,
+      this.#warn,
+      (tracks) => {
+        this.summarizer?.freezes.watch(this.viewer.cameras, performance.now());
+        this.presence.setPaused("slots", tracks);
+      },
+      (track) => this.presence.paused.has(track),
+    );
     this.#audioSubscriptions = new Subscriptions(this.roster.tracks, this.#warn);
     const growth = new Growth("audioSlots", (final) => final && this.#warn(final));
     const tapped = () => this.taps.tracks;
     this.hearing = new Hearing(this.roster, talkers, this.#audioSubscriptions, audioSlots, tapped, growth);
-    this.presence = new Presence(emit);
+    this.presence = new Presence(emit, () => this.viewer.pausesChanged());
     const sounding = Array.from(
       { length: talkerSlots + audioSlots },
       (_, n) => n + (n < talkerSlots ? 0 : videoSlots),

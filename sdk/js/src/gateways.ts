@@ -91,6 +91,11 @@ export class Gateways {
     return this.#current?.socket;
   }
 
+  /** The current connection has a guest's place in the waiting room, and answers. */
+  get inWaitingRoom(): boolean {
+    return !!this.#current?.guest && !this.#inNeed;
+  }
+
   /** The greeting is ready. The first dial has not waited for that. */
   start(): void {
     const waiting = this.#early?.connection;

@@ -17,7 +17,10 @@ export class Presence {
   /** No gateway passes the owner's reports on, so the last may be out of date. */
   #cutOff = false;
 
-  constructor(private readonly emit: Emit) {}
+  constructor(
+    private readonly emit: Emit,
+    private readonly pausesChanged: () => void,
+  ) {}
 
   /** A new owner reports from scratch. */
   clear(): void {
@@ -32,6 +35,7 @@ export class Presence {
     if (tracks.length === before.length && tracks.every((track) => before.includes(track))) return;
     this.#pausedFor[reason] = tracks;
     this.paused = new Set(Object.values(this.#pausedFor).flat());
+    this.pausesChanged();
     this.emit("paused", this.paused);
   }
 

@@ -617,3 +617,17 @@ test.each(["ended", "replaced", "lost"] as const)("a guest whose wait is over is
   Wire.newest.say({ case: "closed", value: { code: Error_Code.GONE, [reason]: true } });
   expect(listener.ended).toHaveBeenCalledWith(expect.objectContaining({ code: "gone", reason }), "no");
 });
+
+test("a guest is told while no gateway answers", () => {
+  const { listener } = setUp();
+  Wire.newest.say({ case: "waitingRoom", value: {} });
+  Wire.dialsMs = Array(100).fill(never);
+  Wire.newest.onclose?.();
+  vi.advanceTimersByTime(4000);
+  expect(listener.waiting).not.toHaveBeenCalled();
+  vi.advanceTimersByTime(20_000);
+  Wire.newest.onopen?.();
+  Wire.newest.say({ case: "waitingRoom", value: {} });
+  vi.advanceTimersByTime(1000);
+  expect(listener.waiting.mock.calls).toMatchObject([[{ reason: "unreachable" }], [undefined]]);
+});

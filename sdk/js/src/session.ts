@@ -10,6 +10,7 @@ import { type Change, type Pending, Requests } from "./requests.js";
 import type { Outgoing } from "./socket.js";
 import { beatIntervalMs, idleIntervalMs, silenceMs } from "./timing.js";
 import type { Waiting } from "./types.js";
+import { Vigil } from "./vigil.js";
 
 /**
  * Whether a new session should take an ended one's place. `unvouched` means that the room was lost
@@ -71,7 +72,13 @@ export class Session {
   #attachment: Attached | undefined;
   #position = 0n;
   #newestRoute: Route | undefined;
+  /** What the gateway has said, and what the listener was told. */
   #waiting: Waiting | undefined;
+  #toldWaiting: Waiting | undefined;
+  readonly #vigil = new Vigil(
+    () => this.#gateways.inWaitingRoom,
+    () => this.#tellWaiting(),
+  );
   #over: LanternError | undefined;
 
   constructor(
@@ -224,6 +231,7 @@ export class Session {
   close(reason: LanternError): void {
     this.#over ??= reason;
     this.#gateways.close();
+    this.#vigil.stop();
     this.#requests.abandon(reason);
   }
 
@@ -258,10 +266,16 @@ export class Session {
   }
 
   #setWaiting(from: wire.Waiting | undefined): void {
-    if (!from?.reason && !this.#waiting) return;
     const reason = from?.reason === wire.Waiting_Reason.QUARANTINE ? "quarantine" : "outage";
     this.#waiting = from?.reason ? { reason, message: from.message, forMs: from.forMs } : undefined;
-    this.listener.waiting(this.#waiting);
+    this.#tellWaiting();
+  }
+
+  #tellWaiting(): void {
+    const waiting = this.#waiting ?? this.#vigil.waiting;
+    if (waiting === this.#toldWaiting) return;
+    this.#toldWaiting = waiting;
+    this.listener.waiting(waiting);
   }
 
   #receive({ epoch, kind, pass }: ServerMessage, from: Connection): void {
@@ -283,8 +297,12 @@ export class Session {
         // An owner knows who was removed, and a client that stayed attached would have been told.
         else this.#closed(kind.value, epoch !== 0n || from.attached || from.probe);
         break;
+      case "waitingRoom":
+        [this.#life, this.#store] = [epoch, kind.value.store || this.#store];
+        this.#vigil.start();
+        this.listener.news(kind);
+        break;
       default:
-        if (kind.case === "waitingRoom") [this.#life, this.#store] = [epoch, kind.value.store || this.#store];
         this.listener.news(kind);
     }
   }
@@ -299,6 +317,8 @@ export class Session {
     this.#store = attached.store || this.#store;
     if (attached.roster) [this.#position, this.#life] = [attached.roster.position, attached.roster.life];
     this.#requests.attached(attached.attachment);
+    this.#vigil.stop();
+    this.#tellWaiting();
     this.listener.attached(attached, epoch);
     if (attached.route && !this.#over) this.#route(attached.route);
     for (const event of attached.missed) if (!this.#over) this.listener.event(event);

@@ -33,6 +33,12 @@ export class Sight {
     return this.#unplaced || this.floating || (this.#onScreen && !this.element.ownerDocument.hidden);
   }
 
+  /** The element is on a page that can be seen, but `display: none` has taken its place away. */
+  get collapsed(): boolean {
+    const { element } = this;
+    return element.isConnected && !element.ownerDocument.hidden && !element.getClientRects().length;
+  }
+
   /** The element is in a picture-in-picture window. */
   get floating(): boolean {
     const { element } = this;

@@ -172,8 +172,8 @@ export type LeaveReason = "left" | "removed" | "replaced" | "timed_out" | "moved
 
 /** Why joins and changes are not being answered. They stay pending. */
 export interface Waiting {
-  /** The store has no quorum, or the room's workers keep dying and it must wait for the next. */
-  readonly reason: "outage" | "quarantine";
+  /** The store has no quorum; the room's workers keep dying and it must wait for the next; or a guest reaches no gateway. */
+  readonly reason: "outage" | "quarantine" | "unreachable";
   readonly message: string;
   /** How much longer it was to last when the event came, or 0 if that is not known. */
   readonly forMs: number;

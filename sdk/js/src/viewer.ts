@@ -23,6 +23,8 @@ interface View extends AttachOptions {
   readonly track: number;
   readonly sight: Sight;
   readonly playback: Playback;
+  /** What it needed at the last update, if anything. */
+  wanted?: Candidate | undefined;
 }
 
 /** The gate's side of the video slots. */
@@ -59,6 +61,7 @@ export class Viewer {
     error: (error: unknown) => void,
     /** Takes the live tracks that can be seen and have no slot, after each update. */
     private readonly leftOut: (tracks: number[]) => void,
+    private readonly paused: (track: number) => boolean,
   ) {
     this.subscriptions = new Subscriptions(tracks, error);
   }
@@ -129,7 +132,8 @@ export class Viewer {
     for (const [element, view] of this.#views) {
       const track = this.tracks.get(view.track);
       if (!track) this.#detach(element);
-      else if (view.always || view.sight.seen) candidates.push(candidate(track, view));
+      view.wanted = track && this.#wanted(track, view);
+      if (view.wanted) candidates.push(view.wanted);
     }
     const { chosen, leftOut } = chooseTracks(this.subscriptions.choices, candidates);
     this.subscriptions.choose(chosen);
@@ -140,6 +144,19 @@ export class Viewer {
     this.growth.want(leftOut.length && nextGrid(slots + leftOut.length, this.mostSlots));
     this.#tellLeftOut(leftOut);
   };
+
+  #wanted(track: Track, view: View): Candidate | undefined {
+    // A page may hide a track because it is paused. Were it then no longer wanted, it would no longer be paused.
+    if (view.wanted && this.paused(track.id) && view.sight.collapsed)
+      return { ...view.wanted, muted: track.muted };
+    return view.always || view.sight.seen ? candidate(track, view) : undefined;
+  }
+
+  /** Call it when the paused tracks have changed. An element that stays hidden after its pause needs no video. */
+  pausesChanged(): void {
+    if ([...this.#views.values()].some(({ wanted, always, sight }) => wanted && !always && !sight.seen))
+      this.#updateSoon();
+  }
 
   /** A track whose slot is on its way counts only once that is overdue, as in a store outage. */
   #tellLeftOut(unchosen: number[]): void {

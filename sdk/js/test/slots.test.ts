@@ -104,3 +104,19 @@ test("a screen that the page hides until its first frame takes a camera's slot",
   await bob.page.evaluate(() => probe.videos["ada screen"]?.setAttribute("style", "opacity: 0"));
   await bob.sees("ada camera");
 });
+
+test("a page that hides its paused tracks does not flicker", async () => {
+  const [ada, bob] = await Promise.all([join("hides", "ada"), join("hides", "bob", { videoSlots: 1 })]);
+  await ada.page.evaluate(() => probe.film({ width: 320, fps: 15 }));
+  await bob.sees("ada camera");
+  await bob.page.evaluate(() => {
+    probe.room.on("paused", ({ size }) =>
+      probe.videos["ada camera"]?.style.setProperty("display", size ? "none" : ""),
+    );
+  });
+  await ada.page.evaluate(() => probe.film({ width: 320, fps: 15, source: "screen" }));
+  await bob.sees("ada screen");
+  expect(await bob.events(/^paused/)).toEqual(["paused 1"]);
+  await ada.page.evaluate(() => probe.publications.get("screen")?.unpublish());
+  await bob.sees("ada camera");
+});
