@@ -118,6 +118,7 @@ func (s *State) applyDetail(entry *logpb.Entry) {
 	case *logpb.Entry_Presence:
 		s.markMediaOnly(detail.Presence.MediaOnly, true) //mutant:log-media-only
 		s.markMediaOnly(detail.Presence.NotMediaOnly, false)
+		s.applyAbsences(detail.Presence.Absences)
 	case *logpb.Entry_Keys:
 		if m := s.members[detail.Keys.Participant]; m != nil && s.settings != nil {
 			m.SealedKeys, m.Claims, m.MediaOnly = detail.Keys.Sealed, 0, true //mutant:keys-are-presence

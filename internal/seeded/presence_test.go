@@ -9,6 +9,7 @@ import (
 	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/worker/owner"
+	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
 const away = 120 * second
@@ -181,5 +182,41 @@ func TestAClientThatDiesBeforeACrashKeepsNoPlace(t *testing.T) {
 		r.Owner().Kill()
 		w.Run(owner.ResumeWindow + 5*second)
 		w.Require(r.running().State().Member(c.id) == nil, "P1", "%s is still in the room", c.name)
+	})
+}
+
+func TestAnAbsenceIsCountedAcrossOwnersUntilItEnds(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		ada, bob := d.join(d.pass("ada")), d.join(d.pass("bob"))
+		ada.hangUp()
+		bob.hangUp()
+		d.w.Run(17 * second)
+		d.move((*Worker).Kill)
+		bob = bob.resume()
+		d.w.Run(7 * second)
+		bob.hangUp()
+		d.move((*Worker).Drain)
+		expect(t, "Ada is listed before her time is up", d.state().Identified("ada") != nil, true)
+		d.w.Run(20 * second)
+		expect(t, "Ada is listed after 44 s", d.state().Identified("ada") != nil, false)
+		expect(t, "Bob, who was back in between, is listed", d.state().Identified("bob") != nil, true)
+	})
+}
+
+func TestAnAbsenceThatEndedInAnOutageDoesNotCount(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		ada := d.join(d.pass("ada"))
+		ada.hangUp()
+		d.w.Run(27 * second)
+		crashing, claim := d.owner(), d.claim()
+		d.w.Store.Depose(10 * second)
+		d.w.Run(second)
+		back := &clusterpb.Attach{Room: d.room, Epoch: claim.Epoch, Secret: ada.secret, Participant: ada.attached.GetParticipant(), Position: ada.position}
+		resumed := d.send(claim, &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Attach{Attach: back}})
+		d.w.Run(7 * second)
+		expect(t, "Ada is back", resumed.attached != nil, true)
+		crashing.Kill()
+		d.w.Run(22 * second)
+		expect(t, "Ada is listed", d.state().Identified("ada") != nil, true)
 	})
 }

@@ -1726,9 +1726,11 @@ func (x *Arrivals) GetRefused() []uint64 {
 
 // Presence lists those for whom Member.media_only is set, and cleared.
 type Presence struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	MediaOnly     []uint32               `protobuf:"varint,1,rep,packed,name=media_only,json=mediaOnly,proto3" json:"media_only,omitempty"`
-	NotMediaOnly  []uint32               `protobuf:"varint,2,rep,packed,name=not_media_only,json=notMediaOnly,proto3" json:"not_media_only,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	MediaOnly    []uint32               `protobuf:"varint,1,rep,packed,name=media_only,json=mediaOnly,proto3" json:"media_only,omitempty"`
+	NotMediaOnly []uint32               `protobuf:"varint,2,rep,packed,name=not_media_only,json=notMediaOnly,proto3" json:"not_media_only,omitempty"`
+	// From version 5.
+	Absences      []*Absence `protobuf:"bytes,3,rep,name=absences,proto3" json:"absences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1777,6 +1779,66 @@ func (x *Presence) GetNotMediaOnly() []uint32 {
 	return nil
 }
 
+func (x *Presence) GetAbsences() []*Absence {
+	if x != nil {
+		return x.Absences
+	}
+	return nil
+}
+
+// Absence sets a Member's absent_s.
+type Absence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Participant   uint32                 `protobuf:"varint,1,opt,name=participant,proto3" json:"participant,omitempty"`
+	Seconds       uint32                 `protobuf:"varint,2,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Absence) Reset() {
+	*x = Absence{}
+	mi := &file_logpb_entry_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Absence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Absence) ProtoMessage() {}
+
+func (x *Absence) ProtoReflect() protoreflect.Message {
+	mi := &file_logpb_entry_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Absence.ProtoReflect.Descriptor instead.
+func (*Absence) Descriptor() ([]byte, []int) {
+	return file_logpb_entry_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Absence) GetParticipant() uint32 {
+	if x != nil {
+		return x.Participant
+	}
+	return 0
+}
+
+func (x *Absence) GetSeconds() uint32 {
+	if x != nil {
+		return x.Seconds
+	}
+	return 0
+}
+
 // Settings are written by the first owner, so that all later ones compute the same
 // index blocks whatever their version. They are written again only to raise the version.
 type Settings struct {
@@ -1797,7 +1859,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_logpb_entry_proto_msgTypes[15]
+	mi := &file_logpb_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1809,7 +1871,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[15]
+	mi := &file_logpb_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1822,7 +1884,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{15}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Settings) GetVersion() uint32 {
@@ -1907,7 +1969,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_logpb_entry_proto_msgTypes[16]
+	mi := &file_logpb_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1919,7 +1981,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[16]
+	mi := &file_logpb_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1932,7 +1994,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{16}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Credentials) GetSecretHash() []byte {
@@ -2051,7 +2113,7 @@ type Override struct {
 
 func (x *Override) Reset() {
 	*x = Override{}
-	mi := &file_logpb_entry_proto_msgTypes[17]
+	mi := &file_logpb_entry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2063,7 +2125,7 @@ func (x *Override) String() string {
 func (*Override) ProtoMessage() {}
 
 func (x *Override) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[17]
+	mi := &file_logpb_entry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2076,7 +2138,7 @@ func (x *Override) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Override.ProtoReflect.Descriptor instead.
 func (*Override) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{17}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Override) GetSigned() *signalpb.Grants {
@@ -2135,7 +2197,7 @@ type Superseded struct {
 
 func (x *Superseded) Reset() {
 	*x = Superseded{}
-	mi := &file_logpb_entry_proto_msgTypes[18]
+	mi := &file_logpb_entry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2147,7 +2209,7 @@ func (x *Superseded) String() string {
 func (*Superseded) ProtoMessage() {}
 
 func (x *Superseded) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[18]
+	mi := &file_logpb_entry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2160,7 +2222,7 @@ func (x *Superseded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Superseded.ProtoReflect.Descriptor instead.
 func (*Superseded) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{18}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Superseded) GetDenials() *signalpb.GrantsChange {
@@ -2198,7 +2260,7 @@ type Ruling struct {
 
 func (x *Ruling) Reset() {
 	*x = Ruling{}
-	mi := &file_logpb_entry_proto_msgTypes[19]
+	mi := &file_logpb_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2210,7 +2272,7 @@ func (x *Ruling) String() string {
 func (*Ruling) ProtoMessage() {}
 
 func (x *Ruling) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[19]
+	mi := &file_logpb_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2223,7 +2285,7 @@ func (x *Ruling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ruling.ProtoReflect.Descriptor instead.
 func (*Ruling) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{19}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Ruling) GetValue() string {
@@ -2263,7 +2325,7 @@ type Guest struct {
 
 func (x *Guest) Reset() {
 	*x = Guest{}
-	mi := &file_logpb_entry_proto_msgTypes[20]
+	mi := &file_logpb_entry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2275,7 +2337,7 @@ func (x *Guest) String() string {
 func (*Guest) ProtoMessage() {}
 
 func (x *Guest) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[20]
+	mi := &file_logpb_entry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2288,7 +2350,7 @@ func (x *Guest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guest.ProtoReflect.Descriptor instead.
 func (*Guest) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{20}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Guest) GetGuest() *signalpb.Guest {
@@ -2340,7 +2402,7 @@ type Exit struct {
 
 func (x *Exit) Reset() {
 	*x = Exit{}
-	mi := &file_logpb_entry_proto_msgTypes[21]
+	mi := &file_logpb_entry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2352,7 +2414,7 @@ func (x *Exit) String() string {
 func (*Exit) ProtoMessage() {}
 
 func (x *Exit) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[21]
+	mi := &file_logpb_entry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2365,7 +2427,7 @@ func (x *Exit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exit.ProtoReflect.Descriptor instead.
 func (*Exit) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{21}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Exit) GetIdentity() string {
@@ -2403,7 +2465,7 @@ type Keys struct {
 
 func (x *Keys) Reset() {
 	*x = Keys{}
-	mi := &file_logpb_entry_proto_msgTypes[22]
+	mi := &file_logpb_entry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2415,7 +2477,7 @@ func (x *Keys) String() string {
 func (*Keys) ProtoMessage() {}
 
 func (x *Keys) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[22]
+	mi := &file_logpb_entry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2428,7 +2490,7 @@ func (x *Keys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keys.ProtoReflect.Descriptor instead.
 func (*Keys) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{22}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Keys) GetParticipant() uint32 {
@@ -2462,7 +2524,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_logpb_entry_proto_msgTypes[23]
+	mi := &file_logpb_entry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2474,7 +2536,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[23]
+	mi := &file_logpb_entry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2487,7 +2549,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{23}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Checkpoint) GetProgress() []*Progress {
@@ -2519,7 +2581,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_logpb_entry_proto_msgTypes[24]
+	mi := &file_logpb_entry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2531,7 +2593,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[24]
+	mi := &file_logpb_entry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2544,7 +2606,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{24}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Progress) GetParticipant() uint32 {
@@ -2634,7 +2696,7 @@ type Slot struct {
 
 func (x *Slot) Reset() {
 	*x = Slot{}
-	mi := &file_logpb_entry_proto_msgTypes[25]
+	mi := &file_logpb_entry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2646,7 +2708,7 @@ func (x *Slot) String() string {
 func (*Slot) ProtoMessage() {}
 
 func (x *Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[25]
+	mi := &file_logpb_entry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2659,7 +2721,7 @@ func (x *Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slot.ProtoReflect.Descriptor instead.
 func (*Slot) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{25}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Slot) GetNumber() uint32 {
@@ -2780,7 +2842,7 @@ type Mapping struct {
 
 func (x *Mapping) Reset() {
 	*x = Mapping{}
-	mi := &file_logpb_entry_proto_msgTypes[26]
+	mi := &file_logpb_entry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2792,7 +2854,7 @@ func (x *Mapping) String() string {
 func (*Mapping) ProtoMessage() {}
 
 func (x *Mapping) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[26]
+	mi := &file_logpb_entry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2805,7 +2867,7 @@ func (x *Mapping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mapping.ProtoReflect.Descriptor instead.
 func (*Mapping) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{26}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Mapping) GetTrack() uint32 {
@@ -2878,7 +2940,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_logpb_entry_proto_msgTypes[27]
+	mi := &file_logpb_entry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2890,7 +2952,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[27]
+	mi := &file_logpb_entry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2903,7 +2965,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{27}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Block) GetFloor() uint64 {
@@ -2958,7 +3020,7 @@ type Inbound struct {
 
 func (x *Inbound) Reset() {
 	*x = Inbound{}
-	mi := &file_logpb_entry_proto_msgTypes[28]
+	mi := &file_logpb_entry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2970,7 +3032,7 @@ func (x *Inbound) String() string {
 func (*Inbound) ProtoMessage() {}
 
 func (x *Inbound) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[28]
+	mi := &file_logpb_entry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2983,7 +3045,7 @@ func (x *Inbound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inbound.ProtoReflect.Descriptor instead.
 func (*Inbound) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{28}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Inbound) GetSsrc() uint32 {
@@ -3170,7 +3232,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_logpb_entry_proto_msgTypes[29]
+	mi := &file_logpb_entry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3182,7 +3244,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[29]
+	mi := &file_logpb_entry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3195,7 +3257,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{29}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *State) GetPosition() uint64 {
@@ -3545,7 +3607,7 @@ type Tenure struct {
 
 func (x *Tenure) Reset() {
 	*x = Tenure{}
-	mi := &file_logpb_entry_proto_msgTypes[30]
+	mi := &file_logpb_entry_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3557,7 +3619,7 @@ func (x *Tenure) String() string {
 func (*Tenure) ProtoMessage() {}
 
 func (x *Tenure) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[30]
+	mi := &file_logpb_entry_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3570,7 +3632,7 @@ func (x *Tenure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenure.ProtoReflect.Descriptor instead.
 func (*Tenure) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{30}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Tenure) GetEpoch() uint64 {
@@ -3604,7 +3666,7 @@ type Predecessor struct {
 
 func (x *Predecessor) Reset() {
 	*x = Predecessor{}
-	mi := &file_logpb_entry_proto_msgTypes[31]
+	mi := &file_logpb_entry_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3616,7 +3678,7 @@ func (x *Predecessor) String() string {
 func (*Predecessor) ProtoMessage() {}
 
 func (x *Predecessor) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[31]
+	mi := &file_logpb_entry_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3629,7 +3691,7 @@ func (x *Predecessor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Predecessor.ProtoReflect.Descriptor instead.
 func (*Predecessor) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{31}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Predecessor) GetWorker() *Worker {
@@ -3678,7 +3740,7 @@ type Break struct {
 
 func (x *Break) Reset() {
 	*x = Break{}
-	mi := &file_logpb_entry_proto_msgTypes[32]
+	mi := &file_logpb_entry_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3690,7 +3752,7 @@ func (x *Break) String() string {
 func (*Break) ProtoMessage() {}
 
 func (x *Break) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[32]
+	mi := &file_logpb_entry_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3703,7 +3765,7 @@ func (x *Break) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Break.ProtoReflect.Descriptor instead.
 func (*Break) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{32}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Break) GetEpoch() uint64 {
@@ -3762,7 +3824,7 @@ type Former struct {
 
 func (x *Former) Reset() {
 	*x = Former{}
-	mi := &file_logpb_entry_proto_msgTypes[33]
+	mi := &file_logpb_entry_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3774,7 +3836,7 @@ func (x *Former) String() string {
 func (*Former) ProtoMessage() {}
 
 func (x *Former) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[33]
+	mi := &file_logpb_entry_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3787,7 +3849,7 @@ func (x *Former) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Former.ProtoReflect.Descriptor instead.
 func (*Former) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{33}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Former) GetIdentity() string {
@@ -3948,7 +4010,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_logpb_entry_proto_msgTypes[34]
+	mi := &file_logpb_entry_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3960,7 +4022,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[34]
+	mi := &file_logpb_entry_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3973,7 +4035,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{34}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Removal) GetIdentity() string {
@@ -4027,7 +4089,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_logpb_entry_proto_msgTypes[35]
+	mi := &file_logpb_entry_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4039,7 +4101,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[35]
+	mi := &file_logpb_entry_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4052,7 +4114,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{35}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Command) GetId() uint64 {
@@ -4112,6 +4174,8 @@ type Member struct {
 	AdminKeys []string `protobuf:"bytes,10,rep,name=admin_keys,json=adminKeys,proto3" json:"admin_keys,omitempty"`
 	// Nothing shows the participant to have gone, so it may have media without signalling. From version 3 its keys set this.
 	MediaOnly bool `protobuf:"varint,11,opt,name=media_only,json=mediaOnly,proto3" json:"media_only,omitempty"`
+	// For how long owners have had neither signalling nor media from it, at least. From version 5.
+	AbsentS uint32 `protobuf:"varint,240,opt,name=absent_s,json=absentS,proto3" json:"absent_s,omitempty"`
 	// When the admin API last changed an attribute.
 	AdminSetUs int64     `protobuf:"varint,12,opt,name=admin_set_us,json=adminSetUs,proto3" json:"admin_set_us,omitempty"`
 	Override   *Override `protobuf:"bytes,30,opt,name=override,proto3" json:"override,omitempty"`
@@ -4148,7 +4212,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_logpb_entry_proto_msgTypes[36]
+	mi := &file_logpb_entry_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4160,7 +4224,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[36]
+	mi := &file_logpb_entry_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4173,7 +4237,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{36}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Member) GetParticipant() *signalpb.Participant {
@@ -4251,6 +4315,13 @@ func (x *Member) GetMediaOnly() bool {
 		return x.MediaOnly
 	}
 	return false
+}
+
+func (x *Member) GetAbsentS() uint32 {
+	if x != nil {
+		return x.AbsentS
+	}
+	return 0
 }
 
 func (x *Member) GetAdminSetUs() int64 {
@@ -4529,11 +4600,15 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x06guests\x18\x04 \x03(\x06R\x06guests\x12\x14\n" +
 	"\x05ended\x18\x05 \x03(\x06R\x05ended\x12&\n" +
 	"\x0fguests_until_us\x18\x06 \x01(\x03R\rguestsUntilUs\x12\x18\n" +
-	"\arefused\x18P \x03(\x06R\arefusedJ\x04\bQ\x10RJ\x04\bR\x10S\"O\n" +
+	"\arefused\x18P \x03(\x06R\arefusedJ\x04\bQ\x10RJ\x04\bR\x10S\"\x81\x01\n" +
 	"\bPresence\x12\x1d\n" +
 	"\n" +
 	"media_only\x18\x01 \x03(\rR\tmediaOnly\x12$\n" +
-	"\x0enot_media_only\x18\x02 \x03(\rR\fnotMediaOnly\"\xd9\x01\n" +
+	"\x0enot_media_only\x18\x02 \x03(\rR\fnotMediaOnly\x120\n" +
+	"\babsences\x18\x03 \x03(\v2\x14.lantern.log.AbsenceR\babsences\"E\n" +
+	"\aAbsence\x12 \n" +
+	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12\x18\n" +
+	"\aseconds\x18\x02 \x01(\rR\aseconds\"\xd9\x01\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1f\n" +
 	"\vaudio_block\x18\x02 \x01(\rR\n" +
@@ -4779,7 +4854,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\aoutcome\x18\x02 \x01(\v2\x15.lantern.signal.EventR\aoutcome\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12\x12\n" +
 	"\x04life\x18n \x01(\x04R\x04life\x12\x19\n" +
-	"\buntil_us\x18F \x01(\x03R\auntilUs\"\xe1\t\n" +
+	"\buntil_us\x18F \x01(\x03R\auntilUs\"\xfd\t\n" +
 	"\x06Member\x12=\n" +
 	"\vparticipant\x18\x01 \x01(\v2\x1b.lantern.signal.ParticipantR\vparticipant\x12:\n" +
 	"\vcredentials\x18\x02 \x01(\v2\x18.lantern.log.CredentialsR\vcredentials\x12\x18\n" +
@@ -4795,7 +4870,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"admin_keys\x18\n" +
 	" \x03(\tR\tadminKeys\x12\x1d\n" +
 	"\n" +
-	"media_only\x18\v \x01(\bR\tmediaOnly\x12 \n" +
+	"media_only\x18\v \x01(\bR\tmediaOnly\x12\x1a\n" +
+	"\babsent_s\x18\xf0\x01 \x01(\rR\aabsentS\x12 \n" +
 	"\fadmin_set_us\x18\f \x01(\x03R\n" +
 	"adminSetUs\x121\n" +
 	"\boverride\x18\x1e \x01(\v2\x15.lantern.log.OverrideR\boverride\x12\x1d\n" +
@@ -4835,7 +4911,7 @@ func file_logpb_entry_proto_rawDescGZIP() []byte {
 	return file_logpb_entry_proto_rawDescData
 }
 
-var file_logpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_logpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_logpb_entry_proto_goTypes = []any{
 	(*Entry)(nil),                 // 0: lantern.log.Entry
 	(*Moving)(nil),                // 1: lantern.log.Moving
@@ -4852,153 +4928,155 @@ var file_logpb_entry_proto_goTypes = []any{
 	(*Stay)(nil),                  // 12: lantern.log.Stay
 	(*Arrivals)(nil),              // 13: lantern.log.Arrivals
 	(*Presence)(nil),              // 14: lantern.log.Presence
-	(*Settings)(nil),              // 15: lantern.log.Settings
-	(*Credentials)(nil),           // 16: lantern.log.Credentials
-	(*Override)(nil),              // 17: lantern.log.Override
-	(*Superseded)(nil),            // 18: lantern.log.Superseded
-	(*Ruling)(nil),                // 19: lantern.log.Ruling
-	(*Guest)(nil),                 // 20: lantern.log.Guest
-	(*Exit)(nil),                  // 21: lantern.log.Exit
-	(*Keys)(nil),                  // 22: lantern.log.Keys
-	(*Checkpoint)(nil),            // 23: lantern.log.Checkpoint
-	(*Progress)(nil),              // 24: lantern.log.Progress
-	(*Slot)(nil),                  // 25: lantern.log.Slot
-	(*Mapping)(nil),               // 26: lantern.log.Mapping
-	(*Block)(nil),                 // 27: lantern.log.Block
-	(*Inbound)(nil),               // 28: lantern.log.Inbound
-	(*State)(nil),                 // 29: lantern.log.State
-	(*Tenure)(nil),                // 30: lantern.log.Tenure
-	(*Predecessor)(nil),           // 31: lantern.log.Predecessor
-	(*Break)(nil),                 // 32: lantern.log.Break
-	(*Former)(nil),                // 33: lantern.log.Former
-	(*Removal)(nil),               // 34: lantern.log.Removal
-	(*Command)(nil),               // 35: lantern.log.Command
-	(*Member)(nil),                // 36: lantern.log.Member
-	nil,                           // 37: lantern.log.Override.SetUsEntry
-	nil,                           // 38: lantern.log.Former.AdminAttributesEntry
-	nil,                           // 39: lantern.log.Former.RulingsEntry
-	nil,                           // 40: lantern.log.Member.RulingsEntry
-	(*signalpb.Event)(nil),        // 41: lantern.signal.Event
-	(*signalpb.Transport)(nil),    // 42: lantern.signal.Transport
-	(*signalpb.Summary)(nil),      // 43: lantern.signal.Summary
-	(*signalpb.Participant)(nil),  // 44: lantern.signal.Participant
-	(*signalpb.Grants)(nil),       // 45: lantern.signal.Grants
-	(*signalpb.Freezes)(nil),      // 46: lantern.signal.Freezes
-	(*signalpb.Roster)(nil),       // 47: lantern.signal.Roster
-	(*adminpb.Recording)(nil),     // 48: lantern.admin.Recording
-	(*signalpb.Policy)(nil),       // 49: lantern.signal.Policy
-	(*signalpb.GrantsChange)(nil), // 50: lantern.signal.GrantsChange
-	(*signalpb.Guest)(nil),        // 51: lantern.signal.Guest
-	(*signalpb.Track)(nil),        // 52: lantern.signal.Track
-	(signalpb.End_Reason)(0),      // 53: lantern.signal.End.Reason
-	(*Worker)(nil),                // 54: lantern.log.Worker
-	(signalpb.Source)(0),          // 55: lantern.signal.Source
-	(*signalpb.Subscription)(nil), // 56: lantern.signal.Subscription
-	(signalpb.SlotKind)(0),        // 57: lantern.signal.SlotKind
+	(*Absence)(nil),               // 15: lantern.log.Absence
+	(*Settings)(nil),              // 16: lantern.log.Settings
+	(*Credentials)(nil),           // 17: lantern.log.Credentials
+	(*Override)(nil),              // 18: lantern.log.Override
+	(*Superseded)(nil),            // 19: lantern.log.Superseded
+	(*Ruling)(nil),                // 20: lantern.log.Ruling
+	(*Guest)(nil),                 // 21: lantern.log.Guest
+	(*Exit)(nil),                  // 22: lantern.log.Exit
+	(*Keys)(nil),                  // 23: lantern.log.Keys
+	(*Checkpoint)(nil),            // 24: lantern.log.Checkpoint
+	(*Progress)(nil),              // 25: lantern.log.Progress
+	(*Slot)(nil),                  // 26: lantern.log.Slot
+	(*Mapping)(nil),               // 27: lantern.log.Mapping
+	(*Block)(nil),                 // 28: lantern.log.Block
+	(*Inbound)(nil),               // 29: lantern.log.Inbound
+	(*State)(nil),                 // 30: lantern.log.State
+	(*Tenure)(nil),                // 31: lantern.log.Tenure
+	(*Predecessor)(nil),           // 32: lantern.log.Predecessor
+	(*Break)(nil),                 // 33: lantern.log.Break
+	(*Former)(nil),                // 34: lantern.log.Former
+	(*Removal)(nil),               // 35: lantern.log.Removal
+	(*Command)(nil),               // 36: lantern.log.Command
+	(*Member)(nil),                // 37: lantern.log.Member
+	nil,                           // 38: lantern.log.Override.SetUsEntry
+	nil,                           // 39: lantern.log.Former.AdminAttributesEntry
+	nil,                           // 40: lantern.log.Former.RulingsEntry
+	nil,                           // 41: lantern.log.Member.RulingsEntry
+	(*signalpb.Event)(nil),        // 42: lantern.signal.Event
+	(*signalpb.Transport)(nil),    // 43: lantern.signal.Transport
+	(*signalpb.Summary)(nil),      // 44: lantern.signal.Summary
+	(*signalpb.Participant)(nil),  // 45: lantern.signal.Participant
+	(*signalpb.Grants)(nil),       // 46: lantern.signal.Grants
+	(*signalpb.Freezes)(nil),      // 47: lantern.signal.Freezes
+	(*signalpb.Roster)(nil),       // 48: lantern.signal.Roster
+	(*adminpb.Recording)(nil),     // 49: lantern.admin.Recording
+	(*signalpb.Policy)(nil),       // 50: lantern.signal.Policy
+	(*signalpb.GrantsChange)(nil), // 51: lantern.signal.GrantsChange
+	(*signalpb.Guest)(nil),        // 52: lantern.signal.Guest
+	(*signalpb.Track)(nil),        // 53: lantern.signal.Track
+	(signalpb.End_Reason)(0),      // 54: lantern.signal.End.Reason
+	(*Worker)(nil),                // 55: lantern.log.Worker
+	(signalpb.Source)(0),          // 56: lantern.signal.Source
+	(*signalpb.Subscription)(nil), // 57: lantern.signal.Subscription
+	(signalpb.SlotKind)(0),        // 58: lantern.signal.SlotKind
 }
 var file_logpb_entry_proto_depIdxs = []int32{
-	41, // 0: lantern.log.Entry.event:type_name -> lantern.signal.Event
-	15, // 1: lantern.log.Entry.opened:type_name -> lantern.log.Settings
-	16, // 2: lantern.log.Entry.credentials:type_name -> lantern.log.Credentials
-	42, // 3: lantern.log.Entry.transport:type_name -> lantern.signal.Transport
-	22, // 4: lantern.log.Entry.keys:type_name -> lantern.log.Keys
-	23, // 5: lantern.log.Entry.checkpoint:type_name -> lantern.log.Checkpoint
+	42, // 0: lantern.log.Entry.event:type_name -> lantern.signal.Event
+	16, // 1: lantern.log.Entry.opened:type_name -> lantern.log.Settings
+	17, // 2: lantern.log.Entry.credentials:type_name -> lantern.log.Credentials
+	43, // 3: lantern.log.Entry.transport:type_name -> lantern.signal.Transport
+	23, // 4: lantern.log.Entry.keys:type_name -> lantern.log.Keys
+	24, // 5: lantern.log.Entry.checkpoint:type_name -> lantern.log.Checkpoint
 	14, // 6: lantern.log.Entry.presence:type_name -> lantern.log.Presence
-	17, // 7: lantern.log.Entry.override:type_name -> lantern.log.Override
-	20, // 8: lantern.log.Entry.guest:type_name -> lantern.log.Guest
-	33, // 9: lantern.log.Entry.recovered:type_name -> lantern.log.Former
+	18, // 7: lantern.log.Entry.override:type_name -> lantern.log.Override
+	21, // 8: lantern.log.Entry.guest:type_name -> lantern.log.Guest
+	34, // 9: lantern.log.Entry.recovered:type_name -> lantern.log.Former
 	7,  // 10: lantern.log.Entry.recording:type_name -> lantern.log.Recording
 	1,  // 11: lantern.log.Entry.moving:type_name -> lantern.log.Moving
 	4,  // 12: lantern.log.Entry.tallies:type_name -> lantern.log.Tallies
-	43, // 13: lantern.log.Entry.summaries:type_name -> lantern.signal.Summary
-	33, // 14: lantern.log.Entry.brought:type_name -> lantern.log.Former
-	44, // 15: lantern.log.Entry.sender:type_name -> lantern.signal.Participant
+	44, // 13: lantern.log.Entry.summaries:type_name -> lantern.signal.Summary
+	34, // 14: lantern.log.Entry.brought:type_name -> lantern.log.Former
+	45, // 15: lantern.log.Entry.sender:type_name -> lantern.signal.Participant
 	12, // 16: lantern.log.Entry.stays:type_name -> lantern.log.Stay
 	11, // 17: lantern.log.Entry.saving:type_name -> lantern.log.Saving
 	6,  // 18: lantern.log.Entry.scene:type_name -> lantern.log.Scene
-	17, // 19: lantern.log.Moving.override:type_name -> lantern.log.Override
-	44, // 20: lantern.log.Pass.participant:type_name -> lantern.signal.Participant
-	45, // 21: lantern.log.Pass.grants:type_name -> lantern.signal.Grants
-	33, // 22: lantern.log.Pass.decided:type_name -> lantern.log.Former
+	18, // 19: lantern.log.Moving.override:type_name -> lantern.log.Override
+	45, // 20: lantern.log.Pass.participant:type_name -> lantern.signal.Participant
+	46, // 21: lantern.log.Pass.grants:type_name -> lantern.signal.Grants
+	34, // 22: lantern.log.Pass.decided:type_name -> lantern.log.Former
 	2,  // 23: lantern.log.KeptPass.pass:type_name -> lantern.log.Pass
 	5,  // 24: lantern.log.Tallies.tallies:type_name -> lantern.log.Tally
-	46, // 25: lantern.log.Tally.freezes:type_name -> lantern.signal.Freezes
-	47, // 26: lantern.log.Scene.roster:type_name -> lantern.signal.Roster
-	48, // 27: lantern.log.Recording.shown:type_name -> lantern.admin.Recording
-	49, // 28: lantern.log.Saved.policy:type_name -> lantern.signal.Policy
+	47, // 25: lantern.log.Tally.freezes:type_name -> lantern.signal.Freezes
+	48, // 26: lantern.log.Scene.roster:type_name -> lantern.signal.Roster
+	49, // 27: lantern.log.Recording.shown:type_name -> lantern.admin.Recording
+	50, // 28: lantern.log.Saved.policy:type_name -> lantern.signal.Policy
 	9,  // 29: lantern.log.Saved.timeline:type_name -> lantern.log.Timeline
 	10, // 30: lantern.log.Timeline.started:type_name -> lantern.log.Moment
 	10, // 31: lantern.log.Timeline.detached:type_name -> lantern.log.Moment
 	10, // 32: lantern.log.Timeline.ended:type_name -> lantern.log.Moment
 	10, // 33: lantern.log.Timeline.configured:type_name -> lantern.log.Moment
 	8,  // 34: lantern.log.Saving.saved:type_name -> lantern.log.Saved
-	45, // 35: lantern.log.Stay.grants:type_name -> lantern.signal.Grants
-	45, // 36: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
-	42, // 37: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
-	17, // 38: lantern.log.Credentials.override:type_name -> lantern.log.Override
-	45, // 39: lantern.log.Override.signed:type_name -> lantern.signal.Grants
-	50, // 40: lantern.log.Override.change:type_name -> lantern.signal.GrantsChange
-	45, // 41: lantern.log.Override.decided_for:type_name -> lantern.signal.Grants
-	18, // 42: lantern.log.Override.superseded:type_name -> lantern.log.Superseded
-	37, // 43: lantern.log.Override.set_us:type_name -> lantern.log.Override.SetUsEntry
-	50, // 44: lantern.log.Superseded.denials:type_name -> lantern.signal.GrantsChange
-	45, // 45: lantern.log.Superseded.decided_for:type_name -> lantern.signal.Grants
-	51, // 46: lantern.log.Guest.guest:type_name -> lantern.signal.Guest
-	45, // 47: lantern.log.Guest.grants:type_name -> lantern.signal.Grants
-	24, // 48: lantern.log.Checkpoint.progress:type_name -> lantern.log.Progress
-	25, // 49: lantern.log.Progress.slots:type_name -> lantern.log.Slot
-	28, // 50: lantern.log.Progress.inbound:type_name -> lantern.log.Inbound
-	27, // 51: lantern.log.Slot.media:type_name -> lantern.log.Block
-	27, // 52: lantern.log.Slot.rtx:type_name -> lantern.log.Block
-	27, // 53: lantern.log.Slot.rtcp:type_name -> lantern.log.Block
-	26, // 54: lantern.log.Slot.mapping:type_name -> lantern.log.Mapping
-	15, // 55: lantern.log.State.settings:type_name -> lantern.log.Settings
-	36, // 56: lantern.log.State.members:type_name -> lantern.log.Member
-	52, // 57: lantern.log.State.tracks:type_name -> lantern.signal.Track
-	35, // 58: lantern.log.State.commands:type_name -> lantern.log.Command
-	53, // 59: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
-	34, // 60: lantern.log.State.removals:type_name -> lantern.log.Removal
-	33, // 61: lantern.log.State.formers:type_name -> lantern.log.Former
-	49, // 62: lantern.log.State.policy:type_name -> lantern.signal.Policy
-	20, // 63: lantern.log.State.guests:type_name -> lantern.log.Guest
-	13, // 64: lantern.log.State.arrivals:type_name -> lantern.log.Arrivals
-	32, // 65: lantern.log.State.breaks:type_name -> lantern.log.Break
-	33, // 66: lantern.log.State.decided:type_name -> lantern.log.Former
-	51, // 67: lantern.log.State.returning:type_name -> lantern.signal.Guest
-	31, // 68: lantern.log.State.predecessors:type_name -> lantern.log.Predecessor
-	33, // 69: lantern.log.State.sleepers:type_name -> lantern.log.Former
-	30, // 70: lantern.log.State.tenures:type_name -> lantern.log.Tenure
-	33, // 71: lantern.log.State.continued:type_name -> lantern.log.Former
-	8,  // 72: lantern.log.State.saved:type_name -> lantern.log.Saved
-	7,  // 73: lantern.log.State.recordings:type_name -> lantern.log.Recording
-	3,  // 74: lantern.log.State.passes:type_name -> lantern.log.KeptPass
-	21, // 75: lantern.log.State.stay_exits:type_name -> lantern.log.Exit
-	21, // 76: lantern.log.State.guest_exits:type_name -> lantern.log.Exit
-	9,  // 77: lantern.log.State.timeline:type_name -> lantern.log.Timeline
-	54, // 78: lantern.log.Predecessor.worker:type_name -> lantern.log.Worker
-	38, // 79: lantern.log.Former.admin_attributes:type_name -> lantern.log.Former.AdminAttributesEntry
-	17, // 80: lantern.log.Former.override:type_name -> lantern.log.Override
-	55, // 81: lantern.log.Former.silenced:type_name -> lantern.signal.Source
-	45, // 82: lantern.log.Former.grants:type_name -> lantern.signal.Grants
-	39, // 83: lantern.log.Former.rulings:type_name -> lantern.log.Former.RulingsEntry
-	41, // 84: lantern.log.Command.outcome:type_name -> lantern.signal.Event
-	44, // 85: lantern.log.Member.participant:type_name -> lantern.signal.Participant
-	16, // 86: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
-	56, // 87: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
-	24, // 88: lantern.log.Member.progress:type_name -> lantern.log.Progress
-	17, // 89: lantern.log.Member.override:type_name -> lantern.log.Override
-	55, // 90: lantern.log.Member.silenced:type_name -> lantern.signal.Source
-	55, // 91: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
-	57, // 92: lantern.log.Member.added_slots:type_name -> lantern.signal.SlotKind
-	5,  // 93: lantern.log.Member.tally:type_name -> lantern.log.Tally
-	40, // 94: lantern.log.Member.rulings:type_name -> lantern.log.Member.RulingsEntry
-	19, // 95: lantern.log.Former.RulingsEntry.value:type_name -> lantern.log.Ruling
-	19, // 96: lantern.log.Member.RulingsEntry.value:type_name -> lantern.log.Ruling
-	97, // [97:97] is the sub-list for method output_type
-	97, // [97:97] is the sub-list for method input_type
-	97, // [97:97] is the sub-list for extension type_name
-	97, // [97:97] is the sub-list for extension extendee
-	0,  // [0:97] is the sub-list for field type_name
+	46, // 35: lantern.log.Stay.grants:type_name -> lantern.signal.Grants
+	15, // 36: lantern.log.Presence.absences:type_name -> lantern.log.Absence
+	46, // 37: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
+	43, // 38: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
+	18, // 39: lantern.log.Credentials.override:type_name -> lantern.log.Override
+	46, // 40: lantern.log.Override.signed:type_name -> lantern.signal.Grants
+	51, // 41: lantern.log.Override.change:type_name -> lantern.signal.GrantsChange
+	46, // 42: lantern.log.Override.decided_for:type_name -> lantern.signal.Grants
+	19, // 43: lantern.log.Override.superseded:type_name -> lantern.log.Superseded
+	38, // 44: lantern.log.Override.set_us:type_name -> lantern.log.Override.SetUsEntry
+	51, // 45: lantern.log.Superseded.denials:type_name -> lantern.signal.GrantsChange
+	46, // 46: lantern.log.Superseded.decided_for:type_name -> lantern.signal.Grants
+	52, // 47: lantern.log.Guest.guest:type_name -> lantern.signal.Guest
+	46, // 48: lantern.log.Guest.grants:type_name -> lantern.signal.Grants
+	25, // 49: lantern.log.Checkpoint.progress:type_name -> lantern.log.Progress
+	26, // 50: lantern.log.Progress.slots:type_name -> lantern.log.Slot
+	29, // 51: lantern.log.Progress.inbound:type_name -> lantern.log.Inbound
+	28, // 52: lantern.log.Slot.media:type_name -> lantern.log.Block
+	28, // 53: lantern.log.Slot.rtx:type_name -> lantern.log.Block
+	28, // 54: lantern.log.Slot.rtcp:type_name -> lantern.log.Block
+	27, // 55: lantern.log.Slot.mapping:type_name -> lantern.log.Mapping
+	16, // 56: lantern.log.State.settings:type_name -> lantern.log.Settings
+	37, // 57: lantern.log.State.members:type_name -> lantern.log.Member
+	53, // 58: lantern.log.State.tracks:type_name -> lantern.signal.Track
+	36, // 59: lantern.log.State.commands:type_name -> lantern.log.Command
+	54, // 60: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
+	35, // 61: lantern.log.State.removals:type_name -> lantern.log.Removal
+	34, // 62: lantern.log.State.formers:type_name -> lantern.log.Former
+	50, // 63: lantern.log.State.policy:type_name -> lantern.signal.Policy
+	21, // 64: lantern.log.State.guests:type_name -> lantern.log.Guest
+	13, // 65: lantern.log.State.arrivals:type_name -> lantern.log.Arrivals
+	33, // 66: lantern.log.State.breaks:type_name -> lantern.log.Break
+	34, // 67: lantern.log.State.decided:type_name -> lantern.log.Former
+	52, // 68: lantern.log.State.returning:type_name -> lantern.signal.Guest
+	32, // 69: lantern.log.State.predecessors:type_name -> lantern.log.Predecessor
+	34, // 70: lantern.log.State.sleepers:type_name -> lantern.log.Former
+	31, // 71: lantern.log.State.tenures:type_name -> lantern.log.Tenure
+	34, // 72: lantern.log.State.continued:type_name -> lantern.log.Former
+	8,  // 73: lantern.log.State.saved:type_name -> lantern.log.Saved
+	7,  // 74: lantern.log.State.recordings:type_name -> lantern.log.Recording
+	3,  // 75: lantern.log.State.passes:type_name -> lantern.log.KeptPass
+	22, // 76: lantern.log.State.stay_exits:type_name -> lantern.log.Exit
+	22, // 77: lantern.log.State.guest_exits:type_name -> lantern.log.Exit
+	9,  // 78: lantern.log.State.timeline:type_name -> lantern.log.Timeline
+	55, // 79: lantern.log.Predecessor.worker:type_name -> lantern.log.Worker
+	39, // 80: lantern.log.Former.admin_attributes:type_name -> lantern.log.Former.AdminAttributesEntry
+	18, // 81: lantern.log.Former.override:type_name -> lantern.log.Override
+	56, // 82: lantern.log.Former.silenced:type_name -> lantern.signal.Source
+	46, // 83: lantern.log.Former.grants:type_name -> lantern.signal.Grants
+	40, // 84: lantern.log.Former.rulings:type_name -> lantern.log.Former.RulingsEntry
+	42, // 85: lantern.log.Command.outcome:type_name -> lantern.signal.Event
+	45, // 86: lantern.log.Member.participant:type_name -> lantern.signal.Participant
+	17, // 87: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
+	57, // 88: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
+	25, // 89: lantern.log.Member.progress:type_name -> lantern.log.Progress
+	18, // 90: lantern.log.Member.override:type_name -> lantern.log.Override
+	56, // 91: lantern.log.Member.silenced:type_name -> lantern.signal.Source
+	56, // 92: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
+	58, // 93: lantern.log.Member.added_slots:type_name -> lantern.signal.SlotKind
+	5,  // 94: lantern.log.Member.tally:type_name -> lantern.log.Tally
+	41, // 95: lantern.log.Member.rulings:type_name -> lantern.log.Member.RulingsEntry
+	20, // 96: lantern.log.Former.RulingsEntry.value:type_name -> lantern.log.Ruling
+	20, // 97: lantern.log.Member.RulingsEntry.value:type_name -> lantern.log.Ruling
+	98, // [98:98] is the sub-list for method output_type
+	98, // [98:98] is the sub-list for method input_type
+	98, // [98:98] is the sub-list for extension type_name
+	98, // [98:98] is the sub-list for extension extendee
+	0,  // [0:98] is the sub-list for field type_name
 }
 
 func init() { file_logpb_entry_proto_init() }
@@ -5033,14 +5111,14 @@ func file_logpb_entry_proto_init() {
 		(*Entry_Tallies)(nil),
 		(*Entry_PassesLapsedUs)(nil),
 	}
-	file_logpb_entry_proto_msgTypes[36].OneofWrappers = []any{}
+	file_logpb_entry_proto_msgTypes[37].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_logpb_entry_proto_rawDesc), len(file_logpb_entry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	// TetherWindow is how long a participant whose DTLS ends in a gateway may be without that, whatever her media does.
 	// Her data channels are dead meanwhile, and unanswered checks are all that some clients notice.
 	TetherWindow = 10 * time.Second
+	// absenceStep is how often a growing absence is logged, so that the next owner goes on with the count.
+	absenceStep = 5 * time.Second
 	// mediaSilence outlasts the interval of RTCP reports, which is all that a listener sends.
 	mediaSilence = 8 * time.Second
 	// Media is steady if it is heard at tick after tick, and has stopped after steadySilence.
@@ -71,6 +74,7 @@ type attendance struct {
 // A crash can come at any moment, so the log must say all along who would be cut off by it.
 func (a *attendance) check(now time.Duration) {
 	var back, silent, away []uint32
+	var absences []*logpb.Absence
 	for id, p := range a.people {
 		member := a.state.Member(id)
 		if member == nil {
@@ -88,6 +92,9 @@ func (a *attendance) check(now time.Duration) {
 		if room.Tethered(member) { //mutant:tether
 			window, p.absentSince = TetherWindow, absentSince
 		}
+		if seconds := a.absenceToLog(p, window); seconds != member.AbsentS {
+			absences = append(absences, &logpb.Absence{Participant: id, Seconds: seconds})
+		}
 		switch {
 		// The awake clock moves in ticks, so an absence may have begun a tick later than it says.
 		case len(p.sessions) == 0 && a.awake-p.absentSince > window+TickInterval:
@@ -104,12 +111,28 @@ func (a *attendance) check(now time.Duration) {
 	for _, ids := range [][]uint32{back, silent, away} {
 		slices.Sort(ids)
 	}
-	if len(back)+len(silent) > 0 {
-		a.journal.propose(&logpb.Entry{Detail: &logpb.Entry_Presence{Presence: &logpb.Presence{MediaOnly: back, NotMediaOnly: silent}}})
+	slices.SortFunc(absences, func(a, b *logpb.Absence) int { return cmp.Compare(a.Participant, b.Participant) })
+	if len(back)+len(silent)+len(absences) > 0 {
+		a.journal.propose(&logpb.Entry{Detail: &logpb.Entry_Presence{Presence: &logpb.Presence{MediaOnly: back, NotMediaOnly: silent, Absences: absences}}})
 	}
 	for _, id := range away {
 		a.journal.propose(a.state.Dismiss(id, signalpb.Leave_REASON_TIMED_OUT))
 	}
+}
+
+// inheritAbsences goes on with the last owner's counts. It leaves each a step, since she may just have come back.
+func (a *attendance) inheritAbsences() {
+	for id, p := range a.people {
+		p.absentSince -= min(time.Duration(a.state.Member(id).GetAbsentS())*time.Second, ResumeWindow-absenceStep)
+	}
+}
+
+// absenceToLog returns the seconds that count against somebody's ResumeWindow, in whole steps.
+func (a *attendance) absenceToLog(p *person, window time.Duration) uint32 {
+	if len(p.sessions) > 0 || window != ResumeWindow || !a.state.LogsAbsences() {
+		return 0
+	}
+	return uint32((a.awake - p.absentSince).Truncate(absenceStep) / time.Second)
 }
 
 // needsNewTransport reports that a client's SSRCs have changed, or that it has no keys here and knows only another worker's certificate.

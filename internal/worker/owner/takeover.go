@@ -82,6 +82,8 @@ func (o *Owner) begin() {
 	arrival := plane.Takeover{Claimed: claimedAt(o.claim), Proof: o.transports.proof}
 	if age, recent := o.host.outages.recent(o.shard, o.host.Now()); recent {
 		arrival.Outage = o.clock() - age
+	} else {
+		o.attendance.inheritAbsences() // The log has nobody's return during an outage.
 	}
 	o.media.Nominate(arrival)
 	o.takeover.loading = o.clock() - o.since
