@@ -134,6 +134,40 @@ func TestAPendingShardThatDiesCostsNothingAndIsTakenOutAgain(t *testing.T) {
 	g.wantOneMeeting(ada, g.join("bob", inRoomVia(roomOf(1, "room"), gateway.SignalURL())))
 }
 
+// forget stands for deleting a room of the first shard, and waiting 30 s for its log to go.
+func (g *growing) forget(name string) {
+	set, err := credentials.Load(g.Credentials(credentials.Gateway))
+	g.check(err)
+	store := shards.Dial(g.context(), shards.Config{Shards: [][]string{{g.first}}, TLS: set.ClientTLS(credentials.Store), Hello: new(clusterpb.Hello)})
+	_, err = store.Call(g.context(), 0, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Yield{Yield: &clusterpb.Yield{Room: name}}})
+	g.check(err)
+	g.awaitLogIn(name)
+}
+
+func TestANameGoesBackToItsEarlierShardIfBothAreRestored(t *testing.T) {
+	g := startGrowing(t, cluster.Config{Gateways: 1, Workers: 1})
+	name, gateway, nodes := roomOf(1, "moved"), g.Process("g1").SignalURL(), []*cluster.Process{g.extra.Process("s1"), g.Process("s1")}
+	g.rooms("", "create", name, "--metadata", "old")
+	g.setShards(true, "has version 3", g.first, g.second)
+	for _, node := range nodes {
+		g.check(node.SaveDisk())
+	}
+	g.forget(name)
+	g.rooms("", "create", name, "--metadata", "new")
+	g.awaitLogIn(name, 1)
+
+	for _, node := range nodes {
+		g.check(node.Kill())
+		<-node.Exited()
+	}
+	for _, node := range nodes {
+		g.check(errors.Join(node.RollBackDisk(), node.Restart(g.context())))
+	}
+	g.awaitLogIn(name, 0)
+	g.enter("ada", name, gateway)
+	g.rooms("old", "show", name)
+}
+
 func TestARestoredShardYieldsANameThatItHadPassedOn(t *testing.T) {
 	g := startGrowing(t, cluster.Config{Gateways: 1, Workers: 1})
 	name, gateway, first := roomOf(1, "moved"), g.Process("g1").SignalURL(), g.Process("s1")
@@ -141,13 +175,7 @@ func TestARestoredShardYieldsANameThatItHadPassedOn(t *testing.T) {
 	before, err := g.locate(0, name)
 	g.check(errors.Join(err, first.SaveDisk()))
 	g.setShards(true, "has version 3", g.first, g.second)
-	// This stands for deleting the room, and waiting 30 s for its log to go.
-	set, err := credentials.Load(g.Credentials(credentials.Gateway))
-	g.check(err)
-	store := shards.Dial(g.context(), shards.Config{Shards: [][]string{{g.first}}, TLS: set.ClientTLS(credentials.Store), Hello: new(clusterpb.Hello)})
-	_, err = store.Call(g.context(), 0, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Yield{Yield: &clusterpb.Yield{Room: name}}})
-	g.check(err)
-	g.awaitLogIn(name)
+	g.forget(name)
 	g.rooms("", "create", name, "--metadata", "new")
 	p := g.pair(inRoomVia(name, gateway))
 	if g.awaitLogIn(name, 1); p.ada.Session().Epoch <= before.GetClaim().GetEpoch() {

@@ -72,6 +72,7 @@ type fakeStore struct {
 	peer
 	reachReports chan *clusterpb.ReachReport
 	locates      atomic.Int32
+	id           uint64
 	// expected is the size in the last question.
 	expected atomic.Uint32
 	// lost is the epoch that the last question said was lost.
@@ -80,6 +81,8 @@ type fakeStore struct {
 	version atomic.Uint32
 	// list is the list of shards that a gateway has given it, or nil.
 	list atomic.Pointer[logpb.ShardList]
+	// keepsList makes it refuse any other, and say that it has a quorum.
+	keepsList atomic.Bool
 	// refusesJoin is as in the last question.
 	refusesJoin atomic.Bool
 	// history is the one that it is in, and founded is its era, if that began on empty disks.
@@ -108,14 +111,17 @@ type fakeStore struct {
 
 func startStore(t testing.TB, listener net.Listener, set *credentials.Set, workers []*logpb.Worker) *fakeStore {
 	s := &fakeStore{reachReports: make(chan *clusterpb.ReachReport, 10000), era: 1, next: firstEpoch, workers: workers, rooms: map[string]*logpb.Claim{}}
-	id := rand.Uint64()
+	s.id = rand.Uint64()
 	s.history.Store(1)
 	leaderHeartbeat := func(conn *link.Conn) {
+		if s.keepsList.Load() {
+			conn.Send(&clusterpb.FromStore{Node: &clusterpb.NodeState{HasQuorum: true}})
+		}
 		list := s.list.Load()
 		if list != nil {
 			conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_ShardList{ShardList: list}})
 		}
-		conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_LeaderHeartbeat{LeaderHeartbeat: &clusterpb.LeaderHeartbeat{Term: 1, Progress: 1, Store: id, ClusterVersion: s.version.Load(), ListVersion: list.GetVersion(), History: s.history.Load(), Era: s.founded.Load(), Founded: s.founded.Load() != 0, TimeUs: time.Now().UnixMicro() + s.skewUs.Load()}}})
+		conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_LeaderHeartbeat{LeaderHeartbeat: &clusterpb.LeaderHeartbeat{Term: 1, Progress: 1, Store: s.id, ClusterVersion: s.version.Load(), ListVersion: list.GetVersion(), History: s.history.Load(), Era: s.founded.Load(), Founded: s.founded.Load() != 0, TimeUs: time.Now().UnixMicro() + s.skewUs.Load()}}})
 	}
 	s.serve(t, listener, set.ServerTLS(), leaderHeartbeat, func(conn *link.Conn) {
 		for m := new(clusterpb.ToStore); conn.Receive(m) == nil; m = new(clusterpb.ToStore) {
@@ -139,8 +145,10 @@ func (s *fakeStore) handle(conn *link.Conn, m *clusterpb.ToStore) {
 	case m.GetHello() != nil:
 		s.greeted = append(s.greeted, m.GetHello().GetGateway())
 	case s.silent.Load():
-	case m.GetStartList() != nil:
+	case m.GetStartList() != nil && !s.keepsList.Load():
 		s.list.Store(m.GetStartList().GetList())
+	case m.GetYield() != nil:
+		delete(s.rooms, m.GetYield().GetRoom())
 	case m.GetSync() != nil:
 		s.conns = append(s.conns, conn)
 		s.publishCopy()

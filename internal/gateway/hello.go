@@ -165,6 +165,9 @@ func (c *client) enter(name string, hello session.Hello, recipient session.Clien
 		hellos.WithLabelValues("resume").Inc()
 	}
 	r, shard, listed := c.g.rooms.acquire(name)
+	if hello.Admission != nil && shard != c.g.store.For(name) {
+		listed = nil // A later shard may have the room saved, which only a question shows.
+	}
 	r.do(func(now time.Time, sessions *session.Room) {
 		r.assumeStore(hello.StoreID)
 		if problem = r.checkStore(c.store); problem == nil {

@@ -6,6 +6,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lanternwork/lantern/internal/gateway/session"
+	"github.com/lanternwork/lantern/internal/shards"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -102,7 +103,8 @@ func (n *notifier) assess(now time.Time, r *localRoom, s *survey) session.Notice
 	case !available && owner.vouches(r.shard()):
 		return session.Notice{}
 	case v == shardCutOff:
-		return session.Notice{Wait: outage(v.reason()), Advise: n.cutOff, Evict: cutOffMessage}
+		hearsNobody := s.allLost() && n.g.store.Health(r.shard()) == shards.Unreachable
+		return session.Notice{Wait: outage(v.reason()), Advise: n.cutOff, Evict: cutOffMessage, MayBeDown: !s.vouched[r.shard()] && !hearsNobody}
 	case v == shardUnreachable, v == shardDown && s.lost() > 0:
 		// The room may have moved to a worker that cannot be heard from here.
 		return session.Notice{Wait: outage(v.reason()), Advise: n.unsure}

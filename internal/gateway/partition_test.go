@@ -349,3 +349,15 @@ func (r *rig) mistypedStore(cfg *gateway.Config) {
 	cfg.Shards = [][]string{{nobody.Addr().String()}}
 	must(r.t, nobody.Close())
 }
+
+// Only a connection that has held shows, in a new era, that the client was not removed meanwhile.
+func TestAGatewayKeepsItsCallersWhenTheStoreAndHalfTheWorkersAreLost(t *testing.T) {
+	inRig(t, 2, func(_ *testing.T, r *rig) {
+		c, _ := r.enter("r", 1)
+		time.Sleep(time.Second)
+		r.setStore(false)
+		r.workers[0].silent.Store(true)
+		c.advised()
+		c.adviceWithin(5 * time.Second)
+	})
+}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/lanternwork/lantern/internal/gateway/directory"
 	"github.com/lanternwork/lantern/internal/gateway/session"
-	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -77,9 +76,7 @@ func (rs *rooms) reconcile(name string) int {
 	for _, shard := range rs.g.store.Chain(name) {
 		if shard < holder && rs.shards[shard].Owner(name) != (directory.Owner{}) {
 			slog.Warn("two shards list a room, so the earlier one is told to yield it", "room", name, "shard", shard, "to", holder)
-			go func() { // If the shard is lost again, its next directory brings this up again.
-				_, _ = rs.g.store.Call(rs.g.ctx, shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Yield{Yield: &clusterpb.Yield{Room: name}}})
-			}()
+			rs.g.store.Yield(shard, name)
 		}
 	}
 	return holder

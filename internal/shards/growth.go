@@ -12,6 +12,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/version"
+	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -26,10 +27,8 @@ const (
 
 // grow brings the list to the wanted shards, which keep all that have names. Another command may be doing the same.
 func (c *change) grow(ctx context.Context) (*logpb.ShardList, error) {
-	adds := len(c.wanted) > len(shardlist.Serving(c.from))
-	unfinished := slices.ContainsFunc(c.wanted, func(l *listed) bool { return l.state.GetVersion() < version.Current })
-	if adds && unfinished { // A server of the previous release would look for names in the wrong shard.
-		return nil, errors.New("a shard can be added only after 'lantern upgrade finish'")
+	if err := c.upgradeAdded(ctx); err != nil {
+		return nil, err
 	}
 	if err := c.liftSeals(ctx); err != nil {
 		return nil, fmt.Errorf("an interrupted change could not be undone: %w", err)
@@ -48,6 +47,24 @@ func (c *change) grow(ctx context.Context) (*logpb.ShardList, error) {
 		return nil, fmt.Errorf("%w\nCalls go on. Repeat this command to finish. While 'lantern status' says that a shard is pending, the old list takes that out again", err)
 	}
 	return list, nil
+}
+
+// upgradeAdded brings the stores that are being added to the cluster's version. No upgrade reaches a store that is in no list.
+func (c *change) upgradeAdded(ctx context.Context) error {
+	serving := len(shardlist.Serving(c.from))
+	unfinished := slices.ContainsFunc(c.wanted[:serving], func(l *listed) bool { return l.state.GetVersion() < version.Current })
+	for _, added := range c.wanted[serving:] {
+		if unfinished { // A server of the previous release would look for names in the wrong shard.
+			return errors.New("a shard can be added only after 'lantern upgrade finish'")
+		}
+		if err := added.call(ctx, &clusterpb.ToStore{Kind: &clusterpb.ToStore_FinishUpgrade{FinishUpgrade: &clusterpb.FinishUpgrade{}}}); err != nil {
+			return err
+		}
+		if added.state.GetVersion() < version.Current {
+			return fmt.Errorf("store %s runs an earlier release: upgrade its nodes first", added.set.StoreID(0))
+		}
+	}
+	return nil
 }
 
 func (c *change) liftSeals(ctx context.Context) error {

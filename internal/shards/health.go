@@ -96,7 +96,7 @@ func (s *shard) health() Health {
 		case conn == nil || conn.Quiet() >= freshFor:
 		case !n.hasQuorum.Load():
 			health = NoQuorum
-		case s.leader.Load() == nil:
+		case s.leader.Load() == nil || s.set.layout.declines(s):
 			return Unreachable
 		default:
 			return Slow

@@ -51,11 +51,11 @@ func (l *layout) hear(from *shard, list *logpb.ShardList) {
 	// Only ids that are not known yet can make it both, and the shard that keeps silent may be one that was taken out.
 	is, was := shardlist.Is(list, own), shardlist.Was(list, own)
 	newer := list.GetVersion() > l.list().GetVersion() && (is || was)
-	behind := list.GetVersion() < l.list().GetVersion() && list.GetSeries() == l.list().GetSeries() // It takes this process's list at once.
+	behind := list.GetVersion() < l.list().GetVersion() && shardlist.SameSeries(list, l.list()) // It takes this process's list at once.
 	from.hasOtherList.Store(!is && !newer && !behind)
 	switch {
 	case newer:
-		if was {
+		if was || l.list().GetPending() > 0 {
 			l.set.adopt(list)
 		}
 		l.set.list.Store(list)
@@ -130,6 +130,13 @@ func (l *layout) accept(sh *shard, leader *link.Conn, beat *clusterpb.LeaderHear
 	// should be a list, only that shows whether a store which was founded for the place is the one that has it.
 	placed := beat.GetListVersion() != 0 || int(beat.GetShards()) == len(all) && (l.list() != nil || beat.GetClusterVersion() < version.Previous)
 	return everywhere || placed && l.refusal.Load() == nil
+}
+
+// declines reports whether a shard's last heartbeat showed another list, so that its leader is not followed.
+func (l *layout) declines(sh *shard) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return !l.set.cfg.alone && l.accepted[sh] == nil
 }
 
 // isServer reports whether the process is a worker or gateway. Tools leave lists alone.

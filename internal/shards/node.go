@@ -154,7 +154,9 @@ func (n *node) checkStore(ctx context.Context, conn *link.Conn, said *answer, m 
 
 func (n *node) refused(conn *link.Conn, m *clusterpb.FromStore) {
 	conn.Close()
-	if m.GetRefusesProcess() && !n.learnt {
+	// The first shard's list outweighs a later shard's objection, and may still be on its way. The node is asked again.
+	premature := n.shard.index > 0 && n.shard.set.uptime() < startupWait
+	if m.GetRefusesProcess() && !n.learnt && !premature {
 		n.objects.Store(true)
 		n.shard.objected(n.address, m.GetRefusal())
 	}

@@ -124,6 +124,9 @@ func (s *Set) Ask(ctx context.Context, m *clusterpb.ToStore) (_ *clusterpb.Reply
 			return s.Call(ctx, shard, &clusterpb.ToStore{Kind: m.GetKind(), Clearance: c})
 		})
 		if shard = answered; reply.GetFailure() != clusterpb.Reply_FAILURE_WRONG_SHARD {
+			if err == nil && reply.GetFailure() == clusterpb.Reply_FAILURE_UNSPECIFIED {
+				s.confirmPassedOn(room, shard)
+			}
 			return reply, shard, err
 		}
 		if pause(ctx, recheckEvery); ctx.Err() != nil {
@@ -131,6 +134,21 @@ func (s *Set) Ask(ctx context.Context, m *clusterpb.ToStore) (_ *clusterpb.Reply
 		}
 	}
 	return nil, shard, ErrWrongShard
+}
+
+// confirmPassedOn has a gateway tell the shards before a room's holder that the name has left them.
+// A restore may have given one of them an old saved room, which no directory shows.
+func (s *Set) confirmPassedOn(room string, holder int) {
+	for _, shard := range s.Chain(room) {
+		if shard < holder && s.cfg.Hello.GetGateway() != "" {
+			s.Yield(shard, room)
+		}
+	}
+}
+
+// Yield has a shard forget a name that a later one has. If it misses that, the next question or directory brings it up again.
+func (s *Set) Yield(shard int, room string) {
+	s.Send(shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Yield{Yield: &clusterpb.Yield{Room: room}}})
 }
 
 // Send queues m for a shard's leader, or drops it if there is none.

@@ -186,9 +186,11 @@ func (w *Worker) assign(shard int, assign *clusterpb.Assign) bool {
 		return true
 	}
 	last := w.started[name]
-	if shard < last.shard && slices.Contains(w.Store.Chain(name), last.shard) {
-		slog.Warn("ignoring a room that its shard had passed on to a later one", "room", name, "shard", shard)
-		return true // A gateway has the shard yield it.
+	if shard < last.shard && len(w.owners[name]) > 0 && slices.Contains(w.Store.Chain(name), last.shard) {
+		slog.Warn("refusing a room that this worker runs for a later shard", "room", name, "shard", shard)
+		// A gateway has the shard yield it, unless the later one was restored too. This worker's owner then stops.
+		w.Store.Send(shard, owner.Release(name, claim.GetEpoch(), clusterpb.Release_REASON_RECLAIM))
+		return true
 	}
 	if shard == last.shard && claim.GetEpoch() <= last.epoch { //mutant:epoch-once
 		slog.Warn("refusing to run an epoch again", "room", name, "epoch", claim.GetEpoch())

@@ -35,6 +35,9 @@ type Notice struct {
 	Advise *rate.Limiter
 	// Evict is the reason to send away those whom no worker serves, or empty.
 	Evict string
+	// MayBeDown means that the store may be down for every gateway. A client that has been attached is then only
+	// advised, since a new era takes the word of one whose connection has held.
+	MayBeDown bool
 }
 
 // notices is what one client has been told.
@@ -46,7 +49,8 @@ type notices struct {
 // Notify tells each client whatever is new to it, and returns how many it advised to try elsewhere.
 func (r *Room) Notify(now time.Time, n Notice) (advised int) {
 	for _, s := range r.all() {
-		if n.Evict != "" && (s.state != live || r.host.Lost(s.served.GetOwner())) && now.Sub(s.entered) >= stayFor {
+		unserved, spared := s.state != live || r.host.Lost(s.served.GetOwner()), n.MayBeDown && s.attachment > 0
+		if n.Evict != "" && unserved && !spared && now.Sub(s.entered) >= stayFor {
 			s.Evict(now, n.Evict)
 			continue
 		}

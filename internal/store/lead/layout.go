@@ -2,6 +2,7 @@ package lead
 
 import (
 	"errors"
+	"time"
 
 	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -16,6 +17,21 @@ var (
 	errNotSealed         = errors.New("only 'lantern shards set' gives it another place in the list")
 	errOtherChange       = errors.New("another command has begun or undone a change of the list meanwhile")
 )
+
+// offerLasts covers many heartbeats, at each of which a server offers its list again.
+const offerLasts = 5 * time.Second
+
+// offer is a server's word that a version of the list has been committed somewhere.
+type offer struct {
+	version uint64
+	untilUs int64
+}
+
+// outdated reports whether some server has a later list than the shard. The shard's disks may then have been restored.
+func (t *Term) outdated() bool {
+	h := &t.pendingBatch.Header
+	return t.workersList > h.ListVersion || t.offered.version > h.ListVersion && h.Time < t.offered.untilUs
+}
 
 // pinPosition is for a shard that an earlier release founded, and that has no position yet. It takes the one that
 // its first worker or gateway takes it for. A process sends its Sync only once all of its shards have accepted it.
@@ -51,15 +67,19 @@ func (t *Term) seal(m *clusterpb.SealShard) error {
 func (t *Term) startList(m *clusterpb.StartList, from *clusterpb.Hello) error {
 	h, list := &t.pendingBatch.Header, m.GetList()
 	place := shardlist.PlaceOf(t.cfg.Store, shardlist.Stores(shardlist.Serving(list)))
+	passedOn := from.GetWorker() != nil || from.GetGateway() != ""
+	if passedOn && list.GetVersion() > h.ListVersion {
+		t.offered = offer{list.GetVersion(), h.Time + offerLasts.Microseconds()}
+	}
 	switch {
 	case list.GetVersion() <= h.ListVersion:
 		return nil
 	// A shard that is being added must not become another cluster's first.
 	case m.GetSeal() != h.Seal && (m.GetSeal() != 0 || list.GetVersion() == 1):
 		return errOtherChange
-	case h.ListVersion != 0 && h.List().GetSeries() == list.GetSeries():
+	case h.ListVersion != 0 && shardlist.SameSeries(h.List(), list):
 	case place == h.Place() && shardlist.LayoutOf(list) == h.Layout():
-	case place != h.Place() && h.Seal == 0 && (from.GetWorker() != nil || from.GetGateway() != ""):
+	case place != h.Place() && h.Seal == 0 && passedOn:
 		return errNotSealed
 	case !t.empty():
 		return errHoldsRooms

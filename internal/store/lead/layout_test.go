@@ -130,3 +130,17 @@ func TestAChangeThatWasUndoneOrOvertakenCannotBeDecided(t *testing.T) {
 	s.start(twoShards(false), second, refused)
 	s.create("g: reply w1/1")
 }
+
+// The shard's disks were restored from before the list changed, and some servers have restarted with the earlier one.
+func TestAShardThatCannotTakeALaterListAnswersForNoName(t *testing.T) {
+	for name, series := range map[string]uint64{"a later series": 2, "a list that names the same series": 1} {
+		t.Run(name, func(t *testing.T) {
+			s, later := newListedService(t), twoShards(false)
+			s.create("g: reply w1/1")
+			later.Series = series // The previous release named none.
+			s.term.Handle(s.g, &clusterpb.ToStore{Kind: &clusterpb.ToStore_StartList{StartList: &clusterpb.StartList{List: later}}})
+			s.commit("g: FAILURE_REFUSED")
+			s.create("g: FAILURE_WRONG_SHARD")
+		})
+	}
+}

@@ -17,7 +17,7 @@ func (t *Term) checkName(c *call, name string) bool {
 	switch first, last, listed := t.placeInChain(name); {
 	case !listed:
 		c.failure = clusterpb.Reply_FAILURE_WRONG_SHARD
-	case t.workersList > h.ListVersion: //mutant:list-behind
+	case t.outdated(): //mutant:list-behind
 		c.failure = clusterpb.Reply_FAILURE_WRONG_SHARD
 	case t.has(name):
 	case !last:

@@ -63,6 +63,7 @@ type Term struct {
 	routes map[uint64]uint64
 	// workersList is the latest version of the list of shards that a worker has named.
 	workersList uint64
+	offered     offer
 
 	preparing  map[string]*preparation
 	preloads   preloads
