@@ -16,6 +16,7 @@ type recoverCommand struct {
 	Peers       map[string]string `required:"" mapsep:"," placeholder:"NAME=HOST:PORT" help:"The shard's nodes, as they have them in --peers."`
 	Gone        []string          `placeholder:"NAME" help:"The nodes whose disks will never come back. They may be down, or running on empty disks."`
 	NewEra      bool              `help:"Start a new era even if most nodes are left. Without --gone it declares a restore from old disks: run it while one node is still stopped, and then start that."`
+	Data        string            `placeholder:"DIR" help:"The node's folder. It is used only to declare the restore of a store of one node, while that is stopped."`
 	Timeout     time.Duration     `default:"2m" help:"How long to wait for a leader."`
 }
 
@@ -27,7 +28,21 @@ func (c *recoverCommand) Validate() error {
 	return nil
 }
 
+func (c *recoverCommand) declareOnDisk() error {
+	if err := checkGiven("--data", c.Data); err != nil {
+		return err
+	}
+	if err := member.DeclareRestore(c.Data); err != nil {
+		return err
+	}
+	fmt.Println("The node will start a new era. Now start it.")
+	return nil
+}
+
 func (c *recoverCommand) Run(ctx context.Context) error {
+	if len(c.Peers) == 1 && len(c.Gone) == 0 {
+		return c.declareOnDisk()
+	}
 	set, err := credentials.LoadRole(c.Credentials, credentials.Store)
 	if err != nil {
 		return err

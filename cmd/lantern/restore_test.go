@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternwork/lantern/client"
 	"github.com/lanternwork/lantern/internal/cluster"
+	"github.com/lanternwork/lantern/internal/cluster/clustertest"
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/token"
 )
@@ -149,5 +150,41 @@ func TestTheStoreRestartsAndIsRestoredInTheMiddleOfAnUpgrade(t *testing.T) {
 			d.restart(nodes...)
 			d.callGoesOn(2)
 		})
+	}
+}
+
+func TestRunbookDeclareARestoreOfASingleNode(t *testing.T) {
+	d := newDrillWithNodes(t, 1)
+	era, node := d.era(), d.cluster.Process("s1")
+	declare := func() (string, error) {
+		output, err := d.cluster.Command("recover", "--credentials", d.cluster.Credentials(credentials.Store), "--peers", d.cluster.Peers(0), "--data", node.Disk(), "--new-era").CombinedOutput()
+		return string(output), err
+	}
+	if output, err := declare(); err == nil || !strings.Contains(output, "must be stopped") {
+		t.Errorf("on a running store: %v: %s", err, output)
+	}
+	late := d.loseChanges()
+	if output, err := declare(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	d.restart(node)
+	d.callGoesOn(2)
+	if d.isBack(late); d.era() <= era {
+		t.Errorf("era %d follows %d", d.era(), era)
+	}
+	era = d.era()
+	d.must(node.Kill())
+	if d.restart(node); d.era() != era {
+		t.Error("the next start began an era too")
+	}
+}
+
+func TestInitRefusesAnotherPlaceForARunningStore(t *testing.T) {
+	c := clustertest.Start(t, cluster.Config{StoreNodes: 1})
+	for place, succeeds := range map[string]bool{"1/1": true, "2/2": false} {
+		output, err := c.Command("init", "--credentials", c.Credentials(credentials.Store), "--peers", c.Peers(0), "--shard", place).CombinedOutput()
+		if (err == nil) != succeeds || !succeeds && !strings.Contains(string(output), "is shard 1/1") {
+			t.Errorf("--shard %s: %v: %s", place, err, output)
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/lanternwork/lantern/client"
 	"github.com/lanternwork/lantern/internal/cluster"
+	"github.com/lanternwork/lantern/internal/cluster/clustertest"
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/shards"
@@ -192,4 +194,30 @@ func TestARestoredShardYieldsANameThatItHadPassedOn(t *testing.T) {
 	p.ada.must(p.ada.SetAttributes(map[string]string{"still": "here"}))
 	p.flows()
 	keptTheirKeys(t, p.ada, p.bob)
+}
+
+func TestAStoreThatTheLastReleaseFoundedCanBeAdded(t *testing.T) {
+	g := &growing{call: startCallIn(t, cluster.Config{Gateways: 1, Workers: 1})}
+	g.extra = clustertest.Start(t, cluster.Config{
+		Binary: clustertest.Release(t, clustertest.LastRelease), StoreNodes: 1, Name: "extra", Credentials: filepath.Dir(g.Credentials(credentials.Store)),
+	})
+	node := g.extra.Process("s1")
+	g.first, g.second = g.Process("s1").Listen.String(), node.Listen.String()
+	g.awaitList(g.Cluster, 1)
+	g.check(node.Kill())
+	<-node.Exited()
+	node.SetBinary(clustertest.Binary(t))
+	g.check(errors.Join(node.Restart(g.context()), node.Ready(g.context())))
+	g.awaitList(g.extra, 0)
+	g.setShards(true, "has version 3", g.first, g.second)
+}
+
+func TestAnAddedShardKeepsTheEarlierCordons(t *testing.T) {
+	g := startGrowing(t, cluster.Config{Gateways: 1, Workers: 2})
+	g.admin(true, "", "workers", "drain", "--gateway", g.Process("g1").URL(), "--cordon", "w1")
+	g.setShards(true, "has version 3", g.first, g.second)
+	g.awaitLogIn(roomOf(1, "none")) // The test's own links then have both shards.
+	if added, err := g.Inspect(g.context(), 1); err != nil || len(added.GetCordons()) != 1 {
+		t.Errorf("the added shard has the cordons %v: %v", added.GetCordons(), err)
+	}
 }

@@ -29,6 +29,12 @@ func (p *Placer) Cordon(name string, on bool) bool {
 	return p.cordon(cordonID(name), on) || recalled
 }
 
+// Cordons returns their ids.
+func (p *Placer) Cordons() []uint64 { return slices.Clone(p.cordons) }
+
+// CopyCordon starts one that another shard has, and reports false if it cannot.
+func (p *Placer) CopyCordon(id uint64) bool { return isCordon(id) && p.cordon(id, true) }
+
 func (p *Placer) cordon(id uint64, on bool) bool {
 	switch i, found := slices.BinarySearch(p.cordons, id); {
 	case found && !on:

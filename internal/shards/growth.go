@@ -43,6 +43,9 @@ func (c *change) grow(ctx context.Context) (*logpb.ShardList, error) {
 			list, err = c.advance(ctx, shardlist.Activate(list))
 		}
 	}
+	if err == nil {
+		err = c.copyCordons(ctx, c.wanted[shardlist.LayoutOf(list).Base:])
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w\nCalls go on. Repeat this command to finish. While 'lantern status' says that a shard is pending, the old list takes that out again", err)
 	}
@@ -65,6 +68,17 @@ func (c *change) upgradeAdded(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// copyCordons gives added shards those of the first. One that has too many of its own goes without.
+func (c *change) copyCordons(ctx context.Context, added []*listed) error {
+	err := c.wanted[0].inspect(ctx)
+	for _, id := range c.wanted[0].state.GetCordons() {
+		for _, l := range added {
+			err = errors.Join(err, l.call(ctx, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Drain{Drain: &clusterpb.Drain{CordonId: id}}}))
+		}
+	}
+	return err
 }
 
 func (c *change) liftSeals(ctx context.Context) error {

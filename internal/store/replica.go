@@ -91,6 +91,7 @@ func (r *replica) load(ctx context.Context) error {
 		return err
 	}
 	slog.Info("loaded the room logs", "rooms", r.table.Len(), "bytes", r.table.Size(), "took", time.Since(began))
+	r.tellPlace()
 	r.setLoading(false)
 	return nil
 }
@@ -155,6 +156,14 @@ func (r *replica) serve(ctx context.Context, background *sync.WaitGroup) error {
 func (r *replica) setLoading(loading bool) {
 	r.ready.Store(!loading)
 	r.member.SetLoading(loading)
+}
+
+func (r *replica) tellPlace() {
+	if header := r.table.Header(); header.Time != 0 {
+		r.member.SetPlace(header.Place())
+	} else {
+		r.member.SetPlace(r.member.FoundedFor())
+	}
 }
 
 // watch runs the watchdog. A node that leads while it loads the rooms hands over as soon as another has them.
@@ -233,6 +242,7 @@ func (r *replica) chores(now time.Time) {
 	r.nextChores = now.Add(choresEvery)
 	r.observer.expect(r.table.Owners())
 	r.links.pin(r.table)
+	r.tellPlace()
 	for trimmed := r.batchlog.Trimmed(); len(r.milestones) > 0 && r.milestones[0].revision <= trimmed; {
 		r.milestones = r.milestones[1:]
 	}

@@ -3,6 +3,7 @@ package store
 import (
 	"archive/zip"
 	"bytes"
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -10,6 +11,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
 
 	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/disk/disktest"
@@ -37,8 +41,22 @@ func unpack(archive fs.FS, data string) {
 	}))
 }
 
-// changeAgenda flips a bit in a batch. That release wrote no checksums, so only other nodes can show it.
+// changeAgenda flips a bit in a batch that the write-ahead log no longer has, so that only other nodes can show it.
 func changeAgenda(data string) {
+	changeLoggedAgenda(data)
+	quiet, dir := zap.NewNop(), must(filepath.Glob(filepath.Join(data, "*", "member", "wal")))[0]
+	snapshots := must(wal.ValidSnapshotEntries(quiet, dir))
+	last := snapshots[len(snapshots)-1]
+	old := must(wal.OpenForRead(quiet, dir, last))
+	metadata, state, entries, err := old.ReadAll()
+	_ = old.Close()
+	check(errors.Join(err, os.RemoveAll(dir)))
+	short := must(wal.Create(quiet, dir, metadata))
+	check(errors.Join(short.SaveSnapshot(last), short.Save(state, entries), short.Close()))
+}
+
+// changeLoggedAgenda flips a bit in a batch in the database, which has no checksums.
+func changeLoggedAgenda(data string) {
 	database := must(filepath.Glob(filepath.Join(data, "*", "member", "snap", "db")))[0]
 	good := must(os.ReadFile(database))
 	check(disktest.Rewrite(database, good, bytes.ReplaceAll(good, []byte("agenda"), []byte("agendc"))))
@@ -59,15 +77,24 @@ func TestUpgradeOutvotesADamagedCopy(t *testing.T) {
 	s.checkFixture(archive)
 }
 
-// Equal copies are the only evidence that there is.
 func TestUpgradeImportsNoDamageThatMostCopiesShare(t *testing.T) {
 	t.Parallel()
+	upgradeWithMostCopiesDamaged(t, changeLoggedAgenda)
+}
+
+// Equal copies are then the only evidence that there is.
+func TestUpgradeImportsNoSharedDamageThatIsOlderThanTheLog(t *testing.T) {
+	t.Parallel()
 	knownbug.Expect(t, "agendc")
+	upgradeWithMostCopiesDamaged(t, changeAgenda)
+}
+
+func upgradeWithMostCopiesDamaged(t *testing.T, damage func(data string)) {
 	archive := firstRelease(t)
 	s, nodes := planLocal(t, 3, time.Minute)
 	for name, n := range nodes {
 		if unpack(archive, n.cfg.Member.Data); name != "s3" {
-			changeAgenda(n.cfg.Member.Data)
+			damage(n.cfg.Member.Data)
 		}
 	}
 	for _, n := range nodes {

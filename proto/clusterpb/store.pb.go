@@ -3665,7 +3665,9 @@ type Drain struct {
 	Worker uint64                 `protobuf:"fixed64,1,opt,name=worker,proto3" json:"worker,omitempty"`
 	Undo   bool                   `protobuf:"varint,2,opt,name=undo,proto3" json:"undo,omitempty"`
 	// In place of worker: every worker of this name, those yet to start included.
-	Cordon        string `protobuf:"bytes,30,opt,name=cordon,proto3" json:"cordon,omitempty"`
+	Cordon string `protobuf:"bytes,30,opt,name=cordon,proto3" json:"cordon,omitempty"`
+	// In place of either: one of the cordons that another shard has told of.
+	CordonId      uint64 `protobuf:"fixed64,180,opt,name=cordon_id,json=cordonId,proto3" json:"cordon_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3719,6 +3721,13 @@ func (x *Drain) GetCordon() string {
 		return x.Cordon
 	}
 	return ""
+}
+
+func (x *Drain) GetCordonId() uint64 {
+	if x != nil {
+		return x.CordonId
+	}
+	return 0
 }
 
 type Cancel struct {
@@ -4319,8 +4328,10 @@ type Shard struct {
 	// Where the list of saved rooms goes on, or 0 at its end.
 	SavedNext uint32 `protobuf:"varint,121,opt,name=saved_next,json=savedNext,proto3" json:"saved_next,omitempty"`
 	// Names the workers and gateways that the leader serves and hears. Only an Inspect has it.
-	Linked        []string `protobuf:"bytes,170,rep,name=linked,proto3" json:"linked,omitempty"`
-	Vacancies     []string `protobuf:"bytes,160,rep,name=vacancies,proto3" json:"vacancies,omitempty"`
+	Linked    []string `protobuf:"bytes,170,rep,name=linked,proto3" json:"linked,omitempty"`
+	Vacancies []string `protobuf:"bytes,160,rep,name=vacancies,proto3" json:"vacancies,omitempty"`
+	// The ids of its cordons. Only an Inspect has them.
+	Cordons       []uint64 `protobuf:"fixed64,180,rep,packed,name=cordons,proto3" json:"cordons,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4456,6 +4467,13 @@ func (x *Shard) GetLinked() []string {
 func (x *Shard) GetVacancies() []string {
 	if x != nil {
 		return x.Vacancies
+	}
+	return nil
+}
+
+func (x *Shard) GetCordons() []uint64 {
+	if x != nil {
+		return x.Cordons
 	}
 	return nil
 }
@@ -5005,11 +5023,12 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\n" +
 	"saved_from\x18x \x01(\rH\x00R\tsavedFrom\x88\x01\x01\x12\x1d\n" +
 	"\tvacancies\x18\xa0\x01 \x01(\bR\tvacanciesB\r\n" +
-	"\v_saved_from\"K\n" +
+	"\v_saved_from\"i\n" +
 	"\x05Drain\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\x06R\x06worker\x12\x12\n" +
 	"\x04undo\x18\x02 \x01(\bR\x04undo\x12\x16\n" +
-	"\x06cordon\x18\x1e \x01(\tR\x06cordon\"\b\n" +
+	"\x06cordon\x18\x1e \x01(\tR\x06cordon\x12\x1c\n" +
+	"\tcordon_id\x18\xb4\x01 \x01(\x06R\bcordonId\"\b\n" +
 	"\x06Cancel\"\x0f\n" +
 	"\rFinishUpgrade\"3\n" +
 	"\tSealShard\x12\x12\n" +
@@ -5058,7 +5077,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\rR\x04size\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xf3\x03\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\x8e\x04\n" +
 	"\x05Shard\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x10\n" +
@@ -5075,7 +5094,8 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\n" +
 	"saved_next\x18y \x01(\rR\tsavedNext\x12\x17\n" +
 	"\x06linked\x18\xaa\x01 \x03(\tR\x06linked\x12\x1d\n" +
-	"\tvacancies\x18\xa0\x01 \x03(\tR\tvacancies\"\xd1\x02\n" +
+	"\tvacancies\x18\xa0\x01 \x03(\tR\tvacancies\x12\x19\n" +
+	"\acordons\x18\xb4\x01 \x03(\x06R\acordons\"\xd1\x02\n" +
 	"\fWorkerStatus\x12,\n" +
 	"\x05hello\x18\x01 \x01(\v2\x16.lantern.cluster.HelloR\x05hello\x128\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x1a.lantern.cluster.HeartbeatR\theartbeat\x12\x16\n" +

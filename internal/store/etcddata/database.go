@@ -22,6 +22,7 @@ type database struct {
 	// trimmed is the revision through which it is compacted, or is about to be.
 	trimmed int64
 	chain   *audit
+	logged  loggedBatches
 }
 
 // read visits the file's batches, and then those that the log adds. The last of them
@@ -30,7 +31,7 @@ func (db *database) read(file boltfile.File, log raftLog, visit visitor) error {
 	if err := file.Walk("meta", db.addMeta); err != nil {
 		return err
 	}
-	db.chain = newAudit(db.trimmed, visit)
+	db.chain, db.logged = newAudit(db.trimmed, visit), log.batchesThrough(db.applied)
 	if err := file.Walk("key", db.addWrite); err != nil {
 		return err
 	}
@@ -80,6 +81,9 @@ func (db *database) addWrite(key, value []byte) error {
 	if !ok || proto.Unmarshal(value, &write) != nil || write.GetModRevision() != revision ||
 		len(write.GetKey()) == 0 || write.GetLease() != 0 || len(write.ProtoReflect().GetUnknown()) > 0 {
 		return invalid(key)
+	}
+	if after := db.chain.last.revision; revision == db.chain.revision && revision > db.trimmed && string(write.GetKey()) == batchKey(after) {
+		write.Value = db.logged.mend(after, write.GetValue())
 	}
 	return db.chain.add(revision, string(write.GetKey()), write.GetValue())
 }

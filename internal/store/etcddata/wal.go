@@ -18,8 +18,10 @@ import (
 type raftLog struct {
 	snapshot *walpb.Snapshot
 	entries  []*raftpb.Entry
-	vote     uint64
-	dbPath   string
+	// kept is those, and any from before the snapshot that etcd has yet to delete.
+	kept   []*raftpb.Entry
+	vote   uint64
+	dbPath string
 }
 
 func (l raftLog) end() logfile.Position {
@@ -58,17 +60,17 @@ func readLog(dir string) (log raftLog, err error) {
 		return log, fmt.Errorf("%s holds no valid record", walDir)
 	}
 	log.snapshot = snapshots[len(snapshots)-1]
-	w, err := wal.OpenForRead(quiet, walDir, log.snapshot)
-	if err != nil {
-		return log, err
-	}
-	defer w.Close()
-	_, state, entries, err := w.ReadAll()
+	state, entries, err := readFrom(walDir, log.snapshot)
 	if err != nil {
 		return log, err
 	}
 	if log.entries, log.vote = entries, state.GetTerm(); !log.plausible() {
 		return log, fmt.Errorf("%s holds a record of the wrong kind", walDir)
+	}
+	for _, earlier := range snapshots {
+		if _, log.kept, err = readFrom(walDir, earlier); err == nil {
+			break
+		}
 	}
 	// A snapshot from the leader is logged before its database is moved into place.
 	log.dbPath = filepath.Join(dir, "member", "snap", fmt.Sprintf("%016x.snap.db", log.snapshot.GetIndex()))
@@ -77,4 +79,14 @@ func readLog(dir string) (log raftLog, err error) {
 		_, err = os.Stat(log.dbPath)
 	}
 	return log, err
+}
+
+func readFrom(walDir string, snapshot *walpb.Snapshot) (*raftpb.HardState, []*raftpb.Entry, error) {
+	w, err := wal.OpenForRead(zap.NewNop(), walDir, snapshot)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer w.Close()
+	_, state, entries, err := w.ReadAll()
+	return state, entries, err
 }

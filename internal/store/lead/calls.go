@@ -90,6 +90,9 @@ func (t *Term) decideLocate(l *clusterpb.Locate) (failure clusterpb.Reply_Failur
 }
 
 func (t *Term) drain(m *clusterpb.Drain) (found bool) {
+	if m.GetCordonId() != 0 {
+		return t.Placer.CopyCordon(m.GetCordonId())
+	}
 	if m.GetCordon() != "" {
 		return t.Placer.Cordon(m.GetCordon(), !m.GetUndo())
 	}

@@ -66,7 +66,7 @@ func (t *Term) inspect(r *round, c call, reply *clusterpb.Reply, rooms func() []
 	}
 	shard := t.describe()
 	shard.Workers = t.workerStatus()
-	shard.Linked = t.linked(shard.GetWorkers())
+	shard.Linked, shard.Cordons = t.linked(shard.GetWorkers()), t.Placer.Cordons()
 	if !c.request.GetInspect().GetWithRooms() {
 		reply.Shard = shard
 		c.from.reply(reply)

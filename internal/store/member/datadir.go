@@ -198,7 +198,7 @@ func (d *dataDir) commit(log *logfile.File, id uint64, from origin, held holding
 		return err
 	}
 	d.sweep(s.Replica)
-	return nil
+	return d.clearRestored()
 }
 
 // reviseHolding brings that of the log that counts up to a checkpoint, and changes nothing else.

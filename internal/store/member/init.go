@@ -28,8 +28,8 @@ func Init(ctx context.Context, set *credentials.Set, addresses map[string]string
 		if other, ok := v.find(func(s status) bool { return s.store().Conflicts(id) }); ok {
 			return 0, false, fmt.Errorf("%s belongs to store %s, and not to %s", other.Name, other.store(), id)
 		}
-		if leader, ok := v.find(func(s status) bool { return s.Leading }); ok {
-			return leader.store(), false, nil
+		if leader, ok := v.find(func(s status) bool { return s.Leading && !s.Loading }); ok {
+			return leader.store(), false, checkPlace(leader, place)
 		}
 		obstacle := checkComparable(v, names, ruling{})
 		if obstacle == nil {
@@ -56,6 +56,21 @@ func Init(ctx context.Context, set *credentials.Set, addresses map[string]string
 			return 0, false, fmt.Errorf("nothing was founded: %w: %w", obstacle, ctx.Err())
 		}
 	}
+}
+
+// SetPlace says which place among the shards the store has committed.
+func (m *Member) SetPlace(place shardlist.Place) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.self.Place = place
+}
+
+func checkPlace(leader status, wanted shardlist.Place) error {
+	if wanted.Shards == 0 || leader.Place.Shards == 0 || leader.Place == wanted {
+		return nil
+	}
+	return fmt.Errorf("nothing was changed: these nodes already run store %s, which is shard %s, and not %s; `lantern shards set` gives a store another place",
+		leader.store(), leader.Place, wanted)
 }
 
 // found orders the nodes to found a store, and waits until each has followed its leader. The order ends

@@ -43,7 +43,7 @@ func (m *Member) join(ctx context.Context) error {
 		m.cfg.OnLog(own.log)
 	}
 	mayWrite := m.judgeDisk()
-	self.Unwritable = !mayWrite()
+	self.Unwritable, self.WantsEra = !mayWrite(), m.data.declaredRestored()
 	m.mu.Lock()
 	m.self, m.own = self, own
 	m.mu.Unlock()
@@ -95,6 +95,9 @@ func (m *Member) join(ctx context.Context) error {
 				return obstacle
 			}
 		} else if result, err := compare(v, m.names, m.currentRuling(), time.Now()); err != nil {
+			if other := m.checkPeers(ctx, v); other != nil {
+				return other
+			}
 			obstacle = err
 		} else if result.leader != self.Name {
 			obstacle = fmt.Errorf("%s is to go on from the most complete log, and has yet to start", result.leader)

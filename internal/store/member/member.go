@@ -154,6 +154,11 @@ func Start(ctx context.Context, cfg Config) (*Member, error) {
 	began := time.Now()
 	if err := m.becomeVoter(ctx); err != nil {
 		m.release()
+		if other, ok := errors.AsType[otherPeersError](err); ok {
+			log.Warn("this node goes on with its peers' list of nodes; put that in its --peers", "because", err)
+			cfg.Peers = other.peers
+			return Start(ctx, cfg)
+		}
 		return nil, err
 	}
 	m.log.Info("store node votes", "store", m.status().store(), "era", m.Era(), "fetched", m.running().fetched.Load(), "after", time.Since(began).Round(time.Millisecond))
@@ -188,7 +193,7 @@ func (m *Member) becomeVoter(ctx context.Context) error {
 			m.retire(true) // It has used up its receipt, and the store still needs its vote.
 		}
 		m.stopRun()
-		if ctx.Err() != nil || errors.Is(err, errForeign) || isSuperseded(err) {
+		if ctx.Err() != nil || errors.Is(err, errForeign) || isSuperseded(err) || errors.As(err, new(otherPeersError)) {
 			return err
 		}
 		if m.log.Warn("store node could not join; trying again", "cause", err); isDiskFull(err) {

@@ -232,3 +232,23 @@ func TestANodeThatResumesIsNotInReachUntilItHasCaughtUp(t *testing.T) {
 	defer cancel()
 	must(t, m.watch(ctx, func() bool { return reaches(m) }))
 }
+
+func TestNodesWhoseFoldersWereSwappedSayWhyTheyWait(t *testing.T) {
+	t.Parallel()
+	s := startStore(t, 3)
+	era, a, b := s.era(), s.nodes[0], s.nodes[1]
+	swap := func() {
+		first, second := a.saveDisk(), b.saveDisk()
+		a.setDisk(second)
+		b.setDisk(first)
+		start(a, b)
+	}
+	stopCleanly(a)
+	stopCleanly(b)
+	swap()
+	s.eventually("the third gives up", func() bool { return !s.nodes[2].serves() })
+	s.awaitObstacle("s1, s2 answer, but not with the disks")
+	kill(a, b)
+	swap()
+	s.checkWhole(era, s.nodes...)
+}

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/lanternwork/lantern/internal/knownbug"
 )
 
 // loseQuorumInAReplacement leaves the leader running with the old --peers. Of its followers, one has
@@ -39,7 +37,6 @@ func TestAQuorumLostInAReplacementReturnsByItself(t *testing.T) {
 
 func TestAQuorumLostInARenamingReturnsByItself(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "the shard waits for the node with the old --peers")
 	checkReturnByItself(t, underANewName)
 }
 

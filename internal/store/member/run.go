@@ -51,7 +51,7 @@ func (m *Member) startRun(id uint64, from origin, log *logfile.File, at replicat
 	m.belongTo(from.Store)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.run, m.own = r, stored{}
+	m.run, m.own, m.self.WantsEra = r, stored{}, false
 	m.self.ID, m.self.Phase, m.self.Disk = id, running, evidence{lineage: from.lineage}
 	return r, nil
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/store/replication"
 	"github.com/lanternwork/lantern/internal/storeid"
 )
@@ -47,6 +48,8 @@ type status struct {
 	Follows uint64
 	// Loading means that it could not serve yet, were it to lead.
 	Loading bool
+	// Place is the store's among the shards, if it has one and is not Loading. The previous release does not say.
+	Place shardlist.Place `json:",omitzero"`
 	// Damaged means that it has found its copy to be so, and will replace it.
 	Damaged bool
 	// Stalled means that its disk has stopped answering, so that it can neither vote nor store.
@@ -159,7 +162,7 @@ func (m *Member) status() status {
 	s, r := m.self, m.run
 	m.mu.Unlock()
 	if r == nil {
-		s.WantsEra = m.currentRuling().NewEra
+		s.WantsEra = s.WantsEra || m.currentRuling().NewEra
 		return s
 	}
 	at := r.Status()

@@ -109,6 +109,9 @@ func (m *Member) watch(ctx context.Context, until func() bool) error {
 			}
 		case !mayGiveUp(self, v, m.currentRuling()):
 			stuck = 0
+			if other := m.checkPeers(ctx, v); other != nil {
+				return other
+			}
 			if obstacle := couldCompare(self, v, m.currentRuling()); obstacle != nil && time.Now().After(explainAt) {
 				m.log.Warn("store node is waiting", "because", "it has no leader, and "+obstacle.Error())
 				explainAt = time.Now().Add(explainEvery)

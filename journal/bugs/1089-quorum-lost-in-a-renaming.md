@@ -1,0 +1,15 @@
+# 1089. A shard stayed down though most nodes ran
+
+**Found by** models that tested the operator's tools. The list of known bugs has four cases under this number.
+
+**A quorum lost while a node gets a new name.** Nodes compare logs only if all have the same `--peers`, so the shard waited until the operator had restarted the last node, against the usual advice to wait for `/readyz`.
+A node without a leader now takes its peers' list if most of that list's nodes wait with it, all of them answer, it keeps most of the node's own names, and no node that it drops answers.
+That is the restart which the runbook asked for, so the rules of a comparison are unchanged, and `disks.pml` already lets any machine start with any list.
+`member.TestAQuorumLostInARenamingReturnsByItself` was a marked failure, and passes. The node's settings still need the new list, and its log says so.
+
+**A node that fails just after another's clean restart.** This was fixed earlier, since a node with a receipt now votes at once.
+
+**Two nodes' folders swapped.** This was seen once on the release. By reading, a node there could redeem the receipt of another name, and its peers then dialled the wrong address for it.
+A receipt now works only under its own name. The new `TestNodesWhoseFoldersWereSwappedSayWhyTheyWait` shows that the nodes name the disks, and go on once those are put back. We never saw it fail.
+
+**Clients of a store that was founded again under a new id** still keep trying. We tried no fix: a gateway cannot tell them from the clients of another cluster, whose calls it must not end.
