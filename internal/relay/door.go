@@ -38,6 +38,8 @@ type visitor struct {
 	release func()
 	// proofs counts the times that it has shown credentials, and grants its TURN permissions and channels.
 	proofs, grants atomic.Int32
+	// login belongs to the goroutine that reads the connection.
+	login login
 }
 
 func newDoor(ctx context.Context, listener net.Listener) *door {

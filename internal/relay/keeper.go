@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"log/slog"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -26,12 +27,13 @@ type keeper struct {
 	mu            sync.Mutex
 	announcements chan udp.Datagram
 	complaints    rate.Sometimes
+	peers         peers
 }
 
 func newKeeper(r *relay) *keeper {
 	return &keeper{
 		relay: r, announcements: make(chan udp.Datagram, maxQueued),
-		complaints: rate.Sometimes{Interval: time.Minute},
+		complaints: rate.Sometimes{Interval: time.Minute}, peers: peers{named: map[netip.AddrPort]time.Duration{}},
 	}
 }
 
@@ -45,7 +47,7 @@ func (k *keeper) hear(d *udp.Datagram) {
 }
 
 func (k *keeper) run(ctx context.Context) {
-	for sweeps := time.Tick(time.Second); ; {
+	for sweeps, rounds := time.Tick(time.Second), time.Tick(tunnel.Interval); ; {
 		select {
 		case d := <-k.announcements:
 			waiting := []udp.Datagram{d}
@@ -55,6 +57,8 @@ func (k *keeper) run(ctx context.Context) {
 			k.announce(waiting...)
 		case <-sweeps:
 			k.sweep()
+		case <-rounds:
+			k.tellPeers()
 		case <-ctx.Done():
 			return
 		}
@@ -68,17 +72,18 @@ func (k *keeper) change(f func()) {
 	f()
 }
 
-func (k *keeper) open(d udp.Datagram) []*clusterpb.Flow {
+// open returns an announcement and the key that it was sealed with, or nil.
+func (k *keeper) open(d udp.Datagram) (*clusterpb.Announcement, tunnel.Key) {
 	for _, key := range k.relay.Keys {
 		if announcement := key.Open(d.Data); announcement != nil {
-			return announcement.Flows
+			return announcement, key
 		}
 	}
 	dropsUnsealed.Inc()
 	k.complaints.Do(func() {
 		slog.Warn("cannot open an announcement: workers' --relay-secret-file must hold a secret of this relay's", "from", d.From)
 	})
-	return nil
+	return nil, tunnel.Key{}
 }
 
 // announce takes some announcements together, so that a takeover's many stop the loops only a few times.
@@ -88,14 +93,18 @@ func (k *keeper) announce(datagrams ...udp.Datagram) {
 		from udp.Path
 	}
 	var all, news []announced
-	for _, d := range datagrams {
-		for _, flow := range k.open(d) {
-			all = append(all, announced{flow, d.Path()})
-		}
-	}
+	var successions []*clusterpb.Flow
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	r, now := k.relay, k.relay.now()
+	for _, d := range datagrams {
+		announcement, key := k.open(d)
+		for _, flow := range announcement.GetFlows() {
+			all = append(all, announced{flow, d.Path()})
+		}
+		successions = append(successions, announcement.GetSucceeded()...)
+		k.peers.meet(announcement.GetRelays(), key, now)
+	}
 	for _, a := range all {
 		if !r.table.Refresh(a.flow, a.from, now) {
 			news = append(news, a)
@@ -112,11 +121,44 @@ func (k *keeper) announce(datagrams ...udp.Datagram) {
 			}
 		})
 	}
+	if slices.ContainsFunc(successions, r.table.Behind) {
+		k.change(func() { r.table.Succeed(successions, now) })
+	}
 	for _, a := range all {
 		if header, port, ok := r.table.Answer(a.flow, a.from, now); ok {
 			k.answer(a.from, header, port)
 		}
 	}
+}
+
+// resume follows a pause, in which a successor may have reached a client through another relay. Word of that
+// waits behind the old owner's packets, so it is taken first. A successor that is still seeking has sent nothing, and can wait its turn.
+func (k *keeper) resume() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	r := k.relay
+	k.change(func() {
+		if !slices.ContainsFunc(r.loops, func(l *loop) bool { return l.holding }) {
+			return
+		}
+		actor.Together(r.loops, func(_ int, l *loop) {
+			l.holding = true
+			l.catchUp()
+		})
+		for _, d := range r.loops[0].held {
+			if _, _, isPacket := tunnel.Parse(d.Data); isPacket {
+				continue
+			}
+			announcement, _ := k.open(d)
+			for _, flow := range announcement.GetFlows() {
+				if !flow.Seeking {
+					r.table.Announce(flow, d.Path(), r.now())
+				}
+			}
+			r.table.Succeed(announcement.GetSucceeded(), r.now())
+		}
+		actor.Together(r.loops, func(_ int, l *loop) { l.release() })
+	})
 }
 
 // answer says nothing for another relay's port.

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"bytes"
 	"context"
 	"net/netip"
 	"sync/atomic"
@@ -17,7 +18,9 @@ import (
 const (
 	// PollInterval is how long a busy loop rests, because being woken for each packet costs more than passing it on. One that found nothing waits for input.
 	PollInterval = time.Millisecond
-	idleWait     = 100 * time.Millisecond
+	idleWait     = 20 * time.Millisecond
+	// pauseLimit is less than it takes for a room to fail over, and its client to be served by another relay.
+	pauseLimit = 60 * time.Millisecond
 	// stallTimeout is how long a loop may find that it slept, before it assumes that its clients were served elsewhere.
 	stallTimeout = 500 * time.Millisecond
 	// maxCatchUp bounds the batches that are read from a socket before the table changes.
@@ -34,6 +37,10 @@ type loop struct {
 	// clients is nil until the relay has settled.
 	clients  atomic.Pointer[udp.Socket]
 	progress ops.Progress
+
+	// holding says that it has been paused, and keeps what workers have sent in held, for the keeper's resume.
+	holding bool
+	held    []udp.Datagram
 
 	now     time.Duration
 	counts  counts
@@ -65,20 +72,29 @@ func (l *loop) run(ctx context.Context) {
 
 // pass forwards a batch each way, and returns the size of the larger.
 func (l *loop) pass() int {
+	most, paused := l.forward()
+	if paused {
+		l.relay.keeper.resume()
+	}
+	return most
+}
+
+func (l *loop) forward() (most int, paused bool) {
 	l.relay.mu.RLock()
 	defer l.relay.mu.RUnlock()
-	most := max(l.fromWorkers(), l.fromClients())
+	most = max(l.fromWorkers(), l.fromClients())
 	if l.now >= l.counts.due {
 		l.progress.Mark()
 		l.report()
 	}
-	return most
+	return most, l.holding
 }
 
 // advance reads the clock, and reports a stall. What waited for the loop meanwhile may be of an old epoch, announcements too.
 func (l *loop) advance() (stalled bool) {
 	last := l.now
 	if l.now = l.relay.now(); last == 0 || l.now-last <= stallTimeout {
+		l.holding = l.holding || last != 0 && l.now-last > pauseLimit
 		return false
 	}
 	stalls.Inc()
@@ -97,10 +113,29 @@ func (l *loop) catchUp() {
 }
 
 func (l *loop) fromWorkers() int {
-	r, clients, datagrams := l.relay, l.clients.Load(), l.workers.Receive()
-	if l.advance() {
-		return len(datagrams)
+	datagrams := l.workers.Receive()
+	switch stalled := l.advance(); {
+	case stalled:
+	case l.holding:
+		for _, d := range datagrams {
+			d.Data = bytes.Clone(d.Data)
+			l.held = append(l.held, d)
+		}
+	default:
+		l.toClients(datagrams)
 	}
+	return len(datagrams)
+}
+
+// release passes on what was held. The time that this takes is no pause.
+func (l *loop) release() {
+	l.toClients(l.held)
+	l.advance()
+	l.holding, l.held = false, nil
+}
+
+func (l *loop) toClients(datagrams []udp.Datagram) {
+	r, clients := l.relay, l.clients.Load()
 	settled := clients != nil && l.now >= time.Duration(r.settled.Load())
 	for i := range datagrams {
 		d := &datagrams[i]
@@ -123,7 +158,6 @@ func (l *loop) fromWorkers() int {
 	if clients != nil {
 		clients.Flush()
 	}
-	return len(datagrams)
 }
 
 func (l *loop) fromClients() int {

@@ -190,3 +190,21 @@ func FuzzReadFrame(f *testing.F) {
 		}
 	})
 }
+
+// While the relay stood still, its client moved to another relay, and was served there by a successor.
+func TestWhatWaitedOutAShortPauseIsNotSentAfterALaterEpoch(t *testing.T) {
+	for _, served := range []bool{true, false} {
+		s := newStepped(t)
+		s.send(1, 1)
+		flow := &clusterpb.Flow{Transport: transport[:], Epoch: 2, Id: 2, Client: s.client.Append(nil), Seeking: !served}
+		_, _ = s.worker.WriteToUDPAddrPort(key.Seal(&clusterpb.Announcement{Flows: []*clusterpb.Flow{flow}}), s.Listen)
+		s.clock += stallTimeout / 2
+		s.loops[0].pass()
+		s.keeper.announce(<-s.keeper.announcements)
+		if s.send(2, 2); served {
+			s.expect(media(2, 2))
+		} else {
+			s.expect(media(1, 1), media(2, 2))
+		}
+	}
+}

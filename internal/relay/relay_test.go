@@ -333,3 +333,18 @@ func TestAnOwnerHearsOfPacketsThatAreTooLargeForTheTunnel(t *testing.T) {
 		}
 	}
 }
+
+func TestARelayHearsOfASuccessorFromAnotherRelay(t *testing.T) {
+	t.Parallel()
+	first, second := newPool(t, 1), newPool(t, 1)
+	first.start(t, 0)
+	second.start(t, 0)
+	zombie, moved := second.owner(t, 1), second.udp(t)
+	connect(t, moved, zombie)
+	both := &pool{media: first.media, configs: append(first.configs, second.configs...), unreachable: second.configs[0].Listen}
+	connect(t, first.udp(t), both.owner(t, 2))
+	eventually(t, "the second relay has shut the old owner out", func() bool {
+		header, _ := zombie.way()
+		return header.Superseded()
+	})
+}

@@ -43,6 +43,8 @@ func ports(t testing.TB, n int) []netip.AddrPort {
 type pool struct {
 	media   netip.AddrPort
 	configs []Config
+	// unreachable is a relay that the pool's owners know of, and that hears none of their announcements.
+	unreachable netip.AddrPort
 }
 
 func newPool(t testing.TB, size int) *pool {
@@ -139,7 +141,11 @@ func (p *pool) ownerWith(t testing.TB, key tunnel.Key, transport ice.ID, epoch u
 	}
 	announcer := announce.New(announce.Config{Pools: []announce.Pool{relays}, Key: key})
 	o := &owner{conn: listen(t), flow: announcer.NewFlow(transport, []string{"an older one", password}, epoch, epoch > 1)}
-	go announcer.Run(t.Context(), func(to netip.AddrPort, datagram []byte) { _, _ = o.conn.WriteToUDPAddrPort(datagram, to) })
+	go announcer.Run(t.Context(), func(to netip.AddrPort, datagram []byte) {
+		if to != p.unreachable {
+			_, _ = o.conn.WriteToUDPAddrPort(datagram, to)
+		}
+	})
 	go o.read()
 	o.flow.Start()
 	return o

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/pion/logging"
+	"github.com/pion/stun/v4"
 	"github.com/pion/turn/v5"
 )
 
@@ -56,7 +57,7 @@ func (r *relay) serveTURN(ctx context.Context, d *door) error {
 		Realm:               "lantern",
 		LoggerFactory:       silent,
 		StrictAddressFamily: true,
-		AuthHandler:         turn.LongTermTURNRESTAuthHandler(string(r.TURN.Secret), silent.NewLogger("turn")),
+		AuthHandler:         d.lasting(turn.LongTermTURNRESTAuthHandler(string(r.TURN.Secret), silent.NewLogger("turn"))),
 		EventHandler: turn.EventHandler{
 			OnAllocationCreated: func(client, _ net.Addr, _, _, _ string, _ net.Addr, _ int) { d.prove(client) },
 			OnAllocationDeleted: func(client, _ net.Addr, _, _, _ string) { d.dismiss(client) },
@@ -72,6 +73,28 @@ func (r *relay) serveTURN(ctx context.Context, d *door) error {
 		}},
 	})
 	return err
+}
+
+// login is the credentials with which a connection last kept its allocation going.
+type login struct {
+	username, realm, user string
+	key                   []byte
+}
+
+// lasting has an allocation's credentials stay good after their expiry. A WHIP or WHEP client can be given no others.
+func (d *door) lasting(lookUp turn.AuthHandler) turn.AuthHandler {
+	return func(request *turn.RequestAttributes) (user string, key []byte, ok bool) {
+		user, key, ok = lookUp(request)
+		v := d.find(request.SrcAddr)
+		switch {
+		case v == nil || request.Method == stun.MethodAllocate:
+		case ok:
+			v.login = login{request.Username, request.Realm, user, key}
+		case v.login.key != nil && v.login.username == request.Username && v.login.realm == request.Realm:
+			return v.login.user, v.login.key, true
+		}
+		return user, key, ok
+	}
 }
 
 var errNoTCP = errors.New("only UDP is relayed")

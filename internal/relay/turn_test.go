@@ -58,3 +58,22 @@ func TestAConnectionStaysForASecondAllocation(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAllocationOutlastsItsCredentials(t *testing.T) {
+	t.Parallel()
+	p := newPool(t, 1).withTURN(t)
+	p.start(t, 0)
+	const lifetime = 6 * time.Second
+	client := p.dialTURN(t, turnSecret, lifetime)
+	expired := time.After(lifetime + time.Second)
+	if _, err := client.Allocate(); err != nil {
+		t.Fatal(err)
+	}
+	if err := client.CreatePermission(net.UDPAddrFromAddrPort(p.media)); err != nil {
+		t.Fatal(err)
+	}
+	<-expired
+	if err := client.CreatePermission(net.UDPAddrFromAddrPort(p.media)); err != nil {
+		t.Error(err)
+	}
+}

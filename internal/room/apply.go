@@ -339,6 +339,9 @@ func merged(old, changes map[string]string) map[string]string {
 func (s *State) advance(p, news *logpb.Progress) {
 	index.Raise(p, news.Slots)
 	p.TransportSequence, p.Downlink = news.TransportSequence, news.Downlink
+	if len(news.RelayedFrom) > 0 && s.Version() >= media.RelayedFromVersion {
+		p.RelayedFrom = news.RelayedFrom
+	}
 	for _, in := range news.Inbound {
 		p.Inbound = slices.DeleteFunc(p.Inbound, func(old *logpb.Inbound) bool { return old.Ssrc == in.Ssrc })
 		p.Inbound = append(p.Inbound, in)

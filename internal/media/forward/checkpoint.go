@@ -55,13 +55,14 @@ func (m *Member) progress(now time.Duration) *logpb.Progress {
 			streams = append(streams, news)
 		}
 	}
-	if slots == nil && streams == nil && !m.downlink.stale(m.downlink.ownEstimate()) && m.out.sequence-m.out.loggedSequence < index.TransportStep {
+	transportChanged := m.moved || m.downlink.stale(m.downlink.ownEstimate()) || m.out.sequence-m.out.loggedSequence >= index.TransportStep
+	if slots == nil && streams == nil && !transportChanged {
 		return nil
 	}
-	m.out.loggedSequence, m.downlink.logged = m.out.sequence, m.downlink.ownEstimate()
+	m.out.loggedSequence, m.downlink.logged, m.moved = m.out.sequence, m.downlink.ownEstimate(), false
 	return &logpb.Progress{
 		Participant: m.id, KeyedAt: m.keyedAt, Slots: slots, Inbound: streams,
-		TransportSequence: m.out.sequence, Downlink: uint32(m.downlink.logged),
+		TransportSequence: m.out.sequence, Downlink: uint32(m.downlink.logged), RelayedFrom: m.relayedFrom,
 	}
 }
 

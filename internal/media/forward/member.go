@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"bytes"
 	"cmp"
 	"time"
 
@@ -44,6 +45,9 @@ type Member struct {
 	// roundTrip spaces out requests for repairs and keyframes. It may be a guess.
 	roundTrip time.Duration
 	quality   Quality
+	// relayedFrom is where a relay sees a standard client, and moved says that the log has yet to be told of that.
+	relayedFrom []byte
+	moved       bool
 
 	// Toward the member.
 	slots    slots
@@ -99,7 +103,7 @@ func (r *Room) Add(logged *logpb.Member, ciphers *index.Ciphers, path Path, now 
 	progress, transport := logged.Progress, logged.Credentials.Transport
 	m := &Member{
 		room: r, id: logged.Participant.Id, keyedAt: progress.KeyedAt, transport: transport, roundTrip: maxGuessedRoundTrip,
-		resumes: transport.ResumesMedia,
+		resumes: transport.ResumesMedia, relayedFrom: progress.RelayedFrom,
 	}
 	sequence := progress.TransportSequence
 	m.out = outlet{
@@ -205,6 +209,17 @@ func (m *Member) Subscribe(sub *signalpb.Subscription) {
 
 // standard reports that the client is not one of ours, and knows only WebRTC's own rules.
 func (m *Member) standard() bool { return m.transport.Unsignalled || m.transport.GatewayDtls }
+
+// RelayedFrom returns what NoteRelayedFrom last had, under this owner or an earlier one.
+func (m *Member) RelayedFrom() []byte { return m.relayedFrom }
+
+// NoteRelayedFrom takes the client's address as a relay sees it. The log keeps that of a standard client,
+// which may send no ICE checks, and could otherwise not be found once its owner and the relays had all been lost.
+func (m *Member) NoteRelayedFrom(address []byte) {
+	if m.standard() && !bytes.Equal(address, m.relayedFrom) {
+		m.relayedFrom, m.moved = address, true
+	}
+}
 
 // Extend takes the member's transport with more payload types or extension ids.
 func (m *Member) Extend(transport *signalpb.Transport) {

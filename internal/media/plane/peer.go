@@ -77,6 +77,7 @@ func (p *peer) begin(c begin) {
 	p.key(c.logged, c.keys.Derive(), now)
 	p.member.Begin(c.logged, now)
 	p.member.GuessRoundTrip(p.roundTrip)
+	p.logAddress()
 	p.keying.session, p.keying.lastFlight = nil, c.lastFlight
 	p.sendLastFlight()
 	// Keys that have waited out an outage may have been given up. If not, the client's next check or packet shows it.

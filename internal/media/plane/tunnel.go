@@ -50,6 +50,9 @@ func (p *peer) announce(inherited bool) {
 		return
 	}
 	p.tunnel = &tunnelEnd{flow: part.plane.relays.NewFlow(h.Transport.ID, h.passwords, part.Epoch, inherited), announced: part.now()}
+	if p.member != nil {
+		p.tunnel.flow.Recall(p.member.RelayedFrom())
+	}
 	part.plane.directory.addFlow(p.tunnel.flow.ID, p)
 	p.tunnel.flow.Start()
 }
@@ -109,11 +112,18 @@ func (p *peer) follow(header tunnel.Header, relay udp.Path) {
 	if relay != p.path || header != t.header {
 		p.path, t.header = relay, header
 		t.flow.Reached(relay.Remote, header)
+		p.logAddress()
 	}
 	if !p.handle.Reached() {
 		p.reach(relay)
 		p.endPathSwitch() // Nothing that the old owner sends gets through any more.
 		p.sendKept()
+	}
+}
+
+func (p *peer) logAddress() {
+	if p.member != nil && p.tunnel != nil && p.tunnel.header.Client.Address.IsValid() {
+		p.member.NoteRelayedFrom(p.tunnel.header.Client.Append(nil))
 	}
 }
 

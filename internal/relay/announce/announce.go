@@ -59,6 +59,8 @@ type Flow struct {
 	passwords []string
 	epoch     uint64
 	inherited bool
+	// logged is where an earlier owner found the client, or nil.
+	logged []byte
 
 	// The announcer's lock guards the rest. The client is sent to by way of relay, behind via.
 	relay netip.AddrPort
@@ -101,6 +103,9 @@ func (a *Announcer) NewFlow(transport ice.ID, passwords []string, epoch uint64, 
 	rand.Read(id[:7])
 	return &Flow{ID: binary.BigEndian.Uint64(id[:]), announcer: a, transport: transport, passwords: passwords, epoch: epoch, inherited: inherited}
 }
+
+// Recall takes the encoded tunnel.Client that the room's log has, for relays that know of none. It comes before Start.
+func (f *Flow) Recall(client []byte) { f.logged = client }
 
 // Start begins the announcements. From then on the flow's datagrams may come, and the relays shut earlier owners out.
 func (f *Flow) Start() {
@@ -191,15 +196,35 @@ func (a *Announcer) tell(pool int, due []Flow, sequence uint64, send func(netip.
 			concerned = append(concerned, &due[i])
 		}
 	}
+	var relays []netip.AddrPort
 	for _, n := range a.names[pool] {
-		for _, relay := range *n.addresses.Load() {
-			flows := make([]*clusterpb.Flow, len(concerned))
-			for i, f := range concerned {
-				flows[i] = f.describe(pool, relay.Addr(), sequence)
-			}
-			for announcement := range tunnel.Pack(flows) {
-				send(relay, a.Key.Seal(announcement))
-			}
+		relays = append(relays, *n.addresses.Load()...)
+	}
+	for _, relay := range relays {
+		flows := make([]*clusterpb.Flow, len(concerned))
+		for i, f := range concerned {
+			flows[i] = f.describe(pool, relay.Addr(), sequence)
+		}
+		for some := range tunnel.Pack(flows) {
+			send(relay, a.Key.Seal(&clusterpb.Announcement{Flows: some}))
+		}
+	}
+	if slices.ContainsFunc(concerned, func(f *Flow) bool { return f.inherited && !f.seeking() }) {
+		a.introduce(relays, send)
+	}
+}
+
+// introduce tells a pool's relays of each other, so that they can pass on word of this owner to any that it does not reach.
+func (a *Announcer) introduce(relays []netip.AddrPort, send func(netip.AddrPort, []byte)) {
+	const perDatagram = 20
+	for some := range slices.Chunk(relays, perDatagram) {
+		var introduction clusterpb.Announcement
+		for _, relay := range some {
+			introduction.Relays = append(introduction.Relays, relay.String())
+		}
+		sealed := a.Key.Seal(&introduction)
+		for _, relay := range relays {
+			send(relay, sealed)
 		}
 	}
 }
@@ -210,6 +235,8 @@ func (f *Flow) describe(pool int, to netip.Addr, sequence uint64) *clusterpb.Flo
 	}
 	if f.via.Flow == flow.Id {
 		flow.Client = f.via.Client.Append(nil)
+	} else if flow.Seeking {
+		flow.Client = f.logged
 	}
 	if f.relay.Addr() == to {
 		flow.RelayPort = uint32(f.relay.Port())

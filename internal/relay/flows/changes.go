@@ -39,9 +39,9 @@ func (f *flow) outdates(a *clusterpb.Flow) bool {
 	return a.Sequence <= f.sequence //mutant:relay-sequence
 }
 
-// choice returns where the owner sends after an announcement. One that is seeking leaves its predecessor's choice.
+// choice returns where the owner sends after an announcement. One that is seeking leaves its predecessor's choice, which is newer than the log's.
 func (f *flow) choice(a *clusterpb.Flow) tunnel.Client {
-	if a.Seeking {
+	if a.Seeking && f.chosen.Address.IsValid() {
 		return f.chosen
 	}
 	chosen, _ := tunnel.ParseClient(a.Client)
@@ -64,6 +64,7 @@ func (t *Table) Refresh(a *clusterpb.Flow, from udp.Path, now time.Duration) boo
 }
 
 func (f *flow) note(a *clusterpb.Flow, now time.Duration) {
+	f.inherited, f.found = f.inherited || a.Seeking || f.epoch != 0 && a.Epoch > f.epoch, !a.Seeking
 	f.epoch, f.sequence, f.announced, f.chosen = a.Epoch, a.Sequence, now, f.choice(a)
 	if !a.Seeking {
 		f.relayPort = uint16(a.RelayPort)

@@ -2,8 +2,8 @@
 // pass. All of it comes from workers' announcements and clients' checks. It is pure: it has no clock,
 // socket or lock of its own.
 //
-// One goroutine at a time, the writer, calls the methods in changes.go. Others may call those in this file
-// at the same time as each other, and as Refresh, Answer, Judge and Due.
+// One goroutine at a time, the writer, calls the methods in changes.go and successions.go. Others may call those in this file
+// at the same time as each other, and as Refresh, Answer, Judge, Due, Successions and Behind.
 package flows
 
 import (
@@ -51,6 +51,8 @@ type flow struct {
 	newcomers *rate.Limiter
 	// relayPort is the port on this machine that the owner sends to, or 0.
 	relayPort uint16
+	// inherited says that the owner has had a predecessor, and found that it has a way to the client.
+	inherited, found bool
 }
 
 // client is an address or a stream that has passed a check, here or at another relay.

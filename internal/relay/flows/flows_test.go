@@ -131,14 +131,30 @@ func TestAnOldOwnerIsShutOut(t *testing.T) {
 	}
 }
 
-// Only the first relay has heard the successor. Nothing tells the second that the owner it hears has been replaced.
+// Only the first relay has heard the successor.
 func TestARelayThatTheSuccessorCannotReachShutsTheOldOwnerOut(t *testing.T) {
-	knownbug.Expect(t, "the second relay passes on the old owner's packets")
 	first, second := newRig(), newRig()
 	first.join(alice, address(1))
 	if first.announce(alice, 2); first.down(alice, 1, address(1)) {
 		t.Fatal("the owner was not replaced")
 	}
+	first.announce(alice, 2, address(1))
+	second.announce(alice, 1, address(1))
+	second.Succeed(first.Successions(first.now), second.now)
+	if second.up(address(1)); second.down(alice, 1, address(1)) {
+		t.Error("the second relay passes on the old owner's packets")
+	}
+	if second.announce(alice, 2, address(1)); !second.down(alice, 2, address(1)) {
+		t.Error("it does not serve the successor, once it hears that")
+	}
+}
+
+// To such a relay, the old owner looks like one that keeps its calls through a store outage.
+func TestARelayThatIsCutOffWithTheOldOwnerShutsItOut(t *testing.T) {
+	knownbug.Expect(t, "the second relay passes on the old owner's packets")
+	first, second := newRig(), newRig()
+	first.join(alice, address(1))
+	first.announce(alice, 2, address(1))
 	second.announce(alice, 1, address(1))
 	if second.up(address(1)); second.down(alice, 1, address(1)) {
 		t.Error("the second relay passes on the old owner's packets")
@@ -293,5 +309,17 @@ func TestAConnectionWithNoOwnerEndsThoughItSendsOn(t *testing.T) {
 	}
 	if r.Has(from, nil) {
 		t.Error("the relay still holds the connection")
+	}
+}
+
+func TestANewRelayFindsAClientWhereTheLogHasIt(t *testing.T) {
+	fresh, seasoned := newRig(), newRig()
+	seasoned.join(alice, address(2))
+	for r, want := range map[*rig]uint64{fresh: flowID(alice, 2), seasoned: 0} {
+		a := r.announcement(alice, 2, address(1))
+		a.Seeking = true
+		if r.take(a, worker(2)); r.up(address(1)) != want {
+			t.Errorf("a packet from the logged address goes up under the flow %d, want %d", r.up(address(1)), want)
+		}
 	}
 }

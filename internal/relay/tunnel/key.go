@@ -18,22 +18,22 @@ const sealedAt = 1 + chacha20poly1305.NonceSizeX
 // maxAnnouncement is the size of the largest whose datagram fits in IPv6's smallest MTU, behind the headers of IP and UDP.
 const maxAnnouncement = 1280 - 48 - sealedAt - chacha20poly1305.Overhead
 
-// Pack puts flows into announcements that each fit in a datagram.
-func Pack(flows []*clusterpb.Flow) iter.Seq[*clusterpb.Announcement] {
-	return func(yield func(*clusterpb.Announcement) bool) {
+// Pack splits flows into runs that each fit in one announcement.
+func Pack(flows []*clusterpb.Flow) iter.Seq[[]*clusterpb.Flow] {
+	return func(yield func([]*clusterpb.Flow) bool) {
 		first, filled := 0, 0
 		for i := range flows {
 			size := proto.Size(&clusterpb.Announcement{Flows: flows[i : i+1]})
 			if filled += size; filled <= maxAnnouncement || i == first {
 				continue
 			}
-			if !yield(&clusterpb.Announcement{Flows: flows[first:i]}) {
+			if !yield(flows[first:i]) {
 				return
 			}
 			first, filled = i, size
 		}
 		if first < len(flows) {
-			yield(&clusterpb.Announcement{Flows: flows[first:]})
+			yield(flows[first:])
 		}
 	}
 }
@@ -57,7 +57,7 @@ func derive(secret []byte) cipher.AEAD {
 func (k Key) Seal(a *clusterpb.Announcement) []byte {
 	plain, err := proto.Marshal(a)
 	if err != nil {
-		panic(err) // Its strings are ICE credentials that the worker made.
+		panic(err) // Its strings are addresses and ICE credentials that the worker made.
 	}
 	datagram := make([]byte, sealedAt, sealedAt+len(plain)+chacha20poly1305.Overhead)
 	datagram[0] = announcementKind
