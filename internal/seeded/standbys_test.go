@@ -59,6 +59,19 @@ func TestRolledSlotsReturnThroughTheStandbyWithNoGateway(t *testing.T) {
 	}, "rolls", movesWithoutSignalling)
 }
 
+// These clients are like browsers, which can learn of an SSRC only by signalling.
+func TestACrashLongAfterARestartOfTheStoreNeedsNoGateway(t *testing.T) {
+	withStandbys(t, func(w *World, r *Room) {
+		w.Store.Depose(second)
+		w.Store.history++
+		w.Run(25 * second)
+		rolls := w.Seen["rolls"]
+		r.crashUnannounced()
+		w.Run(10 * second)
+		w.Require(w.Seen["rolls"] == rolls, "P6", "%d slots rolled at the crash", w.Seen["rolls"]-rolls)
+	}, "rolls", movesWithoutSignalling)
+}
+
 func TestMediaReturnsThroughTheStandbyWithNoGateway(t *testing.T) {
 	for name, fault := range map[string]func(*Worker){
 		"a kill":       (*Worker).Kill,

@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/media/index"
@@ -11,6 +12,9 @@ const keyframePatience = 2 * time.Second
 
 // reportPatience is how long a receiver that may be out of reach has to show that it is not. By then one that never reports has been presumed to have all.
 const reportPatience = consentTimeout + 2*reportInterval
+
+// Outdated slots rotate at some time in renewSpread, after renewDelay, so that a store which has just returned does not hear of all at once.
+const renewDelay, renewSpread = 2 * time.Second, 15 * time.Second
 
 // rotating is a slot's way to a fresh SSRC. The worker reserves one, tells the
 // client, and uses it once the client confirms. So a client knows every SSRC
@@ -28,6 +32,25 @@ type rotating struct {
 type rotator struct {
 	member *Member
 	due    time.Duration
+	// renewAt is when the outdated slots are to rotate, or 0 if there are none.
+	renewAt time.Duration
+}
+
+// Vouched takes the member's count of claims, once this owner has committed its room's entry into a new history of the store.
+func (m *Member) Vouched(claims uint32) { m.out.sender.Vouched(claims) }
+
+// renewing reports whether to rotate now the slots that a crash would. A browser could follow that only by signalling, which a takeover must not need.
+func (r *rotator) renewing(now time.Duration) bool {
+	m := r.member
+	for s := range m.slots.media() {
+		if s.indexes.Outdated() && !m.transport.Unsignalled {
+			const scatter = 0x9e3779b97f4a7c15 // Fibonacci hashing
+			r.renewAt = cmp.Or(r.renewAt, now+renewDelay+time.Duration((uint64(m.connected)+m.keyedAt)*scatter%uint64(renewSpread)))
+			return now >= r.renewAt
+		}
+	}
+	r.renewAt = 0
+	return false
 }
 
 // SSRCs returns what the client should be told: the SSRC of each audio and
@@ -101,15 +124,15 @@ func (r *rotator) service(now time.Duration) {
 	if m.quiet(now) {
 		return
 	}
-	news := false
+	news, renewing := false, r.renewing(now)
 	// Some stacks send no receiver reports, and confirm no SSRC. Such a member is presumed to have had all.
 	presumed := !m.out.sender.Reports() && now-m.connected > consentTimeout
 	for s := range m.slots.media() {
 		if presumed {
 			s.indexes.Presume()
 		}
-		switch {
-		case s.indexes.Newest() != s.indexes.SSRC() || !s.mustRotate(now):
+		switch renews := renewing && s.indexes.Outdated(); {
+		case s.indexes.Newest() != s.indexes.SSRC() || !s.mustRotate(now) && !renews:
 			s.lowSince = 0
 		case s.ready(now):
 			news = s.indexes.Reserve() != s.indexes.SSRC() || news

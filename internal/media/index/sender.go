@@ -53,13 +53,25 @@ type Stream struct {
 // encrypt until Begin or Import says where in its blocks to start.
 func NewSender(c *Ciphers, settings *logpb.Settings, logged []*logpb.Slot, claims uint32) *Sender {
 	s := &Sender{rtp: c.send, rtcp: c.sendRTCP, settings: settings, slots: make([]*Slot, 0, len(logged))}
-	s.fresh = firstSSRC + uint64(claims)*ssrcsPerEpoch
-	s.freshEnd = min(s.fresh+ssrcsPerEpoch, math.MaxUint32)
+	s.fresh, s.freshEnd = rangeOf(claims)
 	if claims == 0 { //mutant:epoch-ssrcs
 		s.fresh = uint64(InitialSSRC(len(logged)))
 	}
 	s.add(logged)
 	return s
+}
+
+func rangeOf(claims uint32) (first, end uint64) {
+	first = firstSSRC + uint64(claims)*ssrcsPerEpoch
+	return first, min(first+ssrcsPerEpoch, math.MaxUint32)
+}
+
+// Vouched takes the count of claims that this owner's own entry has committed, by a Skip. No claim
+// brings the first range of a run, so that is this owner's. Its successors need not rotate the slots that have moved there.
+func (s *Sender) Vouched(claims uint32) {
+	if first, end := rangeOf(claims); first >= s.freshEnd && claims < ranges {
+		s.fresh, s.freshEnd = first, end
+	}
 }
 
 // Grow follows the log's Grow, for a Sender that has begun. The new slots start on fresh SSRCs.
@@ -95,7 +107,7 @@ func (s *Sender) Begin(logged []*logpb.Slot) {
 		for k, block := range blocksOf(logged[i]) {
 			slot.streams[k].window = startingAt((*block).GetFloor())
 		}
-		if slot.Low() || first > uint64(slot.ssrc)+firstRanges*ssrcsPerEpoch { //mutant:rotate-after-skip
+		if slot.Low() || slot.skippedBy(first) { //mutant:rotate-after-skip
 			slot.Rotate()
 		}
 	}
@@ -151,6 +163,14 @@ func (s *Slot) Disable() { s.unused = true }
 
 // Frozen reports that no commit will raise the ceilings of the slot's SSRC.
 func (s *Slot) Frozen() bool { return s.frozen }
+
+// Outdated reports that the slot's SSRC is from before a Skip, so that a crash would rotate it, and that a rotation now would spare it that.
+func (s *Slot) Outdated() bool {
+	from := s.sender
+	return !s.unused && from.fresh+2 <= from.freshEnd && s.skippedBy(from.fresh)
+}
+
+func (s *Slot) skippedBy(fresh uint64) bool { return fresh/ssrcsPerEpoch >= uint64(s.ssrc)/ssrcsPerEpoch+firstRanges }
 
 // Stranded reports that the slot's media has gone beyond the reach of its receiver's reports.
 func (s *Slot) Stranded() bool { return s.Media().next > s.Media().known+reach }

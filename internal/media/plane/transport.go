@@ -108,6 +108,17 @@ func (h *Peer) Subscribe(sub *signalpb.Subscription) {
 // Listen says whether the participant may receive media. Without that, its slots are cleared.
 func (h *Peer) Listen(may bool) { h.do(listen{may}) }
 
+// Vouched takes the participant's count of claims, once the owner's entry into a new history of the store has committed.
+func (h *Peer) Vouched(claims uint32) { h.do(vouched{claims}) }
+
+type vouched struct{ claims uint32 }
+
+func (c vouched) apply(p *peer) {
+	if p.member != nil && !p.partition.cut {
+		p.member.Vouched(c.claims)
+	}
+}
+
 // Probe sends the client a few RTCP reports in a row.
 func (h *Peer) Probe() { h.do(probe{}) }
 

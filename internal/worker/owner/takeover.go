@@ -109,6 +109,7 @@ func (o *Owner) vouch() {
 			o.outgoing.heldUntil = o.journal.Last()
 		}
 		o.outgoing.vouched = true
+		o.transports.vouched()
 	}
 }
 

@@ -249,6 +249,16 @@ func (t *transports) enterLineage(lineage uint64) {
 	}
 }
 
+// vouched follows the proposal of a Vouched entry, whose commit gives each transport a new range of SSRCs.
+func (t *transports) vouched() {
+	for _, member := range t.state.Members() {
+		if p, claims := t.people[member.Participant.Id], member.Claims; p != nil && member.Progress != nil && member.TransportCounter == p.counter {
+			peer := p.peer
+			t.journal.after(func() { t.with(peer, func(*person) { peer.Vouched(claims) }) })
+		}
+	}
+}
+
 // probeSpacing bounds the work that a client can cause by asking for probes.
 const probeSpacing = 250 * time.Millisecond
 
