@@ -379,3 +379,16 @@ func TestSilenceAtAConstantBitrateKeepsNobodyFromBeingHeard(t *testing.T) {
 		}
 	}
 }
+
+// Only the log can give a stream more indexes, and a player can be told of no new SSRC.
+func TestAPlayersVideoOutlastsAnyOutage(t *testing.T) {
+	knownbug.Expect(t, "the video stopped")
+	s := newStudio(t)
+	camera, viewer := s.join(0).publish(signalpb.Codec_CODEC_VP8), s.join(0, player)
+	viewer.watch(0, camera)
+	s.storeDown = true
+	const frames = 1 << 15
+	if camera.film(frames); len(viewer.from(camera)) != frames {
+		t.Errorf("the video stopped after %d frames", len(viewer.from(camera)))
+	}
+}

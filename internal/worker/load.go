@@ -41,7 +41,9 @@ type loadMeter struct {
 // read returns the worker's load. Handshakes are soon over, so they are left out of
 // the rooms' costs, or a rush would have a fleet refuse people whom it has space for.
 func (m *loadMeter) read(now time.Time, load plane.Load) float32 {
-	forCalls := func() float64 { return m.cpuSeconds() - float64(m.handshakes())*joinTime.Seconds() }
+	forCalls := func() float64 {
+		return m.cpuSeconds() - float64(m.handshakes())*joinTime.Seconds() - load.Stray.Seconds()
+	}
 	bits := func() float64 { return 8 * float64(max(load.SentBytes, load.ReceivedBytes)) }
 	m.cpuLoad, m.bandwidthLoad = max(load.Busy, m.calls.Share(now, forCalls)), m.bandwidth.Share(now, bits)
 	return max(m.cpuLoad, m.bandwidthLoad, m.cpu.Share(now, m.cpuSeconds))
@@ -115,7 +117,7 @@ func (m *loadMeter) divide(rooms map[string]roomWork, worked, elapsed time.Durat
 		packets, bytes = packets+r.packets, bytes+max(r.sentBytes, r.receivedBytes)
 	}
 	// Packets get no dearer as a worker fills, so on a fast machine the loops' own time is the better guide.
-	packetTime := min(1.0/packetsPerCore, worked.Seconds()/float64(packets))
+	packetTime := min(1.0/packetsPerCore, max(worked, 0).Seconds()/float64(packets))
 	for name, r := range rooms {
 		if r.packets > 0 {
 			load := max(m.cpuLoad*r.packets/packets, m.bandwidthLoad*max(r.sentBytes, r.receivedBytes)/bytes)

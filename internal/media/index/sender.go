@@ -170,7 +170,9 @@ func (s *Slot) Outdated() bool {
 	return !s.unused && from.fresh+2 <= from.freshEnd && s.skippedBy(from.fresh)
 }
 
-func (s *Slot) skippedBy(fresh uint64) bool { return fresh/ssrcsPerEpoch >= uint64(s.ssrc)/ssrcsPerEpoch+firstRanges }
+func (s *Slot) skippedBy(fresh uint64) bool {
+	return fresh/ssrcsPerEpoch >= uint64(s.ssrc)/ssrcsPerEpoch+firstRanges
+}
 
 // Stranded reports that the slot's media has gone beyond the reach of its receiver's reports.
 func (s *Slot) Stranded() bool { return s.Media().next > s.Media().known+reach }

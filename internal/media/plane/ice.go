@@ -24,23 +24,30 @@ const (
 )
 
 // dispatchSTUN passes a message to the partition that serves its transport, or else to the standby.
-// known is the recipient of the sender's other datagrams, if it has one.
-func (in *inlet) dispatchSTUN(l *Loop, d *udp.Datagram, known recipient) {
+// known is the recipient of the sender's other datagrams, if it has one. It reports whether the message was for anybody.
+func (in *inlet) dispatchSTUN(l *Loop, d *udp.Datagram, known recipient) bool {
 	p, m := l.plane, &l.message
 	if !m.Parse(d.Data) {
-		return
+		return false
 	}
 	if m.IsAnswer() {
-		if !p.standby.answered(l, m, d.Path()) && known.partition != nil {
+		awaited := p.standby.answered(l, m, d.Path())
+		if !awaited && known.partition != nil {
 			known.partition.accept(l, known.peer, d)
 		}
-	} else if part := p.directory.partition(m.ID); part != nil && m.Epoch <= part.Epoch {
+		return awaited || known.partition != nil
+	}
+	if part := p.directory.partition(m.ID); part != nil && m.Epoch <= part.Epoch {
 		if part.accept(l, nil, d); known.partition == nil {
 			in.noteCaller(d.From, m.ID)
 		}
-	} else if m.IsCheck() && m.Controlled() && m.Verify(ice.Passwords(p.keys, m.Ufrag())...) {
+		return true
+	}
+	authentic := m.IsCheck() && m.Controlled() && m.Verify(ice.Passwords(p.keys, m.Ufrag())...)
+	if authentic {
 		p.standby.checked(l, m, d.Path())
 	}
+	return authentic
 }
 
 // receiveCheck takes a Binding request, or an indication that may bring news of a successor.

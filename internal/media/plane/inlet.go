@@ -65,10 +65,15 @@ func (in *inlet) read(l *Loop) (left bool) {
 		in.socket.DiscardInput() //mutant:stalled-socket
 	}
 	left = true
+	all, strays := 0, 0
 	for batch := 0; left && batch < maxBatches && (batch == 0 || l.plane.now()-l.now < readTime); batch++ {
 		datagrams := in.socket.Receive()
 		left = len(datagrams) == udp.Batch
-		in.dispatch(l, datagrams)
+		all, strays = all+len(datagrams), strays+in.dispatch(l, datagrams)
+	}
+	if strays > 0 {
+		strayDrops.Add(float64(strays))
+		l.plane.meter.strayTime.Add(int64(l.plane.now()-l.now) * int64(strays) / int64(all))
 	}
 	in.note(left, l.now, &l.plane.meter.inletsBehind)
 	return left
@@ -92,10 +97,10 @@ func (in *inlet) note(left bool, now time.Duration, behind *atomic.Int32) {
 	}
 }
 
-// dispatch is the one way in.
-func (in *inlet) dispatch(l *Loop, datagrams []udp.Datagram) {
+// dispatch is the one way in. It returns how many of the datagrams were for nobody.
+func (in *inlet) dispatch(l *Loop, datagrams []udp.Datagram) (strays int) {
 	if len(datagrams) == 0 {
-		return
+		return 0
 	}
 	var batch [udp.Batch]recipient
 	recipients := batch[:len(datagrams)]
@@ -106,21 +111,29 @@ func (in *inlet) dispatch(l *Loop, datagrams []udp.Datagram) {
 		}
 	}
 	for i, to := range recipients {
-		d := &datagrams[i]
-		if len(d.Data) == 0 {
-			continue
-		}
-		l.traffic.received(len(d.Data))
-		if isSTUN(d.Data) {
-			in.dispatchSTUN(l, d, to)
-		} else if to.partition != nil {
-			to.partition.accept(l, to.peer, d)
-		} else if id, called := in.callers[d.From]; called {
-			if part := l.plane.directory.partition(id); part != nil {
-				part.accept(l, nil, d)
-			}
+		if d := &datagrams[i]; len(d.Data) > 0 && in.deliver(l, d, to) {
+			l.traffic.received(len(d.Data))
+		} else {
+			strays++
 		}
 	}
+	return strays
+}
+
+// deliver reports whether anybody has taken a datagram.
+func (in *inlet) deliver(l *Loop, d *udp.Datagram, to recipient) bool {
+	if isSTUN(d.Data) {
+		return in.dispatchSTUN(l, d, to)
+	}
+	if to.partition == nil {
+		if id, called := in.callers[d.From]; called {
+			to.partition = l.plane.directory.partition(id)
+		}
+	}
+	if to.partition != nil {
+		to.partition.accept(l, to.peer, d)
+	}
+	return to.partition != nil
 }
 
 func (in *inlet) noteCaller(from netip.AddrPort, id ice.ID) {

@@ -18,9 +18,9 @@ const (
 // meter measures the plane's load. The loops add to its atomics, and its timers end each window.
 type meter struct {
 	traffic trafficTotal
-	// worked is all the time that the loops have worked.
-	worked atomic.Int64
-	// busy is a float32: the share of all loops' time that they have lately worked.
+	// worked is all the time that the loops have worked. strayTime of that went on reading datagrams that were for nobody.
+	worked, strayTime atomic.Int64
+	// busy is a float32: the share of all loops' time that they have lately worked for somebody.
 	busy atomic.Uint32
 	// inletsBehind counts the sockets whose last reading left input.
 	inletsBehind atomic.Int32
@@ -28,8 +28,8 @@ type meter struct {
 	// The window so far: the time that went on some packets of video, and the input that inboxes dropped.
 	videoTime, videoPackets, overflows atomic.Int64
 	began                              time.Duration
-	// workedBefore is what worked was when the window began.
-	workedBefore time.Duration
+	// These are what worked and strayTime were when the window began.
+	workedBefore, strayBefore time.Duration
 	// reported is the traffic that the metrics have.
 	reported   Traffic
 	packetCost float64
@@ -77,7 +77,10 @@ func (m *meter) endWindow(p *Plane, now time.Duration) (w window, ended bool) {
 	w = window{end: now, loops: float64(len(p.loops)), settling: p.pace.settling(now)}
 	worked := time.Duration(m.worked.Load())
 	w.cores, m.workedBefore = min(float64(worked-m.workedBefore)/float64(length), w.loops), worked
-	m.busy.Store(math.Float32bits((m.load() + float32(w.cores/w.loops)) / 2))
+	stray := time.Duration(m.strayTime.Load())
+	useful := max(w.cores-float64(stray-m.strayBefore)/float64(length), 0)
+	m.strayBefore = stray
+	m.busy.Store(math.Float32bits((m.load() + float32(useful/w.loops)) / 2))
 
 	if spent, packets := time.Duration(m.videoTime.Swap(0)), m.videoPackets.Swap(0); packets >= minCostSample {
 		if cost := spent.Seconds() / float64(packets); m.packetCost == 0 {

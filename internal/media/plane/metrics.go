@@ -25,6 +25,7 @@ var (
 	stalls           = counter("stalls_total", "Times that the loops found they had not run for the failure timeout.")
 	discards         = counter("input_discards_total", "Times that all of a socket's unread input was dropped, as the worker was too far behind.")
 	receiveDrops     = counter("datagrams_overflowed_total", "Arriving datagrams that were dropped, as a socket's buffer or a room's inbox was full.")
+	strayDrops       = counter("datagrams_stray_total", "Arriving datagrams that were dropped, as they were for nobody.")
 	nominations      = counter("nominations_total", "Transports that were taken over by an ICE pair that this worker had kept as their standby.")
 
 	standbyTransports = promauto.NewGauge(prometheus.GaugeOpts{

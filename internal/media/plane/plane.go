@@ -63,19 +63,20 @@ func New(now func() time.Duration, handshaker Handshaker, keys ice.Keys) *Plane 
 	}
 }
 
-// Load is what a Plane carries.
+// Load is what a Plane carries. Datagrams that are for nobody do not count, or any stranger could make a fleet seem full.
 type Load struct {
 	People int
 	// Busy is the share of all loops' time that is in use, or 1 while video is shed for want of it.
 	Busy float32
-	// Worked is all the time that the loops have worked.
-	Worked time.Duration
+	// Worked is all the time that the loops have worked, apart from the Stray time that such datagrams took.
+	Worked, Stray time.Duration
 	Traffic
 }
 
 // Load returns the present load.
 func (p *Plane) Load() Load {
-	return Load{int(p.people.Load()), p.pressure(), time.Duration(p.meter.worked.Load()), p.meter.traffic.read()}
+	stray := time.Duration(p.meter.strayTime.Load())
+	return Load{int(p.people.Load()), p.pressure(), time.Duration(p.meter.worked.Load()) - stray, stray, p.meter.traffic.read()}
 }
 
 // pressure counts a plane that sheds as full, however much time that has won back.
