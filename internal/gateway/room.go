@@ -122,8 +122,8 @@ func (r *localRoom) Ticket(claim *logpb.Claim) []byte {
 	return r.g.sealTicket(r.name, r.shard(), claim, r.assumed.Load())
 }
 
-func (r *localRoom) Relays(participant uint32) []*signalpb.IceServer {
-	return r.g.turn.servers(r.name, participant, time.Now())
+func (r *localRoom) Relays(ufrag string) []*signalpb.IceServer {
+	return r.g.turn.servers(ufrag, time.Now())
 }
 
 func (*localRoom) Jitter(limit time.Duration) time.Duration { return rand.N(limit) }

@@ -5,10 +5,10 @@ import (
 	"crypto/sha1" //nolint:gosec // TURN's REST credentials are defined as HMAC-SHA1.
 	"encoding/base64"
 	"fmt"
-	"hash/crc32"
 	"strings"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/media/ice"
 	"github.com/lanternwork/lantern/internal/secret"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -38,13 +38,13 @@ func NewTURN(urls []string, secretFile string) (*TURN, error) {
 	return &TURN{urls: urls, secret: shared}, nil
 }
 
-// servers returns nothing for a nil TURN. The user name tells participants
+// servers returns nothing for a nil TURN. The user name tells identities
 // apart, for the server's quotas, without saying who they are.
-func (t *TURN) servers(room string, participant uint32, now time.Time) []*signalpb.IceServer {
+func (t *TURN) servers(ufrag string, now time.Time) []*signalpb.IceServer {
 	if t == nil {
 		return nil
 	}
-	username := fmt.Sprintf("%d:%08x-%d", now.Add(turnLifetime).Unix(), crc32.ChecksumIEEE([]byte(room)), participant)
+	username := fmt.Sprintf("%d:%x", now.Add(turnLifetime).Unix(), ice.PersonOf(ufrag))
 	mac := hmac.New(sha1.New, t.secret)
 	mac.Write([]byte(username))
 	return []*signalpb.IceServer{{Urls: t.urls, Username: username, Credential: base64.StdEncoding.EncodeToString(mac.Sum(nil))}}

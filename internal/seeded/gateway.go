@@ -289,7 +289,7 @@ func (h simHost) Lost(owner *logpb.Worker) bool {
 
 func (simHost) Ticket(claim *logpb.Claim) []byte           { return mustMarshal(claim) }
 func (simHost) Pass(pass *logpb.Pass) []byte               { return mustMarshal(pass) }
-func (simHost) Relays(uint32) []*signalpb.IceServer        { return nil }
+func (simHost) Relays(string) []*signalpb.IceServer        { return nil }
 func (h simHost) Jitter(limit time.Duration) time.Duration { return h.r.g.w.upTo(limit) }
 
 type simChannel struct {

@@ -15,4 +15,4 @@ We did not refuse allocations of people without a flow, since a client gathers c
 
 **Cost.** A TCP or TURN client whose room has had no owner for five minutes must connect again.
 
-**Tests.** `TestAnAllocationGetsOnlySomePermissions`, `TestAnAllocationThatPassesNoCheckEnds` and `TestAConnectionWithNoOwnerEndsThoughItSendsOn` failed before.
+**Tests.** `TestAnAllocationGetsOnlySomePermissions`, `TestAnAllocationThatPassesNoCheckEnds` and `TestAConnectionWithNoOwnerEndsThoughItSendsOn` failed before. `TestANewJoinBringsNoNewTURNQuota` has the user name.

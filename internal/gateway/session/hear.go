@@ -265,7 +265,7 @@ func (s *Session) attached(now time.Time, epoch uint64, m *signalpb.Attached, sh
 }
 
 func (s *Session) completeRoute(m *signalpb.Route) {
-	m.IceServers = s.room.host.Relays(s.participant)
+	m.IceServers = s.room.host.Relays(m.IceUfrag)
 	s.route.note(m)
 }
 

@@ -29,7 +29,7 @@ type Host interface {
 	// Pass seals a pass, for a client to show to any gateway.
 	Pass(*logpb.Pass) []byte
 	// Relays returns the TURN servers to offer to a participant.
-	Relays(participant uint32) []*signalpb.IceServer
+	Relays(ufrag string) []*signalpb.IceServer
 	// Jitter returns a random duration below a limit.
 	Jitter(limit time.Duration) time.Duration
 }

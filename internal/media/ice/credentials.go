@@ -53,6 +53,9 @@ func (id ID) Ufrag(epoch uint64) string {
 	return base64.RawStdEncoding.EncodeToString(binary.BigEndian.AppendUint64(id[:], epoch))
 }
 
+// PersonOf returns the start of a ufrag, which is the same for all of an identity's transports in a room.
+func PersonOf(ufrag string) string { return ufrag[:min(len(ufrag), len(personID{})*8/6)] }
+
 func parseUfrag(ufrag []byte) (id ID, epoch uint64, ok bool) {
 	var b [len(id) + 8]byte
 	n, err := base64.RawStdEncoding.Decode(b[:], ufrag[:ufragSize])

@@ -202,7 +202,7 @@ func (t *transports) askForKeys(p *person) {
 	if t.storeUp() {
 		t.log.Warn("a stream cannot be told from a replay", "participant", p.id, "identity", p.identity)
 		route := t.route(p)
-		route.IceUfrag, route.Keyed = rand.Text(), false
+		route.IceUfrag, route.Keyed = ice.PersonOf(route.IceUfrag)+rand.Text()[:16], false
 		t.tell(p, route)
 	}
 }
