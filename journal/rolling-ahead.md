@@ -17,6 +17,8 @@ The change of SSRC was left to the next crash, which is the one moment at which 
 An owner's `Vouched` entry moves a member's count of claims from `c` to `Skip(c)`, the first of a run of 16. No claim brings that range: one that skips gets the next, and keys are exhausted before a count reaches the following run.
 Only one owner has ever had the count `c`. So once its entry has committed, the range is that owner's alone. The log replays as before, and the last release's successors treat such SSRCs rightly.
 
+Another model reviewed this, and found no reuse of an index. It had us check that every claim raises the count, a drain's too, that counts at the cap of `Skip` get no range, and that the count is read when the entry is proposed.
+
 ## The price
 
 Every slot rolls, idle ones too, and each video slot costs a keyframe. Members are spread over 15 s, so that the store does not get all of their checkpoints together. We have not measured that at a fleet's size.

@@ -28,7 +28,7 @@ type Host interface {
 	Ticket(*logpb.Claim) []byte
 	// Pass seals a pass, for a client to show to any gateway.
 	Pass(*logpb.Pass) []byte
-	// Relays returns the TURN servers to offer to a participant.
+	// Relays returns the TURN servers to offer to the client of a transport.
 	Relays(ufrag string) []*signalpb.IceServer
 	// Jitter returns a random duration below a limit.
 	Jitter(limit time.Duration) time.Duration

@@ -172,3 +172,14 @@ func TestAddedSlotsThatFindNoSSRCSendNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOwnerThatVouchesTakesOnlyARealAndHigherRange(t *testing.T) {
+	const claims = 5
+	for vouched, want := range map[uint32]uint32{Skip(claims): Skip(claims), claims - 1: claims, ranges: claims, ranges + 1: claims} {
+		s := NewSender(new(Keys).Derive(), DefaultSettings(), Initial(DefaultSettings(), 1, 0), claims)
+		s.Vouched(vouched)
+		if got := (s.Slot(FirstVideo).Reserve() - firstSSRC) / ssrcsPerEpoch; got != want {
+			t.Errorf("at the count %d it takes the range %d, want %d", vouched, got, want)
+		}
+	}
+}
