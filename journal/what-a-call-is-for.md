@@ -34,4 +34,4 @@ A second model read the design before it was built.
 
 ## What is left
 
-A room that is not saved keeps nothing once its log has gone. So the late repeat of a `POST /rooms` can make a deleted room again, or give its settings to a meeting that joins started and that nobody has set anything on.
+A room that is not saved keeps nothing once its log has gone. So the late repeat of a `POST /rooms` can make a deleted room again, save what was meant for a temporary meeting, or give its settings to a meeting that joins started and that nobody has set anything on.

@@ -51,7 +51,7 @@ type State struct {
 	saved     *logpb.Saved
 	visitedUs int64
 	temporary bool
-	// timeline is nil before timelineVersion.
+	// timeline is nil before TimelineVersion.
 	timeline *logpb.Timeline
 	// measure is nil unless the state is an owner's.
 	measure func() Space

@@ -33,6 +33,8 @@ func (s *State) target(command *clusterpb.Command) (target, *signalpb.Error) {
 	// Its caller cannot have meant to lift a lock that came later.
 	case isRepeat(command) && since(t.Configured, command) && s.opens(command): //mutant:stale-unlock
 		return target{}, outdated(command, "the room's settings have changed")
+	case isRepeat(command) && readmit != nil && s.RemovedSince(readmit.Identity, command.FirstTriedUs):
+		return target{}, outdated(command, "the identity has been removed")
 	case command.Create:
 		return s.targetOfCreate(command)
 	case namesMeeting(command):
@@ -43,9 +45,7 @@ func (s *State) target(command *clusterpb.Command) (target, *signalpb.Error) {
 		return target{meeting: true}, nil
 	}
 
-	// Somebody who comes while a call is undecided does not keep it from being saved.
-	wasDetached := t.Detached != nil && !since(t.Detached, command) && (!s.Ended() || since(t.Ended, command)) //mutant:for-meeting
-	forRoom := command.Delete || sets(command) && !wasDetached
+	forRoom := command.Delete || sets(command) && !s.wasDetached(command)
 	switch begun := s.begunSince(command); {
 	case begun && forRoom && s.saved != nil: // A 404 would say that the room is gone.
 		return target{}, outdated(command, "a meeting has begun or ended")
@@ -76,10 +76,19 @@ func (s *State) targetOfCreate(command *clusterpb.Command) (target, *signalpb.Er
 	laterRuns := since(t.Ended, command) && !s.Ended() //mutant:create-later
 	// An unsaved room's earlier meetings leave no trace, so settings that are newer than the call must stand for them.
 	overruled := isRepeat(command) && since(t.Configured, command) && (since(t.Started, command) || since(t.Ended, command))
-	if (laterRuns || overruled) && s.changedBy(command) {
+	// The timeline does not say whether a meeting that is over was temporary.
+	unsure := isRepeat(command) && since(t.Ended, command) && (since(t.Started, command) || s.wasDetached(command))
+	if (laterRuns || overruled || unsure) && s.changedBy(command) {
 		return target{}, outdated(command, "a meeting has begun or ended")
 	}
 	return target{meeting: true, saved: !command.Temporary && !s.temporary}, nil
+}
+
+// wasDetached reports whether a command was first tried while changes were the meeting's own.
+// Somebody who comes while a call is undecided does not keep it from being saved.
+func (s *State) wasDetached(command *clusterpb.Command) bool {
+	t := s.history()
+	return t.Detached != nil && !since(t.Detached, command) && (!s.Ended() || since(t.Ended, command)) //mutant:for-meeting
 }
 
 // begunSince reports whether a meeting has begun since the first try of a command that names none.

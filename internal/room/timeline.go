@@ -7,8 +7,8 @@ import (
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
-// timelineVersion adds the timeline, in a room's state and with its saved settings.
-const timelineVersion = 5
+// TimelineVersion adds the timeline, in a room's state and with its saved settings.
+const TimelineVersion = 5
 
 // boundary is where a meeting last began or ended. A new era's end and start do not count, since the meeting goes on.
 type boundary struct {
@@ -48,7 +48,7 @@ func (s *State) detached() bool { return s.visited() || s.temporary }
 
 // trackTimeline takes each entry once all else has been applied.
 func (s *State) trackTimeline(entry *logpb.Entry) {
-	if s.Version() < timelineVersion {
+	if s.Version() < TimelineVersion {
 		return
 	}
 	if inherited := entry.GetSaving().GetSaved().GetTimeline(); inherited != nil { //mutant:inherit-timeline

@@ -24,7 +24,9 @@ func TestRandomSchedulesOfSavedRooms(t *testing.T) {
 				b.awaitEnd() // The model could not tell whether a call came before its time-out.
 			}
 			pick(b.w, b.call, b.call, b.leaveUndecided, b.leaveUndecided, b.repeatOne, b.repeatOne, b.visit, b.pause, b.fail)()
-			b.compare()
+			if b.compare(); b.claim() == nil && b.saved == nil {
+				b.forgettings++
+			}
 		}
 		return b.w
 	}, "repeats of undecided calls")
@@ -52,7 +54,7 @@ type bookedMeeting struct {
 	visited, temporary bool
 }
 
-type tally struct{ starts, changes int }
+type tally struct{ starts, changes, forgettings int }
 
 // bookedCall is a call, and how things stood at its first try.
 type bookedCall struct {
@@ -60,6 +62,8 @@ type bookedCall struct {
 	then tally
 	// forRoom means that it was for the saved room too.
 	forRoom bool
+	// temporary means that its meeting was.
+	temporary bool
 }
 
 func (s roomSettings) after(m *clusterpb.Command) roomSettings {
@@ -75,7 +79,8 @@ func (b *booking) draw() bookedCall {
 	setting := pick(b.w, `policy {locked: true}`, `policy {locked: false}`, fmt.Sprintf(`metadata {value: "%v"}`, b.w.Now))
 	m := pick(b.w, call(setting), call(setting), call(setting), creation(setting), creation(setting), call(`end {}`), deletion())
 	m.Id, m.Temporary = b.w.random.Uint64(), m.Create && b.w.chance(0.3)
-	return bookedCall{b.undecided(m), b.tally, m.Delete || m.Change.GetEnd() == nil && (b.meeting == nil || !b.meeting.visited && !b.meeting.temporary)}
+	temporary, visited := b.meeting != nil && b.meeting.temporary, b.meeting != nil && b.meeting.visited
+	return bookedCall{b.undecided(m), b.tally, m.Delete || m.Change.GetEnd() == nil && !visited && !temporary, temporary}
 }
 
 // call makes one that is decided at its first try. It has no key, which would keep the log for long.
@@ -120,7 +125,8 @@ func (b *booking) decide(c bookedCall) {
 	unlocks := c.Change.GetPolicy() != nil && !c.Change.GetPolicy().GetLocked()
 	overruled := c.then.changes != b.changes && (unlocks || c.Create)
 	if code != 0 {
-		w.Require(!sameMeeting || !hasTarget || overruled, "P1", "a call gets %v, though its target is there and no meeting has begun since", code)
+		outlived := c.Create && !c.forRoom && b.meeting == nil
+		w.Require(!sameMeeting || !hasTarget || overruled || outlived, "P1", "a call gets %v, though its target is there and no meeting has begun since", code)
 		w.Require(code != notFound || !c.Delete || b.saved == nil, "P1", "a saved room is said to be gone")
 		return
 	}
@@ -148,7 +154,8 @@ func (b *booking) apply(c bookedCall) {
 	if c.Create {
 		b.start()
 		b.meeting.temporary = b.meeting.temporary || c.Temporary
-		c.forRoom = !b.meeting.temporary
+		// A room that was not saved, and whose log has gone, cannot know what its meeting was.
+		c.forRoom = !b.meeting.temporary && (!c.temporary || c.then.forgettings != b.forgettings)
 	}
 	if c.Delete {
 		b.saved = nil

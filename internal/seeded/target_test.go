@@ -158,3 +158,27 @@ func TestACreationCanClearWhatWasSaved(t *testing.T) {
 		expect(t, "the next one's", d.host().attached.GetRoster().GetMetadata(), "")
 	})
 }
+
+func TestTheRepeatOfACreationFromATemporaryMeetingSavesNothing(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.makeLocked()
+		d.command(&clusterpb.Command{Create: true, Temporary: true})
+		open := d.undecided(creation(`policy {locked: false}`))
+		d.admin(`end {}`)
+		expect(t, "the repeat", d.settle(open), conflict)
+		expect(t, "the lock holds", d.locksOut(), true)
+	})
+}
+
+func TestARepeatLiftsNoRemovalThatCameAfterIt(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		pass := d.pass("eve")
+		d.join(pass)
+		remove := func() { d.command(&clusterpb.Command{Identity: "eve", Change: changeOf(`leave {}`)}) }
+		remove()
+		readmit := d.undecided(call(`readmit {identity: "eve"}`))
+		remove()
+		expect(t, "the repeat", d.settle(readmit), conflict)
+		expect(t, "her return", d.join(pass).closed.GetCode(), forbidden)
+	})
+}
