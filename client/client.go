@@ -142,7 +142,9 @@ func (c *Client) WaitMedia(ctx context.Context) error {
 // leave when its resume window has passed.
 func (c *Client) Close() {
 	c.mu.Lock()
-	c.depart(ErrClosed, c.leaving || c.session.Participant == 0)
+	finish := c.depart(ErrClosed, c.leaving || c.session.Participant == 0)
+	c.unlock()
+	finish()
 }
 
 // Done is closed when the client has ended.

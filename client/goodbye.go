@@ -21,28 +21,30 @@ func (c *Client) abandonJoin(cause error) {
 	case mayBeIn:
 		why = ErrUndecided
 	}
-	c.depart(fmt.Errorf("join: %w", errors.Join(cause, why)), true)
+	finish := c.depart(fmt.Errorf("join: %w", errors.Join(cause, why)), true)
+	c.unlock()
+	finish()
 }
 
 // depart ends the client. With a goodbye, its gateway sees to it that the participant is not left in the room.
-// It is entered with mu, and releases it.
-func (c *Client) depart(why error, goodbye bool) {
+// The function that it returns waits for that to be written, and must be called without the lock.
+func (c *Client) depart(why error, goodbye bool) (finish func()) {
 	conn := c.signal.conn
 	if conn == nil || !goodbye {
 		c.end(why)
-		c.unlock()
-		return
+		return func() {}
 	}
 	c.send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Goodbye{Goodbye: &signalpb.Goodbye{Counter: c.requests.counter}}})
 	written, writing := make(chan struct{}), conn.writing
-	// The connection outlasts the client until the goodbye has been written.
-	conn.written, c.signal.conn = written, nil
+	conn.written, c.signal.conn = written, nil // The connection outlasts the client.
 	c.end(why)
-	if c.unlock(); writing {
-		select {
-		case <-written:
-		case <-time.After(goodbyePatience):
+	return func() {
+		if writing {
+			select {
+			case <-written:
+			case <-time.After(goodbyePatience):
+			}
 		}
+		conn.hangUp()
 	}
-	conn.hangUp()
 }

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -116,9 +117,11 @@ func (c *Client) sendRequest(r *Request, now time.Duration) {
 	}
 	r.sends++
 	c.alarm.setBy(&conn.probeAt, now+silence+c.signal.rtt)
-	c.send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Request{Request: &signalpb.Request{
-		Counter: r.Counter, Attachment: conn.attachment, Retry: r.sends > 1, Change: r.Change,
-	}}})
+	request := &signalpb.Request{Counter: r.Counter, Attachment: conn.attachment, Retry: r.sends > 1, Change: r.Change}
+	if room.Misread(r.Change) != nil {
+		request.Change, request.NewChange = nil, r.Change
+	}
+	c.send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Request{Request: request}})
 }
 
 // answeredBy returns the undecided request that e answers, or nil. Its caller must close the request's done.

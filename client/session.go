@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/room/roster"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -112,6 +113,10 @@ func (c *Client) apply(conn *connection, m *signalpb.ServerMessage, now time.Dur
 
 func (c *Client) attach(conn *connection, a *signalpb.Attached, now time.Duration) {
 	s := &c.session
+	if s.Participant == 0 && a.Encryption != c.encryption.kind() {
+		go c.depart(errorOf(room.TooNew("end-to-end encryption is possible")), true)()
+		return
+	}
 	conn.attachment, conn.open, conn.openAt, conn.probeAt = a.Attachment, true, 0, 0
 	c.signal.join.end(c)
 	s.Gateway, s.Worker, s.ticket = conn.gateway, a.Worker, a.Ticket

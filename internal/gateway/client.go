@@ -36,6 +36,14 @@ const (
 // decoder drops unknown fields, which would otherwise reach the log outside every limit.
 var decoder = proto.UnmarshalOptions{DiscardUnknown: true}
 
+func decode(encoded []byte, m *signalpb.ClientMessage) error {
+	err := decoder.Unmarshal(encoded, m)
+	if request := m.GetRequest(); request.GetNewChange() != nil {
+		request.Change, request.NewChange = request.NewChange, nil
+	}
+	return err
+}
+
 // client joins a WebSocket to its session. It is the socket's [socket.Handler], and the session's [session.Client].
 type client struct {
 	*socket.Socket
@@ -92,7 +100,7 @@ func (c *client) Receive(message []byte) (pause time.Duration) {
 	c.silence.Store(0)
 	m, r := new(signalpb.ClientMessage), c.room.Load()
 	switch {
-	case decoder.Unmarshal(message, m) != nil:
+	case decode(message, m) != nil:
 		c.end(session.Failure(signalpb.Error_CODE_INVALID, "each message must be one ClientMessage"))
 	case r == nil:
 		name, hello, problem := c.hello(m)

@@ -10,4 +10,7 @@
 
 **Test.** `TestNoOlderWorkerGetsAChangeThatItWouldMisread` fails without it.
 
-**Cost.** None. It still happens if a new client meets both an old gateway and an old worker.
+**Cost.** None.
+
+**Old gateways.** One of those drops the fields that it does not know, whichever worker is behind it. So both clients send such a change in a new field of the request, `new_change`. An old gateway drops that whole, and the room rejects what is left, in words that do not mention the upgrade.
+Comparing the answer with the request would come too late, since the rest of the change has been made by then. `TestAnOlderGatewayCanReadNoPartOfAChangeWithANewField` and its twin in the SDK cover this.

@@ -1058,6 +1058,9 @@ type Attached struct {
 	// Only in answer to a repeated Join: the participant's messages from between its
 	// join and the roster's position, oldest first. They come ahead of the feed.
 	Missed []*Event `protobuf:"bytes,11,rep,name=missed,proto3" json:"missed,omitempty"`
+	// Only in answer to a Join: the transport's, as the room has taken it. Servers of the last
+	// release ignore it, so a client that encrypts must leave if this does not repeat it.
+	Encryption Encryption `protobuf:"varint,240,opt,name=encryption,proto3,enum=lantern.signal.Encryption" json:"encryption,omitempty"`
 	// The id of the store that keeps the room.
 	Store uint64 `protobuf:"fixed64,15,opt,name=store,proto3" json:"store,omitempty"`
 	// Only in answer to the Join of a hidden participant, whom the roster lacks.
@@ -1171,6 +1174,13 @@ func (x *Attached) GetMissed() []*Event {
 		return x.Missed
 	}
 	return nil
+}
+
+func (x *Attached) GetEncryption() Encryption {
+	if x != nil {
+		return x.Encryption
+	}
+	return Encryption_ENCRYPTION_NONE
 }
 
 func (x *Attached) GetStore() uint64 {
@@ -1499,8 +1509,11 @@ type Request struct {
 	// From the newest Attached on this connection; 0 before the first.
 	Attachment uint32 `protobuf:"varint,2,opt,name=attachment,proto3" json:"attachment,omitempty"`
 	// This counter was sent before.
-	Retry         bool    `protobuf:"varint,3,opt,name=retry,proto3" json:"retry,omitempty"`
-	Change        *Change `protobuf:"bytes,4,opt,name=change,proto3" json:"change,omitempty"`
+	Retry  bool    `protobuf:"varint,3,opt,name=retry,proto3" json:"retry,omitempty"`
+	Change *Change `protobuf:"bytes,4,opt,name=change,proto3" json:"change,omitempty"`
+	// In place of change, if that has a field which the last release does not know. Its
+	// gateways then drop all of the change and not a part, and the room rejects the request.
+	NewChange     *Change `protobuf:"bytes,240,opt,name=new_change,json=newChange,proto3" json:"new_change,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1559,6 +1572,13 @@ func (x *Request) GetRetry() bool {
 func (x *Request) GetChange() *Change {
 	if x != nil {
 		return x.Change
+	}
+	return nil
+}
+
+func (x *Request) GetNewChange() *Change {
+	if x != nil {
+		return x.NewChange
 	}
 	return nil
 }
@@ -2639,7 +2659,7 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x12transport_sequence\x18\a \x01(\rR\x11transportSequence\x12\x14\n" +
 	"\x05probe\x18\b \x01(\bR\x05probe\x12\x12\n" +
 	"\x04life\x18\t \x01(\x04R\x04life\x12\x14\n" +
-	"\x05store\x18\x0f \x01(\x06R\x05store\"\xd1\x03\n" +
+	"\x05store\x18\x0f \x01(\x06R\x05store\"\x8e\x04\n" +
 	"\bAttached\x12\x1e\n" +
 	"\n" +
 	"attachment\x18\x01 \x01(\rR\n" +
@@ -2654,7 +2674,10 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x06grants\x18\t \x01(\v2\x16.lantern.signal.GrantsR\x06grants\x12\x12\n" +
 	"\x04life\x18\n" +
 	" \x01(\x04R\x04life\x12-\n" +
-	"\x06missed\x18\v \x03(\v2\x15.lantern.signal.EventR\x06missed\x12\x14\n" +
+	"\x06missed\x18\v \x03(\v2\x15.lantern.signal.EventR\x06missed\x12;\n" +
+	"\n" +
+	"encryption\x18\xf0\x01 \x01(\x0e2\x1a.lantern.signal.EncryptionR\n" +
+	"encryption\x12\x14\n" +
 	"\x05store\x18\x0f \x01(\x06R\x05store\x12=\n" +
 	"\vhidden_self\x18\xe6\x01 \x01(\v2\x1b.lantern.signal.ParticipantR\n" +
 	"hiddenSelf\"\xd8\x04\n" +
@@ -2688,14 +2711,16 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"credential\x18\x03 \x01(\tR\n" +
 	"credential\"\x1f\n" +
 	"\aConfirm\x12\x14\n" +
-	"\x05ssrcs\x18\x01 \x03(\rR\x05ssrcs\"\x89\x01\n" +
+	"\x05ssrcs\x18\x01 \x03(\rR\x05ssrcs\"\xc1\x01\n" +
 	"\aRequest\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12\x1e\n" +
 	"\n" +
 	"attachment\x18\x02 \x01(\rR\n" +
 	"attachment\x12\x14\n" +
 	"\x05retry\x18\x03 \x01(\bR\x05retry\x12.\n" +
-	"\x06change\x18\x04 \x01(\v2\x16.lantern.signal.ChangeR\x06change\"f\n" +
+	"\x06change\x18\x04 \x01(\v2\x16.lantern.signal.ChangeR\x06change\x126\n" +
+	"\n" +
+	"new_change\x18\xf0\x01 \x01(\v2\x16.lantern.signal.ChangeR\tnewChange\"f\n" +
 	"\aRefusal\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12+\n" +
 	"\x05error\x18\x02 \x01(\v2\x15.lantern.signal.ErrorR\x05error\x12\x14\n" +
@@ -2823,11 +2848,12 @@ var file_signalpb_signal_proto_goTypes = []any{
 	(*Roster)(nil),        // 33: lantern.signal.Roster
 	(*Grants)(nil),        // 34: lantern.signal.Grants
 	(*Event)(nil),         // 35: lantern.signal.Event
-	(*Participant)(nil),   // 36: lantern.signal.Participant
-	(SlotKind)(0),         // 37: lantern.signal.SlotKind
-	(*Change)(nil),        // 38: lantern.signal.Change
-	(*FreezeReport)(nil),  // 39: lantern.signal.FreezeReport
-	(*Guest)(nil),         // 40: lantern.signal.Guest
+	(Encryption)(0),       // 36: lantern.signal.Encryption
+	(*Participant)(nil),   // 37: lantern.signal.Participant
+	(SlotKind)(0),         // 38: lantern.signal.SlotKind
+	(*Change)(nil),        // 39: lantern.signal.Change
+	(*FreezeReport)(nil),  // 40: lantern.signal.FreezeReport
+	(*Guest)(nil),         // 41: lantern.signal.Guest
 }
 var file_signalpb_signal_proto_depIdxs = []int32{
 	4,  // 0: lantern.signal.ClientMessage.join:type_name -> lantern.signal.Join
@@ -2863,24 +2889,26 @@ var file_signalpb_signal_proto_depIdxs = []int32{
 	8,  // 30: lantern.signal.Attached.route:type_name -> lantern.signal.Route
 	34, // 31: lantern.signal.Attached.grants:type_name -> lantern.signal.Grants
 	35, // 32: lantern.signal.Attached.missed:type_name -> lantern.signal.Event
-	36, // 33: lantern.signal.Attached.hidden_self:type_name -> lantern.signal.Participant
-	37, // 34: lantern.signal.Route.added_slots:type_name -> lantern.signal.SlotKind
-	9,  // 35: lantern.signal.Route.ice_servers:type_name -> lantern.signal.IceServer
-	38, // 36: lantern.signal.Request.change:type_name -> lantern.signal.Change
-	30, // 37: lantern.signal.Refusal.error:type_name -> lantern.signal.Error
-	35, // 38: lantern.signal.Feed.events:type_name -> lantern.signal.Event
-	17, // 39: lantern.signal.Ping.checks:type_name -> lantern.signal.Checks
-	17, // 40: lantern.signal.Report.checks:type_name -> lantern.signal.Checks
-	39, // 41: lantern.signal.Report.freezes:type_name -> lantern.signal.FreezeReport
-	0,  // 42: lantern.signal.Waiting.reason:type_name -> lantern.signal.Waiting.Reason
-	40, // 43: lantern.signal.Guests.guests:type_name -> lantern.signal.Guest
-	28, // 44: lantern.signal.Qualities.participants:type_name -> lantern.signal.Quality
-	1,  // 45: lantern.signal.Quality.level:type_name -> lantern.signal.Quality.Level
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	36, // 33: lantern.signal.Attached.encryption:type_name -> lantern.signal.Encryption
+	37, // 34: lantern.signal.Attached.hidden_self:type_name -> lantern.signal.Participant
+	38, // 35: lantern.signal.Route.added_slots:type_name -> lantern.signal.SlotKind
+	9,  // 36: lantern.signal.Route.ice_servers:type_name -> lantern.signal.IceServer
+	39, // 37: lantern.signal.Request.change:type_name -> lantern.signal.Change
+	39, // 38: lantern.signal.Request.new_change:type_name -> lantern.signal.Change
+	30, // 39: lantern.signal.Refusal.error:type_name -> lantern.signal.Error
+	35, // 40: lantern.signal.Feed.events:type_name -> lantern.signal.Event
+	17, // 41: lantern.signal.Ping.checks:type_name -> lantern.signal.Checks
+	17, // 42: lantern.signal.Report.checks:type_name -> lantern.signal.Checks
+	40, // 43: lantern.signal.Report.freezes:type_name -> lantern.signal.FreezeReport
+	0,  // 44: lantern.signal.Waiting.reason:type_name -> lantern.signal.Waiting.Reason
+	41, // 45: lantern.signal.Guests.guests:type_name -> lantern.signal.Guest
+	28, // 46: lantern.signal.Qualities.participants:type_name -> lantern.signal.Quality
+	1,  // 47: lantern.signal.Quality.level:type_name -> lantern.signal.Quality.Level
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_signalpb_signal_proto_init() }

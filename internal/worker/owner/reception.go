@@ -172,6 +172,7 @@ func (r *reception) join(s *Session) {
 	}
 	roster, update := r.audience.rosterFor(s.gateway, join.Subscription)
 	self := r.state.Member(id).Participant
+	encryption := r.state.Member(id).GetCredentials().GetTransport().GetEncryption()
 	copied := r.people[id] != nil // Another copy of the join has committed.
 	r.journal.after(func() {
 		if update != nil {
@@ -189,6 +190,7 @@ func (r *reception) join(s *Session) {
 		r.audience.bind(s, p)
 		attached := r.attached(p)
 		attached.Roster, attached.Grants, attached.Missed = roster, room.Explicit(p.grants()), missed
+		attached.Encryption = encryption
 		if room.Hidden(self) {
 			attached.HiddenSelf = self
 		}

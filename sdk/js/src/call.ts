@@ -295,6 +295,12 @@ export class Call {
 
   #attach(session: Session, attached: Attached, epoch: bigint): void {
     if (this.#leaving || !this.#accepts(attached.route)) return;
+    if (attached.roster && this.encryption.on && !attached.encryption) {
+      this.#fail(
+        new LanternError("invalid", "end-to-end encryption is possible only after 'lantern upgrade finish'"),
+      );
+      return;
+    }
     const from = this.#move?.arrived === false ? this.membership?.room : undefined;
     if (this.#move) this.#move.arrived = true;
     const before = from ? undefined : this.owner;

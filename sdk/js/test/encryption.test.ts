@@ -158,3 +158,10 @@ test("the meeting page's invitation carries the key, and nobody without it sends
   expect(await pressed(stranger)).toEqual([]);
   expect(await stranger.evaluate("captures().ever")).toBe(0);
 });
+
+test("a page leaves a room that has not taken its encryption", async () => {
+  const options = { keys: [1], prepare: () => probe.hideEncryption() };
+  await expect(Participant.join(rig, "chromium", "ignored", "ada", options)).rejects.toThrow(
+    "upgrade finish",
+  );
+});

@@ -3,7 +3,7 @@
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { testTone } from "../page/testcard.js";
 import { Error_Code } from "../src/gen/signalpb/room_pb.js";
-import { type Route, ServerMessageSchema } from "../src/gen/signalpb/signal_pb.js";
+import { type Attached, type Route, ServerMessageSchema } from "../src/gen/signalpb/signal_pb.js";
 import {
   type ConnectOptions,
   type Participant,
@@ -220,14 +220,23 @@ export class Probe {
     this.#editRoutes((route) => route.relayAddresses.splice(0));
   }
 
+  /** Makes the room seem to have ignored this page's encryption, as the last release does. */
+  hideEncryption(): void {
+    this.#editAttachments((attached) => Object.assign(attached, { encryption: 0 }));
+  }
+
   #editRoutes(edit: (route: Route) => void): void {
+    this.#editAttachments(({ route }) => route && edit(route));
+  }
+
+  #editAttachments(edit: (attached: Attached) => void): void {
     const { get } = Object.getOwnPropertyDescriptor(MessageEvent.prototype, "data") ?? {};
     Object.defineProperty(MessageEvent.prototype, "data", {
       get() {
         const data = get?.call(this);
         if (!(data instanceof ArrayBuffer)) return data;
         const message = fromBinary(ServerMessageSchema, new Uint8Array(data));
-        if (message.kind.case === "attached" && message.kind.value.route) edit(message.kind.value.route);
+        if (message.kind.case === "attached") edit(message.kind.value);
         return toBinary(ServerMessageSchema, message).slice().buffer;
       },
     });
