@@ -22,9 +22,13 @@ func (s *chunkedWrite) add(offset uint64, piece []byte, time int64) {
 	if offset == 0 {
 		*s = chunkedWrite{time: time}
 	}
-	if offset == uint64(len(s.bytes)) {
+	if s.takes(offset) {
 		s.bytes = append(s.bytes, piece...)
 	}
+}
+
+func (s *chunkedWrite) takes(offset uint64) bool {
+	return offset == 0 || offset == uint64(len(s.bytes))
 }
 
 // payload returns an operation's last string, and the time of the oldest batch that holds

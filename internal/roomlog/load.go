@@ -56,6 +56,8 @@ type loader struct {
 	times []int64
 	parts []part
 	seed  maphash.Seed
+	// gathered is the chunked write, whose bytes all parts share. A piece does not say which room it is for.
+	gathered chunkedWrite
 }
 
 // part is the table of some of the rooms. The first also has the saved rooms.
@@ -91,6 +93,9 @@ type loadedBatch struct {
 	operations    []byte
 	// chunked says that some of them use the chunked write.
 	chunked bool
+	// pieces has the offsets of those that add to it, and gathered what it is after each.
+	pieces   []uint32
+	gathered []chunkedWrite
 	// shares has each part's operations.
 	shares [][]placedOperation
 }
@@ -119,6 +124,9 @@ func (l *loader) apply(batches round) error {
 	if err != nil {
 		return err
 	}
+	for i := range batches {
+		l.gather(&batches[i])
+	}
 	if err := l.onEachCore(func(core int) error { return l.parts[core].applyShare(batches, core) }); err != nil {
 		return err
 	}
@@ -128,6 +136,7 @@ func (l *loader) apply(batches round) error {
 	}
 	slices.SortFunc(changed, func(a, b placedChange) int { return cmp.Or(a.batch-b.batch, a.offset-b.offset) })
 	for i, b := range batches {
+		clear(b.gathered)
 		l.whole.begin(b.header, b.format)
 		for l.times = append(l.times, b.header.Time); len(changed) > 0 && changed[0].batch == i; changed = changed[1:] {
 			l.whole.changes.note(changed[0].Change)
@@ -160,7 +169,7 @@ func (l *loader) divide(b *loadedBatch, place uint16) error {
 	for i := range b.shares {
 		b.shares[i] = b.shares[i][:0]
 	}
-	b.chunked = false
+	b.chunked, b.pieces = false, b.pieces[:0]
 	for o := (operation{}); r.left() > 0; {
 		offset := len(b.operations) - r.left()
 		if err := o.read(r); err != nil {
@@ -168,9 +177,12 @@ func (l *loader) divide(b *loadedBatch, place uint16) error {
 		}
 		b.chunked = b.chunked || o.kind == opPiece || o.kind&opChunked != 0
 		hash, takers := maphash.Bytes(l.seed, o.name), b.shares
-		if o.kind == opPage {
+		switch o.kind {
+		case opPage:
 			takers = takers[:1]
-		} else if o.kind != opPiece { // A piece does not say which room it is for.
+		case opPiece:
+			b.pieces = append(b.pieces, uint32(offset))
+		default:
 			takers = takers[uint32(hash>>32)%uint32(len(takers)):][:1]
 		}
 		for i := range takers {
@@ -178,6 +190,17 @@ func (l *loader) divide(b *loadedBatch, place uint16) error {
 		}
 	}
 	return nil
+}
+
+// gather adds a batch's pieces to the chunked write.
+func (l *loader) gather(b *loadedBatch) {
+	b.gathered = b.gathered[:0]
+	for _, offset := range b.pieces {
+		var o operation
+		_ = o.read(&reader{data: b.operations[offset:]}) // divide has read it before.
+		l.gathered.add(o.from, o.payload, b.header.Time)
+		b.gathered = append(b.gathered, l.gathered)
+	}
 }
 
 func (p *part) applyShare(batches round, share int) error {
@@ -238,6 +261,12 @@ func (p *part) applyInOrder(batches round, order []placedOperation) error {
 		b := &batches[at.batch]
 		_ = o.read(&reader{data: b.operations[at.offset:]}) // divide has read it before.
 		p.header.Time = b.header.Time
+		if o.kind == opPiece {
+			if p.chunkedWrite.takes(o.from) {
+				p.chunkedWrite = b.gathered[slices.Index(b.pieces, at.offset)]
+			}
+			continue
+		}
 		change, err := p.apply(&o)
 		if err != nil {
 			return err

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"reflect"
+	"runtime"
 	"slices"
 	"testing"
 )
@@ -44,5 +45,24 @@ func TestALoadOfManyRoundsEqualsApplyingEachBatch(t *testing.T) {
 		if _, _, err := Load(each(slices.Insert(slices.Clone(s.batches), 200, bad)), 5); !errors.Is(err, errDamaged) {
 			t.Errorf("a damaged log gives %v", err)
 		}
+	}
+}
+
+func TestALoadKeepsOneCopyOfALargeRoomsPiecesOnAnyNumberOfCores(t *testing.T) {
+	const size = 16 << 20
+	s := newShard(t)
+	s.expect(s.Snapshot(s.claim("r", 7), 1, make([]byte, size), 1), nil)
+	s.settle()
+	allocated := func(cores int) uint64 {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		if loaded, _, err := Load(each(s.batches), cores); err != nil || len(loaded.Room("r").Snapshot()) != size {
+			t.Fatalf("the snapshot is not whole on %d cores: %v", cores, err)
+		}
+		runtime.ReadMemStats(&after)
+		return after.TotalAlloc - before.TotalAlloc
+	}
+	if one, six := allocated(1), allocated(6); six > one+size {
+		t.Errorf("a load allocates %d MiB on one core, and %d MiB on six", one>>20, six>>20)
 	}
 }

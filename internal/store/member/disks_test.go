@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/store/replication"
 )
@@ -268,4 +269,19 @@ func TestANodeThatIsGivenAnIDJoinsNoOtherStore(t *testing.T) {
 		t.Errorf("it waits because %v", err)
 	}
 	s.checkWhole(era, s.nodes[1:]...)
+}
+
+// If all stop before the full disk has heard of the new one, the disk that it replaced can still pass for a member.
+func TestANewDiskVotesOnlyOnceMostDisksKnowOfIt(t *testing.T) {
+	knownbug.Expect(t, "the new disk votes from the start")
+	names := []string{"a", "b", "c"}
+	log := evidence{lineage: lineage{Store: 1, Era: 1}, holding: holding{Holders: names, Disks: map[string]uint64{"a": 11, "b": 13, "c": 15}}, Term: 2, Index: 9}
+	got, _ := compare(view{
+		"a": {Name: "a", Phase: waiting, ID: 1, Peers: names, DiskID: 11, Disk: log},
+		"b": {Name: "b", Phase: waiting, ID: 3, Peers: names, DiskID: 13, Disk: log, Unwritable: true},
+		"c": {Name: "c", Phase: waiting, ID: 5, Peers: names, DiskID: 17},
+	}, names, ruling{}, time.Now())
+	if got.members.Votes(5) {
+		t.Error("the new disk votes from the start")
+	}
 }
