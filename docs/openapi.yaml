@@ -1741,7 +1741,7 @@ components:
         camera:
           type: boolean
         hidden:
-          description: If this changes, her client joins again by itself, and the answer is a MoveResult. It needs room version 4.
+          description: If this changes, her client joins again by itself, and the answer is a MoveResult. It needs room version 5.
           type: boolean
         message:
           type: boolean
@@ -1828,7 +1828,7 @@ components:
           type: string
       type: object
     signal.Move:
-      description: Move sends people to another room. It needs room version 4, and of a participant the moderate grant.
+      description: Move sends people to another room. It needs room version 5, and of a participant the moderate grant.
       properties:
         everybody:
           description: 'In place of identities: all who are not hidden.'

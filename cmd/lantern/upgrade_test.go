@@ -257,7 +257,11 @@ func TestAShardThatIsFoundedAgainDuringAnUpgradeKeepsTheVersion(t *testing.T) {
 				return status.GetEra() > era
 			})
 			d.says("status", true, "is unfinished")
-			d.install(d.released, d.cluster.Processes(cluster.Worker)...)
+			for _, worker := range d.cluster.Processes(cluster.Worker) {
+				worker.SetBinary(d.released)
+				d.must(worker.Kill())
+				d.restart(worker)
+			}
 			d.must(d.joinRoom("afterwards", "ada", client.Config{}).WaitMedia(t.Context()))
 		})
 	}

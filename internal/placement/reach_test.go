@@ -272,3 +272,20 @@ func TestARoomThatNobodyWasToldOfMovesOnUntilAGatewayReachesIt(t *testing.T) {
 	second.unlinked = false
 	f.expectWithin(f.emptied(first), 0, time.Second)
 }
+
+func TestAWorkerThatNoGatewayReachesIsToldSoWhileItIsFailed(t *testing.T) {
+	f := newFleet(t, 3)
+	f.populate(9, 2)
+	lost := f.members[0]
+	lost.unlinked = true
+	f.run(3 * time.Second)
+	for i := range 600 {
+		if f.run(100 * time.Millisecond); !f.WorkerStanding(lost.id()).Unlinked {
+			t.Fatalf("it is ready %d00 ms later", i+1)
+		}
+	}
+	lost.unlinked = false
+	if f.run(mostAvoidance + 5*time.Second); f.WorkerStanding(lost.id()).Unlinked {
+		t.Error("it is not ready once the gateways reach it")
+	}
+}

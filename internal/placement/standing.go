@@ -13,9 +13,19 @@ func (p *Placer) WorkerStanding(id uint64) Standing {
 	if i, found := p.find(id); found {
 		w := p.workers[i]
 		s.Drained = w.drained || w.cordoned
-		s.Unlinked = w.outOfReach && !p.evidence.allBlind() && w.unlinked.lasted(p.now, cutOffAfter)
+		s.Unlinked = p.unlinked(w)
 	}
 	return s
+}
+
+// unlinked reports whether gateways are known not to reach a worker. They do not dial one that
+// has failed, so its verdict stands for their word until they have had time to try again.
+func (p *Placer) unlinked(w *worker) bool {
+	lostNow := w.outOfReach && !p.evidence.allBlind()
+	if p.whyAvoided(w) == WhyUnreachable && !w.recoveredAt.IsZero() && w.failed == "" {
+		return lostNow || p.now.Sub(w.recoveredAt) < cutOffAfter
+	}
+	return w.failed == Unreachable || lostNow && w.unlinked.lasted(p.now, cutOffAfter)
 }
 
 // Knows reports whether a worker has been observed, so that its standing is true.

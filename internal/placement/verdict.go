@@ -66,6 +66,7 @@ type standing struct {
 	// failed is empty once the worker is heard again.
 	failed         Finding
 	failedAt       time.Time
+	recoveredAt    time.Time
 	countedCrashes []countedCrash
 }
 
@@ -281,7 +282,7 @@ func (p *Placer) reconsider(w *worker) {
 	if w.Heartbeat == nil || w.suspected() || p.disqualified(w) || foundUnreachable && p.now.Sub(w.failedAt) < w.backOff.length {
 		return
 	}
-	w.failed = ""
+	w.failed, w.recoveredAt = "", p.now
 	delete(p.legacies, w.identity.GetName())
 	if p.avoid(w, WhyFailed, w.backOff.length); foundUnreachable && w.lent == nil {
 		p.avoid(w, WhyUnreachable, mostAvoidance)

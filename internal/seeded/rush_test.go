@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/worker"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -126,5 +127,15 @@ func TestACrowdThatWasBeingRefusedIsAnsweredAtOnceWhenSomeFit(t *testing.T) {
 		if admitted < rate || admitted > 3*rate || admitted+refused != len(crowd) {
 			t.Errorf("of %d, %d got in and %d were refused", len(crowd), admitted, refused)
 		}
+	})
+}
+
+func TestAReloadIsNoNewcomerToAFullFleet(t *testing.T) {
+	knownbug.Expect(t, "her reload is refused as FULL")
+	atDesk(t, func(d *desk) {
+		d.arrive(d.asking("host"))
+		d.arrive(d.asking("ada")).ask(`leave {}`)
+		d.tellFull(false)
+		expect(t, "her reload is refused as FULL", d.arrive(d.asking("ada")).closed.GetCode() == signalpb.Error_CODE_FULL, false)
 	})
 }

@@ -62,9 +62,9 @@ type Entry struct {
 	Detail isEntry_Detail `protobuf_oneof:"detail"`
 	// With a left event, that of the stay. With an ended event, those of the worst stays, worst first. No decision depends on them.
 	Summaries []*signalpb.Summary `protobuf:"bytes,411,rep,name=summaries,proto3" json:"summaries,omitempty"`
-	// With the join of somebody who was moved here: what holds for her, in place of the room's own record. From version 4.
+	// With the join of somebody who was moved here: what holds for her, in place of the room's own record. From version 5.
 	Brought *Former `protobuf:"bytes,181,opt,name=brought,proto3" json:"brought,omitempty"`
-	// With a message that has a webhook: its sender's id, identity and name, which the admin API lacks. From version 4.
+	// With a message that has a webhook: its sender's id, identity and name, which the admin API lacks. From version 5.
 	Sender *signalpb.Participant `protobuf:"bytes,182,opt,name=sender,proto3" json:"sender,omitempty"`
 	// With a room's first entry: as in Assign. A copy of a join that was asked for before may have been refused.
 	RefusedUs int64 `protobuf:"varint,85,opt,name=refused_us,json=refusedUs,proto3" json:"refused_us,omitempty"`
@@ -564,17 +564,17 @@ type Entry_Recovered struct {
 }
 
 type Entry_Recording struct {
-	// Replaces the recording that has its id. From version 4.
+	// Replaces the recording that has its id. From version 5.
 	Recording *Recording `protobuf:"bytes,160,opt,name=recording,proto3,oneof"`
 }
 
 type Entry_Moving struct {
-	// With a move's result. From version 4.
+	// With a move's result. From version 5.
 	Moving *Moving `protobuf:"bytes,180,opt,name=moving,proto3,oneof"`
 }
 
 type Entry_Tallies struct {
-	// From version 4.
+	// From version 5.
 	Tallies *Tallies `protobuf:"bytes,410,opt,name=tallies,proto3,oneof"`
 }
 
@@ -3215,9 +3215,9 @@ type State struct {
 	VisitedUs int64 `protobuf:"varint,121,opt,name=visited_us,json=visitedUs,proto3" json:"visited_us,omitempty"`
 	// As in Entry.
 	Temporary bool `protobuf:"varint,122,opt,name=temporary,proto3" json:"temporary,omitempty"`
-	// Oldest first. From version 4.
+	// Oldest first. From version 5.
 	Recordings []*Recording `protobuf:"bytes,160,rep,name=recordings,proto3" json:"recordings,omitempty"`
-	// Oldest first. From version 4.
+	// Oldest first. From version 5.
 	Passes []*KeptPass `protobuf:"bytes,180,rep,name=passes,proto3" json:"passes,omitempty"`
 	// Those of the meeting's last visible stays, and of its last guests, oldest first.
 	StayExits  []*Exit `protobuf:"bytes,230,rep,name=stay_exits,json=stayExits,proto3" json:"stay_exits,omitempty"`
@@ -4193,13 +4193,13 @@ type Member struct {
 	FeedLost bool `protobuf:"varint,80,opt,name=feed_lost,json=feedLost,proto3" json:"feed_lost,omitempty"`
 	// The position of the last Keys entry whose keys were dropped.
 	KeyedBefore uint64 `protobuf:"varint,81,opt,name=keyed_before,json=keyedBefore,proto3" json:"keyed_before,omitempty"`
-	// As in AddedSlots. From version 4.
+	// As in AddedSlots. From version 5.
 	AddedSlots []signalpb.SlotKind `protobuf:"varint,410,rep,packed,name=added_slots,json=addedSlots,proto3,enum=lantern.signal.SlotKind" json:"added_slots,omitempty"`
-	// As in Moving, if it has been marked. From version 4, as is the next.
+	// As in Moving, if it has been marked. From version 5, as is the next.
 	MovingTo *string `protobuf:"bytes,180,opt,name=moving_to,json=movingTo,proto3,oneof" json:"moving_to,omitempty"`
 	// It is hidden, and has sent a message to the whole room.
 	HasWritten bool `protobuf:"varint,181,opt,name=has_written,json=hasWritten,proto3" json:"has_written,omitempty"`
-	// The rest is for the stay's Summary, from version 4. The tally is the sum of all that were logged.
+	// The rest is for the stay's Summary, from version 5. The tally is the sum of all that were logged.
 	Tally *Tally `protobuf:"bytes,411,opt,name=tally,proto3" json:"tally,omitempty"`
 	// In microseconds since 1970.
 	JoinedUs      int64              `protobuf:"varint,412,opt,name=joined_us,json=joinedUs,proto3" json:"joined_us,omitempty"`

@@ -810,7 +810,7 @@ type GrantsChange struct {
 	Microphone  *bool                  `protobuf:"varint,6,opt,name=microphone,proto3,oneof" json:"microphone,omitempty"`
 	Camera      *bool                  `protobuf:"varint,7,opt,name=camera,proto3,oneof" json:"camera,omitempty"`
 	Screen      *bool                  `protobuf:"varint,8,opt,name=screen,proto3,oneof" json:"screen,omitempty"`
-	// If this changes, her client joins again by itself, and the answer is a MoveResult. It needs room version 4.
+	// If this changes, her client joins again by itself, and the answer is a MoveResult. It needs room version 5.
 	Hidden        *bool `protobuf:"varint,180,opt,name=hidden,proto3,oneof" json:"hidden,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1244,7 +1244,7 @@ func (x *Recording) GetFormat() string {
 	return ""
 }
 
-// StartRecording needs the moderate grant, and room version 4.
+// StartRecording needs the moderate grant, and room version 5.
 type StartRecording struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in Recording. Only the admin API can ask for rtmp.
@@ -1800,7 +1800,7 @@ type Transport struct {
 	// The client comes through Route.relay_addresses, if the cluster has any.
 	Relayed bool `protobuf:"varint,40,opt,name=relayed,proto3" json:"relayed,omitempty"`
 	// The client's DTLS ends in the gateway that joins for it, and so outlasts workers. The owner passes DTLS
-	// both ways, takes the SRTP keys from that gateway, and ends the stay without it. It needs room version 4.
+	// both ways, takes the SRTP keys from that gateway, and ends the stay without it. It needs room version 5.
 	GatewayDtls bool `protobuf:"varint,170,opt,name=gateway_dtls,json=gatewayDtls,proto3" json:"gateway_dtls,omitempty"`
 	// With gateway_dtls: this hidden stay is another participant's second connection. It receives only while she may, and ends with hers.
 	ReceivesFor uint32 `protobuf:"varint,171,opt,name=receives_for,json=receivesFor,proto3" json:"receives_for,omitempty"`
@@ -2857,7 +2857,7 @@ func (*Event_SlotsGrown) isEvent_Kind() {}
 
 func (*Event_MoveResult) isEvent_Kind() {}
 
-// Move sends people to another room. It needs room version 4, and of a participant the moderate grant.
+// Move sends people to another room. It needs room version 5, and of a participant the moderate grant.
 type Move struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	To         string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
@@ -3153,7 +3153,7 @@ func (x *Subscription) GetLayer() uint32 {
 }
 
 // GrowSlots adds slots, video first, until the participant has at least so many of each kind.
-// Its media goes on meanwhile, under the same keys. It needs room version 4.
+// Its media goes on meanwhile, under the same keys. It needs room version 5.
 type GrowSlots struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	VideoSlots    uint32                 `protobuf:"varint,1,opt,name=video_slots,json=videoSlots,proto3" json:"video_slots,omitempty"`

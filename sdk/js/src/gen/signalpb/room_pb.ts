@@ -245,7 +245,7 @@ export type GrantsChange = Message<"lantern.signal.GrantsChange"> & {
   screen?: boolean | undefined;
 
   /**
-   * If this changes, her client joins again by itself, and the answer is a MoveResult. It needs room version 4.
+   * If this changes, her client joins again by itself, and the answer is a MoveResult. It needs room version 5.
    *
    * @generated from field: optional bool hidden = 180;
    */
@@ -474,7 +474,7 @@ export const RecordingSchema: GenMessage<Recording> = /*@__PURE__*/
   messageDesc(file_signalpb_room, 8);
 
 /**
- * StartRecording needs the moderate grant, and room version 4.
+ * StartRecording needs the moderate grant, and room version 5.
  *
  * @generated from message lantern.signal.StartRecording
  */
@@ -927,7 +927,7 @@ export type Transport = Message<"lantern.signal.Transport"> & {
 
   /**
    * The client's DTLS ends in the gateway that joins for it, and so outlasts workers. The owner passes DTLS
-   * both ways, takes the SRTP keys from that gateway, and ends the stay without it. It needs room version 4.
+   * both ways, takes the SRTP keys from that gateway, and ends the stay without it. It needs room version 5.
    *
    * @generated from field: bool gateway_dtls = 170;
    */
@@ -1286,7 +1286,7 @@ export const EventSchema: GenMessage<Event> = /*@__PURE__*/
   messageDesc(file_signalpb_room, 18);
 
 /**
- * Move sends people to another room. It needs room version 4, and of a participant the moderate grant.
+ * Move sends people to another room. It needs room version 5, and of a participant the moderate grant.
  *
  * @generated from message lantern.signal.Move
  */
@@ -1433,7 +1433,7 @@ export const SubscriptionSchema: GenMessage<Subscription> = /*@__PURE__*/
 
 /**
  * GrowSlots adds slots, video first, until the participant has at least so many of each kind.
- * Its media goes on meanwhile, under the same keys. It needs room version 4.
+ * Its media goes on meanwhile, under the same keys. It needs room version 5.
  *
  * @generated from message lantern.signal.GrowSlots
  */
