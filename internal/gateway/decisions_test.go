@@ -20,6 +20,10 @@ func (r *rig) call(method, path, body, key string) <-chan int {
 	if request.Close = true; key != "" {
 		request.Header.Set("Idempotency-Key", key)
 	}
+	return r.start(request)
+}
+
+func (r *rig) start(request *http.Request) <-chan int {
 	status := make(chan int, 1)
 	go func() {
 		if response, err := r.http.Do(request); err == nil {

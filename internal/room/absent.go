@@ -52,6 +52,9 @@ func (d decision) formerSubject(change *signalpb.Change) string {
 
 // aboutFormer decides a change about somebody who has left, and may be back under another id.
 func (d decision) aboutFormer(identity string, change *signalpb.Change) *signalpb.Error {
+	if grants := change.GetGrants(); grants != nil && grants.Hidden != nil && !d.reaches(d.byIdentity[identity]) {
+		return refuse(signalpb.Error_CODE_NOT_FOUND, "there is no participant %d", grants.Participant)
+	}
 	if d.followed = d.byIdentity[identity]; d.followed != 0 {
 		return d.validate(about(d.followed, change))
 	}

@@ -159,3 +159,47 @@ func TestAModeratorCannotWidenHerOwnGrants(t *testing.T) {
 	s.asks(again, notFound, `grants {participant: %d subscribe: true}`, usher)
 	s.asks(again, accepted, `grants {screen: false moderate: true}`)
 }
+
+func TestAViewerWhoIsShownWhileSheReloadsPassesTheLock(t *testing.T) {
+	s := newStage(t)
+	s.asks(admin, accepted, `policy {locked: true}`)
+	s.asks(s.joins("ada", watches, accepted), accepted, `leave {}`)
+	s.Member(s.joins("bob", watches, accepted)).Credentials.Transport.FollowsMoves = true
+	for _, identity := range []string{"ada", "bob"} {
+		s.orders(identity, accepted, `grants {hidden: false}`)
+		s.expect(!s.grantsOf(s.joins(identity, watches, accepted)).Hidden, identity+" on stage")
+	}
+}
+
+func TestAnEarlierIDShowsNobodyWhoIsHidden(t *testing.T) {
+	s := newStage(t)
+	boss := s.joins("boss", speaks, accepted)
+	s.asks(boss, accepted, `leave {}`)
+	s.asks(moderator, notFound, `grants {participant: %d hidden: false}`, boss)
+	s.Member(s.joins("boss", watches, accepted)).Credentials.Transport.FollowsMoves = true
+	s.asks(moderator, notFound, `grants {participant: %d hidden: false}`, boss)
+}
+
+func TestTheDoorGoesByAGuestsChangedGrants(t *testing.T) {
+	s := newStage(t)
+	s.asks(admin, accepted, `policy {max_participants: 3}`)
+	s.joins("eve", "moderate: true wait: true", accepted)
+	s.orders("eve", accepted, `grants {moderate: false}`)
+	s.asks(admin, limit, `admit {identity: "eve"}`)
+	s.orders("eve", accepted, `grants {hidden: true}`)
+	s.asks(admin, accepted, `admit {identity: "eve"}`)
+}
+
+func TestAChangeHoldsForBothPagesOfAGuestWhoAlsoWatches(t *testing.T) {
+	s := newStage(t)
+	both := func() {
+		s.joins("eve", watches, accepted)
+		s.joins("eve", speaks+" wait: true", accepted)
+	}
+	both()
+	s.orders("eve", accepted, `grants {microphone: false}`)
+	s.orders("eve", accepted, `grants {camera: false}`)
+	both()
+	s.asks(admin, accepted, `admit {identity: "eve"}`)
+	s.asks(s.joins("eve", speaks+" wait: true", accepted), forbidden, publishMicrophone, false)
+}

@@ -109,8 +109,8 @@ func (s *State) applyDetail(entry *logpb.Entry) {
 		s.applyTallies(detail.Tallies)
 	case *logpb.Entry_PlacesLapsed:
 		s.ApplyLapse()
-	case *logpb.Entry_PassesLapsedUs:
-		s.ApplyPassesLapse(detail.PassesLapsedUs)
+	case *logpb.Entry_LapsedThroughUs:
+		s.ApplyDeadlines(detail.LapsedThroughUs)
 	case *logpb.Entry_FeedLost:
 		if m := s.members[detail.FeedLost]; m != nil {
 			m.FeedLost = true

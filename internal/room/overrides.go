@@ -51,7 +51,8 @@ func carriedGrants(departed *logpb.Former, admission *clusterpb.Admission) (*sig
 		return admission.Grants, nil
 	}
 	decidedFor := cmp.Or(earlier.DecidedFor, earlier.Signed, admission.Grants)
-	if earlier.Change != nil && admission.IssuedUs > earlier.TimeUs && !sameGrants(admission.Grants, decidedFor) {
+	familiar := sameGrants(admission.Grants, decidedFor) || earlier.Signed.GetHidden() && sameGrants(admission.Grants, earlier.Signed)
+	if earlier.Change != nil && admission.IssuedUs > earlier.TimeUs && !familiar {
 		superseded := &logpb.Superseded{Denials: denialsOf(earlier), IssuedUs: admission.IssuedUs, DecidedFor: decidedFor}
 		return admission.Grants, &logpb.Override{Signed: admission.Grants, Superseded: superseded}
 	}

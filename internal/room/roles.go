@@ -79,7 +79,11 @@ func (d decision) setGrants(change *signalpb.GrantsChange) *signalpb.Error {
 	if Hidden(m.Participant) {
 		granted.UnlistedIdentity = m.Participant.Identity
 	}
-	return d.override(granted, overridden(m.Credentials.GetGrants(), m.Override, change), change)
+	override := overridden(m.Credentials.GetGrants(), m.Override, change)
+	if guest := d.Guest(granted.UnlistedIdentity); guest != nil { // She also waits, with another token.
+		override.DecidedFor = cmp.Or(m.Override.GetDecidedFor(), guest.Grants)
+	}
+	return d.override(granted, override, change)
 }
 
 // override completes the entry of a change of grants, whose event so far says only whom it is about.
@@ -118,6 +122,9 @@ func (s *State) notHidden(id uint32) *signalpb.Error {
 }
 
 func (s *State) applyGrants(granted *signalpb.Granted, entry *logpb.Entry) {
+	if guest := s.Guest(granted.UnlistedIdentity); guest != nil {
+		s.ApplyGuestsGrants(granted.UnlistedIdentity, changed(guest.Grants, entry.GetOverride().GetChange()))
+	}
 	m := s.members[granted.Participant]
 	if identity := granted.UnlistedIdentity; m == nil && identity != "" {
 		override := s.dated(entry.GetOverride(), s.Departed(identity), entry.TimeUs)

@@ -112,3 +112,33 @@ func TestAGuestWhoIsTurnedAwayDoesNotGetInByALateCopy(t *testing.T) {
 		})
 	}
 }
+
+func TestNeitherAnOutageNorAnUpgradeCostsADroppedGuestHerToken(t *testing.T) {
+	for _, upgrading := range []bool{false, true} {
+		t.Run(fmt.Sprint("upgrading ", upgrading), func(t *testing.T) {
+			atDesk(t, func(d *desk) {
+				if upgrading {
+					d.foundAtPreviousVersion()
+				}
+				d.join(d.pass("host"))
+				join := d.asking("eve")
+				d.wait(join).hangUp()
+				d.w.Run(2 * owner.GuestWindow)
+				d.w.Store.Depose(time.Minute)
+				d.w.Run(time.Minute + 5*time.Second)
+				expect(t, "her repeat", d.expired(join).closed, nil)
+				expect(t, "the guests", d.guests(), "eve waiting")
+			})
+		})
+	}
+}
+
+func TestUnlockingAnEmptyMeetingLeavesTimeToCome(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.command(&clusterpb.Command{Create: true, Temporary: true, Change: changeOf(`policy {locked: true}`)})
+		d.w.Run(time.Minute)
+		d.admin(`policy {locked: false}`)
+		d.w.Run(20 * time.Second)
+		expect(t, "it runs", d.meetingRuns(), true)
+	})
+}

@@ -10,4 +10,4 @@
 
 **Test.** `TestADroppedGuestsExpiredTokenCountsOnlyForAWhile` fails without it.
 
-**Cost.** A guest whose laptop sleeps for longer needs a fresh token. Before room version 5 the log has no time of her exit, so she needs one as soon as she has been dropped.
+**Cost.** A guest whose laptop sleeps for longer needs a fresh token. Before room version 5 the log has no time of her exit, so the old rule holds there. See also [1264](1264-a-guests-grace-was-too-short.md).

@@ -58,7 +58,7 @@ type Entry struct {
 	//	*Entry_Recording
 	//	*Entry_Moving
 	//	*Entry_Tallies
-	//	*Entry_PassesLapsedUs
+	//	*Entry_LapsedThroughUs
 	Detail isEntry_Detail `protobuf_oneof:"detail"`
 	// With a left event, that of the stay. With an ended event, those of the worst stays, worst first. No decision depends on them.
 	Summaries []*signalpb.Summary `protobuf:"bytes,411,rep,name=summaries,proto3" json:"summaries,omitempty"`
@@ -347,10 +347,10 @@ func (x *Entry) GetTallies() *Tallies {
 	return nil
 }
 
-func (x *Entry) GetPassesLapsedUs() int64 {
+func (x *Entry) GetLapsedThroughUs() int64 {
 	if x != nil {
-		if x, ok := x.Detail.(*Entry_PassesLapsedUs); ok {
-			return x.PassesLapsedUs
+		if x, ok := x.Detail.(*Entry_LapsedThroughUs); ok {
+			return x.LapsedThroughUs
 		}
 	}
 	return 0
@@ -578,9 +578,9 @@ type Entry_Tallies struct {
 	Tallies *Tallies `protobuf:"bytes,410,opt,name=tallies,proto3,oneof"`
 }
 
-type Entry_PassesLapsedUs struct {
-	// The passes that were kept until this time, or an earlier one, are dropped. From version 5.
-	PassesLapsedUs int64 `protobuf:"varint,230,opt,name=passes_lapsed_us,json=passesLapsedUs,proto3,oneof"`
+type Entry_LapsedThroughUs struct {
+	// The passes, and the expired tokens of dropped guests, whose time was up by this one no longer count. From version 5.
+	LapsedThroughUs int64 `protobuf:"varint,230,opt,name=lapsed_through_us,json=lapsedThroughUs,proto3,oneof"`
 }
 
 func (*Entry_Opened) isEntry_Detail() {}
@@ -629,7 +629,7 @@ func (*Entry_Moving) isEntry_Detail() {}
 
 func (*Entry_Tallies) isEntry_Detail() {}
 
-func (*Entry_PassesLapsedUs) isEntry_Detail() {}
+func (*Entry_LapsedThroughUs) isEntry_Detail() {}
 
 // Moving marks some participants, whose departures are then owed.
 type Moving struct {
@@ -2394,7 +2394,7 @@ type Exit struct {
 	Identity string                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
 	// 0 for a guest.
 	Participant uint32 `protobuf:"varint,2,opt,name=participant,proto3" json:"participant,omitempty"`
-	// For a guest, in microseconds since 1970.
+	// For a guest, in microseconds since 1970. It is 0 once her time to come back has lapsed.
 	TimeUs        int64 `protobuf:"varint,3,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4447,7 +4447,7 @@ var File_logpb_entry_proto protoreflect.FileDescriptor
 
 const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x17adminpb/recording.proto\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x16signalpb/summary.proto\"\xb0\r\n" +
+	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x17adminpb/recording.proto\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x16signalpb/summary.proto\"\xb2\r\n" +
 	"\x05Entry\x12+\n" +
 	"\x05event\x18\x01 \x01(\v2\x15.lantern.signal.EventR\x05event\x12/\n" +
 	"\x06opened\x18\x02 \x01(\v2\x15.lantern.log.SettingsH\x00R\x06opened\x12<\n" +
@@ -4474,8 +4474,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\trecovered\x18\x8c\x01 \x01(\v2\x13.lantern.log.FormerH\x00R\trecovered\x127\n" +
 	"\trecording\x18\xa0\x01 \x01(\v2\x16.lantern.log.RecordingH\x00R\trecording\x12.\n" +
 	"\x06moving\x18\xb4\x01 \x01(\v2\x13.lantern.log.MovingH\x00R\x06moving\x121\n" +
-	"\atallies\x18\x9a\x03 \x01(\v2\x14.lantern.log.TalliesH\x00R\atallies\x12+\n" +
-	"\x10passes_lapsed_us\x18\xe6\x01 \x01(\x03H\x00R\x0epassesLapsedUs\x126\n" +
+	"\atallies\x18\x9a\x03 \x01(\v2\x14.lantern.log.TalliesH\x00R\atallies\x12-\n" +
+	"\x11lapsed_through_us\x18\xe6\x01 \x01(\x03H\x00R\x0flapsedThroughUs\x126\n" +
 	"\tsummaries\x18\x9b\x03 \x03(\v2\x17.lantern.signal.SummaryR\tsummaries\x12.\n" +
 	"\abrought\x18\xb5\x01 \x01(\v2\x13.lantern.log.FormerR\abrought\x124\n" +
 	"\x06sender\x18\xb6\x01 \x01(\v2\x1b.lantern.signal.ParticipantR\x06sender\x12\x1d\n" +
@@ -5109,7 +5109,7 @@ func file_logpb_entry_proto_init() {
 		(*Entry_Recording)(nil),
 		(*Entry_Moving)(nil),
 		(*Entry_Tallies)(nil),
-		(*Entry_PassesLapsedUs)(nil),
+		(*Entry_LapsedThroughUs)(nil),
 	}
 	file_logpb_entry_proto_msgTypes[37].OneofWrappers = []any{}
 	type x struct{}

@@ -114,7 +114,8 @@ func (d *Delegate) stopWaiting(ctx context.Context) error {
 	defer cancel()
 	for waits := true; d.attachment == 0; {
 		if waits {
-			d.send(&request{change: &signalpb.Change{Kind: &signalpb.Change_Leave{Leave: &signalpb.Leave{}}}})
+			d.counter++
+			d.send(&request{counter: d.counter, change: &signalpb.Change{Kind: &signalpb.Change_Leave{Leave: &signalpb.Leave{}}}})
 		}
 		m, err := d.Next(ctx)
 		if refused, ok := errors.AsType[*RefusedError](err); ok && refused.Why.GetCode() == signalpb.Error_CODE_GONE {

@@ -32,7 +32,14 @@ func outsider(m *logpb.Member) bool {
 }
 
 // insider reports whether a record, which may be nil, takes its identity past a lock and the waiting room.
-func insider(f *logpb.Former) bool { return f != nil && !f.Removed && !f.Outsider }
+func insider(f *logpb.Former) bool {
+	return f != nil && !f.Removed && (!f.Outsider || shown(f.Override))
+}
+
+// shown reports whether an override has brought a hidden participant on stage, which admits her.
+func shown(o *logpb.Override) bool {
+	return o.GetSigned().GetHidden() && o.Change != nil && o.Change.Hidden != nil && !*o.Change.Hidden
+}
 
 // ApplyDeparture returns the new record of a member who is leaving, for the caller to complete.
 func (e *Entrance) ApplyDeparture(m *logpb.Member) *logpb.Former {

@@ -2,7 +2,6 @@ package joining
 
 import (
 	"slices"
-	"time"
 
 	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -42,7 +41,7 @@ func (e *Entrance) StoppedWaiting(identity string) bool {
 }
 
 // WaitedLately reports whether an identity is a guest, or was until so recently that her client may still be finding its way back.
-func (e *Entrance) WaitedLately(identity string, now time.Duration) bool {
-	exit := e.guestExit(identity)
-	return e.Guest(identity) != nil || exit != nil && now.Microseconds() <= exit.TimeUs+JoinMemory.Microseconds()
+// An older log cannot tell, and so has every guest count.
+func (e *Entrance) WaitedLately(identity string) bool {
+	return !e.tracksIdentities() || e.Guest(identity) != nil || e.guestExit(identity).GetTimeUs() != 0
 }

@@ -5,7 +5,6 @@ import (
 	"crypto/subtle"
 	"maps"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -68,21 +67,6 @@ func (e *Entrance) ApplyPass(kept *logpb.KeptPass) { e.passes = append(e.passes,
 
 // KeepsPasses reports whether any pass still waits for its holder.
 func (e *Entrance) KeepsPasses() bool { return len(e.passes) > 0 }
-
-// LapsePasses returns the entry that drops the passes which will have had their time by then, or nil if there are none.
-func (e *Entrance) LapsePasses(then time.Duration) *logpb.Entry {
-	if !e.KeepsPasses() || e.passes[0].UntilUs > then.Microseconds() {
-		return nil
-	}
-	return &logpb.Entry{Detail: &logpb.Entry_PassesLapsedUs{PassesLapsedUs: then.Microseconds()}}
-}
-
-// ApplyPassesLapse takes such an entry.
-func (e *Entrance) ApplyPassesLapse(throughUs int64) {
-	for len(e.passes) > 0 && e.passes[0].UntilUs <= throughUs {
-		e.passes = e.passes[1:]
-	}
-}
 
 func (e *Entrance) passIndex(identity string) int {
 	return slices.IndexFunc(e.passes, func(kept *logpb.KeptPass) bool { return kept.Pass.GetParticipant().GetIdentity() == identity })

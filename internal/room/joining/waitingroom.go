@@ -143,6 +143,13 @@ func (e *Entrance) applyGuest(guest *signalpb.Guest, token *logpb.Guest) {
 	}
 }
 
+// ApplyGuestsGrants replaces those that a listed guest would join with.
+func (e *Entrance) ApplyGuestsGrants(identity string, grants *signalpb.Grants) {
+	i := e.index(identity)
+	g := e.guests[i]
+	e.guests[i] = &logpb.Guest{Guest: g.Guest, IssuedUs: g.IssuedUs, ExpiresUs: g.ExpiresUs, Unplaced: g.Unplaced, Grants: grants}
+}
+
 // ApplyPolicy replaces the policy.
 func (e *Entrance) ApplyPolicy(policy *signalpb.Policy) {
 	e.policy = policy

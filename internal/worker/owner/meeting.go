@@ -25,7 +25,7 @@ type meeting struct {
 	saving    *logpb.Saving
 	// On the awake clock, held is when somebody last kept the meeting going, and used is when anybody at all was last in it.
 	held, used time.Duration
-	// lapse drops some passes, and has been put off since lapseSince, on the awake clock.
+	// lapse passes some deadlines, and has been put off since lapseSince, on the awake clock.
 	lapse      *logpb.Entry
 	lapseSince time.Duration
 	// wanted is when somebody first asked for the name of a meeting that has ended, or 0.
@@ -54,7 +54,11 @@ func (m *meeting) open() {
 
 // propose logs a decision, and then what follows from it.
 func (m *meeting) propose(entry *logpb.Entry) {
+	before, _ := m.state.EmptyTimeout()
 	m.journal.propose(entry)
+	if after, _ := m.state.EmptyTimeout(); entry.Event.GetPolicy() != nil && before != 0 && after == 0 {
+		m.held = m.awake // Whoever opens the doors expects people.
+	}
 	m.notePresence()
 	m.enforce(m.state.OwedAfter(entry.Event))
 }
@@ -139,14 +143,14 @@ func (m *meeting) timedOut() bool {
 	return timeout == 0 && deserted || timeout != 0 && m.clock() >= since+timeout && (deserted || m.awake-m.held >= timeout)
 }
 
-// lapsePasses counts the end of a pass's time on the awake clock, so that its holder can still fetch it after an outage of any length.
-func (m *meeting) lapsePasses() {
+// passDeadlines counts the last 30 s before each deadline on the awake clock, so that people can still come after an outage of any length.
+func (m *meeting) passDeadlines() {
 	if m.lapse != nil && m.longSince(m.lapseSince) {
 		m.journal.propose(m.lapse)
 		m.lapse = nil
 	}
 	if m.lapse == nil {
-		m.lapse, m.lapseSince = m.state.LapsePasses(m.clock()+ResumeWindow), m.awake
+		m.lapse, m.lapseSince = m.state.PassDeadlines(m.clock()+ResumeWindow), m.awake
 	}
 }
 
@@ -159,7 +163,7 @@ func (m *meeting) tick() (_ clusterpb.Release_Reason, release bool) {
 	if lapse := m.state.LapsePlaces(); lapse != nil && m.awake > ResumeWindow+TickInterval {
 		m.journal.propose(lapse)
 	}
-	m.lapsePasses()
+	m.passDeadlines()
 	if m.wanted != 0 {
 		m.tickWithin(busyTickInterval)
 	}

@@ -92,7 +92,7 @@ func (r *requests) join(s *Session) (logged bool, refusal *signalpb.Error) {
 		return false, refusal
 	case late != nil:
 		return false, late
-	case r.state.Waited(secret, admission) && (s.join.Expired == nil || r.state.WaitedLately(identityOf(s), r.clock())):
+	case r.state.Waited(secret, admission) && (s.join.Expired == nil || r.state.WaitedLately(identityOf(s))):
 	case s.join.Expired != nil: //mutant:expired-token
 		return false, joining.TokenExpired()
 	case s.WorkerFull:

@@ -85,6 +85,8 @@ func (w *waitingRoom) apply(event *signalpb.Event) (again []*Session) {
 	switch kind := event.GetKind().(type) {
 	case *signalpb.Event_Policy:
 		again = w.takeIf(func(s *Session) bool { return !joining.MakesWait(kind.Policy, s.join.Admission.Grants) })
+	case *signalpb.Event_Granted:
+		again = w.take(kind.Granted.UnlistedIdentity)
 	case *signalpb.Event_Guest:
 		w.list.changed()
 		switch kind.Guest.State {
