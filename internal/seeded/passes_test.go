@@ -183,3 +183,16 @@ func TestAPassOutlastsALongOutage(t *testing.T) {
 		expect(t, "her pass", ada.resume().moved.GetTo(), "b")
 	})
 }
+
+func TestAShownViewersSeatIsFreedInAQuietRoom(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.join(d.pass("host"))
+		d.admin(`policy{max_participants:2}`)
+		token := d.viewer("ada")
+		token.Transport.FollowsMoves = true
+		d.join(token).hangUp()
+		d.about("ada", `grants{hidden:false}`)
+		d.w.Run(room.PassMemory + 10*time.Second)
+		expect(t, "a newcomer", d.join(d.pass("bob")).closed, nil)
+	})
+}

@@ -23,6 +23,8 @@ const (
 	pingInterval, pingTimeout = 2, 5
 	// signalDiscount is how many bytes of signalling count as one, since SDP is long and does not reach the room.
 	signalDiscount = 16
+	// lastPacketsWait is how far a leave may overtake data packets, which come by way of the worker. Most clients close their channels sooner.
+	lastPacketsWait = 250 * time.Millisecond
 	// turnLength is how many of the room's messages are taken before the client gets a turn.
 	turnLength = 256
 )
@@ -58,7 +60,7 @@ func newCall(server *Server, h *hello, main, receiver *delegate.Delegate) *call 
 	s.self = cmp.Or(s.roster.Participant(first.GetParticipant()), first.GetHiddenSelf())
 	c := &call{stay: s, up: &connection{stay: s, session: main, changes: s.newQueue(main)}}
 	s.ctx, c.cancel = context.WithCancel(context.Background())
-	s.staying, s.leave = context.WithCancel(s.ctx)
+	s.listening, s.stopListening = context.WithCancel(s.ctx)
 	if c.down = c.up; receiver != main {
 		c.down = &connection{stay: s, session: receiver, changes: s.newQueue(receiver), opensChannels: true}
 	}
@@ -133,7 +135,7 @@ func (c *call) catchUp() {
 	for _, conn := range c.connections() {
 		c.hear(conn)
 	}
-	if c.staying.Err() != nil && c.reading == 0 {
+	if c.left && c.reading == 0 {
 		c.end(stop(livekitpb.DisconnectReason_CLIENT_INITIATED, "the client has left"))
 	}
 	if c.ending == nil {
@@ -260,7 +262,8 @@ func (c *call) fromClient(m *livekitpb.FromClient) {
 	case *livekitpb.FromClient_UpdateSelf:
 		c.profile.update(kind.UpdateSelf)
 	case *livekitpb.FromClient_Leave:
-		c.leave()
+		c.left = true
+		c.after(lastPacketsWait, c.stopListening)
 		// It may be leaving only to join again, and would then take our own goodbye for the end.
 		c.socket.close()
 	case *livekitpb.FromClient_OldPing:

@@ -132,10 +132,10 @@ func (c *connection) serveChannels() {
 		cfg.Own = []datachannel.Channel{{Label: reliableLabel}, {Label: lossyLabel, Lossy: true}}
 	}
 	c.post(func() { c.reading++ })
-	err := c.channels.Serve(c.staying, c.dtls.Open(), cfg)
+	err := c.channels.Serve(c.listening, c.dtls.Open(), cfg)
 	c.messages.skipGaps()
 	c.post(func() {
-		if c.reading--; c.staying.Err() == nil {
+		if c.reading--; !c.left {
 			c.lose(err)
 		}
 	})

@@ -7,6 +7,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
@@ -267,4 +268,22 @@ func BenchmarkAnswer(b *testing.B) {
 		call.takes(offer)
 		call.socket.output.Take()
 	}
+}
+
+func TestACallOutlastsItsClientsLeaveWhileItReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t)
+		b.reading = 1
+		if b.clientSays(`leave{}`); b.ending != nil || b.listening.Err() != nil {
+			t.Fatal("packets that are still on their way would be lost")
+		}
+		time.Sleep(2 * lastPacketsWait)
+		if b.settle(); b.ending != nil || b.listening.Err() == nil {
+			t.Fatal("the channels should now be closed, and still be read")
+		}
+		b.reading = 0
+		if b.settle(); b.ending == nil {
+			t.Error("the call goes on")
+		}
+	})
 }

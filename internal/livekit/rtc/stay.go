@@ -29,10 +29,12 @@ type stay struct {
 	socket *socket
 	ending *ending
 
-	// staying ends when the client leaves. The call goes on while reading counts connections with packets that have yet to commit.
-	staying context.Context
-	leave   func()
+	// Once the client has left, the call goes on while reading counts connections with packets that have yet to commit.
+	left    bool
 	reading int
+	// listening ends when no more packets are awaited.
+	listening     context.Context
+	stopListening func()
 }
 
 // post has the call's goroutine run f, unless the call is over.
