@@ -13,6 +13,8 @@ type tape struct {
 	viewer   *guest
 	position time.Duration
 	recorded [][]byte
+	// lossy has its packets recorded and lost.
+	lossy bool
 }
 
 func newTape(t *testing.T, codec signalpb.Codec) *tape {
@@ -35,8 +37,9 @@ func (p *tape) play(length time.Duration) (lost time.Duration) {
 		} else {
 			datagram = p.frame(90*at, uint16(p.index), p.index%5 == 0)
 		}
-		p.recorded = append(p.recorded, datagram)
-		p.send(datagram)
+		if p.recorded = append(p.recorded, datagram); !p.lossy {
+			p.send(datagram)
+		}
 		p.wait(20 * ms)
 	}
 	return length - time.Duration(len(p.viewer.from(p.feed))-before)*20*ms
@@ -146,5 +149,19 @@ func TestWhatWasSaidBetweenTwoPausesInAnOutageIsNotPlayedAgain(t *testing.T) {
 		if lost := p.play(5 * time.Second); lost > 2*time.Second && !secondCrash {
 			t.Errorf("%v were lost after an outage of 2 s", lost)
 		}
+	}
+}
+
+// The packets that were lost go on from the logged timestamp, as those after a pause would.
+func TestAStreamThatReturnedFromALongLossIsNotPlayedAgain(t *testing.T) {
+	for _, codec := range []signalpb.Codec{microphone, vp8Camera} {
+		p := newTape(t, codec)
+		p.lossy = true
+		p.play(2 * time.Second)
+		p.lossy = false
+		p.play(3 * time.Second)
+		p.crash(100 * ms)
+		p.wait(time.Second)
+		p.replay()
 	}
 }

@@ -249,3 +249,22 @@ func TestAViewerWhoWaitsForAStillScreenDelaysNoOther(t *testing.T) {
 		t.Errorf("%d frames of 3 came", len(early.from(screen)))
 	}
 }
+
+func TestNobodyIsSentAnEarlierSlideFromALayerThatWasStopped(t *testing.T) {
+	for _, turnedAfter := range []time.Duration{100 * ms, 5 * time.Second} {
+		s := newStudio(t)
+		layers, early := s.join(0).publishLayers(signalpb.Source_SOURCE_SCREEN, vp8Camera, 2), s.join(0)
+		small, large := layers[0], layers[1]
+		small.send(small.frame(s.ticks(90), 0, true), large.frame(s.ticks(90), 0, true))
+		s.wait(turnedAfter)
+		small.send(small.frame(s.ticks(90), 1, false))
+		s.wait(time.Second)
+		newcomer := s.join(0)
+		newcomer.watch(0, large)
+		early.watch(0, large)
+		s.wait(5 * time.Second)
+		if len(newcomer.from(large)) > 0 || turnedAfter > time.Second && len(early.from(large)) != 2 {
+			t.Errorf("turned after %v: the newcomer got %d frames, and somebody who was there %d", turnedAfter, len(newcomer.from(large)), len(early.from(large)))
+		}
+	}
+}

@@ -47,7 +47,7 @@ func (s *slot) keyframe(l, current *layer, liveOnly bool, now time.Duration) *Pa
 	key := l.keyframe(liveOnly, l.track.freshAt(now))
 	switch {
 	case key == nil, s.abandoned && l == s.keyLayer && key.Index == s.keyIndex:
-	case l.track.screen() && l.turnedBefore(key, s.member.receivesSince):
+	case l.track.screen() && l.putAway(key, s.member.receivesSince):
 	case l == current && (!s.stuck || key.Index == s.keyIndex || !l.sending()):
 	case s.recovering(now) && key.Track == s.shown && key.Captured < s.captured+sameInstant: //mutant:entry-is-later
 	default:

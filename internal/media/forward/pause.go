@@ -19,7 +19,7 @@ const (
 
 // stoppage is a stream's state from a pause until the log has heard of its end.
 type stoppage struct {
-	// stopped says that the stream rested at its logged packet, and woke that it has since gone on from that one's timestamp.
+	// stopped says that the stream rested at its logged packet, and woke that it has since gone on.
 	stopped, woke bool
 	// marked is what the log was told.
 	marked bool
@@ -28,11 +28,13 @@ type stoppage struct {
 // DoubtLog tells a crashed owner's successor that the log may lack what streams have done since some time.
 func (r *Room) DoubtLog(since time.Duration) { r.unloggedSince = since }
 
-// wakes reports whether a packet is the first to show that a stopped stream's clock stood still.
-func (in *inbound) wakes(index uint64, timestamp uint32, payload []byte) bool {
-	if !in.stopped || in.woke || in.layer == nil || len(payload) == 0 || index <= in.logged.index {
-		return false
-	}
+// endsPause reports whether a packet is a stopped stream's first with any media.
+func (in *inbound) endsPause(index uint64, payload []byte) bool {
+	return in.stopped && !in.woke && in.layer != nil && len(payload) > 0 && index > in.logged.index
+}
+
+// clockStood reports whether such a packet goes on from the logged timestamp.
+func (in *inbound) clockStood(index uint64, timestamp uint32, payload []byte) bool {
 	t := in.layer.track
 	skipped := t.rate.between(in.logged.timestamp, timestamp)
 	if t.audio() {

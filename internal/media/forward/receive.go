@@ -136,7 +136,7 @@ func (u *uplink) receiveRTP(datagram []byte, now time.Duration) bool {
 		in.indexes.CloseHoles()
 	}
 	in.sight(at, header.Timestamp, len(payload) > 0, now)
-	if in.woke = in.woke || in.wakes(at, header.Timestamp, payload); in.urgent() {
+	if in.woke = in.woke || in.endsPause(at, payload); in.urgent() {
 		m.room.overdue = true
 	}
 	l := in.layer

@@ -50,7 +50,7 @@ func (r *refusals) persist(now time.Duration) bool {
 
 // replayed judges an authentic packet that no replay window covers. in is nil for an unknown stream.
 func (u *uplink) replayed(in *inbound, header *rtp.Header, index uint64, payload []byte, now time.Duration) bool {
-	if in != nil && in.unproven && in.wakes(index, header.Timestamp, payload) {
+	if in != nil && in.unproven && in.endsPause(index, payload) && in.clockStood(index, header.Timestamp, payload) {
 		in.redate(header.Timestamp, now)
 	}
 	// What was asked for is no replay. Audio is sent again as it was, so its replay window has kept holes for that.

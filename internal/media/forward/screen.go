@@ -35,8 +35,22 @@ func (t *track) fetchSpan() time.Duration {
 // Its last one will then do, however old it is, for a viewer who may see all that followed.
 func (t *track) still() bool { return t.lookAfter > 0 && t.screen() }
 
-// turnedBefore reports whether another frame had replaced a keyframe before some time. Whoever could
-// not receive until then must wait for a new keyframe, or she would be sent what the presenter had put away.
+// putAway reports that a screen's keyframe would show a viewer, who has been receiving since some time,
+// what the presenter had put away by then, or would leave her on an earlier slide. She must wait for a new one.
+func (l *layer) putAway(key *Packet, since time.Duration) bool {
+	return l.turnedBefore(key, since) || l.leftBehind() && (key.Captured < since || !l.sending())
+}
+
+// leftBehind reports that another layer has a later picture.
+func (l *layer) leftBehind() bool {
+	newest := l.at(l.next - 1)
+	return slices.ContainsFunc(l.track.layers, func(other *layer) bool {
+		p := other.at(other.next - 1)
+		return p != nil && p.Captured > newest.Captured+sameInstant
+	})
+}
+
+// turnedBefore reports whether another of the layer's frames had replaced a keyframe before some time.
 func (l *layer) turnedBefore(key *Packet, at time.Duration) bool {
 	for i := key.Index + 1; i < l.next && key.Captured < at; i++ {
 		if p := l.at(i); p != nil && len(p.Payload) > 0 && p.Timestamp != key.Timestamp {
