@@ -14,8 +14,10 @@ import (
 	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/cluster/clustertest"
 	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/gateway/admin"
 	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/shards"
+	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -220,4 +222,32 @@ func TestAnAddedShardKeepsTheEarlierCordons(t *testing.T) {
 	if added, err := g.Inspect(g.context(), 1); err != nil || len(added.GetCordons()) != 1 {
 		t.Errorf("the added shard has the cordons %v: %v", added.GetCordons(), err)
 	}
+}
+
+func TestARoomIsMadeWhileAnotherShardOfItsChainIsDown(t *testing.T) {
+	g := startGrowing(t, cluster.Config{Gateways: 1, Workers: 1})
+	name, gateway := roomOf(1, "saved"), g.Process("g1").URL()
+	signed, err := g.Token(token.Claims{AllRooms: true, Grants: token.Grants{Admin: true}, Expires: time.Now().Add(time.Hour)})
+	g.check(err)
+	api := admin.Client{URL: gateway, Token: signed} // The command line's calls have keys, which take another path.
+	create := func() error {
+		return api.Call(g.context(), "POST", "/v1/rooms", &adminpb.CreateRoom{Name: name, Metadata: new("agenda")}, new(adminpb.Room))
+	}
+	g.check(create())
+	g.setShards(true, "has version 3", g.first, g.second)
+	g.awaitWithin(2*time.Minute, func() error {
+		reply, err := g.locate(0, name)
+		if reply.GetClaim() != nil {
+			return errors.New("the room still has its log")
+		}
+		return err
+	})
+	g.check(g.extra.Process("s1").Kill())
+	g.await(func() error {
+		if api.Call(g.context(), "GET", "/v1/rooms", nil, new(adminpb.Rooms)) == nil {
+			return errors.New("the gateway still has both shards")
+		}
+		return nil
+	})
+	g.check(create())
 }

@@ -61,6 +61,7 @@ func (g *gateway) byToken(m *signalpb.Join) (*permit, error) {
 	if admission.Grants.MoveTo = claims.MoveTo; !claims.Issued.IsZero() {
 		admission.IssuedUs = claims.Issued.UnixMicro()
 	}
+	admission.ExpectedSize = claims.ExpectedSize
 	return &permit{room: claims.Room, admission: admission, expectedSize: claims.ExpectedSize, expired: expired}, err
 }
 

@@ -101,3 +101,19 @@ func TestAnIdleRoomListsWhoIsStillRemoved(t *testing.T) {
 	l.want(200, "POST /v1/rooms/r/end", "")
 	contains(t, l.want(200, "GET /v1/rooms/r", ""), `"idle": true`, "mallory")
 }
+
+func TestEmptySettingsHaveTheDigestThatTheLastReleaseGaveThem(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		r.store.move([]string{"r"}, r.workers[0])
+		digest := func(body string) uint64 {
+			status := r.call("POST", "/rooms", body, "key")
+			s := r.workers[0].next()
+			s.decide(rejected(signalpb.Error_CODE_INVALID, "no"))
+			wantStatus(t, status, http.StatusBadRequest)
+			return s.GetCommand().GetDigest()
+		}
+		if digest(`{"name": "r", "metadata": "", "expected_size": 0}`) != digest(`{"name": "r"}`) {
+			t.Error("a repeat at an older gateway would be taken for another body")
+		}
+	})
+}

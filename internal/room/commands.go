@@ -200,6 +200,9 @@ func (s *State) carryOut(command *clusterpb.Command, on target) (entry *logpb.En
 		if entry.Temporary = command.Create && command.Temporary; on.saved {
 			entry.Saving = s.saving(command)
 		}
+		if command.ExpectedSize != nil {
+			s.announce(entry, *command.ExpectedSize)
+		}
 	}
 	return s.fit(entry)
 }

@@ -73,7 +73,7 @@ func Rejection(why *signalpb.Error) *signalpb.Event {
 // Reject turns an entry that is yet to be added into the rejection of what it answers.
 func Reject(entry *logpb.Entry, why *signalpb.Error) {
 	entry.Event = &signalpb.Event{Actor: entry.Event.GetActor(), Counter: entry.Event.GetCounter(), Kind: Rejection(why).Kind}
-	entry.Detail, entry.Saving, entry.Sender, entry.Temporary = nil, nil, nil, false
+	entry.Detail, entry.Saving, entry.Sender, entry.ExpectedSize, entry.Temporary = nil, nil, nil, nil, false
 }
 
 // decision fills in its entry as it goes; a refusal discards that.

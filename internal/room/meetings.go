@@ -9,6 +9,9 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
+// AdmissionLasts is how long the fleet keeps space for a meeting for which the store has made a log.
+const AdmissionLasts = time.Second
+
 // NeededUntil is when, on the room's clock, the last repeat of a command or of a
 // join, the last removed participant's token, or the last recording stops depending on the log.
 func (s *State) NeededUntil() time.Duration {
@@ -24,7 +27,7 @@ func End(reason signalpb.End_Reason) *logpb.Entry {
 // Start returns the entry that starts the next meeting, on a worker.
 func (s *State) Start(worker string) *logpb.Entry {
 	started := &signalpb.Moved{Epoch: uint64(s.Epoch()), Worker: worker, Started: true}
-	return &logpb.Entry{Event: &signalpb.Event{Kind: &signalpb.Event_Moved{Moved: started}}}
+	return s.announce(&logpb.Entry{Event: &signalpb.Event{Kind: &signalpb.Event_Moved{Moved: started}}}, s.saved.GetExpectedSize())
 }
 
 func (s *State) enterEpoch(claim *logpb.Claim) {

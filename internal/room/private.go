@@ -19,10 +19,13 @@ func RecipientOf(message *signalpb.AppMessage) *signalpb.Event_Message {
 // A record that does not decode is left for the caller to report.
 func Public(log *logpb.Log) *logpb.Log {
 	public := &logpb.Log{Room: log.GetRoom(), Claim: log.GetClaim(), First: log.GetFirst(), Records: slices.Clone(log.GetRecords())}
-	start := 0
+	// A log that was made for its first meeting is shown from its beginning.
+	start, first := 0, len(public.Records) > 0 && public.Records[0].GetClaim().GetAdmitted()
 	for i, record := range public.Records {
 		entry, _ := EntryOf(public.First+uint64(i), record)
 		switch event := entry.GetEvent(); {
+		case event.GetMoved().GetStarted() && first:
+			first = false
 		case event.GetMoved().GetStarted():
 			start = i
 		case event.GetMessage().GetTo() != 0:

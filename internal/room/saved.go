@@ -82,4 +82,7 @@ func (s *State) trackSaved(entry *logpb.Entry) {
 		s.temporary = false
 	}
 	s.temporary = s.temporary || entry.Temporary
+	if entry.ExpectedSize != nil {
+		s.expectedSize = *entry.ExpectedSize
+	}
 }

@@ -27,9 +27,9 @@ func (v *venue) command(identity, change string) {
 	}
 }
 
-// order returns nil if there is no room.
+// order returns nil if there is no room, or it is yet to have its first meeting.
 func (v *venue) order(identity, change string) *order {
-	if v.claim() == nil {
+	if v.claim() == nil || v.meeting == nil {
 		return nil
 	}
 	id := uint64(len(v.orders) + 1)

@@ -70,7 +70,8 @@ func (c *caller) turnedAway(why *signalpb.Error) {
 		w.Seen["joins refused for their token"]++
 		m := join.waitedIn
 		w.Require(w.Now > join.token.expires, "P1", "the token of %s is refused before it expires", c.name)
-		w.Require(m == nil || m.ended || m.interrupted || v.lastParticipation(c.identity) != nil, "P1", "the token of %s expires while it waits", c.name)
+		stoppedWaiting := m == nil || m.ended || m.interrupted || m.dropped[c.identity] != 0 && w.Now-m.dropped[c.identity] > joining.JoinMemory
+		w.Require(stoppedWaiting || v.lastParticipation(c.identity) != nil, "P1", "the token of %s expires while it waits", c.name)
 	}
 }
 

@@ -68,7 +68,9 @@ type venueMeeting struct {
 	participations map[uint32]*participation
 	// admitted has the guests who were let in, until their place lapses.
 	admitted map[string]bool
-	policy   *signalpb.Policy
+	// dropped has when each guest who is no longer listed left the waiting room.
+	dropped map[string]time.Duration
+	policy  *signalpb.Policy
 }
 
 type askedJoin struct {
@@ -174,7 +176,7 @@ func (v *venue) follow() {
 
 func (v *venue) begin(meetingID uint64) {
 	last := v.meeting
-	v.meeting = &venueMeeting{id: meetingID, log: v.log, participations: map[uint32]*participation{}, admitted: map[string]bool{}}
+	v.meeting = &venueMeeting{id: meetingID, log: v.log, participations: map[uint32]*participation{}, admitted: map[string]bool{}, dropped: map[string]time.Duration{}}
 	if last != nil && last.log == v.log && v.goesOn(last.id) {
 		v.meeting.policy = last.policy
 		v.w.Seen["meetings that went on in a new era"]++
@@ -287,6 +289,9 @@ func (v *venue) apply(m *venueMeeting, e *signalpb.Event, entry *logpb.Entry) {
 			}
 		}
 		m.admitted[kind.Guest.Identity] = kind.Guest.State == signalpb.Guest_STATE_ADMITTED
+		if delete(m.dropped, kind.Guest.Identity); kind.Guest.State == signalpb.Guest_STATE_LEFT {
+			m.dropped[kind.Guest.Identity] = decided
+		}
 		if kind.Guest.State == signalpb.Guest_STATE_DENIED {
 			v.removed[kind.Guest.Identity] = removal{decided, w.Now}
 		}

@@ -82,6 +82,9 @@ func TestNodeElectedWhileLoadingHandsOver(t *testing.T) {
 func TestRoomsWhoseOwnersAreAheadOfOldDisksAreClaimedAgain(t *testing.T) {
 	s, c := startProcesses(t)
 	workers := s.populate(2, 4)
+	started := keepChanging(t.Context(), workers...)
+	s.await("the meetings", func() bool { return len(s.inspect().GetRooms()) == 4 })
+	started()
 	each := func(do func(*cluster.Process) error) {
 		var all sync.WaitGroup
 		for _, p := range c.Processes(cluster.Store) {

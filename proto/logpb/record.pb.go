@@ -157,6 +157,8 @@ type Claim struct {
 	SilenceUs uint64 `protobuf:"varint,150,opt,name=silence_us,json=silenceUs,proto3" json:"silence_us,omitempty"`
 	// May be set for a new room: its log begins with no meeting, as if one had ended. From version 4.
 	NoMeeting bool `protobuf:"varint,110,opt,name=no_meeting,json=noMeeting,proto3" json:"no_meeting,omitempty"`
+	// With no_meeting: somebody has asked for a meeting, and the fleet has space for it.
+	Admitted bool `protobuf:"varint,111,opt,name=admitted,proto3" json:"admitted,omitempty"`
 	// The store's history in which the claim was made, or 0 if an older build made it.
 	History uint64 `protobuf:"varint,60,opt,name=history,proto3" json:"history,omitempty"`
 	// The shard's era. Earlier builds set it only in a log's first claim.
@@ -256,6 +258,13 @@ func (x *Claim) GetSilenceUs() uint64 {
 func (x *Claim) GetNoMeeting() bool {
 	if x != nil {
 		return x.NoMeeting
+	}
+	return false
+}
+
+func (x *Claim) GetAdmitted() bool {
+	if x != nil {
+		return x.Admitted
 	}
 	return false
 }
@@ -733,7 +742,7 @@ const file_logpb_record_proto_rawDesc = "" +
 	"\x12logpb/record.proto\x12\vlantern.log\"H\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\fR\x05entry\x12(\n" +
-	"\x05claim\x18\x02 \x01(\v2\x12.lantern.log.ClaimR\x05claim\"\xb7\x04\n" +
+	"\x05claim\x18\x02 \x01(\v2\x12.lantern.log.ClaimR\x05claim\"\xd3\x04\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12.\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x18.lantern.log.Claim.CauseR\x05cause\x12)\n" +
@@ -745,7 +754,8 @@ const file_logpb_record_proto_rawDesc = "" +
 	"\n" +
 	"silence_us\x18\x96\x01 \x01(\x04R\tsilenceUs\x12\x1d\n" +
 	"\n" +
-	"no_meeting\x18n \x01(\bR\tnoMeeting\x12\x18\n" +
+	"no_meeting\x18n \x01(\bR\tnoMeeting\x12\x1a\n" +
+	"\badmitted\x18o \x01(\bR\badmitted\x12\x18\n" +
 	"\ahistory\x18< \x01(\x04R\ahistory\x12\x10\n" +
 	"\x03era\x18= \x01(\rR\x03era\x12!\n" +
 	"\fprevious_era\x18C \x01(\rR\vpreviousEra\"j\n" +

@@ -13,6 +13,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -54,7 +55,7 @@ func (c *call) submit(command *clusterpb.Command) (_ *signalpb.Event, err error)
 	if key != "" {
 		// A call with a key may be the repeat of one that is still pending, so it is never refused.
 		command.Retry, command.Attempt = true, hash(rand.Text())
-		body, err := proto.MarshalOptions{Deterministic: true}.Marshal(c.body)
+		body, err := proto.MarshalOptions{Deterministic: true}.Marshal(digested(c.body))
 		if err != nil {
 			return nil, err
 		}
@@ -68,6 +69,21 @@ func (c *call) submit(command *clusterpb.Command) (_ *signalpb.Event, err error)
 	}
 	c.life = reply.GetLife()
 	return reply.GetOutcome(), err
+}
+
+// digested returns a body as gateways of every version compare it. Older ones cannot tell a room's empty settings from none.
+func digested(body proto.Message) proto.Message {
+	m, ok := body.(*adminpb.CreateRoom)
+	if !ok {
+		return body
+	}
+	if m = proto.CloneOf(m); m.GetMetadata() == "" {
+		m.Metadata = nil
+	}
+	if m.GetExpectedSize() == 0 {
+		m.ExpectedSize = nil
+	}
+	return m
 }
 
 // commandID is the same for each try of a call with a key, on gateways of every version, and else random.

@@ -52,6 +52,7 @@ func refuseThenMake(t *testing.T, meanwhile func(*service)) {
 
 func TestWorkersHearThatTheShardMakesNoRooms(t *testing.T) {
 	s, w, _ := withAllHands(t)
+	s.startMeeting(w)
 	k := s.keep(w)
 	s.commit()
 	if s.term.TellStandings(); !k.last().GetStanding().GetCrowded() {

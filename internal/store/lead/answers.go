@@ -21,7 +21,7 @@ type answerLogs map[string]bool
 func findAnswerLogs(table *roomlog.Table) answerLogs {
 	logs := answerLogs{}
 	for room := range table.Rooms() {
-		if room.Ended && room.Claim.GetNoMeeting() && table.Header().Time-room.Claim.GetTimeUs() < answerLogAge.Microseconds() {
+		if idle := room.Ended && room.Claim.GetNoMeeting() && !room.Claim.GetAdmitted(); idle && table.Header().Time-room.Claim.GetTimeUs() < answerLogAge.Microseconds() {
 			logs[room.Name] = true
 		}
 	}

@@ -4,10 +4,7 @@ import (
 	"cmp"
 	"sync"
 
-	"github.com/lanternwork/lantern/internal/placement"
-	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/clusterpb"
-	"github.com/lanternwork/lantern/proto/logpb"
 )
 
 // call is a request that is answered from the table, after the commit.
@@ -97,47 +94,6 @@ func (t *Term) drain(m *clusterpb.Drain) (found bool) {
 		return t.Placer.Cordon(m.GetCordon(), !m.GetUndo())
 	}
 	return t.Placer.Drain(m.GetWorker(), !m.GetUndo())
-}
-
-// create makes sure that a room has a log, and reports whether it does. A new one has a meeting only if the
-// question asks for that, and the room is not saved: the saved policy may turn away the join that asks.
-func (t *Term) create(l *clusterpb.Locate) bool {
-	name, expected := l.GetRoom(), l.GetExpectedSize()
-	saved := t.savedNow(name)
-	if l.GetCreate() {
-		expected = cmp.Or(expected, saved.GetExpectedSize())
-	}
-	traits, exists := t.pendingBatch.Traits(name)
-	if !exists {
-		if t.pendingBatch.Header.Seal != 0 {
-			return false
-		}
-		if !t.hasSpaceForLog(l, saved) {
-			return false
-		}
-		owner := t.Placer.Create(name, expected)
-		if owner == nil {
-			return false
-		}
-		if l.GetCreate() && saved == nil {
-			t.claim(placement.Move{Room: name, To: owner, Cause: logpb.Claim_CAUSE_CREATED, Why: "created"}, 0)
-		} else {
-			t.claimWithoutMeeting(name, owner)
-			traits.Ended = true
-		}
-	}
-	if expected > traits.Expected {
-		traits.Expected = expected
-		t.pendingBatch.Expect(name, expected)
-		t.Placer.Update(name, traits)
-	}
-	return true
-}
-
-func (t *Term) claimWithoutMeeting(name string, owner *logpb.Worker) {
-	t.claim(placement.Move{Room: name, To: owner, Cause: logpb.Claim_CAUSE_CREATED, Why: placement.WhyNoMeeting}, 0)
-	t.pendingBatch.End(roomlog.Writer{Room: name, Epoch: t.pendingBatch.Holder(name).GetEpoch(), Worker: owner.GetId()})
-	t.updatePlacer(name)
 }
 
 func (t *Term) answer(r *round) {

@@ -21,6 +21,12 @@ func withAllHands(t *testing.T) (s *service, w, g *Peer) {
 	return s, w, g
 }
 
+func (s *service) startMeeting(from *Peer) {
+	s.Helper()
+	s.append(from, 1, 2, []byte("start"))
+	s.commit("w1: ack r@2")
+}
+
 func (s *service) endMeeting(from *Peer, position uint64, entries ...[]byte) {
 	m := &clusterpb.Append{Room: "r", Epoch: 1, Position: position, Entries: entries, Ended: true}
 	s.term.Handle(from, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Append{Append: m}})
@@ -59,13 +65,14 @@ func TestAnEndedMeetingHasNoSeatsAndIsNotListedByAnyLeader(t *testing.T) {
 func TestTheNextMeetingHasOnlyItsOwnAnnouncement(t *testing.T) {
 	for _, announced := range []uint32{0, 40} {
 		s, w, g := withAllHands(t)
-		s.endMeeting(w, 2, []byte("end"))
+		s.startMeeting(w)
+		s.endMeeting(w, 3, []byte("end"))
 		s.announceRoom(g, "r", announced)
-		s.commit("w1: ack r@2", "g: reply w1/1")
-		s.endMeeting(w, 3) // Its next owner says so again.
+		s.commit("w1: ack r@3", "g: reply w1/1")
+		s.endMeeting(w, 4) // Its next owner says so again.
 		s.sync(w, &clusterpb.Holding{Room: "r", Epoch: 1, Ended: true})
-		s.append(w, 1, 3, []byte("start"))
-		s.commit("w1: ack r@2 r@3", "w1: synced")
+		s.append(w, 1, 4, []byte("start"))
+		s.commit("w1: ack r@3 r@4", "w1: synced")
 		if s.expectListed(1); s.table.Room("r").Expected != announced {
 			t.Errorf("%d are expected, and %d were announced", s.table.Room("r").Expected, announced)
 		}

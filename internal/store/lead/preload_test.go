@@ -75,9 +75,9 @@ func TestAStandbyLapsesWithTimeAndWithASync(t *testing.T) {
 
 func TestWrongSuspicionsKeepToABudget(t *testing.T) {
 	s, w1, w2 := withPreload(t)
-	s.dropStandby()
 	s.append(w1, 1, 2, make([]byte, preloadBurst*2/3))
 	s.commit("w1: ack r@2")
+	s.dropStandby()
 	suspectAfresh := func(want ...string) {
 		t.Helper()
 		s.sync(w2) // It then needs the whole log again.

@@ -97,7 +97,8 @@ func (t *Term) claim(move placement.Move, loaded uint64) {
 	delete(t.preparing, move.Room)
 	delete(t.preloads.sent, move.Room)
 	t.alertStandby(move.Room)
-	claim := &logpb.Claim{Owner: move.To, Cause: move.Cause, Crashes: move.Crashes, History: t.cfg.History, NoMeeting: move.Why == placement.WhyNoMeeting}
+	claim := &logpb.Claim{Owner: move.To, Cause: move.Cause, Crashes: move.Crashes, History: t.cfg.History}
+	claim.NoMeeting, claim.Admitted = move.Cause == logpb.Claim_CAUSE_CREATED, move.Why == placement.WhyCreated
 	if move.Cause == logpb.Claim_CAUSE_FAILED {
 		claim.SilenceUs = uint64(r.silenceOf(t.pendingBatch.Holder(move.Room).GetOwner()).Microseconds())
 	}

@@ -26,9 +26,10 @@ func withStandby(t *testing.T) (s *service, workers []*Peer) {
 }
 
 func TestAStandbyTakesOverAndIsReplaced(t *testing.T) {
-	s, _ := withStandby(t)
+	s, workers := withStandby(t)
+	s.startMeeting(workers[0])
 	s.view[0].Silence = time.Second
-	s.commit("w1: revoke r/1 for w2/2", "w2: assign r w2/2 CAUSE_FAILED, 2 records", "w2: standbys r w2/2>")
+	s.commit("w1: revoke r/1 for w2/2", "w2: assign r w2/2 CAUSE_FAILED, 2 records after 1", "w2: standbys r w2/2>")
 	if got := s.table.Room("r").Claim.GetSilenceUs(); got != 1e6 {
 		t.Errorf("the claim tells of a silence of %d microseconds", got)
 	}

@@ -69,6 +69,7 @@ type Term struct {
 	preloads   preloads
 	refusals   refusals
 	answerLogs answerLogs
+	admitted   admissions
 	vacancies  vacancies
 
 	// round is being filled, and those inFlight are being committed, oldest first.
@@ -124,6 +125,7 @@ func New(now time.Time, table *roomlog.Table, cfg Config) *Term {
 		pendingBatch: pendingBatch,
 		refusals:     refusals{inherited: table.Header().Refused},
 		answerLogs:   findAnswerLogs(table),
+		admitted:     admissions{},
 		workers:      subscribers{},
 		notice:       lossNotice{owed: table.Header().NoticeOwed},
 		routes:       map[uint64]uint64{},
@@ -155,6 +157,7 @@ func (t *Term) Begin(now time.Time, clock int64) {
 	t.now = now
 	t.pendingBatch.Begin(clock)
 	t.releaseFull()
+	t.lapseAdmissions()
 	t.assignOwed(clock)
 	t.upkeep.run(t.pendingBatch, now, t.survey)
 }

@@ -35,7 +35,7 @@ func (t *Term) append(from *Peer, a *clusterpb.Append) {
 	w := roomlog.Writer{Room: a.GetRoom(), Epoch: a.GetEpoch(), Worker: from.worker()}
 	told := roomlog.Traits{Participants: a.GetParticipants(), Version: a.GetVersion(), Ended: a.GetEnded()}
 	// A repeat takes no space, and must not bring back settings that later entries have changed.
-	news := (a.GetSaving() != nil || t.space.Sheds) && t.pendingBatch.Lacks(w, a.GetPosition(), len(a.GetEntries()))
+	news := (a.GetSaving() != nil || a.ExpectedSize != nil || t.space.Sheds) && t.pendingBatch.Lacks(w, a.GetPosition(), len(a.GetEntries()))
 	if news && !t.hasSpace(a) {
 		t.refuse(from, w, roomlog.ErrTooLarge)
 		return
@@ -47,6 +47,10 @@ func (t *Term) append(from *Peer, a *clusterpb.Append) {
 	}
 	if news {
 		t.save(w.Room, a.GetSaving())
+	}
+	if news && a.ExpectedSize != nil {
+		t.pendingBatch.Expect(w.Room, a.GetExpectedSize())
+		changed = true
 	}
 	if changed {
 		t.updatePlacer(w.Room)
@@ -91,6 +95,7 @@ func (t *Term) delete(w roomlog.Writer) {
 		delete(t.preparing, w.Room)
 		delete(t.preloads.sent, w.Room)
 		delete(t.answerLogs, w.Room)
+		delete(t.admitted, w.Room)
 	}
 }
 
@@ -114,13 +119,6 @@ func (t *Term) releaseFull() {
 		if w := t.full[0].Writer; t.pendingBatch.Holds(w) {
 			t.Placer.Release(t.now, w.Room, false)
 		}
-	}
-}
-
-func (t *Term) updatePlacer(room string) {
-	traits, _ := t.pendingBatch.Traits(room)
-	if t.Placer.Update(room, traits); !traits.Ended {
-		delete(t.answerLogs, room)
 	}
 }
 

@@ -28,6 +28,8 @@ type meeting struct {
 	// lapse passes some deadlines, and has been put off since lapseSince, on the awake clock.
 	lapse      *logpb.Entry
 	lapseSince time.Duration
+	// admittedUntil is when the space lapses that the store found for the log's first meeting, or 0.
+	admittedUntil time.Duration
 	// wanted is when somebody first asked for the name of a meeting that has ended, or 0.
 	wanted time.Duration
 }
@@ -77,10 +79,19 @@ func (m *meeting) enforce(owed []*logpb.Entry) {
 	}
 }
 
+func admittedUntil(claim *logpb.Claim) time.Duration {
+	if !claim.GetAdmitted() {
+		return 0
+	}
+	return time.Duration(claim.TimeUs)*time.Microsecond + room.AdmissionLasts
+}
+
 // crowdedOut returns a refusal if a meeting would have to start, in a cluster that makes no new rooms.
 func (m *meeting) crowdedOut() *signalpb.Error {
 	switch {
 	case !m.state.Ended() || !m.host.Shards.crowded(m.shard):
+		return nil
+	case m.clock() < m.admittedUntil && m.state.CanStart(): // It may be this meeting that has filled the fleet.
 		return nil
 	case m.shortage().GetResource() != "":
 		refusedStoreSpace.Inc()

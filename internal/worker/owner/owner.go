@@ -78,6 +78,7 @@ func New(host *Host, shard int, assign *clusterpb.Assign, prepared *Preparation)
 	o.journal.summariesOf = o.summaries.endedBy
 	o.guestList = &guestList{ownership: shared, journal: o.journal, audience: o.audience}
 	o.meeting = &meeting{ownership: shared, journal: o.journal, webhooks: o.webhooks, refusedUs: assign.RefusedUs, saving: assign.Saving}
+	o.meeting.admittedUntil = admittedUntil(assign.GetLog().GetClaim())
 	o.waitingRoom = &waitingRoom{ownership: shared, journal: o.journal, meeting: o.meeting, audience: o.audience, list: o.guestList}
 	o.demands = &demands{ownership: shared, people: o.people, byTrack: map[uint32]*demand{}}
 	o.views = &views{ownership: shared, journal: o.journal}

@@ -108,7 +108,7 @@ func (r *requests) join(s *Session) (logged bool, refusal *signalpb.Error) {
 	}
 	r.journal.Together(func() {
 		for _, entry := range entries {
-			r.meeting.propose(entry)
+			r.meeting.propose(r.state.RaiseExpected(entry, admission.ExpectedSize))
 		}
 	})
 	return true, nil

@@ -1,0 +1,22 @@
+package room
+
+import "github.com/lanternwork/lantern/proto/logpb"
+
+// ExpectedSizeVersion has a meeting's entries say how many people are announced, so that nothing refused reserves seats.
+const ExpectedSizeVersion = 5
+
+// announce has an entry replace the number of people who are announced for the meeting.
+func (s *State) announce(entry *logpb.Entry, size uint32) *logpb.Entry {
+	if s.Version() >= ExpectedSizeVersion {
+		entry.ExpectedSize = &size
+	}
+	return entry
+}
+
+// RaiseExpected has a join's entry announce the size in its token, unless the running meeting expects as many.
+func (s *State) RaiseExpected(entry *logpb.Entry, size uint32) *logpb.Entry {
+	if size <= s.expectedSize {
+		return entry
+	}
+	return s.announce(entry, size)
+}
