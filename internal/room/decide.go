@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/media"
@@ -295,6 +296,9 @@ func (d decision) message(message *signalpb.AppMessage) *signalpb.Error {
 		return refuse(signalpb.Error_CODE_NOT_FOUND, "there is no participant %d", to)
 	}
 	if who := d.actor.GetParticipant(); message.GetTo() == 0 && d.Policy().GetMessageWebhooks() {
+		if size := len(protojson.MarshalOptions{}.Format(message)); size > maxWebhookMessage {
+			return refuse(signalpb.Error_CODE_LIMIT, "%v", tooLong("the message, as its webhook would have it,", size, maxWebhookMessage))
+		}
 		d.entry.Sender = &signalpb.Participant{Id: who.GetId(), Identity: who.GetIdentity(), Name: who.GetName()}
 	}
 	d.entry.Event.Kind = &signalpb.Event_Message{Message: message}

@@ -46,14 +46,17 @@ func (s *State) target(command *clusterpb.Command) (target, *signalpb.Error) {
 	}
 
 	forRoom := command.Delete || sets(command) && !s.wasDetached(command)
+	// The first setting of a meeting that nobody has come to is what saves the room.
+	wouldSave := forRoom && !command.Delete && since(t.Ended, command) && !since(t.Configured, command)
+	outlastsMeeting := s.saved != nil && (forRoom || removes(command))
 	switch begun := s.begunSince(command); {
-	case begun && forRoom && s.saved != nil: // A 404 would say that the room is gone.
+	case begun && outlastsMeeting: // A 404 would say that the room is gone.
 		return target{}, outdated(command, "a meeting has begun or ended")
 	case begun && !s.Ended():
 		return target{}, refuse(signalpb.Error_CODE_NOT_FOUND, "the call is for an earlier meeting than the one that is running")
 	case !s.Ended():
 		return target{meeting: true, saved: forRoom}, nil
-	case s.saved != nil && !begun && (forRoom || removes(command)):
+	case !begun && (outlastsMeeting || wouldSave):
 		return target{saved: forRoom}, nil
 	}
 	return target{}, noMeeting()

@@ -3,6 +3,7 @@
 package seeded
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -67,5 +68,15 @@ func TestAFullFleetStillLocksASavedRoom(t *testing.T) {
 		d.room = saved
 		expect(t, "a lock", d.settle(d.undecided(call(`policy {locked: true}`))), 0)
 		expect(t, "a join to the log that it made", d.host().closed.GetCode(), signalpb.Error_CODE_FULL)
+	})
+}
+
+func TestAMessageThatWouldNotFitItsWebhookIsRefused(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		ada, escaped := d.host(), `message {topic: "`+strings.Repeat(`\001`, room.MaxMessage)+`"}`
+		expect(t, "with no webhook", ada.ask(escaped), 0)
+		d.admin(`policy {message_webhooks: true}`)
+		expect(t, "with one", ada.ask(escaped), signalpb.Error_CODE_LIMIT)
+		expect(t, "the longest data", d.command(&clusterpb.Command{Change: messageOf(room.MaxMessage)}).GetRejected(), nil)
 	})
 }

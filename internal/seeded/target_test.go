@@ -182,3 +182,17 @@ func TestARepeatLiftsNoRemovalThatCameAfterIt(t *testing.T) {
 		expect(t, "her return", d.join(pass).closed.GetCode(), forbidden)
 	})
 }
+
+func TestTheRepeatOfAFirstLockSavesTheRoom(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.command(&clusterpb.Command{Create: true})
+		lock := d.undecided(call(`policy {locked: true}`))
+		d.admin(`end {}`)
+		expect(t, "the repeat", d.settle(lock), 0)
+		expect(t, "the lock holds", d.locksOut(), true)
+
+		removal := d.undecided(&clusterpb.Command{Identity: "eve", Change: changeOf(`leave {}`)})
+		d.host()
+		expect(t, "the repeat of a removal from between meetings", d.settle(removal), conflict)
+	})
+}

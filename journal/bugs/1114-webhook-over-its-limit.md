@@ -6,8 +6,8 @@
 
 **Cause.** A batch counted its events, and not the envelope, the commas or a notice of loss.
 
-**Fix.** It counts them all.
+**Fix.** It counts them all. One message could pass the limit by itself, once it was escaped or in base64, so a room with `message_webhooks` refuses such a message.
 
-**Test.** `TestNoBatchIsOverTheLimitWithItsEnvelope`.
+**Test.** `TestNoBatchIsOverTheLimitWithItsEnvelope` and `TestAMessageThatWouldNotFitItsWebhookIsRefused`.
 
-**Cost.** None.
+**Cost.** In such a room, LiveKit's clients can send everybody 43 KiB in a packet, and not 64.
