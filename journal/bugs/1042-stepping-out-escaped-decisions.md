@@ -14,3 +14,6 @@ A removal also ends both parts of an identity that is hidden on one page and wai
 **Cost.** A removal of a mistyped identity now gets 200. Snapshots grow by an identity and its grants for each recent departure. All but the admin API's removal waits for room version 5. If somebody left over 1,024 departures ago, her token's grants are forgotten, and the change counts as made for the next token that she brings.
 
 **What else was considered.** Letting a moderator deny any identity needs no list of guests. But she could then put out a recorder or another hidden participant by guessing its name.
+
+Seed 88 of `TestRandomSchedulesOfPolicies` then failed, since a saved room now takes a removal between meetings, and the checker took that for a call that had reached a later meeting.
+It now allows a removal after its meeting's end, but only while no other has begun.
