@@ -90,7 +90,7 @@ func (j *job) finish(wanted context.Context, stopped *adminpb.Recording) bool {
 	result, began := new(adminpb.Recording), time.Now()
 	for tries := 0; !j.isStream(); tries++ {
 		var err error
-		if result, err = parts.Finish(ctx, j.place, stopped, j.FFmpeg); err == nil {
+		if result, err = j.makeFiles(ctx, stopped); err == nil {
 			break
 		}
 		if tries == 0 && ctx.Err() == nil {
@@ -104,6 +104,15 @@ func (j *job) finish(wanted context.Context, stopped *adminpb.Recording) bool {
 	j.confirm()
 	j.log.Info("finished a recording", "files", len(result.Files), "holes", len(result.Holes), "problem", result.Problem, "took", time.Since(began))
 	return true
+}
+
+func (j *job) makeFiles(ctx context.Context, stopped *adminpb.Recording) (*adminpb.Recording, error) {
+	if j.assigned.Part > 1 { // An earlier holder may only have been out of touch.
+		if err := parts.AwaitBacklogs(ctx, j.place); err != nil {
+			return nil, err
+		}
+	}
+	return parts.Finish(ctx, j.place, stopped, j.FFmpeg)
 }
 
 // summary returns as much of a result as the room's log takes, the holes first.

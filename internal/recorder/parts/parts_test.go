@@ -119,6 +119,24 @@ func TestAFullDiskLosesNothingThatMemoryCanHold(t *testing.T) {
 	})
 }
 
+func TestALaterHolderWaitsForWhatAFullDiskHasHeldUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var spacious atomic.Bool
+		place := PlaceOf(faulty{storage.Folder(t.TempDir()), func() error { return map[bool]error{false: syscall.ENOSPC}[spacious.Load()] }}, "room", "id")
+		w := speak(t, place, 0, 5)
+		time.Sleep(retryAfter / 2)
+		if AwaitBacklogs(t.Context(), place) == nil {
+			t.Error("the recording may be finished while the disk is full")
+		}
+		spacious.Store(true)
+		check(t, AwaitBacklogs(t.Context(), place))
+		r, err := Finish(t.Context(), place, stopped(5), "")
+		if check(t, cmp.Or(w.Close(), err)); len(r.Files) == 0 || describe(t, place, r) != "<0><1><2><3><4><5>" {
+			t.Errorf("got %v", r)
+		}
+	})
+}
+
 func TestAFinisherMayStandStillBeforeAnyWrite(t *testing.T) {
 	for stall := range 4 {
 		folder := storage.Folder(t.TempDir())
