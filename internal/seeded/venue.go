@@ -145,7 +145,7 @@ func (v *venue) meetingOf(epoch uint64) (found *venueMeeting) {
 func (v *venue) follow() {
 	stored := v.w.Store.table.Room(v.name)
 	if v.log != nil && (stored == nil || stored.End+1 < uint64(len(v.log.events))) {
-		v.w.Require(v.meeting.ended, "P1", "the log of %s goes before its meeting has ended", v.name)
+		v.w.Require(v.meeting == nil || v.meeting.ended, "P1", "the log of %s goes before its meeting has ended", v.name)
 		v.w.tell("the log of %s goes", v.name)
 		v.log = nil
 	}
@@ -167,7 +167,9 @@ func (v *venue) follow() {
 		if position == 1 && event != nil || event.GetMoved().GetStarted() {
 			v.begin(event.GetMoved().Epoch)
 		}
-		if event != nil {
+		if v.meeting == nil {
+			v.w.Require(event == nil || event.GetMoved() != nil, "P1", "%s has {%v} before its first meeting", v.name, event)
+		} else if event != nil {
 			v.w.tell("%s has {%v}", v.name, event)
 			v.apply(v.meeting, event, entry)
 		}

@@ -171,3 +171,33 @@ func TestAFullNodeKeepsItsCopyUnlessANewOneWouldFit(t *testing.T) {
 		t.Errorf("its copy is gone: %v", err)
 	}
 }
+
+func TestAShardWhoseLogHasFilledEveryDiskComesBack(t *testing.T) {
+	if !disktest.MayMount(t) {
+		return
+	}
+	s := newStore(t, 3)
+	for _, n := range s.nodes {
+		disktest.Mount(t, n.cfg.Data, 8*int(logfile.SpareSpace()))
+		t.Cleanup(func() { kill(n) })
+	}
+	start(s.nodes...)
+	s.found()
+	s.await(s.nodes...)
+	s.appendBatches(3*int(logfile.SpareSpace())/(32<<10), 32<<10)
+	s.write(20)
+	era := s.era()
+	for _, n := range s.nodes {
+		for end := time.Now().Add(time.Minute); !slices.Contains(disktest.Files(n.cfg.Data), filepath.Join(n.cfg.Data, ballastFile)); time.Sleep(pollEvery) {
+			if time.Now().After(end) {
+				t.Fatal("no space is set aside")
+			}
+		}
+	}
+	kill(s.nodes...)
+	for _, n := range s.nodes {
+		disktest.Fill(t, n.cfg.Data)
+	}
+	start(s.nodes...)
+	s.checkWhole(era, s.nodes...)
+}

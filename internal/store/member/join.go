@@ -29,6 +29,9 @@ func newID() uint64 { return rand.Uint64() | 1 }
 
 // join waits until it is a member of a cluster, and starts Raft.
 func (m *Member) join(ctx context.Context) error {
+	if isDiskFull(m.data.checkSpace(0)) && m.data.dropBallast() {
+		m.log.Warn("the disk is full, so this node has freed its ballast")
+	}
 	own, err := m.readDisk(ctx)
 	if err != nil {
 		return err

@@ -76,6 +76,9 @@ func (m *Member) tendDisk(ctx context.Context, r *run) {
 		if m.measureDisk(r); m.data.checkSpace(0) == nil {
 			r.Status().File.EnsureSpare()
 		}
+		if err := m.data.tendBallast(m.status().LogSize); err != nil {
+			m.log.Warn("cannot set space aside for a restart on a full disk", "error", err)
+		}
 		if err := m.checkFiles(r); errors.Is(err, logfile.ErrDamaged) {
 			m.ReportDamage(err)
 		}
