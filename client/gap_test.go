@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -98,6 +99,20 @@ func TestATalkerWhoStopsAtTheInstantOfACrashIsNoGap(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestATalkersShortPauseAtACrashIsNoGap(t *testing.T) {
+	knownbug.Expect(t, "her pause was reported")
+	inCall(t, func(r *rig) {
+		r.arrive(r.audio(1, 1))
+		r.attach(2, false)
+		r.answerCheck(2)
+		time.Sleep(400 * time.Millisecond) // The successor cannot yet say that everybody is back.
+		r.arrive(r.audio(2, 3000))
+		if gaps := r.takeGaps(); len(gaps) > 0 {
+			r.t.Errorf("her pause was reported as %v", gaps)
+		}
+	})
 }
 
 func TestThePictureOfSomebodyWhoHasGoneIsNoGap(t *testing.T) {

@@ -117,7 +117,7 @@ func TestABeaconAsksForTheLeaveOnlyOnceTheOwnerHasTakenItsSecret(t *testing.T) {
 func (w *fakeWorker) withdrawn(t *testing.T) session {
 	t.Helper()
 	s := w.nextAttach()
-	if attach := s.GetAttach(); attach.GetAdmission() != nil || !attach.GetExpired().GetRetry() {
+	if attach := s.GetAttach(); attach.GetAdmission() != nil || !attach.GetExpired().GetRetry() || !attach.GetWithdrawn() {
 		t.Fatalf("the owner is sent %v", attach)
 	}
 	return s

@@ -220,3 +220,21 @@ func TestAnAbsenceThatEndedInAnOutageDoesNotCount(t *testing.T) {
 		expect(t, "Ada is listed", d.state().Identified("ada") != nil, true)
 	})
 }
+
+// The next owner cannot tell her from somebody who waits for a gateway to name her new route.
+func TestSomebodyWhoHasClosedHerPageAtACrashIsRemovedInTime(t *testing.T) {
+	knownbug.Expect(t, "she is still listed")
+	w := New(1, index.DefaultSettings())
+	w.Run(4500 * ms)
+	r := w.Rooms[0]
+	c := r.Clients[0]
+	c.Disconnect(away)
+	c.transport.route = nil
+	r.trouble(w.Now + away)
+	r.Owner().Kill()
+	w.Run(2 * owner.ResumeWindow)
+	w.Verdict(t)
+	if !t.Failed() && r.running().State().Member(c.id) != nil {
+		t.Error("she is still listed")
+	}
+}

@@ -56,3 +56,30 @@ func TestAGuestIsToldWhyHerWaitIsOver(t *testing.T) {
 		expect(t, "Bob's meeting has ended", bob.closed.GetEnded(), true)
 	})
 }
+
+func TestAGuestsWithdrawalEndsOnlyThatJoin(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		withdraw := func(join *clusterpb.Attach) *deskSession {
+			withdrawal := &clusterpb.Attach{Room: d.room, Epoch: d.claim().Epoch, Secret: join.Secret, Expired: join.Admission, Withdrawn: true}
+			s := d.send(d.claim(), &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Attach{Attach: withdrawal}})
+			d.w.Run(300 * ms)
+			return s
+		}
+		d.arrive(d.asking("host"))
+		phone, laptop := d.asking("ada"), d.asking("ada")
+		d.wait(phone).hangUp()
+		waiting := d.wait(laptop)
+		withdraw(phone)
+		expect(t, "the list while her laptop waits", d.guests(), "ada waiting")
+		waiting.hangUp()
+		withdraw(laptop)
+		expect(t, "the list after both have gone", d.guests(), "")
+
+		bob := d.asking("bob")
+		d.wait(bob).hangUp()
+		d.admin(`admit {identity: "bob"}`)
+		expect(t, "an admitted guest's withdrawal", withdraw(bob).closed.GetCode(), codeGone)
+		expect(t, "a late copy of his join gets in", d.wait(bob).attached != nil, false)
+		expect(t, "his other device gets in", d.wait(d.asking("bob")).attached != nil, true)
+	})
+}

@@ -19,3 +19,4 @@ A second model's review broke our first version: somebody who comes back during 
 **Cost.** Up to seven small entries for somebody who vanishes. Each change of owner can still add 5 s.
 
 **Tests.** `TestAnAbsenceIsCountedAcrossOwnersUntilItEnds`, and "a page that hides its paused tracks does not flicker".
+The two open rows have the marked tests `TestSomebodyWhoHasClosedHerPageAtACrashIsRemovedInTime` and `TestATalkersShortPauseAtACrashIsNoGap`.

@@ -793,6 +793,8 @@ type Attach struct {
 	// In place of admission, for a repeated join whose token has expired since. It
 	// holds only for somebody whom the meeting has already, as a participant or a guest.
 	Expired *Admission `protobuf:"bytes,41,opt,name=expired,proto3" json:"expired,omitempty"`
+	// With expired: the client has given the join up, so it does not hold for a guest either.
+	Withdrawn bool `protobuf:"varint,240,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	// For a resume: the epoch of the client's last Attached, or 0 if that is not known.
 	Served uint64 `protobuf:"varint,60,opt,name=served,proto3" json:"served,omitempty"`
 	// For a resume: the gateway knows of a later claim, whose owner does not serve it.
@@ -910,6 +912,13 @@ func (x *Attach) GetExpired() *Admission {
 		return x.Expired
 	}
 	return nil
+}
+
+func (x *Attach) GetWithdrawn() bool {
+	if x != nil {
+		return x.Withdrawn
+	}
+	return false
 }
 
 func (x *Attach) GetServed() uint64 {
@@ -1995,7 +2004,7 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\x04kind\"m\n" +
 	"\tEvictions\x12#\n" +
 	"\x02of\x18\x01 \x01(\v2\x13.lantern.log.WorkerR\x02of\x12;\n" +
-	"\brequests\x18\x02 \x03(\v2\x1f.lantern.cluster.HandoffRequestR\brequests\"\xe9\x03\n" +
+	"\brequests\x18\x02 \x03(\v2\x1f.lantern.cluster.HandoffRequestR\brequests\"\x88\x04\n" +
 	"\x06Attach\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -2007,7 +2016,8 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\x12transport_sequence\x18\b \x01(\rR\x11transportSequence\x12\"\n" +
 	"\fsubscription\x18\t \x01(\x04R\fsubscription\x12\x12\n" +
 	"\x04life\x18( \x01(\x04R\x04life\x124\n" +
-	"\aexpired\x18) \x01(\v2\x1a.lantern.cluster.AdmissionR\aexpired\x12\x16\n" +
+	"\aexpired\x18) \x01(\v2\x1a.lantern.cluster.AdmissionR\aexpired\x12\x1d\n" +
+	"\twithdrawn\x18\xf0\x01 \x01(\bR\twithdrawn\x12\x16\n" +
 	"\x06served\x18< \x01(\x04R\x06served\x12\x1a\n" +
 	"\bfallback\x18= \x01(\bR\bfallback\x12\x1b\n" +
 	"\tserved_by\x18> \x01(\x06R\bservedBy\x12!\n" +

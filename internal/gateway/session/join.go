@@ -33,7 +33,7 @@ func (s *Session) join(now time.Time, store Store) *clusterpb.Attach {
 		s.admission.AskedSlackUs = now.Sub(s.asked).Microseconds()
 	}
 	if s.admitsNobody() {
-		return &clusterpb.Attach{Secret: s.secret, Life: s.life, Expired: s.admission}
+		return &clusterpb.Attach{Secret: s.secret, Life: s.life, Expired: s.admission, Withdrawn: s.withdrawn}
 	}
 	return &clusterpb.Attach{Secret: s.secret, Life: s.life, Admission: s.admission}
 }

@@ -132,6 +132,11 @@ func (r *reception) command(s *Session) {
 }
 
 func (r *reception) join(s *Session) {
+	if s.join.Withdrawn && r.state.Holder(s.join.Secret) == 0 {
+		r.waitingRoom.withdraw(s)
+		r.refuse(s, gone("the join was withdrawn"))
+		return
+	}
 	// What is logged at the start of an outage commits at its end, when its client may long have given up.
 	// That must not cost her the call that she has, so the store first has to show that it commits.
 	if !s.storeConfirmed && r.requests.mayReplace(s) {

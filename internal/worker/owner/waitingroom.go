@@ -80,6 +80,24 @@ func (w *waitingRoom) leave(s *Session) {
 	w.journal.after(func() { w.hangUp(leaving, gone("the guest has left")) })
 }
 
+// withdraw takes a guest off the list, if the join that has been given up was her only one. An admission is left to lapse.
+func (w *waitingRoom) withdraw(s *Session) {
+	if w.state.Guest(identityOf(s)) == nil || !w.state.Waited(s.join.Secret, s.join.Admission) {
+		return
+	}
+	for other := range w.audience.sessions {
+		waits := other.join != nil && !other.join.Withdrawn && !other.ended.Load()
+		if waits && identityOf(other) == identityOf(s) && !bytes.Equal(other.join.Secret, s.join.Secret) {
+			return
+		}
+	}
+	for _, guest := range w.state.Guests() {
+		if guest.Identity == identityOf(s) && guest.State == signalpb.Guest_STATE_WAITING {
+			w.journal.propose(joining.GuestLeft(guest))
+		}
+	}
+}
+
 // apply takes a committed event, and returns the joins that must now be decided again.
 func (w *waitingRoom) apply(event *signalpb.Event) (again []*Session) {
 	switch kind := event.GetKind().(type) {
