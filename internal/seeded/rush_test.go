@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/worker"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -131,11 +130,19 @@ func TestACrowdThatWasBeingRefusedIsAnsweredAtOnceWhenSomeFit(t *testing.T) {
 }
 
 func TestAReloadIsNoNewcomerToAFullFleet(t *testing.T) {
-	knownbug.Expect(t, "her reload is refused as FULL")
 	atDesk(t, func(d *desk) {
 		d.arrive(d.asking("host"))
 		d.arrive(d.asking("ada")).ask(`leave {}`)
 		d.tellFull(false)
 		expect(t, "her reload is refused as FULL", d.arrive(d.asking("ada")).closed.GetCode() == signalpb.Error_CODE_FULL, false)
+
+		d.timeOut()
+		d.tellFull(false)
+		ada := d.join(d.pass("ada"))
+		expect(t, "a reload that replaces her stay", ada.closed, nil)
+		ada.ask(`leave {}`)
+		d.timeOut()
+		d.tellFull(false)
+		expect(t, "her return much later", d.join(d.pass("ada")).closed.GetCode(), signalpb.Error_CODE_FULL)
 	})
 }

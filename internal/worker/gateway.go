@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/actor"
@@ -50,7 +51,8 @@ func (w *Worker) FromGateway(g *owner.Gateway, m *clusterpb.ToWorker) {
 // queueJoin routes a join when it is its turn, or turns it away at once.
 func (w *Worker) queueJoin(s *owner.Session) {
 	actor.Signal(w.heart.stirred)
-	newcomer := !s.TurnsBack()
+	expects := func(o *owner.Owner) bool { return o.Expects(s) }
+	newcomer := !s.TurnsBack() && !slices.ContainsFunc(w.Owners(s.Room()), expects)
 	s.WorkerFull = newcomer && w.joins.refuses(w.refusesJoin())
 	enter := func() {
 		// Those who were ahead of it in the queue may have filled the fleet.

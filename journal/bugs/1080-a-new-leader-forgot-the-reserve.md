@@ -22,4 +22,7 @@ A model that reviewed the design asked whether an idle shard's header goes stale
 **Cost.** About 12 bytes in each batch, and about 10 more for each loss of the last five minutes.
 
 **Still open.** The fix holds only once an upgrade is finished, since version 4's header has no place for it.
-A page that is reloaded in a full fleet is still refused like a newcomer (`TestAReloadIsNoNewcomerToAFullFleet`). The worker refuses such a join before any owner sees it, and the room keeps no time of a departure. No fix was tried.
+
+**Reloads.** A page that was reloaded in a full fleet was refused like a newcomer, since the worker refuses before any owner sees the join. Each owner now shows the worker who is in its room, or has left it within 30 s, and those pass.
+`TestAReloadIsNoNewcomerToAFullFleet` failed before, and has lost its mark. Sending every join to its owner would have needed no shared set, but would put a refused crowd's work on the rooms.
+A new owner knows only those who are present, so a reload that straddles a handoff is still a newcomer's.

@@ -54,6 +54,7 @@ type Owner struct {
 	outgoing *outgoingDrain
 
 	takeover takeover
+	regulars regulars
 	released clusterpb.Release_Reason
 	counted  headcount
 	absent   atomic.Uint32
@@ -125,6 +126,7 @@ func (o *Owner) tick() {
 			o.views.tick(now)
 			o.recorders.tick(now)
 			o.waitingRoom.tick()
+			o.regulars.tick(o.awake)
 			o.webhooks.note()
 			if reason, over := o.meeting.tick(); over && len(o.audience.farewells) == 0 {
 				o.release(reason)
@@ -170,6 +172,7 @@ func (o *Owner) apply(entry *logpb.Entry) {
 		o.audience.dismiss(p, "the participant has left the room", shortCatchUp)
 		p.peer.Disconnect()
 		delete(o.people, p.id)
+		o.regulars.left(leaver{kind.Left.Identity, p.id, o.awake})
 		for _, track := range p.tracks {
 			o.removeTrack(track)
 		}
@@ -209,6 +212,7 @@ func (o *Owner) apply(entry *logpb.Entry) {
 		}
 		o.startServing()
 		clear(o.people)
+		o.regulars.byIdentity.Clear()
 		clear(o.demands.byTrack)
 		o.media.Close()
 		o.tickWithin(0)
@@ -219,6 +223,7 @@ func (o *Owner) addPerson(member *logpb.Member) *person {
 	p := newPerson(member, o.awake)
 	p.unlogged, p.counted = &logpb.Tally{Participant: p.id}, o.clock()
 	o.people[p.id] = p
+	o.regulars.joined(member.Participant.GetIdentity(), p.id)
 	o.views.add(member)
 	o.transports.connect(p, member)
 	return p
