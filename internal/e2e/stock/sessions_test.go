@@ -150,16 +150,14 @@ func TestASessionIsAnOrdinaryParticipantAtAnyGateway(t *testing.T) {
 	})
 }
 
-func TestOffersAreRefusedUntilAnUpgradeIsFinished(t *testing.T) {
+func TestOffersAreAnsweredInTheMiddleOfAnUpgrade(t *testing.T) {
 	t.Parallel()
-	s := newStudio(t, cluster.Config{Gateways: 1, Workers: 1, Binary: clustertest.Release(t, clustertest.LastRelease)})
+	s := newStudio(t, cluster.Config{Gateways: 1, Workers: 1, Relays: 1, Binary: clustertest.Release(t, clustertest.LastRelease)})
 	s.gateway(0).SetBinary(clustertest.OwnBinary(t))
 	s.check(s.gateway(0).Drain())
 	s.revive(s.gateway(0))
-	s.await("a refusal that names the upgrade", func() bool {
-		r := s.post("/v1/whip", s.captured("whip-ffmpeg-9.0.2"), s.token("ada", publisher))
-		return strings.Contains(s.want(r, http.StatusServiceUnavailable, "").body, "lantern upgrade finish") || t.Failed()
-	})
+	s.want(s.post("/v1/whip", s.captured("whip-ffmpeg-9.0.2"), s.token("ada", publisher)), http.StatusCreated, "")
+	s.want(s.post("/v1/whep", s.captured("whep-chromium-156"), s.token("bob", token.Grants{Subscribe: true})), http.StatusCreated, "")
 }
 
 // Some requests are under way at the crash, and each must take effect once.
