@@ -74,6 +74,11 @@ func (s *State) EmptyTimeout() (timeout, since time.Duration) {
 	return timeout, time.Duration(s.visitedUs) * time.Microsecond
 }
 
+// WaitsOnlyForItsDoor reports whether people have left a meeting that would end after 30 s, but for its lock or its waiting room.
+func (s *State) WaitsOnlyForItsDoor() bool {
+	return s.visitedUs != 0 && s.Policy().GetEmptyTimeout() == 0 && s.timeoutOf(0) != 0
+}
+
 // timeoutOf takes one of the policy's timeouts, which may be unset.
 func (s *State) timeoutOf(seconds uint32) time.Duration {
 	timeout := min(time.Duration(seconds)*time.Second, MaxEmptyTimeout)

@@ -81,14 +81,22 @@ func (s *State) owedToRecordings() (entries []*logpb.Entry) {
 	if len(s.recordings) == 0 {
 		return nil
 	}
-	for _, r := range s.recordings {
-		if s.EndedForGood() && recording.Running(r.Shown.State) {
-			entries = append(entries, recording.Stop(r))
-		}
+	if s.EndedForGood() {
+		entries = s.StopRecordings()
 	}
 	for _, m := range s.Members() {
 		if s.recordings.Stray(m.Participant.Identity) {
 			entries = append(entries, s.Dismiss(m.Participant.Id, signalpb.Leave_REASON_LEFT))
+		}
+	}
+	return entries
+}
+
+// StopRecordings returns the entries that stop all that are running.
+func (s *State) StopRecordings() (entries []*logpb.Entry) {
+	for _, r := range s.recordings {
+		if recording.Running(r.Shown.State) {
+			entries = append(entries, recording.Stop(r))
 		}
 	}
 	return entries

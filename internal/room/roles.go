@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/room/joining"
+	"github.com/lanternwork/lantern/internal/room/recording"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -92,6 +93,8 @@ func (d decision) override(granted *signalpb.Granted, override *logpb.Override, 
 		granted.Grants = Explicit(changed(override.Signed, override.Change))
 	}
 	switch {
+	case recording.IsRecorder(granted.UnlistedIdentity):
+		return refuse(signalpb.Error_CODE_INVALID, "a recorder's grants cannot change: stop its recording")
 	case granted.Grants.GetHidden() && change.GetPublish():
 		return hiddenPublisher()
 	case granted.UnlistedIdentity != "" && d.Version() < joining.IdentityVersion:

@@ -142,3 +142,27 @@ func TestUnlockingAnEmptyMeetingLeavesTimeToCome(t *testing.T) {
 		expect(t, "it runs", d.meetingRuns(), true)
 	})
 }
+
+func TestALockAloneKeepsNoRecordingGoing(t *testing.T) {
+	for policy, want := range map[string]int{`policy {locked: true}`: 0, `policy {locked: true empty_timeout: 3600}`: 1} {
+		t.Run(policy, func(t *testing.T) {
+			atDesk(t, func(d *desk) {
+				chair := d.addModerators(1)[0]
+				chair.ask(policy)
+				d.record()
+				chair.ask(`leave {}`)
+				d.timeOut()
+				expect(t, "the meeting runs", d.meetingRuns(), true)
+				expect(t, "its recordings", len(d.state().Recordings().Announced()), want)
+			})
+		})
+	}
+}
+
+func TestARecordersGrantsCannotBeChanged(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.join(d.pass("host"))
+		recorder := d.joinAsRecorder(d.record(), 1).attached.Participant
+		expect(t, "the change", d.about(d.state().Member(recorder).Participant.Identity, `grants {subscribe: false}`), signalpb.Error_CODE_INVALID)
+	})
+}

@@ -10,6 +10,6 @@
 
 **Test.** `TestAMeetingWhoseEndWouldOpenTheRoomWaitsLonger` and `TestATemporaryLockWaitsForItsFirstParticipant` fail without it.
 
-**Cost.** Such a meeting's `room.ended` comes an hour after its last participant has left, and its recordings go on until then, unless somebody ends it. After the hour the lock is still lost.
+**Cost.** Such a meeting's `room.ended` comes an hour after its last participant has left, unless somebody ends it. At first its recordings went on too: see [1320](1320-an-hour-of-an-empty-room.md). After the hour the lock is still lost.
 
 **What else was considered.** Carrying only the lock into the next meeting would shut out the very people who come back from the breakout. Saving it for good would let one moderator change every later meeting.

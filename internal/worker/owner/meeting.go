@@ -25,6 +25,8 @@ type meeting struct {
 	saving    *logpb.Saving
 	// On the awake clock, held is when somebody last kept the meeting going, and used is when anybody at all was last in it.
 	held, used time.Duration
+	// dormant says that only its door keeps the meeting from having ended.
+	dormant bool
 	// lapse passes some deadlines, and has been put off since lapseSince, on the awake clock.
 	lapse      *logpb.Entry
 	lapseSince time.Duration
@@ -154,6 +156,17 @@ func (m *meeting) timedOut() bool {
 	return timeout == 0 && deserted || timeout != 0 && m.clock() >= since+timeout && (deserted || m.awake-m.held >= timeout)
 }
 
+// restRecorders stops the recordings of a meeting that has just become dormant. Nobody asked for an hour of an empty room.
+func (m *meeting) restRecorders() {
+	dormant := m.longSince(m.held) && m.state.WaitsOnlyForItsDoor()
+	if dormant && !m.dormant {
+		for _, stop := range m.state.StopRecordings() {
+			m.propose(stop)
+		}
+	}
+	m.dormant = dormant
+}
+
 // passDeadlines counts the last 30 s before each deadline on the awake clock, so that people can still come after an outage of any length.
 func (m *meeting) passDeadlines() {
 	if m.lapse != nil && m.longSince(m.lapseSince) {
@@ -174,6 +187,7 @@ func (m *meeting) tick() (_ clusterpb.Release_Reason, release bool) {
 	if lapse := m.state.LapsePlaces(); lapse != nil && m.awake > ResumeWindow+TickInterval {
 		m.journal.propose(lapse)
 	}
+	m.restRecorders()
 	m.passDeadlines()
 	if m.wanted != 0 {
 		m.tickWithin(busyTickInterval)
