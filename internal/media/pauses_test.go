@@ -131,7 +131,7 @@ func TestAStreamThatBeganInALongOutageIsFoundAtOnceAfterACrash(t *testing.T) {
 }
 
 func TestWhatWasSaidBetweenTwoPausesInAnOutageIsNotPlayedAgain(t *testing.T) {
-	for _, secondCrash := range []bool{false, true} {
+	for _, nextMove := range []func(*studio){func(*studio) {}, func(s *studio) { s.crash(0) }, (*studio).drain} {
 		p := newTape(t, microphone)
 		p.wait(time.Minute)
 		outage := p.now
@@ -141,12 +141,11 @@ func TestWhatWasSaidBetweenTwoPausesInAnOutageIsNotPlayedAgain(t *testing.T) {
 		p.crash(0)
 		p.room.DoubtLog(outage)
 		p.storeDown = false
-		if p.wait(time.Second); secondCrash {
-			p.crash(0)
-			p.wait(time.Second)
-		}
+		p.wait(time.Second)
+		nextMove(p.studio)
+		p.wait(time.Second)
 		p.replay()
-		if lost := p.play(5 * time.Second); lost > 2*time.Second && !secondCrash {
+		if lost := p.play(5 * time.Second); lost > 2*time.Second {
 			t.Errorf("%v were lost after an outage of 2 s", lost)
 		}
 	}

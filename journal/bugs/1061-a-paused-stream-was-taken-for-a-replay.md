@@ -16,7 +16,7 @@ The fence itself is unchanged. The new date is the earliest at which the stream 
 | Sooner, so it may have been flowing to the old owner | Half a second before the crash | Under a second |
 | After a takeover that follows a store outage | Before the outage | At most the time from then to the takeover |
 
-An owner logs such a resumption at once. A successor with doubts takes the mark out of the log, since the next one would not share them. The last release ignores the mark, so it needs no new version.
+An owner logs such a resumption at once. A successor with doubts [logs them](1277-a-second-move-forgot-a-pause.md) for the next one. The last release ignores the mark, so it needs no new version.
 
 | Other options | Why not |
 | --- | --- |

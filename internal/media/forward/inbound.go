@@ -54,12 +54,13 @@ type sighting struct {
 
 func resumeInbound(from *logpb.Inbound, now time.Duration) *inbound {
 	logged := sighting{from.Index, from.Timestamp, time.Duration(from.TimeUs) * time.Microsecond}
+	doubt := time.Duration(from.DoubtUs) * time.Microsecond
 	return &inbound{
 		ssrc: from.Ssrc, mid: from.Mid, rid: from.Rid, rtx: from.Rtx, parameterSets: from.ParameterSets,
 		indexes: index.ResumeSource(from.Index, now-logged.at),
 		newest:  logged, logged: logged, labelled: true, committed: true, paused: from.Paused, punctual: now, replayGuard: replayGuard{unproven: true},
 		opening:  opening{from.OpenTrack, time.Duration(from.OpenUs) * time.Microsecond, uint16(from.Duration)},
-		stoppage: stoppage{stopped: from.Stopped, marked: from.Stopped},
+		stoppage: stoppage{stopped: from.Stopped, marked: from.Stopped, doubt: doubt, loggedDoubt: doubt},
 	}
 }
 
@@ -79,7 +80,7 @@ func (in *inbound) sight(index uint64, timestamp uint32, media bool, now time.Du
 func (in *inbound) progress(now time.Duration) *logpb.Inbound {
 	correction := in.correction(now)
 	stopped, known := in.hasStopped(now), in.indexes.Locked() || in.trusted
-	if in.mid == "" || !known && stopped == in.marked {
+	if markStands := stopped == in.marked && in.doubt == in.loggedDoubt; in.mid == "" || !known && markStands {
 		return nil
 	}
 	timed := !in.rtx && in.layer != nil
@@ -99,14 +100,14 @@ func (in *inbound) progress(now time.Duration) *logpb.Inbound {
 		logged.at += correction - in.lateBy(logged.timestamp, logged.at)
 	}
 	in.logged, in.labelled, in.paused, in.parameterSets, in.opening = logged, true, paused, sets, opening
-	in.marked = stopped
 	if known {
-		in.stopped, in.woke = stopped, false
+		in.stoppage = stoppage{stopped: stopped}
 	}
+	in.marked, in.loggedDoubt = stopped, in.doubt
 	return &logpb.Inbound{
 		Ssrc: in.ssrc, Mid: in.mid, Rid: in.rid, Rtx: in.rtx, ParameterSets: sets,
 		Index: logged.index, Timestamp: logged.timestamp, TimeUs: logged.at.Microseconds(), Paused: paused, Stopped: stopped,
-		OpenTrack: opening.track, OpenUs: opening.since.Microseconds(), Duration: uint32(opening.duration),
+		OpenTrack: opening.track, OpenUs: opening.since.Microseconds(), Duration: uint32(opening.duration), DoubtUs: in.doubt.Microseconds(),
 	}
 }
 

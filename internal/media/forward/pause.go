@@ -23,10 +23,20 @@ type stoppage struct {
 	stopped, woke bool
 	// marked is what the log was told.
 	marked bool
+	// doubt is how much of the stream an earlier owner may have forwarded unlogged, and loggedDoubt what the log has of that.
+	doubt, loggedDoubt time.Duration
 }
 
 // DoubtLog tells a crashed owner's successor that the log may lack what streams have done since some time.
-func (r *Room) DoubtLog(since time.Duration) { r.unloggedSince = since }
+func (r *Room) DoubtLog(since time.Duration) {
+	for _, m := range r.members {
+		for _, in := range m.sources.inbound {
+			if in.stopped && in.unproven {
+				in.doubt += r.started - since + maxUnlogged
+			}
+		}
+	}
+}
 
 // endsPause reports whether a packet is a stopped stream's first with any media.
 func (in *inbound) endsPause(index uint64, payload []byte) bool {
@@ -47,10 +57,11 @@ func (in *inbound) clockStood(index uint64, timestamp uint32, payload []byte) bo
 func (in *inbound) redate(timestamp uint32, now time.Duration) {
 	t := in.layer.track
 	resumed := now - t.rate.between(in.logged.timestamp, timestamp)
-	if r := t.room; r.unloggedSince != 0 {
-		resumed = r.unloggedSince - maxUnlogged
-	} else if now-r.started < turnSpan {
-		resumed = cmp.Or(t.publisher.fetcher.crashed, r.started) - maxUnlogged
+	if now-t.room.started < turnSpan {
+		resumed = cmp.Or(t.publisher.fetcher.crashed, t.room.started) - maxUnlogged
+	}
+	if in.doubt > 0 {
+		resumed = min(resumed, t.room.started) - in.doubt
 	}
 	if !t.audio() {
 		in.layer.forgoFetch(now)
@@ -66,6 +77,5 @@ func (in *inbound) hasStopped(now time.Duration) bool {
 	case in.indexes.Locked() || in.trusted:
 		return now-in.newest.at > inboundSilence
 	}
-	// A later owner would not know of this one's doubts.
-	return in.stopped && !in.woke && in.layer.track.room.unloggedSince == 0
+	return in.stopped && !in.woke
 }

@@ -29,8 +29,6 @@ type Room struct {
 	settings *logpb.Settings
 	epoch    uint32
 	started  time.Duration
-	// unloggedSince is when a store outage began that the last owner may not have outlived, or 0.
-	unloggedSince time.Duration
 
 	members []*Member
 	// due is no later than any member's.

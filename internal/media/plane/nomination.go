@@ -23,7 +23,7 @@ type Takeover struct {
 func (r *Room) Nominate(t Takeover) { r.each(t) }
 
 func (t Takeover) apply(part *partition) {
-	if part.takeover = t; t.Proof != nil {
+	if part.takeover = t; t.Proof != nil && t.Outage != 0 {
 		part.media.DoubtLog(t.Outage)
 	}
 	for _, p := range part.peers {
