@@ -58,10 +58,10 @@ func (m *Member) join(ctx context.Context) error {
 	}
 
 	keepsReceipt := func(s status) bool {
-		return s.keptSeat(own).Name == self.Name && m.data.checkSpace(0) == nil
+		return m.keptSeat(s, own).Name == self.Name && m.data.checkSpace(0) == nil
 	}
 	// A node at a new address first tries for a new ID, since the others dial its old one where it was.
-	keepsSeat := func(s status) bool { return keepsReceipt(s) && s.keptSeat(own).Address == m.cfg.Peers[self.Name] }
+	keepsSeat := func(s status) bool { return keepsReceipt(s) && m.keptSeat(s, own).Address == m.cfg.Peers[self.Name] }
 	if keeper, ok := m.glance(ctx, keepsSeat).find(keepsSeat); ok {
 		return m.resume(ctx, keeper, own)
 	}

@@ -116,6 +116,7 @@ type Member struct {
 	badSources map[uint64]bool
 	// failedToLead means that the last attempt won the comparison, and failed on this node's disk.
 	failedToLead bool
+	redemption   openRedemption
 
 	stopWatching context.CancelFunc
 	done         chan struct{}

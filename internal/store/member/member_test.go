@@ -434,3 +434,18 @@ func meetEarlierBuild(t *testing.T, path string) {
 		t.Errorf("recover: %v", err)
 	}
 }
+
+func TestRecoverWaitsForANodeThatIsSlowToAnswer(t *testing.T) {
+	t.Parallel()
+	s := startStore(t, 3)
+	kill(s.nodes...)
+	var recovering sync.WaitGroup
+	recovering.Go(func() {
+		if _, err := s.recover("s2", "s3"); err != nil {
+			t.Error(err)
+		}
+	})
+	time.Sleep(3 * answerTimeout)
+	start(s.nodes[0])
+	recovering.Wait()
+}

@@ -16,8 +16,8 @@ import (
 const (
 	// stepsDownWithin is how long a leader takes to notice that it has lost its quorum.
 	stepsDownWithin = time.Second
-	// answersWithin is how long a node takes to answer after its start.
-	answersWithin = 2 * time.Second
+	// answersWithin is how long a node takes to answer after its start, or on a busy machine.
+	answersWithin = 10 * time.Second
 )
 
 // Recovery is what an operator says of a store that has no quorum.
@@ -45,12 +45,9 @@ func Recover(ctx context.Context, set *credentials.Set, addresses map[string]str
 	leads := func(s status) bool { return s.Leading }
 
 	names := slices.Sorted(maps.Keys(addresses))
-	before, err := surveyDisks(ctx, p)
-	for began := time.Now(); err == nil && len(before.missing(names, rule)) > 0 && time.Since(began) < answersWithin && pause(ctx, 5*pollEvery); {
-		before, err = surveyDisks(ctx, p)
-	}
+	before, err := surveyRemaining(ctx, p, names, rule)
 	if _, led := before.find(leads); led && pause(ctx, stepsDownWithin) {
-		before, err = surveyDisks(ctx, p)
+		before, err = surveyRemaining(ctx, p, names, rule)
 	}
 	if err != nil {
 		return false, err
@@ -122,6 +119,19 @@ func checkSuffices(v view, rule ruling) error {
 		return refusal
 	}
 	return nil
+}
+
+// surveyRemaining gives the nodes that a ruling needs the time to answer. One is meant to be stopped while a restore is declared.
+func surveyRemaining(ctx context.Context, p *peers, names []string, rule ruling) (view, error) {
+	declares := rule.NewEra && len(rule.Gone) == 0
+	for began := time.Now(); ; {
+		v, err := surveyDisks(ctx, p)
+		missing := len(v.missing(names, rule))
+		enough := missing == 0 || missing == 1 && declares
+		if err != nil || enough || time.Since(began) >= answersWithin || !pause(ctx, 5*pollEvery) {
+			return v, err
+		}
+	}
 }
 
 // surveyDisks waits for nodes that have yet to read their disks, and so seem to have no data.

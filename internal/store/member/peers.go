@@ -85,6 +85,9 @@ func (p *peers) known() map[string]string {
 	return all
 }
 
+// refusalError is a peer's own answer. After any other error, the request may have taken effect.
+type refusalError struct{ error }
+
 // post returns the body of a successful answer.
 func (p *peers) post(ctx context.Context, name, path string, body any) (io.ReadCloser, error) {
 	encoded, err := json.Marshal(body)
@@ -102,7 +105,7 @@ func (p *peers) post(ctx context.Context, name, path string, body any) (io.ReadC
 	if response.StatusCode != http.StatusOK {
 		defer response.Body.Close()
 		text, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10))
-		return nil, fmt.Errorf("%s: %s", name, bytes.TrimSpace(text))
+		return nil, refusalError{fmt.Errorf("%s: %s", name, bytes.TrimSpace(text))}
 	}
 	return response.Body, nil
 }

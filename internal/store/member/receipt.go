@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 //
 // A receipt is given to one peer, in one attempt, and is redeemed before Raft starts.
 // So it works at most once, and a disk that is rolled back to it later gains nothing.
+// Only the process that has asked for it, and has heard no answer, may ask again.
 
 const (
 	// quickSurvey bounds a survey whose silent peers are simply taken for absent.
@@ -42,6 +44,18 @@ type deposit struct {
 	Receipt    receipt
 	Origin     origin
 	Checkpoint replication.Checkpoint
+}
+
+// redemption asks a keeper for a receipt. A repeat has the same Claimant, which the previous release neither sends nor reads.
+type redemption struct {
+	receipt
+	Claimant uint64 `json:",omitempty"`
+}
+
+// openRedemption is one that its keeper may have granted, though no answer came.
+type openRedemption struct {
+	keeper, claimant uint64
+	kept             deposit
 }
 
 func receiptFor(id uint64, log *logfile.File) receipt {
@@ -91,10 +105,16 @@ func (r *run) keep(kept deposit) error {
 	return nil
 }
 
-func (r *run) redeem(claimed receipt) error {
-	if _, kept := r.receipts.LoadAndDelete(claimed); !kept {
+func (r *run) redeem(claimed redemption) error {
+	r.redeeming.Lock()
+	defer r.redeeming.Unlock()
+	if claimed.Claimant != 0 && r.redeemed[claimed.ID] == claimed {
+		return nil
+	}
+	if _, kept := r.receipts.LoadAndDelete(claimed.receipt); !kept {
 		return errors.New("no such receipt")
 	}
+	r.redeemed[claimed.ID] = claimed
 	return nil
 }
 
@@ -110,7 +130,10 @@ func (r *run) listDeposits(members replication.Members) (kept []deposit) {
 }
 
 // depositFor returns what a node keeps for a disk, or a zero deposit.
-func (s status) depositFor(own stored) deposit {
+func (m *Member) depositFor(s status, own stored) deposit {
+	if open := m.redemption; open.claimant != 0 && open.keeper == s.ID && open.kept.Receipt == receiptFor(own.member, own.log) {
+		return open.kept
+	}
 	for _, kept := range s.Deposits {
 		if kept.Receipt == receiptFor(own.member, own.log) {
 			return kept
@@ -120,15 +143,20 @@ func (s status) depositFor(own stored) deposit {
 }
 
 // keptSeat returns the member whose receipt for a disk a node keeps, or a zero one.
-func (s status) keptSeat(own stored) replication.Member {
-	return s.depositFor(own).Checkpoint.Members.Find(own.member)
+func (m *Member) keptSeat(s status, own stored) replication.Member {
+	return m.depositFor(s, own).Checkpoint.Members.Find(own.member)
 }
 
 // resume starts Raft on the old log, under the ID in a receipt that a peer keeps.
 func (m *Member) resume(ctx context.Context, keeper status, own stored) error {
 	m.setPhase(busy)
-	kept := keeper.depositFor(own)
-	if _, err := m.peers.ask(ctx, answerTimeout, keeper.Name, redeemPath, kept.Receipt); err != nil {
+	kept := m.depositFor(keeper, own)
+	m.redemption = openRedemption{keeper: keeper.ID, claimant: cmp.Or(m.redemption.claimant, newID()), kept: kept}
+	_, err := m.peers.ask(ctx, answerTimeout, keeper.Name, redeemPath, redemption{kept.Receipt, m.redemption.claimant})
+	if err == nil || errors.As(err, new(refusalError)) {
+		m.redemption = openRedemption{}
+	}
+	if err != nil {
 		return fmt.Errorf("redeeming this node's receipt: %w", err)
 	}
 	m.log.Info("this node's disk is as it left it, and the store needs its vote", "confirmed_by", keeper.Name)

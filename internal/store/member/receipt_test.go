@@ -2,9 +2,12 @@ package member
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
+	"net/http"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -183,6 +186,13 @@ func TestANodeThatIsStoppedAsItResumesLeavesAnotherReceipt(t *testing.T) {
 
 // admit takes a node through Start, up to where it runs Raft and has yet to see a leader.
 func (n *testNode) admit() *Member {
+	m := n.open()
+	must(n.store.t, m.join(n.store.t.Context()))
+	return m
+}
+
+// open takes a node through Start, up to its first attempt to join.
+func (n *testNode) open() *Member {
 	t, cfg := n.store.t, n.cfg
 	data, err := openDataDir(cfg.Data)
 	must(t, err)
@@ -192,8 +202,37 @@ func (n *testNode) admit() *Member {
 	}
 	must(t, m.listen())
 	t.Cleanup(m.release)
-	must(t, m.join(t.Context()))
 	return m
+}
+
+// losesAnAnswer delivers every request, and drops the answer to the first that redeems a receipt.
+type losesAnAnswer struct {
+	http.RoundTripper
+	lost atomic.Bool
+}
+
+func (l *losesAnAnswer) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := l.RoundTripper.RoundTrip(request)
+	if err == nil && request.URL.Path == redeemPath && !l.lost.Swap(true) {
+		return nil, errors.Join(context.DeadlineExceeded, response.Body.Close())
+	}
+	return response, err
+}
+
+func TestAReceiptOutlastsALostAnswer(t *testing.T) {
+	t.Parallel()
+	s := startStore(t, 3)
+	followers := s.followers()
+	kill(followers[0])
+	stopCleanly(followers[1])
+	m := followers[1].open()
+	link := &losesAnAnswer{RoundTripper: m.peers.client.Transport}
+	m.peers.client.Transport = link
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	if err := m.becomeVoter(ctx); err != nil || !link.lost.Load() {
+		t.Fatalf("the answer was lost: %t, and the node ends with %v", link.lost.Load(), err)
+	}
 }
 
 func TestCleanRestartWhileAnotherNodeFails(t *testing.T) {
@@ -251,4 +290,17 @@ func TestNodesWhoseFoldersWereSwappedSayWhyTheyWait(t *testing.T) {
 	kill(a, b)
 	swap()
 	s.checkWhole(era, s.nodes...)
+}
+
+func TestOnlyItsFirstClaimantGetsAReceiptAgain(t *testing.T) {
+	r, left := &run{redeemed: map[uint64]redemption{}}, receipt{ID: 7}
+	for _, first := range []uint64{0, 1} {
+		must(t, r.keep(deposit{Receipt: left}))
+		must(t, r.redeem(redemption{left, first}))
+		for second := range uint64(3) {
+			if err := r.redeem(redemption{left, second}); (err == nil) != (first != 0 && second == first) {
+				t.Errorf("claimant %d after claimant %d gets %v", second, first, err)
+			}
+		}
+	}
 }

@@ -3,7 +3,6 @@ package member
 import (
 	"slices"
 	"testing"
-	"time"
 )
 
 // loseQuorumInAReplacement leaves the leader running with the old --peers. Of its followers, one has
@@ -44,11 +43,7 @@ func checkReturnByItself(t *testing.T, replace func(old *testNode) *testNode) {
 	s := startStore(t, 3)
 	era := s.era()
 	stale, restarted := s.loseQuorumInAReplacement(replace)
-	for deadline := time.Now().Add(3 * time.Second); !slices.ContainsFunc(restarted, (*testNode).serves); time.Sleep(pollEvery) {
-		if time.Now().After(deadline) {
-			t.Fatal("the shard waits for the node with the old --peers")
-		}
-	}
+	s.eventually("the shard returns, though a node has the old --peers", func() bool { return slices.ContainsFunc(restarted, (*testNode).serves) })
 	s.checkWhole(era, append(restarted, stale)...)
 }
 

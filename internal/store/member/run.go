@@ -38,11 +38,14 @@ type run struct {
 	fetched atomic.Int64
 	// receipts maps each that peers have left here to its deposit.
 	receipts sync.Map
+	// redeemed has the last that each member has taken back.
+	redeemed  map[uint64]redemption
+	redeeming sync.Mutex
 }
 
 // startRun takes over the log.
 func (m *Member) startRun(id uint64, from origin, log *logfile.File, at replication.Checkpoint) (*run, error) {
-	r := &run{Node: replication.New(replication.Config{ID: id, Cluster: from.Cluster, Client: m.peers.client}), id: id, origin: from}
+	r := &run{Node: replication.New(replication.Config{ID: id, Cluster: from.Cluster, Client: m.peers.client}), id: id, origin: from, redeemed: map[uint64]redemption{}}
 	if err := r.Resume(log, at); err != nil {
 		r.Close()
 		log.Close()
