@@ -178,6 +178,8 @@ func checkComparable(v view, names []string, rule ruling) error {
 		case !present:
 		case s.store().Conflicts(first.store()):
 			return fmt.Errorf("%s and %s belong to different stores, %s and %s; correct --peers, or empty the wrong one's --data", first.Name, name, first.store(), s.store())
+		case s.Follows != 0 && s.Disk.Era < first.Disk.Era:
+			return fmt.Errorf("%s runs an earlier era than the disk of %s is in; if the store was restored since, stop that node and move its --data aside", name, first.Name)
 		case s.Phase != waiting:
 			return fmt.Errorf("%s is %s", name, s.Phase)
 		case !slices.Equal(s.Peers, names):

@@ -36,6 +36,16 @@ func (e evidence) history() uint64 {
 	return 0
 }
 
+// hasBeenIn takes the history of a log that is no older than this one. A node of the previous release tells only its last term.
+func (e evidence) hasBeenIn(history uint64) bool {
+	return slices.Contains(e.Histories, history) || len(e.Histories) == 0 && e.Term >= history
+}
+
+// eraPrecedes reports whether a disk's era began before a history of an earlier era did. A restore has then undone one of the two.
+func (e evidence) eraPrecedes(history uint64) bool {
+	return len(e.Histories) > 0 && e.Histories[0] < history && !slices.Contains(e.Histories, history)
+}
+
 // checkBranch says why the best log may be from a branch that a restore abandoned, or is nil. Clocks can be wrong, so
 // its rank does not settle that. Either most disks have been in its history, or it has been in that of every other log.
 func checkBranch(present []status, best status) error {
@@ -43,14 +53,16 @@ func checkBranch(present []status, best status) error {
 	var rivals []string
 	for _, s := range present {
 		switch theirs := s.Disk.history(); {
+		case s.Disk.Era < best.Disk.Era && best.Disk.eraPrecedes(theirs):
+			rivals = append(rivals, s.Name)
 		case s.Disk.Era != best.Disk.Era:
-		case slices.Contains(s.Disk.Histories, history):
+		case s.Disk.hasBeenIn(history):
 			witnesses++
 		case theirs != 0 && !slices.Contains(best.Disk.Histories, theirs):
 			rivals = append(rivals, s.Name)
 		}
 	}
-	if history == 0 || len(rivals) == 0 || witnesses >= majority(len(best.Disk.Holders)) {
+	if history == 0 || len(rivals) == 0 || witnesses >= majority(max(len(best.Disk.Holders), len(present))) {
 		return nil
 	}
 	return fmt.Errorf("the log of %s does not follow from that of %s, as happens when disks from before and after a restore meet; "+

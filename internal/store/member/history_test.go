@@ -2,6 +2,8 @@ package member
 
 import (
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -135,5 +137,53 @@ func TestAStampKeepsItsErasFirstComparisonAndTheLatest(t *testing.T) {
 	}
 	if len(past) != 64 || past[0].Term != 2 || past[1].Term != 140 || past.last().Term != 202 {
 		t.Errorf("got %v", past)
+	}
+}
+
+func TestADiskFromAnAbandonedEraReplacesNoOther(t *testing.T) {
+	t.Parallel()
+	s := startStore(t, 3)
+	era, good, last := s.era(), s.nodes[:2], s.nodes[2]
+	kill(s.nodes...)
+	saved := last.saveDisk()
+	start(last)
+	_, err := s.recover("s1", "s2")
+	must(t, err)
+	kill(last)
+	abandoned := last.saveDisk()
+	last.setDisk(saved)
+	start(s.nodes...)
+	s.write(10)
+	s.checkWhole(era, s.nodes...)
+
+	kill(last)
+	last.setDisk(abandoned)
+	var waits atomic.Bool
+	last.cfg.OnWaiting = func(obstacle error) { waits.Store(strings.Contains(obstacle.Error(), "runs an earlier era")) }
+	start(last)
+	s.eventually("the old disk's fate", func() bool { return waits.Load() || last.serves() })
+	if s.checkWhole(era, good...); t.Failed() {
+		return
+	}
+
+	kill(good...)
+	start(good...)
+	s.awaitObstacle("the log of s3 does not follow from that of s1, s2")
+	kill(last)
+	last.setDisk("")
+	start(last)
+	s.checkWhole(era, s.nodes...)
+}
+
+// That release drops the histories between a stamp's first and its last, and tells of none.
+func TestANodeOfThePreviousReleaseVouchesForTheBestLog(t *testing.T) {
+	disk := func(name string, term uint64, histories ...uint64) status {
+		return status{Name: name, Disk: evidence{holding: holding{Holders: []string{"a", "b", "c"}}, Term: term, Index: 9, Histories: histories}}
+	}
+	best, old := disk("a", 302, 100, 300), disk("c", 201, 100, 200)
+	for term, vouches := range map[uint64]bool{301: true, 201: false} {
+		if err := checkBranch([]status{best, disk("b", term), old}, best); (err == nil) != vouches {
+			t.Errorf("with its log at term %d: %v", term, err)
+		}
 	}
 }

@@ -80,7 +80,7 @@ func (m *Member) watch(ctx context.Context, until func() bool) error {
 		m.addMovedPeers(ctx, v)
 		self = v[self.Name] // It may have won an election meanwhile.
 		m.seen.Store(&v)
-		if later, ok := v.find(func(s status) bool { return s.Disk.Store == self.Disk.Store && s.Disk.Era > self.Disk.Era }); ok {
+		if later, ok := v.find(r.isOutdatedBy); ok {
 			return fmt.Errorf("%s is in a later era", later.Name)
 		}
 
@@ -125,6 +125,11 @@ func (m *Member) watch(ctx context.Context, until func() bool) error {
 		}
 	}
 	return nil
+}
+
+// isOutdatedBy reports whether a node is in an era that has followed this run's history.
+func (r *run) isOutdatedBy(s status) bool {
+	return s.Disk.Store == r.origin.Store && s.Disk.Era > r.origin.Era && !s.Disk.eraPrecedes(r.origin.Term)
 }
 
 // mustRejoin says why a run should end as soon as the quorum can spare it, or is nil.
