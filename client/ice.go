@@ -294,6 +294,7 @@ func (i *ice) tick(now time.Duration) {
 		i.setLost(true)
 	}
 	i.t.fallback.silent(c, quiet, now)
+	i.t.redialIfSilent(quiet, now)
 	if quiet >= unansweredAfter+i.rtt && now-i.lastHeard >= unansweredAfter {
 		i.reporter.note(c, 0)
 	}

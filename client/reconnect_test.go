@@ -96,3 +96,20 @@ func TestARelayIsDialledAgainAfterItsConnectionEnds(t *testing.T) {
 		}
 	}
 }
+
+func TestASilentRelayIsDialledAgainUnderTheSameKeys(t *testing.T) {
+	inCall(t, func(r *rig) {
+		var first *transport
+		// With no candidates, the new socket has nothing real to dial.
+		r.step(func(time.Duration) { first, r.transport.overTCP, r.transport.ice.candidates = r.transport, true, nil })
+		r.arrive(r.audio(1, 1), r.audio(1, 2))
+		for _, want := range []bool{false, true} {
+			time.Sleep(quietAfter * 2 / 3)
+			r.step(func(time.Duration) {
+				if _, fresh := r.transport.socket.(*tcpSocket); fresh != want || r.transport != first {
+					r.t.Errorf("the socket is new: %v, want %v on the same transport", fresh, want)
+				}
+			})
+		}
+	})
+}

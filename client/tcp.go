@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"time"
 
 	"github.com/pion/stun/v4"
 )
@@ -27,6 +28,15 @@ type tcpLine struct {
 	ctx    context.Context
 	end    context.CancelFunc
 	bursts chan []byte
+}
+
+// redialIfSilent is called while checks go unanswered. A connection can die with no reset, as when a NAT forgets it.
+func (t *transport) redialIfSilent(quiet, now time.Duration) {
+	if t.overTCP && t.cipher != nil && quiet >= quietAfter && now-t.redialled >= beatInterval {
+		t.redialled = now
+		_ = t.rebind() // A tcpSocket can always be had.
+		t.ice.doubt(now)
+	}
 }
 
 func listenTCP(receive Receiver) (Socket, error) {

@@ -42,6 +42,7 @@ type transport struct {
 	closed      bool
 	overTCP     bool // media goes to the TCP port of a relay
 	made        time.Duration
+	redialled   time.Duration
 
 	refusals  int
 	requestAt time.Duration
