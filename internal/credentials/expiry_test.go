@@ -55,3 +55,20 @@ func TestTheExpiryMetricFollowsTheFilesOfAnIdleProcess(t *testing.T) {
 		}
 	})
 }
+
+func TestAServerIsNotReadyWhileItsCertificateHasExpired(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir := newCluster(t)
+		running, err := Load(filepath.Join(dir, string(Worker)))
+		must(t, err)
+		ready := running.Ready(func() error { return nil })
+		must(t, ready())
+		if time.Sleep(lifetime + time.Hour); ready() == nil {
+			t.Error("it is ready")
+		}
+		must(t, Add(dir, []Kind{Certificates}))
+		must(t, Use(dir))
+		time.Sleep(recheckEvery)
+		must(t, ready())
+	})
+}

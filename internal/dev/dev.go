@@ -76,7 +76,7 @@ func Run(ctx context.Context, cfg Config) error {
 	api := c.Processes(cluster.Gateway)[0].URL()
 	if cfg.Port != 0 {
 		panel.route(listener.Addr().String())
-		api = "http://" + listener.Addr().String() + "/" + c.Processes(cluster.Gateway)[0].Name
+		api = "http://" + listener.Addr().String()
 	}
 	server := &http.Server{Handler: panel.handler(), ReadHeaderTimeout: 10 * time.Second}
 	defer func() { _ = server.Close() }()

@@ -37,6 +37,7 @@ func TestPanel(t *testing.T) {
 		{"http://rebound.example:7880/dev/fault", "same-origin", kill, http.StatusForbidden, ""},
 		{own + "fault", "same-origin", `{"do": "kill", "target": "w9"}`, http.StatusBadRequest, `"w9"`},
 		{"http://127.0.0.1:7880/g1/v1/signal", "cross-site", "", http.StatusBadRequest, "a Goodbye"},
+		{"http://127.0.0.1:7880/v1/rooms", "", "", http.StatusUnauthorized, "admin token"},
 		{own + "fault", "same-origin", `{"do": "melt", "target": "g1"}`, http.StatusBadRequest, `"melt"`},
 		{own + "token", "same-origin", `{"name": "Ada"}`, http.StatusBadRequest, ""},
 		{own + "fault", "same-origin", kill, http.StatusOK, `"at_ms"`},

@@ -65,6 +65,7 @@ func (p *panel) handler() http.Handler {
 		protection.AddInsecureBypassPattern(pattern)
 	}
 	mux.Handle("/twirp/", first)
+	mux.Handle("/v1/", first)
 	return localOnly(protection.Handler(mux))
 }
 

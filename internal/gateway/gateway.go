@@ -119,7 +119,7 @@ func run(ctx context.Context, cfg Config, open func(context.Context, net.Listene
 		return err
 	}
 	g := start(link.WithDialer(running, network.dialer), cfg, newConnections(limit), network.backlog)
-	if err := ops.Start(running, ops.Config{Role: "gateway", Address: cfg.Ops, Ready: g.ready}); err != nil {
+	if err := ops.Start(running, ops.Config{Role: "gateway", Address: cfg.Ops, Ready: cfg.Credentials.Ready(g.ready)}); err != nil {
 		return err
 	}
 

@@ -110,7 +110,7 @@ func (v *venue) decide(id uint64, e *signalpb.Event) {
 	v.w.Require(!twice, "P1", "call %d is decided twice", id)
 	saves := e.GetPolicy() != nil && v.meeting.ended // Between meetings it changes the saved room.
 	// A removal may follow its meeting's end, but not the start of another.
-	bars := e.GetBarred() != nil && v.meeting.ended && v.meetingOf(v.orders[id-1].epoch) == v.meeting
+	bars := e.GetBarred() != nil && v.meeting.ended && v.meetingOf(v.orders[id-1].epoch).id == v.meeting.id
 	v.w.Require(e.GetRejected() != nil || saves || bars || v.goesOn(v.meetingOf(v.orders[id-1].epoch).id), "P1", "call %d reaches a later meeting", id)
 	v.outcomes[id] = e.Position
 }

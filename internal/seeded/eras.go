@@ -27,7 +27,9 @@ func (c *chronicle) fork() chronicle {
 		f.latest[identity] = new(*s)
 	}
 	f.log = &venueLog{events: slices.Clone(c.log.events)}
-	f.meeting = &venueMeeting{id: c.meeting.id, log: f.log, ended: c.meeting.ended, policy: c.meeting.policy, admitted: map[string]bool{}}
+	if m := c.meeting; m != nil {
+		f.meeting = &venueMeeting{id: m.id, log: f.log, ended: m.ended, policy: m.policy, admitted: map[string]bool{}, dropped: map[string]time.Duration{}}
+	}
 	return f
 }
 

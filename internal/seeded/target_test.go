@@ -196,3 +196,28 @@ func TestTheRepeatOfAFirstLockSavesTheRoom(t *testing.T) {
 		expect(t, "the repeat of a removal from between meetings", d.settle(removal), conflict)
 	})
 }
+
+func TestACreationThatWasHeldUpOpensNoLaterMeeting(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.makeLocked()
+		open := d.firstTry(`policy {locked: false}`)
+		open.Create = true
+		d.admin(`end {}`)
+		d.host()
+		expect(t, "the call", d.command(open).GetRejected().GetCode(), signalpb.Error_CODE_UNAVAILABLE)
+		expect(t, "the lock holds", d.locksOut(), true)
+	})
+}
+
+// Until then a log leaves no timeline.
+func TestARepeatFromAnEarlierLogIsNotSavedWhileTheUpgradeIsUnfinished(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.foundAtPreviousVersion()
+		d.makeLocked()
+		d.host()
+		unlock := d.undecided(call(`policy {locked: false}`))
+		d.endAndForget()
+		expect(t, "the repeat", d.settle(unlock), conflict)
+		expect(t, "the lock holds", d.locksOut(), true)
+	})
+}

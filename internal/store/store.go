@@ -101,7 +101,7 @@ func Run(ctx context.Context, cfg Config) error {
 		}
 	}
 	n.cfg.Member.OnWaiting = func(obstacle error) { n.obstacle.Store(&obstacle) }
-	if err := ops.Start(linked, ops.Config{Role: "store", Address: cfg.Ops, Ready: n.readiness}); err != nil {
+	if err := ops.Start(linked, ops.Config{Role: "store", Address: cfg.Ops, Ready: cfg.Member.Credentials.Ready(n.readiness)}); err != nil {
 		return err
 	}
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", cfg.Listen)

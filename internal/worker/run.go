@@ -132,7 +132,7 @@ func Run(ctx context.Context, cfg Config) error {
 	background.Go(func() { link.Serve(serving, listener, cfg.Credentials.ServerTLS(), w.serve) })
 
 	background.Go(func() { runAgent(serving, agent, listener.Addr().(*net.TCPAddr).AddrPort()) })
-	if err := ops.Start(serving, ops.Config{Role: "worker", Address: cfg.Ops, Ready: func() error { return heart.ready(stores) }}); err != nil {
+	if err := ops.Start(serving, ops.Config{Role: "worker", Address: cfg.Ops, Ready: cfg.Credentials.Ready(func() error { return heart.ready(stores) })}); err != nil {
 		return err
 	}
 	slog.Info("worker started", "name", cfg.Name, "address", self.Address, "media", w.Plane.Addresses(), "loops", cfg.Loops)

@@ -1,0 +1,14 @@
+# 1102. Servers that could not serve were ready
+
+**Found by** a model that tested deployment.
+
+**Showed as.** With expired certificates every `/readyz` said 200, though no server could make a new link. So does that of a gateway with a mistyped `--store`, **which is still open**.
+
+**Cause.** Readiness looked only at the links that were open.
+
+**Fix.** On `--ops`, store nodes, workers and gateways now check their certificate first, and are ready again once it has been replaced.
+For the mistyped address we found nothing beyond what [bug 89](089-ready-when-drained.md) rejects. We thought of staying unready and leaving resumes to the balancer's fallback, but a Kubernetes Service has none, and of an init container that needs the store, but that keeps a new pod from starting in an outage.
+
+**Test.** `TestAServerIsNotReadyWhileItsCertificateHasExpired`. `TestAGatewayWithAMistypedStoreIsNeverReady` is still expected to fail.
+
+**Cost.** A cluster's certificates expire together. Behind a Service, its gateways then get no new connections, where they used to serve for as long as their old links held.
