@@ -10,4 +10,4 @@
 
 **Test.** `TestACreationCanClearWhatWasSaved` and `TestNothingInABodyIsIgnored`.
 
-**Cost.** A program that sent empty values to mean "leave it" now clears them. The last release's `lantern rooms create` is one.
+**Cost.** A program that sent empty values to mean "leave it" now clears them. [1261](1261-old-command-clears-settings.md) exempts the last release's command line.

@@ -13,7 +13,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -69,21 +68,6 @@ func (c *call) submit(command *clusterpb.Command) (_ *signalpb.Event, err error)
 	}
 	c.life = reply.GetLife()
 	return reply.GetOutcome(), err
-}
-
-// digested returns a body as gateways of every version compare it. Older ones cannot tell a room's empty settings from none.
-func digested(body proto.Message) proto.Message {
-	m, ok := body.(*adminpb.CreateRoom)
-	if !ok {
-		return body
-	}
-	if m = proto.CloneOf(m); m.GetMetadata() == "" {
-		m.Metadata = nil
-	}
-	if m.GetExpectedSize() == 0 {
-		m.ExpectedSize = nil
-	}
-	return m
 }
 
 // commandID is the same for each try of a call with a key, on gateways of every version, and else random.

@@ -58,6 +58,9 @@ func (c *call) createRoom() (*adminpb.Room, error) {
 	if err := c.checkPolicy(m.GetPolicy()); err != nil {
 		return nil, err
 	}
+	if c.fromOldCommand() {
+		return c.create(withoutEmptySettings(&m))
+	}
 	return c.create(&m)
 }
 
