@@ -5,6 +5,7 @@ package seeded
 import (
 	"testing"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -219,5 +220,17 @@ func TestARepeatFromAnEarlierLogIsNotSavedWhileTheUpgradeIsUnfinished(t *testing
 		d.endAndForget()
 		expect(t, "the repeat", d.settle(unlock), conflict)
 		expect(t, "the lock holds", d.locksOut(), true)
+	})
+}
+
+func TestALateRepeatDoesNotMakeADeletedRoomAgain(t *testing.T) {
+	knownbug.Expect(t, "the saved rooms: got 1")
+	atDesk(t, func(d *desk) {
+		d.makeLocked()
+		title := d.undecided(creation(`metadata {value: "minutes"}`))
+		d.command(deletion())
+		d.awaitNoLog()
+		d.settle(title)
+		expect(t, "the saved rooms", d.w.Store.table.SavedCount(), 0)
 	})
 }
