@@ -203,3 +203,12 @@ func TestAChangeHoldsForBothPagesOfAGuestWhoAlsoWatches(t *testing.T) {
 	s.asks(admin, accepted, `admit {identity: "eve"}`)
 	s.asks(s.joins("eve", speaks+" wait: true", accepted), forbidden, publishMicrophone, false)
 }
+
+func TestARemovalDoesNotForgetTheGrantsOfHerToken(t *testing.T) {
+	s := newStage(t)
+	s.joins("eve", speaks, accepted)
+	s.orders("eve", accepted, `grants {camera: false}`)
+	s.orders("eve", accepted, `leave {}`)
+	s.expect(s.orders("eve", accepted, `grants {moderate: true}`).GetGranted().Grants.GetPublish(), "all of her grants in the answer")
+	s.expect(!s.grantsOf(s.joins("eve", "subscribe: true", accepted)).Moderate, "a newer token with other grants to decide")
+}

@@ -14,3 +14,5 @@ The gateway's answer now has `undecided`. The Go client's error wraps `ErrUndeci
 **Cost.** A denied guest hears of it one commit later. After a key is retired the earlier try can still get in: the answer is now true, and the ghost remains until it times out.
 
 **What else was considered.** Shutting that try out would let somebody with no valid token write to a room's log. Answering `RESUME` would leave a client with a bad token trying for ever.
+
+**Still open.** The test for a retired key is looser than its name. The join still ends as `UNAUTHENTICATED`, its earlier try may still get in, and clients of the last release ignore `undecided`.

@@ -76,7 +76,13 @@ func (e *Entrance) ApplyRemoval(identity string, held HeldToken, nowUs int64) {
 	}
 	delete(e.returning, identity)
 	e.dropPass(identity)
-	e.amend(identity, func(departed *logpb.Former) *logpb.Former { return putOut(departed, e.meetings.MeetingID()) })
+	e.amend(identity, func(departed *logpb.Former) *logpb.Former {
+		out := putOut(departed, e.meetings.MeetingID())
+		if e.tracksIdentities() {
+			out.Grants = cmp.Or(departed.Grants, departed.Override.GetSigned())
+		}
+		return out
+	})
 }
 
 func putOut(departed *logpb.Former, in epochs.MeetingID) *logpb.Former {
