@@ -251,3 +251,24 @@ func TestARoomIsMadeWhileAnotherShardOfItsChainIsDown(t *testing.T) {
 	})
 	g.check(create())
 }
+
+func TestAShardThatTakesAnothersPlaceKeepsTheEarlierCordons(t *testing.T) {
+	g := startGrowing(t, cluster.Config{Gateways: 1, Workers: 2})
+	third := clustertest.Start(t, cluster.Config{StoreNodes: 1, Name: "third", Credentials: filepath.Dir(g.Credentials(credentials.Store))})
+	g.awaitList(third, 0)
+	g.admin(true, "", "workers", "drain", "--gateway", g.Process("g1").URL(), "--cordon", "w1")
+	g.setShards(true, "has version 3", g.first, g.second)
+	g.setShards(true, "has version 4", g.first, third.Process("s1").Listen.String())
+	var cordons []uint64
+	g.await(func() error {
+		if g.Store().StoreID(1) != third.Store().StoreID(0) {
+			return errors.New("the test's own links lack the new shard")
+		}
+		added, err := g.Inspect(g.context(), 1)
+		cordons = added.GetCordons()
+		return err
+	})
+	if len(cordons) != 1 {
+		t.Errorf("the new shard has the cordons %v", cordons)
+	}
+}

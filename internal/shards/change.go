@@ -92,6 +92,9 @@ func SetList(ctx context.Context, cfg Config) (*logpb.ShardList, error) {
 	if err := c.passOn(ctx, list, c.involved); err != nil {
 		return nil, fmt.Errorf("the list has changed, and workers and gateways will tell the shards that have yet to hear of it: %w", err)
 	}
+	if err := c.copyCordons(ctx); err != nil {
+		return nil, fmt.Errorf("the list has changed; repeat this command to give every shard the cordons: %w", err)
+	}
 	return list, nil
 }
 

@@ -44,7 +44,7 @@ func (c *change) grow(ctx context.Context) (*logpb.ShardList, error) {
 		}
 	}
 	if err == nil {
-		err = c.copyCordons(ctx, c.wanted[shardlist.LayoutOf(list).Base:])
+		err = c.copyCordons(ctx)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w\nCalls go on. Repeat this command to finish. While 'lantern status' says that a shard is pending, the old list takes that out again", err)
@@ -70,11 +70,11 @@ func (c *change) upgradeAdded(ctx context.Context) error {
 	return nil
 }
 
-// copyCordons gives added shards those of the first. One that has too many of its own goes without.
-func (c *change) copyCordons(ctx context.Context, added []*listed) error {
+// copyCordons gives the later shards those of the first. One that has too many of its own goes without.
+func (c *change) copyCordons(ctx context.Context) error {
 	err := c.wanted[0].inspect(ctx)
 	for _, id := range c.wanted[0].state.GetCordons() {
-		for _, l := range added {
+		for _, l := range c.wanted[1:] {
 			err = errors.Join(err, l.call(ctx, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Drain{Drain: &clusterpb.Drain{CordonId: id}}}))
 		}
 	}

@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -47,4 +48,16 @@ func (v view) mostlyWaitsWith(names []string, self status) bool {
 	}
 	complete := len(v) == len(names) && v[self.Name].ID == self.ID
 	return complete && count >= majority(len(names)) && kept >= majority(len(self.Peers))
+}
+
+var errOwnPeers = errors.New("another node now runs with this node's --peers")
+
+// mayUseOwnPeers reports whether a node that has taken a peer's list should go back to its own, which may be the newer.
+func (m *Member) mayUseOwnPeers(ctx context.Context, self status) bool {
+	if slices.Equal(m.given, m.names) {
+		return false
+	}
+	shares := func(s status) bool { return s.Cluster == self.Cluster && s.settled() && slices.Equal(s.Peers, m.given) }
+	_, found := m.glance(ctx, shares).find(shares)
+	return found
 }

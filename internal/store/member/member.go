@@ -95,6 +95,7 @@ func (c *Config) check() error {
 type Member struct {
 	cfg    Config
 	names  []string // Sorted.
+	given  []string // The same, unless the node has taken a peer's list.
 	log    *slog.Logger
 	data   *dataDir
 	peers  *peers
@@ -128,6 +129,11 @@ type Member struct {
 // Start blocks until the node may serve, which takes a quorum. ctx bounds only
 // the wait.
 func Start(ctx context.Context, cfg Config) (*Member, error) {
+	return startWith(ctx, cfg, slices.Sorted(maps.Keys(cfg.Peers)))
+}
+
+// startWith takes the names in the node's own --peers, which cfg lacks if it has a peer's.
+func startWith(ctx context.Context, cfg Config, given []string) (*Member, error) {
 	if err := cfg.check(); err != nil {
 		return nil, err
 	}
@@ -139,6 +145,7 @@ func Start(ctx context.Context, cfg Config) (*Member, error) {
 	m := &Member{
 		cfg:   cfg,
 		names: slices.Sorted(maps.Keys(cfg.Peers)),
+		given: given,
 		log:   log,
 		data:  data,
 		peers: newPeers(cfg.Peers, cfg.Credentials),
@@ -156,9 +163,9 @@ func Start(ctx context.Context, cfg Config) (*Member, error) {
 	if err := m.becomeVoter(ctx); err != nil {
 		m.release()
 		if other, ok := errors.AsType[otherPeersError](err); ok {
-			log.Warn("this node goes on with its peers' list of nodes; put that in its --peers", "because", err)
+			log.Warn("this node goes on with its peers' list of nodes, until another runs with its own", "because", err)
 			cfg.Peers = other.peers
-			return Start(ctx, cfg)
+			return startWith(ctx, cfg, given)
 		}
 		return nil, err
 	}
@@ -299,7 +306,7 @@ func (m *Member) Close() {
 		<-m.done
 		m.HandOver(context.Background())
 		// A node that has given up on its cluster must not be brought back to it.
-		m.retire(errors.Is(m.ended, context.Canceled) || errors.Is(m.ended, errMoved))
+		m.retire(errors.Is(m.ended, context.Canceled) || errors.Is(m.ended, errMoved) || errors.Is(m.ended, errOwnPeers))
 		m.release()
 	})
 }

@@ -41,9 +41,17 @@ func TestAReplacedMachineWaitsWhileItsReplacementRestarts(t *testing.T) {
 	start(n)
 	s.checkWhole(era, s.nodes...)
 
-	kill(n)
 	var waits atomic.Bool
 	old.cfg.OnWaiting = func(obstacle error) { waits.Store(strings.Contains(obstacle.Error(), "has been replaced")) }
+	runs := n.runs.Load()
+	start(old)
+	s.eventually("the old machine waits beside the new", waits.Load)
+	if s.checkWhole(era, s.nodes...); n.runs.Load() != runs {
+		t.Error("the new machine had to start over")
+	}
+
+	kill(n, old)
+	waits.Store(false)
 	start(old)
 	s.eventually("the old machine's fate", func() bool { return waits.Load() || old.serves() })
 	if old.serves() {

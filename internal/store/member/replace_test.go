@@ -62,3 +62,22 @@ func TestAQuorumLostInAReplacementReturnsOnceAllHaveTheNewPeers(t *testing.T) {
 		})
 	}
 }
+
+func TestANodeThatTookTheOldPeersReturnsToItsOwn(t *testing.T) {
+	t.Parallel()
+	s := startStore(t, 3)
+	era, first := s.era(), slices.Clone(s.nodes)
+	kill(first...)
+	start(first[1:]...)
+	added := underANewName(first[2])
+	start(first[0])
+	s.checkWhole(era, first...)
+
+	kill(first[2])
+	stopCleanly(first[1])
+	start(first[1], added)
+	s.eventually("it has its own list again", func() bool {
+		return first[0].use(func(m *Member) bool { return slices.Contains(m.names, added.cfg.Name) })
+	})
+	s.checkWhole(era, first[0], first[1], added)
+}

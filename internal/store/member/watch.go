@@ -70,6 +70,9 @@ func (m *Member) watch(ctx context.Context, until func() bool) error {
 		}
 		if settled {
 			stuck, explainAt, rest = 0, time.Now().Add(time.Second), leaderSurveyEvery
+			if m.mayUseOwnPeers(ctx, self) {
+				return errOwnPeers
+			}
 			if !self.Leading {
 				continue
 			}
