@@ -150,10 +150,11 @@ func (s *State) passOf(m *logpb.Member, to string, nowUs int64) *logpb.Pass {
 func (s *State) checkArrival(admission *clusterpb.Admission, now time.Duration) *signalpb.Error {
 	identity, pass := admission.Participant.Identity, admission.Pass
 	last, ended := s.LastSession(identity), s.history().GetEnded()
+	letBack := s.Removal(identity).GetReturned() || last != nil && !last.Removed
 	arriving := admission.Previous == nil && !joining.LeadsBack(pass)
 	switch {
 	// Her token was signed for another room, so however new it is, it lifts no removal here.
-	case s.Barred(identity, 0, now) && (last == nil || last.Removed):
+	case s.Barred(identity, 0, now) && !letBack:
 		return refuse(signalpb.Error_CODE_FORBIDDEN, "you were removed from the room")
 	case arriving && ended != nil && s.WallUs(ended.TimeUs) > pass.MovedUs:
 		return refuse(signalpb.Error_CODE_FORBIDDEN, "the meeting that you were moved to has ended")

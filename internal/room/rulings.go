@@ -47,10 +47,14 @@ func oldestDeletion(rulings map[string]*logpb.Ruling, token *logpb.Credentials) 
 	})
 }
 
-// reclaim forgets the deletion of keys that a member has set again herself. Her next token may carry her own values, as a LiveKit client's does.
+// reclaim ends the deletion of keys that a member has set again herself. Her next token may carry her own values, as a LiveKit client's does.
 func (s *State) reclaim(m *logpb.Member, changes map[string]string) {
 	rulings := maps.Clone(m.Rulings)
-	maps.DeleteFunc(rulings, func(key string, ruling *logpb.Ruling) bool { return changes[key] != "" && ruling.Value == "" })
+	for key, ruling := range rulings {
+		if changes[key] != "" && ruling.Value == "" {
+			rulings[key] = &logpb.Ruling{CutoffUs: ruling.CutoffUs, Reclaimed: true}
+		}
+	}
 	s.redecide(m, rulings, m.Override)
 }
 
@@ -79,7 +83,7 @@ func carriedRulings(departed *logpb.Former, token *logpb.Credentials, attributes
 	for key, ruling := range rulings {
 		if token.GetIssuedUs() > ruling.CutoffUs && (ruling.Superseded || signs(token, key)) {
 			rulings[key] = &logpb.Ruling{Value: attributes[key], CutoffUs: token.IssuedUs - 1, Superseded: true}
-		} else {
+		} else if !ruling.Reclaimed {
 			imposed[key] = ruling.Value
 		}
 	}

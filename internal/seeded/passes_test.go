@@ -196,3 +196,41 @@ func TestAShownViewersSeatIsFreedInAQuietRoom(t *testing.T) {
 		expect(t, "a newcomer", d.join(d.pass("bob")).closed, nil)
 	})
 }
+
+func TestAHandThatSheRaisedInABreakoutStaysUp(t *testing.T) {
+	atDesk(t, func(a *desk) {
+		token := a.follower("ada")
+		token.EditableAttributes = true
+		ada := a.join(token)
+		a.about("ada", `attributes{values{key:"hand" value:""}}`)
+		ada = ada.sendTo(a.next("b"))
+		ada.ask(`attributes{values{key:"hand" value:"up"}}`)
+		expect(t, "her attributes", fmt.Sprint(ada.sendTo(a).shown().GetAttributes()), "map[hand:up]")
+	})
+}
+
+func TestSomebodyWhoWasLetBackCanBeMovedIntoTheNextMeeting(t *testing.T) {
+	atDesk(t, func(a *desk) {
+		a.join(a.follower("ada"))
+		a.about("ada", `leave{}`)
+		a.w.Run(2 * time.Second)
+		ada := a.join(a.follower("ada")).sendTo(a.next("b"))
+		a.timeOut()
+		expect(t, "her return", ada.sendTo(a).closed, nil)
+	})
+}
+
+func TestANewerTokenEndsWhatTheOtherRoomHadGiven(t *testing.T) {
+	atDesk(t, func(a *desk) {
+		b, ada := a.next("b"), a.join(a.follower("ada"))
+		a.about("ada", `grants{moderate:true}`)
+		ada.sendTo(b)
+		a.w.Run(2 * time.Second)
+		poorer := b.follower("ada")
+		poorer.Grants = &signalpb.Grants{Subscribe: true}
+		ada = b.join(poorer)
+		a.about("ada", `grants{message:false}`)
+		grants := ada.sendTo(a).attached.Grants
+		expect(t, "she may moderate or write", grants.Moderate || grants.GetMessage(), false)
+	})
+}

@@ -2253,7 +2253,9 @@ type Ruling struct {
 	// Only a token that was issued after this overrules it.
 	CutoffUs int64 `protobuf:"varint,2,opt,name=cutoff_us,json=cutoffUs,proto3" json:"cutoff_us,omitempty"`
 	// One has, and value is that of the newest token, which holds against older ones.
-	Superseded    bool `protobuf:"varint,3,opt,name=superseded,proto3" json:"superseded,omitempty"`
+	Superseded bool `protobuf:"varint,3,opt,name=superseded,proto3" json:"superseded,omitempty"`
+	// The key was deleted, and its holder has set it since. So this imposes nothing, and only outranks older rulings. From version 5.
+	Reclaimed     bool `protobuf:"varint,230,opt,name=reclaimed,proto3" json:"reclaimed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2305,6 +2307,13 @@ func (x *Ruling) GetCutoffUs() int64 {
 func (x *Ruling) GetSuperseded() bool {
 	if x != nil {
 		return x.Superseded
+	}
+	return false
+}
+
+func (x *Ruling) GetReclaimed() bool {
+	if x != nil {
+		return x.Reclaimed
 	}
 	return false
 }
@@ -4012,7 +4021,9 @@ type Removal struct {
 	// Until when it carries over to new meetings for tokens that have an iat. From version 3.
 	UntilUs int64 `protobuf:"varint,70,opt,name=until_us,json=untilUs,proto3" json:"until_us,omitempty"`
 	// It no longer holds against those that have none.
-	DatedOnly     bool `protobuf:"varint,71,opt,name=dated_only,json=datedOnly,proto3" json:"dated_only,omitempty"`
+	DatedOnly bool `protobuf:"varint,71,opt,name=dated_only,json=datedOnly,proto3" json:"dated_only,omitempty"`
+	// The identity has since come back with a newer token. From version 5.
+	Returned      bool `protobuf:"varint,230,opt,name=returned,proto3" json:"returned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4078,6 +4089,13 @@ func (x *Removal) GetUntilUs() int64 {
 func (x *Removal) GetDatedOnly() bool {
 	if x != nil {
 		return x.DatedOnly
+	}
+	return false
+}
+
+func (x *Removal) GetReturned() bool {
+	if x != nil {
+		return x.Returned
 	}
 	return false
 }
@@ -4668,13 +4686,14 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\adenials\x18\x01 \x01(\v2\x1c.lantern.signal.GrantsChangeR\adenials\x12\x1b\n" +
 	"\tissued_us\x18\x02 \x01(\x03R\bissuedUs\x127\n" +
 	"\vdecided_for\x18\x03 \x01(\v2\x16.lantern.signal.GrantsR\n" +
-	"decidedFor\"[\n" +
+	"decidedFor\"z\n" +
 	"\x06Ruling\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\tR\x05value\x12\x1b\n" +
 	"\tcutoff_us\x18\x02 \x01(\x03R\bcutoffUs\x12\x1e\n" +
 	"\n" +
 	"superseded\x18\x03 \x01(\bR\n" +
-	"superseded\"\xbd\x01\n" +
+	"superseded\x12\x1d\n" +
+	"\treclaimed\x18\xe6\x01 \x01(\bR\treclaimed\"\xbd\x01\n" +
 	"\x05Guest\x12+\n" +
 	"\x05guest\x18\x01 \x01(\v2\x15.lantern.signal.GuestR\x05guest\x12\x1b\n" +
 	"\tissued_us\x18\x02 \x01(\x03R\bissuedUs\x12\x1d\n" +
@@ -4850,7 +4869,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aO\n" +
 	"\fRulingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
-	"\x05value\x18\x02 \x01(\v2\x13.lantern.log.RulingR\x05value:\x028\x01\"\x9b\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.lantern.log.RulingR\x05value:\x028\x01\"\xb8\x01\n" +
 	"\aRemoval\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x1b\n" +
 	"\tcutoff_us\x18\x02 \x01(\x03R\bcutoffUs\x12\x1d\n" +
@@ -4858,7 +4877,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"expires_us\x18\x03 \x01(\x03R\texpiresUs\x12\x19\n" +
 	"\buntil_us\x18F \x01(\x03R\auntilUs\x12\x1d\n" +
 	"\n" +
-	"dated_only\x18G \x01(\bR\tdatedOnly\"\x91\x01\n" +
+	"dated_only\x18G \x01(\bR\tdatedOnly\x12\x1b\n" +
+	"\breturned\x18\xe6\x01 \x01(\bR\breturned\"\x91\x01\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12/\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x15.lantern.signal.EventR\aoutcome\x12\x16\n" +

@@ -201,6 +201,7 @@ func (c *call) resume(sock *socket, h *hello) {
 	resumes.WithLabelValues("here").Inc()
 	c.socket.close()
 	c.listen(sock)
+	c.messages.resumed = time.Now()
 	// A client that is told 0 drops all that it has held back. With 1 it loses at most its very first packet.
 	resumed := &livekitpb.Resumed{IceServers: c.up.iceServers(), Server: about(), LastSequence: max(c.messages.order.last, 1)}
 	c.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_Resumed{Resumed: resumed}})
@@ -242,6 +243,7 @@ func (c *call) listen(sock *socket) {
 
 // fromClient ignores what it does not know, such as candidates, for which an ICE-lite server has no use.
 func (c *call) fromClient(m *livekitpb.FromClient) {
+	c.messages.heard()
 	switch kind := m.GetKind().(type) {
 	case *livekitpb.FromClient_Offer:
 		c.negotiator.takeOffer(kind.Offer)

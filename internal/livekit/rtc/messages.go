@@ -3,6 +3,8 @@ package rtc
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -22,6 +24,8 @@ const (
 	lossyBacklog, maxBacklog = 64 << 10, 16 << 20
 	// gapTicks is how long a client that seems to have a socket has to resume, and send a packet that it has skipped.
 	gapTicks = 2 * pingTimeout
+	// repeatWait is how long after a resume it may take to send those.
+	repeatWait = gapTicks * tick
 )
 
 // messages carries packets between the client's data channels and the room.
@@ -33,6 +37,9 @@ type messages struct {
 	order    sequencer
 	// gap counts the ticks for which order has waited for a packet.
 	gap int
+	// resumed is when the client last did.
+	resumed  time.Time
+	skipping atomic.Bool
 	// forwarding is held by the goroutine that passes reliable packets on.
 	forwarding sync.Mutex
 	// held has the reliable packets for which no channel is open yet, and heldBytes their size.
@@ -59,6 +66,17 @@ func (ms *messages) tick() {
 		ms.gap = 0
 	} else if ms.gap%gapTicks == 0 {
 		go ms.skipGaps()
+	}
+}
+
+// heard takes any sign of life on the socket. Such a client is not trying to resume, so a number
+// that it has skipped will never come. livekit-client spends one on a packet that it finds too large.
+func (ms *messages) heard() {
+	if len(ms.order.early) > 0 && time.Since(ms.resumed) > repeatWait && ms.skipping.CompareAndSwap(false, true) {
+		go func() {
+			defer ms.skipping.Store(false)
+			ms.skipGaps()
+		}()
 	}
 }
 

@@ -3,6 +3,7 @@ package rtc
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"github.com/lanternwork/lantern/proto/livekitpb"
 )
@@ -28,4 +29,18 @@ func TestPacketsThatAResumeHeldBackAreAwaited(t *testing.T) {
 	if send(14, 16); !slices.Equal(got, []uint32{7, 8, 9, 10, 11, 12, 13, 15, 16}) || s.earlyBytes != 0 {
 		t.Errorf("the room gets %v, and %d bytes wait", got, s.earlyBytes)
 	}
+}
+
+func TestAGapIsGivenUpOnceTheClientShowsThatItIsNotResuming(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t)
+		order := &b.messages.order
+		order.take(&livekitpb.DataPacket{Sequence: 1})
+		order.take(&livekitpb.DataPacket{Sequence: 3})
+		b.clientSays(`ping{}`)
+		synctest.Wait()
+		if b.settle(); order.last != 3 {
+			t.Errorf("the packets after %d still wait", order.last)
+		}
+	})
 }

@@ -96,6 +96,7 @@ func (e *Entrance) ApplyJoin(identity string, token HeldToken, nowUs int64) *log
 	e.drop(identity)
 	e.dropPass(identity)
 	e.noteToken(token, nowUs)
+	e.noteReturn(identity)
 	departed := e.takeDeparted(identity)
 	if hash := departed.GetInterrupted(); hash != 0 && e.arrivals != nil {
 		e.arrivals.Ended = slice.Newest(append(e.arrivals.Ended, hash), rememberedEnded)

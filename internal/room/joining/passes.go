@@ -129,6 +129,9 @@ func combined(earlier, later *logpb.Override) *logpb.Override {
 	if earlier == nil || later == nil {
 		return cmp.Or(later, earlier)
 	}
+	if earlier.Superseded.GetIssuedUs() > later.Superseded.GetIssuedUs() { // The newest token has ended what either had set before it.
+		earlier, later = later, earlier
+	}
 	all := proto.CloneOf(later)
 	all.SetUs = SetTimes(later)
 	for grant, us := range SetTimes(earlier) {

@@ -85,6 +85,12 @@ func (e *Entrance) ApplyRemoval(identity string, held HeldToken, nowUs int64) {
 	})
 }
 
+func (e *Entrance) noteReturn(identity string) {
+	if removal := proto.CloneOf(e.removals[identity]); removal != nil && e.tracksIdentities() {
+		removal.Returned, e.removals[identity] = true, removal
+	}
+}
+
 func putOut(departed *logpb.Former, in epochs.MeetingID) *logpb.Former {
 	departed = proto.CloneOf(departed)
 	departed.Removed, departed.Override, departed.Life = true, nil, uint64(in)
