@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -232,5 +233,29 @@ func TestANewerTokenEndsWhatTheOtherRoomHadGiven(t *testing.T) {
 		a.about("ada", `grants{message:false}`)
 		grants := ada.sendTo(a).attached.Grants
 		expect(t, "she may moderate or write", grants.Moderate || grants.GetMessage(), false)
+	})
+}
+
+func TestAPoorerTokenForAnotherRoomEndsAPromotion(t *testing.T) {
+	knownbug.Expect(t, "she still moderates")
+	atDesk(t, func(a *desk) {
+		b, first := a.next("b"), a.join(a.follower("ada"))
+		a.about("ada", `grants{moderate:true}`)
+		stay := first.sendTo(b).stay()
+		again := b.byPass(first.moved, a)
+		again.Previous, again.Grants = stay, room.Narrowed(again.Grants, &signalpb.Grants{Subscribe: true})
+		expect(t, "she still moderates", b.join(again).attached.Grants.Moderate, false)
+	})
+}
+
+func TestAPassStillCountsAfterARejoinByToken(t *testing.T) {
+	knownbug.Expect(t, "has joined on another connection")
+	atDesk(t, func(a *desk) {
+		b, first := a.next("b"), a.join(a.follower("ada"))
+		stay := first.sendTo(b).stay()
+		byToken, byPass := b.follower("ada"), b.byPass(first.moved, a)
+		byToken.Previous = stay
+		byPass.Previous = b.join(byToken).stay()
+		expect(t, "her second rejoin", b.join(byPass).closed, nil)
 	})
 }

@@ -115,14 +115,15 @@ func (h *hello) ownClaims(now time.Time) (token.Claims, error) {
 	if err != nil {
 		return token.Claims{}, err
 	}
-	if c.Name != "" {
-		attributes[model.NameKey] = "" // So the name in a newer token outranks one that the app's server has set.
-	}
 	attributes[model.CanUpdateKey] = fmt.Sprint(c.Video.CanUpdateOwnMetadata)
 	attributes[model.ClientKey] = model.Client{
 		JoinedMs: now.UnixMilli(), Kind: livekitpb.ParticipantInfo_Kind(livekitpb.ParticipantInfo_Kind_value[strings.ToUpper(c.Kind)]),
 		Protocol: h.GetClient().GetClientProtocol(), Capabilities: h.GetClient().GetCapabilities(),
 	}.String()
+	// With this key, the name in a newer token outranks one that the app's server has set.
+	if attributes[model.NameKey] = ""; c.Name == "" || room.CheckAttributes(attributes) != nil {
+		delete(attributes, model.NameKey)
+	}
 	g := model.Grants(0, c.Video.Permission())
 	return token.Claims{
 		Room: c.Video.Room, Identity: c.Subject, Name: c.Name, Issued: h.issued(), Expires: c.ExpiresAt.Time,

@@ -287,3 +287,17 @@ func TestACallOutlastsItsClientsLeaveWhileItReads(t *testing.T) {
 		}
 	})
 }
+
+func TestANameTakesNoSpaceFromTheMetadata(t *testing.T) {
+	fits := func(name string, size int) bool {
+		h := new(hello)
+		h.claims.Name, h.claims.Metadata, h.claims.ExpiresAt = name, strings.Repeat("x", size), jwt.NewNumericDate(time.Now())
+		claims, err := h.ownClaims(time.Now())
+		return err == nil && room.CheckAttributes(claims.Attributes) == nil
+	}
+	for size := room.MaxAttributes - 300; size < room.MaxAttributes; size++ {
+		if fits("", size) != fits("Ada", size) {
+			t.Fatalf("%d bytes fit only without a name", size)
+		}
+	}
+}
