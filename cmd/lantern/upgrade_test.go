@@ -18,6 +18,7 @@ import (
 	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/cluster/clustertest"
 	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -246,23 +247,45 @@ func TestAShardThatIsFoundedAgainDuringAnUpgradeKeepsTheVersion(t *testing.T) {
 			for _, role := range upgraded {
 				d.install(d.this, d.cluster.Processes(role)...)
 			}
-			era, nodes := d.era(), d.cluster.Processes(cluster.Store)
-			d.wipe(nodes...)
-			for _, node := range nodes {
-				d.must(node.Restart(t.Context()))
-			}
-			d.must(d.cluster.Init(t.Context(), 0))
-			d.eventually("the shard is back", func() bool {
-				status, _ := d.cluster.Inspect(t.Context(), 0)
-				return status.GetEra() > era
-			})
+			d.foundAgain()
 			d.says("status", true, "is unfinished")
+			d.callGoesOn(2)
 			for _, worker := range d.cluster.Processes(cluster.Worker) {
 				worker.SetBinary(d.released)
-				d.must(worker.Kill())
+				d.must(worker.Drain())
 				d.restart(worker)
+				d.callGoesOn(2)
 			}
 			d.must(d.joinRoom("afterwards", "ada", client.Config{}).WaitMedia(t.Context()))
 		})
+	}
+}
+
+// foundAgain empties the shard's disks, restarts its nodes and any other processes, and founds it.
+func (d *upgradeDrill) foundAgain(others ...*cluster.Process) {
+	d.Helper()
+	era, nodes := d.era(), d.cluster.Processes(cluster.Store)
+	d.wipe(nodes...)
+	for _, p := range others {
+		d.must(p.Kill())
+	}
+	for _, p := range slices.Concat(nodes, others) {
+		d.must(p.Restart(d.Context()))
+	}
+	d.must(d.cluster.Init(d.Context(), 0))
+	d.eventually("the shard is back", func() bool {
+		status, _ := d.cluster.Inspect(d.Context(), 0)
+		return status.GetEra() > era
+	})
+}
+
+func TestAShardThatIsFoundedAgainAfterAPowerCutKeepsTheVersion(t *testing.T) {
+	knownbug.Expect(t, "the rollback is closed")
+	d := newUpgradeDrill(t, 1)
+	d.install(d.this, d.servers...)
+	d.foundAgain(slices.Concat(d.cluster.Processes(cluster.Gateway), d.cluster.Processes(cluster.Worker))...)
+	status, err := d.cluster.Inspect(t.Context(), 0)
+	if d.must(err); status.GetVersion() != version.Previous {
+		t.Error("the rollback is closed")
 	}
 }

@@ -86,7 +86,7 @@ func (s *shard) hello() *clusterpb.Hello {
 		LayoutAgreed: s.set.layout.agreed.Load(),
 		ListVersion:  s.set.list.Load().GetVersion(),
 		Version:      version.Current,
-		Upgrading:    slices.ContainsFunc(s.set.all(), func(sh *shard) bool { return sh.clusterVersion.Load() == version.Previous }),
+		Upgrading:    s.set.layout.isServer() && slices.ContainsFunc(s.set.all(), func(sh *shard) bool { return sh.clusterVersion.Load() == version.Previous }),
 		TakesParts:   true,
 		Asks:         true,
 	}

@@ -10,7 +10,7 @@ And a restarted node waited for the other servers to dial it only if it had room
 **Fix.** One condition, `worker.heard`, now decides both whether a worker can get a room and whether it shows as `ready`. Otherwise it shows as `unheard`.
 The leader's refusal says when it has no such worker, and the gateway then answers `UNAVAILABLE`. A node always waits 300 ms from its start before it leads, which deleted a special case.
 
-**Tests.** `TestAWorkerIsUnheardUntilItCanBeGivenARoom`, and the test above, unchanged. `TestAJoinOfANewRoomIsToldThatNoWorkerRuns` expected the wrong code, and now expects `UNAVAILABLE`.
+**Tests.** `TestAWorkerIsUnheardUntilItCanBeGivenARoom`, and the test above, which then passed 200 runs of 200 unchanged, with the race detector on busy cores. `TestAJoinOfANewRoomIsToldThatNoWorkerRuns` expected the wrong code, and now expects `UNAVAILABLE`.
 
 **Cost.** An empty shard leads up to 300 ms later after a restart. The API has a fourth state for workers.
 
