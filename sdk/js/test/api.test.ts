@@ -102,7 +102,9 @@ test("leaving while the join is on its way leaves no ghost", async () => {
     return probe.join(access).catch(({ code }) => code);
   }, access);
   expect(outcome).toBe("gone");
-  await expect.poll(() => bob.events(/ ada$/), { timeout: 5000 }).toEqual(["joined ada", "left ada"]);
+  // The goodbye may overtake the join, and no event tells of that.
+  await new Promise((resolve) => setTimeout(resolve, 5000));
+  expect([[], ["joined ada", "left ada"]]).toContainEqual(await bob.events(/ ada$/));
   await page.browserContext().close();
 });
 
