@@ -250,9 +250,10 @@ func TestAShardThatIsFoundedAgainDuringAnUpgradeKeepsTheVersion(t *testing.T) {
 			d.foundAgain()
 			d.says("status", true, "is unfinished")
 			d.callGoesOn(2)
-			for _, worker := range d.cluster.Processes(cluster.Worker) {
+			stops := []func(*cluster.Process) error{(*cluster.Process).Kill, (*cluster.Process).Drain}
+			for i, worker := range d.cluster.Processes(cluster.Worker) {
 				worker.SetBinary(d.released)
-				d.must(worker.Drain())
+				d.must(stops[i%len(stops)](worker))
 				d.restart(worker)
 				d.callGoesOn(2)
 			}

@@ -8,4 +8,4 @@
 
 **No fix was tried.** Dialling again would not help a cluster of one shard, where nothing remembers the version. The operator is then the only witness, so `lantern init` probably has to take it.
 
-**Test.** `TestAShardThatIsFoundedAgainAfterAPowerCutKeepsTheVersion` is marked as expected to fail.
+**Test.** `TestAShardThatIsFoundedAgainAfterAPowerCutKeepsTheVersion` is marked as expected to fail. At first it passed, because the test's own long-lived client of the store remembered the version. Only servers now report it, as no real tool lives that long.

@@ -3,13 +3,16 @@ package member
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"maps"
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -28,7 +31,11 @@ import (
 // patience bounds a wait for something that must happen. No test here is about how soon.
 const patience = 2 * time.Minute
 
+// TestMain runs a test for every four cores, since each has three nodes or more in this one process.
 func TestMain(m *testing.M) {
+	if err := flag.Set("test.parallel", strconv.Itoa(max(runtime.GOMAXPROCS(0)/4, 2))); err != nil {
+		panic(err)
+	}
 	wal.SegmentSizeBytes = 1 << 20 // The tests copy data directories.
 	os.Exit(m.Run())
 }

@@ -62,7 +62,7 @@ func (m *Member) join(ctx context.Context) error {
 	}
 	// A node at a new address first tries for a new ID, since the others dial its old one where it was.
 	keepsSeat := func(s status) bool { return keepsReceipt(s) && m.keptSeat(s, own).Address == m.cfg.Peers[self.Name] }
-	if keeper, ok := m.glance(ctx, keepsSeat).find(keepsSeat); ok {
+	if keeper, ok := m.findKeeper(ctx, keepsSeat); ok {
 		return m.resume(ctx, keeper, own)
 	}
 

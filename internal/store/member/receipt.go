@@ -96,6 +96,17 @@ func (m *Member) chooseKeeper(cluster uint64) (string, error) {
 	return "", errors.New("no other voter answers")
 }
 
+// findKeeper looks again while any peer is silent, since the first survey of a process also has to dial.
+func (m *Member) findKeeper(ctx context.Context, keeps func(status) bool) (keeper status, found bool) {
+	for range keeperSurveys {
+		v := m.glance(ctx, keeps)
+		if keeper, found = v.find(keeps); found || len(v) >= len(m.names) {
+			break
+		}
+	}
+	return keeper, found
+}
+
 // keep holds a peer's receipt for as long as this run lasts and the peer is a member.
 func (r *run) keep(kept deposit) error {
 	if kept.Origin.Cluster != r.origin.Cluster {

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -232,6 +233,31 @@ func TestAReceiptOutlastsALostAnswer(t *testing.T) {
 	defer cancel()
 	if err := m.becomeVoter(ctx); err != nil || !link.lost.Load() {
 		t.Fatalf("the answer was lost: %t, and the node ends with %v", link.lost.Load(), err)
+	}
+}
+
+// dialsSlowly lets the first request to each peer time out.
+type dialsSlowly struct {
+	http.RoundTripper
+	dialled sync.Map
+}
+
+func (d *dialsSlowly) RoundTrip(request *http.Request) (*http.Response, error) {
+	if _, before := d.dialled.LoadOrStore(request.URL.Host, nil); !before {
+		return nil, context.DeadlineExceeded
+	}
+	return d.RoundTripper.RoundTrip(request)
+}
+
+func TestAReceiptOutlastsASlowDial(t *testing.T) {
+	t.Parallel()
+	n := startStore(t, 3).followers()[0]
+	stopCleanly(n)
+	m := n.open()
+	m.peers.client.Transport = &dialsSlowly{RoundTripper: m.peers.client.Transport}
+	must(t, m.join(t.Context()))
+	if self := m.status(); !self.Members.Votes(self.ID) {
+		t.Error("the node has given up its vote for a new ID")
 	}
 }
 

@@ -3,6 +3,7 @@ package member
 import (
 	"slices"
 	"testing"
+	"time"
 )
 
 // loseQuorumInAReplacement leaves the leader running with the old --peers. Of its followers, one has
@@ -43,7 +44,11 @@ func checkReturnByItself(t *testing.T, replace func(old *testNode) *testNode) {
 	s := startStore(t, 3)
 	era := s.era()
 	stale, restarted := s.loseQuorumInAReplacement(replace)
+	began := time.Now()
 	s.eventually("the shard returns, though a node has the old --peers", func() bool { return slices.ContainsFunc(restarted, (*testNode).serves) })
+	if took := time.Since(began); took > 30*time.Second {
+		t.Errorf("the shard took %v to return", took)
+	}
 	s.checkWhole(era, append(restarted, stale)...)
 }
 
