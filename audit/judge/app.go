@@ -86,10 +86,11 @@ func (t *trial) checkWebhooks() {
 	}
 	t.checkOwed(told)
 	for _, r := range t.rooms {
-		events := got[r.name]
-		for position := uint64(1); position <= r.seenBy(t.End-recoveryLimit); position++ {
+		events, last := got[r.name], r.seenBy(t.End-recoveryLimit)
+		start := startOfMeeting(r.event, last)
+		for position := start; position <= last; position++ {
 			e := r.event(position)
-			if position > 1 && e.GetJoined() == nil && e.GetLeft() == nil && e.GetPublished() == nil && e.GetUnpublished() == nil {
+			if position > start && e.GetJoined() == nil && e.GetLeft() == nil && e.GetPublished() == nil && e.GetUnpublished() == nil {
 				continue
 			}
 			if len(events) == 0 || !proto.Equal(events[0], e) {
@@ -99,6 +100,17 @@ func (t *trial) checkWebhooks() {
 			events = events[1:]
 		}
 	}
+}
+
+// startOfMeeting returns the position of the event that a log's first room.started carries.
+// That is its first, unless a later one starts the meeting before anybody has joined.
+func startOfMeeting(event func(position uint64) *signalpb.Event, last uint64) uint64 {
+	for position := uint64(1); position <= last && event(position).GetJoined() == nil; position++ {
+		if event(position).GetMoved().GetStarted() {
+			return position
+		}
+	}
+	return 1
 }
 
 // checkOwed wants each scripted meeting's webhooks in order. Others may come between, but none of another meeting.

@@ -24,7 +24,7 @@ import (
 func leaveFree(p *cluster.Process, bytes int64) (free func()) {
 	var disk syscall.Statfs_t
 	check(syscall.Statfs(p.Disk(), &disk))
-	ballast := must(os.Create(filepath.Join(p.Disk(), "ballast")))
+	ballast := must(os.Create(filepath.Join(p.Disk(), "filler")))
 	defer ballast.Close()
 	check(syscall.Fallocate(int(ballast.Fd()), 0, 0, int64(disk.Bavail)*disk.Bsize-bytes))
 	return func() { check(os.Remove(ballast.Name())) }

@@ -16,3 +16,5 @@ The placer still counts an admitted meeting as running for its first second, or 
 **What else it showed.** The change shifted the seeded runs' random delays, and two checks failed. One still followed the rule from before bug 1044.
 The other found that a removal's cutoff is taken from the owner's copy of the shard's clock, which lags by the store's delay. A token that was signed 1 ms before the removal was decided missed it by 166 µs.
 A real call first waits for a commit, which is normally longer, so the test now waits 2 ms. The window remains where a worker's link to the store is much slower than the gateway's.
+
+**The audit.** Its judge took a log's first event for the one that `room.started` carries. It now takes the event that starts the meeting, and still wants exactly that one first.

@@ -14,3 +14,5 @@ With the charging switched off, the probe filled the disks and the shard was bac
 **Test.** `TestAChangeOfPolicyIsChargedForTheSettingsThatItSaves` and `TestAShardWhoseLogHasFilledEveryDiskComesBack`.
 
 **Cost.** In a shortage, the unlocking of a saved room can get 503. A small disk runs short 64 MiB sooner. Tracks and reconnections are still essential, and not charged.
+
+A test of small disks filled them with a file that was also named `ballast`, which the node then deleted. That file has another name now.
