@@ -165,7 +165,7 @@ func (c *call) invite(name string, options ...option) *person {
 		p.wire.close()
 		p.wire.audit(c.t, name)
 		if c.t.Failed() {
-			c.t.Logf("%s: %+v %+v", name, p.Session(), p.Stats())
+			fmt.Fprintf(c.t.Output(), "%s: %+v %+v\n", name, p.Session(), p.Stats())
 		}
 	})
 	return p

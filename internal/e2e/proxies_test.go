@@ -88,7 +88,7 @@ func (p proxy) start(c *call) option {
 	c.t.Cleanup(func() {
 		_ = cmd.Process.Signal(syscall.SIGTERM)
 		if _ = cmd.Wait(); c.t.Failed() {
-			c.t.Logf("%s said:\n%s", p.program, &output)
+			fmt.Fprintf(c.t.Output(), "%s said:\n%s", p.program, &output)
 		}
 	})
 	c.awaitWithin(recovery, func() error {

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -12,10 +13,13 @@ import (
 // unmarked names the variable that makes marked tests run as any other.
 const unmarked = "TEST_KNOWN_BUGS"
 
-// Expect says that a test fails, with symptom in its output. It must be the test's first
-// statement, after any t.Parallel. The test then runs in a process of its own. If it passes
-// there, or fails in another way, it fails here. Otherwise it is skipped.
-// Set TEST_KNOWN_BUGS=1 to see the failure itself.
+// report matches whatever a test says through Error, Fatal or Log. A data race is reported in the same way.
+var report = regexp.MustCompile(`(?m)^ {4}\S+\.go:\d+: (.*(?:\n {8}.*)*)`)
+
+// Expect says that a test fails for one bug alone. It must be the test's first statement, after any t.Parallel.
+// The test then runs in a process of its own, and is skipped here if each of its reports has the symptom.
+// If it passes, panics, hangs or reports anything else, it fails here. Go prints Log like Error,
+// so a marked test writes what is no failure to t.Output. Set TEST_KNOWN_BUGS=1 to see the failure itself.
 func Expect(t *testing.T, symptom string) {
 	t.Helper()
 	if os.Getenv(unmarked) != "" {
@@ -30,8 +34,14 @@ func Expect(t *testing.T, symptom string) {
 		t.Skipf("the test of a known bug cannot run here:\n%s", output)
 	case err == nil:
 		t.Fatal("the test of a known bug has passed: remove its mark, and its entry in docs/known-issues.md")
-	case !strings.Contains(string(output), symptom):
-		t.Fatalf("the test of a known bug failed without %q: %v\n%s", symptom, err, output)
+	case child.ProcessState.ExitCode() != 1 || !onlyReports(string(output), symptom): // A panic exits with 2.
+		t.Fatalf("the test of a known bug must report %q and nothing else, not even through t.Log: %v\n%s", symptom, err, output)
 	}
 	t.Skipf("expected failure: %s", symptom)
+}
+
+func onlyReports(output, symptom string) bool {
+	reports := report.FindAllStringSubmatch(output, -1)
+	isOther := func(match []string) bool { return !strings.Contains(match[1], symptom) }
+	return len(reports) > 0 && !slices.ContainsFunc(reports, isOther)
 }

@@ -85,7 +85,7 @@ func Start(t testing.TB, cfg cluster.Config) *cluster.Cluster {
 			t.Error(err)
 		}
 		if t.Failed() {
-			t.Logf("the cluster's logs are in %s", c.KeepLogs())
+			fmt.Fprintln(t.Output(), "the cluster's logs are in", c.KeepLogs())
 		}
 		c.Close()
 	})

@@ -1,5 +1,6 @@
 import { create, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
 import { afterEach, beforeEach, describe, expect, onTestFinished, test, vi } from "vitest";
+import { knownBug } from "../test/knownbug.js";
 import { gone } from "./errors.js";
 import { Error_Code, TransportSchema } from "./gen/signalpb/room_pb.js";
 import { ClientMessageSchema, ServerMessageSchema, Waiting_Reason } from "./gen/signalpb/signal_pb.js";
@@ -546,8 +547,9 @@ describe("after dials that nobody answered, Firefox", () => {
   });
 
   // journal/bugs/500-firefox-runs-out-of-connections.md
-  test.fails("is back as soon with its six connections to a server", () => {
-    expect(hangDials("six.example", 20_000, 6)).toBeLessThan(dialTimeoutMs);
+  test("is back as soon with its six connections to a server (known bug)", () => {
+    const lateMs = hangDials("six.example", 20_000, 6);
+    knownBug(/^expected 60000 to be less/, () => expect(lateMs).toBeLessThan(dialTimeoutMs));
   });
 });
 

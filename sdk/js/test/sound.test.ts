@@ -1,5 +1,6 @@
 // Who is heard, and how: beyond the three loudest talkers, and a shared tab in stereo.
 import { beforeAll, describe, expect, onTestFinished, test, vi } from "vitest";
+import { knownBug } from "./knownbug.js";
 import { Link } from "./link.js";
 import { Participant, sleep } from "./participant.js";
 import { useRig } from "./rig.js";
@@ -110,5 +111,6 @@ describe("a roll whose Confirm has not reached the worker", () => {
   });
 
   // Bug 109: see docs/known-issues.md.
-  test.fails("leaves the old SSRCs playing", () => expect(played).toBeGreaterThan(0));
+  test("leaves the old SSRCs playing (known bug)", () =>
+    knownBug(/^expected \+?0 to be greater/, () => expect(played).toBeGreaterThan(0)));
 });
