@@ -795,6 +795,9 @@ type Attach struct {
 	Expired *Admission `protobuf:"bytes,41,opt,name=expired,proto3" json:"expired,omitempty"`
 	// With expired: the client has given the join up, so it does not hold for a guest either.
 	Withdrawn bool `protobuf:"varint,240,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	// With expired, which is then empty: the gateway cannot verify the token. Like a resume, the join holds
+	// only for the stay that has its secret, and leaves nothing in the log. From version 5.
+	Unverified bool `protobuf:"varint,241,opt,name=unverified,proto3" json:"unverified,omitempty"`
 	// For a resume: the epoch of the client's last Attached, or 0 if that is not known.
 	Served uint64 `protobuf:"varint,60,opt,name=served,proto3" json:"served,omitempty"`
 	// For a resume: the gateway knows of a later claim, whose owner does not serve it.
@@ -917,6 +920,13 @@ func (x *Attach) GetExpired() *Admission {
 func (x *Attach) GetWithdrawn() bool {
 	if x != nil {
 		return x.Withdrawn
+	}
+	return false
+}
+
+func (x *Attach) GetUnverified() bool {
+	if x != nil {
+		return x.Unverified
 	}
 	return false
 }
@@ -1414,6 +1424,8 @@ type Admission struct {
 	EditableAttributes bool `protobuf:"varint,170,opt,name=editable_attributes,json=editableAttributes,proto3" json:"editable_attributes,omitempty"`
 	// Set if the participant has been moved here. The gateway has filled the rest in from it.
 	Pass *logpb.Pass `protobuf:"bytes,180,opt,name=pass,proto3" json:"pass,omitempty"`
+	// With a pass and previous: the grants and the iat of a newer token that she holds for another room.
+	Limit *logpb.Credentials `protobuf:"bytes,181,opt,name=limit,proto3" json:"limit,omitempty"`
 	// As in Join.
 	Tracks []*signalpb.Track `protobuf:"bytes,230,rep,name=tracks,proto3" json:"tracks,omitempty"`
 	// As in the token.
@@ -1553,6 +1565,13 @@ func (x *Admission) GetEditableAttributes() bool {
 func (x *Admission) GetPass() *logpb.Pass {
 	if x != nil {
 		return x.Pass
+	}
+	return nil
+}
+
+func (x *Admission) GetLimit() *logpb.Credentials {
+	if x != nil {
+		return x.Limit
 	}
 	return nil
 }
@@ -2004,7 +2023,7 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\x04kind\"m\n" +
 	"\tEvictions\x12#\n" +
 	"\x02of\x18\x01 \x01(\v2\x13.lantern.log.WorkerR\x02of\x12;\n" +
-	"\brequests\x18\x02 \x03(\v2\x1f.lantern.cluster.HandoffRequestR\brequests\"\x88\x04\n" +
+	"\brequests\x18\x02 \x03(\v2\x1f.lantern.cluster.HandoffRequestR\brequests\"\xa9\x04\n" +
 	"\x06Attach\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -2017,7 +2036,10 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\fsubscription\x18\t \x01(\x04R\fsubscription\x12\x12\n" +
 	"\x04life\x18( \x01(\x04R\x04life\x124\n" +
 	"\aexpired\x18) \x01(\v2\x1a.lantern.cluster.AdmissionR\aexpired\x12\x1d\n" +
-	"\twithdrawn\x18\xf0\x01 \x01(\bR\twithdrawn\x12\x16\n" +
+	"\twithdrawn\x18\xf0\x01 \x01(\bR\twithdrawn\x12\x1f\n" +
+	"\n" +
+	"unverified\x18\xf1\x01 \x01(\bR\n" +
+	"unverified\x12\x16\n" +
 	"\x06served\x18< \x01(\x04R\x06served\x12\x1a\n" +
 	"\bfallback\x18= \x01(\bR\bfallback\x12\x1b\n" +
 	"\tserved_by\x18> \x01(\x06R\bservedBy\x12!\n" +
@@ -2055,7 +2077,7 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\n" +
 	"RosterItem\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
-	"\aencoded\x18\x02 \x01(\fR\aencoded\"\xb5\x05\n" +
+	"\aencoded\x18\x02 \x01(\fR\aencoded\"\xe6\x05\n" +
 	"\tAdmission\x12=\n" +
 	"\vparticipant\x18\x01 \x01(\v2\x1b.lantern.signal.ParticipantR\vparticipant\x12.\n" +
 	"\x06grants\x18\x02 \x01(\v2\x16.lantern.signal.GrantsR\x06grants\x127\n" +
@@ -2072,7 +2094,8 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\bprevious\x18Z \x01(\v2\x1c.lantern.signal.PreviousStayR\bprevious\x12\"\n" +
 	"\rclock_skew_us\x18[ \x01(\x03R\vclockSkewUs\x120\n" +
 	"\x13editable_attributes\x18\xaa\x01 \x01(\bR\x12editableAttributes\x12&\n" +
-	"\x04pass\x18\xb4\x01 \x01(\v2\x11.lantern.log.PassR\x04pass\x12.\n" +
+	"\x04pass\x18\xb4\x01 \x01(\v2\x11.lantern.log.PassR\x04pass\x12/\n" +
+	"\x05limit\x18\xb5\x01 \x01(\v2\x18.lantern.log.CredentialsR\x05limit\x12.\n" +
 	"\x06tracks\x18\xe6\x01 \x03(\v2\x15.lantern.signal.TrackR\x06tracks\x12$\n" +
 	"\rexpected_size\x18\x88\x04 \x01(\rR\fexpectedSize\"Z\n" +
 	"\x06Detach\x120\n" +
@@ -2157,10 +2180,11 @@ var file_clusterpb_worker_proto_goTypes = []any{
 	(*signalpb.Grants)(nil),        // 31: lantern.signal.Grants
 	(*signalpb.Transport)(nil),     // 32: lantern.signal.Transport
 	(*signalpb.PreviousStay)(nil),  // 33: lantern.signal.PreviousStay
-	(*signalpb.Track)(nil),         // 34: lantern.signal.Track
-	(*logpb.Claim)(nil),            // 35: lantern.log.Claim
-	(*signalpb.Change)(nil),        // 36: lantern.signal.Change
-	(*adminpb.RecorderReport)(nil), // 37: lantern.admin.RecorderReport
+	(*logpb.Credentials)(nil),      // 34: lantern.log.Credentials
+	(*signalpb.Track)(nil),         // 35: lantern.signal.Track
+	(*logpb.Claim)(nil),            // 36: lantern.log.Claim
+	(*signalpb.Change)(nil),        // 37: lantern.signal.Change
+	(*adminpb.RecorderReport)(nil), // 38: lantern.admin.RecorderReport
 }
 var file_clusterpb_worker_proto_depIdxs = []int32{
 	5,  // 0: lantern.cluster.ToWorker.attach:type_name -> lantern.cluster.Attach
@@ -2199,15 +2223,16 @@ var file_clusterpb_worker_proto_depIdxs = []int32{
 	32, // 33: lantern.cluster.Admission.transport:type_name -> lantern.signal.Transport
 	33, // 34: lantern.cluster.Admission.previous:type_name -> lantern.signal.PreviousStay
 	24, // 35: lantern.cluster.Admission.pass:type_name -> lantern.log.Pass
-	34, // 36: lantern.cluster.Admission.tracks:type_name -> lantern.signal.Track
-	35, // 37: lantern.cluster.Detach.successor:type_name -> lantern.log.Claim
-	36, // 38: lantern.cluster.Command.change:type_name -> lantern.signal.Change
-	37, // 39: lantern.cluster.Command.recorder_report:type_name -> lantern.admin.RecorderReport
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	34, // 36: lantern.cluster.Admission.limit:type_name -> lantern.log.Credentials
+	35, // 37: lantern.cluster.Admission.tracks:type_name -> lantern.signal.Track
+	36, // 38: lantern.cluster.Detach.successor:type_name -> lantern.log.Claim
+	37, // 39: lantern.cluster.Command.change:type_name -> lantern.signal.Change
+	38, // 40: lantern.cluster.Command.recorder_report:type_name -> lantern.admin.RecorderReport
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_worker_proto_init() }

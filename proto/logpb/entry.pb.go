@@ -70,6 +70,8 @@ type Entry struct {
 	RefusedUs int64 `protobuf:"varint,85,opt,name=refused_us,json=refusedUs,proto3" json:"refused_us,omitempty"`
 	// With a join, or a guest who begins to wait: how far wall time is ahead of the room's clock, if they differ by much. From version 3.
 	ClockSkewUs int64 `protobuf:"varint,86,opt,name=clock_skew_us,json=clockSkewUs,proto3" json:"clock_skew_us,omitempty"`
+	// With time_us: how far the owner's wall clock was ahead of that, if it can be believed. From version 5.
+	WallAheadUs int64 `protobuf:"varint,231,opt,name=wall_ahead_us,json=wallAheadUs,proto3" json:"wall_ahead_us,omitempty"`
 	// With an entry that leaves the room's budget well in use: when it is whole again, in microseconds since 1970.
 	BudgetUntilUs int64 `protobuf:"varint,83,opt,name=budget_until_us,json=budgetUntilUs,proto3" json:"budget_until_us,omitempty"`
 	// With a left or an ended event: the stays that it ends.
@@ -387,6 +389,13 @@ func (x *Entry) GetRefusedUs() int64 {
 func (x *Entry) GetClockSkewUs() int64 {
 	if x != nil {
 		return x.ClockSkewUs
+	}
+	return 0
+}
+
+func (x *Entry) GetWallAheadUs() int64 {
+	if x != nil {
+		return x.WallAheadUs
 	}
 	return 0
 }
@@ -4474,7 +4483,7 @@ var File_logpb_entry_proto protoreflect.FileDescriptor
 
 const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x17adminpb/recording.proto\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x16signalpb/summary.proto\"\xb2\r\n" +
+	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x17adminpb/recording.proto\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x16signalpb/summary.proto\"\xd7\r\n" +
 	"\x05Entry\x12+\n" +
 	"\x05event\x18\x01 \x01(\v2\x15.lantern.signal.EventR\x05event\x12/\n" +
 	"\x06opened\x18\x02 \x01(\v2\x15.lantern.log.SettingsH\x00R\x06opened\x12<\n" +
@@ -4508,7 +4517,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x06sender\x18\xb6\x01 \x01(\v2\x1b.lantern.signal.ParticipantR\x06sender\x12\x1d\n" +
 	"\n" +
 	"refused_us\x18U \x01(\x03R\trefusedUs\x12\"\n" +
-	"\rclock_skew_us\x18V \x01(\x03R\vclockSkewUs\x12&\n" +
+	"\rclock_skew_us\x18V \x01(\x03R\vclockSkewUs\x12#\n" +
+	"\rwall_ahead_us\x18\xe7\x01 \x01(\x03R\vwallAheadUs\x12&\n" +
 	"\x0fbudget_until_us\x18S \x01(\x03R\rbudgetUntilUs\x12'\n" +
 	"\x05stays\x182 \x03(\v2\x11.lantern.log.StayR\x05stays\x12!\n" +
 	"\fguest_secret\x183 \x01(\x06R\vguestSecret\x12\x18\n" +
