@@ -114,11 +114,8 @@ export class Peer {
   readonly #stereo = new Set<number>();
   /** By MID. */
   readonly #senders = new Map<number, { transceiver: RTCRtpTransceiver; valve: Valve }>();
-  #abandon = () => {};
-  /** A call that is under way when the connection closes never settles, so this is raced against it. */
-  readonly #closed = new Promise<void>((resolve) => {
-    this.#abandon = resolve;
-  });
+  /** Each ends the wait for a call to the browser that is under way. */
+  readonly #waits = new Set<(nothing: undefined) => void>();
   #version = 0;
   /** How many MIDs will have been used, once the queued negotiations are over. */
   mids: number;
@@ -218,7 +215,7 @@ export class Peer {
   async send(mid: number, track: MediaStreamTrack | null, muted: boolean): Promise<void> {
     const { transceiver: { sender } = {}, valve } = this.#senders.get(mid) ?? {};
     if (valve) valve.open = !muted;
-    if (sender && sender.track !== track) await Promise.race([sender.replaceTrack(track), this.#closed]);
+    if (sender && sender.track !== track) await this.#unlessClosed(sender.replaceTrack(track));
   }
 
   /** Drops a sender's frames at once, until the next `send`. */
@@ -239,11 +236,27 @@ export class Peer {
     });
   }
 
+  /** Firefox drops a request that is under way when the connection closes, but answers a later one. */
+  async getStats(): Promise<RTCStatsReport> {
+    return (await this.#unlessClosed(this.connection.getStats())) ?? this.connection.getStats();
+  }
+
   close(): void {
     for (const { valve } of this.#senders.values()) valve.close();
     this.#senders.clear();
-    this.#abandon();
     this.connection.close();
+    for (const end of this.#waits) end(undefined);
+  }
+
+  /**
+   * A call that is under way when the connection closes may never settle, so this then resolves with nothing.
+   * A race against one lasting promise would keep every result in memory until then.
+   */
+  #unlessClosed<Result>(call: Promise<Result>): Promise<Result | undefined> {
+    return new Promise((resolve, reject) => {
+      this.#waits.add(resolve);
+      call.then(resolve, reject).finally(() => this.#waits.delete(resolve));
+    });
   }
 
   /** Adds up to so many of the route's slots that are missing. It returns their negotiation, if there are any. */

@@ -410,7 +410,7 @@ export class Room extends Emitter<RoomEvents> {
 
   /** The browser's statistics for the media connection, if there is one. */
   async getStats(): Promise<RTCStatsReport | undefined> {
-    return this.#call.media?.peer?.connection.getStats();
+    return this.#call.media?.peer?.getStats();
   }
 
   /**

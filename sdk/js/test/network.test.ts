@@ -42,6 +42,24 @@ describe.each(["chromium", "firefox"] as const)("%s", (engine) => {
     expect(await ada.page.evaluate(() => probe.room.state)).toBe("connected");
     expect(await ada.connections()).toEqual([1, 1]);
   });
+
+  test("statistics come although their connection is replaced, or left, meanwhile", async () => {
+    const { ada } = await call(engine);
+    const sizes = await ada.page.evaluateHandle(() => {
+      const sizes: (number | undefined)[] = [];
+      const { close } = RTCPeerConnection.prototype;
+      RTCPeerConnection.prototype.close = function () {
+        if (probe.connections.includes(this) && this.signalingState !== "closed")
+          probe.room.getStats().then((stats) => sizes.push(stats?.size));
+        close.call(this);
+      };
+      probe.stageFailure();
+      return sizes;
+    });
+    await expect.poll(() => ada.connections()).toEqual([2, 2]);
+    await ada.page.evaluate(() => probe.room.leave());
+    await expect.poll(() => sizes.jsonValue()).toEqual([expect.any(Number), expect.any(Number)]);
+  });
 });
 
 test("a connection that fails in a store outage comes back before the store does", async () => {
