@@ -1,8 +1,11 @@
 package e2e
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"net/netip"
+	"os"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -167,4 +170,51 @@ func TestAReplayedCheckTakesNoMediaFromARelayedClient(t *testing.T) {
 	c.check(p.bob.Rebind())
 	p.flows()
 	keptTheirKeys(t, p.ada, p.bob)
+}
+
+// A player may send nothing for seconds, and one that sends only feedback sends nothing once its media has stopped.
+func TestAViewerThatSendsNothingOutlastsItsRelay(t *testing.T) {
+	c := startRelayedCall(t)
+	p := c.pair()
+	relays := c.Processes(cluster.Relay)
+	for i, relay := range relays {
+		other := relays[1-i]
+		c.check(other.Drain())
+		p.flows()
+		p.bob.wire.filter(nil, dropping(func(datagram) bool { return true }))
+		c.revive(other)
+		c.check(relay.Kill())
+		receive(t, relay.Exited())
+		p.bob.playsFrames(p.microphone, 0, 10)
+		p.bob.wire.filter(nil, nil)
+		c.revive(relay)
+	}
+	p.flows()
+	keptTheirKeys(t, p.ada, p.bob)
+}
+
+// The frozen relay has copies of the crashed one's sockets, which keep their share of the port.
+func TestARelayThatStartsBesideAFrozenOneGetsTheWholePort(t *testing.T) {
+	c := startRelayedCall(t)
+	frozen, crashed := c.Process("r1"), c.Process("r2")
+	c.await(func() error {
+		log, err := os.ReadFile(frozen.Log())
+		if err == nil && !bytes.Contains(log, []byte("watching a relay")) {
+			return errors.New("r1 does not watch r2")
+		}
+		return err
+	})
+	frozen.AllowCrash()
+	c.check(frozen.Pause())
+	c.check(crashed.Kill())
+	receive(t, crashed.Exited())
+	c.revive(crashed)
+	receive(t, frozen.Exited())
+	p := c.pair()
+	for i := range 6 {
+		eve := c.invite(fmt.Sprint("eve", i))
+		c.check(eve.Join(c.context()))
+		eve.watch(0, p.camera, 0)
+		keptTheirKeys(t, eve)
+	}
 }

@@ -42,6 +42,9 @@ type loop struct {
 	holding bool
 	held    []udp.Datagram
 
+	// local4 and local6 are the addresses that clients last sent to, if the socket has several.
+	local4, local6 netip.Addr
+
 	now     time.Duration
 	counts  counts
 	scratch ice.Message
@@ -144,6 +147,12 @@ func (l *loop) toClients(datagrams []udp.Datagram) {
 			r.keeper.hear(d)
 			continue
 		}
+		if len(packet) == 0 {
+			if settled && r.table.Ping(header, d.From, l.localFor(header.Client), l.now) {
+				l.workers.Queue(d.Path(), d.Data)
+			}
+			continue
+		}
 		switch to, stream, ok := r.table.Down(header, d.From); {
 		case !ok || !settled:
 			l.counts.notOwner++
@@ -157,6 +166,23 @@ func (l *loop) toClients(datagrams []udp.Datagram) {
 	}
 	if clients != nil {
 		clients.Flush()
+	}
+	l.workers.Flush()
+}
+
+// localFor returns the local address that a client of another relay has most likely been sending to.
+func (l *loop) localFor(client tunnel.Client) netip.Addr {
+	if client.Address.Addr().Is4() {
+		return l.local4
+	}
+	return l.local6
+}
+
+func (l *loop) noteLocal(d *udp.Datagram) {
+	if d.From.Addr().Is4() {
+		l.local4 = d.To
+	} else {
+		l.local6 = d.To
 	}
 }
 
@@ -174,6 +200,7 @@ func (l *loop) fromClients() int {
 		} else if id, owner, ok := r.table.Up(from, d.To, l.now); ok {
 			l.workers.Queue(owner, append(tunnel.Header{Flow: id, Client: from}.Append(l.workers.Buffer()), fitted(d.Data)...))
 			l.counts.up.add(d.Data)
+			l.noteLocal(d)
 		} else {
 			l.counts.noFlow++
 		}

@@ -74,6 +74,8 @@ func (p *peer) receiveTunnelled(d *udp.Datagram) {
 		if !p.handle.Reached() {
 			p.follow(header, d.Path())
 			p.consent(true)
+		} else if p.tunnel.flow.Takes(d.From, header) {
+			p.follow(header, d.Path())
 		}
 	case len(packet) == tunnel.StubSize:
 		if p.member != nil && forward.IsRTP(packet) {
@@ -109,7 +111,7 @@ func (p *peer) checkedThrough(header tunnel.Header, relay udp.Path, packet []byt
 // follow sends to a client by way of a relay from now on.
 func (p *peer) follow(header tunnel.Header, relay udp.Path) {
 	t := p.tunnel
-	if relay != p.path || header != t.header {
+	if t.flow.Heard(); relay != p.path || header != t.header {
 		p.path, t.header = relay, header
 		t.flow.Reached(relay.Remote, header)
 		p.logAddress()

@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/actor"
@@ -61,11 +62,15 @@ type Flow struct {
 	inherited bool
 	// logged is where an earlier owner found the client, or nil.
 	logged []byte
+	// heard says that its relay has sent something in this interval of pings.
+	heard *atomic.Bool
 
 	// The announcer's lock guards the rest. The client is sent to by way of relay, behind via.
 	relay netip.AddrPort
 	via   tunnel.Header
 	tries int
+	// silence counts the intervals of pings since relay was heard.
+	silence int
 }
 
 // FlowID returns the Flow.ID of a datagram. Each pool is told an id that ends in its own number.
@@ -89,6 +94,14 @@ func New(cfg Config) *Announcer {
 // Addresses returns those of the pool that a transport's client is sent to. The caller must not change them.
 func (a *Announcer) Addresses(transport ice.ID) []string { return a.public[a.poolOf(transport)] }
 
+// relays returns where a pool's relays listen to workers.
+func (a *Announcer) relays(pool int) (all []netip.AddrPort) {
+	for _, n := range a.names[pool] {
+		all = append(all, *n.addresses.Load()...)
+	}
+	return all
+}
+
 func (a *Announcer) poolOf(transport ice.ID) int {
 	return int(binary.BigEndian.Uint64(transport[8:]) % uint64(len(a.Pools)))
 }
@@ -101,7 +114,10 @@ func (a *Announcer) NewFlow(transport ice.ID, passwords []string, epoch uint64, 
 	}
 	var id [8]byte
 	rand.Read(id[:7])
-	return &Flow{ID: binary.BigEndian.Uint64(id[:]), announcer: a, transport: transport, passwords: passwords, epoch: epoch, inherited: inherited}
+	return &Flow{
+		ID: binary.BigEndian.Uint64(id[:]), announcer: a, transport: transport, passwords: passwords, epoch: epoch, inherited: inherited,
+		heard: new(atomic.Bool),
+	}
 }
 
 // Recall takes the encoded tunnel.Client that the room's log has, for relays that know of none. It comes before Start.
@@ -125,7 +141,7 @@ func (f *Flow) Reached(relay netip.AddrPort, via tunnel.Header) {
 		a.urgent[f] = struct{}{}
 		actor.Signal(a.woken)
 	}
-	f.relay, f.via = relay, via
+	f.relay, f.via, f.silence = relay, via, 0
 }
 
 // Close ends the announcements. The relays are not told, as a successor may be about to claim the flow.
@@ -143,11 +159,16 @@ func (a *Announcer) Run(ctx context.Context, send func(to netip.AddrPort, datagr
 		go n.follow(ctx, net.DefaultResolver.LookupNetIP)
 	}
 	var retry <-chan time.Time
-	for rounds := time.Tick(tunnel.Interval); ; {
+	for rounds, pings := time.Tick(tunnel.Interval), time.Tick(pingInterval); ; {
 		all := false
 		select {
 		case <-rounds:
 			all = true
+		case <-pings:
+			for _, p := range a.takePings() {
+				send(p.to, p.via.Append(nil))
+			}
+			continue
 		case <-a.woken:
 		case <-retry:
 		case <-ctx.Done():
@@ -196,10 +217,7 @@ func (a *Announcer) tell(pool int, due []Flow, sequence uint64, send func(netip.
 			concerned = append(concerned, &due[i])
 		}
 	}
-	var relays []netip.AddrPort
-	for _, n := range a.names[pool] {
-		relays = append(relays, *n.addresses.Load()...)
-	}
+	relays := a.relays(pool)
 	for _, relay := range relays {
 		flows := make([]*clusterpb.Flow, len(concerned))
 		for i, f := range concerned {

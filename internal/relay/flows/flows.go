@@ -110,13 +110,35 @@ func (t *Table) Up(from tunnel.Client, local netip.Addr, now time.Duration) (id 
 	return c.flow.id, c.flow.owner, !c.flow.lapsed
 }
 
-// Down returns the way to the client for a packet that a worker sent: a stream, or else a path.
-// Only the newest owner has one, and only to a client that has sent to this relay.
-func (t *Table) Down(h tunnel.Header, from netip.AddrPort) (to udp.Path, stream Stream, ok bool) {
+// owned returns the client that a worker's datagram is for, or nil unless that worker is its newest owner.
+func (t *Table) owned(h tunnel.Header, from netip.AddrPort) *client {
 	c := t.byClient[h.Client]
 	if c == nil ||
 		c.flow.id != h.Flow || //mutant:relay-flow
 		c.flow.owner.Remote != from { //mutant:relay-owner
+		return nil
+	}
+	return c
+}
+
+// Ping reports whether a worker's ping is to be answered. A client that has never sent
+// to this relay has lost its own, and is from now on sent to from a local address.
+func (t *Table) Ping(h tunnel.Header, from netip.AddrPort, local netip.Addr, now time.Duration) bool {
+	c := t.owned(h, from)
+	if c == nil {
+		return false
+	}
+	if c.local.Load() == nil {
+		t.Up(h.Client, local, now)
+	}
+	return true
+}
+
+// Down returns the way to the client for a packet that a worker sent: a stream, or else a path.
+// Only the newest owner has one, and only to a client that has sent to this relay, or for which it has pinged.
+func (t *Table) Down(h tunnel.Header, from netip.AddrPort) (to udp.Path, stream Stream, ok bool) {
+	c := t.owned(h, from)
+	if c == nil {
 		return udp.Path{}, nil, false
 	}
 	local := c.local.Load()

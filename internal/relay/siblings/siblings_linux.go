@@ -22,6 +22,8 @@ const (
 	seats = 16
 	// A process is frozen once it has missed this many heartbeats in a row.
 	heartbeat, maxMissed = 100 * time.Millisecond, 7
+	// One that has not even handed over its sockets is killed after this many.
+	maxUngreeted = 20
 	// searchInterval is how soon a new process is watched.
 	searchInterval = 250 * time.Millisecond
 	network        = "unixpacket"
@@ -84,7 +86,7 @@ func serve(ctx context.Context, listener *net.UnixListener, sockets []Socket, en
 			pause(ctx, searchInterval)
 			continue
 		}
-		running.Go(func() { converse(ctx, conn, func() { beat(conn, sockets, end) }) })
+		running.Go(func() { converse(ctx, conn, func(int) { beat(conn, sockets, end) }) })
 	}
 }
 
@@ -107,8 +109,8 @@ func beat(conn *net.UnixConn, sockets []Socket, end func(error)) {
 func watchSeat(ctx context.Context, address *net.UnixAddr) {
 	for ; ctx.Err() == nil; pause(ctx, searchInterval) {
 		if conn, err := net.DialUnix(network, nil, address); err == nil {
-			converse(ctx, conn, func() {
-				if withdrawWhenSilent(conn) {
+			converse(ctx, conn, func(pid int) {
+				if withdrawWhenSilent(conn, pid) {
 					slog.Warn("a relay that shares the port stands still, and its clients are taken from it")
 					_, _ = conn.Write([]byte{0})
 					_ = conn.SetReadDeadline(time.Time{})
@@ -121,7 +123,7 @@ func watchSeat(ctx context.Context, address *net.UnixAddr) {
 
 // withdrawWhenSilent holds a sibling's sockets, and reports whether that has frozen or else gone.
 // It counts its own waits and not the clock's time, so a pause of this process is no evidence.
-func withdrawWhenSilent(conn *net.UnixConn) (frozen bool) {
+func withdrawWhenSilent(conn *net.UnixConn, pid int) (frozen bool) {
 	var held []int
 	var first sync.Once
 	defer func() {
@@ -137,6 +139,9 @@ func withdrawWhenSilent(conn *net.UnixConn) (frozen bool) {
 		_ = conn.SetReadDeadline(time.Now().Add(heartbeat))
 		_, size, _, _, err := conn.ReadMsgUnix(word, control)
 		if missed++; errors.Is(err, os.ErrDeadlineExceeded) {
+			if missed == maxUngreeted {
+				kill(pid)
+			}
 			continue
 		} else if err != nil {
 			return false
@@ -152,20 +157,35 @@ func withdrawWhenSilent(conn *net.UnixConn) (frozen bool) {
 	return true
 }
 
+// kill ends a sibling that was frozen before this process began to watch it. Nothing else can take
+// its sockets out of the port, or its copies of those of a process that has crashed since.
+// Its id is 0 if it is in another PID namespace.
+func kill(pid int) {
+	if pid <= 0 || pid == os.Getpid() {
+		slog.Error("a relay that shares the port stands still, and keeps some clients until it is killed")
+		return
+	}
+	slog.Warn("killing a relay that shares the port, and has stood still since this one started", "pid", pid)
+	if err := unix.Kill(pid, unix.SIGKILL); err != nil {
+		slog.Error("cannot kill that relay", "pid", pid, "error", err)
+	}
+}
+
 // converse runs talk if the peer is of this process's user, as all that share a port are, and then closes the connection.
-func converse(ctx context.Context, conn *net.UnixConn, talk func()) {
+func converse(ctx context.Context, conn *net.UnixConn, talk func(pid int)) {
 	hangUp := func() { _ = conn.Close() }
 	defer hangUp()
 	defer context.AfterFunc(ctx, hangUp)()
-	sameUser := false
+	var peer *unix.Ucred
 	if raw, err := conn.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) {
-			peer, err := unix.GetsockoptUcred(int(fd), unix.SOL_SOCKET, unix.SO_PEERCRED)
-			sameUser = err == nil && int(peer.Uid) == os.Geteuid()
+			if found, err := unix.GetsockoptUcred(int(fd), unix.SOL_SOCKET, unix.SO_PEERCRED); err == nil {
+				peer = found
+			}
 		})
 	}
-	if sameUser {
-		talk()
+	if peer != nil && int(peer.Uid) == os.Geteuid() {
+		talk(int(peer.Pid))
 	}
 }
 

@@ -12,6 +12,7 @@
 // A flow's id is known only from its announcements, so it shows who sent the datagram, and under
 // which epoch. With no packet, the datagram is a relay's answer to an announcement: that it has
 // the client whom a new owner seeks, or with no client either, that a later owner has the flow.
+// From a worker it is a ping, which a relay returns if it would pass that worker's packets to that client.
 // Of a client's packet that is too large for the tunnel, only the first StubSize bytes are carried.
 package tunnel
 
