@@ -7,6 +7,9 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
+// unloggedSpan is what a crash of 100 ms costs a paused stream: that time, the 500 ms since the last checkpoint, and a wait for a keyframe.
+const unloggedSpan = 700 * ms
+
 // tape is a feed whose RTP clock stands still while it sends nothing.
 type tape struct {
 	*feed
@@ -72,7 +75,11 @@ func TestAStreamThatPausedBeforeACrashIsPlayedAsSoonAsItResumes(t *testing.T) {
 				}
 				p.wait(time.Second)
 				p.replay()
-				if lost := p.play(2 * time.Second); lost > 0 {
+				limit := unloggedSpan
+				if name == "two" {
+					limit *= 2
+				}
+				if lost := p.play(2 * time.Second); lost > limit {
 					t.Errorf("%v were lost", lost)
 				}
 				crash(p.studio)
@@ -89,7 +96,7 @@ func TestAPauseThatBeganJustBeforeADrainOutlastsACrash(t *testing.T) {
 	p.wait(20 * time.Second)
 	p.crash(100 * ms)
 	p.wait(time.Second)
-	if lost := p.play(2 * time.Second); lost > 0 {
+	if lost := p.play(2 * time.Second); lost > unloggedSpan {
 		t.Errorf("%v were lost", lost)
 	}
 }
@@ -101,7 +108,7 @@ func TestAStreamThatResumedJustBeforeACrashIsNotPlayedAgain(t *testing.T) {
 	p.play(200 * ms)
 	p.crash(0)
 	p.replay()
-	if lost := p.play(2 * time.Second); lost > 400*ms {
+	if lost := p.play(2 * time.Second); lost > unloggedSpan-100*ms {
 		t.Errorf("%v were lost", lost)
 	}
 }
@@ -134,12 +141,10 @@ func TestWhatWasSaidBetweenTwoPausesInAnOutageIsNotPlayedAgain(t *testing.T) {
 	for _, nextMove := range []func(*studio){func(*studio) {}, func(s *studio) { s.crash(0) }, (*studio).drain} {
 		p := newTape(t, microphone)
 		p.wait(time.Minute)
-		outage := p.now
 		p.storeDown = true
 		p.play(time.Second)
 		p.wait(time.Second)
 		p.crash(0)
-		p.room.DoubtLog(outage)
 		p.storeDown = false
 		p.wait(time.Second)
 		nextMove(p.studio)
@@ -162,5 +167,23 @@ func TestAStreamThatReturnedFromALongLossIsNotPlayedAgain(t *testing.T) {
 		p.crash(100 * ms)
 		p.wait(time.Second)
 		p.replay()
+	}
+}
+
+func TestAPauseWhoseEndWasNeverLoggedLetsNoReplayIn(t *testing.T) {
+	for _, codec := range []signalpb.Codec{microphone, vp8Camera} {
+		for _, said := range []time.Duration{20 * ms, 400 * ms, 5 * time.Second} {
+			p := newTape(t, codec)
+			p.wait(20 * time.Second)
+			p.uncommitted = true
+			p.play(said)
+			p.crash(100 * ms)
+			p.uncommitted = false
+			p.wait(time.Second)
+			p.replay()
+			if lost := p.play(2 * time.Second); lost > unloggedSpan {
+				t.Errorf("%v were lost", lost)
+			}
+		}
 	}
 }

@@ -20,3 +20,6 @@ Lowering the limit for a stall would have been simpler, but each hiccup of 60 ms
 `TestARelayThatIsCutOffWithTheOldOwnerShutsItOut` and `TestAnOwnerThatNoServerCanReachStops` are expected to fail. A paused relay also misses an announcement for which its socket had no room.
 
 **Tests.** `TestARelayHearsOfASuccessorFromAnotherRelay` and `TestWhatWaitedOutAShortPauseIsNotSentAfterALaterEpoch` failed before.
+
+**Why what is left has no fix.** Take an owner and a relay that hear each other and their clients, and no other server. In one world the store is down, and P7 has them forward.
+In another a successor has been claimed. They receive the same datagrams in both, since a standard client says nothing of epochs, and so must act alike.

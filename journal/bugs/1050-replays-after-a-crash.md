@@ -15,3 +15,7 @@ New keys for such publishers would close the window for our own clients alone, a
 **Cost.** A few more checkpoints as people start to publish, at most one in 30 ms for each partition.
 
 **Tests.** `TestAStreamThatBeginsOrResumesIsLoggedAtOnce` and `TestAReplayedCheckDoesNotOvertakeTheRelaysAnswerAtATakeover`. `TestAStreamThatBeganJustBeforeACrashIsNotPlayedAgain`, whose log hears nothing, is still expected to fail.
+
+**A second look,** after [bug 1490](1490-the-end-of-a-pause-could-be-replayed.md). Its bound cannot serve a stream that the log never heard of, since that has no logged timestamp to measure from.
+Refusing the start of every stream that begins after a crash would stand in for one, but would cost each new camera or layer its first keyframe for the rest of the call.
+Only a commit before the first packet closes the window, and that stops new layers in a store outage, against P7. We built neither.

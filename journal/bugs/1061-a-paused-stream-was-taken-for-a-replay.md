@@ -28,7 +28,7 @@ An owner logs such a resumption at once. A successor with doubts [logs them](127
 
 **Cost.** Up to two more log entries for each pause.
 
-**Left.** Suppose that a stream with a stopped clock resumes and pauses again while its owner alone cannot log, and that the owner then dies. A recording of that is the same bytes as a live resumption, and is taken once.
+**Since replaced** by [bug 1490](1490-the-end-of-a-pause-could-be-replayed.md), for this reason. Suppose that a stream with a stopped clock resumes and pauses again while its owner alone cannot log, and that the owner then dies. A recording of that is the same bytes as a live resumption, and is taken once.
 It was refused before, together with every live resumption. A pause that began in the last 1.5 s has no mark, and costs its own length.
 
 **Tests.** `TestAStreamThatPausedBeforeACrashIsPlayedAsSoonAsItResumes`, `TestAPauseThatBeganJustBeforeADrainOutlastsACrash` and `TestAStreamThatResumedJustBeforeACrashIsNotPlayedAgain` failed before.

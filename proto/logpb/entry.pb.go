@@ -3032,8 +3032,10 @@ type Inbound struct {
 	Duration uint32 `protobuf:"varint,32,opt,name=duration,proto3" json:"duration,omitempty"`
 	// The stream had sent nothing for a second, muted or not, so index was its last. A build that does not know the mark may leave it standing.
 	Stopped bool `protobuf:"varint,33,opt,name=stopped,proto3" json:"stopped,omitempty"`
-	// How much of a stopped stream may have been forwarded all the same, by owners that crashed in store outages.
-	DoubtUs       int64 `protobuf:"varint,34,opt,name=doubt_us,json=doubtUs,proto3" json:"doubt_us,omitempty"`
+	// How much of a stopped stream may have been forwarded all the same, by owners that crashed before they could log that.
+	DoubtUs int64 `protobuf:"varint,34,opt,name=doubt_us,json=doubtUs,proto3" json:"doubt_us,omitempty"`
+	// A stopped stream was still silent at this time. Without it, the mark dates nothing.
+	StoppedUs     int64 `protobuf:"varint,35,opt,name=stopped_us,json=stoppedUs,proto3" json:"stopped_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3162,6 +3164,13 @@ func (x *Inbound) GetStopped() bool {
 func (x *Inbound) GetDoubtUs() int64 {
 	if x != nil {
 		return x.DoubtUs
+	}
+	return 0
+}
+
+func (x *Inbound) GetStoppedUs() int64 {
+	if x != nil {
+		return x.StoppedUs
 	}
 	return 0
 }
@@ -4760,7 +4769,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x05Block\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12\x18\n" +
 	"\aceiling\x18\x02 \x01(\x04R\aceiling\x12\x14\n" +
-	"\x05known\x18\x03 \x01(\x04R\x05known\"\xe8\x02\n" +
+	"\x05known\x18\x03 \x01(\x04R\x05known\"\x87\x03\n" +
 	"\aInbound\x12\x12\n" +
 	"\x04ssrc\x18\x01 \x01(\rR\x04ssrc\x12\x10\n" +
 	"\x03mid\x18\x02 \x01(\tR\x03mid\x12\x10\n" +
@@ -4776,7 +4785,9 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\aopen_us\x18\x1f \x01(\x03R\x06openUs\x12\x1a\n" +
 	"\bduration\x18  \x01(\rR\bduration\x12\x18\n" +
 	"\astopped\x18! \x01(\bR\astopped\x12\x19\n" +
-	"\bdoubt_us\x18\" \x01(\x03R\adoubtUs\"\xae\x0f\n" +
+	"\bdoubt_us\x18\" \x01(\x03R\adoubtUs\x12\x1d\n" +
+	"\n" +
+	"stopped_us\x18# \x01(\x03R\tstoppedUs\"\xae\x0f\n" +
 	"\x05State\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x121\n" +

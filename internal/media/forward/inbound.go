@@ -54,13 +54,13 @@ type sighting struct {
 
 func resumeInbound(from *logpb.Inbound, now time.Duration) *inbound {
 	logged := sighting{from.Index, from.Timestamp, time.Duration(from.TimeUs) * time.Microsecond}
-	doubt := time.Duration(from.DoubtUs) * time.Microsecond
+	doubt, silentAt := time.Duration(from.DoubtUs)*time.Microsecond, time.Duration(from.StoppedUs)*time.Microsecond
 	return &inbound{
 		ssrc: from.Ssrc, mid: from.Mid, rid: from.Rid, rtx: from.Rtx, parameterSets: from.ParameterSets,
 		indexes: index.ResumeSource(from.Index, now-logged.at),
 		newest:  logged, logged: logged, labelled: true, committed: true, paused: from.Paused, punctual: now, replayGuard: replayGuard{unproven: true},
 		opening:  opening{from.OpenTrack, time.Duration(from.OpenUs) * time.Microsecond, uint16(from.Duration)},
-		stoppage: stoppage{stopped: from.Stopped, marked: from.Stopped, doubt: doubt, loggedDoubt: doubt},
+		stoppage: stoppage{stopped: from.Stopped, silentAt: silentAt, doubt: doubt},
 	}
 }
 
@@ -78,37 +78,47 @@ func (in *inbound) sight(index uint64, timestamp uint32, media bool, now time.Du
 
 // progress returns what the log should now be told of the stream, or nil.
 func (in *inbound) progress(now time.Duration) *logpb.Inbound {
-	correction := in.correction(now)
-	stopped, known := in.hasStopped(now), in.indexes.Locked() || in.trusted
-	if markStands := stopped == in.marked && in.doubt == in.loggedDoubt; in.mid == "" || !known && markStands {
+	changed := in.review(now)
+	if silentAt := in.stillSilent(now); silentAt > in.silentAt {
+		in.silentAt, changed = silentAt, true
+		in.layer.track.publisher.stir(now) // A quiet member would miss checkpoints.
+	}
+	if !changed {
 		return nil
 	}
-	timed := !in.rtx && in.layer != nil
-	paused := known && in.mutedAudio() && now-in.newest.at > pauseAfter
+	return &logpb.Inbound{
+		Ssrc: in.ssrc, Mid: in.mid, Rid: in.rid, Rtx: in.rtx, ParameterSets: in.parameterSets,
+		Index: in.logged.index, Timestamp: in.logged.timestamp, TimeUs: in.logged.at.Microseconds(), Paused: in.paused && !in.unproven,
+		OpenTrack: in.opening.track, OpenUs: in.opening.since.Microseconds(), Duration: uint32(in.opening.duration),
+		Stopped: in.stopped, StoppedUs: in.silentAt.Microseconds(), DoubtUs: in.doubt.Microseconds(),
+	}
+}
+
+// review brings the log's view of the stream up to date if it has to, and reports whether it did.
+func (in *inbound) review(now time.Duration) bool {
+	correction := in.correction(now)
+	if known := in.indexes.Locked() || in.trusted; in.mid == "" || !known {
+		return false
+	}
+	timed, silence := !in.rtx && in.layer != nil, now-in.newest.at
+	paused, stopped := in.mutedAudio() && silence > pauseAfter, timed && silence > inboundSilence
 	// After a drain only the window knows the last index.
 	in.newest.index = in.indexes.Highest()
 	sets, opening := in.parameterSetsToLog(), in.openingNow(now)
 	advanced := in.newest.index != in.logged.index
-	restChanged := !known || paused != in.paused || stopped && !in.marked || (paused || stopped) && advanced
+	restChanged := paused != in.paused || stopped && !in.stopped || (paused || stopped) && advanced
 	strayed := in.woke || correction != 0 || in.newest.index >= in.logged.index+inboundStep || in.outrunsFetch()
 	described := in.labelled && bytes.Equal(sets, in.parameterSets) && opening == in.opening
 	if described && !restChanged && !strayed {
-		return nil
+		return false
 	}
 	logged := in.newest
 	if timed && (in.labelled || correction != 0) {
 		logged.at += correction - in.lateBy(logged.timestamp, logged.at)
 	}
 	in.logged, in.labelled, in.paused, in.parameterSets, in.opening = logged, true, paused, sets, opening
-	if known {
-		in.stoppage = stoppage{stopped: stopped}
-	}
-	in.marked, in.loggedDoubt = stopped, in.doubt
-	return &logpb.Inbound{
-		Ssrc: in.ssrc, Mid: in.mid, Rid: in.rid, Rtx: in.rtx, ParameterSets: sets,
-		Index: logged.index, Timestamp: logged.timestamp, TimeUs: logged.at.Microseconds(), Paused: paused, Stopped: stopped,
-		OpenTrack: opening.track, OpenUs: opening.since.Microseconds(), Duration: uint32(opening.duration), DoubtUs: in.doubt.Microseconds(),
-	}
+	in.stoppage = stoppage{stopped: stopped}
+	return true
 }
 
 // urgent reports that the stream is being forwarded, and that the log would let a successor take replays of it.

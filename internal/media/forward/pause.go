@@ -1,39 +1,34 @@
 package forward
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/media/codec"
 )
 
 // Many senders stop a stream's RTP clock while they send nothing, so what follows a pause seems to have been
-// due long ago, as a replay does. The log therefore marks a stream that has stopped. A successor that sees such a
-// stream go on from its last timestamp dates it afresh, by the earliest time at which it can have resumed unlogged.
-const (
-	// maxUnlogged is how long an owner that has the store takes at most to log that a stream has resumed.
-	maxUnlogged = 500 * time.Millisecond
-	// A stream that was flowing at a takeover reaches the successor within turnSpan.
-	turnSpan = 300 * time.Millisecond
-)
+// due long ago, as a replay does. An owner therefore logs, with every checkpoint, that such a stream is still silent.
+// It can then have forwarded no more of it than fits between its last such entry and the takeover.
+// A successor refuses just that much of a stream that goes on from its last timestamp.
 
 // stoppage is a stream's state from a pause until the log has heard of its end.
 type stoppage struct {
-	// stopped says that the stream rested at its logged packet, and woke that it has since gone on.
+	// stopped says that the log has the stream resting at its logged packet, and woke that it has since gone on.
 	stopped, woke bool
-	// marked is what the log was told.
-	marked bool
-	// doubt is how much of the stream an earlier owner may have forwarded unlogged, and loggedDoubt what the log has of that.
-	doubt, loggedDoubt time.Duration
+	// silentAt is when the log last knew it to be silent, or 0.
+	silentAt time.Duration
+	// doubt is how much of the stream crashed owners may have forwarded unlogged.
+	doubt time.Duration
+	// fence is how far past the logged timestamp that may have gone. It is 0 until the clock is known to have stood.
+	fence time.Duration
 }
 
-// DoubtLog tells a crashed owner's successor that the log may lack what streams have done since some time.
-func (r *Room) DoubtLog(since time.Duration) {
-	for _, m := range r.members {
-		for _, in := range m.sources.inbound {
-			if in.stopped && in.unproven {
-				in.doubt += r.started - since + maxUnlogged
-			}
+// doubtPauses follows a crash.
+func (u *uplink) doubtPauses() {
+	started := u.member.room.started
+	for _, in := range u.member.sources.inbound {
+		if in.unproven && in.silentAt != 0 {
+			in.doubt, in.silentAt = in.doubt+max(started-in.silentAt, 0), started
 		}
 	}
 }
@@ -43,39 +38,49 @@ func (in *inbound) endsPause(index uint64, payload []byte) bool {
 	return in.stopped && !in.woke && in.layer != nil && len(payload) > 0 && index > in.logged.index
 }
 
-// clockStood reports whether such a packet goes on from the logged timestamp.
+// clockStood reports whether such a packet, or an earlier one that was refused, goes on from the logged timestamp.
 func (in *inbound) clockStood(index uint64, timestamp uint32, payload []byte) bool {
 	t := in.layer.track
 	skipped := t.rate.between(in.logged.timestamp, timestamp)
 	if t.audio() {
 		skipped -= time.Duration(index-in.logged.index-1) * min(codec.OpusDuration(payload), audioFrame)
 	}
-	return skipped < inboundSilence
+	if in.fence == 0 && in.silentAt != 0 && skipped < inboundSilence {
+		in.fence = max(skipped, 0) + in.doubt + maxEarly
+	}
+	return in.fence != 0
 }
 
-// redate moves the prediction of a stream that wakes under a successor.
-func (in *inbound) redate(timestamp uint32, now time.Duration) {
+// wake reports whether a packet of a stream whose clock stood is new, and if so dates the stream by it.
+func (in *inbound) wake(timestamp uint32, now time.Duration) bool {
 	t := in.layer.track
-	resumed := now - t.rate.between(in.logged.timestamp, timestamp)
-	if now-t.room.started < turnSpan {
-		resumed = cmp.Or(t.publisher.fetcher.crashed, t.room.started) - maxUnlogged
-	}
-	if in.doubt > 0 {
-		resumed = min(resumed, t.room.started) - in.doubt
-	}
 	if !t.audio() {
 		in.layer.forgoFetch(now)
 	}
-	in.woke, in.logged.at, in.fetch, in.layer.clock = true, max(in.logged.at, resumed), fetch{}, clock{}
+	in.fetch = fetch{}
+	advance := t.rate.between(in.logged.timestamp, timestamp)
+	if left := in.fence - advance; left >= 0 {
+		if left > refusalPatience { // New keys would take longer than the rest.
+			in.refuse(timestamp, now)
+		}
+		return false
+	}
+	in.unproven, in.logged.at, in.layer.clock = false, now-advance, clock{}
+	return true
 }
 
-// hasStopped returns the mark that the log should have.
-func (in *inbound) hasStopped(now time.Duration) bool {
-	switch {
-	case in.rtx || in.layer == nil:
-		return false
-	case in.indexes.Locked() || in.trusted:
-		return now-in.newest.at > inboundSilence
+// stillSilent returns the time until which the log should now know a stopped stream to have been silent, or 0.
+// That costs an entry, so it leaves out what rests in most calls: muted tracks, spare layers, and our own clients' video, whose clock runs.
+func (in *inbound) stillSilent(now time.Duration) time.Duration {
+	if !in.stopped || in.woke || in.layer == nil {
+		return 0
 	}
-	return in.stopped && !in.woke
+	switch t := in.layer.track; {
+	case t.publisher.transport.Unsignalled, t.publisher.standard() && !t.muted && now-t.heard > inboundSilence:
+		return now
+	case t.audio() && !t.muted:
+		// While the client is not heard, its stream may be flowing and getting lost. It can be asked for new keys instead.
+		return max(in.silentAt, t.publisher.heard)
+	}
+	return in.silentAt
 }

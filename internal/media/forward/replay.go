@@ -51,7 +51,7 @@ func (r *refusals) persist(now time.Duration) bool {
 // replayed judges an authentic packet that no replay window covers. in is nil for an unknown stream.
 func (u *uplink) replayed(in *inbound, header *rtp.Header, index uint64, payload []byte, now time.Duration) bool {
 	if in != nil && in.unproven && in.endsPause(index, payload) && in.clockStood(index, header.Timestamp, payload) {
-		in.redate(header.Timestamp, now)
+		return u.precedes(header, now) || !in.wake(header.Timestamp, now)
 	}
 	// What was asked for is no replay. Audio is sent again as it was, so its replay window has kept holes for that.
 	if in != nil && index < in.fetch.to && in.layer != nil && in.lateBy(header.Timestamp, u.member.room.started+maxEarly) >= 0 {
@@ -74,9 +74,7 @@ func (u *uplink) replayed(in *inbound, header *rtp.Header, index uint64, payload
 	// Whatever was sent before a packet that this owner has accepted went to an earlier one.
 	// Video that is no older than that packet was only overtaken, by another layer's.
 	overtaken := logged && !in.layer.track.audio() && due > u.sequences.firstDue-shortestFrame
-	if sequence, ok := u.sequenceOf(header); ok && u.sequences.precedes(sequence) && !overtaken {
-		// After a long loss a live number seems so too.
-		u.preceding.add(u.member.connected, now)
+	if !overtaken && u.precedes(header, now) {
 		return true
 	}
 	if !logged {
@@ -92,6 +90,15 @@ func (u *uplink) replayed(in *inbound, header *rtp.Header, index uint64, payload
 		in.refuse(header.Timestamp, now)
 	}
 	return in.unproven
+}
+
+// precedes reports whether a packet was sent before the first that this owner accepted, and notes its refusal.
+func (u *uplink) precedes(header *rtp.Header, now time.Duration) bool {
+	sequence, ok := u.sequenceOf(header)
+	if ok = ok && u.sequences.precedes(sequence); ok {
+		u.preceding.add(u.member.connected, now) // After a long loss a live number seems so too.
+	}
+	return ok
 }
 
 // predatesTurn reports that a video packet's instant may have gone, in this layer or another, to a crashed owner. One that was only cut off has shown it.

@@ -76,7 +76,7 @@ func TestABrowserThatWasMutedThroughACrashIsHeardAtOnce(t *testing.T) {
 
 // Released SDKs stop the clock. What she sends then can be the same bytes, at the same times, as a replay.
 func TestABrowserWhoseClockStoppedIsHeardAfterAnUnmuteJustBeforeACrash(t *testing.T) {
-	knownbug.Expect(t, "15 packets are lost, and it needs keys: false")
+	knownbug.Expect(t, "it needs keys: true")
 	b := newMutedBrowser(t)
 	b.wait(5 * time.Second)
 	b.mute(false)

@@ -14,18 +14,16 @@ type Takeover struct {
 	Claimed time.Duration
 	// Proof shows that earlier owners were replaced. Only a crash has one.
 	Proof []byte
-	// Outage is when a store outage began that has only just ended, on the room's clock, or 0. Clients may then
+	// AfterOutage says that a store outage has only just ended. Clients may then
 	// know more of their streams than the log does. Each is nominated only at its Peer.ResumeSequence, unless a drain handed it over.
-	Outage time.Duration
+	AfterOutage bool
 }
 
 // Nominate moves the clients that have checked this worker as their standby, and those behind relays. It follows Start.
 func (r *Room) Nominate(t Takeover) { r.each(t) }
 
 func (t Takeover) apply(part *partition) {
-	if part.takeover = t; t.Proof != nil && t.Outage != 0 {
-		part.media.DoubtLog(t.Outage)
-	}
+	part.takeover = t
 	for _, p := range part.peers {
 		p.handedOver = t.Proof == nil && p.member != nil && p.member.Live()
 		p.announce(true)
@@ -39,7 +37,7 @@ func (t Takeover) apply(part *partition) {
 
 // awaitsResume reports that the client may know more of its streams than this owner does.
 func (p *peer) awaitsResume() bool {
-	return p.partition.takeover.Outage != 0 && !p.handedOver && p.handle.told.Load() == 0
+	return p.partition.takeover.AfterOutage && !p.handedOver && p.handle.told.Load() == 0
 }
 
 // adopt takes the peer's agent from the standby, if it has one there, and nominates.

@@ -139,7 +139,7 @@ func restoreKeys(p *peer) {
 
 func TestAfterAnOutageOnlyAClientThatWasHandedOverNeedsNoResume(t *testing.T) {
 	for _, handedOver := range []bool{true, false} {
-		d := takeOverTunnel(Takeover{Outage: time.Minute}, func(p *peer) {
+		d := takeOverTunnel(Takeover{AfterOutage: true}, func(p *peer) {
 			restoreKeys(p)
 			p.partition.media.Import(&clusterpb.HandoffState{Members: []*clusterpb.MemberState{{KeyedAt: 1, Live: handedOver}}}, p.partition.now())
 		})

@@ -18,8 +18,7 @@ const (
 type outages [shardlist.MaxShards]struct {
 	// began is when the present one did, or 0.
 	began time.Duration
-	// Until a time, logs may lack what has happened since another.
-	since, until atomic.Int64
+	until atomic.Int64
 }
 
 // NoteOutages is to be called every few heartbeats, by one goroutine.
@@ -32,16 +31,11 @@ func (h *Host) NoteOutages() {
 		case o.began == 0:
 			o.began = now
 		case now-o.began > longOutage:
-			if now >= time.Duration(o.until.Load()) {
-				o.since.Store(int64(o.began - longOutage)) // It takes a while to notice one.
-			}
 			o.until.Store(int64(now + catchUpSpan))
 		}
 	}
 }
 
-// recent reports whether an outage has only just ended, and how long ago it began.
-func (o *outages) recent(shard int, now time.Duration) (age time.Duration, recent bool) {
-	recent = now < time.Duration(o[shard].until.Load())
-	return now - time.Duration(o[shard].since.Load()), recent
+func (o *outages) recent(shard int, now time.Duration) bool {
+	return now < time.Duration(o[shard].until.Load())
 }

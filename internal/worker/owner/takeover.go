@@ -79,10 +79,8 @@ func (o *Owner) begin() {
 		p := o.people[r.Peer.ID]
 		p.ssrcs, p.confirm = r.SSRCs, r.Confirm
 	}
-	arrival := plane.Takeover{Claimed: claimedAt(o.claim), Proof: o.transports.proof}
-	if age, recent := o.host.outages.recent(o.shard, o.host.Now()); recent {
-		arrival.Outage = o.clock() - age
-	} else {
+	arrival := plane.Takeover{Claimed: claimedAt(o.claim), Proof: o.transports.proof, AfterOutage: o.host.outages.recent(o.shard, o.host.Now())}
+	if !arrival.AfterOutage {
 		o.attendance.inheritAbsences() // The log has nobody's return during an outage.
 	}
 	o.media.Nominate(arrival)
