@@ -56,13 +56,19 @@ func (g *gateway) byToken(m *signalpb.Join) (*permit, error) {
 	}
 	admission := &clusterpb.Admission{
 		Participant: &signalpb.Participant{Identity: claims.Identity, Name: claims.Name, Attributes: claims.Attributes},
-		Grants:      claims.Grants.Proto(), ExpiresUs: claims.Expires.UnixMicro(), EditableAttributes: claims.EditableAttributes,
+		Grants:      claims.Grants.Proto(), IssuedUs: issuedUs(claims), ExpiresUs: claims.Expires.UnixMicro(),
+		EditableAttributes: claims.EditableAttributes, ExpectedSize: claims.ExpectedSize,
 	}
-	if admission.Grants.MoveTo = claims.MoveTo; !claims.Issued.IsZero() {
-		admission.IssuedUs = claims.Issued.UnixMicro()
-	}
-	admission.ExpectedSize = claims.ExpectedSize
+	admission.Grants.MoveTo = claims.MoveTo
 	return &permit{room: claims.Room, admission: admission, expectedSize: claims.ExpectedSize, expired: expired}, err
+}
+
+// issuedUs returns a token's iat, or 0 if it has none.
+func issuedUs(claims token.Claims) int64 {
+	if claims.Issued.IsZero() {
+		return 0
+	}
+	return claims.Issued.UnixMicro()
 }
 
 func (c *client) join(m *signalpb.Join) (name string, hello session.Hello, problem *signalpb.Error) {

@@ -7,22 +7,18 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/gateway/session"
-	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 	"github.com/lanternwork/lantern/token"
 )
 
-// passLife outlasts most outages of the store that could come between a move and its join.
-const passLife = 15 * time.Minute
-
 // passContext is no room's name, so no ticket can be taken for a pass.
 var passContext = []byte("\x00pass")
 
 // Pass implements session.Host.
 func (r *localRoom) Pass(pass *logpb.Pass) []byte {
-	pass.From, pass.ExpiresUs = r.name, time.Now().Add(passLife).UnixMicro()
+	pass.From, pass.ExpiresUs = r.name, time.Now().Add(joining.PassLife).UnixMicro()
 	return r.g.credentials.Seal(session.Encode(pass), passContext)
 }
 
@@ -56,7 +52,7 @@ func (g *gateway) byPass(m *signalpb.Join) (*permit, error) {
 	case claims.Room == pass.To:
 		return g.byToken(m)
 	default: // A token for another room gives nothing here.
-		p.admission.Grants = room.Narrowed(pass.Grants, claims.Grants.Proto())
+		p.admission.Limit = &logpb.Credentials{Grants: claims.Grants.Proto(), IssuedUs: issuedUs(claims)}
 	}
 	return p, nil
 }

@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"cmp"
 	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 	"github.com/lanternwork/lantern/token"
@@ -26,7 +28,7 @@ func TestAnExpiredPassOnlyContinuesAStayWithItsHoldersToken(t *testing.T) {
 		leadsTo("turning back", "a", &signalpb.Join{Pass: pass, TurnBack: true})
 		leadsTo("a pass that was cut short", "", &signalpb.Join{Pass: pass[:len(pass)-1]})
 
-		time.Sleep(passLife)
+		time.Sleep(joining.PassLife)
 		tokenOf := func(identity string) string {
 			signed, _ := token.Sign(g.tokenKeys()[0], token.Claims{Room: "a", Identity: identity, Expires: time.Now().Add(time.Minute)})
 			return signed
@@ -58,7 +60,11 @@ func TestANewerTokenCountsWhenSomebodyWhoWasMovedJoinsAgain(t *testing.T) {
 	for name, gives := range map[string]bool{"a": false, "b": true} {
 		signed, _ := token.Sign(g.tokenKeys()[0], token.Claims{Room: name, Identity: "ada", Grants: token.Grants{Subscribe: true}, Issued: time.Now(), Expires: time.Now().Add(time.Hour)})
 		p, err := g.byPass(&signalpb.Join{Pass: pass, Previous: &signalpb.PreviousStay{Life: 1, Participant: 1}, Token: signed})
-		if err != nil || p.room != "b" || p.admission.Grants.Moderate || p.admission.Grants.Subscribe != gives {
+		if err != nil {
+			t.Fatal(err)
+		}
+		newer := cmp.Or(p.admission.Limit.GetGrants(), p.admission.Grants) // The room applies a limit.
+		if p.room != "b" || newer.Moderate || !newer.Subscribe || p.admission.Grants.Subscribe != gives {
 			t.Errorf("a token for %s gives %+v, %v", name, p, err)
 		}
 	}

@@ -61,13 +61,15 @@ func (s *State) entriesOfJoin(secret []byte, admission *clusterpb.Admission, now
 	var brought *logpb.Former
 	if admission.Pass != nil {
 		var refusal *signalpb.Error
-		brought, refusal = joining.Bring(admission, departed)
-		if refusal = cmp.Or(refusal, s.checkArrival(admission, now)); refusal != nil {
+		if brought, refusal = s.bring(admission, departed, now); refusal != nil {
 			return nil, refusal
 		}
 		departed, signedKeys = brought, admission.Pass.SignedKeys
 	}
 	grants, override := carriedGrants(departed, admission)
+	if brought != nil && admission.Previous != nil {
+		grants, override = continuedGrants(brought, admission)
+	}
 	offered, refusal := s.judgeOffer(admission, grants)
 	if refusal != nil {
 		return nil, refusal

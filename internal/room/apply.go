@@ -249,7 +249,7 @@ func (s *State) applyLeave(left *signalpb.Leave, entry *logpb.Entry) {
 	held := m.GetCredentials()
 	if m != nil {
 		if left.Reason == signalpb.Leave_REASON_MOVED {
-			s.ApplyPass(&logpb.KeptPass{SecretHash: held.GetSecretHash(), Pass: s.passOf(m, left.To, entry.TimeUs), UntilUs: entry.TimeUs + PassMemory.Microseconds()})
+			s.ApplyPass(&logpb.KeptPass{SecretHash: held.GetSecretHash(), Pass: s.passOf(m, left.To, entry.TimeUs), UntilUs: entry.TimeUs + joining.PassMemory.Microseconds()})
 		}
 		s.ApplyDeparture(m)
 		s.remove(m)

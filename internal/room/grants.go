@@ -32,10 +32,10 @@ func Explicit(g *signalpb.Grants) *signalpb.Grants {
 	return explicit
 }
 
-// Narrowed returns grants without what some others lack.
-func Narrowed(g, limit *signalpb.Grants) *signalpb.Grants {
+// narrowed returns grants without what some others lack, which includes being seen.
+func narrowed(g, limit *signalpb.Grants) *signalpb.Grants {
 	all := &signalpb.GrantsChange{
-		Publish: &limit.Publish, Subscribe: &limit.Subscribe, Moderate: &limit.Moderate,
+		Publish: &limit.Publish, Subscribe: &limit.Subscribe, Moderate: &limit.Moderate, Hidden: &limit.Hidden,
 		Message: limit.Message, Microphone: limit.Microphone, Camera: limit.Camera, Screen: limit.Screen,
 	}
 	g = changed(g, denialsOf(&logpb.Override{Change: all}))

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lanternwork/lantern/internal/names"
 	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/internal/room/recording"
@@ -17,12 +19,8 @@ import (
 // owed, so a successor finishes what a crash has cut short. Each departure leaves a pass in the state. Her client is given that
 // with the end of its session, or of any later resume, and joins the other room with it. So she is never in both.
 
-const (
-	// movesVersion is the first room version that has moves.
-	movesVersion = 5
-	// PassMemory is how long a pass is kept for somebody who has yet to hear of her move.
-	PassMemory = 5 * time.Minute
-)
+// movesVersion is the first room version that has moves.
+const movesVersion = 5
 
 // follows reports whether a participant's client would go where it is sent.
 func follows(m *logpb.Member) bool {
@@ -163,8 +161,29 @@ func (s *State) checkArrival(admission *clusterpb.Admission, now time.Duration) 
 }
 
 // opensDoor reports whether a pass takes its holder past a lock and the waiting room. Brought is nil if she has none.
-// A meeting that began long after the move may follow the one that she was sent to, whose log has gone.
 func (s *State) opensDoor(admission *clusterpb.Admission, brought *logpb.Former) bool {
-	later := !s.Ended() && s.WallUs((s.Started()-joining.JoinMemory).Microseconds()) > admission.Pass.GetMovedUs()
-	return brought != nil && !brought.Removed && !later
+	return brought != nil && !brought.Removed && s.followsMove(admission.Pass)
+}
+
+// followsMove reports whether no meeting has ended in the room since a pass's move. Unless the timeline
+// reaches back that far, one may have, in a log that has gone.
+func (s *State) followsMove(pass *logpb.Pass) bool {
+	before := func(moment *logpb.Moment) bool { return moment.GetTimeUs() != 0 && s.WallUs(moment.TimeUs) <= pass.MovedUs }
+	history := s.history()
+	if history.Ended.GetTimeUs() != 0 { // A new log begins with an undated end.
+		return before(history.Ended)
+	}
+	startedSoon := s.WallUs((s.Started() - joining.JoinMemory).Microseconds()) <= pass.MovedUs
+	return s.Ended() || startedSoon || before(history.Configured)
+}
+
+// bring returns what holds for somebody who joins with a pass, given the room's own record of her, which may be nil.
+func (s *State) bring(admission *clusterpb.Admission, local *logpb.Former, now time.Duration) (*logpb.Former, *signalpb.Error) {
+	// This room may not have seen the token that she has joined with elsewhere.
+	if ended := superseded(local.GetOverride(), admission); ended != nil && admission.Previous == nil {
+		local = proto.CloneOf(local)
+		local.Override = ended
+	}
+	brought, refusal := joining.Bring(admission, local, s.followsMove(admission.Pass))
+	return brought, cmp.Or(refusal, s.checkArrival(admission, now))
 }

@@ -50,11 +50,8 @@ func carriedGrants(departed *logpb.Former, admission *clusterpb.Admission) (*sig
 	if earlier == nil {
 		return admission.Grants, nil
 	}
-	decidedFor := cmp.Or(earlier.DecidedFor, earlier.Signed, admission.Grants)
-	familiar := sameGrants(admission.Grants, decidedFor) || earlier.Signed.GetHidden() && sameGrants(admission.Grants, earlier.Signed)
-	if earlier.Change != nil && admission.IssuedUs > earlier.TimeUs && !familiar {
-		superseded := &logpb.Superseded{Denials: denialsOf(earlier), IssuedUs: admission.IssuedUs, DecidedFor: decidedFor}
-		return admission.Grants, &logpb.Override{Signed: admission.Grants, Superseded: superseded}
+	if ended := superseded(earlier, admission); ended != nil {
+		return admission.Grants, ended
 	}
 	next := &logpb.Override{Signed: admission.Grants, Change: earlier.Change, TimeUs: earlier.TimeUs, SetUs: earlier.SetUs, Superseded: earlier.Superseded}
 	if predates(admission, earlier.Superseded) {
@@ -63,10 +60,46 @@ func carriedGrants(departed *logpb.Former, admission *clusterpb.Admission) (*sig
 	if next.Change == nil {
 		return next.Signed, next
 	}
-	if !sameGrants(next.Signed, decidedFor) {
-		next.DecidedFor = decidedFor
+	if held := decidedFor(earlier, admission); !sameGrants(next.Signed, held) {
+		next.DecidedFor = held
 	}
 	return changed(next.Signed, next.Change), next
+}
+
+// decidedFor returns the grants of the token that was held at an override's last change. If those are forgotten, a join's stand in.
+func decidedFor(override *logpb.Override, admission *clusterpb.Admission) *signalpb.Grants {
+	return cmp.Or(override.DecidedFor, override.Signed, admission.Grants)
+}
+
+// superseded returns what is left of an override whose changes a join's token ends, or else nil.
+func superseded(earlier *logpb.Override, admission *clusterpb.Admission) *logpb.Override {
+	if earlier.GetChange() == nil || admission.IssuedUs <= earlier.TimeUs {
+		return nil
+	}
+	held := decidedFor(earlier, admission)
+	if familiar := sameGrants(admission.Grants, held) || earlier.Signed.GetHidden() && sameGrants(admission.Grants, earlier.Signed); familiar {
+		return nil
+	}
+	return &logpb.Override{Signed: admission.Grants, Superseded: &logpb.Superseded{Denials: denialsOf(earlier), IssuedUs: admission.IssuedUs, DecidedFor: held}}
+}
+
+// continuedGrants is carriedGrants for somebody who joins again by a pass. Her stay goes on with the grants that it had,
+// and a newer token for another room can only take some away. As ever, it must be newer than a change, and differ, to end that.
+func continuedGrants(stay *logpb.Former, admission *clusterpb.Admission) (*signalpb.Grants, *logpb.Override) {
+	signed, override := cmp.Or(joining.SignedGrants(stay), admission.Grants), proto.CloneOf(stay.Override)
+	change := cmp.Or(override.GetChange(), &signalpb.GrantsChange{})
+	if limit := admission.Limit; limit.GetGrants() != nil {
+		fewer := narrowed(signed, limit.Grants)
+		if override.GetChange() != nil && limit.IssuedUs > override.TimeUs && !sameGrants(fewer, signed) {
+			left := narrowed(changed(signed, change), limit.Grants)
+			return left, &logpb.Override{Signed: left, Superseded: &logpb.Superseded{Denials: denialsOf(override), IssuedUs: limit.IssuedUs, DecidedFor: signed}}
+		}
+		signed = fewer
+	}
+	if override != nil && !sameGrants(override.Signed, signed) {
+		override.Signed, override.DecidedFor = signed, cmp.Or(override.DecidedFor, override.Signed)
+	}
+	return changed(signed, change), override
 }
 
 func sameGrants(a, b *signalpb.Grants) bool {

@@ -78,7 +78,7 @@ func TestAPassWaitsThroughHandoffsAndTheMeetingsEnd(t *testing.T) {
 		ada.hangUp()
 		d.admin(`move{to:"b" everybody:true}`)
 		d.admin(`end{}`)
-		d.w.Run(room.PassMemory - 30*second)
+		d.w.Run(joining.PassMemory - 30*second)
 		if d.claim() == nil {
 			t.Fatal("the log has gone")
 		}

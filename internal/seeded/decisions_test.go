@@ -397,6 +397,7 @@ func TestARemovalGoesByWallTimeWhateverTheShardsClockSays(t *testing.T) {
 		"the shard's is ahead":    {-time.Hour, -time.Hour, -time.Hour},
 		"the shard's is behind":   {time.Hour, time.Hour, time.Hour},
 		"the worker's is behind":  {worker: -time.Hour},
+		"the worker's is ahead":   {worker: time.Hour},
 		"the gateway's is behind": {gateway: -time.Hour},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -423,4 +424,22 @@ func TestARemovalGoesByWallTimeWhateverTheShardsClockSays(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestDecisionsHoldAgainstATokenFromJustBeforeThemThoughTheShardsClockLags(t *testing.T) {
+	const lag = 700 * ms // That is too little for servers to agree that a clock is wrong.
+	atDesk(t, func(d *desk) {
+		for _, sw := range d.w.Workers {
+			sw.Wall = func() time.Time { return d.w.clock().Add(lag) }
+		}
+		rejoinAfter := func(identity, change string) *deskSession {
+			d.join(d.pass(identity))
+			spare := d.pass(identity)
+			spare.IssuedUs, spare.Grants.Subscribe = spare.IssuedUs+lag.Microseconds(), false
+			d.about(identity, change)
+			return d.join(spare)
+		}
+		expect(t, "Eve's spare token", rejoinAfter("eve", `leave {}`).closed.GetCode(), forbidden)
+		expect(t, "Bob's lifts his mute", rejoinAfter("bob", `grants {microphone: false}`).mayTalk(), false)
+	})
 }

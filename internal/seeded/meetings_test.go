@@ -235,7 +235,6 @@ func TestSomebodyWhoHasJustLeftCanStillBeRemoved(t *testing.T) {
 		d.w.Run(owner.SnapshotInterval + time.Second)
 		d.move((*Worker).Kill)
 		remove := func(identity string) signalpb.Error_Code {
-			d.w.Run(2 * ms) // A gateway first asks the store. That takes longer than an owner's copy of its clock lags.
 			return d.command(&clusterpb.Command{Identity: identity, Change: changeOf(`leave {}`)}).GetRejected().GetCode()
 		}
 		expect(t, "her removal", remove("eve"), 0)

@@ -7,8 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/room/joining"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -178,8 +180,8 @@ func TestAPassOutlastsALongOutage(t *testing.T) {
 		ada := d.join(d.follower("ada"))
 		ada.hangUp()
 		d.admin(`move{to:"b" everybody:true}`)
-		d.w.Store.Depose(room.PassMemory + time.Minute)
-		d.w.Run(room.PassMemory + time.Minute + 5*time.Second)
+		d.w.Store.Depose(joining.PassMemory + time.Minute)
+		d.w.Run(joining.PassMemory + time.Minute + 5*time.Second)
 		d.admin(`metadata{value:"back"}`)
 		expect(t, "her pass", ada.resume().moved.GetTo(), "b")
 	})
@@ -193,7 +195,7 @@ func TestAShownViewersSeatIsFreedInAQuietRoom(t *testing.T) {
 		token.Transport.FollowsMoves = true
 		d.join(token).hangUp()
 		d.about("ada", `grants{hidden:false}`)
-		d.w.Run(room.PassMemory + 10*time.Second)
+		d.w.Run(joining.PassMemory + 10*time.Second)
 		expect(t, "a newcomer", d.join(d.pass("bob")).closed, nil)
 	})
 }
@@ -236,26 +238,104 @@ func TestANewerTokenEndsWhatTheOtherRoomHadGiven(t *testing.T) {
 	})
 }
 
+// rejoinShowing continues a stay by the pass that began it, and a token that has just been signed for another room.
+func (s *deskSession) rejoinShowing(before *deskSession, grants *signalpb.Grants) *deskSession {
+	s.d.w.Run(time.Second)
+	again := s.d.byPass(before.moved, before.d)
+	again.Previous, again.Limit = s.stay(), &logpb.Credentials{Grants: grants, IssuedUs: s.d.w.clock().UnixMicro()}
+	return s.d.join(again)
+}
+
 func TestAPoorerTokenForAnotherRoomEndsAPromotion(t *testing.T) {
-	knownbug.Expect(t, "she still moderates")
 	atDesk(t, func(a *desk) {
 		b, first := a.next("b"), a.join(a.follower("ada"))
-		a.about("ada", `grants{moderate:true}`)
-		stay := first.sendTo(b).stay()
-		again := b.byPass(first.moved, a)
-		again.Previous, again.Grants = stay, room.Narrowed(again.Grants, &signalpb.Grants{Subscribe: true})
-		expect(t, "she still moderates", b.join(again).attached.Grants.Moderate, false)
+		a.about("ada", `grants{moderate:true message:false}`)
+		ada := first.sendTo(b).rejoinShowing(first, a.pass("ada").Grants)
+		expect(t, "she moderates with a token like her first", ada.attached.Grants.Moderate, true)
+		ada = ada.rejoinShowing(first, &signalpb.Grants{Subscribe: true})
+		expect(t, "she still moderates, or may write", ada.attached.Grants.Moderate || ada.attached.Grants.GetMessage(), false)
+		ada = ada.sendTo(a)
+		expect(t, "she does so back in the class", ada.attached.Grants.Moderate || ada.attached.Grants.GetMessage(), false)
+	})
+}
+
+func TestAPoorerTokenThatWasShownBeforeEndsNoLaterPromotion(t *testing.T) {
+	atDesk(t, func(a *desk) {
+		b, first, poorer := a.next("b"), a.join(a.follower("ada")), &signalpb.Grants{Subscribe: true}
+		ada := first.sendTo(b).rejoinShowing(first, poorer)
+		b.about("ada", `grants{publish:true}`)
+		expect(t, "she may talk", ada.rejoinShowing(first, poorer).mayTalk(), true)
+	})
+}
+
+func TestAHiddenTokenForAnotherRoomHidesHer(t *testing.T) {
+	atDesk(t, func(a *desk) {
+		first := a.join(a.follower("ada"))
+		expect(t, "she is hidden", first.sendTo(a.next("b")).rejoinShowing(first, a.viewer("ada").Grants).attached.Grants.Hidden, true)
 	})
 }
 
 func TestAPassStillCountsAfterARejoinByToken(t *testing.T) {
-	knownbug.Expect(t, "has joined on another connection")
 	atDesk(t, func(a *desk) {
 		b, first := a.next("b"), a.join(a.follower("ada"))
 		stay := first.sendTo(b).stay()
 		byToken, byPass := b.follower("ada"), b.byPass(first.moved, a)
-		byToken.Previous = stay
+		byToken.Previous, byToken.Grants.Publish = stay, false
 		byPass.Previous = b.join(byToken).stay()
-		expect(t, "her second rejoin", b.join(byPass).closed, nil)
+		second := b.join(byPass)
+		expect(t, "her second rejoin", second.closed, nil)
+		byPass.Previous = second.stay()
+		expect(t, "the pass gives back what the token took", second.mayTalk() || b.join(byPass).mayTalk(), false)
+	})
+}
+
+func TestAnOldPassContinuesNoStayInALaterMeeting(t *testing.T) {
+	atDesk(t, func(a *desk) {
+		b, first := a.next("b"), a.join(a.follower("ada"))
+		first.sendTo(b)
+		b.admin(`end{}`)
+		byToken, again := b.follower("ada"), b.byPass(first.moved, a)
+		byToken.Previous = b.join(b.follower("ada")).stay()
+		again.Previous = b.join(byToken).stay()
+		expect(t, "her rejoin", b.join(again).closed.GetCode(), codeGone)
+	})
+}
+
+func TestANewerTokenEndsWhatARoomGaveThatHasNotSeenIt(t *testing.T) {
+	atDesk(t, func(a *desk) {
+		b := a.next("b")
+		ada := b.join(b.follower("ada"))
+		b.about("ada", `grants{moderate:true}`)
+		ada.ask(`leave{}`)
+		poorer := a.follower("ada")
+		poorer.Grants = &signalpb.Grants{Subscribe: true}
+		ada = a.join(poorer)
+		a.about("ada", `grants{message:false}`)
+		grants := ada.sendTo(b).attached.Grants
+		expect(t, "she may moderate or write", grants.Moderate || grants.GetMessage(), false)
+	})
+}
+
+func TestLatePassesOpenTheFirstMeetingAfterTheirMove(t *testing.T) {
+	atDesk(t, func(a *desk) {
+		b, ada, bob := a.next("b"), a.join(a.follower("ada")), a.join(a.follower("bob"))
+		b.command(&clusterpb.Command{Create: true, Change: changeOf(`policy{locked:true}`)})
+		b.endAndForget()
+		a.admin(`move{to:"b" everybody:true}`)
+		a.w.Run(time.Minute)
+		expect(t, "the first to come", b.join(b.byPass(ada.moved, a)).closed, nil)
+		expect(t, "the second", b.join(b.byPass(bob.moved, a)).closed, nil)
+	})
+}
+
+func TestALatePassDoesNotStartAnEndedBreakoutAgain(t *testing.T) {
+	atDesk(t, func(a *desk) {
+		b, ada, bob := a.next("b"), a.join(a.follower("ada")), a.join(a.follower("bob"))
+		a.admin(`move{to:"b" everybody:true}`)
+		a.w.Run(time.Second)
+		b.join(b.byPass(bob.moved, a))
+		b.admin(`end{}`)
+		a.w.Run(joining.PassMemory)
+		expect(t, "her pass", b.join(b.byPass(ada.moved, a)).closed.GetCode(), forbidden)
 	})
 }

@@ -1,15 +1,15 @@
-# 1356. A second rejoin in a breakout is refused (open)
+# 1356. A second rejoin in a breakout was refused
 
 **Found by** a model that tried to break the fixes of moves and of LiveKit's clients.
 
 **Showed as** "the identity has joined on another connection", after one rejoin with a token for the breakout and another with one for the class.
 
-**Cause.** Since [1225](1225-a-pass-outranked-a-fresh-token.md) the first goes by the token alone, so her record no longer has the dates of her pass.
+**Cause.** Since [1225](1225-a-pass-outranked-a-fresh-token.md) the first goes by the token alone, so her record no longer had the dates of her pass. Those had to match because the pass supplied the grants.
 
-**Fix.** None yet.
+**Fix.** A rejoin by a pass now has the grants of the stay that it continues. So the pass may also continue a stay that began with a rejoin by token, if it is for this meeting.
 
-**Test.** `TestAPassStillCountsAfterARejoinByToken`, which is marked as expected to fail.
+**Test.** `TestAPassStillCountsAfterARejoinByToken` was marked as failing. `TestAnOldPassContinuesNoStayInALaterMeeting` guards the other side.
 
-**Cost.** None.
+**Cost.** None. She is still refused if over 1,024 people have left since she did, since the room has then forgotten her grants.
 
-**What else was considered.** Taking any pass that names her present stay would let a viewer use a moderator's pass from last week. Undoing 1225 would bring back a worse bug.
+**What failed.** We first took any pass for this meeting. `TestAnOldPassContinuesOnlyItsOwnStay` showed that it could then take over a stay that another page had begun.

@@ -159,12 +159,16 @@ func (e *Entrance) ApplyArrivals(entry *logpb.Entry) {
 	if e.arrivals == nil {
 		e.arrivals = &logpb.Arrivals{HorizonUs: max(entry.TimeUs-JoinMemory.Microseconds(), entry.RefusedUs)}
 	}
+	e.wallAheadUs = entry.WallAheadUs
 	if entry.Event.GetJoined() != nil || entry.GetGuest() != nil {
 		e.clockSkewUs = entry.ClockSkewUs
 	}
 	switch a, event := e.arrivals, entry.Event; {
 	case event.GetJoined() != nil:
 		a.Guests = slice.Without(a.Guests, entry.GuestSecret)
+		if entry.Brought != nil { // Those who were moved with her must find that the meeting has ended, if it has.
+			a.GuestsUntilUs = max(a.GuestsUntilUs, entry.TimeUs+(PassMemory+PassLife).Microseconds())
+		}
 	case entry.GuestSecret != 0:
 		a.Guests = slice.Newest(append(a.Guests, entry.GuestSecret), rememberedGuests)
 	case entry.GetRefusedSecret() != 0:

@@ -1,11 +1,13 @@
 package joining
 
 import (
+	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 // departures lists people who have left the meeting, oldest first, so that leaving
@@ -25,6 +27,9 @@ func RecordOf(m *logpb.Member) *logpb.Former {
 	}
 	return f
 }
+
+// SignedGrants returns those of the token in a record, or nil if they are forgotten.
+func SignedGrants(f *logpb.Former) *signalpb.Grants { return cmp.Or(f.Override.GetSigned(), f.Grants) }
 
 // outsider reports whether a member is in only because no policy holds for those who are hidden.
 func outsider(m *logpb.Member) bool {
@@ -120,7 +125,7 @@ func (e *Entrance) takeDeparted(identity string) *logpb.Former {
 func (e *Entrance) LastSession(identity string) *logpb.Former {
 	if m := e.present.Identified(identity); m != nil {
 		session := RecordOf(m)
-		session.Outsider = outsider(m)
+		session.Outsider, session.Grants, session.Continues = outsider(m), m.Credentials.GetGrants(), m.Credentials.GetContinues()
 		return session
 	}
 	return e.Departed(identity)

@@ -61,6 +61,8 @@ type Entrance struct {
 	removals removals
 	// These are how far wall time, and the app's clock, are known to run ahead of the room's.
 	clockSkewUs, issuerAheadUs int64
+	// wallAheadUs is that of the entry which is being applied.
+	wallAheadUs int64
 }
 
 // Restore is the inverse of SaveTo.

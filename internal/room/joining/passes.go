@@ -5,6 +5,7 @@ import (
 	"crypto/subtle"
 	"maps"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -12,6 +13,13 @@ import (
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+const (
+	// PassMemory is how long a pass is kept for somebody who has yet to hear of her move.
+	PassMemory = 5 * time.Minute
+	// PassLife is how long it is good once she has. That outlasts most outages of the store.
+	PassLife = 15 * time.Minute
 )
 
 // PassFor returns the pass that waits for a secret's holder, who has been moved, or else nil.
@@ -97,11 +105,12 @@ func TurnsBack(refusal signalpb.Error_Code) bool {
 
 // Bring returns what holds for somebody who joins with a pass, given this room's own record of her, which may be nil.
 // Of two decisions the later holds, so that showing a pass again undoes nothing.
-func Bring(admission *clusterpb.Admission, local *logpb.Former) (*logpb.Former, *signalpb.Error) {
+func Bring(admission *clusterpb.Admission, local *logpb.Former, forThisMeeting bool) (*logpb.Former, *signalpb.Error) {
 	brought := admission.Pass.GetDecided()
 	if admission.Previous != nil && local != nil {
-		// A gateway takes a pass of any age for this, so it must be the one that the stay began with.
-		if local.IssuedUs != brought.GetIssuedUs() || local.ExpiresUs != brought.GetExpiresUs() {
+		// A gateway takes a pass of any age for this. So the stay must have begun with it, or by a rejoin whose grants are known.
+		sameToken := local.IssuedUs == brought.GetIssuedUs() && local.ExpiresUs == brought.GetExpiresUs()
+		if rejoined := forThisMeeting && local.Continues != 0 && SignedGrants(local) != nil; !sameToken && !rejoined {
 			return nil, JoinedElsewhere()
 		}
 		return local, nil

@@ -17,6 +17,8 @@ const (
 	removalCarriesFor = 24 * time.Hour
 	// maxIssuerMargin is the most that is added to how far the app's clock has been seen to be ahead.
 	maxIssuerMargin = time.Second
+	// ignoredSkew is how far two clocks may differ before one of them counts as wrong.
+	ignoredSkew = time.Second
 )
 
 // removals keeps removed participants from coming back with the tokens that they had. A removal
@@ -36,10 +38,19 @@ func (e *Entrance) Removed() []string { return slices.Sorted(maps.Keys(e.removal
 // AgreedSkew returns how far wall time is ahead of the room's clock, by two servers' clocks, or 0 unless both find it far off.
 // Tokens are dated by wall time, and a shard's clock keeps any error that it began with.
 func AgreedSkew(aUs, bUs int64) int64 {
-	if nearer := max(min(aUs, bUs), min(max(aUs, bUs), 0)); max(nearer, -nearer) > time.Second.Microseconds() {
+	if nearer := max(min(aUs, bUs), min(max(aUs, bUs), 0)); max(nearer, -nearer) > ignoredSkew.Microseconds() {
 		return nearer
 	}
 	return 0
+}
+
+// CredibleLead returns how far an owner's wall clock is ahead of the room's, or 0 if that adds nothing to the known skew, or too much to be believed.
+// The room's clock always lags a little, so a token that was signed just before a decision would otherwise pass for newer.
+func (e *Entrance) CredibleLead(leadUs int64) int64 {
+	if more := leadUs - e.clockSkewUs; more <= 0 || more > ignoredSkew.Microseconds() || !e.tracksIdentities() {
+		return 0
+	}
+	return leadUs
 }
 
 // noteToken learns from a token's iat how far the app's clock is ahead of the room's.
@@ -61,6 +72,9 @@ func (e *Entrance) cutoffAhead(held HeldToken, nowUs, ahead int64) int64 {
 	if ahead == 0 || e.clockSkewUs > ahead {
 		ahead = e.clockSkewUs
 	}
+	if e.wallAheadUs != 0 {
+		ahead = max(ahead, e.wallAheadUs)
+	}
 	return max(nowUs+ahead, held.GetIssuedUs()) //mutant:token-cutoff
 }
 
@@ -79,7 +93,7 @@ func (e *Entrance) ApplyRemoval(identity string, held HeldToken, nowUs int64) {
 	e.amend(identity, func(departed *logpb.Former) *logpb.Former {
 		out := putOut(departed, e.meetings.MeetingID())
 		if e.tracksIdentities() {
-			out.Grants = cmp.Or(departed.Grants, departed.Override.GetSigned())
+			out.Grants = SignedGrants(departed)
 		}
 		return out
 	})

@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/room/replica"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -50,6 +51,9 @@ func (j *journal) propose(entry *logpb.Entry) {
 		entry.Scene = j.state.SceneOf(entry.Event, now)
 	}
 	entry.Summaries = j.summariesOf(entry.Event)
+	if room.NeedsTime(entry) {
+		entry.WallAheadUs = j.state.CredibleLead(j.host.Wall().UnixMicro() - now.Microseconds())
+	}
 	if err := j.Propose(entry, now); err != nil {
 		panic(err) // As in mustMarshal.
 	}
