@@ -34,4 +34,5 @@ A second model read the design before it was built.
 
 ## What is left
 
-A room that is not saved keeps nothing once its log has gone. So the late repeat of a `POST /rooms` can make a deleted room again, save what was meant for a temporary meeting, or give its settings to a meeting that joins started and that nobody has set anything on.
+A room that is not saved keeps nothing once its log has gone, so that log [stays for 10 minutes](bugs/1470-a-late-repeat-made-a-room-again.md) if anything was set or deleted in it.
+The repeat of a `POST /rooms` can still give its settings to a later meeting that joins started, if nobody has set anything on either meeting.

@@ -20,3 +20,8 @@ func (s *State) RaiseExpected(entry *logpb.Entry, size uint32) *logpb.Entry {
 	}
 	return s.announce(entry, size)
 }
+
+// OnlyRaisesExpected reports whether an entry's size is a token's. The store may have a greater one, from before ExpectedSizeVersion.
+func OnlyRaisesExpected(entry *logpb.Entry) bool {
+	return entry.Event.GetJoined() != nil || beginsWait(entry.Event)
+}

@@ -15,7 +15,7 @@ const AdmissionLasts = time.Second
 // NeededUntil is when, on the room's clock, the last repeat of a command or of a
 // join, the last removed participant's token, or the last recording stops depending on the log.
 func (s *State) NeededUntil() time.Duration {
-	return max(time.Duration(max(s.commands.repeatableUntilUs, s.RemembersUntilUs()))*time.Microsecond,
+	return max(time.Duration(max(s.commands.repeatableUntilUs, s.RemembersUntilUs()))*time.Microsecond, s.timelineNeededUntil(),
 		s.recordings.NeededUntil()) //mutant:recording-keeps-log
 }
 

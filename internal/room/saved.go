@@ -30,7 +30,7 @@ func settingsOf(command *clusterpb.Command) (*signalpb.Policy, *signalpb.Metadat
 func (s *State) saving(command *clusterpb.Command) *logpb.Saving {
 	policy, metadata := settingsOf(command)
 	switch {
-	case command.Delete && s.saved != nil:
+	case command.Delete: // Even an unsaved room's timeline must show it.
 		return &logpb.Saving{}
 	case !sets(command) && command.ExpectedSize == nil:
 		return nil

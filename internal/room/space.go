@@ -22,8 +22,6 @@ const (
 	maxDecided, grantsReserve = MaxState / 2, 2 << 20
 	// maxKeyed is how much the answers to calls with an idempotency key may take. Ends and removals have a reserve beyond it.
 	maxKeyed, keyedReserve = 4 << 20, 1 << 20
-	// oldKeyedReserve is that reserve in keys, until the cluster's upgrade is finished.
-	oldKeyedReserve = 256
 
 	// shortageRetry is the time to retry for what may fit later.
 	shortageRetry = 10 * time.Second
@@ -136,11 +134,8 @@ func (s *State) checkAgainst(space Space, entry *logpb.Entry) *signalpb.Error {
 
 // hasRoomForKey reports whether the log can remember another idempotency key, and forget none that has yet to lapse.
 func (s *State) hasRoomForKey(reserved bool, now time.Duration) bool {
-	used, most, reserve := s.commands.keyedSize, maxKeyed, keyedReserve
-	if s.Version() < savingVersion { // Such a log forgets by count.
-		used, most, reserve = len(s.commands.keyed), rememberedCommands-oldKeyedReserve, oldKeyedReserve
-	}
-	return used < most || reserved && used < most+reserve || s.commands.oldestKeyLapsed(now.Microseconds())
+	used := s.commands.keyedSize
+	return used < maxKeyed || reserved && used < maxKeyed+keyedReserve || s.commands.oldestKeyLapsed(now.Microseconds())
 }
 
 // barredBy returns the identity whose tokens an event keeps out, or "".

@@ -33,6 +33,8 @@ func (s *State) target(command *clusterpb.Command) (target, *signalpb.Error) {
 	// Its caller cannot have meant to lift a lock that came later.
 	case isRepeat(command) && since(t.Configured, command) && s.opens(command): //mutant:stale-unlock
 		return target{}, outdated(command, "the room's settings have changed")
+	case isRepeat(command) && since(t.Configured, command) && command.Delete && s.saved != nil:
+		return target{}, outdated(command, "the room's settings have changed")
 	case isRepeat(command) && readmit != nil && s.RemovedSince(readmit.Identity, command.FirstTriedUs):
 		return target{}, outdated(command, "the identity has been removed")
 	case command.Create:
@@ -81,8 +83,15 @@ func (s *State) targetOfCreate(command *clusterpb.Command) (target, *signalpb.Er
 	overruled := isRepeat(command) && since(t.Configured, command) && (since(t.Started, command) || since(t.Ended, command))
 	// The timeline does not say whether a meeting that is over was temporary.
 	unsure := isRepeat(command) && since(t.Ended, command) && (since(t.Started, command) || s.wasDetached(command))
-	if (laterRuns || overruled || unsure) && s.changedBy(command) {
+	deleted := since(t.Configured, command) && s.saved == nil && s.Ended()
+	switch {
+	case !s.changedBy(command):
+	case laterRuns || overruled || unsure:
 		return target{}, outdated(command, "a meeting has begun or ended")
+	case isRepeat(command) && deleted:
+		return target{}, outdated(command, "the room has been deleted")
+	case s.mayHaveForgotten(command):
+		return target{}, outdated(command, "the room is not saved, and over 10 minutes have passed")
 	}
 	return target{meeting: true, saved: !command.Temporary && !s.temporary}, nil
 }

@@ -1,6 +1,8 @@
 package room
 
 import (
+	"time"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -73,6 +75,25 @@ func (s *State) trackTimeline(entry *logpb.Entry) {
 func configures(entry *logpb.Entry) bool {
 	saves := entry.Saving != nil && entry.GetOpened() == nil
 	return saves || entry.Temporary || entry.Event.GetPolicy() != nil || entry.Event.GetMetadata() != nil
+}
+
+// timelineNeededUntil is how long a log must stay for its timeline, which an unsaved room has nowhere else to keep.
+func (s *State) timelineNeededUntil() time.Duration {
+	t := s.timeline
+	if s.saved != nil || t.GetConfigured() == nil {
+		return 0
+	}
+	return time.Duration(max(t.Configured.TimeUs, t.Ended.GetTimeUs()))*time.Microsecond + appRepeats
+}
+
+// mayHaveForgotten reports whether a repeat is so late that a timeline which spoke against it could have gone with its log.
+func (s *State) mayHaveForgotten(command *clusterpb.Command) bool {
+	if !isRepeat(command) || s.saved != nil || s.measure == nil {
+		return false
+	}
+	started := s.history().Started
+	reachesBack := started.GetTimeUs() != 0 && !since(started, command)
+	return !reachesBack && s.measure().Now > time.Duration(command.FirstTriedUs)*time.Microsecond+appRepeats
 }
 
 // Bequest returns the timeline for the room's next log, or nil if that needs none.

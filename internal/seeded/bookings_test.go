@@ -24,9 +24,7 @@ func TestRandomSchedulesOfSavedRooms(t *testing.T) {
 				b.awaitEnd() // The model could not tell whether a call came before its time-out.
 			}
 			pick(b.w, b.call, b.call, b.leaveUndecided, b.leaveUndecided, b.repeatOne, b.repeatOne, b.visit, b.pause, b.fail)()
-			if b.compare(); b.claim() == nil && b.saved == nil {
-				b.forgettings++
-			}
+			b.compare()
 		}
 		return b.w
 	}, "repeats of undecided calls")
@@ -54,7 +52,7 @@ type bookedMeeting struct {
 	visited, temporary bool
 }
 
-type tally struct{ starts, changes, forgettings int }
+type tally struct{ starts, changes, deletions int }
 
 // bookedCall is a call, and how things stood at its first try.
 type bookedCall struct {
@@ -123,7 +121,7 @@ func (b *booking) decide(c bookedCall) {
 	sameMeeting := c.then.starts == b.starts
 	hasTarget := c.Create || b.meeting != nil || c.forRoom && b.saved != nil
 	unlocks := c.Change.GetPolicy() != nil && !c.Change.GetPolicy().GetLocked()
-	overruled := c.then.changes != b.changes && (unlocks || c.Create)
+	overruled := c.then.changes != b.changes && (unlocks || c.Create || c.Delete)
 	if code != 0 {
 		outlived := c.Create && !c.forRoom && b.meeting == nil
 		w.Require(!sameMeeting || !hasTarget || overruled || outlived, "P1", "a call gets %v, though its target is there and no meeting has begun since", code)
@@ -131,8 +129,9 @@ func (b *booking) decide(c bookedCall) {
 		return
 	}
 	w.Require(hasTarget && (sameMeeting || c.Create), "P1", "a call reaches a later meeting, or the saved room that it was not for")
-	wasLocked := b.locks()
+	wasLocked, wasSaved := b.locks(), b.saved != nil
 	b.apply(c)
+	w.Require(wasSaved || b.saved == nil || c.then.deletions == b.deletions, "P1", "a repeat saves a room that was deleted after it")
 	w.Require(!overruled || b.locks() >= wasLocked, "P1", "a repeat lifts a lock that came after it")
 }
 
@@ -154,12 +153,12 @@ func (b *booking) apply(c bookedCall) {
 	if c.Create {
 		b.start()
 		b.meeting.temporary = b.meeting.temporary || c.Temporary
-		// A room that was not saved, and whose log has gone, cannot know what its meeting was.
-		c.forRoom = !b.meeting.temporary && (!c.temporary || c.then.forgettings != b.forgettings)
+		c.forRoom = !b.meeting.temporary && !c.temporary
 	}
 	if c.Delete {
 		b.saved = nil
 		b.changes++
+		b.deletions++
 	}
 	if c.Change.GetEnd() != nil {
 		b.meeting = nil

@@ -3,9 +3,10 @@
 package seeded
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -54,11 +55,20 @@ func TestTheRepeatOfAChangeToASavedRoomTakesEffect(t *testing.T) {
 			atDesk(t, func(d *desk) {
 				d.command(creation(`metadata {value: "agenda"}`))
 				c.before(d)
-				lock, remove := d.undecided(call(`policy {locked: true}`)), d.undecided(deletion())
+				lock := d.undecided(call(`policy {locked: true}`))
 				c.between(d)
 				expect(t, "the repeat of a lock", d.settle(lock), 0)
 				d.command(call(`end {}`))
 				expect(t, "the next meeting is locked", d.locksOut(), true)
+			})
+		})
+		t.Run("a deletion, after "+name, func(t *testing.T) {
+			atDesk(t, func(d *desk) {
+				d.command(creation(`metadata {value: "agenda"}`))
+				c.before(d)
+				remove := d.undecided(deletion())
+				c.between(d)
+				d.command(call(`end {}`))
 				expect(t, "the repeat of a deletion", d.settle(remove), 0)
 				expect(t, "the saved rooms", d.w.Store.table.SavedCount(), 0)
 			})
@@ -113,10 +123,11 @@ func TestARepeatLiftsNoLockThatCameAfterIt(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		d.command(creation(`metadata {value: "agenda"}`))
 		d.admin(`end {}`)
-		unlock := d.undecided(call(`policy {locked: false}`))
+		unlock, remove := d.undecided(call(`policy {locked: false}`)), d.undecided(deletion())
 		d.admin(`policy {locked: true}`)
 		d.awaitNoLog()
 		expect(t, "the repeat", d.settle(unlock), conflict)
+		expect(t, "the repeat of a deletion", d.settle(remove), conflict)
 		expect(t, "the lock holds", d.locksOut(), true)
 	})
 }
@@ -223,14 +234,43 @@ func TestARepeatFromAnEarlierLogIsNotSavedWhileTheUpgradeIsUnfinished(t *testing
 	})
 }
 
-func TestALateRepeatDoesNotMakeADeletedRoomAgain(t *testing.T) {
-	knownbug.Expect(t, "the saved rooms: got 1")
+func TestALateRepeatSavesNoRoomThatWasDeletedOrTemporary(t *testing.T) {
+	remove := func(d *desk) { d.locate(deletion()); d.command(deletion()) }
+	for name, c := range map[string]struct{ before, between func(*desk) }{
+		"deleted in a meeting":     {(*desk).makeLocked, remove},
+		"deleted between meetings": {func(d *desk) { d.makeLocked(); d.awaitNoLog() }, remove},
+		"deleted and never saved":  {func(d *desk) { d.host() }, remove},
+		"temporary": {
+			func(d *desk) {
+				d.command(&clusterpb.Command{Create: true, Temporary: true})
+				d.host()
+				d.w.Run(5 * time.Minute)
+			},
+			func(d *desk) { d.admin(`end {}`) },
+		},
+	} {
+		for _, wait := range []time.Duration{0, 9 * time.Minute, 11 * time.Minute} {
+			t.Run(fmt.Sprint(name, " ", wait, " ago"), func(t *testing.T) {
+				atDesk(t, func(d *desk) {
+					c.before(d)
+					title := d.undecided(creation(`metadata {value: "minutes"}`))
+					c.between(d)
+					d.w.Run(wait)
+					gone := d.claim() == nil
+					expect(t, "the repeat", d.settle(title), conflict)
+					expect(t, "the saved rooms", d.w.Store.table.SavedCount(), 0)
+					expect(t, "the log had gone", gone, wait > 10*time.Minute)
+				})
+			})
+		}
+	}
+}
+
+func TestARepeatMakesItsRoomAfterAnOutageOfMinutes(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.makeLocked()
-		title := d.undecided(creation(`metadata {value: "minutes"}`))
-		d.command(deletion())
-		d.awaitNoLog()
-		d.settle(title)
-		expect(t, "the saved rooms", d.w.Store.table.SavedCount(), 0)
+		lock := d.undecided(creation(`policy {locked: true}`))
+		d.w.Run(9 * time.Minute)
+		expect(t, "the repeat", d.settle(lock), 0)
+		expect(t, "the lock holds", d.locksOut(), true)
 	})
 }

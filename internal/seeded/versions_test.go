@@ -9,6 +9,7 @@ import (
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/internal/version"
+	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -78,5 +79,26 @@ func TestAnOldRoomRisesWhenItIsLoadedAndItsRemovalsGetTheirDay(t *testing.T) {
 		d.w.Run(time.Minute)
 		expect(t, "an older token that lasts longer", d.join(spare).closed.GetCode(), forbidden)
 		expect(t, "a new token gets in", d.join(d.pass("eve")).attached != nil, true)
+	})
+}
+
+func TestATokenOnlyRaisesASizeThatWasAnnouncedBeforeTheUpgrade(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.foundAtPreviousVersion()
+		announcement := &clusterpb.Command{Create: true, ExpectedSize: new(uint32(300))}
+		d.locate(announcement)
+		d.command(announcement)
+		s := d.w.Store
+		s.betweenLeaders(func() { s.commitChange(func(b *roomlog.PendingBatch) { b.Header.Upgrade() }) })
+		announced := func(by string, size uint32) uint32 {
+			pass := d.pass(by)
+			pass.ExpectedSize = size
+			d.join(pass)
+			return s.table.Room(d.room).Expected
+		}
+		expect(t, "the size after a smaller token", announced("ada", 10), 300)
+		expect(t, "after a larger one", announced("bob", 400), 400)
+		d.command(&clusterpb.Command{Create: true, ExpectedSize: new(uint32(20))})
+		expect(t, "after the app has lowered it", announced("eve", 10), 20)
 	})
 }

@@ -89,7 +89,10 @@ func (w *Writer) Unsent(size int) *clusterpb.Append {
 		encoded, entry := w.At(w.sent+1).Entry, w.proposals[w.sent-w.committed].Entry
 		next.Entries, size = append(next.Entries, encoded), size-len(encoded)
 		next.Saving, next.Essential = cmp.Or(entry.Saving, next.Saving), next.Essential && room.Essential(entry)
-		next.ExpectedSize = cmp.Or(entry.ExpectedSize, next.ExpectedSize)
+		if entry.ExpectedSize != nil {
+			replaced := next.ExpectedSize != nil && !next.ExpectedAtLeast
+			next.ExpectedSize, next.ExpectedAtLeast = entry.ExpectedSize, room.OnlyRaisesExpected(entry) && !replaced
+		}
 	}
 	return next
 }

@@ -35,6 +35,13 @@ func (t *Term) create(l *clusterpb.Locate) bool {
 	return true
 }
 
+// expect takes the size that an Append announces.
+func (t *Term) expect(a *clusterpb.Append) {
+	if traits, _ := t.pendingBatch.Traits(a.GetRoom()); !a.GetExpectedAtLeast() || a.GetExpectedSize() > traits.Expected {
+		t.pendingBatch.Expect(a.GetRoom(), a.GetExpectedSize())
+	}
+}
+
 // beginLog reports false if no worker takes the log.
 func (t *Term) beginLog(name string, forMeeting bool, expected uint32) bool {
 	move := placement.Move{Room: name, Cause: logpb.Claim_CAUSE_CREATED}

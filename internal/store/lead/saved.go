@@ -17,10 +17,10 @@ const listedSize, listedPages = 64 << 10, roomlog.Pages / 8
 func (t *Term) save(room string, saving *logpb.Saving) {
 	switch {
 	case saving == nil:
-	case saving.GetSaved() == nil:
-		t.pendingBatch.Unsave(room)
-	default:
+	case saving.GetSaved() != nil:
 		t.pendingBatch.Save(room, mustMarshal(saving.GetSaved()))
+	case t.savedNow(room) != nil:
+		t.pendingBatch.Unsave(room)
 	}
 }
 

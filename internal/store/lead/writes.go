@@ -49,7 +49,7 @@ func (t *Term) append(from *Peer, a *clusterpb.Append) {
 		t.save(w.Room, a.GetSaving())
 	}
 	if news && a.ExpectedSize != nil {
-		t.pendingBatch.Expect(w.Room, a.GetExpectedSize())
+		t.expect(a)
 		changed = true
 	}
 	if changed {

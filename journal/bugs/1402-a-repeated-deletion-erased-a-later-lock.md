@@ -1,0 +1,13 @@
+# 1402. A repeated deletion erased a later lock
+
+**Found by** a model that tested the admin API under faults.
+
+**Showed as.** A `DELETE` got 504, a lock was then saved, and the repeat deleted the room. A stranger joined.
+
+**Cause.** The rule that a repeat lifts no later lock looked only at policies.
+
+**Fix.** The repeat of a deletion gets 409 if the room is saved and anything has been set since its first try.
+
+**Test.** `TestARepeatLiftsNoLockThatCameAfterIt`. An older test expected the bug: it repeated a lock and then a deletion on one room. It now gives each a room of its own.
+
+**Cost.** A setting that was only for one meeting also brings the 409, since the timeline does not tell the two apart.
