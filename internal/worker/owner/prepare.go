@@ -1,6 +1,8 @@
 package owner
 
 import (
+	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -26,11 +28,17 @@ type loadedRoom struct {
 	oldestStored uint64
 }
 
-func sideBySide(tasks []func()) { actor.Together(tasks, func(_ int, task func()) { task() }) }
+// sideBySide leaves a core to the forwarding loops and the heartbeats, which would wait behind any further goroutines.
+func sideBySide(tasks []func()) {
+	if cores := max(runtime.GOMAXPROCS(0)-1, 1); len(tasks) > 0 {
+		shares := slices.Collect(slices.Chunk(tasks, (len(tasks)+cores-1)/cores))
+		actor.Together(shares, func(_ int, share []func()) { replica.InTurn(share) })
+	}
+}
 
-func newReplica(log *logpb.Log, oldestStored uint64, keys replica.Sealer) (r *loadedRoom, err error) {
+func newReplica(log *logpb.Log, oldestStored uint64, keys replica.Sealer, parallel replica.Parallel) (r *loadedRoom, err error) {
 	r = &loadedRoom{keyring: keyring{room: log.Room, sealer: keys}, snapshotPosition: log.SnapshotPosition, snapshotSize: len(log.Snapshot), oldestStored: oldestStored}
-	r.Replica, err = replica.New(log, keys, sideBySide)
+	r.Replica, err = replica.New(log, keys, parallel)
 	return r, err
 }
 
@@ -122,8 +130,10 @@ func (p *Preparation) Load() (err error) {
 	for m, found := p.unloaded.Next(); found; m, found = p.unloaded.Next() {
 		switch {
 		case p.err != nil:
+		case p.replica == nil && m.Routine: // Nobody is waiting.
+			p.replica, p.err = newReplica(m.Log, m.HistoryFrom, p.keys, replica.InTurn)
 		case p.replica == nil:
-			p.replica, p.err = newReplica(m.Log, m.HistoryFrom, p.keys)
+			p.replica, p.err = newReplica(m.Log, m.HistoryFrom, p.keys, sideBySide)
 		default:
 			p.err = p.replica.follow(m.Log, m.Kept)
 		}
@@ -142,7 +152,7 @@ func (p *Preparation) VideoBytes() int64 { return p.videoBytes.Load() }
 // complete returns the replica through an Assign's claim. The preparation is nil unless the Assign continues it.
 func (p *Preparation) complete(assign *clusterpb.Assign, keys replica.Sealer) (*loadedRoom, error) {
 	if p == nil {
-		return newReplica(assign.Log, assign.HistoryFrom, keys)
+		return newReplica(assign.Log, assign.HistoryFrom, keys, sideBySide)
 	}
 	if err := p.Load(); err != nil {
 		return nil, err
