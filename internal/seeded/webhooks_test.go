@@ -17,12 +17,15 @@ import (
 
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/room/epochs"
+	"github.com/lanternwork/lantern/internal/room/replica"
 	"github.com/lanternwork/lantern/internal/roomlog"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/internal/webhook"
 	"github.com/lanternwork/lantern/internal/worker/owner"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 // app takes webhooks in real time, beside a world that runs in virtual time.
@@ -92,18 +95,24 @@ func (a *app) settle(d *desk) {
 
 // crashWithoutHistory kills the owner, and keeps the history from its successors until send is called.
 func (d *desk) crashWithoutHistory() (send func()) {
-	storeIsBusy := true
 	d.move(func(owner *Worker) {
 		owner.Kill()
-		for _, sw := range d.w.Workers {
-			sw.shards.hello.PullsHistory = true
-			sw.shards.onMessage = func(shard int, m *clusterpb.FromStore) {
-				if m.GetHistory() == nil || !storeIsBusy {
-					sw.FromStore(shard, m)
-				}
+		send = d.withholdHistory()
+	})
+	return send
+}
+
+// withholdHistory keeps the history from all workers until send is called.
+func (d *desk) withholdHistory() (send func()) {
+	storeIsBusy := true
+	for _, sw := range d.w.Workers {
+		sw.shards.hello.PullsHistory = true
+		sw.shards.onMessage = func(shard int, m *clusterpb.FromStore) {
+			if m.GetHistory() == nil || !storeIsBusy {
+				sw.FromStore(shard, m)
 			}
 		}
-	})
+	}
 	return func() {
 		storeIsBusy = false
 		o := d.owner().Owner(d.room, d.claim().Epoch)
@@ -129,6 +138,44 @@ func TestWebhooksThatTheStoreDropsWithTheHistoryAreAnnounced(t *testing.T) {
 		a.settle(d)
 		expect(t, "the loss is announced", a.has("desk:events.lost"), true)
 	})
+}
+
+// Version 2 trimmed its logs with no note that nothing in them was owed.
+func TestALogThatAnOldVersionTrimmedAnnouncesOnlyALaterLoss(t *testing.T) {
+	for name, lost := range map[string]bool{"the history is kept": false, "the store drops it": true} {
+		t.Run(name, func(t *testing.T) {
+			atDesk(t, func(d *desk) {
+				a, s := d.listen(t), d.w.Store
+				sendHistory := d.withholdHistory()
+				s.betweenLeaders(func() { s.commitChange(d.trimmedAtVersion2) })
+				expect(t, "the version", d.version(), version.Current)
+				sender, first := d.join(d.pass("sender")), s.table.Room(d.room).First()
+				for ; lost && s.table.Room(d.room).First() == first && d.w.Now < 5*time.Minute; d.w.Run(30 * ms) {
+					sender.submit(messageOf(room.MaxMessage))
+				}
+				d.move((*Worker).Kill)
+				sendHistory()
+				a.settle(d)
+				expect(t, "a loss is announced", a.has("desk:events.lost"), lost)
+			})
+		})
+	}
+}
+
+// trimmedAtVersion2 makes such a log, with more history than a new owner is sent.
+func (d *desk) trimmedAtVersion2(b *roomlog.PendingBatch) {
+	owner := d.w.Workers[0].self
+	log := &logpb.Log{First: 1, Claim: b.Claim(d.room, owner, logpb.Claim_CAUSE_CREATED)}
+	message := &signalpb.Event{Kind: &signalpb.Event_Message{Message: messageOf(8 << 10).GetMessage()}}
+	entries := append([][]byte{mustMarshal(room.Open(2))}, slices.Repeat([][]byte{mustMarshal(&logpb.Entry{Event: message})}, 20)...)
+	log.Records = []*logpb.Record{{Claim: log.Claim}}
+	for _, entry := range entries {
+		log.Records = append(log.Records, &logpb.Record{Entry: entry})
+	}
+	state, writer := orPanic(replica.Load(log)), roomlog.Writer{Room: d.room, Epoch: log.Claim.Epoch, Worker: owner.Id}
+	orPanic(b.Append(writer, 2, entries, roomlog.Traits{Version: 2}))
+	orPanic(0, b.Snapshot(writer, state.Position(), mustMarshal(state.Snapshot()), 10))
+	b.PutClaim(d.room, &logpb.Claim{Owner: owner, Cause: logpb.Claim_CAUSE_RELEASED, History: d.w.Store.history})
 }
 
 func TestAQuietRoomRestsAndItsSuccessorAnnouncesNoLoss(t *testing.T) {

@@ -13,5 +13,4 @@ We had left that case as unlikely, and a model that tried to break the fix showe
 
 **Cost.** At most one entry for each rise.
 
-**Left.** By reading, if that owner too dies before it has the history, the next announces the same needless loss.
-No test covers a real loss in that window, which only the journal's `cutShort` announces.
+**Left** was the case in which that owner dies too, which is [bug 1093](1093-false-loss-after-two-crashes.md).

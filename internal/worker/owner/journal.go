@@ -29,8 +29,6 @@ type journal struct {
 	waiting []waiter
 	// resending is set while the uncommitted entries wait for their turn to be sent again.
 	resending bool
-	// cutShort says that the store dropped older records before they had been fetched.
-	cutShort bool
 	// flushed is the last position that the store may have been sent.
 	flushed uint64
 	// acked is how far the store has committed. A long run of entries takes several turns to apply.

@@ -71,7 +71,6 @@ func (m *meeting) propose(entry *logpb.Entry) {
 func (m *meeting) raise() {
 	if raise := m.state.Raise(m.host.Store.Version(m.shard)); raise != nil {
 		m.journal.propose(raise)
-		m.webhooks.vouch() // For the records that the older version trimmed.
 	}
 }
 

@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"cmp"
 	"hash/crc32"
 	"slices"
 	"sort"
@@ -106,6 +107,8 @@ func claimedAt(claim *logpb.Claim) time.Duration {
 // whole reports that the journal has all that the store does.
 func (h *retention) whole() bool { return h.missingFrom == 0 }
 
+func (h *retention) oldestStored() uint64 { return cmp.Or(h.missingFrom, h.journal.First()) }
+
 // holds reports whether the journal has every record after a position.
 func (h *retention) holds(after uint64) bool { return after+1 >= h.journal.First() }
 
@@ -140,7 +143,7 @@ func (h *retention) takePage(page *clusterpb.History) error {
 	}
 	h.pages, h.fetchBefore = append(h.pages, page.Records), h.fetchBefore-uint64(len(page.Records))
 	if page.Oldest {
-		h.journal.cutShort, h.missingFrom = h.fetchBefore > h.missingFrom, 0
+		h.missingFrom = 0
 	} else if h.ask(); !h.awaited {
 		return nil // Each backfill copies the journal.
 	}

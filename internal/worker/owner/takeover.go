@@ -88,6 +88,7 @@ func (o *Owner) begin() {
 	o.enter(Running)
 	o.takeover.ran, o.takeover.logSize = o.since, o.retention.size+o.journal.SizeAfter(0)
 	o.snapshot() // A log that is full must be trimmed before anything is added to it.
+	o.webhooks.vouchForOldTrims(o.retention.oldestStored())
 	o.meeting.open()
 	o.vouch()
 	o.tellFailedOwners()

@@ -17,8 +17,6 @@ type webhooks struct {
 	cancel context.CancelFunc
 	// markedAt is the position at which this owner last changed the log's mark for other rooms' losses.
 	markedAt uint64
-	// trimmedUnvouched means that the log was loaded in a version which does not vouch, whatever it has risen to since.
-	trimmedUnvouched bool
 }
 
 func (h *webhooks) waiting() bool { return h.host.Webhooks != nil && h.queue == nil }
@@ -26,10 +24,9 @@ func (h *webhooks) waiting() bool { return h.host.Webhooks != nil && h.queue == 
 // start begins the deliveries, unless older records that they may need are yet to come.
 func (h *webhooks) start(wholeLog bool) (err error) {
 	j := h.journal
-	h.trimmedUnvouched = h.trimmedUnvouched || h.state.Legacy()
 	from := webhook.From{
 		Shard: h.shard, Notified: h.state.Notified(), Lost: h.state.WebhooksLost(),
-		GapIsLoss: !h.trimmedUnvouched || j.cutShort, Ended: h.state.Ended(), KeepsLosses: h.state.KeepsLosses(),
+		GapIsLoss: !h.state.Legacy(), Ended: h.state.Ended(), KeepsLosses: h.state.KeepsLosses(),
 	}
 	if !h.waiting() || !wholeLog && from.Notified < j.First() {
 		return nil
@@ -124,6 +121,14 @@ func (h *webhooks) vouch() {
 			settled++ // The entry covers itself, or an idle room would never come to rest.
 		}
 		h.journal.propose(&logpb.Entry{Detail: &logpb.Entry_Notified{Notified: settled}})
+	}
+}
+
+// vouchForOldTrims comes before the rise of a log whose version trimmed without vouching. First is the store's oldest position.
+func (h *webhooks) vouchForOldTrims(first uint64) {
+	notified := h.state.Notified()
+	if owesLoss := h.state.WebhooksLost() > notified; h.state.Legacy() && notified+1 < first && !owesLoss {
+		h.journal.propose(&logpb.Entry{Detail: &logpb.Entry_Notified{Notified: first - 1}})
 	}
 }
 
