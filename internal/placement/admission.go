@@ -84,8 +84,20 @@ func (p *Placer) NoWorker() bool {
 func (p *Placer) Crowded() bool { return !p.hasSeats(&room{}) || p.tooLoadedForRooms() }
 
 func (p *Placer) tooLoadedForRooms() bool {
-	used, _ := p.used()
-	return used.cost/p.reserve.usable().cost+p.margin() >= maxLoad
+	used, unmeasured := p.used()
+	return (used.cost+min(p.yetToShow(), unmeasured))/p.reserve.usable().cost+p.margin() >= maxLoad
+}
+
+// yetToShow is the cost that the newest rooms will add, if their people are like those of the older ones.
+// Without it, a rush of rooms would take the space that is kept for meetings to grow.
+func (p *Placer) yetToShow() float64 {
+	var young, older need
+	for _, w := range p.workers {
+		// Every shard gets its share of the new names.
+		young, older = young.plus(w.young.times(float64(w.shards()))), older.plus(need{w.measured.seats, w.measured.cost - w.young.cost})
+	}
+	// A few people say little of a crowd, so this refuses nothing in a fleet that was idle.
+	return max(older.cost*min(young.seats/max(older.seats, 1), 1)-young.cost, 0)
 }
 
 // hasSeats reports whether the usable part of the fleet could seat everyone, with this room.

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -76,9 +75,8 @@ func (f *fleet) letsIn() bool {
 
 func TestAdmissionKeepsTheLoadOfALostHostSpare(t *testing.T) { fillFleet(t, 200*time.Millisecond) }
 
-// Only measured load gets a room refused, and a twelfth of the fleet fills in each second.
+// A twelfth of the fleet fills in each second, which is how long the reports take to show a room.
 func TestARushOfNewRoomsLeavesSpaceForTheMeetingsToGrow(t *testing.T) {
-	knownbug.Expect(t, "rooms, six workers would have")
 	fillFleet(t, 20*time.Millisecond)
 }
 
@@ -130,9 +128,7 @@ func TestTheReserveIsSpentOnALostWorkerBeforeAnybodyIsRefused(t *testing.T) {
 	}
 }
 
-// Workers that were drained and stopped for good look like those of an upgrade, which come back.
 func TestAFleetThatHasJustShrunkKeepsAReserve(t *testing.T) {
-	knownbug.Expect(t, "people were let in, and the survivors of a crash")
 	f := newFleet(t, 10)
 	for _, m := range f.members[5:] {
 		f.Drain(m.id(), true)

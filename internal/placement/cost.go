@@ -198,6 +198,6 @@ func (p *Placer) followHeartbeat(w *worker) {
 	}
 	rest := need{float64(w.elsewhere), w.rest.estimate(w.elsewhere, w.elsewhere, p.usualCost)}
 	w.add(w.restDemand, -1)
-	w.restDemand = demand{w.rest.covered(w.rest.cost, w.elsewhere), rest, rest, w.rest.covered(w.rest.traffic, w.elsewhere).cost}
+	w.restDemand = demand{measured: w.rest.covered(w.rest.cost, w.elsewhere), now: rest, soon: rest, traffic: w.rest.covered(w.rest.traffic, w.elsewhere).cost}
 	w.add(w.restDemand, 1)
 }

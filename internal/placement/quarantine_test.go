@@ -248,3 +248,17 @@ func TestWorkersThatHaveAllDiedYoungStillShareTheRooms(t *testing.T) {
 		t.Errorf("each kill hit %d people of 4000", hit/kills)
 	}
 }
+
+func TestTwoOwnersThatDiedTogetherAreOneStrokeOfBadLuck(t *testing.T) {
+	f := newFleet(t, 100)
+	f.populate(200, 5)
+	for _, lasts := range []time.Duration{0, 0, 30 * time.Second} {
+		f.run(lasts)
+		owner := f.owners["room-0"]
+		f.kill(owner)
+		f.emptied(owner)
+	}
+	if len(f.alerts) > 0 {
+		t.Errorf("%v were quarantined", f.alerts)
+	}
+}

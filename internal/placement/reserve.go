@@ -9,9 +9,11 @@ import (
 )
 
 const (
-	// reserveMemory is how long the reserve stands in for workers that have gone. After
+	// reserveMemory is how long the reserve stands in for workers that have failed. After
 	// that they are not coming back, and the rest must keep a reserve of their own.
 	reserveMemory = 5 * time.Minute
+	// restartTime takes its place for workers that were drained. Those of an upgrade are back by then.
+	restartTime = time.Minute
 	// Losses within sameLoss of each other count as one, which bounds what every batch repeats.
 	sameLoss = 10 * time.Second
 )
@@ -92,9 +94,13 @@ func (r *reserve) usable() need {
 func (p *Placer) keepReserve() {
 	r := &p.reserve
 	var serving need
+	var drained, lost bool
 	r.workers = 0
 	for _, w := range p.workers {
-		if w.serving() {
+		if w.served && !w.serving() {
+			drained, lost = drained || w.draining(), lost || !w.draining()
+		}
+		if w.served = w.serving(); w.served {
 			serving, r.workers = serving.plus(w.capacity), r.workers+1
 		}
 		rooms := w.Heartbeat.GetRooms()
@@ -104,6 +110,9 @@ func (p *Placer) keepReserve() {
 	if serving != r.serving {
 		r.serving = serving
 		p.planLoss()
+	}
+	if drained && !lost {
+		r.recent[len(r.recent)-1].until = p.now.Add(restartTime)
 	}
 	r.recent = r.recent.with(p.now, r.afterLoss())
 }

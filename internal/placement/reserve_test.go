@@ -69,3 +69,13 @@ func TestAWorkerIsUnheardUntilItCanBeGivenARoom(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUpgradeHasTheReserveForAsLongAsARestartTakes(t *testing.T) {
+	f := fleetAtTarget(t, 3)
+	f.members[0].stopping = true
+	f.run(restartTime - 5*time.Second)
+	f.expectOpen(true, "while the worker may be restarting")
+	f.elect()
+	f.run(10 * time.Second)
+	f.expectOpen(false, "afterwards")
+}

@@ -19,16 +19,21 @@ const (
 
 // demand is what a room asks of its worker, or all its rooms do.
 type demand struct {
-	// measured is what reports have shown. Only that gets anybody refused.
+	// measured is what reports have shown. Only that gets a join refused.
 	measured need
 	// now adds the people whom no report covers yet, and the seats that were announced. Soon adds those who seem about to come.
 	now, soon need
 	// traffic is that of the people who have been measured.
 	traffic float64
+	// young has the people of the rooms that are too new for any report to cover them, and as much of their cost as has shown.
+	young need
 }
 
 func (d *demand) add(other demand, sign float64) {
-	*d = demand{d.measured.plus(other.measured.times(sign)), d.now.plus(other.now.times(sign)), d.soon.plus(other.soon.times(sign)), d.traffic + sign*other.traffic}
+	*d = demand{
+		d.measured.plus(other.measured.times(sign)), d.now.plus(other.now.times(sign)), d.soon.plus(other.soon.times(sign)),
+		d.traffic + sign*other.traffic, d.young.plus(other.young.times(sign)),
+	}
 }
 
 type room struct {
@@ -97,6 +102,9 @@ func (p *Placer) appraise(r *room) {
 	people := int(r.Participants)
 	r.measured, r.traffic = r.measurement.covered(r.measurement.cost, people), r.measurement.covered(r.measurement.traffic, people).cost
 	r.now = need{float64(r.seats()), r.measurement.estimate(people, people, p.usualCost)}
+	if r.young = (need{}); r.measured.seats == 0 {
+		r.young = need{float64(people), r.measured.cost}
+	}
 	// A room that is filling is likely to go on, so its newcomers count twice.
 	soon := max(r.seats(), int(max(2*float64(people)-r.measured.seats, r.opening)))
 	r.soon = need{float64(soon), r.measurement.estimate(soon, people, p.usualCost)}

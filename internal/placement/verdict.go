@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -25,6 +26,8 @@ const (
 	guardLinger = 3 * time.Second
 	// partitionAfter is the silence that no blip and its stragglers can explain.
 	partitionAfter = guardLinger
+	// Silences that begin separateAfter apart have separate causes.
+	separateAfter = time.Second
 	// longOutage is longer than an election.
 	longOutage = time.Second
 	// cutOffAfter is how long a worker may be out of reach of the leader alone,
@@ -85,6 +88,8 @@ type evidence struct {
 	// blind has the gateways that have lost every worker that the store hears.
 	blind      map[string]spell
 	guardUntil time.Time
+	// unguarded has the workers that the guard does not cover.
+	unguarded []*worker
 }
 
 func newEvidence(now time.Time, outage time.Duration) evidence {
@@ -138,7 +143,7 @@ func (p *Placer) judge(quorum int) {
 		} else if w.failed == Silent && p.now.Sub(w.failedAt) < FailAfter {
 			justFailed++ // It may have been only the first of many.
 		}
-		if w.failed != "" || !w.observed || w.exited() || p.judgedBefore(w) { //mutant:old-deaths
+		if !w.awaitsJudgement() || p.judgedBefore(w) { //mutant:old-deaths
 			continue
 		}
 		fleet++
@@ -163,6 +168,7 @@ func (p *Placer) judge(quorum int) {
 	if doubted > 0 && mass(quiet, fleet+justFailed) {
 		p.evidence.guardUntil = p.now.Add(guardLinger)
 	}
+	p.evidence.unguarded = p.lostSeparately()
 
 	spare := p.evidence.guarded(p.now) && p.evidence.gateways > 0 && p.canCarry(fullLoad, func(w *worker) bool { return w.inReach() && !p.avoided(w) })
 	for _, w := range p.workers {
@@ -188,6 +194,41 @@ func (p *Placer) judge(quorum int) {
 			}
 		}
 	}
+}
+
+// lostSeparately returns the few workers that went quiet well after a mass silence began, if no gateway can tell of them.
+// The partition does not explain their silence, so they are judged as they would be without it.
+func (p *Placer) lostSeparately() []*worker {
+	if !p.evidence.guarded(p.now) || p.evidence.gateways > 0 {
+		return nil
+	}
+	var quiet []*worker
+	fleet, shortest := 0, time.Duration(math.MaxInt64)
+	for _, w := range p.workers {
+		if !w.awaitsJudgement() || p.judgedBefore(w) {
+			continue
+		}
+		if fleet++; w.Closed || w.Silence >= lateAfter {
+			quiet, shortest = append(quiet, w), min(shortest, p.silenceInTerm(w))
+		}
+	}
+	all := len(quiet)
+	latest := slices.DeleteFunc(quiet, func(w *worker) bool { return p.silenceInTerm(w)-shortest >= separateAfter })
+	if earlier := all - len(latest); !mass(earlier, fleet) || mass(len(latest), fleet-earlier) {
+		return nil
+	}
+	return latest
+}
+
+func (w *worker) awaitsJudgement() bool { return w.failed == "" && w.observed && !w.exited() }
+
+func (p *Placer) silenceInTerm(w *worker) time.Duration {
+	return min(w.Silence, p.now.Sub(p.evidence.began))
+}
+
+// guards reports whether the guard holds back the verdict on a lost worker.
+func (p *Placer) guards(w *worker) bool {
+	return p.evidence.guarded(p.now) && !p.confirmed(w) && !p.replaced(w) && !slices.Contains(p.evidence.unguarded, w)
 }
 
 // judgedBefore reports whether a worker was lost before this term and left no
@@ -219,9 +260,9 @@ func (p *Placer) silence(w *worker, quorum int, spare bool) Finding {
 	case !w.Lost():
 		return ""
 	}
-	silence := min(w.Silence, p.now.Sub(p.evidence.began))
+	silence := p.silenceInTerm(w)
 	switch agreed := p.votes(w) >= quorum; {
-	case p.evidence.guarded(p.now) && !p.confirmed(w) && !p.replaced(w):
+	case p.guards(w):
 		// Its calls go on but cannot change, which beats only overloading the rest.
 		if agreed && spare && silence > partitionAfter {
 			return CutOff

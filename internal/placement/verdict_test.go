@@ -257,6 +257,37 @@ func TestAWorkerThatDiesUnderTheGuardIsReplacedWithNoGateway(t *testing.T) {
 	}
 }
 
+func TestTheGuardTellsALaterCrashFromAPartitionThatWidens(t *testing.T) {
+	for name, c := range map[string]struct {
+		fault func(*fleet)
+		want  []Finding
+	}{
+		"a process dies":        {func(f *fleet) { f.kill(f.members[9]) }, []Finding{Closed}},
+		"a machine goes silent": {func(f *fleet) { f.members[9].cutOff(true) }, []Finding{Silent}},
+		"the partition widens": {func(f *fleet) {
+			for _, m := range f.members[7:] {
+				m.cutOff(true)
+				f.run(HeartbeatEvery)
+			}
+		}, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t, 10)
+			f.populate(30, 5)
+			f.gateways = 0
+			for _, m := range f.members[:4] {
+				m.cutOff(true)
+			}
+			f.run(2 * time.Second)
+			c.fault(f)
+			f.run(FailAfter + 2*HeartbeatEvery)
+			f.expectFindings(c.want...)
+			f.run(10 * time.Second)
+			f.expectFindings(c.want...)
+		})
+	}
+}
+
 func TestAWorkerThatDiedUnderTheGuardIsReplacedOnceGatewaysAreBack(t *testing.T) {
 	f, dead := diesUnseen(t)
 	f.gateways = 2

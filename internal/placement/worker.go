@@ -15,6 +15,8 @@ type worker struct {
 	// observed means that the worker was in the observer's last view.
 	observed bool
 	listed   bool
+	// served means that the reserve counted it at the last step.
+	served bool
 	// drained is an operator's word on this process, and cordoned on its name.
 	drained, cordoned bool
 	// prepared means that its rooms have been preloaded for its present silence.
