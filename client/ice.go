@@ -228,6 +228,14 @@ func (i *ice) heard(now time.Duration) {
 	i.setLost(false)
 }
 
+// heardFeedback takes feedback for a flow even if it is sparse, as that on sound alone is.
+func (i *ice) heardFeedback(now time.Duration) {
+	if now-i.lastMedia < silence {
+		i.t.c.alarm.set(&i.silenceAt, now+silence)
+	}
+	i.heard(now)
+}
+
 // heardRTCP notes authentic SRTCP, which a worker sends even when it has no media.
 func (i *ice) heardRTCP(now time.Duration) {
 	i.lastHeard, i.doubted = now, 0

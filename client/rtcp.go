@@ -132,7 +132,7 @@ func (t *transport) receiveRTCP(d []byte, now time.Duration) bool {
 				notify(t.c, e.track.cfg.OnKeyframeRequest, e.layer)
 			}
 		case feedback.TransportFeedback:
-			t.ice.heard(now)
+			t.ice.heardFeedback(now)
 			t.acknowledged.take(p)
 		case feedback.Other:
 		}

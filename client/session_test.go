@@ -10,6 +10,7 @@ import (
 	"github.com/pion/rtcp"
 	"github.com/pion/stun/v4"
 
+	"github.com/lanternwork/lantern/internal/media/feedback"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -202,6 +203,21 @@ func TestASilentWorkerIsReported(t *testing.T) {
 		}
 		if r.answerCheck(1); r.one().GetReach().GetLost() {
 			r.t.Error("the worker was not reported found")
+		}
+	})
+}
+
+// A worker acknowledges sound only four times a second.
+func TestATalkerWhoHearsNobodyReportsASilentWorker(t *testing.T) {
+	inCall(t, func(r *rig) {
+		for sequence := range uint16(4) {
+			time.Sleep(270 * time.Millisecond)
+			var arrivals feedback.Arrivals
+			arrivals.Record(sequence, clock())
+			r.sendRTCP(new(rtcp.RawPacket(arrivals.AppendFeedback(nil, 0, 1))))
+		}
+		if time.Sleep(lostAfter + 110*time.Millisecond); !r.one().GetReach().GetLost() {
+			r.t.Error("the worker was not reported lost")
 		}
 	})
 }

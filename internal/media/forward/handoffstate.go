@@ -372,7 +372,8 @@ func (l *layer) importState(state *clusterpb.LayerState, now time.Duration) {
 		l.restart(l.run + 1)
 		return
 	}
-	l.next, l.inherited, l.heard, l.keyArrived = state.Next, state.Next, time.Duration(state.Heard), time.Duration(state.KeyArrived)
+	l.next, l.inherited, l.handedFrom = state.Next, state.Next, state.First
+	l.heard, l.keyArrived = time.Duration(state.Heard), time.Duration(state.KeyArrived)
 	t.heard = max(t.heard, l.heard)
 	if t.publisher == nil {
 		return

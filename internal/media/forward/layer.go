@@ -40,7 +40,8 @@ type layer struct {
 	run  uint64
 	next uint64 // Above the run's highest index; 0 before its first packet.
 	// inherited is what next was at the cut of a drain. A slot's holes below it are an earlier owner's.
-	inherited uint64
+	// The packets below handedFrom were not handed over.
+	inherited, handedFrom uint64
 	// oldest is the lowest index that a run of video has had, and origin that of its latest packet.
 	oldest uint64
 	origin origin
@@ -95,7 +96,7 @@ type upstream struct {
 // restart begins a run that does not follow on from the last. Slots notice,
 // and wait for a keyframe.
 func (l *layer) restart(run uint64) {
-	l.run, l.next, l.key, l.idr, l.spokenIndex, l.hole, l.inherited = run, 0, 0, 0, 0, 0, 0
+	l.run, l.next, l.key, l.idr, l.spokenIndex, l.hole, l.inherited, l.handedFrom = run, 0, 0, 0, 0, 0, 0, 0
 	l.timeline, l.clock, l.losses, l.reachDue, l.reach, l.direct, l.continued = timeline{}, clock{}, feedback.Losses{}, 0, 0, 0, false
 	for i := range l.cache {
 		l.cache[i].Index = 0
@@ -115,10 +116,11 @@ func (l *layer) at(index uint64) *Packet {
 	return nil
 }
 
-// outlived reports that a packet has left the cache, and that no keyframe since
-// has made it unnecessary.
+// outlived reports that a missing packet has left the cache, or stayed behind in a drain,
+// and that no keyframe since has made it unnecessary.
 func (l *layer) outlived(index uint64) bool {
-	return index >= l.key && len(l.cache) > 0 && l.cache[index&uint64(len(l.cache)-1)].Index > index
+	overwritten := len(l.cache) > 0 && l.cache[index&uint64(len(l.cache)-1)].Index > index
+	return index >= l.key && (overwritten || index < l.handedFrom)
 }
 
 // keep copies a packet into the cache, or returns nil if it is there already

@@ -203,7 +203,18 @@ func extension(header *rtp.Header, id uint32) []byte {
 
 // continues reports whether p belongs to the layer's present run.
 func (l *layer) continues(in *inbound, p *Packet) bool {
-	return l.next != 0 && in == l.in && p.Index <= l.next+maxHole
+	return l.next != 0 && in == l.in && p.Index <= l.next+maxHole && !l.endsOutage(p)
+}
+
+// endsOutage reports that p is a camera's first since a drain, and that the old owner had long been missing its packets.
+// A keyframe is then quicker than their repair. An encoder that takes no transport-wide feedback may not make one when asked.
+func (l *layer) endsOutage(p *Packet) bool {
+	if l.next != l.inherited || p.Index <= l.next {
+		return false
+	}
+	t := l.track
+	camera, answers := !t.audio() && !t.screen(), t.publisher.transport.TransportSequenceExtension != 0
+	return camera && answers && t.room.started-l.heard > maxVideoOutage
 }
 
 // arrived takes a packet from one of the layer's own SSRCs.

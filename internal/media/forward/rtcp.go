@@ -156,6 +156,18 @@ func (m *Member) RequestKeyframe(ssrc uint32, now time.Duration) {
 	}
 }
 
+// refreshIfLeftBehind takes a NACK for an index that has no segment. If a drain left that behind, and no keyframe has followed, the viewer needs one.
+func (s *slot) refreshIfLeftBehind(lacked uint64, now time.Duration) {
+	if len(s.segments) == 0 {
+		return
+	}
+	g := &s.segments[0]
+	leftBehind := lacked < g.out && g.in < g.layer.inherited
+	if leftBehind && g.layer.key < g.in && s.shows(g.layer) {
+		s.requestRefresh(now)
+	}
+}
+
 func (s *slot) requestRefresh(now time.Duration) {
 	since := now - s.refreshed
 	if s.playing() == nil || !s.watching() || since < s.spacing || now-s.keyAt < s.member.roundTrip+refreshCrossing {

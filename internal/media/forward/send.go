@@ -95,6 +95,7 @@ func (s *slot) resend(sequence uint16, now time.Duration) bool {
 	}
 	s.lacks(out)
 	s.startOver(out)
+	s.refreshIfLeftBehind(out, now)
 	return false
 }
 

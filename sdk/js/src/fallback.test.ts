@@ -1,4 +1,5 @@
 import { expect, test } from "vitest";
+import { knownBug } from "../test/knownbug.js";
 import { Fallback } from "./fallback.js";
 
 /** Looks every 200 ms for 10 s, and returns the verdicts up to the first loss. */
@@ -41,6 +42,12 @@ test("a viewer whose worker answers only by way of the gateway has lost its path
 test("so has a publisher whose feedback stops", () => {
   const verdicts = play(new Fallback(), (now) => Math.min(now, 1000), 80);
   expect(verdicts).toEqual(["ask for a probe at 1600", "lost at 1800"]);
+});
+
+test("a talker who is sent only reports knows of a lost path within two seconds", () => {
+  const verdicts = play(new Fallback(), (now) => Math.min(Math.floor(now / 1000), 1), 80);
+  const waitMs = Number(verdicts.at(-1)?.replace("lost at ", "")) - 1000;
+  knownBug(/expected 2400 to be less than 2000/, () => expect(waitMs).toBeLessThan(2000));
 });
 
 test("a room that falls quiet costs one probe", () => {

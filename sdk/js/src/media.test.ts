@@ -5,6 +5,37 @@ import { Media, type MediaListener } from "./media.js";
 import type { Blueprint, Peer } from "./peer.js";
 import type { Session } from "./session.js";
 
+test("a browser that gets only the worker's reports asks for one probe when they stop", async () => {
+  vi.useFakeTimers();
+  onTestFinished(() => void vi.useRealTimers());
+  const send = vi.fn();
+  const session = { send, reportAtBeat: vi.fn() } as unknown as Session;
+  const media = new Media(session, {} as Blueprint, "all", {} as MediaListener);
+  const pair = { type: "candidate-pair", bytesReceived: 0 };
+  media.peer = {
+    secured: true,
+    route: create(RouteSchema, { addresses: ["worker:1"] }),
+    steering: { astray: async () => false },
+    connection: { getStats: async () => new Map([["pair", pair]]) },
+  } as unknown as Peer;
+  const look = async (times: number) => {
+    for (let left = times; left > 0; left--) {
+      await vi.advanceTimersByTimeAsync(200);
+      await media.checkReach(false);
+    }
+    await vi.advanceTimersByTimeAsync(0);
+  };
+  for (let second = 0; second < 3; second++) {
+    pair.bytesReceived++;
+    await look(5);
+  }
+  expect(send).not.toHaveBeenCalled();
+  await look(2);
+  expect(send.mock.calls).toEqual([[{ case: "report", value: { probe: true } }]]);
+  await look(10);
+  expect(send).toHaveBeenCalledOnce();
+});
+
 test.each([
   ["relay:1", 1],
   ["worker:1", 0],

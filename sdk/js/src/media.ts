@@ -169,7 +169,7 @@ export class Media {
     }
   }
 
-  /** Frames that were coming steadily have stopped. A probe tells a quiet room from a worker that is out of reach. */
+  /** Frames or reports that were coming steadily have stopped. A probe tells a quiet room from a worker that is out of reach. */
   async stalled(): Promise<void> {
     const [reach, peer] = [this.#reach, this.peer];
     // A new owner gets the time for an ICE restart.
@@ -213,6 +213,7 @@ export class Media {
     const traffic = readTraffic(stats, peer.route.addresses, down);
     this.#setLost(reach.judge.lost(traffic, performance.now(), reach.lost ? 0 : this.session.lagMs));
     this.#heardAt = reach.judge.heardAt;
+    if (!reach.lost && reach.judge.needsProbe(performance.now())) this.stalled();
     if (!peer.route.relayAddresses.length || peer !== this.peer) return;
     const verdict = this.#fallback.look(readBytesReceived(stats), performance.now());
     if (verdict === "ask for a probe") this.session.send({ case: "report", value: { probe: true } });

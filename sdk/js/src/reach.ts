@@ -1,5 +1,5 @@
 import { splitAddress } from "./sdp.js";
-import { lostAfterMs, probeMarginMs, silenceMs } from "./timing.js";
+import { idleIntervalMs, lostAfterMs, probeMarginMs, silenceMs } from "./timing.js";
 
 /** The network may lose this many in a row. */
 const fewPackets = 3;
@@ -26,6 +26,13 @@ export class Reach {
   #askedAt: number | undefined;
   /** When the packets of the probe that was asked for could first come, and by when they should have. */
   #probe: { earliest: number; due: number } | undefined;
+
+  /** Tells whether one of the worker's regular reports is missing. Somebody who only talks is sent nothing else. */
+  needsProbe(now: number): boolean {
+    // Statistics that show nothing of the worker would not show a probe either.
+    const counted = (this.#last?.heard ?? 0) > 0;
+    return counted && !this.#probe && now - this.heardAt >= idleIntervalMs;
+  }
 
   /** Takes the traffic up to a request for a probe. */
   probing(traffic: Traffic, roundTripMs: number, now: number): void {
