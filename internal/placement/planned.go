@@ -104,9 +104,14 @@ func (p *Placer) refuge(r *room) *worker {
 		}
 		return -youthBonus * p.youth(w, r.owner)
 	})
+	if best == nil {
+		return nil
+	}
+	upgrade := r.owner.draining() && p.youth(best, r.owner) >= 0.5
 	switch standby := p.readyStandby(r); {
-	case best == nil:
-	case standby != nil && (!r.owner.draining() || p.youth(best, r.owner) < 0.5) && (!r.large() || standby.largeRooms() == 0):
+	case standby != nil && p.noGateways():
+		return standby
+	case standby != nil && !upgrade && (!r.large() || standby.largeRooms() == 0):
 		return standby
 	case !r.owner.draining() && (best.overloadedBy(r) || p.sidelined(best) || best.ailing.holds()):
 		return nil // The room would be no better off.

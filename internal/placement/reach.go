@@ -138,6 +138,9 @@ func (p *Placer) weighGateways() {
 	}
 }
 
+// noGateways reports that clients can be told nothing. They can then reach no other worker than their room's standby.
+func (p *Placer) noGateways() bool { return p.evidence.noGatewaysAt.Equal(p.now) }
+
 // gatewaysThatLost returns those that have lost every worker that they witness and the store hears, of an age or more.
 func (p *Placer) gatewaysThatLost(age time.Duration) (gateways []string) {
 	var heard []uint64

@@ -78,6 +78,9 @@ func (p *Placer) keepStandbys() {
 		return
 	}
 	unavoidable := p.leastCloseness()
+	if p.noGateways() {
+		unavoidable = flawMissing - 1
+	}
 	for range p.workers {
 		w := p.workers[p.nextOwner%len(p.workers)]
 		if w.serving() && !w.suspected() && !p.reviewStandbys(w, unavoidable) {
@@ -203,7 +206,14 @@ func (p *Placer) leastCloseness() int {
 // One that is avoided will do, since it would have been replaced if there were a better one.
 func (p *Placer) readyStandby(r *room) *worker {
 	w := r.standby
-	if w == nil || r.quarantined && w.now.seats > 0 || w.quarantined > 0 || !w.serving() || !p.reachable(w) || w.overloadedBy(r) || !w.fits(r.present()) {
+	if w == nil || !w.serving() {
+		return nil
+	}
+	// A suspicion mostly passes in a moment, and without gateways the clients would find no other worker.
+	awaited := p.noGateways() && w.suspected() && w.heard()
+	quarantined := r.quarantined && w.now.seats > 0 || w.quarantined > 0
+	full := w.overloadedBy(r) || !w.fits(r.present())
+	if !p.reachable(w) && !awaited || quarantined || full {
 		return nil
 	}
 	return w

@@ -256,3 +256,33 @@ func TestEveryCrashOfOneCallGoesToItsStandby(t *testing.T) {
 	}
 	f.expectMovesToStandbys(time.Second)
 }
+
+func TestWithNoGatewayACrashGoesToTheStandbyThoughThatHasJustStalled(t *testing.T) {
+	f := newWatchedFleet(t, 4, 1)
+	f.gateways = 0
+	f.run(time.Second)
+	f.stop(f.members[1])
+	f.run(SuspectAfter + TickEvery)
+	f.kill(f.members[0])
+	f.emptied(f.members[0])
+	f.wake(f.members[1])
+	f.run(time.Second)
+	f.expectMovesToStandbys(time.Second)
+}
+
+func TestWithNoGatewayRoomsKeepTheStandbysThatTheirClientsKnow(t *testing.T) {
+	f := laidOut(t, 3, 1, 3)
+	f.populate(300, 13)
+	f.gateways = 0
+	f.run(time.Second)
+	f.add(func(h *clusterpb.Hello) { h.Host, h.Zone = "host-3", "zone-1" })
+	f.run(20 * time.Second)
+	f.expectCalm()
+	f.add(func(h *clusterpb.Hello) { h.Host, h.Zone = "host-4", "zone-1" })
+	f.members[0].stopping = true
+	f.emptied(f.members[0])
+	f.expectMovesToStandbys(20 * time.Second)
+	f.gateways = 2
+	f.run(time.Minute)
+	f.expectStandbys(0)
+}
