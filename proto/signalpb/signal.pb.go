@@ -81,7 +81,7 @@ type Quality_Level int32
 const (
 	// Good. Such a participant is not listed.
 	Quality_LEVEL_UNSPECIFIED Quality_Level = 0
-	// Some packets are lost, or video is reduced.
+	// Some packets are lost, or the round trip is long.
 	Quality_LEVEL_FAIR Quality_Level = 1
 	// Many packets are lost, or video is paused.
 	Quality_LEVEL_POOR Quality_Level = 2

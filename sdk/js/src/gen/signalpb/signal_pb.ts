@@ -1349,7 +1349,7 @@ export enum Quality_Level {
   UNSPECIFIED = 0,
 
   /**
-   * Some packets are lost, or video is reduced.
+   * Some packets are lost, or the round trip is long.
    *
    * @generated from enum value: LEVEL_FAIR = 1;
    */
