@@ -31,7 +31,27 @@ Another model read the design.
 - Terms now pass 2^53. They travel as 64-bit integers in Go's JSON and in protocol buffers, and clients see them only inside sealed tickets.
 - A stamp can name a history in which nothing was committed. A log's history is therefore that of its last entry, and not the last in its stamp.
 
-## What is left
+## Eras
 
-If most disks are put on an abandoned branch and a clock was also set back, they overwrite the rest. That is a restore of most disks, whose cost the manual states.
-A node of the previous release that leads a comparison makes neither check.
+A later era outranked every disk of an earlier one, unless the clock showed a fork ([bug 1288](bugs/1288-disk-from-an-abandoned-era.md)). The comparison that begins an era now also keeps
+the names of the 64 histories before it. So the same proof serves between eras, and no clock decides which disk is overwritten. The previous release ignores that field, and drops it when it writes a stamp. The nodes then wait where they would have gone on.
+
+We also built a rule by which most nodes would go on without a disk whose era the clock said was abandoned, and leave that disk as it was. A model that reviewed the design named a mirror case with the same stamps,
+and the simulation below played it. An era begins while the clock is behind, and acknowledges a write on two disks. One of those then returns as an old copy, so the other looks abandoned, and the shard serves without the write. We took the rule out before committing it.
+
+## The simulation
+
+`TestRandomSchedulesOfRestores` in `store/member` runs the real comparison over modelled disks, for three or five nodes. It restores all disks from any earlier backup, begins eras, sets the clock back in half of its seeds, and lets a minority return on any disk that it ever had.
+It lives there because the simulation of a whole cluster models a shard as one list of batches, which has no disks to compare. Five mutants each fail it, and one of them is the code of bug 1010.
+
+## What no rule can settle
+
+Each row is one set of disks that two pasts can leave. The nodes see only the disks, so they must do the same in both.
+
+| The disks | One past | The other | What the nodes do |
+| --- | --- | --- | --- |
+| Two are on one branch, and the third on another with a lower name | The third is an abandoned copy, as in bug 1010 | The two are abandoned copies, and the clock was set back before the third's branch began | They go on from the two, since the store must survive the first past by itself. The second is a restore of most disks, and loses the third's changes |
+| The same, but the third has a higher name, or a later era | The third is abandoned | The two are old copies, or one is and the other had lagged | They wait, since going on from either side loses changes in one past |
+| Most are in a history that the third's stamp lacks, and the previous release wrote that stamp | That release dropped the history from its list | The third is abandoned | They wait |
+
+A node of the previous release that leads a comparison makes none of these checks.

@@ -40,8 +40,7 @@ that list in a file which a survey filled. We wrote `testdata/disks.pml` to chec
 With all four there is no error in 947,285 states, which takes 4 s. A first model, in which all three names could change machines and the log had one more entry, did not finish in 90 s.
 
 The third rule has an exception, since every restart also takes a node's vote away for a moment: if the learner has the same disk as before, that disk still counts.
-Without it, one restart and one lost disk could together need an operator. The fourth rule has one too, which the model lacks: if the known disks that can write are no quorum,
-as when one disk is full and another empty, all nodes vote from the start. We preferred that to a halt. A second store would then take a crash within that moment, and two more replacements.
+Without it, one restart and one lost disk could together need an operator. The fourth rule had one too, for a full disk beside an empty one, until [bug 1015](bugs/1015-replaced-machine-returns.md).
 
 The ids are extra JSON fields, with a checksum of their own in the stamp, and the previous release ignores them. So they need no cluster version. A leader of that release drops them
 from the list, and a name with no id then stands for any disk, as it did before. The next leader of this build logs the missing ids at its first look at its peers.

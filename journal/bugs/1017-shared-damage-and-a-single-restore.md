@@ -13,7 +13,7 @@ The log also has attempts that were fenced. The first attempt to follow a revisi
 
 **Tests.** `store.TestUpgradeImportsNoDamageThatMostCopiesShare` was a marked failure, and passes. The tests of outvoting now also cut the damaged node's log short, or it would mend itself.
 
-**Left.** Batches that are older than the log have no checksum anywhere. `TestUpgradeImportsNoSharedDamageThatIsOlderThanTheLog` is expected to fail.
+**Left.** Batches that are older than the log have no checksum anywhere, since etcd's database checks only its two header pages. Damage that still decodes therefore leaves the very files that a sound store would have, had a user written those bytes. No import can refuse the one and take the other. `TestUpgradeImportsNoSharedDamageThatIsOlderThanTheLog` is expected to fail.
 
 **Cost.** The import holds etcd's whole log in memory, which is five segments of 64 MB by default.
 

@@ -6,11 +6,12 @@
 
 **Cause.** A later era outranked everything, and our fix compared only disks of one era. A restore that nobody declares goes back to the copy's era.
 
-**Fix.** An era's first history is named above all that its nodes knew of. If a history of an earlier era has a higher name still, it began afterwards, so the two have forked.
-A running quorum then goes on, and the odd node waits and says why. A comparison waits for an operator unless most of the nodes are in the later era.
+**Fix.** An era's first comparison keeps the names of the histories that its log had been in. A disk of an earlier era is overwritten only if it is in one of those, or if most nodes are in the later era. Otherwise the nodes wait for an operator.
+A running quorum goes on if its history is named above all that the odd disk has heard of, and that node waits and says why.
 
-**Test.** `member.TestADiskFromAnAbandonedEraReplacesNoOther` failed without the fix.
+Our first fix went by the clock alone, so a clock that was set back still lost the data. So did a disk that had begun its era and written nothing in it.
 
-**Cost.** Such a disk does not heal by itself: the operator must move it aside.
+**Tests.** `member.TestADiskFromAnAbandonedEraReplacesNoOther` failed without the first fix, and `TestRandomSchedulesOfRestores` fails without the second.
 
-**Left.** This rule rests on the clock, and `branches.pml` has no eras. If the clock at the restore was set back to before the abandoned era, or the previous release named the later history, the fork can go unseen.
+**Cost.** Such a disk does not heal by itself: the operator must move it aside. Until then the shard cannot come back from the loss of its quorum, and after a clock was set back the disk stops it at once.
+We tried to end that wait, and the attempt lost writes. [The design](../store-branches.md#what-no-rule-can-settle) shows why any would. `TestAnAbandonedEraStopsNoShard` and `TestMostDisksOfAnAbandonedBranchReplaceNoOther` are expected to fail.

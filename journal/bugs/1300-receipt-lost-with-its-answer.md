@@ -10,4 +10,4 @@ To `rejoin.pml` a repeat is only a late answer. `member.TestAReceiptOutlastsALos
 It now gives them 10 s at both points, so it takes that long to report a node that is really down. `TestRecoverWaitsForANodeThatIsSlowToAnswer` failed without the fix.
 
 **Two tests** of a quorum that is lost in a replacement failed in the same run, since they allowed 3 s. No promise has that figure, and with the bug that they guard against the shard never returns.
-They now allow 30 s, as a model that checked the change proposed.
+For a time they allowed 30 s. They allow 3 s again, since [bug 1302](1302-a-slow-dial-cost-a-node-its-vote.md) explained the slow joins.

@@ -42,3 +42,26 @@ func TestTheMostCompleteLogOnAFullDiskGoesOn(t *testing.T) {
 		free()
 	}
 }
+
+func TestANewDiskBesideAFullOneWaitsForAnOperator(t *testing.T) {
+	if !disktest.MayMount(t) {
+		return
+	}
+	s := newStore(t, 3)
+	full, others := s.nodes[0], s.nodes[1:]
+	disktest.Mount(t, full.cfg.Data, 96<<20)
+	t.Cleanup(func() { kill(full) })
+	start(s.nodes...)
+	s.found()
+	s.write(10)
+	era := s.era()
+	s.checkWhole(era, s.nodes...)
+	kill(s.nodes...)
+	others[1].setDisk("")
+	disktest.Fill(t, full.cfg.Data)
+	start(s.nodes...)
+	s.awaitObstacle("`lantern recover --gone s3`")
+	_, err := s.recover("s3")
+	must(t, err)
+	s.checkWhole(era, others...)
+}

@@ -30,6 +30,8 @@ type ruling struct {
 	expires time.Time
 }
 
+func (r ruling) isGone(name string) bool { return slices.Contains(r.Gone, name) }
+
 // verdict is the outcome of comparing logs. Every node that has the same view
 // reaches the same one.
 type verdict struct {
@@ -74,28 +76,28 @@ func compare(v view, names []string, rule ruling, now time.Time) (verdict, error
 		result.term = max(result.term, s.Disk.Vote+1)
 		result.lineage.Era = max(result.lineage.Era, s.Disk.Era)
 	}
-	seated := seating(v.named(names), best.Disk, len(names))
-	mayLead := func(s status) bool { return seated(s) && !s.Unwritable }
-	// A node that still has a peer's old address does not see this comparison, so the others must not wait for it to lead.
-	informed := v.best(names, func(s status) bool { return mayLead(s) && !v.hiddenFrom(s) })
-	if result.leader = cmp.Or(informed.Name, v.best(names, mayLead).Name); result.leader == "" {
-		return verdict{}, errors.New("no node can write to its disk")
-	}
-	result.members = seats(v, names, best.Disk, seated)
-
-	if result.founds() {
-		result.lineage = lineage{Store: uint64(rule.Found), Era: EraAfter(result.lineage.Era, now)}
-		result.place = rule.Place
-		return result, checkFounding(v, names, rule)
-	}
 	lost := slices.DeleteFunc(slices.Clone(best.Disk.Holders), func(name string) bool { return best.Disk.countsOn(v[name]) })
-	if err := cmp.Or(checkBranch(v.named(names), best), checkLosses(v, names, best, lost, rule)); err != nil {
+	if result.founds() {
+		if err := checkFounding(v, names, rule); err != nil {
+			return verdict{}, err
+		}
+		result.lineage.Store, result.place = uint64(rule.Found), rule.Place
+	} else if err := cmp.Or(checkBranch(v.named(names), best), checkLosses(v, names, best, lost, rule)); err != nil {
 		return verdict{}, dataAtRiskError{err}
 	}
 	_, wanted := v.find(func(s status) bool { return s.WantsEra })
-	if len(lost) >= majority(len(best.Disk.Holders)) || rule.NewEra || wanted || best.Disk.Era < result.lineage.Era {
+	mayLackWrites := len(lost) >= majority(len(best.Disk.Holders)) || best.Disk.Era < result.lineage.Era
+	if result.founds() || mayLackWrites || rule.NewEra || wanted {
 		result.lineage.Era = EraAfter(result.lineage.Era, now)
 	}
+
+	plan, err := planSeats(v.named(names), names, best.Disk, lost, rule)
+	if err != nil {
+		return verdict{}, err
+	}
+	// A node that still has a peer's old address does not see this comparison, so the others must not wait for it to lead.
+	informed := v.best(names, func(s status) bool { return plan.mayLead(s) && !v.hiddenFrom(s) })
+	result.leader, result.members = cmp.Or(informed.Name, v.best(names, plan.mayLead).Name), plan.members(v, best.Disk)
 	return result, nil
 }
 
@@ -119,41 +121,13 @@ func (v view) best(names []string, match func(status) bool) (best status) {
 	return best
 }
 
-// seating returns a test of whether a node votes from the start. If the disks that the log counts on are a quorum by
-// themselves, any other joins them afterwards. That puts its id in their logs before it has a vote.
-func seating(present []status, log evidence, size int) func(status) bool {
-	writers := slices.DeleteFunc(slices.Clone(present), func(s status) bool { return s.Unwritable || !log.countsOn(s) })
-	if len(writers) >= majority(size) {
-		return log.countsOn
-	}
-	return func(status) bool { return true }
-}
-
-// seats returns the members of the new cluster. Nodes without a seat keep their votes,
-// so that a write still needs a majority of all, unless that would leave no quorum.
-func seats(v view, names []string, log evidence, seated func(status) bool) (members replication.Members) {
-	for _, name := range names {
-		switch s, present := v[name]; {
-		case present && seated(s):
-			members = append(members, replication.Member{ID: s.ID, Name: name, Voter: true, Disk: s.DiskID})
-		case len(v) < majority(len(names)):
-		case slices.Contains(log.Holders, name):
-			members = append(members, replication.Member{Name: name, Voter: true, Disk: log.Disks[name]})
-		default:
-			members = append(members, replication.Member{Name: name, Voter: true, Disk: noDisk})
-		}
-	}
-	return members
-}
-
 // checkLosses says why a log may not go on without some of its disks, or is nil. The nodes cannot tell whether those
 // are lost, or run the store somewhere else. So it takes most of them, or an operator's word for each one that is missing.
 func checkLosses(v view, names []string, best status, lost []string, rule ruling) error {
-	gone := func(name string) bool { return slices.Contains(rule.Gone, name) }
-	if later, ok := v.find(func(s status) bool { return s.Disk.Era > best.Disk.Era && !gone(s.Name) }); ok {
+	if later, ok := v.find(func(s status) bool { return s.Disk.Era > best.Disk.Era && !rule.isGone(s.Name) }); ok {
 		return fmt.Errorf("%s was in a later era than any log that can be read; to go on from that of %s, run `lantern recover --gone %[1]s`", later.Name, best.Name)
 	}
-	holders, unexplained := best.Disk.Holders, slices.DeleteFunc(slices.Clone(lost), gone)
+	holders, unexplained := best.Disk.Holders, slices.DeleteFunc(slices.Clone(lost), rule.isGone)
 	switch {
 	case len(unexplained) == 0 || len(holders)-len(lost) >= majority(len(holders)):
 		return nil
@@ -195,7 +169,7 @@ func checkComparable(v view, names []string, rule ruling) error {
 func (v view) missing(names []string, rule ruling) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
 		_, present := v[name]
-		return present || slices.Contains(rule.Gone, name)
+		return present || rule.isGone(name)
 	})
 }
 

@@ -87,10 +87,10 @@ func TestCompare(t *testing.T) {
 			leader: "c", era: 2*clock + 1, term: 10, members: 3,
 		},
 		"growing to five": {
-			names: five, disks: disks{"a": log(2, 8), "b": log(2, 9), "c": log(2, 9), "d": {}, "e": {}}, leader: "b", era: era, term: 3, members: 5,
+			names: five, disks: disks{"a": log(2, 8), "b": log(2, 9), "c": log(2, 9), "d": {}, "e": {}}, leader: "b", era: era, term: 3, members: 3,
 		},
 		"shrinking to three": {
-			disks: disks{"a": log(2, 8, five...), "b": log(2, 9, five...), "c": log(2, 7, five...)}, leader: "b", era: era, term: 3, members: 3,
+			disks: disks{"a": log(2, 8, five...), "b": log(2, 9, five...), "c": log(2, 7, five...)}, leader: "b", era: era, term: 3, members: 5,
 		},
 		"shrinking to one": {names: []string{"a"}, disks: disks{"a": log(2, 9)}, refusal: "leaves out most"},
 		"two new names at once": {

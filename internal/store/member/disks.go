@@ -114,7 +114,7 @@ func (e evidence) countsOn(s status) bool {
 		(recorded == s.DiskID || recorded == 0 || s.DiskID == 0)
 }
 
-// recordDisks runs on the leader. It logs the disk of a voter that joined under a leader of the last release, which left that out.
+// recordDisks runs on the leader. It logs the disk of a voter whose id the list lacks, as when it could not write one until after it had joined.
 func (m *Member) recordDisks(ctx context.Context, v view) {
 	unrecorded := func(current replication.Members) (replication.Change, replication.Member) {
 		for _, s := range current {

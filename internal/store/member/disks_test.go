@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/store/replication"
 )
@@ -172,13 +171,12 @@ func TestWhichDiskHasANamesVote(t *testing.T) {
 	}
 }
 
-func TestALeaderLogsTheDisksThatTheLastReleaseLeftOut(t *testing.T) {
+func TestALeaderLogsTheDisksThatItsListLacks(t *testing.T) {
 	t.Parallel()
 	s := startStore(t, 3)
 	unrecorded := func(m *Member) bool {
 		return slices.ContainsFunc(m.status().Members, func(s replication.Member) bool { return s.Disk == 0 })
 	}
-	// A leader of that release drops the id from a node's request.
 	n := s.followers()[0]
 	kill(n)
 	must(t, os.Remove(filepath.Join(n.cfg.Data, diskIDFile)))
@@ -273,7 +271,6 @@ func TestANodeThatIsGivenAnIDJoinsNoOtherStore(t *testing.T) {
 
 // If all stop before the full disk has heard of the new one, the disk that it replaced can still pass for a member.
 func TestANewDiskVotesOnlyOnceMostDisksKnowOfIt(t *testing.T) {
-	knownbug.Expect(t, "the new disk votes from the start")
 	names := []string{"a", "b", "c"}
 	log := evidence{lineage: lineage{Store: 1, Era: 1}, holding: holding{Holders: names, Disks: map[string]uint64{"a": 11, "b": 13, "c": 15}}, Term: 2, Index: 9}
 	got, _ := compare(view{
@@ -284,4 +281,38 @@ func TestANewDiskVotesOnlyOnceMostDisksKnowOfIt(t *testing.T) {
 	if got.members.Votes(5) {
 		t.Error("the new disk votes from the start")
 	}
+}
+
+// Any other list has a quorum that lacks most of the log's disks.
+func TestAComparisonChangesNoVoter(t *testing.T) {
+	for name, c := range map[string]struct{ holders, peers, empty string }{
+		"growing, with one disk lost": {"abc", "abcde", "cde"},
+		"shrinking":                   {"abcde", "abc", ""},
+		"renaming":                    {"abc", "abd", "d"},
+	} {
+		holders, names, v := strings.Split(c.holders, ""), strings.Split(c.peers, ""), view{}
+		for _, node := range names {
+			s := status{Name: node, Phase: waiting, ID: newID(), Peers: names, DiskID: newID()}
+			if !strings.Contains(c.empty, node) {
+				s.Disk = evidence{lineage: lineage{Store: 1, Era: 1}, holding: holding{Holders: holders}, Term: 2, Index: 9}
+			}
+			v[node] = s
+		}
+		got, err := compare(v, names, ruling{}, time.Now())
+		if voters := slices.Sorted(maps.Keys(got.members.Addresses())); !slices.Equal(voters, holders) {
+			t.Errorf("%s: the voters are %v: %v", name, voters, err)
+		}
+	}
+}
+
+func TestAStoreThatRestartsWholeWithFewerPeersShrinks(t *testing.T) {
+	t.Parallel()
+	s := startStore(t, 5)
+	era, stay := s.era(), s.nodes[:3]
+	kill(s.nodes...)
+	s.drop(s.nodes[3:]...)
+	start(stay...)
+	s.awaitOnly(stay...)
+	kill(stay[0])
+	s.checkWhole(era, stay[1:]...)
 }

@@ -3,7 +3,6 @@ package member
 import (
 	"cmp"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -19,11 +18,18 @@ import (
 
 // nameHistory returns a first term that is no lower than least. It is partly random, so that two branches
 // share no term, and a position still names one entry. It follows the clock, so that the later branch outranks the other.
-func nameHistory(least uint64, now time.Time) uint64 {
-	if clock := uint64(epochs.Elapsed(now)); clock > least {
-		return clock + rand.Uint64N(uint64(time.Millisecond))
+func nameHistory(least uint64, now time.Time, random uint32) uint64 {
+	if clock := uint64(epochs.Elapsed(now)); clock > least { //mutant:history-follows-clock
+		return clock + uint64(random)%uint64(time.Millisecond)
 	}
-	return max(least, logfile.FirstTerm) + uint64(rand.Uint32())
+	return max(least, logfile.FirstTerm) + uint64(random)
+}
+
+// begin returns the origin of a verdict's cluster, which goes on from a log with a past and an end.
+func (v verdict) begin(past comparisons, end logfile.Position, now time.Time, random uint32) origin {
+	term := nameHistory(v.term, now, random)
+	past = past.with(comparison{After: end, Term: term, NewEra: v.lineage.Era != v.source.Disk.Era, Place: v.place})
+	return origin{lineage: v.lineage, Cluster: newID(), Term: term, Past: past}
 }
 
 // history returns the one in which a log's last entry was written, or 0 if the node does not say.
@@ -41,28 +47,27 @@ func (e evidence) hasBeenIn(history uint64) bool {
 	return slices.Contains(e.Histories, history) || len(e.Histories) == 0 && e.Term >= history
 }
 
-// eraPrecedes reports whether a disk's era began before a history of an earlier era did. A restore has then undone one of the two.
-func (e evidence) eraPrecedes(history uint64) bool {
-	return len(e.Histories) > 0 && e.Histories[0] < history && !slices.Contains(e.Histories, history)
-}
-
 // checkBranch says why the best log may be from a branch that a restore abandoned, or is nil. Clocks can be wrong, so
 // its rank does not settle that. Either most disks have been in its history, or it has been in that of every other log.
 func checkBranch(present []status, best status) error {
+	if len(best.Disk.Histories) == 0 {
+		return nil // The previous release gives no proof.
+	}
 	history, witnesses := best.Disk.history(), 0
 	var rivals []string
 	for _, s := range present {
-		switch theirs := s.Disk.history(); {
-		case s.Disk.Era < best.Disk.Era && best.Disk.eraPrecedes(theirs):
-			rivals = append(rivals, s.Name)
-		case s.Disk.Era != best.Disk.Era:
-		case s.Disk.hasBeenIn(history):
+		theirs := s.Disk.history()
+		switch {
+		case s.Disk.Era == best.Disk.Era && s.Disk.hasBeenIn(history):
 			witnesses++
-		case theirs != 0 && !slices.Contains(best.Disk.Histories, theirs):
+		case s.Disk.Index == 0, best.Disk.hasBeenIn(theirs):
+		case s.Disk.Era < best.Disk.Era: //mutant:rival-era
+			rivals = append(rivals, s.Name)
+		case s.Disk.Era == best.Disk.Era && history != 0 && theirs != 0: //mutant:rival-branch
 			rivals = append(rivals, s.Name)
 		}
 	}
-	if history == 0 || len(rivals) == 0 || witnesses >= majority(max(len(best.Disk.Holders), len(present))) {
+	if len(rivals) == 0 || witnesses >= majority(max(len(best.Disk.Holders), len(present))) {
 		return nil
 	}
 	return fmt.Errorf("the log of %s does not follow from that of %s, as happens when disks from before and after a restore meet; "+
@@ -75,6 +80,8 @@ type comparison struct {
 	Term  uint64
 	// NewEra means that it began an era.
 	NewEra bool `json:",omitempty"`
+	// Earlier names the latest histories that the log had been in before that era. The previous release drops it.
+	Earlier []uint64 `json:",omitempty"`
 	// Place is the one that the store was founded for. It is kept here until the first batch has committed it.
 	Place shardlist.Place `json:",omitzero"`
 }
@@ -88,6 +95,8 @@ const maxComparisons = 64
 func (all comparisons) with(last comparison) comparisons {
 	last.Place = cmp.Or(last.Place, all.last().Place)
 	if last.NewEra {
+		earlier := all.histories()
+		last.Earlier = earlier[max(0, len(earlier)-maxComparisons):]
 		return comparisons{last}
 	}
 	all = append(slices.Clone(all), last)
@@ -96,7 +105,7 @@ func (all comparisons) with(last comparison) comparisons {
 
 func (all comparisons) histories() (names []uint64) {
 	for _, c := range all {
-		names = append(names, c.Term)
+		names = append(append(names, c.Earlier...), c.Term)
 	}
 	return names
 }
@@ -108,7 +117,7 @@ func (all comparisons) last() comparison {
 	return all[len(all)-1]
 }
 
-// sum leaves out NewEra and Place, so that the previous release accepts the stamp.
+// sum leaves out NewEra, Earlier and Place, so that the previous release accepts the stamp.
 func (all comparisons) sum() string {
 	if len(all) == 0 {
 		return ""

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/store/logfile"
 )
 
@@ -185,5 +186,40 @@ func TestANodeOfThePreviousReleaseVouchesForTheBestLog(t *testing.T) {
 		if err := checkBranch([]status{best, disk("b", term), old}, best); (err == nil) != vouches {
 			t.Errorf("with its log at term %d: %v", term, err)
 		}
+	}
+}
+
+// compareBranches compares a's disk with two that are on another branch of era 1, in the history 300.
+func compareBranches(era uint32, history uint64) (verdict, error) {
+	names, v := []string{"a", "b", "c"}, view{}
+	for _, name := range names {
+		v[name] = status{Name: name, Phase: waiting, ID: newID(), Peers: names, Disk: evidence{
+			lineage: lineage{Store: 1, Era: era}, holding: holding{Holders: names}, Term: history, Vote: history, Index: 9, Histories: []uint64{100, history},
+		}}
+		era, history = 1, 300
+	}
+	return compare(v, names, ruling{}, time.Now())
+}
+
+func TestAnAbandonedEraStopsNoShard(t *testing.T) {
+	knownbug.Expect(t, "the log of a does not follow from that of b, c")
+	if _, err := compareBranches(2, 200); err != nil {
+		t.Error(err)
+	}
+}
+
+// The clock was set back, so the present branch has the lower name.
+func TestMostDisksOfAnAbandonedBranchReplaceNoOther(t *testing.T) {
+	knownbug.Expect(t, "the store goes on from b")
+	if got, err := compareBranches(1, 200); err == nil && got.source.Name != "a" {
+		t.Error("the store goes on from", got.source.Name)
+	}
+}
+
+// All three logs agree, and none names a disk.
+func TestMachinesThatWereReplacedBeforeDisksHadIDsRunNoStore(t *testing.T) {
+	knownbug.Expect(t, "the old machines run a store")
+	if _, err := compareBranches(1, 300); err == nil {
+		t.Error("the old machines run a store")
 	}
 }

@@ -62,7 +62,7 @@ func (m *Member) join(ctx context.Context) error {
 	}
 	// A node at a new address first tries for a new ID, since the others dial its old one where it was.
 	keepsSeat := func(s status) bool { return keepsReceipt(s) && m.keptSeat(s, own).Address == m.cfg.Peers[self.Name] }
-	if keeper, ok := m.findKeeper(ctx, keepsSeat); ok {
+	if keeper, ok := m.findKeeper(func() view { return m.glance(ctx, keepsSeat) }, keepsSeat); ok {
 		return m.resume(ctx, keeper, own)
 	}
 
@@ -156,8 +156,7 @@ func (m *Member) lead(ctx context.Context, self status, result verdict, own stor
 	if err != nil {
 		return err
 	}
-	from := origin{lineage: result.lineage, Cluster: newID(), Term: nameHistory(result.term, time.Now())}
-	from.Past = own.past.with(comparison{After: log.Terms().End(), Term: from.Term, NewEra: from.Era != result.source.Disk.Era, Place: result.place})
+	from := result.begin(own.past, log.Terms().End(), time.Now(), rand.Uint32())
 	// The whole log counts as committed: its last entries may have been acknowledged, and no node can say that they were not.
 	at := replication.Checkpoint{Applied: log.Terms().Last, Trimmed: log.Trimmed()}
 	for _, s := range result.members {

@@ -85,26 +85,27 @@ func (m *Member) chooseKeeper(cluster uint64) (string, error) {
 	votes := func(s status) bool { return s.Cluster == cluster && s.Members.Votes(s.ID) }
 	works := func(s status) bool { return s.canVote(cluster, s.Members) && !s.Damaged }
 	follows := func(s status) bool { return works(s) && s.Follows != 0 }
-	for range keeperSurveys {
-		v := m.peers.survey(context.Background(), m.cfg.Name, follows)
-		for _, fit := range []func(status) bool{follows, works, votes} {
-			if keeper, ok := v.find(fit); ok {
-				return keeper.Name, nil
-			}
-		}
+	look := func() view { return m.survey(context.Background(), follows) }
+	if keeper, ok := m.findKeeper(look, follows, works, votes); ok {
+		return keeper.Name, nil
 	}
 	return "", errors.New("no other voter answers")
 }
 
-// findKeeper looks again while any peer is silent, since the first survey of a process also has to dial.
-func (m *Member) findKeeper(ctx context.Context, keeps func(status) bool) (keeper status, found bool) {
+// findKeeper returns a peer that passes the earliest possible of some tests. It looks again while any peer is silent, since a survey may also have to dial.
+func (m *Member) findKeeper(look func() view, tests ...func(status) bool) (status, bool) {
 	for range keeperSurveys {
-		v := m.glance(ctx, keeps)
-		if keeper, found = v.find(keeps); found || len(v) >= len(m.names) {
+		v := look()
+		for _, fit := range tests {
+			if keeper, ok := v.find(fit); ok {
+				return keeper, true
+			}
+		}
+		if len(v.missing(m.names, ruling{})) == 0 {
 			break
 		}
 	}
-	return keeper, found
+	return status{}, false
 }
 
 // keep holds a peer's receipt for as long as this run lasts and the peer is a member.

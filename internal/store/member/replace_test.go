@@ -46,7 +46,7 @@ func checkReturnByItself(t *testing.T, replace func(old *testNode) *testNode) {
 	stale, restarted := s.loseQuorumInAReplacement(replace)
 	began := time.Now()
 	s.eventually("the shard returns, though a node has the old --peers", func() bool { return slices.ContainsFunc(restarted, (*testNode).serves) })
-	if took := time.Since(began); took > 30*time.Second {
+	if took := time.Since(began); took > 3*time.Second {
 		t.Errorf("the shard took %v to return", took)
 	}
 	s.checkWhole(era, append(restarted, stale)...)

@@ -12,7 +12,7 @@ import (
 
 // followPeers runs on the leader, after each look at the others.
 func (m *Member) followPeers(ctx context.Context, v view) {
-	m.recordDisks(ctx, v)
+	m.recordDisks(ctx, v) //mutant:record-disks
 	self := v[m.cfg.Name]
 	if _, ok := surplus(self, self.Members, v); ok {
 		ctx, cancel := context.WithTimeout(ctx, reconfigureTimeout)

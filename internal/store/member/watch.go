@@ -130,9 +130,11 @@ func (m *Member) watch(ctx context.Context, until func() bool) error {
 	return nil
 }
 
-// isOutdatedBy reports whether a node is in an era that has followed this run's history.
+// isOutdatedBy reports whether a node is in a later era, unless the clock says that a restore has abandoned that.
+// A clock that was set back can only stop the run, since no comparison relies on it.
 func (r *run) isOutdatedBy(s status) bool {
-	return s.Disk.Store == r.origin.Store && s.Disk.Era > r.origin.Era && !s.Disk.eraPrecedes(r.origin.Term)
+	abandoned := s.Disk.Index > 0 && s.Disk.Vote < r.origin.Term
+	return s.Disk.Store == r.origin.Store && s.Disk.Era > r.origin.Era && !abandoned //mutant:abandoned-era
 }
 
 // mustRejoin says why a run should end as soon as the quorum can spare it, or is nil.

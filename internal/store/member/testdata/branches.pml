@@ -3,7 +3,7 @@
  *
  * All three disks may be restored from one first copy at any time. Node BAD may also come back empty, or on any disk that
  * it ever had. No clock is trusted, so a history may get any name that is new, and above those on the disks.
- * There is one era. Between two, only the clock tells which began first.
+ * There is one era. restores_test.go simulates several.
  * rejoin.pml covers the entries of the log. Here a log is only its histories, and whether it has the one write.
  *
  * The claim: a comparison goes on only from a log that has the write, if that was acknowledged since the last restore.
