@@ -21,6 +21,7 @@ import (
 	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/version"
+	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 	"github.com/lanternwork/lantern/token"
 )
@@ -262,16 +263,28 @@ func TestAShardThatIsFoundedAgainDuringAnUpgradeKeepsTheVersion(t *testing.T) {
 	}
 }
 
-// foundAgain empties the shard's disks, restarts its nodes and any other processes, and founds it.
+// foundAgain empties the first shard's disks, restarts its nodes and any other processes, and founds it.
 func (d *upgradeDrill) foundAgain(others ...*cluster.Process) {
 	d.Helper()
-	era, nodes := d.era(), d.cluster.Processes(cluster.Store)
+	era, nodes := d.era(), d.cluster.Processes(cluster.Store)[:3]
+	before, err := d.cluster.Inspect(d.Context(), 0)
+	d.must(err)
+	earlier := map[uint64]bool{}
+	for _, w := range before.GetWorkers() {
+		earlier[w.GetHello().GetWorker().GetId()] = true
+	}
 	d.wipe(nodes...)
 	for _, p := range others {
 		d.must(p.Kill())
 	}
 	for _, p := range slices.Concat(nodes, others) {
 		d.must(p.Restart(d.Context()))
+	}
+	for shard := 1; shard < d.cluster.Store().Count(); shard++ {
+		d.eventually("a worker has reached the other shard", func() bool {
+			status, _ := d.cluster.Inspect(d.Context(), shard)
+			return slices.ContainsFunc(status.GetWorkers(), func(w *clusterpb.WorkerStatus) bool { return !earlier[w.GetHello().GetWorker().GetId()] })
+		})
 	}
 	d.must(d.cluster.Init(d.Context(), 0))
 	d.eventually("the shard is back", func() bool {
@@ -280,9 +293,18 @@ func (d *upgradeDrill) foundAgain(others ...*cluster.Process) {
 	})
 }
 
+func TestAShardThatIsFoundedAgainAfterAPowerCutTakesAnothersVersion(t *testing.T) {
+	foundAgainAfterAPowerCut(t, 2)
+}
+
+// With one shard, no disk or process is left that knows the version.
 func TestAShardThatIsFoundedAgainAfterAPowerCutKeepsTheVersion(t *testing.T) {
 	knownbug.Expect(t, "the rollback is closed")
-	d := newUpgradeDrill(t, 1)
+	foundAgainAfterAPowerCut(t, 1)
+}
+
+func foundAgainAfterAPowerCut(t *testing.T, shards int) {
+	d := newUpgradeDrill(t, shards)
 	d.install(d.this, d.servers...)
 	d.foundAgain(slices.Concat(d.cluster.Processes(cluster.Gateway), d.cluster.Processes(cluster.Worker))...)
 	status, err := d.cluster.Inspect(t.Context(), 0)

@@ -198,6 +198,29 @@ func TestARestoredShardYieldsANameThatItHadPassedOn(t *testing.T) {
 	keptTheirKeys(t, p.ada, p.bob)
 }
 
+// The worker and the gateway still have the first shard alone in --store, and forget the rest as they restart.
+func TestAnAddedShardRemindsARestoredOneOfItself(t *testing.T) {
+	g := startGrowing(t, cluster.Config{Gateways: 1, Workers: 1})
+	name, first := roomOf(1, "saved"), g.Process("s1")
+	g.check(first.SaveDisk())
+	g.setShards(true, "has version 3", g.first, g.second)
+	g.rooms("", "create", name, "--metadata", "agenda")
+
+	restarted := []*cluster.Process{g.Process("w1"), g.Process("g1"), first}
+	for _, p := range restarted {
+		g.check(p.Kill())
+		<-p.Exited()
+	}
+	g.check(first.RollBackDisk())
+	for _, p := range restarted {
+		g.check(p.Restart(g.context()))
+	}
+	g.awaitList(g.Cluster, 3)
+	g.enter("ada", name, g.Process("g1").SignalURL())
+	g.rooms("agenda", "show", name)
+	g.awaitLogIn(name, 1)
+}
+
 func TestAStoreThatTheLastReleaseFoundedCanBeAdded(t *testing.T) {
 	g := &growing{call: startCallIn(t, cluster.Config{Gateways: 1, Workers: 1})}
 	g.extra = clustertest.Start(t, cluster.Config{

@@ -18,7 +18,10 @@ import (
 
 func TestARepeatGetsItsFirstAnswerAtAnotherGateway(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, cluster.Config{StoreNodes: 1, Gateways: 2, Workers: 1, Loops: 1})
+	checkFirstAnswers(t, clustertest.Start(t, cluster.Config{StoreNodes: 1, Gateways: 2, Workers: 1, Loops: 1}))
+}
+
+func checkFirstAnswers(t *testing.T, c *cluster.Cluster) {
 	for name, test := range map[string]func(t *testing.T, g1, g2 *live){
 		"the name was never used": func(_ *testing.T, g1, g2 *live) {
 			g1.want(404, "DELETE /v1/rooms/new/participants/ada", "", "Idempotency-Key", "k")
@@ -55,13 +58,17 @@ func TestARepeatGetsItsFirstAnswerAtAnotherGateway(t *testing.T) {
 
 // The gateway's directory may be stale in an outage, so it must not choose the meeting by that.
 func TestTheRepeatOfAnUndecidedCallSaysWhenItWasFirstTried(t *testing.T) {
+	checkUndecidedRepeats(t, version.Current)
+}
+
+func checkUndecidedRepeats(t *testing.T, clusterVersion uint32) {
 	for name, prepare := range map[string]func(*rig){
 		"in a meeting":     func(r *rig) { r.store.move([]string{"r"}, r.workers[0]) },
 		"between meetings": func(*rig) {},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inRig(t, 1, func(t *testing.T, r *rig) {
-				r.store.version.Store(version.Current)
+				r.store.version.Store(clusterVersion)
 				prepare(r)
 				time.Sleep(time.Second)
 				r.outage()

@@ -79,7 +79,7 @@ type fakeStore struct {
 	lost atomic.Uint64
 	// version is the cluster version that it has committed, or 0 for the previous release's.
 	version atomic.Uint32
-	// list is the list of shards that a gateway has given it, or nil.
+	// list is the list of shards that it has committed.
 	list atomic.Pointer[logpb.ShardList]
 	// keepsList makes it refuse any other, and say that it has a quorum.
 	keepsList atomic.Bool
@@ -105,6 +105,8 @@ type fakeStore struct {
 	refusal string
 	// greeted has the names under which gateways have introduced themselves.
 	greeted []string
+	// saved has the names of its saved rooms, by page. Each answer lists one page.
+	saved [][]string
 	// lag is how long its answers about rooms are on their way.
 	lag time.Duration
 }
@@ -113,14 +115,13 @@ func startStore(t testing.TB, listener net.Listener, set *credentials.Set, worke
 	s := &fakeStore{reachReports: make(chan *clusterpb.ReachReport, 10000), era: 1, next: firstEpoch, workers: workers, rooms: map[string]*logpb.Claim{}}
 	s.id = rand.Uint64()
 	s.history.Store(1)
+	s.list.Store(&logpb.ShardList{Version: 1, Shards: []*logpb.ShardList_Shard{{Store: s.id, Addresses: []string{listener.Addr().String()}}}})
 	leaderHeartbeat := func(conn *link.Conn) {
 		if s.keepsList.Load() {
 			conn.Send(&clusterpb.FromStore{Node: &clusterpb.NodeState{HasQuorum: true}})
 		}
 		list := s.list.Load()
-		if list != nil {
-			conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_ShardList{ShardList: list}})
-		}
+		conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_ShardList{ShardList: list}})
 		conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_LeaderHeartbeat{LeaderHeartbeat: &clusterpb.LeaderHeartbeat{Term: 1, Progress: 1, Store: s.id, ClusterVersion: s.version.Load(), ListVersion: list.GetVersion(), History: s.history.Load(), Era: s.founded.Load(), Founded: s.founded.Load() != 0, TimeUs: time.Now().UnixMicro() + s.skewUs.Load()}}})
 	}
 	s.serve(t, listener, set.ServerTLS(), leaderHeartbeat, func(conn *link.Conn) {
@@ -149,6 +150,13 @@ func (s *fakeStore) handle(conn *link.Conn, m *clusterpb.ToStore) {
 		s.list.Store(m.GetStartList().GetList())
 	case m.GetYield() != nil:
 		delete(s.rooms, m.GetYield().GetRoom())
+	case m.GetInspect() != nil && s.saved != nil:
+		page := int(m.GetInspect().GetSavedFrom())
+		part := &clusterpb.Shard{SavedNext: uint32((page + 1) % len(s.saved))}
+		for _, name := range s.saved[page] {
+			part.Saved = append(part.Saved, &clusterpb.SavedRoom{Room: name, Saved: &logpb.Saved{Metadata: s.address}})
+		}
+		conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Reply{Reply: &clusterpb.Reply{Call: m.GetCall(), Shard: part}}})
 	case m.GetSync() != nil:
 		s.conns = append(s.conns, conn)
 		s.publishCopy()

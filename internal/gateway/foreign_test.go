@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/gateway"
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -26,6 +27,16 @@ func TestAClientOfTheLastReleaseIsPassedOverByItsTicket(t *testing.T) {
 		c, _ := r.enter("r", 1)
 		r.startOtherCluster(false)
 		c.resume(r.url, func(m *signalpb.Resume) { m.Store = 0 }).closed(signalpb.Error_CODE_RESUME)
+	})
+}
+
+// The steps are those of the test above, since a store that took another's place under a new id is just another cluster.
+func TestAClientOfAStoreThatWasReplacedIsToldThatItsCallIsOver(t *testing.T) {
+	knownbug.Expect(t, "which keeps the call: use another")
+	inRig(t, 1, func(_ *testing.T, r *rig) {
+		c, _ := r.enter("r", 1)
+		r.startOtherCluster(false)
+		c.resume(r.url).closed(signalpb.Error_CODE_GONE)
 	})
 }
 

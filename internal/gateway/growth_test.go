@@ -1,7 +1,10 @@
 package gateway_test
 
 import (
+	"encoding/json"
+	"net/http"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +12,7 @@ import (
 	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/token"
 )
 
 // startShard starts a second store, which puts new rooms on the last worker.
@@ -79,6 +83,31 @@ func TestARestoredShardHidesNoRoomThatALaterOneHasSaved(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestASavedRoomThatTwoShardsHaveIsListedOnce(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		later := r.startShard()
+		name := r.activate(later)
+		for s, pages := range map[*fakeStore][][]string{r.store: {{"kept"}, {name}, nil}, later: {nil, {name}, {"new"}}} {
+			s.mu.Lock()
+			s.saved = pages
+			s.mu.Unlock()
+		}
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, r.url+"/v1/saved-rooms", nil)
+		must(t, err)
+		request.Header.Set("Authorization", "Bearer "+r.sign(token.Claims{AllRooms: true, Grants: token.Grants{Admin: true}}))
+		request.Close = true
+		response, err := r.http.Do(request)
+		must(t, err)
+		defer response.Body.Close()
+		type listed struct{ Name, Metadata string }
+		var got struct{ Rooms []listed }
+		must(t, json.NewDecoder(response.Body).Decode(&got))
+		if want := []listed{{"kept", r.store.address}, {name, later.address}, {"new", later.address}}; !slices.Equal(got.Rooms, want) {
+			t.Errorf("the list is %v, want %v", got.Rooms, want)
+		}
+	})
 }
 
 func TestAPendingShardsCorrectedAddressIsDialled(t *testing.T) {

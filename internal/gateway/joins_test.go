@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -202,6 +203,10 @@ func (r *rig) reshard(era uint32, firstIsLost bool) *caller {
 	stores := []*fakeStore{r.store, startStore(r.t, r.network.Listen(), set, r.store.workers)}
 	if firstIsLost {
 		stores[0] = startStore(r.t, r.network.Listen(), set, r.store.workers)
+	}
+	first, second := stores[0].list.Load(), stores[1].list.Load()
+	for _, s := range stores {
+		s.list.Store(shardlist.Next(first, slices.Concat(first.GetShards(), second.GetShards()), 0))
 	}
 	for range era - 1 {
 		stores[1].newEra()

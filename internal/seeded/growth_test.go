@@ -44,7 +44,7 @@ func TestAShardThatGoesBackToAnEarlierListMakesNoRoom(t *testing.T) {
 	restoreFromBeforeAnAddition(t, true)
 }
 
-// The worker too has restarted with the old settings, so nothing that the first shard hears knows of the second.
+// The worker too has restarted with the old settings, and the second shard is cut off, so nothing that the first hears knows of it.
 func TestAShardThatGoesBackWithItsWorkersMakesNoRoom(t *testing.T) {
 	knownbug.Expect(t, "stores 1 and 2 both have")
 	restoreFromBeforeAnAddition(t, false)

@@ -34,6 +34,17 @@ var unitMutants = []struct {
 	{"a report takes no index of a rotated control slot", "media", "TestAPlayersSenderReportsComeAloneAndNeverShareAnIndex", edits{mutate.Value("report-index", "s.unused")}},
 	{"standard clients wait for the upgrade", "room", "TestStandardClientsWaitForTheUpgrade", edits{mutate.False("standard-clients")}},
 
+	// Restores.
+	{"a log goes on only with a proof that its branch is the present one", "store/member", "TestRandomSchedulesOfRestores", edits{mutate.False("rival-branch")}},
+	{"branches are neither ranked by chance nor trusted", "store/member", "TestRandomSchedulesOfRestores", edits{mutate.False("rival-branch"), mutate.False("history-follows-clock")}},
+	{"the later branch ranks higher", "store/member", "TestRandomSchedulesOfRestores", edits{mutate.False("history-follows-clock")}},
+	{"a later era needs that proof too", "store/member", "TestRandomSchedulesOfRestores", edits{mutate.False("rival-era")}},
+	{"an abandoned era stops no quorum", "store/member", "TestRandomSchedulesOfRestores", edits{mutate.True("abandoned-era")}},
+	{"a leader logs the disks that its list lacks", "store/member", "TestALeaderLogsTheDisksThatItsListLacks", edits{mutate.Skip("record-disks")}},
+	{"an added shard reminds a restored one", "e2e", "TestAnAddedShardRemindsARestoredOneOfItself", edits{mutate.Skip("orphan-reminds")}},
+	{"a restored shard's old copy is not listed", "gateway", "TestASavedRoomThatTwoShardsHaveIsListedOnce", edits{mutate.False("listed-once")}},
+	{"a server tells of an upgrade that it hears of late", "../cmd/lantern", "TestAShardThatIsFoundedAgainAfterAPowerCutTakesAnothersVersion", edits{mutate.Skip("late-upgrading")}},
+
 	// DTLS that ends in a gateway.
 	{"a gateway's keys are logged once", "seeded", "TestAGatewaysKeysAreLoggedOnce", edits{mutate.Value("gateway-keys-once", "true")}},
 	{"only a tethered transport takes a gateway's keys", "seeded", "TestAGatewaysKeysAreLoggedOnce", edits{mutate.False("gateway-keys-only")}},

@@ -21,7 +21,6 @@ import (
 func (r *Room) drainPrepared(meanwhile func(*Worker)) (assigns []*clusterpb.Assign) {
 	w, epoch := r.w, r.Claim.Epoch
 	for _, sw := range w.Workers {
-		sw.shards.hello.Prepares = true
 		sw.shards.onMessage = func(shard int, m *clusterpb.FromStore) {
 			if m.GetPrepare().GetLog().GetRoom() == r.name && !m.GetPrepare().Routine {
 				meanwhile(sw)

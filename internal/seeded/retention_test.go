@@ -51,7 +51,6 @@ func TestASuccessorRunsBeforeItsHistoryHasCome(t *testing.T) {
 				d.move(func(owner *Worker) {
 					fault(owner) // This may start a replacement, which may be the successor.
 					for _, sw := range d.w.Workers {
-						sw.shards.hello.Prepares, sw.shards.hello.PullsHistory = true, true
 						sw.shards.onMessage = func(shard int, m *clusterpb.FromStore) {
 							if m.GetHistory() != nil {
 								if storeIsBusy {
@@ -122,7 +121,6 @@ func TestSomebodyWhoIsPutOutBeforeTheHistoryHasComeStillGetsTheirFeed(t *testing
 			atDesk(t, func(d *desk) {
 				storeIsBusy := true
 				for _, sw := range d.w.Workers {
-					sw.shards.hello.PullsHistory = true
 					sw.shards.onMessage = func(shard int, m *clusterpb.FromStore) {
 						if m.GetHistory() == nil || !storeIsBusy {
 							sw.FromStore(shard, m)
@@ -169,7 +167,6 @@ func TestAReaderWaitsOnlyForTheHistoryThatSheLacks(t *testing.T) {
 		ada.hangUp()
 		chat(30)
 		for _, sw := range d.w.Workers {
-			sw.shards.hello.PullsHistory = true
 			sw.shards.onMessage = func(shard int, m *clusterpb.FromStore) {
 				switch page := m.GetHistory(); {
 				case page == nil:

@@ -106,7 +106,6 @@ func (d *desk) crashWithoutHistory() (send func()) {
 func (d *desk) withholdHistory() (send func()) {
 	storeIsBusy := true
 	for _, sw := range d.w.Workers {
-		sw.shards.hello.PullsHistory = true
 		sw.shards.onMessage = func(shard int, m *clusterpb.FromStore) {
 			if m.GetHistory() == nil || !storeIsBusy {
 				sw.FromStore(shard, m)

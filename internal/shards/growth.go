@@ -2,6 +2,7 @@ package shards
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,7 +11,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/internal/shardlist"
+	"github.com/lanternwork/lantern/internal/storeid"
 	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -125,4 +128,21 @@ func (c *change) awaitLinks(ctx context.Context, list *logpb.ShardList) error {
 		}
 	}
 	return nil
+}
+
+// Remind offers a list to each leader of its first shard, on behalf of an added one. It returns when ctx ends.
+func Remind(ctx context.Context, config *tls.Config, list *logpb.ShardList) {
+	first, led := list.GetShards()[0], make(chan struct{}, 1)
+	set := Dial(ctx, Config{
+		Shards: [][]string{first.GetAddresses()}, IDs: []storeid.ID{storeid.ID(first.GetStore())}, TLS: config, Hello: new(clusterpb.Hello),
+		OnLeader: func(int) { actor.Signal(led) }, alone: true,
+	})
+	for {
+		select {
+		case <-led:
+			set.Send(0, &clusterpb.ToStore{Kind: &clusterpb.ToStore_StartList{StartList: &clusterpb.StartList{List: list, OnlyAdds: true}}})
+		case <-ctx.Done():
+			return
+		}
+	}
 }

@@ -80,7 +80,7 @@ func (s *shard) askWhileInDoubt(ctx context.Context) {
 		for _, n := range s.roster.nodes() {
 			// The leader may be late because it is busy, so it is asked only every other time.
 			if conn := n.conn.Load(); conn != nil && (conn != s.leader.Load() || turn%2 == 0) {
-				conn.Send(ask)
+				conn.Send(s.set.ask())
 			}
 		}
 	}

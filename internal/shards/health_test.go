@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/link"
 	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
 )
 
 // keepAlive plays a node that says the same for a time.
@@ -187,6 +188,7 @@ func TestARefusedSetHoldsNoLinkUntilItIsAccepted(t *testing.T) {
 func TestAShardIsUsedOnceAllAgreeOrItKnowsTheLayout(t *testing.T) {
 	s := &Set{cfg: Config{Shards: make([][]string, 3), Hello: &clusterpb.Hello{}}}
 	s.shards.Store(&[]*shard{newShard(s, 0, 0, nil), newShard(s, 1, 0, nil), newShard(s, 2, 0, nil)})
+	s.list.Store(&logpb.ShardList{Version: 1, Shards: make([]*logpb.ShardList_Shard, 3)})
 	l := &layout{set: s}
 	l.reset(func() {})
 	accept := func(shard int, of uint32) bool {

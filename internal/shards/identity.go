@@ -58,7 +58,7 @@ func (i *identity) take(id storeid.ID) {
 }
 
 // check returns nil if the node at an address may be believed. A node that names no store passes: it is empty, and
-// has nothing to say but that it has no quorum, or it runs the last release, and then its heartbeats name the store.
+// has nothing to say but that it has no quorum.
 //
 // While it is open which store is right, check waits a little for other nodes to settle that. Closing
 // the link at once would make the right store take a worker for dead.
@@ -107,8 +107,7 @@ func (i *identity) hasMost(of answer) bool {
 	count := 0
 	for _, address := range i.given {
 		listed := slices.ContainsFunc(of.state.GetOthers(), func(o *clusterpb.NodeAddress) bool { return o.GetAddress() == address })
-		// Only a node of the last release has a quorum and names no store.
-		if a := i.answers[address]; a.store == of.store || a.store == 0 && (listed || a.state.GetHasQuorum()) {
+		if a := i.answers[address]; a.store == of.store || a.store == 0 && listed {
 			count++
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternwork/lantern/internal/link"
 	"github.com/lanternwork/lantern/internal/storeid"
 	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
 )
 
 const ownStore, otherStore storeid.ID = 1, 2
@@ -25,12 +26,10 @@ type machine struct {
 
 // storeNode is what a machine says. It leads if it has a term.
 type storeNode struct {
-	store storeid.ID
-	term  uint64
-	lists []*machine
-	// released means that it names its store only in a leader's heartbeats, as the last release does.
-	released bool
-	refuses  bool
+	store   storeid.ID
+	term    uint64
+	lists   []*machine
+	refuses bool
 }
 
 func (s *script) machines(count int) (machines []*machine) {
@@ -56,17 +55,16 @@ func (m *machine) serve(conn *link.Conn) {
 		}
 	}()
 	for ; n != nil; n = m.runs.Load() {
-		state := &clusterpb.NodeState{Name: m.address, HasQuorum: n.store != 0}
+		state := &clusterpb.NodeState{Name: m.address, Store: uint64(n.store), HasQuorum: n.store != 0}
 		for _, other := range n.lists {
 			state.Others = append(state.Others, &clusterpb.NodeAddress{Name: other.address, Address: other.address})
-		}
-		if !n.released {
-			state.Store = uint64(n.store)
 		}
 		if n.refuses {
 			conn.Send(&clusterpb.FromStore{Node: state, RefusesProcess: true, Kind: &clusterpb.FromStore_Refusal{Refusal: "wrong list"}})
 		} else if conn.Send(&clusterpb.FromStore{Node: state}); n.term != 0 {
-			beat := &clusterpb.LeaderHeartbeat{Store: uint64(n.store), Term: n.term}
+			list := &logpb.ShardList{Version: 1, Shards: []*logpb.ShardList_Shard{{Store: uint64(n.store)}}}
+			conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_ShardList{ShardList: list}})
+			beat := &clusterpb.LeaderHeartbeat{Store: uint64(n.store), Term: n.term, ListVersion: 1}
 			conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_LeaderHeartbeat{LeaderHeartbeat: beat}})
 		}
 		select {
@@ -183,18 +181,6 @@ func TestAnotherStoresRefusalIsNotBelieved(t *testing.T) {
 		if f.expect(t, false); f.Refusal() != nil {
 			t.Fatal(f.Refusal())
 		}
-	})
-}
-
-func TestAStoreOfTheLastReleaseIsKnownByItsHeartbeats(t *testing.T) {
-	withAndWithoutAnID(t, func(t *testing.T, s *script, id storeid.ID) {
-		m := s.machines(3)
-		m[0].runs.Store(&storeNode{store: ownStore, released: true, term: ownTerm})
-		m[1].runs.Store(&storeNode{store: ownStore, released: true})
-		f := s.follow(id, m...)
-		f.expect(t, true)
-		m[2].runs.Store(&storeNode{store: otherStore, released: true, term: otherTerm})
-		f.expect(t, true)
 	})
 }
 

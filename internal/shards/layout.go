@@ -14,7 +14,6 @@ import (
 	"github.com/lanternwork/lantern/internal/link"
 	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/storeid"
-	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -100,7 +99,7 @@ func (l *layout) accept(sh *shard, leader *link.Conn, beat *clusterpb.LeaderHear
 	}
 	agrees := !sh.hasOtherList.Load() && beat.GetListVersion() == l.list().GetVersion()
 	if beat.GetListVersion() == 0 { // It has checked the place that the process gives it, unless that has a list to offer.
-		agrees = l.list() == nil || !l.isServer() || beat.GetClusterVersion() < version.Previous
+		agrees = l.list() == nil || !l.isServer()
 	}
 	if agrees {
 		l.accepted[sh] = beat
@@ -126,9 +125,9 @@ func (l *layout) accept(sh *shard, leader *link.Conn, beat *clusterpb.LeaderHear
 	if (everywhere || beat.GetListVersion() != 0) && l.refusal.Swap(nil) != nil {
 		slog.Info("the store now accepts this process")
 	}
-	// A shard that knows its place need not wait for the others, which may be down. But where there
-	// should be a list, only that shows whether a store which was founded for the place is the one that has it.
-	placed := beat.GetListVersion() != 0 || int(beat.GetShards()) == len(all) && (l.list() != nil || beat.GetClusterVersion() < version.Previous)
+	// A shard that knows its place need not wait for the others, which may be down. But only
+	// a list shows whether a store which was founded for the place is the one that has it.
+	placed := beat.GetListVersion() != 0 || int(beat.GetShards()) == len(all) && l.list() != nil
 	return everywhere || placed && l.refusal.Load() == nil
 }
 
@@ -147,7 +146,7 @@ func (l *layout) isServer() bool {
 // offer gives a list to the shard of a heartbeat, if that lacks it. That completes a change whose command was interrupted,
 // and tells a shard that was founded again. The shard takes no list that would move it from the place that a command gave it.
 func (l *layout) offer(list *logpb.ShardList, leader *link.Conn, beat *clusterpb.LeaderHeartbeat) {
-	if l.isServer() && beat.GetClusterVersion() >= version.Previous && beat.GetListVersion() < list.GetVersion() {
+	if l.isServer() && beat.GetListVersion() < list.GetVersion() {
 		leader.Send(&clusterpb.ToStore{Kind: &clusterpb.ToStore_StartList{StartList: &clusterpb.StartList{List: list}}})
 	}
 }
@@ -159,7 +158,7 @@ func (l *layout) firstList() *logpb.ShardList {
 	}
 	var shards []*logpb.ShardList_Shard
 	for _, sh := range l.set.all() {
-		if l.accepted[sh].GetClusterVersion() < version.Previous || sh.identity.get() == 0 {
+		if l.accepted[sh] == nil || sh.identity.get() == 0 {
 			return nil
 		}
 		shards = append(shards, sh.listing())

@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/internal/link"
 	"github.com/lanternwork/lantern/internal/storeid"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
@@ -37,7 +39,16 @@ const (
 
 var errOutdated = errors.New("its build is too old for this one: upgrade the store first, as docs/upgrade.md says")
 
-var ask = &clusterpb.ToStore{Ask: true}
+// ask returns a request for a keepalive.
+func (s *Set) ask() *clusterpb.ToStore {
+	return &clusterpb.ToStore{Ask: true, Upgrading: s.upgrading()}
+}
+
+// upgrading reports whether a server knows of an unfinished upgrade. A shard that is being founded again can learn of that only so.
+func (s *Set) upgrading() bool {
+	unfinished := func(sh *shard) bool { return sh.clusterVersion.Load() == version.Previous }
+	return s.layout.isServer() && slices.ContainsFunc(s.all(), unfinished)
+}
 
 // node keeps one store node connected.
 type node struct {
@@ -121,7 +132,7 @@ func (n *node) greet(ctx context.Context, conn *link.Conn, hello *clusterpb.Hell
 		return answer{}, errOutdated
 	}
 	defer context.AfterFunc(ctx, conn.Close)()
-	conn.Send(&clusterpb.ToStore{TimeUs: n.shard.reckoning(), Kind: &clusterpb.ToStore_Hello{Hello: hello}})
+	conn.Send(&clusterpb.ToStore{TimeUs: n.shard.reckoning(), Upgrading: n.shard.set.upgrading(), Kind: &clusterpb.ToStore_Hello{Hello: hello}})
 	var m clusterpb.FromStore
 	if err := conn.Receive(&m); err != nil {
 		return said, fmt.Errorf("no answer to the hello: %w", err)
@@ -221,7 +232,7 @@ func (s *shard) awaitQuiet(ctx context.Context, conn *link.Conn) {
 			return
 		default:
 			unanswered++
-			conn.Send(ask)
+			conn.Send(s.set.ask())
 		}
 	}
 }

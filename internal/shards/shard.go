@@ -3,7 +3,6 @@ package shards
 import (
 	"context"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -81,14 +80,10 @@ func (s *shard) connect(ctx context.Context) {
 
 func (s *shard) hello() *clusterpb.Hello {
 	hello := &clusterpb.Hello{
-		Store:        uint64(s.identity.get()),
-		UptimeMs:     uint64(s.set.uptime().Milliseconds()),
-		LayoutAgreed: s.set.layout.agreed.Load(),
-		ListVersion:  s.set.list.Load().GetVersion(),
-		Version:      version.Current,
-		Upgrading:    s.set.layout.isServer() && slices.ContainsFunc(s.set.all(), func(sh *shard) bool { return sh.clusterVersion.Load() == version.Previous }),
-		TakesParts:   true,
-		Asks:         true,
+		Store:       uint64(s.identity.get()),
+		UptimeMs:    uint64(s.set.uptime().Milliseconds()),
+		ListVersion: s.set.list.Load().GetVersion(),
+		Version:     version.Current,
 	}
 	if !s.set.cfg.alone {
 		hello.Shard, hello.Shards = uint32(s.index), uint32(s.set.Count())

@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/klauspost/compress/s2"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
@@ -24,6 +25,8 @@ import (
 	"github.com/lanternwork/lantern/internal/gateway/admin"
 	"github.com/lanternwork/lantern/internal/room/joining"
 	roomreplica "github.com/lanternwork/lantern/internal/room/replica"
+	"github.com/lanternwork/lantern/internal/roomlog"
+	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -73,7 +76,31 @@ func TestOpensTheDataOfEarlierVersions(t *testing.T) {
 			if got := s.inspect().GetVersion(); got != version.Previous {
 				t.Errorf("it is at version %d, so the last release could not run on it", got)
 			}
+			checkStored(t, node, strings.TrimPrefix(filepath.Base(path), "format-")[0]-'0')
 		})
+	}
+}
+
+// checkStored reads a node's batches after it has served. The archive's format must be among them, and the last release must be able to read them all.
+func checkStored(t *testing.T, node *localNode, archived byte) {
+	const compressed, lastReleased = 4, 5
+	r, _ := node.restart(t)
+	formats, table := map[byte]bool{}, roomlog.NewTable()
+	for batch := must(r.batchlog.Next()); batch != nil; batch = must(r.batchlog.Next()) {
+		check(table.Apply(batch))
+		if formats[batch[0]] = true; batch[0] == compressed {
+			batch = must(s2.Decode(nil, batch[1:]))
+		}
+		if format := batch[0]; format > lastReleased || format == lastReleased && batch[1] != version.Previous {
+			t.Fatalf("the last release could not read a batch that begins with %v", batch[:2])
+		}
+	}
+	if !formats[archived] {
+		t.Errorf("no batch has format %d", archived)
+	}
+	// The first releases stored no place, so the shard must have taken one from its gateway.
+	if header := table.Header(); header.Place() != shardlist.Only || header.ListVersion == 0 {
+		t.Errorf("the shard has the place %v, and the list {%v}", header.Place(), header.List())
 	}
 }
 

@@ -60,6 +60,7 @@ func (r *replica) lead(ctx context.Context) error {
 		return err
 	}
 	l.backgroundTasks.Go(func() { l.term.Bulk.Run(ctx) })
+	l.backgroundTasks.Go(func() { l.remindWhileOrphan(ctx) }) //mutant:orphan-reminds
 	r.links.setLeading(true)
 	defer r.links.setLeading(false)
 	leadingNow.Set(1)
@@ -179,7 +180,7 @@ func (r *replica) fenceBatch(clock int64) []byte {
 	era := r.member.EraOfFence(r.table.Header().Era, revision)
 	switch _, history := r.member.History(); {
 	case r.table.Header().Time == 0:
-		return roomlog.FirstFence(r.table, era, clock, history, r.member.FoundedFor(), foundingVersion(r.links.peers.hellos()))
+		return roomlog.FirstFence(r.table, era, clock, history, r.member.FoundedFor(), r.links.peers.foundingVersion())
 	case r.beginsHistory():
 		return roomlog.FenceHistory(r.table, era, clock, history)
 	}

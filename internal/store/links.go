@@ -85,6 +85,7 @@ func (l *links) serve(conn *link.Conn) {
 	default:
 		l.clock.remember(time.Now(), first.GetTimeUs())
 		p := &peer{Peer: lead.Peer{Link: conn, Hello: hello}, conn: conn, role: role}
+		p.upgrading.Store(first.GetUpgrading())
 		l.servePeer(p)
 	}
 	if err != nil {
@@ -99,7 +100,7 @@ func (l *links) admit(role credentials.Role, hello *clusterpb.Hello) error {
 	case hello == nil:
 		return errors.New("a link must start with a hello")
 	case (worker != nil) != (role == credentials.Worker), hello.GetGateway() != "" && role != credentials.Gateway,
-		(hello.GetNode() != "") != (role == credentials.Store):
+		hello.GetNode() != "" && role != credentials.Store:
 		return fmt.Errorf("this hello does not go with %s credentials", role)
 	case worker != nil && worker.GetId() == 0:
 		return errors.New("a worker needs an id")
@@ -178,6 +179,7 @@ func (l *links) read(p *peer) error {
 			}
 		case nil:
 			if m.GetAsk() {
+				p.upgrading.Store(m.GetUpgrading()) //mutant:late-upgrading
 				p.conn.Send(&clusterpb.FromStore{Node: l.nodeState.current()})
 			}
 			if role != credentials.Gateway {
@@ -194,7 +196,7 @@ func (l *links) read(p *peer) error {
 		case *clusterpb.ToStore_SealShard:
 			allowed = role == credentials.Admin
 		case *clusterpb.ToStore_StartList:
-			allowed = role != credentials.Store && shardlist.Valid(kind.StartList.GetList())
+			allowed = (role != credentials.Store || kind.StartList.GetOnlyAdds()) && shardlist.Valid(kind.StartList.GetList())
 		case *clusterpb.ToStore_Locate:
 			if kind.Locate.GetCreate() {
 				allowed = role != credentials.Worker && room.CheckName(kind.Locate.GetRoom()) == nil

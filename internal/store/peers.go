@@ -36,9 +36,14 @@ type peer struct {
 	conn       *link.Conn
 	role       credentials.Role
 	unanswered atomic.Int32
+	// upgrading is its last word on whether the cluster has an unfinished upgrade.
+	upgrading atomic.Bool
 	// The set's lock guards beat, which is the last heartbeat sent.
 	beat *clusterpb.LeaderHeartbeat
 }
+
+// isSibling reports whether the link is from another node of this shard.
+func (p *peer) isSibling() bool { return p.Hello.GetNode() != "" }
 
 // peers is the set of links that a node speaks to all at once.
 type peers struct {
@@ -66,14 +71,22 @@ func (ps *peers) remove(p *peer) {
 	delete(ps.all, p)
 }
 
-// hellos returns those of the links that have brought something lately.
-func (ps *peers) hellos() (all []*clusterpb.Hello) {
+// live returns the links that have brought something lately.
+func (ps *peers) live() (all []*peer) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	for p := range ps.all {
 		if p.unanswered.Load() <= silentAfter {
-			all = append(all, p.Hello)
+			all = append(all, p)
 		}
+	}
+	return all
+}
+
+// hellos returns those of the live links.
+func (ps *peers) hellos() (all []*clusterpb.Hello) {
+	for _, p := range ps.live() {
+		all = append(all, p.Hello)
 	}
 	return all
 }
@@ -98,7 +111,7 @@ func (ps *peers) keepAlive(state *clusterpb.NodeState, changed bool) {
 		if p.unanswered.Add(1) > deadAfter {
 			p.conn.Close()
 		}
-		if ps.accept(p, ps.check(p.Hello)) && (changed || p.role == credentials.Store) {
+		if ps.accept(p, ps.check(p.Hello)) && (changed || p.isSibling()) {
 			p.conn.Send(m)
 		}
 	}
@@ -114,7 +127,7 @@ func (ps *peers) heartbeat(beat *clusterpb.LeaderHeartbeat) {
 	}
 	list := sync.OnceValue(func() *logpb.ShardList { return ps.header.Load().List() })
 	for p := range ps.all {
-		if p.role == credentials.Store || !ps.accept(p, ps.check(p.Hello)) {
+		if p.isSibling() || !ps.accept(p, ps.check(p.Hello)) {
 			continue
 		}
 		news := p.beat.GetTerm() != beat.GetTerm() || p.beat.GetClusterVersion() != beat.GetClusterVersion() || p.beat.GetListVersion() != beat.GetListVersion()

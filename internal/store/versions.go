@@ -40,15 +40,19 @@ func tooOld(committed uint32, hello *clusterpb.Hello) error {
 		senderOf(hello), committed, cmp.Or(hello.GetBuild(), "unknown"))}
 }
 
+func isWorkerOrGateway(hello *clusterpb.Hello) bool {
+	return hello.GetWorker() != nil || hello.GetGateway() != ""
+}
+
 func isOlderServer(hello *clusterpb.Hello) bool {
-	isServer := hello.GetWorker() != nil || hello.GetGateway() != "" || hello.GetNode() != ""
+	isServer := isWorkerOrGateway(hello) || hello.GetNode() != ""
 	return isServer && versionOf(hello) < version.Current
 }
 
 // foundingVersion returns the version at which a shard begins on empty disks, by the processes that wait for it.
 // One that is founded again during an upgrade must serve the older build too, and leave the rollback open.
-func foundingVersion(linked []*clusterpb.Hello) uint32 {
-	if slices.ContainsFunc(linked, isOlderServer) || slices.ContainsFunc(linked, (*clusterpb.Hello).GetUpgrading) {
+func (ps *peers) foundingVersion() uint32 {
+	if slices.ContainsFunc(ps.live(), func(p *peer) bool { return isOlderServer(p.Hello) || p.upgrading.Load() }) {
 		return version.Previous
 	}
 	return version.Current

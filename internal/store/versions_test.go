@@ -27,12 +27,12 @@ func TestOlderServersAreRefusedByNameAsEarlyAsTheyCanBeToldApart(t *testing.T) {
 		refusedFrom uint32
 	}{
 		{&clusterpb.Hello{Worker: worker, Version: 1}, "worker w1", version.Previous},
-		{&clusterpb.Hello{Worker: worker, Version: 2, Asks: true}, "worker w1", version.Previous},
-		{&clusterpb.Hello{Worker: worker, Version: 3, Asks: true}, "worker w1", version.Previous},
-		{&clusterpb.Hello{Gateway: "g1/ABCDEFGH", Asks: true}, "gateway g1", version.Previous},
+		{&clusterpb.Hello{Worker: worker, Version: 2}, "worker w1", version.Previous},
+		{&clusterpb.Hello{Worker: worker, Version: 3}, "worker w1", version.Previous},
+		{&clusterpb.Hello{Gateway: "g1/ABCDEFGH"}, "gateway g1", version.Previous},
 		{&clusterpb.Hello{Node: "s2"}, "store node s2", version.Previous},
-		{&clusterpb.Hello{Worker: worker, Version: 4, Asks: true}, "worker w1", version.Current},
-		{&clusterpb.Hello{Gateway: "g1/ABCDEFGH", Version: 4, Asks: true}, "gateway g1", version.Current},
+		{&clusterpb.Hello{Worker: worker, Version: 4}, "worker w1", version.Current},
+		{&clusterpb.Hello{Gateway: "g1/ABCDEFGH", Version: 4}, "gateway g1", version.Current},
 		{&clusterpb.Hello{Node: "s2", Version: 4}, "store node s2", version.Current},
 		{&clusterpb.Hello{Worker: worker, Version: version.Current}, "worker w1", version.Current + 1},
 	} {

@@ -123,7 +123,7 @@ func Run(ctx context.Context, cfg Config) error {
 	w.mu.Lock()
 	stores = shards.Dial(serving, shards.Config{
 		Shards: cfg.Shards, IDs: cfg.StoreIDs, TLS: cfg.Credentials.ClientTLS(credentials.Store),
-		Hello:    &clusterpb.Hello{Worker: self, Build: cfg.Build, Host: cfg.Host, Zone: cfg.Zone, MediaAddresses: w.Plane.Addresses(), Prepares: true, PullsHistory: true, AnswersProbes: true},
+		Hello:    &clusterpb.Hello{Worker: self, Build: cfg.Build, Host: cfg.Host, Zone: cfg.Zone, MediaAddresses: w.Plane.Addresses()},
 		OnLeader: w.Sync, OnMessage: heart.fromStore, OnList: w.relist,
 	})
 	w.Store = stores

@@ -14,4 +14,16 @@ Two lists are of one series only if they also began with the same shards.
 
 **Test.** Both cases of `lead.TestAShardThatCannotTakeALaterListAnswersForNoName` failed without the fix.
 
-**Cost.** Such a shard serves nothing until it is emptied and founded again, as the runbook says. If no running server has the present list, nothing can tell the shard, and that remains a known issue.
+**Cost.** Such a shard serves nothing until it is emptied and founded again, as the runbook says.
+
+## When no server has the present list
+
+If every worker and gateway also restarted with the old `--store`, the cluster ran on as one shard for good, and the added shard's rooms got unlocked twins. We had written that nothing could tell the restored shard. But the added shard has the list, with the first one's addresses.
+
+**Fix.** While its leader has no worker or gateway, an added shard offers its list to the first one, from which the servers then learn it. A model that reviewed this noted that another shard may have been added since the restore. So the offer counts only if it keeps every shard that the first one has.
+
+**Tests.** `e2e.TestAnAddedShardRemindsARestoredOneOfItself` failed without the fix. `lead.TestAnAddedShardsListCountsOnlyIfItAddsToTheShardsOwn` has the reviewer's case.
+
+**Cost.** An added shard's nodes should reach the first shard's `--listen`. They dial it only while they have no server.
+
+**Left.** A room can still be made twice until the offer arrives, as when the added shard is down too. Every disk and process that is in reach is then just as it was before the addition, when it had to serve. `TestAShardThatGoesBackWithItsWorkersMakesNoRoom` is expected to fail.

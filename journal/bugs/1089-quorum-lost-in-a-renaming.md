@@ -12,4 +12,6 @@ That is the restart which the runbook asked for, so the rules of a comparison ar
 **Two nodes' folders swapped.** This was seen once on the release. By reading, a node there could redeem the receipt of another name, and its peers then dialled the wrong address for it.
 A receipt now works only under its own name. The new `TestNodesWhoseFoldersWereSwappedSayWhyTheyWait` shows that the nodes name the disks, and go on once those are put back. We never saw it fail.
 
-**Clients of a store that was founded again under a new id** still keep trying. We tried no fix: a gateway cannot tell them from the clients of another cluster, whose calls it must not end.
+**Clients of a store that was founded again under a new id** still keep trying, and no rule can end that safely. The new store, and the servers that were restarted for it, hold nothing of the old one.
+So they are exactly a second cluster with the same credentials, and the client sees what it would if a wrong load balancer sent it there while its own cluster was out of reach. [That call must go on](600-wrong-store.md), after an outage of any length.
+A time limit in the client would end both. Only the operator knows which it is, and says so with `lantern init --id`. `gateway.TestAClientOfAStoreThatWasReplacedIsToldThatItsCallIsOver` is expected to fail.

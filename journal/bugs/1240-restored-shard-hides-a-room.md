@@ -1,9 +1,9 @@
-# 1240 and 1241. A restored shard's old copy of a room outlived the move of its name
+# 1240. A restored shard's old copy of a room outlived the move of its name
 
 **Found by** a model that tested the adding of shards.
 
 **How it showed.** A name had passed to an added shard, and was saved there with a lock. The older shard was then restored from a copy that still had the name.
-If the copy had a meeting, strangers joined that (1240). If it had a saved room, that came back once the present one was deleted (1241).
+If the copy had a meeting, strangers joined that. [Bug 1241](1241-deleted-room-returned.md) has the same cause.
 
 **Cause.** Gateways found a name in two shards only by their directories, and those list no idle saved room. A join followed any directory without asking.
 
@@ -13,4 +13,3 @@ Checking every name of an older shard after each restore was the other option. G
 **Test.** Both cases of `gateway.TestARestoredShardHidesNoRoomThatALaterOneHasSaved` failed without the fix.
 
 **Cost.** For a room that an older shard has kept, the first join at each gateway takes one more commit for each shard of its chain. A question about a room in an added shard sends one more message to each older one.
-Until such a room is next used, the list of saved rooms still has it twice.

@@ -1,11 +1,17 @@
-# 1290: A shard that is founded again can close the rollback (open)
+# 1290. A shard that was founded again closed the rollback
 
 **Found by** a model that tried to break the fix of [bug 1083](1083-init-in-an-upgrade.md).
 
-**Seen.** Every server was upgraded, and the upgrade was not finished. A shard lost its disks, and the workers and gateways restarted before `lantern init`. The shard began at version 5, while `lantern status` showed the other shard's 4. Workers that were then rolled back were refused.
+**How it showed.** Every server was upgraded, and the upgrade was not finished. A shard lost its disks, and the workers and gateways restarted before `lantern init`. The shard began at version 5, while `lantern status` showed the other shard's 4. Workers that were then rolled back were refused.
 
-**Cause.** The shard learns the version from the hellos of linked servers. A server that has just started has heard none, and never sends its hello again.
+**Cause.** The shard learnt the version from the hellos of linked servers. A server that has just started has heard none, and never sends its hello again.
 
-**No fix was tried.** Dialling again would not help a cluster of one shard, where nothing remembers the version. The operator is then the only witness, so `lantern init` probably has to take it.
+**Fix.** A server now also says it each time that it asks a node for a keepalive, which is eight times a second while a shard has no leader. Dialling again would have done too, but a store takes a closed link for a worker's death.
 
-**Test.** `TestAShardThatIsFoundedAgainAfterAPowerCutKeepsTheVersion` is marked as expected to fail. At first it passed, because the test's own long-lived client of the store remembered the version. Only servers now report it, as no real tool lives that long.
+**Test.** `TestAShardThatIsFoundedAgainAfterAPowerCutTakesAnothersVersion` failed without the fix.
+
+**Cost.** Those requests are three bytes longer during an upgrade.
+
+**Left.** With no other shard in reach, no disk or process knows the version. Empty nodes, new servers and `lantern init --id` are then exactly a first installation, which must begin at the new version.
+Beginning at the old one whenever an id is given would leave every Helm installation without that version's features. The operator can say it by starting one server of the last release first, as the runbook now advises.
+`TestAShardThatIsFoundedAgainAfterAPowerCutKeepsTheVersion` is expected to fail.

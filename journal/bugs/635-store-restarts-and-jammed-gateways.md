@@ -22,4 +22,4 @@ The third release listed these together as known issues. Four are fixed, and eig
 | Proxies with default settings add delays | Quicker redials would feed a jam, and nginx's default cannot be helped by any client. The files in `deploy/proxies` have neither fault ([88](088-proxies-defaults.md)) |
 | A browser plays nothing in a slot that rolls, until its `Confirm` has arrived | Confirming first, and going back to the old SSRC, each only move the hole. Neither was built ([109](109-roll-before-confirm.md)) |
 | Somebody who reaches no gateway loses her media 60 s after her worker began to stop | A standby now moves her with no gateway, if she has a pair to it. She can learn of a later standby only by signalling, and nothing else was tried |
-| A shard that loses its quorum during a node's renaming stays down until all have the new `--peers` | Nothing was tried. The runbook says how to go on, and a replacement under the old name avoids it |
+| A shard that loses its quorum during a node's renaming stays down until all have the new `--peers` | It has since been fixed, as [bug 1089](1089-quorum-lost-in-a-renaming.md) |

@@ -163,6 +163,8 @@ type ToStore struct {
 	TimeUs int64 `protobuf:"varint,17,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
 	// With no kind: asks for a keepalive at once.
 	Ask bool `protobuf:"varint,21,opt,name=ask,proto3" json:"ask,omitempty"`
+	// With a server's Hello or ask: when it last heard them, one of its shards had yet to commit the sender's version.
+	Upgrading bool `protobuf:"varint,190,opt,name=upgrading,proto3" json:"upgrading,omitempty"`
 	// With a call that changes something: a Drain, or a Locate that creates.
 	Attempt *Attempt `protobuf:"bytes,70,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// With a Locate or a Read, after FAILURE_NOT_CLEARED.
@@ -245,6 +247,13 @@ func (x *ToStore) GetTimeUs() int64 {
 func (x *ToStore) GetAsk() bool {
 	if x != nil {
 		return x.Ask
+	}
+	return false
+}
+
+func (x *ToStore) GetUpgrading() bool {
+	if x != nil {
+		return x.Upgrading
 	}
 	return false
 }
@@ -1409,22 +1418,10 @@ type Hello struct {
 	Shards uint32 `protobuf:"varint,8,opt,name=shards,proto3" json:"shards,omitempty"`
 	// How long the sender has been running. Drains prefer young workers.
 	UptimeMs uint64 `protobuf:"varint,9,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
-	// Every shard has accepted the sender's list of shards. Only stores of version 3 read it, and the four flags below.
-	LayoutAgreed bool `protobuf:"varint,10,opt,name=layout_agreed,json=layoutAgreed,proto3" json:"layout_agreed,omitempty"`
 	// The sender cannot reach the leader. Once this is answered, the connection
 	// carries a link of its own, TLS included, to the leader.
 	Tunnel bool `protobuf:"varint,11,opt,name=tunnel,proto3" json:"tunnel,omitempty"`
-	// The sender takes a large Reply as ReplyParts.
-	TakesParts bool `protobuf:"varint,12,opt,name=takes_parts,json=takesParts,proto3" json:"takes_parts,omitempty"`
-	// The worker answers a Prepare.
-	Prepares bool `protobuf:"varint,13,opt,name=prepares,proto3" json:"prepares,omitempty"`
-	// The worker takes a room without its history, and sends ReadHistory for that.
-	PullsHistory bool `protobuf:"varint,16,opt,name=pulls_history,json=pullsHistory,proto3" json:"pulls_history,omitempty"`
-	// The sender asks for the keepalives that it needs.
-	Asks bool `protobuf:"varint,17,opt,name=asks,proto3" json:"asks,omitempty"`
-	// The worker answers UDP probes at its address.
-	AnswersProbes bool `protobuf:"varint,20,opt,name=answers_probes,json=answersProbes,proto3" json:"answers_probes,omitempty"`
-	// Set by store nodes only: their name. They send nothing but SuspicionReports.
+	// Set only by the shard's own nodes: their name. They send nothing but SuspicionReports.
 	Node string `protobuf:"bytes,14,opt,name=node,proto3" json:"node,omitempty"`
 	// With node: the port on which it serves workers and gateways.
 	Port uint32 `protobuf:"varint,15,opt,name=port,proto3" json:"port,omitempty"`
@@ -1434,10 +1431,8 @@ type Hello struct {
 	ListVersion uint64 `protobuf:"varint,41,opt,name=list_version,json=listVersion,proto3" json:"list_version,omitempty"`
 	// Set by workers only: where clients send them media.
 	MediaAddresses []string `protobuf:"bytes,42,rep,name=media_addresses,json=mediaAddresses,proto3" json:"media_addresses,omitempty"`
-	// When the sender last heard them, one of its shards had yet to commit the sender's version.
-	Upgrading     bool `protobuf:"varint,43,opt,name=upgrading,proto3" json:"upgrading,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -1533,51 +1528,9 @@ func (x *Hello) GetUptimeMs() uint64 {
 	return 0
 }
 
-func (x *Hello) GetLayoutAgreed() bool {
-	if x != nil {
-		return x.LayoutAgreed
-	}
-	return false
-}
-
 func (x *Hello) GetTunnel() bool {
 	if x != nil {
 		return x.Tunnel
-	}
-	return false
-}
-
-func (x *Hello) GetTakesParts() bool {
-	if x != nil {
-		return x.TakesParts
-	}
-	return false
-}
-
-func (x *Hello) GetPrepares() bool {
-	if x != nil {
-		return x.Prepares
-	}
-	return false
-}
-
-func (x *Hello) GetPullsHistory() bool {
-	if x != nil {
-		return x.PullsHistory
-	}
-	return false
-}
-
-func (x *Hello) GetAsks() bool {
-	if x != nil {
-		return x.Asks
-	}
-	return false
-}
-
-func (x *Hello) GetAnswersProbes() bool {
-	if x != nil {
-		return x.AnswersProbes
 	}
 	return false
 }
@@ -1615,13 +1568,6 @@ func (x *Hello) GetMediaAddresses() []string {
 		return x.MediaAddresses
 	}
 	return nil
-}
-
-func (x *Hello) GetUpgrading() bool {
-	if x != nil {
-		return x.Upgrading
-	}
-	return false
 }
 
 // LeaderHeartbeat comes from the leader every 200 to 300 ms, each after a fenced commit,
@@ -3874,7 +3820,9 @@ type StartList struct {
 	List  *logpb.ShardList       `protobuf:"bytes,1,opt,name=list,proto3" json:"list,omitempty"`
 	// Set in the call that decides a change, which the first shard takes only while it holds this seal.
 	// All other calls pass on a list that has been decided, or give a new cluster its first.
-	Seal          uint64 `protobuf:"varint,2,opt,name=seal,proto3" json:"seal,omitempty"`
+	Seal uint64 `protobuf:"varint,2,opt,name=seal,proto3" json:"seal,omitempty"`
+	// Set by an added shard, whose word counts only if the list adds to the receiver's own.
+	OnlyAdds      bool `protobuf:"varint,3,opt,name=only_adds,json=onlyAdds,proto3" json:"only_adds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3921,6 +3869,13 @@ func (x *StartList) GetSeal() uint64 {
 		return x.Seal
 	}
 	return 0
+}
+
+func (x *StartList) GetOnlyAdds() bool {
+	if x != nil {
+		return x.OnlyAdds
+	}
+	return false
 }
 
 // Clearance says that some shards have passed a name on. They have neither its log nor its saved room, and never will again.
@@ -4748,11 +4703,12 @@ var File_clusterpb_store_proto protoreflect.FileDescriptor
 
 const file_clusterpb_store_proto_rawDesc = "" +
 	"\n" +
-	"\x15clusterpb/store.proto\x12\x0flantern.cluster\x1a\x18clusterpb/liveness.proto\x1a\x11logpb/entry.proto\x1a\x12logpb/record.proto\"\x93\f\n" +
+	"\x15clusterpb/store.proto\x12\x0flantern.cluster\x1a\x18clusterpb/liveness.proto\x1a\x11logpb/entry.proto\x1a\x12logpb/record.proto\"\xb2\f\n" +
 	"\aToStore\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12\x17\n" +
 	"\atime_us\x18\x11 \x01(\x03R\x06timeUs\x12\x10\n" +
-	"\x03ask\x18\x15 \x01(\bR\x03ask\x122\n" +
+	"\x03ask\x18\x15 \x01(\bR\x03ask\x12\x1d\n" +
+	"\tupgrading\x18\xbe\x01 \x01(\bR\tupgrading\x122\n" +
 	"\aattempt\x18F \x01(\v2\x18.lantern.cluster.AttemptR\aattempt\x129\n" +
 	"\tclearance\x18\xaa\x01 \x01(\v2\x1a.lantern.cluster.ClearanceR\tclearance\x12.\n" +
 	"\x05hello\x18\x02 \x01(\v2\x16.lantern.cluster.HelloH\x00R\x05hello\x12:\n" +
@@ -4843,7 +4799,7 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	" \x01(\x06R\x05store\";\n" +
 	"\vNodeAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xf3\x04\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xbd\x03\n" +
 	"\x05Hello\x12+\n" +
 	"\x06worker\x18\x01 \x01(\v2\x13.lantern.log.WorkerR\x06worker\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x14\n" +
@@ -4853,22 +4809,14 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\agateway\x18\x06 \x01(\tR\agateway\x12\x14\n" +
 	"\x05shard\x18\a \x01(\rR\x05shard\x12\x16\n" +
 	"\x06shards\x18\b \x01(\rR\x06shards\x12\x1b\n" +
-	"\tuptime_ms\x18\t \x01(\x04R\buptimeMs\x12#\n" +
-	"\rlayout_agreed\x18\n" +
-	" \x01(\bR\flayoutAgreed\x12\x16\n" +
-	"\x06tunnel\x18\v \x01(\bR\x06tunnel\x12\x1f\n" +
-	"\vtakes_parts\x18\f \x01(\bR\n" +
-	"takesParts\x12\x1a\n" +
-	"\bprepares\x18\r \x01(\bR\bprepares\x12#\n" +
-	"\rpulls_history\x18\x10 \x01(\bR\fpullsHistory\x12\x12\n" +
-	"\x04asks\x18\x11 \x01(\bR\x04asks\x12%\n" +
-	"\x0eanswers_probes\x18\x14 \x01(\bR\ranswersProbes\x12\x12\n" +
+	"\tuptime_ms\x18\t \x01(\x04R\buptimeMs\x12\x16\n" +
+	"\x06tunnel\x18\v \x01(\bR\x06tunnel\x12\x12\n" +
 	"\x04node\x18\x0e \x01(\tR\x04node\x12\x12\n" +
 	"\x04port\x18\x0f \x01(\rR\x04port\x12\x14\n" +
 	"\x05store\x18( \x01(\x06R\x05store\x12!\n" +
 	"\flist_version\x18) \x01(\x04R\vlistVersion\x12'\n" +
-	"\x0fmedia_addresses\x18* \x03(\tR\x0emediaAddresses\x12\x1c\n" +
-	"\tupgrading\x18+ \x01(\bR\tupgrading\"\xfd\x02\n" +
+	"\x0fmedia_addresses\x18* \x03(\tR\x0emediaAddressesJ\x04\b\n" +
+	"\x10\vJ\x04\b\f\x10\rJ\x04\b\r\x10\x0eJ\x04\b\x10\x10\x11J\x04\b\x11\x10\x12J\x04\b\x14\x10\x15J\x04\b+\x10,\"\xfd\x02\n" +
 	"\x0fLeaderHeartbeat\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bprogress\x18\x02 \x01(\x04R\bprogress\x12\x17\n" +
@@ -5044,10 +4992,11 @@ const file_clusterpb_store_proto_rawDesc = "" +
 	"\rFinishUpgrade\"3\n" +
 	"\tSealShard\x12\x12\n" +
 	"\x04seal\x18\x01 \x01(\x04R\x04seal\x12\x12\n" +
-	"\x04undo\x18\x02 \x01(\bR\x04undo\"K\n" +
+	"\x04undo\x18\x02 \x01(\bR\x04undo\"h\n" +
 	"\tStartList\x12*\n" +
 	"\x04list\x18\x01 \x01(\v2\x16.lantern.log.ShardListR\x04list\x12\x12\n" +
-	"\x04seal\x18\x02 \x01(\x04R\x04seal\"j\n" +
+	"\x04seal\x18\x02 \x01(\x04R\x04seal\x12\x1b\n" +
+	"\tonly_adds\x18\x03 \x01(\bR\bonlyAdds\"j\n" +
 	"\tClearance\x12!\n" +
 	"\flist_version\x18\x01 \x01(\x04R\vlistVersion\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\x12$\n" +

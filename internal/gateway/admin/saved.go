@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -58,14 +59,17 @@ func (c *call) listSaved() (*adminpb.SavedRooms, error) {
 	const enoughRooms, enoughBytes = 1000, 1 << 20
 	list := new(adminpb.SavedRooms)
 	for size := 0; shard < c.Store.Count() && len(list.GetRooms()) < enoughRooms && size < enoughBytes; {
-		reply, err := c.askShard(c.Context(), shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Inspect{Inspect: &clusterpb.Inspect{SavedFrom: new(from)}}})
+		part, err := c.savedFrom(shard, from)
+		if err == nil {
+			err = c.dropPassedOn(part, shard, from)
+		}
 		if err != nil {
 			return nil, err
 		}
-		for _, stored := range reply.GetShard().GetSaved() {
+		for _, stored := range part.GetSaved() {
 			list.Rooms, size = append(list.Rooms, storedRoom(stored)), size+proto.Size(stored)
 		}
-		if from = reply.GetShard().GetSavedNext(); from == 0 {
+		if from = part.GetSavedNext(); from == 0 {
 			shard++
 		}
 	}
@@ -73,4 +77,31 @@ func (c *call) listSaved() (*adminpb.SavedRooms, error) {
 		list.NextPage = fmt.Sprintf(pageFormat, shard, from)
 	}
 	return list, nil
+}
+
+// savedFrom returns a shard's saved rooms on some of its pages. A name has the same page in every shard.
+func (c *call) savedFrom(shard int, page uint32) (*clusterpb.Shard, error) {
+	reply, err := c.askShard(c.Context(), shard, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Inspect{Inspect: &clusterpb.Inspect{SavedFrom: new(page)}}})
+	return reply.GetShard(), err
+}
+
+// dropPassedOn takes the rooms that a later shard has saved out of a part of a shard's list. Only a restore leaves such old copies.
+func (c *call) dropPassedOn(part *clusterpb.Shard, shard int, from uint32) error {
+	end := func(part *clusterpb.Shard) uint32 { return cmp.Or(part.GetSavedNext(), math.MaxUint32) }
+	for later := shard + 1; later < c.Store.Count(); later++ {
+		mayHave := func(r *clusterpb.SavedRoom) bool { return slices.Contains(c.Store.Chain(r.GetRoom()), later) }
+		for page := from; page < end(part) && slices.ContainsFunc(part.GetSaved(), mayHave); {
+			theirs, err := c.savedFrom(later, page)
+			if err != nil {
+				return err
+			}
+			taken := map[string]bool{}
+			for _, r := range theirs.GetSaved() {
+				taken[r.GetRoom()] = true //mutant:listed-once
+			}
+			part.Saved = slices.DeleteFunc(part.Saved, func(r *clusterpb.SavedRoom) bool { return taken[r.GetRoom()] })
+			page = end(theirs)
+		}
+	}
+	return nil
 }

@@ -21,7 +21,7 @@ func afterComparison(t *testing.T) (s *service, w1, g *Peer, next string, reclai
 	s.term = New(s.now, s.table, Config{Retention: time.Minute, History: 5, Kept: 100})
 	s.term.Begin(s.now, s.now.UnixMicro())
 	next = fmt.Sprint("w1/", 1<<32+2+1<<16+5)
-	return s, w1, g, next, []string{"w1: revoke r/1 for " + next, "w1: assign r " + next + " CAUSE_RELEASED, 3 records"}
+	return s, w1, g, next, []string{"w1: revoke r/1 for " + next, "w1: assign r " + next + " CAUSE_RELEASED, 3 records", "w1: standbys r " + next + ">w2"}
 }
 
 func TestARoomIsClaimedAgainOnlyIfItsOwnerIsAheadOfItsLog(t *testing.T) {
@@ -41,24 +41,24 @@ func TestARoomIsClaimedAgainOnlyIfItsOwnerIsAheadOfItsLog(t *testing.T) {
 			s, w1, _, next, reclaimed := afterComparison(t)
 			s.term.Greet(w1, c.heard)
 			if s.sync(w1, &clusterpb.Holding{Room: "r", Epoch: 1, Position: c.position}); c.ahead {
-				s.commit(append(reclaimed, "w1: revoke r/1 for "+next, "w1: synced")...)
+				s.commit(append(reclaimed, "w1: revoke r/1 for "+next, "w1: all standbys r "+next+">w2", "w1: synced")...)
 			} else {
-				s.commit("w1: synced")
+				s.commit("w1: all standbys r w1/1>w2", "w1: synced")
 			}
 		})
 	}
 }
 
 func TestAnEarlierHistorysClaimIsNeverAssigned(t *testing.T) {
-	s, w1, _, _, reclaimed := afterComparison(t)
+	s, w1, _, next, reclaimed := afterComparison(t)
 	s.sync(w1)
-	s.commit(append(reclaimed, "w1: synced")...)
+	s.commit(append(reclaimed, "w1: all standbys r "+next+">w2", "w1: synced")...)
 }
 
 func TestATicketForALostClaimHasItsRoomClaimedAgainOnce(t *testing.T) {
 	s, w1, g, next, reclaimed := afterComparison(t)
 	s.sync(w1, &clusterpb.Holding{Room: "r", Epoch: 1, Position: 2})
-	s.commit("w1: synced")
+	s.commit("w1: all standbys r w1/1>w2", "w1: synced")
 	show := func(epoch uint64) {
 		s.term.Handle(g, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Locate{Locate: &clusterpb.Locate{Room: "r", KnownEpoch: epoch}}})
 	}

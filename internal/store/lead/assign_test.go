@@ -16,7 +16,7 @@ func TestALargeLogWaitsWhileItsOwnersLinkIsBackedUp(t *testing.T) {
 	w2.Link = link
 	s.append(w1, 1, 2, make([]byte, 200<<10))
 	s.view[0].Silence = s.step
-	s.commit("w1: ack r@2", "g: directory -w1 r=w2/2", "w1: revoke r/1 for w2/2")
+	s.commit("w1: ack r@2", "g: directory -w1 r=w2/2", "w1: revoke r/1 for w2/2", "w2: standbys r w2/2>")
 	s.commit()
 
 	link.backlog = 0
@@ -31,9 +31,9 @@ func TestALogDoesNotWaitForALinkThatItsOwnerHasLeft(t *testing.T) {
 	tunnel := &Peer{Link: recorder{s, "tunnel"}, Hello: w2.Hello}
 	w2.Link = &backedUp{w2.Link, 64 << 20}
 	s.sync(tunnel)
-	s.commit("tunnel: synced")
+	s.commit("tunnel: all standbys r w1/1>w2", "tunnel: synced")
 	s.append(w1, 1, 2, make([]byte, 200<<10))
 	s.view[0].Silence = s.step
 	const assign = ": assign r w2/2 CAUSE_FAILED, 2 records after 1"
-	s.commit("w1: ack r@2", "g: directory -w1 r=w2/2", "w1: revoke r/1 for w2/2", "tunnel"+assign, "w2"+assign)
+	s.commit("w1: ack r@2", "g: directory -w1 r=w2/2", "w1: revoke r/1 for w2/2", "tunnel"+assign, "w2"+assign, "tunnel: standbys r w2/2>", "w2: standbys r w2/2>")
 }

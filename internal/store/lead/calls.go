@@ -44,8 +44,6 @@ func (t *Term) decide(c *call) {
 	case *clusterpb.ToStore_Locate:
 		t.noteTickets(kind.Locate)
 		c.failure = t.decideLocate(kind.Locate)
-	case *clusterpb.ToStore_Sync:
-		t.pinPosition(c.from.Hello)
 	case *clusterpb.ToStore_SealShard:
 		c.obstacle = t.seal(kind.SealShard)
 	case *clusterpb.ToStore_StartList:

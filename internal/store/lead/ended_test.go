@@ -72,7 +72,7 @@ func TestTheNextMeetingHasOnlyItsOwnAnnouncement(t *testing.T) {
 		s.endMeeting(w, 4) // Its next owner says so again.
 		s.sync(w, &clusterpb.Holding{Room: "r", Epoch: 1, Ended: true})
 		s.append(w, 1, 4, []byte("start"))
-		s.commit("w1: ack r@3 r@4", "w1: synced")
+		s.commit("w1: ack r@3 r@4", "w1: all standbys", "w1: synced")
 		if s.expectListed(1); s.table.Room("r").Expected != announced {
 			t.Errorf("%d are expected, and %d were announced", s.table.Room("r").Expected, announced)
 		}
@@ -92,7 +92,7 @@ func TestLateWordOfAnEndDoesNotHideTheNextMeeting(t *testing.T) {
 		},
 		"in a Sync": func(s *service, w *Peer) {
 			s.sync(w, &clusterpb.Holding{Room: "r", Epoch: 1, Ended: true})
-			s.commit("w1: synced")
+			s.commit("w1: all standbys", "w1: synced")
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

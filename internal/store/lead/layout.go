@@ -33,14 +33,6 @@ func (t *Term) outdated() bool {
 	return t.workersList > h.ListVersion || t.offered.version > h.ListVersion && h.Time < t.offered.untilUs
 }
 
-// pinPosition is for a shard that an earlier release founded, and that has no position yet. It takes the one that
-// its first worker or gateway takes it for. A process sends its Sync only once all of its shards have accepted it.
-func (t *Term) pinPosition(hello *clusterpb.Hello) {
-	if h := &t.pendingBatch.Header; h.ListVersion == 0 && h.Shards == 0 && h.Seal == 0 {
-		h.Shard, h.Shards = hello.GetShard(), hello.GetShards()
-	}
-}
-
 // seal keeps the shard empty while a new series is begun, or undoes that.
 func (t *Term) seal(m *clusterpb.SealShard) error {
 	switch h := &t.pendingBatch.Header; {
@@ -67,6 +59,9 @@ func (t *Term) seal(m *clusterpb.SealShard) error {
 func (t *Term) startList(m *clusterpb.StartList, from *clusterpb.Hello) error {
 	h, list := &t.pendingBatch.Header, m.GetList()
 	place := shardlist.PlaceOf(t.cfg.Store, shardlist.Stores(shardlist.Serving(list)))
+	if m.GetOnlyAdds() && !shardlist.AddsTo(h.List(), list) {
+		return nil // The cluster has gone another way since.
+	}
 	passedOn := from.GetWorker() != nil || from.GetGateway() != ""
 	if passedOn && list.GetVersion() > h.ListVersion {
 		t.offered = offer{list.GetVersion(), h.Time + offerLasts.Microseconds()}

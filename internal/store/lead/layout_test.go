@@ -97,7 +97,7 @@ func TestAShardAnswersOnlyForTheNamesThatItsListGivesIt(t *testing.T) {
 			s.start(list, 0, done)
 			s.w.Hello.Shards, s.g.Hello.Shards = 1, 1
 			s.sync(s.w)
-			s.commit("w1: synced")
+			s.commit("w1: all standbys", "w1: synced")
 			s.create("g: FAILURE_WRONG_SHARD")
 			s.locate(s.g, false)
 			s.commit("g: FAILURE_WRONG_SHARD")
@@ -142,5 +142,26 @@ func TestAShardThatCannotTakeALaterListAnswersForNoName(t *testing.T) {
 			s.commit("g: FAILURE_REFUSED")
 			s.create("g: FAILURE_WRONG_SHARD")
 		})
+	}
+}
+
+// The shard was restored, and a third was then added in the place of the one that now speaks.
+func TestAnAddedShardsListCountsOnlyIfItAddsToTheShardsOwn(t *testing.T) {
+	const third, fourth = 3, 4
+	s := newListedService(t)
+	adding := func(version uint64, stores ...uint64) *logpb.ShardList {
+		list := shardlist.Activate(shardlist.Extend(listOf(1, own), listOf(0, stores...).GetShards()))
+		list.Version = version
+		return list
+	}
+	s.start(adding(3, own, third), 0, done)
+	for _, c := range []struct {
+		list *logpb.ShardList
+		want uint64
+	}{{adding(5, own, other, fourth), 3}, {listOf(5, own, third), 3}, {adding(5, own, third, fourth), 5}} {
+		s.term.Handle(s.tool, &clusterpb.ToStore{Kind: &clusterpb.ToStore_StartList{StartList: &clusterpb.StartList{List: c.list, OnlyAdds: true}}})
+		if s.commit(done); s.table.Header().ListVersion != c.want {
+			t.Errorf("after {%v}, the shard has version %d", c.list, s.table.Header().ListVersion)
+		}
 	}
 }

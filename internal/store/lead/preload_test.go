@@ -13,7 +13,7 @@ import (
 // withPreload returns a service in which w2 has been sent w1's room, with no commit.
 func withPreload(t *testing.T) (s *service, w1, w2 *Peer) {
 	s, w1, w2, _ = withRoom(t)
-	w2.Hello.Prepares, s.step = true, 100*time.Millisecond
+	s.step = 100 * time.Millisecond
 	s.suspect(w2)
 	s.sent("w2: prepare r w1/1, 1 records")
 	return s, w1, w2
@@ -42,19 +42,19 @@ func TestACrashClaimBringsAStandbyOnlyTheNewerRecords(t *testing.T) {
 	s.suspect(w2)
 	s.append(w1, 1, 3, nil)
 	s.view[0].Silence = time.Second
-	s.commit("w1: ack r@3", "g: directory -w1 r=w2/2", "w1: revoke r/1 for w2/2", "w2: assign r w2/2 CAUSE_FAILED, 3 records after 1")
+	s.commit("w1: ack r@3", "g: directory -w1 r=w2/2", "w1: revoke r/1 for w2/2", "w2: assign r w2/2 CAUSE_FAILED, 3 records after 1", "w2: standbys r w2/2>")
 }
 
 func TestAStandbyServesNoLaterEpochAndNoOtherCause(t *testing.T) {
 	s, w1, _ := withPreload(t)
 	s.release(w1, 1, clusterpb.Release_REASON_RECLAIM)
-	s.commit("g: directory r=w1/2", "w1: revoke r/1 for w1/2", "w1: assign r w1/2 CAUSE_RELEASED, 2 records")
+	s.commit("g: directory r=w1/2", "w1: revoke r/1 for w1/2", "w1: assign r w1/2 CAUSE_RELEASED, 2 records", "w1: standbys r w1/2>w2", "w2: standbys r w1/2>w2")
 	s.view[0].Silence = time.Second
-	s.commit("g: directory -w1 r=w2/3", "w1: revoke r/2 for w2/3", "w2: assign r w2/3 CAUSE_FAILED, 3 records")
+	s.commit("g: directory -w1 r=w2/3", "w1: revoke r/2 for w2/3", "w2: assign r w2/3 CAUSE_FAILED, 3 records", "w2: standbys r w2/3>")
 
 	s, _, _ = withPreload(t)
 	s.view[0].Heartbeat.Stopping = true
-	s.commit("w2: prepare r w1/1, 0 records") // A drain still waits for its answer.
+	s.commit("w1: standbys r w1/1>", "w2: standbys r w1/1>", "w2: prepare r w1/1, 0 records") // A drain still waits for its answer.
 }
 
 func TestAStandbyLapsesWithTimeAndWithASync(t *testing.T) {
@@ -62,7 +62,7 @@ func TestAStandbyLapsesWithTimeAndWithASync(t *testing.T) {
 		func(s *service, _ *Peer) { s.wait(preloadLife) },
 		func(s *service, w2 *Peer) {
 			s.sync(w2)
-			s.commit("w2: synced")
+			s.commit("w2: all standbys", "w2: synced")
 		},
 	} {
 		s, _, w2 := withPreload(t)
@@ -81,7 +81,7 @@ func TestWrongSuspicionsKeepToABudget(t *testing.T) {
 	suspectAfresh := func(want ...string) {
 		t.Helper()
 		s.sync(w2) // It then needs the whole log again.
-		s.commit("w2: synced")
+		s.commit("w2: all standbys", "w2: synced")
 		s.wait(preloadFresh - s.step)
 		s.suspect(w2)
 		s.sent(want...)

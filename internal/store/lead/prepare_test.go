@@ -9,9 +9,9 @@ import (
 // whilePreparing returns a service in which w2 has been asked to load w1's room.
 func whilePreparing(t *testing.T) (s *service, w1, w2 *Peer) {
 	s, w1, w2, _ = withRoom(t)
-	w2.Hello.Prepares, s.view[0].Heartbeat.Stopping, s.step = true, true, prepareLimit/4
+	s.view[0].Heartbeat.Stopping, s.step = true, prepareLimit/4
 	s.append(w1, 1, 2, nil)
-	s.commit("w1: ack r@2", "w2: prepare r w1/1, 2 records")
+	s.commit("w1: ack r@2", "w1: standbys r w1/1>", "w2: standbys r w1/1>", "w2: prepare r w1/1, 2 records")
 	return s, w1, w2
 }
 

@@ -10,7 +10,6 @@ import (
 // withStandby returns a service of three workers, in which w1 owns room r and w2 stands by for it.
 func withStandby(t *testing.T) (s *service, workers []*Peer) {
 	s = newService(t)
-	s.showsStandbys = true
 	workers = []*Peer{s.worker(), s.worker(), s.worker()}
 	for _, w := range workers {
 		w.Hello.MediaAddresses = []string{w.Hello.GetWorker().GetName() + ":7000"}

@@ -26,8 +26,6 @@ type service struct {
 	transcript []string
 	// refreshes has the routine Prepares, which wait for no commit.
 	refreshes []string
-	// showsStandbys puts the naming of standbys in the transcript too.
-	showsStandbys bool
 	// inFlight has the batches that are sealed and not yet committed.
 	inFlight [][]byte
 }
@@ -58,9 +56,7 @@ func (r recorder) Send(sent proto.Message) {
 		r.refreshes = append(r.refreshes, r.name+": "+describe(m))
 		return
 	}
-	if m.GetStandbys() == nil || r.showsStandbys {
-		r.transcript = append(r.transcript, r.name+": "+describe(m))
-	}
+	r.transcript = append(r.transcript, r.name+": "+describe(m))
 }
 
 func describe(m *clusterpb.FromStore) (text string) {
@@ -155,6 +151,13 @@ func (s *service) overtake() {
 // commit ends the round, commits all that is in flight, and checks what was sent.
 func (s *service) commit(want ...string) {
 	s.Helper()
+	s.conclude()
+	s.sent(want...)
+	s.beginNext()
+}
+
+func (s *service) conclude() {
+	s.Helper()
 	for s.seal(); len(s.inFlight) > 0; s.inFlight = s.inFlight[1:] {
 		s.term.Acknowledge()
 		if err := s.table.Apply(s.inFlight[0]); err != nil {
@@ -162,7 +165,9 @@ func (s *service) commit(want ...string) {
 		}
 		s.term.Conclude(s.now.UnixMicro())
 	}
-	s.sent(want...)
+}
+
+func (s *service) beginNext() {
 	s.now = s.now.Add(s.step)
 	s.term.Begin(s.now, s.now.UnixMicro())
 }
@@ -215,11 +220,11 @@ func withRoom(t *testing.T) (s *service, w1, w2, g *Peer) {
 	s.sync(w1)
 	s.sync(w2)
 	s.sync(g)
-	s.commit("w1: synced", "w2: synced", "g: directory +w1 +w2", "g: synced")
+	s.commit("w1: all standbys", "w1: synced", "w2: all standbys", "w2: synced", "g: directory +w1 +w2", "g: synced")
 	s.term.Bulk.Cancel(g.Link, copyCall) // The transcript has had its pages.
 	s.locate(g, true)
 	s.locate(g, true)
-	s.commit("g: directory r=w1/1", "w1: assign r w1/1 CAUSE_CREATED, 1 records", "g: reply w1/1", "g: reply w1/1")
+	s.commit("g: directory r=w1/1", "w1: assign r w1/1 CAUSE_CREATED, 1 records", "w1: standbys r w1/1>w2", "w2: standbys r w1/1>w2", "g: reply w1/1", "g: reply w1/1")
 	return s, w1, w2, g
 }
 
@@ -236,7 +241,7 @@ func TestTakeoverKeepsTheLastWritesAndFencesTheRest(t *testing.T) {
 	s.append(w1, 1, 2, nil)
 	s.append(w1, 1, 4, nil)
 	s.view[0].Silence = time.Second
-	s.commit("w1: ack r@2", "g: directory -w1 r=w2/2", "w1: revoke r/1 for w2/2", "w2: assign r w2/2 CAUSE_FAILED, 3 records")
+	s.commit("w1: ack r@2", "g: directory -w1 r=w2/2", "w1: revoke r/1 for w2/2", "w2: assign r w2/2 CAUSE_FAILED, 3 records", "w2: standbys r w2/2>")
 
 	s.append(w1, 1, 3, nil)
 	s.release(w1, 1, clusterpb.Release_REASON_ENDED)
@@ -248,10 +253,10 @@ func TestEndedRoomComesBackAboveItsEpochs(t *testing.T) {
 	s, w1, _, g := withRoom(t)
 	s.release(w1, 1, clusterpb.Release_REASON_RECLAIM)
 	s.release(w1, 1, clusterpb.Release_REASON_RECLAIM)
-	s.commit("g: directory r=w1/2", "w1: revoke r/1 for w1/2", "w1: assign r w1/2 CAUSE_RELEASED, 2 records")
+	s.commit("g: directory r=w1/2", "w1: revoke r/1 for w1/2", "w1: assign r w1/2 CAUSE_RELEASED, 2 records", "w1: standbys r w1/2>w2", "w2: standbys r w1/2>w2")
 	s.release(w1, 2, clusterpb.Release_REASON_ENDED)
 	s.locate(g, true)
-	s.commit("w1: revoke r/2 for w1/3", "g: directory r=w0/2 r=w1/3", "w1: assign r w1/3 CAUSE_CREATED, 1 records", "g: reply w1/3")
+	s.commit("w1: revoke r/2 for w1/3", "g: directory r=w0/2 r=w1/3", "w1: assign r w1/3 CAUSE_CREATED, 1 records", "w1: standbys r w1/3>w2", "w2: standbys r w1/3>w2", "g: reply w1/3")
 }
 
 func TestSyncRepairsWhatAnOldLeaderNeverSaid(t *testing.T) {
@@ -267,9 +272,9 @@ func TestSyncRepairsWhatAnOldLeaderNeverSaid(t *testing.T) {
 	s.sync(w2)
 	s.sync(g)
 	s.sent("w2: assign r w2/2 CAUSE_DRAINED, 2 records")
-	s.commit("w1: revoke r/1 for w2/2", "w1: revoke gone/1 for nobody", "w1: synced", "w2: synced", "g: directory +w1 +w2 r=w2/2", "g: synced")
+	s.commit("w1: revoke r/1 for w2/2", "w1: revoke gone/1 for nobody", "w1: all standbys", "w1: synced", "w2: all standbys", "w2: synced", "g: directory +w1 +w2 r=w2/2", "g: synced")
 	s.sync(w2, &clusterpb.Holding{Room: "r", Epoch: 2})
-	s.commit("w2: synced")
+	s.commit("w2: all standbys", "w2: synced")
 }
 
 func TestDeadGatewaysCannotBlockAVerdict(t *testing.T) {
@@ -297,7 +302,8 @@ func TestFullLogIsClaimedAgainAndIsNoPanic(t *testing.T) {
 		s.append(w1, epoch, epoch+1, tooMuch)
 		s.commit()
 		s.commit(fmt.Sprint("g: directory r=w1/", epoch+1), fmt.Sprintf("w1: revoke r/%d for w1/%d", epoch, epoch+1),
-			fmt.Sprintf("w1: assign r w1/%d CAUSE_RELEASED, %[1]d records", epoch+1))
+			fmt.Sprintf("w1: assign r w1/%d CAUSE_RELEASED, %[1]d records", epoch+1),
+			fmt.Sprintf("w1: standbys r w1/%d>w2", epoch+1), fmt.Sprintf("w2: standbys r w1/%d>w2", epoch+1))
 	}
 	if s.term.Placer.Quarantined("r") {
 		t.Error("it is quarantined")
@@ -306,9 +312,14 @@ func TestFullLogIsClaimedAgainAndIsNoPanic(t *testing.T) {
 
 func TestIdleRoomDoesNotHoldTheHorizon(t *testing.T) {
 	s, _, _, _ := withRoom(t)
+	var sent []string
 	for range 300 {
-		s.commit()
+		s.conclude()
+		sent, s.transcript = append(sent, s.transcript...), nil
+		s.beginNext()
 	}
+	s.transcript = sent
+	s.sent("w1: standbys r w1/1>", "w2: standbys r w1/1>") // An empty room needs none.
 	if behind := s.now.Sub(time.UnixMicro(s.term.Horizon())); behind > 65*time.Second {
 		t.Errorf("the horizon is %v behind", behind)
 	}
@@ -325,7 +336,7 @@ func TestRoundsInFlightBuildOnEachOtherAndAnswerInOrder(t *testing.T) {
 	s.append(w1, 1, 4, nil)
 	s.commit("w1: ack r@2", "g: reply w1/1",
 		"w1: ack r@3", "g: directory -w1 r=w2/2", "w1: revoke r/1 for w2/2", "w2: assign r w2/2 CAUSE_FAILED, 3 records after 1",
-		"w1: revoke r/1 for w2/2")
+		"w2: standbys r w2/2>", "w1: revoke r/1 for w2/2")
 }
 
 func TestAnswersComeFromTheTableWhileThePlacerIsAhead(t *testing.T) {
@@ -337,7 +348,7 @@ func TestAnswersComeFromTheTableWhileThePlacerIsAhead(t *testing.T) {
 	s.term.Handle(g, &clusterpb.ToStore{Call: 1, Kind: &clusterpb.ToStore_Inspect{Inspect: &clusterpb.Inspect{WithRooms: true}}})
 	s.overtake()
 	s.release(w1, 1, clusterpb.Release_REASON_ENDED)
-	s.commit("w1: synced", "g: reply w1/1", "w1: revoke r/1 for nobody", "g: directory r=w0/1")
+	s.commit("w1: all standbys r w1/1>w2", "w1: synced", "g: reply w1/1", "w1: revoke r/1 for nobody", "g: directory r=w0/1", "w2: standbys r /0>")
 }
 
 // A worker that leaves a tunnel for the direct link has sent a Sync on each, and the tunnel's has the longer way.
@@ -345,10 +356,10 @@ func TestAWorkerIsToldOnWhicheverLinkItKeeps(t *testing.T) {
 	s, _, w2, _ := withRoom(t)
 	tunnel := closable{recorder{s, "tunnel"}, make(chan struct{})}
 	s.sync(&Peer{Link: tunnel, Hello: w2.Hello})
-	s.commit("tunnel: synced")
+	s.commit("tunnel: all standbys r w1/1>w2", "tunnel: synced")
 	close(tunnel.done)
 	s.view[0].Silence = time.Second
-	s.commit("g: directory -w1 r=w2/2", "w1: revoke r/1 for w2/2", "w2: assign r w2/2 CAUSE_FAILED, 1 records after 1")
+	s.commit("g: directory -w1 r=w2/2", "w1: revoke r/1 for w2/2", "w2: assign r w2/2 CAUSE_FAILED, 1 records after 1", "w2: standbys r w2/2>")
 }
 
 type closable struct {
