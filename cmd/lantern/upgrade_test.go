@@ -306,7 +306,8 @@ func TestAShardThatIsFoundedAgainAfterAPowerCutKeepsTheVersion(t *testing.T) {
 func foundAgainAfterAPowerCut(t *testing.T, shards int) {
 	d := newUpgradeDrill(t, shards)
 	d.install(d.this, d.servers...)
-	d.foundAgain(slices.Concat(d.cluster.Processes(cluster.Gateway), d.cluster.Processes(cluster.Worker))...)
+	// Any other shard comes back last, so the servers have greeted the empty one by then.
+	d.foundAgain(slices.Concat(d.cluster.Processes(cluster.Gateway), d.cluster.Processes(cluster.Worker), d.cluster.Processes(cluster.Store)[3:])...)
 	status, err := d.cluster.Inspect(t.Context(), 0)
 	if d.must(err); status.GetVersion() != version.Previous {
 		t.Error("the rollback is closed")

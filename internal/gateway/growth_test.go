@@ -85,6 +85,27 @@ func TestARestoredShardHidesNoRoomThatALaterOneHasSaved(t *testing.T) {
 	}
 }
 
+func TestADirectoryAloneTakesNoRoomFromAnEarlierShard(t *testing.T) {
+	for restored, bothRestored := range map[string]bool{"the earlier is restored": false, "both are": true} {
+		t.Run(restored, func(t *testing.T) {
+			inRig(t, 2, func(t *testing.T, r *rig) {
+				later := r.startShard()
+				name := r.activate(later)
+				later.move([]string{name}, r.workers[1])
+				if time.Sleep(time.Second); bothRestored { // The gateway has yet to hear of that.
+					later.mu.Lock()
+					delete(later.rooms, name)
+					later.mu.Unlock()
+				}
+				r.store.move([]string{name}, r.workers[0])
+				if time.Sleep(time.Second); r.store.has(name) != bothRestored {
+					t.Errorf("the later shard has the room: %t, and so does the earlier: %t", later.has(name), r.store.has(name))
+				}
+			})
+		})
+	}
+}
+
 func TestASavedRoomThatTwoShardsHaveIsListedOnce(t *testing.T) {
 	inRig(t, 1, func(t *testing.T, r *rig) {
 		later := r.startShard()

@@ -27,12 +27,14 @@ type rooms struct {
 	mu     sync.Mutex
 	shards [shardlist.MaxShards]*directory.Shard
 	local  map[string]*localRoom
+	// settling has the names that two shards list.
+	settling map[string]bool
 	// quarantinesEnd is the latest time until which any room was said to be held back.
 	quarantinesEnd time.Time
 }
 
 func newRooms(g *gateway) *rooms {
-	rs := &rooms{g: g, local: map[string]*localRoom{}}
+	rs := &rooms{g: g, local: map[string]*localRoom{}, settling: map[string]bool{}}
 	for shard := range rs.shards {
 		rs.shards[shard] = directory.New()
 	}

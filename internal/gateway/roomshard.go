@@ -3,9 +3,11 @@ package gateway
 import (
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/lanternwork/lantern/internal/gateway/directory"
 	"github.com/lanternwork/lantern/internal/gateway/session"
+	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -69,15 +71,40 @@ func (rs *rooms) needed(name string) int {
 	return slices.MinFunc(rs.g.store.Chain(name), func(a, b int) int { return int(rs.g.store.Health(a) - rs.g.store.Health(b)) })
 }
 
-// reconcile has every shard but the last that lists a room yield it, and returns that last one. Two list it if the earlier one's
-// directory lags, and that then has nothing to yield; or if its disks were restored. It needs the lock of all rooms.
+// isListedTwice holds if a directory lags, or if a shard's disks were restored. It needs the lock of all rooms.
+func (rs *rooms) isListedTwice(name string) bool {
+	last, _ := rs.find(name)
+	return slices.ContainsFunc(rs.g.store.Chain(name), func(shard int) bool { return shard < last && rs.shards[shard].Owner(name) != (directory.Owner{}) })
+}
+
+// reconcile returns the last shard that lists a room, and has the shards settle it if another does too. It needs the lock of all rooms.
 func (rs *rooms) reconcile(name string) int {
-	holder, _ := rs.find(name)
-	for _, shard := range rs.g.store.Chain(name) {
-		if shard < holder && rs.shards[shard].Owner(name) != (directory.Owner{}) {
-			slog.Warn("two shards list a room, so the earlier one is told to yield it", "room", name, "shard", shard, "to", holder)
-			rs.g.store.Yield(shard, name)
-		}
+	last, _ := rs.find(name)
+	if last > 0 && !rs.settling[name] && rs.isListedTwice(name) {
+		slog.Warn("two shards list a room, so the earlier one must yield it if the later still has it", "room", name, "later", last)
+		rs.settling[name] = true
+		go rs.settle(name)
 	}
-	return holder
+	return last
+}
+
+// settleEvery paces the questions about a room that two shards list.
+const settleEvery = time.Second
+
+// settle asks for a room until one shard lists it. An answer from the later shard has the earlier one yield.
+// Its directory is no such proof, since that shard may have been restored too.
+func (rs *rooms) settle(name string) {
+	for unsettled := true; unsettled; {
+		_, _, _ = rs.g.store.Ask(rs.g.ctx, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Locate{Locate: &clusterpb.Locate{Room: name}}})
+		select {
+		case <-time.After(settleEvery):
+		case <-rs.g.ctx.Done():
+			return
+		}
+		rs.mu.Lock()
+		if unsettled = rs.isListedTwice(name); !unsettled {
+			delete(rs.settling, name)
+		}
+		rs.mu.Unlock()
+	}
 }
