@@ -172,3 +172,18 @@ func TestADrainSkipsNothingThatAThinLinkStillAwaits(t *testing.T) {
 		t.Errorf("%d packets of %d came", got, camera.index)
 	}
 }
+
+// A layer hands the time of its own stream over with its packets, but not that of its RTX.
+func TestANewStreamOfRepairsKeepsItsTimeThroughADrain(t *testing.T) {
+	s := newStudio(t)
+	publisher := s.join(0)
+	repairs := publisher.publish(vp8Camera)
+	repairs.ssrc++
+	publisher.send(repairs.next(rtp.Header{}, nil))
+	began := s.now
+	s.drain()
+	s.wait(time.Second)
+	if logged := publisher.logged.Progress.Inbound; len(logged) != 1 || logged[0].TimeUs != began.Microseconds() {
+		t.Errorf("a stream that began at %d µs is logged as %v", began.Microseconds(), logged)
+	}
+}

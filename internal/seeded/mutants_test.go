@@ -168,7 +168,6 @@ var mutants = []mutant{
 	{"news of a standby waits for the Assign", TestTheNewsOfAStandbyOvertakesTheAssign, "P6", edits{mutate.Skip("early-standby")}},
 
 	// Handoffs.
-	{"a drain brings the time of a new stream", TestAStreamThatBeginsJustBeforeADrainIsLoggedWithItsTime, "P6", edits{mutate.False("export-time")}},
 	{"a preparation is continued without a gap", TestAStalePreparationIsNotContinued, "P1|P2|P4", edits{mutate.False("prepared-position"), mutate.False("prepared-gap"), mutate.False("follow-gap")}},
 	{"a prepared successor applies the log's tail", TestAPreparedSuccessorAppliesWhatWasLoggedMeanwhile, "P1|P2|P4|P6", edits{mutate.Value("apply-tail", "func(e *logpb.Entry) *logpb.Entry { e.Detail, e.Event = nil, nil; return e }($)")}},
 	{"prepared keys give way to newer ones", TestAStandbyUsesNoKeysThatWereReplacedSince, "P4|P6", edits{mutate.Value("same-keys", "$ || ${prepared-ciphers} != nil")}},

@@ -25,6 +25,7 @@ var unitMutants = []struct {
 
 	{"an added slot without an SSRC gets no block", "media/index", "TestAddedSlotsThatFindNoSSRCSendNothing", edits{mutate.False("no-block-without-ssrc")}},
 	{"adding slots waits for the upgrade", "room", "TestAddedSlots", edits{mutate.False("added-slots-version")}},
+	{"a drain brings the time of a new stream", "media", "TestANewStreamOfRepairsKeepsItsTimeThroughADrain", edits{mutate.False("export-time")}},
 	{"a drain hands over what a pacer holds", "media", "TestADrainSkipsNothingThatAThinLinkStillAwaits", edits{mutate.False("give-backlog")}},
 	{"a slot that rolls at a crash waits for its client", "media", "TestSlotsThatRollAtACrashWaitForALateRoute", edits{mutate.Skip("roll-awaits-confirm")}},
 	{"an unsignalled client keeps its SSRCs", "media", "TestAnUnsignalledClientGetsOnlyTheSSRCsOfItsAnswerThroughTwentyCrashes", edits{mutate.Skip("fixed-ssrcs")}},

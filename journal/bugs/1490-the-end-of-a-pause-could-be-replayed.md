@@ -22,3 +22,6 @@ An old SDK that unmutes just before a crash therefore needs a handshake again, a
 ffmpeg sends nothing at all in a pause, so the worker sees the same in both cases. To refuse the one is to bring bug 1061 back for the other. Our own clients' silence counts only while they are heard.
 
 **Test.** `TestAPauseWhoseEndWasNeverLoggedLetsNoReplayIn` failed before, with up to 250 packets played again.
+
+**The review,** by another model, noted that the bound is in real time. An encoder that flushes a backlog as it resumes can pass it, like any stream whose timestamps leap ahead.
+It also noted that a crash at the end of a long outage costs a paused WHIP stream that outage's length, as it did before.

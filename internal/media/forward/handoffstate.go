@@ -214,8 +214,11 @@ func (all *sources) importState(state *clusterpb.MemberState) {
 	for _, from := range state.Inbound {
 		in := all.find(from.Ssrc)
 		if in == nil {
-			in = &inbound{ssrc: from.Ssrc, newest: sighting{timestamp: from.Timestamp, at: time.Duration(from.Time)}}
+			in = &inbound{ssrc: from.Ssrc}
 			all.remember(in)
+		}
+		if in.newest.at == 0 {
+			in.newest = sighting{timestamp: from.Timestamp, at: time.Duration(from.Time)}
 		}
 		in.indexes, in.unproven = index.ImportSource(from.Window), false
 		all.label(in, from.Mid, from.Rid, from.Rtx)
