@@ -187,3 +187,24 @@ func TestAPauseWhoseEndWasNeverLoggedLetsNoReplayIn(t *testing.T) {
 		}
 	}
 }
+
+// The successor asks our own clients for what follows the logged packet, and that goes on from its timestamp.
+func TestOldSoundThatASuccessorFetchesIsNotTakenForTheEndOfAPause(t *testing.T) {
+	for name, heldUp := range map[string]bool{"lost before a pause": false, "held up, and forwarded unlogged": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newStudio(t)
+			talker := s.join(0, resumes, func(t *signalpb.Transport) { t.AudioLevelExtension = 0 })
+			p := &tape{feed: talker.publish(microphone), viewer: s.join(0, resumes)}
+			if lost := p.play(3 * time.Second); lost > 0 {
+				t.Fatalf("%v were lost with no fault", lost)
+			}
+			p.recorded, p.lossy = nil, true
+			p.play(2 * time.Second)
+			if p.wait(time.Second); heldUp {
+				p.send(p.recorded...)
+			}
+			p.crash(100 * ms)
+			p.replay()
+		})
+	}
+}

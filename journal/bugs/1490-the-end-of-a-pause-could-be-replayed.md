@@ -15,11 +15,11 @@ That is one rule for a kill, a partition and an outage. It replaces three guesse
 | Hold a resumed stream until the log has it, or until a logged lease ends | It would lose nothing in a crash, but a lease would stop forwarding at the start of every outage |
 
 **Cost.** After a crash, the first words of a paused stream are lost: 0.1 to 1 s for each crash in the pause, where it was nothing. They can be the same bytes as a replay, so no rule can have both.
-Three tests that allowed less now allow 700 ms for a crash. A room with such a stream logs two small entries a second. To keep that rare, muted tracks, spare layers and our own clients' video are left out.
+Three tests that allowed less now allow 700 ms for a crash. A room with such a stream logs two small entries a second. To keep that rare, muted tracks and spare layers are left out, and [so are our own clients](1510-old-sound-was-fetched-after-a-pause.md).
 An old SDK that unmutes just before a crash therefore needs a handshake again, as in the last release.
 
 **Left.** Packets that are lost on the way for over a second look like a pause. A recording that has them too can reach past the bound, to what the owner forwarded after the loss and could not log.
-ffmpeg sends nothing at all in a pause, so the worker sees the same in both cases. To refuse the one is to bring bug 1061 back for the other. Our own clients' silence counts only while they are heard.
+ffmpeg sends nothing at all in a pause, so the worker sees the same in both cases. To refuse the one is to bring bug 1061 back for the other.
 
 **Test.** `TestAPauseWhoseEndWasNeverLoggedLetsNoReplayIn` failed before, with up to 250 packets played again.
 

@@ -79,8 +79,8 @@ func (in *inbound) sight(index uint64, timestamp uint32, media bool, now time.Du
 // progress returns what the log should now be told of the stream, or nil.
 func (in *inbound) progress(now time.Duration) *logpb.Inbound {
 	changed := in.review(now)
-	if silentAt := in.stillSilent(now); silentAt > in.silentAt {
-		in.silentAt, changed = silentAt, true
+	if in.staysSilent(now) {
+		in.silentAt, changed = now, true
 		in.layer.track.publisher.stir(now) // A quiet member would miss checkpoints.
 	}
 	if !changed {

@@ -69,18 +69,12 @@ func (in *inbound) wake(timestamp uint32, now time.Duration) bool {
 	return true
 }
 
-// stillSilent returns the time until which the log should now know a stopped stream to have been silent, or 0.
-// That costs an entry, so it leaves out what rests in most calls: muted tracks, spare layers, and our own clients' video, whose clock runs.
-func (in *inbound) stillSilent(now time.Duration) time.Duration {
+// staysSilent reports that the log should hear that a stopped stream still rests. That costs an entry, so it leaves out what rests
+// in most calls: muted tracks and spare layers. Our own clients need none, since their clocks run and they can be asked for new keys.
+func (in *inbound) staysSilent(now time.Duration) bool {
 	if !in.stopped || in.woke || in.layer == nil {
-		return 0
+		return false
 	}
-	switch t := in.layer.track; {
-	case t.publisher.transport.Unsignalled, t.publisher.standard() && !t.muted && now-t.heard > inboundSilence:
-		return now
-	case t.audio() && !t.muted:
-		// While the client is not heard, its stream may be flowing and getting lost. It can be asked for new keys instead.
-		return max(in.silentAt, t.publisher.heard)
-	}
-	return in.silentAt
+	t := in.layer.track
+	return t.publisher.transport.Unsignalled || t.publisher.standard() && !t.muted && now-t.heard > inboundSilence
 }
