@@ -6,10 +6,13 @@ package cluster
 
 import (
 	"context"
+	cryptorand "crypto/rand"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/lanternwork/lantern/audit/record"
@@ -20,6 +23,8 @@ const (
 	peerPort   = 17001
 	opsPort    = 17009
 	mediaPort  = 17100
+	// The relays share relayPort, and have the next ones for workers and for health checks.
+	relayPort = 17200
 	// WebhookPort is where workers post, on the clients' address.
 	WebhookPort = 17080
 )
@@ -27,6 +32,8 @@ const (
 // Cluster is three store nodes, three gateways and six workers, each on an address of its own.
 type Cluster struct {
 	Nodes []*Node
+	// Relays share a port on the clients' host. Only their own plays strike them.
+	Relays []*Node
 	// Hosts is nil on loopback.
 	Hosts *Hosts
 
@@ -46,6 +53,7 @@ func New(binary, dir string, hosts *Hosts, recorder *record.Recorder) *Cluster {
 	for _, name := range firstNodes {
 		c.Nodes = append(c.Nodes, &Node{Name: name, Role: roles[name[0]], cluster: c})
 	}
+	c.Relays = []*Node{{Name: "r1", Role: record.Relay, cluster: c}, {Name: "r2", Role: record.Relay, cluster: c}}
 	return c
 }
 
@@ -54,7 +62,10 @@ func (c *Cluster) Start(ctx context.Context) error {
 	if err := run(exec.Command(c.binary, "credentials", "init", c.Path("credentials"))); err != nil {
 		return err
 	}
-	for _, n := range c.Nodes {
+	if err := os.WriteFile(c.Path("relay.secret"), []byte(cryptorand.Text()+cryptorand.Text()), 0o600); err != nil {
+		return err
+	}
+	for _, n := range slices.Concat(c.Nodes, c.Relays) {
 		if err := n.Start(); err != nil {
 			return err
 		}
@@ -62,7 +73,7 @@ func (c *Cluster) Start(ctx context.Context) error {
 	if err := run(c.command(c.Nodes[0].Name, c.binary, "init", "--credentials", c.Path("credentials/store"), "--peers", c.peers(0), "--shard", "1/1")); err != nil {
 		return err
 	}
-	for _, n := range c.Nodes {
+	for _, n := range slices.Concat(c.Nodes, c.Relays) {
 		if !Await(ctx, 30*time.Second, func() bool { return n.Healthy(ctx, "/readyz") == nil }) {
 			return fmt.Errorf("%s did not become ready: see %s", n.Name, c.Path(n.Name+".log"))
 		}
@@ -72,7 +83,7 @@ func (c *Cluster) Start(ctx context.Context) error {
 
 // Stop kills every node.
 func (c *Cluster) Stop() {
-	for _, n := range c.Nodes {
+	for _, n := range slices.Concat(c.Nodes, c.Relays) {
 		n.Kill()
 	}
 }
@@ -122,9 +133,15 @@ func (c *Cluster) command(host string, args ...string) *exec.Cmd {
 }
 
 func (c *Cluster) arguments(n *Node) []string {
+	if n.Role == record.Relay {
+		return []string{
+			c.binary, string(n.Role), "--media", c.Address(Clients, relayPort), "--listen", n.relayAddress(), "--ops", n.opsAddress(),
+			"--secret-file", c.Path("relay.secret"), "--loops", "1", "--grace", "1s",
+		}
+	}
 	args := []string{
 		c.binary, string(n.Role), "--name", n.Name, "--credentials", c.Path("credentials/" + string(n.Role)),
-		"--listen", c.Address(n.Name, listenPort), "--ops", c.Address(n.Name, opsPort),
+		"--listen", c.Address(n.Name, listenPort), "--ops", n.opsAddress(),
 	}
 	if n.Role == record.Store {
 		return append(args, "--data", n.disk(), "--peer-listen", c.Address(n.Name, peerPort), "--peers", c.peers(n.Shard), "--id", c.storeID(n.Shard))
@@ -132,6 +149,7 @@ func (c *Cluster) arguments(n *Node) []string {
 	args = append(args, "--store", c.storeFlag(0))
 	if n.Role == record.Worker {
 		args = append(args, "--media", c.Address(n.Name, mediaPort), "--loops", "2", "--host", n.Name,
+			"--relay", c.Address(Clients, relayPort)+"="+c.Relays[0].relayAddress()+","+c.Relays[1].relayAddress(), "--relay-secret-file", c.Path("relay.secret"),
 			"--webhook-url", "http://"+c.Address(Clients, WebhookPort), "--webhook-secret-file", c.Path("webhook.secret"))
 	}
 	return args

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -44,7 +45,7 @@ func (n *Node) Start() error {
 		return err
 	}
 	defer log.Close()
-	cmd := n.cluster.command(n.Name, n.cluster.arguments(n)...)
+	cmd := n.cluster.command(n.host(), n.cluster.arguments(n)...)
 	cmd.Env = []string{"GOMAXPROCS=4"}
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
@@ -100,7 +101,7 @@ var probes = &http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{D
 
 // Healthy asks for /livez or /readyz.
 func (n *Node) Healthy(ctx context.Context, path string) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.cluster.Address(n.Name, opsPort)+path, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.opsAddress()+path, nil)
 	if err != nil {
 		return err
 	}
@@ -138,3 +139,22 @@ func replace(dir, with string) error {
 
 // MediaAddress returns where a worker's clients send to.
 func (n *Node) MediaAddress() string { return n.cluster.Address(n.Name, mediaPort) }
+
+func (n *Node) host() string {
+	if n.Role == record.Relay {
+		return Clients
+	}
+	return n.Name
+}
+
+// relayAddress returns where a relay listens to workers, by UDP.
+func (n *Node) relayAddress() string {
+	return n.cluster.Address(Clients, relayPort+1+slices.Index(n.cluster.Relays, n))
+}
+
+func (n *Node) opsAddress() string {
+	if n.Role == record.Relay {
+		return n.relayAddress()
+	}
+	return n.cluster.Address(n.Name, opsPort)
+}

@@ -60,6 +60,7 @@ func (t *tap) close() {
 func (t *tap) install(cfg *client.Config) {
 	t.person.IgnoresStandbys = t.person.Number%4 == 3
 	cfg.Dial, cfg.Listen = t.dial, t.listen
+	cfg.UDPOnly = true // The tape would miss what went by TCP.
 	cfg.OnEvent = func(e *signalpb.Event) {
 		data, _ := proto.Marshal(e) // It has just been decoded.
 		t.note(record.GotEvent, 0, data)

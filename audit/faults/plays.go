@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/lanternwork/lantern/audit/cluster"
@@ -85,6 +86,11 @@ var plays = []play{
 	{"store-storm", false, squall(record.Store)},
 	{"handoff-storm", false, squall(record.Worker, record.Worker, record.Gateway)},
 	{"long-storm", false, siege},
+	{"paused-stream", false, withBroadcast(pausedStream)},
+	{"relayed-handoffs", false, withBroadcast(relayedHandoffs)},
+	{"kill-relays", false, withBroadcast(restartRelays(syscall.SIGKILL))},
+	{"upgrade-relays", false, withBroadcast(restartRelays(syscall.SIGTERM))},
+	{"rotate-keys", false, withBroadcast(rotateKeys)},
 
 	{"cut-any-node", true, cutAnyNode},
 	{"cut-any-from-clients", true, cutFromClients},

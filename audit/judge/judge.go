@@ -56,6 +56,9 @@ func Judge(r *record.Record) *Verdict {
 	t.checkSecrets()
 	t.checkWebhooks()
 	t.checkNameReuse()
+	for _, listening := range r.Listenings {
+		t.checkListening(listening)
+	}
 	for _, lapse := range r.Lapses {
 		t.count("lapses: "+lapse, 1)
 	}

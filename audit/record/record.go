@@ -40,6 +40,8 @@ type Record struct {
 	Owed     []Owed
 	// Lapses names each script of a failing client that came to its check.
 	Lapses []string
+	// Listenings are what WHEP players heard.
+	Listenings []Listening
 	// Lags are the times when the clients ran late, and SlowSyncs those when the disk did.
 	Lags, SlowSyncs []Span
 	WebhookSecret   string
@@ -60,6 +62,21 @@ type Person struct {
 	IgnoresStandbys bool
 }
 
+// Listening is a time in which an encoder's sound was due at a player.
+type Listening struct {
+	Span
+	// Through says what was done meanwhile, and Planned that it was no failure.
+	Through string
+	Planned bool
+	Heard   []Heard
+}
+
+// Heard is a frame's arrival.
+type Heard struct {
+	At     Time
+	Number uint32
+}
+
 // Role is a kind of server.
 type Role string
 
@@ -68,6 +85,7 @@ const (
 	Store   Role = "store"
 	Worker  Role = "worker"
 	Gateway Role = "gateway"
+	Relay   Role = "relay"
 )
 
 // Action is what a fault does to a server.
