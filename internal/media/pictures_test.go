@@ -196,3 +196,60 @@ func TestTheBaseLayersIndexMovesForwardAcrossACrash(t *testing.T) {
 		s.crash(200 * ms)
 	}
 }
+
+// The log predicts the index from its rate, and cannot be told that this has changed.
+func TestTheBaseLayersIndexMovesForwardAcrossACrashInAnOutage(t *testing.T) {
+	const baseAt = 4
+	s := newStudio(t)
+	publisher, viewer := s.join(0), s.join(0)
+	camera := publisher.publish(vp8Camera)
+	viewer.watch(0, camera)
+	film := func(length, interval time.Duration) {
+		for frame := range length / interval {
+			payload := vp8Packet(true, frame%10 == 0, uint16(camera.index), 0, 100)
+			payload[baseAt] = uint8(camera.index)
+			publisher.send(camera.next(rtp.Header{Timestamp: s.ticks(90), Marker: true}, payload))
+			s.wait(interval)
+		}
+	}
+	film(20*time.Second, 100*ms)
+	s.storeDown = true
+	film(10*time.Second, 50*ms)
+	before := viewer.from(camera)
+	s.crash(200 * ms)
+	s.storeDown = false
+	s.room.DoubtBases()
+	film(2*time.Second, 50*ms)
+	last, next := before[len(before)-1], viewer.from(camera)[len(before)]
+	if step := int8(next.Payload[baseAt] - last.Payload[baseAt]); next.SSRC == last.SSRC && step <= 0 {
+		t.Errorf("it moves by %d", step)
+	}
+}
+
+func TestAChangeOfLayerTakesNoKeyframeThatTheViewerHasPassed(t *testing.T) {
+	s := newStudio(t)
+	publisher, viewer := s.join(0), s.join(0)
+	layers := publisher.publishLayers(signalpb.Source_SOURCE_CAMERA, vp8Camera, 2)
+	viewer.watch(0, layers[1])
+	for frame := range 100 {
+		for _, l := range layers {
+			payload := append(vp8Packet(true, frame%30 == 0, uint16(frame), 0, 100), byte(l.layer), byte(frame))
+			publisher.send(l.next(rtp.Header{Timestamp: s.ticks(90), Marker: true}, payload))
+		}
+		if s.wait(ms); frame == 31 {
+			viewer.watch(0, layers[0])
+		}
+		s.wait(32 * ms)
+	}
+	var layer, shown byte
+	for _, p := range viewer.from(layers[0]) {
+		stamp := p.Payload[len(p.Payload)-2:]
+		if stamp[1] < shown {
+			t.Errorf("frame %d follows frame %d", stamp[1], shown)
+		}
+		layer, shown = stamp[0], stamp[1]
+	}
+	if layer != 0 {
+		t.Error("the layer has not changed")
+	}
+}

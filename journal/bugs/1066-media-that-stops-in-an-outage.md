@@ -20,3 +20,7 @@ With an unbounded block no start is safe. We worked through these, and built non
 Turning to a relay, and the first media of somebody who has just joined, both need new keys. Those must commit before they are used, or a successor could not serve the client.
 
 **Test.** `TestAPlayersVideoOutlastsAnyOutage` is expected to fail.
+
+**A second look** gave a proof that covers every such scheme. Any owner may be cut off and go on for ever, so the log must give each an endless set of indexes, with no hole of 32,768.
+No two owners' sets may meet, and nothing in the log shows that a crashed one has stopped. So every stretch of 32,768 indexes must be shared out among all of a session's owners, past and future.
+That allows only a fixed number of crashes, and makes every stream jump again and again with no fault. With P4 as it is, a player can outlast any outage or any number of crashes, and not both.

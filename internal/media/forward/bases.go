@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 // A slot's TL0PICIDX must move forward across a crash. libwebrtc remembers the last 50, and takes a base-layer frame
@@ -62,4 +63,25 @@ func (s *slot) proposeBase(news *logpb.Slot, now time.Duration) {
 // skipBases follows a crash, whose time is 0 if it is not known.
 func (s *slot) skipBases(crashed, now time.Duration) {
 	s.base, s.bases.skip = s.bases.predict(cmp.Or(crashed, now)), baseSkip
+}
+
+// DoubtBases follows a crash in a store outage, through which the log could not correct its predictions.
+// Video goes on under new SSRCs, of which no receiver remembers anything. A standard client is better off without that.
+func (r *Room) DoubtBases() {
+	for _, m := range r.members {
+		if m.standard() {
+			continue
+		}
+		news := false
+		for s := range m.slots.video() {
+			if s.track != nil && s.track.info.Codec == signalpb.Codec_CODEC_VP8 && !s.unconfirmed() {
+				s.unexpected = s.indexes.Reserve() != s.indexes.SSRC()
+				s.stop()
+				news = news || s.unexpected
+			}
+		}
+		if news {
+			r.host.Rotating(m)
+		}
+	}
 }

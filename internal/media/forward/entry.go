@@ -50,10 +50,19 @@ func (s *slot) keyframe(l, current *layer, liveOnly bool, now time.Duration) *Pa
 	case l.track.screen() && l.putAway(key, s.member.receivesSince):
 	case l == current && (!s.stuck || key.Index == s.keyIndex || !l.sending()):
 	case s.recovering(now) && key.Track == s.shown && key.Captured < s.captured+sameInstant: //mutant:entry-is-later
+	case current != nil && s.hasPassed(l, key):
 	default:
 		return key
 	}
 	return nil
+}
+
+// hasPassed reports that the slot has gone on to a later frame since a layer's keyframe came.
+// One that was behind when it came is still taken, or a layer that is always late could never be reached.
+func (s *slot) hasPassed(l *layer, key *Packet) bool {
+	newest := l.at(l.next - 1)
+	followed := newest != nil && newest.Timestamp != key.Timestamp
+	return followed && s.stamped > l.keyArrived && s.captured >= key.Captured+sameInstant
 }
 
 // recovering reports that a crash has lately brought the slot here. It then plays no instant twice.

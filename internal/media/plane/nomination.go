@@ -23,7 +23,9 @@ type Takeover struct {
 func (r *Room) Nominate(t Takeover) { r.each(t) }
 
 func (t Takeover) apply(part *partition) {
-	part.takeover = t
+	if part.takeover = t; t.Proof != nil && t.AfterOutage {
+		part.media.DoubtBases()
+	}
 	for _, p := range part.peers {
 		p.handedOver = t.Proof == nil && p.member != nil && p.member.Live()
 		p.announce(true)

@@ -1,0 +1,35 @@
+# 1092. Pictures that went back, or were smeared
+
+**Found by** models that read the journal, and that tested standbys and packets. It is a group of finds.
+
+## An earlier frame at a change of layer
+
+**Showed as** frame 124, and then the other layer's keyframe 123. The drains around it had no part.
+
+**Cause.** A keyframe counts as live for 50 ms after it arrives, which is longer than a frame. A viewer who changed layers in that time had already been sent the next frame.
+
+**Fix.** A slot that is playing takes no keyframe that it has passed since that came. It asks for another.
+To refuse every older keyframe would put a layer that is always late out of reach, as [bug 712](712-pictures-going-back.md) found.
+
+**Cost.** Such a viewer keeps her old layer until the next keyframe, up to a second later.
+
+**Test.** `TestAChangeOfLayerTakesNoKeyframeThatTheViewerHasPassed` saw frame 30 follow frame 31.
+
+## Smeared pictures after a crash in a store outage
+
+**Cause.** The log [predicts a slot's TL0PICIDX](680-pictures-after-a-crash-with-loss.md), and cannot be corrected in an outage. If the frame rate changed meanwhile, the successor's index went back.
+
+**Fix.** After a crash in an outage or just after one, VP8 tiles go on under new SSRCs. Such a takeover waits for each client's signalling anyway.
+
+**What failed.** We first had the owner roll a slot that stayed 32 from its committed prediction for a second. That passed the test, but a worker that stalled for 1.5 s then rolled its slots with a healthy store, and `TestEveryTileComesBackAfterAStorm` failed.
+It would also have cost keyframes in every outage, though few have a crash.
+
+**Cost.** One more round trip of signalling before video returns from such a crash.
+
+**Left.** Standard clients cannot follow a roll cheaply, and keep the prediction. So does everybody whose owner alone had lost the store. We checked the index on the wire, and not a browser's picture.
+
+**Test.** `TestTheBaseLayersIndexMovesForwardAcrossACrashInAnOutage` saw a step of -33.
+
+## The rest
+
+The picture id that went back by 1,419, and the older pictures after a kill at 720p, were fixed as bug 712. Firefox's unreadable picture after a mute, and the canvases, were not tried again.
