@@ -168,7 +168,9 @@ func (s *State) opensDoor(admission *clusterpb.Admission, brought *logpb.Former)
 // followsMove reports whether no meeting has ended in the room since a pass's move. Unless the timeline
 // reaches back that far, one may have, in a log that has gone.
 func (s *State) followsMove(pass *logpb.Pass) bool {
-	before := func(moment *logpb.Moment) bool { return moment.GetTimeUs() != 0 && s.WallUs(moment.TimeUs) <= pass.MovedUs }
+	before := func(moment *logpb.Moment) bool {
+		return moment.GetTimeUs() != 0 && s.WallUs(moment.TimeUs) <= pass.MovedUs
+	}
 	history := s.history()
 	if history.Ended.GetTimeUs() != 0 { // A new log begins with an undated end.
 		return before(history.Ended)
@@ -179,10 +181,9 @@ func (s *State) followsMove(pass *logpb.Pass) bool {
 
 // bring returns what holds for somebody who joins with a pass, given the room's own record of her, which may be nil.
 func (s *State) bring(admission *clusterpb.Admission, local *logpb.Former, now time.Duration) (*logpb.Former, *signalpb.Error) {
-	// This room may not have seen the token that she has joined with elsewhere.
-	if ended := superseded(local.GetOverride(), admission); ended != nil && admission.Previous == nil {
+	if local != nil && admission.Previous == nil {
 		local = proto.CloneOf(local)
-		local.Override = ended
+		local.Override = awaiting(local.Override, admission)
 	}
 	brought, refusal := joining.Bring(admission, local, s.followsMove(admission.Pass))
 	return brought, cmp.Or(refusal, s.checkArrival(admission, now))

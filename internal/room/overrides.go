@@ -2,6 +2,7 @@ package room
 
 import (
 	"cmp"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -83,6 +84,23 @@ func superseded(earlier *logpb.Override, admission *clusterpb.Admission) *logpb.
 	return &logpb.Override{Signed: admission.Grants, Superseded: &logpb.Superseded{Denials: denialsOf(earlier), IssuedUs: admission.IssuedUs, DecidedFor: held}}
 }
 
+// awaiting returns what is left of a room's own override, which may be nil, for somebody who is moved back there.
+// It may not have seen her token, or heard what became of a promotion. So one from before that token needs her pass to confirm it.
+func awaiting(own *logpb.Override, admission *clusterpb.Admission) *logpb.Override {
+	if ended := superseded(own, admission); ended != nil || own == nil {
+		return ended
+	}
+	own = proto.CloneOf(own)
+	taken, confirmed := joining.SetTimes(&logpb.Override{Change: denialsOf(own)}), joining.SetTimes(admission.Pass.Decided.GetOverride())
+	for grant, setUs := range joining.SetTimes(own) {
+		_, isDenial := taken[grant]
+		if !isDenial && confirmed[grant] == 0 && setUs < admission.IssuedUs {
+			own.Change.ProtoReflect().Clear(joining.GrantField(grant))
+		}
+	}
+	return own
+}
+
 // continuedGrants is carriedGrants for somebody who joins again by a pass. Her stay goes on with the grants that it had,
 // and a newer token for another room can only take some away. As ever, it must be newer than a change, and differ, to end that.
 func continuedGrants(stay *logpb.Former, admission *clusterpb.Admission) (*signalpb.Grants, *logpb.Override) {
@@ -102,14 +120,7 @@ func continuedGrants(stay *logpb.Former, admission *clusterpb.Admission) (*signa
 	return changed(signed, change), override
 }
 
-func sameGrants(a, b *signalpb.Grants) bool {
-	rights := func(g *signalpb.Grants) *signalpb.Grants {
-		g = changed(g, &signalpb.GrantsChange{})
-		g.SignedKeys = nil
-		return g
-	}
-	return proto.Equal(rights(a), rights(b))
-}
+func sameGrants(a, b *signalpb.Grants) bool { return slices.Equal(rights(a), rights(b)) }
 
 // predates reports whether a token is older than the one that ended some changes.
 func predates(admission *clusterpb.Admission, ended *logpb.Superseded) bool {

@@ -108,11 +108,14 @@ func hiddenPublisher() *signalpb.Error {
 	return refuse(signalpb.Error_CODE_INVALID, "nobody can be hidden and publish: set hidden to false too")
 }
 
-// gains reports whether a change would give the holder of some grants anything that she lacks. Being hidden and being seen each count.
+// rights lists what some grants come to, however they are spelled. Being hidden and being seen each count.
+func rights(g *signalpb.Grants) []bool {
+	g = changed(g, &signalpb.GrantsChange{})
+	return []bool{g.Publish, g.Subscribe, g.Moderate, g.FullFeed, MaySend(g), !forbids(g.Microphone), !forbids(g.Camera), !forbids(g.Screen), !g.Wait, g.Hidden, !g.Hidden}
+}
+
+// gains reports whether a change would give the holder of some grants anything that she lacks.
 func gains(held *signalpb.Grants, change *signalpb.GrantsChange) bool {
-	rights := func(g *signalpb.Grants) []bool {
-		return []bool{g.Publish, g.Subscribe, g.Moderate, MaySend(g), !forbids(g.Microphone), !forbids(g.Camera), !forbids(g.Screen), g.Hidden, !g.Hidden}
-	}
 	return !slices.EqualFunc(rights(held), rights(changed(held, change)), func(had, has bool) bool { return had || !has })
 }
 

@@ -443,3 +443,30 @@ func TestDecisionsHoldAgainstATokenFromJustBeforeThemThoughTheShardsClockLags(t 
 		expect(t, "Bob's lifts his mute", rejoinAfter("bob", `grants {microphone: false}`).mayTalk(), false)
 	})
 }
+
+func TestATokenThatOnlySpellsItsGrantsOtherwiseLiftsNothing(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.join(d.pass("eve"))
+		d.about("eve", `grants {microphone: false}`)
+		d.w.Run(time.Second)
+		reload := d.pass("eve")
+		reload.Grants.MoveTo, reload.Grants.Camera, reload.Grants.Message = []string{"b"}, new(true), new(true)
+		expect(t, "she may talk", d.join(reload).mayTalk(), false)
+	})
+}
+
+func TestTheNextMeetingKnowsThatTheAppsClockIsAhead(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		sign := func() *clusterpb.Admission {
+			token := d.pass("eve")
+			token.IssuedUs += (20 * time.Second).Microseconds()
+			return token
+		}
+		d.join(sign())
+		spare := sign()
+		d.admin(`end {}`)
+		d.command(&clusterpb.Command{Create: true})
+		d.about("eve", `leave {}`)
+		expect(t, "her spare token", d.join(spare).closed.GetCode(), forbidden)
+	})
+}

@@ -339,3 +339,14 @@ func TestALatePassDoesNotStartAnEndedBreakoutAgain(t *testing.T) {
 		expect(t, "her pass", b.join(b.byPass(ada.moved, a)).closed.GetCode(), forbidden)
 	})
 }
+
+func TestAMoveRevivesNoPromotionThatARemovalHadEnded(t *testing.T) {
+	atDesk(t, func(a *desk) {
+		b, ada := a.next("b"), a.join(a.follower("ada"))
+		a.about("ada", `grants{moderate:true}`)
+		ada.sendTo(b).sendTo(a)
+		a.about("ada", `leave{}`)
+		a.w.Run(time.Second)
+		expect(t, "she moderates", a.join(a.follower("ada")).sendTo(b).attached.Grants.Moderate, false)
+	})
+}

@@ -114,7 +114,9 @@ func (e *Entrance) ApplyFinalEnd() {
 
 // ApplyFreshStart takes the start of a meeting that continues no other.
 func (e *Entrance) ApplyFreshStart(nowUs int64) {
-	e.issuerAheadUs = 0
+	if !e.tracksIdentities() {
+		e.issuerAheadUs = 0
+	}
 	e.expireRemovals(nowUs)
 }
 

@@ -146,11 +146,15 @@ func combined(earlier, later *logpb.Override) *logpb.Override {
 	for grant, us := range SetTimes(earlier) {
 		if us > max(all.SetUs[grant], later.Superseded.GetIssuedUs()) {
 			all.Change, all.SetUs[grant], all.TimeUs = cmp.Or(all.Change, &signalpb.GrantsChange{}), us, max(all.TimeUs, us)
-			field := all.Change.ProtoReflect().Descriptor().Fields().ByName(protoreflect.Name(grant))
-			all.Change.ProtoReflect().Set(field, earlier.Change.ProtoReflect().Get(field))
+			all.Change.ProtoReflect().Set(GrantField(grant), earlier.Change.ProtoReflect().Get(GrantField(grant)))
 		}
 	}
 	return all
+}
+
+// GrantField returns the field of a GrantsChange that has a name from SetTimes.
+func GrantField(name string) protoreflect.FieldDescriptor {
+	return (*signalpb.GrantsChange)(nil).ProtoReflect().Descriptor().Fields().ByName(protoreflect.Name(name))
 }
 
 // SetTimes returns when each grant that an override changes was last set, by its name.
