@@ -95,4 +95,4 @@ So any fix lets somebody whom the cluster does not trust write to the log of any
 | Have the owner remember the secret without logging it | A takeover or a flood forgets it, so the refusal is still not final |
 | Answer `REJOIN`, which promises nothing | Both clients already fetch a new token after `UNAUTHENTICATED`, and that join replaces the earlier one. An app with a fixed token would see the same error one round trip later. Only the test would pass |
 
-None was built. Instead the refusal of such a repeat says that an earlier try may still get in, so the answer is true. The copy that gets in had a valid token when a gateway checked it, so nobody enters by a retired key.
+The third was [built later](bugs/1032-a-refused-join-got-in.md), since it covers all but a second fault. The refusal of such a repeat says that an earlier try may still get in, so the answer is true. The copy that gets in had a valid token when a gateway checked it, so nobody enters by a retired key.

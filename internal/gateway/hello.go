@@ -26,7 +26,7 @@ func (c *client) hello(m *signalpb.ClientMessage) (name string, hello session.He
 		kind.Withdrawal.Retry = true
 		name, hello, problem = c.join(kind.Withdrawal)
 		hello.Withdrawn = true
-		return name, hello, problem
+		return name, hello, cmp.Or(problem, hello.Unverified)
 	case *signalpb.ClientMessage_Resume:
 		name, hello, problem = c.resume(kind.Resume)
 		// Clients of the first two releases state neither. A meeting that the first began has no life.
@@ -82,12 +82,7 @@ func (c *client) join(m *signalpb.Join) (name string, hello session.Hello, probl
 	}
 	p, err := check(m)
 	if err != nil {
-		problem = session.Failure(signalpb.Error_CODE_UNAUTHENTICATED, "%v", err)
-		// Only the room could shut out the other copies, and nobody unverified may write to its log.
-		if problem.Undecided = m.GetRetry(); problem.Undecided {
-			problem.Message += "; an earlier try of this join may still get in"
-		}
-		return "", hello, problem
+		return c.joinUnverified(m, err)
 	}
 	admission := p.admission
 	if p.room == "" || admission.Participant.GetIdentity() == "" {

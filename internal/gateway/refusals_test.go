@@ -74,19 +74,34 @@ func TestARepeatWhoseTokenCannotBeVerifiedIsToldThatAnEarlierTryMayGetIn(t *test
 // A gateway cannot ask a room anything for a token that it cannot verify, so its answer is not final.
 func TestAJoinThatMayCommitIsNotRefusedForItsRetiredKey(t *testing.T) {
 	inRig(t, 1, func(t *testing.T, r *rig) {
+		r.store.version.Store(version.Current)
+		time.Sleep(time.Second)
 		first := r.join("r", false)
 		r.workers[0].next() // The owner has this copy, and has yet to decide it.
 
-		retired := token.Key{ID: "retired", Secret: []byte(rand.Text() + rand.Text())}
-		signed, err := token.Sign(retired, token.Claims{Room: "r", Identity: "ada", Expires: time.Now().Add(time.Hour)})
-		if err != nil {
-			t.Fatal(err)
+		repeatIn := func(room string) *caller {
+			retired := token.Key{ID: "retired", Secret: []byte(rand.Text() + rand.Text())}
+			signed, err := token.Sign(retired, token.Claims{Room: room, Identity: "ada", Expires: time.Now().Add(time.Hour)})
+			if err != nil {
+				t.Fatal(err)
+			}
+			repeat := r.dial()
+			repeat.secret = first.secret
+			repeat.join(signed, true)
+			return repeat
 		}
-		repeat := r.dial()
-		repeat.secret = first.secret
-		repeat.join(signed, true)
-		if m, _ := repeat.receive(); !m.GetClosed().GetUndecided() {
-			t.Error("the repeat was refused for good")
+		repeat := repeatIn("r")
+		asked := r.workers[0].nextAttach()
+		if attach := asked.GetAttach(); !attach.GetUnverified() || attach.GetAdmission() != nil || attach.GetExpired().GetParticipant() != nil {
+			t.Fatalf("the owner is sent %v", attach)
+		}
+		asked.accept(7)
+		if got := repeat.next(); got.GetAttached().GetParticipant() != 7 {
+			t.Errorf("the repeat of a join that has got in is told %v", got)
+		}
+
+		if m, _ := repeatIn("other").receive(); !m.GetClosed().GetUndecided() {
+			t.Errorf("a repeat that finds no room is told %v", m)
 		}
 	})
 }

@@ -73,7 +73,7 @@ func (ss *senders) allow(c *client, room string, hello session.Hello) bool {
 // find is called with the lock held.
 func (ss *senders) find(room string, hello session.Hello) *sender {
 	key := senderKey{room: room, secret: string(hello.Secret)}
-	if hello.Admission != nil {
+	if hello.Admission != nil && hello.Unverified == nil {
 		key = senderKey{room: room, identity: hello.Admission.GetParticipant().GetIdentity(), expired: hello.Expired}
 	}
 	s := ss.known[key]

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 func TestAJoinThatIsGivenUpInAnOutageReplacesNobody(t *testing.T) {
@@ -81,5 +82,22 @@ func TestAGuestsWithdrawalEndsOnlyThatJoin(t *testing.T) {
 		expect(t, "an admitted guest's withdrawal", withdraw(bob).closed.GetCode(), codeGone)
 		expect(t, "a late copy of his join gets in", d.wait(bob).attached != nil, false)
 		expect(t, "his other device gets in", d.wait(d.asking("bob")).attached != nil, true)
+	})
+}
+
+// unverified repeats a join through a gateway that no longer has its token's key.
+func (d *desk) unverified(join *clusterpb.Attach) *deskSession {
+	return d.attach(&clusterpb.Attach{Secret: join.Secret, Expired: &clusterpb.Admission{Retry: true}, Unverified: true})
+}
+
+func TestARepeatThatCannotBeVerifiedFindsItsStayOrShutsItsCopiesOut(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		in, heldUp := d.asking("ada"), d.asking("bob")
+		expect(t, "Ada's stay", d.arrive(in).attached.Participant, d.unverified(in).attached.GetParticipant())
+		d.w.Run(2 * time.Second)
+		before := d.stored()
+		expect(t, "Bob's repeat", d.unverified(heldUp).closed.GetCode(), signalpb.Error_CODE_UNAUTHENTICATED)
+		expect(t, "the end of the log", d.stored(), before)
+		expect(t, "his first try gets in", d.arrive(heldUp).attached != nil, false)
 	})
 }

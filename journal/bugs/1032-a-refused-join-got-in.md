@@ -9,10 +9,13 @@
 **Fix.** The waiting room hands such joins back to the reception, which logs the refusal first. A connection that is only an older copy of a join that still waits is told to resume.
 The gateway's answer now has `undecided`. The Go client's error wraps `ErrUndecided`, and the SDK's has a field of that name.
 
-**Test.** `TestAGuestWhoIsTurnedAwayDoesNotGetInByALateCopy` fails without it. `TestAJoinThatMayCommitIsNotRefusedForItsRetiredKey` has lost its mark, and now reads the new field in place of the code.
+That made the answer true, and still left the ghost. So a repeat that cannot be verified now goes to the owner by its secret alone, as a resume does. If the earlier try has got in, or is on its way into the log, she has that stay.
+Otherwise the owner refuses her without an entry, and remembers the secret. When the earlier try comes, its good token lets the owner log the refusal.
 
-**Cost.** A denied guest hears of it one commit later. After a key is retired the earlier try can still get in: the answer is now true, and the ghost remains until it times out.
+**Tests.** `TestAGuestWhoIsTurnedAwayDoesNotGetInByALateCopy`, `TestAJoinThatMayCommitIsNotRefusedForItsRetiredKey` and `TestARepeatThatCannotBeVerifiedFindsItsStayOrShutsItsCopiesOut` each fail without their fix.
 
-**What else was considered.** Shutting that try out would let somebody with no valid token write to a room's log. Answering `RESUME` would leave a client with a bad token trying for ever.
+**Cost.** A denied guest hears of it one commit later. A repeat with a bad token waits for the owner, and so for the end of an outage in which that is not known.
 
-**Still open.** The test for a retired key is looser than its name. The join still ends as `UNAUTHENTICATED`, its earlier try may still get in, and clients of the last release ignore `undecided`.
+**What else was considered.** Logging the unverified refusal would let anybody write to any room's log. Answering `RESUME` would leave a client with a bad token trying for ever.
+
+**Left.** The answer stays `undecided`. The earlier try can still get in if it is held up past a change of owner, past 500 more such refusals, or until the room exists, and while an upgrade is unfinished. Only an entry could rule that out.

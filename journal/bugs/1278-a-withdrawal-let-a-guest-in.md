@@ -10,6 +10,8 @@
 
 **Fix.** The gateway now marks a withdrawal. Unless it finds a stay, the owner refuses it and all its copies, and takes a waiting guest off the list if she has no other join.
 
-**Left.** A worker of the last release ignores the mark, so it can still happen behind a new gateway during an upgrade. The fix costs nothing.
+A worker of the last release ignores the mark. So until an upgrade is finished, a gateway only hangs up for a guest who withdraws, as that release did.
 
-**Test.** `TestAGuestsWithdrawalEndsOnlyThatJoin`.
+**Cost.** During an upgrade she stays on the list for 5 s more, or for 30 s if she was admitted.
+
+**Tests.** `TestAGuestsWithdrawalEndsOnlyThatJoin` and `TestAnOlderWorkerIsSentNoGuestsWithdrawal`.

@@ -20,7 +20,7 @@ func (s *Session) NoteGoodbye(now time.Time, m *signalpb.Goodbye) {
 // Orphan lets the session outlive its connection, so that AskToLeave can go on for a client that has said goodbye.
 // It reports false if there is nothing to ask, if another session already asks it, or if nothing shows that the client may be in the room.
 func (s *Session) Orphan(now time.Time) bool {
-	mayBeIn := s.served != nil || s.joining() && !s.freshJoin()
+	mayBeIn := s.served != nil || s.joining() && !s.freshJoin() && !s.unproven()
 	if s.goodbye == nil || s.state == ended || !mayBeIn {
 		return false
 	}

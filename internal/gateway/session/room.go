@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -77,7 +78,8 @@ func (r *Room) Enter(now time.Time, client Client, hello Hello) *Session {
 	s := &Session{
 		room: r, client: client, index: len(r.sessions), entered: now,
 		secret: hello.Secret, admission: hello.Admission, expectedSize: hello.ExpectedSize,
-		asked: hello.Asked, expired: hello.Expired, withdrawn: hello.Withdrawn, probe: hello.Probe, cannotRejoin: hello.CannotRejoin, life: cmp.Or(hello.Life, hello.Ticket.GetEpoch()),
+		asked: hello.Asked, expired: hello.Expired, unverified: hello.Unverified, withdrawn: hello.Withdrawn,
+		probe: hello.Probe, cannotRejoin: hello.CannotRejoin, life: cmp.Or(hello.Life, hello.Ticket.GetEpoch()),
 		participant: hello.Participant, position: hello.Position,
 		route: routeMemory{ssrcs: hello.SSRCs, sequence: hello.Sequence},
 		epoch: hello.Ticket.GetEpoch(), served: hello.Ticket, storeID: hello.StoreID, history: hello.History,
@@ -127,6 +129,9 @@ func (r *Room) connect(now time.Time, s *Session) {
 		s.detach()
 	}
 	switch {
+	case s.state == detached && store.MayBeOutdated && s.olderWorkerWouldMisread():
+		s.End(joining.TokenExpired())
+		return
 	case s.fromEarlierEra(store) && s.served != nil && r.claim.GetEpoch() < store.EraStart:
 		if s.detach(); store.Outage == nil {
 			r.Locate(now)
@@ -246,7 +251,7 @@ func (r *Room) Locate(now time.Time) {
 	for _, s := range r.sessions {
 		if s.joining() && s.whyNotStart(now) == nil {
 			question.Create, question.ExpectedSize = true, max(question.GetExpectedSize(), s.expectedSize)
-		} else if s.joining() {
+		} else if s.joining() && !s.unproven() {
 			question.RefusesJoin = true
 		}
 		question.Create = question.GetCreate() || s.awaitsRecovery(store)

@@ -51,6 +51,8 @@ type Hello struct {
 	Expired bool
 	// Withdrawn says that the client has given the join up.
 	Withdrawn bool
+	// Unverified is set for a repeat whose token is no good. It is the answer, unless an earlier copy has got in.
+	Unverified *signalpb.Error
 	// Probe says that the client would try another gateway.
 	Probe bool
 
@@ -85,6 +87,7 @@ type Session struct {
 	expectedSize uint32
 	asked        time.Time
 	expired      bool
+	unverified   *signalpb.Error
 	// withdrawn is set once the client has given the join up. It then only looks for what an earlier copy has begun.
 	withdrawn bool
 	// waited is set once an owner has held the join as a guest's.
@@ -301,7 +304,9 @@ func (s *Session) tellDetached() {
 }
 
 func (s *Session) finish(last *signalpb.ServerMessage) {
-	if s.withdrawn && last.GetClosed().GetCode() == signalpb.Error_CODE_UNAUTHENTICATED {
+	if s.unproven() && last.GetClosed() != nil { // A stranger learns nothing about the room.
+		last = Goodbye(s.unverified)
+	} else if s.withdrawn && last.GetClosed().GetCode() == signalpb.Error_CODE_UNAUTHENTICATED {
 		last = Goodbye(Failure(signalpb.Error_CODE_GONE, "the join was withdrawn"))
 	}
 	if s.cannotRejoin && last.GetClosed().GetCode() == signalpb.Error_CODE_REJOIN { //mutant:old-client

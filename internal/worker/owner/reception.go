@@ -7,6 +7,7 @@ import (
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/internal/room/joining"
+	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -17,6 +18,7 @@ const (
 	SessionsPerStep = 256
 	// maxQueuedSessions is some times the connections that a full room may have.
 	maxQueuedSessions = 1 << 16
+	maxUnverified     = joining.MaxGuests
 )
 
 // reception answers the message that opens a session: a join, a resume or an admin command.
@@ -37,6 +39,8 @@ type reception struct {
 
 	// queue holds the sessions that wait for their turn, and parked those that wait for older records, a link or the store, or for the next tick.
 	queue, parked []*Session
+	// unverified has the hashed secrets of the last joins to be refused outside the log, for want of a good token.
+	unverified []uint64
 	// seamless says that the room began with a handoff state, and next is the claim that it was handed over to.
 	seamless bool
 	next     *logpb.Claim
@@ -132,9 +136,7 @@ func (r *reception) command(s *Session) {
 }
 
 func (r *reception) join(s *Session) {
-	if s.join.Withdrawn && r.state.Holder(s.join.Secret) == 0 {
-		r.waitingRoom.withdraw(s)
-		r.refuse(s, gone("the join was withdrawn"))
+	if r.state.Holder(s.join.Secret) == 0 && r.turnAwayUnwanted(s) {
 		return
 	}
 	// What is logged at the start of an outage commits at its end, when its client may long have given up.
@@ -204,6 +206,24 @@ func (r *reception) join(s *Session) {
 		s.send(m)
 		r.greet([]*Session{s}, r.talkers.anybody())
 	})
+}
+
+// turnAwayUnwanted ends a join that has no stay, and whose client has given it up or been told to. It reports whether this is one.
+func (r *reception) turnAwayUnwanted(s *Session) bool {
+	switch hash := joining.HashStart(joining.HashSecret(s.join.Secret)); {
+	case s.join.Unverified:
+		r.unverified = slice.Newest(append(r.unverified, hash), maxUnverified)
+		r.audience.hangUp(s, joining.TokenExpired())
+	case s.join.Withdrawn: //mutant:withdrawal
+		r.waitingRoom.withdraw(s)
+		r.refuse(s, gone("the join was withdrawn"))
+	case slices.Contains(r.unverified, hash):
+		s.join.Admission.Retry = true // This copy's token lets the log have the refusal.
+		r.refuse(s, rejoin("another copy of the join was refused"))
+	default:
+		return false
+	}
+	return true
 }
 
 // refuse turns a join away. Unless the reason will pass and there is no other copy, it waits until the refusal is certain.

@@ -52,8 +52,8 @@ func (s *Session) Room() string { return s.room }
 // Epoch returns the epoch that the session is for.
 func (s *Session) Epoch() uint64 { return s.epoch }
 
-// IsJoin reports whether a join opened the session. It is for use before the session has an owner.
-func (s *Session) IsJoin() bool { return s.join != nil }
+// IsJoin reports whether a join with a good token opened the session. It is for use before the session has an owner.
+func (s *Session) IsJoin() bool { return s.join != nil && !s.join.Unverified }
 
 // IsRetry reports a repeated join, which may be that of a guest, or of somebody who is in already.
 func (s *Session) IsRetry() bool { return s.join.GetAdmission().GetRetry() }

@@ -1,0 +1,27 @@
+package gateway
+
+import (
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/lanternwork/lantern/internal/gateway/session"
+	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// joinUnverified takes a join whose token is no good here. If it is a repeat, another gateway may have accepted that token,
+// as before its key was retired. So it goes on by its secret alone, as a resume does, and only the room's name is taken from the token.
+func (c *client) joinUnverified(m *signalpb.Join, why error) (name string, hello session.Hello, problem *signalpb.Error) {
+	problem = session.Failure(signalpb.Error_CODE_UNAUTHENTICATED, "%v", why)
+	if !m.GetRetry() {
+		return "", hello, problem
+	}
+	// Only the log could make the refusal certain, and nobody unverified may write to that.
+	problem.Undecided, problem.Message = true, problem.Message+"; an earlier try of this join may still get in"
+	claims := jwt.MapClaims{}
+	_, _, err := jwt.NewParser().ParseUnverified(m.GetToken(), claims)
+	if name, _ = claims["room"].(string); err != nil || c.checkHello(name, m.GetSecret()) != nil {
+		return "", hello, problem
+	}
+	admission := &clusterpb.Admission{Retry: true, TakesMissed: m.AgeMs != nil}
+	return name, session.Hello{Secret: m.GetSecret(), Admission: admission, Asked: c.accepted, CannotRejoin: m.AgeMs == nil, Unverified: problem}, nil
+}
