@@ -23,7 +23,9 @@ type caller struct {
 	process
 	v              *venue
 	name, identity string
-	guest          bool
+	guest, hidden  bool
+	// withdrawn says that it has given its join up.
+	withdrawn bool
 	// A released client names no meeting and no age, and cannot play missed messages.
 	released bool
 	// keepsToken has it join again with the token that it has, as one does that cannot fetch another.
@@ -54,9 +56,14 @@ type caller struct {
 }
 
 func (v *venue) call(identity string, guest bool, late time.Duration) *caller {
-	c := &caller{v: v, name: fmt.Sprint(identity, "#", len(v.callers)+1), identity: identity, guest: guest, released: v.w.chance(0.25), late: late, began: v.w.Now}
+	return v.place(&caller{identity: identity, guest: guest, late: late})
+}
+
+// place starts a caller's call.
+func (v *venue) place(c *caller) *caller {
+	c.v, c.name, c.released, c.began = v, fmt.Sprint(c.identity, "#", len(v.callers)+1), v.w.chance(0.25), v.w.Now
 	c.keepsToken = v.tokenValidities != nil && v.w.chance(0.4)
-	v.w.tell("%s calls (guest: %v, released: %v)", c.name, guest, c.released)
+	v.w.tell("%s calls (guest: %v, hidden: %v, released: %v)", c.name, c.guest, c.hidden, c.released)
 	v.callers = append(v.callers, c)
 	c.begin(&askedJoin{})
 	c.dial()
@@ -111,7 +118,7 @@ func (c *caller) hello() *signalpb.ClientMessage {
 		c.join.at = w.Now
 	}
 	issued, expires := simOrigin+c.join.token.issued, simOrigin+c.join.token.expires
-	pass := fmt.Sprintf("grants {message: true wait: %v} issued_us: %d expires_us: %d", c.guest, issued.Microseconds(), expires.Microseconds())
+	pass := fmt.Sprintf("grants {message: true wait: %v hidden: %v} issued_us: %d expires_us: %d", c.guest, c.hidden, issued.Microseconds(), expires.Microseconds())
 	join := &signalpb.Join{
 		Token: pass, Secret: c.secret, Retry: c.sent, Life: c.meetingID,
 		Transport: &signalpb.Transport{Fingerprint: make([]byte, 32)},
@@ -124,6 +131,9 @@ func (c *caller) hello() *signalpb.ClientMessage {
 	}
 	if c.sent = true; !c.released {
 		join.AgeMs = new(uint32((w.Now - c.join.at).Milliseconds()))
+	}
+	if c.withdrawn {
+		return &signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Withdrawal{Withdrawal: join}}
 	}
 	return &signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Join{Join: join}}
 }
@@ -151,6 +161,7 @@ func (c *caller) receive(m *signalpb.ServerMessage) {
 	switch kind := m.Kind.(type) {
 	case *signalpb.ServerMessage_WaitingRoom:
 		c.v.w.Seen["guests who waited"]++
+		c.v.w.Require(!c.withdrawn, "P1", "%s has given its join up, and is told to wait", c.name)
 		if c.join.waitedIn = c.v.meetingOf(m.Epoch); !c.released {
 			c.meetingID = m.Epoch
 		}
@@ -189,6 +200,10 @@ func (c *caller) attached(epoch uint64, a *signalpb.Attached) {
 	c.attachment, c.ticket = a.Attachment, a.Ticket
 	for _, r := range c.undecided {
 		c.send(r)
+	}
+	if c.withdrawn {
+		w.Seen["withdrawals that found a stay"]++
+		c.submit(changeOf(`leave {}`))
 	}
 }
 
@@ -233,6 +248,10 @@ func (c *caller) refused(i int) {
 
 func (c *caller) closed(why *signalpb.Error) {
 	w, s := c.v.w, c.participation
+	if c.withdrawn && s == nil && why.Code != signalpb.Error_CODE_RESUME {
+		c.withdrew(why)
+		return
+	}
 	switch why.Code {
 	case signalpb.Error_CODE_RESUME:
 	case signalpb.Error_CODE_UNAVAILABLE, signalpb.Error_CODE_FULL:

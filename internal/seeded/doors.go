@@ -36,13 +36,17 @@ func (v *venue) lapseAtTheDoor() {
 func (v *venue) checkDoor(m *venueMeeting, s, last *participation) {
 	var present uint32
 	for _, other := range m.participations {
-		if other.until == 0 {
+		if other.until == 0 && !other.caller.hidden {
 			present++
 		}
 	}
-	known := m.admitted[s.identity] || last != nil && v.removed[s.identity].committed < last.entered
+	known := m.admitted[s.identity] || last != nil && !last.outsider && v.removed[s.identity].committed < last.entered
+	if s.caller.hidden {
+		s.outsider = !known
+		return
+	}
 	putOutByAnEra := last != nil && last.meeting != m && last.until == 0
-	seated := m.admitted[s.identity] || last.replacedAt(m, s.from) || putOutByAnEra
+	seated := m.admitted[s.identity] || last.replacedAt(m, s.from) && !last.caller.hidden || putOutByAnEra
 	most := m.policy.GetMaxParticipants()
 	v.w.Require(known || !m.policy.GetLocked() && !m.policy.GetWaitingRoom(), "P1", "%s walks in past {%v}", s.identity, m.policy)
 	v.w.Require(seated || most == 0 || present < most, "P1", "%s gets in beside %d others, past {%v}", s.identity, present, m.policy)

@@ -212,7 +212,7 @@ func (g *Gateway) checkToken(hello *gatewaysession.Hello, now time.Time) bool {
 
 // helloOf takes a token for the text of an Admission. Without one, the client is of this build and may do all that a speaker may.
 func helloOf(m *signalpb.ClientMessage, identity string, accepted time.Time) gatewaysession.Hello {
-	if join := m.GetJoin(); join != nil {
+	if join := cmp.Or(m.GetJoin(), m.GetWithdrawal()); join != nil {
 		pass := &clusterpb.Admission{}
 		if err := prototext.Unmarshal([]byte(cmp.Or(join.Token, "grants {publish: true subscribe: true} takes_missed: true")), pass); err != nil {
 			panic(err)
@@ -220,7 +220,7 @@ func helloOf(m *signalpb.ClientMessage, identity string, accepted time.Time) gat
 		pass.Participant, pass.Transport, pass.Retry = &signalpb.Participant{Identity: identity}, join.Transport, join.Retry
 		pass.TakesMissed, pass.Previous = pass.TakesMissed || join.AgeMs != nil, join.Previous
 		age := gatewaysession.AgeOf(join)
-		return gatewaysession.Hello{Secret: join.Secret, Life: join.Life, Asked: accepted.Add(-age), Admission: pass, CannotRejoin: !pass.TakesMissed}
+		return gatewaysession.Hello{Secret: join.Secret, Life: join.Life, Asked: accepted.Add(-age), Admission: pass, CannotRejoin: !pass.TakesMissed, Withdrawn: m.GetJoin() == nil}
 	}
 	resume, ticket := m.GetResume(), &logpb.Claim{}
 	mustUnmarshal(resume.Ticket, ticket)

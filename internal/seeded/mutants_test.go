@@ -133,6 +133,9 @@ var mutants = []mutant{
 	{"a recovery turns its join's late copies away", TestALateCopyOfARecoveredStaysJoinKeepsNobodyOut, "expectation", edits{mutate.Skip("recovered-secret")}},
 	{"a policy outlasts an era", TestRandomSchedulesOfEras, "P1", edits{mutate.Statement("keep-policy", "e.guests, e.policy = nil, nil")}},
 	{"a key outlasts its meeting", TestRandomSchedulesOfRepeats, "P1", edits{mutate.Value("key-lifetime", "$1")}},
+	{"a hidden stay passes no door", TestRandomSchedulesOfOnlookers, "P1", edits{mutate.False("outsider")}},
+	{"a withdrawal lets no guest in", TestRandomSchedulesOfOnlookers, "P1", edits{mutate.False("withdrawal")}},
+	{"a dropped guest's token counts for a while", TestRandomSchedulesOfOnlookers, "P1", edits{mutate.False("guests-grace")}},
 	{"an expired token admits no newcomer", TestRandomSchedulesOfRepeats, "P1", edits{mutate.False("expired-token")}},
 
 	// Indexes.

@@ -47,6 +47,11 @@ func TestRandomSchedulesOfRepeats(t *testing.T) {
 	playSeeds(t, func(seed uint64) *World { return playMeetings(seed, (*venue).lapseOfTheApp) }, "meetings")
 }
 
+// These add hidden viewers, joins that are given up, and guests who come back with an expired token.
+func TestRandomSchedulesOfOnlookers(t *testing.T) {
+	playSeeds(t, func(seed uint64) *World { return playMeetings(seed, (*venue).lapseOfOnlookers) }, "meetings")
+}
+
 // These add a store that goes back to an earlier moment, or loses everything, and begins a new era.
 func TestRandomSchedulesOfEras(t *testing.T) {
 	playSeeds(t, func(seed uint64) *World { return playMeetings(seed, (*venue).lapseOfTheStore) }, "meetings")

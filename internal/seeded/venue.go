@@ -1,6 +1,7 @@
 package seeded
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -105,6 +106,8 @@ type participation struct {
 	entered time.Duration
 	// ghost says that its client had gone on to another join, or was in by an earlier copy.
 	ghost bool
+	// outsider says that it is hidden, and that its identity had not passed the door.
+	outsider bool
 	// Its feed has the positions after from, through until, which is 0 while it lasts.
 	from, until uint64
 	left        signalpb.Leave_Reason
@@ -275,7 +278,7 @@ func (v *venue) apply(m *venueMeeting, e *signalpb.Event, entry *logpb.Entry) {
 			}
 		}
 	case *signalpb.Event_Granted:
-		if absent := kind.Granted.UnlistedIdentity; absent != "" {
+		if absent := kind.Granted.UnlistedIdentity; kind.Granted.Participant == 0 {
 			last := v.lastParticipation(absent)
 			w.Require(last == nil || last.until != 0 || last.meeting != m, "P1", "%s is in the room, and is not told of {%v}", absent, e)
 			break
@@ -319,8 +322,13 @@ func (s *participation) sees(e *signalpb.Event) bool {
 		return true
 	case message != nil:
 		return message.To == s.id || message.To == 0 && room.MayRead(s.grants)
+	case e.GetJoined() != nil:
+		return !e.GetJoined().Grants.GetHidden()
+	case e.GetLeft() != nil, e.GetGranted() != nil:
+		subject := s.meeting.participations[cmp.Or(e.GetLeft().GetParticipant(), e.GetGranted().GetParticipant())]
+		return subject == s || subject != nil && !subject.caller.hidden
 	}
-	return e.GetRejected() == nil && e.GetBarred() == nil && e.GetGuest() == nil && e.GetGranted().GetUnlistedIdentity() == ""
+	return e.GetRejected() == nil && e.GetBarred() == nil && e.GetGuest() == nil
 }
 
 func (v *venue) enter(m *venueMeeting, e *signalpb.Event, credentials *logpb.Credentials) {
@@ -347,7 +355,7 @@ func (v *venue) enter(m *venueMeeting, e *signalpb.Event, credentials *logpb.Cre
 	if last.replacedAt(m, e.Position) {
 		w.Require(last.at < join.at+lateness || v.undated, "P1", "an earlier join of %s replaces a later one", s.identity)
 	}
-	w.Require(!join.guest || m.admitted[s.identity] || last != nil, "P1", "%s enters, and was never admitted", s.identity)
+	w.Require(!join.guest || m.admitted[s.identity] || last != nil && !last.outsider, "P1", "%s enters, and was never admitted", s.identity)
 	v.checkToken(join)
 	join.caller.entered = w.Now
 	v.checkDoor(m, s, last)

@@ -33,7 +33,7 @@ func SignedGrants(f *logpb.Former) *signalpb.Grants { return cmp.Or(f.Override.G
 
 // outsider reports whether a member is in only because no policy holds for those who are hidden.
 func outsider(m *logpb.Member) bool {
-	return m.Participant.GetGrants().GetHidden() && !m.Credentials.GetAdmitted()
+	return m.Participant.GetGrants().GetHidden() && !m.Credentials.GetAdmitted() //mutant:outsider
 }
 
 // insider reports whether a record, which may be nil, takes its identity past a lock and the waiting room.

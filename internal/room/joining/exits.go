@@ -43,5 +43,6 @@ func (e *Entrance) StoppedWaiting(identity string) bool {
 // WaitedLately reports whether an identity is a guest, or was until so recently that her client may still be finding its way back.
 // An older log cannot tell, and so has every guest count.
 func (e *Entrance) WaitedLately(identity string) bool {
-	return !e.tracksIdentities() || e.Guest(identity) != nil || e.guestExit(identity).GetTimeUs() != 0
+	return !e.tracksIdentities() || e.Guest(identity) != nil ||
+		e.guestExit(identity).GetTimeUs() != 0 //mutant:guests-grace
 }
