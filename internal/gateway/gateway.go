@@ -241,7 +241,11 @@ func (g *gateway) stop(server *http.Server) {
 			slog.Warn("gateway stopped with HTTP requests unanswered")
 		}
 	})
-	calls.Go(func() { g.livekit.Stop(ctx) })
+	calls.Go(func() {
+		ctx, cancel := context.WithTimeout(g.ctx, rtc.EvictionPatience+stopGrace)
+		defer cancel()
+		g.livekit.Stop(ctx)
+	})
 	began := time.Now()
 	for i, c := range clients {
 		time.Sleep(time.Until(began.Add(spread * time.Duration(i) / time.Duration(len(clients)))))

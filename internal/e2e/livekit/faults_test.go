@@ -82,13 +82,18 @@ func (s *studio) count(g *guest) (check func()) {
 		s.Helper()
 		close(stop)
 		count := <-sent
-		for receiver, words := range map[*person]string{&g.person: "data host note", &s.host.person: "data " + g.identity + " note"} {
-			receiver.sees(from, 1, fmt.Sprint(words, " ", count-1))
-			for i, l := range receiver.since(from, words) {
-				if l.text != fmt.Sprint(i) {
-					s.Fatalf("%s got message %s in the place of %d", receiver.identity, l.text, i)
-				}
-			}
+		g.counts(from, count, "data host note")
+		s.host.counts(from, count, "data "+g.identity+" note")
+	}
+}
+
+// counts checks that the numbers below a count arrive once and in order.
+func (p *person) counts(from time.Time, count int, words string) {
+	p.Helper()
+	p.sees(from, 1, fmt.Sprint(words, " ", count-1))
+	for i, l := range p.since(from, words) {
+		if l.text != fmt.Sprint(i) {
+			p.Fatalf("%s got message %s in the place of %d", p.identity, l.text, i)
 		}
 	}
 }

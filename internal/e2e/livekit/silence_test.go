@@ -4,6 +4,7 @@ package livekit
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"runtime"
 	"slices"
@@ -41,11 +42,7 @@ func TestAFrozenRelayLosesItsClientsToAnother(t *testing.T) {
 	counted := s.count(ada)
 	first, relays := s.serving(cluster.Relay), s.cluster.Processes(cluster.Relay)
 	second := relays[1-slices.Index(relays, first)]
-	watches := func(relay *cluster.Process) int {
-		log, err := os.ReadFile(relay.Log())
-		s.check(err)
-		return bytes.Count(log, []byte("watching a relay"))
-	}
+	watches := func(relay *cluster.Process) int { return s.logged(relay, "watching a relay") }
 	freeze := func(relay *cluster.Process) {
 		from := time.Now()
 		s.check(relay.Pause())
@@ -60,4 +57,39 @@ func TestAFrozenRelayLosesItsClientsToAnother(t *testing.T) {
 	freeze(second)
 	counted()
 	s.stayed(ada)
+}
+
+func TestAGatewayThatStopsLosesNoPacketThatItHasOrIsOwed(t *testing.T) {
+	each(t, defaults, func(t *testing.T, kind sdk) {
+		s := newStudio(t, relayed)
+		ada := s.invite(kind, "ada")
+		s.exchanges(ada)
+		gateway, store, from := s.serving(cluster.Gateway), s.cluster.Processes(cluster.Store)[0], time.Now()
+		const hers = 5
+		s.check(store.Pause()) // Her packets then wait in the gateway.
+		for n := range hers {
+			ada.do("send", n)
+		}
+		s.losses(ada) // She obeys commands in order.
+		s.flows(ada)
+		s.check(gateway.Drain())
+		s.await("the gateway to begin its stop", func() bool { return s.logged(gateway, "gateway stopping") > 0 })
+		s.check(store.Resume())
+		his := 0
+		s.await("her return", func() bool {
+			if s.host.SendMessage(0, "note", fmt.Append(nil, his)).Wait(s.deadline()) == nil { // The first may be refused for the outage.
+				his++
+			}
+			return his > 0 && ada.since(from, "reconnected") != nil
+		})
+		s.host.counts(from, hers, "data ada note")
+		ada.counts(from, his, "data host note")
+	})
+}
+
+// logged counts some words in a process's log.
+func (s *studio) logged(p *cluster.Process, words string) int {
+	log, err := os.ReadFile(p.Log())
+	s.check(err)
+	return bytes.Count(log, []byte(words))
 }

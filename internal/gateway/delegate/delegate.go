@@ -87,6 +87,24 @@ func Resume(ctx context.Context, open Opener, resume *signalpb.Resume) (*Delegat
 	return d, d.attach(ctx, open, &signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Resume{Resume: resume}})
 }
 
+// RestOfFeed returns the events after a position in the feed of a stay that has ended. With an error, some are missing.
+func RestOfFeed(ctx context.Context, open Opener, resume *signalpb.Resume) (events []*signalpb.Event, err error) {
+	var problem *signalpb.Error
+	d := &Delegate{resume: resume, inbox: newInbox()}
+	if d.session, problem = open(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Resume{Resume: resume}}, d.inbox); problem != nil {
+		return nil, &RefusedError{Why: problem}
+	}
+	defer d.Close()
+	for len(events) == 0 || events[len(events)-1].GetLeft().GetParticipant() != resume.GetParticipant() {
+		m, err := d.Next(ctx)
+		if err != nil {
+			return events, err
+		}
+		events = append(events, m.GetFeed().GetEvents()...)
+	}
+	return events, nil
+}
+
 func (d *Delegate) attach(ctx context.Context, open Opener, first *signalpb.ClientMessage) error {
 	var problem *signalpb.Error
 	d.inbox = newInbox()

@@ -44,6 +44,9 @@ type Claims struct {
 type Stay struct {
 	Life        uint64 `json:"life,string"`
 	Participant uint32 `json:"participant"`
+	// A gateway that stops adds these, so that the next can read the stay's feed on from there.
+	Secret   []byte `json:"secret,omitempty"`
+	Position uint64 `json:"position,string,omitempty"`
 }
 
 // Grants say what a token's holder may do.

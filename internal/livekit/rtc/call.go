@@ -47,6 +47,9 @@ type call struct {
 	subscriptions *subscriptions
 	negotiator    *negotiator
 	messages      *messages
+	eviction      eviction
+	// missed has the messages from before the roster.
+	missed []*signalpb.Event
 	// absent counts the ticks without a socket, and astray those for which the client has stayed with an earlier owner.
 	absent, astray int
 }
@@ -59,6 +62,7 @@ func newCall(server *Server, h *hello, main, receiver *delegate.Delegate) *call 
 	}
 	s.self = cmp.Or(s.roster.Participant(first.GetParticipant()), first.GetHiddenSelf())
 	c := &call{stay: s, up: &connection{stay: s, session: main, changes: s.newQueue(main)}}
+	c.eviction.position, c.missed = first.GetRoster().GetPosition(), first.GetMissed()
 	s.ctx, c.cancel = context.WithCancel(context.Background())
 	s.listening, s.stopListening = context.WithCancel(s.ctx)
 	if c.down = c.up; receiver != main {
@@ -119,15 +123,11 @@ func (c *call) finish() {
 	c.socket.close()
 	c.cancel()
 	for _, conn := range c.connections() {
-		conn.close()
+		conn.close(c.eviction.told && conn == c.up) // Her stay collects messages until her next one replaces it.
 	}
 	if c.socket != nil {
 		<-c.socket.flushed
 	}
-}
-
-func (c *call) evict() {
-	c.post(func() { c.end(rejoin(livekitpb.DisconnectReason_SERVER_SHUTDOWN, "the gateway is stopping")) })
 }
 
 // catchUp takes what the room has sent, and brings the client and the room into line with all that has changed.
@@ -183,9 +183,10 @@ func (c *call) welcome(sock *socket) {
 		PublishCodecs: model.Codecs(), SubscriberPrimary: c.hello.twoConnections, FastPublish: true,
 	}}})
 	c.news.renewToken()
-	for _, event := range c.session.First().GetMissed() {
+	for _, event := range c.missed {
 		c.messages.fromRoom(event)
 	}
+	c.missed = nil
 	for _, add := range c.hello.GetTracks() {
 		c.publications.announce(add)
 	}
@@ -264,10 +265,7 @@ func (c *call) fromClient(m *livekitpb.FromClient) {
 	case *livekitpb.FromClient_UpdateSelf:
 		c.profile.update(kind.UpdateSelf)
 	case *livekitpb.FromClient_Leave:
-		c.left = true
-		c.after(lastPacketsWait, c.stopListening)
-		// It may be leaving only to join again, and would then take our own goodbye for the end.
-		c.socket.close()
+		c.readLastPackets()
 	case *livekitpb.FromClient_OldPing:
 		c.sendOldPong()
 	case *livekitpb.FromClient_Ping:
@@ -286,6 +284,14 @@ func (c *call) fromClient(m *livekitpb.FromClient) {
 		request := max(m.GetStoreBlob().GetRequest(), m.GetGetBlob().GetRequest())
 		c.tellOutcome(&livekitpb.Outcome{Code: livekitpb.Outcome_CODE_UNSUPPORTED, Message: "unimplemented: lantern has no data blobs", Request: request})
 	}
+}
+
+// readLastPackets ends the call once all that the client has sent has committed.
+func (c *call) readLastPackets() {
+	c.left = true
+	c.after(lastPacketsWait, c.stopListening)
+	// It may be leaving only to join again, and would then take our own goodbye for the end.
+	c.socket.close()
 }
 
 func (c *call) sendOldPong() {
@@ -344,15 +350,22 @@ func (c *call) fromRoom(m *signalpb.ServerMessage) {
 		for _, event := range kind.Feed.GetEvents() {
 			if event.GetMessage() != nil {
 				c.news.flush() // The client must know the sender.
-				c.messages.fromRoom(event)
+				if !c.eviction.withholding {
+					c.messages.fromRoom(event)
+				}
 				continue
 			}
 			c.publications.note(event)
 			c.news.apply(event)
 			c.subscriptions.changed = true
 		}
+		if !c.eviction.withholding {
+			c.eviction.position = kind.Feed.GetLast()
+		}
 	case *signalpb.ServerMessage_Lossy:
-		c.messages.lossyFromRoom(kind.Lossy)
+		if !c.eviction.withholding {
+			c.messages.lossyFromRoom(kind.Lossy)
+		}
 	case *signalpb.ServerMessage_Talkers:
 		c.news.setTalkers(kind.Talkers.GetTracks())
 		c.subscriptions.hear(kind.Talkers.GetTracks())

@@ -198,9 +198,13 @@ func (c *connection) noteRoundTrip(ms int64) {
 	}
 }
 
-func (c *connection) close() {
+func (c *connection) close(keepStay bool) {
 	if c.dtls != nil {
 		c.dtls.Cancel()
 	}
-	c.session.Leave()
+	if keepStay {
+		c.session.Close()
+	} else {
+		c.session.Leave()
+	}
 }

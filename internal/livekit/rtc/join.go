@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"net/http"
 	"strings"
@@ -67,7 +68,14 @@ func (s *Server) join(r *http.Request, h *hello) (*call, error) {
 			return nil, err
 		}
 	}
-	return newCall(s, h, main, receiver), nil
+	c := newCall(s, h, main, receiver)
+	if join.Previous != nil && h.claims.Stay.Secret != nil {
+		missed, err := s.missedBy(r, h.claims.Video.Room, h.claims.Stay)
+		if c.missed = append(missed, c.missed...); err != nil {
+			slog.Warn("packets were missed in a rejoin", "protocol", "livekit", "room", h.claims.Video.Room, "identity", claims.Identity, "why", err)
+		}
+	}
+	return c, nil
 }
 
 // redirect changes a join whose refusal sends it to another room, and reports whether it has.

@@ -1,6 +1,7 @@
 package rtc
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -42,6 +43,8 @@ type messages struct {
 	skipping atomic.Bool
 	// forwarding is held by the goroutine that passes reliable packets on.
 	forwarding sync.Mutex
+	// busyUntil is when the last reliable packet was done with, in nanoseconds since 1970. It is far ahead while one is in hand.
+	busyUntil atomic.Int64
 	// held has the reliable packets for which no channel is open yet, and heldBytes their size.
 	held      [][]byte
 	heldBytes int
@@ -49,6 +52,10 @@ type messages struct {
 
 // fromClient runs on its channel's goroutine. It returns once a reliable packet has committed, so a client cannot outrun the room.
 func (ms *messages) fromClient(label string, encoded []byte) {
+	if label == reliableLabel {
+		ms.busyUntil.Store(math.MaxInt64)
+		defer func() { ms.busyUntil.Store(time.Now().UnixNano()) }()
+	}
 	ms.session.Pace(ms.ctx, len(encoded))
 	packet := new(livekitpb.DataPacket)
 	if label != reliableLabel && label != lossyLabel || proto.Unmarshal(encoded, packet) != nil {
@@ -59,6 +66,15 @@ func (ms *messages) fromClient(label string, encoded []byte) {
 	} else {
 		ms.forwardInOrder(func() []*livekitpb.DataPacket { return ms.order.take(packet) })
 	}
+}
+
+// silence returns for how long no reliable packet of the client's has been in hand.
+func (ms *messages) silence() time.Duration { return time.Since(time.Unix(0, ms.busyUntil.Load())) }
+
+// delivered reports that the client has acknowledged every packet for it.
+func (ms *messages) delivered() bool {
+	_, pending := ms.channels.Progress()
+	return len(ms.held)+pending == 0
 }
 
 func (ms *messages) tick() {

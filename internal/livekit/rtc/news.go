@@ -192,9 +192,12 @@ func (n *news) tick() {
 	}
 }
 
-func (n *news) renewToken() {
-	n.renewed = time.Now()
-	n.sendToken(n.hello.renewed(n.describeSelf(), access.Stay{Life: n.meeting.Life, Participant: n.self.GetId()}, n.renewed))
+func (n *news) renewToken() { n.sendStay(access.Stay{}) }
+
+// sendStay sends a token that names the present stay.
+func (n *news) sendStay(stay access.Stay) {
+	n.renewed, stay.Life, stay.Participant = time.Now(), n.meeting.Life, n.self.GetId()
+	n.sendToken(n.hello.renewed(n.describeSelf(), stay, n.renewed))
 }
 
 func (n *news) sendToken(claims access.Claims) {

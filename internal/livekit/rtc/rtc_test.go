@@ -72,7 +72,7 @@ func newBench(t testing.TB) *bench {
 	b.call = newCall(testServer, &hello{Hello: parse(&livekitpb.Hello{}, `settings{auto_subscribe:true}`)}, d, d)
 	b.socket, b.up.keyed = &socket{output: actor.NewMailbox[[]byte]()}, true
 	t.Cleanup(b.cancel)
-	t.Cleanup(b.up.close)
+	t.Cleanup(func() { b.up.close(false) })
 	return b
 }
 
@@ -299,5 +299,32 @@ func TestANameTakesNoSpaceFromTheMetadata(t *testing.T) {
 		if fits("", size) != fits("Ada", size) {
 			t.Fatalf("%d bytes fit only without a name", size)
 		}
+	}
+}
+
+func TestAnEvictionWaitsForThePacketInHandButNotForEver(t *testing.T) {
+	for _, commits := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newBench(t)
+			pass := func(length time.Duration) {
+				for end := time.Now().Add(length); time.Now().Before(end); b.settle() {
+					time.Sleep(shortQuiet)
+				}
+			}
+			go b.messages.fromClient(reliableLabel, session.Encode(parse(&livekitpb.DataPacket{}, `user{payload:"x"}`)))
+			pass(time.Second)
+			b.evict()
+			if pass(EvictionPatience / 2); b.eviction.told {
+				t.Fatal("the client is sent away before its packet has committed")
+			}
+			if commits {
+				b.commit()
+			} else {
+				pass(EvictionPatience / 2)
+			}
+			if pass(time.Second); !b.eviction.told {
+				t.Errorf("the client is still kept (its packet commits: %v)", commits)
+			}
+		})
 	}
 }

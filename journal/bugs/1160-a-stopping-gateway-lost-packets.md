@@ -1,0 +1,35 @@
+# 1160. A gateway that stopped lost its LiveKit clients' packets
+
+**Found by** a model that read the known issues.
+
+**Showed as** reliable packets that were missing in both directions after a planned stop, with no error.
+
+**Causes.** The gateway sent each client away at once, with the packets that SCTP had acknowledged still waiting to commit. And what others sent until she had joined again went to a stay that had ended.
+
+**Fix.** A call is now sent away only when its channels are empty. From then on it passes no message on, and her last token has the stay's secret and that position. The gateway leaves her stay in the room.
+Her next join replaces it in one commit. That gateway then resumes the old stay, reads its feed to the end, and delivers those messages first. The room needed no change.
+
+**Tests.** `TestAGatewayThatStopsLosesNoPacketThatItHasOrIsOwed` plays all four SDKs, and fails without either half. `TestAnEvictionWaitsForThePacketInHandButNotForEver` has the bound.
+
+**Cost.** A gateway with such clients takes up to 0.75 s longer to stop, 5 s longer if one sends without a pause, and 20 s longer in a store outage. A client that does not come back is listed for 10 s.
+
+**What failed.** Our first test sent 800 packets to build a backlog. The test's page takes its commands one by one, and drops those that come during a rejoin, so Firefox lost packets that it had never sent.
+We also first took 10 ms of silence for an empty channel, which on a real network is less than the pause between two of SCTP's windows.
+
+## A gateway that crashes, freezes or is cut off
+
+That loss stays. These SDKs empty their send buffers when they join again, and tell no gateway how far they have received. So only moving the SCTP association could save those packets, and [nothing can move it](../livekit.md#not-built).
+The Go SDK's 35 s are a wait that [no server can make short](../frozen-processes.md): it reacts only to a closed WebSocket, or to 15 s without ICE.
+
+## The failures on crowded cores
+
+The four handoff tests passed all 16 cases when four ran at once on four cores, and `TestAGatewayAndAWorkerFreezeBehindAProxy` passed 24 of 24 beside them.
+With all 16 at once, 13 failed. Workers then stood still for 60 to 540 ms several times a second, and round trips on loopback reached 1.7 s.
+
+| Failure | Traced to |
+| --- | --- |
+| Gaps over the bounds, and a change refused for want of a store | The starvation, by all appearance. We did not follow each gap |
+| Message 78 in the place of 0 | `rtc-node` took 27 s over a resume, and joined again. That is the loss above |
+| No picture from `rtc-node` for a minute, three times | Not traced. It was before any fault |
+| A listener behind the proxy made a new transport | In the one case that we followed, a stalled worker was failed during her first handshake, before the test's own fault |
+| Listeners played a frame of sound after a later one | A takeover from a starved owner, once in 40 runs. That is a bug of its own, number 1480 |
