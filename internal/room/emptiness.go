@@ -59,6 +59,22 @@ func (s *State) trackVisits(entry *logpb.Entry) {
 	if s.Version() >= savingVersion && (knocks || s.isVisit(entry.Event)) {
 		s.visitedUs = entry.TimeUs
 	}
+	if counted, ok := entry.Detail.(*logpb.Entry_EmptyS); ok {
+		s.emptyS = counted.EmptyS
+	} else if entry.Event != nil || entry.GetCreated() { // It may have begun the wait again. If not, the owner says so.
+		s.emptyS = 0
+	}
+}
+
+// EmptyFor returns how long earlier owners have seen the meeting stand empty.
+func (s *State) EmptyFor() time.Duration { return time.Duration(s.emptyS) * time.Second }
+
+// NoteEmptyFor returns the entry that tells later owners of that, or nil if none is needed.
+func (s *State) NoteEmptyFor(length time.Duration) *logpb.Entry {
+	if length == s.EmptyFor() || s.Ended() || !s.LogsAbsences() {
+		return nil
+	}
+	return &logpb.Entry{Detail: &logpb.Entry_EmptyS{EmptyS: uint32(length / time.Second)}}
 }
 
 // EmptyTimeout returns how long the meeting may stand empty, and since when, on the room's clock, that counts.

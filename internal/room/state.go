@@ -51,6 +51,8 @@ type State struct {
 	saved     *logpb.Saved
 	visitedUs int64
 	temporary bool
+	// emptyS is how much of the wait for people has been logged as over.
+	emptyS uint32
 	// expectedSize is how many people are announced for the meeting.
 	expectedSize uint32
 	// timeline is nil before TimelineVersion.
@@ -81,7 +83,7 @@ func Restore(from *logpb.State) *State {
 		metadata: from.Metadata, notified: from.Notified, webhooksLost: from.WebhooksLost, keepsLosses: from.KeepsLosses,
 		budgetUntilUs: from.BudgetUntilUs,
 		tenures:       from.Tenures, recordings: slices.Clone(from.Recordings),
-		saved: from.Saved, visitedUs: from.VisitedUs, temporary: from.Temporary, expectedSize: from.ExpectedSize, timeline: proto.CloneOf(from.Timeline),
+		saved: from.Saved, visitedUs: from.VisitedUs, emptyS: from.EmptyS, temporary: from.Temporary, expectedSize: from.ExpectedSize, timeline: proto.CloneOf(from.Timeline),
 		boundary: boundary{from.BoundaryAt, from.BoundaryUs},
 		custody:  restoreCustody(from), predecessors: from.Predecessors,
 		commands: commandMemory{byID: map[uint64]*logpb.Command{}, repeatableUntilUs: from.RepeatableUntilUs},
@@ -120,7 +122,7 @@ func (s *State) Snapshot() *logpb.State {
 		Metadata: s.metadata, Notified: s.notified, WebhooksLost: s.webhooksLost, KeepsLosses: s.keepsLosses,
 		Commands: slices.Concat(s.commands.plain, s.commands.keyed), RepeatableUntilUs: s.commands.repeatableUntilUs,
 		BoundaryAt: s.boundary.position, BoundaryUs: s.boundary.timeUs,
-		Saved: s.saved, VisitedUs: s.visitedUs, Temporary: s.temporary, ExpectedSize: s.expectedSize, Timeline: s.timeline,
+		Saved: s.saved, VisitedUs: s.visitedUs, EmptyS: s.emptyS, Temporary: s.temporary, ExpectedSize: s.expectedSize, Timeline: s.timeline,
 		History: s.custody.history, Unvouched: s.custody.unvouched, Breaks: s.custody.breaks, Predecessors: s.predecessors,
 		BudgetUntilUs: s.budgetUntilUs, Tenures: s.tenures, Members: s.Members(), Tracks: s.Tracks(), Recordings: s.recordings,
 	}

@@ -166,3 +166,21 @@ func TestARecordersGrantsCannotBeChanged(t *testing.T) {
 		expect(t, "the change", d.about(d.state().Member(recorder).Participant.Identity, `grants {subscribe: false}`), signalpb.Error_CODE_INVALID)
 	})
 }
+
+func TestANewOwnerGoesOnWithAnEmptyMeetingsWait(t *testing.T) {
+	for _, madeAgain := range []bool{false, true} {
+		t.Run(fmt.Sprint("made again ", madeAgain), func(t *testing.T) {
+			atDesk(t, func(d *desk) {
+				d.join(d.pass("ada")).submit(changeOf(`leave {}`))
+				d.w.Run(22 * time.Second)
+				if madeAgain {
+					d.command(&clusterpb.Command{Create: true})
+				}
+				d.move((*Worker).Kill)
+				expect(t, "it runs just after the crash", d.meetingRuns(), true)
+				d.w.Run(12 * time.Second)
+				expect(t, "it runs 37 s after she left", d.meetingRuns(), madeAgain)
+			})
+		})
+	}
+}

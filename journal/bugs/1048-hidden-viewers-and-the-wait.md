@@ -13,4 +13,10 @@
 **Cost.** A lobby screen keeps an unvisited meeting on a worker for as long as it is connected, whatever `arrival_timeout` says.
 
 **What else was considered.** `POST /rooms` still restarts the wait of a meeting that people have left. Otherwise a temporary lock could end a second after it was acknowledged.
-A new owner also still waits a full 30 s before it ends a meeting. That is why a timeout of 45 s took 63 s when the owner was killed at 30 s. It cannot know for how long people were unable to come back, and to end early loses a lock.
+
+## A new owner began the wait again
+
+A timeout of 45 s took 63 s when the owner was killed at 30 s, since each owner gave people a full 30 s to come back.
+From room version 5 an owner logs that wait in steps of 5 s, as it does [an absence](1118-people-who-stayed-listed.md), and the next goes on from there. That costs five small entries for a meeting that ends empty.
+We dropped the idea of counting from the last visit's date: it would count a time in which the room had no owner, and miss a later `POST /rooms`.
+`TestANewOwnerGoesOnWithAnEmptyMeetingsWait` fails without it.

@@ -59,6 +59,7 @@ type Entry struct {
 	//	*Entry_Moving
 	//	*Entry_Tallies
 	//	*Entry_LapsedThroughUs
+	//	*Entry_EmptyS
 	Detail isEntry_Detail `protobuf_oneof:"detail"`
 	// With a left event, that of the stay. With an ended event, those of the worst stays, worst first. No decision depends on them.
 	Summaries []*signalpb.Summary `protobuf:"bytes,411,rep,name=summaries,proto3" json:"summaries,omitempty"`
@@ -358,6 +359,15 @@ func (x *Entry) GetLapsedThroughUs() int64 {
 	return 0
 }
 
+func (x *Entry) GetEmptyS() uint32 {
+	if x != nil {
+		if x, ok := x.Detail.(*Entry_EmptyS); ok {
+			return x.EmptyS
+		}
+	}
+	return 0
+}
+
 func (x *Entry) GetSummaries() []*signalpb.Summary {
 	if x != nil {
 		return x.Summaries
@@ -592,6 +602,11 @@ type Entry_LapsedThroughUs struct {
 	LapsedThroughUs int64 `protobuf:"varint,230,opt,name=lapsed_through_us,json=lapsedThroughUs,proto3,oneof"`
 }
 
+type Entry_EmptyS struct {
+	// Sets State.empty_s. From version 5.
+	EmptyS uint32 `protobuf:"varint,232,opt,name=empty_s,json=emptyS,proto3,oneof"`
+}
+
 func (*Entry_Opened) isEntry_Detail() {}
 
 func (*Entry_Credentials) isEntry_Detail() {}
@@ -639,6 +654,8 @@ func (*Entry_Moving) isEntry_Detail() {}
 func (*Entry_Tallies) isEntry_Detail() {}
 
 func (*Entry_LapsedThroughUs) isEntry_Detail() {}
+
+func (*Entry_EmptyS) isEntry_Detail() {}
 
 // Moving marks some participants, whose departures are then owed.
 type Moving struct {
@@ -3249,6 +3266,8 @@ type State struct {
 	Saved *Saved `protobuf:"bytes,120,opt,name=saved,proto3" json:"saved,omitempty"`
 	// When a guest, or a participant who is not hidden, last came or left. 0 if nobody has come to the meeting.
 	VisitedUs int64 `protobuf:"varint,121,opt,name=visited_us,json=visitedUs,proto3" json:"visited_us,omitempty"`
+	// For how many seconds, at least, its owners have seen the meeting stand empty while people could have come.
+	EmptyS uint32 `protobuf:"varint,240,opt,name=empty_s,json=emptyS,proto3" json:"empty_s,omitempty"`
 	// As in Entry.
 	Temporary bool `protobuf:"varint,122,opt,name=temporary,proto3" json:"temporary,omitempty"`
 	// Oldest first. From version 5.
@@ -3579,6 +3598,13 @@ func (x *State) GetSaved() *Saved {
 func (x *State) GetVisitedUs() int64 {
 	if x != nil {
 		return x.VisitedUs
+	}
+	return 0
+}
+
+func (x *State) GetEmptyS() uint32 {
+	if x != nil {
+		return x.EmptyS
 	}
 	return 0
 }
@@ -4492,7 +4518,7 @@ var File_logpb_entry_proto protoreflect.FileDescriptor
 
 const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x17adminpb/recording.proto\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x16signalpb/summary.proto\"\xd7\r\n" +
+	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x17adminpb/recording.proto\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x16signalpb/summary.proto\"\xf3\r\n" +
 	"\x05Entry\x12+\n" +
 	"\x05event\x18\x01 \x01(\v2\x15.lantern.signal.EventR\x05event\x12/\n" +
 	"\x06opened\x18\x02 \x01(\v2\x15.lantern.log.SettingsH\x00R\x06opened\x12<\n" +
@@ -4520,7 +4546,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\trecording\x18\xa0\x01 \x01(\v2\x16.lantern.log.RecordingH\x00R\trecording\x12.\n" +
 	"\x06moving\x18\xb4\x01 \x01(\v2\x13.lantern.log.MovingH\x00R\x06moving\x121\n" +
 	"\atallies\x18\x9a\x03 \x01(\v2\x14.lantern.log.TalliesH\x00R\atallies\x12-\n" +
-	"\x11lapsed_through_us\x18\xe6\x01 \x01(\x03H\x00R\x0flapsedThroughUs\x126\n" +
+	"\x11lapsed_through_us\x18\xe6\x01 \x01(\x03H\x00R\x0flapsedThroughUs\x12\x1a\n" +
+	"\aempty_s\x18\xe8\x01 \x01(\rH\x00R\x06emptyS\x126\n" +
 	"\tsummaries\x18\x9b\x03 \x03(\v2\x17.lantern.signal.SummaryR\tsummaries\x12.\n" +
 	"\abrought\x18\xb5\x01 \x01(\v2\x13.lantern.log.FormerR\abrought\x124\n" +
 	"\x06sender\x18\xb6\x01 \x01(\v2\x1b.lantern.signal.ParticipantR\x06sender\x12\x1d\n" +
@@ -4787,7 +4814,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\astopped\x18! \x01(\bR\astopped\x12\x19\n" +
 	"\bdoubt_us\x18\" \x01(\x03R\adoubtUs\x12\x1d\n" +
 	"\n" +
-	"stopped_us\x18# \x01(\x03R\tstoppedUs\"\xae\x0f\n" +
+	"stopped_us\x18# \x01(\x03R\tstoppedUs\"\xc8\x0f\n" +
 	"\x05State\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x121\n" +
@@ -4834,7 +4861,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\tcontinued\x18\x8d\x01 \x03(\v2\x13.lantern.log.FormerR\tcontinued\x12(\n" +
 	"\x05saved\x18x \x01(\v2\x12.lantern.log.SavedR\x05saved\x12\x1d\n" +
 	"\n" +
-	"visited_us\x18y \x01(\x03R\tvisitedUs\x12\x1c\n" +
+	"visited_us\x18y \x01(\x03R\tvisitedUs\x12\x18\n" +
+	"\aempty_s\x18\xf0\x01 \x01(\rR\x06emptyS\x12\x1c\n" +
 	"\ttemporary\x18z \x01(\bR\ttemporary\x127\n" +
 	"\n" +
 	"recordings\x18\xa0\x01 \x03(\v2\x16.lantern.log.RecordingR\n" +
@@ -5161,6 +5189,7 @@ func file_logpb_entry_proto_init() {
 		(*Entry_Moving)(nil),
 		(*Entry_Tallies)(nil),
 		(*Entry_LapsedThroughUs)(nil),
+		(*Entry_EmptyS)(nil),
 	}
 	file_logpb_entry_proto_msgTypes[37].OneofWrappers = []any{}
 	type x struct{}

@@ -142,7 +142,7 @@ func (m *meeting) notePresence() {
 	}
 }
 
-// longSince reports whether people who were there at some time can no longer repeat a join or resume. A successor counts afresh.
+// longSince reports whether people who were there at some time can no longer repeat a join or resume.
 func (m *meeting) longSince(awake time.Duration) bool {
 	return m.awake-awake > max(ResumeWindow, joining.JoinMemory)+TickInterval
 }
@@ -154,6 +154,15 @@ func (m *meeting) timedOut() bool {
 	timeout, since := m.state.EmptyTimeout()
 	return timeout == 0 && deserted || timeout != 0 && m.clock() >= since+timeout && (deserted || m.awake-m.held >= timeout)
 }
+
+// logWait lets the next owner go on with the wait for people. It leaves that one a step, since somebody may be on her way.
+func (m *meeting) logWait() {
+	if entry := m.state.NoteEmptyFor(min((m.awake - m.held).Truncate(absenceStep), ResumeWindow-absenceStep)); entry != nil {
+		m.journal.propose(entry)
+	}
+}
+
+func (m *meeting) inheritWait() { m.held -= m.state.EmptyFor() }
 
 // restRecorders stops the recordings of a meeting that has just become dormant. Nobody asked for an hour of an empty room.
 func (m *meeting) restRecorders() {
@@ -186,6 +195,7 @@ func (m *meeting) tick() (_ clusterpb.Release_Reason, release bool) {
 	if lapse := m.state.LapsePlaces(); lapse != nil && m.awake > ResumeWindow+TickInterval {
 		m.journal.propose(lapse)
 	}
+	m.logWait()
 	m.restRecorders()
 	m.passDeadlines()
 	if m.wanted != 0 {

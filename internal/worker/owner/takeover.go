@@ -82,6 +82,7 @@ func (o *Owner) begin() {
 	arrival := plane.Takeover{Claimed: claimedAt(o.claim), Proof: o.transports.proof, AfterOutage: o.host.outages.recent(o.shard, o.host.Now())}
 	if !arrival.AfterOutage {
 		o.attendance.inheritAbsences() // The log has nobody's return during an outage.
+		o.meeting.inheritWait()
 	}
 	o.media.Nominate(arrival)
 	o.takeover.loading = o.clock() - o.since
