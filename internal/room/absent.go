@@ -25,9 +25,24 @@ func (d decision) aboutAbsent(identity string, change *signalpb.Change) *signalp
 		return nil
 	case change.GetGrants() != nil && (guest != nil || departed != nil):
 		override := overridden(cmp.Or(guest.GetGrants(), departed.GetGrants()), departed.GetOverride(), change.GetGrants())
+		forgotten := override.Signed == nil && d.RecentlyDeparted(identity) == nil && guest == nil
+		if forgotten && givesAnew(change.GetGrants(), departed.GetOverride()) { // No newer token could be seen to differ, and so end it.
+			return refuse(signalpb.Error_CODE_INVALID, "%s left too long ago to be given a grant: put it in her next token", quoted(identity))
+		}
 		return d.override(&signalpb.Granted{UnlistedIdentity: identity}, override, change.GetGrants())
 	}
 	return refuse(signalpb.Error_CODE_NOT_FOUND, "nobody in the room has the identity %s", quoted(identity))
+}
+
+// givesAnew reports whether a change gives a grant of which an earlier override, which may be nil, says nothing.
+func givesAnew(change *signalpb.GrantsChange, earlier *logpb.Override) bool {
+	before := joining.SetTimes(earlier)
+	for grant := range given(&logpb.Override{Change: change}) {
+		if before[grant] == 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func (d decision) barAbsent(identity string) {

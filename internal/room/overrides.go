@@ -91,10 +91,9 @@ func awaiting(own *logpb.Override, admission *clusterpb.Admission) *logpb.Overri
 		return ended
 	}
 	own = proto.CloneOf(own)
-	taken, confirmed := joining.SetTimes(&logpb.Override{Change: denialsOf(own)}), joining.SetTimes(admission.Pass.Decided.GetOverride())
-	for grant, setUs := range joining.SetTimes(own) {
-		_, isDenial := taken[grant]
-		if !isDenial && confirmed[grant] == 0 && setUs < admission.IssuedUs {
+	confirmed := joining.SetTimes(admission.Pass.Decided.GetOverride())
+	for grant, setUs := range given(own) {
+		if confirmed[grant] == 0 && setUs < admission.IssuedUs {
 			own.Change.ProtoReflect().Clear(joining.GrantField(grant))
 		}
 	}
@@ -139,4 +138,13 @@ func denialsOf(override *logpb.Override) *signalpb.GrantsChange {
 		return true
 	})
 	return denials
+}
+
+// given returns when an override gave each grant that it has not taken away.
+func given(override *logpb.Override) map[string]int64 {
+	times := joining.SetTimes(override)
+	for taken := range joining.SetTimes(&logpb.Override{Change: denialsOf(override)}) {
+		delete(times, taken)
+	}
+	return times
 }

@@ -470,3 +470,15 @@ func TestTheNextMeetingKnowsThatTheAppsClockIsAhead(t *testing.T) {
 		expect(t, "her spare token", d.join(spare).closed.GetCode(), forbidden)
 	})
 }
+
+func TestNothingIsGivenToSomebodyWhoseTokenIsForgotten(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.join(d.pass("host"))
+		for i := range 1030 {
+			d.join(d.pass(fmt.Sprint(i))).submit(changeOf(`leave {}`))
+		}
+		expect(t, "a promotion, which no newer token could end", d.about("0", `grants {moderate: true}`), signalpb.Error_CODE_INVALID)
+		expect(t, "a mute", d.about("0", `grants {microphone: false}`), 0)
+		expect(t, "its end", d.about("0", `grants {microphone: true}`), 0)
+	})
+}

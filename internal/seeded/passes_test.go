@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -348,5 +349,18 @@ func TestAMoveRevivesNoPromotionThatARemovalHadEnded(t *testing.T) {
 		a.about("ada", `leave{}`)
 		a.w.Run(time.Second)
 		expect(t, "she moderates", a.join(a.follower("ada")).sendTo(b).attached.Grants.Moderate, false)
+	})
+}
+
+// The room that she left cannot tell her from somebody who has arrived, and whose seat is free.
+func TestTurningBackTakesNoRoomPastItsCap(t *testing.T) {
+	knownbug.Expect(t, "the people in a room for one: got 2")
+	atDesk(t, func(d *desk) {
+		ada := d.join(d.follower("ada"))
+		d.admin(`policy{max_participants:1}`)
+		d.admin(`move{to:"b" everybody:true}`)
+		d.join(d.pass("cy"))
+		expect(t, "her return", d.join(d.byPass(ada.moved, d)).closed, nil)
+		expect(t, "the people in a room for one", d.state().Size(), 1)
 	})
 }
