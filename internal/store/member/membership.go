@@ -107,10 +107,16 @@ func (m *Member) HandOverToFitter(ctx context.Context) bool {
 	return ok && m.Leading() && m.Raft().Transfer(ctx, heir.ID) == nil
 }
 
-// chooseHeir looks briefly for a fit one, and then takes any.
+// chooseHeir prefers a fit one, and waits briefly for that once any other has answered.
+// Timing the wait from its question would leave a leader that is itself slow with no answer to choose from.
 func (m *Member) chooseHeir(ctx context.Context, self status) (status, bool) {
-	if heir, ok := m.glance(ctx, self.wouldLeaveTo).find(self.wouldLeaveTo); ok {
-		return heir, true
-	}
-	return m.survey(ctx, self.mayLeaveTo).find(self.mayLeaveTo)
+	ctx, stopWaiting := context.WithCancel(ctx)
+	defer stopWaiting()
+	v := m.survey(ctx, func(s status) bool {
+		if self.mayLeaveTo(s) {
+			time.AfterFunc(quickSurvey, stopWaiting)
+		}
+		return self.wouldLeaveTo(s)
+	})
+	return v.prefer(self.wouldLeaveTo, self.mayLeaveTo)
 }

@@ -92,20 +92,15 @@ func (m *Member) chooseKeeper(cluster uint64) (string, error) {
 	return "", errors.New("no other voter answers")
 }
 
-// findKeeper returns a peer that passes the earliest possible of some tests. It looks again while any peer is silent, since a survey may also have to dial.
-func (m *Member) findKeeper(look func() view, tests ...func(status) bool) (status, bool) {
+// findKeeper takes its tests in order of preference. It looks again while any peer is silent, since a survey may also have to dial.
+func (m *Member) findKeeper(look func() view, tests ...func(status) bool) (keeper status, found bool) {
 	for range keeperSurveys {
 		v := look()
-		for _, fit := range tests {
-			if keeper, ok := v.find(fit); ok {
-				return keeper, true
-			}
-		}
-		if len(v.missing(m.names, ruling{})) == 0 {
+		if keeper, found = v.prefer(tests...); found || len(v.missing(m.names, ruling{})) == 0 {
 			break
 		}
 	}
-	return status{}, false
+	return keeper, found
 }
 
 // keep holds a peer's receipt for as long as this run lasts and the peer is a member.

@@ -113,6 +113,16 @@ func (v view) find(match func(status) bool) (status, bool) {
 	return status{}, false
 }
 
+// prefer returns a node that passes the earliest possible of some tests.
+func (v view) prefer(tests ...func(status) bool) (status, bool) {
+	for _, passes := range tests {
+		if s, ok := v.find(passes); ok {
+			return s, true
+		}
+	}
+	return status{}, false
+}
+
 // hiddenFrom reports whether a node has an old address for a peer, and gets no answer. If another machine answers there, that node sees a comparison of its own.
 func (v view) hiddenFrom(s status) bool {
 	_, moved := v.find(func(other status) bool {
