@@ -2,6 +2,7 @@ package memory
 
 import (
 	"runtime/debug"
+	"runtime/metrics"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 )
@@ -13,4 +14,11 @@ func Limit() int64 {
 		limit = min(limit, int64(machine))
 	}
 	return limit
+}
+
+// Live returns the bytes of heap that the last collection found in use.
+func Live() int64 {
+	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(sample)
+	return int64(sample[0].Value.Uint64())
 }

@@ -33,7 +33,7 @@ type Space struct {
 	Size int
 	// Now is the room's clock.
 	Now time.Duration
-	// Store is nil unless the room's shard is short of space.
+	// Store is nil unless the room's shard or worker is short of space.
 	Store *clusterpb.Shortage
 	// Refused is told of each refusal.
 	Refused func(*signalpb.Error)
@@ -75,9 +75,16 @@ func beginsWait(event *signalpb.Event) bool {
 	return event.GetGuest().GetState() == signalpb.Guest_STATE_WAITING
 }
 
-// StoreShort is the refusal of what a shard has no space for.
+// WorkerMemory is the resource of a shortage that is the worker's, and not the shard's.
+const WorkerMemory = "worker memory"
+
+// StoreShort is the refusal of what there is no space to keep.
 func StoreShort(resource string) *signalpb.Error {
-	return retryLater(refuse(signalpb.Error_CODE_FULL, "the store is short of %s: try again later", resource))
+	keeper := "the store"
+	if resource == WorkerMemory {
+		keeper, resource = "the room's worker", "memory"
+	}
+	return retryLater(refuse(signalpb.Error_CODE_FULL, "%s is short of %s: try again later", keeper, resource))
 }
 
 func retryLater(refusal *signalpb.Error) *signalpb.Error {

@@ -35,6 +35,8 @@ var unitMutants = []struct {
 	{"a report takes no index of a rotated control slot", "media", "TestAPlayersSenderReportsComeAloneAndNeverShareAnIndex", edits{mutate.Value("report-index", "s.unused")}},
 	{"standard clients wait for the upgrade", "room", "TestStandardClientsWaitForTheUpgrade", edits{mutate.False("standard-clients")}},
 
+	{"a worker that is short of memory refuses bulk", "gateway", "TestAWorkerThatIsShortOfMemoryRefusesHeavySenders", edits{mutate.False("worker-memory")}},
+
 	// Restores.
 	{"a log goes on only with a proof that its branch is the present one", "store/member", "TestRandomSchedulesOfRestores", edits{mutate.False("rival-branch")}},
 	{"branches are neither ranked by chance nor trusted", "store/member", "TestRandomSchedulesOfRestores", edits{mutate.False("rival-branch"), mutate.False("history-follows-clock")}},

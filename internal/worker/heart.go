@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/internal/liveness"
+	"github.com/lanternwork/lantern/internal/memory"
 	"github.com/lanternwork/lantern/internal/ops"
 	"github.com/lanternwork/lantern/internal/placement"
 	"github.com/lanternwork/lantern/internal/shards"
@@ -47,7 +48,7 @@ func (h *heart) run(stores *shards.Set) {
 	w := h.worker
 	var sent *clusterpb.Heartbeat
 	var due, stirred time.Duration
-	every := HeartbeatInterval
+	every, memoryLimit := HeartbeatInterval, float64(memory.Limit())
 	for timer := time.NewTimer(every); ; timer.Reset(actor.UntilNext(every)) {
 		var stirs <-chan struct{}
 		if every == calmInterval {
@@ -66,6 +67,7 @@ func (h *heart) run(stores *shards.Set) {
 			return
 		}
 		h.measure(beat)
+		w.Memory.Note(float64(memory.Live()) / memoryLimit)
 		w.Expire()
 		observeLoad(beat)
 		if w.Plane.Progressing() {

@@ -12,4 +12,17 @@
 
 **Cost.** The pieces are gathered by one core, before the others begin a round.
 
-**Left.** A worker's memory is still bounded only room by room. We did not work on that.
+## A worker's memory
+
+A model that read the journal noted that a worker's rooms were bounded only one by one. Sixteen rooms that each kept to their limits filled a worker of 48 MiB with chat, while the store had space to spare.
+
+**Fix.** A worker compares its live heap with its memory limit, and its owners then refuse as they do for a short store: heavy senders from 60%, and all that calls can do without from 85%.
+We took the collector's figure over a sum of the rooms' logs, since standbys and media take the same memory.
+
+**Test.** `gateway.TestAWorkerThatIsShortOfMemoryRefusesHeavySenders` failed without the fix. In one run with three times that flood, the worker's resident size did not grow.
+
+**Cost.** The figure changes only at a collection, so an idle worker can go on refusing for two minutes after its rooms have shrunk.
+
+**Left.** Placement does not look at memory. A worker that is short still gets new rooms and takeovers, and the latter are never refused.
+
+The other lead under this number was that chat could fill the store during an upgrade from the third version. That version can no longer run beside this one.

@@ -48,6 +48,7 @@ type Host struct {
 	Stopping atomic.Bool
 	Census   Census
 	Shards   ShardStatuses
+	Memory   MemoryGauge
 	outages  outages
 	// resends has a queue for each shard.
 	resends [shardlist.MaxShards]resendQueue

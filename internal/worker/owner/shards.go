@@ -68,13 +68,13 @@ func (s *ShardStatuses) crowded(shard int) bool {
 	return s.byShard[shard].GetCrowded()
 }
 
-// shortage returns nil unless the room's shard is short of space. Each change asks, so it takes no lock.
+// shortage returns nil unless the room's shard or worker is short of space. Each change asks, so it takes no lock.
 func (o *ownership) shortage() *clusterpb.Shortage {
-	shortages := o.host.Shards.shortages.Load()
-	if shortages == nil {
-		return nil
+	var ofShard *clusterpb.Shortage
+	if shortages := o.host.Shards.shortages.Load(); shortages != nil {
+		ofShard = (*shortages)[o.shard]
 	}
-	return (*shortages)[o.shard]
+	return o.host.Memory.worsen(ofShard)
 }
 
 // DrainedIn lists the shards that have the worker as drained.
