@@ -35,8 +35,8 @@ func (s *State) target(command *clusterpb.Command) (target, *signalpb.Error) {
 		return target{}, outdated(command, "the room's settings have changed")
 	case isRepeat(command) && since(t.Configured, command) && command.Delete && s.saved != nil:
 		return target{}, outdated(command, "the room's settings have changed")
-	case isRepeat(command) && readmit != nil && s.RemovedSince(readmit.Identity, command.FirstTriedUs):
-		return target{}, outdated(command, "the identity has been removed")
+	case readmit != nil && s.removedAfter(readmit.Identity, command): // A fresh try would lift it, so none is invited.
+		return target{}, overtaken("the identity has been removed")
 	case command.Create:
 		return s.targetOfCreate(command)
 	case namesMeeting(command):
@@ -115,6 +115,15 @@ func (s *State) begunSince(command *clusterpb.Command) bool {
 	return since(started, command) || found != 0 && s.MeetingID().Follows(found) && (namesTrack || !s.GoesOn(found))
 }
 
+// removedAfter reports whether an identity was removed after a command's first try. No position tells that.
+func (s *State) removedAfter(identity string, command *clusterpb.Command) bool {
+	if isRepeat(command) {
+		return s.RemovedSince(identity, command.FirstTriedUs)
+	}
+	sameMeeting := !s.begunSince(command) // In a later one, a first try is not found.
+	return sameMeeting && command.FirstTriedUs != 0 && s.RemovedSince(identity, command.FirstTriedUs+clockSpread.Microseconds())
+}
+
 // changedBy reports whether a command that asks for a meeting would alter any setting.
 func (s *State) changedBy(command *clusterpb.Command) bool {
 	policy, metadata := settingsOf(command)
@@ -164,7 +173,11 @@ func noMeeting() *signalpb.Error {
 // outdated refuses a call that the room has moved on from. A first try leaves its key free.
 func outdated(command *clusterpb.Command, what string) *signalpb.Error {
 	if isRepeat(command) {
-		return refuse(signalpb.Error_CODE_CONFLICT, "%s since the call was first tried, so it did nothing: if you still want it, make it again with a new key", what)
+		return overtaken(what)
 	}
 	return &signalpb.Error{Code: signalpb.Error_CODE_UNAVAILABLE, Message: what + " while the call was on its way", RetryAfterMs: 1}
+}
+
+func overtaken(what string) *signalpb.Error {
+	return refuse(signalpb.Error_CODE_CONFLICT, "%s since the call was first tried, so it did nothing: if you still want it, make it again with a new key", what)
 }

@@ -18,10 +18,16 @@ type boundary struct {
 	timeUs   int64
 }
 
-// since reports whether something happened after a command's first try.
+// clockSpread is well over what a gateway and an owner differ by in their readings of the shard's clock.
+const clockSpread = 50 * time.Millisecond
+
+// since reports whether something happened after a command's first try. A position is exact, but
+// it is from when the store answered the gateway, which may have been long after the call.
 func since(moment *logpb.Moment, command *clusterpb.Command) bool {
 	if command.Position != 0 {
-		return moment.GetPosition() > command.Position //mutant:boundary-position
+		clearlyLater := command.FirstTriedUs != 0 && moment.GetTimeUs() > command.FirstTriedUs+clockSpread.Microseconds()
+		return clearlyLater ||
+			moment.GetPosition() > command.Position //mutant:boundary-position
 	}
 	return command.FirstTriedUs != 0 && moment.GetTimeUs() > command.FirstTriedUs //mutant:boundary-time
 }

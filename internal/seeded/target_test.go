@@ -195,6 +195,20 @@ func TestARepeatLiftsNoRemovalThatCameAfterIt(t *testing.T) {
 	})
 }
 
+func TestAReadmissionThatWasHeldUpLiftsNoLaterRemoval(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		pass := d.pass("eve")
+		d.join(pass)
+		d.about("eve", `leave {}`)
+		readmit := d.firstTry(`readmit {identity: "eve"}`)
+		d.w.Run(200 * ms)
+		d.about("eve", `leave {}`)
+		expect(t, "the call", d.command(readmit).GetRejected().GetCode(), conflict)
+		expect(t, "her return", d.join(pass).closed.GetCode(), forbidden)
+		expect(t, "a new call", d.command(d.firstTry(`readmit {identity: "eve"}`)).GetRejected(), nil)
+	})
+}
+
 func TestTheRepeatOfAFirstLockSavesTheRoom(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		d.command(&clusterpb.Command{Create: true})
@@ -218,6 +232,25 @@ func TestACreationThatWasHeldUpOpensNoLaterMeeting(t *testing.T) {
 		d.host()
 		expect(t, "the call", d.command(open).GetRejected().GetCode(), signalpb.Error_CODE_UNAVAILABLE)
 		expect(t, "the lock holds", d.locksOut(), true)
+	})
+}
+
+// A gateway's question to the store can be held up too. The position in its answer is then later than the call.
+func TestAFirstTryThatFoundItsRoomLateIsForTheMeetingOfItsOwnTime(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.makeLocked()
+		d.host()
+		unlock, end := d.firstTry(`policy {locked: false}`), d.firstTry(`end {}`)
+		late := func(m *clusterpb.Command) signalpb.Error_Code {
+			m.Life, m.Position = d.claim().Epoch, d.stored()
+			return d.command(m).GetRejected().GetCode()
+		}
+		d.w.Run(200 * ms)
+		d.admin(`end {}`)
+		expect(t, "the unlock", late(unlock), notFound)
+		host := d.host()
+		expect(t, "the end", late(end), notFound)
+		expect(t, "the next meeting goes on, locked", host.closed == nil && d.locksOut(), true)
 	})
 }
 
