@@ -45,6 +45,13 @@ func (r *Reception) Observe(index uint64, timestamp uint32, clockRate int, now t
 	return lost
 }
 
+// Skip notes an arrival that belongs in no report, so that it is not taken for lost.
+func (r *Reception) Skip(index uint64) {
+	if r.next != 0 {
+		r.next = max(r.next, index+1)
+	}
+}
+
 // SenderReport notes a sender report, from whose echo the sender learns the round trip.
 func (r *Reception) SenderReport(ntp uint64, now time.Duration) {
 	r.report, r.reportAt = uint32(ntp>>16), now

@@ -141,6 +141,7 @@ func (u *uplink) receiveRTP(datagram []byte, now time.Duration) bool {
 	}
 	l := in.layer
 	if l == nil {
+		in.reception.Skip(at)
 		return true
 	}
 	if lost := in.reception.Observe(at, header.Timestamp, int(l.track.rate)*1000, now); !in.rtx {
