@@ -14,6 +14,8 @@ metadata:
   name: gateway
 spec:
   replicas: 2
+  # A gateway that cannot find the store learns so from the first clients that resume on it. The rollout must wait for those.
+  minReadySeconds: 30
   strategy:
     rollingUpdate: {maxSurge: 1, maxUnavailable: 0}
   selector:

@@ -12,3 +12,12 @@ For the mistyped address we found nothing beyond what [bug 89](089-ready-when-dr
 **Test.** `TestAServerIsNotReadyWhileItsCertificateHasExpired`. `TestAGatewayWithAMistypedStoreIsNeverReady` is still expected to fail.
 
 **Cost.** A cluster's certificates expire together. Behind a Service, its gateways then get no new connections, where they used to serve for as long as their old links held.
+
+## Why the mistyped address cannot be told
+
+Compare a gateway whose `--store` has a wrong port with one that starts while every store process is down. Both have every connection refused, and know no other address.
+Their credentials have none, no server dials a gateway, and a joiner brings only a token. So their inputs are equal until a resume names a worker, and so must their answers be.
+The second has to be ready, or behind a Kubernetes Service no resume reaches it (P7). A name that does not resolve is no better sign, since a stopped container's does not either.
+
+What can be mended is the rollout. It could stop the second old gateway before the first had sent its clients away, which takes 10 s. `minReadySeconds` is now 30, so that the resumes have turned the new gateways unready by then.
+That adds 30 s for each gateway to a rollout, and was not run on Kubernetes.

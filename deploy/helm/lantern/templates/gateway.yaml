@@ -21,6 +21,8 @@ metadata:
   name: gateway
 spec:
   replicas: {{ .Values.gateway.replicas }}
+  # A gateway that cannot find the store learns so from the first clients that resume on it. The rollout must wait for those.
+  minReadySeconds: 30
   strategy:
     rollingUpdate: {maxSurge: 1, maxUnavailable: 0}
   selector:
