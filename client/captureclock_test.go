@@ -62,3 +62,13 @@ func TestASlotsLeadIsKnownAcrossARoll(t *testing.T) {
 		}
 	}, func(cfg *Config) { cfg.OnFrame = func(f *Frame) { captured = f.Captured } })
 }
+
+func TestASlotIsReportedOnBeforeItsFirstPacket(t *testing.T) {
+	var got SenderReport
+	inCall(t, func(r *rig) {
+		r.sendRTCP(&rtcp.SenderReport{SSRC: videoSSRC, PacketCount: 50})
+		if want := (SenderReport{SSRC: videoSSRC, Packets: 50, Video: true}); got != want {
+			t.Errorf("got %+v, want %+v", got, want)
+		}
+	}, func(cfg *Config) { cfg.Trace.Reported = func(r SenderReport) { got = r } })
+}

@@ -134,7 +134,12 @@ type Trace struct {
 }
 
 // SenderReport counts the packets that a slot has been sent. A crash starts the count afresh.
-type SenderReport struct{ SSRC, Packets uint32 }
+type SenderReport struct {
+	SSRC, Packets uint32
+	// Video and Slot are as in Origin.
+	Video bool
+	Slot  int
+}
 
 // Keys are the SRTP_AEAD_AES_128_GCM master keys and salts of one socket.
 type Keys struct {

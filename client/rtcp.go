@@ -141,11 +141,14 @@ func (t *transport) receiveRTCP(d []byte, now time.Duration) bool {
 }
 
 func (t *transport) receiveReport(p feedback.Packet, now time.Duration) {
-	if s := t.receiver.find(p.Sender()); p.Kind() == feedback.SenderReport && s != nil && s.streams != nil && s.ssrc == p.Sender() {
-		ntp, timestamp := p.SenderInfo()
-		t.receiver.slots[s.slot].clock.report(timestamp, feedback.FromNTP(ntp), now)
-		s.media.reception.SenderReport(ntp, now)
-		notify(t.c, t.c.cfg.Trace.Reported, SenderReport{s.ssrc, p.SenderPackets()})
+	if s := t.receiver.find(p.Sender()); p.Kind() == feedback.SenderReport && s != nil && s.ssrc == p.Sender() {
+		slot := t.receiver.slots[s.slot]
+		if s.streams != nil {
+			ntp, timestamp := p.SenderInfo()
+			slot.clock.report(timestamp, feedback.FromNTP(ntp), now)
+			s.media.reception.SenderReport(ntp, now)
+		}
+		notify(t.c, t.c.cfg.Trace.Reported, SenderReport{SSRC: s.ssrc, Packets: p.SenderPackets(), Video: s.video, Slot: slot.number})
 	}
 	for block := range p.Blocks() {
 		if e := t.c.encodingOf(block.SSRC); e != nil {

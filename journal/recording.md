@@ -66,5 +66,4 @@ A part that ends in a planned handover can still have 21 ms more sound than pict
 
 - A programme shows one picture, with no grid and no names.
 - A planned handover leaves a hole of about a second. Starting the successor first would close it, but needs overlapping parts.
-- What the storage cannot take waits in memory, so a recorder that dies during an outage of its bucket loses that time. It is listed as a hole.
-- A recording whose log is lost with the store is never finished. Its parts play, and no command joins them.
+- A recording is not finished if [both its log and its recorder](bugs/1475-a-recording-was-never-finished.md) are lost.

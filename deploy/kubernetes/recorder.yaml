@@ -34,6 +34,8 @@ spec:
           env:
             - name: LANTERN_NAME
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
+            # What the storage cannot take waits here, through restarts of the container.
+            - {name: XDG_CACHE_HOME, value: /tmp}
           ports:
             - {name: ops, containerPort: 7409}
           livenessProbe:

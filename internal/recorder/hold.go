@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -29,6 +30,8 @@ type hold struct {
 	open, held, running          context.Context
 	endOpen, endHeld, endRunning context.CancelFunc
 	changed                      chan struct{}
+	// forgotten is set, before held ends, if the room does not know of the recording.
+	forgotten atomic.Bool
 
 	mu     sync.Mutex
 	report *adminpb.RecorderReport
@@ -55,7 +58,10 @@ func (h *hold) send() (*adminpb.Assignment, error) {
 		h.clock.observe(answer.Now.AsTime(), asked, time.Now())
 	}
 	switch state := answer.Recording.GetState(); {
-	case answer.Recording == nil || recording.Over(state):
+	case answer.Recording == nil:
+		h.forgotten.Store(true)
+		h.endHeld()
+	case recording.Over(state):
 		h.endOpen()
 	case answer.Part == 0:
 		h.endHeld()

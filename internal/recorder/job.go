@@ -1,11 +1,14 @@
 package recorder
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/lanternwork/lantern/internal/recorder/parts"
 	"github.com/lanternwork/lantern/internal/room/recording"
@@ -43,6 +46,7 @@ func (r *recorder) take(running, wanted context.Context, room string) {
 	}
 	id := j.assigned.Recording.Id
 	j.place, j.log = parts.PlaceOf(r.Storage, room, id), j.log.With("recording", id, "part", j.assigned.Part)
+	j.place.Spool = r.spool
 	j.edit(func(report *adminpb.RecorderReport) {
 		if report.Id = id; !j.isStream() {
 			report.Location = j.place.String()
@@ -64,8 +68,12 @@ func (j *job) run(wanted context.Context) {
 	if j.running.Err() == nil {
 		failure = j.record()
 	}
+	ended := j.clock.now()
 	// Only the owner can say whether the capture ended because the recording did.
 	switch answer := j.confirm(); {
+	case j.forgotten.Load() && !j.isStream():
+		j.finishForgotten(wanted, ended)
+		return
 	case answer.GetPart() == 0:
 		j.log.Warn("the recording is no longer this recorder's")
 		return
@@ -88,15 +96,8 @@ func (j *job) finish(wanted context.Context, stopped *adminpb.Recording) bool {
 	defer cancel()
 	defer context.AfterFunc(wanted, cancel)()
 	result, began := new(adminpb.Recording), time.Now()
-	for tries := 0; !j.isStream(); tries++ {
-		var err error
-		if result, err = j.makeFiles(ctx, stopped); err == nil {
-			break
-		}
-		if tries == 0 && ctx.Err() == nil {
-			j.tell(false, "the recording cannot be finished yet: "+err.Error())
-		}
-		if tries == finishTries || !sleep(ctx, time.Duration(tries+1)*time.Second) {
+	if !j.isStream() {
+		if result = j.insistOnFiles(ctx, stopped); result == nil {
 			return false
 		}
 	}
@@ -106,8 +107,35 @@ func (j *job) finish(wanted context.Context, stopped *adminpb.Recording) bool {
 	return true
 }
 
+// finishForgotten makes the files of a recording that the store has lost. No other recorder will be asked to.
+func (j *job) finishForgotten(wanted context.Context, ended time.Time) {
+	stopped := proto.CloneOf(j.assigned.Recording)
+	stopped.Stopped = timestamppb.New(ended)
+	for _, hole := range stopped.Holes {
+		hole.To = cmp.Or(hole.To, j.assigned.Now) // This part has closed it.
+	}
+	result := j.insistOnFiles(wanted, stopped)
+	j.log.Warn("the room no longer knows of a recording, so no webhook tells of its end", "location", j.place.String(), "files", len(result.GetFiles()))
+}
+
+// insistOnFiles returns nil if every try has failed.
+func (j *job) insistOnFiles(ctx context.Context, stopped *adminpb.Recording) *adminpb.Recording {
+	for tries := 0; ; tries++ {
+		result, err := j.makeFiles(ctx, stopped)
+		if err == nil {
+			return result
+		}
+		if tries == 0 && ctx.Err() == nil {
+			j.tell(false, "the recording cannot be finished yet: "+err.Error())
+		}
+		if tries == finishTries || !sleep(ctx, time.Duration(tries+1)*time.Second) {
+			return nil
+		}
+	}
+}
+
 func (j *job) makeFiles(ctx context.Context, stopped *adminpb.Recording) (*adminpb.Recording, error) {
-	if j.assigned.Part > 1 { // An earlier holder may only have been out of touch.
+	if j.assigned.Part > 1 || j.forgotten.Load() { // Another holder may only have been out of touch.
 		if err := parts.AwaitBacklogs(ctx, j.place); err != nil {
 			return nil, err
 		}

@@ -1,4 +1,4 @@
-// Package recorder is the role that records meetings and streams them out. It keeps nothing that matters: what is to be
+// Package recorder is the role that records meetings and streams them out. It needs no state of its own: what is to be
 // recorded is in each room's log, and what has been is in the storage. It reaches the cluster as an app and its clients do.
 package recorder
 
@@ -16,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lanternwork/lantern/internal/ops"
+	"github.com/lanternwork/lantern/internal/recorder/parts"
 	"github.com/lanternwork/lantern/internal/recorder/storage"
 	"github.com/lanternwork/lantern/token"
 )
@@ -45,6 +46,7 @@ type Config struct {
 type recorder struct {
 	Config
 	gateways *gateways
+	spool    parts.Spool
 	jobs     sync.WaitGroup
 	// taken has an element for each job.
 	taken chan struct{}
@@ -70,6 +72,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	slog.Info("recorder started", "name", cfg.Name, "storage", cfg.Storage.Location(""), "capacity", cfg.Capacity)
+	r.openSpool(ctx)
 	for ctx.Err() == nil {
 		// No poll waits for the last, which a gateway that stands still may have.
 		r.jobs.Go(func() { r.poll(running, ctx) })
@@ -80,6 +83,20 @@ func Run(ctx context.Context, cfg Config) error {
 	defer time.AfterFunc(stopGrace, stop).Stop()
 	r.jobs.Wait()
 	return nil
+}
+
+// openSpool also begins to store what earlier recorders on this machine could not.
+func (r *recorder) openSpool(ctx context.Context) {
+	var err error
+	if r.spool, err = parts.SpoolFor(r.Storage); err != nil {
+		slog.Warn("whatever must wait for the storage will be only in memory", "error", err)
+		return
+	}
+	r.jobs.Go(func() {
+		if err := r.spool.Recover(ctx, r.Storage); err != nil {
+			slog.Error("cannot store what an earlier recorder left", "spool", r.spool, "error", err)
+		}
+	})
 }
 
 // poll takes on what recordings it can. They are given up when wanted ends, and abandoned when running does.

@@ -7,10 +7,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/recorder/storage/storagetest"
@@ -131,6 +134,55 @@ func TestNothingIsLostOrCalledFinishedWhileTheBucketIsDown(t *testing.T) {
 		if m.checkFiles(r); len(r.Holes) > 0 || r.Problem != "" {
 			t.Errorf("the recording is %v", r)
 		}
+	}
+}
+
+func TestARecorderThatIsKilledWhileTheBucketIsDownLosesNothingThatItHeld(t *testing.T) {
+	t.Parallel()
+	b := newBucket(t)
+	m := newMeeting(t, cluster.Config{Recorders: 1}, b)
+	m.converse()
+	id := m.record("tracks")[0]
+	check(t, b.cmd.Process.Signal(syscall.SIGSTOP))
+	m.awaitProblem(id, "cannot be stored")
+	m.stop(id)
+	stopped := m.get(id).Stopped.AsTime()
+	await(t, "the spool to have the last seconds", func() bool {
+		batches, _ := filepath.Glob(filepath.Join(m.cache, "*/*/*/*.batch"))
+		return slices.ContainsFunc(batches, func(name string) bool {
+			info, err := os.Stat(name)
+			return err == nil && info.ModTime().After(stopped)
+		})
+	})
+	recorder := m.cluster.Process("rec1")
+	check(t, recorder.Kill())
+	<-recorder.Exited()
+	check(t, b.cmd.Process.Signal(syscall.SIGCONT))
+	m.addRecorder()
+	r := m.awaitEnd(id, unbroken)
+	if m.checkFiles(r); len(r.Holes) > 0 {
+		t.Errorf("the holes are %v", r.Holes)
+	}
+}
+
+func TestARecordingIsFinishedThoughTheStoreHasLostIt(t *testing.T) {
+	t.Parallel()
+	m := newMeeting(t, cluster.Config{Recorders: 1}, nil)
+	m.converse()
+	r, store := m.get(m.record("mp4")[0]), m.cluster.Process("s1")
+	await(t, "a part to be stored", func() bool {
+		manifests, _ := filepath.Glob(filepath.Join(r.Location, "parts/*/part.json"))
+		return len(manifests) > 0
+	})
+	check(t, store.Kill())
+	<-store.Exited()
+	check(t, cmp.Or(store.EmptyDisk(), store.Restart(m.deadline()), m.cluster.Init(m.deadline(), 0)))
+	await(t, "recording.json", func() bool {
+		described, err := os.ReadFile(filepath.Join(r.Location, "recording.json"))
+		return err == nil && protojson.Unmarshal(described, r) == nil
+	})
+	if m.checkFiles(r); len(r.Files) != 1 {
+		t.Errorf("the recording is %v", r)
 	}
 }
 

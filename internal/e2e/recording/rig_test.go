@@ -43,6 +43,8 @@ type meeting struct {
 	host    *client.Client
 	// bucket is nil if the recorders write to a folder.
 	bucket *bucket
+	// cache has the recorders' spool.
+	cache string
 
 	mu      sync.Mutex
 	notices []*adminpb.Notice
@@ -51,7 +53,7 @@ type meeting struct {
 }
 
 func newMeeting(t testing.TB, cfg cluster.Config, b *bucket, recorderFlags ...string) *meeting {
-	m := &meeting{TB: t, bucket: b}
+	m := &meeting{TB: t, bucket: b, cache: t.TempDir()}
 	app := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		var hook adminpb.Webhook
 		if body, err := io.ReadAll(r.Body); err == nil && protojson.Unmarshal(body, &hook) == nil {
@@ -64,6 +66,7 @@ func newMeeting(t testing.TB, cfg cluster.Config, b *bucket, recorderFlags ...st
 		cluster.Worker:   {"--webhook-url", app.URL, "--webhook-secret-file", write(t, "secret", strings.Repeat("secret", 6))},
 		cluster.Recorder: append(b.flags(), recorderFlags...),
 	}
+	cfg.Env = append(cfg.Env, "XDG_CACHE_HOME="+m.cache)
 	m.cluster = clustertest.Start(t, cfg)
 	m.host = m.join("host", token.Grants{Moderate: true, FullFeed: true}, func(message *signalpb.ServerMessage) {
 		encoded, _ := proto.Marshal(message)

@@ -84,8 +84,7 @@ type capture struct {
 
 // Run captures until ctx ends, when it returns nil, or until it cannot go on. The sink is not called after that.
 func Run(ctx context.Context, cfg Config) error {
-	// With a view, the worker keeps a connection's first audio slot for itself.
-	c := &capture{Config: cfg, changed: make(chan struct{}, 1), video: slots{each: room.MaxVideoSlots}, audio: slots{each: room.MaxAudioSlots - 1}, elsewhere: map[uint32]bool{}}
+	c := &capture{Config: cfg, changed: make(chan struct{}, 1), video: slots{each: room.MaxVideoSlots}, audio: slots{each: room.MaxAudioSlots - viewSlots}, elsewhere: map[uint32]bool{}}
 	c.flows.missing = map[uint32]time.Time{}
 	c.ctx, c.fail = context.WithCancelCause(ctx)
 	defer c.leave()
@@ -143,6 +142,10 @@ func (c *capture) expects(t Track) bool {
 func (c *capture) packet(from *connection, p *client.Packet) {
 	c.lose(p.Track, from.highest.lost(p))
 	c.lose(from.tails.packet(p), -1)
+}
+
+func (c *capture) report(from *connection, r client.SenderReport) {
+	c.lose(from.tails.report(r, c.trackIn(from, r.Video, r.Slot)), 1)
 }
 
 func (c *capture) lose(track uint32, packets int) {

@@ -15,7 +15,8 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-const talkerSlots = speaker.TalkerSlots
+// A connection's first audio slots carry the loudest. With a view, the worker keeps the next for itself.
+const talkerSlots, viewSlots = speaker.TalkerSlots, 1
 
 // connection is one hidden participant. The first follows the roster, and the others only add slots.
 type connection struct {
@@ -46,7 +47,7 @@ func (c *capture) connect() error {
 		OnPacket:     func(p *client.Packet) { c.packet(conn, p) },
 		OnFrame:      func(f *client.Frame) { c.frame(conn, f) },
 		OnMediaState: func(err error) { conn.keyed.CompareAndSwap(false, err == nil) },
-		Trace:        client.Trace{Reported: func(r client.SenderReport) { c.lose(conn.tails.report(r), 1) }},
+		Trace:        client.Trace{Reported: func(r client.SenderReport) { c.report(conn, r) }},
 		OnClose:      c.fail,
 		OnWaiting:    conn.waiting.Store,
 		OnPaused: func(tracks []uint32) {

@@ -47,17 +47,21 @@ func (h highest) lost(p *client.Packet) int {
 type tails map[uint32]*tail
 
 type tail struct {
-	// track is that of the last packet, and reported the count in the last report.
+	// track is the slot's, and reported the count in the last report.
 	track, reported uint32
 	// quiet says that no packet has come since that report, and lost that one has been counted as lost since the last came.
 	quiet, lost bool
 }
 
-// report returns the track that it shows to have lost a packet, or 0.
-func (all tails) report(r client.SenderReport) (track uint32) {
+// report returns the track that it shows to have lost a packet, or 0. Subscribed is the slot's track, if the recorder knows that.
+func (all tails) report(r client.SenderReport, subscribed uint32) (track uint32) {
 	t := all[r.SSRC]
 	if t == nil {
-		return 0
+		t = &tail{quiet: true}
+		all[r.SSRC] = t
+	}
+	if subscribed != 0 && subscribed != t.track {
+		t.track, t.lost = subscribed, false
 	}
 	if t.quiet && !t.lost && r.Packets > t.reported {
 		track, t.lost = t.track, true

@@ -1,11 +1,12 @@
 package capture
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/lanternwork/lantern/client"
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -43,24 +44,40 @@ func TestAPauseIsAHoleOnlyInACameraOrWithPacketsLost(t *testing.T) {
 func TestAReportShowsALossOnlyIfItsCountRisesWithNoPacket(t *testing.T) {
 	all := tails{}
 	packet := func() uint32 { return all.packet(&client.Packet{Origin: client.Origin{SSRC: 1, Track: 7}}) }
-	report := func(packets uint32) uint32 { return all.report(client.SenderReport{SSRC: 1, Packets: packets}) }
+	report := func(packets uint32) uint32 { return all.report(client.SenderReport{SSRC: 1, Packets: packets}, 0) }
 	got := [...]uint32{packet(), report(1), report(1), report(50), report(100), packet(), report(101)}
 	if want := [...]uint32{0, 0, 0, 7, 0, 7, 0}; got != want {
 		t.Errorf("the tracks that lose a packet, or get it back, are %v, want %v", got, want)
 	}
 }
 
-// A report names only an SSRC, and the recorder learns an SSRC's track from its packets.
-func TestAScreenOfWhichNoPacketEverComesIsAHole(t *testing.T) {
-	knownbug.Expect(t, "the screen is not missing")
-	all, reports, now := flows{missing: map[uint32]time.Time{}}, tails{}, time.Unix(2e9, 0)
-	tracks := map[uint32]Track{7: {Track: &signalpb.Track{Source: signalpb.Source_SOURCE_SCREEN}}}
-	for second := range uint32(10) {
-		all.lose(reports.report(client.SenderReport{SSRC: 1, Packets: 50 * second}), 1, now)
-		if _, missing := all.take(tracks, func(Track) bool { return true }, nil, now)[7]; missing {
-			return
+func TestATrackOfWhichNoPacketEverComesIsAHole(t *testing.T) {
+	const screen, voice, shown = 7, 8, 9
+	for name, c := range map[string]struct {
+		report     client.SenderReport
+		onePicture bool
+		want       []uint32
+	}{
+		"a screen":               {client.SenderReport{Packets: 50, Video: true, Slot: 1}, false, []uint32{screen}},
+		"the programme's screen": {client.SenderReport{Packets: 50, Video: true}, true, []uint32{shown}},
+		"a voice":                {client.SenderReport{Packets: 50, Slot: 4}, false, []uint32{voice}},
+		"a voice that is silent": {client.SenderReport{Slot: 4}, false, nil},
+	} {
+		conn, now := &connection{tails: tails{}}, time.Unix(2e9, 0)
+		recorder := &capture{
+			Config: Config{OnePicture: c.onePicture, Clock: func() time.Time { return now }}, connections: []*connection{conn},
+			video: slots{2, []uint32{0, screen}}, audio: slots{2, []uint32{voice, 0}}, shown: shown,
 		}
-		now = now.Add(time.Second)
+		still := Track{Track: &signalpb.Track{Source: signalpb.Source_SOURCE_SCREEN}}
+		missing := func() []uint32 {
+			tracks := map[uint32]Track{screen: still, voice: still, shown: still}
+			return slices.Collect(maps.Keys(recorder.flows.take(tracks, func(Track) bool { return true }, nil, now)))
+		}
+		missing()
+		recorder.report(conn, c.report)
+		now = now.Add(2 * time.Second)
+		if got := missing(); !slices.Equal(got, c.want) {
+			t.Errorf("%s: the missing tracks are %v, want %v", name, got, c.want)
+		}
 	}
-	t.Error("the screen is not missing, though the worker has reported 450 packets and none has come")
 }

@@ -61,6 +61,22 @@ func (s *slots) assign(tracks []*signalpb.Track) (changed []int) {
 	return changed
 }
 
+// trackIn returns the track that one of a connection's slots was pointed at, or 0. The slot is numbered as in client.Origin.
+func (c *capture) trackIn(conn *connection, video bool, slot int) uint32 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	kind, nth := &c.video, slices.Index(c.connections, conn)
+	if !video {
+		kind, slot = &c.audio, slot-talkerSlots-viewSlots
+	} else if c.OnePicture && nth == 0 {
+		return c.shown
+	}
+	if i := nth*kind.each + slot; slot >= 0 && i < len(kind.held) {
+		return kind.held[i]
+	}
+	return 0
+}
+
 // subscription is a request that is yet to be made.
 type subscription struct {
 	slots *slots
@@ -78,7 +94,7 @@ func (c *capture) follow() error {
 		if slot := sub.slot % sub.slots.each; sub.slots == &c.video {
 			request = sub.conn.Subscribe(slot, sub.track, room.MaxLayers-1)
 		} else {
-			request = sub.conn.SubscribeAudio(slot+1, sub.track)
+			request = sub.conn.SubscribeAudio(slot+viewSlots, sub.track)
 		}
 		answers.Go(func() { c.await(request, sub) })
 	}

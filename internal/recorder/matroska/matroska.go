@@ -58,7 +58,9 @@ func marshal(to []byte, element any) []byte {
 
 // Writer makes a track's clusters. It marshals them itself, since the library's block writer would move the first frame to time 0.
 type Writer struct {
-	closed  []byte
+	closed []byte
+	// size counts the bytes of all closed clusters.
+	size    int64
 	cluster webm.Cluster
 	lastMs  int64
 	// The newest frame's stream and timestamp tell a late frame from a clock that was set back.
@@ -126,6 +128,12 @@ func (w *Writer) Flush() (clusters []byte, last time.Duration) {
 	return clusters, time.Duration(w.lastMs) * time.Millisecond
 }
 
+// Cut ends the present cluster, and returns the size of all so far. The file stays valid without them.
+func (w *Writer) Cut() int64 {
+	w.closeCluster()
+	return w.size
+}
+
 func (w *Writer) closeCluster() {
 	if len(w.cluster.SimpleBlock) == 0 {
 		return
@@ -133,7 +141,9 @@ func (w *Writer) closeCluster() {
 	element := struct {
 		Cluster webm.Cluster `ebml:"Cluster"`
 	}{w.cluster}
+	before := len(w.closed)
 	w.closed, w.cluster.SimpleBlock = marshal(w.closed, &element), nil
+	w.size += int64(len(w.closed) - before)
 }
 
 // units returns the NAL units of an H.264 frame. The client gives each a start code of four bytes.

@@ -36,13 +36,15 @@ func (f *finisher) joinTracks(ctx context.Context) ([]*adminpb.RecordedFile, err
 
 // joinTrack puts the clusters that each part has of a track behind one header, and fills in the rest of the file's description.
 func (f *finisher) joinTrack(ctx context.Context, described *adminpb.RecordedFile) error {
-	var whole file
+	var whole, last file
 	var shares []file
 	for _, part := range f.parts {
 		share := *cmp.Or(part.Tracks[described.Track], &file{})
 		described.Holes = append(described.Holes, share.Missing.shown()...)
 		if share.Name = f.path(partsFolder, part.Name, share.Name); share.Size > 0 {
-			shares, whole.Size, whole.Span = append(shares, share), whole.Size+share.Size-int64(len(share.Header)), whole.Span.through(share.Span)
+			share.skip = share.repeats(&last)
+			last, shares = share, append(shares, share)
+			whole.Size, whole.Span = whole.Size+share.Size-share.skip, whole.Span.through(share.Span)
 		}
 	}
 	if len(shares) == 0 {
@@ -63,10 +65,10 @@ func (f *finisher) joinTrack(ctx context.Context, described *adminpb.RecordedFil
 	return err
 }
 
-// copyShares leaves out their headers. Their names are whole paths.
+// copyShares takes shares whose names are whole paths.
 func (f *finisher) copyShares(ctx context.Context, w io.Writer, shares []file) error {
 	for _, share := range shares {
-		if err := f.CopyAppended(ctx, &skipping{w, len(share.Header)}, share.Name, share.Size); err != nil {
+		if err := f.CopyAppended(ctx, &skipping{w, int(share.skip)}, share.Name, share.Size); err != nil {
 			return err
 		}
 	}

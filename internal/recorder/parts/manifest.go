@@ -21,11 +21,13 @@ import (
 type Place struct {
 	storage.Storage
 	folder string
+	// Spool keeps what a Writer cannot store.
+	Spool Spool
 }
 
 // PlaceOf returns that of a room's recording.
 func PlaceOf(s storage.Storage, room, id string) Place {
-	return Place{s, path.Join(roomFolder(room), plain(id))}
+	return Place{Storage: s, folder: path.Join(roomFolder(room), plain(id))}
 }
 
 // String returns where people can find the recording.
@@ -39,6 +41,8 @@ const partsFolder, manifestFile = "parts", "part.json"
 type manifest struct {
 	// Name is that of the part's folder. Names sort in the order of the parts.
 	Name string `json:"name"`
+	// Commits counts the batches that it describes.
+	Commits int `json:"commits"`
 	// Heard is when the recorder had media. All of it up to Until is stored.
 	Heard spans     `json:"heard"`
 	Until time.Time `json:"until"`
@@ -59,6 +63,28 @@ type file struct {
 	Identity string `json:"identity,omitempty"`
 	Source   string `json:"source,omitempty"`
 	Header   []byte `json:"header,omitempty"`
+	// Tail is the checksum of its frames from the last keyframe on.
+	Tail uint32 `json:"tail,omitempty"`
+	// Seams follow the frames from before the part began, which a new subscriber is sent from a keyframe on.
+	Seams []seam `json:"seams,omitempty"`
+	// skip is how many of its first bytes a finisher leaves out.
+	skip int64
+}
+
+// seam is a place from which a share goes on seamlessly, if the share before has the same tail.
+type seam struct {
+	Tail uint32 `json:"tail"`
+	// Offset counts from the header's end.
+	Offset int64 `json:"offset"`
+}
+
+// repeats returns how many of a share's first bytes the finished file has by then.
+func (f *file) repeats(before *file) int64 {
+	size := int64(len(f.Header))
+	if i := slices.IndexFunc(f.Seams, func(s seam) bool { return s.Tail == before.Tail }); i >= 0 && before.Size > 0 {
+		size += f.Seams[i].Offset
+	}
+	return size
 }
 
 // miss adds a span that ends now, and may reach back over earlier ones. A short one is passed over.

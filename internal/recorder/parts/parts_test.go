@@ -18,7 +18,6 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/lanternwork/lantern/client"
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/recorder/capture"
 	"github.com/lanternwork/lantern/internal/recorder/storage"
 	"github.com/lanternwork/lantern/proto/adminpb"
@@ -190,7 +189,6 @@ func TestPartsThatAnotherHasJustJoinedAreNotTakenForAnEmptyRecording(t *testing.
 }
 
 func TestFramesThatTwoPartsHaveAreInTheFileOnce(t *testing.T) {
-	knownbug.Expect(t, "the file has <0><1><2><2>")
 	place := PlaceOf(storage.Folder(t.TempDir()), "room", "id")
 	check(t, speak(t, place, 0, 2).Close())
 	w := Begin(t.Context(), place, second(3), 2)
@@ -200,6 +198,29 @@ func TestFramesThatTwoPartsHaveAreInTheFileOnce(t *testing.T) {
 	r, err := Finish(t.Context(), place, stopped(3), "")
 	if check(t, err); describe(t, place, r) != "<0><1><2>" {
 		t.Errorf("the file has %s", describe(t, place, r))
+	}
+}
+
+func TestPicturesAreLeftOutOnlyIfTheEarlierPartEndsWithThem(t *testing.T) {
+	// A picture is its number, and every tenth is a keyframe. The second part begins after picture 13.
+	for want, second := range map[string][]int{
+		"<10><11><12><13><14>":        {10, 11, 12, 13, 14},
+		"<10><11><12><0><11><12><14>": {0, 11, 12, 14},
+	} {
+		place, at := PlaceOf(storage.Folder(t.TempDir()), "room", "id"), func(n int) time.Time { return origin.Add(time.Duration(n) * 33 * time.Millisecond) }
+		for began, pictures := range map[int][]int{0: {10, 11, 12}, 14: second} {
+			w := Begin(t.Context(), place, at(began), 1)
+			sink := NewTracks(w, origin, at(began))
+			for _, n := range pictures {
+				track := capture.Track{Track: &signalpb.Track{Id: 7, Layers: []*signalpb.Layer{{}}}}
+				sink.Frame(track, &client.Frame{Origin: client.Origin{Video: true}, Keyframe: n%10 == 0, Captured: at(n), Data: fmt.Appendf(nil, "<%d>", n)})
+			}
+			check(t, cmp.Or(sink.Tick(capture.State{Heard: at(14)}), sink.Close(), w.Close()))
+		}
+		r, err := Finish(t.Context(), place, stopped(1), "")
+		if check(t, err); describe(t, place, r) != want {
+			t.Errorf("the file has %s, want %s", describe(t, place, r), want)
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package parts
 
 import (
+	"hash/crc32"
 	"slices"
 	"time"
 
@@ -12,6 +13,9 @@ import (
 
 // flushEvery bounds what a crash of the recorder loses. In a bucket each track costs a request that often.
 const flushEvery = 2 * time.Second
+
+// maxSeams bounds what a track adds to its manifest.
+const maxSeams = 128
 
 // Tracks is a capture.Sink that gives each track a file in a part.
 type Tracks struct {
@@ -27,6 +31,20 @@ type openTrack struct {
 	*matroska.Writer
 	header []byte
 	first  time.Time
+	// caughtUp says that a frame has come which is not from before the part began.
+	caughtUp bool
+	// These two are as in file.
+	tail  uint32
+	seams []seam
+}
+
+func (o *openTrack) write(f *client.Frame, at time.Duration) {
+	if o.Write(f, at); f.Keyframe || !f.Video {
+		o.tail = 0
+	}
+	if o.tail = crc32.Update(o.tail, crc32.IEEETable, f.Data); !o.caughtUp && len(o.seams) < maxSeams {
+		o.seams = append(o.seams, seam{o.tail, o.Cut()})
+	}
 }
 
 // NewTracks returns the sink of a part that begins at some time after the recording's origin.
@@ -43,10 +61,11 @@ func (t *Tracks) Frame(track capture.Track, f *client.Frame) {
 		}
 		// A still screen's last frames may be from long before the part, and must follow those of the part before.
 		earliest := max(t.began.Sub(t.origin), 0)
-		open = &openTrack{track, matroska.NewWriter(earliest), matroska.Header(track.Track, f, t.origin), t.origin.Add(max(at, earliest))}
+		open = &openTrack{Track: track, Writer: matroska.NewWriter(earliest), header: matroska.Header(track.Track, f, t.origin), first: t.origin.Add(max(at, earliest))}
 		t.open[track.Id] = open
 	}
-	open.Write(f, at)
+	open.caughtUp = open.caughtUp || !f.Captured.Before(t.began)
+	open.write(f, at)
 }
 
 // Tick implements capture.Sink.
@@ -85,6 +104,7 @@ func (t *Tracks) flush(published map[uint32]capture.Track) {
 			if f.Size == 0 {
 				f.Header, clusters = open.header, slices.Concat(open.header, clusters)
 			}
+			f.Tail, f.Seams = open.tail, open.seams
 			t.w.append(f, clusters, span{open.first, t.origin.Add(last)})
 		}
 		if _, found := published[id]; !found {

@@ -5,10 +5,9 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternwork/lantern/internal/actor"
 	"github.com/lanternwork/lantern/internal/room/recording"
@@ -18,9 +17,8 @@ const (
 	// maxBacklog is how many bytes may wait in memory while the storage takes none. It is over ten minutes of a programme at 720p.
 	maxBacklog = 256 << 20
 	// slowAfter is how long the storage may take over one round before that is a problem.
-	slowAfter    = 10 * time.Second
-	retryAfter   = time.Second
-	writesAtOnce = 16
+	slowAfter  = 10 * time.Second
+	retryAfter = time.Second
 )
 
 // Writer stores one part, in rounds. Only Close waits for the storage.
@@ -32,32 +30,30 @@ type Writer struct {
 
 	mu       sync.Mutex
 	manifest manifest
-	// pending is what the next round will write, by the file's name.
-	pending map[string]*write
+	// pending is the next batch's writes, and queue has the batches that are not stored yet.
+	pending map[string]write
+	queue   []batch
 	backlog int
 	// began is when the round under way did, or zero. failure is its first error.
 	began   time.Time
 	failure error
+	// invalid is why the manifest could not be encoded.
+	invalid error
 }
 
-// write appends to a file, or if whole is set, makes one.
-type write struct {
-	offset      int64
-	data        []byte
-	whole, done bool
-}
-
-// Begin starts a part, at a time on the room's clock. Holder tells apart any that begin together. What is not stored when ctx ends is lost.
+// Begin starts a part, at a time on the room's clock. Holder tells apart any that begin together. What is not stored when ctx ends stays in the spool.
 func Begin(ctx context.Context, place Place, at time.Time, holder uint64) *Writer {
-	w := &Writer{place: place, due: make(chan struct{}, 1), done: make(chan error, 1), pending: map[string]*write{}}
+	w := &Writer{place: place, due: make(chan struct{}, 1), done: make(chan error, 1), pending: map[string]write{}}
 	w.manifest = manifest{Name: fmt.Sprintf("%s-%08x", at.UTC().Format("20060102T150405.000Z"), uint32(holder)), Tracks: map[uint32]*file{}}
 	go func() {
+		stopSpooling := place.Spool.follow(w.manifest.Name, w.waiting)
 		var err error
 		for range w.due {
 			if err == nil {
-				err = w.round(ctx)
+				err = w.store(ctx)
 			}
 		}
+		stopSpooling()
 		w.done <- err
 	}()
 	return w
@@ -70,7 +66,7 @@ func (w *Writer) Hear(at time.Time) error {
 	if w.manifest.Heard = w.manifest.Heard.with(span{at, at}, recording.ShortestHole); w.backlog > maxBacklog {
 		return fmt.Errorf("over %d MiB were waiting for the storage", maxBacklog>>20)
 	}
-	return nil
+	return w.invalid
 }
 
 // Miss notes that the programme has lacked one of its tracks.
@@ -94,7 +90,7 @@ func (w *Writer) AddSegment(data []byte, from, to time.Time) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	m := &w.manifest
-	w.pending[w.place.path(segmentFile(m.Name, len(m.SegmentsMs)))] = &write{data: data, whole: true}
+	w.pending[w.place.path(segmentFile(m.Name, len(m.SegmentsMs)))] = write{Data: data, Whole: true}
 	m.SegmentsMs, m.Programme.Span = append(m.SegmentsMs, to.Sub(from).Round(time.Millisecond).Milliseconds()), m.Programme.Span.through(span{from, to})
 	w.backlog += len(data)
 	w.commit(to)
@@ -102,17 +98,21 @@ func (w *Writer) AddSegment(data []byte, from, to time.Time) {
 
 func (w *Writer) append(f *file, data []byte, captured span) {
 	name := w.place.path(partsFolder, w.manifest.Name, f.Name)
-	if next := w.pending[name]; next != nil {
-		next.data = append(next.data, data...)
-	} else {
-		w.pending[name] = &write{offset: f.Size, data: data}
-	}
+	earlier := w.pending[name].Data
+	w.pending[name] = write{Offset: f.Size - int64(len(earlier)), Data: append(earlier, data...)}
 	f.Size, f.Span, w.backlog = f.Size+int64(len(data)), f.Span.through(captured), w.backlog+len(data)
 }
 
 // commit asks for a round, once all that was captured up to a time has been added.
 func (w *Writer) commit(until time.Time) {
 	w.manifest.Until = until
+	w.manifest.Commits++
+	described, err := json.Marshal(w.manifest)
+	if err != nil {
+		w.invalid = err
+		return
+	}
+	w.queue, w.pending = append(w.queue, batch{w.place.folder, w.manifest.Commits, w.pending, described}), map[string]write{}
 	actor.Signal(w.due)
 }
 
@@ -126,7 +126,7 @@ func (w *Writer) Problem() string {
 	if w.failure == nil {
 		return ""
 	}
-	return "the recording cannot be stored, and waits in the recorder's memory: " + w.failure.Error()
+	return "the recording cannot be stored, and waits on the recorder: " + w.failure.Error()
 }
 
 // Close returns once all that was committed is stored. Nothing may be added after it is called.
@@ -135,58 +135,38 @@ func (w *Writer) Close() error {
 	return <-w.done
 }
 
-// round stores what is pending. It repeats the very same writes until they succeed, since one that failed may yet land.
-func (w *Writer) round(ctx context.Context) error {
-	w.mu.Lock()
-	writes, size, listed := w.pending, w.backlog, manifest{Name: w.manifest.Name, SegmentsMs: w.manifest.SegmentsMs}
-	described, err := json.Marshal(w.manifest)
-	w.pending, w.began = map[string]*write{}, time.Now()
-	w.mu.Unlock()
-	if err != nil {
-		return err
-	}
-	for {
-		err := w.store(ctx, writes, described, &listed)
-		if w.note(err, size); err == nil {
-			return nil
-		}
-		select {
-		case <-time.After(retryAfter):
-		case <-ctx.Done():
+// store takes rounds until no batch is left.
+func (w *Writer) store(ctx context.Context) error {
+	for queue := w.beginRound(); len(queue) > 0; queue = w.beginRound() {
+		r := newRound(queue)
+		if err := persist(ctx, func() error { return w.note(r, r.try(ctx, w.place)) }); err != nil {
 			return err
 		}
 	}
+	return nil
 }
 
-func (w *Writer) note(outcome error, size int) {
+func (w *Writer) beginRound() []batch {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.queue) > 0 {
+		w.began = time.Now()
+	}
+	return w.queue
+}
+
+func (w *Writer) note(r *round, outcome error) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.failure = cmp.Or(w.failure, outcome); outcome == nil {
-		w.backlog, w.began, w.failure = w.backlog-size, time.Time{}, nil
+		w.queue, w.backlog, w.began, w.failure = slices.Clone(w.queue[r.batches:]), w.backlog-r.size, time.Time{}, nil
 	}
+	return outcome
 }
 
-func (w *Writer) store(ctx context.Context, writes map[string]*write, described []byte, listed *manifest) error {
-	var all errgroup.Group
-	all.SetLimit(writesAtOnce)
-	for name, next := range writes {
-		all.Go(func() (err error) {
-			switch {
-			case next.done:
-			case next.whole:
-				err = w.place.Replace(ctx, name, next.data)
-			default:
-				err = w.place.Append(ctx, name, next.offset, next.data)
-			}
-			next.done = err == nil
-			return err
-		})
-	}
-	if err := all.Wait(); err != nil {
-		return err
-	}
-	if err := w.place.Replace(ctx, w.place.path(partsFolder, listed.Name, manifestFile), described); err != nil || len(listed.SegmentsMs) == 0 {
-		return err
-	}
-	return w.place.Update(ctx, w.place.path(playlistFile), listed.extend)
+// waiting returns the batches that are not stored yet, and whether they are overdue.
+func (w *Writer) waiting() (queue []batch, overdue bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.queue, !w.began.IsZero() && time.Since(w.began) >= retryAfter
 }

@@ -1,0 +1,205 @@
+package parts
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/gob"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternwork/lantern/internal/disk"
+	"github.com/lanternwork/lantern/internal/recorder/storage"
+)
+
+const spoolEvery, batchSuffix = retryAfter / 4, ".batch"
+
+// Spool is a folder on the recorder's own disk. It has a copy of the batches that the storage is slow to take,
+// so that they outlast the process. Each part has a folder there, which its writer keeps locked. The empty Spool keeps nothing.
+type Spool string
+
+// SpoolFor returns a storage's spool, under the user's cache folder. Nothing is made there until it is needed.
+func SpoolFor(s storage.Storage) (Spool, error) {
+	cache, err := os.UserCacheDir()
+	if err != nil {
+		return "", err
+	}
+	sum := sha256.Sum256([]byte(s.Location("")))
+	return Spool(filepath.Join(cache, "lantern-recorder", fmt.Sprintf("%x", sum[:8]))), nil
+}
+
+// spooledPart is one part's folder in a spool.
+type spooledPart struct {
+	folder string
+	// lock is nil until the folder is this process's.
+	lock *os.File
+	// numbers are those of the batches that have been copied, in order.
+	numbers []int
+	// failedAt is the oldest batch that was waiting when a copy failed. The next try waits until that one
+	// is stored, so that a spool on the storage's own full disk does not take the space that is freed.
+	failedAt int
+}
+
+// follow keeps the copy of a part's waiting batches up to date, until stop is called.
+func (s Spool) follow(part string, waiting func() (_ []batch, overdue bool)) (stop func()) {
+	if s == "" {
+		return func() {}
+	}
+	p, stopping := &spooledPart{folder: filepath.Join(string(s), part)}, make(chan struct{})
+	go func() {
+		for ticks := time.Tick(spoolEvery); ; {
+			select {
+			case <-ticks:
+				p.update(waiting())
+			case <-stopping:
+				return
+			}
+		}
+	}()
+	return func() {
+		stopping <- struct{}{}
+		queue, _ := waiting()
+		p.update(queue, true)
+		p.release()
+	}
+}
+
+func (p *spooledPart) update(queue []batch, overdue bool) {
+	if len(queue) == 0 {
+		p.remove()
+		return
+	}
+	for ; len(p.numbers) > 0 && p.numbers[0] < queue[0].Number; p.numbers = p.numbers[1:] {
+		_ = os.Remove(p.file(p.numbers[0])) // It would do no harm.
+	}
+	if !overdue && len(p.numbers) == 0 || p.failedAt == queue[0].Number {
+		return
+	}
+	for _, b := range queue[len(p.numbers):] {
+		if err := p.add(b); err != nil {
+			slog.Error("what waits for the storage is only in memory, since it cannot be spooled", "error", err)
+			p.failedAt = queue[0].Number
+			return
+		}
+		p.numbers = append(p.numbers, b.Number)
+	}
+}
+
+func (p *spooledPart) file(number int) string {
+	return filepath.Join(p.folder, fmt.Sprintf("%010d%s", number, batchSuffix))
+}
+
+func (p *spooledPart) add(b batch) error {
+	if p.lock == nil {
+		if err := errors.Join(os.MkdirAll(p.folder, 0o700), p.acquire()); err != nil {
+			return err
+		}
+	}
+	var encoded bytes.Buffer
+	if err := gob.NewEncoder(&encoded).Encode(b); err != nil {
+		return err
+	}
+	return disk.Replace(p.file(b.Number), encoded.Bytes())
+}
+
+// acquire fails if a living process has the folder.
+func (p *spooledPart) acquire() (err error) {
+	if p.lock, err = os.Open(p.folder); err != nil {
+		return err
+	}
+	if err = syscall.Flock(int(p.lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		p.release()
+	}
+	return err
+}
+
+func (p *spooledPart) release() {
+	_ = p.lock.Close()
+	p.lock = nil
+}
+
+func (p *spooledPart) remove() {
+	if p.lock != nil {
+		_ = os.RemoveAll(p.folder) // The next start tries again.
+		p.numbers = nil
+		p.release()
+	}
+}
+
+// Recover stores what recorders that have ended left in the spool. It waits for the storage until ctx ends.
+func (s Spool) Recover(ctx context.Context, to storage.Storage) error {
+	entries, err := os.ReadDir(string(s))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	var all errgroup.Group // A finisher waits only for parts that are growing.
+	for _, entry := range entries {
+		if p := (&spooledPart{folder: filepath.Join(string(s), entry.Name())}); p.acquire() == nil {
+			all.Go(func() error { return p.recover(ctx, to) })
+		}
+	}
+	return errors.Join(err, all.Wait())
+}
+
+func (p *spooledPart) recover(ctx context.Context, to storage.Storage) error {
+	defer p.release()
+	queue, err := p.read()
+	if err == nil && len(queue) > 0 {
+		place := Place{Storage: to, folder: queue[0].Folder}
+		err = persist(ctx, func() error { return storeSpooled(ctx, place, filepath.Base(p.folder), queue) })
+	}
+	if err == nil {
+		p.remove()
+	}
+	return err
+}
+
+func (p *spooledPart) read() ([]batch, error) {
+	folder := os.DirFS(p.folder)
+	names, err := fs.Glob(folder, "*"+batchSuffix)
+	queue := make([]batch, len(names))
+	for i, name := range names {
+		encoded, failure := fs.ReadFile(folder, name)
+		err = errors.Join(err, failure, gob.NewDecoder(bytes.NewReader(encoded)).Decode(&queue[i]))
+	}
+	return queue, err
+}
+
+// storeSpooled stores the batches that follow a part's manifest, unless the recording has been finished without them.
+func storeSpooled(ctx context.Context, place Place, part string, queue []batch) error {
+	for _, name := range []string{place.path(partsFolder, planFile), place.path(resultFile)} {
+		if _, err := place.Size(ctx, name); err == nil {
+			slog.Warn("a recording was finished without what the spool had of it", "location", place.String())
+			return nil
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	var stored manifest
+	encoded, err := place.Read(ctx, place.path(partsFolder, part, manifestFile))
+	if err == nil {
+		err = json.Unmarshal(encoded, &stored)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	next := slices.IndexFunc(queue, func(b batch) bool { return b.Number == stored.Commits+1 })
+	for next >= 0 && next < len(queue) {
+		r := newRound(queue[next:])
+		if err := r.try(ctx, place); err != nil {
+			return err
+		}
+		next += r.batches
+	}
+	return nil
+}
