@@ -364,3 +364,16 @@ func TestTurningBackTakesNoRoomPastItsCap(t *testing.T) {
 		expect(t, "the people in a room for one", d.state().Size(), 1)
 	})
 }
+
+func TestSomebodyCanTurnBackIntoANewEra(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		ada := d.join(d.follower("ada"))
+		d.admin(`policy{locked:true}`)
+		d.admin(`move{to:"b" everybody:true}`)
+		d.w.Run(time.Second)
+		d.newEra(false)
+		back := d.asking("ada")
+		back.Admission, back.Life = d.byPass(ada.moved, d), ada.moved.FromLife
+		expect(t, "her return", d.arrive(back).closed, nil)
+	})
+}

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**What else was considered.** ffmpeg's message remains. Its trace says "Chunked encoding data size: 0", so we first guessed that our empty answer was sent in chunks. A test for `Content-Length: 0` passed with no change, which refuted that. The trace has no line for any header of that answer, so ffmpeg 9.0.2 seems to read the status line as a chunk's size. We did not try it against another server. The manual explains the message.
+**What else was considered.** ffmpeg's message remains. Its trace says "Chunked encoding data size: 0", so we first guessed that our empty answer was sent in chunks. A test for `Content-Length: 0` passed with no change, which refuted that. The trace has no line for any header of that answer, so ffmpeg 9.0.2 seems to read the status line as a chunk's size. It prints the same against MediaMTX 1.17.1, which has also ended the session by then, so the fault is ffmpeg's. The manual explains the message.

@@ -11,7 +11,7 @@ Her next join replaces it in one commit. That gateway then resumes the old stay,
 
 **Tests.** `TestAGatewayThatStopsLosesNoPacketThatItHasOrIsOwed` plays all four SDKs, and fails without either half. `TestAnEvictionWaitsForThePacketInHandButNotForEver` has the bound.
 
-**Cost.** A gateway with such clients takes up to 0.75 s longer to stop, 5 s longer if one sends without a pause, and 20 s longer in a store outage. A client that does not come back is listed for 10 s.
+**Cost.** A gateway with such clients takes up to 0.75 s longer to stop, 5 s longer if one sends without a pause, and 20 s longer in a store outage. A client that does not come back is listed for 10 s. Her old stay now ends as `replaced`, as it does after a gateway's crash.
 
 **What failed.** Our first test sent 800 packets to build a backlog. The test's page takes its commands one by one, and drops those that come during a rejoin, so Firefox lost packets that it had never sent.
 We also first took 10 ms of silence for an empty channel, which on a real network is less than the pause between two of SCTP's windows.

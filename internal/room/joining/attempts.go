@@ -82,6 +82,9 @@ func (e *Entrance) Late(secret []byte, meeting epochs.Epoch, admission *clusterp
 	if refusal := e.checkPrevious(identity, admission.GetPrevious()); refusal != nil { //mutant:previous-stay
 		return refusal
 	}
+	if LeadsBack(admission.GetPass()) && e.meetings.Over(meeting) && e.meetings.GoesOn(meeting) {
+		meeting = 0 // Her pass names the meeting as it was before the new era, and would do so at every try.
+	}
 	switch {
 	case superseded && (meeting == 0 || e.meetings.GoesOn(meeting)):
 		return JoinedElsewhere()
