@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/worker/owner"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -183,4 +184,15 @@ func TestANewOwnerGoesOnWithAnEmptyMeetingsWait(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Its answer names the first worker's certificate.
+func TestAnEncoderOutlastsAMoveBeforeItsHandshake(t *testing.T) {
+	knownbug.Expect(t, "it must make a new offer: got true")
+	atDesk(t, func(d *desk) {
+		d.join(d.encoder()).hangUp()
+		d.move((*Worker).Kill)
+		d.w.Run(2 * time.Second)
+		expect(t, "it must make a new offer", d.state().Identified("encoder") == nil, false)
+	})
 }

@@ -377,3 +377,15 @@ func TestSomebodyCanTurnBackIntoANewEra(t *testing.T) {
 		expect(t, "her return", d.arrive(back).closed, nil)
 	})
 }
+
+// A move is decided in the other room alone, so nothing keeps this one's log.
+func TestTheOnlyPassDoesNotStartAnEndedBreakoutAgain(t *testing.T) {
+	knownbug.Expect(t, "she is in the ended breakout: got true")
+	atDesk(t, func(a *desk) {
+		b, ada := a.next("b"), a.join(a.follower("ada"))
+		b.join(b.pass("host"))
+		a.admin(`move{to:"b" everybody:true}`)
+		b.endAndForget()
+		expect(t, "she is in the ended breakout", b.join(b.byPass(ada.moved, a)).attached != nil, false)
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -99,5 +100,33 @@ func TestARepeatThatCannotBeVerifiedFindsItsStayOrShutsItsCopiesOut(t *testing.T
 		expect(t, "Bob's repeat", d.unverified(heldUp).closed.GetCode(), signalpb.Error_CODE_UNAUTHENTICATED)
 		expect(t, "the end of the log", d.stored(), before)
 		expect(t, "his first try gets in", d.arrive(heldUp).attached != nil, false)
+	})
+}
+
+// Only an entry could outlast the owner, and nobody unverified may cause one.
+func TestAnUnverifiedRepeatsRefusalOutlastsItsOwner(t *testing.T) {
+	knownbug.Expect(t, "his first try gets in: got true")
+	atDesk(t, func(d *desk) {
+		d.arrive(d.asking("ada"))
+		heldUp := d.asking("bob")
+		d.unverified(heldUp)
+		d.move((*Worker).Kill)
+		expect(t, "his first try gets in", d.arrive(heldUp).attached != nil, false)
+	})
+}
+
+// An entry that is on its way to the store cannot be taken back.
+func TestAJoinThatIsGivenUpOnceItIsLoggedReplacesNobody(t *testing.T) {
+	knownbug.Expect(t, "her call on the laptop has ended: got true")
+	atDesk(t, func(d *desk) {
+		laptop, join := d.arrive(d.asking("ada")), d.asking("ada")
+		phone := d.sendCopy(join)
+		d.w.Until(func() bool { return d.owner().Owner(d.room, d.claim().Epoch).State().Holder(join.Secret) != 0 })
+		d.w.Store.Depose(5 * time.Second)
+		d.w.Run(2 * time.Second)
+		expect(t, "the phone has had an answer", phone.attached != nil, false)
+		phone.hangUp()
+		d.w.Run(6 * time.Second)
+		expect(t, "her call on the laptop has ended", laptop.closed != nil, false)
 	})
 }

@@ -16,7 +16,7 @@ Somebody who left or closed her page during such a join was listed for 30 s afte
 **Options that we dropped.** Keeping the join going until it is decided, and then leaving, would itself put the laptop out. A flag in `Join` would be ignored by a gateway of the last release, which would then let the join in; an unknown kind of message is only refused.
 
 **What is left.** If the store fails between the barrier and the join, a few milliseconds apart, the laptop is still replaced. The phone has then been told `gone`, and its stay ends at once. A Go client with no connection cannot withdraw.
-No order of commits closes that window. Some entry must put the laptop out, the store can fail just after it was sent, and an entry that was sent cannot be taken back.
+No order of commits closes that window. Some entry must put the laptop out, the store can fail just after it was sent, and an entry that was sent cannot be taken back. `TestAJoinThatIsGivenUpOnceItIsLoggedReplacesNobody` is marked as expected to fail.
 A second model's review added that a guest who is admitted just as she withdraws joins for a moment, and then leaves. That became [1278](1278-a-withdrawal-let-a-guest-in.md).
 
 **Cost.** A join that replaces somebody, as after a crash of her browser, takes one more commit and one more small entry.

@@ -18,4 +18,4 @@ Otherwise the owner refuses her without an entry, and remembers the secret. When
 
 **What else was considered.** Logging the unverified refusal would let anybody write to any room's log. Answering `RESUME` would leave a client with a bad token trying for ever.
 
-**Left.** The answer stays `undecided`. The earlier try can still get in if it is held up past a change of owner, past 500 more such refusals, or until the room exists, and while an upgrade is unfinished. Only an entry could rule that out.
+**Left.** The answer stays `undecided`. The earlier try can still get in if it is held up past a change of owner, past 500 more such refusals, or until the room exists, and while an upgrade is unfinished. Only an entry could rule that out. `TestAnUnverifiedRepeatsRefusalOutlastsItsOwner` is marked as expected to fail.

@@ -14,7 +14,7 @@
 
 ## Still open
 
-**A handoff during the handshake.** The answer names one worker's certificate, and DTLS state lives only in that process. A shared certificate would help only until the client's first flight has been answered. We did not try it.
+**A handoff during the handshake.** The answer names one worker's certificate, and DTLS state lives only in that process. A shared certificate would help only until the client's first flight has been answered. We did not try it. `TestAnEncoderOutlastsAMoveBeforeItsHandshake` is marked as expected to fail.
 
 **A restart of most store nodes.** The log may then have lost a claim, whose owner used the next block of a player's indexes. The only safe indexes are under a new SSRC, and a player can be told of none. P4 wins.
 `TestAPlayerKeepsItsSessionThroughANewHistoryOfTheStore` is still expected to fail.

@@ -12,4 +12,4 @@
 
 **Cost.** A short breakout's log stays in the store for that long.
 
-**Left.** An unsaved room that nobody has entered by a move knows of no pass, since a move is decided in the other room alone. If it is ended, the first to come over 30 s later starts it again.
+**Left.** An unsaved room that nobody has entered by a move knows of no pass, since a move is decided in the other room alone. If it is ended, the first to come over 30 s later starts it again. `TestTheOnlyPassDoesNotStartAnEndedBreakoutAgain` is marked as expected to fail.

@@ -153,7 +153,7 @@ func (t trial) run(identity string, args ...string) *guest {
 	t.Cleanup(func() {
 		_, _ = cmd.Wait(), pipe.Close()
 		if lines := <-printed; t.Failed() {
-			t.Logf("%s printed:\n%s", identity, strings.Join(lines[max(len(lines)-40, 0):], "\n"))
+			fmt.Fprintf(t.Output(), "%s printed:\n%s\n", identity, strings.Join(lines[max(len(lines)-40, 0):], "\n"))
 		}
 	})
 	return g

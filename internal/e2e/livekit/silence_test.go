@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/cluster"
+	"github.com/lanternwork/lantern/internal/knownbug"
 )
 
 func TestALargePacketArrivesOrEndsTheCall(t *testing.T) {
@@ -92,4 +93,23 @@ func (s *studio) logged(p *cluster.Process, words string) int {
 	log, err := os.ReadFile(p.Log())
 	s.check(err)
 	return bytes.Count(log, []byte(words))
+}
+
+// The SDK repeats nothing after a rejoin, and only the dead gateway had the packet.
+func TestAGatewayThatCrashesLosesNoPacket(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "host got message 1 in the place of 0")
+	s := newStudio(t, relayed)
+	ada := s.invite(golang, "ada")
+	s.exchanges(ada)
+	gateway := s.serving(cluster.Gateway)
+	s.check(gateway.Pause())
+	s.flows(ada)
+	from := ada.do("send", 0)
+	s.losses(ada)
+	s.check(gateway.Kill())
+	ada.sees(from, 1, "reconnected")
+	s.flows(ada)
+	ada.do("send", 1)
+	s.host.counts(from, 2, "data ada note")
 }
