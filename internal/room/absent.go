@@ -17,21 +17,30 @@ func (s *State) decideAbsent(identity string, change *signalpb.Change) *logpb.En
 }
 
 func (d decision) aboutAbsent(identity string, change *signalpb.Change) *signalpb.Error {
-	guest, departed := d.Guest(identity), d.Departed(identity)
 	switch {
 	case len(identity) > MaxIdentity:
 	case change.GetLeave() != nil:
 		d.barAbsent(identity)
 		return nil
-	case change.GetGrants() != nil && (guest != nil || departed != nil):
-		override := overridden(cmp.Or(guest.GetGrants(), departed.GetGrants()), departed.GetOverride(), change.GetGrants())
-		forgotten := override.Signed == nil && d.RecentlyDeparted(identity) == nil && guest == nil
-		if forgotten && givesAnew(change.GetGrants(), departed.GetOverride()) { // No newer token could be seen to differ, and so end it.
-			return refuse(signalpb.Error_CODE_INVALID, "%s left too long ago to be given a grant: put it in her next token", quoted(identity))
-		}
-		return d.override(&signalpb.Granted{UnlistedIdentity: identity}, override, change.GetGrants())
+	case change.GetGrants() != nil && (d.Guest(identity) != nil || d.Departed(identity) != nil):
+		return d.grantAbsent(identity, change.GetGrants())
 	}
 	return refuse(signalpb.Error_CODE_NOT_FOUND, "nobody in the room has the identity %s", quoted(identity))
+}
+
+func (d decision) grantAbsent(identity string, change *signalpb.GrantsChange) *signalpb.Error {
+	guest, departed := d.Guest(identity), d.Departed(identity)
+	override := overridden(cmp.Or(guest.GetGrants(), departed.GetGrants()), departed.GetOverride(), change)
+	if guest.GetGuest().GetState() == signalpb.Guest_STATE_ADMITTED && guest.Grants.GetHidden() { // Once shown, she holds a seat.
+		if refusal := d.CheckCap(identity, changed(guest.Grants, override.Change)); refusal != nil {
+			return refusal
+		}
+	}
+	forgotten := override.Signed == nil && d.RecentlyDeparted(identity) == nil && guest == nil
+	if forgotten && givesAnew(change, departed.GetOverride()) { // No newer token could be seen to differ, and so end it.
+		return refuse(signalpb.Error_CODE_INVALID, "%s left too long ago to be given a grant: put it in her next token", quoted(identity))
+	}
+	return d.override(&signalpb.Granted{UnlistedIdentity: identity}, override, change)
 }
 
 // givesAnew reports whether a change gives a grant of which an earlier override, which may be nil, says nothing.

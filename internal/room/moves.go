@@ -147,14 +147,14 @@ func (s *State) passOf(m *logpb.Member, to string, nowUs int64) *logpb.Pass {
 // checkArrival refuses a join with a pass if something has come between.
 func (s *State) checkArrival(admission *clusterpb.Admission, now time.Duration) *signalpb.Error {
 	identity, pass := admission.Participant.Identity, admission.Pass
-	last, ended := s.LastSession(identity), s.history().GetEnded()
+	last := s.LastSession(identity)
 	letBack := s.Removal(identity).GetReturned() || last != nil && !last.Removed
 	arriving := admission.Previous == nil && !joining.LeadsBack(pass)
 	switch {
 	// Her token was signed for another room, so however new it is, it lifts no removal here.
 	case s.Barred(identity, 0, now) && !letBack:
 		return refuse(signalpb.Error_CODE_FORBIDDEN, "you were removed from the room")
-	case arriving && ended != nil && s.WallUs(ended.TimeUs) > pass.MovedUs:
+	case arriving && s.WallUs(s.history().ClosedUs) > pass.MovedUs:
 		return refuse(signalpb.Error_CODE_FORBIDDEN, "the meeting that you were moved to has ended")
 	}
 	return s.CheckPass(admission)
@@ -165,18 +165,14 @@ func (s *State) opensDoor(admission *clusterpb.Admission, brought *logpb.Former)
 	return brought != nil && !brought.Removed && s.followsMove(admission.Pass)
 }
 
-// followsMove reports whether no meeting has ended in the room since a pass's move. Unless the timeline
-// reaches back that far, one may have, in a log that has gone.
+// followsMove reports whether this is the meeting that a pass was for, or one that began just after that had ended empty.
+// Unless the timeline reaches back to the move, another may have come between, in a log that has gone.
 func (s *State) followsMove(pass *logpb.Pass) bool {
-	before := func(moment *logpb.Moment) bool {
-		return moment.GetTimeUs() != 0 && s.WallUs(moment.TimeUs) <= pass.MovedUs
-	}
+	before := func(us int64) bool { return s.WallUs(us) <= pass.MovedUs }
 	history := s.history()
-	if history.Ended.GetTimeUs() != 0 { // A new log begins with an undated end.
-		return before(history.Ended)
-	}
-	startedSoon := s.WallUs((s.Started() - joining.JoinMemory).Microseconds()) <= pass.MovedUs
-	return s.Ended() || startedSoon || before(history.Configured)
+	reachUs := cmp.Or(history.Ended.GetTimeUs(), history.Configured.GetTimeUs()) // A new log begins with an undated end.
+	noneBetween, startedSoon := reachUs != 0 && before(reachUs), before((s.Started() - joining.JoinMemory).Microseconds())
+	return before(history.ClosedUs) && (s.Ended() || noneBetween || startedSoon)
 }
 
 // bring returns what holds for somebody who joins with a pass, given the room's own record of her, which may be nil.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 // TimelineVersion adds the timeline, in a room's state and with its saved settings.
@@ -66,7 +67,9 @@ func (s *State) trackTimeline(entry *logpb.Entry) {
 	t, now := s.timeline, func() *logpb.Moment { return &logpb.Moment{Position: s.position, TimeUs: entry.TimeUs} }
 	switch crossed := s.boundary.position == s.position; {
 	case crossed && s.Ended():
-		t.Ended = now()
+		if t.Ended = now(); entry.Event.GetEnded().GetReason() != signalpb.End_REASON_EMPTY {
+			t.ClosedUs = entry.TimeUs
+		}
 	case crossed:
 		t.Started, t.Detached = now(), nil
 	case t.Detached == nil && s.detached():

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 func (d *desk) viewer(identity string) *clusterpb.Admission {
@@ -65,5 +66,17 @@ func TestALogOutlastsItsLastHiddenStay(t *testing.T) {
 		d.arrive(join).submit(changeOf(`leave {}`))
 		d.w.Run(15 * time.Second)
 		expect(t, "a late copy of her join gets in", d.arrive(join).attached != nil, false)
+	})
+}
+
+func TestAnAdmittedHiddenGuestIsShownOnlyIfThereIsASeat(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.join(d.pass("host"))
+		d.admin(`policy {max_participants: 1}`)
+		join := d.asking("eve")
+		join.Admission.Grants = d.viewer("eve").Grants
+		d.wait(join).hangUp()
+		d.admin(`admit {identity: "eve"}`)
+		expect(t, "showing her", d.about("eve", `grants {hidden: false}`), signalpb.Error_CODE_LIMIT)
 	})
 }

@@ -389,3 +389,27 @@ func TestTheOnlyPassDoesNotStartAnEndedBreakoutAgain(t *testing.T) {
 		expect(t, "she is in the ended breakout", b.join(b.byPass(ada.moved, a)).attached != nil, false)
 	})
 }
+
+func TestAMeetingThatEndsEmptyTurnsNobodyBackWhoIsOnHerWay(t *testing.T) {
+	atDesk(t, func(a *desk) {
+		b, ada, bob := a.next("b"), a.join(a.follower("ada")), a.join(a.follower("bob"))
+		b.command(&clusterpb.Command{Create: true, Change: changeOf(`policy{locked:true}`)})
+		a.w.Run(27 * time.Second)
+		a.admin(`move{to:"b" everybody:true}`)
+		expect(t, "the meeting runs at the move", b.meetingRuns(), true)
+		a.w.Run(8 * time.Second)
+		expect(t, "it runs when they come", b.meetingRuns(), false)
+		expect(t, "the first to come", b.join(b.byPass(ada.moved, a)).closed, nil)
+		expect(t, "the second", b.join(b.byPass(bob.moved, a)).closed, nil)
+	})
+}
+
+func TestAChangeOfGrantsReachesAPassThatIsStillKept(t *testing.T) {
+	atDesk(t, func(a *desk) {
+		b, ada := a.next("b"), a.join(a.follower("ada"))
+		ada.hangUp()
+		a.admin(`move{to:"b" everybody:true}`)
+		expect(t, "her mute", a.about("ada", `grants{microphone:false}`), 0)
+		expect(t, "she may talk in the breakout", b.join(b.byPass(ada.resume().moved, a)).mayTalk(), false)
+	})
+}

@@ -1385,7 +1385,9 @@ type Timeline struct {
 	// A meeting ended.
 	Ended *Moment `protobuf:"bytes,3,opt,name=ended,proto3" json:"ended,omitempty"`
 	// Somebody set a policy, metadata or saved settings, or made the meeting temporary.
-	Configured    *Moment `protobuf:"bytes,4,opt,name=configured,proto3" json:"configured,omitempty"`
+	Configured *Moment `protobuf:"bytes,4,opt,name=configured,proto3" json:"configured,omitempty"`
+	// When somebody last ended a meeting, which had not just stood empty. It is on the room's clock.
+	ClosedUs      int64 `protobuf:"varint,230,opt,name=closed_us,json=closedUs,proto3" json:"closed_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1446,6 +1448,13 @@ func (x *Timeline) GetConfigured() *Moment {
 		return x.Configured
 	}
 	return nil
+}
+
+func (x *Timeline) GetClosedUs() int64 {
+	if x != nil {
+		return x.ClosedUs
+	}
+	return 0
 }
 
 type Moment struct {
@@ -4641,14 +4650,15 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\bmetadata\x18\x01 \x01(\tR\bmetadata\x12.\n" +
 	"\x06policy\x18\x02 \x01(\v2\x16.lantern.signal.PolicyR\x06policy\x12#\n" +
 	"\rexpected_size\x18\x03 \x01(\rR\fexpectedSize\x121\n" +
-	"\btimeline\x18\x04 \x01(\v2\x15.lantern.log.TimelineR\btimeline\"\xca\x01\n" +
+	"\btimeline\x18\x04 \x01(\v2\x15.lantern.log.TimelineR\btimeline\"\xe8\x01\n" +
 	"\bTimeline\x12-\n" +
 	"\astarted\x18\x01 \x01(\v2\x13.lantern.log.MomentR\astarted\x12/\n" +
 	"\bdetached\x18\x02 \x01(\v2\x13.lantern.log.MomentR\bdetached\x12)\n" +
 	"\x05ended\x18\x03 \x01(\v2\x13.lantern.log.MomentR\x05ended\x123\n" +
 	"\n" +
 	"configured\x18\x04 \x01(\v2\x13.lantern.log.MomentR\n" +
-	"configured\"=\n" +
+	"configured\x12\x1c\n" +
+	"\tclosed_us\x18\xe6\x01 \x01(\x03R\bclosedUs\"=\n" +
 	"\x06Moment\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x17\n" +
 	"\atime_us\x18\x02 \x01(\x03R\x06timeUs\"V\n" +

@@ -79,6 +79,7 @@ func (e *Entrance) ApplyOverride(identity string, override *logpb.Override) {
 		departed.Override, departed.Grants = override, nil
 		return departed
 	})
+	e.overridePass(identity, override)
 }
 
 // amend replaces the record of an identity, if it has one.

@@ -87,6 +87,14 @@ func (e *Entrance) dropPass(identity string) {
 	}
 }
 
+// overridePass gives a change of grants to somebody who may not have been handed her pass yet.
+func (e *Entrance) overridePass(identity string, override *logpb.Override) {
+	if i := e.passIndex(identity); i >= 0 {
+		e.passes[i] = proto.CloneOf(e.passes[i])
+		e.passes[i].Pass.Decided.Override = override
+	}
+}
+
 // AdmissionBy describes the join of a pass's holder, as if she had shown the token that she first joined with.
 func AdmissionBy(pass *logpb.Pass) *clusterpb.Admission {
 	return &clusterpb.Admission{
