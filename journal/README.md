@@ -145,6 +145,7 @@ These are records of their day. [docs/](../docs) describes the product as it is.
 
 - [Reading the code against its libraries, the RFCs and browsers](assumptions.md)
 - [The outside audit](audit.md)
+- [Relays, pauses and keys in the audit](audit-of-broadcasts.md)
 - [Every promise, the check that covers it, and its result](last-check.md)
 - [Stored meetings that are compared by their answers](meeting-fixtures.md)
 - [The baseline](baseline.md)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -207,4 +208,21 @@ func TestOldSoundThatASuccessorFetchesIsNotTakenForTheEndOfAPause(t *testing.T) 
 			p.replay()
 		})
 	}
+}
+
+// To the worker, the packets that were lost are the same as those of a stream that resumes.
+func TestWhatFollowedALongLossUnloggedIsNotPlayedAgain(t *testing.T) {
+	knownbug.Expect(t, "packets were played again")
+	p := newTape(t, microphone)
+	p.recorded, p.lossy = nil, true
+	p.play(3 * time.Second)
+	lost := p.recorded
+	p.recorded, p.lossy, p.uncommitted = nil, false, true
+	p.play(400 * ms)
+	p.crash(100 * ms)
+	for _, datagram := range lost {
+		p.send(datagram)
+		p.wait(20 * ms)
+	}
+	p.replay()
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pion/rtp"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -198,10 +199,17 @@ func TestTheBaseLayersIndexMovesForwardAcrossACrash(t *testing.T) {
 }
 
 // The log predicts the index from its rate, and cannot be told that this has changed.
-func TestTheBaseLayersIndexMovesForwardAcrossACrashInAnOutage(t *testing.T) {
+func TestTheBaseLayersIndexMovesForwardAcrossACrashInAnOutage(t *testing.T) { changeRateInAnOutage(t) }
+
+func TestAPlayersBaseLayerIndexMovesForwardAcrossACrashInAnOutage(t *testing.T) {
+	knownbug.Expect(t, "it moves by -")
+	changeRateInAnOutage(t, func(t *signalpb.Transport) { t.Unsignalled = true })
+}
+
+func changeRateInAnOutage(t *testing.T, viewers ...func(*signalpb.Transport)) {
 	const baseAt = 4
 	s := newStudio(t)
-	publisher, viewer := s.join(0), s.join(0)
+	publisher, viewer := s.join(0), s.join(0, viewers...)
 	camera := publisher.publish(vp8Camera)
 	viewer.watch(0, camera)
 	film := func(length, interval time.Duration) {

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/pion/turn/v5"
+
+	"github.com/lanternwork/lantern/internal/knownbug"
 )
 
 func TestAnAllocationGetsOnlySomePermissions(t *testing.T) {
@@ -75,5 +77,18 @@ func TestAnAllocationOutlastsItsCredentials(t *testing.T) {
 	<-expired
 	if err := client.CreatePermission(net.UDPAddrFromAddrPort(p.media)); err != nil {
 		t.Error(err)
+	}
+}
+
+// A relay cannot tell her from somebody who is about to join.
+func TestSomebodyWhoWasRemovedCannotAllocateAgain(t *testing.T) {
+	knownbug.Expect(t, "she has an allocation")
+	p := newPool(t, 1).withTURN(t)
+	p.start(t, 0)
+	o := p.owner(t, 1)
+	connect(t, p.turn(t), o)
+	o.flow.Close()
+	if _, err := p.allocate(t, turnSecret, time.Hour); err == nil {
+		t.Error("she has an allocation")
 	}
 }

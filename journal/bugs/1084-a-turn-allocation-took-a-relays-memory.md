@@ -16,3 +16,6 @@ We did not refuse allocations of people without a flow, since a client gathers c
 **Cost.** A TCP or TURN client whose room has had no owner for five minutes must connect again.
 
 **Tests.** `TestAnAllocationGetsOnlySomePermissions`, `TestAnAllocationThatPassesNoCheckEnds` and `TestAConnectionWithNoOwnerEndsThoughItSendsOn` failed before. `TestANewJoinBringsNoNewTURNQuota` has the user name.
+
+**A second look** found no fix for what is left. A relay that starts after the removal has heard nothing of her, just as of a newcomer who is gathering candidates, and both have valid credentials.
+Telling it would take a list of all removals that outlasts their rooms, and so a link to the store. `TestSomebodyWhoWasRemovedCannotAllocateAgain` is expected to fail.

@@ -28,7 +28,7 @@ It would also have cost keyframes in every outage, though few have a crash.
 
 **Left.** Standard clients cannot follow a roll cheaply, and keep the prediction. So does everybody whose owner alone had lost the store. We checked the index on the wire, and not a browser's picture.
 
-**Test.** `TestTheBaseLayersIndexMovesForwardAcrossACrashInAnOutage` saw a step of -33.
+**Test.** `TestTheBaseLayersIndexMovesForwardAcrossACrashInAnOutage` saw a step of -33. Its twin for a WHEP player is expected to fail.
 
 ## The rest
 

@@ -25,3 +25,4 @@ ffmpeg sends nothing at all in a pause, so the worker sees the same in both case
 
 **The review,** by another model, noted that the bound is in real time. An encoder that flushes a backlog as it resumes can pass it, like any stream whose timestamps leap ahead.
 It also noted that a crash at the end of a long outage costs a paused WHIP stream that outage's length, as it did before.
+`TestWhatFollowedALongLossUnloggedIsNotPlayedAgain` has what is left, and is expected to fail.
