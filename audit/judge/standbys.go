@@ -80,5 +80,15 @@ func (s *session) paired(during span) bool {
 
 // followsOutage reports a time in which, by docs/promises.md, a takeover needs signalling: the 10 s after a store outage.
 func (t *trial) followsOutage(at moment) bool {
-	return slices.ContainsFunc(t.outages, func(o outage) bool { return o.From < at && at < o.served+10*time.Second })
+	follows := func(o outage) bool { return o.From < at && at < o.served+10*time.Second }
+	// A node that is told to stop while another is down takes the quorum with it too.
+	for _, stopped := range t.faults {
+		for _, other := range t.faults {
+			bothDown := stopped.Role == record.Store && stopped.Action == record.Drain && takesDown(other) && other.Overlaps(stopped.Span)
+			if end := min(stopped.To, other.To); bothDown && other.Node != stopped.Node && follows(t.outageOf(span{From: end, To: end})) {
+				return true
+			}
+		}
+	}
+	return slices.ContainsFunc(t.outages, follows)
 }

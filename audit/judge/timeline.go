@@ -38,19 +38,25 @@ func (t *trial) findOutages() {
 		}
 	}
 	for _, d := range union(down) {
-		o := outage{d, t.End}
-		for _, s := range t.sessions {
-			for _, r := range s.requests {
-				if r.event != nil && r.sent() > d.From && r.answered > d.To {
-					o.served = min(o.served, r.answered)
-				}
-			}
-		}
+		o := t.outageOf(d)
 		if back := (span{From: d.To, To: o.served}); back.Length() > recoveryLimit {
 			t.late(Available, back, back.Length()-recoveryLimit, "the store took %v to commit again", ms(back.Length()))
 		}
 		t.outages = append(t.outages, o)
 	}
+}
+
+// outageOf finds when the store first answered after a time without a quorum.
+func (t *trial) outageOf(down span) outage {
+	o := outage{down, t.End}
+	for _, s := range t.sessions {
+		for _, r := range s.requests {
+			if r.event != nil && r.sent() > down.From && r.answered > down.To {
+				o.served = min(o.served, r.answered)
+			}
+		}
+	}
+	return o
 }
 
 // mayRefuse reports whether the store was down, or getting over an injection, at some time in a span.
