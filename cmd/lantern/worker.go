@@ -103,6 +103,9 @@ func (c *workerCommand) check(media plane.Port) error {
 		found = append(found, fmt.Errorf("others cannot dial %s: listen on one address, or give --advertise", c.Listen))
 	}
 	found = append(found, checkRelays(c.Relay, c.RelayOnly))
+	for _, pool := range c.Relay {
+		found = append(found, pool.CheckReach(media.Bind.Addr()))
+	}
 	if c.WebhookURL != "" {
 		found = append(found, webhook.CheckURL(c.WebhookURL))
 	}

@@ -119,3 +119,18 @@ func TestRelaysOutlastTheNameServers(t *testing.T) {
 		}
 	})
 }
+
+func TestARelayNeedsTheIPVersionOfTheMediaPort(t *testing.T) {
+	for _, c := range []struct {
+		media, relay string
+		reached      bool
+	}{
+		{"::1", "127.0.0.1:1", false}, {"0.0.0.0", "[::1]:1", false},
+		{"::", "127.0.0.1:1", true}, {"::1", "[::1]:1", true}, {"127.0.0.1", "127.0.0.1:1", true}, {"::1", "relays:1", true},
+	} {
+		pool := Pool{Relays: []string{c.relay}}
+		if err := pool.CheckReach(netip.MustParseAddr(c.media)); (err == nil) != c.reached {
+			t.Errorf("%s from %s: %v", c.relay, c.media, err)
+		}
+	}
+}

@@ -45,6 +45,17 @@ func (p *Pool) UnmarshalText(text []byte) error {
 	return nil
 }
 
+// CheckReach refuses a relay whose IP version a worker's media socket does not have. Only [::] has both.
+func (p *Pool) CheckReach(media netip.Addr) error {
+	for _, relay := range p.Relays {
+		address, err := netip.ParseAddrPort(relay)
+		if err == nil && media != netip.IPv6Unspecified() && address.Addr().Unmap().Is4() != media.Unmap().Is4() {
+			return fmt.Errorf("the relay %s cannot be reached from --media %v: give both the same IP version", relay, media)
+		}
+	}
+	return nil
+}
+
 // name is one of a pool's Relays, and the addresses that it last led to.
 type name struct {
 	host      string
