@@ -346,9 +346,8 @@ func TestAnEncoderThatKeepsAViewerWaitingForAKeyframeIsNoted(t *testing.T) {
 	}
 }
 
-// Chromium takes such a leap for frames that are early, and holds them back. See journal/bugs/661.
+// Chromium takes such a leap for frames that are early, and holds them back.
 func TestASwitchAwayFromALatePublisherMakesNoLeapInTime(t *testing.T) {
-	knownbug.Expect(t, "the timestamps leap")
 	s := newStudio(t)
 	late, punctual, viewer := s.join(0, encoder).publish(signalpb.Codec_CODEC_VP8), s.join(0).publish(signalpb.Codec_CODEC_VP8), s.join(0, player)
 	viewer.watch(0, late)
@@ -358,6 +357,24 @@ func TestASwitchAwayFromALatePublisherMakesNoLeapInTime(t *testing.T) {
 	punctual.film(10)
 	if leap := int32(viewer.from(punctual)[0].Timestamp-viewer.from(late)[99].Timestamp) / 90; leap > 200 {
 		t.Errorf("the timestamps leap by %d ms between frames that were sent 10 ms apart", leap)
+	}
+	// A crash puts the slot back on the room's clock, so it must catch up by small steps.
+	s.drain()
+	for range 120 * 30 {
+		punctual.send(punctual.frame(s.ticks(90), uint16(punctual.index), false))
+		s.wait(33 * ms)
+	}
+	got := viewer.from(punctual)
+	if len(got) != 10+120*30 {
+		t.Fatalf("only %d frames came", len(got))
+	}
+	for i, p := range got[1:] {
+		if step := int32(p.Timestamp - got[i].Timestamp); step <= 0 || step > 50*90 {
+			t.Fatalf("frame %d comes %d ms after the last", i+1, step/90)
+		}
+	}
+	if behind := int32(s.ticks(90)-got[len(got)-1].Timestamp) / 90; behind > 250 {
+		t.Errorf("after two minutes the slot was still %d ms behind", behind)
 	}
 }
 

@@ -1,4 +1,4 @@
-# 661. A picture stands still when it moves on from a late publisher (open)
+# 661. A picture stands still when it moves on from a late publisher
 
 **Found by** the benchmark of standard clients. Chromium's WHEP picture once stopped for 2.4 s around a drain that lost nothing, and once for 1.3 s around a pause.
 
@@ -9,5 +9,4 @@ it also happens with no fault, a few seconds after the start: in none of 10 star
 When the viewer's picture moved on to a punctual talker, they therefore leapt ahead: by about 0.5 and 1.3 s in the two cases that we traced in the worker.
 Chromium seems to take the new frames for early ones, and waits. Any client's slot leaps so, but a WHEP player changes publisher at every turn of a conversation.
 
-**Not fixed.** The slot could go straight on, and tell the viewer of the new skew in a sender report. But a skew is limited to a second, and successors rely on how far a slot may stray from the room's clock,
-so that needs the seeded tests of lip sync and of P5 to be thought through again. `TestASwitchAwayFromALatePublisherMakesNoLeapInTime` is marked as expected to fail.
+**Fixed** later, as [bug 1139](1139-a-slot-stays-behind.md).

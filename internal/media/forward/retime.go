@@ -11,6 +11,12 @@ const (
 	// A slot goes back to the room's clock if its source strays this far from it.
 	maxSkew = time.Second
 
+	// Chromium takes frames whose timestamps have leapt ahead for early ones, and holds them back. So rather than
+	// leap by over maxLeap, a video slot stays behind the room's clock, and makes up catchUpStep each second.
+	maxLeap, catchUpStep = 200 * time.Millisecond, 10 * time.Millisecond
+	// Chromium forgets a stream's timing after leapMemory without a frame.
+	leapMemory = 10 * time.Second
+
 	audioFrame = 20 * time.Millisecond
 )
 
@@ -21,6 +27,33 @@ func (s *slot) keptSkew(now time.Duration) time.Duration {
 		return s.skew
 	}
 	return 0
+}
+
+// entrySkew returns the skew for a segment that begins at p. The slot's last source may have been much later than this one.
+func (s *slot) entrySkew(p *Packet, now time.Duration) time.Duration {
+	kept, idle := s.keptSkew(now), now-s.stamped
+	if s.rate != videoRate || s.packets == 0 || idle > leapMemory {
+		return kept
+	}
+	if s.shown == p.Track {
+		if s.skew < -maxLeap {
+			return s.skew
+		}
+		return kept
+	}
+	straightOn := s.rate.between(s.rate.ticks(p.Captured), s.timestamp) + idle
+	if straightOn < -maxLeap && straightOn > -s.maxBehind() {
+		return straightOn
+	}
+	return max(kept, -maxLeap)
+}
+
+// maxBehind is how far a slot may stay behind the room's clock. No source is taken to be later than clockJump.
+func (s *slot) maxBehind() time.Duration {
+	if s.rate == videoRate {
+		return clockJump
+	}
+	return maxSkew
 }
 
 // retime puts a segment on the room's clock from p on, plus a skew, but never behind
@@ -84,9 +117,15 @@ func (s *slot) keepTime(g *segment, p *Packet, now time.Duration) bool {
 	captured, limit := s.rate.ticks(p.Captured), s.horizon(now)
 	s.skew = s.rate.between(captured, p.Timestamp+g.offset)
 	early := int32(g.stamp(p.Timestamp)-limit) > 0
-	if (early || s.skew < -maxSkew || s.skew > maxSkew && s.rate == videoRate) && g.stamp(p.Timestamp) != s.timestamp {
+	astray := early || s.skew < -s.maxBehind() || s.skew > maxSkew && s.rate == videoRate
+	catchesUp := s.skew < -maxLeap && s.rate == videoRate && s.rate.between(g.origin, p.Timestamp) >= time.Second
+	if (astray || catchesUp) && g.stamp(p.Timestamp) != s.timestamp {
+		skew := s.skew + catchUpStep
+		if astray {
+			skew = 0
+		}
 		g = s.split()
-		s.retime(g, p, 0, now)
+		s.retime(g, p, skew, now)
 		s.skew = s.rate.between(captured, p.Timestamp+g.offset)
 	}
 	g.settle(p.Timestamp)

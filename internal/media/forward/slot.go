@@ -227,7 +227,7 @@ func (s *slot) begin(l *layer, p *Packet, now time.Duration) {
 		layer: l, run: l.run, in: p.Index, end: p.Index, out: s.nextIndex(),
 		picture: s.picture - p.info.Picture, base: s.base - p.info.Base, temporal: s.temporalCap(l),
 	}
-	s.retime(&g, p, s.keptSkew(now), now)
+	s.retime(&g, p, s.entrySkew(p, now), now)
 	s.push(g)
 	s.open, s.seen, s.skipped, s.skippedStamp = true, p.Index, 0, p.Timestamp-1
 }
