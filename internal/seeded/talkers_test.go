@@ -65,3 +65,17 @@ func TestASuccessorSaysWhenEverybodyWhoMightTalkIsBack(t *testing.T) {
 	expect(t, "complete once she has", r.running().Status().Talkers.GetComplete(), true)
 	w.Verdict(t)
 }
+
+// Until then, a listener takes a talker's pause for a part of the crash's gap.
+func TestASuccessorSaysPromptlyThatEverybodyIsBack(t *testing.T) {
+	t.Parallel()
+	w := New(1, index.DefaultSettings())
+	w.Run(4500 * ms)
+	r := w.Rooms[0]
+	r.Clients[0].Disconnect(250 * ms)
+	r.Owner().Kill()
+	w.Run(1200 * ms)
+	expect(t, "complete", r.running().Status().TalkersComplete, true)
+	w.Run(2 * second)
+	w.Verdict(t)
+}
