@@ -13,6 +13,9 @@ import (
 // undecryptableAfter is how long a track's frames must fail before the application is told. People change keys at slightly different times.
 const undecryptableAfter = 500 * time.Millisecond
 
+// askAgainAfter is when a request for a keyframe under new keys is repeated. A worker ignores one that crosses a keyframe.
+const askAgainAfter = 600 * time.Millisecond
+
 // ErrUndecryptable says that a track's frames are dropped, since they are under none of this client's keys, or in the clear.
 var ErrUndecryptable = errors.New("client: the track is not encrypted under any of this client's keys")
 
@@ -66,6 +69,10 @@ func (c *Client) SetEncryptionKeys(keys ...[]byte) error {
 	if err := c.encryption.set(keys); err != nil {
 		return err
 	}
+	if t := c.transport; t != nil {
+		t.receiver.askForDropped()
+		c.alarm.set(&t.receiver.askAgainAt, clock()+askAgainAfter)
+	}
 	// A newcomer starts from the worker's last keyframe, and may have only the new key.
 	if !before.SameFirst(c.encryption.keys.Load()) {
 		for _, t := range c.tracks {
@@ -73,6 +80,15 @@ func (c *Client) SetEncryptionKeys(keys ...[]byte) error {
 		}
 	}
 	return nil
+}
+
+// askForDropped asks for the pictures that could not be decrypted. A still screen sends no other by itself.
+func (r *receiver) askForDropped() {
+	for _, s := range r.slots {
+		if s.broken.Load() {
+			r.requestKeyframe(s.newest)
+		}
+	}
 }
 
 // encrypter encrypts a track's samples.
@@ -104,22 +120,21 @@ func (t *Track) encrypted(s Sample) Sample {
 
 // decrypter stands between a slot's assembler and OnFrame. It belongs to the turn.
 type decrypter struct {
-	r        *receiver
+	*slot
 	stay     uint64
 	receiver sframe.Receiver
 	opened   []byte
-	// broken says that a picture has been dropped since the last keyframe, and askedAt when another was last asked for.
-	broken  bool
+	// askedAt is when a keyframe was last asked for.
 	askedAt time.Duration
 }
 
-// frameSink returns what a slot is to hand its frames to. It runs in a turn, without the client's lock.
-func (r *receiver) frameSink() func(*Frame) {
-	c := r.t.c
+// frameSink returns what the slot is to hand its frames to. It runs in a turn, without the client's lock.
+func (s *slot) frameSink() func(*Frame) {
+	c := s.r.t.c
 	if !c.encryption.on() {
 		return c.cfg.OnFrame
 	}
-	return (&decrypter{r: r, stay: c.Stats().Rejoins}).take
+	return (&decrypter{slot: s, stay: c.Stats().Rejoins}).take
 }
 
 func (d *decrypter) take(f *Frame) {
@@ -127,12 +142,13 @@ func (d *decrypter) take(f *Frame) {
 	opened, ok := d.receiver.Open(d.opened[:0], c.encryption.keys.Load(), f.Data, f.Video)
 	d.opened = opened
 	c.noteDecryption(trackOfStay{d.stay, f.Track}, ok)
-	switch d.broken = f.Video && (!ok || d.broken && !f.Keyframe); {
+	broken := f.Video && (!ok || d.broken.Load() && !f.Keyframe)
+	switch d.broken.Store(broken); {
 	case !ok: // A keyframe would not help, and would cost every other viewer.
 		c.mu.Lock()
 		c.stats.Undecryptable++
 		c.mu.Unlock()
-	case d.broken:
+	case broken:
 		if now := clock(); now-d.askedAt >= keyframePatience {
 			d.askedAt = now
 			c.mu.Lock()

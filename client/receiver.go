@@ -37,7 +37,7 @@ type receiver struct {
 	lastSSRC   uint32
 
 	feedbackAt, nackAt, reportAt, pauseAt time.Duration
-	presenceShown                         time.Duration
+	presenceShown, askAgainAt             time.Duration
 
 	// These belong to the turn. The second goes first, if it is marked as Recovered.
 	packet, recovered Packet

@@ -26,6 +26,9 @@ func (r *receiver) tick(now time.Duration) {
 	if alarm.due(&r.pauseAt, now) {
 		r.showPresence(now)
 	}
+	if alarm.due(&r.askAgainAt, now) {
+		r.askForDropped()
+	}
 	arrivals, nacks, reports := alarm.due(&r.feedbackAt, now), alarm.due(&r.nackAt, now), alarm.due(&r.reportAt, now)
 	if !arrivals && !nacks && !reports {
 		return

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternwork/lantern/internal/media"
@@ -28,6 +29,8 @@ type slot struct {
 	number int    // as in Origin.Slot
 	newest uint32 // SSRC
 	clock  captureClock
+	// broken says that a picture could not be decrypted since the last keyframe.
+	broken atomic.Bool
 
 	frames *assembler // made at the first packet; belongs to the turn
 	sound  playhead   // belongs to the turn
@@ -37,7 +40,7 @@ type slot struct {
 func (s *slot) deliver(p *Packet, now time.Duration) {
 	c := s.r.t.c
 	if s.frames == nil {
-		s.frames = &assembler{emit: s.r.frameSink(), limit: c.cfg.Trace.FrameBytes}
+		s.frames = &assembler{emit: s.frameSink(), limit: c.cfg.Trace.FrameBytes}
 	}
 	if p.Slot = s.number; !p.Video {
 		if s.hears(p) {

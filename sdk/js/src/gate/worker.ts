@@ -70,6 +70,8 @@ interface Slot {
   filter: TrackFilter;
   transformer?: Transformer;
   mender?: Mender;
+  /** A picture has failed to decrypt since the last keyframe. */
+  undecrypted?: boolean;
   /** The epoch of the last video frame, when that epoch's first came, and how many have followed the first burst. */
   tenure?: { epoch: number; since: number; frames: number };
 }
@@ -77,6 +79,8 @@ interface Slot {
 // A decoder that takes nothing is stuck only if this many frames have come after the first burst. A screen's may be seconds apart.
 const burstMs = 100;
 const stuckFrames = 2;
+// A worker ignores a request that crosses a keyframe, and any other for 500 ms after one that it has followed.
+const askAgainMs = 600;
 
 const slots: Slot[] = [];
 const openValves = new Set<number>();
@@ -127,6 +131,11 @@ function requestKeyframe(slot: number, signalled = false): void {
   const { transformer } = slotAt(slot);
   if (transformer?.sendKeyFrameRequest && !signalled) transformer.sendKeyFrameRequest().catch(ignoreClosed);
   else scope.postMessage({ kind: "keyframe", slot });
+}
+
+/** Asks for the pictures that could not be decrypted. A still screen may send no other by itself. */
+function askForDropped(): void {
+  for (const [index, slot] of slots.entries()) if (slot?.undecrypted) requestKeyframe(index, true);
 }
 
 /** Takes a frame that has been played without passing the gate. */
@@ -200,6 +209,8 @@ scope.onmessage = ({ data: order }) => {
       break;
     case "keys":
       cipher.setKeys(order.keys);
+      askForDropped();
+      setTimeout(askForDropped, askAgainMs);
       break;
     case "transform":
       transform(order.transformer);
@@ -246,11 +257,15 @@ function guard(
   encrypted: CipherOptions | undefined,
 ): void {
   const decrypt = encrypted && cipher.decrypter(encrypted);
-  /** A frame has failed to decrypt since the last keyframe. */
-  let undecrypted = false;
   const writer = transformer.writable.getWriter();
   const [mender, filter, pictures] = [new Mender(), new TrackFilter(), new Pictures()];
-  const slot: Slot = Object.assign(slotAt(index), { filter, transformer, mender, tenure: undefined });
+  const slot: Slot = Object.assign(slotAt(index), {
+    filter,
+    transformer,
+    mender,
+    tenure: undefined,
+    undecrypted: false,
+  });
 
   /** Returns false if the decoder lacks frames that went before this one. */
   function pass(
@@ -295,13 +310,13 @@ function guard(
     // Track 0 is padding, which moves the receiver's replay window and holds nothing to play.
     if (track === 0) return;
     const judged = (passed: boolean) => {
-      const whole = passed && pass(frame, marks, rtpTimestamp, key) && !undecrypted;
-      if (video && mender.asks(whole, key, performance.now())) requestKeyframe(index, undecrypted);
+      const whole = passed && pass(frame, marks, rtpTimestamp, key) && !slot.undecrypted;
+      if (video && mender.asks(whole, key, performance.now())) requestKeyframe(index, slot.undecrypted);
     };
     // Decryption takes time, so it comes first: the mark could otherwise rise between a verdict and its frame.
     const offer = (decrypted: boolean) => {
       if (ownGate !== gate) return;
-      undecrypted = !decrypted || (undecrypted && !key);
+      slot.undecrypted = video && (!decrypted || (slot.undecrypted && !key));
       if (decrypted) gate.frame(epoch, performance.now(), judged, isResumed(tag));
       else meter.stopped(video ? index : "audio", performance.now());
       schedule();
