@@ -9,6 +9,7 @@ import (
 	"github.com/pion/rtcp"
 	"github.com/pion/rtp"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/media/linktest"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -266,5 +267,19 @@ func TestNobodyIsSentAnEarlierSlideFromALayerThatWasStopped(t *testing.T) {
 		if len(newcomer.from(large)) > 0 || turnedAfter > time.Second && len(early.from(large)) != 2 {
 			t.Errorf("turned after %v: the newcomer got %d frames, and somebody who was there %d", turnedAfter, len(newcomer.from(large)), len(early.from(large)))
 		}
+	}
+}
+
+// A page of dense text takes a browser most of two seconds to send, and a crash wastes the part that has left.
+func TestAPageThatACrashHasCutIsShownWithinTwoSeconds(t *testing.T) {
+	knownbug.Expect(t, "the page took")
+	c := newCall(1)
+	v, presenter := c.join(0), shareScreen(c, pages)
+	presenter.up.Rate = 2 * mbit
+	v.watch(0, presenter, 0)
+	c.run(pageTime + 200*ms)
+	c.handOff(false)
+	if took := readingTimes(c, v, 1)[0]; took > 2*time.Second {
+		t.Errorf("the page took %v", took)
 	}
 }
