@@ -12,7 +12,9 @@
 | The next person in the emptied room was no host | Any removal withheld the role | It does so only while somebody is in the room |
 | With no worker up, the panel named a dead one, and a joiner had a blinking banner and no way out | The panel went by the last owner, and each refused try ended the wait | The panel says "none", the banner stays between tries, and any join can be cancelled |
 | The quickstart's app was silent when the camera was refused | It caught nothing | It shows the error, and lets her try again. The example app now shows a failed request of its token |
+| Long names of talkers covered tiles on a small phone | The line wrapped | It is cut short |
+| Knocks covered the panel's heading | They lay over the whole window | They lie over the stage |
+| A banner about a device stayed for the whole call | It had no button | It can be dismissed |
+| A full room had a "limit of 1 participants" | The message assumed a plural | It is worded for any number |
 
-**Left.** Three blemishes of layout: long names of talkers cover tiles on a small phone, knocks cover the panel's heading, and banners about devices cannot be dismissed.
-
-**Tests.** `test/notices.test.ts`, "a guest is told while no gateway answers" in the SDK, and `TestAGuestIsToldWhileNoGatewayAnswers`. The row on workers has no test.
+**Tests.** `test/notices.test.ts`, "a guest is told while no gateway answers" in the SDK, and `TestAGuestIsToldWhileNoGatewayAnswers`. The row on workers and the last have no test.

@@ -49,7 +49,7 @@ func (e *Entrance) CheckCap(identity string, grants *signalpb.Grants) *signalpb.
 			return nil
 		}
 	}
-	return refuse(signalpb.Error_CODE_LIMIT, "the room is at its limit of %d participants", most)
+	return refuse(signalpb.Error_CODE_LIMIT, "the room is at its participant limit of %d", most)
 }
 
 // holdsSeat reports whether a join only takes the seat that its identity has already.

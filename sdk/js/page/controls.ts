@@ -100,11 +100,17 @@ export class Controls {
         choose(source, control.on || control.failed);
       const button = find<HTMLButtonElement>(`#${source}`);
       button.ariaPressed = control.pending ? "mixed" : String(control.on);
-      Object.assign(find(`#${source}-trouble`), { hidden: !control.notice, textContent: control.notice });
+      showNotice(find(`#${source}-trouble`), control);
       button.disabled = !this.#allowed(source);
       button.title = button.disabled ? "A host has to allow this" : "";
     }
     find<HTMLButtonElement>("#wave").disabled = !this.room.grants?.message;
     this.changed();
   };
+}
+
+function showNotice(banner: HTMLElement, control: Switch): void {
+  banner.hidden = !control.notice;
+  find("span", banner).textContent = control.notice;
+  Object.assign(find("input", banner), { hidden: !control.trouble, onclick: () => control.dismiss() });
 }

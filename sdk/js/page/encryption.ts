@@ -12,13 +12,19 @@ export const undecryptableTexts: Record<Undecryptable, string> = {
   unencrypted: "Not encrypted, so not played",
 };
 
-/** Call it once the address's fragment has been stored. */
-export function offerEncryption(): void {
+/** Ties the stored key to a room, or forgets it if it is another's. The guests of one room must not know the key of the next. */
+export function keepKeyFor(room: string): void {
+  if (!room) return;
+  if ((sessionStorage.getItem("keyRoom") ?? room) !== room) sessionStorage.removeItem("key");
+  sessionStorage.setItem("keyRoom", room);
+}
+
+/** Call it once the address's fragment has been stored, with any room that the address names. */
+export function offerEncryption(room: string): void {
+  keepKeyFor(room);
   box.checked = required || sessionStorage.getItem("key") !== null;
   box.disabled = required;
-  // The guests of one room must not know the key of the next.
   find("#room").addEventListener("change", () => {
-    sessionStorage.removeItem("key");
     required = box.disabled = false;
   });
 }
@@ -27,15 +33,15 @@ export function offerEncryption(): void {
 export function encryptionOptions(): Pick<ConnectOptions, "encryptionKeys"> {
   box.disabled = true;
   if (!box.checked) return {};
+  const address = new URL(location.href);
+  address.searchParams.set("encrypted", "");
+  history.replaceState(null, "", address);
   const random = crypto.getRandomValues(new Uint8Array(32));
   const fresh = required ? "" : Array.from(random, (byte) => byte.toString(16).padStart(2, "0")).join("");
   const key = sessionStorage.getItem("key") ?? fresh;
   if (!/^[0-9a-f]{64}$/.test(key))
     throw new Error("this meeting is encrypted, and your link lacks its key: ask for a new invitation");
   sessionStorage.setItem("key", key);
-  const address = new URL(location.href);
-  address.searchParams.set("encrypted", "");
-  history.replaceState(null, "", address);
   return { encryptionKeys: [Uint8Array.from(key.match(/../g) ?? [], (byte) => Number.parseInt(byte, 16))] };
 }
 

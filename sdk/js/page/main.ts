@@ -1,6 +1,7 @@
 // The meeting page. Under `lantern dev` it asks for a name and a room. From a gateway it needs a
 // token, in the address as #token=... or in a field; #invite=... sets the link that Invite copies,
 // and #key=... the key of an encrypted meeting.
+import { base64Decode } from "@bufbuild/protobuf/wire";
 import { type ConnectOptions, LanternError, Room } from "../src/index.js";
 import { showLostRules, showTrouble } from "./banner.js";
 import { followMoves } from "./breakouts.js";
@@ -9,7 +10,14 @@ import { Controls } from "./controls.js";
 import { Dev } from "./dev.js";
 import { describe, find, guardRows, toast } from "./dom.js";
 import { keepDoor } from "./door.js";
-import { encryptionOptions, lacksKey, offerEncryption, showEncryption, withKey } from "./encryption.js";
+import {
+  encryptionOptions,
+  keepKeyFor,
+  lacksKey,
+  offerEncryption,
+  showEncryption,
+  withKey,
+} from "./encryption.js";
 import { choose, Lobby } from "./lobby.js";
 import { Panel } from "./panel.js";
 import { listPeople } from "./people.js";
@@ -27,6 +35,7 @@ const invited = new URLSearchParams(location.search).has("invited");
 // What the fragment brings outlasts a reload, but stays out of the history and of shared screens.
 const fragment = new URLSearchParams(location.hash.slice(1));
 if (fragment.has("token")) sessionStorage.removeItem("key");
+if (fragment.has("key")) sessionStorage.removeItem("keyRoom");
 for (const [key, value] of fragment) {
   if (["token", "invite", "key"].includes(key)) sessionStorage.setItem(key, value);
 }
@@ -39,10 +48,10 @@ guardRows();
 const dev = new Dev(location.origin);
 const gateways = (await dev.config().catch(() => undefined))?.gateways;
 const lobby = new Lobby();
-offerEncryption();
 
 field("name").value = sessionStorage.getItem("name") ?? "";
 field("room").value = new URLSearchParams(location.search).get("room")?.toLowerCase() ?? "";
+offerEncryption(field("room").value.trim());
 field("token").value = sessionStorage.getItem("token") ?? "";
 field("token").required = !gateways;
 // A phone capitalises what is typed, and "Five" would not meet "five".
@@ -65,19 +74,31 @@ find("#join").onsubmit = (event) => {
   meet().catch(backToLobby);
 };
 
+/** The room that the lobby leads to, or "" if its token names none. */
+function chosenRoom(): string {
+  if (gateways) return field("room").value.trim().toLowerCase() || "demo";
+  const [, claims = ""] = field("token").value.split(".");
+  try {
+    return JSON.parse(new TextDecoder().decode(base64Decode(claims))).room ?? "";
+  } catch {
+    return ""; // The gateway will say what is wrong with it.
+  }
+}
+
 function access(): ConnectOptions {
   if (!gateways) {
     const token = field("token").value.trim();
     sessionStorage.setItem("token", token);
     return { url: here, token };
   }
-  const [room, name] = [field("room").value.trim().toLowerCase() || "demo", field("name").value.trim()];
+  const [room, name] = [chosenRoom(), field("name").value.trim()];
   sessionStorage.setItem("name", name);
   history.replaceState(null, "", `?${new URLSearchParams({ room })}${invited ? "&invited" : ""}`);
   return { url: gateways, token: tokenSource(dev, room, name || "Guest", !invited) };
 }
 
 async function meet(): Promise<void> {
+  keepKeyFor(chosenRoom());
   const room = new Room({
     ...access(),
     ...encryptionOptions(),

@@ -72,6 +72,12 @@ export class Switch {
     await done.finally(this.changed);
   }
 
+  /** Its user has read why it is off. */
+  dismiss(): void {
+    this.trouble = "";
+    this.changed();
+  }
+
   /** Sets how much is sent, now and whenever it is turned on again. */
   async limit(limits: SendLimits): Promise<void> {
     this.#limits = limits;

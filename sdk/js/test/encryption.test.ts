@@ -7,6 +7,7 @@ import { withoutFrameAccess, withoutScriptTransforms } from "./imitations.js";
 import { fakeDevices, pressed, texts } from "./pages.js";
 import { type JoinOptions, Participant, total } from "./participant.js";
 import { useRig } from "./rig.js";
+import { connected, visitors } from "./visitors.js";
 
 const rig = useRig();
 
@@ -157,6 +158,29 @@ test("the meeting page's invitation carries the key, and nobody without it sends
   expect(await texts(stranger, "#key-trouble")).toEqual([expect.stringMatching(/you have no key/)]);
   expect(await pressed(stranger)).toEqual([]);
   expect(await stranger.evaluate("captures().ever")).toBe(0);
+});
+
+test("an address that lacks its key is refused at every try", async () => {
+  const page = await visitors(rig).open("room=keyless&encrypted", "Ada");
+  for (let tries = 0; tries < 2; tries++) {
+    await Promise.all([page.waitForNavigation(), page.locator("#enter").click()]);
+    await expect.poll(() => texts(page, "#notice")).toEqual([expect.stringMatching(/lacks its key/)]);
+  }
+});
+
+test("the meeting page keeps a key for its room, and for no other", async () => {
+  const page = await visitors(rig).open("room=first", "Ada");
+  const keyIn = async (room: string) => {
+    await page.goto(`${rig.cluster.origin}/?room=${room}`);
+    await page.waitForSelector("#lobby:not([hidden])");
+    await page.$eval("#encrypt", (box) => void Object.assign(box, { checked: true }));
+    await page.click("#enter");
+    await connected(page);
+    return page.evaluate(() => sessionStorage.getItem("key"));
+  };
+  const first = await keyIn("first");
+  expect(await keyIn("first")).toBe(first);
+  expect(await keyIn("second")).not.toBe(first);
 });
 
 test("a page leaves a room that has not taken its encryption", async () => {

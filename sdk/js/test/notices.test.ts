@@ -28,6 +28,31 @@ test("a device is not shown as on while the browser asks, and a refusal is expla
   await expect.poll(notice).toEqual(["No camera: It is blocked."]);
 });
 
+test("a notice about a device can be dismissed, and comes again at the next failure", async () => {
+  const ada = await enter("room=refused-twice", "Ada");
+  const notice = () => texts(ada, "#camera-trouble:not([hidden])");
+  await expect.poll(notice).toEqual(["No camera: It is blocked."]);
+  await ada.click("#camera-trouble input");
+  expect(await notice()).toEqual([]);
+  await ada.click("#camera");
+  await expect.poll(notice).toEqual(["No camera: It is blocked."]);
+});
+
+test("a knock keeps clear of the panel, and the names of talkers take one line on a phone", async () => {
+  const ada = await host("layout", "waitingRoom");
+  await enter("room=layout&invited", "Bob");
+  const box = async (selector: string) => (await ada.waitForSelector(selector))?.boundingBox();
+  const [knock, panel] = [await box("#guests li"), await box("#panel")];
+  expect.soft(knock && panel && panel.x - knock.x - knock.width).toBeGreaterThanOrEqual(0);
+  await ada.setViewport({ width: 320, height: 568 });
+  const { width, height } = await ada.$eval("#talking", (line) => {
+    Object.assign(line, { hidden: false, textContent: `Talking: ${"Augusta Ada King, ".repeat(9)}` });
+    return line.getBoundingClientRect().toJSON();
+  });
+  expect(width).toBeLessThanOrEqual(320);
+  expect(height).toBeLessThan(40);
+});
+
 test("a rejoin that finds the lock gone says so", async () => {
   const ada = await host("anew", "locked");
   // Ada's next token is held back until the lock has gone.
