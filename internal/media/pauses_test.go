@@ -226,3 +226,14 @@ func TestWhatFollowedALongLossUnloggedIsNotPlayedAgain(t *testing.T) {
 	}
 	p.replay()
 }
+
+// The successor cannot tell a dead owner from one that was cut off, and forwarded all that time.
+func TestAPausedStreamLosesLittleThoughItsRoomWaitedForAWorker(t *testing.T) {
+	knownbug.Expect(t, "were lost after the wait")
+	p := newTape(t, microphone)
+	p.wait(5 * time.Second)
+	p.crash(12 * time.Second)
+	if lost := p.play(5 * time.Second); lost > unloggedSpan {
+		t.Errorf("%v were lost after the wait", lost)
+	}
+}

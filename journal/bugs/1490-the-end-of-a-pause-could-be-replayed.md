@@ -14,7 +14,7 @@ That is one rule for a kill, a partition and an outage. It replaces three guesse
 | Date the doubt by the owner's last heartbeat | A store hears heartbeats while it commits nothing |
 | Hold a resumed stream until the log has it, or until a logged lease ends | It would lose nothing in a crash, but a lease would stop forwarding at the start of every outage |
 
-**Cost.** After a crash, the first words of a paused stream are lost: 0.1 to 1 s for each crash in the pause, where it was nothing. They can be the same bytes as a replay, so no rule can have both.
+**Cost.** After a crash, the first words of a paused stream are lost: 0.1 to 1 s for each crash in the pause, where it was nothing, and [more if the room waits for a worker](1550-a-late-successor-mutes-a-paused-stream.md). They can be the same bytes as a replay, so no rule can have both.
 Three tests that allowed less now allow 700 ms for a crash. A room with such a stream logs two small entries a second. To keep that rare, muted tracks and spare layers are left out, and [so are our own clients](1510-old-sound-was-fetched-after-a-pause.md).
 An old SDK that unmutes just before a crash therefore needs a handshake again, as in the last release.
 
