@@ -60,6 +60,11 @@ func (s *State) endMeeting(reason signalpb.End_Reason, nowUs int64) {
 	if s.ApplyEnd(reason); s.EndedForGood() {
 		s.boundary = boundary{s.position, nowUs}
 		s.ApplyFinalEnd()
+		if reason == signalpb.End_REASON_EMPTY { // Those who were moved here while it stood empty have missed nothing.
+			s.closeThrough(s.visitedUs)
+		} else {
+			s.closeThrough(nowUs)
+		}
 		s.visitedUs = 0
 	}
 	s.dropEverybody()

@@ -87,11 +87,17 @@ func superseded(earlier *logpb.Override, admission *clusterpb.Admission) *logpb.
 // awaiting returns what is left of a room's own override, which may be nil, for somebody who is moved back there.
 // It may not have seen her token, or heard what became of a promotion. So one from before that token needs her pass to confirm it.
 func awaiting(own *logpb.Override, admission *clusterpb.Admission) *logpb.Override {
-	if ended := superseded(own, admission); ended != nil || own == nil {
+	if own == nil {
+		return nil
+	}
+	confirmed := joining.SetTimes(admission.Pass.Decided.GetOverride())
+	if ended := superseded(own, admission); ended != nil {
+		for _, setUs := range confirmed { // Her token has not ended what her pass still has.
+			ended.Superseded.IssuedUs = min(ended.Superseded.IssuedUs, setUs-1)
+		}
 		return ended
 	}
 	own = proto.CloneOf(own)
-	confirmed := joining.SetTimes(admission.Pass.Decided.GetOverride())
 	for grant, setUs := range given(own) {
 		if confirmed[grant] == 0 && setUs < admission.IssuedUs {
 			own.Change.ProtoReflect().Clear(joining.GrantField(grant))

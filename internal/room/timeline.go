@@ -7,7 +7,6 @@ import (
 
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
-	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 // TimelineVersion adds the timeline, in a room's state and with its saved settings.
@@ -67,9 +66,7 @@ func (s *State) trackTimeline(entry *logpb.Entry) {
 	t, now := s.timeline, func() *logpb.Moment { return &logpb.Moment{Position: s.position, TimeUs: entry.TimeUs} }
 	switch crossed := s.boundary.position == s.position; {
 	case crossed && s.Ended():
-		if t.Ended = now(); entry.Event.GetEnded().GetReason() != signalpb.End_REASON_EMPTY {
-			t.ClosedUs = entry.TimeUs
-		}
+		t.Ended = now()
 	case crossed:
 		t.Started, t.Detached = now(), nil
 	case t.Detached == nil && s.detached():
@@ -77,6 +74,16 @@ func (s *State) trackTimeline(entry *logpb.Entry) {
 	}
 	if configures(entry) {
 		t.Configured = now() //mutant:note-configured
+	}
+	if deletes := configures(entry) && entry.Saving != nil && entry.Saving.Saved == nil; deletes {
+		s.closeThrough(entry.TimeUs)
+	}
+}
+
+// closeThrough turns away whoever was moved here by some time, and has yet to arrive.
+func (s *State) closeThrough(us int64) {
+	if s.timeline != nil {
+		s.timeline.ClosedUs = max(s.timeline.ClosedUs, us)
 	}
 }
 

@@ -413,3 +413,41 @@ func TestAChangeOfGrantsReachesAPassThatIsStillKept(t *testing.T) {
 		expect(t, "she may talk in the breakout", b.join(b.byPass(ada.resume().moved, a)).mayTalk(), false)
 	})
 }
+
+func TestATokenThatEndsOneRoomsChangesLeavesTheOthersAlone(t *testing.T) {
+	atDesk(t, func(a *desk) {
+		b := a.next("b")
+		reload := func() *deskSession {
+			a.w.Run(time.Second)
+			token := b.follower("ada")
+			token.Grants.Moderate = true
+			return b.join(token)
+		}
+		a.join(a.follower("ada")).ask(`leave{}`)
+		a.about("ada", `grants{screen:false}`)
+		reload()
+		b.about("ada", `grants{moderate:false}`)
+		expect(t, "she moderates", reload().sendTo(a).attached.Grants.Moderate, false)
+	})
+}
+
+func TestALatePassStartsNoBreakoutThatHasRunOutOrBeenDeleted(t *testing.T) {
+	for _, deleted := range []bool{false, true} {
+		t.Run(fmt.Sprint("deleted ", deleted), func(t *testing.T) {
+			atDesk(t, func(a *desk) {
+				b, ada, bob := a.next("b"), a.join(a.follower("ada")), a.join(a.follower("bob"))
+				b.command(&clusterpb.Command{Create: true, Change: changeOf(`policy{locked:true}`)})
+				a.admin(`move{to:"b" everybody:true}`)
+				if a.w.Run(time.Second); !deleted {
+					b.join(b.byPass(bob.moved, a)).ask(`leave{}`)
+				}
+				if b.timeOut(); deleted {
+					deletion := &clusterpb.Command{Delete: true, Change: changeOf(`end{}`)}
+					b.locate(deletion)
+					expect(t, "the deletion", b.command(deletion).GetRejected(), nil)
+				}
+				expect(t, "her pass", b.join(b.byPass(ada.moved, a)).closed.GetCode(), forbidden)
+			})
+		})
+	}
+}

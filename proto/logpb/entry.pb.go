@@ -1386,7 +1386,7 @@ type Timeline struct {
 	Ended *Moment `protobuf:"bytes,3,opt,name=ended,proto3" json:"ended,omitempty"`
 	// Somebody set a policy, metadata or saved settings, or made the meeting temporary.
 	Configured *Moment `protobuf:"bytes,4,opt,name=configured,proto3" json:"configured,omitempty"`
-	// When somebody last ended a meeting, which had not just stood empty. It is on the room's clock.
+	// When a meeting was last ended or left for good, or the room deleted, on the room's clock.
 	ClosedUs      int64 `protobuf:"varint,230,opt,name=closed_us,json=closedUs,proto3" json:"closed_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
