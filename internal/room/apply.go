@@ -111,6 +111,7 @@ func (s *State) applyDetail(entry *logpb.Entry) {
 		s.ApplyLapse()
 	case *logpb.Entry_LapsedThroughUs:
 		s.ApplyDeadlines(detail.LapsedThroughUs)
+		s.commands.dropLapsedKeys(detail.LapsedThroughUs)
 	case *logpb.Entry_FeedLost:
 		if m := s.members[detail.FeedLost]; m != nil {
 			m.FeedLost = true

@@ -23,6 +23,8 @@ const (
 	// A gateway repeats a command until its call's deadline, and an app for much longer.
 	// A meeting that ends meanwhile keeps its log for that long. A key lapses appRepeats after its meeting's end.
 	gatewayRepeats, appRepeats = 15 * time.Second, 10 * time.Minute
+	// From keyDeadlineVersion a key that has lapsed still answers repeats until an entry drops it, since the room's clock runs on in an outage.
+	keyDeadlineVersion = 5
 )
 
 // commandMemory holds the outcomes of the newest admin commands.
@@ -62,10 +64,33 @@ func (m *commandMemory) remember(position uint64, meeting epochs.MeetingID, vers
 		delete(m.byID, m.plain[0].Id)
 		m.plain = m.plain[1:]
 	}
-	for version < savingVersion && len(m.keyed) > rememberedCommands || version >= savingVersion && m.oldestKeyLapsed(entry.TimeUs) {
-		delete(m.byID, m.keyed[0].Id)
-		m.keyed, m.keyedSize = m.keyed[1:], m.keyedSize-keySize(m.keyed[0])
+	switch {
+	case version < savingVersion:
+		for len(m.keyed) > rememberedCommands {
+			m.dropOldestKey()
+		}
+	case version < keyDeadlineVersion || m.keyedSize >= maxKeyed:
+		m.dropLapsedKeys(entry.TimeUs)
 	}
+}
+
+func (m *commandMemory) dropLapsedKeys(nowUs int64) {
+	for m.oldestKeyLapsed(nowUs) {
+		m.dropOldestKey()
+	}
+}
+
+func (m *commandMemory) dropOldestKey() {
+	delete(m.byID, m.keyed[0].Id)
+	m.keyed, m.keyedSize = m.keyed[1:], m.keyedSize-keySize(m.keyed[0])
+}
+
+// DropKeys returns the entry that drops the keys which will have lapsed by then, or nil if none needs one.
+func (s *State) DropKeys(then time.Duration) *logpb.Entry {
+	if s.Version() < keyDeadlineVersion || !s.commands.oldestKeyLapsed(then.Microseconds()) {
+		return nil
+	}
+	return &logpb.Entry{Detail: &logpb.Entry_LapsedThroughUs{LapsedThroughUs: then.Microseconds()}}
 }
 
 func (m *commandMemory) add(c *logpb.Command) {
@@ -104,9 +129,13 @@ func (m *commandMemory) startLapse(nowUs int64) {
 
 // find returns what became of an earlier copy of a command, or nil.
 func (m *commandMemory) find(command *clusterpb.Command, now time.Duration) *logpb.Command {
+	triedUs := now.Microseconds()
+	if isRepeat(command) {
+		triedUs = command.FirstTriedUs
+	}
 	// A call with the same key and no policy has only the second id.
 	for _, id := range []uint64{command.Id, command.RestId} {
-		if first := m.byID[id]; first != nil && (first.Digest == 0 || first.UntilUs == 0 || now.Microseconds() < first.UntilUs) {
+		if first := m.byID[id]; first != nil && (first.Digest == 0 || first.UntilUs == 0 || triedUs < first.UntilUs) {
 			return first
 		}
 	}

@@ -33,7 +33,7 @@ func (s *State) target(command *clusterpb.Command) (target, *signalpb.Error) {
 	// Its caller cannot have meant to lift a lock that came later.
 	case isRepeat(command) && since(t.Configured, command) && s.opens(command): //mutant:stale-unlock
 		return target{}, outdated(command, "the room's settings have changed")
-	case isRepeat(command) && since(t.Configured, command) && command.Delete && s.saved != nil:
+	case isRepeat(command) && since(t.Configured, command) && command.Delete && (s.saved != nil || !s.Ended()):
 		return target{}, outdated(command, "the room's settings have changed")
 	case readmit != nil && s.removedAfter(readmit.Identity, command): // A fresh try would lift it, so none is invited.
 		return target{}, overtaken("the identity has been removed")
@@ -85,6 +85,8 @@ func (s *State) targetOfCreate(command *clusterpb.Command) (target, *signalpb.Er
 	unsure := isRepeat(command) && since(t.Ended, command) && (since(t.Started, command) || s.wasDetached(command))
 	deleted := since(t.Configured, command) && s.saved == nil && s.Ended()
 	switch {
+	case unsure && s.Ended():
+		return target{}, outdated(command, "its meeting has ended")
 	case !s.changedBy(command):
 	case laterRuns || overruled || unsure:
 		return target{}, outdated(command, "a meeting has begun or ended")

@@ -299,6 +299,34 @@ func TestALateRepeatSavesNoRoomThatWasDeletedOrTemporary(t *testing.T) {
 	}
 }
 
+func TestAnOutageDoesNotCountTowardsTheTimeForARepeat(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.makeLocked()
+		d.admin(`end {}`)
+		title := d.undecided(call(`metadata {value: "agenda"}`))
+		first := d.command(title).GetPosition()
+		d.w.Store.Depose(11 * time.Minute)
+		d.w.Run(16 * time.Minute)
+		later := call(`metadata {value: "minutes"}`)
+		d.locate(later)
+		expect(t, "a later change", d.command(later).GetRejected(), nil)
+		expect(t, "the position of the repeat", d.command(title).GetPosition(), first)
+		expect(t, "the metadata", d.state().Saved().GetMetadata(), "minutes")
+		d.w.Run(5 * time.Minute)
+		d.awaitNoLog()
+	})
+}
+
+func TestARepeatedCreationDoesNotFollowAMeetingThatPeopleCameToWithAnother(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		d.host()
+		start := d.undecided(&clusterpb.Command{Create: true})
+		d.admin(`end {}`)
+		expect(t, "the repeat", d.settle(start), conflict)
+		expect(t, "a meeting runs", d.meetingRuns(), false)
+	})
+}
+
 func TestARepeatMakesItsRoomAfterAnOutageOfMinutes(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		lock := d.undecided(creation(`policy {locked: true}`))

@@ -176,13 +176,15 @@ func (m *meeting) restRecorders() {
 }
 
 // passDeadlines counts the last 30 s before each deadline on the awake clock, so that people can still come after an outage of any length.
+// Apps repeat their calls more slowly, so keys also get back all the time that this owner has spent in outages.
 func (m *meeting) passDeadlines() {
 	if m.lapse != nil && m.longSince(m.lapseSince) {
 		m.journal.propose(m.lapse)
 		m.lapse = nil
 	}
 	if m.lapse == nil {
-		m.lapse, m.lapseSince = m.state.PassDeadlines(m.clock()+ResumeWindow), m.awake
+		then, outages := m.clock()+ResumeWindow, max(m.clock()-m.since-m.awake, 0)
+		m.lapse, m.lapseSince = cmp.Or(m.state.PassDeadlines(then), m.state.DropKeys(then-outages)), m.awake
 	}
 }
 
@@ -206,7 +208,7 @@ func (m *meeting) tick() (_ clusterpb.Release_Reason, release bool) {
 	}
 	// An ended meeting's log is deleted once nothing depends on it. If its name is wanted
 	// before that, the log is claimed again and the next meeting goes on in it.
-	needed := m.clock() < m.state.NeededUntil() ||
+	needed := m.clock() < m.state.NeededUntil() || m.state.DropKeys(m.clock()) != nil ||
 		m.state.KeepsPasses() //mutant:pass-keeps-log
 	switch owes := m.webhooks.owes(); {
 	case !owes && m.longSince(max(m.held, m.used)) && !needed:
