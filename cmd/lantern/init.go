@@ -12,11 +12,11 @@ import (
 )
 
 type initCommand struct {
-	Credentials string            `required:"" placeholder:"DIR" help:"The store folder from 'lantern credentials init'."`
-	Peers       map[string]string `required:"" mapsep:"," placeholder:"NAME=HOST:PORT" help:"The shard's nodes, as they have them in --peers."`
-	ID          storeid.ID        `placeholder:"ID" help:"The store's id, as 16 hexadecimal digits. Give a lost store's id to take its place. By default it is the nodes' --id, or else a new one."`
-	Shard       shardlist.Place   `placeholder:"N/COUNT" help:"The store's place among the cluster's shards, such as 2/3 for the second of three. It must be given with an id. A store with a new id is 1/1 by default."`
-	Timeout     time.Duration     `default:"2m" help:"How long to wait for the nodes."`
+	Credentials string          `required:"" placeholder:"DIR" help:"The store folder from 'lantern credentials init'."`
+	Peers       peerList        `required:"" mapsep:"," placeholder:"NAME=HOST:PORT" help:"The shard's nodes, as they have them in --peers."`
+	ID          storeid.ID      `placeholder:"ID" help:"The store's id, as 16 hexadecimal digits. Give a lost store's id to take its place. By default it is the nodes' --id, or else a new one."`
+	Shard       shardlist.Place `placeholder:"N/COUNT" help:"The store's place among the cluster's shards, such as 2/3 for the second of three. It must be given with an id. A store with a new id is 1/1 by default."`
+	Timeout     time.Duration   `default:"2m" help:"How long to wait for the nodes."`
 }
 
 func (c *initCommand) Validate() error { return checkPeers(c.Peers) }

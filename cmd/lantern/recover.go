@@ -12,12 +12,12 @@ import (
 )
 
 type recoverCommand struct {
-	Credentials string            `required:"" placeholder:"DIR" help:"The store folder from 'lantern credentials init'."`
-	Peers       map[string]string `required:"" mapsep:"," placeholder:"NAME=HOST:PORT" help:"The shard's nodes, as they have them in --peers."`
-	Gone        []string          `placeholder:"NAME" help:"The nodes whose disks will never come back. They may be down, or running on empty disks."`
-	NewEra      bool              `help:"Start a new era even if most nodes are left. Without --gone it declares a restore from old disks: run it while one node is still stopped, and then start that."`
-	Data        string            `placeholder:"DIR" help:"The node's folder. It is used only to declare the restore of a store of one node, while that is stopped."`
-	Timeout     time.Duration     `default:"2m" help:"How long to wait for a leader."`
+	Credentials string        `required:"" placeholder:"DIR" help:"The store folder from 'lantern credentials init'."`
+	Peers       peerList      `required:"" mapsep:"," placeholder:"NAME=HOST:PORT" help:"The shard's nodes, as they have them in --peers."`
+	Gone        []string      `placeholder:"NAME" help:"The nodes whose disks will never come back. They may be down, or running on empty disks."`
+	NewEra      bool          `help:"Start a new era even if most nodes are left. Without --gone it declares a restore from old disks: run it while one node is still stopped, and then start that."`
+	Data        string        `placeholder:"DIR" help:"The node's folder. It is used only to declare the restore of a store of one node, while that is stopped."`
+	Timeout     time.Duration `default:"2m" help:"How long to wait for a leader."`
 }
 
 // Validate is called by the parser.

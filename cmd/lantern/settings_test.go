@@ -51,6 +51,8 @@ func TestASettingThatCannotWorkIsRefusedByName(t *testing.T) {
 		workerLine + " --media-advertise fe80::1":        "--media-advertise",
 		workerLine + " --advertise tcp://w1:7100":        "--advertise",
 		storeLine + "s1=10.0.0.1:7001":                   "",
+		storeLine + "s1=10.0.0.1:7001,s1=10.0.0.2:7001":  "s1 is given twice",
+		storeLine + "s1=[::1]:1 --peers s1=[::1]:2":      "s1 is given twice",
 		storeLine + "s1=10.0.0.1":                        "--peers",
 		storeLine + "s1=10.0.0.1:7001,s2=10.0.0.1:7001":  "same address",
 		"LANTERN_MEDIA_ADVERTIZE=::1 " + workerLine:      "LANTERN_MEDIA_ADVERTIZE",

@@ -11,15 +11,15 @@ import (
 )
 
 type storeCommand struct {
-	Credentials string            `required:"" placeholder:"DIR" help:"The store folder from 'lantern credentials init'."`
-	Name        string            `required:"" help:"This node's name in --peers."`
-	Data        string            `required:"" placeholder:"DIR" help:"Where to keep the log."`
-	Listen      string            `required:"" placeholder:"HOST:PORT" help:"Where to serve workers and gateways."`
-	PeerListen  string            `required:"" placeholder:"HOST:PORT" help:"Where to serve the shard's other nodes."`
-	Peers       map[string]string `required:"" mapsep:"," placeholder:"NAME=HOST:PORT,..." help:"Every node of the shard, this one too, and where the others dial it."`
-	ID          storeid.ID        `placeholder:"ID" help:"The store's id, from 'lantern init'. The node then joins no other store, even on an empty disk."`
-	Found       bool              `help:"Ignored. A store is founded with 'lantern init'."`
-	Ops         string            `placeholder:"HOST:PORT" help:"Where to serve /livez, /readyz, /metrics and profiles."`
+	Credentials string     `required:"" placeholder:"DIR" help:"The store folder from 'lantern credentials init'."`
+	Name        string     `required:"" help:"This node's name in --peers."`
+	Data        string     `required:"" placeholder:"DIR" help:"Where to keep the log."`
+	Listen      string     `required:"" placeholder:"HOST:PORT" help:"Where to serve workers and gateways."`
+	PeerListen  string     `required:"" placeholder:"HOST:PORT" help:"Where to serve the shard's other nodes."`
+	Peers       peerList   `required:"" mapsep:"," placeholder:"NAME=HOST:PORT,..." help:"Every node of the shard, this one too, and where the others dial it."`
+	ID          storeid.ID `placeholder:"ID" help:"The store's id, from 'lantern init'. The node then joins no other store, even on an empty disk."`
+	Found       bool       `help:"Ignored. A store is founded with 'lantern init'."`
+	Ops         string     `placeholder:"HOST:PORT" help:"Where to serve /livez, /readyz, /metrics and profiles."`
 }
 
 func (c *storeCommand) Validate() error { return checkPeers(c.Peers) }
