@@ -7,6 +7,11 @@ A node without a leader now takes its peers' list if most of that list's nodes w
 That is the restart which the runbook asked for, so the rules of a comparison are unchanged, and `disks.pml` already lets any machine start with any list.
 `member.TestAQuorumLostInARenamingReturnsByItself` was a marked failure, and passes. The node's settings still need the new list, and its log says so.
 
+That fix counted only peers that were waiting. A peer that had not restarted ran on without a leader, since it stops only once all have its list, so the shard still stayed down.
+A script that restarts nodes at random during a renaming showed that in both of its first two runs. A running peer now counts too, once too few of its voters are left for a quorum. Counting any leaderless one would have stopped a node in an ordinary election.
+Our first try still looked for the new list only among waiting peers, and failed 26 of 31 runs. The second passed 20 of 20.
+`TestANodeThatRestartsWithTheOldPeersTakesThoseOfOneThatRuns` and `TestARunningNodeCountsForItsListOnceItsQuorumIsLost` failed without it.
+
 **A node that fails just after another's clean restart.** This was fixed earlier, since a node with a receipt now votes at once.
 
 **Two nodes' folders swapped.** This was seen once on the release. By reading, a node there could redeem the receipt of another name, and its peers then dialled the wrong address for it.

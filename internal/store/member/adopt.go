@@ -22,7 +22,7 @@ func (e otherPeersError) Error() string {
 // checkPeers returns an otherPeersError if this node's --peers is all that keeps its peers from comparing logs.
 func (m *Member) checkPeers(ctx context.Context, v view) error {
 	for _, s := range v {
-		differs := s.Phase == waiting && !slices.Equal(s.Peers, m.names)
+		differs := s.Phase != busy && s.Follows == 0 && !slices.Equal(s.Peers, m.names)
 		_, dropsLiveNode := v.find(func(other status) bool { return s.Addresses[other.Name] == "" })
 		if differs && !dropsLiveNode && m.peers.at(s.Addresses).survey(ctx, "", nil).mostlyWaitsWith(s.Peers, v[m.cfg.Name]) {
 			return otherPeersError{s.Addresses}
@@ -39,7 +39,8 @@ func (v view) mostlyWaitsWith(names []string, self status) bool {
 		if s.Leading || s.store().Conflicts(self.store()) {
 			return false
 		}
-		if s.Phase == waiting && slices.Equal(s.Peers, names) {
+		stranded := s.Phase == running && hopeless(s, v) // It stops only once all have its list.
+		if (s.Phase == waiting || stranded) && slices.Equal(s.Peers, names) {
 			count++
 		}
 		if slices.Contains(self.Peers, s.Name) {

@@ -1,9 +1,12 @@
 package member
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/lanternwork/lantern/internal/store/replication"
 )
 
 // loseQuorumInAReplacement leaves the leader running with the old --peers. Of its followers, one has
@@ -52,6 +55,24 @@ func checkReturnByItself(t *testing.T, replace func(old *testNode) *testNode) {
 	s.checkWhole(era, append(restarted, stale)...)
 }
 
+// The node that is behind has never heard of the new one, so it sees only a peer that runs on without a quorum.
+func TestANodeThatRestartsWithTheOldPeersTakesThoseOfOneThatRuns(t *testing.T) {
+	t.Parallel()
+	s := startStore(t, 3)
+	era, runs, behind, oldPeers := s.era(), s.nodes[0], s.nodes[1], maps.Clone(s.addresses)
+	kill(s.nodes[2])
+	added := underANewName(s.nodes[2])
+	s.roll(runs, behind)
+	start(added)
+	s.awaitOnly(runs, behind, added)
+
+	kill(behind, added)
+	start(added)
+	s.addresses = oldPeers
+	start(behind)
+	s.checkWhole(era, runs, behind, added)
+}
+
 // This is the runbook's way out.
 func TestAQuorumLostInAReplacementReturnsOnceAllHaveTheNewPeers(t *testing.T) {
 	t.Parallel()
@@ -85,4 +106,21 @@ func TestANodeThatTookTheOldPeersReturnsToItsOwn(t *testing.T) {
 		return first[0].use(func(m *Member) bool { return slices.Contains(m.names, added.cfg.Name) })
 	})
 	s.checkWhole(era, first[0], first[1], added)
+}
+
+// Node b has the old --peers, and a has restarted.
+func TestARunningNodeCountsForItsListOnceItsQuorumIsLost(t *testing.T) {
+	renamed := []string{"a", "b", "d"}
+	voters := replication.Members{{ID: 1, Name: "a", Voter: true}, {ID: 2, Name: "b", Voter: true}, {ID: 3, Name: "d", Voter: true}}
+	for _, b := range []status{{Phase: waiting, ID: 8}, {Phase: running, ID: 2, Cluster: 7, Members: voters}} {
+		b.Name, b.Peers = "b", []string{"a", "b", "c"}
+		v := view{
+			"a": {Name: "a", Phase: waiting, ID: 9, Peers: renamed},
+			"b": b,
+			"d": {Name: "d", Phase: running, ID: 3, Peers: renamed, Cluster: 7, Members: voters},
+		}
+		if adopts := v.mostlyWaitsWith(renamed, b); adopts != (b.Phase == waiting) {
+			t.Errorf("b is %s, and takes the new list: %t", b.Phase, adopts)
+		}
+	}
 }
