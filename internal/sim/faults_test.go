@@ -100,6 +100,21 @@ func TestFaultsUnderTheRaceDetector(t *testing.T) {
 	_ = os.RemoveAll(report.Logs) // They were kept if a limit on time was missed.
 }
 
+// Servers that stand still for over a second cannot keep the limits on time, but they must keep every call.
+func TestFaultsAmongStarvedServersDropNoCall(t *testing.T) {
+	report := sim.Run(t.Context(), configure(t, "testdata/starved.yaml"))
+	t.Log(report.Summary())
+	if report.Error != "" || report.PacketsPerS == 0 || report.ChangesPerS == 0 {
+		t.Fatal("the run failed, or had no load")
+	}
+	for _, kind := range []check.Kind{check.CallDropped, check.RequestUnanswered} {
+		if n := report.Violations[kind]; n > 0 {
+			t.Fatalf("%s was found %d times", kind, n)
+		}
+	}
+	_ = os.RemoveAll(report.Logs) // They were kept if a limit on time was missed.
+}
+
 func TestFaultsRunBehindADelayBothWays(t *testing.T) {
 	cfg := configure(t, "testdata/far.yaml")
 	report := sim.Run(t.Context(), cfg)
