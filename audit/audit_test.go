@@ -221,6 +221,22 @@ var doctorings = []struct {
 	{"a webhook is lost", judge.Webhooks, func(d doctor) {
 		d.Webhooks = slices.DeleteFunc(d.Webhooks, func(w record.Webhook) bool { return bytes.Contains(w.Body, []byte(`"person-1"`)) })
 	}},
+	{"the webhook of a meeting's start is lost", judge.Webhooks, func(d doctor) {
+		d.starts(func(*adminpb.Notice) []*adminpb.Notice { return nil })
+	}},
+	{"a meeting is said to start twice", judge.Webhooks, func(d doctor) {
+		d.starts(func(n *adminpb.Notice) []*adminpb.Notice {
+			again := proto.CloneOf(n)
+			again.Id += "0"
+			return []*adminpb.Notice{n, again}
+		})
+	}},
+	{"a meeting is said to start at the wrong position", judge.Webhooks, func(d doctor) {
+		d.starts(func(n *adminpb.Notice) []*adminpb.Notice {
+			n.Event.Position--
+			return []*adminpb.Notice{n}
+		})
+	}},
 	{"a meeting's webhook is lost", judge.Webhooks, func(d doctor) {
 		d.Webhooks = slices.DeleteFunc(d.Webhooks, func(w record.Webhook) bool { return bytes.Contains(w.Body, []byte("guest.admitted")) })
 	}},

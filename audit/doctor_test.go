@@ -3,7 +3,10 @@
 package main
 
 import (
+	"crypto/hmac"
+	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"net/http"
 	"slices"
 	"testing"
@@ -13,6 +16,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/audit/crowd"
 	"github.com/lanternwork/lantern/audit/record"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -164,6 +168,21 @@ func (d doctor) messages(change func(*signalpb.ServerMessage)) {
 		}
 		return []record.Entry{e}
 	})
+}
+
+// starts replaces each room.started of the first room, and signs its webhook again.
+func (d doctor) starts(replace func(*adminpb.Notice) []*adminpb.Notice) {
+	for i, hook := range d.Webhooks {
+		var body adminpb.Webhook
+		must(d.t, protojson.Unmarshal(hook.Body, &body))
+		if j := slices.IndexFunc(body.Events, func(n *adminpb.Notice) bool { return n.Type == "room.started" }); j >= 0 && body.Room == crowd.RoomName(0) {
+			body.Events = slices.Replace(body.Events, j, j+1, replace(body.Events[j])...)
+			d.Webhooks[i].Body, _ = protojson.Marshal(&body)
+			mac := hmac.New(sha256.New, []byte(d.WebhookSecret))
+			mac.Write(append([]byte("0."), d.Webhooks[i].Body...))
+			d.Webhooks[i].Signature = fmt.Sprintf("t=0,v1=%x", mac.Sum(nil))
+		}
+	}
 }
 
 // feeds changes the Feed that holds one position.

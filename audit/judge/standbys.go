@@ -78,14 +78,19 @@ func (s *session) paired(during span) bool {
 	return !s.IgnoresStandbys && !slices.ContainsFunc(s.rekeyed, func(at moment) bool { return during.Overlaps(span{From: at, To: at}) })
 }
 
-// followsOutage reports a time in which, by docs/promises.md, a takeover needs signalling: the 10 s after a store outage.
+// followsOutage reports a time in which a takeover needs signalling: the 10 s after a store outage of over 2 s.
+// A worker may learn of the store's return a little later than the first client does.
 func (t *trial) followsOutage(at moment) bool {
-	follows := func(o outage) bool { return o.From < at && at < o.served+10*time.Second }
+	const longOutage, catchUp = 2 * time.Second, 10 * time.Second
+	follows := func(o outage) bool {
+		long := o.served+failureTimeout-o.From > longOutage
+		return o.From < at && (at < o.served || long && at < o.served+catchUp)
+	}
 	// A node that is told to stop while another is down takes the quorum with it too.
 	for _, stopped := range t.faults {
 		for _, other := range t.faults {
 			bothDown := stopped.Role == record.Store && stopped.Action == record.Drain && takesDown(other) && other.Overlaps(stopped.Span)
-			if end := min(stopped.To, other.To); bothDown && other.Node != stopped.Node && follows(t.outageOf(span{From: end, To: end})) {
+			if bothDown && other.Node != stopped.Node && follows(t.outageOf(common(stopped.Span, other.Span))) {
 				return true
 			}
 		}

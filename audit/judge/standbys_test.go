@@ -21,3 +21,16 @@ func TestAStoppedNodeMakesAnOutageOnlyWithAnotherThatIsDown(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyALongOutageMakesLaterTakeoversNeedSignalling(t *testing.T) {
+	const s = time.Second
+	for _, c := range []struct {
+		served, crash moment
+		excused       bool
+	}{{13 * s, 9 * s, false}, {13 * s, 22 * s, true}, {13 * s, 24 * s, false}, {11 * s, 10*s + s/2, true}, {11 * s, 12 * s, false}} {
+		judged := &trial{Verdict: &Verdict{outages: []outage{{span{From: 10 * s, To: c.served}, c.served}}}}
+		if judged.followsOutage(c.crash) != c.excused {
+			t.Errorf("after an outage that began at 10 s, want %+v", c)
+		}
+	}
+}
