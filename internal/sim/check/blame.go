@@ -70,6 +70,10 @@ func (t *trial) blame(g gap) (fault int, limit time.Duration) {
 	if fault == noFault && g.To < t.measured.From {
 		return fault, Never // The warm-up has its own patience.
 	}
+	var stolen time.Duration
+	if fault != noFault && len(t.injections[fault]) > 0 {
+		stolen = t.timeline.Faults[fault].LongestStop
+	}
 	if g.firstPicture {
 		fault = firstPicture
 	}
@@ -79,13 +83,18 @@ func (t *trial) blame(g gap) (fault int, limit time.Duration) {
 		return fault, Never
 	case group.ThinUplink() && !g.audio():
 		return fault, Never // The publisher may stop a layer, or have a long queue.
-	case (group.ThinUplink() || network.LossBurst > 0) && g.audio():
+	case group.ThinUplink():
 		return fault, recoveryLimit
+	case network.LossBurst > 0 && g.audio():
+		// A burst lasts up to twice the mean, and the listener's may follow the talker's.
+		return fault, unexplainedGap + 2*2*network.LossBurst + stolen
 	case group.PoorPath() && !g.audio() && !slices.ContainsFunc(t.frozen, g.holdsUp):
 		return fault, recoveryLimit + g.sending // A frame that is lost for good costs a keyframe, and that may be lost too.
 	case g.firstPicture:
 		// The request for a keyframe and that keyframe cross both the viewer's path and the publisher's.
-		return fault, noticeableGap + 2*network.RoundTrip() + g.sending - g.lead
+		return fault, noticeableGap + 2*network.RoundTrip() + g.sending + stolen - g.lead
+	case stolen > 0:
+		return fault, unexplainedGap + stolen
 	case fault != noFault && t.timeline.Faults[fault].hits(scenario.Relay) && t.timeline.Faults[fault].failure():
 		return fault, recoveryLimit // Anybody may have been on that relay.
 	case fault != noFault:

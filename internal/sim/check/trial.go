@@ -27,7 +27,7 @@ type trial struct {
 	unheard, helpless []Span
 	stalls            []Span // Of the generator.
 	// struck has the windows of the faults that hit the room's owner or its people, and
-	// failed those of them that were not planned.
+	// failed those of them that were not planned, but for a steal that moved no room.
 	struck, failed []Span
 	// watched covers the windows of all faults, in order.
 	watched []Span
@@ -61,7 +61,8 @@ func (r *Room) judge(timeline Timeline, stalls []Span, summary *Summary) {
 		} else if len(injections) == 0 {
 			continue
 		}
-		if t.struck = append(t.struck, window); f.failure() {
+		moved := slices.ContainsFunc(injections, func(b injection) bool { return b.next != nil })
+		if t.struck = append(t.struck, window); f.failure() && (f.Do != scenario.Steal || moved) {
 			t.failed = append(t.failed, window)
 		}
 	}

@@ -454,6 +454,8 @@ var recoveryPlots = []plot{
 		s.play(250 * ms)
 		microphone.Capture(false, s.now)
 	}},
+	{"loss in bursts silences a talker for 400 ms", nil, func(s *stage) { drainUnderBursts(s, 400*ms) }},
+	{"a drain under such loss silences her for 500 ms", kinds(check.SlowDrain), func(s *stage) { drainUnderBursts(s, 500*ms) }},
 	{"a tile stays dark after its pause", kinds(check.UnexplainedGap), func(s *stage) {
 		s.pause(camera)
 		s.pause()
@@ -466,6 +468,8 @@ var recoveryPlots = []plot{
 		s.play(10 * time.Second)
 		freeze(s, time.Second)
 	}},
+	{"stops of up to 80 ms give a gap of 330 ms", nil, func(s *stage) { stolen(s, 300*ms) }},
+	{"stops of up to 80 ms give a gap of 430 ms", kinds(check.BystanderHit), func(s *stage) { stolen(s, 400*ms) }},
 	{"a room that its people could reach is taken from a worker with the others", kinds(check.NeedlessMove), func(s *stage) {
 		s.fault(scenario.Isolate, scenario.Worker, s.worker, 10*time.Second)
 		s.timeline.Faults[0].Partial, s.timeline.Faults[0].Rooms = true, []string{"another"}
@@ -500,6 +504,21 @@ func stall(s *stage, role scenario.Role, name string) {
 	s.fault(scenario.Kill, role, name, time.Second)
 	s.now, s.key = s.now+250*ms, true
 	s.play(time.Second)
+}
+
+func drainUnderBursts(s *stage, silence time.Duration) {
+	s.scenario.Groups[0].Network.Loss, s.scenario.Groups[0].Network.LossBurst = 0.01, 40*ms
+	microphone := s.people[ann].Captures(7, false, cadence)
+	microphone.Capture(true, s.now)
+	s.fault(scenario.Drain, scenario.Worker, s.worker, time.Second)
+	s.play(silence)
+	microphone.Capture(false, s.now)
+}
+
+func stolen(s *stage, frozen time.Duration) {
+	s.fault(scenario.Steal, scenario.Worker, s.worker, time.Second)
+	s.timeline.Faults[0].LongestStop = 80 * ms
+	freeze(s, frozen)
 }
 
 func freeze(s *stage, lasts time.Duration) {
