@@ -69,10 +69,13 @@ func (g *gateway) pursue(ctx context.Context, m *clusterpb.Command, try admin.Tr
 			datable := m.GetLifeImplied() || g.store.Version(shard) >= room.TimelineVersion // An older owner would prefer the date to a meeting's name.
 			if datable && (m.GetFirstTriedUs() == 0 || shard != timedBy) {
 				if !try.Repeat && m.GetFirstTriedUs() == 0 {
-					m.Position = reply.GetEnd() // Unlike the time, this is exact.
+					m.Position = reply.GetEnd()
 				}
 				m.Life = cmp.Or(m.GetLife(), reply.GetClaim().GetEpoch())
 				m.FirstTriedUs, timedBy = (g.store.Time(shard) - time.Since(try.First)).Microseconds(), shard // Each shard has its own clock.
+				if m.GetPosition() != 0 {                                                                     // The time may overrule that, so it must not be too early.
+					m.FirstTriedUs += g.store.MaxLag(shard).Microseconds()
+				}
 			}
 			if outcome := g.attempt(ctx, shard, reply.GetClaim(), m); outcome != nil {
 				return outcome, nil

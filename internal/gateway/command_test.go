@@ -63,3 +63,23 @@ func TestARepeatThatNamesItsMeetingIsNotDatedUntilTheUpgradeIsFinished(t *testin
 		wantStatus(t, status, http.StatusNotFound)
 	})
 }
+
+func TestAFirstTryIsDatedLateByTheStoresDistanceAndNotByItsOwnDelay(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		const roundTrip = 100 * time.Millisecond
+		r.store.move([]string{"r"}, r.workers[0])
+		r.store.delay.Store(int64(roundTrip))
+		r.startGateway()
+		time.Sleep(2 * time.Second)
+		r.store.delay.Store(int64(3 * roundTrip))
+		began := time.Now()
+		status := r.call("POST", "/rooms/r/end", "", "")
+		s := r.workers[0].next()
+		if late := time.UnixMicro(s.GetCommand().GetFirstTriedUs()).Sub(began); (late - roundTrip).Abs() > 10*time.Millisecond {
+			t.Errorf("it is dated %v after it was made, want %v", late, roundTrip)
+		}
+		r.store.delay.Store(0)
+		s.decide(rejected(signalpb.Error_CODE_NOT_FOUND, "the room has no meeting"))
+		wantStatus(t, status, http.StatusNotFound)
+	})
+}

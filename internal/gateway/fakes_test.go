@@ -69,6 +69,9 @@ func take[T any](t testing.TB, from <-chan T) T {
 
 // fakeStore is a one-node shard that puts new rooms on its first worker.
 type fakeStore struct {
+	// delay is how long it takes to answer.
+	delay atomic.Int64
+
 	peer
 	reachReports chan *clusterpb.ReachReport
 	locates      atomic.Int32
@@ -133,6 +136,9 @@ func startStore(t testing.TB, listener net.Listener, set *credentials.Set, worke
 }
 
 func (s *fakeStore) handle(conn *link.Conn, m *clusterpb.ToStore) {
+	if m.GetSync() != nil || m.GetLocate() != nil {
+		time.Sleep(time.Duration(s.delay.Load()))
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
@@ -160,6 +166,7 @@ func (s *fakeStore) handle(conn *link.Conn, m *clusterpb.ToStore) {
 	case m.GetSync() != nil:
 		s.conns = append(s.conns, conn)
 		s.publishCopy()
+		conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Synced{Synced: &clusterpb.Synced{}}})
 	case m.GetRead() != nil && s.read.Load() != nil:
 		reply := &clusterpb.Reply{Call: m.GetCall(), Failure: s.read.Load().GetFailure(), Log: s.read.Load().GetLog()}
 		conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_Reply{Reply: reply}})

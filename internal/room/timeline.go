@@ -18,7 +18,7 @@ type boundary struct {
 	timeUs   int64
 }
 
-// clockSpread is well over what a gateway and an owner differ by in their readings of the shard's clock.
+// clockSpread is well over what an owner's reading of the shard's clock can be ahead of the date of a first try.
 const clockSpread = 50 * time.Millisecond
 
 // since reports whether something happened after a command's first try. A position is exact, but

@@ -17,11 +17,15 @@ type calls struct {
 	route   route
 	waiting map[uint64]*call
 	last    uint64
+	// redirected is when this leader was found, and roundTrip the least time that it has taken to answer, or 0.
+	redirected time.Time
+	roundTrip  time.Duration
 }
 
 type call struct {
 	request *clusterpb.ToStore
 	reply   chan *clusterpb.Reply
+	opened  time.Time
 	// lifetime is how long each copy of it holds.
 	lifetime time.Duration
 	// parts is as much of a large reply as has come.
@@ -32,7 +36,7 @@ func (cs *calls) open(m *clusterpb.ToStore) *call {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	cs.last++
-	c := &call{request: &clusterpb.ToStore{Call: cs.last, Kind: m.GetKind(), Clearance: m.GetClearance()}, reply: make(chan *clusterpb.Reply, 1), lifetime: firstLifetime}
+	c := &call{request: &clusterpb.ToStore{Call: cs.last, Kind: m.GetKind(), Clearance: m.GetClearance()}, reply: make(chan *clusterpb.Reply, 1), opened: time.Now(), lifetime: firstLifetime}
 	cs.waiting[cs.last] = c
 	if cs.leader != nil {
 		cs.leader.Send(cs.route.mark(c))
@@ -59,6 +63,7 @@ func (cs *calls) redirect(leader *link.Conn, term uint64) {
 		return
 	}
 	cs.route.number, cs.route.term = cs.route.number+1, term
+	cs.redirected, cs.roundTrip = time.Now(), 0
 	for _, c := range cs.waiting {
 		leader.Send(cs.route.mark(c))
 	}
@@ -71,11 +76,33 @@ func (cs *calls) answer(from *link.Conn, reply *clusterpb.Reply) {
 	case c == nil:
 	case reply.GetFailure() != clusterpb.Reply_FAILURE_EXPIRED:
 		delete(cs.waiting, reply.GetCall())
+		cs.answeredSince(c.opened)
 		c.reply <- reply
 	case from == cs.leader:
 		c.lifetime *= 2
 		from.Send(cs.route.mark(c))
 	}
+}
+
+func (cs *calls) answeredSince(asked time.Time) {
+	if took := time.Since(asked); cs.roundTrip == 0 || took < cs.roundTrip {
+		cs.roundTrip = max(took, 1)
+	}
+}
+
+// synced takes the answer to the Sync with which each leader is greeted.
+func (cs *calls) synced(from *link.Conn) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	if from == cs.leader {
+		cs.answeredSince(cs.redirected)
+	}
+}
+
+func (cs *calls) leastRoundTrip() time.Duration {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	return cs.roundTrip
 }
 
 // collect returns a reply's encoding once it has the last part. Two leaders' answers

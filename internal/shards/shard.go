@@ -172,6 +172,9 @@ func (s *shard) receive(from *link.Conn, m *clusterpb.FromStore, tunnelled bool)
 			s.tunnel.close()
 		}
 	default:
+		if m.GetSynced() != nil {
+			s.calls.synced(from)
+		}
 		s.delivery.Lock()
 		defer s.delivery.Unlock()
 		if (s.leader.Load() == from || m.GetPing() != nil) && s.set.cfg.OnMessage != nil {

@@ -242,6 +242,9 @@ func (s *Set) Time(shard int) time.Duration {
 	return s.shard(shard).clock.At(s.uptime())
 }
 
+// MaxLag returns the most by which Time is behind the leader's clock, once that leader has answered anything.
+func (s *Set) MaxLag(shard int) time.Duration { return s.shard(shard).calls.leastRoundTrip() }
+
 // LastHeartbeat returns the newest that a shard's leader has sent, or nil. The caller must not change it.
 func (s *Set) LastHeartbeat(shard int) *clusterpb.LeaderHeartbeat {
 	return s.shard(shard).lastBeat.Load()

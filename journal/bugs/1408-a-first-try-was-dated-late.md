@@ -11,4 +11,4 @@ The readmission gets 409 rather than 503, since a fresh try would lift the remov
 
 **Test.** `TestAFirstTryThatFoundItsRoomLateIsForTheMeetingOfItsOwnTime` and `TestAReadmissionThatWasHeldUpLiftsNoLaterRemoval`.
 
-**Cost.** Within those 50 ms either order can still result. A gateway that hears the store over 50 ms later than the owner does may take what another gateway has only just acknowledged for later than a call.
+**Cost.** Within those 50 ms either order can still result. This fix caused [bug 1522](1522-a-far-gateway-dated-calls-early.md).
