@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,23 +13,44 @@ const (
 	probeAfter = time.Second
 	// A Route that comes later than this was held up with everything else.
 	probeLimit = time.Second
+	// While the worker's media still comes, unanswered checks may only be heavy loss, so they get this much longer.
+	oneWayPatience = time.Second
 )
 
 func isRelayed(route *signalpb.Route) bool {
 	return len(route.RelayAddresses) > 0 && slices.Equal(route.Addresses, route.RelayAddresses)
 }
 
-// fallback replaces a transport that gets nothing from a worker which still answers by way of the gateway.
+// fallback replaces a transport that has lost either way to a worker which still answers by way of the gateway.
 type fallback struct {
 	// asked is when a probe that is unanswered was asked for, or 0.
 	asked, judgeAt time.Duration
+	// fedBack is when feedback last came, and awaitedSince when media first went out after that, or 0.
+	fedBack, awaitedSince time.Duration
+}
+
+// sent has the path checked if media has long brought no feedback.
+func (f *fallback) sent(i *ice, now time.Duration) {
+	if f.awaitedSince = cmp.Or(f.awaitedSince, now); now-f.awaitedSince < lostAfter {
+		return
+	}
+	if f.awaitedSince = 0; i.asking == 0 && i.selected.IsValid() {
+		i.check(now)
+	}
+}
+
+// pathLost reports whether nothing has come for long, or nothing seems to have reached the worker.
+func (f *fallback) pathLost(i *ice, now time.Duration) bool {
+	unheard := i.asking != 0 && i.selected.IsValid() && now-max(i.asking, f.fedBack) >= probeAfter+oneWayPatience
+	return unheard || now-i.quietSince(now) >= probeAfter
 }
 
 // silent is called while checks go unanswered.
-func (f *fallback) silent(c *Client, quiet, now time.Duration) {
+func (f *fallback) silent(i *ice, now time.Duration) {
+	c := i.t.c
 	underWay := f.judgeAt != 0 || f.asked != 0 && now-f.asked < unreachableAfter || c.next != nil
 	possible := !c.cfg.UDPOnly && c.signal.conn != nil && len(c.session.route.GetRelayAddresses()) > 0
-	if quiet < probeAfter || underWay || !possible {
+	if !f.pathLost(i, now) || underWay || !possible {
 		return
 	}
 	f.asked = now
@@ -44,7 +66,7 @@ func (f *fallback) probed(c *Client, now time.Duration) {
 
 // tick turns to a relay's TCP port, or back to UDP if that has never answered.
 func (f *fallback) tick(t *transport, now time.Duration) {
-	if c := t.c; c.alarm.due(&f.judgeAt, now) && now-t.ice.quietSince(now) >= probeAfter {
+	if c := t.c; c.alarm.due(&f.judgeAt, now) && f.pathLost(&t.ice, now) {
 		c.askForTransport(!t.overTCP || t.cipher != nil, now)
 	}
 }

@@ -233,6 +233,7 @@ func (i *ice) heardFeedback(now time.Duration) {
 	if now-i.lastMedia < silence {
 		i.t.c.alarm.set(&i.silenceAt, now+silence)
 	}
+	i.t.fallback.fedBack, i.t.fallback.awaitedSince = now, 0
 	i.heard(now)
 }
 
@@ -301,7 +302,7 @@ func (i *ice) tick(now time.Duration) {
 	if quiet >= lostAfter+max(i.rtt, c.signal.conn.lag(now)) {
 		i.setLost(true)
 	}
-	i.t.fallback.silent(c, quiet, now)
+	i.t.fallback.silent(i, now)
 	i.t.redialIfSilent(quiet, now)
 	if quiet >= unansweredAfter+i.rtt && now-i.lastHeard >= unansweredAfter {
 		i.reporter.note(c, 0)

@@ -65,6 +65,30 @@ func TestATransportIsKeptWhileTheRoomRefusesAnother(t *testing.T) {
 	})
 }
 
+func TestATalkerWhoseUplinkAloneIsBlockedTurnsToARelay(t *testing.T) {
+	inCall(t, func(r *rig) {
+		route := routeOf(1)
+		route.Keyed, route.RelayAddresses = true, []string{"127.0.0.1:0"}
+		tell := func() { r.say(&signalpb.ServerMessage{Epoch: 1, Kind: &signalpb.ServerMessage_Route{Route: route}}) }
+		tell()
+		route.Probed = true
+		voice := r.publish(microphone)
+		for index := range uint64(175) {
+			must(0, voice.Write(Sample{Data: []byte{0xf8}, Time: time.Duration(index) * 20 * time.Millisecond}))
+			r.arrive(r.audio(1, 1+index))
+			time.Sleep(20 * time.Millisecond)
+			for _, m := range r.conn().take() {
+				if m.GetReport().GetProbe() {
+					tell()
+				} else if m.GetRequest().GetChange().GetReconnect().GetRelayed() {
+					return
+				}
+			}
+		}
+		r.t.Error("after 3.5 s she has asked for no relay")
+	})
+}
+
 func TestTheApplicationHearsWhenATransportIsGivenUp(t *testing.T) {
 	states := make(chan error, 8)
 	inCall(t, func(r *rig) {

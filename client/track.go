@@ -150,6 +150,7 @@ func (t *Track) Write(s Sample) error {
 		now := clock()
 		t.split = t.split && s.Time == t.captured
 		e.send(s, now, now)
+		c.transport.fallback.sent(&c.transport.ice, now)
 		c.alarm.set(&c.transport.receiver.pauseAt, now+pauseAfter)
 	case !e.started:
 		t.hold(s, clock())

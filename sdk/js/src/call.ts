@@ -381,6 +381,7 @@ export class Call {
 
   #setQualities(news: Qualities): void {
     this.presence.setQualities(news);
+    this.media?.setUnheard(this.presence.quality(this.membership?.participant ?? 0, []) === "away");
     const tracks = [...this.roster.tracks.values()];
     const gone = tracks.filter(({ participant }) => this.presence.quality(participant, []) === "away");
     this.#gate.away(gone.map(({ id }) => id));

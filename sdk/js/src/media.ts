@@ -32,6 +32,8 @@ export interface MediaListener {
 const patienceMs = { secured: 3000, fresh: 10_000 };
 // How long the first ICE checks of a worker may go unanswered, if there is a relay to turn to.
 const directPatienceMs = 2500;
+// The room's word that it does not hear this client may be from an outage that is over. It takes that back within this time.
+const unheardPatienceMs = 2500;
 const reachIntervalMs = 150;
 const checksIntervalMs = 2000;
 // How long after a sign of a new network a silence is blamed on that.
@@ -65,6 +67,7 @@ export class Media {
   #attachedAt = 0;
   #heardAt = Number.NEGATIVE_INFINITY;
   #patience: ReturnType<typeof setTimeout> | undefined;
+  #unheard: ReturnType<typeof setTimeout> | undefined;
   #pathCheck: ReturnType<typeof setTimeout> | undefined;
   readonly #turnRenewal = setInterval(() => this.#renewTurn(), turnRenewalMs);
   readonly #checks: CheckReporter;
@@ -97,6 +100,7 @@ export class Media {
     this.#direct = epoch === this.#reach.epoch + 1n;
     this.#trailers = "unasked";
     this.#attachedAt = performance.now();
+    this.setUnheard(false);
     this.#checks.reset();
     this.#moved ||= moved;
     this.#fallback.reset(performance.now());
@@ -119,6 +123,19 @@ export class Media {
   flowing(): void {
     this.#reach = { ...this.#reach, judge: new Reach() };
     this.#setLost(false);
+  }
+
+  /** Takes the room's word on whether it gets nothing from this client. If the way down works, the way up is then blocked. */
+  setUnheard(unheard: boolean): void {
+    if (!unheard) {
+      clearTimeout(this.#unheard);
+      this.#unheard = undefined;
+    } else if (this.connected && this.peer?.route.relayAddresses.length) {
+      this.#unheard ??= setTimeout(() => {
+        this.#unheard = undefined;
+        if (this.connected && this.listener.served()) this.#turnToRelay();
+      }, unheardPatienceMs);
+    }
   }
 
   /** The browser hides where video frames come from, so the worker must say that in the frames themselves. */
@@ -249,6 +266,7 @@ export class Media {
     this.#closed = true;
     clearTimeout(this.#patience);
     clearTimeout(this.#pathCheck);
+    clearTimeout(this.#unheard);
     clearInterval(this.#turnRenewal);
     clearInterval(this.#checksTimer);
     this.peer?.close();
@@ -309,6 +327,7 @@ export class Media {
       },
     });
     this.peer = peer;
+    this.setUnheard(false);
     this.#checks.reset();
     this.listener.peer(peer);
     this.#fallback.reset(performance.now());

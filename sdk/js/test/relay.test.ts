@@ -115,6 +115,18 @@ describe.each(["chromium", "firefox"] as const)("%s", (engine) => {
   });
 });
 
+test("a browser that still hears its worker, but is not heard, moves to TCP", async () => {
+  const { link, ada, flowing } = await call("chromium", false);
+  // The room takes a silence for a fault only once it has measured her.
+  await expect.poll(() => ada.page.evaluate(() => probe.room.quality(probe.person("ada")))).toBe("good");
+  const moment = Date.now();
+  link.uplinkLoss = 1;
+  await expect.poll(() => protocol(ada)).toBe("tcp");
+  // By then the worker would stop sending, and she would notice that.
+  expect(Date.now() - moment).toBeLessThan(10_000);
+  await flowing();
+});
+
 test("a Chromium that has only TLS comes through the relay's TURN server, and stays through a kill", async () => {
   const bob = await Participant.join(rig, "chromium", "tls", "bob");
   const ada = await Participant.join(rig, "chromium", "tls", "ada", { iceTransportPolicy: "relay" });
