@@ -4,6 +4,41 @@ import { RouteSchema } from "./gen/signalpb/signal_pb.js";
 import { Media, type MediaListener } from "./media.js";
 import type { Blueprint, Peer } from "./peer.js";
 import type { Session } from "./session.js";
+import { type Steered, Steering } from "./steering.js";
+
+vi.mock("./peer.js", () => ({ draft: async () => ({ transport: {} }) }));
+
+test.each([
+  ["relay", 1],
+  ["host", 0],
+])(
+  "a Firefox on a %s path asks for %i new connections once its TURN sockets run short",
+  async (candidateType, asked) => {
+    vi.useFakeTimers();
+    onTestFinished(() => void vi.useRealTimers());
+    const request = vi.fn(() => ({ decided: Promise.resolve({}) }));
+    const session = { request, reportAtBeat: vi.fn() } as unknown as Session;
+    const media = new Media(session, { transport: {} } as Blueprint, "all", {} as MediaListener);
+    const stats = { pair: { selected: true, localCandidateId: "local" }, local: { candidateType } };
+    const getStats = async () => new Map(Object.entries(stats));
+    const connection = Object.assign(new EventTarget(), { getStats }) as unknown as RTCPeerConnection;
+    const steering = new Steering(connection, {
+      route: () => create(RouteSchema),
+      enqueue: (step: () => void) => step(),
+      describe: async () => {},
+    } as unknown as Steered);
+    media.peer = { secured: true, steering, connection } as Peer;
+    const candidate = { candidate: "candidate:0 1 UDP 1 192.0.2.1 9 typ relay" };
+    for (let restarts = 0; restarts < 4; restarts++) {
+      expect(request).not.toHaveBeenCalled();
+      steering.regather();
+      for (let left = 24; left > 0; left--)
+        connection.dispatchEvent(Object.assign(new Event("icecandidate"), { candidate }));
+      await vi.advanceTimersByTimeAsync(2000);
+    }
+    expect(request).toHaveBeenCalledTimes(asked);
+  },
+);
 
 test("a browser that gets only the worker's reports asks for one probe when they stop", async () => {
   vi.useFakeTimers();

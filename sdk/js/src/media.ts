@@ -281,7 +281,9 @@ export class Media {
   async #reportChecks(): Promise<void> {
     const { peer } = this;
     const stats = peer?.secured && (await peer.connection.getStats().catch(() => undefined));
-    if (stats && peer === this.peer) this.#checks.note(this.#checksIn(stats));
+    if (!stats || peer !== this.peer) return;
+    this.#checks.note(this.#checksIn(stats));
+    if (peer.steering.exhausted && readPath(stats)?.startsWith("relay/")) this.#rebuild();
   }
 
   #checksIn(stats: ReadonlyMap<string, unknown>): Checks {

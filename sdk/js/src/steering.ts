@@ -8,6 +8,8 @@ import { silenceMs, stallMs } from "./timing.js";
 const arrivalPollMs = 10;
 // An ICE restart that leads to no nomination is repeated, after twice as long each time.
 const restartPatienceMs = { first: 1000, last: 4000 };
+// Firefox keeps the sockets of earlier TURN allocations until their connection closes, and can make none beyond about 120.
+const mostAllocations = 90;
 
 type ChooseIce = (route: Route, offer: string) => Promise<RemoteIce>;
 
@@ -37,6 +39,8 @@ export class Steering {
   #connected = false;
   /** How long the owner's nomination is waited for, or 0 if it is known to have come. */
   #patienceMs = 0;
+  /** The TURN allocations so far, and how many of them came before the last ICE restart. */
+  readonly #allocations = { all: 0, earlier: 0 };
 
   constructor(
     private readonly connection: RTCPeerConnection,
@@ -44,11 +48,20 @@ export class Steering {
   ) {
     const route = peer.route();
     this.#useTurn(route);
+    connection.addEventListener("icecandidate", ({ candidate }) => {
+      if (candidate?.candidate.includes(" typ relay")) this.#allocations.all++;
+    });
     // A page that is not a secure context cannot mask its password.
     if (route.nominates && !isRelayed(route) && crypto.subtle) {
       this.#checklist = new Checklist();
       peer.enqueue(() => giveUpControl(connection));
     }
+  }
+
+  /** Another ICE restart might get no TURN allocation. */
+  get exhausted(): boolean {
+    const { all, earlier } = this.#allocations;
+    return !this.#libwebrtc && earlier > 0 && all >= mostAllocations;
   }
 
   /** Call it each time that the connection comes up. */
@@ -164,6 +177,7 @@ export class Steering {
   }
 
   async #describe(iceRestart: boolean, ice: ChooseIce): Promise<void> {
+    if (iceRestart) this.#allocations.earlier = this.#allocations.all;
     await this.peer.describe(iceRestart, async (route, offer) => {
       this.#ice = await ice(route, offer);
       return this.#ice;
