@@ -1,6 +1,7 @@
 package rtc
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"time"
@@ -54,16 +55,27 @@ func (c *call) evictOnceEmpty(began time.Time) {
 	c.readLastPackets()
 }
 
-// missedBy returns the messages that were meant for an evicted stay, from its eviction until a join replaced it.
-func (s *Server) missedBy(r *http.Request, room string, stay access.Stay) (missed []*signalpb.Event, err error) {
+// restOfFeed returns an evicted stay's events, from its eviction until a join replaced it.
+func (s *Server) restOfFeed(r *http.Request, room string, stay access.Stay) ([]*signalpb.Event, error) {
 	ctx, cancel := context.WithTimeout(r.Context(), missedWait)
 	defer cancel()
 	resume := &signalpb.Resume{Room: room, Life: stay.Life, Participant: stay.Participant, Secret: stay.Secret, Position: stay.Position}
-	events, err := delegate.RestOfFeed(ctx, s.Opener(r), resume)
-	for _, event := range events {
-		if event.GetMessage() != nil && event.GetActor() != stay.Participant {
+	return delegate.RestOfFeed(ctx, s.Opener(r), resume)
+}
+
+// messagesFor returns the others' messages in the feed of her last stay. A sender who has joined again since gets the id that her client knows.
+func (c *call) messagesFor(lastID uint32, feed []*signalpb.Event) (missed []*signalpb.Event) {
+	newIDs := map[uint32]uint32{}
+	for _, event := range feed {
+		if left := event.GetLeft(); left != nil && !left.Hidden {
+			newIDs[left.Participant] = identified(c.roster.Participants, left.Identity).GetId()
+		}
+	}
+	for _, event := range feed {
+		if event.GetMessage() != nil && event.Actor != lastID {
+			event.Actor = cmp.Or(newIDs[event.Actor], event.Actor)
 			missed = append(missed, event)
 		}
 	}
-	return missed, err
+	return missed
 }

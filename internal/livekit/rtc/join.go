@@ -70,8 +70,8 @@ func (s *Server) join(r *http.Request, h *hello) (*call, error) {
 	}
 	c := newCall(s, h, main, receiver)
 	if join.Previous != nil && h.claims.Stay.Secret != nil {
-		missed, err := s.missedBy(r, h.claims.Video.Room, h.claims.Stay)
-		if c.missed = append(missed, c.missed...); err != nil {
+		feed, err := s.restOfFeed(r, h.claims.Video.Room, h.claims.Stay)
+		if c.missed = append(c.messagesFor(h.claims.Stay.Participant, feed), c.missed...); err != nil {
 			slog.Warn("packets were missed in a rejoin", "protocol", "livekit", "room", h.claims.Video.Room, "identity", claims.Identity, "why", err)
 		}
 	}

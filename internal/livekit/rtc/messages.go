@@ -112,7 +112,7 @@ func (ms *messages) forwardInOrder(due func() []*livekitpb.DataPacket) {
 
 func (ms *messages) forward(label string, packet *livekitpb.DataPacket) {
 	topic, data := model.Message(packet)
-	var recipients []uint32
+	var recipients []*signalpb.Participant
 	if !ms.do(func() { recipients = ms.recipients(packet) }) {
 		return
 	}
@@ -122,36 +122,56 @@ func (ms *messages) forward(label string, packet *livekitpb.DataPacket) {
 		}
 		// A lossy packet that is too large for that goes through the log.
 		if label == lossyLabel && len(topic)+len(data) <= room.MaxLossy {
-			ms.session.Send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Lossy{Lossy: &signalpb.LossyMessage{Topic: topic, Data: data, To: to}}})
+			ms.session.Send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Lossy{Lossy: &signalpb.LossyMessage{Topic: topic, Data: data, To: to.GetId()}}})
 			continue
 		}
-		change := &signalpb.Change{Kind: &signalpb.Change_Message{Message: &signalpb.AppMessage{Topic: topic, Data: data, To: to}}}
-		decided := make(chan struct{})
-		// It is refused only if she may not send or the recipient has left, and a packet has no answer.
-		ms.post(func() {
-			ms.sending.add(func() *signalpb.Change { return change }, func(*signalpb.Event, *signalpb.Error) { close(decided) })
-		})
-		ms.await(decided)
+		// The recipient may just have joined again. Any other refusal is final, and a packet has no answer.
+		for to != nil && ms.commit(&signalpb.AppMessage{Topic: topic, Data: data, To: to.GetId()}).GetCode() == signalpb.Error_CODE_NOT_FOUND {
+			to = ms.successor(to, packet)
+		}
 	}
 }
 
-// recipients returns the participants that a packet is for, or a single 0 for the whole room.
-func (ms *messages) recipients(packet *livekitpb.DataPacket) (ids []uint32) {
+// commit waits until a message has committed or the call is over, or else returns its refusal.
+func (ms *messages) commit(message *signalpb.AppMessage) *signalpb.Error {
+	change, decided := &signalpb.Change{Kind: &signalpb.Change_Message{Message: message}}, make(chan *signalpb.Error, 1)
+	ms.post(func() {
+		ms.sending.add(func() *signalpb.Change { return change }, func(_ *signalpb.Event, why *signalpb.Error) { decided <- why })
+	})
+	select {
+	case why := <-decided:
+		return why
+	case <-ms.ctx.Done():
+		return nil
+	}
+}
+
+// successor returns the stay that has replaced one of a packet's recipients, or nil.
+func (ms *messages) successor(gone *signalpb.Participant, packet *livekitpb.DataPacket) *signalpb.Participant {
+	var next *signalpb.Participant
+	if !ms.do(func() { next = identified(ms.recipients(packet), gone.GetIdentity()) }) || next.GetId() == gone.GetId() {
+		return nil
+	}
+	return next
+}
+
+// recipients returns the participants that a packet is for, or a single empty one for the whole room.
+func (ms *messages) recipients(packet *livekitpb.DataPacket) (all []*signalpb.Participant) {
 	identities := slices.Concat(packet.GetDestinationIdentities(), packet.GetUser().GetDestinationIdentities())
 	var named []uint32
 	for _, sid := range packet.GetUser().GetDestinationSids() {
 		named = append(named, ms.meeting.ParticipantID(sid))
 	}
 	if len(identities)+len(named) == 0 {
-		return []uint32{0}
+		return []*signalpb.Participant{{}}
 	}
 	slices.Sort(identities)
 	for _, p := range ms.roster.Participants {
 		if _, found := slices.BinarySearch(identities, p.Identity); p.Id != ms.self.GetId() && (found || slices.Contains(named, p.Id)) {
-			ids = append(ids, p.Id)
+			all = append(all, p)
 		}
 	}
-	return ids
+	return all
 }
 
 // encode returns nil for a message that claims to hold a packet, and does not.
@@ -193,4 +213,12 @@ func (ms *messages) lossyFromRoom(m *signalpb.LossyMessage) {
 	if encoded := ms.encode(livekitpb.DataPacket_LOSSY, m.GetFrom(), m.GetTopic(), m.GetData()); encoded != nil && pending < lossyBacklog {
 		ms.channels.Send(lossyLabel, encoded)
 	}
+}
+
+// identified returns the one of some participants who has an identity, or nil.
+func identified(among []*signalpb.Participant, identity string) *signalpb.Participant {
+	if i := slices.IndexFunc(among, func(p *signalpb.Participant) bool { return p.GetIdentity() == identity }); i >= 0 {
+		return among[i]
+	}
+	return nil
 }

@@ -3,8 +3,10 @@ package rtc
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -326,5 +328,39 @@ func TestAnEvictionWaitsForThePacketInHandButNotForEver(t *testing.T) {
 				t.Errorf("the client is still kept (its packet commits: %v)", commits)
 			}
 		})
+	}
+}
+
+func TestAnAddressedPacketFollowsItsRecipientThroughARejoin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t)
+		sent := func() (to []uint32) {
+			for synctest.Wait(); !b.mail.Empty(); synctest.Wait() {
+				b.settle()
+			}
+			for _, r := range b.requests {
+				if m := r.GetChange().GetMessage(); m != nil {
+					to = append(to, m.GetTo())
+				}
+			}
+			return to
+		}
+		b.settle()
+		go b.messages.fromClient(reliableLabel, session.Encode(parse(&livekitpb.DataPacket{}, `destination_identities:"bob" user{payload:"x"}`)))
+		sent()
+		b.roomSays(fmt.Sprintf(`feed{events{left{participant:1}} events{joined{id:5 identity:"bob"}} events{actor:3 counter:%d rejected{code:CODE_NOT_FOUND}}}`,
+			b.requests[len(b.requests)-1].GetCounter()))
+		if to := sent(); !slices.Equal(to, []uint32{1, 5}) {
+			t.Errorf("it is sent to %v", to)
+		}
+	})
+}
+
+func TestAMissedPacketNamesASenderWhoHasJoinedAgain(t *testing.T) {
+	feed := parse(&signalpb.Feed{}, `events{actor:7 message{}} events{actor:8 message{}} events{actor:9 message{}}
+		events{left{participant:7 identity:"bob"}} events{left{participant:8 identity:"bob" hidden:true}}`)
+	missed := newBench(t).messagesFor(9, feed.Events)
+	if len(missed) != 2 || missed[0].Actor != 1 || missed[1].Actor != 8 {
+		t.Errorf("she is sent %v", missed)
 	}
 }
