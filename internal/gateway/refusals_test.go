@@ -79,18 +79,7 @@ func TestAJoinThatMayCommitIsNotRefusedForItsRetiredKey(t *testing.T) {
 		first := r.join("r", false)
 		r.workers[0].next() // The owner has this copy, and has yet to decide it.
 
-		repeatIn := func(room string) *caller {
-			retired := token.Key{ID: "retired", Secret: []byte(rand.Text() + rand.Text())}
-			signed, err := token.Sign(retired, token.Claims{Room: room, Identity: "ada", Expires: time.Now().Add(time.Hour)})
-			if err != nil {
-				t.Fatal(err)
-			}
-			repeat := r.dial()
-			repeat.secret = first.secret
-			repeat.join(signed, true)
-			return repeat
-		}
-		repeat := repeatIn("r")
+		repeat := r.repeatWithRetiredKey(t, first, "r")
 		asked := r.workers[0].nextAttach()
 		if attach := asked.GetAttach(); !attach.GetUnverified() || attach.GetAdmission() != nil || attach.GetExpired().GetParticipant() != nil {
 			t.Fatalf("the owner is sent %v", attach)
@@ -100,8 +89,31 @@ func TestAJoinThatMayCommitIsNotRefusedForItsRetiredKey(t *testing.T) {
 			t.Errorf("the repeat of a join that has got in is told %v", got)
 		}
 
-		if m, _ := repeatIn("other").receive(); !m.GetClosed().GetUndecided() {
+		if m, _ := r.repeatWithRetiredKey(t, first, "other").receive(); !m.GetClosed().GetUndecided() {
 			t.Errorf("a repeat that finds no room is told %v", m)
+		}
+	})
+}
+
+func (r *rig) repeatWithRetiredKey(t *testing.T, first *caller, room string) *caller {
+	retired := token.Key{ID: "retired", Secret: []byte(rand.Text() + rand.Text())}
+	signed, err := token.Sign(retired, token.Claims{Room: room, Identity: "ada", Expires: time.Now().Add(time.Hour)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	repeat := r.dial()
+	repeat.secret = first.secret
+	repeat.join(signed, true)
+	return repeat
+}
+
+func TestDuringAnUpgradeARepeatWithARetiredKeyIsUndecided(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		r.store.version.Store(version.Previous)
+		first := r.join("r", false)
+		r.workers[0].next() // The owner has this copy, and has yet to decide it.
+		if m, _ := r.repeatWithRetiredKey(t, first, "r").receive(); !m.GetClosed().GetUndecided() {
+			t.Error("the repeat was refused for good")
 		}
 	})
 }

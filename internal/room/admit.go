@@ -109,5 +109,8 @@ func (s *State) entriesOfJoin(secret []byte, admission *clusterpb.Admission, now
 		ClockSkewUs: admission.ClockSkewUs,
 		Brought:     brought,
 	}))
+	if s.Ended() {
+		entries[len(entries)-1].MovedUs = admission.Pass.GetMovedUs()
+	}
 	return append(entries, offered...), nil
 }

@@ -171,7 +171,8 @@ func (s *State) followsMove(pass *logpb.Pass) bool {
 	before := func(us int64) bool { return s.WallUs(us) <= pass.MovedUs }
 	history := s.history()
 	reachUs := cmp.Or(history.Ended.GetTimeUs(), history.Configured.GetTimeUs()) // A new log begins with an undated end.
-	noneBetween, startedSoon := reachUs != 0 && before(reachUs), before((s.Started() - joining.JoinMemory).Microseconds())
+	startedUs := cmp.Or(history.MovedUs, s.WallUs(s.Started().Microseconds()))   // A meeting that a mover began dates from her move.
+	noneBetween, startedSoon := reachUs != 0 && before(reachUs), startedUs-joining.JoinMemory.Microseconds() <= pass.MovedUs
 	return before(history.ClosedUs) && (s.Ended() || noneBetween || startedSoon)
 }
 

@@ -91,12 +91,6 @@ func awaiting(own *logpb.Override, admission *clusterpb.Admission) *logpb.Overri
 		return nil
 	}
 	confirmed := joining.SetTimes(admission.Pass.Decided.GetOverride())
-	if ended := superseded(own, admission); ended != nil {
-		for _, setUs := range confirmed { // Her token has not ended what her pass still has.
-			ended.Superseded.IssuedUs = min(ended.Superseded.IssuedUs, setUs-1)
-		}
-		return ended
-	}
 	own = proto.CloneOf(own)
 	for grant, setUs := range given(own) {
 		if confirmed[grant] == 0 && setUs < admission.IssuedUs {

@@ -1,6 +1,7 @@
 package room
 
 import (
+	"cmp"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -68,10 +69,11 @@ func (s *State) trackTimeline(entry *logpb.Entry) {
 	case crossed && s.Ended():
 		t.Ended = now()
 	case crossed:
-		t.Started, t.Detached = now(), nil
+		t.Started, t.Detached, t.MovedUs = now(), nil, 0
 	case t.Detached == nil && s.detached():
 		t.Detached = now()
 	}
+	t.MovedUs = cmp.Or(entry.MovedUs, t.MovedUs)
 	if configures(entry) {
 		t.Configured = now() //mutant:note-configured
 	}

@@ -397,7 +397,7 @@ func TestAMeetingThatEndsEmptyTurnsNobodyBackWhoIsOnHerWay(t *testing.T) {
 		a.w.Run(27 * time.Second)
 		a.admin(`move{to:"b" everybody:true}`)
 		expect(t, "the meeting runs at the move", b.meetingRuns(), true)
-		a.w.Run(8 * time.Second)
+		a.w.Run(35 * time.Second)
 		expect(t, "it runs when they come", b.meetingRuns(), false)
 		expect(t, "the first to come", b.join(b.byPass(ada.moved, a)).closed, nil)
 		expect(t, "the second", b.join(b.byPass(bob.moved, a)).closed, nil)
@@ -417,17 +417,11 @@ func TestAChangeOfGrantsReachesAPassThatIsStillKept(t *testing.T) {
 func TestATokenThatEndsOneRoomsChangesLeavesTheOthersAlone(t *testing.T) {
 	atDesk(t, func(a *desk) {
 		b := a.next("b")
-		reload := func() *deskSession {
-			a.w.Run(time.Second)
-			token := b.follower("ada")
-			token.Grants.Moderate = true
-			return b.join(token)
-		}
 		a.join(a.follower("ada")).ask(`leave{}`)
 		a.about("ada", `grants{screen:false}`)
-		reload()
+		b.reloadAsModerator()
 		b.about("ada", `grants{moderate:false}`)
-		expect(t, "she moderates", reload().sendTo(a).attached.Grants.Moderate, false)
+		expect(t, "she moderates", b.reloadAsModerator().sendTo(a).attached.Grants.Moderate, false)
 	})
 }
 
@@ -450,4 +444,22 @@ func TestALatePassStartsNoBreakoutThatHasRunOutOrBeenDeleted(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAReloadInABreakoutLiftsNoMuteThatTheClassMadeMeanwhile(t *testing.T) {
+	atDesk(t, func(a *desk) {
+		b, ada := a.next("b"), a.join(a.follower("ada"))
+		a.about("ada", `grants{screen:false}`)
+		ada.sendTo(b)
+		b.reloadAsModerator()
+		a.about("ada", `grants{microphone:false}`)
+		expect(t, "she may talk", b.reloadAsModerator().sendTo(a).mayTalk(), false)
+	})
+}
+
+func (d *desk) reloadAsModerator() *deskSession {
+	d.w.Run(time.Second)
+	token := d.follower("ada")
+	token.Grants.Moderate = true
+	return d.join(token)
 }

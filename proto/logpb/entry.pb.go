@@ -65,6 +65,8 @@ type Entry struct {
 	Summaries []*signalpb.Summary `protobuf:"bytes,411,rep,name=summaries,proto3" json:"summaries,omitempty"`
 	// With the join of somebody who was moved here: what holds for her, in place of the room's own record. From version 5.
 	Brought *Former `protobuf:"bytes,181,opt,name=brought,proto3" json:"brought,omitempty"`
+	// With such a join that starts a meeting: as in her Pass.
+	MovedUs int64 `protobuf:"varint,233,opt,name=moved_us,json=movedUs,proto3" json:"moved_us,omitempty"`
 	// With a message that has a webhook: its sender's id, identity and name, which the admin API lacks. From version 5.
 	Sender *signalpb.Participant `protobuf:"bytes,182,opt,name=sender,proto3" json:"sender,omitempty"`
 	// With a room's first entry: as in Assign. A copy of a join that was asked for before may have been refused.
@@ -380,6 +382,13 @@ func (x *Entry) GetBrought() *Former {
 		return x.Brought
 	}
 	return nil
+}
+
+func (x *Entry) GetMovedUs() int64 {
+	if x != nil {
+		return x.MovedUs
+	}
+	return 0
 }
 
 func (x *Entry) GetSender() *signalpb.Participant {
@@ -1387,7 +1396,9 @@ type Timeline struct {
 	// Somebody set a policy, metadata or saved settings, or made the meeting temporary.
 	Configured *Moment `protobuf:"bytes,4,opt,name=configured,proto3" json:"configured,omitempty"`
 	// When a meeting was last ended or left for good, or the room deleted, on the room's clock.
-	ClosedUs      int64 `protobuf:"varint,230,opt,name=closed_us,json=closedUs,proto3" json:"closed_us,omitempty"`
+	ClosedUs int64 `protobuf:"varint,230,opt,name=closed_us,json=closedUs,proto3" json:"closed_us,omitempty"`
+	// As in the Entry of the meeting's first join.
+	MovedUs       int64 `protobuf:"varint,231,opt,name=moved_us,json=movedUs,proto3" json:"moved_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1453,6 +1464,13 @@ func (x *Timeline) GetConfigured() *Moment {
 func (x *Timeline) GetClosedUs() int64 {
 	if x != nil {
 		return x.ClosedUs
+	}
+	return 0
+}
+
+func (x *Timeline) GetMovedUs() int64 {
+	if x != nil {
+		return x.MovedUs
 	}
 	return 0
 }
@@ -4527,7 +4545,7 @@ var File_logpb_entry_proto protoreflect.FileDescriptor
 
 const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x17adminpb/recording.proto\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x16signalpb/summary.proto\"\xf3\r\n" +
+	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x17adminpb/recording.proto\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x16signalpb/summary.proto\"\x8f\x0e\n" +
 	"\x05Entry\x12+\n" +
 	"\x05event\x18\x01 \x01(\v2\x15.lantern.signal.EventR\x05event\x12/\n" +
 	"\x06opened\x18\x02 \x01(\v2\x15.lantern.log.SettingsH\x00R\x06opened\x12<\n" +
@@ -4558,7 +4576,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x11lapsed_through_us\x18\xe6\x01 \x01(\x03H\x00R\x0flapsedThroughUs\x12\x1a\n" +
 	"\aempty_s\x18\xe8\x01 \x01(\rH\x00R\x06emptyS\x126\n" +
 	"\tsummaries\x18\x9b\x03 \x03(\v2\x17.lantern.signal.SummaryR\tsummaries\x12.\n" +
-	"\abrought\x18\xb5\x01 \x01(\v2\x13.lantern.log.FormerR\abrought\x124\n" +
+	"\abrought\x18\xb5\x01 \x01(\v2\x13.lantern.log.FormerR\abrought\x12\x1a\n" +
+	"\bmoved_us\x18\xe9\x01 \x01(\x03R\amovedUs\x124\n" +
 	"\x06sender\x18\xb6\x01 \x01(\v2\x1b.lantern.signal.ParticipantR\x06sender\x12\x1d\n" +
 	"\n" +
 	"refused_us\x18U \x01(\x03R\trefusedUs\x12\"\n" +
@@ -4650,7 +4669,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\bmetadata\x18\x01 \x01(\tR\bmetadata\x12.\n" +
 	"\x06policy\x18\x02 \x01(\v2\x16.lantern.signal.PolicyR\x06policy\x12#\n" +
 	"\rexpected_size\x18\x03 \x01(\rR\fexpectedSize\x121\n" +
-	"\btimeline\x18\x04 \x01(\v2\x15.lantern.log.TimelineR\btimeline\"\xe8\x01\n" +
+	"\btimeline\x18\x04 \x01(\v2\x15.lantern.log.TimelineR\btimeline\"\x84\x02\n" +
 	"\bTimeline\x12-\n" +
 	"\astarted\x18\x01 \x01(\v2\x13.lantern.log.MomentR\astarted\x12/\n" +
 	"\bdetached\x18\x02 \x01(\v2\x13.lantern.log.MomentR\bdetached\x12)\n" +
@@ -4658,7 +4677,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
 	"configured\x18\x04 \x01(\v2\x13.lantern.log.MomentR\n" +
 	"configured\x12\x1c\n" +
-	"\tclosed_us\x18\xe6\x01 \x01(\x03R\bclosedUs\"=\n" +
+	"\tclosed_us\x18\xe6\x01 \x01(\x03R\bclosedUs\x12\x1a\n" +
+	"\bmoved_us\x18\xe7\x01 \x01(\x03R\amovedUs\"=\n" +
 	"\x06Moment\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x17\n" +
 	"\atime_us\x18\x02 \x01(\x03R\x06timeUs\"V\n" +
