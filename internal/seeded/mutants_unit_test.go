@@ -44,6 +44,7 @@ var unitMutants = []struct {
 	{"a later era needs that proof too", "store/member", "TestRandomSchedulesOfRestores", edits{mutate.False("rival-era")}},
 	{"an abandoned era stops no quorum", "store/member", "TestRandomSchedulesOfRestores", edits{mutate.True("abandoned-era")}},
 	{"a leader logs the disks that its list lacks", "store/member", "TestALeaderLogsTheDisksThatItsListLacks", edits{mutate.Skip("record-disks")}},
+	{"a shard waits for word of an added one", "store/lead", "TestAShardThatRestartsWithItsWorkersAwaitsAnAddedOne", edits{mutate.False("awaits-reminder")}},
 	{"an added shard reminds a restored one", "e2e", "TestAnAddedShardRemindsARestoredOneOfItself", edits{mutate.Skip("orphan-reminds")}},
 	{"a restored shard's old copy is not listed", "gateway", "TestASavedRoomThatTwoShardsHaveIsListedOnce", edits{mutate.False("listed-once")}},
 	{"a server tells of an upgrade that it hears of late", "../cmd/lantern", "TestAShardThatIsFoundedAgainAfterAPowerCutTakesAnothersVersion", edits{mutate.Skip("late-upgrading")}},

@@ -144,7 +144,8 @@ func (l *leader) fence(ctx context.Context) error {
 		}
 		l.clock.resume(ctx)
 		now := time.Now()
-		previous, restarted := l.table.Header(), l.beginsHistory() && l.table.Len() > 0
+		previous, compared := l.table.Header(), l.beginsHistory()
+		restarted := compared && l.table.Len() > 0
 		l.raftTerm = l.member.Term()
 		batch := l.fenceBatch(l.clock.at(now))
 		switch err := l.batchlog.Append(ctx, batch); {
@@ -161,6 +162,9 @@ func (l *leader) fence(ctx context.Context) error {
 		now = time.Now()
 		if l.table.Len() > 0 {
 			cfg.Outage = now.Sub(l.clock.when(previous.Time))
+		}
+		if compared && previous.ListVersion != 0 {
+			cfg.Compared = now
 		}
 		cfg.Store, cfg.History = l.member.History()
 		cfg.Kept = progressOf(l.table.Header().Era, l.member.Kept())

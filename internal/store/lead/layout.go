@@ -33,6 +33,14 @@ func (t *Term) outdated() bool {
 	return t.workersList > h.ListVersion || t.offered.version > h.ListVersion && h.Time < t.offered.untilUs
 }
 
+// reminderWithin covers an added shard's redial after a lost SYN. It is under the time for which a gateway repeats a question.
+const reminderWithin = 1500 * time.Millisecond
+
+// awaitsReminder reports whether the shard may have been restored just now, and no worker remembers the list from before.
+func (t *Term) awaitsReminder() bool {
+	return t.workersList == 0 && t.now.Before(t.cfg.Compared.Add(reminderWithin))
+}
+
 // seal keeps the shard empty while a new series is begun, or undoes that.
 func (t *Term) seal(m *clusterpb.SealShard) error {
 	switch h := &t.pendingBatch.Header; {

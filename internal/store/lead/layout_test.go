@@ -165,3 +165,17 @@ func TestAnAddedShardsListCountsOnlyIfItAddsToTheShardsOwn(t *testing.T) {
 		}
 	}
 }
+
+func TestAShardThatRestartsWithItsWorkersAwaitsAnAddedOne(t *testing.T) {
+	for workersList, answers := range map[uint64][]string{
+		0: {"g: FAILURE_WRONG_SHARD", "g: reply w1/1"},
+		1: {"g: reply w1/1"},
+	} {
+		s := newListedService(t)
+		s.w.Hello.ListVersion, s.term.cfg.Compared = workersList, s.now
+		s.commit()
+		for _, answer := range answers { // They are a second apart.
+			s.create(answer)
+		}
+	}
+}

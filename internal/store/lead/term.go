@@ -38,6 +38,8 @@ type Config struct {
 	Kept uint64
 	// Describe returns what Inspect says of the shard's nodes.
 	Describe func() *clusterpb.Shard
+	// Compared is when the nodes compared their logs, if this is the first term since. Their list of shards may be an old one.
+	Compared time.Time
 }
 
 // Term is one leader's service from one fence to the next. It is not safe for
