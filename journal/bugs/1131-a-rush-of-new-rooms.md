@@ -13,3 +13,6 @@
 **Test.** `TestARushOfNewRoomsLeavesSpaceForTheMeetingsToGrow`.
 
 **Cost.** Near the limit, a new room full of cheap people can get other rooms refused for a second. A rush that doubles the fleet's people within a second can still overshoot.
+
+**Still open.** This did not mend `full-fleet-kill`. On 32 cores it passed three runs of three on e52f985b, five of six on 06db8db0, and two of three with this fix, on 0904ea7c.
+The two failures had 383 and 108 bystanders' gaps just after the kill. They were the two runs that let in most people: 1,247 and 1,258, against 911 to 1,229. So the next thing to try is a lower limit for admission.

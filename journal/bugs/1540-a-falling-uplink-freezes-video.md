@@ -21,4 +21,4 @@ The servers of c2244db and 9f26f971 do the same under today's simulator, which c
 | Are never sent | 1.7 s |
 
 **Not known** is whether the worker or the model of a browser should change. In [its one recording](../simulated-browsers.md), Chromium's viewer froze for 1.0 and 1.9 s, which points at the model.
-No fix was tried, and there is no marked test.
+No fix was tried. `TestFaultsOfAFallingUplinkStopNoTileForLong` is marked as expected to fail.
