@@ -48,6 +48,7 @@ func newHold(ctx context.Context, g *gateways, report *adminpb.RecorderReport) *
 // send makes one report.
 func (h *hold) send() (*adminpb.Assignment, error) {
 	h.mu.Lock()
+	h.report.Sequence++
 	report, asked := proto.CloneOf(h.report), time.Now()
 	h.mu.Unlock()
 	answer, err := h.gateways.report(h.open, report)

@@ -68,6 +68,24 @@ func TestARecorderThatIsReplacedCanChangeNothing(t *testing.T) {
 	})
 }
 
+func TestAReportThatWasOvertakenChangesNothing(t *testing.T) {
+	atDesk(t, func(d *desk) {
+		host, id := d.host(), d.record()
+		stateAfter := func(holder, sequence uint64, capturing bool) string {
+			return d.report(&adminpb.RecorderReport{Holder: holder, Id: id, Sequence: sequence, Capturing: capturing}).GetRecording().GetState()
+		}
+		expect(t, "the state after a failure", stateAfter(1, 8, false), recording.Interrupted)
+		expect(t, "the state after an earlier report", stateAfter(1, 7, true), recording.Interrupted)
+		d.move((*Worker).Kill)
+		host.resume()
+		expect(t, "the state after its copy has reached the next owner", stateAfter(1, 7, true), recording.Interrupted)
+
+		d.report(&adminpb.RecorderReport{Holder: 1, Id: id, Sequence: 9, Release: true})
+		d.report(&adminpb.RecorderReport{Holder: 2, Sequence: 1})
+		expect(t, "the state under a recorder that counts afresh", stateAfter(2, 2, true), recording.Active)
+	})
+}
+
 func TestARecorderIsInTheRoomOnlyWhileEverybodyIsTold(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		expect(t, "a wish with no grant", d.join(d.pass("eve")).ask(startRecording), signalpb.Error_CODE_FORBIDDEN)

@@ -492,7 +492,9 @@ type RecorderReport struct {
 	// The recorder gives the recording up, so that any may take it.
 	Release bool `protobuf:"varint,8,opt,name=release,proto3" json:"release,omitempty"`
 	// Ends a recording that is finishing. Only its files, holes and problem count. With a problem the recording has failed.
-	Result        *Recording `protobuf:"bytes,9,opt,name=result,proto3" json:"result,omitempty"`
+	Result *Recording `protobuf:"bytes,9,opt,name=result,proto3" json:"result,omitempty"`
+	// Counts the holder's reports, which can overtake each other.
+	Sequence      uint64 `protobuf:"varint,10,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -588,6 +590,13 @@ func (x *RecorderReport) GetResult() *Recording {
 		return x.Result
 	}
 	return nil
+}
+
+func (x *RecorderReport) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
 }
 
 // Assignment answers a RecorderReport.
@@ -705,7 +714,7 @@ const file_adminpb_recording_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12*\n" +
 	"\x02to\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\"!\n" +
 	"\tVacancies\x12\x14\n" +
-	"\x05rooms\x18\x01 \x03(\tR\x05rooms\"\x88\x02\n" +
+	"\x05rooms\x18\x01 \x03(\tR\x05rooms\"\xa4\x02\n" +
 	"\x0eRecorderReport\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\x06R\x06holder\x12\x0e\n" +
@@ -715,7 +724,9 @@ const file_adminpb_recording_proto_rawDesc = "" +
 	"\tcapturing\x18\x06 \x01(\bR\tcapturing\x12\x18\n" +
 	"\aproblem\x18\a \x01(\tR\aproblem\x12\x18\n" +
 	"\arelease\x18\b \x01(\bR\arelease\x120\n" +
-	"\x06result\x18\t \x01(\v2\x18.lantern.admin.RecordingR\x06result\"\x98\x01\n" +
+	"\x06result\x18\t \x01(\v2\x18.lantern.admin.RecordingR\x06result\x12\x1a\n" +
+	"\bsequence\x18\n" +
+	" \x01(\x04R\bsequence\"\x98\x01\n" +
 	"\n" +
 	"Assignment\x126\n" +
 	"\trecording\x18\x01 \x01(\v2\x18.lantern.admin.RecordingR\trecording\x12\x12\n" +

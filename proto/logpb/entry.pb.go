@@ -1230,9 +1230,11 @@ type Recording struct {
 	// Only in an entry: the state is the same as before.
 	SameState bool `protobuf:"varint,6,opt,name=same_state,json=sameState,proto3" json:"same_state,omitempty"`
 	// Only in a State: the time of its last entry, in microseconds since 1970.
-	ChangedUs     int64 `protobuf:"varint,7,opt,name=changed_us,json=changedUs,proto3" json:"changed_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ChangedUs int64 `protobuf:"varint,7,opt,name=changed_us,json=changedUs,proto3" json:"changed_us,omitempty"`
+	// The sequence of the last RecorderReport that changed it.
+	ReportSequence uint64 `protobuf:"varint,8,opt,name=report_sequence,json=reportSequence,proto3" json:"report_sequence,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Recording) Reset() {
@@ -1310,6 +1312,13 @@ func (x *Recording) GetSameState() bool {
 func (x *Recording) GetChangedUs() int64 {
 	if x != nil {
 		return x.ChangedUs
+	}
+	return 0
+}
+
+func (x *Recording) GetReportSequence() uint64 {
+	if x != nil {
+		return x.ReportSequence
 	}
 	return 0
 }
@@ -4653,7 +4662,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\fparticipants\x18\x03 \x01(\rR\fparticipants\x12\x1e\n" +
 	"\n" +
 	"publishers\x18\x04 \x01(\rR\n" +
-	"publishers\"\xe0\x01\n" +
+	"publishers\"\x89\x02\n" +
 	"\tRecording\x12.\n" +
 	"\x05shown\x18\x01 \x01(\v2\x18.lantern.admin.RecordingR\x05shown\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\x06R\x06holder\x12\x12\n" +
@@ -4664,7 +4673,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
 	"same_state\x18\x06 \x01(\bR\tsameState\x12\x1d\n" +
 	"\n" +
-	"changed_us\x18\a \x01(\x03R\tchangedUs\"\xab\x01\n" +
+	"changed_us\x18\a \x01(\x03R\tchangedUs\x12'\n" +
+	"\x0freport_sequence\x18\b \x01(\x04R\x0ereportSequence\"\xab\x01\n" +
 	"\x05Saved\x12\x1a\n" +
 	"\bmetadata\x18\x01 \x01(\tR\bmetadata\x12.\n" +
 	"\x06policy\x18\x02 \x01(\v2\x16.lantern.signal.PolicyR\x06policy\x12#\n" +

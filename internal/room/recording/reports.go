@@ -22,6 +22,14 @@ const (
 
 // Report returns the entry that a recorder's report comes to, or nil if it changes nothing.
 func (l List) Report(report *adminpb.RecorderReport) *logpb.Entry {
+	entry := l.outcomeOf(report)
+	if entry != nil {
+		entry.GetRecording().ReportSequence = report.Sequence
+	}
+	return entry
+}
+
+func (l List) outcomeOf(report *adminpb.RecorderReport) *logpb.Entry {
 	switch held, vacant := l.HeldBy(report.Holder), l.first(Vacant); {
 	case report.Id == "" && held == nil && vacant != nil:
 		return change(vacant, func(r *logpb.Recording) {
@@ -29,6 +37,8 @@ func (l List) Report(report *adminpb.RecorderReport) *logpb.Entry {
 		})
 	case l.Find(report.Id) == nil,
 		l.Find(report.Id) != held: //mutant:recording-holder
+		return nil
+	case report.Sequence < held.GetReportSequence(): // It was overtaken.
 		return nil
 	}
 	return change(l.Find(report.Id), func(r *logpb.Recording) { follow(r, report) })
