@@ -9,6 +9,7 @@ import (
 	"github.com/pion/rtcp"
 	"github.com/pion/stun/v4"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -66,6 +67,16 @@ func TestATransportIsKeptWhileTheRoomRefusesAnother(t *testing.T) {
 }
 
 func TestATalkerWhoseUplinkAloneIsBlockedTurnsToARelay(t *testing.T) {
+	blockUplink(t, 3500*time.Millisecond)
+}
+
+func TestATalkerWhoseUplinkAloneIsBlockedTurnsToARelayWithinTwoSeconds(t *testing.T) {
+	knownbug.Expect(t, "she has asked for no relay")
+	blockUplink(t, 2*time.Second)
+}
+
+// blockUplink has a client talk and listen with no answer from its worker, and expects a request for a relay within some time.
+func blockUplink(t *testing.T, limit time.Duration) {
 	inCall(t, func(r *rig) {
 		route := routeOf(1)
 		route.Keyed, route.RelayAddresses = true, []string{"127.0.0.1:0"}
@@ -73,7 +84,7 @@ func TestATalkerWhoseUplinkAloneIsBlockedTurnsToARelay(t *testing.T) {
 		tell()
 		route.Probed = true
 		voice := r.publish(microphone)
-		for index := range uint64(175) {
+		for index := range uint64(limit / (20 * time.Millisecond)) {
 			must(0, voice.Write(Sample{Data: []byte{0xf8}, Time: time.Duration(index) * 20 * time.Millisecond}))
 			r.arrive(r.audio(1, 1+index))
 			time.Sleep(20 * time.Millisecond)
@@ -85,7 +96,7 @@ func TestATalkerWhoseUplinkAloneIsBlockedTurnsToARelay(t *testing.T) {
 				}
 			}
 		}
-		r.t.Error("after 3.5 s she has asked for no relay")
+		r.t.Errorf("after %v she has asked for no relay", limit)
 	})
 }
 

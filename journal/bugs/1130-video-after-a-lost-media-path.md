@@ -15,7 +15,7 @@ A screen is still repaired, since its keyframe costs more. So is an encoder that
 
 | Gap p99, in ms, on four shared cores | Before | After |
 | --- | --- | --- |
-| The scenario that showed it, or a shorter copy | 1,753, 1,710, 1,815 | 845 |
+| The scenario that showed it, or a shorter copy | 1,753, 1,710, 1,815 | 845, 775 |
 | The meetings of `real-storm.yaml` at a tenth of their number, with this fault | Not run | 943 |
 
 **Rooms of two.** A larger run had moved some of these 2.3 s after the rest. Its logs were gone, and we found two ways in which that happens. A room moves only when two of its people have lost the worker, or most of all that worker's people have.

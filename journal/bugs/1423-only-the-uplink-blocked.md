@@ -12,7 +12,7 @@ That is twice the wait for a silent path, since heavy loss can also cost several
 A page sees no feedback and cannot send a check. But the room already lists somebody as away once her media has stopped for 1.5 s. The SDK now turns to a relay if it is itself listed so for 2.5 s, while its connection and its signalling seem sound.
 It waits that long because such a list may be from an outage that has just ended.
 
-**Left.** By these waits it takes about 3 s in Go and 5 s in a browser. Somebody who only watches loses nothing until the worker stops sending.
+**Left.** The gap was 2.6 s in Go, where a marked test asks for 2 s. By its waits, a browser takes about 5 s. Somebody who only watches loses nothing until the worker stops sending.
 
 **Tests.** `TestATalkerWhoseUplinkAloneIsBlockedTurnsToARelay`, and "a browser that still hears its worker, but is not heard, moves to TCP", which took 12.2 s without the fix.
 
