@@ -210,6 +210,8 @@ func TestASilentWorkerIsReported(t *testing.T) {
 // A worker acknowledges sound only four times a second.
 func TestATalkerWhoHearsNobodyReportsASilentWorker(t *testing.T) {
 	inCall(t, func(r *rig) {
+		// A routine check comes at a random time. Left unanswered among the feedback, it would space out the later ones.
+		r.step(func(time.Duration) { r.transport.ice.checkAt = 0 })
 		for sequence := range uint16(4) {
 			time.Sleep(270 * time.Millisecond)
 			var arrivals feedback.Arrivals
