@@ -134,14 +134,15 @@ func (g *gateway) attempt(ctx context.Context, shard int, claim *logpb.Claim, m 
 	return nil
 }
 
-// answer takes a session's first message: an outcome, connections or an assignment, or nil for anything else.
+// answer takes a session's first message: an outcome, connections, an assignment or arrivals, or nil for anything else.
 type answer chan *clusterpb.FromWorker
 
 func (a answer) hear(m *clusterpb.FromWorker) {
-	if m.GetOutcome() == nil && m.GetConnections() == nil && m.GetAssignment() == nil {
-		a.put(nil)
-	} else {
+	switch m.GetKind().(type) {
+	case *clusterpb.FromWorker_Outcome, *clusterpb.FromWorker_Connections, *clusterpb.FromWorker_Assignment, *clusterpb.FromWorker_Arrived:
 		a.put(&clusterpb.FromWorker{Kind: m.GetKind(), Life: m.GetLife()})
+	default:
+		a.put(nil)
 	}
 }
 

@@ -163,6 +163,9 @@ func (w *worker) receive(encoded []byte) error {
 	if evictions := m.GetEvictions(); evictions != nil {
 		go w.g.passOn(evictions)
 	}
+	if inquiry := m.GetInquiry(); inquiry != nil {
+		go w.g.inquire(inquiry)
+	}
 	if l := w.route(m); l != nil {
 		l.hear(m)
 	}

@@ -83,7 +83,7 @@ func (s *State) entriesOfJoin(secret []byte, admission *clusterpb.Admission, now
 	if earlier := s.byIdentity[who.Identity]; earlier != 0 {
 		entries = append(entries, s.Dismiss(earlier, signalpb.Leave_REASON_REPLACED))
 	} else if len(s.members)+s.SeatsHeld(who.Identity) >= MaxParticipants {
-		return nil, refuse(signalpb.Error_CODE_LIMIT, "the room is at its limit of %d participants", MaxParticipants)
+		return nil, joining.RoomFull(MaxParticipants)
 	}
 	credentials := &logpb.Credentials{
 		SecretHash: joining.HashSecret(secret), Grants: grants, Override: override, Transport: admission.Transport,

@@ -42,7 +42,11 @@ func NeedsTime(entry *logpb.Entry) bool {
 		*signalpb.Event_Barred:
 		return true
 	}
-	return entry.Command != 0 || configures(entry) || entry.GetRefusedSecret() != 0 || entry.GetRecovered() != nil || entry.GetOpened() != nil || entry.GetRecording() != nil || entry.Sender != nil
+	switch entry.Detail.(type) {
+	case *logpb.Entry_RefusedSecret, *logpb.Entry_Recovered, *logpb.Entry_Opened, *logpb.Entry_Recording, *logpb.Entry_ExpectsMovers:
+		return true
+	}
+	return entry.Command != 0 || configures(entry) || entry.Sender != nil
 }
 
 // Add applies the log's next entry, and never changes it.
@@ -105,6 +109,8 @@ func (s *State) applyDetail(entry *logpb.Entry) {
 		s.recordings = s.recordings.With(entry)
 	case *logpb.Entry_Moving:
 		s.applyMoving(detail.Moving, entry.TimeUs)
+	case *logpb.Entry_Arrived:
+		s.ApplyArrived(detail.Arrived)
 	case *logpb.Entry_Tallies:
 		s.applyTallies(detail.Tallies)
 	case *logpb.Entry_PlacesLapsed:
@@ -252,7 +258,7 @@ func (s *State) applyLeave(left *signalpb.Leave, entry *logpb.Entry) {
 		if left.Reason == signalpb.Leave_REASON_MOVED {
 			s.ApplyPass(&logpb.KeptPass{SecretHash: held.GetSecretHash(), Pass: s.passOf(m, left.To, entry.TimeUs), UntilUs: entry.TimeUs + joining.PassMemory.Microseconds()})
 		}
-		s.ApplyDeparture(m)
+		s.ApplyDeparture(m, entry.TimeUs)
 		s.remove(m)
 	}
 	switch departed := s.RecentlyDeparted(left.Identity); {

@@ -18,7 +18,7 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-const entriesSent = "directory entries sent"
+const entriesSent, inquiries = "directory entries sent", "inquiries after movers"
 
 // Gateway runs the production directory and session machine. Its links, its sockets and
 // its verdict on the store are models.
@@ -135,6 +135,23 @@ func (g *Gateway) linkTo(sw *Worker) *simConn {
 		}
 	}
 	return g.links[sw]
+}
+
+// tell makes one attempt to give a command to its room's owner.
+func (g *Gateway) tell(m *clusterpb.Command, answered func(*clusterpb.FromWorker)) {
+	owner := g.directory.Owner(m.Room)
+	if owner.Worker == 0 {
+		return
+	}
+	sw := g.w.workerOf(claimOf(owner).Owner)
+	near, far := g.w.link(&g.process, &sw.process, ms)
+	sw.serve(far)
+	listen(near, func(reply *clusterpb.FromWorker) {
+		near.Close()
+		answered(reply)
+	})
+	m.Epoch = owner.Epoch
+	near.Send(&clusterpb.ToWorker{Session: g.next(), Kind: &clusterpb.ToWorker_Command{Command: m}})
 }
 
 func (g *Gateway) hear(m *clusterpb.FromWorker) {

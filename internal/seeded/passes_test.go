@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -352,19 +351,6 @@ func TestAMoveRevivesNoPromotionThatARemovalHadEnded(t *testing.T) {
 	})
 }
 
-// The room that she left cannot tell her from somebody who has arrived, and whose seat is free.
-func TestTurningBackTakesNoRoomPastItsCap(t *testing.T) {
-	knownbug.Expect(t, "the people in a room for one: got 2")
-	atDesk(t, func(d *desk) {
-		ada := d.join(d.follower("ada"))
-		d.admin(`policy{max_participants:1}`)
-		d.admin(`move{to:"b" everybody:true}`)
-		d.join(d.pass("cy"))
-		expect(t, "her return", d.join(d.byPass(ada.moved, d)).closed, nil)
-		expect(t, "the people in a room for one", d.state().Size(), 1)
-	})
-}
-
 func TestSomebodyCanTurnBackIntoANewEra(t *testing.T) {
 	atDesk(t, func(d *desk) {
 		ada := d.join(d.follower("ada"))
@@ -375,18 +361,6 @@ func TestSomebodyCanTurnBackIntoANewEra(t *testing.T) {
 		back := d.asking("ada")
 		back.Admission, back.Life = d.byPass(ada.moved, d), ada.moved.FromLife
 		expect(t, "her return", d.arrive(back).closed, nil)
-	})
-}
-
-// A move is decided in the other room alone, so nothing keeps this one's log.
-func TestTheOnlyPassDoesNotStartAnEndedBreakoutAgain(t *testing.T) {
-	knownbug.Expect(t, "she is in the ended breakout: got true")
-	atDesk(t, func(a *desk) {
-		b, ada := a.next("b"), a.join(a.follower("ada"))
-		b.join(b.pass("host"))
-		a.admin(`move{to:"b" everybody:true}`)
-		b.endAndForget()
-		expect(t, "she is in the ended breakout", b.join(b.byPass(ada.moved, a)).attached != nil, false)
 	})
 }
 

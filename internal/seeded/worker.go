@@ -84,7 +84,7 @@ func (w *World) addWorker() {
 	sw.ID, sw.Wall, sw.Fingerprint = self.Id, w.clock, make([]byte, 32)
 	sw.Plane = plane.New(sw.Now, simHandshaker{}, plainKeys{})
 	sw.Launch = func(o *owner.Owner) { sw.actors = append(sw.actors, &simOwner{Owner: o}) }
-	sw.Handoffs.Dial, sw.Handoffs.ViaGateway = sw.dial, sw.askGateway
+	sw.Handoffs.Dial, sw.Handoffs.ViaGateway, sw.Inquire = sw.dial, sw.askGateway, sw.inquire
 	sw.Background = func(task func()) { w.after(w.upTo(4*ms), &sw.process, task) }
 	if number%2 == 0 {
 		sw.Handoffs.SmallPrecopy = 0 // As for a room with heavy media.
@@ -226,6 +226,17 @@ func (sw *Worker) askGateway(m *clusterpb.Evictions) {
 	sw.holdUpIfLate(near)
 	w.after(5*ms, &g.process, func() { near.Send(&clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Evictions{Evictions: m}}) })
 	w.after(3*time.Second, &g.process, near.Close)
+}
+
+// inquire stands for the gateway that puts one room's inquiry to another, and brings the answer back.
+func (sw *Worker) inquire(m *clusterpb.Inquiry) {
+	g := sw.w.Gateways[0]
+	sw.w.Seen[inquiries]++
+	g.tell(&clusterpb.Command{Room: m.To, Coming: m.Movers}, func(reply *clusterpb.FromWorker) {
+		if arrived := reply.GetArrived(); len(arrived.GetPeople()) > 0 {
+			g.tell(&clusterpb.Command{Room: m.From, Arrived: arrived}, func(*clusterpb.FromWorker) {})
+		}
+	})
 }
 
 // handoffTap notes the requests on a successor's end of a link.

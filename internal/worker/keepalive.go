@@ -2,6 +2,8 @@ package worker
 
 import (
 	"context"
+	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -72,6 +74,18 @@ func (k *keepalives) carry(w *Worker, evictions *clusterpb.Evictions) {
 	m := w.keepalive()
 	m.Evictions = evictions
 	k.send(m, func(*link.Conn, bool) bool { return true })
+}
+
+// inquire gives an inquiry to one gateway. That is drawn afresh each time, so that a repeat gets past one that is stuck.
+func (k *keepalives) inquire(w *Worker, inquiry *clusterpb.Inquiry) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if len(k.asks) == 0 {
+		return
+	}
+	chosen, m := slices.Collect(maps.Keys(k.asks))[rand.N(len(k.asks))], w.keepalive()
+	m.Inquiry = inquiry
+	k.send(m, func(to *link.Conn, _ bool) bool { return to == chosen })
 }
 
 // send gives a keepalive to the links that it is due on, or to all if it has news.

@@ -15,6 +15,6 @@
 | Long names of talkers covered tiles on a small phone | The line wrapped | It is cut short |
 | Knocks covered the panel's heading | They lay over the whole window | They lie over the stage |
 | A banner about a device stayed for the whole call | It had no button | It can be dismissed |
-| A full room had a "limit of 1 participants" | The message assumed a plural | It is worded for any number |
+| A full room had a "limit of 1 participants" | The message assumed a plural | It has a singular, and is otherwise worded as in the release |
 
 **Tests.** `test/notices.test.ts`, "a guest is told while no gateway answers" in the SDK, and `TestAGuestIsToldWhileNoGatewayAnswers`. The row on workers and the last have no test.

@@ -1,11 +1,18 @@
-# 1410. Turning back from a move takes a room past its cap (open)
+# 1410. Turning back from a move took a room past its cap
 
 **Found by** a model that tested moves between rooms.
 
 **Showed as** three people in a room for two. One had been moved to a full room, a newcomer had taken her seat, and she then turned back.
 
-**Cause.** A move is decided in one log, which never hears whether she has arrived.
+**Cause.** A move is decided in one log, which never heard whether she had arrived. It gave her seat away, and let her back all the same.
 
-**Fix.** None was built. Holding her seat for as long as she may return would keep it empty for 5 minutes after every move, and two full rooms could not swap people. Refusing her would end her call. A real fix needs word from one room to the other.
+**Fix.** Her pass holds her seat, and the room asks the other one after her until she has arrived. Any gateway carries the question and the answer, as two commands.
+The questions follow from the state, so a successor goes on with them. They begin every 100 ms in a room with a cap, and slow down to one in 5 s.
+A join that finds the room full within 3 s of a move waits for that answer, so an app can still move one person out and the next one in.
 
-**Test.** `TestTurningBackTakesNoRoomPastItsCap`, which is marked as expected to fail.
+**Tests.** `TestTurningBackTakesNoRoomPastItsCap` fails without it. `movers_test.go` in `seeded` also has a crash, a late answer and a mover who never comes. `TestAMoversSeatIsFreedOnceSheHasArrived` uses real servers.
+
+**Cost.** Two full rooms cannot swap people: both turn back. Somebody who closes her page on the way holds her seat for 5 minutes.
+
+**What else was considered.** Holding every seat for 5 minutes would keep it empty after every move. Refusing her would end her call.
+The gateway that lets her in could report that unasked, but nothing would repeat the report after its crash, and it would not mend [bug 1403](1403-a-late-pass-restarted-a-breakout.md).

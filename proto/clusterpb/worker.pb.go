@@ -307,6 +307,7 @@ type FromWorker struct {
 	//	*FromWorker_Outcome
 	//	*FromWorker_Connections
 	//	*FromWorker_Assignment
+	//	*FromWorker_Arrived
 	//	*FromWorker_Welcomes
 	//	*FromWorker_Roster
 	Kind isFromWorker_Kind `protobuf_oneof:"kind"`
@@ -329,7 +330,9 @@ type FromWorker struct {
 	// the gateway adds from this subscription's copy.
 	Subscription uint64 `protobuf:"varint,13,opt,name=subscription,proto3" json:"subscription,omitempty"`
 	// In a keepalive: for the gateway to pass on, if it can.
-	Evictions     *Evictions `protobuf:"bytes,90,opt,name=evictions,proto3" json:"evictions,omitempty"`
+	Evictions *Evictions `protobuf:"bytes,90,opt,name=evictions,proto3" json:"evictions,omitempty"`
+	// In a keepalive: for the gateway to put to the other room.
+	Inquiry       *Inquiry `protobuf:"bytes,182,opt,name=inquiry,proto3" json:"inquiry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -432,6 +435,15 @@ func (x *FromWorker) GetAssignment() *SealedAssignment {
 	return nil
 }
 
+func (x *FromWorker) GetArrived() *logpb.Movers {
+	if x != nil {
+		if x, ok := x.Kind.(*FromWorker_Arrived); ok {
+			return x.Arrived
+		}
+	}
+	return nil
+}
+
 func (x *FromWorker) GetWelcomes() *Welcomes {
 	if x != nil {
 		if x, ok := x.Kind.(*FromWorker_Welcomes); ok {
@@ -513,6 +525,13 @@ func (x *FromWorker) GetEvictions() *Evictions {
 	return nil
 }
 
+func (x *FromWorker) GetInquiry() *Inquiry {
+	if x != nil {
+		return x.Inquiry
+	}
+	return nil
+}
+
 type isFromWorker_Kind interface {
 	isFromWorker_Kind()
 }
@@ -551,6 +570,11 @@ type FromWorker_Assignment struct {
 	Assignment *SealedAssignment `protobuf:"bytes,160,opt,name=assignment,proto3,oneof"`
 }
 
+type FromWorker_Arrived struct {
+	// Answers a Command about movers, with those of them who have arrived.
+	Arrived *logpb.Movers `protobuf:"bytes,181,opt,name=arrived,proto3,oneof"`
+}
+
 type FromWorker_Welcomes struct {
 	// Answers some of the sessions of a Resumes. Refusals come singly.
 	Welcomes *Welcomes `protobuf:"bytes,10,opt,name=welcomes,proto3,oneof"`
@@ -573,9 +597,72 @@ func (*FromWorker_Connections) isFromWorker_Kind() {}
 
 func (*FromWorker_Assignment) isFromWorker_Kind() {}
 
+func (*FromWorker_Arrived) isFromWorker_Kind() {}
+
 func (*FromWorker_Welcomes) isFromWorker_Kind() {}
 
 func (*FromWorker_Roster) isFromWorker_Kind() {}
+
+// Inquiry asks which of the people whom one room has moved to another have arrived. The first room repeats it until all have.
+type Inquiry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	Movers        *logpb.Movers          `protobuf:"bytes,3,opt,name=movers,proto3" json:"movers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Inquiry) Reset() {
+	*x = Inquiry{}
+	mi := &file_clusterpb_worker_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Inquiry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Inquiry) ProtoMessage() {}
+
+func (x *Inquiry) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_worker_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
+func (*Inquiry) Descriptor() ([]byte, []int) {
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Inquiry) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *Inquiry) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *Inquiry) GetMovers() *logpb.Movers {
+	if x != nil {
+		return x.Movers
+	}
+	return nil
+}
 
 // SealedAssignment is an assignment whose URL the gateway has yet to open.
 type SealedAssignment struct {
@@ -588,7 +675,7 @@ type SealedAssignment struct {
 
 func (x *SealedAssignment) Reset() {
 	*x = SealedAssignment{}
-	mi := &file_clusterpb_worker_proto_msgTypes[2]
+	mi := &file_clusterpb_worker_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -600,7 +687,7 @@ func (x *SealedAssignment) String() string {
 func (*SealedAssignment) ProtoMessage() {}
 
 func (x *SealedAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[2]
+	mi := &file_clusterpb_worker_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -613,7 +700,7 @@ func (x *SealedAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedAssignment.ProtoReflect.Descriptor instead.
 func (*SealedAssignment) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{2}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SealedAssignment) GetAssignment() *adminpb.Assignment {
@@ -644,7 +731,7 @@ type Dtls struct {
 
 func (x *Dtls) Reset() {
 	*x = Dtls{}
-	mi := &file_clusterpb_worker_proto_msgTypes[3]
+	mi := &file_clusterpb_worker_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +743,7 @@ func (x *Dtls) String() string {
 func (*Dtls) ProtoMessage() {}
 
 func (x *Dtls) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[3]
+	mi := &file_clusterpb_worker_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +756,7 @@ func (x *Dtls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dtls.ProtoReflect.Descriptor instead.
 func (*Dtls) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{3}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Dtls) GetKind() isDtls_Kind {
@@ -726,7 +813,7 @@ type Evictions struct {
 
 func (x *Evictions) Reset() {
 	*x = Evictions{}
-	mi := &file_clusterpb_worker_proto_msgTypes[4]
+	mi := &file_clusterpb_worker_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +825,7 @@ func (x *Evictions) String() string {
 func (*Evictions) ProtoMessage() {}
 
 func (x *Evictions) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[4]
+	mi := &file_clusterpb_worker_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +838,7 @@ func (x *Evictions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evictions.ProtoReflect.Descriptor instead.
 func (*Evictions) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{4}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Evictions) GetOf() *logpb.Worker {
@@ -812,7 +899,7 @@ type Attach struct {
 
 func (x *Attach) Reset() {
 	*x = Attach{}
-	mi := &file_clusterpb_worker_proto_msgTypes[5]
+	mi := &file_clusterpb_worker_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +911,7 @@ func (x *Attach) String() string {
 func (*Attach) ProtoMessage() {}
 
 func (x *Attach) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[5]
+	mi := &file_clusterpb_worker_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +924,7 @@ func (x *Attach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attach.ProtoReflect.Descriptor instead.
 func (*Attach) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{5}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Attach) GetRoom() string {
@@ -971,7 +1058,7 @@ type Resumes struct {
 
 func (x *Resumes) Reset() {
 	*x = Resumes{}
-	mi := &file_clusterpb_worker_proto_msgTypes[6]
+	mi := &file_clusterpb_worker_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1070,7 @@ func (x *Resumes) String() string {
 func (*Resumes) ProtoMessage() {}
 
 func (x *Resumes) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[6]
+	mi := &file_clusterpb_worker_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1083,7 @@ func (x *Resumes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resumes.ProtoReflect.Descriptor instead.
 func (*Resumes) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{6}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Resumes) GetRoom() string {
@@ -1040,7 +1127,7 @@ type Resumption struct {
 
 func (x *Resumption) Reset() {
 	*x = Resumption{}
-	mi := &file_clusterpb_worker_proto_msgTypes[7]
+	mi := &file_clusterpb_worker_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1139,7 @@ func (x *Resumption) String() string {
 func (*Resumption) ProtoMessage() {}
 
 func (x *Resumption) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[7]
+	mi := &file_clusterpb_worker_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1152,7 @@ func (x *Resumption) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resumption.ProtoReflect.Descriptor instead.
 func (*Resumption) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{7}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Resumption) GetSession() uint64 {
@@ -1158,7 +1245,7 @@ type Welcomes struct {
 
 func (x *Welcomes) Reset() {
 	*x = Welcomes{}
-	mi := &file_clusterpb_worker_proto_msgTypes[8]
+	mi := &file_clusterpb_worker_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1170,7 +1257,7 @@ func (x *Welcomes) String() string {
 func (*Welcomes) ProtoMessage() {}
 
 func (x *Welcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[8]
+	mi := &file_clusterpb_worker_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1183,7 +1270,7 @@ func (x *Welcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcomes.ProtoReflect.Descriptor instead.
 func (*Welcomes) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{8}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Welcomes) GetEpoch() uint64 {
@@ -1218,7 +1305,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_clusterpb_worker_proto_msgTypes[9]
+	mi := &file_clusterpb_worker_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1317,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[9]
+	mi := &file_clusterpb_worker_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1330,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{9}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Welcome) GetSession() uint64 {
@@ -1283,7 +1370,7 @@ type RosterUpdate struct {
 
 func (x *RosterUpdate) Reset() {
 	*x = RosterUpdate{}
-	mi := &file_clusterpb_worker_proto_msgTypes[10]
+	mi := &file_clusterpb_worker_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1295,7 +1382,7 @@ func (x *RosterUpdate) String() string {
 func (*RosterUpdate) ProtoMessage() {}
 
 func (x *RosterUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[10]
+	mi := &file_clusterpb_worker_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1308,7 +1395,7 @@ func (x *RosterUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterUpdate.ProtoReflect.Descriptor instead.
 func (*RosterUpdate) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{10}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RosterUpdate) GetSubscription() uint64 {
@@ -1351,7 +1438,7 @@ type RosterItem struct {
 
 func (x *RosterItem) Reset() {
 	*x = RosterItem{}
-	mi := &file_clusterpb_worker_proto_msgTypes[11]
+	mi := &file_clusterpb_worker_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1450,7 @@ func (x *RosterItem) String() string {
 func (*RosterItem) ProtoMessage() {}
 
 func (x *RosterItem) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[11]
+	mi := &file_clusterpb_worker_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1463,7 @@ func (x *RosterItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterItem.ProtoReflect.Descriptor instead.
 func (*RosterItem) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{11}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RosterItem) GetId() uint32 {
@@ -1436,7 +1523,7 @@ type Admission struct {
 
 func (x *Admission) Reset() {
 	*x = Admission{}
-	mi := &file_clusterpb_worker_proto_msgTypes[12]
+	mi := &file_clusterpb_worker_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1535,7 @@ func (x *Admission) String() string {
 func (*Admission) ProtoMessage() {}
 
 func (x *Admission) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[12]
+	mi := &file_clusterpb_worker_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1548,7 @@ func (x *Admission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admission.ProtoReflect.Descriptor instead.
 func (*Admission) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{12}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Admission) GetParticipant() *signalpb.Participant {
@@ -1603,7 +1690,7 @@ type Detach struct {
 
 func (x *Detach) Reset() {
 	*x = Detach{}
-	mi := &file_clusterpb_worker_proto_msgTypes[13]
+	mi := &file_clusterpb_worker_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1615,7 +1702,7 @@ func (x *Detach) String() string {
 func (*Detach) ProtoMessage() {}
 
 func (x *Detach) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[13]
+	mi := &file_clusterpb_worker_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1628,7 +1715,7 @@ func (x *Detach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detach.ProtoReflect.Descriptor instead.
 func (*Detach) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{13}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Detach) GetSuccessor() *logpb.Claim {
@@ -1656,7 +1743,7 @@ type Keepalive struct {
 
 func (x *Keepalive) Reset() {
 	*x = Keepalive{}
-	mi := &file_clusterpb_worker_proto_msgTypes[14]
+	mi := &file_clusterpb_worker_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1755,7 @@ func (x *Keepalive) String() string {
 func (*Keepalive) ProtoMessage() {}
 
 func (x *Keepalive) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[14]
+	mi := &file_clusterpb_worker_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1768,7 @@ func (x *Keepalive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keepalive.ProtoReflect.Descriptor instead.
 func (*Keepalive) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{14}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Keepalive) GetAsk() bool {
@@ -1703,7 +1790,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_clusterpb_worker_proto_msgTypes[15]
+	mi := &file_clusterpb_worker_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1715,7 +1802,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[15]
+	mi := &file_clusterpb_worker_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1728,7 +1815,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{15}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Delivery) GetPosition() uint64 {
@@ -1791,13 +1878,17 @@ type Command struct {
 	Temporary bool `protobuf:"varint,121,opt,name=temporary,proto3" json:"temporary,omitempty"`
 	// In place of a change. It is safe to repeat, so it has no id, and most leave nothing in the log.
 	RecorderReport *adminpb.RecorderReport `protobuf:"bytes,160,opt,name=recorder_report,json=recorderReport,proto3" json:"recorder_report,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Each of these is in place of a change, and is safe to repeat. The first has the people of an
+	// Inquiry, for the room that they go to. The second has that room's answer, for the one that they left. From version 5.
+	Coming        *logpb.Movers `protobuf:"bytes,180,opt,name=coming,proto3" json:"coming,omitempty"`
+	Arrived       *logpb.Movers `protobuf:"bytes,181,opt,name=arrived,proto3" json:"arrived,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_clusterpb_worker_proto_msgTypes[16]
+	mi := &file_clusterpb_worker_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1809,7 +1900,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_worker_proto_msgTypes[16]
+	mi := &file_clusterpb_worker_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1822,7 +1913,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_clusterpb_worker_proto_rawDescGZIP(), []int{16}
+	return file_clusterpb_worker_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Command) GetRoom() string {
@@ -1965,6 +2056,20 @@ func (x *Command) GetRecorderReport() *adminpb.RecorderReport {
 	return nil
 }
 
+func (x *Command) GetComing() *logpb.Movers {
+	if x != nil {
+		return x.Coming
+	}
+	return nil
+}
+
+func (x *Command) GetArrived() *logpb.Movers {
+	if x != nil {
+		return x.Arrived
+	}
+	return nil
+}
+
 var File_clusterpb_worker_proto protoreflect.FileDescriptor
 
 const file_clusterpb_worker_proto_rawDesc = "" +
@@ -1986,7 +2091,7 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\tevictions\x18Z \x01(\v2\x1a.lantern.cluster.EvictionsH\x00R\tevictions\x12,\n" +
 	"\x04dtls\x18\xaa\x01 \x01(\v2\x15.lantern.cluster.DtlsH\x00R\x04dtls\x12'\n" +
 	"\x0fstore_available\x18\x0f \x01(\bR\x0estoreAvailableB\x06\n" +
-	"\x04kind\"\xc6\x06\n" +
+	"\x04kind\"\xad\a\n" +
 	"\n" +
 	"FromWorker\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\x04R\bsessions\x129\n" +
@@ -1997,7 +2102,8 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\vconnections\x18\x1e \x01(\v2\x1b.lantern.signal.ConnectionsH\x00R\vconnections\x12D\n" +
 	"\n" +
 	"assignment\x18\xa0\x01 \x01(\v2!.lantern.cluster.SealedAssignmentH\x00R\n" +
-	"assignment\x127\n" +
+	"assignment\x120\n" +
+	"\aarrived\x18\xb5\x01 \x01(\v2\x13.lantern.log.MoversH\x00R\aarrived\x127\n" +
 	"\bwelcomes\x18\n" +
 	" \x01(\v2\x19.lantern.cluster.WelcomesH\x00R\bwelcomes\x127\n" +
 	"\x06roster\x18\v \x01(\v2\x1d.lantern.cluster.RosterUpdateH\x00R\x06roster\x12)\n" +
@@ -2009,8 +2115,13 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\rtakes_batches\x18\f \x01(\bR\ftakesBatches\x12#\n" +
 	"\rtakes_expired\x18[ \x01(\bR\ftakesExpired\x12\"\n" +
 	"\fsubscription\x18\r \x01(\x04R\fsubscription\x128\n" +
-	"\tevictions\x18Z \x01(\v2\x1a.lantern.cluster.EvictionsR\tevictionsB\x06\n" +
-	"\x04kind\"l\n" +
+	"\tevictions\x18Z \x01(\v2\x1a.lantern.cluster.EvictionsR\tevictions\x123\n" +
+	"\ainquiry\x18\xb6\x01 \x01(\v2\x18.lantern.cluster.InquiryR\ainquiryB\x06\n" +
+	"\x04kind\"Z\n" +
+	"\aInquiry\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to\x12+\n" +
+	"\x06movers\x18\x03 \x01(\v2\x13.lantern.log.MoversR\x06movers\"l\n" +
 	"\x10SealedAssignment\x129\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\v2\x19.lantern.admin.AssignmentR\n" +
@@ -2107,7 +2218,7 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\x03ask\x18\x01 \x01(\bR\x03ask\"<\n" +
 	"\bDelivery\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
-	"\x05event\x18\x02 \x01(\fR\x05event\"\x84\x05\n" +
+	"\x05event\x18\x02 \x01(\fR\x05event\"\xe2\x05\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12.\n" +
@@ -2128,7 +2239,9 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\x0efirst_tried_us\x18o \x01(\x03R\ffirstTriedUs\x12\x16\n" +
 	"\x06delete\x18x \x01(\bR\x06delete\x12\x1c\n" +
 	"\ttemporary\x18y \x01(\bR\ttemporary\x12G\n" +
-	"\x0frecorder_report\x18\xa0\x01 \x01(\v2\x1d.lantern.admin.RecorderReportR\x0erecorderReportB\v\n" +
+	"\x0frecorder_report\x18\xa0\x01 \x01(\v2\x1d.lantern.admin.RecorderReportR\x0erecorderReport\x12,\n" +
+	"\x06coming\x18\xb4\x01 \x01(\v2\x13.lantern.log.MoversR\x06coming\x12.\n" +
+	"\aarrived\x18\xb5\x01 \x01(\v2\x13.lantern.log.MoversR\aarrivedB\v\n" +
 	"\t_metadataB\x10\n" +
 	"\x0e_expected_sizeB0Z.github.com/lanternwork/lantern/proto/clusterpbb\x06proto3"
 
@@ -2144,95 +2257,102 @@ func file_clusterpb_worker_proto_rawDescGZIP() []byte {
 	return file_clusterpb_worker_proto_rawDescData
 }
 
-var file_clusterpb_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_clusterpb_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_clusterpb_worker_proto_goTypes = []any{
 	(*ToWorker)(nil),               // 0: lantern.cluster.ToWorker
 	(*FromWorker)(nil),             // 1: lantern.cluster.FromWorker
-	(*SealedAssignment)(nil),       // 2: lantern.cluster.SealedAssignment
-	(*Dtls)(nil),                   // 3: lantern.cluster.Dtls
-	(*Evictions)(nil),              // 4: lantern.cluster.Evictions
-	(*Attach)(nil),                 // 5: lantern.cluster.Attach
-	(*Resumes)(nil),                // 6: lantern.cluster.Resumes
-	(*Resumption)(nil),             // 7: lantern.cluster.Resumption
-	(*Welcomes)(nil),               // 8: lantern.cluster.Welcomes
-	(*Welcome)(nil),                // 9: lantern.cluster.Welcome
-	(*RosterUpdate)(nil),           // 10: lantern.cluster.RosterUpdate
-	(*RosterItem)(nil),             // 11: lantern.cluster.RosterItem
-	(*Admission)(nil),              // 12: lantern.cluster.Admission
-	(*Detach)(nil),                 // 13: lantern.cluster.Detach
-	(*Keepalive)(nil),              // 14: lantern.cluster.Keepalive
-	(*Delivery)(nil),               // 15: lantern.cluster.Delivery
-	(*Command)(nil),                // 16: lantern.cluster.Command
-	(*signalpb.Request)(nil),       // 17: lantern.signal.Request
-	(*signalpb.Confirm)(nil),       // 18: lantern.signal.Confirm
-	(*signalpb.Report)(nil),        // 19: lantern.signal.Report
-	(*signalpb.LossyMessage)(nil),  // 20: lantern.signal.LossyMessage
-	(*signalpb.ServerMessage)(nil), // 21: lantern.signal.ServerMessage
-	(*signalpb.Event)(nil),         // 22: lantern.signal.Event
-	(*signalpb.Connections)(nil),   // 23: lantern.signal.Connections
-	(*logpb.Pass)(nil),             // 24: lantern.log.Pass
-	(*adminpb.Assignment)(nil),     // 25: lantern.admin.Assignment
-	(*logpb.Worker)(nil),           // 26: lantern.log.Worker
-	(*HandoffRequest)(nil),         // 27: lantern.cluster.HandoffRequest
-	(*signalpb.Attached)(nil),      // 28: lantern.signal.Attached
-	(*signalpb.Route)(nil),         // 29: lantern.signal.Route
-	(*signalpb.Participant)(nil),   // 30: lantern.signal.Participant
-	(*signalpb.Grants)(nil),        // 31: lantern.signal.Grants
-	(*signalpb.Transport)(nil),     // 32: lantern.signal.Transport
-	(*signalpb.PreviousStay)(nil),  // 33: lantern.signal.PreviousStay
-	(*logpb.Credentials)(nil),      // 34: lantern.log.Credentials
-	(*signalpb.Track)(nil),         // 35: lantern.signal.Track
-	(*logpb.Claim)(nil),            // 36: lantern.log.Claim
-	(*signalpb.Change)(nil),        // 37: lantern.signal.Change
-	(*adminpb.RecorderReport)(nil), // 38: lantern.admin.RecorderReport
+	(*Inquiry)(nil),                // 2: lantern.cluster.Inquiry
+	(*SealedAssignment)(nil),       // 3: lantern.cluster.SealedAssignment
+	(*Dtls)(nil),                   // 4: lantern.cluster.Dtls
+	(*Evictions)(nil),              // 5: lantern.cluster.Evictions
+	(*Attach)(nil),                 // 6: lantern.cluster.Attach
+	(*Resumes)(nil),                // 7: lantern.cluster.Resumes
+	(*Resumption)(nil),             // 8: lantern.cluster.Resumption
+	(*Welcomes)(nil),               // 9: lantern.cluster.Welcomes
+	(*Welcome)(nil),                // 10: lantern.cluster.Welcome
+	(*RosterUpdate)(nil),           // 11: lantern.cluster.RosterUpdate
+	(*RosterItem)(nil),             // 12: lantern.cluster.RosterItem
+	(*Admission)(nil),              // 13: lantern.cluster.Admission
+	(*Detach)(nil),                 // 14: lantern.cluster.Detach
+	(*Keepalive)(nil),              // 15: lantern.cluster.Keepalive
+	(*Delivery)(nil),               // 16: lantern.cluster.Delivery
+	(*Command)(nil),                // 17: lantern.cluster.Command
+	(*signalpb.Request)(nil),       // 18: lantern.signal.Request
+	(*signalpb.Confirm)(nil),       // 19: lantern.signal.Confirm
+	(*signalpb.Report)(nil),        // 20: lantern.signal.Report
+	(*signalpb.LossyMessage)(nil),  // 21: lantern.signal.LossyMessage
+	(*signalpb.ServerMessage)(nil), // 22: lantern.signal.ServerMessage
+	(*signalpb.Event)(nil),         // 23: lantern.signal.Event
+	(*signalpb.Connections)(nil),   // 24: lantern.signal.Connections
+	(*logpb.Movers)(nil),           // 25: lantern.log.Movers
+	(*logpb.Pass)(nil),             // 26: lantern.log.Pass
+	(*adminpb.Assignment)(nil),     // 27: lantern.admin.Assignment
+	(*logpb.Worker)(nil),           // 28: lantern.log.Worker
+	(*HandoffRequest)(nil),         // 29: lantern.cluster.HandoffRequest
+	(*signalpb.Attached)(nil),      // 30: lantern.signal.Attached
+	(*signalpb.Route)(nil),         // 31: lantern.signal.Route
+	(*signalpb.Participant)(nil),   // 32: lantern.signal.Participant
+	(*signalpb.Grants)(nil),        // 33: lantern.signal.Grants
+	(*signalpb.Transport)(nil),     // 34: lantern.signal.Transport
+	(*signalpb.PreviousStay)(nil),  // 35: lantern.signal.PreviousStay
+	(*logpb.Credentials)(nil),      // 36: lantern.log.Credentials
+	(*signalpb.Track)(nil),         // 37: lantern.signal.Track
+	(*logpb.Claim)(nil),            // 38: lantern.log.Claim
+	(*signalpb.Change)(nil),        // 39: lantern.signal.Change
+	(*adminpb.RecorderReport)(nil), // 40: lantern.admin.RecorderReport
 }
 var file_clusterpb_worker_proto_depIdxs = []int32{
-	5,  // 0: lantern.cluster.ToWorker.attach:type_name -> lantern.cluster.Attach
-	13, // 1: lantern.cluster.ToWorker.detach:type_name -> lantern.cluster.Detach
-	17, // 2: lantern.cluster.ToWorker.request:type_name -> lantern.signal.Request
-	18, // 3: lantern.cluster.ToWorker.confirm:type_name -> lantern.signal.Confirm
-	19, // 4: lantern.cluster.ToWorker.report:type_name -> lantern.signal.Report
-	16, // 5: lantern.cluster.ToWorker.command:type_name -> lantern.cluster.Command
-	14, // 6: lantern.cluster.ToWorker.keepalive:type_name -> lantern.cluster.Keepalive
-	6,  // 7: lantern.cluster.ToWorker.resumes:type_name -> lantern.cluster.Resumes
-	20, // 8: lantern.cluster.ToWorker.lossy:type_name -> lantern.signal.LossyMessage
-	4,  // 9: lantern.cluster.ToWorker.evictions:type_name -> lantern.cluster.Evictions
-	3,  // 10: lantern.cluster.ToWorker.dtls:type_name -> lantern.cluster.Dtls
-	21, // 11: lantern.cluster.FromWorker.message:type_name -> lantern.signal.ServerMessage
-	15, // 12: lantern.cluster.FromWorker.delivery:type_name -> lantern.cluster.Delivery
-	13, // 13: lantern.cluster.FromWorker.detach:type_name -> lantern.cluster.Detach
-	22, // 14: lantern.cluster.FromWorker.outcome:type_name -> lantern.signal.Event
-	23, // 15: lantern.cluster.FromWorker.connections:type_name -> lantern.signal.Connections
-	2,  // 16: lantern.cluster.FromWorker.assignment:type_name -> lantern.cluster.SealedAssignment
-	8,  // 17: lantern.cluster.FromWorker.welcomes:type_name -> lantern.cluster.Welcomes
-	10, // 18: lantern.cluster.FromWorker.roster:type_name -> lantern.cluster.RosterUpdate
-	24, // 19: lantern.cluster.FromWorker.pass:type_name -> lantern.log.Pass
-	4,  // 20: lantern.cluster.FromWorker.evictions:type_name -> lantern.cluster.Evictions
-	25, // 21: lantern.cluster.SealedAssignment.assignment:type_name -> lantern.admin.Assignment
-	26, // 22: lantern.cluster.Evictions.of:type_name -> lantern.log.Worker
-	27, // 23: lantern.cluster.Evictions.requests:type_name -> lantern.cluster.HandoffRequest
-	12, // 24: lantern.cluster.Attach.admission:type_name -> lantern.cluster.Admission
-	12, // 25: lantern.cluster.Attach.expired:type_name -> lantern.cluster.Admission
-	7,  // 26: lantern.cluster.Resumes.items:type_name -> lantern.cluster.Resumption
-	28, // 27: lantern.cluster.Welcomes.common:type_name -> lantern.signal.Attached
-	9,  // 28: lantern.cluster.Welcomes.items:type_name -> lantern.cluster.Welcome
-	29, // 29: lantern.cluster.Welcome.route:type_name -> lantern.signal.Route
-	11, // 30: lantern.cluster.RosterUpdate.items:type_name -> lantern.cluster.RosterItem
-	30, // 31: lantern.cluster.Admission.participant:type_name -> lantern.signal.Participant
-	31, // 32: lantern.cluster.Admission.grants:type_name -> lantern.signal.Grants
-	32, // 33: lantern.cluster.Admission.transport:type_name -> lantern.signal.Transport
-	33, // 34: lantern.cluster.Admission.previous:type_name -> lantern.signal.PreviousStay
-	24, // 35: lantern.cluster.Admission.pass:type_name -> lantern.log.Pass
-	34, // 36: lantern.cluster.Admission.limit:type_name -> lantern.log.Credentials
-	35, // 37: lantern.cluster.Admission.tracks:type_name -> lantern.signal.Track
-	36, // 38: lantern.cluster.Detach.successor:type_name -> lantern.log.Claim
-	37, // 39: lantern.cluster.Command.change:type_name -> lantern.signal.Change
-	38, // 40: lantern.cluster.Command.recorder_report:type_name -> lantern.admin.RecorderReport
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	6,  // 0: lantern.cluster.ToWorker.attach:type_name -> lantern.cluster.Attach
+	14, // 1: lantern.cluster.ToWorker.detach:type_name -> lantern.cluster.Detach
+	18, // 2: lantern.cluster.ToWorker.request:type_name -> lantern.signal.Request
+	19, // 3: lantern.cluster.ToWorker.confirm:type_name -> lantern.signal.Confirm
+	20, // 4: lantern.cluster.ToWorker.report:type_name -> lantern.signal.Report
+	17, // 5: lantern.cluster.ToWorker.command:type_name -> lantern.cluster.Command
+	15, // 6: lantern.cluster.ToWorker.keepalive:type_name -> lantern.cluster.Keepalive
+	7,  // 7: lantern.cluster.ToWorker.resumes:type_name -> lantern.cluster.Resumes
+	21, // 8: lantern.cluster.ToWorker.lossy:type_name -> lantern.signal.LossyMessage
+	5,  // 9: lantern.cluster.ToWorker.evictions:type_name -> lantern.cluster.Evictions
+	4,  // 10: lantern.cluster.ToWorker.dtls:type_name -> lantern.cluster.Dtls
+	22, // 11: lantern.cluster.FromWorker.message:type_name -> lantern.signal.ServerMessage
+	16, // 12: lantern.cluster.FromWorker.delivery:type_name -> lantern.cluster.Delivery
+	14, // 13: lantern.cluster.FromWorker.detach:type_name -> lantern.cluster.Detach
+	23, // 14: lantern.cluster.FromWorker.outcome:type_name -> lantern.signal.Event
+	24, // 15: lantern.cluster.FromWorker.connections:type_name -> lantern.signal.Connections
+	3,  // 16: lantern.cluster.FromWorker.assignment:type_name -> lantern.cluster.SealedAssignment
+	25, // 17: lantern.cluster.FromWorker.arrived:type_name -> lantern.log.Movers
+	9,  // 18: lantern.cluster.FromWorker.welcomes:type_name -> lantern.cluster.Welcomes
+	11, // 19: lantern.cluster.FromWorker.roster:type_name -> lantern.cluster.RosterUpdate
+	26, // 20: lantern.cluster.FromWorker.pass:type_name -> lantern.log.Pass
+	5,  // 21: lantern.cluster.FromWorker.evictions:type_name -> lantern.cluster.Evictions
+	2,  // 22: lantern.cluster.FromWorker.inquiry:type_name -> lantern.cluster.Inquiry
+	25, // 23: lantern.cluster.Inquiry.movers:type_name -> lantern.log.Movers
+	27, // 24: lantern.cluster.SealedAssignment.assignment:type_name -> lantern.admin.Assignment
+	28, // 25: lantern.cluster.Evictions.of:type_name -> lantern.log.Worker
+	29, // 26: lantern.cluster.Evictions.requests:type_name -> lantern.cluster.HandoffRequest
+	13, // 27: lantern.cluster.Attach.admission:type_name -> lantern.cluster.Admission
+	13, // 28: lantern.cluster.Attach.expired:type_name -> lantern.cluster.Admission
+	8,  // 29: lantern.cluster.Resumes.items:type_name -> lantern.cluster.Resumption
+	30, // 30: lantern.cluster.Welcomes.common:type_name -> lantern.signal.Attached
+	10, // 31: lantern.cluster.Welcomes.items:type_name -> lantern.cluster.Welcome
+	31, // 32: lantern.cluster.Welcome.route:type_name -> lantern.signal.Route
+	12, // 33: lantern.cluster.RosterUpdate.items:type_name -> lantern.cluster.RosterItem
+	32, // 34: lantern.cluster.Admission.participant:type_name -> lantern.signal.Participant
+	33, // 35: lantern.cluster.Admission.grants:type_name -> lantern.signal.Grants
+	34, // 36: lantern.cluster.Admission.transport:type_name -> lantern.signal.Transport
+	35, // 37: lantern.cluster.Admission.previous:type_name -> lantern.signal.PreviousStay
+	26, // 38: lantern.cluster.Admission.pass:type_name -> lantern.log.Pass
+	36, // 39: lantern.cluster.Admission.limit:type_name -> lantern.log.Credentials
+	37, // 40: lantern.cluster.Admission.tracks:type_name -> lantern.signal.Track
+	38, // 41: lantern.cluster.Detach.successor:type_name -> lantern.log.Claim
+	39, // 42: lantern.cluster.Command.change:type_name -> lantern.signal.Change
+	40, // 43: lantern.cluster.Command.recorder_report:type_name -> lantern.admin.RecorderReport
+	25, // 44: lantern.cluster.Command.coming:type_name -> lantern.log.Movers
+	25, // 45: lantern.cluster.Command.arrived:type_name -> lantern.log.Movers
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_worker_proto_init() }
@@ -2262,21 +2382,22 @@ func file_clusterpb_worker_proto_init() {
 		(*FromWorker_Outcome)(nil),
 		(*FromWorker_Connections)(nil),
 		(*FromWorker_Assignment)(nil),
+		(*FromWorker_Arrived)(nil),
 		(*FromWorker_Welcomes)(nil),
 		(*FromWorker_Roster)(nil),
 	}
-	file_clusterpb_worker_proto_msgTypes[3].OneofWrappers = []any{
+	file_clusterpb_worker_proto_msgTypes[4].OneofWrappers = []any{
 		(*Dtls_Datagram)(nil),
 		(*Dtls_Keys)(nil),
 	}
-	file_clusterpb_worker_proto_msgTypes[16].OneofWrappers = []any{}
+	file_clusterpb_worker_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_worker_proto_rawDesc), len(file_clusterpb_worker_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

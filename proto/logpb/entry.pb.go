@@ -60,6 +60,8 @@ type Entry struct {
 	//	*Entry_Tallies
 	//	*Entry_LapsedThroughUs
 	//	*Entry_EmptyS
+	//	*Entry_ExpectsMovers
+	//	*Entry_Arrived
 	Detail isEntry_Detail `protobuf_oneof:"detail"`
 	// With a left event, that of the stay. With an ended event, those of the worst stays, worst first. No decision depends on them.
 	Summaries []*signalpb.Summary `protobuf:"bytes,411,rep,name=summaries,proto3" json:"summaries,omitempty"`
@@ -370,6 +372,24 @@ func (x *Entry) GetEmptyS() uint32 {
 	return 0
 }
 
+func (x *Entry) GetExpectsMovers() bool {
+	if x != nil {
+		if x, ok := x.Detail.(*Entry_ExpectsMovers); ok {
+			return x.ExpectsMovers
+		}
+	}
+	return false
+}
+
+func (x *Entry) GetArrived() *Movers {
+	if x != nil {
+		if x, ok := x.Detail.(*Entry_Arrived); ok {
+			return x.Arrived
+		}
+	}
+	return nil
+}
+
 func (x *Entry) GetSummaries() []*signalpb.Summary {
 	if x != nil {
 		return x.Summaries
@@ -616,6 +636,16 @@ type Entry_EmptyS struct {
 	EmptyS uint32 `protobuf:"varint,232,opt,name=empty_s,json=emptyS,proto3,oneof"`
 }
 
+type Entry_ExpectsMovers struct {
+	// Another room has moved people here, who must find this log however late they come. From version 5.
+	ExpectsMovers bool `protobuf:"varint,234,opt,name=expects_movers,json=expectsMovers,proto3,oneof"`
+}
+
+type Entry_Arrived struct {
+	// These have got into the rooms that they were moved to. From version 5.
+	Arrived *Movers `protobuf:"bytes,235,opt,name=arrived,proto3,oneof"`
+}
+
 func (*Entry_Opened) isEntry_Detail() {}
 
 func (*Entry_Credentials) isEntry_Detail() {}
@@ -665,6 +695,10 @@ func (*Entry_Tallies) isEntry_Detail() {}
 func (*Entry_LapsedThroughUs) isEntry_Detail() {}
 
 func (*Entry_EmptyS) isEntry_Detail() {}
+
+func (*Entry_ExpectsMovers) isEntry_Detail() {}
+
+func (*Entry_Arrived) isEntry_Detail() {}
 
 // Moving marks some participants, whose departures are then owed.
 type Moving struct {
@@ -855,10 +889,12 @@ func (x *Pass) GetMovedUs() int64 {
 
 // KeptPass waits for its holder until a time on the room's clock.
 type KeptPass struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SecretHash    []byte                 `protobuf:"bytes,1,opt,name=secret_hash,json=secretHash,proto3" json:"secret_hash,omitempty"`
-	Pass          *Pass                  `protobuf:"bytes,2,opt,name=pass,proto3" json:"pass,omitempty"`
-	UntilUs       int64                  `protobuf:"varint,3,opt,name=until_us,json=untilUs,proto3" json:"until_us,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	SecretHash []byte                 `protobuf:"bytes,1,opt,name=secret_hash,json=secretHash,proto3" json:"secret_hash,omitempty"`
+	Pass       *Pass                  `protobuf:"bytes,2,opt,name=pass,proto3" json:"pass,omitempty"`
+	UntilUs    int64                  `protobuf:"varint,3,opt,name=until_us,json=untilUs,proto3" json:"until_us,omitempty"`
+	// The other room has had her, so her seat here is free.
+	Arrived       bool `protobuf:"varint,4,opt,name=arrived,proto3" json:"arrived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -914,6 +950,58 @@ func (x *KeptPass) GetUntilUs() int64 {
 	return 0
 }
 
+func (x *KeptPass) GetArrived() bool {
+	if x != nil {
+		return x.Arrived
+	}
+	return false
+}
+
+// Movers are people who have been moved from one room to another.
+type Movers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	People        []*Movers_Mover        `protobuf:"bytes,1,rep,name=people,proto3" json:"people,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Movers) Reset() {
+	*x = Movers{}
+	mi := &file_logpb_entry_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Movers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Movers) ProtoMessage() {}
+
+func (x *Movers) ProtoReflect() protoreflect.Message {
+	mi := &file_logpb_entry_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Movers.ProtoReflect.Descriptor instead.
+func (*Movers) Descriptor() ([]byte, []int) {
+	return file_logpb_entry_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Movers) GetPeople() []*Movers_Mover {
+	if x != nil {
+		return x.People
+	}
+	return nil
+}
+
 // Tallies has what an owner has measured of some participants since their last.
 type Tallies struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -924,7 +1012,7 @@ type Tallies struct {
 
 func (x *Tallies) Reset() {
 	*x = Tallies{}
-	mi := &file_logpb_entry_proto_msgTypes[4]
+	mi := &file_logpb_entry_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -936,7 +1024,7 @@ func (x *Tallies) String() string {
 func (*Tallies) ProtoMessage() {}
 
 func (x *Tallies) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[4]
+	mi := &file_logpb_entry_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +1037,7 @@ func (x *Tallies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tallies.ProtoReflect.Descriptor instead.
 func (*Tallies) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{4}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Tallies) GetTallies() []*Tally {
@@ -989,7 +1077,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_logpb_entry_proto_msgTypes[5]
+	mi := &file_logpb_entry_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1089,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[5]
+	mi := &file_logpb_entry_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +1102,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{5}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Tally) GetParticipant() uint32 {
@@ -1159,7 +1247,7 @@ type Scene struct {
 
 func (x *Scene) Reset() {
 	*x = Scene{}
-	mi := &file_logpb_entry_proto_msgTypes[6]
+	mi := &file_logpb_entry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1259,7 @@ func (x *Scene) String() string {
 func (*Scene) ProtoMessage() {}
 
 func (x *Scene) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[6]
+	mi := &file_logpb_entry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1272,7 @@ func (x *Scene) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scene.ProtoReflect.Descriptor instead.
 func (*Scene) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{6}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Scene) GetRoster() *signalpb.Roster {
@@ -1239,7 +1327,7 @@ type Recording struct {
 
 func (x *Recording) Reset() {
 	*x = Recording{}
-	mi := &file_logpb_entry_proto_msgTypes[7]
+	mi := &file_logpb_entry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1339,7 @@ func (x *Recording) String() string {
 func (*Recording) ProtoMessage() {}
 
 func (x *Recording) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[7]
+	mi := &file_logpb_entry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1352,7 @@ func (x *Recording) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recording.ProtoReflect.Descriptor instead.
 func (*Recording) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{7}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Recording) GetShown() *adminpb.Recording {
@@ -1337,7 +1425,7 @@ type Saved struct {
 
 func (x *Saved) Reset() {
 	*x = Saved{}
-	mi := &file_logpb_entry_proto_msgTypes[8]
+	mi := &file_logpb_entry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1437,7 @@ func (x *Saved) String() string {
 func (*Saved) ProtoMessage() {}
 
 func (x *Saved) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[8]
+	mi := &file_logpb_entry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1450,7 @@ func (x *Saved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Saved.ProtoReflect.Descriptor instead.
 func (*Saved) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{8}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Saved) GetMetadata() string {
@@ -1414,7 +1502,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_logpb_entry_proto_msgTypes[9]
+	mi := &file_logpb_entry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1514,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[9]
+	mi := &file_logpb_entry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1527,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{9}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Timeline) GetStarted() *Moment {
@@ -1496,7 +1584,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_logpb_entry_proto_msgTypes[10]
+	mi := &file_logpb_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1596,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[10]
+	mi := &file_logpb_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1609,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{10}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Moment) GetPosition() uint64 {
@@ -1550,7 +1638,7 @@ type Saving struct {
 
 func (x *Saving) Reset() {
 	*x = Saving{}
-	mi := &file_logpb_entry_proto_msgTypes[11]
+	mi := &file_logpb_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1650,7 @@ func (x *Saving) String() string {
 func (*Saving) ProtoMessage() {}
 
 func (x *Saving) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[11]
+	mi := &file_logpb_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1663,7 @@ func (x *Saving) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Saving.ProtoReflect.Descriptor instead.
 func (*Saving) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{11}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Saving) GetSaved() *Saved {
@@ -1609,7 +1697,7 @@ type Stay struct {
 
 func (x *Stay) Reset() {
 	*x = Stay{}
-	mi := &file_logpb_entry_proto_msgTypes[12]
+	mi := &file_logpb_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1621,7 +1709,7 @@ func (x *Stay) String() string {
 func (*Stay) ProtoMessage() {}
 
 func (x *Stay) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[12]
+	mi := &file_logpb_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1634,7 +1722,7 @@ func (x *Stay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stay.ProtoReflect.Descriptor instead.
 func (*Stay) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{12}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Stay) GetParticipant() uint32 {
@@ -1709,7 +1797,7 @@ type Arrivals struct {
 
 func (x *Arrivals) Reset() {
 	*x = Arrivals{}
-	mi := &file_logpb_entry_proto_msgTypes[13]
+	mi := &file_logpb_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1721,7 +1809,7 @@ func (x *Arrivals) String() string {
 func (*Arrivals) ProtoMessage() {}
 
 func (x *Arrivals) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[13]
+	mi := &file_logpb_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1734,7 +1822,7 @@ func (x *Arrivals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrivals.ProtoReflect.Descriptor instead.
 func (*Arrivals) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{13}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Arrivals) GetHorizonUs() int64 {
@@ -1799,7 +1887,7 @@ type Presence struct {
 
 func (x *Presence) Reset() {
 	*x = Presence{}
-	mi := &file_logpb_entry_proto_msgTypes[14]
+	mi := &file_logpb_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1811,7 +1899,7 @@ func (x *Presence) String() string {
 func (*Presence) ProtoMessage() {}
 
 func (x *Presence) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[14]
+	mi := &file_logpb_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1824,7 +1912,7 @@ func (x *Presence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Presence.ProtoReflect.Descriptor instead.
 func (*Presence) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{14}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Presence) GetMediaOnly() []uint32 {
@@ -1859,7 +1947,7 @@ type Absence struct {
 
 func (x *Absence) Reset() {
 	*x = Absence{}
-	mi := &file_logpb_entry_proto_msgTypes[15]
+	mi := &file_logpb_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1871,7 +1959,7 @@ func (x *Absence) String() string {
 func (*Absence) ProtoMessage() {}
 
 func (x *Absence) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[15]
+	mi := &file_logpb_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1884,7 +1972,7 @@ func (x *Absence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Absence.ProtoReflect.Descriptor instead.
 func (*Absence) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{15}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Absence) GetParticipant() uint32 {
@@ -1921,7 +2009,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_logpb_entry_proto_msgTypes[16]
+	mi := &file_logpb_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1933,7 +2021,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[16]
+	mi := &file_logpb_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1946,7 +2034,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{16}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Settings) GetVersion() uint32 {
@@ -2031,7 +2119,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_logpb_entry_proto_msgTypes[17]
+	mi := &file_logpb_entry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2043,7 +2131,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[17]
+	mi := &file_logpb_entry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2056,7 +2144,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{17}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Credentials) GetSecretHash() []byte {
@@ -2175,7 +2263,7 @@ type Override struct {
 
 func (x *Override) Reset() {
 	*x = Override{}
-	mi := &file_logpb_entry_proto_msgTypes[18]
+	mi := &file_logpb_entry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2187,7 +2275,7 @@ func (x *Override) String() string {
 func (*Override) ProtoMessage() {}
 
 func (x *Override) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[18]
+	mi := &file_logpb_entry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2200,7 +2288,7 @@ func (x *Override) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Override.ProtoReflect.Descriptor instead.
 func (*Override) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{18}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Override) GetSigned() *signalpb.Grants {
@@ -2259,7 +2347,7 @@ type Superseded struct {
 
 func (x *Superseded) Reset() {
 	*x = Superseded{}
-	mi := &file_logpb_entry_proto_msgTypes[19]
+	mi := &file_logpb_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2271,7 +2359,7 @@ func (x *Superseded) String() string {
 func (*Superseded) ProtoMessage() {}
 
 func (x *Superseded) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[19]
+	mi := &file_logpb_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2284,7 +2372,7 @@ func (x *Superseded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Superseded.ProtoReflect.Descriptor instead.
 func (*Superseded) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{19}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Superseded) GetDenials() *signalpb.GrantsChange {
@@ -2324,7 +2412,7 @@ type Ruling struct {
 
 func (x *Ruling) Reset() {
 	*x = Ruling{}
-	mi := &file_logpb_entry_proto_msgTypes[20]
+	mi := &file_logpb_entry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2336,7 +2424,7 @@ func (x *Ruling) String() string {
 func (*Ruling) ProtoMessage() {}
 
 func (x *Ruling) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[20]
+	mi := &file_logpb_entry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2349,7 +2437,7 @@ func (x *Ruling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ruling.ProtoReflect.Descriptor instead.
 func (*Ruling) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{20}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Ruling) GetValue() string {
@@ -2396,7 +2484,7 @@ type Guest struct {
 
 func (x *Guest) Reset() {
 	*x = Guest{}
-	mi := &file_logpb_entry_proto_msgTypes[21]
+	mi := &file_logpb_entry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2408,7 +2496,7 @@ func (x *Guest) String() string {
 func (*Guest) ProtoMessage() {}
 
 func (x *Guest) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[21]
+	mi := &file_logpb_entry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2421,7 +2509,7 @@ func (x *Guest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guest.ProtoReflect.Descriptor instead.
 func (*Guest) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{21}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Guest) GetGuest() *signalpb.Guest {
@@ -2465,7 +2553,7 @@ type Exit struct {
 	Identity string                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
 	// 0 for a guest.
 	Participant uint32 `protobuf:"varint,2,opt,name=participant,proto3" json:"participant,omitempty"`
-	// For a guest, in microseconds since 1970. It is 0 once her time to come back has lapsed.
+	// In microseconds since 1970. It is 0 once a guest's time to come back has lapsed, and for a stay that a new era ended.
 	TimeUs        int64 `protobuf:"varint,3,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2473,7 +2561,7 @@ type Exit struct {
 
 func (x *Exit) Reset() {
 	*x = Exit{}
-	mi := &file_logpb_entry_proto_msgTypes[22]
+	mi := &file_logpb_entry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2485,7 +2573,7 @@ func (x *Exit) String() string {
 func (*Exit) ProtoMessage() {}
 
 func (x *Exit) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[22]
+	mi := &file_logpb_entry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2498,7 +2586,7 @@ func (x *Exit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exit.ProtoReflect.Descriptor instead.
 func (*Exit) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{22}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Exit) GetIdentity() string {
@@ -2536,7 +2624,7 @@ type Keys struct {
 
 func (x *Keys) Reset() {
 	*x = Keys{}
-	mi := &file_logpb_entry_proto_msgTypes[23]
+	mi := &file_logpb_entry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2548,7 +2636,7 @@ func (x *Keys) String() string {
 func (*Keys) ProtoMessage() {}
 
 func (x *Keys) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[23]
+	mi := &file_logpb_entry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2561,7 +2649,7 @@ func (x *Keys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keys.ProtoReflect.Descriptor instead.
 func (*Keys) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{23}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Keys) GetParticipant() uint32 {
@@ -2595,7 +2683,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_logpb_entry_proto_msgTypes[24]
+	mi := &file_logpb_entry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2607,7 +2695,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[24]
+	mi := &file_logpb_entry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2620,7 +2708,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{24}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Checkpoint) GetProgress() []*Progress {
@@ -2652,7 +2740,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_logpb_entry_proto_msgTypes[25]
+	mi := &file_logpb_entry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2664,7 +2752,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[25]
+	mi := &file_logpb_entry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2677,7 +2765,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{25}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Progress) GetParticipant() uint32 {
@@ -2767,7 +2855,7 @@ type Slot struct {
 
 func (x *Slot) Reset() {
 	*x = Slot{}
-	mi := &file_logpb_entry_proto_msgTypes[26]
+	mi := &file_logpb_entry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2779,7 +2867,7 @@ func (x *Slot) String() string {
 func (*Slot) ProtoMessage() {}
 
 func (x *Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[26]
+	mi := &file_logpb_entry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2792,7 +2880,7 @@ func (x *Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slot.ProtoReflect.Descriptor instead.
 func (*Slot) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{26}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Slot) GetNumber() uint32 {
@@ -2913,7 +3001,7 @@ type Mapping struct {
 
 func (x *Mapping) Reset() {
 	*x = Mapping{}
-	mi := &file_logpb_entry_proto_msgTypes[27]
+	mi := &file_logpb_entry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2925,7 +3013,7 @@ func (x *Mapping) String() string {
 func (*Mapping) ProtoMessage() {}
 
 func (x *Mapping) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[27]
+	mi := &file_logpb_entry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2938,7 +3026,7 @@ func (x *Mapping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mapping.ProtoReflect.Descriptor instead.
 func (*Mapping) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{27}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Mapping) GetTrack() uint32 {
@@ -3011,7 +3099,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_logpb_entry_proto_msgTypes[28]
+	mi := &file_logpb_entry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3023,7 +3111,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[28]
+	mi := &file_logpb_entry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3036,7 +3124,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{28}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Block) GetFloor() uint64 {
@@ -3095,7 +3183,7 @@ type Inbound struct {
 
 func (x *Inbound) Reset() {
 	*x = Inbound{}
-	mi := &file_logpb_entry_proto_msgTypes[29]
+	mi := &file_logpb_entry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3107,7 +3195,7 @@ func (x *Inbound) String() string {
 func (*Inbound) ProtoMessage() {}
 
 func (x *Inbound) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[29]
+	mi := &file_logpb_entry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3120,7 +3208,7 @@ func (x *Inbound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inbound.ProtoReflect.Descriptor instead.
 func (*Inbound) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{29}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Inbound) GetSsrc() uint32 {
@@ -3323,7 +3411,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_logpb_entry_proto_msgTypes[30]
+	mi := &file_logpb_entry_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3335,7 +3423,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[30]
+	mi := &file_logpb_entry_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3348,7 +3436,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{30}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *State) GetPosition() uint64 {
@@ -3705,7 +3793,7 @@ type Tenure struct {
 
 func (x *Tenure) Reset() {
 	*x = Tenure{}
-	mi := &file_logpb_entry_proto_msgTypes[31]
+	mi := &file_logpb_entry_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3717,7 +3805,7 @@ func (x *Tenure) String() string {
 func (*Tenure) ProtoMessage() {}
 
 func (x *Tenure) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[31]
+	mi := &file_logpb_entry_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3730,7 +3818,7 @@ func (x *Tenure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenure.ProtoReflect.Descriptor instead.
 func (*Tenure) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{31}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Tenure) GetEpoch() uint64 {
@@ -3764,7 +3852,7 @@ type Predecessor struct {
 
 func (x *Predecessor) Reset() {
 	*x = Predecessor{}
-	mi := &file_logpb_entry_proto_msgTypes[32]
+	mi := &file_logpb_entry_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3776,7 +3864,7 @@ func (x *Predecessor) String() string {
 func (*Predecessor) ProtoMessage() {}
 
 func (x *Predecessor) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[32]
+	mi := &file_logpb_entry_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3789,7 +3877,7 @@ func (x *Predecessor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Predecessor.ProtoReflect.Descriptor instead.
 func (*Predecessor) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{32}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Predecessor) GetWorker() *Worker {
@@ -3838,7 +3926,7 @@ type Break struct {
 
 func (x *Break) Reset() {
 	*x = Break{}
-	mi := &file_logpb_entry_proto_msgTypes[33]
+	mi := &file_logpb_entry_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3850,7 +3938,7 @@ func (x *Break) String() string {
 func (*Break) ProtoMessage() {}
 
 func (x *Break) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[33]
+	mi := &file_logpb_entry_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3863,7 +3951,7 @@ func (x *Break) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Break.ProtoReflect.Descriptor instead.
 func (*Break) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{33}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Break) GetEpoch() uint64 {
@@ -3922,7 +4010,7 @@ type Former struct {
 
 func (x *Former) Reset() {
 	*x = Former{}
-	mi := &file_logpb_entry_proto_msgTypes[34]
+	mi := &file_logpb_entry_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3934,7 +4022,7 @@ func (x *Former) String() string {
 func (*Former) ProtoMessage() {}
 
 func (x *Former) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[34]
+	mi := &file_logpb_entry_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3947,7 +4035,7 @@ func (x *Former) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Former.ProtoReflect.Descriptor instead.
 func (*Former) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{34}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Former) GetIdentity() string {
@@ -4110,7 +4198,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_logpb_entry_proto_msgTypes[35]
+	mi := &file_logpb_entry_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4122,7 +4210,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[35]
+	mi := &file_logpb_entry_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4135,7 +4223,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{35}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Removal) GetIdentity() string {
@@ -4196,7 +4284,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_logpb_entry_proto_msgTypes[36]
+	mi := &file_logpb_entry_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4208,7 +4296,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[36]
+	mi := &file_logpb_entry_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4221,7 +4309,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{36}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Command) GetId() uint64 {
@@ -4319,7 +4407,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_logpb_entry_proto_msgTypes[37]
+	mi := &file_logpb_entry_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4331,7 +4419,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_logpb_entry_proto_msgTypes[37]
+	mi := &file_logpb_entry_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4344,7 +4432,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_logpb_entry_proto_rawDescGZIP(), []int{37}
+	return file_logpb_entry_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Member) GetParticipant() *signalpb.Participant {
@@ -4550,11 +4638,64 @@ func (x *Member) GetRulings() map[string]*Ruling {
 	return nil
 }
 
+type Movers_Mover struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Identity string                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	// As in her Pass.
+	MovedUs       int64 `protobuf:"varint,2,opt,name=moved_us,json=movedUs,proto3" json:"moved_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Movers_Mover) Reset() {
+	*x = Movers_Mover{}
+	mi := &file_logpb_entry_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Movers_Mover) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Movers_Mover) ProtoMessage() {}
+
+func (x *Movers_Mover) ProtoReflect() protoreflect.Message {
+	mi := &file_logpb_entry_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Movers_Mover.ProtoReflect.Descriptor instead.
+func (*Movers_Mover) Descriptor() ([]byte, []int) {
+	return file_logpb_entry_proto_rawDescGZIP(), []int{4, 0}
+}
+
+func (x *Movers_Mover) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
+}
+
+func (x *Movers_Mover) GetMovedUs() int64 {
+	if x != nil {
+		return x.MovedUs
+	}
+	return 0
+}
+
 var File_logpb_entry_proto protoreflect.FileDescriptor
 
 const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x17adminpb/recording.proto\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x16signalpb/summary.proto\"\x8f\x0e\n" +
+	"\x11logpb/entry.proto\x12\vlantern.log\x1a\x17adminpb/recording.proto\x1a\x12logpb/record.proto\x1a\x13signalpb/room.proto\x1a\x16signalpb/summary.proto\"\xeb\x0e\n" +
 	"\x05Entry\x12+\n" +
 	"\x05event\x18\x01 \x01(\v2\x15.lantern.signal.EventR\x05event\x12/\n" +
 	"\x06opened\x18\x02 \x01(\v2\x15.lantern.log.SettingsH\x00R\x06opened\x12<\n" +
@@ -4583,7 +4724,9 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x06moving\x18\xb4\x01 \x01(\v2\x13.lantern.log.MovingH\x00R\x06moving\x121\n" +
 	"\atallies\x18\x9a\x03 \x01(\v2\x14.lantern.log.TalliesH\x00R\atallies\x12-\n" +
 	"\x11lapsed_through_us\x18\xe6\x01 \x01(\x03H\x00R\x0flapsedThroughUs\x12\x1a\n" +
-	"\aempty_s\x18\xe8\x01 \x01(\rH\x00R\x06emptyS\x126\n" +
+	"\aempty_s\x18\xe8\x01 \x01(\rH\x00R\x06emptyS\x12(\n" +
+	"\x0eexpects_movers\x18\xea\x01 \x01(\bH\x00R\rexpectsMovers\x120\n" +
+	"\aarrived\x18\xeb\x01 \x01(\v2\x13.lantern.log.MoversH\x00R\aarrived\x126\n" +
 	"\tsummaries\x18\x9b\x03 \x03(\v2\x17.lantern.signal.SummaryR\tsummaries\x12.\n" +
 	"\abrought\x18\xb5\x01 \x01(\v2\x13.lantern.log.FormerR\abrought\x12\x1a\n" +
 	"\bmoved_us\x18\xe9\x01 \x01(\x03R\amovedUs\x124\n" +
@@ -4621,12 +4764,18 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x04from\x18\b \x01(\tR\x04from\x12\x1d\n" +
 	"\n" +
 	"expires_us\x18\t \x01(\x03R\texpiresUs\x12\x1a\n" +
-	"\bmoved_us\x18\xe6\x01 \x01(\x03R\amovedUs\"m\n" +
+	"\bmoved_us\x18\xe6\x01 \x01(\x03R\amovedUs\"\x87\x01\n" +
 	"\bKeptPass\x12\x1f\n" +
 	"\vsecret_hash\x18\x01 \x01(\fR\n" +
 	"secretHash\x12%\n" +
 	"\x04pass\x18\x02 \x01(\v2\x11.lantern.log.PassR\x04pass\x12\x19\n" +
-	"\buntil_us\x18\x03 \x01(\x03R\auntilUs\"7\n" +
+	"\buntil_us\x18\x03 \x01(\x03R\auntilUs\x12\x18\n" +
+	"\aarrived\x18\x04 \x01(\bR\aarrived\"{\n" +
+	"\x06Movers\x121\n" +
+	"\x06people\x18\x01 \x03(\v2\x19.lantern.log.Movers.MoverR\x06people\x1a>\n" +
+	"\x05Mover\x12\x1a\n" +
+	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x19\n" +
+	"\bmoved_us\x18\x02 \x01(\x03R\amovedUs\"7\n" +
 	"\aTallies\x12,\n" +
 	"\atallies\x18\x01 \x03(\v2\x12.lantern.log.TallyR\atallies\"\x85\x05\n" +
 	"\x05Tally\x12 \n" +
@@ -5030,172 +5179,176 @@ func file_logpb_entry_proto_rawDescGZIP() []byte {
 	return file_logpb_entry_proto_rawDescData
 }
 
-var file_logpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_logpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_logpb_entry_proto_goTypes = []any{
 	(*Entry)(nil),                 // 0: lantern.log.Entry
 	(*Moving)(nil),                // 1: lantern.log.Moving
 	(*Pass)(nil),                  // 2: lantern.log.Pass
 	(*KeptPass)(nil),              // 3: lantern.log.KeptPass
-	(*Tallies)(nil),               // 4: lantern.log.Tallies
-	(*Tally)(nil),                 // 5: lantern.log.Tally
-	(*Scene)(nil),                 // 6: lantern.log.Scene
-	(*Recording)(nil),             // 7: lantern.log.Recording
-	(*Saved)(nil),                 // 8: lantern.log.Saved
-	(*Timeline)(nil),              // 9: lantern.log.Timeline
-	(*Moment)(nil),                // 10: lantern.log.Moment
-	(*Saving)(nil),                // 11: lantern.log.Saving
-	(*Stay)(nil),                  // 12: lantern.log.Stay
-	(*Arrivals)(nil),              // 13: lantern.log.Arrivals
-	(*Presence)(nil),              // 14: lantern.log.Presence
-	(*Absence)(nil),               // 15: lantern.log.Absence
-	(*Settings)(nil),              // 16: lantern.log.Settings
-	(*Credentials)(nil),           // 17: lantern.log.Credentials
-	(*Override)(nil),              // 18: lantern.log.Override
-	(*Superseded)(nil),            // 19: lantern.log.Superseded
-	(*Ruling)(nil),                // 20: lantern.log.Ruling
-	(*Guest)(nil),                 // 21: lantern.log.Guest
-	(*Exit)(nil),                  // 22: lantern.log.Exit
-	(*Keys)(nil),                  // 23: lantern.log.Keys
-	(*Checkpoint)(nil),            // 24: lantern.log.Checkpoint
-	(*Progress)(nil),              // 25: lantern.log.Progress
-	(*Slot)(nil),                  // 26: lantern.log.Slot
-	(*Mapping)(nil),               // 27: lantern.log.Mapping
-	(*Block)(nil),                 // 28: lantern.log.Block
-	(*Inbound)(nil),               // 29: lantern.log.Inbound
-	(*State)(nil),                 // 30: lantern.log.State
-	(*Tenure)(nil),                // 31: lantern.log.Tenure
-	(*Predecessor)(nil),           // 32: lantern.log.Predecessor
-	(*Break)(nil),                 // 33: lantern.log.Break
-	(*Former)(nil),                // 34: lantern.log.Former
-	(*Removal)(nil),               // 35: lantern.log.Removal
-	(*Command)(nil),               // 36: lantern.log.Command
-	(*Member)(nil),                // 37: lantern.log.Member
-	nil,                           // 38: lantern.log.Override.SetUsEntry
-	nil,                           // 39: lantern.log.Former.AdminAttributesEntry
-	nil,                           // 40: lantern.log.Former.RulingsEntry
-	nil,                           // 41: lantern.log.Member.RulingsEntry
-	(*signalpb.Event)(nil),        // 42: lantern.signal.Event
-	(*signalpb.Transport)(nil),    // 43: lantern.signal.Transport
-	(*signalpb.Summary)(nil),      // 44: lantern.signal.Summary
-	(*signalpb.Participant)(nil),  // 45: lantern.signal.Participant
-	(*signalpb.Grants)(nil),       // 46: lantern.signal.Grants
-	(*signalpb.Freezes)(nil),      // 47: lantern.signal.Freezes
-	(*signalpb.Roster)(nil),       // 48: lantern.signal.Roster
-	(*adminpb.Recording)(nil),     // 49: lantern.admin.Recording
-	(*signalpb.Policy)(nil),       // 50: lantern.signal.Policy
-	(*signalpb.GrantsChange)(nil), // 51: lantern.signal.GrantsChange
-	(*signalpb.Guest)(nil),        // 52: lantern.signal.Guest
-	(*signalpb.Track)(nil),        // 53: lantern.signal.Track
-	(signalpb.End_Reason)(0),      // 54: lantern.signal.End.Reason
-	(*Worker)(nil),                // 55: lantern.log.Worker
-	(signalpb.Source)(0),          // 56: lantern.signal.Source
-	(*signalpb.Subscription)(nil), // 57: lantern.signal.Subscription
-	(signalpb.SlotKind)(0),        // 58: lantern.signal.SlotKind
+	(*Movers)(nil),                // 4: lantern.log.Movers
+	(*Tallies)(nil),               // 5: lantern.log.Tallies
+	(*Tally)(nil),                 // 6: lantern.log.Tally
+	(*Scene)(nil),                 // 7: lantern.log.Scene
+	(*Recording)(nil),             // 8: lantern.log.Recording
+	(*Saved)(nil),                 // 9: lantern.log.Saved
+	(*Timeline)(nil),              // 10: lantern.log.Timeline
+	(*Moment)(nil),                // 11: lantern.log.Moment
+	(*Saving)(nil),                // 12: lantern.log.Saving
+	(*Stay)(nil),                  // 13: lantern.log.Stay
+	(*Arrivals)(nil),              // 14: lantern.log.Arrivals
+	(*Presence)(nil),              // 15: lantern.log.Presence
+	(*Absence)(nil),               // 16: lantern.log.Absence
+	(*Settings)(nil),              // 17: lantern.log.Settings
+	(*Credentials)(nil),           // 18: lantern.log.Credentials
+	(*Override)(nil),              // 19: lantern.log.Override
+	(*Superseded)(nil),            // 20: lantern.log.Superseded
+	(*Ruling)(nil),                // 21: lantern.log.Ruling
+	(*Guest)(nil),                 // 22: lantern.log.Guest
+	(*Exit)(nil),                  // 23: lantern.log.Exit
+	(*Keys)(nil),                  // 24: lantern.log.Keys
+	(*Checkpoint)(nil),            // 25: lantern.log.Checkpoint
+	(*Progress)(nil),              // 26: lantern.log.Progress
+	(*Slot)(nil),                  // 27: lantern.log.Slot
+	(*Mapping)(nil),               // 28: lantern.log.Mapping
+	(*Block)(nil),                 // 29: lantern.log.Block
+	(*Inbound)(nil),               // 30: lantern.log.Inbound
+	(*State)(nil),                 // 31: lantern.log.State
+	(*Tenure)(nil),                // 32: lantern.log.Tenure
+	(*Predecessor)(nil),           // 33: lantern.log.Predecessor
+	(*Break)(nil),                 // 34: lantern.log.Break
+	(*Former)(nil),                // 35: lantern.log.Former
+	(*Removal)(nil),               // 36: lantern.log.Removal
+	(*Command)(nil),               // 37: lantern.log.Command
+	(*Member)(nil),                // 38: lantern.log.Member
+	(*Movers_Mover)(nil),          // 39: lantern.log.Movers.Mover
+	nil,                           // 40: lantern.log.Override.SetUsEntry
+	nil,                           // 41: lantern.log.Former.AdminAttributesEntry
+	nil,                           // 42: lantern.log.Former.RulingsEntry
+	nil,                           // 43: lantern.log.Member.RulingsEntry
+	(*signalpb.Event)(nil),        // 44: lantern.signal.Event
+	(*signalpb.Transport)(nil),    // 45: lantern.signal.Transport
+	(*signalpb.Summary)(nil),      // 46: lantern.signal.Summary
+	(*signalpb.Participant)(nil),  // 47: lantern.signal.Participant
+	(*signalpb.Grants)(nil),       // 48: lantern.signal.Grants
+	(*signalpb.Freezes)(nil),      // 49: lantern.signal.Freezes
+	(*signalpb.Roster)(nil),       // 50: lantern.signal.Roster
+	(*adminpb.Recording)(nil),     // 51: lantern.admin.Recording
+	(*signalpb.Policy)(nil),       // 52: lantern.signal.Policy
+	(*signalpb.GrantsChange)(nil), // 53: lantern.signal.GrantsChange
+	(*signalpb.Guest)(nil),        // 54: lantern.signal.Guest
+	(*signalpb.Track)(nil),        // 55: lantern.signal.Track
+	(signalpb.End_Reason)(0),      // 56: lantern.signal.End.Reason
+	(*Worker)(nil),                // 57: lantern.log.Worker
+	(signalpb.Source)(0),          // 58: lantern.signal.Source
+	(*signalpb.Subscription)(nil), // 59: lantern.signal.Subscription
+	(signalpb.SlotKind)(0),        // 60: lantern.signal.SlotKind
 }
 var file_logpb_entry_proto_depIdxs = []int32{
-	42, // 0: lantern.log.Entry.event:type_name -> lantern.signal.Event
-	16, // 1: lantern.log.Entry.opened:type_name -> lantern.log.Settings
-	17, // 2: lantern.log.Entry.credentials:type_name -> lantern.log.Credentials
-	43, // 3: lantern.log.Entry.transport:type_name -> lantern.signal.Transport
-	23, // 4: lantern.log.Entry.keys:type_name -> lantern.log.Keys
-	24, // 5: lantern.log.Entry.checkpoint:type_name -> lantern.log.Checkpoint
-	14, // 6: lantern.log.Entry.presence:type_name -> lantern.log.Presence
-	18, // 7: lantern.log.Entry.override:type_name -> lantern.log.Override
-	21, // 8: lantern.log.Entry.guest:type_name -> lantern.log.Guest
-	34, // 9: lantern.log.Entry.recovered:type_name -> lantern.log.Former
-	7,  // 10: lantern.log.Entry.recording:type_name -> lantern.log.Recording
-	1,  // 11: lantern.log.Entry.moving:type_name -> lantern.log.Moving
-	4,  // 12: lantern.log.Entry.tallies:type_name -> lantern.log.Tallies
-	44, // 13: lantern.log.Entry.summaries:type_name -> lantern.signal.Summary
-	34, // 14: lantern.log.Entry.brought:type_name -> lantern.log.Former
-	45, // 15: lantern.log.Entry.sender:type_name -> lantern.signal.Participant
-	12, // 16: lantern.log.Entry.stays:type_name -> lantern.log.Stay
-	11, // 17: lantern.log.Entry.saving:type_name -> lantern.log.Saving
-	6,  // 18: lantern.log.Entry.scene:type_name -> lantern.log.Scene
-	18, // 19: lantern.log.Moving.override:type_name -> lantern.log.Override
-	45, // 20: lantern.log.Pass.participant:type_name -> lantern.signal.Participant
-	46, // 21: lantern.log.Pass.grants:type_name -> lantern.signal.Grants
-	34, // 22: lantern.log.Pass.decided:type_name -> lantern.log.Former
-	2,  // 23: lantern.log.KeptPass.pass:type_name -> lantern.log.Pass
-	5,  // 24: lantern.log.Tallies.tallies:type_name -> lantern.log.Tally
-	47, // 25: lantern.log.Tally.freezes:type_name -> lantern.signal.Freezes
-	48, // 26: lantern.log.Scene.roster:type_name -> lantern.signal.Roster
-	49, // 27: lantern.log.Recording.shown:type_name -> lantern.admin.Recording
-	50, // 28: lantern.log.Saved.policy:type_name -> lantern.signal.Policy
-	9,  // 29: lantern.log.Saved.timeline:type_name -> lantern.log.Timeline
-	10, // 30: lantern.log.Timeline.started:type_name -> lantern.log.Moment
-	10, // 31: lantern.log.Timeline.detached:type_name -> lantern.log.Moment
-	10, // 32: lantern.log.Timeline.ended:type_name -> lantern.log.Moment
-	10, // 33: lantern.log.Timeline.configured:type_name -> lantern.log.Moment
-	8,  // 34: lantern.log.Saving.saved:type_name -> lantern.log.Saved
-	46, // 35: lantern.log.Stay.grants:type_name -> lantern.signal.Grants
-	15, // 36: lantern.log.Presence.absences:type_name -> lantern.log.Absence
-	46, // 37: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
-	43, // 38: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
-	18, // 39: lantern.log.Credentials.override:type_name -> lantern.log.Override
-	46, // 40: lantern.log.Override.signed:type_name -> lantern.signal.Grants
-	51, // 41: lantern.log.Override.change:type_name -> lantern.signal.GrantsChange
-	46, // 42: lantern.log.Override.decided_for:type_name -> lantern.signal.Grants
-	19, // 43: lantern.log.Override.superseded:type_name -> lantern.log.Superseded
-	38, // 44: lantern.log.Override.set_us:type_name -> lantern.log.Override.SetUsEntry
-	51, // 45: lantern.log.Superseded.denials:type_name -> lantern.signal.GrantsChange
-	46, // 46: lantern.log.Superseded.decided_for:type_name -> lantern.signal.Grants
-	52, // 47: lantern.log.Guest.guest:type_name -> lantern.signal.Guest
-	46, // 48: lantern.log.Guest.grants:type_name -> lantern.signal.Grants
-	25, // 49: lantern.log.Checkpoint.progress:type_name -> lantern.log.Progress
-	26, // 50: lantern.log.Progress.slots:type_name -> lantern.log.Slot
-	29, // 51: lantern.log.Progress.inbound:type_name -> lantern.log.Inbound
-	28, // 52: lantern.log.Slot.media:type_name -> lantern.log.Block
-	28, // 53: lantern.log.Slot.rtx:type_name -> lantern.log.Block
-	28, // 54: lantern.log.Slot.rtcp:type_name -> lantern.log.Block
-	27, // 55: lantern.log.Slot.mapping:type_name -> lantern.log.Mapping
-	16, // 56: lantern.log.State.settings:type_name -> lantern.log.Settings
-	37, // 57: lantern.log.State.members:type_name -> lantern.log.Member
-	53, // 58: lantern.log.State.tracks:type_name -> lantern.signal.Track
-	36, // 59: lantern.log.State.commands:type_name -> lantern.log.Command
-	54, // 60: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
-	35, // 61: lantern.log.State.removals:type_name -> lantern.log.Removal
-	34, // 62: lantern.log.State.formers:type_name -> lantern.log.Former
-	50, // 63: lantern.log.State.policy:type_name -> lantern.signal.Policy
-	21, // 64: lantern.log.State.guests:type_name -> lantern.log.Guest
-	13, // 65: lantern.log.State.arrivals:type_name -> lantern.log.Arrivals
-	33, // 66: lantern.log.State.breaks:type_name -> lantern.log.Break
-	34, // 67: lantern.log.State.decided:type_name -> lantern.log.Former
-	52, // 68: lantern.log.State.returning:type_name -> lantern.signal.Guest
-	32, // 69: lantern.log.State.predecessors:type_name -> lantern.log.Predecessor
-	34, // 70: lantern.log.State.sleepers:type_name -> lantern.log.Former
-	31, // 71: lantern.log.State.tenures:type_name -> lantern.log.Tenure
-	34, // 72: lantern.log.State.continued:type_name -> lantern.log.Former
-	8,  // 73: lantern.log.State.saved:type_name -> lantern.log.Saved
-	7,  // 74: lantern.log.State.recordings:type_name -> lantern.log.Recording
-	3,  // 75: lantern.log.State.passes:type_name -> lantern.log.KeptPass
-	22, // 76: lantern.log.State.stay_exits:type_name -> lantern.log.Exit
-	22, // 77: lantern.log.State.guest_exits:type_name -> lantern.log.Exit
-	9,  // 78: lantern.log.State.timeline:type_name -> lantern.log.Timeline
-	55, // 79: lantern.log.Predecessor.worker:type_name -> lantern.log.Worker
-	39, // 80: lantern.log.Former.admin_attributes:type_name -> lantern.log.Former.AdminAttributesEntry
-	18, // 81: lantern.log.Former.override:type_name -> lantern.log.Override
-	56, // 82: lantern.log.Former.silenced:type_name -> lantern.signal.Source
-	46, // 83: lantern.log.Former.grants:type_name -> lantern.signal.Grants
-	40, // 84: lantern.log.Former.rulings:type_name -> lantern.log.Former.RulingsEntry
-	42, // 85: lantern.log.Command.outcome:type_name -> lantern.signal.Event
-	45, // 86: lantern.log.Member.participant:type_name -> lantern.signal.Participant
-	17, // 87: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
-	57, // 88: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
-	25, // 89: lantern.log.Member.progress:type_name -> lantern.log.Progress
-	18, // 90: lantern.log.Member.override:type_name -> lantern.log.Override
-	56, // 91: lantern.log.Member.silenced:type_name -> lantern.signal.Source
-	56, // 92: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
-	58, // 93: lantern.log.Member.added_slots:type_name -> lantern.signal.SlotKind
-	5,  // 94: lantern.log.Member.tally:type_name -> lantern.log.Tally
-	41, // 95: lantern.log.Member.rulings:type_name -> lantern.log.Member.RulingsEntry
-	20, // 96: lantern.log.Former.RulingsEntry.value:type_name -> lantern.log.Ruling
-	20, // 97: lantern.log.Member.RulingsEntry.value:type_name -> lantern.log.Ruling
-	98, // [98:98] is the sub-list for method output_type
-	98, // [98:98] is the sub-list for method input_type
-	98, // [98:98] is the sub-list for extension type_name
-	98, // [98:98] is the sub-list for extension extendee
-	0,  // [0:98] is the sub-list for field type_name
+	44,  // 0: lantern.log.Entry.event:type_name -> lantern.signal.Event
+	17,  // 1: lantern.log.Entry.opened:type_name -> lantern.log.Settings
+	18,  // 2: lantern.log.Entry.credentials:type_name -> lantern.log.Credentials
+	45,  // 3: lantern.log.Entry.transport:type_name -> lantern.signal.Transport
+	24,  // 4: lantern.log.Entry.keys:type_name -> lantern.log.Keys
+	25,  // 5: lantern.log.Entry.checkpoint:type_name -> lantern.log.Checkpoint
+	15,  // 6: lantern.log.Entry.presence:type_name -> lantern.log.Presence
+	19,  // 7: lantern.log.Entry.override:type_name -> lantern.log.Override
+	22,  // 8: lantern.log.Entry.guest:type_name -> lantern.log.Guest
+	35,  // 9: lantern.log.Entry.recovered:type_name -> lantern.log.Former
+	8,   // 10: lantern.log.Entry.recording:type_name -> lantern.log.Recording
+	1,   // 11: lantern.log.Entry.moving:type_name -> lantern.log.Moving
+	5,   // 12: lantern.log.Entry.tallies:type_name -> lantern.log.Tallies
+	4,   // 13: lantern.log.Entry.arrived:type_name -> lantern.log.Movers
+	46,  // 14: lantern.log.Entry.summaries:type_name -> lantern.signal.Summary
+	35,  // 15: lantern.log.Entry.brought:type_name -> lantern.log.Former
+	47,  // 16: lantern.log.Entry.sender:type_name -> lantern.signal.Participant
+	13,  // 17: lantern.log.Entry.stays:type_name -> lantern.log.Stay
+	12,  // 18: lantern.log.Entry.saving:type_name -> lantern.log.Saving
+	7,   // 19: lantern.log.Entry.scene:type_name -> lantern.log.Scene
+	19,  // 20: lantern.log.Moving.override:type_name -> lantern.log.Override
+	47,  // 21: lantern.log.Pass.participant:type_name -> lantern.signal.Participant
+	48,  // 22: lantern.log.Pass.grants:type_name -> lantern.signal.Grants
+	35,  // 23: lantern.log.Pass.decided:type_name -> lantern.log.Former
+	2,   // 24: lantern.log.KeptPass.pass:type_name -> lantern.log.Pass
+	39,  // 25: lantern.log.Movers.people:type_name -> lantern.log.Movers.Mover
+	6,   // 26: lantern.log.Tallies.tallies:type_name -> lantern.log.Tally
+	49,  // 27: lantern.log.Tally.freezes:type_name -> lantern.signal.Freezes
+	50,  // 28: lantern.log.Scene.roster:type_name -> lantern.signal.Roster
+	51,  // 29: lantern.log.Recording.shown:type_name -> lantern.admin.Recording
+	52,  // 30: lantern.log.Saved.policy:type_name -> lantern.signal.Policy
+	10,  // 31: lantern.log.Saved.timeline:type_name -> lantern.log.Timeline
+	11,  // 32: lantern.log.Timeline.started:type_name -> lantern.log.Moment
+	11,  // 33: lantern.log.Timeline.detached:type_name -> lantern.log.Moment
+	11,  // 34: lantern.log.Timeline.ended:type_name -> lantern.log.Moment
+	11,  // 35: lantern.log.Timeline.configured:type_name -> lantern.log.Moment
+	9,   // 36: lantern.log.Saving.saved:type_name -> lantern.log.Saved
+	48,  // 37: lantern.log.Stay.grants:type_name -> lantern.signal.Grants
+	16,  // 38: lantern.log.Presence.absences:type_name -> lantern.log.Absence
+	48,  // 39: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
+	45,  // 40: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
+	19,  // 41: lantern.log.Credentials.override:type_name -> lantern.log.Override
+	48,  // 42: lantern.log.Override.signed:type_name -> lantern.signal.Grants
+	53,  // 43: lantern.log.Override.change:type_name -> lantern.signal.GrantsChange
+	48,  // 44: lantern.log.Override.decided_for:type_name -> lantern.signal.Grants
+	20,  // 45: lantern.log.Override.superseded:type_name -> lantern.log.Superseded
+	40,  // 46: lantern.log.Override.set_us:type_name -> lantern.log.Override.SetUsEntry
+	53,  // 47: lantern.log.Superseded.denials:type_name -> lantern.signal.GrantsChange
+	48,  // 48: lantern.log.Superseded.decided_for:type_name -> lantern.signal.Grants
+	54,  // 49: lantern.log.Guest.guest:type_name -> lantern.signal.Guest
+	48,  // 50: lantern.log.Guest.grants:type_name -> lantern.signal.Grants
+	26,  // 51: lantern.log.Checkpoint.progress:type_name -> lantern.log.Progress
+	27,  // 52: lantern.log.Progress.slots:type_name -> lantern.log.Slot
+	30,  // 53: lantern.log.Progress.inbound:type_name -> lantern.log.Inbound
+	29,  // 54: lantern.log.Slot.media:type_name -> lantern.log.Block
+	29,  // 55: lantern.log.Slot.rtx:type_name -> lantern.log.Block
+	29,  // 56: lantern.log.Slot.rtcp:type_name -> lantern.log.Block
+	28,  // 57: lantern.log.Slot.mapping:type_name -> lantern.log.Mapping
+	17,  // 58: lantern.log.State.settings:type_name -> lantern.log.Settings
+	38,  // 59: lantern.log.State.members:type_name -> lantern.log.Member
+	55,  // 60: lantern.log.State.tracks:type_name -> lantern.signal.Track
+	37,  // 61: lantern.log.State.commands:type_name -> lantern.log.Command
+	56,  // 62: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
+	36,  // 63: lantern.log.State.removals:type_name -> lantern.log.Removal
+	35,  // 64: lantern.log.State.formers:type_name -> lantern.log.Former
+	52,  // 65: lantern.log.State.policy:type_name -> lantern.signal.Policy
+	22,  // 66: lantern.log.State.guests:type_name -> lantern.log.Guest
+	14,  // 67: lantern.log.State.arrivals:type_name -> lantern.log.Arrivals
+	34,  // 68: lantern.log.State.breaks:type_name -> lantern.log.Break
+	35,  // 69: lantern.log.State.decided:type_name -> lantern.log.Former
+	54,  // 70: lantern.log.State.returning:type_name -> lantern.signal.Guest
+	33,  // 71: lantern.log.State.predecessors:type_name -> lantern.log.Predecessor
+	35,  // 72: lantern.log.State.sleepers:type_name -> lantern.log.Former
+	32,  // 73: lantern.log.State.tenures:type_name -> lantern.log.Tenure
+	35,  // 74: lantern.log.State.continued:type_name -> lantern.log.Former
+	9,   // 75: lantern.log.State.saved:type_name -> lantern.log.Saved
+	8,   // 76: lantern.log.State.recordings:type_name -> lantern.log.Recording
+	3,   // 77: lantern.log.State.passes:type_name -> lantern.log.KeptPass
+	23,  // 78: lantern.log.State.stay_exits:type_name -> lantern.log.Exit
+	23,  // 79: lantern.log.State.guest_exits:type_name -> lantern.log.Exit
+	10,  // 80: lantern.log.State.timeline:type_name -> lantern.log.Timeline
+	57,  // 81: lantern.log.Predecessor.worker:type_name -> lantern.log.Worker
+	41,  // 82: lantern.log.Former.admin_attributes:type_name -> lantern.log.Former.AdminAttributesEntry
+	19,  // 83: lantern.log.Former.override:type_name -> lantern.log.Override
+	58,  // 84: lantern.log.Former.silenced:type_name -> lantern.signal.Source
+	48,  // 85: lantern.log.Former.grants:type_name -> lantern.signal.Grants
+	42,  // 86: lantern.log.Former.rulings:type_name -> lantern.log.Former.RulingsEntry
+	44,  // 87: lantern.log.Command.outcome:type_name -> lantern.signal.Event
+	47,  // 88: lantern.log.Member.participant:type_name -> lantern.signal.Participant
+	18,  // 89: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
+	59,  // 90: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
+	26,  // 91: lantern.log.Member.progress:type_name -> lantern.log.Progress
+	19,  // 92: lantern.log.Member.override:type_name -> lantern.log.Override
+	58,  // 93: lantern.log.Member.silenced:type_name -> lantern.signal.Source
+	58,  // 94: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
+	60,  // 95: lantern.log.Member.added_slots:type_name -> lantern.signal.SlotKind
+	6,   // 96: lantern.log.Member.tally:type_name -> lantern.log.Tally
+	43,  // 97: lantern.log.Member.rulings:type_name -> lantern.log.Member.RulingsEntry
+	21,  // 98: lantern.log.Former.RulingsEntry.value:type_name -> lantern.log.Ruling
+	21,  // 99: lantern.log.Member.RulingsEntry.value:type_name -> lantern.log.Ruling
+	100, // [100:100] is the sub-list for method output_type
+	100, // [100:100] is the sub-list for method input_type
+	100, // [100:100] is the sub-list for extension type_name
+	100, // [100:100] is the sub-list for extension extendee
+	0,   // [0:100] is the sub-list for field type_name
 }
 
 func init() { file_logpb_entry_proto_init() }
@@ -5230,15 +5383,17 @@ func file_logpb_entry_proto_init() {
 		(*Entry_Tallies)(nil),
 		(*Entry_LapsedThroughUs)(nil),
 		(*Entry_EmptyS)(nil),
+		(*Entry_ExpectsMovers)(nil),
+		(*Entry_Arrived)(nil),
 	}
-	file_logpb_entry_proto_msgTypes[37].OneofWrappers = []any{}
+	file_logpb_entry_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_logpb_entry_proto_rawDesc), len(file_logpb_entry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   42,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

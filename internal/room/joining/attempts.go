@@ -166,12 +166,12 @@ func (e *Entrance) ApplyArrivals(entry *logpb.Entry) {
 	if entry.Event.GetJoined() != nil || entry.GetGuest() != nil {
 		e.clockSkewUs = entry.ClockSkewUs
 	}
+	if entry.Brought != nil || entry.GetExpectsMovers() { // Whoever comes late must find that the meeting has ended, if it has.
+		e.arrivals.GuestsUntilUs = max(e.arrivals.GuestsUntilUs, entry.TimeUs+(PassMemory+PassLife).Microseconds())
+	}
 	switch a, event := e.arrivals, entry.Event; {
 	case event.GetJoined() != nil:
 		a.Guests = slice.Without(a.Guests, entry.GuestSecret)
-		if entry.Brought != nil { // Those who were moved with her must find that the meeting has ended, if it has.
-			a.GuestsUntilUs = max(a.GuestsUntilUs, entry.TimeUs+(PassMemory+PassLife).Microseconds())
-		}
 	case entry.GuestSecret != 0:
 		a.Guests = slice.Newest(append(a.Guests, entry.GuestSecret), rememberedGuests)
 	case entry.GetRefusedSecret() != 0:

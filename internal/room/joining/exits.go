@@ -9,9 +9,9 @@ import (
 
 // A moderator decides about somebody whom her page shows. By the time that arrives, the person may have left, or be back under a new id.
 
-func (e *Entrance) noteStayExit(m *logpb.Member) {
+func (e *Entrance) noteStayExit(m *logpb.Member, nowUs int64) {
 	if who := m.Participant; !who.GetGrants().GetHidden() {
-		e.stayExits = slice.Newest(append(e.stayExits, &logpb.Exit{Identity: who.GetIdentity(), Participant: who.GetId()}), rememberedDepartures)
+		e.stayExits = slice.Newest(append(e.stayExits, &logpb.Exit{Identity: who.GetIdentity(), Participant: who.GetId(), TimeUs: nowUs}), rememberedDepartures)
 	}
 }
 

@@ -1,6 +1,7 @@
 package joining
 
 import (
+	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -21,7 +22,7 @@ func visible(pass *logpb.Pass) bool {
 	return !pass.Grants.GetHidden()
 }
 
-// SeatsHeld counts those, besides one, who were admitted, are returning or have been shown, and have yet to join.
+// SeatsHeld counts those, besides one, who were admitted, are returning or have been moved, and have yet to join.
 func (e *Entrance) SeatsHeld(besides string) (seats int) {
 	for _, g := range e.guests {
 		if seated(g) && g.Guest.Identity != besides {
@@ -29,16 +30,16 @@ func (e *Entrance) SeatsHeld(besides string) (seats int) {
 		}
 	}
 	for _, kept := range e.passes {
-		if e.showing(kept.Pass) && kept.Pass.Participant.GetIdentity() != besides {
+		if e.keepsSeat(kept) && kept.Pass.Participant.GetIdentity() != besides {
 			seats++
 		}
 	}
 	return seats + e.returning.seats(besides)
 }
 
-// showing reports whether a pass brings a hidden participant into the roster of the present meeting.
-func (e *Entrance) showing(pass *logpb.Pass) bool {
-	return pass.To == "" && visible(pass) && !e.meetings.Ended() && pass.FromLife == uint64(e.meetings.MeetingID())
+// keepsSeat reports whether the holder of a pass may yet need a seat in this meeting: she is being shown, or may have to turn back.
+func (e *Entrance) keepsSeat(kept *logpb.KeptPass) bool {
+	return !kept.Arrived && visible(kept.Pass) && e.meetings.GoesOn(epochs.Epoch(kept.Pass.FromLife))
 }
 
 // CheckCap refuses an identity that holds no seat, unless there is one for it or its grants need none.
@@ -49,7 +50,15 @@ func (e *Entrance) CheckCap(identity string, grants *signalpb.Grants) *signalpb.
 			return nil
 		}
 	}
-	return refuse(signalpb.Error_CODE_LIMIT, "the room is at its participant limit of %d", most)
+	return RoomFull(most)
+}
+
+// RoomFull turns away somebody for whom a room has no seat.
+func RoomFull(seats int) *signalpb.Error {
+	if seats == 1 {
+		return refuse(signalpb.Error_CODE_LIMIT, "the room is at its limit of 1 participant")
+	}
+	return refuse(signalpb.Error_CODE_LIMIT, "the room is at its limit of %d participants", seats)
 }
 
 // holdsSeat reports whether a join only takes the seat that its identity has already.
@@ -66,5 +75,5 @@ func (e *Entrance) comesBack(admission *clusterpb.Admission) bool {
 		return false
 	}
 	i := e.passIndex(admission.Participant.Identity)
-	return i >= 0 && visible(e.passes[i].Pass)
+	return i >= 0 && e.keepsSeat(e.passes[i])
 }

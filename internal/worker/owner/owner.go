@@ -48,6 +48,7 @@ type Owner struct {
 	lossy       *lossy
 	requests    *requests
 	recorders   *recorders
+	movers      *movers
 	reception   *reception
 	// These are the two ends of a drain. They also change the owner's phase.
 	incoming *incomingDrain
@@ -88,10 +89,11 @@ func New(host *Host, shard int, assign *clusterpb.Assign, prepared *Preparation)
 	o.lossy = &lossy{ownership: shared, audience: o.audience, people: o.people}
 	o.requests = &requests{ownership: shared, journal: o.journal, budget: &budget{ownership: shared}, meeting: o.meeting}
 	o.recorders = &recorders{ownership: shared, journal: o.journal, meeting: o.meeting, people: o.people}
+	o.movers = &movers{ownership: shared, journal: o.journal}
 	o.reception = &reception{
 		ownership: shared, journal: o.journal, retention: o.retention, people: o.people, audience: o.audience,
 		talkers: o.talkers, qualities: o.qualities, waitingRoom: o.waitingRoom, demands: o.demands, transports: o.transports, requests: o.requests,
-		recorders: o.recorders, summaries: o.summaries,
+		recorders: o.recorders, summaries: o.summaries, movers: o.movers,
 	}
 	o.incoming, o.outgoing = &incomingDrain{owner: o}, &outgoingDrain{owner: o}
 	o.Post(func() {
@@ -125,6 +127,7 @@ func (o *Owner) tick() {
 			o.attendance.check(now)
 			o.views.tick(now)
 			o.recorders.tick(now)
+			o.movers.tick(now)
 			o.waitingRoom.tick()
 			o.regulars.tick(o.awake)
 			o.webhooks.note()
@@ -157,6 +160,7 @@ func (o *Owner) committed(through uint64) { //mutant:apply-committed
 		o.apply(p.Entry)
 		o.views.note(p.Event)
 		o.recorders.note(p.Entry)
+		o.movers.note(p.Entry)
 		o.intake.charge(o.people[p.Event.GetActor()], began)
 	})
 }

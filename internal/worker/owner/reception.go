@@ -36,6 +36,7 @@ type reception struct {
 	transports  *transports
 	requests    *requests
 	recorders   *recorders
+	movers      *movers
 
 	// queue holds the sessions that wait for their turn, and parked those that wait for older records, a link or the store, or for the next tick.
 	queue, parked []*Session
@@ -108,10 +109,9 @@ func (r *reception) serve() {
 		case (s.command.GetRetry() || s.join.GetAdmission().GetRetry()) && r.journal.backlogged(), s.command != nil && !r.state.TakesCommands(r.clock()):
 			r.park(s)
 		case s.command.GetRecorderReport() != nil:
-			r.recorders.report(s.command.RecorderReport, func(answer *clusterpb.FromWorker) {
-				r.audience.close(s)
-				s.finish(answer)
-			})
+			r.recorders.report(s.command.RecorderReport, r.answerTo(s))
+		case s.command.GetComing() != nil, s.command.GetArrived() != nil:
+			r.movers.hear(s.command, r.answerTo(s))
 		case s.command != nil:
 			r.command(s)
 		case s.join != nil:
@@ -125,10 +125,17 @@ func (r *reception) serve() {
 	}
 }
 
+// answerTo returns the function that ends a command's session with its answer.
+func (r *reception) answerTo(s *Session) func(*clusterpb.FromWorker) {
+	return func(answer *clusterpb.FromWorker) {
+		r.audience.close(s)
+		s.finish(answer)
+	}
+}
+
 func (r *reception) command(s *Session) {
 	answer := func(outcome *signalpb.Event, meetingID epochs.MeetingID) {
-		r.audience.close(s)
-		s.finish(&clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Outcome{Outcome: outcome}, Life: uint64(meetingID)})
+		r.answerTo(s)(&clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Outcome{Outcome: outcome}, Life: uint64(meetingID)})
 	}
 	if !r.requests.command(s.command, s.storeHint, answer) {
 		r.detach(s)
@@ -147,7 +154,11 @@ func (r *reception) join(s *Session) {
 		return
 	}
 	join := s.join
-	if logged, refusal := r.requests.join(s); refusal != nil {
+	switch logged, refusal := r.requests.join(s); {
+	case refusal.GetCode() == signalpb.Error_CODE_LIMIT && r.movers.mayFreeSeat():
+		r.park(s)
+		return
+	case refusal != nil:
 		// She may have been moved before she heard that she was in, or without hearing of it.
 		s.pass = r.state.PassFor(joining.HashSecret(join.Secret))
 		goodToken := join.Expired == nil && !r.state.Barred(identityOf(s), join.Admission.IssuedUs, r.clock())
@@ -156,7 +167,7 @@ func (r *reception) join(s *Session) {
 		}
 		r.refuse(s, refusal)
 		return
-	} else if !logged {
+	case !logged:
 		r.detach(s)
 		return
 	}
