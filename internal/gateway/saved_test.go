@@ -143,8 +143,10 @@ func TestAStoreThatIsShortOfMemorySaysSoAndKeepsCallsGoing(t *testing.T) {
 	everySecond := rate.Sometimes{Interval: time.Second}
 	admin := l.sign(token.Claims{AllRooms: true, Grants: token.Grants{Admin: true}})
 	bulk, status, answer := fmt.Sprintf(`{"text": %q}`, strings.Repeat("x", 16_000)), http.StatusOK, ""
+	// An empty room would otherwise end after 30 s, and give its memory back.
+	const lasting = `"policy": {"arrival_timeout": 3600, "empty_timeout": 3600}`
 	for i := range 8 {
-		l.api(http.StatusOK, "POST /v1/rooms", fmt.Sprintf(`{"name": "chat%d"}`, i))
+		l.api(http.StatusOK, "POST /v1/rooms", fmt.Sprintf(`{"name": "chat%d", %s}`, i, lasting))
 	}
 	for i := 0; i < 5000 && status == http.StatusOK; i++ {
 		everySecond.Do(keepAlive)
@@ -157,7 +159,7 @@ func TestAStoreThatIsShortOfMemorySaysSoAndKeepsCallsGoing(t *testing.T) {
 	status = http.StatusOK
 	for i := 0; i < 1000 && status == http.StatusOK; i++ {
 		everySecond.Do(keepAlive)
-		status, answer = l.curl(admin, "POST /v1/rooms", fmt.Sprintf(`{"name": "more%d", "temporary": true, "metadata": %q}`, i, strings.Repeat("x", 16_000)))
+		status, answer = l.curl(admin, "POST /v1/rooms", fmt.Sprintf(`{"name": "more%d", %s, "temporary": true, "metadata": %q}`, i, lasting, strings.Repeat("x", 16_000)))
 	}
 	if status != http.StatusServiceUnavailable || !strings.Contains(answer, "short of memory") {
 		t.Fatalf("the last room got %d: %.200s", status, answer)
