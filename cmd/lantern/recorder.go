@@ -18,10 +18,16 @@ type recorderCommand struct {
 	Name      string   `required:"" help:"A name for logs, which the admin API shows too."`
 	Gateway   []string `required:"" placeholder:"URL" help:"The gateways, or their load balancer, such as https://meet.example.com."`
 	TokenKeys string   `required:"" placeholder:"FILE" help:"A copy of admin/token.keys from 'lantern credentials init'. A changed file is picked up."`
-	Storage   string   `required:"" placeholder:"DIR|s3://BUCKET/PREFIX" help:"Where recordings go. All of a cluster's recorders must share it."`
 	Capacity  uint16   `placeholder:"N" help:"How many recordings to take at once. The default is one for each core."`
-	FFmpeg    string   `name:"ffmpeg" default:"ffmpeg" nonempty:"" placeholder:"PROGRAM" help:"Version 5.1 or later, with libx264. The format tracks needs none."`
 	Ops       string   `placeholder:"HOST:PORT" help:"Where to serve /livez, /readyz, /metrics and profiles."`
+
+	storageFlags `embed:""`
+}
+
+// storageFlags are shared by the commands that make a recording's files.
+type storageFlags struct {
+	Storage string `required:"" placeholder:"DIR|s3://BUCKET/PREFIX" help:"Where recordings go. All of a cluster's recorders must share it."`
+	FFmpeg  string `name:"ffmpeg" default:"ffmpeg" nonempty:"" placeholder:"PROGRAM" help:"Version 5.1 or later, with libx264. The format tracks needs none."`
 
 	S3Endpoint    string `name:"s3-endpoint" placeholder:"URL" help:"The bucket's server, such as https://s3.eu-west-1.amazonaws.com."`
 	S3Region      string `name:"s3-region" placeholder:"REGION" help:"The bucket's region. By default the endpoint's name, or else its server, says."`
@@ -38,22 +44,26 @@ func webURL(text string) *url.URL {
 
 // check reads no file.
 func (c *recorderCommand) check() error {
-	found := []error{checkName(c.Name), checkGiven("--gateway", strings.Join(c.Gateway, "")), checkGiven("--token-keys", c.TokenKeys), checkGiven("--storage", c.Storage), checkOps(c.Ops)}
+	found := []error{checkName(c.Name), checkGiven("--gateway", strings.Join(c.Gateway, "")), checkGiven("--token-keys", c.TokenKeys), c.checkStorage(), checkOps(c.Ops)}
 	for _, gateway := range c.Gateway {
 		if webURL(gateway) == nil {
 			found = append(found, fmt.Errorf("--gateway: %q must start with http:// or https://", gateway))
 		}
 	}
-	switch endpoint, bucket := webURL(c.S3Endpoint), strings.HasPrefix(c.Storage, "s3://"); {
-	case bucket && (endpoint == nil || strings.Trim(endpoint.Path, "/") != ""):
-		found = append(found, errors.New("a bucket needs --s3-endpoint, as http://HOST or https://HOST"))
-	case !bucket && (strings.Contains(c.Storage, "://") || c.S3Endpoint+c.S3Region+c.S3Credentials != ""):
-		found = append(found, errors.New("--storage must be s3://BUCKET/PREFIX, or else a folder with no --s3 flags"))
-	}
 	return mistakes(found...)
 }
 
-func (c *recorderCommand) storage() (storage.Storage, error) {
+func (c *storageFlags) checkStorage() error {
+	switch endpoint, bucket := webURL(c.S3Endpoint), strings.HasPrefix(c.Storage, "s3://"); {
+	case bucket && (endpoint == nil || strings.Trim(endpoint.Path, "/") != ""):
+		return errors.New("a bucket needs --s3-endpoint, as http://HOST or https://HOST")
+	case !bucket && (strings.Contains(c.Storage, "://") || c.S3Endpoint+c.S3Region+c.S3Credentials != ""):
+		return errors.New("--storage must be s3://BUCKET/PREFIX, or else a folder with no --s3 flags")
+	}
+	return checkGiven("--storage", c.Storage)
+}
+
+func (c *storageFlags) storage() (storage.Storage, error) {
 	place, isBucket := strings.CutPrefix(c.Storage, "s3://")
 	if !isBucket {
 		folder, err := filepath.Abs(c.Storage)

@@ -23,6 +23,8 @@ type recordingsCommand struct {
 	List  recordingsListCommand  `cmd:"" help:"List a room's recent recordings."`
 	Show  recordingsShowCommand  `cmd:"" help:"Show a recording, with its files and holes."`
 	Stop  recordingsStopCommand  `cmd:"" help:"Stop a recording."`
+
+	Salvage recordingsSalvageCommand `cmd:"" help:"Make the files of a recording that the cluster has lost or given up, from its parts in the storage."`
 }
 
 type recordingArgument struct {

@@ -32,6 +32,8 @@ type hold struct {
 	changed                      chan struct{}
 	// forgotten is set, before held ends, if the room does not know of the recording.
 	forgotten atomic.Bool
+	// described is the recording as the owner last answered with it.
+	described atomic.Pointer[adminpb.Recording]
 
 	mu     sync.Mutex
 	report *adminpb.RecorderReport
@@ -57,6 +59,9 @@ func (h *hold) send() (*adminpb.Assignment, error) {
 	}
 	if answer.Now != nil {
 		h.clock.observe(answer.Now.AsTime(), asked, time.Now())
+	}
+	if answer.Recording != nil {
+		h.described.Store(answer.Recording)
 	}
 	switch state := answer.Recording.GetState(); {
 	case answer.Recording == nil:

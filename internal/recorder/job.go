@@ -1,7 +1,6 @@
 package recorder
 
 import (
-	"cmp"
 	"context"
 	"math/rand/v2"
 	"time"
@@ -57,6 +56,7 @@ func (r *recorder) take(running, wanted context.Context, room string) {
 	defer recordingsGauge.Dec()
 	go j.keep()
 	j.run(wanted)
+	r.emptySpool(wanted) // Another recorder may have finished the recording while only this one could not store.
 }
 
 func (j *job) isStream() bool { return j.assigned.Recording.Format == recording.RTMP }
@@ -109,11 +109,8 @@ func (j *job) finish(wanted context.Context, stopped *adminpb.Recording) bool {
 
 // finishForgotten makes the files of a recording that the store has lost. No other recorder will be asked to.
 func (j *job) finishForgotten(wanted context.Context, ended time.Time) {
-	stopped := proto.CloneOf(j.assigned.Recording)
+	stopped := proto.CloneOf(j.described.Load())
 	stopped.Stopped = timestamppb.New(ended)
-	for _, hole := range stopped.Holes {
-		hole.To = cmp.Or(hole.To, j.assigned.Now) // This part has closed it.
-	}
 	result := j.insistOnFiles(wanted, stopped)
 	j.log.Warn("the room no longer knows of a recording, so no webhook tells of its end", "location", j.place.String(), "files", len(result.GetFiles()))
 }

@@ -49,11 +49,13 @@ func (p *part) Tick(state capture.State) error {
 // record makes one part, and returns once that is stored. Meanwhile it tells the room's owner how things stand.
 func (j *job) record() error {
 	p := &part{writer: parts.Begin(j.open, j.place, j.assigned.Now.AsTime(), j.holder)}
+	p.writer.Describe(j.described.Load())
 	done := make(chan error, 1)
 	go func() { done <- cmp.Or(j.capture(p), p.writer.Close()) }()
 	for ticks := time.Tick(50 * time.Millisecond); ; {
 		select {
 		case <-ticks:
+			p.writer.Describe(j.described.Load())
 			j.tell(p.capturing.Load(), p.problem())
 		case err := <-done:
 			j.tell(false, "")

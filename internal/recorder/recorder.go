@@ -90,11 +90,15 @@ func (r *recorder) openSpool(ctx context.Context) {
 	var err error
 	if r.spool, err = parts.SpoolFor(r.Storage); err != nil {
 		slog.Warn("whatever must wait for the storage will be only in memory", "error", err)
-		return
 	}
+	r.emptySpool(ctx)
+}
+
+// emptySpool begins to store what no writer is looking after.
+func (r *recorder) emptySpool(ctx context.Context) {
 	r.jobs.Go(func() {
 		if err := r.spool.Recover(ctx, r.Storage); err != nil {
-			slog.Error("cannot store what an earlier recorder left", "spool", r.spool, "error", err)
+			slog.Error("cannot store what was left in the spool", "spool", r.spool, "error", err)
 		}
 	})
 }

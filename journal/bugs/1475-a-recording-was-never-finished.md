@@ -12,4 +12,4 @@
 
 **Cost.** None. There is still no webhook, since those come from the log.
 
-**Still open.** If the recorder is lost too, nothing knows of the recording. A sweep of the storage could find its parts, but a folder's name does not give the room's, so it could not ask whether they are still in use. We did not build that.
+[Bug 1740](1740-a-recording-that-nothing-knew-of.md) has the case in which the recorder is lost too.

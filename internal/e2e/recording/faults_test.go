@@ -16,7 +16,10 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/lanternwork/lantern/internal/cluster"
+	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/recorder/parts"
 	"github.com/lanternwork/lantern/internal/recorder/storage/storagetest"
+	"github.com/lanternwork/lantern/proto/adminpb"
 )
 
 // replaceWithin is the promise of docs/recording.md.
@@ -26,6 +29,15 @@ func forEachStorage(t *testing.T, test func(*testing.T, *bucket)) {
 	t.Parallel()
 	t.Run("folder", func(t *testing.T) { t.Parallel(); test(t, nil) })
 	t.Run("bucket", func(t *testing.T) { t.Parallel(); test(t, newBucket(t)) })
+}
+
+// awaitWhole checks that a recording ends with no hole and no problem.
+func (m *meeting) awaitWhole(id string) {
+	m.Helper()
+	r := m.awaitEnd(id, unbroken)
+	if m.checkFiles(r); len(r.Holes) > 0 || r.Problem != "" {
+		m.Errorf("the recording is %v", r)
+	}
 }
 
 func TestARecorderThatDiesOrStandsStillIsReplaced(t *testing.T) {
@@ -108,10 +120,7 @@ func TestARecordingIsFinishedThoughItsMeetingItsWorkerAndItsRecorderAreGone(t *t
 			t.Errorf("the next meeting has the recordings %v", next.Roster().Recordings)
 		}
 		m.addRecorder()
-		r := m.awaitEnd(id, unbroken)
-		if m.checkFiles(r); len(r.Holes) > 0 {
-			t.Errorf("the holes are %v", r.Holes)
-		}
+		m.awaitWhole(id)
 	})
 }
 
@@ -130,10 +139,7 @@ func TestNothingIsLostOrCalledFinishedWhileTheBucketIsDown(t *testing.T) {
 	}
 	check(t, b.cmd.Process.Signal(syscall.SIGCONT))
 	for _, id := range ids {
-		r := m.awaitEnd(id, unbroken)
-		if m.checkFiles(r); len(r.Holes) > 0 || r.Problem != "" {
-			t.Errorf("the recording is %v", r)
-		}
+		m.awaitWhole(id)
 	}
 }
 
@@ -159,24 +165,15 @@ func TestARecorderThatIsKilledWhileTheBucketIsDownLosesNothingThatItHeld(t *test
 	<-recorder.Exited()
 	check(t, b.cmd.Process.Signal(syscall.SIGCONT))
 	m.addRecorder()
-	r := m.awaitEnd(id, unbroken)
-	if m.checkFiles(r); len(r.Holes) > 0 {
-		t.Errorf("the holes are %v", r.Holes)
-	}
+	m.awaitWhole(id)
 }
 
 func TestARecordingIsFinishedThoughTheStoreHasLostIt(t *testing.T) {
 	t.Parallel()
 	m := newMeeting(t, cluster.Config{Recorders: 1}, nil)
 	m.converse()
-	r, store := m.get(m.record("mp4")[0]), m.cluster.Process("s1")
-	await(t, "a part to be stored", func() bool {
-		manifests, _ := filepath.Glob(filepath.Join(r.Location, "parts/*/part.json"))
-		return len(manifests) > 0
-	})
-	check(t, store.Kill())
-	<-store.Exited()
-	check(t, cmp.Or(store.EmptyDisk(), store.Restart(m.deadline()), m.cluster.Init(m.deadline(), 0)))
+	r := m.awaitPart(m.record("mp4")[0])
+	m.loseStore()
 	await(t, "recording.json", func() bool {
 		described, err := os.ReadFile(filepath.Join(r.Location, "recording.json"))
 		return err == nil && protojson.Unmarshal(described, r) == nil
@@ -184,6 +181,54 @@ func TestARecordingIsFinishedThoughTheStoreHasLostIt(t *testing.T) {
 	if m.checkFiles(r); len(r.Files) != 1 {
 		t.Errorf("the recording is %v", r)
 	}
+}
+
+// awaitPart returns a recording once some of it is stored.
+func (m *meeting) awaitPart(id string) *adminpb.Recording {
+	r := m.get(id)
+	await(m, "a part to be stored", func() bool {
+		_, err := parts.UnfinishedAt(m.Context(), m.storage(), r.Location)
+		return err == nil
+	})
+	return r
+}
+
+// loseStore founds the store again on an empty disk.
+func (m *meeting) loseStore() {
+	store := m.cluster.Process("s1")
+	check(m, store.Kill())
+	<-store.Exited()
+	check(m, cmp.Or(store.EmptyDisk(), store.Restart(m.deadline()), m.cluster.Init(m.deadline(), 0)))
+}
+
+func (m *meeting) salvage(args ...string) ([]byte, error) {
+	command := []string{"recordings", "salvage", "--json", "--gateway", m.cluster.Process("g1").URL(), "--credentials", m.cluster.Credentials(credentials.Admin)}
+	if m.bucket == nil {
+		command = append(command, "--storage", m.cluster.Recordings())
+	}
+	return m.cluster.Command(slices.Concat(command, m.bucket.flags(), args)...).CombinedOutput()
+}
+
+func TestARecordingIsSalvagedThoughTheStoreAndItsRecorderAreLost(t *testing.T) {
+	forEachStorage(t, func(t *testing.T, b *bucket) {
+		m := newMeeting(t, cluster.Config{Recorders: 1}, b)
+		m.converse()
+		r := m.awaitPart(m.record("mp4")[0])
+		check(t, m.cluster.Process("rec1").Kill())
+		if said, err := m.salvage(r.Location); err == nil || !strings.Contains(string(said), "still has that recording") {
+			t.Fatalf("a recording that the room has was salvaged: %v: %s", err, said)
+		}
+		m.loseStore()
+		await(t, "the recording to be listed", func() bool {
+			said, err := m.salvage()
+			return err == nil && strings.Contains(string(said), r.Location)
+		})
+		said, err := m.salvage(r.Location)
+		if cmp.Or(err, protojson.Unmarshal(said, r)) != nil || len(r.Files) != 1 {
+			t.Fatalf("%v: %s", err, said)
+		}
+		m.checkFiles(r)
+	})
 }
 
 func TestARecordingGoesOnWithoutTheStoreOrAGateway(t *testing.T) {
@@ -198,10 +243,7 @@ func TestARecordingGoesOnWithoutTheStoreOrAGateway(t *testing.T) {
 		await(t, "a change to commit", func() bool { return m.host.SetMetadata(name).Wait(m.deadline()) == nil })
 	}
 	m.stop(id)
-	r := m.awaitEnd(id, unbroken)
-	if m.checkFiles(r); len(r.Holes) > 0 {
-		t.Errorf("the holes are %v", r.Holes)
-	}
+	m.awaitWhole(id)
 }
 
 func TestARecorderWithNoGatewayGoesOnUntilAnotherCanDoBetter(t *testing.T) {

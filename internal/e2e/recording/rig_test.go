@@ -24,6 +24,7 @@ import (
 	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/cluster/clustertest"
 	"github.com/lanternwork/lantern/internal/gateway/admin"
+	"github.com/lanternwork/lantern/internal/recorder/storage"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 	"github.com/lanternwork/lantern/token"
@@ -217,6 +218,13 @@ func (m *meeting) awaitProblem(id, words string) {
 		_, last := m.hooks(id)
 		return strings.Contains(last.GetProblem(), words)
 	})
+}
+
+func (m *meeting) storage() storage.Storage {
+	if m.bucket != nil {
+		return m.bucket.storage()
+	}
+	return storage.Folder(m.cluster.Recordings())
 }
 
 // folder returns one that has a recording's files as they are now.

@@ -44,9 +44,9 @@ type roundWrite struct {
 	done bool
 }
 
-func newRound(queue []batch) *round {
+func newRound(queue []batch, enough int) *round {
 	r := &round{writes: map[string]*roundWrite{}}
-	for ; r.batches < len(queue) && r.size < roundSize; r.batches++ {
+	for ; r.batches < len(queue) && r.size < enough; r.batches++ {
 		r.last = queue[r.batches]
 		for name, next := range r.last.Writes {
 			if r.size += len(next.Data); r.writes[name] != nil {

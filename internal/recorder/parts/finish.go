@@ -38,11 +38,16 @@ func Finish(ctx context.Context, place Place, stopped *adminpb.Recording, ffmpeg
 	} else if err != nil {
 		return nil, err
 	}
-	result := new(adminpb.Recording)
-	if err := (protojson.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(encoded, result); err != nil {
+	result, err := decodeRecording(encoded)
+	if err != nil {
 		return nil, err
 	}
 	return result, f.RemoveAll(ctx, f.path(partsFolder))
+}
+
+func decodeRecording(encoded []byte) (*adminpb.Recording, error) {
+	r := new(adminpb.Recording)
+	return r, protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(encoded, r)
 }
 
 // AwaitBacklogs must precede Finish if another recorder may still hold what the storage would not take. It fails

@@ -6,6 +6,7 @@ package parts
 
 import (
 	"cmp"
+	"encoding/json"
 	"path"
 	"slices"
 	"time"
@@ -20,14 +21,14 @@ import (
 // Place is where one recording is kept.
 type Place struct {
 	storage.Storage
-	folder string
+	room, folder string
 	// Spool keeps what a Writer cannot store.
 	Spool Spool
 }
 
 // PlaceOf returns that of a room's recording.
 func PlaceOf(s storage.Storage, room, id string) Place {
-	return Place{Storage: s, folder: path.Join(roomFolder(room), plain(id))}
+	return Place{Storage: s, room: room, folder: path.Join(roomFolder(room), plain(id))}
 }
 
 // String returns where people can find the recording.
@@ -35,12 +36,15 @@ func (p Place) String() string { return p.Location(p.folder) }
 
 func (p Place) path(names ...string) string { return path.Join(p.folder, path.Join(names...)) }
 
-const partsFolder, manifestFile = "parts", "part.json"
+const partsFolder, lateFolder, manifestFile = "parts", "late", "part.json"
 
 // manifest says what a part has stored. A later release must be able to finish it, so only add fields.
 type manifest struct {
 	// Name is that of the part's folder. Names sort in the order of the parts.
 	Name string `json:"name"`
+	// Room and Recording let the parts be finished without the room's log. Recording is what the recorder was last told.
+	Room      string          `json:"room"`
+	Recording json.RawMessage `json:"recording"`
 	// Commits counts the batches that it describes.
 	Commits int `json:"commits"`
 	// Heard is when the recorder had media. All of it up to Until is stored.
@@ -51,6 +55,16 @@ type manifest struct {
 	Programme file             `json:"programme,omitzero"`
 	// SegmentsMs has the length of each segment, for HLS.
 	SegmentsMs []int64 `json:"segments_ms,omitempty"`
+}
+
+// header returns what one of the part's files must begin with, if anything.
+func (m *manifest) header(name string) []byte {
+	for _, track := range m.Tracks {
+		if track.Name == name {
+			return track.Header
+		}
+	}
+	return nil
 }
 
 // file is a part's share of a finished file. It may have no bytes, if its track was missing all along.

@@ -67,6 +67,7 @@ func (f faulty) RemoveAll(ctx context.Context, folder string) error {
 // speak begins a part, and gives it a word for each of some seconds.
 func speak(t *testing.T, place Place, from, to int) *Writer {
 	w, track := Begin(t.Context(), place, second(from), 1), capture.Track{Track: &signalpb.Track{Id: 7}, Identity: "ada"}
+	w.Describe(&adminpb.Recording{Format: "tracks", Started: timestamppb.New(origin)})
 	sink := NewTracks(w, origin, second(from))
 	for n := from; n <= to; n++ {
 		sink.Frame(track, &client.Frame{Timestamp: uint32(n + 1), Captured: second(n), Data: fmt.Appendf(nil, "<%d>", n)})
@@ -81,13 +82,17 @@ func stopped(at int) *adminpb.Recording {
 	return &adminpb.Recording{Format: "tracks", Started: timestamppb.New(origin), Stopped: timestamppb.New(second(at))}
 }
 
+func words(content []byte) string {
+	return strings.Join(regexp.MustCompile(`<\d+>`).FindAllString(string(content), -1), "")
+}
+
 // describe returns a finished recording's words, and its holes in seconds.
 func describe(t *testing.T, place Place, r *adminpb.Recording) string {
 	content, err := place.Read(t.Context(), place.path(r.Files[0].Name))
 	if check(t, err); len(content) != int(r.Files[0].Size) {
 		t.Errorf("the file has %d bytes, and is described as %v", len(content), r.Files[0])
 	}
-	text := strings.Join(regexp.MustCompile(`<\d+>`).FindAllString(string(content), -1), "")
+	text := words(content)
 	for _, hole := range r.Holes {
 		text += fmt.Sprintf(" %d-%d", hole.From.Seconds-origin.Unix(), hole.To.Seconds-origin.Unix())
 	}

@@ -10,7 +10,9 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -175,12 +177,11 @@ func (p *spooledPart) read() ([]batch, error) {
 	return queue, err
 }
 
-// storeSpooled stores the batches that follow a part's manifest, unless the recording has been finished without them.
+// storeSpooled stores the batches that follow a part's manifest.
 func storeSpooled(ctx context.Context, place Place, part string, queue []batch) error {
 	for _, name := range []string{place.path(partsFolder, planFile), place.path(resultFile)} {
 		if _, err := place.Size(ctx, name); err == nil {
-			slog.Warn("a recording was finished without what the spool had of it", "location", place.String())
-			return nil
+			return storeLate(ctx, place, queue)
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
@@ -195,11 +196,31 @@ func storeSpooled(ctx context.Context, place Place, part string, queue []batch) 
 	}
 	next := slices.IndexFunc(queue, func(b batch) bool { return b.Number == stored.Commits+1 })
 	for next >= 0 && next < len(queue) {
-		r := newRound(queue[next:])
+		r := newRound(queue[next:], roundSize)
 		if err := r.try(ctx, place); err != nil {
 			return err
 		}
 		next += r.batches
 	}
+	return nil
+}
+
+// storeLate keeps the batches that a recording has been finished without. No finished file may change, so they become files that play by themselves.
+func storeLate(ctx context.Context, place Place, queue []batch) error {
+	all := newRound(queue, math.MaxInt)
+	var part manifest
+	if err := json.Unmarshal(all.last.Manifest, &part); err != nil {
+		return err
+	}
+	for name, late := range all.writes {
+		if name = path.Base(name); late.Offset > 0 {
+			late.Data = slices.Concat(part.header(name), late.Data)
+		}
+		err := place.Create(ctx, place.path(lateFolder, part.Name, name), bytes.NewReader(late.Data), int64(len(late.Data)))
+		if err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+	}
+	slog.Warn("a recording was finished without what the spool had of it, which now lies beside it", "location", place.Location(place.path(lateFolder, part.Name)))
 	return nil
 }

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"os"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/recorder/storage"
 )
 
@@ -40,16 +42,35 @@ func TestWhatARecorderCouldNotStoreOutlastsIt(t *testing.T) {
 	})
 }
 
-func TestASpoolLeavesAFinishedRecordingAlone(t *testing.T) {
+func TestASpoolLeavesAFinishedRecordingAloneAndIsKeptBesideIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		folder := storage.Folder(t.TempDir())
 		place, spool := PlaceOf(folder, "room", "id"), leftByAKill(t, storage.Folder(t.TempDir()))
 		check(t, speak(t, place, 8, 9).Close())
-		_, err := Finish(t.Context(), place, stopped(9), "")
+		r, err := Finish(t.Context(), place, stopped(9), "")
 		check(t, errors.Join(err, spool.Recover(t.Context(), folder)))
+		late, _ := filepath.Glob(filepath.Join(place.String(), "late/*/7-ada-*.mkv"))
 		files, _ := os.ReadDir(place.String())
-		if left, _ := os.ReadDir(string(spool)); len(files) != 2 || len(left) > 0 {
-			t.Errorf("the recording has %v, and the spool %v", files, left)
+		if left, _ := os.ReadDir(string(spool)); len(files) != 3 || len(late) != 1 || len(left) > 0 {
+			t.Fatalf("the recording has %v with %v, and the spool %v", files, late, left)
+		}
+		content, err := os.ReadFile(late[0])
+		if check(t, err); words(content) != "<0><1><2><3><4><5>" || describe(t, place, r) != "<8><9> 0-8" {
+			t.Errorf("the late file has %s, and the finished one %s", words(content), describe(t, place, r))
+		}
+	})
+}
+
+// No second machine has a copy of what the storage would not take.
+func TestWhatARecorderCouldNotStoreOutlastsItsMachine(t *testing.T) {
+	knownbug.Expect(t, "the recording is <6><7> 0-6")
+	synctest.Test(t, func(t *testing.T) {
+		folder := storage.Folder(t.TempDir())
+		place, spool := PlaceOf(folder, "room", "id"), leftByAKill(t, storage.Folder(t.TempDir()))
+		check(t, errors.Join(os.RemoveAll(string(spool)), spool.Recover(t.Context(), folder), speak(t, place, 6, 7).Close()))
+		r, err := Finish(t.Context(), place, stopped(7), "")
+		if check(t, err); describe(t, place, r) != "<0><1><2><3><4><5><6><7> 5-6" {
+			t.Errorf("the recording is %s", describe(t, place, r))
 		}
 	})
 }

@@ -10,7 +10,9 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/actor"
+	"github.com/lanternwork/lantern/internal/gateway/admin"
 	"github.com/lanternwork/lantern/internal/room/recording"
+	"github.com/lanternwork/lantern/proto/adminpb"
 )
 
 const (
@@ -28,8 +30,9 @@ type Writer struct {
 	due  chan struct{}
 	done chan error
 
-	mu       sync.Mutex
-	manifest manifest
+	mu        sync.Mutex
+	manifest  manifest
+	recording *adminpb.Recording
 	// pending is the next batch's writes, and queue has the batches that are not stored yet.
 	pending map[string]write
 	queue   []batch
@@ -44,7 +47,7 @@ type Writer struct {
 // Begin starts a part, at a time on the room's clock. Holder tells apart any that begin together. What is not stored when ctx ends stays in the spool.
 func Begin(ctx context.Context, place Place, at time.Time, holder uint64) *Writer {
 	w := &Writer{place: place, due: make(chan struct{}, 1), done: make(chan error, 1), pending: map[string]write{}}
-	w.manifest = manifest{Name: fmt.Sprintf("%s-%08x", at.UTC().Format("20060102T150405.000Z"), uint32(holder)), Tracks: map[uint32]*file{}}
+	w.manifest = manifest{Name: fmt.Sprintf("%s-%08x", at.UTC().Format("20060102T150405.000Z"), uint32(holder)), Room: place.room, Tracks: map[uint32]*file{}}
 	go func() {
 		stopSpooling := place.Spool.follow(w.manifest.Name, w.waiting)
 		var err error
@@ -57,6 +60,13 @@ func Begin(ctx context.Context, place Place, at time.Time, holder uint64) *Write
 		w.done <- err
 	}()
 	return w
+}
+
+// Describe takes the owner's latest word on the recording. The first must come before anything is added.
+func (w *Writer) Describe(r *adminpb.Recording) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.recording = r
 }
 
 // Hear notes a time at which the recorder had media. It fails once no more can be held, and the capture must then end.
@@ -105,7 +115,7 @@ func (w *Writer) append(f *file, data []byte, captured span) {
 
 // commit asks for a round, once all that was captured up to a time has been added.
 func (w *Writer) commit(until time.Time) {
-	w.manifest.Until = until
+	w.manifest.Until, w.manifest.Recording = until, admin.JSON(w.recording)
 	w.manifest.Commits++
 	described, err := json.Marshal(w.manifest)
 	if err != nil {
@@ -138,7 +148,7 @@ func (w *Writer) Close() error {
 // store takes rounds until no batch is left.
 func (w *Writer) store(ctx context.Context) error {
 	for queue := w.beginRound(); len(queue) > 0; queue = w.beginRound() {
-		r := newRound(queue)
+		r := newRound(queue, roundSize)
 		if err := persist(ctx, func() error { return w.note(r, r.try(ctx, w.place)) }); err != nil {
 			return err
 		}

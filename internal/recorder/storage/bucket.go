@@ -65,6 +65,14 @@ func NewBucket(cfg BucketConfig) (*Bucket, error) {
 
 func (b *Bucket) key(name string) string { return path.Join(b.prefix, name) }
 
+// folderKey returns what all keys in a folder begin with. At the top of a bucket that is nothing.
+func (b *Bucket) folderKey(folder string) string {
+	if b.key(folder) == "" {
+		return ""
+	}
+	return b.key(folder) + "/"
+}
+
 // Location implements Storage.
 func (b *Bucket) Location(name string) string { return "s3://" + b.name + "/" + b.key(name) }
 
@@ -198,7 +206,7 @@ func (b *Bucket) CopyAppended(ctx context.Context, w io.Writer, name string, siz
 func (b *Bucket) list(ctx context.Context, folder string, recursive bool) (objects []minio.ObjectInfo, err error) {
 	ctx, cancel := context.WithTimeout(ctx, listPatience)
 	defer cancel()
-	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.key(folder) + "/", Recursive: recursive}) {
+	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.folderKey(folder), Recursive: recursive}) {
 		if object.Err != nil {
 			return nil, b.explain(folder, object.Err)
 		}
@@ -211,7 +219,7 @@ func (b *Bucket) list(ctx context.Context, folder string, recursive bool) (objec
 func (b *Bucket) Folders(ctx context.Context, folder string) (names []string, err error) {
 	objects, err := b.list(ctx, folder, false)
 	for _, object := range objects {
-		if strings.HasSuffix(object.Key, "/") && object.Key != b.key(folder)+"/" {
+		if strings.HasSuffix(object.Key, "/") && object.Key != b.folderKey(folder) {
 			names = append(names, path.Base(object.Key))
 		}
 	}
