@@ -7,33 +7,15 @@ import (
 	"net"
 	"sync"
 	"time"
-
-	"github.com/lanternwork/lantern/internal/tcp"
 )
 
 const handshakeTimeout = 5 * time.Second
-
-// Dialer makes the connection under a link.
-type Dialer interface {
-	DialContext(ctx context.Context, network, address string) (net.Conn, error)
-}
-
-type dialerKey struct{}
-
-// WithDialer has every Dial under the returned context use d in place of TCP.
-func WithDialer(ctx context.Context, d Dialer) context.Context {
-	return context.WithValue(ctx, dialerKey{}, d)
-}
 
 // Dial connects to a server and completes the handshake.
 func Dial(ctx context.Context, address string, config *tls.Config) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	dial := tcp.Dial
-	if dialer, ok := ctx.Value(dialerKey{}).(Dialer); ok {
-		dial = dialer.DialContext
-	}
-	raw, err := dial(ctx, "tcp", address)
+	raw, err := DialerOrTCP(ctx).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}

@@ -144,7 +144,11 @@ func (c *Conn) takeRenewal(encoded []byte) error {
 
 // CloseWhenRetired is for a connection over a socket that is no link, and that its user can make again at little cost.
 func CloseWhenRetired(conn *tls.Conn, config *tls.Config) {
-	socket, err := conn.NetConn().(syscall.Conn).SyscallConn()
+	raw, isSocket := conn.NetConn().(syscall.Conn)
+	if !isSocket {
+		return
+	}
+	socket, err := raw.SyscallConn()
 	if err != nil {
 		return
 	}

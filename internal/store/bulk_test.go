@@ -10,7 +10,6 @@ import (
 
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/shards"
-	"github.com/lanternwork/lantern/internal/sim/standstill"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
@@ -18,14 +17,25 @@ func reading(room string) *clusterpb.ToStore {
 	return &clusterpb.ToStore{Kind: &clusterpb.ToStore_Read{Read: &clusterpb.Read{Room: room, WithSnapshot: true}}}
 }
 
+// Each node has a gigabit for all of its answers, which the callers' demand would fill three times over.
 func TestReadsOfALargeRoomDisturbNoOther(t *testing.T) {
-	s, _ := startProcesses(t)
+	t.Parallel()
+	planInVirtualTime(t, 3, checkReadsOfALargeRoom)
+}
+
+func checkReadsOfALargeRoom(t *testing.T, s *virtualShard) {
+	var addresses []string
+	for _, address := range s.addresses {
+		addresses = append(addresses, throttle(s.TB, address, 1e9/8))
+	}
+	s.found(s.byName)
+	s.dialOnly(addresses...)
 	workers := s.populate(2, 2)
 	large := s.enlarge(workers[0], 10<<20)
 	small := map[string]string{"room-0": "room-1", "room-1": "room-0"}[large]
 	defer keepChanging(t.Context(), workers[1])()
 	s.awaitProgress(workers[1])
-	term, machine := s.inspect().GetTerm(), standstill.Watch(t)
+	term := s.inspect().GetTerm()
 
 	ctx, stop := context.WithTimeout(t.Context(), 3*time.Second)
 	defer stop()
@@ -52,14 +62,14 @@ func TestReadsOfALargeRoomDisturbNoOther(t *testing.T) {
 	}
 	callers.Wait()
 
-	slowestAck, limit := slices.Max(takeWaits(workers[1])), 400*time.Millisecond+machine.Total()
+	slowestAck, limit := slices.Max(takeWaits(workers[1])), 400*time.Millisecond
 	if slowest > limit || slowestAck > limit {
 		t.Errorf("another room waited %v for a read, and %v for an acknowledgement", slowest, slowestAck)
 	}
 	if served.Load() == 0 || failed.Load() > 0 {
 		t.Errorf("%d reads were served, and %d found the store unavailable", served.Load(), failed.Load())
 	}
-	if now := s.inspect().GetTerm(); now != term && machine.Total() == 0 {
+	if now := s.inspect().GetTerm(); now != term {
 		t.Error("the leader changed")
 	}
 }

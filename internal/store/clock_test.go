@@ -42,19 +42,21 @@ func TestWallClockCountsOnlyIfNobodyKeptTheTime(t *testing.T) {
 
 // A leap would put a successor's timestamps that far from its predecessor's.
 func TestShardClockRunsOnThroughARestartWithWallClocksAhead(t *testing.T) {
-	s, nodes := startLocal(t, 3, 0)
-	s.populate(1, 1)
-	began, before := time.Now(), s.gateway.Time(0)
-	for _, n := range nodes {
-		n.stop()
-	}
-	for _, n := range nodes {
-		n.cfg.wallError = 2 * time.Second
-		n.start(t)
-	}
-	var claim *logpb.Claim
-	s.await("a claim", func() bool { claim = s.call(locate("later", true)).GetClaim(); return claim != nil })
-	if ahead := time.Duration(claim.GetTimeUs())*time.Microsecond - before - time.Since(began); ahead > 500*time.Millisecond {
-		t.Errorf("the shard's clock leapt %v", ahead)
-	}
+	t.Parallel()
+	inVirtualTime(t, 3, func(t *testing.T, s *virtualShard) {
+		s.populate(1, 1)
+		began, before := time.Now(), s.gateway.Time(0)
+		for _, n := range s.byName {
+			n.stop()
+		}
+		for _, n := range s.byName {
+			n.cfg.wallError = 2 * time.Second
+			n.start(s.TB)
+		}
+		var claim *logpb.Claim
+		s.await("a claim", func() bool { claim = s.call(locate("later", true)).GetClaim(); return claim != nil })
+		if ahead := time.Duration(claim.GetTimeUs())*time.Microsecond - before - time.Since(began); ahead > 500*time.Millisecond {
+			t.Errorf("the shard's clock leapt %v", ahead)
+		}
+	})
 }

@@ -107,9 +107,7 @@ func (m *meeting) awaitAll() {
 func (m *meeting) checkWhole() {
 	m.Helper()
 	m.checkAcknowledged(m.workers...)
-	if now := m.inspect(); now.GetEra() != m.era || len(now.GetRooms()) != 4 {
-		m.Fatalf("era %d went on as %v", m.era, now)
-	}
+	m.checkEra(m.era, 4)
 }
 
 // logOf returns a node's first segment, which is its only one in these tests.

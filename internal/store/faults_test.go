@@ -17,7 +17,7 @@ import (
 
 // restart starts a node again, and returns its replica before that loads the
 // rooms. It goes on when the returned function is called.
-func (n *localNode) restart(t *testing.T) (r *replica, load func()) {
+func (n *localNode) restart(t testing.TB) (r *replica, load func()) {
 	n.stop()
 	started := make(chan *replica, 1)
 	held, load := context.WithCancel(t.Context())
@@ -32,10 +32,14 @@ func (n *localNode) restart(t *testing.T) (r *replica, load func()) {
 	return <-started, load
 }
 
+func raftID(r *replica) uint64 {
+	members := r.member.Raft().Status().Members
+	return members[slices.IndexFunc(members, func(m replication.Member) bool { return m.Name == r.cfg.Member.Name })].ID
+}
+
 func (s *shard) elect(r *replica) {
 	s.Helper()
-	members := r.member.Raft().Status().Members
-	own := members[slices.IndexFunc(members, func(m replication.Member) bool { return m.Name == r.cfg.Member.Name })].ID
+	own := raftID(r)
 	s.await("the election", func() bool {
 		ctx, cancel := context.WithTimeout(s.Context(), time.Second)
 		defer cancel()
@@ -68,15 +72,17 @@ func TestBatchReadAsATermEndsIsKept(t *testing.T) {
 }
 
 func TestNodeElectedWhileLoadingHandsOver(t *testing.T) {
-	s, nodes := startLocal(t, 3, 0)
-	workers := s.populate(3, 12)
-	defer keepChanging(t.Context(), workers...)()
-	r, _ := nodes["s1"].restart(t)
-	s.elect(r)
-	s.await("another leader", func() bool { return !r.leading() })
-	s.awaitProgress(workers...)
-	s.checkAcknowledged(workers...)
-	s.checkNoRoomMoved()
+	t.Parallel()
+	inVirtualTime(t, 3, func(t *testing.T, s *virtualShard) {
+		workers := s.populate(3, 12)
+		defer keepChanging(t.Context(), workers...)()
+		r, _ := s.byName["s1"].restart(s.TB)
+		s.elect(r)
+		s.await("another leader", func() bool { return !r.leading() })
+		s.awaitProgress(workers...)
+		s.checkAcknowledged(workers...)
+		s.checkNoRoomMoved()
+	})
 }
 
 func TestRoomsWhoseOwnersAreAheadOfOldDisksAreClaimedAgain(t *testing.T) {

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/lanternwork/lantern/internal/cluster"
@@ -31,6 +32,10 @@ func TestDisksFillUnderRunningNodes(t *testing.T) {
 	workers := s.populate(3, 12)
 	stop := keepChanging(t.Context(), workers...)
 	era := s.inspect().GetEra()
+	s.bePunctual()
+	snapshot := func() {
+		slices.MaxFunc(workers, byRooms).snapshot(0, noise(100<<10))
+	}
 
 	// fill keeps disks full until one of their nodes has had a write fail, and then for as long as meanwhile takes.
 	fill := func(meanwhile func(), full ...*cluster.Process) {
@@ -47,7 +52,7 @@ func TestDisksFillUnderRunningNodes(t *testing.T) {
 		}
 		// The log has space in hand for two segments, which snapshots use up.
 		s.await("a write to fail", func() bool {
-			workers[0].snapshot(0, noise(100<<10))
+			snapshot()
 			return failures() > before
 		})
 		meanwhile()
@@ -71,7 +76,7 @@ func TestDisksFillUnderRunningNodes(t *testing.T) {
 	fill(func() {
 		// Only the first node has run out so far.
 		s.await("the outage", func() bool {
-			workers[0].snapshot(0, noise(100<<10))
+			snapshot()
 			return !s.gateway.Available(0)
 		})
 	}, nodes...)
@@ -80,7 +85,5 @@ func TestDisksFillUnderRunningNodes(t *testing.T) {
 	s.await("every change", func() bool { return pending(workers...) == 0 })
 	s.checkAcknowledged(workers...)
 	s.checkNoRoomMoved()
-	if now := s.inspect(); now.GetEra() != era || len(now.GetRooms()) != 12 {
-		t.Errorf("era %d went on as %v", era, now)
-	}
+	s.checkEra(era, 12)
 }

@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -39,6 +40,11 @@ type shard struct {
 	gateway     *shards.Set
 	// observers is how many other workers each fake one says that it is watched by.
 	observers uint32
+	// punctual makes fake workers promise each heartbeat as real ones do. Otherwise they ask for all the time
+	// that the store will give, since a busy machine can stop this process for longer than a worker may be silent.
+	punctual atomic.Bool
+	// stalled has the id of each punctual worker that was late with a heartbeat.
+	stalled sync.Map
 }
 
 func newShard(t testing.TB, addresses []string, folder func(credentials.Role) string) *shard {
@@ -50,6 +56,8 @@ func newShard(t testing.TB, addresses []string, folder func(credentials.Role) st
 		}
 		s.credentials[role] = set
 	}
+	_, isBenchmark := t.(*testing.B)
+	s.punctual.Store(isBenchmark)
 	s.gateway = shards.Dial(t.Context(), s.config(credentials.Gateway, &clusterpb.Hello{Gateway: "g"}))
 	return s
 }
@@ -82,6 +90,22 @@ func startProcessesOf(t testing.TB, nodes int) (*shard, *cluster.Cluster) {
 type localNode struct {
 	cfg  Config
 	stop func()
+	// replica is nil until the node's present run has one.
+	replica   atomic.Pointer[replica]
+	crashing  atomic.Bool
+	diskDelay atomic.Int64
+}
+
+// setDiskDelay applies to the writes to its log that begin from now on.
+func (n *localNode) setDiskDelay(delay time.Duration) { n.diskDelay.Store(int64(delay)) }
+
+func crash(nodes ...*localNode) {
+	var all sync.WaitGroup
+	for _, n := range nodes {
+		n.crashing.Store(true)
+		all.Go(n.stop)
+	}
+	all.Wait()
 }
 
 func startLocal(t *testing.T, size int, retention time.Duration) (*shard, map[string]*localNode) {
@@ -126,7 +150,20 @@ func planLocal(t testing.TB, size int, retention time.Duration) (*shard, map[str
 func (n *localNode) start(t testing.TB) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
-	cfg := n.cfg
+	cfg, beforeLoad := n.cfg, n.cfg.beforeLoad
+	n.replica.Store(nil)
+	n.crashing.Store(false)
+	cfg.Member.BeforeWrite = func() { time.Sleep(time.Duration(n.diskDelay.Load())) }
+	cfg.beforeLoad = func(r *replica) {
+		if n.replica.Store(r); beforeLoad != nil {
+			beforeLoad(r)
+		}
+	}
+	cfg.beforeClose = func(m *member.Member) {
+		if n.crashing.Load() {
+			m.Crash()
+		}
+	}
 	running.Go(func() {
 		if err := Run(ctx, cfg); err != nil {
 			t.Error(err)
@@ -141,6 +178,12 @@ func (n *localNode) start(t testing.TB) {
 
 // freeAddresses keeps them for the test, since a node that is down will want its own again.
 func freeAddresses(t testing.TB, count int) (addresses []string) {
+	if virtual, ok := t.(onMemnet); ok {
+		for range count {
+			addresses = append(addresses, virtual.network.NewAddress().String())
+		}
+		return addresses
+	}
 	ports, release, err := cluster.ReservePorts(count)
 	check(err)
 	t.Cleanup(release)

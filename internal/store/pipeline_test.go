@@ -9,7 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/lanternwork/lantern/internal/sim/standstill"
+	"github.com/lanternwork/lantern/internal/link"
 )
 
 // delay passes connections on to a node, whose answers come late. Raft's streams are answers.
@@ -39,11 +39,11 @@ func delay(t testing.TB, target string, by time.Duration) string {
 
 // proxy passes connections on to a node, and leaves its answers to a function.
 func proxy(t testing.TB, target string, answer func(to, from net.Conn)) string {
-	listener := must(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
+	listener := must(link.Listen(t.Context(), freeAddresses(t, 1)[0]))
 	t.Cleanup(func() { _ = listener.Close() })
 	relay := func(in net.Conn) {
 		defer func() { _ = in.Close() }()
-		if out, err := new(net.Dialer).DialContext(t.Context(), "tcp", target); err == nil {
+		if out, err := link.DialerOrTCP(t.Context()).DialContext(t.Context(), "tcp", target); err == nil {
 			go func() { _, _ = io.Copy(out, in); _ = out.Close() }()
 			answer(in, out)
 		}
@@ -66,26 +66,28 @@ func commitsSoFar() float64 {
 }
 
 func TestSlowCommitsOverlap(t *testing.T) {
+	t.Parallel()
 	const roundTrip = 50 * time.Millisecond
-	s, nodes := planLocal(t, 3, 0)
-	for name, n := range nodes {
-		n.cfg.Member.Peers[name] = delay(t, n.cfg.Member.PeerListen, roundTrip/2)
-	}
-	s.found(nodes)
-	workers := s.populate(2, 4)
-	stop := keepChanging(t.Context(), workers...)
-	s.awaitProgress(workers...)
-	machine, before := standstill.Watch(t), commitsSoFar()
-	time.Sleep(2 * time.Second)
-	each := (commitsSoFar() - before) * float64(roundTrip) / float64(machine.Elapsed())
-	waits := new(tally).add(takeWaits(workers...)...)
-	t.Logf("%.1f commits in a round trip; acknowledged after %v ms (p50), %v (p99)", each, waits.quantile(0.5), waits.quantile(0.99))
-	if each < 1.3 {
-		t.Error("commits wait for each other")
-	}
-	stop()
-	s.await("every change", func() bool { return pending(workers...) == 0 })
-	s.checkAcknowledged(workers...)
+	planInVirtualTime(t, 3, func(t *testing.T, s *virtualShard) {
+		for name, n := range s.byName {
+			n.cfg.Member.Peers[name] = delay(s.TB, n.cfg.Member.PeerListen, roundTrip/2)
+		}
+		s.found(s.byName)
+		workers := s.populate(2, 4)
+		stop := keepChanging(t.Context(), workers...)
+		s.awaitProgress(workers...)
+		before := commitsSoFar()
+		time.Sleep(2 * time.Second)
+		each := (commitsSoFar() - before) * float64(roundTrip) / float64(2*time.Second)
+		waits := new(tally).add(takeWaits(workers...)...)
+		t.Logf("%.1f commits in a round trip; acknowledged after %v ms (p50), %v (p99)", each, waits.quantile(0.5), waits.quantile(0.99))
+		if each < 1.3 {
+			t.Error("commits wait for each other")
+		}
+		stop()
+		s.await("every change", func() bool { return pending(workers...) == 0 })
+		s.checkAcknowledged(workers...)
+	})
 }
 
 func TestAClaimFindsAPlaceInAPipelineThatWritesHaveFilled(t *testing.T) {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/knownbug"
-	"github.com/lanternwork/lantern/internal/sim/standstill"
 )
 
 func TestCleanRestartWithANodeDownServesAgain(t *testing.T) {
@@ -87,36 +86,32 @@ func TestAShardServesWithinTwoSecondsOfItsQuorumHoweverLongItsLog(t *testing.T) 
 func TestAShardThatRestartsWholeTakesOverWithinThreeSeconds(t *testing.T) {
 	t.Parallel()
 	for _, outage := range []time.Duration{0, time.Second} {
-		t.Run("after "+outage.String(), func(t *testing.T) { checkWholeRestart(t, outage) })
+		t.Run("after "+outage.String(), func(t *testing.T) {
+			t.Parallel()
+			inVirtualTime(t, 3, func(t *testing.T, s *virtualShard) { checkWholeRestart(t, s, outage) })
+		})
 	}
 }
 
-func checkWholeRestart(t *testing.T, outage time.Duration) {
-	t.Parallel()
-	m := startMeeting(t)
-	m.workers = append(m.workers, m.startWorker("w3"))
-	dead, late, rest := m.workers[0], m.workers[1], m.workers[1:]
+func checkWholeRestart(t *testing.T, s *virtualShard, outage time.Duration) {
+	workers := append(s.populate(2, 4), s.startWorker("w3"))
+	dead, late, rest := workers[0], workers[1], workers[1:]
 	defer keepChanging(t.Context(), rest...)()
-	m.awaitProgress(late)
-	rooms, nodes := held(m.workers...), m.nodes()
-	m.kill(nodes...)
+	s.awaitProgress(late)
+	crash(s.all()...)
 	dead.kill()
-	go m.reportLost(dead)
+	go s.reportLost(dead)
 	late.silent.Store(true) // It stands for a healthy worker that is slow to find the store again.
 	time.Sleep(outage)
 
-	machine := standstill.Watch(t)
-	m.start(nodes...)
-	m.await("the takeover", func() bool { return held(rest...) == rooms })
+	began := time.Now()
+	s.start(s.all()...)
+	s.await("the takeover", func() bool { return held(rest...) == 4 })
 	late.silent.Store(false)
-	if took := machine.Elapsed(); took > 3*time.Second {
+	if took := time.Since(began); took > 3*time.Second {
 		t.Errorf("the takeover came %v after the nodes' start", took)
 	}
-	for _, room := range m.inspect().GetRooms() {
-		if from := room.GetClaim().GetPrevious(); from != nil && from.GetId() != dead.id {
-			t.Errorf("%s was taken from the healthy %s", room.GetRoom(), from.GetName())
-		}
-	}
+	s.checkNoRoomMoved(dead)
 }
 
 // A node loads the rooms from its own disk before it knows from which log the store goes on.

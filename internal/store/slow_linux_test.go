@@ -3,7 +3,6 @@ package store
 import (
 	"io"
 	"net/http"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -45,8 +44,9 @@ func TestSlowQuorumElectsALeader(t *testing.T) {
 	t.Parallel()
 	m, slow, disk := startWithSlowDisk(t, false)
 	defer keepChanging(t.Context(), m.workers...)()
-	leader := m.nodes()[0]
 	check(slow.Pause())
+	leader := slow
+	m.await("a leader that runs", func() bool { leader = m.nodes()[0]; return leader != slow })
 	// Raft sends 512 messages ahead, which wait in the socket.
 	const applied = "lantern_store_log_index"
 	for until := metric(t, leader, applied) + 700; metric(t, leader, applied) < until; {
@@ -62,91 +62,17 @@ func TestSlowQuorumElectsALeader(t *testing.T) {
 	m.checkAcknowledged(m.workers...)
 }
 
-func TestSlowQuorumKeepsItsLeader(t *testing.T) {
+// The tests in virtual time hold up only the log's writes. Here every sync hangs, for longer than the test waits for anything.
+func TestALeaderWhoseSyncsHangHoldsUpNoChange(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct {
-		slowLeads bool
-		delay     time.Duration
-	}{
-		"slow follower":   {false, 200 * time.Millisecond},
-		"slower follower": {false, 450 * time.Millisecond},
-		"slow leader":     {true, 200 * time.Millisecond},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			m, slow, disk := startWithSlowDisk(t, c.slowLeads)
-			others := m.nodes()[1:]
-			m.kill(others[slices.IndexFunc(others, func(p *cluster.Process) bool { return p != slow })])
-			m.awaitVoters(2)
-
-			terms := map[uint64]bool{m.inspect().GetTerm(): true}
-			disk.SetDelay(c.delay)
-			stop := keepChanging(t.Context(), m.workers...)
-			takeWaits(m.workers...)
-			for began := time.Now(); time.Since(began) < 6*time.Second; {
-				terms[m.inspect().GetTerm()] = true
-			}
-			waits := takeWaits(m.workers...)
-			if len(terms) > 1 || len(waits) == 0 {
-				t.Fatalf("%d terms in 6 s, and %d changes acknowledged", len(terms), len(waits))
-			}
-			slices.Sort(waits)
-			t.Logf("changes waited %v at the median, and %v at most", waits[len(waits)/2], waits[len(waits)-1])
-
-			term := m.inspect().GetTerm()
-			began := time.Now()
-			m.workers[0].kill()
-			m.await("the takeover", func() bool { return held(m.workers[1]) == 4 })
-			t.Log("a worker's rooms moved after", time.Since(began))
-			// The claim waits for a place among the commits in flight, and each of those may wait for two syncs.
-			if took := time.Since(began); took > 5*c.delay {
-				t.Errorf("a worker's rooms moved after %v", took)
-			}
-			if now := m.inspect().GetTerm(); now != term {
-				t.Errorf("the takeover cost a term")
-			}
-			stop()
-			disk.SetDelay(0)
-			m.checkAcknowledged(m.workers...)
-		})
-	}
-}
-
-// The other two are a quorum, so no change waits for the leader's disk, however slow or stuck.
-func TestLeaderWithASlowDiskDelaysNobody(t *testing.T) {
-	t.Parallel()
-	for name, c := range map[string]struct {
-		delay     time.Duration
-		handsOver bool
-	}{"slow": {500 * time.Millisecond, false}, "stuck": {4 * time.Second, true}} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			m, slow, disk := startWithSlowDisk(t, true)
-			stop := keepChanging(t.Context(), m.workers...)
-			disk.SetDelay(c.delay)
-			takeWaits(m.workers...)
-			if time.Sleep(2 * time.Second); c.handsOver {
-				m.await("another leader", func() bool { return m.inspect().GetLeader() != slow.Name })
-			}
-			waits := new(tally).add(takeWaits(m.workers...)...)
-			if waits.total == 0 || waits.quantile(0.99) >= 500 || waits.quantile(1) >= 2000 {
-				t.Errorf("%d changes waited %v ms at p99, and %v at most", waits.total, waits.quantile(0.99), waits.quantile(1))
-			}
-			disk.SetDelay(0)
-			behind := metric(t, m.nodes()[0], "lantern_store_log_index")
-			m.await("its disk to catch up", func() bool { return metric(t, slow, "lantern_store_log_index") >= behind })
-			// The mended node can lead again. The others stop in turn until it is chosen.
-			for leader := m.nodes()[0]; leader != slow; leader = m.nodes()[0] {
-				check(leader.Drain())
-				m.start(leader)
-			}
-			m.awaitProgress(m.workers...)
-			stop()
-			m.await("every change", func() bool { return pending(m.workers...) == 0 })
-			m.checkWhole()
-			m.checkNoRoomMoved()
-		})
-	}
+	m, hung, disk := startWithSlowDisk(t, true)
+	disk.SetDelay(2 * time.Minute)
+	m.write()
+	defer keepChanging(t.Context(), m.workers...)()
+	m.await("another leader", func() bool { return m.inspect().GetLeader() != hung.Name })
+	m.awaitProgress(m.workers...)
+	m.checkWhole()
+	m.kill(hung)
 }
 
 func TestHungDiskIsUnreadyAndAnotherNodeMayRestart(t *testing.T) {

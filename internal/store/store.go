@@ -44,6 +44,8 @@ type Config struct {
 	wallError time.Duration
 	// beforeLoad lets tests hold up a node that is about to load the rooms.
 	beforeLoad func(*replica)
+	// beforeClose lets tests end the member as a crash would.
+	beforeClose func(*member.Member)
 }
 
 // maxThreads is over twice what a leader needs at the peak. Each further one that
@@ -104,7 +106,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := ops.Start(linked, ops.Config{Role: "store", Address: cfg.Ops, Ready: cfg.Member.Credentials.Ready(n.readiness)}); err != nil {
 		return err
 	}
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", cfg.Listen)
+	listener, err := link.Listen(ctx, cfg.Listen)
 	if err != nil {
 		return fmt.Errorf("listen for workers and gateways: %w", err)
 	}
@@ -158,6 +160,9 @@ func (n *node) runMember(ctx context.Context) error {
 		return err
 	}
 	defer m.Close()
+	if n.cfg.beforeClose != nil {
+		defer n.cfg.beforeClose(m)
+	}
 	n.obstacle.Store(nil)
 	defer n.ready.Store(false)
 	n.links.nodeState.member.Store(m)

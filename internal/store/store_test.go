@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -26,41 +27,71 @@ func (s *shard) awaitProgress(workers ...*fakeWorker) {
 		acks := 0
 		s.await("acknowledgements", func() bool {
 			acks += len(takeWaits(w))
-			return acks >= 50
+			return acks >= 50 || s.hasStalled(w.id) && held(w) == 0
 		})
 	}
 }
 
-func (s *shard) checkNoRoomMoved() {
+// hasStalled reports whether the machine has given the store good cause to fail a worker. In virtual time it never has.
+func (s *shard) hasStalled(worker uint64) bool {
+	_, stalled := s.stalled.Load(worker)
+	return stalled
+}
+
+// bePunctual returns once the leader holds every worker to the usual timeout.
+func (s *shard) bePunctual() {
 	s.Helper()
+	s.punctual.Store(true)
+	s.await("punctual heartbeats", func() bool {
+		return !slices.ContainsFunc(s.inspect().GetWorkers(), func(w *clusterpb.WorkerStatus) bool { return w.GetHeartbeat().GetNextMs() > 0 })
+	})
+}
+
+// checkNoRoomMoved excepts the rooms of some workers, and of those that were really silent.
+func (s *shard) checkNoRoomMoved(except ...*fakeWorker) {
+	s.Helper()
+	if !s.punctual.Load() {
+		s.Fatal("only punctual workers can show a needless verdict")
+	}
 	for _, room := range s.inspect().GetRooms() {
-		if room.GetClaim().GetCause() != logpb.Claim_CAUSE_CREATED {
+		from := room.GetClaim().GetPrevious().GetId()
+		failed := s.hasStalled(from) || slices.ContainsFunc(except, func(w *fakeWorker) bool { return w.id == from })
+		if room.GetClaim().GetCause() != logpb.Claim_CAUSE_CREATED && !failed {
 			s.Fatalf("a room moved: %v", room)
 		}
 	}
 }
 
-func TestEachLeaderInTurnIsRestartedUnderLoad(t *testing.T) {
-	s, nodes := startLocal(t, 3, 0)
-	workers := s.populate(3, 12)
-	stop := keepChanging(t.Context(), workers...)
-	for range 3 {
-		s.awaitProgress(workers...)
-		before := s.inspect()
-		leader := nodes[before.GetLeader()]
-		leader.stop()
-		if after := s.inspect(); after.GetLeader() == before.GetLeader() || after.GetTerm() <= before.GetTerm() {
-			t.Fatalf("%s, term %d, followed %s, term %d", after.GetLeader(), after.GetTerm(), before.GetLeader(), before.GetTerm())
-		}
-		// The node's own word comes first: the leader's may be a survey old, and about its last run.
-		_, load := leader.restart(t)
-		load()
-		s.awaitVoters(3)
+func (s *shard) checkEra(era uint32, rooms int) {
+	s.Helper()
+	if now := s.inspect(); now.GetEra() != era || len(now.GetRooms()) != rooms {
+		s.Fatalf("era %d went on as %v", era, now)
 	}
-	stop()
-	s.await("every change", func() bool { return pending(workers...) == 0 })
-	s.checkAcknowledged(workers...)
-	s.checkNoRoomMoved()
+}
+
+func TestEachLeaderInTurnIsRestartedUnderLoad(t *testing.T) {
+	t.Parallel()
+	inVirtualTime(t, 3, func(t *testing.T, s *virtualShard) {
+		workers := s.populate(3, 12)
+		stop := keepChanging(t.Context(), workers...)
+		for range 3 {
+			s.awaitProgress(workers...)
+			before := s.inspect()
+			leader := s.byName[before.GetLeader()]
+			leader.stop()
+			if after := s.inspect(); after.GetLeader() == before.GetLeader() || after.GetTerm() <= before.GetTerm() {
+				t.Fatalf("%s, term %d, followed %s, term %d", after.GetLeader(), after.GetTerm(), before.GetLeader(), before.GetTerm())
+			}
+			// The node's own word comes first: the leader's may be a survey old, and about its last run.
+			_, load := leader.restart(s.TB)
+			load()
+			s.awaitVoters(3)
+		}
+		stop()
+		s.await("every change", func() bool { return pending(workers...) == 0 })
+		s.checkAcknowledged(workers...)
+		s.checkNoRoomMoved()
+	})
 }
 
 func (s *shard) awaitVoters(want int) {
@@ -86,6 +117,7 @@ func TestLeaderAndWorkerFailTogether(t *testing.T) {
 			workers := s.populate(3, 30)
 			defer keepChanging(t.Context(), workers...)()
 			s.awaitProgress(workers...)
+			s.bePunctual()
 			began := time.Now()
 			if err := fault(c.Process(s.inspect().GetLeader()), workers[0]); err != nil {
 				t.Fatal(err)
@@ -102,6 +134,7 @@ func TestPausedLeaderWakesToNoHarm(t *testing.T) {
 	s, c := startProcesses(t)
 	workers := s.populate(3, 12)
 	stop := keepChanging(t.Context(), workers...)
+	s.bePunctual()
 	leader := c.Process(s.inspect().GetLeader())
 	if err := leader.Pause(); err != nil {
 		t.Fatal(err)
@@ -122,6 +155,7 @@ func TestPausedLeaderWakesToNoHarm(t *testing.T) {
 func TestOutageRefusesCallsAndAcknowledgesNothing(t *testing.T) {
 	s, c := startProcesses(t)
 	workers := s.populate(3, 12)
+	s.bePunctual()
 	leader := s.inspect().GetLeader()
 	followers := func(do func(*cluster.Process) error) {
 		for _, p := range c.Processes(cluster.Store) {
@@ -134,22 +168,19 @@ func TestOutageRefusesCallsAndAcknowledgesNothing(t *testing.T) {
 	}
 	followers((*cluster.Process).Pause)
 	s.await("the outage to show", func() bool { return !s.gateway.Available(0) })
-	workers[1].change(time.Now())
+	slices.SortFunc(workers, byRooms)
+	workers[2].change(time.Now())
 	workers[0].kill()
 	if _, err := s.gateway.Call(t.Context(), 0, locate("room-0", false)); !errors.Is(err, shards.ErrUnavailable) {
 		t.Errorf("a call during the outage returned %v", err)
 	}
 	time.Sleep(2 * time.Second) // Long enough for quiet links to be replaced.
-	if pending(workers[1]) != 1 {
+	if pending(workers[2]) != 1 {
 		t.Error("a change was acknowledged without a quorum")
 	}
 	followers((*cluster.Process).Resume)
-	s.await("the recovery", func() bool { return pending(workers[1]) == 0 && held(workers[1:]...) == 12 })
-	for _, room := range s.inspect().GetRooms() {
-		if previous := room.GetClaim().GetPrevious(); previous != nil && previous.GetId() != workers[0].id {
-			t.Errorf("a healthy worker lost a room: %v", room)
-		}
-	}
+	s.await("the recovery", func() bool { return pending(workers[2]) == 0 && held(workers[1:]...) == 12 })
+	s.checkNoRoomMoved(workers[0])
 }
 
 func TestRestartAfterTrimmingReloadsEverything(t *testing.T) {
@@ -202,6 +233,7 @@ func TestStoppingWorkerIsDrained(t *testing.T) {
 func TestLinksAreHeldToTheirRolesAndShard(t *testing.T) {
 	s, _ := startLocal(t, 1, 0)
 	s.populate(1, 1)
+	s.bePunctual()
 	open := func(role credentials.Role, hello *clusterpb.Hello) (*link.Conn, string) {
 		conn, err := link.Dial(t.Context(), s.addresses[0], s.credentials[role].ClientTLS(credentials.Store))
 		if err != nil {

@@ -15,7 +15,6 @@ import (
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/link"
 	"github.com/lanternwork/lantern/internal/store/member"
-	"github.com/lanternwork/lantern/internal/tcp"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
@@ -72,7 +71,7 @@ func (t *tunnels) dial(node string) (net.Conn, error) {
 	}
 	request.Header.Set("Connection", "Upgrade")
 	request.Header.Set("Upgrade", tunnelProtocol)
-	raw, err := tcp.Dial(ctx, "tcp", request.URL.Host)
+	raw, err := link.DialerOrTCP(ctx).DialContext(ctx, "tcp", request.URL.Host)
 	if err != nil {
 		return nil, err
 	}

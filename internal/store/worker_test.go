@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -52,19 +53,30 @@ func (s *shard) startWorker(name string) *fakeWorker {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.store = shards.Dial(ctx, cfg)
+	go s.keepBeating(ctx, w, s.observers)
+	return w
+}
+
+func (s *shard) keepBeating(ctx context.Context, w *fakeWorker, observers uint32) {
 	every := placement.HeartbeatEvery
-	if s.observers > 0 {
+	if observers > 0 {
 		every = placement.WatchedHeartbeatEvery
 	}
-	go func() {
-		for ticks := time.Tick(every); ctx.Err() == nil; <-ticks {
-			if !w.silent.Load() {
-				heartbeat := &clusterpb.Heartbeat{Capacity: 5000, Stopping: w.stopping.Load(), Observers: s.observers}
-				w.store.Broadcast(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Heartbeat{Heartbeat: heartbeat}})
-			}
+	for ticks, last := time.Tick(every), time.Now(); ctx.Err() == nil; <-ticks {
+		heartbeat := &clusterpb.Heartbeat{Capacity: 5000, Stopping: w.stopping.Load(), Observers: observers}
+		now, punctual := time.Now(), s.punctual.Load()
+		if !punctual { // Only a worker that others watch may announce a late heartbeat.
+			heartbeat.Observers, heartbeat.NextMs, heartbeat.PatienceMs = 1, math.MaxUint32, math.MaxUint32
 		}
-	}()
-	return w
+		if !w.silent.Load() {
+			w.store.Broadcast(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Heartbeat{Heartbeat: heartbeat}})
+		}
+		// The link's own goroutine may add to the delay.
+		if punctual && time.Since(last)-every > placement.FailAfter/2 {
+			s.stalled.Store(w.id, true)
+		}
+		last = now
+	}
 }
 
 func (w *fakeWorker) sync(int) {
@@ -179,6 +191,8 @@ func sumRooms(workers []*fakeWorker, of func(*fakeRoom) int) (sum int) {
 }
 
 func held(workers ...*fakeWorker) int { return sumRooms(workers, func(*fakeRoom) int { return 1 }) }
+
+func byRooms(a, b *fakeWorker) int { return held(a) - held(b) }
 
 func pending(workers ...*fakeWorker) int {
 	return sumRooms(workers, func(r *fakeRoom) int { return len(r.pending) })

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -23,12 +24,25 @@ type Network struct {
 	listeners sync.Map
 }
 
+// NewAddress returns an address that nothing has used.
+func (n *Network) NewAddress() netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), uint16(n.ports.Add(1)))
+}
+
 // Listen returns a listener at a new address.
-func (n *Network) Listen() net.Listener {
-	l := &listener{
-		address: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: int(n.ports.Add(1))},
-		conns:   make(chan net.Conn),
+func (n *Network) Listen() net.Listener { return n.listen(n.NewAddress()) }
+
+// ListenAt returns a listener that takes the place of any other at its address.
+func (n *Network) ListenAt(address string) (net.Listener, error) {
+	parsed, err := netip.ParseAddrPort(address)
+	if err != nil {
+		return nil, err
 	}
+	return n.listen(parsed), nil
+}
+
+func (n *Network) listen(address netip.AddrPort) net.Listener {
+	l := &listener{address: net.TCPAddrFromAddrPort(address), conns: make(chan net.Conn)}
 	l.open, l.close = context.WithCancel(context.Background())
 	n.listeners.Store(l.address.String(), l)
 	return l

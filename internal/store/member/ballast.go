@@ -22,8 +22,10 @@ func (d *dataDir) tendBallast(logSize int64) error {
 		return err
 	}
 	path, size := filepath.Join(d.path, ballastFile), logfile.SpareSpace()*4/3
-	_, err = os.Stat(path)
+	info, err := os.Stat(path)
 	switch held := err == nil; {
+	case held && info.Size() < size: // A crash cut it short. The next call makes it anew.
+		d.dropBallast()
 	case held && logSize < (free+size)/4:
 		d.dropBallast()
 	case !held && logSize > free/2 && free > 2*size:

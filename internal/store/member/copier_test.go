@@ -107,25 +107,26 @@ func TestLaggardFetchesOnlyWhatItLacksAndKeepsItsVote(t *testing.T) {
 	for name, trimmed := range map[string]bool{"within the log": false, "past the trim": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := startStore(t, 3)
-			s.appendBatches(100, 20_000)
-			n, other := s.followers()[0], s.followers()[1]
-			n.batches()
-			var want []string
-			n.fallBehind(func() {
-				if trimmed {
-					s.trim(s.appendBatches(5, 100))
-					s.outrunMemory()
+			inVirtualTime(t, 3, func(t *testing.T, s *testStore) {
+				s.appendBatches(100, 20_000)
+				n, other := s.followers()[0], s.followers()[1]
+				n.batches()
+				var want []string
+				n.fallBehind(func() {
+					if trimmed {
+						s.trim(s.appendBatches(5, 100))
+						s.outrunMemory()
+					}
+					want = other.batches()
+					kill(other) // So there is no quorum to admit a new ID.
+				})
+				s.write(1)
+				start(other)
+				s.checkSameBatches(want)
+				if cost := n.fetched(); cost > 200_000 || n.runs.Load() != 1 {
+					t.Errorf("it was sent %d bytes, in %d runs", cost, n.runs.Load())
 				}
-				want = other.batches()
-				kill(other) // So there is no quorum to admit a new ID.
 			})
-			s.write(1)
-			start(other)
-			s.checkSameBatches(want)
-			if cost := n.fetched(); cost > 200_000 || n.runs.Load() != 1 {
-				t.Errorf("it was sent %d bytes, in %d runs", cost, n.runs.Load())
-			}
 		})
 	}
 }

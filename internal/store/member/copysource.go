@@ -103,7 +103,11 @@ type socketKey struct{}
 
 // withSocket lets a handler time its connection.
 func withSocket(ctx context.Context, conn net.Conn) context.Context {
-	socket, _ := conn.(*tls.Conn).NetConn().(*net.TCPConn).SyscallConn() // It fails only for a nil connection.
+	raw, isSocket := conn.(*tls.Conn).NetConn().(syscall.Conn)
+	if !isSocket {
+		return ctx
+	}
+	socket, _ := raw.SyscallConn() // It fails only for a nil connection.
 	return context.WithValue(ctx, socketKey{}, socket)
 }
 

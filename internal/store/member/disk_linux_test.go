@@ -201,3 +201,20 @@ func TestAShardWhoseLogHasFilledEveryDiskComesBack(t *testing.T) {
 	start(s.nodes...)
 	s.checkWhole(era, s.nodes...)
 }
+
+func TestABallastThatACrashCutShortIsMadeAgain(t *testing.T) {
+	if !disktest.MayMount(t) {
+		return
+	}
+	d := &dataDir{path: t.TempDir()}
+	disktest.Mount(t, d.path, 4*int(logfile.SpareSpace()))
+	ballast := filepath.Join(d.path, ballastFile)
+	must(t, os.WriteFile(ballast, nil, 0o600))
+	for range 2 {
+		must(t, d.tendBallast(3*logfile.SpareSpace()))
+	}
+	info, err := os.Stat(ballast)
+	if must(t, err); info.Size() < logfile.SpareSpace() {
+		t.Errorf("it holds %d bytes", info.Size())
+	}
+}

@@ -19,7 +19,7 @@ import (
 // retire stops a node, and returns the machine that it was. The node itself is left with an empty disk and a new address.
 func (n *testNode) retire(old *testStore) *testNode {
 	kill(n)
-	machine := &testNode{store: old, cfg: n.cfg}
+	machine := &testNode{store: old, cfg: n.cfg, writing: make(longLock, 1)}
 	machine.cfg.Data = n.saveDisk()
 	n.store.t.Cleanup(func() { kill(machine) })
 	n.setDisk("")
@@ -34,7 +34,7 @@ func TestReplacedMachinesDoNotRunTheStoreASecondTime(t *testing.T) {
 		t.Run(disks, func(t *testing.T) {
 			t.Parallel()
 			s := startStore(t, 3)
-			era, old := s.era(), &testStore{t: t, set: s.set, addresses: maps.Clone(s.addresses)}
+			era, old := s.era(), &testStore{t: t, network: s.network, set: s.set, addresses: maps.Clone(s.addresses)}
 			defer s.keepWriting()()
 			first, err := os.ReadFile(filepath.Join(s.nodes[2].cfg.Data, stampFile))
 			must(t, err)
@@ -69,7 +69,7 @@ func TestReplacedMachinesDoNotRunTheStoreASecondTime(t *testing.T) {
 // awaitObstacle waits until every node waits, and a comparison of their logs is refused for a reason.
 func (s *testStore) awaitObstacle(reason string) {
 	s.t.Helper()
-	p := newPeers(s.addresses, s.set)
+	p := newPeers(s.network, s.addresses, s.set)
 	s.eventually(reason, func() bool {
 		if slices.ContainsFunc(s.nodes, (*testNode).serves) {
 			s.t.Fatal("the nodes serve")

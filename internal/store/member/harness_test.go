@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -23,12 +23,15 @@ import (
 
 	"github.com/lanternwork/lantern/internal/cluster/clustertest"
 	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/link"
+	"github.com/lanternwork/lantern/internal/link/memnet"
 	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/store/batchlog"
+	"github.com/lanternwork/lantern/internal/store/virtualtime"
 	"github.com/lanternwork/lantern/internal/storeid"
 )
 
-// patience bounds a wait for something that must happen. No test here is about how soon.
+// patience bounds a wait for something that must happen. Only tests in virtual time are about how soon.
 const patience = 2 * time.Minute
 
 // TestMain runs a test for every four cores, since each has three nodes or more in this one process.
@@ -40,9 +43,12 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-// testStore is real nodes in this process, each behind a TCP proxy.
+// testStore is real nodes in this process, each behind a proxy.
 type testStore struct {
-	t           testing.TB
+	t testing.TB
+	// network is a context that never ends, and newAddress gives a free address on its network.
+	network     context.Context
+	newAddress  func() netip.AddrPort
 	credentials string
 	set         *credentials.Set
 	addresses   map[string]string
@@ -64,11 +70,12 @@ type testNode struct {
 	cfg   Config
 	stop  func() // Nil while the node is down.
 
-	mu     sync.RWMutex
+	mu     sync.Mutex
 	member *Member // Nil unless it serves.
+	users  sync.WaitGroup
 	runs   atomic.Int32
 	// writer is its place in the log, for one goroutine at a time.
-	writing sync.Mutex
+	writing longLock
 	writer  *batchlog.Log
 	// clean makes its next stop an orderly one.
 	clean  atomic.Bool
@@ -79,7 +86,21 @@ type testNode struct {
 
 func newStore(t testing.TB, size int) *testStore {
 	t.Helper()
-	s := &testStore{t: t, credentials: t.TempDir(), addresses: map[string]string{}}
+	return newStoreOn(context.Background(), t, size, func() netip.AddrPort { return clustertest.FreeAddress(t) })
+}
+
+// inVirtualTime gives a test a store that has started. It is for tests that count on who leads, or on how soon something happens.
+func inVirtualTime(t *testing.T, size int, test func(*testing.T, *testStore)) {
+	t.Helper()
+	virtualtime.Test(t, func(t *testing.T) {
+		network := new(memnet.Network)
+		test(t, newStoreOn(link.WithDialer(context.Background(), network), t, size, network.NewAddress).begin())
+	})
+}
+
+func newStoreOn(network context.Context, t testing.TB, size int, newAddress func() netip.AddrPort) *testStore {
+	t.Helper()
+	s := &testStore{t: t, network: network, newAddress: newAddress, credentials: t.TempDir(), addresses: map[string]string{}}
 	must(t, credentials.Init(s.credentials))
 	var err error
 	s.set, err = credentials.Load(filepath.Join(s.credentials, "store"))
@@ -93,7 +114,7 @@ func newStore(t testing.TB, size int) *testStore {
 
 // addNode gives the new list of peers to nodes that start from now on.
 func (s *testStore) addNode() *testNode {
-	n := &testNode{store: s, cfg: Config{
+	n := &testNode{store: s, writing: make(longLock, 1), cfg: Config{
 		Name: fmt.Sprintf("s%d", len(s.nodes)+1), Data: s.t.TempDir(), Credentials: s.set,
 	}}
 	n.move()
@@ -103,13 +124,13 @@ func (s *testStore) addNode() *testNode {
 
 // move gives a stopped node a new address.
 func (n *testNode) move() {
-	n.cfg.PeerListen = clustertest.FreeAddress(n.store.t).String()
+	n.cfg.PeerListen = n.store.newAddress().String()
 	n.store.addresses[n.cfg.Name] = n.proxy(n.cfg.PeerListen)
 }
 
 // init founds the store on nodes that have been started.
 func (s *testStore) init(id storeid.ID) (storeid.ID, bool, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	ctx, cancel := context.WithTimeout(s.network, patience)
 	defer cancel()
 	return Init(ctx, s.set, s.addresses, id, shardlist.Only)
 }
@@ -123,7 +144,11 @@ func (s *testStore) found() {
 
 func startStore(t testing.TB, size int) *testStore {
 	t.Helper()
-	s := newStore(t, size)
+	return newStore(t, size).begin()
+}
+
+func (s *testStore) begin() *testStore {
+	s.t.Helper()
 	start(s.nodes...)
 	s.found()
 	s.await(s.nodes...)
@@ -134,7 +159,7 @@ func startStore(t testing.TB, size int) *testStore {
 func (n *testNode) proxy(target string) string {
 	s, t := n.store, n.store.t
 	t.Helper()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := link.Listen(s.network, s.newAddress().String())
 	must(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
 	go func() {
@@ -146,7 +171,7 @@ func (n *testNode) proxy(target string) string {
 			go func() {
 				defer in.Close()
 				time.Sleep(time.Duration(s.dialDelay.Load()))
-				out, err := net.Dial("tcp", target)
+				out, err := link.DialerOrTCP(s.network).DialContext(s.network, "tcp", target)
 				if err != nil {
 					return
 				}
@@ -188,7 +213,7 @@ func (p proxied) Write(b []byte) (int, error) {
 // start runs each node as the store role does, until it is killed.
 func start(nodes ...*testNode) {
 	for _, n := range nodes {
-		ctx, cancel := context.WithCancel(context.Background())
+		ctx, cancel := context.WithCancel(n.store.network)
 		n.cfg.Peers = maps.Clone(n.store.addresses)
 		var running sync.WaitGroup
 		n.stop = func() { cancel(); running.Wait() }
@@ -213,9 +238,7 @@ func start(nodes ...*testNode) {
 						m.Close()
 						break
 					}
-					m.stopWatching()
-					<-m.Done()
-					m.release()
+					m.Crash()
 				}
 			}
 		})
@@ -239,18 +262,26 @@ func stopCleanly(n *testNode) {
 }
 
 func (n *testNode) serve(m *Member) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if n.member = m; m != nil {
+	if m == nil {
+		defer n.users.Wait()
+	} else {
 		n.writer = batchlog.Open(m.Raft())
 	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.member = m
 }
 
 // use reports whether the node serves and f succeeded.
 func (n *testNode) use(f func(*Member) bool) bool {
-	n.mu.RLock()
-	defer n.mu.RUnlock()
-	return n.member != nil && f(n.member)
+	n.mu.Lock()
+	m := n.member
+	if m != nil {
+		n.users.Add(1)
+		defer n.users.Done()
+	}
+	n.mu.Unlock()
+	return m != nil && f(m)
 }
 
 func (n *testNode) serves() bool { return n.use(func(*Member) bool { return true }) }
@@ -275,7 +306,7 @@ func (s *testStore) eventually(what string, condition func() bool) {
 	s.t.Helper()
 	for deadline := time.Now().Add(patience); !condition(); time.Sleep(5 * time.Millisecond) {
 		if time.Now().After(deadline) {
-			s.t.Fatalf("%s: not after %s: %+v", what, patience, newPeers(s.addresses, s.set).survey(context.Background(), "", nil))
+			s.t.Fatalf("%s: not after %s: %+v", what, patience, newPeers(s.network, s.addresses, s.set).survey(context.Background(), "", nil))
 		}
 	}
 }

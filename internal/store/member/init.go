@@ -20,7 +20,7 @@ import (
 //
 // It may be repeated: if the nodes already run the store, it changes nothing, and founded is false.
 func Init(ctx context.Context, set *credentials.Set, addresses map[string]string, id storeid.ID, place shardlist.Place) (store storeid.ID, founded bool, err error) {
-	p := newPeers(addresses, set)
+	p := newPeers(ctx, addresses, set)
 	defer p.client.CloseIdleConnections()
 	names := slices.Sorted(maps.Keys(addresses))
 	for explainAt := time.Now().Add(explainEvery); ; {

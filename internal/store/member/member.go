@@ -58,6 +58,8 @@ type Config struct {
 	OnWaiting func(obstacle error)
 	// Tunnel, if set, serves other nodes' requests for TunnelPath.
 	Tunnel http.Handler
+	// BeforeWrite is that of [replication.Config].
+	BeforeWrite func()
 }
 
 // CheckPeers refuses a list of nodes with which the node of a name could not run.
@@ -124,6 +126,8 @@ type Member struct {
 	// ended is why done was closed.
 	ended   error
 	closing sync.Once
+	// tending must end before the folder is given up, since it writes there.
+	tending sync.WaitGroup
 }
 
 // Start blocks until the node may serve, which takes a quorum. ctx bounds only
@@ -148,14 +152,14 @@ func startWith(ctx context.Context, cfg Config, given []string) (*Member, error)
 		given: given,
 		log:   log,
 		data:  data,
-		peers: newPeers(cfg.Peers, cfg.Credentials),
+		peers: newPeers(ctx, cfg.Peers, cfg.Credentials),
 		self:  status{Name: cfg.Name, Phase: busy, Given: cfg.ID},
 		done:  make(chan struct{}),
 
 		badSources: map[uint64]bool{},
 	}
 	m.peers.more, m.peers.moved = m.voterAddresses, m.movedAddresses
-	if err := m.listen(); err != nil {
+	if err := m.listen(ctx); err != nil {
 		data.close()
 		return nil, fmt.Errorf("--peer-listen: %w", err)
 	}
@@ -174,7 +178,8 @@ func startWith(ctx context.Context, cfg Config, given []string) (*Member, error)
 	ctx, m.stopWatching = context.WithCancel(context.WithoutCancel(ctx))
 	m.unreached.Store(new(errors.New("this node has yet to ask whether its peers reach it")))
 	go m.awaitReach(ctx)
-	go m.tendDisk(ctx, m.running())
+	r := m.running()
+	m.tending.Go(func() { m.tendDisk(ctx, r) })
 	go func() {
 		defer close(m.done)
 		m.ended = m.watch(ctx, func() bool { return false })
@@ -311,6 +316,15 @@ func (m *Member) Close() {
 	})
 }
 
+// Crash stops the node as the end of its process would, with no handover and no receipt. It is for tests.
+func (m *Member) Crash() {
+	m.closing.Do(func() {
+		m.stopWatching()
+		<-m.done
+		m.release()
+	})
+}
+
 // retire ends the last run.
 func (m *Member) retire(mayResume bool) {
 	last, r := m.status(), m.running()
@@ -324,6 +338,7 @@ func (m *Member) release() {
 	_ = m.server.Close()
 	m.stopRun()
 	m.peers.client.CloseIdleConnections()
+	m.tending.Wait()
 	m.data.close()
 }
 

@@ -33,45 +33,46 @@ func (s *testStore) oldDisk(n *testNode) string {
 }
 
 func TestRejoinWithAQuorum(t *testing.T) {
-	s := startStore(t, 3)
-	era := s.era()
-	defer s.keepWriting()()
-	for _, victim := range []string{"follower", "leader"} {
-		for _, disk := range []string{"kept", "empty", "old", "damaged"} {
-			n := s.followers()[0]
-			if victim == "leader" {
-				n = s.leader()
-			}
-			kill(n)
-			saved := n.saveDisk()
-			switch disk {
-			case "empty":
-				n.setDisk("")
-			case "old":
-				start(n)
-				s.await(n)
-				s.write(20)
-				kill(n)
-				n.setDisk(saved)
-			case "damaged":
-				logs, err := filepath.Glob(filepath.Join(n.cfg.Data, "*", "*.wal"))
-				must(t, err)
-				must(t, os.WriteFile(logs[0], bytes.Repeat([]byte("junk"), 1000), 0o600))
-			}
-			runs := func() (others int32) {
-				for _, other := range s.nodes {
-					others += other.runs.Load()
+	inVirtualTime(t, 3, func(t *testing.T, s *testStore) {
+		era := s.era()
+		defer s.keepWriting()()
+		for _, victim := range []string{"follower", "leader"} {
+			for _, disk := range []string{"kept", "empty", "old", "damaged"} {
+				n := s.followers()[0]
+				if victim == "leader" {
+					n = s.leader()
 				}
-				return others
-			}
-			before := runs()
-			start(n)
-			s.checkWhole(era, s.nodes...)
-			if restarted := runs() - before; restarted != 1 {
-				t.Errorf("%s with a %s disk: %d nodes started over, want only itself", victim, disk, restarted)
+				kill(n)
+				saved := n.saveDisk()
+				switch disk {
+				case "empty":
+					n.setDisk("")
+				case "old":
+					start(n)
+					s.await(n)
+					s.write(20)
+					kill(n)
+					n.setDisk(saved)
+				case "damaged":
+					logs, err := filepath.Glob(filepath.Join(n.cfg.Data, "*", "*.wal"))
+					must(t, err)
+					must(t, os.WriteFile(logs[0], bytes.Repeat([]byte("junk"), 1000), 0o600))
+				}
+				runs := func() (others int32) {
+					for _, other := range s.nodes {
+						others += other.runs.Load()
+					}
+					return others
+				}
+				before := runs()
+				start(n)
+				s.checkWhole(era, s.nodes...)
+				if restarted := runs() - before; restarted != 1 {
+					t.Errorf("%s with a %s disk: %d nodes started over, want only itself", victim, disk, restarted)
+				}
 			}
 		}
-	}
+	})
 }
 
 // With plain etcd the old disk votes for the lagging peer, and 100 writes are lost.
@@ -117,21 +118,22 @@ func TestRestartWithoutAQuorum(t *testing.T) {
 }
 
 func TestTwoRejoinAtOnce(t *testing.T) {
-	s := startStore(t, 5)
-	era, victims := s.era(), s.followers()[:2]
-	defer s.keepWriting()()
-	kill(victims...)
-	victims[0].setDisk("")
-	start(victims...)
-	s.checkWhole(era, s.nodes...)
-	for _, n := range s.nodes {
-		if !slices.Contains(victims, n) && n.runs.Load() != 1 {
-			t.Errorf("%s had to start over", n.cfg.Name)
+	inVirtualTime(t, 5, func(t *testing.T, s *testStore) {
+		era, victims := s.era(), s.followers()[:2]
+		defer s.keepWriting()()
+		kill(victims...)
+		victims[0].setDisk("")
+		start(victims...)
+		s.checkWhole(era, s.nodes...)
+		for _, n := range s.nodes {
+			if !slices.Contains(victims, n) && n.runs.Load() != 1 {
+				t.Errorf("%s had to start over", n.cfg.Name)
+			}
 		}
-	}
-	// Both have real votes: the store now outlives any other two.
-	kill(slices.DeleteFunc(slices.Clone(s.nodes), func(n *testNode) bool { return slices.Contains(victims, n) })[:2]...)
-	s.write(1)
+		// Both have real votes: the store now outlives any other two.
+		kill(slices.DeleteFunc(slices.Clone(s.nodes), func(n *testNode) bool { return slices.Contains(victims, n) })[:2]...)
+		s.write(1)
+	})
 }
 
 // Nodes are killed at random moments of each other's recovery, and one of them
@@ -156,7 +158,7 @@ func TestCrashesDuringRecovery(t *testing.T) {
 }
 
 func (s *testStore) recover(gone ...string) (newEra bool, err error) {
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	ctx, cancel := context.WithTimeout(s.network, patience)
 	defer cancel()
 	return Recover(ctx, s.set, s.addresses, Recovery{Gone: gone})
 }
@@ -271,7 +273,7 @@ func TestOnlyStoreNodesReachThePeerPort(t *testing.T) {
 	s := startStore(t, 1)
 	worker, err := credentials.Load(filepath.Join(s.credentials, "worker"))
 	must(t, err)
-	_, err = newPeers(s.addresses, worker).ask(t.Context(), patience, "s1", statusPath, nil)
+	_, err = newPeers(s.network, s.addresses, worker).ask(t.Context(), patience, "s1", statusPath, nil)
 	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); err == nil || untrusted {
 		t.Fatalf("a worker got %v", err)
 	}
@@ -365,47 +367,45 @@ func TestMoveANodeAndGrowToFive(t *testing.T) {
 	s.checkWhole(era, s.nodes[2:]...)
 }
 
-// No election timeout ends within 180 ms. A busy machine may delay some trials, so two of seven may be slower.
+// No election timeout ends within 180 ms.
 func TestKilledLeaderIsReplacedWithoutATimeout(t *testing.T) {
-	s := startStore(t, 3)
-	era, quick, slow := s.era(), 0, []time.Duration(nil)
-	defer s.keepWriting()()
-	for quick < 5 && len(slow) < 3 {
-		old := s.leader()
-		began := time.Now()
-		kill(old)
-		s.leader()
-		if took := time.Since(began); took < 150*time.Millisecond {
-			quick++
-		} else {
-			slow = append(slow, took)
+	t.Parallel()
+	inVirtualTime(t, 3, func(t *testing.T, s *testStore) {
+		era := s.era()
+		defer s.keepWriting()()
+		for range 5 {
+			old := s.leader()
+			began := time.Now()
+			kill(old)
+			s.leader()
+			if took := time.Since(began); took >= 150*time.Millisecond {
+				t.Errorf("an election took %v", took)
+			}
+			start(old)
+			s.checkWhole(era, s.nodes...)
 		}
-		start(old)
-		s.checkWhole(era, s.nodes...)
-	}
-	if quick < 5 {
-		t.Errorf("only %d elections were quick, and others took %v", quick, slow)
-	}
+	})
 }
 
 func TestALeaderPrefersAnHeirWhoseDiskIsPrompt(t *testing.T) {
 	t.Parallel()
-	s := startStore(t, 3)
-	leader, followers := s.roles()
-	// The stand-in is a follower whose disk has just stopped.
-	var last status
-	followers[0].use(func(m *Member) bool { last = m.status(); return true })
-	kill(followers[0])
-	last.SlowDisk = true
-	followers[0].standIn(last)
-	for range 20 {
-		leader.use(func(m *Member) bool {
-			if heir, _ := m.chooseHeir(t.Context(), m.status()); heir.Name == last.Name {
-				t.Fatalf("%s was chosen", heir.Name)
-			}
-			return true
-		})
-	}
+	inVirtualTime(t, 3, func(t *testing.T, s *testStore) {
+		leader, followers := s.roles()
+		// The stand-in is a follower whose disk has just stopped.
+		var last status
+		followers[0].use(func(m *Member) bool { last = m.status(); return true })
+		kill(followers[0])
+		last.SlowDisk = true
+		followers[0].standIn(last)
+		for range 20 {
+			leader.use(func(m *Member) bool {
+				if heir, _ := m.chooseHeir(t.Context(), m.status()); heir.Name == last.Name {
+					t.Fatalf("%s was chosen", heir.Name)
+				}
+				return true
+			})
+		}
+	})
 }
 
 // Two such nodes may be a quorum that serves.
@@ -427,7 +427,7 @@ func meetEarlierBuild(t *testing.T, path string) {
 	defer server.Close()
 	go func() { _ = server.Serve(listener) }()
 	s.eventually("s1 to wait", func() bool {
-		own, _ := newPeers(s.addresses, s.set).ask(t.Context(), answerTimeout, "s1", statusPath, nil)
+		own, _ := newPeers(s.network, s.addresses, s.set).ask(t.Context(), answerTimeout, "s1", statusPath, nil)
 		return own.Phase == waiting
 	})
 	if _, err := s.recover("s2", "s3"); err == nil || !strings.Contains(err.Error(), "s2 runs an earlier build") {

@@ -39,7 +39,7 @@ func Recover(ctx context.Context, set *credentials.Set, addresses map[string]str
 			return false, fmt.Errorf("--gone: %q is not in --peers", name)
 		}
 	}
-	p := newPeers(addresses, set)
+	p := newPeers(ctx, addresses, set)
 	defer p.client.CloseIdleConnections()
 	rule := ruling{Gone: gone, NewEra: recovery.NewEra}
 	leads := func(s status) bool { return s.Leading }

@@ -14,7 +14,6 @@ import (
 
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/link"
-	"github.com/lanternwork/lantern/internal/tcp"
 )
 
 const (
@@ -47,18 +46,21 @@ type peers struct {
 	client *http.Client
 }
 
-func newPeers(addresses map[string]string, set *credentials.Set) *peers {
-	config := set.ClientTLS(credentials.Store)
+// newPeers returns a client on the network of ctx, which it may outlive.
+func newPeers(ctx context.Context, addresses map[string]string, set *credentials.Set) *peers {
+	dialer, config := link.DialerOrTCP(ctx), set.ClientTLS(credentials.Store)
 	return &peers{addresses: addresses, client: &http.Client{Transport: &http.Transport{
-		DialTLSContext:  func(ctx context.Context, _, address string) (net.Conn, error) { return dialPeer(ctx, address, config) },
+		DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			return dialPeer(ctx, dialer, address, config)
+		},
 		IdleConnTimeout: idleTimeout / 2,
 	}}}
 }
 
-func dialPeer(ctx context.Context, address string, config *tls.Config) (net.Conn, error) {
+func dialPeer(ctx context.Context, dialer link.Dialer, address string, config *tls.Config) (net.Conn, error) {
 	dialling, cancel := context.WithTimeout(ctx, 2*answerTimeout)
 	defer cancel()
-	raw, err := tcp.Dial(dialling, "tcp", address)
+	raw, err := dialer.DialContext(dialling, "tcp", address)
 	if err != nil {
 		return nil, err
 	}

@@ -37,7 +37,7 @@ func TestAReplacedMachineWaitsWhileItsReplacementRestarts(t *testing.T) {
 	t.Parallel()
 	s := startStore(t, 3)
 	era, n := s.era(), s.followers()[0]
-	old := n.retire(&testStore{t: t, set: s.set, addresses: maps.Clone(s.addresses)})
+	old := n.retire(&testStore{t: t, network: s.network, set: s.set, addresses: maps.Clone(s.addresses)})
 	start(n)
 	s.checkWhole(era, s.nodes...)
 

@@ -15,20 +15,21 @@ import (
 
 func TestCleanRestartWithANodeDown(t *testing.T) {
 	t.Parallel()
-	s := startStore(t, 3)
-	era, down, up := s.era(), s.nodes[0], s.nodes[1:]
-	s.appendBatches(20, 100)
-	s.outrunMemory()
-	defer s.keepWriting()()
-	kill(down)
-	for _, n := range slices.Concat(up, up) {
-		s.write(5)
-		stopCleanly(n)
-		start(n)
-		s.checkWhole(era, up...)
-	}
-	start(down)
-	s.checkWhole(era, s.nodes...)
+	inVirtualTime(t, 3, func(_ *testing.T, s *testStore) {
+		era, down, up := s.era(), s.nodes[0], s.nodes[1:]
+		s.appendBatches(20, 100)
+		s.outrunMemory()
+		defer s.keepWriting()()
+		kill(down)
+		for _, n := range slices.Concat(up, up) {
+			s.write(5)
+			stopCleanly(n)
+			start(n)
+			s.checkWhole(era, up...)
+		}
+		start(down)
+		s.checkWhole(era, s.nodes...)
+	})
 }
 
 // A and B commit while C is down. If B's old disk were let back, it and C would be a quorum without those writes.
@@ -37,21 +38,22 @@ func TestReceiptIsGoodOnlyOnceAndOnlyForItsDisk(t *testing.T) {
 	for name, stop := range map[string]func(*testNode){"after a crash": func(n *testNode) { kill(n) }, "after a clean stop": stopCleanly} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := startStore(t, 3)
-			era, down, n, keeper := s.era(), s.nodes[0], s.nodes[1], s.nodes[2]
-			kill(down)
-			stopCleanly(n)
-			old := n.saveDisk()
-			start(n)
-			s.checkWhole(era, n, keeper)
-			s.write(20)
+			inVirtualTime(t, 3, func(_ *testing.T, s *testStore) {
+				era, down, n, keeper := s.era(), s.nodes[0], s.nodes[1], s.nodes[2]
+				kill(down)
+				stopCleanly(n)
+				old := n.saveDisk()
+				start(n)
+				s.checkWhole(era, n, keeper)
+				s.write(20)
 
-			stop(n)
-			n.setDisk(old)
-			start(n)
-			s.checkHalted(n)
-			start(down)
-			s.checkWhole(era, s.nodes...)
+				stop(n)
+				n.setDisk(old)
+				start(n)
+				s.checkHalted(n)
+				start(down)
+				s.checkWhole(era, s.nodes...)
+			})
 		})
 	}
 }
@@ -59,7 +61,7 @@ func TestReceiptIsGoodOnlyOnceAndOnlyForItsDisk(t *testing.T) {
 // standIn answers for a stopped node, with a status that never changes.
 func (n *testNode) standIn(s status) (stop func()) {
 	m := &Member{cfg: n.cfg, log: slog.Default(), self: s}
-	must(n.store.t, m.listen())
+	must(n.store.t, m.listen(n.store.network))
 	stop = func() { _ = m.server.Close() }
 	n.store.t.Cleanup(stop)
 	return stop
@@ -73,43 +75,45 @@ func TestCleanRestartBesideANodeThatAnswersAndCannotVote(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := startStore(t, 3)
-			keeper, followers := s.roles()
-			era, broken, n := s.era(), followers[0], followers[1]
-			var last status
-			broken.use(func(m *Member) bool { last = m.status(); return true })
-			kill(broken)
-			stopCleanly(n)
-			stop := broken.standIn(becomes(last))
-			// The node takes a while to read its disk, in which the keeper loses the lead.
-			read := n.standIn(status{Name: n.cfg.Name, Phase: busy})
-			s.eventually("no leader", func() bool { return !keeper.leads() })
-			time.Sleep(5 * pollEvery)
-			read()
-			start(n)
-			s.checkWhole(era, keeper, n)
+			inVirtualTime(t, 3, func(_ *testing.T, s *testStore) {
+				keeper, followers := s.roles()
+				era, broken, n := s.era(), followers[0], followers[1]
+				var last status
+				broken.use(func(m *Member) bool { last = m.status(); return true })
+				kill(broken)
+				stopCleanly(n)
+				stop := broken.standIn(becomes(last))
+				// The node takes a while to read its disk, in which the keeper loses the lead.
+				read := n.standIn(status{Name: n.cfg.Name, Phase: busy})
+				s.eventually("no leader", func() bool { return !keeper.leads() })
+				time.Sleep(5 * pollEvery)
+				read()
+				start(n)
+				s.checkWhole(era, keeper, n)
 
-			stop()
-			start(broken)
-			s.awaitOnly(s.nodes...)
+				stop()
+				start(broken)
+				s.awaitOnly(s.nodes...)
+			})
 		})
 	}
 }
 
 func TestANodeThatResumedAtANewAddressIsReachedThereInTheEnd(t *testing.T) {
 	t.Parallel()
-	s := startStore(t, 3)
-	era, down, n := s.era(), s.nodes[0], s.nodes[1]
-	kill(down)
-	stopCleanly(n)
-	n.move()
-	start(n)
-	s.checkWhole(era, s.nodes[1:]...)
-	start(down)
-	s.eventually("Raft has the new address", func() bool {
-		return n.use(func(m *Member) bool { return m.status().Members.Addresses()[n.cfg.Name] == s.addresses[n.cfg.Name] })
+	inVirtualTime(t, 3, func(_ *testing.T, s *testStore) {
+		era, down, n := s.era(), s.nodes[0], s.nodes[1]
+		kill(down)
+		stopCleanly(n)
+		n.move()
+		start(n)
+		s.checkWhole(era, s.nodes[1:]...)
+		start(down)
+		s.eventually("Raft has the new address", func() bool {
+			return n.use(func(m *Member) bool { return m.status().Members.Addresses()[n.cfg.Name] == s.addresses[n.cfg.Name] })
+		})
+		s.checkWhole(era, s.nodes...)
 	})
-	s.checkWhole(era, s.nodes...)
 }
 
 func TestAReceiptIsLeftWithAPeerThatIsSlowToReach(t *testing.T) {
@@ -117,16 +121,17 @@ func TestAReceiptIsLeftWithAPeerThatIsSlowToReach(t *testing.T) {
 	for _, delay := range []time.Duration{450 * time.Millisecond, answerTimeout} {
 		t.Run(delay.String(), func(t *testing.T) {
 			t.Parallel()
-			s := startStore(t, 3)
-			keeper, followers := s.roles()
-			era, down, n := s.era(), followers[0], followers[1]
-			kill(down)
-			n.use(func(m *Member) bool { m.peers.client.CloseIdleConnections(); return true })
-			s.dialDelay.Store(int64(delay))
-			stopCleanly(n)
-			s.dialDelay.Store(0)
-			start(n)
-			s.checkWhole(era, keeper, n)
+			inVirtualTime(t, 3, func(_ *testing.T, s *testStore) {
+				keeper, followers := s.roles()
+				era, down, n := s.era(), followers[0], followers[1]
+				kill(down)
+				n.use(func(m *Member) bool { m.peers.client.CloseIdleConnections(); return true })
+				s.dialDelay.Store(int64(delay))
+				stopCleanly(n)
+				s.dialDelay.Store(0)
+				start(n)
+				s.checkWhole(era, keeper, n)
+			})
 		})
 	}
 }
@@ -134,16 +139,17 @@ func TestAReceiptIsLeftWithAPeerThatIsSlowToReach(t *testing.T) {
 // The moved node has the longer log, so it leads, and the other must copy from it.
 func TestANodeThatIsFarBehindFindsALeaderThatHasMoved(t *testing.T) {
 	t.Parallel()
-	s := startStore(t, 3)
-	n, followers := s.roles()
-	era, down, behind := s.era(), followers[0], followers[1]
-	behind.fallBehind(func() {
-		kill(down)
-		stopCleanly(n)
-		n.move()
-		start(n)
+	inVirtualTime(t, 3, func(_ *testing.T, s *testStore) {
+		n, followers := s.roles()
+		era, down, behind := s.era(), followers[0], followers[1]
+		behind.fallBehind(func() {
+			kill(down)
+			stopCleanly(n)
+			n.move()
+			start(n)
+		})
+		s.checkWhole(era, n, behind)
 	})
-	s.checkWhole(era, n, behind)
 }
 
 // A rollout that took such a node for ready would stop the next one, and with it the shard.
@@ -163,26 +169,27 @@ func TestANodeThatHasLostItsLeaderIsNotInReach(t *testing.T) {
 
 func TestANodeThatIsStoppedAsItResumesLeavesAnotherReceipt(t *testing.T) {
 	t.Parallel()
-	s := startStore(t, 3)
-	keeper, followers := s.roles()
-	era, down, n := s.era(), followers[0], followers[1]
-	kill(down)
-	stopCleanly(n)
-	// While the keeper takes no part in Raft, the node can redeem its receipt and find no leader.
-	keeper.use(func(m *Member) bool {
-		log, at := m.Raft().Suspend()
-		start(n)
-		s.eventually("it resumes", func() bool {
-			seen, _ := m.peers.ask(t.Context(), answerTimeout, n.cfg.Name, statusPath, nil)
-			return seen.Phase == running
-		})
+	inVirtualTime(t, 3, func(t *testing.T, s *testStore) {
+		keeper, followers := s.roles()
+		era, down, n := s.era(), followers[0], followers[1]
+		kill(down)
 		stopCleanly(n)
-		n.clean.Store(false)
-		must(t, m.Raft().Resume(log, at))
-		return true
+		// While the keeper takes no part in Raft, the node can redeem its receipt and find no leader.
+		keeper.use(func(m *Member) bool {
+			log, at := m.Raft().Suspend()
+			start(n)
+			s.eventually("it resumes", func() bool {
+				seen, _ := m.peers.ask(t.Context(), answerTimeout, n.cfg.Name, statusPath, nil)
+				return seen.Phase == running
+			})
+			stopCleanly(n)
+			n.clean.Store(false)
+			must(t, m.Raft().Resume(log, at))
+			return true
+		})
+		start(n)
+		s.checkWhole(era, keeper, n)
 	})
-	start(n)
-	s.checkWhole(era, keeper, n)
 }
 
 // admit takes a node through Start, up to where it runs Raft and has yet to see a leader.
@@ -199,9 +206,9 @@ func (n *testNode) open() *Member {
 	must(t, err)
 	m := &Member{
 		cfg: cfg, names: slices.Sorted(maps.Keys(cfg.Peers)), log: slog.Default(), data: data,
-		peers: newPeers(cfg.Peers, cfg.Credentials), badSources: map[uint64]bool{},
+		peers: newPeers(n.store.network, cfg.Peers, cfg.Credentials), badSources: map[uint64]bool{},
 	}
-	must(t, m.listen())
+	must(t, m.listen(n.store.network))
 	t.Cleanup(m.release)
 	return m
 }
@@ -263,39 +270,41 @@ func TestAReceiptOutlastsASlowDial(t *testing.T) {
 
 func TestCleanRestartWhileAnotherNodeFails(t *testing.T) {
 	t.Parallel()
-	s := startStore(t, 3)
-	n := s.followers()[0]
-	stopCleanly(n)
-	other := s.nodes[slices.IndexFunc(s.nodes, func(other *testNode) bool {
-		return other.use(func(m *Member) bool { return len(m.status().Deposits) == 0 })
-	})]
-	m := n.admit()
-	kill(other)
-	ctx, cancel := context.WithTimeout(t.Context(), 3*admitWithin)
-	defer cancel()
-	if m.watch(ctx, m.settled) != nil {
-		if m.stopRun(); m.becomeVoter(ctx) != nil {
-			t.Error("it gets no vote, and the store has no quorum")
+	inVirtualTime(t, 3, func(t *testing.T, s *testStore) {
+		n := s.followers()[0]
+		stopCleanly(n)
+		other := s.nodes[slices.IndexFunc(s.nodes, func(other *testNode) bool {
+			return other.use(func(m *Member) bool { return len(m.status().Deposits) == 0 })
+		})]
+		m := n.admit()
+		kill(other)
+		ctx, cancel := context.WithTimeout(t.Context(), 3*admitWithin)
+		defer cancel()
+		if m.watch(ctx, m.settled) != nil {
+			if m.stopRun(); m.becomeVoter(ctx) != nil {
+				t.Error("it gets no vote, and the store has no quorum")
+			}
 		}
-	}
+	})
 }
 
 // A rollout that took it for ready would stop the next node, and nothing would commit until this one had caught up.
 func TestANodeThatResumesIsNotInReachUntilItHasCaughtUp(t *testing.T) {
 	t.Parallel()
-	s := startStore(t, 3)
-	n := s.followers()[0]
-	reaches := func(m *Member) bool { return m.checkReach(t.Context()) == nil }
-	stopCleanly(n)
-	s.outrunMemory()
-	m := n.admit()
-	s.eventually("it has a leader", m.settled)
-	if reaches(m) {
-		t.Error("it is in reach before it has copied what it missed")
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
-	defer cancel()
-	must(t, m.watch(ctx, func() bool { return reaches(m) }))
+	inVirtualTime(t, 3, func(t *testing.T, s *testStore) {
+		n := s.followers()[0]
+		reaches := func(m *Member) bool { return m.checkReach(t.Context()) == nil }
+		stopCleanly(n)
+		s.outrunMemory()
+		m := n.admit()
+		s.eventually("it has a leader", m.settled)
+		if reaches(m) {
+			t.Error("it is in reach before it has copied what it missed")
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		must(t, m.watch(ctx, func() bool { return reaches(m) }))
+	})
 }
 
 func TestNodesWhoseFoldersWereSwappedSayWhyTheyWait(t *testing.T) {

@@ -44,15 +44,16 @@ func TestAQuorumLostInARenamingReturnsByItself(t *testing.T) {
 }
 
 func checkReturnByItself(t *testing.T, replace func(old *testNode) *testNode) {
-	s := startStore(t, 3)
-	era := s.era()
-	stale, restarted := s.loseQuorumInAReplacement(replace)
-	began := time.Now()
-	s.eventually("the shard returns, though a node has the old --peers", func() bool { return slices.ContainsFunc(restarted, (*testNode).serves) })
-	if took := time.Since(began); took > 3*time.Second {
-		t.Errorf("the shard took %v to return", took)
-	}
-	s.checkWhole(era, append(restarted, stale)...)
+	inVirtualTime(t, 3, func(t *testing.T, s *testStore) {
+		era := s.era()
+		stale, restarted := s.loseQuorumInAReplacement(replace)
+		began := time.Now()
+		s.eventually("the shard returns, though a node has the old --peers", func() bool { return slices.ContainsFunc(restarted, (*testNode).serves) })
+		if took := time.Since(began); took > 3*time.Second {
+			t.Errorf("the shard took %v to return", took)
+		}
+		s.checkWhole(era, append(restarted, stale)...)
+	})
 }
 
 // The node that is behind has never heard of the new one, so it sees only a peer that runs on without a quorum.

@@ -31,7 +31,7 @@ type run struct {
 	// moves maps the ID of each such peer to where it is now.
 	moves sync.Map
 	// copying is held while a copy may take the place of its log.
-	copying sync.Mutex
+	copying longLock
 	// deleted means that its log is no longer on the disk.
 	deleted atomic.Bool
 	// fetched counts the bytes of log that peers have sent for this run, other than through Raft.
@@ -43,9 +43,16 @@ type run struct {
 	redeeming sync.Mutex
 }
 
+// longLock is a mutex that is held across waits for the network. Unlike sync.Mutex, it lets a test's virtual time pass meanwhile.
+type longLock chan struct{}
+
+func (l longLock) Lock()   { l <- struct{}{} }
+func (l longLock) Unlock() { <-l }
+
 // startRun takes over the log.
 func (m *Member) startRun(id uint64, from origin, log *logfile.File, at replication.Checkpoint) (*run, error) {
-	r := &run{Node: replication.New(replication.Config{ID: id, Cluster: from.Cluster, Client: m.peers.client}), id: id, origin: from, redeemed: map[uint64]redemption{}}
+	node := replication.New(replication.Config{ID: id, Cluster: from.Cluster, Client: m.peers.client, BeforeWrite: m.cfg.BeforeWrite})
+	r := &run{Node: node, id: id, origin: from, copying: make(longLock, 1), redeemed: map[uint64]redemption{}}
 	if err := r.Resume(log, at); err != nil {
 		r.Close()
 		log.Close()

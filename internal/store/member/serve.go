@@ -23,8 +23,8 @@ const TunnelPath = "/lantern/tunnel"
 const rulingLasts = 2 * time.Second
 
 // listen serves Raft and this package's own requests on one port, to store nodes only.
-func (m *Member) listen() error {
-	listener, err := net.Listen("tcp", m.cfg.PeerListen)
+func (m *Member) listen(ctx context.Context) error {
+	listener, err := link.Listen(ctx, m.cfg.PeerListen)
 	if err != nil {
 		return err
 	}

@@ -36,6 +36,8 @@ type Config struct {
 	ID, Cluster uint64
 	// Client dials the other members, which must serve their Node at Path.
 	Client *http.Client
+	// BeforeWrite, if set, is called as part of each write to the log. Tests make a disk slow with it.
+	BeforeWrite func()
 }
 
 // Node is safe for concurrent use, but calls to Resume and Suspend must take turns.
@@ -44,6 +46,8 @@ type Node struct {
 	links  *transport
 	behind chan struct{}
 	failed chan error
+
+	beforeWrite func()
 
 	mu sync.Mutex
 	// stop ends what Resume began, and waits for that.
@@ -69,7 +73,7 @@ type Node struct {
 // New returns a Node that is suspended.
 func New(cfg Config) *Node {
 	n := &Node{id: cfg.ID, behind: make(chan struct{}, 1), failed: make(chan error, 1), stop: func() {}, elected: make(chan struct{})}
-	n.links = newTransport(cfg, n.receive, n.hungUp)
+	n.links, n.beforeWrite = newTransport(cfg, n.receive, n.hungUp), cfg.BeforeWrite
 	return n
 }
 
@@ -99,7 +103,7 @@ func (n *Node) Resume(file *logfile.File, at Checkpoint) error {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { n.tick(ctx) })
-	running.Go(func() { n.fail(disk.write(ctx, n.stored)) })
+	running.Go(func() { n.fail(disk.write(ctx, n.beforeWrite, n.stored)) })
 	running.Go(func() { n.fail(disk.trim(ctx)) })
 	n.stop = func() { cancel(); running.Wait() }
 	return nil
