@@ -21,6 +21,7 @@ const (
 	whyCrashed = "crashed"        // The last process of its name died.
 	whyEarlier = "failed_or_sick" // An earlier leader found it so.
 	whyStolen  = "stolen"         // A hypervisor takes much of its machine's time.
+	whyMemory  = "memory"         // It is short of memory.
 )
 
 type backOff struct {
@@ -39,15 +40,15 @@ func (p *Placer) offend(w *worker, why string) {
 	if p.now.Sub(b.until) > cleanSlate {
 		b.length = 0
 	}
-	if !p.avoided(w) {
-		b.emptiedFor = ""
-	}
 	b.length = min(max(2*b.length, leastAvoidance), mostAvoidance)
 	p.avoid(w, why, b.length)
 }
 
 // avoid makes a worker's back-off last for at least a time from now. The reason that lasts longest is the one that is kept.
 func (p *Placer) avoid(w *worker, why string, least time.Duration) {
+	if !p.avoided(w) {
+		w.backOff.emptiedFor = ""
+	}
 	if until := p.now.Add(least); !until.Before(w.backOff.until) {
 		w.backOff.why, w.backOff.until = why, until
 	}

@@ -19,6 +19,8 @@ const (
 	// to go, so its stalls or its stolen time must also be worseFactor times the median worker's.
 	maxStolen   = 0.4
 	worseFactor = 2
+	// memoryAvoidance is long enough for a worker to be replaced as a standby, which keeps takeovers away too.
+	memoryAvoidance = 5 * leastAvoidance
 	// fewestLostPeople keeps one household's bad network from emptying a quiet worker.
 	fewestLostPeople = 3
 )
@@ -39,6 +41,10 @@ func (p *Placer) diagnose() {
 			if stolen := w.Heartbeat.GetStolen(); stolen >= maxStolen && stolen >= worseFactor*usualStolen() {
 				p.avoid(w, whyStolen, leastAvoidance)
 			}
+			// It keeps its rooms, which would take the shortage along.
+			if w.Heartbeat.GetShortOfMemory() {
+				p.avoid(w, whyMemory, memoryAvoidance)
+			}
 		}
 		if symptom != "" && !p.avoided(w) {
 			p.offend(w, symptom)
@@ -51,8 +57,8 @@ func (p *Placer) diagnose() {
 	for i, w := range sick {
 		switch symptom := symptoms[i]; {
 		case mayEmpty && w.ailing.lasted(p.now, sickPatience):
-			w.backOff.emptiedFor = symptom
 			p.avoid(w, symptom, mostAvoidance) // With its rooms gone it will look well, and idle.
+			w.backOff.emptiedFor = symptom
 		case symptom == WhyUnreachable:
 			p.avoid(w, symptom, mostAvoidance) // It loses its rooms one by one.
 		case symptom != "":

@@ -49,6 +49,41 @@ func TestStolenTimeKeepsNewRoomsAwayAndOnlyStallsMoveAny(t *testing.T) {
 	f.expectWithin(f.emptied(robbed), 0, time.Second)
 }
 
+func TestStolenTimeDoesNotEmptyAWorkerThatWasOnceSick(t *testing.T) {
+	f := newFleet(t, 10)
+	robbed := f.members[0]
+	robbed.stutters = true
+	f.run(time.Second)
+	robbed.stutters = false
+	f.run(mostAvoidance + time.Second)
+	f.populate(100, 10)
+	before := f.roomsOn(robbed)
+	robbed.stolen = 0.5
+	if f.run(5 * time.Second); before == 0 || f.roomsOn(robbed) != before {
+		t.Errorf("it had %d rooms, and has %d", before, f.roomsOn(robbed))
+	}
+}
+
+func TestAWorkerThatIsShortOfMemoryGetsRoomsOnlyAsALastResort(t *testing.T) {
+	f := newFleet(t, 3)
+	f.populate(12, 5)
+	short := f.members[0]
+	before := f.roomsOn(short)
+	short.shortOfMemory = true
+	f.run(5 * time.Second)
+	for i := range 6 {
+		f.create(fmt.Sprint("new", i), 5, 0)
+	}
+	f.kill(f.members[1])
+	if f.run(5 * time.Second); f.roomsOn(short) != before {
+		t.Errorf("it had %d rooms, and has %d", before, f.roomsOn(short))
+	}
+	f.kill(f.members[2])
+	if f.run(time.Second); f.roomsOn(short) != 18 {
+		t.Errorf("as the last worker it has %d rooms of 18", f.roomsOn(short))
+	}
+}
+
 func TestStolenTimeThatIsUsualKeepsNoRoomAway(t *testing.T) {
 	for _, stolen := range []struct{ own, others float32 }{{0.35, 0}, {0.5, 0.3}} {
 		f := newFleet(t, 10)

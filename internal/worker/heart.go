@@ -103,7 +103,7 @@ func (h *heart) measure(beat *clusterpb.Heartbeat) {
 	beat.PatienceMs, beat.Stutters, beat.Stolen = uint32(steadiness.Patience.Milliseconds()), steadiness.Stutters, steadiness.Stolen
 	beat.StallMs, beat.Observers = uint32(steadiness.Longest.Milliseconds()), uint32(len(h.agent.Observers()))
 	beat.NeverLinked, beat.DrainedIn = !h.worker.keepalives.linked.Load(), h.worker.Shards.DrainedIn()
-	beat.Shards = uint32(h.worker.Store.Count())
+	beat.Shards, beat.ShortOfMemory = uint32(h.worker.Store.Count()), h.worker.Memory.Short()
 	beat.NoticeOverdue = h.worker.Webhooks != nil && h.worker.Webhooks.NoticeOverdue()
 }
 

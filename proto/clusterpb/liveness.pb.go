@@ -63,6 +63,8 @@ type Heartbeat struct {
 	NoticeOverdue bool `protobuf:"varint,19,opt,name=notice_overdue,json=noticeOverdue,proto3" json:"notice_overdue,omitempty"`
 	// How many people it could carry if each watched a page of HD video. Older builds do not say.
 	HeavyCapacity uint32 `protobuf:"varint,20,opt,name=heavy_capacity,json=heavyCapacity,proto3" json:"heavy_capacity,omitempty"`
+	// It is so short of memory that it refuses some changes.
+	ShortOfMemory bool `protobuf:"varint,21,opt,name=short_of_memory,json=shortOfMemory,proto3" json:"short_of_memory,omitempty"`
 	// How many shards have names. Shards may have been added since the Hello.
 	Shards        uint32 `protobuf:"varint,170,opt,name=shards,proto3" json:"shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -223,6 +225,13 @@ func (x *Heartbeat) GetHeavyCapacity() uint32 {
 		return x.HeavyCapacity
 	}
 	return 0
+}
+
+func (x *Heartbeat) GetShortOfMemory() bool {
+	if x != nil {
+		return x.ShortOfMemory
+	}
+	return false
 }
 
 func (x *Heartbeat) GetShards() uint32 {
@@ -872,7 +881,7 @@ var File_clusterpb_liveness_proto protoreflect.FileDescriptor
 
 const file_clusterpb_liveness_proto_rawDesc = "" +
 	"\n" +
-	"\x18clusterpb/liveness.proto\x12\x0flantern.cluster\"\xbc\x04\n" +
+	"\x18clusterpb/liveness.proto\x12\x0flantern.cluster\"\xe4\x04\n" +
 	"\tHeartbeat\x12\x1a\n" +
 	"\bstopping\x18\x01 \x01(\bR\bstopping\x12\"\n" +
 	"\fparticipants\x18\x02 \x01(\rR\fparticipants\x12\x14\n" +
@@ -895,7 +904,8 @@ const file_clusterpb_liveness_proto_rawDesc = "" +
 	"\n" +
 	"drained_in\x18\x12 \x03(\rR\tdrainedIn\x12%\n" +
 	"\x0enotice_overdue\x18\x13 \x01(\bR\rnoticeOverdue\x12%\n" +
-	"\x0eheavy_capacity\x18\x14 \x01(\rR\rheavyCapacity\x12\x17\n" +
+	"\x0eheavy_capacity\x18\x14 \x01(\rR\rheavyCapacity\x12&\n" +
+	"\x0fshort_of_memory\x18\x15 \x01(\bR\rshortOfMemory\x12\x17\n" +
 	"\x06shards\x18\xaa\x01 \x01(\rR\x06shards\"%\n" +
 	"\x05Watch\x12\x1c\n" +
 	"\tobservers\x18\x01 \x03(\tR\tobservers\"\x06\n" +

@@ -33,6 +33,9 @@ func (g *MemoryGauge) Note(used float64) {
 	}
 }
 
+// Short reports whether the worker refuses anything for want of memory.
+func (g *MemoryGauge) Short() bool { return g.shortage.Load() != nil }
+
 // worsen returns a shard's shortage, or the worker's own if that is worse.
 func (g *MemoryGauge) worsen(shard *clusterpb.Shortage) *clusterpb.Shortage {
 	own := g.shortage.Load()
