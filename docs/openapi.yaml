@@ -1376,7 +1376,7 @@ components:
       description: Upgrade says how far the available shards have come toward the gateway's build.
       properties:
         older:
-          description: The servers that must be upgraded or stopped before it can be finished.
+          description: The servers that must be upgraded before it can be finished. All but the store's members may be stopped instead.
           items:
             type: string
           type: array
@@ -1409,7 +1409,7 @@ components:
         address:
           type: string
         avoided:
-          description: 'Why it gets rooms only as a last resort, if it does: failed, crashed, stutters, stolen, impaired, unreachable, quarantine or failed_or_sick.'
+          description: 'Why it gets rooms only as a last resort, if it does: failed, crashed, stutters, stolen, memory, impaired, unreachable, quarantine or failed_or_sick.'
           type: string
         avoided_seconds:
           description: For how much longer, unless it offends again. It is 0 if that depends on something else.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"strings"
 
 	"github.com/lanternwork/lantern/internal/gateway/admin"
 	"github.com/lanternwork/lantern/internal/version"
@@ -37,7 +36,7 @@ func describeVersion(upgrade *adminpb.Upgrade) string {
 	}
 	next := "run 'lantern upgrade finish'"
 	if older := upgrade.GetOlder(); len(older) > 0 {
-		next = "upgrade " + strings.Join(older, ", ") + ", and then " + next
+		next = admin.UpgradeAdvice(older) + ", and then " + next
 	}
 	return fmt.Sprintf("%d; the upgrade to %d is unfinished: %s", upgrade.GetVersion(), upgrade.GetTarget(), next)
 }

@@ -174,7 +174,7 @@ func TestRunbookUpgradeFromTheLastRelease(t *testing.T) {
 			return err == nil && json.Unmarshal(text, &stamp) == nil && len(stamp.Disks) == 3
 		})
 	}
-	d.says("status", true, "is unfinished: upgrade worker "+last.Name+",")
+	d.says("status", true, "is unfinished: upgrade or stop worker "+last.Name+",")
 	d.says("upgrade finish", false, "first upgrade or stop worker "+last.Name+"\n")
 	d.crashOwner()
 	d.replace(last, d.this)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/lanternwork/lantern/internal/store/member"
 	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
@@ -60,20 +61,29 @@ func (ps *peers) foundingVersion() uint32 {
 
 // olderServers names the servers that keep the shard from committing this build's version. Every server links to every
 // node. A member that has no link counts too, since it could not read the log if it came back with the older build.
-func (l *leader) olderServers() (older []string) {
+func (l *leader) olderServers() []string {
 	if l.table.Header().Upgraded() {
 		return nil
 	}
-	linked := map[string]bool{l.cfg.Member.Name: true}
-	for _, hello := range l.links.peers.hellos() {
+	return nameOlder(l.cfg.Member.Name, l.links.peers.hellos(), l.member.Nodes())
+}
+
+func nameOlder(self string, hellos []*clusterpb.Hello, members []member.Node) (older []string) {
+	linked := map[string]bool{self: true}
+	for _, hello := range hellos {
 		linked[hello.GetNode()] = true
-		if isOlderServer(hello) {
+		isMember := slices.ContainsFunc(members, func(node member.Node) bool { return node.Name == hello.GetNode() })
+		switch {
+		case !isOlderServer(hello):
+		case isWorkerOrGateway(hello) || isMember:
 			older = append(older, senderOf(hello))
+		default:
+			older = append(older, "the unlisted "+senderOf(hello))
 		}
 	}
-	for _, node := range l.member.Nodes() {
+	for _, node := range members {
 		if !linked[node.Name] {
-			older = append(older, "store node "+node.Name+" (it does not answer)")
+			older = append(older, "store node "+node.Name+" (it does not answer: start it with the new build, or replace it)")
 		}
 	}
 	slices.Sort(older)

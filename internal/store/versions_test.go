@@ -11,7 +11,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/gateway/admin"
 	"github.com/lanternwork/lantern/internal/roomlog"
+	"github.com/lanternwork/lantern/internal/store/member"
 	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -77,5 +79,14 @@ func TestAServerThatHasGoneSilentNoLongerHoldsUpAnUpgrade(t *testing.T) {
 	linked := &peers{all: map[*peer]struct{}{live: {}, dead: {}}}
 	if got := linked.hellos(); len(got) != 1 || got[0] != live.Hello {
 		t.Errorf("the servers that count are %v", got)
+	}
+}
+
+func TestAnOperatorIsToldToStopOnlyWhatThenNoLongerCounts(t *testing.T) {
+	hellos := []*clusterpb.Hello{{Gateway: "g1"}, {Node: "s2"}, {Node: "s4"}}
+	const want = "upgrade or stop gateway g1, the unlisted store node s4, and upgrade store node s2, " +
+		"store node s3 (it does not answer: start it with the new build, or replace it)"
+	if got := admin.UpgradeAdvice(nameOlder("s1", hellos, []member.Node{{Name: "s1"}, {Name: "s2"}, {Name: "s3"}})); got != want {
+		t.Errorf("the advice is %q", got)
 	}
 }

@@ -917,7 +917,7 @@ type Worker struct {
 	Build   string  `protobuf:"bytes,11,opt,name=build,proto3" json:"build,omitempty"`
 	// Why its drain is waiting, if it is.
 	Waiting string `protobuf:"bytes,12,opt,name=waiting,proto3" json:"waiting,omitempty"`
-	// Why it gets rooms only as a last resort, if it does: failed, crashed, stutters, stolen,
+	// Why it gets rooms only as a last resort, if it does: failed, crashed, stutters, stolen, memory,
 	// impaired, unreachable, quarantine or failed_or_sick.
 	Avoided string `protobuf:"bytes,13,opt,name=avoided,proto3" json:"avoided,omitempty"`
 	// For how much longer, unless it offends again. It is 0 if that depends on something else.
@@ -1157,7 +1157,7 @@ type Upgrade struct {
 	Version uint32 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// The cluster version of the gateway's build. If it is higher, the upgrade is unfinished.
 	Target uint32 `protobuf:"varint,2,opt,name=target,proto3" json:"target,omitempty"`
-	// The servers that must be upgraded or stopped before it can be finished.
+	// The servers that must be upgraded before it can be finished. All but the store's members may be stopped instead.
 	Older         []string `protobuf:"bytes,3,rep,name=older,proto3" json:"older,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

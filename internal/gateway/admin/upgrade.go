@@ -28,6 +28,25 @@ func upgradeOf(shards []*clusterpb.Shard) *adminpb.Upgrade {
 	return upgrade
 }
 
+// UpgradeAdvice says what to do with the servers that hold up an upgrade. A member of the store does so while it is stopped too.
+func UpgradeAdvice(older []string) string {
+	var members, others, steps []string
+	for _, server := range older {
+		if strings.HasPrefix(server, "store node ") {
+			members = append(members, server)
+		} else {
+			others = append(others, server)
+		}
+	}
+	if len(others) > 0 {
+		steps = append(steps, "upgrade or stop "+strings.Join(others, ", "))
+	}
+	if len(members) > 0 {
+		steps = append(steps, "upgrade "+strings.Join(members, ", "))
+	}
+	return strings.Join(steps, ", and ")
+}
+
 // finishUpgrade commits this build's version in every shard. It first asks them all, so that an older
 // server which only one of them knows of leaves every shard as it was, and a rollback stays possible.
 func (c *call) finishUpgrade() (*adminpb.Upgrade, error) {
@@ -36,7 +55,7 @@ func (c *call) finishUpgrade() (*adminpb.Upgrade, error) {
 		return nil, err
 	}
 	if older := upgradeOf(shards).GetOlder(); len(older) > 0 {
-		return nil, &Error{Status: http.StatusConflict, Code: "conflict", Message: "nothing was changed: first upgrade or stop " + strings.Join(older, ", ")}
+		return nil, &Error{Status: http.StatusConflict, Code: "conflict", Message: "nothing was changed: first " + UpgradeAdvice(older)}
 	}
 	replies, err := c.askAll(&clusterpb.ToStore{Kind: &clusterpb.ToStore_FinishUpgrade{FinishUpgrade: &clusterpb.FinishUpgrade{}}})
 	for i, reply := range replies {
