@@ -228,7 +228,7 @@ func TestWhatFollowedALongLossUnloggedIsNotPlayedAgain(t *testing.T) {
 }
 
 // The successor cannot tell a dead owner from one that was cut off, and forwarded all that time.
-func TestAPausedStreamLosesLittleThoughItsRoomWaitedForAWorker(t *testing.T) {
+func TestAPausedStreamWithNoReportsLosesLittleThoughItsRoomWaitedForAWorker(t *testing.T) {
 	knownbug.Expect(t, "were lost after the wait")
 	p := newTape(t, microphone)
 	p.wait(5 * time.Second)

@@ -3176,7 +3176,11 @@ type Inbound struct {
 	// How much of a stopped stream may have been forwarded all the same, by owners that crashed before they could log that.
 	DoubtUs int64 `protobuf:"varint,34,opt,name=doubt_us,json=doubtUs,proto3" json:"doubt_us,omitempty"`
 	// A stopped stream was still silent at this time. Without it, the mark dates nothing.
-	StoppedUs     int64 `protobuf:"varint,35,opt,name=stopped_us,json=stoppedUs,proto3" json:"stopped_us,omitempty"`
+	StoppedUs int64 `protobuf:"varint,35,opt,name=stopped_us,json=stoppedUs,proto3" json:"stopped_us,omitempty"`
+	// A standard client's sender reports count packets from this index, or from a lower one.
+	FirstIndex uint64 `protobuf:"varint,36,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	// Added to the wall clock in those reports, this gives when they would arrive with the least delay. It is 0 if they cannot be relied on.
+	ClockOffsetUs int64 `protobuf:"varint,37,opt,name=clock_offset_us,json=clockOffsetUs,proto3" json:"clock_offset_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3312,6 +3316,20 @@ func (x *Inbound) GetDoubtUs() int64 {
 func (x *Inbound) GetStoppedUs() int64 {
 	if x != nil {
 		return x.StoppedUs
+	}
+	return 0
+}
+
+func (x *Inbound) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *Inbound) GetClockOffsetUs() int64 {
+	if x != nil {
+		return x.ClockOffsetUs
 	}
 	return 0
 }
@@ -4985,7 +5003,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\x05Block\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12\x18\n" +
 	"\aceiling\x18\x02 \x01(\x04R\aceiling\x12\x14\n" +
-	"\x05known\x18\x03 \x01(\x04R\x05known\"\x87\x03\n" +
+	"\x05known\x18\x03 \x01(\x04R\x05known\"\xd0\x03\n" +
 	"\aInbound\x12\x12\n" +
 	"\x04ssrc\x18\x01 \x01(\rR\x04ssrc\x12\x10\n" +
 	"\x03mid\x18\x02 \x01(\tR\x03mid\x12\x10\n" +
@@ -5003,7 +5021,10 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\astopped\x18! \x01(\bR\astopped\x12\x19\n" +
 	"\bdoubt_us\x18\" \x01(\x03R\adoubtUs\x12\x1d\n" +
 	"\n" +
-	"stopped_us\x18# \x01(\x03R\tstoppedUs\"\xc8\x0f\n" +
+	"stopped_us\x18# \x01(\x03R\tstoppedUs\x12\x1f\n" +
+	"\vfirst_index\x18$ \x01(\x04R\n" +
+	"firstIndex\x12&\n" +
+	"\x0fclock_offset_us\x18% \x01(\x03R\rclockOffsetUs\"\xc8\x0f\n" +
 	"\x05State\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x121\n" +

@@ -36,6 +36,7 @@ type inbound struct {
 	punctual time.Duration
 	replayGuard
 	stoppage
+	tally tally
 	// labelled says that the log was told of mid and rid, and committed that it has them.
 	labelled, committed bool
 	// paused is what the log was told of the stream since its track was last muted.
@@ -55,12 +56,14 @@ type sighting struct {
 func resumeInbound(from *logpb.Inbound, now time.Duration) *inbound {
 	logged := sighting{from.Index, from.Timestamp, time.Duration(from.TimeUs) * time.Microsecond}
 	doubt, silentAt := time.Duration(from.DoubtUs)*time.Microsecond, time.Duration(from.StoppedUs)*time.Microsecond
+	offset := time.Duration(from.ClockOffsetUs) * time.Microsecond
 	return &inbound{
 		ssrc: from.Ssrc, mid: from.Mid, rid: from.Rid, rtx: from.Rtx, parameterSets: from.ParameterSets,
 		indexes: index.ResumeSource(from.Index, now-logged.at),
 		newest:  logged, logged: logged, labelled: true, committed: true, paused: from.Paused, punctual: now, replayGuard: replayGuard{unproven: true},
 		opening:  opening{from.OpenTrack, time.Duration(from.OpenUs) * time.Microsecond, uint16(from.Duration)},
 		stoppage: stoppage{stopped: from.Stopped, silentAt: silentAt, doubt: doubt},
+		tally:    tally{first: from.FirstIndex, offset: offset, logged: offset},
 	}
 }
 
@@ -86,11 +89,13 @@ func (in *inbound) progress(now time.Duration) *logpb.Inbound {
 	if !changed {
 		return nil
 	}
+	in.tally.logged = in.tally.offset
 	return &logpb.Inbound{
 		Ssrc: in.ssrc, Mid: in.mid, Rid: in.rid, Rtx: in.rtx, ParameterSets: in.parameterSets,
 		Index: in.logged.index, Timestamp: in.logged.timestamp, TimeUs: in.logged.at.Microseconds(), Paused: in.paused && !in.unproven,
 		OpenTrack: in.opening.track, OpenUs: in.opening.since.Microseconds(), Duration: uint32(in.opening.duration),
 		Stopped: in.stopped, StoppedUs: in.silentAt.Microseconds(), DoubtUs: in.doubt.Microseconds(),
+		FirstIndex: in.tally.first, ClockOffsetUs: in.tally.offset.Microseconds(),
 	}
 }
 
@@ -108,7 +113,7 @@ func (in *inbound) review(now time.Duration) bool {
 	advanced := in.newest.index != in.logged.index
 	restChanged := paused != in.paused || stopped && !in.stopped || (paused || stopped) && advanced
 	strayed := in.woke || correction != 0 || in.newest.index >= in.logged.index+inboundStep || in.outrunsFetch()
-	described := in.labelled && bytes.Equal(sets, in.parameterSets) && opening == in.opening
+	described := in.labelled && bytes.Equal(sets, in.parameterSets) && opening == in.opening && !in.tally.stale()
 	if described && !restChanged && !strayed {
 		return false
 	}

@@ -9,7 +9,7 @@ import (
 // Many senders stop a stream's RTP clock while they send nothing, so what follows a pause seems to have been
 // due long ago, as a replay does. An owner therefore logs, with every checkpoint, that such a stream is still silent.
 // It can then have forwarded no more of it than fits between its last such entry and the takeover.
-// A successor refuses just that much of a stream that goes on from its last timestamp.
+// A successor refuses just that much of a stream that goes on from its last timestamp, unless its tally shows more to be new.
 
 // stoppage is a stream's state from a pause until the log has heard of its end.
 type stoppage struct {
@@ -53,20 +53,35 @@ func (in *inbound) clockStood(index uint64, timestamp uint32, payload []byte) bo
 
 // wake reports whether a packet of a stream whose clock stood is new, and if so dates the stream by it.
 func (in *inbound) wake(timestamp uint32, now time.Duration) bool {
-	t := in.layer.track
-	if !t.audio() {
+	left := in.fence - in.layer.track.rate.between(in.logged.timestamp, timestamp)
+	if left < 0 {
+		in.redate(timestamp, now)
+		return true
+	}
+	if in.fetchNothing(now); left > refusalPatience { // New keys would take longer than the rest.
+		in.refuse(timestamp, now)
+	}
+	return false
+}
+
+// onlySeemsOld reports whether a packet is far behind the log's prediction, though its sender's report has shown it to be new.
+func (in *inbound) onlySeemsOld(index uint64, timestamp uint32, payload []byte, now time.Duration) bool {
+	return in.tally.showsNew(index) && in.layer != nil && len(payload) > 0 && in.lateBy(timestamp, now) > farLate
+}
+
+// redate dates a stream whose clock stood by its first new packet.
+func (in *inbound) redate(timestamp uint32, now time.Duration) {
+	in.fetchNothing(now)
+	in.logged.at = now - in.layer.track.rate.between(in.logged.timestamp, timestamp)
+	in.unproven, in.woke, in.layer.clock = false, true, clock{}
+}
+
+// fetchNothing is for a stream whose clock stood, since what it missed cannot be dated.
+func (in *inbound) fetchNothing(now time.Duration) {
+	if !in.layer.track.audio() {
 		in.layer.forgoFetch(now)
 	}
 	in.fetch = fetch{}
-	advance := t.rate.between(in.logged.timestamp, timestamp)
-	if left := in.fence - advance; left >= 0 {
-		if left > refusalPatience { // New keys would take longer than the rest.
-			in.refuse(timestamp, now)
-		}
-		return false
-	}
-	in.unproven, in.logged.at, in.layer.clock = false, now-advance, clock{}
-	return true
 }
 
 // staysSilent reports that the log should hear that a stopped stream still rests. That costs an entry, so it leaves out what rests

@@ -117,6 +117,9 @@ func (u *uplink) receiveRTP(datagram []byte, now time.Duration) bool {
 	}
 	first := !in.indexes.Locked()
 	in.indexes.Accept(at)
+	if first && m.standard() {
+		in.tally.first = cmp.Or(in.tally.first, at, 1)
+	}
 	m.Hear(now)
 	u.began = cmp.Or(u.began, now)
 	m.fetcher.heard(now)
@@ -337,6 +340,7 @@ func (u *uplink) senderReport(packet feedback.Packet, now time.Duration) {
 		return
 	}
 	in.reception.SenderReport(ntp, now)
+	in.noteReport(sent, packet.SenderPackets(), now)
 	if l := in.layer; l != nil && l.in == in {
 		l.clock = clock{timestamp + l.timeline.shift.timestamp, sent + u.ntpOffset}
 	}

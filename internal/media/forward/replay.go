@@ -50,6 +50,10 @@ func (r *refusals) persist(now time.Duration) bool {
 
 // replayed judges an authentic packet that no replay window covers. in is nil for an unknown stream.
 func (u *uplink) replayed(in *inbound, header *rtp.Header, index uint64, payload []byte, now time.Duration) bool {
+	if in != nil && in.unproven && in.onlySeemsOld(index, header.Timestamp, payload, now) {
+		in.redate(header.Timestamp, now)
+		return false
+	}
 	if in != nil && in.unproven && in.endsPause(index, payload) && in.clockStood(index, header.Timestamp, payload) {
 		return u.precedes(header, now) || !in.wake(header.Timestamp, now)
 	}

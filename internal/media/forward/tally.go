@@ -1,0 +1,55 @@
+package forward
+
+import (
+	"cmp"
+	"time"
+)
+
+// A sender report gives its sender's wall clock, which runs through any pause, and how many packets the stream has sent.
+// One that was made after the takeover therefore shows which indexes no earlier owner can have had, whatever their timestamps say.
+
+// A wall clock gains at most one part in this many, which is the fastest that NTP slews it.
+const wallClockDrift = 2000
+
+// tally ties a standard client's sender reports to a stream's indexes and to the room's clock.
+type tally struct {
+	// first is no lower than the index from which the sender counts, or is 0 if that is not known.
+	first uint64
+	// offset takes the sender's wall clock to the room's. It is 0 unless the newest report counted all packets that had come.
+	offset time.Duration
+	// logged is the offset that the log was told of.
+	logged time.Duration
+	// newFrom is an index that the stream had not reached at the takeover, or 0.
+	newFrom uint64
+}
+
+// noteReport takes a report that was made at some time of the sender's, after so many packets.
+func (in *inbound) noteReport(made time.Duration, packets uint32, now time.Duration) {
+	t := &in.tally
+	if t.first == 0 || in.layer == nil || in.rtx {
+		return
+	}
+	next := t.first + uint64(packets)
+	complete := next > in.indexes.Highest()
+	switch {
+	case in.unproven: // The report may be a replay too, so it sets no clock.
+		margin := farLate + (now-in.logged.at)/wallClockDrift
+		fresh := t.offset != 0 && made+t.offset > in.layer.track.room.started+margin
+		if complete && fresh {
+			t.newFrom = cmp.Or(t.newFrom, next)
+		}
+	case !complete:
+		t.offset = 0
+	case t.offset == 0:
+		t.offset = now - made
+	default:
+		t.offset = min(now-made, t.offset+ntpCreep)
+	}
+}
+
+func (t *tally) showsNew(index uint64) bool { return t.newFrom != 0 && index >= t.newFrom }
+
+// stale reports that the log is wrong about whether the reports can be used, or about the sender's clock.
+func (t *tally) stale() bool {
+	return (t.logged == 0) != (t.offset == 0) || (t.offset-t.logged).Abs() > maxLate
+}

@@ -1,0 +1,85 @@
+package media_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pion/rtcp"
+
+	"github.com/lanternwork/lantern/internal/media/feedback"
+	"github.com/lanternwork/lantern/proto/signalpb"
+)
+
+// report sends and records a sender report, by a wall clock that is an hour fast.
+func (p *tape) report(packets uint64) {
+	report := &rtcp.SenderReport{SSRC: p.ssrc, NTPTime: feedback.NTP(p.now + time.Hour), PacketCount: uint32(packets), RTPTime: 90 * uint32(p.position/ms)}
+	if p.payloadType == opus {
+		report.RTPTime = 48 * uint32(p.position/ms)
+	}
+	datagram := must(p.seal.EncryptRTCP(nil, must(report.Marshal()), nil))
+	p.recorded = append(p.recorded, datagram)
+	p.send(datagram)
+}
+
+func TestAPausedStreamThatReportsLosesNothingInACrash(t *testing.T) {
+	for name, pause := range map[string]func(*tape){
+		"the room waits for a worker":   func(p *tape) { p.wait(5 * time.Second); p.crash(12 * time.Second) },
+		"the pause begins at the crash": func(p *tape) { p.crash(12 * time.Second) },
+		"a drain comes first":           func(p *tape) { p.drain(); p.wait(5 * time.Second); p.crash(12 * time.Second) },
+		"a drain follows":               func(p *tape) { p.wait(5 * time.Second); p.crash(12 * time.Second); p.wait(time.Second); p.drain() },
+		"two crashes":                   func(p *tape) { p.wait(5 * time.Second); p.crash(12 * time.Second); p.wait(time.Second); p.crash(0) },
+		"the store is down": func(p *tape) {
+			p.storeDown = true
+			p.wait(time.Minute)
+			p.crash(0)
+			p.storeDown = false
+		},
+	} {
+		for _, codec := range []signalpb.Codec{microphone, vp8Camera} {
+			t.Run(name+"/"+codec.String(), func(t *testing.T) {
+				p := newTape(t, codec)
+				p.report(p.index)
+				p.play(time.Second)
+				pause(p)
+				p.wait(time.Second)
+				p.report(p.index)
+				p.replay()
+				if lost := p.play(5 * time.Second); lost > 0 {
+					t.Errorf("%v were lost", lost)
+				}
+				p.crash(100 * ms)
+				p.wait(time.Second)
+				p.replay()
+			})
+		}
+	}
+}
+
+func TestNoSenderReportLetsAReplayIn(t *testing.T) {
+	for name, c := range map[string]struct{ live, miscounts bool }{
+		"a recorded one": {}, "a live one": {live: true}, "one that counts no packets": {live: true, miscounts: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newTape(t, microphone)
+			report := func() {
+				if c.miscounts {
+					p.report(0)
+				} else {
+					p.report(p.index)
+				}
+			}
+			report()
+			p.wait(5 * time.Second)
+			p.uncommitted = true
+			for range 20 {
+				report()
+				p.play(100 * ms)
+			}
+			p.crash(0)
+			if p.wait(time.Second); c.live {
+				report()
+			}
+			p.replay()
+		})
+	}
+}
