@@ -29,22 +29,25 @@ import (
 	"github.com/lanternwork/lantern/internal/sim/standstill"
 )
 
-// configure is for one run. It discounts only the time in which the whole machine stood still.
+// configure is for one run. It discounts only the time in which the whole machine stood still, or a core and the generator both did.
 func configure(t *testing.T, path string) sim.Config {
 	t.Helper()
 	played, err := scenario.Load(path)
 	if err != nil {
 		t.Fatal(err)
 	}
-	machine := standstill.Watch(t)
 	return sim.Config{
 		Scenario: played, Binary: clustertest.OwnBinary(t), Servers: clustertest.Binary(t), Progress: t.Output(),
-		Standstill: func(start time.Time) (spans []check.Span) {
-			for _, s := range machine.Spans() {
-				spans = append(spans, check.Span{From: s.From.Sub(start), To: s.To.Sub(start)})
-			}
-			return spans
-		},
+		Standstill: fromStart(standstill.Watch(t).Spans), Stolen: fromStart(standstill.WatchCores(t)),
+	}
+}
+
+func fromStart(measured func() []standstill.Span) func(time.Time) []check.Span {
+	return func(start time.Time) (spans []check.Span) {
+		for _, s := range measured() {
+			spans = append(spans, check.Span{From: s.From.Sub(start), To: s.To.Sub(start)})
+		}
+		return spans
 	}
 }
 

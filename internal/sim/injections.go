@@ -127,5 +127,8 @@ func (d *injector) timeline() check.Timeline {
 	if d.Standstill != nil {
 		timeline.Standstill = d.Standstill(d.start)
 	}
+	if d.Stolen != nil {
+		timeline.Stolen = d.Stolen(d.start)
+	}
 	return timeline
 }

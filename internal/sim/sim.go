@@ -38,6 +38,8 @@ type Config struct {
 	// Standstill is for tests on one machine. It returns when the machine stood still,
 	// counting from a start. That time is not held against any limit.
 	Standstill func(start time.Time) []check.Span
+	// Stolen likewise returns when any one core stood still. Only what the generator lost in that time is discounted.
+	Stolen func(start time.Time) []check.Span
 
 	// Hosts is empty for a run on loopback. Otherwise this is Hosts[Host],
 	// and all of them have the same FirstPort and copies of the same Credentials.

@@ -130,6 +130,7 @@ func (r *Run) Judge(timeline Timeline) *Summary {
 	r.mu.Unlock()
 	summary := &Summary{}
 	timeline = timeline.shifted(r.Measured().From)
+	timeline.Standstill = timeline.standstills(stalls)
 	for _, room := range r.allRooms() {
 		room.judge(timeline, stalls, summary)
 	}

@@ -62,6 +62,8 @@ type Timeline struct {
 	NoWorker []Span
 	// Standstill has the spans in which the machine stood still, if a test measured that.
 	Standstill []Span
+	// Stolen has those in which one of its cores did. They may overlap.
+	Stolen []Span
 }
 
 // Fault is one fault as it happened.
@@ -120,6 +122,19 @@ func (f Fault) window() Span {
 	return window
 }
 
+// standstills adds to the machine's those parts of the generator's stalls in which a core was stolen.
+func (t Timeline) standstills(stalls []Span) []Span {
+	all, stolen := slices.Clone(t.Standstill), union(t.Stolen)
+	for _, stall := range union(stalls) {
+		for _, s := range stolen {
+			if both := stall.within(s); both.length() > 0 {
+				all = append(all, both)
+			}
+		}
+	}
+	return union(all)
+}
+
 // shifted returns the timeline on a clock that read start when measured time began.
 func (t Timeline) shifted(start time.Duration) Timeline {
 	shift := func(spans []Span) (moved []Span) {
@@ -128,7 +143,7 @@ func (t Timeline) shifted(start time.Duration) Timeline {
 		}
 		return moved
 	}
-	moved := Timeline{NoWorker: shift(t.NoWorker), Standstill: shift(t.Standstill)}
+	moved := Timeline{NoWorker: shift(t.NoWorker), Standstill: shift(t.Standstill), Stolen: shift(t.Stolen)}
 	for _, spans := range t.NoQuorum {
 		moved.NoQuorum = append(moved.NoQuorum, shift(spans))
 	}

@@ -24,22 +24,30 @@ const (
 	nap = 2 * time.Millisecond
 	// least is the shortest delay that counts. Shorter ones are ordinary scheduling.
 	least = 50 * time.Millisecond
-	// asChild makes the test's executable the idle process.
-	asChild = "STANDSTILL_CHILD"
+	// A real-time process waits for no other, so its shorter delays count too. It naps longer, since each core has one.
+	realTimeNap, realTimeLeast = 10 * time.Millisecond, 10 * time.Millisecond
+	// asChild makes the test's executable an idle process of one of two kinds.
+	asChild            = "STANDSTILL_CHILD"
+	ordinary, realTime = "ordinary", "real-time"
 )
 
 // Span is a time in which the machine stood still.
 type Span struct{ From, To time.Time }
 
 func init() {
-	if os.Getenv(asChild) != "" {
-		idle(os.Stdin, os.Stdout)
-		os.Exit(0)
+	switch os.Getenv(asChild) {
+	case ordinary:
+		idle(os.Stdin, os.Stdout, nap, least)
+	case realTime:
+		idle(os.Stdin, os.Stdout, realTimeNap, realTimeLeast)
+	default:
+		return
 	}
+	os.Exit(0)
 }
 
 // idle answers each byte of its input with all the spans so far, until the input ends.
-func idle(in io.Reader, out io.Writer) {
+func idle(in io.Reader, out io.Writer, nap, least time.Duration) {
 	asked := make(chan struct{})
 	go func() {
 		defer close(asked)
@@ -93,15 +101,21 @@ type child struct {
 	answers   *gob.Decoder
 }
 
-var shared = sync.OnceValues(start)
+var (
+	anywhere = sync.OnceValues(func() ([]*child, error) {
+		c, err := start(ordinary)
+		return []*child{c}, err
+	})
+	onEachCore = sync.OnceValues(startOnEachCore)
+)
 
-func start() (*child, error) {
+func start(kind string) (*child, error) {
 	self, err := os.Executable()
 	if err != nil {
 		return nil, err
 	}
 	cmd := exec.Command(self)
-	cmd.Env = append(os.Environ(), asChild+"=1")
+	cmd.Env = append(os.Environ(), asChild+"="+kind)
 	in, inErr := cmd.StdinPipe()
 	out, outErr := cmd.StdoutPipe()
 	if err := errors.Join(inErr, outErr, cmd.Start()); err != nil {
@@ -124,26 +138,42 @@ func (c *child) spans() (spans []Span, err error) {
 
 // Watcher measures from the moment that it was made.
 type Watcher struct {
-	t     testing.TB
-	child *child
-	began time.Time
+	t        testing.TB
+	children []*child
+	began    time.Time
 }
 
 // Watch starts to measure.
 func Watch(t testing.TB) *Watcher {
 	t.Helper()
-	c, err := shared()
+	return watch(t, anywhere)
+}
+
+// WatchCores starts to measure each core by itself, since a host often stops only some.
+// Its spans overlap, and excuse only a process that is known to have stalled at the same time.
+func WatchCores(t testing.TB) (spans func() []Span) {
+	t.Helper()
+	return watch(t, onEachCore).Spans
+}
+
+func watch(t testing.TB, started func() ([]*child, error)) *Watcher {
+	t.Helper()
+	children, err := started()
 	if err != nil {
 		t.Fatalf("starting the idle process: %v", err)
 	}
-	return &Watcher{t, c, time.Now()}
+	return &Watcher{t, children, time.Now()}
 }
 
 // Spans returns the standstills so far, in order.
 func (w *Watcher) Spans() (since []Span) {
-	all, err := w.child.spans()
-	if err != nil {
-		w.t.Errorf("asking the idle process: %v", err)
+	var all []Span
+	for _, c := range w.children {
+		spans, err := c.spans()
+		if err != nil {
+			w.t.Errorf("asking the idle process: %v", err)
+		}
+		all = append(all, spans...)
 	}
 	for _, s := range all {
 		if s.From.Before(w.began) {

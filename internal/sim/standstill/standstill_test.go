@@ -10,7 +10,7 @@ func TestOnlyTheTimeSinceTheWatchBeganCounts(t *testing.T) {
 	const stopped = 300 * time.Millisecond
 	w := Watch(t)
 	signal := func(s syscall.Signal) {
-		if err := w.child.process.Signal(s); err != nil {
+		if err := w.children[0].process.Signal(s); err != nil {
 			t.Fatal(err)
 		}
 	}
