@@ -55,6 +55,19 @@ func TestAPausedStreamThatReportsLosesNothingInACrash(t *testing.T) {
 	}
 }
 
+func TestAReportFromBeforeAStreamsFirstPacketSetsItsSendersClock(t *testing.T) {
+	s := newStudio(t)
+	p := &tape{feed: s.join(0, encoder).publish(microphone), viewer: s.join(0)}
+	p.report(0)
+	p.play(3 * time.Second)
+	p.crash(12 * time.Second)
+	p.wait(time.Second)
+	p.report(p.index)
+	if lost := p.play(time.Second); lost > 0 {
+		t.Errorf("%v were lost", lost)
+	}
+}
+
 func TestNoSenderReportLetsAReplayIn(t *testing.T) {
 	for name, c := range map[string]struct{ live, miscounts bool }{
 		"a recorded one": {}, "a live one": {live: true}, "one that counts no packets": {live: true, miscounts: true},

@@ -26,11 +26,12 @@ type tally struct {
 // noteReport takes a report that was made at some time of the sender's, after so many packets.
 func (in *inbound) noteReport(made time.Duration, packets uint32, now time.Duration) {
 	t := &in.tally
-	if t.first == 0 || in.layer == nil || in.rtx {
+	if in.layer == nil || in.rtx || !in.layer.track.publisher.standard() {
 		return
 	}
-	next := t.first + uint64(packets)
-	complete := next > in.indexes.Highest()
+	// ffmpeg reports before its first packet, and then not for 5 s.
+	next, begun := t.first+uint64(packets), in.newest.at != 0
+	complete := !begun || t.first != 0 && next > in.indexes.Highest()
 	switch {
 	case in.unproven: // The report may be a replay too, so it sets no clock.
 		margin := farLate + (now-in.logged.at)/wallClockDrift
