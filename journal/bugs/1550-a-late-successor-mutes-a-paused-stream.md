@@ -20,6 +20,11 @@ A sender whose count falls short of the packets that came is not believed. The s
 **Cost.** One more log entry for each stream of a standard client, and two more fields, which the last release ignores.
 The proof trusts that the sender's wall clock and sequence numbers did not leap ahead while the old owner could not log. The promises list that beside timestamps that leap.
 
+**The review,** by another model, found that a replayed report could set the clock of a muted stream. Only one that covers a live packet now does.
+If every report that an owner got was held up for over 200 ms, the clock is wrong by the excess, and so much from before the takeover can be replayed.
+
+On real processes, with no worker for 8 s, ffmpeg, Chromium and Pion waited 8.6 to 9.0 s before the fix, and 0.2 to 0.4 s after it. Each was run once.
+
 **Left.** A stream that resumes before its next report loses what comes until then, within the old bound. With no report at all, the successor sees the same bytes for a resumption as for a replay.
 
 **Tests.** `TestAPausedStreamThatReportsLosesNothingInACrash` failed before. `TestNoSenderReportLetsAReplayIn` fails without the check of the date, and without that of the count.

@@ -33,12 +33,14 @@ func (in *inbound) noteReport(made time.Duration, packets uint32, now time.Durat
 	next, begun := t.first+uint64(packets), in.newest.at != 0
 	complete := !begun || t.first != 0 && next > in.indexes.Highest()
 	switch {
-	case in.unproven: // The report may be a replay too, so it sets no clock.
+	case in.unproven:
 		margin := farLate + (now-in.logged.at)/wallClockDrift
 		fresh := t.offset != 0 && made+t.offset > in.layer.track.room.started+margin
 		if complete && fresh {
 			t.newFrom = cmp.Or(t.newFrom, next)
 		}
+	case in.layer.track.publisher.uplink.inherited && !in.indexes.Locked():
+		// Until a live packet has come, a complete report may be a replay too, so it sets no clock.
 	case !complete:
 		t.offset = 0
 	case t.offset == 0:
