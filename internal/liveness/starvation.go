@@ -37,6 +37,11 @@ func NewStarvation() *Starvation {
 	return &Starvation{used: usage.Meter{Limit: cores}, cpuSeconds: usage.CPUSeconds, times: machineTimes}
 }
 
+// NewVirtualStarvation goes by wake-ups alone. The kernel's counters say nothing of a test's virtual time.
+func NewVirtualStarvation() *Starvation {
+	return &Starvation{used: usage.Meter{Limit: 1}, cpuSeconds: func() float64 { return 0 }, times: func() cpu.TimesStat { return cpu.TimesStat{} }}
+}
+
 // Woke takes a wake-up that was due at a time. It returns the recent share, and when the next is due.
 func (s *Starvation) Woke(due, now time.Time) (share float64, next time.Time) {
 	overworked := s.used.Share(now, s.cpuSeconds) >= ownShare

@@ -76,14 +76,18 @@ func checkReadsOfALargeRoom(t *testing.T, s *virtualShard) {
 
 // The leader's heartbeats wait behind the answer, for longer than they count as fresh.
 func TestSlowAnswerIsNoOutage(t *testing.T) {
-	s, _ := startProcesses(t)
+	t.Parallel()
+	inVirtualTime(t, 3, checkSlowAnswer)
+}
+
+func checkSlowAnswer(t *testing.T, s *virtualShard) {
 	large := s.enlarge(s.populate(1, 1)[0], 2<<20)
 	cfg := s.config(credentials.Gateway, &clusterpb.Hello{Gateway: "far"})
 	cfg.Shards = [][]string{nil}
 	for _, address := range s.addresses {
-		cfg.Shards[0] = append(cfg.Shards[0], throttle(t, address, 1<<20))
+		cfg.Shards[0] = append(cfg.Shards[0], throttle(s.TB, address, 1<<20))
 	}
-	far := shards.Dial(t.Context(), cfg)
+	far := shards.Dial(s.Context(), cfg)
 	s.await("the links", func() bool { return far.Available(0) })
 	if reply, err := far.Call(t.Context(), 0, reading(large)); err != nil || len(reply.GetLog().GetSnapshot()) < 1<<20 {
 		t.Errorf("the call returned %d bytes: %v", len(reply.GetLog().GetSnapshot()), err)

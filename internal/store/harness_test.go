@@ -18,6 +18,7 @@ import (
 	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/cluster/clustertest"
 	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/liveness"
 	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/shards"
 	"github.com/lanternwork/lantern/internal/store/member"
@@ -93,6 +94,7 @@ type localNode struct {
 	// replica is nil until the node's present run has one.
 	replica   atomic.Pointer[replica]
 	crashing  atomic.Bool
+	starved   atomic.Bool
 	diskDelay atomic.Int64
 }
 
@@ -158,6 +160,9 @@ func (n *localNode) start(t testing.TB) {
 		if n.replica.Store(r); beforeLoad != nil {
 			beforeLoad(r)
 		}
+	}
+	if _, virtual := t.(onMemnet); virtual {
+		cfg.starvation = virtualMachine{liveness.NewVirtualStarvation(), &n.starved}
 	}
 	cfg.beforeClose = func(m *member.Member) {
 		if n.crashing.Load() {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"time"
@@ -12,6 +13,11 @@ import (
 // A follower has less to do, and so looks well. One that starved as the leader is no heir for starvedMemory,
 // or a shard whose machines are all too small would pass the lead round for ever.
 const starvedMemory = 5 * time.Minute
+
+// starvationMeter is a liveness.Starvation.
+type starvationMeter interface {
+	Woke(due, now time.Time) (share float64, next time.Time)
+}
 
 // hunger decides what follows from a node's starvation.
 type hunger struct{ ledStarved, nextTry time.Time }
@@ -32,7 +38,7 @@ func (h *hunger) judge(now time.Time, share float64, leading bool) (told float64
 // avoidStarving passes the lead on while this node's machine does not run it. The watchdog lets a slow leader stay.
 func (r *replica) avoidStarving(ctx context.Context) {
 	var h hunger
-	meter, timer := liveness.NewStarvation(), time.NewTimer(0)
+	meter, timer := cmp.Or[starvationMeter](r.cfg.starvation, liveness.NewStarvation()), time.NewTimer(0)
 	defer timer.Stop()
 	for due := time.Now(); ; timer.Reset(time.Until(due)) {
 		select {

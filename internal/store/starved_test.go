@@ -1,29 +1,38 @@
 package store
 
 import (
-	"context"
-	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/lanternwork/lantern/internal/liveness"
 )
 
-// Its stops are too short for an election or the watchdog.
+// virtualMachine wakes a node that is starved in only 10 ms of every 50.
+type virtualMachine struct {
+	meter   *liveness.Starvation
+	starved *atomic.Bool
+}
+
+func (m virtualMachine) Woke(due, now time.Time) (share float64, next time.Time) {
+	if m.starved.Load() {
+		time.Sleep(time.Until(now.Truncate(50 * time.Millisecond).Add(40 * time.Millisecond)))
+	}
+	return m.meter.Woke(due, time.Now())
+}
+
+// Only its meter is held up, so neither an election nor the watchdog can bring the change.
 func TestAStarvedLeaderHandsOver(t *testing.T) {
 	t.Parallel()
-	m := startMeeting(t)
-	stop := keepChanging(t.Context(), m.workers...)
-	leader := m.nodes()[0]
-	ctx, feed := context.WithCancel(t.Context())
-	var starving sync.WaitGroup
-	defer starving.Wait()
-	defer feed()
-	starving.Go(func() { _ = leader.Stutter(ctx, 40*time.Millisecond, 50*time.Millisecond) })
-	began := time.Now()
-	m.await("another leader", func() bool { return m.inspect().GetLeader() != leader.Name })
-	t.Log("another node served after", time.Since(began))
-	m.awaitProgress(m.workers...)
-	stop()
-	m.checkAcknowledged(m.workers...)
+	inVirtualTime(t, 3, func(t *testing.T, s *virtualShard) {
+		workers, leader := s.populate(2, 4), s.leader()
+		stop := keepChanging(t.Context(), workers...)
+		leader.starved.Store(true)
+		s.await("another leader", func() bool { return s.leader() != leader })
+		s.awaitProgress(workers...)
+		stop()
+		s.checkAcknowledged(workers...)
+	})
 }
 
 func TestTheLeadGoesRoundOnceIfEveryLeaderStarves(t *testing.T) {

@@ -44,6 +44,8 @@ type Config struct {
 	wallError time.Duration
 	// beforeLoad lets tests hold up a node that is about to load the rooms.
 	beforeLoad func(*replica)
+	// starvation lets tests keep the real machine out of the choice of a leader.
+	starvation starvationMeter
 	// beforeClose lets tests end the member as a crash would.
 	beforeClose func(*member.Member)
 }
