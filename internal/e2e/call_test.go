@@ -104,7 +104,6 @@ type person struct {
 	events    []*signalpb.Event
 	slots     map[[2]int]*playback
 	played    map[view]int
-	skips     int               // frames missing between two of one track
 	past      map[uint32]uint32 // by track, the frame number up to which none may be played again
 	repaired  int
 }
@@ -275,7 +274,10 @@ func (p *person) count(match func(*signalpb.Event) bool) int {
 func (p *person) tally() (skips, repaired int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.skips, p.repaired
+	for _, slot := range p.slots {
+		skips += slot.skips
+	}
+	return skips, p.repaired
 }
 
 func (p *person) received(m *signalpb.ServerMessage) {
@@ -332,18 +334,14 @@ func (p *person) frame(f *client.Frame) {
 	if p.slots[key] == nil {
 		p.slots[key] = new(playback)
 	}
-	slot := p.slots[key]
-	before := slot.stamp
-	if err := slot.play(f); err != nil {
+	s, err := p.slots[key].play(f)
+	if err != nil {
 		p.t.Errorf("%s, %+v: %v", p.name, f.Origin, err)
 	}
-	if before.track == slot.stamp.track && slot.stamp.number > before.number {
-		p.skips += int(slot.stamp.number - before.number - 1)
+	if s.number <= p.past[f.Track] {
+		p.t.Errorf("%s played %+v, which is long past", p.name, s)
 	}
-	if slot.stamp.number <= p.past[f.Track] {
-		p.t.Errorf("%s played %+v, which is long past", p.name, slot.stamp)
-	}
-	p.played[view{f.Track, slot.stamp.layer, f.Epoch}]++
+	p.played[view{f.Track, s.layer, f.Epoch}]++
 }
 
 // pair is the smallest call: ada sends sound and one layer of video, and bob gets both.

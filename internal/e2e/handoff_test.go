@@ -310,7 +310,7 @@ func losingVideo(n uint16) filter {
 func (p *person) layer(slot int) int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return int(p.slots[[2]int{1, slot}].stamp.layer)
+	return int(p.slots[[2]int{1, slot}].last().layer)
 }
 
 func TestATakeoverInTheMiddleOfALayerSwitch(t *testing.T) {

@@ -151,30 +151,3 @@ func (s *source) counts() (requests, keyframes int) {
 	defer s.mu.Unlock()
 	return len(s.requests), len(s.keyframes)
 }
-
-// playback is what one slot has played.
-type playback struct {
-	last  client.Frame
-	stamp stamp
-}
-
-// play checks that a decoder could take f next.
-func (p *playback) play(f *client.Frame) error {
-	s, err := stampOf(f)
-	last, before := p.last, p.stamp
-	p.last, p.stamp = *f, s
-	switch {
-	case err != nil:
-		return err
-	case f.Video && !f.Keyframe && s != (stamp{before.track, before.layer, before.number + 1}):
-		return fmt.Errorf("delta frame %+v follows %+v", s, before)
-	case !f.Keyframe && f.Epoch == last.Epoch && s.track == before.track && s.number <= before.number:
-		return fmt.Errorf("frame %+v follows %+v", s, before)
-	case last.SSRC != f.SSRC:
-	case int32(f.Timestamp-last.Timestamp) <= 0:
-		return fmt.Errorf("timestamp %d of %+v follows %d of %+v", f.Timestamp, s, last.Timestamp, before)
-	case f.Video && int16((f.PictureID-last.PictureID)<<1) <= 0:
-		return fmt.Errorf("picture id %d of %+v follows %d of %+v", f.PictureID, s, last.PictureID, before)
-	}
-	return nil
-}
