@@ -2,13 +2,11 @@ package e2e
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/lanternwork/lantern/client"
 	"github.com/lanternwork/lantern/internal/cluster"
@@ -45,28 +43,6 @@ func (c *call) mustManage(method, path, body string) string {
 func isForbidden(err error) bool {
 	var refusal *client.Error
 	return errors.As(err, &refusal) && refusal.Code == signalpb.Error_CODE_FORBIDDEN
-}
-
-func TestACallOutlastsItsSignallingAndADrain(t *testing.T) {
-	c := startCall(t, 2)
-	p := c.pair(withoutStandby)
-	gateway, owner := c.Processes(cluster.Gateway)[0], p.bob.owner()
-	c.check(gateway.Kill())
-	c.check(owner.Drain())
-	// A participant used to be removed after 31 s without a connection.
-	for began := time.Now(); time.Since(began) < 34*time.Second; time.Sleep(time.Second) {
-		heard := p.bob.framesPlayed()
-		c.awaitWithin(2*time.Second, func() error {
-			if p.bob.framesPlayed() == heard {
-				return fmt.Errorf("the media stops after %v", time.Since(began).Round(time.Second))
-			}
-			return nil
-		})
-	}
-	c.revive(gateway)
-	receive(t, owner.Exited())
-	p.flows()
-	keptTheirKeys(t, p.ada, p.bob)
 }
 
 func (p *person) framesPlayed() (frames int) {

@@ -193,7 +193,7 @@ var mutants = []mutant{
 	{"a successor gives up on a handoff state", TestASuccessorCannotReachAHealthyOldOwner, "P6", edits{mutate.False("handoff-timeout")}},
 	{"packets carry their epoch", TestEveryWorkerDies, "P3", edits{mutate.Value("packet-epoch", "2")}},
 	{"a stalled worker falls silent", TestAZombieThatWakesSendsNothing, "P3", edits{mutate.False("stall-timeout")}},
-	{"a stalled old owner drops what was relayed", TestAnOldOwnerThatStallsDiscardsWhatWasRelayed, "P3", edits{mutate.False("stale-to-next")}},
+	{"a stalled old owner drops what was relayed", TestAnOldOwnerThatStallsDiscardsWhatWasRelayed, "P3", edits{mutate.Skip("stale-to-next")}},
 	{"a stalled successor drops what was relayed", TestASuccessorThatStallsDiscardsWhatWasRelayed, "P3", edits{mutate.Skip("stale-to-previous"), mutate.Skip("stale-to-next")}},
 	{"a new transport starts a new run", TestAPublisherComesBackInAnotherPartition, "P6", edits{mutate.Skip("new-run")}},
 	{"old deaths are no mass failure", TestANewLeaderDoesNotTakeOldDeathsForAMassFailure, "P6", edits{mutate.False("old-deaths")}},

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/media/index"
+	"github.com/lanternwork/lantern/internal/media/plane"
 	"github.com/lanternwork/lantern/internal/worker/owner"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
@@ -56,6 +57,37 @@ func TestDrainsWaitForSomebodyWithoutSignalling(t *testing.T) {
 		r.flows(33 * second)
 		w.Require(first.dead && r.previous().dead, "P6", "the drains go on after everybody has moved")
 	})
+}
+
+func TestACallOutlastsItsSignallingAndADrain(t *testing.T) {
+	alone(t, func(w *World, r *Room) {
+		for _, c := range r.Clients {
+			c.Disconnect(34 * second)
+		}
+		first := r.Owner()
+		first.Drain()
+		r.flows(40 * second)
+		w.Require(first.dead, "P6", "the drain goes on after everybody has moved")
+	})
+}
+
+func TestADrainsRelayOutlastsAStall(t *testing.T) {
+	for name, stalled := range map[string]func(*Room) *Worker{"old owner": (*Room).previous, "successor": (*Room).Owner} {
+		t.Run(name, func(t *testing.T) {
+			alone(t, func(w *World, r *Room) {
+				leave(20*second, r.Clients...)
+				r.Owner().Drain()
+				r.flows(2 * second)
+				w.Store.Depose(10 * second) // So that no worker is failed, as when the whole machine stands still.
+				for range 2 {
+					stalled(r).Pause(plane.StallTimeout + 50*ms)
+					w.Run(2 * second)
+					r.flows(second)
+				}
+				w.Run(14 * second)
+			})
+		})
+	}
 }
 
 func TestSomebodyWithoutSignallingKeepsTheirPlacePastADrainsDeadline(t *testing.T) {

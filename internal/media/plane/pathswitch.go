@@ -28,7 +28,7 @@ func (p *peer) startPathSwitch() {
 	part := p.partition
 	p.pathSwitch = &pathSwitch{until: part.now() + pathSwitchLimit}
 	part.pathSwitch = append(part.pathSwitch, p)
-	part.toPrevious.add(p.id, nil)
+	p.markRelay()
 	part.Owner.Notify(Moved{p.handle})
 }
 

@@ -36,6 +36,7 @@ type peer struct {
 	// roundTrip is a first guess: that of a check, or else the time from the Route to the client's first.
 	roundTrip  time.Duration
 	pathSwitch *pathSwitch
+	relay      relayState
 
 	// tunnel is nil unless the client comes through a relay.
 	tunnel *tunnelEnd
@@ -133,6 +134,7 @@ func (p *peer) sendCopy(datagram []byte) { p.Send(append(p.Buffer(), datagram...
 // receiveMedia takes SRTP or SRTCP, and reports whether it was authentic and new.
 func (p *peer) receiveMedia(datagram []byte) bool {
 	if p.partition.cut {
+		p.relay.heardAfter = p.partition.toNext.stall
 		p.partition.toNext.add(p.id, datagram) //mutant:relay-from-clients
 		return false
 	}

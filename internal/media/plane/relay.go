@@ -2,6 +2,7 @@ package plane
 
 import (
 	"bytes"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -38,9 +39,11 @@ func (c fromPrevious) apply(part *partition) {
 		switch p := part.peers[d.Participant]; {
 		case p == nil:
 		case len(d.Data) == 0:
-			p.endPathSwitch()
-		case !part.toPrevious.stale:
+			p.echoed()
+		case p.relay.echoedAfter >= part.toPrevious.stall:
 			p.receiveMedia(d.Data)
+		case p.relay.markedAfter < part.toPrevious.stall:
+			p.markRelay()
 		}
 	}
 }
@@ -50,19 +53,45 @@ func (c fromNext) apply(part *partition) {
 		switch p := part.peers[d.Participant]; {
 		case p == nil:
 		case len(d.Data) == 0:
-			part.toNext.add(p.id, nil) // See pathSwitch.
-		case !part.toNext.stale:
+			part.toNext.add(p.id, nil) // See markRelay.
+		case p.relay.heardAfter >= part.toNext.stall:
 			p.sendCopy(d.Data)
 		}
 	}
+}
+
+// relayState says whether what a drain's relay brings for one client is fresh, or may have waited out a stall here.
+// Each time is the end of the last stall before that event.
+type relayState struct {
+	// A successor takes the client's datagrams again once a marker that it sent after the stall has come back.
+	markedAfter, echoedAfter time.Duration
+	markersOut               int
+	// An old owner sends to the client again once it has heard from it.
+	heardAfter time.Duration
+}
+
+// markRelay sends an empty datagram, which the old owner sends back behind all that it has relayed of the client.
+func (p *peer) markRelay() {
+	toPrevious := &p.partition.toPrevious
+	toPrevious.add(p.id, nil)
+	p.relay.markedAfter = toPrevious.stall
+	p.relay.markersOut++
+}
+
+func (p *peer) echoed() {
+	r := &p.relay
+	if r.markersOut = max(r.markersOut-1, 0); r.markersOut == 0 {
+		r.echoedAfter = r.markedAfter
+	}
+	p.endPathSwitch()
 }
 
 // relayQueue batches datagrams for another worker.
 type relayQueue struct {
 	link    Link
 	message clusterpb.Relay
-	// stale says that what comes from that worker may have waited out a stall here.
-	stale bool
+	// stall is the end of the last stall here that what comes from that worker may have waited out, or 0.
+	stall time.Duration
 }
 
 func (q *relayQueue) add(participant uint32, datagram []byte) {

@@ -71,6 +71,8 @@ func (part *partition) catchUp() {
 	part.media.Silence()
 	part.media.NoteStall(part.now())
 	part.dropPathSwitches()
-	part.toPrevious.stale = true //mutant:stale-to-previous
-	part.toNext.stale = part.cut //mutant:stale-to-next
+	part.toPrevious.stall = part.stall //mutant:stale-to-previous
+	if part.cut {
+		part.toNext.stall = part.stall //mutant:stale-to-next
+	}
 }
