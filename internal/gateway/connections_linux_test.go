@@ -13,6 +13,7 @@ import (
 	"github.com/coder/websocket"
 
 	"github.com/lanternwork/lantern/internal/cluster/clustertest"
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/sim/standstill"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -76,4 +77,19 @@ func TestResumesThatFailWithASoundTicketKeepNobodyOut(t *testing.T) {
 		}
 	}
 	l.enter("r", "bob")
+}
+
+func TestOneRoomsPeopleCannotFillAGateway(t *testing.T) {
+	knownbug.Expect(t, "nobody else can connect")
+	const files = 128
+	l := startLive(t, 1)
+	l.limitFiles(files)
+	for i := range files / 2 {
+		l.enter("r", fmt.Sprint("guest", i))
+	}
+	ws, _, err := websocket.Dial(t.Context(), l.url+"/v1/signal", nil) //nolint:bodyclose // The library closes it.
+	if err != nil {
+		t.Fatal("nobody else can connect:", err)
+	}
+	_ = ws.CloseNow()
 }

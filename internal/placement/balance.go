@@ -30,7 +30,7 @@ const (
 // balance moves rooms from heavy workers to light ones. A worker's largest room
 // stays, so a swelling room gets space from its neighbours and is not disturbed.
 func (p *Placer) balance() {
-	if p.now.Before(p.nextBalance) || p.noGateways() {
+	if p.now.Before(p.nextBalance) || p.evidence.gateways == 0 {
 		return
 	}
 	p.nextBalance = p.now.Add(balanceEvery)

@@ -78,7 +78,7 @@ func (p *Placer) keepStandbys() {
 		return
 	}
 	unavoidable := p.leastCloseness()
-	if p.noGateways() {
+	if p.evidence.gateways == 0 {
 		unavoidable = flawMissing - 1
 	}
 	for range p.workers {
@@ -163,12 +163,20 @@ func (p *Placer) bestStandby(r *room, shares map[*worker]need) (best *worker, fl
 // ownFlaws judges a worker as the standby of any room. What may pass in a moment, such as a suspicion, is no flaw.
 func (p *Placer) ownFlaws(w *worker) int {
 	switch {
+	case w != nil && p.mayReturnAsStandby(w):
+		return flawAvoided
 	case w == nil || w.failed != "" || w.Heartbeat == nil || !w.observed || w.draining():
 		return flawMissing
 	case w.backOff.until.Sub(p.now) > leastAvoidance || w.quarantined > 0:
 		return flawAvoided
 	}
 	return 0
+}
+
+// mayReturnAsStandby reports whether a failed worker is a better hope than another, of which clients could not be told.
+func (p *Placer) mayReturnAsStandby(w *worker) bool {
+	onlySilent := w.failed == Silent && !w.Closed
+	return p.evidence.gateways == 0 && onlySilent && p.now.Sub(w.failedAt) < forgetAfter
 }
 
 // flaws judges it for one room. It should stay under a limit with its share of the owner's rooms.

@@ -286,3 +286,33 @@ func TestWithNoGatewayRoomsKeepTheStandbysThatTheirClientsKnow(t *testing.T) {
 	f.run(time.Minute)
 	f.expectStandbys(0)
 }
+
+func TestWithNoGatewayAStandbyOutlastsItsStall(t *testing.T) {
+	f := newFleet(t, 4)
+	f.populate(1, 5)
+	f.run(5 * time.Second)
+	f.gateways = 0
+	owner, known := f.owners["room-0"], f.standbys["room-0"].member
+	known.cutOff(true)
+	f.run(1200 * time.Millisecond)
+	known.cutOff(false)
+	f.run(8 * time.Second)
+	f.kill(owner)
+	if f.emptied(owner); f.owners["room-0"] != known {
+		t.Error("the room went to a worker that its clients do not know")
+	}
+}
+
+func TestANewLeaderImprovesNoStandbyUntilItHearsAGateway(t *testing.T) {
+	f := laidOut(t, 3, 1, 3)
+	f.populate(3, 5)
+	f.run(5 * time.Second)
+	f.gateways = 0
+	f.add(func(h *clusterpb.Hello) { h.Host, h.Zone = "host-3", "zone-1" })
+	f.run(5 * time.Second)
+	before := f.standbyChanges
+	f.evidence = newEvidence(f.time, 0)
+	if f.run(5 * time.Second); f.standbyChanges != before {
+		t.Errorf("%d standbys changed", f.standbyChanges-before)
+	}
+}

@@ -23,6 +23,7 @@ We took the collector's figure over a sum of the rooms' logs, since standbys and
 
 **Cost.** The figure changes only at a collection, so an idle worker can go on refusing for two minutes after its rooms have shrunk.
 
-**Left.** Placement does not look at memory. A worker that is short still gets new rooms and takeovers, and the latter are never refused.
+**Placement** at first did not look at memory. A worker now says in its heartbeat that it is short, and is then avoided, as a standby too. It keeps its rooms, which would take the shortage along.
+`TestAWorkerThatIsShortOfMemoryGetsRoomsOnlyAsALastResort` failed before. A takeover is still never refused, so the last worker takes every room.
 
 The other lead under this number was that chat could fill the store during an upgrade from the third version. That version can no longer run beside this one.

@@ -10,6 +10,6 @@
 
 **Cost.** One more reading of the clock when a socket had junk. A flooded worker is offered people as if it were not, until it sheds.
 
-**Left.** A flood that fills the link, or that names a live transport. We did not change the gateways' limits on connections: strangers' make way, and an identity holds eight at each gateway, but many valid tokens can still fill one.
+**Left.** A flood that fills the link, or that names a live transport. We did not change the gateways' limits on connections: strangers' make way, and an identity holds eight at each gateway, but many valid tokens can still fill one. `TestOneRoomsPeopleCannotFillAGateway` is marked for that.
 
 **Test.** `TestJunkDoesNotCountAsLoad` failed before.
