@@ -53,6 +53,28 @@ func TestGatewaysThatAreCutOffWithAnOwnerLearnOfItsSuccessorFromIt(t *testing.T)
 	}, "CAUSE_FAILED")
 }
 
+func TestGatewaysThatAreCutOffLearnOfASuccessorFromTheOwnerThatTheStoreRevoked(t *testing.T) {
+	for name, away := range map[string]time.Duration{"at once": 0, "when their clients return": 2500 * ms} {
+		t.Run(name, func(t *testing.T) {
+			schedule(t, index.DefaultSettings(), func(w *World, r *Room) {
+				for _, g := range w.Gateways {
+					g.Isolate(16 * second)
+				}
+				w.Run(4 * second)
+				stalled := r.Owner()
+				stalled.hideFromWorkers(func() bool { return true })
+				if away > 0 {
+					leave(away, r.Clients...)
+				}
+				stalled.Pause(1200 * ms)
+				w.Run(7 * second)
+				w.Require(r.Owner() != stalled, "expectation", "the room has not moved")
+				r.mustHearFor(second / 2)
+			}, "CAUSE_FAILED")
+		})
+	}
+}
+
 func TestAnOwnerGoesOnUntilAGatewayReachesItsSuccessor(t *testing.T) {
 	for name, gatewaysCutOff := range map[string]bool{"gateways have the store": false, "they are cut off too": true} {
 		t.Run(name, func(t *testing.T) {

@@ -19,6 +19,7 @@ import (
 	"github.com/lanternwork/lantern/internal/worker/handoff"
 	"github.com/lanternwork/lantern/internal/worker/owner"
 	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
 )
 
 const (
@@ -69,6 +70,8 @@ type Worker struct {
 type startedEpoch struct {
 	shard int
 	epoch uint64
+	// successor is the claim that replaced it, if its owner has stopped and knew that.
+	successor *logpb.Claim
 }
 
 type endedEpoch struct {
@@ -210,7 +213,7 @@ func (w *Worker) assign(shard int, assign *clusterpb.Assign) bool {
 	}
 	actor.Signal(w.heart.stirred)
 	o := owner.New(&w.Host, shard, assign, prepared)
-	w.started[name] = startedEpoch{shard, o.Epoch()}
+	w.started[name] = startedEpoch{shard: shard, epoch: o.Epoch()}
 	w.owners[name] = append(w.owners[name], o)
 	// The news of a standby may have overtaken the Assign.
 	w.tellStandby(w.standbys[name].Standby) //mutant:early-standby
@@ -245,6 +248,10 @@ func (w *Worker) forget(o *owner.Owner) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.ended = append(w.ended, endedEpoch{o.Room(), o.Epoch(), w.Now()})
+	if started := w.started[o.Room()]; started.epoch == o.Epoch() {
+		started.successor = o.Successor()
+		w.started[o.Room()] = started
+	}
 	if w.owners[o.Room()] = slice.Without(w.owners[o.Room()], o); len(w.owners[o.Room()]) == 0 {
 		delete(w.owners, o.Room())
 	}
@@ -280,7 +287,7 @@ func (w *Worker) route(sessions []*owner.Session) {
 	case o != nil:
 		o.Take(sessions)
 	case epoch <= w.started[room].epoch:
-		owner.Detach(sessions, &clusterpb.Detach{})
+		owner.Detach(sessions, &clusterpb.Detach{Successor: w.started[room].successor})
 	default:
 		w.early[room] = append(w.early[room], earlySessions{sessions, w.Now()})
 	}

@@ -356,6 +356,7 @@ func (o *Owner) revoke(m *clusterpb.Revoke) {
 		if claim != nil {
 			o.log.Info("room lost", "to", claim.GetOwner().GetName(), "cause", causeName(claim.Cause))
 		}
+		o.reception.referTo(claim)
 		o.stop()
 	}
 }

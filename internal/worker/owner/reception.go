@@ -388,6 +388,13 @@ func (r *reception) greet(sessions []*Session, tellTalkers bool) {
 	}
 }
 
+// referTo notes a later claim for the gateways, which may be cut off from the store.
+func (r *reception) referTo(claim *logpb.Claim) {
+	if claim.GetEpoch() > r.next.GetEpoch() {
+		r.next = claim
+	}
+}
+
 // detach has a session's gateway look for the room's owner again.
 func (r *reception) detach(s *Session) {
 	r.audience.close(s)

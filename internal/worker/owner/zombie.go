@@ -19,9 +19,7 @@ func (o *Owner) superseded(claim *logpb.Claim, serving bool) {
 	if o.phase >= Relaying || claim.Previous.GetId() != o.claim.Owner.GetId() {
 		return
 	}
-	if claim.Epoch > o.reception.next.GetEpoch() {
-		o.reception.next = claim
-	}
+	o.reception.referTo(claim)
 	if !serving {
 		o.reception.sendOn()
 		return
@@ -30,6 +28,9 @@ func (o *Owner) superseded(claim *logpb.Claim, serving bool) {
 	o.revoked.Store(true)
 	o.stop()
 }
+
+// Successor returns the latest claim that has replaced this owner, or nil. Call it only in the owner's turn.
+func (o *Owner) Successor() *logpb.Claim { return o.reception.next }
 
 func (o *ownership) successionContext() []byte { return append([]byte("succession\x00"), o.name...) }
 
