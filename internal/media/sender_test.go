@@ -26,6 +26,8 @@ type sender struct {
 	encoding time.Duration
 	// screen makes its video a screen's, and gives the bytes of a frame at some moment, or 0 for none.
 	screen func(now time.Duration, key bool) int
+	// pacer is nil if its video leaves at once.
+	pacer *uplinkPacer
 
 	streams   [4]outbound // the layers, then audio
 	frame     int         // since the keyframe
@@ -70,6 +72,9 @@ func (p *peer) publish(talks, temporal bool) *peer {
 }
 
 func (p *peer) capture() {
+	if p.pacer != nil {
+		p.pacer.release(p.now, p.transmit)
+	}
 	tick := int(p.now/ms) + 7*int(p.camera)
 	for stream := 0; p.encoding > 0 && tick%1000 == 0 && stream < len(p.streams); stream++ {
 		rate := [...]int{90, 90, 90, 48}[stream]
@@ -119,6 +124,14 @@ func (p *peer) emit(stream int, header rtp.Header, payload []byte) {
 }
 
 func (p *peer) sendRTP(packet *rtp.Packet) {
+	if p.pacer != nil {
+		p.pacer.add(packet)
+	} else {
+		p.transmit(packet)
+	}
+}
+
+func (p *peer) transmit(packet *rtp.Packet) {
 	p.up.Send(must(p.seal.EncryptRTP(nil, must(packet.Marshal()), nil)), p.now)
 }
 

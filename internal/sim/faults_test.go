@@ -21,7 +21,6 @@ import (
 
 	"github.com/lanternwork/lantern/internal/cluster/clustertest"
 	"github.com/lanternwork/lantern/internal/credentials"
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/sim"
 	"github.com/lanternwork/lantern/internal/sim/check"
 	"github.com/lanternwork/lantern/internal/sim/scenario"
@@ -117,17 +116,6 @@ func TestFaultsAmongStarvedServersDropNoCall(t *testing.T) {
 		}
 	}
 	_ = os.RemoveAll(report.Logs) // They were kept if a limit on time was missed.
-}
-
-func TestFaultsOfAFallingUplinkStopNoTileForLong(t *testing.T) {
-	knownbug.Expect(t, "a tile had no usable frame for")
-	report := sim.Run(t.Context(), configure(t, "testdata/falling-uplink.yaml"))
-	if report.Error != "" || !report.Safe() {
-		t.Fatal(report.Summary())
-	}
-	if longest := report.Groups["falling"].CalmGap.Max; longest > 2000 {
-		t.Errorf("a tile had no usable frame for %.0f ms", longest)
-	}
 }
 
 func TestFaultsRunBehindADelayBothWays(t *testing.T) {

@@ -72,6 +72,24 @@ func (l *Losses) find(index uint64) (int, bool) {
 // Missing returns the number of holes that are neither filled nor given up.
 func (l *Losses) Missing() int { return len(l.holes) }
 
+// Runs returns in how many separate runs the holes lie.
+func (l *Losses) Runs() (runs int) {
+	for i, h := range l.holes {
+		if i == 0 || h.index != l.holes[i-1].index+1 {
+			runs++
+		}
+	}
+	return runs
+}
+
+// GiveUp forgets all holes, and returns the index of the last, or 0 if there was none.
+func (l *Losses) GiveUp() (last uint64) {
+	if n := len(l.holes); n > 0 {
+		last, l.holes = l.holes[n-1].index, l.holes[:0]
+	}
+	return last
+}
+
 // Due appends the sequence numbers to ask for now, at most 250 of them and in order, and gives up
 // on holes that are a second old.
 func (l *Losses) Due(now, rtt time.Duration, into []uint16) []uint16 {

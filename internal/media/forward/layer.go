@@ -79,6 +79,8 @@ type upstream struct {
 	timeline timeline
 	clock    clock
 	losses   feedback.Losses
+	// forsaken is the run's last hole that was given up as the uplink overflowed, or 0.
+	forsaken uint64
 	// first is the index at which the run began, and direct that of the first packet that was not a repair, or 0.
 	first, direct uint64
 	// continued says that the run began with a fetch.
@@ -98,6 +100,7 @@ type upstream struct {
 func (l *layer) restart(run uint64) {
 	l.run, l.next, l.key, l.idr, l.spokenIndex, l.hole, l.inherited, l.handedFrom = run, 0, 0, 0, 0, 0, 0, 0
 	l.timeline, l.clock, l.losses, l.reachDue, l.reach, l.direct, l.continued = timeline{}, clock{}, feedback.Losses{}, 0, 0, 0, false
+	l.forsaken = 0
 	for i := range l.cache {
 		l.cache[i].Index = 0
 	}

@@ -211,14 +211,12 @@ func (l *layer) continues(in *inbound, p *Packet) bool {
 }
 
 // endsOutage reports that p is a camera's first since a drain, and that the old owner had long been missing its packets.
-// A keyframe is then quicker than their repair. An encoder that takes no transport-wide feedback may not make one when asked.
+// A keyframe is then quicker than their repair.
 func (l *layer) endsOutage(p *Packet) bool {
 	if l.next != l.inherited || p.Index <= l.next {
 		return false
 	}
-	t := l.track
-	camera, answers := !t.audio() && !t.screen(), t.publisher.transport.TransportSequenceExtension != 0
-	return camera && answers && t.room.started-l.heard > maxVideoOutage
+	return l.track.keysOnRequest() && l.track.room.started-l.heard > maxVideoOutage
 }
 
 // arrived takes a packet from one of the layer's own SSRCs.
@@ -292,6 +290,9 @@ func (l *layer) admit(p *Packet, now time.Duration) {
 		if l.losses.Observe(p.Index, now); l.losses.Missing() > 0 {
 			t.publisher.wake(now)
 		}
+		if l.next != 0 && p.Index >= l.next {
+			l.watchUplink(p, now)
+		}
 	}
 	t.room.host.Share(p)
 	t.accept(p, now)
@@ -311,7 +312,7 @@ func (u *uplink) repair(now time.Duration) {
 	scratch := m.room.scratch
 	for _, t := range m.sources.tracks {
 		for _, l := range t.layers {
-			if l.losses.Missing() == 0 || !t.resendsSafely() {
+			if l.replaceForsaken(now); l.losses.Missing() == 0 || !t.resendsSafely() {
 				continue
 			}
 			if m.wake(now); m.room.swamped {

@@ -74,6 +74,7 @@ type track struct {
 	budget    budget
 	excess    [media.MaxLayers]excess
 	gathering gathering
+	overflow  overflow
 	voice     speaker.Voice
 
 	// heard is the newest packet's arrival, and since the first after a silence.
