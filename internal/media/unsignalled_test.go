@@ -409,3 +409,17 @@ func TestAPlayersVideoOutlastsAnyOutage(t *testing.T) {
 		t.Errorf("the video stopped after %d frames", len(viewer.from(camera)))
 	}
 }
+
+func TestOpusFramesThatAreTooShortForTheLimitAreReported(t *testing.T) {
+	for length, header := range map[time.Duration]byte{5 * ms: 0xe8, 10 * ms: 0xf0} {
+		s := newStudio(t)
+		voice := s.join(0, encoder).publish(microphone)
+		for range 10 * time.Second / length {
+			voice.send(voice.next(rtp.Header{Timestamp: s.ticks(48)}, []byte{header, 1, 2, 3}))
+			s.wait(length)
+		}
+		if q, short := voice.member.Quality(), length < 10*ms; q.Flaws.ShortFrames != short || q.Throttled > 0 != short {
+			t.Errorf("%d frames of %v were dropped, and the report is %q", q.Throttled, length, q.Flaws)
+		}
+	}
+}

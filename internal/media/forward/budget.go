@@ -65,6 +65,7 @@ func (l *layer) afford(in *inbound, p *Packet, now time.Duration) bool {
 		return true
 	}
 	t.publisher.throttled()
+	t.noteShortFrame(p)
 	// A hole would be asked for again, and its repairs would use up the budget in turn.
 	if !t.audio() && !in.rtx && l.next != 0 {
 		l.restart(l.run + 1)
