@@ -26,3 +26,6 @@ ffmpeg sends nothing at all in a pause, so the worker sees the same in both case
 **The review,** by another model, noted that the bound is in real time. An encoder that flushes a backlog as it resumes can pass it, like any stream whose timestamps leap ahead.
 It also noted that a crash at the end of a long outage costs a paused WHIP stream that outage's length, as it did before.
 `TestWhatFollowedALongLossUnloggedIsNotPlayedAgain` has what is left, and is expected to fail.
+
+**A second look,** with the sender reports of [bug 1550](1550-a-late-successor-mutes-a-paused-stream.md). To wait for a fresh report would close what is left, but every paused stream could then lose up to 5 s in a plain crash.
+To refuse also what a running clock would have stamped in the unlogged time passes the marked test's case, but cuts a second hole in live speech, and misses a loss that a real pause follows. We built neither.

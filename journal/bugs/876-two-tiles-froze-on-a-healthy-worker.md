@@ -14,3 +14,7 @@
 
 No fault touched the new owner until 105.2. The gaps are alike, so they probably have one cause on that worker.
 Our guess is that each tile waited for a commit or a gateway, as a new block of indexes or a layer that its publisher had stopped would. Nobody has checked that.
+
+**A second reading** suggests a false alarm. Two changes of track that waited for the quorum would commit in one batch, which explains the shared instant, and the worker then stops each old track.
+The judge holds an old track due until somebody hears of the change, or the new one shows. Nobody could hear of it until a gateway returned at 104.3, which is when both gaps ended.
+The record is gone, so we could not confirm that, and gave the judge no excuse for it.

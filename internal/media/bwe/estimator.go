@@ -265,7 +265,9 @@ func (e *Estimator) surged(s surge, now time.Duration) {
 // overloaded cuts the estimate to what the link has delivered, up to the arrival at.
 func (e *Estimator) overloaded(s surge, at progress, now time.Duration) {
 	capacity := max(s.rate/100*measuredPercent, 1)
-	e.prober.overloaded(s.spilled && capacity < e.Budget(), now)
+	// A policer has no queue, and always passes its rate. To take a jam for one would leave tiles paused long after it.
+	jammed := capacity <= minEstimate || capacity < doubtfulEstimate && at.delay()-e.detector.base > longQueue
+	e.prober.overloaded(s.spilled && capacity < e.Budget() && !jammed, now)
 	before, least := cmp.Or(e.estimate, maxEstimate), 0
 	if !s.spilled && now-e.spilled > standingFor && now-e.cut > confirmWithin || at.deliveredSince(s.since) > copingPercent {
 		least = min(before, doubtfulEstimate)
