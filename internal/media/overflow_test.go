@@ -108,7 +108,7 @@ func TestOnlyAnUplinkThatOverflowsIsAskedForAKeyframeInPlaceOfRepairs(t *testing
 			if film(troubledFrames, c.queue, c.loses); camera.keyframeRequests > 0 {
 				t.Error("a keyframe was asked for while packets were being lost")
 			}
-			film(10, c.queue, nil)
+			film(17, c.queue, nil)
 			repaired, replaced := len(asked) == lost && camera.keyframeRequests == 0, len(asked) < lost/4 && camera.keyframeRequests > 0
 			if c.overflows && !replaced || !c.overflows && !repaired {
 				t.Errorf("%d of %d lost packets were asked for, and %d keyframes", len(asked), lost, camera.keyframeRequests)
