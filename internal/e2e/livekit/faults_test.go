@@ -38,23 +38,32 @@ func (g gaps) String() string {
 	return fmt.Sprintf("%d ms of sound and %d of picture", g.sound.Milliseconds(), g.picture.Milliseconds())
 }
 
-func gapsBetween(a, b *person, from time.Time) gaps {
+func gapsBetween(a, b *person, from time.Time, stalls ...standstill.Span) gaps {
 	longest := func(medium string) time.Duration {
-		return max(a.longestGap(from, medium+b.identity), b.longestGap(from, medium+a.identity))
+		return max(a.longestGap(from, medium+b.identity, stalls...), b.longestGap(from, medium+a.identity, stalls...))
 	}
 	return gaps{longest("sound "), longest("picture ")}
 }
 
-// suffer has the room's owner fail and come back, and returns what that cost.
+// watchStalls returns the times for which the machine's host has taken a core away for long. A packet passes five processes, on any cores.
+func watchStalls(t testing.TB) func() []standstill.Span {
+	spans := standstill.WatchCores(t)
+	return func() []standstill.Span {
+		long := slices.DeleteFunc(spans(), func(s standstill.Span) bool { return s.To.Sub(s.From) < 50*time.Millisecond })
+		return slices.SortedFunc(slices.Values(long), func(a, b standstill.Span) int { return a.From.Compare(b.From) })
+	}
+}
+
+// suffer has the room's owner fail and come back, and returns what that cost besides the machine's stalls.
 func (s *studio) suffer(g *guest, fault func(*cluster.Process) error) gaps {
 	s.Helper()
-	from := time.Now()
+	stalls, from := watchStalls(s.TB), time.Now()
 	owner := s.handOff(fault)
 	s.flows(g)
 	if _, paused := owner.PID(); paused && owner.Resume() == nil {
 		s.flows(g)
 	}
-	lost := gapsBetween(&g.person, &s.host.person, from)
+	lost := gapsBetween(&g.person, &s.host.person, from, stalls()...)
 	_ = owner.Kill() // Only one that was paused is still there.
 	s.revive(owner)
 	return lost
@@ -163,7 +172,7 @@ func TestACallSurvivesItsWorkers(t *testing.T) {
 		for range 5 {
 			machine, before := standstill.Watch(t), s.losses(ada)
 			lost := s.suffer(ada, drain)
-			if missing := s.losses(ada) - before; lost.sound-machine.Total() >= drainBound || missing > 0 && machine.Total() < drainBound {
+			if missing := s.losses(ada) - before; lost.sound >= drainBound || missing > 0 && machine.Total() < drainBound {
 				t.Errorf("a drain cost %v, and %d packets", lost, missing)
 			}
 			drains = append(drains, lost.longest())

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/lanternwork/lantern/internal/sim/standstill"
 )
 
 // record is all that has happened to one client, such as "picture ada" for each frame of hers.
@@ -40,11 +42,21 @@ func (r *record) since(from time.Time, words string) (found []line) {
 
 func (r *record) all(words string) []line { return r.since(time.Time{}, words) }
 
-// longestGap is over the gaps between such lines that end after some time.
-func (r *record) longestGap(from time.Time, words string) (longest time.Duration) {
+// longestGap is over the gaps between such lines that end after some time, less what some stalls have of each. Those are in order, and may overlap.
+func (r *record) longestGap(from time.Time, words string, stalls ...standstill.Span) (longest time.Duration) {
 	lines := r.all(words)
 	for i := len(lines) - 1; i > 0 && lines[i].at.After(from); i-- {
-		longest = max(longest, lines[i].at.Sub(lines[i-1].at))
+		longest = max(longest, between(lines[i-1].at, lines[i].at, stalls))
 	}
 	return longest
+}
+
+func between(from, to time.Time, stalls []standstill.Span) time.Duration {
+	var stalled, counted time.Duration
+	for _, stall := range stalls {
+		if begins, ends := max(stall.From.Sub(from), counted), min(stall.To.Sub(from), to.Sub(from)); begins < ends {
+			stalled, counted = stalled+ends-begins, ends
+		}
+	}
+	return to.Sub(from) - stalled
 }
