@@ -45,10 +45,10 @@ func TestAGatewayThatFindsItselfInAnotherClusterEndsNoCall(t *testing.T) {
 	inRig(t, 1, func(_ *testing.T, r *rig) {
 		c, _ := r.enter("r", 1)
 		other := r.startOtherCluster(true)
+		r.noticesDue = true
 		back := c.resume(r.url, func(m *signalpb.Resume) { m.Store = c.last.GetStore() })
 		r.workers[0].next().accept(1)
 		back.attached()
-		r.noticesDue = true
 		other.silent.Store(false)
 		back.closed(signalpb.Error_CODE_RESUME)
 		// A client of the last release has only the ticket that this gateway has just given it.
