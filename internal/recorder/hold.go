@@ -122,6 +122,12 @@ func (h *hold) tell(capturing bool, problem string) {
 	})
 }
 
+// release has every further report give the recording up, and sends one at once.
+func (h *hold) release() {
+	h.edit(func(report *adminpb.RecorderReport) { report.Release = true })
+	actor.Signal(h.changed)
+}
+
 func (h *hold) close() {
 	h.endOpen()
 	h.tell(false, "")

@@ -62,7 +62,7 @@ func (r *recorder) take(running, wanted context.Context, room string) {
 func (j *job) isStream() bool { return j.assigned.Recording.Format == recording.RTMP }
 
 func (j *job) run(wanted context.Context) {
-	defer context.AfterFunc(wanted, j.endRunning)()
+	defer context.AfterFunc(wanted, j.quit)()
 	var failure error
 	began := time.Now()
 	if j.running.Err() == nil {
@@ -74,6 +74,7 @@ func (j *job) run(wanted context.Context) {
 	case j.forgotten.Load() && !j.isStream():
 		j.finishForgotten(wanted, ended)
 		return
+	case wanted.Err() != nil:
 	case answer.GetPart() == 0:
 		j.log.Warn("the recording is no longer this recorder's")
 		return
@@ -85,9 +86,17 @@ func (j *job) run(wanted context.Context) {
 		j.tell(false, failure.Error())
 		sleep(j.running, shortestTry-time.Since(began))
 	}
-	j.edit(func(report *adminpb.RecorderReport) { report.Release = true })
+	j.release()
 	j.confirm()
 	j.log.Info("gave a recording up")
+}
+
+// quit ends the capture of a recorder that is stopping. The next one need not wait until this part
+// is stored, but a stream's server may refuse a second connection while it has the first.
+func (j *job) quit() {
+	if j.endRunning(); !j.isStream() {
+		j.release()
+	}
 }
 
 // finish tries to make the files, and reports whether it got as far as telling the owner.

@@ -168,6 +168,20 @@ func TestARecorderThatIsKilledWhileTheBucketIsDownLosesNothingThatItHeld(t *test
 	m.awaitWhole(id)
 }
 
+func TestAStoppingRecorderHandsOverWithoutWaitingForTheBucket(t *testing.T) {
+	t.Parallel()
+	b := newBucket(t)
+	m := newMeeting(t, cluster.Config{Recorders: 1}, b)
+	m.converse()
+	id, first := m.record("tracks")[0], m.cluster.Process("rec1")
+	m.addRecorder()
+	check(t, cmp.Or(b.cmd.Process.Signal(syscall.SIGSTOP), first.Drain()))
+	await(t, "the next recorder", func() bool { types, _ := m.hooks(id); return strings.Count(types, "active") == 2 })
+	if _, running := first.PID(); !running {
+		t.Error("nobody recorded until the first recorder had given up storing")
+	}
+}
+
 func TestARecordingIsFinishedThoughTheStoreHasLostIt(t *testing.T) {
 	t.Parallel()
 	m := newMeeting(t, cluster.Config{Recorders: 1}, nil)

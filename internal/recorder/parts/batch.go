@@ -25,6 +25,15 @@ type batch struct {
 	Manifest []byte
 }
 
+// advance returns the batch's manifest, unless a later one is stored. A dead recorder's write may land after those that were made from its spool.
+func (b batch) advance(stored []byte) []byte {
+	var old manifest
+	if json.Unmarshal(stored, &old) == nil && old.Commits > b.Number {
+		return nil
+	}
+	return b.Manifest
+}
+
 // write appends to a file, or if Whole is set, makes one.
 type write struct {
 	Offset int64
@@ -32,7 +41,7 @@ type write struct {
 	Whole  bool
 }
 
-// round stores a part's oldest batches together. Each try repeats the very same writes, since one that failed may yet land.
+// round stores a part's oldest batches together.
 type round struct {
 	last          batch
 	writes        map[string]*roundWrite
@@ -65,6 +74,7 @@ func (r *round) try(ctx context.Context, place Place) error {
 	if err := json.Unmarshal(r.last.Manifest, &described); err != nil {
 		return err
 	}
+	defer pulse(ctx, place, described.Name)()
 	var all errgroup.Group
 	all.SetLimit(writesAtOnce)
 	for name, next := range r.writes {
@@ -83,7 +93,7 @@ func (r *round) try(ctx context.Context, place Place) error {
 	if err := all.Wait(); err != nil {
 		return err
 	}
-	if err := place.Replace(ctx, place.path(partsFolder, described.Name, manifestFile), r.last.Manifest); err != nil || len(described.SegmentsMs) == 0 {
+	if err := place.Update(ctx, place.path(partsFolder, described.Name, manifestFile), r.last.advance); err != nil || len(described.SegmentsMs) == 0 {
 		return err
 	}
 	return place.Update(ctx, place.path(playlistFile), described.extend)

@@ -6,13 +6,11 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
-	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/gateway/admin"
-	"github.com/lanternwork/lantern/internal/recorder/storage"
 	"github.com/lanternwork/lantern/internal/room/recording"
 	"github.com/lanternwork/lantern/proto/adminpb"
 )
@@ -48,30 +46,6 @@ func Finish(ctx context.Context, place Place, stopped *adminpb.Recording, ffmpeg
 func decodeRecording(encoded []byte) (*adminpb.Recording, error) {
 	r := new(adminpb.Recording)
 	return r, protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(encoded, r)
-}
-
-// AwaitBacklogs must precede Finish if another recorder may still hold what the storage would not take. It fails
-// while the storage takes no writes, and otherwise returns once no part has grown for several of a Writer's retries.
-func AwaitBacklogs(ctx context.Context, place Place) error {
-	f := &finisher{Place: place}
-	var before []byte
-	for first := true; ; first = false {
-		if err := storage.Check(ctx, place.Storage); err != nil {
-			return err
-		}
-		now, err := f.plan(ctx)
-		if err != nil && !errors.Is(err, errEmpty) {
-			return err
-		} else if !first && bytes.Equal(now, before) {
-			return nil
-		}
-		select {
-		case <-time.After(3 * retryAfter):
-			before = now
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
 }
 
 var errEmpty = errors.New("nothing was recorded, or the recorders do not share their storage")

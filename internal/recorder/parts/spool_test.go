@@ -74,3 +74,33 @@ func TestWhatARecorderCouldNotStoreOutlastsItsMachine(t *testing.T) {
 		}
 	})
 }
+
+func TestADeadRecordersLateWritesTakeNothingBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		folder := storage.Folder(t.TempDir())
+		place, spool := PlaceOf(folder, "room", "id"), leftByAKill(t, storage.Folder(t.TempDir()))
+		spooled, _ := filepath.Glob(string(spool) + "/*")
+		queue, err := (&spooledPart{folder: spooled[0]}).read()
+		check(t, errors.Join(err, spool.Recover(t.Context(), folder), newRound(queue[:1], roundSize).try(t.Context(), place)))
+		r, err := Finish(t.Context(), place, stopped(5), "")
+		if check(t, err); describe(t, place, r) != "<0><1><2><3><4><5>" {
+			t.Errorf("the recording is %s", describe(t, place, r))
+		}
+	})
+}
+
+func TestAFinisherWaitsForASpoolThatIsSlowToStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		folder := storage.Folder(t.TempDir())
+		place, spool := PlaceOf(folder, "room", "id"), leftByAKill(t, storage.Folder(t.TempDir()))
+		recovered := make(chan error)
+		go func() {
+			recovered <- spool.Recover(t.Context(), faulty{folder, func() error { time.Sleep(10 * time.Second); return nil }})
+		}()
+		check(t, AwaitBacklogs(t.Context(), place))
+		r, err := Finish(t.Context(), place, stopped(5), "")
+		if check(t, errors.Join(err, <-recovered)); len(r.Files) == 0 || describe(t, place, r) != "<0><1><2><3><4><5>" {
+			t.Errorf("got %v", r)
+		}
+	})
+}

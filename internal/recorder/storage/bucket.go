@@ -162,43 +162,58 @@ func (b *Bucket) Size(ctx context.Context, name string) (int64, error) {
 	return info.Size, b.explain(name, err)
 }
 
-// pieceName sorts in the order of the offsets, so that `cat` can put a file together.
-func pieceName(name string, offset int64) string { return fmt.Sprintf("%s/%013d", name, offset) }
-
-// Append implements Storage.
+// Append implements Storage. The file is a folder of pieces, whose names sort in the order of their offsets.
+// Each name has the size too, so that a write that lands late replaces no longer piece.
 func (b *Bucket) Append(ctx context.Context, name string, offset int64, data []byte) error {
-	return b.Replace(ctx, pieceName(name, offset), data)
+	return b.Replace(ctx, fmt.Sprintf("%s/%013d-%d", name, offset, len(data)), data)
+}
+
+// piece is an object, of which a file takes the bytes between from and to.
+type piece struct {
+	name           string
+	size, from, to int64
+}
+
+// tile returns the pieces that make up a file's first bytes.
+func (b *Bucket) tile(ctx context.Context, name string, size int64) (pieces []piece, err error) {
+	objects, err := b.list(ctx, name, true)
+	var covered int64
+	for _, object := range objects {
+		var offset int64
+		_, stray := fmt.Sscanf(path.Base(object.Key), "%d", &offset)
+		if end := min(offset+object.Size, size); stray == nil && offset <= covered && covered < end {
+			pieces, covered = append(pieces, piece{path.Join(name, path.Base(object.Key)), object.Size, covered - offset, end - offset}), end
+		}
+	}
+	if err == nil && covered < size {
+		err = b.explain(name, io.ErrUnexpectedEOF)
+	}
+	return pieces, err
 }
 
 // CopyAppended implements Storage.
 func (b *Bucket) CopyAppended(ctx context.Context, w io.Writer, name string, size int64) error {
-	pieces, err := b.list(ctx, name, true)
+	pieces, err := b.tile(ctx, name, size)
 	if err != nil {
 		return err
 	}
-	var offset int64
 	for batch := range slices.Chunk(pieces, piecesAtOnce) {
 		var fetches errgroup.Group
 		contents := make([][]byte, len(batch))
-		for i := 0; i < len(batch) && offset < size; i++ {
-			piece := pieceName(name, offset)
+		for i, p := range batch {
 			fetches.Go(func() (err error) {
-				contents[i], _, err = b.get(ctx, piece, batch[i].Size)
+				contents[i], _, err = b.get(ctx, p.name, p.size)
 				return err
 			})
-			offset += batch[i].Size
 		}
 		if err := fetches.Wait(); err != nil {
 			return err
 		}
-		for _, content := range contents {
-			if _, err := io.Copy(w, bytes.NewReader(content)); err != nil {
+		for i, p := range batch {
+			if err := copyExactly(w, io.NewSectionReader(bytes.NewReader(contents[i]), p.from, p.size), p.to-p.from); err != nil {
 				return err
 			}
 		}
-	}
-	if offset != size {
-		return b.explain(name, io.ErrUnexpectedEOF)
 	}
 	return nil
 }

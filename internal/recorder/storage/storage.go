@@ -25,7 +25,7 @@ type Storage interface {
 	Read(ctx context.Context, name string) ([]byte, error)
 	Size(ctx context.Context, name string) (int64, error)
 
-	// Append adds to a file that has offset bytes so far. A repeat must bring the same data.
+	// Append adds to a file that has offset bytes so far. A repeat may bring more or less, but no other byte for any place.
 	Append(ctx context.Context, name string, offset int64, data []byte) error
 	// CopyAppended writes the first size bytes of such a file to w, or fails.
 	CopyAppended(ctx context.Context, w io.Writer, name string, size int64) error

@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ func TestNoRecordingIsForgottenBeforeItIsOver(t *testing.T) {
 		id := fmt.Sprint(i)
 		l = l.With(Start(id, "", &signalpb.StartRecording{Format: RTMP, SealedUrl: []byte("key")}))
 		l = l.With(l.Report(&adminpb.RecorderReport{Holder: uint64(i + 1)}))
+		l = l.With(l.Report(&adminpb.RecorderReport{Holder: uint64(i + 1), Id: id, Capturing: true}))
 		l = l.With(Stop(l.Find(id)))
 	}
 	if len(l) != maxListed || l[5].SealedUrl != nil || Overdue(l[5], finishPatience) != nil {
@@ -35,5 +37,16 @@ func TestAMeetingHasFewRecordingsAtOnce(t *testing.T) {
 	}
 	if len(l) != maxRunning {
 		t.Errorf("%d are running", len(l))
+	}
+}
+
+func TestAStreamThatWasNeverActiveFailsAtItsStop(t *testing.T) {
+	l := List{}.With(Start("id", "", &signalpb.StartRecording{Format: RTMP, SealedUrl: []byte("key")}))
+	l = l.With(l.Report(&adminpb.RecorderReport{Holder: 1}))
+	l = l.With(l.Report(&adminpb.RecorderReport{Holder: 1, Id: "id", Problem: "refused"}))
+	l = l.With(Stop(l[0]))
+	l = l.With(cmp.Or(l.Report(&adminpb.RecorderReport{Holder: 1, Id: "id", Result: &adminpb.Recording{}}), Overdue(l[0], 0)))
+	if shown := l[0].Shown; shown.State != Failed || shown.Problem != "refused" {
+		t.Errorf("it is %v", shown)
 	}
 }

@@ -57,5 +57,10 @@ func Stop(r *logpb.Recording) *logpb.Entry {
 	if !Running(r.Shown.State) {
 		return &logpb.Entry{Event: announcement(r)}
 	}
-	return change(r, func(r *logpb.Recording) { r.Shown.State = Finishing })
+	return change(r, func(r *logpb.Recording) {
+		if shown := r.Shown; shown.Format == RTMP && shown.State == Starting { // No file can show that it never began.
+			r.Holder, r.Part, shown.Problem = 0, 0, cmp.Or(shown.Problem, "the stream was stopped before it was active")
+		}
+		r.Shown.State = Finishing
+	})
 }

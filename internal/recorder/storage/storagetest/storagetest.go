@@ -63,6 +63,15 @@ func Run(t *testing.T, s storage.Storage) {
 	}
 	expect("a copy of more than there is", s.CopyAppended(ctx, &got, "test/b/growing", size+5), io.ErrUnexpectedEOF)
 
+	// The second is a dead writer's, and lands after its successor's.
+	for _, span := range [][2]int{{0, 4}, {0, 2}, {2, 5}, {4, 7}} {
+		expect("an append that overlaps", s.Append(ctx, "test/b/overlapped", int64(span[0]), []byte("abcdefg"[span[0]:span[1]])), nil)
+	}
+	got.Reset()
+	if expect("a copy", s.CopyAppended(ctx, &got, "test/b/overlapped", 6), nil); got.String() != "abcdef" {
+		t.Fatalf("the overlapped file has %q", &got)
+	}
+
 	if folders, err := s.Folders(ctx, "test"); !slices.Equal(folders, []string{"a", "b"}) {
 		t.Fatalf("the folders are %q: %v", folders, err)
 	}
