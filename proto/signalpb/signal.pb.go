@@ -1513,7 +1513,11 @@ type Request struct {
 	Change *Change `protobuf:"bytes,4,opt,name=change,proto3" json:"change,omitempty"`
 	// In place of change, if that has a field which the last release does not know. Its
 	// gateways then drop all of the change and not a part, and the room rejects the request.
-	NewChange     *Change `protobuf:"bytes,240,opt,name=new_change,json=newChange,proto3" json:"new_change,omitempty"`
+	NewChange *Change `protobuf:"bytes,240,opt,name=new_change,json=newChange,proto3" json:"new_change,omitempty"`
+	// The counter of the first of some consecutive requests that must not overtake each other, or 0.
+	// Each is refused unless the one before it is in the log, and none is logged with a rejection
+	// that would pass. Servers of the last release ignore this.
+	Chain         uint64 `protobuf:"varint,241,opt,name=chain,proto3" json:"chain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1581,6 +1585,13 @@ func (x *Request) GetNewChange() *Change {
 		return x.NewChange
 	}
 	return nil
+}
+
+func (x *Request) GetChain() uint64 {
+	if x != nil {
+		return x.Chain
+	}
+	return 0
 }
 
 // Refusal turns away a request that never reached the log.
@@ -2711,7 +2722,7 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"credential\x18\x03 \x01(\tR\n" +
 	"credential\"\x1f\n" +
 	"\aConfirm\x12\x14\n" +
-	"\x05ssrcs\x18\x01 \x03(\rR\x05ssrcs\"\xc1\x01\n" +
+	"\x05ssrcs\x18\x01 \x03(\rR\x05ssrcs\"\xd8\x01\n" +
 	"\aRequest\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12\x1e\n" +
 	"\n" +
@@ -2720,7 +2731,8 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x05retry\x18\x03 \x01(\bR\x05retry\x12.\n" +
 	"\x06change\x18\x04 \x01(\v2\x16.lantern.signal.ChangeR\x06change\x126\n" +
 	"\n" +
-	"new_change\x18\xf0\x01 \x01(\v2\x16.lantern.signal.ChangeR\tnewChange\"f\n" +
+	"new_change\x18\xf0\x01 \x01(\v2\x16.lantern.signal.ChangeR\tnewChange\x12\x15\n" +
+	"\x05chain\x18\xf1\x01 \x01(\x04R\x05chain\"f\n" +
 	"\aRefusal\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12+\n" +
 	"\x05error\x18\x02 \x01(\v2\x15.lantern.signal.ErrorR\x05error\x12\x14\n" +

@@ -13,16 +13,24 @@ type Answer func(*signalpb.Event, *signalpb.Error)
 
 // request is one that has yet to be decided.
 type request struct {
-	counter  uint64
-	change   *signalpb.Change
-	repeated bool
-	answer   Answer
+	counter, chain uint64
+	change         *signalpb.Change
+	repeated       bool
+	answer         Answer
 }
 
 // Request asks for a change. A later Next or Poll calls answer, unless the session ends first.
 func (d *Delegate) Request(change *signalpb.Change, answer Answer) {
+	d.RequestInChain(0, change, answer)
+}
+
+// NextCounter returns the one that the next request gets.
+func (d *Delegate) NextCounter() uint64 { return d.counter + 1 }
+
+// RequestInChain is Request with a chain, as in [signalpb.Request].
+func (d *Delegate) RequestInChain(chain uint64, change *signalpb.Change, answer Answer) {
 	d.counter++
-	r := &request{counter: d.counter, change: change, answer: answer}
+	r := &request{counter: d.counter, chain: chain, change: change, answer: answer}
 	d.open = append(d.open, r)
 	d.send(r)
 }
@@ -43,7 +51,7 @@ func (d *Delegate) Ask(ctx context.Context, change *signalpb.Change) (*signalpb.
 }
 
 func (d *Delegate) send(r *request) {
-	m := &signalpb.Request{Counter: r.counter, Attachment: d.attachment, Retry: r.repeated, Change: r.change}
+	m := &signalpb.Request{Counter: r.counter, Attachment: d.attachment, Retry: r.repeated, Chain: r.chain, Change: r.change}
 	d.session.Send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Request{Request: m}})
 }
 

@@ -73,7 +73,7 @@ func newCall(server *Server, h *hello, main, receiver *delegate.Delegate) *call 
 	c.subscriptions = newSubscriptions(s, receiver)
 	c.news = newNews(s, c.publications)
 	c.negotiator = &negotiator{stay: s, up: c.up, down: c.down, publications: c.publications, subscriptions: c.subscriptions}
-	c.messages = &messages{stay: s, channels: &c.down.channels, sending: s.newQueue(main)}
+	c.messages = &messages{stay: s, channels: &c.down.channels, outbox: s.newOutbox(), evict: c.evict}
 	c.up.messages, c.down.messages = c.messages, c.messages
 	return c
 }
@@ -135,7 +135,7 @@ func (c *call) catchUp() {
 	for _, conn := range c.connections() {
 		c.hear(conn)
 	}
-	if c.left && c.reading == 0 {
+	if c.left && c.reading == 0 && c.messages.outbox.empty() {
 		c.end(stop(livekitpb.DisconnectReason_CLIENT_INITIATED, "the client has left"))
 	}
 	if c.ending == nil {
@@ -170,7 +170,7 @@ func (c *call) tick() {
 		for _, conn := range c.connections() {
 			conn.tick()
 		}
-	} else if c.absent > resumeTicks {
+	} else if c.absent > resumeTicks && !c.left {
 		c.end(stop(livekitpb.DisconnectReason_CONNECTION_TIMEOUT, "the client has not resumed"))
 	}
 }
@@ -265,7 +265,7 @@ func (c *call) fromClient(m *livekitpb.FromClient) {
 	case *livekitpb.FromClient_UpdateSelf:
 		c.profile.update(kind.UpdateSelf)
 	case *livekitpb.FromClient_Leave:
-		c.readLastPackets()
+		c.readLastPackets(lastPacketsWait)
 	case *livekitpb.FromClient_OldPing:
 		c.sendOldPong()
 	case *livekitpb.FromClient_Ping:
@@ -286,10 +286,10 @@ func (c *call) fromClient(m *livekitpb.FromClient) {
 	}
 }
 
-// readLastPackets ends the call once all that the client has sent has committed.
-func (c *call) readLastPackets() {
+// readLastPackets ends the call once all that the client sends within a wait has committed.
+func (c *call) readLastPackets(wait time.Duration) {
 	c.left = true
-	c.after(lastPacketsWait, c.stopListening)
+	c.after(wait, c.stopListening)
 	// It may be leaving only to join again, and would then take our own goodbye for the end.
 	c.socket.close()
 }

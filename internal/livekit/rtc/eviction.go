@@ -12,7 +12,7 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// A client drops its data channels as soon as it is told to join again, and repeats nothing. So a stopping gateway
+// A client drops its data channels when it joins again, and repeats nothing. So a stopping gateway
 // first lets them run empty, and gives the client a token with which its next gateway can fetch what it misses meanwhile.
 
 const (
@@ -20,6 +20,8 @@ const (
 	longQuiet, shortQuiet, choosyFor = 500 * time.Millisecond, 10 * time.Millisecond, 5 * time.Second
 	// EvictionPatience is how long a call may wait for that, as through a store outage. Supervisors commonly allow a stop 30 s.
 	EvictionPatience = 20 * time.Second
+	// rejoinWait is how long a client may go on sending once it is told. livekit-client does so for up to 500 ms, so that not all come at once.
+	rejoinWait = 3 * time.Second
 	// missedWait bounds how long fetching the missed packets may hold a join up.
 	missedWait = 3 * time.Second
 )
@@ -52,7 +54,7 @@ func (c *call) evictOnceEmpty(began time.Time) {
 	c.eviction.told = c.socket != nil
 	c.news.sendStay(access.Stay{Secret: c.session.Resumption().GetSecret(), Position: c.eviction.position})
 	c.send(rejoin(livekitpb.DisconnectReason_SERVER_SHUTDOWN, "").message())
-	c.readLastPackets()
+	c.readLastPackets(rejoinWait)
 }
 
 // restOfFeed returns an evicted stay's events, from its eviction until a join replaced it.

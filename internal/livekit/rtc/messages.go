@@ -1,6 +1,7 @@
 package rtc
 
 import (
+	"log/slog"
 	"math"
 	"slices"
 	"sync"
@@ -34,8 +35,10 @@ type messages struct {
 	*stay
 	// channels are those on which the client receives.
 	channels *datachannel.Association
-	sending  *queue
-	order    sequencer
+	outbox   *outbox
+	// evict has the client join again, which is all that can tell its app of a lost packet.
+	evict func()
+	order sequencer
 	// gap counts the ticks for which order has waited for a packet.
 	gap int
 	// resumed is when the client last did.
@@ -50,7 +53,7 @@ type messages struct {
 	heldBytes int
 }
 
-// fromClient runs on its channel's goroutine. It returns once a reliable packet has committed, so a client cannot outrun the room.
+// fromClient runs on its channel's goroutine. It returns once a reliable packet is in the outbox, so a client cannot outrun the room.
 func (ms *messages) fromClient(label string, encoded []byte) {
 	if label == reliableLabel {
 		ms.busyUntil.Store(math.MaxInt64)
@@ -69,7 +72,12 @@ func (ms *messages) fromClient(label string, encoded []byte) {
 }
 
 // silence returns for how long no reliable packet of the client's has been in hand.
-func (ms *messages) silence() time.Duration { return time.Since(time.Unix(0, ms.busyUntil.Load())) }
+func (ms *messages) silence() time.Duration {
+	if !ms.outbox.empty() {
+		return 0
+	}
+	return time.Since(time.Unix(0, ms.busyUntil.Load()))
+}
 
 // delivered reports that the client has acknowledged every packet for it.
 func (ms *messages) delivered() bool {
@@ -125,31 +133,20 @@ func (ms *messages) forward(label string, packet *livekitpb.DataPacket) {
 			ms.session.Send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Lossy{Lossy: &signalpb.LossyMessage{Topic: topic, Data: data, To: to.GetId()}}})
 			continue
 		}
-		// The recipient may just have joined again. Any other refusal is final, and a packet has no answer.
-		for to != nil && ms.commit(&signalpb.AppMessage{Topic: topic, Data: data, To: to.GetId()}).GetCode() == signalpb.Error_CODE_NOT_FOUND {
-			to = ms.successor(to, packet)
-		}
+		ms.outbox.add(&letter{topic, data, to, func(to *signalpb.Participant, why *signalpb.Error) *signalpb.Participant {
+			return ms.refused(packet, to, why)
+		}})
 	}
 }
 
-// commit waits until a message has committed or the call is over, or else returns its refusal.
-func (ms *messages) commit(message *signalpb.AppMessage) *signalpb.Error {
-	change, decided := &signalpb.Change{Kind: &signalpb.Change_Message{Message: message}}, make(chan *signalpb.Error, 1)
-	ms.post(func() {
-		ms.sending.add(func() *signalpb.Change { return change }, func(_ *signalpb.Event, why *signalpb.Error) { decided <- why })
-	})
-	select {
-	case why := <-decided:
-		return why
-	case <-ms.ctx.Done():
-		return nil
+// refused takes a packet's final refusal. It returns the stay that has replaced its recipient, if that is the cause.
+func (ms *messages) refused(packet *livekitpb.DataPacket, to *signalpb.Participant, why *signalpb.Error) *signalpb.Participant {
+	if why.GetCode() == signalpb.Error_CODE_LIMIT {
+		slog.Warn("data packet refused", "protocol", "livekit", "room", ms.meeting.Name, "identity", ms.self.GetIdentity(), "why", why.GetMessage())
+		ms.evict()
 	}
-}
-
-// successor returns the stay that has replaced one of a packet's recipients, or nil.
-func (ms *messages) successor(gone *signalpb.Participant, packet *livekitpb.DataPacket) *signalpb.Participant {
-	var next *signalpb.Participant
-	if !ms.do(func() { next = identified(ms.recipients(packet), gone.GetIdentity()) }) || next.GetId() == gone.GetId() {
+	next := identified(ms.recipients(packet), to.GetIdentity())
+	if why.GetCode() != signalpb.Error_CODE_NOT_FOUND || next.GetId() == to.GetId() {
 		return nil
 	}
 	return next

@@ -35,15 +35,20 @@ func (r *requests) request(s *Session, request *signalpb.Request, storeHint, she
 		return
 	}
 	refusal := &signalpb.Refusal{Counter: request.Counter, Final: true}
+	chained := request.Chain != 0
 	switch {
+	case chained && request.Chain < request.Counter && r.state.Undecided(p.id, request.Counter-1):
+		refusal.Error = unavailable(refusedOwnerBusy, "the request before it was refused")
 	case request.Counter > p.refused && //mutant:refusals-stand
 		r.commitsSoon(storeHint) && //mutant:change-in-outage
 		!shed:
 		entry := r.state.Request(p.id, request.Counter, request.Change)
 		r.checkDestination(entry)
 		r.budget.charge(&p.allowance, entry)
-		// What the store has no space for is refused outside the log, since a rejection takes space too.
-		if refusal.Error = entry.Event.GetRejected(); refusal.Error.GetCode() != signalpb.Error_CODE_FULL {
+		refusal.Error = entry.Event.GetRejected()
+		breaksChain := chained && refusal.Error.GetRetryAfterMs() != 0
+		// What the store has no space for is refused outside the log too, since a rejection takes space.
+		if !breaksChain && refusal.Error.GetCode() != signalpb.Error_CODE_FULL {
 			r.journal.Together(func() { r.meeting.propose(entry) }) // A move must not commit without its departures.
 			return
 		}

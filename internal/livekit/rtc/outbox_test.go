@@ -1,0 +1,124 @@
+package rtc
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lanternwork/lantern/internal/gateway/session"
+	"github.com/lanternwork/lantern/proto/livekitpb"
+)
+
+func onBench(t *testing.T, test func(*bench)) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t)
+		b.settle()
+		b.commit()
+		test(b)
+	})
+}
+
+func (b *bench) pass(length time.Duration) {
+	for end := time.Now().Add(length); time.Now().Before(end); b.settle() {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// sends has the client send each letter of a word as a reliable packet.
+func (b *bench) sends(word string, to ...string) {
+	go func() {
+		for _, letter := range []byte(word) {
+			b.messages.fromClient(reliableLabel, session.Encode(&livekitpb.DataPacket{DestinationIdentities: to, User: &livekitpb.UserPacket{Payload: []byte{letter}}}))
+		}
+	}()
+	b.pass(100 * time.Millisecond)
+}
+
+// expectAsked checks the open requests. Each is its packet and its recipient, and a bar begins a chain.
+func (b *bench) expectAsked(want string) {
+	b.Helper()
+	b.pass(100 * time.Millisecond)
+	var got strings.Builder
+	for _, r := range b.requests {
+		if r.Chain == 0 || r.Chain == r.Counter {
+			got.WriteString("|")
+		}
+		fmt.Fprintf(&got, "%s%d", r.Change.GetMessage().GetData(), r.Change.GetMessage().GetTo())
+	}
+	if got.String() != want {
+		b.Fatalf("the room is asked for %q, want %q", &got, want)
+	}
+}
+
+// answers gives the oldest open request an answer, which has a place for its counter.
+func (b *bench) answers(format string) {
+	counter := b.requests[0].Counter
+	b.requests = b.requests[1:]
+	b.roomSays(fmt.Sprintf(format, counter))
+}
+
+func TestPacketsGoTogetherAndAreRepeatedInOrder(t *testing.T) {
+	onBench(t, func(b *bench) {
+		const refusal = `refusal{counter:%d error{code:CODE_UNAVAILABLE retry_after_ms:1}}`
+		b.sends("abc")
+		b.expectAsked("|a0b0c0")
+		b.answers(`feed{events{actor:3 counter:%d}}`)
+		b.answers(refusal)
+		b.sends("d")
+		b.expectAsked("c0")
+		b.answers(refusal)
+		b.expectAsked("|b0c0d0")
+	})
+}
+
+func TestNoPacketOvertakesOneThatFollowsItsRecipient(t *testing.T) {
+	for want, to := range map[string][]string{"|a5": nil, "|a5b5": {"bob"}} {
+		onBench(t, func(b *bench) {
+			b.sends("a", "bob")
+			b.roomSays(`feed{events{left{participant:1}} events{joined{id:5 identity:"bob"}}}`)
+			b.sends("b", to...)
+			b.expectAsked("|a1")
+			b.answers(`feed{events{actor:3 counter:%d rejected{code:CODE_NOT_FOUND}}}`)
+			b.expectAsked(want)
+		})
+	}
+}
+
+func TestALeaversPacketsHaveAsLongAsTheyNeed(t *testing.T) {
+	onBench(t, func(b *bench) {
+		b.sends("ab")
+		b.clientSays(`leave{}`)
+		b.socket = nil
+		for range 2 * resumeTicks {
+			b.tick()
+		}
+		if b.settle(); b.ending != nil {
+			b.Fatalf("the call has ended: %s", b.ending.why)
+		}
+		if b.commit(); b.ending == nil {
+			b.Error("the call goes on")
+		}
+	})
+}
+
+func TestAPacketThatTheRoomFindsTooLargeIsNotLostInSilence(t *testing.T) {
+	onBench(t, func(b *bench) {
+		b.sends("a")
+		b.answers(`feed{events{actor:3 counter:%d rejected{code:CODE_LIMIT}}}`)
+		if b.pass(time.Second); !b.eviction.told {
+			b.Error("the client is told nothing")
+		}
+	})
+}
+
+func TestAClientIsHeardWhileItWaitsToJoinAgain(t *testing.T) {
+	onBench(t, func(b *bench) {
+		b.reading = 1
+		b.evict()
+		if b.pass(time.Second); !b.eviction.told || b.listening.Err() != nil {
+			b.Errorf("it has been told: %v, and the reading of its channels has ended: %v", b.eviction.told, b.listening.Err())
+		}
+	})
+}
