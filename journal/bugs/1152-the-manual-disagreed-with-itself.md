@@ -21,4 +21,6 @@
 **Cost.** None. **Test.** No test reads prose.
 
 **Still open.** P6 says that a drain loses no packet, while the known issues list drains that do. The stronger promise stays, and bug 1133 carries the difference.
-Nobody has yet gone through all the limits in `docs/promises.md`, to move those that stand in for a fix to the known issues.
+
+**Limits that stood in for a fix.** We read the limits of P1 to P7, and moved six to the known issues: a join after its key is retired, damage that the first version's disks share, a cut-off owner that goes on forwarding, a ready gateway with a wrong `--store`, a newcomer at the start of an outage, and a block that runs out with no gateway.
+The windows for replays stay with P4, since they are its definition, and a known issue links to them.
