@@ -175,13 +175,16 @@ type sweptLink struct {
 }
 
 // sweep makes the links that are due, drops those that are no longer wanted, and appends the rest to workers.
-// A roll call adds links to workers at random, and each of its dials counts as a question.
-func (f *fleet) sweep(workers []sweptLink, now time.Time, rollCall bool) []sweptLink {
+// A roll call adds links to workers at random, a census to all at a witness's pace, and each such dial counts as a question.
+func (f *fleet) sweep(workers []sweptLink, now time.Time, rollCall, census bool) []sweptLink {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.dialWitnessed(); rollCall {
 		for id, l := range f.listings {
-			if f.links[id] == nil && len(f.links) < rollCallSize {
+			if f.links[id] != nil {
+				continue
+			}
+			if len(f.links) < rollCallSize || census && f.witnessDials.Allow() {
 				f.dial(l.who, silence{waiting: true})
 			}
 		}

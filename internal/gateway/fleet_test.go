@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -148,7 +147,6 @@ func TestAGatewayInAMinorityIsNotMisledByItsSample(t *testing.T) {
 
 // It is cut off with 34 of 72 workers, which are most of the 64 in its sample.
 func TestAGatewayInALargeMinorityIsNotMisledByItsSample(t *testing.T) {
-	knownbug.Expect(t, "takes the store to be down for everybody")
 	inRig(t, 72, func(t *testing.T, r *rig) {
 		time.Sleep(50 * time.Millisecond)
 		r.appoint(0, 64)
@@ -169,6 +167,25 @@ func TestAGatewayInTheMajorityIsNotMisledByItsSample(t *testing.T) {
 		time.Sleep(1050 * time.Millisecond)
 		if got := r.join("r", false).closed(signalpb.Error_CODE_UNAVAILABLE); !strings.Contains(got.GetMessage(), "no quorum") || !r.isReady() {
 			t.Errorf("got %v, and ready is %v", got, r.isReady())
+		}
+	})
+}
+
+func TestAGatewayInABareMajorityRefusesInTimeAndThenCountsTheFleet(t *testing.T) {
+	inRig(t, 300, func(t *testing.T, r *rig) {
+		time.Sleep(50 * time.Millisecond)
+		r.appoint(0, 64)
+		time.Sleep(4 * time.Second)
+		for _, w := range r.workers[36:170] {
+			w.silent.Store(true)
+		}
+		r.setStore(false)
+		time.Sleep(1050 * time.Millisecond)
+		for _, want := range []string{"cannot reach the store", "no quorum"} {
+			if got := r.join("r", false).closed(signalpb.Error_CODE_UNAVAILABLE); !strings.Contains(got.GetMessage(), want) || !r.isReady() {
+				t.Errorf("got %v, want %q, and ready is %v", got, want, r.isReady())
+			}
+			time.Sleep(2 * time.Second)
 		}
 	})
 }

@@ -103,6 +103,8 @@ type watch struct {
 	// rollCall means that the gateway dials more workers than it needs. Its verdicts wait for the result until counted.
 	rollCall bool
 	counted  time.Time
+	// census means that the roll call was too close, and goes on to the whole fleet.
+	census bool
 }
 
 func newWatch(g *gateway) *watch {
@@ -179,7 +181,7 @@ func (w *watch) inspect(now time.Time, listened time.Duration) {
 	s.workerCounts = workerCounts{}
 	clear(s.links)
 	clear(s.vouched[:])
-	w.workers = w.g.fleet.sweep(w.workers[:0], now, w.rollCall)
+	w.workers = w.g.fleet.sweep(w.workers[:0], now, w.rollCall, w.census)
 	for _, worker := range w.workers {
 		state := worker.inspect(now, listened, worker.witnessed)
 		w.sampler.consider(worker, state.silence)
@@ -207,9 +209,12 @@ func (w *watch) callRoll(now time.Time, sampled bool) {
 	for shard := range w.g.store.Count() {
 		missing = missing || !w.g.store.Available(shard) && w.g.rooms.synced(shard)
 	}
-	if !missing || w.survey.silent == 0 {
-		w.rollCall = false
-	} else if sampled && !w.rollCall && w.g.health.judging.Load() {
+	switch {
+	case !missing || w.survey.silent == 0:
+		w.rollCall, w.census = false, false
+	case sampled && w.census:
+		w.extendCensus(now)
+	case sampled && !w.rollCall && w.g.health.judging.Load():
 		// One silent worker in a dozen is no sign of a minority, and must not hold up the refusals.
 		if w.rollCall = true; w.survey.silent > 1 {
 			w.counted = now.Add(watchEvery + answerWithin)
@@ -217,14 +222,26 @@ func (w *watch) callRoll(now time.Time, sampled bool) {
 	}
 }
 
+// closeCall reports that a roll call of part of the fleet is over, and has settled nothing.
+func (w *watch) closeCall(now time.Time) bool {
+	over := w.rollCall && len(w.workers) >= rollCallSize && !now.Before(w.counted)
+	return over && len(w.workers) < w.g.fleet.size() && w.survey.nearlyEven()
+}
+
+// extendCensus has verdicts wait for the dials of the next sweep.
+func (w *watch) extendCensus(now time.Time) {
+	w.census, w.counted = true, now.Add(2*watchEvery+answerWithin)
+}
+
 func (w *watch) judge(now time.Time, judging bool) {
 	g, unavailable, judges := w.g, 0, w.judges[:w.g.store.Count()]
+	closeCall := w.closeCall(now)
 	for shard := range judges {
 		j, state := &judges[shard], g.store.Health(shard)
 		e := evidence{
 			available: g.store.Available(shard), nodesHeard: state != shards.Unreachable,
 			synced: g.rooms.synced(shard), vouched: w.survey.vouched[shard], workerCounts: w.survey.workerCounts,
-			counting: now.Before(w.counted),
+			counting: now.Before(w.counted), closeCall: closeCall,
 		}
 		if judging && (e.synced || now.Sub(w.started) >= startPatience) || e.available {
 			j.weigh(now, e)
@@ -240,6 +257,9 @@ func (w *watch) judge(now time.Time, judging bool) {
 		if j.verdict != shardAvailable {
 			unavailable++
 		}
+	}
+	if closeCall {
+		w.extendCensus(now)
 	}
 	shardsDownGauge.Set(float64(unavailable))
 	g.health.noWorker.Store(g.store.Available(0) && g.rooms.synced(0) && w.survey.heard == 0)

@@ -105,7 +105,7 @@ func (n *notifier) assess(now time.Time, r *localRoom, s *survey) session.Notice
 	case v == shardCutOff:
 		hearsNobody := s.allLost() && n.g.store.Health(r.shard()) == shards.Unreachable
 		return session.Notice{Wait: outage(v.reason()), Advise: n.cutOff, Evict: cutOffMessage, MayBeDown: !s.vouched[r.shard()] && !hearsNobody}
-	case v == shardUnreachable, v == shardDown && s.lost() > 0:
+	case v.unsure(), v == shardDown && s.lost() > 0:
 		// The room may have moved to a worker that cannot be heard from here.
 		return session.Notice{Wait: outage(v.reason()), Advise: n.unsure}
 	case !available:

@@ -89,7 +89,7 @@ func (r *localRoom) Store() session.Store {
 		store.Clock = r.g.store.Time(shard)
 	}
 	if v.refuses() && !available { // The verdict lags the store's return.
-		store.Outage, store.InDoubt = v.refusal(), v == shardUnreachable
+		store.Outage, store.InDoubt = v.refusal(), v.unsure()
 	}
 	return store
 }

@@ -30,13 +30,17 @@ const (
 	// shardUnreachable: still too few can be heard, and clients that could move have
 	// done so. The gateway refuses, without saying that the store is down.
 	shardUnreachable
+	// shardUncounted: a bare majority of a sample can be heard, and the rest of the fleet is being
+	// dialled. Meanwhile the gateway stays ready, and refuses without saying that the store is down.
+	shardUncounted
 )
 
 func (v verdict) String() string {
-	return [...]string{"available", "down", "cut off from this gateway", "out of this gateway's reach"}[v]
+	return [...]string{"available", "down", "cut off from this gateway", "out of this gateway's reach", "down or out of this gateway's reach"}[v]
 }
 
-func (v verdict) refuses() bool { return v == shardDown || v == shardUnreachable }
+func (v verdict) refuses() bool { return v == shardDown || v.unsure() }
+func (v verdict) unsure() bool  { return v == shardUnreachable || v == shardUncounted }
 
 // reason explains a verdict other than shardAvailable to a client.
 func (v verdict) reason() string {
@@ -61,6 +65,8 @@ type evidence struct {
 	vouched bool
 	// counting says that workers which have just been dialled count as heard, though they may be silent.
 	counting bool
+	// closeCall says that the counts are those of a sample, and too even to speak for the fleet.
+	closeCall bool
 	workerCounts
 }
 
@@ -70,6 +76,12 @@ type workerCounts struct{ heard, silent, dead int }
 
 func (c workerCounts) lost() int     { return c.silent + c.dead }
 func (c workerCounts) allLost() bool { return c.heard == 0 && c.lost() > 0 }
+
+// nearlyEven reports that a sample is within three standard deviations of half heard and half silent.
+func (c workerCounts) nearlyEven() bool {
+	lead := c.heard - c.silent
+	return lead*lead < 9*(c.heard+c.silent)
+}
 
 // judge turns evidence about one shard into verdicts.
 type judge struct {
@@ -109,6 +121,8 @@ func (j *judge) decide(now time.Time, e evidence) verdict {
 		return shardUnreachable
 	case e.counting && e.heard > e.silent:
 		return j.verdict
+	case e.closeCall && e.heard > e.silent:
+		return shardUncounted
 	case e.silent == 0 || e.heard > e.silent:
 		return shardDown
 	case j.verdict == shardAvailable, j.verdict == shardCutOff && now.Sub(j.since) < holdFor:

@@ -21,3 +21,6 @@ The second has to be ready, or behind a Kubernetes Service no resume reaches it 
 
 What can be mended is the rollout. It could stop the second old gateway before the first had sent its clients away, which takes 10 s. `minReadySeconds` is now 30, so that the resumes have turned the new gateways unready by then.
 That adds 30 s for each gateway to a rollout, and was not run on Kubernetes.
+
+**A second model checked this argument,** and found that it holds for a gateway's own inputs. It thought of one more input: a gateway could ask another gateway, through the balancer, whether that one has the store.
+That needs a second address among its settings, which can be left out or mistyped too, so we did not build it.

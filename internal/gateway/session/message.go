@@ -28,6 +28,7 @@ func Failure(code signalpb.Error_Code, format string, args ...any) *signalpb.Err
 const NoWorker = "no media server can be reached"
 
 // Full is the answer to whoever would start a meeting that the store has refused.
+// A leader of the last release does not say that it has no worker, so the gateway's own view counts too.
 func Full(refusal *clusterpb.Reply, noWorker bool) *signalpb.Error {
 	if resource := refusal.GetShortOf(); resource != "" {
 		return room.StoreShort(resource)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/gateway/session"
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/livekitpb"
 )
 
@@ -119,6 +120,17 @@ func TestAClientIsHeardWhileItWaitsToJoinAgain(t *testing.T) {
 		b.evict()
 		if b.pass(time.Second); !b.eviction.told || b.listening.Err() != nil {
 			b.Errorf("it has been told: %v, and the reading of its channels has ended: %v", b.eviction.told, b.listening.Err())
+		}
+	})
+}
+
+// The room ends her stay in the commit that moves her, and takes no request of hers afterwards.
+func TestAMoveLosesNoPacketThatTheGatewayHasAcknowledged(t *testing.T) {
+	knownbug.Expect(t, "her call has ended with 1 packets")
+	onBench(t, func(b *bench) {
+		b.sends("a")
+		if b.roomSays(`closed{code:CODE_GONE} pass:"pass"`); b.ending != nil && !b.messages.outbox.empty() {
+			b.Errorf("her call has ended with %d packets: %s", len(b.messages.outbox.letters), b.ending.why)
 		}
 	})
 }
