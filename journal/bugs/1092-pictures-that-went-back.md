@@ -28,6 +28,9 @@ It would also have cost keyframes in every outage, though few have a crash.
 
 **Left.** Standard clients cannot follow a roll cheaply, and keep the prediction. So does everybody whose owner alone had lost the store. We checked the index on the wire, and not a browser's picture.
 
+We later weighed two more ways for standard clients, and built neither. A second keyframe that skips 127 would get past any remembered index, but the frames before it stay exposed.
+To leave the index out until the next keyframe should make libwebrtc forget its list, but changes the stream's form for every other player, and needs trials with real ones.
+
 **Test.** `TestTheBaseLayersIndexMovesForwardAcrossACrashInAnOutage` saw a step of -33. Its twin for a WHEP player is expected to fail.
 
 ## The rest
