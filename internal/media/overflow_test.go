@@ -8,6 +8,7 @@ import (
 
 	"github.com/pion/rtp"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/media/feedback"
 	"github.com/lanternwork/lantern/internal/media/linktest"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -39,29 +40,37 @@ func (u *uplinkPacer) release(now time.Duration, send func(*rtp.Packet)) {
 }
 
 func TestAFallingUplinkStopsNoTileForLong(t *testing.T) {
-	linktest.EachSeed(t, seeds, func(t *testing.T, seed uint64) {
-		const step = 50 * ms
-		c := newCall(seed)
-		v, p := c.join(0), c.join(0).publish(false, false)
-		p.up.Rate, p.up.InOrder, p.pacer = 4*mbit, true, &uplinkPacer{rate: 3_700_000}
-		v.watch(0, p, 2)
-		c.run(5 * time.Second)
-		p.up.Rate = mbit
-		var gap, longest time.Duration
-		for passed := time.Duration(0); passed < 15*time.Second; passed += step {
-			if passed == time.Second { // The estimate follows, and the top layer stops.
-				p.pacer.rate, p.rates = 935_000, hd[:2]
-			}
-			c.run(step)
-			gap += step
-			if longest = max(longest, gap); v.tiles()[0].usable > 0 {
-				gap = 0
-			}
+	linktest.EachSeed(t, seeds, func(t *testing.T, seed uint64) { narrowUplink(t, seed, 200*ms) })
+}
+
+// The keyframe waits behind what the publisher sent before its estimate fell.
+func TestAFallingUplinkWithADeepQueueStopsNoTileForLong(t *testing.T) {
+	knownbug.Expect(t, "a tile had no usable frame for")
+	narrowUplink(t, 1, 500*ms)
+}
+
+func narrowUplink(t *testing.T, seed uint64, queue time.Duration) {
+	const step = 50 * ms
+	c := newCall(seed)
+	v, p := c.join(0), c.join(0).publish(false, false)
+	p.up.Rate, p.up.Queue, p.up.InOrder, p.pacer = 4*mbit, queue, true, &uplinkPacer{rate: 3_700_000}
+	v.watch(0, p, 2)
+	c.run(5 * time.Second)
+	p.up.Rate = mbit
+	var gap, longest time.Duration
+	for passed := time.Duration(0); passed < 15*time.Second; passed += step {
+		if passed == time.Second { // The estimate follows, and the top layer stops.
+			p.pacer.rate, p.rates = 935_000, hd[:2]
 		}
-		if longest > 2*time.Second {
-			t.Errorf("a tile had no usable frame for %v", longest)
+		c.run(step)
+		gap += step
+		if longest = max(longest, gap); v.tiles()[0].usable > 0 {
+			gap = 0
 		}
-	})
+	}
+	if longest > 2*time.Second {
+		t.Errorf("a tile had no usable frame for %v", longest)
+	}
 }
 
 func TestOnlyAnUplinkThatOverflowsIsAskedForAKeyframeInPlaceOfRepairs(t *testing.T) {

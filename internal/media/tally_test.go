@@ -6,6 +6,7 @@ import (
 
 	"github.com/pion/rtcp"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/internal/media/feedback"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -65,6 +66,22 @@ func TestAReportFromBeforeAStreamsFirstPacketSetsItsSendersClock(t *testing.T) {
 	p.report(p.index)
 	if lost := p.play(time.Second); lost > 0 {
 		t.Errorf("%v were lost", lost)
+	}
+}
+
+// Its count no longer gives its index, and it may have skipped again while the old owner could not log.
+func TestAPausedStreamThatOnceSkippedNumbersLosesLittleInACrash(t *testing.T) {
+	knownbug.Expect(t, "were lost after the wait")
+	p := newTape(t, microphone)
+	p.index += 10
+	p.play(time.Second)
+	p.report(p.index - 10)
+	p.wait(5 * time.Second)
+	p.crash(12 * time.Second)
+	p.wait(time.Second)
+	p.report(p.index - 10)
+	if lost := p.play(5 * time.Second); lost > unloggedSpan {
+		t.Errorf("%v were lost after the wait", lost)
 	}
 }
 

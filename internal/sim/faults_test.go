@@ -118,6 +118,16 @@ func TestFaultsAmongStarvedServersDropNoCall(t *testing.T) {
 	_ = os.RemoveAll(report.Logs) // They were kept if a limit on time was missed.
 }
 
+// The longest gap lies on either side of 2 s from run to run, so that limit can be neither required nor marked here.
+// The seeded tests of a falling uplink in internal/media hold it.
+func TestFaultsOfAFallingUplinkAreSafe(t *testing.T) {
+	report := sim.Run(t.Context(), configure(t, "testdata/falling-uplink.yaml"))
+	t.Log(report.Summary())
+	if report.Error != "" || !report.Safe() || report.PacketsPerS == 0 {
+		t.Fatal("the run failed, broke a safety promise or had no load")
+	}
+}
+
 func TestFaultsRunBehindADelayBothWays(t *testing.T) {
 	cfg := configure(t, "testdata/far.yaml")
 	report := sim.Run(t.Context(), cfg)

@@ -1,6 +1,6 @@
 # 1540. A falling uplink freezes a simulated camera for 10 s
 
-**Found by** a model that put a limit of 2 s on video behind a thin uplink, for [bug 1150](1150-checkers-that-were-eased.md).
+**Found by** a model that put a limit of 2 s on video behind a thin uplink, for [bug 1150](1150-checkers-that-were-eased.md). **Narrowed, and still open.**
 
 **Showed as** first tiles with no usable frame for 10 to 12 s, with no fault, after their publisher's uplink fell from 4 to 1 Mbit/s. At either rate alone the longest gap was about 0.2 s.
 The servers of c2244db and 9f26f971 do the same under today's simulator, which calls such a run a pass.
@@ -35,5 +35,5 @@ Eight runs of four such rooms then had longest gaps of 1.4 to 2.2 s, of which tw
 
 **Cost.** An overflow that would have passed within some tenths of a second now costs a keyframe in place of repairs.
 
-**Tests.** `TestAFallingUplinkStopsNoTileForLong` saw 11 to 13 s before, and sees 1.5 s at most in 60 seeds. It has the same links and the same limit of 2 s as the marked test of real processes, which it replaces.
-It has one publisher and no wall clock, and so does not show the runs that pass 2 s. `TestOnlyAnUplinkThatOverflowsIsAskedForAKeyframeInPlaceOfRepairs` guards the cases that are still repaired.
+**Tests.** `TestAFallingUplinkStopsNoTileForLong` saw 11 to 13 s before, and sees 1.5 s at most in 60 seeds. It has the same links and the same limit of 2 s as the marked test of real processes.
+That test now passes the limit in most runs but not all, so it checks only safety, as `TestFaultsOfAFallingUplinkAreSafe`. `TestAFallingUplinkWithADeepQueueStopsNoTileForLong` shows a gap of over 2 s, and is expected to fail. `TestOnlyAnUplinkThatOverflowsIsAskedForAKeyframeInPlaceOfRepairs` guards the cases that are still repaired.

@@ -1,6 +1,6 @@
 # 1550. A late successor mutes a paused stream
 
-**Found by** a model that tested the fix of [bug 1490](1490-the-end-of-a-pause-could-be-replayed.md), which caused it. **Fixed for senders that make RTCP reports,** as RFC 3550 requires.
+**Found by** a model that tested the fix of [bug 1490](1490-the-end-of-a-pause-could-be-replayed.md), which caused it. **Fixed for senders that make RTCP reports and [skip no sequence numbers](1660-a-sender-that-skips-numbers.md).**
 
 **Showed as** 12 to 20 s of a WHIP encoder's speech lost, when its pause spanned as long a time in which the room had no worker.
 

@@ -1,7 +1,6 @@
 package standstill
 
 import (
-	"errors"
 	"runtime"
 
 	"golang.org/x/sys/unix"
@@ -18,7 +17,7 @@ func startOnEachCore() (children []*child, err error) {
 			continue
 		}
 		c, err := startOn(core)
-		if err != nil {
+		if c == nil || err != nil {
 			return nil, err
 		}
 		children = append(children, c)
@@ -27,6 +26,7 @@ func startOnEachCore() (children []*child, err error) {
 }
 
 // startOn lets the process inherit its core and its priority from a thread that is then thrown away.
+// It starts nothing if real-time priority is refused, since a busy server on that core could then make it late.
 func startOn(core int) (c *child, err error) {
 	done := make(chan struct{})
 	go func() {
@@ -34,12 +34,12 @@ func startOn(core int) (c *child, err error) {
 		runtime.LockOSThread()
 		var only unix.CPUSet
 		only.Set(core)
-		pinning, kind := unix.SchedSetaffinity(0, &only), ordinary
-		if unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_FIFO, Priority: 1}, 0) == nil {
-			kind = realTime
+		if err = unix.SchedSetaffinity(0, &only); err != nil {
+			return
 		}
-		c, err = start(kind)
-		err = errors.Join(pinning, err)
+		if unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_FIFO, Priority: 1}, 0) == nil {
+			c, err = start(realTime)
+		}
 	}()
 	<-done
 	return c, err
