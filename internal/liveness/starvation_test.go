@@ -40,3 +40,14 @@ func TestStarvationIsWhatTheMachineWithholds(t *testing.T) {
 		}
 	}
 }
+
+// The wake-ups take no real time, so by the kernel's count the process is all but idle.
+func TestThisProcessStarvesIfItIsIdleAndAlwaysWokenLate(t *testing.T) {
+	s, due, share := NewStarvation(), time.Now(), 0.0
+	for range 200 {
+		share, due = s.Woke(due, due.Add(40*time.Millisecond))
+	}
+	if share < 0.8 {
+		t.Errorf("its starvation is %v", share)
+	}
+}

@@ -21,7 +21,7 @@ const (
 	whyCrashed = "crashed"        // The last process of its name died.
 	whyEarlier = "failed_or_sick" // An earlier leader found it so.
 	whyStolen  = "stolen"         // A hypervisor takes much of its machine's time.
-	whyMemory  = "memory"         // It is short of memory.
+	whyMemory  = "memory"         // It is short of memory, which needs no back-off.
 )
 
 type backOff struct {

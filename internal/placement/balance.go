@@ -57,7 +57,8 @@ func (p *Placer) balance() {
 
 // unfitForBalance is infinite for a worker that should be given no rooms for balance, and else 0.
 func (p *Placer) unfitForBalance(w *worker, desperate bool) float64 {
-	if !w.serving() || !p.reachable(w) || w.quarantined > 0 || p.now.Sub(w.shedAt) < reversalTime || p.avoided(w) && !desperate {
+	lastResort := p.avoided(w) || w.shortOfMemory()
+	if !w.serving() || !p.reachable(w) || w.quarantined > 0 || p.now.Sub(w.shedAt) < reversalTime || lastResort && !desperate {
 		return math.Inf(1)
 	}
 	return 0
@@ -99,7 +100,7 @@ func (p *Placer) separate(from *worker) {
 		return
 	}
 	to := p.destination(r, func(*worker) float64 { return 0 })
-	if to != nil && to.fits(r.seats()) && !p.avoided(to) && to.largeRooms() == 0 && !to.overloadedBy(r) {
+	if to != nil && to.fits(r.seats()) && !p.avoided(to) && !to.shortOfMemory() && to.largeRooms() == 0 && !to.overloadedBy(r) {
 		p.bind(r, to, WhyBalance)
 	}
 }

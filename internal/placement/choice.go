@@ -26,6 +26,7 @@ const (
 
 	// Penalties rank the last resorts. Each outweighs any difference in fill.
 	penaltyLost        = 100
+	penaltyMemory      = 1.5
 	penaltyNear        = 2
 	penaltyAvoided     = 3
 	penaltyTight       = 8
@@ -93,6 +94,8 @@ func (p *Placer) rank(w *worker, r *room) float64 {
 		rank += 2 * penaltyAvoided
 	case p.avoided(w):
 		rank += penaltyAvoided
+	case w.shortOfMemory():
+		rank += penaltyMemory
 	}
 	if w == r.standby {
 		rank -= standbyBonus

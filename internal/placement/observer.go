@@ -99,6 +99,8 @@ type Observer struct {
 	probedAll time.Time
 	// stalled is the sum of the observer's own stalls.
 	stalled time.Duration
+	// wasLate means that the last tick ended one.
+	wasLate bool
 	// expected is set by the first Expect.
 	expected bool
 }
@@ -186,10 +188,7 @@ func (w *Observer) Expect(now time.Time, owners iter.Seq[uint64]) {
 
 // Tick returns the observer's view, sorted by id.
 func (w *Observer) Tick(now time.Time) []Observation {
-	stall := now.Sub(w.ticked)
-	if stall < stallAfter {
-		stall = 0
-	}
+	stall := w.stallUntil(now)
 	view := make([]Observation, 0, len(w.watched))
 	w.watched = slices.DeleteFunc(w.watched, func(x *watched) bool {
 		// Heartbeats from during a stall may still be in the socket, unread.
@@ -202,8 +201,20 @@ func (w *Observer) Tick(now time.Time) []Observation {
 		view = append(view, x.Observation)
 		return false
 	})
-	w.ticked, w.stalled = now, w.stalled+stall
+	w.ticked, w.stalled, w.wasLate = now, w.stalled+stall, stall > 0
 	return view
+}
+
+// stallUntil returns how much of the time since the last tick is excused.
+func (w *Observer) stallUntil(now time.Time) time.Duration {
+	switch gap := now.Sub(w.ticked); {
+	case gap < stallAfter:
+		return 0
+	case w.wasLate: // Its usual rest counts, or a node that is always late would never lose anybody.
+		return gap - RestEvery
+	default:
+		return gap
+	}
 }
 
 func (w *Observer) watch(now time.Time, id uint64) *watched {

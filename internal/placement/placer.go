@@ -277,6 +277,8 @@ func (p *Placer) Status() (status []*clusterpb.WorkerStatus) {
 			s.Avoided = WhyQuarantine
 		case w.alive() && !w.suspected() && !w.inReach():
 			s.Avoided = WhyUnreachable
+		case w.alive() && w.shortOfMemory():
+			s.Avoided = whyMemory
 		}
 		status = append(status, s)
 	}

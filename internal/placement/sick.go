@@ -19,8 +19,6 @@ const (
 	// to go, so its stalls or its stolen time must also be worseFactor times the median worker's.
 	maxStolen   = 0.4
 	worseFactor = 2
-	// memoryAvoidance is long enough for a worker to be replaced as a standby, which keeps takeovers away too.
-	memoryAvoidance = 5 * leastAvoidance
 	// fewestLostPeople keeps one household's bad network from emptying a quiet worker.
 	fewestLostPeople = 3
 )
@@ -40,10 +38,6 @@ func (p *Placer) diagnose() {
 			// Stolen time is only a warning. Mostly it comes in slices that nobody notices, and soon passes (journal/sick-workers.md).
 			if stolen := w.Heartbeat.GetStolen(); stolen >= maxStolen && stolen >= worseFactor*usualStolen() {
 				p.avoid(w, whyStolen, leastAvoidance)
-			}
-			// It keeps its rooms, which would take the shortage along.
-			if w.Heartbeat.GetShortOfMemory() {
-				p.avoid(w, whyMemory, memoryAvoidance)
 			}
 		}
 		if symptom != "" && !p.avoided(w) {

@@ -84,6 +84,19 @@ func TestAWorkerThatIsShortOfMemoryGetsRoomsOnlyAsALastResort(t *testing.T) {
 	}
 }
 
+func TestAWorkerThatIsShortOfMemoryIsPreferredToASickOne(t *testing.T) {
+	f := newFleet(t, 3)
+	f.populate(6, 5)
+	sick := f.members[0]
+	sick.stutters, f.members[1].shortOfMemory, f.members[2].shortOfMemory = true, true, true
+	f.run(5 * time.Second)
+	for i := range 6 {
+		if f.create(fmt.Sprint("new", i), 5, 0); f.roomsOn(sick) > 0 {
+			t.Fatal("the sick worker has a room")
+		}
+	}
+}
+
 func TestStolenTimeThatIsUsualKeepsNoRoomAway(t *testing.T) {
 	for _, stolen := range []struct{ own, others float32 }{{0.35, 0}, {0.5, 0.3}} {
 		f := newFleet(t, 10)

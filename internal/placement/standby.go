@@ -22,7 +22,8 @@ const (
 
 // A standby's flaws add up, and each outweighs all lesser ones. Closeness to the owner, from 0 to 2, is the least.
 const (
-	flawAvoided = 4 << iota
+	flawMemory = 4 << iota
+	flawAvoided
 	flawFull
 	flawMissing
 )
@@ -169,6 +170,8 @@ func (p *Placer) ownFlaws(w *worker) int {
 		return flawMissing
 	case w.backOff.until.Sub(p.now) > leastAvoidance || w.quarantined > 0:
 		return flawAvoided
+	case w.shortOfMemory():
+		return flawMemory
 	}
 	return 0
 }

@@ -315,3 +315,20 @@ func TestAnOwnerThatNeverDialsIsSilentWhileTheRoomsLoadButNotWhileTheObserverSta
 		}
 	}
 }
+
+func TestAnObserverThatIsAlwaysLateStillLosesASilentWorker(t *testing.T) {
+	for _, late := range []time.Duration{30 * time.Millisecond, 100 * time.Millisecond} {
+		began := time.Unix(1e9, 0)
+		now, w := began, NewObserver(began)
+		w.Heard(now, 1, &clusterpb.Heartbeat{})
+		var lost []uint64
+		for len(lost) == 0 && now.Sub(began) < time.Second {
+			w.Heard(now, 2, &clusterpb.Heartbeat{})
+			now = now.Add(RestEvery + late)
+			lost = Lost(w.Tick(now))
+		}
+		if !slices.Equal(lost, []uint64{1}) {
+			t.Errorf("with each tick %v late, it has lost %v after %v", late, lost, now.Sub(began))
+		}
+	}
+}

@@ -80,6 +80,9 @@ func (w *worker) alive() bool { return w.Heartbeat != nil && w.failed == "" && !
 
 func (w *worker) serving() bool { return w.alive() && !w.draining() }
 
+// shortOfMemory makes a worker a poor choice, but a better one than any that is avoided. It keeps its rooms, which would take the shortage along.
+func (w *worker) shortOfMemory() bool { return w.Heartbeat.GetShortOfMemory() }
+
 // draining includes a drain that only other shards remember.
 func (w *worker) draining() bool {
 	return w.drainsHere() || slices.ContainsFunc(w.Heartbeat.GetDrainedIn(), func(shard uint32) bool { return shard != w.Hello.GetShard() })

@@ -43,6 +43,9 @@ type Vote struct{ Term, For uint64 }
 
 // File is a folder of segments. One goroutine may append while one trims, and any number read.
 type File struct {
+	// BeforeWrite, if set, is called wherever Append waits for a sync. Tests make a disk slow with it.
+	BeforeWrite func()
+
 	dir      string
 	appended atomic.Int64
 	// lacksSpare has the next Append reopen the library's log.
@@ -140,6 +143,9 @@ func (f *File) Append(vote Vote, entries []*raftpb.Entry) (err error) {
 		if w, err = f.reopen(); err != nil {
 			return err
 		}
+	}
+	if syncs := state != nil || len(entries) > 0; syncs && f.BeforeWrite != nil {
+		f.BeforeWrite()
 	}
 	err = w.Save(state, entries)
 	f.mu.Lock()

@@ -36,7 +36,7 @@ type Config struct {
 	ID, Cluster uint64
 	// Client dials the other members, which must serve their Node at Path.
 	Client *http.Client
-	// BeforeWrite, if set, is called as part of each write to the log. Tests make a disk slow with it.
+	// BeforeWrite is given to each [logfile.File] that the node runs on.
 	BeforeWrite func()
 }
 
@@ -92,6 +92,7 @@ func (n *Node) Resume(file *logfile.File, at Checkpoint) error {
 	if err != nil {
 		return err
 	}
+	file.BeforeWrite = n.beforeWrite
 	disk := newDiskQueue(file)
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -103,7 +104,7 @@ func (n *Node) Resume(file *logfile.File, at Checkpoint) error {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { n.tick(ctx) })
-	running.Go(func() { n.fail(disk.write(ctx, n.beforeWrite, n.stored)) })
+	running.Go(func() { n.fail(disk.write(ctx, n.stored)) })
 	running.Go(func() { n.fail(disk.trim(ctx)) })
 	n.stop = func() { cancel(); running.Wait() }
 	return nil

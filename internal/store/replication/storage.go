@@ -90,7 +90,7 @@ func (d *diskQueue) push(write *raftpb.Message) {
 }
 
 // write returns when ctx has ended and nothing waits, or at the first error.
-func (d *diskQueue) write(ctx context.Context, before func(), stored func([]*raftpb.Message)) error {
+func (d *diskQueue) write(ctx context.Context, stored func([]*raftpb.Message)) error {
 	for {
 		select {
 		case <-d.wake:
@@ -109,9 +109,6 @@ func (d *diskQueue) write(ctx context.Context, before func(), stored func([]*raf
 		var entries []*raftpb.Entry
 		for _, write := range writes {
 			entries = append(entries, write.GetEntries()...)
-		}
-		if before != nil && (len(entries) > 0 || vote != d.file.Vote()) {
-			before()
 		}
 		if err := d.file.Append(vote, entries); err != nil {
 			return err
