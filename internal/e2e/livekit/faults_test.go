@@ -45,25 +45,16 @@ func gapsBetween(a, b *person, from time.Time, stalls ...standstill.Span) gaps {
 	return gaps{longest("sound "), longest("picture ")}
 }
 
-// watchStalls returns the times for which the machine's host has taken a core away for long. A packet passes five processes, on any cores.
-func watchStalls(t testing.TB) func() []standstill.Span {
-	spans := standstill.WatchCores(t)
-	return func() []standstill.Span {
-		long := slices.DeleteFunc(spans(), func(s standstill.Span) bool { return s.To.Sub(s.From) < 50*time.Millisecond })
-		return slices.SortedFunc(slices.Values(long), func(a, b standstill.Span) int { return a.From.Compare(b.From) })
-	}
-}
-
-// suffer has the room's owner fail and come back, and returns what that cost besides the machine's stalls.
+// suffer has the room's owner fail and come back, and returns what that cost.
 func (s *studio) suffer(g *guest, fault func(*cluster.Process) error) gaps {
 	s.Helper()
-	stalls, from := watchStalls(s.TB), time.Now()
+	from := time.Now()
 	owner := s.handOff(fault)
 	s.flows(g)
 	if _, paused := owner.PID(); paused && owner.Resume() == nil {
 		s.flows(g)
 	}
-	lost := gapsBetween(&g.person, &s.host.person, from, stalls()...)
+	lost := gapsBetween(&g.person, &s.host.person, from)
 	_ = owner.Kill() // Only one that was paused is still there.
 	s.revive(owner)
 	return lost
@@ -171,13 +162,18 @@ func TestACallSurvivesItsWorkers(t *testing.T) {
 		var drains []time.Duration
 		for range 5 {
 			machine, before := standstill.Watch(t), s.losses(ada)
+			stops, from := standstill.WatchCores(t), time.Now()
 			lost := s.suffer(ada, drain)
-			if missing := s.losses(ada) - before; lost.sound >= drainBound || missing > 0 && machine.Total() < drainBound {
-				t.Errorf("a drain cost %v, and %d packets", lost, missing)
+			// A host may stop only one core. The stops of all cores together would cover any gap, so only the longest counts.
+			running := gapsBetween(&ada.person, &s.host.person, from, stops()...)
+			silence := min(lost.sound-machine.Total(), running.sound)
+			dropped := s.losses(ada) - before
+			if silence >= drainBound || lost.longest() >= crashBound || dropped > 0 && machine.Total() < drainBound {
+				t.Errorf("a drain cost %v, and %d packets", lost, dropped)
 			}
-			drains = append(drains, lost.longest())
+			drains = append(drains, min(lost.longest(), running.longest()))
 		}
-		if slices.Sort(drains); drains[len(drains)/2] >= drainBound || slices.Max(drains) >= crashBound {
+		if slices.Sort(drains); drains[len(drains)/2] >= drainBound {
 			t.Errorf("the drains cost %v", drains)
 		}
 		for what, fault := range map[string]func(*cluster.Process) error{"kill": kill, "pause": pause} {

@@ -42,7 +42,7 @@ func (r *record) since(from time.Time, words string) (found []line) {
 
 func (r *record) all(words string) []line { return r.since(time.Time{}, words) }
 
-// longestGap is over the gaps between such lines that end after some time, less what some stalls have of each. Those are in order, and may overlap.
+// longestGap is over the gaps between such lines that end after some time, each less the one stall that has most of it.
 func (r *record) longestGap(from time.Time, words string, stalls ...standstill.Span) (longest time.Duration) {
 	lines := r.all(words)
 	for i := len(lines) - 1; i > 0 && lines[i].at.After(from); i-- {
@@ -52,11 +52,9 @@ func (r *record) longestGap(from time.Time, words string, stalls ...standstill.S
 }
 
 func between(from, to time.Time, stalls []standstill.Span) time.Duration {
-	var stalled, counted time.Duration
+	var stalled time.Duration
 	for _, stall := range stalls {
-		if begins, ends := max(stall.From.Sub(from), counted), min(stall.To.Sub(from), to.Sub(from)); begins < ends {
-			stalled, counted = stalled+ends-begins, ends
-		}
+		stalled = max(stalled, min(stall.To.Sub(from), to.Sub(from))-max(stall.From.Sub(from), 0))
 	}
 	return to.Sub(from) - stalled
 }
