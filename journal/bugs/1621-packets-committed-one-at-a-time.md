@@ -6,7 +6,7 @@
 
 **Cause.** The gateway awaited each commit, since a packet could otherwise overtake one that had been refused for a while. And it ended a call 20 s after its socket, even if packets were still committing.
 
-**Fix.** A request can name a chain. The owner refuses it unless the one before it is in the log, so 64 can be under way. A call whose client has left has no deadline.
+**Fix.** A request can name a chain. The owner refuses it unless the one before it is in the log, so 64 can be under way. A call whose client has left has no deadline, unless the store has no space for its packets.
 
 **Tests.** `TestPacketsGoTogetherAndAreRepeatedInOrder`, `TestNoPacketOvertakesOneThatFollowsItsRecipient`, `TestALeaversPacketsHaveAsLongAsTheyNeed`, and two in `seeded/chains_test.go`. The finder's script now gets 3,000 of 3,000.
 

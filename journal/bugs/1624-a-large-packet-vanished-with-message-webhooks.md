@@ -1,4 +1,4 @@
-# 1624. With `message_webhooks`, a large LiveKit packet vanished in silence
+# 1624. With `message_webhooks`, a large LiveKit packet vanishes (open)
 
 **Found by** a model that tested the clients and connectors.
 
@@ -6,8 +6,7 @@
 
 **Cause.** Its webhook would be over 64 KiB, so the room rejects it. LiveKit's protocol has no answer to a packet, and the gateway ignored the rejection.
 
-**Fix.** The gateway logs it, and has the client join again, as for any packet that is too large. It first lets the other packets commit. The manual states the limit. The packet is still not delivered: that would break the promise that each message is a webhook, or the limit on a webhook's size.
+**What was tried.** We had the client join again, which is the only thing that its app would notice. A tester then showed that an app which sends its state after `reconnected` joins again for ever, so we undid that. The gateway now only logs the loss.
+Delivering the packet would break the promise that each message is a webhook, or the limit on a webhook's size. A webhook in several pieces is left to try.
 
-**Tests.** `TestAPacketThatTheRoomFindsTooLargeIsNotLostInSilence`. The finder's script wants the packet, and so still fails.
-
-**Cost.** Such a packet costs its sender a rejoin.
+**Test.** `TestAPacketThatTheRoomFindsTooLargeIsNotLostInSilence` is expected to fail.

@@ -73,7 +73,7 @@ func newCall(server *Server, h *hello, main, receiver *delegate.Delegate) *call 
 	c.subscriptions = newSubscriptions(s, receiver)
 	c.news = newNews(s, c.publications)
 	c.negotiator = &negotiator{stay: s, up: c.up, down: c.down, publications: c.publications, subscriptions: c.subscriptions}
-	c.messages = &messages{stay: s, channels: &c.down.channels, outbox: s.newOutbox(), evict: c.evict}
+	c.messages = &messages{stay: s, channels: &c.down.channels, outbox: s.newOutbox()}
 	c.up.messages, c.down.messages = c.messages, c.messages
 	return c
 }
@@ -170,7 +170,7 @@ func (c *call) tick() {
 		for _, conn := range c.connections() {
 			conn.tick()
 		}
-	} else if c.absent > resumeTicks && !c.left {
+	} else if committing := c.left && !c.messages.outbox.storeFull; c.absent > resumeTicks && !committing {
 		c.end(stop(livekitpb.DisconnectReason_CONNECTION_TIMEOUT, "the client has not resumed"))
 	}
 }

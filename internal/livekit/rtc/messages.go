@@ -36,9 +36,7 @@ type messages struct {
 	// channels are those on which the client receives.
 	channels *datachannel.Association
 	outbox   *outbox
-	// evict has the client join again, which is all that can tell its app of a lost packet.
-	evict func()
-	order sequencer
+	order    sequencer
 	// gap counts the ticks for which order has waited for a packet.
 	gap int
 	// resumed is when the client last did.
@@ -143,7 +141,6 @@ func (ms *messages) forward(label string, packet *livekitpb.DataPacket) {
 func (ms *messages) refused(packet *livekitpb.DataPacket, to *signalpb.Participant, why *signalpb.Error) *signalpb.Participant {
 	if why.GetCode() == signalpb.Error_CODE_LIMIT {
 		slog.Warn("data packet refused", "protocol", "livekit", "room", ms.meeting.Name, "identity", ms.self.GetIdentity(), "why", why.GetMessage())
-		ms.evict()
 	}
 	next := identified(ms.recipients(packet), to.GetIdentity())
 	if why.GetCode() != signalpb.Error_CODE_NOT_FOUND || next.GetId() == to.GetId() {

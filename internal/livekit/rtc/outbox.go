@@ -37,6 +37,8 @@ type outbox struct {
 	// halted says that some letter must be asked for again, after pause.
 	halted bool
 	pause  time.Duration
+	// storeFull says that nothing has committed since a refusal for lack of space, which may last for as long as the meeting.
+	storeFull bool
 	// The counters of the present chain begin at first, and next would continue it.
 	first, next uint64
 }
@@ -73,6 +75,7 @@ func (o *outbox) ask() {
 }
 
 func (o *outbox) decided(l *letter, why *signalpb.Error) {
+	o.storeFull = why.GetCode() == signalpb.Error_CODE_FULL || o.storeFull && why != nil
 	again := why.GetRetryAfterMs() != 0
 	if why != nil && !again {
 		l.to = l.refused(l.to, why)

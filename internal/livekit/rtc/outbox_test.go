@@ -104,7 +104,23 @@ func TestALeaversPacketsHaveAsLongAsTheyNeed(t *testing.T) {
 	})
 }
 
+func TestALeaverDoesNotWaitForEverForSpaceInTheStore(t *testing.T) {
+	onBench(t, func(b *bench) {
+		b.sends("a")
+		b.clientSays(`leave{}`)
+		b.answers(`refusal{counter:%d error{code:CODE_FULL retry_after_ms:1000}}`)
+		b.socket = nil
+		for range 2 * resumeTicks {
+			b.tick()
+		}
+		if b.ending == nil {
+			b.Error("the call goes on")
+		}
+	})
+}
+
 func TestAPacketThatTheRoomFindsTooLargeIsNotLostInSilence(t *testing.T) {
+	knownbug.Expect(t, "the client is told nothing")
 	onBench(t, func(b *bench) {
 		b.sends("a")
 		b.answers(`feed{events{actor:3 counter:%d rejected{code:CODE_LIMIT}}}`)
