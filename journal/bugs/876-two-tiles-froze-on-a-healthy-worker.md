@@ -17,4 +17,4 @@ Our guess is that each tile waited for a commit or a gateway, as a new block of 
 
 **A second reading** suggests a false alarm. Two changes of track that waited for the quorum would commit in one batch, which explains the shared instant, and the worker then stops each old track.
 The judge holds an old track due until somebody hears of the change, or the new one shows. Nobody could hear of it until a gateway returned at 104.3, which is when both gaps ended.
-The record is gone, so we could not confirm that, and gave the judge no excuse for it.
+The record is gone, so we could not confirm that, and gave the judge no excuse for it. A new run of this seed found [bug 1762](1762-a-rolls-first-packet-leaves-no-hole.md), whose freezes are as long.
