@@ -116,21 +116,12 @@ func TestSomebodyWhomTheOtherRoomRefusesTurnsBack(t *testing.T) {
 func TestAMoversSeatIsFreedOnceSheHasArrived(t *testing.T) {
 	c := startCall(t, 1)
 	ada := c.travel("ada", moderator, func(_ *client.Config, claims *token.Claims) { claims.MoveTo = []string{"booth"} })
-	c.travel("bob")
-	c.join("cy", func(cfg *client.Config, claims *token.Claims) {
-		cfg.OnEvent, cfg.OnPacket, cfg.OnFrame, cfg.Trace.Admitted = nil, nil, nil, nil
-		claims.Grants = token.Grants{Subscribe: true, Hidden: true}
-	})
+	bob := c.travel("bob")
 	ada.must(ada.SetPolicy(&signalpb.Policy{MaxParticipants: new(uint32(2))}))
-	show := func() error {
-		path := admin.Path("rooms", "standup", "participants", "cy", "grants")
-		return c.api("g1").Call(c.context(), http.MethodPatch, path, &signalpb.GrantsChange{Hidden: new(false)}, new(signalpb.Event))
-	}
-	if show() == nil {
-		t.Fatal("a viewer was shown in a full room")
-	}
+	host := c.travel("host", func(_ *client.Config, claims *token.Claims) { claims.Room = "booth" })
 	ada.must(ada.Move("booth", "bob"))
-	c.await(show) // The seat would otherwise be held for 5 minutes.
+	c.meet("booth", bob, host)
+	c.await(func() error { return c.invite("cy").Join(c.context()) }) // The seat would otherwise be held for 5 minutes.
 }
 
 func TestMessagesReachTheWebhookThroughHandoffs(t *testing.T) {

@@ -31,8 +31,8 @@ func (d decision) aboutAbsent(identity string, change *signalpb.Change) *signalp
 func (d decision) grantAbsent(identity string, change *signalpb.GrantsChange) *signalpb.Error {
 	guest, departed := d.Guest(identity), d.Departed(identity)
 	override := overridden(cmp.Or(guest.GetGrants(), departed.GetGrants()), departed.GetOverride(), change)
-	if guest.GetGuest().GetState() == signalpb.Guest_STATE_ADMITTED && guest.Grants.GetHidden() { // Once shown, she holds a seat.
-		if refusal := d.CheckCap(identity, changed(guest.Grants, override.Change)); refusal != nil {
+	if d.AwaitsHidden(identity) {
+		if refusal := d.CheckCap(identity, changed(cmp.Or(guest.GetGrants(), override.Signed), override.Change)); refusal != nil {
 			return refusal
 		}
 	}

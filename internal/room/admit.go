@@ -58,17 +58,19 @@ func (s *State) entriesOfJoin(secret []byte, admission *clusterpb.Admission, now
 		return nil, refuse(signalpb.Error_CODE_GONE, "the participant has been moved")
 	}
 	departed, signedKeys := s.LastSession(who.Identity), slices.Sorted(maps.Keys(who.Attributes))
+	grants, override := carriedGrants(departed, admission)
 	var brought *logpb.Former
 	if admission.Pass != nil {
 		var refusal *signalpb.Error
 		if brought, refusal = s.bring(admission, departed, now); refusal != nil {
 			return nil, refusal
 		}
+		if admission.Previous == nil {
+			grants, override = arrivalGrants(brought, departed.GetOverride(), admission)
+		} else {
+			grants, override = continuedGrants(brought, admission)
+		}
 		departed, signedKeys = brought, admission.Pass.SignedKeys
-	}
-	grants, override := carriedGrants(departed, admission)
-	if brought != nil && admission.Previous != nil {
-		grants, override = continuedGrants(brought, admission)
 	}
 	offered, refusal := s.judgeOffer(admission, grants)
 	if refusal != nil {
@@ -90,14 +92,13 @@ func (s *State) entriesOfJoin(secret []byte, admission *clusterpb.Admission, now
 		IssuedUs: admission.IssuedUs, ExpiresUs: admission.ExpiresUs, AskedUs: admission.AskedUs, //mutant:join-time
 		Continues: joining.Continued(admission.Previous), ContinuesLife: admission.Previous.GetLife(), DatesJoins: admission.TakesMissed,
 		Admitted:   grants.GetHidden() && s.Admitted(who.Identity),
-		SignedKeys: signedKeys, EditableAttributes: admission.EditableAttributes, DelayUs: admission.DelayUs,
+		SignedKeys: signedKeys, EditableAttributes: admission.EditableAttributes, DelayUs: admission.DelayUs, WantedUs: s.WantedUs(admission),
 	}
 	who.Id, who.Grants = s.lastID+1, cmp.Or(grants, &signalpb.Grants{})
 	_, imposed := carriedRulings(departed, credentials, who.Attributes)
-	// A pass's attributes already show the rulings that it brings.
-	maps.DeleteFunc(imposed, func(key, _ string) bool {
-		return brought != nil && brought.Rulings[key] == admission.Pass.Decided.GetRulings()[key]
-	})
+	if brought != nil && admission.Previous == nil {
+		maps.DeleteFunc(imposed, func(key, _ string) bool { return showsRuling(admission.Pass, key, brought.Rulings[key]) })
+	}
 	// An empty value only reserves its key, so the merge drops it.
 	who.Attributes = merged(who.Attributes, imposed)
 	if err := CheckAttributes(who.Attributes); err != nil {

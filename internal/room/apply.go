@@ -258,7 +258,7 @@ func (s *State) applyLeave(left *signalpb.Leave, entry *logpb.Entry) {
 		if left.Reason == signalpb.Leave_REASON_MOVED {
 			s.ApplyPass(&logpb.KeptPass{SecretHash: held.GetSecretHash(), Pass: s.passOf(m, left.To, entry.TimeUs), UntilUs: entry.TimeUs + joining.PassMemory.Microseconds()})
 		}
-		s.ApplyDeparture(m, entry.TimeUs)
+		s.ApplyDeparture(m)
 		s.remove(m)
 	}
 	switch departed := s.RecentlyDeparted(left.Identity); {

@@ -49,7 +49,7 @@ func (s *State) interrupt() {
 	members := s.Members()
 	s.ApplyNewEra(members)
 	for _, m := range members {
-		departed := s.ApplyDeparture(m, 0)
+		departed := s.ApplyDeparture(m)
 		departed.Silenced, departed.Interrupted = silencedSources(m), joining.HashStart(m.Credentials.GetSecretHash())
 	}
 	s.lastID += lostIDs

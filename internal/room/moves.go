@@ -137,9 +137,10 @@ func (s *State) passOf(m *logpb.Member, to string, nowUs int64) *logpb.Pass {
 	who := shallowCopy(m.Participant)
 	who.Id, who.Grants = 0, nil
 	decided := joining.RecordOf(m)
-	decided.Participant, decided.Silenced = m.Participant.Id, silencedSources(m)
+	decided.Participant, decided.Silenced, decided.Rulings = m.Participant.Id, silencedSources(m), portableRulings(m)
+	movedUs := max(s.WallUs(nowUs), m.Credentials.GetWantedUs()+1) // She may have come from a room whose clock is ahead.
 	return &logpb.Pass{
-		To: to, FromLife: uint64(s.MeetingID()), Participant: who, Decided: decided, MovedUs: s.WallUs(nowUs),
+		To: to, FromLife: uint64(s.MeetingID()), Participant: who, Decided: decided, MovedUs: movedUs,
 		Grants: cmp.Or(m.Override.GetSigned(), m.Credentials.GetGrants()), SignedKeys: signedKeys(m), EditableAttributes: m.Credentials.GetEditableAttributes(),
 	}
 }
@@ -165,14 +166,13 @@ func (s *State) opensDoor(admission *clusterpb.Admission, brought *logpb.Former)
 	return brought != nil && !brought.Removed && s.followsMove(admission.Pass)
 }
 
-// followsMove reports whether this is the meeting that a pass was for, or one that began just after that had ended empty.
+// followsMove reports whether this is the meeting that a pass was for, or the first that anybody came to after that had ended empty.
 // Unless the timeline reaches back to the move, another may have come between, in a log that has gone.
 func (s *State) followsMove(pass *logpb.Pass) bool {
 	before := func(us int64) bool { return s.WallUs(us) <= pass.MovedUs }
 	history := s.history()
-	reachUs := cmp.Or(history.Ended.GetTimeUs(), history.Configured.GetTimeUs()) // A new log begins with an undated end.
-	startedUs := cmp.Or(history.MovedUs, s.WallUs(s.Started().Microseconds()))   // A meeting that a mover began dates from her move.
-	noneBetween, startedSoon := reachUs != 0 && before(reachUs), startedUs-joining.JoinMemory.Microseconds() <= pass.MovedUs
+	startedUs := cmp.Or(history.MovedUs, s.WallUs(s.Started().Microseconds())) // A meeting that a mover began dates from her move.
+	noneBetween, startedSoon := history.SinceUs != 0 && before(history.SinceUs), startedUs-joining.JoinMemory.Microseconds() <= pass.MovedUs
 	return before(history.ClosedUs) && (s.Ended() || noneBetween || startedSoon)
 }
 
@@ -184,4 +184,13 @@ func (s *State) bring(admission *clusterpb.Admission, local *logpb.Former, now t
 	}
 	brought, refusal := joining.Bring(admission, local, s.followsMove(admission.Pass))
 	return brought, cmp.Or(refusal, s.checkArrival(admission, now))
+}
+
+// showsRuling reports whether a pass's attributes already allow for a key's ruling: the pass has
+// brought it, or it is a deletion from before the move, which left her free to set the key herself.
+func showsRuling(pass *logpb.Pass, key string, ruling *logpb.Ruling) bool {
+	ofPass := pass.Decided.GetRulings()[key]
+	herOwn := ofPass.GetValue() == "" && !slices.Contains(pass.SignedKeys, key)
+	freedBefore := ruling.GetValue() == "" && ruling.GetCutoffUs() < pass.MovedUs
+	return ofPass.GetCutoffUs() == ruling.GetCutoffUs() || freedBefore && herOwn
 }

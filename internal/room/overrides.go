@@ -2,12 +2,14 @@ package room
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/lanternwork/lantern/internal/room/joining"
+	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -22,6 +24,7 @@ func overridden(signed *signalpb.Grants, earlier *logpb.Override, change *signal
 	override.SetUs = joining.SetTimes(earlier)
 	for grant := range joining.SetTimes(&logpb.Override{Change: change}) {
 		delete(override.SetUs, grant)
+		override.Brought = slice.Without(override.Brought, grant)
 	}
 	proto.Merge(override, &logpb.Override{Change: change})
 	override.Change.Participant, override.DecidedFor = 0, nil
@@ -54,7 +57,9 @@ func carriedGrants(departed *logpb.Former, admission *clusterpb.Admission) (*sig
 	if ended := superseded(earlier, admission); ended != nil {
 		return admission.Grants, ended
 	}
-	next := &logpb.Override{Signed: admission.Grants, Change: earlier.Change, TimeUs: earlier.TimeUs, SetUs: earlier.SetUs, Superseded: earlier.Superseded}
+	next := &logpb.Override{
+		Signed: admission.Grants, Change: earlier.Change, TimeUs: earlier.TimeUs, SetUs: earlier.SetUs, Superseded: earlier.Superseded, Brought: earlier.Brought,
+	}
 	if predates(admission, earlier.Superseded) {
 		next.Signed = changed(admission.Grants, earlier.Superseded.Denials)
 	}
@@ -85,7 +90,8 @@ func superseded(earlier *logpb.Override, admission *clusterpb.Admission) *logpb.
 }
 
 // awaiting returns what is left of a room's own override, which may be nil, for somebody who is moved back there.
-// It may not have seen her token, or heard what became of a promotion. So one from before that token needs her pass to confirm it.
+// Her pass replaces the promotions that earlier ones had brought. Denials stay, since the room may have their only copy.
+// The room may not have seen her token, so a promotion from before that needs the pass to confirm it.
 func awaiting(own *logpb.Override, admission *clusterpb.Admission) *logpb.Override {
 	if own == nil {
 		return nil
@@ -93,11 +99,48 @@ func awaiting(own *logpb.Override, admission *clusterpb.Admission) *logpb.Overri
 	confirmed := joining.SetTimes(admission.Pass.Decided.GetOverride())
 	own = proto.CloneOf(own)
 	for grant, setUs := range given(own) {
-		if confirmed[grant] == 0 && setUs < admission.IssuedUs {
+		if unconfirmed := confirmed[grant] == 0 && setUs < admission.IssuedUs; unconfirmed || slices.Contains(own.Brought, grant) {
 			own.Change.ProtoReflect().Clear(joining.GrantField(grant))
 		}
 	}
 	return own
+}
+
+// arrivalGrants is carriedGrants for somebody who arrives by a pass. Own is the room's override from her last stay, or nil.
+// The room has seen each token that she has used for it, so one that would now end its denials is for another room, and does not.
+func arrivalGrants(brought *logpb.Former, own *logpb.Override, admission *clusterpb.Admission) (*signalpb.Grants, *logpb.Override) {
+	grants, override := carriedGrants(brought, admission)
+	if override == nil {
+		return grants, nil
+	}
+	override = proto.CloneOf(override)
+	standing, setUs := standingChanges(own, admission.Pass), joining.SetTimes(override)
+	override.Brought = slices.DeleteFunc(slices.Sorted(maps.Keys(setUs)), func(grant string) bool { return standing[grant] != 0 })
+	maps.DeleteFunc(standing, func(grant string, _ int64) bool { return given(own)[grant] != 0 })
+	if len(standing) == 0 {
+		return grants, override
+	}
+	override.Change, override.SetUs, override.DecidedFor = cmp.Or(override.Change, &signalpb.GrantsChange{}), setUs, decidedFor(own, admission)
+	override.TimeUs = max(override.TimeUs, own.TimeUs, admission.IssuedUs+1)
+	for grant := range standing {
+		field := joining.GrantField(grant)
+		override.Change.ProtoReflect().Set(field, own.Change.ProtoReflect().Get(field))
+		setUs[grant] = cmp.Or(setUs[grant], override.TimeUs) // What the token had ended counts from after it.
+	}
+	return changed(override.Signed, override.Change), override
+}
+
+// standingChanges returns when a room itself set each grant that a pass has not reversed since. Its override may be nil.
+func standingChanges(own *logpb.Override, pass *logpb.Pass) map[string]int64 {
+	standing, elsewhere := joining.SetTimes(own), joining.SetTimes(pass.Decided.GetOverride())
+	maps.DeleteFunc(standing, func(grant string, us int64) bool {
+		value := func(o *logpb.Override) protoreflect.Value {
+			return o.Change.ProtoReflect().Get(joining.GrantField(grant))
+		}
+		reversed := elsewhere[grant] > us && !value(own).Equal(value(pass.Decided.Override))
+		return reversed || slices.Contains(own.Brought, grant)
+	})
+	return standing
 }
 
 // continuedGrants is carriedGrants for somebody who joins again by a pass. Her stay goes on with the grants that it had,

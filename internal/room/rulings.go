@@ -13,6 +13,9 @@ import (
 // deletions of keys that its present token lacks, which only some older token could bring back.
 const spareRulings = 64
 
+// A pass must fit in a client's message, together with her token. These are in bytes.
+const maxPortableDeletions, rulingOverhead = 8 << 10, 20
+
 // rule records a change of attributes that a member did not make itself. A moderator's
 // counts only for the keys that the admin API holds.
 func (s *State) rule(m *logpb.Member, changes map[string]string, byAdmin bool, nowUs int64) {
@@ -33,18 +36,30 @@ func (s *State) rule(m *logpb.Member, changes map[string]string, byAdmin bool, n
 			rulings[key] = &logpb.Ruling{Value: value, CutoffUs: max(rulings[key].GetCutoffUs(), m.AdminSetUs, m.Credentials.GetIssuedUs())}
 		}
 		if crowded {
-			delete(rulings, oldestDeletion(rulings, m.Credentials))
+			delete(rulings, spareDeletions(rulings, m.Credentials)[0])
 		}
 	}
 	s.redecide(m, rulings, m.Override)
 }
 
-// oldestDeletion returns the key that was deleted first, of those that a token lacks. There must be one.
-func oldestDeletion(rulings map[string]*logpb.Ruling, token *logpb.Credentials) string {
+// spareDeletions returns the deleted keys that a token lacks, oldest first.
+func spareDeletions(rulings map[string]*logpb.Ruling, token *logpb.Credentials) []string {
 	deleted := slices.DeleteFunc(slices.Collect(maps.Keys(rulings)), func(key string) bool { return rulings[key].Value != "" || signs(token, key) })
-	return slices.MinFunc(deleted, func(a, b string) int {
+	slices.SortFunc(deleted, func(a, b string) int {
 		return cmp.Or(cmp.Compare(rulings[a].CutoffUs, rulings[b].CutoffUs), cmp.Compare(a, b))
 	})
+	return deleted
+}
+
+// portableRulings returns a member's rulings with only as many of the newest spare deletions as a pass has space for.
+func portableRulings(m *logpb.Member) map[string]*logpb.Ruling {
+	rulings, size := maps.Clone(m.Rulings), 0
+	for _, key := range slices.Backward(spareDeletions(rulings, m.Credentials)) {
+		if size += len(key) + rulingOverhead; size > maxPortableDeletions {
+			delete(rulings, key)
+		}
+	}
+	return rulings
 }
 
 // reclaim ends the deletion of keys that a member has set again herself. Her next token may carry her own values, as a LiveKit client's does.

@@ -73,7 +73,7 @@ func (s *State) trackTimeline(entry *logpb.Entry) {
 	case t.Detached == nil && s.detached():
 		t.Detached = now()
 	}
-	t.MovedUs = cmp.Or(entry.MovedUs, t.MovedUs)
+	t.MovedUs, t.SinceUs = cmp.Or(entry.MovedUs, t.MovedUs), cmp.Or(t.SinceUs, entry.TimeUs)
 	if configures(entry) {
 		t.Configured = now() //mutant:note-configured
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -78,5 +79,17 @@ func TestAnAdmittedHiddenGuestIsShownOnlyIfThereIsASeat(t *testing.T) {
 		d.wait(join).hangUp()
 		d.admin(`admit {identity: "eve"}`)
 		expect(t, "showing her", d.about("eve", `grants {hidden: false}`), signalpb.Error_CODE_LIMIT)
+	})
+}
+
+// A room forgets hidden people altogether, so that an audience cannot fill its state.
+func TestAHiddenViewerWhoLeftLongAgoCanBeSilenced(t *testing.T) {
+	knownbug.Expect(t, "taking her grant to write: got CODE_NOT_FOUND")
+	atDesk(t, func(d *desk) {
+		d.join(d.pass("host"))
+		for i := range 1030 {
+			d.join(d.viewer(fmt.Sprint(i))).submit(changeOf(`leave {}`))
+		}
+		expect(t, "taking her grant to write", d.about("0", `grants {message: false}`), 0)
 	})
 }

@@ -12,7 +12,12 @@ A join that finds the room full within 3 s of a move waits for that answer, so a
 
 **Tests.** `TestTurningBackTakesNoRoomPastItsCap` fails without it. `movers_test.go` in `seeded` also has a crash, a late answer and a mover who never comes. `TestAMoversSeatIsFreedOnceSheHasArrived` uses real servers.
 
-**Cost.** Two full rooms cannot swap people: both turn back. Somebody who closes her page on the way holds her seat for 5 minutes.
+**A mistake.** Our first version held the seat against everybody. A second model's review showed that full rooms which rotate their people then all wait for each other, and everybody turns back.
+So somebody who is moved in takes a held seat, after a second. The review also found that a meeting forgot at its end who had come.
+
+**Cost.** An exchange between full rooms takes up to a second longer. Somebody who closes her page on the way keeps newcomers from her seat for 5 minutes.
+
+**Left.** If a mover has taken her seat, or [an admission has](1680-a-held-seat-refused-an-admission.md), and she then turns back, the cap is still passed, since the other choice is to end her call. `TestAMoverLeavesHerSeatToSomebodyWhoTurnsBackLate` is marked as expected to fail.
 
 **What else was considered.** Holding every seat for 5 minutes would keep it empty after every move. Refusing her would end her call.
 The gateway that lets her in could report that unasked, but nothing would repeat the report after its crash, and it would not mend [bug 1403](1403-a-late-pass-restarted-a-breakout.md).

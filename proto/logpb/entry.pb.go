@@ -1495,7 +1495,9 @@ type Timeline struct {
 	// When a meeting was last ended or left for good, or the room deleted, on the room's clock.
 	ClosedUs int64 `protobuf:"varint,230,opt,name=closed_us,json=closedUs,proto3" json:"closed_us,omitempty"`
 	// As in the Entry of the meeting's first join.
-	MovedUs       int64 `protobuf:"varint,231,opt,name=moved_us,json=movedUs,proto3" json:"moved_us,omitempty"`
+	MovedUs int64 `protobuf:"varint,231,opt,name=moved_us,json=movedUs,proto3" json:"moved_us,omitempty"`
+	// When the timeline began, on the room's clock. It knows of no meeting before that.
+	SinceUs       int64 `protobuf:"varint,232,opt,name=since_us,json=sinceUs,proto3" json:"since_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1568,6 +1570,13 @@ func (x *Timeline) GetClosedUs() int64 {
 func (x *Timeline) GetMovedUs() int64 {
 	if x != nil {
 		return x.MovedUs
+	}
+	return 0
+}
+
+func (x *Timeline) GetSinceUs() int64 {
+	if x != nil {
+		return x.SinceUs
 	}
 	return 0
 }
@@ -2112,7 +2121,9 @@ type Credentials struct {
 	// The holder may change the attributes that are in her token.
 	EditableAttributes bool `protobuf:"varint,180,opt,name=editable_attributes,json=editableAttributes,proto3" json:"editable_attributes,omitempty"`
 	// For a hidden participant: the identity has been admitted to the meeting, or has been in it visibly.
-	Admitted      bool `protobuf:"varint,230,opt,name=admitted,proto3" json:"admitted,omitempty"`
+	Admitted bool `protobuf:"varint,230,opt,name=admitted,proto3" json:"admitted,omitempty"`
+	// By wall time: when the app asked for the stay, or the move that led to it. It never falls for one identity. From version 5.
+	WantedUs      int64 `protobuf:"varint,236,opt,name=wanted_us,json=wantedUs,proto3" json:"wanted_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2245,6 +2256,13 @@ func (x *Credentials) GetAdmitted() bool {
 	return false
 }
 
+func (x *Credentials) GetWantedUs() int64 {
+	if x != nil {
+		return x.WantedUs
+	}
+	return 0
+}
+
 // Override is how a participant's grants have come to differ from those of its token.
 type Override struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2256,7 +2274,9 @@ type Override struct {
 	DecidedFor *signalpb.Grants `protobuf:"bytes,70,opt,name=decided_for,json=decidedFor,proto3" json:"decided_for,omitempty"`
 	Superseded *Superseded      `protobuf:"bytes,71,opt,name=superseded,proto3" json:"superseded,omitempty"`
 	// When each grant in change was last set, by its name, if that was before time_us. From version 5.
-	SetUs         map[string]int64 `protobuf:"bytes,230,rep,name=set_us,json=setUs,proto3" json:"set_us,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	SetUs map[string]int64 `protobuf:"bytes,230,rep,name=set_us,json=setUs,proto3" json:"set_us,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The grants in change, by name, that another room has set. From version 5.
+	Brought       []string `protobuf:"bytes,231,rep,name=brought,proto3" json:"brought,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2329,6 +2349,13 @@ func (x *Override) GetSuperseded() *Superseded {
 func (x *Override) GetSetUs() map[string]int64 {
 	if x != nil {
 		return x.SetUs
+	}
+	return nil
+}
+
+func (x *Override) GetBrought() []string {
+	if x != nil {
+		return x.Brought
 	}
 	return nil
 }
@@ -2551,10 +2578,12 @@ func (x *Guest) GetGrants() *signalpb.Grants {
 type Exit struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Identity string                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
-	// 0 for a guest.
+	// 0 for a guest, and once the meeting has ended.
 	Participant uint32 `protobuf:"varint,2,opt,name=participant,proto3" json:"participant,omitempty"`
-	// In microseconds since 1970. It is 0 once a guest's time to come back has lapsed, and for a stay that a new era ended.
-	TimeUs        int64 `protobuf:"varint,3,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
+	// For a guest, in microseconds since 1970. It is 0 once her time to come back has lapsed.
+	TimeUs int64 `protobuf:"varint,3,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
+	// For a stay: as in its Credentials.
+	WantedUs      int64 `protobuf:"varint,4,opt,name=wanted_us,json=wantedUs,proto3" json:"wanted_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2606,6 +2635,13 @@ func (x *Exit) GetParticipant() uint32 {
 func (x *Exit) GetTimeUs() int64 {
 	if x != nil {
 		return x.TimeUs
+	}
+	return 0
+}
+
+func (x *Exit) GetWantedUs() int64 {
+	if x != nil {
+		return x.WantedUs
 	}
 	return 0
 }
@@ -4846,7 +4882,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\bmetadata\x18\x01 \x01(\tR\bmetadata\x12.\n" +
 	"\x06policy\x18\x02 \x01(\v2\x16.lantern.signal.PolicyR\x06policy\x12#\n" +
 	"\rexpected_size\x18\x03 \x01(\rR\fexpectedSize\x121\n" +
-	"\btimeline\x18\x04 \x01(\v2\x15.lantern.log.TimelineR\btimeline\"\x84\x02\n" +
+	"\btimeline\x18\x04 \x01(\v2\x15.lantern.log.TimelineR\btimeline\"\xa0\x02\n" +
 	"\bTimeline\x12-\n" +
 	"\astarted\x18\x01 \x01(\v2\x13.lantern.log.MomentR\astarted\x12/\n" +
 	"\bdetached\x18\x02 \x01(\v2\x13.lantern.log.MomentR\bdetached\x12)\n" +
@@ -4855,7 +4891,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"configured\x18\x04 \x01(\v2\x13.lantern.log.MomentR\n" +
 	"configured\x12\x1c\n" +
 	"\tclosed_us\x18\xe6\x01 \x01(\x03R\bclosedUs\x12\x1a\n" +
-	"\bmoved_us\x18\xe7\x01 \x01(\x03R\amovedUs\"=\n" +
+	"\bmoved_us\x18\xe7\x01 \x01(\x03R\amovedUs\x12\x1a\n" +
+	"\bsince_us\x18\xe8\x01 \x01(\x03R\asinceUs\"=\n" +
 	"\x06Moment\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x17\n" +
 	"\atime_us\x18\x02 \x01(\x03R\x06timeUs\"V\n" +
@@ -4900,7 +4937,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"rtcp_block\x18\x05 \x01(\rR\trtcpBlock\x12\x14\n" +
 	"\x05guard\x18\x06 \x01(\rR\x05guard\x12\x1f\n" +
 	"\vfirst_index\x18\a \x01(\rR\n" +
-	"firstIndex\"\x92\x04\n" +
+	"firstIndex\"\xb0\x04\n" +
 	"\vCredentials\x12\x1f\n" +
 	"\vsecret_hash\x18\x01 \x01(\fR\n" +
 	"secretHash\x12.\n" +
@@ -4919,7 +4956,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"datesJoins\x121\n" +
 	"\boverride\x18\x1e \x01(\v2\x15.lantern.log.OverrideR\boverride\x120\n" +
 	"\x13editable_attributes\x18\xb4\x01 \x01(\bR\x12editableAttributes\x12\x1b\n" +
-	"\badmitted\x18\xe6\x01 \x01(\bR\badmitted\"\xef\x02\n" +
+	"\badmitted\x18\xe6\x01 \x01(\bR\badmitted\x12\x1c\n" +
+	"\twanted_us\x18\xec\x01 \x01(\x03R\bwantedUs\"\x8a\x03\n" +
 	"\bOverride\x12.\n" +
 	"\x06signed\x18\x01 \x01(\v2\x16.lantern.signal.GrantsR\x06signed\x124\n" +
 	"\x06change\x18\x02 \x01(\v2\x1c.lantern.signal.GrantsChangeR\x06change\x12\x17\n" +
@@ -4929,7 +4967,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
 	"superseded\x18G \x01(\v2\x17.lantern.log.SupersededR\n" +
 	"superseded\x128\n" +
-	"\x06set_us\x18\xe6\x01 \x03(\v2 .lantern.log.Override.SetUsEntryR\x05setUs\x1a8\n" +
+	"\x06set_us\x18\xe6\x01 \x03(\v2 .lantern.log.Override.SetUsEntryR\x05setUs\x12\x19\n" +
+	"\abrought\x18\xe7\x01 \x03(\tR\abrought\x1a8\n" +
 	"\n" +
 	"SetUsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -4953,11 +4992,12 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
 	"expires_us\x18\x03 \x01(\x03R\texpiresUs\x12\x1a\n" +
 	"\bunplaced\x182 \x01(\bR\bunplaced\x12/\n" +
-	"\x06grants\x18\xe6\x01 \x01(\v2\x16.lantern.signal.GrantsR\x06grants\"]\n" +
+	"\x06grants\x18\xe6\x01 \x01(\v2\x16.lantern.signal.GrantsR\x06grants\"z\n" +
 	"\x04Exit\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12 \n" +
 	"\vparticipant\x18\x02 \x01(\rR\vparticipant\x12\x17\n" +
-	"\atime_us\x18\x03 \x01(\x03R\x06timeUs\"Y\n" +
+	"\atime_us\x18\x03 \x01(\x03R\x06timeUs\x12\x1b\n" +
+	"\twanted_us\x18\x04 \x01(\x03R\bwantedUs\"Y\n" +
 	"\x04Keys\x12 \n" +
 	"\vparticipant\x18\x01 \x01(\rR\vparticipant\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\fR\x06sealed\x12\x17\n" +

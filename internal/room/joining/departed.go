@@ -47,10 +47,10 @@ func shown(o *logpb.Override) bool {
 }
 
 // ApplyDeparture returns the new record of a member who is leaving, for the caller to complete.
-func (e *Entrance) ApplyDeparture(m *logpb.Member, nowUs int64) *logpb.Former {
+func (e *Entrance) ApplyDeparture(m *logpb.Member) *logpb.Former {
 	added := e.placed(RecordOf(m), m)
 	if e.tracksIdentities() {
-		e.noteStayExit(m, nowUs)
+		e.noteStayExit(m)
 		if added.Outsider = outsider(m); m.Override == nil {
 			added.Grants = m.Credentials.GetGrants()
 		}

@@ -109,7 +109,7 @@ func (e *Entrance) ApplyJoin(identity string, token HeldToken, nowUs int64) *log
 // ApplyFinalEnd forgets a meeting that no other continues. It cannot wait for the next one's start, whose first join is decided before that.
 func (e *Entrance) ApplyFinalEnd() {
 	e.policy, e.returning, e.recent, e.archive = nil, nil, nil, archive{}
-	e.stayExits, e.guestExits = nil, nil
+	e.endExits()
 }
 
 // ApplyFreshStart takes the start of a meeting that continues no other.

@@ -9,10 +9,38 @@ import (
 
 // A moderator decides about somebody whom her page shows. By the time that arrives, the person may have left, or be back under a new id.
 
-func (e *Entrance) noteStayExit(m *logpb.Member, nowUs int64) {
+func (e *Entrance) noteStayExit(m *logpb.Member) {
 	if who := m.Participant; !who.GetGrants().GetHidden() {
-		e.stayExits = slice.Newest(append(e.stayExits, &logpb.Exit{Identity: who.GetIdentity(), Participant: who.GetId(), TimeUs: nowUs}), rememberedDepartures)
+		exit := &logpb.Exit{Identity: who.GetIdentity(), Participant: who.GetId(), WantedUs: m.Credentials.GetWantedUs()}
+		e.stayExits = slice.Newest(append(e.stayExits, exit), rememberedDepartures)
 	}
+}
+
+// endExits takes a meeting's end. Its ids then mean nobody, but another room may still ask who had come.
+func (e *Entrance) endExits() {
+	if e.guestExits = nil; !e.tracksIdentities() {
+		e.stayExits = nil
+		return
+	}
+	for _, m := range e.present.Members() {
+		e.noteStayExit(m)
+	}
+	for i, exit := range e.stayExits {
+		e.stayExits[i] = &logpb.Exit{Identity: exit.Identity, WantedUs: exit.WantedUs}
+	}
+}
+
+// lastWantedUs returns when an identity's latest stay was asked for, by wall time, or 0 if none is known.
+func (e *Entrance) lastWantedUs(identity string) int64 {
+	if m := e.present.Identified(identity); m != nil {
+		return m.Credentials.GetWantedUs()
+	}
+	for _, exit := range slices.Backward(e.stayExits) {
+		if exit.Identity == identity {
+			return exit.WantedUs
+		}
+	}
+	return 0
 }
 
 func (e *Entrance) noteGuestExit(identity string, nowUs int64) {

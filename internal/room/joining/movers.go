@@ -50,15 +50,11 @@ func (e *Entrance) ExpectMovers(now time.Duration) *logpb.Entry {
 	return &logpb.Entry{Detail: &logpb.Entry_ExpectsMovers{ExpectsMovers: true}}
 }
 
-// ArrivedOf returns those of another room's movers who are here, or have been since their move.
+// ArrivedOf returns those of another room's movers who have joined since their move, by its pass or otherwise.
 func (e *Entrance) ArrivedOf(coming *logpb.Movers) *logpb.Movers {
-	leftUs := map[string]int64{}
-	for _, exit := range e.stayExits {
-		leftUs[exit.Identity] = e.WallUs(exit.TimeUs)
-	}
 	arrived := &logpb.Movers{}
 	for _, mover := range coming.People {
-		if e.present.Identified(mover.Identity) != nil || leftUs[mover.Identity] > mover.MovedUs {
+		if e.lastWantedUs(mover.Identity) >= mover.MovedUs {
 			arrived.People = append(arrived.People, mover)
 		}
 	}

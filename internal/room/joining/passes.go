@@ -57,14 +57,24 @@ func (e *Entrance) AfterWholeFeed(pass *logpb.Pass) *logpb.Pass {
 	return pass
 }
 
-// CheckPass refuses a join with a pass if the identity has joined by a token since that move.
+// CheckPass refuses a join with a pass if the identity has joined in another way since that move.
 func (e *Entrance) CheckPass(admission *clusterpb.Admission) *signalpb.Error {
-	present := e.present.Identified(admission.Participant.Identity).GetCredentials()
-	otherToken := present.GetIssuedUs() != admission.IssuedUs || present.GetExpiresUs() != admission.ExpiresUs
-	if present != nil && admission.Previous == nil && otherToken && e.WallUs(present.AskedUs) > admission.Pass.MovedUs {
+	if admission.Previous == nil && e.lastWantedUs(admission.Participant.Identity) > admission.Pass.MovedUs {
 		return JoinedElsewhere()
 	}
 	return nil
+}
+
+// WantedUs returns the wall time by which a join's stay is ordered against moves. A client that joins again by itself keeps its last.
+func (e *Entrance) WantedUs(admission *clusterpb.Admission) int64 {
+	if !e.tracksIdentities() {
+		return 0
+	}
+	us := admission.Pass.GetMovedUs()
+	if byApp := admission.Pass == nil && admission.Previous == nil; byApp && admission.AskedUs != 0 {
+		us = admission.AskedUs - admission.DelayUs + admission.ClockSkewUs
+	}
+	return max(us, e.lastWantedUs(admission.Participant.Identity))
 }
 
 // WallUs turns a time on the room's clock into wall time, which all rooms share.
@@ -85,6 +95,11 @@ func (e *Entrance) dropPass(identity string) {
 	if i := e.passIndex(identity); i >= 0 {
 		e.passes = slices.Delete(e.passes, i, i+1)
 	}
+}
+
+// RemovedSinceMove reports whether a departure was by a move, and its identity has been removed since.
+func (e *Entrance) RemovedSinceMove(left *signalpb.Leave) bool {
+	return left.Reason == signalpb.Leave_REASON_MOVED && e.Departed(left.Identity).GetRemoved()
 }
 
 // overridePass gives a change of grants to somebody who may not have been handed her pass yet.

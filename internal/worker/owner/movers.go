@@ -12,8 +12,9 @@ import (
 const (
 	// Inquiries slow down as a move ages. Several of the slowest fit in the time for which an ended meeting's log stays.
 	minInquiryInterval, maxInquiryInterval = 100 * time.Millisecond, 5 * time.Second
-	// usualMove is how long after a move a join waits for a mover's seat, before it is refused.
-	usualMove = 3 * time.Second
+	// These are how long after a move a join waits to hear whether the mover needs her seat again.
+	// A newcomer is then refused, and somebody who was moved here takes the seat.
+	newcomersPatience, moversPatience = 3 * time.Second, time.Second
 )
 
 // movers asks other rooms after the people who were moved there, and answers such inquiries.
@@ -54,10 +55,14 @@ func (m *movers) tick(now time.Duration) {
 	m.hurry(m.asked + interval - now)
 }
 
-// mayFreeSeat reports whether somebody has left so lately that news of her arrival is still to be expected.
-func (m *movers) mayFreeSeat() bool {
+// holdUp reports whether a join should wait for news of somebody who has just left.
+func (m *movers) holdUp(admission *clusterpb.Admission) bool {
 	moved, anybody := m.state.LastMove()
-	return anybody && m.clock() < moved+usualMove
+	patience := newcomersPatience
+	if admission.GetPass() != nil {
+		patience = moversPatience
+	}
+	return anybody && m.clock() < moved+patience && m.state.NeedsMoversSeat(admission)
 }
 
 // hear takes an inquiry or its answer, and answers once all that it rests on has committed.

@@ -143,7 +143,12 @@ func (r *reception) command(s *Session) {
 }
 
 func (r *reception) join(s *Session) {
-	if r.state.Holder(s.join.Secret) == 0 && r.turnAwayUnwanted(s) {
+	isNew := r.state.Holder(s.join.Secret) == 0
+	if isNew && r.turnAwayUnwanted(s) {
+		return
+	}
+	if isNew && r.movers.holdUp(s.join.Admission) {
+		r.park(s)
 		return
 	}
 	// What is logged at the start of an outage commits at its end, when its client may long have given up.
@@ -154,11 +159,7 @@ func (r *reception) join(s *Session) {
 		return
 	}
 	join := s.join
-	switch logged, refusal := r.requests.join(s); {
-	case refusal.GetCode() == signalpb.Error_CODE_LIMIT && r.movers.mayFreeSeat():
-		r.park(s)
-		return
-	case refusal != nil:
+	if logged, refusal := r.requests.join(s); refusal != nil {
 		// She may have been moved before she heard that she was in, or without hearing of it.
 		s.pass = r.state.PassFor(joining.HashSecret(join.Secret))
 		goodToken := join.Expired == nil && !r.state.Barred(identityOf(s), join.Admission.IssuedUs, r.clock())
@@ -167,7 +168,7 @@ func (r *reception) join(s *Session) {
 		}
 		r.refuse(s, refusal)
 		return
-	case !logged:
+	} else if !logged {
 		r.detach(s)
 		return
 	}
@@ -311,9 +312,9 @@ func (r *reception) turnAway(s *Session) {
 		// Her removal, or the meeting's end, may be yet to commit.
 		r.audience.sendAway(s, gone("the participant is not in the room"), r.journal.after, func() {
 			r.audience.finishFeed(s, resume, func(last *signalpb.Event) *signalpb.Event {
-				// An app may join again after a time-out, so it is told the reason that holds now.
-				if left := last.GetLeft(); left != nil && removed {
-					left.Reason = signalpb.Leave_REASON_REMOVED
+				// An app may join again after a time-out or a move that led nowhere, so it is told the reason that holds now.
+				if left := last.GetLeft(); left != nil && (removed || r.state.RemovedSinceMove(left)) {
+					left.Reason, left.To = signalpb.Leave_REASON_REMOVED, ""
 				}
 				return last
 			})
