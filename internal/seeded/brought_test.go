@@ -81,15 +81,20 @@ func TestABreakoutRevivesNoMuteOrRoleOfAnEarlierLesson(t *testing.T) {
 	})
 }
 
+func (d *desk) raiseHandThatWasLoweredIn(other *desk) *deskSession {
+	ada := other.join(other.follower("ada"))
+	other.about("ada", `attributes{values{key:"hand" value:""}}`)
+	ada.ask(`leave{}`)
+	ada = d.join(d.follower("ada"))
+	ada.ask(`attributes{values{key:"hand" value:"up"}}`)
+	return ada
+}
+
 func TestAnOldDeletionErasesNoAttributeOfHerOwnAtAMove(t *testing.T) {
 	atDesk(t, func(a *desk) {
 		b := a.next("b")
-		ada := b.join(b.follower("ada"))
-		b.about("ada", `attributes{values{key:"hand" value:""}}`)
-		ada.ask(`leave{}`)
-		ada = a.join(a.follower("ada"))
-		ada.ask(`attributes{values{key:"hand" value:"up"}}`)
-		expect(t, "her attributes", fmt.Sprint(ada.sendTo(b).shown().GetAttributes()), "map[hand:up]")
+		ada := a.raiseHandThatWasLoweredIn(b).sendTo(b)
+		expect(t, "her attributes", fmt.Sprint(ada.shown().GetAttributes()), "map[hand:up]")
 	})
 }
 
@@ -150,5 +155,15 @@ func TestComingThroughALobbyAgainShedsNoMute(t *testing.T) {
 		b.about("ada", `grants{microphone:false}`)
 		ada.sendTo(a).sendTo(b).ask(`leave{}`)
 		expect(t, "she has shed one that a breakout had repeated", comeAgain().mayTalk(), false)
+	})
+}
+
+func TestAnOldDeletionErasesNoAttributeOfHerOwnAtARejoin(t *testing.T) {
+	knownbug.Expect(t, "her attributes: got map[]")
+	atDesk(t, func(a *desk) {
+		b := a.next("b")
+		first := a.raiseHandThatWasLoweredIn(b)
+		ada := first.sendTo(b).rejoinShowing(first, a.pass("ada").Grants)
+		expect(t, "her attributes", fmt.Sprint(ada.shown().GetAttributes()), "map[hand:up]")
 	})
 }
