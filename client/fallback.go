@@ -15,6 +15,8 @@ const (
 	probeLimit = time.Second
 	// While the worker's media still comes, unanswered checks may only be heavy loss, so they get this much longer.
 	oneWayPatience = time.Second
+	// Heavy loss would not leave this many samples in a row without feedback. After that many, checks get only lostAfter.
+	manySamples = 25
 )
 
 func isRelayed(route *signalpb.Route) bool {
@@ -27,10 +29,15 @@ type fallback struct {
 	asked, judgeAt time.Duration
 	// fedBack is when feedback last came, and awaitedSince when media first went out after that, or 0.
 	fedBack, awaitedSince time.Duration
+	// samples counts those that have been sent since that feedback.
+	samples int
 }
+
+func (f *fallback) heardFeedback(now time.Duration) { f.fedBack, f.awaitedSince, f.samples = now, 0, 0 }
 
 // sent has the path checked if media has long brought no feedback.
 func (f *fallback) sent(i *ice, now time.Duration) {
+	f.samples++
 	if f.awaitedSince = cmp.Or(f.awaitedSince, now); now-f.awaitedSince < lostAfter {
 		return
 	}
@@ -41,7 +48,11 @@ func (f *fallback) sent(i *ice, now time.Duration) {
 
 // pathLost reports whether nothing has come for long, or nothing seems to have reached the worker.
 func (f *fallback) pathLost(i *ice, now time.Duration) bool {
-	unheard := i.asking != 0 && i.selected.IsValid() && now-max(i.asking, f.fedBack) >= probeAfter+oneWayPatience
+	patience := probeAfter + oneWayPatience
+	if f.samples >= manySamples && now-f.fedBack >= 2*lostAfter {
+		patience = lostAfter + i.rtt
+	}
+	unheard := i.asking != 0 && i.selected.IsValid() && now-max(i.asking, f.fedBack) >= patience
 	return unheard || now-i.quietSince(now) >= probeAfter
 }
 
@@ -57,9 +68,11 @@ func (f *fallback) silent(i *ice, now time.Duration) {
 	c.askForProbe()
 }
 
-func (f *fallback) probed(c *Client, now time.Duration) {
-	if f.asked != 0 && now-f.asked < probeLimit {
-		c.alarm.set(&f.judgeAt, now+probeMargin)
+// probed gives the path one more check. The worker may have just woken, and dropped the earlier ones.
+func (f *fallback) probed(i *ice, now time.Duration) {
+	if f.asked != 0 && now-f.asked < probeLimit && f.pathLost(i, now) {
+		i.check(now)
+		i.t.c.alarm.set(&f.judgeAt, now+i.rtt+probeMargin)
 	}
 	f.asked = 0
 }

@@ -233,7 +233,7 @@ func (i *ice) heardFeedback(now time.Duration) {
 	if now-i.lastMedia < silence {
 		i.t.c.alarm.set(&i.silenceAt, now+silence)
 	}
-	i.t.fallback.fedBack, i.t.fallback.awaitedSince = now, 0
+	i.t.fallback.heardFeedback(now)
 	i.heard(now)
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/pion/rtcp"
 	"github.com/pion/stun/v4"
 
-	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -67,16 +66,7 @@ func TestATransportIsKeptWhileTheRoomRefusesAnother(t *testing.T) {
 }
 
 func TestATalkerWhoseUplinkAloneIsBlockedTurnsToARelay(t *testing.T) {
-	blockUplink(t, 3500*time.Millisecond)
-}
-
-func TestATalkerWhoseUplinkAloneIsBlockedTurnsToARelayWithinTwoSeconds(t *testing.T) {
-	knownbug.Expect(t, "she has asked for no relay")
-	blockUplink(t, 2*time.Second)
-}
-
-// blockUplink has a client talk and listen with no answer from its worker, and expects a request for a relay within some time.
-func blockUplink(t *testing.T, limit time.Duration) {
+	const limit = 1600 * time.Millisecond // The rest of 2 s is for the new connection.
 	inCall(t, func(r *rig) {
 		route := routeOf(1)
 		route.Keyed, route.RelayAddresses = true, []string{"127.0.0.1:0"}

@@ -186,7 +186,7 @@ func (t *transport) follow(epoch uint64, route *signalpb.Route, seamless bool, n
 		}
 	}
 	if route.Probed {
-		t.fallback.probed(c, now)
+		t.fallback.probed(&t.ice, now)
 		t.ice.probe.probed(&t.ice, now)
 	}
 	t.receiver.expect(route.Ssrcs, route.AddedSlots...)
