@@ -12,8 +12,15 @@ That is twice the wait for a silent path, since heavy loss can also cost several
 A page sees no feedback and cannot send a check. But the room already lists somebody as away once her media has stopped for 1.5 s. The SDK now turns to a relay if it is itself listed so for 2.5 s, while its connection and its signalling seem sound.
 It waits that long because such a list may be from an outage that has just ended.
 
-**Left.** The gap was 2.6 s in Go, where a marked test asks for 2 s. By its waits, a browser takes about 5 s. Somebody who only watches loses nothing until the worker stops sending.
+**A second fix.** That left a gap of 2.6 s in Go. But 25 samples and 1.2 s with no feedback at all are not heavy loss, so after those the checks get only 600 ms. The client now asks for a relay within 1.6 s.
+It also sends one more check when the probe's `Route` comes, since a worker that has just woken has dropped the earlier ones.
+
+A browser that only talks took 2.4 s from the worker's last report to know that both ways were lost. It already asks for a probe after 1.2 s, so the second one now follows at 1.5 s, and it knows at 1.8 s.
+The new connection comes on top of that, so a loss just after a report can still cost a little over 2 s.
+
+**Left.** A browser whose uplink alone is blocked takes about 5 s, and has a marked test in `media.test.ts`. The room's word takes 1.5 s by itself, so no shorter wait in the SDK would meet 2 s.
+Somebody who only watches loses nothing until the worker stops sending.
 
 **Tests.** `TestATalkerWhoseUplinkAloneIsBlockedTurnsToARelay`, and "a browser that still hears its worker, but is not heard, moves to TCP", which took 12.2 s without the fix.
 
-**Cost.** A Go client that loses most of its packets for 2 s may turn to TCP, where it stays.
+**Cost.** A Go client that loses most of its packets for 2 s, or all of them for 1.2 s, may turn to TCP, where it stays.

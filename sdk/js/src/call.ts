@@ -150,7 +150,11 @@ export class Call {
       },
       {
         attached: (attached, epoch) => this.#attach(session, attached, epoch),
-        served: (served) => this.#setAttached(served),
+        served: (served) => {
+          const returned = served && !this.#attached;
+          this.#setAttached(served);
+          if (returned) this.summarizer?.ask();
+        },
         waiting: (waiting) => this.#setWaiting(waiting),
         route: (route) => this.#accepts(route) && media.route(route),
         event: (event) => this.#event(event),

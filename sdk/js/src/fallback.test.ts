@@ -1,5 +1,4 @@
 import { expect, test } from "vitest";
-import { knownBug } from "../test/knownbug.js";
 import { Fallback } from "./fallback.js";
 
 /** Looks every 200 ms for 10 s, and returns the verdicts up to the first loss. */
@@ -47,7 +46,7 @@ test("so has a publisher whose feedback stops", () => {
 test("a talker who is sent only reports knows of a lost path within two seconds", () => {
   const verdicts = play(new Fallback(), (now) => Math.min(Math.floor(now / 1000), 1), 80);
   const waitMs = Number(verdicts.at(-1)?.replace("lost at ", "")) - 1000;
-  knownBug(/expected 2400 to be less than 2000/, () => expect(waitMs).toBeLessThan(2000));
+  expect(waitMs).toBeLessThan(2000);
 });
 
 test("a room that falls quiet costs one probe", () => {
@@ -55,8 +54,9 @@ test("a room that falls quiet costs one probe", () => {
   expect(verdicts).toEqual(["ask for a probe at 200"]);
 });
 
-test("an idle client that loses every other report asks for nothing", () => {
-  expect(play(new Fallback(), (now) => Math.floor((now + 1000) / 2000), 80)).toEqual([]);
+test("an idle client that loses every other report keeps its path", () => {
+  const verdicts = play(new Fallback(), (now, probes) => Math.floor((now + 1000) / 2000) + probes, 80);
+  expect(verdicts.join()).not.toContain("lost");
 });
 
 test.each([1500, Number.POSITIVE_INFINITY])("an answer that takes %d ms blames no path", (answerMs) => {

@@ -1,8 +1,11 @@
 import type { Route } from "./gen/signalpb/signal_pb.js";
-import { probeMarginMs, silenceMs } from "./timing.js";
+import { idleIntervalMs, probeMarginMs, silenceMs } from "./timing.js";
 
-/** How long a silence may last before the worker is asked for a probe. An idle worker sends something every second. */
-const patienceMs = { steady: 450, idle: 2200 };
+/**
+ * How long a silence may last before the worker is asked for a probe. Reach asks for an idle client's
+ * first one after the idle interval, so the verdict rests on two.
+ */
+const patienceMs = { steady: 450, idle: idleIntervalMs + silenceMs, changing: 2200 };
 /** Traffic is steady once so many looks in a row have each found more. */
 const steadyLooks = 3;
 /** A route that comes later than this was held up with everything else. */
@@ -45,12 +48,18 @@ export class Fallback {
       this.#askedAt = this.#answeredAt = undefined;
     } else if (this.#answeredAt !== undefined) {
       if (now - this.#answeredAt >= probeMarginMs) return "lost";
-    } else if (now - this.#heardAt >= (this.#looks >= steadyLooks ? patienceMs.steady : patienceMs.idle)) {
+    } else if (this.#overdue(now)) {
       if (this.#askedAt !== undefined && now - this.#askedAt < askAgainMs) return undefined;
       this.#askedAt = now;
       return "ask for a probe";
     }
     return undefined;
+  }
+
+  #overdue(now: number): boolean {
+    const silentMs = now - this.#heardAt;
+    if (this.#looks >= steadyLooks) return silentMs >= patienceMs.steady;
+    return silentMs >= patienceMs.idle && now - this.#resetAt >= patienceMs.changing;
   }
 
   probed(now: number): void {

@@ -1,5 +1,6 @@
 import { create } from "@bufbuild/protobuf";
 import { expect, onTestFinished, test, vi } from "vitest";
+import { knownBug } from "../test/knownbug.js";
 import { RouteSchema } from "./gen/signalpb/signal_pb.js";
 import { Media, type MediaListener } from "./media.js";
 import type { Blueprint, Peer } from "./peer.js";
@@ -69,6 +70,23 @@ test("a browser that gets only the worker's reports asks for one probe when they
   expect(send.mock.calls).toEqual([[{ case: "report", value: { probe: true } }]]);
   await look(10);
   expect(send).toHaveBeenCalledOnce();
+});
+
+test("a browser whose uplink alone is blocked asks for a relay within two seconds (known bug)", async () => {
+  vi.useFakeTimers();
+  onTestFinished(() => void vi.useRealTimers());
+  const request = vi.fn(() => ({ decided: Promise.resolve({}) }));
+  const session = { request, reportAtBeat: vi.fn() } as unknown as Session;
+  const listener = { served: () => true } as MediaListener;
+  const media = new Media(session, { transport: {} } as Blueprint, "all", listener);
+  media.peer = {
+    route: create(RouteSchema, { addresses: ["worker:1"], relayAddresses: ["relay:1"] }),
+    connection: { connectionState: "connected" },
+  } as Peer;
+  const listedAfterMs = 1500;
+  media.setUnheard(true);
+  await vi.advanceTimersByTimeAsync(2000 - listedAfterMs);
+  knownBug(/to be called at least once/, () => expect(request).toHaveBeenCalled());
 });
 
 test.each([

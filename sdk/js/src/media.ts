@@ -8,7 +8,7 @@ import { gatherKeyframeRequests } from "./keyframes.js";
 import { type Blueprint, draft, Peer } from "./peer.js";
 import { Reach, readPath, readRoundTrip, readTraffic } from "./reach.js";
 import type { Session } from "./session.js";
-import { idleIntervalMs, lostAfterMs } from "./timing.js";
+import { idleIntervalMs, lostAfterMs, silenceMs } from "./timing.js";
 
 export interface MediaListener {
   /** A new connection takes the place of any earlier one. It has not negotiated yet. */
@@ -34,6 +34,8 @@ const patienceMs = { secured: 3000, fresh: 10_000 };
 const directPatienceMs = 2500;
 // The room's word that it does not hear this client may be from an outage that is over. It takes that back within this time.
 const unheardPatienceMs = 2500;
+// Media that so many looks in a row find is not merely the end of an outage.
+const uplinkLooks = 3;
 const reachIntervalMs = 150;
 const checksIntervalMs = 2000;
 // How long after a sign of a new network a silence is blamed on that.
@@ -237,6 +239,22 @@ export class Media {
     else if (verdict === "lost") this.#turnToRelay();
   }
 
+  /**
+   * If the browser's checks fail while media keeps coming, only the way up is blocked.
+   * An owner that has never heard this client would take much longer to say so.
+   */
+  async #judgeUplink(peer: Peer): Promise<void> {
+    if (!peer.route.relayAddresses.length || isRelayed(peer.route)) return;
+    let before = 0;
+    for (let look = 0; look < uplinkLooks; look++) {
+      if (look) await new Promise((resolve) => setTimeout(resolve, silenceMs));
+      const bytes = await peer.connection.getStats().then(readBytesReceived, () => 0);
+      if (bytes <= before || peer.connection.connectionState !== "disconnected") return;
+      before = bytes;
+    }
+    if (this.listener.served()) this.#turnToRelay();
+  }
+
   #turnToRelay(): void {
     this.#relayed = true;
     this.#rebuild();
@@ -345,6 +363,7 @@ export class Media {
       this.#reportPathSoon();
     } else {
       if (state === "failed" && peer.secured) this.#rebuild();
+      if (state === "disconnected") this.#judgeUplink(peer);
       this.#giveUpLater(peer);
     }
     this.listener.stateChanged();

@@ -89,7 +89,7 @@ export class Summarizer {
 
   attached(): void {
     this.freezes.attached(performance.now());
-    this.#ask();
+    this.ask();
   }
 
   get(): Promise<Summary> {
@@ -101,7 +101,7 @@ export class Summarizer {
         answerTimeoutMs,
       );
       this.#askers.add(asker);
-      this.#ask();
+      this.ask();
     });
   }
 
@@ -116,7 +116,8 @@ export class Summarizer {
     this.#askers.clear();
   }
 
-  #ask(): void {
+  /** Sends the question if anybody waits for the answer. It is called again when a silent gateway is heard. */
+  ask(): void {
     if (this.#askers.size && this.served())
       this.session.send({ case: "report", value: { wantsSummary: true } });
   }

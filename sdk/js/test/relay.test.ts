@@ -6,7 +6,7 @@ import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { type AddressInfo, createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { beforeAll, describe, expect, onTestFinished, test } from "vitest";
+import { beforeAll, describe, expect, onTestFinished, test, vi } from "vitest";
 import type { Engine } from "./browsers.js";
 import { Link } from "./link.js";
 import { Participant } from "./participant.js";
@@ -59,12 +59,16 @@ async function call(engine: Engine, blocked: boolean) {
   return { link, ada, bob, flowing };
 }
 
-async function protocol(who: Participant): Promise<string | undefined> {
-  const [transport] = await who.stats<RTCTransportStats>("transport");
-  const pairs = await who.stats<RTCIceCandidatePairStats & { selected?: boolean }>("candidate-pair");
-  const pair = pairs.find(({ id, selected }) => selected || id === transport?.selectedCandidatePairId);
-  const remotes = await who.stats<{ id: string; protocol: string }>("remote-candidate");
-  return remotes.find(({ id }) => id === pair?.remoteCandidateId)?.protocol;
+/** Waits for a selected pair, since a Firefox that is restarting ICE for its standby may show none. */
+function protocol(who: Participant): Promise<string> {
+  const selected = async () => {
+    const stats = (await probe.room.getStats()) ?? new Map();
+    const all = [...stats.values()];
+    const transport = all.find(({ type }) => type === "transport");
+    const pair = all.find(({ id, selected }) => selected || id === transport?.selectedCandidatePairId);
+    return stats.get(pair?.remoteCandidateId)?.protocol;
+  };
+  return vi.waitUntil(() => who.page.evaluate(selected), 20_000);
 }
 
 /** The longest time since a moment without sound, or without a picture. */
@@ -125,6 +129,17 @@ test("a browser that still hears its worker, but is not heard, moves to TCP", as
   // By then the worker would stop sending, and she would notice that.
   expect(Date.now() - moment).toBeLessThan(10_000);
   await flowing();
+});
+
+test("one whose room is drained just then goes there with its next connection", async () => {
+  const { link, ada, flowing } = await call("chromium", false);
+  await ada.standsBy();
+  const [[before = 0], worker] = [await ada.connections(), await ada.worker()];
+  link.uplinkLoss = 1;
+  await rig.cluster.dev.fault("drain", worker, 1);
+  await expect.poll(() => protocol(ada)).toBe("tcp");
+  await flowing();
+  expect((await ada.connections())[0]).toBe(before + 1);
 });
 
 test("a Chromium that has only TLS comes through the relay's TURN server, and stays through a kill", async () => {

@@ -2,7 +2,7 @@
 import { beforeAll, describe, expect, onTestFinished, test, vi } from "vitest";
 import { knownBug } from "./knownbug.js";
 import { Link } from "./link.js";
-import { Participant, sleep } from "./participant.js";
+import { Participant, sleep, total } from "./participant.js";
 import { useRig } from "./rig.js";
 
 const rig = useRig();
@@ -85,10 +85,14 @@ test("a volume does not stay with a slot whose next speaker is heard before he i
   await bob.leave();
   await expect.poll(() => ada.events(/^left/)).toEqual(["left bob"]);
   link.signallingCut = true;
+  // A silenced slot counts no energy, so only packets show that his sound has come.
+  const packets = async () => total(await ada.inbound("audio"), (slot) => slot.packetsReceived);
+  const before = await packets();
   await cy.page.evaluate(() => probe.speak());
-  await ada.hears(1);
+  await expect.poll(packets).toBeGreaterThanOrEqual(before + 25);
   link.signallingCut = false;
   await expect.poll(silenced).toBe(0);
+  await ada.hears(1);
 });
 
 describe("a roll whose Confirm has not reached the worker", () => {

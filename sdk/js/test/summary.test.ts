@@ -136,3 +136,15 @@ test("a viewer's summary tells her link from a sender's and from a crash, and ou
     .toMatchObject({ summaries: [{}, {}], omitted: 0 });
   await Promise.all([ada.leave(), cy.leave()]);
 });
+
+test("a summary that is asked for while the gateway is silent comes when that is heard again", async () => {
+  const link = new Link();
+  const url = await link.toGateway(rig.cluster.gateways[0] ?? "");
+  const ada = await Participant.join(rig, "chromium", "silent", "ada", { url });
+  onTestFinished(() => ada.leave().finally(() => link.close()));
+  [link.signallingCut, link.refusing] = [true, true];
+  await expect.poll(() => ada.page.evaluate(() => probe.room.state)).toBe("reconnecting");
+  const asked = await ada.page.evaluateHandle(() => ({ summary: probe.room.getSummary() }));
+  link.signallingCut = false;
+  expect(await asked.evaluate(({ summary }) => summary)).toHaveProperty("freezes");
+});

@@ -1,0 +1,10 @@
+# 1782. Four more browser tests failed on a busy host
+
+**Found by** a model that ran all browser tests once on four cores, with 30% of those stolen and compilers running beside them. [Bug 1781](1781-a-summary-was-never-asked-for.md) is from the same run.
+
+| Test | Cause | Change |
+| --- | --- | --- |
+| "a volume does not stay with a slot whose next speaker is heard before he is listed" | It waited for the energy of a silenced slot to rise. In a run that passed, that figure then stood still for 51 packets, so it had passed by luck | It waits for his packets, and now also requires that he is heard in the end |
+| "moves to TCP when UDP is lost in a call", in Firefox | It found no selected pair while media flowed. It joined three readings of the statistics, and Firefox was probably restarting ICE for its standby | It takes one reading, and waits for one that has a pair |
+| "a change of address costs under two seconds", in Firefox | It took 2.5 s. Not traced | None |
+| "a publisher learns that it may send all of its layers" | Chromium's estimate was 319 kbit/s after 20 s, with no loss. Not traced | None |
