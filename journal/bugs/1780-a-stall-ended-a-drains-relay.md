@@ -14,4 +14,6 @@ The successor sends the empty datagram that a path switch already uses, and take
 **Test.** `TestADrainsRelayOutlastsAStall`, in virtual time, for each of the two workers.
 The test that found it moved to virtual time too. It needs 34 s in which the store fails no worker, since its clients have neither a gateway nor a standby, and a busy host cannot promise that.
 
-**Cost.** Four words for each transport, and one round trip between the workers after a stall.
+**Cost.** Four words for each transport.
+
+**Left.** A model that reviewed the fix measured a gap of 3.2 s after a stall of 1.6 s, in three runs of three, against 1.7 s with no drain. The Go client backs off, and its first report only sets the marker off.

@@ -8,3 +8,5 @@
 | "moves to TCP when UDP is lost in a call", in Firefox | It found no selected pair while media flowed. It joined three readings of the statistics, and Firefox was probably restarting ICE for its standby | It takes one reading, and waits for one that has a pair |
 | "a change of address costs under two seconds", in Firefox | It took 2.5 s. Not traced | None |
 | "a publisher learns that it may send all of its layers" | Chromium's estimate was 319 kbit/s after 20 s, with no loss. Not traced | None |
+
+All five tests of `standby.test.ts`, which share one call, failed once while two other browser suites ran on the same four cores with that much stolen. That was not traced. They passed in the two runs that had no other suite beside them.
