@@ -32,7 +32,9 @@ func (d *detour) install(cfg *client.Config, _ *token.Claims) {
 			url = d.to
 		}
 		conn, err := client.DialWebSocket(ctx, url, nil)
-		d.conn.Store(&conn)
+		if err == nil {
+			d.conn.Store(&conn)
+		}
 		return conn, err
 	}
 }

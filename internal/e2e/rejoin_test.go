@@ -25,7 +25,9 @@ func (l *leash) hold(cfg *client.Config, _ *token.Claims) {
 			return nil, errors.New("offline")
 		}
 		conn, err := client.DialWebSocket(ctx, url, nil)
-		l.conn.Store(&conn)
+		if err == nil { // A dial fails when another gateway has answered first.
+			l.conn.Store(&conn)
+		}
 		return conn, err
 	}
 }

@@ -47,9 +47,15 @@ func handshake(ctx context.Context, secure func(net.Conn, *tls.Config) *tls.Conn
 // handshake, and closes the link when handle returns. When ctx ends it closes
 // the listener and every link, and waits for the handlers.
 func Serve(ctx context.Context, listener net.Listener, config *tls.Config, handle func(*Conn)) {
-	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
 	var handlers sync.WaitGroup
 	defer handlers.Wait()
+	accepting, stop := context.WithCancel(ctx)
+	defer stop()
+	// Accept can fail before Close has freed the port, so Close is waited for too.
+	handlers.Go(func() {
+		<-accepting.Done()
+		_ = listener.Close()
+	})
 	for {
 		raw, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {

@@ -29,7 +29,12 @@ func (n *localNode) restart(t testing.TB) (r *replica, load func()) {
 		<-held.Done()
 	}
 	n.start(t)
-	return <-started, load
+	select {
+	case r = <-started:
+	case <-n.ended:
+		t.Fatal("the node did not start again")
+	}
+	return r, load
 }
 
 func raftID(r *replica) uint64 {

@@ -91,6 +91,8 @@ func startProcessesOf(t testing.TB, nodes int) (*shard, *cluster.Cluster) {
 type localNode struct {
 	cfg  Config
 	stop func()
+	// ended is closed when the present run has returned.
+	ended <-chan struct{}
 	// replica is nil until the node's present run has one.
 	replica   atomic.Pointer[replica]
 	crashing  atomic.Bool
@@ -151,7 +153,8 @@ func planLocal(t testing.TB, size int, retention time.Duration) (*shard, map[str
 
 func (n *localNode) start(t testing.TB) {
 	ctx, cancel := context.WithCancel(t.Context())
-	var running sync.WaitGroup
+	ended := make(chan struct{})
+	n.ended = ended
 	cfg, beforeLoad := n.cfg, n.cfg.beforeLoad
 	n.replica.Store(nil)
 	n.crashing.Store(false)
@@ -169,14 +172,15 @@ func (n *localNode) start(t testing.TB) {
 			m.Crash()
 		}
 	}
-	running.Go(func() {
+	go func() {
+		defer close(ended)
 		if err := Run(ctx, cfg); err != nil {
 			t.Error(err)
 		}
-	})
+	}()
 	n.stop = func() {
 		cancel()
-		running.Wait()
+		<-ended
 	}
 	t.Cleanup(n.stop)
 }

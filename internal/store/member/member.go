@@ -126,7 +126,7 @@ type Member struct {
 	// ended is why done was closed.
 	ended   error
 	closing sync.Once
-	// tending must end before the folder is given up, since it writes there.
+	// tending must end before the node is gone, since it holds the port and writes to the folder.
 	tending sync.WaitGroup
 }
 

@@ -64,7 +64,7 @@ func (m *Member) listen(ctx context.Context) error {
 		},
 		ErrorLog: slog.NewLogLogger(m.log.Handler(), slog.LevelDebug),
 	}
-	go func() { _ = m.server.Serve(tls.NewListener(listener, config)) }()
+	m.tending.Go(func() { _ = m.server.Serve(tls.NewListener(listener, config)) })
 	return nil
 }
 
