@@ -4,13 +4,10 @@ import (
 	"maps"
 	"slices"
 	"testing"
-
-	"github.com/lanternwork/lantern/internal/knownbug"
 )
 
 // Nobody asks for what lies before the first packet that they got of an SSRC.
 func TestAViewerCanAskForTheFirstVideoPacketAfterARoll(t *testing.T) {
-	knownbug.Expect(t, "nothing goes ahead of the keyframe")
 	s := newStudio(t)
 	camera, viewer := s.join(0).publish(vp8Camera), s.join(0)
 	viewer.watch(0, camera)

@@ -1,14 +1,14 @@
 # 1762. The loss of a roll's first packet leaves no hole
 
-**Found by** `bin/audit --seed 892002422 --people 80`, in a search for [bug 876](876-two-tiles-froze-on-a-healthy-worker.md). It is open.
+**Found by** `bin/audit --seed 892002422 --people 80`, in a search for [bug 876](876-two-tiles-froze-on-a-healthy-worker.md).
 
-**Shows as** three bystanders' tiles that froze for 385 to 599 ms, while neither the clients nor the disk lagged. That run was broken. Its 21 other gaps were within the clients' lag.
+**Showed as** three bystanders' tiles that froze for 385 to 599 ms, while neither the clients nor the disk lagged. That run was broken. Its 21 other gaps were within the clients' lag.
 
 **Cause,** from the three tapes. Each slot had just rolled to a new SSRC, and the audit held up the first packet on that, which begins the keyframe. Nobody asks for what lies before the first packet that they got.
 [Bug 680](680-pictures-after-a-crash-with-loss.md) was the same mistake after a crash's jump. This may also explain bug 876, and the gaps of 225 and 330 ms in [bug 1136](1136-late-after-an-outage.md), whose records are gone.
 
 The tapes also show that a roll sends its keyframe under both SSRCs, so that the viewer is handed that frame twice. We did not look into that.
 
-**Fix to make.** Send padding on the new SSRC ahead of the keyframe.
+**Fix.** One packet of padding goes on the new SSRC ahead of the keyframe. The freeze now needs both to be lost.
 
-**Test.** `TestAViewerCanAskForTheFirstVideoPacketAfterARoll` is expected to fail.
+**Test.** `TestAViewerCanAskForTheFirstVideoPacketAfterARoll` failed before.

@@ -144,6 +144,7 @@ func (s *slot) pump(now time.Duration) {
 			if current != nil && l != current && !m.downlink.tight() {
 				s.catchUp(current, current, key.Captured-sameInstant, now)
 			}
+			s.openStream(now)
 			s.begin(l, key, now)
 			s.keyLayer, s.keyIndex, s.keyAt, s.stuck, s.abandoned = l, key.Index, now, false, false
 			s.keyCaptured = key.Captured
