@@ -15,5 +15,15 @@ Many tests that those bugs' own entries name have since been deleted. These are 
 | `media/screen-clock` | [77](077-numbers-go-back.md) | `TestAScreensOldFramesDoNotRunAheadOfTheClock` |
 | `operator/helm_three_to_five` | [90](090-helm-five-nodes.md) | `TestTheHelmChart` and `TestMoveANodeAndGrowToFive` |
 
+Later fixes have outdated more of them.
+
+| Probes | Why |
+| --- | --- |
+| `api/removal-overstays` | It wants a token without `iat` let in once the removed one has expired, which we take to be what the fix of [bug 1043](1043-undated-tokens-outlived-a-removal.md) forbids |
+| `media/still-screen` | It is right on 9f26f971 and e52f985b, and wrong from 06db8db0. Its presenter ignores keyframe requests, and it wants a newcomer sent nine earlier pictures, which the fix of [bug 1041](1041-a-newcomer-got-earlier-slides.md) forbids |
+| All 19 of `client` | They build the example recorder, which is gone. With that of 9f26f971 they are right |
+
+`stress/k24` was wrong in one run of two. It allows ten deaths, and the room was quarantined at the tenth on each of four commits, 9f26f971 among them.
+
 **Left.** The chart's refusal to grow in one step needs an API server, and has no test.
 A lone shard that is founded again after a power cut in an upgrade closes the rollback, which is akin to bug 32. `TestAShardThatIsFoundedAgainAfterAPowerCutKeepsTheVersion` is expected to fail.
