@@ -109,7 +109,7 @@ In that pair c2244db passed, and **the build with the fixes failed,** with 2,160
 The fixes do cost code. The store, the room and the gateway were meant to shrink, and grew by about 1,350 lines without tests. Late eras, voting on shards and the code for old programs went.
 Saved rooms, the ids of stores and disks, the list of shards and the checks of space came, and are larger.
 
-## Bugs 1000 to 1551
+## Bugs 1000 to 1801
 
 Each pair of commits ran in turns, three times each, on 32 cores. Each cell has the gap p99 of every run, in milliseconds. A run passed unless the cell says otherwise.
 
@@ -119,10 +119,13 @@ Each pair of commits ran in turns, three times each, on 32 cores. Each cell has 
 | | e52f985b | 425; 604 and 608, void | 06db8db0 | 5,161, 903 and 12,681, all void |
 | | e52f985b | 422, 377, 408 | 06db8db0 | 398, 402; 11,862, void |
 | | 06db8db0 | 455, 392, 384 | 13df8812 | 413, 377, 384 |
+| | fd35d3a8 | 1,733, void; 391, 380 | 44429554 | 388, 394; 466, void |
 | `full-fleet-kill` | e52f985b | 149, 340, 234 | 06db8db0 | 318; 1,733, failed; 204 |
 | | 06db8db0 | 293, 407, 201 | 0904ea7c | 292; 573, failed; 293 |
+| | fd35d3a8 | 165; 434, failed; 132 | 44429554 | 197, 282; 304, failed |
 | `lost-media-path` | 06db8db0 | 1,664, 1,712, 1,656 | 0904ea7c | 778, 781, 776 |
+| | fd35d3a8 | 856, 878, 858 | 44429554 | 811, 859, 823 |
 
-No cost shows in the valid runs of `real-storm`. In its last pair, workers forwarded 83, 95 and 93 thousand packets for each CPU-second before, and 92, 91 and 96 after.
+No cost shows in the valid runs of `real-storm`. In its last pair, workers forwarded 79, 90 and 90 thousand packets for each CPU-second before, and 90, 86 and 82 after. The lowest of each is its void run.
 The host withheld 175 to 348 CPU-seconds in the void runs of 06db8db0, and three of those four dropped calls. The one run of e52f985b with as much withheld did far better.
 When we [starved both on purpose](bugs/1090-calls-dropped-on-a-starved-host.md), under another scenario, they did alike. The failures of `full-fleet-kill` are [bug 1131](bugs/1131-a-rush-of-new-rooms.md).

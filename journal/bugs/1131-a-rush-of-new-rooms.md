@@ -28,8 +28,10 @@ The code was that of fd35d3a8. "Lower" refuses rooms at a load of 0.6 and joins 
 | Lower, in turns with those | Under 0.3% | 8 of 8 | 868 to 1,024 | 78 to 88 | 64 to 94 |
 | Present | 10 to 50% | 5 of 16; 8 failed and 3 were void | 643 to 1,217 | 68 to 99, less what was withheld | 96 to 21,290 |
 
-**The guess was wrong.** Admission stopped near 0.8 on both hosts. On the busy one the same calls then came to cost up to 60% more, in both copies in the same seconds, since the cores had become slower.
+**These runs did not bear the guess out.** Admission stopped near 0.8 on both hosts. On the busy one the same calls then came to cost up to 60% more, in both copies in the same seconds, since the cores had become slower.
 Four of those runs ended with both survivors full, and with 76 to 742 people still without some video. So a run that lets in many people is probably one whose cores were at their fastest during admission.
 
 **We kept the present limits.** The lower ones cover a core that slows down by 43% in place of 25%, and we did not get to play them on the busy host.
-They would refuse new rooms at the load at which autoscaling holds every released cluster, so each would need a fifth more workers before its upgrade. What is left of this bug is stolen CPU, which is bug 1141.
+They would refuse new rooms at the load at which autoscaling holds every released cluster, so each would need a fifth more workers before its upgrade.
+
+**Stolen CPU is not all of it.** In a later run of fd35d3a8, on a host that withheld almost nothing, 1,298 people got in and there were 1,114 gaps near no fault. That run was not sampled.

@@ -57,6 +57,8 @@ test("a room that falls quiet costs one probe", () => {
 test("an idle client that loses every other report keeps its path", () => {
   const verdicts = play(new Fallback(), (now, probes) => Math.floor((now + 1000) / 2000) + probes, 80);
   expect(verdicts.join()).not.toContain("lost");
+  const lostReports = 5;
+  expect(verdicts.length).toBeLessThanOrEqual(lostReports);
 });
 
 test.each([1500, Number.POSITIVE_INFINITY])("an answer that takes %d ms blames no path", (answerMs) => {
