@@ -59,6 +59,9 @@ func (s *State) entriesOfJoin(secret []byte, admission *clusterpb.Admission, now
 	}
 	departed, signedKeys := s.LastSession(who.Identity), slices.Sorted(maps.Keys(who.Attributes))
 	grants, override := carriedGrants(departed, admission)
+	if ended := override.GetSuperseded(); ended.GetGivenUs() != nil && s.Version() < movesVersion {
+		ended.GivenUs = nil
+	}
 	var brought *logpb.Former
 	if admission.Pass != nil {
 		var refusal *signalpb.Error
@@ -96,8 +99,8 @@ func (s *State) entriesOfJoin(secret []byte, admission *clusterpb.Admission, now
 	}
 	who.Id, who.Grants = s.lastID+1, cmp.Or(grants, &signalpb.Grants{})
 	_, imposed := carriedRulings(departed, credentials, who.Attributes)
-	if brought != nil && admission.Previous == nil {
-		maps.DeleteFunc(imposed, func(key, _ string) bool { return showsRuling(admission.Pass, key, brought.Rulings[key]) })
+	if brought != nil {
+		maps.DeleteFunc(imposed, func(key, _ string) bool { return showsRuling(admission, key, brought.Rulings[key]) })
 	}
 	// An empty value only reserves its key, so the merge drops it.
 	who.Attributes = merged(who.Attributes, imposed)

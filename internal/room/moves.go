@@ -188,9 +188,12 @@ func (s *State) bring(admission *clusterpb.Admission, local *logpb.Former, now t
 
 // showsRuling reports whether a pass's attributes already allow for a key's ruling: the pass has
 // brought it, or it is a deletion from before the move, which left her free to set the key herself.
-func showsRuling(pass *logpb.Pass, key string, ruling *logpb.Ruling) bool {
+// At a rejoin only the second counts, since a moderator may have changed a ruling's value and kept its date.
+func showsRuling(admission *clusterpb.Admission, key string, ruling *logpb.Ruling) bool {
+	pass := admission.Pass
 	ofPass := pass.Decided.GetRulings()[key]
 	herOwn := ofPass.GetValue() == "" && !slices.Contains(pass.SignedKeys, key)
 	freedBefore := ruling.GetValue() == "" && ruling.GetCutoffUs() < pass.MovedUs
-	return ofPass.GetCutoffUs() == ruling.GetCutoffUs() || freedBefore && herOwn
+	justBrought := admission.Previous == nil && ofPass.GetCutoffUs() == ruling.GetCutoffUs()
+	return justBrought || freedBefore && herOwn
 }

@@ -86,7 +86,12 @@ func superseded(earlier *logpb.Override, admission *clusterpb.Admission) *logpb.
 	if familiar := sameGrants(admission.Grants, held) || earlier.Signed.GetHidden() && sameGrants(admission.Grants, earlier.Signed); familiar {
 		return nil
 	}
-	return &logpb.Override{Signed: admission.Grants, Superseded: &logpb.Superseded{Denials: denialsOf(earlier), IssuedUs: admission.IssuedUs, DecidedFor: held}}
+	return &logpb.Override{Signed: admission.Grants, Superseded: remainsOf(earlier, held, admission.IssuedUs)}
+}
+
+// remainsOf returns what is remembered of an override's changes, which were decided for some grants, once a newer token has ended them.
+func remainsOf(override *logpb.Override, held *signalpb.Grants, issuedUs int64) *logpb.Superseded {
+	return &logpb.Superseded{Denials: denialsOf(override), GivenUs: lastGiven(override), IssuedUs: issuedUs, DecidedFor: held}
 }
 
 // awaiting returns what is left of a room's own override, which may be nil, for somebody who is moved back there.
@@ -132,12 +137,13 @@ func arrivalGrants(brought *logpb.Former, own *logpb.Override, admission *cluste
 
 // standingChanges returns when a room itself set each grant that a pass has not reversed since. Its override may be nil.
 func standingChanges(own *logpb.Override, pass *logpb.Pass) map[string]int64 {
-	standing, elsewhere := joining.SetTimes(own), joining.SetTimes(pass.Decided.GetOverride())
+	standing, elsewhere := joining.SetTimes(own), pass.Decided.GetOverride()
+	givenHere, givenThere, setThere := given(own), lastGiven(elsewhere), joining.SetTimes(elsewhere)
 	maps.DeleteFunc(standing, func(grant string, us int64) bool {
-		value := func(o *logpb.Override) protoreflect.Value {
-			return o.Change.ProtoReflect().Get(joining.GrantField(grant))
+		reversed := givenThere[grant] > us
+		if givenHere[grant] != 0 {
+			reversed = givenThere[grant] == 0 && setThere[grant] > us
 		}
-		reversed := elsewhere[grant] > us && !value(own).Equal(value(pass.Decided.Override))
 		return reversed || slices.Contains(own.Brought, grant)
 	})
 	return standing
@@ -152,7 +158,7 @@ func continuedGrants(stay *logpb.Former, admission *clusterpb.Admission) (*signa
 		fewer := narrowed(signed, limit.Grants)
 		if override.GetChange() != nil && limit.IssuedUs > override.TimeUs && !sameGrants(fewer, signed) {
 			left := narrowed(changed(signed, change), limit.Grants)
-			return left, &logpb.Override{Signed: left, Superseded: &logpb.Superseded{Denials: denialsOf(override), IssuedUs: limit.IssuedUs, DecidedFor: signed}}
+			return left, &logpb.Override{Signed: left, Superseded: remainsOf(override, signed, limit.IssuedUs)}
 		}
 		signed = fewer
 	}
@@ -172,8 +178,8 @@ func predates(admission *clusterpb.Admission, ended *logpb.Superseded) bool {
 // denialsOf leaves out what an override gave, or an old token would bring back what the newer one took.
 func denialsOf(override *logpb.Override) *signalpb.GrantsChange {
 	denials := &signalpb.GrantsChange{}
-	proto.Merge(denials, override.Superseded.GetDenials())
-	proto.Merge(denials, override.Change)
+	proto.Merge(denials, override.GetSuperseded().GetDenials())
+	proto.Merge(denials, override.GetChange())
 	denials.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
 		if gives := field.Name() != "hidden"; value.Interface() == gives {
 			denials.ProtoReflect().Clear(field)
@@ -188,6 +194,17 @@ func given(override *logpb.Override) map[string]int64 {
 	times := joining.SetTimes(override)
 	for taken := range joining.SetTimes(&logpb.Override{Change: denialsOf(override)}) {
 		delete(times, taken)
+	}
+	return times
+}
+
+// lastGiven is given with the gifts that a token has ended, unless their grants have been set since.
+func lastGiven(override *logpb.Override) map[string]int64 {
+	times, setUs := given(override), joining.SetTimes(override)
+	for grant, us := range override.GetSuperseded().GetGivenUs() {
+		if _, set := setUs[grant]; !set {
+			times[grant] = us
+		}
 	}
 	return times
 }

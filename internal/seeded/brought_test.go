@@ -30,6 +30,22 @@ func TestABreakoutsTokenLiftsNoMuteOfTheClass(t *testing.T) {
 	})
 }
 
+func TestAMuteThatABreakoutLiftedStaysLiftedAfterAReloadThere(t *testing.T) {
+	atDesk(t, func(a *desk) {
+		b, ada := a.next("b"), a.join(a.follower("ada"))
+		a.about("ada", `grants{microphone:false message:false}`)
+		ada.sendTo(b)
+		b.about("ada", `grants{microphone:true}`)
+		ada = b.reloadAsModerator().sendTo(a)
+		expect(t, "she may talk, and write", fmt.Sprint(ada.mayTalk(), ada.attached.Grants.GetMessage()), "true false")
+
+		a.about("ada", `grants{microphone:false}`)
+		ada.sendTo(b)
+		a.w.Run(time.Second)
+		expect(t, "that also lifts the class's next mute", b.join(b.follower("ada")).sendTo(a).mayTalk(), false)
+	})
+}
+
 func TestABreakoutRevivesNoMuteThatTheClassHasEnded(t *testing.T) {
 	atDesk(t, func(a *desk) {
 		b, ada := a.next("b"), a.join(a.follower("ada"))
@@ -159,7 +175,6 @@ func TestComingThroughALobbyAgainShedsNoMute(t *testing.T) {
 }
 
 func TestAnOldDeletionErasesNoAttributeOfHerOwnAtARejoin(t *testing.T) {
-	knownbug.Expect(t, "her attributes: got map[]")
 	atDesk(t, func(a *desk) {
 		b := a.next("b")
 		first := a.raiseHandThatWasLoweredIn(b)

@@ -218,9 +218,7 @@ func TestTheAppCanFillASeatThatItHasJustEmptied(t *testing.T) {
 	})
 }
 
-// Hidden stays are not among the last to end, or an audience would push all others out of that list.
 func TestADeviceThatMissedAMoveGivesWayToAHiddenStayThatHasEnded(t *testing.T) {
-	knownbug.Expect(t, "her laptop gets in: got true")
 	atDesk(t, func(a *desk) {
 		b, laptop := a.next("b"), a.join(a.follower("ada"))
 		a.admin(`move{to:"b" everybody:true}`)

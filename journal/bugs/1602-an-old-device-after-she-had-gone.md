@@ -12,4 +12,4 @@
 
 **Cost.** 9 bytes for each of those stays.
 
-**Left.** That list has the last 1,024 stays, and none that was hidden.
+**Left.** That list has the last 1,024 stays. Hidden ones were left out until [1683](1683-what-two-fixes-of-moves-left.md).

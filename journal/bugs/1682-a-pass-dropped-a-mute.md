@@ -14,4 +14,4 @@
 
 **Cost.** A part of bug 1606 stays open.
 
-**Left.** An old deletion still erases an attribute of her own at a rejoin after the move, as it did before. `TestAnOldDeletionErasesNoAttributeOfHerOwnAtARejoin` is marked as expected to fail.
+**Left.** See [1684](1684-what-two-more-fixes-of-moves-left.md).

@@ -2367,7 +2367,9 @@ type Superseded struct {
 	Denials  *signalpb.GrantsChange `protobuf:"bytes,1,opt,name=denials,proto3" json:"denials,omitempty"`
 	IssuedUs int64                  `protobuf:"varint,2,opt,name=issued_us,json=issuedUs,proto3" json:"issued_us,omitempty"`
 	// Tells the tokens that share that iat apart: those with these grants are the older.
-	DecidedFor    *signalpb.Grants `protobuf:"bytes,3,opt,name=decided_for,json=decidedFor,proto3" json:"decided_for,omitempty"`
+	DecidedFor *signalpb.Grants `protobuf:"bytes,3,opt,name=decided_for,json=decidedFor,proto3" json:"decided_for,omitempty"`
+	// When they gave each grant, by its name. That gives nothing any more, and only outranks another room's earlier denial. From version 5.
+	GivenUs       map[string]int64 `protobuf:"bytes,230,rep,name=given_us,json=givenUs,proto3" json:"given_us,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2419,6 +2421,13 @@ func (x *Superseded) GetIssuedUs() int64 {
 func (x *Superseded) GetDecidedFor() *signalpb.Grants {
 	if x != nil {
 		return x.DecidedFor
+	}
+	return nil
+}
+
+func (x *Superseded) GetGivenUs() map[string]int64 {
+	if x != nil {
+		return x.GivenUs
 	}
 	return nil
 }
@@ -4056,7 +4065,9 @@ type Former struct {
 	// It has only been hidden or a guest, and nobody has admitted it. So it is a newcomer to a lock and the waiting room. From version 5.
 	Outsider bool `protobuf:"varint,230,opt,name=outsider,proto3" json:"outsider,omitempty"`
 	// Those of its token, while it is among the last to leave and has no override. From version 5.
-	Grants        *signalpb.Grants   `protobuf:"bytes,231,opt,name=grants,proto3" json:"grants,omitempty"`
+	Grants *signalpb.Grants `protobuf:"bytes,231,opt,name=grants,proto3" json:"grants,omitempty"`
+	// As in Credentials, while it is among the last to leave, if it was hidden and so has no Exit. From version 5.
+	WantedUs      int64              `protobuf:"varint,232,opt,name=wanted_us,json=wantedUs,proto3" json:"wanted_us,omitempty"`
 	Rulings       map[string]*Ruling `protobuf:"bytes,70,rep,name=rulings,proto3" json:"rulings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4223,6 +4234,13 @@ func (x *Former) GetGrants() *signalpb.Grants {
 		return x.Grants
 	}
 	return nil
+}
+
+func (x *Former) GetWantedUs() int64 {
+	if x != nil {
+		return x.WantedUs
+	}
+	return 0
 }
 
 func (x *Former) GetRulings() map[string]*Ruling {
@@ -4972,13 +4990,17 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\n" +
 	"SetUsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x9a\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x98\x02\n" +
 	"\n" +
 	"Superseded\x126\n" +
 	"\adenials\x18\x01 \x01(\v2\x1c.lantern.signal.GrantsChangeR\adenials\x12\x1b\n" +
 	"\tissued_us\x18\x02 \x01(\x03R\bissuedUs\x127\n" +
 	"\vdecided_for\x18\x03 \x01(\v2\x16.lantern.signal.GrantsR\n" +
-	"decidedFor\"z\n" +
+	"decidedFor\x12@\n" +
+	"\bgiven_us\x18\xe6\x01 \x03(\v2$.lantern.log.Superseded.GivenUsEntryR\agivenUs\x1a:\n" +
+	"\fGivenUsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"z\n" +
 	"\x06Ruling\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\tR\x05value\x12\x1b\n" +
 	"\tcutoff_us\x18\x02 \x01(\x03R\bcutoffUs\x12\x1e\n" +
@@ -5136,7 +5158,7 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"\toverruled\x18\x05 \x01(\bR\toverruled\"9\n" +
 	"\x05Break\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\x95\a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\xb3\a\n" +
 	"\x06Former\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x1b\n" +
 	"\tissued_us\x18\x02 \x01(\x03R\bissuedUs\x12\x1d\n" +
@@ -5161,7 +5183,8 @@ const file_logpb_entry_proto_rawDesc = "" +
 	"unanswered\x18: \x01(\bR\n" +
 	"unanswered\x12\x1b\n" +
 	"\boutsider\x18\xe6\x01 \x01(\bR\boutsider\x12/\n" +
-	"\x06grants\x18\xe7\x01 \x01(\v2\x16.lantern.signal.GrantsR\x06grants\x12:\n" +
+	"\x06grants\x18\xe7\x01 \x01(\v2\x16.lantern.signal.GrantsR\x06grants\x12\x1c\n" +
+	"\twanted_us\x18\xe8\x01 \x01(\x03R\bwantedUs\x12:\n" +
 	"\arulings\x18F \x03(\v2 .lantern.log.Former.RulingsEntryR\arulings\x1aB\n" +
 	"\x14AdminAttributesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -5240,7 +5263,7 @@ func file_logpb_entry_proto_rawDescGZIP() []byte {
 	return file_logpb_entry_proto_rawDescData
 }
 
-var file_logpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_logpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_logpb_entry_proto_goTypes = []any{
 	(*Entry)(nil),                 // 0: lantern.log.Entry
 	(*Moving)(nil),                // 1: lantern.log.Moving
@@ -5283,32 +5306,33 @@ var file_logpb_entry_proto_goTypes = []any{
 	(*Member)(nil),                // 38: lantern.log.Member
 	(*Movers_Mover)(nil),          // 39: lantern.log.Movers.Mover
 	nil,                           // 40: lantern.log.Override.SetUsEntry
-	nil,                           // 41: lantern.log.Former.AdminAttributesEntry
-	nil,                           // 42: lantern.log.Former.RulingsEntry
-	nil,                           // 43: lantern.log.Member.RulingsEntry
-	(*signalpb.Event)(nil),        // 44: lantern.signal.Event
-	(*signalpb.Transport)(nil),    // 45: lantern.signal.Transport
-	(*signalpb.Summary)(nil),      // 46: lantern.signal.Summary
-	(*signalpb.Participant)(nil),  // 47: lantern.signal.Participant
-	(*signalpb.Grants)(nil),       // 48: lantern.signal.Grants
-	(*signalpb.Freezes)(nil),      // 49: lantern.signal.Freezes
-	(*signalpb.Roster)(nil),       // 50: lantern.signal.Roster
-	(*adminpb.Recording)(nil),     // 51: lantern.admin.Recording
-	(*signalpb.Policy)(nil),       // 52: lantern.signal.Policy
-	(*signalpb.GrantsChange)(nil), // 53: lantern.signal.GrantsChange
-	(*signalpb.Guest)(nil),        // 54: lantern.signal.Guest
-	(*signalpb.Track)(nil),        // 55: lantern.signal.Track
-	(signalpb.End_Reason)(0),      // 56: lantern.signal.End.Reason
-	(*Worker)(nil),                // 57: lantern.log.Worker
-	(signalpb.Source)(0),          // 58: lantern.signal.Source
-	(*signalpb.Subscription)(nil), // 59: lantern.signal.Subscription
-	(signalpb.SlotKind)(0),        // 60: lantern.signal.SlotKind
+	nil,                           // 41: lantern.log.Superseded.GivenUsEntry
+	nil,                           // 42: lantern.log.Former.AdminAttributesEntry
+	nil,                           // 43: lantern.log.Former.RulingsEntry
+	nil,                           // 44: lantern.log.Member.RulingsEntry
+	(*signalpb.Event)(nil),        // 45: lantern.signal.Event
+	(*signalpb.Transport)(nil),    // 46: lantern.signal.Transport
+	(*signalpb.Summary)(nil),      // 47: lantern.signal.Summary
+	(*signalpb.Participant)(nil),  // 48: lantern.signal.Participant
+	(*signalpb.Grants)(nil),       // 49: lantern.signal.Grants
+	(*signalpb.Freezes)(nil),      // 50: lantern.signal.Freezes
+	(*signalpb.Roster)(nil),       // 51: lantern.signal.Roster
+	(*adminpb.Recording)(nil),     // 52: lantern.admin.Recording
+	(*signalpb.Policy)(nil),       // 53: lantern.signal.Policy
+	(*signalpb.GrantsChange)(nil), // 54: lantern.signal.GrantsChange
+	(*signalpb.Guest)(nil),        // 55: lantern.signal.Guest
+	(*signalpb.Track)(nil),        // 56: lantern.signal.Track
+	(signalpb.End_Reason)(0),      // 57: lantern.signal.End.Reason
+	(*Worker)(nil),                // 58: lantern.log.Worker
+	(signalpb.Source)(0),          // 59: lantern.signal.Source
+	(*signalpb.Subscription)(nil), // 60: lantern.signal.Subscription
+	(signalpb.SlotKind)(0),        // 61: lantern.signal.SlotKind
 }
 var file_logpb_entry_proto_depIdxs = []int32{
-	44,  // 0: lantern.log.Entry.event:type_name -> lantern.signal.Event
+	45,  // 0: lantern.log.Entry.event:type_name -> lantern.signal.Event
 	17,  // 1: lantern.log.Entry.opened:type_name -> lantern.log.Settings
 	18,  // 2: lantern.log.Entry.credentials:type_name -> lantern.log.Credentials
-	45,  // 3: lantern.log.Entry.transport:type_name -> lantern.signal.Transport
+	46,  // 3: lantern.log.Entry.transport:type_name -> lantern.signal.Transport
 	24,  // 4: lantern.log.Entry.keys:type_name -> lantern.log.Keys
 	25,  // 5: lantern.log.Entry.checkpoint:type_name -> lantern.log.Checkpoint
 	15,  // 6: lantern.log.Entry.presence:type_name -> lantern.log.Presence
@@ -5319,97 +5343,98 @@ var file_logpb_entry_proto_depIdxs = []int32{
 	1,   // 11: lantern.log.Entry.moving:type_name -> lantern.log.Moving
 	5,   // 12: lantern.log.Entry.tallies:type_name -> lantern.log.Tallies
 	4,   // 13: lantern.log.Entry.arrived:type_name -> lantern.log.Movers
-	46,  // 14: lantern.log.Entry.summaries:type_name -> lantern.signal.Summary
+	47,  // 14: lantern.log.Entry.summaries:type_name -> lantern.signal.Summary
 	35,  // 15: lantern.log.Entry.brought:type_name -> lantern.log.Former
-	47,  // 16: lantern.log.Entry.sender:type_name -> lantern.signal.Participant
+	48,  // 16: lantern.log.Entry.sender:type_name -> lantern.signal.Participant
 	13,  // 17: lantern.log.Entry.stays:type_name -> lantern.log.Stay
 	12,  // 18: lantern.log.Entry.saving:type_name -> lantern.log.Saving
 	7,   // 19: lantern.log.Entry.scene:type_name -> lantern.log.Scene
 	19,  // 20: lantern.log.Moving.override:type_name -> lantern.log.Override
-	47,  // 21: lantern.log.Pass.participant:type_name -> lantern.signal.Participant
-	48,  // 22: lantern.log.Pass.grants:type_name -> lantern.signal.Grants
+	48,  // 21: lantern.log.Pass.participant:type_name -> lantern.signal.Participant
+	49,  // 22: lantern.log.Pass.grants:type_name -> lantern.signal.Grants
 	35,  // 23: lantern.log.Pass.decided:type_name -> lantern.log.Former
 	2,   // 24: lantern.log.KeptPass.pass:type_name -> lantern.log.Pass
 	39,  // 25: lantern.log.Movers.people:type_name -> lantern.log.Movers.Mover
 	6,   // 26: lantern.log.Tallies.tallies:type_name -> lantern.log.Tally
-	49,  // 27: lantern.log.Tally.freezes:type_name -> lantern.signal.Freezes
-	50,  // 28: lantern.log.Scene.roster:type_name -> lantern.signal.Roster
-	51,  // 29: lantern.log.Recording.shown:type_name -> lantern.admin.Recording
-	52,  // 30: lantern.log.Saved.policy:type_name -> lantern.signal.Policy
+	50,  // 27: lantern.log.Tally.freezes:type_name -> lantern.signal.Freezes
+	51,  // 28: lantern.log.Scene.roster:type_name -> lantern.signal.Roster
+	52,  // 29: lantern.log.Recording.shown:type_name -> lantern.admin.Recording
+	53,  // 30: lantern.log.Saved.policy:type_name -> lantern.signal.Policy
 	10,  // 31: lantern.log.Saved.timeline:type_name -> lantern.log.Timeline
 	11,  // 32: lantern.log.Timeline.started:type_name -> lantern.log.Moment
 	11,  // 33: lantern.log.Timeline.detached:type_name -> lantern.log.Moment
 	11,  // 34: lantern.log.Timeline.ended:type_name -> lantern.log.Moment
 	11,  // 35: lantern.log.Timeline.configured:type_name -> lantern.log.Moment
 	9,   // 36: lantern.log.Saving.saved:type_name -> lantern.log.Saved
-	48,  // 37: lantern.log.Stay.grants:type_name -> lantern.signal.Grants
+	49,  // 37: lantern.log.Stay.grants:type_name -> lantern.signal.Grants
 	16,  // 38: lantern.log.Presence.absences:type_name -> lantern.log.Absence
-	48,  // 39: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
-	45,  // 40: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
+	49,  // 39: lantern.log.Credentials.grants:type_name -> lantern.signal.Grants
+	46,  // 40: lantern.log.Credentials.transport:type_name -> lantern.signal.Transport
 	19,  // 41: lantern.log.Credentials.override:type_name -> lantern.log.Override
-	48,  // 42: lantern.log.Override.signed:type_name -> lantern.signal.Grants
-	53,  // 43: lantern.log.Override.change:type_name -> lantern.signal.GrantsChange
-	48,  // 44: lantern.log.Override.decided_for:type_name -> lantern.signal.Grants
+	49,  // 42: lantern.log.Override.signed:type_name -> lantern.signal.Grants
+	54,  // 43: lantern.log.Override.change:type_name -> lantern.signal.GrantsChange
+	49,  // 44: lantern.log.Override.decided_for:type_name -> lantern.signal.Grants
 	20,  // 45: lantern.log.Override.superseded:type_name -> lantern.log.Superseded
 	40,  // 46: lantern.log.Override.set_us:type_name -> lantern.log.Override.SetUsEntry
-	53,  // 47: lantern.log.Superseded.denials:type_name -> lantern.signal.GrantsChange
-	48,  // 48: lantern.log.Superseded.decided_for:type_name -> lantern.signal.Grants
-	54,  // 49: lantern.log.Guest.guest:type_name -> lantern.signal.Guest
-	48,  // 50: lantern.log.Guest.grants:type_name -> lantern.signal.Grants
-	26,  // 51: lantern.log.Checkpoint.progress:type_name -> lantern.log.Progress
-	27,  // 52: lantern.log.Progress.slots:type_name -> lantern.log.Slot
-	30,  // 53: lantern.log.Progress.inbound:type_name -> lantern.log.Inbound
-	29,  // 54: lantern.log.Slot.media:type_name -> lantern.log.Block
-	29,  // 55: lantern.log.Slot.rtx:type_name -> lantern.log.Block
-	29,  // 56: lantern.log.Slot.rtcp:type_name -> lantern.log.Block
-	28,  // 57: lantern.log.Slot.mapping:type_name -> lantern.log.Mapping
-	17,  // 58: lantern.log.State.settings:type_name -> lantern.log.Settings
-	38,  // 59: lantern.log.State.members:type_name -> lantern.log.Member
-	55,  // 60: lantern.log.State.tracks:type_name -> lantern.signal.Track
-	37,  // 61: lantern.log.State.commands:type_name -> lantern.log.Command
-	56,  // 62: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
-	36,  // 63: lantern.log.State.removals:type_name -> lantern.log.Removal
-	35,  // 64: lantern.log.State.formers:type_name -> lantern.log.Former
-	52,  // 65: lantern.log.State.policy:type_name -> lantern.signal.Policy
-	22,  // 66: lantern.log.State.guests:type_name -> lantern.log.Guest
-	14,  // 67: lantern.log.State.arrivals:type_name -> lantern.log.Arrivals
-	34,  // 68: lantern.log.State.breaks:type_name -> lantern.log.Break
-	35,  // 69: lantern.log.State.decided:type_name -> lantern.log.Former
-	54,  // 70: lantern.log.State.returning:type_name -> lantern.signal.Guest
-	33,  // 71: lantern.log.State.predecessors:type_name -> lantern.log.Predecessor
-	35,  // 72: lantern.log.State.sleepers:type_name -> lantern.log.Former
-	32,  // 73: lantern.log.State.tenures:type_name -> lantern.log.Tenure
-	35,  // 74: lantern.log.State.continued:type_name -> lantern.log.Former
-	9,   // 75: lantern.log.State.saved:type_name -> lantern.log.Saved
-	8,   // 76: lantern.log.State.recordings:type_name -> lantern.log.Recording
-	3,   // 77: lantern.log.State.passes:type_name -> lantern.log.KeptPass
-	23,  // 78: lantern.log.State.stay_exits:type_name -> lantern.log.Exit
-	23,  // 79: lantern.log.State.guest_exits:type_name -> lantern.log.Exit
-	10,  // 80: lantern.log.State.timeline:type_name -> lantern.log.Timeline
-	57,  // 81: lantern.log.Predecessor.worker:type_name -> lantern.log.Worker
-	41,  // 82: lantern.log.Former.admin_attributes:type_name -> lantern.log.Former.AdminAttributesEntry
-	19,  // 83: lantern.log.Former.override:type_name -> lantern.log.Override
-	58,  // 84: lantern.log.Former.silenced:type_name -> lantern.signal.Source
-	48,  // 85: lantern.log.Former.grants:type_name -> lantern.signal.Grants
-	42,  // 86: lantern.log.Former.rulings:type_name -> lantern.log.Former.RulingsEntry
-	44,  // 87: lantern.log.Command.outcome:type_name -> lantern.signal.Event
-	47,  // 88: lantern.log.Member.participant:type_name -> lantern.signal.Participant
-	18,  // 89: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
-	59,  // 90: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
-	26,  // 91: lantern.log.Member.progress:type_name -> lantern.log.Progress
-	19,  // 92: lantern.log.Member.override:type_name -> lantern.log.Override
-	58,  // 93: lantern.log.Member.silenced:type_name -> lantern.signal.Source
-	58,  // 94: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
-	60,  // 95: lantern.log.Member.added_slots:type_name -> lantern.signal.SlotKind
-	6,   // 96: lantern.log.Member.tally:type_name -> lantern.log.Tally
-	43,  // 97: lantern.log.Member.rulings:type_name -> lantern.log.Member.RulingsEntry
-	21,  // 98: lantern.log.Former.RulingsEntry.value:type_name -> lantern.log.Ruling
-	21,  // 99: lantern.log.Member.RulingsEntry.value:type_name -> lantern.log.Ruling
-	100, // [100:100] is the sub-list for method output_type
-	100, // [100:100] is the sub-list for method input_type
-	100, // [100:100] is the sub-list for extension type_name
-	100, // [100:100] is the sub-list for extension extendee
-	0,   // [0:100] is the sub-list for field type_name
+	54,  // 47: lantern.log.Superseded.denials:type_name -> lantern.signal.GrantsChange
+	49,  // 48: lantern.log.Superseded.decided_for:type_name -> lantern.signal.Grants
+	41,  // 49: lantern.log.Superseded.given_us:type_name -> lantern.log.Superseded.GivenUsEntry
+	55,  // 50: lantern.log.Guest.guest:type_name -> lantern.signal.Guest
+	49,  // 51: lantern.log.Guest.grants:type_name -> lantern.signal.Grants
+	26,  // 52: lantern.log.Checkpoint.progress:type_name -> lantern.log.Progress
+	27,  // 53: lantern.log.Progress.slots:type_name -> lantern.log.Slot
+	30,  // 54: lantern.log.Progress.inbound:type_name -> lantern.log.Inbound
+	29,  // 55: lantern.log.Slot.media:type_name -> lantern.log.Block
+	29,  // 56: lantern.log.Slot.rtx:type_name -> lantern.log.Block
+	29,  // 57: lantern.log.Slot.rtcp:type_name -> lantern.log.Block
+	28,  // 58: lantern.log.Slot.mapping:type_name -> lantern.log.Mapping
+	17,  // 59: lantern.log.State.settings:type_name -> lantern.log.Settings
+	38,  // 60: lantern.log.State.members:type_name -> lantern.log.Member
+	56,  // 61: lantern.log.State.tracks:type_name -> lantern.signal.Track
+	37,  // 62: lantern.log.State.commands:type_name -> lantern.log.Command
+	57,  // 63: lantern.log.State.end_reason:type_name -> lantern.signal.End.Reason
+	36,  // 64: lantern.log.State.removals:type_name -> lantern.log.Removal
+	35,  // 65: lantern.log.State.formers:type_name -> lantern.log.Former
+	53,  // 66: lantern.log.State.policy:type_name -> lantern.signal.Policy
+	22,  // 67: lantern.log.State.guests:type_name -> lantern.log.Guest
+	14,  // 68: lantern.log.State.arrivals:type_name -> lantern.log.Arrivals
+	34,  // 69: lantern.log.State.breaks:type_name -> lantern.log.Break
+	35,  // 70: lantern.log.State.decided:type_name -> lantern.log.Former
+	55,  // 71: lantern.log.State.returning:type_name -> lantern.signal.Guest
+	33,  // 72: lantern.log.State.predecessors:type_name -> lantern.log.Predecessor
+	35,  // 73: lantern.log.State.sleepers:type_name -> lantern.log.Former
+	32,  // 74: lantern.log.State.tenures:type_name -> lantern.log.Tenure
+	35,  // 75: lantern.log.State.continued:type_name -> lantern.log.Former
+	9,   // 76: lantern.log.State.saved:type_name -> lantern.log.Saved
+	8,   // 77: lantern.log.State.recordings:type_name -> lantern.log.Recording
+	3,   // 78: lantern.log.State.passes:type_name -> lantern.log.KeptPass
+	23,  // 79: lantern.log.State.stay_exits:type_name -> lantern.log.Exit
+	23,  // 80: lantern.log.State.guest_exits:type_name -> lantern.log.Exit
+	10,  // 81: lantern.log.State.timeline:type_name -> lantern.log.Timeline
+	58,  // 82: lantern.log.Predecessor.worker:type_name -> lantern.log.Worker
+	42,  // 83: lantern.log.Former.admin_attributes:type_name -> lantern.log.Former.AdminAttributesEntry
+	19,  // 84: lantern.log.Former.override:type_name -> lantern.log.Override
+	59,  // 85: lantern.log.Former.silenced:type_name -> lantern.signal.Source
+	49,  // 86: lantern.log.Former.grants:type_name -> lantern.signal.Grants
+	43,  // 87: lantern.log.Former.rulings:type_name -> lantern.log.Former.RulingsEntry
+	45,  // 88: lantern.log.Command.outcome:type_name -> lantern.signal.Event
+	48,  // 89: lantern.log.Member.participant:type_name -> lantern.signal.Participant
+	18,  // 90: lantern.log.Member.credentials:type_name -> lantern.log.Credentials
+	60,  // 91: lantern.log.Member.subscriptions:type_name -> lantern.signal.Subscription
+	26,  // 92: lantern.log.Member.progress:type_name -> lantern.log.Progress
+	19,  // 93: lantern.log.Member.override:type_name -> lantern.log.Override
+	59,  // 94: lantern.log.Member.silenced:type_name -> lantern.signal.Source
+	59,  // 95: lantern.log.Member.silenced_before:type_name -> lantern.signal.Source
+	61,  // 96: lantern.log.Member.added_slots:type_name -> lantern.signal.SlotKind
+	6,   // 97: lantern.log.Member.tally:type_name -> lantern.log.Tally
+	44,  // 98: lantern.log.Member.rulings:type_name -> lantern.log.Member.RulingsEntry
+	21,  // 99: lantern.log.Former.RulingsEntry.value:type_name -> lantern.log.Ruling
+	21,  // 100: lantern.log.Member.RulingsEntry.value:type_name -> lantern.log.Ruling
+	101, // [101:101] is the sub-list for method output_type
+	101, // [101:101] is the sub-list for method input_type
+	101, // [101:101] is the sub-list for extension type_name
+	101, // [101:101] is the sub-list for extension extendee
+	0,   // [0:101] is the sub-list for field type_name
 }
 
 func init() { file_logpb_entry_proto_init() }
@@ -5454,7 +5479,7 @@ func file_logpb_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_logpb_entry_proto_rawDesc), len(file_logpb_entry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   44,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -51,6 +51,9 @@ func (e *Entrance) ApplyDeparture(m *logpb.Member) *logpb.Former {
 	added := e.placed(RecordOf(m), m)
 	if e.tracksIdentities() {
 		e.noteStayExit(m)
+		if m.Participant.GetGrants().GetHidden() {
+			added.WantedUs = m.Credentials.GetWantedUs()
+		}
 		if added.Outsider = outsider(m); m.Override == nil {
 			added.Grants = m.Credentials.GetGrants()
 		}
@@ -63,7 +66,7 @@ func (e *Entrance) remember(added *logpb.Former) {
 	excess := max(0, len(e.recent)+1-rememberedDepartures)
 	for _, departed := range e.recent[:excess] { // A log that an earlier release lowered can have several too many.
 		departed = proto.CloneOf(departed)
-		departed.Grants = nil
+		departed.Grants, departed.WantedUs = nil, 0
 		e.archive.add(departed)
 	}
 	e.recent = append(e.recent[excess:], added)

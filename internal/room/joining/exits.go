@@ -35,6 +35,9 @@ func (e *Entrance) lastWantedUs(identity string) int64 {
 	if m := e.present.Identified(identity); m != nil {
 		return m.Credentials.GetWantedUs()
 	}
+	if hiddenUs := e.RecentlyDeparted(identity).GetWantedUs(); hiddenUs != 0 {
+		return hiddenUs
+	}
 	for _, exit := range slices.Backward(e.stayExits) {
 		if exit.Identity == identity {
 			return exit.WantedUs
