@@ -1055,6 +1055,9 @@ components:
         id:
           description: The same in every delivery of the event, and rising as text for a room name, even across rooms that end and start again.
           type: string
+        piece:
+          $ref: '#/components/schemas/admin.Piece'
+          description: For a message.sent that is too large for one request, and so has only a part of the message's data.
         recording:
           $ref: '#/components/schemas/admin.Recording'
           description: For the types that begin with "recording.".
@@ -1090,6 +1093,18 @@ components:
           items:
             $ref: '#/components/schemas/signal.Track'
           type: array
+      type: object
+    admin.Piece:
+      description: Piece says which part of a message a notice has. All pieces have the same event.position.
+      properties:
+        number:
+          description: From 1.
+          format: int64
+          type: integer
+        of:
+          description: How many there are.
+          format: int64
+          type: integer
       type: object
     admin.RecordedFile:
       properties:

@@ -296,12 +296,20 @@ func (d decision) message(message *signalpb.AppMessage) *signalpb.Error {
 		return refuse(signalpb.Error_CODE_NOT_FOUND, "there is no participant %d", to)
 	}
 	if who := d.actor.GetParticipant(); message.GetTo() == 0 && d.Policy().GetMessageWebhooks() {
-		if size := len(protojson.MarshalOptions{}.Format(message)); size > maxWebhookMessage {
-			return refuse(signalpb.Error_CODE_LIMIT, "%v", tooLong("the message, as its webhook would have it,", size, maxWebhookMessage))
+		if err := CheckWebhookTopic(message.GetTopic()); err != nil {
+			return refuse(signalpb.Error_CODE_LIMIT, "%v", err)
 		}
 		d.entry.Sender = &signalpb.Participant{Id: who.GetId(), Identity: who.GetIdentity(), Name: who.GetName()}
 	}
 	d.entry.Event.Kind = &signalpb.Event_Message{Message: message}
+	return nil
+}
+
+// CheckWebhookTopic says why a message with this topic cannot be a webhook, if it cannot.
+func CheckWebhookTopic(topic string) error {
+	if size := len(protojson.MarshalOptions{}.Format(&signalpb.AppMessage{Topic: topic})); size > maxWebhookTopic {
+		return tooLong("the topic, as its webhook would have it,", size, maxWebhookTopic)
+	}
 	return nil
 }
 

@@ -33,8 +33,8 @@ const (
 
 	// MaxChannelMessage takes the place of MaxMessage for what a client sends over a data channel, which has no way to refuse one.
 	MaxChannelMessage = 65 << 10
-	// maxWebhookMessage is in JSON, and leaves the rest of a request for the sender and the envelope.
-	maxWebhookMessage = 58 << 10
+	// maxWebhookTopic is in JSON, and leaves the rest of a request for the sender, the envelope and a piece of the data.
+	maxWebhookTopic = 50 << 10
 
 	// SecretSize is the length of a resume secret.
 	SecretSize = 32

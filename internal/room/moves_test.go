@@ -41,3 +41,14 @@ func TestMovesAndWebhooksForMessagesWaitForTheUpgrade(t *testing.T) {
 		}
 	}
 }
+
+func TestWebhooksForMessagesCostALiveKitClientNoPacket(t *testing.T) {
+	s := roomOfFollowers(Version)
+	_, _ = joinWith(s, "cy", func(t *signalpb.Transport) { t.GatewayDtls = true })
+	ask(s, admin, parse(`grants{participant:3 message:true}`))
+	ask(s, admin, parse(`policy{message_webhooks:true}`))
+	message := &signalpb.AppMessage{Data: make([]byte, MaxChannelMessage)}
+	if entry := s.Request(3, 1, &signalpb.Change{Kind: &signalpb.Change_Message{Message: message}}); entry.GetSender() == nil {
+		t.Errorf("her largest packet has no webhook: %v", entry.GetEvent().GetRejected())
+	}
+}

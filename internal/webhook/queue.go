@@ -246,13 +246,12 @@ func (q *Queue) deliver(batch []Event) (err error) {
 	if q.sender.format != nil {
 		taken, err = q.sender.postEach(q.ctx, q.room, batch, &q.progress)
 	} else {
-		all := q.envelope()
-		for _, event := range batch {
-			all.Events = append(all.Events, event.Notice)
+		for _, request := range q.requests(batch) {
+			if err := q.sender.post(q.ctx, request); err != nil {
+				return err
+			}
 		}
-		if err = q.sender.post(q.ctx, all); err == nil {
-			taken = len(batch)
-		}
+		taken = len(batch)
 	}
 	if taken > 0 {
 		q.mu.Lock()

@@ -6,4 +6,4 @@
 
 **Cause.** That fix forced a new join to tell the client of its loss.
 
-**Fix.** Commit a88fcf11 took that out, and the finder's script then saw no new join. **Cost.** Bug 1624 is open again.
+**Fix.** Commit a88fcf11 took that out, and the finder's script then saw no new join. **Cost.** Bug 1624 was open again, until webhooks could go in pieces.

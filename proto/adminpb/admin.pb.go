@@ -1530,7 +1530,9 @@ type Notice struct {
 	// For participant.left.
 	Summary *signalpb.Summary `protobuf:"bytes,410,opt,name=summary,proto3" json:"summary,omitempty"`
 	// For room.ended, if anybody was still there.
-	Stays         *Stays `protobuf:"bytes,411,opt,name=stays,proto3" json:"stays,omitempty"`
+	Stays *Stays `protobuf:"bytes,411,opt,name=stays,proto3" json:"stays,omitempty"`
+	// For a message.sent that is too large for one request, and so has only a part of the message's data.
+	Piece         *Piece `protobuf:"bytes,412,opt,name=piece,proto3" json:"piece,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1628,6 +1630,68 @@ func (x *Notice) GetStays() *Stays {
 	return nil
 }
 
+func (x *Notice) GetPiece() *Piece {
+	if x != nil {
+		return x.Piece
+	}
+	return nil
+}
+
+// Piece says which part of a message a notice has. All pieces have the same event.position.
+type Piece struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From 1.
+	Number uint32 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	// How many there are.
+	Of            uint32 `protobuf:"varint,2,opt,name=of,proto3" json:"of,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Piece) Reset() {
+	*x = Piece{}
+	mi := &file_adminpb_admin_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Piece) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Piece) ProtoMessage() {}
+
+func (x *Piece) ProtoReflect() protoreflect.Message {
+	mi := &file_adminpb_admin_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Piece.ProtoReflect.Descriptor instead.
+func (*Piece) Descriptor() ([]byte, []int) {
+	return file_adminpb_admin_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Piece) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Piece) GetOf() uint32 {
+	if x != nil {
+		return x.Of
+	}
+	return 0
+}
+
 // Stays are those that a meeting's end has ended.
 type Stays struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1641,7 +1705,7 @@ type Stays struct {
 
 func (x *Stays) Reset() {
 	*x = Stays{}
-	mi := &file_adminpb_admin_proto_msgTypes[19]
+	mi := &file_adminpb_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1717,7 @@ func (x *Stays) String() string {
 func (*Stays) ProtoMessage() {}
 
 func (x *Stays) ProtoReflect() protoreflect.Message {
-	mi := &file_adminpb_admin_proto_msgTypes[19]
+	mi := &file_adminpb_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1730,7 @@ func (x *Stays) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stays.ProtoReflect.Descriptor instead.
 func (*Stays) Descriptor() ([]byte, []int) {
-	return file_adminpb_admin_proto_rawDescGZIP(), []int{19}
+	return file_adminpb_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Stays) GetSummaries() []*signalpb.Summary {
@@ -1816,7 +1880,7 @@ const file_adminpb_admin_proto_rawDesc = "" +
 	"\aWebhook\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12-\n" +
 	"\x06events\x18\x02 \x03(\v2\x15.lantern.admin.NoticeR\x06events\x12\x14\n" +
-	"\x05shard\x18\x03 \x01(\rR\x05shard\"\xea\x02\n" +
+	"\x05shard\x18\x03 \x01(\rR\x05shard\"\x97\x03\n" +
 	"\x06Notice\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12+\n" +
@@ -1826,7 +1890,11 @@ const file_adminpb_admin_proto_rawDesc = "" +
 	"\trecording\x18\x06 \x01(\v2\x18.lantern.admin.RecordingR\trecording\x124\n" +
 	"\x06sender\x18\xb4\x01 \x01(\v2\x1b.lantern.signal.ParticipantR\x06sender\x122\n" +
 	"\asummary\x18\x9a\x03 \x01(\v2\x17.lantern.signal.SummaryR\asummary\x12+\n" +
-	"\x05stays\x18\x9b\x03 \x01(\v2\x14.lantern.admin.StaysR\x05stays\"X\n" +
+	"\x05stays\x18\x9b\x03 \x01(\v2\x14.lantern.admin.StaysR\x05stays\x12+\n" +
+	"\x05piece\x18\x9c\x03 \x01(\v2\x14.lantern.admin.PieceR\x05piece\"/\n" +
+	"\x05Piece\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\rR\x06number\x12\x0e\n" +
+	"\x02of\x18\x02 \x01(\rR\x02of\"X\n" +
 	"\x05Stays\x125\n" +
 	"\tsummaries\x18\x01 \x03(\v2\x17.lantern.signal.SummaryR\tsummaries\x12\x18\n" +
 	"\aomitted\x18\x02 \x01(\rR\aomittedB.Z,github.com/lanternwork/lantern/proto/adminpbb\x06proto3"
@@ -1843,7 +1911,7 @@ func file_adminpb_admin_proto_rawDescGZIP() []byte {
 	return file_adminpb_admin_proto_rawDescData
 }
 
-var file_adminpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_adminpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_adminpb_admin_proto_goTypes = []any{
 	(*CreateRoom)(nil),            // 0: lantern.admin.CreateRoom
 	(*Rooms)(nil),                 // 1: lantern.admin.Rooms
@@ -1864,59 +1932,61 @@ var file_adminpb_admin_proto_goTypes = []any{
 	(*Error)(nil),                 // 16: lantern.admin.Error
 	(*Webhook)(nil),               // 17: lantern.admin.Webhook
 	(*Notice)(nil),                // 18: lantern.admin.Notice
-	(*Stays)(nil),                 // 19: lantern.admin.Stays
-	nil,                           // 20: lantern.admin.Status.WorkersEntry
-	(*signalpb.Policy)(nil),       // 21: lantern.signal.Policy
-	(*signalpb.Roster)(nil),       // 22: lantern.signal.Roster
-	(*signalpb.Participant)(nil),  // 23: lantern.signal.Participant
-	(*signalpb.Guest)(nil),        // 24: lantern.signal.Guest
-	(*signalpb.Connection)(nil),   // 25: lantern.signal.Connection
-	(*Recording)(nil),             // 26: lantern.admin.Recording
-	(*timestamppb.Timestamp)(nil), // 27: google.protobuf.Timestamp
-	(*signalpb.Track)(nil),        // 28: lantern.signal.Track
-	(*signalpb.Summary)(nil),      // 29: lantern.signal.Summary
-	(*signalpb.Event)(nil),        // 30: lantern.signal.Event
+	(*Piece)(nil),                 // 19: lantern.admin.Piece
+	(*Stays)(nil),                 // 20: lantern.admin.Stays
+	nil,                           // 21: lantern.admin.Status.WorkersEntry
+	(*signalpb.Policy)(nil),       // 22: lantern.signal.Policy
+	(*signalpb.Roster)(nil),       // 23: lantern.signal.Roster
+	(*signalpb.Participant)(nil),  // 24: lantern.signal.Participant
+	(*signalpb.Guest)(nil),        // 25: lantern.signal.Guest
+	(*signalpb.Connection)(nil),   // 26: lantern.signal.Connection
+	(*Recording)(nil),             // 27: lantern.admin.Recording
+	(*timestamppb.Timestamp)(nil), // 28: google.protobuf.Timestamp
+	(*signalpb.Track)(nil),        // 29: lantern.signal.Track
+	(*signalpb.Summary)(nil),      // 30: lantern.signal.Summary
+	(*signalpb.Event)(nil),        // 31: lantern.signal.Event
 }
 var file_adminpb_admin_proto_depIdxs = []int32{
-	21, // 0: lantern.admin.CreateRoom.policy:type_name -> lantern.signal.Policy
+	22, // 0: lantern.admin.CreateRoom.policy:type_name -> lantern.signal.Policy
 	2,  // 1: lantern.admin.Rooms.rooms:type_name -> lantern.admin.Room
-	22, // 2: lantern.admin.Room.roster:type_name -> lantern.signal.Roster
-	23, // 3: lantern.admin.Room.hidden:type_name -> lantern.signal.Participant
-	24, // 4: lantern.admin.Room.guests:type_name -> lantern.signal.Guest
-	25, // 5: lantern.admin.Room.connections:type_name -> lantern.signal.Connection
+	23, // 2: lantern.admin.Room.roster:type_name -> lantern.signal.Roster
+	24, // 3: lantern.admin.Room.hidden:type_name -> lantern.signal.Participant
+	25, // 4: lantern.admin.Room.guests:type_name -> lantern.signal.Guest
+	26, // 5: lantern.admin.Room.connections:type_name -> lantern.signal.Connection
 	3,  // 6: lantern.admin.Room.saved:type_name -> lantern.admin.SavedRoom
-	26, // 7: lantern.admin.Room.recordings:type_name -> lantern.admin.Recording
-	27, // 8: lantern.admin.Room.started:type_name -> google.protobuf.Timestamp
-	21, // 9: lantern.admin.SavedRoom.policy:type_name -> lantern.signal.Policy
-	27, // 10: lantern.admin.SavedRoom.expires:type_name -> google.protobuf.Timestamp
+	27, // 7: lantern.admin.Room.recordings:type_name -> lantern.admin.Recording
+	28, // 8: lantern.admin.Room.started:type_name -> google.protobuf.Timestamp
+	22, // 9: lantern.admin.SavedRoom.policy:type_name -> lantern.signal.Policy
+	28, // 10: lantern.admin.SavedRoom.expires:type_name -> google.protobuf.Timestamp
 	3,  // 11: lantern.admin.SavedRooms.rooms:type_name -> lantern.admin.SavedRoom
-	23, // 12: lantern.admin.Person.participant:type_name -> lantern.signal.Participant
-	28, // 13: lantern.admin.Person.tracks:type_name -> lantern.signal.Track
-	25, // 14: lantern.admin.Person.connection:type_name -> lantern.signal.Connection
-	29, // 15: lantern.admin.Person.summary:type_name -> lantern.signal.Summary
+	24, // 12: lantern.admin.Person.participant:type_name -> lantern.signal.Participant
+	29, // 13: lantern.admin.Person.tracks:type_name -> lantern.signal.Track
+	26, // 14: lantern.admin.Person.connection:type_name -> lantern.signal.Connection
+	30, // 15: lantern.admin.Person.summary:type_name -> lantern.signal.Summary
 	7,  // 16: lantern.admin.Log.entries:type_name -> lantern.admin.LogEntry
-	30, // 17: lantern.admin.LogEntry.event:type_name -> lantern.signal.Event
+	31, // 17: lantern.admin.LogEntry.event:type_name -> lantern.signal.Event
 	8,  // 18: lantern.admin.LogEntry.claim:type_name -> lantern.admin.Claim
-	29, // 19: lantern.admin.LogEntry.summary:type_name -> lantern.signal.Summary
-	27, // 20: lantern.admin.Claim.time:type_name -> google.protobuf.Timestamp
+	30, // 19: lantern.admin.LogEntry.summary:type_name -> lantern.signal.Summary
+	28, // 20: lantern.admin.Claim.time:type_name -> google.protobuf.Timestamp
 	11, // 21: lantern.admin.Workers.workers:type_name -> lantern.admin.Worker
 	14, // 22: lantern.admin.Status.shards:type_name -> lantern.admin.Shard
-	20, // 23: lantern.admin.Status.workers:type_name -> lantern.admin.Status.WorkersEntry
+	21, // 23: lantern.admin.Status.workers:type_name -> lantern.admin.Status.WorkersEntry
 	13, // 24: lantern.admin.Status.upgrade:type_name -> lantern.admin.Upgrade
 	15, // 25: lantern.admin.Shard.nodes:type_name -> lantern.admin.Node
 	18, // 26: lantern.admin.Webhook.events:type_name -> lantern.admin.Notice
-	30, // 27: lantern.admin.Notice.event:type_name -> lantern.signal.Event
-	27, // 28: lantern.admin.Notice.time:type_name -> google.protobuf.Timestamp
-	26, // 29: lantern.admin.Notice.recording:type_name -> lantern.admin.Recording
-	23, // 30: lantern.admin.Notice.sender:type_name -> lantern.signal.Participant
-	29, // 31: lantern.admin.Notice.summary:type_name -> lantern.signal.Summary
-	19, // 32: lantern.admin.Notice.stays:type_name -> lantern.admin.Stays
-	29, // 33: lantern.admin.Stays.summaries:type_name -> lantern.signal.Summary
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	31, // 27: lantern.admin.Notice.event:type_name -> lantern.signal.Event
+	28, // 28: lantern.admin.Notice.time:type_name -> google.protobuf.Timestamp
+	27, // 29: lantern.admin.Notice.recording:type_name -> lantern.admin.Recording
+	24, // 30: lantern.admin.Notice.sender:type_name -> lantern.signal.Participant
+	30, // 31: lantern.admin.Notice.summary:type_name -> lantern.signal.Summary
+	20, // 32: lantern.admin.Notice.stays:type_name -> lantern.admin.Stays
+	19, // 33: lantern.admin.Notice.piece:type_name -> lantern.admin.Piece
+	30, // 34: lantern.admin.Stays.summaries:type_name -> lantern.signal.Summary
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_adminpb_admin_proto_init() }
@@ -1943,7 +2013,7 @@ func file_adminpb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_adminpb_admin_proto_rawDesc), len(file_adminpb_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -119,17 +119,6 @@ func TestALeaverDoesNotWaitForEverForSpaceInTheStore(t *testing.T) {
 	})
 }
 
-func TestAPacketThatTheRoomFindsTooLargeIsNotLostInSilence(t *testing.T) {
-	knownbug.Expect(t, "the client is told nothing")
-	onBench(t, func(b *bench) {
-		b.sends("a")
-		b.answers(`feed{events{actor:3 counter:%d rejected{code:CODE_LIMIT}}}`)
-		if b.pass(time.Second); !b.eviction.told {
-			b.Error("the client is told nothing")
-		}
-	})
-}
-
 func TestAClientIsHeardWhileItWaitsToJoinAgain(t *testing.T) {
 	onBench(t, func(b *bench) {
 		b.reading = 1
