@@ -188,6 +188,9 @@ func (i *ice) receive(m *stun.Message, from netip.AddrPort, now time.Duration) b
 	c, answered := i.t.c, i.outstanding[n]
 	firstGotThrough := n == 0 && i.tries <= maxOutstanding && !i.selected.IsValid()
 	i.rtt, i.trips = smooth(i.rtt, now-answered.at), [2]time.Duration{now - answered.at, i.trips[0]}
+	if i.doubted != 0 && i.tries > 1 {
+		i.doubted = now // No report has gone out while checks were unanswered, so that time is no reason to back off.
+	}
 	if i.connect(from, now); !answered.nominates {
 		i.check(now)
 	}

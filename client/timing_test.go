@@ -5,7 +5,10 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"github.com/lanternwork/lantern/internal/knownbug"
 )
 
 func TestTimeoutsAreThoseOfTheProtocol(t *testing.T) {
@@ -41,4 +44,49 @@ func TestWaitsAreSpreadOverTheirRanges(t *testing.T) {
 			t.Errorf("after %s the waits are from %v to %v, want %v to %v", name, least, most, c.least, c.most)
 		}
 	}
+}
+
+// hearSomeSound gives the client a flow of media, which then stops.
+func (r *rig) hearSomeSound() {
+	for index := range uint64(30) {
+		time.Sleep(20 * time.Millisecond)
+		r.arrive(r.audio(1, index))
+	}
+}
+
+// answerAfter waits, and answers a check if one is open. It returns the time until the next, whose answer brings the next report.
+func (r *rig) answerAfter(wait time.Duration) (next time.Duration) {
+	time.Sleep(wait)
+	synctest.Wait()
+	var open bool
+	if r.step(func(time.Duration) { open = len(r.transport.ice.outstanding) > 0 }); open {
+		r.answerCheck(1)
+	}
+	r.step(func(now time.Duration) { next = r.transport.ice.checkAt - now })
+	return next
+}
+
+// A drain's successor drops the first report after its stall, so the media waits for the second.
+func TestAWorkerThatWakesSoonGetsASecondReport(t *testing.T) {
+	inCall(t, func(r *rig) {
+		r.hearSomeSound()
+		if next := r.answerAfter(1600 * time.Millisecond); next > silence {
+			r.t.Errorf("the second report follows after %v", next)
+		}
+	})
+}
+
+// The old owner answers the checks meanwhile.
+func TestASuccessorThatStalledAloneSoonGetsAReport(t *testing.T) {
+	knownbug.Expect(t, "between two reports")
+	inCall(t, func(r *rig) {
+		r.hearSomeSound()
+		longest := r.answerAfter(silence)
+		for range 300 {
+			longest = max(longest, r.answerAfter(10*time.Millisecond))
+		}
+		if longest > silence {
+			r.t.Errorf("%v pass between two reports", longest)
+		}
+	})
 }
