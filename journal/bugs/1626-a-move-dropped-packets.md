@@ -10,3 +10,5 @@
 
 **Still open.** What has not committed at the move is lost: one commit's worth, or more if she sends above her rate. Saving it needs a move in two steps, in which the room waits for her gateway. We did not try that.
 `TestAMoveLosesNoPacketThatTheGatewayHasAcknowledged` is expected to fail.
+
+**A second look** weighed taking messages from a stay that has ended. Every client would then get a message whose sender has left, which livekit-client shows as the app server's ([bug 1920](1920-a-leavers-packet-has-no-sender.md)). Nothing was built.

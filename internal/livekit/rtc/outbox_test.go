@@ -2,14 +2,18 @@ package rtc
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lanternwork/lantern/internal/gateway/session"
 	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/livekitpb"
+	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
 func onBench(t *testing.T, test func(*bench)) {
@@ -136,6 +140,26 @@ func TestAMoveLosesNoPacketThatTheGatewayHasAcknowledged(t *testing.T) {
 		b.sends("a")
 		if b.roomSays(`closed{code:CODE_GONE} pass:"pass"`); b.ending != nil && !b.messages.outbox.empty() {
 			b.Errorf("her call has ended with %d packets: %s", len(b.messages.outbox.letters), b.ending.why)
+		}
+	})
+}
+
+// livekit-client looks a packet's sender up in its roster, and takes one that it does not find for the app's server.
+func TestAMissedPacketComesFromSomebodyWhomTheClientKnows(t *testing.T) {
+	knownbug.Expect(t, "of whom the client was never told")
+	onBench(t, func(b *bench) {
+		b.missed = b.messagesFor(9, parse(&signalpb.Feed{}, `events{actor:7 message{}} events{left{participant:7 identity:"cynthia"}}`).Events)
+		for _, event := range b.missed {
+			b.messages.fromRoom(event)
+		}
+		b.settle()
+		packet := new(livekitpb.DataPacket)
+		if err := proto.Unmarshal(b.messages.held[0], packet); err != nil {
+			b.Fatal(err)
+		}
+		isSender := func(p *livekitpb.ParticipantInfo) bool { return p.GetIdentity() == packet.GetParticipantIdentity() }
+		if !slices.ContainsFunc(b.news.describeOthers(), isSender) {
+			b.Errorf("the packet is from %q, of whom the client was never told", packet.GetParticipantIdentity())
 		}
 	})
 }
