@@ -47,3 +47,14 @@ That overload caused the two wrong runs is inferred. The first patch has the thr
 | The five that are named above as left failing | They expect a rule that has changed |
 | `client/clipped`, `client/recorder-blocked`, `hosts/recorder-hangup` | They run the deleted example recorder |
 | `scenario/two-zones-cut`, `full-fleet-kill` and `brownout-and-kill` | They need far more than three cores |
+
+## The probes of browsers, hosts and the SDK, on 74ec3b63
+
+53 were played, up to three at once on four cores. 50 were right, and three could not run.
+
+| Probes | Result |
+| --- | --- |
+| The eleven of `hosts` | Right, with the last release's `examples/recorder` put back for their build |
+| `sdk/publish-alone` | It was played without the first patch, and did not get its precondition |
+| `calls/share`, `calls/pip` | They crashed with no verdict. The first needs Xvfb, which was not installed. We did not read the second's log |
+| The other 39, with `video/padding` and `video/dom` | Right |

@@ -19,6 +19,7 @@ A browser that only talks took 2.4 s from the worker's last report to know that 
 The new connection comes on top of that, so a loss just after a report can still cost a little over 2 s.
 
 **Left.** A browser whose uplink alone is blocked takes about 5 s, and has a marked test in `media.test.ts`. The room's word takes 1.5 s by itself, so no shorter wait in the SDK would meet 2 s.
+The lone talker has a marked test there too. With a round trip of 80 ms, she has not asked for a relay after 1.6 s, which leaves too little time to connect.
 Somebody who only watches loses nothing until the worker stops sending.
 
 **Tests.** `TestATalkerWhoseUplinkAloneIsBlockedTurnsToARelay`, and "a browser that still hears its worker, but is not heard, moves to TCP", which took 12.2 s without the fix.

@@ -10,3 +10,14 @@
 | "a publisher learns that it may send all of its layers" | Chromium's estimate was 319 kbit/s after 20 s, with no loss. Not traced | None |
 
 All five tests of `standby.test.ts`, which share one call, failed once while two other browser suites ran on the same four cores with that much stolen. That was not traced. They passed in the two runs that had no other suite beside them.
+
+## A second look
+
+Both of the untraced tests were played with a log of each step, on four cores with 30% stolen and two other clusters beside them. Neither test was changed.
+
+**Firefox's new address** cost 1.0 to 1.7 s in six runs, so the failure did not return. The SDK dialled again after 0.6 to 0.9 s, and began its ICE restart after 0.7 to 1.2 s.
+Firefox then took 0.2 to 0.4 s to negotiate. A long stall in any of these steps would pass the limit.
+
+**Chromium's estimate stuck in all three runs,** at 449, 1,291 and 455 kbit/s. It rose by about 8% a second for 6 s, and then stood still for the remaining 19 s.
+Our guess is that stalls spoil its first probes, and that the test's camera, at five frames a second, sends too little to raise the estimate afterwards. We did not check that, or whether a real camera is affected.
+This is open, and has no marked test.

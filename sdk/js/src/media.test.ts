@@ -89,6 +89,41 @@ test("a browser whose uplink alone is blocked asks for a relay within two second
   knownBug(/to be called at least once/, () => expect(request).toHaveBeenCalled());
 });
 
+test("a lone talker who loses her UDP asks for a relay in time to be heard within two seconds (known bug)", async () => {
+  vi.useFakeTimers();
+  onTestFinished(() => void vi.useRealTimers());
+  const roundTripMs = 80;
+  const route = create(RouteSchema, { addresses: ["worker:1"], relayAddresses: ["relay:1"], transport: 1n });
+  const request = vi.fn(() => ({ decided: Promise.resolve({}) }));
+  const send = ({ value }: { value: { probe?: boolean } }) => {
+    if (value.probe) setTimeout(() => media.route({ ...route, probed: true }), roundTripMs);
+  };
+  const session = { request, send, reportAtBeat: vi.fn() } as unknown as Session;
+  const listener = { stateChanged: () => {} } as MediaListener;
+  const media = new Media(session, { transport: {} } as Blueprint, "all", listener);
+  const pair = { type: "candidate-pair", bytesReceived: 0 };
+  media.peer = {
+    secured: true,
+    route,
+    follow: async () => {},
+    steering: { astray: async () => false },
+    connection: { getStats: async () => new Map([["pair", pair]]) },
+  } as unknown as Peer;
+  setInterval(() => media.checkReach(false), 100);
+  for (let reports = 0; reports < 5; reports++) {
+    await vi.advanceTimersByTimeAsync(1000);
+    pair.bytesReceived++;
+  }
+  expect(request).not.toHaveBeenCalled();
+
+  // The request, TCP and ICE take a round trip each, and DTLS takes two.
+  const connectingMs = 5 * roundTripMs;
+  await vi.advanceTimersByTimeAsync(2000 - connectingMs);
+  knownBug(/to be called at least once/, () => expect(request).toHaveBeenCalled());
+  await vi.advanceTimersByTimeAsync(connectingMs);
+  expect(request.mock.calls).toMatchObject([[{ case: "reconnect", value: { relayed: true } }]]);
+});
+
 test.each([
   ["relay:1", 1],
   ["worker:1", 0],
