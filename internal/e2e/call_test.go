@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -107,9 +106,6 @@ type person struct {
 	played    map[view]int
 	past      map[uint32]uint32 // by track, the frame number up to which none may be played again
 	repaired  int
-
-	// overtakers is that of each playback.
-	overtakers atomic.Int64
 }
 
 // view is a layer of a track under an epoch.
@@ -338,7 +334,6 @@ func (p *person) frame(f *client.Frame) {
 	if p.slots[key] == nil {
 		p.slots[key] = new(playback)
 	}
-	p.slots[key].overtakers = int(p.overtakers.Load())
 	s, err := p.slots[key].play(f)
 	if err != nil {
 		p.t.Errorf("%s, %+v: %v", p.name, f.Origin, err)

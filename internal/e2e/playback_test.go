@@ -18,8 +18,6 @@ type playback struct {
 	frames []stampedFrame
 	// skips counts the frames that are missing between two of one track.
 	skips int
-	// overtakers is how many frames of sound may pass an earlier one, in a call whose packets can take two paths.
-	overtakers int
 }
 
 type stampedFrame struct {
@@ -45,17 +43,13 @@ func (p *playback) play(f *client.Frame) (stamp, error) {
 	return s, err
 }
 
-// placeOf puts a frame last, unless it is fetched sound that live sound of the same epoch has overtaken, or sound that took a slower path.
+// placeOf puts a frame last, unless it is fetched sound that live sound of the same epoch has overtaken.
 func (p *playback) placeOf(f stampedFrame) int {
 	place := len(p.frames)
-	if f.Video {
+	if f.Video || p.before(place-fetchedFrames).Epoch == f.Epoch {
 		return place
 	}
-	earliest := 0
-	if p.before(place-fetchedFrames).Epoch == f.Epoch {
-		earliest = place - p.overtakers
-	}
-	for place > earliest && p.before(place).Origin == f.Origin && p.before(place).number > f.number {
+	for p.before(place).Origin == f.Origin && p.before(place).number > f.number {
 		place--
 	}
 	return place
@@ -122,24 +116,6 @@ func TestPlaybackTakesLateSoundOnlyInItsOwnHole(t *testing.T) {
 		}
 		if c.taken != (err == nil) || c.taken && slot.skips != 2 {
 			t.Errorf("a frame that comes %s gives %v, with %d skips", name, err, slot.skips)
-		}
-	}
-}
-
-func TestPlaybackLetsOnlySoManyFramesOvertakeOne(t *testing.T) {
-	for ahead, taken := range map[uint32]bool{2: true, 3: false} {
-		slot, late := playback{overtakers: 2}, uint32(2*fetchedFrames)
-		play := func(number uint32) error {
-			_, err := slot.play(&client.Frame{Origin: client.Origin{Epoch: 1, Track: 1, SSRC: 1}, Timestamp: number, Data: stamp{1, 0, number}.frame(false)})
-			return err
-		}
-		for number := uint32(1); number <= late+ahead; number++ {
-			if number != late && play(number) != nil {
-				t.Fatalf("frame %d is refused", number)
-			}
-		}
-		if err := play(late); taken != (err == nil) {
-			t.Errorf("a frame that %d others have passed gives %v", ahead, err)
 		}
 	}
 }

@@ -17,3 +17,6 @@ A drain is void only if a worker has logged 300 ms or more, and a core was stopp
 
 **A second cause.** The viewer's test then failed in 1 of 30 runs, with two audio frames swapped. We infer that they went through two relays, one of which was handing over to the other. No promise covers the order of such packets.
 In that test alone, a frame of sound may now fill its own hole behind up to 25 others. A repeat, a wrong timestamp or another epoch still fails.
+
+**Both changes to the tests were undone.** The viewer's test let sound come up to 25 frames out of order, and both played a round again after a stall, so they were not as strict as before.
+The two tests stand as they were, and can still fail when the host stops a worker for over 300 ms.

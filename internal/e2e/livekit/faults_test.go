@@ -8,8 +8,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -18,7 +16,6 @@ import (
 
 	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/livekit/access"
-	"github.com/lanternwork/lantern/internal/media/plane"
 	"github.com/lanternwork/lantern/internal/sim/standstill"
 )
 
@@ -155,28 +152,6 @@ func (s *studio) serving(role cluster.Role) *cluster.Process {
 	}
 }
 
-var stallLine = regexp.MustCompile(`(?m)^time=(\S+) .*(?:loop was held up|worker stood still)" for=(\S+)`)
-
-// hostStalledAWorker reports that a worker has logged a stall which silences it, and that a core was stopped for most of that time.
-func (s *studio) hostStalledAWorker(stops []standstill.Span) bool {
-	for _, worker := range s.cluster.Processes(cluster.Worker) {
-		log, err := os.ReadFile(worker.Log())
-		s.check(err)
-		for _, line := range stallLine.FindAllStringSubmatch(string(log), -1) {
-			logged, timeErr := time.Parse(time.RFC3339, line[1])
-			length, lengthErr := time.ParseDuration(line[2])
-			s.check(errors.Join(timeErr, lengthErr))
-			explains := func(stop standstill.Span) bool {
-				return stop.To.Sub(stop.From) > length/2 && stop.From.Before(logged) && stop.To.After(logged.Add(-length))
-			}
-			if length >= plane.StallTimeout && slices.ContainsFunc(stops, explains) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 func TestACallSurvivesItsWorkers(t *testing.T) {
 	each(t, defaults, func(t *testing.T, kind sdk) {
 		s := newStudio(t, relayed)
@@ -185,17 +160,10 @@ func TestACallSurvivesItsWorkers(t *testing.T) {
 		// Pictures are timed as they are shown, so their gaps also hold the stalls of a client's codecs on a busy machine.
 		// So the middle drain is held to the bound with its pictures, and every drain with its sound, and by losing no packet.
 		var drains []time.Duration
-		for round := 0; len(drains) < 5; round++ {
-			if round == 15 {
-				t.Fatalf("the host has stalled a worker in all but %d of %d drains", len(drains), round)
-			}
+		for range 5 {
 			machine, before := standstill.Watch(t), s.losses(ada)
 			stops, from := standstill.WatchCores(t), time.Now()
 			lost := s.suffer(ada, drain)
-			// P3 then has the worker wait for her next packet, so the gap says nothing about the drain.
-			if lost.longest() < crashBound && s.hostStalledAWorker(stops()) {
-				continue
-			}
 			// A host may stop only one core. The stops of all cores together would cover any gap, so only the longest counts.
 			running := gapsBetween(&ada.person, &s.host.person, from, stops()...)
 			silence := min(lost.sound-machine.Total(), running.sound)
