@@ -1,0 +1,11 @@
+# 1900: until its first join, a room takes its shard's clock for the time of day
+
+**Found by** a model that tested the core with wrong clocks.
+
+**How it showed.** A shard was founded while its machines' clocks were wrong, and they were then set right. The shard keeps that error.
+The app made a room and removed somebody before anybody had joined. With the shard 3 s behind, her old token still got her in. With it 3 s ahead, a new token was barred. Each showed in 15 of 15 rooms.
+With the shard 40 s ahead, a locked breakout turned 21 of 21 movers away. Rooms of another shard were right, and so was a control with an error of 1 ms.
+
+**The cause,** from reading. Only the entry of a join or a guest sets `Entrance.clockSkewUs`, so `Cutoff` and `WallUs` use the shard's clock uncorrected until then.
+
+**The bug is open.** No fix was tried, and it has no test. The fix to try is to log the gateway's skew with admin commands too, and to judge a join by the skew that it brings.
