@@ -423,3 +423,20 @@ func TestOpusFramesThatAreTooShortForTheLimitAreReported(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEncodersShortOpusFramesAreHeard(t *testing.T) {
+	knownbug.Expect(t, "frames were heard")
+	const fiveMilliseconds, frames, untilChosen = 0xe8, 2000, 40
+	s := newStudio(t)
+	voice, listener := s.join(0, encoder).publish(microphone), s.join(0)
+	for range frames {
+		voice.send(voice.next(rtp.Header{Timestamp: s.ticks(48)}, bytes.Repeat([]byte{fiveMilliseconds}, 60)))
+		s.wait(5 * ms)
+	}
+	switch heard := len(listener.from(voice)); {
+	case heard == 0:
+		t.Error("the voice was never chosen as a talker")
+	case heard < frames-untilChosen:
+		t.Errorf("%d of %d frames were heard", heard, frames)
+	}
+}

@@ -6,6 +6,7 @@
 
 **Cause.** Its count of packets falls short of its indexes for good, so its reports are not believed.
 
-**Not built.** The owner could raise the stream's first index by each shortfall. But a sender that skips once is likely to do so again while the owner cannot log, and each such number would let one more packet be replayed.
+**Tried.** The owner raised the stream's first index by a shortfall that two reports shared, if the count had risen between them. In the forwarder's tests nothing was then lost or replayed, unless the skip came just before the pause.
+That came too late to be tried on real processes, so it was left out. It also has a cost: a sender that skips once is likely to do so again while the owner cannot log, and each such number would let one more packet be replayed.
 
 **Test.** `TestAPausedStreamThatOnceSkippedNumbersLosesLittleInACrash` is expected to fail.

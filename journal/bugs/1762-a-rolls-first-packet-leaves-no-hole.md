@@ -7,7 +7,7 @@
 **Cause,** from the three tapes. Each slot had just rolled to a new SSRC, and the audit held up the first packet on that, which begins the keyframe. Nobody asks for what lies before the first packet that they got.
 [Bug 680](680-pictures-after-a-crash-with-loss.md) was the same mistake after a crash's jump. This may also explain bug 876, and the gaps of 225 and 330 ms in [bug 1136](1136-late-after-an-outage.md), whose records are gone.
 
-The tapes also show that a roll sends its keyframe under both SSRCs, so that the viewer is handed that frame twice. We did not look into that.
+The tapes also show that a roll sends its keyframe under both SSRCs, so that the viewer is handed that frame twice. By our reading that follows from the design: the old SSRC plays on until the client confirms, and the new one starts from the cached keyframe.
 
 **Fix.** One packet of padding goes on the new SSRC ahead of the keyframe. The freeze now needs both to be lost.
 
