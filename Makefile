@@ -58,6 +58,7 @@ node-modules:
 lint: $(GOLANGCI_LINT)
 	go vet -tags faults,libsrtp,mutants ./...
 	$(GOLANGCI_LINT) run --allow-parallel-runners
+	go test -count 1 ./internal/style
 
 lint-sdk: node-modules
 	$(MAKE) -C sdk/js lint

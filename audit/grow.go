@@ -21,14 +21,16 @@ func (o options) grow(ctx context.Context, dir string) (int, error) {
 		return aborted, err
 	}
 	held, err := growth.Run(ctx, servers, key, recorder, o.Seed)
-	if servers.Stop(); err != nil {
+	servers.Stop()
+	if err != nil {
 		return aborted, err
 	}
 	if !held {
 		fmt.Printf("\nBROKEN (seed %d)\n", o.Seed)
 		return broken, nil
 	}
-	if fmt.Printf("\nPASSED (seed %d)\n", o.Seed); o.Keep {
+	fmt.Printf("\nPASSED (seed %d)\n", o.Seed)
+	if o.Keep {
 		return passed, nil
 	}
 	return passed, os.RemoveAll(dir)

@@ -32,7 +32,8 @@ type dialer struct {
 // gateway gets one try without a wait, unless a refusal asks for one.
 func (d *dialer) pause(err error, now time.Duration) time.Duration {
 	if refusal, ok := errors.AsType[*Error](err); ok && refusal.Temporary() {
-		if d.refusals++; d.refusals == 1 {
+		d.refusals++
+		if d.refusals == 1 {
 			d.refusedAt = now
 		}
 		if refusal == errPassedOn && d.refusals <= joinProbes {
@@ -40,7 +41,8 @@ func (d *dialer) pause(err error, now time.Duration) time.Duration {
 		}
 		return Backoff(d.refusals, err)
 	}
-	if d.failures++; d.failures > len(d.urls) {
+	d.failures++
+	if d.failures > len(d.urls) {
 		return Backoff(d.failures-len(d.urls), err)
 	}
 	return 0

@@ -33,7 +33,8 @@ func (r *rig) until(holds func() bool) time.Duration {
 	r.t.Helper()
 	began := time.Now()
 	for synctest.Wait(); !holds(); synctest.Wait() {
-		if time.Sleep(10 * time.Millisecond); time.Since(began) > time.Minute {
+		time.Sleep(10 * time.Millisecond)
+		if time.Since(began) > time.Minute {
 			r.t.Fatal("waited for a minute")
 		}
 	}
@@ -71,7 +72,8 @@ func TestASlowGatewayIsKeptUntilAnotherAnswers(t *testing.T) {
 		r.wantGiven("epoch 1 frame 1", "epoch 1 frame 2", "event 11")
 		time.Sleep(2 * beatInterval)
 		dials := r.tally().dials
-		if time.Sleep(time.Minute); r.conn() != first || r.tally().dials != dials {
+		time.Sleep(time.Minute)
+		if r.conn() != first || r.tally().dials != dials {
 			r.t.Error("the client went on dialling after its gateway had recovered")
 		}
 	})
@@ -136,7 +138,8 @@ func TestABacklogOnAThinLinkIsReadThoughARequestWaitsBehindIt(t *testing.T) {
 				r.attach(1, false)
 			}
 			// What the link held already comes sooner.
-			if time.Sleep(eachFeed - time.Duration(position%2)*250*time.Millisecond); r.conn() == conn {
+			time.Sleep(eachFeed - time.Duration(position%2)*250*time.Millisecond)
+			if r.conn() == conn {
 				r.feed(1, position, position)
 				position++
 			}
@@ -173,7 +176,8 @@ func TestAQuietClientWithoutSignallingShowsThatItIsPresent(t *testing.T) {
 		_ = r.conn().Close()
 		for range 24 {
 			time.Sleep(beatInterval)
-			if r.answerCheck(1); len(takeRTCP[*rtcp.ReceiverReport](r)) == 0 {
+			r.answerCheck(1)
+			if len(takeRTCP[*rtcp.ReceiverReport](r)) == 0 {
 				r.t.Fatal("no SRTCP for 5 s")
 			}
 		}
@@ -261,7 +265,8 @@ func TestARequestThatMeetsTheStartOfAJamAddsNoDial(t *testing.T) {
 		r.set(true, 0)
 		r.SetAttributes(map[string]string{"a": "b"})
 		r.sendRTCP(&rtcp.ReceiverReport{SSRC: audioSSRC})
-		if time.Sleep(time.Second); r.tally().dials > 1 {
+		time.Sleep(time.Second)
+		if r.tally().dials > 1 {
 			r.t.Errorf("%d dials in a jam", r.tally().dials-1)
 		}
 	})

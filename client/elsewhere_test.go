@@ -34,7 +34,8 @@ func TestAProbeIsTakenOnlyWhenTheOwnerAnswersIt(t *testing.T) {
 			func() { time.Sleep(dialTimeout) },
 		} {
 			second := r.probe(first)
-			if dud(); !second.isClosed() || first.isClosed() {
+			dud()
+			if !second.isClosed() || first.isClosed() {
 				r.t.Fatal("the client did not stay")
 			}
 		}
@@ -43,13 +44,15 @@ func TestAProbeIsTakenOnlyWhenTheOwnerAnswersIt(t *testing.T) {
 		request := r.Subscribe(0, 1, 0)
 		event := &signalpb.Event{Position: 11}
 		first.say(&signalpb.ServerMessage{Epoch: 2, Kind: &signalpb.ServerMessage_Feed{Feed: &signalpb.Feed{First: 11, Last: 11, Events: []*signalpb.Event{event}}}})
-		if r.attach(3, false); !first.isClosed() || !r.one().GetRequest().GetRetry() {
+		r.attach(3, false)
+		if !first.isClosed() || !r.one().GetRequest().GetRetry() {
 			r.t.Error("the client did not move with its request")
 		}
 		r.feed(3, 11, 12, event, &signalpb.Event{Position: 12, Actor: self, Counter: request.Counter})
 		r.wantGiven("event 11", "event 12")
 		r.wantState(request, "acknowledged")
-		if time.Sleep(2 * dialTimeout); second.isClosed() {
+		time.Sleep(2 * dialTimeout)
+		if second.isClosed() {
 			r.t.Error("the probe's deadline outlived it")
 		}
 	})
@@ -76,7 +79,8 @@ func TestTheApplicationIsToldWhyItWaits(t *testing.T) {
 		wait(signalpb.Waiting_REASON_UNSPECIFIED)
 		wait(signalpb.Waiting_REASON_OUTAGE)
 		_ = r.conn().Close()
-		if r.conn(); !slices.Equal(told, []string{"outage", "", "outage", ""}) {
+		r.conn()
+		if !slices.Equal(told, []string{"outage", "", "outage", ""}) {
 			r.t.Errorf("the application was told %q", told)
 		}
 	}, func(cfg *Config) { cfg.OnWaiting = func(w *signalpb.Waiting) { told = append(told, w.GetMessage()) } })
@@ -124,10 +128,12 @@ func TestTheApplicationDecidesWhoJoinsAgain(t *testing.T) {
 	for _, verdict := range []error{nil, removed} {
 		inCall(t, func(r *rig) {
 			r.forgottenWhileAway()
-			if time.Sleep(time.Second); verdict == nil && r.one().GetJoin().GetToken() != "fresh" {
+			time.Sleep(time.Second)
+			if verdict == nil && r.one().GetJoin().GetToken() != "fresh" {
 				r.t.Error("the client did not join with the fresh token")
 			}
-			if synctest.Wait(); !errors.Is(r.Err(), verdict) {
+			synctest.Wait()
+			if !errors.Is(r.Err(), verdict) {
 				r.t.Errorf("the client's error is %v, want %v", r.Err(), verdict)
 			}
 		}, func(cfg *Config) {
@@ -148,7 +154,8 @@ func TestAJoinThatIsPassedOnStaysAFirstAttemptAndAsksForAnAnswerInTheEnd(t *test
 				r.t.Fatalf("got %v", join)
 			}
 			r.say(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_TryElsewhere{TryElsewhere: &signalpb.TryElsewhere{}}})
-			if r.until(func() bool { return r.conn() != conn }); r.conn().url == conn.url {
+			r.until(func() bool { return r.conn() != conn })
+			if r.conn().url == conn.url {
 				r.t.Error("it dialled the same gateway")
 			}
 		}

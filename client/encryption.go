@@ -143,7 +143,8 @@ func (d *decrypter) take(f *Frame) {
 	d.opened = opened
 	c.noteDecryption(trackOfStay{d.stay, f.Track}, ok)
 	broken := f.Video && (!ok || d.broken.Load() && !f.Keyframe)
-	switch d.broken.Store(broken); {
+	d.broken.Store(broken)
+	switch {
 	case !ok: // A keyframe would not help, and would cost every other viewer.
 		c.mu.Lock()
 		c.stats.Undecryptable++
@@ -170,7 +171,8 @@ func (c *Client) noteDecryption(of trackOfStay, ok bool) {
 	}
 	switch f := e.failures[of]; {
 	case ok && f != nil:
-		if delete(e.failures, of); f.told {
+		delete(e.failures, of)
+		if f.told {
 			tell(nil)
 		}
 	case ok:

@@ -38,10 +38,12 @@ func (f *fallback) heardFeedback(now time.Duration) { f.fedBack, f.awaitedSince,
 // sent has the path checked if media has long brought no feedback.
 func (f *fallback) sent(i *ice, now time.Duration) {
 	f.samples++
-	if f.awaitedSince = cmp.Or(f.awaitedSince, now); now-f.awaitedSince < lostAfter {
+	f.awaitedSince = cmp.Or(f.awaitedSince, now)
+	if now-f.awaitedSince < lostAfter {
 		return
 	}
-	if f.awaitedSince = 0; i.asking == 0 && i.selected.IsValid() {
+	f.awaitedSince = 0
+	if i.asking == 0 && i.selected.IsValid() {
 		i.check(now)
 	}
 }

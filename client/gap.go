@@ -34,13 +34,15 @@ type gapStream struct {
 
 // begin is called at a new route. It awaits the streams that were flowing until the worker fell quiet.
 func (g *gap) begin(c *Client, epoch uint64, seamless bool, quietSince, now time.Duration) {
-	if g.soundUntil = 0; seamless {
+	g.soundUntil = 0
+	if seamless {
 		g.soundUntil = now + flowingWithin
 	}
 	for i := range g.streams {
 		s := &g.streams[i]
 		flowing := quietSince-s.last < flowingWithin && s.last-s.stopped > flowingWithin && (i > 0 || !g.hushed)
-		if s.awaited = s.awaited || flowing && s.epoch < epoch; s.awaited {
+		s.awaited = s.awaited || flowing && s.epoch < epoch
+		if s.awaited {
 			g.epoch = epoch
 			c.alarm.set(&g.reportAt, now+longestGap)
 		}
@@ -55,7 +57,8 @@ func (g *gap) media(c *Client, from Origin, now time.Duration) {
 	}
 	s := &g.streams[i]
 	if s.awaited && from.Epoch >= g.epoch {
-		if s.awaited = false; i > 0 || g.soundUntil == 0 || now < g.soundUntil {
+		s.awaited = false
+		if i > 0 || g.soundUntil == 0 || now < g.soundUntil {
 			g.longest = max(g.longest, now-s.last)
 		}
 		g.finish(c)
@@ -65,7 +68,8 @@ func (g *gap) media(c *Client, from Origin, now time.Duration) {
 
 // talkers stops waiting for sound once it is known that nobody is talking.
 func (g *gap) talkers(c *Client, news *signalpb.Talkers) {
-	if g.hushed = len(news.GetTracks()) == 0; g.hushed && news.GetComplete() && len(g.streams) > 0 {
+	g.hushed = len(news.GetTracks()) == 0
+	if g.hushed && news.GetComplete() && len(g.streams) > 0 {
 		g.streams[0].awaited = false
 		g.finish(c)
 	}

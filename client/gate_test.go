@@ -72,7 +72,8 @@ func TestAFeedThatADrainsMediaOvertookCostsNoConnection(t *testing.T) {
 		conn := r.conn()
 		r.arrive(r.audio(2, 1))
 		r.feed(1, 11, 11, &signalpb.Event{Position: 11})
-		if time.Sleep(10 * time.Millisecond); r.conn() != conn {
+		time.Sleep(10 * time.Millisecond)
+		if r.conn() != conn {
 			t.Error("it hung up")
 		}
 	})

@@ -24,7 +24,8 @@ func TestAJoinThatMayYetCommitIsWithdrawn(t *testing.T) {
 	} {
 		inRig(t, func(r *rig) {
 			r.one()
-			if stop(r); r.one().GetGoodbye() == nil || !r.conn().isClosed() {
+			stop(r)
+			if r.one().GetGoodbye() == nil || !r.conn().isClosed() {
 				r.t.Errorf("%s: the client did not say goodbye and hang up", name)
 			}
 		})
@@ -35,7 +36,8 @@ func TestOnlyAJoinThatCannotCommitIsCalledRefused(t *testing.T) {
 	for _, refused := range []bool{false, true} {
 		inRig(t, func(r *rig) {
 			outage := &signalpb.Waiting{Reason: signalpb.Waiting_REASON_OUTAGE}
-			if r.say(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Waiting{Waiting: outage}}); refused {
+			r.say(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Waiting{Waiting: outage}})
+			if refused {
 				r.closeWith(signalpb.Error_CODE_UNAVAILABLE, time.Second)
 			}
 			err := r.giveUp()
@@ -63,7 +65,8 @@ func TestAGuestLearnsWhyHerWaitIsOver(t *testing.T) {
 	for want, why := range map[error]*signalpb.Error{ErrRoomEnded: {Ended: true}, ErrReplaced: {Replaced: true}} {
 		inRig(t, func(r *rig) {
 			why.Code = signalpb.Error_CODE_GONE
-			if r.say(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Closed{Closed: why}}); !errors.Is(r.Err(), want) {
+			r.say(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Closed{Closed: why}})
+			if !errors.Is(r.Err(), want) {
 				r.t.Errorf("the client ends with %v, want %v", r.Err(), want)
 			}
 		})

@@ -74,7 +74,8 @@ func (p *parameterSets) complete(sample []byte) []byte {
 		unit = bytes.TrimRight(unit, "\x00")
 		units := h264Units(unit)
 		p.known.Observe(unit, units)
-		if all |= units; units&(codec.SPS|codec.PPS) != 0 {
+		all |= units
+		if units&(codec.SPS|codec.PPS) != 0 {
 			brought += 2 + len(unit)
 		}
 	}
@@ -83,7 +84,8 @@ func (p *parameterSets) complete(sample []byte) []byte {
 		return nil
 	}
 	lacking := p.owed || all.Has(codec.IDR) && (!all.Has(h264Keyframe) || brought < len(p.known.Payload()))
-	if p.owed = false; !lacking {
+	p.owed = false
+	if !lacking {
 		return sample
 	}
 	sets, _ := new(codecs.H264Packet).Unmarshal(p.known.Payload()) // It gives nothing while they are unknown.

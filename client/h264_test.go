@@ -109,7 +109,8 @@ func TestEveryKeyframeIsSentWithAllItsParameterSets(t *testing.T) {
 				var frames []string
 				var frame []byte
 				for _, p := range r.takeRTP() {
-					if frame = append(frame, must(new(codecs.H264Packet).Unmarshal(p.Payload))...); p.Marker {
+					frame = append(frame, must(new(codecs.H264Packet).Unmarshal(p.Payload))...)
+					if p.Marker {
 						frames, frame = append(frames, string(frame)), nil
 					}
 				}

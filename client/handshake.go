@@ -89,7 +89,8 @@ func (t *transport) finishHandshake(keys Keys) {
 	defer c.turn.Unlock()
 	c.mu.Lock()
 	var early [][]byte
-	if t.handshake = nil; !t.closed {
+	t.handshake = nil
+	if !t.closed {
 		early = t.keyed(keys)
 	}
 	from := t.ice.sendTo

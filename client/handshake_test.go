@@ -24,10 +24,12 @@ func TestAHandshakeWaitsOutAFirewall(t *testing.T) {
 		r.attach(1, false)
 		time.Sleep(3 * handshakeTimeout)
 		r.takeDatagrams(isDTLS)
-		if r.answerCheck(1); len(r.takeDatagrams(isDTLS)) == 0 || r.Stats().Reconnects > 0 {
+		r.answerCheck(1)
+		if len(r.takeDatagrams(isDTLS)) == 0 || r.Stats().Reconnects > 0 {
 			r.t.Errorf("the hello was not repeated at the first answer: %+v", r.Stats())
 		}
-		if time.Sleep(handshakeTimeout + 2*failedHandshakePause); r.Stats().Reconnects != 1 {
+		time.Sleep(handshakeTimeout + 2*failedHandshakePause)
+		if r.Stats().Reconnects != 1 {
 			r.t.Errorf("a handshake that got no answer was not given up: %+v", r.Stats())
 		}
 	})
@@ -41,7 +43,8 @@ func TestTheEndOfAHandshakeIsShownToTheWorker(t *testing.T) {
 		r.answerCheck(1)
 		isSTUN := func(d []byte) bool { return d[0] < 4 }
 		r.takeDatagrams(isSTUN)
-		if r.transport.finishHandshake(testKeys); len(r.takeDatagrams(isSTUN)) == 0 {
+		r.transport.finishHandshake(testKeys)
+		if len(r.takeDatagrams(isSTUN)) == 0 {
 			r.t.Error("the client waits for its next routine check")
 		}
 	})
@@ -83,7 +86,8 @@ func TestAHandshakeThatCannotFinishAfterAMoveIsGivenUp(t *testing.T) {
 			route := routeOf(2)
 			route.Keyed = c.keyed
 			r.attachWith(2, route, c.seamless)
-			if time.Sleep(c.after + time.Millisecond); r.Stats().Reconnects != 1 {
+			time.Sleep(c.after + time.Millisecond)
+			if r.Stats().Reconnects != 1 {
 				r.t.Errorf("after %s there were %d new transports", name, r.Stats().Reconnects)
 			}
 		})

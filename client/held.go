@@ -27,7 +27,8 @@ func (t *Track) dropStale(now time.Duration) {
 }
 
 func (t *Track) sendHeld(now time.Duration) {
-	if t.dropStale(now); !t.silent() {
+	t.dropStale(now)
+	if !t.silent() {
 		for _, s := range t.held {
 			t.encodings[s.Layer].send(s.Sample, s.written, now)
 		}

@@ -111,7 +111,8 @@ func (i *ice) restart(epoch uint64, route *signalpb.Route, seamless, expected bo
 	i.check(now)
 	// Unless the old address is still of use, whatever follows the check arrives
 	// behind it and is taken. That saves a round trip.
-	if ahead = !seamless && len(i.candidates) == 1; ahead {
+	ahead = !seamless && len(i.candidates) == 1
+	if ahead {
 		i.sendTo = i.candidates[0]
 	}
 	return ahead
@@ -191,7 +192,8 @@ func (i *ice) receive(m *stun.Message, from netip.AddrPort, now time.Duration) b
 	if i.doubted != 0 && i.tries > 1 {
 		i.doubted = now // No report has gone out while checks were unanswered, so that time is no reason to back off.
 	}
-	if i.connect(from, now); !answered.nominates {
+	i.connect(from, now)
+	if !answered.nominates {
 		i.check(now)
 	}
 	if i.doubted != 0 {
@@ -272,7 +274,8 @@ func (i *ice) tick(now time.Duration) {
 		i.asking, i.tries, c.media.unanswered = now, 0, now
 	}
 	if conn := c.signal.conn; c.alarm.due(&i.stallAt, now) && conn != nil {
-		if i.probe.ask(i, now); conn.heard <= i.lastMedia {
+		i.probe.ask(i, now)
+		if conn.heard <= i.lastMedia {
 			c.probeGateway(now) // it may have been lost together with the worker
 		}
 	}

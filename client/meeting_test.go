@@ -39,7 +39,8 @@ func TestAStayEndsIfItsMeetingHasChanged(t *testing.T) {
 		if m := r.one(); m.GetResume().GetLife() != 1 || m.GetPosition() != 10 {
 			r.t.Errorf("the resume is %v", m)
 		}
-		if r.attachAs(2, &signalpb.Attached{Life: 2}); !errors.Is(r.Err(), ErrRoomEnded) {
+		r.attachAs(2, &signalpb.Attached{Life: 2})
+		if !errors.Is(r.Err(), ErrRoomEnded) {
 			r.t.Errorf("the client's error is %v", r.Err())
 		}
 	})
@@ -61,7 +62,8 @@ func TestAGuestCanLeave(t *testing.T) {
 		if m := r.one(); m.GetRequest().GetChange().GetLeave() == nil {
 			r.t.Errorf("the client sent %v", m)
 		}
-		if r.closeWith(signalpb.Error_CODE_GONE, 0); !errors.Is(r.Err(), ErrLeft) || leave.Wait(r.t.Context()) != nil {
+		r.closeWith(signalpb.Error_CODE_GONE, 0)
+		if !errors.Is(r.Err(), ErrLeft) || leave.Wait(r.t.Context()) != nil {
 			r.t.Errorf("the client's error is %v", r.Err())
 		}
 	})
@@ -71,7 +73,8 @@ func TestAGuestWhoAsksEarlyAndGetsNoAnswerLeavesAllTheSame(t *testing.T) {
 	inRig(t, func(r *rig) {
 		leave := r.Leave()
 		r.hold(1)
-		if time.Sleep(leavePatience); !r.conn().isClosed() || !errors.Is(r.Err(), ErrLeft) || !errors.Is(leave.Wait(r.t.Context()), ErrUndecided) {
+		time.Sleep(leavePatience)
+		if !r.conn().isClosed() || !errors.Is(r.Err(), ErrLeft) || !errors.Is(leave.Wait(r.t.Context()), ErrUndecided) {
 			r.t.Errorf("the client's error is %v", r.Err())
 		}
 	})
@@ -94,7 +97,8 @@ func TestAJoinThatOutlastsItsTokenAsksForAnotherOnce(t *testing.T) {
 func TestAJoinThatOutlastsItsTokenInAShortWaitAsksForAnother(t *testing.T) {
 	inRig(t, func(r *rig) {
 		time.Sleep(2 * time.Second)
-		if r.closeWith(signalpb.Error_CODE_UNAUTHENTICATED, 0); r.Err() != nil {
+		r.closeWith(signalpb.Error_CODE_UNAUTHENTICATED, 0)
+		if r.Err() != nil {
 			r.t.Errorf("it gave up: %v", r.Err())
 		}
 	}, func(cfg *Config) {
@@ -113,7 +117,8 @@ func TestAGuestsLeaveIsNotAcknowledgedWithoutAnAnswer(t *testing.T) {
 				r.one()
 				r.hold(1)
 				leave := r.Leave()
-				if silence(r); !errors.Is(r.Err(), ErrLeft) {
+				silence(r)
+				if !errors.Is(r.Err(), ErrLeft) {
 					r.t.Errorf("the client's error is %v", r.Err())
 				}
 				r.wantState(leave, "undecided")

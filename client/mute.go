@@ -26,7 +26,8 @@ func (t *Track) SetMuted(muted bool) *Request {
 func (t *Track) setMuted(muted bool) *Request {
 	wasSilent := t.silent()
 	request := t.request(func() *signalpb.Change { return muteChange(t.id, muted) })
-	if t.wished = muted; muted {
+	t.wished = muted
+	if muted {
 		t.held = nil
 	} else if request.outcome == nil {
 		t.unmutes++

@@ -104,7 +104,8 @@ func TestAMicrophoneThatLostItsGrantUnseenIsPublishedAgainMuted(t *testing.T) {
 		if !again.GetChange().GetPublish().GetMuted() {
 			r.t.Errorf("the request is %v", again)
 		}
-		if forbid(again.Counter); len(r.conn().take()) > 0 {
+		forbid(again.Counter)
+		if len(r.conn().take()) > 0 {
 			r.t.Error("the client asked a third time")
 		}
 	})

@@ -78,7 +78,8 @@ func (r *checkReporter) attached(c *Client, now time.Duration) {
 
 // note takes the round trip of a check that was answered, or 0 if the worker has long been silent.
 func (r *checkReporter) note(c *Client, roundTrip time.Duration) {
-	if r.roundTrip, r.unanswered = roundTrip, roundTrip == 0; r.due == 0 {
+	r.roundTrip, r.unanswered = roundTrip, roundTrip == 0
+	if r.due == 0 {
 		r.tell(c)
 	}
 }

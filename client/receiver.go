@@ -74,7 +74,8 @@ func (r *receiver) expect(ssrcs []uint32, added ...signalpb.SlotKind) {
 	for i, ssrc := range ssrcs {
 		video := i >= audioSlots && media.SlotKind(r.t.description, added, uint32(i-audioSlots)) == signalpb.SlotKind_SLOT_KIND_VIDEO
 		if i == len(r.slots) {
-			if r.slots = append(r.slots, &slot{r: r, number: i - r.tiles}); video {
+			r.slots = append(r.slots, &slot{r: r, number: i - r.tiles})
+			if video {
 				r.slots[i].number = r.tiles
 				r.tiles++
 			}
@@ -178,7 +179,8 @@ func (r *receiver) describe(s source, rate int, now time.Duration) {
 		return
 	}
 	clock := &r.slots[s.slot].clock
-	if p.Captured = clock.captured(p, rate, now); r.recovered.Recovered {
+	p.Captured = clock.captured(p, rate, now)
+	if r.recovered.Recovered {
 		r.recovered.Captured = clock.captured(&r.recovered, rate, now)
 	}
 	from := p.Origin
@@ -264,7 +266,8 @@ func (r *receiver) unwrapVideo(s source, header *rtp.Header, now time.Duration) 
 		r.requestKeyframe(s.ssrc)
 	}
 	s.seen.add(p.Index)
-	if s.losses.Observe(p.Index, now); s.losses.Missing() > 0 {
+	s.losses.Observe(p.Index, now)
+	if s.losses.Missing() > 0 {
 		r.t.c.alarm.setBy(&r.nackAt, now+nackInterval)
 	}
 

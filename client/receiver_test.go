@@ -223,7 +223,8 @@ func FuzzReceive(f *testing.F) {
 			if control, err := r.toClient.EncryptRTCP(nil, data, nil); err == nil {
 				r.arrive(control)
 			}
-			if time.Sleep(reportInterval); r.Err() != nil {
+			time.Sleep(reportInterval)
+			if r.Err() != nil {
 				r.t.Error(r.Err())
 			}
 		})

@@ -31,7 +31,8 @@ func TestAReportFollowsEachAnsweredCheckUntilTheWorkerIsHeard(t *testing.T) {
 				}
 				time.Sleep(beatInterval)
 			}
-			if r.sendRTCP(&rtcp.ReceiverReport{SSRC: audioSSRC}); reports() != 0 {
+			r.sendRTCP(&rtcp.ReceiverReport{SSRC: audioSSRC})
+			if reports() != 0 {
 				r.t.Errorf("%s: reports go on after the worker was heard", name)
 			}
 		})
@@ -59,7 +60,8 @@ func TestATransportIsKeptWhileTheRoomRefusesAnother(t *testing.T) {
 		r.arrive(r.audio(1, 3))
 		r.wantGiven("epoch 1 frame 1", "epoch 1 frame 2", "epoch 1 frame 3")
 		r.conn().take()
-		if time.Sleep(firstBackoff); len(r.conn().take()) > 0 {
+		time.Sleep(firstBackoff)
+		if len(r.conn().take()) > 0 {
 			r.t.Error("the client still asks for another transport")
 		}
 	})

@@ -28,7 +28,8 @@ func (c *Client) rejoin(why *Error, trusted bool, now time.Duration) {
 		c.end(why)
 		return
 	}
-	if c.startOver(c.session.lastStay(), why, now); joined && c.cfg.RefreshToken != nil {
+	c.startOver(c.session.lastStay(), why, now)
+	if joined && c.cfg.RefreshToken != nil {
 		c.awaitToken(why)
 	}
 }

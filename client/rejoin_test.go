@@ -59,7 +59,8 @@ func TestNoRequestCrossesIntoTheNextLifeOfTheRoom(t *testing.T) {
 func TestSomebodyWhoIsLeavingDoesNotJoinAgain(t *testing.T) {
 	inCall(t, func(r *rig) {
 		r.Leave()
-		if r.closeWith(signalpb.Error_CODE_REJOIN, 0); !errors.Is(r.Err(), ErrLeft) {
+		r.closeWith(signalpb.Error_CODE_REJOIN, 0)
+		if !errors.Is(r.Err(), ErrLeft) {
 			r.t.Errorf("the client's error is %v", r.Err())
 		}
 	})
@@ -88,7 +89,8 @@ func TestEachEndHasItsOwnError(t *testing.T) {
 		ErrRoomEnded: {Position: 11, Kind: &signalpb.Event_Ended{Ended: &signalpb.End{}}},
 	} {
 		inCall(t, func(r *rig) {
-			if r.feed(1, 11, 11, last); !errors.Is(r.Err(), want) {
+			r.feed(1, 11, 11, last)
+			if !errors.Is(r.Err(), want) {
 				r.t.Errorf("got %v, want %v", r.Err(), want)
 			}
 			wantCode(r.t, r.Err(), signalpb.Error_CODE_GONE)

@@ -220,7 +220,8 @@ func (r *rig) answerCheck(epoch uint64) {
 	// A socket may keep its datagrams end to end.
 	answer, next := stun.MustBuild(request, stun.BindingSuccess, stun.NewShortTermIntegrity("password")).Raw, make([]byte, 32)
 	buffer := slices.Concat(answer, next)
-	if r.receiver(buffer[:len(answer)], workerOf(epoch)); !slices.Equal(buffer[len(answer):], next) {
+	r.receiver(buffer[:len(answer)], workerOf(epoch))
+	if !slices.Equal(buffer[len(answer):], next) {
 		r.t.Error("the client wrote past the end of a datagram")
 	}
 }
@@ -229,7 +230,8 @@ func (r *rig) answerCheck(epoch uint64) {
 func (r *rig) protect(epoch uint64, ssrc uint32, index uint64, marker bool, payload []byte) []byte {
 	r.transportSequence++
 	p := rtp.Packet{Header: rtp.Header{Version: 2, SSRC: ssrc, SequenceNumber: uint16(index), Marker: marker, PayloadType: r.payloadType, CSRC: []uint32{uint32(epoch), 1}}, Payload: payload}
-	if p.Timestamp = r.timestamp; r.tag != 0 {
+	p.Timestamp = r.timestamp
+	if r.tag != 0 {
 		p.CSRC = append(p.CSRC, uint32(r.tag))
 	}
 	if err := p.SetExtension(sequenceExtension, []byte{byte(r.transportSequence >> 8), byte(r.transportSequence)}); err != nil {
@@ -301,8 +303,11 @@ func (p *pipe) Write(data []byte) error {
 		p.checks = append(p.checks, checks)
 	} else if ping := m.GetPing(); ping == nil {
 		p.messages = append(p.messages, m)
-	} else if p.r.pings++; !p.r.mute {
-		p.in <- must(proto.Marshal(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Pong{Pong: ping}}))
+	} else {
+		p.r.pings++
+		if !p.r.mute {
+			p.in <- must(proto.Marshal(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Pong{Pong: ping}}))
+		}
 	}
 	return err
 }

@@ -31,7 +31,8 @@ func (c *Client) show(change func(*shownRoster)) {
 
 func (c *Client) showJoin(from *signalpb.Roster) {
 	c.show(func(shown *shownRoster) {
-		if *shown = (shownRoster{life: from.GetLife(), position: from.GetPosition()}); !c.cfg.SkipRoster {
+		*shown = (shownRoster{life: from.GetLife(), position: from.GetPosition()})
+		if !c.cfg.SkipRoster {
 			shown.Roster = roster.New(from)
 		}
 	})
@@ -41,7 +42,8 @@ func (c *Client) showJoin(from *signalpb.Roster) {
 func (c *Client) showEvent(e *signalpb.Event) {
 	answered := c.answeredBy(e)
 	c.show(func(shown *shownRoster) {
-		if shown.position = e.Position; !c.cfg.SkipRoster {
+		shown.position = e.Position
+		if !c.cfg.SkipRoster {
 			shown.Apply(e)
 		}
 		if answered != nil {

@@ -193,7 +193,8 @@ func (c *Client) applyFeed(feed *signalpb.Feed, now time.Duration) {
 		c.showEvent(e)
 		notify(c, c.cfg.OnEvent, e)
 		if granted := e.GetGranted(); granted.GetParticipant() == s.Participant {
-			if s.Grants = granted.Grants; !s.Grants.GetModerate() {
+			s.Grants = granted.Grants
+			if !s.Grants.GetModerate() {
 				tellList(c, c.cfg.OnGuests, &c.hasGuests, nil)
 			}
 		}
@@ -236,7 +237,8 @@ func (s *session) endedBy(e *signalpb.Event) error {
 func (c *Client) applyClosed(conn *connection, m *signalpb.ServerMessage, now time.Duration) {
 	why := errorOf(m.GetClosed())
 	c.hangUp(why, now)
-	if c.acknowledgeGuestsLeave(why); c.err != nil || c.endIfGuestLeaves() || c.followMove(m.Pass, why, now) {
+	c.acknowledgeGuestsLeave(why)
+	if c.err != nil || c.endIfGuestLeaves() || c.followMove(m.Pass, why, now) {
 		return
 	}
 	switch why.Code {

@@ -53,7 +53,8 @@ func TestOnlyAnUnansweredJoinIsARetry(t *testing.T) {
 	inRig(t, func(r *rig) {
 		first, refusing := r.one().GetJoin(), r.conn()
 		r.closeWith(signalpb.Error_CODE_UNAVAILABLE, time.Second)
-		if time.Sleep(990 * time.Millisecond); r.conn() != refusing {
+		time.Sleep(990 * time.Millisecond)
+		if r.conn() != refusing {
 			r.t.Error("the client did not wait as told")
 		}
 		time.Sleep(510 * time.Millisecond)
@@ -139,7 +140,8 @@ func TestASilentGatewayIsLeftByAClientWithoutMedia(t *testing.T) {
 			r.mu.Lock()
 			r.mute = true
 			r.mu.Unlock()
-			if time.Sleep(idleInterval + silence); r.conn() == first {
+			time.Sleep(idleInterval + silence)
+			if r.conn() == first {
 				r.t.Errorf("a gateway that fell silent after %v is still trusted", wait)
 			}
 		})
@@ -153,7 +155,8 @@ func TestNewsFromTheGatewaySparesAPing(t *testing.T) {
 			r.feed(1, 11+position, 11+position)
 			time.Sleep(idleInterval / 2)
 		}
-		if synctest.Wait(); r.pings != 2 {
+		synctest.Wait()
+		if r.pings != 2 {
 			r.t.Errorf("%d pings in 24 s, want one for each keep-alive", r.pings)
 		}
 	})
@@ -163,7 +166,8 @@ func TestAQuietWorkerSparesPingsUntilItFailsWithTheGateway(t *testing.T) {
 	inCall(t, func(r *rig) {
 		r.step(func(time.Duration) { r.transport.ice.checkAt = 0 })
 		for second := range uint64(30) {
-			if time.Sleep(time.Second); second%3 == 0 {
+			time.Sleep(time.Second)
+			if second%3 == 0 {
 				counter := r.Subscribe(0, 1, 0).Counter
 				r.feed(1, 10+counter, 10+counter, &signalpb.Event{Position: 10 + counter, Actor: self, Counter: counter})
 			}
@@ -186,7 +190,8 @@ func TestFlowingMediaSparesTheGatewayPings(t *testing.T) {
 			r.arrive(r.audio(1, index))
 			time.Sleep(20 * time.Millisecond)
 		}
-		if synctest.Wait(); r.pings < 4 || r.pings > 5 {
+		synctest.Wait()
+		if r.pings < 4 || r.pings > 5 {
 			r.t.Errorf("%d pings in 20 s", r.pings)
 		}
 	})
@@ -195,13 +200,16 @@ func TestFlowingMediaSparesTheGatewayPings(t *testing.T) {
 func TestASilentWorkerIsReported(t *testing.T) {
 	inCall(t, func(r *rig) {
 		r.arrive(r.audio(1, 1), r.audio(1, 2))
-		if time.Sleep(lostAfter - time.Millisecond); len(r.conn().take()) > 0 {
+		time.Sleep(lostAfter - time.Millisecond)
+		if len(r.conn().take()) > 0 {
 			r.t.Error("the client gave up early")
 		}
-		if time.Sleep(110 * time.Millisecond); !r.one().GetReach().GetLost() {
+		time.Sleep(110 * time.Millisecond)
+		if !r.one().GetReach().GetLost() {
 			r.t.Error("the worker was not reported lost")
 		}
-		if r.answerCheck(1); r.one().GetReach().GetLost() {
+		r.answerCheck(1)
+		if r.one().GetReach().GetLost() {
 			r.t.Error("the worker was not reported found")
 		}
 	})
@@ -218,7 +226,8 @@ func TestATalkerWhoHearsNobodyReportsASilentWorker(t *testing.T) {
 			arrivals.Record(sequence, clock())
 			r.sendRTCP(new(rtcp.RawPacket(arrivals.AppendFeedback(nil, 0, 1))))
 		}
-		if time.Sleep(lostAfter + 110*time.Millisecond); !r.one().GetReach().GetLost() {
+		time.Sleep(lostAfter + 110*time.Millisecond)
+		if !r.one().GetReach().GetLost() {
 			r.t.Error("the worker was not reported lost")
 		}
 	})
@@ -229,7 +238,8 @@ func TestAWorkerIsNotBlamedWhileTheGatewayIsAsLate(t *testing.T) {
 		conn := r.conn()
 		r.arrive(r.audio(1, 1), r.audio(1, 2))
 		r.set(true, 100)
-		if time.Sleep(3 * lostAfter); len(conn.take()) > 0 {
+		time.Sleep(3 * lostAfter)
+		if len(conn.take()) > 0 {
 			r.t.Error("the client reported its worker lost")
 		}
 	})
@@ -242,14 +252,16 @@ func TestAStallIsReportedEarlyOnlyIfTheWorkerRunsAndItsProbeDoesNotCome(t *testi
 				time.Sleep(20 * time.Millisecond)
 				r.arrive(r.audio(1, 1+index))
 			}
-			if time.Sleep(stall + time.Millisecond); !r.one().GetReport().GetProbe() {
+			time.Sleep(stall + time.Millisecond)
+			if !r.one().GetReport().GetProbe() {
 				r.t.Fatal("no probe was asked for")
 			}
 			if route := routeOf(1); c.runs {
 				route.Probed = true
 				r.say(&signalpb.ServerMessage{Epoch: 1, Kind: &signalpb.ServerMessage_Route{Route: route}})
 			}
-			if time.Sleep(probeMargin / 2); c.heard {
+			time.Sleep(probeMargin / 2)
+			if c.heard {
 				r.arrive(r.audio(1, 31))
 			}
 			time.Sleep(probeMargin)

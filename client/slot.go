@@ -42,7 +42,8 @@ func (s *slot) deliver(p *Packet, now time.Duration) {
 	if s.frames == nil {
 		s.frames = &assembler{emit: s.frameSink(), limit: c.cfg.Trace.FrameBytes}
 	}
-	if p.Slot = s.number; !p.Video {
+	p.Slot = s.number
+	if !p.Video {
 		if s.hears(p) {
 			s.show(p)
 			s.frames.hand(p, p.Payload)
@@ -73,7 +74,8 @@ func (s *slot) deliver(p *Packet, now time.Duration) {
 // push adds a video packet to its frame, and notes the time if that lets any frame be decoded.
 func (s *slot) push(p *Packet, now time.Duration) {
 	c, before := s.r.t.c, s.frames.frame.Timestamp
-	if s.frames.push(p, now); s.frames.frame.Timestamp != before && !c.cfg.SkipRoster {
+	s.frames.push(p, now)
+	if s.frames.frame.Timestamp != before && !c.cfg.SkipRoster {
 		c.mu.Lock()
 		c.session.freezes.frame(c, s.frames.frame.Track, now)
 		c.mu.Unlock()
@@ -274,7 +276,8 @@ func (a *assembler) bytesOf(f *partial) []byte {
 		return f.data
 	}
 	slices.SortFunc(f.parts, byIndex)
-	if a.joined = a.joined[:0]; h264 {
+	a.joined = a.joined[:0]
+	if h264 {
 		a.joined = annexB(a.joined, f)
 		return a.joined
 	}
@@ -286,13 +289,15 @@ func (a *assembler) bytesOf(f *partial) []byte {
 
 func (a *assembler) release(head *Packet, last uint64, data []byte, now time.Duration) {
 	a.hand(head, data)
-	if a.jumped = false; head.Keyframe {
+	a.jumped = false
+	if head.Keyframe {
 		a.tag = head.tag &^ media.Resumed
 	}
 	a.floor, a.decoding, a.broken, a.nextPicture = last+1, true, false, (head.PictureID+1)&pictureIDMask
 	a.skipPadding()
 	a.discard(func(f *partial) bool { return f.head.Index <= last })
-	if a.waiting = 0; len(a.partials) > 0 {
+	a.waiting = 0
+	if len(a.partials) > 0 {
 		a.waiting = now
 	}
 }

@@ -23,7 +23,8 @@ func TestAllThatAWorkerCachesCanWaitForOneRepair(t *testing.T) {
 			push(frame)
 		}
 	}
-	if push(lost); released != frames {
+	push(lost)
+	if released != frames {
 		t.Errorf("%d frames of %d were released", released, frames)
 	}
 }
@@ -53,7 +54,8 @@ func TestFramesThatNeverEndAreGivenUp(t *testing.T) {
 			}
 			released := false
 			a.emit = func(*Frame) { released = true }
-			if push(&Packet{Index: packets, Timestamp: 1 << 20, First: true, Last: true, Keyframe: true}); !released {
+			push(&Packet{Index: packets, Timestamp: 1 << 20, First: true, Last: true, Keyframe: true})
+			if !released {
 				t.Error("the next keyframe was not released")
 			}
 		})

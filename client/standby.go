@@ -55,10 +55,12 @@ func (s *standby) follow(route *signalpb.Route, now time.Duration) {
 
 // restart makes a new pair, in place of any that the standby has. Without keys, a nomination would be of no use.
 func (s *standby) restart(now time.Duration) {
-	if s.paired = false; s.route == nil || s.t.cipher == nil {
+	s.paired = false
+	if s.route == nil || s.t.cipher == nil {
 		return
 	}
-	if s.generation++; s.password == "" {
+	s.generation++
+	if s.password == "" {
 		s.password = rand.Text()
 	}
 	s.tries = 0
@@ -114,7 +116,8 @@ func (s *standby) receive(m *stun.Message, from netip.AddrPort, now time.Duratio
 			s.answer(m, from, password)
 		}
 		proof, _ := m.Get(wire.AttrSuccession)
-		if s.nominated = epoch; known {
+		s.nominated = epoch
+		if known {
 			s.route = nil
 		}
 		t.nominated(epoch, bytes.Clone(proof), from, candidates, now)

@@ -45,7 +45,8 @@ func (r *rig) nominate(epoch uint64, from netip.AddrPort) bool {
 func (r *rig) wantSendingTo(epoch uint64) {
 	r.t.Helper()
 	var to netip.AddrPort
-	if r.step(func(time.Duration) { to = r.transport.ice.sendTo }); to != workerOf(epoch) || r.sockets != 1 {
+	r.step(func(time.Duration) { to = r.transport.ice.sendTo })
+	if to != workerOf(epoch) || r.sockets != 1 {
 		r.t.Errorf("media goes from socket %d to %v, and not from the first to %v", r.sockets, to, workerOf(epoch))
 	}
 }
@@ -57,12 +58,14 @@ func TestANominationAndItsAttachedComeInEitherOrder(t *testing.T) {
 				r.cfg.Trace.CheckDelay = func() time.Duration { return 0 }
 				r.alarm.phase = beatInterval - now%beatInterval // A routine check would look like a restart.
 			})
-			if r.nameStandby(1); !nominationFirst {
+			r.nameStandby(1)
+			if !nominationFirst {
 				r.attach(2, false)
 				r.wantSendingTo(1)
 			}
 			r.nominate(2, workerOf(2))
-			if r.wantSendingTo(2); nominationFirst {
+			r.wantSendingTo(2)
+			if nominationFirst {
 				r.attach(2, false)
 			}
 			time.Sleep(2 * stall)
@@ -82,7 +85,8 @@ func TestMediaOfANewGenerationHasTheEpochOfItsNomination(t *testing.T) {
 		r.nameStandby(2)
 		r.nominate(epoch, workerOf(4))
 		r.arrive(r.audio(4, 5000))
-		if time.Sleep(2 * drainHold); r.Session().Epoch != epoch {
+		time.Sleep(2 * drainHold)
+		if r.Session().Epoch != epoch {
 			r.t.Errorf("the epoch is %x", r.Session().Epoch)
 		}
 	})

@@ -51,7 +51,8 @@ func (n *notice) tick(t *transport, now time.Duration) {
 	for _, to := range n.to {
 		t.socket.Send([][]byte{m.Raw}, to)
 	}
-	if n.sends++; n.sends < noticeSends {
+	n.sends++
+	if n.sends < noticeSends {
 		t.c.alarm.set(&n.sendAt, now+firstNotice<<n.sends)
 	}
 }

@@ -20,7 +20,8 @@ const (
 func (c *Client) Summary(ctx context.Context) (*signalpb.Summary, error) {
 	answer := make(chan *signalpb.Summary, 1)
 	c.mu.Lock()
-	if c.summaryAskers = append(c.summaryAskers, answer); c.err == nil {
+	c.summaryAskers = append(c.summaryAskers, answer)
+	if c.err == nil {
 		c.report(nil, clock())
 	}
 	c.unlock()
@@ -118,7 +119,8 @@ func (f *freezes) frame(c *Client, track uint32, now time.Duration) {
 	if times == nil {
 		return
 	}
-	if f.judge(c, track, leastFreeze, now); times.last != 0 {
+	f.judge(c, track, leastFreeze, now)
+	if times.last != 0 {
 		times.usual += (min(now-times.last, max(leastFreeze, freezeFactor*times.usual)) - times.usual) / 4
 	}
 	times.last = now

@@ -28,7 +28,8 @@ type timeline struct {
 // forward is guessed: it goes after the last, as far on as the clock has moved.
 func (l *timeline) place(captured, lasts, now time.Duration) (at time.Duration, guessed bool) {
 	at = captured + l.offset
-	if guessed = !l.advances(captured); guessed {
+	guessed = !l.advances(captured)
+	if guessed {
 		step := now - l.writtenAt
 		if l.lasts > 0 && step < l.lasts+audioPause {
 			step = l.lasts // unbroken sound needs exact timestamps

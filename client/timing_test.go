@@ -59,7 +59,8 @@ func (r *rig) answerAfter(wait time.Duration) (next time.Duration) {
 	time.Sleep(wait)
 	synctest.Wait()
 	var open bool
-	if r.step(func(time.Duration) { open = len(r.transport.ice.outstanding) > 0 }); open {
+	r.step(func(time.Duration) { open = len(r.transport.ice.outstanding) > 0 })
+	if open {
 		r.answerCheck(1)
 	}
 	r.step(func(now time.Duration) { next = r.transport.ice.checkAt - now })

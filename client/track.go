@@ -185,7 +185,8 @@ func (t *Track) request(change func() *signalpb.Change) *Request {
 	publish := c.requests.undecided[i]
 	earlier := publish.effect
 	publish.effect = func(o Outcome) {
-		if earlier(o); o.Err != nil {
+		earlier(o)
+		if o.Err != nil {
 			waiting.settle(nil, o.Err)
 			return
 		}
@@ -226,7 +227,8 @@ func (t *Track) rescued() {
 	needed := clock()-t.keyframeAt < recentKeyframe
 	if t.cfg.Source == signalpb.Source_SOURCE_SCREEN {
 		e := &t.encodings[len(t.encodings)-1]
-		if needed = e.cut(); needed {
+		needed = e.cut()
+		if needed {
 			e.history = nil // The rest of that frame would only hold the keyframe up.
 		}
 	}

@@ -181,7 +181,8 @@ func (t *transport) follow(epoch uint64, route *signalpb.Route, seamless bool, n
 		t.restart(epoch, route, seamless, now)
 	}
 	if epoch >= t.ice.epoch {
-		if t.ice.epoch = epoch; !relayed {
+		t.ice.epoch = epoch
+		if !relayed {
 			t.standby.follow(route, now)
 		}
 	}
@@ -198,13 +199,15 @@ func (t *transport) follow(epoch uint64, route *signalpb.Route, seamless bool, n
 // restart turns to a new owner that has not nominated this client.
 func (t *transport) restart(epoch uint64, route *signalpb.Route, seamless bool, now time.Duration) {
 	expected := t.standby.took(route)
-	if t.leave(epoch, route.Succession, seamless, now); t.orphaned && !seamless && !expected {
+	t.leave(epoch, route.Succession, seamless, now)
+	if t.orphaned && !seamless && !expected {
 		// The old owner may still be running, so stop listening where it sends. With
 		// no socket to be had the call goes on here, and the gate drops what it sends.
 		_ = t.rebind()
 		t.failed = nil
 	}
-	if t.ahead = t.ice.restart(epoch, route, seamless, expected, now); t.ahead {
+	t.ahead = t.ice.restart(epoch, route, seamless, expected, now)
+	if t.ahead {
 		t.begin()
 	}
 }
@@ -212,7 +215,8 @@ func (t *transport) restart(epoch uint64, route *signalpb.Route, seamless bool, 
 // leave takes the first news that the room has another owner.
 func (t *transport) leave(epoch uint64, proof []byte, seamless bool, now time.Duration) {
 	t.receiver.gap.begin(t.c, epoch, seamless, t.ice.quietSince(now), now)
-	if t.failed = nil; t.cipher != nil && !seamless {
+	t.failed = nil
+	if t.cipher != nil && !seamless {
 		t.orphaned, t.failed = true, t.ice.candidates
 		t.notice.plan(&t.ice, proof, now)
 	}
@@ -333,7 +337,8 @@ func (t *transport) receiveInTurn(d []byte, from netip.AddrPort) {
 		c.stats.Rejected++
 	}
 	ended := c.err != nil
-	if c.runCallbacks(); to != nil && !ended {
+	c.runCallbacks()
+	if to != nil && !ended {
 		if recovered := &t.receiver.recovered; recovered.Recovered {
 			to.deliver(recovered, now)
 		}

@@ -64,7 +64,8 @@ const readEvery, readRetry = 6 * time.Second, 500 * time.Millisecond
 // follow reads a room back until ctx ends, so that none of its history is trimmed unread. It waits for no other room.
 func (c *Crowd) follow(ctx context.Context, room string, wait time.Duration) {
 	for sleep(ctx, wait) {
-		if wait = readRetry; c.ReadBack(ctx, room) {
+		wait = readRetry
+		if c.ReadBack(ctx, room) {
 			wait = readEvery
 		}
 	}

@@ -145,7 +145,8 @@ func (d *device) write(layer int, now record.Time) {
 		}
 		asked, forced := e.asked.Swap(false), e.forced.Swap(false)
 		stamp.Keyframe = asked && now-e.lastKeyframe >= keyframeThrottle || forced || !e.running
-		if e.running = true; stamp.Keyframe {
+		e.running = true
+		if stamp.Keyframe {
 			e.lastKeyframe = now
 		}
 	}

@@ -55,7 +55,8 @@ func (c *Crowd) StartLapses(ctx context.Context) {
 				l := &lapse{meeting: &meeting{Crowd: c, room: name, tag: fmt.Sprintf("%s-%d-", name, number)}}
 				l.ctx, l.stop = context.WithCancel(ctx)
 				checked := script(l)
-				if going = l.ctx.Err() == nil; going && checked {
+				going = l.ctx.Err() == nil
+				if going && checked {
 					c.Recorder.Update(func(r *record.Record) { r.Lapses = append(r.Lapses, name) })
 				}
 				l.stop()
@@ -193,7 +194,8 @@ func (l *lapse) lateRequest() bool {
 	}
 	heard, last := 0, ""
 	host.saw(func(e *signalpb.Event) bool {
-		if last = cmp.Or(e.GetAttributes().GetValues()["hand"], last); e.GetMessage().GetTopic() == "once" {
+		last = cmp.Or(e.GetAttributes().GetValues()["hand"], last)
+		if e.GetMessage().GetTopic() == "once" {
 			heard++
 		}
 		return false
@@ -231,7 +233,8 @@ func (l *lapse) repeatedJoin() bool {
 	err := l.decide(func() *client.Request { return host.SendMessage(id, "welcome", nil) })
 	dan.mend()
 	l.want(<-dan.joined, 0, "dan's join")
-	if l.say(dan, "hello"); err != nil || dan.Session().Participant != id {
+	l.say(dan, "hello")
+	if err != nil || dan.Session().Participant != id {
 		return false // He timed out first.
 	}
 	if !l.within(longerThanAnyStorm, func() bool { return dan.heard("hello") }) || !dan.heard("welcome") {

@@ -157,7 +157,8 @@ func (t *tap) listen(receive client.Receiver) (client.Socket, error) {
 			t.pass(buffer[:n], func(d []byte) {
 				oneAtATime.Lock()
 				defer oneAtATime.Unlock()
-				if t.note(record.DatagramIn, 0, d); !s.left.Load() {
+				t.note(record.DatagramIn, 0, d)
+				if !s.left.Load() {
 					receive(d, from)
 				}
 			})

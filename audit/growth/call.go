@@ -66,7 +66,8 @@ func (u *users) holdCall(ctx context.Context, name string, struck func(worker st
 			acknowledged = append(acknowledged, topic)
 		}
 		_, silence := e.read()
-		if spared = spared && !struck(home) && listener.Session().Worker == home; spared {
+		spared = spared && !struck(home) && listener.Session().Worker == home
+		if spared {
 			u.check(silence < silenceLimit, "sound goes on at healthy workers", "%s: silent for %v", name, silence)
 		}
 	}

@@ -70,7 +70,8 @@ func (u *users) save(ctx context.Context, name string) {
 	value := ""
 	for step, more := 0, true; more; step++ {
 		var known bool
-		if value, known = u.changeSaved(ctx, name, value, strconv.Itoa(step)); !known {
+		value, known = u.changeSaved(ctx, name, value, strconv.Itoa(step))
+		if !known {
 			u.saved.Delete(name)
 			return
 		}

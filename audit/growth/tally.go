@@ -28,7 +28,8 @@ func newTally(transcript *log.Logger) *tally {
 func (t *tally) check(held bool, promise, format string, args ...any) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.checked[promise]++; !held {
+	t.checked[promise]++
+	if !held {
 		finding := fmt.Sprintf(format, args...)
 		t.transcript.Printf("BROKEN %s: %s", promise, finding)
 		t.broken[promise] = append(t.broken[promise], finding)

@@ -75,7 +75,8 @@ func parseVP8(payload []byte) (first bool, picture uint32, data []byte) {
 	if head&0x80 != 0 {
 		flags := next()
 		if flags&0x80 != 0 {
-			if picture = uint32(next()); picture&0x80 != 0 {
+			picture = uint32(next())
+			if picture&0x80 != 0 {
 				picture = picture&0x7f<<8 | uint32(next())
 			}
 		}

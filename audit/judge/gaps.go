@@ -229,7 +229,8 @@ func (r *receiver) judgeGap(g gap, starting bool) {
 			}
 		}
 		since = max(since, min(r.heldUpUntil(g.span), g.To))
-		if g.charged = g.To - since; !starting || g.charged > recoveryLimit {
+		g.charged = g.To - since
+		if !starting || g.charged > recoveryLimit {
 			r.charge(last, g)
 		}
 		return

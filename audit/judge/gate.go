@@ -37,14 +37,16 @@ func (r *receiver) admit(e record.Entry) {
 	var epoch uint64
 	switch e.Kind {
 	case record.GotControl:
-		if epoch = be.Uint64(e.Data); epoch == 0 {
+		epoch = be.Uint64(e.Data)
+		if epoch == 0 {
 			return // The gateway wrote it.
 		}
 	case record.GotFrame:
 		epoch = record.ParseDelivery(e.Data).Epoch
 	case record.GotPacket:
 		said := record.ParseDelivery(e.Data)
-		if epoch = said.Epoch; !r.carried[packetID{said.SSRC, uint16(said.Check), epoch}] {
+		epoch = said.Epoch
+		if !r.carried[packetID{said.SSRC, uint16(said.Check), epoch}] {
 			r.fail(Gate, e.At, "%v was handed %+v, which did not come in that epoch", r.s, said)
 		}
 	case record.GotEvent:

@@ -70,7 +70,8 @@ func parseRTP(d []byte) (p packet, ok bool) {
 	p.csrcs = d[12:end]
 	if d[0]&0x10 != 0 {
 		start := end + 4
-		if end = start + 4*int(be.Uint16(d[end+2:])); end+tagSize > len(d) {
+		end = start + 4*int(be.Uint16(d[end+2:]))
+		if end+tagSize > len(d) {
 			return p, false
 		}
 		p.extensions = d[start:end]

@@ -67,7 +67,8 @@ func (t *trial) checkTakeoversWithoutGateways() {
 				back++
 			}
 		}
-		if t.count("streams that came back with no gateway", back); 4*back < 3*len(t.pairedGaps[i]) {
+		t.count("streams that came back with no gateway", back)
+		if 4*back < 3*len(t.pairedGaps[i]) {
 			t.late(Recovery, span{From: f.From, To: woke}, time.Second-failureTimeout, "only %d of %d streams came back before the gateways woke", back, len(t.pairedGaps[i]))
 		}
 	}

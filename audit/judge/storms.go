@@ -13,7 +13,8 @@ import (
 // stormIn returns the last storm that was felt in a span. It is felt until the store has had its time to return.
 func (v *Verdict) stormIn(during span) (felt span, found bool) {
 	for _, s := range v.storms {
-		if s.To += recoveryLimit; s.Overlaps(during) {
+		s.To += recoveryLimit
+		if s.Overlaps(during) {
 			felt, found = s, true
 		}
 	}

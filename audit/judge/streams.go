@@ -111,7 +111,8 @@ func (r *receiver) receive(d *direction, at moment, p packet, index uint64, payl
 	case r.s.transport.GetOpusPayloadType():
 	case r.s.transport.GetRedPayloadType():
 		earlier, primary, back := parseRED(payload)
-		if f.data, onlyEarlier = primary, earlier != nil && len(primary) == 0; earlier != nil {
+		f.data, onlyEarlier = primary, earlier != nil && len(primary) == 0
+		if earlier != nil {
 			r.carried[packetID{p.ssrc, p.sequence - back, epoch}] = true
 			r.tally["redundant audio packets"]++
 			r.complete(at, p.ssrc, earlier, track)
@@ -119,7 +120,8 @@ func (r *receiver) receive(d *direction, at moment, p packet, index uint64, payl
 	default:
 		var picture uint32
 		f.first, picture, f.data = parseVP8(payload)
-		if f.last, st.video = p.marker, true; !repair && !stale {
+		f.last, st.video = p.marker, true
+		if !repair && !stale {
 			st.pictureID.add(at, epoch, picture, 15)
 		}
 	}
@@ -212,7 +214,8 @@ func (r *receiver) checkRoutes() {
 			return (claim.epoch == m.in.Epoch || mark < claim.epoch && claim.epoch < m.in.Epoch) && r.dropsKeys(r.s.room, r.s.keyedBefore(m.at), claim)
 		}
 		dropped = !route.Keyed && route.Transport == last.GetTransport() && (dropped || slices.ContainsFunc(r.s.room.epochSpans, drops))
-		if mark = m.in.Epoch; dropped {
+		mark = m.in.Epoch
+		if dropped {
 			continue
 		}
 		for slot, was := range last.GetSsrcs() {

@@ -82,7 +82,8 @@ func (r *room) epochSpan(epoch uint64) *epochSpan { return r.epochSpanFrom(epoch
 // epochSpanFrom returns the span that is some claims after an epoch's, or before it, or nil if the log has none.
 func (r *room) epochSpanFrom(epoch uint64, claims int) *epochSpan {
 	i, found := slices.BinarySearchFunc(r.epochSpans, epoch, func(e epochSpan, epoch uint64) int { return cmp.Compare(e.epoch, epoch) })
-	if i += claims; !found || i < 0 || i >= len(r.epochSpans) {
+	i += claims
+	if !found || i < 0 || i >= len(r.epochSpans) {
 		return nil
 	}
 	return &r.epochSpans[i]

@@ -148,7 +148,8 @@ func (v *Verdict) Print(out io.Writer) {
 		for _, g := range v.gaps[i] {
 			gaps = append(gaps, g.charged)
 		}
-		if slices.Sort(gaps); len(gaps) > 0 {
+		slices.Sort(gaps)
+		if len(gaps) > 0 {
 			fmt.Fprintf(w, "%.3f\t%s\t%s %s\t%d\t%v\t%v\n", f.From.Seconds(), f.Play, f.Action, f.Node, len(gaps), ms(gaps[len(gaps)/2]), ms(slices.Max(gaps)))
 		}
 	}

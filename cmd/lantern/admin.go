@@ -65,7 +65,8 @@ func (f *adminFlags) show(m proto.Message, fill func(row func(cells ...any))) er
 		texts := make([]string, len(cells))
 		for i, cell := range cells {
 			// Participants choose much of this text, and must not get to drive the terminal.
-			if texts[i] = fmt.Sprint(cell); strings.ContainsFunc(texts[i], func(r rune) bool { return !unicode.IsGraphic(r) }) {
+			texts[i] = fmt.Sprint(cell)
+			if strings.ContainsFunc(texts[i], func(r rune) bool { return !unicode.IsGraphic(r) }) {
 				texts[i] = strconv.QuoteToGraphic(texts[i])
 			}
 		}

@@ -291,7 +291,8 @@ func TestTheHelmChart(t *testing.T) {
 				t.Fatal(err)
 			}
 			if line := parseAsPod(t, after[name], config, "10.0.0.7"); role == "worker" {
-				if checkWorkerPod(t, after[name], config); line.Worker.Capacity != 900 {
+				checkWorkerPod(t, after[name], config)
+				if line.Worker.Capacity != 900 {
 					t.Errorf("the capacity is %d", line.Worker.Capacity)
 				}
 			}

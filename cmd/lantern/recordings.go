@@ -44,7 +44,8 @@ func (c *recordingsStartCommand) Run(ctx context.Context, parent *recordingsComm
 	wish, r := &adminpb.StartRecording{Format: c.Format, Height: c.Height}, new(adminpb.Recording)
 	if c.URLFile != "" {
 		text, err := os.ReadFile(c.URLFile)
-		if wish.Url = strings.TrimSpace(string(text)); err != nil {
+		wish.Url = strings.TrimSpace(string(text))
+		if err != nil {
 			return err
 		} else if wish.Url == "" {
 			return usageError{errors.New("--url-file holds no URL")}

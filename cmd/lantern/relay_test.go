@@ -27,7 +27,8 @@ func TestTheRelaysSecretIsFollowedWithNoRestart(t *testing.T) {
 			t.Fatal(err)
 		}
 		for _, text := range []string{second, "cut short"} {
-			if write(text); tunnel.NewKey([]byte(second)).Open(key.Seal(&clusterpb.Announcement{})) == nil {
+			write(text)
+			if tunnel.NewKey([]byte(second)).Open(key.Seal(&clusterpb.Announcement{})) == nil {
 				t.Errorf("with %q in the file, a worker does not seal with the second secret", text)
 			}
 		}

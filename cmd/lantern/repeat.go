@@ -23,7 +23,8 @@ func (c *roomsCommand) call(ctx context.Context, method, path string, in, out pr
 	}
 	client, firstTried := admin.Client{Key: rand.Text()}, time.Now().UTC().Format(time.RFC3339Nano)
 	if c.Repeat != "" {
-		if client.Key, firstTried, _ = strings.Cut(c.Repeat, "@"); client.Key == "" || firstTried == "" {
+		client.Key, firstTried, _ = strings.Cut(c.Repeat, "@")
+		if client.Key == "" || firstTried == "" {
 			return fmt.Errorf("--repeat: %q is not what an undecided change printed", c.Repeat)
 		}
 		client.FirstTried = firstTried

@@ -75,7 +75,8 @@ func TestRunbookDeclareARestore(t *testing.T) {
 		command := d.cluster.Command(append(args, "--new-era")...)
 		output, err := command.StdoutPipe()
 		d.must(errors.Join(err, command.Start()))
-		if said, finish = bufio.NewScanner(output), command.Wait; said.Scan() {
+		said, finish = bufio.NewScanner(output), command.Wait
+		if said.Scan() {
 			return true
 		}
 		return finish() == nil // It refuses while no node answers.
@@ -84,11 +85,13 @@ func TestRunbookDeclareARestore(t *testing.T) {
 		t.Errorf("it says %q", said.Text())
 	}
 	d.must(nodes[0].Restart(t.Context()))
-	if said.Scan(); finish() != nil || !strings.Contains(said.Text(), "in a new era") {
+	said.Scan()
+	if finish() != nil || !strings.Contains(said.Text(), "in a new era") {
 		t.Errorf("it says %q", said.Text())
 	}
 	d.callGoesOn(2)
-	if d.isBack(late); d.era() <= era {
+	d.isBack(late)
+	if d.era() <= era {
 		t.Errorf("era %d follows %d", d.era(), era)
 	}
 }
@@ -143,7 +146,8 @@ func TestTheStoreRestartsAndIsRestoredInTheMiddleOfAnUpgrade(t *testing.T) {
 			owner := d.cluster.Process(d.listener.Session().Worker)
 			d.step("the owner goes back to the last release", func() { d.install(d.released, owner) })
 			d.crashOwner()
-			if d.wantOneHandshake(); d.era() != era {
+			d.wantOneHandshake()
+			if d.era() != era {
 				t.Errorf("era %d follows %d", d.era(), era)
 			}
 			d.loseChanges()
@@ -169,12 +173,14 @@ func TestRunbookDeclareARestoreOfASingleNode(t *testing.T) {
 	}
 	d.restart(node)
 	d.callGoesOn(2)
-	if d.isBack(late); d.era() <= era {
+	d.isBack(late)
+	if d.era() <= era {
 		t.Errorf("era %d follows %d", d.era(), era)
 	}
 	era = d.era()
 	d.must(node.Kill())
-	if d.restart(node); d.era() != era {
+	d.restart(node)
+	if d.era() != era {
 		t.Error("the next start began an era too")
 	}
 }

@@ -23,7 +23,8 @@ func (roomsSavedCommand) Run(ctx context.Context, parent *roomsCommand) error {
 		if err := parent.call(ctx, http.MethodGet, admin.PathWith(query, "saved-rooms"), nil, &page); err != nil {
 			return err
 		}
-		if all.Rooms = append(all.Rooms, page.GetRooms()...); page.GetNextPage() == "" {
+		all.Rooms = append(all.Rooms, page.GetRooms()...)
+		if page.GetNextPage() == "" {
 			break
 		}
 		query.Set("page", page.GetNextPage())

@@ -309,7 +309,8 @@ func foundAgainAfterAPowerCut(t *testing.T, shards int) {
 	// Any other shard comes back last, so the servers have greeted the empty one by then.
 	d.foundAgain(slices.Concat(d.cluster.Processes(cluster.Gateway), d.cluster.Processes(cluster.Worker), d.cluster.Processes(cluster.Store)[3:])...)
 	status, err := d.cluster.Inspect(t.Context(), 0)
-	if d.must(err); status.GetVersion() != version.Previous {
+	d.must(err)
+	if status.GetVersion() != version.Previous {
 		t.Error("the rollback is closed")
 	}
 }

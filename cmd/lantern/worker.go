@@ -58,7 +58,8 @@ func (a *mediaAddress) UnmarshalText(text []byte) error {
 		text = append([]byte("0.0.0.0"), text...)
 	}
 	parsed, err := netip.ParseAddrPort(string(text))
-	if *a = (mediaAddress{port: parsed.Port()}); !anyIP {
+	*a = (mediaAddress{port: parsed.Port()})
+	if !anyIP {
 		a.ip = parsed.Addr()
 	}
 	return err

@@ -45,7 +45,8 @@ func (m *Mailbox[T]) Next() (item T, found bool) {
 	if len(m.taken) == 0 {
 		m.taken = m.Take()
 	}
-	if found = len(m.taken) > 0; found {
+	found = len(m.taken) > 0
+	if found {
 		item, m.taken = m.taken[0], m.taken[1:]
 	}
 	return item, found

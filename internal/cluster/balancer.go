@@ -76,7 +76,8 @@ func (b *Balancer) check(ctx context.Context) {
 func (b *Balancer) serve(near net.Conn) {
 	b.awaitHealed()
 	var choices []*Process
-	if b.set(func() { choices = b.ready }); len(choices) == 0 {
+	b.set(func() { choices = b.ready })
+	if len(choices) == 0 {
 		choices = b.cluster.Processes(Gateway)
 	}
 	splice(near, choices[rand.IntN(len(choices))].Listen, b.awaitHealed)

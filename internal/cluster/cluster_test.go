@@ -70,7 +70,8 @@ func TestIsolationCutsOffOneProcess(t *testing.T) {
 }
 
 func TestAnIsolatedProcessLearnsNoWayAroundTheCut(t *testing.T) {
-	if t.Parallel(); runtime.GOOS != "linux" {
+	t.Parallel()
+	if runtime.GOOS != "linux" {
 		t.Skip("it takes a second loopback address")
 	}
 	c := clustertest.Start(t, cluster.Config{StoreNodes: 3, Gateways: 1, Isolate: []cluster.Role{cluster.Gateway}})
@@ -123,15 +124,18 @@ func TestTheBalancerKeepsToReadyGateways(t *testing.T) {
 	must(t, c.Process("g1").Kill())
 	inARow := 0
 	eventually(t, "30 connections in a row are answered", func() bool {
-		if inARow++; !answers(time.Minute) {
+		inARow++
+		if !answers(time.Minute) {
 			inARow = 0
 		}
 		return inARow == 30
 	})
-	if balancer.Cut(); answers(200 * time.Millisecond) {
+	balancer.Cut()
+	if answers(200 * time.Millisecond) {
 		t.Error("a request passed a balancer that is cut")
 	}
-	if balancer.Heal(); !answers(time.Minute) {
+	balancer.Heal()
+	if !answers(time.Minute) {
 		t.Error("the balancer has not healed")
 	}
 }

@@ -72,7 +72,8 @@ func (n *network) identify(c *Cluster, from netip.AddrPort) {
 		sender = workers[0]
 	}
 	n.set(func() {
-		if _, known = n.senders[from]; !known {
+		_, known = n.senders[from]
+		if !known {
 			n.senders[from] = sender
 		}
 	})

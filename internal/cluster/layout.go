@@ -152,10 +152,12 @@ func (c *Cluster) address(p *Process) error {
 	default:
 		return nil
 	}
-	if p.advertised = behind; !proxied {
+	p.advertised = behind
+	if !proxied {
 		return nil
 	}
-	if p.advertised = tcp[3]; !p.Local {
+	p.advertised = tcp[3]
+	if !p.Local {
 		return nil
 	}
 	if _, err = c.network.proxy(c.cfg.Bound(p.advertised), p, behind); err == nil && p.Role == Worker {

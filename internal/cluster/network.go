@@ -87,7 +87,8 @@ func (c *Cluster) isolate(from Side, processes []*Process) error {
 	}
 	n := c.network
 	var prepared bool
-	if n.set(func() { prepared = n.prepared }); !prepared {
+	n.set(func() { prepared = n.prepared })
+	if !prepared {
 		// Tracing first makes the cut whole from its first moment.
 		if err := n.trace(c.diallers(from, processes)...); err != nil {
 			return err

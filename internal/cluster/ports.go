@@ -41,7 +41,8 @@ func ReservePorts(n int) (run []netip.AddrPort, release func(), err error) {
 func (p *ports) take(ip netip.Addr, n int) ([]netip.AddrPort, error) {
 	if p.first != 0 {
 		from := p.first + p.used[ip]
-		if p.used[ip] += n; from+n-1 > math.MaxUint16 {
+		p.used[ip] += n
+		if from+n-1 > math.MaxUint16 {
 			return nil, fmt.Errorf("%s has too few ports from %d on", ip, p.first)
 		}
 		return consecutive(ip, from, n), nil

@@ -115,7 +115,8 @@ func (s *Set) current() *contents {
 		err = fmt.Errorf("the role changed from %s to %s", s.held.role, fresh.role)
 	}
 	if err == nil {
-		if s.held, s.text, s.failure = fresh, nil, ""; bytes.Equal(text, folderText(s.dir)) {
+		s.held, s.text, s.failure = fresh, nil, ""
+		if bytes.Equal(text, folderText(s.dir)) {
 			s.text = text
 		}
 	} else if err.Error() != s.failure {
@@ -169,7 +170,8 @@ func readAnyAge(dir string) (*contents, error) {
 	if c.identity, err = tls.X509KeyPair(text, text); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	if c.role = roleOf(c.identity.Leaf); c.role == "" {
+	c.role = roleOf(c.identity.Leaf)
+	if c.role == "" {
 		return nil, fmt.Errorf("%s names no role", path)
 	}
 	if _, err := c.identity.Leaf.Verify(x509.VerifyOptions{Roots: c.trusted, CurrentTime: c.identity.Leaf.NotAfter}); err != nil {

@@ -63,7 +63,8 @@ func TestAServerIsNotReadyWhileItsCertificateHasExpired(t *testing.T) {
 		must(t, err)
 		ready := running.Ready(func() error { return nil })
 		must(t, ready())
-		if time.Sleep(lifetime + time.Hour); ready() == nil {
+		time.Sleep(lifetime + time.Hour)
+		if ready() == nil {
 			t.Error("it is ready")
 		}
 		must(t, Add(dir, []Kind{Certificates}))

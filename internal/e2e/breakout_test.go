@@ -87,7 +87,8 @@ func TestPeopleFollowAMoveThroughFaults(t *testing.T) {
 	offline.cut.Store(false)
 	c.meet("group", ada, bob)
 	var left adminpb.Room
-	if c.check(c.api("g2").Call(c.context(), http.MethodGet, admin.Path("rooms", "standup"), nil, &left)); left.Participants != 0 {
+	c.check(c.api("g2").Call(c.context(), http.MethodGet, admin.Path("rooms", "standup"), nil, &left))
+	if left.Participants != 0 {
 		t.Errorf("the first room still has %v", left.Roster)
 	}
 	move("group", "standup")

@@ -80,7 +80,8 @@ func TestAShardIsAddedUnderCallsAndFaults(t *testing.T) {
 	}
 	operators.Wait()
 	g.check(sleeper.Resume())
-	if p.flows(); p.ada.Session().Epoch != epoch {
+	p.flows()
+	if p.ada.Session().Epoch != epoch {
 		t.Error("the running room has moved")
 	}
 
@@ -182,7 +183,8 @@ func TestARestoredShardYieldsANameThatItHadPassedOn(t *testing.T) {
 	g.forget(name)
 	g.rooms("", "create", name, "--metadata", "new")
 	p := g.pair(inRoomVia(name, gateway))
-	if g.awaitLogIn(name, 1); p.ada.Session().Epoch <= before.GetClaim().GetEpoch() {
+	g.awaitLogIn(name, 1)
+	if p.ada.Session().Epoch <= before.GetClaim().GetEpoch() {
 		t.Errorf("the epoch went from %x to %x", before.GetClaim().GetEpoch(), p.ada.Session().Epoch)
 	}
 

@@ -125,7 +125,8 @@ func (s *source) capture(at time.Duration) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	keyframe := s.wanted
-	if s.wanted = false; keyframe {
+	s.wanted = false
+	if keyframe {
 		s.keyframes = append(s.keyframes, time.Now())
 	}
 	s.number, s.captured = s.number+1, at

@@ -75,7 +75,8 @@ func TestCallsThatRaceAMeetingsEndStayOutOfTheNext(t *testing.T) {
 		for i := range statuses {
 			racers.Go(func() { statuses[i], _ = c.manage("DELETE", "", "") })
 		}
-		if racers.Wait(); statuses[0]+statuses[1] != http.StatusOK+http.StatusNotFound {
+		racers.Wait()
+		if statuses[0]+statuses[1] != http.StatusOK+http.StatusNotFound {
 			t.Fatalf("in round %d two calls to end one meeting get %v", round, statuses)
 		}
 	}

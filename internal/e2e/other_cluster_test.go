@@ -50,13 +50,15 @@ func (d *detour) endure(far *call, p *person) {
 	}
 	p.mu.Unlock()
 	far.await(func() error {
-		if far.check(p.Err()); d.turnedAway.Load() < 2 {
+		far.check(p.Err())
+		if d.turnedAway.Load() < 2 {
 			return errors.New("the other cluster's gateway does not pass the client over")
 		}
 		return nil
 	})
 	shard, err := far.Inspect(far.context(), 0)
-	if far.check(err); len(shard.GetRooms()) > 0 {
+	far.check(err)
+	if len(shard.GetRooms()) > 0 {
 		far.t.Fatalf("the other cluster has %v", shard.GetRooms())
 	}
 	d.on.Store(false)
@@ -100,7 +102,8 @@ func TestARejoinEntersNoOtherCluster(t *testing.T) {
 	c.check(errors.Join(store.Kill(), store.EmptyDisk(), store.Restart(c.context()), c.Init(c.context(), 0)))
 	d.endure(far, ada)
 	c.await(func() error {
-		if c.check(ada.Err()); ada.Session().Participant == 0 {
+		c.check(ada.Err())
+		if ada.Session().Participant == 0 {
 			return errors.New("she has not joined her own cluster again")
 		}
 		return nil

@@ -51,7 +51,8 @@ func TestClientsLeaveAGatewayThatIsCutOffWithTheirWorker(t *testing.T) {
 
 	response, err := http.Get("http://" + cut.Ops.String() + "/readyz")
 	c.check(err)
-	if _ = response.Body.Close(); response.StatusCode == http.StatusOK {
+	_ = response.Body.Close()
+	if response.StatusCode == http.StatusOK {
 		t.Error("the gateway that is cut off is ready")
 	}
 }

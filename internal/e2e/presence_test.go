@@ -60,7 +60,8 @@ func TestSomebodyWhoStopsWritingIsNotAway(t *testing.T) {
 		time.Sleep(20 * time.Millisecond)
 	}
 	for range 50 {
-		if time.Sleep(100 * time.Millisecond); bob.Quality(ada.Session().Participant) == client.QualityAway {
+		time.Sleep(100 * time.Millisecond)
+		if bob.Quality(ada.Session().Participant) == client.QualityAway {
 			t.Fatal("her pause is shown as away")
 		}
 	}

@@ -87,7 +87,8 @@ func (p proxy) start(c *call) option {
 	c.check(cmd.Start())
 	c.t.Cleanup(func() {
 		_ = cmd.Process.Signal(syscall.SIGTERM)
-		if _ = cmd.Wait(); c.t.Failed() {
+		_ = cmd.Wait()
+		if c.t.Failed() {
 			fmt.Fprintf(c.t.Output(), "%s said:\n%s", p.program, &output)
 		}
 	})
@@ -154,7 +155,8 @@ func restartInTurn(c *call, voice *source, listeners []*person) {
 			for i, r := range requests {
 				ctx, cancel := context.WithTimeout(c.t.Context(), time.Millisecond)
 				err := r.Wait(ctx)
-				if cancel(); err != nil {
+				cancel()
+				if err != nil {
 					return fmt.Errorf("with %s stopped, %s has no signalling: %w", gateway.Name, listeners[i].name, err)
 				}
 			}

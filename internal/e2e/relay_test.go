@@ -109,7 +109,8 @@ func TestAClientWithoutUDPTurnsToARelaysTCPPort(t *testing.T) {
 	reconnects := func() uint64 { return p.ada.Stats().Reconnects + eve.Stats().Reconnects }
 	before := reconnects()
 	c.revive(p.bob.handOff(kill))
-	if eve.playsFrames(p.camera, 0, 5); reconnects() != before {
+	eve.playsFrames(p.camera, 0, 5)
+	if reconnects() != before {
 		t.Error("a worker's crash cost a TCP connection")
 	}
 	eve.must(eve.Leave())
@@ -158,7 +159,8 @@ func TestAReplayedCheckTakesNoMediaFromARelayedClient(t *testing.T) {
 	defer elsewhere.Close()
 	p.bob.wire.filter(nil, dropping(func(d datagram) bool { return !d.isSTUN() }))
 	c.await(func() error {
-		if elsewhere.Send([][]byte{check}, c.Process("r1").Media[0]); answers.Load() < 150 {
+		elsewhere.Send([][]byte{check}, c.Process("r1").Media[0])
+		if answers.Load() < 150 {
 			return fmt.Errorf("%d replays were answered", answers.Load())
 		}
 		return nil

@@ -96,7 +96,8 @@ func TestTheWorkerEnforcesGrantsThatChange(t *testing.T) {
 		t.Helper()
 		time.Sleep(300 * time.Millisecond) // for the packets that are on their way
 		before := listener.framesPlayed()
-		if time.Sleep(500 * time.Millisecond); listener.framesPlayed() != before {
+		time.Sleep(500 * time.Millisecond)
+		if listener.framesPlayed() != before {
 			t.Errorf("%s still gets media", listener.name)
 		}
 	}

@@ -49,7 +49,8 @@ func TestACallFromJoinToLeave(t *testing.T) {
 	p.flows()
 
 	ada.must(ada.Leave())
-	if receive(t, ada.Done()); !errors.Is(ada.Err(), client.ErrLeft) {
+	receive(t, ada.Done())
+	if !errors.Is(ada.Err(), client.ErrLeft) {
 		t.Errorf("ada ended with %v", ada.Err())
 	}
 	bob.sees("ada leave", func(e *signalpb.Event) bool { return e.GetLeft().GetIdentity() == "ada" })
@@ -105,7 +106,8 @@ func TestChangesTakeEffectOnceAcrossFaults(t *testing.T) {
 	}
 	for i := range requests {
 		sent := func(e *signalpb.Event) bool { return e.GetMessage().GetTopic() == fmt.Sprint(i) }
-		if bob.sees(fmt.Sprint("message ", i), sent); bob.count(sent) != 1 {
+		bob.sees(fmt.Sprint("message ", i), sent)
+		if bob.count(sent) != 1 {
 			t.Errorf("message %d came %d times", i, bob.count(sent))
 		}
 	}

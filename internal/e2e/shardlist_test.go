@@ -127,7 +127,8 @@ func TestAChangeOfShardsThatIsInterruptedIsUndoneOrCompleted(t *testing.T) {
 	g := startGrowing(t, cluster.Config{Gateways: 1, Workers: 1})
 	call := func(m *clusterpb.ToStore) *clusterpb.Shard {
 		reply, err := g.Store().Call(g.context(), 0, m)
-		if g.check(err); reply.GetObstacle() != "" {
+		g.check(err)
+		if reply.GetObstacle() != "" {
 			t.Fatal(reply.GetObstacle())
 		}
 		return reply.GetShard()
@@ -234,7 +235,8 @@ func TestProcessesWithWrongListsThatReachANewClusterFirstGiveItNoList(t *testing
 	for position := range addresses {
 		g.enter("ada", roomOf(position, "room"), right)
 		shard, err := g.Inspect(g.context(), position)
-		if g.check(err); len(shard.GetRooms()) != 1 || !shardlist.Is(shard.GetList(), []uint64{uint64(g.StoreID(0)), uint64(g.StoreID(1))}) {
+		g.check(err)
+		if len(shard.GetRooms()) != 1 || !shardlist.Is(shard.GetList(), []uint64{uint64(g.StoreID(0)), uint64(g.StoreID(1))}) {
 			t.Errorf("shard %d has the rooms %v and the list {%v}", position, shard.GetRooms(), shard.GetList())
 		}
 	}

@@ -82,7 +82,8 @@ func TestAProcessWithAnExtraShardServesNothing(t *testing.T) {
 				t.Error("somebody joined through the gateway")
 			}
 			status, err := extra.Inspect(c.context(), 0)
-			if c.check(err); len(status.GetRooms()) > 0 {
+			c.check(err)
+			if len(status.GetRooms()) > 0 {
 				t.Errorf("the extra shard has %v", status.GetRooms())
 			}
 			c.awaitWithin(recovery, func() error { return errors.Join(gateway.blamesItsFlags(), worker.blamesItsFlags()) })

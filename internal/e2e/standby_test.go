@@ -112,7 +112,8 @@ func TestStandbyAfterStandbyTakesOverAndNoOldNominationCounts(t *testing.T) {
 	p := c.pair()
 	var replays []func()
 	p.ada.wire.filter(func(d datagram, pass func()) {
-		if pass(); d.isNomination() {
+		pass()
+		if d.isNomination() {
 			p.ada.wire.mu.Lock()
 			defer p.ada.wire.mu.Unlock()
 			replays = append(replays, pass)

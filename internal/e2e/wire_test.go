@@ -91,7 +91,8 @@ func (s *socket) Send(datagrams [][]byte, to netip.AddrPort) {
 	for _, d := range datagrams {
 		kept := datagram(slices.Clone(d))
 		s.wire.mu.Lock()
-		if s.sent = append(s.sent, kept); !kept.isSTUN() {
+		s.sent = append(s.sent, kept)
+		if !kept.isSTUN() {
 			s.worker = to
 		}
 		if to.String() == s.wire.forgotten {

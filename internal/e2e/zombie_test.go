@@ -41,7 +41,8 @@ func TestAZombieStopsWithinASecondOfAMove(t *testing.T) {
 			time.Sleep(time.Second)
 			time.Sleep(machine.Total())
 			before := arrived()
-			if time.Sleep(time.Second); arrived() > before {
+			time.Sleep(time.Second)
+			if arrived() > before {
 				t.Errorf("the zombie sent %d more datagrams in the second second", arrived()-before)
 			}
 		})

@@ -31,7 +31,8 @@ func (l *live) atOnce(n int, call func(i int) (line, body string)) {
 	}
 	calls.Wait()
 	line, _ := call(0)
-	if l.t.Logf("%d times %s took %v", n, line, time.Since(began)); !maps.Equal(statuses, map[int]int{http.StatusOK: n}) {
+	l.t.Logf("%d times %s took %v", n, line, time.Since(began))
+	if !maps.Equal(statuses, map[int]int{http.StatusOK: n}) {
 		l.t.Errorf("the statuses were %v", statuses)
 	}
 }

@@ -105,7 +105,8 @@ func TestEachRoomCommandIsALoggedChange(t *testing.T) {
 	contains(t, l.cli("status"), "1 ready", "s1")
 
 	l.cli("rooms", "end", room)
-	if ada.closed(signalpb.Error_CODE_GONE); ada.events[len(ada.events)-1].GetEnded() == nil {
+	ada.closed(signalpb.Error_CODE_GONE)
+	if ada.events[len(ada.events)-1].GetEnded() == nil {
 		t.Errorf("her feed ended with %v", ada.events)
 	}
 	contains(t, l.cli("rooms", "show", room), "none is running")
@@ -209,7 +210,8 @@ func TestDrainingAWorker(t *testing.T) {
 	}
 
 	out, err := l.try("workers", "drain", successor, "--deadline", "500ms")
-	if contains(t, out, "missed its deadline", "1 rooms"); err == nil {
+	contains(t, out, "missed its deadline", "1 rooms")
+	if err == nil {
 		t.Error("a drain with nowhere to go succeeded")
 	}
 	ada.quiet()

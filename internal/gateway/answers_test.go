@@ -110,7 +110,8 @@ func TestTheStoreHearsThatAJoinIsRefusedForWantOfARoom(t *testing.T) {
 	inRig(t, 1, func(t *testing.T, r *rig) {
 		c := r.dial()
 		c.join(r.sign(token.Claims{Room: "r", Identity: "ada", Expires: time.Now().Add(-time.Second)}), true)
-		if c.closed(signalpb.Error_CODE_UNAUTHENTICATED); !r.store.refusesJoin.Load() {
+		c.closed(signalpb.Error_CODE_UNAUTHENTICATED)
+		if !r.store.refusesJoin.Load() {
 			t.Error("another copy of the join could make the room, and get in")
 		}
 	})

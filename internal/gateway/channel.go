@@ -49,7 +49,8 @@ func (c *channel) ID() uint64 { return c.id }
 func (c *channel) Full() bool { return c.conn.Full(c.room.name) }
 
 func (c *channel) Send(m *clusterpb.ToWorker) {
-	switch c.conn.SendFor(c.room.name, m, 0); m.GetKind().(type) {
+	c.conn.SendFor(c.room.name, m, 0)
+	switch m.GetKind().(type) {
 	case *clusterpb.ToWorker_Request:
 		requests.Inc()
 	case *clusterpb.ToWorker_Attach, *clusterpb.ToWorker_Resumes, *clusterpb.ToWorker_Confirm:

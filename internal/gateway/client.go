@@ -91,7 +91,8 @@ func (g *gateway) accept(w http.ResponseWriter, r *http.Request) {
 	c := &client{Socket: s, g: g, conn: connOf(r), forwardedFor: forwardedFor, accepted: accepted}
 	c.unattached = rate.NewLimiter(unattachedRate, unattachedBurst)
 	g.clients.add(c)
-	if s.Start(c); g.stopping.Load() {
+	s.Start(c)
+	if g.stopping.Load() {
 		c.evict(stoppingMessage)
 	}
 }
@@ -105,7 +106,8 @@ func (c *client) Receive(message []byte) (pause time.Duration) {
 	case r == nil:
 		name, hello, problem := c.hello(m)
 		if problem == nil {
-			if pause = c.g.clients.senders.admit(c, name, hello); pause == 0 {
+			pause = c.g.clients.senders.admit(c, name, hello)
+			if pause == 0 {
 				problem = c.enter(name, hello, c)
 			}
 		}
@@ -114,7 +116,8 @@ func (c *client) Receive(message []byte) (pause time.Duration) {
 		}
 	// Clients judge a gateway by its pongs, so those do not wait for the room's lock.
 	case m.GetPing() != nil:
-		if pause = c.sender.delay(time.Now(), len(message)); pause == 0 {
+		pause = c.sender.delay(time.Now(), len(message))
+		if pause == 0 {
 			c.answer(r, m.GetPing())
 		}
 	case m.GetGoodbye() != nil:
@@ -133,7 +136,8 @@ func (c *client) Receive(message []byte) (pause time.Duration) {
 func (c *client) answer(r *localRoom, ping *signalpb.Ping) {
 	pong := &signalpb.Ping{Nonce: ping.GetNonce()}
 	c.Queue(session.Encode(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Pong{Pong: pong}}))
-	if c.Flush(); ping.GetChecks() == nil {
+	c.Flush()
+	if ping.GetChecks() == nil {
 		return
 	}
 	report := &signalpb.ClientMessage_Report{Report: &signalpb.Report{Checks: ping.GetChecks()}}

@@ -139,7 +139,8 @@ func TestRejoiningWithoutAGoodbyeLeavesOneParticipant(t *testing.T) {
 	for range 100 {
 		_ = c.ws.CloseNow()
 		previous := c
-		if c = l.enter("r", "ada"); len(c.last.GetRoster().GetParticipants()) != 1 || c.last.GetParticipant() == previous.last.GetParticipant() {
+		c = l.enter("r", "ada")
+		if len(c.last.GetRoster().GetParticipants()) != 1 || c.last.GetParticipant() == previous.last.GetParticipant() {
 			t.Fatalf("the rejoin got %v", c.last)
 		}
 		previous.resume(l.url).closed(signalpb.Error_CODE_GONE)
@@ -182,7 +183,8 @@ func TestAResumeCredentialIsGoodForOneParticipantOnly(t *testing.T) {
 	ada.resume(l.url, func(m *signalpb.Resume) { m.Ticket = []byte("from a retired key") }).attached()
 
 	l.cli("rooms", "remove", "r", "ada")
-	if ada.closed(signalpb.Error_CODE_GONE); ada.events[len(ada.events)-1].GetLeft().GetReason() != signalpb.Leave_REASON_REMOVED {
+	ada.closed(signalpb.Error_CODE_GONE)
+	if ada.events[len(ada.events)-1].GetLeft().GetReason() != signalpb.Leave_REASON_REMOVED {
 		t.Errorf("her feed ended with %v", ada.events)
 	}
 	ada.resume(l.url).closed(signalpb.Error_CODE_GONE)

@@ -28,7 +28,8 @@ func (g *gateway) command(ctx context.Context, m *clusterpb.Command, try *admin.
 	}
 	call := m.GetId() ^ m.GetDigest() // The same key with another body repeats nothing.
 	first, remembered := g.undecided.begin(call, try.First)
-	if try.Repeat = try.Repeat || remembered; first.Before(try.First) {
+	try.Repeat = try.Repeat || remembered
+	if first.Before(try.First) {
 		try.First = first
 	}
 	reply, err := g.pursue(ctx, m, *try)

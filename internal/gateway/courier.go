@@ -22,7 +22,8 @@ func (g *gateway) passOn(m *clusterpb.Evictions) {
 		conn, err := link.Dial(ctx, address, g.credentials.ClientTLS(credentials.Worker))
 		context.AfterFunc(ctx, func() {
 			cancel()
-			if g.couriers.Delete(address); err == nil {
+			g.couriers.Delete(address)
+			if err == nil {
 				conn.Close()
 			}
 		})

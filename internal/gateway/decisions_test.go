@@ -17,7 +17,8 @@ func (r *rig) call(method, path, body, key string) <-chan int {
 	request, err := http.NewRequestWithContext(r.t.Context(), method, r.url+"/v1"+path, strings.NewReader(body))
 	must(r.t, err)
 	request.Header.Set("Authorization", "Bearer "+r.sign(token.Claims{AllRooms: true, Grants: token.Grants{Admin: true}}))
-	if request.Close = true; key != "" {
+	request.Close = true
+	if key != "" {
 		request.Header.Set("Idempotency-Key", key)
 	}
 	return r.start(request)

@@ -64,7 +64,8 @@ func (f *fleet) update(shard int, listed []*logpb.Worker, unlisted []uint64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, id := range unlisted {
-		if delete(f.listings[id].by, shard); len(f.listings[id].by) == 0 {
+		delete(f.listings[id].by, shard)
+		if len(f.listings[id].by) == 0 {
 			delete(f.listings, id)
 		}
 	}
@@ -179,7 +180,8 @@ type sweptLink struct {
 func (f *fleet) sweep(workers []sweptLink, now time.Time, rollCall, census bool) []sweptLink {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.dialWitnessed(); rollCall {
+	f.dialWitnessed()
+	if rollCall {
 		for id, l := range f.listings {
 			if f.links[id] != nil {
 				continue

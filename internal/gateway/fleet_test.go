@@ -152,7 +152,8 @@ func TestAGatewayInALargeMinorityIsNotMisledByItsSample(t *testing.T) {
 		r.appoint(0, 64)
 		r.expectLinks(t, 64)
 		r.cutOff(34)
-		if time.Sleep(2 * time.Second); r.isReady() {
+		time.Sleep(2 * time.Second)
+		if r.isReady() {
 			t.Error("the gateway takes the store to be down for everybody")
 		}
 	})

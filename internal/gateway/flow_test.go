@@ -114,7 +114,8 @@ func TestLossyMessagesOverALimitAreDroppedAndCostNoCall(t *testing.T) {
 		c.request(&signalpb.Request{Counter: 1, Attachment: 1})
 		passed := 0
 		for m := r.workers[0].next(); m.GetRequest() == nil; m = r.workers[0].next() {
-			if passed++; !proto.Equal(m.GetLossy(), lossy(room.MaxLossy)) {
+			passed++
+			if !proto.Equal(m.GetLossy(), lossy(room.MaxLossy)) {
 				t.Fatalf("the worker got %v", m)
 			}
 		}
@@ -185,7 +186,8 @@ func TestADeliveryWithoutAnEventIsOnlyCountedAndWaitsForTheNextMessage(t *testin
 			s.send(&clusterpb.FromWorker{Kind: &clusterpb.FromWorker_Delivery{Delivery: &clusterpb.Delivery{Position: 20 + position}}})
 			time.Sleep(time.Second)
 		}
-		if c.quiet(); c.position != 22 || c.feeds != 1 || len(c.events) > 0 {
+		c.quiet()
+		if c.position != 22 || c.feeds != 1 || len(c.events) > 0 {
 			t.Errorf("the pong came with %d feeds, up to position %d, holding %v", c.feeds, c.position, c.events)
 		}
 	})

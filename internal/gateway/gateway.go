@@ -215,7 +215,8 @@ func start(ctx context.Context, cfg Config, conns *connections, backlog backlog)
 			if news := m.GetDirectory(); news != nil {
 				g.rooms.update(shard, news)
 			} else if standing := m.GetStanding(); standing != nil {
-				if g.fleet.assign(shard, standing.GetDuty()); shard == 0 {
+				g.fleet.assign(shard, standing.GetDuty())
+				if shard == 0 {
 					g.health.unlinked.Store(standing.GetUnlinked())
 				}
 			}

@@ -84,7 +84,8 @@ func (c *client) leaveRoom(r *localRoom, beacon *signalpb.Goodbye) {
 func (c *client) askToLeave(r *localRoom) {
 	for left, over := goodbyePatience, false; left > 0; {
 		r.do(func(time.Time, *session.Room) {
-			if over = c.session.AskToLeave(); r.Store().Outage == nil {
+			over = c.session.AskToLeave()
+			if r.Store().Outage == nil {
 				left -= goodbyeRetry
 			}
 		})

@@ -68,7 +68,8 @@ func TestARestoredShardHidesNoRoomThatALaterOneHasSaved(t *testing.T) {
 			inRig(t, 2, func(t *testing.T, r *rig) {
 				later := r.startShard()
 				name := r.activate(later)
-				if later.keepUnlisted(name); restored == "a meeting" {
+				later.keepUnlisted(name)
+				if restored == "a meeting" {
 					r.store.move([]string{name}, r.workers[0])
 				} else {
 					r.store.keepUnlisted(name)
@@ -77,7 +78,8 @@ func TestARestoredShardHidesNoRoomThatALaterOneHasSaved(t *testing.T) {
 
 				r.join(name, false)
 				r.workers[1].next().accept(1)
-				if time.Sleep(time.Second); r.store.has(name) {
+				time.Sleep(time.Second)
+				if r.store.has(name) {
 					t.Error("the restored shard still has the name, and would serve it once the room is deleted")
 				}
 			})
@@ -92,13 +94,15 @@ func TestADirectoryAloneTakesNoRoomFromAnEarlierShard(t *testing.T) {
 				later := r.startShard()
 				name := r.activate(later)
 				later.move([]string{name}, r.workers[1])
-				if time.Sleep(time.Second); bothRestored { // The gateway has yet to hear of that.
+				time.Sleep(time.Second)
+				if bothRestored { // The gateway has yet to hear of that.
 					later.mu.Lock()
 					delete(later.rooms, name)
 					later.mu.Unlock()
 				}
 				r.store.move([]string{name}, r.workers[0])
-				if time.Sleep(time.Second); r.store.has(name) != bothRestored {
+				time.Sleep(time.Second)
+				if r.store.has(name) != bothRestored {
 					t.Errorf("the later shard has the room: %t, and so does the earlier: %t", later.has(name), r.store.has(name))
 				}
 			})

@@ -92,7 +92,8 @@ func TestAFloodIsRefusedButItsRetriesAreOnlySlowed(t *testing.T) {
 				c.refused(counter, signalpb.Error_CODE_LIMIT)
 			}
 		}
-		if c.quiet(); !passed[1] || !passed[flood+1] || len(passed) > flood {
+		c.quiet()
+		if !passed[1] || !passed[flood+1] || len(passed) > flood {
 			t.Errorf("passed on %v", passed)
 		}
 	})
@@ -104,7 +105,8 @@ func TestAClientThatStopsReadingIsCutOffAloneAndCanResume(t *testing.T) {
 		reader, s := r.enter("r", 2)
 		position := uint64(10)
 		for text := strings.Repeat("x", 16<<10); len(r.workers[0].inbox) == 0; {
-			if position++; position > 10000 {
+			position++
+			if position > 10000 {
 				t.Fatal("the client was never cut off")
 			}
 			s.deliver(position, text, stuckSession)
@@ -151,7 +153,8 @@ func TestNewsForACrowdIsCoalescedInOrder(t *testing.T) {
 			sessions[0].deliver(12+2*i, "news", sessions[1:]...)
 		}
 		for _, c := range callers {
-			if c.feedTo(10 + 2*events); len(c.events) != events || c.feeds > events/2 {
+			c.feedTo(10 + 2*events)
+			if len(c.events) != events || c.feeds > events/2 {
 				t.Fatalf("got %d events in %d feeds", len(c.events), c.feeds)
 			}
 		}
@@ -167,7 +170,8 @@ func TestACrowdIsJudgedByTheRoomAndNotByOneGatewaysShare(t *testing.T) {
 			s.send(&clusterpb.FromWorker{Audience: 1500, Kind: &clusterpb.FromWorker_Delivery{Delivery: &clusterpb.Delivery{Position: 11 + i, Event: event}}})
 			time.Sleep(10*time.Millisecond + time.Microsecond) // An event that ties with a write may get one of its own.
 		}
-		if c.feedTo(10 + events); len(c.events) != events || c.feeds > events/10 {
+		c.feedTo(10 + events)
+		if len(c.events) != events || c.feeds > events/10 {
 			t.Fatalf("got %d events in %d feeds", len(c.events), c.feeds)
 		}
 	})

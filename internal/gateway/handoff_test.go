@@ -90,7 +90,8 @@ func TestTheDirectoryMayOutrunARoomsLastEvents(t *testing.T) {
 
 		s.deliver(11, "the end")
 		s.tell(&signalpb.ServerMessage{Kind: &signalpb.ServerMessage_Closed{Closed: &signalpb.Error{Code: signalpb.Error_CODE_GONE}}})
-		if told.closed(signalpb.Error_CODE_GONE); len(told.events) != 1 {
+		told.closed(signalpb.Error_CODE_GONE)
+		if len(told.events) != 1 {
 			t.Error("the last event was lost")
 		}
 		untold.closed(signalpb.Error_CODE_GONE)
@@ -116,7 +117,8 @@ func TestANewEraSendsClientsToJoinAgain(t *testing.T) {
 		c.closed(signalpb.Error_CODE_REJOIN)
 		back := c.resume(r.url)
 		next := r.workers[0].nextAttach()
-		if next.sendToJoinAgain(t); next.GetAttach().GetRecoverable() {
+		next.sendToJoinAgain(t)
+		if next.GetAttach().GetRecoverable() {
 			t.Error("the gateway speaks for a client that may have slept")
 		}
 		back.closed(signalpb.Error_CODE_REJOIN)

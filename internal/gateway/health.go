@@ -130,7 +130,8 @@ func (w *watch) run() {
 		}
 		now := time.Now()
 		elapsed := now.Sub(last)
-		if last = now; elapsed > stalledAfter {
+		last = now
+		if elapsed > stalledAfter {
 			awake = now
 		}
 		judging := now.Sub(awake) >= abstainFor
@@ -139,7 +140,8 @@ func (w *watch) run() {
 		rate, sampled := askRate(len(w.workers), listed), len(w.workers) < listed
 		w.callRoll(now, sampled) //mutant:roll-call
 		w.measureBacklog(now, judging)
-		if w.judge(now, judging); judging {
+		w.judge(now, judging)
+		if judging {
 			w.notifier.sweep(now, &w.survey)
 		}
 		if judging && sampled && rate <= restingRate && w.calm() {
@@ -216,7 +218,8 @@ func (w *watch) callRoll(now time.Time, sampled bool) {
 		w.extendCensus(now)
 	case sampled && !w.rollCall && w.g.health.judging.Load():
 		// One silent worker in a dozen is no sign of a minority, and must not hold up the refusals.
-		if w.rollCall = true; w.survey.silent > 1 {
+		w.rollCall = true
+		if w.survey.silent > 1 {
 			w.counted = now.Add(watchEvery + answerWithin)
 		}
 	}

@@ -73,7 +73,8 @@ func issuedUs(claims token.Claims) int64 {
 
 func (c *client) join(m *signalpb.Join) (name string, hello session.Hello, problem *signalpb.Error) {
 	// This comes before the token, which another cluster's keys may have signed.
-	if c.store = storeid.ID(m.GetStore()); c.g.isForeign(c.store) {
+	c.store = storeid.ID(m.GetStore())
+	if c.g.isForeign(c.store) {
 		return "", hello, passOver(c.store)
 	}
 	check := c.g.byToken
@@ -141,7 +142,8 @@ func (c *client) resume(m *signalpb.Resume) (name string, hello session.Hello, p
 		Secret: m.GetSecret(), Life: m.GetLife(), Participant: m.GetParticipant(), Position: m.GetPosition(),
 		SSRCs: m.GetSsrcs(), Sequence: m.GetTransportSequence(),
 	}
-	if c.g.openTicket(m.GetRoom(), m.GetTicket(), &hello); hello.Ticket != nil {
+	c.g.openTicket(m.GetRoom(), m.GetTicket(), &hello)
+	if hello.Ticket != nil {
 		c.g.connections.prove(c.conn)
 	}
 	// A client of the last release names its store only in its ticket.
@@ -172,7 +174,8 @@ func (c *client) enter(name string, hello session.Hello, recipient session.Clien
 	}
 	r.do(func(now time.Time, sessions *session.Room) {
 		r.assumeStore(hello.StoreID)
-		if problem = r.checkStore(c.store); problem == nil {
+		problem = r.checkStore(c.store)
+		if problem == nil {
 			c.room.Store(r)
 			r.noteClaim(shard, listed)
 			sessions.Follow(now, listed)

@@ -137,7 +137,8 @@ func (s session) sendToJoinAgain(t *testing.T) {
 // recover is sendToJoinAgain for a resume that the gateway must speak for.
 func (s session) recover(t *testing.T) {
 	t.Helper()
-	if s.sendToJoinAgain(t); !s.GetAttach().GetRecoverable() {
+	s.sendToJoinAgain(t)
+	if !s.GetAttach().GetRecoverable() {
 		t.Errorf("the gateway does not speak for %v", s.GetAttach())
 	}
 }
@@ -170,10 +171,12 @@ func TestANewEraRecoversASleeperOnlyIfNothingSurvived(t *testing.T) {
 				sleeper, _ := r.enter("r", 1)
 				r.store.delete("r")
 				// The rig's clock begins long before eras count, so each is young until the clock has passed it.
-				if time.Sleep(3 * time.Second); c.wait > 0 {
+				time.Sleep(3 * time.Second)
+				if c.wait > 0 {
 					r.store.skewUs.Store((time.Until(time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)) + c.wait).Microseconds())
 				}
-				if r.store.newEra(); c.founded {
+				r.store.newEra()
+				if c.founded {
 					r.store.founded.Store(2)
 				}
 				if c.newGateway {
@@ -183,8 +186,11 @@ func TestANewEraRecoversASleeperOnlyIfNothingSurvived(t *testing.T) {
 				if back := sleeper.resume(r.url); c.recovered {
 					r.workers[0].nextAttach().recover(t)
 					back.closed(signalpb.Error_CODE_REJOIN)
-				} else if back.lost(t); len(r.store.rooms) > 0 {
-					t.Error("a room is made for her")
+				} else {
+					back.lost(t)
+					if len(r.store.rooms) > 0 {
+						t.Error("a room is made for her")
+					}
 				}
 			})
 		})
@@ -235,7 +241,8 @@ func TestARejoinMakesNoRoomInAShardThatWasJustAdded(t *testing.T) {
 			<-r.workers[0].inbox
 		}
 		r.retry(r.dial(), &signalpb.Join{Token: signed, Previous: &signalpb.PreviousStay{Life: firstEpoch, Participant: 1}})
-		if time.Sleep(time.Second); len(r.workers[0].inbox) > 0 {
+		time.Sleep(time.Second)
+		if len(r.workers[0].inbox) > 0 {
 			t.Error("it reaches an owner")
 		}
 	})

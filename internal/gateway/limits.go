@@ -68,7 +68,8 @@ func (c *client) admit(now time.Time, m *signalpb.ClientMessage, size int) (paus
 	request := m.GetRequest()
 	refusable := request != nil && !request.GetRetry()
 	congested := c.session.Congested()
-	if pause = congestionPause; !congested {
+	pause = congestionPause
+	if !congested {
 		pause = c.sender.delay(now, size)
 	}
 	switch {

@@ -226,7 +226,8 @@ func TestAFullFleetRefusesNoJoinThatMayCommit(t *testing.T) {
 		}
 		s.accept(1)
 		repeated.attached()
-		if repeated.quiet(); len(r.workers[0].inbox) > 0 {
+		repeated.quiet()
+		if len(r.workers[0].inbox) > 0 {
 			t.Errorf("the worker also got %v", r.workers[0].next())
 		}
 	})

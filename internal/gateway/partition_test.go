@@ -70,7 +70,8 @@ func (c *caller) adviceWithin(wait time.Duration) (count int) {
 func within(t *testing.T, limit time.Duration, what string, do func()) {
 	t.Helper()
 	began := time.Now()
-	if do(); time.Since(began) > limit {
+	do()
+	if time.Since(began) > limit {
 		t.Errorf("%s took %v, over %v", what, time.Since(began), limit)
 	}
 }
@@ -188,7 +189,8 @@ func TestAnOutageThatEveryWorkerConfirmsMovesNobody(t *testing.T) {
 		}
 		// Half of the fleet is then lost, but it cannot be running rooms elsewhere.
 		r.workers[1].kill()
-		if time.Sleep(time.Second); !r.isReady() {
+		time.Sleep(time.Second)
+		if !r.isReady() {
 			t.Error("a dead worker made the gateway unready")
 		}
 	})
@@ -206,7 +208,8 @@ func TestAnOutageWithASilentWorkerCostsFewHandshakes(t *testing.T) {
 		total := 0
 		for _, c := range callers {
 			got := c.adviceWithin(0)
-			if total += got; got == 0 {
+			total += got
+			if got == 0 {
 				t.Fatal("a client was never asked")
 			}
 		}
@@ -302,7 +305,8 @@ func TestAGatewayWhoseShardsAreRefusedServesNothingAndSaysWhy(t *testing.T) {
 		r.store.mu.Unlock()
 		r.setStore(false)
 		r.startGateway()
-		if time.Sleep(3 * time.Second); r.isReady() {
+		time.Sleep(3 * time.Second)
+		if r.isReady() {
 			t.Error("the gateway is ready")
 		}
 		if got := r.join("r", false).closed(signalpb.Error_CODE_UNAVAILABLE); !strings.Contains(got.GetMessage(), why) {
@@ -338,7 +342,8 @@ func TestAGatewayWithAMistypedStoreIsNeverReady(t *testing.T) {
 	knownbug.Expect(t, "it is ready")
 	inRig(t, 1, func(t *testing.T, r *rig) {
 		r.startGateway(r.mistypedStore)
-		if time.Sleep(10 * time.Second); r.isReady() {
+		time.Sleep(10 * time.Second)
+		if r.isReady() {
 			t.Error("it is ready")
 		}
 	})

@@ -43,7 +43,8 @@ func (r *reachReporter) note(session uint64, lost bool) {
 	if _, was := r.lost[session]; !live || lost == was {
 		return
 	}
-	if r.changed = true; lost {
+	r.changed = true
+	if lost {
 		r.lost[session] = who
 	} else {
 		delete(r.lost, session)
@@ -72,7 +73,8 @@ func (r *reachReporter) due(now time.Time, worker uint64, linkLost bool) *cluste
 	if now.Sub(r.sent) < gap {
 		return nil
 	}
-	if r.changed, r.sent = false, now; changed {
+	r.changed, r.sent = false, now
+	if changed {
 		r.sameSince = now
 	}
 	lost := distinct(r.lost)
@@ -82,7 +84,8 @@ func (r *reachReporter) due(now time.Time, worker uint64, linkLost bool) *cluste
 	if !linkLost {
 		report.ValidMs = uint32(3 * r.gap().Milliseconds())
 	}
-	if r.last = report; !trouble {
+	r.last = report
+	if !trouble {
 		r.last = nil
 	}
 	return report

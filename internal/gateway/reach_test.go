@@ -36,7 +36,8 @@ func TestAPersonHasOneVoteOnAnyNumberOfConnectionsAndGateways(t *testing.T) {
 		}
 		var voters []uint32
 		for _, report := range r.store.reportsWithin(time.Second) {
-			if voters = append(voters, report.GetRooms()[0].GetLost()...); report.GetRooms()[0].GetRoom() != "r" || report.GetClients() != 1 || report.GetClientsLost() != 1 {
+			voters = append(voters, report.GetRooms()[0].GetLost()...)
+			if report.GetRooms()[0].GetRoom() != "r" || report.GetClients() != 1 || report.GetClientsLost() != 1 {
 				t.Fatalf("got %v", report)
 			}
 		}
@@ -86,7 +87,8 @@ func TestAWorkerWhoseAddressLeadsToAnotherIsLost(t *testing.T) {
 		if got := r.store.reportsWithin(700 * time.Millisecond); len(got) == 0 || got[len(got)-1].GetWorker() != 7 || !got[len(got)-1].GetLinkLost() {
 			t.Errorf("the store was told %v", got)
 		}
-		if c.quiet(); len(r.workers[0].inbox) > 0 {
+		c.quiet()
+		if len(r.workers[0].inbox) > 0 {
 			t.Errorf("the original got the clone's %v", r.workers[0].next())
 		}
 	})

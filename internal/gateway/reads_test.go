@@ -52,7 +52,8 @@ func TestARoomsUnreadAnswersAreBounded(t *testing.T) {
 				t.Errorf("%s gets %d, want %d", path, got, want)
 			}
 		}
-		if time.Sleep(2 * time.Minute); status("/rooms/big") != http.StatusOK {
+		time.Sleep(2 * time.Minute)
+		if status("/rooms/big") != http.StatusOK {
 			t.Error("the room cannot be read once the slow readers have been cut off")
 		}
 	})
@@ -72,7 +73,8 @@ func TestARoomsAnswersLeaveAtALimitedRate(t *testing.T) {
 				_ = response.Body.Close()
 			})
 		}
-		if calls.Wait(); read.Load() < 65<<20 || time.Since(began) < time.Second {
+		calls.Wait()
+		if read.Load() < 65<<20 || time.Since(began) < time.Second {
 			t.Errorf("%d bytes were read in %v", read.Load(), time.Since(began))
 		}
 	})
@@ -88,7 +90,8 @@ func TestAWorkerThatIsSlowToTellOfConnectionsHoldsUpNoOtherRead(t *testing.T) {
 				calls.Go(func() {
 					began := time.Now()
 					response := r.get(path)
-					if _ = response.Body.Close(); response.StatusCode != http.StatusOK || time.Since(began) > limit {
+					_ = response.Body.Close()
+					if response.StatusCode != http.StatusOK || time.Since(began) > limit {
 						t.Errorf("%s gets %d after %v", path, response.StatusCode, time.Since(began))
 					}
 				})

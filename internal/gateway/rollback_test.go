@@ -45,14 +45,16 @@ func (c *caller) lost(t *testing.T) {
 func TestATicketForALostClaimStallsNobodyAndWaitsForALeap(t *testing.T) {
 	inRig(t, 2, func(t *testing.T, r *rig) {
 		stale := r.restore(1).resume(r.url)
-		if time.Sleep(100 * time.Millisecond); r.store.lost.Load() != firstEpoch+2 {
+		time.Sleep(100 * time.Millisecond)
+		if r.store.lost.Load() != firstEpoch+2 {
 			t.Errorf("the store is told that it has lost epoch %d", r.store.lost.Load())
 		}
 		r.join("r", false)
 		if got := r.workers[0].next().GetAttach(); got.GetAdmission() == nil || got.GetEpoch() != firstEpoch+1 {
 			t.Errorf("the owner gets %v, and not the newcomer's join", got)
 		}
-		if time.Sleep(5 * time.Second); len(r.workers[0].inbox) > 0 {
+		time.Sleep(5 * time.Second)
+		if len(r.workers[0].inbox) > 0 {
 			t.Errorf("the owner of a lower epoch gets %v", r.workers[0].next())
 		}
 		r.store.mu.Lock()

@@ -50,7 +50,8 @@ func (r *localRoom) do(action func(now time.Time, sessions *session.Room)) {
 	action(now, r.sessions)
 	r.countHandoff()
 	if due := r.sessions.Due(); !due.IsZero() && (r.due.IsZero() || due.Before(r.due)) && r.g.ctx.Err() == nil {
-		if r.due = due; r.timer == nil {
+		r.due = due
+		if r.timer == nil {
 			r.timer = time.AfterFunc(due.Sub(now), r.tick)
 		} else {
 			r.timer.Reset(due.Sub(now))
@@ -67,7 +68,8 @@ func (r *localRoom) tick() {
 
 func (r *localRoom) countHandoff() {
 	claim, before := r.sessions.Claim(), r.epoch
-	if r.epoch = claim.GetEpoch(); claim.GetOwner() == nil {
+	r.epoch = claim.GetEpoch()
+	if claim.GetOwner() == nil {
 		r.epoch = 0
 	} else if before != 0 && before != r.epoch {
 		handoffs.Inc()
@@ -103,7 +105,8 @@ func (r *localRoom) Locate(question *clusterpb.Locate) {
 		}
 		r.g.rooms.noteEra(shard, reply.GetEra())
 		r.do(func(now time.Time, sessions *session.Room) {
-			if r.awaited = shard; reply != nil && sessions.Claim() == known { // No news has overtaken the answer.
+			r.awaited = shard
+			if reply != nil && sessions.Claim() == known { // No news has overtaken the answer.
 				r.found.Store(int32(shard))
 			}
 			r.noteClaim(shard, reply.GetClaim())

@@ -82,7 +82,8 @@ func (rs *rooms) acquire(name string) (*localRoom, int, *logpb.Claim) {
 func (rs *rooms) release(r *localRoom) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
-	if r.users--; r.users == 0 {
+	r.users--
+	if r.users == 0 {
 		delete(rs.local, r.name)
 		roomsGauge.Dec()
 	}

@@ -102,7 +102,8 @@ func (rs *rooms) settle(name string) {
 			return
 		}
 		rs.mu.Lock()
-		if unsettled = rs.isListedTwice(name); !unsettled {
+		unsettled = rs.isListedTwice(name)
+		if !unsettled {
 			delete(rs.settling, name)
 		}
 		rs.mu.Unlock()

@@ -123,7 +123,8 @@ func TestTheListOfSavedRoomsComesInPagesAcrossShards(t *testing.T) {
 		}
 		query = "?page=" + page.Next
 	}
-	if slices.Sort(got); pages < 2 || !slices.Equal(got, want) {
+	slices.Sort(got)
+	if pages < 2 || !slices.Equal(got, want) {
 		t.Errorf("%d pages have %v", pages, got)
 	}
 }

@@ -47,9 +47,12 @@ func (s *silence) pass(listened time.Duration, heard bool) bool {
 	s.sinceAsked += listened
 	if heard {
 		*s = silence{sinceAsked: s.sinceAsked}
-	} else if s.quiet += listened; s.waiting {
-		s.unanswered += listened
-		return !s.lost() && s.sinceAsked >= askAgain
+	} else {
+		s.quiet += listened
+		if s.waiting {
+			s.unanswered += listened
+			return !s.lost() && s.sinceAsked >= askAgain
+		}
 	}
 	return s.sinceAsked >= askAtLeast
 }

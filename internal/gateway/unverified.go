@@ -19,7 +19,8 @@ func (c *client) joinUnverified(m *signalpb.Join, why error) (name string, hello
 	problem.Undecided, problem.Message = true, problem.Message+"; an earlier try of this join may still get in"
 	claims := jwt.MapClaims{}
 	_, _, err := jwt.NewParser().ParseUnverified(m.GetToken(), claims)
-	if name, _ = claims["room"].(string); err != nil || c.checkHello(name, m.GetSecret()) != nil {
+	name, _ = claims["room"].(string)
+	if err != nil || c.checkHello(name, m.GetSecret()) != nil {
 		return "", hello, problem
 	}
 	admission := &clusterpb.Admission{Retry: true, TakesMissed: m.AgeMs != nil}

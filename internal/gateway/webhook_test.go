@@ -189,7 +189,8 @@ func TestTheAppHearsOfRoomsThatANewEraEnded(t *testing.T) {
 		t.Errorf("it ended for reason %d", got)
 	}
 	l.enter("r", "ada")
-	if a.await(t, "participant.joined"); a.last().GetEra() <= era {
+	a.await(t, "participant.joined")
+	if a.last().GetEra() <= era {
 		t.Errorf("the era went from %d to %d", era, a.last().GetEra())
 	}
 }

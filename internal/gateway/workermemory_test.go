@@ -38,7 +38,8 @@ func TestAWorkerThatIsShortOfMemoryRefusesHeavySenders(t *testing.T) {
 			}
 		})
 	}
-	if senders.Wait(); !refused.Load() {
+	senders.Wait()
+	if !refused.Load() {
 		t.Error("the worker took messages that fill all of its memory")
 	}
 	l.api(http.StatusOK, "DELETE /v1/rooms/chat0", "")

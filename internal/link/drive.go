@@ -114,7 +114,8 @@ func (d *driver) take() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.output.due = time.Time{}
-	if d.batch, _ = c.takeLocked(spare, time.Time{}); d.batch == nil {
+	d.batch, _ = c.takeLocked(spare, time.Time{})
+	if d.batch == nil {
 		d.batch = spare
 	}
 	d.written = 0

@@ -67,7 +67,8 @@ func TestADrivenLinkCarriesMoreThanTheNetworkHoldsAndReportsItsEnd(t *testing.T)
 		if proto.Unmarshal(encoded, &m) != nil || !bytes.Equal(m.GetValue(), sent[received]) {
 			t.Errorf("message %d came back changed", received)
 		}
-		if received++; received == len(sent) {
+		received++
+		if received == len(sent) {
 			close(all)
 		}
 		return nil

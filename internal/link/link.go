@@ -139,7 +139,8 @@ func (c *Conn) readFrame() ([]byte, error) {
 	}
 	frame := c.inbuf
 	n, err := io.ReadFull(c.reader, frame[len(frame)-c.missing:])
-	if c.missing -= n; err != nil {
+	c.missing -= n
+	if err != nil {
 		return nil, err
 	}
 	if cap(frame) > keptBuffer {

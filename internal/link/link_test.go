@@ -114,7 +114,8 @@ func TestADeadlineOrTheServersEndEndsTheLink(t *testing.T) {
 		t.Errorf("a deadline gives %v", err)
 	}
 	client, _ = pair(ctx, t)
-	if stop(); client.Receive(&wrapperspb.BytesValue{}) == nil {
+	stop()
+	if client.Receive(&wrapperspb.BytesValue{}) == nil {
 		t.Error("the link outlives its server")
 	}
 }

@@ -41,7 +41,8 @@ func TestQueueKeepsEachRoomsOrderAndLosesNothing(t *testing.T) {
 		for range rapid.IntRange(1, 200).Draw(t, "messages") {
 			room := rapid.SampledFrom([]string{"", "a", "b", "c"}).Draw(t, "room")
 			m := numbered(room, added[room], rapid.SampledFrom([]int{0, 100, 5000, 100_000}).Draw(t, "size"))
-			if added[room]++; room == "" {
+			added[room]++
+			if room == "" {
 				_ = q.Add(m)
 			} else {
 				_ = q.AddFor(room, m)

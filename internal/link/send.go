@@ -147,7 +147,8 @@ func (c *Conn) write() {
 			_ = c.fail(err)
 			return
 		}
-		if spare, wrote = batch[:0], time.Now(); cap(spare) > keptBuffer {
+		spare, wrote = batch[:0], time.Now()
+		if cap(spare) > keptBuffer {
 			spare = nil
 		}
 	}
@@ -166,7 +167,8 @@ func (c *Conn) take(spare []byte, wrote time.Time) (batch []byte, wait time.Dura
 
 func (c *Conn) takeLocked(spare []byte, wrote time.Time) (batch []byte, wait time.Duration) {
 	out := &c.output
-	if out.writing = 0; out.queue.Len() == 0 {
+	out.writing = 0
+	if out.queue.Len() == 0 {
 		return nil, 0
 	}
 	if out.gap > 0 && !out.hurry {

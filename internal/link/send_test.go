@@ -93,7 +93,8 @@ func TestAFloodedRoomDelaysNoOther(t *testing.T) {
 		if left := sent - waiting + 2*writeSize/len(flood.GetValue()); place["control"] > place["quiet"] || place["quiet"] > left {
 			t.Errorf("of %d messages, control was number %d and the quiet room's %d", sent, place["control"], place["quiet"])
 		}
-		if synctest.Wait(); client.Backlog() != 0 || client.Full("loud") {
+		synctest.Wait()
+		if client.Backlog() != 0 || client.Full("loud") {
 			t.Error("it is still full")
 		}
 	})

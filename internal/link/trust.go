@@ -90,7 +90,8 @@ func (c *Conn) checkTrust() {
 	if offered := t.offered.Load(); offered != nil && verify(t.config, offered) == nil {
 		t.proved = offered
 	}
-	if t.failures++; !retired(t.config, cmp.Or(t.proved, state.PeerCertificates[0])) {
+	t.failures++
+	if !retired(t.config, cmp.Or(t.proved, state.PeerCertificates[0])) {
 		t.failures = 0
 	}
 	if t.failures > trustGrace {
@@ -154,7 +155,8 @@ func CloseWhenRetired(conn *tls.Conn, config *tls.Config) {
 	}
 	go func() {
 		for failures := 0; failures <= trustGrace; {
-			if time.Sleep(trustEvery); socket.Control(func(uintptr) {}) != nil {
+			time.Sleep(trustEvery)
+			if socket.Control(func(uintptr) {}) != nil {
 				return // It has been closed.
 			}
 			if peers := conn.ConnectionState().PeerCertificates; len(peers) > 0 && retired(config, peers[0]) {

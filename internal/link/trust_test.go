@@ -138,7 +138,8 @@ func TestAPlainConnectionEndsWhenItsPeersCertificateIsRetired(t *testing.T) {
 		_, err := server.Read(make([]byte, 1))
 		heard <- err
 	}()
-	if rotate(); !errors.Is(next(heard), net.ErrClosed) {
+	rotate()
+	if !errors.Is(next(heard), net.ErrClosed) {
 		t.Error("the connection is still open")
 	}
 }

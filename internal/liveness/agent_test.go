@@ -118,7 +118,8 @@ func TestASilenceIsReportedFrom30msWhateverIsReplayed(t *testing.T) {
 		}
 		time.Sleep(3 * placement.FailAfter)
 		p.silences()
-		if time.Sleep(time.Second); len(p.reports) > 0 {
+		time.Sleep(time.Second)
+		if len(p.reports) > 0 {
 			t.Error("the reports never end")
 		}
 	})
@@ -157,7 +158,8 @@ func TestOnlyAHealthyWorkerAnswersAndOnlyForItself(t *testing.T) {
 
 func TestAWatchLapses(t *testing.T) {
 	play(t, func(t *testing.T, p *pair) {
-		if time.Sleep(watchLife); len(p.subject.Observers()) > 0 {
+		time.Sleep(watchLife)
+		if len(p.subject.Observers()) > 0 {
 			t.Error("the worker still counts on its observers")
 		}
 	})

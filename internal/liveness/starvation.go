@@ -46,7 +46,8 @@ func NewVirtualStarvation() *Starvation {
 func (s *Starvation) Woke(due, now time.Time) (share float64, next time.Time) {
 	overworked := s.used.Share(now, s.cpuSeconds) >= ownShare
 	for wait := min(now.Sub(due), longestStall); wait >= 0; wait -= WakeEvery {
-		if s.late -= s.late / wakeInertia; wait > lateAfter && !overworked {
+		s.late -= s.late / wakeInertia
+		if wait > lateAfter && !overworked {
 			s.late += 1.0 / wakeInertia
 		}
 	}

@@ -101,7 +101,8 @@ func (s *steadiness) tick(now time.Time, delay time.Duration, watchedFromAfar bo
 		slog.Info("a forwarding loop was held up", "for", delay)
 		s.delays, s.counted = append(s.delays, stall{now, delay}), now
 	}
-	if s.ticked = now; now.Sub(s.sampled) >= sampleEvery {
+	s.ticked = now
+	if now.Sub(s.sampled) >= sampleEvery {
 		s.sample(now, machine())
 	}
 	steal := s.steal.At(now)

@@ -70,7 +70,8 @@ func TestAStutterIsFoundWithinAFewStops(t *testing.T) {
 	}{{250 * ms, time.Second, 2}, {90 * ms, 300 * ms, 3}, {100 * ms, 1500 * ms, 0}, {time.Second, 6 * time.Second, 0}, {40 * ms, 100 * ms, 0}} {
 		m, found := machine{now: time.Unix(1e9, 0)}, 0
 		for stops := 1; stops <= 20 && found == 0; stops++ {
-			if m.run(c.period - c.stop); m.stand(c.stop).Stutters {
+			m.run(c.period - c.stop)
+			if m.stand(c.stop).Stutters {
 				found = stops
 			}
 		}
@@ -119,7 +120,8 @@ func TestLoopsThatAreHeldUpEveryFortySecondsAreFoundInTheEnd(t *testing.T) {
 	m := machine{now: time.Unix(1e9, 0)}
 	for range 90 {
 		m.run(40 * time.Second)
-		if m.delay = 250 * ms; m.stand(BeatEvery).Stutters {
+		m.delay = 250 * ms
+		if m.stand(BeatEvery).Stutters {
 			return
 		}
 	}

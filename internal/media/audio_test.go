@@ -58,7 +58,8 @@ func TestOnlyALossyListenerThatCanTakeRedundancyGetsIt(t *testing.T) {
 	}
 	lossy.down.Loss = 0
 	c.run(21 * time.Second)
-	if c.run(time.Second); lossy.redundant > 0 {
+	c.run(time.Second)
+	if lossy.redundant > 0 {
 		t.Error("redundancy outlasts the loss")
 	}
 }
@@ -71,7 +72,8 @@ func TestALossyListenerWithoutRedundancyGetsEachFrameTwice(t *testing.T) {
 		listener.check(t, 494)
 		c.handOff(seed%2 == 0)
 		c.run(10 * time.Second)
-		if listener.check(t, 492); listener.redundant > 0 {
+		listener.check(t, 492)
+		if listener.redundant > 0 {
 			t.Errorf("%d redundant packets", listener.redundant)
 		}
 	})
@@ -82,7 +84,8 @@ func TestRedundancyDoesNotOverloadAThinLink(t *testing.T) {
 	v.down.Rate = 240_000 // three talkers take 182 kbit/s, and 284 with redundancy
 	c.run(5 * time.Second)
 	c.run(10 * time.Second)
-	if v.check(t, 1495); v.down.Overflowed > 0 {
+	v.check(t, 1495)
+	if v.down.Overflowed > 0 {
 		t.Errorf("%d datagrams overflowed", v.down.Overflowed)
 	}
 }
@@ -124,7 +127,8 @@ func TestADrainPassesOnThatALinkIsLossy(t *testing.T) {
 	listener.down.Loss = 0
 	c.run(time.Second)
 	c.handOff(true)
-	if c.run(time.Second); listener.redundant < 48 {
+	c.run(time.Second)
+	if listener.redundant < 48 {
 		t.Errorf("%d redundant packets", listener.redundant)
 	}
 }
@@ -211,7 +215,8 @@ func TestAFirstBurstThatAReportDatesIsAllHeard(t *testing.T) {
 		header := rtp.Header{Timestamp: uint32(960 * i)}
 		_ = header.SetExtension(levelID, []byte{loud})
 		_ = header.SetExtension(9, []byte(s.tracks[0].Mid))
-		if voice.send(voice.next(header, []byte{0xf8, byte(i)})); i >= held {
+		voice.send(voice.next(header, []byte{0xf8, byte(i)}))
+		if i >= held {
 			s.wait(20 * ms)
 		}
 	}

@@ -85,7 +85,8 @@ func (p *peer) Send(datagram []byte) {
 	}
 	arrives := p.down.Send(datagram, p.now)
 	if kind := datagram[1] & 0x7f; kind == opus || kind == redundant {
-		if p.audioQueue = max(p.audioQueue, p.down.Drained-p.now); !arrives {
+		p.audioQueue = max(p.audioQueue, p.down.Drained-p.now)
+		if !arrives {
 			p.audioDropped++
 		}
 	}
@@ -133,7 +134,8 @@ func (p *peer) watch(slot int, publisher *peer, layer uint32) {
 // handOff moves the room to a successor, with a handoff state or as after a crash.
 func (c *call) handOff(drain bool) {
 	old := c.room
-	if c.succeed(drain); drain {
+	c.succeed(drain)
+	if drain {
 		c.room.Import(old.Export(c.now), c.now)
 	}
 }
@@ -142,10 +144,12 @@ func (c *call) handOff(drain bool) {
 func (c *call) succeed(drain bool) {
 	c.openRoom()
 	for _, p := range c.peers {
-		if p.logged.Claims++; !drain {
+		p.logged.Claims++
+		if !drain {
 			index.Advance(index.DefaultSettings(), p.logged.Progress)
 		}
-		if p.member = c.room.Add(p.logged, p.keys.Derive(), p, c.now); !drain {
+		p.member = c.room.Add(p.logged, p.keys.Derive(), p, c.now)
+		if !drain {
 			p.member.Begin(p.logged, c.now)
 			p.member.Hear(c.now)
 		}
@@ -185,7 +189,8 @@ func (c *call) work() {
 			}
 		}
 	}
-	if c.ran = c.now; stalled {
+	c.ran = c.now
+	if stalled {
 		c.room.Silence()
 	}
 	c.room.Flush(c.now)

@@ -84,7 +84,8 @@ func BenchmarkForward(b *testing.B) {
 		for second := range 20 {
 			play, before := r.prepare(), r.sent
 			began := time.Now()
-			if play(); second >= 3 {
+			play()
+			if second >= 3 {
 				least = min(least, float64(time.Since(began))/float64(r.sent-before))
 			}
 		}

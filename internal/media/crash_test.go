@@ -62,7 +62,8 @@ func TestAKeyframeFromBeforeACrashIsNotFetched(t *testing.T) {
 		t.Errorf("the viewer was shown %+v", tile)
 	}
 	repairs := publisher.streams[0].rtxSequence
-	if c.run(time.Second); repairs == 0 || publisher.streams[0].rtxSequence > repairs || v.tiles()[0].usable == 0 {
+	c.run(time.Second)
+	if repairs == 0 || publisher.streams[0].rtxSequence > repairs || v.tiles()[0].usable == 0 {
 		t.Errorf("%d repairs, then %d, and %+v", repairs, publisher.streams[0].rtxSequence, v.tiles()[0])
 	}
 }
@@ -81,7 +82,8 @@ func TestNothingFromBeforeAnUnmuteIsFetched(t *testing.T) {
 	c.run(100 * ms)
 	c.room.Mute(publisher.camera, false)
 	publisher.up.Loss = 0
-	if c.run(time.Second); publisher.streams[0].rtxSequence > 0 || v.tiles()[0].usable == 0 {
+	c.run(time.Second)
+	if publisher.streams[0].rtxSequence > 0 || v.tiles()[0].usable == 0 {
 		t.Errorf("%d packets were fetched, and the viewer has %+v", publisher.streams[0].rtxSequence, v.tiles()[0])
 	}
 }
@@ -97,7 +99,8 @@ func TestAViewerOnAThinLinkStartsAtTheKeyframeThatItJustMissed(t *testing.T) {
 		s.wait(33 * ms)
 	}
 	viewer.watch(0, camera)
-	if s.wait(10 * ms); len(viewer.from(camera)) != 4 {
+	s.wait(10 * ms)
+	if len(viewer.from(camera)) != 4 {
 		t.Errorf("the viewer has %d frames of 4", len(viewer.from(camera)))
 	}
 }

@@ -73,7 +73,8 @@ func TestADrainAfterAnOutageKeepsASlotsLead(t *testing.T) {
 	c.storeDown = false
 	c.handOff(true)
 	c.checkpoint()
-	if c.run(time.Second); v.audioGap > 60*ms {
+	c.run(time.Second)
+	if v.audioGap > 60*ms {
 		t.Errorf("audio stopped for %v", v.audioGap)
 	}
 }
@@ -86,7 +87,8 @@ func TestATileThatAwaitsItsKeyframeOnAThinLinkStartsAfterADrain(t *testing.T) {
 	s.wait(100 * ms)
 	s.drain()
 	publisher.send(camera.frame(s.ticks(90), 0, true))
-	if s.wait(10 * ms); len(viewer.from(camera)) != 1 {
+	s.wait(10 * ms)
+	if len(viewer.from(camera)) != 1 {
 		t.Errorf("the keyframe was not sent, and tracks %v are paused", viewer.member.Paused())
 	}
 }
@@ -161,7 +163,8 @@ func TestADrainSkipsNothingThatAThinLinkStillAwaits(t *testing.T) {
 		for i := range packets {
 			camera.send(camera.next(rtp.Header{Timestamp: s.ticks(90), Marker: i == packets-1}, vp8Packet(i == 0, frame == 0, uint16(frame), 0, size)))
 		}
-		if s.wait(30 * ms); frame == 13 {
+		s.wait(30 * ms)
+		if frame == 13 {
 			if sent := len(viewer.from(camera)); sent == 0 || sent >= 24 {
 				t.Fatalf("%d packets have passed the pacer", sent)
 			}

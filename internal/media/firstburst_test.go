@@ -21,7 +21,8 @@ func TestTilesThatStartFromTheCacheDoNotHoldUpAudio(t *testing.T) {
 	for slot, layer := range chosen {
 		v.watch(slot, publishers[slot], uint32(layer))
 	}
-	if c.run(time.Second); v.audioGap >= 200*ms {
+	c.run(time.Second)
+	if v.audioGap >= 200*ms {
 		t.Errorf("her audio stopped for %v", v.audioGap)
 	}
 }

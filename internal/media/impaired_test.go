@@ -25,7 +25,8 @@ func TestSufferingIsSeenSoon(t *testing.T) {
 				for range 10 {
 					call.run(100 * ms)
 					people, measured := call.room.Suffering(call.now)
-					if suffered += people; measured != len(call.peers) {
+					suffered += people
+					if measured != len(call.peers) {
 						t.Fatalf("%d people are measured", measured)
 					}
 				}

@@ -32,7 +32,8 @@ func (p *peer) speak(timestamp uint32) {
 	}
 	_ = header.SetExtension(levelID, []byte{30})
 	p.emit(3, header, payload)
-	if p.spoken = frame; p.pads {
+	p.spoken = frame
+	if p.pads {
 		p.emit(3, rtp.Header{PayloadType: redundant, Timestamp: timestamp}, nil)
 	}
 }

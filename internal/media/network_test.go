@@ -80,7 +80,8 @@ func TestDownlinkFallsAndComesBack(t *testing.T) {
 		c.run(2 * time.Second)
 		layers, _, settled := v.summary()
 		t.Logf("fall: layers %v after %v, audio gap %v, %d of 300 audio packets dropped", layers, settled, v.audioGap, v.audioDropped)
-		if v.check(t, 285); v.audioGap >= 200*ms {
+		v.check(t, 285)
+		if v.audioGap >= 200*ms {
 			t.Error("audio broke")
 		}
 		// From here nothing changes, freezes or is lost. The large tile has at least half its frames, and the others a quarter.
@@ -127,7 +128,8 @@ func TestALoneTileComesBack(t *testing.T) {
 		v.down.Rate = low
 		c.run(10 * time.Second)
 		v.down.Rate = 5 * mbit
-		if c.run(12 * time.Second); v.tiles()[0].layer != 2 || v.tiles()[0].usable < 60 || v.tiles()[0].switched+v.tiles()[0].thawed == 0 {
+		c.run(12 * time.Second)
+		if v.tiles()[0].layer != 2 || v.tiles()[0].usable < 60 || v.tiles()[0].switched+v.tiles()[0].thawed == 0 {
 			t.Errorf("from %d bit/s: %+v", low, v.tiles())
 		}
 	}

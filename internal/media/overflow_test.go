@@ -64,7 +64,8 @@ func narrowUplink(t *testing.T, seed uint64, queue time.Duration) {
 		}
 		c.run(step)
 		gap += step
-		if longest = max(longest, gap); v.tiles()[0].usable > 0 {
+		longest = max(longest, gap)
+		if v.tiles()[0].usable > 0 {
 			gap = 0
 		}
 	}
@@ -114,7 +115,8 @@ func TestOnlyAnUplinkThatOverflowsIsAskedForAKeyframeInPlaceOfRepairs(t *testing
 			}
 			film(150, 0, nil)
 			s.wait(c.queue)
-			if film(troubledFrames, c.queue, c.loses); camera.keyframeRequests > 0 {
+			film(troubledFrames, c.queue, c.loses)
+			if camera.keyframeRequests > 0 {
 				t.Error("a keyframe was asked for while packets were being lost")
 			}
 			film(17, c.queue, nil)

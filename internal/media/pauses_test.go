@@ -41,7 +41,8 @@ func (p *tape) play(length time.Duration) (lost time.Duration) {
 		} else {
 			datagram = p.frame(90*at, uint16(p.index), p.index%5 == 0)
 		}
-		if p.recorded = append(p.recorded, datagram); !p.lossy {
+		p.recorded = append(p.recorded, datagram)
+		if !p.lossy {
 			p.send(datagram)
 		}
 		p.wait(20 * ms)
@@ -133,7 +134,8 @@ func TestAStreamThatBeganInALongOutageIsFoundAtOnceAfterACrash(t *testing.T) {
 	camera.index = 6 << 16
 	s.crash(100 * ms)
 	s.storeDown = false
-	if camera.film(200); len(viewer.from(camera)) < 100 {
+	camera.film(200)
+	if len(viewer.from(camera)) < 100 {
 		t.Errorf("%d frames came in 2 s", len(viewer.from(camera)))
 	}
 }
@@ -201,7 +203,8 @@ func TestOldSoundThatASuccessorFetchesIsNotTakenForTheEndOfAPause(t *testing.T) 
 			}
 			p.recorded, p.lossy = nil, true
 			p.play(2 * time.Second)
-			if p.wait(time.Second); heldUp {
+			p.wait(time.Second)
+			if heldUp {
 				p.send(p.recorded...)
 			}
 			p.crash(100 * ms)

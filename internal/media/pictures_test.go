@@ -54,7 +54,8 @@ func filmThroughACrash(t *testing.T, frames int, reports bool) (viewer *guest, g
 	s.wait(20 * ms)
 	camera.send(camera.frame(s.ticks(90), uint16(frames), true))
 	s.wait(20 * ms)
-	if got = viewer.from(camera); len(got) != frames+1 {
+	got = viewer.from(camera)
+	if len(got) != frames+1 {
 		t.Fatalf("%d frames of %d came", len(got), frames+1)
 	}
 	return viewer, got
@@ -122,7 +123,8 @@ func TestTheSkipAtACrashIsNoNewsForTheLog(t *testing.T) {
 	viewer.watch(0, camera)
 	camera.send(camera.frame(s.ticks(90), 0, true))
 	s.wait(time.Second)
-	if s.crash(100 * ms); s.room.Checkpoint(s.now) != nil {
+	s.crash(100 * ms)
+	if s.room.Checkpoint(s.now) != nil {
 		t.Error("the successor has something to log at once")
 	}
 }
@@ -244,7 +246,8 @@ func TestAChangeOfLayerTakesNoKeyframeThatTheViewerHasPassed(t *testing.T) {
 			payload := append(vp8Packet(true, frame%30 == 0, uint16(frame), 0, 100), byte(l.layer), byte(frame))
 			publisher.send(l.next(rtp.Header{Timestamp: s.ticks(90), Marker: true}, payload))
 		}
-		if s.wait(ms); frame == 31 {
+		s.wait(ms)
+		if frame == 31 {
 			viewer.watch(0, layers[0])
 		}
 		s.wait(32 * ms)

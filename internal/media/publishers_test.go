@@ -67,8 +67,11 @@ func TestALatePacketOfAPublisherWithNoClockJoinsItsOwnFrame(t *testing.T) {
 			datagram := camera.next(rtp.Header{Marker: i%3 == 2}, vp8Packet(i%3 == 0, i == 0, 0, 0, 100))
 			if i == late {
 				held = datagram
-			} else if bot.send(datagram); i%3 == 2 {
-				s.wait(30 * ms)
+			} else {
+				bot.send(datagram)
+				if i%3 == 2 {
+					s.wait(30 * ms)
+				}
 			}
 		}
 		bot.send(held)
@@ -117,7 +120,8 @@ func TestATalkerWithAFastClockIsHeardForGood(t *testing.T) {
 			s.crash(100 * ms)
 			s.wait(100 * ms)
 			talker.send(voice.sound(s.ticks(48), loud))
-			if listener.checkOrder(); len(listener.from(voice)) != len(packets)+2 {
+			listener.checkOrder()
+			if len(listener.from(voice)) != len(packets)+2 {
 				t.Error("she is not heard after a pause and a crash")
 			}
 		})
@@ -131,7 +135,8 @@ func TestVideoReturnsAfterAnyLoss(t *testing.T) {
 			publisher, viewer := s.join(0), s.join(0)
 			camera := publisher.publish(vp8Camera)
 			camera.index = 30_000
-			if viewer.watch(0, camera); !fromTheStart {
+			viewer.watch(0, camera)
+			if !fromTheStart {
 				publisher.send(camera.frame(s.ticks(90), 0, true))
 			}
 			s.wait(time.Duration(lost) * ms)
@@ -164,7 +169,8 @@ func TestATalkerIsChosenHoweverHerPacketsArrive(t *testing.T) {
 				if at >= 1200*ms && at%c.frame == 0 {
 					burst = append(burst, talker.sound(s.ticks(48), loud))
 				}
-				if s.wait(20 * ms); (at+20*ms)%c.burst == 0 {
+				s.wait(20 * ms)
+				if (at+20*ms)%c.burst == 0 {
 					talker.send(burst...)
 					burst = nil
 				}
@@ -381,7 +387,8 @@ func TestAnH264PublishersPaddingIsNotForwarded(t *testing.T) {
 		}
 		header := rtp.Header{Timestamp: s.ticks(90)}
 		camera.send(camera.next(rtp.Header{Timestamp: header.Timestamp, Marker: true}, picture), camera.next(header, nil), camera.next(header, nil))
-		if s.wait(33 * ms); frame == 30 {
+		s.wait(33 * ms)
+		if frame == 30 {
 			s.drain()
 		}
 	}

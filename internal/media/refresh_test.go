@@ -18,7 +18,8 @@ func TestASignalledKeyframeRequestDoesNotWaitForEarlierPLIs(t *testing.T) {
 	}
 	c.run(time.Second)
 	v.member.RequestKeyframe(ssrc, c.now)
-	if c.run(time.Second); publisher.keyframes != 1 {
+	c.run(time.Second)
+	if publisher.keyframes != 1 {
 		t.Errorf("the publisher made %d keyframes", publisher.keyframes)
 	}
 }

@@ -67,7 +67,8 @@ func TestALiveStreamThatLooksLikeAReplayAsksForNewKeys(t *testing.T) {
 		}
 		s.wait(20 * ms)
 	}
-	if s.wait(time.Second); publisher.member.NeedsKeys(s.now) {
+	s.wait(time.Second)
+	if publisher.member.NeedsKeys(s.now) {
 		t.Error("it still needs keys, though nothing is refused any more")
 	}
 }
@@ -82,7 +83,8 @@ func TestASlowStreamThatLooksLikeAReplayAsksForNewKeys(t *testing.T) {
 		// The first may only have been on its way to the old owner.
 		for frame := range uint16(3) {
 			publisher.send(camera.frame(s.ticks(90)-90*60_000, frame, false))
-			if s.wait(600 * ms); publisher.member.NeedsKeys(s.now) != (frame == 2) {
+			s.wait(600 * ms)
+			if publisher.member.NeedsKeys(s.now) != (frame == 2) {
 				t.Errorf("frames %v apart: whether it needs keys is wrong after frame %d", spacing, frame)
 			}
 			s.wait(spacing - 600*ms)

@@ -58,7 +58,8 @@ func TestAViewerAtALowFrameRateWhoLacksWhatADrainLeftBehindGetsAKeyframe(t *test
 		t.Fatalf("she gets %d frames a second", usable)
 	}
 	c.rescue(400*ms, 0)
-	if c.run(300 * ms); camera.keyframes != 1 {
+	c.run(300 * ms)
+	if camera.keyframes != 1 {
 		t.Errorf("%d keyframes were made", camera.keyframes)
 	}
 }

@@ -50,7 +50,8 @@ func (p *presenter) answer(packet feedback.Packet) {
 	if packet.Kind() != feedback.Nack {
 		return
 	}
-	if p.nacks, p.deafToNacks = p.nacks+1, p.deafToNacks-1; p.deafToNacks >= 0 {
+	p.nacks, p.deafToNacks = p.nacks+1, p.deafToNacks-1
+	if p.deafToNacks >= 0 {
 		return
 	}
 	for sequence := range packet.Nacked() {
@@ -75,7 +76,8 @@ func (p *presenter) film(first bool) {
 func (p *presenter) run(length time.Duration) {
 	halfStep := func() {
 		out := p.outbox
-		if p.outbox = nil; p.lost {
+		p.outbox = nil
+		if p.lost {
 			p.now += 10 * ms
 			return
 		}
@@ -142,7 +144,8 @@ func checkUnbroken(t *testing.T, packets []*rtp.Packet) {
 	for _, p := range packets {
 		frames, ticks := sourceOf(p)-sourceOf(first), uint64(48*20)
 		if p.PayloadType == vp8 {
-			if frames, ticks = frames/2, 90*20; uint64(pictureStep(first, p)) != frames {
+			frames, ticks = frames/2, 90*20
+			if uint64(pictureStep(first, p)) != frames {
 				t.Fatalf("frame %d has a picture id %d on: %+v", frames, pictureStep(first, p), p.Header)
 			}
 		}
@@ -165,7 +168,8 @@ func TestMediaIsResumedAcrossCrashesWithNoLossAndNoKeyframe(t *testing.T) {
 		p.checkpoint()
 		p.run(60 * ms)
 		viewer.sendRTCP(&rtcp.PictureLossIndication{MediaSSRC: viewer.from(p.camera)[0].SSRC})
-		if p.run(4*time.Second + time.Duration(crash)*140*ms); p.keyframeRequests > 0 {
+		p.run(4*time.Second + time.Duration(crash)*140*ms)
+		if p.keyframeRequests > 0 {
 			t.Fatalf("crash %d cost %d requests for a keyframe", crash, p.keyframeRequests)
 		}
 	}
@@ -203,7 +207,8 @@ func TestAnUnfinishedFrameIsSentAgainWholeAndClearOfItsFirstCopy(t *testing.T) {
 func TestAfterALongOutageSoundIsFetchedAndVideoStartsOnAKeyframe(t *testing.T) {
 	p, viewer := audience(t, resumes)
 	p.outlive(500 * ms)
-	if p.run(100 * ms); p.keyframeRequests == 0 || p.rtx.index > 0 {
+	p.run(100 * ms)
+	if p.keyframeRequests == 0 || p.rtx.index > 0 {
 		t.Errorf("%d requests for a keyframe, and %d video packets fetched", p.keyframeRequests, p.rtx.index)
 	}
 	checkUnbroken(t, viewer.from(p.voice))
@@ -239,7 +244,8 @@ func TestAViewerThatCannotResumeGetsAKeyframeUnderNewNumbers(t *testing.T) {
 			before := viewer.from(p.camera)
 			p.outlive(80 * ms)
 			viewer.sendRTCP(complain(p, before[len(before)-1]))
-			if p.run(20 * ms); p.keyframeRequests != 1 {
+			p.run(20 * ms)
+			if p.keyframeRequests != 1 {
 				t.Fatalf("%d requests for a keyframe", p.keyframeRequests)
 			}
 			p.keyframe = true
@@ -260,7 +266,8 @@ func TestNothingIsFetchedFromAClientThatDoesNotResume(t *testing.T) {
 	s.join(0, resumes).watch(0, p.camera)
 	p.run(3 * time.Second)
 	p.outlive(80 * ms)
-	if p.run(100 * ms); p.nacks > 0 || p.keyframeRequests == 0 {
+	p.run(100 * ms)
+	if p.nacks > 0 || p.keyframeRequests == 0 {
 		t.Errorf("%d NACKs and %d requests for a keyframe", p.nacks, p.keyframeRequests)
 	}
 }
@@ -293,7 +300,8 @@ func TestOnlyWhatWasAskedForIsTakenFromBeforeATakeover(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			p, viewer := audience(t, resumes)
 			for _, in := range p.logged.Progress.Inbound {
-				if in.OpenUs = (p.now - c.unmuted).Microseconds(); c.unmuted < 0 {
+				in.OpenUs = (p.now - c.unmuted).Microseconds()
+				if c.unmuted < 0 {
 					in.OpenTrack, in.OpenUs = 0, 0
 				}
 			}

@@ -16,7 +16,8 @@ func (p *peer) followRoute() {
 			p.slots[index.FirstAudio+i] = inbound{}
 		}
 	}
-	if p.rolled = ssrcs; confirm {
+	p.rolled = ssrcs
+	if confirm {
 		p.member.Confirm(ssrcs)
 	}
 }

@@ -42,7 +42,8 @@ func readingTimes(c *call, v *peer, count int) (times []time.Duration) {
 	for range count {
 		shown, took := c.now, pageTime
 		for c.now < shown+pageTime {
-			if c.run(100 * ms); v.slots[index.FirstVideo].newest >= shown {
+			c.run(100 * ms)
+			if v.slots[index.FirstVideo].newest >= shown {
 				took = min(took, c.now-shown)
 			}
 		}
@@ -87,7 +88,8 @@ func TestAScreenThatIsTooHeavyForALinkIsSlowButNeverBlank(t *testing.T) {
 	v.watch(0, shareScreen(c, pages), 0)
 	c.run(2 * pageTime)
 	for range 6 {
-		if c.run(pageTime); c.now-v.slots[index.FirstVideo].newest > 2*pageTime || len(v.member.Paused()) > 0 {
+		c.run(pageTime)
+		if c.now-v.slots[index.FirstVideo].newest > 2*pageTime || len(v.member.Paused()) > 0 {
 			t.Fatalf("the picture is %v old, and tiles %v are paused", c.now-v.slots[index.FirstVideo].newest, v.member.Paused())
 		}
 	}
@@ -106,7 +108,8 @@ func TestALateViewerSeesAStillScreen(t *testing.T) {
 		c.run(30 * time.Second)
 		v.down.Rate = rate
 		v.watch(0, screen, 0)
-		if c.run(4 * time.Second); v.slots[index.FirstVideo].newest != start+800*ms {
+		c.run(4 * time.Second)
+		if v.slots[index.FirstVideo].newest != start+800*ms {
 			t.Errorf("at %d bit/s the viewer has the frame of %v", rate, v.slots[index.FirstVideo].newest-start)
 		}
 	}
@@ -126,7 +129,8 @@ func TestAScreensOldFramesDoNotRunAheadOfTheClock(t *testing.T) {
 	s.wait(20 * ms)
 	viewer.watch(0, screen)
 	for waited := 0; len(viewer.from(screen)) < frames; waited++ {
-		if s.wait(10 * ms); waited > 300 {
+		s.wait(10 * ms)
+		if waited > 300 {
 			t.Fatal("the screen did not come")
 		}
 	}
@@ -144,7 +148,8 @@ func TestAScreensOldFramesDoNotRunAheadOfTheClock(t *testing.T) {
 	s.crash(100 * ms)
 	s.wait(20 * ms)
 	presenter.send(screen.frame(s.ticks(90), frames, true))
-	if s.wait(20 * ms); len(viewer.from(screen)) != frames+1 {
+	s.wait(20 * ms)
+	if len(viewer.from(screen)) != frames+1 {
 		t.Error("no frame came after the crash")
 	}
 	viewer.checkOrder()
@@ -221,18 +226,21 @@ func TestNobodyIsSentASlideThatLeftTheScreenBeforeSheCouldReceiveIt(t *testing.T
 				screen.send(screen.frame(s.ticks(90), uint16(slide), slide == 0))
 				s.wait(100 * ms)
 			}
-			if s.wait(c.still); !c.present {
+			s.wait(c.still)
+			if !c.present {
 				viewer = s.join(0)
 			}
 			if c.then != nil {
 				c.then(viewer)
 			}
 			viewer.watch(0, screen)
-			if s.wait(5 * time.Second); len(viewer.from(screen)) != c.want || screen.keyframeRequests == 0 {
+			s.wait(5 * time.Second)
+			if len(viewer.from(screen)) != c.want || screen.keyframeRequests == 0 {
 				t.Fatalf("she got %d slides, want %d, and the presenter had %d requests for a keyframe", len(viewer.from(screen)), c.want, screen.keyframeRequests)
 			}
 			screen.send(screen.frame(s.ticks(90), uint16(c.slides), true))
-			if s.wait(50 * ms); len(viewer.from(screen)) != c.want+1 {
+			s.wait(50 * ms)
+			if len(viewer.from(screen)) != c.want+1 {
 				t.Error("the present picture did not come")
 			}
 		})
@@ -246,7 +254,8 @@ func TestAViewerWhoWaitsForAStillScreenDelaysNoOther(t *testing.T) {
 	s.join(0).watch(0, screen)
 	s.wait(time.Minute)
 	early.watch(0, screen)
-	if s.wait(100 * ms); len(early.from(screen)) != 3 {
+	s.wait(100 * ms)
+	if len(early.from(screen)) != 3 {
 		t.Errorf("%d frames of 3 came", len(early.from(screen)))
 	}
 }

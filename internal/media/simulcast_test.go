@@ -185,7 +185,8 @@ func TestAKeyframeThatAnotherLayersHasOvertakenIsNoReplay(t *testing.T) {
 	c.packets[0] = 1
 	c.send(c.shoot()[0]...)
 	c.send(top...)
-	if c.wait(frameInterval); len(c.shots(viewer)) != 1 {
+	c.wait(frameInterval)
+	if len(c.shots(viewer)) != 1 {
 		t.Errorf("the viewer had %v", c.shots(viewer))
 	}
 }
@@ -205,7 +206,8 @@ func TestALayerThatIsStillSendingItsBacklogIsAskedForNothingMore(t *testing.T) {
 func TestAScreenResumesAtAFrameThatComesSecondsAfterTheCrash(t *testing.T) {
 	c, viewer := crashedSimulcast(t, signalpb.Source_SOURCE_SCREEN, []int{3}, resumes)
 	c.wait(2 * time.Second)
-	if c.run(frameInterval); c.keyframeRequests > 0 || len(c.shots(viewer)) != 1 {
+	c.run(frameInterval)
+	if c.keyframeRequests > 0 || len(c.shots(viewer)) != 1 {
 		t.Errorf("%d requests for a keyframe, and the viewer had %v", c.keyframeRequests, c.shots(viewer))
 	}
 }
@@ -222,7 +224,8 @@ func TestAScreensLongFrameFromBeforeACrashCostsOneKeyframeAndNoHandshake(t *test
 			s.crash(10 * ms)
 		}
 		c.send(packet)
-		if s.wait(5 * ms); c.member.NeedsKeys(s.now) {
+		s.wait(5 * ms)
+		if c.member.NeedsKeys(s.now) {
 			t.Fatalf("packet %d made the worker ask for a new transport", i)
 		}
 	}

@@ -123,7 +123,8 @@ func TestEveryTileComesBackAfterAStorm(t *testing.T) {
 func TestVideoComesBackWhenAudioAloneIsOverTheEstimate(t *testing.T) {
 	eachSeed(t, 0, func(t *testing.T, c *call, v *peer) {
 		v.down.Loss = 0.5
-		if c.run(4 * time.Second); len(v.member.Paused()) != len(chosen) {
+		c.run(4 * time.Second)
+		if len(v.member.Paused()) != len(chosen) {
 			t.Fatalf("only tracks %v are paused", v.member.Paused())
 		}
 		v.down.Loss = 0

@@ -216,7 +216,8 @@ func (s *studio) wait(length time.Duration) {
 	s.room.Flush(s.now)
 	for end := s.now + length; s.now < end; {
 		s.now = min(s.now+forward.TickInterval, end)
-		if s.room.Tick(s.now); s.now-s.checkpointed >= 500*ms {
+		s.room.Tick(s.now)
+		if s.now-s.checkpointed >= 500*ms {
 			s.checkpoint()
 		}
 	}
@@ -296,7 +297,8 @@ func (s *studio) succeed() {
 func (g *guest) Buffer() []byte { return g.buffer[:0] }
 
 func (g *guest) Send(datagram []byte) {
-	if g.sent++; g.deaf || g.cutOff || g.intercept != nil && g.intercept(datagram) {
+	g.sent++
+	if g.deaf || g.cutOff || g.intercept != nil && g.intercept(datagram) {
 		return
 	}
 	if datagram[1] >= 200 && datagram[1] <= 206 {
@@ -320,10 +322,12 @@ func (g *guest) Send(datagram []byte) {
 	if !ok {
 		g.Fatalf("packet %d of SSRC %d does not open", packet.SequenceNumber, packet.SSRC)
 	}
-	if c.Accept(at); at < c.highest {
+	c.Accept(at)
+	if at < c.highest {
 		g.overtaken[packet.PayloadType]++
 	}
-	if c.highest = max(c.highest, at); packet.Padding {
+	c.highest = max(c.highest, at)
+	if packet.Padding {
 		payload = payload[:len(payload)-int(payload[len(payload)-1])]
 	}
 	packet.Payload, c.packets[at] = payload, packet

@@ -64,7 +64,8 @@ func TestASlotTakesOnlyItsOwnKindOfTrack(t *testing.T) {
 	viewer.watch(0, screen)
 	viewer.watch(videoSlots, camera)
 	publisher.send(camera.frame(s.ticks(90), 1, true), screen.sound(s.ticks(48), 0))
-	if s.wait(50 * ms); len(viewer.got) > 0 {
+	s.wait(50 * ms)
+	if len(viewer.got) > 0 {
 		t.Errorf("%d streams were sent", len(viewer.got))
 	}
 }
@@ -110,7 +111,8 @@ func TestAPacedFrameLeavesWithItsLastPacket(t *testing.T) {
 	if whole, long, unfinished := pace(2, 6, true), pace(3, 15, false), pace(4, 5, false); whole != 6 || long != 12 || unfinished != 0 {
 		t.Errorf("%d packets of a whole frame have left, %d of a long one, and %d of an unfinished one", whole, long, unfinished)
 	}
-	if s.wait(30 * ms); len(viewer.from(camera)) != 1+6+15+5 {
+	s.wait(30 * ms)
+	if len(viewer.from(camera)) != 1+6+15+5 {
 		t.Errorf("only %d packets left in the end", len(viewer.from(camera)))
 	}
 }
@@ -169,7 +171,8 @@ func loseTheDownlinkAcross(t *testing.T, handoff func(*studio)) {
 	film(36_000)
 	viewer.cutOff = false
 	before := len(viewer.from(camera))
-	if film(1000); len(viewer.from(camera))-before != 1000 {
+	film(1000)
+	if len(viewer.from(camera))-before != 1000 {
 		t.Errorf("%d frames of 1000 came", len(viewer.from(camera))-before)
 	}
 	// A stock receiver takes an index to be within 2^15 of its highest.

@@ -106,7 +106,8 @@ func TestNoSenderReportLetsAReplayIn(t *testing.T) {
 				p.play(100 * ms)
 			}
 			p.crash(0)
-			if p.wait(time.Second); c.live {
+			p.wait(time.Second)
+			if c.live {
 				report()
 			}
 			p.replay()

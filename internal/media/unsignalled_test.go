@@ -88,12 +88,14 @@ func TestAnUnsignalledViewersVideoWaitsOutALongOutageUnderItsSSRC(t *testing.T) 
 	viewer.watch(0, camera)
 	s.storeDown = true
 	block := int(index.DefaultSettings().VideoBlock)
-	if camera.film(block + 3000); len(viewer.from(camera)) != block {
+	camera.film(block + 3000)
+	if len(viewer.from(camera)) != block {
 		t.Errorf("%d packets came from a block of %d", len(viewer.from(camera)), block)
 	}
 	s.storeDown = false
 	s.wait(time.Second)
-	if camera.film(100); len(viewer.from(camera)) < block+100 || !viewer.keepsItsSSRCs() {
+	camera.film(100)
+	if len(viewer.from(camera)) < block+100 || !viewer.keepsItsSSRCs() {
 		t.Errorf("%d frames came after the outage, on %d streams", len(viewer.from(camera))-block, len(viewer.got))
 	}
 }
@@ -108,7 +110,8 @@ func TestAnUnsignalledViewerWhoHasMissedTooManyJumpsRotates(t *testing.T) {
 	for range 3 {
 		s.crash(100 * ms)
 	}
-	if camera.film(1600); viewer.keepsItsSSRCs() {
+	camera.film(1600)
+	if viewer.keepsItsSSRCs() {
 		t.Error("she is still sent packets that she cannot decrypt")
 	}
 }
@@ -226,7 +229,8 @@ func TestVideoThatViewersCannotPlayIsNoted(t *testing.T) {
 	}
 	forged := camera.next(rtp.Header{}, make([]byte, forward.MaxDatagram))
 	forged[100]++
-	if camera.send(forged); camera.member.Quality().Flaws.Oversize || viewer.member.Quality().Flaws.BFrames {
+	camera.send(forged)
+	if camera.member.Quality().Flaws.Oversize || viewer.member.Quality().Flaws.BFrames {
 		t.Error("somebody else's packet counts against a publisher")
 	}
 	if flaws := send(18000, pSlice, forward.MaxDatagram+1); !flaws.Oversize {
@@ -241,7 +245,8 @@ func TestAKeyframeRequestThatCrossesAKeyframeRepeatsNoFrame(t *testing.T) {
 	viewer.watch(0, camera)
 	camera.film(202)
 	viewer.sendRTCP(&rtcp.PictureLossIndication{MediaSSRC: index.InitialSSRC(index.FirstVideo)})
-	if s.wait(10 * ms); len(viewer.from(camera)) != 202 {
+	s.wait(10 * ms)
+	if len(viewer.from(camera)) != 202 {
 		t.Errorf("%d frames came, of 202", len(viewer.from(camera)))
 	}
 }
@@ -272,14 +277,16 @@ func TestAPlayersSenderReportsComeAloneAndNeverShareAnIndex(t *testing.T) {
 	viewer.intercept = func(datagram []byte) bool {
 		if ssrc := datagram[4:8]; rtcp.PacketType(datagram[1]) == rtcp.TypeSenderReport {
 			nonce := string(ssrc) + string(datagram[len(datagram)-4:])
-			if reports[binary.BigEndian.Uint32(ssrc)]++; used[nonce] {
+			reports[binary.BigEndian.Uint32(ssrc)]++
+			if used[nonce] {
 				t.Errorf("the SSRC and index %x were used twice", nonce)
 			}
 			used[nonce] = true
 		}
 		return false
 	}
-	if s.wait(time.Minute); len(reports) != 2 || reports[index.InitialSSRC(index.FirstAudio)] < 59 || reports[index.InitialSSRC(index.FirstVideo)] < 59 {
+	s.wait(time.Minute)
+	if len(reports) != 2 || reports[index.InitialSSRC(index.FirstAudio)] < 59 || reports[index.InitialSSRC(index.FirstVideo)] < 59 {
 		t.Errorf("in an idle minute the player got these reports, by SSRC: %v", reports)
 	}
 	// Only the control slot runs out of indexes, and starts them again under a new SSRC.
@@ -308,11 +315,13 @@ func TestANewHistoryOfTheStoreRotatesAPlayerButNotAnEncoder(t *testing.T) {
 	camera, viewer := s.join(0, encoder).publish(signalpb.Codec_CODEC_VP8), s.join(0, player)
 	viewer.watch(0, camera)
 	s.room.Freeze()
-	if camera.film(int(index.DefaultSettings().VideoBlock)); viewer.keepsItsSSRCs() {
+	camera.film(int(index.DefaultSettings().VideoBlock))
+	if viewer.keepsItsSSRCs() {
 		t.Error("a player is left without a picture at its frozen ceiling")
 	}
 	camera.logged.Claims = index.Skip(camera.logged.Claims)
-	if s.crash(100 * ms); !camera.keepsItsSSRCs() {
+	s.crash(100 * ms)
+	if !camera.keepsItsSSRCs() {
 		t.Error("an encoder, which receives nothing, has rotated")
 	}
 }
@@ -325,7 +334,8 @@ func TestAPlayerKeepsItsSessionThroughANewHistoryOfTheStore(t *testing.T) {
 	viewer.watch(0, camera)
 	camera.film(10)
 	viewer.logged.Claims = index.Skip(viewer.logged.Claims)
-	if s.crash(100 * ms); !viewer.keepsItsSSRCs() {
+	s.crash(100 * ms)
+	if !viewer.keepsItsSSRCs() {
 		t.Error("the player must make a new offer")
 	}
 }
@@ -336,7 +346,8 @@ func TestAnEncoderThatKeepsAViewerWaitingForAKeyframeIsNoted(t *testing.T) {
 		camera, viewer := s.join(0, encoder).publish(signalpb.Codec_CODEC_VP8), s.join(0, player)
 		for i := range 1000 {
 			camera.send(camera.frame(s.ticks(90), uint16(i), i%interval == 0))
-			if s.wait(10 * ms); i == 50 {
+			s.wait(10 * ms)
+			if i == 50 {
 				viewer.watch(0, camera)
 			}
 		}
@@ -386,7 +397,8 @@ func TestSilenceAtAConstantBitrateKeepsNobodyFromBeingHeard(t *testing.T) {
 		s := newStudio(t)
 		silent, talker, listener := s.join(0, encoder).publish(microphone), s.join(0, encoder).publish(microphone), s.join(0, player)
 		for frame := range 200 {
-			if silent.send(silent.next(rtp.Header{Timestamp: s.ticks(48)}, silence)); frame >= 100 {
+			silent.send(silent.next(rtp.Header{Timestamp: s.ticks(48)}, silence))
+			if frame >= 100 {
 				talker.send(talker.speech(s.ticks(48)))
 			}
 			s.wait(20 * ms)
@@ -405,7 +417,8 @@ func TestAPlayersVideoOutlastsAnyOutage(t *testing.T) {
 	viewer.watch(0, camera)
 	s.storeDown = true
 	const frames = 1 << 15
-	if camera.film(frames); len(viewer.from(camera)) != frames {
+	camera.film(frames)
+	if len(viewer.from(camera)) != frames {
 		t.Errorf("the video stopped after %d frames", len(viewer.from(camera)))
 	}
 }

@@ -103,7 +103,8 @@ func (p *peer) receive(datagram []byte) {
 	s.reception[packet.SSRC&1].Observe(uint64(sequence), packet.Timestamp, 90000, p.now)
 	switch {
 	case packet.PayloadType == opus || packet.PayloadType == redundant:
-		if p.listen(packet); s.shown != 0 {
+		p.listen(packet)
+		if s.shown != 0 {
 			p.audioGap = max(p.audioGap, p.now-s.shown)
 		}
 		s.shown = p.now
@@ -152,12 +153,14 @@ func (p *peer) decode(s *inbound, at uint64) {
 	}
 	for ; s.waiting[s.next] != nil; s.next++ {
 		packet := s.waiting[s.next]
-		if delete(s.waiting, s.next); !packet.Marker {
+		delete(s.waiting, s.next)
+		if !packet.Marker {
 			continue
 		}
 		captured := time.Duration(binary.BigEndian.Uint64(packet.Payload[capturedAt:]))
 		s.newest = captured
-		if s.place(packet.Timestamp, 90, captured); p.now-captured > deadline {
+		s.place(packet.Timestamp, 90, captured)
+		if p.now-captured > deadline {
 			continue
 		}
 		if layer := int(packet.Payload[layerAt]); layer != s.layer {

@@ -72,7 +72,8 @@ func TestWhatOneParticipantCanCostIsBounded(t *testing.T) {
 			film(s, 1, step%100 == 0)
 		}, 19_000},
 		"subscribing again and again": {func(s stage, step int) {
-			if film(s, 1, step%300 == 0); step%10 == 0 {
+			film(s, 1, step%300 == 0)
+			if step%10 == 0 {
 				s.viewer.watch(0, nil)
 				s.viewer.watch(0, s.camera)
 			}
@@ -235,7 +236,8 @@ func FuzzRoom(f *testing.F) {
 				honest.send(voice.sound(s.ticks(48), loud))
 			}
 			// Three slots of each viewer may start on a full cache.
-			if s.wait(0); s.sent-before > len(viewers)*3*1024+100*pause {
+			s.wait(0)
+			if s.sent-before > len(viewers)*3*1024+100*pause {
 				t.Fatalf("one step sent %d datagrams", s.sent-before)
 			}
 		}

@@ -58,7 +58,8 @@ func (h Heap) Tend(ctx context.Context, bursts <-chan struct{}) {
 			ready, shrank = end, time.Now()
 		}
 		last, wait = end, actor.UntilNext(refillEvery)
-		if ready = max(ready, end); ready+hugePage <= min(end+h.reserve(), h.size, heapLimit()) && time.Since(shrank) > settleTime {
+		ready = max(ready, end)
+		if ready+hugePage <= min(end+h.reserve(), h.size, heapLimit()) && time.Since(shrank) > settleTime {
 			h.fill(ready)
 			ready, wait = ready+hugePage, fillPause
 		}

@@ -55,7 +55,8 @@ func TestTheReserveLiesWithinTheMemoryLimit(t *testing.T) {
 func TestTheReserveGrowsWithWhatIsExpectedUpToABound(t *testing.T) {
 	heap := Heap{Expected: new(atomic.Int64)}
 	for expected, want := range map[int64]uintptr{0: 64 << 20, 100 << 20: 164 << 20, 1 << 40: 512 << 20} {
-		if heap.Expected.Store(expected); heap.reserve() != want {
+		heap.Expected.Store(expected)
+		if heap.reserve() != want {
 			t.Errorf("for %d bytes of video the reserve is %d", expected, heap.reserve())
 		}
 	}

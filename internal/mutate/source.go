@@ -46,7 +46,8 @@ func Load(pattern string) (*Source, error) {
 		if err := decoder.Decode(pkg); err != nil {
 			return nil, err
 		}
-		if exports[pkg.ImportPath] = pkg.Export; pkg.DepOnly {
+		exports[pkg.ImportPath] = pkg.Export
+		if pkg.DepOnly {
 			continue
 		}
 		for _, name := range pkg.GoFiles {
@@ -96,7 +97,8 @@ func (s *Source) Check(edits []Edit) error {
 	for pkg := range changed {
 		files := make([]*ast.File, len(pkg.files))
 		for i, f := range pkg.files {
-			if files[i] = f.syntax; edited[f] == nil {
+			files[i] = f.syntax
+			if edited[f] == nil {
 				continue
 			}
 			if files[i], err = s.parse(f.path, edited[f]); err != nil {

@@ -23,7 +23,8 @@ func TestAdmissionKeepsSpareSeats(t *testing.T) {
 		f := newFleet(t, 0)
 		for i := range c.workers {
 			f.add(func(h *clusterpb.Hello) {
-				if h.Host = fmt.Sprint(i / c.perHost); c.perZone > 0 {
+				h.Host = fmt.Sprint(i / c.perHost)
+				if c.perZone > 0 {
 					h.Zone = fmt.Sprint("zone-", i/c.perZone)
 				}
 			})
@@ -104,13 +105,15 @@ func fillFleet(t *testing.T, roomEvery time.Duration) {
 	for room := range joined / 20 {
 		f.resize(fmt.Sprint(room), 10)
 	}
-	if f.run(5 * time.Second); len(f.refusing()) == 0 {
+	f.run(5 * time.Second)
+	if len(f.refusing()) == 0 {
 		t.Error("joins are let in again at the first dip")
 	}
 	for room := range joined / 10 {
 		f.resize(fmt.Sprint(room), 5)
 	}
-	if f.run(5 * time.Second); len(f.refusing()) > 0 {
+	f.run(5 * time.Second)
+	if len(f.refusing()) > 0 {
 		t.Error("joins are still refused")
 	}
 }
@@ -120,10 +123,12 @@ func TestTheReserveIsSpentOnALostWorkerBeforeAnybodyIsRefused(t *testing.T) {
 	f.setCost(0.001)
 	f.populate(140, 10)
 	f.kill(f.members[0])
-	if f.run(time.Minute); len(f.refusing()) > 0 || !f.create("more", 1, 0) {
+	f.run(time.Minute)
+	if len(f.refusing()) > 0 || !f.create("more", 1, 0) {
 		t.Errorf("refused at a load of %.2f", f.Census().Load)
 	}
-	if f.run(reserveMemory); len(f.refusing()) != 2 {
+	f.run(reserveMemory)
+	if len(f.refusing()) != 2 {
 		t.Error("the two that are left for good keep no reserve")
 	}
 }
@@ -149,7 +154,8 @@ func TestAFailureLetsInNobodyWhoWasBeingRefused(t *testing.T) {
 	f.settleAt(0.001)
 	f.kill(f.members[0])
 	for range 20 {
-		if f.run(time.Second / 2); len(f.refusing()) == 0 || f.create("more", 1, 0) {
+		f.run(time.Second / 2)
+		if len(f.refusing()) == 0 || f.create("more", 1, 0) {
 			t.Fatalf("people are let in at a load of %.2f", f.Census().Load)
 		}
 	}
@@ -179,7 +185,8 @@ func TestAWorkerThatKeepsFailingDoesNotKeepAnIdleFleetFull(t *testing.T) {
 			f.kill(flapper)
 			f.setCost(0)
 		}
-		if f.tick(); !f.create("new", 2, 0) {
+		f.tick()
+		if !f.create("new", 2, 0) {
 			t.Errorf("with rooms %v: a fleet at load %.2f is full", withRooms, f.fleetLoad())
 		}
 	}
@@ -209,7 +216,8 @@ func TestAFailedWorkersPeopleCountOnce(t *testing.T) {
 	for i := range 6 {
 		f.resize(fmt.Sprint("room-", i), 1)
 	}
-	if f.run(time.Second); !f.create("new", 2, 0) {
+	f.run(time.Second)
+	if !f.create("new", 2, 0) {
 		t.Error("refused with a third of the seats taken")
 	}
 }
@@ -237,7 +245,8 @@ func TestARushThatFitsIsNotStopped(t *testing.T) {
 		if !f.create(fmt.Sprint(room), 10, 0) {
 			t.Fatalf("room %d was refused", room)
 		}
-		if f.tick(); slices.ContainsFunc(f.lastPlan.JoinLimits, func(l JoinLimit) bool { return l.Refuse || l.PerSecond < 1000/3 }) {
+		f.tick()
+		if slices.ContainsFunc(f.lastPlan.JoinLimits, func(l JoinLimit) bool { return l.Refuse || l.PerSecond < 1000/3 }) {
 			t.Fatalf("joins were refused at %d people", 10*room)
 		}
 	}

@@ -85,12 +85,14 @@ func (p *Placer) rememberDeath(w *worker) {
 
 func (p *Placer) inheritBackOff(w *worker) {
 	last, died := p.legacies[w.identity.GetName()]
-	if delete(p.legacies, w.identity.GetName()); !died || last.worker == w.ID {
+	delete(p.legacies, w.identity.GetName())
+	if !died || last.worker == w.ID {
 		return
 	}
 	w.backOff.length, w.backOff.followsCrash = last.length, true
 	// It must outlast the other, to show that it is in no crash loop.
-	if p.avoid(w, whyCrashed, last.length); last.life < mostAvoidance {
+	p.avoid(w, whyCrashed, last.length)
+	if last.life < mostAvoidance {
 		p.avoid(w, whyCrashed, min(2*last.life, mostAvoidance))
 	} else if last.followedCrash && last.life < slowLoop {
 		p.avoid(w, whyCrashed, 2*last.life)

@@ -43,7 +43,8 @@ func (p *Placer) balance() {
 			lightest = emptiest
 		}
 		fit := w.serving() && p.reachable(w) && !p.sidelined(w)
-		if w.heavy.track(p.now, fit && lightest != nil && p.heavy(w.fill(need{}), lightest.fill(lightest.boundElsewhere()))); !fit || !w.standbyPace.idle(p.now) {
+		w.heavy.track(p.now, fit && lightest != nil && p.heavy(w.fill(need{}), lightest.fill(lightest.boundElsewhere())))
+		if !fit || !w.standbyPace.idle(p.now) {
 			continue
 		}
 		if w.large > 0 && w.largeRooms() > 1 {

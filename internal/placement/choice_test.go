@@ -82,7 +82,8 @@ func TestReclaimStaysWithItsWorker(t *testing.T) {
 	f.populate(3, 50)
 	owner := f.owners["room-0"]
 	f.Release(f.time, "room-0", false)
-	if f.tick(); len(f.moves) != 1 || f.owners["room-0"] != owner || f.moves[0].Cause != logpb.Claim_CAUSE_RELEASED {
+	f.tick()
+	if len(f.moves) != 1 || f.owners["room-0"] != owner || f.moves[0].Cause != logpb.Claim_CAUSE_RELEASED {
 		t.Errorf("moves: %+v", f.moves)
 	}
 }
@@ -112,7 +113,8 @@ func TestDrainWaitsForSpaceAndCanBeUndone(t *testing.T) {
 	f.add()
 	f.until(func() bool { return len(f.moves) > 0 })
 	f.Drain(1, false)
-	if f.run(time.Second); len(f.moves) > 2 {
+	f.run(time.Second)
+	if len(f.moves) > 2 {
 		t.Errorf("%d rooms moved", len(f.moves))
 	}
 }
@@ -145,7 +147,8 @@ func TestRollingUpgradeMovesMostRoomsOnce(t *testing.T) {
 		f.run(2 * time.Second)
 	}
 	f.expectFindings()
-	if t.Logf("%d moves of %d rooms", len(f.moves), rooms); len(f.moves) > rooms*5/4 {
+	t.Logf("%d moves of %d rooms", len(f.moves), rooms)
+	if len(f.moves) > rooms*5/4 {
 		t.Fail()
 	}
 }
@@ -171,7 +174,8 @@ func TestRoomsDoNotChaseALoadThatJumps(t *testing.T) {
 	f.populate(48, 10)
 	for turn := range 10 {
 		for i, m := range f.members {
-			if m.cost = 0.001; i == turn%3 {
+			m.cost = 0.001
+			if i == turn%3 {
 				m.cost = 0.01
 			}
 		}
@@ -206,7 +210,8 @@ func TestSwellingRoomPushesItsNeighboursAway(t *testing.T) {
 		f.run(100 * time.Millisecond)
 		most = max(most, f.people()[host])
 	}
-	if t.Log("its worker had at most", most); f.owners["all-hands"] != host || most > testCapacity*4/5 {
+	t.Log("its worker had at most", most)
+	if f.owners["all-hands"] != host || most > testCapacity*4/5 {
 		t.Fail()
 	}
 }
@@ -232,7 +237,8 @@ func TestMassLossIsClaimedInBoundedCommits(t *testing.T) {
 	f.run(5 * time.Second)
 	perStep := map[time.Time]int{}
 	for _, move := range f.moves {
-		if perStep[move.at]++; perStep[move.at] > maxClaims {
+		perStep[move.at]++
+		if perStep[move.at] > maxClaims {
 			t.Fatal("one step claimed too many rooms")
 		}
 	}
@@ -333,7 +339,8 @@ func TestAWorkerThatBalanceHasFilledShedsRoomsOnceItIsHot(t *testing.T) {
 	f.run(2 * reversalTime)
 	before := f.roomsOn(fresh)
 	f.members[0].cost, fresh.cost = 0, 0.075/float32(before)
-	if f.run(5 * time.Second); f.roomsOn(fresh) == before {
+	f.run(5 * time.Second)
+	if f.roomsOn(fresh) == before {
 		t.Errorf("it keeps all of its %d rooms", before)
 	}
 }
@@ -396,7 +403,8 @@ func TestANewWorkerDoesNotGetEverybodysCostliestRoom(t *testing.T) {
 	f.settleAt(0.00002)
 	added := f.add()
 	added.cost = 0.00002
-	if f.run(20 * time.Second); added.load > 2*f.members[0].load || f.roomsOn(added) < 20 {
+	f.run(20 * time.Second)
+	if added.load > 2*f.members[0].load || f.roomsOn(added) < 20 {
 		t.Errorf("it has %d rooms and a load of %.2f, and another worker has %.2f", f.roomsOn(added), added.load, f.members[0].load)
 	}
 }

@@ -122,7 +122,8 @@ func (p *Placer) measureByHeads(w *worker) {
 func (p *Placer) measure(w *worker, rest sample, load func(*room) (_ sample, receivers float64)) {
 	weight := 1.0
 	if w.wasMeasured {
-		if weight = reportWeight; p.now.Sub(p.stormAt) < recoveryTime {
+		weight = reportWeight
+		if p.now.Sub(p.stormAt) < recoveryTime {
 			return
 		}
 	}
@@ -160,18 +161,21 @@ func (p *Placer) observe(now time.Time, view []Observation) {
 		w := p.worker(o.ID)
 		isNew := w.Hello == nil
 		w.Observation, w.observed = o, true
-		if w.identity = cmp.Or(o.Hello.GetWorker(), w.identity); isNew && o.Hello != nil {
+		w.identity = cmp.Or(o.Hello.GetWorker(), w.identity)
+		if isNew && o.Hello != nil {
 			p.inheritBackOff(w)
 		}
 		p.applyCordon(w)
-		if p.followHeartbeat(w); !w.alive() {
+		p.followHeartbeat(w)
+		if !w.alive() {
 			continue
 		}
 		people := float64(w.participants + w.elsewhere)
 		if people > 0 {
 			busy = busy.plus(need{people, max(w.traffic-idleLoad*w.capacity.cost, 0)})
 		}
-		if measured, capacity = measured.plus(need{w.measured.seats, w.traffic}), capacity.plus(w.capacity); w.home() {
+		measured, capacity = measured.plus(need{w.measured.seats, w.traffic}), capacity.plus(w.capacity)
+		if w.home() {
 			unseen, homes = unseen.plus(w.soon.minus(need{people, w.now.cost})), homes+1
 		}
 	}

@@ -34,7 +34,8 @@ func TestAnAddedWorkerGetsItsShareOfAFewHeavyRooms(t *testing.T) {
 	f.settleAt(0.026)
 	fresh := f.add()
 	fresh.cost = 0.026
-	if f.run(2 * time.Minute); f.roomsOn(fresh) < 4 || len(f.moves) > 6 {
+	f.run(2 * time.Minute)
+	if f.roomsOn(fresh) < 4 || len(f.moves) > 6 {
 		t.Errorf("it has %d rooms of 12, after %d moves", f.roomsOn(fresh), len(f.moves))
 	}
 }
@@ -45,7 +46,8 @@ func TestTheFleetsLoadShowsAScaleInAtOnce(t *testing.T) {
 	f.settleAt(0.001)
 	f.members[0].stopping, f.members[1].stopping = true, true
 	for range 2 * reserveMemory / time.Second {
-		if f.run(time.Second); math.Abs(f.Census().Load-0.72) > 0.01 {
+		f.run(time.Second)
+		if math.Abs(f.Census().Load-0.72) > 0.01 {
 			t.Fatalf("it reads %.2f, and will settle at 0.72", f.Census().Load)
 		}
 	}
@@ -87,7 +89,8 @@ func TestTheWorkersNeededDoNotDependOnHowManyThereAre(t *testing.T) {
 		}
 		f.kill(f.members[0])
 		for range 100 {
-			if f.run(limitEvery); f.Census().Needed != c.want {
+			f.run(limitEvery)
+			if f.Census().Needed != c.want {
 				t.Fatalf("%+v: %d are needed", c, f.Census().Needed)
 			}
 		}
@@ -104,7 +107,8 @@ func TestTheWorkersNeededCountPeopleBeyondTheSeats(t *testing.T) {
 		f.resize(fmt.Sprint("room-", room), testCapacity*8/10)
 	}
 	// They fill 6.4 workers, or 10.7 at the target load, and one more may be lost.
-	if f.tick(); f.Census().Needed != 12 {
+	f.tick()
+	if f.Census().Needed != 12 {
 		t.Errorf("%d are needed", f.Census().Needed)
 	}
 }
@@ -137,7 +141,8 @@ func TestWorkersThatSendNoReportsAreMeasuredByHeads(t *testing.T) {
 	f.settleAt(0.026)
 	fresh := f.add()
 	fresh.cost, fresh.lastRelease = 0.026, true
-	if f.run(time.Minute); len(f.moves) < 4 || len(f.moves) > 6 || math.Abs(f.Census().Load-0.468) > 0.01 {
+	f.run(time.Minute)
+	if len(f.moves) < 4 || len(f.moves) > 6 || math.Abs(f.Census().Load-0.468) > 0.01 {
 		t.Errorf("%d rooms of 12 moved, and the load is %.2f", len(f.moves), f.Census().Load)
 	}
 }
@@ -149,7 +154,8 @@ func TestANewLeaderKnowsTheFleetsLoadAtOnce(t *testing.T) {
 	f.kill(f.members[0])
 	f.elect()
 	for range 50 {
-		if f.run(limitEvery); math.Abs(f.Census().Load-1.62*3/4) > 0.02 {
+		f.run(limitEvery)
+		if math.Abs(f.Census().Load-1.62*3/4) > 0.02 {
 			t.Fatalf("it reads %.2f", f.Census().Load)
 		}
 	}

@@ -249,7 +249,8 @@ func (f *fleet) tick() {
 
 func (f *fleet) noteStandbys() {
 	for _, s := range f.NewStandbys() {
-		if delete(f.standbys, s.Room); s.Worker != nil {
+		delete(f.standbys, s.Room)
+		if s.Worker != nil {
 			f.standbys[s.Room] = standby{f.members[s.Worker.GetId()-1], f.time}
 			f.standbyChanges++
 		}
@@ -261,7 +262,8 @@ func (f *fleet) whole() (people, large []int) {
 	people, large = make([]int, len(f.members)), make([]int, len(f.members))
 	for _, shard := range f.shards {
 		for name, owner := range shard.owners {
-			if people[owner.id()-1] += shard.sizes[name]; shard.sizes[name] >= LargeRoom {
+			people[owner.id()-1] += shard.sizes[name]
+			if shard.sizes[name] >= LargeRoom {
 				large[owner.id()-1]++
 			}
 		}
@@ -285,7 +287,8 @@ func (f *fleet) reportLoads() {
 				receivers = people
 			}
 			report, load := &reports[owner.id()-1], float32(people)*cmp.Or(shard.costs[name], owner.cost)
-			if report.Load += load; shard == f {
+			report.Load += load
+			if shard == f {
 				report.Rooms = append(report.Rooms, &clusterpb.RoomLoad{Room: name, Load: load, Traffic: load, Receivers: float32(receivers), BytesPerSecond: uint64(people) * f.bytesEach, Absent: f.absent})
 			}
 		}
@@ -293,7 +296,8 @@ func (f *fleet) reportLoads() {
 	for i, m := range f.members {
 		reports[i].Traffic = reports[i].Load
 		reports[i].Load += m.idleLoad
-		if m.load = reports[i].Load; !m.dead && !m.unheard[0] && !m.lastRelease {
+		m.load = reports[i].Load
+		if !m.dead && !m.unheard[0] && !m.lastRelease {
 			f.Measure(f.time, m.id(), &reports[i])
 		}
 	}
@@ -360,14 +364,16 @@ func (f *fleet) expectFindings(want ...Finding) {
 
 func (f *fleet) expectCalm() {
 	f.Helper()
-	if f.expectFindings(); len(f.moves) > 0 {
+	f.expectFindings()
+	if len(f.moves) > 0 {
 		f.Fatalf("%d rooms moved, the first %+v", len(f.moves), f.moves[0])
 	}
 }
 
 func (f *fleet) expectWithin(took, least, most time.Duration) {
 	f.Helper()
-	if f.Log("it took", took); took < least || took > most {
+	f.Log("it took", took)
+	if took < least || took > most {
 		f.Fatalf("want %v to %v", least, most)
 	}
 }
@@ -376,7 +382,8 @@ func (f *fleet) expectWithin(took, least, most time.Duration) {
 func (f *fleet) expectEven(count int, ratio float64) {
 	f.Helper()
 	people := slices.Sorted(maps.Values(f.people()))
-	if f.Log("people on each worker:", people[0], "to", people[len(people)-1]); len(people) != count || float64(people[count-1]) > ratio*float64(people[0]) {
+	f.Log("people on each worker:", people[0], "to", people[len(people)-1])
+	if len(people) != count || float64(people[count-1]) > ratio*float64(people[0]) {
 		f.Fatalf("people on each worker: %v", people)
 	}
 }

@@ -68,7 +68,8 @@ func TestProbationOutlivesItsLeader(t *testing.T) {
 	f.emptied(sick)
 	sick.lost = nil
 	f.elect()
-	if f.run(mostAvoidance / 2); f.roomsOn(sick) > 0 {
+	f.run(mostAvoidance / 2)
+	if f.roomsOn(sick) > 0 {
 		t.Errorf("it got %d rooms during its probation", f.roomsOn(sick))
 	}
 	f.until(func() bool { return f.roomsOn(sick) > 0 })
@@ -81,7 +82,8 @@ func TestANewLeaderDoesNotRepeatAVerdict(t *testing.T) {
 	f.run(time.Second)
 	f.elect()
 	f.run(time.Second)
-	if f.expectFindings(Closed); f.Census().Failed != 1 {
+	f.expectFindings(Closed)
+	if f.Census().Failed != 1 {
 		t.Errorf("the census is %+v", f.Census())
 	}
 }
@@ -91,11 +93,13 @@ func TestACordonHoldsForEveryWorkerOfItsName(t *testing.T) {
 	f.Cordon("bad", true)
 	bad := f.add(func(h *clusterpb.Hello) { h.Worker.Name = "bad" })
 	f.tick()
-	if f.populate(10, 5); f.roomsOn(bad) > 0 {
+	f.populate(10, 5)
+	if f.roomsOn(bad) > 0 {
 		t.Fatalf("it got %d rooms", f.roomsOn(bad))
 	}
 	f.Cordon("bad", false)
-	if f.populate(1, 5); f.roomsOn(bad) != 1 || len(f.Drained()) > 0 {
+	f.populate(1, 5)
+	if f.roomsOn(bad) != 1 || len(f.Drained()) > 0 {
 		t.Errorf("afterwards it has %d rooms, and %v are drained", f.roomsOn(bad), f.Drained())
 	}
 }
@@ -106,7 +110,8 @@ func TestADrainOutlastsALongSilence(t *testing.T) {
 		f.elect()
 		f.run(time.Minute)
 	})
-	if f.populate(9, 5); f.roomsOn(away) > 0 || !f.Status()[0].GetDraining() {
+	f.populate(9, 5)
+	if f.roomsOn(away) > 0 || !f.Status()[0].GetDraining() {
 		t.Errorf("it has %d rooms, and its status is %v", f.roomsOn(away), f.Status()[0])
 	}
 }
@@ -137,7 +142,8 @@ func (f *fleet) undoByName(m *member) {
 
 func TestAnUndoByNameReachesAWorkerThatIsAway(t *testing.T) {
 	f := newFleet(t, 3)
-	if f.drainedAndAway(f.undoByName); f.Status()[0].GetDraining() {
+	f.drainedAndAway(f.undoByName)
+	if f.Status()[0].GetDraining() {
 		t.Error("it came back drained")
 	}
 }
@@ -159,7 +165,8 @@ func TestADrainIsForgottenOnceItsWorkerHasStopped(t *testing.T) {
 	f.members[0].stopping = true
 	f.run(time.Second)
 	f.kill(f.members[0])
-	if f.run(time.Minute); len(f.Drained()) > 0 {
+	f.run(time.Minute)
+	if len(f.Drained()) > 0 {
 		t.Errorf("every batch still lists %v", f.Drained())
 	}
 }
@@ -168,7 +175,8 @@ func TestAShardHeedsADrainThatOnlyOthersRemember(t *testing.T) {
 	f := newFleet(t, 2)
 	f.members[0].drainedIn, f.members[1].drainedIn = []uint32{1}, []uint32{0} // The second has yet to hear of an undo.
 	f.tick()
-	if f.populate(10, 5); f.roomsOn(f.members[0]) > 0 {
+	f.populate(10, 5)
+	if f.roomsOn(f.members[0]) > 0 {
 		t.Errorf("it has %d rooms", f.roomsOn(f.members[0]))
 	}
 }

@@ -204,7 +204,8 @@ func (p *Placer) Update(name string, traits roomlog.Traits) {
 	r := p.rooms[name]
 	wasEnded := r.Ended
 	p.change(r, func() {
-		if r.Traits = traits; r.Ended {
+		r.Traits = traits
+		if r.Ended {
 			r.opening = 0
 		}
 	})
@@ -310,7 +311,8 @@ func (p *Placer) Census() Census {
 		case w.draining():
 			c.Draining++
 		default:
-			if c.Serving++; p.sidelined(w) {
+			c.Serving++
+			if p.sidelined(w) {
 				c.Sidelined++
 			}
 		}
@@ -330,7 +332,8 @@ func (p *Placer) move(r *room, to *worker, cause logpb.Claim_Cause, why string) 
 	if to == r.standby {
 		p.setStandby(r, nil)
 	}
-	if p.assign(r, to); r.Ended && r.released {
+	p.assign(r, to)
+	if r.Ended && r.released {
 		p.firstStandby(r)
 	}
 	to.reviewBy(p.now.Add(settleTime))

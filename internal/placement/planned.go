@@ -38,7 +38,8 @@ func (p *Placer) drain() {
 		}
 		p.recallRooms(w)
 		why := WhyBalance
-		switch p.rescueRooms(w); {
+		p.rescueRooms(w)
+		switch {
 		case w.draining() && halted:
 			w.waiting = waitsForReach
 			p.beginTrial(w)
@@ -76,8 +77,11 @@ func (p *Placer) evacuate(from *worker, why string, chosen func(*room) bool) {
 		p.unbind(r)
 		if to := p.refuge(r); to == nil {
 			stuck[r.needs()], from.waiting = true, p.obstacle(r)
-		} else if p.bind(r, to, why); !p.maySearch() {
-			return
+		} else {
+			p.bind(r, to, why)
+			if !p.maySearch() {
+				return
+			}
 		}
 	}
 	if len(stuck) > 0 {
@@ -198,7 +202,8 @@ func (p *Placer) handOver(from *worker, why string) {
 	if from.leaving == 0 {
 		return
 	}
-	if p.hurry(); !from.pace.idle(p.now) || !p.pace.idle(p.now) {
+	p.hurry()
+	if !from.pace.idle(p.now) || !p.pace.idle(p.now) {
 		return
 	}
 	for _, r := range p.settled(from, 0, func(r *room) bool { return r.next != nil }) {
@@ -208,7 +213,8 @@ func (p *Placer) handOver(from *worker, why string) {
 			p.unbind(r)
 		case p.awaitsClients(r) || !to.idle(p.now):
 		case from.pace.idle(p.now) && p.pace.idle(p.now):
-			if p.occupy(r, to); r.why == WhyBalance {
+			p.occupy(r, to)
+			if r.why == WhyBalance {
 				r.balancedAt = p.now
 			}
 			p.move(r, to, logpb.Claim_CAUSE_DRAINED, r.why)

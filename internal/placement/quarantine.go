@@ -126,7 +126,8 @@ func (p *Placer) blameDeath(w *worker, fleet int) {
 	longest, ties := 0, 0
 	for _, r := range w.rooms {
 		odds := min(p.deaths-r.deathsBefore, 1)
-		if p.countCrash(r); r.quickCrashes > 1 {
+		p.countCrash(r)
+		if r.quickCrashes > 1 {
 			odds = 1 // Both owners may have died of one cause. If that is the room, its quick crashes soon show it.
 		}
 		if r.streak == 1 {
@@ -152,7 +153,8 @@ func (p *Placer) blameDeath(w *worker, fleet int) {
 
 // blamePanic counts a panic against the room whose code it was.
 func (p *Placer) blamePanic(r *room) {
-	if p.countCrash(r); r.streak == 1 {
+	p.countCrash(r)
+	if r.streak == 1 {
 		r.chance = 1
 	}
 	if r.streak >= quarantineCrashes {

@@ -39,7 +39,8 @@ func TestARoomWhoseOwnersComeBackIsInnocent(t *testing.T) {
 			victim := f.owners["room-7"]
 			victim.cutOff(true)
 			f.emptied(victim)
-			if silenced = append(silenced, victim); silence < time.Second {
+			silenced = append(silenced, victim)
+			if silence < time.Second {
 				f.run(silence - FailAfter)
 				victim.cutOff(false)
 			}
@@ -51,7 +52,8 @@ func TestARoomWhoseOwnersComeBackIsInnocent(t *testing.T) {
 		for _, m := range silenced {
 			m.cutOff(false)
 		}
-		if f.run(100 * time.Millisecond); f.Census().Quarantined > 0 || f.rooms["room-7"].streak > 0 {
+		f.run(100 * time.Millisecond)
+		if f.Census().Quarantined > 0 || f.rooms["room-7"].streak > 0 {
 			t.Errorf("after silences of %v, its record is %+v", silence, f.rooms["room-7"].crashHistory)
 		}
 	}
@@ -190,7 +192,8 @@ func TestDrainsWaitForABusyWorkerRatherThanFeedOneThatKeepsCrashing(t *testing.T
 	f.Drain(f.members[0].id(), true)
 	f.Drain(f.members[1].id(), true)
 	f.emptied(f.members[0])
-	if f.emptied(f.members[1]); f.roomsOn(bad) > 0 {
+	f.emptied(f.members[1])
+	if f.roomsOn(bad) > 0 {
 		t.Errorf("it was given %d rooms", f.roomsOn(bad))
 	}
 }
@@ -244,7 +247,8 @@ func TestWorkersThatHaveAllDiedYoungStillShareTheRooms(t *testing.T) {
 		pair[busiest] = f.restart(pair[busiest], 500*time.Millisecond)
 		f.run(5500 * time.Millisecond)
 	}
-	if t.Log(hit / kills); hit/kills > 2800 {
+	t.Log(hit / kills)
+	if hit/kills > 2800 {
 		t.Errorf("each kill hit %d people of 4000", hit/kills)
 	}
 }

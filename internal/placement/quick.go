@@ -68,11 +68,13 @@ func (p *Placer) prepare() {
 		if !w.Suspected || w.prepared || w.failed != "" || since < prepareSpacing && since > SuspectAfter || p.objection(w) != "" {
 			continue
 		}
-		if w.prepared = true; since >= prepareSpacing {
+		w.prepared = true
+		if since >= prepareSpacing {
 			p.ration.preparedAt = p.now
 		}
 		for _, r := range slices.SortedFunc(maps.Values(w.rooms), suspectsFirst) {
-			if r.preloaded = p.readyStandby(r); r.preloaded == nil {
+			r.preloaded = p.readyStandby(r)
+			if r.preloaded == nil {
 				r.preloaded = p.cheapest(func(to *worker) float64 {
 					if to.suspected() {
 						return math.Inf(1)

@@ -112,7 +112,8 @@ func TestRoomsGoToTheWorkersThatWereAskedToLoadThem(t *testing.T) {
 	f := newWatchedFleet(t, 6, 1)
 	f.stop(f.members[0])
 	f.run(SuspectAfter + 2*TickEvery)
-	if f.expectCalm(); len(f.preloads) != 30 {
+	f.expectCalm()
+	if len(f.preloads) != 30 {
 		t.Fatalf("%d of 30 rooms have a standby", len(f.preloads))
 	}
 	f.create("meanwhile", 200, 0)
@@ -167,7 +168,8 @@ func TestAFaultyObserverFailsNobody(t *testing.T) {
 		f := newWatchedFleet(t, size, 1)
 		f.liar = f.members[0]
 		f.run(10 * time.Second)
-		if f.expectCalm(); len(f.preloads) > 0 {
+		f.expectCalm()
+		if len(f.preloads) > 0 {
 			t.Errorf("%d rooms were loaded for nothing", len(f.preloads))
 		}
 	}
@@ -177,7 +179,8 @@ func TestAWorkerWhoseUDPIsBlockedGoesBackToTheSlowRules(t *testing.T) {
 	f := newWatchedFleet(t, 5, 1)
 	f.noUDP, f.blockedAt = f.members[0], f.time
 	f.run(10 * time.Second)
-	if f.expectCalm(); f.members[0].observers > 0 {
+	f.expectCalm()
+	if f.members[0].observers > 0 {
 		t.Fatalf("it still has %d observers", f.members[0].observers)
 	}
 	f.stop(f.members[0])

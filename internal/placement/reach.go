@@ -86,7 +86,8 @@ func (p *Placer) assess(w *worker) (cutOff bool) {
 			delete(w.reports, gateway)
 			w.changed = true
 		} else if report.GetLinkLost() {
-			if w.lostLinks++; p.panel.witnesses(gateway, w.ID) {
+			w.lostLinks++
+			if p.panel.witnesses(gateway, w.ID) {
 				w.lostWitnesses++
 			}
 		}
@@ -126,7 +127,8 @@ func (p *Placer) weighGateways() {
 	}
 	e.blind = blind
 	for _, w := range p.workers {
-		if w.outOfReach = w.unlinked.holds(); w.outOfReach && !e.allBlind() {
+		w.outOfReach = w.unlinked.holds()
+		if w.outOfReach && !e.allBlind() {
 			credible := 0
 			for gateway := range w.lostBy {
 				if _, isBlind := blind[gateway]; !isBlind {

@@ -19,7 +19,8 @@ func TestAWorkerThatMostClientsCannotReachIsEmptiedAtOnceButNotFailed(t *testing
 	f.expectWithin(f.emptied(f.members[0]), 0, TickEvery)
 	// With no clients left to complain it looks well, and idle. That must not draw rooms back.
 	f.run(mostAvoidance)
-	if f.expectFindings(); f.roomsOn(f.members[0]) > 0 || f.moves[0].Cause != logpb.Claim_CAUSE_DRAINED {
+	f.expectFindings()
+	if f.roomsOn(f.members[0]) > 0 || f.moves[0].Cause != logpb.Claim_CAUSE_DRAINED {
 		t.Errorf("it has %d rooms again, and the first move was %+v", f.roomsOn(f.members[0]), f.moves[0])
 	}
 }
@@ -84,13 +85,15 @@ func TestARoomThatCannotReachItsWorkerMovesAloneAndEverMoreRarely(t *testing.T) 
 		return 0
 	}
 	f.owners["room-7"].lost = office
-	if f.run(rescuePatience + TickEvery); len(f.moves) != 1 || f.moves[0].Room != "room-7" {
+	f.run(rescuePatience + TickEvery)
+	if len(f.moves) != 1 || f.moves[0].Room != "room-7" {
 		t.Fatalf("moves: %+v", f.moves)
 	}
 	for _, m := range f.members {
 		m.lost = office
 	}
-	if f.run(2 * time.Minute); len(f.moves) != 4 {
+	f.run(2 * time.Minute)
+	if len(f.moves) != 4 {
 		t.Errorf("%d moves in two minutes", len(f.moves))
 	}
 }
@@ -102,7 +105,8 @@ func TestPeopleWhoHaveVanishedDoNotKeepARoomOnAWorkerThatTheOthersHaveLost(t *te
 		f.populate(50, 10)
 		f.run(2 * ReportEvery)
 		f.owners["room-7"].lost = func(room string) int { return map[string]int{"room-7": 4}[room] }
-		if f.run(rescuePatience + TickEvery); len(f.moves) != moves {
+		f.run(rescuePatience + TickEvery)
+		if len(f.moves) != moves {
 			t.Errorf("4 people of 10 have lost the worker, and %d are absent: %d moves", absent, len(f.moves))
 		}
 	}
@@ -116,7 +120,8 @@ func TestARolloutHaltsAtTheFirstUnreachedWorker(t *testing.T) {
 	f.emptied(old)
 	lent := f.roomsOn(fresh)
 	fresh.unreached = true
-	if f.run(time.Minute); lent == 0 || f.roomsOn(old) != lent {
+	f.run(time.Minute)
+	if lent == 0 || f.roomsOn(old) != lent {
 		t.Fatalf("the stopping worker got %d of %d rooms back, and kept them", f.roomsOn(old), lent)
 	}
 	f.kill(fresh)
@@ -134,7 +139,8 @@ func TestARolloutOfUnreachedWorkersGivesItsRoomsBack(t *testing.T) {
 	}
 	f.expectWithin(f.emptied(fresh...), 0, TickEvery)
 	f.run(2 * mostAvoidance)
-	if f.expectFindings(Unreachable, Unreachable, Unreachable); f.roomsOn(old) != 20 {
+	f.expectFindings(Unreachable, Unreachable, Unreachable)
+	if f.roomsOn(old) != 20 {
 		t.Fatalf("the old worker has %d rooms of 20", f.roomsOn(old))
 	}
 	// With nobody else left they are better than nothing, since some client may reach them.
@@ -201,7 +207,8 @@ func TestANewWorkerDoesNotClearABlindGateway(t *testing.T) {
 	f.run(4 * time.Second)
 	f.add()
 	for i := range 40 {
-		if f.run(100 * time.Millisecond); i == 5 {
+		f.run(100 * time.Millisecond)
+		if i == 5 {
 			lost = f.members
 		}
 		if !f.GatewayStanding("b").Unlinked || f.WorkerStanding(1).Unlinked {
@@ -225,7 +232,8 @@ func TestAHaltedDrainTriesTheUnreachedWorkerAgain(t *testing.T) {
 			t.Fatal("a trial took several rooms")
 		}
 	}
-	if f.run(2 * time.Minute); len(f.moves) != 4 || f.moves[0].Room == f.moves[2].Room {
+	f.run(2 * time.Minute)
+	if len(f.moves) != 4 || f.moves[0].Room == f.moves[2].Room {
 		t.Fatalf("want two rooms to go and to come back: %+v", f.moves)
 	}
 	// The network is mended, which the worker can tell only from a client.
@@ -249,7 +257,8 @@ func TestARoomThatWentToAWorkerThatNoGatewayReachesLeavesItWhenItCan(t *testing.
 		only.cutOff(false)
 		f.expectWithin(f.until(func() bool { return f.roomsOn(only) == had }), 0, stuckRetry+2*TickEvery)
 	}
-	if f.run(time.Minute); f.roomsOn(only) != had {
+	f.run(time.Minute)
+	if f.roomsOn(only) != had {
 		t.Errorf("it has %d rooms, and the others' calls had media", f.roomsOn(only))
 	}
 }
@@ -280,12 +289,14 @@ func TestAWorkerThatNoGatewayReachesIsToldSoWhileItIsFailed(t *testing.T) {
 	lost.unlinked = true
 	f.run(3 * time.Second)
 	for i := range 600 {
-		if f.run(100 * time.Millisecond); !f.WorkerStanding(lost.id()).Unlinked {
+		f.run(100 * time.Millisecond)
+		if !f.WorkerStanding(lost.id()).Unlinked {
 			t.Fatalf("it is ready %d00 ms later", i+1)
 		}
 	}
 	lost.unlinked = false
-	if f.run(mostAvoidance + 5*time.Second); f.WorkerStanding(lost.id()).Unlinked {
+	f.run(mostAvoidance + 5*time.Second)
+	if f.WorkerStanding(lost.id()).Unlinked {
 		t.Error("it is not ready once the gateways reach it")
 	}
 }

@@ -100,7 +100,8 @@ func (p *Placer) keepReserve() {
 		if w.served && !w.serving() {
 			drained, lost = drained || w.draining(), lost || !w.draining()
 		}
-		if w.served = w.serving(); w.served {
+		w.served = w.serving()
+		if w.served {
 			serving, r.workers = serving.plus(w.capacity), r.workers+1
 		}
 		rooms := w.Heartbeat.GetRooms()

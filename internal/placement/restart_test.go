@@ -54,7 +54,8 @@ func TestARoomIsNotCheapBecauseItsOwnerDiedBeforeItsLoadShowed(t *testing.T) {
 		t.Fatal("the rooms began on one worker")
 	}
 	f.kill(dead)
-	if f.emptied(dead); f.owners["rush"] == f.owners["old"] {
+	f.emptied(dead)
+	if f.owners["rush"] == f.owners["old"] {
 		t.Errorf("one worker has a load of %.2f, and another no room", 2*people*cost)
 	}
 }

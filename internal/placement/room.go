@@ -102,7 +102,8 @@ func (p *Placer) appraise(r *room) {
 	people := int(r.Participants)
 	r.measured, r.traffic = r.measurement.covered(r.measurement.cost, people), r.measurement.covered(r.measurement.traffic, people).cost
 	r.now = need{float64(r.seats()), r.measurement.estimate(people, people, p.usualCost)}
-	if r.young = (need{}); r.measured.seats == 0 {
+	r.young = (need{})
+	if r.measured.seats == 0 {
 		r.young = need{float64(people), r.measured.cost}
 	}
 	// A room that is filling is likely to go on, so its newcomers count twice.

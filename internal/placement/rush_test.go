@@ -147,7 +147,8 @@ func rushInto(t *testing.T, crowd int, cheap bool) (f *fleet, in int, took time.
 	m.lags = true
 	f.populate(1, 20)
 	f.populate(1, 0)
-	if m.cost = cost; cheap {
+	m.cost = cost
+	if cheap {
 		f.costs["room-1"] = 1e-9
 	}
 	f.run(9 * time.Second)
@@ -157,7 +158,8 @@ func rushInto(t *testing.T, crowd int, cheap bool) (f *fleet, in int, took time.
 
 func TestARushThatHasShownItselfCheapIsHeldNoLonger(t *testing.T) {
 	f, in, took := rushInto(t, 150, true)
-	if t.Log(took); in < 150 || took > 7*time.Second {
+	t.Log(took)
+	if in < 150 || took > 7*time.Second {
 		t.Errorf("%d got in, in %v", in, took)
 	}
 	if !f.create("another", 2, 0) {
@@ -179,7 +181,8 @@ func expectRoomInARush(t *testing.T, report float32) {
 	f.run(9 * time.Second)
 	f.resize("room-0", 40)
 	f.members[0].cost = report / 40
-	if f.run(ReportEvery); !f.create("another", 2, 0) {
+	f.run(ReportEvery)
+	if !f.create("another", 2, 0) {
 		t.Error("refused at a load of 0.6")
 	}
 }

@@ -22,7 +22,8 @@ func newSharded(t testing.TB, workers, roomsEach, size int) sharded {
 	}
 	s.run(time.Second)
 	for room := range workers * roomsEach {
-		if s[room%len(s)].create(fmt.Sprint(room), size, 0); room%workers == 0 {
+		s[room%len(s)].create(fmt.Sprint(room), size, 0)
+		if room%workers == 0 {
 			s.run(200 * time.Millisecond)
 		}
 	}
@@ -93,7 +94,8 @@ func TestMostOfAWorkersRoomsAreInOneShard(t *testing.T) {
 	s := newSharded(t, 12, 60, 10)
 	away := s.away()
 	people, _ := s[0].whole()
-	if t.Logf("%d of 720 rooms are away from home; people: %v", away, people); 5*away > 720 || 10*slices.Max(people) > 12*slices.Min(people) {
+	t.Logf("%d of 720 rooms are away from home; people: %v", away, people)
+	if 5*away > 720 || 10*slices.Max(people) > 12*slices.Min(people) {
 		t.Fail()
 	}
 }
@@ -112,7 +114,8 @@ func TestAnEmptyWorkerIsFilledGently(t *testing.T) {
 	for i := 1; i < len(history); i++ {
 		steepest = max(steepest, history[i]-history[i-1])
 	}
-	if t.Logf("at most %d people came in 100 ms, and %d in all", steepest, history[99]); steepest > 100 || history[99] < 600 {
+	t.Logf("at most %d people came in 100 ms, and %d in all", steepest, history[99])
+	if steepest > 100 || history[99] < 600 {
 		t.Fail()
 	}
 }
@@ -121,7 +124,8 @@ func TestAnEmptyWorkerIsFilledGently(t *testing.T) {
 func TestRoomsThatAllOpenAtOnceStayAtHome(t *testing.T) {
 	s := newSharded(t, 12, 0, 0)
 	for room := range 1200 {
-		if s[room%len(s)].create(fmt.Sprint(room), 1, 0); room%12 == 11 {
+		s[room%len(s)].create(fmt.Sprint(room), 1, 0)
+		if room%12 == 11 {
 			s.run(TickEvery)
 		}
 	}
@@ -148,7 +152,8 @@ func TestWavesOfAnUpgradeDoNotQueueForOneFreshWorker(t *testing.T) {
 			}
 			for i := first; i < first+wave; i++ {
 				for _, f := range s {
-					if f.members[i].stopping = true; people[i] == 0 {
+					f.members[i].stopping = true
+					if people[i] == 0 {
 						f.kill(f.members[i])
 					}
 				}

@@ -43,7 +43,8 @@ func (p *Placer) diagnose() {
 		if symptom != "" && !p.avoided(w) {
 			p.offend(w, symptom)
 		}
-		if w.ailing.track(p.now, symptom != ""); symptom != "" || w.alive() && p.sidelined(w) {
+		w.ailing.track(p.now, symptom != "")
+		if symptom != "" || w.alive() && p.sidelined(w) {
 			sick, symptoms = append(sick, w), append(symptoms, symptom)
 		}
 	}

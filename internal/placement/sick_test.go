@@ -26,7 +26,8 @@ func TestASickWorkerIsDrainedUnlessManyAre(t *testing.T) {
 		afflict(f.members[2], false)
 		f.expectWithin(f.emptied(f.members[0]), 0, time.Second)
 		afflict(f.members[0], false)
-		if f.run(mostAvoidance / 2); f.roomsOn(f.members[0]) > 0 || f.moves[0].Cause != logpb.Claim_CAUSE_DRAINED || f.moves[0].Why != why {
+		f.run(mostAvoidance / 2)
+		if f.roomsOn(f.members[0]) > 0 || f.moves[0].Cause != logpb.Claim_CAUSE_DRAINED || f.moves[0].Why != why {
 			t.Errorf("it has %d rooms again, and the first move was %+v", f.roomsOn(f.members[0]), f.moves[0])
 		}
 	}
@@ -42,7 +43,8 @@ func TestStolenTimeKeepsNewRoomsAwayAndOnlyStallsMoveAny(t *testing.T) {
 	for i := range 30 {
 		f.create(fmt.Sprint("new", i), 10, 0)
 	}
-	if f.expectCalm(); f.roomsOn(robbed) != before {
+	f.expectCalm()
+	if f.roomsOn(robbed) != before {
 		t.Errorf("it had %d rooms, and has %d", before, f.roomsOn(robbed))
 	}
 	robbed.stutters = true
@@ -59,7 +61,8 @@ func TestStolenTimeDoesNotEmptyAWorkerThatWasOnceSick(t *testing.T) {
 	f.populate(100, 10)
 	before := f.roomsOn(robbed)
 	robbed.stolen = 0.5
-	if f.run(5 * time.Second); before == 0 || f.roomsOn(robbed) != before {
+	f.run(5 * time.Second)
+	if before == 0 || f.roomsOn(robbed) != before {
 		t.Errorf("it had %d rooms, and has %d", before, f.roomsOn(robbed))
 	}
 }
@@ -75,11 +78,13 @@ func TestAWorkerThatIsShortOfMemoryGetsRoomsOnlyAsALastResort(t *testing.T) {
 		f.create(fmt.Sprint("new", i), 5, 0)
 	}
 	f.kill(f.members[1])
-	if f.run(5 * time.Second); f.roomsOn(short) != before {
+	f.run(5 * time.Second)
+	if f.roomsOn(short) != before {
 		t.Errorf("it had %d rooms, and has %d", before, f.roomsOn(short))
 	}
 	f.kill(f.members[2])
-	if f.run(time.Second); f.roomsOn(short) != 18 {
+	f.run(time.Second)
+	if f.roomsOn(short) != 18 {
 		t.Errorf("as the last worker it has %d rooms of 18", f.roomsOn(short))
 	}
 }
@@ -91,7 +96,8 @@ func TestAWorkerThatIsShortOfMemoryIsPreferredToASickOne(t *testing.T) {
 	sick.stutters, f.members[1].shortOfMemory, f.members[2].shortOfMemory = true, true, true
 	f.run(5 * time.Second)
 	for i := range 6 {
-		if f.create(fmt.Sprint("new", i), 5, 0); f.roomsOn(sick) > 0 {
+		f.create(fmt.Sprint("new", i), 5, 0)
+		if f.roomsOn(sick) > 0 {
 			t.Fatal("the sick worker has a room")
 		}
 	}
@@ -105,7 +111,8 @@ func TestStolenTimeThatIsUsualKeepsNoRoomAway(t *testing.T) {
 		}
 		f.members[0].stolen = stolen.own
 		f.run(time.Second)
-		if f.populate(100, 10); f.roomsOn(f.members[0]) == 0 {
+		f.populate(100, 10)
+		if f.roomsOn(f.members[0]) == 0 {
 			t.Errorf("%+v: the worker got no room", stolen)
 		}
 	}
@@ -185,7 +192,8 @@ func TestAWorkerWhoseNetworkFillsUnderARoomThatHasFledIsDrained(t *testing.T) {
 	f.run(2 * time.Minute)
 	second := f.owners["all-hands"]
 	second.impaired = true
-	if f.run(10 * time.Second); f.owners["all-hands"] == second {
+	f.run(10 * time.Second)
+	if f.owners["all-hands"] == second {
 		t.Error("the room is still on the full network")
 	}
 }
@@ -234,7 +242,8 @@ func TestALightRoomLeavesASickWorkerThoughTheOthersPeopleAreHeavy(t *testing.T) 
 	f := mixedFleet(t)
 	sick := f.owners["hall"]
 	sick.stutters = true
-	if f.run(time.Minute); f.owners["hall"] == sick {
+	f.run(time.Minute)
+	if f.owners["hall"] == sick {
 		t.Error("the hall stays")
 	}
 }

@@ -118,7 +118,8 @@ func (p *Placer) reviewStandbys(owner *worker, unavoidable int) bool {
 		slices.SortFunc(owner.flawed, suspectsFirst)
 	}
 	for ; len(owner.flawed) > 0; owner.flawed = owner.flawed[1:] {
-		if p.hurry(); !owner.standbyPace.idle(p.now) {
+		p.hurry()
+		if !owner.standbyPace.idle(p.now) {
 			return true
 		}
 		if !p.standbyPace.idle(p.now) || !p.maySearch() {

@@ -56,7 +56,8 @@ func TestAStandbyIsAsFarFromItsOwnerAsTheFleetAllows(t *testing.T) {
 			f.create(fmt.Sprint(i), 1+i%20, 0)
 		}
 		f.expectStandbys(near)
-		if f.run(time.Minute); f.standbyChanges != 300 {
+		f.run(time.Minute)
+		if f.standbyChanges != 300 {
 			t.Errorf("%+v: 300 rooms were given %d standbys", c, f.standbyChanges)
 		}
 	}
@@ -64,7 +65,8 @@ func TestAStandbyIsAsFarFromItsOwnerAsTheFleetAllows(t *testing.T) {
 
 func TestRoomsGetBetterStandbysAsTheFleetGrows(t *testing.T) {
 	f := laidOut(t, 1, 1, 1)
-	if f.populate(20, 5); f.standbyChanges > 0 {
+	f.populate(20, 5)
+	if f.standbyChanges > 0 {
 		t.Fatal("a lone worker has a standby")
 	}
 	for i, place := range [][2]string{{"host-0", "zone-0"}, {"host-1", "zone-0"}, {"host-2", "zone-1"}} {
@@ -116,8 +118,11 @@ func TestStandbysAreReplacedAfterATakeoverAndAtAPace(t *testing.T) {
 	for name, standby := range f.standbys {
 		if hit := owners[name] == dead || before[name].member == dead; hit == (standby == before[name]) {
 			t.Fatalf("%s had the standby %+v, and has %+v", name, before[name], standby)
-		} else if perTick[standby.since]++; hit && (standby.since.Sub(failedAt) < settleTime || perTick[standby.since] > 9) {
-			t.Fatalf("%d standbys were named %v after the crash", perTick[standby.since], standby.since.Sub(failedAt))
+		} else {
+			perTick[standby.since]++
+			if hit && (standby.since.Sub(failedAt) < settleTime || perTick[standby.since] > 9) {
+				t.Fatalf("%d standbys were named %v after the crash", perTick[standby.since], standby.since.Sub(failedAt))
+			}
 		}
 	}
 }
@@ -126,7 +131,8 @@ func TestTheLastStandbyToFailLeavesNone(t *testing.T) {
 	f := newFleet(t, 2)
 	f.populate(10, 5)
 	f.kill(f.members[0])
-	if f.run(3 * time.Second); len(f.standbys) > 0 {
+	f.run(3 * time.Second)
+	if len(f.standbys) > 0 {
 		t.Errorf("the standbys are %v", f.standbys)
 	}
 }
@@ -147,7 +153,8 @@ func TestAPlannedMoveElsewhereFirstMakesItsTargetTheStandby(t *testing.T) {
 		f.populate(300, 13)
 		fresh := f.add()
 		f.members[0].stopping = upgrade
-		if f.run(10 * time.Second); f.roomsOn(fresh) < 30 {
+		f.run(10 * time.Second)
+		if f.roomsOn(fresh) < 30 {
 			t.Fatalf("the new worker has %d rooms", f.roomsOn(fresh))
 		}
 		f.expectMovesToStandbys(standbyLead)
@@ -163,7 +170,8 @@ func TestARoomThatIsBoundForAWorkerThatFailsStaysOrGoesElsewhere(t *testing.T) {
 	f.run(standbyLead / 2)
 	f.expectCalm()
 	f.kill(fresh)
-	if f.emptied(f.members[0]); len(f.moves) != 10 || f.roomsOn(fresh) > 0 {
+	f.emptied(f.members[0])
+	if len(f.moves) != 10 || f.roomsOn(fresh) > 0 {
 		t.Errorf("10 rooms made %d moves", len(f.moves))
 	}
 	f.expectMovesToStandbys(standbyLead)
@@ -190,7 +198,8 @@ func TestStandbysOutliveTheirLeader(t *testing.T) {
 		m.cutOff(false)
 		f.run(100 * time.Millisecond)
 	}
-	if f.run(time.Minute); f.standbyChanges != 400 {
+	f.run(time.Minute)
+	if f.standbyChanges != 400 {
 		t.Fatalf("400 rooms were given %d standbys", f.standbyChanges)
 	}
 	f.kill(f.members[0])
@@ -204,7 +213,8 @@ func TestAWrongSuspicionChangesNoStandby(t *testing.T) {
 	for range 20 {
 		f.stall(f.members[0], 50*time.Millisecond)
 	}
-	if f.expectCalm(); f.standbyChanges != len(f.owners) || len(f.preloads) == 0 {
+	f.expectCalm()
+	if f.standbyChanges != len(f.owners) || len(f.preloads) == 0 {
 		t.Fatalf("%d rooms were given %d standbys, and %d were loaded", len(f.owners), f.standbyChanges, len(f.preloads))
 	}
 	for name, id := range f.preloads {
@@ -224,7 +234,8 @@ func TestAStandbyThatHasFilledUpIsPassedOverAndReplaced(t *testing.T) {
 		f.run(wait)
 		dead, had := f.owners["room-1"], f.roomsOn(full)
 		f.kill(dead)
-		if f.emptied(dead); f.roomsOn(full) > had {
+		f.emptied(dead)
+		if f.roomsOn(full) > had {
 			t.Errorf("after %v, the full worker took %d rooms", wait, f.roomsOn(full)-had)
 		}
 		if wait > 0 {
@@ -239,7 +250,8 @@ func TestOnlyAMeetingHasAStandby(t *testing.T) {
 	traits := f.rooms["room-0"].Traits
 	traits.Participants, traits.Ended = 0, true
 	f.Update("room-0", traits)
-	if f.run(3 * time.Second); len(f.standbys) > 0 {
+	f.run(3 * time.Second)
+	if len(f.standbys) > 0 {
 		t.Fatal("the log of an ended meeting has one")
 	}
 	f.Release(f.time, "room-0", false)
@@ -298,7 +310,8 @@ func TestWithNoGatewayAStandbyOutlastsItsStall(t *testing.T) {
 	known.cutOff(false)
 	f.run(8 * time.Second)
 	f.kill(owner)
-	if f.emptied(owner); f.owners["room-0"] != known {
+	f.emptied(owner)
+	if f.owners["room-0"] != known {
 		t.Error("the room went to a worker that its clients do not know")
 	}
 }
@@ -312,7 +325,8 @@ func TestANewLeaderImprovesNoStandbyUntilItHearsAGateway(t *testing.T) {
 	f.run(5 * time.Second)
 	before := f.standbyChanges
 	f.evidence = newEvidence(f.time, 0)
-	if f.run(5 * time.Second); f.standbyChanges != before {
+	f.run(5 * time.Second)
+	if f.standbyChanges != before {
 		t.Errorf("%d standbys changed", f.standbyChanges-before)
 	}
 }

@@ -124,7 +124,8 @@ func (w *Observer) Probe(now time.Time) Probes {
 		case x.answers(now) && (len(x.silences) > 0 || late > 2*lateBy && late < probeGrace):
 			every = lateBy
 		}
-		if probes.Rest = min(probes.Rest, every); len(x.silences) > 0 {
+		probes.Rest = min(probes.Rest, every)
+		if len(x.silences) > 0 {
 			probes.Rest = min(probes.Rest, urgentProbeEvery)
 		}
 		if left := x.Patience - now.Sub(x.suspectedSince); x.Suspected && left > 0 {
@@ -148,7 +149,8 @@ func (x *watched) assess(now time.Time, habit func() time.Duration, probes *Prob
 		x.Missed = x.missed(now)
 		return false
 	}
-	if began = !x.Suspected; began {
+	began = !x.Suspected
+	if began {
 		x.Suspected, x.suspectedSince, x.Patience = true, since, x.patience(now, habit())
 		probes.Ping, probes.Suspects, probes.Alarm = append(probes.Ping, x.ID), append(probes.Suspects, x.ID), true
 	}

@@ -52,7 +52,8 @@ func (p *Placer) endTrial(w *worker) {
 	case w.failed == "":
 		w.trial = trial{}
 	case r != nil && (w.Lost() || p.now.Sub(w.triedAt) >= trialTime):
-		if w.lent = nil; w.rooms[r.name] == r {
+		w.lent = nil
+		if w.rooms[r.name] == r {
 			r.strandedAt, p.unassigned[r] = p.now, struct{}{}
 		}
 	}

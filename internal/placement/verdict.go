@@ -147,14 +147,16 @@ func (p *Placer) judge(quorum int) {
 			continue
 		}
 		fleet++
-		if anyLost = anyLost || w.Lost(); !w.doubted() && w.Silence >= lateAfter {
+		anyLost = anyLost || w.Lost()
+		if !w.doubted() && w.Silence >= lateAfter {
 			late++
 		}
 		if cutOff := p.assess(w); w.doubted() {
 			doubted++
 		} else if w.unlinked.holds() {
 			// Workers that are lost together are reported one by one, and the first must not be judged alone.
-			if unlinked++; cutOff {
+			unlinked++
+			if cutOff {
 				unreachable = append(unreachable, w)
 			}
 		}
@@ -177,9 +179,12 @@ func (p *Placer) judge(quorum int) {
 		} else if finding := p.silence(w, quorum, spare); finding != "" {
 			if p.judgedBefore(w) {
 				w.failed, w.failedAt = finding, p.now
-			} else if p.fail(w, finding); finding != CutOff {
-				p.blameDeath(w, fleet)
-				p.rememberDeath(w)
+			} else {
+				p.fail(w, finding)
+				if finding != CutOff {
+					p.blameDeath(w, fleet)
+					p.rememberDeath(w)
+				}
 			}
 		} else if p.disqualified(w) {
 			p.fail(w, Unreachable)
@@ -208,7 +213,8 @@ func (p *Placer) lostSeparately() []*worker {
 		if !w.awaitsJudgement() || p.judgedBefore(w) {
 			continue
 		}
-		if fleet++; w.Closed || w.Silence >= lateAfter {
+		fleet++
+		if w.Closed || w.Silence >= lateAfter {
 			quiet, shortest = append(quiet, w), min(shortest, p.silenceInTerm(w))
 		}
 	}
@@ -325,7 +331,8 @@ func (p *Placer) reconsider(w *worker) {
 	}
 	w.failed, w.recoveredAt = "", p.now
 	delete(p.legacies, w.identity.GetName())
-	if p.avoid(w, WhyFailed, w.backOff.length); foundUnreachable && w.lent == nil {
+	p.avoid(w, WhyFailed, w.backOff.length)
+	if foundUnreachable && w.lent == nil {
 		p.avoid(w, WhyUnreachable, mostAvoidance)
 	}
 	for _, r := range w.rooms {

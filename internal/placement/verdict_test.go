@@ -27,7 +27,8 @@ func TestEmptyWorkerDoesNotGetTheWholeStorm(t *testing.T) {
 	}
 	empty := f.add()
 	f.kill(f.members[0])
-	if f.emptied(f.members[0]); f.roomsOn(empty) < 50 || f.roomsOn(empty) > 70 {
+	f.emptied(f.members[0])
+	if f.roomsOn(empty) < 50 || f.roomsOn(empty) > 70 {
 		t.Errorf("it got %d rooms of 100", f.roomsOn(empty))
 	}
 }
@@ -40,7 +41,8 @@ func TestEmptyWorkerDoesNotStandByForAWholeStorm(t *testing.T) {
 	f.run(restTime)
 	rooms, before := f.roomsOn(f.members[0]), f.roomsOn(empty)
 	f.kill(f.members[0])
-	if f.emptied(f.members[0]); f.roomsOn(empty) == before || 10*(f.roomsOn(empty)-before) > 7*rooms {
+	f.emptied(f.members[0])
+	if f.roomsOn(empty) == before || 10*(f.roomsOn(empty)-before) > 7*rooms {
 		t.Errorf("it got %d rooms of %d", f.roomsOn(empty)-before, rooms)
 	}
 }
@@ -54,11 +56,13 @@ func TestSilentWorkerFailsAndReturnsOnProbation(t *testing.T) {
 	zombie.cutOff(false)
 	f.run(leastAvoidance / 2)
 	f.expectFindings(Silent, Recovered)
-	if f.create("early", 1, 0); f.owners["early"] == zombie {
+	f.create("early", 1, 0)
+	if f.owners["early"] == zombie {
 		t.Error("it got a room during its probation")
 	}
 	f.run(leastAvoidance)
-	if f.create("late", 1, 0); f.owners["late"] != zombie {
+	f.create("late", 1, 0)
+	if f.owners["late"] != zombie {
 		t.Error("it got no room after its probation")
 	}
 }
@@ -111,7 +115,8 @@ func TestBlipMovesNothing(t *testing.T) {
 		f.populate(3*c.size, 5)
 		// They do not go quiet in the same tick, and come back over two seconds.
 		for i, m := range f.members[:c.cut] {
-			if m.cutOff(true); i < 2 {
+			m.cutOff(true)
+			if i < 2 {
 				f.run(2 * TickEvery)
 			}
 		}

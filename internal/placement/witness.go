@@ -192,7 +192,8 @@ func (p *Placer) inquire() {
 	open = open[:min(len(open), maxInquiries)]
 	inquiries := p.panel.inquiries[:0]
 	for _, w := range p.workers {
-		if w.inquiry.track(p.now, slices.Contains(open, w)); w.inquiry.holds() {
+		w.inquiry.track(p.now, slices.Contains(open, w))
+		if w.inquiry.holds() {
 			inquiries = append(inquiries, w.ID)
 		}
 	}

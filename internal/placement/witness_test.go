@@ -60,7 +60,8 @@ func (z *zones) run(d time.Duration) {
 			duty := z.duty(g)
 			for w := range z.view {
 				if id, pair := z.view[w].ID, [2]int{g, w}; duty.Covers(id) && z.cut(g, w) && !z.mute(g) {
-					if tried[pair] = z.tried[pair]; tried[pair].IsZero() {
+					tried[pair] = z.tried[pair]
+					if tried[pair].IsZero() {
 						tried[pair] = z.time.Add(-step)
 					}
 					if z.time.Sub(tried[pair]) >= noticeAfter {
@@ -156,10 +157,12 @@ func TestALostZoneIsConfirmedThoughItTakesWitnessesAlong(t *testing.T) {
 				}
 			}
 		}
-		if z.run(300 * time.Millisecond); len(z.failed) != len(witnessed) || len(witnessed) < 95 {
+		z.run(300 * time.Millisecond)
+		if len(z.failed) != len(witnessed) || len(witnessed) < 95 {
 			t.Errorf("%d of 100 workers were failed on the first reports, and %d have a witness left", len(z.failed), len(witnessed))
 		}
-		if z.run(400 * time.Millisecond); len(z.failed) != 100 {
+		z.run(400 * time.Millisecond)
+		if len(z.failed) != 100 {
 			t.Errorf("only %d were failed once other gateways could have been asked", len(z.failed))
 		}
 	})
@@ -185,7 +188,8 @@ func TestWitnessesAloneFindNoWorkerUnreachable(t *testing.T) {
 			}
 		}
 		z.cut = func(g, w int) bool { return g%3 == 1 && w%3 == 0 || w == 1 && slices.Contains(witnesses, g) }
-		if z.run(4 * time.Second); len(z.failed) > 0 {
+		z.run(4 * time.Second)
+		if len(z.failed) > 0 {
 			t.Errorf("%d workers that most gateways reach were failed", len(z.failed))
 		}
 		for _, o := range z.view {
@@ -199,7 +203,8 @@ func TestWitnessesAloneFindNoWorkerUnreachable(t *testing.T) {
 func TestWorkersThatMostGatewaysCannotReachAreFailedInTime(t *testing.T) {
 	inZones(300, 105, func(z *zones) {
 		z.cut = func(g, w int) bool { return w%25 == 0 && g != 7 }
-		if z.run(2200 * time.Millisecond); len(z.failed) != 12 || z.failed[z.view[25].ID] != Unreachable {
+		z.run(2200 * time.Millisecond)
+		if len(z.failed) != 12 || z.failed[z.view[25].ID] != Unreachable {
 			t.Errorf("the verdicts on 12 workers are %v", z.failed)
 		}
 	})

@@ -40,14 +40,16 @@ func (r *recorder) take(running, wanted context.Context, room string) {
 	j.hold = newHold(running, r.gateways, &adminpb.RecorderReport{Room: room, Holder: j.holder, Recorder: r.Name})
 	defer j.close()
 	// If an answer is lost, the owner soon finds its holder silent.
-	if j.assigned, _ = j.send(); j.assigned.GetPart() == 0 {
+	j.assigned, _ = j.send()
+	if j.assigned.GetPart() == 0 {
 		return
 	}
 	id := j.assigned.Recording.Id
 	j.place, j.log = parts.PlaceOf(r.Storage, room, id), j.log.With("recording", id, "part", j.assigned.Part)
 	j.place.Spool = r.spool
 	j.edit(func(report *adminpb.RecorderReport) {
-		if report.Id = id; !j.isStream() {
+		report.Id = id
+		if !j.isStream() {
 			report.Location = j.place.String()
 		}
 	})
@@ -94,7 +96,8 @@ func (j *job) run(wanted context.Context) {
 // quit ends the capture of a recorder that is stopping. The next one need not wait until this part
 // is stored, but a stream's server may refuse a second connection while it has the first.
 func (j *job) quit() {
-	if j.endRunning(); !j.isStream() {
+	j.endRunning()
+	if !j.isStream() {
 		j.release()
 	}
 }
@@ -106,7 +109,8 @@ func (j *job) finish(wanted context.Context, stopped *adminpb.Recording) bool {
 	defer context.AfterFunc(wanted, cancel)()
 	result, began := new(adminpb.Recording), time.Now()
 	if !j.isStream() {
-		if result = j.insistOnFiles(ctx, stopped); result == nil {
+		result = j.insistOnFiles(ctx, stopped)
+		if result == nil {
 			return false
 		}
 	}
@@ -153,13 +157,15 @@ func (j *job) makeFiles(ctx context.Context, stopped *adminpb.Recording) (*admin
 func summary(result *adminpb.Recording) *adminpb.Recording {
 	short, size := &adminpb.Recording{Problem: result.Problem}, 0
 	for _, hole := range result.Holes {
-		if size += len(protojson.Format(hole)); size < largestResult/2 {
+		size += len(protojson.Format(hole))
+		if size < largestResult/2 {
 			short.Holes = append(short.Holes, hole)
 		}
 	}
 	size = min(size, largestResult/2)
 	for _, file := range result.Files {
-		if size += len(protojson.Format(file)); size < largestResult {
+		size += len(protojson.Format(file))
+		if size < largestResult {
 			short.Files = append(short.Files, file)
 		}
 	}

@@ -91,7 +91,8 @@ func (j *job) startOutput(writer *parts.Writer) (output, error) {
 	case recording.HLS:
 		cfg.Segment = writer.AddSegment
 	case recording.RTMP:
-		if cfg.URL, cfg.Untried = j.assigned.Url, wish.State == recording.Starting; cfg.URL == "" {
+		cfg.URL, cfg.Untried = j.assigned.Url, wish.State == recording.Starting
+		if cfg.URL == "" {
 			return nil, errors.New("the stream's URL was sealed under a key that the gateways no longer have: start the stream again")
 		}
 	default:

@@ -107,7 +107,8 @@ func (r *recorder) emptySpool(ctx context.Context) {
 func (r *recorder) poll(running, wanted context.Context) {
 	for len(r.taken) < r.Capacity {
 		rooms, err := r.gateways.vacancies(wanted)
-		if r.unready.Store(&err); err != nil && wanted.Err() == nil {
+		r.unready.Store(&err)
+		if err != nil && wanted.Err() == nil {
 			r.complaints.Do(func() { slog.Warn("cannot ask for recordings", "error", err) })
 		}
 		if len(rooms) == 0 {

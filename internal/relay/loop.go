@@ -96,7 +96,8 @@ func (l *loop) forward() (most int, paused bool) {
 // advance reads the clock, and reports a stall. What waited for the loop meanwhile may be of an old epoch, announcements too.
 func (l *loop) advance() (stalled bool) {
 	last := l.now
-	if l.now = l.relay.now(); last == 0 || l.now-last <= stallTimeout {
+	l.now = l.relay.now()
+	if last == 0 || l.now-last <= stallTimeout {
 		l.holding = l.holding || last != 0 && l.now-last > pauseLimit
 		return false
 	}

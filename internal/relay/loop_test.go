@@ -160,7 +160,8 @@ func TestIdleStrangersMakeWayAndClientsStay(t *testing.T) {
 	var conns []*pipe
 	for range maxUnproven + 2 {
 		conn, _ := d.Accept()
-		if conns = append(conns, conn.(*visitor).Conn.(*pipe)); len(conns) == 1 {
+		conns = append(conns, conn.(*visitor).Conn.(*pipe))
+		if len(conns) == 1 {
 			d.prove(conn.RemoteAddr())
 		}
 	}
@@ -201,7 +202,8 @@ func TestWhatWaitedOutAShortPauseIsNotSentAfterALaterEpoch(t *testing.T) {
 		s.clock += stallTimeout / 2
 		s.loops[0].pass()
 		s.keeper.announce(<-s.keeper.announcements)
-		if s.send(2, 2); served {
+		s.send(2, 2)
+		if served {
 			s.expect(media(2, 2))
 		} else {
 			s.expect(media(1, 1), media(2, 2))

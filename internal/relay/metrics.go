@@ -70,7 +70,8 @@ type counts struct {
 
 func (l *loop) report() {
 	c := l.counts
-	if l.counts = (counts{due: l.now + reportInterval}); c.up.packets+c.down.packets > 0 {
+	l.counts = (counts{due: l.now + reportInterval})
+	if c.up.packets+c.down.packets > 0 {
 		l.relay.active.Store(int64(l.now))
 	}
 	upstream.count(c.up)

@@ -184,7 +184,8 @@ func numbered(in *inbox) int {
 
 // The client's socket is connected, as ffmpeg's is, so it would be told of a closed port. It sends no check after its first.
 func TestAnUpgradeLosesNoPacketAndNeverClosesThePort(t *testing.T) {
-	if t.Parallel(); runtime.GOOS != "linux" {
+	t.Parallel()
+	if runtime.GOOS != "linux" {
 		t.Skip("only Linux lets a socket that has yielded go on sending")
 	}
 	for name, bound := range map[string]string{"one address": "127.0.0.1", "every IPv4 address": "0.0.0.0"} {
@@ -246,7 +247,8 @@ func TestAWorkerWithAnotherSecretGetsNoClient(t *testing.T) {
 	refused := testutil.ToFloat64(dropsUnsealed)
 	foreign := p.ownerWith(t, tunnel.NewKey([]byte("another cluster's")), transport, 9)
 	eventually(t, "the relay has refused it", func() bool { return testutil.ToFloat64(dropsUnsealed) > refused })
-	if deliver(t, c.send, &o.inbox, media(1, 1)); foreign.reached() {
+	deliver(t, c.send, &o.inbox, media(1, 1))
+	if foreign.reached() {
 		t.Error("the relay sent to it")
 	}
 	deliver(t, c.send, &p.ownerWith(t, next, transport, 2).inbox, media(2, 1))

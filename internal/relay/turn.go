@@ -138,7 +138,8 @@ func (a *allocator) count(user string, by int) bool {
 	if a.byUser[user]+by > maxAllocations {
 		return false
 	}
-	if a.byUser[user] += by; a.byUser[user] == 0 {
+	a.byUser[user] += by
+	if a.byUser[user] == 0 {
 		delete(a.byUser, user)
 	}
 	return true
@@ -159,7 +160,8 @@ type allocation struct {
 
 func (a *allocation) ReadFrom(packet []byte) (int, net.Addr, error) {
 	if len(a.unread) == 0 {
-		if a.frames = a.stream.next(a.frames); a.frames == nil {
+		a.frames = a.stream.next(a.frames)
+		if a.frames == nil {
 			if a.deleted.Load() {
 				// pion's reader answers an error by deleting the connection's allocation, which may by now be a new one.
 				runtime.Goexit()
@@ -178,7 +180,8 @@ func (a *allocation) WriteTo(packet []byte, to net.Addr) (int, error) {
 	peer := to.(*net.UDPAddr).AddrPort()
 	if !a.stream.admitted {
 		a.peer.Store(net.UDPAddrFromAddrPort(peer))
-		if a.stream.receive(packet); a.stream.admitted {
+		a.stream.receive(packet)
+		if a.stream.admitted {
 			a.unchecked.Stop()
 		}
 	} else if peer == a.peer.Load().AddrPort() {

@@ -51,10 +51,12 @@ func TestAConnectionStaysForASecondAllocation(t *testing.T) {
 		conn, _ := d.Accept()
 		d.prove(conn.RemoteAddr())
 		for _, again := range []bool{true, false} {
-			if d.dismiss(conn.RemoteAddr()); again {
+			d.dismiss(conn.RemoteAddr())
+			if again {
 				d.prove(conn.RemoteAddr())
 			}
-			if time.Sleep(time.Minute); closed(conn.(*visitor).Conn.(*pipe).closed) == again {
+			time.Sleep(time.Minute)
+			if closed(conn.(*visitor).Conn.(*pipe).closed) == again {
 				t.Errorf("it has another allocation: %v, and was closed: %v", again, again)
 			}
 		}

@@ -79,7 +79,8 @@ func (d decision) aboutFormer(identity string, change *signalpb.Change) *signalp
 	if grants := change.GetGrants(); grants != nil && grants.Hidden != nil && !d.reaches(d.byIdentity[identity]) {
 		return refuse(signalpb.Error_CODE_NOT_FOUND, "there is no participant %d", grants.Participant)
 	}
-	if d.followed = d.byIdentity[identity]; d.followed != 0 {
+	d.followed = d.byIdentity[identity]
+	if d.followed != 0 {
 		return d.validate(about(d.followed, change))
 	}
 	return d.aboutAbsent(identity, change)

@@ -65,7 +65,8 @@ func (s *State) entriesOfJoin(secret []byte, admission *clusterpb.Admission, now
 	var brought *logpb.Former
 	if admission.Pass != nil {
 		var refusal *signalpb.Error
-		if brought, refusal = s.bring(admission, departed, now); refusal != nil {
+		brought, refusal = s.bring(admission, departed, now)
+		if refusal != nil {
 			return nil, refusal
 		}
 		if admission.Previous == nil {

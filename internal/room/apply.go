@@ -23,7 +23,8 @@ func (s *State) Claim(claim *logpb.Claim) {
 	s.enterHistory(claim)
 	s.predecessors, s.tenures = s.predecessors.after(claim), s.tenures.after(claim)
 	for _, m := range s.members {
-		if s.countHandoff(m, claim); m.Progress == nil {
+		s.countHandoff(m, claim)
+		if m.Progress == nil {
 			continue
 		}
 		m.Claims++
@@ -210,7 +211,8 @@ func (s *State) happen(event *signalpb.Event, entry *logpb.Entry) {
 			transport := entry.GetTransport()
 			credentials := &logpb.Credentials{}
 			proto.Merge(credentials, m.Credentials)
-			if credentials.Transport, m.Credentials = transport, credentials; !kind.Reconnected.GetExtended() {
+			credentials.Transport, m.Credentials = transport, credentials
+			if !kind.Reconnected.GetExtended() {
 				m.TransportCounter, m.SealedKeys, m.Progress = event.Counter, nil, nil
 			}
 			dropSubscriptions(m, func(old *signalpb.Subscription) bool { return !fits(m, old.Slot, s.tracks[old.Track]) })
@@ -224,7 +226,8 @@ func (s *State) applyJoin(who *signalpb.Participant, entry *logpb.Entry, inherit
 	departed := s.ApplyJoin(who.Identity, credentials, entry.TimeUs)
 	before := cmp.Or(entry.Brought, departed)
 	m := &logpb.Member{Participant: who, Credentials: credentials, JoinedAt: s.position, Override: credentials.GetOverride(), SilencedBefore: before.GetSilenced()}
-	if inherit(m, before); s.KeepsTallies() {
+	inherit(m, before)
+	if s.KeepsTallies() {
 		m.JoinedUs = entry.TimeUs
 	}
 	s.decidedSize += decidedSize(who.Identity, m) - decidedSize(who.Identity, departed)

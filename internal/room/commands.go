@@ -53,7 +53,8 @@ func (m *commandMemory) remember(position uint64, meeting epochs.MeetingID, vers
 	}
 	repeats := appRepeats
 	if entry.Digest == 0 {
-		if repeats = gatewayRepeats; version >= savingVersion {
+		repeats = gatewayRepeats
+		if version >= savingVersion {
 			command.UntilUs = entry.TimeUs + repeats.Microseconds()
 		}
 	}
@@ -97,7 +98,8 @@ func (m *commandMemory) add(c *logpb.Command) {
 	if lapsed := m.byID[c.Id]; lapsed.GetDigest() != 0 && lapsed.UntilUs != 0 {
 		m.keyed, m.keyedSize = slice.Without(m.keyed, lapsed), m.keyedSize-keySize(lapsed)
 	}
-	if m.byID[c.Id] = c; c.Digest == 0 {
+	m.byID[c.Id] = c
+	if c.Digest == 0 {
 		m.plain = append(m.plain, c)
 	} else {
 		m.keyed, m.keyedSize = append(m.keyed, c), m.keyedSize+keySize(c)
@@ -179,7 +181,8 @@ func (s *State) Decide(command *clusterpb.Command, afford func([]*logpb.Entry)) 
 	var entries []*logpb.Entry
 	last := s.Command(command)
 	if (command.Metadata != nil || command.RestId != 0) && last.Event.GetRejected() == nil {
-		if entries = append(entries, last); command.RestId == 0 {
+		entries = append(entries, last)
+		if command.RestId == 0 {
 			last.Command, last.Digest = 0, 0
 		}
 		// The first entry has saved all that is to be saved.
@@ -225,8 +228,10 @@ func (s *State) carryOut(command *clusterpb.Command, on target) (entry *logpb.En
 	default:
 		entry = s.decide(nil, &signalpb.Grants{Moderate: true}, about(id, command.Change))
 	}
-	if entry.Command, entry.Digest = command.Id, command.Digest; entry.Event.GetRejected() == nil {
-		if entry.Temporary = command.Create && command.Temporary; on.saved {
+	entry.Command, entry.Digest = command.Id, command.Digest
+	if entry.Event.GetRejected() == nil {
+		entry.Temporary = command.Create && command.Temporary
+		if on.saved {
 			entry.Saving = s.saving(command)
 		}
 		if command.ExpectedSize != nil {

@@ -90,7 +90,8 @@ func (s *State) enterHistory(claim *logpb.Claim) {
 	case c.unvouched || c.history != claim.History:
 		s.breakLog(epochs.Epoch(claim.Epoch), s.position)
 	}
-	if s.carryKeysInto(cmp.Or(claim.History, c.history)); c.history != 0 {
+	s.carryKeysInto(cmp.Or(claim.History, c.history))
+	if c.history != 0 {
 		s.wearKeys(claim)
 	}
 }

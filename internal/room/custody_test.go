@@ -37,7 +37,8 @@ func TestKeysOutliveAHistoryOnlyIfTheirOwnerVouchedForTheLog(t *testing.T) {
 		whole := s.Position()
 		for _, step := range c.steps {
 			if step.cause == vouch {
-				if s.Add(s.Vouch(step.history)); s.Epoch() == served {
+				s.Add(s.Vouch(step.history))
+				if s.Epoch() == served {
 					whole = s.Position()
 				}
 			} else {
@@ -92,10 +93,12 @@ func TestKeysThatOnlyDrainsHaveKeptNeverGetARangeAgain(t *testing.T) {
 			s.Claim(&logpb.Claim{Epoch: uint64(s.Epoch()) + 1, Cause: logpb.Claim_CAUSE_DRAINED})
 		}
 		rank := s.Member(id).Claims
-		if s.Add(s.Vouch(3)); rank != index.Rangeless(rank) || s.Member(id).Claims < rank {
+		s.Add(s.Vouch(3))
+		if rank != index.Rangeless(rank) || s.Member(id).Claims < rank {
 			t.Fatalf("%d drains led to the count %d, and a new history to %d", drains, rank, s.Member(id).Claims)
 		}
-		if s.Claim(&logpb.Claim{Epoch: uint64(s.Epoch()) + 1, Cause: logpb.Claim_CAUSE_FAILED}); s.Member(id).SealedKeys != nil {
+		s.Claim(&logpb.Claim{Epoch: uint64(s.Epoch()) + 1, Cause: logpb.Claim_CAUSE_FAILED})
+		if s.Member(id).SealedKeys != nil {
 			t.Fatalf("after %d drains, the keys outlived a crash", drains)
 		}
 	}
@@ -109,7 +112,8 @@ func TestKeysOutlastAnyNumberOfDrainsAfterANewHistory(t *testing.T) {
 	s.Add(&logpb.Entry{Detail: &logpb.Entry_Keys{Keys: &logpb.Keys{Participant: id, Sealed: []byte("keys")}}})
 	s.Add(s.Vouch(2))
 	for drain := range 1000 {
-		if s.Claim(&logpb.Claim{Epoch: uint64(s.Epoch()) + 1, Cause: logpb.Claim_CAUSE_DRAINED}); s.Member(id).SealedKeys == nil {
+		s.Claim(&logpb.Claim{Epoch: uint64(s.Epoch()) + 1, Cause: logpb.Claim_CAUSE_DRAINED})
+		if s.Member(id).SealedKeys == nil {
 			t.Fatalf("drain %d has dropped the keys", drain+1)
 		}
 	}

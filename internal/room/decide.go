@@ -266,7 +266,8 @@ func (d decision) reconnect(transport *signalpb.Transport) *signalpb.Error {
 
 func (d decision) attributes(change *signalpb.Attributes) *signalpb.Error {
 	id, refusal := d.subject(change.GetParticipant())
-	if refusal = cmp.Or(refusal, d.notHidden(id)); refusal != nil {
+	refusal = cmp.Or(refusal, d.notHidden(id))
+	if refusal != nil {
 		return refusal
 	}
 	for _, set := range []map[string]string{change.GetValues(), merged(d.members[id].Participant.Attributes, change.GetValues())} {
@@ -348,7 +349,8 @@ func needs(granted bool, grant string) *signalpb.Error {
 // quoted returns the start of a caller's text, for a refusal. The state remembers thousands of those.
 func quoted(text string) string {
 	const most = 80
-	if text = strconv.Quote(text); len(text) > most {
+	text = strconv.Quote(text)
+	if len(text) > most {
 		return strings.ToValidUTF8(text[:most], "") + `..."`
 	}
 	return text

@@ -209,7 +209,8 @@ func FuzzDecide(f *testing.F) {
 		checkSound(t, s)
 		must(proto.Marshal(s.Snapshot()))
 		after := proto.CloneOf(s.Roster())
-		if before.Position++; actor%4 == guest && code == accepted {
+		before.Position++
+		if actor%4 == guest && code == accepted {
 			before.Participants, after.Participants = before.Participants[:2], after.Participants[:2]
 		} else if code == accepted {
 			return

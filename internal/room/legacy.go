@@ -28,7 +28,8 @@ func (s *State) absorbLegacy(entry *logpb.Entry) {
 	s.applyEvent(entry, s.happenLegacy)
 	keyed := s.members[entry.GetKeys().GetParticipant()]
 	mediaOnly := keyed.GetMediaOnly()
-	if s.applyDetail(entry); keyed != nil {
+	s.applyDetail(entry)
+	if keyed != nil {
 		keyed.MediaOnly = mediaOnly // Keys were no sign of presence.
 	}
 	if raises {

@@ -57,7 +57,8 @@ func (s *State) interrupt() {
 }
 
 func (s *State) endMeeting(reason signalpb.End_Reason, nowUs int64) {
-	if s.ApplyEnd(reason); s.EndedForGood() {
+	s.ApplyEnd(reason)
+	if s.EndedForGood() {
 		s.boundary = boundary{s.position, nowUs}
 		s.ApplyFinalEnd()
 		if reason == signalpb.End_REASON_EMPTY { // Those who were moved here while it stood empty have missed nothing.
@@ -78,7 +79,8 @@ func (s *State) noteOver(entry *logpb.Entry) {
 }
 
 func (s *State) startMeeting(nowUs int64) {
-	if s.ApplyStart(); !s.Continues() {
+	s.ApplyStart()
+	if !s.Continues() {
 		s.metadata, s.boundary = s.saved.GetMetadata(), boundary{s.position, nowUs}
 		s.ApplyFreshStart(nowUs)
 	}

@@ -30,14 +30,16 @@ func TestANewEraEndsTheMeetingAndKeepsWhatTheAppDecided(t *testing.T) {
 
 	s.Claim(&logpb.Claim{Epoch: 1<<32 + 1, PreviousEpoch: 7})
 	s.Claim(&logpb.Claim{Epoch: 1<<32 + 2}) // The first owner of the era logs nothing.
-	if s = viaSnapshot(s); !s.Interrupted() || s.Size() != 0 || len(s.Tracks()) != 0 {
+	s = viaSnapshot(s)
+	if !s.Interrupted() || s.Size() != 0 || len(s.Tracks()) != 0 {
 		t.Fatalf("in a new era the room is %v", s.Snapshot())
 	}
 	s.Add(End(signalpb.End_REASON_STORE_RESET))
 	start := s.Start("w1")
 	start.TimeUs = 2
 	s.Add(start)
-	if s = viaSnapshot(s); s.Interrupted() || !s.Continues() || !s.MeetingID().Follows(7) || s.Roster().Metadata != "agenda" {
+	s = viaSnapshot(s)
+	if s.Interrupted() || !s.Continues() || !s.MeetingID().Follows(7) || s.Roster().Metadata != "agenda" {
 		t.Errorf("the next meeting is %v", s.Snapshot())
 	}
 	if join(s, "guest", 7, nil) != forbidden || join(s, "publisher", 8, nil) != accepted {
@@ -100,7 +102,8 @@ func TestCommandsWithoutAKeyDoNotPushOutOneWithAKey(t *testing.T) {
 		entry.TimeUs = int64(id) * time.Second.Microseconds()
 		s.Add(entry)
 	}
-	if s = viaSnapshot(s); s.Answer(keyed, 0) == nil || len(s.commands.byID) != rememberedCommands+1 {
+	s = viaSnapshot(s)
+	if s.Answer(keyed, 0) == nil || len(s.commands.byID) != rememberedCommands+1 {
 		t.Errorf("of %d commands, the one with a key is answered with %v", len(s.commands.byID), s.Answer(keyed, 0))
 	}
 }

@@ -106,7 +106,8 @@ func (s *State) applyMoving(moving *logpb.Moving, nowUs int64) {
 		if m == nil {
 			continue
 		}
-		if m.MovingTo = &moving.To; moving.Override != nil {
+		m.MovingTo = &moving.To
+		if moving.Override != nil {
 			s.redecide(m, m.Rulings, s.dated(moving.Override, m.Credentials, nowUs))
 		}
 	}

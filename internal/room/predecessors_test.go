@@ -22,7 +22,8 @@ func TestWhichEarlierOwnersAreRemembered(t *testing.T) {
 		t.Helper()
 		var got []uint64
 		for _, p := range Restore(s.Snapshot()).FailedOwners() {
-			if got = append(got, p.Epoch); p.Overruled != overruled {
+			got = append(got, p.Epoch)
+			if p.Overruled != overruled {
 				t.Errorf("%s: %v", when, p)
 			}
 		}

@@ -90,7 +90,8 @@ func TestAnySnapshotAndItsTailEqualAReplay(t *testing.T) {
 		}
 		for i, entry := range entries {
 			logged := &logpb.Entry{}
-			if _ = proto.Unmarshal(log[i].Entry, logged); entry != nil && !proto.Equal(entry, logged) {
+			_ = proto.Unmarshal(log[i].Entry, logged)
+			if entry != nil && !proto.Equal(entry, logged) {
 				t.Fatalf("the state changed entry %d after it was added", i+1)
 			}
 		}

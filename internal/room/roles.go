@@ -73,7 +73,8 @@ func (d decision) setGrants(change *signalpb.GrantsChange) *signalpb.Error {
 		return d.showOrHide(m, change)
 	}
 	id, refusal := d.subject(change.GetParticipant())
-	if refusal = cmp.Or(needs(d.grants.GetModerate(), "moderate"), refusal); refusal != nil {
+	refusal = cmp.Or(needs(d.grants.GetModerate(), "moderate"), refusal)
+	if refusal != nil {
 		return refusal
 	}
 	m, granted := d.members[id], &signalpb.Granted{Participant: id}

@@ -27,7 +27,8 @@ func newStage(t *testing.T) *stage { return &stage{T: t, State: meeting(), nowUs
 
 func (s *stage) add(entries ...*logpb.Entry) {
 	for _, entry := range entries {
-		if s.nowUs++; NeedsTime(entry) {
+		s.nowUs++
+		if NeedsTime(entry) {
 			entry.TimeUs = s.nowUs
 		}
 		s.Add(entry)

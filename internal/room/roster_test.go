@@ -53,7 +53,8 @@ func TestUpdatesKeepACopyOfTheRosterExact(t *testing.T) {
 					continue
 				}
 				update, version := s.RosterUpdate(versions[c])
-				if versions[c] = version; update.Whole {
+				versions[c] = version
+				if update.Whole {
 					clear(copies[c])
 				}
 				for _, id := range update.Removed {

@@ -55,7 +55,8 @@ func spareDeletions(rulings map[string]*logpb.Ruling, token *logpb.Credentials) 
 func portableRulings(m *logpb.Member) map[string]*logpb.Ruling {
 	rulings, size := maps.Clone(m.Rulings), 0
 	for _, key := range slices.Backward(spareDeletions(rulings, m.Credentials)) {
-		if size += len(key) + rulingOverhead; size > maxPortableDeletions {
+		size += len(key) + rulingOverhead
+		if size > maxPortableDeletions {
 			delete(rulings, key)
 		}
 	}

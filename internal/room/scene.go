@@ -43,7 +43,8 @@ func (s *State) SceneOf(event *signalpb.Event, now time.Duration) *logpb.Scene {
 		return nil
 	}
 	scene := &logpb.Scene{Roster: s.RosterHead(), StartedUs: s.boundary.timeUs, Participants: uint32(s.Visible())}
-	if scene.Roster.Participants, scene.Roster.Tracks = people, tracks; len(s.metadata) > sceneMetadata {
+	scene.Roster.Participants, scene.Roster.Tracks = people, tracks
+	if len(s.metadata) > sceneMetadata {
 		scene.Roster.Metadata = ""
 	}
 	for id, own := range s.tracksOf {
@@ -72,7 +73,8 @@ func (s *State) SceneOfEnd() *logpb.Scene {
 	roster, size := s.RosterHead(), 0
 	for _, m := range s.Members() {
 		who := m.Participant
-		if size += proto.Size(who); size > scenePeople {
+		size += proto.Size(who)
+		if size > scenePeople {
 			who = withoutAttributes(who)
 		}
 		roster.Participants = append(roster.Participants, who)

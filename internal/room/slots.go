@@ -58,7 +58,8 @@ func lacking(m *logpb.Member, kind signalpb.SlotKind, wanted uint32) []signalpb.
 }
 
 func applyAddedSlots(m *logpb.Member, added *signalpb.AddedSlots) {
-	if m.AddedSlots = added.GetKinds(); m.Progress != nil {
+	m.AddedSlots = added.GetKinds()
+	if m.Progress != nil {
 		index.Grow(m.Progress, slotsOf(m)) //mutant:log-added-slots
 	}
 }

@@ -52,7 +52,8 @@ func TestAKeyedCallIsRefusedRatherThanAnotherKeyForgotten(t *testing.T) {
 		}
 		last := s.Position()
 		for key := uint64(1); key < refused; key += 97 {
-			if callAt(s, time.Hour+appRepeats-1, key, key, `message {}`); s.Position() != last {
+			callAt(s, time.Hour+appRepeats-1, key, key, `message {}`)
+			if s.Position() != last {
 				t.Fatalf("version %d decides key %d again", roomVersion, key)
 			}
 		}
@@ -68,7 +69,8 @@ func TestKeyedCallsThatFindNoMeetingPushOutNoKey(t *testing.T) {
 	callAt(s, time.Second, 1<<30, 1, `end {}`)
 	fillKeys(t, s, `message {}`)
 	s.Add(s.Start("w"))
-	if callAt(s, time.Minute, 1<<30, 1, `end {}`); s.Ended() {
+	callAt(s, time.Minute, 1<<30, 1, `end {}`)
+	if s.Ended() {
 		t.Error("the repeat of an end has ended the next meeting")
 	}
 	if callAt(s, time.Second+appRepeats, 1<<31, 1, `message {}`).GetMessage() == nil || len(s.commands.keyed) != 1 {
@@ -82,13 +84,15 @@ func TestACommandIsRememberedForAsLongAsItsGatewayRepeatsIt(t *testing.T) {
 		callAt(s, time.Second, id, 0, `message {}`)
 	}
 	last := s.Position()
-	if callAt(s, gatewayRepeats, 1000, 0, `message {}`); s.Position() != last || s.TakesCommands(gatewayRepeats) {
+	callAt(s, gatewayRepeats, 1000, 0, `message {}`)
+	if s.Position() != last || s.TakesCommands(gatewayRepeats) {
 		t.Errorf("after %d others, the first is decided again, or more are taken", id-1000)
 	}
 	if !s.TakesCommands(time.Second + gatewayRepeats) {
 		t.Fatal("commands wait for good")
 	}
-	if callAt(s, time.Second+gatewayRepeats, id, 0, `message {}`); len(s.commands.byID) != rememberedCommands {
+	callAt(s, time.Second+gatewayRepeats, id, 0, `message {}`)
+	if len(s.commands.byID) != rememberedCommands {
 		t.Errorf("%d old commands are kept", len(s.commands.byID))
 	}
 }

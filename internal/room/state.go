@@ -96,7 +96,8 @@ func Restore(from *logpb.State) *State {
 		s.commands.add(c)
 	}
 	for _, m := range from.Members {
-		if s.add(m); from.History == 0 {
+		s.add(m)
+		if from.History == 0 {
 			forgetPauses(m)
 		}
 	}

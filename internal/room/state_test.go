@@ -22,7 +22,8 @@ var sealedKeys = []byte("sealed keys")
 func checkSound(t rapid.TB, s *State) {
 	tracks, identities := map[uint32]bool{}, map[string]bool{}
 	for _, track := range s.Tracks() {
-		if tracks[track.Id] = true; s.Member(track.Participant) == nil || s.Member(track.Id) != nil {
+		tracks[track.Id] = true
+		if s.Member(track.Participant) == nil || s.Member(track.Id) != nil {
 			t.Fatalf("%v has no publisher, or has a participant's id", track)
 		}
 	}
@@ -147,7 +148,8 @@ func (l *randomLog) command(t *rapid.T) {
 	entry := l.Command(command)
 	l.add(entry)
 	first := proto.CloneOf(entry.Event)
-	if first.Position = l.Position(); !proto.Equal(l.Answer(command, 0), first) {
+	first.Position = l.Position()
+	if !proto.Equal(l.Answer(command, 0), first) {
 		t.Fatalf("a repeat of the command gets %v, and not %v", l.Answer(command, 0), first)
 	}
 }
@@ -211,7 +213,8 @@ func TestACounterIsDecidedOnceAndNoEventHoldsASecret(t *testing.T) {
 		public, counters := []proto.Message{l.Roster()}, map[uint32]uint64{}
 		for i, record := range l.log {
 			event := must(EventOf(uint64(i+1), record))
-			if public = append(public, event); event.GetCounter() == 0 {
+			public = append(public, event)
+			if event.GetCounter() == 0 {
 				continue
 			}
 			if event.Counter <= counters[event.Actor] {

@@ -43,10 +43,12 @@ func TestDecisionsAreRefusedOnceTheyCouldNotBeKept(t *testing.T) {
 	for ; join(s, fmt.Sprint(people), 10+people, nil) == accepted && about(fmt.Sprint(people), label) == accepted && people < 5000; people++ {
 		s.Add(s.Dismiss(s.lastID, signalpb.Leave_REASON_LEFT))
 	}
-	if s = viaSnapshot(s); people < len(s.Snapshot().Formers)+1000 || about("guest", label) != limit || about("moderator", `grants {moderate: false}`) != accepted {
+	s = viaSnapshot(s)
+	if people < len(s.Snapshot().Formers)+1000 || about("guest", label) != limit || about("moderator", `grants {moderate: false}`) != accepted {
 		t.Fatalf("after %d people, attributes should be refused and a demotion taken", people)
 	}
-	if join(s, "0", 9, nil); s.Identified("0").GetParticipant().GetAttributes()["k"] != value {
+	join(s, "0", 9, nil)
+	if s.Identified("0").GetParticipant().GetAttributes()["k"] != value {
 		t.Error("the first to leave has lost the attribute")
 	}
 }

@@ -46,7 +46,8 @@ func peak(b *testing.B, committed func(batch []byte)) (change func()) {
 		if err != nil {
 			b.Fatal(err)
 		}
-		if changes++; changes%1000 == 0 {
+		changes++
+		if changes%1000 == 0 {
 			commit()
 		}
 	}

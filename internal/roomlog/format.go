@@ -161,7 +161,8 @@ func (h *Header) appendTo(b []byte, format uint64) []byte {
 
 func readHeader(r *reader) (_ Header, format uint64, _ error) {
 	var h Header
-	if format = r.number(); format == versionedFormat {
+	format = r.number()
+	if format == versionedFormat {
 		committed := r.number()
 		if committed > version.Current {
 			return Header{}, 0, fmt.Errorf("the stored log has cluster version %d, and this build reads only up to version %d: run the newer build", committed, version.Current)
@@ -176,7 +177,8 @@ func readHeader(r *reader) (_ Header, format uint64, _ error) {
 	era, time, floor, shard, shards := r.number(), r.number(), r.number(), r.number(), r.number()
 	h.Era, h.Time, h.Floor, h.Shard = uint32(era), int64(time), floor, uint32(shard)
 	h.NoticeOwed, shards = shards>>noticeShift == 1, shards&(1<<noticeShift-1)
-	if h.Shards = uint32(shards); shards>>refusalShift != 0 {
+	h.Shards = uint32(shards)
+	if shards>>refusalShift != 0 {
 		h.Refused = h.Time + 1 - int64(shards>>refusalShift)
 	}
 	for n := r.number(); n > 0 && r.err == nil; n-- {

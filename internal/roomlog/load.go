@@ -40,7 +40,8 @@ func Load(next func() ([]byte, error), cores int) (_ *Table, times []int64, _ er
 		var background sync.WaitGroup
 		background.Go(func() { applied = l.apply(applying) })
 		read := reading.fill(next, max(size/roundShare, roundSize))
-		if background.Wait(); applied != nil || read != nil {
+		background.Wait()
+		if applied != nil || read != nil {
 			return nil, nil, cmp.Or(applied, read)
 		}
 		if len(reading) == 0 {

@@ -24,7 +24,8 @@ func each(batches [][]byte) func() ([]byte, error) {
 
 func (s *shard) checkLoad(batches [][]byte, cores int, applied *Table) {
 	loaded, times, err := Load(each(batches), cores)
-	if applied.expanded = nil; err != nil || !reflect.DeepEqual(loaded, applied) || !slices.Equal(times, s.times[len(s.times)-len(batches):]) {
+	applied.expanded = nil
+	if err != nil || !reflect.DeepEqual(loaded, applied) || !slices.Equal(times, s.times[len(s.times)-len(batches):]) {
 		s.Fatalf("a load of %d batches on %d cores differs from applying them in turn: %v", len(batches), cores, err)
 	}
 }
@@ -34,7 +35,8 @@ func TestALoadOfManyRoundsEqualsApplyingEachBatch(t *testing.T) {
 	for i := range 2 * keptChanges {
 		name, entry := fmt.Sprint("room ", i), make([]byte, 2*roundSize/keptChanges)
 		_, _ = noise.Read(entry)
-		if s.expect(s.add(s.claim(name, uint64(1+i%7)), 2, string(entry)), nil); i%50 == 0 {
+		s.expect(s.add(s.claim(name, uint64(1+i%7)), 2, string(entry)), nil)
+		if i%50 == 0 {
 			s.commit()
 		}
 	}

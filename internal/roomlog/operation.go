@@ -22,7 +22,8 @@ type operation struct {
 
 // read sets only the fields that the next operation has.
 func (o *operation) read(r *reader) error {
-	switch o.kind = r.number(); o.kind {
+	o.kind = r.number()
+	switch o.kind {
 	case opPiece:
 		o.from, o.payload = r.number(), r.bytes()
 		return r.err
@@ -30,7 +31,8 @@ func (o *operation) read(r *reader) error {
 		o.name, o.payload = r.bytes(), r.bytes()
 		return r.err
 	}
-	if o.name, o.end, o.traits = r.bytes(), r.number(), readTraits(r); o.end > math.MaxInt64 {
+	o.name, o.end, o.traits = r.bytes(), r.number(), readTraits(r)
+	if o.end > math.MaxInt64 {
 		return errDamaged
 	}
 	switch o.kind {

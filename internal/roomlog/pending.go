@@ -311,7 +311,8 @@ func (d *PendingBatch) putSnapshot(room string, h head, position, keepFrom uint6
 	d.ops = appendString(d.ops, encode(h.claim))
 	d.ops = state.appendTo(appendNumbers(d.ops, position, keepFrom))
 	h.snapshotPosition, h.snapshotSize = position, state.size()
-	if d.heads[room] = h; h.standby != nil {
+	d.heads[room] = h
+	if h.standby != nil {
 		d.putStandby(room, h)
 	}
 }

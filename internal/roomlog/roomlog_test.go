@@ -201,7 +201,8 @@ func TestStoredEraOfFormatOneDropsTheRooms(t *testing.T) {
 	s := newShard(t)
 	s.claim("r", 7)
 	s.commit()
-	if s.apply([]byte("\x01\x02\xc1\x96\xb1\x02\x80\x80\x80\x80\x20\x00\x00\x00")); s.table.Len() != 0 || s.table.Size() != 0 {
+	s.apply([]byte("\x01\x02\xc1\x96\xb1\x02\x80\x80\x80\x80\x20\x00\x00\x00"))
+	if s.table.Len() != 0 || s.table.Size() != 0 {
 		t.Error("a room outlived its era")
 	}
 }
@@ -213,7 +214,8 @@ func TestChangesAreKeptByRevision(t *testing.T) {
 	created := s.table.Revision()
 	s.Rewrite("r")
 	s.expect(s.add(w, 2, "a"), nil)
-	if s.commit(); s.table.Revision() != created {
+	s.commit()
+	if s.table.Revision() != created {
 		t.Error("a room that was copied forward counts as changed")
 	}
 	s.expect(s.Delete(w), nil)
@@ -264,10 +266,12 @@ func TestRoomIsCopiedForwardOnlyWithNothingInFlight(t *testing.T) {
 	w := s.claim("r", 7)
 	s.commit()
 	s.expect(s.add(w, 2, "a"), nil)
-	if s.commitBehind(1); s.Rewrite("r") || !s.Blocked() {
+	s.commitBehind(1)
+	if s.Rewrite("r") || !s.Blocked() {
 		t.Error("the copy would lack a record")
 	}
-	if s.commit(); !s.Rewrite("r") || s.Blocked() {
+	s.commit()
+	if !s.Rewrite("r") || s.Blocked() {
 		t.Error("it was not copied")
 	}
 	s.commit()
@@ -295,7 +299,8 @@ func TestFullLogTakesWhatItsOwnerNeedsToTrimIt(t *testing.T) {
 	state := make([]byte, MaxRoomSize*2/3)
 	s.expect(s.Snapshot(w, 3, state, 1), nil)
 	s.expect(s.add(w, 4, "meanwhile"), nil)
-	if s.settle(); s.table.Size() > len(state)+100 {
+	s.settle()
+	if s.table.Size() > len(state)+100 {
 		t.Errorf("the room takes %d bytes", s.table.Size())
 	}
 }
@@ -325,7 +330,8 @@ func TestSnapshotThatCoversLittleCannotOverfillARoom(t *testing.T) {
 	state := make([]byte, MaxRoomSize/2)
 	s.expect(s.Snapshot(w, 1, state, 1), ErrTooLarge)
 	s.expect(s.Snapshot(w, 2, state, 1), nil)
-	if s.settle(); s.table.Size() != len(state) {
+	s.settle()
+	if s.table.Size() != len(state) {
 		t.Errorf("the room takes %d bytes", s.table.Size())
 	}
 }
@@ -356,7 +362,8 @@ func TestReplayFromTheHorizon(t *testing.T) {
 			if s.Blocked() {
 				left = 0
 			}
-			if s.commitBehind(left); random.IntN(50) == 0 {
+			s.commitBehind(left)
+			if random.IntN(50) == 0 {
 				s.commit()
 				s.apply(Fence(s.table, s.Header.Era+1, s.Header.Time))
 				for name, w := range writers {
@@ -493,7 +500,8 @@ func TestLargestRoomMakesNoLargeBatch(t *testing.T) {
 	largest := max(s.Size(), s.settle())
 	size := s.table.Size()
 	s.Rewrite("r")
-	if largest = max(largest, s.Size(), s.settle()); largest > maxPiece+200 || size < MaxRoomSize*5/8 || s.table.Size() != size {
+	largest = max(largest, s.Size(), s.settle())
+	if largest > maxPiece+200 || size < MaxRoomSize*5/8 || s.table.Size() != size {
 		t.Errorf("a batch took %d bytes, and the room went from %d to %d", largest, size, s.table.Size())
 	}
 }
@@ -576,7 +584,8 @@ func TestOnlyTheOldestHistoryGivesWay(t *testing.T) {
 	s.expect(s.add(w, 2, slices.Repeat([]string{strings.Repeat("x", 1<<20-10)}, 40)...), nil)
 	s.commit()
 	s.expect(s.Snapshot(w, 41, []byte("S"), 1), nil)
-	if s.settle(); s.table.Room("r").First() != 42-KeptSize>>20 {
+	s.settle()
+	if s.table.Room("r").First() != 42-KeptSize>>20 {
 		t.Errorf("the log has %d KiB, from position %d", s.table.Size()>>10, s.table.Room("r").First())
 	}
 }

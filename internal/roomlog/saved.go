@@ -101,7 +101,8 @@ type page struct {
 func (s *savedRooms) put(key pageKey, rooms pageRooms, time int64) {
 	old := s.pages[key].rooms
 	s.count, s.size = s.count+rooms.count()-old.count(), s.size+len(rooms)-len(old)
-	if delete(s.pages, key); len(rooms) > 0 {
+	delete(s.pages, key)
+	if len(rooms) > 0 {
 		s.pages[key] = page{bytes.Clone(rooms), time}
 	}
 }

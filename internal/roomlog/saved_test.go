@@ -84,7 +84,8 @@ func TestANewEraKeepsSavedRoomsThatHaveNoLog(t *testing.T) {
 	s := newShard(t)
 	s.Save("r", []byte("locked"))
 	s.commit()
-	if s.apply(Fence(s.table, 2, 0)); savedIn(t, s.table)["r"] != "locked" {
+	s.apply(Fence(s.table, 2, 0))
+	if savedIn(t, s.table)["r"] != "locked" {
 		t.Error("the room has gone")
 	}
 }
@@ -97,7 +98,8 @@ func TestASavedRoomGoesOnceItHasBeenUnusedForNinetyDays(t *testing.T) {
 		t.Helper()
 		s.Begin(start + age.Microseconds())
 		s.rewriteAll(math.MaxInt64)
-		if s.commit(); !slices.Equal(slices.Sorted(maps.Keys(savedIn(t, s.table))), want) {
+		s.commit()
+		if !slices.Equal(slices.Sorted(maps.Keys(savedIn(t, s.table))), want) {
 			t.Fatalf("after %v the saved rooms are %v, want %v", age, savedIn(t, s.table), want)
 		}
 	}
@@ -128,14 +130,16 @@ func BenchmarkAMillionSavedRooms(b *testing.B) {
 		batch, written := NewPendingBatch(table), 0
 		commit := func() {
 			encoded := batch.Batch()
-			if written += len(encoded); table.Apply(encoded) != nil {
+			written += len(encoded)
+			if table.Apply(encoded) != nil {
 				b.Fatal("a batch does not apply")
 			}
 			batch.Begin(time.Now().UnixMicro())
 		}
 		commit()
 		for i := range 1_000_000 {
-			if batch.Save(fmt.Sprintf("%018x%018x", rand.Uint64(), rand.Uint64()), make([]byte, 8)); i%100 == 99 {
+			batch.Save(fmt.Sprintf("%018x%018x", rand.Uint64(), rand.Uint64()), make([]byte, 8))
+			if i%100 == 99 {
 				commit()
 			}
 		}
@@ -147,7 +151,8 @@ func BenchmarkAMillionSavedRooms(b *testing.B) {
 		_, stale := batch.Survey(math.MaxInt64)
 		b.ReportMetric(time.Since(began).Seconds()*1000, "full-survey-ms")
 		for _, old := range stale {
-			if batch.Rewrite(old.Name); batch.Size() > 128<<10 {
+			batch.Rewrite(old.Name)
+			if batch.Size() > 128<<10 {
 				commit()
 			}
 		}

@@ -34,7 +34,8 @@ func (t *Table) StandbyRoomsOf(worker uint64) []string { return t.standbys.sorte
 
 func (t *Table) setStandby(room *Room, encoded []byte) error {
 	t.standbys.remove(room.Standby.GetId(), room.Name)
-	if room.Standby = nil; len(encoded) == 0 {
+	room.Standby = nil
+	if len(encoded) == 0 {
 		return nil
 	}
 	room.Standby = &logpb.Worker{}
@@ -64,7 +65,8 @@ func (m roomsByWorker) addAll(others roomsByWorker) {
 }
 
 func (m roomsByWorker) remove(worker uint64, room string) {
-	if delete(m[worker], room); len(m[worker]) == 0 {
+	delete(m[worker], room)
+	if len(m[worker]) == 0 {
 		delete(m, worker)
 	}
 }

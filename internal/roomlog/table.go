@@ -85,7 +85,8 @@ type Stale struct {
 func (t *Table) survey(cutoff int64) (horizon int64, stale []Stale) {
 	horizon = t.header.Time
 	note := func(s Stale) {
-		if horizon = min(horizon, s.Since); s.Since < cutoff {
+		horizon = min(horizon, s.Since)
+		if s.Since < cutoff {
 			stale = append(stale, s)
 		}
 	}
@@ -134,7 +135,8 @@ func (t *Table) begin(header Header, format uint64) {
 	if newEra && format != newEraFormat {
 		*t = *NewTable()
 	}
-	if t.header = header; newEra {
+	t.header = header
+	if newEra {
 		t.changes = changeLog{base: uint64(header.Time)}
 	}
 	t.changes.trim()
@@ -175,7 +177,8 @@ func (t *Table) apply(o *operation) (change *Change, err error) {
 	case opDelete:
 		t.owners.remove(room.owner, room.Name)
 		t.standbys.remove(room.Standby.GetId(), room.Name)
-		if delete(t.rooms, room.Name); o.copiedForward {
+		delete(t.rooms, room.Name)
+		if o.copiedForward {
 			return nil, nil
 		}
 		return &Change{Revision: uint64(t.header.Time), Room: room.Name, Epoch: room.epoch}, nil

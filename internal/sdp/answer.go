@@ -38,14 +38,16 @@ func (o *Offer) Answer(at Endpoint) string {
 		}
 		answer.WithMedia(m.WithValueAttribute("mid", s.MID))
 		if s.chosen == nil {
-			if m.MediaName.Formats = s.name.Formats; s.maxMessage == 0 {
+			m.MediaName.Formats = s.name.Formats
+			if s.maxMessage == 0 {
 				continue
 			}
 		}
 		const discardPort = 9
 		m.MediaName.Port.Value = discardPort
 		at.writeTransport(m, o.transport.DtlsPassive)
-		if bundle = append(bundle, s.MID); len(bundle) == 1 {
+		bundle = append(bundle, s.MID)
+		if len(bundle) == 1 {
 			at.writeCandidates(m)
 		}
 		if s.Kind == Data {
@@ -54,7 +56,8 @@ func (o *Offer) Answer(at Endpoint) string {
 			s.writeMedia(m)
 		}
 	}
-	if answer.WithPropertyAttribute("ice-lite"); o.bundled {
+	answer.WithPropertyAttribute("ice-lite")
+	if o.bundled {
 		answer.WithValueAttribute("group", "BUNDLE "+strings.Join(bundle, " "))
 	}
 	if o.mixedExtensions {
@@ -114,7 +117,8 @@ func (s *Section) writeFormats(m *pion.MediaDescription) {
 		understood = []string{"nack", "nack pli", "ccm fir"}
 	}
 	for _, e := range s.extensions {
-		if add(m, "extmap", "%d%s %s", e.id, e.direction, e.uri); e.uri == pion.TransportCCURI {
+		add(m, "extmap", "%d%s %s", e.id, e.direction, e.uri)
+		if e.uri == pion.TransportCCURI {
 			understood = append(understood, "transport-cc")
 		}
 	}

@@ -69,7 +69,8 @@ func ParseOffer(text string) (*Offer, error) {
 			return nil, errors.New("each section of the offer needs an a=mid of its own")
 		}
 		s.channels = s.Kind == Data && s.usable() && slices.Contains(strings.Fields(bundle), s.MID)
-		if o.Sections = append(o.Sections, s); s.Sends || s.Receives || s.channels {
+		o.Sections = append(o.Sections, s)
+		if s.Sends || s.Receives || s.channels {
 			live = append(live, s)
 		}
 	}

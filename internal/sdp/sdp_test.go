@@ -42,7 +42,8 @@ func accept(text string) (offer *sdp.Offer, tracks []*signalpb.Track, err error)
 	}
 	for i, s := range offer.Sections {
 		var track *signalpb.Track
-		if s.SSRC = uint32(1000 + 2*i); s.Receives {
+		s.SSRC = uint32(1000 + 2*i)
+		if s.Receives {
 			err = s.Play(sdp.Codecs())
 		} else if s.Sends {
 			track, err = s.Publish(signalpb.Source_SOURCE_UNSPECIFIED, sdp.Codecs())

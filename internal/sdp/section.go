@@ -126,8 +126,11 @@ func (s *Section) Publish(source signalpb.Source, codecs []signalpb.Codec) (*sig
 	layers := s.simulcast()
 	if labelled && layers != nil && s.acceptSent(pion.SDESRTPStreamIDURI, &t.RidExtension) {
 		s.acceptSent(pion.SDESRepairRTPStreamIDURI, &t.RepairedRidExtension)
-	} else if layers = []*signalpb.Layer{s.onlyLayer()}; layers[0].Ssrc == 0 && !labelled {
-		return nil, fmt.Errorf("the %s section needs an a=ssrc, or the MID header extension", s.Kind)
+	} else {
+		layers = []*signalpb.Layer{s.onlyLayer()}
+		if layers[0].Ssrc == 0 && !labelled {
+			return nil, fmt.Errorf("the %s section needs an a=ssrc, or the MID header extension", s.Kind)
+		}
 	}
 	if len(s.MID) > media.MaxLabel {
 		return nil, fmt.Errorf("an a=mid may have at most %d bytes", media.MaxLabel)
@@ -169,7 +172,8 @@ func (s *Section) accept(chosen []format) error {
 	}
 	for _, f := range chosen {
 		payloadType, rtx := numbers(t, f.codec)
-		if *payloadType, *rtx = f.payloadType, f.rtx; !slices.Contains(s.chosen, f) {
+		*payloadType, *rtx = f.payloadType, f.rtx
+		if !slices.Contains(s.chosen, f) {
 			s.chosen = append(s.chosen, f)
 		}
 	}

@@ -63,7 +63,8 @@ func (f *File) Secrets() [][]byte {
 	if err != nil && !f.failing {
 		slog.Error("cannot reload a secret; keeping the old one", "error", err)
 	}
-	if f.failing = err != nil; !f.failing && !bytes.Equal(present, f.held[0]) {
+	f.failing = err != nil
+	if !f.failing && !bytes.Equal(present, f.held[0]) {
 		slog.Info("a secret has been replaced", "file", f.path)
 		f.held = append([][]byte{present}, f.held...)
 	}

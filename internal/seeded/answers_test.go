@@ -120,7 +120,8 @@ func TestAReplacedOwnerGivesNoFinalAnswer(t *testing.T) {
 		ada := d.send(old, &clusterpb.ToWorker{StoreAvailable: true, Kind: &clusterpb.ToWorker_Attach{Attach: join}})
 		command := &clusterpb.Command{Room: d.room, Epoch: old.Epoch, Id: 1, Retry: true, Life: 1, Change: changeOf(`end {}`)}
 		call := d.send(old, &clusterpb.ToWorker{StoreAvailable: true, Kind: &clusterpb.ToWorker_Command{Command: command}})
-		if d.w.Run(time.Second); ada.closed != nil && ada.closed.RetryAfterMs == 0 || call.outcome != nil {
+		d.w.Run(time.Second)
+		if ada.closed != nil && ada.closed.RetryAfterMs == 0 || call.outcome != nil {
 			t.Errorf("expectation broken: the old owner answers the join with {%v}, and the call with {%v}", ada.closed, call.outcome)
 		}
 	})
@@ -189,7 +190,8 @@ func TestAFloodOfCallsDoesNotKeepTheNextMeetingFromStarting(t *testing.T) {
 				d.send(d.claim(), &clusterpb.ToWorker{Kind: &clusterpb.ToWorker_Command{Command: m}})
 			})
 		}
-		if d.join(d.pass("bob")); d.w.Now-began > 500*ms {
+		d.join(d.pass("bob"))
+		if d.w.Now-began > 500*ms {
 			t.Errorf("the join took %v", d.w.Now-began)
 		}
 	})

@@ -130,7 +130,8 @@ func (t *simTransport) play(p *simPacket) {
 		w.Seen["stale packets"]++
 		return
 	}
-	if c.mark = epoch; p.Padding {
+	c.mark = epoch
+	if p.Padding {
 		return
 	}
 	if p.PayloadType == rtxType {

@@ -85,7 +85,8 @@ func (b *booking) draw() bookedCall {
 func (b *booking) call() {
 	c := b.draw()
 	c.Digest = 0
-	if b.locate(c.Command); b.claim() != nil {
+	b.locate(c.Command)
+	if b.claim() != nil {
 		c.Position = b.stored()
 	}
 	b.decide(c)
@@ -164,7 +165,8 @@ func (b *booking) apply(c bookedCall) {
 		b.meeting = nil
 		return
 	}
-	if b.changes++; b.meeting != nil {
+	b.changes++
+	if b.meeting != nil {
 		b.meeting.roomSettings = b.meeting.after(c.Command)
 	}
 	if c.forRoom {

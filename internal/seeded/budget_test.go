@@ -124,7 +124,8 @@ func TestTheAdmissionQueueIsBoundedAndDropsJoinsThatWereGivenUp(t *testing.T) {
 			s.hangUp()
 		}
 		asked := d.w.Now
-		if d.join(d.pass("bob")); d.w.Now-asked > 200*ms {
+		d.join(d.pass("bob"))
+		if d.w.Now-asked > 200*ms {
 			t.Errorf("a live join takes %v", d.w.Now-asked)
 		}
 	})

@@ -129,7 +129,8 @@ func (c *caller) hello() *signalpb.ClientMessage {
 			join.Previous.Participant = c.join.previous.id
 		}
 	}
-	if c.sent = true; !c.released {
+	c.sent = true
+	if !c.released {
 		join.AgeMs = new(uint32((w.Now - c.join.at).Milliseconds()))
 	}
 	if c.withdrawn {
@@ -162,7 +163,8 @@ func (c *caller) receive(m *signalpb.ServerMessage) {
 	case *signalpb.ServerMessage_WaitingRoom:
 		c.v.w.Seen["guests who waited"]++
 		c.v.w.Require(!c.withdrawn, "P1", "%s has given its join up, and is told to wait", c.name)
-		if c.join.waitedIn = c.v.meetingOf(m.Epoch); !c.released {
+		c.join.waitedIn = c.v.meetingOf(m.Epoch)
+		if !c.released {
 			c.meetingID = m.Epoch
 		}
 	case *signalpb.ServerMessage_Attached:
@@ -190,7 +192,8 @@ func (c *caller) attached(epoch uint64, a *signalpb.Attached) {
 			w.Require(false, "P1", "%s is let in as participant %d, and the log lacks that", c.name, a.Participant)
 			return
 		}
-		if c.position = c.participation.from; !c.released {
+		c.position = c.participation.from
+		if !c.released {
 			c.meetingID = a.Roster.Life
 		}
 		w.Seen["messages before a repeated join"] += len(a.Missed)
@@ -211,7 +214,8 @@ func (c *caller) attached(epoch uint64, a *signalpb.Attached) {
 func (c *caller) feed(last uint64, events []*signalpb.Event, beforeRoster bool) {
 	w, s := c.v.w, c.participation
 	for c.position < last && w.broken == "" && !c.over {
-		if c.position++; !s.feed[c.position] {
+		c.position++
+		if !s.feed[c.position] {
 			continue
 		}
 		want := s.meeting.log.events[c.position]
@@ -304,7 +308,8 @@ func (c *caller) sleptThroughItsLoss(why *signalpb.Error) bool {
 func (c *caller) rejoin() {
 	last := *c.join
 	c.invited = c.dialled
-	switch c.last = cmp.Or(c.participation, c.last); {
+	c.last = cmp.Or(c.participation, c.last)
+	switch {
 	case c.participation != nil:
 		last.previous, last.previousMeeting = c.participation, c.meetingID
 	case last.previousMeeting == 0:

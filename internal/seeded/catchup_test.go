@@ -126,7 +126,8 @@ func fillALink(t *testing.T, size int, private bool) {
 			d.w.Run(ms)
 		}
 		asked := d.w.Now
-		if quiet.ask(`message {}`); d.w.Now-asked > 150*ms {
+		quiet.ask(`message {}`)
+		if d.w.Now-asked > 150*ms {
 			t.Errorf("a change in another room takes %v", d.w.Now-asked)
 		}
 		sender.sendLossy(&signalpb.LossyMessage{})

@@ -62,7 +62,8 @@ func TestOnlyThoseWithNeitherSignallingNorMediaCountAsAbsent(t *testing.T) {
 	w.Run(4 * second)
 	r.Clients[1].vanish()
 	leave(4*second, r.Clients[0])
-	if w.Run(3 * second); r.running().Absent() != 1 {
+	w.Run(3 * second)
+	if r.running().Absent() != 1 {
 		t.Errorf("%d count as absent", r.running().Absent())
 	}
 }

@@ -174,7 +174,8 @@ func (c *Client) feed(feed *signalpb.Feed) {
 	w.Require(feed.Last <= uint64(len(c.room.events)), "P1", "%s is told of position %d, which has not committed", c.name, feed.Last)
 	for c.position < feed.Last && w.broken == "" {
 		want := c.room.events[c.position]
-		if c.position++; !c.sees(want) {
+		c.position++
+		if !c.sees(want) {
 			continue
 		}
 		if len(events) == 0 || !proto.Equal(events[0], want) {
@@ -182,7 +183,8 @@ func (c *Client) feed(feed *signalpb.Feed) {
 			return
 		}
 		c.left = want.GetLeft().GetParticipant() == c.id
-		if events = events[1:]; want.Actor == c.id {
+		events = events[1:]
+		if want.Actor == c.id {
 			c.decide(want)
 		}
 	}

@@ -72,7 +72,8 @@ func (w *World) LateCopy() {
 	case 1: // Pre-copies, the handoff state and relays, either way.
 		r.at(pick(w, steps...), func() {
 			sw := r.Owner()
-			if sw.dialled = slices.DeleteFunc(sw.dialled, func(c *simConn) bool { return !c.open() }); len(sw.dialled) > 0 {
+			sw.dialled = slices.DeleteFunc(sw.dialled, func(c *simConn) bool { return !c.open() })
+			if len(sw.dialled) > 0 {
 				c := pick(w, sw.dialled...)
 				sw.holdUp(pick(w, c, c.other), length)
 			}

@@ -44,7 +44,8 @@ func TestACrowdMakesTheLogForgetNoSleeper(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			atDesk(t, func(d *desk) {
-				if d.arrive(d.asking("host")); c.before != nil {
+				d.arrive(d.asking("host"))
+				if c.before != nil {
 					c.before(d)
 				}
 				ada := d.arrive(d.asking("ada"))

@@ -220,7 +220,8 @@ func TestAGuestCanBeTurnedAwayUntilSheHasJoined(t *testing.T) {
 			name := fmt.Sprint("guest", i)
 			pass := d.pass(name)
 			d.knockWith(pass).hangUp()
-			if d.w.Run(50 * ms); c.admitted {
+			d.w.Run(50 * ms)
+			if c.admitted {
 				d.admin(fmt.Sprintf(`admit {identity: %q}`, name))
 			}
 			identity, change := "", fmt.Sprintf(`admit {identity: %q deny: true}`, name)
@@ -408,7 +409,8 @@ func TestARemovalGoesByWallTimeWhateverTheShardsClockSays(t *testing.T) {
 				sign := func(identity string, dated bool) *clusterpb.Admission {
 					pass := d.pass(identity)
 					pass.ClockSkewUs = c.gateway.Microseconds()
-					if pass.IssuedUs, pass.ExpiresUs = pass.IssuedUs+c.app.Microseconds(), pass.ExpiresUs+c.app.Microseconds(); !dated {
+					pass.IssuedUs, pass.ExpiresUs = pass.IssuedUs+c.app.Microseconds(), pass.ExpiresUs+c.app.Microseconds()
+					if !dated {
 						pass.IssuedUs = 0
 					}
 					return pass

@@ -139,9 +139,11 @@ func (s *deskSession) handle(m *clusterpb.FromWorker) {
 		s.closed, s.moved = message.GetClosed(), m.GetPass()
 	case m.GetDelivery() != nil:
 		s.d.w.Require(m.GetDelivery().Position >= s.position, "P2", "a feed goes back from %d to %d", s.position, m.GetDelivery().Position)
-		if s.position = m.GetDelivery().Position; len(m.GetDelivery().Event) > 0 {
+		s.position = m.GetDelivery().Position
+		if len(m.GetDelivery().Event) > 0 {
 			event := &signalpb.Event{}
-			if mustUnmarshal(m.GetDelivery().Event, event); len(event.GetMessage().GetData()) > 1000 {
+			mustUnmarshal(m.GetDelivery().Event, event)
+			if len(event.GetMessage().GetData()) > 1000 {
 				event.GetMessage().Data = nil
 			}
 			s.events = append(s.events, event)
@@ -157,7 +159,8 @@ func (d *desk) open(create bool, first func(epoch uint64) *clusterpb.ToWorker) *
 		if claim := d.claim(); claim != nil {
 			s := d.send(claim, first(claim.Epoch))
 			answered := func() bool { return s.attached != nil || s.closed != nil || s.outcome != nil || s.assigned != nil }
-			if d.w.Until(func() bool { return answered() || s.detached || !s.link.open() }); answered() {
+			d.w.Until(func() bool { return answered() || s.detached || !s.link.open() })
+			if answered() {
 				return s
 			}
 		} else if create {
@@ -178,7 +181,8 @@ func (d *desk) locate(m *clusterpb.Command) {
 
 // command returns a rejection as not found if there is no room.
 func (d *desk) command(m *clusterpb.Command) *signalpb.Event {
-	if m.Room = d.room; m.Id == 0 {
+	m.Room = d.room
+	if m.Id == 0 {
 		m.Id = d.w.random.Uint64()
 	}
 	s := d.open(m.Create, func(epoch uint64) *clusterpb.ToWorker {

@@ -70,7 +70,8 @@ func (c *caller) turnedAway(why *signalpb.Error) {
 		w.Require(own != nil || c.overtaken() || v.haunted(c) || c.toldToUpgrade(why) || c.sleptThroughItsLoss(why), "P1", "%s is told %v, and nothing has come between", c.name, why)
 		return
 	}
-	if join.refused = w.Now; why.Code == signalpb.Error_CODE_UNAUTHENTICATED {
+	join.refused = w.Now
+	if why.Code == signalpb.Error_CODE_UNAUTHENTICATED {
 		w.Seen["joins refused for their token"]++
 		m := join.waitedIn
 		w.Require(w.Now > join.token.expires, "P1", "the token of %s is refused before it expires", c.name)

@@ -22,7 +22,8 @@ func drainScreens(rate int, tooThin bool) (w *World, gap time.Duration) {
 	w.Run(12 * second)
 	old := w.Workers[0]
 	before := len(old.conns)
-	if old.Drain(); tooThin {
+	old.Drain()
+	if tooThin {
 		old.injure("has a link that is too thin", 7*second)
 	}
 	for end := w.Now + 7*second; w.Now < end && w.broken == ""; w.Run(ms) {
@@ -139,7 +140,8 @@ func TestAnOwnerGoesOnWhileItsSuccessorHasLostTheStore(t *testing.T) {
 				old := r.Owner()
 				var claimed func()
 				claimed = func() {
-					if dead--; dead >= 0 {
+					dead--
+					if dead >= 0 {
 						r.Owner().Kill()
 						r.at(claimCommitted, claimed)
 						return

@@ -350,7 +350,8 @@ type simClientConn struct {
 
 // ping stands for the client's pings, whose answers take along whatever is queued.
 func (c *simClientConn) ping() {
-	if c.Flush(); c.conn.open() {
+	c.Flush()
+	if c.conn.open() {
 		c.conn.w.after(time.Second, c.conn.in, c.ping)
 	}
 }
@@ -393,7 +394,8 @@ func (c *simClientConn) Refuse(refusal *signalpb.Refusal) {
 
 // End leaves the closing to the client, as a simulated close loses what is in flight.
 func (c *simClientConn) End(last *signalpb.ServerMessage) {
-	if c.Flush(); last != nil {
+	c.Flush()
+	if last != nil {
 		c.conn.Send(last)
 	}
 }

@@ -71,7 +71,8 @@ func restoreFromBeforeAnAddition(t *testing.T, workerRemembers bool) {
 		g.worker.ListVersion = stale.GetVersion()
 	}
 	g.search(stale, create, 0)(awake)
-	if first.start(active); !second.has(name) {
+	first.start(active)
+	if !second.has(name) {
 		t.Error("the second shard never had the room")
 	}
 }
@@ -201,7 +202,8 @@ func (g *growth) search(list *logpb.ShardList, question *clusterpb.Locate, loss 
 		name, stopped := question.GetRoom(), false
 		gaps, existed := g.gaps[name], g.hasLog(name)
 		reply, _, _ := shardlist.Search(shardlist.LayoutOf(list).Chain(name), list.GetVersion(), func(position int, c *clusterpb.Clearance) (*clusterpb.Reply, error) {
-			if stopped = stopped || !yield(struct{}{}); stopped {
+			stopped = stopped || !yield(struct{}{})
+			if stopped {
 				return nil, errLeaderLost
 			}
 			return g.shards[list.GetShards()[position].GetStore()-1].call(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Locate{Locate: question}, Clearance: c}, loss)
@@ -234,7 +236,8 @@ func (g *growth) check() {
 		if now != last && now.epoch <= last.epoch {
 			g.t.Fatalf("P3 broken: seed %d: the epoch of %s went from %x to %x", g.seed, name, last.epoch, now.epoch)
 		}
-		if g.last[name] = now; last.shard != nil && last.shard != now.shard {
+		g.last[name] = now
+		if last.shard != nil && last.shard != now.shard {
 			g.moved++
 		}
 	}

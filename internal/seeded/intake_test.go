@@ -52,7 +52,8 @@ func TestAnOwnerThatCannotKeepUpRefusesOnlyThoseWhoTakeItsTime(t *testing.T) {
 		slow := d.slowDown(50 * time.Microsecond)
 		const asked = 3000
 		for i := range asked {
-			if greedy.submit(messageOf(1)); i%300 == 0 {
+			greedy.submit(messageOf(1))
+			if i%300 == 0 {
 				modest.submit(messageOf(1))
 			}
 		}

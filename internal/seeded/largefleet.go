@@ -143,7 +143,8 @@ func (f *LargeFleet) round() {
 			f.Claims, f.Failed = f.Claims+len(report.Claims), f.Failed+len(report.Verdicts)
 			f.term.Bulk.SendNext()
 		}
-		if f.nextRound = f.Now + f.term.Rest(); heartbeat {
+		f.nextRound = f.Now + f.term.Rest()
+		if heartbeat {
 			f.nextHeartbeat = f.Now + 100*ms
 			f.term.TellStandings()
 		}

@@ -77,7 +77,8 @@ func (w *modelWorker) hear(m *clusterpb.FromStore) {
 		}
 	case *clusterpb.FromStore_Prepare:
 		log := kind.Prepare.Log
-		if w.copies[log.Room] = (&clusterpb.Prepared{Room: log.Room, Epoch: log.Claim.Epoch, Position: end(log)}); !kind.Prepare.Routine && !kind.Prepare.Standby {
+		w.copies[log.Room] = (&clusterpb.Prepared{Room: log.Room, Epoch: log.Claim.Epoch, Position: end(log)})
+		if !kind.Prepare.Routine && !kind.Prepare.Standby {
 			w.tell(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Prepared{Prepared: w.copies[log.Room]}})
 		}
 	}

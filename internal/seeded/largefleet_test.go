@@ -37,7 +37,8 @@ func playLargeFleet(t testing.TB, workers int) {
 	f := NewLargeFleet(38, workers)
 	play := func(name string, story func()) {
 		f.Reset()
-		if story(); f.Err() != nil {
+		story()
+		if f.Err() != nil {
 			t.Fatal(f.Err())
 		}
 		var kinds strings.Builder

@@ -175,7 +175,8 @@ func TestASuccessorFinishesTheFeedsOfAnEndedMeeting(t *testing.T) {
 		d.command(&clusterpb.Command{Change: changeOf(`end {}`)})
 		d.w.Run(20 * time.Second)
 		d.move((*Worker).Kill)
-		if d.w.Run(20 * time.Second); d.claim() == nil {
+		d.w.Run(20 * time.Second)
+		if d.claim() == nil {
 			t.Fatal("expectation broken: the log has gone")
 		}
 		bob = bob.resume()

@@ -152,7 +152,8 @@ func (c *simConn) giveUp() {
 // holdUp stalls a link, and has its sender give it up if that takes longer than its patience.
 func (c *simConn) holdUp(length, patience time.Duration) {
 	if c.open() {
-		if c.stall(length); length > patience {
+		c.stall(length)
+		if length > patience {
 			c.w.Seen["links that delivered after they were given up"]++
 			c.w.after(patience, nil, c.giveUp)
 		}

@@ -47,7 +47,8 @@ type checkedPair struct {
 // moved takes the route of a new owner.
 func (a *controlledICE) moved() {
 	t := a.t
-	if t.answered = t.target == t.checking && t.checking == a.standby; t.checking == a.standby {
+	t.answered = t.target == t.checking && t.checking == a.standby
+	if t.checking == a.standby {
 		a.standby, a.restartAt = netip.AddrPort{}, t.c.w.Now+nominationPatience
 	} else {
 		a.restart()
@@ -56,7 +57,8 @@ func (a *controlledICE) moved() {
 
 func (a *controlledICE) restart() {
 	t := a.t
-	if a.generation++; a.generation > 1 {
+	a.generation++
+	if a.generation > 1 {
 		t.c.w.Seen[iceRestarts]++
 	}
 	a.workers = ice.Credentials{Ufrag: t.route.IceUfrag, Password: t.route.IcePassword}
@@ -102,7 +104,8 @@ func (a *controlledICE) receive(from netip.AddrPort, m *stun.Message) {
 		return
 	}
 	i := slices.IndexFunc(a.passwords, func(password string) bool { return stun.NewShortTermIntegrity(password).Check(m) == nil })
-	if t.c.w.Require(i >= 0, "P6", "a check to %s is not under its password", t.c.name); i < 0 {
+	t.c.w.Require(i >= 0, "P6", "a check to %s is not under its password", t.c.name)
+	if i < 0 {
 		return
 	}
 	answer := []stun.Setter{m, stun.BindingSuccess}
@@ -118,7 +121,8 @@ func (a *controlledICE) receive(from netip.AddrPort, m *stun.Message) {
 	}
 	if value := nominationIn(m); value > a.highest {
 		moved := from != t.target
-		if a.highest, t.target, t.answered = value, from, from == t.checking || from == a.standby; moved {
+		a.highest, t.target, t.answered = value, from, from == t.checking || from == a.standby
+		if moved {
 			t.c.w.reach(clientMoved, t.c.room.name)
 		}
 		if moved && from == a.standby {

@@ -406,10 +406,12 @@ func TestALatePassStartsNoBreakoutThatHasRunOutOrBeenDeleted(t *testing.T) {
 				b, ada, bob := a.next("b"), a.join(a.follower("ada")), a.join(a.follower("bob"))
 				b.command(&clusterpb.Command{Create: true, Change: changeOf(`policy{locked:true}`)})
 				a.admin(`move{to:"b" everybody:true}`)
-				if a.w.Run(time.Second); !deleted {
+				a.w.Run(time.Second)
+				if !deleted {
 					b.join(b.byPass(bob.moved, a)).ask(`leave{}`)
 				}
-				if b.timeOut(); deleted {
+				b.timeOut()
+				if deleted {
 					deletion := &clusterpb.Command{Delete: true, Change: changeOf(`end{}`)}
 					b.locate(deletion)
 					expect(t, "the deletion", b.command(deletion).GetRejected(), nil)

@@ -279,7 +279,8 @@ func TestWhatTheLogHasOfAnEarlierStayKeepsNobodyOut(t *testing.T) {
 				ada.attached.Life, ada.attached.Participant = ada.attached.Life+c.laterLife, c.id
 				ada.secret = d.asking("").Secret
 				d.newEra(false)
-				if ada.stayAwake(); c.afterwards != 0 {
+				ada.stayAwake()
+				if c.afterwards != 0 {
 					d.about("ada", `leave {}`)
 					d.w.Run(time.Second)
 				}
@@ -393,7 +394,8 @@ func TestStaysOfTwoLostLogsAreToldApartThoughTheirIdsAreAlike(t *testing.T) {
 				d.newEra(true)
 				phone := d.arrive(d.asking("ada"))
 				d.newEra(true)
-				if laptop.stayAwake(); laptopFirst {
+				laptop.stayAwake()
+				if laptopFirst {
 					d.arrive(laptop.again("ada"))
 				}
 				expect(t, "her phone gets in", phone.comesBack("ada"), true)

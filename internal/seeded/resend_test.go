@@ -42,7 +42,8 @@ func TestANewLeaderIsSentTheBacklogAWindowAtATime(t *testing.T) {
 	// The first answers are slow to come, as they are from a leader that every worker turns to.
 	w.Until(func() bool { return metered.bytes > 0 })
 	sw.shards.served.stall(80 * ms)
-	if w.Run(70 * ms); metered.bytes > 64<<10 {
+	w.Run(70 * ms)
+	if metered.bytes > 64<<10 {
 		t.Errorf("%d KiB are sent before any answer", metered.bytes>>10)
 	}
 	w.Run(200 * ms)

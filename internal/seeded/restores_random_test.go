@@ -46,7 +46,8 @@ func (l *timeline) copyDisks() {
 	}
 	l.restore = func(ownerDies bool) {
 		l.w.tell("the copy is restored")
-		if l.w.Store.Depose(time.Second); ownerDies && l.claim() != nil {
+		l.w.Store.Depose(time.Second)
+		if ownerDies && l.claim() != nil {
 			l.replace(l.owner())
 		}
 		for _, s := range welcome {

@@ -109,7 +109,8 @@ func TestARoomThatHasEmptiedIsSoonAsQuickToLoadAsASmallOne(t *testing.T) {
 		for _, s := range all[10:] {
 			s.submit(changeOf(`leave {}`))
 		}
-		if d.w.Run(owner.MinSnapshotInterval + 2*owner.TickInterval); toLoad() > full/10 {
+		d.w.Run(owner.MinSnapshotInterval + 2*owner.TickInterval)
+		if toLoad() > full/10 {
 			t.Errorf("a successor would load %d KiB, of %d when the room was full", toLoad()>>10, full>>10)
 		}
 	})

@@ -166,7 +166,8 @@ func TestAStoreThatIsAllButFullWakesFewSavedRooms(t *testing.T) {
 		inEach := func(do func()) (logs int) {
 			for i := range 100 {
 				d.room = fmt.Sprint("saved", i)
-				if do(); d.claim() != nil {
+				do()
+				if d.claim() != nil {
 					logs++
 				}
 			}

@@ -289,7 +289,8 @@ func TestAStandbyThatStallsBeforeItsTakeoverSendsNoMedia(t *testing.T) {
 				standby := r.Standby()
 				deliver := standby.shards.onMessage
 				standby.shards.onMessage = func(shard int, m *clusterpb.FromStore) {
-					if deliver(shard, m); m.GetAssign() != nil {
+					deliver(shard, m)
+					if m.GetAssign() != nil {
 						standby.shards.onMessage = deliver
 						standby.Isolate(4 * second)
 						standby.Pause(3 * second)

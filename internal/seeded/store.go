@@ -187,7 +187,8 @@ func (s *Store) round(term *lead.Term) {
 		rest = placement.TickEvery
 		return
 	}
-	if s.pipeline, s.inFlight = append(s.pipeline, batch), batch; len(s.pipeline) > 1 {
+	s.pipeline, s.inFlight = append(s.pipeline, batch), batch
+	if len(s.pipeline) > 1 {
 		w.Seen["commits behind another in flight"]++
 	}
 	s.lastDue = max(s.lastDue+1, w.Now+ms+w.upTo(6*ms+s.slowness))
@@ -195,10 +196,12 @@ func (s *Store) round(term *lead.Term) {
 		if s.term != term {
 			return
 		}
-		if s.pipeline = s.pipeline[1:]; len(s.pipeline) == 0 {
+		s.pipeline = s.pipeline[1:]
+		if len(s.pipeline) == 0 {
 			s.inFlight = nil
 		}
-		if s.commit(batch); s.term == term { // A trap may have ended it.
+		s.commit(batch)
+		if s.term == term { // A trap may have ended it.
 			s.finish(leaderHeartbeat)
 		}
 	})
@@ -279,7 +282,8 @@ func (c *simShards) dial() {
 			c.clock.Observe(m.GetLeaderHeartbeat().TimeUs, s.w.Now)
 			c.clusterVersion = m.GetLeaderHeartbeat().ClusterVersion
 			c.history = m.GetLeaderHeartbeat().GetHistory()
-			if c.heardLeader = s.w.Now; c.leader != near {
+			c.heardLeader = s.w.Now
+			if c.leader != near {
 				c.leader = near
 				c.onLeader(0)
 			}

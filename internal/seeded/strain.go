@@ -113,13 +113,15 @@ func (w *World) partition(length time.Duration) {
 	w.tell("a partition begins, for %v", length)
 	w.upset(length)
 	for _, sw := range w.Workers {
-		if sw.far = sw.healthy() && w.chance(0.4); sw.far {
+		sw.far = sw.healthy() && w.chance(0.4)
+		if sw.far {
 			sw.Isolate(length)
 		}
 	}
 	for _, g := range w.Gateways {
 		// A gateway may also keep the store, and lose only the workers that have it.
-		if g.far = w.chance(0.5); g.far && w.chance(0.7) {
+		g.far = w.chance(0.5)
+		if g.far && w.chance(0.7) {
 			g.Isolate(length)
 		}
 		if g.far {

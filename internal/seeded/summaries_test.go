@@ -80,7 +80,8 @@ func TestACalmCallsTalliesAreASmallPartOfItsLog(t *testing.T) {
 	w.Run(length)
 	r, tallies, all := w.Rooms[0], 0, 0
 	for _, entry := range r.loggedEntries() {
-		if all += proto.Size(entry); entry.GetTallies() != nil {
+		all += proto.Size(entry)
+		if entry.GetTallies() != nil {
 			tallies += proto.Size(entry)
 		}
 	}

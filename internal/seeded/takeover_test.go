@@ -118,7 +118,8 @@ func takeOver(b *testing.B, logs, resumes [][]byte, prepared bool) (attached int
 	var assigns [][]byte
 	for _, encoded := range logs {
 		assign := &clusterpb.Assign{Log: &logpb.Log{}}
-		if mustUnmarshal(encoded, assign.Log); prepared {
+		mustUnmarshal(encoded, assign.Log)
+		if prepared {
 			log := assign.Log
 			assign.Prepared = log.First + uint64(len(log.Records)) - 1
 			assign.Log = &logpb.Log{Room: log.Room, First: assign.Prepared + 1}

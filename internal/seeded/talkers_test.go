@@ -27,7 +27,8 @@ func TestSomebodyWhoStopsTalkingUnseenIsNotShownAsTalking(t *testing.T) {
 				if tapped != c.conn {
 					tapped = c.conn
 					listen(tapped, func(m *signalpb.ServerMessage) {
-						if c.receive(m); m.GetTalkers() != nil {
+						c.receive(m)
+						if m.GetTalkers() != nil {
 							shown = m.GetTalkers().Tracks
 						}
 					})

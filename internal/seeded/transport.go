@@ -159,7 +159,8 @@ func (t *simTransport) follow(route *signalpb.Route, seamless bool) {
 			c.w.Seen["rolls"]++
 		}
 	}
-	if t.route = route; route.Confirm {
+	t.route = route
+	if route.Confirm {
 		c.conn.Send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Confirm{Confirm: &signalpb.Confirm{Ssrcs: route.Ssrcs}}})
 	}
 	for _, ssrc := range route.Ssrcs {
@@ -171,10 +172,14 @@ func (t *simTransport) follow(route *signalpb.Route, seamless bool) {
 	if !moved {
 		return
 	}
-	if t.checking, t.answered = netip.MustParseAddrPort(route.Addresses[0]), false; t.controlled != nil {
+	t.checking, t.answered = netip.MustParseAddrPort(route.Addresses[0]), false
+	if t.controlled != nil {
 		t.controlled.moved()
-	} else if t.check(); !seamless {
-		t.target = t.checking
+	} else {
+		t.check()
+		if !seamless {
+			t.target = t.checking
+		}
 	}
 }
 
@@ -196,7 +201,8 @@ func (t *simTransport) tick() {
 	case t.route == nil:
 		return
 	case t.controlled != nil:
-		if t.controlled.tick(); t.answered && !t.keyed {
+		t.controlled.tick()
+		if t.answered && !t.keyed {
 			t.shakeHands()
 		}
 	case !t.answered || now-t.checked > 2*time.Second:

@@ -266,7 +266,8 @@ func (v *venue) apply(m *venueMeeting, e *signalpb.Event, entry *logpb.Entry) {
 	case *signalpb.Event_Left:
 		s := m.participations[kind.Left.Participant]
 		s.until, s.left = e.Position, kind.Left.Reason
-		if w.Seen[s.left.String()]++; s.left == signalpb.Leave_REASON_REMOVED {
+		w.Seen[s.left.String()]++
+		if s.left == signalpb.Leave_REASON_REMOVED {
 			v.removed[s.identity] = removal{decided, w.Now}
 		}
 	case *signalpb.Event_Barred:
@@ -294,7 +295,8 @@ func (v *venue) apply(m *venueMeeting, e *signalpb.Event, entry *logpb.Entry) {
 			}
 		}
 		m.admitted[kind.Guest.Identity] = kind.Guest.State == signalpb.Guest_STATE_ADMITTED
-		if delete(m.dropped, kind.Guest.Identity); kind.Guest.State == signalpb.Guest_STATE_LEFT {
+		delete(m.dropped, kind.Guest.Identity)
+		if kind.Guest.State == signalpb.Guest_STATE_LEFT {
 			m.dropped[kind.Guest.Identity] = decided
 		}
 		if kind.Guest.State == signalpb.Guest_STATE_DENIED {
@@ -304,7 +306,8 @@ func (v *venue) apply(m *venueMeeting, e *signalpb.Event, entry *logpb.Entry) {
 		w.Require(!v.topics[kind.Message.Topic], "P1", "{%v} takes effect twice", e)
 		v.topics[kind.Message.Topic] = true
 	case *signalpb.Event_Ended:
-		if m.ended, m.endedAt = true, w.Now; kind.Ended.Reason != signalpb.End_REASON_STORE_RESET {
+		m.ended, m.endedAt = true, w.Now
+		if kind.Ended.Reason != signalpb.End_REASON_STORE_RESET {
 			v.lastEnd, m.over = m.id, true
 		}
 		for _, s := range m.participations {
@@ -359,7 +362,8 @@ func (v *venue) enter(m *venueMeeting, e *signalpb.Event, credentials *logpb.Cre
 	v.checkToken(join)
 	join.caller.entered = w.Now
 	v.checkDoor(m, s, last)
-	if m.participations[s.id], v.latest[s.identity] = s, s; first == nil {
+	m.participations[s.id], v.latest[s.identity] = s, s
+	if first == nil {
 		v.participations[key] = s
 	} else {
 		w.Seen["copies that entered a new log"]++

@@ -108,7 +108,8 @@ func TestGuestListsWaitForAFullLink(t *testing.T) {
 			ada.submit(changeOf(fmt.Sprintf(`admit {identity: %q deny: true}`, guest.Identity)))
 			d.w.Run(250 * ms)
 		}
-		if d.w.Run(15 * time.Second); most > 2<<20 {
+		d.w.Run(15 * time.Second)
+		if most > 2<<20 {
 			t.Errorf("%d bytes waited on the link", most)
 		}
 		expect(t, "her last list", ada.guestLists[len(ada.guestLists)-1], 360)

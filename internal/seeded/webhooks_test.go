@@ -62,7 +62,8 @@ func (a *app) ServeHTTP(_ http.ResponseWriter, r *http.Request) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, notice := range m.Events {
-		if a.got = append(a.got, m.Room+":"+notice.Type); m.Room != "" {
+		a.got = append(a.got, m.Room+":"+notice.Type)
+		if m.Room != "" {
 			a.era = notice.Era
 		}
 	}

@@ -161,7 +161,8 @@ func (sw *Worker) step(o *simOwner, at time.Duration) {
 	if o.stepAt != at {
 		return
 	}
-	if o.stepAt = 0; !o.Step() {
+	o.stepAt = 0
+	if !o.Step() {
 		o.stepAt, sw.actors = -1, slice.Without(sw.actors, o)
 		return
 	}
@@ -178,7 +179,8 @@ func (sw *Worker) pass(i int) {
 	default:
 	}
 	rest, idle := l.Pass()
-	if sw.awake[i] = !idle; sw.awake[i] {
+	sw.awake[i] = !idle
+	if sw.awake[i] {
 		sw.w.after(rest+sw.w.upTo(6*ms), &sw.process, func() { sw.pass(i) })
 	}
 }
@@ -196,7 +198,8 @@ func (sw *Worker) dial(l *handoff.Link) {
 	tap := &handoffTap{simConn: near, rooms: map[uint32]string{}}
 	near.closed = l.Lost
 	listen(near, func(m *clusterpb.Handoff) {
-		if l.Receive(m); m.GetHandoffState() != nil {
+		l.Receive(m)
+		if m.GetHandoffState() != nil {
 			w.reach(handoffStateArrived, tap.rooms[m.Stream])
 		} else if m.GetPrecopy() != nil {
 			w.reach(precopyArrived, tap.rooms[m.Stream])
@@ -248,7 +251,8 @@ type handoffTap struct {
 func (c *handoffTap) Send(m proto.Message) {
 	request, _ := m.(*clusterpb.HandoffRequest)
 	later, _ := m.(*clusterpb.Handoff)
-	if request = cmp.Or(request, later.GetRequest()); request == nil {
+	request = cmp.Or(request, later.GetRequest())
+	if request == nil {
 		c.simConn.Send(m)
 		return
 	}

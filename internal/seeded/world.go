@@ -138,7 +138,8 @@ func (w *World) Run(length time.Duration) {
 		case p == nil:
 			h.run()
 		case p.cost > 0 || len(p.behind) > 0:
-			if p.behind = append(p.behind, h.run); len(p.behind) == 1 {
+			p.behind = append(p.behind, h.run)
+			if len(p.behind) == 1 {
 				w.workOff(p)
 			}
 		default:
@@ -156,7 +157,8 @@ func (p *process) do(run func()) {
 	case p.paused:
 		p.backlog = append(p.backlog, run)
 	default:
-		if run(); p.settle != nil {
+		run()
+		if p.settle != nil {
 			p.settle()
 		}
 	}
@@ -167,7 +169,8 @@ func (w *World) workOff(p *process) {
 	w.after(w.upTo(p.cost), nil, func() {
 		w.Seen["events in slow processes"]++
 		p.do(p.behind[0])
-		if p.behind = p.behind[1:]; len(p.behind) > 0 {
+		p.behind = p.behind[1:]
+		if len(p.behind) > 0 {
 			w.workOff(p)
 		}
 	})

@@ -82,7 +82,8 @@ func TestAnOwnerGoesOnUntilAGatewayReachesItsSuccessor(t *testing.T) {
 				zombie := r.Owner()
 				w.Rooms[1].trouble(w.Now + 16*second)
 				for _, g := range w.Gateways {
-					if g.only = zombie; gatewaysCutOff {
+					g.only = zombie
+					if gatewaysCutOff {
 						g.Isolate(16 * second)
 					}
 				}

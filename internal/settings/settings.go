@@ -195,7 +195,8 @@ func flagValue(node *yaml.Node, flag *kong.Flag) (any, error) {
 	case node.Kind == yaml.SequenceNode && flag.IsSlice():
 		var items []any
 		for _, item := range node.Content {
-			if item = resolve(item); item.Kind != yaml.ScalarNode {
+			item = resolve(item)
+			if item.Kind != yaml.ScalarNode {
 				return nil, errors.New("want a list of single values")
 			}
 			items = append(items, item.Value)

@@ -59,7 +59,8 @@ func (cs *calls) close(c *call) {
 func (cs *calls) redirect(leader *link.Conn, term uint64) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	if cs.leader = leader; leader == nil {
+	cs.leader = leader
+	if leader == nil {
 		return
 	}
 	cs.route.number, cs.route.term = cs.route.number+1, term
@@ -120,7 +121,8 @@ func (cs *calls) collect(from *link.Conn, part *clusterpb.ReplyPart) []byte {
 	if int(part.GetOffset()) != len(c.parts) {
 		return nil
 	}
-	if c.parts = append(c.parts, part.GetData()...); len(c.parts) < int(part.GetSize()) {
+	c.parts = append(c.parts, part.GetData()...)
+	if len(c.parts) < int(part.GetSize()) {
 		return nil
 	}
 	return c.parts

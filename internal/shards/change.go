@@ -45,7 +45,8 @@ func (l *listed) call(ctx context.Context, m *clusterpb.ToStore) error {
 	if err == nil && reply.GetObstacle() != "" {
 		err = errors.New(reply.GetObstacle())
 	}
-	if l.state = cmp.Or(reply.GetShard(), l.state); err != nil {
+	l.state = cmp.Or(reply.GetShard(), l.state)
+	if err != nil {
 		return fmt.Errorf("the shard at %s: %w", strings.Join(l.listing().GetAddresses(), ","), err)
 	}
 	return nil
@@ -107,7 +108,8 @@ func (c *change) dial(ctx context.Context, cfg Config) error {
 		if err != nil {
 			return err
 		}
-		if c.wanted = append(c.wanted, l); shardlist.Repeats(shardlist.Stores(listings(c.wanted))) {
+		c.wanted = append(c.wanted, l)
+		if shardlist.Repeats(shardlist.Stores(listings(c.wanted))) {
 			return fmt.Errorf("store %s is named twice", l.set.StoreID(0))
 		}
 	}

@@ -72,7 +72,8 @@ func (s *shard) askWhileInDoubt(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		if wait = s.untilDoubt(); wait > 0 {
+		wait = s.untilDoubt()
+		if wait > 0 {
 			turn = 0
 			continue
 		}

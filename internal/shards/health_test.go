@@ -47,16 +47,19 @@ func TestOnlyTheNodesWordEndsAQuorum(t *testing.T) {
 		result := s.call(t.Context())
 
 		keepAlive(follower, &clusterpb.NodeState{HasQuorum: true}, 10*time.Second)
-		if s.expectHealth(Slow); len(result) > 0 {
+		s.expectHealth(Slow)
+		if len(result) > 0 {
 			t.Fatalf("a slow call ended with %v", <-result)
 		}
 		keepAlive(follower, &clusterpb.NodeState{}, 250*time.Millisecond)
-		if s.expectHealth(NoQuorum); len(result) == 0 || !errors.Is(<-result, ErrNoQuorum) {
+		s.expectHealth(NoQuorum)
+		if len(result) == 0 || !errors.Is(<-result, ErrNoQuorum) {
 			t.Fatal("the call was not refused for the quorum")
 		}
 		keepAlive(follower, &clusterpb.NodeState{HasQuorum: true}, 250*time.Millisecond)
 		time.Sleep(500 * time.Millisecond)
-		if s.expectHealth(Unreachable); !errors.Is(<-s.call(t.Context()), ErrUnreachable) {
+		s.expectHealth(Unreachable)
+		if !errors.Is(<-s.call(t.Context()), ErrUnreachable) {
 			t.Fatal("silence was not told from a lost quorum")
 		}
 	})
@@ -79,7 +82,8 @@ func TestAFollowerIsAskedOftenOnlyWhileTheLeaderIsOverdue(t *testing.T) {
 			t.Errorf("in 10 s the follower was asked %d times, and dialled %d times", asked, len(s.links[1]))
 		}
 		for range 300 {
-			if time.Sleep(10 * time.Millisecond); !s.Available(0) {
+			time.Sleep(10 * time.Millisecond)
+			if !s.Available(0) {
 				t.Fatal("the follower's word lapsed")
 			}
 		}
@@ -92,7 +96,8 @@ func TestAFollowerCarriesTheLinkOnlyWhileTheLeaderCommitsUnheard(t *testing.T) {
 		leader, follower := s.accept(0), s.accept(1)
 		leaderHeartbeat(leader, 1)
 		s.expect("leader")
-		if keepAlive(follower, &clusterpb.NodeState{HasQuorum: true, FollowedUs: 100_000}, time.Second); len(s.links[1]) > 0 {
+		keepAlive(follower, &clusterpb.NodeState{HasQuorum: true, FollowedUs: 100_000}, time.Second)
+		if len(s.links[1]) > 0 {
 			t.Fatal("a leader that has stopped committing was sought")
 		}
 
@@ -100,7 +105,8 @@ func TestAFollowerCarriesTheLinkOnlyWhileTheLeaderCommitsUnheard(t *testing.T) {
 		follower.Send(&clusterpb.FromStore{Node: &clusterpb.NodeState{HasQuorum: true, FollowedUs: 1_000_000}})
 		time.Sleep(10 * time.Millisecond)
 		leaderHeartbeat(leader, 1)
-		if time.Sleep(500 * time.Millisecond); len(s.links[1]) > 0 {
+		time.Sleep(500 * time.Millisecond)
+		if len(s.links[1]) > 0 {
 			t.Fatal("a leader that was only unread was sought")
 		}
 
@@ -141,10 +147,12 @@ func TestALeaderIsSoughtThoughTheOneBeforeItStillAnswers(t *testing.T) {
 		chatter(0)
 		follower.Send(&clusterpb.FromStore{Node: &clusterpb.NodeState{HasQuorum: true, FollowedUs: 1_000_000}})
 		time.Sleep(time.Millisecond)
-		if chatter(0); len(s.links[0])+len(s.links[1]) > 0 {
+		chatter(0)
+		if len(s.links[0])+len(s.links[1]) > 0 {
 			t.Fatal("a leader that answers was sought")
 		}
-		if chatter(1_000_000); len(s.links[0]) == 0 {
+		chatter(1_000_000)
+		if len(s.links[0]) == 0 {
 			t.Error("the new leader is not sought")
 		}
 	})
@@ -175,11 +183,13 @@ func TestARefusedSetHoldsNoLinkUntilItIsAccepted(t *testing.T) {
 			t.Errorf("a call got %v", err)
 		}
 		again := s.accept(0)
-		if synctest.Wait(); s.Refusal() == nil {
+		synctest.Wait()
+		if s.Refusal() == nil {
 			t.Error("a mere link ended the refusal")
 		}
 		leaderHeartbeat(again, 1)
-		if s.expect("leader"); s.Refusal() != nil {
+		s.expect("leader")
+		if s.Refusal() != nil {
 			t.Error(s.Refusal())
 		}
 	})

@@ -53,10 +53,12 @@ func (h *heartbeats) send(conn *link.Conn, m *clusterpb.ToStore, follower bool) 
 		m.GetHeartbeat().NextMs = uint32(rareWithin.Milliseconds())
 	}
 	// A node that was not told to wait longer must be told before any is left out.
-	if h.last, h.conn, h.at = m.GetHeartbeat(), conn, time.Now(); h.last.GetNextMs() == 0 {
+	h.last, h.conn, h.at = m.GetHeartbeat(), conn, time.Now()
+	if h.last.GetNextMs() == 0 {
 		h.at = time.Time{}
 	}
-	if conn.Send(m); h.pinged {
+	conn.Send(m)
+	if h.pinged {
 		h.pinged = false
 		conn.Hurry()
 	}

@@ -63,7 +63,8 @@ func (i *identity) take(id storeid.ID) {
 // While it is open which store is right, check waits a little for other nodes to settle that. Closing
 // the link at once would make the right store take a worker for dead.
 func (i *identity) check(ctx context.Context, address string, said answer) error {
-	if i.note(address, said); said.store == 0 {
+	i.note(address, said)
+	if said.store == 0 {
 		return nil
 	}
 	if i.get() == 0 {
@@ -97,7 +98,8 @@ func (i *identity) note(address string, said answer) {
 			i.take(a.store)
 		}
 	}
-	if i.met = i.met || said.store != 0 && said.store == i.get(); i.met || !i.mostAreNamed() {
+	i.met = i.met || said.store != 0 && said.store == i.get()
+	if i.met || !i.mostAreNamed() {
 		i.refusal.Store(nil)
 	}
 }

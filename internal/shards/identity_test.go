@@ -61,11 +61,14 @@ func (m *machine) serve(conn *link.Conn) {
 		}
 		if n.refuses {
 			conn.Send(&clusterpb.FromStore{Node: state, RefusesProcess: true, Kind: &clusterpb.FromStore_Refusal{Refusal: "wrong list"}})
-		} else if conn.Send(&clusterpb.FromStore{Node: state}); n.term != 0 {
-			list := &logpb.ShardList{Version: 1, Shards: []*logpb.ShardList_Shard{{Store: uint64(n.store)}}}
-			conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_ShardList{ShardList: list}})
-			beat := &clusterpb.LeaderHeartbeat{Store: uint64(n.store), Term: n.term, ListVersion: 1}
-			conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_LeaderHeartbeat{LeaderHeartbeat: beat}})
+		} else {
+			conn.Send(&clusterpb.FromStore{Node: state})
+			if n.term != 0 {
+				list := &logpb.ShardList{Version: 1, Shards: []*logpb.ShardList_Shard{{Store: uint64(n.store)}}}
+				conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_ShardList{ShardList: list}})
+				beat := &clusterpb.LeaderHeartbeat{Store: uint64(n.store), Term: n.term, ListVersion: 1}
+				conn.Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_LeaderHeartbeat{LeaderHeartbeat: beat}})
+			}
 		}
 		select {
 		case <-conn.Done():
@@ -92,7 +95,8 @@ func (s *script) follow(id storeid.ID, machines ...*machine) *follower {
 	}
 	dialled := make(chan struct{})
 	cfg.OnLeader = func(int) {
-		if <-dialled; f.shard(0).term == ownTerm {
+		<-dialled
+		if f.shard(0).term == ownTerm {
 			f.led.Store(true)
 		} else {
 			f.misled.Store(true)
@@ -140,7 +144,8 @@ func TestAnotherStoreAtAStaleAddressIsNotFollowed(t *testing.T) {
 		f.expect(t, false)
 		m[0].runs.Store(&storeNode{store: otherStore})
 		m[1].runs.Store(&storeNode{store: otherStore})
-		if f.expect(t, false); f.Refusal() != nil || m[2].heartbeats.Load() > 0 {
+		f.expect(t, false)
+		if f.Refusal() != nil || m[2].heartbeats.Load() > 0 {
 			t.Errorf("the refusal is %v, and the other store has had %d heartbeats", f.Refusal(), m[2].heartbeats.Load())
 		}
 		m[0].runs.Store(&storeNode{store: ownStore, term: ownTerm})
@@ -153,7 +158,8 @@ func TestAProcessThatStartsInAnOutageWaitsForItsOwnStore(t *testing.T) {
 		m := s.machines(3)
 		m[2].runs.Store(&storeNode{store: otherStore, term: otherTerm})
 		f := s.follow(id, m...)
-		if f.expect(t, false); f.Refusal() != nil || m[2].heartbeats.Load() > 0 {
+		f.expect(t, false)
+		if f.Refusal() != nil || m[2].heartbeats.Load() > 0 {
 			t.Errorf("the refusal is %v, and the other store has had %d heartbeats", f.Refusal(), m[2].heartbeats.Load())
 		}
 		m[0].runs.Store(&storeNode{store: ownStore, term: ownTerm})
@@ -178,7 +184,8 @@ func TestAnotherStoresRefusalIsNotBelieved(t *testing.T) {
 		m := s.machines(3)
 		m[2].runs.Store(&storeNode{store: otherStore, refuses: true})
 		f := s.follow(id, m...)
-		if f.expect(t, false); f.Refusal() != nil {
+		f.expect(t, false)
+		if f.Refusal() != nil {
 			t.Fatal(f.Refusal())
 		}
 	})
@@ -189,7 +196,8 @@ func TestWithoutAnIDOneNodeWillDoIfItListsMostOfTheAddresses(t *testing.T) {
 		m := s.machines(3)
 		m[0].runs.Store(&storeNode{store: ownStore, term: ownTerm, lists: m[1:]})
 		f := s.follow(0, m...)
-		if f.expect(t, true); f.StoreID(0) != ownStore {
+		f.expect(t, true)
+		if f.StoreID(0) != ownStore {
 			t.Errorf("it takes the store for %s", f.StoreID(0))
 		}
 	})
@@ -202,7 +210,8 @@ func TestSettingsThatNameNoRunningStoreAreRefusedWithTheReason(t *testing.T) {
 			m[0].runs.Store(&storeNode{store: ownStore, term: otherTerm})
 			m[1].runs.Store(&storeNode{store: otherStore, term: otherTerm})
 			f := s.follow(id, m...)
-			if f.expect(t, false); !errors.Is(f.Refusal(), ErrRefused) || !strings.Contains(f.Refusal().Error(), want) {
+			f.expect(t, false)
+			if !errors.Is(f.Refusal(), ErrRefused) || !strings.Contains(f.Refusal().Error(), want) {
 				t.Errorf("the refusal is %v", f.Refusal())
 			}
 			for _, machine := range m {

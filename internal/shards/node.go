@@ -84,7 +84,8 @@ func (n *node) keep(ctx context.Context) {
 			go n.read(ctx, conn, said, false)
 			n.shard.awaitQuiet(ctx, conn)
 		} else if ctx.Err() == nil {
-			if n.shard.roster.dialled(n, false); errors.Is(err, errOtherStore) {
+			n.shard.roster.dialled(n, false)
+			if errors.Is(err, errOtherStore) {
 				redial = otherStoreRedial
 			} else {
 				n.shard.identity.note(n.address, answer{})

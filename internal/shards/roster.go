@@ -62,7 +62,8 @@ func (r *roster) hear(from *node, state *clusterpb.NodeState) {
 func (r *roster) dialled(n *node, reached bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if n.failing = !reached; reached {
+	n.failing = !reached
+	if reached {
 		return
 	}
 	n.others = nil

@@ -26,7 +26,8 @@ func TestANodeIsLearntOnlyIfTheFlagsLackIt(t *testing.T) {
 			synctest.Wait()
 		}
 		first, b := s.accept(0), &clusterpb.NodeAddress{Name: "b", Address: listener.Addr().String()}
-		if tell(first, "a", b); len(links) > 0 {
+		tell(first, "a", b)
+		if len(links) > 0 {
 			t.Fatal("the flags' second node may be b, under another address")
 		}
 
@@ -146,7 +147,8 @@ func TestALearntAddressIsKeptWhileNobodyKnowsBetter(t *testing.T) {
 				m := newMove(t, s)
 				m.tell(true, "b", m.old)
 				m.tell(true, "b", down)
-				if wait(m); !m.dials(down) {
+				wait(m)
+				if !m.dials(down) {
 					t.Error("the only address that b has is forgotten")
 				}
 			})
@@ -169,7 +171,8 @@ func TestANodeIsNotDroppedOnItsOwnWord(t *testing.T) {
 				go m.turnAway(0)
 				time.Sleep(10 * time.Second)
 				b := r.nodes()[slices.IndexFunc(r.nodes(), func(n *node) bool { return n.address == address })]
-				if b.hear(&clusterpb.NodeState{Name: "b", HasQuorum: true, Others: []*clusterpb.NodeAddress{{Name: "a", Address: r.given[0].address}}}); !m.dials(address) {
+				b.hear(&clusterpb.NodeState{Name: "b", HasQuorum: true, Others: []*clusterpb.NodeAddress{{Name: "a", Address: r.given[0].address}}})
+				if !m.dials(address) {
 					t.Error("the only node within reach is dropped")
 				}
 			})
@@ -190,7 +193,8 @@ func shrink(t *testing.T, s *script) (m *move, removed string, stop func()) {
 		}
 		conn.Close()
 	})
-	if m.list(true, b, c); !m.dials(c.Address) {
+	m.list(true, b, c)
+	if !m.dials(c.Address) {
 		t.Fatal("c is not learnt")
 	}
 	m.tell(true, "d", m.fresh)
@@ -216,7 +220,8 @@ func TestARemovedNodeIsBelievedOnceItHasAQuorum(t *testing.T) {
 		m.first.Close()
 		go m.turnAway(0)
 		m.freshSays.Store(&clusterpb.NodeState{Name: "c", HasQuorum: true, Others: []*clusterpb.NodeAddress{{Name: "d", Address: next}}})
-		if time.Sleep(2 * time.Second); !m.dials(next) {
+		time.Sleep(2 * time.Second)
+		if !m.dials(next) {
 			t.Error("the store's new node is not dialled")
 		}
 	})
@@ -226,7 +231,8 @@ func TestALearntAddressThatTheStoreHasLeftIsDialledNoMore(t *testing.T) {
 	play(t, func(t *testing.T, s *script) {
 		m, learnt, stop := shrink(t, s)
 		stop()
-		if m.stay(10 * time.Second); m.dials(learnt) {
+		m.stay(10 * time.Second)
+		if m.dials(learnt) {
 			t.Error("an address that the store has left is dialled 10 s after its node stopped")
 		}
 	})
@@ -241,7 +247,8 @@ func TestANewNodeIsLearntUnderTheNameThatARenamedOneHad(t *testing.T) {
 		m.freshSays.Store(&clusterpb.NodeState{Name: "c"})
 		m.tell(true, "c", m.fresh)
 		const added = "192.0.2.1:7000"
-		if m.list(true, &clusterpb.NodeAddress{Name: "c", Address: m.fresh}, &clusterpb.NodeAddress{Name: "b", Address: added}); !m.dials(added) || !m.dials(m.fresh) {
+		m.list(true, &clusterpb.NodeAddress{Name: "c", Address: m.fresh}, &clusterpb.NodeAddress{Name: "b", Address: added})
+		if !m.dials(added) || !m.dials(m.fresh) {
 			t.Errorf("the new b is dialled: %t, and the renamed one: %t", m.dials(added), m.dials(m.fresh))
 		}
 	})

@@ -123,13 +123,15 @@ func (s *Set) Ask(ctx context.Context, m *clusterpb.ToStore) (_ *clusterpb.Reply
 		reply, answered, err := shardlist.Search(s.layoutOf(list).Chain(room), list.GetVersion(), func(shard int, c *clusterpb.Clearance) (*clusterpb.Reply, error) {
 			return s.Call(ctx, shard, &clusterpb.ToStore{Kind: m.GetKind(), Clearance: c})
 		})
-		if shard = answered; reply.GetFailure() != clusterpb.Reply_FAILURE_WRONG_SHARD {
+		shard = answered
+		if reply.GetFailure() != clusterpb.Reply_FAILURE_WRONG_SHARD {
 			if err == nil && reply.GetFailure() == clusterpb.Reply_FAILURE_UNSPECIFIED {
 				s.confirmPassedOn(room, shard)
 			}
 			return reply, shard, err
 		}
-		if pause(ctx, recheckEvery); ctx.Err() != nil {
+		pause(ctx, recheckEvery)
+		if ctx.Err() != nil {
 			return nil, shard, ctx.Err()
 		}
 	}

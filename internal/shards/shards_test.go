@@ -195,7 +195,8 @@ func TestAWorkerWritesAsTheLeaderAsksAndSparesFollowers(t *testing.T) {
 						conn.Send(&clusterpb.FromStore{})
 					}
 					if beat := m.GetHeartbeat(); beat != nil {
-						if heartbeats[i].Add(1); !due.IsZero() && time.Now().After(due) {
+						heartbeats[i].Add(1)
+						if !due.IsZero() && time.Now().After(due) {
 							t.Errorf("a heartbeat came %v later than the one before it said", time.Since(due))
 						}
 						due = time.Now().Add(time.Duration(max(beat.GetNextMs(), 225)) * time.Millisecond)
@@ -213,7 +214,8 @@ func TestAWorkerWritesAsTheLeaderAsksAndSparesFollowers(t *testing.T) {
 				if tick%200 == 0 && gapUs > 0 {
 					conns[0].Send(&clusterpb.FromStore{Kind: &clusterpb.FromStore_LeaderHeartbeat{LeaderHeartbeat: &clusterpb.LeaderHeartbeat{Term: 1, WriteGapUs: gapUs}}})
 				}
-				if time.Sleep(time.Millisecond); tick%200 == 0 {
+				time.Sleep(time.Millisecond)
+				if tick%200 == 0 {
 					s.Broadcast(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Heartbeat{Heartbeat: &clusterpb.Heartbeat{Observers: observers}}})
 				}
 				s.Send(0, &clusterpb.ToStore{})

@@ -208,7 +208,8 @@ func TestFaultsOfAHostThatIsStartedAgain(t *testing.T) {
 		}
 	})
 	report := sim.Run(t.Context(), cfg)
-	if passed(t, report); report.LogsAudited != 4 || report.ChangesRefused == 0 {
+	passed(t, report)
+	if report.LogsAudited != 4 || report.ChangesRefused == 0 {
 		t.Errorf("%d of 4 logs were read back, and %d changes were refused in the outage", report.LogsAudited, report.ChangesRefused)
 	}
 }

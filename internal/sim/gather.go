@@ -121,7 +121,8 @@ func accept(ctx context.Context, cfg Config, listener net.Listener) (*member, er
 			m.index, m.dispensable = id.Host, cfg.loses(id.Host)
 			return m, nil
 		}
-		if _ = conn.Close(); err == nil {
+		_ = conn.Close()
+		if err == nil {
 			return nil, fmt.Errorf("host %d was given another scenario, host list or first port", id.Host)
 		}
 		cfg.tell("turned away %s: %v", conn.RemoteAddr(), err)

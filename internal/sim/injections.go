@@ -58,7 +58,8 @@ func (d *injector) add(index int, at time.Duration) {
 	}
 	d.open(index, names, at)
 	d.running.Go(func() {
-		if ready.Wait(); fault.Target.Role == scenario.Gateway && d.playing.Err() == nil {
+		ready.Wait()
+		if fault.Target.Role == scenario.Gateway && d.playing.Err() == nil {
 			_ = d.all("GatewaysReady") // An error has ended the run.
 		}
 	})
@@ -82,7 +83,8 @@ func (d *injector) enter(index int, name string, at time.Duration) *injection {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.injections, d.last = append(d.injections, b), max(d.last, at)
-	if d.reserved[name] = false; b.fault.Do.Planned() {
+	d.reserved[name] = false
+	if b.fault.Do.Planned() {
 		d.draining[name] = true
 	} else {
 		d.down[name]++
@@ -104,7 +106,8 @@ func (d *injector) follow(b *injection) {
 		return at != check.Never
 	}
 	gone := reaches(share.Gone, func(at time.Duration) {
-		if b.gone = at; b.fault.Do.Planned() {
+		b.gone = at
+		if b.fault.Do.Planned() {
 			d.draining[name], b.overtaken = false, at == check.Never
 			d.down[name] += rank(!b.overtaken)
 		}

@@ -158,7 +158,8 @@ func (d *injector) apply(index int, names []string, at time.Duration) {
 	}
 	for pending := names; len(pending) > 0 && d.playing.Err() == nil; {
 		var wave []string
-		if wave, pending = d.nextWave(pending, fault.Wave); len(wave) == 0 {
+		wave, pending = d.nextWave(pending, fault.Wave)
+		if len(wave) == 0 {
 			share.Sleep(d.playing, pollEvery)
 			continue
 		}

@@ -54,12 +54,14 @@ func (d *injector) watchHost(index int) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, b := range injections {
-		if b.gone = going.To; back {
+		b.gone = going.To
+		if back {
 			b.returning, b.ready = returning.From, returning.To
 			d.down[b.process.Name]--
 		}
 	}
-	if host.lost.Store(!back); back {
+	host.lost.Store(!back)
+	if back {
 		d.note(returning.To, "host %d is back", host.index)
 	}
 }

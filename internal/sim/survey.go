@@ -109,7 +109,8 @@ func (d *injector) count(role cluster.Role, census load.Census) (people, largest
 		gateways[p.URL()], people[p.Name] = p.Name, census.Gateways[p.URL()]
 	}
 	book := func(name string, size int) {
-		if largest[name] = max(largest[name], size); role != cluster.Gateway {
+		largest[name] = max(largest[name], size)
+		if role != cluster.Gateway {
 			people[name] += size
 		}
 	}
@@ -140,7 +141,8 @@ func (d *injector) await(index int, s survey) []string {
 		s.shards = d.inspect(target.Which == scenario.Successor, time.Second)
 		d.mu.Lock()
 		names, settled := d.pick(index, s)
-		if settled = settled || len(names) > 0 && time.Since(began) > electionLimit; settled {
+		settled = settled || len(names) > 0 && time.Since(began) > electionLimit
+		if settled {
 			d.reserve(index, names, s)
 		}
 		d.mu.Unlock()

@@ -43,7 +43,8 @@ func choose(target scenario.Target, live []candidate, size int, random *rand.Ran
 		keep(func(c candidate) bool { return c.shard == 0 })
 	}
 	if needsLeader(target) {
-		if settled = slices.ContainsFunc(live, leads); !quorate {
+		settled = slices.ContainsFunc(live, leads)
+		if !quorate {
 			keep(leads)
 		}
 	}

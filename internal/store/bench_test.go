@@ -202,7 +202,8 @@ func BenchmarkPeak(b *testing.B) {
 	for time.Since(before.at) < *benchFor {
 		time.Sleep(min(*benchFor/8, time.Minute))
 		waits := takeWaits(workers...)
-		if all.add(waits...); len(waits) == 0 {
+		all.add(waits...)
+		if len(waits) == 0 {
 			b.Fatal("nothing is acknowledged any more; the disk needs space for three logs")
 		}
 		recent := new(tally).add(waits...)

@@ -28,7 +28,8 @@ func TestWallClockCountsOnlyIfNobodyKeptTheTime(t *testing.T) {
 			clock.raise(time.Now(), time.Now().UnixMicro()+c.last)
 			clock.live = c.live
 			time.AfterFunc(redialWait/2, func() {
-				if clock.remember(time.Now(), 0); c.kept {
+				clock.remember(time.Now(), 0)
+				if c.kept {
 					clock.remember(time.Now(), time.Now().UnixMicro()+c.peer)
 				}
 			})

@@ -68,7 +68,8 @@ func (m *meeting) timeNewLeader(b *testing.B, name string, fault, mend func(*clu
 	for time.Since(began) < 2*time.Second {
 		time.Sleep(50 * time.Millisecond)
 		waits := new(tally).add(takeWaits(m.workers...)...)
-		if longest = max(longest, waits.quantile(1)); waits.total == 0 || waits.quantile(0.99) > 50 {
+		longest = max(longest, waits.quantile(1))
+		if waits.total == 0 || waits.quantile(0.99) > 50 {
 			calm = time.Since(began)
 		}
 		if !m.gateway.Available(0) {

@@ -187,7 +187,8 @@ func TestANodeThatLoadsTheRoomsAgainIsUnready(t *testing.T) {
 	var ready []bool
 	r.cfg.beforeLoad = func(r *replica) { ready = append(ready, r.ready.Load()) }
 	must(r.catchUp(t.Context()))
-	if ready = append(ready, r.ready.Load()); !slices.Equal(ready, []bool{false, true}) {
+	ready = append(ready, r.ready.Load())
+	if !slices.Equal(ready, []bool{false, true}) {
 		t.Errorf("during and after the load, ready was %v", ready)
 	}
 }

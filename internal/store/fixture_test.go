@@ -88,7 +88,8 @@ func checkStored(t *testing.T, node *localNode, archived byte) {
 	formats, table := map[byte]bool{}, roomlog.NewTable()
 	for batch := must(r.batchlog.Next()); batch != nil; batch = must(r.batchlog.Next()) {
 		check(table.Apply(batch))
-		if formats[batch[0]] = true; batch[0] == compressed {
+		formats[batch[0]] = true
+		if batch[0] == compressed {
 			batch = must(s2.Decode(nil, batch[1:]))
 		}
 		if format := batch[0]; format > lastReleased || format == lastReleased && batch[1] != version.Previous {
@@ -136,7 +137,8 @@ func (s *shard) savedRooms() *clusterpb.Shard {
 	all := new(clusterpb.Shard)
 	for from := uint32(0); ; {
 		part := s.call(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Inspect{Inspect: &clusterpb.Inspect{SavedFrom: new(from)}}}).GetShard()
-		if all.Saved, from = append(all.Saved, part.GetSaved()...), part.GetSavedNext(); from == 0 {
+		all.Saved, from = append(all.Saved, part.GetSaved()...), part.GetSavedNext()
+		if from == 0 {
 			return all
 		}
 	}

@@ -160,7 +160,8 @@ func (n *localNode) start(t testing.TB) {
 	n.crashing.Store(false)
 	cfg.Member.BeforeWrite = func() { time.Sleep(time.Duration(n.diskDelay.Load())) }
 	cfg.beforeLoad = func(r *replica) {
-		if n.replica.Store(r); beforeLoad != nil {
+		n.replica.Store(r)
+		if beforeLoad != nil {
 			beforeLoad(r)
 		}
 	}

@@ -22,7 +22,8 @@ func TestALateCopyOfACallDoesNothing(t *testing.T) {
 	next := func(wanted func(*clusterpb.FromStore) bool) *clusterpb.FromStore {
 		for {
 			m := &clusterpb.FromStore{}
-			if check(conn.Receive(m)); wanted(m) {
+			check(conn.Receive(m))
+			if wanted(m) {
 				return m
 			}
 		}

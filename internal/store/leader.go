@@ -168,7 +168,8 @@ func (l *leader) fence(ctx context.Context) error {
 		}
 		cfg.Store, cfg.History = l.member.History()
 		cfg.Kept = progressOf(l.table.Header().Era, l.member.Kept())
-		if l.term = lead.New(now, l.table, cfg); restarted {
+		l.term = lead.New(now, l.table, cfg)
+		if restarted {
 			l.term.Placer.Guard(now)
 		}
 		l.number, l.writeGap = l.progress(), newWriteGap(now, l.table.OwnerCount())
@@ -233,7 +234,8 @@ func (l *leader) startRound(writer *batchlog.Writer) {
 // takeRequests gives the round every call that waits, and as many writes as fit.
 func (l *leader) takeRequests() {
 	// If writes are left over, the queue may hold more, and will not signal again.
-	if l.asked = !l.handleWrites(); !l.asked {
+	l.asked = !l.handleWrites()
+	if !l.asked {
 		l.writes = l.links.writes.take()
 		l.handleWrites()
 	}
@@ -283,7 +285,8 @@ func (l *leader) finish(result batchlog.Result) error {
 	l.announceChanges(before)
 	committed := time.Now()
 	report := l.term.Conclude(l.clock.at(committed))
-	if l.writeGap.note(report.Writers, committed.Sub(flight.began)); flight.heartbeat {
+	l.writeGap.note(report.Writers, committed.Sub(flight.began))
+	if flight.heartbeat {
 		l.sendHeartbeat()
 		l.tendSpace()
 		l.term.TellStandings()

@@ -159,21 +159,24 @@ func (l *links) read(p *peer) error {
 		case *clusterpb.ToStore_Hello:
 			allowed = false
 		case *clusterpb.ToStore_Heartbeat:
-			if allowed = role == credentials.Worker; allowed {
+			allowed = role == credentials.Worker
+			if allowed {
 				l.observer.heard(p.Hello.GetWorker().GetId(), kind.Heartbeat)
 				l.peers.reply(p, l.clock.at(time.Now()), replyWait)
 				replyWait = 0
 				continue
 			}
 		case *clusterpb.ToStore_Silence:
-			if allowed = role == credentials.Worker; allowed {
+			allowed = role == credentials.Worker
+			if allowed {
 				l.observer.silence(p.Hello.GetWorker().GetId(), kind.Silence)
 				continue
 			}
 		case *clusterpb.ToStore_Append, *clusterpb.ToStore_Snapshot, *clusterpb.ToStore_Release:
 			queue, allowed = &l.writes, role == credentials.Worker
 		case *clusterpb.ToStore_SuspicionReport:
-			if allowed = role == credentials.Store; allowed {
+			allowed = role == credentials.Store
+			if allowed {
 				l.observer.reported(p.Hello.GetNode(), kind.SuspicionReport)
 				continue
 			}

@@ -33,7 +33,8 @@ func TestWorkerLeftUnreadOnANewLinkIsNotLost(t *testing.T) {
 		if lostWithin(5 * time.Second) {
 			t.Error("it was lost while the queue was full")
 		}
-		if l.writes.take(); !lostWithin(time.Second) {
+		l.writes.take()
+		if !lostWithin(time.Second) {
 			t.Error("its own silence did not count")
 		}
 	})

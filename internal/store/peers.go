@@ -122,7 +122,8 @@ func (ps *peers) keepAlive(state *clusterpb.NodeState, changed bool) {
 func (ps *peers) heartbeat(beat *clusterpb.LeaderHeartbeat) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	if ps.beat = beat; beat == nil {
+	ps.beat = beat
+	if beat == nil {
 		return
 	}
 	list := sync.OnceValue(func() *logpb.ShardList { return ps.header.Load().List() })

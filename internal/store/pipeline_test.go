@@ -100,7 +100,8 @@ func TestAClaimFindsAPlaceInAPipelineThatWritesHaveFilled(t *testing.T) {
 		if !p.full(false) || p.full(true) {
 			t.Errorf("with %d bytes in %d commits", p.bytes, len(p.flights))
 		}
-		if p.pop(time.Now()); p.full(false) {
+		p.pop(time.Now())
+		if p.full(false) {
 			t.Error("a commit that ended kept its place")
 		}
 	}

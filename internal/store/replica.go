@@ -99,7 +99,8 @@ func (r *replica) load(ctx context.Context) error {
 // takeHeadStart returns the node's, and moves the batch log past it. It returns no table unless that is part of the present log.
 func (r *replica) takeHeadStart() loaded {
 	h := r.headStart
-	if r.headStart = nil; h == nil {
+	r.headStart = nil
+	if h == nil {
 		return loaded{}
 	}
 	if h.trimmed > r.batchlog.Trimmed() || !r.batchlog.Has(h.through) {

@@ -76,11 +76,13 @@ func TestACrashJustAfterAllWorkersStalledWaitsOnlyForAGateway(t *testing.T) {
 			time.Sleep(200 * time.Millisecond)
 		}
 		workers[0].kill()
-		if time.Sleep(time.Second); held(workers[1]) == 4 {
+		time.Sleep(time.Second)
+		if held(workers[1]) == 4 {
 			t.Fatal("a closed link alone was believed")
 		}
 		go s.reportLost(workers[0])
-		if time.Sleep(placement.RestEvery); held(workers[1]) != 4 {
+		time.Sleep(placement.RestEvery)
+		if held(workers[1]) != 4 {
 			t.Error("the gateway's word did not move the rooms")
 		}
 	})
@@ -104,7 +106,8 @@ func checkSlowLeader(t *testing.T, s *virtualShard, delay time.Duration, handsOv
 	workers, slow, era := s.populate(2, 4), s.leader(), s.inspect().GetEra()
 	stop := keepChanging(t.Context(), workers...)
 	slow.setDiskDelay(delay)
-	if time.Sleep(2 * time.Second); handsOver {
+	time.Sleep(2 * time.Second)
+	if handsOver {
 		s.await("another leader", func() bool { return s.leader() != slow })
 	}
 	waits := new(tally).add(takeWaits(workers...)...)

@@ -44,7 +44,8 @@ func TestTheLogKeepsWithinSmallDisks(t *testing.T) {
 	for i := range diskSize / snapshotSize {
 		m.workers[0].snapshot(i, noise(snapshotSize))
 		m.inspect()
-		if time.Sleep(10 * time.Millisecond); i == 600 {
+		time.Sleep(10 * time.Millisecond)
+		if i == 600 {
 			m.kill(nodes[2])
 			check(nodes[2].Restart(t.Context()))
 		}

@@ -28,7 +28,8 @@ func (h *hunger) judge(now time.Time, share float64, leading bool) (told float64
 	case !leading && now.Sub(h.ledStarved) < starvedMemory:
 		return 1, false
 	case leading && share >= member.Starved:
-		if h.ledStarved, leave = now, !now.Before(h.nextTry); leave {
+		h.ledStarved, leave = now, !now.Before(h.nextTry)
+		if leave {
 			h.nextTry = now.Add(handOverEvery)
 		}
 	}
@@ -49,7 +50,8 @@ func (r *replica) avoidStarving(ctx context.Context) {
 		var share float64
 		share, due = meter.Woke(due, time.Now())
 		told, leave := h.judge(time.Now(), share, r.leading())
-		if r.member.SetStarvation(told); leave {
+		r.member.SetStarvation(told)
+		if leave {
 			if r.member.HandOverToFitter(ctx) {
 				slog.Warn("this node's machine is short of CPU, so it has handed over", "share", share)
 			}

@@ -93,7 +93,8 @@ func upgradeWithMostCopiesDamaged(t *testing.T, damage func(data string)) {
 	archive := firstRelease(t)
 	s, nodes := planLocal(t, 3, time.Minute)
 	for name, n := range nodes {
-		if unpack(archive, n.cfg.Member.Data); name != "s3" {
+		unpack(archive, n.cfg.Member.Data)
+		if name != "s3" {
 			damage(n.cfg.Member.Data)
 		}
 	}

@@ -44,7 +44,8 @@ type watchdog struct {
 
 // tick reports whether the node should hand over now.
 func (w *watchdog) tick(seen progress) bool {
-	if w.age++; w.age > gapMemory {
+	w.age++
+	if w.age > gapMemory {
 		w.longest = 0
 	}
 	switch {
@@ -64,7 +65,8 @@ func (w *watchdog) tick(seen progress) bool {
 		w.led = 0
 		return false
 	}
-	if w.led++; w.led < w.patience(seen) {
+	w.led++
+	if w.led < w.patience(seen) {
 		return false
 	}
 	w.led = 0

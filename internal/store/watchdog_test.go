@@ -34,7 +34,8 @@ func TestWatchdogDeposesOnlyALeaderThatIsStuck(t *testing.T) {
 				if s.gap != 0 && tick%s.gap == 0 {
 					batches++
 				}
-				if s.seen.batches = batches; dog.tick(s.seen) {
+				s.seen.batches = batches
+				if dog.tick(s.seen) {
 					at = tick + 1000*(len(c.spans)-1-i)
 				}
 			}

@@ -103,7 +103,8 @@ func (p *Poller) run(ctx context.Context) {
 			time.Sleep(every - time.Since(began))
 		default: // Input after a lull mostly comes alone, and another look would be a wake-up for nothing.
 			p.alarm.wait()
-			if lull = time.Since(began) > 2*every; count > 0 {
+			lull = time.Since(began) > 2*every
+			if count > 0 {
 				time.Sleep(every - time.Since(began))
 			}
 		}
@@ -119,7 +120,8 @@ func (p *Poller) allowAccepts(now time.Time) {
 	allowed := cap(p.accepts)
 	if max(p.delay(Urgent, now), p.delay(Prompt, now)) > onTime {
 		// A starved process may come here less often than it should accept.
-		if allowed = min(int(now.Sub(p.granted)/acceptAtLeastEvery), acceptsPerCore); allowed <= 0 {
+		allowed = min(int(now.Sub(p.granted)/acceptAtLeastEvery), acceptsPerCore)
+		if allowed <= 0 {
 			return
 		}
 	}

@@ -46,7 +46,8 @@ type line struct {
 }
 
 func (l *line) push(j *job) {
-	if j.previous, j.next = l.last, nil; l.last == nil {
+	j.previous, j.next = l.last, nil
+	if l.last == nil {
 		l.first = j
 	} else {
 		l.last.next = j
@@ -80,7 +81,8 @@ func (q *queue) add(j *job, priority Priority) {
 	if j.wanted && !j.running {
 		q.dequeue(j)
 	}
-	if j.wanted, j.priority = true, priority; j.running {
+	j.wanted, j.priority = true, priority
+	if j.running {
 		return
 	}
 	q.enqueue(j)
@@ -116,7 +118,8 @@ func (q *queue) runInline(add func()) {
 		q.runners++
 	}
 	q.mu.Unlock()
-	if add(); idle && q.runSome() {
+	add()
+	if idle && q.runSome() {
 		go q.run()
 	}
 }
@@ -153,7 +156,8 @@ func (q *queue) choose() (j *job) {
 	for priority := range q.lines {
 		if l := &q.lines[priority]; l.first != nil {
 			j = l.first
-			if l.turns = (l.turns + 1) % (weights[priority] + 1); l.turns != 0 {
+			l.turns = (l.turns + 1) % (weights[priority] + 1)
+			if l.turns != 0 {
 				break
 			}
 		}
@@ -164,7 +168,8 @@ func (q *queue) choose() (j *job) {
 func (q *queue) finish(j *job) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if j.running = false; j.wanted {
+	j.running = false
+	if j.wanted {
 		q.enqueue(j)
 	}
 }

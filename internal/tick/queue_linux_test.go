@@ -43,7 +43,8 @@ func TestJobsAreServedOnceInTurnAndEachLineGetsItsShare(t *testing.T) {
 		q.add(jobs[name], Link)
 	}
 	q.add(jobs['a'], Bulk)
-	if serveAll(q); order != "1a2b3c4X5defYZ" {
+	serveAll(q)
+	if order != "1a2b3c4X5defYZ" {
 		t.Errorf("they ran in the order %s", order)
 	}
 }
@@ -58,7 +59,8 @@ func TestWhatMediaWaitsForComesAfterLinksAndAheadOfNearlyAllElse(t *testing.T) {
 	add(Prompt, "p", 2)
 	add(Urgent, "u", 20)
 	add(Link, "L", 1)
-	if serveAll(q); order != "Luuuuuuuuuuuuuuupuuuuup" {
+	serveAll(q)
+	if order != "Luuuuuuuuuuuuuuupuuuuup" {
 		t.Errorf("they ran in the order %s", order)
 	}
 }
@@ -92,10 +94,12 @@ func TestOnlyAClientsFirstMessageIsUrgent(t *testing.T) {
 func TestNewConnectionsPauseWhileMediaWaitsButNotForEver(t *testing.T) {
 	p := &Poller{queue: stopped(), accepts: make(chan struct{}, 8), granted: time.Now()}
 	p.queue.add(&job{server: serveFunc(func() {})}, Urgent)
-	if p.allowAccepts(p.granted.Add(longestPause - 1)); len(p.accepts) > 0 {
+	p.allowAccepts(p.granted.Add(longestPause - 1))
+	if len(p.accepts) > 0 {
 		t.Errorf("%d new connections may come", len(p.accepts))
 	}
-	if p.allowAccepts(p.granted.Add(longestPause)); len(p.accepts) == 0 {
+	p.allowAccepts(p.granted.Add(longestPause))
+	if len(p.accepts) == 0 {
 		t.Error("no new connection may come")
 	}
 }
@@ -106,7 +110,8 @@ func TestAStarvedProcessThatIsLateWithEverythingKeepsItsLeastPaceOfAccepts(t *te
 	p.queue.add(urgent, Urgent)
 	now := urgent.since.Add(50 * time.Millisecond)
 	p.granted = now.Add(-3 * acceptAtLeastEvery)
-	if p.allowAccepts(now); len(p.accepts) != 3 {
+	p.allowAccepts(now)
+	if len(p.accepts) != 3 {
 		t.Errorf("%d new connections may come", len(p.accepts))
 	}
 }
@@ -154,14 +159,17 @@ func TestBehindDialledConnectionsComeFirstAndNewOnesLast(t *testing.T) {
 	late := &job{server: serveFunc(func() {})}
 	p.queue.add(late, Prompt)
 	late.since = now.Add(-2 * onTime)
-	if p.allowAccepts(now); len(p.accepts) > 0 {
+	p.allowAccepts(now)
+	if len(p.accepts) > 0 {
 		t.Errorf("with readers waiting, %d new connections may come", len(p.accepts))
 	}
-	if p.allowAccepts(now.Add(acceptAtLeastEvery)); len(p.accepts) != 1 {
+	p.allowAccepts(now.Add(acceptAtLeastEvery))
+	if len(p.accepts) != 1 {
 		t.Errorf("after a while behind, %d new connections may come", len(p.accepts))
 	}
 	serveAll(p.queue)
-	if p.allowAccepts(now); len(accepted.in.wake) == 0 || len(p.accepts) != cap(p.accepts) {
+	p.allowAccepts(now)
+	if len(accepted.in.wake) == 0 || len(p.accepts) != cap(p.accepts) {
 		t.Errorf("with nobody waiting, %d new connections may come", len(p.accepts))
 	}
 }
@@ -191,7 +199,8 @@ func skipDials(t *testing.T, mediaWaits bool) {
 		must(err)
 		defer func() { _ = conn.Close() }()
 		_, err = io.WriteString(conn, hello)
-		if must(err); hello == "gone" {
+		must(err)
+		if hello == "gone" {
 			must(conn.Close())
 		}
 	}

@@ -120,7 +120,8 @@ func TestARationEndsATurnAndLosesNoInput(t *testing.T) {
 				s.Ration(ration)
 				got, err := io.ReadAll(s)
 				turns <- len(got)
-				if over = !errors.Is(err, tick.ErrWouldBlock); over {
+				over = !errors.Is(err, tick.ErrWouldBlock)
+				if over {
 					close(turns)
 				} else if s.Unspent() == 0 {
 					s.Wake(tick.Prompt)

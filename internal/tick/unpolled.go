@@ -77,7 +77,8 @@ func (u *unpolled) readAhead() {
 		u.mu.Lock()
 		u.input, u.readErr = buffer[:n], err
 		u.mu.Unlock()
-		if signal(u.wake); err != nil {
+		signal(u.wake)
+		if err != nil {
 			return
 		}
 		if n > 0 {
@@ -106,7 +107,8 @@ func (u *unpolled) read(b []byte) (int, error) {
 	switch {
 	case len(u.input) > 0:
 		n := copy(b, u.input)
-		if u.input = u.input[n:]; len(u.input) == 0 {
+		u.input = u.input[n:]
+		if len(u.input) == 0 {
 			signal(u.taken)
 		}
 		return n, nil

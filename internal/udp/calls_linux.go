@@ -128,7 +128,8 @@ func (s *Socket) send() {
 			m.SetControllen(sourceSize)
 		}
 		vectors, datagrams = vectors+len(data), datagrams+int(t.count)
-		if messages++; datagrams >= Batch {
+		messages++
+		if datagrams >= Batch {
 			s.sendAll(c.out[:messages])
 			messages, vectors, datagrams = 0, 0, 0
 		}
@@ -199,7 +200,8 @@ func (s *Socket) refused(one []message, errno unix.Errno) {
 // datagram, needed or not, from a table that all cores share.
 func (s *Socket) fragment(may bool) {
 	mode := unix.IP_PMTUDISC_DO
-	if s.calls.fragmenting = may; may {
+	s.calls.fragmenting = may
+	if may {
 		mode = unix.IP_PMTUDISC_WANT
 	}
 	_ = unix.SetsockoptInt(s.fd, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, mode) // Any open socket takes both.

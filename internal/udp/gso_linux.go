@@ -80,7 +80,8 @@ func (g *gsoSwitch) settle() {
 	case g.refused < g.tried:
 		g.failures = 0
 	case g.refused > 0:
-		if g.failures++; g.failures >= gsoPatience {
+		g.failures++
+		if g.failures >= gsoPatience {
 			g.resting = gsoRest
 		}
 	}

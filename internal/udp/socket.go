@@ -100,7 +100,8 @@ func bind(addr netip.AddrPort, config net.ListenConfig) (*Socket, error) {
 		return nil, errors.New("listen udp: no IP address")
 	}
 	network := "udp"
-	if addr = unmap(addr); addr.Addr().Is4() {
+	addr = unmap(addr)
+	if addr.Addr().Is4() {
 		network = "udp4"
 	}
 	conn, err := config.ListenPacket(context.Background(), network, addr.String())
@@ -198,7 +199,8 @@ func (s *Socket) Queue(to Path, datagram []byte) {
 	if &s.output[start] != &datagram[0] {
 		copy(s.output[start:], datagram)
 	}
-	if s.queue = append(s.queue, outgoing{s.output[start:], to}); len(s.queue) == queueLength {
+	s.queue = append(s.queue, outgoing{s.output[start:], to})
+	if len(s.queue) == queueLength {
 		s.Flush()
 	}
 }
@@ -243,7 +245,8 @@ func (s *Socket) DiscardInput() {
 	// The kernel doubles the buffer and charges over 256 bytes for any datagram. The bound
 	// keeps a flood from holding the loop here.
 	for range 2 * kernelBuffer / 256 / Batch {
-		if s.received = s.received[:0]; s.receive() < Batch {
+		s.received = s.received[:0]
+		if s.receive() < Batch {
 			return
 		}
 	}

@@ -56,7 +56,8 @@ func (b *backlog) batch(size int) (notices []Event) {
 		notices, size = append(notices, b.loss.Event), size-sizeInList(b.loss.Notice)
 	}
 	for _, p := range b.waiting[:min(len(b.waiting), maxBatch-len(notices))] {
-		if size -= sizeInList(p.Notice); size < 0 && len(notices) > 0 {
+		size -= sizeInList(p.Notice)
+		if size < 0 && len(notices) > 0 {
 			break
 		}
 		notices = append(notices, p.Event)
@@ -66,7 +67,8 @@ func (b *backlog) batch(size int) (notices []Event) {
 
 // acknowledge forgets all through a position, and returns how many events that was.
 func (b *backlog) acknowledge(position uint64) int {
-	if b.done = position; b.loss != nil && b.loss.position() <= position {
+	b.done = position
+	if b.loss != nil && b.loss.position() <= position {
 		b.loss = nil
 	}
 	n := b.countWhile(func(p pending) bool { return p.position() <= position })

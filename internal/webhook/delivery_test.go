@@ -161,7 +161,8 @@ func TestASlowEndpointHasItsWholeTimeForEachOfManyRooms(t *testing.T) {
 		for range rooms {
 			resume(t, sender, &logpb.Log{}, 0).Add(7, &logpb.Entry{Event: joined(2)})
 		}
-		if time.Sleep(time.Minute); answered.Load() != rooms || cutShort.Load() > 0 {
+		time.Sleep(time.Minute)
+		if answered.Load() != rooms || cutShort.Load() > 0 {
 			t.Errorf("%d requests were answered, and %d cut short", answered.Load(), cutShort.Load())
 		}
 	})
@@ -185,11 +186,13 @@ func TestANoticeThatTheAppHasNotTakenIsOverdueWithinASecond(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q, e := start(t, http.StatusBadGateway, &logpb.Log{}, 0)
 		q.sender.AnnounceLoss()
-		if time.Sleep(time.Second); !q.sender.NoticeOverdue() {
+		time.Sleep(time.Second)
+		if !q.sender.NoticeOverdue() {
 			t.Error("it is not overdue")
 		}
 		e.recover()
-		if time.Sleep(time.Minute); q.sender.NoticeOverdue() {
+		time.Sleep(time.Minute)
+		if q.sender.NoticeOverdue() {
 			t.Error("it is overdue after its delivery")
 		}
 	})

@@ -28,7 +28,8 @@ func (s *Sender) Hold(room string, epoch uint64) (release func()) {
 	return func() {
 		h.mu.Lock()
 		defer h.mu.Unlock()
-		if h.rooms[room] = slices.DeleteFunc(h.rooms[room], func(other hold) bool { return other == own }); len(h.rooms[room]) == 0 {
+		h.rooms[room] = slices.DeleteFunc(h.rooms[room], func(other hold) bool { return other == own })
+		if len(h.rooms[room]) == 0 {
 			delete(h.rooms, room)
 		}
 		close(own.released)

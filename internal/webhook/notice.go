@@ -75,7 +75,8 @@ func staysOf(entry *logpb.Entry) *adminpb.Stays {
 	const restOfRequest = 4 << 10
 	stays, left := &adminpb.Stays{}, maxBatchBytes-restOfRequest
 	for _, summary := range entry.GetSummaries() {
-		if left -= sizeInList(summary); left < 0 {
+		left -= sizeInList(summary)
+		if left < 0 {
 			break
 		}
 		stays.Summaries = append(stays.Summaries, summary)

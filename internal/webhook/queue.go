@@ -213,7 +213,8 @@ func (q *Queue) send() {
 		var err error
 		// The batch is made last, so that it has all that came during the wait.
 		q.sender.connections.inTurn(q.ctx, func() {
-			if batch = q.batch(size); len(batch) > 0 {
+			batch = q.batch(size)
+			if len(batch) > 0 {
 				err = q.deliver(batch)
 			}
 		})
@@ -229,7 +230,8 @@ func (q *Queue) send() {
 			size /= 2
 			continue
 		}
-		if failures.Inc(); pause == 0 {
+		failures.Inc()
+		if pause == 0 {
 			slog.Warn("a webhook failed, and will be tried again", "room", q.room, "error", err)
 		}
 		pause = min(max(2*pause, firstRetry), lastRetry)
@@ -266,7 +268,8 @@ func (q *Queue) pending() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	b := &q.backlog
-	if q.sending = q.ctx.Err() == nil; q.sending {
+	q.sending = q.ctx.Err() == nil
+	if q.sending {
 		q.drop(b.overdue(time.Now()))
 		q.sending = b.loss != nil || len(b.waiting) > 0
 	}

@@ -59,7 +59,8 @@ func (e *endpoint) RoundTrip(r *http.Request) (*http.Response, error) {
 		status = http.StatusRequestEntityTooLarge
 		e.tooLarge++
 	}
-	if e.requests++; status == http.StatusOK {
+	e.requests++
+	if status == http.StatusOK {
 		e.got = append(e.got, m.GetEvents()...)
 	}
 	w := httptest.NewRecorder()
@@ -174,11 +175,13 @@ func TestADeadEndpointHoldsHistoryOnlyWithinTheBounds(t *testing.T) {
 			q.Add(7, &logpb.Entry{Event: joined(position + 1)})
 		}
 		time.Sleep(maxAge - time.Second)
-		if wantProgress(t, q, 0, 6); q.Lost() != 5 {
+		wantProgress(t, q, 0, 6)
+		if q.Lost() != 5 {
 			t.Errorf("lost through %d, want 5", q.Lost())
 		}
 		time.Sleep(2 * lastRetry)
-		if wantProgress(t, q, 0, 0); q.Lost() != maxQueued+5 {
+		wantProgress(t, q, 0, 0)
+		if q.Lost() != maxQueued+5 {
 			t.Errorf("lost through %d, want all", q.Lost())
 		}
 	})
@@ -198,7 +201,8 @@ func TestASuccessorAnnouncesALoss(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 		e.want("participant.joined", "events.lost", "participant.joined")
-		if wantProgress(t, second, 90, 0); second.Lost() != 0 {
+		wantProgress(t, second, 90, 0)
+		if second.Lost() != 0 {
 			t.Error("the loss is still owed")
 		}
 	})
@@ -209,7 +213,8 @@ func endedWithALoss(t *testing.T, sender *Sender) *Queue {
 	q := resume(t, sender, &logpb.Log{}, 0)
 	q.Add(7, &logpb.Entry{Event: joined(2)})
 	q.Add(7, &logpb.Entry{Event: ended(3)})
-	if q.GiveUp(3); q.Lost() != 2 {
+	q.GiveUp(3)
+	if q.Lost() != 2 {
 		t.Errorf("lost through %d, want 2", q.Lost())
 	}
 	return q
@@ -233,7 +238,8 @@ func TestTheLossOfAnEndedRoomOutlivesItsLog(t *testing.T) {
 		wantProgress(t, other, 3, 0)
 		e.recover()
 		time.Sleep(time.Minute)
-		if e.want("events.lost"); keeper.KeepsLosses(true) {
+		e.want("events.lost")
+		if keeper.KeepsLosses(true) {
 			t.Error("the log is still held")
 		}
 	})
@@ -243,12 +249,14 @@ func TestWhoeverLoadsAMarkedLogAnnouncesTheLossOfAllRooms(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		idle, e := start(t, http.StatusBadGateway, &logpb.Log{}, 0)
 		q, err := idle.sender.Resume(t.Context(), &logpb.Log{Room: "r"}, From{Ended: true, KeepsLosses: true})
-		if time.Sleep(time.Hour); err != nil || !q.KeepsLosses(true) {
+		time.Sleep(time.Hour)
+		if err != nil || !q.KeepsLosses(true) {
 			t.Fatalf("the log is not held (%v)", err)
 		}
 		e.recover()
 		time.Sleep(time.Minute)
-		if e.want("events.lost"); q.KeepsLosses(true) {
+		e.want("events.lost")
+		if q.KeepsLosses(true) {
 			t.Error("the log is still held")
 		}
 	})

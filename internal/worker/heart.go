@@ -86,7 +86,8 @@ func (h *heart) run(stores *shards.Set) {
 			stirred = w.Now()
 		default:
 		}
-		if every = HeartbeatInterval; w.Now()-stirred > calmAfter && h.calm(beat) {
+		every = HeartbeatInterval
+		if w.Now()-stirred > calmAfter && h.calm(beat) {
 			every, h.hadRooms = calmInterval, w.Now()+calmInterval // The store hears of a stop only then.
 		}
 	}
@@ -157,10 +158,12 @@ func (w *Worker) NextHeartbeat() (beat *clusterpb.Heartbeat, drained bool) {
 	if !beat.Stopping || beat.Rooms > 0 {
 		h.hadRooms = now
 	}
-	if w.Census.Report(beat); !beat.Stopping || beat.Rooms > 0 {
+	w.Census.Report(beat)
+	if !beat.Stopping || beat.Rooms > 0 {
 		h.hadMeetings = now
 	}
-	if h.hadCalls = max(h.hadCalls, w.Census.LastInUse()); !beat.Stopping {
+	h.hadCalls = max(h.hadCalls, w.Census.LastInUse())
+	if !beat.Stopping {
 		h.hadCalls = now
 	}
 	return beat, now-h.hadRooms > stopLinger || now-h.hadMeetings > endedLinger || now-h.hadCalls > unusedLinger

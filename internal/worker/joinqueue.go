@@ -123,7 +123,8 @@ func (d *joinQueue) throttle(perSecond float64, valid time.Duration) {
 func (d *joinQueue) refuses(full bool) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if full = full || d.age < d.crowdUntil && d.limited() && d.credit < float64(d.waiting+1); full {
+	full = full || d.age < d.crowdUntil && d.limited() && d.credit < float64(d.waiting+1)
+	if full {
 		d.crowdUntil = d.age + longestHold
 	}
 	return full
@@ -134,7 +135,8 @@ func (d *joinQueue) limited() bool { return d.age < d.limitedUntil }
 // keep replaces a room's queue with what is left of it, and reports whether that is anything.
 func (d *joinQueue) keep(name string, left []queuedJoin) bool {
 	d.waiting += len(left) - len(d.rooms[name])
-	if d.rooms[name] = left; len(left) == 0 {
+	d.rooms[name] = left
+	if len(left) == 0 {
 		delete(d.rooms, name)
 	}
 	return len(left) > 0
@@ -153,7 +155,8 @@ func (d *joinQueue) admit() {
 			d.credit = max(d.credit-1, 0)
 			queue, d.tokens, blocked = slices.Delete(queue, i, i+1), d.tokens-1, 0
 		}
-		if d.order = d.order[1:]; d.keep(name, queue) {
+		d.order = d.order[1:]
+		if d.keep(name, queue) {
 			d.order = append(d.order, name)
 		}
 	}

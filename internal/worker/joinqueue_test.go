@@ -33,11 +33,13 @@ func TestARushInOneRoomHoldsUpNoOther(t *testing.T) {
 	if !join(blocked) || !join(joinOf("quiet")) {
 		t.Fatal("one room has filled the queue")
 	}
-	if d.beat(0); !slices.Contains(entered[:2], "quiet") || slices.Contains(entered, "blocked") {
+	d.beat(0)
+	if !slices.Contains(entered[:2], "quiet") || slices.Contains(entered, "blocked") {
 		t.Errorf("the joins that come in are for %v", entered)
 	}
 	blocked.linkFull = false
-	if d.beat(0); !slices.Contains(entered, "blocked") {
+	d.beat(0)
+	if !slices.Contains(entered, "blocked") {
 		t.Error("a join still waits once its link has space")
 	}
 }
@@ -59,7 +61,8 @@ func TestARushComesInWithTheHeartbeatsAndInOrder(t *testing.T) {
 	}{{0, 0, JoinsPerTurn}, {0.5, 0, JoinsPerTurn / 2}, {1, 0, JoinsPerTurn / 4}, {0, 10, JoinsPerTurn - 10}, {0, 100, 0}} {
 		before := len(entered)
 		d.queued.Store(int32(step.queued))
-		if d.beat(step.load); len(entered)-before != step.want {
+		d.beat(step.load)
+		if len(entered)-before != step.want {
 			t.Errorf("%+v: %d came in", step, len(entered)-before)
 		}
 	}
@@ -83,11 +86,13 @@ func TestHandshakesTakeTurnsAndOneThatHangsLosesIts(t *testing.T) {
 		// They have one turn until the limit, and two from then on.
 		for _, want := range []int32{20, 60, 100} {
 			time.Sleep(turnLimit)
-			if synctest.Wait(); done.Load() != want {
+			synctest.Wait()
+			if done.Load() != want {
 				t.Errorf("%d are done, want %d", done.Load(), want)
 			}
 		}
-		if hung(); len(d.turns) != 0 || d.queued.Load() != 0 {
+		hung()
+		if len(d.turns) != 0 || d.queued.Load() != 0 {
 			t.Errorf("%d turns are taken, and %d wanted", len(d.turns), d.queued.Load())
 		}
 	})
@@ -103,7 +108,8 @@ func TestJoinsAndRepeatsComeInAtTheStoresRateForAsLongAsThatHolds(t *testing.T) 
 			d.enqueue(&testJoin{room: "r", retry: i%2 == 0}, func() { entered++ })
 		}
 		for beat := range 3 * time.Second / HeartbeatInterval {
-			if d.beat(0); beat%4 == 0 {
+			d.beat(0)
+			if beat%4 == 0 {
 				d.throttle(float64(rate), time.Second/2)
 			}
 		}

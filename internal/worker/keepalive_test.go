@@ -62,7 +62,8 @@ func TestKeepalivesComeUnaskedOnlyUntilTheFirstAskOrWithNews(t *testing.T) {
 		_, conn, received := linkGateways(t, shard, 1)
 		expect := func(within time.Duration, count, shards int) {
 			t.Helper()
-			if time.Sleep(within); len(received) != count {
+			time.Sleep(within)
+			if len(received) != count {
 				t.Fatalf("got %d keepalives in %v, want %d", len(received), within, count)
 			}
 			for range count {

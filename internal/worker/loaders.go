@@ -22,7 +22,8 @@ func (l *loaders) add(task func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	roomsWaiting.Inc()
-	if l.waiting = append(l.waiting, task); l.idle > 0 {
+	l.waiting = append(l.waiting, task)
+	if l.idle > 0 {
 		l.idle--
 		l.spawn(l.run)
 	}

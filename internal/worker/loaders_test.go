@@ -20,7 +20,8 @@ func TestRoomsLoadOnHalfOfTheCores(t *testing.T) {
 			}
 			for _, want := range []int32{40, 80, 100} {
 				time.Sleep(10 * time.Millisecond)
-				if synctest.Wait(); done.Load() != want {
+				synctest.Wait()
+				if done.Load() != want {
 					t.Errorf("%d rooms have loaded, want %d", done.Load(), want)
 				}
 			}

@@ -252,7 +252,8 @@ func (w *Worker) forget(o *owner.Owner) {
 		started.successor = o.Successor()
 		w.started[o.Room()] = started
 	}
-	if w.owners[o.Room()] = slice.Without(w.owners[o.Room()], o); len(w.owners[o.Room()]) == 0 {
+	w.owners[o.Room()] = slice.Without(w.owners[o.Room()], o)
+	if len(w.owners[o.Room()]) == 0 {
 		delete(w.owners, o.Room())
 	}
 }
@@ -349,7 +350,8 @@ func (w *Worker) Expire() {
 }
 
 func (w *Worker) dropEarly(room string, drop func(earlySessions) bool) {
-	if w.early[room] = slices.DeleteFunc(w.early[room], drop); len(w.early[room]) == 0 {
+	w.early[room] = slices.DeleteFunc(w.early[room], drop)
+	if len(w.early[room]) == 0 {
 		delete(w.early, room)
 	}
 }

@@ -81,7 +81,8 @@ func TestTheServerSDKSignsTokensManagesARoomAndVerifiesWebhooks(t *testing.T) {
 	for _, words := range []string{"room-metadata minutes", "metadata ada chair", "attribute ada calm", "data  note b", "data  note a"} {
 		bob.sees(from, 1, words)
 	}
-	if ada.sees(from, 1, "data  note a"); len(ada.all("data")) != 1 || len(bob.all("data")) != 2 {
+	ada.sees(from, 1, "data  note a")
+	if len(ada.all("data")) != 1 || len(bob.all("data")) != 2 {
 		t.Errorf("Ada got %v, and Bob %v", ada.all("data"), bob.all("data"))
 	}
 	s.check(json.Unmarshal([]byte(a.gets(`getParticipant "studio", "ada"`)), &her))
@@ -120,7 +121,8 @@ func TestTheServerSDKSignsTokensManagesARoomAndVerifiesWebhooks(t *testing.T) {
 			Track       struct{ Name string }
 		}
 		_, body, _ := strings.Cut(l.text, " ")
-		if s.check(json.Unmarshal([]byte(body), &hook)); slices.Contains(ids, hook.ID) || hook.Event == "lantern_events_lost" && hook.Room.Name == "" { // A new store sends that.
+		s.check(json.Unmarshal([]byte(body), &hook))
+		if slices.Contains(ids, hook.ID) || hook.Event == "lantern_events_lost" && hook.Room.Name == "" { // A new store sends that.
 			continue
 		}
 		who := hook.Participant
@@ -160,7 +162,8 @@ func TestTheVideoConferenceExampleChatsAndSharesAScreenThroughACrash(t *testing.
 	shard, err := s.cluster.Inspect(s.deadline(), 0)
 	s.check(err)
 	s.check(s.cluster.Process(shard.Rooms[0].Claim.Owner.Name).Kill())
-	if people.sees(people.do("after"), 1, "done after"); len(people.all("uncaught")) > 0 {
+	people.sees(people.do("after"), 1, "done after")
+	if len(people.all("uncaught")) > 0 {
 		t.Errorf("the page had the errors %v", people.all("uncaught"))
 	}
 }

@@ -173,18 +173,21 @@ func TestACallSurvivesItsWorkers(t *testing.T) {
 			}
 			drains = append(drains, min(lost.longest(), running.longest()))
 		}
-		if slices.Sort(drains); drains[len(drains)/2] >= drainBound {
+		slices.Sort(drains)
+		if drains[len(drains)/2] >= drainBound {
 			t.Errorf("the drains cost %v", drains)
 		}
 		for what, fault := range map[string]func(*cluster.Process) error{"kill": kill, "pause": pause} {
 			s.rest()
 			lost := s.suffer(ada, fault)
-			if t.Logf("a %s cost %v", what, lost); lost.longest() >= crashBound {
+			t.Logf("a %s cost %v", what, lost)
+			if lost.longest() >= crashBound {
 				t.Errorf("that is over %v", crashBound)
 			}
 		}
 		counted()
-		if s.stayed(ada); ada.all("reconnecting") != nil || ada.all("unsubscribed") != nil {
+		s.stayed(ada)
+		if ada.all("reconnecting") != nil || ada.all("unsubscribed") != nil {
 			t.Error("the app has noticed a handoff")
 		}
 	})

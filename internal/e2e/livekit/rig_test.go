@@ -158,7 +158,8 @@ func (h *host) follow(e *signalpb.Event) {
 		}
 		h.names.Store(t.Id, name)
 		h.say("layers", t.Id, fmt.Sprint(len(t.Layers)))
-		if h.slots++; t.Codec == signalpb.Codec_CODEC_OPUS {
+		h.slots++
+		if t.Codec == signalpb.Codec_CODEC_OPUS {
 			h.SubscribeAudio(h.slots%hostSlots, t.Id)
 		} else {
 			h.Subscribe(h.slots%hostSlots, t.Id, len(t.Layers)-1)

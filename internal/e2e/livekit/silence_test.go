@@ -35,7 +35,8 @@ func TestALargePacketArrivesOrEndsTheCall(t *testing.T) {
 
 // Each relay in turn is the only one that runs, so each must also have come back into the port.
 func TestAFrozenRelayLosesItsClientsToAnother(t *testing.T) {
-	if t.Parallel(); runtime.GOOS != "linux" {
+	t.Parallel()
+	if runtime.GOOS != "linux" {
 		t.Skip("only Linux shares a port among relays")
 	}
 	s := newStudio(t, relayed)

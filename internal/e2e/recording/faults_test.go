@@ -35,7 +35,8 @@ func forEachStorage(t *testing.T, test func(*testing.T, *bucket)) {
 func (m *meeting) awaitWhole(id string) {
 	m.Helper()
 	r := m.awaitEnd(id, unbroken)
-	if m.checkFiles(r); len(r.Holes) > 0 || r.Problem != "" {
+	m.checkFiles(r)
+	if len(r.Holes) > 0 || r.Problem != "" {
 		m.Errorf("the recording is %v", r)
 	}
 }
@@ -78,12 +79,14 @@ func TestARecorderThatDiesOrStandsStillIsReplaced(t *testing.T) {
 					t.Errorf("%s was left over, or has changed since the recording was finished", name)
 				}
 			}
-			if m.checkFiles(r); len(r.Holes) != len(faults) {
+			m.checkFiles(r)
+			if len(r.Holes) != len(faults) {
 				t.Fatalf("%s has the holes %v", r.Format, r.Holes)
 			}
 			for i, hole := range r.Holes {
 				lost, replaced := faults[i].Sub(hole.From.AsTime()), hole.To.AsTime().Sub(faults[i])
-				if t.Logf("%s lost the %v before a fault, and went on %v after it", r.Format, lost, replaced); lost > 4*time.Second || replaced > replaceWithin {
+				t.Logf("%s lost the %v before a fault, and went on %v after it", r.Format, lost, replaced)
+				if lost > 4*time.Second || replaced > replaceWithin {
 					t.Fail()
 				}
 			}
@@ -113,7 +116,8 @@ func TestARecordingIsFinishedThoughItsMeetingItsWorkerAndItsRecorderAreGone(t *t
 		check(t, m.cluster.Process("rec1").Kill())
 		check(t, m.cluster.Process(owner).Kill())
 		m.awaitProblem(id, "rec1 stopped answering")
-		if m.stop(id); m.get(id).State != "finishing" {
+		m.stop(id)
+		if m.get(id).State != "finishing" {
 			t.Errorf("with no file, the recording is %v", m.get(id))
 		}
 		if next := m.enter("early"); len(next.Roster().Recordings) > 0 {
@@ -192,7 +196,8 @@ func TestARecordingIsFinishedThoughTheStoreHasLostIt(t *testing.T) {
 		described, err := os.ReadFile(filepath.Join(r.Location, "recording.json"))
 		return err == nil && protojson.Unmarshal(described, r) == nil
 	})
-	if m.checkFiles(r); len(r.Files) != 1 {
+	m.checkFiles(r)
+	if len(r.Files) != 1 {
 		t.Errorf("the recording is %v", r)
 	}
 }

@@ -110,7 +110,8 @@ func seamsOf(r *adminpb.Recording, file *adminpb.RecordedFile) (seams []time.Dur
 	seams = append(seams, file.Span.From.AsTime().Sub(origin))
 	for _, hole := range r.Holes {
 		from, to := hole.From.AsTime(), hole.To.AsTime()
-		if seams = append(seams, from.Sub(origin)); r.Format != "tracks" && from.After(origin) {
+		seams = append(seams, from.Sub(origin))
+		if r.Format != "tracks" && from.After(origin) {
 			origin = origin.Add(to.Sub(from))
 		}
 		seams = append(seams, to.Sub(origin))

@@ -33,7 +33,8 @@ func TestEachFormatHoldsThroughAWorkersKillAndDrain(t *testing.T) {
 	m.awaitState("", ids...)
 	for _, id := range ids {
 		r := m.awaitEnd(id, unbroken)
-		if m.checkFiles(r); len(r.Holes) > 0 {
+		m.checkFiles(r)
+		if len(r.Holes) > 0 {
 			t.Errorf("%s has the holes %v", r.Format, r.Holes)
 		}
 	}
@@ -83,7 +84,8 @@ func TestAStreamOutlastsItsServerAndKeepsItsKeySecret(t *testing.T) {
 	film := filepath.Join(t.TempDir(), "film.flv")
 	run(t, "ffmpeg", "-i", url, "-t", "5", "-c", "copy", film)
 	sounds := listen(t, film)
-	if checkInStep(t, "the stream", look(t, film), sounds(beepPitch+adaPitch), 2*time.Second); lasts(sounds(bobPitch), true) < 4*time.Second {
+	checkInStep(t, "the stream", look(t, film), sounds(beepPitch+adaPitch), 2*time.Second)
+	if lasts(sounds(bobPitch), true) < 4*time.Second {
 		t.Error("the stream lacks the quiet voice")
 	}
 	m.stop(id)
@@ -143,7 +145,8 @@ func TestARecordingWaitsForARecorderAndSaysSo(t *testing.T) {
 	r := m.awaitEnd(id, unbroken)
 	var list adminpb.Recordings
 	check(t, m.call(http.MethodGet, nil, &list, admin.RecordingsPath(roomName)))
-	if m.checkFiles(r); len(r.Holes) != 1 || r.Problem != "" || len(list.Recordings) != 2 {
+	m.checkFiles(r)
+	if len(r.Holes) != 1 || r.Problem != "" || len(list.Recordings) != 2 {
 		t.Errorf("the recording is %v, and the list %v", r, &list)
 	}
 }

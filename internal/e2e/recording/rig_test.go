@@ -204,7 +204,8 @@ func (m *meeting) awaitEnd(id, want string) (last *adminpb.Recording) {
 		types, last = m.hooks(id)
 		return last.GetState() == "finished" || last.GetState() == "failed"
 	})
-	if types = strings.ReplaceAll(types, " updated", ""); types != want {
+	types = strings.ReplaceAll(types, " updated", "")
+	if types != want {
 		m.Fatalf("the webhooks were %q, want %q. The last had %v", types, want, last)
 	}
 	return last

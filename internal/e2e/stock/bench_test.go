@@ -41,7 +41,8 @@ func measure(b *testing.B, fault func(*cluster.Process) error, good func(stream 
 		s.flows("after the fault", 2*settled)
 		for _, stream := range s.expected {
 			span := s.since(stream, from)
-			if gaps[stream] = append(gaps[stream], span.longestGap); !good(stream, span) {
+			gaps[stream] = append(gaps[stream], span.longestGap)
+			if !good(stream, span) {
 				b.Errorf("%s stopped for %v, and lost %d packets", stream, span.longestGap, span.lost)
 			}
 		}

@@ -67,7 +67,8 @@ func TestBFramesAreReportedAndAViewerCanWaitForHerPerson(t *testing.T) {
 
 	s.awaitLeave("absent", signalpb.Leave_REASON_TIMED_OUT)
 	s.publishWithFFmpeg("late", playable)
-	if s.flows("at last", settled); strings.Contains(problem(), "B-frames") {
+	s.flows("at last", settled)
+	if strings.Contains(problem(), "B-frames") {
 		t.Errorf("the next stream has the problem %q", problem())
 	}
 }

@@ -95,7 +95,8 @@ func (r *roomAnswers) takeTurn(ctx context.Context) bool {
 // share returns the JSON of a description or a newer one, so that all the calls that are waiting need one encoding.
 func (r *roomAnswers) share(described, newest *adminpb.Room) []byte {
 	if !covers(r.encoded, described) {
-		if r.encoded = described; covers(newest, described) {
+		r.encoded = described
+		if covers(newest, described) {
 			r.encoded = newest
 		}
 		r.json = JSON(r.encoded)
@@ -132,7 +133,8 @@ func (all *answers) retain(name string, r *roomAnswers) (release func()) {
 func (all *answers) leave(name string, r *roomAnswers) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if r.users--; r.users == 0 {
+	r.users--
+	if r.users == 0 {
 		delete(all.rooms, name)
 	}
 }

@@ -27,7 +27,8 @@ func digested(body proto.Message) proto.Message {
 }
 
 func withoutEmptySettings(m *adminpb.CreateRoom) *adminpb.CreateRoom {
-	if m = proto.CloneOf(m); m.GetMetadata() == "" {
+	m = proto.CloneOf(m)
+	if m.GetMetadata() == "" {
 		m.Metadata = nil
 	}
 	if m.GetExpectedSize() == 0 {

@@ -84,7 +84,8 @@ func TestCallsShareReadsAndNeverSeeThePast(t *testing.T) {
 			t.Errorf("a deleted room gave %v", err)
 		}
 		time.Sleep(2 * keepFor)
-		if synctest.Wait(); len(reader.queues) != 0 {
+		synctest.Wait()
+		if len(reader.queues) != 0 {
 			t.Error("an unused room is still kept")
 		}
 	})

@@ -18,7 +18,8 @@ const maxStreamURL = 1024
 
 func (c *call) startRecording() (*adminpb.Recording, error) {
 	var m adminpb.StartRecording
-	if c.body = &m; c.ContentLength != 0 {
+	c.body = &m
+	if c.ContentLength != 0 {
 		if err := c.decode(&m); err != nil {
 			return nil, err
 		}

@@ -69,7 +69,8 @@ func (c *call) listSaved() (*adminpb.SavedRooms, error) {
 		for _, stored := range part.GetSaved() {
 			list.Rooms, size = append(list.Rooms, storedRoom(stored)), size+proto.Size(stored)
 		}
-		if from = part.GetSavedNext(); from == 0 {
+		from = part.GetSavedNext()
+		if from == 0 {
 			shard++
 		}
 	}

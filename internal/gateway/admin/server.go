@@ -108,7 +108,8 @@ func serve(c *call, w http.ResponseWriter) {
 		failed := explain(err)
 		status, code = failed.Status, failed.Code
 		described := &adminpb.Error{Code: code, Message: strings.ToValidUTF8(failed.Message, "?")}
-		if body = described; status == http.StatusGatewayTimeout && c.try != nil {
+		body = described
+		if status == http.StatusGatewayTimeout && c.try != nil {
 			described.FirstTried = new(c.try.First.UTC().Format(time.RFC3339Nano))
 			w.Header().Set(firstTriedHeader, described.GetFirstTried())
 		}

@@ -59,7 +59,8 @@ func (c *call) finishUpgrade() (*adminpb.Upgrade, error) {
 	}
 	replies, err := c.askAll(&clusterpb.ToStore{Kind: &clusterpb.ToStore_FinishUpgrade{FinishUpgrade: &clusterpb.FinishUpgrade{}}})
 	for i, reply := range replies {
-		if shards[i] = reply.GetShard(); reply.GetObstacle() != "" {
+		shards[i] = reply.GetShard()
+		if reply.GetObstacle() != "" {
 			err = errors.Join(err, errors.New(reply.GetObstacle()))
 		} else if reply != nil && reply.GetShard() == nil {
 			err = errors.Join(err, errors.New("a store node of the older build has taken the lead"))

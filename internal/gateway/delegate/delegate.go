@@ -91,7 +91,8 @@ func Resume(ctx context.Context, open Opener, resume *signalpb.Resume) (*Delegat
 func RestOfFeed(ctx context.Context, open Opener, resume *signalpb.Resume) (events []*signalpb.Event, err error) {
 	var problem *signalpb.Error
 	d := &Delegate{resume: resume, inbox: newInbox()}
-	if d.session, problem = open(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Resume{Resume: resume}}, d.inbox); problem != nil {
+	d.session, problem = open(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Resume{Resume: resume}}, d.inbox)
+	if problem != nil {
 		return nil, &RefusedError{Why: problem}
 	}
 	defer d.Close()
@@ -108,7 +109,8 @@ func RestOfFeed(ctx context.Context, open Opener, resume *signalpb.Resume) (even
 func (d *Delegate) attach(ctx context.Context, open Opener, first *signalpb.ClientMessage) error {
 	var problem *signalpb.Error
 	d.inbox = newInbox()
-	if d.session, problem = open(first, d.inbox); problem != nil {
+	d.session, problem = open(first, d.inbox)
+	if problem != nil {
 		return &RefusedError{Why: problem}
 	}
 	var err error

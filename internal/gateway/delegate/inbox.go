@@ -35,7 +35,8 @@ func newInbox() *inbox { return &inbox{filled: make(chan struct{}, 1)} }
 func (in *inbox) add(size int, decode func() (*signalpb.ServerMessage, error)) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if size += messageCost; in.bytes+size > maxUnread {
+	size += messageCost
+	if in.bytes+size > maxUnread {
 		in.ended = true
 	}
 	if !in.ended {

@@ -76,7 +76,8 @@ func (d *Delegate) takeAnswers(feed *signalpb.Feed) {
 	for _, event := range feed.GetEvents() {
 		for event.GetActor() == d.resume.GetParticipant() && len(d.open) > 0 && d.open[0].counter <= event.GetCounter() {
 			r := d.open[0]
-			switch d.open = slices.Delete(d.open, 0, 1); {
+			d.open = slices.Delete(d.open, 0, 1)
+			switch {
 			case r.counter < event.GetCounter():
 				r.answer(nil, session.Failure(signalpb.Error_CODE_UNAVAILABLE, "the request was lost in a handoff"))
 			case event.GetRejected() != nil:

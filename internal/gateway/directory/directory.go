@@ -65,7 +65,8 @@ func (s *Shard) Complete() bool { return s.complete }
 
 // Sync returns the request to send to each new leader, and after a gap.
 func (s *Shard) Sync() *clusterpb.ToStore {
-	if s.asking = true; s.copying != nil {
+	s.asking = true
+	if s.copying != nil {
 		s.copying, s.revision = nil, 0
 	}
 	cursor := &clusterpb.DirectoryCursor{Era: s.era, History: s.history, Revision: s.revision, Workers: slices.Sorted(maps.Keys(s.workers))}

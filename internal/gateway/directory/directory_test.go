@@ -46,7 +46,8 @@ func (m *model) announce(after uint64, news *clusterpb.Directory) {
 func (m *model) changeRoom(t *rapid.T) {
 	m.epoch++
 	entry := &clusterpb.Ownership{Room: rapid.SampledFrom(names).Draw(t, "room"), Epoch: m.epoch, Worker: rapid.Uint64Range(0, 2).Draw(t, "owner")}
-	if m.rooms[entry.Room] = (directory.Owner{Epoch: entry.Epoch, Worker: entry.Worker}); entry.Worker == 0 {
+	m.rooms[entry.Room] = (directory.Owner{Epoch: entry.Epoch, Worker: entry.Worker})
+	if entry.Worker == 0 {
 		delete(m.rooms, entry.Room)
 	}
 	before := m.revision()
@@ -116,7 +117,8 @@ func (m *model) deliver(t *rapid.T) {
 		return
 	}
 	u := m.gateway.Apply(m.link[0])
-	if m.link = m.link[1:]; u.Gap {
+	m.link = m.link[1:]
+	if u.Gap {
 		m.sync()
 	}
 	for _, id := range u.Unlisted {

@@ -12,7 +12,8 @@ import (
 // NoteGoodbye takes the client's word that it is leaving, and will not resume.
 func (s *Session) NoteGoodbye(now time.Time, m *signalpb.Goodbye) {
 	// A guest is waiting for the answer to her own leave.
-	if s.goodbye = m; !s.waited && s.state != ended {
+	s.goodbye = m
+	if !s.waited && s.state != ended {
 		s.withdraw(now)
 	}
 }

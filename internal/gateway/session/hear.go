@@ -103,7 +103,8 @@ func (r *Room) deliver(now time.Time, m *clusterpb.FromWorker, d *clusterpb.Deli
 			continue
 		}
 		s.client.Account(s.epoch, s.position+1, d.GetPosition(), d.GetEvent())
-		if s.position = d.GetPosition(); len(d.GetEvent()) > 0 {
+		s.position = d.GetPosition()
+		if len(d.GetEvent()) > 0 {
 			s.lastEvent = s.position
 		}
 		switch {
@@ -128,7 +129,8 @@ func (r *Room) linger(now time.Time, m *clusterpb.FromWorker) bool {
 // flushSoon has a session flushed by the end of the present call. A crowd's first clients do not wait for its last.
 func (s *Session) flushSoon() {
 	r := s.room
-	if s.lingering = false; !slices.Contains(r.unflushed, s) {
+	s.lingering = false
+	if !slices.Contains(r.unflushed, s) {
 		r.unflushed = append(r.unflushed, s)
 	}
 	if len(r.unflushed) >= crowd {
@@ -196,7 +198,8 @@ func (r *Room) tell(now time.Time, m *clusterpb.FromWorker, message *signalpb.Se
 			default:
 				s.client.Queue(encoded)
 			}
-			if s.lingering = true; !lingers {
+			s.lingering = true
+			if !lingers {
 				s.flushSoon()
 			}
 		}
@@ -239,10 +242,12 @@ func (s *Session) attached(now time.Time, epoch uint64, m *signalpb.Attached, sh
 	if s.attachment == 1 && !s.outdated() {
 		r.ticket = r.host.Ticket(s.served)
 	}
-	if m.Attachment, m.Ticket = s.attachment, r.ticket; s.outdated() {
+	m.Attachment, m.Ticket = s.attachment, r.ticket
+	if s.outdated() {
 		m.Ticket = r.host.Ticket(s.served)
 	}
-	if m.Store = r.host.Store().ID; m.GetRoute() != nil {
+	m.Store = r.host.Store().ID
+	if m.GetRoute() != nil {
 		s.completeRoute(m.GetRoute())
 	}
 	// A drain's media may be at the client already, which would drop the last owner's feed and hang up.

@@ -125,7 +125,8 @@ func (r *Room) Follow(now time.Time, claim *logpb.Claim) bool {
 func (r *Room) connect(now time.Time, s *Session) {
 	store := r.host.Store()
 	fallsBack := store.Outage != nil || now.Before(s.fallbackUntil)
-	if s.carryOver(store); !fallsBack && s.outdated() {
+	s.carryOver(store)
+	if !fallsBack && s.outdated() {
 		s.detach()
 	}
 	switch {
@@ -133,7 +134,8 @@ func (r *Room) connect(now time.Time, s *Session) {
 		s.End(joining.TokenExpired())
 		return
 	case s.fromEarlierEra(store) && s.served != nil && r.claim.GetEpoch() < store.EraStart:
-		if s.detach(); store.Outage == nil {
+		s.detach()
+		if store.Outage == nil {
 			r.Locate(now)
 		}
 	case s.served.GetEpoch() > r.claim.GetEpoch() && r.claim.GetOwner() != nil: // The store has lost that claim, and has been asked for a higher one.
@@ -195,7 +197,8 @@ func (r *Room) retry(now time.Time) {
 		}
 		r.connect(now, s)
 	}
-	if r.sendResumes(); r.retryAt.IsZero() {
+	r.sendResumes()
+	if r.retryAt.IsZero() {
 		r.backoff = 0
 	}
 }

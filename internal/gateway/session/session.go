@@ -232,7 +232,8 @@ func (s *Session) refuseUnsent(store Store) {
 		refusal.Error = store.Outage
 		s.client.Refuse(refusal)
 	}
-	switch s.dropped = nil; {
+	s.dropped = nil
+	switch {
 	case !s.freshJoin():
 	case s.probe && store.InDoubt:
 		s.finish(tryElsewhere)

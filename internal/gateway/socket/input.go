@@ -34,7 +34,8 @@ type input struct {
 
 // add takes more bytes, which next may change. They are in use until keepRest.
 func (in *input) add(more []byte) {
-	if in.borrowed = len(in.unparsed) == 0; in.borrowed {
+	in.borrowed = len(in.unparsed) == 0
+	if in.borrowed {
 		in.unparsed = more
 	} else {
 		in.unparsed = append(in.unparsed, more...)

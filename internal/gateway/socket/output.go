@@ -95,7 +95,8 @@ func (o *output) empty() bool {
 func (o *output) take(buffer []byte) []byte {
 	for {
 		n := min(len(o.part), max(turnOutput-len(buffer), 0))
-		if buffer, o.part = append(buffer, o.part[:n]...), o.part[n:]; len(o.part) > 0 {
+		buffer, o.part = append(buffer, o.part[:n]...), o.part[n:]
+		if len(o.part) > 0 {
 			return buffer
 		}
 		if len(o.rest) > 0 {
@@ -105,7 +106,8 @@ func (o *output) take(buffer []byte) []byte {
 		for _, payload := range o.pongs {
 			buffer = append(appendHeader(buffer, ws.OpPong, len(payload)), payload...)
 		}
-		if o.part, o.rest, o.pongs = nil, nil, nil; len(o.queue) == 0 {
+		o.part, o.rest, o.pongs = nil, nil, nil
+		if len(o.queue) == 0 {
 			o.queue, o.due = nil, false
 			return buffer
 		}

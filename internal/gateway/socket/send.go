@@ -87,7 +87,8 @@ func (s *Socket) Restamp(epoch uint64) {
 	var feeds []item
 	s.output.queue = slices.DeleteFunc(s.output.queue, func(i item) bool {
 		moves := i.feed.last != 0
-		if i.feed.epoch = epoch; moves {
+		i.feed.epoch = epoch
+		if moves {
 			feeds = append(feeds, i)
 		}
 		return moves
@@ -169,7 +170,8 @@ func (s *Socket) Sweep(grace time.Duration) {
 	} else if o.phase == open {
 		return
 	}
-	if o.sweeps++; time.Duration(o.sweeps)*SweepEvery > limit+grace {
+	o.sweeps++
+	if time.Duration(o.sweeps)*SweepEvery > limit+grace {
 		o.lagged = o.blocked
 		o.abandon()
 		s.flushLocked(tick.Prompt)
@@ -194,7 +196,8 @@ func (s *Socket) take(buffer []byte, drained bool) []byte {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	o := &s.output
-	if o.serving = false; drained && o.blocked {
+	o.serving = false
+	if drained && o.blocked {
 		o.blocked, o.sweeps = false, 0
 	}
 	if !drained || !o.due {
@@ -208,7 +211,8 @@ func (s *Socket) wrote(drained bool) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	o := &s.output
-	if o.blocked = !drained; drained && o.due {
+	o.blocked = !drained
+	if drained && o.due {
 		s.stream.Wake(tick.Bulk)
 	}
 	return o.phase < leaving || o.phase == leaving && (!drained || !o.empty())

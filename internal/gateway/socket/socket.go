@@ -139,7 +139,8 @@ func (s *Socket) read(buffer []byte) error {
 	s.stream.Ration(turnInput)
 	err := s.readRation(buffer)
 	cost := offeredAgain + turnInput - s.stream.Unspent() + frameCost*s.input.frames
-	if s.input.frames = 0; cost == 0 || err != nil {
+	s.input.frames = 0
+	if cost == 0 || err != nil {
 		return err
 	}
 	if pause := s.handler.Charge(cost); pause > 0 {
@@ -157,7 +158,8 @@ func (s *Socket) readRation(buffer []byte) error {
 	}
 	for s.parse(nil); s.held == nil; {
 		n, err := s.conn.Read(buffer)
-		if s.parse(buffer[:n]); errors.Is(err, tick.ErrWouldBlock) {
+		s.parse(buffer[:n])
+		if errors.Is(err, tick.ErrWouldBlock) {
 			break
 		} else if err != nil {
 			return err
@@ -197,7 +199,8 @@ func (s *Socket) parse(more []byte) {
 
 // deliver reports whether the message is done with.
 func (s *Socket) deliver(message []byte) bool {
-	if s.held = nil; s.Ending() {
+	s.held = nil
+	if s.Ending() {
 		return true
 	}
 	pause := s.handler.Receive(message)

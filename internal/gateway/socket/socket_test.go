@@ -57,7 +57,8 @@ func (w *wire) Close() error       { w.closed = true; return nil }
 
 func (w *wire) Read(b []byte) (int, error) {
 	n := copy(b[:min(len(b), w.unspent)], w.input)
-	switch w.input, w.unspent = w.input[n:], w.unspent-n; {
+	w.input, w.unspent = w.input[n:], w.unspent-n
+	switch {
 	case n > 0:
 		return n, nil
 	case w.eof && w.unspent > 0:
@@ -379,7 +380,8 @@ func TestTheLastMessageIsNotOvertakenByTheClose(t *testing.T) {
 	w.socket.End([]byte("bye"))
 	w.socket.Queue([]byte("too late"), nil)
 	w.feed(slices.Concat(message("in flight"), message(largest+"x"), frame(ws.OpPing, true, "")), 1000)
-	if expect(t, "it sent", w.summary(t), "2 bye", "close 1000"); w.closed {
+	expect(t, "it sent", w.summary(t), "2 bye", "close 1000")
+	if w.closed {
 		t.Error("it closed before the client had answered")
 	}
 	w.feed(frame(ws.OpClose, true, "\x03\xe8"), 1000)
@@ -421,7 +423,8 @@ func TestPeersThatStallAreClosedAndSlowOnesAreNot(t *testing.T) {
 	for slow.open(0); len(slow.sent) < 4*turnOutput; slow.open(turnOutput) {
 		slow.sweepFor(writeTimeout)
 	}
-	if expect(t, "a slow reader's heard", slow.heard); slow.socket.Offer([]byte("a cursor")) {
+	expect(t, "a slow reader's heard", slow.heard)
+	if slow.socket.Offer([]byte("a cursor")) {
 		t.Error("a lossy message was queued for a client that is behind")
 	}
 	slow.sweepFor(writeTimeout + SweepEvery)
@@ -452,7 +455,8 @@ func TestInputThatIsNoMessageIsPaidForToo(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				w := newWire()
 				w.price = time.Microsecond
-				if w.feed(input, len(input)); len(input)-len(w.input) > turnInput {
+				w.feed(input, len(input))
+				if len(input)-len(w.input) > turnInput {
 					t.Errorf("it read %d bytes before it had paid", len(input)-len(w.input))
 				}
 				for range 20 {

@@ -33,7 +33,8 @@ func TestASessionsURLOutlastsEveryKeyAndKnowsEachSectionsUsername(t *testing.T) 
 	for ufrag, want := range map[string]int{"first": http.StatusNoContent, "96512212": http.StatusNoContent, "fresh": http.StatusUnprocessableEntity} {
 		w, r := httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodPatch, location, strings.NewReader("a=ice-ufrag:"+ufrag))
 		r.Header.Set("Content-Type", fragmentType)
-		if mux.ServeHTTP(w, r); w.Code != want {
+		mux.ServeHTTP(w, r)
+		if w.Code != want {
 			t.Errorf("a candidate for %s gets %d %q, want %d", ufrag, w.Code, w.Body, want)
 		}
 	}

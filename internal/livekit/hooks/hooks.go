@@ -82,7 +82,8 @@ func translate(name string, event webhook.Event) (hooks []*livekitpb.Hook) {
 		case event.Event.GetJoined() != nil:
 			hooks = append(hooks, &livekitpb.Hook{Event: "participant_joined", Room: room, Participant: who})
 		case left != nil, event.Event.GetEnded() != nil:
-			if who.State, who.DisconnectReason = livekitpb.ParticipantInfo_DISCONNECTED, livekitpb.DisconnectReason_ROOM_DELETED; left != nil {
+			who.State, who.DisconnectReason = livekitpb.ParticipantInfo_DISCONNECTED, livekitpb.DisconnectReason_ROOM_DELETED
+			if left != nil {
 				who.DisconnectReason = model.Reason(left.Reason)
 			}
 			hooks = append(hooks, &livekitpb.Hook{Event: "participant_left", Room: room, Participant: who})

@@ -65,7 +65,8 @@ func newCall(server *Server, h *hello, main, receiver *delegate.Delegate) *call 
 	c.eviction.position, c.missed = first.GetRoster().GetPosition(), first.GetMissed()
 	s.ctx, c.cancel = context.WithCancel(context.Background())
 	s.listening, s.stopListening = context.WithCancel(s.ctx)
-	if c.down = c.up; receiver != main {
+	c.down = c.up
+	if receiver != main {
 		c.down = &connection{stay: s, session: receiver, changes: s.newQueue(receiver), opensChannels: true}
 	}
 	c.profile = &profile{stay: s, changes: s.newQueue(main)}
@@ -150,10 +151,12 @@ func (c *call) catchUp() {
 }
 
 func (c *call) tick() {
-	if c.absent++; c.socket != nil {
+	c.absent++
+	if c.socket != nil {
 		c.absent = 0
 		// A client ignores the request while it is busy with an earlier one.
-		if c.astray++; !c.moved() {
+		c.astray++
+		if !c.moved() {
 			c.astray = 0
 		} else if c.astray > 1 {
 			c.askForResume()
@@ -192,7 +195,8 @@ func (c *call) welcome(sock *socket) {
 	}
 	if offer := c.hello.GetOffer(); offer.GetSdp() != "" {
 		// server-sdk-go reads messages before it has applied its own offer, and fails if the answer is there by then.
-		if c.negotiator.takeOffer(offer); c.hello.GetClient().GetSdk() != goSDK {
+		c.negotiator.takeOffer(offer)
+		if c.hello.GetClient().GetSdk() != goSDK {
 			c.negotiator.sendAnswer()
 		}
 	}
@@ -331,7 +335,8 @@ func (c *call) hear(conn *connection) {
 		if m.GetAttached() != nil || m.GetRoute() != nil {
 			c.subscriptions.changed = true
 		}
-		if conn.fromRoom(m); conn == c.down {
+		conn.fromRoom(m)
+		if conn == c.down {
 			c.news.notePauses(m)
 		}
 		if m.GetAttached() != nil && c.up.session.Epoch() == c.down.session.Epoch() && c.moved() {

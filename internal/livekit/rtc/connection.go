@@ -89,7 +89,8 @@ func (c *connection) expect(client *signalpb.Transport) {
 		c.described, c.unnumbered = client, c.unnumbered+1
 		change := &signalpb.Change{Kind: &signalpb.Change_Extend{Extend: client}}
 		c.changes.add(func() *signalpb.Change { return change }, func(_ *signalpb.Event, why *signalpb.Error) {
-			if c.unnumbered--; why != nil {
+			c.unnumbered--
+			if why != nil {
 				c.end(stop(livekitpb.DisconnectReason_JOIN_FAILURE, why.GetMessage()))
 			}
 		})
@@ -135,7 +136,8 @@ func (c *connection) serveChannels() {
 	err := c.channels.Serve(c.listening, c.dtls.Open(), cfg)
 	c.messages.skipGaps()
 	c.post(func() {
-		if c.reading--; !c.left {
+		c.reading--
+		if !c.left {
 			c.lose(err)
 		}
 	})
@@ -154,7 +156,8 @@ func (c *connection) lose(err error) {
 // tick sees that no data channel is dead while its client believes that it works.
 func (c *connection) tick() {
 	acknowledged, _ := c.channels.Progress()
-	if c.silence++; acknowledged != c.acknowledged || !c.keyed {
+	c.silence++
+	if acknowledged != c.acknowledged || !c.keyed {
 		c.acknowledged, c.silence = acknowledged, 0
 	}
 	if c.silence >= deadTicks {
@@ -181,7 +184,8 @@ func (c *connection) checkPath(broken func()) {
 		alive := sock.answers(c.ctx, pathWait)
 		c.after(pathWait, func() {
 			after, _ := c.channels.Progress()
-			if c.checking = false; alive && c.socket == sock && after == before {
+			c.checking = false
+			if alive && c.socket == sock && after == before {
 				broken()
 			}
 		})
@@ -191,7 +195,8 @@ func (c *connection) checkPath(broken func()) {
 // noteRoundTrip takes that of the client's signalling. An owner rates a connection
 // only once it knows a round trip, which it cannot measure unless it sends media.
 func (c *connection) noteRoundTrip(ms int64) {
-	if ms = max(ms, 1); c.roundTripMs == 0 || max(ms-c.roundTripMs, c.roundTripMs-ms) > roundTripStepMs {
+	ms = max(ms, 1)
+	if c.roundTripMs == 0 || max(ms-c.roundTripMs, c.roundTripMs-ms) > roundTripStepMs {
 		c.roundTripMs = ms
 		report := &signalpb.Report{Checks: &signalpb.Checks{RoundTripMs: uint32(ms)}}
 		c.session.Send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Report{Report: report}})

@@ -90,7 +90,8 @@ func unpackHello(text string) (*livekitpb.Hello, error) {
 	if err := proto.Unmarshal(encoded, &packed); err != nil {
 		return nil, err
 	}
-	if encoded = packed.GetHello(); packed.GetGzip() {
+	encoded = packed.GetHello()
+	if packed.GetGzip() {
 		unzipped, err := gzip.NewReader(bytes.NewReader(encoded))
 		if err != nil {
 			return nil, err

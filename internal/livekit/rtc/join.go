@@ -71,7 +71,8 @@ func (s *Server) join(r *http.Request, h *hello) (*call, error) {
 	c := newCall(s, h, main, receiver)
 	if join.Previous != nil && h.claims.Stay.Secret != nil {
 		feed, err := s.restOfFeed(r, h.claims.Video.Room, h.claims.Stay)
-		if c.missed = append(c.messagesFor(h.claims.Stay.Participant, feed), c.missed...); err != nil {
+		c.missed = append(c.messagesFor(h.claims.Stay.Participant, feed), c.missed...)
+		if err != nil {
 			slog.Warn("packets were missed in a rejoin", "protocol", "livekit", "room", h.claims.Video.Room, "identity", claims.Identity, "why", err)
 		}
 	}
@@ -96,7 +97,8 @@ func redirect(join *signalpb.Join, err error) bool {
 func newTransport(receives bool) *signalpb.Transport {
 	t := &signalpb.Transport{Fingerprint: make([]byte, sha256.Size), GatewayDtls: true, Relayed: true, TalkerSlots: new(uint32(0))}
 	t.Encryption = signalpb.Encryption_ENCRYPTION_LIVEKIT // A client does not say whether it has keys.
-	if rand.Read(t.Fingerprint); receives {
+	rand.Read(t.Fingerprint)
+	if receives {
 		t.VideoSlots, t.AudioSlots = room.MaxVideoSlots, room.MaxAudioSlots
 	}
 	return t
@@ -115,7 +117,8 @@ func (h *hello) issued() time.Time {
 func (h *hello) ownClaims(now time.Time) (token.Claims, error) {
 	c := h.claims
 	own := map[string]string{}
-	if maps.Copy(own, c.Attributes); c.Video.CanUpdateOwnMetadata {
+	maps.Copy(own, c.Attributes)
+	if c.Video.CanUpdateOwnMetadata {
 		maps.Copy(own, h.GetAttributes())
 		c.Metadata = cmp.Or(h.GetMetadata(), c.Metadata)
 	}
@@ -129,7 +132,8 @@ func (h *hello) ownClaims(now time.Time) (token.Claims, error) {
 		Protocol: h.GetClient().GetClientProtocol(), Capabilities: h.GetClient().GetCapabilities(),
 	}.String()
 	// With this key, the name in a newer token outranks one that the app's server has set.
-	if attributes[model.NameKey] = ""; c.Name == "" || room.CheckAttributes(attributes) != nil {
+	attributes[model.NameKey] = ""
+	if c.Name == "" || room.CheckAttributes(attributes) != nil {
 		delete(attributes, model.NameKey)
 	}
 	g := model.Grants(0, c.Video.Permission())

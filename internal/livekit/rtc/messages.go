@@ -84,7 +84,8 @@ func (ms *messages) delivered() bool {
 }
 
 func (ms *messages) tick() {
-	if ms.gap++; len(ms.order.early) == 0 {
+	ms.gap++
+	if len(ms.order.early) == 0 {
 		ms.gap = 0
 	} else if ms.gap%gapTicks == 0 {
 		go ms.skipGaps()

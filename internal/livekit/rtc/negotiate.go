@@ -142,16 +142,19 @@ func (n *negotiator) takeAnswer(m *livekitpb.Description) {
 
 // repeat follows a resume. The client restarts ICE by itself where it offers.
 func (n *negotiator) repeat() {
-	if n.awaited, n.subscriptions.changed = 0, true; n.up != n.down {
+	n.awaited, n.subscriptions.changed = 0, true
+	if n.up != n.down {
 		n.due, n.down.endpoint = true, n.down.present()
 	}
 }
 
 func (n *negotiator) tick() {
-	if n.sendAnswer(); n.awaited == 0 {
+	n.sendAnswer()
+	if n.awaited == 0 {
 		return
 	}
-	if n.awaited++; n.awaited > negotiationTicks {
+	n.awaited++
+	if n.awaited > negotiationTicks {
 		n.end(rejoin(livekitpb.DisconnectReason_STATE_MISMATCH, "the client does not negotiate"))
 	}
 }

@@ -100,7 +100,8 @@ func (n *news) apply(event *signalpb.Event) {
 	case *signalpb.Event_Attributes:
 		n.noteChange(cmp.Or(kind.Attributes.GetParticipant(), event.GetActor()))
 	case *signalpb.Event_Granted:
-		if n.noteChange(kind.Granted.GetParticipant()); kind.Granted.GetParticipant() == n.self.GetId() {
+		n.noteChange(kind.Granted.GetParticipant())
+		if kind.Granted.GetParticipant() == n.self.GetId() {
 			n.self = proto.CloneOf(n.self) // No roster has her if she is hidden.
 			n.self.Grants = kind.Granted.GetGrants()
 		}
@@ -117,7 +118,8 @@ func (n *news) apply(event *signalpb.Event) {
 }
 
 func (n *news) noteChange(participant uint32) {
-	if n.stale[participant] = true; participant == n.self.GetId() {
+	n.stale[participant] = true
+	if participant == n.self.GetId() {
 		n.renewed = time.Time{}
 	}
 }
@@ -227,7 +229,8 @@ func (n *news) tellTalking(talking map[uint32]bool) {
 	m := &livekitpb.Speakers{}
 	for _, id := range differing(n.talking, talking) {
 		speaker := &livekitpb.Speakers_Speaker{ParticipantSid: n.meeting.ParticipantSID(id), Active: talking[id]}
-		if m.Changed = append(m.Changed, speaker); talking[id] {
+		m.Changed = append(m.Changed, speaker)
+		if talking[id] {
 			speaker.Level = talkingLevel
 		}
 	}

@@ -81,7 +81,8 @@ func (o *outbox) decided(l *letter, why *signalpb.Error) {
 		l.to = l.refused(l.to, why)
 		again = l.to != nil
 	}
-	if o.asked--; again {
+	o.asked--
+	if again {
 		o.halted, o.pause = true, max(o.pause, retryAfter(why))
 	} else {
 		o.letters = slices.DeleteFunc(o.letters, func(other *letter) bool { return other == l })

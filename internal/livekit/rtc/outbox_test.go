@@ -99,10 +99,12 @@ func TestALeaversPacketsHaveAsLongAsTheyNeed(t *testing.T) {
 		for range 2 * resumeTicks {
 			b.tick()
 		}
-		if b.settle(); b.ending != nil {
+		b.settle()
+		if b.ending != nil {
 			b.Fatalf("the call has ended: %s", b.ending.why)
 		}
-		if b.commit(); b.ending == nil {
+		b.commit()
+		if b.ending == nil {
 			b.Error("the call goes on")
 		}
 	})
@@ -127,7 +129,8 @@ func TestAClientIsHeardWhileItWaitsToJoinAgain(t *testing.T) {
 	onBench(t, func(b *bench) {
 		b.reading = 1
 		b.evict()
-		if b.pass(time.Second); !b.eviction.told || b.listening.Err() != nil {
+		b.pass(time.Second)
+		if !b.eviction.told || b.listening.Err() != nil {
 			b.Errorf("it has been told: %v, and the reading of its channels has ended: %v", b.eviction.told, b.listening.Err())
 		}
 	})
@@ -138,7 +141,8 @@ func TestAMoveLosesNoPacketThatTheGatewayHasAcknowledged(t *testing.T) {
 	knownbug.Expect(t, "her call has ended with 1 packets")
 	onBench(t, func(b *bench) {
 		b.sends("a")
-		if b.roomSays(`closed{code:CODE_GONE} pass:"pass"`); b.ending != nil && !b.messages.outbox.empty() {
+		b.roomSays(`closed{code:CODE_GONE} pass:"pass"`)
+		if b.ending != nil && !b.messages.outbox.empty() {
 			b.Errorf("her call has ended with %d packets: %s", len(b.messages.outbox.letters), b.ending.why)
 		}
 	})

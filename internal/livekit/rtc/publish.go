@@ -201,7 +201,8 @@ func (ps *publications) publish(fresh []*publication) {
 			}
 			return &signalpb.Change{Kind: &signalpb.Change_Publish{Publish: proto.CloneOf(p.track)}}
 		}, func(event *signalpb.Event, why *signalpb.Error) {
-			if p.track.Id = event.GetPublished().GetId(); why != nil {
+			p.track.Id = event.GetPublished().GetId()
+			if why != nil {
 				ps.stopTrack(p, why.GetMessage())
 			}
 		})
@@ -231,7 +232,8 @@ func (ps *publications) stopTrack(p *publication, why string) {
 }
 
 func (ps *publications) restrict(restricted bool) {
-	if ps.restricted = restricted; restricted {
+	ps.restricted = restricted
+	if restricted {
 		for _, p := range ps.all {
 			ps.stopTrack(p, noAudiences)
 		}

@@ -143,10 +143,12 @@ func TestATrackIsAskedForOnlyOnceTheClientHasAppliedItsAnswer(t *testing.T) {
 	b.takes(offerOf(t, "firefox"))
 	b.commit()
 	b.roomSays(`feed{events{published{id:4 participant:1 source:SOURCE_SCREEN codec:CODEC_VP8 layers{}}}}`)
-	if b.takes(offerOf(t, "firefox")); len(b.requests) > 0 {
+	b.takes(offerOf(t, "firefox"))
+	if len(b.requests) > 0 {
 		t.Fatalf("with the answer on its way, the room is asked for %v", b.requests)
 	}
-	if b.takes(offerOf(t, "firefox")); len(b.requests) != 1 || b.requests[0].Change.GetSubscribe().GetTrack() != 4 {
+	b.takes(offerOf(t, "firefox"))
+	if len(b.requests) != 1 || b.requests[0].Change.GetSubscribe().GetTrack() != 4 {
 		t.Errorf("after the next offer, the room is asked for %v", b.requests)
 	}
 }
@@ -169,7 +171,8 @@ func TestAChangeThatIsRefusedForAWhileIsNotOvertaken(t *testing.T) {
 func TestKeysThatAnOwnerLacksAreNotSentAgain(t *testing.T) {
 	b := newBench(t)
 	b.up.agreed, b.up.keyed = true, false
-	if b.roomSays(`epoch:2 attached{attachment:2 participant:3 route{}}`); b.ending == nil || b.ending.next != livekitpb.Leave_NEXT_REJOIN {
+	b.roomSays(`epoch:2 attached{attachment:2 participant:3 route{}}`)
+	if b.ending == nil || b.ending.next != livekitpb.Leave_NEXT_REJOIN {
 		t.Errorf("the call's end is %v", b.ending)
 	}
 }
@@ -276,15 +279,18 @@ func TestACallOutlastsItsClientsLeaveWhileItReads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t)
 		b.reading = 1
-		if b.clientSays(`leave{}`); b.ending != nil || b.listening.Err() != nil {
+		b.clientSays(`leave{}`)
+		if b.ending != nil || b.listening.Err() != nil {
 			t.Fatal("packets that are still on their way would be lost")
 		}
 		time.Sleep(2 * lastPacketsWait)
-		if b.settle(); b.ending != nil || b.listening.Err() == nil {
+		b.settle()
+		if b.ending != nil || b.listening.Err() == nil {
 			t.Fatal("the channels should now be closed, and still be read")
 		}
 		b.reading = 0
-		if b.settle(); b.ending == nil {
+		b.settle()
+		if b.ending == nil {
 			t.Error("the call goes on")
 		}
 	})
@@ -316,7 +322,8 @@ func TestAnEvictionWaitsForThePacketInHandButNotForEver(t *testing.T) {
 			go b.messages.fromClient(reliableLabel, session.Encode(parse(&livekitpb.DataPacket{}, `user{payload:"x"}`)))
 			pass(time.Second)
 			b.evict()
-			if pass(EvictionPatience / 2); b.eviction.told {
+			pass(EvictionPatience / 2)
+			if b.eviction.told {
 				t.Fatal("the client is sent away before its packet has committed")
 			}
 			if commits {
@@ -324,7 +331,8 @@ func TestAnEvictionWaitsForThePacketInHandButNotForEver(t *testing.T) {
 			} else {
 				pass(EvictionPatience / 2)
 			}
-			if pass(time.Second); !b.eviction.told {
+			pass(time.Second)
+			if !b.eviction.told {
 				t.Errorf("the client is still kept (its packet commits: %v)", commits)
 			}
 		})

@@ -21,12 +21,14 @@ func TestPacketsThatAResumeHeldBackAreAwaited(t *testing.T) {
 			note(s.take(&livekitpb.DataPacket{Sequence: number}))
 		}
 	}
-	if send(7, 8, 11, 13); s.last != 8 {
+	send(7, 8, 11, 13)
+	if s.last != 8 {
 		t.Errorf("the client would be told that all up to %d have come", s.last)
 	}
 	send(8, 9, 10, 11, 12, 13, 15)
 	note(s.skip())
-	if send(14, 16); !slices.Equal(got, []uint32{7, 8, 9, 10, 11, 12, 13, 15, 16}) || s.earlyBytes != 0 {
+	send(14, 16)
+	if !slices.Equal(got, []uint32{7, 8, 9, 10, 11, 12, 13, 15, 16}) || s.earlyBytes != 0 {
 		t.Errorf("the room gets %v, and %d bytes wait", got, s.earlyBytes)
 	}
 }
@@ -39,7 +41,8 @@ func TestAGapIsGivenUpOnceTheClientShowsThatItIsNotResuming(t *testing.T) {
 		order.take(&livekitpb.DataPacket{Sequence: 3})
 		b.clientSays(`ping{}`)
 		synctest.Wait()
-		if b.settle(); order.last != 3 {
+		b.settle()
+		if order.last != 3 {
 			t.Errorf("the packets after %d still wait", order.last)
 		}
 	})

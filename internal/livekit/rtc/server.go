@@ -171,7 +171,8 @@ func (s *Server) resume(w http.ResponseWriter, r *http.Request, h *hello) {
 func (s *Server) run(c *call, sock *socket) {
 	sid := c.meeting.ParticipantSID(c.self.GetId())
 	s.mu.Lock()
-	if s.calls[sid] = c; s.stopping {
+	s.calls[sid] = c
+	if s.stopping {
 		c.evict()
 	}
 	s.mu.Unlock()

@@ -57,7 +57,8 @@ func (s *socket) write() {
 			}
 			ctx, cancel := context.WithTimeout(context.Background(), writeTimeout)
 			err := s.conn.Write(ctx, websocket.MessageBinary, message)
-			if cancel(); err != nil || s.unsent.Add(-int64(len(message))) > maxUnsent {
+			cancel()
+			if err != nil || s.unsent.Add(-int64(len(message))) > maxUnsent {
 				return
 			}
 		}

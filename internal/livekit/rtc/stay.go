@@ -114,7 +114,8 @@ type queued struct {
 func (s *stay) newQueue(asker *delegate.Delegate) *queue { return &queue{stay: s, asker: asker} }
 
 func (q *queue) add(change func() *signalpb.Change, answer delegate.Answer) {
-	if q.waiting = append(q.waiting, queued{change, answer}); len(q.waiting) == 1 {
+	q.waiting = append(q.waiting, queued{change, answer})
+	if len(q.waiting) == 1 {
 		q.ask()
 	} else if len(q.waiting) > maxQueued {
 		q.end(rejoin(livekitpb.DisconnectReason_STATE_MISMATCH, "too many of the client's changes are waiting"))

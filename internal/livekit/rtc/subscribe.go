@@ -47,7 +47,8 @@ type subscriptions struct {
 func newSubscriptions(s *stay, receiver *delegate.Delegate) *subscriptions {
 	ss := &subscriptions{wishes: wishes{stay: s, byTrack: map[uint32]wish{}, talked: map[uint32]int{}, changed: true}, receiver: receiver}
 	for i := range ss.slots {
-		if ss.slots[i].kind = sdp.Video; i >= room.MaxVideoSlots {
+		ss.slots[i].kind = sdp.Video
+		if i >= room.MaxVideoSlots {
 			ss.slots[i].kind = sdp.Audio
 		}
 	}

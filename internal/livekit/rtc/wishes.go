@@ -78,7 +78,8 @@ func (w *wishes) adjust(m *livekitpb.TrackSettings) {
 // sync takes a resumed client's word for all that it has chosen.
 func (w *wishes) sync(m *livekitpb.Sync) {
 	for id, of := range w.byTrack {
-		if of.contrary = false; of.settings.GetDisabled() {
+		of.contrary = false
+		if of.settings.GetDisabled() {
 			of.settings = nil
 		}
 		w.byTrack[id] = of

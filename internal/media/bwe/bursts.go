@@ -58,7 +58,8 @@ func (b *bursts) lost(passed int64, sent, now time.Duration) {
 		return
 	}
 	b.clipped = sent
-	if b.evidence++; b.evidence == 1 || passed < b.passed {
+	b.evidence++
+	if b.evidence == 1 || passed < b.passed {
 		b.passed = passed
 	}
 	if b.evidence == clippedAlarm {
@@ -68,7 +69,8 @@ func (b *bursts) lost(passed int64, sent, now time.Duration) {
 
 func (b *bursts) relax(now time.Duration) {
 	if b.limit > 0 && now-b.limited > burstLimitLife {
-		if b.limit, b.limited = 2*b.limit, now; b.limit > maxBurst {
+		b.limit, b.limited = 2*b.limit, now
+		if b.limit > maxBurst {
 			b.limit = 0
 		}
 	}

@@ -74,7 +74,8 @@ func (d *detector) observe(at progress, now time.Duration) (since progress, over
 	if delay > d.delay+stall {
 		d.stalled = at.sent
 	}
-	if d.delay = delay; at.sent < d.resume {
+	d.delay = delay
+	if at.sent < d.resume {
 		return progress{}, false
 	}
 	last := d.marks[len(d.marks)-1]
@@ -96,7 +97,8 @@ func (d *detector) observe(at progress, now time.Duration) (since progress, over
 	case d.lossPersists(last, m):
 		since = d.lossy
 	default:
-		if since, overloaded = d.queueStands(m); !overloaded {
+		since, overloaded = d.queueStands(m)
+		if !overloaded {
 			return progress{}, false
 		}
 	}

@@ -220,7 +220,8 @@ func (e *Estimator) Feedback(p feedback.Packet, now time.Duration) bool {
 		}
 		at := progress{sent, status.At, e.history.totals}
 		before := cmp.Or(e.newest, at)
-		if e.newest = at; e.cross.observe(before, at) {
+		e.newest = at
+		if e.cross.observe(before, at) {
 			e.Start(max(e.estimate, e.cross.measured, doubtfulEstimate))
 			e.busy = min(e.busy, now)
 		}
@@ -257,7 +258,8 @@ func (e *Estimator) Feedback(p feedback.Packet, now time.Duration) bool {
 func (e *Estimator) surged(s surge, now time.Duration) {
 	confirmed := e.brake.confirms(s)
 	e.busy = max(e.busy, e.brake.apply(s, e.newest, e.history.inFlight(), now))
-	if e.prober.rate = 0; confirmed {
+	e.prober.rate = 0
+	if confirmed {
 		e.overloaded(s, e.newest, now)
 	}
 }
@@ -277,7 +279,8 @@ func (e *Estimator) overloaded(s surge, at progress, now time.Duration) {
 	}
 	e.cut = now
 	e.brake.release(now)
-	if e.Start(max(capacity, least)); e.estimate < before {
+	e.Start(max(capacity, least))
+	if e.estimate < before {
 		e.cross.cut(at, e.detector.base, capacity, now)
 	}
 }

@@ -144,7 +144,8 @@ func TestASuccessorKeepsWithinTheEstimateAndThenProbes(t *testing.T) {
 		t.Errorf("estimate %d after %+v", c.Estimate(), got)
 	}
 	c.Rate = 5 * mbit
-	if c.run(10 * time.Second); c.steps() != chosen {
+	c.run(10 * time.Second)
+	if c.steps() != chosen {
 		t.Errorf("steps %v with estimate %d", c.steps(), c.Estimate())
 	}
 	if got := c.run(10 * time.Second); got.padding > 0 {
@@ -171,7 +172,8 @@ func TestAllocate(t *testing.T) {
 		for i := range 3 {
 			got.tiles = append(got.tiles, Tile{Steps: layers, Size: c.sizes[i], Step: c.from[i]})
 		}
-		if Allocate(c.budget, 100_000, got.tiles); got.steps() != c.want {
+		Allocate(c.budget, 100_000, got.tiles)
+		if got.steps() != c.want {
 			t.Errorf("%+v: got %v", c, got.steps())
 		}
 	}
@@ -260,7 +262,8 @@ func TestRandomLossLimitsNoBurst(t *testing.T) {
 	for seed := range linktest.Seeds(seeds) {
 		c := newCall(seed)
 		c.Rate, c.Loss, c.InOrder = 0, 0.05, seed%2 == 0
-		if c.run(25 * time.Second); c.bursts.limit > 0 {
+		c.run(25 * time.Second)
+		if c.bursts.limit > 0 {
 			t.Errorf("seed %d: bursts are limited to %d bytes", seed, c.bursts.limit)
 		}
 	}

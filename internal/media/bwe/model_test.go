@@ -110,7 +110,8 @@ func (c *call) run(length time.Duration) tally {
 		if before != c.steps() {
 			c.changes++
 		}
-		if c.overflowed += c.Overflowed - overflowed; before != c.steps() || overflowed != c.Overflowed {
+		c.overflowed += c.Overflowed - overflowed
+		if before != c.steps() || overflowed != c.Overflowed {
 			c.lastChange = c.now - began
 		}
 	}

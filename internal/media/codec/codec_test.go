@@ -113,7 +113,8 @@ func FuzzInspect(f *testing.F) {
 			info.Numbered() && after.PictureID != (before.PictureID+picture)&PictureMask || before.L == 1 && after.TL0PICIDX != before.TL0PICIDX+base {
 			t.Fatalf("%+v is renumbered to %+v", before, after)
 		}
-		if Inspect(vp8, changed).Renumber(changed, -picture, -base); !bytes.Equal(changed, payload) {
+		Inspect(vp8, changed).Renumber(changed, -picture, -base)
+		if !bytes.Equal(changed, payload) {
 			t.Fatalf("renumbering back gives %x", changed)
 		}
 	})

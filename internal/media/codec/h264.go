@@ -34,7 +34,8 @@ func inspectH264(payload []byte) Info {
 	const fragmentStart = 0x80
 	var info Info
 	if len(payload) > 2 && payload[0]&typeMask == typeFrag {
-		if info.Units = kindOf(payload[1:]); payload[1]&fragmentStart == 0 {
+		info.Units = kindOf(payload[1:])
+		if payload[1]&fragmentStart == 0 {
 			info.Units &= Slice
 		}
 		return info
@@ -85,7 +86,8 @@ func eachUnit(payload []byte, visit func(unit []byte)) {
 	}
 	for rest := payload[1:]; len(rest) > 2; {
 		size := int(binary.BigEndian.Uint16(rest))
-		if rest = rest[2:]; size > len(rest) {
+		rest = rest[2:]
+		if size > len(rest) {
 			return
 		}
 		if size > 0 {
@@ -137,7 +139,8 @@ func (s *ParameterSets) Observe(payload []byte, units Units) (missing []byte) {
 			s.partial = append(s.partial[:0], payload[0]&^typeMask|payload[1]&typeMask)
 		}
 		if len(s.partial) > 0 && len(s.partial) < maxParameterSets {
-			if s.partial = append(s.partial, payload[2:]...); payload[1]&fragmentEnd != 0 {
+			s.partial = append(s.partial, payload[2:]...)
+			if payload[1]&fragmentEnd != 0 {
 				s.add(s.partial)
 				s.partial = s.partial[:0]
 			}
@@ -145,7 +148,8 @@ func (s *ParameterSets) Observe(payload []byte, units Units) (missing []byte) {
 	case units&(SPS|PPS) != 0:
 		s.addAll(payload)
 	}
-	if s.recent |= units; units.Has(IDR) && !s.recent.Has(SPS|PPS) {
+	s.recent |= units
+	if units.Has(IDR) && !s.recent.Has(SPS|PPS) {
 		missing = s.Payload()
 	}
 	if units.Has(Slice) {
@@ -171,7 +175,8 @@ func (s *ParameterSets) addAll(payload []byte) {
 		if kindOf(unit)&(SPS|PPS) == 0 {
 			return
 		}
-		if count++; count <= maxKept {
+		count++
+		if count <= maxKept {
 			s.add(unit)
 		} else {
 			s.aggregate = s.aggregate[:0]

@@ -38,7 +38,8 @@ func (r *Reception) Observe(index uint64, timestamp uint32, clockRate int, now t
 	elapsed := (now - r.arrival).Microseconds() * int64(clockRate) / 1e6
 	deviation := elapsed - int64(int32(timestamp-r.timestamp))
 	// Seconds of deviation are a break in the timestamps, and not the network's doing.
-	if deviation = max(deviation, -deviation); deviation < 5*int64(clockRate) {
+	deviation = max(deviation, -deviation)
+	if deviation < 5*int64(clockRate) {
 		r.jitter += uint32(deviation) - (r.jitter+8)>>4
 	}
 	r.arrival, r.timestamp = now, timestamp

@@ -58,7 +58,8 @@ func AppendReceiverReport(buf []byte, sender uint32, blocks []byte) []byte {
 		start, count := len(buf), min(len(blocks)/blockSize, maxBlocks)
 		buf = begin(buf, byte(count), typeReceiverReport, sender)
 		buf = end(append(buf, blocks[:count*blockSize]...), start)
-		if blocks = blocks[count*blockSize:]; len(blocks) < blockSize {
+		blocks = blocks[count*blockSize:]
+		if len(blocks) < blockSize {
 			return buf
 		}
 	}

@@ -42,7 +42,8 @@ func (r *Room) NoticeDepartures(cutOff bool, now time.Duration) {
 			d.unacknowledged += DepartureInterval
 		}
 		d.received, d.sent = m.quality.Received, d.expected
-		if d.departed = cutOff && d.unanswered >= max(departureSilence, m.roundTrip+feedbackSpacing); d.departed && m.live {
+		d.departed = cutOff && d.unanswered >= max(departureSilence, m.roundTrip+feedbackSpacing)
+		if d.departed && m.live {
 			m.lose()
 		}
 	}

@@ -52,7 +52,8 @@ func (d *downlink) transportFeedback(packet feedback.Packet, now time.Duration) 
 	before, lost := d.Estimate(), d.Lost()
 	changed := d.Feedback(packet, now)
 	m.suffering.observe(d)
-	if d.lossiness.observe(lost, d.Lost(), d.Congested(), now); !changed {
+	d.lossiness.observe(lost, d.Lost(), d.Congested(), now)
+	if !changed {
 		return
 	}
 	if before == 0 || d.Estimate() < before {

@@ -20,7 +20,8 @@ type listenerLoss struct {
 }
 
 func (l *listenerLoss) observe(fraction uint8, now time.Duration) {
-	if fraction = min(fraction, maxListenerLoss); fraction >= l.recent(now) {
+	fraction = min(fraction, maxListenerLoss)
+	if fraction >= l.recent(now) {
 		*l = listenerLoss{fraction, now}
 	}
 }

@@ -196,7 +196,8 @@ func (f *fetcher) service(now time.Duration) {
 	if f.holds {
 		f.holds = false
 		for _, in := range f.member.sources.inbound {
-			if in.release(now); len(in.fetch.held) > 0 {
+			in.release(now)
+			if len(in.fetch.held) > 0 {
 				f.holds = true
 				f.member.wake(in.fetch.heldUntil)
 			}

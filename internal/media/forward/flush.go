@@ -58,7 +58,8 @@ func (r *Room) Flush(now time.Duration) {
 			b.behind, t.behind = t.behind, 0
 			taken++
 		}
-		if r.flushCurrent(now); b.next < len(b.current.watchers) {
+		r.flushCurrent(now)
+		if b.next < len(b.current.watchers) {
 			break
 		}
 	}
@@ -76,7 +77,8 @@ func (r *Room) flushCurrent(now time.Duration) {
 		prefetchSlots(batch)
 		b.left-- // Slots that have nothing to send take time too.
 		for _, s := range batch {
-			if s.pump(now); b.left <= 0 {
+			s.pump(now)
+			if b.left <= 0 {
 				return
 			}
 			b.next++

@@ -28,7 +28,8 @@ func (t *track) gather(l *layer, p *Packet, now time.Duration) bool {
 	if p.Marker || len(p.Payload) == 0 || p.Index == l.key || t.dirty || len(t.watchers) == 0 || g.packets+1 == maxGatherPackets {
 		return false
 	}
-	if g.packets++; g.packets == 1 {
+	g.packets++
+	if g.packets == 1 {
 		g.until = now + maxGatherTime
 	}
 	if !g.listed {

@@ -36,7 +36,8 @@ func (l *layer) keyStart(p *Packet) uint64 {
 		if i < l.idr && earlier.info.Units.Has(codec.Slice) {
 			break
 		}
-		if found |= earlier.info.Units; found.Has(codec.SPS | codec.PPS) {
+		found |= earlier.info.Units
+		if found.Has(codec.SPS | codec.PPS) {
 			return i
 		}
 	}

@@ -117,7 +117,8 @@ func (r *Room) ExportParts() Parts {
 		if members != nil {
 			return members(now)
 		}
-		if r.Flush(now); r.backlog.current != nil {
+		r.Flush(now)
+		if r.backlog.current != nil {
 			return &clusterpb.HandoffState{}, true
 		}
 		members = r.inParts(func(m *Member, state *clusterpb.HandoffState, now time.Duration) bool {
@@ -279,7 +280,8 @@ func (s *slot) importState(state *clusterpb.SlotState) {
 	s.seen, s.skipped, s.skippedStamp = state.Seen, uint16(state.Skipped), state.SkippedTimestamp
 	s.timestamp, s.stamped, s.stuck = state.Timestamp, time.Duration(state.Stamped), state.Stuck
 	s.picture, s.base, s.packets, s.octets = uint16(state.Picture), uint8(state.BasePicture), state.Packets, state.Octets
-	if s.cap = noQuality; state.Allowed != nil {
+	s.cap = noQuality
+	if state.Allowed != nil {
 		s.cap = quality{int(state.Allowed.Spatial), uint8(state.Allowed.Temporal)}
 	}
 	s.unshown, s.loggedUnshown, s.unexpected = uint16(state.Unshown), state.Unshown > 0, state.Unexpected
@@ -382,7 +384,8 @@ func (l *layer) importState(state *clusterpb.LayerState, now time.Duration) {
 		return
 	}
 	l.clock, l.first = clock{state.AnchorTimestamp, time.Duration(state.AnchorTime)}, state.Next
-	if l.timeline = importTimeline(state.Timeline); l.timeline.index != 0 && t.audio() {
+	l.timeline = importTimeline(state.Timeline)
+	if l.timeline.index != 0 && t.audio() {
 		l.timeline.remember(l.timeline.index, l.timeline.newest.timestamp)
 	}
 	if line := &l.timeline; line.index != 0 {

@@ -72,8 +72,10 @@ func (in *inbound) sight(index uint64, timestamp uint32, media bool, now time.Du
 	if index < in.newest.index {
 		return
 	}
-	if in.newest.index, in.newest.at = index, now; media && (timestamp != in.newest.timestamp || in.quickest.at == 0) {
-		if in.newest.timestamp = timestamp; in.layer != nil && !in.rtx {
+	in.newest.index, in.newest.at = index, now
+	if media && (timestamp != in.newest.timestamp || in.quickest.at == 0) {
+		in.newest.timestamp = timestamp
+		if in.layer != nil && !in.rtx {
 			in.noteDelay(timestamp, now)
 		}
 	}

@@ -65,7 +65,8 @@ func (all *ladders) add(s *slot, ceiling quality, now time.Duration) {
 			// fit a layer that is heavier than the whole link.
 			halved := temporal > 0 && rate > cheaper && s.shows(l) && rates[allTemporal-1] < s.member.downlink.Estimate()
 			if whole || halved || len(all.rates) == first {
-				if cheaper = max(cheaper, rate); !q.above(s.cap) {
+				cheaper = max(cheaper, rate)
+				if !q.above(s.cap) {
 					tile.Step = len(all.rates) - first
 				}
 				all.rates, all.qualities = append(all.rates, cheaper), append(all.qualities, q)
@@ -95,7 +96,8 @@ func (s *slot) limit(q quality) {
 	if q == s.cap {
 		return
 	}
-	if s.cap = q; q == noQuality {
+	s.cap = q
+	if q == noQuality {
 		s.stop()
 	}
 	if s.track != nil {

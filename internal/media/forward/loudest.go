@@ -20,7 +20,8 @@ func guessLevel(payload []byte) uint8 {
 
 // hearLoudest says whether a member with a single talker slot is to be sent anything on it.
 func (r *Room) hearLoudest(m *Member, hears bool) {
-	if r.loudestOnly = slice.Without(r.loudestOnly, m); hears {
+	r.loudestOnly = slice.Without(r.loudestOnly, m)
+	if hears {
 		r.loudestOnly = append(r.loudestOnly, m)
 	}
 }

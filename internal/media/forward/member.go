@@ -230,7 +230,8 @@ func (m *Member) Extend(transport *signalpb.Transport) {
 // Listen says whether the member may receive media. One that may not loses its subscriptions.
 func (m *Member) Listen(may bool, now time.Duration) {
 	hears, slots := may && m.transport.OpusPayloadType != 0, media.TalkerSlots(m.transport)
-	if m.listens = hears && slots == speaker.TalkerSlots; slots == 1 {
+	m.listens = hears && slots == speaker.TalkerSlots
+	if slots == 1 {
 		m.room.hearLoudest(m, hears)
 	}
 	if may {

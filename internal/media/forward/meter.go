@@ -52,7 +52,8 @@ func (m *meter) close(span time.Duration, declared int) {
 	switch {
 	case old == 0:
 		// The first window holds a keyframe, which says little of those to come.
-		if share = 1; declared > 0 {
+		share = 1
+		if declared > 0 {
 			scale = min(1, float64(declared)/max(total, 1))
 		}
 	case total > 2*old:

@@ -64,7 +64,8 @@ func (l *layer) replaceForsaken(now time.Duration) {
 	if l.key >= l.forsaken || now-l.heard > layerTimeout {
 		return
 	}
-	if t.publisher.wake(now); now >= t.overflow.until {
+	t.publisher.wake(now)
+	if now >= t.overflow.until {
 		l.requestKeyframe(true, now)
 	}
 }

@@ -27,7 +27,8 @@ type pacer struct {
 
 func (pc *pacer) service(now time.Duration) {
 	m, d := pc.member, &pc.member.downlink
-	if pc.repay(now); !d.limited && !pc.held {
+	pc.repay(now)
+	if !d.limited && !pc.held {
 		return
 	}
 	for released := 0; released < maxReleases && pc.held && d.Ready(now); released++ {
@@ -71,7 +72,8 @@ func (pc *pacer) release(now time.Duration) {
 			oldest = s
 		}
 	}
-	if pc.held = oldest != nil; pc.held {
+	pc.held = oldest != nil
+	if pc.held {
 		pc.next, oldest.waiting = oldest, 0
 		oldest.pump(now)
 		pc.next = nil

@@ -58,7 +58,8 @@ func (in *inbound) wake(timestamp uint32, now time.Duration) bool {
 		in.redate(timestamp, now)
 		return true
 	}
-	if in.fetchNothing(now); left > refusalPatience { // New keys would take longer than the rest.
+	in.fetchNothing(now)
+	if left > refusalPatience { // New keys would take longer than the rest.
 		in.refuse(timestamp, now)
 	}
 	return false

@@ -139,7 +139,8 @@ func (u *uplink) receiveRTP(datagram []byte, now time.Duration) bool {
 		in.indexes.CloseHoles()
 	}
 	in.sight(at, header.Timestamp, len(payload) > 0, now)
-	if in.woke = in.woke || in.endsPause(at, payload); in.urgent() {
+	in.woke = in.woke || in.endsPause(at, payload)
+	if in.urgent() {
 		m.room.overdue = true
 	}
 	l := in.layer
@@ -275,7 +276,8 @@ func (l *layer) admit(p *Packet, now time.Duration) {
 	}
 	p.fetched = l.continued && l.wentElsewhere(p, now)
 	p.played = p.fetched || l.key == 0 && !t.audio() && l.predatesTurn(p, now) //mutant:entry-is-news
-	if p.info = codec.Inspect(t.info.Codec, p.Payload); !l.order(p, now) {
+	p.info = codec.Inspect(t.info.Codec, p.Payload)
+	if !l.order(p, now) {
 		return
 	}
 	l.noteOrigin(p)
@@ -287,7 +289,8 @@ func (l *layer) admit(p *Packet, now time.Duration) {
 		l.losses = feedback.Losses{} // Their repairs would go ahead of the keyframe, which makes them needless.
 	}
 	if !t.audio() {
-		if l.losses.Observe(p.Index, now); l.losses.Missing() > 0 {
+		l.losses.Observe(p.Index, now)
+		if l.losses.Missing() > 0 {
 			t.publisher.wake(now)
 		}
 		if l.next != 0 && p.Index >= l.next {
@@ -312,13 +315,16 @@ func (u *uplink) repair(now time.Duration) {
 	scratch := m.room.scratch
 	for _, t := range m.sources.tracks {
 		for _, l := range t.layers {
-			if l.replaceForsaken(now); l.losses.Missing() == 0 || !t.resendsSafely() {
+			l.replaceForsaken(now)
+			if l.losses.Missing() == 0 || !t.resendsSafely() {
 				continue
 			}
-			if m.wake(now); m.room.swamped {
+			m.wake(now)
+			if m.room.swamped {
 				return
 			}
-			if scratch.nacks = l.losses.Due(now, m.roundTrip, scratch.nacks[:0]); len(scratch.nacks) > 0 {
+			scratch.nacks = l.losses.Due(now, m.roundTrip, scratch.nacks[:0])
+			if len(scratch.nacks) > 0 {
 				m.out.sendControl(feedback.AppendNack(m.out.path.Buffer(), 0, l.in.ssrc, scratch.nacks))
 			}
 		}

@@ -92,7 +92,8 @@ func (b *bench) handOff(cause logpb.Claim_Cause) {
 	}
 	for _, logged := range b.state.Members() {
 		m := b.room.Add(logged, b.keys.Derive(), b, b.now)
-		if b.members = append(b.members, m); cause != logpb.Claim_CAUSE_DRAINED {
+		b.members = append(b.members, m)
+		if cause != logpb.Claim_CAUSE_DRAINED {
 			m.Begin(logged, b.now)
 			m.Confirm(m.RolledSSRCs())
 			m.Hear(b.now)
@@ -118,7 +119,8 @@ func (b *bench) wait(length time.Duration) {
 }
 
 func (b *bench) Share(p *Packet) {
-	if b.shared++; b.sibling != nil {
+	b.shared++
+	if b.sibling != nil {
 		b.sibling.Mirror(p, b.now)
 	}
 }
@@ -129,7 +131,8 @@ func (*bench) Talking([speaker.TalkerSlots]uint32, uint32) {}
 func (b *bench) Buffer() []byte                            { return b.buffer[:0] }
 
 func (b *bench) Send(datagram []byte) {
-	if b.sent += len(datagram); len(datagram) > 1500-28 {
+	b.sent += len(datagram)
+	if len(datagram) > 1500-28 {
 		b.Errorf("a datagram of %d bytes does not fit the MTU", len(datagram))
 	}
 }
@@ -173,7 +176,8 @@ func (b *bench) talk(length time.Duration, ssrcs ...uint32) map[uint32][][]byte 
 	for end := b.now + length; b.now < end; b.wait(frame) {
 		for _, ssrc := range ssrcs {
 			datagram := b.next(ssrc)
-			if sent[ssrc] = append(sent[ssrc], datagram); !b.forwards(datagram) {
+			sent[ssrc] = append(sent[ssrc], datagram)
+			if !b.forwards(datagram) {
 				b.Fatalf("a live packet of %#x is refused", ssrc)
 			}
 		}
@@ -265,7 +269,8 @@ func TestAPausedStreamIsRememberedWhileOthersComeAndGo(t *testing.T) {
 		b.forwards(next(0x100+ssrc, "x"))
 	}
 	for _, owner := range []string{"its owner", "a successor"} {
-		if b.wait(frame); !b.forwards(next(paused, "x")) {
+		b.wait(frame)
+		if !b.forwards(next(paused, "x")) {
 			t.Errorf("%s has forgotten what the stream is", owner)
 		}
 		b.handOff(logpb.Claim_CAUSE_FAILED)
@@ -296,7 +301,8 @@ func FuzzReceive(f *testing.F) {
 		for len(steps) > 2 {
 			control, size := steps[0], min(int(steps[1]), len(steps)-2)
 			plain := slices.Clone(steps[2:][:size])
-			if steps = steps[2+size:]; control&0x20 != 0 {
+			steps = steps[2+size:]
+			if control&0x20 != 0 {
 				plain = append(plain, make([]byte, MaxDatagram-16-size)...)
 			}
 			seal := b.seal.EncryptRTP

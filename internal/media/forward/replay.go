@@ -90,7 +90,8 @@ func (u *uplink) replayed(in *inbound, header *rtp.Header, index uint64, payload
 		// over an error in the prediction would freeze every viewer until the next.
 		fence = u.member.room.started - maxLate
 	}
-	if in.unproven = due <= fence; in.unproven {
+	in.unproven = due <= fence
+	if in.unproven {
 		in.refuse(header.Timestamp, now)
 	}
 	return in.unproven
@@ -125,7 +126,8 @@ func (in *inbound) refuse(timestamp uint32, now time.Duration) {
 	if t.audio() || timestamp != in.refused {
 		in.refusals.add(t.publisher.connected, now)
 	}
-	if in.refused = timestamp; t.screen() {
+	in.refused = timestamp
+	if t.screen() {
 		in.layer.forgoFetch(now)
 	}
 }
@@ -191,7 +193,8 @@ func (in *inbound) noteDelay(timestamp uint32, now time.Duration) {
 // enough. It judges the frames that have come since the last call.
 func (in *inbound) correction(now time.Duration) time.Duration {
 	q := in.quickest
-	if in.quickest = (sighting{}); q.at == 0 || in.layer == nil {
+	in.quickest = (sighting{})
+	if q.at == 0 || in.layer == nil {
 		return 0
 	}
 	late := in.lateBy(q.timestamp, q.at)

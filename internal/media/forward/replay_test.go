@@ -33,7 +33,8 @@ func (b *browser) speak(length time.Duration) (lost int) {
 		packet := b.plain(microphone)
 		binary.BigEndian.PutUint32(packet[4:], b.timestamp)
 		datagram := must(b.seal.EncryptRTP(nil, packet, nil))
-		if b.recorded = append(b.recorded, datagram); !b.forwards(datagram) {
+		b.recorded = append(b.recorded, datagram)
+		if !b.forwards(datagram) {
 			lost++
 		}
 	}
@@ -217,11 +218,13 @@ func TestAStreamThatBeginsOrResumesIsLoggedAtOnce(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			b := &browser{bench: newBench(t)}
 			before(b)
-			if b.speak(frame); !b.room.TakeOverdue() {
+			b.speak(frame)
+			if !b.room.TakeOverdue() {
 				t.Fatal("it waits for the next checkpoint")
 			}
 			b.state.Add(&logpb.Entry{Detail: &logpb.Entry_Checkpoint{Checkpoint: b.room.OverdueCheckpoint(b.now)}})
-			if b.speak(10 * frame); b.room.TakeOverdue() {
+			b.speak(10 * frame)
+			if b.room.TakeOverdue() {
 				t.Error("it asks for a second checkpoint")
 			}
 			b.handOff(logpb.Claim_CAUSE_FAILED)

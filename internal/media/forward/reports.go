@@ -42,10 +42,14 @@ func (r *reporter) service(now time.Duration) {
 				s.repeatTail(now)
 			}
 		}
-		if r.prompt = max(r.prompt-1, 0); r.prompt > 0 {
+		r.prompt = max(r.prompt-1, 0)
+		if r.prompt > 0 {
 			r.due = now + promptSpacing
-		} else if r.due = now + reportInterval - (now-m.room.started)%reportGrid; m.prober.left > 0 {
-			m.prober.probe(now)
+		} else {
+			r.due = now + reportInterval - (now-m.room.started)%reportGrid
+			if m.prober.left > 0 {
+				m.prober.probe(now)
+			}
 		}
 	}
 	m.wake(r.due)

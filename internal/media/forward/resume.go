@@ -91,7 +91,8 @@ func (s *slot) mappingIsStale(now time.Duration) bool {
 }
 
 func (s *slot) proposeMapping(now time.Duration) *logpb.Mapping {
-	if s.mapping = s.mappingNow(now); s.mapping.track == 0 || s.pending && s.rate == videoRate {
+	s.mapping = s.mappingNow(now)
+	if s.mapping.track == 0 || s.pending && s.rate == videoRate {
 		return nil
 	}
 	m, from := s.member, s.mapping

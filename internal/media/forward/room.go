@@ -123,7 +123,8 @@ func (r *Room) Unpublish(id uint32) {
 	r.Mute(id, true)
 	delete(r.tracks, id)
 	who := t.info.Participant
-	if r.tracksOf[who] = slice.Without(r.tracksOf[who], t); len(r.tracksOf[who]) == 0 {
+	r.tracksOf[who] = slice.Without(r.tracksOf[who], t)
+	if len(r.tracksOf[who]) == 0 {
 		delete(r.tracksOf, who)
 	}
 	for len(t.watchers) > 0 {
@@ -150,7 +151,8 @@ func (r *Room) Mute(id uint32, muted bool) {
 	t.muted, t.wasMuted, t.lookAfter, t.looked = muted, true, 0, 0
 	r.speakers.Remove(id)
 	for _, l := range t.layers {
-		if l.restart(l.run + 1); l.in != nil {
+		l.restart(l.run + 1)
+		if l.in != nil {
 			l.in.paused = false
 			l.in.shut()
 		}

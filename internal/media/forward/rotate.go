@@ -106,7 +106,8 @@ func (m *Member) Confirm(ssrcs []uint32) {
 			s.packets, s.octets, s.pictures.unlogged = 0, 0, true
 			m.room.counts.Rotations++
 		}
-		if s.rotating = (rotating{unopened: true}); s.track != nil {
+		s.rotating = (rotating{unopened: true})
+		if s.track != nil {
 			s.track.touch()
 		}
 	}

@@ -80,7 +80,8 @@ func (r *responder) reportBlocks(packet feedback.Packet, now time.Duration) {
 		if s == nil {
 			continue
 		}
-		if s.acknowledge(block.SSRC, uint16(block.Highest)); block.SSRC != s.indexes.SSRC() {
+		s.acknowledge(block.SSRC, uint16(block.Highest))
+		if block.SSRC != s.indexes.SSRC() {
 			continue
 		}
 		if g := s.playing(); g != nil && s.rate == audioRate {
@@ -100,7 +101,8 @@ func (s *slot) acknowledge(ssrc uint32, highest uint16) {
 		stream, moved = s.indexes.Media(), s.reported != 0 && highest-s.reported > 1
 		s.reported = highest
 	}
-	if stream.Acknowledge(highest); moved || !s.member.transport.Unsignalled {
+	stream.Acknowledge(highest)
+	if moved || !s.member.transport.Unsignalled {
 		s.member.out.sender.NoteReport()
 	}
 }

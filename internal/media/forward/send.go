@@ -198,10 +198,12 @@ func (s *slot) transmit(stream *index.Stream, at uint64, packet []byte, now time
 	if sealed == nil {
 		return false
 	}
-	if m.downlink.Sent(uint16(o.sequence), len(sealed), audio, now); !audio || m.downlink.CoversAudio() {
+	m.downlink.Sent(uint16(o.sequence), len(sealed), audio, now)
+	if !audio || m.downlink.CoversAudio() {
 		m.departure.expected++
 	}
-	if o.sequence++; max(o.sequence-o.loggedSequence, o.sequence-o.announcement.sequence) >= overdueStep {
+	o.sequence++
+	if max(o.sequence-o.loggedSequence, o.sequence-o.announcement.sequence) >= overdueStep {
 		m.room.overdue = true
 	}
 	m.room.counts.Sent++

@@ -112,7 +112,8 @@ func (s *slot) playing() *segment {
 		return nil
 	}
 	g := &s.segments[len(s.segments)-1]
-	if s.open = g.current(); !s.open {
+	s.open = g.current()
+	if !s.open {
 		return nil
 	}
 	return g
@@ -139,7 +140,8 @@ func (s *slot) pump(now time.Duration) {
 		l, key := s.entry(want, current, now)
 		starts := key != nil && ready && s.mayStart(l, now)
 		s.pending = s.pending && !starts
-		if s.showJump(starts, now); starts {
+		s.showJump(starts, now)
+		if starts {
 			// After a drain's cut or a long pass, frames from before the keyframe may wait.
 			if current != nil && l != current && !m.downlink.tight() {
 				s.catchUp(current, current, key.Captured-sameInstant, now)
@@ -189,7 +191,8 @@ func (s *slot) catchUp(l, want *layer, before, now time.Duration) {
 				return
 			}
 			*left--
-			if s.advance(p, now); p.Marker && before == forever && l.yields(p) {
+			s.advance(p, now)
+			if p.Marker && before == forever && l.yields(p) {
 				return
 			}
 		} else if i >= l.gap && now < l.gapUntil {
@@ -329,7 +332,8 @@ func (s *slot) sent(g *segment, p *Packet, now time.Duration) {
 	if !p.info.Numbered() {
 		return
 	}
-	if s.noteBase(p.info.Base + g.base + 1); !g.resumed {
+	s.noteBase(p.info.Base + g.base + 1)
+	if !g.resumed {
 		s.picture, s.unshown = (g.pictureOf(p)+1)&codec.PictureMask, 0
 	}
 }

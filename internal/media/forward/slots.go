@@ -43,7 +43,8 @@ func (ss *slots) add(m *Member, logged []*logpb.Slot, added []signalpb.SlotKind)
 	for n, from := range logged {
 		i, s := len(ss.all), &together[n]
 		*s = slot{member: m, indexes: m.out.sender.Slot(i), rate: audioRate, cap: fullQuality}
-		switch ss.all = append(ss.all, s); {
+		ss.all = append(ss.all, s)
+		switch {
 		case i < index.FirstVideo:
 		case media.SlotKind(m.transport, added, uint32(i-index.FirstVideo)) == signalpb.SlotKind_SLOT_KIND_VIDEO:
 			s.rate, ss.tiles = videoRate, append(ss.tiles, s)

@@ -90,7 +90,8 @@ func (all *sources) disown(t *track) {
 	t.publisher = nil
 	all.tracks = slice.Without(all.tracks, t)
 	for _, l := range t.layers {
-		if l.restart(l.run + 1); l.in != nil {
+		l.restart(l.run + 1)
+		if l.in != nil {
 			l.in.shut()
 		}
 		l.in = nil

@@ -32,7 +32,8 @@ func (r *Room) Suffering(now time.Duration) (people, measured int) {
 	}
 	for _, m := range r.members {
 		if s := &m.suffering; now-m.departure.fedBack < sufferingMemory {
-			if measured++; s.lossy || s.queued || now-s.overloaded < sufferingMemory {
+			measured++
+			if s.lossy || s.queued || now-s.overloaded < sufferingMemory {
 				people++
 			}
 		}

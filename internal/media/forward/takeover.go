@@ -44,7 +44,8 @@ func (pr *prober) probe(now time.Duration) {
 		if s.track == nil && pr.member.transport.GatewayDtls { //mutant:idle-slots-unknown
 			continue
 		}
-		if s.showJump(true, now); s.indexes.RTX().Jumped() {
+		s.showJump(true, now)
+		if s.indexes.RTX().Jumped() {
 			s.pad(true, probePadding, now)
 		}
 	}

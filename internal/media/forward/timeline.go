@@ -92,7 +92,8 @@ func (t *timeline) extend(p *Packet, rate clockRate, indexes uint64, now time.Du
 	id := frameID{p.Timestamp + t.shift.timestamp, (p.info.Picture + t.shift.picture) & codec.PictureMask, p.info.Temporal}
 	ticks := int32(id.timestamp - t.newest.timestamp)
 	if ticks == 0 && rate == videoRate && !t.ended && !p.info.Start {
-		if id.temporal = t.newest.temporal; t.numbered {
+		id.temporal = t.newest.temporal
+		if t.numbered {
 			id.picture = t.newest.picture
 		}
 		t.follow(p, id)
@@ -107,7 +108,8 @@ func (t *timeline) extend(p *Packet, rate clockRate, indexes uint64, now time.Du
 	}
 	if step := (id.picture - t.newest.picture) & codec.PictureMask; t.numbered && p.info.Numbered() && (step == 0 || uint64(step) > p.Index-t.index) {
 		// A 7-bit id that wrapped is right in its low bits.
-		if step &= 0x7f; step == 0 || uint64(step) > p.Index-t.index {
+		step &= 0x7f
+		if step == 0 || uint64(step) > p.Index-t.index {
 			step = 1
 		}
 		id.picture = (t.newest.picture + step) & codec.PictureMask
@@ -160,7 +162,8 @@ func (p *Packet) neighbour() neighbour { return neighbour{p.Index, p.frame(), p.
 func (l *layer) neighbour(index uint64, direction int) neighbour {
 	t := &l.timeline
 	for range maxCache {
-		if index += uint64(direction); index >= l.next || index <= t.forgotten.index {
+		index += uint64(direction)
+		if index >= l.next || index <= t.forgotten.index {
 			break
 		}
 		if t.sounds != nil && t.sounds[index%soundMemory].index == index {
@@ -227,7 +230,8 @@ func (p *Packet) endsFrame() bool {
 func (p *Packet) frame() frameID { return frameID{p.Timestamp, p.info.Picture, p.info.Temporal} }
 
 func (p *Packet) set(id frameID) {
-	if p.Timestamp = id.timestamp; id != p.frame() {
+	p.Timestamp = id.timestamp
+	if id != p.frame() {
 		p.info.Relabel(p.Payload, id.picture, id.temporal)
 	}
 }

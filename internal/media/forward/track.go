@@ -146,7 +146,8 @@ func (t *track) accept(p *Packet, now time.Duration) {
 		return
 	}
 	late := p.Index < l.next
-	if p = l.keep(p, now); p == nil {
+	p = l.keep(p, now)
+	if p == nil {
 		return
 	}
 	l.measure(p, now)
@@ -155,7 +156,8 @@ func (t *track) accept(p *Packet, now time.Duration) {
 			s.fill(l, p, now)
 		}
 	} else if len(p.Payload) > 0 {
-		if t.noteArrival(now); now-t.heard > layerTimeout {
+		t.noteArrival(now)
+		if now-t.heard > layerTimeout {
 			t.since = now
 		}
 		t.heard, l.heard, t.lookAfter = now, now, 0

@@ -120,7 +120,8 @@ func (s *Server) start(client Client, lasting bool) *handshake {
 		if err != nil || !lasting {
 			h.closeConn()
 		}
-		if h.passTurn(nil); err != nil {
+		h.passTurn(nil)
+		if err != nil {
 			client.Failed(cmp.Or(context.Cause(ctx), err))
 			return
 		}
@@ -134,7 +135,8 @@ func (s *Server) start(client Client, lasting bool) *handshake {
 
 // Receive drops a datagram if too many wait. The client will repeat it.
 func (h *handshake) Receive(datagram []byte) {
-	if h.received += max(len(datagram), minDatagram); h.received > maxInput && !h.opened.Load() {
+	h.received += max(len(datagram), minDatagram)
+	if h.received > maxInput && !h.opened.Load() {
 		h.cancel(errTooMuchInput)
 		return
 	}

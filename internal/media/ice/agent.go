@@ -207,7 +207,8 @@ func (a *Agent) choose(p *pair, now time.Duration, send Send) {
 func (a *Agent) settle(now time.Duration) {
 	// Tick may be going through the old list.
 	a.pairs = slices.DeleteFunc(slices.Clone(a.pairs), func(p *pair) bool { return p.generation < a.selected.generation })
-	if a.claim.Proof, a.claim.SSRCs, a.reached = nil, nil, a.owns(); !a.owns() {
+	a.claim.Proof, a.claim.SSRCs, a.reached = nil, nil, a.owns()
+	if !a.owns() {
 		a.selected.due = now + KeepAlive
 	}
 }

@@ -121,7 +121,8 @@ func (b *bench) answer(paths ...Path) (all []sent) {
 			if username, _ := s.Get(stun.AttrUsername); password.Check(s.Message) != nil || !bytes.HasPrefix(username, []byte(client.Ufrag+":")) {
 				b.Fatalf("the client would refuse a check by %s", username)
 			}
-			if all = append(all, s); slices.Contains(paths, s.to) {
+			all = append(all, s)
+			if slices.Contains(paths, s.to) {
 				b.receive(stun.MustBuild(s.Message, stun.BindingSuccess, password, stun.Fingerprint).Raw, s.to)
 			}
 		}
@@ -132,7 +133,8 @@ func (b *bench) answer(paths ...Path) (all []sent) {
 // pass lets time go by, in which the client answers on some paths.
 func (b *bench) pass(span time.Duration, paths ...Path) (all []sent) {
 	for end := b.now + span; b.now < end; b.now += 10 * time.Millisecond {
-		if b.standby.Tick(b.now, b.send); b.owner != nil && b.owner.Due() != 0 && b.owner.Due() <= b.now {
+		b.standby.Tick(b.now, b.send)
+		if b.owner != nil && b.owner.Due() != 0 && b.owner.Due() <= b.now {
 			b.owner.Tick(b.now, b.send)
 		}
 		all = append(all, b.answer(paths...)...)
@@ -141,7 +143,8 @@ func (b *bench) pass(span time.Duration, paths ...Path) (all []sent) {
 }
 
 func (b *bench) takeOver(claim Claim) {
-	if b.owner = b.standby.Take(ada, claim.Epoch); b.owner == nil {
+	b.owner = b.standby.Take(ada, claim.Epoch)
+	if b.owner == nil {
 		b.owner = NewAgent(rand.Uint64())
 	}
 	b.owner.Own(claim, b.now, b.send)
@@ -213,7 +216,8 @@ func TestAStandbyKeepsItsBestPairAliveAndNominatesNothing(t *testing.T) {
 	if slices.ContainsFunc(slices.Concat(first, later, fallback), func(s sent) bool { return s.nomination() != 0 || s.Contains(AttrEpoch) }) {
 		t.Error("a standby nominated")
 	}
-	if b.pass(2 * KeepAlive); b.standby.Len() != 0 || len(b.standby.bySeed)+len(b.standby.counts)+len(b.standby.order) > 0 {
+	b.pass(2 * KeepAlive)
+	if b.standby.Len() != 0 || len(b.standby.bySeed)+len(b.standby.counts)+len(b.standby.order) > 0 {
 		t.Error("a silent client is still remembered")
 	}
 }
@@ -346,13 +350,15 @@ func TestADismissedStandbyForgetsClientsThatStillAnswer(t *testing.T) {
 	b.standby.Appoint("room")
 	b.pass(time.Minute, direct)
 	b.standby.Dismiss("room", b.now)
-	if b.pass(dismissalGrace, direct); b.standby.Len() != 1 {
+	b.pass(dismissalGrace, direct)
+	if b.standby.Len() != 1 {
 		t.Fatal("the pair is gone before a takeover could have it")
 	}
 	if sent := b.pass(KeepAlive, direct); len(sent)+b.standby.Len()+len(b.standby.rooms) > 0 {
 		t.Error("the room is still stood by for")
 	}
-	if b.check(1, direct); len(b.sent) > 0 {
+	b.check(1, direct)
+	if len(b.sent) > 0 {
 		t.Error("a worker that neither owns the room nor stands by for it has answered")
 	}
 }
@@ -362,7 +368,8 @@ func TestNobodyFillsAStandbyAlone(t *testing.T) {
 	for counter := range uint64(100) {
 		b.receive(checkOf(NewID("room", uint32(counter), "eve", counter, nil), 1, 1, spoofed, stun.AttrICEControlled), spoofed)
 	}
-	if b.check(1, direct); b.standby.Len() != maxPerPerson+1 {
+	b.check(1, direct)
+	if b.standby.Len() != maxPerPerson+1 {
 		t.Errorf("it stands by for %d transports", b.standby.Len())
 	}
 }

@@ -75,7 +75,8 @@ func (m *Message) Controlled() bool { return len(m.ours) > ufragSize }
 // Verify reports whether a check or an indication was signed with one of some passwords.
 func (m *Message) Verify(passwords ...string) (ok bool) {
 	for _, password := range passwords {
-		if m.integrity = append(m.integrity[:0], password...); m.integrity.Check(&m.Message) != nil {
+		m.integrity = append(m.integrity[:0], password...)
+		if m.integrity.Check(&m.Message) != nil {
 			continue
 		}
 		if !m.Controlled() {

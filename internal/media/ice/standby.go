@@ -105,7 +105,8 @@ func (s *Standby) Take(id ID, epoch uint64) *Agent {
 func (s *Standby) forget(e *keptPair) {
 	delete(s.byID, e.id)
 	delete(s.bySeed, e.agent.seed)
-	if s.counts[e.id.person()]--; s.counts[e.id.person()] == 0 {
+	s.counts[e.id.person()]--
+	if s.counts[e.id.person()] == 0 {
 		delete(s.counts, e.id.person())
 	}
 	e.agent = nil
@@ -125,7 +126,8 @@ func (s *Standby) Tick(now time.Duration, send Send) {
 		if e.agent == nil || now < e.due || left == 0 {
 			return e.agent == nil
 		}
-		if left, e.due = left-1, 0; now < s.rooms[e.id.room()] {
+		left, e.due = left-1, 0
+		if now < s.rooms[e.id.room()] {
 			e.agent.Tick(now, send)
 			e.due = e.agent.Due()
 		}

@@ -10,7 +10,8 @@ func TestOneSequenceOfClaimsAndSkipsLeadsToEachRange(t *testing.T) {
 		if reached[claims] {
 			t.Fatalf("two sequences lead to range %d", claims)
 		}
-		if reached[claims] = true; !Exhausted(claims) {
+		reached[claims] = true
+		if !Exhausted(claims) {
 			todo = append(todo, claims+1)
 		}
 		if next := Skip(claims); next < claims+firstRanges && next < ranges {

@@ -62,7 +62,8 @@ func (c *counterMode) Overhead() int {
 
 func (c *counterMode) Seal(dst, nonce, plain, associated []byte) []byte {
 	start := len(dst)
-	if dst = c.appendXOR(dst, nonce, plain); c.rtcp {
+	dst = c.appendXOR(dst, nonce, plain)
+	if c.rtcp {
 		dst = append(dst, associated[rtcpHeader:]...)
 	}
 	return append(dst, c.tag(nonce, associated, dst[start:])...)

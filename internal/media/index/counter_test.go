@@ -17,7 +17,8 @@ func TestRTCPThatIsNotEncryptedOpensIfItIsAuthentic(t *testing.T) {
 		packet, receiver := must(client.EncryptRTCP(nil, report, nil)), NewReceiver(keys.Derive())
 		for i := range 8 * len(packet) {
 			forged := bytes.Clone(packet)
-			if forged[i/8] ^= 1 << (i % 8); receiver.OpenRTCP(nil, forged) != nil {
+			forged[i/8] ^= 1 << (i % 8)
+			if receiver.OpenRTCP(nil, forged) != nil {
 				t.Fatalf("%v: it opens with bit %d flipped", profile, i)
 			}
 		}

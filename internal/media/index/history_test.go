@@ -111,7 +111,8 @@ func (h *history) draw(t *rapid.T) (number int, e *epoch, slot *Slot) {
 	if rapid.IntRange(0, 3).Draw(t, "zombie") == 3 {
 		number = rapid.IntRange(0, number).Draw(t, "epoch")
 	}
-	if e = h.owners[number]; e == nil {
+	e = h.owners[number]
+	if e == nil {
 		t.Skip("that epoch never started")
 	}
 	return number, e, e.Slot(rapid.SampledFrom([]int{FirstVideo, FirstVideo, FirstAudio, ControlSlot}).Draw(t, "slot"))
@@ -281,7 +282,8 @@ func checkHistories(t *testing.T, receiver func(*Keys) stock) {
 			}
 		}
 	})
-	if t.Logf("%d streams wrapped", wraps); wraps == 0 {
+	t.Logf("%d streams wrapped", wraps)
+	if wraps == 0 {
 		t.Error("the histories are too short")
 	}
 }

@@ -80,7 +80,8 @@ func TestLibsrtpSealsTheSameBytes(t *testing.T) {
 			}
 			slot.Media().Acknowledge(uint16(index))
 			payload, at, ok := receiver.Open(nil, want, &source)
-			if source.Accept(at); !ok || at != index || !bytes.Equal(payload, plain[headerSize(plain):]) {
+			source.Accept(at)
+			if !ok || at != index || !bytes.Equal(payload, plain[headerSize(plain):]) {
 				t.Fatalf("libsrtp's index %d opens as %d: %v", index, at, ok)
 			}
 

@@ -64,7 +64,8 @@ func TestASuccessorFindsTheRolloverCount(t *testing.T) {
 			t.Fatal("the logged packet opens again")
 		}
 		for tries := age/fastestRollover/searchWidth + 2; !opens(live); live++ {
-			if tries--; tries == 0 {
+			tries--
+			if tries == 0 {
 				t.Fatalf("index %d is not found", live)
 			}
 		}

@@ -124,7 +124,8 @@ func TestAnEpochRotatesOnlyWithinItsOwnSSRCs(t *testing.T) {
 		slot := NewSender(new(Keys).Derive(), DefaultSettings(), log, claims).Slot(FirstVideo)
 		for range ssrcsPerEpoch {
 			before := slot.SSRC()
-			if slot.Rotate(); slot.SSRC() == before {
+			slot.Rotate()
+			if slot.SSRC() == before {
 				continue
 			}
 			if other, taken := owners[slot.SSRC()]; taken || slot.SSRC() < before || slot.SSRC()%2 != 0 {
@@ -157,7 +158,8 @@ func TestAReceiverStillReportsOnceTheControlSlotHasRotated(t *testing.T) {
 	sender, _ := begun(&Keys{}, DefaultSettings())
 	sender.NoteReport()
 	control := sender.Slot(ControlSlot)
-	if control.Rotate(); control.SSRC() == InitialSSRC(ControlSlot) || !sender.Reports() {
+	control.Rotate()
+	if control.SSRC() == InitialSSRC(ControlSlot) || !sender.Reports() {
 		t.Errorf("on SSRC %d it is known to report: %v", control.SSRC(), sender.Reports())
 	}
 }
@@ -167,7 +169,8 @@ func TestAddedSlotsThatFindNoSSRCSendNothing(t *testing.T) {
 	s.ExportRange()
 	s.Grow(2)
 	for _, slot := range []*Slot{s.Slot(FirstVideo + 1), s.Slot(FirstVideo + 2)} {
-		if slot.Commit(slot.Propose()); slot.Stale() || slot.Media().Seal(slot.Media().Next(), emptyRTP()) != nil {
+		slot.Commit(slot.Propose())
+		if slot.Stale() || slot.Media().Seal(slot.Media().Next(), emptyRTP()) != nil {
 			t.Errorf("a slot sends, or asks for blocks, under the SSRC %d", slot.SSRC())
 		}
 	}

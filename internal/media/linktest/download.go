@@ -47,7 +47,8 @@ func (d *Download) Tick(l *Link, now time.Duration) {
 }
 
 func (d *Download) learn(s segment, now time.Duration) {
-	switch d.roundTrip = now - s.sent; {
+	d.roundTrip = now - s.sent
+	switch {
 	case s.sent < d.reduced:
 	case s.lost:
 		d.peak, d.window, d.reduced = d.window, max(2, d.window*cubicBeta), now

@@ -84,7 +84,8 @@ func (l *Link) Arrivals(now time.Duration) iter.Seq2[[]byte, time.Duration] {
 	return func(yield func([]byte, time.Duration) bool) {
 		for len(l.flights) > 0 && l.flights[0].arrives <= now {
 			f := l.flights[0]
-			if l.flights = l.flights[1:]; !yield(f.data, f.arrives) {
+			l.flights = l.flights[1:]
+			if !yield(f.data, f.arrives) {
 				return
 			}
 		}

@@ -81,7 +81,8 @@ func (m *machine) play(length time.Duration) {
 	m.resetCounts()
 	m.longestGap, m.sent, m.steps = 0, 0, 0
 	for end := m.plane.now() + length; m.plane.now() < end; {
-		if m.now = m.plane.now(); !m.silent {
+		m.now = m.plane.now()
+		if !m.silent {
 			m.act()
 		}
 		for _, meeting := range m.meetings {
@@ -113,7 +114,8 @@ type core struct {
 
 // sleep ends in one of the core's own nanoseconds. Each eighth is, and the test has those that end a microsecond.
 func (c *core) sleep(d time.Duration) {
-	if d = max(d, 0); !c.racing {
+	d = max(d, 0)
+	if !c.racing {
 		d += (time.Duration(1+c.number) - c.plane.now() - d) & 7
 	}
 	time.Sleep(d)
@@ -176,7 +178,8 @@ func (m *machine) arrive(to udp.Path, datagram []byte) {
 	m.countUsable(to, datagram)
 	id, sequence := stream{to.Remote.Port(), binary.BigEndian.Uint32(datagram[8:])}, binary.BigEndian.Uint16(datagram[2:])
 	if last := m.streams[id]; last != nil {
-		if m.longestGap = max(m.longestGap, m.now-last.at); int16(sequence-last.sequence) <= 0 && !m.t.Failed() {
+		m.longestGap = max(m.longestGap, m.now-last.at)
+		if int16(sequence-last.sequence) <= 0 && !m.t.Failed() {
 			m.t.Errorf("packet %d of %v came after %d", sequence, id, last.sequence)
 		}
 	}
@@ -192,7 +195,8 @@ func TestCamerasThatComeOnLateAreServedByAllCores(t *testing.T) {
 			meeting.packets = 12
 		}
 		m.play(3 * time.Second)
-		if expect(m.t, "everybody", all, 0.99, 0.99, 0.99); m.steps > 0 || m.longestGap > 3*frameTime {
+		expect(m.t, "everybody", all, 0.99, 0.99, 0.99)
+		if m.steps > 0 || m.longestGap > 3*frameTime {
 			m.t.Errorf("%d steps were shed, and the longest gap was %v", m.steps, m.longestGap)
 		}
 		// 30 rooms send 25 x 14 packets a second to 7 viewers each.
@@ -213,7 +217,8 @@ func TestALargeRoomIsServedByAllCores(t *testing.T) {
 	onMachine(t, 4, func(m *machine) {
 		room := m.open(1, 400, 5)
 		m.play(3 * time.Second)
-		if expect(m.t, "everybody", room, 0.98, 0.98, 0.98); m.steps > 0 {
+		expect(m.t, "everybody", room, 0.98, 0.98, 0.98)
+		if m.steps > 0 {
 			m.t.Errorf("%d steps were shed", m.steps)
 		}
 	})
@@ -228,7 +233,8 @@ func TestAGapLastsAboutAsLongAsItsStall(t *testing.T) {
 		for range 8 {
 			stall := time.Duration(20+random.IntN(180)) * ms
 			m.steal(stall, 0, 1)
-			if m.play(stall + time.Duration(random.IntN(38))*stall + 3*frameTime); m.steps > 0 || m.longestGap > stall+4*frameTime {
+			m.play(stall + time.Duration(random.IntN(38))*stall + 3*frameTime)
+			if m.steps > 0 || m.longestGap > stall+4*frameTime {
 				m.t.Errorf("after a stall of %v, %d steps were shed, and the longest gap was %v", stall, m.steps, m.longestGap)
 			}
 		}
@@ -243,7 +249,8 @@ func TestAStolenCoreHoldsUpOnlyTheRoomsThatItWasServing(t *testing.T) {
 			m.play(200 * ms)
 			usual := m.sent
 			m.steal(200*ms, core)
-			if m.play(200 * ms); m.sent < usual*8/10 {
+			m.play(200 * ms)
+			if m.sent < usual*8/10 {
 				m.t.Errorf("without core %d, %d packets were sent of %d", core, m.sent, usual)
 			}
 			m.play(200 * ms)
@@ -254,7 +261,8 @@ func TestAStolenCoreHoldsUpOnlyTheRoomsThatItWasServing(t *testing.T) {
 func TestVideoIsBackWithinASecondOfThereBeingRoom(t *testing.T) {
 	onMachine(t, 2, func(m *machine) {
 		staying, leaving := m.open(12, 7, 10), m.open(24, 7, 10)
-		if m.play(8 * time.Second); m.plane.Load().Busy < 1 || staying[0].usable[smallTile] > 7*staying[0].frames/2 {
+		m.play(8 * time.Second)
+		if m.plane.Load().Busy < 1 || staying[0].usable[smallTile] > 7*staying[0].frames/2 {
 			m.t.Fatalf("one and a half times the machine's capacity shed %d steps", m.steps)
 		}
 		for _, meeting := range leaving {
@@ -274,13 +282,15 @@ func TestNoCoreSendsAfterAStallUntilItHearsFromAClient(t *testing.T) {
 		m.viewersReport = true
 		for range 10 {
 			m.silent = false
-			if m.play(143 * ms); m.sent == 0 {
+			m.play(143 * ms)
+			if m.sent == 0 {
 				m.t.Fatal("clients that are heard from are sent nothing")
 			}
 			m.steal(StallTimeout+20*ms, 0, 1, 2)
 			m.play(50 * ms)
 			m.silent = true
-			if m.play(time.Second); m.sent > 0 {
+			m.play(time.Second)
+			if m.sent > 0 {
 				m.t.Fatalf("%d packets were sent", m.sent)
 			}
 			for _, meeting := range m.meetings {

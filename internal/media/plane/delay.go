@@ -24,7 +24,8 @@ func (d *delay) caughtUp(p *Plane, now time.Duration) {
 	if waited := int64(now - d.since); d.since != 0 && waited > d.longest.Load() {
 		d.longest.Store(waited)
 	}
-	if d.since = 0; now < p.pace.awakeUntil.get() && p.pressure() < spareLoad {
+	d.since = 0
+	if now < p.pace.awakeUntil.get() && p.pressure() < spareLoad {
 		d.since = now
 	}
 }

@@ -61,7 +61,8 @@ func (d *directory) empty() bool { return d.byID.Size() == 0 }
 
 // addAddress gives a peer an address that has passed STUN, and reports whether that is news.
 func (d *directory) addAddress(from netip.AddrPort, p *peer) (fresh bool) {
-	if fresh = d.peerAt(from, p.partition) != p; fresh {
+	fresh = d.peerAt(from, p.partition) != p
+	if fresh {
 		d.byAddress.Store(from, recipient{p.partition, p})
 	}
 	return fresh

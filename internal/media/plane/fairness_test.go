@@ -97,7 +97,8 @@ func (s *sharedLoop) film(who, packets int, key bool) {
 func (s *sharedLoop) Queue(to udp.Path, datagram []byte) {
 	s.now += 3 * time.Microsecond
 	if who := to.Remote.Port() - 1; datagram[1]&0x7f == vp8Type {
-		if s.got[who]++; who == listener && s.waitingSince != 0 {
+		s.got[who]++
+		if who == listener && s.waitingSince != 0 {
 			s.longestWait, s.waitingSince = max(s.longestWait, s.now-s.waitingSince), 0
 		}
 	}
@@ -107,7 +108,8 @@ func (s *sharedLoop) Queue(to udp.Path, datagram []byte) {
 func (s *sharedLoop) run(length time.Duration, each func()) {
 	for end := s.now + length; s.now < end; {
 		for ; s.frameDue <= s.now; s.frameDue += 20 * ms {
-			if s.film(talker, 1, true); s.waitingSince == 0 {
+			s.film(talker, 1, true)
+			if s.waitingSince == 0 {
 				s.waitingSince = s.frameDue
 			}
 			each()
@@ -141,12 +143,14 @@ func TestALargeRoomsTasksHoldUpNoOtherRoom(t *testing.T) {
 	done := 0
 	for i := range 100 {
 		s.large.each(inTurn(func(*partition) {
-			if s.now += ms; done == i {
+			s.now += ms
+			if done == i {
 				done++
 			}
 		}))
 	}
-	if s.run(200*ms, func() {}); s.longestWait > 10*ms || done != 100 {
+	s.run(200*ms, func() {})
+	if s.longestWait > 10*ms || done != 100 {
 		t.Errorf("the other room's frame waited %v, and %d tasks of 100 ran in order", s.longestWait, done)
 	}
 }
@@ -157,7 +161,8 @@ func TestARoomThatOverloadsItsLoopIsTheOneToShed(t *testing.T) {
 	frames, paused := 0, 0
 	s.run(9*time.Second, func() {
 		s.film(presenter, 28, frames%25 == 0)
-		if frames++; s.loop.plane.triage.shedding.Load() && len(s.peers[firstViewer].member.Paused()) > 0 {
+		frames++
+		if s.loop.plane.triage.shedding.Load() && len(s.peers[firstViewer].member.Paused()) > 0 {
 			paused++
 		}
 	})
@@ -287,7 +292,8 @@ func TestTheFirstFlightsOfManyRoomsHoldUpNoBystander(t *testing.T) {
 	for range rooms {
 		s.peers[s.inherit(19)].handle.room.each(inTurn(func(*partition) { s.now, done = s.now+ms, done+1 }))
 	}
-	if s.run((rooms+20)*ms, func() {}); s.longestWait > 25*ms || done != rooms {
+	s.run((rooms+20)*ms, func() {})
+	if s.longestWait > 25*ms || done != rooms {
 		t.Errorf("a bystander's frame waited %v, and %d rooms of %d have had their turn", s.longestWait, done, rooms)
 	}
 }
@@ -308,7 +314,8 @@ func TestDearInputDoesNotKeepALoopFromItsRooms(t *testing.T) {
 	s := newSharedLoop(1)
 	s.loop.plane.inlets[0].socket = &dearInput{took: func() { s.now += 4 * ms }}
 	began := s.now
-	if s.loop.Pass(); s.now-began < 4*ms || s.now-began > 20*ms {
+	s.loop.Pass()
+	if s.now-began < 4*ms || s.now-began > 20*ms {
 		t.Errorf("a pass took %v", s.now-began)
 	}
 }
@@ -332,12 +339,14 @@ func (w *flushWatcher) Flush() {
 func TestAPartitionsPacketsLeaveBeforeAnotherLoopCanTakeIt(t *testing.T) {
 	s, flushes := newSharedLoop(0), 0
 	s.loop.socket = &flushWatcher{flushing: func() {
-		if flushes++; s.peers[listener].partition.loop == nil {
+		flushes++
+		if s.peers[listener].partition.loop == nil {
 			t.Error("packets left after their partition's turn")
 		}
 	}}
 	s.film(talker, 1, true)
-	if s.loop.Pass(); flushes == 0 {
+	s.loop.Pass()
+	if flushes == 0 {
 		t.Error("nothing was sent")
 	}
 }

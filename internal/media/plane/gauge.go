@@ -56,7 +56,8 @@ func (part *partition) noteLag(waited time.Duration) {
 		g.behindSince = 0
 		return
 	}
-	if g.lag = max(g.lag, waited, backlog); g.behindSince == 0 {
+	g.lag = max(g.lag, waited, backlog)
+	if g.behindSince == 0 {
 		g.behindSince = part.clock
 	}
 }

@@ -38,7 +38,8 @@ func (in *inlet) dispatchSTUN(l *Loop, d *udp.Datagram, known recipient) bool {
 		return awaited || known.partition != nil
 	}
 	if part := p.directory.partition(m.ID); part != nil && m.Epoch <= part.Epoch {
-		if part.accept(l, nil, d); known.partition == nil {
+		part.accept(l, nil, d)
+		if known.partition == nil {
 			in.noteCaller(d.From, m.ID)
 		}
 		return true
@@ -94,7 +95,8 @@ func (p *peer) receiveNotice(notice *ice.Message) {
 
 // passed takes the path of an authentic check from a client that chooses its path itself.
 func (p *peer) passed(path udp.Path, nominated bool) {
-	switch p.admit(path.Remote); {
+	p.admit(path.Remote)
+	switch {
 	case !p.handle.Reached():
 		// Sending starts here, and not at the nomination, which Chromium sends much later.
 		p.reach(path)
@@ -110,7 +112,8 @@ func (p *peer) admit(from netip.AddrPort) {
 	if !part.plane.directory.addAddress(from, p) {
 		return
 	}
-	if p.checked = slice.Without(p.checked, from); len(p.checked) == maxAddresses {
+	p.checked = slice.Without(p.checked, from)
+	if len(p.checked) == maxAddresses {
 		oldest := p.checked[slices.IndexFunc(p.checked, func(a netip.AddrPort) bool { return a != p.path.Remote })]
 		p.forget(oldest)
 		p.checked = slice.Without(p.checked, oldest)
@@ -148,7 +151,8 @@ func (p *peer) reach(path udp.Path) {
 func (p *peer) consent(nominated bool) {
 	p.callPassiveClient()
 	now := p.partition.now()
-	if p.handle.checked.Store(int64(now)); p.member != nil && !p.partition.cut {
+	p.handle.checked.Store(int64(now))
+	if p.member != nil && !p.partition.cut {
 		p.member.Checked(nominated, now)
 	}
 }

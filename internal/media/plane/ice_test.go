@@ -108,7 +108,8 @@ func TestAnEarlierOwnersClientIsNotNominatedWithoutKeys(t *testing.T) {
 		check := stun.MustBuild(stun.BindingRequest, username, stun.NewShortTermIntegrity(worker.Password))
 		socket.input = []udp.Datagram{{Data: check.Raw, From: netip.MustParseAddrPort("192.0.2.1:1")}}
 		now += readSpacing
-		if l.Pass(); (len(socket.sent) > 0) != (epoch == 2) {
+		l.Pass()
+		if (len(socket.sent) > 0) != (epoch == 2) {
 			t.Errorf("%d datagrams followed a check of epoch %d", len(socket.sent), epoch)
 		}
 	}

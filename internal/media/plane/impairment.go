@@ -44,7 +44,8 @@ func (i *impairment) survey(partitions []*partition, now time.Duration) {
 		r := part.gauge.read()
 		all.add(r.suffering, r.measured, part.first)
 	}
-	if i.judge(all, now); i.since != 0 {
+	i.judge(all, now)
+	if i.since != 0 {
 		i.checkLink(now)
 	}
 }
@@ -53,10 +54,12 @@ func (i *impairment) survey(partitions []*partition, now time.Duration) {
 // suffering alone is no proof, since all of them may have slow links of their own.
 func (i *impairment) checkLink(now time.Duration) {
 	before := i.dropped
-	if i.dropped = i.queueDrops(); now == i.since || i.dropped == before || now < i.fullUntil.get() {
+	i.dropped = i.queueDrops()
+	if now == i.since || i.dropped == before || now < i.fullUntil.get() {
 		return
 	}
-	if i.hold *= 2; i.hold == 0 || now-i.fullUntil.get() > impairmentMemory {
+	i.hold *= 2
+	if i.hold == 0 || now-i.fullUntil.get() > impairmentMemory {
 		i.hold = impairmentMemory
 	}
 	i.hold = min(i.hold, maxLinkHold)
@@ -76,7 +79,8 @@ func (i *impairment) steps(now time.Duration) int {
 
 // add counts a partition. A room's first stands for the room.
 func (t *tally) add(people, measured int, first bool) {
-	if t.people, t.measured = t.people+int32(people), t.measured+int32(measured); first && 2*people > measured {
+	t.people, t.measured = t.people+int32(people), t.measured+int32(measured)
+	if first && 2*people > measured {
 		t.rooms++
 	}
 	if first && measured > 0 {

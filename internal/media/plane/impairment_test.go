@@ -9,7 +9,8 @@ import (
 func TestARoomOfTwoPartitionsIsOneRoomThatSuffers(t *testing.T) {
 	var all tally
 	all.add(20, 20, true)
-	if all.add(20, 20, false); all != (tally{people: 40, measured: 40, rooms: 1, measuredRooms: 1}) {
+	all.add(20, 20, false)
+	if all != (tally{people: 40, measured: 40, rooms: 1, measuredRooms: 1}) {
 		t.Errorf("it counts as %+v", all)
 	}
 }
@@ -37,7 +38,8 @@ func TestAWorkerIsImpairedOnlyIfMostOfSeveralRoomsSuffer(t *testing.T) {
 			}
 			i.judge(all, now)
 		}
-		if i.judge(tally{}, now); w.impaired(now+time.Second) != c.want || w.impaired(now+impairmentMemory) {
+		i.judge(tally{}, now)
+		if w.impaired(now+time.Second) != c.want || w.impaired(now+impairmentMemory) {
 			t.Errorf("%s: impaired is not %v, or lasts for good", name, c.want)
 		}
 	}
@@ -60,11 +62,13 @@ func TestEveryRoomKeepsToItsLowestLayersOnlyIfTheLinkIsKnownToBeFull(t *testing.
 		}
 		s.plane.impairment.survey(partitions, s.now+surveyInterval)
 		s.plane.impairment.survey(partitions, s.now+2*surveyInterval)
-		if s.run(2 * time.Second); all[0].Layers() != c.layers {
+		s.run(2 * time.Second)
+		if all[0].Layers() != c.layers {
 			t.Errorf("with %s, publishers are asked for %d layers", name, all[0].Layers())
 		}
 		expect(t, name, all, 0.99, 0.99, 0.99)
-		if s.run(impairmentMemory); all[0].Layers() != 3 {
+		s.run(impairmentMemory)
+		if all[0].Layers() != 3 {
 			t.Errorf("after %s, publishers are asked for %d layers", name, all[0].Layers())
 		}
 	}

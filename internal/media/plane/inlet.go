@@ -60,7 +60,8 @@ func (l *Loop) read() (left bool) {
 }
 
 func (in *inlet) read(l *Loop) (left bool) {
-	if l.advance(); in.stall != l.stall {
+	l.advance()
+	if in.stall != l.stall {
 		in.stall = l.stall
 		in.socket.DiscardInput() //mutant:stalled-socket
 	}
@@ -83,7 +84,8 @@ func (in *inlet) read(l *Loop) (left bool) {
 func (in *inlet) note(left bool, now time.Duration, behind *atomic.Int32) {
 	switch {
 	case !left:
-		if in.due.set(now + readSpacing); in.behindSince != 0 {
+		in.due.set(now + readSpacing)
+		if in.behindSince != 0 {
 			in.behindSince = 0
 			behind.Add(-1)
 		}

@@ -74,7 +74,8 @@ func TestAPassiveClientIsCalledAndItsFirstKeyframeWaitsForItsKeys(t *testing.T) 
 		Progress:    &logpb.Progress{KeyedAt: 2, Slots: index.Initial(index.DefaultSettings(), 0, s.now.Microseconds())},
 	})
 	s.play(200*ms, 1)
-	if s.play(100*ms, 0); handshakes.begun != 1 || s.got[viewer.id] != int(s.sequences[1]) {
+	s.play(100*ms, 0)
+	if handshakes.begun != 1 || s.got[viewer.id] != int(s.sequences[1]) {
 		t.Errorf("%d handshakes began, and the viewer has %d packets of %d", handshakes.begun, s.got[viewer.id], s.sequences[1])
 	}
 }
@@ -94,7 +95,8 @@ func TestWhatComesRightBehindACheckIsTakenIfThatIsAuthentic(t *testing.T) {
 		}
 		check := stun.MustBuild(stun.BindingRequest, stun.NewUsername(h.ufrag+":x"), stun.NewShortTermIntegrity(password))
 		socket.input = []udp.Datagram{{Data: check.Raw, From: from}, {Data: []byte{22}, From: from}}
-		if loop.Pass(); (handshakes.begun == 1) != authentic {
+		loop.Pass()
+		if (handshakes.begun == 1) != authentic {
 			t.Errorf("authentic %v: %d handshakes began", authentic, handshakes.begun)
 		}
 	}

@@ -68,7 +68,8 @@ func (l *Loop) Woken() <-chan struct{} { return l.woken }
 func (l *Loop) Pass() (rest time.Duration, idle bool) {
 	p := l.plane
 	l.advance()
-	if l.metered = l.now; l.woke == 0 {
+	l.metered = l.now
+	if l.woke == 0 {
 		l.woke = l.now
 	}
 	inputLeft := l.read()
@@ -104,16 +105,19 @@ func (l *Loop) serveRound() (left bool) {
 	p, began, recoveryEnds := l.plane, l.now, never
 	for end := p.queue.roundEnd(); ; {
 		var since time.Duration
-		if l.batch, since, left = p.queue.take(l.batch[:0], end, len(p.loops)); len(l.batch) == 0 {
+		l.batch, since, left = p.queue.take(l.batch[:0], end, len(p.loops))
+		if len(l.batch) == 0 {
 			return left
 		}
-		if l.advance(); left && l.waited(since) > p.pace.patience(l.now) {
+		l.advance()
+		if left && l.waited(since) > p.pace.patience(l.now) {
 			p.recruit()
 		}
 		if recoveryEnds == never && l.batch[0].recovering.Load() {
 			recoveryEnds = l.now + max(recoveryTime, l.now-began)
 		}
-		if l.serve(l.batch); l.now >= recoveryEnds {
+		l.serve(l.batch)
+		if l.now >= recoveryEnds {
 			end.recovering = 0
 		}
 		clear(l.batch)

@@ -23,7 +23,8 @@ type Takeover struct {
 func (r *Room) Nominate(t Takeover) { r.each(t) }
 
 func (t Takeover) apply(part *partition) {
-	if part.takeover = t; t.Proof != nil && t.AfterOutage {
+	part.takeover = t
+	if t.Proof != nil && t.AfterOutage {
 		part.media.DoubtBases()
 	}
 	for _, p := range part.peers {
@@ -48,13 +49,15 @@ func (p *peer) adopt() {
 	if p.agent != nil || p.handle.Reached() || part.cut {
 		return
 	}
-	if p.agent = part.plane.standby.take(p.handle.Transport.ID, part.Epoch); p.agent == nil {
+	p.agent = part.plane.standby.take(p.handle.Transport.ID, part.Epoch)
+	if p.agent == nil {
 		return
 	}
 	nominations.Inc()
 	p.own()
 	// An owner that is late may have stalled, and been replaced. It waits to hear from the client.
-	if p.obeyAgent(); p.path.Remote.IsValid() && part.now()-part.takeover.Claimed < StallTimeout { //mutant:late-takeover
+	p.obeyAgent()
+	if p.path.Remote.IsValid() && part.now()-part.takeover.Claimed < StallTimeout { //mutant:late-takeover
 		p.expected = part.clock
 		p.member.GuessRoundTrip(p.agent.RoundTrip())
 		p.member.Hear(part.now())
@@ -97,8 +100,9 @@ func (p *peer) receiveAnswer(d *udp.Datagram) {
 		}
 		// A client that has moved on answers an old owner's nomination too, though it does not follow it.
 		// An owner that has the store would have heard by now that it was replaced.
-		current := p.partition.Owner.StoreUp()                        //mutant:late-but-current
-		if p.obeyAgent(); current || p.expected > p.partition.stall { //mutant:answer-after-stall
+		current := p.partition.Owner.StoreUp() //mutant:late-but-current
+		p.obeyAgent()
+		if current || p.expected > p.partition.stall { //mutant:answer-after-stall
 			p.consent(true)
 		}
 	}
@@ -124,7 +128,8 @@ func (p *peer) obeyAgent() {
 		p.path = path
 	}
 	if due := p.agent.Due(); due != 0 {
-		if part.checksDue = min(part.checksDue, due); !p.checking {
+		part.checksDue = min(part.checksDue, due)
+		if !p.checking {
 			part.checking, p.checking = append(part.checking, p), true
 		}
 	}
@@ -138,7 +143,8 @@ func (part *partition) repeatChecks() {
 	checking := part.checking
 	part.checking, part.checksDue = nil, never
 	for _, p := range checking {
-		if p.checking = false; p.agent != nil && !p.closed {
+		p.checking = false
+		if p.agent != nil && !p.closed {
 			p.agent.Tick(part.clock, p.sendSTUN) //mutant:repeat-nomination
 			p.obeyAgent()
 		}

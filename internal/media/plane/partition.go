@@ -103,13 +103,15 @@ func (part *partition) start() {
 	part.running, part.stall, part.gauge.surveyed = true, p.stalls.ended.get(), now
 	part.media.LimitFlush(minPackets)
 	part.weigh()
-	if p.pace.hear(now); part.inherited && part.first {
+	p.pace.hear(now)
+	if part.inherited && part.first {
 		p.pace.eagerUntil.set(now + eagerSpan)
 	}
 	p.timers.add(part)
 	p.stalls.arm(now)
 	p.queue.admit(now, part)
-	if p.wake(); part.inherited {
+	p.wake()
+	if part.inherited {
 		p.recruit() // The loops that poll may be resting, and a takeover has work for all.
 	}
 }
@@ -130,7 +132,8 @@ func (part *partition) close() {
 // tick does the partition's timed work.
 func (part *partition) tick() {
 	part.repeatChecks()
-	if part.survey(); part.cut {
+	part.survey()
+	if part.cut {
 		return
 	}
 	now := part.now()

@@ -97,7 +97,8 @@ const handshakePatience = time.Second
 func (p *peer) remove() {
 	delete(p.partition.peers, p.id)
 	delete(p.partition.byID, p.handle.Transport.ID)
-	if p.close(); p.member != nil {
+	p.close()
+	if p.member != nil {
 		p.member.Remove()
 	}
 }

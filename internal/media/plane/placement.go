@@ -43,7 +43,8 @@ type placement struct {
 
 // do has the partition carry out a command, in order with all earlier ones.
 func (at *placement) do(c command) {
-	if at.doRoutine(c); at.started {
+	at.doRoutine(c)
+	if at.started {
 		at.partition.plane.wake()
 	}
 }
@@ -76,7 +77,8 @@ func (at *placement) close() {
 
 func (at *placement) add(h *Peer) {
 	at.peers[h] = struct{}{}
-	if at.count(1); at.started {
+	at.count(1)
+	if at.started {
 		at.list(h)
 	}
 }

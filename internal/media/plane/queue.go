@@ -68,7 +68,8 @@ func (l *line) insert(ahead int, part *partition, now time.Duration) {
 func (l *line) pop() ticket {
 	t := l.first()
 	l.weight, l.behind = l.weight-t.weight, l.behind-t.behind
-	if l.head, l.taken = l.head+1, l.taken+1; 2*l.head >= len(l.waiting) {
+	l.head, l.taken = l.head+1, l.taken+1
+	if 2*l.head >= len(l.waiting) {
 		kept := copy(l.waiting, l.waiting[l.head:])
 		clear(l.waiting[kept:])
 		l.waiting, l.head = l.waiting[:kept], 0

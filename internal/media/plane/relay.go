@@ -80,7 +80,8 @@ func (p *peer) markRelay() {
 
 func (p *peer) echoed() {
 	r := &p.relay
-	if r.markersOut = max(r.markersOut-1, 0); r.markersOut == 0 {
+	r.markersOut = max(r.markersOut-1, 0)
+	if r.markersOut == 0 {
 		r.echoedAfter = r.markedAfter
 	}
 	p.endPathSwitch()

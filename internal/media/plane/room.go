@@ -98,7 +98,8 @@ func (r *Room) Restore(keyed []Keyed, drained bool) {
 				if k.Ciphers == nil {
 					k.Ciphers = k.Keys.Derive()
 				}
-				if p.key(k.Logged, k.Ciphers, r.now()); !drained { //mutant:begin-at-floor
+				p.key(k.Logged, k.Ciphers, r.now())
+				if !drained { //mutant:begin-at-floor
 					p.member.Begin(k.Logged, r.now())
 				}
 			}

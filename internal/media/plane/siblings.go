@@ -34,7 +34,8 @@ type (
 )
 
 func (c addSibling) apply(part *partition) {
-	if part.siblings = append(part.siblings, c.sibling); part.running {
+	part.siblings = append(part.siblings, c.sibling)
+	if part.running {
 		part.media.ShareKeyframes(part.now())
 	}
 }

@@ -60,7 +60,8 @@ func (p *Plane) Listen(ctx context.Context, port Port, background *sync.WaitGrou
 		addresses = append(addresses, netip.AddrPortFrom(ip, sockets[0].Addr().Port()).String())
 	}
 	for i, s := range sockets {
-		if p.AddLoop(s); i < receiving {
+		p.AddLoop(s)
+		if i < receiving {
 			p.Serve(addresses, s)
 		}
 	}

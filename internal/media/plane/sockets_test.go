@@ -97,7 +97,8 @@ func TestEverybodyIsServedOnOnePort(t *testing.T) {
 		t.Cleanup(func() { _ = client.Close() })
 		orPanic(client.Write(stun.MustBuild(stun.BindingRequest, stun.TransactionID, stun.NewUsername(route.IceUfrag+":x"), stun.NewShortTermIntegrity(route.IcePassword)).Raw))
 		// Few enough checks wait at once for the smallest socket buffer.
-		if clients = append(clients, client); len(clients) < 50 {
+		clients = append(clients, client)
+		if len(clients) < 50 {
 			continue
 		}
 		for _, client := range clients {
@@ -135,7 +136,8 @@ func TestALoopWithoutMediaDozesUntilACommandCannotWait(t *testing.T) {
 		socket.passes.Store(0)
 		for range 100 {
 			time.Sleep(33 * ms)
-			if peer.Subscribe(&signalpb.Subscription{}); !p.Progressing() {
+			peer.Subscribe(&signalpb.Subscription{})
+			if !p.Progressing() {
 				t.Fatal("a doze stops the heartbeats")
 			}
 		}

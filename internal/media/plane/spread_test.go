@@ -83,7 +83,8 @@ func TestARecorderThatIsAloneInAPartitionIsWithinItsRoomsCap(t *testing.T) {
 	for audience, capped := range map[int]bool{11: false, 0: true} {
 		s := newStudio(signalpb.Source_SOURCE_CAMERA, audience)
 		recorder := s.watch(32)
-		if s.play(3*time.Second, 8); recorder.partition.first || (recorder.partition.steps.Load() > 0) != capped {
+		s.play(3*time.Second, 8)
+		if recorder.partition.first || (recorder.partition.steps.Load() > 0) != capped {
 			t.Errorf("with an audience of %d it sheds %d steps", audience, recorder.partition.steps.Load())
 		}
 		if s.loop.plane.Load().Busy == 1 {
@@ -97,7 +98,8 @@ func TestALateViewerInAnotherPartitionSeesAStillScreen(t *testing.T) {
 	s.play(400*ms, 1)
 	s.play(5*time.Second, 0)
 	viewer := s.watch(1)
-	if s.play(2*time.Second, 0); viewer.partition.first || s.got[viewer.id] != int(s.sequences[1]) {
+	s.play(2*time.Second, 0)
+	if viewer.partition.first || s.got[viewer.id] != int(s.sequences[1]) {
 		t.Errorf("it has %d packets of %d", s.got[viewer.id], s.sequences[1])
 	}
 }
@@ -119,7 +121,8 @@ func TestTheTransportSequenceNeverOutrunsWhatASuccessorWouldSkip(t *testing.T) {
 		}
 	}
 	for range 300 {
-		if s.play(10*ms, 18); uint32(s.got[recorder.id])-min(logged, announced) >= index.TransportJump {
+		s.play(10*ms, 18)
+		if uint32(s.got[recorder.id])-min(logged, announced) >= index.TransportJump {
 			t.Fatalf("%d packets are sent; the log knows of %d, and the client of %d", s.got[recorder.id], logged, announced)
 		}
 	}
@@ -132,11 +135,13 @@ func TestAClientWhoseKeysCommitLateIsSentNothingUntilItAnswers(t *testing.T) {
 	s := newStudio(signalpb.Source_SOURCE_CAMERA, 0)
 	s.waited = 3 * time.Second
 	viewer := s.watch(1)
-	if s.play(time.Second, 2); s.got[viewer.id] > 0 {
+	s.play(time.Second, 2)
+	if s.got[viewer.id] > 0 {
 		t.Errorf("%d packets went out under keys that it may have given up", s.got[viewer.id])
 	}
 	viewer.passed(viewer.path, false)
-	if s.play(time.Second, 2); s.got[viewer.id] == 0 {
+	s.play(time.Second, 2)
+	if s.got[viewer.id] == 0 {
 		t.Error("it is sent nothing after a check")
 	}
 }
@@ -170,14 +175,17 @@ func TestNoLoopTakesAPartitionThatItsOwnerStillHas(t *testing.T) {
 	room, _ := bareRoom(plane)
 	second, turns := room.spread().partition, 0
 	second.postRoutine(inTurn(func(*partition) { turns++ }))
-	if loop.Pass(); turns > 0 {
+	loop.Pass()
+	if turns > 0 {
 		t.Fatal("it had a turn before it started")
 	}
 	second.postRoutine(inTurn(func(*partition) { turns++ }))
-	if room.Start(); plane.queue.settled.len() != 2 {
+	room.Start()
+	if plane.queue.settled.len() != 2 {
 		t.Fatalf("two partitions have %d places in the queue", plane.queue.settled.len())
 	}
-	if loop.Pass(); turns != 2 {
+	loop.Pass()
+	if turns != 2 {
 		t.Errorf("%d of the 2 commands that waited for it were carried out", turns)
 	}
 }

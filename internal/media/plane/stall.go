@@ -53,7 +53,8 @@ func (l *Loop) advance() {
 	g.check(passed, l.now)
 	g.check(l.passed.get(), l.now)
 	// Only now, so that no loop finds the clock fresh and the stall unrecorded.
-	if l.passed.set(max(l.now, 1)); passed != 0 && (l.now-passed).Abs() > time.Millisecond {
+	l.passed.set(max(l.now, 1))
+	if passed != 0 && (l.now-passed).Abs() > time.Millisecond {
 		g.passed.CompareAndSwap(int64(passed), int64(max(l.now, 1)))
 	}
 	if ended := g.ended.get(); ended != l.stall {
@@ -64,7 +65,8 @@ func (l *Loop) advance() {
 
 // catchUp gives a partition its loop's time. After a stall it waits to hear from each client afresh.
 func (part *partition) catchUp() {
-	if part.clock = part.loop.now; part.stall >= part.loop.stall {
+	part.clock = part.loop.now
+	if part.stall >= part.loop.stall {
 		return
 	}
 	part.stall = part.loop.stall

@@ -39,7 +39,8 @@ func (s *standby) checked(l *Loop, m *ice.Message, from udp.Path) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	before := s.pairs.Len()
-	if s.pairs.Checked(m, icePath(from), l.now, l.sendSTUN); s.pairs.Len() > before {
+	s.pairs.Checked(m, icePath(from), l.now, l.sendSTUN)
+	if s.pairs.Len() > before {
 		l.plane.pace.expectMore(l.now) // A doze would be taken for the round trip.
 	}
 }

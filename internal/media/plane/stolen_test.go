@@ -13,7 +13,8 @@ func pausedAfter(stolen time.Duration) (paused time.Duration) {
 		s.run(length, func() {
 			s.film(presenter, 8, frames%25 == 0)
 			s.small.each(inTurn(func(*partition) { s.now += 7*ms + stolen }))
-			if frames++; stolen == 0 && len(s.peers[firstViewer].member.Paused()) > 0 {
+			frames++
+			if stolen == 0 && len(s.peers[firstViewer].member.Paused()) > 0 {
 				paused += 20 * ms
 			}
 		})

@@ -55,7 +55,8 @@ func (t *timers) run(l *Loop) {
 }
 
 func (t *timers) update() {
-	if t.partitions = append(t.partitions, t.started.Take()...); len(t.partitions) != int(t.count.Load()) {
+	t.partitions = append(t.partitions, t.started.Take()...)
+	if len(t.partitions) != int(t.count.Load()) {
 		t.partitions = slices.DeleteFunc(t.partitions, func(part *partition) bool { return part.tickDue.get() == never })
 	}
 }

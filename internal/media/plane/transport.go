@@ -60,7 +60,8 @@ func (r *Room) connect(h *Peer) *Peer {
 	r.transports++
 	h.serial = r.transports
 	h.at.do(connect{h})
-	if h.at.add(h); r.started && h.Transport.Relayed {
+	h.at.add(h)
+	if r.started && h.Transport.Relayed {
 		h.do(announceFlow{})
 	}
 	return h
@@ -88,7 +89,8 @@ func (h *Peer) Route() *signalpb.Route {
 	h.told.Store(int64(h.room.now()))
 	route := &signalpb.Route{Addresses: h.room.plane.addresses, IceUfrag: h.ufrag, IcePassword: h.passwords[0]}
 	if relays := h.room.plane.relays; relays != nil {
-		if route.RelayAddresses = relays.Addresses(h.Transport.ID); h.Transport.Relayed {
+		route.RelayAddresses = relays.Addresses(h.Transport.ID)
+		if h.Transport.Relayed {
 			route.Addresses = route.RelayAddresses
 		}
 	}

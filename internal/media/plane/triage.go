@@ -64,7 +64,8 @@ func (t *triage) observe(partitions []*partition, w window) {
 	var behind, lag time.Duration
 	for _, part := range partitions {
 		b := part.burden
-		if b.note(part.gauge.read()); len(b.taken) > 0 {
+		b.note(part.gauge.read())
+		if len(b.taken) > 0 {
 			b.blamedUntil = w.end + newcomerAge
 		}
 		behind, lag = max(behind, b.behind), max(lag, b.lag)
@@ -101,7 +102,8 @@ func (t *triage) observe(partitions []*partition, w window) {
 func (t *triage) shedAll(partitions []*partition, why reason, now time.Duration) {
 	for _, part := range partitions {
 		part.shedStep(why, now)
-		if t.shed = now; why != everyone {
+		t.shed = now
+		if why != everyone {
 			t.singled = now
 		}
 	}
@@ -203,7 +205,8 @@ func sumUsage(partitions []*partition, w window) usage {
 	u := usage{loops: w.loops}
 	for _, part := range partitions {
 		if b := part.burden; !b.quiet {
-			if u.rate, u.people = u.rate+b.rate, u.people+float64(b.people); !part.isNew(w.end) {
+			u.rate, u.people = u.rate+b.rate, u.people+float64(b.people)
+			if !part.isNew(w.end) {
 				u.settled++
 			}
 		}

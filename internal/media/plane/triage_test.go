@@ -214,7 +214,8 @@ func expect(t *testing.T, who string, meetings []*meeting, least ...float64) {
 			usable, due = usable+m.usable[voice+i], due+m.frames*m.viewers
 		}
 		share := float64(usable) / float64(due)
-		if t.Logf("%s: %.1f%% of %s", who, 100*share, name); share < least[i] {
+		t.Logf("%s: %.1f%% of %s", who, 100*share, name)
+		if share < least[i] {
 			t.Errorf("want %.0f%%", 100*least[i])
 		}
 	}
@@ -314,7 +315,8 @@ func TestUnderASteadyOverloadRoomsSeldomChangeQuality(t *testing.T) {
 				s.run(loadWindow)
 				for i, m := range all {
 					if now := m.placements[0].partition.steps.Load(); now != steps[i] {
-						if steps[i] = now; window > 0 {
+						steps[i] = now
+						if window > 0 {
 							changes[i]++
 						}
 					}

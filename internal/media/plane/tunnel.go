@@ -111,7 +111,8 @@ func (p *peer) checkedThrough(header tunnel.Header, relay udp.Path, packet []byt
 // follow sends to a client by way of a relay from now on.
 func (p *peer) follow(header tunnel.Header, relay udp.Path) {
 	t := p.tunnel
-	if t.flow.Heard(); relay != p.path || header != t.header {
+	t.flow.Heard()
+	if relay != p.path || header != t.header {
 		p.path, t.header = relay, header
 		t.flow.Reached(relay.Remote, header)
 		p.logAddress()

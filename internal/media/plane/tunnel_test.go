@@ -93,7 +93,8 @@ func TestAClientThatNoRelayHasIsReachedThroughTheOldOwner(t *testing.T) {
 	d := newDrainedTunnel()
 	d.say("one")
 	d.now += seekLimit
-	if d.say("two"); string(bytes.Join(d.passedBack, nil)) != "onetwo" {
+	d.say("two")
+	if string(bytes.Join(d.passedBack, nil)) != "onetwo" {
 		t.Errorf("the old owner got %q", d.passedBack)
 	}
 }
@@ -104,11 +105,13 @@ func TestARelayedTransportTakesOnlyItsOwnFlow(t *testing.T) {
 	check := stun.MustBuild(stun.BindingRequest, stun.NewUsername(h.ufrag+":x"), stun.NewShortTermIntegrity(h.passwords[0])).Raw
 	guessed[1]++
 	for _, datagram := range [][]byte{check, guessed, append(guessed, check...)} {
-		if d.receive(datagram); h.Reached() || len(d.sent) > 0 {
+		d.receive(datagram)
+		if h.Reached() || len(d.sent) > 0 {
 			t.Fatalf("%x was taken", datagram)
 		}
 	}
-	if d.receive(append(d.header(), check...)); !h.Reached() || len(d.sent) != 1 {
+	d.receive(append(d.header(), check...))
+	if !h.Reached() || len(d.sent) != 1 {
 		t.Errorf("its own check got %d answers", len(d.sent))
 	}
 }
@@ -120,10 +123,12 @@ func TestACheckMovesARelayedClientOnlyUntilItHasSentMedia(t *testing.T) {
 		stun.RawAttribute{Type: stun.AttrUseCandidate}, stun.NewShortTermIntegrity(h.passwords[0])).Raw
 	for i, want := range []uint16{1, 2, 2} {
 		header := d.header()
-		if header[tunnel.HeaderSize-1] += byte(i); i == 2 {
+		header[tunnel.HeaderSize-1] += byte(i)
+		if i == 2 {
 			d.peer.mediaAt = d.now
 		}
-		if d.receive(append(header, nomination...)); d.peer.address().Port() != want {
+		d.receive(append(header, nomination...))
+		if d.peer.address().Port() != want {
 			t.Errorf("after a nomination from port %d, media goes to %v", i+1, d.peer.address())
 		}
 	}
@@ -143,7 +148,8 @@ func TestAfterAnOutageOnlyAClientThatWasHandedOverNeedsNoResume(t *testing.T) {
 			restoreKeys(p)
 			p.partition.media.Import(&clusterpb.HandoffState{Members: []*clusterpb.MemberState{{KeyedAt: 1, Live: handedOver}}}, p.partition.now())
 		})
-		if d.receive(d.header()); d.peer.handle.Reached() != handedOver {
+		d.receive(d.header())
+		if d.peer.handle.Reached() != handedOver {
 			t.Errorf("the old owner served the client: %v, and its successor does: %v", handedOver, d.peer.handle.Reached())
 		}
 	}
@@ -156,12 +162,14 @@ func TestAReplayedCheckDoesNotOvertakeTheRelaysAnswerAtATakeover(t *testing.T) {
 		elsewhere[tunnel.HeaderSize-1]++
 		elsewhere = append(elsewhere, stun.MustBuild(stun.BindingRequest, stun.NewUsername(h.ufrag+":x"), stun.NewShortTermIntegrity(h.passwords[0])).Raw...)
 		want := uint16(2) // With no relay to say where the client is, a check is all that there is to go by.
-		if d.receive(bytes.Clone(elsewhere)); answered {
+		d.receive(bytes.Clone(elsewhere))
+		if answered {
 			want = 1
 			d.receive(d.header())
 		}
 		d.now += seekLimit
-		if d.receive(elsewhere); d.peer.address().Port() != want {
+		d.receive(elsewhere)
+		if d.peer.address().Port() != want {
 			t.Errorf("a relay has answered: %v, and media goes to %v", answered, d.peer.address())
 		}
 	}

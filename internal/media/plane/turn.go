@@ -47,7 +47,8 @@ func (l *Loop) begin(t ticket) {
 	part.loop, l.current = l, part
 	part.media.Use(&l.scratch)
 	part.catchUp()
-	if part.input, part.commands = part.inbox.take(part.commands); part.input != nil {
+	part.input, part.commands = part.inbox.take(part.commands)
+	if part.input != nil {
 		for i := range part.input.arrivals {
 			l.arrivals = append(l.arrivals, &part.input.arrivals[i])
 		}
@@ -79,7 +80,8 @@ func prefetchArrivals(arrivals []*arrival) {
 // receive sorts a datagram by its first byte (RFC 7983). Only STUN is taken from an address that has not passed STUN.
 func (l *Loop) receive(a *arrival) {
 	part, p := a.partition, a.peer
-	if l.current = part; part.closed || a.read < l.stall { //mutant:stalled-inbox
+	l.current = part
+	if part.closed || a.read < l.stall { //mutant:stalled-inbox
 		return
 	}
 	if l.now-a.read > staleInput {
@@ -112,7 +114,8 @@ func (p *peer) receive(packet []byte) bool {
 	l := p.partition.loop
 	switch first, pace := packet[0], &l.plane.pace; {
 	case first >= 128 && first < 192:
-		if pace.hear(l.now); forward.IsRTP(packet) {
+		pace.hear(l.now)
+		if forward.IsRTP(packet) {
 			pace.stayAwake(l.now + awakeAfterMedia)
 		}
 		return p.receiveMedia(packet)
@@ -126,7 +129,8 @@ func (p *peer) receive(packet []byte) bool {
 // forward does a partition's timed work, and sends its share of video.
 func (l *Loop) forward(t ticket) {
 	part := t.partition
-	if l.current = part; part.closed {
+	l.current = part
+	if part.closed {
 		return
 	}
 	part.catchUp()
@@ -161,7 +165,8 @@ func (part *partition) weigh() {
 	waited, left := part.media.Backlog(part.now())
 	part.unfinished.Store(left)
 	recovering := part.crashed && part.clock < part.arrived+eagerSpan+settleSpan
-	if part.recovering.Store(recovering); recovering {
+	part.recovering.Store(recovering)
+	if recovering {
 		weight, waited = weight/recoveringDiscount, 0
 	}
 	part.overdue.Store(int32(min(waited/urgentAfter, maxUrgency-1)))

@@ -44,7 +44,8 @@ func TestAStuckWorkerExitsAndAPausedOneDoesNot(t *testing.T) {
 	time.Sleep(6 * time.Second)
 	_ = child.Process.Signal(syscall.SIGCONT)
 	time.Sleep(time.Second)
-	if _, _ = fmt.Fprintln(stdin); !stdout.Scan() {
+	_, _ = fmt.Fprintln(stdin)
+	if !stdout.Scan() {
 		t.Error("the worker did not survive a pause")
 	}
 	_ = child.Wait()

@@ -83,7 +83,8 @@ type cadence struct {
 
 // observe takes a packet, and reports whether its sound follows the last with no lapse.
 func (c *cadence) observe(sound Sound, now time.Duration) (unbroken bool) {
-	if unbroken = sound.Captured-c.ends <= lapse; unbroken {
+	unbroken = sound.Captured-c.ends <= lapse
+	if unbroken {
 		c.wait = min(max(c.wait-c.wait/256, now-c.arrived), longestWait)
 	}
 	c.arrived, c.ends = now, max(c.ends, sound.Captured+sound.Duration)

@@ -181,7 +181,8 @@ func TestWhoIsDominant(t *testing.T) {
 			for i, v := range c.voices {
 				s.Observe(uint32(i+1), Sound{Sender: uint32(i + 1), Level: v(at), Captured: start + at, Duration: 20 * ms}, start+at)
 			}
-			if s.Expire(start + at); d.Review(&s, start+at) {
+			s.Expire(start + at)
+			if d.Review(&s, start+at) {
 				got = append(got, d.Track)
 			}
 		}

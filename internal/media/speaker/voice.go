@@ -22,7 +22,8 @@ type Voice struct {
 func (v *Voice) Observe(level uint8, background bool, now time.Duration) {
 	loudness := silence - int(level&0x7f)
 	v.peak, v.lastPeak = v.peaks(now)
-	if v.peak, v.arrived, v.background = max(v.peak, loudness), now, background; loudness >= speech {
+	v.peak, v.arrived, v.background = max(v.peak, loudness), now, background
+	if loudness >= speech {
 		v.spoke = now
 	}
 }

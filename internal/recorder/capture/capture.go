@@ -101,7 +101,8 @@ func Run(ctx context.Context, cfg Config) error {
 			err = context.Cause(c.ctx)
 		}
 	}
-	if c.fail(err); ctx.Err() != nil {
+	c.fail(err)
+	if ctx.Err() != nil {
 		return nil
 	}
 	return err

@@ -37,7 +37,8 @@ type highest map[stream]uint64
 func (h highest) lost(p *client.Packet) int {
 	from := stream{p.SSRC, p.Epoch}
 	before, begun := h[from]
-	if h[from] = max(before, p.Index); !begun {
+	h[from] = max(before, p.Index)
+	if !begun {
 		return 0
 	}
 	return max(int(int64(p.Index-before))-1, -1)

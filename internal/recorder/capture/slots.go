@@ -116,7 +116,8 @@ func (c *capture) plan(roster *signalpb.Roster) (subscriptions []subscription, e
 			encrypted = true
 			continue
 		}
-		if tracks[t.Id] = (Track{t, identities[t.Participant]}); t.Codec == signalpb.Codec_CODEC_OPUS {
+		tracks[t.Id] = (Track{t, identities[t.Participant]})
+		if t.Codec == signalpb.Codec_CODEC_OPUS {
 			byKind[&c.audio] = append(byKind[&c.audio], t)
 		} else if !c.OnePicture {
 			byKind[&c.video] = append(byKind[&c.video], t)

@@ -58,7 +58,8 @@ func newRound(queue []batch, enough int) *round {
 	for ; r.batches < len(queue) && r.size < enough; r.batches++ {
 		r.last = queue[r.batches]
 		for name, next := range r.last.Writes {
-			if r.size += len(next.Data); r.writes[name] != nil {
+			r.size += len(next.Data)
+			if r.writes[name] != nil {
 				r.writes[name].Data = append(r.writes[name].Data, next.Data...)
 			} else {
 				next.Data = slices.Clip(next.Data)

@@ -41,7 +41,8 @@ func (f *finisher) joinTrack(ctx context.Context, described *adminpb.RecordedFil
 	for _, part := range f.parts {
 		share := *cmp.Or(part.Tracks[described.Track], &file{})
 		described.Holes = append(described.Holes, share.Missing.shown()...)
-		if share.Name = f.path(partsFolder, part.Name, share.Name); share.Size > 0 {
+		share.Name = f.path(partsFolder, part.Name, share.Name)
+		if share.Size > 0 {
 			share.skip = share.repeats(&last)
 			last, shares = share, append(shares, share)
 			whole.Size, whole.Span = whole.Size+share.Size-share.skip, whole.Span.through(share.Span)

@@ -164,7 +164,8 @@ func holes(stopped *adminpb.Recording, parts []manifest) (merged spans) {
 			if hole := (span{covered, heard.From}); hole.length() > shortest {
 				found = append(found, hole)
 			}
-			if covered, shortest = heard.To, 0; covered.After(part.Until) {
+			covered, shortest = heard.To, 0
+			if covered.After(part.Until) {
 				covered = part.Until
 			}
 		}

@@ -89,7 +89,8 @@ func words(content []byte) string {
 // describe returns a finished recording's words, and its holes in seconds.
 func describe(t *testing.T, place Place, r *adminpb.Recording) string {
 	content, err := place.Read(t.Context(), place.path(r.Files[0].Name))
-	if check(t, err); len(content) != int(r.Files[0].Size) {
+	check(t, err)
+	if len(content) != int(r.Files[0].Size) {
 		t.Errorf("the file has %d bytes, and is described as %v", len(content), r.Files[0])
 	}
 	text := words(content)
@@ -117,7 +118,8 @@ func TestAFullDiskLosesNothingThatMemoryCanHold(t *testing.T) {
 		spacious.Store(true)
 		check(t, w.Close())
 		r, err := Finish(t.Context(), place, stopped(60), "")
-		if check(t, err); describe(t, place, r) != "<0><1><2><3><4><5> 5-60" || w.Problem() != "" {
+		check(t, err)
+		if describe(t, place, r) != "<0><1><2><3><4><5> 5-60" || w.Problem() != "" {
 			t.Errorf("got %s, and the problem %q", describe(t, place, r), w.Problem())
 		}
 	})
@@ -135,7 +137,8 @@ func TestALaterHolderWaitsForWhatAFullDiskHasHeldUp(t *testing.T) {
 		spacious.Store(true)
 		check(t, AwaitBacklogs(t.Context(), place))
 		r, err := Finish(t.Context(), place, stopped(5), "")
-		if check(t, cmp.Or(w.Close(), err)); len(r.Files) == 0 || describe(t, place, r) != "<0><1><2><3><4><5>" {
+		check(t, cmp.Or(w.Close(), err))
+		if len(r.Files) == 0 || describe(t, place, r) != "<0><1><2><3><4><5>" {
 			t.Errorf("got %v", r)
 		}
 	})
@@ -151,7 +154,8 @@ func TestAFinisherMayStandStillBeforeAnyWrite(t *testing.T) {
 		var then string
 		writes := 0
 		late, err := Finish(t.Context(), PlaceOf(faulty{folder, func() (err error) {
-			if writes++; writes == stall+1 {
+			writes++
+			if writes == stall+1 {
 				check(t, speak(t, place, 6, 7).Close()) // A recorder that was replaced stores its backlog only now.
 				announced, err = Finish(t.Context(), place, stopped(11), "")
 				then = describe(t, place, announced)
@@ -201,7 +205,8 @@ func TestFramesThatTwoPartsHaveAreInTheFileOnce(t *testing.T) {
 	next.Frame(capture.Track{Track: &signalpb.Track{Id: 7}, Identity: "ada"}, &client.Frame{Timestamp: 3, Captured: second(2), Data: []byte("<2>")})
 	check(t, cmp.Or(next.Tick(capture.State{Heard: second(3)}), next.Close(), w.Close()))
 	r, err := Finish(t.Context(), place, stopped(3), "")
-	if check(t, err); describe(t, place, r) != "<0><1><2>" {
+	check(t, err)
+	if describe(t, place, r) != "<0><1><2>" {
 		t.Errorf("the file has %s", describe(t, place, r))
 	}
 }
@@ -223,7 +228,8 @@ func TestPicturesAreLeftOutOnlyIfTheEarlierPartEndsWithThem(t *testing.T) {
 			check(t, cmp.Or(sink.Tick(capture.State{Heard: at(14)}), sink.Close(), w.Close()))
 		}
 		r, err := Finish(t.Context(), place, stopped(1), "")
-		if check(t, err); describe(t, place, r) != want {
+		check(t, err)
+		if describe(t, place, r) != want {
 			t.Errorf("the file has %s, want %s", describe(t, place, r), want)
 		}
 	}

@@ -213,7 +213,8 @@ func storeLate(ctx context.Context, place Place, queue []batch) error {
 		return err
 	}
 	for name, late := range all.writes {
-		if name = path.Base(name); late.Offset > 0 {
+		name = path.Base(name)
+		if late.Offset > 0 {
 			late.Data = slices.Concat(part.header(name), late.Data)
 		}
 		err := place.Create(ctx, place.path(lateFolder, part.Name, name), bytes.NewReader(late.Data), int64(len(late.Data)))

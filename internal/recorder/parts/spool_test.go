@@ -36,7 +36,8 @@ func TestWhatARecorderCouldNotStoreOutlastsIt(t *testing.T) {
 		check(t, spool.Recover(t.Context(), folder))
 		r, err := Finish(t.Context(), place, stopped(5), "")
 		left, _ := os.ReadDir(string(spool))
-		if check(t, err); len(r.Files) == 0 || describe(t, place, r) != "<0><1><2><3><4><5>" || len(left) > 0 {
+		check(t, err)
+		if len(r.Files) == 0 || describe(t, place, r) != "<0><1><2><3><4><5>" || len(left) > 0 {
 			t.Errorf("got %v, and the spool has %v", r, left)
 		}
 	})
@@ -55,7 +56,8 @@ func TestASpoolLeavesAFinishedRecordingAloneAndIsKeptBesideIt(t *testing.T) {
 			t.Fatalf("the recording has %v with %v, and the spool %v", files, late, left)
 		}
 		content, err := os.ReadFile(late[0])
-		if check(t, err); words(content) != "<0><1><2><3><4><5>" || describe(t, place, r) != "<8><9> 0-8" {
+		check(t, err)
+		if words(content) != "<0><1><2><3><4><5>" || describe(t, place, r) != "<8><9> 0-8" {
 			t.Errorf("the late file has %s, and the finished one %s", words(content), describe(t, place, r))
 		}
 	})
@@ -69,7 +71,8 @@ func TestWhatARecorderCouldNotStoreOutlastsItsMachine(t *testing.T) {
 		place, spool := PlaceOf(folder, "room", "id"), leftByAKill(t, storage.Folder(t.TempDir()))
 		check(t, errors.Join(os.RemoveAll(string(spool)), spool.Recover(t.Context(), folder), speak(t, place, 6, 7).Close()))
 		r, err := Finish(t.Context(), place, stopped(7), "")
-		if check(t, err); describe(t, place, r) != "<0><1><2><3><4><5><6><7> 5-6" {
+		check(t, err)
+		if describe(t, place, r) != "<0><1><2><3><4><5><6><7> 5-6" {
 			t.Errorf("the recording is %s", describe(t, place, r))
 		}
 	})
@@ -83,7 +86,8 @@ func TestADeadRecordersLateWritesTakeNothingBack(t *testing.T) {
 		queue, err := (&spooledPart{folder: spooled[0]}).read()
 		check(t, errors.Join(err, spool.Recover(t.Context(), folder), newRound(queue[:1], roundSize).try(t.Context(), place)))
 		r, err := Finish(t.Context(), place, stopped(5), "")
-		if check(t, err); describe(t, place, r) != "<0><1><2><3><4><5>" {
+		check(t, err)
+		if describe(t, place, r) != "<0><1><2><3><4><5>" {
 			t.Errorf("the recording is %s", describe(t, place, r))
 		}
 	})
@@ -99,7 +103,8 @@ func TestAFinisherWaitsForASpoolThatIsSlowToStore(t *testing.T) {
 		}()
 		check(t, AwaitBacklogs(t.Context(), place))
 		r, err := Finish(t.Context(), place, stopped(5), "")
-		if check(t, errors.Join(err, <-recovered)); len(r.Files) == 0 || describe(t, place, r) != "<0><1><2><3><4><5>" {
+		check(t, errors.Join(err, <-recovered))
+		if len(r.Files) == 0 || describe(t, place, r) != "<0><1><2><3><4><5>" {
 			t.Errorf("got %v", r)
 		}
 	})

@@ -39,10 +39,12 @@ type openTrack struct {
 }
 
 func (o *openTrack) write(f *client.Frame, at time.Duration) {
-	if o.Write(f, at); f.Keyframe || !f.Video {
+	o.Write(f, at)
+	if f.Keyframe || !f.Video {
 		o.tail = 0
 	}
-	if o.tail = crc32.Update(o.tail, crc32.IEEETable, f.Data); !o.caughtUp && len(o.seams) < maxSeams {
+	o.tail = crc32.Update(o.tail, crc32.IEEETable, f.Data)
+	if !o.caughtUp && len(o.seams) < maxSeams {
 		o.seams = append(o.seams, seam{o.tail, o.Cut()})
 	}
 }
@@ -77,7 +79,8 @@ func (t *Tracks) Tick(state capture.State) error {
 			t.fileOf(track).miss(span{since, state.Heard})
 		}
 	}
-	if t.heard = state.Heard; t.heard.Sub(t.flushed) >= flushEvery {
+	t.heard = state.Heard
+	if t.heard.Sub(t.flushed) >= flushEvery {
 		t.flush(state.Tracks)
 	}
 	return nil

@@ -21,11 +21,13 @@ func TestARecordingIsFinishedFromItsPartsAlone(t *testing.T) {
 		}
 
 		all, err := AllUnfinished(t.Context(), folder)
-		if check(t, err); len(all) != 1 || all[0].Room != "a/b" {
+		check(t, err)
+		if len(all) != 1 || all[0].Room != "a/b" {
 			t.Fatalf("the storage has %v", all)
 		}
 		r, err := all[0].Finish(t.Context(), "")
-		if check(t, err); describe(t, place, r) != "<0><1><2><6><7> 2-6" {
+		check(t, err)
+		if describe(t, place, r) != "<0><1><2><6><7> 2-6" {
 			t.Errorf("the recording is %s", describe(t, place, r))
 		}
 		if all, err := AllUnfinished(t.Context(), folder); err != nil || all != nil {

@@ -73,7 +73,8 @@ func (w *Writer) Describe(r *adminpb.Recording) {
 func (w *Writer) Hear(at time.Time) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.manifest.Heard = w.manifest.Heard.with(span{at, at}, recording.ShortestHole); w.backlog > maxBacklog {
+	w.manifest.Heard = w.manifest.Heard.with(span{at, at}, recording.ShortestHole)
+	if w.backlog > maxBacklog {
 		return fmt.Errorf("over %d MiB were waiting for the storage", maxBacklog>>20)
 	}
 	return w.invalid
@@ -168,7 +169,8 @@ func (w *Writer) beginRound() []batch {
 func (w *Writer) note(r *round, outcome error) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.failure = cmp.Or(w.failure, outcome); outcome == nil {
+	w.failure = cmp.Or(w.failure, outcome)
+	if outcome == nil {
 		w.queue, w.backlog, w.began, w.failure = slices.Clone(w.queue[r.batches:]), w.backlog-r.size, time.Time{}, nil
 	}
 	return outcome

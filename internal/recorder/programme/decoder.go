@@ -133,7 +133,8 @@ func (d *decoder) through(number int64, queued time.Time) ([]byte, error) {
 		}
 		select {
 		case d.ahead = <-d.pictures:
-			if d.taken = time.Now(); d.ahead.data == nil {
+			d.taken = time.Now()
+			if d.ahead.data == nil {
 				return nil, cmp.Or(d.process.Wait(), errors.New("ffmpeg's decoder has ended"))
 			}
 		case <-time.After(patience):

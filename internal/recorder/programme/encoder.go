@@ -93,7 +93,8 @@ func (e *encoder) end(input *os.File) error {
 func (e *encoder) drain(start time.Time) (err error) {
 	output := bufio.NewReaderSize(e.output, 64<<10)
 	_, err = output.Peek(1)
-	if e.flowing.Store(err == nil); e.URL != "" {
+	e.flowing.Store(err == nil)
+	if e.URL != "" {
 		_, err = io.Copy(io.Discard, output)
 	} else {
 		err = cutSegments(output, start, e.Segment)

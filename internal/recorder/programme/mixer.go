@@ -98,7 +98,8 @@ func (m *mixer) next(at time.Time) ([]byte, error) {
 	}
 	clear(m.sum[copy(m.sum[:], m.sum[block*channels:]):])
 	for track, v := range m.voices {
-		if v.end -= block; v.end < -forgetAfter {
+		v.end -= block
+		if v.end < -forgetAfter {
 			delete(m.voices, track)
 		}
 	}

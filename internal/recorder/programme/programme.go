@@ -86,7 +86,8 @@ func (p *Programme) Frame(_ capture.Track, f *client.Frame) {
 
 // Tick implements capture.Sink.
 func (p *Programme) Tick(state capture.State) error {
-	if p.heard = state.Heard; p.start.IsZero() {
+	p.heard = state.Heard
+	if p.start.IsZero() {
 		p.start = state.Heard
 		// ffmpeg reads its two inputs at its own pace, so neither may wait for the other.
 		p.tasks.Go(func() error { return p.feed(p.encoder.video, p.pictures.at) })

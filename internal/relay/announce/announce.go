@@ -175,7 +175,8 @@ func (a *Announcer) Run(ctx context.Context, send func(to netip.AddrPort, datagr
 			return
 		}
 		due, sequence, again := a.take(all)
-		if retry = nil; again {
+		retry = nil
+		if again {
 			retry = time.After(retryInterval)
 		}
 		for pool := range a.Pools {
@@ -195,7 +196,8 @@ func (a *Announcer) take(all bool) (due []Flow, sequence uint64, again bool) {
 	due = make([]Flow, 0, len(from))
 	for f := range from {
 		due = append(due, *f)
-		if f.tries++; !f.seeking() || f.tries > retries {
+		f.tries++
+		if !f.seeking() || f.tries > retries {
 			delete(a.urgent, f)
 		}
 	}

@@ -104,13 +104,15 @@ func TestRelaysOutlastTheNameServers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n, answers := newName("relays:7891"), []int{1, 0, 2}
 		go n.follow(t.Context(), func(context.Context, string, string) (ips []netip.Addr, err error) {
-			if ips, answers = slices.Repeat([]netip.Addr{netip.IPv6Loopback()}, answers[0]), answers[1:]; len(ips) == 0 {
+			ips, answers = slices.Repeat([]netip.Addr{netip.IPv6Loopback()}, answers[0]), answers[1:]
+			if len(ips) == 0 {
 				err = errors.New("no answer")
 			}
 			return ips, err
 		})
 		for i, want := range []int{1, 1, 2} {
-			if synctest.Wait(); len(*n.addresses.Load()) != want {
+			synctest.Wait()
+			if len(*n.addresses.Load()) != want {
 				t.Errorf("after look-up %d there are %v, want %d", i+1, *n.addresses.Load(), want)
 			}
 			if i < 2 {

@@ -45,7 +45,8 @@ func (a *Announcer) takePings() (due []ping) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for f := range a.flows {
-		if f.silence++; f.heard.Swap(false) {
+		f.silence++
+		if f.heard.Swap(false) {
 			f.silence = 0
 		}
 		// A connection ends with its relay, so none can stand in.

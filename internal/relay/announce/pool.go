@@ -27,7 +27,8 @@ type Pool struct {
 // UnmarshalText reads IP:PORT,...=HOST:PORT,...
 func (p *Pool) UnmarshalText(text []byte) error {
 	public, relays, found := strings.Cut(string(text), "=")
-	if *p = (Pool{}); !found {
+	*p = (Pool{})
+	if !found {
 		return fmt.Errorf("%q must be the public address, '=', and each relay's --listen, as in 203.0.113.5:7890=10.0.0.1:7891,10.0.0.2:7891", text)
 	}
 	for address := range strings.SplitSeq(public, ",") {
@@ -38,7 +39,8 @@ func (p *Pool) UnmarshalText(text []byte) error {
 		p.Public = append(p.Public, parsed)
 	}
 	for address := range strings.SplitSeq(relays, ",") {
-		if p.Relays = append(p.Relays, strings.TrimSpace(address)); newName(strings.TrimSpace(address)).port == 0 {
+		p.Relays = append(p.Relays, strings.TrimSpace(address))
+		if newName(strings.TrimSpace(address)).port == 0 {
 			return fmt.Errorf("%q is not HOST:PORT", address)
 		}
 	}
@@ -80,7 +82,8 @@ func (n *name) follow(ctx context.Context, lookUp func(ctx context.Context, netw
 		if err != nil && !failing && ctx.Err() == nil {
 			slog.Warn("cannot look up the relays", "name", n.host, "error", err)
 		}
-		if failing = err != nil; !failing {
+		failing = err != nil
+		if !failing {
 			var addresses []netip.AddrPort
 			for _, ip := range ips {
 				addresses = append(addresses, netip.AddrPortFrom(ip.Unmap(), n.port))

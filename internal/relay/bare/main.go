@@ -67,7 +67,8 @@ func main() {
 			f := byClient[d.From]
 			workers.Queue(f.owner, append(tunnel.Header{Flow: f.id, Client: tunnel.Client{Address: d.From}}.Append(workers.Buffer()), d.Data...))
 		}
-		if workers.Flush(); max(len(down), len(up)) < udp.Batch {
+		workers.Flush()
+		if max(len(down), len(up)) < udp.Batch {
 			actor.Rest(relay.PollInterval)
 		}
 	}

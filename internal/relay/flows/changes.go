@@ -93,7 +93,8 @@ func (t *Table) Announce(a *clusterpb.Flow, from udp.Path, now time.Duration) {
 		return
 	}
 	f.id, f.owner, f.lapsed, f.passwords = a.Id, from, false, a.Passwords
-	if f.note(a, now); t.lacks(f, f.chosen, now) {
+	f.note(a, now)
+	if t.lacks(f, f.chosen, now) {
 		t.add(&client{Client: f.chosen, flow: f}) //mutant:relay-learns
 	}
 }
@@ -169,7 +170,8 @@ func (t *Table) add(c *client) {
 
 func (t *Table) remove(c *client) {
 	delete(t.byClient, c.Client)
-	if c.flow.clients = slice.Without(c.flow.clients, c); c.stream != nil {
+	c.flow.clients = slice.Without(c.flow.clients, c)
+	if c.stream != nil {
 		c.stream.Close()
 	}
 }
@@ -194,7 +196,8 @@ func (t *Table) Due(now time.Duration) (census Census) {
 		case t.forgotten(f, now) || silent >= lapseAfter && !f.lapsed:
 			census.Due = append(census.Due, name)
 		case !f.lapsed:
-			if census.Announced++; t.carries(f, now) {
+			census.Announced++
+			if t.carries(f, now) {
 				census.Carried++
 			}
 		}
@@ -206,7 +209,8 @@ func (t *Table) Due(now time.Duration) (census Census) {
 func (t *Table) Expire(names []ice.ID, now time.Duration) {
 	for _, name := range names {
 		f := t.byTransport[name]
-		if f.lapsed = true; t.forgotten(f, now) {
+		f.lapsed = true
+		if t.forgotten(f, now) {
 			for len(f.clients) > 0 {
 				t.remove(f.clients[0])
 			}

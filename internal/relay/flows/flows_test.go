@@ -105,10 +105,12 @@ func TestOnlyAnAuthenticCheckAdmitsAnAddress(t *testing.T) {
 	r := newRig()
 	r.join(alice, address(1))
 	r.join(mallory, address(2))
-	if r.check(address(3), nil, check(alice, password(mallory))); r.up(address(3)) != 0 {
+	r.check(address(3), nil, check(alice, password(mallory)))
+	if r.up(address(3)) != 0 {
 		t.Error("another flow's password was good enough")
 	}
-	if r.check(address(3), nil, check(alice, password(alice))); r.up(address(3)) != flowID(alice, 1) {
+	r.check(address(3), nil, check(alice, password(alice)))
+	if r.up(address(3)) != flowID(alice, 1) {
 		t.Error("her own was not")
 	}
 }
@@ -135,16 +137,19 @@ func TestAnOldOwnerIsShutOut(t *testing.T) {
 func TestARelayThatTheSuccessorCannotReachShutsTheOldOwnerOut(t *testing.T) {
 	first, second := newRig(), newRig()
 	first.join(alice, address(1))
-	if first.announce(alice, 2); first.down(alice, 1, address(1)) {
+	first.announce(alice, 2)
+	if first.down(alice, 1, address(1)) {
 		t.Fatal("the owner was not replaced")
 	}
 	first.announce(alice, 2, address(1))
 	second.announce(alice, 1, address(1))
 	second.Succeed(first.Successions(first.now), second.now)
-	if second.up(address(1)); second.down(alice, 1, address(1)) {
+	second.up(address(1))
+	if second.down(alice, 1, address(1)) {
 		t.Error("the second relay passes on the old owner's packets")
 	}
-	if second.announce(alice, 2, address(1)); !second.down(alice, 2, address(1)) {
+	second.announce(alice, 2, address(1))
+	if !second.down(alice, 2, address(1)) {
 		t.Error("it does not serve the successor, once it hears that")
 	}
 }
@@ -156,7 +161,8 @@ func TestARelayThatIsCutOffWithTheOldOwnerShutsItOut(t *testing.T) {
 	first.join(alice, address(1))
 	first.announce(alice, 2, address(1))
 	second.announce(alice, 1, address(1))
-	if second.up(address(1)); second.down(alice, 1, address(1)) {
+	second.up(address(1))
+	if second.down(alice, 1, address(1)) {
 		t.Error("the second relay passes on the old owner's packets")
 	}
 }
@@ -178,7 +184,8 @@ func TestAReplayedAnnouncementRedirectsNothing(t *testing.T) {
 	r.join(alice, address(1))
 	a := r.announcement(alice, 1, address(1))
 	r.take(a, worker(1))
-	if r.take(a, worker(66)); r.up(address(1)) == 0 {
+	r.take(a, worker(66))
+	if r.up(address(1)) == 0 {
 		t.Error("the client's packets no longer go to its owner")
 	}
 }
@@ -197,16 +204,19 @@ func TestANewRelayLearnsAClientFromItsOwnerAndWaitsToHearIt(t *testing.T) {
 func TestAnAddressStaysWithTheFlowThatUsesIt(t *testing.T) {
 	r := newRig()
 	r.join(alice, address(1))
-	if r.join(mallory, address(1)); r.up(address(1)) != flowID(alice, 1) || r.down(mallory, 1, address(1)) {
+	r.join(mallory, address(1))
+	if r.up(address(1)) != flowID(alice, 1) || r.down(mallory, 1, address(1)) {
 		t.Error("a check in her name took her address")
 	}
 	r.wait(holdFor)
-	if r.join(mallory, address(1)); r.up(address(1)) != flowID(mallory, 1) {
+	r.join(mallory, address(1))
+	if r.up(address(1)) != flowID(mallory, 1) {
 		t.Error("the address of somebody who has left could not be used again")
 	}
 	r.wait(carriedFor)
 	r.announce(mallory, 1, address(1))
-	if r.join(alice, address(1)); r.up(address(1)) != flowID(alice, 1) {
+	r.join(alice, address(1))
+	if r.up(address(1)) != flowID(alice, 1) {
 		t.Error("nor could that of somebody who has fallen silent")
 	}
 }
@@ -223,7 +233,8 @@ func TestReplayedChecksAreBoundedAndNeverPushTheClientOut(t *testing.T) {
 	admitted := 0
 	for port := range uint16(1000) {
 		r.wait(time.Millisecond)
-		if r.check(address(2+port), nil, check(alice, password(alice))); r.up(address(2+port)) != 0 {
+		r.check(address(2+port), nil, check(alice, password(alice)))
+		if r.up(address(2+port)) != 0 {
 			admitted++
 		}
 	}
@@ -235,7 +246,8 @@ func TestReplayedChecksAreBoundedAndNeverPushTheClientOut(t *testing.T) {
 func TestAFlowWaitsForASuccessorAndIsThenForgotten(t *testing.T) {
 	r := newRig()
 	r.join(alice, address(1))
-	if r.wait(forgetAfter - time.Second); r.up(address(1)) != 0 {
+	r.wait(forgetAfter - time.Second)
+	if r.up(address(1)) != 0 {
 		t.Error("packets still go to a worker that is long gone")
 	}
 	for range 1000 {
@@ -245,7 +257,8 @@ func TestAFlowWaitsForASuccessorAndIsThenForgotten(t *testing.T) {
 	if !r.announce(alice, 2) || r.up(address(1)) != flowID(alice, 2) {
 		t.Error("a successor that came after a long outage did not get the client")
 	}
-	if r.wait(forgetAfter); len(r.byTransport)+len(r.byClient) != 0 {
+	r.wait(forgetAfter)
+	if len(r.byTransport)+len(r.byClient) != 0 {
 		t.Error("the table is not empty")
 	}
 }
@@ -318,7 +331,8 @@ func TestANewRelayFindsAClientWhereTheLogHasIt(t *testing.T) {
 	for r, want := range map[*rig]uint64{fresh: flowID(alice, 2), seasoned: 0} {
 		a := r.announcement(alice, 2, address(1))
 		a.Seeking = true
-		if r.take(a, worker(2)); r.up(address(1)) != want {
+		r.take(a, worker(2))
+		if r.up(address(1)) != want {
 			t.Errorf("a packet from the logged address goes up under the flow %d, want %d", r.up(address(1)), want)
 		}
 	}

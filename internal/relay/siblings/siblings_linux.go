@@ -138,7 +138,8 @@ func withdrawWhenSilent(conn *net.UnixConn, pid int) (frozen bool) {
 	for missed := 0; missed < maxMissed || len(held) == 0; {
 		_ = conn.SetReadDeadline(time.Now().Add(heartbeat))
 		_, size, _, _, err := conn.ReadMsgUnix(word, control)
-		if missed++; errors.Is(err, os.ErrDeadlineExceeded) {
+		missed++
+		if errors.Is(err, os.ErrDeadlineExceeded) {
 			if missed == maxUngreeted {
 				kill(pid)
 			}

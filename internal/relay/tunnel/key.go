@@ -24,7 +24,8 @@ func Pack(flows []*clusterpb.Flow) iter.Seq[[]*clusterpb.Flow] {
 		first, filled := 0, 0
 		for i := range flows {
 			size := proto.Size(&clusterpb.Announcement{Flows: flows[i : i+1]})
-			if filled += size; filled <= maxAnnouncement || i == first {
+			filled += size
+			if filled <= maxAnnouncement || i == first {
 				continue
 			}
 			if !yield(flows[first:i]) {

@@ -34,7 +34,8 @@ func FuzzOpen(f *testing.F) {
 	}
 	for i := range sealed {
 		altered := bytes.Clone(sealed)
-		if altered[i] ^= 1; key.Open(altered) != nil || key.Open(sealed[:i]) != nil {
+		altered[i] ^= 1
+		if key.Open(altered) != nil || key.Open(sealed[:i]) != nil {
 			f.Errorf("an announcement opened that was altered or cut at byte %d", i)
 		}
 	}

@@ -179,7 +179,8 @@ func (e *Entrance) ApplyArrivals(entry *logpb.Entry) {
 		a.GuestsUntilUs = max(a.GuestsUntilUs, entry.TimeUs+JoinMemory.Microseconds())
 		fallthrough
 	case event.GetLeft() != nil:
-		if a.DeparturesSince++; a.DeparturesSince == rememberedDepartures/2 {
+		a.DeparturesSince++
+		if a.DeparturesSince == rememberedDepartures/2 {
 			a.HorizonUs, a.NextHorizonUs, a.DeparturesSince = max(a.HorizonUs, a.NextHorizonUs), entry.TimeUs, 0
 		}
 	case event.GetEnded().GetReason() == signalpb.End_REASON_STORE_RESET:

@@ -54,7 +54,8 @@ func (e *Entrance) ApplyDeparture(m *logpb.Member) *logpb.Former {
 		if m.Participant.GetGrants().GetHidden() {
 			added.WantedUs = m.Credentials.GetWantedUs()
 		}
-		if added.Outsider = outsider(m); m.Override == nil {
+		added.Outsider = outsider(m)
+		if m.Override == nil {
 			added.Grants = m.Credentials.GetGrants()
 		}
 	}

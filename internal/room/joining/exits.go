@@ -18,7 +18,8 @@ func (e *Entrance) noteStayExit(m *logpb.Member) {
 
 // endExits takes a meeting's end. Its ids then mean nobody, but another room may still ask who had come.
 func (e *Entrance) endExits() {
-	if e.guestExits = nil; !e.tracksIdentities() {
+	e.guestExits = nil
+	if !e.tracksIdentities() {
 		e.stayExits = nil
 		return
 	}

@@ -72,7 +72,8 @@ func (e *Entrance) checkCapForNewcomer(identity string, grants *signalpb.Grants)
 func (e *Entrance) checkCapWith(identity string, grants *signalpb.Grants, leaving int) *signalpb.Error {
 	most, held := int(e.policy.GetMaxParticipants()), e.SeatsHeld(identity)+leaving
 	if most == 0 || exempt(grants) || e.present.Visible()+held < most {
-		if most = MaxParticipants; e.present.Size()+held < most || e.present.Identified(identity) != nil {
+		most = MaxParticipants
+		if e.present.Size()+held < most || e.present.Identified(identity) != nil {
 			return nil
 		}
 	}

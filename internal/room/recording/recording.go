@@ -62,7 +62,8 @@ func In(entry *logpb.Entry) *logpb.Recording {
 		return nil
 	}
 	now := timestamppb.New(time.UnixMicro(entry.TimeUs))
-	if r.Shown.Started = cmp.Or(r.Shown.Started, now); !Running(r.Shown.State) {
+	r.Shown.Started = cmp.Or(r.Shown.Started, now)
+	if !Running(r.Shown.State) {
 		r.Shown.Stopped = cmp.Or(r.Shown.Stopped, now)
 	}
 	r.SameState, r.ChangedUs = false, entry.TimeUs
@@ -143,7 +144,8 @@ func (l List) NeededUntil() (until time.Duration) {
 // change returns the entry that edits a recording, or nil if the edit leaves it as it is.
 func change(old *logpb.Recording, edit func(*logpb.Recording)) *logpb.Entry {
 	r := proto.CloneOf(old)
-	if edit(r); !Running(r.Shown.State) {
+	edit(r)
+	if !Running(r.Shown.State) {
 		r.SealedUrl = nil
 	}
 	if isOver(r) || r.Holder == 0 {

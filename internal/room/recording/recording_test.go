@@ -22,10 +22,12 @@ func TestNoRecordingIsForgottenBeforeItIsOver(t *testing.T) {
 	if len(l) != maxListed || l[5].SealedUrl != nil || Overdue(l[5], finishPatience) != nil {
 		t.Fatalf("there are %d recordings, among them %v", len(l), l[5])
 	}
-	if l = l.With(Overdue(l[5], finishPatience+time.Second)); l[5].Shown.State != Failed || l.CheckSpace() != nil {
+	l = l.With(Overdue(l[5], finishPatience+time.Second))
+	if l[5].Shown.State != Failed || l.CheckSpace() != nil {
 		t.Fatalf("after a day, one is %v", l[5])
 	}
-	if l = l.With(Start("new", "", &signalpb.StartRecording{Format: MP4})); len(l) != maxListed || l.Find("5") != nil {
+	l = l.With(Start("new", "", &signalpb.StartRecording{Format: MP4}))
+	if len(l) != maxListed || l.Find("5") != nil {
 		t.Errorf("the next has not taken its place: %v", l)
 	}
 }

@@ -60,7 +60,8 @@ func follow(r *logpb.Recording, report *adminpb.RecorderReport) {
 			shown.State = Failed
 		}
 	case report.Release:
-		if vacate(r); report.Problem != "" {
+		vacate(r)
+		if report.Problem != "" {
 			r.Failures++
 		}
 	case shown.State == Finishing:
@@ -72,7 +73,8 @@ func follow(r *logpb.Recording, report *adminpb.RecorderReport) {
 }
 
 func vacate(r *logpb.Recording) {
-	if r.Holder = 0; r.Shown.State == Active {
+	r.Holder = 0
+	if r.Shown.State == Active {
 		r.Shown.State = Interrupted
 	}
 }

@@ -25,7 +25,8 @@ func (x *feedIndex) add(position uint64, r *Record, left uint32) {
 	case r.Everybody:
 		x.public = append(x.public, position)
 	case r.Shown:
-		if x.lastPrivate[r.Actor] = position; r.Other != 0 {
+		x.lastPrivate[r.Actor] = position
+		if r.Other != 0 {
 			x.lastPrivate[r.Other] = position
 		}
 	}
@@ -34,7 +35,8 @@ func (x *feedIndex) add(position uint64, r *Record, left uint32) {
 
 func (x *feedIndex) dropThrough(position uint64) {
 	i, _ := slices.BinarySearch(x.public, position+1)
-	if x.public = x.public[i:]; x.first != 0 {
+	x.public = x.public[i:]
+	if x.first != 0 {
 		// The dropped records may be fetched again.
 		x.first = max(x.first, position+1) //mutant:unindex-dropped
 	}

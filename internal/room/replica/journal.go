@@ -55,7 +55,8 @@ func (r *Record) EventSize() int {
 func (r *Record) note(entry *logpb.Entry) {
 	event := entry.GetEvent()
 	r.sessions = sessionNewsOf(entry)
-	if r.decoded, r.Shown = true, event != nil; r.Shown {
+	r.decoded, r.Shown = true, event != nil
+	if r.Shown {
 		r.Audience = room.AudienceOf(event)
 	}
 }

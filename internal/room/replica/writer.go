@@ -72,7 +72,8 @@ func (w *Writer) Commit(through uint64) iter.Seq[Proposal] {
 		for len(w.proposals) > 0 && w.committed < through {
 			next := w.proposals[0]
 			w.proposals[0], w.proposals = Proposal{}, w.proposals[1:]
-			if w.committed++; !yield(next) {
+			w.committed++
+			if !yield(next) {
 				return
 			}
 		}
@@ -81,7 +82,8 @@ func (w *Writer) Commit(through uint64) iter.Seq[Proposal] {
 
 // Unsent returns about size bytes of the entries that are yet to be sent, with what the store must know of them, or nil.
 func (w *Writer) Unsent(size int) *clusterpb.Append {
-	if w.sent = max(w.sent, w.committed); w.sent == w.Last() {
+	w.sent = max(w.sent, w.committed)
+	if w.sent == w.Last() {
 		return nil
 	}
 	next := &clusterpb.Append{Position: w.sent + 1, Essential: true}

@@ -47,7 +47,8 @@ func (r *Room) Audit(log *logpb.Log, now time.Duration) error {
 	}
 	r.claimed(log.GetClaim())
 	if final {
-		if r.audited = true; log.GetClaim() == nil {
+		r.audited = true
+		if log.GetClaim() == nil {
 			m = r.meetings[len(r.meetings)-1]
 		}
 		m.auditState(state, now)

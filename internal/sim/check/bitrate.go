@@ -62,7 +62,8 @@ func (v *viewer) bitrateBack(window Span, epoch uint64) (back time.Duration, wat
 		for i := range v.tiles {
 			q := v.tiles[i].qualities.at(now)
 			owed[i] = min(owed[i], q.asked)
-			if wanted += owed[i]; q.epoch >= epoch {
+			wanted += owed[i]
+			if q.epoch >= epoch {
 				shown += min(q.shown, owed[i])
 			}
 		}

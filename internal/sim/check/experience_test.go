@@ -108,7 +108,8 @@ func TestSpeechIsLostWhenItIsMissingOrLate(t *testing.T) {
 	first := speech.Next(s.now)
 	for i := range uint32(200) {
 		frame := check.Frame{Room: s.room.Tag, Track: track, Number: first + i, Size: 80}
-		switch s.now = speech.At(frame.Number) + latency; {
+		s.now = speech.At(frame.Number) + latency
+		switch {
 		case i >= 50 && i < 53:
 			continue
 		case i == 100:
@@ -233,7 +234,8 @@ func TestAScreenIsOnlyWaitedForOnceItsFrameHasLeft(t *testing.T) {
 		for first, i := pages.Next(s.now), uint32(0); i < 4; i++ {
 			frame := check.Frame{Room: s.room.Tag, Track: track, Number: first + i, Size: 600, Video: true, Key: i == 0}
 			s.now = pages.At(frame.Number) + sending
-			if screen.Left(frame.Number, s.now); i == 3 {
+			screen.Left(frame.Number, s.now)
+			if i == 3 {
 				s.now += late
 			}
 			s.people[bob].Receives(check.Packet{Epoch: s.epoch, Track: track, Video: true, Payload: frame.Append(nil)}, s.now)

@@ -352,7 +352,8 @@ func TestAStolenCoreExcusesOnlyTheGeneratorsStallAtThatTime(t *testing.T) {
 	} {
 		s := newStage(t)
 		s.timeline.Stolen = []check.Span{{From: s.now - start - c.stolen, To: s.now - start - c.stolen + 200*ms}}
-		if stallGenerator(s, c.stalled); s.report().ExitCode() != c.exit {
+		stallGenerator(s, c.stalled)
+		if s.report().ExitCode() != c.exit {
 			t.Errorf("%s: the exit code is not %d", name, c.exit)
 		}
 	}

@@ -71,7 +71,8 @@ func (h Histogram) quantile(q float64) time.Duration {
 	rank := uint64(math.Ceil(q * float64(h.count())))
 	var below uint64
 	for _, bucket := range slices.Sorted(maps.Keys(h.Counts)) {
-		if below += h.Counts[bucket]; below >= rank {
+		below += h.Counts[bucket]
+		if below >= rank {
 			return min(time.Duration(bucket)*time.Microsecond, h.Max)
 		}
 	}

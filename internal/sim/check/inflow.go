@@ -122,7 +122,8 @@ func (in *inflow) add(v *viewer, f *Frame, offset, size int, now time.Duration) 
 		if a.number != number || a.missing > 0 || a.state&decodable != 0 || !supported {
 			return f.Number > in.settled, progress
 		}
-		if a.state |= decodable; v.play(in, number, now) {
+		a.state |= decodable
+		if v.play(in, number, now) {
 			a.state |= audible
 		}
 		if now-in.cadence.At(number) <= in.usableAge() {
@@ -214,11 +215,13 @@ func (in *inflow) count(p *Participant, a assembly, captured time.Duration) {
 		p.counts[packetsDue] += uint64(total)
 		p.counts[packetsDelivered] += uint64(got)
 		frame := func(due, got counter) {
-			if p.counts[due]++; a.state&usable != 0 {
+			p.counts[due]++
+			if a.state&usable != 0 {
 				p.counts[got]++
 			}
 		}
-		switch frame(framesDue, framesUsable); in.slot {
+		frame(framesDue, framesUsable)
+		switch in.slot {
 		case audioSlot:
 			frame(audioDue, audioUsable)
 		case 0:

@@ -68,7 +68,8 @@ func (p *Player) Render(captured, now time.Duration) (freeze Span, frozen bool) 
 		return Span{}, false // It is one of several that came together, and only the last of those is seen.
 	}
 	freeze, frozen = p.frozenUntil(at)
-	if p.rendered = at; started {
+	p.rendered = at
+	if started {
 		oldest := &p.intervals[p.count%freezeHistory]
 		p.sum += freeze.length() - *oldest
 		*oldest = freeze.length()

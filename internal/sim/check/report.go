@@ -277,7 +277,8 @@ func (g *GroupSummary) pool(faults []Fault, reports []FaultReport) (pools []Pool
 			}
 			sum.merge(g.fault(i))
 			kind.Hit = append(kind.Hit, f.Hit...)
-			if pooled.Faults++; reports[i].Gap.P99 > pooled.Worst.Gap.P99 {
+			pooled.Faults++
+			if reports[i].Gap.P99 > pooled.Worst.Gap.P99 {
 				pooled.Worst = reports[i]
 			}
 		}

@@ -62,7 +62,8 @@ func (r *Room) judge(timeline Timeline, stalls []Span, summary *Summary) {
 			continue
 		}
 		moved := slices.ContainsFunc(injections, func(b injection) bool { return b.next != nil })
-		if t.struck = append(t.struck, window); f.failure() && (f.Do != scenario.Steal || moved) {
+		t.struck = append(t.struck, window)
+		if f.failure() && (f.Do != scenario.Steal || moved) {
 			t.failed = append(t.failed, window)
 		}
 	}
@@ -256,7 +257,8 @@ func (t *trial) measureAffected(fault int, p *Participant, all []gap) {
 	window, epoch := t.window(f).within(Span{f.At, t.stop}), uint64(0)
 	if i := slices.IndexFunc(t.injections[fault], p.during); i >= 0 && t.injections[fault][i].next != nil {
 		next := t.injections[fault][i].next
-		if epoch = next.epoch; f.Do.Planned() {
+		epoch = next.epoch
+		if f.Do.Planned() {
 			window.From = next.since() // The old owner serves the room until it moves.
 		}
 		steps := p.since(next.epoch)

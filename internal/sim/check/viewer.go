@@ -154,7 +154,8 @@ func (p *Participant) accept(in *inflow, frame *Frame, offset int, packet Packet
 		p.counts[bytesReceived] += uint64(len(packet.Payload))
 		// What a slot replays to start on a keyframe was never waiting to be forwarded.
 		if news {
-			if p.delays = append(p.delays, now-frame.Sent); len(p.delays) == 32 {
+			p.delays = append(p.delays, now-frame.Sent)
+			if len(p.delays) == 32 {
 				p.flushDelays()
 			}
 		}
@@ -206,8 +207,10 @@ func (v *viewer) lap(w *watch, now time.Duration, byKeyframe bool) {
 		Span: Span{since, now}, length: now - since, slot: w.due.slot, track: w.due.track,
 		first: !w.fed, swapped: w.swapped, paused: w.paused, byKeyframe: byKeyframe,
 	}
-	if g.firstPicture = g.first && !g.audio() && !w.resumed; g.firstPicture {
-		if g.lead = w.lead; w.due.screen != nil {
+	g.firstPicture = g.first && !g.audio() && !w.resumed
+	if g.firstPicture {
+		g.lead = w.lead
+		if w.due.screen != nil {
 			g.sending = screenSending
 		}
 		v.firstPictures = append(v.firstPictures, g)
@@ -326,13 +329,15 @@ func (p *Participant) expect(slot int, s *Source, wanted, due bool, now time.Dur
 func (v *viewer) wants(in *inflow, due, paused, withheld bool, now time.Duration) {
 	t := &v.tiles[in.slot]
 	q, pause := t.qualities.latest(), uint32(0)
-	if q.asked = in.rate(int(t.layer)); !due {
+	q.asked = in.rate(int(t.layer))
+	if !due {
 		q.asked = 0
 	}
 	if paused || !due {
 		q.shown = 0
 	}
-	if t.qualities.note(q, now); withheld {
+	t.qualities.note(q, now)
+	if withheld {
 		pause = in.track
 	}
 	v.withhold(in.slot, pause, now)
@@ -344,7 +349,8 @@ func (p *Participant) forget(since time.Duration) {
 		if in.allowed > since {
 			return false
 		}
-		if in.settle(p, in.cadence.Next(in.allowed)); p.forgotten == nil {
+		in.settle(p, in.cadence.Next(in.allowed))
+		if p.forgotten == nil {
 			p.forgotten = map[inflowID]time.Duration{}
 		}
 		p.forgotten[inflowID{in.slot, in.track}] = in.allowed

@@ -90,7 +90,8 @@ func (c *camera) film(track *webrtc.TrackLocalStaticRTP) {
 			binary.BigEndian.PutUint64(p.Payload[stampAt:], stamp)
 			p.SequenceNumber, p.Marker = p.SequenceNumber+1, i == packets-1
 			check(track.WriteRTP(&p))
-			if p.Payload[0] = 0x80; c.uplink > 0 && !p.Marker {
+			p.Payload[0] = 0x80
+			if c.uplink > 0 && !p.Marker {
 				time.Sleep(time.Duration(8*len(p.Payload)) * time.Millisecond / time.Duration(c.uplink))
 			}
 		}

@@ -35,13 +35,15 @@ func (p *person) attend(url, group string) {
 			Value               any
 			Candidate           webrtc.ICECandidateInit
 		}
-		switch check(wsjson.Read(context.Background(), socket, &m)); {
+		check(wsjson.Read(context.Background(), socket, &m))
+		switch {
 		case m.Type == "ping":
 			p.send(fields{"type": "pong"})
 		case m.Kind == "fail":
 			log.Fatal(m.Value)
 		case m.Type == "joined" && m.Kind == "join":
-			if p.send(fields{"type": "request", "request": fields{"": []string{"video"}}}); p.camera != nil {
+			p.send(fields{"type": "request", "request": fields{"": []string{"video"}}})
+			if p.camera != nil {
 				p.publish()
 			}
 		case m.Type == "offer":

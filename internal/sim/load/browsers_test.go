@@ -90,13 +90,15 @@ func traitsOf(all [][5]int, layer int) (sum traits) {
 	frames := slices.DeleteFunc(slices.Clone(all), func(f [5]int) bool { return f[1] != layer })
 	keyframes, lasted := 0.0, float64(frames[len(frames)-1][0]-frames[0][0])
 	for i, f := range frames {
-		if sum.kbitPerSecond += 8 * float64(f[3]) / lasted; f[2] == 0 || i == 0 || i+20 > len(frames) {
+		sum.kbitPerSecond += 8 * float64(f[3]) / lasted
+		if f[2] == 0 || i == 0 || i+20 > len(frames) {
 			continue
 		}
 		wait, gap := 0, 0
 		for n, next := range frames[i : i+20] {
 			last := frames[i+n-1]
-			if wait, gap = max(wait, next[4]), max(gap, next[0]+next[4]-last[0]-last[4]); n < 5 {
+			wait, gap = max(wait, next[4]), max(gap, next[0]+next[4]-last[0]-last[4])
+			if n < 5 {
 				sum.burstKB += float64(next[3]) / 1000
 			}
 		}
@@ -151,7 +153,8 @@ func TestTheSDKClientFollowsAHandoffAsLateAsBrowsersDo(t *testing.T) {
 		var handoffs, crashes, toMedia, toKeyframe float64
 		for _, film := range films {
 			for _, h := range recorded(t, browser, film).Handoffs {
-				if handoffs, toMedia = handoffs+1, toMedia+float64(h[2]); h[0] == 0 {
+				handoffs, toMedia = handoffs+1, toMedia+float64(h[2])
+				if h[0] == 0 {
 					crashes, toKeyframe = crashes+1, toKeyframe+float64(h[3])
 				} else if h[3] >= 0 {
 					t.Errorf("%s made a keyframe for a drain, which a simulated client does not", browser)
@@ -186,7 +189,8 @@ func TestThePlayerCountsTheFreezesThatChromiumDid(t *testing.T) {
 
 func TestThePacerLetsSoundPass(t *testing.T) {
 	p := &pacer{}
-	if p.begin(0, 1, nil); p.take([]byte{0x80, 111}, netip.AddrPort{}, 0) {
+	p.begin(0, 1, nil)
+	if p.take([]byte{0x80, 111}, netip.AddrPort{}, 0) {
 		t.Error("sound waits behind video")
 	}
 }

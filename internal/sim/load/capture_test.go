@@ -14,7 +14,8 @@ func TestAStalledLoopSendsNoFrameFromAfterACaptureStopped(t *testing.T) {
 	if want := 2*time.Second + audioPeriod; c.due != want {
 		t.Errorf("it went on until %v, want %v", c.due, want)
 	}
-	if c.began, c.due = 4*time.Second, 4*time.Second; !c.owes(5 * time.Second) {
+	c.began, c.due = 4*time.Second, 4*time.Second
+	if !c.owes(5 * time.Second) {
 		t.Error("an earlier stop holds back a new start")
 	}
 }

@@ -78,7 +78,8 @@ func (l *loop) run(ctx context.Context) {
 		l.polled = l.g.now()
 		more := l.poller.Poll()
 		l.ring()
-		if l.dispatch(); !more {
+		l.dispatch()
+		if !more {
 			l.rest(began + l.g.tick)
 		}
 	}

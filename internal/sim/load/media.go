@@ -44,7 +44,8 @@ type plainScene struct{}
 func (plainScene) next(keys uint32, random *rand.Rand) (factors [3]float64) {
 	const keyframe, spread = 8, 0.2
 	for layer := range factors {
-		if factors[layer] = vary(spread, random); keys&(1<<layer) != 0 {
+		factors[layer] = vary(spread, random)
+		if keys&(1<<layer) != 0 {
 			factors[layer] *= keyframe
 		}
 	}
@@ -76,7 +77,8 @@ func (s *cameraScene) next(keys uint32, random *rand.Rand) (factors [3]float64) 
 	}
 	motion := vary(spread, random)
 	for layer := range factors {
-		if s.sinceKeyframe[layer]++; keys&(1<<layer) != 0 {
+		s.sinceKeyframe[layer]++
+		if keys&(1<<layer) != 0 {
 			s.sinceKeyframe[layer], s.fineness[layer] = 0, fineness
 		}
 		if n := s.sinceKeyframe[layer]; n < len(roughKeyframe[layer]) {
@@ -103,7 +105,8 @@ type screenScene struct{ frame int }
 
 func (s *screenScene) next(keys uint32, random *rand.Rand) [3]float64 {
 	const spread = 0.2
-	if s.frame++; keys != 0 {
+	s.frame++
+	if keys != 0 {
 		s.frame = 0
 	}
 	return [3]float64{2: pageTurn[s.frame%len(pageTurn)] * vary(spread, random)}

@@ -74,7 +74,8 @@ func (p *pacer) take(datagram []byte, to netip.AddrPort, now time.Duration) bool
 		return true
 	}
 	s.add(datagram, passage{lands: now}, check.Never)
-	if p.waiting++; p.waiting == 1 {
+	p.waiting++
+	if p.waiting == 1 {
 		p.alarm.set(p.link.busy)
 	}
 	return true
@@ -111,7 +112,8 @@ func endsFrame(packet []byte) bool { return packet[1]&0x80 != 0 }
 
 func (p *pacer) pass(s *pacedStream, datagram []byte, now time.Duration) {
 	p.link.send(len(datagram), now, p.rate, check.Never)
-	if p.send(datagram, p.to, now); endsFrame(datagram) {
+	p.send(datagram, p.to, now)
+	if endsFrame(datagram) {
 		s.leave(1, now)
 	}
 }
@@ -130,7 +132,8 @@ func (s *pacedStream) leave(frames int, now time.Duration) {
 func (p *pacer) release(now time.Duration) {
 	for p.waiting > 0 && p.link.busy <= now {
 		for at := p.link.busy; p.waiting > 0 && p.link.busy-at <= pacerBurst; {
-			if p.turn = (p.turn + 1) % len(p.streams); len(p.streams[repairStream].flights) > 0 {
+			p.turn = (p.turn + 1) % len(p.streams)
+			if len(p.streams[repairStream].flights) > 0 {
 				p.turn = repairStream
 			}
 			if s := &p.streams[p.turn]; len(s.flights) > 0 {

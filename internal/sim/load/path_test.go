@@ -45,7 +45,8 @@ func TestLossComesInBurstsThatHitBothDirections(t *testing.T) {
 			t.Fatalf("at %v only one direction loses", now)
 		}
 		if loses {
-			if lost++; !losing {
+			lost++
+			if !losing {
 				bursts++
 			}
 		}

@@ -37,7 +37,8 @@ type sockets struct {
 func (ss *sockets) next(p *person) (s *socket, err error) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	if s, ss.spare = ss.spare, nil; s == nil {
+	s, ss.spare = ss.spare, nil
+	if s == nil {
 		if s, err = p.openSocket(); err != nil {
 			return nil, err
 		}
@@ -50,7 +51,8 @@ func (ss *sockets) next(p *person) (s *socket, err error) {
 func (ss *sockets) restock(p *person) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	if ss.keep(1 + mostTaps); ss.spare == nil && !ss.closed {
+	ss.keep(1 + mostTaps)
+	if ss.spare == nil && !ss.closed {
 		ss.spare, _ = p.openSocket() // If it fails again when it is needed, that is reported.
 	}
 }
@@ -185,7 +187,8 @@ func (s *socket) arrive(datagram []byte, from netip.AddrPort, at time.Duration) 
 	size, p := len(datagram), passage{peer: from, lands: at}
 	// The checker has to decrypt each packet to learn its index, so the client is spared doing that again.
 	plain, index, authentic := s.p.record.Reaches(datagram, at, &l.scratch)
-	if p.authentic = authentic; plain != nil {
+	p.authentic = authentic
+	if plain != nil {
 		datagram, p.opened, p.index = plain, true, index
 	}
 	passes, passed := at, true
@@ -195,7 +198,8 @@ func (s *socket) arrive(datagram []byte, from netip.AddrPort, at time.Duration) 
 	switch {
 	case !passed || !s.used.Load() || r.blocks(from, at):
 	case s.up != nil || s.down != nil && (passes > at || len(s.inbox.flights) > 0):
-		if p.lands, passed = s.down.cross(size, passes, r.group.Network.Downlink.At(r.g.measured(at))); passed {
+		p.lands, passed = s.down.cross(size, passes, r.group.Network.Downlink.At(r.g.measured(at)))
+		if passed {
 			s.inbox.put(datagram, p)
 		}
 	default:
@@ -261,7 +265,8 @@ func (s *socket) advance() {
 	l := s.p.loop
 	landed := s.outbox.landed(now + l.g.tick)
 	for i := range landed {
-		if l.burst = append(l.burst, landed[i].bytes()); i+1 == len(landed) || landed[i+1].peer != landed[i].peer {
+		l.burst = append(l.burst, landed[i].bytes())
+		if i+1 == len(landed) || landed[i+1].peer != landed[i].peer {
 			s.udp.Send(l.burst, landed[i].peer)
 			l.burst = l.burst[:0]
 		}
@@ -273,7 +278,8 @@ func (s *socket) advance() {
 func (s *socket) Close() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.used.Store(false); s.pacer != nil {
+	s.used.Store(false)
+	if s.pacer != nil {
 		s.pacer.abandon(s.p.room.g.now())
 	}
 	return nil

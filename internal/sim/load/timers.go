@@ -39,7 +39,8 @@ func (t *timer) set(at time.Duration) (pending bool) {
 	ts := t.timers
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	if pending, t.at, t.pending = t.pending, at, true; at < check.Never {
+	pending, t.at, t.pending = t.pending, at, true
+	if at < check.Never {
 		ts.queue = append(ts.queue, deadline{at, t})
 		heap.Fix(&ts.queue, len(ts.queue)-1) // Push would allocate.
 	}

@@ -90,7 +90,8 @@ func (w *webSocket) fill(room int) error {
 	w.buffer, w.start = append(w.buffer[:0], w.buffer[w.start:]...), 0
 	w.buffer = slices.Grow(w.buffer, max(room, leastBuffer-len(w.buffer)))
 	n, err := w.stream.Read(w.buffer[len(w.buffer):cap(w.buffer)])
-	if w.buffer = w.buffer[:len(w.buffer)+n]; n > 0 {
+	w.buffer = w.buffer[:len(w.buffer)+n]
+	if n > 0 {
 		return nil
 	}
 	if len(w.buffer) == 0 && cap(w.buffer) > 32*leastBuffer {

@@ -20,7 +20,8 @@ type trickle struct {
 }
 
 func (t *trickle) Read(b []byte) (int, error) {
-	if t.empty = !t.empty; t.empty {
+	t.empty = !t.empty
+	if t.empty {
 		return 0, poll.ErrWouldBlock
 	}
 	return t.Buffer.Read(b[:min(len(b), t.step)])

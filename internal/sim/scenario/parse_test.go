@@ -173,7 +173,8 @@ func TestRooms(t *testing.T) {
 	if !reflect.DeepEqual(rooms, s.Rooms()) {
 		t.Error("one seed gave two expansions")
 	}
-	if s.Seed++; reflect.DeepEqual(rooms, s.Rooms()) {
+	s.Seed++
+	if reflect.DeepEqual(rooms, s.Rooms()) {
 		t.Error("two seeds gave one expansion")
 	}
 	silent := 0

@@ -51,7 +51,8 @@ func (s *Scenario) readSeries(series *[]Fault, node *yaml.Node) error {
 		"do":     oneOf(&f.Do, Kill, Pause, Isolate, Drain, Upgrade, Add, Lose, Throttle, Stutter, Steal, Congest, Away),
 		"target": f.Target.read,
 		"restart_after": func(n *yaml.Node) error {
-			if f.Restart = n.Value != "never"; !f.Restart {
+			f.Restart = n.Value != "never"
+			if !f.Restart {
 				return nil
 			}
 			return duration(&f.RestartAfter, 0)(n)

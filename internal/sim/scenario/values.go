@@ -62,7 +62,8 @@ func (k keys) read(node *yaml.Node, required ...string) (given, error) {
 // that it inherits through "<<".
 func (k keys) merge(node *yaml.Node, found given, depth int) error {
 	const maxDepth = 8
-	if node = resolve(node); node.Kind != yaml.MappingNode {
+	node = resolve(node)
+	if node.Kind != yaml.MappingNode {
 		return fmt.Errorf("want keys with values, among: %s", k)
 	}
 	if depth > maxDepth {

@@ -112,7 +112,8 @@ func (s *Share) inject(fault scenario.Fault, order Order, c *course) (p *cluster
 		}
 		hit = append(hit, p)
 	}
-	switch p = hit[0]; {
+	p = hit[0]
+	switch {
 	case fault.Do == scenario.Kill:
 		s.overtakeDrains(p.Name)
 		return p, p.Kill()

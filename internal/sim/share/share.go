@@ -257,7 +257,8 @@ func (s *Share) Stop(Nothing, *Nothing) error {
 // have stopped. Store nodes that are still down come back for it.
 func (s *Share) Audit(_ Nothing, usage *Usage) error {
 	s.stopPlaying()
-	if *usage = <-s.usage; s.logs == nil {
+	*usage = <-s.usage
+	if s.logs == nil {
 		return nil
 	}
 	return s.logs.readAll(s.ctx)

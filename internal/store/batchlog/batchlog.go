@@ -78,7 +78,8 @@ func (l *Log) Next() ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		if l.scanned = entry.GetIndex(); batch != nil {
+		l.scanned = entry.GetIndex()
+		if batch != nil {
 			l.revision = l.scanned
 			return batch, nil
 		}

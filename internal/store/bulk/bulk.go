@@ -209,7 +209,8 @@ func (q *Queue) choose() (_ *topic, _ *Transfer, waiting bool) {
 			delete(q.topics, t.name)
 			continue
 		}
-		if q.turns = append(q.turns, t); i >= 0 {
+		q.turns = append(q.turns, t)
+		if i >= 0 {
 			return t, t.transfers[i], true
 		}
 	}

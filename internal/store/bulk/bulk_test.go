@@ -53,7 +53,8 @@ func TestTopicsTakeTurns(t *testing.T) {
 	q.Add(transfer(link, "large", "a", 3))
 	q.Add(transfer(link, "large", "b", 2))
 	q.Add(transfer(link, "small", "c", 2))
-	if drain(q); link.got != "acacabb" {
+	drain(q)
+	if link.got != "acacabb" {
 		t.Errorf("sent %s", link.got)
 	}
 }
@@ -70,7 +71,8 @@ func TestWorkForALinkThatIsFullGoneOrNoLongerAskingHoldsUpNoOther(t *testing.T) 
 	if !drain(q) || full.got+gone.got != "" || good.got != "d" {
 		t.Errorf("sent %q, %q and %q", full.got, gone.got, good.got)
 	}
-	if full.backlog = 0; drain(q) || full.got != "a" || q.size != 0 {
+	full.backlog = 0
+	if drain(q) || full.got != "a" || q.size != 0 {
 		t.Errorf("sent %q, and %d bytes are left", full.got, q.size)
 	}
 }

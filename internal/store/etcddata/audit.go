@@ -37,7 +37,8 @@ func (a *audit) add(revision int64, key string, value []byte) error {
 		if err := a.endRevision(); err != nil {
 			return err
 		}
-		if a.revision++; revision != a.revision {
+		a.revision++
+		if revision != a.revision {
 			return damaged(a.revision, "the revision is missing")
 		}
 	}

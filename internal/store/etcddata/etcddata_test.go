@@ -84,7 +84,8 @@ func TestDamageToADatabaseIsFoundOrHarmless(t *testing.T) {
 		if got, err := readSums(contents, log); err == nil && !slices.Equal(got, want) {
 			t.Fatalf("%s at %d goes unnoticed", what, at)
 		} else if err != nil {
-			if found++; !errors.Is(err, logfile.ErrDamaged) && !errors.Is(err, boltfile.ErrDamaged) {
+			found++
+			if !errors.Is(err, logfile.ErrDamaged) && !errors.Is(err, boltfile.ErrDamaged) {
 				t.Fatalf("%s at %d is not taken for damage: %v", what, at, err)
 			}
 		}

@@ -34,7 +34,8 @@ func (l raftLog) batchesThrough(applied logfile.Position) loggedBatches {
 // mend takes the database's batches in order, and returns each as it was written, if the log can tell.
 func (l *loggedBatches) mend(after int64, stored []byte) []byte {
 	written, logged := l.after[after]
-	if l.reached = l.reached || logged && bytes.Equal(written, stored); l.reached && logged {
+	l.reached = l.reached || logged && bytes.Equal(written, stored)
+	if l.reached && logged {
 		return written
 	}
 	return stored

@@ -64,7 +64,8 @@ func readLog(dir string) (log raftLog, err error) {
 	if err != nil {
 		return log, err
 	}
-	if log.entries, log.vote = entries, state.GetTerm(); !log.plausible() {
+	log.entries, log.vote = entries, state.GetTerm()
+	if !log.plausible() {
 		return log, fmt.Errorf("%s holds a record of the wrong kind", walDir)
 	}
 	for _, earlier := range snapshots {

@@ -55,12 +55,14 @@ func TestWorkersHearThatTheShardMakesNoRooms(t *testing.T) {
 	s.startMeeting(w)
 	k := s.keep(w)
 	s.commit()
-	if s.term.TellStandings(); !k.last().GetStanding().GetCrowded() {
+	s.term.TellStandings()
+	if !k.last().GetStanding().GetCrowded() {
 		t.Errorf("with no seat left, the worker is told %v", k.last())
 	}
 	s.term.Handle(w, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Release{Release: &clusterpb.Release{Room: "r", Epoch: 1, Reason: clusterpb.Release_REASON_ENDED}}})
 	s.commit()
-	if s.term.TellStandings(); k.last().GetStanding() == nil || k.last().GetStanding().GetCrowded() {
+	s.term.TellStandings()
+	if k.last().GetStanding() == nil || k.last().GetStanding().GetCrowded() {
 		t.Errorf("with every seat free, it is told %v", k.last())
 	}
 }
@@ -83,7 +85,8 @@ func TestTheFirstWorkersOfANewEraAreToldOfIt(t *testing.T) {
 	k := s.keep(s.worker())
 	for _, want := range []bool{true, false} {
 		s.commit()
-		if s.term.TellStandings(); k.last().GetStanding() == nil || k.last().GetStanding().GetNoticeOwed() != want {
+		s.term.TellStandings()
+		if k.last().GetStanding() == nil || k.last().GetStanding().GetNoticeOwed() != want {
 			t.Errorf("the worker is told %v, want a notice: %v", k.last(), want)
 		}
 	}
@@ -96,7 +99,8 @@ func TestTheNextLeaderTellsOfANewEraThatNoWorkerHasSeen(t *testing.T) {
 	for _, want := range []bool{true, false} {
 		k := s.keep(s.worker())
 		s.commit()
-		if s.term.TellStandings(); k.last().GetStanding().GetNoticeOwed() != want {
+		s.term.TellStandings()
+		if k.last().GetStanding().GetNoticeOwed() != want {
 			t.Errorf("the worker is told %v, want a notice: %v", k.last(), want)
 		}
 		s.commit()
@@ -112,12 +116,14 @@ func TestWorkersThatStartAreToldOfANewEraUntilTheAppHasHeardOfIt(t *testing.T) {
 	s.step = noticeLife / 2
 	s.keep(s.worker())
 	for _, overdue := range []bool{true, true, true, true, false} {
-		if s.view[0].Heartbeat.NoticeOverdue = overdue; !overdue {
+		s.view[0].Heartbeat.NoticeOverdue = overdue
+		if !overdue {
 			s.commit()
 		}
 		k := s.keep(s.worker())
 		s.commit()
-		if s.term.TellStandings(); k.last().GetStanding() == nil || k.last().GetStanding().GetNoticeOwed() != overdue {
+		s.term.TellStandings()
+		if k.last().GetStanding() == nil || k.last().GetStanding().GetNoticeOwed() != overdue {
 			t.Errorf("a new worker is told %v, want a notice: %v", k.last(), overdue)
 		}
 	}

@@ -40,7 +40,8 @@ func TestARoomIsClaimedAgainOnlyIfItsOwnerIsAheadOfItsLog(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s, w1, _, next, reclaimed := afterComparison(t)
 			s.term.Greet(w1, c.heard)
-			if s.sync(w1, &clusterpb.Holding{Room: "r", Epoch: 1, Position: c.position}); c.ahead {
+			s.sync(w1, &clusterpb.Holding{Room: "r", Epoch: 1, Position: c.position})
+			if c.ahead {
 				s.commit(append(reclaimed, "w1: revoke r/1 for "+next, "w1: all standbys r "+next+">w2", "w1: synced")...)
 			} else {
 				s.commit("w1: all standbys r w1/1>w2", "w1: synced")
@@ -90,7 +91,8 @@ func TestEveryFoundingAndEveryComparisonIsAnnounced(t *testing.T) {
 	for name, s := range map[string]*service{"a founding": founded, "a comparison": compared} {
 		k := s.keep(s.worker())
 		s.commit()
-		if s.term.TellStandings(); !k.last().GetStanding().GetNoticeOwed() || k.last().GetStanding().GetHistory() != s.term.cfg.History {
+		s.term.TellStandings()
+		if !k.last().GetStanding().GetNoticeOwed() || k.last().GetStanding().GetHistory() != s.term.cfg.History {
 			t.Errorf("after %s the worker is told %v", name, k.last())
 		}
 	}

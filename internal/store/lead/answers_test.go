@@ -16,7 +16,8 @@ func TestAShardMakesALogToKeepAnAnswer(t *testing.T) {
 	_, g := s.worker(), s.gateway("g")
 	s.ask(g, &clusterpb.Locate{Room: "r", KeepAnswer: true})
 	s.commit("g: reply w1/1")
-	if s.expectListed(0); !s.table.Room("r").Claim.GetNoMeeting() {
+	s.expectListed(0)
+	if !s.table.Room("r").Claim.GetNoMeeting() {
 		t.Errorf("the log begins with %v", s.table.Room("r").Claim)
 	}
 }

@@ -122,7 +122,8 @@ func (t *Term) answer(r *round) {
 			t.locate(kind.Locate.GetRoom(), reply)
 			c.from.reply(reply)
 		case *clusterpb.ToStore_FinishUpgrade, *clusterpb.ToStore_SealShard, *clusterpb.ToStore_StartList:
-			if reply.Shard = t.describe(); c.obstacle != nil {
+			reply.Shard = t.describe()
+			if c.obstacle != nil {
 				reply.Failure, reply.Obstacle = clusterpb.Reply_FAILURE_REFUSED, c.obstacle.Error()
 			}
 			c.from.reply(reply)
@@ -135,7 +136,8 @@ func (t *Term) answer(r *round) {
 func (t *Term) locate(name string, reply *clusterpb.Reply) {
 	room := t.table.Room(name)
 	if room == nil {
-		switch reply.Failure = cmp.Or(reply.GetFailure(), clusterpb.Reply_FAILURE_NOT_FOUND); {
+		reply.Failure = cmp.Or(reply.GetFailure(), clusterpb.Reply_FAILURE_NOT_FOUND)
+		switch {
 		case reply.GetFailure() != clusterpb.Reply_FAILURE_FULL:
 		case t.space.Refuses:
 			reply.ShortOf = t.space.Resource

@@ -58,7 +58,8 @@ func newDirectory(table *roomlog.Table, queue *bulk.Queue, history uint64) direc
 
 // relist takes the placer's changes to the list of workers, and returns those that are news.
 func (d *directory) relist(listed []*logpb.Worker, unlisted []uint64) (added []*logpb.Worker, gone []uint64) {
-	if gone = unlisted; d.provisional {
+	gone = unlisted
+	if d.provisional {
 		d.provisional = false
 		gone = slices.DeleteFunc(slices.Sorted(maps.Keys(d.workers)), func(id uint64) bool {
 			return slices.ContainsFunc(listed, func(worker *logpb.Worker) bool { return worker.GetId() == id })
@@ -78,7 +79,8 @@ func (d *directory) relist(listed []*logpb.Worker, unlisted []uint64) (added []*
 // publish sends the changes of the batch that the table has just applied.
 func (d *directory) publish(listed []*logpb.Worker, unlisted []uint64, moved bool) {
 	changes, _ := d.table.ChangesAfter(d.revision)
-	if listed, unlisted = d.relist(listed, unlisted); len(changes)+len(listed)+len(unlisted) == 0 {
+	listed, unlisted = d.relist(listed, unlisted)
+	if len(changes)+len(listed)+len(unlisted) == 0 {
 		return
 	}
 	update := &clusterpb.Directory{Era: d.table.Header().Era, After: d.revision, Revision: d.table.Revision(), Workers: listed, WorkersGone: unlisted}

@@ -115,7 +115,8 @@ func TestANewLeaderSendsAGatewayOnlyWhatItMissed(t *testing.T) {
 	s.commit()
 	late.ask() // It is answered with no commit.
 	for _, g := range []*follower{early, late} {
-		if g.expectWhole(rooms); g.bytes > 50*40 {
+		g.expectWhole(rooms)
+		if g.bytes > 50*40 {
 			t.Errorf("one worker's rooms took %d bytes, and the whole directory %d", g.bytes, whole)
 		}
 		if listed := g.Sync().GetSync().GetDirectory().GetWorkers(); len(listed) != len(s.view)-1 {
@@ -132,11 +133,13 @@ func TestOnlyMovesReachEveryGatewayAtOnce(t *testing.T) {
 	s.sendBulk()
 
 	s.locate(asker.peer, true)
-	if s.commit(); g.Owner("r").Worker == 0 || g.wait == 0 {
+	s.commit()
+	if g.Owner("r").Worker == 0 || g.wait == 0 {
 		t.Errorf("a new room is with %v, and was sent within %v", g.Owner("r"), g.wait)
 	}
 	s.view[0].Closed = true
-	if s.commit(); g.Owner("room-0").Worker == 1 || g.wait != 0 {
+	s.commit()
+	if g.Owner("room-0").Worker == 1 || g.wait != 0 {
 		t.Errorf("a failed worker's room is with %v, and was sent within %v", g.Owner("room-0"), g.wait)
 	}
 }

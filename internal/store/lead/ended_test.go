@@ -73,7 +73,8 @@ func TestTheNextMeetingHasOnlyItsOwnAnnouncement(t *testing.T) {
 		s.sync(w, &clusterpb.Holding{Room: "r", Epoch: 1, Ended: true})
 		s.append(w, 1, 4, []byte("start"))
 		s.commit("w1: ack r@3 r@4", "w1: all standbys", "w1: synced")
-		if s.expectListed(1); s.table.Room("r").Expected != announced {
+		s.expectListed(1)
+		if s.table.Room("r").Expected != announced {
 			t.Errorf("%d are expected, and %d were announced", s.table.Room("r").Expected, announced)
 		}
 	}

@@ -87,7 +87,8 @@ func (t *Term) startList(m *clusterpb.StartList, from *clusterpb.Hello) error {
 	case !t.empty():
 		return errHoldsRooms
 	}
-	if h.SetList(list); place == (shardlist.Place{}) {
+	h.SetList(list)
+	if place == (shardlist.Place{}) {
 		t.notice = lossNotice{} // A store that has no names has lost nothing that an app could know of.
 	}
 	// A name's epochs must rise when it moves to another shard, since its webhooks' ids do.

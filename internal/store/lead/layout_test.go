@@ -160,7 +160,8 @@ func TestAnAddedShardsListCountsOnlyIfItAddsToTheShardsOwn(t *testing.T) {
 		want uint64
 	}{{adding(5, own, other, fourth), 3}, {listOf(5, own, third), 3}, {adding(5, own, third, fourth), 5}} {
 		s.term.Handle(s.tool, &clusterpb.ToStore{Kind: &clusterpb.ToStore_StartList{StartList: &clusterpb.StartList{List: c.list, OnlyAdds: true}}})
-		if s.commit(done); s.table.Header().ListVersion != c.want {
+		s.commit(done)
+		if s.table.Header().ListVersion != c.want {
 			t.Errorf("after {%v}, the shard has version %d", c.list, s.table.Header().ListVersion)
 		}
 	}

@@ -128,7 +128,8 @@ func (t *Term) assign(to sender, owner uint64, room *roomlog.Room, loaded uint64
 		m.Log, m.HistoryFrom = logToLoad(room)
 	}
 	// A new era gives a room a version even if no owner has opened it yet.
-	if m.Version = t.table.Header().Version(); room.Version == 0 {
+	m.Version = t.table.Header().Version()
+	if room.Version == 0 {
 		m.RefusedUs = t.refusals.latest(room.Name) //mutant:last-refusal
 	}
 	if room.SnapshotPosition() == 0 { // The log may be yet to be opened.

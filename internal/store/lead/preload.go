@@ -95,12 +95,14 @@ func unloadedSize(room *roomlog.Room, p preload) int {
 // sendLog fills in a Prepare with what a worker lacks of a room, and sends it.
 func (t *Term) sendLog(to *subscriber, room *roomlog.Room, m *clusterpb.Prepare) {
 	p := t.loaded(to, room)
-	if m.Prepared, m.Kept = p.position, t.kept(room); p.position > 0 {
+	m.Prepared, m.Kept = p.position, t.kept(room)
+	if p.position > 0 {
 		m.Log = room.Log(p.position+1, false)
 	} else {
 		m.Log, m.HistoryFrom = logToLoad(room)
 	}
-	if p.to, p.epoch, p.position, p.at = to, room.Claim.GetEpoch(), room.End, t.now; m.Standby {
+	p.to, p.epoch, p.position, p.at = to, room.Claim.GetEpoch(), room.End, t.now
+	if m.Standby {
 		p.suspected = t.now
 	}
 	t.preloads.sent[room.Name] = p

@@ -25,7 +25,8 @@ const (
 func (t *Term) read(r *round, c call, reply *clusterpb.Reply) {
 	read := c.request.GetRead()
 	room := t.table.Room(read.GetRoom())
-	if reply.Saved = t.saved(read.GetRoom()); room == nil {
+	reply.Saved = t.saved(read.GetRoom())
+	if room == nil {
 		reply.Failure = clusterpb.Reply_FAILURE_NOT_FOUND
 		c.from.reply(reply)
 		return

@@ -143,7 +143,8 @@ func (s *largeShard) loseZone() time.Duration {
 	began := s.now
 	for room := range s.table.Rooms() {
 		for !mended(s.table.Room(room.Name)) {
-			if s.run(time.Second, func() {}); s.now.Sub(began) > time.Minute {
+			s.run(time.Second, func() {})
+			if s.now.Sub(began) > time.Minute {
 				s.Fatalf("%s has the owner %v and the standby %v", room.Name, room.Claim.GetOwner(), room.Standby)
 			}
 		}

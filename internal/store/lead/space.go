@@ -27,7 +27,8 @@ type Space struct {
 
 // SetSpace says what the store's disks and memory allow.
 func (t *Term) SetSpace(space Space) {
-	if t.space = space; !space.Sheds {
+	t.space = space
+	if !space.Sheds {
 		t.lateBytes = 0
 	}
 }

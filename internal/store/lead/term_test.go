@@ -80,7 +80,8 @@ func describe(m *clusterpb.FromStore) (text string) {
 		log := kind.Prepare.GetLog()
 		return fmt.Sprintf("prepare %s %s, %d records", log.GetRoom(), claim(log.GetClaim()), len(log.GetRecords()))
 	case *clusterpb.FromStore_Standbys:
-		if text = "standbys"; kind.Standbys.GetComplete() {
+		text = "standbys"
+		if kind.Standbys.GetComplete() {
 			text = "all standbys"
 		}
 		for _, s := range kind.Standbys.GetRooms() {

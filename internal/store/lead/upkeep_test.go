@@ -52,7 +52,8 @@ func TestNoHistoryGivesWayToFullDisks(t *testing.T) {
 	}
 	s.term.SetSpace(Space{Refuses: true, Sheds: true})
 	s.term.Handle(w, &clusterpb.ToStore{Kind: &clusterpb.ToStore_Snapshot{Snapshot: &clusterpb.Snapshot{Room: "r", Epoch: 1, Position: records + 1, KeepFrom: 1}}})
-	if s.commit(); s.table.Room("r").SnapshotPosition() != records+1 || s.table.Room("r").First() != 1 {
+	s.commit()
+	if s.table.Room("r").SnapshotPosition() != records+1 || s.table.Room("r").First() != 1 {
 		t.Errorf("the room keeps its history from %d", s.table.Room("r").First())
 	}
 }
@@ -72,7 +73,8 @@ func TestRunningMeetingsTakeNoMoreThanTheDisksHave(t *testing.T) {
 	space, before := Space{Refuses: true, Sheds: true, Spare: 1 << 10}, s.table.Size()
 	s.term.SetSpace(space)
 	s.append(w, 1, 2, make([]byte, 100<<10))
-	if s.commit(); int64(s.table.Size()-before) > space.Spare {
+	s.commit()
+	if int64(s.table.Size()-before) > space.Spare {
 		t.Errorf("a room grew by %d, with %d bytes to spare", s.table.Size()-before, space.Spare)
 	}
 }

@@ -49,7 +49,8 @@ func (p *AppendParser) Parse(encoded []byte) *clusterpb.ToStore {
 	a := &p.append
 	a.Room, a.Epoch, a.Position, a.Entries, a.Participants, a.Version, a.Ended, a.Essential = "", 0, 0, a.Entries[:0], 0, 0, false, false
 	for len(fields) > 0 {
-		if size = p.field(fields[0], fields[1:]); size < 0 {
+		size = p.field(fields[0], fields[1:])
+		if size < 0 {
 			return nil
 		}
 		fields = fields[1+size:]

@@ -26,7 +26,8 @@ func TestTheLastSegmentIsWrittenAgainBeforeItIsExtended(t *testing.T) {
 	first := bytesWrittenToDisk(func() {
 		check(f.Append(Vote{Term: 2}, []*raftpb.Entry{{Term: new(uint64(2)), Index: new(uint64(1)), Data: Seal(make([]byte, size), 0)}}))
 	})
-	if f.Close(); first < size {
+	f.Close()
+	if first < size {
 		t.Skip("this file system has no disk")
 	}
 	f = must(Open(f.Dir()))
@@ -44,7 +45,8 @@ func TestALogGoesOnWhileItsProcessCanOpenNoFile(t *testing.T) {
 	check(syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Max: usual.Max}))
 	f.EnsureSpare()
 	err := f.Append(Vote{Term: 2}, []*raftpb.Entry{batchAt(2, 1, 0, 1)})
-	if check(syscall.Setrlimit(syscall.RLIMIT_NOFILE, &usual)); err != nil {
+	check(syscall.Setrlimit(syscall.RLIMIT_NOFILE, &usual))
+	if err != nil {
 		t.Error(err)
 	}
 }

@@ -150,7 +150,8 @@ func (f *File) Append(vote Vote, entries []*raftpb.Entry) (err error) {
 	err = w.Save(state, entries)
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.wal = w; err == nil {
+	f.wal = w
+	if err == nil {
 		f.terms, f.trimmed, f.vote = terms.from(f.terms.First()), trimmed, vote
 	}
 	return err

@@ -74,7 +74,8 @@ func (t Terms) with(p Position) (Terms, error) {
 	if p.Index == 0 || p.Term < max(end.Term, FirstTerm) || len(t.Starts) > 0 && p.Index != t.Last+1 {
 		return t, fmt.Errorf("%w: entry %v follows %v", ErrDamaged, p, end)
 	}
-	if t.Last = p.Index; p.Term != end.Term {
+	t.Last = p.Index
+	if p.Term != end.Term {
 		t.Starts = append(t.Starts, p)
 	}
 	return t, nil

@@ -119,7 +119,8 @@ func (o *outline) read(s segment, last bool) error {
 		entry, err := r.next()
 		if entry == nil {
 			o.segment, o.vote, o.follows, o.ends, o.size = s, r.vote, r.follows, r.sum, r.offset
-			if o.torn = last && errors.Is(err, errTorn); o.torn {
+			o.torn = last && errors.Is(err, errTorn)
+			if o.torn {
 				return nil
 			}
 			return err

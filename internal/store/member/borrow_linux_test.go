@@ -31,7 +31,8 @@ func TestTheMostCompleteLogOnAFullDiskGoesOn(t *testing.T) {
 			must(t, os.Remove(filepath.Join(n.cfg.Data, stampFile)))
 		}
 		free := disktest.Fill(t, full.cfg.Data)
-		if start(s.nodes...); emptied == 2 {
+		start(s.nodes...)
+		if emptied == 2 {
 			s.recoverOnceUp(others...)
 		}
 		s.await(others...)

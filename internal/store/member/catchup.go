@@ -14,7 +14,8 @@ func (m *Member) takeMembership(ctx context.Context, self, source status, own st
 	learner := !source.Members.Votes(self.ID)
 	c := &copier{Member: m, id: self.ID, paced: learner}
 	source = m.chooseSource(ctx, self, source)
-	if c.source = source.Name; source.Disk.lineage == own.lineage && !m.badSources[source.ID] {
+	c.source = source.Name
+	if source.Disk.lineage == own.lineage && !m.badSources[source.ID] {
 		c.log = own.log
 	}
 

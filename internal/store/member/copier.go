@@ -67,7 +67,8 @@ func (c *copier) copy(ctx context.Context) error {
 func (c *copier) fetch(ctx context.Context) error {
 	request := copyRequest{Paced: c.paced, Lender: c.lender}
 	if c.log != nil {
-		if request.Have = c.log.Terms(); c.at.Applied != 0 {
+		request.Have = c.log.Terms()
+		if c.at.Applied != 0 {
 			request.Have = request.Have.Through(c.at.Applied)
 		}
 	}
@@ -119,7 +120,8 @@ func (c *copier) extend(header copyHeader, stream *bufio.Reader) error {
 	if failed := w.flush(); failed != nil {
 		return failed
 	}
-	if c.at = at; err == nil {
+	c.at = at
+	if err == nil {
 		c.at = header.Checkpoint
 	}
 	return err
@@ -192,7 +194,8 @@ type appender struct {
 
 func (a *appender) add(entry *raftpb.Entry) error {
 	a.entries = append(a.entries, entry)
-	if a.bytes += len(entry.GetData()); a.bytes < syncEvery {
+	a.bytes += len(entry.GetData())
+	if a.bytes < syncEvery {
 		return nil
 	}
 	return a.flush()

@@ -149,7 +149,8 @@ func TestADiskThatWasFullFailsNoLaterWrite(t *testing.T) {
 
 	s.eventually("a new spare", func() bool { return s.tryWrite() && spareSize() > 0 })
 	s.appendBatches(64, 32<<10)
-	if s.checkWhole(s.era(), s.nodes...); n.runs.Load() != runs {
+	s.checkWhole(s.era(), s.nodes...)
+	if n.runs.Load() != runs {
 		t.Error("the node started over")
 	}
 }
@@ -214,7 +215,8 @@ func TestABallastThatACrashCutShortIsMadeAgain(t *testing.T) {
 		must(t, d.tendBallast(3*logfile.SpareSpace()))
 	}
 	info, err := os.Stat(ballast)
-	if must(t, err); info.Size() < logfile.SpareSpace() {
+	must(t, err)
+	if info.Size() < logfile.SpareSpace() {
 		t.Errorf("it holds %d bytes", info.Size())
 	}
 }

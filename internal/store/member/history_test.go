@@ -74,7 +74,8 @@ func TestASecondComparisonKeepsTheEraThatLostDisksCalledFor(t *testing.T) {
 		t.Fatal("losing most disks starts no era")
 	}
 	kill(s.nodes...)
-	if start(s.nodes...); !rises() {
+	start(s.nodes...)
+	if !rises() {
 		t.Error("the fence stays in the old era")
 	}
 }
@@ -163,7 +164,8 @@ func TestADiskFromAnAbandonedEraReplacesNoOther(t *testing.T) {
 	last.cfg.OnWaiting = func(obstacle error) { waits.Store(strings.Contains(obstacle.Error(), "runs an earlier era")) }
 	start(last)
 	s.eventually("the old disk's fate", func() bool { return waits.Load() || last.serves() })
-	if s.checkWhole(era, good...); t.Failed() {
+	s.checkWhole(era, good...)
+	if t.Failed() {
 		return
 	}
 

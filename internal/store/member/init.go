@@ -34,7 +34,8 @@ func Init(ctx context.Context, set *credentials.Set, addresses map[string]string
 		obstacle := checkComparable(v, names, ruling{})
 		if obstacle == nil {
 			if _, used := v.find(func(s status) bool { return s.Disk.Store != 0 || s.Disk.Damaged }); !used {
-				if id = cmp.Or(id, v.store()); id != 0 && place.Shards == 0 {
+				id = cmp.Or(id, v.store())
+				if id != 0 && place.Shards == 0 {
 					return 0, false, fmt.Errorf("nothing was founded: store %s may have been one of several shards, so give its place: "+
 						"--shard 1/1 if it is the cluster's only one, or for example --shard 2/3 for the second of three", id)
 				}

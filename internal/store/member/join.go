@@ -89,7 +89,8 @@ func (m *Member) join(ctx context.Context) error {
 				return fmt.Errorf("%w: %s belongs to store %s, and %s leads store %s; correct --peers or --data, or empty the folder to join that store",
 					errForeign, m.cfg.Data, self.store(), leader.Name, leader.store())
 			}
-			if obstacle = checkReplaced(self, leader); obstacle == nil {
+			obstacle = checkReplaced(self, leader)
+			if obstacle == nil {
 				obstacle = m.askForMembership(ctx, leader, false)
 			}
 			if obstacle == nil {

@@ -209,7 +209,8 @@ func (m *Member) becomeVoter(ctx context.Context) error {
 		if ctx.Err() != nil || errors.Is(err, errForeign) || isSuperseded(err) || errors.As(err, new(otherPeersError)) {
 			return err
 		}
-		if m.log.Warn("store node could not join; trying again", "cause", err); isDiskFull(err) {
+		m.log.Warn("store node could not join; trying again", "cause", err)
+		if isDiskFull(err) {
 			m.explain(fmt.Errorf("the disk is full: %w", err))
 		}
 		if !errors.Is(err, errNoQuorum) && !errors.Is(err, errWritable) {
@@ -329,7 +330,8 @@ func (m *Member) Crash() {
 func (m *Member) retire(mayResume bool) {
 	last, r := m.status(), m.running()
 	_ = m.server.Close()
-	if m.stopRun(); mayResume && !last.Damaged {
+	m.stopRun()
+	if mayResume && !last.Damaged {
 		m.leaveReceipt(r)
 	}
 }

@@ -218,7 +218,8 @@ func TestRecoverWaitsForANodeThatIsReadingItsDisk(t *testing.T) {
 		done()
 		start(s.nodes[i])
 	}
-	if recovering.Wait(); !t.Failed() {
+	recovering.Wait()
+	if !t.Failed() {
 		s.checkWhole(era, s.nodes[:2]...)
 	}
 }

@@ -140,7 +140,8 @@ func surveyDisks(ctx context.Context, p *peers) (view, error) {
 	for {
 		v := p.survey(ctx, "", nil)
 		for name, s := range v {
-			if reading[name] = true; s.Phase != busy || s.Disk.Store != 0 {
+			reading[name] = true
+			if s.Phase != busy || s.Disk.Store != 0 {
 				delete(reading, name)
 			}
 		}

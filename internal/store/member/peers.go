@@ -81,7 +81,8 @@ func (p *peers) known() map[string]string {
 	if p.more != nil {
 		maps.Copy(all, p.more())
 	}
-	if maps.Copy(all, p.addresses); p.moved != nil {
+	maps.Copy(all, p.addresses)
+	if p.moved != nil {
 		maps.Copy(all, p.moved())
 	}
 	return all

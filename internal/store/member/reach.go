@@ -82,7 +82,8 @@ func (m *Member) Unreached() error {
 func (m *Member) awaitReach(ctx context.Context) {
 	for {
 		err := m.checkReach(ctx)
-		if m.unreached.Store(&err); err == nil || !pause(ctx, reachEvery) {
+		m.unreached.Store(&err)
+		if err == nil || !pause(ctx, reachEvery) {
 			return
 		}
 	}

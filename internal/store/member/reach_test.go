@@ -46,7 +46,8 @@ func TestAReplacedMachineWaitsWhileItsReplacementRestarts(t *testing.T) {
 	runs := n.runs.Load()
 	start(old)
 	s.eventually("the old machine waits beside the new", waits.Load)
-	if s.checkWhole(era, s.nodes...); n.runs.Load() != runs {
+	s.checkWhole(era, s.nodes...)
+	if n.runs.Load() != runs {
 		t.Error("the new machine had to start over")
 	}
 

@@ -96,7 +96,8 @@ func (m *Member) chooseKeeper(cluster uint64) (string, error) {
 func (m *Member) findKeeper(look func() view, tests ...func(status) bool) (keeper status, found bool) {
 	for range keeperSurveys {
 		v := look()
-		if keeper, found = v.prefer(tests...); found || len(v.missing(m.names, ruling{})) == 0 {
+		keeper, found = v.prefer(tests...)
+		if found || len(v.missing(m.names, ruling{})) == 0 {
 			break
 		}
 	}

@@ -281,7 +281,8 @@ func TestCleanRestartWhileAnotherNodeFails(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 3*admitWithin)
 		defer cancel()
 		if m.watch(ctx, m.settled) != nil {
-			if m.stopRun(); m.becomeVoter(ctx) != nil {
+			m.stopRun()
+			if m.becomeVoter(ctx) != nil {
 				t.Error("it gets no vote, and the store has no quorum")
 			}
 		}

@@ -140,7 +140,8 @@ func (s *diskSim) returnOnAnOldDisk(i int) {
 
 // restart may stop again before anything is written.
 func (s *diskSim) restart(rule ruling) {
-	if s.compare(rule); s.random.IntN(5) != 0 {
+	s.compare(rule)
+	if s.random.IntN(5) != 0 {
 		s.write(0.9)
 	}
 }
@@ -165,7 +166,8 @@ func (s *diskSim) compare(rule ruling) {
 		if s.mustGoOn() {
 			s.fail("a minority of old disks stops the shard")
 		}
-		if s.log = (simDisk{}); strings.Contains(err.Error(), "does not follow from") {
+		s.log = (simDisk{})
+		if strings.Contains(err.Error(), "does not follow from") {
 			s.seen["a fork was left to an operator"]++
 		}
 		return
@@ -200,7 +202,8 @@ func (s *diskSim) write(probability float64) {
 			s.disks[i], reached = s.log, append(reached, name)
 		}
 	}
-	if s.tell("write %d of era %d and history %d reaches %v", write, s.log.Era, s.log.vote, reached); len(reached) >= majority(len(s.names)) {
+	s.tell("write %d of era %d and history %d reaches %v", write, s.log.Era, s.log.vote, reached)
+	if len(reached) >= majority(len(s.names)) {
 		s.acked = append(s.acked, write)
 	}
 }

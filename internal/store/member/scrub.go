@@ -73,7 +73,8 @@ func verify(at replication.Status) error {
 // The log's contents need no check: they turn over in two minutes, and whatever reads them verifies them.
 func (m *Member) tendDisk(ctx context.Context, r *run) {
 	for ; ctx.Err() == nil; pause(ctx, time.Second) {
-		if m.measureDisk(r); m.data.checkSpace(0) == nil {
+		m.measureDisk(r)
+		if m.data.checkSpace(0) == nil {
 			r.Status().File.EnsureSpare()
 		}
 		if err := m.data.tendBallast(m.status().LogSize); err != nil {

@@ -28,7 +28,8 @@ func (m *Member) Space() Space {
 	var free []int64
 	for _, s := range *seen {
 		if s.Free != nil && s.canVote(self.Cluster, self.Members) {
-			if free = append(free, *s.Free); s.Memory != 0 {
+			free = append(free, *s.Free)
+			if s.Memory != 0 {
 				space.Memory = min(space.Memory, s.Memory)
 			}
 		}

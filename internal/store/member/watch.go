@@ -53,7 +53,8 @@ func (m *Member) watch(ctx context.Context, until func() bool) error {
 		settled := self.settled()
 		votingMetric(map[bool]float64{true: 1}[settled])
 		rest = pollEvery
-		if r.first = r.first && self.Follows == 0; r.first {
+		r.first = r.first && self.Follows == 0
+		if r.first {
 			r.Stand() // The others may have copied its log by now.
 		}
 		if !self.Members.Has(self.ID) {

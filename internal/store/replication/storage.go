@@ -44,7 +44,8 @@ func loadRecent(file *logfile.File, at Checkpoint) (*recent, error) {
 }
 
 func (r *recent) applied(entry *raftpb.Entry) {
-	if r.bytes += len(entry.GetData()); r.bytes >= spanBytes || entry.GetIndex()-r.mark >= spanEntries {
+	r.bytes += len(entry.GetData())
+	if r.bytes >= spanBytes || entry.GetIndex()-r.mark >= spanEntries {
 		_ = r.Compact(r.mark) // Before the first mark there is nothing to drop.
 		r.mark, r.bytes = entry.GetIndex(), 0
 	}
@@ -99,7 +100,8 @@ func (d *diskQueue) write(ctx context.Context, stored func([]*raftpb.Message)) e
 		ended := ctx.Err() != nil
 		d.mu.Lock()
 		writes, vote := d.writes, d.vote
-		if d.writes = nil; len(writes) > 0 {
+		d.writes = nil
+		if len(writes) > 0 {
 			d.began = time.Now()
 		}
 		d.mu.Unlock()

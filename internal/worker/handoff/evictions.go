@@ -111,7 +111,8 @@ func (all *evictions) tell(e *eviction) {
 		s := &stream{post: all.inbox.Post, handle: func(stream Conn, _ *clusterpb.Handoff) { stream.Close() }}
 		s.gone = func(Conn) {
 			// A notice that stops nothing is repeated, for gateways that find a way here later.
-			if n.asked = false; s.heard && n.request.Notice == nil {
+			n.asked = false
+			if s.heard && n.request.Notice == nil {
 				delete(e.notices, key)
 			}
 		}

@@ -95,7 +95,8 @@ func (h *Hub) Serve(c *link.Conn) {
 	l := h.Accept(c)
 	defer l.Lost()
 	request := &clusterpb.HandoffRequest{}
-	if c.SetReadDeadline(time.Now().Add(2 * LinkIdle)); c.Receive(request) == nil {
+	c.SetReadDeadline(time.Now().Add(2 * LinkIdle))
+	if c.Receive(request) == nil {
 		l.Serve(0, request)
 		l.read(c)
 	}
@@ -104,7 +105,8 @@ func (h *Hub) Serve(c *link.Conn) {
 func (l *Link) read(c *link.Conn) {
 	for {
 		m := &clusterpb.Handoff{}
-		if c.SetReadDeadline(time.Now().Add(2*LinkIdle + RelaySilence)); c.Receive(m) != nil {
+		c.SetReadDeadline(time.Now().Add(2*LinkIdle + RelaySilence))
+		if c.Receive(m) != nil {
 			return
 		}
 		l.Receive(m)
@@ -115,7 +117,8 @@ func (l *Link) read(c *link.Conn) {
 func (l *Link) Connected(c Conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.conn = c; l.closed {
+	l.conn = c
+	if l.closed {
 		c.Close()
 	}
 	for _, m := range l.pending {
@@ -184,7 +187,8 @@ func (l *Link) Lost() {
 }
 
 func (l *Link) close() {
-	if l.closed = true; l.conn != nil {
+	l.closed = true
+	if l.conn != nil {
 		l.conn.Close()
 	}
 	for _, id := range slices.Sorted(maps.Keys(l.streams)) {
@@ -194,7 +198,8 @@ func (l *Link) close() {
 
 // release tells the other end that a stream is over.
 func (l *Link) release(s *stream) {
-	if l.stuck = l.stuck || !s.heard; l.stuck && len(l.streams) == 0 {
+	l.stuck = l.stuck || !s.heard
+	if l.stuck && len(l.streams) == 0 {
 		l.close()
 	} else {
 		l.send(&clusterpb.Handoff{Stream: s.id, Kind: &clusterpb.Handoff_Close{Close: true}})

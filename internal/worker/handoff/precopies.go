@@ -73,7 +73,8 @@ func (q *precopyQueue) pump() {
 	for q.inFlight < precopyWindow && len(q.waiting) > 0 {
 		p := slices.MinFunc(q.waiting, func(a, b *precopy) int { return cmp.Compare(len(a.pieces), len(b.pieces)) })
 		q.send(p, p.pieces[0])
-		if p.pieces[0], p.pieces = nil, p.pieces[1:]; len(p.pieces) == 0 {
+		p.pieces[0], p.pieces = nil, p.pieces[1:]
+		if len(p.pieces) == 0 {
 			q.waiting = slice.Without(q.waiting, p)
 		}
 	}

@@ -48,7 +48,8 @@ func (h *Hub) NewTransfer(stream Conn) *Transfer {
 
 // Send takes a pre-copy.
 func (t *Transfer) Send(parts *clusterpb.Parts) Step {
-	if t.rounds++; proto.Size(parts) > t.hub.SmallPrecopy {
+	t.rounds++
+	if proto.Size(parts) > t.hub.SmallPrecopy {
 		t.hub.precopies.add(&t.precopy, parts.Encoded)
 		return Wait
 	}

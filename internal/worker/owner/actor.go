@@ -81,7 +81,8 @@ func (o *Owner) Step() bool {
 	})
 	o.guard(o.journal.flush) //mutant:flush
 	if o.phase != Stopped {
-		if o.turns.Add(1); !o.idle() {
+		o.turns.Add(1)
+		if !o.idle() {
 			actor.Signal(o.inbox.Filled)
 		}
 		return true

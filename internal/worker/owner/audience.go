@@ -105,7 +105,8 @@ func (a *audience) close(s *Session) {
 
 func (a *audience) closeAll() {
 	for s := range a.sessions {
-		if s.setBehind(false); s.person != nil {
+		s.setBehind(false)
+		if s.person != nil {
 			s.person.sessions, s.person = nil, nil
 		}
 	}
@@ -159,7 +160,8 @@ func (a *audience) dismiss(p *person, why string, most int) {
 	through := a.journal.Committed()
 	for _, s := range slices.Clone(p.sessions) {
 		behind := s.behind
-		if s.pass = a.state.PassFor(p.secretHash); !behind {
+		s.pass = a.state.PassFor(p.secretHash)
+		if !behind {
 			s.pass = a.state.AfterWholeFeed(s.pass)
 		}
 		farewell := func() {
@@ -243,7 +245,8 @@ func (a *audience) deliverToAll(position uint64, r *replica.Record, m *clusterpb
 		m.Sessions = m.Sessions[:0]
 		for _, s := range sub.live {
 			if r.SeenBy(&s.person.reader, position) {
-				if m.Sessions = append(m.Sessions, s.id); s.person.id == r.Actor {
+				m.Sessions = append(m.Sessions, s.id)
+				if s.person.id == r.Actor {
 					wait = 0
 				}
 			}

@@ -77,7 +77,8 @@ func (a *audience) startFeeds(sessions []*Session) {
 // returns their size. It stops short once that is over shortCatchUp.
 func (a *audience) missed(positions []uint64, reader *room.Reader, after, through uint64) (_ []uint64, size int) {
 	for at := range a.journal.Feed(reader, after, through) {
-		if positions, size = append(positions, at), size+a.journal.At(at).EventSize(); size > shortCatchUp {
+		positions, size = append(positions, at), size+a.journal.At(at).EventSize()
+		if size > shortCatchUp {
 			break
 		}
 	}
@@ -86,7 +87,8 @@ func (a *audience) missed(positions []uint64, reader *room.Reader, after, throug
 
 // sendEvent sends a past event to some of one gateway's sessions, and returns its size.
 func (a *audience) sendEvent(position uint64, to []*Session) int {
-	if to = slices.DeleteFunc(to, (*Session).unbound); len(to) == 0 {
+	to = slices.DeleteFunc(to, (*Session).unbound)
+	if len(to) == 0 {
 		return 0
 	}
 	event := a.journal.Event(position)
@@ -117,7 +119,8 @@ func (a *audience) leaveBehind(s *Session, far bool) {
 	if far {
 		w = &s.subscription.sweeps[1]
 	}
-	if s.setBehind(true); len(w.riders) > 0 && s.position >= w.position {
+	s.setBehind(true)
+	if len(w.riders) > 0 && s.position >= w.position {
 		w.riders = append(w.riders, s)
 	} else {
 		w.waiting = append(w.waiting, s)
@@ -163,7 +166,8 @@ func (a *audience) board(w *sweep) {
 }
 
 func (a *audience) advance(sub *subscription, w *sweep) (caughtUp []*Session) {
-	if a.board(w); len(w.riders) == 0 || sub.gateway.conn.Full(a.name) {
+	a.board(w)
+	if len(w.riders) == 0 || sub.gateway.conn.Full(a.name) {
 		return nil
 	}
 	w.position = slices.MinFunc(w.riders, func(a, b *Session) int { return cmp.Compare(a.position, b.position) }).position
@@ -174,7 +178,8 @@ func (a *audience) advance(sub *subscription, w *sweep) (caughtUp []*Session) {
 		r := a.journal.At(w.position)
 		for _, s := range w.riders {
 			if !s.unbound() && s.position < w.position {
-				if s.position = w.position; r.SeenBy(&s.person.reader, w.position) {
+				s.position = w.position
+				if r.SeenBy(&s.person.reader, w.position) {
 					to = append(to, s)
 				}
 			}
@@ -221,7 +226,8 @@ func (a *audience) finishFeed(s *Session, resume *clusterpb.Resumption, ending f
 	if end == 0 || !a.sendLast(s, &reader, resume.Position, end-1, shortCatchUp) || proto.Unmarshal(a.journal.Event(end), last) != nil {
 		return
 	}
-	if last = ending(last); last != nil {
+	last = ending(last)
+	if last != nil {
 		s.send(delivery(end, mustMarshal(last)))
 	}
 }
@@ -237,7 +243,8 @@ func (a *audience) messagesSinceJoin(reader *room.Reader) (messages []*signalpb.
 			continue
 		}
 		encoded, event := a.journal.Event(at), &signalpb.Event{}
-		if size += len(encoded); encoded == nil || size > shortCatchUp || proto.Unmarshal(encoded, event) != nil {
+		size += len(encoded)
+		if encoded == nil || size > shortCatchUp || proto.Unmarshal(encoded, event) != nil {
 			return nil, false
 		}
 		messages = append(messages, event)

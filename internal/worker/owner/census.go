@@ -52,7 +52,8 @@ func (o *Owner) count(now time.Duration) {
 			h.large = 1
 		}
 		for _, p := range o.people {
-			if o.countPerson(&h, p, now); len(p.sessions) == 0 && now-max(p.lastSign(), o.since) > TickInterval {
+			o.countPerson(&h, p, now)
+			if len(p.sessions) == 0 && now-max(p.lastSign(), o.since) > TickInterval {
 				absent++
 			}
 		}
@@ -108,7 +109,8 @@ func (c *Census) Report(beat *clusterpb.Heartbeat) {
 	reached, stranded := c.reached.Load(), int64(c.stranded.Load())
 	switch was := c.unreachableAt.Load(); {
 	case stranded >= minStranded && stranded > reached:
-		if c.unreachableAt.Store(reached + 1); was == 0 {
+		c.unreachableAt.Store(reached + 1)
+		if was == 0 {
 			slog.Error("not ready", "error", errUnreached, "participants", stranded)
 		}
 	case was != 0 && reached >= was:

@@ -19,7 +19,8 @@ func TestLossIsAShareOfRecentPacketsAndAFewAreNone(t *testing.T) {
 	}{{10, 3, 0, 0}, {1000, 200, 0.19, 0.21}, {1000, 0, 0.06, 0.07}, {1000, 0, 0.02, 0.03}} {
 		totals.Reported, totals.Missed, totals.SentBytes = totals.Reported+step.packets, totals.Missed+step.missed, totals.SentBytes+250_000
 		now += plane.StatsInterval
-		if c.measure(totals, now); c.down.loss() < step.least || c.down.loss() > step.most || c.down.bitrate != 1e6 {
+		c.measure(totals, now)
+		if c.down.loss() < step.least || c.down.loss() > step.most || c.down.bitrate != 1e6 {
 			t.Errorf("step %d: %v lost at %d bits a second", i, c.down.loss(), c.down.bitrate)
 		}
 	}
@@ -31,7 +32,8 @@ func TestALevelFallsAtOnceAndRisesSlowlyButAReturnShowsAtOnce(t *testing.T) {
 	for second, step := range [][2]signalpb.Quality_Level{
 		{poor, poor}, {good, poor}, {poor, poor}, {good, poor}, {good, poor}, {good, poor}, {good, poor}, {good, good}, {away, away}, {good, good},
 	} {
-		if c.settle(step[0], time.Duration(second)*time.Second); c.level != step[1] {
+		c.settle(step[0], time.Duration(second)*time.Second)
+		if c.level != step[1] {
 			t.Errorf("second %d shows %v, want %v", second, c.level, step[1])
 		}
 	}

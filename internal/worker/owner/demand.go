@@ -119,7 +119,8 @@ func (all *demands) raise(sub *signalpb.Subscription) {
 func (all *demands) lower(now time.Duration) {
 	watched, up := all.watched(), all.storeUp()
 	for id, d := range all.byTrack {
-		if d.need(max(watched[id], 1), now); !up {
+		d.need(max(watched[id], 1), now)
+		if !up {
 			// The state runs ahead of the log, and slots follow only what is committed.
 			d.need(d.layers, now)
 		}

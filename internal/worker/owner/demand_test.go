@@ -55,7 +55,8 @@ func (w *watcher) propose(change *signalpb.Change) *logpb.Entry {
 // watch proposes a subscription, which commits unless the store is down.
 func (w *watcher) watch(layer uint32) {
 	sub := &signalpb.Subscription{Track: w.track.Id, Layer: layer}
-	if w.propose(&signalpb.Change{Kind: &signalpb.Change_Subscribe{Subscribe: sub}}); !w.down {
+	w.propose(&signalpb.Change{Kind: &signalpb.Change_Subscribe{Subscribe: sub}})
+	if !w.down {
 		w.raise(sub)
 	}
 }
@@ -65,7 +66,8 @@ func (w *watcher) keeps(layers uint32, length time.Duration) {
 	w.t.Helper()
 	for end := w.now + length; w.now < end; {
 		w.now += 100 * time.Millisecond
-		if w.lower(w.now); w.byTrack[w.track.Id].layers != layers {
+		w.lower(w.now)
+		if w.byTrack[w.track.Id].layers != layers {
 			w.t.Fatalf("%d layers are in demand, %v before the time for %d is up", w.byTrack[w.track.Id].layers, end-w.now, layers)
 		}
 	}

@@ -184,7 +184,8 @@ func (d *outgoingDrain) Gone(stream handoff.Conn) {
 	if d.stream != stream {
 		return
 	}
-	if d.endTransfer(); d.owner.phase == Relaying {
+	d.endTransfer()
+	if d.owner.phase == Relaying {
 		d.owner.stop()
 	}
 }

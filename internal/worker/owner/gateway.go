@@ -38,7 +38,8 @@ func (g *Gateway) Receive(m *clusterpb.ToWorker) (opened []*Session) {
 	case *clusterpb.ToWorker_Attach:
 		a := kind.Attach
 		s := &Session{id: m.Session, room: a.Room, epoch: a.Epoch, storeHint: m.StoreAvailable}
-		if a.Admission = cmp.Or(a.Admission, a.Expired); a.Admission != nil {
+		a.Admission = cmp.Or(a.Admission, a.Expired)
+		if a.Admission != nil {
 			s.join = a
 			return g.open(s)
 		}

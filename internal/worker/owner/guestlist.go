@@ -90,7 +90,8 @@ func (l *guestList) tell(sessions ...*Session) int {
 	if len(to) == 0 {
 		return 0
 	}
-	if l.audience.heedLink(to[0].subscription, l.journal.Committed()); to[0].behind {
+	l.audience.heedLink(to[0].subscription, l.journal.Committed())
+	if to[0].behind {
 		return 0
 	}
 	for _, s := range to {

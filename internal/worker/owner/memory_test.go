@@ -22,7 +22,8 @@ func TestTheWorseOfTwoShortagesCounts(t *testing.T) {
 		{0.9, full, full},
 		{0.5, nil, nil},
 	} {
-		if g.Note(c.used); !proto.Equal(g.worsen(c.shard), c.want) {
+		g.Note(c.used)
+		if !proto.Equal(g.worsen(c.shard), c.want) {
 			t.Errorf("with %v used, {%v} becomes {%v}", c.used, c.shard, g.worsen(c.shard))
 		}
 	}

@@ -17,7 +17,8 @@ func TestAMoveToARoomWhoseShardIsDownIsRefused(t *testing.T) {
 	r := &requests{ownership: &ownership{host: &Host{Store: halfDown{}}}}
 	for to, want := range map[string]signalpb.Error_Code{"near": 0, "far": signalpb.Error_CODE_UNAVAILABLE} {
 		entry := &logpb.Entry{Detail: &logpb.Entry_Moving{Moving: &logpb.Moving{To: to}}}
-		if r.checkDestination(entry); entry.Event.GetRejected().GetCode() != want || (entry.Detail == nil) != (want != 0) {
+		r.checkDestination(entry)
+		if entry.Event.GetRejected().GetCode() != want || (entry.Detail == nil) != (want != 0) {
 			t.Errorf("a move to %s comes to %v", to, entry)
 		}
 	}

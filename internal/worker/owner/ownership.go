@@ -111,7 +111,8 @@ func (o *ownership) toStore(m *clusterpb.ToStore) { o.host.Store.Send(o.shard, m
 func (o *ownership) forwarding() bool { return o.phase == Running || o.phase == Replaced }
 
 func (o *ownership) enter(p Phase) {
-	if o.phase, o.since = p, o.clock(); p != Running {
+	o.phase, o.since = p, o.clock()
+	if p != Running {
 		o.tickWithin(busyTickInterval)
 	}
 }

@@ -111,7 +111,8 @@ func (r *recorders) judge(held *logpb.Recording, now time.Duration) *logpb.Entry
 		signs.media = p.peer.LastHeard()
 		signs.heard = max(signs.heard, r.awake-(now-signs.media))
 	}
-	if signs.lacking = cmp.Or(signs.lacking, now); member == nil ||
+	signs.lacking = cmp.Or(signs.lacking, now)
+	if member == nil ||
 		!r.state.RecorderLacks(held) { //mutant:recorder-lacks
 		signs.lacking = 0
 	}

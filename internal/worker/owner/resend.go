@@ -30,7 +30,8 @@ type backlog struct {
 func (q *resendQueue) add(b backlog, now time.Duration) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.waiting = append(q.waiting, b); q.sent == 0 {
+	q.waiting = append(q.waiting, b)
+	if q.sent == 0 {
 		q.opened = now
 	}
 	q.release()

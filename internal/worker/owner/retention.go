@@ -144,8 +144,11 @@ func (h *retention) takePage(page *clusterpb.History) error {
 	h.pages, h.fetchBefore = append(h.pages, page.Records), h.fetchBefore-uint64(len(page.Records))
 	if page.Oldest {
 		h.missingFrom = 0
-	} else if h.ask(); !h.awaited {
-		return nil // Each backfill copies the journal.
+	} else {
+		h.ask()
+		if !h.awaited {
+			return nil // Each backfill copies the journal.
+		}
 	}
 	slices.Reverse(h.pages)
 	records := slices.Concat(h.pages...)
@@ -197,7 +200,8 @@ func (h *retention) space() room.Space {
 // those that a committed snapshot covers can go. It returns the oldest position that the store must keep.
 func (h *retention) trim(snapshot uint64, n need) (keepFrom uint64) {
 	j := h.journal
-	if h.marks = append(h.marks, mark{snapshot, h.clock()}); !h.whole() {
+	h.marks = append(h.marks, mark{snapshot, h.clock()})
+	if !h.whole() {
 		return h.missingFrom //mutant:keep-missing
 	}
 	for ; len(h.marks) > 0 && h.marks[0].at < n.since && h.marks[0].position <= n.after; h.marks = h.marks[1:] {

@@ -41,7 +41,8 @@ func TestHistoryIsKeptFromTheFirstWebhookOwed(t *testing.T) {
 		t.Errorf("with position 30 owed, history starts at %d", j.First())
 	}
 	now = time.Hour
-	if h.trim(100, need{since: time.Hour - RetentionWindow, after: 100}); j.First() != 91 {
+	h.trim(100, need{since: time.Hour - RetentionWindow, after: 100})
+	if j.First() != 91 {
 		t.Errorf("with nothing owed, history starts at %d", j.First())
 	}
 }

@@ -39,7 +39,8 @@ func (s *ShardStatuses) Note(shard int, status *clusterpb.Standing) (announce bo
 	}
 	s.shortages.Store(&shortages)
 	last := s.announced[shard]
-	if announce = status.NoticeOwed && (status.Era != last.GetEra() || status.History != last.GetHistory()); announce {
+	announce = status.NoticeOwed && (status.Era != last.GetEra() || status.History != last.GetHistory())
+	if announce {
 		s.announced[shard] = status
 	}
 	return announce

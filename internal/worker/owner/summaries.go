@@ -223,7 +223,8 @@ func (e *experience) tallyIsDue(member *logpb.Member, now time.Duration) bool {
 
 func (e *experience) takeTally(now time.Duration) *logpb.Tally {
 	t := e.unlogged
-	if e.unlogged = (&logpb.Tally{Participant: t.Participant}); troubled(t) {
+	e.unlogged = (&logpb.Tally{Participant: t.Participant})
+	if troubled(t) {
 		e.troubleLogged = now
 	}
 	return t

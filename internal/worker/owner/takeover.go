@@ -105,7 +105,8 @@ func (o *Owner) vouch() {
 	lineage := o.host.Store.History(o.shard)
 	o.transports.enterLineage(lineage)
 	if entry := o.state.Vouch(lineage); entry != nil {
-		if o.journal.propose(entry); o.outgoing.vouched {
+		o.journal.propose(entry)
+		if o.outgoing.vouched {
 			o.outgoing.heldUntil = o.journal.Last()
 		}
 		o.outgoing.vouched = true
@@ -130,7 +131,8 @@ func (o *Owner) logTakeover() {
 	if t.ran == 0 {
 		return
 	}
-	if o.takeover = (takeover{}); o.claim.Previous == nil || !o.log.Enabled(ctx, slog.LevelInfo) {
+	o.takeover = (takeover{})
+	if o.claim.Previous == nil || !o.log.Enabled(ctx, slog.LevelInfo) {
 		return
 	}
 	line := slog.NewRecord(time.Now().Add(t.ran-o.clock()), slog.LevelInfo, "room taken over", 0)

@@ -34,7 +34,8 @@ func (t *talkers) settle(now time.Duration) {
 	if t.claim.Previous == nil || now-t.since < talkersSettle || t.complete {
 		return
 	}
-	if t.complete = t.allAreBack(now); !t.complete && now-t.since < TickInterval {
+	t.complete = t.allAreBack(now)
+	if !t.complete && now-t.since < TickInterval {
 		t.tickWithin(tickGrid)
 	}
 	if t.message == nil || t.complete && !t.anybody() {

@@ -102,7 +102,8 @@ func initialSSRCs(slots int) []uint32 {
 
 // grow takes all of a participant's added slots. Its client is sent a Route once the new ones have SSRCs.
 func (t *transports) grow(p *person, added []signalpb.SlotKind) {
-	if p.added = added; p.keyed {
+	p.added = added
+	if p.keyed {
 		p.peer.GrowSlots(added)
 	} else {
 		t.rotated(p, initialSSRCs(p.firstAdded+len(added)), false)
@@ -155,7 +156,8 @@ func (t *transports) setStandby(standby *logpb.Worker) {
 		// A worker that is named a second time may have forgotten its pairs.
 		t.appointment, t.appointments = standby.Id+t.appointments, t.appointments+1
 	}
-	if t.standby = standby; !news || t.phase != Running {
+	t.standby = standby
+	if !news || t.phase != Running {
 		return
 	}
 	for _, id := range slices.Sorted(maps.Keys(t.people)) {
@@ -174,7 +176,8 @@ func (t *transports) with(peer *plane.Peer, f func(*person)) {
 
 func (t *transports) rotated(p *person, ssrcs []uint32, confirm bool) {
 	news := !slices.Equal(p.ssrcs, ssrcs)
-	if p.ssrcs, p.confirm = ssrcs, confirm; news {
+	p.ssrcs, p.confirm = ssrcs, confirm
+	if news {
 		t.tell(p, t.route(p))
 	}
 }

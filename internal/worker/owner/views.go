@@ -45,7 +45,8 @@ func (v *views) hear(tracks []uint32) {
 	v.began, v.changed = make(map[uint32]time.Duration, len(tracks)), v.clock()
 	for _, track := range tracks {
 		who := v.state.Publisher(track)
-		if v.began[who] = before[who]; before[who] == 0 {
+		v.began[who] = before[who]
+		if before[who] == 0 {
 			v.began[who] = v.changed
 		}
 	}
@@ -55,7 +56,8 @@ func (v *views) hear(tracks []uint32) {
 }
 
 func (v *views) tick(now time.Duration) {
-	if v.viewers = slices.DeleteFunc(v.viewers, func(id uint32) bool { return v.state.Member(id) == nil }); len(v.viewers) == 0 || v.journal.backlogged() {
+	v.viewers = slices.DeleteFunc(v.viewers, func(id uint32) bool { return v.state.Member(id) == nil })
+	if len(v.viewers) == 0 || v.journal.backlogged() {
 		return
 	}
 	talking := room.Talking{}

@@ -58,7 +58,8 @@ func Run(t *testing.T, s storage.Storage) {
 	}
 	size := int64(want.Len())
 	expect("an append that no manifest lists", s.Append(ctx, "test/b/growing", size, []byte("late")), nil)
-	if expect("a copy", s.CopyAppended(ctx, &got, "test/b/growing", size), nil); got.String() != want.String() {
+	expect("a copy", s.CopyAppended(ctx, &got, "test/b/growing", size), nil)
+	if got.String() != want.String() {
 		t.Fatalf("the appended file has %q", &got)
 	}
 	expect("a copy of more than there is", s.CopyAppended(ctx, &got, "test/b/growing", size+5), io.ErrUnexpectedEOF)
@@ -68,7 +69,8 @@ func Run(t *testing.T, s storage.Storage) {
 		expect("an append that overlaps", s.Append(ctx, "test/b/overlapped", int64(span[0]), []byte("abcdefg"[span[0]:span[1]])), nil)
 	}
 	got.Reset()
-	if expect("a copy", s.CopyAppended(ctx, &got, "test/b/overlapped", 6), nil); got.String() != "abcdef" {
+	expect("a copy", s.CopyAppended(ctx, &got, "test/b/overlapped", 6), nil)
+	if got.String() != "abcdef" {
 		t.Fatalf("the overlapped file has %q", &got)
 	}
 

@@ -114,7 +114,8 @@ func (p *Poller) Close() {
 func (p *Poller) setFor(patience time.Duration) (int, error) {
 	period := mostPeriod
 	for time.Duration(period)*time.Millisecond > patience {
-		if period /= 2; period < leastPeriod {
+		period /= 2
+		if period < leastPeriod {
 			return p.epoll, nil
 		}
 	}
@@ -183,7 +184,8 @@ func (s *Socket) Bind() error {
 // more may be waiting.
 func (p *Poller) Poll() (more bool) {
 	now := int(time.Since(p.origin) / time.Millisecond)
-	if p.millisecond = max(p.millisecond, now-mostPeriod); p.millisecond < now {
+	p.millisecond = max(p.millisecond, now-mostPeriod)
+	if p.millisecond < now {
 		p.millisecond++
 		for period := leastPeriod; period <= mostPeriod; period *= 2 {
 			epoll := int(p.patient[period+p.millisecond%period].Load())
@@ -267,7 +269,8 @@ func (s *Socket) Send(datagrams [][]byte, to netip.AddrPort) {
 			vectors[i].SetLen(len(datagram))
 		}
 		m := unix.Msghdr{Name: &name[0], Namelen: uint32(len(name)), Iov: &vectors[0]}
-		if m.SetIovlen(len(run)); len(run) > 1 {
+		m.SetIovlen(len(run))
+		if len(run) > 1 {
 			control.segmentSize, m.Control = uint16(len(run[0])), (*byte)(unsafe.Pointer(&control))
 			m.SetControllen(int(unsafe.Sizeof(control)))
 		}

@@ -75,7 +75,8 @@ func (s *Stream) Read(b []byte) (int, error) {
 		return 0, ErrWouldBlock
 	}
 	n, _, errno := unix.RawSyscall(unix.SYS_READ, uintptr(s.fd), uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)))
-	switch s.readable = int(n) == len(b); {
+	s.readable = int(n) == len(b)
+	switch {
 	case errno != 0:
 		return 0, errno
 	case n == 0:

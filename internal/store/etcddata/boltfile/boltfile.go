@@ -91,7 +91,8 @@ func (f File) Walk(bucket string, visit Visitor) error {
 		if string(name) != bucket {
 			return nil
 		}
-		if found = true; len(value) < bucketHeaderSize {
+		found = true
+		if len(value) < bucketHeaderSize {
 			return damaged(f.Root, "a bucket has no header")
 		}
 		records := tree{File: f, seen: seen, visit: visit}
