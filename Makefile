@@ -83,7 +83,7 @@ compile-tests:
 
 # The upgrade tests start this.
 old-releases:
-	.ci/build-release 9f26f971
+	.ci/build-release b198e301
 
 test-pure:
 	go test $(PURE)

@@ -18,14 +18,3 @@ func TestAClientLeavesARoomThatHasNotTakenItsEncryption(t *testing.T) {
 		}
 	}, func(cfg *Config) { cfg.EncryptionKeys = [][]byte{bytes.Repeat([]byte{1}, 32)} })
 }
-
-func TestAnOlderGatewayCanReadNoPartOfAChangeWithANewField(t *testing.T) {
-	inCall(t, func(r *rig) {
-		for _, isNew := range []bool{false, true} {
-			r.SetPolicy(&signalpb.Policy{Locked: new(true), MessageWebhooks: &isNew})
-			if sent := r.one().GetRequest(); (sent.Change == nil) != isNew || (sent.NewChange != nil) != isNew {
-				r.t.Errorf("the client sent %v", sent)
-			}
-		}
-	})
-}

@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -118,9 +117,6 @@ func (c *Client) sendRequest(r *Request, now time.Duration) {
 	r.sends++
 	c.alarm.setBy(&conn.probeAt, now+silence+c.signal.rtt)
 	request := &signalpb.Request{Counter: r.Counter, Attachment: conn.attachment, Retry: r.sends > 1, Change: r.Change}
-	if room.Misread(r.Change) != nil {
-		request.Change, request.NewChange = nil, r.Change
-	}
 	c.send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Request{Request: request}})
 }
 

@@ -67,8 +67,7 @@ func (g *gateway) pursue(ctx context.Context, m *clusterpb.Command, try admin.Tr
 		case reply.GetClaim() == nil:
 			return nil, admin.ErrNoRoom
 		default:
-			datable := m.GetLifeImplied() || g.store.Version(shard) >= room.TimelineVersion // An older owner would prefer the date to a meeting's name.
-			if datable && (m.GetFirstTriedUs() == 0 || shard != timedBy) {
+			if m.GetFirstTriedUs() == 0 || shard != timedBy {
 				if !try.Repeat && m.GetFirstTriedUs() == 0 {
 					m.Position = reply.GetEnd()
 				}

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -41,26 +40,6 @@ func TestACommandThatAnOutageHoldsIsAnsweredWithinASecond(t *testing.T) {
 				t.Errorf("a change that may yet commit got %d", got)
 			}
 		})
-	})
-}
-
-// An owner of the previous release goes by a repeat's date alone, if it has one.
-func TestARepeatThatNamesItsMeetingIsNotDatedUntilTheUpgradeIsFinished(t *testing.T) {
-	inRig(t, 1, func(t *testing.T, r *rig) {
-		r.store.version.Store(version.Previous)
-		r.store.move([]string{"r"}, r.workers[0])
-		time.Sleep(time.Second)
-		r.outage()
-		wantStatus(t, r.call("POST", "/rooms/r/end?life=5", "", "key"), http.StatusGatewayTimeout)
-		r.setStore(true)
-		time.Sleep(10 * time.Second)
-		status := r.call("POST", "/rooms/r/end?life=5", "", "key")
-		s := r.workers[0].next()
-		if m := s.GetCommand(); m.GetLife() != 5 || m.GetFirstTriedUs() != 0 {
-			t.Errorf("the owner got {%v}", m)
-		}
-		s.decide(rejected(signalpb.Error_CODE_NOT_FOUND, "the call is for an earlier meeting"))
-		wantStatus(t, status, http.StatusNotFound)
 	})
 }
 

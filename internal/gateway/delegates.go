@@ -68,17 +68,9 @@ func (d delegated) Close(goodbye *signalpb.Goodbye) {
 	c.g.connections.doubt(c.conn)
 }
 
-// outdated reports that a room's shard is known not to have committed this build's version.
-func (g *gateway) outdated(room string) bool {
-	shard := g.store.For(room)
-	return g.store.Available(shard) && !g.store.Upgraded(shard)
-}
-
 // hold keeps a request's connection from being shed, once its handler has taken it over for a client that has proved itself.
 func (g *gateway) hold(r *http.Request) (closed func()) {
 	conn := connOf(r)
 	g.connections.prove(conn)
 	return func() { g.connections.forget(conn) }
 }
-
-func (g *gateway) upgraded(room string) bool { return g.store.Upgraded(g.store.For(room)) }

@@ -123,13 +123,13 @@ func run(ctx context.Context, cfg Config, open func(context.Context, net.Listene
 		return err
 	}
 
-	if g.livekit, err = rtc.NewServer(rtc.Config{Keys: g.tokenKeys, Opener: g.opener, Outdated: g.outdated, Isolated: g.health.isolated.Load, Hold: g.hold}); err != nil {
+	if g.livekit, err = rtc.NewServer(rtc.Config{Keys: g.tokenKeys, Opener: g.opener, Isolated: g.health.isolated.Load, Hold: g.hold}); err != nil {
 		return err
 	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /v1/signal", g.accept)
 	mux.HandleFunc("POST /v1/signal", g.takeBeacon)
-	whip.Register(mux, whip.Config{Verify: g.verify, Opener: g.opener, Sealer: g.credentials, Upgraded: g.upgraded})
+	whip.Register(mux, whip.Config{Verify: g.verify, Opener: g.opener})
 	g.livekit.Register(mux)
 	api := admin.Handler(admin.Config{Gateway: cfg.Name, Store: g.store, Verify: g.verify, Trust: trust, Command: g.command, Sealer: g.credentials})
 	mux.Handle("/v1/", api)

@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"github.com/lanternwork/lantern/internal/gateway"
-	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/signalpb"
 	"github.com/lanternwork/lantern/token"
 )
@@ -157,21 +156,5 @@ func TestAWithdrawalLetsNobodyInAndMakesNoRoom(t *testing.T) {
 			t.Fatalf("a beacon has the status %d", status)
 		}
 		r.workers[0].withdrawn(t)
-	})
-}
-
-func TestAnOlderWorkerIsSentNoGuestsWithdrawal(t *testing.T) {
-	inRig(t, 1, func(t *testing.T, r *rig) {
-		r.store.version.Store(version.Previous)
-		c := r.join("r", false)
-		r.workers[0].nextAttach().hold()
-		c.next()
-		c.send(goodbyeAt(0))
-		_ = c.ws.CloseNow()
-		time.Sleep(time.Second)
-		r.join("r", false)
-		if attach := r.workers[0].nextAttach().GetAttach(); attach.GetWithdrawn() {
-			t.Error("it is sent one, and would let an admitted guest in")
-		}
 	})
 }

@@ -255,7 +255,10 @@ func TestARepeatedJoinWithAnExpiredTokenIsLeftToTheOwnerAndMakesNoRoom(t *testin
 		r.retry(r.dial(), &signalpb.Join{Token: brief}).closed(signalpb.Error_CODE_UNAUTHENTICATED)
 		r.wantNoRoom()
 		r.enter("r", 1)
-		r.retry(r.dial(), &signalpb.Join{Token: brief + "x"}).closed(signalpb.Error_CODE_UNAUTHENTICATED)
+		r.retry(r.dial(), &signalpb.Join{Token: brief + "x"})
+		if got := r.workers[0].next().GetAttach(); got.GetAdmission() != nil || !got.GetUnverified() {
+			t.Errorf("for a wrong signature the owner gets %v", got)
+		}
 		r.retry(r.dial(), &signalpb.Join{Token: brief})
 		if got := r.workers[0].next().GetAttach(); got.GetAdmission() != nil || got.GetExpired().GetParticipant().GetIdentity() != "ada" {
 			t.Errorf("the owner gets %v", got)

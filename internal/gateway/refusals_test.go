@@ -107,38 +107,11 @@ func (r *rig) repeatWithRetiredKey(t *testing.T, first *caller, room string) *ca
 	return repeat
 }
 
-func TestDuringAnUpgradeARepeatWithARetiredKeyIsUndecided(t *testing.T) {
-	inRig(t, 1, func(t *testing.T, r *rig) {
-		r.store.version.Store(version.Previous)
-		first := r.join("r", false)
-		r.workers[0].next() // The owner has this copy, and has yet to decide it.
-		if m, _ := r.repeatWithRetiredKey(t, first, "r").receive(); !m.GetClosed().GetUndecided() {
-			t.Error("the repeat was refused for good")
-		}
-	})
-}
-
 func TestNoClientCanUseTheSecretInASessionsURL(t *testing.T) {
 	inRig(t, 1, func(_ *testing.T, r *rig) {
 		c := r.dial()
 		copy(c.secret, "delegate")
 		c.send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Resume{Resume: &signalpb.Resume{Room: "r", Participant: 1, Secret: c.secret}}})
 		c.closed(signalpb.Error_CODE_INVALID)
-	})
-}
-
-func TestNoOlderWorkerGetsAChangeThatItWouldMisread(t *testing.T) {
-	inRig(t, 1, func(t *testing.T, r *rig) {
-		r.store.version.Store(version.Previous)
-		c, _ := r.enter("r", 1)
-		hide := &signalpb.Change{Kind: &signalpb.Change_Grants{Grants: &signalpb.GrantsChange{Participant: 2, Hidden: new(true)}}}
-		c.request(&signalpb.Request{Counter: 1, Attachment: 1, Retry: true, Change: hide})
-		if got := r.workers[0].next().GetRequest(); got.GetChange() != nil {
-			t.Fatalf("the worker gets the repeat %v", got)
-		}
-		c.request(&signalpb.Request{Counter: 2, Attachment: 1, Change: hide})
-		if got := c.next().GetRefusal(); !strings.Contains(got.GetError().GetMessage(), "upgrade finish") {
-			t.Errorf("a first try gets %v", got)
-		}
 	})
 }

@@ -117,13 +117,3 @@ func TestEmptySettingsHaveTheDigestThatTheLastReleaseGaveThem(t *testing.T) {
 		}
 	})
 }
-
-func TestTheLastReleasesCommandClearsNoSettings(t *testing.T) {
-	l := startLive(t, 1)
-	const asItSends = `{"expected_size":0,"metadata":"","name":"r","policy":{"locked":true}}`
-	l.want(200, "POST /v1/rooms", `{"name": "r", "metadata": "agenda", "expected_size": 500}`)
-	contains(t, l.want(200, "POST /v1/rooms", asItSends), "agenda", `"expected_size": 500`)
-	if out := l.cli("rooms", "create", "r", "--metadata=", "--expected-size=0"); strings.Contains(out, "agenda") {
-		t.Errorf("the present command leaves:\n%s", out)
-	}
-}

@@ -82,8 +82,7 @@ func (r *localRoom) Store() session.Store {
 	v, available := h.verdict(needed), r.g.store.Available(needed)
 	// Until the gateway finds the store down, it may be cut off together with the worker, and the client will move.
 	store := session.Store{Expected: available || h.judging.Load() && !v.refuses(), EraStart: r.g.rooms.eraStart[shard].Load()}
-	store.NoWorker, store.MayBeOutdated = h.noWorker.Load(), !r.g.store.Upgraded(needed)
-	store.Outdated = available && store.MayBeOutdated
+	store.NoWorker = h.noWorker.Load()
 	leader := r.g.store.LastHeartbeat(shard)
 	store.ID, store.History = leader.GetStore(), leader.GetHistory()
 	store.NothingSurvived = leader.GetFounded() && leader.GetEra() == r.g.rooms.firstEra[shard].Load()

@@ -77,6 +77,3 @@ func SlotKind(t *signalpb.Transport, added []signalpb.SlotKind, slot uint32) sig
 	}
 	return signalpb.SlotKind_SLOT_KIND_UNSPECIFIED
 }
-
-// RelayedFromVersion is the first version of a room whose log keeps where relays see its standard clients.
-const RelayedFromVersion = 5

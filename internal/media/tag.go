@@ -1,8 +1,5 @@
 package media
 
-// ResumingVersion is the first room version whose log forgets what may be resumed, at a mute or a change of grants.
-const ResumingVersion = 4
-
 // Tag is a packet's third CSRC, or 0 if it has none. It says how the slot renumbers its publisher's
 // stream, so that after a crash a client can tell whether what it is sent follows on from what it has played.
 type Tag uint32

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/room/joining"
-	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -125,15 +124,6 @@ func TestAHiddenViewersGrantsCanBeTakenUnannounced(t *testing.T) {
 	audience := AudienceOf(s.orders("troll", accepted, `grants {message: false}`))
 	s.expect(!audience.Everybody && audience.Other == troll && len(s.Roster().Participants) == 3, "only her told")
 	s.asks(troll, forbidden, `message {topic: "spam"}`)
-}
-
-func TestUnlistedGrantsWaitForTheUpgrade(t *testing.T) {
-	s := newStage(t)
-	s.add(Open(version.Previous))
-	bot := s.joins("bot", watches, accepted)
-	s.orders("bot", invalid, `grants {message: false}`)
-	s.asks(bot, accepted, `leave {}`)
-	s.orders("bot", invalid, `grants {message: false}`)
 }
 
 func TestARemovalBarsEveryUndatedTokenWhileItHolds(t *testing.T) {

@@ -59,9 +59,6 @@ func (s *State) entriesOfJoin(secret []byte, admission *clusterpb.Admission, now
 	}
 	departed, signedKeys := s.LastSession(who.Identity), slices.Sorted(maps.Keys(who.Attributes))
 	grants, override := carriedGrants(departed, admission)
-	if ended := override.GetSuperseded(); ended.GetGivenUs() != nil && s.Version() < movesVersion {
-		ended.GivenUs = nil
-	}
 	var brought *logpb.Former
 	if admission.Pass != nil {
 		var refusal *signalpb.Error

@@ -12,6 +12,7 @@ import (
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/internal/slice"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -184,7 +185,7 @@ func (s *State) happen(event *signalpb.Event, entry *logpb.Entry) {
 			s.applyAttributes(m, kind.Attributes.Values, entry)
 		}
 	case *signalpb.Event_Message:
-		if m := s.members[event.Actor]; Hidden(m.GetParticipant()) && kind.Message.GetTo() == 0 && s.Version() >= movesVersion {
+		if m := s.members[event.Actor]; Hidden(m.GetParticipant()) && kind.Message.GetTo() == 0 && s.Version() >= version.Moves {
 			m.HasWritten = true
 		}
 	case *signalpb.Event_Metadata:
@@ -227,7 +228,7 @@ func (s *State) applyJoin(who *signalpb.Participant, entry *logpb.Entry, inherit
 	before := cmp.Or(entry.Brought, departed)
 	m := &logpb.Member{Participant: who, Credentials: credentials, JoinedAt: s.position, Override: credentials.GetOverride(), SilencedBefore: before.GetSilenced()}
 	inherit(m, before)
-	if s.KeepsTallies() {
+	if s.keepsTallies() {
 		m.JoinedUs = entry.TimeUs
 	}
 	s.decidedSize += decidedSize(who.Identity, m) - decidedSize(who.Identity, departed)
@@ -349,7 +350,7 @@ func merged(old, changes map[string]string) map[string]string {
 func (s *State) advance(p, news *logpb.Progress) {
 	index.Raise(p, news.Slots)
 	p.TransportSequence, p.Downlink = news.TransportSequence, news.Downlink
-	if len(news.RelayedFrom) > 0 && s.Version() >= media.RelayedFromVersion {
+	if len(news.RelayedFrom) > 0 && s.Version() >= version.RelayedFrom {
 		p.RelayedFrom = news.RelayedFrom
 	}
 	for _, in := range news.Inbound {

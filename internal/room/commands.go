@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/internal/slice"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -16,15 +17,13 @@ import (
 
 const (
 	// rememberedCommands is how many commands without an idempotency key are remembered even once no gateway repeats
-	// them. Before savingVersion it is the most that a log remembers, of those and again of those with a key.
+	// them. Before version.SavedRooms it is the most that a log remembers, of those and again of those with a key.
 	rememberedCommands = 8192
 	// maxCommands is how many it remembers at most. Further commands wait until the oldest is no longer repeated.
 	maxCommands = 1 << 16
 	// A gateway repeats a command until its call's deadline, and an app for much longer.
 	// A meeting that ends meanwhile keeps its log for that long. A key lapses appRepeats after its meeting's end.
 	gatewayRepeats, appRepeats = 15 * time.Second, 10 * time.Minute
-	// From keyDeadlineVersion a key that has lapsed still answers repeats until an entry drops it, since the room's clock runs on in an outage.
-	keyDeadlineVersion = 5
 )
 
 // commandMemory holds the outcomes of the newest admin commands.
@@ -36,7 +35,7 @@ type commandMemory struct {
 	repeatableUntilUs int64
 }
 
-func (m *commandMemory) remember(position uint64, meeting epochs.MeetingID, version uint32, entry *logpb.Entry) {
+func (m *commandMemory) remember(position uint64, meeting epochs.MeetingID, logVersion uint32, entry *logpb.Entry) {
 	outcome := &signalpb.Event{Position: position, Kind: entry.Event.GetKind()}
 	// The contents may be large or private, and a repeat brings them again.
 	switch kind := outcome.Kind.(type) {
@@ -54,7 +53,7 @@ func (m *commandMemory) remember(position uint64, meeting epochs.MeetingID, vers
 	repeats := appRepeats
 	if entry.Digest == 0 {
 		repeats = gatewayRepeats
-		if version >= savingVersion {
+		if logVersion >= version.SavedRooms {
 			command.UntilUs = entry.TimeUs + repeats.Microseconds()
 		}
 	}
@@ -66,11 +65,11 @@ func (m *commandMemory) remember(position uint64, meeting epochs.MeetingID, vers
 		m.plain = m.plain[1:]
 	}
 	switch {
-	case version < savingVersion:
+	case logVersion < version.SavedRooms:
 		for len(m.keyed) > rememberedCommands {
 			m.dropOldestKey()
 		}
-	case version < keyDeadlineVersion || m.keyedSize >= maxKeyed:
+	case logVersion < version.KeyDeadlines || m.keyedSize >= maxKeyed:
 		m.dropLapsedKeys(entry.TimeUs)
 	}
 }
@@ -87,8 +86,9 @@ func (m *commandMemory) dropOldestKey() {
 }
 
 // DropKeys returns the entry that drops the keys which will have lapsed by then, or nil if none needs one.
+// Until then a lapsed key still answers repeats, since the room's clock runs on in an outage.
 func (s *State) DropKeys(then time.Duration) *logpb.Entry {
-	if s.Version() < keyDeadlineVersion || !s.commands.oldestKeyLapsed(then.Microseconds()) {
+	if !s.commands.oldestKeyLapsed(then.Microseconds()) {
 		return nil
 	}
 	return &logpb.Entry{Detail: &logpb.Entry_LapsedThroughUs{LapsedThroughUs: then.Microseconds()}}

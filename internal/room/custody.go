@@ -7,6 +7,7 @@ import (
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/internal/slice"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -55,7 +56,7 @@ func (s *State) breakLog(epoch epochs.Epoch, position uint64) {
 func (s *State) noteBreak(epoch epochs.Epoch, position uint64) {
 	s.custody.breaks = slice.Newest(append(s.custody.breaks, &logpb.Break{Epoch: uint64(epoch), Position: position}), rememberedBreaks)
 	// Two histories that begin from the same copy have different epochs, and so skip to different ids.
-	if s.Version() >= 4 {
+	if s.Version() >= version.SkippedIDs {
 		s.lastID += lostIDs + uint32(epoch%lostIDs) //mutant:skip-ids
 	}
 }
@@ -96,13 +97,10 @@ func (s *State) enterHistory(claim *logpb.Claim) {
 	}
 }
 
-// handedRangeVersion is the first room version whose workers all hand their spare SSRCs on in a drain.
-const handedRangeVersion = 5
-
 // wearKeys deals with the keys that have no range of SSRCs left for a claim. After a crash they are dropped,
 // since the successor could not rotate a slot. A drain's successor is given the rest of the old owner's range.
 func (s *State) wearKeys(claim *logpb.Claim) {
-	if claim.Cause != logpb.Claim_CAUSE_DRAINED || s.Version() < handedRangeVersion {
+	if claim.Cause != logpb.Claim_CAUSE_DRAINED || s.Version() < version.HandedSSRCs {
 		s.dropKeys(index.Exhausted)
 		return
 	}

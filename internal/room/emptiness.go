@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/internal/room/recording"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -56,7 +57,7 @@ func (s *State) isVisit(event *signalpb.Event) bool {
 // trackVisits takes each entry before it is applied.
 func (s *State) trackVisits(entry *logpb.Entry) {
 	knocks := beginsWait(entry.Event) && !entry.GetGuest().GetGrants().GetHidden()
-	if s.Version() >= savingVersion && (knocks || s.isVisit(entry.Event)) {
+	if s.Version() >= version.SavedRooms && (knocks || s.isVisit(entry.Event)) {
 		s.visitedUs = entry.TimeUs
 	}
 	if counted, ok := entry.Detail.(*logpb.Entry_EmptyS); ok {
@@ -71,7 +72,7 @@ func (s *State) EmptyFor() time.Duration { return time.Duration(s.emptyS) * time
 
 // NoteEmptyFor returns the entry that tells later owners of that, or nil if none is needed.
 func (s *State) NoteEmptyFor(length time.Duration) *logpb.Entry {
-	if length == s.EmptyFor() || s.Ended() || !s.LogsAbsences() {
+	if length == s.EmptyFor() || s.Ended() {
 		return nil
 	}
 	return &logpb.Entry{Detail: &logpb.Entry_EmptyS{EmptyS: uint32(length / time.Second)}}

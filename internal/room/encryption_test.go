@@ -7,16 +7,6 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-func TestEncryptionWaitsForTheUpgrade(t *testing.T) {
-	for version, want := range map[uint32]signalpb.Error_Code{4: invalid, 5: accepted} {
-		s := replay(nil)
-		s.Add(Open(version))
-		if _, refusal := joinWith(s, "ada", func(t *signalpb.Transport) { t.Encryption = signalpb.Encryption_ENCRYPTION_SFRAME }); refusal.GetCode() != want {
-			t.Errorf("under version %d: %v", version, refusal)
-		}
-	}
-}
-
 func TestAnEncryptedTrackIsKeptFromPlayersAndRecorders(t *testing.T) {
 	for _, encryption := range []signalpb.Encryption{signalpb.Encryption_ENCRYPTION_SFRAME, signalpb.Encryption_ENCRYPTION_LIVEKIT} {
 		s := replay(nil)

@@ -2,14 +2,9 @@ package room
 
 import "github.com/lanternwork/lantern/proto/logpb"
 
-// ExpectedSizeVersion has a meeting's entries say how many people are announced, so that nothing refused reserves seats.
-const ExpectedSizeVersion = 5
-
 // announce has an entry replace the number of people who are announced for the meeting.
 func (s *State) announce(entry *logpb.Entry, size uint32) *logpb.Entry {
-	if s.Version() >= ExpectedSizeVersion {
-		entry.ExpectedSize = &size
-	}
+	entry.ExpectedSize = &size
 	return entry
 }
 
@@ -21,7 +16,7 @@ func (s *State) RaiseExpected(entry *logpb.Entry, size uint32) *logpb.Entry {
 	return s.announce(entry, size)
 }
 
-// OnlyRaisesExpected reports whether an entry's size is a token's. The store may have a greater one, from before ExpectedSizeVersion.
+// OnlyRaisesExpected reports whether an entry's size is a token's. The store may have a greater one, from before version.ExpectedSize.
 func OnlyRaisesExpected(entry *logpb.Entry) bool {
 	return entry.Event.GetJoined() != nil || beginsWait(entry.Event)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lanternwork/lantern/internal/room/joining"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -13,15 +14,12 @@ import (
 // frozen: a stored log must add up to the same state in every build. No such record is written any more, since an
 // owner raises a log before it decides anything. TestLogsOfEarlierVersionsReplayAsTheyDid holds it to real logs.
 
-// firstPresentVersion added what a room remembers of those who have left, of its past meetings and of admin calls.
-const firstPresentVersion = 3
-
 // Legacy reports whether the log, at its present position, is from the first two releases or has yet to be opened.
-func (s *State) Legacy() bool { return s.Version() < firstPresentVersion }
+func (s *State) Legacy() bool { return s.Version() < version.PastPeople }
 
 // absorbLegacy is Absorb for such a log, up to and including the entry that raises it.
 func (s *State) absorbLegacy(entry *logpb.Entry) {
-	raises := entry.GetOpened().GetVersion() >= firstPresentVersion
+	raises := entry.GetOpened().GetVersion() >= version.PastPeople
 	if raises {
 		s.ApplyArrivals(entry)
 	}

@@ -19,9 +19,6 @@ import (
 // owed, so a successor finishes what a crash has cut short. Each departure leaves a pass in the state. Her client is given that
 // with the end of its session, or of any later resume, and joins the other room with it. So she is never in both.
 
-// movesVersion is the first room version that has moves.
-const movesVersion = 5
-
 // follows reports whether a participant's client would go where it is sent.
 func follows(m *logpb.Member) bool {
 	return m.Credentials.GetTransport().GetFollowsMoves() && !recording.IsRecorder(m.Participant.Identity)
@@ -31,8 +28,6 @@ func (d decision) checkMove(move *signalpb.Move) *signalpb.Error {
 	switch badName := cmp.Or(CheckName(move.GetTo()), names.CheckRoom(move.GetTo())); {
 	case !d.grants.GetModerate():
 		return needs(false, "moderate")
-	case d.Version() < movesVersion:
-		return TooNew("people can be moved")
 	case badName != nil:
 		return refuse(signalpb.Error_CODE_INVALID, `"to" must name a room: %v`, badName)
 	case d.actor != nil && !slices.Contains(d.grants.MoveTo, move.To): //mutant:move-targets
@@ -73,8 +68,6 @@ func (d decision) move(move *signalpb.Move) *signalpb.Error {
 func (d decision) showOrHide(m *logpb.Member, change *signalpb.GrantsChange) *signalpb.Error {
 	override := overridden(m.Credentials.GetGrants(), m.Override, change)
 	switch grants := changed(override.Signed, override.Change); {
-	case d.Version() < movesVersion:
-		return TooNew("people can be shown or hidden")
 	case !follows(m):
 		return refuse(signalpb.Error_CODE_INVALID, "this participant's client cannot join again by itself, so it needs a new token to be shown or hidden")
 	case grants.Hidden && change.GetPublish():

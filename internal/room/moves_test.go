@@ -32,16 +32,6 @@ func TestASuccessorOwesTheRestOfAMove(t *testing.T) {
 	}
 }
 
-func TestMovesAndWebhooksForMessagesWaitForTheUpgrade(t *testing.T) {
-	for _, change := range []string{`move{to:"b" everybody:true}`, `grants{participant:1 hidden:true}`, `policy{message_webhooks:true}`, `policy{arrival_timeout:60}`} {
-		for version, want := range map[uint32]signalpb.Error_Code{4: invalid, 5: accepted} {
-			if got := ask(roomOfFollowers(version), admin, parse(change)); got != want {
-				t.Errorf("%s under version %d: %v", change, version, got)
-			}
-		}
-	}
-}
-
 func TestWebhooksForMessagesCostALiveKitClientNoPacket(t *testing.T) {
 	s := roomOfFollowers(Version)
 	_, _ = joinWith(s, "cy", func(t *signalpb.Transport) { t.GatewayDtls = true })

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/internal/slice"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -40,7 +41,7 @@ func (s *State) dated(override *logpb.Override, held joining.HeldToken, nowUs in
 
 // cutoffAfter is Cutoff for a decision that follows another. That may have been made in a room which knew the app's clock to be ahead.
 func (s *State) cutoffAfter(earlierUs int64, held joining.HeldToken, nowUs int64) int64 {
-	if s.Version() < joining.IdentityVersion {
+	if s.Version() < version.AbsentPeople {
 		return s.Cutoff(held, nowUs)
 	}
 	return max(s.Cutoff(held, nowUs), earlierUs+1)

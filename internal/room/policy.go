@@ -8,17 +8,6 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// NewPolicy describes, for TooNew, the parts of a policy that a worker of the previous release would ignore.
-const NewPolicy = "message_webhooks and arrival_timeout can be set"
-
-// newPolicyVersion is the first room version that has those parts.
-const newPolicyVersion = 5
-
-// IsNewPolicy reports whether a policy uses any of them.
-func IsNewPolicy(p *signalpb.Policy) bool {
-	return p.GetArrivalTimeout() != 0 || p.GetMessageWebhooks()
-}
-
 func (d decision) admit(admit *signalpb.Admit) *signalpb.Error {
 	if refusal := needs(d.grants.GetModerate(), "moderate"); refusal != nil {
 		return refusal
@@ -56,9 +45,6 @@ func CheckPolicy(policy *signalpb.Policy) *signalpb.Error {
 func (d decision) setPolicy(change *signalpb.Policy) *signalpb.Error {
 	if refusal := cmp.Or(needs(d.grants.GetModerate(), "moderate"), CheckPolicy(change)); refusal != nil {
 		return refusal
-	}
-	if IsNewPolicy(change) && d.Version() < newPolicyVersion {
-		return TooNew(NewPolicy)
 	}
 	d.entry.Event.Kind = &signalpb.Event_Policy{Policy: changedPolicy(d.Policy(), change)}
 	return nil

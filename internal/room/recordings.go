@@ -8,23 +8,12 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// recordingVersion is the first room version whose workers all keep recordings.
-const recordingVersion = 5
-
 // Recordings returns the room's recordings, which may outlast their meeting.
 func (s *State) Recordings() recording.List { return s.recordings }
-
-// RecordingTooNew is the refusal of a recording that a worker of the previous release would forget.
-func RecordingTooNew() *signalpb.Error {
-	return refuse(signalpb.Error_CODE_INVALID, "recording is possible only after 'lantern upgrade finish'")
-}
 
 func (d decision) startRecording(wish *signalpb.StartRecording) *signalpb.Error {
 	if refusal := needs(d.grants.GetModerate(), "moderate"); refusal != nil {
 		return refusal
-	}
-	if d.Version() < recordingVersion { //mutant:recording-version
-		return RecordingTooNew()
 	}
 	if d.actor != nil && wish.GetFormat() == recording.RTMP {
 		return refuse(signalpb.Error_CODE_FORBIDDEN, "only the admin API can send a meeting to another server")

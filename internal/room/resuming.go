@@ -3,7 +3,7 @@ package room
 import (
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternwork/lantern/internal/media"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -30,7 +30,7 @@ func (s *State) limitResuming(m *logpb.Member) {
 
 // crashedUs is when the owner that a claim replaces was last known to run, or 0.
 func (s *State) crashedUs(claim *logpb.Claim) int64 {
-	if claim.SilenceUs == 0 || s.Version() < media.ResumingVersion {
+	if claim.SilenceUs == 0 || s.Version() < version.Resuming {
 		return 0
 	}
 	return claim.TimeUs - int64(claim.SilenceUs)

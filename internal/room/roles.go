@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/internal/room/recording"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -98,8 +97,6 @@ func (d decision) override(granted *signalpb.Granted, override *logpb.Override, 
 		return refuse(signalpb.Error_CODE_INVALID, "a recorder's grants cannot change: stop its recording")
 	case granted.Grants.GetHidden() && change.GetPublish():
 		return hiddenPublisher()
-	case granted.UnlistedIdentity != "" && d.Version() < joining.IdentityVersion:
-		return TooNew("the grants of somebody who is hidden or absent can be changed")
 	}
 	d.entry.Event.Kind, d.entry.Detail = &signalpb.Event_Granted{Granted: granted}, &logpb.Entry_Override{Override: override}
 	return nil

@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/lanternwork/lantern/internal/room/joining"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -27,7 +27,7 @@ func (s *State) rule(m *logpb.Member, changes map[string]string, byAdmin bool, n
 		switch value := changes[key]; {
 		case !byAdmin && !held:
 			continue
-		case crowded && s.Version() < joining.IdentityVersion:
+		case crowded && s.Version() < version.AbsentPeople:
 			delete(rulings, key)
 			continue
 		case byAdmin:

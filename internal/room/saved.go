@@ -3,6 +3,7 @@ package room
 import (
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -11,9 +12,6 @@ import (
 // What the admin API sets when it makes a room, or before anybody has come to a meeting, is the room's own.
 // Every meeting starts with those saved settings. An entry that changes them has all of them, and the store
 // copies them from there to where they outlast the log. The entry that opens the next log has them again.
-
-// savingVersion adds saved settings and a policy's empty timeout, and forgets no command early.
-const savingVersion = 4
 
 // Saved returns the room's saved settings, or nil.
 func (s *State) Saved() *logpb.Saved { return s.saved }
@@ -66,7 +64,7 @@ func changedPolicy(old, change *signalpb.Policy) *signalpb.Policy {
 
 // trackSaved takes each entry once its event has been applied.
 func (s *State) trackSaved(entry *logpb.Entry) {
-	if s.Version() < savingVersion {
+	if s.Version() < version.SavedRooms {
 		return
 	}
 	if entry.Saving != nil {

@@ -9,9 +9,6 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// addedSlotsVersion is the first room version whose workers all know of added slots.
-const addedSlotsVersion = 5
-
 // Slots returns how many slots a transport fills by subscription: video, and then audio.
 func Slots(t *signalpb.Transport) uint32 {
 	return min(t.GetVideoSlots(), MaxVideoSlots) + min(t.GetAudioSlots(), MaxAudioSlots)
@@ -37,8 +34,6 @@ func (d decision) growSlots(to *signalpb.GrowSlots) *signalpb.Error {
 		return refuse(signalpb.Error_CODE_INVALID, "only a participant with signalling can add slots")
 	case to.GetVideoSlots() > MaxTiles || to.GetAudioSlots() > MaxAudioSlots:
 		return refuse(signalpb.Error_CODE_LIMIT, "a participant may have at most %d video slots and %d audio slots", MaxTiles, MaxAudioSlots)
-	case d.Version() < addedSlotsVersion: //mutant:added-slots-version
-		return TooNew("slots can be added")
 	}
 	kinds := slices.Concat(d.actor.AddedSlots,
 		lacking(d.actor, signalpb.SlotKind_SLOT_KIND_VIDEO, to.GetVideoSlots()),

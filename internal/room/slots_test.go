@@ -32,11 +32,4 @@ func TestAddedSlots(t *testing.T) {
 			t.Errorf("%+v: got %v, and %d slots", c, got, slotsOf(s.Member(publisher)))
 		}
 	}
-
-	old := replay(nil)
-	old.Add(Open(addedSlotsVersion - 1))
-	join(old, "ada", 1, &signalpb.Grants{Subscribe: true})
-	if got := ask(old, 1, parse(`grow_slots {video_slots: 3}`)); got != invalid {
-		t.Errorf("before the upgrade is finished, adding slots gets %v", got)
-	}
 }

@@ -36,7 +36,7 @@ func fillKeys(t *testing.T, s *State, change string) (refused uint64) {
 }
 
 func TestAKeyedCallIsRefusedRatherThanAnotherKeyForgotten(t *testing.T) {
-	for roomVersion, atLeast := range map[uint32]uint64{Version: 90_000, version.Previous: 7900} {
+	for roomVersion, atLeast := range map[uint32]uint64{Version: 90_000, version.Previous: 90_000} {
 		s := replay(nil)
 		s.Add(Open(roomVersion))
 		refused := fillKeys(t, s, `message {}`)

@@ -23,7 +23,7 @@ import (
 const Version = version.Current
 
 // Version returns the log's version at the present position. It can rise part-way, so ask each
-// time. A new rule of replay must hold only from its version on, as in s.Version() >= 4.
+// time. A new rule of replay must hold only from its version on, which gets a name in package version.
 func (s *State) Version() uint32 { return s.settings.GetVersion() }
 
 // State is what a log adds up to. Participants, tracks, subscriptions and
@@ -55,7 +55,7 @@ type State struct {
 	emptyS uint32
 	// expectedSize is how many people are announced for the meeting.
 	expectedSize uint32
-	// timeline is nil before TimelineVersion.
+	// timeline is nil before version.Timeline.
 	timeline *logpb.Timeline
 	// measure is nil unless the state is an owner's.
 	measure func() Space

@@ -2,14 +2,12 @@ package room
 
 import (
 	"github.com/lanternwork/lantern/internal/room/summary"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
-// talliesVersion is the first room version whose workers all keep what the summaries of stays need.
-const talliesVersion = 5
-
-// KeepsTallies reports whether the log may have tallies.
-func (s *State) KeepsTallies() bool { return s.Version() >= talliesVersion }
+// keepsTallies reports whether the log may have tallies.
+func (s *State) keepsTallies() bool { return s.Version() >= version.Tallies }
 
 func (s *State) applyTallies(tallies *logpb.Tallies) {
 	for _, tally := range tallies.GetTallies() {
@@ -21,7 +19,7 @@ func (s *State) applyTallies(tallies *logpb.Tallies) {
 
 func (s *State) countHandoff(m *logpb.Member, claim *logpb.Claim) {
 	switch {
-	case !s.KeepsTallies():
+	case !s.keepsTallies():
 	case claim.Cause == logpb.Claim_CAUSE_DRAINED:
 		m.Drains++
 	default:

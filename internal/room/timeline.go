@@ -6,12 +6,10 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
-
-// TimelineVersion adds the timeline, in a room's state and with its saved settings.
-const TimelineVersion = 5
 
 // boundary is where a meeting last began or ended. A new era's end and start do not count, since the meeting goes on.
 type boundary struct {
@@ -57,7 +55,7 @@ func (s *State) detached() bool { return s.visited() || s.temporary }
 
 // trackTimeline takes each entry once all else has been applied.
 func (s *State) trackTimeline(entry *logpb.Entry) {
-	if s.Version() < TimelineVersion {
+	if s.Version() < version.Timeline {
 		return
 	}
 	if inherited := entry.GetSaving().GetSaved().GetTimeline(); inherited != nil { //mutant:inherit-timeline

@@ -12,9 +12,6 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// tetherVersion is the first room version whose workers can all serve clients whose DTLS ends in a gateway.
-const tetherVersion = 5
-
 // ProblemAttribute is the attribute that says why viewers cannot play an unsignalled participant's video.
 const ProblemAttribute = "lantern.problem"
 
@@ -32,15 +29,13 @@ func NoRelay() *signalpb.Error {
 // MayPublish reports whether grants allow sending from a source.
 func MayPublish(g *signalpb.Grants, source signalpb.Source) bool { return mayUnmute(g, source) == nil }
 
-// checkStandardClient refuses such a client's transport if it is invalid, or if some worker that may take the room over would misread it.
-func (s *State) checkStandardClient(t *signalpb.Transport) *signalpb.Error {
+// checkStandardClient refuses such a client's transport if it is invalid.
+func checkStandardClient(t *signalpb.Transport) *signalpb.Error {
 	switch slots, identity := t.GetTalkerSlots(), t.GetView().GetIdentity(); {
 	case slots > 1 && slots != speaker.TalkerSlots:
 		return refuse(signalpb.Error_CODE_INVALID, "a transport has 0, 1 or %d talker slots", speaker.TalkerSlots)
 	case len(identity) > MaxIdentity:
 		return refuse(signalpb.Error_CODE_INVALID, "%v", tooLong("the identity to be shown", len(identity), MaxIdentity))
-	case s.Version() < tetherVersion && t.GatewayDtls: //mutant:standard-clients
-		return TooNew("LiveKit's clients can join")
 	}
 	return nil
 }

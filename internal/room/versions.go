@@ -25,18 +25,7 @@ func TooNew(what string) *signalpb.Error {
 	return refuse(signalpb.Error_CODE_INVALID, "%s only after 'lantern upgrade finish'", what)
 }
 
-// checkServable refuses a transport that some worker which may take the room over could not serve.
+// checkServable refuses a transport that the room cannot serve.
 func (s *State) checkServable(t *signalpb.Transport) *signalpb.Error {
-	return cmp.Or(s.checkStandardClient(t), s.checkEncryption(t))
-}
-
-// Misread returns the refusal of a change that a worker of the previous release would acknowledge, and in part ignore, or else nil.
-func Misread(change *signalpb.Change) *signalpb.Error {
-	switch grants, policy := change.GetGrants(), change.GetPolicy(); {
-	case grants != nil && grants.Hidden != nil:
-		return TooNew("people can be shown or hidden")
-	case policy != nil && IsNewPolicy(policy):
-		return TooNew(NewPolicy)
-	}
-	return nil
+	return cmp.Or(checkStandardClient(t), s.checkEncryption(t))
 }

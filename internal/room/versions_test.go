@@ -17,7 +17,7 @@ import (
 // Commit 024a566 wrote these logs of joins, removals, guests, grants, attributes and keyed
 // commands. In place of a snapshot each has the state that it computed for the whole log.
 func TestLogsOfEarlierVersionsReplayAsTheyDid(t *testing.T) {
-	for version := 1; version < firstPresentVersion; version++ {
+	for _, version := range []int{1, 2} {
 		file := must(os.Open(fmt.Sprintf("testdata/version-%d.log.gz", version)))
 		log, want := &logpb.Log{}, &logpb.State{}
 		must(0, proto.Unmarshal(must(io.ReadAll(must(gzip.NewReader(file)))), log))

@@ -22,24 +22,6 @@ func joinWith(s *State, identity string, change func(*signalpb.Transport)) (uint
 	return s.Holder(secret), refusal
 }
 
-func TestOnlyClientsWhoseDTLSEndsInAGatewayWaitForTheUpgrade(t *testing.T) {
-	for version, tethered := range map[uint32]signalpb.Error_Code{4: invalid, 5: accepted} {
-		s := replay(nil)
-		s.Add(Open(version))
-		if _, refusal := joinWith(s, "ada", func(t *signalpb.Transport) { t.GatewayDtls = true }); refusal.GetCode() != tethered {
-			t.Errorf("LiveKit's client under version %d: %v", version, refusal)
-		}
-		player := func(t *signalpb.Transport) {
-			t.Unsignalled, t.DtlsPassive, t.TalkerSlots, t.View = true, true, new(uint32(0)), &signalpb.View{}
-		}
-		s = replay(nil)
-		s.Add(Open(version))
-		if _, refusal := joinWith(s, "bob", player); refusal != nil {
-			t.Errorf("a WHEP player under version %d: %v", version, refusal)
-		}
-	}
-}
-
 func TestAViewFollowsTheScreenOrTheTalkerOrItsPerson(t *testing.T) {
 	s := replay(nil)
 	s.Add(Open(Version))

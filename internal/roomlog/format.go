@@ -91,7 +91,7 @@ type Header struct {
 	Refused int64
 	// NoticeOwed says that the app must be told to read its rooms again. It is set from the start of a history until workers have had time to do that.
 	NoticeOwed bool
-	// Reserve is empty before reserveVersion.
+	// Reserve is empty before version.Reserve.
 	Reserve Reserve
 }
 
@@ -105,8 +105,8 @@ type Drain struct {
 // Version returns the cluster version that the shard has committed.
 func (h Header) Version() uint32 { return max(h.version, version.Previous) }
 
-// Upgraded reports whether the shard has committed this build's version. Until it
-// has, nothing may be written or sent that the previous release would misread.
+// Upgraded reports whether the shard has committed this build's version. A feature compares
+// Version with the version that brought it instead.
 func (h Header) Upgraded() bool { return h.Version() >= version.Current }
 
 // Upgrade commits the shard to this build's version, for good.
@@ -153,10 +153,7 @@ func (h *Header) appendTo(b []byte, format uint64) []byte {
 	for _, drain := range h.Draining {
 		b = appendNumbers(b, drain.ID, drain.Name)
 	}
-	if h.version >= reserveVersion {
-		b = h.Reserve.appendTo(b, h.Time)
-	}
-	return b
+	return h.Reserve.appendTo(b, h.Time)
 }
 
 func readHeader(r *reader) (_ Header, format uint64, _ error) {
@@ -188,7 +185,7 @@ func readHeader(r *reader) (_ Header, format uint64, _ error) {
 		}
 		h.Draining = append(h.Draining, drain)
 	}
-	if h.version >= reserveVersion {
+	if h.version >= version.Reserve {
 		h.Reserve = readReserve(r, h.Time)
 	}
 	return h, format, r.err

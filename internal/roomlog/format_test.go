@@ -13,7 +13,9 @@ func TestAHeadersBytes(t *testing.T) {
 		time = "\x80\x80\x80\x80\x01"
 		ones = "\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01"
 		// versioned has the format, the cluster version, and no seal or list.
-		versioned = "\x05\x04\x00\x00\x00\x00"
+		versioned = "\x05\x05\x00\x00\x00\x00"
+		version4  = "\x05\x04\x00\x00\x00\x00"
+		noReserve = "\x00\x00"
 		start     = "\x01" + "\x02" + time + "\x03" + "\x04"
 	)
 	plain := func(change func(*Header)) Header {
@@ -29,13 +31,16 @@ func TestAHeadersBytes(t *testing.T) {
 		"a fresh refusal": {plain(func(h *Header) { h.Refused = now }), start + "\x85\x80\x80\x80\x10" + "\x00"},
 		"a notice":        {plain(func(h *Header) { h.NoticeOwed = true }), start + "\x85\x80\x80\x80\x80\x80\x80\x80\x10" + "\x00"},
 	} {
-		c.version, c.stored = 4, versioned+c.stored
-		if got := string(c.appendTo(nil, plainFormat)); got != c.stored {
-			t.Errorf("%s is written as %q", name, got)
-		}
-		r := &reader{data: []byte(c.stored)}
-		if got, _, err := readHeader(r); err != nil || r.left() > 0 || !reflect.DeepEqual(got, c.Header) {
-			t.Errorf("%s is read as %+v: %v", name, got, err)
+		for version, stored := range map[uint32]string{4: version4 + c.stored, 5: versioned + c.stored + noReserve} {
+			c.version, c.Reserve = version, map[uint32]Reserve{5: {CrowdedUntil: now}}[version]
+			r := &reader{data: []byte(stored)}
+			if got, _, err := readHeader(r); err != nil || r.left() > 0 || !reflect.DeepEqual(got, c.Header) {
+				t.Errorf("%s of version %d is read as %+v: %v", name, version, got, err)
+			}
+			// An earlier version rises to the last release's.
+			if got := string(c.appendTo(nil, plainFormat)); got != versioned+c.stored+noReserve {
+				t.Errorf("%s of version %d is written as %q", name, version, got)
+			}
 		}
 	}
 	// Earlier builds wrote no version, and kept other things in the upper bits.
@@ -52,7 +57,7 @@ func TestAHeadersBytes(t *testing.T) {
 		}
 	}
 	old := plain(func(h *Header) { h.Refused = now - refusalMemory })
-	if got := string(old.appendTo([]byte{}, plainFormat)); got != versioned+start+"\x05"+"\x00" {
+	if got := string(old.appendTo([]byte{}, plainFormat)); got != versioned+start+"\x05"+"\x00"+noReserve {
 		t.Errorf("a refusal that is too old is written as %q", got)
 	}
 }

@@ -1,8 +1,5 @@
 package roomlog
 
-// reserveVersion is the first cluster version whose headers end with a Reserve.
-const reserveVersion = 5
-
 // Reserve is what admission remembers of the fleet's recent past, so that the next leader decides alike.
 // Its times are on the shard's clock.
 type Reserve struct {

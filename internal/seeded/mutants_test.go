@@ -62,7 +62,7 @@ var mutants = []mutant{
 
 	// Versions.
 	{"an old log rises when it is loaded", TestAnOldRoomRisesWhenItIsLoadedAndItsRemovalsGetTheirDay, "expectation", edits{mutate.True("raise-version")}},
-	{"a room waits for the upgrade to be finished", TestARoomKeepsThePreviousVersionUntilTheUpgradeIsFinished, "expectation", edits{mutate.Value("room-version", "max($, 5)")}},
+	{"a room waits for the upgrade to be finished", TestARoomKeepsThePreviousVersionUntilTheUpgradeIsFinished, "expectation", edits{mutate.Value("room-version", "max($, 6)")}},
 	{"an old client is not told to join again", TestRandomSchedulesOfMeetings, "P1", edits{mutate.False("old-client")}},
 
 	// Meetings and presence.
@@ -75,7 +75,6 @@ var mutants = []mutant{
 	{"a 404 is logged", TestAKeysNotFoundHoldsAtAnotherGateway, "expectation", edits{mutate.Statement("log-not-found", "last.Command = 0")}},
 	{"the next meeting starts with the saved policy", TestSavedSettingsOutlastEveryFault, "expectation", edits{mutate.Skip("saved-policy")}},
 	{"what is set during a meeting is not saved", TestWhatIsSetOnceSomebodyHasComeIsForThatMeetingOnly, "expectation", edits{mutate.False("for-meeting")}},
-	{"nothing is recorded until the upgrade is finished", TestNothingIsRecordedUntilTheUpgradeIsFinished, "expectation", edits{mutate.False("recording-version")}},
 	{"a silent recorder is replaced", TestARecorderThatIsReplacedCanChangeNothing, "expectation", edits{mutate.False("silent-recorder")}},
 	{"a track that no recorder has is a hole", TestATrackThatTheRecorderHasNotAskedForIsAHole, "expectation", edits{mutate.True("recorder-lacks")}},
 	{"only its holder changes a recording", TestARecorderThatIsReplacedCanChangeNothing, "expectation", edits{mutate.False("recording-holder")}},
@@ -89,7 +88,7 @@ var mutants = []mutant{
 	{"a repeated creation yields to later settings", TestARepeatedCreationOpensNoLaterMeeting, "expectation", edits{mutate.Skip("note-configured")}},
 	{"saved settings cost space", TestAChangeOfPolicyIsChargedForTheSettingsThatItSaves, "expectation", edits{mutate.Value("saving-costs", "text")}},
 	{"a new era keeps saved rooms", TestSavedSettingsOutlastEveryFault, "expectation", edits{mutate.False("era-keeps-saved")}},
-	{"a saved room's log knows when the last one went", TestARepeatFromAnEarlierLogIsNotSavedWhileTheUpgradeIsUnfinished, "expectation", edits{mutate.Zero("idle-since")}},
+	{"a saved room's log knows when the last one went", TestARepeatFromAnEarlierLogIsNotSavedInARoomWithNoTimeline, "expectation", edits{mutate.Zero("idle-since")}},
 	{"a full store takes index ceilings", TestCallsGoOnWhileTheStoreIsAllButFull, "P6", edits{mutate.False("essential-write"), mutate.Value("spare-space", "${late-bytes} > 4<<10")}},
 	{"late writes do not overfill the store", TestWritesThatWereOnTheirWayDoNotOverfillTheStore, "expectation", edits{mutate.False("spare-space")}},
 	{"a final refusal waits for a commit", TestAReplacedOwnerGivesNoFinalAnswer, "expectation", edits{mutate.False("refusal-barrier")}},

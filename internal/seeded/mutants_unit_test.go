@@ -24,7 +24,6 @@ var unitMutants = []struct {
 	{"a stall empties the inboxes", "media/plane", "TestNoCoreSendsAfterAStallUntilItHearsFromAClient", edits{mutate.Value("stalled-inbox", "part.closed")}},
 
 	{"an added slot without an SSRC gets no block", "media/index", "TestAddedSlotsThatFindNoSSRCSendNothing", edits{mutate.False("no-block-without-ssrc")}},
-	{"adding slots waits for the upgrade", "room", "TestAddedSlots", edits{mutate.False("added-slots-version")}},
 	{"a drain brings the time of a new stream", "media", "TestANewStreamOfRepairsKeepsItsTimeThroughADrain", edits{mutate.False("export-time")}},
 	{"a drain hands over what a pacer holds", "media", "TestADrainSkipsNothingThatAThinLinkStillAwaits", edits{mutate.False("give-backlog")}},
 	{"a slot that rolls at a crash waits for its client", "media", "TestSlotsThatRollAtACrashWaitForALateRoute", edits{mutate.Skip("roll-awaits-confirm")}},
@@ -33,7 +32,6 @@ var unitMutants = []struct {
 	{"a player that is out of reach is given up", "media", "TestAnUnsignalledViewerWhoHasMissedTooManyJumpsRotates", edits{mutate.True("stranded")}},
 	{"media waits for a passive client's keys", "media/plane", "TestAPassiveClientIsCalledAndItsFirstKeyframeWaitsForItsKeys", edits{mutate.Skip("early-media")}},
 	{"a report takes no index of a rotated control slot", "media", "TestAPlayersSenderReportsComeAloneAndNeverShareAnIndex", edits{mutate.Value("report-index", "s.unused")}},
-	{"standard clients wait for the upgrade", "room", "TestStandardClientsWaitForTheUpgrade", edits{mutate.False("standard-clients")}},
 
 	{"a worker that is short of memory refuses bulk", "gateway", "TestAWorkerThatIsShortOfMemoryRefusesHeavySenders", edits{mutate.False("worker-memory")}},
 

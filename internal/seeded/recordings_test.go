@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/room/recording"
-	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/internal/worker/owner"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -140,15 +139,5 @@ func TestARecordingOutlastsItsMeetingUntilItIsOver(t *testing.T) {
 		expect(t, "the state after its result", d.report(result).GetRecording().GetState(), recording.Finished)
 		d.w.Run(9 * time.Minute)
 		d.awaitNoLog()
-	})
-}
-
-func TestNothingIsRecordedUntilTheUpgradeIsFinished(t *testing.T) {
-	atDesk(t, func(d *desk) {
-		d.foundAtPreviousVersion()
-		host := d.host()
-		expect(t, "a recording", host.ask(startRecording), signalpb.Error_CODE_INVALID)
-		d.w.Store.betweenLeaders(func() { d.w.Store.commitChange(func(b *roomlog.PendingBatch) { b.Header.Upgrade() }) })
-		expect(t, "one afterwards", host.ask(startRecording), 0)
 	})
 }

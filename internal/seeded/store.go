@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/placement"
-	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/internal/shardlist"
@@ -296,7 +295,6 @@ func (c *simShards) dial() {
 func (c *simShards) History(int) uint64               { return c.history }
 func (c *simShards) Time(int) time.Duration           { return c.clock.At(c.store.w.Now) }
 func (*simShards) Count() int                         { return 1 }
-func (c *simShards) Upgraded(int) bool                { return c.clusterVersion >= room.Version }
 func (c *simShards) Version(int) uint32               { return max(c.clusterVersion, version.Previous) }
 func (c *simShards) Chain(string) []int               { return []int{0} }
 func (c *simShards) Send(_ int, m *clusterpb.ToStore) { c.leader.Send(m) }

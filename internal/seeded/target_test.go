@@ -7,7 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/clusterpb"
+	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
@@ -254,14 +258,27 @@ func TestAFirstTryThatFoundItsRoomLateIsForTheMeetingOfItsOwnTime(t *testing.T) 
 	})
 }
 
-// Until then a log leaves no timeline.
-func TestARepeatFromAnEarlierLogIsNotSavedWhileTheUpgradeIsUnfinished(t *testing.T) {
+// forgetTimeline leaves an idle saved room as version 4 stored it.
+func (d *desk) forgetTimeline() {
+	s := d.w.Store
+	s.betweenLeaders(func() {
+		s.commitChange(func(b *roomlog.PendingBatch) {
+			stored, _ := b.Saved(d.room)
+			var saved logpb.Saved
+			orPanic(0, proto.Unmarshal(stored.Settings, &saved))
+			saved.Timeline = nil
+			b.Save(d.room, mustMarshal(&saved))
+		})
+	})
+}
+
+func TestARepeatFromAnEarlierLogIsNotSavedInARoomWithNoTimeline(t *testing.T) {
 	atDesk(t, func(d *desk) {
-		d.foundAtPreviousVersion()
 		d.makeLocked()
 		d.host()
 		unlock := d.undecided(call(`policy {locked: false}`))
 		d.endAndForget()
+		d.forgetTimeline()
 		expect(t, "the repeat", d.settle(unlock), conflict)
 		expect(t, "the lock holds", d.locksOut(), true)
 	})

@@ -77,7 +77,7 @@ func (plainKeys) Open(sealed, context []byte) ([]byte, error) {
 
 func (w *World) addWorker() {
 	number := len(w.Workers) + 1
-	self := &logpb.Worker{Id: uint64(number), Name: fmt.Sprint("w", number), SharesLinks: number%5 != 0}
+	self := &logpb.Worker{Id: uint64(number), Name: fmt.Sprint("w", number)}
 	sw := &Worker{Worker: worker.New(self.Name, plainKeys{}, 1), w: w, self: self, hurt: -time.Hour}
 	born := w.Now - w.upTo(time.Hour)
 	sw.Now = func() time.Duration { return w.Now - born }

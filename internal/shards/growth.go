@@ -60,7 +60,7 @@ func (c *change) upgradeAdded(ctx context.Context) error {
 	serving := len(shardlist.Serving(c.from))
 	unfinished := slices.ContainsFunc(c.wanted[:serving], func(l *listed) bool { return l.state.GetVersion() < version.Current })
 	for _, added := range c.wanted[serving:] {
-		if unfinished { // A server of the previous release would look for names in the wrong shard.
+		if unfinished { // The added store would begin at this build's version, and so close the rollback.
 			return errors.New("a shard can be added only after 'lantern upgrade finish'")
 		}
 		if err := added.call(ctx, &clusterpb.ToStore{Kind: &clusterpb.ToStore_FinishUpgrade{FinishUpgrade: &clusterpb.FinishUpgrade{}}}); err != nil {

@@ -203,9 +203,6 @@ func (s *Set) Version(shard int) uint32 {
 	return max(s.shard(shard).clusterVersion.Load(), version.Previous)
 }
 
-// Upgraded reports whether a shard is known to have committed this build's version.
-func (s *Set) Upgraded(shard int) bool { return s.Version(shard) >= version.Current }
-
 // Health returns what is known of a shard now.
 func (s *Set) Health(shard int) Health {
 	if s.Refusal() != nil {

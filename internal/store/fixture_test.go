@@ -92,7 +92,7 @@ func checkStored(t *testing.T, node *localNode, archived byte) {
 		if batch[0] == compressed {
 			batch = must(s2.Decode(nil, batch[1:]))
 		}
-		if format := batch[0]; format > lastReleased || format == lastReleased && batch[1] != version.Previous {
+		if format := batch[0]; format > lastReleased || format == lastReleased && batch[1] > version.Previous {
 			t.Fatalf("the last release could not read a batch that begins with %v", batch[:2])
 		}
 	}

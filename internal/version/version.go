@@ -8,7 +8,40 @@ package version
 const (
 	// Previous is the version of the last release, which is the oldest that may run beside this build.
 	// Data of any earlier version rises to it when it is opened.
-	Previous = 4
+	Previous = 5
 	// Current is this build's version. It rises when an older build would misread something new.
-	Current = 5
+	// Only the upgrade itself compares with it: a feature that did so would stop working during the next upgrade.
+	Current = 6
+)
+
+// The version that brought each feature. Those up to Previous are always on, so only the code that reads stored data asks for them.
+const (
+	// PastPeople has a room remember those who have left, its past meetings and its admin calls.
+	PastPeople = 3
+
+	// SavedRooms adds saved settings and a policy's empty timeout, and forgets no command early.
+	SavedRooms = 4
+	// Resuming has the log say what a successor may resume, and forget that at a mute or a change of grants.
+	Resuming = 4
+	// SkippedIDs has a room skip the ids that the records before a break may have given out.
+	SkippedIDs = 4
+
+	// AbsentPeople keeps what decisions about hidden and absent people need.
+	AbsentPeople = 5
+	// ExpectedSize has a meeting's entries say how many people are announced, so that nothing refused reserves seats.
+	ExpectedSize = 5
+	// HandedSSRCs has every drain hand the spare SSRCs on.
+	HandedSSRCs = 5
+	// KeyDeadlines keeps a lapsed idempotency key until an entry drops it.
+	KeyDeadlines = 5
+	// Moves adds moves between rooms, and with them the showing and hiding of people.
+	Moves = 5
+	// RelayedFrom has the log keep where relays see a room's standard clients.
+	RelayedFrom = 5
+	// Reserve ends each batch's header with the fleet's reserve.
+	Reserve = 5
+	// Tallies has the log keep what the summaries of stays need.
+	Tallies = 5
+	// Timeline adds the timeline, in a room's state and with its saved settings.
+	Timeline = 5
 )

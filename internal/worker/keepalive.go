@@ -33,7 +33,7 @@ type keepalives struct {
 }
 
 func (w *Worker) keepalive() *clusterpb.FromWorker {
-	m := &clusterpb.FromWorker{Worker: w.ID, TakesBatches: true, TakesExpired: true}
+	m := &clusterpb.FromWorker{Worker: w.ID}
 	for shard := range w.Store.Count() {
 		if w.Store.Available(shard) {
 			m.ShardsAvailable = append(m.ShardsAvailable, uint32(shard))

@@ -85,7 +85,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer func() { _ = listener.Close() }()
-	self := &logpb.Worker{Id: w.ID, Name: cfg.Name, Address: cfg.Advertise, SharesLinks: true}
+	self := &logpb.Worker{Id: w.ID, Name: cfg.Name, Address: cfg.Advertise}
 	if self.Address == "" {
 		bound := listener.Addr().(*net.TCPAddr)
 		if bound.IP.IsUnspecified() {

@@ -32,8 +32,6 @@ type HandoffRequest struct {
 	// The successor's. Its epoch must directly follow the old owner's, or name that as previous_epoch.
 	// With a failure as its cause, it stops the old owner.
 	Claim *logpb.Claim `protobuf:"bytes,2,opt,name=claim,proto3" json:"claim,omitempty"`
-	// The sender numbers its streams, and keeps the link when this one, which is 0, ends.
-	Shared bool `protobuf:"varint,3,opt,name=shared,proto3" json:"shared,omitempty"`
 	// In place of claim: the old owner only passes this one on to its gateways, and forwards on.
 	Notice        *logpb.Claim `protobuf:"bytes,4,opt,name=notice,proto3" json:"notice,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -82,13 +80,6 @@ func (x *HandoffRequest) GetClaim() *logpb.Claim {
 		return x.Claim
 	}
 	return nil
-}
-
-func (x *HandoffRequest) GetShared() bool {
-	if x != nil {
-		return x.Shared
-	}
-	return false
 }
 
 func (x *HandoffRequest) GetNotice() *logpb.Claim {
@@ -1631,12 +1622,11 @@ var File_clusterpb_handoff_proto protoreflect.FileDescriptor
 
 const file_clusterpb_handoff_proto_rawDesc = "" +
 	"\n" +
-	"\x17clusterpb/handoff.proto\x12\x0flantern.cluster\x1a\x11logpb/entry.proto\x1a\x12logpb/record.proto\"\x92\x01\n" +
+	"\x17clusterpb/handoff.proto\x12\x0flantern.cluster\x1a\x11logpb/entry.proto\x1a\x12logpb/record.proto\"\x80\x01\n" +
 	"\x0eHandoffRequest\x12\x12\n" +
 	"\x04room\x18\x01 \x01(\tR\x04room\x12(\n" +
-	"\x05claim\x18\x02 \x01(\v2\x12.lantern.log.ClaimR\x05claim\x12\x16\n" +
-	"\x06shared\x18\x03 \x01(\bR\x06shared\x12*\n" +
-	"\x06notice\x18\x04 \x01(\v2\x12.lantern.log.ClaimR\x06notice\"\xb9\x02\n" +
+	"\x05claim\x18\x02 \x01(\v2\x12.lantern.log.ClaimR\x05claim\x12*\n" +
+	"\x06notice\x18\x04 \x01(\v2\x12.lantern.log.ClaimR\x06noticeJ\x04\b\x03\x10\x04\"\xb9\x02\n" +
 	"\aHandoff\x122\n" +
 	"\aprecopy\x18\x01 \x01(\v2\x16.lantern.cluster.PartsH\x00R\aprecopy\x12\x16\n" +
 	"\x05ready\x18\x02 \x01(\bH\x00R\x05ready\x12=\n" +

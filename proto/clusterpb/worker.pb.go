@@ -322,10 +322,6 @@ type FromWorker struct {
 	Audience uint32 `protobuf:"varint,8,opt,name=audience,proto3" json:"audience,omitempty"`
 	// In a keepalive: the worker's id, which shows a gateway who answered its dial.
 	Worker uint64 `protobuf:"fixed64,9,opt,name=worker,proto3" json:"worker,omitempty"`
-	// In a keepalive: the worker understands Resumes.
-	TakesBatches bool `protobuf:"varint,12,opt,name=takes_batches,json=takesBatches,proto3" json:"takes_batches,omitempty"`
-	// In a keepalive: the worker understands Attach.expired.
-	TakesExpired bool `protobuf:"varint,91,opt,name=takes_expired,json=takesExpired,proto3" json:"takes_expired,omitempty"`
 	// With a join's Attached: its roster lacks the participants and tracks, which
 	// the gateway adds from this subscription's copy.
 	Subscription uint64 `protobuf:"varint,13,opt,name=subscription,proto3" json:"subscription,omitempty"`
@@ -495,20 +491,6 @@ func (x *FromWorker) GetWorker() uint64 {
 		return x.Worker
 	}
 	return 0
-}
-
-func (x *FromWorker) GetTakesBatches() bool {
-	if x != nil {
-		return x.TakesBatches
-	}
-	return false
-}
-
-func (x *FromWorker) GetTakesExpired() bool {
-	if x != nil {
-		return x.TakesExpired
-	}
-	return false
 }
 
 func (x *FromWorker) GetSubscription() uint64 {
@@ -2091,7 +2073,7 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\tevictions\x18Z \x01(\v2\x1a.lantern.cluster.EvictionsH\x00R\tevictions\x12,\n" +
 	"\x04dtls\x18\xaa\x01 \x01(\v2\x15.lantern.cluster.DtlsH\x00R\x04dtls\x12'\n" +
 	"\x0fstore_available\x18\x0f \x01(\bR\x0estoreAvailableB\x06\n" +
-	"\x04kind\"\xad\a\n" +
+	"\x04kind\"\xef\x06\n" +
 	"\n" +
 	"FromWorker\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\x04R\bsessions\x129\n" +
@@ -2111,13 +2093,11 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"\x04life\x18n \x01(\x04R\x04life\x12&\n" +
 	"\x04pass\x18\xb4\x01 \x01(\v2\x11.lantern.log.PassR\x04pass\x12\x1a\n" +
 	"\baudience\x18\b \x01(\rR\baudience\x12\x16\n" +
-	"\x06worker\x18\t \x01(\x06R\x06worker\x12#\n" +
-	"\rtakes_batches\x18\f \x01(\bR\ftakesBatches\x12#\n" +
-	"\rtakes_expired\x18[ \x01(\bR\ftakesExpired\x12\"\n" +
+	"\x06worker\x18\t \x01(\x06R\x06worker\x12\"\n" +
 	"\fsubscription\x18\r \x01(\x04R\fsubscription\x128\n" +
 	"\tevictions\x18Z \x01(\v2\x1a.lantern.cluster.EvictionsR\tevictions\x123\n" +
 	"\ainquiry\x18\xb6\x01 \x01(\v2\x18.lantern.cluster.InquiryR\ainquiryB\x06\n" +
-	"\x04kind\"Z\n" +
+	"\x04kindJ\x04\b\f\x10\rJ\x04\b[\x10\\\"Z\n" +
 	"\aInquiry\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12+\n" +

@@ -378,7 +378,7 @@ type Worker struct {
 	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// Where gateways and other workers dial it.
 	Address string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
-	// Always set, since workers of version 3 take its absence for an older build.
+	// Unused. Stored claims of versions 3 to 5 have it.
 	SharesLinks bool `protobuf:"varint,4,opt,name=shares_links,json=sharesLinks,proto3" json:"shares_links,omitempty"`
 	// Where clients send it media. Set only where it is named as a room's standby.
 	MediaAddresses []string `protobuf:"bytes,5,rep,name=media_addresses,json=mediaAddresses,proto3" json:"media_addresses,omitempty"`

@@ -1511,12 +1511,11 @@ type Request struct {
 	// This counter was sent before.
 	Retry  bool    `protobuf:"varint,3,opt,name=retry,proto3" json:"retry,omitempty"`
 	Change *Change `protobuf:"bytes,4,opt,name=change,proto3" json:"change,omitempty"`
-	// In place of change, if that has a field which the last release does not know. Its
-	// gateways then drop all of the change and not a part, and the room rejects the request.
+	// Another name for change, which clients of version 5 use for some changes.
 	NewChange *Change `protobuf:"bytes,240,opt,name=new_change,json=newChange,proto3" json:"new_change,omitempty"`
 	// The counter of the first of some consecutive requests that must not overtake each other, or 0.
 	// Each is refused unless the one before it is in the log, and none is logged with a rejection
-	// that would pass. Servers of the last release ignore this.
+	// that would pass.
 	Chain         uint64 `protobuf:"varint,241,opt,name=chain,proto3" json:"chain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -92,9 +92,6 @@ func (c *call) setGrants() (*signalpb.Event, error) {
 	if c.bodyHas("participant") {
 		return nil, refusal(signalpb.Error_CODE_INVALID, "the path names the participant, and the body only grants")
 	}
-	if err := c.needsUpgrade("people can be shown or hidden"); err != nil && m.Hidden != nil {
-		return nil, err
-	}
 	return c.submit(&clusterpb.Command{Identity: c.PathValue("identity"), Change: &signalpb.Change{Kind: &signalpb.Change_Grants{Grants: &m}}})
 }
 
@@ -103,29 +100,10 @@ func (c *call) setPolicy() (*signalpb.Event, error) {
 	if err := c.decodePatch(&m); err != nil {
 		return nil, err
 	}
-	if err := c.checkPolicy(&m); err != nil {
-		return nil, err
+	if refused := room.CheckPolicy(&m); refused != nil {
+		return nil, rejection(refused)
 	}
 	return c.change(&signalpb.Change{Kind: &signalpb.Change_Policy{Policy: &m}})
-}
-
-// checkPolicy refuses what no room would take, and what an owner of the previous release would take and ignore.
-func (c *call) checkPolicy(policy *signalpb.Policy) error {
-	if refused := room.CheckPolicy(policy); refused != nil {
-		return rejection(refused)
-	}
-	if room.IsNewPolicy(policy) {
-		return c.needsUpgrade(room.NewPolicy)
-	}
-	return nil
-}
-
-// needsUpgrade refuses something while the room's shard is known not to have finished its upgrade.
-func (c *call) needsUpgrade(what string) error {
-	if shard := c.Store.For(c.room); c.Store.Available(shard) && !c.Store.Upgraded(shard) {
-		return rejection(room.TooNew(what))
-	}
-	return nil
 }
 
 func (c *call) admit() (*signalpb.Event, error) { return c.decideGuest(false) }

@@ -13,6 +13,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -96,4 +97,19 @@ func rejection(rejected *signalpb.Error) *Error {
 		return busy(rejected.GetMessage(), wait)
 	}
 	return refusal(rejected.GetCode(), "%s", rejected.GetMessage())
+}
+
+// digested returns a body as repeats are compared. Stored digests leave out a room's empty settings.
+func digested(body proto.Message) proto.Message {
+	m, ok := proto.Clone(body).(*adminpb.CreateRoom)
+	if !ok {
+		return body
+	}
+	if m.GetMetadata() == "" {
+		m.Metadata = nil
+	}
+	if m.GetExpectedSize() == 0 {
+		m.ExpectedSize = nil
+	}
+	return m
 }

@@ -13,8 +13,5 @@ func (c *call) move() (*signalpb.Event, error) {
 	if err := c.allow(m.GetTo()); err != nil {
 		return nil, err
 	}
-	if err := c.needsUpgrade("people can be moved"); err != nil {
-		return nil, err
-	}
 	return c.change(&signalpb.Change{Kind: &signalpb.Change_Move{Move: &m}})
 }

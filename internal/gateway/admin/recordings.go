@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/room/recording"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -34,10 +33,6 @@ func (c *call) startRecording() (*adminpb.Recording, error) {
 	}
 	if err := recording.Check(wish); err != nil {
 		return nil, refusal(signalpb.Error_CODE_INVALID, "%v", err)
-	}
-	// An owner of the previous release would refuse too, without saying why.
-	if shard := c.Store.For(c.room); c.Store.Available(shard) && !c.Store.Upgraded(shard) {
-		return nil, rejection(room.RecordingTooNew())
 	}
 	return c.changeRecording(&signalpb.Change{Kind: &signalpb.Change_StartRecording{StartRecording: wish}})
 }

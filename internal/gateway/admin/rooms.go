@@ -55,11 +55,8 @@ func (c *call) createRoom() (*adminpb.Room, error) {
 	if len(m.GetMetadata()) > room.MaxMetadata {
 		return nil, refusal(signalpb.Error_CODE_LIMIT, "the metadata may be %d bytes at most", room.MaxMetadata)
 	}
-	if err := c.checkPolicy(m.GetPolicy()); err != nil {
-		return nil, err
-	}
-	if c.fromOldCommand() {
-		return c.create(withoutEmptySettings(&m))
+	if refused := room.CheckPolicy(m.GetPolicy()); refused != nil {
+		return nil, rejection(refused)
 	}
 	return c.create(&m)
 }

@@ -50,8 +50,6 @@ type Store struct {
 	ID, History uint64
 	// NothingSurvived says that the era began on empty disks, and that this gateway knew no earlier one.
 	NothingSurvived bool
-	// Outdated says that the shard is known not to have finished its upgrade, and MayBeOutdated that it is not known to have.
-	Outdated, MayBeOutdated bool
 	// Clock is the shard's time since 1970, or 0 if that is not known.
 	Clock time.Duration
 }

@@ -44,13 +44,6 @@ func (s *Session) admitsNobody() bool { return s.expired || s.withdrawn || s.unp
 // unproven reports a join that has shown neither a good token nor, as yet, the secret of a stay.
 func (s *Session) unproven() bool { return s.joining() && s.unverified != nil }
 
-// olderWorkerWouldMisread reports a join that the last release takes for one whose token has expired.
-// It would let a stranger write to the log, or let in a guest who has withdrawn.
-func (s *Session) olderWorkerWouldMisread() bool {
-	isGuest := s.joining() && s.life != 0
-	return s.unproven() || isGuest && s.withdrawn
-}
-
 // wait takes an owner's word that the join is a guest's, which ties it to that meeting.
 func (s *Session) wait() {
 	if s.joining() {

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/room/joining"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -130,9 +129,6 @@ func (r *Room) connect(now time.Time, s *Session) {
 		s.detach()
 	}
 	switch {
-	case s.state == detached && store.MayBeOutdated && s.olderWorkerWouldMisread():
-		s.End(joining.TokenExpired())
-		return
 	case s.fromEarlierEra(store) && s.served != nil && r.claim.GetEpoch() < store.EraStart:
 		s.detach()
 		if store.Outage == nil {

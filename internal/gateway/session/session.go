@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/slice"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -200,16 +199,7 @@ func (s *Session) request(m *signalpb.Request) {
 	// A client ignores the refusal of a retry unless it is final. This one can be, since the
 	// client sends no further copy before its next Attached, which comes after the refusal.
 	store := s.room.host.Store()
-	var misread *signalpb.Error
-	if store.Outdated {
-		misread = room.Misread(m.GetChange())
-	}
-	if misread != nil {
-		m.Change = nil // Only the log can refuse a repeat, and it does refuse this.
-	}
 	switch {
-	case onlyCopy && misread != nil:
-		s.client.Refuse(&signalpb.Refusal{Counter: counter, Final: repeated, Error: misread})
 	// The worker would refuse it too, but may have just gone silent, and then nobody could.
 	case onlyCopy && store.Outage != nil:
 		s.client.Refuse(&signalpb.Refusal{Counter: counter, Final: repeated, Error: store.Outage})

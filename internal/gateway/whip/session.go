@@ -48,16 +48,13 @@ func (s session) began(ufrag string, location *url.URL) bool {
 
 func (s session) entityTag() string { return fmt.Sprintf(`"%08x"`, s.ufrag) }
 
-// mark begins a session that is not sealed, and is the context of one that is. It is no room's name, and so no ticket's context.
+// mark begins a session, and names its protocol.
 func (e *endpoint) mark() []byte { return []byte("\x00" + e.name) }
 
 func (e *endpoint) location(s session, offer *sdp.Offer) string {
 	// Its only text is a room's name that has been checked.
 	plain, _ := proto.MarshalOptions{}.MarshalAppend(binary.BigEndian.AppendUint32(nil, s.ufrag), s.resume)
 	encoded := append(e.mark(), plain...)
-	if !e.Upgraded(s.resume.Room) { // A gateway of version 4 would take the secret from anybody.
-		encoded = e.Sealer.Seal(plain, e.mark())
-	}
 	query := url.Values{}
 	for _, ufrag := range offer.OtherUfrags {
 		query.Add(otherUfrags, fmt.Sprint(newSession(nil, ufrag).ufrag))
@@ -71,11 +68,8 @@ func (e *endpoint) open(r *http.Request) (session, error) {
 		return session{}, errNoSession
 	}
 	resume := new(signalpb.Resume)
-	plain, unsealed := bytes.CutPrefix(encoded, e.mark())
-	if !unsealed {
-		plain, err = e.Sealer.Open(encoded, e.mark())
-	}
-	if err != nil || len(plain) < crc32.Size || proto.Unmarshal(plain[crc32.Size:], resume) != nil {
+	plain, marked := bytes.CutPrefix(encoded, e.mark())
+	if !marked || len(plain) < crc32.Size || proto.Unmarshal(plain[crc32.Size:], resume) != nil {
 		return session{}, errNoSession
 	}
 	return session{resume, binary.BigEndian.Uint32(plain)}, nil

@@ -1,7 +1,6 @@
 package whip
 
 import (
-	"errors"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -12,12 +11,6 @@ import (
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// retiredKeys can open nothing that it has sealed.
-type retiredKeys struct{}
-
-func (retiredKeys) Seal(plain, _ []byte) []byte      { return plain }
-func (retiredKeys) Open(_, _ []byte) ([]byte, error) { return nil, errors.New("the key was retired") }
-
 func TestASessionsURLOutlastsEveryKeyAndKnowsEachSectionsUsername(t *testing.T) {
 	text, err := os.ReadFile("../../sdp/testdata/whip-ffmpeg-9.0.2.sdp")
 	if err != nil {
@@ -27,7 +20,7 @@ func TestASessionsURLOutlastsEveryKeyAndKnowsEachSectionsUsername(t *testing.T) 
 	if err != nil {
 		t.Fatal(err)
 	}
-	cfg, mux := Config{Sealer: retiredKeys{}, Upgraded: func(string) bool { return true }}, http.NewServeMux()
+	cfg, mux := Config{}, http.NewServeMux()
 	Register(mux, cfg)
 	location := (&endpoint{Config: cfg, name: "whip"}).location(newSession(&signalpb.Resume{Room: "r"}, offer.Ufrag), offer)
 	for ufrag, want := range map[string]int{"first": http.StatusNoContent, "96512212": http.StatusNoContent, "fresh": http.StatusUnprocessableEntity} {

@@ -15,7 +15,6 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
-	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -23,7 +22,6 @@ import (
 	"github.com/lanternwork/lantern/internal/bearer"
 	"github.com/lanternwork/lantern/internal/gateway/delegate"
 	"github.com/lanternwork/lantern/internal/room"
-	"github.com/lanternwork/lantern/internal/room/replica"
 	"github.com/lanternwork/lantern/internal/sdp"
 	"github.com/lanternwork/lantern/proto/signalpb"
 	"github.com/lanternwork/lantern/token"
@@ -45,10 +43,6 @@ const (
 type Config struct {
 	Verify func(signed string) (token.Claims, error)
 	Opener func(*http.Request) delegate.Opener
-	// Upgraded reports that a room's shard has committed this build's version.
-	Upgraded func(room string) bool
-	// Sealer is shared by all gateways.
-	Sealer replica.Sealer
 }
 
 // endpoint serves one of the two protocols.
@@ -112,10 +106,6 @@ func (e *endpoint) answer(w http.ResponseWriter, r *http.Request, signed string,
 	} else if err != nil {
 		return err
 	}
-	if err := publish(r.Context(), d, tracks); err != nil {
-		d.Leave()
-		return err
-	}
 	d.Close()
 
 	route, session := d.Route(), newSession(d.Resumption(), offer.Ufrag)
@@ -137,25 +127,6 @@ func (e *endpoint) answer(w http.ResponseWriter, r *http.Request, signed string,
 }
 
 var errNoRelay = refuse(http.StatusNotImplemented, "%s", room.NoRelay().Message)
-
-// publish completes a join that a worker of version 4 has taken, which neither looks for a relay nor takes tracks with it.
-func publish(ctx context.Context, d *delegate.Delegate, tracks []*signalpb.Track) error {
-	if len(d.Route().GetRelayAddresses()) == 0 {
-		return errNoRelay
-	}
-	own := func(t *signalpb.Track) bool { return t.Participant == d.First().GetParticipant() }
-	if slices.ContainsFunc(d.First().GetRoster().GetTracks(), own) {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
-	defer cancel()
-	for _, track := range tracks {
-		if _, err := d.Ask(ctx, &signalpb.Change{Kind: &signalpb.Change_Publish{Publish: track}}); err != nil {
-			return err
-		}
-	}
-	return nil
-}
 
 // endpointOf leaves the worker's own addresses out, since a client that chose one would not outlive that worker.
 // Nor does it list both protocols: pion keeps whichever answers first, and a TCP connection ends with its relay.

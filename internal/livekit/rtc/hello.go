@@ -47,8 +47,6 @@ func (s *Server) readHello(r *http.Request) (*hello, error) {
 		return nil, refuse(signalpb.Error_CODE_FORBIDDEN, "this identity is reserved")
 	case h.claims.RoomConfig.MaxParticipants != 0 || len(h.claims.RoomConfig.Agents) > 0:
 		return nil, refuse(signalpb.Error_CODE_INVALID, "unimplemented: a token's roomConfig can neither limit a room nor dispatch agents")
-	case s.Outdated(h.claims.Video.Room):
-		return nil, refuse(signalpb.Error_CODE_INVALID, "LiveKit's clients need the cluster's upgrade to be finished: run `lantern upgrade finish`")
 	}
 	if h.Hello, err = parseHello(query); err != nil {
 		return nil, refuse(signalpb.Error_CODE_INVALID, "the URL's parameters cannot be read: %v", err)

@@ -40,8 +40,6 @@ type Config struct {
 	// Keys returns the token keys, of which the first signs.
 	Keys   func() []token.Key
 	Opener func(*http.Request) delegate.Opener
-	// Outdated reports that a room's shard is known not to have finished its upgrade to this build's version.
-	Outdated func(room string) bool
 	// Isolated reports that other gateways reach the store, and this one does not.
 	Isolated func() bool
 	// Hold counts a request's connection as a client's, until it is closed.

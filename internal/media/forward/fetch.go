@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/media"
 	"github.com/lanternwork/lantern/internal/media/feedback"
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -87,7 +86,7 @@ type fetcher struct {
 func (l *layer) fetchable() bool {
 	t := l.track
 	return t.publisher.resumes && //mutant:fetch-only-if-safe
-		(t.audio() || t.info.Codec == signalpb.Codec_CODEC_VP8 && t.resendsSafely()) && t.room.settings.Version >= media.ResumingVersion
+		(t.audio() || t.info.Codec == signalpb.Codec_CODEC_VP8 && t.resendsSafely())
 }
 
 // openingNow returns what the log should say may be fetched of the stream.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/internal/slice"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/logpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
@@ -21,9 +22,6 @@ const (
 	// rememberedDepartures is how many spent secrets a late join is recognised among.
 	rememberedDepartures = 1024
 )
-
-// IdentityVersion is the first room version whose replay keeps what decisions about hidden and absent people need.
-const IdentityVersion = 5
 
 // Participants is what an Entrance needs to know of those who are in the room.
 type Participants interface {
@@ -125,7 +123,7 @@ func (e *Entrance) ApplyEmptyWaitingRoom() {
 	e.guests = nil //mutant:keep-policy
 }
 
-func (e *Entrance) tracksIdentities() bool { return e.present.Version() >= IdentityVersion }
+func (e *Entrance) tracksIdentities() bool { return e.present.Version() >= version.AbsentPeople }
 
 func refuse(code signalpb.Error_Code, format string, args ...any) *signalpb.Error {
 	return &signalpb.Error{Code: code, Message: fmt.Sprintf(format, args...)}

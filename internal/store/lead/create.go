@@ -8,6 +8,7 @@ import (
 	"github.com/lanternwork/lantern/internal/placement"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/roomlog"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -28,7 +29,7 @@ func (t *Term) create(l *clusterpb.Locate) bool {
 	}
 	// Between meetings the size only steers placement. That of a meeting takes seats, so it comes from the owner.
 	traits, _ := t.pendingBatch.Traits(name)
-	if expected > traits.Expected && (traits.Ended || traits.Version < room.ExpectedSizeVersion) {
+	if expected > traits.Expected && (traits.Ended || traits.Version < version.ExpectedSize) {
 		t.pendingBatch.Expect(name, expected)
 		t.updatePlacer(name)
 	}

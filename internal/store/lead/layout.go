@@ -12,10 +12,9 @@ import (
 // therefore commits the list, and answers only for the names that it gives to this shard.
 
 var (
-	errUnfinishedUpgrade = errors.New("its upgrade is unfinished: run 'lantern upgrade finish' first")
-	errHoldsRooms        = errors.New("it is not empty: end its meetings, delete those in 'lantern rooms saved', and wait for the logs of ended meetings to go, which takes up to a day after a removal")
-	errNotSealed         = errors.New("only 'lantern shards set' gives it another place in the list")
-	errOtherChange       = errors.New("another command has begun or undone a change of the list meanwhile")
+	errHoldsRooms  = errors.New("it is not empty: end its meetings, delete those in 'lantern rooms saved', and wait for the logs of ended meetings to go, which takes up to a day after a removal")
+	errNotSealed   = errors.New("only 'lantern shards set' gives it another place in the list")
+	errOtherChange = errors.New("another command has begun or undone a change of the list meanwhile")
 )
 
 // offerLasts covers many heartbeats, at each of which a server offers its list again.
@@ -48,8 +47,6 @@ func (t *Term) seal(m *clusterpb.SealShard) error {
 		if h.Seal <= m.GetSeal() {
 			h.Seal = 0
 		}
-	case !h.Upgraded():
-		return errUnfinishedUpgrade
 	case !t.empty():
 		return errHoldsRooms
 	case m.GetSeal() == 0:

@@ -114,7 +114,7 @@ func (h *Hub) Ask(asker Party, room string, claim *logpb.Claim) Conn {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	s := &stream{post: asker.Post, handle: asker.Receive, gone: asker.Gone}
-	h.to(claim.Previous).ask(s, &clusterpb.HandoffRequest{Room: room, Claim: claim, Shared: true})
+	h.to(claim.Previous).ask(s, &clusterpb.HandoffRequest{Room: room, Claim: claim})
 	return s
 }
 

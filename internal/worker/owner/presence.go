@@ -129,7 +129,7 @@ func (a *attendance) inheritAbsences() {
 
 // absenceToLog returns the seconds that count against somebody's ResumeWindow, in whole steps.
 func (a *attendance) absenceToLog(p *person, window time.Duration) uint32 {
-	if len(p.sessions) > 0 || window != ResumeWindow || !a.state.LogsAbsences() {
+	if len(p.sessions) > 0 || window != ResumeWindow {
 		return 0
 	}
 	return uint32((a.awake - p.absentSince).Truncate(absenceStep) / time.Second)

@@ -75,7 +75,7 @@ func (o *ownership) tellFailedOwners() {
 			continue
 		}
 		claim := &logpb.Claim{Epoch: o.epoch, Cause: logpb.Claim_CAUSE_FAILED, Owner: o.claim.Owner, TimeUs: o.claim.TimeUs, Previous: p.Worker, PreviousEpoch: p.Epoch}
-		request := &clusterpb.HandoffRequest{Room: o.name, Notice: claim, Shared: true}
+		request := &clusterpb.HandoffRequest{Room: o.name, Notice: claim}
 		if o.serving || p.Overruled {
 			request.Claim, request.Notice = claim, nil
 		}

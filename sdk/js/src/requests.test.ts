@@ -60,13 +60,3 @@ test("a change that cannot be sent is refused, and harms no other", async () => 
   await expect(malformed.decided).rejects.toMatchObject({ code: "invalid" });
   expect(sent).toEqual(["1@1"]);
 });
-
-test("an older gateway can read no part of a change with a new field", () => {
-  const fields: boolean[][] = [];
-  const requests = new Requests(({ change, newChange }) => fields.push([!!change, !!newChange]));
-  requests.attached(1);
-  requests.add({ case: "policy", value: { locked: true } });
-  requests.add({ case: "policy", value: { locked: true, messageWebhooks: true } });
-  requests.add({ case: "grants", value: { hidden: false, publish: true } });
-  expect(fields.join(" ")).toBe("true,false false,true false,true");
-});

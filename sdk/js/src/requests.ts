@@ -33,12 +33,6 @@ function objection(change: Change): LanternError | undefined {
   }
 }
 
-/** Tells whether a gateway of the last release would pass on only a part of a change. */
-function hasNewField({ case: kind, value }: Change): boolean {
-  if (kind === "grants") return value.hidden !== undefined;
-  return kind === "policy" && !!(value.messageWebhooks || value.arrivalTimeout);
-}
-
 /** Requests keeps a participant's undecided changes, by the rules in docs/protocol.md. */
 export class Requests {
   readonly #entries = new Map<bigint, Entry>();
@@ -106,8 +100,7 @@ export class Requests {
 
   #transmit(counter: bigint, entry: Entry): void {
     if (this.#attachment === undefined) return;
-    const field = hasNewField(entry.change) ? "newChange" : "change";
     const retry = entry.sends++ > 0;
-    this.send({ counter, attachment: this.#attachment, retry, [field]: { kind: entry.change } });
+    this.send({ counter, attachment: this.#attachment, retry, change: { kind: entry.change } });
   }
 }

@@ -8,7 +8,7 @@ import { Link } from "./link.js";
 import { Participant, sleep, smallCamera } from "./participant.js";
 import { useRig } from "./rig.js";
 
-const release = "9f26f971";
+const release = "b198e301";
 const sdk = join(import.meta.dirname, "..");
 const shallow = spawnSync("git", ["cat-file", "-e", `${release}^{commit}`]).status !== 0;
 

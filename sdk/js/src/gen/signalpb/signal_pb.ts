@@ -785,8 +785,7 @@ export type Request = Message<"lantern.signal.Request"> & {
   change?: Change | undefined;
 
   /**
-   * In place of change, if that has a field which the last release does not know. Its
-   * gateways then drop all of the change and not a part, and the room rejects the request.
+   * Another name for change, which clients of version 5 use for some changes.
    *
    * @generated from field: lantern.signal.Change new_change = 240;
    */
@@ -795,7 +794,7 @@ export type Request = Message<"lantern.signal.Request"> & {
   /**
    * The counter of the first of some consecutive requests that must not overtake each other, or 0.
    * Each is refused unless the one before it is in the log, and none is logged with a rejection
-   * that would pass. Servers of the last release ignore this.
+   * that would pass.
    *
    * @generated from field: uint64 chain = 241;
    */
