@@ -1483,13 +1483,31 @@ components:
     signal.AppMessage:
       description: AppMessage carries an application's own bytes, in order with the changes.
       properties:
+        also_to:
+          description: 'The worker sets it: the other recipients of such a request.'
+          items:
+            format: int64
+            type: integer
+          type: array
         data:
           contentEncoding: base64
           type: string
-        to:
-          description: The one recipient of a private message, or 0 for the whole room.
+        sequence:
+          description: The next two are taken only from a gateway's call. This is the number that a LiveKit client has given its packet.
           format: int64
           type: integer
+        speaks_for:
+          description: The identity under which an agent sends it, as it does somebody's transcript.
+          type: string
+        to:
+          description: The recipient of a private message, or 0 for the whole room.
+          format: int64
+          type: integer
+        to_identities:
+          description: 'In a request, in place of to: the recipients, of whom those who are not in the room are passed over. It needs room version 6.'
+          items:
+            type: string
+          type: array
         topic:
           type: string
       type: object

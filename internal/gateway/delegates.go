@@ -74,3 +74,5 @@ func (g *gateway) hold(r *http.Request) (closed func()) {
 	g.connections.prove(conn)
 	return func() { g.connections.forget(conn) }
 }
+
+func (g *gateway) version(room string) uint32 { return g.store.Version(g.store.For(room)) }

@@ -44,4 +44,11 @@ const (
 	Tallies = 5
 	// Timeline adds the timeline, in a room's state and with its saved settings.
 	Timeline = 5
+
+	// FreshSSRCs has every owner give a slot a fresh SSRC when a LiveKit client's gateway asks.
+	FreshSSRCs = 6
+	// MovingCalls lets a LiveKit client's call move between gateways.
+	MovingCalls = 6
+	// Recipients lets a message have several.
+	Recipients = 6
 )

@@ -706,6 +706,8 @@ type Dtls struct {
 	//
 	//	*Dtls_Datagram
 	//	*Dtls_Keys
+	//	*Dtls_Handover
+	//	*Dtls_Recall
 	Kind          isDtls_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -766,6 +768,24 @@ func (x *Dtls) GetKeys() []byte {
 	return nil
 }
 
+func (x *Dtls) GetHandover() []byte {
+	if x != nil {
+		if x, ok := x.Kind.(*Dtls_Handover); ok {
+			return x.Handover
+		}
+	}
+	return nil
+}
+
+func (x *Dtls) GetRecall() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Dtls_Recall); ok {
+			return x.Recall
+		}
+	}
+	return false
+}
+
 type isDtls_Kind interface {
 	isDtls_Kind()
 }
@@ -780,9 +800,23 @@ type Dtls_Keys struct {
 	Keys []byte `protobuf:"bytes,2,opt,name=keys,proto3,oneof"`
 }
 
+type Dtls_Handover struct {
+	// For the participant's other sessions, as her call moves between gateways. From version 6, as is the next.
+	Handover []byte `protobuf:"bytes,600,opt,name=handover,proto3,oneof"`
+}
+
+type Dtls_Recall struct {
+	// Asks for a Recalled.
+	Recall bool `protobuf:"varint,601,opt,name=recall,proto3,oneof"`
+}
+
 func (*Dtls_Datagram) isDtls_Kind() {}
 
 func (*Dtls_Keys) isDtls_Kind() {}
+
+func (*Dtls_Handover) isDtls_Kind() {}
+
+func (*Dtls_Recall) isDtls_Kind() {}
 
 // Evictions stop a failed worker's rooms, when their new owner cannot reach it.
 type Evictions struct {
@@ -2107,10 +2141,12 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"assignment\x18\x01 \x01(\v2\x19.lantern.admin.AssignmentR\n" +
 	"assignment\x12\x1d\n" +
 	"\n" +
-	"sealed_url\x18\x02 \x01(\fR\tsealedUrl\"B\n" +
+	"sealed_url\x18\x02 \x01(\fR\tsealedUrl\"|\n" +
 	"\x04Dtls\x12\x1c\n" +
 	"\bdatagram\x18\x01 \x01(\fH\x00R\bdatagram\x12\x14\n" +
-	"\x04keys\x18\x02 \x01(\fH\x00R\x04keysB\x06\n" +
+	"\x04keys\x18\x02 \x01(\fH\x00R\x04keys\x12\x1d\n" +
+	"\bhandover\x18\xd8\x04 \x01(\fH\x00R\bhandover\x12\x19\n" +
+	"\x06recall\x18\xd9\x04 \x01(\bH\x00R\x06recallB\x06\n" +
 	"\x04kind\"m\n" +
 	"\tEvictions\x12#\n" +
 	"\x02of\x18\x01 \x01(\v2\x13.lantern.log.WorkerR\x02of\x12;\n" +
@@ -2369,6 +2405,8 @@ func file_clusterpb_worker_proto_init() {
 	file_clusterpb_worker_proto_msgTypes[4].OneofWrappers = []any{
 		(*Dtls_Datagram)(nil),
 		(*Dtls_Keys)(nil),
+		(*Dtls_Handover)(nil),
+		(*Dtls_Recall)(nil),
 	}
 	file_clusterpb_worker_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}

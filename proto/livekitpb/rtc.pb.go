@@ -2050,6 +2050,7 @@ type Sync struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Subscribe     *Subscribe             `protobuf:"bytes,2,opt,name=subscribe,proto3" json:"subscribe,omitempty"`
 	DisabledSids  []string               `protobuf:"bytes,6,rep,name=disabled_sids,json=disabledSids,proto3" json:"disabled_sids,omitempty"`
+	Received      []*Sync_Received       `protobuf:"bytes,7,rep,name=received,proto3" json:"received,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2094,6 +2095,13 @@ func (x *Sync) GetSubscribe() *Subscribe {
 func (x *Sync) GetDisabledSids() []string {
 	if x != nil {
 		return x.DisabledSids
+	}
+	return nil
+}
+
+func (x *Sync) GetReceived() []*Sync_Received {
+	if x != nil {
+		return x.Received
 	}
 	return nil
 }
@@ -3041,6 +3049,51 @@ func (x *Subscribe_Group) GetSids() []string {
 	return nil
 }
 
+// Received is the number of the last reliable packet from a sender who has sent any in the last 30 s.
+type Sync_Received struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sequence      uint32                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sync_Received) Reset() {
+	*x = Sync_Received{}
+	mi := &file_livekitpb_rtc_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sync_Received) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sync_Received) ProtoMessage() {}
+
+func (x *Sync_Received) ProtoReflect() protoreflect.Message {
+	mi := &file_livekitpb_rtc_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sync_Received.ProtoReflect.Descriptor instead.
+func (*Sync_Received) Descriptor() ([]byte, []int) {
+	return file_livekitpb_rtc_proto_rawDescGZIP(), []int{18, 0}
+}
+
+func (x *Sync_Received) GetSequence() uint32 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
 type Speakers_Speaker struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	ParticipantSid string                 `protobuf:"bytes,1,opt,name=participant_sid,json=participantSid,proto3" json:"participant_sid,omitempty"`
@@ -3052,7 +3105,7 @@ type Speakers_Speaker struct {
 
 func (x *Speakers_Speaker) Reset() {
 	*x = Speakers_Speaker{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[39]
+	mi := &file_livekitpb_rtc_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3064,7 +3117,7 @@ func (x *Speakers_Speaker) String() string {
 func (*Speakers_Speaker) ProtoMessage() {}
 
 func (x *Speakers_Speaker) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[39]
+	mi := &file_livekitpb_rtc_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3113,7 +3166,7 @@ type Qualities_Quality struct {
 
 func (x *Qualities_Quality) Reset() {
 	*x = Qualities_Quality{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[40]
+	mi := &file_livekitpb_rtc_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3125,7 +3178,7 @@ func (x *Qualities_Quality) String() string {
 func (*Qualities_Quality) ProtoMessage() {}
 
 func (x *Qualities_Quality) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[40]
+	mi := &file_livekitpb_rtc_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3173,7 +3226,7 @@ type Pauses_Pause struct {
 
 func (x *Pauses_Pause) Reset() {
 	*x = Pauses_Pause{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[41]
+	mi := &file_livekitpb_rtc_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3185,7 +3238,7 @@ func (x *Pauses_Pause) String() string {
 func (*Pauses_Pause) ProtoMessage() {}
 
 func (x *Pauses_Pause) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[41]
+	mi := &file_livekitpb_rtc_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3232,7 +3285,7 @@ type Demand_Layer struct {
 
 func (x *Demand_Layer) Reset() {
 	*x = Demand_Layer{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[42]
+	mi := &file_livekitpb_rtc_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3244,7 +3297,7 @@ func (x *Demand_Layer) String() string {
 func (*Demand_Layer) ProtoMessage() {}
 
 func (x *Demand_Layer) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[42]
+	mi := &file_livekitpb_rtc_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3284,7 +3337,7 @@ type Demand_OfCodec struct {
 
 func (x *Demand_OfCodec) Reset() {
 	*x = Demand_OfCodec{}
-	mi := &file_livekitpb_rtc_proto_msgTypes[43]
+	mi := &file_livekitpb_rtc_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3296,7 +3349,7 @@ func (x *Demand_OfCodec) String() string {
 func (*Demand_OfCodec) ProtoMessage() {}
 
 func (x *Demand_OfCodec) ProtoReflect() protoreflect.Message {
-	mi := &file_livekitpb_rtc_proto_msgTypes[43]
+	mi := &file_livekitpb_rtc_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3495,10 +3548,13 @@ const file_livekitpb_rtc_proto_rawDesc = "" +
 	"\x05width\x18\x05 \x01(\rR\x05width\x12\x16\n" +
 	"\x06height\x18\x06 \x01(\rR\x06height\"(\n" +
 	"\bAudience\x12\x1c\n" +
-	"\teverybody\x18\x01 \x01(\bR\teverybody\"e\n" +
+	"\teverybody\x18\x01 \x01(\bR\teverybody\"\xc9\x01\n" +
 	"\x04Sync\x128\n" +
 	"\tsubscribe\x18\x02 \x01(\v2\x1a.lantern.livekit.SubscribeR\tsubscribe\x12#\n" +
-	"\rdisabled_sids\x18\x06 \x03(\tR\fdisabledSids\"\x95\x01\n" +
+	"\rdisabled_sids\x18\x06 \x03(\tR\fdisabledSids\x12:\n" +
+	"\breceived\x18\a \x03(\v2\x1e.lantern.livekit.Sync.ReceivedR\breceived\x1a&\n" +
+	"\bReceived\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\rR\bsequence\"\x95\x01\n" +
 	"\bSimulate\x12!\n" +
 	"\fnode_failure\x18\x02 \x01(\bR\vnodeFailure\x12\x1c\n" +
 	"\tmigration\x18\x03 \x01(\bR\tmigration\x12!\n" +
@@ -3603,7 +3659,7 @@ func file_livekitpb_rtc_proto_rawDescGZIP() []byte {
 }
 
 var file_livekitpb_rtc_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_livekitpb_rtc_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_livekitpb_rtc_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_livekitpb_rtc_proto_goTypes = []any{
 	(SubscribeFailed_Why)(0),  // 0: lantern.livekit.SubscribeFailed.Why
 	(Leave_Next)(0),           // 1: lantern.livekit.Leave.Next
@@ -3647,21 +3703,22 @@ var file_livekitpb_rtc_proto_goTypes = []any{
 	nil,                       // 39: lantern.livekit.Description.TrackSidsByMidEntry
 	(*AddTrack_Encoding)(nil), // 40: lantern.livekit.AddTrack.Encoding
 	(*Subscribe_Group)(nil),   // 41: lantern.livekit.Subscribe.Group
-	nil,                       // 42: lantern.livekit.UpdateSelf.AttributesEntry
-	(*Speakers_Speaker)(nil),  // 43: lantern.livekit.Speakers.Speaker
-	(*Qualities_Quality)(nil), // 44: lantern.livekit.Qualities.Quality
-	(*Pauses_Pause)(nil),      // 45: lantern.livekit.Pauses.Pause
-	(*Demand_Layer)(nil),      // 46: lantern.livekit.Demand.Layer
-	(*Demand_OfCodec)(nil),    // 47: lantern.livekit.Demand.OfCodec
-	(*Room)(nil),              // 48: lantern.livekit.Room
-	(*ParticipantInfo)(nil),   // 49: lantern.livekit.ParticipantInfo
-	(*Codec)(nil),             // 50: lantern.livekit.Codec
-	(TrackType)(0),            // 51: lantern.livekit.TrackType
-	(TrackSource)(0),          // 52: lantern.livekit.TrackSource
-	(*VideoLayer)(nil),        // 53: lantern.livekit.VideoLayer
-	(*TrackInfo)(nil),         // 54: lantern.livekit.TrackInfo
-	(VideoQuality)(0),         // 55: lantern.livekit.VideoQuality
-	(DisconnectReason)(0),     // 56: lantern.livekit.DisconnectReason
+	(*Sync_Received)(nil),     // 42: lantern.livekit.Sync.Received
+	nil,                       // 43: lantern.livekit.UpdateSelf.AttributesEntry
+	(*Speakers_Speaker)(nil),  // 44: lantern.livekit.Speakers.Speaker
+	(*Qualities_Quality)(nil), // 45: lantern.livekit.Qualities.Quality
+	(*Pauses_Pause)(nil),      // 46: lantern.livekit.Pauses.Pause
+	(*Demand_Layer)(nil),      // 47: lantern.livekit.Demand.Layer
+	(*Demand_OfCodec)(nil),    // 48: lantern.livekit.Demand.OfCodec
+	(*Room)(nil),              // 49: lantern.livekit.Room
+	(*ParticipantInfo)(nil),   // 50: lantern.livekit.ParticipantInfo
+	(*Codec)(nil),             // 51: lantern.livekit.Codec
+	(TrackType)(0),            // 52: lantern.livekit.TrackType
+	(TrackSource)(0),          // 53: lantern.livekit.TrackSource
+	(*VideoLayer)(nil),        // 54: lantern.livekit.VideoLayer
+	(*TrackInfo)(nil),         // 55: lantern.livekit.TrackInfo
+	(VideoQuality)(0),         // 56: lantern.livekit.VideoQuality
+	(DisconnectReason)(0),     // 57: lantern.livekit.DisconnectReason
 }
 var file_livekitpb_rtc_proto_depIdxs = []int32{
 	36, // 0: lantern.livekit.Hello.client:type_name -> lantern.livekit.Hello.Client
@@ -3703,45 +3760,46 @@ var file_livekitpb_rtc_proto_depIdxs = []int32{
 	27, // 36: lantern.livekit.ToClient.outcome:type_name -> lantern.livekit.Outcome
 	16, // 37: lantern.livekit.ToClient.track_watched:type_name -> lantern.livekit.TrackRef
 	13, // 38: lantern.livekit.ToClient.sections_wanted:type_name -> lantern.livekit.SectionsWanted
-	48, // 39: lantern.livekit.Joined.room:type_name -> lantern.livekit.Room
-	49, // 40: lantern.livekit.Joined.self:type_name -> lantern.livekit.ParticipantInfo
-	49, // 41: lantern.livekit.Joined.others:type_name -> lantern.livekit.ParticipantInfo
+	49, // 39: lantern.livekit.Joined.room:type_name -> lantern.livekit.Room
+	50, // 40: lantern.livekit.Joined.self:type_name -> lantern.livekit.ParticipantInfo
+	50, // 41: lantern.livekit.Joined.others:type_name -> lantern.livekit.ParticipantInfo
 	11, // 42: lantern.livekit.Joined.ice_servers:type_name -> lantern.livekit.IceServer
 	10, // 43: lantern.livekit.Joined.server:type_name -> lantern.livekit.Server
-	50, // 44: lantern.livekit.Joined.publish_codecs:type_name -> lantern.livekit.Codec
+	51, // 44: lantern.livekit.Joined.publish_codecs:type_name -> lantern.livekit.Codec
 	11, // 45: lantern.livekit.Resumed.ice_servers:type_name -> lantern.livekit.IceServer
 	10, // 46: lantern.livekit.Resumed.server:type_name -> lantern.livekit.Server
 	39, // 47: lantern.livekit.Description.track_sids_by_mid:type_name -> lantern.livekit.Description.TrackSidsByMidEntry
-	51, // 48: lantern.livekit.AddTrack.type:type_name -> lantern.livekit.TrackType
-	52, // 49: lantern.livekit.AddTrack.source:type_name -> lantern.livekit.TrackSource
-	53, // 50: lantern.livekit.AddTrack.layers:type_name -> lantern.livekit.VideoLayer
+	52, // 48: lantern.livekit.AddTrack.type:type_name -> lantern.livekit.TrackType
+	53, // 49: lantern.livekit.AddTrack.source:type_name -> lantern.livekit.TrackSource
+	54, // 50: lantern.livekit.AddTrack.layers:type_name -> lantern.livekit.VideoLayer
 	40, // 51: lantern.livekit.AddTrack.encodings:type_name -> lantern.livekit.AddTrack.Encoding
-	54, // 52: lantern.livekit.TrackAdded.track:type_name -> lantern.livekit.TrackInfo
+	55, // 52: lantern.livekit.TrackAdded.track:type_name -> lantern.livekit.TrackInfo
 	41, // 53: lantern.livekit.Subscribe.groups:type_name -> lantern.livekit.Subscribe.Group
 	0,  // 54: lantern.livekit.SubscribeFailed.why:type_name -> lantern.livekit.SubscribeFailed.Why
-	55, // 55: lantern.livekit.TrackSettings.quality:type_name -> lantern.livekit.VideoQuality
+	56, // 55: lantern.livekit.TrackSettings.quality:type_name -> lantern.livekit.VideoQuality
 	18, // 56: lantern.livekit.Sync.subscribe:type_name -> lantern.livekit.Subscribe
-	56, // 57: lantern.livekit.Leave.reason:type_name -> lantern.livekit.DisconnectReason
-	1,  // 58: lantern.livekit.Leave.next:type_name -> lantern.livekit.Leave.Next
-	42, // 59: lantern.livekit.UpdateSelf.attributes:type_name -> lantern.livekit.UpdateSelf.AttributesEntry
-	2,  // 60: lantern.livekit.Outcome.code:type_name -> lantern.livekit.Outcome.Code
-	14, // 61: lantern.livekit.Outcome.add_track:type_name -> lantern.livekit.AddTrack
-	49, // 62: lantern.livekit.Participants.changed:type_name -> lantern.livekit.ParticipantInfo
-	48, // 63: lantern.livekit.RoomChanged.room:type_name -> lantern.livekit.Room
-	43, // 64: lantern.livekit.Speakers.changed:type_name -> lantern.livekit.Speakers.Speaker
-	44, // 65: lantern.livekit.Qualities.changed:type_name -> lantern.livekit.Qualities.Quality
-	45, // 66: lantern.livekit.Pauses.changed:type_name -> lantern.livekit.Pauses.Pause
-	46, // 67: lantern.livekit.Demand.layers:type_name -> lantern.livekit.Demand.Layer
-	47, // 68: lantern.livekit.Demand.codecs:type_name -> lantern.livekit.Demand.OfCodec
-	53, // 69: lantern.livekit.AddTrack.Encoding.layers:type_name -> lantern.livekit.VideoLayer
-	3,  // 70: lantern.livekit.Qualities.Quality.level:type_name -> lantern.livekit.Qualities.Level
-	55, // 71: lantern.livekit.Demand.Layer.quality:type_name -> lantern.livekit.VideoQuality
-	46, // 72: lantern.livekit.Demand.OfCodec.layers:type_name -> lantern.livekit.Demand.Layer
-	73, // [73:73] is the sub-list for method output_type
-	73, // [73:73] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	42, // 57: lantern.livekit.Sync.received:type_name -> lantern.livekit.Sync.Received
+	57, // 58: lantern.livekit.Leave.reason:type_name -> lantern.livekit.DisconnectReason
+	1,  // 59: lantern.livekit.Leave.next:type_name -> lantern.livekit.Leave.Next
+	43, // 60: lantern.livekit.UpdateSelf.attributes:type_name -> lantern.livekit.UpdateSelf.AttributesEntry
+	2,  // 61: lantern.livekit.Outcome.code:type_name -> lantern.livekit.Outcome.Code
+	14, // 62: lantern.livekit.Outcome.add_track:type_name -> lantern.livekit.AddTrack
+	50, // 63: lantern.livekit.Participants.changed:type_name -> lantern.livekit.ParticipantInfo
+	49, // 64: lantern.livekit.RoomChanged.room:type_name -> lantern.livekit.Room
+	44, // 65: lantern.livekit.Speakers.changed:type_name -> lantern.livekit.Speakers.Speaker
+	45, // 66: lantern.livekit.Qualities.changed:type_name -> lantern.livekit.Qualities.Quality
+	46, // 67: lantern.livekit.Pauses.changed:type_name -> lantern.livekit.Pauses.Pause
+	47, // 68: lantern.livekit.Demand.layers:type_name -> lantern.livekit.Demand.Layer
+	48, // 69: lantern.livekit.Demand.codecs:type_name -> lantern.livekit.Demand.OfCodec
+	54, // 70: lantern.livekit.AddTrack.Encoding.layers:type_name -> lantern.livekit.VideoLayer
+	3,  // 71: lantern.livekit.Qualities.Quality.level:type_name -> lantern.livekit.Qualities.Level
+	56, // 72: lantern.livekit.Demand.Layer.quality:type_name -> lantern.livekit.VideoQuality
+	47, // 73: lantern.livekit.Demand.OfCodec.layers:type_name -> lantern.livekit.Demand.Layer
+	74, // [74:74] is the sub-list for method output_type
+	74, // [74:74] is the sub-list for method input_type
+	74, // [74:74] is the sub-list for extension type_name
+	74, // [74:74] is the sub-list for extension extendee
+	0,  // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_livekitpb_rtc_proto_init() }
@@ -3801,7 +3859,7 @@ func file_livekitpb_rtc_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_livekitpb_rtc_proto_rawDesc), len(file_livekitpb_rtc_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   44,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3434,8 +3434,16 @@ type AppMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Topic string                 `protobuf:"bytes,1,opt,name=topic,proto3" json:"topic,omitempty"`
 	Data  []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
-	// The one recipient of a private message, or 0 for the whole room.
-	To            uint32 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
+	// The recipient of a private message, or 0 for the whole room.
+	To uint32 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
+	// In a request, in place of to: the recipients, of whom those who are not in the room are passed over. It needs room version 6.
+	ToIdentities []string `protobuf:"bytes,600,rep,name=to_identities,json=toIdentities,proto3" json:"to_identities,omitempty"`
+	// The worker sets it: the other recipients of such a request.
+	AlsoTo []uint32 `protobuf:"varint,601,rep,packed,name=also_to,json=alsoTo,proto3" json:"also_to,omitempty"`
+	// The next two are taken only from a gateway's call. This is the number that a LiveKit client has given its packet.
+	Sequence uint32 `protobuf:"varint,602,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The identity under which an agent sends it, as it does somebody's transcript.
+	SpeaksFor     string `protobuf:"bytes,603,opt,name=speaks_for,json=speaksFor,proto3" json:"speaks_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3489,6 +3497,34 @@ func (x *AppMessage) GetTo() uint32 {
 		return x.To
 	}
 	return 0
+}
+
+func (x *AppMessage) GetToIdentities() []string {
+	if x != nil {
+		return x.ToIdentities
+	}
+	return nil
+}
+
+func (x *AppMessage) GetAlsoTo() []uint32 {
+	if x != nil {
+		return x.AlsoTo
+	}
+	return nil
+}
+
+func (x *AppMessage) GetSequence() uint32 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *AppMessage) GetSpeaksFor() string {
+	if x != nil {
+		return x.SpeaksFor
+	}
+	return ""
 }
 
 type End struct {
@@ -4136,12 +4172,17 @@ const file_signalpb_room_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\" \n" +
 	"\bMetadata\x12\x14\n" +
-	"\x05value\x18\x01 \x01(\tR\x05value\"F\n" +
+	"\x05value\x18\x01 \x01(\tR\x05value\"\xc3\x01\n" +
 	"\n" +
 	"AppMessage\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\tR\x05topic\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\rR\x02to\"\x9b\x01\n" +
+	"\x02to\x18\x03 \x01(\rR\x02to\x12$\n" +
+	"\rto_identities\x18\xd8\x04 \x03(\tR\ftoIdentities\x12\x18\n" +
+	"\aalso_to\x18\xd9\x04 \x03(\rR\x06alsoTo\x12\x1b\n" +
+	"\bsequence\x18\xda\x04 \x01(\rR\bsequence\x12\x1e\n" +
+	"\n" +
+	"speaks_for\x18\xdb\x04 \x01(\tR\tspeaksFor\"\x9b\x01\n" +
 	"\x03End\x122\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1a.lantern.signal.End.ReasonR\x06reason\"`\n" +
 	"\x06Reason\x12\x16\n" +

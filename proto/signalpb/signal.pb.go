@@ -73,7 +73,7 @@ func (x Waiting_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Waiting_Reason.Descriptor instead.
 func (Waiting_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{20, 0}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{21, 0}
 }
 
 type Quality_Level int32
@@ -129,7 +129,7 @@ func (x Quality_Level) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Quality_Level.Descriptor instead.
 func (Quality_Level) EnumDescriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{26, 0}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{27, 0}
 }
 
 // The first message on a connection is a Join, a Resume or a withdrawal.
@@ -377,6 +377,8 @@ type ServerMessage struct {
 	//	*ServerMessage_Guests
 	//	*ServerMessage_Summary
 	//	*ServerMessage_Dtls
+	//	*ServerMessage_Handover
+	//	*ServerMessage_Recalled
 	//	*ServerMessage_Closed
 	Kind isServerMessage_Kind `protobuf_oneof:"kind"`
 	// With closed: the participant has been moved, and is to join with this. Opaque.
@@ -573,6 +575,24 @@ func (x *ServerMessage) GetDtls() []byte {
 	return nil
 }
 
+func (x *ServerMessage) GetHandover() []byte {
+	if x != nil {
+		if x, ok := x.Kind.(*ServerMessage_Handover); ok {
+			return x.Handover
+		}
+	}
+	return nil
+}
+
+func (x *ServerMessage) GetRecalled() *Recalled {
+	if x != nil {
+		if x, ok := x.Kind.(*ServerMessage_Recalled); ok {
+			return x.Recalled
+		}
+	}
+	return nil
+}
+
 func (x *ServerMessage) GetClosed() *Error {
 	if x != nil {
 		if x, ok := x.Kind.(*ServerMessage_Closed); ok {
@@ -659,6 +679,15 @@ type ServerMessage_Dtls struct {
 	Dtls []byte `protobuf:"bytes,170,opt,name=dtls,proto3,oneof"`
 }
 
+type ServerMessage_Handover struct {
+	// For the gateway of such a client too: what another of its gateways says, and the answer to Dtls.recall.
+	Handover []byte `protobuf:"bytes,600,opt,name=handover,proto3,oneof"`
+}
+
+type ServerMessage_Recalled struct {
+	Recalled *Recalled `protobuf:"bytes,601,opt,name=recalled,proto3,oneof"`
+}
+
 type ServerMessage_Closed struct {
 	// The last message on a connection.
 	Closed *Error `protobuf:"bytes,9,opt,name=closed,proto3,oneof"`
@@ -695,6 +724,10 @@ func (*ServerMessage_Guests) isServerMessage_Kind() {}
 func (*ServerMessage_Summary) isServerMessage_Kind() {}
 
 func (*ServerMessage_Dtls) isServerMessage_Kind() {}
+
+func (*ServerMessage_Handover) isServerMessage_Kind() {}
+
+func (*ServerMessage_Recalled) isServerMessage_Kind() {}
 
 func (*ServerMessage_Closed) isServerMessage_Kind() {}
 
@@ -1458,8 +1491,10 @@ func (x *IceServer) GetCredential() string {
 }
 
 type Confirm struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ssrcs         []uint32               `protobuf:"varint,1,rep,packed,name=ssrcs,proto3" json:"ssrcs,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Ssrcs []uint32               `protobuf:"varint,1,rep,packed,name=ssrcs,proto3" json:"ssrcs,omitempty"`
+	// Each slot that has one of these SSRCs stops, and is given a fresh one. Servers of the last release ignore it.
+	Spent         []uint32 `protobuf:"varint,600,rep,packed,name=spent,proto3" json:"spent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1501,6 +1536,100 @@ func (x *Confirm) GetSsrcs() []uint32 {
 	return nil
 }
 
+func (x *Confirm) GetSpent() []uint32 {
+	if x != nil {
+		return x.Spent
+	}
+	return nil
+}
+
+// Recalled is what a room has of a stay at its roster's position.
+type Recalled struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Roster        *Roster                `protobuf:"bytes,1,opt,name=roster,proto3" json:"roster,omitempty"`
+	Self          *Participant           `protobuf:"bytes,2,opt,name=self,proto3" json:"self,omitempty"`
+	Transport     *Transport             `protobuf:"bytes,3,opt,name=transport,proto3" json:"transport,omitempty"`
+	Subscriptions []*Subscription        `protobuf:"bytes,4,rep,name=subscriptions,proto3" json:"subscriptions,omitempty"`
+	// No request that the log has decided has a higher counter.
+	Counter uint64 `protobuf:"varint,5,opt,name=counter,proto3" json:"counter,omitempty"`
+	// How many sessions the participant has, with the one that has asked.
+	Sessions      uint32 `protobuf:"varint,6,opt,name=sessions,proto3" json:"sessions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recalled) Reset() {
+	*x = Recalled{}
+	mi := &file_signalpb_signal_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recalled) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recalled) ProtoMessage() {}
+
+func (x *Recalled) ProtoReflect() protoreflect.Message {
+	mi := &file_signalpb_signal_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recalled.ProtoReflect.Descriptor instead.
+func (*Recalled) Descriptor() ([]byte, []int) {
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Recalled) GetRoster() *Roster {
+	if x != nil {
+		return x.Roster
+	}
+	return nil
+}
+
+func (x *Recalled) GetSelf() *Participant {
+	if x != nil {
+		return x.Self
+	}
+	return nil
+}
+
+func (x *Recalled) GetTransport() *Transport {
+	if x != nil {
+		return x.Transport
+	}
+	return nil
+}
+
+func (x *Recalled) GetSubscriptions() []*Subscription {
+	if x != nil {
+		return x.Subscriptions
+	}
+	return nil
+}
+
+func (x *Recalled) GetCounter() uint64 {
+	if x != nil {
+		return x.Counter
+	}
+	return 0
+}
+
+func (x *Recalled) GetSessions() uint32 {
+	if x != nil {
+		return x.Sessions
+	}
+	return 0
+}
+
 // Request asks for a change. Its answer is the feed event with its counter.
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1523,7 +1652,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_signalpb_signal_proto_msgTypes[9]
+	mi := &file_signalpb_signal_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1535,7 +1664,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[9]
+	mi := &file_signalpb_signal_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1548,7 +1677,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{9}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Request) GetCounter() uint64 {
@@ -1607,7 +1736,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_signalpb_signal_proto_msgTypes[10]
+	mi := &file_signalpb_signal_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1619,7 +1748,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[10]
+	mi := &file_signalpb_signal_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1632,7 +1761,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{10}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Refusal) GetCounter() uint64 {
@@ -1669,7 +1798,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_signalpb_signal_proto_msgTypes[11]
+	mi := &file_signalpb_signal_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1681,7 +1810,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[11]
+	mi := &file_signalpb_signal_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1694,7 +1823,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{11}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Feed) GetFirst() uint64 {
@@ -1729,7 +1858,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_signalpb_signal_proto_msgTypes[12]
+	mi := &file_signalpb_signal_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1741,7 +1870,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[12]
+	mi := &file_signalpb_signal_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1754,7 +1883,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{12}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Ping) GetNonce() uint64 {
@@ -1783,7 +1912,7 @@ type Reach struct {
 
 func (x *Reach) Reset() {
 	*x = Reach{}
-	mi := &file_signalpb_signal_proto_msgTypes[13]
+	mi := &file_signalpb_signal_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1795,7 +1924,7 @@ func (x *Reach) String() string {
 func (*Reach) ProtoMessage() {}
 
 func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[13]
+	mi := &file_signalpb_signal_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1808,7 +1937,7 @@ func (x *Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reach.ProtoReflect.Descriptor instead.
 func (*Reach) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{13}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Reach) GetEpoch() uint64 {
@@ -1849,7 +1978,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_signalpb_signal_proto_msgTypes[14]
+	mi := &file_signalpb_signal_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1861,7 +1990,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[14]
+	mi := &file_signalpb_signal_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1874,7 +2003,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{14}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Report) GetEpoch() uint64 {
@@ -1947,7 +2076,7 @@ type Checks struct {
 
 func (x *Checks) Reset() {
 	*x = Checks{}
-	mi := &file_signalpb_signal_proto_msgTypes[15]
+	mi := &file_signalpb_signal_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1959,7 +2088,7 @@ func (x *Checks) String() string {
 func (*Checks) ProtoMessage() {}
 
 func (x *Checks) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[15]
+	mi := &file_signalpb_signal_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1972,7 +2101,7 @@ func (x *Checks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checks.ProtoReflect.Descriptor instead.
 func (*Checks) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{15}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Checks) GetRoundTripMs() uint32 {
@@ -2002,7 +2131,7 @@ type Goodbye struct {
 
 func (x *Goodbye) Reset() {
 	*x = Goodbye{}
-	mi := &file_signalpb_signal_proto_msgTypes[16]
+	mi := &file_signalpb_signal_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2014,7 +2143,7 @@ func (x *Goodbye) String() string {
 func (*Goodbye) ProtoMessage() {}
 
 func (x *Goodbye) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[16]
+	mi := &file_signalpb_signal_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2027,7 +2156,7 @@ func (x *Goodbye) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Goodbye.ProtoReflect.Descriptor instead.
 func (*Goodbye) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{16}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Goodbye) GetCounter() uint64 {
@@ -2053,7 +2182,7 @@ type Talkers struct {
 
 func (x *Talkers) Reset() {
 	*x = Talkers{}
-	mi := &file_signalpb_signal_proto_msgTypes[17]
+	mi := &file_signalpb_signal_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2065,7 +2194,7 @@ func (x *Talkers) String() string {
 func (*Talkers) ProtoMessage() {}
 
 func (x *Talkers) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[17]
+	mi := &file_signalpb_signal_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2078,7 +2207,7 @@ func (x *Talkers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Talkers.ProtoReflect.Descriptor instead.
 func (*Talkers) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{17}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Talkers) GetTracks() []uint32 {
@@ -2115,7 +2244,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_signalpb_signal_proto_msgTypes[18]
+	mi := &file_signalpb_signal_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2127,7 +2256,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[18]
+	mi := &file_signalpb_signal_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2140,7 +2269,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{18}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Demand) GetTrack() uint32 {
@@ -2169,7 +2298,7 @@ type Paused struct {
 
 func (x *Paused) Reset() {
 	*x = Paused{}
-	mi := &file_signalpb_signal_proto_msgTypes[19]
+	mi := &file_signalpb_signal_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2181,7 +2310,7 @@ func (x *Paused) String() string {
 func (*Paused) ProtoMessage() {}
 
 func (x *Paused) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[19]
+	mi := &file_signalpb_signal_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2194,7 +2323,7 @@ func (x *Paused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Paused.ProtoReflect.Descriptor instead.
 func (*Paused) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{19}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Paused) GetTracks() []uint32 {
@@ -2219,7 +2348,7 @@ type Waiting struct {
 
 func (x *Waiting) Reset() {
 	*x = Waiting{}
-	mi := &file_signalpb_signal_proto_msgTypes[20]
+	mi := &file_signalpb_signal_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2231,7 +2360,7 @@ func (x *Waiting) String() string {
 func (*Waiting) ProtoMessage() {}
 
 func (x *Waiting) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[20]
+	mi := &file_signalpb_signal_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2244,7 +2373,7 @@ func (x *Waiting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiting.ProtoReflect.Descriptor instead.
 func (*Waiting) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{20}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Waiting) GetReason() Waiting_Reason {
@@ -2279,7 +2408,7 @@ type TryElsewhere struct {
 
 func (x *TryElsewhere) Reset() {
 	*x = TryElsewhere{}
-	mi := &file_signalpb_signal_proto_msgTypes[21]
+	mi := &file_signalpb_signal_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2291,7 +2420,7 @@ func (x *TryElsewhere) String() string {
 func (*TryElsewhere) ProtoMessage() {}
 
 func (x *TryElsewhere) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[21]
+	mi := &file_signalpb_signal_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2304,7 +2433,7 @@ func (x *TryElsewhere) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TryElsewhere.ProtoReflect.Descriptor instead.
 func (*TryElsewhere) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{21}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{22}
 }
 
 // LossyMessage carries an application's bytes that are soon out of date, such as
@@ -2316,14 +2445,16 @@ type LossyMessage struct {
 	// The one recipient, or 0 for everybody else in the room.
 	To uint32 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
 	// The worker sets it.
-	From          uint32 `protobuf:"varint,4,opt,name=from,proto3" json:"from,omitempty"`
+	From uint32 `protobuf:"varint,4,opt,name=from,proto3" json:"from,omitempty"`
+	// With to: more recipients, who are not told of each other. Servers of the last release ignore it.
+	AlsoTo        []uint32 `protobuf:"varint,600,rep,packed,name=also_to,json=alsoTo,proto3" json:"also_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LossyMessage) Reset() {
 	*x = LossyMessage{}
-	mi := &file_signalpb_signal_proto_msgTypes[22]
+	mi := &file_signalpb_signal_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2335,7 +2466,7 @@ func (x *LossyMessage) String() string {
 func (*LossyMessage) ProtoMessage() {}
 
 func (x *LossyMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[22]
+	mi := &file_signalpb_signal_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2348,7 +2479,7 @@ func (x *LossyMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossyMessage.ProtoReflect.Descriptor instead.
 func (*LossyMessage) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{22}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LossyMessage) GetTopic() string {
@@ -2379,6 +2510,13 @@ func (x *LossyMessage) GetFrom() uint32 {
 	return 0
 }
 
+func (x *LossyMessage) GetAlsoTo() []uint32 {
+	if x != nil {
+		return x.AlsoTo
+	}
+	return nil
+}
+
 // WaitingRoom says that a Join waits for a moderator, for any length of time. Each
 // owner repeats it. An Attached follows on admission, and a closed on denial. On
 // a new connection the client sends its Join again, as a retry.
@@ -2392,7 +2530,7 @@ type WaitingRoom struct {
 
 func (x *WaitingRoom) Reset() {
 	*x = WaitingRoom{}
-	mi := &file_signalpb_signal_proto_msgTypes[23]
+	mi := &file_signalpb_signal_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2404,7 +2542,7 @@ func (x *WaitingRoom) String() string {
 func (*WaitingRoom) ProtoMessage() {}
 
 func (x *WaitingRoom) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[23]
+	mi := &file_signalpb_signal_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2417,7 +2555,7 @@ func (x *WaitingRoom) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitingRoom.ProtoReflect.Descriptor instead.
 func (*WaitingRoom) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{23}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WaitingRoom) GetStore() uint64 {
@@ -2438,7 +2576,7 @@ type Guests struct {
 
 func (x *Guests) Reset() {
 	*x = Guests{}
-	mi := &file_signalpb_signal_proto_msgTypes[24]
+	mi := &file_signalpb_signal_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2450,7 +2588,7 @@ func (x *Guests) String() string {
 func (*Guests) ProtoMessage() {}
 
 func (x *Guests) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[24]
+	mi := &file_signalpb_signal_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2463,7 +2601,7 @@ func (x *Guests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guests.ProtoReflect.Descriptor instead.
 func (*Guests) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{24}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Guests) GetGuests() []*Guest {
@@ -2490,7 +2628,7 @@ type Qualities struct {
 
 func (x *Qualities) Reset() {
 	*x = Qualities{}
-	mi := &file_signalpb_signal_proto_msgTypes[25]
+	mi := &file_signalpb_signal_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2502,7 +2640,7 @@ func (x *Qualities) String() string {
 func (*Qualities) ProtoMessage() {}
 
 func (x *Qualities) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[25]
+	mi := &file_signalpb_signal_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2515,7 +2653,7 @@ func (x *Qualities) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Qualities.ProtoReflect.Descriptor instead.
 func (*Qualities) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{25}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Qualities) GetParticipants() []*Quality {
@@ -2556,7 +2694,7 @@ type Quality struct {
 
 func (x *Quality) Reset() {
 	*x = Quality{}
-	mi := &file_signalpb_signal_proto_msgTypes[26]
+	mi := &file_signalpb_signal_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2568,7 +2706,7 @@ func (x *Quality) String() string {
 func (*Quality) ProtoMessage() {}
 
 func (x *Quality) ProtoReflect() protoreflect.Message {
-	mi := &file_signalpb_signal_proto_msgTypes[26]
+	mi := &file_signalpb_signal_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2581,7 +2719,7 @@ func (x *Quality) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quality.ProtoReflect.Descriptor instead.
 func (*Quality) Descriptor() ([]byte, []int) {
-	return file_signalpb_signal_proto_rawDescGZIP(), []int{26}
+	return file_signalpb_signal_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Quality) GetParticipant() uint32 {
@@ -2618,7 +2756,7 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	" \x01(\v2\x14.lantern.signal.JoinH\x00R\n" +
 	"withdrawal\x12\x1a\n" +
 	"\bposition\x18\x0f \x01(\x04R\bpositionB\x06\n" +
-	"\x04kind\"\xac\a\n" +
+	"\x04kind\"\x84\b\n" +
 	"\rServerMessage\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x126\n" +
 	"\battached\x18\x02 \x01(\v2\x18.lantern.signal.AttachedH\x00R\battached\x12-\n" +
@@ -2637,7 +2775,9 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\fwaiting_room\x18\x0f \x01(\v2\x1b.lantern.signal.WaitingRoomH\x00R\vwaitingRoom\x120\n" +
 	"\x06guests\x18\x10 \x01(\v2\x16.lantern.signal.GuestsH\x00R\x06guests\x124\n" +
 	"\asummary\x18\x9a\x03 \x01(\v2\x17.lantern.signal.SummaryH\x00R\asummary\x12\x15\n" +
-	"\x04dtls\x18\xaa\x01 \x01(\fH\x00R\x04dtls\x12/\n" +
+	"\x04dtls\x18\xaa\x01 \x01(\fH\x00R\x04dtls\x12\x1d\n" +
+	"\bhandover\x18\xd8\x04 \x01(\fH\x00R\bhandover\x127\n" +
+	"\brecalled\x18\xd9\x04 \x01(\v2\x18.lantern.signal.RecalledH\x00R\brecalled\x12/\n" +
 	"\x06closed\x18\t \x01(\v2\x15.lantern.signal.ErrorH\x00R\x06closed\x12\x13\n" +
 	"\x04pass\x18\xb4\x01 \x01(\fR\x04passB\x06\n" +
 	"\x04kind\"\xa2\x03\n" +
@@ -2719,9 +2859,17 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\busername\x18\x02 \x01(\tR\busername\x12\x1e\n" +
 	"\n" +
 	"credential\x18\x03 \x01(\tR\n" +
-	"credential\"\x1f\n" +
+	"credential\"6\n" +
 	"\aConfirm\x12\x14\n" +
-	"\x05ssrcs\x18\x01 \x03(\rR\x05ssrcs\"\xd8\x01\n" +
+	"\x05ssrcs\x18\x01 \x03(\rR\x05ssrcs\x12\x15\n" +
+	"\x05spent\x18\xd8\x04 \x03(\rR\x05spent\"\x9e\x02\n" +
+	"\bRecalled\x12.\n" +
+	"\x06roster\x18\x01 \x01(\v2\x16.lantern.signal.RosterR\x06roster\x12/\n" +
+	"\x04self\x18\x02 \x01(\v2\x1b.lantern.signal.ParticipantR\x04self\x127\n" +
+	"\ttransport\x18\x03 \x01(\v2\x19.lantern.signal.TransportR\ttransport\x12B\n" +
+	"\rsubscriptions\x18\x04 \x03(\v2\x1c.lantern.signal.SubscriptionR\rsubscriptions\x12\x18\n" +
+	"\acounter\x18\x05 \x01(\x04R\acounter\x12\x1a\n" +
+	"\bsessions\x18\x06 \x01(\rR\bsessions\"\xd8\x01\n" +
 	"\aRequest\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12\x1e\n" +
 	"\n" +
@@ -2779,12 +2927,13 @@ const file_signalpb_signal_proto_rawDesc = "" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rREASON_OUTAGE\x10\x01\x12\x15\n" +
 	"\x11REASON_QUARANTINE\x10\x02\"\x0e\n" +
-	"\fTryElsewhere\"\\\n" +
+	"\fTryElsewhere\"v\n" +
 	"\fLossyMessage\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\tR\x05topic\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\rR\x02to\x12\x12\n" +
-	"\x04from\x18\x04 \x01(\rR\x04from\"#\n" +
+	"\x04from\x18\x04 \x01(\rR\x04from\x12\x18\n" +
+	"\aalso_to\x18\xd8\x04 \x03(\rR\x06alsoTo\"#\n" +
 	"\vWaitingRoom\x12\x14\n" +
 	"\x05store\x18\x0f \x01(\x06R\x05store\"7\n" +
 	"\x06Guests\x12-\n" +
@@ -2821,7 +2970,7 @@ func file_signalpb_signal_proto_rawDescGZIP() []byte {
 }
 
 var file_signalpb_signal_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_signalpb_signal_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_signalpb_signal_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_signalpb_signal_proto_goTypes = []any{
 	(Waiting_Reason)(0),   // 0: lantern.signal.Waiting.Reason
 	(Quality_Level)(0),    // 1: lantern.signal.Quality.Level
@@ -2834,92 +2983,99 @@ var file_signalpb_signal_proto_goTypes = []any{
 	(*Route)(nil),         // 8: lantern.signal.Route
 	(*IceServer)(nil),     // 9: lantern.signal.IceServer
 	(*Confirm)(nil),       // 10: lantern.signal.Confirm
-	(*Request)(nil),       // 11: lantern.signal.Request
-	(*Refusal)(nil),       // 12: lantern.signal.Refusal
-	(*Feed)(nil),          // 13: lantern.signal.Feed
-	(*Ping)(nil),          // 14: lantern.signal.Ping
-	(*Reach)(nil),         // 15: lantern.signal.Reach
-	(*Report)(nil),        // 16: lantern.signal.Report
-	(*Checks)(nil),        // 17: lantern.signal.Checks
-	(*Goodbye)(nil),       // 18: lantern.signal.Goodbye
-	(*Talkers)(nil),       // 19: lantern.signal.Talkers
-	(*Demand)(nil),        // 20: lantern.signal.Demand
-	(*Paused)(nil),        // 21: lantern.signal.Paused
-	(*Waiting)(nil),       // 22: lantern.signal.Waiting
-	(*TryElsewhere)(nil),  // 23: lantern.signal.TryElsewhere
-	(*LossyMessage)(nil),  // 24: lantern.signal.LossyMessage
-	(*WaitingRoom)(nil),   // 25: lantern.signal.WaitingRoom
-	(*Guests)(nil),        // 26: lantern.signal.Guests
-	(*Qualities)(nil),     // 27: lantern.signal.Qualities
-	(*Quality)(nil),       // 28: lantern.signal.Quality
-	(*Summary)(nil),       // 29: lantern.signal.Summary
-	(*Error)(nil),         // 30: lantern.signal.Error
-	(*Transport)(nil),     // 31: lantern.signal.Transport
-	(*Track)(nil),         // 32: lantern.signal.Track
-	(*Roster)(nil),        // 33: lantern.signal.Roster
-	(*Grants)(nil),        // 34: lantern.signal.Grants
-	(*Event)(nil),         // 35: lantern.signal.Event
-	(Encryption)(0),       // 36: lantern.signal.Encryption
-	(*Participant)(nil),   // 37: lantern.signal.Participant
-	(SlotKind)(0),         // 38: lantern.signal.SlotKind
-	(*Change)(nil),        // 39: lantern.signal.Change
-	(*FreezeReport)(nil),  // 40: lantern.signal.FreezeReport
-	(*Guest)(nil),         // 41: lantern.signal.Guest
+	(*Recalled)(nil),      // 11: lantern.signal.Recalled
+	(*Request)(nil),       // 12: lantern.signal.Request
+	(*Refusal)(nil),       // 13: lantern.signal.Refusal
+	(*Feed)(nil),          // 14: lantern.signal.Feed
+	(*Ping)(nil),          // 15: lantern.signal.Ping
+	(*Reach)(nil),         // 16: lantern.signal.Reach
+	(*Report)(nil),        // 17: lantern.signal.Report
+	(*Checks)(nil),        // 18: lantern.signal.Checks
+	(*Goodbye)(nil),       // 19: lantern.signal.Goodbye
+	(*Talkers)(nil),       // 20: lantern.signal.Talkers
+	(*Demand)(nil),        // 21: lantern.signal.Demand
+	(*Paused)(nil),        // 22: lantern.signal.Paused
+	(*Waiting)(nil),       // 23: lantern.signal.Waiting
+	(*TryElsewhere)(nil),  // 24: lantern.signal.TryElsewhere
+	(*LossyMessage)(nil),  // 25: lantern.signal.LossyMessage
+	(*WaitingRoom)(nil),   // 26: lantern.signal.WaitingRoom
+	(*Guests)(nil),        // 27: lantern.signal.Guests
+	(*Qualities)(nil),     // 28: lantern.signal.Qualities
+	(*Quality)(nil),       // 29: lantern.signal.Quality
+	(*Summary)(nil),       // 30: lantern.signal.Summary
+	(*Error)(nil),         // 31: lantern.signal.Error
+	(*Transport)(nil),     // 32: lantern.signal.Transport
+	(*Track)(nil),         // 33: lantern.signal.Track
+	(*Roster)(nil),        // 34: lantern.signal.Roster
+	(*Grants)(nil),        // 35: lantern.signal.Grants
+	(*Event)(nil),         // 36: lantern.signal.Event
+	(Encryption)(0),       // 37: lantern.signal.Encryption
+	(*Participant)(nil),   // 38: lantern.signal.Participant
+	(SlotKind)(0),         // 39: lantern.signal.SlotKind
+	(*Subscription)(nil),  // 40: lantern.signal.Subscription
+	(*Change)(nil),        // 41: lantern.signal.Change
+	(*FreezeReport)(nil),  // 42: lantern.signal.FreezeReport
+	(*Guest)(nil),         // 43: lantern.signal.Guest
 }
 var file_signalpb_signal_proto_depIdxs = []int32{
 	4,  // 0: lantern.signal.ClientMessage.join:type_name -> lantern.signal.Join
 	6,  // 1: lantern.signal.ClientMessage.resume:type_name -> lantern.signal.Resume
-	11, // 2: lantern.signal.ClientMessage.request:type_name -> lantern.signal.Request
-	14, // 3: lantern.signal.ClientMessage.ping:type_name -> lantern.signal.Ping
+	12, // 2: lantern.signal.ClientMessage.request:type_name -> lantern.signal.Request
+	15, // 3: lantern.signal.ClientMessage.ping:type_name -> lantern.signal.Ping
 	10, // 4: lantern.signal.ClientMessage.confirm:type_name -> lantern.signal.Confirm
-	15, // 5: lantern.signal.ClientMessage.reach:type_name -> lantern.signal.Reach
-	16, // 6: lantern.signal.ClientMessage.report:type_name -> lantern.signal.Report
-	24, // 7: lantern.signal.ClientMessage.lossy:type_name -> lantern.signal.LossyMessage
-	18, // 8: lantern.signal.ClientMessage.goodbye:type_name -> lantern.signal.Goodbye
+	16, // 5: lantern.signal.ClientMessage.reach:type_name -> lantern.signal.Reach
+	17, // 6: lantern.signal.ClientMessage.report:type_name -> lantern.signal.Report
+	25, // 7: lantern.signal.ClientMessage.lossy:type_name -> lantern.signal.LossyMessage
+	19, // 8: lantern.signal.ClientMessage.goodbye:type_name -> lantern.signal.Goodbye
 	4,  // 9: lantern.signal.ClientMessage.withdrawal:type_name -> lantern.signal.Join
 	7,  // 10: lantern.signal.ServerMessage.attached:type_name -> lantern.signal.Attached
 	8,  // 11: lantern.signal.ServerMessage.route:type_name -> lantern.signal.Route
-	13, // 12: lantern.signal.ServerMessage.feed:type_name -> lantern.signal.Feed
-	12, // 13: lantern.signal.ServerMessage.refusal:type_name -> lantern.signal.Refusal
-	14, // 14: lantern.signal.ServerMessage.pong:type_name -> lantern.signal.Ping
-	19, // 15: lantern.signal.ServerMessage.talkers:type_name -> lantern.signal.Talkers
-	20, // 16: lantern.signal.ServerMessage.demand:type_name -> lantern.signal.Demand
-	21, // 17: lantern.signal.ServerMessage.paused:type_name -> lantern.signal.Paused
-	22, // 18: lantern.signal.ServerMessage.waiting:type_name -> lantern.signal.Waiting
-	23, // 19: lantern.signal.ServerMessage.try_elsewhere:type_name -> lantern.signal.TryElsewhere
-	24, // 20: lantern.signal.ServerMessage.lossy:type_name -> lantern.signal.LossyMessage
-	27, // 21: lantern.signal.ServerMessage.qualities:type_name -> lantern.signal.Qualities
-	25, // 22: lantern.signal.ServerMessage.waiting_room:type_name -> lantern.signal.WaitingRoom
-	26, // 23: lantern.signal.ServerMessage.guests:type_name -> lantern.signal.Guests
-	29, // 24: lantern.signal.ServerMessage.summary:type_name -> lantern.signal.Summary
-	30, // 25: lantern.signal.ServerMessage.closed:type_name -> lantern.signal.Error
-	31, // 26: lantern.signal.Join.transport:type_name -> lantern.signal.Transport
-	5,  // 27: lantern.signal.Join.previous:type_name -> lantern.signal.PreviousStay
-	32, // 28: lantern.signal.Join.tracks:type_name -> lantern.signal.Track
-	33, // 29: lantern.signal.Attached.roster:type_name -> lantern.signal.Roster
-	8,  // 30: lantern.signal.Attached.route:type_name -> lantern.signal.Route
-	34, // 31: lantern.signal.Attached.grants:type_name -> lantern.signal.Grants
-	35, // 32: lantern.signal.Attached.missed:type_name -> lantern.signal.Event
-	36, // 33: lantern.signal.Attached.encryption:type_name -> lantern.signal.Encryption
-	37, // 34: lantern.signal.Attached.hidden_self:type_name -> lantern.signal.Participant
-	38, // 35: lantern.signal.Route.added_slots:type_name -> lantern.signal.SlotKind
-	9,  // 36: lantern.signal.Route.ice_servers:type_name -> lantern.signal.IceServer
-	39, // 37: lantern.signal.Request.change:type_name -> lantern.signal.Change
-	39, // 38: lantern.signal.Request.new_change:type_name -> lantern.signal.Change
-	30, // 39: lantern.signal.Refusal.error:type_name -> lantern.signal.Error
-	35, // 40: lantern.signal.Feed.events:type_name -> lantern.signal.Event
-	17, // 41: lantern.signal.Ping.checks:type_name -> lantern.signal.Checks
-	17, // 42: lantern.signal.Report.checks:type_name -> lantern.signal.Checks
-	40, // 43: lantern.signal.Report.freezes:type_name -> lantern.signal.FreezeReport
-	0,  // 44: lantern.signal.Waiting.reason:type_name -> lantern.signal.Waiting.Reason
-	41, // 45: lantern.signal.Guests.guests:type_name -> lantern.signal.Guest
-	28, // 46: lantern.signal.Qualities.participants:type_name -> lantern.signal.Quality
-	1,  // 47: lantern.signal.Quality.level:type_name -> lantern.signal.Quality.Level
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	14, // 12: lantern.signal.ServerMessage.feed:type_name -> lantern.signal.Feed
+	13, // 13: lantern.signal.ServerMessage.refusal:type_name -> lantern.signal.Refusal
+	15, // 14: lantern.signal.ServerMessage.pong:type_name -> lantern.signal.Ping
+	20, // 15: lantern.signal.ServerMessage.talkers:type_name -> lantern.signal.Talkers
+	21, // 16: lantern.signal.ServerMessage.demand:type_name -> lantern.signal.Demand
+	22, // 17: lantern.signal.ServerMessage.paused:type_name -> lantern.signal.Paused
+	23, // 18: lantern.signal.ServerMessage.waiting:type_name -> lantern.signal.Waiting
+	24, // 19: lantern.signal.ServerMessage.try_elsewhere:type_name -> lantern.signal.TryElsewhere
+	25, // 20: lantern.signal.ServerMessage.lossy:type_name -> lantern.signal.LossyMessage
+	28, // 21: lantern.signal.ServerMessage.qualities:type_name -> lantern.signal.Qualities
+	26, // 22: lantern.signal.ServerMessage.waiting_room:type_name -> lantern.signal.WaitingRoom
+	27, // 23: lantern.signal.ServerMessage.guests:type_name -> lantern.signal.Guests
+	30, // 24: lantern.signal.ServerMessage.summary:type_name -> lantern.signal.Summary
+	11, // 25: lantern.signal.ServerMessage.recalled:type_name -> lantern.signal.Recalled
+	31, // 26: lantern.signal.ServerMessage.closed:type_name -> lantern.signal.Error
+	32, // 27: lantern.signal.Join.transport:type_name -> lantern.signal.Transport
+	5,  // 28: lantern.signal.Join.previous:type_name -> lantern.signal.PreviousStay
+	33, // 29: lantern.signal.Join.tracks:type_name -> lantern.signal.Track
+	34, // 30: lantern.signal.Attached.roster:type_name -> lantern.signal.Roster
+	8,  // 31: lantern.signal.Attached.route:type_name -> lantern.signal.Route
+	35, // 32: lantern.signal.Attached.grants:type_name -> lantern.signal.Grants
+	36, // 33: lantern.signal.Attached.missed:type_name -> lantern.signal.Event
+	37, // 34: lantern.signal.Attached.encryption:type_name -> lantern.signal.Encryption
+	38, // 35: lantern.signal.Attached.hidden_self:type_name -> lantern.signal.Participant
+	39, // 36: lantern.signal.Route.added_slots:type_name -> lantern.signal.SlotKind
+	9,  // 37: lantern.signal.Route.ice_servers:type_name -> lantern.signal.IceServer
+	34, // 38: lantern.signal.Recalled.roster:type_name -> lantern.signal.Roster
+	38, // 39: lantern.signal.Recalled.self:type_name -> lantern.signal.Participant
+	32, // 40: lantern.signal.Recalled.transport:type_name -> lantern.signal.Transport
+	40, // 41: lantern.signal.Recalled.subscriptions:type_name -> lantern.signal.Subscription
+	41, // 42: lantern.signal.Request.change:type_name -> lantern.signal.Change
+	41, // 43: lantern.signal.Request.new_change:type_name -> lantern.signal.Change
+	31, // 44: lantern.signal.Refusal.error:type_name -> lantern.signal.Error
+	36, // 45: lantern.signal.Feed.events:type_name -> lantern.signal.Event
+	18, // 46: lantern.signal.Ping.checks:type_name -> lantern.signal.Checks
+	18, // 47: lantern.signal.Report.checks:type_name -> lantern.signal.Checks
+	42, // 48: lantern.signal.Report.freezes:type_name -> lantern.signal.FreezeReport
+	0,  // 49: lantern.signal.Waiting.reason:type_name -> lantern.signal.Waiting.Reason
+	43, // 50: lantern.signal.Guests.guests:type_name -> lantern.signal.Guest
+	29, // 51: lantern.signal.Qualities.participants:type_name -> lantern.signal.Quality
+	1,  // 52: lantern.signal.Quality.level:type_name -> lantern.signal.Quality.Level
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_signalpb_signal_proto_init() }
@@ -2958,6 +3114,8 @@ func file_signalpb_signal_proto_init() {
 		(*ServerMessage_Guests)(nil),
 		(*ServerMessage_Summary)(nil),
 		(*ServerMessage_Dtls)(nil),
+		(*ServerMessage_Handover)(nil),
+		(*ServerMessage_Recalled)(nil),
 		(*ServerMessage_Closed)(nil),
 	}
 	file_signalpb_signal_proto_msgTypes[2].OneofWrappers = []any{}
@@ -2967,7 +3125,7 @@ func file_signalpb_signal_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_signalpb_signal_proto_rawDesc), len(file_signalpb_signal_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -58,6 +58,8 @@ func TestTheServerSDKSignsTokensManagesARoomAndVerifiesWebhooks(t *testing.T) {
 		Tracks []struct{ Sid string }
 	}
 	s.check(json.Unmarshal([]byte(a.gets(`createRoom {"name": "studio", "metadata": "agenda", "maxParticipants": 2}`, `"emptyTimeout":300`)), &room))
+	a.gets(`createRoom {"name": "studio", "emptyTimeout": 3600}`)
+	a.gets(`createRoom {"name": "studio"}`, `"emptyTimeout":3600`)
 	enter := func(kind sdk, identity string) *guest {
 		g := s.start(kind, s.url(), strings.Trim(a.gets(fmt.Sprintf(`token "studio", %q`, identity)), `"`), identity)
 		g.sees(time.Time{}, 1, "joined")

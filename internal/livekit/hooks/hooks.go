@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/lanternwork/lantern/internal/livekit/access"
 	"github.com/lanternwork/lantern/internal/livekit/model"
 	"github.com/lanternwork/lantern/internal/webhook"
+	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/livekitpb"
 	"github.com/lanternwork/lantern/token"
 )
@@ -86,7 +88,7 @@ func translate(name string, event webhook.Event) (hooks []*livekitpb.Hook) {
 			if left != nil {
 				who.DisconnectReason = model.Reason(left.Reason)
 			}
-			hooks = append(hooks, &livekitpb.Hook{Event: "participant_left", Room: room, Participant: who})
+			hooks = append(hooks, &livekitpb.Hook{Event: "participant_left", Room: room, Participant: who, Lantern: summaryOf(p.Id, event.Notice)})
 		}
 	}
 	switch {
@@ -96,4 +98,14 @@ func translate(name string, event webhook.Event) (hooks []*livekitpb.Hook) {
 		hooks = append(hooks, &livekitpb.Hook{Event: "room_finished", Room: room})
 	}
 	return hooks
+}
+
+// summaryOf returns a notice with only the summary of somebody whose stay an event has ended, or nil if that has none.
+func summaryOf(participant uint32, notice *adminpb.Notice) *adminpb.Notice {
+	for _, summary := range append(slices.Clip(notice.GetStays().GetSummaries()), notice.GetSummary()) {
+		if summary.GetParticipant() == participant {
+			return &adminpb.Notice{Summary: summary}
+		}
+	}
+	return nil
 }

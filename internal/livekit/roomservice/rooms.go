@@ -32,7 +32,10 @@ func (c *call) createRoom(wish *livekitpb.NewRoom) (proto.Message, error) {
 	if wish.Egress != nil || len(wish.Agents) > 0 || wish.RoomPreset != "" {
 		return nil, refuse("unimplemented", "lantern does not implement a room's egress, agents or preset")
 	}
-	policy := &signalpb.Policy{ArrivalTimeout: new(cmp.Or(wish.EmptyTimeout, defaultEmptyTimeout))}
+	policy, err := c.arrivalPolicy(wish)
+	if err != nil {
+		return nil, err
+	}
 	if wish.MaxParticipants != 0 {
 		policy.MaxParticipants = &wish.MaxParticipants
 	}
@@ -43,8 +46,22 @@ func (c *call) createRoom(wish *livekitpb.NewRoom) (proto.Message, error) {
 	if wish.Metadata != "" {
 		settings.Metadata = &wish.Metadata
 	}
-	err := c.ask(http.MethodPost, admin.Path("rooms"), settings, made)
+	err = c.ask(http.MethodPost, admin.Path("rooms"), settings, made)
 	return c.meetingOf(made).room(), err
+}
+
+// arrivalPolicy gives the default timeout only to a room that has none.
+func (c *call) arrivalPolicy(wish *livekitpb.NewRoom) (*signalpb.Policy, error) {
+	if wish.EmptyTimeout != 0 {
+		return &signalpb.Policy{ArrivalTimeout: &wish.EmptyTimeout}, nil
+	}
+	var present adminpb.Room
+	if wish.Name != "" {
+		if err := c.ask(http.MethodGet, admin.Path("rooms", wish.Name), nil, &present); err != nil && !notFound(err) {
+			return nil, err
+		}
+	}
+	return &signalpb.Policy{ArrivalTimeout: new(cmp.Or(present.GetRoster().GetPolicy().GetArrivalTimeout(), defaultEmptyTimeout))}, nil
 }
 
 func (c *call) listRooms(wish *livekitpb.RoomNames) (proto.Message, error) {

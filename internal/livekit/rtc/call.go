@@ -307,7 +307,9 @@ func (c *call) moved() bool { return c.up.moved() || c.down.moved() }
 // checkPath has a client that its owner no longer hears send from new ports, which may lead to another relay.
 func (c *call) checkPath() {
 	if c.news.qualities[c.self.GetId()] == signalpb.Quality_LEVEL_AWAY {
-		c.up.checkPath(c.askForResume)
+		for _, conn := range c.connections() {
+			conn.checkPath(c.askForResume)
+		}
 	}
 }
 

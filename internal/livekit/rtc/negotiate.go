@@ -1,6 +1,7 @@
 package rtc
 
 import (
+	"crypto/rand"
 	"math"
 	"slices"
 
@@ -28,6 +29,8 @@ type negotiator struct {
 	offers uint32
 	kinds  []sdp.Kind
 	due    bool
+	// decoy says that the next offer is to have false ICE credentials, and that another follows it.
+	decoy bool
 }
 
 func (n *negotiator) takeOffer(m *livekitpb.Description) {
@@ -116,10 +119,14 @@ func (n *negotiator) offer(lacking map[sdp.Kind]int) {
 		n.kinds = append(n.kinds, slices.Repeat([]sdp.Kind{kind}, lacking[kind])...)
 	}
 	offer := sdp.Imagine(n.kinds, uint64(n.offers))
-	n.offers, n.due = n.offers+1, false
+	at := n.down.endpoint
+	if n.decoy {
+		at.Ufrag, at.Password = rand.Text(), rand.Text()
+	}
+	n.offers, n.due, n.decoy = n.offers+1, n.decoy, false
 	m := &livekitpb.Description{Type: "offer", Id: n.offers, TrackSidsByMid: n.subscriptions.place(offer)}
 	n.complete(offer)
-	m.Sdp = offer.Answer(n.down.endpoint)
+	m.Sdp = offer.Answer(at)
 	n.send(&livekitpb.ToClient{Kind: &livekitpb.ToClient_Offer{Offer: m}})
 }
 
@@ -140,11 +147,13 @@ func (n *negotiator) takeAnswer(m *livekitpb.Description) {
 	n.down.expect(answer.Transport())
 }
 
-// repeat follows a resume. The client restarts ICE by itself where it offers.
+// repeat follows a resume. The client restarts ICE by itself where it offers, and elsewhere only if the server's credentials change.
+// A transport keeps those for as long as it can, so they change to a decoy's and back.
 func (n *negotiator) repeat() {
 	n.awaited, n.subscriptions.changed = 0, true
 	if n.up != n.down {
-		n.due, n.down.endpoint = true, n.down.present()
+		present := n.down.present()
+		n.due, n.decoy, n.down.endpoint = true, n.down.keyed && present.Ufrag == n.down.endpoint.Ufrag, present
 	}
 }
 

@@ -23,6 +23,7 @@ import (
 	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/media/speaker"
 	"github.com/lanternwork/lantern/internal/room"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/livekitpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
@@ -42,18 +43,23 @@ type bench struct {
 	*call
 	inbox    session.Client
 	requests []*signalpb.Request
+	spent    []uint32
 }
 
 func (b *bench) SendDTLS(uint64, *clusterpb.Dtls) {}
 func (b *bench) Charge(int) time.Duration         { return 0 }
 func (b *bench) Close(*signalpb.Goodbye)          {}
 func (b *bench) Send(m *signalpb.ClientMessage) {
+	b.spent = append(b.spent, m.GetConfirm().GetSpent()...)
 	if m.GetRequest() != nil {
 		b.requests = append(b.requests, m.GetRequest())
 	}
 }
 
-var testServer, _ = NewServer(Config{Keys: func() []token.Key { return []token.Key{{ID: "key", Secret: []byte("secret")}} }})
+var testServer, _ = NewServer(Config{
+	Keys:    func() []token.Key { return []token.Key{{ID: "key", Secret: []byte("secret")}} },
+	Version: func(string) uint32 { return version.Current },
+})
 
 func newBench(t testing.TB) *bench {
 	b := &bench{TB: t}

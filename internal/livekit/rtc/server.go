@@ -40,6 +40,8 @@ type Config struct {
 	// Keys returns the token keys, of which the first signs.
 	Keys   func() []token.Key
 	Opener func(*http.Request) delegate.Opener
+	// Version returns the cluster version that a room's shard is known to have committed.
+	Version func(room string) uint32
 	// Isolated reports that other gateways reach the store, and this one does not.
 	Isolated func() bool
 	// Hold counts a request's connection as a client's, until it is closed.

@@ -65,6 +65,9 @@ func (s *stay) await(done <-chan struct{}) bool {
 
 func (s *stay) after(wait time.Duration, f func()) { time.AfterFunc(wait, func() { s.post(f) }) }
 
+// has reports whether the cluster is known to have a feature of package version.
+func (s *stay) has(feature uint32) bool { return s.server.Version(s.meeting.Name) >= feature }
+
 func (s *stay) send(m *livekitpb.ToClient) { s.socket.send(m) }
 
 // end takes the first of a call's reasons to end.

@@ -5,14 +5,21 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/gateway/delegate"
+	"github.com/lanternwork/lantern/internal/media/index"
 	"github.com/lanternwork/lantern/internal/media/speaker"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/sdp"
+	"github.com/lanternwork/lantern/internal/version"
+	"github.com/lanternwork/lantern/proto/livekitpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 )
 
-// refusalRest is the least time before a slot whose change was refused asks again.
-const refusalRest = 50 * time.Millisecond
+const (
+	// refusalRest is the least time before a slot whose change was refused asks again.
+	refusalRest = 50 * time.Millisecond
+	// renewalWait is how long a slot waits for a fresh SSRC while its owner may be of the last release, which gives none.
+	renewalWait = time.Second
+)
 
 // slot is one of a transport's streams toward the client. It is tied to a section for as long as it has one track.
 type slot struct {
@@ -21,6 +28,8 @@ type slot struct {
 	track, ssrc uint32
 	mid         string
 	since       int
+	// renewing is the Route under which the slot last asked for a fresh SSRC.
+	renewing *signalpb.Route
 	// playing and layer are what the room has. asking says that a change of them is on its way.
 	playing, layer uint32
 	asking         bool
@@ -31,6 +40,7 @@ type slot struct {
 // Clients notice a new track only in a section that was idle, so a slot and a section rest for one description between
 // tracks. The room is asked for a track only once the client has applied the description, since
 // Firefox gives a packet with an SSRC that it does not know to another section, and may then never play it.
+// No SSRC is announced twice: Chromium would not show the second track, and Firefox would show it in the first one's section.
 type subscriptions struct {
 	wishes
 	// receiver is the session whose transport has the slots.
@@ -75,15 +85,67 @@ func (ss *subscriptions) unplaced() []*signalpb.Track {
 	})
 }
 
-// free returns the slots of a kind in which the client expects nothing, and the room plays nothing. Those that have rested longest come first.
-func (ss *subscriptions) free(kind sdp.Kind) (numbers []int) {
+// vacant returns the slots of a kind in which the client expects nothing, and the room plays nothing. The client has heard of the spent ones' SSRCs.
+func (ss *subscriptions) vacant(kind sdp.Kind) (free, spent []int) {
 	for i, s := range ss.slots {
-		if s.kind == kind && s.track == 0 && s.playing == 0 && !s.asking {
-			numbers = append(numbers, i)
+		switch {
+		case s.kind != kind || s.track != 0 || s.playing != 0 || s.asking:
+		case ss.ssrc(i) > s.ssrc:
+			free = append(free, i)
+		default:
+			spent = append(spent, i)
 		}
 	}
-	slices.SortStableFunc(numbers, func(a, b int) int { return ss.slots[a].since - ss.slots[b].since })
-	return numbers
+	return free, spent
+}
+
+func (ss *subscriptions) free(kind sdp.Kind) []int {
+	free, _ := ss.vacant(kind)
+	return free
+}
+
+// renew asks for as many fresh SSRCs as the tracks that wait for a slot need.
+func (ss *subscriptions) renew() {
+	waiting, route := countKinds(ss.unplaced()), ss.receiver.Route()
+	var ssrcs []uint32
+	for _, kind := range mediaKinds {
+		free, spent := ss.vacant(kind)
+		for _, i := range spent[:min(max(waiting[kind]-len(free), 0), len(spent))] {
+			// A slot whose SSRC is only reserved would be given that one again.
+			if s := &ss.slots[i]; s.renewing != route && !route.GetConfirm() {
+				s.renewing, ssrcs = route, append(ssrcs, ss.ssrc(i))
+				ss.reuseIfIgnored(s)
+			}
+		}
+	}
+	if slices.ContainsFunc(route.GetSsrcs(), index.Scarce) && ssrcs != nil {
+		ss.end(rejoin(livekitpb.DisconnectReason_STATE_MISMATCH, "the client has used up its SSRCs"))
+	} else if ssrcs != nil {
+		ss.confirm(&signalpb.Confirm{Spent: ssrcs})
+	}
+}
+
+func (ss *subscriptions) reuseIfIgnored(s *slot) {
+	if ss.has(version.FreshSSRCs) {
+		return
+	}
+	ss.after(renewalWait, func() {
+		if s.track == 0 && s.renewing != nil {
+			s.ssrc = 0
+		}
+	})
+}
+
+func (ss *subscriptions) confirm(m *signalpb.Confirm) {
+	ss.receiver.Send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Confirm{Confirm: m}})
+}
+
+func countKinds(tracks []*signalpb.Track) map[sdp.Kind]int {
+	counts := map[sdp.Kind]int{}
+	for _, t := range tracks {
+		counts[kindOf(t)]++
+	}
+	return counts
 }
 
 func (ss *subscriptions) ssrc(slot int) uint32 {
@@ -96,10 +158,7 @@ func (ss *subscriptions) outdated() (lacking map[sdp.Kind]int, outdated bool) {
 	for i, s := range ss.slots {
 		outdated = outdated || s.track != 0 && (ss.want(s.track) == nil || s.ssrc != ss.ssrc(i))
 	}
-	lacking = map[sdp.Kind]int{}
-	for _, t := range ss.unplaced() {
-		lacking[kindOf(t)]++
-	}
+	lacking = countKinds(ss.unplaced())
 	for kind, tracks := range lacking {
 		tracks = min(tracks, len(ss.free(kind)))
 		outdated, lacking[kind] = outdated || tracks > 0, max(tracks-ss.idle[kind], 0)
@@ -176,8 +235,9 @@ func (ss *subscriptions) catchUp() {
 	}
 	if route := ss.receiver.Route(); ready && route.GetConfirm() && route != ss.confirmed {
 		ss.confirmed = route
-		ss.receiver.Send(&signalpb.ClientMessage{Kind: &signalpb.ClientMessage_Confirm{Confirm: &signalpb.Confirm{Ssrcs: route.GetSsrcs()}}})
+		ss.confirm(&signalpb.Confirm{Ssrcs: route.GetSsrcs()})
 	}
+	ss.renew()
 }
 
 func (ss *subscriptions) ask(s *slot, next *signalpb.Subscription) {

@@ -92,6 +92,9 @@ func blocksOf(slot *logpb.Slot) [kinds]**logpb.Block {
 // InitialSSRC is a slot's SSRC under new keys.
 func InitialSSRC(number int) uint32 { return firstSSRC + 2*uint32(number) }
 
+// Scarce reports that an SSRC is among the last of its range, which leaves about one for each slot that must rotate.
+func Scarce(ssrc uint32) bool { return ssrc%ssrcsPerEpoch >= ssrcsPerEpoch-ssrcsPerEpoch/16 }
+
 // Initial returns the slots that new keys start with.
 func Initial(settings *logpb.Settings, videoSlots uint32, timeUs int64) []*logpb.Slot {
 	first := uint64(settings.FirstIndex)

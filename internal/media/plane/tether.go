@@ -2,6 +2,7 @@ package plane
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/pion/dtls/v3/pkg/protocol"
@@ -42,6 +43,25 @@ func (p *peer) movesByDTLS(packet []byte) bool {
 
 // SendDTLS sends the client a datagram from its gateway.
 func (h *Peer) SendDTLS(datagram []byte) { h.do(sendFlight{datagram}) }
+
+// Renew stops each slot that has one of some SSRCs, and reserves it a fresh one.
+func (h *Peer) Renew(spent []uint32) { h.do(renew{spent}) }
+
+type renew struct{ spent []uint32 }
+
+func (c renew) apply(p *peer) {
+	if p.member == nil {
+		return
+	}
+	ssrcs, _ := p.member.SSRCs()
+	for i, ssrc := range ssrcs {
+		if slices.Contains(c.spent, ssrc) {
+			ssrcs[i]++
+		}
+	}
+	p.member.RotatePast(ssrcs)
+	p.partition.Owner.Notify(p.rotated())
+}
 
 // Agreed returns what stands for the end of a handshake here, for keys that the client's gateway has agreed.
 func (h *Peer) Agreed(keys index.Material) Handshaken {

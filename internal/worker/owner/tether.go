@@ -30,3 +30,10 @@ func (t *transports) fromGateway(p *person, m *clusterpb.Dtls) {
 		t.handshaken(p, p.peer.Agreed(keys))
 	}
 }
+
+// renew gives fresh SSRCs to slots of such a client, which cannot be told of one SSRC twice.
+func (t *transports) renew(p *person, spent []uint32) {
+	if p.peer.Transport.Tethered && len(spent) > 0 && len(spent) <= len(p.ssrcs) {
+		p.peer.Renew(spent)
+	}
+}

@@ -7,7 +7,7 @@
 
 import type { GenEnum, GenFile, GenMessage } from "@bufbuild/protobuf/codegenv2";
 import { enumDesc, fileDesc, messageDesc } from "@bufbuild/protobuf/codegenv2";
-import type { Change, Encryption, Error, Event, Grants, Guest, Participant, Roster, SlotKind, Track, Transport } from "./room_pb.js";
+import type { Change, Encryption, Error, Event, Grants, Guest, Participant, Roster, SlotKind, Subscription, Track, Transport } from "./room_pb.js";
 import { file_signalpb_room } from "./room_pb.js";
 import type { FreezeReport, Summary } from "./summary_pb.js";
 import { file_signalpb_summary } from "./summary_pb.js";
@@ -17,7 +17,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file signalpb/signal.proto.
  */
 export const file_signalpb_signal: GenFile = /*@__PURE__*/
-  fileDesc("ChVzaWduYWxwYi9zaWduYWwucHJvdG8SDmxhbnRlcm4uc2lnbmFsItADCg1DbGllbnRNZXNzYWdlEiQKBGpvaW4YASABKAsyFC5sYW50ZXJuLnNpZ25hbC5Kb2luSAASKAoGcmVzdW1lGAIgASgLMhYubGFudGVybi5zaWduYWwuUmVzdW1lSAASKgoHcmVxdWVzdBgDIAEoCzIXLmxhbnRlcm4uc2lnbmFsLlJlcXVlc3RIABIkCgRwaW5nGAQgASgLMhQubGFudGVybi5zaWduYWwuUGluZ0gAEioKB2NvbmZpcm0YBSABKAsyFy5sYW50ZXJuLnNpZ25hbC5Db25maXJtSAASJgoFcmVhY2gYBiABKAsyFS5sYW50ZXJuLnNpZ25hbC5SZWFjaEgAEigKBnJlcG9ydBgHIAEoCzIWLmxhbnRlcm4uc2lnbmFsLlJlcG9ydEgAEi0KBWxvc3N5GAggASgLMhwubGFudGVybi5zaWduYWwuTG9zc3lNZXNzYWdlSAASKgoHZ29vZGJ5ZRgJIAEoCzIXLmxhbnRlcm4uc2lnbmFsLkdvb2RieWVIABIqCgp3aXRoZHJhd2FsGAogASgLMhQubGFudGVybi5zaWduYWwuSm9pbkgAEhAKCHBvc2l0aW9uGA8gASgEQgYKBGtpbmQiiwYKDVNlcnZlck1lc3NhZ2USDQoFZXBvY2gYASABKAQSLAoIYXR0YWNoZWQYAiABKAsyGC5sYW50ZXJuLnNpZ25hbC5BdHRhY2hlZEgAEiYKBXJvdXRlGAMgASgLMhUubGFudGVybi5zaWduYWwuUm91dGVIABIkCgRmZWVkGAQgASgLMhQubGFudGVybi5zaWduYWwuRmVlZEgAEioKB3JlZnVzYWwYBSABKAsyFy5sYW50ZXJuLnNpZ25hbC5SZWZ1c2FsSAASJAoEcG9uZxgGIAEoCzIULmxhbnRlcm4uc2lnbmFsLlBpbmdIABIqCgd0YWxrZXJzGAcgASgLMhcubGFudGVybi5zaWduYWwuVGFsa2Vyc0gAEigKBmRlbWFuZBgIIAEoCzIWLmxhbnRlcm4uc2lnbmFsLkRlbWFuZEgAEigKBnBhdXNlZBgKIAEoCzIWLmxhbnRlcm4uc2lnbmFsLlBhdXNlZEgAEioKB3dhaXRpbmcYCyABKAsyFy5sYW50ZXJuLnNpZ25hbC5XYWl0aW5nSAASNQoNdHJ5X2Vsc2V3aGVyZRgMIAEoCzIcLmxhbnRlcm4uc2lnbmFsLlRyeUVsc2V3aGVyZUgAEi0KBWxvc3N5GA0gASgLMhwubGFudGVybi5zaWduYWwuTG9zc3lNZXNzYWdlSAASLgoJcXVhbGl0aWVzGA4gASgLMhkubGFudGVybi5zaWduYWwuUXVhbGl0aWVzSAASMwoMd2FpdGluZ19yb29tGA8gASgLMhsubGFudGVybi5zaWduYWwuV2FpdGluZ1Jvb21IABIoCgZndWVzdHMYECABKAsyFi5sYW50ZXJuLnNpZ25hbC5HdWVzdHNIABIrCgdzdW1tYXJ5GJoDIAEoCzIXLmxhbnRlcm4uc2lnbmFsLlN1bW1hcnlIABIPCgRkdGxzGKoBIAEoDEgAEicKBmNsb3NlZBgJIAEoCzIVLmxhbnRlcm4uc2lnbmFsLkVycm9ySAASDQoEcGFzcxi0ASABKAxCBgoEa2luZCK7AgoESm9pbhINCgV0b2tlbhgBIAEoCRIOCgZzZWNyZXQYAiABKAwSLAoJdHJhbnNwb3J0GAMgASgLMhkubGFudGVybi5zaWduYWwuVHJhbnNwb3J0Eg0KBXJldHJ5GAQgASgIEhMKBmFnZV9tcxgFIAEoDUgAiAEBEgwKBGxpZmUYBiABKAQSLgoIcHJldmlvdXMYByABKAsyHC5sYW50ZXJuLnNpZ25hbC5QcmV2aW91c1N0YXkSDQoFcHJvYmUYCCABKAgSEAoIZGVsYXlfbXMYCSABKA0SDQoFc3RvcmUYDyABKAYSDQoEcGFzcxi0ASABKAwSEgoJdHVybl9iYWNrGLUBIAEoCBImCgZ0cmFja3MY5gEgAygLMhUubGFudGVybi5zaWduYWwuVHJhY2tCCQoHX2FnZV9tcyIxCgxQcmV2aW91c1N0YXkSDAoEbGlmZRgBIAEoBBITCgtwYXJ0aWNpcGFudBgCIAEoDSK0AQoGUmVzdW1lEgwKBHJvb20YASABKAkSEwoLcGFydGljaXBhbnQYAiABKA0SDgoGc2VjcmV0GAMgASgMEhAKCHBvc2l0aW9uGAQgASgEEg4KBnRpY2tldBgFIAEoDBINCgVzc3JjcxgGIAMoDRIaChJ0cmFuc3BvcnRfc2VxdWVuY2UYByABKA0SDQoFcHJvYmUYCCABKAgSDAoEbGlmZRgJIAEoBBINCgVzdG9yZRgPIAEoBiKRAwoIQXR0YWNoZWQSEgoKYXR0YWNobWVudBgBIAEoDRIMCgRyb29tGAIgASgJEhMKC3BhcnRpY2lwYW50GAMgASgNEg4KBndvcmtlchgEIAEoCRIOCgZ0aWNrZXQYBSABKAwSJgoGcm9zdGVyGAYgASgLMhYubGFudGVybi5zaWduYWwuUm9zdGVyEiQKBXJvdXRlGAcgASgLMhUubGFudGVybi5zaWduYWwuUm91dGUSEAoIc2VhbWxlc3MYCCABKAgSJgoGZ3JhbnRzGAkgASgLMhYubGFudGVybi5zaWduYWwuR3JhbnRzEgwKBGxpZmUYCiABKAQSJQoGbWlzc2VkGAsgAygLMhUubGFudGVybi5zaWduYWwuRXZlbnQSLwoKZW5jcnlwdGlvbhjwASABKA4yGi5sYW50ZXJuLnNpZ25hbC5FbmNyeXB0aW9uEg0KBXN0b3JlGA8gASgGEjEKC2hpZGRlbl9zZWxmGOYBIAEoCzIbLmxhbnRlcm4uc2lnbmFsLlBhcnRpY2lwYW50IpIDCgVSb3V0ZRIRCgl0cmFuc3BvcnQYASABKAQSEQoJYWRkcmVzc2VzGAIgAygJEhEKCWljZV91ZnJhZxgDIAEoCRIUCgxpY2VfcGFzc3dvcmQYBCABKAkSEwoLZmluZ2VycHJpbnQYBSABKAwSDQoFa2V5ZWQYBiABKAgSDQoFc3NyY3MYByADKA0SLgoLYWRkZWRfc2xvdHMYmgMgAygOMhgubGFudGVybi5zaWduYWwuU2xvdEtpbmQSDwoHY29uZmlybRgIIAEoCBIuCgtpY2Vfc2VydmVycxgJIAMoCzIZLmxhbnRlcm4uc2lnbmFsLkljZVNlcnZlchIaChJ0cmFuc3BvcnRfc2VxdWVuY2UYCiABKA0SEgoKc3VjY2Vzc2lvbhgLIAEoDBIXCg9yZWxheV9hZGRyZXNzZXMYKCADKAkSDgoGcHJvYmVkGCkgASgIEhEKCW5vbWluYXRlcxgMIAEoCBIZChFzdGFuZGJ5X2FkZHJlc3NlcxgNIAMoCRIPCgdzdGFuZGJ5GA4gASgGIj8KCUljZVNlcnZlchIMCgR1cmxzGAEgAygJEhAKCHVzZXJuYW1lGAIgASgJEhIKCmNyZWRlbnRpYWwYAyABKAkiGAoHQ29uZmlybRINCgVzc3JjcxgBIAMoDSKiAQoHUmVxdWVzdBIPCgdjb3VudGVyGAEgASgEEhIKCmF0dGFjaG1lbnQYAiABKA0SDQoFcmV0cnkYAyABKAgSJgoGY2hhbmdlGAQgASgLMhYubGFudGVybi5zaWduYWwuQ2hhbmdlEisKCm5ld19jaGFuZ2UY8AEgASgLMhYubGFudGVybi5zaWduYWwuQ2hhbmdlEg4KBWNoYWluGPEBIAEoBCJPCgdSZWZ1c2FsEg8KB2NvdW50ZXIYASABKAQSJAoFZXJyb3IYAiABKAsyFS5sYW50ZXJuLnNpZ25hbC5FcnJvchINCgVmaW5hbBgDIAEoCCJKCgRGZWVkEg0KBWZpcnN0GAEgASgEEgwKBGxhc3QYAiABKAQSJQoGZXZlbnRzGAMgAygLMhUubGFudGVybi5zaWduYWwuRXZlbnQiPQoEUGluZxINCgVub25jZRgBIAEoBBImCgZjaGVja3MYAiABKAsyFi5sYW50ZXJuLnNpZ25hbC5DaGVja3MiJAoFUmVhY2gSDQoFZXBvY2gYASABKAQSDAoEbG9zdBgCIAEoCCLMAQoGUmVwb3J0Eg0KBWVwb2NoGAEgASgEEg4KBmdhcF9tcxgCIAEoDRIMCgRwYXRoGAMgASgJEiYKBmNoZWNrcxgEIAEoCzIWLmxhbnRlcm4uc2lnbmFsLkNoZWNrcxINCgVwcm9iZRgoIAEoCBIuCgdmcmVlemVzGJoDIAMoCzIcLmxhbnRlcm4uc2lnbmFsLkZyZWV6ZVJlcG9ydBIWCg13YW50c19zdW1tYXJ5GJsDIAEoCBIWCg5rZXlmcmFtZV9zc3JjcxgUIAMoDSIzCgZDaGVja3MSFQoNcm91bmRfdHJpcF9tcxgBIAEoDRISCgp1bmFuc3dlcmVkGAIgASgIIhoKB0dvb2RieWUSDwoHY291bnRlchgBIAEoBCI8CgdUYWxrZXJzEg4KBnRyYWNrcxgBIAMoDRIQCghjb21wbGV0ZRgCIAEoCBIPCgdsb3VkZXN0GAMgASgNIicKBkRlbWFuZBINCgV0cmFjaxgBIAEoDRIOCgZsYXllcnMYAiABKA0iGAoGUGF1c2VkEg4KBnRyYWNrcxgBIAMoDSKmAQoHV2FpdGluZxIuCgZyZWFzb24YASABKA4yHi5sYW50ZXJuLnNpZ25hbC5XYWl0aW5nLlJlYXNvbhIPCgdtZXNzYWdlGAIgASgJEg4KBmZvcl9tcxgDIAEoDSJKCgZSZWFzb24SFgoSUkVBU09OX1VOU1BFQ0lGSUVEEAASEQoNUkVBU09OX09VVEFHRRABEhUKEVJFQVNPTl9RVUFSQU5USU5FEAIiDgoMVHJ5RWxzZXdoZXJlIkUKDExvc3N5TWVzc2FnZRINCgV0b3BpYxgBIAEoCRIMCgRkYXRhGAIgASgMEgoKAnRvGAMgASgNEgwKBGZyb20YBCABKA0iHAoLV2FpdGluZ1Jvb20SDQoFc3RvcmUYDyABKAYiLwoGR3Vlc3RzEiUKBmd1ZXN0cxgBIAMoCzIVLmxhbnRlcm4uc2lnbmFsLkd1ZXN0In4KCVF1YWxpdGllcxItCgxwYXJ0aWNpcGFudHMYASADKAsyFy5sYW50ZXJuLnNpZ25hbC5RdWFsaXR5EhgKEG1lYXN1cmVkX3Rocm91Z2gYAiABKA0SEgoKdW5tZWFzdXJlZBgDIAMoDRIUCgxzZW5kZXJzX29ubHkYBCABKAginAEKB1F1YWxpdHkSEwoLcGFydGljaXBhbnQYASABKA0SLAoFbGV2ZWwYAiABKA4yHS5sYW50ZXJuLnNpZ25hbC5RdWFsaXR5LkxldmVsIk4KBUxldmVsEhUKEUxFVkVMX1VOU1BFQ0lGSUVEEAASDgoKTEVWRUxfRkFJUhABEg4KCkxFVkVMX1BPT1IQAhIOCgpMRVZFTF9BV0FZEANCL1otZ2l0aHViLmNvbS9sYW50ZXJud29yay9sYW50ZXJuL3Byb3RvL3NpZ25hbHBiYgZwcm90bzM", [file_signalpb_room, file_signalpb_summary]);
+  fileDesc("ChVzaWduYWxwYi9zaWduYWwucHJvdG8SDmxhbnRlcm4uc2lnbmFsItADCg1DbGllbnRNZXNzYWdlEiQKBGpvaW4YASABKAsyFC5sYW50ZXJuLnNpZ25hbC5Kb2luSAASKAoGcmVzdW1lGAIgASgLMhYubGFudGVybi5zaWduYWwuUmVzdW1lSAASKgoHcmVxdWVzdBgDIAEoCzIXLmxhbnRlcm4uc2lnbmFsLlJlcXVlc3RIABIkCgRwaW5nGAQgASgLMhQubGFudGVybi5zaWduYWwuUGluZ0gAEioKB2NvbmZpcm0YBSABKAsyFy5sYW50ZXJuLnNpZ25hbC5Db25maXJtSAASJgoFcmVhY2gYBiABKAsyFS5sYW50ZXJuLnNpZ25hbC5SZWFjaEgAEigKBnJlcG9ydBgHIAEoCzIWLmxhbnRlcm4uc2lnbmFsLlJlcG9ydEgAEi0KBWxvc3N5GAggASgLMhwubGFudGVybi5zaWduYWwuTG9zc3lNZXNzYWdlSAASKgoHZ29vZGJ5ZRgJIAEoCzIXLmxhbnRlcm4uc2lnbmFsLkdvb2RieWVIABIqCgp3aXRoZHJhd2FsGAogASgLMhQubGFudGVybi5zaWduYWwuSm9pbkgAEhAKCHBvc2l0aW9uGA8gASgEQgYKBGtpbmQizwYKDVNlcnZlck1lc3NhZ2USDQoFZXBvY2gYASABKAQSLAoIYXR0YWNoZWQYAiABKAsyGC5sYW50ZXJuLnNpZ25hbC5BdHRhY2hlZEgAEiYKBXJvdXRlGAMgASgLMhUubGFudGVybi5zaWduYWwuUm91dGVIABIkCgRmZWVkGAQgASgLMhQubGFudGVybi5zaWduYWwuRmVlZEgAEioKB3JlZnVzYWwYBSABKAsyFy5sYW50ZXJuLnNpZ25hbC5SZWZ1c2FsSAASJAoEcG9uZxgGIAEoCzIULmxhbnRlcm4uc2lnbmFsLlBpbmdIABIqCgd0YWxrZXJzGAcgASgLMhcubGFudGVybi5zaWduYWwuVGFsa2Vyc0gAEigKBmRlbWFuZBgIIAEoCzIWLmxhbnRlcm4uc2lnbmFsLkRlbWFuZEgAEigKBnBhdXNlZBgKIAEoCzIWLmxhbnRlcm4uc2lnbmFsLlBhdXNlZEgAEioKB3dhaXRpbmcYCyABKAsyFy5sYW50ZXJuLnNpZ25hbC5XYWl0aW5nSAASNQoNdHJ5X2Vsc2V3aGVyZRgMIAEoCzIcLmxhbnRlcm4uc2lnbmFsLlRyeUVsc2V3aGVyZUgAEi0KBWxvc3N5GA0gASgLMhwubGFudGVybi5zaWduYWwuTG9zc3lNZXNzYWdlSAASLgoJcXVhbGl0aWVzGA4gASgLMhkubGFudGVybi5zaWduYWwuUXVhbGl0aWVzSAASMwoMd2FpdGluZ19yb29tGA8gASgLMhsubGFudGVybi5zaWduYWwuV2FpdGluZ1Jvb21IABIoCgZndWVzdHMYECABKAsyFi5sYW50ZXJuLnNpZ25hbC5HdWVzdHNIABIrCgdzdW1tYXJ5GJoDIAEoCzIXLmxhbnRlcm4uc2lnbmFsLlN1bW1hcnlIABIPCgRkdGxzGKoBIAEoDEgAEhMKCGhhbmRvdmVyGNgEIAEoDEgAEi0KCHJlY2FsbGVkGNkEIAEoCzIYLmxhbnRlcm4uc2lnbmFsLlJlY2FsbGVkSAASJwoGY2xvc2VkGAkgASgLMhUubGFudGVybi5zaWduYWwuRXJyb3JIABINCgRwYXNzGLQBIAEoDEIGCgRraW5kIrsCCgRKb2luEg0KBXRva2VuGAEgASgJEg4KBnNlY3JldBgCIAEoDBIsCgl0cmFuc3BvcnQYAyABKAsyGS5sYW50ZXJuLnNpZ25hbC5UcmFuc3BvcnQSDQoFcmV0cnkYBCABKAgSEwoGYWdlX21zGAUgASgNSACIAQESDAoEbGlmZRgGIAEoBBIuCghwcmV2aW91cxgHIAEoCzIcLmxhbnRlcm4uc2lnbmFsLlByZXZpb3VzU3RheRINCgVwcm9iZRgIIAEoCBIQCghkZWxheV9tcxgJIAEoDRINCgVzdG9yZRgPIAEoBhINCgRwYXNzGLQBIAEoDBISCgl0dXJuX2JhY2sYtQEgASgIEiYKBnRyYWNrcxjmASADKAsyFS5sYW50ZXJuLnNpZ25hbC5UcmFja0IJCgdfYWdlX21zIjEKDFByZXZpb3VzU3RheRIMCgRsaWZlGAEgASgEEhMKC3BhcnRpY2lwYW50GAIgASgNIrQBCgZSZXN1bWUSDAoEcm9vbRgBIAEoCRITCgtwYXJ0aWNpcGFudBgCIAEoDRIOCgZzZWNyZXQYAyABKAwSEAoIcG9zaXRpb24YBCABKAQSDgoGdGlja2V0GAUgASgMEg0KBXNzcmNzGAYgAygNEhoKEnRyYW5zcG9ydF9zZXF1ZW5jZRgHIAEoDRINCgVwcm9iZRgIIAEoCBIMCgRsaWZlGAkgASgEEg0KBXN0b3JlGA8gASgGIpEDCghBdHRhY2hlZBISCgphdHRhY2htZW50GAEgASgNEgwKBHJvb20YAiABKAkSEwoLcGFydGljaXBhbnQYAyABKA0SDgoGd29ya2VyGAQgASgJEg4KBnRpY2tldBgFIAEoDBImCgZyb3N0ZXIYBiABKAsyFi5sYW50ZXJuLnNpZ25hbC5Sb3N0ZXISJAoFcm91dGUYByABKAsyFS5sYW50ZXJuLnNpZ25hbC5Sb3V0ZRIQCghzZWFtbGVzcxgIIAEoCBImCgZncmFudHMYCSABKAsyFi5sYW50ZXJuLnNpZ25hbC5HcmFudHMSDAoEbGlmZRgKIAEoBBIlCgZtaXNzZWQYCyADKAsyFS5sYW50ZXJuLnNpZ25hbC5FdmVudBIvCgplbmNyeXB0aW9uGPABIAEoDjIaLmxhbnRlcm4uc2lnbmFsLkVuY3J5cHRpb24SDQoFc3RvcmUYDyABKAYSMQoLaGlkZGVuX3NlbGYY5gEgASgLMhsubGFudGVybi5zaWduYWwuUGFydGljaXBhbnQikgMKBVJvdXRlEhEKCXRyYW5zcG9ydBgBIAEoBBIRCglhZGRyZXNzZXMYAiADKAkSEQoJaWNlX3VmcmFnGAMgASgJEhQKDGljZV9wYXNzd29yZBgEIAEoCRITCgtmaW5nZXJwcmludBgFIAEoDBINCgVrZXllZBgGIAEoCBINCgVzc3JjcxgHIAMoDRIuCgthZGRlZF9zbG90cxiaAyADKA4yGC5sYW50ZXJuLnNpZ25hbC5TbG90S2luZBIPCgdjb25maXJtGAggASgIEi4KC2ljZV9zZXJ2ZXJzGAkgAygLMhkubGFudGVybi5zaWduYWwuSWNlU2VydmVyEhoKEnRyYW5zcG9ydF9zZXF1ZW5jZRgKIAEoDRISCgpzdWNjZXNzaW9uGAsgASgMEhcKD3JlbGF5X2FkZHJlc3NlcxgoIAMoCRIOCgZwcm9iZWQYKSABKAgSEQoJbm9taW5hdGVzGAwgASgIEhkKEXN0YW5kYnlfYWRkcmVzc2VzGA0gAygJEg8KB3N0YW5kYnkYDiABKAYiPwoJSWNlU2VydmVyEgwKBHVybHMYASADKAkSEAoIdXNlcm5hbWUYAiABKAkSEgoKY3JlZGVudGlhbBgDIAEoCSIoCgdDb25maXJtEg0KBXNzcmNzGAEgAygNEg4KBXNwZW50GNgEIAMoDSLjAQoIUmVjYWxsZWQSJgoGcm9zdGVyGAEgASgLMhYubGFudGVybi5zaWduYWwuUm9zdGVyEikKBHNlbGYYAiABKAsyGy5sYW50ZXJuLnNpZ25hbC5QYXJ0aWNpcGFudBIsCgl0cmFuc3BvcnQYAyABKAsyGS5sYW50ZXJuLnNpZ25hbC5UcmFuc3BvcnQSMwoNc3Vic2NyaXB0aW9ucxgEIAMoCzIcLmxhbnRlcm4uc2lnbmFsLlN1YnNjcmlwdGlvbhIPCgdjb3VudGVyGAUgASgEEhAKCHNlc3Npb25zGAYgASgNIqIBCgdSZXF1ZXN0Eg8KB2NvdW50ZXIYASABKAQSEgoKYXR0YWNobWVudBgCIAEoDRINCgVyZXRyeRgDIAEoCBImCgZjaGFuZ2UYBCABKAsyFi5sYW50ZXJuLnNpZ25hbC5DaGFuZ2USKwoKbmV3X2NoYW5nZRjwASABKAsyFi5sYW50ZXJuLnNpZ25hbC5DaGFuZ2USDgoFY2hhaW4Y8QEgASgEIk8KB1JlZnVzYWwSDwoHY291bnRlchgBIAEoBBIkCgVlcnJvchgCIAEoCzIVLmxhbnRlcm4uc2lnbmFsLkVycm9yEg0KBWZpbmFsGAMgASgIIkoKBEZlZWQSDQoFZmlyc3QYASABKAQSDAoEbGFzdBgCIAEoBBIlCgZldmVudHMYAyADKAsyFS5sYW50ZXJuLnNpZ25hbC5FdmVudCI9CgRQaW5nEg0KBW5vbmNlGAEgASgEEiYKBmNoZWNrcxgCIAEoCzIWLmxhbnRlcm4uc2lnbmFsLkNoZWNrcyIkCgVSZWFjaBINCgVlcG9jaBgBIAEoBBIMCgRsb3N0GAIgASgIIswBCgZSZXBvcnQSDQoFZXBvY2gYASABKAQSDgoGZ2FwX21zGAIgASgNEgwKBHBhdGgYAyABKAkSJgoGY2hlY2tzGAQgASgLMhYubGFudGVybi5zaWduYWwuQ2hlY2tzEg0KBXByb2JlGCggASgIEi4KB2ZyZWV6ZXMYmgMgAygLMhwubGFudGVybi5zaWduYWwuRnJlZXplUmVwb3J0EhYKDXdhbnRzX3N1bW1hcnkYmwMgASgIEhYKDmtleWZyYW1lX3NzcmNzGBQgAygNIjMKBkNoZWNrcxIVCg1yb3VuZF90cmlwX21zGAEgASgNEhIKCnVuYW5zd2VyZWQYAiABKAgiGgoHR29vZGJ5ZRIPCgdjb3VudGVyGAEgASgEIjwKB1RhbGtlcnMSDgoGdHJhY2tzGAEgAygNEhAKCGNvbXBsZXRlGAIgASgIEg8KB2xvdWRlc3QYAyABKA0iJwoGRGVtYW5kEg0KBXRyYWNrGAEgASgNEg4KBmxheWVycxgCIAEoDSIYCgZQYXVzZWQSDgoGdHJhY2tzGAEgAygNIqYBCgdXYWl0aW5nEi4KBnJlYXNvbhgBIAEoDjIeLmxhbnRlcm4uc2lnbmFsLldhaXRpbmcuUmVhc29uEg8KB21lc3NhZ2UYAiABKAkSDgoGZm9yX21zGAMgASgNIkoKBlJlYXNvbhIWChJSRUFTT05fVU5TUEVDSUZJRUQQABIRCg1SRUFTT05fT1VUQUdFEAESFQoRUkVBU09OX1FVQVJBTlRJTkUQAiIOCgxUcnlFbHNld2hlcmUiVwoMTG9zc3lNZXNzYWdlEg0KBXRvcGljGAEgASgJEgwKBGRhdGEYAiABKAwSCgoCdG8YAyABKA0SDAoEZnJvbRgEIAEoDRIQCgdhbHNvX3RvGNgEIAMoDSIcCgtXYWl0aW5nUm9vbRINCgVzdG9yZRgPIAEoBiIvCgZHdWVzdHMSJQoGZ3Vlc3RzGAEgAygLMhUubGFudGVybi5zaWduYWwuR3Vlc3QifgoJUXVhbGl0aWVzEi0KDHBhcnRpY2lwYW50cxgBIAMoCzIXLmxhbnRlcm4uc2lnbmFsLlF1YWxpdHkSGAoQbWVhc3VyZWRfdGhyb3VnaBgCIAEoDRISCgp1bm1lYXN1cmVkGAMgAygNEhQKDHNlbmRlcnNfb25seRgEIAEoCCKcAQoHUXVhbGl0eRITCgtwYXJ0aWNpcGFudBgBIAEoDRIsCgVsZXZlbBgCIAEoDjIdLmxhbnRlcm4uc2lnbmFsLlF1YWxpdHkuTGV2ZWwiTgoFTGV2ZWwSFQoRTEVWRUxfVU5TUEVDSUZJRUQQABIOCgpMRVZFTF9GQUlSEAESDgoKTEVWRUxfUE9PUhACEg4KCkxFVkVMX0FXQVkQA0IvWi1naXRodWIuY29tL2xhbnRlcm53b3JrL2xhbnRlcm4vcHJvdG8vc2lnbmFscGJiBnByb3RvMw", [file_signalpb_room, file_signalpb_summary]);
 
 /**
  * The first message on a connection is a Join, a Resume or a withdrawal.
@@ -223,6 +223,20 @@ export type ServerMessage = Message<"lantern.signal.ServerMessage"> & {
      */
     value: Uint8Array;
     case: "dtls";
+  } | {
+    /**
+     * For the gateway of such a client too: what another of its gateways says, and the answer to Dtls.recall.
+     *
+     * @generated from field: bytes handover = 600;
+     */
+    value: Uint8Array;
+    case: "handover";
+  } | {
+    /**
+     * @generated from field: lantern.signal.Recalled recalled = 601;
+     */
+    value: Recalled;
+    case: "recalled";
   } | {
     /**
      * The last message on a connection.
@@ -743,6 +757,13 @@ export type Confirm = Message<"lantern.signal.Confirm"> & {
    * @generated from field: repeated uint32 ssrcs = 1;
    */
   ssrcs: number[];
+
+  /**
+   * Each slot that has one of these SSRCs stops, and is given a fresh one. Servers of the last release ignore it.
+   *
+   * @generated from field: repeated uint32 spent = 600;
+   */
+  spent: number[];
 };
 
 /**
@@ -751,6 +772,54 @@ export type Confirm = Message<"lantern.signal.Confirm"> & {
  */
 export const ConfirmSchema: GenMessage<Confirm> = /*@__PURE__*/
   messageDesc(file_signalpb_signal, 8);
+
+/**
+ * Recalled is what a room has of a stay at its roster's position.
+ *
+ * @generated from message lantern.signal.Recalled
+ */
+export type Recalled = Message<"lantern.signal.Recalled"> & {
+  /**
+   * @generated from field: lantern.signal.Roster roster = 1;
+   */
+  roster?: Roster | undefined;
+
+  /**
+   * @generated from field: lantern.signal.Participant self = 2;
+   */
+  self?: Participant | undefined;
+
+  /**
+   * @generated from field: lantern.signal.Transport transport = 3;
+   */
+  transport?: Transport | undefined;
+
+  /**
+   * @generated from field: repeated lantern.signal.Subscription subscriptions = 4;
+   */
+  subscriptions: Subscription[];
+
+  /**
+   * No request that the log has decided has a higher counter.
+   *
+   * @generated from field: uint64 counter = 5;
+   */
+  counter: bigint;
+
+  /**
+   * How many sessions the participant has, with the one that has asked.
+   *
+   * @generated from field: uint32 sessions = 6;
+   */
+  sessions: number;
+};
+
+/**
+ * Describes the message lantern.signal.Recalled.
+ * Use `create(RecalledSchema)` to create a new message.
+ */
+export const RecalledSchema: GenMessage<Recalled> = /*@__PURE__*/
+  messageDesc(file_signalpb_signal, 9);
 
 /**
  * Request asks for a change. Its answer is the feed event with its counter.
@@ -806,7 +875,7 @@ export type Request = Message<"lantern.signal.Request"> & {
  * Use `create(RequestSchema)` to create a new message.
  */
 export const RequestSchema: GenMessage<Request> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 9);
+  messageDesc(file_signalpb_signal, 10);
 
 /**
  * Refusal turns away a request that never reached the log.
@@ -838,7 +907,7 @@ export type Refusal = Message<"lantern.signal.Refusal"> & {
  * Use `create(RefusalSchema)` to create a new message.
  */
 export const RefusalSchema: GenMessage<Refusal> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 10);
+  messageDesc(file_signalpb_signal, 11);
 
 /**
  * Feed accounts for every log position from first to last. Positions without
@@ -868,7 +937,7 @@ export type Feed = Message<"lantern.signal.Feed"> & {
  * Use `create(FeedSchema)` to create a new message.
  */
 export const FeedSchema: GenMessage<Feed> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 11);
+  messageDesc(file_signalpb_signal, 12);
 
 /**
  * @generated from message lantern.signal.Ping
@@ -892,7 +961,7 @@ export type Ping = Message<"lantern.signal.Ping"> & {
  * Use `create(PingSchema)` to create a new message.
  */
 export const PingSchema: GenMessage<Ping> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 12);
+  messageDesc(file_signalpb_signal, 13);
 
 /**
  * Reach tells the gateway that the worker stopped answering over UDP, or
@@ -917,7 +986,7 @@ export type Reach = Message<"lantern.signal.Reach"> & {
  * Use `create(ReachSchema)` to create a new message.
  */
 export const ReachSchema: GenMessage<Reach> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 13);
+  messageDesc(file_signalpb_signal, 14);
 
 /**
  * Report is the interruption that a client measured across a handoff, or with
@@ -982,7 +1051,7 @@ export type Report = Message<"lantern.signal.Report"> & {
  * Use `create(ReportSchema)` to create a new message.
  */
 export const ReportSchema: GenMessage<Report> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 14);
+  messageDesc(file_signalpb_signal, 15);
 
 /**
  * Checks is how a client's ICE checks of its present route fare. It holds until
@@ -1011,7 +1080,7 @@ export type Checks = Message<"lantern.signal.Checks"> & {
  * Use `create(ChecksSchema)` to create a new message.
  */
 export const ChecksSchema: GenMessage<Checks> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 15);
+  messageDesc(file_signalpb_signal, 16);
 
 /**
  * Goodbye says that the client is leaving, and will not resume. If the connection
@@ -1034,7 +1103,7 @@ export type Goodbye = Message<"lantern.signal.Goodbye"> & {
  * Use `create(GoodbyeSchema)` to create a new message.
  */
 export const GoodbyeSchema: GenMessage<Goodbye> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 16);
+  messageDesc(file_signalpb_signal, 17);
 
 /**
  * Talkers lists the audio tracks that are being heard, and carry speech.
@@ -1069,7 +1138,7 @@ export type Talkers = Message<"lantern.signal.Talkers"> & {
  * Use `create(TalkersSchema)` to create a new message.
  */
 export const TalkersSchema: GenMessage<Talkers> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 17);
+  messageDesc(file_signalpb_signal, 18);
 
 /**
  * Demand tells a publisher which layers of a track to send. A track starts
@@ -1096,7 +1165,7 @@ export type Demand = Message<"lantern.signal.Demand"> & {
  * Use `create(DemandSchema)` to create a new message.
  */
 export const DemandSchema: GenMessage<Demand> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 18);
+  messageDesc(file_signalpb_signal, 19);
 
 /**
  * Paused lists the subscribed video tracks that the worker is holding back,
@@ -1117,7 +1186,7 @@ export type Paused = Message<"lantern.signal.Paused"> & {
  * Use `create(PausedSchema)` to create a new message.
  */
 export const PausedSchema: GenMessage<Paused> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 19);
+  messageDesc(file_signalpb_signal, 20);
 
 /**
  * Waiting says why joins and changes are not being answered. Each replaces the
@@ -1151,7 +1220,7 @@ export type Waiting = Message<"lantern.signal.Waiting"> & {
  * Use `create(WaitingSchema)` to create a new message.
  */
 export const WaitingSchema: GenMessage<Waiting> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 20);
+  messageDesc(file_signalpb_signal, 21);
 
 /**
  * @generated from enum lantern.signal.Waiting.Reason
@@ -1183,7 +1252,7 @@ export enum Waiting_Reason {
  * Describes the enum lantern.signal.Waiting.Reason.
  */
 export const Waiting_ReasonSchema: GenEnum<Waiting_Reason> = /*@__PURE__*/
-  enumDesc(file_signalpb_signal, 20, 0);
+  enumDesc(file_signalpb_signal, 21, 0);
 
 /**
  * TryElsewhere asks for one attempt to resume on another gateway, which may
@@ -1200,7 +1269,7 @@ export type TryElsewhere = Message<"lantern.signal.TryElsewhere"> & {
  * Use `create(TryElsewhereSchema)` to create a new message.
  */
 export const TryElsewhereSchema: GenMessage<TryElsewhere> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 21);
+  messageDesc(file_signalpb_signal, 22);
 
 /**
  * LossyMessage carries an application's bytes that are soon out of date, such as
@@ -1232,6 +1301,13 @@ export type LossyMessage = Message<"lantern.signal.LossyMessage"> & {
    * @generated from field: uint32 from = 4;
    */
   from: number;
+
+  /**
+   * With to: more recipients, who are not told of each other. Servers of the last release ignore it.
+   *
+   * @generated from field: repeated uint32 also_to = 600;
+   */
+  alsoTo: number[];
 };
 
 /**
@@ -1239,7 +1315,7 @@ export type LossyMessage = Message<"lantern.signal.LossyMessage"> & {
  * Use `create(LossyMessageSchema)` to create a new message.
  */
 export const LossyMessageSchema: GenMessage<LossyMessage> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 22);
+  messageDesc(file_signalpb_signal, 23);
 
 /**
  * WaitingRoom says that a Join waits for a moderator, for any length of time. Each
@@ -1262,7 +1338,7 @@ export type WaitingRoom = Message<"lantern.signal.WaitingRoom"> & {
  * Use `create(WaitingRoomSchema)` to create a new message.
  */
 export const WaitingRoomSchema: GenMessage<WaitingRoom> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 23);
+  messageDesc(file_signalpb_signal, 24);
 
 /**
  * Guests tells moderators who is in the waiting room, oldest first. Each replaces
@@ -1282,7 +1358,7 @@ export type Guests = Message<"lantern.signal.Guests"> & {
  * Use `create(GuestsSchema)` to create a new message.
  */
 export const GuestsSchema: GenMessage<Guests> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 24);
+  messageDesc(file_signalpb_signal, 25);
 
 /**
  * Qualities lists the participants whose connection is not good. Each replaces
@@ -1321,7 +1397,7 @@ export type Qualities = Message<"lantern.signal.Qualities"> & {
  * Use `create(QualitiesSchema)` to create a new message.
  */
 export const QualitiesSchema: GenMessage<Qualities> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 25);
+  messageDesc(file_signalpb_signal, 26);
 
 /**
  * @generated from message lantern.signal.Quality
@@ -1343,7 +1419,7 @@ export type Quality = Message<"lantern.signal.Quality"> & {
  * Use `create(QualitySchema)` to create a new message.
  */
 export const QualitySchema: GenMessage<Quality> = /*@__PURE__*/
-  messageDesc(file_signalpb_signal, 26);
+  messageDesc(file_signalpb_signal, 27);
 
 /**
  * @generated from enum lantern.signal.Quality.Level
@@ -1382,5 +1458,5 @@ export enum Quality_Level {
  * Describes the enum lantern.signal.Quality.Level.
  */
 export const Quality_LevelSchema: GenEnum<Quality_Level> = /*@__PURE__*/
-  enumDesc(file_signalpb_signal, 26, 0);
+  enumDesc(file_signalpb_signal, 27, 0);
 
