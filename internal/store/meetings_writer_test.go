@@ -4,6 +4,7 @@ import (
 	"archive/zip"
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -25,6 +26,7 @@ import (
 	"github.com/lanternwork/lantern/client"
 	"github.com/lanternwork/lantern/internal/cluster"
 	"github.com/lanternwork/lantern/internal/cluster/clustertest"
+	"github.com/lanternwork/lantern/internal/room"
 	roomreplica "github.com/lanternwork/lantern/internal/room/replica"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -60,6 +62,7 @@ func TestWriteMeetings(t *testing.T) {
 	}
 	w.join("deleted", "ada", moderator, nil)
 	w.call("DELETE", "deleted", "", "")
+	w.holdLesson()
 
 	for _, name := range []string{"running", "ended", "again", "old-clients"} {
 		w.holdMeeting(name)
@@ -77,16 +80,15 @@ func TestWriteMeetings(t *testing.T) {
 	w.join("again", "ada", moderator, nil)
 	w.join("old-clients", "old client ola", moderator, withoutAge)
 	time.Sleep(25 * time.Second) // Together with await's own limit, this outlasts the 30 s that each of these takes.
-	w.await("a snapshot, a time-out and a deletion", func() bool {
+	w.await("a snapshot and a time-out", func() bool {
 		log := w.read("running")
-		return log.GetSnapshot() != nil && must(roomreplica.Load(log)).Identified("timed out") == nil && w.read("deleted") == nil
+		return log.GetSnapshot() != nil && must(roomreplica.Load(log)).Identified("timed out") == nil
 	})
 	w.join("running", "late", moderator, nil)
 	w.save("snapshots")
 
 	w.breakLogs(node)
-	w.beginEra(node)
-	w.beginLateEra(node)
+	w.restoreDisk(node)
 
 	w.killWorkers()
 	w.await("the verdicts", func() bool {
@@ -174,6 +176,40 @@ func (w *meetingsWriter) holdMeeting(name string) {
 	w.knock(name, "locked out", attendee, func(join *signalpb.Join) { join.Retry = true }, false)
 }
 
+// holdLesson moves pupils of whom something has been decided into a breakout, and one of them back. A hidden viewer comes and goes.
+func (w *meetingsWriter) holdLesson() {
+	for _, name := range []string{"lesson", "breakout"} {
+		w.join(name, "teacher", moderator, nil)
+	}
+	check(w.join("lesson", "viewer", token.Grants{Subscribe: true, Hidden: true}, nil).Leave().Wait(w.Context()))
+	for _, pupil := range []string{"stays out", "comes back"} {
+		check(w.newClient("lesson", pupil, attendee, nil, false, false).Join(w.Context()))
+		w.call("PATCH", "lesson/participants/"+pupil+"/grants", `{"screen": false}`, "")
+		w.call("PATCH", "lesson/participants/"+pupil+"/attributes", `{"badge": "pupil"}`, "")
+	}
+	w.call("POST", "lesson/move", `{"to": "breakout", "identities": ["stays out", "comes back"]}`, "move")
+	w.settle()
+	w.call("PATCH", "breakout/participants/comes back/attributes", `{"badge": "speaker"}`, "")
+	w.call("POST", "breakout/move", `{"to": "lesson", "identities": ["comes back"]}`, "")
+	w.settle()
+	for _, name := range []string{"lesson", "breakout"} {
+		for _, pupil := range []string{"stays out", "comes back", "viewer"} {
+			// Only the join's record is wanted, so that each moment is asked what would become of it.
+			claims := token.Claims{Room: name, Identity: pupil, Grants: attendee, Issued: time.Now().Add(-time.Minute), Expires: time.Now().Add(time.Hour)}
+			secret := sha256.Sum256([]byte(name + pupil))
+			unsent := &signalpb.Join{Secret: secret[:room.SecretSize], AgeMs: new(uint32(0)), Transport: w.transport(name)}
+			(&recordingConn{writer: w, claims: claims}).record(unsent)
+		}
+	}
+}
+
+// transport returns that of a room's first join.
+func (w *meetingsWriter) transport(name string) *signalpb.Transport {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return decode(w.joins[name][0].Admission, &clusterpb.Admission{}).Transport
+}
+
 // comeAndGo has more people pass through a room than its state lists in full.
 func (w *meetingsWriter) comeAndGo(name string) {
 	w.join(name, "ada", moderator, nil)
@@ -217,46 +253,19 @@ func (w *meetingsWriter) breakLogs(node *cluster.Process) {
 	w.save("break")
 }
 
-// beginEra restores a disk that lacks a join, a removal and a whole meeting.
-func (w *meetingsWriter) beginEra(node *cluster.Process) {
+// restoreDisk restores a disk that lacks a join, a removal and a whole meeting.
+func (w *meetingsWriter) restoreDisk(node *cluster.Process) {
 	check(node.SaveDisk())
 	w.join("running", "lost", moderator, nil)
 	w.call("DELETE", "running/participants/late", "", "")
 	w.join("lost", "ada", moderator, nil)
 	w.knock("running", "away", moderator, nil, true)
-	era := w.inspect().GetEra()
+	history := w.read("running").GetClaim().GetHistory()
 	check(errors.Join(node.Kill(), node.RollBackDisk(), node.Restart(w.Context())))
-	w.await("a new era", func() bool { return w.inspect().GetEra() > era })
-	w.save("start of an era")
+	w.await("a claim in the new history", func() bool { return w.read("running").GetClaim().GetHistory() != history })
+	w.save("start of a history")
 	w.settle()
-	w.save("era")
-}
-
-// beginLateEra restores a disk while all who know better are paused, and makes changes before they wake.
-func (w *meetingsWriter) beginLateEra(node *cluster.Process) {
-	w.join("ended-late", "ada", moderator, nil)
-	check(node.SaveDisk())
-	w.join("lost-late", "ada", moderator, nil)
-	w.join("running", "lost late", moderator, nil)
-	era, witnesses := w.inspect().GetEra(), []*cluster.Process{w.cluster.Process("g1"), w.cluster.Process("w3")}
-	for _, p := range witnesses {
-		check(p.Pause())
-	}
-	check(errors.Join(node.Kill(), node.RollBackDisk(), node.Restart(w.Context())))
-	for _, role := range []cluster.Role{cluster.Worker, cluster.Gateway} {
-		check(must(w.cluster.Add(role)).Ready(w.Context()))
-	}
-	w.await("a successor", func() bool { return w.read("running").GetClaim().GetOwner().GetName() == "w4" })
-	w.join("lost-late", "bob", moderator, nil)
-	w.call("DELETE", "running/participants/bob", "", "")
-	w.call("DELETE", "ended-late", "", "end")
-	for _, p := range witnesses {
-		check(p.Resume())
-	}
-	w.await("a new era", func() bool { return w.inspect().GetEra() > era })
-	w.save("start of a late era")
-	w.settle()
-	w.save("late era")
+	w.save("history")
 }
 
 // settle gives clients the time to come back. The archive records whatever they have done by then.
@@ -280,7 +289,7 @@ func (w *meetingsWriter) save(name string) {
 	w.saves++
 	for _, roomName := range w.rooms() {
 		// This log is large, and the later faults do to it what they do to the others.
-		if roomName == "crowd" && w.saves > 1 && name != "era" && name != "final" {
+		if roomName == "crowd" && w.saves > 1 && name != "history" && name != "final" {
 			continue
 		}
 		log := w.read(roomName)
