@@ -44,6 +44,17 @@ func (s *Set) ask() *clusterpb.ToStore {
 	return &clusterpb.ToStore{Ask: true, Upgrading: s.upgrading()}
 }
 
+// askAll asks every node of every shard for a keepalive.
+func (s *Set) askAll() {
+	for _, sh := range s.all() {
+		for _, n := range sh.roster.nodes() {
+			if conn := n.conn.Load(); conn != nil {
+				conn.Send(s.ask())
+			}
+		}
+	}
+}
+
 // upgrading reports whether a server knows of an unfinished upgrade. A shard that is being founded again can learn of that only so.
 func (s *Set) upgrading() bool {
 	unfinished := func(sh *shard) bool { return sh.clusterVersion.Load() == version.Previous }

@@ -196,7 +196,9 @@ func (s *shard) heartbeat(from *link.Conn, beat *clusterpb.LeaderHeartbeat) bool
 	}
 	now := s.set.uptime()
 	s.clock.Observe(beat.GetTimeUs(), now)
-	s.clusterVersion.Store(beat.GetClusterVersion())
+	if before := s.clusterVersion.Swap(beat.GetClusterVersion()); before == 0 && s.set.upgrading() {
+		go s.set.askAll() // Another shard may be about to be founded again.
+	}
 	s.heardLeader.Store(int64(max(now, 1)))
 	s.overdue.Reset(doubtAfter)
 	s.tunnel.deposed.Store(nil)
