@@ -31,7 +31,7 @@ type studio struct {
 }
 
 func newStudio(t testing.TB, cfg cluster.Config) *studio {
-	cfg.StoreNodes, cfg.Loops, cfg.Balancer = 1, 1, true
+	cfg.StoreNodes, cfg.Loops, cfg.Balancer = cmp.Or(cfg.StoreNodes, 1), 1, true
 	s := &studio{trial: trial{t}, cluster: clustertest.Start(t, cfg)}
 	s.host = s.enter("host", token.Grants{Publish: true, Subscribe: true, Moderate: true})
 	f, err := makeFilm()
