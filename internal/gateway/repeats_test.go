@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -11,13 +12,21 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/lanternwork/lantern/internal/gateway/admin"
+	"github.com/lanternwork/lantern/internal/version"
 	"github.com/lanternwork/lantern/proto/adminpb"
 	"github.com/lanternwork/lantern/proto/signalpb"
 	"github.com/lanternwork/lantern/token"
 )
 
 func TestARepeatTellsAnotherGatewayWhenItWasFirstTried(t *testing.T) {
+	t.Run("during an upgrade", func(t *testing.T) { checkFirstTry(t, version.Previous, 0) })
+	t.Run("whose clock is slow", func(t *testing.T) { checkFirstTry(t, version.Current, 800*time.Millisecond) })
+}
+
+// By the repeat, the gateway's clock is behind the shard's as another gateway's could be.
+func checkFirstTry(t *testing.T, clusterVersion uint32, behind time.Duration) {
 	inRig(t, 1, func(t *testing.T, r *rig) {
+		r.store.version.Store(clusterVersion)
 		app := admin.Client{URL: r.url, Transport: r.http.Transport, Key: "key", Token: r.sign(token.Claims{AllRooms: true, Grants: token.Grants{Admin: true}})}
 		create := func() error {
 			defer r.http.CloseIdleConnections()
@@ -27,6 +36,10 @@ func TestARepeatTellsAnotherGatewayWhenItWasFirstTried(t *testing.T) {
 		r.outage()
 		began := time.Now()
 		pending, _ := errors.AsType[*admin.Error](create())
+		if _, err := time.Parse(time.RFC3339Nano, pending.FirstTried); err != nil && clusterVersion == version.Previous {
+			t.Errorf("the last release cannot read the date: %v", err)
+		}
+		r.store.skewUs.Store(behind.Microseconds())
 		r.setStore(true)
 		r.store.move([]string{"r"}, r.workers[0])
 		time.Sleep(20 * time.Second)
@@ -41,6 +54,29 @@ func TestARepeatTellsAnotherGatewayWhenItWasFirstTried(t *testing.T) {
 		s.decide(rejected(signalpb.Error_CODE_CONFLICT, "a meeting has begun"))
 		if refused, _ := errors.AsType[*admin.Error](take(t, answer)); refused.Status != http.StatusConflict {
 			t.Errorf("the repeat got %+v", refused)
+		}
+	})
+}
+
+func TestARepeatStaysPendingAtAGatewayThatLacksItsShardsClock(t *testing.T) {
+	inRig(t, 1, func(t *testing.T, r *rig) {
+		defer r.http.CloseIdleConnections()
+		r.store.move([]string{"r"}, r.workers[0])
+		time.Sleep(time.Second)
+		app := admin.Client{URL: r.url, Transport: r.http.Transport, Key: "key", Token: r.sign(token.Claims{AllRooms: true, Grants: token.Grants{Admin: true}})}
+		now := time.Now().UnixMicro()
+		for date, want := range map[string]int{
+			fmt.Sprint("s1-", now):       http.StatusGatewayTimeout,
+			fmt.Sprint("s0-", now, "x"):  http.StatusBadRequest,
+			fmt.Sprint("s-1-", now):      http.StatusBadRequest,
+			fmt.Sprint("s0-", now+1e9):   http.StatusBadRequest,
+			fmt.Sprint("s0-", now+1<<61): http.StatusBadRequest,
+		} {
+			app.FirstTried = date
+			got, _ := errors.AsType[*admin.Error](app.Call(t.Context(), "POST", "/v1/rooms/r/end", nil, new(signalpb.Event)))
+			if got.Status != want || want == http.StatusGatewayTimeout && got.FirstTried != date {
+				t.Errorf("%s gets %+v, want %d", date, got, want)
+			}
 		}
 	})
 }

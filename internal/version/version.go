@@ -51,4 +51,6 @@ const (
 	MovingCalls = 6
 	// Recipients lets a message have several.
 	Recipients = 6
+	// ShardDates has gateways date an undecided admin call by its shard's clock, in place of their own.
+	ShardDates = 6
 )

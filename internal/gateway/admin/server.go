@@ -109,9 +109,9 @@ func serve(c *call, w http.ResponseWriter) {
 		status, code = failed.Status, failed.Code
 		described := &adminpb.Error{Code: code, Message: strings.ToValidUTF8(failed.Message, "?")}
 		body = described
-		if status == http.StatusGatewayTimeout && c.try != nil {
-			described.FirstTried = new(c.try.First.UTC().Format(time.RFC3339Nano))
-			w.Header().Set(firstTriedHeader, described.GetFirstTried())
+		if date := c.firstTried(); status == http.StatusGatewayTimeout && date != "" {
+			described.FirstTried = &date
+			w.Header().Set(firstTriedHeader, date)
 		}
 		if failed.RetryAfter > 0 {
 			w.Header().Set("Retry-After", strconv.Itoa(int(math.Ceil(failed.RetryAfter.Seconds()))))
