@@ -19,7 +19,7 @@ Firefox ESR 153. [store-review.md](store-review.md) did the same for etcd.
 | A late pong means a dead gateway | It can queue behind a large roster, on every gateway in turn. Only the Go client allowed for that | Patience grows. `session.test.ts` |
 | A socket bound to every address answers from the one that was asked | The route picks the source, and ICE takes no answer from another | `IP_PKTINFO`. `TestAnUnboundSocketAnswersFromTheAddressThatWasAsked` |
 | Browsers send to any port | libwebrtc's `VerifyCandidate` refuses those below 1024 but 80 and 443, and Firefox's `IsForbiddenAddress` its unsafe ports, such as 10080 | The worker does not start. `TestAWorkerThatNobodyCouldReachDoesNotStart` |
-| TURN credentials matter only when a relay opens | So it is in coturn (its issue 774). A server that checks at each refresh cuts the call (LiveKit's pull request 4526) | A day, not an hour. `TestRoutesCarryRelayCredentials` |
+| TURN credentials matter only when a relay opens | So it is in coturn (its issue 774). A server that checks at each refresh cuts the call (LiveKit's pull request 4526) | A day, not an hour, which `--turn-lifetime` now asks for ([1084](bugs/1084-a-turn-allocation-took-a-relays-memory.md)) |
 | `exp` is in seconds | The JWT library takes milliseconds as a date 55,000 years away | Refused. `TestTokensFromOtherLibraries` |
 | `net/http` routes the path that it is given | It redirects `DELETE /v1/rooms/r/participants/..` to the call that ends the room | Refused. `TestTheAdminAPIGuardsItself` |
 | pion's integrity check only reads | It computes the HMAC in the 20 bytes after the datagram, which a custom socket may be using | The slice is clipped. The client's test rig |

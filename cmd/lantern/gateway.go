@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"time"
 
 	"github.com/lanternwork/lantern/internal/credentials"
 	"github.com/lanternwork/lantern/internal/gateway"
@@ -20,8 +21,9 @@ type gatewayCommand struct {
 	TLSCert string `name:"tls-cert" nonempty:"" and:"tls" placeholder:"FILE" help:"Serve --listen over TLS with this PEM certificate chain. A renewed file is picked up."`
 	TLSKey  string `name:"tls-key" nonempty:"" and:"tls" placeholder:"FILE" help:"The certificate's PEM key."`
 
-	TurnURL        []string `name:"turn-url" and:"turn" placeholder:"URL" help:"A TURN server for clients without UDP, such as turns:relay.example.com:443?transport=tcp."`
-	TurnSecretFile string   `and:"turn" placeholder:"FILE" help:"Holds the TURN server's static-auth-secret."`
+	TurnURL        []string      `name:"turn-url" and:"turn" placeholder:"URL" help:"A TURN server for clients without UDP, such as turns:relay.example.com:443?transport=tcp."`
+	TurnSecretFile string        `and:"turn" placeholder:"FILE" help:"Holds the TURN server's static-auth-secret."`
+	TurnLifetime   time.Duration `default:"15m" placeholder:"DURATION" help:"How long TURN credentials last. Make it 24h for a TURN server that ends an allocation with its credentials."`
 }
 
 func (c *gatewayCommand) Validate() error {
@@ -43,7 +45,7 @@ func (c *gatewayCommand) Run(ctx context.Context) (err error) {
 		return err
 	}
 	if len(c.TurnURL) > 0 {
-		if cfg.TURN, err = gateway.NewTURN(c.TurnURL, c.TurnSecretFile); err != nil {
+		if cfg.TURN, err = gateway.NewTURN(c.TurnURL, c.TurnSecretFile, c.TurnLifetime); err != nil {
 			return secretError(err)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/coder/websocket"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/gateway"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -177,30 +178,50 @@ func TestACrowdIsJudgedByTheRoomAndNotByOneGatewaysShare(t *testing.T) {
 	})
 }
 
-func TestRoutesCarryRelayCredentials(t *testing.T) {
+func TestRoutesCarryShortTURNCredentialsThatAreRenewed(t *testing.T) {
 	inRig(t, 1, func(t *testing.T, r *rig) {
 		const shared, url = "a secret that coturn has too", "turn:relay.example:3478"
 		file := filepath.Join(t.TempDir(), "turn")
 		if err := os.WriteFile(file, []byte("\uFEFF"+shared+"\r\n"), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := gateway.NewTURN([]string{"relay.example"}, file); err == nil {
+		if _, err := gateway.NewTURN([]string{"relay.example"}, file, time.Hour); err == nil {
 			t.Error("a URL without a scheme was accepted")
 		}
-		turn, err := gateway.NewTURN([]string{url}, file)
+		if _, err := gateway.NewTURN([]string{url}, file, time.Minute); err == nil {
+			t.Error("credentials that lapse before their renewal were accepted")
+		}
+		turn, err := gateway.NewTURN([]string{url}, file, gateway.MinTURNLifetime)
 		if err != nil {
 			t.Fatal(err)
 		}
 		r.startGateway(func(cfg *gateway.Config) { cfg.TURN = turn })
+		check := func(route *signalpb.Route) {
+			server := route.GetIceServers()[0]
+			mac := hmac.New(sha1.New, []byte(shared))
+			mac.Write([]byte(server.GetUsername()))
+			var expiry int64
+			_, _ = fmt.Sscanf(server.GetUsername(), "%d:", &expiry)
+			life := time.Until(time.Unix(expiry, 0))
+			if server.GetUrls()[0] != url || server.GetCredential() != base64.StdEncoding.EncodeToString(mac.Sum(nil)) || life <= 14*time.Minute || life > 15*time.Minute {
+				t.Errorf("got %v", server)
+			}
+		}
 		c, _ := r.enter("r", 1)
-		server := c.last.GetRoute().GetIceServers()[0]
-		mac := hmac.New(sha1.New, []byte(shared))
-		mac.Write([]byte(server.GetUsername()))
-		var expiry int64
-		_, _ = fmt.Sscanf(server.GetUsername(), "%d:", &expiry)
-		life := time.Until(time.Unix(expiry, 0))
-		if server.GetUrls()[0] != url || server.GetCredential() != base64.StdEncoding.EncodeToString(mac.Sum(nil)) || life <= 23*time.Hour || life > 24*time.Hour {
-			t.Errorf("got %v", server)
+		first := c.last.GetRoute()
+		check(first)
+		for range 2 {
+			for range 5*time.Minute/(5*time.Second) - 1 {
+				time.Sleep(5 * time.Second)
+				c.quiet()
+			}
+			time.Sleep(5 * time.Second)
+			renewed := c.next().GetRoute()
+			check(renewed)
+			renewed.IceServers = first.IceServers
+			if !proto.Equal(renewed, first) {
+				t.Errorf("the route {%v} is renewed as {%v}", first, renewed)
+			}
 		}
 	})
 }

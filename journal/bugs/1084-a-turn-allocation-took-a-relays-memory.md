@@ -18,4 +18,15 @@ We did not refuse allocations of people without a flow, since a client gathers c
 **Tests.** `TestAnAllocationGetsOnlySomePermissions`, `TestAnAllocationThatPassesNoCheckEnds` and `TestAConnectionWithNoOwnerEndsThoughItSendsOn` failed before. `TestANewJoinBringsNoNewTURNQuota` has the user name.
 
 **A second look** found no fix for what is left. A relay that starts after the removal has heard nothing of her, just as of a newcomer who is gathering candidates, and both have valid credentials.
-Telling it would take a list of all removals that outlasts their rooms, and so a link to the store. `TestSomebodyWhoWasRemovedCannotAllocateAgain` is expected to fail.
+Telling it would take a list of all removals that outlasts their rooms, and so a link to the store.
+
+**Short credentials** then narrowed it from a day to 15 minutes. A gateway repeats each client's `Route` with fresh ones every 5 minutes, and somebody who was removed gets none.
+
+| Option | Verdict |
+| --- | --- |
+| Short credentials only for clients that say that they renew them | Somebody who means harm would not say so |
+| A new message with only the credentials | Released browsers would ignore it, and fail to allocate after a change of network. They do take a repeated `Route`, which owners have always sent |
+| Repeat the `Route` | Chosen. A gateway with TURN keeps one for each session, and sends 600,000 people 2,000 messages a second |
+
+A TURN server that checks the expiry at each refresh would end calls after 15 minutes, so `--turn-lifetime` restores the day for those. A client that reaches no gateway for 10 minutes keeps its allocation, and can make no new one.
+The marked test asked a relay to refuse credentials that were still valid, which no relay can know to do. It now has lapsed ones, and `TestRoutesCarryShortTURNCredentialsThatAreRenewed` holds their life to 15 minutes. That one failed with the old life, and with no renewal.

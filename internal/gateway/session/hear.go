@@ -169,7 +169,7 @@ func (r *Room) tell(now time.Time, m *clusterpb.FromWorker, message *signalpb.Se
 		case *signalpb.ServerMessage_Attached:
 			s.attached(now, message.GetEpoch(), kind.Attached, m.GetSubscription() != 0)
 		case *signalpb.ServerMessage_Route:
-			s.completeRoute(kind.Route)
+			s.completeRoute(now, kind.Route)
 			s.urgent = true
 			s.send(message)
 		// A publisher that heard of a pause which has been called off would stop a layer that is being watched.
@@ -248,7 +248,7 @@ func (s *Session) attached(now time.Time, epoch uint64, m *signalpb.Attached, sh
 	}
 	m.Store = r.host.Store().ID
 	if m.GetRoute() != nil {
-		s.completeRoute(m.GetRoute())
+		s.completeRoute(now, m.GetRoute())
 	}
 	// A drain's media may be at the client already, which would drop the last owner's feed and hang up.
 	// The new owner has the same log, and would send the same events.
@@ -269,8 +269,8 @@ func (s *Session) attached(now time.Time, epoch uint64, m *signalpb.Attached, sh
 	}
 }
 
-func (s *Session) completeRoute(m *signalpb.Route) {
-	m.IceServers = s.room.host.Relays(m.IceUfrag)
+func (s *Session) completeRoute(now time.Time, m *signalpb.Route) {
+	s.offerTURN(now, m)
 	s.route.note(m)
 }
 

@@ -46,7 +46,7 @@ type Room struct {
 
 	backoff time.Duration
 	// Each of these is zero unless its work is waiting.
-	retryAt, flushAt, closeAt time.Time
+	retryAt, flushAt, closeAt, renewAt time.Time
 
 	// locating is set while the store has a question, which was asked at located, under the claim known.
 	locating bool
@@ -201,7 +201,7 @@ func (r *Room) retry(now time.Time) {
 
 // Due returns when the room next needs a Tick, or the zero time if it needs none.
 func (r *Room) Due() (due time.Time) {
-	for _, at := range [...]time.Time{r.retryAt, r.flushAt, r.closeAt} {
+	for _, at := range [...]time.Time{r.retryAt, r.flushAt, r.closeAt, r.renewAt} {
 		if !at.IsZero() && (due.IsZero() || at.Before(due)) {
 			due = at
 		}
@@ -227,6 +227,9 @@ func (r *Room) Tick(now time.Time) {
 				s.End(s.whyNoRoom())
 			}
 		}
+	}
+	if expired(&r.renewAt) {
+		r.renewTURN(now)
 	}
 	if expired(&r.retryAt) {
 		r.retry(now)

@@ -99,6 +99,8 @@ type Session struct {
 	// lastEvent is the position of the feed's last event. readThrough is the client's own, if it was short of that.
 	lastEvent, readThrough uint64
 	route                  routeMemory
+	// turnRoute is the last Route, if that had TURN credentials.
+	turnRoute *signalpb.Route
 
 	// subscription and number are set while a worker has the session. epoch stays afterwards.
 	subscription *subscription

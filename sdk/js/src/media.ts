@@ -42,7 +42,7 @@ const checksIntervalMs = 2000;
 const suspectForMs = 1500;
 // By this long after a change, ICE has settled on a path.
 const pathSettlesMs = 2000;
-// TURN credentials last a day, and some servers end an allocation then.
+// Some TURN servers end an allocation with its credentials, which then last a day.
 const turnRenewalMs = 8 * 3_600_000;
 
 /** Media keeps a session's peer connection pointed at the room's owner, and replaces it if it dies. */
