@@ -44,6 +44,7 @@ These are records of their day. [docs/](../docs) describes the product as it is.
 - [Workers that run, but badly](sick-workers.md)
 - [A kill that took 3.4 s](link-stall.md)
 - [Where rooms go](placement.md)
+- [Health apart from scheduling](health.md)
 - [What placement must remember, and what servers must be told](standing.md)
 - [What a takeover waits for](takeover.md)
 - [Keyframes, and the publisher's throttle](keyframes.md)

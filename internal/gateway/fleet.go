@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/lanternwork/lantern/internal/placement"
+	"github.com/lanternwork/lantern/internal/health"
 	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -36,7 +36,7 @@ type fleet struct {
 
 	mu       sync.Mutex
 	listings map[uint64]listing
-	duties   [shardlist.MaxShards]placement.Duty
+	duties   [shardlist.MaxShards]health.Duty
 	// undialled means that some witnessed worker may have no link.
 	undialled bool
 	links     map[uint64]*fleetLink
@@ -82,7 +82,7 @@ func (f *fleet) update(shard int, listed []*logpb.Worker, unlisted []uint64) {
 func (f *fleet) assign(shard int, duty *clusterpb.WitnessDuty) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.duties[shard], f.undialled = placement.DutyOf(duty), true
+	f.duties[shard], f.undialled = health.DutyOf(duty), true
 	f.dialWitnessed()
 }
 

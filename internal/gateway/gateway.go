@@ -85,7 +85,7 @@ type gateway struct {
 	rooms       *rooms
 	connections *connections
 	fleet       *fleet
-	health      health
+	health      findings
 	stopping    atomic.Bool
 	clients     *clients
 	livekit     *rtc.Server

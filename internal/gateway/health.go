@@ -29,8 +29,8 @@ const (
 	startPatience = 5 * time.Second
 )
 
-// health is what the watch has concluded, for every goroutine to read.
-type health struct {
+// findings is what the watch has concluded, for every goroutine to read.
+type findings struct {
 	verdicts [shardlist.MaxShards]atomic.Int32
 	// judging is set unless the watch abstains.
 	judging atomic.Bool
@@ -50,7 +50,7 @@ type health struct {
 	progress           ops.Progress
 }
 
-func (h *health) verdict(shard int) verdict { return verdict(h.verdicts[shard].Load()) }
+func (h *findings) verdict(shard int) verdict { return verdict(h.verdicts[shard].Load()) }
 
 // ready returns why the gateway should get no new clients. It stays ready through
 // a store outage, even one that it started in, as clients still need to resume.

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/placement"
+	"github.com/lanternwork/lantern/internal/health"
 	"github.com/lanternwork/lantern/internal/udp"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
@@ -19,7 +19,7 @@ const (
 	// sealAhead is how many heartbeats are sealed together. After a rest the caches are cold, and the first costs as much as the other 24.
 	sealAhead = 25
 	// watchLife is how long a Watch holds if it is not repeated.
-	watchLife = 3 * placement.ProbeEvery
+	watchLife = 3 * health.ProbeEvery
 	// maxBatches bounds the reading in one tick, so that a flood cannot stop the heartbeats.
 	maxBatches = 16
 )

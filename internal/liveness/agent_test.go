@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/credentials"
-	"github.com/lanternwork/lantern/internal/placement"
+	"github.com/lanternwork/lantern/internal/health"
 	"github.com/lanternwork/lantern/internal/udp"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
@@ -116,7 +116,7 @@ func TestASilenceIsReportedFrom30msWhateverIsReplayed(t *testing.T) {
 		if got := p.silences(); !slices.Equal(got, []uint32{30, 50, 70}) {
 			t.Errorf("silences of %v ms were reported", got)
 		}
-		time.Sleep(3 * placement.FailAfter)
+		time.Sleep(3 * health.FailAfter)
 		p.silences()
 		time.Sleep(time.Second)
 		if len(p.reports) > 0 {

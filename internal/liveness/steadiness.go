@@ -9,12 +9,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/shirou/gopsutil/v4/cpu"
 
-	"github.com/lanternwork/lantern/internal/placement"
+	"github.com/lanternwork/lantern/internal/health"
 )
 
 const (
 	// A worker asks for stallFactor times the longest stall that it has lately had. One of
-	// placement.MaxPatience or more was a failure, and excuses no other.
+	// health.MaxPatience or more was a failure, and excuses no other.
 	stallFactor = 2
 
 	sampleEvery = 500 * time.Millisecond
@@ -70,7 +70,7 @@ type Steadiness struct {
 type steadiness struct {
 	ticked time.Time
 	// longest is the worker's longest stall, and steal the most that a core has lost in a sample.
-	longest, steal placement.RecentMax
+	longest, steal health.RecentMax
 	stalls, delays []stall
 	// counted is when the last delay or failure ended.
 	counted time.Time
@@ -94,7 +94,7 @@ func machineTimes() cpu.TimesStat {
 
 // tick notes that the worker is running, and the longest delay of a loop that has ended since the last.
 func (s *steadiness) tick(now time.Time, delay time.Duration, watchedFromAfar bool, machine func() cpu.TimesStat) Steadiness {
-	if gap := now.Sub(s.ticked); !s.ticked.IsZero() && gap >= placement.SuspectAfter {
+	if gap := now.Sub(s.ticked); !s.ticked.IsZero() && gap >= health.SuspectAfter {
 		s.stalled(now, gap)
 	}
 	if delay >= harmfulDelay && now.Sub(s.counted) >= sameDelay {
@@ -109,9 +109,9 @@ func (s *steadiness) tick(now time.Time, delay time.Duration, watchedFromAfar bo
 	if watchedFromAfar {
 		steal *= stealFactor
 	}
-	patience := max(placement.QuickAfter, min(steal, placement.FailAfter), min(stallFactor*s.longest.At(now), placement.MaxPatience))
+	patience := max(health.QuickAfter, min(steal, health.FailAfter), min(stallFactor*s.longest.At(now), health.MaxPatience))
 	if now.Sub(s.crowded) < crowdedFor {
-		patience = max(patience, placement.FailAfter)
+		patience = max(patience, health.FailAfter)
 	}
 	patienceSeconds.Set(patience.Seconds())
 	_, longestDelay := recent(&s.delays, now, delayWindow)
@@ -125,7 +125,7 @@ func (s *steadiness) tick(now time.Time, delay time.Duration, watchedFromAfar bo
 
 func (s *steadiness) stalled(now time.Time, length time.Duration) {
 	stallSeconds.Observe(length.Seconds())
-	if length < placement.MaxPatience {
+	if length < health.MaxPatience {
 		s.longest.Note(now, length)
 	} else {
 		s.counted = now

@@ -6,7 +6,7 @@ import (
 
 	"github.com/shirou/gopsutil/v4/cpu"
 
-	"github.com/lanternwork/lantern/internal/placement"
+	"github.com/lanternwork/lantern/internal/health"
 )
 
 const ms = time.Millisecond
@@ -44,20 +44,20 @@ func TestPatienceFollowsWhatTheMachineHasLatelyShown(t *testing.T) {
 		// These are the patience at once, and 10 s later.
 		first, later time.Duration
 	}{
-		"ordinary use":        {0.7, 0.02, 25 * ms, placement.QuickAfter, placement.QuickAfter},
+		"ordinary use":        {0.7, 0.02, 25 * ms, health.QuickAfter, health.QuickAfter},
 		"a stall":             {0.5, 0, 60 * ms, 120 * ms, 120 * ms},
-		"a failure":           {0.5, 0, time.Second, placement.QuickAfter, placement.QuickAfter},
+		"a failure":           {0.5, 0, time.Second, health.QuickAfter, health.QuickAfter},
 		"a tenth stolen":      {0.5, 0.1, BeatEvery, 200 * ms, 200 * ms},
-		"half stolen":         {0.2, 0.5, BeatEvery, placement.FailAfter, placement.FailAfter},
-		"a long stall":        {0.5, 0, 280 * ms, placement.MaxPatience, placement.MaxPatience},
-		"a moment of no rest": {0.95, 0, BeatEvery, placement.FailAfter, placement.QuickAfter},
+		"half stolen":         {0.2, 0.5, BeatEvery, health.FailAfter, health.FailAfter},
+		"a long stall":        {0.5, 0, 280 * ms, health.MaxPatience, health.MaxPatience},
+		"a moment of no rest": {0.95, 0, BeatEvery, health.FailAfter, health.QuickAfter},
 	} {
 		m := machine{now: time.Unix(1e9, 0), busy: c.busy, stolen: c.stolen}
 		m.run(time.Second)
 		first := m.stand(c.stall).Patience.Round(ms)
 		m.busy, m.stolen = 0.5, 0
 		later, last := m.run(10*time.Second).Patience.Round(ms), m.run(40*time.Second).Patience
-		if first != c.first || later != c.later || last != placement.QuickAfter {
+		if first != c.first || later != c.later || last != health.QuickAfter {
 			t.Errorf("after %s, the patience is %v, then %v and then %v", name, first, later, last)
 		}
 	}
@@ -105,7 +105,7 @@ func TestLoopsThatAreHeldUpAgainAndAgainAreAStutter(t *testing.T) {
 			m.run(c.period)
 			for _, stall := range []time.Duration{c.stall, BeatEvery, BeatEvery} { // Three loops report each.
 				m.delay = c.delay
-				if s := m.stand(stall); s.Stutters && s.Longest == c.delay && s.Patience == placement.QuickAfter {
+				if s := m.stand(stall); s.Stutters && s.Longest == c.delay && s.Patience == health.QuickAfter {
 					found = bursts
 				}
 			}

@@ -3,7 +3,7 @@ package liveness
 import (
 	"time"
 
-	"github.com/lanternwork/lantern/internal/placement"
+	"github.com/lanternwork/lantern/internal/health"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
@@ -22,7 +22,7 @@ type subject struct {
 	// arrived is when that came, and heard the same with an allowance for this observer's own stalls.
 	arrived, heard time.Time
 	reported       time.Time
-	jitter         placement.RecentMax
+	jitter         health.RecentMax
 }
 
 func (s *subjects) hear(now time.Time, h heartbeat) {
@@ -33,7 +33,7 @@ func (s *subjects) hear(now time.Time, h heartbeat) {
 		s.all[h.worker] = x
 	case h.sequence <= x.last.sequence:
 		return
-	case now.Sub(x.arrived) < placement.QuickAfter:
+	case now.Sub(x.arrived) < health.QuickAfter:
 		x.jitter.Note(now, now.Sub(x.arrived)-BeatEvery)
 	}
 	x.last, x.arrived, x.heard = h, now, now
@@ -49,9 +49,9 @@ func (s *subjects) tick(now time.Time) (reports []*clusterpb.Silence) {
 			x.heard = x.heard.Add(min(gap-BeatEvery, now.Sub(x.heard)))
 		}
 		switch silent := now.Sub(x.heard); {
-		case silent > 2*placement.FailAfter: // By now the store's own timeout has passed.
+		case silent > 2*health.FailAfter: // By now the store's own timeout has passed.
 			delete(s.all, worker)
-		case silent >= placement.SuspectAfter-BeatEvery/2 && now.Sub(x.reported) >= placement.SilenceEvery-BeatEvery/2:
+		case silent >= health.SuspectAfter-BeatEvery/2 && now.Sub(x.reported) >= health.SilenceEvery-BeatEvery/2:
 			x.reported = now
 			reports = append(reports, &clusterpb.Silence{Worker: worker, SilentMs: uint32(silent.Milliseconds()), JitterMs: uint32(x.jitter.At(now).Milliseconds())})
 		}

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/lanternwork/lantern/internal/health"
 )
 
 const (
@@ -64,12 +66,12 @@ func (p *Placer) limitJoins() {
 		r.crowdAt = p.now
 	}
 	for _, w := range p.workers {
-		refuse := r.exhausted || w.full.lasted(p.now, fullPatience)
-		if w.alive() && (refuse || 2*unmeasured > spare || p.now.Sub(r.crowdAt) < fullPatience) {
+		refuse := r.exhausted || w.full.Lasted(p.now, fullPatience)
+		if w.Alive() && (refuse || 2*unmeasured > spare || p.now.Sub(r.crowdAt) < fullPatience) {
 			// Half of the spare capacity is shared evenly, and half goes where people are joining.
 			part := (1/float64(r.workers) + (w.now.cost-w.measured.cost)/max(unmeasured, 1)) / 2
 			// It must last until the next limit. Joins in other shards show only in heartbeats.
-			lasts := limitEvery + time.Duration(min(w.shards()-1, 1))*WatchedHeartbeatEvery
+			lasts := limitEvery + time.Duration(min(w.shards()-1, 1))*health.WatchedHeartbeatEvery
 			p.plan.JoinLimits = append(p.plan.JoinLimits, JoinLimit{w.ID, refuse, part * spare / p.usualCost / lasts.Seconds()})
 		}
 	}
@@ -77,7 +79,7 @@ func (p *Placer) limitJoins() {
 
 // NoWorker reports that no worker could be given a new room, whatever the load.
 func (p *Placer) NoWorker() bool {
-	return !slices.ContainsFunc(p.workers, func(w *worker) bool { return w.heard() && !w.draining() })
+	return !slices.ContainsFunc(p.workers, func(w *worker) bool { return w.Heard() && !w.draining() })
 }
 
 // Crowded reports that even the smallest new room would be refused.
@@ -106,19 +108,6 @@ func (p *Placer) hasSeats(r *room) bool {
 	// However many people are announced, a room takes one worker at most.
 	worker := p.reserve.serving.seats / float64(max(p.reserve.workers, 1))
 	return used.seats == 0 || used.seats+min(float64(r.seats()), worker) <= p.reserve.usable().seats
-}
-
-// canCarry reports whether the serving workers that pass a test have the seats
-// for the whole fleet's rooms, and would stay within a load.
-func (p *Placer) canCarry(limit float64, sound func(*worker) bool) bool {
-	var capacity need
-	for _, w := range p.workers {
-		if w.serving() && sound(w) {
-			capacity = capacity.plus(w.capacity)
-		}
-	}
-	used, _ := p.used()
-	return capacity.seats > 0 && used.seats <= capacity.seats && used.cost <= limit*capacity.cost
 }
 
 // fleetLoad is the load that the serving workers would have after the loss that is planned for.

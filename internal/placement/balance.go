@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math"
 	"time"
+
+	"github.com/lanternwork/lantern/internal/spell"
 )
 
 const (
@@ -30,7 +32,7 @@ const (
 // balance moves rooms from heavy workers to light ones. A worker's largest room
 // stays, so a swelling room gets space from its neighbours and is not disturbed.
 func (p *Placer) balance() {
-	if p.now.Before(p.nextBalance) || p.evidence.gateways == 0 {
+	if p.now.Before(p.nextBalance) || p.Health.Gateways() == 0 {
 		return
 	}
 	p.nextBalance = p.now.Add(balanceEvery)
@@ -38,19 +40,19 @@ func (p *Placer) balance() {
 	emptiest := p.cheapest(func(w *worker) float64 { return w.fill(w.boundElsewhere()) + p.unfitForBalance(w, true) })
 	for _, w := range p.workers {
 		// A worker that is avoided will do if the alternative is no better, or is to refuse joins.
-		lightest, desperate := preferred, p.avoided(w) || w.load() >= (maxLoad+fullLoad)/2
+		lightest, desperate := preferred, w.Avoided() || w.load() >= (maxLoad+fullLoad)/2
 		if desperate {
 			lightest = emptiest
 		}
-		fit := w.serving() && p.reachable(w) && !p.sidelined(w)
-		w.heavy.track(p.now, fit && lightest != nil && p.heavy(w.fill(need{}), lightest.fill(lightest.boundElsewhere())))
+		fit := w.serving() && w.Reachable() && !w.Sidelined()
+		w.heavy.Track(p.now, fit && lightest != nil && p.heavy(w.fill(need{}), lightest.fill(lightest.boundElsewhere())))
 		if !fit || !w.standbyPace.idle(p.now) {
 			continue
 		}
 		if w.large > 0 && w.largeRooms() > 1 {
 			p.separate(w)
 		}
-		if w.heavy.lasted(p.now, balancePatience) {
+		if w.heavy.Lasted(p.now, balancePatience) {
 			p.shed(w, lightest, desperate)
 		}
 	}
@@ -58,8 +60,8 @@ func (p *Placer) balance() {
 
 // unfitForBalance is infinite for a worker that should be given no rooms for balance, and else 0.
 func (p *Placer) unfitForBalance(w *worker, desperate bool) float64 {
-	lastResort := p.avoided(w) || w.shortOfMemory()
-	if !w.serving() || !p.reachable(w) || w.quarantined > 0 || p.now.Sub(w.shedAt) < reversalTime || lastResort && !desperate {
+	lastResort := w.Avoided() || w.shortOfMemory()
+	if !w.serving() || !w.Reachable() || w.quarantined > 0 || p.now.Sub(w.shedAt) < reversalTime || lastResort && !desperate {
 		return math.Inf(1)
 	}
 	return 0
@@ -77,7 +79,7 @@ func (p *Placer) shed(from, lightest *worker, desperate bool) {
 		return to.fill(r.soon.plus(to.boundElsewhere())) <= min(from.fill(r.soon.times(-1)), fullLoad)
 	}
 	movable := func(r *room) bool {
-		return r != anchor && !r.Ended && !r.quarantined && r.balancedAt.Before(later(lightest.Started, p.now.Add(-reversalTime))) && narrows(r, lightest)
+		return r != anchor && !r.Ended && !r.quarantined && r.balancedAt.Before(spell.Later(lightest.Started, p.now.Add(-reversalTime))) && narrows(r, lightest)
 	}
 	r := cmp.Or(p.largest(from, restTime, func(r *room) bool { return r.seats() <= smallRoom && movable(r) }), p.largest(from, restTime, movable))
 	if r == nil || !p.maySearch() {
@@ -101,7 +103,7 @@ func (p *Placer) separate(from *worker) {
 		return
 	}
 	to := p.destination(r, func(*worker) float64 { return 0 })
-	if to != nil && to.fits(r.seats()) && !p.avoided(to) && !to.shortOfMemory() && to.largeRooms() == 0 && !to.overloadedBy(r) {
+	if to != nil && to.fits(r.seats()) && !to.Avoided() && !to.shortOfMemory() && to.largeRooms() == 0 && !to.overloadedBy(r) {
 		p.bind(r, to, WhyBalance)
 	}
 }

@@ -43,7 +43,7 @@ func (p *Placer) cheapest(rank func(*worker) float64) *worker { return cheapestO
 func cheapestOf(workers []*worker, rank func(*worker) float64) (best *worker) {
 	lowest := math.Inf(1)
 	for _, w := range workers {
-		if !w.heard() {
+		if !w.Heard() {
 			continue
 		}
 		if c := rank(w); c < lowest {
@@ -92,7 +92,7 @@ func (p *Placer) rank(w *worker, r *room) float64 {
 	switch {
 	case w.overloadedBy(r) || !w.fits(r.present()):
 		rank += 2 * penaltyAvoided
-	case p.avoided(w):
+	case w.Avoided():
 		rank += penaltyAvoided
 	case w.shortOfMemory():
 		rank += penaltyMemory
@@ -112,7 +112,7 @@ func (p *Placer) rank(w *worker, r *room) float64 {
 	} else if w.quarantined > 0 {
 		rank += penaltyCrowded
 	}
-	if !p.reachable(w) || p.strands(w, r) {
+	if !w.Reachable() || p.strands(w, r) {
 		rank += penaltyUnreachable
 	}
 	if w.draining() {
@@ -120,14 +120,6 @@ func (p *Placer) rank(w *worker, r *room) float64 {
 	}
 	return rank
 }
-
-// inReach reports whether the store, gateways and clients all get through to a worker, by what they say now.
-func (w *worker) inReach() bool {
-	return !w.suspected() && !w.Heartbeat.GetUnreached() && !w.Heartbeat.GetNeverLinked() && !w.outOfReach
-}
-
-// reachable also heeds what they have said lately, since nobody complains of a worker that has lost its rooms.
-func (p *Placer) reachable(w *worker) bool { return w.inReach() && p.whyAvoided(w) != WhyUnreachable }
 
 // admit returns the owner for a new room, or nil if the fleet is full.
 func (p *Placer) admit(r *room) *worker {
@@ -165,7 +157,7 @@ const maxClaims = 4096
 // rehome finds owners for the rooms that have none. It is never refused for
 // want of capacity: a crowded call is better than none.
 func (p *Placer) rehome() {
-	if len(p.unassigned) == 0 || !slices.ContainsFunc(p.workers, (*worker).alive) {
+	if len(p.unassigned) == 0 || !slices.ContainsFunc(p.workers, (*worker).Alive) {
 		return
 	}
 	for _, r := range slices.SortedFunc(maps.Keys(p.unassigned), suspectsFirst) {
@@ -173,7 +165,7 @@ func (p *Placer) rehome() {
 			return
 		}
 		cause, why := logpb.Claim_CAUSE_FAILED, WhyFailed
-		if r.owner.failed == "" {
+		if !r.owner.Failed() {
 			cause, why = logpb.Claim_CAUSE_RELEASED, WhyReleased
 		}
 		if p.now.Before(r.notBefore) {
@@ -190,7 +182,7 @@ func (p *Placer) rehome() {
 
 // successor returns the next owner of a room that has none, or nil.
 func (p *Placer) successor(r *room) *worker {
-	answers := func(w *worker) bool { return w != nil && w.alive() && !w.suspected() }
+	answers := func(w *worker) bool { return w != nil && w.Alive() && !w.Suspect() }
 	switch announced := r.Ended && r.Expected > 0; {
 	case answers(r.preloaded) && r.owner.prepared && !r.quarantined && (r.preloaded != r.standby || p.readyStandby(r) != nil):
 		return r.preloaded

@@ -22,7 +22,7 @@ func isCordon(id uint64) bool { return id&1 == 0 && id>>63 == 1 }
 func (p *Placer) Cordon(name string, on bool) bool {
 	recalled := !on && p.dropAbsent(func(d roomlog.Drain) bool { return d.Name == cordonID(name) })
 	for _, w := range p.workers {
-		if !on && w.drained && w.identity.GetName() == name {
+		if !on && w.drained && w.Identity.GetName() == name {
 			w.drained, recalled = false, true
 		}
 	}
@@ -51,7 +51,7 @@ func (p *Placer) cordon(id uint64, on bool) bool {
 }
 
 func (p *Placer) applyCordon(w *worker) {
-	w.cordoned = len(p.cordons) > 0 && slices.Contains(p.cordons, cordonID(w.identity.GetName()))
+	w.cordoned = len(p.cordons) > 0 && slices.Contains(p.cordons, cordonID(w.Identity.GetName()))
 }
 
 // Drain starts or stops an operator's drain, and reports whether the worker is known.
@@ -80,7 +80,7 @@ func (p *Placer) Drained() []roomlog.Drain {
 
 // drain has the worker's name too, since an operator undoes a drain by name, and the worker may be out of touch by then.
 func (w *worker) drain() roomlog.Drain {
-	return roomlog.Drain{ID: w.ID, Name: cordonID(w.identity.GetName())}
+	return roomlog.Drain{ID: w.ID, Name: cordonID(w.Identity.GetName())}
 }
 
 // rememberDrain keeps the drain of a worker that is out of touch, as in the maintenance that it was drained for.

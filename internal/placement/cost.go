@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/health"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
@@ -91,13 +92,13 @@ func exact(x float64) float64 { return math.Round(x*0x1p16) / 0x1p16 }
 
 // Measure takes a worker's report on its rooms in this shard.
 func (p *Placer) Measure(now time.Time, worker uint64, report *clusterpb.LoadReport) {
-	if i, found := p.find(worker); found && p.workers[i].alive() {
+	if i, found := p.find(worker); found && p.workers[i].Alive() {
 		loads := make(map[string]*clusterpb.RoomLoad, len(report.GetRooms()))
 		rest := sample{share(report.GetLoad()), share(report.GetTraffic())}
 		for _, r := range report.GetRooms() {
 			loads[r.GetRoom()], rest = r, sample{max(rest.cost-share(r.GetLoad()), 0), max(rest.traffic-share(r.GetTraffic()), 0)}
 		}
-		p.workers[i].countAbsent(report)
+		p.workers[i].CountAbsent(report)
 		p.workers[i].reportDue = now.Add(3 * ReportEvery)
 		p.measure(p.workers[i], rest, func(r *room) (sample, float64) {
 			load := loads[r.name]
@@ -150,24 +151,20 @@ func share(load float32) float64 {
 }
 
 // observe takes the leader's view of the workers.
-func (p *Placer) observe(now time.Time, view []Observation) {
+func (p *Placer) observe(now time.Time, view []health.Observation) {
 	p.now = now
+	p.Health.Begin(now)
 	for _, w := range p.workers {
-		w.observed, w.arriving = false, need{}
+		w.arriving = need{}
 	}
 	var measured, busy, capacity, unseen need
 	var homes float64
 	for _, o := range view {
 		w := p.worker(o.ID)
-		isNew := w.Hello == nil
-		w.Observation, w.observed = o, true
-		w.identity = cmp.Or(o.Hello.GetWorker(), w.identity)
-		if isNew && o.Hello != nil {
-			p.inheritBackOff(w)
-		}
+		w.Observe(o)
 		p.applyCordon(w)
 		p.followHeartbeat(w)
-		if !w.alive() {
+		if !w.Alive() {
 			continue
 		}
 		people := float64(w.participants + w.elsewhere)
@@ -194,10 +191,10 @@ func (p *Placer) followHeartbeat(w *worker) {
 			w.elsewhere = people
 		}
 	}
-	if w.Heartbeat != nil && (w.alive() || !w.wasMeasured) && !p.now.Before(w.reportDue) {
+	if w.Heartbeat != nil && (w.Alive() || !w.wasMeasured) && !p.now.Before(w.reportDue) {
 		p.measureByHeads(w)
 	}
-	if !w.alive() { // Every shard has moved its rooms, whatever its last heartbeat says.
+	if !w.Alive() { // Every shard has moved its rooms, whatever its last heartbeat says.
 		w.elsewhere, w.largeElsewhere, w.rest = 0, 0, measurement{}
 	}
 	rest := need{float64(w.elsewhere), w.rest.estimate(w.elsewhere, w.elsewhere, p.usualCost)}

@@ -5,6 +5,8 @@ import (
 	"math"
 	"testing"
 	"time"
+
+	"github.com/lanternwork/lantern/internal/health"
 )
 
 // crashedYoung returns a fleet of three, of which the last two have crashed in their first minute and been restarted.
@@ -64,7 +66,7 @@ func TestAnAvoidedWorkerSaysWhyUntilItIsStoppedAndStarted(t *testing.T) {
 		return "unknown", 0
 	}
 	restarted := f.members[3]
-	if why, left := avoided(restarted); why != whyCrashed || left < mostAvoidance-5*time.Second || left > mostAvoidance {
+	if why, left := avoided(restarted); why != "crashed" || left < health.MostAvoidance-5*time.Second || left > health.MostAvoidance {
 		t.Errorf("a worker that crashed is avoided as %q, for %v", why, left)
 	}
 	f.members[0].stutters, restarted.stopping = true, true

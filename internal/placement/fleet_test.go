@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/health"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -15,13 +16,27 @@ import (
 
 const testCapacity = 3000
 
+// These tests hold package health to its figures.
+const (
+	urgentProbeEvery = 5 * time.Millisecond
+	rescuePatience   = 150 * time.Millisecond
+	reachReportLife  = 400 * time.Millisecond
+	dialGrace        = 700 * time.Millisecond
+	partitionAfter   = 3 * time.Second
+	probeGrace       = 3500 * time.Millisecond
+
+	observersEach, witnessesEach, fewestWitnessed = 3, 5, 12
+)
+
+func milliseconds(ms uint32) time.Duration { return time.Duration(ms) * time.Millisecond }
+
 // fleet plays workers, three observers and two gateways against a placer, in virtual time.
 type fleet struct {
 	testing.TB
 	*Placer
 	time time.Time
 	// observers[0] leads.
-	observers [3]*Observer
+	observers [3]*health.Observer
 	stalled   [3]bool
 	members   []*member
 	owners    map[string]*member
@@ -49,7 +64,7 @@ type fleet struct {
 	eachTick func()
 
 	lastPlan Plan
-	verdicts []Verdict
+	verdicts []health.Verdict
 	moves    []timedMove
 	alerts   []string
 	holds    []Hold
@@ -102,7 +117,7 @@ func newFleet(t testing.TB, size int) *fleet {
 	f.shards, f.gateways, f.eachTick = []*fleet{f}, 2, func() {}
 	f.Placer = New(f.time, roomlog.NewTable(), 0)
 	for i := range f.observers {
-		f.observers[i] = NewObserver(f.time)
+		f.observers[i] = health.NewObserver(f.time)
 	}
 	for range size {
 		f.add(func(h *clusterpb.Hello) { h.UptimeMs = 3_600_000 })
@@ -231,13 +246,13 @@ func (f *fleet) tick() {
 	f.eachTick()
 	for i := 1; i < len(f.observers); i++ {
 		if !f.stalled[i] {
-			f.Testify(f.time, fmt.Sprint(i), Lost(f.observers[i].Tick(f.time)))
+			f.Health.Testify(f.time, fmt.Sprint(i), health.Lost(f.observers[i].Tick(f.time)))
 		}
 	}
 	if f.stalled[0] {
 		return
 	}
-	f.SetGateways([]string{"a", "b"}[:f.gateways])
+	f.Health.SetGateways([]string{"a", "b"}[:f.gateways])
 	plan := f.Step(f.time, f.observers[0].Tick(f.time), 2)
 	f.verdicts, f.alerts = append(f.verdicts, plan.Verdicts...), append(f.alerts, plan.Quarantined...)
 	f.lastPlan, f.holds = plan, append(f.holds, plan.Held...)
@@ -315,7 +330,7 @@ func (f *fleet) report() {
 			NeverLinked:   m.neverLinked, DrainedIn: m.drainedIn, HeavyCapacity: m.heavyCapacity,
 			Observers: uint32(m.observers), Participants: uint32(people[i]), LargeRooms: uint32(large[i]), Load: m.load,
 		}
-		due := m.observers == 0 || f.time.Sub(m.lastBeat) >= WatchedHeartbeatEvery
+		due := m.observers == 0 || f.time.Sub(m.lastBeat) >= health.WatchedHeartbeatEvery
 		if due && !m.unheard[0] {
 			m.lastBeat = f.time
 		}
@@ -327,8 +342,8 @@ func (f *fleet) report() {
 		if f.gateways > 0 && (m.unlinked || m.lost != nil) {
 			// Everybody complains through both gateways.
 			report := &clusterpb.ReachReport{Worker: m.id(), LinkLost: m.unlinked, Rooms: f.lostOn(m)}
-			f.Sight(f.time, "a", report)
-			f.Sight(f.time, "b", report)
+			f.Health.Sight(f.time, "a", report)
+			f.Health.Sight(f.time, "b", report)
 		}
 	}
 }
@@ -351,9 +366,9 @@ func (f *fleet) lostOn(m *member) (rooms []*clusterpb.RoomReach) {
 
 func inEveryRoom(people int) func(string) int { return func(string) int { return people } }
 
-func (f *fleet) expectFindings(want ...Finding) {
+func (f *fleet) expectFindings(want ...health.Finding) {
 	f.Helper()
-	var got []Finding
+	var got []health.Finding
 	for _, v := range f.verdicts {
 		got = append(got, v.Finding)
 	}

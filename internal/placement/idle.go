@@ -22,5 +22,5 @@ func (p *Placer) CreateIdle(name string) *logpb.Worker {
 	}
 	p.rooms[name] = r
 	p.assign(r, owner)
-	return owner.identity
+	return owner.Identity
 }

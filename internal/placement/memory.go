@@ -11,13 +11,7 @@ import (
 
 // crashes returns what the room's next claim must record, or nil if there is nothing.
 func (p *Placer) crashes(r *room) *logpb.Crashes {
-	var probation time.Duration
-	switch {
-	case r.owner.failed == Unreachable || r.owner.failed == "" && (p.sidelined(r.owner) || p.whyAvoided(r.owner) == WhyUnreachable):
-		probation = mostAvoidance
-	case r.owner.failed != "":
-		probation = r.owner.backOff.length
-	}
+	probation := r.owner.Probation()
 	if r.streak == 0 && probation == 0 {
 		return nil
 	}
@@ -36,8 +30,5 @@ func (p *Placer) recall(r *room, claim *logpb.Claim) {
 	if r.quarantined {
 		p.quarantine[r] = struct{}{}
 	}
-	previous, probation := claim.GetPrevious().GetId(), time.Duration(c.GetProbationMs())*time.Millisecond
-	if until := r.claimed.Add(probation); probation > 0 && until.After(p.backOffs[previous].until) {
-		p.backOffs[previous] = backOff{why: whyEarlier, until: until, length: probation}
-	}
+	p.Health.Recall(claim.GetPrevious().GetId(), r.claimed, time.Duration(c.GetProbationMs())*time.Millisecond)
 }

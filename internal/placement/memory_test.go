@@ -4,13 +4,17 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/health"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
 // elect starts a new term, on a table that has each room's claims so far.
-func (f *fleet) elect() {
+func (f *fleet) elect() { f.electAfter(0) }
+
+// electAfter does so after an outage.
+func (f *fleet) electAfter(outage time.Duration) {
 	table := roomlog.NewTable()
 	batch := roomlog.NewPendingBatch(table)
 	commit := func(at time.Time, write func()) {
@@ -37,7 +41,7 @@ func (f *fleet) elect() {
 			batch.SetStandby(name, standby.hello.GetWorker())
 		}
 	})
-	f.Placer = New(f.time, table, 0)
+	f.Placer = New(f.time, table, outage)
 	for name, size := range f.sizes {
 		f.resize(name, size)
 	}
@@ -68,7 +72,7 @@ func TestProbationOutlivesItsLeader(t *testing.T) {
 	f.emptied(sick)
 	sick.lost = nil
 	f.elect()
-	f.run(mostAvoidance / 2)
+	f.run(health.MostAvoidance / 2)
 	if f.roomsOn(sick) > 0 {
 		t.Errorf("it got %d rooms during its probation", f.roomsOn(sick))
 	}
@@ -82,7 +86,7 @@ func TestANewLeaderDoesNotRepeatAVerdict(t *testing.T) {
 	f.run(time.Second)
 	f.elect()
 	f.run(time.Second)
-	f.expectFindings(Closed)
+	f.expectFindings(health.Closed)
 	if f.Census().Failed != 1 {
 		t.Errorf("the census is %+v", f.Census())
 	}

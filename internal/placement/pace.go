@@ -1,6 +1,11 @@
 package placement
 
-import "time"
+import (
+	"time"
+
+	"github.com/lanternwork/lantern/internal/health"
+	"github.com/lanternwork/lantern/internal/spell"
+)
 
 const (
 	// A room's signalling keeps a worker busy for this long, in a planned move or for a
@@ -44,7 +49,7 @@ func (p *Placer) occupy(r *room, to *worker) {
 	if r.why == WhyBalance {
 		arrive *= balanceSlowdown
 	}
-	if !p.sidelined(r.owner) { // A sick worker harms the media more than haste does.
+	if !r.owner.Sidelined() { // A sick worker harms the media more than haste does.
 		leave, arrive = max(leave, mediaTime(r, r.owner)), max(arrive, mediaTime(r, to))
 	}
 	r.owner.pace.spend(p.now, leave)
@@ -52,7 +57,7 @@ func (p *Placer) occupy(r *room, to *worker) {
 	p.pace.spend(p.now, p.shardTime(r))
 	var neighbours []*worker
 	for _, w := range p.workers {
-		if w.alive() && sameHost(&w.Observation, &to.Observation) {
+		if w.Alive() && health.SameHost(&w.Observation, &to.Observation) {
 			neighbours = append(neighbours, w)
 		}
 	}
@@ -73,5 +78,5 @@ func (p *pace) idle(at time.Time) bool { return !p.busyUntil.After(at) }
 
 // spend keeps the time that is left over from the last tick, or the tick would set the pace.
 func (p *pace) spend(now time.Time, d time.Duration) {
-	p.busyUntil = later(p.busyUntil, now.Add(-TickEvery)).Add(d)
+	p.busyUntil = spell.Later(p.busyUntil, now.Add(-TickEvery)).Add(d)
 }

@@ -1,4 +1,4 @@
-// Package placement decides which workers have failed and where rooms go. It is
+// Package placement decides where rooms go, by what package health says of the workers. It is
 // pure: time is an argument, and equal inputs give equal decisions.
 //
 // A Placer lives for one term of a leader. It takes its own decisions as done,
@@ -10,10 +10,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/health"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
+
+// TickEvery is how often Placer.Step should run while rooms are on the move.
+const TickEvery = 10 * time.Millisecond
 
 // Move asks for a claim.
 type Move struct {
@@ -30,15 +34,18 @@ type Move struct {
 const (
 	WhyCreated     = "created"
 	WhyNoMeeting   = "no_meeting" // The log is new, and begins with no meeting.
-	WhyFailed      = "failed"
+	WhyFailed      = health.WhyFailed
 	WhyReleased    = "released"
 	WhyDrain       = "drain"
 	WhyQuarantine  = "quarantine"
 	WhyBalance     = "balance"
-	WhyUnreachable = "unreachable"
-	WhyImpaired    = "impaired"
-	WhyStutters    = "stutters"
+	WhyUnreachable = health.WhyUnreachable
+	WhyImpaired    = health.WhyImpaired
+	WhyStutters    = health.WhyStutters
 )
+
+// whyMemory is the status of a worker that is short of memory.
+const whyMemory = "memory"
 
 // Whys lists them all.
 var Whys = []string{WhyCreated, WhyNoMeeting, WhyFailed, WhyReleased, WhyDrain, WhyQuarantine, WhyBalance, WhyUnreachable, WhyImpaired, WhyStutters}
@@ -51,7 +58,7 @@ type Successor struct {
 
 // Plan is the outcome of a Step.
 type Plan struct {
-	Verdicts []Verdict
+	Verdicts []health.Verdict
 	Moves    []Move
 	// Preloads asks workers to load the rooms of an owner that may be about to fail.
 	Preloads []Successor
@@ -72,6 +79,9 @@ type Plan struct {
 
 // Placer is not safe for concurrent use.
 type Placer struct {
+	// Health takes the evidence on the workers. Step has it judged.
+	Health *health.Monitor
+
 	now  time.Time
 	plan Plan
 
@@ -88,10 +98,7 @@ type Placer struct {
 	// absent is oldest first.
 	absent []roomlog.Drain
 
-	evidence evidence
-	panel    panel
-	ration   ration
-	reserve  reserve
+	reserve reserve
 	// pace bounds the planned moves of the whole shard, and rescues those of rooms that are out of reach.
 	pace, rescues pace
 	// standbyPace bounds the changes of standbys, and newStandbys has those that nobody has been told of.
@@ -101,10 +108,8 @@ type Placer struct {
 	nextOwner, nextSample, nextOpening int
 	// searches counts this step's passes over the workers, for work that can wait.
 	searches int
-	// backOffs holds those that an earlier leader imposed, by worker.
-	backOffs map[uint64]backOff
-	// legacies is by the workers' names.
-	legacies map[string]legacy
+	// preparedAt is when a suspect's rooms were last preloaded.
+	preparedAt time.Time
 	// deaths is how many owners the mean room has seen close or go silent in this term.
 	deaths float64
 	// usualCost is what a newcomer is taken to cost.
@@ -126,11 +131,9 @@ func New(now time.Time, table *roomlog.Table, outage time.Duration) *Placer {
 		rooms:      make(map[string]*room, table.Len()),
 		unassigned: map[*room]struct{}{},
 		quarantine: map[*room]struct{}{},
-		backOffs:   map[uint64]backOff{},
-		legacies:   map[string]legacy{},
-		evidence:   newEvidence(now, outage),
 		usualCost:  1,
 	}
+	p.Health = health.NewMonitor(now, outage, capacity{p})
 	header := table.Header()
 	p.reserve = recallReserve(now, header)
 	for stored := range table.Rooms() {
@@ -139,14 +142,11 @@ func New(now time.Time, table *roomlog.Table, outage time.Duration) *Placer {
 		p.rooms[r.name] = r
 		p.recall(r, stored.Claim)
 		owner := p.worker(stored.Claim.GetOwner().GetId())
-		owner.identity = stored.Claim.GetOwner()
+		owner.Identity = stored.Claim.GetOwner()
 		if stored.Standby != nil {
 			r.standby = p.worker(stored.Standby.GetId())
 		}
 		p.assign(r, owner)
-	}
-	for _, w := range p.workers {
-		w.backOff = p.backOffs[w.ID]
 	}
 	for _, d := range header.Draining {
 		if isCordon(d.ID) {
@@ -160,12 +160,13 @@ func New(now time.Time, table *roomlog.Table, outage time.Duration) *Placer {
 
 // Step takes the leader's own view of the workers, and returns what to do now.
 // A verdict needs quorum observers, the leader among them.
-func (p *Placer) Step(now time.Time, view []Observation, quorum int) Plan {
-	p.plan.Rest, p.searches = Rest(view), 0
+func (p *Placer) Step(now time.Time, view []health.Observation, quorum int) Plan {
+	p.plan.Rest, p.searches = health.Rest(view), 0
 	p.observe(now, view)
-	p.judge(quorum)
-	p.inquire()
-	p.diagnose()
+	p.plan.Verdicts = p.Health.Judge(quorum)
+	for _, v := range p.plan.Verdicts {
+		p.heed(v)
+	}
 	p.keepReserve()
 	p.rehome()
 	p.limitJoins()
@@ -196,7 +197,7 @@ func (p *Placer) Create(name string, expected uint32) *logpb.Worker {
 	p.rooms[name] = r
 	p.assign(r, owner)
 	p.firstStandby(r)
-	return owner.identity
+	return owner.Identity
 }
 
 // Update records a room's new traits.
@@ -249,7 +250,7 @@ func (p *Placer) Quarantined(name string) bool { return p.rooms[name].quarantine
 func (p *Placer) Listed() (listed []*logpb.Worker) {
 	for _, w := range p.workers {
 		if w.listed {
-			listed = append(listed, w.identity)
+			listed = append(listed, w.Identity)
 		}
 	}
 	return listed
@@ -258,27 +259,27 @@ func (p *Placer) Listed() (listed []*logpb.Worker) {
 // Status describes every worker. One that has exited with no rooms is left out.
 func (p *Placer) Status() (status []*clusterpb.WorkerStatus) {
 	for _, w := range p.workers {
-		if w.identity == nil || w.Closed && len(w.rooms) == 0 {
+		if w.Identity == nil || w.Closed && len(w.rooms) == 0 {
 			continue
 		}
 		s := &clusterpb.WorkerStatus{
-			Hello:        cmp.Or(w.Hello, &clusterpb.Hello{Worker: w.identity}),
+			Hello:        cmp.Or(w.Hello, &clusterpb.Hello{Worker: w.Identity}),
 			Heartbeat:    w.Heartbeat,
-			Failed:       w.failed != "",
+			Failed:       w.Failed(),
 			Draining:     w.drainsHere(),
-			Unheard:      !w.heard(),
+			Unheard:      !w.Heard(),
 			Waiting:      p.whyWaiting(w),
 			Rooms:        uint32(len(w.rooms)),
 			Participants: uint32(w.participants),
 		}
 		switch {
-		case w.failed == "" && p.avoided(w):
-			s.Avoided, s.AvoidedMs = w.backOff.why, uint32(w.backOff.until.Sub(p.now).Milliseconds())
+		case !w.Failed() && w.Avoided():
+			s.Avoided, s.AvoidedMs = w.WhyAvoided(), uint32(w.AvoidedFor().Milliseconds())
 		case w.quarantined > 0:
 			s.Avoided = WhyQuarantine
-		case w.alive() && !w.suspected() && !w.inReach():
+		case w.Alive() && !w.Suspect() && !w.InReach():
 			s.Avoided = WhyUnreachable
-		case w.alive() && w.shortOfMemory():
+		case w.Alive() && w.shortOfMemory():
 			s.Avoided = whyMemory
 		}
 		status = append(status, s)
@@ -302,17 +303,17 @@ type Census struct {
 
 // Census returns the current counts.
 func (p *Placer) Census() Census {
-	c := Census{Unassigned: len(p.unassigned), Quarantined: len(p.quarantine), Guarded: p.evidence.guarded(p.now), Load: p.fleetLoad(), Needed: p.workersNeeded()}
+	c := Census{Unassigned: len(p.unassigned), Quarantined: len(p.quarantine), Guarded: p.Health.Guarded(), Load: p.fleetLoad(), Needed: p.workersNeeded()}
 	for _, w := range p.workers {
 		switch {
-		case w.identity == nil: // A standby that this leader has not heard from.
-		case w.failed != "":
+		case w.Identity == nil: // A standby that this leader has not heard from.
+		case w.Failed():
 			c.Failed++
 		case w.draining():
 			c.Draining++
 		default:
 			c.Serving++
-			if p.sidelined(w) {
+			if w.Sidelined() {
 				c.Sidelined++
 			}
 		}
@@ -324,8 +325,8 @@ func (p *Placer) move(r *room, to *worker, cause logpb.Claim_Cause, why string) 
 	if cause == logpb.Claim_CAUSE_DRAINED && !r.quarantined {
 		r.crashHistory = crashHistory{} // This owner has survived it, so the deaths are not in a row.
 	}
-	p.plan.Moves = append(p.plan.Moves, Move{r.name, to.identity, cause, why, p.crashes(r)})
-	if fromClients(why) {
+	p.plan.Moves = append(p.plan.Moves, Move{r.name, to.Identity, cause, why, p.crashes(r)})
+	if health.FromClients(why) {
 		r.troubledAt = p.now
 	}
 	r.previous = r.owner
@@ -347,17 +348,20 @@ func (p *Placer) move(r *room, to *worker, cause logpb.Claim_Cause, why string) 
 func (p *Placer) tidy() {
 	p.clearQuarantines()
 	p.workers = slices.DeleteFunc(p.workers, func(w *worker) bool {
-		forgotten := !w.observed && len(w.rooms) == 0
-		listed := len(w.rooms) > 0 || w.alive() && !forgotten
+		forgotten := !w.Observed() && len(w.rooms) == 0
+		listed := len(w.rooms) > 0 || w.Alive() && !forgotten
 		if listed && !w.listed {
-			p.plan.Listed = append(p.plan.Listed, w.identity)
+			p.plan.Listed = append(p.plan.Listed, w.Identity)
 		} else if w.listed && !listed {
 			p.plan.Unlisted = append(p.plan.Unlisted, w.ID)
 		}
 		w.listed = listed
-		gone := forgotten && p.now.Sub(p.evidence.began) > forgetAfter
+		gone := forgotten && p.Health.Age() > health.ForgetAfter
 		if gone && w.drained && !w.Heartbeat.GetStopping() {
 			p.rememberDrain(w.drain())
+		}
+		if gone {
+			p.Health.Remove(w.Worker)
 		}
 		return gone
 	})
@@ -371,7 +375,8 @@ func (p *Placer) find(id uint64) (int, bool) {
 func (p *Placer) worker(id uint64) *worker {
 	i, found := p.find(id)
 	if !found {
-		w := &worker{Observation: Observation{ID: id}, backOff: p.backOffs[id], flawsAsStandby: flawMissing, drained: p.recallDrain(id), rooms: map[string]*room{}}
+		w := &worker{flawsAsStandby: flawMissing, drained: p.recallDrain(id), rooms: map[string]*room{}}
+		w.Worker = p.Health.Add(id, workload{w, p})
 		p.workers = slices.Insert(p.workers, i, w)
 	}
 	return p.workers[i]

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/health"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -29,11 +30,11 @@ const (
 // away from quarantined rooms. While clients cannot reach some worker, no other is emptied:
 // it may be the first of a rollout, and the workers that remain are the only good ones.
 func (p *Placer) drain() {
-	halted := slices.ContainsFunc(p.workers, p.disqualified)
+	halted := slices.ContainsFunc(p.workers, (*worker).Disqualified)
 	for _, w := range p.workers {
 		p.endTrial(w)
 		p.reportStall(w)
-		if !w.alive() || w.suspected() {
+		if !w.Alive() || w.Suspect() {
 			continue
 		}
 		p.recallRooms(w)
@@ -46,9 +47,9 @@ func (p *Placer) drain() {
 		case w.draining():
 			p.lastDrain, why = p.now, WhyDrain
 			p.evacuate(w, why, func(*room) bool { return true })
-		case p.sidelined(w):
-			why = w.backOff.emptiedFor
-			p.evacuate(w, why, func(r *room) bool { return !fromClients(why) || !p.fled(r) })
+		case w.Sidelined():
+			why = w.WhySidelined()
+			p.evacuate(w, why, func(r *room) bool { return !health.FromClients(why) || !p.fled(r) })
 		case w.quarantined > 0:
 			why = WhyQuarantine
 			p.evacuate(w, why, func(r *room) bool { return !r.quarantined })
@@ -113,11 +114,11 @@ func (p *Placer) refuge(r *room) *worker {
 	}
 	upgrade := r.owner.draining() && p.youth(best, r.owner) >= 0.5
 	switch standby := p.readyStandby(r); {
-	case standby != nil && p.noGateways():
+	case standby != nil && p.Health.NoGateways():
 		return standby
 	case standby != nil && !upgrade && (!r.large() || standby.largeRooms() == 0):
 		return standby
-	case !r.owner.draining() && (best.overloadedBy(r) || p.sidelined(best) || best.ailing.holds()):
+	case !r.owner.draining() && (best.overloadedBy(r) || best.Sidelined() || best.Ailing()):
 		return nil // The room would be no better off.
 	}
 	return best
@@ -159,14 +160,14 @@ func (p *Placer) largest(w *worker, age time.Duration, chosen func(*room) bool) 
 func (p *Placer) accepts(w *worker, r *room) bool {
 	// An operator's drain must end, so it may use what is merely undesirable.
 	undesirable := w.quarantined > 0 || p.strands(w, r)
-	return w != r.owner && w.serving() && p.reachable(w) && (!undesirable || r.owner.draining())
+	return w != r.owner && w.serving() && w.Reachable() && (!undesirable || r.owner.draining())
 }
 
 // destination returns where a planned move should take a room, or nil if it had
 // better wait. Penalty is added to each worker's cost.
 func (p *Placer) destination(r *room, penalty func(*worker) float64) *worker {
-	if p.now.Sub(p.evidence.began) < reachReportLife {
-		return nil // Gateways have yet to tell this leader which workers they have lost.
+	if !p.Health.GatewaysHaveReported() {
+		return nil
 	}
 	return p.cheapest(func(w *worker) float64 {
 		if !p.accepts(w, r) {
@@ -208,7 +209,7 @@ func (p *Placer) handOver(from *worker, why string) {
 	}
 	for _, r := range p.settled(from, 0, func(r *room) bool { return r.next != nil }) {
 		switch to := r.next; {
-		case to.serving() && to.suspected(): // That will soon be settled.
+		case to.serving() && to.Suspect(): // That will soon be settled.
 		case r.why != why && r.why != WhyBalance || !p.accepts(to, r):
 			p.unbind(r)
 		case p.awaitsClients(r) || !to.idle(p.now):
@@ -224,5 +225,5 @@ func (p *Placer) handOver(from *worker, why string) {
 
 // awaitsClients reports whether a room's clients may still be checking their path to its destination. Those on a sick worker do not wait for that.
 func (p *Placer) awaitsClients(r *room) bool {
-	return r.Participants > 0 && !p.sidelined(r.owner) && p.now.Sub(r.standbySince) < standbyLead
+	return r.Participants > 0 && !r.owner.Sidelined() && p.now.Sub(r.standbySince) < standbyLead
 }

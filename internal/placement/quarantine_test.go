@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/lanternwork/lantern/internal/health"
 )
 
 func TestRoomThatKillsItsOwnersIsQuarantined(t *testing.T) {
@@ -31,7 +33,7 @@ func TestRoomThatKillsItsOwnersIsQuarantined(t *testing.T) {
 }
 
 func TestARoomWhoseOwnersComeBackIsInnocent(t *testing.T) {
-	for _, silence := range []time.Duration{FailAfter + 50*time.Millisecond, 2 * time.Second} {
+	for _, silence := range []time.Duration{health.FailAfter + 50*time.Millisecond, 2 * time.Second} {
 		f := newFleet(t, 30)
 		f.populate(1500, 5)
 		var silenced []*member
@@ -41,7 +43,7 @@ func TestARoomWhoseOwnersComeBackIsInnocent(t *testing.T) {
 			f.emptied(victim)
 			silenced = append(silenced, victim)
 			if silence < time.Second {
-				f.run(silence - FailAfter)
+				f.run(silence - health.FailAfter)
 				victim.cutOff(false)
 			}
 			f.run(100 * time.Millisecond)
@@ -176,7 +178,7 @@ func TestAWorkerThatKeepsCrashingIsNotFedHealthyCalls(t *testing.T) {
 		if len(f.moves) > 0 || len(f.alerts) > 0 {
 			t.Fatalf("with a life of %v: %d moves, and %v quarantined", life, len(f.moves), f.alerts)
 		}
-		f.expectWithin(f.until(func() bool { return f.roomsOn(bad) > 0 }), life, mostAvoidance+3*time.Second)
+		f.expectWithin(f.until(func() bool { return f.roomsOn(bad) > 0 }), life, health.MostAvoidance+3*time.Second)
 	}
 }
 

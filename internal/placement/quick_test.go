@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/health"
 	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
@@ -14,7 +15,7 @@ import (
 // watchedFleet is a fleet whose workers watch each other, and answer the leader's probes.
 type watchedFleet struct {
 	*fleet
-	observers map[uint64][]Target
+	observers map[uint64][]health.Target
 	// stopped has the time at which each worker that is not running stopped.
 	stopped map[*member]time.Time
 	// noUDP is a worker whose UDP is blocked since blockedAt, and liar one that reports every other as silent.
@@ -78,7 +79,7 @@ func (f *watchedFleet) watch() {
 			observer := f.members[o.Worker-1]
 			if observer == f.liar {
 				leader.Reported(f.time, o.Worker, &clusterpb.Silence{Worker: m.id(), SilentMs: 60_000})
-			} else if _, down := f.stopped[observer]; silent && !down && f.time.Sub(since) >= SuspectAfter && f.time.Sub(since) < 2*FailAfter {
+			} else if _, down := f.stopped[observer]; silent && !down && f.time.Sub(since) >= health.SuspectAfter && f.time.Sub(since) < 2*health.FailAfter {
 				leader.Reported(f.time, o.Worker, &clusterpb.Silence{Worker: m.id(), SilentMs: uint32(f.time.Sub(since).Milliseconds()), JitterMs: f.jitterMs})
 			}
 		}
@@ -102,16 +103,16 @@ func TestASilentWorkerThatOthersWatchFailsAt70ms(t *testing.T) {
 	for _, c := range []struct{ size, perHost int }{{2, 1}, {2, 2}, {3, 1}, {12, 12}, {60, 3}} {
 		f := newWatchedFleet(t, c.size, c.perHost)
 		f.stop(f.members[0])
-		f.expectWithin(f.emptied(f.members[0]), QuickAfter, QuickAfter+TickEvery)
+		f.expectWithin(f.emptied(f.members[0]), health.QuickAfter, health.QuickAfter+TickEvery)
 		f.run(time.Second)
-		f.expectFindings(Silent)
+		f.expectFindings(health.Silent)
 	}
 }
 
 func TestRoomsGoToTheWorkersThatWereAskedToLoadThem(t *testing.T) {
 	f := newWatchedFleet(t, 6, 1)
 	f.stop(f.members[0])
-	f.run(SuspectAfter + 2*TickEvery)
+	f.run(health.SuspectAfter + 2*TickEvery)
 	f.expectCalm()
 	if len(f.preloads) != 30 {
 		t.Fatalf("%d of 30 rooms have a standby", len(f.preloads))
@@ -131,11 +132,11 @@ func TestRoomsGoToTheWorkersThatWereAskedToLoadThem(t *testing.T) {
 func TestALostHostIsQuickAndTwoAreNot(t *testing.T) {
 	f := newWatchedFleet(t, 30, 3)
 	f.stop(f.members[:3]...)
-	f.expectWithin(f.emptied(f.members[:3]...), QuickAfter, QuickAfter+TickEvery)
+	f.expectWithin(f.emptied(f.members[:3]...), health.QuickAfter, health.QuickAfter+TickEvery)
 
 	f = newWatchedFleet(t, 30, 1)
 	f.stop(f.members[0], f.members[10])
-	f.run(FailAfter - TickEvery)
+	f.run(health.FailAfter - TickEvery)
 	f.expectCalm()
 	f.emptied(f.members[0], f.members[10])
 }
@@ -143,7 +144,7 @@ func TestALostHostIsQuickAndTwoAreNot(t *testing.T) {
 func TestAWorkerThatFailsWithItsObserversFailsByTheSlowRules(t *testing.T) {
 	f := newWatchedFleet(t, 30, 1)
 	f.stop(f.members[:4]...)
-	f.expectWithin(f.emptied(f.members[:4]...), FailAfter-HeartbeatEvery, FailAfter+WatchedHeartbeatEvery)
+	f.expectWithin(f.emptied(f.members[:4]...), health.FailAfter-health.HeartbeatEvery, health.FailAfter+health.WatchedHeartbeatEvery)
 }
 
 func TestQuickVerdictsDoNotCascade(t *testing.T) {
@@ -152,7 +153,7 @@ func TestQuickVerdictsDoNotCascade(t *testing.T) {
 	f.emptied(f.members[0])
 	f.run(150 * time.Millisecond)
 	f.stall(f.members[1], 250*time.Millisecond)
-	f.expectFindings(Silent)
+	f.expectFindings(health.Silent)
 }
 
 func TestNoQuickVerdictOverloadsTheRest(t *testing.T) {
@@ -184,14 +185,14 @@ func TestAWorkerWhoseUDPIsBlockedGoesBackToTheSlowRules(t *testing.T) {
 		t.Fatalf("it still has %d observers", f.members[0].observers)
 	}
 	f.stop(f.members[0])
-	f.expectWithin(f.emptied(f.members[0]), FailAfter, FailAfter+TickEvery)
+	f.expectWithin(f.emptied(f.members[0]), health.FailAfter, health.FailAfter+TickEvery)
 }
 
 func TestAWorkerThatAnswersProbesOutlastsAStallOfItsLinks(t *testing.T) {
 	f := newWatchedFleet(t, 5, 1)
 	stalled := f.members[0]
 	stalled.lastBeat, f.stuckLink = f.time.Add(time.Hour), stalled
-	f.expectWithin(f.emptied(stalled), probeGrace-WatchedHeartbeatEvery, probeGrace+WatchedHeartbeatEvery)
+	f.expectWithin(f.emptied(stalled), probeGrace-health.WatchedHeartbeatEvery, probeGrace+health.WatchedHeartbeatEvery)
 }
 
 func TestALeaderThatStalledGivesNoQuickVerdictAtOnce(t *testing.T) {
@@ -210,14 +211,14 @@ func TestTheWaitFollowsWhatAWorkerHasLatelyShown(t *testing.T) {
 	jittery := f.members[0]
 	for _, ms := range []uint32{100, 200, 450} {
 		jittery.patienceMs = ms
-		f.run(WatchedHeartbeatEvery)
+		f.run(health.WatchedHeartbeatEvery)
 		f.stall(jittery, milliseconds(ms)-2*TickEvery)
 	}
 	f.expectCalm()
 	jittery.patienceMs = 60_000
 	f.until(func() bool { return jittery.lastBeat.Equal(f.time) }) // One that stops just before a heartbeat is due has been silent for longer.
 	f.stop(jittery)
-	f.expectWithin(f.emptied(jittery), MaxPatience, MaxPatience+TickEvery)
+	f.expectWithin(f.emptied(jittery), health.MaxPatience, health.MaxPatience+TickEvery)
 	if f.verdicts[0].Slow == "" {
 		t.Error("the verdict does not say why it was slow")
 	}
@@ -241,7 +242,7 @@ func TestAWorkerThatHasShownNothingYetGetsTheWholeWait(t *testing.T) {
 
 func TestANodeThatIsSentFewHeartbeatsVotesSoonAfterAnotherDoubts(t *testing.T) {
 	start, beat := time.Unix(1e9, 0), &clusterpb.Heartbeat{Observers: 3, NextMs: 1000}
-	w := NewObserver(start)
+	w := health.NewObserver(start)
 	w.Heard(start, 1, beat)
 	w.Heard(start, 2, beat)
 	for elapsed := time.Duration(0); elapsed < 900*time.Millisecond; elapsed += TickEvery {
@@ -257,7 +258,7 @@ func TestANodeThatIsSentFewHeartbeatsVotesSoonAfterAnotherDoubts(t *testing.T) {
 		if elapsed >= 450*time.Millisecond {
 			want = []uint64{1}
 		}
-		if lost := Lost(w.Tick(now)); !slices.Equal(lost, want) {
+		if lost := health.Lost(w.Tick(now)); !slices.Equal(lost, want) {
 			t.Fatalf("after %v it has lost %v", elapsed, lost)
 		}
 	}
@@ -266,7 +267,7 @@ func TestANodeThatIsSentFewHeartbeatsVotesSoonAfterAnotherDoubts(t *testing.T) {
 func TestStallsOnSeveralHostsLengthenEverybodysWait(t *testing.T) {
 	f := newWatchedFleet(t, 10, 1)
 	f.members[0].patienceMs, f.members[1].patienceMs = 200, 120
-	f.run(WatchedHeartbeatEvery)
+	f.run(health.WatchedHeartbeatEvery)
 	f.stop(f.members[2])
 	f.expectWithin(f.emptied(f.members[2]), 120*time.Millisecond, 120*time.Millisecond+TickEvery)
 }
@@ -279,7 +280,7 @@ func TestObserversAreInOtherZonesOrOnOtherHosts(t *testing.T) {
 		}
 		f.tick()
 		for _, m := range f.members {
-			near := func(o Target) bool {
+			near := func(o health.Target) bool {
 				other := f.members[o.Worker-1].hello
 				return other.Host == m.hello.Host || zones > 1 && other.Zone == m.hello.Zone
 			}
@@ -309,7 +310,7 @@ func TestAWorkerIsNotFailedForItsFirstShortStall(t *testing.T) {
 // Those that took their observers along are missed only when their next heartbeat is due.
 func TestTheGuardCountsWorkersWhoseHeartbeatHadJustCome(t *testing.T) {
 	for first := range 5 {
-		for age := time.Duration(0); age < WatchedHeartbeatEvery; age += TickEvery {
+		for age := time.Duration(0); age < health.WatchedHeartbeatEvery; age += TickEvery {
 			f := newWatchedFleet(t, 5, 1)
 			victims := []*member{f.members[first], f.members[(first+1)%5], f.members[(first+3)%5]}
 			f.run(age)

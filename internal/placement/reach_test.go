@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/health"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
@@ -18,7 +19,7 @@ func TestAWorkerThatMostClientsCannotReachIsEmptiedAtOnceButNotFailed(t *testing
 	f.members[0].lost = inEveryRoom(6)
 	f.expectWithin(f.emptied(f.members[0]), 0, TickEvery)
 	// With no clients left to complain it looks well, and idle. That must not draw rooms back.
-	f.run(mostAvoidance)
+	f.run(health.MostAvoidance)
 	f.expectFindings()
 	if f.roomsOn(f.members[0]) > 0 || f.moves[0].Cause != logpb.Claim_CAUSE_DRAINED {
 		t.Errorf("it has %d rooms again, and the first move was %+v", f.roomsOn(f.members[0]), f.moves[0])
@@ -138,8 +139,8 @@ func TestARolloutOfUnreachedWorkersGivesItsRoomsBack(t *testing.T) {
 		m.unreached = true
 	}
 	f.expectWithin(f.emptied(fresh...), 0, TickEvery)
-	f.run(2 * mostAvoidance)
-	f.expectFindings(Unreachable, Unreachable, Unreachable)
+	f.run(2 * health.MostAvoidance)
+	f.expectFindings(health.Unreachable, health.Unreachable, health.Unreachable)
 	if f.roomsOn(old) != 20 {
 		t.Fatalf("the old worker has %d rooms of 20", f.roomsOn(old))
 	}
@@ -185,7 +186,7 @@ func TestAGatewayThatReachesNoWorkerStopsNoDrain(t *testing.T) {
 	f.populate(9, 2)
 	f.eachTick = func() {
 		for _, m := range f.members {
-			f.Sight(f.time, "b", &clusterpb.ReachReport{Worker: m.id(), LinkLost: true})
+			f.Health.Sight(f.time, "b", &clusterpb.ReachReport{Worker: m.id(), LinkLost: true})
 		}
 	}
 	f.run(4 * time.Second)
@@ -201,7 +202,7 @@ func TestANewWorkerDoesNotClearABlindGateway(t *testing.T) {
 	lost := f.members
 	f.eachTick = func() {
 		for _, m := range lost {
-			f.Sight(f.time, "b", &clusterpb.ReachReport{Worker: m.id(), LinkLost: true})
+			f.Health.Sight(f.time, "b", &clusterpb.ReachReport{Worker: m.id(), LinkLost: true})
 		}
 	}
 	f.run(4 * time.Second)
@@ -295,7 +296,7 @@ func TestAWorkerThatNoGatewayReachesIsToldSoWhileItIsFailed(t *testing.T) {
 		}
 	}
 	lost.unlinked = false
-	f.run(mostAvoidance + 5*time.Second)
+	f.run(health.MostAvoidance + 5*time.Second)
 	if f.WorkerStanding(lost.id()).Unlinked {
 		t.Error("it is not ready once the gateways reach it")
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/health"
 	"github.com/lanternwork/lantern/internal/roomlog"
 )
 
@@ -105,7 +106,7 @@ func (p *Placer) keepReserve() {
 			serving, r.workers = serving.plus(w.capacity), r.workers+1
 		}
 		rooms := w.Heartbeat.GetRooms()
-		w.full.track(p.now, w.load() >= fullLoad && rooms >= w.roomsBefore && w.leaving == 0)
+		w.full.Track(p.now, w.load() >= fullLoad && rooms >= w.roomsBefore && w.leaving == 0)
 		w.roomsBefore = rooms
 	}
 	if serving != r.serving {
@@ -122,8 +123,8 @@ func (p *Placer) keepReserve() {
 // one host for a worker, and a lone worker for nothing.
 func (p *Placer) planLoss() {
 	r := &p.reserve
-	zone := func(o *Observation) string { return cmp.Or(o.Hello.GetZone(), o.host()) }
-	for i, label := range []func(*Observation) string{zone, (*Observation).host, (*Observation).process} {
+	zone := func(o *health.Observation) string { return cmp.Or(o.Hello.GetZone(), o.Host()) }
+	for i, label := range []func(*health.Observation) string{zone, (*health.Observation).Host, (*health.Observation).Process} {
 		shares := map[string]need{}
 		r.loss, r.ofZone = need{}, false
 		for _, w := range p.workers {

@@ -3,6 +3,8 @@ package placement
 import (
 	"testing"
 	"time"
+
+	"github.com/lanternwork/lantern/internal/health"
 )
 
 // fleetAtTarget has as many people as three workers carry at the autoscaler's target.
@@ -63,7 +65,7 @@ func TestAWorkerIsUnheardUntilItCanBeGivenARoom(t *testing.T) {
 	newcomer.cutOff(true)
 	for _, heard := range []bool{false, true} {
 		newcomer.cutOff(!heard)
-		f.run(2 * HeartbeatEvery)
+		f.run(2 * health.HeartbeatEvery)
 		if unheard, none, placed := f.Status()[0].GetUnheard(), f.NoWorker(), f.create("r", 1, 0); unheard == heard || none == heard || placed != heard {
 			t.Errorf("heard %v: it shows as unheard %v, the fleet as empty %v, and a room is placed %v", heard, unheard, none, placed)
 		}

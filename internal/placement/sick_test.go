@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/health"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -26,7 +27,7 @@ func TestASickWorkerIsDrainedUnlessManyAre(t *testing.T) {
 		afflict(f.members[2], false)
 		f.expectWithin(f.emptied(f.members[0]), 0, time.Second)
 		afflict(f.members[0], false)
-		f.run(mostAvoidance / 2)
+		f.run(health.MostAvoidance / 2)
 		if f.roomsOn(f.members[0]) > 0 || f.moves[0].Cause != logpb.Claim_CAUSE_DRAINED || f.moves[0].Why != why {
 			t.Errorf("it has %d rooms again, and the first move was %+v", f.roomsOn(f.members[0]), f.moves[0])
 		}
@@ -57,7 +58,7 @@ func TestStolenTimeDoesNotEmptyAWorkerThatWasOnceSick(t *testing.T) {
 	robbed.stutters = true
 	f.run(time.Second)
 	robbed.stutters = false
-	f.run(mostAvoidance + time.Second)
+	f.run(health.MostAvoidance + time.Second)
 	f.populate(100, 10)
 	before := f.roomsOn(robbed)
 	robbed.stolen = 0.5
@@ -274,7 +275,7 @@ func crashBesideASickWorker(t *testing.T, rooms, size int, cost float32) {
 	f.run(5 * time.Second)
 	f.kill(dead)
 	f.emptied(dead)
-	for range 2 * mostAvoidance / time.Second {
+	for range 2 * health.MostAvoidance / time.Second {
 		if load := float32(f.people()[healthy]) * cost; load > fullLoad {
 			t.Fatalf("the healthy worker has a load of %.2f, and the sick one %d rooms", load, f.roomsOn(sick))
 		}

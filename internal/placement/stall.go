@@ -25,7 +25,7 @@ type Stall struct {
 
 // obstacle says why a room has nowhere to go.
 func (p *Placer) obstacle(r *room) string {
-	ready := func(w *worker) bool { return w != r.owner && w.serving() && p.reachable(w) }
+	ready := func(w *worker) bool { return w != r.owner && w.serving() && w.Reachable() }
 	if !slices.ContainsFunc(p.workers, ready) {
 		return waitsForWorker
 	}
@@ -34,19 +34,19 @@ func (p *Placer) obstacle(r *room) string {
 
 // reportStall tells of each wait once.
 func (p *Placer) reportStall(w *worker) {
-	if !w.draining() || !w.alive() || len(w.rooms) == 0 {
+	if !w.draining() || !w.Alive() || len(w.rooms) == 0 {
 		w.waiting = ""
 	}
-	w.stuck.track(p.now, w.waiting != "")
+	w.stuck.Track(p.now, w.waiting != "")
 	why := p.whyWaiting(w)
 	if why != "" && why != w.stallTold {
-		p.plan.Stalled = append(p.plan.Stalled, Stall{w.identity, why})
+		p.plan.Stalled = append(p.plan.Stalled, Stall{w.Identity, why})
 	}
 	w.stallTold = why
 }
 
 func (p *Placer) whyWaiting(w *worker) string {
-	if w.stuck.lasted(p.now, stallAfterWait) {
+	if w.stuck.Lasted(p.now, stallAfterWait) {
 		return w.waiting
 	}
 	return ""

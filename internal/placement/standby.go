@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternwork/lantern/internal/health"
+	"github.com/lanternwork/lantern/internal/spell"
 )
 
 // A room's standby is the worker that its clients keep a checked path to, and so its best next owner.
@@ -36,7 +39,7 @@ func (p *Placer) NewStandbys() (changes []Successor) {
 		case r.standby == nil:
 			changes = append(changes, Successor{Room: r.name})
 		default:
-			named := proto.CloneOf(r.standby.identity)
+			named := proto.CloneOf(r.standby.Identity)
 			named.MediaAddresses = r.standby.Hello.GetMediaAddresses()
 			changes = append(changes, Successor{r.name, named})
 		}
@@ -79,12 +82,12 @@ func (p *Placer) keepStandbys() {
 		return
 	}
 	unavoidable := p.leastCloseness()
-	if p.evidence.gateways == 0 {
+	if p.Health.Gateways() == 0 {
 		unavoidable = flawMissing - 1
 	}
 	for range p.workers {
 		w := p.workers[p.nextOwner%len(p.workers)]
-		if w.serving() && !w.suspected() && !p.reviewStandbys(w, unavoidable) {
+		if w.serving() && !w.Suspect() && !p.reviewStandbys(w, unavoidable) {
 			return
 		}
 		p.nextOwner++
@@ -110,7 +113,7 @@ func (p *Placer) reviewStandbys(owner *worker, unavoidable int) bool {
 		owner.nextReview, owner.shares = p.now.Add(max(reviewTime*time.Duration(len(p.rooms)), 2*reviewSoon)), owner.countShares()
 		for _, r := range owner.rooms {
 			if p.now.Sub(r.claimed) < settleTime {
-				owner.reviewBy(later(r.claimed.Add(settleTime), p.now.Add(reviewSoon)))
+				owner.reviewBy(spell.Later(r.claimed.Add(settleTime), p.now.Add(reviewSoon)))
 			} else if flawed(r) {
 				owner.flawed = append(owner.flawed, r)
 			}
@@ -153,7 +156,7 @@ func (w *worker) countShares() map[*worker]need {
 // bestStandby returns a worker other than a room's present standby, or nil, and its flaws.
 func (p *Placer) bestStandby(r *room, shares map[*worker]need) (best *worker, flaws int) {
 	best = cheapestOf(p.sample(&p.nextSample), func(w *worker) float64 {
-		if w == r.owner || w == r.standby || !w.serving() || !w.inReach() {
+		if w == r.owner || w == r.standby || !w.serving() || !w.InReach() {
 			return math.Inf(1)
 		}
 		// One owner's rooms would all arrive at once, so they count far more than the worker's other duties.
@@ -167,9 +170,9 @@ func (p *Placer) ownFlaws(w *worker) int {
 	switch {
 	case w != nil && p.mayReturnAsStandby(w):
 		return flawAvoided
-	case w == nil || w.failed != "" || w.Heartbeat == nil || !w.observed || w.draining():
+	case w == nil || w.Failed() || w.Heartbeat == nil || !w.Observed() || w.draining():
 		return flawMissing
-	case w.backOff.until.Sub(p.now) > leastAvoidance || w.quarantined > 0:
+	case w.AvoidedFor() > health.LeastAvoidance || w.quarantined > 0:
 		return flawAvoided
 	case w.shortOfMemory():
 		return flawMemory
@@ -179,13 +182,12 @@ func (p *Placer) ownFlaws(w *worker) int {
 
 // mayReturnAsStandby reports whether a failed worker is a better hope than another, of which clients could not be told.
 func (p *Placer) mayReturnAsStandby(w *worker) bool {
-	onlySilent := w.failed == Silent && !w.Closed
-	return p.evidence.gateways == 0 && onlySilent && p.now.Sub(w.failedAt) < forgetAfter
+	return p.Health.Gateways() == 0 && w.MayReturn()
 }
 
 // flaws judges it for one room. It should stay under a limit with its share of the owner's rooms.
 func (p *Placer) flaws(w *worker, r *room, share need, limit float64) int {
-	if w != nil && w.Heartbeat == nil && p.now.Sub(p.evidence.began) < guardLinger {
+	if w != nil && w.Heartbeat == nil && p.Health.Age() < health.GuardLinger {
 		return 0 // It has yet to find a store that has just started.
 	}
 	flaws := p.ownFlaws(w)
@@ -198,7 +200,7 @@ func (p *Placer) flaws(w *worker, r *room, share need, limit float64) int {
 	} else if p.strands(w, r) {
 		flaws = flawAvoided
 	}
-	return flaws + closeness(&w.Observation, &r.owner.Observation)
+	return flaws + health.Closeness(&w.Observation, &r.owner.Observation)
 }
 
 // leastCloseness is 0 in a fleet with several zones, 1 in one with several hosts, and otherwise 2.
@@ -207,7 +209,7 @@ func (p *Placer) leastCloseness() int {
 	if first := slices.IndexFunc(p.workers, (*worker).serving); first >= 0 {
 		for _, w := range p.workers[first:] {
 			if w.serving() {
-				least = min(least, closeness(&w.Observation, &p.workers[first].Observation))
+				least = min(least, health.Closeness(&w.Observation, &p.workers[first].Observation))
 			}
 		}
 	}
@@ -222,10 +224,10 @@ func (p *Placer) readyStandby(r *room) *worker {
 		return nil
 	}
 	// A suspicion mostly passes in a moment, and without gateways the clients would find no other worker.
-	awaited := p.noGateways() && w.suspected() && w.heard()
+	awaited := p.Health.NoGateways() && w.Suspect() && w.Heard()
 	quarantined := r.quarantined && w.now.seats > 0 || w.quarantined > 0
 	full := w.overloadedBy(r) || !w.fits(r.present())
-	if !p.reachable(w) && !awaited || quarantined || full {
+	if !w.Reachable() && !awaited || quarantined || full {
 		return nil
 	}
 	return w

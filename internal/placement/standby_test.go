@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/health"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
@@ -30,7 +31,7 @@ func (f *fleet) expectStandbys(near int) {
 		if standby == nil || standby == owner || standby.dead || standby.stopping {
 			f.Fatalf("%s, on worker %d, has the standby %+v", name, owner.id(), standby)
 		}
-		if got := closeness(&Observation{ID: 1, Hello: owner.hello}, &Observation{ID: 2, Hello: standby.hello}); got != near {
+		if got := health.Closeness(&health.Observation{ID: 1, Hello: owner.hello}, &health.Observation{ID: 2, Hello: standby.hello}); got != near {
 			f.Fatalf("%s is on %v, and its standby is %v", name, owner.hello, standby.hello)
 		}
 	}
@@ -184,7 +185,7 @@ func TestStandbysOutliveTheirLeader(t *testing.T) {
 	f.run(time.Minute)
 	// A store that starts again has yet to hear from any worker.
 	for i := range f.observers {
-		f.observers[i] = NewObserver(f.time)
+		f.observers[i] = health.NewObserver(f.time)
 	}
 	for _, m := range f.members {
 		m.cutOff(true)
@@ -274,7 +275,7 @@ func TestWithNoGatewayACrashGoesToTheStandbyThoughThatHasJustStalled(t *testing.
 	f.gateways = 0
 	f.run(time.Second)
 	f.stop(f.members[1])
-	f.run(SuspectAfter + TickEvery)
+	f.run(health.SuspectAfter + TickEvery)
 	f.kill(f.members[0])
 	f.emptied(f.members[0])
 	f.wake(f.members[1])
@@ -324,7 +325,7 @@ func TestANewLeaderImprovesNoStandbyUntilItHearsAGateway(t *testing.T) {
 	f.add(func(h *clusterpb.Hello) { h.Host, h.Zone = "host-3", "zone-1" })
 	f.run(5 * time.Second)
 	before := f.standbyChanges
-	f.evidence = newEvidence(f.time, 0)
+	f.elect()
 	f.run(5 * time.Second)
 	if f.standbyChanges != before {
 		t.Errorf("%d standbys changed", f.standbyChanges-before)

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/health"
+	"github.com/lanternwork/lantern/internal/spell"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -30,7 +32,9 @@ type trial struct {
 func (p *Placer) beginTrial(from *worker) {
 	for _, w := range p.workers {
 		wait := max(w.trialWait, firstTrialWait)
-		if w.failed != Unreachable || !p.disqualified(w) || w.draining() || p.now.Sub(later(w.failedAt, w.triedAt)) < wait {
+		finding, failedAt := w.Failure()
+		unreached := finding == health.Unreachable && w.Disqualified()
+		if !unreached || w.draining() || p.now.Sub(spell.Later(failedAt, w.triedAt)) < wait {
 			continue
 		}
 		rooms := slices.DeleteFunc(slices.Collect(maps.Values(from.rooms)), func(r *room) bool {
@@ -49,7 +53,7 @@ func (p *Placer) beginTrial(from *worker) {
 // endTrial takes back a room whose people have not reached the worker.
 func (p *Placer) endTrial(w *worker) {
 	switch r := w.lent; {
-	case w.failed == "":
+	case !w.Failed():
 		w.trial = trial{}
 	case r != nil && (w.Lost() || p.now.Sub(w.triedAt) >= trialTime):
 		w.lent = nil

@@ -1,10 +1,10 @@
 package placement
 
 import (
-	"slices"
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/health"
 	"github.com/lanternwork/lantern/internal/knownbug"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
@@ -14,7 +14,7 @@ func TestKilledWorkersRoomsAreSpreadInOneStep(t *testing.T) {
 	f.populate(400, 13)
 	f.kill(f.members[0])
 	f.expectWithin(f.emptied(f.members[0]), 0, TickEvery)
-	f.expectFindings(Closed)
+	f.expectFindings(health.Closed)
 	f.expectEven(3, 1.02)
 }
 
@@ -52,15 +52,15 @@ func TestSilentWorkerFailsAndReturnsOnProbation(t *testing.T) {
 	f.populate(30, 5)
 	zombie := f.members[0]
 	zombie.cutOff(true)
-	f.expectWithin(f.emptied(zombie), FailAfter, FailAfter+TickEvery)
+	f.expectWithin(f.emptied(zombie), health.FailAfter, health.FailAfter+TickEvery)
 	zombie.cutOff(false)
-	f.run(leastAvoidance / 2)
-	f.expectFindings(Silent, Recovered)
+	f.run(health.LeastAvoidance / 2)
+	f.expectFindings(health.Silent, health.Recovered)
 	f.create("early", 1, 0)
 	if f.owners["early"] == zombie {
 		t.Error("it got a room during its probation")
 	}
-	f.run(leastAvoidance)
+	f.run(health.LeastAvoidance)
 	f.create("late", 1, 0)
 	if f.owners["late"] != zombie {
 		t.Error("it got no room after its probation")
@@ -81,8 +81,8 @@ func TestWorkerThatOnlyTheLeaderLostFailsLater(t *testing.T) {
 	f := newFleet(t, 3)
 	f.populate(30, 5)
 	f.members[0].unheard[0] = true
-	f.expectWithin(f.emptied(f.members[0]), cutOffAfter, cutOffAfter+2*TickEvery)
-	f.expectFindings(CutOff)
+	f.expectWithin(f.emptied(f.members[0]), health.CutOffAfter, health.CutOffAfter+2*TickEvery)
+	f.expectFindings(health.CutOff)
 }
 
 func TestLeaderThatHearsNobodyIsTheOneAtFault(t *testing.T) {
@@ -91,7 +91,7 @@ func TestLeaderThatHearsNobodyIsTheOneAtFault(t *testing.T) {
 	for _, m := range f.members {
 		m.unheard[0] = true
 	}
-	f.expectWithin(f.until(f.Isolated), cutOffAfter, cutOffAfter+2*TickEvery)
+	f.expectWithin(f.until(f.Health.Isolated), health.CutOffAfter, health.CutOffAfter+2*TickEvery)
 	f.expectCalm()
 }
 
@@ -103,7 +103,7 @@ func TestStalledObserversAbstain(t *testing.T) {
 	// They wake, and are slow to read one worker's socket.
 	f.stalled = [3]bool{}
 	f.members[0].cutOff(true)
-	f.run(FailAfter - 2*TickEvery)
+	f.run(health.FailAfter - 2*TickEvery)
 	f.members[0].cutOff(false)
 	f.run(time.Second)
 	f.expectCalm()
@@ -125,7 +125,7 @@ func TestBlipMovesNothing(t *testing.T) {
 			m.cutOff(false)
 			f.run(2 * time.Second / time.Duration(c.cut))
 		}
-		f.run(2 * guardLinger)
+		f.run(2 * health.GuardLinger)
 		f.expectCalm()
 	}
 }
@@ -137,8 +137,8 @@ func TestMassFailureMovesWhatGatewaysLostToo(t *testing.T) {
 		m.cutOff(true)
 		m.unlinked = i < 6
 	}
-	f.expectWithin(f.emptied(f.members[:6]...), FailAfter, FailAfter+TickEvery)
-	f.run(partitionAfter - FailAfter - 5*TickEvery)
+	f.expectWithin(f.emptied(f.members[:6]...), health.FailAfter, health.FailAfter+TickEvery)
+	f.run(partitionAfter - health.FailAfter - 5*TickEvery)
 	if len(f.verdicts) != 6 || len(f.moves) != 30 {
 		t.Errorf("%d verdicts and %d moves", len(f.verdicts), len(f.moves))
 	}
@@ -173,11 +173,11 @@ func TestLongPartitionDoesNotOverloadTheRest(t *testing.T) {
 func TestOutageGivesFreshTime(t *testing.T) {
 	f := newFleet(t, 3)
 	f.populate(30, 5)
-	f.evidence = newEvidence(f.time, time.Minute)
+	f.electAfter(time.Minute)
 	f.members[0].cutOff(true)
 	f.run(2 * time.Second)
 	f.members[0].cutOff(false)
-	f.run(guardLinger)
+	f.run(health.GuardLinger)
 	f.expectCalm()
 }
 
@@ -186,23 +186,11 @@ func TestTheGuardDoesNotCoverAWorkerThatWasRestarted(t *testing.T) {
 	old := f.members[0]
 	old.hello.Worker.Address = "w1:7100"
 	f.populate(30, 5)
-	f.evidence = newEvidence(f.time, time.Minute)
+	f.electAfter(time.Minute)
 	f.kill(old)
 	f.add(func(h *clusterpb.Hello) { h.Worker.Address = "w1:7100" })
 	old.unlinked = false // The gateways reach the new process.
-	f.expectWithin(f.emptied(old), 0, FailAfter)
-}
-
-func TestObserverMissesAnOwnerThatItNeverHeard(t *testing.T) {
-	now := time.Unix(0, 0)
-	w := NewObserver(now)
-	w.Expect(now, slices.Values([]uint64{9}))
-	for len(Lost(w.Tick(now))) == 0 {
-		now = now.Add(TickEvery)
-	}
-	if took := now.Sub(time.Unix(0, 0)); took != dialGrace+FailAfter {
-		t.Errorf("it took %v", took)
-	}
+	f.expectWithin(f.emptied(old), 0, health.FailAfter)
 }
 
 func TestRoomsWaitForAWorker(t *testing.T) {
@@ -224,7 +212,7 @@ func TestOnlyWorkerKeepsItsRoomsThroughAPause(t *testing.T) {
 	f.run(time.Second)
 	f.members[0].cutOff(false)
 	f.run(TickEvery)
-	f.expectFindings(Silent, Recovered)
+	f.expectFindings(health.Silent, health.Recovered)
 	if len(f.moves) > 0 || !f.create("new", 1, 0) {
 		t.Errorf("%d moves, census %+v", len(f.moves), f.Census())
 	}
@@ -238,7 +226,7 @@ func TestTheGuardCountsAWorkerThatHasJustBeenFailed(t *testing.T) {
 	f.members[1].cutOff(true)
 	f.members[2].cutOff(true)
 	f.run(1500 * time.Millisecond)
-	f.expectFindings(Silent)
+	f.expectFindings(health.Silent)
 }
 
 // diesUnseen kills a worker in a mass silence, while no gateway reaches the store.
@@ -265,14 +253,14 @@ func TestAWorkerThatDiesUnderTheGuardIsReplacedWithNoGateway(t *testing.T) {
 func TestTheGuardTellsALaterCrashFromAPartitionThatWidens(t *testing.T) {
 	for name, c := range map[string]struct {
 		fault func(*fleet)
-		want  []Finding
+		want  []health.Finding
 	}{
-		"a process dies":        {func(f *fleet) { f.kill(f.members[9]) }, []Finding{Closed}},
-		"a machine goes silent": {func(f *fleet) { f.members[9].cutOff(true) }, []Finding{Silent}},
+		"a process dies":        {func(f *fleet) { f.kill(f.members[9]) }, []health.Finding{health.Closed}},
+		"a machine goes silent": {func(f *fleet) { f.members[9].cutOff(true) }, []health.Finding{health.Silent}},
 		"the partition widens": {func(f *fleet) {
 			for _, m := range f.members[7:] {
 				m.cutOff(true)
-				f.run(HeartbeatEvery)
+				f.run(health.HeartbeatEvery)
 			}
 		}, nil},
 	} {
@@ -285,7 +273,7 @@ func TestTheGuardTellsALaterCrashFromAPartitionThatWidens(t *testing.T) {
 			}
 			f.run(2 * time.Second)
 			c.fault(f)
-			f.run(FailAfter + 2*HeartbeatEvery)
+			f.run(health.FailAfter + 2*health.HeartbeatEvery)
 			f.expectFindings(c.want...)
 			f.run(10 * time.Second)
 			f.expectFindings(c.want...)
@@ -297,43 +285,4 @@ func TestAWorkerThatDiedUnderTheGuardIsReplacedOnceGatewaysAreBack(t *testing.T)
 	f, dead := diesUnseen(t)
 	f.gateways = 2
 	f.expectWithin(f.emptied(dead), 0, 2*TickEvery)
-}
-
-func TestAnOwnerThatNeverDialsIsSilentWhileTheRoomsLoadButNotWhileTheObserverStalls(t *testing.T) {
-	for tick, lost := range map[time.Duration]bool{RestEvery: true, 2 * time.Second: false} {
-		now := time.Unix(1e9, 0)
-		w := NewObserver(now)
-		for range 2 * time.Second / tick {
-			now = now.Add(tick)
-			w.Tick(now)
-		}
-		w.Expect(now, slices.Values([]uint64{9}))
-		if view := w.Tick(now); view[0].Lost() != lost {
-			t.Errorf("with a tick every %v, its silence is %v", tick, view[0].Silence)
-		}
-		for range FailAfter / RestEvery {
-			now = now.Add(RestEvery)
-			w.Tick(now)
-		}
-		if len(Lost(w.Tick(now))) == 0 {
-			t.Errorf("with a tick every %v, it is still not lost %v after the load", tick, FailAfter)
-		}
-	}
-}
-
-func TestAnObserverThatIsAlwaysLateStillLosesASilentWorker(t *testing.T) {
-	for _, late := range []time.Duration{30 * time.Millisecond, 100 * time.Millisecond} {
-		began := time.Unix(1e9, 0)
-		now, w := began, NewObserver(began)
-		w.Heard(now, 1, &clusterpb.Heartbeat{})
-		var lost []uint64
-		for len(lost) == 0 && now.Sub(began) < time.Second {
-			w.Heard(now, 2, &clusterpb.Heartbeat{})
-			now = now.Add(RestEvery + late)
-			lost = Lost(w.Tick(now))
-		}
-		if !slices.Equal(lost, []uint64{1}) {
-			t.Errorf("with each tick %v late, it has lost %v after %v", late, lost, now.Sub(began))
-		}
-	}
 }

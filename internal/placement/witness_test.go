@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/health"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -17,20 +18,20 @@ import (
 type zones struct {
 	*Placer
 	time     time.Time
-	view     []Observation
+	view     []health.Observation
 	gateways []string
 	// cut says whether a gateway cannot reach a worker, and mute whether a gateway has died, though it still counts as heard.
 	cut  func(gateway, worker int) bool
 	mute func(gateway int) bool
 	// tried is since when each gateway has been trying each worker in vain.
 	tried  map[[2]int]time.Time
-	failed map[uint64]Finding
+	failed map[uint64]health.Finding
 }
 
 // inZones plays a test on several draws of ids and names.
 func inZones(workers, gateways int, test func(*zones)) {
 	for seed := range uint64(5) {
-		z := &zones{time: time.Unix(1e9, 0), tried: map[[2]int]time.Time{}, failed: map[uint64]Finding{}}
+		z := &zones{time: time.Unix(1e9, 0), tried: map[[2]int]time.Time{}, failed: map[uint64]health.Finding{}}
 		z.cut, z.mute = func(int, int) bool { return false }, func(int) bool { return false }
 		z.Placer = New(z.time, roomlog.NewTable(), 0)
 		random, ids := rand.New(rand.NewPCG(seed, 0)), make([]uint64, workers)
@@ -39,7 +40,7 @@ func inZones(workers, gateways int, test func(*zones)) {
 		}
 		slices.Sort(ids)
 		for _, id := range ids {
-			z.view = append(z.view, Observation{ID: id, Hello: &clusterpb.Hello{Worker: &logpb.Worker{Id: id}}, Heartbeat: &clusterpb.Heartbeat{Capacity: testCapacity}})
+			z.view = append(z.view, health.Observation{ID: id, Hello: &clusterpb.Hello{Worker: &logpb.Worker{Id: id}}, Heartbeat: &clusterpb.Heartbeat{Capacity: testCapacity}})
 		}
 		for i := range gateways {
 			z.gateways = append(z.gateways, fmt.Sprintf("g%03d/%d", i, seed))
@@ -49,7 +50,9 @@ func inZones(workers, gateways int, test func(*zones)) {
 	}
 }
 
-func (z *zones) duty(gateway int) *Duty { return new(z.GatewayStanding(z.gateways[gateway]).Duty) }
+func (z *zones) duty(gateway int) *health.Duty {
+	return new(z.GatewayStanding(z.gateways[gateway]).Duty)
+}
 
 func (z *zones) run(d time.Duration) {
 	const step, noticeAfter = 100 * time.Millisecond, 300 * time.Millisecond
@@ -65,15 +68,15 @@ func (z *zones) run(d time.Duration) {
 						tried[pair] = z.time.Add(-step)
 					}
 					if z.time.Sub(tried[pair]) >= noticeAfter {
-						z.Sight(z.time, name, &clusterpb.ReachReport{Worker: id, LinkLost: true})
+						z.Health.Sight(z.time, name, &clusterpb.ReachReport{Worker: id, LinkLost: true})
 					}
 				}
 			}
 		}
 		z.tried = tried
-		z.SetGateways(z.gateways)
+		z.Health.SetGateways(z.gateways)
 		for _, v := range z.Step(z.time, z.view, 1).Verdicts {
-			if v.Finding != Recovered {
+			if v.Finding != health.Recovered {
 				z.failed[v.Worker.GetId()] = v.Finding
 			}
 		}
@@ -82,7 +85,7 @@ func (z *zones) run(d time.Duration) {
 
 func (z *zones) silenceZone() {
 	for w := 0; w < len(z.view); w += 3 {
-		z.view[w].Silence = FailAfter
+		z.view[w].Silence = health.FailAfter
 	}
 }
 
@@ -117,8 +120,8 @@ func TestLinksGrowWithTheSumOfWorkersAndGateways(t *testing.T) {
 				}
 			}
 			for w, count := range witnesses {
-				if count < min(witnessesEach, gateways) || count != z.workers[w].witnesses {
-					t.Errorf("%v: a worker has %d witnesses, and the leader counts on %d", size, count, z.workers[w].witnesses)
+				if count < min(witnessesEach, gateways) || count != z.workers[w].Witnesses() {
+					t.Errorf("%v: a worker has %d witnesses, and the leader counts on %d", size, count, z.workers[w].Witnesses())
 				}
 			}
 			if links > witnessesEach*workers+fewestWitnessed*gateways {
@@ -173,7 +176,7 @@ func TestAZoneThatMostGatewaysReachIsGuarded(t *testing.T) {
 		z.silenceZone()
 		z.cut = func(g, w int) bool { return g%3 == 1 && w%3 == 0 || w == 30 }
 		z.run(time.Second)
-		if len(z.failed) != 1 || z.failed[z.view[30].ID] != Silent {
+		if len(z.failed) != 1 || z.failed[z.view[30].ID] != health.Silent {
 			t.Errorf("only the worker that has crashed should be failed, not %v", z.failed)
 		}
 	})
@@ -204,7 +207,7 @@ func TestWorkersThatMostGatewaysCannotReachAreFailedInTime(t *testing.T) {
 	inZones(300, 105, func(z *zones) {
 		z.cut = func(g, w int) bool { return w%25 == 0 && g != 7 }
 		z.run(2200 * time.Millisecond)
-		if len(z.failed) != 12 || z.failed[z.view[25].ID] != Unreachable {
+		if len(z.failed) != 12 || z.failed[z.view[25].ID] != health.Unreachable {
 			t.Errorf("the verdicts on 12 workers are %v", z.failed)
 		}
 	})
@@ -219,7 +222,7 @@ func TestABlindGatewayIsFoundByTheFewWorkersThatItWitnesses(t *testing.T) {
 				t.Errorf("gateway %d has the wrong standing", g)
 			}
 		}
-		if len(z.failed) > 0 || slices.ContainsFunc(z.workers, func(w *worker) bool { return !w.inReach() }) {
+		if len(z.failed) > 0 || slices.ContainsFunc(z.workers, func(w *worker) bool { return !w.InReach() }) {
 			t.Error("blind gateways have ruled a worker out")
 		}
 	})

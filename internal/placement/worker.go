@@ -6,30 +6,23 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternwork/lantern/proto/logpb"
+	"github.com/lanternwork/lantern/internal/health"
+	"github.com/lanternwork/lantern/internal/spell"
 )
 
 type worker struct {
-	Observation
-	identity *logpb.Worker
-	// observed means that the worker was in the observer's last view.
-	observed bool
-	listed   bool
+	*health.Worker
+	listed bool
 	// served means that the reserve counted it at the last step.
 	served bool
 	// drained is an operator's word on this process, and cordoned on its name.
 	drained, cordoned bool
 	// prepared means that its rooms have been preloaded for its present silence.
 	prepared bool
-	standing
-	reach
-	// witnesses counts the gateways that must keep a link to it.
-	witnesses int
-	// inquiry holds while all gateways must.
-	inquiry spell
-	backOff backOff
-	// ailing holds while it shows a symptom.
-	ailing spell
+	// countedCrashes is what its death was held to prove.
+	countedCrashes []countedCrash
+	// nextRecall is when to look again for a worker that could take its untold rooms.
+	nextRecall time.Time
 
 	rooms map[string]*room
 	// These are sums over the rooms that it owns. Leaving counts those that are bound for another worker.
@@ -61,7 +54,7 @@ type worker struct {
 	// flawsAsStandby is what ownFlaws was at the last step.
 	flawsAsStandby int
 	// heavy holds while the worker should shed rooms, and full while it is at fullLoad and sheds none.
-	heavy, full spell
+	heavy, full spell.Spell
 	// roomsBefore is how many rooms it reported at the last step.
 	roomsBefore uint32
 	// shedAt is when it last gave up a room for balance, and openedAt when it last got a new one that was not announced.
@@ -69,16 +62,10 @@ type worker struct {
 	trial
 	// waiting says why its drain cannot go on, and stuck for how long. A Plan has told of stallTold.
 	waiting, stallTold string
-	stuck              spell
+	stuck              spell.Spell
 }
 
-// heard reports whether the leader could hand the worker a room right now.
-func (w *worker) heard() bool { return w.alive() && !w.Lost() }
-
-// alive includes a worker that has gone silent, and awaits its verdict.
-func (w *worker) alive() bool { return w.Heartbeat != nil && w.failed == "" && !w.Closed }
-
-func (w *worker) serving() bool { return w.alive() && !w.draining() }
+func (w *worker) serving() bool { return w.Alive() && !w.draining() }
 
 // shortOfMemory makes a worker a poor choice, but a better one than any that is avoided. It keeps its rooms, which would take the shortage along.
 func (w *worker) shortOfMemory() bool { return w.Heartbeat.GetShortOfMemory() }

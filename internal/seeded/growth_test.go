@@ -11,8 +11,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/health"
 	"github.com/lanternwork/lantern/internal/knownbug"
-	"github.com/lanternwork/lantern/internal/placement"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/internal/shardlist"
 	"github.com/lanternwork/lantern/internal/store/lead"
@@ -294,7 +294,7 @@ func (s *growthShard) call(m *clusterpb.ToStore, loss float64) (*clusterpb.Reply
 	s.now, s.reply = s.now.Add(time.Millisecond), nil
 	s.term.Begin(s.now, s.now.UnixMicro())
 	s.term.Handle(from, m)
-	batch := s.term.Seal([]placement.Observation{{ID: 1, Hello: s.worker, Heartbeat: &clusterpb.Heartbeat{Capacity: 1000}}}, 1, true)
+	batch := s.term.Seal([]health.Observation{{ID: 1, Hello: s.worker, Heartbeat: &clusterpb.Heartbeat{Capacity: 1000}}}, 1, true)
 	fate := s.random.Float64()
 	if fate >= loss/2 {
 		s.batches = append(s.batches, batch)

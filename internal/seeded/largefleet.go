@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/gateway/directory"
-	"github.com/lanternwork/lantern/internal/placement"
+	"github.com/lanternwork/lantern/internal/health"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/internal/store/lead"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -28,7 +28,7 @@ type LargeFleet struct {
 	*World
 	table    *roomlog.Table
 	term     *lead.Term
-	observer *placement.Observer
+	observer *health.Observer
 	// inbox waits for the next round, which is due at nextRound if nothing comes.
 	inbox                    []func()
 	nextRound, nextHeartbeat time.Duration
@@ -81,7 +81,7 @@ func NewLargeFleet(seed uint64, workers int) *LargeFleet {
 		byID: map[uint64]*modelWorker{}, listed: map[uint64]bool{}, sizes: map[string]uint32{},
 	}
 	f.Reset()
-	f.observer = placement.NewObserver(f.clock())
+	f.observer = health.NewObserver(f.clock())
 	for number := range workers {
 		f.addModelWorker(number)
 	}
@@ -95,7 +95,7 @@ func NewLargeFleet(seed uint64, workers int) *LargeFleet {
 	f.commit(upgrade.Batch())
 	f.elect(0)
 	f.every(5*ms, nil, f.round)
-	f.every(placement.ProbeEvery/2, nil, f.chooseObservers)
+	f.every(health.ProbeEvery/2, nil, f.chooseObservers)
 	f.probe()
 	f.Run(3 * time.Second)
 	return f
@@ -135,7 +135,7 @@ func (f *LargeFleet) round() {
 		}
 		f.inbox = nil
 		view := f.observer.Tick(f.clock())
-		f.term.Placer.Testify(f.clock(), "follower", placement.Lost(view))
+		f.term.Placer.Health.Testify(f.clock(), "follower", health.Lost(view))
 		if batch := f.term.Seal(view, 2, heartbeat); batch != nil {
 			f.term.Acknowledge()
 			f.commit(batch)
@@ -152,7 +152,7 @@ func (f *LargeFleet) round() {
 }
 
 func (f *LargeFleet) probe() {
-	var probes placement.Probes
+	var probes health.Probes
 	f.work(func() { probes = f.observer.Probe(f.clock()) })
 	f.Messages["probe"] += len(probes.UDP) + len(probes.Ping)
 	for _, target := range probes.UDP {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/health"
 	"github.com/lanternwork/lantern/internal/placement"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -17,7 +18,7 @@ type modelWorker struct {
 	rooms     map[string]*clusterpb.Holding
 	copies    map[string]*clusterpb.Prepared
 	people    uint32
-	observers []placement.Target
+	observers []health.Target
 }
 
 func (f *LargeFleet) addModelWorker(number int) {
@@ -31,7 +32,7 @@ func (f *LargeFleet) addModelWorker(number int) {
 	f.observer.Opened(f.clock(), hello)
 	f.observer.Resolved(w.id(), addressOf(number))
 	w.beat()
-	f.every(placement.WatchedHeartbeatEvery, &w.process, w.beat)
+	f.every(health.WatchedHeartbeatEvery, &w.process, w.beat)
 	f.every(placement.ReportEvery, &w.process, w.reportLoad)
 }
 
@@ -89,7 +90,7 @@ func (w *modelWorker) fallSilent() {
 	f := w.f
 	w.dead = true
 	for _, observer := range w.observers {
-		for silent := placement.SuspectAfter + f.upTo(10*ms); silent < 2*placement.FailAfter; silent += placement.SilenceEvery {
+		for silent := health.SuspectAfter + f.upTo(10*ms); silent < 2*health.FailAfter; silent += health.SilenceEvery {
 			f.after(silent, &f.byID[observer.Worker].process, func() {
 				report := &clusterpb.Silence{Worker: w.id(), SilentMs: uint32(silent.Milliseconds())}
 				f.count(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Silence{Silence: report}}, "")
@@ -102,7 +103,7 @@ func (w *modelWorker) fallSilent() {
 // modelGateway has people on every worker, and so could report on them all. It reports as package gateway does.
 type modelGateway struct {
 	modelLink
-	duty placement.Duty
+	duty health.Duty
 }
 
 func (f *LargeFleet) addModelGateway(number int) {
@@ -110,7 +111,7 @@ func (f *LargeFleet) addModelGateway(number int) {
 	g.modelLink = modelLink{f: f, hello: &clusterpb.Hello{Gateway: fmt.Sprintf("g%03d/%x", number, f.random.Uint32())}, encoded: "directory"}
 	g.receive = func(m *clusterpb.FromStore) {
 		if m.GetStanding() != nil {
-			g.duty = placement.DutyOf(m.GetStanding().Duty)
+			g.duty = health.DutyOf(m.GetStanding().Duty)
 		} else if number == 1 && m.GetReply() == nil {
 			f.follow(m)
 		}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/health"
 	"github.com/lanternwork/lantern/internal/placement"
 	"github.com/lanternwork/lantern/internal/room/epochs"
 	"github.com/lanternwork/lantern/internal/roomlog"
@@ -21,7 +22,7 @@ type Store struct {
 	w        *World
 	table    *roomlog.Table
 	batches  []simBatch
-	observer *placement.Observer
+	observer *health.Observer
 	clients  []*simShards
 	venues   []*venue
 	// wronged is a worker that is suspected however well it is heard, or 0.
@@ -62,9 +63,9 @@ type simBatch struct {
 }
 
 func newStore(w *World) *Store {
-	s := &Store{w: w, table: roomlog.NewTable(), observer: placement.NewObserver(w.clock()), history: 1, fenced: 1}
+	s := &Store{w: w, table: roomlog.NewTable(), observer: health.NewObserver(w.clock()), history: 1, fenced: 1}
 	s.commit(fence(s.table, 1, s.micros(), 0))
-	w.every(placement.RestEvery, nil, func() { s.view() })
+	w.every(health.RestEvery, nil, func() { s.view() })
 	w.every(1700*ms, nil, func() {
 		if s.trusting {
 			return
@@ -77,12 +78,12 @@ func newStore(w *World) *Store {
 
 func (s *Store) micros() int64 { return s.w.clock().UnixMicro() }
 
-func (s *Store) view() []placement.Observation {
+func (s *Store) view() []health.Observation {
 	s.observer.Expect(s.w.clock(), s.table.Owners())
 	view := s.observer.Tick(s.w.clock())
 	for i, o := range view {
 		// This stands for other workers' reports, which are sometimes wrong.
-		view[i].Suspected = o.Silence > 3*placement.SuspectAfter || o.ID == s.wronged || o.ID == s.overdue
+		view[i].Suspected = o.Silence > 3*health.SuspectAfter || o.ID == s.wronged || o.ID == s.overdue
 		view[i].Overdue = o.ID == s.overdue
 	}
 	return view

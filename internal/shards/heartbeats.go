@@ -6,8 +6,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwork/lantern/internal/health"
 	"github.com/lanternwork/lantern/internal/link"
-	"github.com/lanternwork/lantern/internal/placement"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
@@ -16,7 +16,7 @@ const (
 	// a failure from the worker's observers or the leader, and then asks for itself.
 	rareEvery = 900 * time.Millisecond
 	// rareWithin adds the wait for the worker's next heartbeat after that.
-	rareWithin = rareEvery + placement.WatchedHeartbeatEvery + placement.HeartbeatEvery
+	rareWithin = rareEvery + health.WatchedHeartbeatEvery + health.HeartbeatEvery
 )
 
 // heartbeats decides which of a worker's heartbeats a node is sent.

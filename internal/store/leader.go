@@ -170,7 +170,7 @@ func (l *leader) fence(ctx context.Context) error {
 		cfg.Kept = progressOf(l.table.Header().Era, l.member.Kept())
 		l.term = lead.New(now, l.table, cfg)
 		if restarted {
-			l.term.Placer.Guard(now)
+			l.term.Placer.Health.Guard(now)
 		}
 		l.number, l.writeGap = l.progress(), newWriteGap(now, l.table.OwnerCount())
 		terms.Inc()
@@ -211,7 +211,7 @@ func (l *leader) startRound(writer *batchlog.Writer) {
 	l.chores(now)
 	l.term.Begin(now, l.clock.at(now))
 	for node, report := range l.observer.lastReports() {
-		l.term.Placer.Testify(l.clock.when(report.GetTimeUs()), node, report.GetLost())
+		l.term.Placer.Health.Testify(l.clock.when(report.GetTimeUs()), node, report.GetLost())
 	}
 	if hasPlace {
 		l.takeRequests()
@@ -321,7 +321,7 @@ func (l *leader) runBackgroundTasks(ctx context.Context) {
 		trims.Inc()
 		l.batchlog.Trim(l.milestones[0].revision)
 	}
-	if l.term.Placer.Isolated() && l.handingOver.CompareAndSwap(false, true) {
+	if l.term.Placer.Health.Isolated() && l.handingOver.CompareAndSwap(false, true) {
 		l.backgroundTasks.Go(func() {
 			defer l.handingOver.Store(false)
 			l.handOver(ctx)

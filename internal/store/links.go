@@ -10,8 +10,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/credentials"
+	"github.com/lanternwork/lantern/internal/health"
 	"github.com/lanternwork/lantern/internal/link"
-	"github.com/lanternwork/lantern/internal/placement"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/internal/shardlist"
@@ -232,7 +232,7 @@ func (l *links) enqueue(q *queue, r request) {
 		select {
 		case <-taken:
 			return
-		case <-time.After(placement.FailAfter / 6):
+		case <-time.After(health.FailAfter / 6):
 		}
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/placement"
+	"github.com/lanternwork/lantern/internal/health"
 	"github.com/lanternwork/lantern/internal/store/lead"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -24,9 +24,9 @@ func TestWorkerLeftUnreadOnANewLinkIsNotLost(t *testing.T) {
 			}
 		}()
 		lostWithin := func(span time.Duration) (lost bool) {
-			for range span / placement.RestEvery {
-				time.Sleep(placement.RestEvery)
-				lost = lost || len(placement.Lost(l.observer.view())) > 0
+			for range span / health.RestEvery {
+				time.Sleep(health.RestEvery)
+				lost = lost || len(health.Lost(l.observer.view())) > 0
 			}
 			return lost
 		}

@@ -10,8 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/health"
 	"github.com/lanternwork/lantern/internal/ops"
-	"github.com/lanternwork/lantern/internal/placement"
 	"github.com/lanternwork/lantern/internal/store/member"
 	"github.com/lanternwork/lantern/internal/storeid"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -90,7 +90,7 @@ func (s *nodeState) others() (others []*clusterpb.NodeAddress) {
 // publish keeps the state up to date until ctx ends. It announces it every
 // keepaliveEvery, and at once when the quorum, the store or the list of nodes changes.
 func (s *nodeState) publish(ctx context.Context, announce func(state *clusterpb.NodeState, changed bool)) {
-	ticker := time.NewTicker(placement.RestEvery)
+	ticker := time.NewTicker(health.RestEvery)
 	defer ticker.Stop()
 	var quorum quorumWatch
 	var announced time.Time
@@ -108,7 +108,7 @@ func (s *nodeState) publish(ctx context.Context, announce func(state *clusterpb.
 		was := s.state.Swap(state)
 		changed := state.GetHasQuorum() != was.GetHasQuorum() || state.GetStore() != was.GetStore() ||
 			!slices.EqualFunc(state.GetOthers(), was.GetOthers(), sameAddress)
-		if changed || now.Sub(announced) > keepaliveEvery-placement.RestEvery/2 {
+		if changed || now.Sub(announced) > keepaliveEvery-health.RestEvery/2 {
 			announced = now
 			announce(state, changed)
 		}

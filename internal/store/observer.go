@@ -8,14 +8,14 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/placement"
+	"github.com/lanternwork/lantern/internal/health"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
-// observer shares a placement.Observer between the links and the replica.
+// observer shares a health.Observer between the links and the replica.
 type observer struct {
 	mu sync.Mutex
-	w  *placement.Observer
+	w  *health.Observer
 	// reports has the other nodes' word, by name.
 	reports map[string]*clusterpb.SuspicionReport
 	// A closed link or a report signals alarm, for the leader. A closed link also
@@ -27,7 +27,7 @@ type observer struct {
 
 func newObserver() *observer {
 	return &observer{
-		w: placement.NewObserver(time.Now()), reports: map[string]*clusterpb.SuspicionReport{},
+		w: health.NewObserver(time.Now()), reports: map[string]*clusterpb.SuspicionReport{},
 		alarm: make(chan struct{}, 1), summons: make(chan struct{}, 1), silenceReported: make(chan struct{}, 1),
 	}
 }
@@ -64,7 +64,7 @@ func (w *observer) expect(owners iter.Seq[uint64]) {
 	w.w.Expect(time.Now(), owners)
 }
 
-func (w *observer) view() []placement.Observation {
+func (w *observer) view() []health.Observation {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.w.Tick(time.Now())
@@ -90,10 +90,10 @@ func (n *node) reportSuspicions(ctx context.Context) {
 			return
 		}
 		view := n.observer.view()
-		rest.Reset(placement.Rest(view))
-		now, lost, doubted := time.Now(), placement.Lost(view), placement.Doubted(view)
+		rest.Reset(health.Rest(view))
+		now, lost, doubted := time.Now(), health.Lost(view), health.Doubted(view)
 		same := slices.Equal(lost, told.GetLost()) && slices.Equal(doubted, told.GetDoubted())
-		if same && (len(lost)+len(doubted) == 0 || now.Sub(toldAt) < placement.TestifyEvery) {
+		if same && (len(lost)+len(doubted) == 0 || now.Sub(toldAt) < health.TestifyEvery) {
 			continue
 		}
 		told, toldAt = &clusterpb.SuspicionReport{TimeUs: n.clock.at(now), Lost: lost, Doubted: doubted}, now

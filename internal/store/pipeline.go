@@ -3,7 +3,7 @@ package store
 import (
 	"time"
 
-	"github.com/lanternwork/lantern/internal/placement"
+	"github.com/lanternwork/lantern/internal/health"
 	"github.com/lanternwork/lantern/internal/store/batchlog"
 )
 
@@ -69,7 +69,7 @@ func (p *pipeline) full(urgent bool) bool {
 func (p *pipeline) next() time.Time {
 	spacing := commitEvery
 	if !p.empty() {
-		spacing = max(spacing, min(p.latency/maxInFlight, placement.RestEvery))
+		spacing = max(spacing, min(p.latency/maxInFlight, health.RestEvery))
 	}
 	return p.submitted.Add(spacing)
 }

@@ -6,8 +6,8 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/health"
 	"github.com/lanternwork/lantern/internal/liveness"
-	"github.com/lanternwork/lantern/internal/placement"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
@@ -29,7 +29,7 @@ func (n *node) probe(ctx context.Context, prober *liveness.Prober) {
 		rest.Reset(probes.Rest)
 		messages := map[uint64]*clusterpb.FromStore{}
 		if now.After(nextWatches) && n.links.nodeState.leader() == n.cfg.Member.Name {
-			nextWatches, messages = now.Add(placement.ProbeEvery/2), n.observer.watches(now)
+			nextWatches, messages = now.Add(health.ProbeEvery/2), n.observer.watches(now)
 		}
 		for _, id := range probes.Ping {
 			messages[id] = ping
@@ -38,11 +38,11 @@ func (n *node) probe(ctx context.Context, prober *liveness.Prober) {
 	}
 }
 
-func (w *observer) probe(now time.Time, prober *liveness.Prober) placement.Probes {
+func (w *observer) probe(now time.Time, prober *liveness.Prober) health.Probes {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if !prober.Receive(w.w.Answered) {
-		return placement.Probes{Rest: time.Millisecond}
+		return health.Probes{Rest: time.Millisecond}
 	}
 	probes := w.w.Probe(now)
 	for _, target := range probes.UDP {

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/placement"
+	"github.com/lanternwork/lantern/internal/health"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/internal/store/batchlog"
 	"github.com/lanternwork/lantern/internal/store/member"
@@ -129,7 +129,7 @@ func (r *replica) serve(ctx context.Context, background *sync.WaitGroup) error {
 		return err
 	}
 
-	ticker := time.NewTicker(placement.RestEvery)
+	ticker := time.NewTicker(health.RestEvery)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
 		elected := r.member.LeaderChanged()

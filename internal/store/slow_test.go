@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwork/lantern/internal/placement"
+	"github.com/lanternwork/lantern/internal/health"
 )
 
 func TestSlowQuorumKeepsItsLeader(t *testing.T) {
@@ -81,7 +81,7 @@ func TestACrashJustAfterAllWorkersStalledWaitsOnlyForAGateway(t *testing.T) {
 			t.Fatal("a closed link alone was believed")
 		}
 		go s.reportLost(workers[0])
-		time.Sleep(placement.RestEvery)
+		time.Sleep(health.RestEvery)
 		if held(workers[1]) != 4 {
 			t.Error("the gateway's word did not move the rooms")
 		}

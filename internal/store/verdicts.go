@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/lanternwork/lantern/internal/health"
 	"github.com/lanternwork/lantern/internal/placement"
 	"github.com/lanternwork/lantern/internal/store/lead"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -30,7 +31,7 @@ var (
 
 // Prometheus sees no increase in a series that begins with its first event.
 func init() {
-	for _, finding := range []placement.Finding{placement.Closed, placement.Silent, placement.CutOff, placement.Unreachable, placement.Recovered} {
+	for _, finding := range []health.Finding{health.Closed, health.Silent, health.CutOff, health.Unreachable, health.Recovered} {
 		verdicts.WithLabelValues(string(finding))
 	}
 	for _, why := range placement.Whys {
@@ -60,9 +61,9 @@ func recordPlan(r *lead.Report, commit, send time.Duration) {
 	}
 }
 
-func recordVerdict(v placement.Verdict, commit, send time.Duration) {
+func recordVerdict(v health.Verdict, commit, send time.Duration) {
 	verdicts.WithLabelValues(string(v.Finding)).Inc()
-	if v.Finding == placement.Recovered {
+	if v.Finding == health.Recovered {
 		slog.Info("a failed worker is back, on probation", "worker", v.Worker.GetName(), "rooms", v.Rooms)
 		return
 	}
@@ -82,11 +83,11 @@ func recordVerdict(v placement.Verdict, commit, send time.Duration) {
 
 // evidence says what a verdict rests on. Its witnesses are the store nodes that have lost
 // the worker, and only the last kind needs any.
-func evidence(v placement.Verdict) string {
+func evidence(v health.Verdict) string {
 	switch {
-	case v.Finding == placement.Unreachable:
+	case v.Finding == health.Unreachable:
 		return "reports_of_reach"
-	case v.Finding == placement.Silent && v.Silence < placement.FailAfter:
+	case v.Finding == health.Silent && v.Silence < health.FailAfter:
 		return "observers_and_probes"
 	}
 	return "store_links"

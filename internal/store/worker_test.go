@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/credentials"
-	"github.com/lanternwork/lantern/internal/placement"
+	"github.com/lanternwork/lantern/internal/health"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/shards"
 	"github.com/lanternwork/lantern/proto/clusterpb"
@@ -58,9 +58,9 @@ func (s *shard) startWorker(name string) *fakeWorker {
 }
 
 func (s *shard) keepBeating(ctx context.Context, w *fakeWorker, observers uint32) {
-	every := placement.HeartbeatEvery
+	every := health.HeartbeatEvery
 	if observers > 0 {
-		every = placement.WatchedHeartbeatEvery
+		every = health.WatchedHeartbeatEvery
 	}
 	for ticks, last := time.Tick(every), time.Now(); ctx.Err() == nil; <-ticks {
 		heartbeat := &clusterpb.Heartbeat{Capacity: 5000, Stopping: w.stopping.Load(), Observers: observers}
@@ -72,7 +72,7 @@ func (s *shard) keepBeating(ctx context.Context, w *fakeWorker, observers uint32
 			w.store.Broadcast(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Heartbeat{Heartbeat: heartbeat}})
 		}
 		// The link's own goroutine may add to the delay.
-		if punctual && time.Since(last)-every > placement.FailAfter/2 {
+		if punctual && time.Since(last)-every > health.FailAfter/2 {
 			s.stalled.Store(w.id, true)
 		}
 		last = now

@@ -7,19 +7,19 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/actor"
+	"github.com/lanternwork/lantern/internal/health"
 	"github.com/lanternwork/lantern/internal/liveness"
 	"github.com/lanternwork/lantern/internal/memory"
 	"github.com/lanternwork/lantern/internal/ops"
-	"github.com/lanternwork/lantern/internal/placement"
 	"github.com/lanternwork/lantern/internal/shards"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
 const (
 	// HeartbeatInterval is how often a worker makes a heartbeat, and calls Expire and AdmitJoins.
-	HeartbeatInterval = placement.HeartbeatEvery
+	HeartbeatInterval = health.HeartbeatEvery
 	// calmInterval takes its place in a worker that others watch, that has under fewPeople, and that nothing has stirred for calmAfter.
-	calmInterval, calmAfter, fewPeople = placement.WatchedHeartbeatEvery / 2, 2 * time.Second, 20
+	calmInterval, calmAfter, fewPeople = health.WatchedHeartbeatEvery / 2, 2 * time.Second, 20
 	// A stopping worker waits this long with no rooms, for any that the store
 	// gave it before it heard.
 	stopLinger = 200 * time.Millisecond
@@ -73,7 +73,7 @@ func (h *heart) run(stores *shards.Set) {
 		if w.Plane.Progressing() {
 			h.progress.Mark()
 			if w.Now() >= due || urgent(sent, beat) {
-				sent, due = beat, w.Now()+actor.UntilNext(placement.WatchedHeartbeatEvery)-HeartbeatInterval/2
+				sent, due = beat, w.Now()+actor.UntilNext(health.WatchedHeartbeatEvery)-HeartbeatInterval/2
 				stores.Broadcast(&clusterpb.ToStore{Kind: &clusterpb.ToStore_Heartbeat{Heartbeat: beat}})
 			}
 		}

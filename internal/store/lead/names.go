@@ -3,7 +3,7 @@ package lead
 import (
 	"slices"
 
-	"github.com/lanternwork/lantern/internal/placement"
+	"github.com/lanternwork/lantern/internal/health"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
@@ -60,7 +60,7 @@ func (t *Term) has(name string) bool {
 
 // latestList returns the highest version of the list that a live worker has named. If that is above
 // the shard's own, its disks may have been restored, and the worker is about to give it the list.
-func latestList(view []placement.Observation) (version uint64) {
+func latestList(view []health.Observation) (version uint64) {
 	for i := range view {
 		if o := &view[i]; !o.Lost() {
 			version = max(version, o.Hello.GetListVersion())

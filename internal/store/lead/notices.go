@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/health"
 	"github.com/lanternwork/lantern/internal/placement"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -15,7 +16,7 @@ import (
 func (t *Term) notify(plan *placement.Plan) {
 	failed := map[uint64]bool{}
 	for _, v := range plan.Verdicts {
-		if v.Finding != placement.Recovered {
+		if v.Finding != health.Recovered {
 			failed[v.Worker.GetId()] = true
 		}
 	}
@@ -60,8 +61,8 @@ type lossNotice struct {
 	since time.Time
 }
 
-func (n *lossNotice) renew(now time.Time, view []placement.Observation) {
-	if slices.ContainsFunc(view, func(o placement.Observation) bool { return o.Heartbeat.GetNoticeOverdue() }) {
+func (n *lossNotice) renew(now time.Time, view []health.Observation) {
+	if slices.ContainsFunc(view, func(o health.Observation) bool { return o.Heartbeat.GetNoticeOverdue() }) {
 		n.owed, n.since = true, now
 	}
 }
@@ -90,7 +91,7 @@ type standing struct {
 func (t *Term) TellStandings() {
 	era, noticeOwed, crowded := t.table.Header().Era, t.notice.due(t.now, len(t.workers) > 0), t.space.Refuses || t.Placer.Crowded()
 	for _, id := range slices.Sorted(maps.Keys(t.workers)) {
-		if !t.Placer.Knows(id) {
+		if !t.Placer.Health.Knows(id) {
 			continue
 		}
 		for _, link := range t.workers[id].links {

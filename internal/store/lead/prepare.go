@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/health"
 	"github.com/lanternwork/lantern/internal/placement"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -76,15 +77,15 @@ func (t *Term) plan(move placement.Move) {
 
 // failed reports whether the round has found that a worker has failed.
 func (r *round) failed(worker *logpb.Worker) bool {
-	return slices.ContainsFunc(r.Verdicts, func(v placement.Verdict) bool {
-		return v.Worker.GetId() == worker.GetId() && v.Finding != placement.Recovered
+	return slices.ContainsFunc(r.Verdicts, func(v health.Verdict) bool {
+		return v.Worker.GetId() == worker.GetId() && v.Finding != health.Recovered
 	})
 }
 
 // silenceOf returns for how long a worker has been silent, if the round has found it closed or silent. Else it returns 0.
 func (r *round) silenceOf(worker *logpb.Worker) time.Duration {
 	for _, v := range r.Verdicts {
-		if v.Worker.GetId() == worker.GetId() && (v.Finding == placement.Closed || v.Finding == placement.Silent) {
+		if v.Worker.GetId() == worker.GetId() && (v.Finding == health.Closed || v.Finding == health.Silent) {
 			return max(v.Silence, time.Microsecond)
 		}
 	}

@@ -103,7 +103,7 @@ func (t *Term) workerStatus() []*clusterpb.WorkerStatus {
 // linked names the live workers and gateways that have sent a Sync.
 func (t *Term) linked(workers []*clusterpb.WorkerStatus) (names []string) {
 	for _, w := range workers {
-		if who := w.GetHello().GetWorker(); t.workers[who.GetId()] != nil && t.Placer.Hears(who.GetId()) {
+		if who := w.GetHello().GetWorker(); t.workers[who.GetId()] != nil && t.Placer.Health.Hears(who.GetId()) {
 			names = append(names, "worker "+who.GetName())
 		}
 	}

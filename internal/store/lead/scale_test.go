@@ -7,7 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternwork/lantern/internal/placement"
+	"github.com/lanternwork/lantern/internal/health"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -46,7 +46,7 @@ func newLargeShard(t testing.TB, workers int) *largeShard {
 			Host:   fmt.Sprint("host-", i/6, "-", i%3), Zone: fmt.Sprint("zone-", i%3),
 		}
 		beat := &clusterpb.Heartbeat{Capacity: 5000, HeavyCapacity: 1500}
-		s.view = append(s.view, placement.Observation{ID: uint64(i + 1), Hello: hello, Heartbeat: beat})
+		s.view = append(s.view, health.Observation{ID: uint64(i + 1), Hello: hello, Heartbeat: beat})
 		s.peers = append(s.peers, &Peer{Link: counter{&s.work}, Hello: hello})
 		s.sync(s.peers[i])
 	}

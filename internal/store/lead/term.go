@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/health"
 	"github.com/lanternwork/lantern/internal/placement"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/internal/store/bulk"
@@ -196,7 +197,7 @@ func (t *Term) Handle(from *Peer, m *clusterpb.ToStore) {
 	case *clusterpb.ToStore_Cancel:
 		t.Bulk.Cancel(from.Link, m.GetCall())
 	case *clusterpb.ToStore_ReachReport:
-		t.Placer.Sight(t.now, from.Hello.GetGateway(), kind.ReachReport)
+		t.Placer.Health.Sight(t.now, from.Hello.GetGateway(), kind.ReachReport)
 		t.round.news = true
 	default:
 		if !t.overtaken(m.GetAttempt()) {
@@ -207,10 +208,10 @@ func (t *Term) Handle(from *Peer, m *clusterpb.ToStore) {
 
 // Seal places rooms by the leader's view of the workers, and returns the round's batch. Quorum is how
 // many observers make a majority. If nobody waits for the batch and it is not forced, the round is dropped, with nil.
-func (t *Term) Seal(view []placement.Observation, quorum int, force bool) []byte {
+func (t *Term) Seal(view []health.Observation, quorum int, force bool) []byte {
 	r := &t.round
 	t.notice.renew(t.now, view)
-	t.Placer.SetGateways(t.directory.heardGateways(t.now))
+	t.Placer.Health.SetGateways(t.directory.heardGateways(t.now))
 	r.Plan = t.Placer.Step(t.now, view, quorum)
 	t.claimMoves()
 	t.sendPreloads(r.Preloads)

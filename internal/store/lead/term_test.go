@@ -9,7 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/lanternwork/lantern/internal/placement"
+	"github.com/lanternwork/lantern/internal/health"
 	"github.com/lanternwork/lantern/internal/roomlog"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 	"github.com/lanternwork/lantern/proto/logpb"
@@ -22,7 +22,7 @@ type service struct {
 	step       time.Duration
 	table      *roomlog.Table
 	term       *Term
-	view       []placement.Observation
+	view       []health.Observation
 	transcript []string
 	// refreshes has the routine Prepares, which wait for no commit.
 	refreshes []string
@@ -176,7 +176,7 @@ func (s *service) beginNext() {
 func (s *service) worker() *Peer {
 	id := uint64(len(s.view) + 1)
 	hello := &clusterpb.Hello{Worker: &logpb.Worker{Id: id, Name: fmt.Sprint("w", id)}}
-	s.view = append(s.view, placement.Observation{ID: id, Hello: hello, Heartbeat: &clusterpb.Heartbeat{Capacity: 100}})
+	s.view = append(s.view, health.Observation{ID: id, Hello: hello, Heartbeat: &clusterpb.Heartbeat{Capacity: 100}})
 	return &Peer{Link: recorder{s, hello.GetWorker().GetName()}, Hello: hello}
 }
 

@@ -1,4 +1,4 @@
-package placement
+package health
 
 import (
 	"maps"
@@ -48,7 +48,7 @@ func (w *Observer) habit() time.Duration {
 	hosts := map[string]time.Duration{}
 	for _, x := range w.watched {
 		if !x.Closed {
-			hosts[x.host()] = max(hosts[x.host()], x.ownPatience())
+			hosts[x.Host()] = max(hosts[x.Host()], x.ownPatience())
 		}
 	}
 	rank := max(len(hosts)/habitShare, 2)

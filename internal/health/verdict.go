@@ -1,10 +1,11 @@
-package placement
+package health
 
 import (
 	"math"
 	"slices"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/spell"
 	"github.com/lanternwork/lantern/proto/logpb"
 )
 
@@ -21,18 +22,18 @@ const (
 	// A watched worker's heartbeats are rarer, so it may be only lateAfter overdue
 	// when another that went quiet with it is lost. It counts from then.
 	lateAfter = FailAfter - WatchedHeartbeatEvery
-	// guardLinger covers the stragglers after a partition heals: links come
+	// GuardLinger covers the stragglers after a partition heals: links come
 	// back over the next two seconds or so, as TCP retries and workers redial.
-	guardLinger = 3 * time.Second
+	GuardLinger = 3 * time.Second
 	// partitionAfter is the silence that no blip and its stragglers can explain.
-	partitionAfter = guardLinger
+	partitionAfter = GuardLinger
 	// Silences that begin separateAfter apart have separate causes.
 	separateAfter = time.Second
 	// longOutage is longer than an election.
 	longOutage = time.Second
-	// cutOffAfter is how long a worker may be out of reach of the leader alone,
+	// CutOffAfter is how long a worker may be out of reach of the leader alone,
 	// or of the gateways alone. Either stops its rooms from changing.
-	cutOffAfter = 1500 * time.Millisecond
+	CutOffAfter = 1500 * time.Millisecond
 )
 
 // Finding is what a Verdict says of a worker.
@@ -62,15 +63,19 @@ type Verdict struct {
 	Slow                string
 	Observers           int
 	Rooms, Participants int
+	// Fleet is how many workers were in service, this one included.
+	Fleet int
 }
+
+// Died reports whether the worker's process may have crashed.
+func (v *Verdict) Died() bool { return v.Finding == Closed || v.Finding == Silent }
 
 // standing is a worker's record of failures.
 type standing struct {
 	// failed is empty once the worker is heard again.
-	failed         Finding
-	failedAt       time.Time
-	recoveredAt    time.Time
-	countedCrashes []countedCrash
+	failed      Finding
+	failedAt    time.Time
+	recoveredAt time.Time
 }
 
 type suspicionReport struct {
@@ -86,64 +91,67 @@ type evidence struct {
 	// noGatewaysAt is when the leader was last sure that there is none.
 	noGatewaysAt time.Time
 	// blind has the gateways that have lost every worker that the store hears.
-	blind      map[string]spell
+	blind      map[string]spell.Spell
 	guardUntil time.Time
 	// unguarded has the workers that the guard does not cover.
-	unguarded []*worker
+	unguarded []*Worker
 }
 
 func newEvidence(now time.Time, outage time.Duration) evidence {
 	e := evidence{began: now, observers: map[string]suspicionReport{}}
 	// What cut the store's nodes off from each other may have cut off the workers too.
 	if outage > longOutage {
-		e.guardUntil = now.Add(guardLinger)
+		e.guardUntil = now.Add(GuardLinger)
 	}
 	return e
 }
 
 // Guard begins the guard that follows a long outage. It is for a shard whose nodes have restarted, however briefly. Workers that
 // have yet to dial again count as silent only later, so nothing would show that one's silence is shared by the rest.
-func (p *Placer) Guard(now time.Time) { p.evidence.guardUntil = now.Add(guardLinger) }
+func (m *Monitor) Guard(now time.Time) { m.evidence.guardUntil = now.Add(GuardLinger) }
+
+// Guarded reports that no worker fails unless the gateways have lost it too.
+func (m *Monitor) Guarded() bool { return m.evidence.guarded(m.now) }
 
 func (e *evidence) guarded(now time.Time) bool { return now.Before(e.guardUntil) }
 
 func (e *evidence) allBlind() bool { return len(e.blind) >= e.gateways }
 
 // Testify records which workers another store node had lost at a time.
-func (p *Placer) Testify(at time.Time, observer string, lost []uint64) {
-	if !at.Before(p.evidence.observers[observer].at) {
-		p.evidence.observers[observer] = suspicionReport{lost, at}
+func (m *Monitor) Testify(at time.Time, observer string, lost []uint64) {
+	if !at.Before(m.evidence.observers[observer].at) {
+		m.evidence.observers[observer] = suspicionReport{lost, at}
 	}
 }
 
 // Isolated reports whether the leader has long lost most of the workers while
 // the other observers hear them. Another node would then make a better leader.
-func (p *Placer) Isolated() bool {
+func (m *Monitor) Isolated() bool {
 	owners, lost := 0, 0
-	for _, w := range p.workers {
-		if len(w.rooms) > 0 {
+	for _, w := range m.workers {
+		if w.work.Rooms() > 0 {
 			owners++
-			if w.Silence > cutOffAfter && p.votes(w) == 1 {
+			if w.Silence > CutOffAfter && m.votes(w) == 1 {
 				lost++
 			}
 		}
 	}
-	return 2*lost > owners && p.now.Sub(p.evidence.began) > cutOffAfter
+	return 2*lost > owners && m.now.Sub(m.evidence.began) > CutOffAfter
 }
 
-func (p *Placer) judge(quorum int) {
+func (m *Monitor) judge(quorum int) {
 	var fleet, doubted, unlinked int
-	var unreachable []*worker
+	var unreachable []*Worker
 	var foundUnreachable, justFailed, late int
 	anyLost := false
-	p.appointWitnesses()
-	for _, w := range p.workers {
+	m.appointWitnesses()
+	for _, w := range m.workers {
 		if w.failed == Unreachable {
 			foundUnreachable++
-		} else if w.failed == Silent && p.now.Sub(w.failedAt) < FailAfter {
+		} else if w.failed == Silent && m.now.Sub(w.failedAt) < FailAfter {
 			justFailed++ // It may have been only the first of many.
 		}
-		if !w.awaitsJudgement() || p.judgedBefore(w) { //mutant:old-deaths
+		if !w.awaitsJudgement() || m.judgedBefore(w) { //mutant:old-deaths
 			continue
 		}
 		fleet++
@@ -151,9 +159,9 @@ func (p *Placer) judge(quorum int) {
 		if !w.doubted() && w.Silence >= lateAfter {
 			late++
 		}
-		if cutOff := p.assess(w); w.doubted() {
+		if cutOff := m.assess(w); w.doubted() {
 			doubted++
-		} else if w.unlinked.holds() {
+		} else if w.unlinked.Holds() {
 			// Workers that are lost together are reported one by one, and the first must not be judged alone.
 			unlinked++
 			if cutOff {
@@ -161,41 +169,41 @@ func (p *Placer) judge(quorum int) {
 			}
 		}
 	}
-	p.weighGateways()
-	p.poolWitnesses()
+	m.inService = fleet
+	m.weighGateways()
+	m.poolWitnesses()
 	quiet := doubted + justFailed
 	if anyLost {
 		quiet += late
 	}
 	if doubted > 0 && mass(quiet, fleet+justFailed) {
-		p.evidence.guardUntil = p.now.Add(guardLinger)
+		m.evidence.guardUntil = m.now.Add(GuardLinger)
 	}
-	p.evidence.unguarded = p.lostSeparately()
+	m.evidence.unguarded = m.lostSeparately()
 
-	spare := p.evidence.guarded(p.now) && p.evidence.gateways > 0 && p.canCarry(fullLoad, func(w *worker) bool { return w.inReach() && !p.avoided(w) })
-	for _, w := range p.workers {
-		if w.failed != "" {
-			p.reconsider(w)
-		} else if finding := p.silence(w, quorum, spare); finding != "" {
-			if p.judgedBefore(w) {
-				w.failed, w.failedAt = finding, p.now
+	spare := m.evidence.guarded(m.now) && m.evidence.gateways > 0 && m.fleet.CanCarry(Safely, func(w *Worker) bool { return w.InReach() && !w.Avoided() })
+	for _, w := range m.workers {
+		if w.Failed() {
+			m.reconsider(w)
+		} else if finding := m.silence(w, quorum, spare); finding != "" {
+			if m.judgedBefore(w) {
+				w.failed, w.failedAt = finding, m.now
 			} else {
-				p.fail(w, finding)
+				m.fail(w, finding)
 				if finding != CutOff {
-					p.blameDeath(w, fleet)
-					p.rememberDeath(w)
+					m.rememberDeath(w)
 				}
 			}
-		} else if p.disqualified(w) {
-			p.fail(w, Unreachable)
+		} else if w.Disqualified() {
+			m.fail(w, Unreachable)
 		}
 	}
 	// When gateways lose many workers, or the only one, the fault is likelier
 	// to be on their side, and moving rooms would spread it.
 	if suspect := unlinked + foundUnreachable; !mass(suspect, fleet+foundUnreachable) && unlinked < fleet-doubted {
 		for _, w := range unreachable {
-			if w.failed == "" {
-				p.fail(w, Unreachable)
+			if !w.Failed() {
+				m.fail(w, Unreachable)
 			}
 		}
 	}
@@ -203,44 +211,44 @@ func (p *Placer) judge(quorum int) {
 
 // lostSeparately returns the few workers that went quiet well after a mass silence began, if no gateway can tell of them.
 // The partition does not explain their silence, so they are judged as they would be without it.
-func (p *Placer) lostSeparately() []*worker {
-	if !p.evidence.guarded(p.now) || p.evidence.gateways > 0 {
+func (m *Monitor) lostSeparately() []*Worker {
+	if !m.evidence.guarded(m.now) || m.evidence.gateways > 0 {
 		return nil
 	}
-	var quiet []*worker
+	var quiet []*Worker
 	fleet, shortest := 0, time.Duration(math.MaxInt64)
-	for _, w := range p.workers {
-		if !w.awaitsJudgement() || p.judgedBefore(w) {
+	for _, w := range m.workers {
+		if !w.awaitsJudgement() || m.judgedBefore(w) {
 			continue
 		}
 		fleet++
 		if w.Closed || w.Silence >= lateAfter {
-			quiet, shortest = append(quiet, w), min(shortest, p.silenceInTerm(w))
+			quiet, shortest = append(quiet, w), min(shortest, m.silenceInTerm(w))
 		}
 	}
 	all := len(quiet)
-	latest := slices.DeleteFunc(quiet, func(w *worker) bool { return p.silenceInTerm(w)-shortest >= separateAfter })
+	latest := slices.DeleteFunc(quiet, func(w *Worker) bool { return m.silenceInTerm(w)-shortest >= separateAfter })
 	if earlier := all - len(latest); !mass(earlier, fleet) || mass(len(latest), fleet-earlier) {
 		return nil
 	}
 	return latest
 }
 
-func (w *worker) awaitsJudgement() bool { return w.failed == "" && w.observed && !w.exited() }
+func (w *Worker) awaitsJudgement() bool { return !w.Failed() && w.observed && !w.exited() }
 
-func (p *Placer) silenceInTerm(w *worker) time.Duration {
-	return min(w.Silence, p.now.Sub(p.evidence.began))
+func (m *Monitor) silenceInTerm(w *Worker) time.Duration {
+	return min(w.Silence, m.now.Sub(m.evidence.began))
 }
 
 // guards reports whether the guard holds back the verdict on a lost worker.
-func (p *Placer) guards(w *worker) bool {
-	return p.evidence.guarded(p.now) && !p.confirmed(w) && !p.replaced(w) && !slices.Contains(p.evidence.unguarded, w)
+func (m *Monitor) guards(w *Worker) bool {
+	return m.evidence.guarded(m.now) && !m.confirmed(w) && !m.replaced(w) && !slices.Contains(m.evidence.unguarded, w)
 }
 
 // judgedBefore reports whether a worker was lost before this term and left no
 // room behind. An earlier leader has dealt with it, and has counted the failure.
-func (p *Placer) judgedBefore(w *worker) bool {
-	return w.Lost() && w.Silence > p.now.Sub(p.evidence.began) && len(w.rooms) == 0
+func (m *Monitor) judgedBefore(w *Worker) bool {
+	return w.Lost() && w.Silence > m.now.Sub(m.evidence.began) && w.work.Rooms() == 0
 }
 
 // mass reports whether so many workers are in trouble at once that a shared
@@ -249,26 +257,24 @@ func mass(count, fleet int) bool {
 	return count > 2 && 5*count > fleet || count == 2 && 2*count > fleet
 }
 
-func (w *worker) doubted() bool { return w.Closed || w.Silence >= doubtAfter }
-
 // exited reports whether the worker left at the end of a drain.
-func (w *worker) exited() bool { return w.Closed && w.draining() && len(w.rooms) == 0 }
+func (w *Worker) exited() bool { return w.Closed && w.work.Draining() && w.work.Rooms() == 0 }
 
 // silence returns the finding against a worker that the store cannot hear, if
 // there is one. The leader must agree: a worker that it hears can still commit.
 // Spare means that the workers in reach could take every room.
-func (p *Placer) silence(w *worker, quorum int, spare bool) Finding {
+func (m *Monitor) silence(w *Worker, quorum int, spare bool) Finding {
 	switch {
-	case w.exited() || w.identity == nil:
+	case w.exited() || w.Identity == nil:
 		return ""
-	case w.Overdue && !w.Closed && p.objection(w) == "":
+	case w.Overdue && !w.Closed && m.objection(w) == "":
 		return Silent
 	case !w.Lost():
 		return ""
 	}
-	silence := p.silenceInTerm(w)
-	switch agreed := p.votes(w) >= quorum; {
-	case p.guards(w):
+	silence := m.silenceInTerm(w)
+	switch agreed := m.votes(w) >= quorum; {
+	case m.guards(w):
 		// Its calls go on but cannot change, which beats only overloading the rest.
 		if agreed && spare && silence > partitionAfter {
 			return CutOff
@@ -277,7 +283,7 @@ func (p *Placer) silence(w *worker, quorum int, spare bool) Finding {
 		return Closed
 	case agreed:
 		return Silent
-	case silence > cutOffAfter:
+	case silence > CutOffAfter:
 		return CutOff
 	}
 	return ""
@@ -285,65 +291,49 @@ func (p *Placer) silence(w *worker, quorum int, spare bool) Finding {
 
 // replaced reports whether a live worker has a lost one's address. Gateways
 // then have a link to that address, and would never confirm the loss.
-func (p *Placer) replaced(lost *worker) bool {
-	address := lost.identity.GetAddress()
-	return address != "" && slices.ContainsFunc(p.workers, func(w *worker) bool {
-		return w != lost && w.identity.GetAddress() == address && w.alive()
+func (m *Monitor) replaced(lost *Worker) bool {
+	address := lost.Identity.GetAddress()
+	return address != "" && slices.ContainsFunc(m.workers, func(w *Worker) bool {
+		return w != lost && w.Identity.GetAddress() == address && w.Alive()
 	})
 }
 
-func (p *Placer) votes(w *worker) (votes int) {
+func (m *Monitor) votes(w *Worker) (votes int) {
 	if w.Lost() {
 		votes++
 	}
-	for _, t := range p.evidence.observers {
-		if p.now.Sub(t.at) < suspicionReportLife && slices.Contains(t.lost, w.ID) {
+	for _, t := range m.evidence.observers {
+		if m.now.Sub(t.at) < suspicionReportLife && slices.Contains(t.lost, w.ID) {
 			votes++
 		}
 	}
 	return votes
 }
 
-func (p *Placer) fail(w *worker, finding Finding) {
-	p.record(w, finding)
-	p.ration.lastFailed, p.ration.failedAt = w.Observation, p.now
-	if w.participants+w.elsewhere > 0 {
-		p.stormAt = p.now
-	}
-	p.offend(w, WhyFailed)
-	w.failed, w.failedAt, w.reach = finding, p.now, reach{}
-	for _, r := range w.rooms {
-		p.unassigned[r] = struct{}{}
-		if finding == Unreachable {
-			r.strandedAt = p.now
-		}
-	}
+func (m *Monitor) fail(w *Worker, finding Finding) {
+	m.record(w, finding)
+	m.ration.lastFailed, m.ration.failedAt = w.Observation, m.now
+	m.offend(w, WhyFailed)
+	w.failed, w.failedAt, w.reach = finding, m.now, reach{}
 }
 
-// reconsider starts a failed worker's back-off afresh once it is heard again. It keeps
-// the rooms that nobody else could take.
-func (p *Placer) reconsider(w *worker) {
+// reconsider starts a failed worker's back-off afresh once it is heard again.
+func (m *Monitor) reconsider(w *Worker) {
 	// An unreachable worker never stopped its heartbeats. Only a call could show
 	// that it is well again, so without a trial it is the last resort for as long as can be.
 	foundUnreachable := w.failed == Unreachable
-	if w.Heartbeat == nil || w.suspected() || p.disqualified(w) || foundUnreachable && p.now.Sub(w.failedAt) < w.backOff.length {
+	if w.Heartbeat == nil || w.Suspect() || w.Disqualified() || foundUnreachable && m.now.Sub(w.failedAt) < w.backOff.length {
 		return
 	}
-	w.failed, w.recoveredAt = "", p.now
-	delete(p.legacies, w.identity.GetName())
-	p.avoid(w, WhyFailed, w.backOff.length)
-	if foundUnreachable && w.lent == nil {
-		p.avoid(w, WhyUnreachable, mostAvoidance)
+	w.failed, w.recoveredAt = "", m.now
+	delete(m.crashRecords, w.Identity.GetName())
+	m.avoid(w, WhyFailed, w.backOff.length)
+	if foundUnreachable && !w.work.OnTrial() {
+		m.avoid(w, WhyUnreachable, MostAvoidance)
 	}
-	for _, r := range w.rooms {
-		if !r.released {
-			delete(p.unassigned, r)
-		}
-	}
-	p.uncountCrash(w)
-	p.record(w, Recovered)
+	m.record(w, Recovered)
 }
 
-func (p *Placer) record(w *worker, finding Finding) {
-	p.plan.Verdicts = append(p.plan.Verdicts, Verdict{w.identity, finding, w.Silence, p.whySlow(w, finding), p.votes(w), len(w.rooms), w.participants})
+func (m *Monitor) record(w *Worker, finding Finding) {
+	m.verdicts = append(m.verdicts, Verdict{w.Identity, finding, w.Silence, m.whySlow(w, finding), m.votes(w), w.work.Rooms(), w.work.Participants(), m.inService})
 }

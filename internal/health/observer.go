@@ -1,4 +1,4 @@
-package placement
+package health
 
 import (
 	"cmp"
@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/spell"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
@@ -16,8 +17,6 @@ const (
 	WatchedHeartbeatEvery = 8 * HeartbeatEvery
 	// FailAfter is the silence after which a store node gives a worker up, with no other evidence.
 	FailAfter = 300 * time.Millisecond
-	// TickEvery is how often Placer.Step should run while rooms are on the move.
-	TickEvery = 10 * time.Millisecond
 	// RestEvery is the longest wait between ticks or steps. Waking up is most of
 	// what a quiet node spends.
 	RestEvery = 50 * time.Millisecond
@@ -26,8 +25,8 @@ const (
 	stallAfter = RestEvery + 30*time.Millisecond
 	// dialGrace is how long a new observer waits for workers to find it.
 	dialGrace = 700 * time.Millisecond
-	// forgetAfter is how long a silent worker with no rooms is remembered.
-	forgetAfter = 10 * time.Second
+	// ForgetAfter is how long a silent worker with no rooms is remembered.
+	ForgetAfter = 10 * time.Second
 )
 
 // Observation is what one observer knows of one worker.
@@ -146,7 +145,7 @@ func (w *Observer) Heard(now time.Time, id uint64, heartbeat *clusterpb.Heartbea
 func (x *watched) hear(now time.Time) {
 	next := HeartbeatEvery
 	if x.Heartbeat.GetObservers() > 0 {
-		next = max(WatchedHeartbeatEvery, min(milliseconds(x.Heartbeat.GetNextMs()), forgetAfter))
+		next = max(WatchedHeartbeatEvery, min(milliseconds(x.Heartbeat.GetNextMs()), ForgetAfter))
 	}
 	x.heard, x.due = now, now.Add(next-HeartbeatEvery)
 }
@@ -195,7 +194,7 @@ func (w *Observer) Tick(now time.Time) []Observation {
 		excused := max(min(stall, now.Sub(x.heard)), 0)
 		x.heard, x.due = x.heard.Add(excused), x.due.Add(excused)
 		x.Silence = x.silence(now)
-		if x.links == 0 && !x.owner && x.Silence > forgetAfter {
+		if x.links == 0 && !x.owner && x.Silence > ForgetAfter {
 			return true
 		}
 		view = append(view, x.Observation)
@@ -220,7 +219,7 @@ func (w *Observer) stallUntil(now time.Time) time.Duration {
 func (w *Observer) watch(now time.Time, id uint64) *watched {
 	i, found := w.search(id)
 	if !found {
-		heard := later(now, w.started.Add(dialGrace))
+		heard := spell.Later(now, w.started.Add(dialGrace))
 		w.watched = slices.Insert(w.watched, i, &watched{Observation: Observation{ID: id}, heard: heard, due: heard})
 	}
 	return w.watched[i]
@@ -236,11 +235,4 @@ func (w *Observer) find(id uint64) *watched {
 
 func (w *Observer) search(id uint64) (int, bool) {
 	return slices.BinarySearchFunc(w.watched, id, func(x *watched, id uint64) int { return cmp.Compare(x.ID, id) })
-}
-
-func later(a, b time.Time) time.Time {
-	if a.After(b) {
-		return a
-	}
-	return b
 }

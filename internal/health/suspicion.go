@@ -1,4 +1,4 @@
-package placement
+package health
 
 import (
 	"net/netip"
@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternwork/lantern/internal/spell"
 	"github.com/lanternwork/lantern/proto/clusterpb"
 )
 
@@ -176,13 +177,13 @@ func (x *watched) silentSince(now time.Time) time.Time {
 		return time.Time{}
 	}
 	slices.SortFunc(starts, time.Time.Compare)
-	return later(starts[needed-1], x.lastSign())
+	return spell.Later(starts[needed-1], x.lastSign())
 }
 
 // missed reports whether an observer's word has stood for as long as two probes take.
 func (x *watched) missed(now time.Time) bool {
 	for _, s := range x.silences {
-		if x.answers(now) && now.Sub(later(s.since, x.lastSign())) >= 2*lateBy {
+		if x.answers(now) && now.Sub(spell.Later(s.since, x.lastSign())) >= 2*lateBy {
 			return true
 		}
 	}
@@ -192,7 +193,7 @@ func (x *watched) missed(now time.Time) bool {
 // answers reports whether this node's probes lately got through to the worker.
 func (x *watched) answers(now time.Time) bool { return now.Sub(x.answered) < 3*ProbeEvery }
 
-func (x *watched) lastSign() time.Time { return later(x.heard, x.answered) }
+func (x *watched) lastSign() time.Time { return spell.Later(x.heard, x.answered) }
 
 func (x *watched) alive() { x.Suspected, x.Overdue, x.Missed, x.unanswered = false, false, false, 0 }
 

@@ -1,4 +1,4 @@
-package placement
+package health
 
 import (
 	"cmp"
@@ -112,9 +112,9 @@ func (pn *panel) witnesses(gateway string, id uint64) bool {
 }
 
 // SetGateways takes the sorted names of the gateways that could report a lost worker.
-func (p *Placer) SetGateways(names []string) {
-	if pn := &p.panel; !slices.Equal(names, pn.gateways) {
-		p.evidence.gateways, pn.gateways, pn.places, pn.arcs = len(names), names, pn.places[:0], nil
+func (m *Monitor) SetGateways(names []string) {
+	if pn := &m.panel; !slices.Equal(names, pn.gateways) {
+		m.evidence.gateways, pn.gateways, pn.places, pn.arcs = len(names), names, pn.places[:0], nil
 		for _, name := range names {
 			pn.places = append(pn.places, place(name))
 		}
@@ -123,10 +123,10 @@ func (p *Placer) SetGateways(names []string) {
 }
 
 // appointWitnesses draws the arcs afresh if any gateway or listed worker has come or gone.
-func (p *Placer) appointWitnesses() {
-	pn, listed := &p.panel, make([]uint64, 0, len(p.workers))
-	for _, w := range p.workers {
-		if w.listed || w.alive() {
+func (m *Monitor) appointWitnesses() {
+	pn, listed := &m.panel, make([]uint64, 0, len(m.workers))
+	for _, w := range m.workers {
+		if w.work.Listed() || w.Alive() {
 			listed = append(listed, w.ID)
 		}
 	}
@@ -143,59 +143,67 @@ func (p *Placer) appointWitnesses() {
 			witnesses[listed[(first+i)%len(listed)]]++
 		}
 	}
-	for _, w := range p.workers {
+	for _, w := range m.workers {
 		w.witnesses = witnesses[w.ID]
 	}
 }
 
 // presumedUnlinked reports that all of a worker's witnesses have lost it, and that the other gateways have not had their say.
-func (p *Placer) presumedUnlinked(w *worker) bool {
-	return w.witnesses > 0 && w.lostWitnesses == w.witnesses && !w.inquiry.lasted(p.now, inquiryTakes)
+func (m *Monitor) presumedUnlinked(w *Worker) bool {
+	return w.witnesses > 0 && w.lostWitnesses == w.witnesses && !w.inquiry.Lasted(m.now, inquiryTakes)
 }
 
 // poolWitnesses takes the word on all the doubted workers together. A lost zone takes some witnesses of
 // each worker along, and they count as heard for a second yet.
-func (p *Placer) poolWitnesses() {
+func (m *Monitor) poolWitnesses() {
 	var witnesses, lost int
-	for _, w := range p.workers {
-		if w.failed == "" && w.doubted() {
+	for _, w := range m.workers {
+		if !w.Failed() && w.doubted() {
 			witnesses, lost = witnesses+w.witnesses, lost+w.lostWitnesses
 		}
 	}
-	if p.evidence.guarded(p.now) && witnesses >= fewestPooled && 2*lost >= witnesses {
-		p.panel.agreed = p.now
+	if m.evidence.guarded(m.now) && witnesses >= fewestPooled && 2*lost >= witnesses {
+		m.panel.agreed = m.now
 	}
 }
 
 // confirmed reports whether gateways have lost a worker that the store has lost.
-func (p *Placer) confirmed(w *worker) bool {
-	pooled := w.witnesses < p.evidence.gateways && p.now.Sub(p.panel.agreed) < agreementLife //mutant:pooled-witnesses
-	return w.lostLinks > 0 && (2*w.lostLinks >= p.evidence.gateways || pooled)
+func (m *Monitor) confirmed(w *Worker) bool {
+	pooled := w.witnesses < m.evidence.gateways && m.now.Sub(m.panel.agreed) < agreementLife //mutant:pooled-witnesses
+	return w.lostLinks > 0 && (2*w.lostLinks >= m.evidence.gateways || pooled)
 }
 
 // inquire chooses the workers on which a verdict may be waiting for the word of more gateways.
-func (p *Placer) inquire() {
-	var open []*worker
-	for _, w := range p.workers {
+func (m *Monitor) inquire() {
+	var open []*Worker
+	for _, w := range m.workers {
 		disputed := w.lostLinks >= inquireAfter
 		if w.doubted() { // In a lost zone, it may have lost all of its witnesses too.
-			disputed = p.evidence.guarded(p.now) && w.Lost() && !p.confirmed(w) && (disputed || p.now.Sub(p.panel.agreed) < agreementLife)
+			disputed = m.evidence.guarded(m.now) && w.Lost() && !m.confirmed(w) && (disputed || m.now.Sub(m.panel.agreed) < agreementLife)
 		}
-		if w.failed == "" && w.listed && disputed { //mutant:inquiries
+		if !w.Failed() && w.work.Listed() && disputed { //mutant:inquiries
 			open = append(open, w)
 		}
 	}
 	// Those that are being asked about have more reports, and so stay, unless another's witnesses say worse.
-	slices.SortStableFunc(open, func(a, b *worker) int {
+	slices.SortStableFunc(open, func(a, b *Worker) int {
 		return cmp.Or(cmp.Compare(b.lostWitnesses*a.witnesses, a.lostWitnesses*b.witnesses), cmp.Compare(b.lostLinks, a.lostLinks))
 	})
 	open = open[:min(len(open), maxInquiries)]
-	inquiries := p.panel.inquiries[:0]
-	for _, w := range p.workers {
-		w.inquiry.track(p.now, slices.Contains(open, w))
-		if w.inquiry.holds() {
+	inquiries := m.panel.inquiries[:0]
+	for _, w := range m.workers {
+		w.inquiry.Track(m.now, slices.Contains(open, w))
+		if w.inquiry.Holds() {
 			inquiries = append(inquiries, w.ID)
 		}
 	}
-	clear(p.panel.inquiries[len(inquiries):])
+	clear(m.panel.inquiries[len(inquiries):])
 }
+
+// DutyFor returns the workers that a gateway must report on.
+func (m *Monitor) DutyFor(gateway string) Duty {
+	return Duty{m.panel.arcOf(gateway), m.panel.inquiries}
+}
+
+// Witnesses counts the gateways that must keep a link to the worker.
+func (w *Worker) Witnesses() int { return w.witnesses }

@@ -1,4 +1,4 @@
-package placement
+package health
 
 import (
 	"slices"
@@ -18,13 +18,13 @@ func (w *Observer) Watches(now time.Time) map[uint64][]Target {
 	watches := make(map[uint64][]Target, len(ring))
 	farthest := 2 // In a fleet with one zone, a search for another would pass every worker for each.
 	for _, x := range ring {
-		farthest = min(farthest, closeness(&x.Observation, &ring[0].Observation))
+		farthest = min(farthest, Closeness(&x.Observation, &ring[0].Observation))
 	}
 	for i, x := range ring {
 		var byCloseness [3][]Target
 		for step := 1; step < len(ring) && len(byCloseness[farthest]) < observersEach; step++ {
 			other := ring[(i+step)%len(ring)]
-			if c := closeness(&x.Observation, &other.Observation); len(byCloseness[c]) < observersEach {
+			if c := Closeness(&x.Observation, &other.Observation); len(byCloseness[c]) < observersEach {
 				byCloseness[c] = append(byCloseness[c], Target{other.ID, other.address})
 			}
 		}
@@ -34,10 +34,10 @@ func (w *Observer) Watches(now time.Time) map[uint64][]Target {
 	return watches
 }
 
-// closeness is 2 for workers on the same host, 1 for those in the same zone, and otherwise 0.
-func closeness(a, b *Observation) int {
+// Closeness is 2 for workers on the same host, 1 for those in the same zone, and otherwise 0.
+func Closeness(a, b *Observation) int {
 	switch {
-	case sameHost(a, b):
+	case SameHost(a, b):
 		return 2
 	case a.Hello.GetZone() == b.Hello.GetZone():
 		return 1
@@ -45,16 +45,18 @@ func closeness(a, b *Observation) int {
 	return 0
 }
 
-// host takes a worker that names no host to have one of its own.
-func (o *Observation) host() string {
+// Host takes a worker that names no host to have one of its own.
+func (o *Observation) Host() string {
 	if host := o.Hello.GetHost(); host != "" {
 		return host
 	}
-	return o.process()
+	return o.Process()
 }
 
-func (o *Observation) process() string { return strconv.FormatUint(o.ID, 16) }
+// Process names the worker's process.
+func (o *Observation) Process() string { return strconv.FormatUint(o.ID, 16) }
 
-func sameHost(a, b *Observation) bool {
+// SameHost reports whether two workers share a machine.
+func SameHost(a, b *Observation) bool {
 	return a.ID == b.ID || a.Hello.GetHost() != "" && a.Hello.GetHost() == b.Hello.GetHost()
 }

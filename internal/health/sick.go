@@ -1,0 +1,113 @@
+package health
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lanternwork/lantern/proto/clusterpb"
+)
+
+// A sick worker runs, but serves its people badly. It is drained and not failed, so a
+// wrong finding costs nobody a packet, and clients' word is enough for one.
+
+const (
+	// sickPatience lets workers that share a cause all report it before the first is drained.
+	sickPatience = 50 * time.Millisecond
+	// A worker is sick if it stutters, and is avoided from maxStolen. But there must be somewhere better
+	// to go, so its stalls or its stolen time must also be worseFactor times the median worker's.
+	maxStolen   = 0.4
+	worseFactor = 2
+	// fewestLostPeople keeps one household's bad network from emptying a quiet worker.
+	fewestLostPeople = 3
+)
+
+// diagnose has the sick workers avoided, and emptied too unless they are many.
+func (m *Monitor) diagnose() {
+	var sick []*Worker
+	var symptoms []string
+	fleet := 0
+	usualStall := sync.OnceValue(func() uint32 { return median(m.workers, (*clusterpb.Heartbeat).GetStallMs) })
+	usualStolen := sync.OnceValue(func() float32 { return median(m.workers, (*clusterpb.Heartbeat).GetStolen) })
+	for _, w := range m.workers {
+		var symptom string
+		if w.Alive() {
+			fleet++
+			symptom = m.symptom(w, usualStall)
+			// Stolen time is only a warning. Mostly it comes in slices that nobody notices, and soon passes (journal/sick-workers.md).
+			if stolen := w.Heartbeat.GetStolen(); stolen >= maxStolen && stolen >= worseFactor*usualStolen() {
+				m.avoid(w, whyStolen, LeastAvoidance)
+			}
+		}
+		if symptom != "" && !w.Avoided() {
+			m.offend(w, symptom)
+		}
+		w.ailing.Track(m.now, symptom != "")
+		if symptom != "" || w.Alive() && w.Sidelined() {
+			sick, symptoms = append(sick, w), append(symptoms, symptom)
+		}
+	}
+	mayEmpty := len(sick) > 0 && m.canSideline(sick, symptoms, fleet)
+	for i, w := range sick {
+		switch symptom := symptoms[i]; {
+		case mayEmpty && w.ailing.Lasted(m.now, sickPatience):
+			m.avoid(w, symptom, MostAvoidance) // With its rooms gone it will look well, and idle.
+			w.backOff.emptiedFor = symptom
+		case symptom == WhyUnreachable:
+			m.avoid(w, symptom, MostAvoidance) // It loses its rooms one by one.
+		case symptom != "":
+			m.avoid(w, symptom, LeastAvoidance)
+		}
+	}
+}
+
+// canSideline reports whether rooms would be better off on the other workers. A cause
+// that many share would follow them, unless it is their zone's or host's, or their machines' own.
+func (m *Monitor) canSideline(sick []*Worker, symptoms []string, fleet int) bool {
+	well := func(w *Worker) bool { return !w.ailing.Holds() && !w.Sidelined() && w.WhyAvoided() != WhyUnreachable }
+	if !mass(len(sick), fleet) || !slices.ContainsFunc(sick, func(w *Worker) bool { return !sick[0].Near(w) }) {
+		return m.fleet.CanCarry(Safely, well)
+	}
+	// Workers that measure their own trouble count as one in all. One that looks well when it is empty is no proof of that.
+	unexplained := 0
+	for _, symptom := range symptoms {
+		if symptom == "" || FromClients(symptom) {
+			unexplained++
+		}
+	}
+	return 2*len(sick) < fleet && !mass(unexplained+1, fleet) && m.fleet.CanCarry(Easily, well)
+}
+
+func (m *Monitor) symptom(w *Worker, usualStall func() uint32) string {
+	switch {
+	case w.lostPeople >= fewestLostPeople && 2*w.lostPeople > int(w.Heartbeat.GetParticipants())-w.absentPeople && !w.work.BroughtIn():
+		return WhyUnreachable
+	case w.Heartbeat.GetImpaired() && !w.work.BroughtIn():
+		return WhyImpaired
+	case w.Heartbeat.GetStutters() && w.Heartbeat.GetStallMs() >= worseFactor*usualStall():
+		return WhyStutters
+	}
+	return ""
+}
+
+// FromClients reports whether a reason for a move rests on how clients fare.
+func FromClients(why string) bool { return why == WhyImpaired || why == WhyUnreachable }
+
+// median returns the lower median of a figure over the live workers, of which there must be one.
+func median[T cmp.Ordered](workers []*Worker, figure func(*clusterpb.Heartbeat) T) T {
+	var figures []T
+	for _, w := range workers {
+		if w.Alive() {
+			figures = append(figures, figure(w.Heartbeat))
+		}
+	}
+	slices.Sort(figures)
+	return figures[(len(figures)-1)/2]
+}
+
+// Near reports whether two workers are likely to share a fault.
+func (w *Worker) Near(other *Worker) bool {
+	zone := w.Hello.GetZone()
+	return SameHost(&w.Observation, &other.Observation) || zone != "" && zone == other.Hello.GetZone()
+}
