@@ -708,6 +708,7 @@ type Dtls struct {
 	//	*Dtls_Keys
 	//	*Dtls_Handover
 	//	*Dtls_Recall
+	//	*Dtls_Restart
 	Kind          isDtls_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -786,6 +787,15 @@ func (x *Dtls) GetRecall() bool {
 	return false
 }
 
+func (x *Dtls) GetRestart() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Dtls_Restart); ok {
+			return x.Restart
+		}
+	}
+	return false
+}
+
 type isDtls_Kind interface {
 	isDtls_Kind()
 }
@@ -810,6 +820,11 @@ type Dtls_Recall struct {
 	Recall bool `protobuf:"varint,601,opt,name=recall,proto3,oneof"`
 }
 
+type Dtls_Restart struct {
+	// The client has resumed its signalling, and restarts ICE. The last release ignores it.
+	Restart bool `protobuf:"varint,602,opt,name=restart,proto3,oneof"`
+}
+
 func (*Dtls_Datagram) isDtls_Kind() {}
 
 func (*Dtls_Keys) isDtls_Kind() {}
@@ -817,6 +832,8 @@ func (*Dtls_Keys) isDtls_Kind() {}
 func (*Dtls_Handover) isDtls_Kind() {}
 
 func (*Dtls_Recall) isDtls_Kind() {}
+
+func (*Dtls_Restart) isDtls_Kind() {}
 
 // Evictions stop a failed worker's rooms, when their new owner cannot reach it.
 type Evictions struct {
@@ -2141,12 +2158,13 @@ const file_clusterpb_worker_proto_rawDesc = "" +
 	"assignment\x18\x01 \x01(\v2\x19.lantern.admin.AssignmentR\n" +
 	"assignment\x12\x1d\n" +
 	"\n" +
-	"sealed_url\x18\x02 \x01(\fR\tsealedUrl\"|\n" +
+	"sealed_url\x18\x02 \x01(\fR\tsealedUrl\"\x99\x01\n" +
 	"\x04Dtls\x12\x1c\n" +
 	"\bdatagram\x18\x01 \x01(\fH\x00R\bdatagram\x12\x14\n" +
 	"\x04keys\x18\x02 \x01(\fH\x00R\x04keys\x12\x1d\n" +
 	"\bhandover\x18\xd8\x04 \x01(\fH\x00R\bhandover\x12\x19\n" +
-	"\x06recall\x18\xd9\x04 \x01(\bH\x00R\x06recallB\x06\n" +
+	"\x06recall\x18\xd9\x04 \x01(\bH\x00R\x06recall\x12\x1b\n" +
+	"\arestart\x18\xda\x04 \x01(\bH\x00R\arestartB\x06\n" +
 	"\x04kind\"m\n" +
 	"\tEvictions\x12#\n" +
 	"\x02of\x18\x01 \x01(\v2\x13.lantern.log.WorkerR\x02of\x12;\n" +
@@ -2407,6 +2425,7 @@ func file_clusterpb_worker_proto_init() {
 		(*Dtls_Keys)(nil),
 		(*Dtls_Handover)(nil),
 		(*Dtls_Recall)(nil),
+		(*Dtls_Restart)(nil),
 	}
 	file_clusterpb_worker_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}

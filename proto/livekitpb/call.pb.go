@@ -29,9 +29,7 @@ type Call struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// First that on which the client sends, and then any other.
 	Connections []*PeerConnection `protobuf:"bytes,1,rep,name=connections,proto3" json:"connections,omitempty"`
-	// The client has had every message of the feed up to here.
-	Position uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
-	// The number of the client's last reliable packet that has committed.
+	// The number of the client's last reliable packet that the room has decided. In a Handover, that of the last to have had its turn.
 	Committed    uint32         `protobuf:"varint,3,opt,name=committed,proto3" json:"committed,omitempty"`
 	Publications []*Publication `protobuf:"bytes,4,rep,name=publications,proto3" json:"publications,omitempty"`
 	// That of the last track to be announced.
@@ -85,13 +83,6 @@ func (x *Call) GetConnections() []*PeerConnection {
 		return x.Connections
 	}
 	return nil
-}
-
-func (x *Call) GetPosition() uint64 {
-	if x != nil {
-		return x.Position
-	}
-	return 0
 }
 
 func (x *Call) GetCommitted() uint32 {
@@ -166,7 +157,7 @@ func (x *Call) GetRestricted() bool {
 
 type PeerConnection struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Without a position.
+	// Its position is that of the feed, short of any message that the client may lack.
 	Resume *signalpb.Resume `protobuf:"bytes,1,opt,name=resume,proto3" json:"resume,omitempty"`
 	// Of the certificates of the first gateway, and of the client.
 	Fingerprint       []byte       `protobuf:"bytes,2,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
@@ -346,8 +337,10 @@ type Association struct {
 	Outgoing []*Association_Chunk `protobuf:"bytes,7,rep,name=outgoing,proto3" json:"outgoing,omitempty"`
 	Incoming []*Association_Chunk `protobuf:"bytes,8,rep,name=incoming,proto3" json:"incoming,omitempty"`
 	// The association itself began from ceilings, and has yet to tell the client of them, or to learn where that is.
-	Leaping       bool `protobuf:"varint,9,opt,name=leaping,proto3" json:"leaping,omitempty"`
-	Seeking       bool `protobuf:"varint,10,opt,name=seeking,proto3" json:"seeking,omitempty"`
+	Leaping bool `protobuf:"varint,9,opt,name=leaping,proto3" json:"leaping,omitempty"`
+	Seeking bool `protobuf:"varint,10,opt,name=seeking,proto3" json:"seeking,omitempty"`
+	// It has begun so at some time.
+	Inherited     bool `protobuf:"varint,11,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -448,6 +441,13 @@ func (x *Association) GetLeaping() bool {
 func (x *Association) GetSeeking() bool {
 	if x != nil {
 		return x.Seeking
+	}
+	return false
+}
+
+func (x *Association) GetInherited() bool {
+	if x != nil {
+		return x.Inherited
 	}
 	return false
 }
@@ -624,9 +624,8 @@ type Handover struct {
 	// One for each connection.
 	Stays []*signalpb.Recalled `protobuf:"bytes,3,rep,name=stays,proto3" json:"stays,omitempty"`
 	// The client's reliable packets that have been acknowledged and are not known to have committed, in order.
-	Packets       [][]byte         `protobuf:"bytes,4,rep,name=packets,proto3" json:"packets,omitempty"`
-	Updates       []*UpdateSelf    `protobuf:"bytes,5,rep,name=updates,proto3" json:"updates,omitempty"`
-	Settings      []*TrackSettings `protobuf:"bytes,6,rep,name=settings,proto3" json:"settings,omitempty"`
+	Packets       [][]byte      `protobuf:"bytes,4,rep,name=packets,proto3" json:"packets,omitempty"`
+	Updates       []*UpdateSelf `protobuf:"bytes,5,rep,name=updates,proto3" json:"updates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -692,13 +691,6 @@ func (x *Handover) GetPackets() [][]byte {
 func (x *Handover) GetUpdates() []*UpdateSelf {
 	if x != nil {
 		return x.Updates
-	}
-	return nil
-}
-
-func (x *Handover) GetSettings() []*TrackSettings {
-	if x != nil {
-		return x.Settings
 	}
 	return nil
 }
@@ -851,10 +843,9 @@ var File_livekitpb_call_proto protoreflect.FileDescriptor
 
 const file_livekitpb_call_proto_rawDesc = "" +
 	"\n" +
-	"\x14livekitpb/call.proto\x12\x0flantern.livekit\x1a\x13livekitpb/rtc.proto\x1a\x13signalpb/room.proto\x1a\x15signalpb/signal.proto\"\xdc\x03\n" +
+	"\x14livekitpb/call.proto\x12\x0flantern.livekit\x1a\x13livekitpb/rtc.proto\x1a\x13signalpb/room.proto\x1a\x15signalpb/signal.proto\"\xc6\x03\n" +
 	"\x04Call\x12A\n" +
-	"\vconnections\x18\x01 \x03(\v2\x1f.lantern.livekit.PeerConnectionR\vconnections\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1c\n" +
+	"\vconnections\x18\x01 \x03(\v2\x1f.lantern.livekit.PeerConnectionR\vconnections\x12\x1c\n" +
 	"\tcommitted\x18\x03 \x01(\rR\tcommitted\x12@\n" +
 	"\fpublications\x18\x04 \x03(\v2\x1c.lantern.livekit.PublicationR\fpublications\x12\x16\n" +
 	"\x06serial\x18\x05 \x01(\rR\x06serial\x12:\n" +
@@ -869,7 +860,7 @@ const file_livekitpb_call_proto_rawDesc = "" +
 	"\x0eauto_subscribe\x18\v \x01(\bR\rautoSubscribe\x12\x1e\n" +
 	"\n" +
 	"restricted\x18\f \x01(\bR\n" +
-	"restricted\"\xb9\x02\n" +
+	"restrictedJ\x04\b\x02\x10\x03\"\xb9\x02\n" +
 	"\x0ePeerConnection\x12.\n" +
 	"\x06resume\x18\x01 \x01(\v2\x16.lantern.signal.ResumeR\x06resume\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\fR\vfingerprint\x12-\n" +
@@ -882,7 +873,7 @@ const file_livekitpb_call_proto_rawDesc = "" +
 	"\twrite_key\x18\x01 \x01(\fR\bwriteKey\x12\x19\n" +
 	"\bread_key\x18\x02 \x01(\fR\areadKey\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\x04R\x04next\x12\x1a\n" +
-	"\breceived\x18\x04 \x01(\x04R\breceived\"\xe4\x04\n" +
+	"\breceived\x18\x04 \x01(\x04R\breceived\"\x82\x05\n" +
 	"\vAssociation\x12\x17\n" +
 	"\aown_tag\x18\x01 \x01(\aR\x06ownTag\x12\x19\n" +
 	"\bpeer_tag\x18\x02 \x01(\aR\apeerTag\x12@\n" +
@@ -894,7 +885,8 @@ const file_livekitpb_call_proto_rawDesc = "" +
 	"\bincoming\x18\b \x03(\v2\".lantern.livekit.Association.ChunkR\bincoming\x12\x18\n" +
 	"\aleaping\x18\t \x01(\bR\aleaping\x12\x18\n" +
 	"\aseeking\x18\n" +
-	" \x01(\bR\aseeking\x1aR\n" +
+	" \x01(\bR\aseeking\x12\x1c\n" +
+	"\tinherited\x18\v \x01(\bR\tinherited\x1aR\n" +
 	"\aChannel\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\rR\x06stream\x12\x14\n" +
 	"\x05label\x18\x02 \x01(\tR\x05label\x12\x19\n" +
@@ -918,14 +910,13 @@ const file_livekitpb_call_proto_rawDesc = "" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x14\n" +
 	"\x05track\x18\x02 \x01(\rR\x05track\x12\x12\n" +
 	"\x04ssrc\x18\x03 \x01(\rR\x04ssrc\x12\x10\n" +
-	"\x03mid\x18\x04 \x01(\tR\x03mid\"\x88\x02\n" +
+	"\x03mid\x18\x04 \x01(\tR\x03mid\"\xd2\x01\n" +
 	"\bHandover\x12\x14\n" +
 	"\x05asker\x18\x01 \x01(\x06R\x05asker\x12)\n" +
 	"\x04call\x18\x02 \x01(\v2\x15.lantern.livekit.CallR\x04call\x12.\n" +
 	"\x05stays\x18\x03 \x03(\v2\x18.lantern.signal.RecalledR\x05stays\x12\x18\n" +
 	"\apackets\x18\x04 \x03(\fR\apackets\x125\n" +
-	"\aupdates\x18\x05 \x03(\v2\x1b.lantern.livekit.UpdateSelfR\aupdates\x12:\n" +
-	"\bsettings\x18\x06 \x03(\v2\x1e.lantern.livekit.TrackSettingsR\bsettingsB0Z.github.com/lanternwork/lantern/proto/livekitpbb\x06proto3"
+	"\aupdates\x18\x05 \x03(\v2\x1b.lantern.livekit.UpdateSelfR\aupdatesJ\x04\b\x06\x10\aB0Z.github.com/lanternwork/lantern/proto/livekitpbb\x06proto3"
 
 var (
 	file_livekitpb_call_proto_rawDescOnce sync.Once
@@ -954,7 +945,6 @@ var file_livekitpb_call_proto_goTypes = []any{
 	(*AddTrack)(nil),            // 10: lantern.livekit.AddTrack
 	(*signalpb.Recalled)(nil),   // 11: lantern.signal.Recalled
 	(*UpdateSelf)(nil),          // 12: lantern.livekit.UpdateSelf
-	(*TrackSettings)(nil),       // 13: lantern.livekit.TrackSettings
 }
 var file_livekitpb_call_proto_depIdxs = []int32{
 	1,  // 0: lantern.livekit.Call.connections:type_name -> lantern.livekit.PeerConnection
@@ -970,12 +960,11 @@ var file_livekitpb_call_proto_depIdxs = []int32{
 	0,  // 10: lantern.livekit.Handover.call:type_name -> lantern.livekit.Call
 	11, // 11: lantern.livekit.Handover.stays:type_name -> lantern.signal.Recalled
 	12, // 12: lantern.livekit.Handover.updates:type_name -> lantern.livekit.UpdateSelf
-	13, // 13: lantern.livekit.Handover.settings:type_name -> lantern.livekit.TrackSettings
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_livekitpb_call_proto_init() }

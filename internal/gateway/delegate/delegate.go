@@ -204,6 +204,11 @@ func (d *Delegate) SendDTLS(datagram []byte) {
 	d.session.SendDTLS(0, &clusterpb.Dtls{Kind: &clusterpb.Dtls_Datagram{Datagram: datagram}})
 }
 
+// ExpectRestart tells the owner that the client is restarting ICE.
+func (d *Delegate) ExpectRestart() {
+	d.session.SendDTLS(0, &clusterpb.Dtls{Kind: &clusterpb.Dtls_Restart{Restart: true}})
+}
+
 // Send sends a message that has no answer, and may be dropped in a handoff. Any goroutine may call it.
 func (d *Delegate) Send(m *signalpb.ClientMessage) { d.session.Send(m) }
 

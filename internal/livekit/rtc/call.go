@@ -218,6 +218,7 @@ func (c *call) resume(sock *socket, h *hello) {
 	}
 	for _, conn := range c.connections() {
 		conn.silence = 0
+		conn.session.ExpectRestart()
 	}
 }
 

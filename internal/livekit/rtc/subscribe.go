@@ -107,12 +107,13 @@ func (ss *subscriptions) free(kind sdp.Kind) []int {
 // renew asks for as many fresh SSRCs as the tracks that wait for a slot need.
 func (ss *subscriptions) renew() {
 	waiting, route := countKinds(ss.unplaced()), ss.receiver.Route()
+	confirmed := !route.GetConfirm() || route == ss.confirmed
 	var ssrcs []uint32
 	for _, kind := range mediaKinds {
 		free, spent := ss.vacant(kind)
 		for _, i := range spent[:min(max(waiting[kind]-len(free), 0), len(spent))] {
 			// A slot whose SSRC is only reserved would be given that one again.
-			if s := &ss.slots[i]; s.renewing != route && !route.GetConfirm() {
+			if s := &ss.slots[i]; s.renewing != route && confirmed {
 				s.renewing, ssrcs = route, append(ssrcs, ss.ssrc(i))
 				ss.reuseIfIgnored(s)
 			}

@@ -29,7 +29,11 @@ func (b *bench) told() (all []*livekitpb.ToClient) {
 
 // renewSpent plays the owner, which has SSRCs from fresh on.
 func (b *bench) renewSpent(fresh *uint32) {
+	if b.spent == nil {
+		return
+	}
 	route := proto.CloneOf(b.session.Route())
+	route.Confirm = true // No Route follows the confirmation.
 	for _, ssrc := range b.spent {
 		route.Ssrcs[slices.Index(route.Ssrcs, ssrc)], *fresh = *fresh, *fresh+2
 	}

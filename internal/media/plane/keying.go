@@ -23,6 +23,8 @@ type keying struct {
 	early [][]byte
 	// passed limits the DTLS that goes on to a gateway. It is nil until some has.
 	passed *rate.Limiter
+	// restarted is when that gateway last said that the client restarts ICE, or 0.
+	restarted time.Duration
 }
 
 // maxEarly is in datagrams, and holds the keyframe of an HD stream.

@@ -41,6 +41,23 @@ func (p *peer) movesByDTLS(packet []byte) bool {
 		(p.mediaAt == 0 || p.partition.now()-p.mediaAt > mediaSilence)
 }
 
+// restartWindow is how long after a resume an ICE restart may take.
+const restartWindow = 5 * time.Second
+
+// ExpectRestart takes a gateway's word that the client is restarting ICE. One that only receives
+// would otherwise show its new address with its next report, which may take 5 s.
+func (h *Peer) ExpectRestart() { h.do(expectRestart{}) }
+
+type expectRestart struct{}
+
+func (expectRestart) apply(p *peer) { p.keying.restarted = p.partition.now() }
+
+// restarting reports that a nomination may move the client, since it has sent no SRTP or SRTCP lately.
+func (p *peer) restarting() bool {
+	now := p.partition.now()
+	return p.keying.restarted != 0 && now-p.keying.restarted < restartWindow && p.mediaAt < max(p.keying.restarted, now-nominationQuiet)
+}
+
 // SendDTLS sends the client a datagram from its gateway.
 func (h *Peer) SendDTLS(datagram []byte) { h.do(sendFlight{datagram}) }
 

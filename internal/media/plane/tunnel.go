@@ -102,7 +102,7 @@ func (p *peer) checkedThrough(header tunnel.Header, relay udp.Path, packet []byt
 	// The answer goes first, since a client takes nothing before it.
 	p.queue(relay, append(header.Append(p.Buffer()), m.Answer(header.Client.Address)...))
 	sought := p.rank > 0 && p.partition.now()-p.tunnel.announced < seekLimit
-	if unplaced := !p.handle.Reached() && !sought; unplaced || header.Client == p.tunnel.header.Client || nominated && silent {
+	if unplaced := !p.handle.Reached() && !sought; unplaced || header.Client == p.tunnel.header.Client || nominated && (silent || p.restarting()) {
 		p.follow(header, relay)
 		p.consent(nominated)
 	}

@@ -24,6 +24,10 @@ func (t *transports) fromGateway(p *person, m *clusterpb.Dtls) {
 		p.peer.SendDTLS(datagram)
 		return
 	}
+	if m.GetRestart() {
+		p.peer.ExpectRestart()
+		return
+	}
 	// Logged a second time, the same keys would start their indexes again.
 	fresh := t.state.Member(p.id).GetSealedKeys() == nil //mutant:gateway-keys-once
 	if keys, err := index.Parse(m.GetKeys()); err == nil && fresh {
