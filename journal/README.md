@@ -92,6 +92,7 @@ These are records of their day. [docs/](../docs) describes the product as it is.
 - [What a gateway spends beside 300 workers](gateway-cost.md)
 - [A gateway that is behind](gateway-overload.md)
 - [The admin API under real use](admin-api.md)
+- [A key for each customer](app-keys.md)
 - [Roles, the waiting room and hidden participants](roles.md)
 - [Quality, one person's story, and recording](support.md)
 - [Recording: finding a recorder, fencing a woken one, and keeping sound in step](recording.md)

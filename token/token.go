@@ -36,6 +36,8 @@ var errUnknownKey = errors.New("the token's key (kid) is not known here: it was 
 type Key struct {
 	ID     string
 	Secret []byte
+	// RoomPrefix limits the tokens that a key verifies to the rooms whose names begin so.
+	RoomPrefix string
 }
 
 // Grants say what a token's holder may do.
@@ -79,6 +81,8 @@ type Claims struct {
 	Identity string `json:"-"`
 	// AllRooms takes the place of Room in an admin token for the whole cluster.
 	AllRooms bool `json:"-"`
+	// RoomPrefix is set by Verify, to that of the token's key. AllRooms then stands for the rooms that have it.
+	RoomPrefix string `json:"-"`
 	// Name and Attributes are shown to the rest of the room. The holder cannot change them, but see EditableAttributes.
 	Name       string            `json:"name,omitempty"`
 	Attributes map[string]string `json:"attributes,omitempty"`
@@ -178,7 +182,7 @@ func Sign(key Key, claims Claims) (string, error) {
 type ExpiredError = validity.ExpiredError
 
 // Verify returns the claims of a token that one of keys signed and that is
-// valid at now. A token without a key id is tried against every key.
+// valid at now. A token without a key id is tried against every key that has no RoomPrefix.
 func Verify(keys []Key, token string, now time.Time) (Claims, error) {
 	var p payload
 	parsed, err := jwt.ParseWithClaims(token, &p,
@@ -195,6 +199,10 @@ func Verify(keys []Key, token string, now time.Time) (Claims, error) {
 		return Claims{}, errors.New("the token's header has critical extensions (crit), and none is supported")
 	}
 	claims, err := p.claims()
+	if err == nil {
+		claims.RoomPrefix = prefixOf(keys, parsed.Header["kid"])
+		err = names.CheckPrefix(claims.RoomPrefix, slices.Concat([]string{claims.Room}, claims.MoveTo)...)
+	}
 	switch untimely := validity.Check(p.RegisteredClaims, now); {
 	case err != nil:
 		return Claims{}, err
@@ -209,10 +217,18 @@ func Verify(keys []Key, token string, now time.Time) (Claims, error) {
 	return claims, nil
 }
 
+func prefixOf(keys []Key, id any) string {
+	if i := slices.IndexFunc(keys, func(key Key) bool { return id == key.ID }); i >= 0 {
+		return keys[i].RoomPrefix
+	}
+	return ""
+}
+
 func candidates(keys []Key, id any) (jwt.VerificationKeySet, error) {
 	var set jwt.VerificationKeySet
 	for _, key := range keys {
-		if (id == nil || id == key.ID) && len(key.Secret) >= MinSecret {
+		mayHaveSigned := id == key.ID || id == nil && key.RoomPrefix == ""
+		if mayHaveSigned && len(key.Secret) >= MinSecret {
 			set.Keys = append(set.Keys, key.Secret)
 		}
 	}

@@ -27,6 +27,8 @@ type credentialsCommand struct {
 		Use    rotateUseCommand    `cmd:"" help:"Step 2: switch to the new credentials."`
 		Retire rotateRetireCommand `cmd:"" help:"Step 3: stop accepting the old credentials."`
 	} `cmd:"" help:"Replace credentials without dropping a call, in three steps."`
+	AddKey    addKeyCommand    `cmd:"" help:"Make a key for one app or customer, which may be limited to some rooms."`
+	RemoveKey removeKeyCommand `cmd:"" help:"Stop accepting such a key."`
 }
 
 type credentialsInitCommand struct {

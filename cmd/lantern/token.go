@@ -75,7 +75,7 @@ func signingKey(dir string) (token.Key, error) {
 	if len(keys) == 0 {
 		return token.Key{}, fmt.Errorf("%s is for the %s role, which cannot sign tokens: use the admin folder", dir, set.Role())
 	}
-	return token.Key(keys[0]), nil
+	return keys[0], nil
 }
 
 // keyFile checks a flag's file of token keys. The function that it returns reads the first afresh, since keys are rotated.
@@ -85,7 +85,7 @@ func keyFile(flag, path string) (func() (token.Key, error), error) {
 		if err != nil {
 			return token.Key{}, fmt.Errorf("%s: %w", flag, err)
 		}
-		return token.Key(keys[0]), nil
+		return keys[0], nil
 	}
 	_, err := read()
 	return read, err

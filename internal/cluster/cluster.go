@@ -264,7 +264,7 @@ func (c *Cluster) Token(claims token.Claims) (string, error) {
 	if claims.Expires.IsZero() {
 		claims.Expires = time.Now().Add(24 * time.Hour)
 	}
-	return token.Sign(token.Key(c.admin.TokenKeys()[0]), claims)
+	return token.Sign(c.admin.TokenKeys()[0], claims)
 }
 
 // Store returns a client of the store, which no isolation affects.

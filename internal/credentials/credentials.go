@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/lanternwork/lantern/internal/disk"
+	"github.com/lanternwork/lantern/token"
 )
 
 // Role is what a certificate entitles its holder to be.
@@ -64,6 +65,8 @@ type contents struct {
 	trusted  *x509.CertPool
 	sealing  ring
 	tokens   ring
+	// verifying is set for a gateway.
+	verifying []token.Key
 	// ciphers has one for each sealing key.
 	ciphers []cipher.AEAD
 	// verified has the encoded certificates that trusted has accepted, as keys.
@@ -128,7 +131,7 @@ func (s *Set) current() *contents {
 
 // folderText returns all of a folder's files together.
 func folderText(dir string) (all []byte) {
-	for _, name := range []string{trustFile, identityFile, sealingFile, tokenFile} {
+	for _, name := range []string{trustFile, identityFile, sealingFile, tokenFile, appKeysFile} {
 		text, _ := os.ReadFile(filepath.Join(dir, name)) // Not every role has every file.
 		all = append(append(all, text...), 0)
 	}
@@ -188,6 +191,11 @@ func readAnyAge(dir string) (*contents, error) {
 	}
 	if slices.Contains(signers, c.role) {
 		if c.tokens, err = readRing(filepath.Join(dir, tokenFile)); err != nil {
+			return nil, err
+		}
+	}
+	if c.role == Gateway {
+		if c.verifying, err = readAppKeys(dir, c.tokens); err != nil {
 			return nil, err
 		}
 	}

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/lanternwork/lantern/token"
 )
 
 var everything = []Kind{Certificates, Sealing, Tokens}
@@ -168,7 +170,7 @@ func (f fleet) accepts(t *testing.T, other fleet) (kinds []Kind) {
 	if _, err := f[Gateway].Open(other[Gateway].Seal(nil, nil), nil); err == nil && workerErr == nil {
 		kinds = append(kinds, Sealing)
 	}
-	if slices.ContainsFunc(f[Gateway].TokenKeys(), func(k TokenKey) bool { return bytes.Equal(k.Secret, other[Admin].TokenKeys()[0].Secret) }) {
+	if slices.ContainsFunc(f[Gateway].TokenKeys(), func(k token.Key) bool { return bytes.Equal(k.Secret, other[Admin].TokenKeys()[0].Secret) }) {
 		kinds = append(kinds, Tokens)
 	}
 	return kinds

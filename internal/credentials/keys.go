@@ -12,6 +12,8 @@ import (
 	"strings"
 
 	"golang.org/x/crypto/chacha20poly1305"
+
+	"github.com/lanternwork/lantern/token"
 )
 
 const (
@@ -30,27 +32,21 @@ var (
 // were sealed under a key that this process does not have.
 var ErrSealed = errors.New("credentials: cannot open the sealed bytes")
 
-// TokenKey signs access tokens. Secret is the text in the file, byte for byte,
-// so that it can be pasted into any JWT library.
-type TokenKey struct {
-	ID     string
-	Secret []byte
-}
-
 // TokenKeys returns the keys of a gateway or an admin. The first signs, and all
-// verify. Ask at each use: they change when they are rotated.
-func (s *Set) TokenKeys() []TokenKey { return s.current().tokens.tokenKeys() }
+// verify. Ask at each use: they change when they are rotated. A secret is the text
+// in the file, byte for byte, so that it can be pasted into any JWT library.
+func (s *Set) TokenKeys() []token.Key { return s.current().tokens.tokenKeys() }
 
 // ReadTokenKeys reads a token.keys file by itself, for a process that needs no certificate.
-func ReadTokenKeys(path string) ([]TokenKey, error) {
+func ReadTokenKeys(path string) ([]token.Key, error) {
 	r, err := readRing(path)
 	return r.tokenKeys(), err
 }
 
-func (r ring) tokenKeys() []TokenKey {
-	var keys []TokenKey
+func (r ring) tokenKeys() []token.Key {
+	var keys []token.Key
 	for _, k := range r {
-		keys = append(keys, TokenKey{ID: k.id, Secret: []byte(k.secret)})
+		keys = append(keys, token.Key{ID: k.id, Secret: []byte(k.secret)})
 	}
 	return keys
 }

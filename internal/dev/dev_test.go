@@ -63,7 +63,7 @@ func TestPanel(t *testing.T) {
 	if err := json.Unmarshal([]byte(answer), &signed); err != nil {
 		t.Fatal(err)
 	}
-	claims, err := token.Verify([]token.Key{token.Key(c.Admin().TokenKeys()[0])}, signed["token"], time.Now())
+	claims, err := token.Verify([]token.Key{c.Admin().TokenKeys()[0]}, signed["token"], time.Now())
 	if err != nil || claims.Room != "demo" || claims.Name != "Ada" || claims.Grants != guestGrants {
 		t.Errorf("the token holds %+v, %v", claims, err)
 	}

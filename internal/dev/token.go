@@ -37,7 +37,7 @@ func (p *panel) token(r tokenRequest) (any, error) {
 		return nil, err
 	}
 	// A renewal keeps the identity, and the time of issue, since a later one would lift a removal.
-	claims, err := token.Verify([]token.Key{token.Key(p.cluster.Admin().TokenKeys()[0])}, r.Previous, time.Now())
+	claims, err := token.Verify([]token.Key{p.cluster.Admin().TokenKeys()[0]}, r.Previous, time.Now())
 	if err != nil || claims.Room != r.Room {
 		// Two tabs with one name are two people: under one identity, the second would replace the first.
 		claims = token.Claims{Room: r.Room, Identity: rand.Text(), Grants: guestGrants}

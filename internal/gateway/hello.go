@@ -205,9 +205,4 @@ func (g *gateway) verifyAt(signed string, at time.Time) (token.Claims, error) {
 	return token.Verify(g.tokenKeys(), signed, at)
 }
 
-func (g *gateway) tokenKeys() (keys []token.Key) {
-	for _, key := range g.credentials.TokenKeys() {
-		keys = append(keys, token.Key(key))
-	}
-	return keys
-}
+func (g *gateway) tokenKeys() []token.Key { return g.credentials.VerifyingKeys() }

@@ -112,7 +112,7 @@ func (r *rig) sign(claims token.Claims) string {
 	if claims.Expires.IsZero() {
 		claims.Expires = time.Now().Add(time.Hour)
 	}
-	signed, err := token.Sign(token.Key(r.set.TokenKeys()[0]), claims)
+	signed, err := token.Sign(r.set.TokenKeys()[0], claims)
 	if err != nil {
 		r.t.Fatal(err)
 	}

@@ -38,3 +38,13 @@ func check(what, name string) error {
 	}
 	return nil
 }
+
+// CheckPrefix returns an error if any of the rooms that are named lacks the prefix to which a key is limited.
+func CheckPrefix(prefix string, rooms ...string) error {
+	for _, room := range rooms {
+		if room != "" && !strings.HasPrefix(room, prefix) {
+			return fmt.Errorf("the token's key is only for rooms whose names begin with %q, and not for %.100q", prefix, room)
+		}
+	}
+	return nil
+}

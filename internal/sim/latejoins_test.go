@@ -64,7 +64,7 @@ func TestFaultsCarryNoJoinIntoTheNextMeeting(t *testing.T) {
 		t.Fatal(err)
 	}
 	a := &app{rooms: cfg.Scenario.Groups[0].Count}
-	a.token, err = token.Sign(token.Key(admin.TokenKeys()[0]), token.Claims{AllRooms: true, Grants: token.Grants{Admin: true}, Expires: time.Now().Add(time.Hour)})
+	a.token, err = token.Sign(admin.TokenKeys()[0], token.Claims{AllRooms: true, Grants: token.Grants{Admin: true}, Expires: time.Now().Add(time.Hour)})
 	if err != nil {
 		t.Fatal(err)
 	}

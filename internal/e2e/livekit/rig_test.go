@@ -43,7 +43,7 @@ func newStudio(t testing.TB, cfg cluster.Config) *studio {
 
 func (s *studio) url() string { return strings.TrimSuffix(s.cluster.Gateways()[0], "/v1/signal") }
 
-func (s *studio) key() token.Key { return token.Key(s.cluster.Admin().TokenKeys()[0]) }
+func (s *studio) key() token.Key { return s.cluster.Admin().TokenKeys()[0] }
 
 // invite returns once a guest and the host see and hear each other.
 func (s *studio) invite(kind sdk, identity string) *guest {

@@ -30,6 +30,9 @@ func (c *call) listRooms() (*adminpb.Rooms, error) {
 	var rooms []*adminpb.Room
 	for _, shard := range shards {
 		for _, r := range shard.GetRooms() {
+			if !c.maySee(r.GetRoom()) {
+				continue
+			}
 			rooms = append(rooms, &adminpb.Room{
 				Name: r.GetRoom(), Epoch: r.GetClaim().GetEpoch(), Worker: r.GetClaim().GetOwner().GetName(),
 				Position: r.GetPosition(), Participants: r.GetParticipants(), Quarantined: new(r.GetQuarantined()),

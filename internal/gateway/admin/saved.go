@@ -55,7 +55,7 @@ func (c *call) listSaved() (*adminpb.SavedRooms, error) {
 			return nil, refusal(signalpb.Error_CODE_INVALID, "page must be the next_page of an earlier answer")
 		}
 	}
-	// An answer is short only at the end of the list.
+	// An answer is short only at the end of the list, or for a key with a prefix.
 	const enoughRooms, enoughBytes = 1000, 1 << 20
 	list := new(adminpb.SavedRooms)
 	for size := 0; shard < c.Store.Count() && len(list.GetRooms()) < enoughRooms && size < enoughBytes; {
@@ -67,7 +67,10 @@ func (c *call) listSaved() (*adminpb.SavedRooms, error) {
 			return nil, err
 		}
 		for _, stored := range part.GetSaved() {
-			list.Rooms, size = append(list.Rooms, storedRoom(stored)), size+proto.Size(stored)
+			size += proto.Size(stored)
+			if listed := storedRoom(stored); c.maySee(listed.GetName()) {
+				list.Rooms = append(list.Rooms, listed)
+			}
 		}
 		from = part.GetSavedNext()
 		if from == 0 {

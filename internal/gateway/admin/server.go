@@ -19,6 +19,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwork/lantern/internal/bearer"
+	"github.com/lanternwork/lantern/internal/names"
 	"github.com/lanternwork/lantern/internal/room"
 	"github.com/lanternwork/lantern/internal/room/replica"
 	"github.com/lanternwork/lantern/internal/shards"
@@ -143,8 +144,8 @@ func (c *call) encodeInTurn(m proto.Message) (err error) {
 
 // identify sets the call's claims, which are an administrator's unless it fails.
 func (c *call) identify() (err error) {
-	if by, local := c.Context().Value(localCaller{}).(string); local {
-		c.claims = token.Claims{AllRooms: true, Identity: by, Grants: token.Grants{Admin: true}}
+	if local, ok := c.Context().Value(localCaller{}).(Local); ok {
+		c.claims = token.Claims{AllRooms: true, RoomPrefix: local.RoomPrefix, Identity: local.By, Grants: token.Grants{Admin: true}}
 		return nil
 	}
 	signed := bearer.Token(c.Request)
@@ -176,8 +177,16 @@ func (c *call) authenticate() error {
 	if name := cmp.Or(c.PathValue("room"), c.query.Get("room")); name != "" || c.route.option == "room" {
 		return c.enter(name)
 	}
+	if c.claims.RoomPrefix != "" && !listsRooms[c.Pattern] {
+		return refusal(signalpb.Error_CODE_FORBIDDEN, "the token's key is only for rooms whose names begin with %q", c.claims.RoomPrefix)
+	}
 	return c.allow("")
 }
+
+// listsRooms has the routes about no one room that a key with a prefix may use. They leave out what it may not see.
+var listsRooms = map[string]bool{"GET /v1/rooms": true, "GET /v1/saved-rooms": true}
+
+func (c *call) maySee(room string) bool { return strings.HasPrefix(room, c.claims.RoomPrefix) }
 
 // enter makes the call one about a room.
 func (c *call) enter(name string) error {
@@ -191,6 +200,9 @@ func (c *call) enter(name string) error {
 func (c *call) allow(name string) error {
 	if c.claims.Room != "" && c.claims.Room != name {
 		return refusal(signalpb.Error_CODE_FORBIDDEN, "the token is only for the room %q", c.claims.Room)
+	}
+	if err := names.CheckPrefix(c.claims.RoomPrefix, name); err != nil {
+		return refusal(signalpb.Error_CODE_FORBIDDEN, "%v", err)
 	}
 	return nil
 }

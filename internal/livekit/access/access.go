@@ -1,10 +1,11 @@
 // Package access signs and checks LiveKit's tokens.
 //
-// An API key is the name of one of the cluster's token keys, and its API secret is that key's secret. So there
+// An API key is the name of one of the cluster's token keys or app keys, and its API secret is that key's secret. So there
 // is nothing to set up, and both kinds of token are rotated together. Neither kind is valid as the other.
 package access
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/golang-jwt/jwt/v5"
 
+	"github.com/lanternwork/lantern/internal/names"
 	"github.com/lanternwork/lantern/internal/validity"
 	"github.com/lanternwork/lantern/proto/livekitpb"
 	"github.com/lanternwork/lantern/token"
@@ -32,6 +34,8 @@ type Claims struct {
 		MaxParticipants uint32 `json:"maxParticipants,omitempty"`
 		Agents          []any  `json:"agents,omitempty"`
 	} `json:"roomConfig,omitzero"`
+	// RoomPrefix is that of the token's key. A token that a gateway renews under its own key keeps it.
+	RoomPrefix string `json:"lantern_room_prefix,omitempty"`
 	// SHA256 is the digest of a webhook's body, in base64.
 	SHA256 string `json:"sha256,omitempty"`
 	// Stay is in the tokens that a gateway gives its clients for coming back.
@@ -93,6 +97,7 @@ func Verify(keys []token.Key, signed string, now time.Time) (Claims, error) {
 	var c Claims
 	_, err := jwt.ParseWithClaims(signed, &c, func(*jwt.Token) (any, error) {
 		if i := slices.IndexFunc(keys, func(key token.Key) bool { return key.ID == c.Issuer }); i >= 0 {
+			c.RoomPrefix = cmp.Or(keys[i].RoomPrefix, c.RoomPrefix)
 			return keys[i].Secret, nil
 		}
 		return nil, errUnknownKey
@@ -103,7 +108,7 @@ func Verify(keys []token.Key, signed string, now time.Time) (Claims, error) {
 	case errors.Is(err, errUnknownKey):
 		err = errUnknownKey // Without the library's account of its callback.
 	case err == nil:
-		err = validity.Check(c.RegisteredClaims, now)
+		err = cmp.Or(names.CheckPrefix(c.RoomPrefix, c.Video.Room, c.Video.DestinationRoom), validity.Check(c.RegisteredClaims, now))
 	}
 	if err != nil {
 		return Claims{}, err

@@ -39,7 +39,7 @@ func checkName(name string) error {
 }
 
 func (c *call) ask(method, path string, in, out proto.Message) error {
-	api := admin.Client{URL: "http://gateway", Transport: admin.Local{API: c.API, For: c.request, By: "LiveKit key " + c.claims.Issuer}}
+	api := admin.Client{URL: "http://gateway", Transport: admin.Local{API: c.API, For: c.request, By: "LiveKit key " + c.claims.Issuer, RoomPrefix: c.claims.RoomPrefix}}
 	return api.Call(c.request.Context(), method, path, in, out)
 }
 

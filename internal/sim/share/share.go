@@ -22,7 +22,6 @@ import (
 	"github.com/lanternwork/lantern/internal/sim/check"
 	"github.com/lanternwork/lantern/internal/sim/load"
 	"github.com/lanternwork/lantern/internal/sim/scenario"
-	"github.com/lanternwork/lantern/token"
 )
 
 // GeneratorCommand is the subcommand of lantern that calls load.Serve.
@@ -141,7 +140,7 @@ func (s *Share) StartClients(Nothing, *Nothing) error {
 	}
 	defer func() { _ = log.Close() }()
 	job := load.Job{
-		Scenario: s.cfg.Scenario, Rooms: s.cfg.Rooms, Gateways: s.gateways(), Key: token.Key(s.cluster.Admin().TokenKeys()[0]),
+		Scenario: s.cfg.Scenario, Rooms: s.cfg.Rooms, Gateways: s.gateways(), Key: s.cluster.Admin().TokenKeys()[0],
 		Credentials: s.cluster.Credentials(credentials.Admin),
 	}
 	for _, gateway := range s.cluster.Processes(cluster.Gateway) {
